@@ -1,0 +1,132 @@
+// Package wire names the peers and the kinds of message that they exchange.
+// The component that handles a kind defines its payload.
+package wire
+
+import (
+	"fmt"
+
+	"marlowe.example/marrow/types"
+)
+
+// FormatVersion is the version of the peer protocol.
+const FormatVersion = 1
+
+// Peer is one running process of a node. A failover pair is two peers.
+type Peer struct {
+	Node types.NodeID
+	// Instance is random per process.
+	Instance uint64
+}
+
+func (p Peer) String() string { return fmt.Sprintf("%d/%016x", p.Node, p.Instance) }
+
+// Priority orders traffic. A message never queues behind a later priority.
+type Priority uint8
+
+// The priorities, most urgent first.
+const (
+	PriorityConsensus Priority = iota
+	PriorityBlock
+	PriorityBackground
+	PriorityCount = 3
+)
+
+// Kind identifies a payload's type.
+type Kind uint8
+
+// The message kinds. A response's kind follows that of its request. The values
+// are part of the protocol, so new kinds go last.
+const (
+	KindPresence Kind = iota + 1
+	KindProposal
+	KindAnnouncement
+	KindShares
+	KindLateVotes
+	KindTimeout
+	KindStatus
+	KindSubscribe
+	KindQuery
+	KindQueryReply
+	KindDuplicate
+	KindSegment
+	KindSegmentRequest
+	KindSegmentOffer
+	KindTransactions
+	KindCandidateRequest
+	KindCandidateResponse
+	KindSyncRequest
+	KindSyncResponse
+	KindSnapshotRequest
+	KindSnapshotResponse
+	KindErasRequest
+	KindErasResponse
+	KindEvidence
+	KindStrayVotes
+	KindForkNotice
+	KindForkRequest
+	KindForkResponse
+	KindLookupRequest
+	KindLookupResponse
+	KindCount
+)
+
+const (
+	maxControlBytes = 32 << 10
+	maxProofBytes   = 2 << 20
+	maxSegmentBytes = 4 << 20
+	// MaxBlockMessageBytes holds the largest block with its votes and results.
+	MaxBlockMessageBytes = 70 << 20
+)
+
+var kinds = [KindCount]struct {
+	name     string
+	priority Priority
+	maxBytes int
+}{
+	KindPresence:          {"presence", PriorityConsensus, maxControlBytes},
+	KindProposal:          {"proposal", PriorityConsensus, maxProofBytes},
+	KindAnnouncement:      {"announcement", PriorityConsensus, maxProofBytes},
+	KindShares:            {"shares", PriorityConsensus, maxControlBytes},
+	KindLateVotes:         {"late_votes", PriorityBlock, maxControlBytes},
+	KindTimeout:           {"timeout", PriorityConsensus, maxProofBytes},
+	KindStatus:            {"status", PriorityConsensus, maxProofBytes},
+	KindSubscribe:         {"subscribe", PriorityConsensus, maxControlBytes},
+	KindQuery:             {"query", PriorityConsensus, maxProofBytes},
+	KindQueryReply:        {"query_reply", PriorityConsensus, maxProofBytes},
+	KindDuplicate:         {"duplicate", PriorityConsensus, maxControlBytes},
+	KindSegment:           {"segment", PriorityBlock, maxSegmentBytes},
+	KindSegmentRequest:    {"segment_request", PriorityConsensus, maxControlBytes},
+	KindSegmentOffer:      {"segment_offer", PriorityConsensus, maxControlBytes},
+	KindTransactions:      {"transactions", PriorityBlock, maxSegmentBytes},
+	KindCandidateRequest:  {"candidate_request", PriorityConsensus, maxControlBytes},
+	KindCandidateResponse: {"candidate_response", PriorityBlock, MaxBlockMessageBytes},
+	KindSyncRequest:       {"sync_request", PriorityBlock, maxControlBytes},
+	KindSyncResponse:      {"sync_response", PriorityBackground, MaxBlockMessageBytes},
+	KindSnapshotRequest:   {"snapshot_request", PriorityBlock, maxControlBytes},
+	KindSnapshotResponse:  {"snapshot_response", PriorityBackground, maxSegmentBytes},
+	KindErasRequest:       {"eras_request", PriorityBlock, maxControlBytes},
+	KindErasResponse:      {"eras_response", PriorityBackground, 2 * maxSegmentBytes},
+	KindEvidence:          {"evidence", PriorityBackground, maxSegmentBytes},
+	KindStrayVotes:        {"stray_votes", PriorityBackground, maxProofBytes},
+	KindForkNotice:        {"fork_notice", PriorityBackground, maxProofBytes},
+	KindForkRequest:       {"fork_request", PriorityBackground, maxControlBytes},
+	KindForkResponse:      {"fork_response", PriorityBackground, 2 * maxSegmentBytes},
+	KindLookupRequest:     {"lookup_request", PriorityBlock, maxProofBytes},
+	KindLookupResponse:    {"lookup_response", PriorityBlock, 2 * maxSegmentBytes},
+}
+
+// IsValid reports whether the protocol defines the kind.
+func (k Kind) IsValid() bool { return k > 0 && k < KindCount }
+
+// MaxBytes returns the payload size limit of a valid kind.
+func (k Kind) MaxBytes() int { return kinds[k].maxBytes }
+
+// Priority returns the priority of a valid kind.
+func (k Kind) Priority() Priority { return kinds[k].priority }
+
+func (k Kind) String() string {
+	if !k.IsValid() {
+		return fmt.Sprintf("kind_%d", uint8(k))
+	}
+	return kinds[k].name
+}
