@@ -1,0 +1,142 @@
+package recordlog
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// maxRetainedBufferBytes bounds the encoding buffer kept between appends.
+	maxRetainedBufferBytes = 2 << 20
+	// writebackBytes is the least dirty data for which StartWriteback starts I/O.
+	writebackBytes = 256 << 10
+	pageBytes      = 4096
+)
+
+// Log is an open record file. Read may run concurrently with any method but
+// Close; the other methods need external synchronization. After a failed write
+// or fsync, every later Append and Sync returns that error.
+type Log struct {
+	file            vfs.File
+	path            string
+	marker          marker
+	size            uint64
+	writebackOffset uint64
+	isDirty         bool
+	buffer          []byte
+	err             error
+}
+
+// Open opens the file at path, or creates it in an existing directory. Unless
+// visit is nil, it is called as by Scan for all records. A file with another
+// format is refused.
+func Open(fs vfs.FS, path string, format Format, visit func(Location, []byte) error) (*Log, error) {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	log, err := newLog(file, path, format)
+	if err == nil && visit != nil {
+		err = log.Scan(FirstOffset, visit)
+	}
+	if err == nil && log.size == FirstOffset {
+		err = SyncDirectory(fs, fs.PathDir(path))
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), file.Close())
+	}
+	return log, nil
+}
+
+func newLog(file vfs.File, path string, format Format) (*Log, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	// The file counts as dirty, because a killed process leaves unsynced pages.
+	log := &Log{file: file, path: path, size: max(uint64(info.Size()), FirstOffset), isDirty: true}
+	log.writebackOffset = log.size
+	if log.marker, err = readFormat(file, format); errors.Is(err, ErrDamaged) {
+		err = log.writeFormat(format)
+	}
+	return log, err
+}
+
+// writeFormat writes a missing or damaged format record. It keeps the marker of
+// an intact first record.
+func (l *Log) writeFormat(format Format) error {
+	switch _, record, err := readRecordAt(l.file, FirstOffset, l.size); {
+	case err == nil:
+		l.marker = marker(record)
+	case errors.Is(err, ErrDamaged):
+		_, _ = rand.Read(l.marker[:]) // It never returns an error.
+	default:
+		return err
+	}
+	record, _ := encodeRecord(nil, l.marker, 0, format.encode())
+	_, err := l.file.WriteAt(record, 0)
+	return err
+}
+
+// Size returns the offset of the next record.
+func (l *Log) Size() uint64 { return l.size }
+
+// Append writes one record whose payload is the concatenation of parts. It is
+// readable at once, and durable after Sync.
+func (l *Log) Append(parts ...[]byte) (Location, error) {
+	if l.err != nil {
+		return Location{}, l.err
+	}
+	record, location := encodeRecord(l.buffer, l.marker, l.size, parts...)
+	if payloadBytes := len(record) - FrameBytes; payloadBytes > MaxRecordBytes {
+		return Location{}, fmt.Errorf("record of %d bytes exceeds the limit of %d", payloadBytes, MaxRecordBytes)
+	}
+	if cap(record) <= maxRetainedBufferBytes {
+		l.buffer = record
+	}
+	if _, err := l.file.WriteAt(record, int64(l.size)); err != nil {
+		return Location{}, l.recordError("write", err)
+	}
+	l.size, l.isDirty = location.End(), true
+	return location, nil
+}
+
+// StartWriteback starts writing complete dirty pages to the disk, which shortens
+// the next Sync. It makes nothing durable.
+func (l *Log) StartWriteback() error {
+	end := l.size / pageBytes * pageBytes
+	if l.err != nil || end < l.writebackOffset+writebackBytes {
+		return l.err
+	}
+	l.writebackOffset = end
+	_, err := l.file.SyncTo(int64(end))
+	return l.recordError("write back", err)
+}
+
+// Sync makes all records durable. It does no I/O if they already are.
+func (l *Log) Sync() error {
+	if l.err != nil || !l.isDirty {
+		return l.err
+	}
+	l.isDirty, l.writebackOffset = false, l.size
+	return l.recordError("sync", l.file.SyncData())
+}
+
+func (l *Log) recordError(operation string, err error) error {
+	if err != nil {
+		l.err = fmt.Errorf("%s %s: %w", operation, l.path, err)
+	}
+	return l.err
+}
+
+// Read returns the payload at location, or ErrDamaged, or an I/O error.
+func (l *Log) Read(location Location) ([]byte, error) { return Read(l.file, location) }
+
+// Close closes the file without a Sync.
+func (l *Log) Close() error {
+	l.err = fmt.Errorf("%s is closed", l.path)
+	return l.file.Close()
+}

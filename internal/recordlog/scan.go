@@ -1,0 +1,72 @@
+package recordlog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+)
+
+const markerSearchBytes = 64 << 10
+
+// Scan calls visit, in order, for each intact record at or after offset; visit
+// may keep the payload. Damaged ranges are skipped. So after a power loss any
+// subset of the records that followed the last Sync can appear.
+func (l *Log) Scan(offset uint64, visit func(Location, []byte) error) error {
+	for offset = max(offset, FirstOffset); offset < l.size; {
+		location, record, err := readRecordAt(l.file, offset, l.size)
+		if err == nil {
+			offset, err = location.End(), visit(location, record[FrameBytes:])
+		} else if errors.Is(err, ErrDamaged) {
+			offset, err = l.findMarker(offset + 1)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findMarker returns the offset of the first marker at or after offset, or the
+// file's size.
+func (l *Log) findMarker(offset uint64) (uint64, error) {
+	buffer := make([]byte, min(markerSearchBytes, l.size-offset))
+	for ; offset+FrameBytes <= l.size; offset += markerSearchBytes - markerBytes {
+		window := buffer[:min(markerSearchBytes, l.size-offset)]
+		if err := readFull(l.file, window, offset); err != nil {
+			return 0, err
+		}
+		if index := bytes.Index(window, l.marker[:]); index >= 0 {
+			return offset + uint64(index), nil
+		}
+	}
+	return l.size, nil
+}
+
+func readRecordAt(file io.ReaderAt, offset, endOffset uint64) (Location, []byte, error) {
+	location, err := Locate(file, offset, endOffset)
+	if err != nil {
+		return Location{}, nil, err
+	}
+	record, err := readRecord(file, location)
+	return location, record, err
+}
+
+// readFormat checks the format record and returns the file's marker.
+func readFormat(file io.ReaderAt, format Format) (marker, error) {
+	location, record, err := readRecordAt(file, 0, FirstOffset)
+	if err != nil {
+		return marker{}, err
+	}
+	if location.End() != FirstOffset {
+		return marker{}, fmt.Errorf("format record has length %d: %w", location.Length, ErrDamaged)
+	}
+	return marker(record), format.check(record[FrameBytes:])
+}
+
+// CheckFormat returns nil if file has format, and ErrDamaged if its format
+// record is not intact.
+func CheckFormat(file io.ReaderAt, format Format) error {
+	_, err := readFormat(file, format)
+	return err
+}
