@@ -1,13 +1,15 @@
 package ed25519
 
-import voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+import "slices"
+
+// splitFactor is the number of parts into which a range with an invalid signature is split. A large value
+// keeps the recursion shallow, which bounds the cost of a batch in which every signature is invalid.
+const splitFactor = 16
 
 // Batch verifies many signatures together and identifies the invalid ones.
 // It is not safe for concurrent use.
 type Batch struct {
-	verifier voi.BatchVerifier
-	message  []byte
-	count    int
+	list entryList
 }
 
 // NewBatch returns an empty Batch.
@@ -15,29 +17,31 @@ func NewBatch() *Batch { return &Batch{} }
 
 // Add appends the signature of the message prefix||body. It retains none of its arguments.
 func (batch *Batch) Add(key *PublicKey, signature *Signature, prefix, body []byte) {
-	batch.message = append(append(batch.message[:0], prefix...), body...)
-	keyCopy, signatureCopy := *key, *signature
-	batch.verifier.AddWithOptions(keyCopy[:], batch.message, signatureCopy[:], zip215Options)
-	batch.count++
+	batch.list.add(key, signature, prefix, body)
 }
 
 // Len returns the number of signatures added since the last Reset.
-func (batch *Batch) Len() int { return batch.count }
+func (batch *Batch) Len() int { return batch.list.len() }
 
 // Reset empties the batch and keeps its buffers.
-func (batch *Batch) Reset() {
-	batch.verifier.Reset()
-	batch.count = 0
-}
+func (batch *Batch) Reset() { batch.list.reset() }
 
 // FindInvalid returns the indexes of the invalid signatures in ascending order, or nil if there are none.
-func (batch *Batch) FindInvalid() []int {
-	var invalid []int
-	_, results := batch.verifier.Verify(nil)
-	for index, valid := range results {
-		if !valid {
-			invalid = append(invalid, index)
-		}
+func (batch *Batch) FindInvalid() []int { return searchInvalid(nil, batch.list.getEntries(), 0) }
+
+// searchInvalid appends firstIndex+i to invalid for each invalid entries[i].
+func searchInvalid(invalid []int, entries []entry, firstIndex int) []int {
+	if len(entries) < activeBackend.getMinCombinedEntries() {
+		return activeBackend.appendInvalid(invalid, entries, firstIndex)
+	}
+	equation := newCombinedEquation()
+	equation.addEntries(entries)
+	if equation.finish() {
+		return invalid
+	}
+	for part := range slices.Chunk(entries, (len(entries)+splitFactor-1)/splitFactor) {
+		invalid = searchInvalid(invalid, part, firstIndex)
+		firstIndex += len(part)
 	}
 	return invalid
 }

@@ -48,15 +48,14 @@ func Verify(key PublicKey, message []byte, signature Signature) bool {
 // ValidateKey returns an error if key must not be registered. Verification accepts small-order keys,
 // for which anybody can sign, and non-canonical encodings, which give one point two names.
 func ValidateKey(key PublicKey) error {
-	encoding := curve.CompressedEdwardsY(key)
 	var point curve.EdwardsPoint
-	if _, err := point.SetCompressedY(&encoding); err != nil {
+	if !decodePoint(&point, key) {
 		return errors.New("ed25519: public key is not a point on the curve")
 	}
 	if point.IsSmallOrder() {
 		return errors.New("ed25519: public key has small order")
 	}
-	if !encoding.IsCanonicalVartime() {
+	if encoding := curve.CompressedEdwardsY(key); !encoding.IsCanonicalVartime() {
 		return errors.New("ed25519: public key encoding is not canonical")
 	}
 	return nil

@@ -20,7 +20,7 @@ func TestZIP215VectorsVerifyButCannotBeRegistered(t *testing.T) {
 	if err := json.Unmarshal(content, &vectors); err != nil || len(vectors) != 196 {
 		t.Fatalf("decoded %d vectors, expected 196: %v", len(vectors), err)
 	}
-	batch, stream := NewBatch(), NewStream()
+	var messages []signedMessage
 	for index, vector := range vectors {
 		var key PublicKey
 		var signature Signature
@@ -33,13 +33,12 @@ func TestZIP215VectorsVerifyButCannotBeRegistered(t *testing.T) {
 		if ValidateKey(key) == nil {
 			t.Errorf("ValidateKey accepted the key of vector %d", index)
 		}
-		batch.Add(&key, &signature, []byte("Zc"), []byte("ash"))
-		stream.Add(&key, &signature, nil, []byte("Zcash"))
+		messages = append(messages, signedMessage{key, signature, []byte("Zcash")})
 	}
-	if invalid := batch.FindInvalid(); invalid != nil {
-		t.Errorf("Batch rejected vectors %v", invalid)
-	}
-	if !stream.Verify() {
-		t.Error("Stream rejected the vectors")
-	}
+	runOnEachBackend(t, func(t *testing.T) {
+		checkVerdicts(t, messages, nil)
+		for index := range messages {
+			checkVerdicts(t, messages[index:index+1], nil)
+		}
+	})
 }
