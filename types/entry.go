@@ -1,0 +1,155 @@
+package types
+
+import "iter"
+
+// BlockItem is an item with its position and outcome in a block.
+type BlockItem struct {
+	RawItem
+	// Index is the item's index in Results.Outcomes and in the outcome tree.
+	Index int
+	// BatchIndex is the index in Block.Batches of the batch that holds the item.
+	BatchIndex int
+	Outcome    Outcome
+}
+
+// BatchItems yields the items of one batch with their indexes in it. It stops at
+// a malformed transaction, which no valid block has.
+func BatchItems(batch []byte) iter.Seq2[int, RawItem] {
+	return func(yield func(int, RawItem) bool) {
+		for firstIndex, remaining := 0, batch; len(remaining) > 0; {
+			raw, rest, err := ParseRawTransaction(remaining)
+			if err != nil {
+				return
+			}
+			for index, item := range raw.Items() {
+				if !yield(firstIndex+index, item) {
+					return
+				}
+			}
+			firstIndex, remaining = firstIndex+raw.ItemCount, rest
+		}
+	}
+}
+
+// Items yields the items of a valid block in order, duplicates included. It does
+// not allocate for transfers.
+func (b *Block) Items() iter.Seq[BlockItem] {
+	return func(yield func(BlockItem) bool) {
+		index, outcomes := 0, b.Results.Outcomes
+		for batchIndex, batch := range b.Batches {
+			for _, item := range BatchItems(batch) {
+				if index == len(outcomes) || !yield(BlockItem{RawItem: item, Index: index, BatchIndex: batchIndex, Outcome: outcomes[index]}) {
+					return
+				}
+				index++
+			}
+		}
+	}
+}
+
+// EntryKind names the cause of an entry.
+type EntryKind string
+
+// The kinds of entries.
+const (
+	EntryTransfer EntryKind = "transfer"
+	EntryDeposit  EntryKind = "deposit"
+	EntryPayout   EntryKind = "payout"
+	EntryReward   EntryKind = "reward"
+	EntryPenalty  EntryKind = "penalty"
+)
+
+// Entry is one double-entry movement of money.
+type Entry struct {
+	Height uint64
+	// Index orders a block's entries: penalties, then one index per item, then
+	// payouts, then rewards. An item that moves no money leaves its index unused.
+	Index  uint32
+	Kind   EntryKind
+	From   Account
+	To     Account
+	Amount uint64
+	// ID is that of the transfer, or of the operation that made the deposit.
+	ID   string
+	Memo string
+	// Validator is set for every kind except EntryTransfer.
+	Validator NodeID
+	// EvidenceIndex is a penalty's index in the block's Votes.Evidence.
+	EvidenceIndex uint32
+}
+
+// GetEntryIndex returns the entry index that belongs to the item at itemIndex.
+func (r *Results) GetEntryIndex(itemIndex int) uint32 { return uint32(len(r.Penalties) + itemIndex) }
+
+func (p *Posting) buildEntry(kind EntryKind, height uint64, index uint32) Entry {
+	entry := Entry{Height: height, Index: index, Kind: kind, From: NewDepositAccount(p.Validator), To: p.Account, Amount: p.Amount, Validator: p.Validator}
+	switch kind {
+	case EntryDeposit:
+		entry.From, entry.To = entry.To, entry.From
+	case EntryReward:
+		entry.From = Account{Member: TreasuryMember}
+	case EntryPenalty:
+		entry.EvidenceIndex = p.Reference
+	}
+	return entry
+}
+
+// BuildItemEntry returns the entry of item, which is at itemIndex in the block
+// at height. It returns false if the item moved no money.
+func (r *Results) BuildItemEntry(height uint64, itemIndex int, item *RawItem) (Entry, bool) {
+	if r.Outcomes[itemIndex] != OutcomeSettled {
+		return Entry{}, false
+	}
+	index := r.GetEntryIndex(itemIndex)
+	if !item.IsOperation {
+		t := item.Transfer()
+		return Entry{Height: height, Index: index, Kind: EntryTransfer, From: t.From, To: t.To, Amount: t.Amount, ID: t.ID, Memo: t.Memo}, true
+	}
+	for _, deposit := range r.Deposits {
+		if int(deposit.Reference) == itemIndex {
+			entry := deposit.buildEntry(EntryDeposit, height, index)
+			entry.ID = string(item.ID)
+			return entry, true
+		}
+	}
+	return Entry{}, false
+}
+
+// ListProtocolEntries returns the entries that belong to no item: the penalties,
+// payouts and rewards of the block at height, by ascending index.
+func (r *Results) ListProtocolEntries(height uint64) []Entry {
+	entries := make([]Entry, 0, len(r.Penalties)+len(r.Payouts)+len(r.Rewards))
+	appendEntries := func(kind EntryKind, postings []Posting, precedingItems int) {
+		for _, posting := range postings {
+			entries = append(entries, posting.buildEntry(kind, height, uint32(len(entries)+precedingItems)))
+		}
+	}
+	appendEntries(EntryPenalty, r.Penalties, 0)
+	appendEntries(EntryPayout, r.Payouts, len(r.Outcomes))
+	appendEntries(EntryReward, r.Rewards, len(r.Outcomes))
+	return entries
+}
+
+// Entries yields the entries of a valid block by ascending index, which is the
+// order in which they were applied.
+func (b *Block) Entries() iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		height, penaltyCount := b.Header.Height, len(b.Results.Penalties)
+		protocolEntries := b.Results.ListProtocolEntries(height)
+		for _, entry := range protocolEntries[:penaltyCount] {
+			if !yield(entry) {
+				return
+			}
+		}
+		for item := range b.Items() {
+			if entry, hasEntry := b.Results.BuildItemEntry(height, item.Index, &item.RawItem); hasEntry && !yield(entry) {
+				return
+			}
+		}
+		for _, entry := range protocolEntries[penaltyCount:] {
+			if !yield(entry) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,209 @@
+package types
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/crypto/bls"
+)
+
+// The genesis format and the signature schemes that this release implements.
+const (
+	GenesisVersion    = 1
+	TransactionScheme = "ed25519-zip215"
+	VoteScheme        = "bls12-381-pop"
+)
+
+// Genesis is a network's parameters and initial state. Amounts are minor units.
+type Genesis struct {
+	Version uint32 `json:"version"`
+	// Time is the end of slot 0, in whole milliseconds.
+	Time              time.Time `json:"time"`
+	SlotMilliseconds  uint32    `json:"slot_milliseconds"`
+	Decimals          uint8     `json:"decimals"`
+	TransactionScheme string    `json:"transaction_scheme"`
+	VoteScheme        string    `json:"vote_scheme"`
+	// UnbondingBlocks is the evidence deadline of rule 23.
+	UnbondingBlocks uint64 `json:"unbonding_blocks"`
+
+	MaxBlockBytes      uint32 `json:"max_block_bytes"`
+	MaxBlockSignatures uint32 `json:"max_block_signatures"`
+	// MaxBlockTransfers bounds a block's items: transfers and operations.
+	MaxBlockTransfers uint32 `json:"max_block_transfers"`
+	// MaxOpenedAccounts bounds the accounts that one member gets after genesis.
+	MaxOpenedAccounts uint32 `json:"max_opened_accounts"`
+
+	// MinDeposit and MaxDeposit bound one validator's bonded deposit, and
+	// MaxMemberDeposit the sum over one member's validators.
+	MinDeposit       uint64 `json:"min_deposit_minor_units,string"`
+	MaxDeposit       uint64 `json:"max_deposit_minor_units,string"`
+	MaxMemberDeposit uint64 `json:"max_member_deposit_minor_units,string"`
+
+	// BlockReward accrues in each block, shared by stake, and is paid at the
+	// heights that are multiples of RewardIntervalBlocks.
+	BlockReward          uint64 `json:"block_reward_minor_units,string"`
+	RewardIntervalBlocks uint64 `json:"reward_interval_blocks"`
+
+	// CooperativeKey is the owner key of the member "treasury".
+	CooperativeKey  PublicKey       `json:"cooperative_key"`
+	TreasuryBalance uint64          `json:"treasury_balance_minor_units,string"`
+	Members         []GenesisMember `json:"members"`
+	// Validators are active from genesis, with their positions as indexes.
+	Validators []GenesisValidator `json:"validators"`
+}
+
+// GenesisMember is a founding member with accounts 0 to AccountCount-1.
+type GenesisMember struct {
+	Name         string      `json:"name"`
+	OwnerKey     PublicKey   `json:"owner_key"`
+	PaymentKeys  []PublicKey `json:"payment_keys,omitempty"`
+	AccountCount uint32      `json:"account_count"`
+	// Balance is that of account 0, and OtherBalance that of each other account.
+	Balance      uint64 `json:"balance_minor_units,string"`
+	OtherBalance uint64 `json:"other_balance_minor_units,string"`
+}
+
+// GenesisValidator is a founding validator. Its deposit is part of the supply,
+// in addition to its member's balances.
+type GenesisValidator struct {
+	Member            string        `json:"member"`
+	Key               bls.PublicKey `json:"key"`
+	ProofOfPossession bls.Signature `json:"proof_of_possession"`
+	TransportKey      PublicKey     `json:"transport_key"`
+	Addresses         []string      `json:"addresses"`
+	Deposit           uint64        `json:"deposit_minor_units,string"`
+}
+
+// NewGenesis returns the default parameters. The caller adds the cooperative's
+// key, members and validators.
+func NewGenesis(start time.Time) *Genesis {
+	return &Genesis{
+		Version:              GenesisVersion,
+		Time:                 start.UTC().Truncate(time.Millisecond),
+		SlotMilliseconds:     2000,
+		Decimals:             2,
+		TransactionScheme:    TransactionScheme,
+		VoteScheme:           VoteScheme,
+		UnbondingBlocks:      7200,
+		MaxBlockBytes:        48 << 20,
+		MaxBlockSignatures:   200_000,
+		MaxBlockTransfers:    600_000,
+		MaxOpenedAccounts:    100_000,
+		MinDeposit:           100_00,
+		MaxDeposit:           100_000_000_00,
+		MaxMemberDeposit:     100_000_000_00,
+		BlockReward:          10_00,
+		RewardIntervalBlocks: 16,
+		TreasuryBalance:      1_000_000_000_00,
+	}
+}
+
+// ParseGenesis decodes and validates a genesis file. Unknown fields are errors.
+func ParseGenesis(data []byte) (*Genesis, error) {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	genesis := new(Genesis)
+	if err := decoder.Decode(genesis); err != nil {
+		return nil, fmt.Errorf("decode genesis: %w", err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return nil, errors.New("decode genesis: data follows the JSON object")
+	}
+	if err := genesis.Validate(); err != nil {
+		return nil, fmt.Errorf("invalid genesis: %w", err)
+	}
+	return genesis, nil
+}
+
+// Hash identifies the network. It encodes the whole genesis on every call, so
+// callers keep the result.
+func (g *Genesis) Hash() Hash { return HashInDomain("genesis", (*genesisEncoder)(g)) }
+
+// genesisEncoder is the hashed layout of a genesis. It is never decoded.
+type genesisEncoder Genesis
+
+func (g *genesisEncoder) Code(c *codec.Coder) {
+	unixMilliseconds := uint64(g.Time.UnixMilli())
+	c.Uint32(&g.Version)
+	c.Uint64(&unixMilliseconds)
+	c.Uint32(&g.SlotMilliseconds)
+	c.Uint8(&g.Decimals)
+	c.String(&g.TransactionScheme, len(TransactionScheme))
+	c.String(&g.VoteScheme, len(VoteScheme))
+	c.Uint64(&g.UnbondingBlocks)
+	for _, field := range []*uint32{&g.MaxBlockBytes, &g.MaxBlockSignatures, &g.MaxBlockTransfers, &g.MaxOpenedAccounts} {
+		c.Uint32(field)
+	}
+	for _, field := range []*uint64{&g.MinDeposit, &g.MaxDeposit, &g.MaxMemberDeposit, &g.BlockReward, &g.RewardIntervalBlocks} {
+		c.Uint64(field)
+	}
+	c.Fixed(g.CooperativeKey[:])
+	c.Uint64(&g.TreasuryBalance)
+	codec.SliceFunc(c, &g.Members, MaxMembers, func(member *GenesisMember) {
+		c.String(&member.Name, MaxMemberNameBytes)
+		CodeMemberKeys(c, &member.OwnerKey, &member.PaymentKeys)
+		c.Uint32(&member.AccountCount)
+		c.Uint64(&member.Balance)
+		c.Uint64(&member.OtherBalance)
+	})
+	codec.SliceFunc(c, &g.Validators, MaxValidators, func(validator *GenesisValidator) {
+		c.String(&validator.Member, MaxMemberNameBytes)
+		c.Fixed(validator.Key[:])
+		c.Fixed(validator.ProofOfPossession[:])
+		c.Fixed(validator.TransportKey[:])
+		CodeAddresses(c, &validator.Addresses)
+		c.Uint64(&validator.Deposit)
+	})
+}
+
+// SlotDuration returns the length of a slot.
+func (g *Genesis) SlotDuration() time.Duration {
+	return time.Duration(g.SlotMilliseconds) * time.Millisecond
+}
+
+// SlotEnd returns the end of slot, which is the time of a block in that slot.
+func (g *Genesis) SlotEnd(slot uint64) time.Time {
+	// Saturation keeps an absurd slot from wrapping around into the past.
+	slotMilliseconds := max(1, uint64(g.SlotMilliseconds))
+	elapsed := min(slot, maxUnixMilliseconds/slotMilliseconds) * slotMilliseconds
+	return time.UnixMilli(min(g.Time.UnixMilli()+int64(elapsed), maxUnixMilliseconds)).UTC()
+}
+
+// LastEndedSlot returns the highest slot that has ended at now, or 0 before
+// genesis.
+func (g *Genesis) LastEndedSlot(now time.Time) uint64 {
+	return uint64(max(0, now.UnixMilli()-g.Time.UnixMilli())) / uint64(g.SlotMilliseconds)
+}
+
+// ValidatorSet builds the set of era 0. It panics if Validate rejects the
+// deposits.
+func (g *Genesis) ValidatorSet() *ValidatorSet {
+	validators := make([]Validator, len(g.Validators))
+	for index := range validators {
+		validators[index] = Validator{Index: NodeID(index), Key: g.Validators[index].Key, Stake: g.Validators[index].Deposit}
+	}
+	set, err := NewValidatorSet(0, validators)
+	if err != nil {
+		panic(fmt.Sprintf("genesis was not validated: %v", err))
+	}
+	return set
+}
+
+// RegisteredKeys returns the BLS keys of the founding validators.
+func (g *Genesis) RegisteredKeys() RegisteredKeys {
+	keys := make(RegisteredKeys, len(g.Validators))
+	for index := range keys {
+		keys[index] = g.Validators[index].Key
+	}
+	return keys
+}
+
+// Header returns the header at height 0.
+func (g *Genesis) Header() Header {
+	return Header{ParentHash: g.Hash(), NextSetHash: g.ValidatorSet().Hash(), KeysHash: g.RegisteredKeys().Hash()}
+}

@@ -1,0 +1,175 @@
+package types
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/bits"
+	"time"
+
+	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/crypto/ed25519"
+)
+
+const (
+	// MaxMembers bounds a network's members, the cooperative included.
+	MaxMembers = 4096
+	// MaxBlockBytesLimit bounds Genesis.MaxBlockBytes.
+	MaxBlockBytesLimit = 64 << 20
+	// MaxItemsPerBlock bounds Genesis.MaxBlockTransfers.
+	MaxItemsPerBlock = 1 << 21
+	// MaxGenesisAccounts bounds the accounts of all founding members together.
+	MaxGenesisAccounts = 1 << 28
+
+	// maxOpenedAccountsLimit keeps the accounts of MaxMembers members below 2^32.
+	maxOpenedAccountsLimit = 1 << 19
+	// maxUnixMilliseconds is the end of year 9999, the last time that RFC 3339 can express.
+	maxUnixMilliseconds = 253_402_300_799_999
+)
+
+func checkRange[T uint8 | uint32 | uint64 | int | int64](name string, value, minimum, maximum T) error {
+	if value < minimum || value > maximum {
+		return fmt.Errorf("%s is %d, expected %d to %d", name, value, minimum, maximum)
+	}
+	return nil
+}
+
+// Validate makes every check except VerifyPossession.
+func (g *Genesis) Validate() error {
+	if err := g.validateParameters(); err != nil {
+		return err
+	}
+	owners := keyOwners{}
+	memberDeposits, err := g.validateMembers(owners)
+	if err != nil {
+		return err
+	}
+	validatorKeys := map[bls.PublicKey]bool{}
+	for index := range g.Validators {
+		validator := &g.Validators[index]
+		deposited, isMember := memberDeposits[validator.Member]
+		switch {
+		case !isMember:
+			err = fmt.Errorf("member %.64q does not exist", validator.Member)
+		case validatorKeys[validator.Key]:
+			err = fmt.Errorf("key %v is used by another validator", validator.Key)
+		case validator.Deposit > g.MaxMemberDeposit-deposited:
+			err = fmt.Errorf("deposits of member %q exceed max_member_deposit_minor_units %d", validator.Member, g.MaxMemberDeposit)
+		default:
+			err = errors.Join(
+				checkRange("deposit_minor_units", validator.Deposit, g.MinDeposit, g.MaxDeposit),
+				ValidateAddresses(validator.Addresses),
+				owners.addKeys(fmt.Sprintf("validator %d", index), validator.TransportKey))
+		}
+		if err != nil {
+			return fmt.Errorf("validator %d: %w", index, err)
+		}
+		validatorKeys[validator.Key] = true
+		memberDeposits[validator.Member] += validator.Deposit
+	}
+	_, err = g.SumSupply()
+	return err
+}
+
+func (g *Genesis) validateParameters() error {
+	switch {
+	case g.Version != GenesisVersion:
+		return fmt.Errorf("version is %d, expected %d", g.Version, GenesisVersion)
+	case g.TransactionScheme != TransactionScheme || g.VoteScheme != VoteScheme:
+		return fmt.Errorf("signature schemes are %.32q and %.32q, expected %q and %q", g.TransactionScheme, g.VoteScheme, TransactionScheme, VoteScheme)
+	case g.Time.Nanosecond()%int(time.Millisecond) != 0:
+		return fmt.Errorf("time %v is not a whole number of milliseconds", g.Time)
+	}
+	return errors.Join(
+		checkRange("time in Unix milliseconds", g.Time.UnixMilli(), 0, maxUnixMilliseconds),
+		checkRange("slot_milliseconds", g.SlotMilliseconds, 10, 60_000),
+		checkRange("decimals", g.Decimals, 0, MaxDecimals),
+		checkRange("unbonding_blocks", g.UnbondingBlocks, 1, math.MaxUint32),
+		checkRange("max_block_bytes", g.MaxBlockBytes, 4096, MaxBlockBytesLimit),
+		checkRange("max_block_signatures", g.MaxBlockSignatures, 1, MaxItemsPerBlock),
+		checkRange("max_block_transfers", g.MaxBlockTransfers, 1, MaxItemsPerBlock),
+		checkRange("max_opened_accounts", g.MaxOpenedAccounts, 1, maxOpenedAccountsLimit),
+		checkRange("min_deposit_minor_units", g.MinDeposit, 1, g.MaxDeposit),
+		checkRange("max_member_deposit_minor_units", g.MaxMemberDeposit, g.MaxDeposit, math.MaxUint64),
+		checkRange("reward_interval_blocks", g.RewardIntervalBlocks, 1, math.MaxUint32),
+		checkRange("block_reward_minor_units", g.BlockReward, 0, math.MaxInt64/max(1, g.RewardIntervalBlocks)),
+		checkRange("member count", len(g.Members), 0, MaxMembers-1),
+		checkRange("validator count", len(g.Validators), 1, MaxValidators))
+}
+
+// validateMembers returns a map from each member's name to zero.
+func (g *Genesis) validateMembers(owners keyOwners) (map[string]uint64, error) {
+	if err := owners.addKeys(TreasuryMember, g.CooperativeKey); err != nil {
+		return nil, fmt.Errorf("cooperative_key: %w", err)
+	}
+	names := map[string]uint64{TreasuryMember: 0}
+	remainingAccounts := uint32(MaxGenesisAccounts)
+	for _, member := range g.Members {
+		if _, isUsed := names[member.Name]; isUsed || member.Name == DepositMember {
+			return nil, fmt.Errorf("member name %q is reserved or used twice", member.Name)
+		}
+		if err := errors.Join(
+			ValidateMemberName(member.Name),
+			checkRange("account_count", member.AccountCount, 1, remainingAccounts),
+			checkRange("payment key count", len(member.PaymentKeys), 0, MaxPaymentKeys),
+			owners.addKeys(member.Name, member.OwnerKey),
+			owners.addKeys(member.Name, member.PaymentKeys...),
+		); err != nil {
+			return nil, fmt.Errorf("member %.64q: %w", member.Name, err)
+		}
+		names[member.Name] = 0
+		remainingAccounts -= member.AccountCount
+	}
+	return names, nil
+}
+
+// keyOwners maps each Ed25519 key to the one member or validator that uses it.
+type keyOwners map[PublicKey]string
+
+func (o keyOwners) addKeys(owner string, keys ...PublicKey) error {
+	for _, key := range keys {
+		if previous, isUsed := o[key]; isUsed && previous == owner {
+			continue
+		} else if isUsed {
+			return fmt.Errorf("key %v is already used by %s", key, previous)
+		}
+		if err := ed25519.ValidateKey(key); err != nil {
+			return fmt.Errorf("key %v: %w", key, err)
+		}
+		o[key] = owner
+	}
+	return nil
+}
+
+// SumSupply returns the sum of all balances and deposits. Because it fits in 64
+// bits, no balance can ever overflow.
+func (g *Genesis) SumSupply() (uint64, error) {
+	supply, overflow := g.TreasuryBalance, uint64(0)
+	addProduct := func(amount uint64, count uint32) {
+		high, low := bits.Mul64(amount, uint64(count))
+		sum, carry := bits.Add64(supply, low, 0)
+		supply, overflow = sum, overflow|high|carry
+	}
+	for _, member := range g.Members {
+		addProduct(member.Balance, 1)
+		addProduct(member.OtherBalance, member.AccountCount-1)
+	}
+	for index := range g.Validators {
+		addProduct(g.Validators[index].Deposit, 1)
+	}
+	if overflow != 0 {
+		return 0, errors.New("the sum of all balances and deposits exceeds 2^64-1 minor units")
+	}
+	return supply, nil
+}
+
+// VerifyPossession checks every validator's proof of possession, at the cost of
+// one pairing check each.
+func (g *Genesis) VerifyPossession(scheme bls.Scheme) error {
+	for index := range g.Validators {
+		if validator := &g.Validators[index]; !scheme.VerifyPossession(validator.Key, validator.ProofOfPossession) {
+			return fmt.Errorf("validator %d of member %q has an invalid key or proof of possession", index, validator.Member)
+		}
+	}
+	return nil
+}

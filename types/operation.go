@@ -1,0 +1,188 @@
+package types
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"reflect"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/crypto/bls"
+)
+
+// Limits of an operation's fields.
+const (
+	MaxPaymentKeys  = 16
+	MaxAddresses    = 4
+	MaxAddressBytes = 260
+
+	maxOperationKindBytes = 32
+	// activationIDPrefix keeps a transport key from consuming its member's other IDs.
+	activationIDPrefix = "activate:"
+)
+
+// OperationKind names what an operation does.
+type OperationKind string
+
+// The kinds of operations, each with the Operation fields that it uses.
+const (
+	OperationAdmitMember       OperationKind = "admit_member"       // Name, OwnerKey, PaymentKeys, AccountCount
+	OperationSetKeys           OperationKind = "set_keys"           // OwnerKey, PaymentKeys
+	OperationOpenAccounts      OperationKind = "open_accounts"      // AccountCount
+	OperationRegisterValidator OperationKind = "register_validator" // ValidatorKey, ProofOfPossession, TransportKey, Addresses, FromNumber, Amount
+	OperationActivate          OperationKind = "activate"           // Node
+	OperationDeposit           OperationKind = "deposit"            // Node, FromNumber, Amount
+	OperationWithdraw          OperationKind = "withdraw"           // Node, Amount (0 for the whole deposit)
+	OperationUpdateAddresses   OperationKind = "update_addresses"   // Node, Addresses
+	OperationRegisterObserver  OperationKind = "register_observer"  // TransportKey, Addresses
+	OperationRemoveObserver    OperationKind = "remove_observer"    // Node
+)
+
+// Operation changes members, validators or observers. It has an ID, an outcome
+// and a receipt like a transfer. Fields that its kind does not use must be zero.
+type Operation struct {
+	ID   string        `json:"id"`
+	Kind OperationKind `json:"kind"`
+	// Name is the name of the member to admit.
+	Name        string      `json:"name,omitzero"`
+	OwnerKey    PublicKey   `json:"owner_key,omitzero"`
+	PaymentKeys []PublicKey `json:"payment_keys,omitempty"`
+	// AccountCount is the number of accounts to add.
+	AccountCount      uint32        `json:"account_count,omitzero"`
+	Node              NodeID        `json:"node,omitzero"`
+	ValidatorKey      bls.PublicKey `json:"validator_key,omitzero"`
+	ProofOfPossession bls.Signature `json:"proof_of_possession,omitzero"`
+	TransportKey      PublicKey     `json:"transport_key,omitzero"`
+	Addresses         []string      `json:"addresses,omitempty"`
+	// FromNumber is the number of the member's account that pays a deposit.
+	FromNumber uint32 `json:"from_number,omitzero"`
+	Amount     uint64 `json:"amount_minor_units,string,omitzero"`
+}
+
+// NewActivation returns the operation that a pending validator's node signs with
+// its transport key. A rejected activation needs another value of attempt, such
+// as the finalized height.
+func NewActivation(validator NodeID, attempt uint64) *Operation {
+	return &Operation{ID: fmt.Sprintf("%s%d:%d", activationIDPrefix, validator, attempt), Kind: OperationActivate, Node: validator}
+}
+
+// operationBody is the layout of an operation after its ID.
+type operationBody Operation
+
+func (o *operationBody) Code(c *codec.Coder) {
+	c.String((*string)(&o.Kind), maxOperationKindBytes)
+	switch o.Kind {
+	case OperationAdmitMember:
+		c.String(&o.Name, MaxMemberNameBytes)
+		CodeMemberKeys(c, &o.OwnerKey, &o.PaymentKeys)
+		c.Uint32(&o.AccountCount)
+	case OperationSetKeys:
+		CodeMemberKeys(c, &o.OwnerKey, &o.PaymentKeys)
+	case OperationOpenAccounts:
+		c.Uint32(&o.AccountCount)
+	case OperationRegisterValidator:
+		c.Fixed(o.ValidatorKey[:])
+		c.Fixed(o.ProofOfPossession[:])
+		c.Fixed(o.TransportKey[:])
+		CodeAddresses(c, &o.Addresses)
+		c.Uint32(&o.FromNumber)
+		c.Uint64(&o.Amount)
+	case OperationActivate, OperationRemoveObserver:
+		o.Node.Code(c)
+	case OperationDeposit:
+		o.Node.Code(c)
+		c.Uint32(&o.FromNumber)
+		c.Uint64(&o.Amount)
+	case OperationWithdraw:
+		o.Node.Code(c)
+		c.Uint64(&o.Amount)
+	case OperationUpdateAddresses:
+		o.Node.Code(c)
+		CodeAddresses(c, &o.Addresses)
+	case OperationRegisterObserver:
+		c.Fixed(o.TransportKey[:])
+		CodeAddresses(c, &o.Addresses)
+	default:
+		c.Fail(fmt.Errorf("operation kind %q is unknown", o.Kind))
+	}
+}
+
+// Validate makes the checks that need no ledger state.
+func (o *Operation) Validate() error {
+	if err := errors.Join(
+		ValidateID(o.ID),
+		ValidateAddresses(o.Addresses),
+		checkRange("payment key count", len(o.PaymentKeys), 0, MaxPaymentKeys),
+	); err != nil {
+		return err
+	}
+	decoded, err := decodeOperation(o.ID, codec.Encode((*operationBody)(o)))
+	if err != nil {
+		return err
+	}
+	// The encoding omits unused fields, so no signature or receipt would cover them.
+	if len(o.PaymentKeys) == 0 {
+		decoded.PaymentKeys = o.PaymentKeys
+	}
+	if len(o.Addresses) == 0 {
+		decoded.Addresses = o.Addresses
+	}
+	if !reflect.DeepEqual(decoded, o) {
+		return fmt.Errorf("operation %q sets a field that kind %s does not use", o.ID, o.Kind)
+	}
+	return nil
+}
+
+func decodeOperation(id string, body []byte) (*Operation, error) {
+	o := &Operation{ID: id}
+	if err := codec.Decode(body, (*operationBody)(o)); err != nil {
+		return nil, fmt.Errorf("operation %q: %w", id, err)
+	}
+	err := ValidateAddresses(o.Addresses)
+	switch {
+	case o.AccountCount == 0 && (o.Kind == OperationAdmitMember || o.Kind == OperationOpenAccounts):
+		err = errors.New("account count must be positive")
+	case o.Amount == 0 && (o.Kind == OperationRegisterValidator || o.Kind == OperationDeposit):
+		err = errZeroAmount
+	case o.Kind == OperationAdmitMember:
+		err = ValidateMemberName(o.Name)
+	case o.Kind == OperationActivate && !strings.HasPrefix(id, activationIDPrefix):
+		err = fmt.Errorf("the ID of an activation must start with %q", activationIDPrefix)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("operation %q: %w", id, err)
+	}
+	return o, nil
+}
+
+var hostPattern = regexp.MustCompile(`^[A-Za-z0-9._:%-]+$`)
+
+// ValidateAddresses checks a node's list of "host:port" addresses. A node with
+// an empty list can only dial out.
+func ValidateAddresses(addresses []string) error {
+	if err := checkRange("address count", len(addresses), 0, MaxAddresses); err != nil {
+		return err
+	}
+	for _, address := range addresses {
+		host, portDigits, splitErr := net.SplitHostPort(address)
+		port, portErr := strconv.ParseUint(portDigits, 10, 16)
+		if len(address) > MaxAddressBytes || splitErr != nil || portErr != nil || port == 0 || !hostPattern.MatchString(host) {
+			return fmt.Errorf("address %.64q is not host:port with a port from 1 to 65535 and at most %d bytes", address, MaxAddressBytes)
+		}
+	}
+	return nil
+}
+
+// CodeAddresses defines the binary layout of a node's addresses.
+func CodeAddresses(c *codec.Coder, addresses *[]string) {
+	codec.SliceFunc(c, addresses, MaxAddresses, func(address *string) { c.String(address, MaxAddressBytes) })
+}
+
+// CodeMemberKeys defines the binary layout of a member's keys.
+func CodeMemberKeys(c *codec.Coder, ownerKey *PublicKey, paymentKeys *[]PublicKey) {
+	c.Fixed(ownerKey[:])
+	codec.SliceFunc(c, paymentKeys, MaxPaymentKeys, func(key *PublicKey) { c.Fixed(key[:]) })
+}

@@ -1,0 +1,207 @@
+package types
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"time"
+
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/crypto/ed25519"
+)
+
+const (
+	// memberOffset is the offset of the member name's length in a transaction.
+	memberOffset = 1 + len(PublicKey{})
+	// transferTailBytes covers the recipient's account number, the amount and the memo's length.
+	transferTailBytes = 4 + 8 + 2
+)
+
+var errTruncatedTransaction = fmt.Errorf("transaction: %w", codec.ErrTruncated)
+
+// RawTransaction is a well-formed transaction, viewed without allocation. Its
+// slices and Key alias the parsed bytes, which must not change.
+type RawTransaction struct {
+	// Bytes is the whole encoding, signature included.
+	Bytes       []byte
+	Member      []byte
+	Key         *PublicKey
+	Expiry      time.Time
+	ItemCount   int
+	IsAtomic    bool
+	IsOperation bool
+}
+
+// ParseRawTransaction validates the syntax of the transaction at the start of
+// data, and returns it with the bytes after it. It does not verify the signature.
+func ParseRawTransaction(data []byte) (raw RawTransaction, rest []byte, err error) {
+	if rest, err = raw.parseEnvelope(data); err != nil {
+		return RawTransaction{}, nil, err
+	}
+	item := RawItem{IsOperation: raw.IsOperation}
+	for index := range raw.ItemCount {
+		if !item.parse(rest) {
+			return RawTransaction{}, nil, errTruncatedTransaction
+		}
+		if err := item.validate(); err != nil {
+			return RawTransaction{}, nil, fmt.Errorf("item %d: %w", index, err)
+		}
+		rest = rest[len(item.Bytes):]
+	}
+	if len(rest) < len(Signature{}) {
+		return RawTransaction{}, nil, errTruncatedTransaction
+	}
+	end := len(data) - len(rest) + len(Signature{})
+	raw.Bytes = data[:end:end]
+	return raw, data[end:], nil
+}
+
+// parseEnvelope reads the fields before the items and returns the bytes after them.
+func (r *RawTransaction) parseEnvelope(data []byte) ([]byte, error) {
+	if len(data) <= memberOffset {
+		return nil, errTruncatedTransaction
+	}
+	if err := checkRange("transaction format", data[0], formatTransfers, formatOperation); err != nil {
+		return nil, err
+	}
+	memberEnd := memberOffset + 1 + int(data[memberOffset])
+	if len(data) < memberEnd+8+2 {
+		return nil, errTruncatedTransaction
+	}
+	r.IsAtomic, r.IsOperation = data[0] == formatAtomicTransfers, data[0] == formatOperation
+	r.Key, r.Member = (*PublicKey)(data[1:]), data[memberOffset+1:memberEnd]
+	if err := ValidateMemberName(r.Member); err != nil {
+		return nil, err
+	}
+	expiry := int64(binary.BigEndian.Uint64(data[memberEnd:]))
+	if err := validateExpiry(expiry); err != nil {
+		return nil, err
+	}
+	r.Expiry, r.ItemCount = time.UnixMilli(expiry).UTC(), int(binary.BigEndian.Uint16(data[memberEnd+8:]))
+	maxItems := MaxTransfersPerTransaction
+	if r.IsOperation {
+		maxItems = 1
+	}
+	return data[memberEnd+8+2:], checkRange("item count", r.ItemCount, 1, maxItems)
+}
+
+// Body returns the signed bytes that follow BuildSigningPrefix.
+func (r *RawTransaction) Body() []byte { return r.Bytes[:len(r.Bytes)-len(Signature{})] }
+
+// Signature returns the signature, which aliases Bytes.
+func (r *RawTransaction) Signature() *Signature { return (*Signature)(r.Bytes[len(r.Body()):]) }
+
+// VerifySignature reports whether Key signed the transaction for the network.
+func (r *RawTransaction) VerifySignature(genesisHash Hash) bool {
+	return ed25519.Verify(*r.Key, append(BuildSigningPrefix(genesisHash), r.Body()...), *r.Signature())
+}
+
+// Items yields the transfers, or the operation, with their indexes in the
+// transaction.
+func (r *RawTransaction) Items() iter.Seq2[int, RawItem] {
+	return func(yield func(int, RawItem) bool) {
+		item := RawItem{Member: r.Member, IsOperation: r.IsOperation}
+		rest := r.Bytes[memberOffset+1+len(r.Member)+8+2:]
+		for index := 0; index < r.ItemCount && item.parse(rest) && yield(index, item); index++ {
+			rest = rest[len(item.Bytes):]
+		}
+	}
+}
+
+// RawItem is a transfer or an operation in a RawTransaction. Two items of one
+// member have the same content if IsOperation and Bytes are equal.
+type RawItem struct {
+	// Bytes is the item's whole encoding.
+	Bytes []byte
+	// Member is the name of the signing member.
+	Member      []byte
+	ID          []byte
+	IsOperation bool
+	// The remaining fields are zero for an operation.
+	FromNumber uint32
+	ToNumber   uint32
+	ToMember   []byte
+	Amount     uint64
+	Memo       []byte
+}
+
+// parse reads the item at the start of data, and reports whether it is complete.
+func (i *RawItem) parse(data []byte) bool {
+	if len(data) == 0 {
+		return false
+	}
+	idEnd := 1 + int(data[0])
+	// Both kinds of item end with a field that has a 16-bit length.
+	lastField := idEnd + 2
+	if !i.IsOperation {
+		if len(data) <= idEnd+4 {
+			return false
+		}
+		lastField = idEnd + 5 + int(data[idEnd+4]) + transferTailBytes
+	}
+	if len(data) < lastField {
+		return false
+	}
+	end := lastField + int(binary.BigEndian.Uint16(data[lastField-2:]))
+	if len(data) < end {
+		return false
+	}
+	i.Bytes, i.ID = data[:end], data[1:idEnd]
+	if !i.IsOperation {
+		tail := lastField - transferTailBytes
+		i.FromNumber, i.ToMember = binary.BigEndian.Uint32(data[idEnd:]), data[idEnd+5:tail]
+		i.ToNumber, i.Amount = binary.BigEndian.Uint32(data[tail:]), binary.BigEndian.Uint64(data[tail+4:])
+		i.Memo = data[lastField:end]
+	}
+	return true
+}
+
+func (i *RawItem) validate() error {
+	if err := ValidateID(i.ID); err != nil {
+		return err
+	}
+	if i.IsOperation {
+		_, err := i.decodeOperation()
+		return err
+	}
+	return validatePayment(i.ToMember, i.Amount, i.Memo)
+}
+
+func (i *RawItem) decodeOperation() (*Operation, error) {
+	return decodeOperation(string(i.ID), i.Bytes[1+len(i.ID)+2:])
+}
+
+// Transfer copies the fields of an item that is not an operation.
+func (i *RawItem) Transfer() Transfer {
+	return Transfer{
+		ID:     string(i.ID),
+		From:   Account{Member: string(i.Member), Number: i.FromNumber},
+		To:     Account{Member: string(i.ToMember), Number: i.ToNumber},
+		Amount: i.Amount,
+		Memo:   string(i.Memo),
+	}
+}
+
+// Operation decodes the item's operation. It returns nil for a transfer.
+func (i *RawItem) Operation() *Operation {
+	if !i.IsOperation {
+		return nil
+	}
+	// ParseRawTransaction has decoded these bytes without an error.
+	operation, _ := i.decodeOperation()
+	return operation
+}
+
+// Digest returns the digest of the item's member and ID.
+func (i *RawItem) Digest() IDDigest { return NewIDDigest(i.Member, i.ID) }
+
+// IDDigest identifies a member's ID in tables and indexes.
+type IDDigest [16]byte
+
+// NewIDDigest returns the digest of a member's ID.
+func NewIDDigest[M, I text](member M, id I) IDDigest {
+	var buffer [2 + MaxMemberNameBytes + MaxIDBytes]byte
+	digest := sha256.Sum256(appendShortText(appendShortText(buffer[:0], member), id))
+	return IDDigest(digest[:])
+}

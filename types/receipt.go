@@ -1,0 +1,151 @@
+package types
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"marlowe.example/marrow/internal/crypto/merkle"
+)
+
+// ReceiptType is the value of a receipt's "type" field.
+const ReceiptType = "receipt"
+
+// Receipt proves the outcome of a transfer or an operation to anyone who has the
+// genesis file.
+type Receipt struct {
+	Type   string `json:"type"`
+	Member string `json:"member"`
+	ID     string `json:"id"`
+	// From, To, Amount and Memo are set for a transfer, and Operation otherwise.
+	From      Account    `json:"from,omitzero"`
+	To        Account    `json:"to,omitzero"`
+	Amount    string     `json:"amount,omitzero"`
+	Memo      string     `json:"memo,omitzero"`
+	Operation *Operation `json:"operation,omitzero"`
+	Status    Status     `json:"status"`
+	Reason    string     `json:"reason,omitzero"`
+	Height    uint64     `json:"height"`
+	BlockTime time.Time  `json:"block_time"`
+	// Index is the item's index in the block's outcome tree, and Path the
+	// siblings from that leaf up to the root.
+	Index uint32 `json:"index"`
+	Path  []Hash `json:"path"`
+	// Finality is shared by a block's receipts, and Eras by an era's, so they may
+	// travel separately.
+	Finality *FinalityProof `json:"finality,omitzero"`
+	Eras     []EraProof     `json:"eras,omitempty"`
+}
+
+// HashOutcome returns the item's leaf in the outcome tree. It reads only Member,
+// IsOperation and Bytes.
+func (i *RawItem) HashOutcome(outcome Outcome) Hash {
+	const typicalLeafBytes = 256
+	format := byte(formatTransfers)
+	if i.IsOperation {
+		format = formatOperation
+	}
+	message := append(make([]byte, 0, typicalLeafBytes), format, byte(outcome))
+	return sha256.Sum256(append(appendShortText(message, i.Member), i.Bytes...))
+}
+
+// BuildOutcomeTree returns the tree whose root is a valid block's OutcomeRoot.
+func BuildOutcomeTree(block *Block) *merkle.Tree {
+	leaves := make([][32]byte, 0, len(block.Results.Outcomes))
+	for item := range block.Items() {
+		leaves = append(leaves, item.HashOutcome(item.Outcome))
+	}
+	return merkle.Build(leaves)
+}
+
+// NewReceipt returns the receipt, without Finality and Eras, of an item that is
+// not a duplicate. path is the Merkle path of item.Index in header's outcome tree.
+func NewReceipt(genesis *Genesis, header *Header, item *BlockItem, path [][32]byte) *Receipt {
+	receipt := &Receipt{
+		Type: ReceiptType, Status: item.Outcome.Status(), Reason: item.Outcome.Reason(),
+		Height: header.Height, BlockTime: genesis.SlotEnd(header.Slot), Index: uint32(item.Index), Path: make([]Hash, len(path)),
+	}
+	for level, sibling := range path {
+		receipt.Path[level] = sibling
+	}
+	if item.IsOperation {
+		receipt.Member, receipt.ID, receipt.Operation = string(item.Member), string(item.ID), item.Operation()
+		return receipt
+	}
+	transfer := item.Transfer()
+	receipt.Member, receipt.ID, receipt.From, receipt.To = transfer.From.Member, transfer.ID, transfer.From, transfer.To
+	receipt.Amount, receipt.Memo = FormatAmount(transfer.Amount, genesis.Decimals), transfer.Memo
+	return receipt
+}
+
+// CheckInclusion checks every field except Finality and Eras against header. The
+// receipt is valid if header is also final.
+func (r *Receipt) CheckInclusion(genesis *Genesis, header *Header) error {
+	if r.Type != ReceiptType {
+		return fmt.Errorf("type is %.32q, expected %q", r.Type, ReceiptType)
+	}
+	if blockTime := genesis.SlotEnd(header.Slot); r.Height != header.Height || !r.BlockTime.Equal(blockTime) {
+		return fmt.Errorf("receipt has height %d and block time %v, but its block has height %d and time %v", r.Height, r.BlockTime, header.Height, blockTime)
+	}
+	leaf, err := r.HashOutcome(genesis.Decimals)
+	if err != nil {
+		return err
+	}
+	const typicalDepth = 24
+	path := make([][32]byte, 0, typicalDepth)
+	for _, sibling := range r.Path {
+		path = append(path, sibling)
+	}
+	if !merkle.VerifyPath(header.OutcomeRoot, leaf, int(r.Index), int(header.OutcomeCount), path) {
+		return fmt.Errorf("receipt fields and path do not match the outcome root of block %d", header.Height)
+	}
+	return nil
+}
+
+// HashOutcome returns the outcome leaf that the receipt's fields describe. It
+// fails for fields that are malformed or that the leaf would not cover.
+func (r *Receipt) HashOutcome(decimals uint8) (Hash, error) {
+	outcome, err := OutcomeSettled, ValidateMemberName(r.Member)
+	if err == nil && r.Reason != "" {
+		outcome, err = ParseOutcome(r.Reason)
+	}
+	if err != nil {
+		return Hash{}, err
+	}
+	if outcome == OutcomeDuplicate || r.Status != outcome.Status() || r.Reason != outcome.Reason() {
+		return Hash{}, fmt.Errorf("status %.32q with reason %q is not an outcome that has a receipt", r.Status, r.Reason)
+	}
+	item := RawItem{Member: []byte(r.Member), IsOperation: r.Operation != nil}
+	if item.Bytes, err = r.encodeItem(decimals); err != nil {
+		return Hash{}, err
+	}
+	return item.HashOutcome(outcome), nil
+}
+
+func (r *Receipt) encodeItem(decimals uint8) ([]byte, error) {
+	if r.Operation == nil {
+		transfer, err := r.ParseTransfer(decimals)
+		return transfer.AppendItem(make([]byte, 0, 2*MaxIDBytes)), err
+	}
+	if r.Operation.ID != r.ID || r.From != (Account{}) || r.To != (Account{}) || r.Amount != "" || r.Memo != "" {
+		return nil, errors.New("the receipt of an operation must have the operation's ID and no transfer fields")
+	}
+	return r.Operation.AppendItem(nil), r.Operation.Validate()
+}
+
+// ParseTransfer returns the transfer that the receipt shows.
+func (r *Receipt) ParseTransfer(decimals uint8) (Transfer, error) {
+	amount, err := ParseAmount(r.Amount, decimals)
+	if err != nil {
+		return Transfer{}, err
+	}
+	if canonical := FormatAmount(amount, decimals); r.Amount != canonical {
+		return Transfer{}, fmt.Errorf("amount %.48q is not in the canonical form %q", r.Amount, canonical)
+	}
+	if r.From.Member != r.Member {
+		return Transfer{}, fmt.Errorf("account %v does not belong to member %.64q", r.From, r.Member)
+	}
+	transfer := Transfer{ID: r.ID, From: r.From, To: r.To, Amount: amount, Memo: r.Memo}
+	return transfer, transfer.Validate()
+}

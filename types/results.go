@@ -1,0 +1,157 @@
+package types
+
+import (
+	"fmt"
+	"slices"
+
+	"marlowe.example/marrow/internal/codec"
+)
+
+// Outcome is the result of executing one item.
+type Outcome uint8
+
+// The outcomes. All after OutcomeDuplicate are rejections, which consume the ID
+// and change nothing else. The values are part of the receipt format.
+const (
+	OutcomeSettled Outcome = iota
+	// OutcomeDuplicate marks an ID that already has an outcome. It has no receipt.
+	OutcomeDuplicate
+	OutcomeInsufficientFunds
+	OutcomeUnknownAccount
+	OutcomeAtomicFailure
+	OutcomeNameInUse
+	OutcomeInvalidKey
+	OutcomeKeyInUse
+	OutcomeUnknownNode
+	OutcomeWrongStatus
+	OutcomeDepositOutOfBounds
+	OutcomeStakeConcentration
+	OutcomeLastValidator
+	OutcomeLimitExceeded
+	OutcomeRateLimited
+)
+
+type outcomeText struct{ name, description string }
+
+var outcomeTexts = [...]outcomeText{
+	OutcomeSettled:            {"settled", "the item was applied"},
+	OutcomeDuplicate:          {"duplicate_id", "the ID already has an outcome"},
+	OutcomeInsufficientFunds:  {"insufficient_funds", "the amount exceeds the balance or the bonded deposit"},
+	OutcomeUnknownAccount:     {"unknown_account", "an account does not exist"},
+	OutcomeAtomicFailure:      {"atomic_failure", "another transfer of the all-or-nothing transaction did not settle"},
+	OutcomeNameInUse:          {"name_in_use", "the member name is reserved or already in use"},
+	OutcomeInvalidKey:         {"invalid_key", "a public key or its proof of possession is invalid"},
+	OutcomeKeyInUse:           {"key_in_use", "a key is registered to another member or node"},
+	OutcomeUnknownNode:        {"unknown_node", "the member has no such validator or observer"},
+	OutcomeWrongStatus:        {"wrong_status", "the validator's status does not allow the operation"},
+	OutcomeDepositOutOfBounds: {"deposit_out_of_bounds", "the deposit would be outside the bounds set in genesis"},
+	OutcomeStakeConcentration: {"stake_concentration", "the member's stake would rise above one third, or to two thirds, of the total"},
+	OutcomeLastValidator:      {"last_validator", "the withdrawal would empty the validator set"},
+	OutcomeLimitExceeded:      {"limit_exceeded", "a limit on members, accounts, nodes or withdrawals in progress would be exceeded"},
+	OutcomeRateLimited:        {"rate_limited", "the member has changed its stake too often in recent blocks"},
+}
+
+// ParseOutcome is the inverse of Outcome.String.
+func ParseOutcome(name string) (Outcome, error) {
+	index := slices.IndexFunc(outcomeTexts[:], func(candidate outcomeText) bool { return candidate.name == name })
+	if index < 0 {
+		return 0, fmt.Errorf("outcome %.32q is unknown", name)
+	}
+	return Outcome(index), nil
+}
+
+func (o Outcome) getText() outcomeText {
+	if int(o) >= len(outcomeTexts) {
+		return outcomeText{fmt.Sprintf("outcome_%d", uint8(o)), "the outcome code is unknown"}
+	}
+	return outcomeTexts[o]
+}
+
+// String returns the outcome's stable name, such as "insufficient_funds".
+func (o Outcome) String() string { return o.getText().name }
+
+// Description explains the outcome to a user.
+func (o Outcome) Description() string { return o.getText().description }
+
+// Status returns the final status of an item that is not a duplicate.
+func (o Outcome) Status() Status {
+	if o == OutcomeSettled {
+		return StatusSettled
+	}
+	return StatusRejected
+}
+
+// Reason returns the outcome's name, or "" for OutcomeSettled.
+func (o Outcome) Reason() string {
+	if o == OutcomeSettled {
+		return ""
+	}
+	return o.String()
+}
+
+// Status is what is known about a member's ID.
+type Status string
+
+// The statuses. Only settled and rejected items have receipts.
+const (
+	StatusUnknown  Status = "unknown"
+	StatusPending  Status = "pending"
+	StatusSettled  Status = "settled"
+	StatusRejected Status = "rejected"
+	StatusExpired  Status = "expired"
+)
+
+// Posting is the compact form of an entry that does not come from a transfer.
+type Posting struct {
+	Validator NodeID
+	// Account pays a deposit, or receives a penalty, a payout or a reward.
+	Account Account
+	Amount  uint64
+	// Reference is a penalty's index in Votes.Evidence, or the index of a
+	// deposit's operation among the block's items.
+	Reference uint32
+}
+
+// Code defines the binary layout.
+func (p *Posting) Code(c *codec.Coder) {
+	p.Validator.Code(c)
+	p.Account.Code(c)
+	c.Uint64(&p.Amount)
+	c.Uint32(&p.Reference)
+}
+
+// Results is what executing a block decided.
+type Results struct {
+	// Outcomes has one element per item, in block order.
+	Outcomes  []Outcome
+	Penalties []Posting
+	Deposits  []Posting
+	Payouts   []Posting
+	Rewards   []Posting
+}
+
+// Code defines the binary layout.
+func (r *Results) Code(c *codec.Coder) {
+	encoded := convertBytes[byte](r.Outcomes)
+	c.Bytes(&encoded, MaxItemsPerBlock)
+	if c.IsDecoding() {
+		r.Outcomes = convertBytes[Outcome](encoded)
+	}
+	for _, postings := range []*[]Posting{&r.Penalties, &r.Deposits, &r.Payouts, &r.Rewards} {
+		codec.Slice(c, postings, MaxValidators)
+	}
+}
+
+func convertBytes[To, From ~byte](input []From) []To {
+	if len(input) == 0 {
+		return nil
+	}
+	output := make([]To, len(input))
+	for index, value := range input {
+		output[index] = To(value)
+	}
+	return output
+}
+
+// Hash returns the header's ResultsHash.
+func (r *Results) Hash() Hash { return HashInDomain("results", r) }

@@ -1,0 +1,214 @@
+package types
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"marlowe.example/marrow/internal/codec"
+)
+
+// Limits of a transaction.
+const (
+	MaxTransfersPerTransaction = 1024
+	MaxIDBytes                 = 64
+	// MaxMemoCharacters counts Unicode code points.
+	MaxMemoCharacters = 140
+	// MaxTransactionLifetime bounds how far an expiry is ahead of the time of
+	// the block that includes the transaction.
+	MaxTransactionLifetime = 5 * time.Minute
+)
+
+// Values of a transaction's first byte.
+const (
+	formatTransfers       = 1
+	formatAtomicTransfers = 2
+	formatOperation       = 3
+)
+
+var errZeroAmount = errors.New("amount must be positive")
+
+// Transfer moves Amount minor units. From belongs to the signing member, which
+// chooses an ID that is unique among all its transfers and operations.
+type Transfer struct {
+	ID     string
+	From   Account
+	To     Account
+	Amount uint64
+	Memo   string
+}
+
+// Validate makes the checks that need no ledger state.
+func (t *Transfer) Validate() error {
+	return cmp.Or(ValidateID(t.ID), ValidateMemberName(t.From.Member), validatePayment(t.To.Member, t.Amount, t.Memo))
+}
+
+func validatePayment[T text](toMember T, amount uint64, memo T) error {
+	if amount == 0 {
+		return errZeroAmount
+	}
+	if err := ValidateMemberName(toMember); err != nil {
+		return err
+	}
+	return ValidateMemo(memo)
+}
+
+// ValidateID checks the ID of a transfer or an operation.
+func ValidateID[T text](id T) error {
+	if len(id) == 0 || len(id) > MaxIDBytes {
+		return fmt.Errorf("ID has %d bytes, expected 1 to %d", len(id), MaxIDBytes)
+	}
+	asciiBytes := 0
+	for asciiBytes < len(id) && id[asciiBytes]-' ' <= '~'-' ' {
+		asciiBytes++
+	}
+	if asciiBytes < len(id) && (!utf8.Valid([]byte(id)) || strings.ContainsFunc(string(id), unicode.IsControl)) {
+		return fmt.Errorf("ID %q is not UTF-8 text without control characters", string(id))
+	}
+	return nil
+}
+
+// ValidateMemo checks the memo of a transfer.
+func ValidateMemo[T text](memo T) error {
+	if !utf8.Valid([]byte(memo)) {
+		return errors.New("memo is not valid UTF-8")
+	}
+	if len(memo) > MaxMemoCharacters {
+		return checkRange("memo length in characters", utf8.RuneCount([]byte(memo)), 0, MaxMemoCharacters)
+	}
+	return nil
+}
+
+// Transaction is one signature over either transfers or one operation.
+type Transaction struct {
+	Member string
+	Key    PublicKey
+	// Expiry is the last block time at which the transaction is valid. It is
+	// signed in whole milliseconds.
+	Expiry time.Time
+	// IsAtomic makes the transfers settle all together or not at all.
+	IsAtomic  bool
+	Transfers []Transfer
+	Operation *Operation
+	Signature Signature
+}
+
+// BuildSigningPrefix returns the bytes that precede a transaction's body in the
+// signed message. They are not transmitted.
+func BuildSigningPrefix(genesisHash Hash) []byte {
+	prefix := EncodeInDomain("transaction", &genesisHash)
+	return prefix[:len(prefix):len(prefix)]
+}
+
+// Sign sets Key and Signature, and returns the encoded transaction.
+func (t *Transaction) Sign(genesisHash Hash, key *PrivateKey) ([]byte, error) {
+	t.Key = key.PublicKey()
+	encoded, err := t.Encode()
+	if err != nil {
+		return nil, err
+	}
+	body := encoded[:len(encoded)-len(t.Signature)]
+	t.Signature = key.Sign(append(BuildSigningPrefix(genesisHash), body...))
+	return append(body, t.Signature[:]...), nil
+}
+
+// Encode returns the transaction's bytes with its current Key and Signature.
+func (t *Transaction) Encode() ([]byte, error) {
+	if err := t.Validate(); err != nil {
+		return nil, err
+	}
+	format, itemCount := byte(formatTransfers), len(t.Transfers)
+	if t.Operation != nil {
+		format, itemCount = formatOperation, 1
+	} else if t.IsAtomic {
+		format = formatAtomicTransfers
+	}
+	const typicalEnvelopeBytes, typicalItemBytes = 128, 64
+	output := append(make([]byte, 0, typicalEnvelopeBytes+typicalItemBytes*itemCount), format)
+	output = appendShortText(append(output, t.Key[:]...), t.Member)
+	output = binary.BigEndian.AppendUint64(output, uint64(t.Expiry.UnixMilli()))
+	output = binary.BigEndian.AppendUint16(output, uint16(itemCount))
+	for index := range t.Transfers {
+		output = t.Transfers[index].AppendItem(output)
+	}
+	if t.Operation != nil {
+		output = t.Operation.AppendItem(output)
+	}
+	return append(output, t.Signature[:]...), nil
+}
+
+// Validate makes the checks that need no ledger state, clock or signature.
+func (t *Transaction) Validate() error {
+	if err := cmp.Or(ValidateMemberName(t.Member), validateExpiry(t.Expiry.UnixMilli())); err != nil {
+		return err
+	}
+	if t.Operation != nil {
+		if len(t.Transfers) > 0 || t.IsAtomic {
+			return errors.New("a transaction with an operation cannot have transfers or be atomic")
+		}
+		return t.Operation.Validate()
+	}
+	if err := checkRange("transfer count", len(t.Transfers), 1, MaxTransfersPerTransaction); err != nil {
+		return err
+	}
+	for index := range t.Transfers {
+		transfer := &t.Transfers[index]
+		if transfer.From.Member != t.Member {
+			return fmt.Errorf("transfer %d: account %v does not belong to the signing member %q", index, transfer.From, t.Member)
+		}
+		if err := transfer.Validate(); err != nil {
+			return fmt.Errorf("transfer %d: %w", index, err)
+		}
+	}
+	return nil
+}
+
+func validateExpiry(unixMilliseconds int64) error {
+	return checkRange("expiry in Unix milliseconds", unixMilliseconds, 0, maxUnixMilliseconds)
+}
+
+// AppendItem appends the encoding of a valid transfer, as in RawItem.Bytes.
+func (t *Transfer) AppendItem(output []byte) []byte {
+	output = binary.BigEndian.AppendUint32(appendShortText(output, t.ID), t.From.Number)
+	output = binary.BigEndian.AppendUint32(appendShortText(output, t.To.Member), t.To.Number)
+	return appendLongText(binary.BigEndian.AppendUint64(output, t.Amount), t.Memo)
+}
+
+// AppendItem appends the encoding of a valid operation, as in RawItem.Bytes.
+func (o *Operation) AppendItem(output []byte) []byte {
+	return appendLongText(appendShortText(output, o.ID), codec.Encode((*operationBody)(o)))
+}
+
+func appendShortText[T text](output []byte, value T) []byte {
+	return append(append(output, byte(len(value))), value...)
+}
+
+func appendLongText[T text](output []byte, value T) []byte {
+	return append(binary.BigEndian.AppendUint16(output, uint16(len(value))), value...)
+}
+
+// DecodeTransaction decodes exactly one transaction. It does not verify the
+// signature.
+func DecodeTransaction(data []byte) (*Transaction, error) {
+	raw, rest, err := ParseRawTransaction(data)
+	if err != nil {
+		return nil, err
+	}
+	if len(rest) > 0 {
+		return nil, fmt.Errorf("transaction has %d trailing bytes", len(rest))
+	}
+	transaction := &Transaction{Member: string(raw.Member), Key: *raw.Key, Expiry: raw.Expiry, IsAtomic: raw.IsAtomic, Signature: *raw.Signature()}
+	for _, item := range raw.Items() {
+		if item.IsOperation {
+			transaction.Operation = item.Operation()
+		} else {
+			transaction.Transfers = append(transaction.Transfers, item.Transfer())
+		}
+	}
+	return transaction, nil
+}
