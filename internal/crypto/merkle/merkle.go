@@ -72,9 +72,19 @@ func (t *Tree) Len() int {
 func (t *Tree) Leaf(index int) [32]byte { return t.levels[0][index] }
 
 // Root returns the root. The first call after Append computes O(log n) hashes.
-func (t *Tree) Root() [32]byte {
+func (t *Tree) Root() [32]byte { return t.Node(computeDepth(t.Len()), 0) }
+
+// Node returns the root of the subtree of the given height whose first leaf is index<<height.
+// It is zero if there is no such leaf. Above the root, each level pairs the root with zero.
+func (t *Tree) Node(height, index int) [32]byte {
 	t.computeEdge()
-	return t.getNode(computeDepth(t.Len()), 0)
+	switch {
+	case index > (t.Len()-1)>>height:
+		return [32]byte{}
+	case height >= len(t.edge):
+		return hashPair(t.Node(height-1, 0), [32]byte{})
+	}
+	return t.getNode(height, index)
 }
 
 // Path returns the siblings from the leaf at index up to the root. It panics if index is out of range.
@@ -91,10 +101,13 @@ func (t *Tree) Path(index int) [][32]byte {
 }
 
 func (t *Tree) getNode(height, index int) [32]byte {
-	if index < t.Len()>>height {
+	switch completeCount := t.Len() >> height; {
+	case index < completeCount:
 		return t.levels[height][index]
+	case index == completeCount:
+		return t.edge[height]
 	}
-	return t.edge[height]
+	return [32]byte{}
 }
 
 func (t *Tree) computeEdge() {
