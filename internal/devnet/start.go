@@ -1,0 +1,97 @@
+package devnet
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/process"
+)
+
+const (
+	// FindBasePort stays above the default ports and below Linux's ephemeral range.
+	firstSearchedPort   = 10_000
+	lastSearchedPort    = 32_767
+	maxPortSearches     = 100
+	minMemoryLimitBytes = 64 << 20
+)
+
+// StartNode starts "COMMAND... --home H" for the node at nodeIndex.
+func (n *Network) StartNode(nodeIndex int, command ...string) (*process.Process, error) {
+	directory, err := filepath.Abs(n.ResolvePath(n.Nodes[nodeIndex].Home))
+	if err != nil {
+		return nil, err
+	}
+	logPath := n.ResolvePath("logs", fmt.Sprintf("node%d.log", nodeIndex))
+	return process.Start(logPath, n.listRuntimeLimits(), slices.Concat(command, []string{"--home", directory})...)
+}
+
+// listRuntimeLimits divides the cores and half of the memory among the nodes,
+// unless the user has set the variables. The other half is for sockets and the page cache.
+func (n *Network) listRuntimeLimits() []string {
+	limits := map[string]uint64{"GOMAXPROCS": uint64(max(2, runtime.GOMAXPROCS(0)/len(n.Nodes)))}
+	if memoryBytes := process.ReadSystemMemoryBytes(); memoryBytes > 0 {
+		limits["GOMEMLIMIT"] = max(minMemoryLimitBytes, memoryBytes/2/uint64(len(n.Nodes)))
+	}
+	var environment []string
+	for name, value := range limits {
+		if os.Getenv(name) == "" {
+			environment = append(environment, fmt.Sprintf("%s=%d", name, value))
+		}
+	}
+	return environment
+}
+
+// CheckPorts reports a node that cannot listen on this machine.
+func (n *Network) CheckPorts() error {
+	for _, host := range n.Spec.Hosts {
+		if err := probeAddress(joinAddress(host, 0)); err != nil {
+			return fmt.Errorf("host %s is not this machine: use --init-only, copy each home to its host and run marrow node there: %w", host, err)
+		}
+	}
+	for nodeIndex, node := range n.Nodes {
+		config, err := home.ReadConfig(n.ResolvePath(node.Home))
+		if err != nil {
+			return err
+		}
+		for _, address := range []string{config.APIListen, config.PeerListen} {
+			if err := probeAddress(address); err != nil {
+				return fmt.Errorf("node %d: %w: stop the process that uses the port, or create a network with another --dir and --base-port", nodeIndex, err)
+			}
+		}
+	}
+	return nil
+}
+
+func probeAddress(address string) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}
+
+// ProbePorts reports the first busy loopback port of the portCount from basePort on.
+func ProbePorts(basePort, portCount int) (err error) {
+	for offset := 0; offset < portCount && err == nil; offset++ {
+		err = probeAddress(joinAddress("127.0.0.1", basePort+offset))
+	}
+	return err
+}
+
+// FindBasePort returns the first of portCount consecutive free loopback ports.
+// It is random, so that concurrent searches rarely select the same range.
+func FindBasePort(portCount int) (basePort int, err error) {
+	for range maxPortSearches {
+		basePort = firstSearchedPort + rand.IntN(lastSearchedPort-firstSearchedPort-portCount)
+		if err = ProbePorts(basePort, portCount); err == nil {
+			return basePort, nil
+		}
+	}
+	return 0, fmt.Errorf("found no %d consecutive free ports from %d to %d: %w", portCount, firstSearchedPort, lastSearchedPort, err)
+}

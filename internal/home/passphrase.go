@@ -1,0 +1,37 @@
+package home
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"golang.org/x/term"
+)
+
+// PassphraseFileVariable names the environment variable with the path of a passphrase file.
+const PassphraseFileVariable = "MARROW_PASSPHRASE_FILE"
+
+// ReadPassphrase returns the content of the file that MARROW_PASSPHRASE_FILE
+// names, without trailing line breaks, or else prompts on the terminal.
+func ReadPassphrase(prompt string) (string, error) {
+	var data []byte
+	var err error
+	if path := os.Getenv(PassphraseFileVariable); path != "" {
+		data, err = os.ReadFile(path)
+	} else if input := int(os.Stdin.Fd()); term.IsTerminal(input) {
+		fmt.Fprintf(os.Stderr, "%s: ", prompt)
+		data, err = term.ReadPassword(input)
+		fmt.Fprintln(os.Stderr)
+	} else {
+		err = fmt.Errorf("standard input is not a terminal and %s is not set", PassphraseFileVariable)
+	}
+	if err != nil {
+		return "", fmt.Errorf("read passphrase: %w", err)
+	}
+	passphrase := strings.TrimRight(string(data), "\r\n")
+	if passphrase == "" {
+		return "", errors.New("passphrase is empty")
+	}
+	return passphrase, nil
+}
