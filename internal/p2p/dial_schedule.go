@@ -1,0 +1,196 @@
+package p2p
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"marlowe.example/marrow/internal/crypto/ed25519"
+	"marlowe.example/marrow/internal/wire"
+)
+
+const (
+	// maxPacedDials limits concurrent dials. A dial counts for dialTick until its hello is answered,
+	// so that silent addresses do not delay the others, and for up to dialTimeout during TLS.
+	maxPacedDials = 32
+	dialTick      = 100 * time.Millisecond
+
+	// The backoff doubles for maxEagerAttempts attempts, up to 0.8 s ± 25%.
+	initialBackoff   = 100 * time.Millisecond
+	maxEagerAttempts = 3
+
+	// Further attempts are probes, which share one rate limit: their cost does not depend on the number
+	// of dead peers. A successful probe indicates a healed partition and lifts the limit for recoveryPeriod.
+	maxProbesPerSecond = 20
+	maxProbeBurst      = 4
+	recoveryPeriod     = 3 * time.Second
+
+	// minStableDuration is the lifetime from which a connection resets the backoff when it closes.
+	minStableDuration = 5 * time.Second
+	// selfRecheckInterval applies to an address of the local instance, which a failover can reassign.
+	selfRecheckInterval = 30 * time.Second
+)
+
+type endpoint struct {
+	key     ed25519.PublicKey
+	address string
+}
+
+// dialTarget is the dial state of one address. dialer.mutex guards all fields but endpoint.
+type dialTarget struct {
+	endpoint
+	// peer.Instance is the instance that answered the last dial, if isIdentified.
+	peer         wire.Peer
+	isIdentified bool
+	isDialing    bool
+	hasFailed    bool
+	hasWarned    bool
+	attemptCount int
+	nextDialAt   time.Time
+	pacedUntil   time.Time
+}
+
+// dialer dials every address whose instance is unknown or not connected.
+type dialer struct {
+	mesh                      *Mesh
+	wakeup                    chan struct{}
+	probeLimiter              *rate.Limiter
+	dialCount, handshakeCount atomic.Uint64
+
+	mutex         sync.Mutex
+	targets       []*dialTarget
+	recoveryUntil time.Time
+}
+
+func newDialer(m *Mesh) *dialer {
+	return &dialer{mesh: m, wakeup: make(chan struct{}, 1), probeLimiter: rate.NewLimiter(maxProbesPerSecond, maxProbeBurst)}
+}
+
+// setTargetsLocked keeps the state of the addresses that remain listed.
+func (d *dialer) setTargetsLocked(entries []Entry) {
+	existing := make(map[endpoint]*dialTarget, len(d.targets))
+	for _, target := range d.targets {
+		existing[target.endpoint] = target
+	}
+	d.targets = make([]*dialTarget, 0, len(entries))
+	for _, entry := range entries {
+		addresses, overridden := d.mesh.config.DialOverrides[entry.Node]
+		if !overridden {
+			addresses = entry.Addresses
+		}
+		for _, address := range addresses {
+			target := existing[endpoint{entry.Key, address}]
+			if target == nil {
+				target = &dialTarget{endpoint: endpoint{entry.Key, address}}
+			}
+			target.peer.Node = entry.Node
+			d.targets = append(d.targets, target)
+		}
+	}
+	notifyChannel(d.wakeup)
+}
+
+func (d *dialer) handleDisconnect(c *connection) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, target := range d.targets {
+		if target.peer == c.peer && time.Since(c.openedAt) >= minStableDuration {
+			target.attemptCount = 0
+		}
+	}
+	notifyChannel(d.wakeup)
+}
+
+func (d *dialer) scheduleDials() {
+	timer := time.NewTimer(selfRecheckInterval)
+	defer timer.Stop()
+	for d.mesh.ctx.Err() == nil {
+		timer.Reset(d.startDueDials(time.Now()))
+		select {
+		case <-d.mesh.ctx.Done():
+		case <-d.wakeup:
+		case <-timer.C:
+		}
+	}
+}
+
+// startDueDials starts the dials that the limits allow, and returns the delay until the next pass.
+func (d *dialer) startDueDials(now time.Time) time.Duration {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	availableCount := maxPacedDials
+	for _, target := range d.targets {
+		if target.isDialing && now.Before(target.pacedUntil) {
+			availableCount--
+		}
+	}
+	delay := selfRecheckInterval
+	var probes []*dialTarget
+	for _, target := range d.targets {
+		if availableCount <= 0 {
+			return dialTick
+		}
+		if target.isDialing || target.isIdentified && d.mesh.findConnection(target.peer) != nil {
+			continue
+		}
+		delay = min(delay, max(target.nextDialAt.Sub(now), dialTick))
+		switch {
+		case now.Before(target.nextDialAt):
+		case target.attemptCount < maxEagerAttempts || now.Before(d.recoveryUntil):
+			d.startDialLocked(target, now)
+			availableCount--
+		default:
+			probes = append(probes, target)
+		}
+	}
+	for len(probes) > 0 && d.probeLimiter.AllowN(now, 1) {
+		oldest := slices.MinFunc(probes, func(a, b *dialTarget) int { return a.nextDialAt.Compare(b.nextDialAt) })
+		d.startDialLocked(oldest, now)
+		probes = slices.DeleteFunc(probes, func(target *dialTarget) bool { return target == oldest })
+	}
+	return delay
+}
+
+func (d *dialer) startDialLocked(target *dialTarget, now time.Time) {
+	isProbe := target.attemptCount >= maxEagerAttempts
+	backoff := initialBackoff << target.attemptCount
+	target.attemptCount = min(target.attemptCount+1, maxEagerAttempts)
+	target.nextDialAt = now.Add(backoff*3/4 + rand.N(backoff/2))
+	target.isDialing, target.isIdentified, target.pacedUntil = true, false, now.Add(dialTick)
+	d.dialCount.Add(1)
+	d.mesh.goroutines.Go(func() { d.finishDial(target, isProbe, d.dialAddress(target, isProbe)) })
+}
+
+func (d *dialer) recordIdentity(target *dialTarget, remote identity) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	target.peer.Instance, target.isIdentified = remote.Instance, true
+	target.pacedUntil = time.Now().Add(dialTimeout)
+	if remote == d.mesh.identity {
+		target.nextDialAt = time.Now().Add(selfRecheckInterval)
+	}
+}
+
+func (d *dialer) finishDial(target *dialTarget, isProbe bool, err error) {
+	failed := err != nil && !errors.Is(err, errRedundant)
+	log := d.mesh.config.Logger.Debug
+	d.mutex.Lock()
+	if isProbe && target.hasFailed && !failed {
+		d.recoveryUntil = time.Now().Add(recoveryPeriod)
+	}
+	shouldLog := failed && !target.hasFailed
+	if errors.Is(err, errProtocol) && !target.hasWarned {
+		log, shouldLog, target.hasWarned = d.mesh.logWarning, true, true
+	}
+	target.isDialing, target.hasFailed, target.hasWarned = false, failed, failed && target.hasWarned
+	d.mutex.Unlock()
+	if shouldLog {
+		log("cannot connect to peer", "address", target.address, "error", err)
+	}
+	notifyChannel(d.wakeup)
+}

@@ -1,0 +1,82 @@
+package p2p
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"marlowe.example/marrow/internal/crypto/ed25519"
+	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
+)
+
+// A hello is: magic, format version (uint32), genesis hash, key, instance (uint64), refusal flag.
+// The magic and the version keep their offsets in every format version.
+const (
+	helloMagic       = "MRRW"
+	helloPrefixBytes = len(helloMagic) + 4
+	helloBodyBytes   = 32 + 32 + 8 + 1
+)
+
+// errProtocol marks the errors that are caused by a peer's input, not by the network.
+var errProtocol = errors.New("peer protocol error")
+
+// identity names one process.
+type identity struct {
+	Key      ed25519.PublicKey
+	Instance uint64
+}
+
+// isCoordinatorOf reports whether i, and not other, selects the connection between the two.
+func (i identity) isCoordinatorOf(other identity) bool {
+	return cmp.Or(bytes.Compare(i.Key[:], other.Key[:]), cmp.Compare(i.Instance, other.Instance)) < 0
+}
+
+// hello precedes TLS in each direction, so that a redundant or misconfigured dial costs no
+// public-key operation. The TLS handshake authenticates both hellos afterwards.
+type hello struct {
+	genesisHash types.Hash
+	sender      identity
+	// refused is set by an acceptor whose directory does not list the dialer's key.
+	refused bool
+}
+
+func (h hello) encode() []byte {
+	encoded := binary.BigEndian.AppendUint32([]byte(helloMagic), uint32(wire.FormatVersion))
+	encoded = append(append(encoded, h.genesisHash[:]...), h.sender.Key[:]...)
+	encoded = binary.BigEndian.AppendUint64(encoded, h.sender.Instance)
+	if h.refused {
+		return append(encoded, 1)
+	}
+	return append(encoded, 0)
+}
+
+// readHello reads a hello and checks that it has the local format version and genesisHash.
+func readHello(reader io.Reader, genesisHash types.Hash) (hello, error) {
+	var prefix [helloPrefixBytes]byte
+	if _, err := io.ReadFull(reader, prefix[:]); err != nil {
+		return hello{}, fmt.Errorf("read hello: %w", err)
+	}
+	if magic := prefix[:len(helloMagic)]; string(magic) != helloMagic {
+		return hello{}, fmt.Errorf("%w: hello starts with %q, expected %q", errProtocol, magic, helloMagic)
+	}
+	if version := binary.BigEndian.Uint32(prefix[len(helloMagic):]); version != uint32(wire.FormatVersion) {
+		return hello{}, fmt.Errorf("%w: format version is %d, expected %d", errProtocol, version, wire.FormatVersion)
+	}
+	var body [helloBodyBytes]byte
+	if _, err := io.ReadFull(reader, body[:]); err != nil {
+		return hello{}, fmt.Errorf("%w: truncated hello: %w", errProtocol, err)
+	}
+	if actual := types.Hash(body[:32]); actual != genesisHash {
+		return hello{}, fmt.Errorf("%w: genesis hash is %x, expected %x", errProtocol, actual[:], genesisHash[:])
+	}
+	refusalFlag := body[helloBodyBytes-1]
+	if refusalFlag > 1 {
+		return hello{}, fmt.Errorf("%w: refusal flag is %d, expected 0 or 1", errProtocol, refusalFlag)
+	}
+	sender := identity{ed25519.PublicKey(body[32:64]), binary.BigEndian.Uint64(body[64:])}
+	return hello{genesisHash, sender, refusalFlag == 1}, nil
+}

@@ -1,0 +1,21 @@
+package p2p
+
+import "time"
+
+// limits holds the limits that tests reduce. The others are constants next to their use.
+type limits struct {
+	// livenessTick is the unit of the heartbeat interval and of the silence timeout.
+	livenessTick time.Duration
+	// handshakeTimeout is long, so that an overloaded host does not discard half-finished handshakes.
+	handshakeTimeout     time.Duration
+	maxInboundHandshakes int
+	// reassemblyBytes must exceed the largest wire.Kind.MaxBytes.
+	reassemblyBytes int
+}
+
+var defaultLimits = limits{
+	livenessTick:         time.Second,
+	handshakeTimeout:     15 * time.Second,
+	maxInboundHandshakes: 1024,
+	reassemblyBytes:      256 << 20,
+}

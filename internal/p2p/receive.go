@@ -1,0 +1,128 @@
+package p2p
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"marlowe.example/marrow/internal/wire"
+)
+
+// The limits apply per peer and priority, so an unreleased bulk message does not delay a vote.
+const (
+	maxUnreleasedMessages = 128
+	maxUnreleasedBytes    = 2 << 20
+)
+
+// receiveLane is the receive state of one priority.
+type receiveLane struct {
+	unreleasedMessages, unreleasedBytes atomic.Int64
+	// chunks is the incomplete message, if any, and expected is the header that must continue it.
+	chunks   [][]byte
+	expected frameHeader
+}
+
+type inbox struct {
+	lanes    [wire.PriorityCount]receiveLane
+	released chan struct{}
+	header   [frameHeaderBytes]byte
+}
+
+// readFrames delivers messages until an error occurs or the connection closes.
+func (c *connection) readFrames(reader io.Reader) (err error) {
+	for err == nil && !c.closed.Load() {
+		err = c.readFrame(reader)
+	}
+	for priority := range c.inbox.lanes {
+		c.inbox.lanes[priority].chunks = nil
+	}
+	c.mesh.reassembly.removeConnection(c)
+	return err
+}
+
+func (c *connection) readFrame(reader io.Reader) error {
+	if err := c.readBytes(reader, c.inbox.header[:]); errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: truncated frame header", errProtocol)
+	} else if err != nil {
+		return err
+	}
+	header, err := decodeFrameHeader(c.inbox.header)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errProtocol, err)
+	}
+	if header.frameType == frameHeartbeat {
+		return nil
+	}
+	return c.readChunk(reader, header)
+}
+
+func (c *connection) readChunk(reader io.Reader, header frameHeader) error {
+	lane := &c.inbox.lanes[header.kind.Priority()]
+	if (lane.chunks != nil || header.frameType == frameContinuation) && header != lane.expected {
+		return fmt.Errorf("%w: frame %+v is out of sequence", errProtocol, header)
+	}
+	for lane.unreleasedMessages.Load() >= maxUnreleasedMessages || lane.unreleasedBytes.Load() >= maxUnreleasedBytes {
+		select {
+		case <-c.inbox.released:
+		case <-c.ctx.Done():
+			return context.Cause(c.ctx)
+		}
+	}
+	chunk := make([]byte, min(header.remainingBytes, maxChunkBytes))
+	if err := c.readBytes(reader, chunk); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: truncated message of kind %v", errProtocol, header.kind)
+	} else if err != nil {
+		return err
+	}
+	if header.frameType == frameStart && header.remainingBytes == len(chunk) {
+		c.deliverMessage(lane, header.kind, chunk)
+		return nil
+	}
+	return c.appendChunk(lane, header, chunk)
+}
+
+func (c *connection) appendChunk(lane *receiveLane, header frameHeader, chunk []byte) error {
+	c.mesh.reassembly.addChunk(c, len(chunk))
+	lane.chunks = append(lane.chunks, chunk)
+	if header.remainingBytes > len(chunk) {
+		lane.expected = frameHeader{frameContinuation, header.kind, header.remainingBytes - len(chunk)}
+		return nil
+	}
+	if err := c.mesh.reassembly.completeMessage(c, (len(lane.chunks)-1)*maxChunkBytes+len(chunk)); err != nil {
+		return err
+	}
+	payload := bytes.Join(lane.chunks, nil)
+	lane.chunks, lane.expected = nil, frameHeader{}
+	c.deliverMessage(lane, header.kind, payload)
+	return nil
+}
+
+func (c *connection) readBytes(reader io.Reader, destination []byte) error {
+	c.liveness.isReading.Store(true)
+	_, err := io.ReadFull(reader, destination)
+	c.liveness.isReading.Store(false)
+	c.liveness.silentTicks.Store(0)
+	return err
+}
+
+func (c *connection) deliverMessage(lane *receiveLane, kind wire.Kind, payload []byte) {
+	sizeBytes := len(payload)
+	c.mesh.counters[kind].in.countMessage(sizeBytes)
+	lane.unreleasedMessages.Add(1)
+	lane.unreleasedBytes.Add(int64(sizeBytes))
+	var released atomic.Bool
+	c.mesh.config.Handler.HandleMessage(c.peer, kind, payload, func() {
+		if released.Swap(true) {
+			return
+		}
+		if sizeBytes > maxChunkBytes {
+			c.mesh.reassembly.releaseMessage(sizeBytes)
+		}
+		lane.unreleasedMessages.Add(-1)
+		lane.unreleasedBytes.Add(-int64(sizeBytes))
+		notifyChannel(c.inbox.released)
+	})
+}

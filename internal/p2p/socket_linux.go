@@ -1,0 +1,54 @@
+package p2p
+
+import (
+	"errors"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// tcpRTOMaxOption is TCP_RTO_MAX_MS, available since Linux 6.15. Its minimum value is 1000.
+	tcpRTOMaxOption         = 44
+	maxRetransmissionMillis = 1000
+
+	// With a capped retransmission interval, a connection resumes within 1 s after a partition.
+	cappedUserTimeoutMillis = 20_000
+	// Otherwise the interval doubles (0.2, 0.4, 0.8, 1.6, 3.2 s), and a redial is soon faster.
+	uncappedUserTimeoutMillis = 4000
+)
+
+func setSocketOptions(descriptor int) error {
+	userTimeoutMillis := cappedUserTimeoutMillis
+	if unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, tcpRTOMaxOption, maxRetransmissionMillis) != nil {
+		userTimeoutMillis = uncappedUserTimeoutMillis
+	}
+	err := errors.Join(
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMillis),
+		// About one unsent frame can precede a message of a higher priority in the kernel.
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, socketBufferBytes),
+	)
+	// Multipath TCP sockets and user-space kernels lack some options. The silence timeout still applies.
+	if errors.Is(err, unix.ENOPROTOOPT) || errors.Is(err, unix.EOPNOTSUPP) {
+		return nil
+	}
+	return err
+}
+
+func readNonblocking(descriptor uintptr, data []byte) (int, error) {
+	return transferBytes(unix.SYS_READ, descriptor, data)
+}
+
+func writeNonblocking(descriptor uintptr, data []byte) (int, error) {
+	return transferBytes(unix.SYS_WRITE, descriptor, data)
+}
+
+// transferBytes bypasses the scheduler's system call hooks. They reassign the processor
+// during a slow call, which with GOMAXPROCS=1 suspends a broadcast in progress.
+func transferBytes(trap, descriptor uintptr, data []byte) (int, error) {
+	byteCount, _, errno := unix.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(byteCount), nil
+}
