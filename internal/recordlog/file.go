@@ -7,31 +7,57 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// TemporarySuffix ends the name of a file that Replace has not finished.
+// TemporarySuffix ends the name of a Replacement that is not committed.
 const TemporarySuffix = ".tmp"
+
+// Replacement is a temporary Log that Commit renames to its final path. Exactly
+// one of Commit and Abort must be called.
+type Replacement struct {
+	*Log
+	fs vfs.FS
+}
+
+// CreateReplacement creates an empty Log at path plus TemporarySuffix.
+func CreateReplacement(fs vfs.FS, path string, format Format) (*Replacement, error) {
+	file, err := fs.Create(path+TemporarySuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	log, err := newLog(file, path+TemporarySuffix, format, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &Replacement{Log: log, fs: fs}, nil
+}
+
+// Commit closes the Log, and atomically and durably renames it to path.
+func (r *Replacement) Commit(path string) error {
+	if err := r.Sync(); err != nil {
+		return errors.Join(err, r.Abort())
+	}
+	if err := r.Close(); err != nil {
+		return err
+	}
+	if err := r.fs.Rename(r.path, path); err != nil {
+		return err
+	}
+	return SyncDirectory(r.fs, r.fs.PathDir(path))
+}
+
+// Abort closes and removes the Log.
+func (r *Replacement) Abort() error { return errors.Join(r.Close(), r.fs.Remove(r.path)) }
 
 // Replace atomically and durably replaces the file at path with the records that
 // write appends.
 func Replace(fs vfs.FS, path string, format Format, write func(*Log) error) error {
-	temporaryPath := path + TemporarySuffix
-	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	replacement, err := CreateReplacement(fs, path, format)
 	if err != nil {
 		return err
 	}
-	log, err := newLog(file, temporaryPath, format)
-	if err == nil {
-		err = write(log)
+	if err := write(replacement.Log); err != nil {
+		return errors.Join(err, replacement.Abort())
 	}
-	if err == nil {
-		err = log.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, fs.Remove(temporaryPath))
-	}
-	if err := fs.Rename(temporaryPath, path); err != nil {
-		return err
-	}
-	return SyncDirectory(fs, fs.PathDir(path))
+	return replacement.Commit(path)
 }
 
 // WriteFile atomically and durably replaces the file at path with one record.
@@ -45,23 +71,16 @@ func WriteFile(fs vfs.FS, path string, format Format, payload []byte) error {
 // ReadFile returns the payload that WriteFile stored. Its error matches
 // os.ErrNotExist for a missing file, and ErrDamaged for a damaged one.
 func ReadFile(fs vfs.FS, path string, format Format) ([]byte, error) {
-	file, err := fs.Open(path)
+	log, err := OpenReadOnly(fs, path, format)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	_, record, err := readRecordAt(file, FirstOffset, uint64(info.Size()))
-	if formatErr := CheckFormat(file, format); formatErr != nil {
-		err = formatErr
-	}
+	defer log.Close()
+	payload, err := log.ReadAt(FirstOffset)
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
-	return record[FrameBytes:], nil
+	return payload, nil
 }
 
 // SyncDirectory makes the directory's entries durable.

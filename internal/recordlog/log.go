@@ -16,6 +16,8 @@ const (
 	pageBytes      = 4096
 )
 
+var errReadOnly = errors.New("file is open read-only")
+
 // Log is an open record file. Read may run concurrently with any method but
 // Close; the other methods need external synchronization. After a failed write
 // or fsync, every later Append and Sync returns that error.
@@ -38,36 +40,56 @@ func Open(fs vfs.FS, path string, format Format, visit func(Location, []byte) er
 	if err != nil {
 		return nil, err
 	}
-	log, err := newLog(file, path, format)
-	if err == nil && visit != nil {
+	log, err := newLog(file, path, format, nil)
+	if err != nil {
+		return nil, err
+	}
+	if visit != nil {
 		err = log.Scan(FirstOffset, visit)
 	}
 	if err == nil && log.size == FirstOffset {
 		err = SyncDirectory(fs, fs.PathDir(path))
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), file.Close())
+		return nil, log.abortOpen(err)
 	}
 	return log, nil
 }
 
-func newLog(file vfs.File, path string, format Format) (*Log, error) {
-	info, err := file.Stat()
+// OpenReadOnly opens an existing file and never modifies it.
+func OpenReadOnly(fs vfs.FS, path string, format Format) (*Log, error) {
+	file, err := fs.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	// The file counts as dirty, because a killed process leaves unsynced pages.
-	log := &Log{file: file, path: path, size: max(uint64(info.Size()), FirstOffset), isDirty: true}
-	log.writebackOffset = log.size
-	if log.marker, err = readFormat(file, format); errors.Is(err, ErrDamaged) {
-		err = log.writeFormat(format)
-	}
-	return log, err
+	return newLog(file, path, format, errReadOnly)
 }
 
-// writeFormat writes a missing or damaged format record. It keeps the marker of
-// an intact first record.
-func (l *Log) writeFormat(format Format) error {
+// newLog takes ownership of file. All writes return writeErr unless it is nil.
+func newLog(file vfs.File, path string, format Format, writeErr error) (*Log, error) {
+	// The file counts as dirty, because a killed process leaves unsynced pages.
+	log := &Log{file: file, path: path, isDirty: true, err: writeErr}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, log.abortOpen(err)
+	}
+	log.SetAppendOffset(max(uint64(info.Size()), FirstOffset))
+	if log.marker, err = readFormat(file, format); errors.Is(err, ErrDamaged) {
+		err = log.restoreFormat(format)
+	}
+	if err != nil {
+		return nil, log.abortOpen(err)
+	}
+	return log, nil
+}
+
+func (l *Log) abortOpen(err error) error {
+	return errors.Join(fmt.Errorf("open %s: %w", l.path, err), l.Close())
+}
+
+// restoreFormat replaces a missing or damaged format record. It keeps the marker
+// of an intact first record.
+func (l *Log) restoreFormat(format Format) error {
 	switch _, record, err := readRecordAt(l.file, FirstOffset, l.size); {
 	case err == nil:
 		l.marker = marker(record)
@@ -76,10 +98,17 @@ func (l *Log) writeFormat(format Format) error {
 	default:
 		return err
 	}
+	if errors.Is(l.err, errReadOnly) {
+		return nil
+	}
 	record, _ := encodeRecord(nil, l.marker, 0, format.encode())
 	_, err := l.file.WriteAt(record, 0)
 	return err
 }
+
+// SetAppendOffset makes the next Append write at offset, which is at least
+// FirstOffset. The records that it overlaps become damaged ranges.
+func (l *Log) SetAppendOffset(offset uint64) { l.size, l.writebackOffset = offset, offset }
 
 // Size returns the offset of the next record.
 func (l *Log) Size() uint64 { return l.size }
@@ -134,6 +163,15 @@ func (l *Log) recordError(operation string, err error) error {
 
 // Read returns the payload at location, or ErrDamaged, or an I/O error.
 func (l *Log) Read(location Location) ([]byte, error) { return Read(l.file, location) }
+
+// ReadAt is like Read for the record that starts at offset.
+func (l *Log) ReadAt(offset uint64) ([]byte, error) {
+	location, err := locateRecord(l.file, offset, l.size)
+	if err != nil {
+		return nil, err
+	}
+	return l.Read(location)
+}
 
 // Close closes the file without a Sync.
 func (l *Log) Close() error {

@@ -134,9 +134,9 @@ func Read(file io.ReaderAt, location Location) ([]byte, error) {
 	return record[FrameBytes:], nil
 }
 
-// Locate returns the unverified location of the record that starts at offset. It
+// locateRecord returns the unverified location of the record that starts at offset. It
 // returns ErrDamaged unless the record ends at or before endOffset.
-func Locate(file io.ReaderAt, offset, endOffset uint64) (Location, error) {
+func locateRecord(file io.ReaderAt, offset, endOffset uint64) (Location, error) {
 	var frame [FrameBytes]byte
 	if err := readFull(file, frame[:], offset); err != nil {
 		return Location{}, err

@@ -15,9 +15,9 @@ const markerSearchBytes = 64 << 10
 func (l *Log) Scan(offset uint64, visit func(Location, []byte) error) error {
 	for offset = max(offset, FirstOffset); offset < l.size; {
 		location, record, err := readRecordAt(l.file, offset, l.size)
-		if err == nil {
+		if err == nil && marker(record) == l.marker {
 			offset, err = location.End(), visit(location, record[FrameBytes:])
-		} else if errors.Is(err, ErrDamaged) {
+		} else if err == nil || errors.Is(err, ErrDamaged) {
 			offset, err = l.findMarker(offset + 1)
 		}
 		if err != nil {
@@ -44,7 +44,7 @@ func (l *Log) findMarker(offset uint64) (uint64, error) {
 }
 
 func readRecordAt(file io.ReaderAt, offset, endOffset uint64) (Location, []byte, error) {
-	location, err := Locate(file, offset, endOffset)
+	location, err := locateRecord(file, offset, endOffset)
 	if err != nil {
 		return Location{}, nil, err
 	}
@@ -62,11 +62,4 @@ func readFormat(file io.ReaderAt, format Format) (marker, error) {
 		return marker{}, fmt.Errorf("format record has length %d: %w", location.Length, ErrDamaged)
 	}
 	return marker(record), format.check(record[FrameBytes:])
-}
-
-// CheckFormat returns nil if file has format, and ErrDamaged if its format
-// record is not intact.
-func CheckFormat(file io.ReaderAt, format Format) error {
-	_, err := readFormat(file, format)
-	return err
 }

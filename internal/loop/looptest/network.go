@@ -1,0 +1,111 @@
+// Package looptest is a deterministic in-memory network of event loops with a
+// virtual clock, for tests of components that take a loop.Context. All callbacks
+// and lane jobs run on the goroutine that calls RunFor or RunUntil.
+package looptest
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"time"
+
+	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/loop"
+	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
+)
+
+// Message is one message in transit.
+type Message struct {
+	From, To wire.Peer
+	Kind     wire.Kind
+	// Payload is shared with the sender: replace it instead of modifying it.
+	Payload []byte
+	Delay   time.Duration
+}
+
+type event struct {
+	deadline time.Duration
+	node     *Node
+	callback func()
+}
+
+// Network is a full mesh of nodes.
+type Network struct {
+	// Latency is the one-way delay of a message.
+	Latency time.Duration
+	// JobDuration is the time that one job occupies its lane.
+	JobDuration time.Duration
+	// Filter, unless nil, is called for each sent message and may modify it. The
+	// message is dropped if Filter returns false.
+	Filter func(*Message) bool
+
+	genesis *types.Genesis
+	scheme  bls.Scheme
+	random  *rand.Rand
+	elapsed time.Duration
+	nodes   []*Node
+	// events is sorted by deadline, then by insertion order.
+	events []event
+}
+
+// NewNetwork returns an empty network whose clock starts at the genesis time.
+func NewNetwork(seed uint64, genesis *types.Genesis, scheme bls.Scheme) *Network {
+	return &Network{
+		Latency: time.Millisecond, JobDuration: 100 * time.Microsecond,
+		genesis: genesis, scheme: scheme, random: rand.New(rand.NewPCG(seed, 0)),
+	}
+}
+
+// AddNode starts a process of node id that is connected to all other nodes.
+func (n *Network) AddNode(id types.NodeID) *Node {
+	node := &Node{Peer: wire.Peer{Node: id, Instance: n.random.Uint64()}, network: n}
+	node.Context = &loop.Context{
+		Env: node, Genesis: n.genesis, GenesisHash: n.genesis.Hash(), Slot: n.genesis.SlotDuration(),
+		Scheme: n.scheme, Logger: slog.New(slog.DiscardHandler),
+	}
+	n.nodes = append(n.nodes, node)
+	return node
+}
+
+// Elapsed returns the virtual time since NewNetwork.
+func (n *Network) Elapsed() time.Duration { return n.elapsed }
+
+// RunFor runs all events of the next duration.
+func (n *Network) RunFor(duration time.Duration) {
+	n.RunUntil(duration, func() bool { return false })
+}
+
+// RunUntil runs events until condition holds or timeout has elapsed, and reports
+// whether condition holds.
+func (n *Network) RunUntil(timeout time.Duration, condition func() bool) bool {
+	deadline := n.elapsed + timeout
+	for !condition() {
+		if len(n.events) == 0 || n.events[0].deadline > deadline {
+			n.elapsed = deadline
+			return condition()
+		}
+		next := n.events[0]
+		n.events[0], n.events, n.elapsed = event{}, n.events[1:], next.deadline
+		if !next.node.isStopped {
+			next.callback()
+		}
+	}
+	return true
+}
+
+func (n *Network) scheduleEvent(node *Node, delay time.Duration, callback func()) {
+	deadline := n.elapsed + max(delay, 0)
+	index := sort.Search(len(n.events), func(index int) bool { return n.events[index].deadline > deadline })
+	n.events = slices.Insert(n.events, index, event{deadline: deadline, node: node, callback: callback})
+}
+
+func (n *Network) findNode(peer wire.Peer) *Node {
+	for _, node := range n.nodes {
+		if node.Peer == peer {
+			return node
+		}
+	}
+	return nil
+}
