@@ -1,0 +1,137 @@
+// Package client is the Go client of Marrow's HTTP API, and defines the API's
+// request and response types. A Client fails over between nodes, retries until
+// its context ends, and reports a transfer as settled or rejected only after
+// verifying its proof against the genesis file.
+package client
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"marlowe.example/marrow/types"
+	"marlowe.example/marrow/verify"
+)
+
+const (
+	defaultAttemptTimeout = 15 * time.Second
+	dialTimeout           = 3 * time.Second
+	idleConnectionTimeout = 30 * time.Second
+	// maxIdleConnectionsPerNode is high because all requests that wait for one
+	// block end together, and each has its own connection under HTTP/1.1.
+	maxIdleConnectionsPerNode = 8192
+	connectionBufferBytes     = 16 << 10
+)
+
+// ErrNoGenesis reports a call that needs verification on a client without Config.Genesis.
+var ErrNoGenesis = errors.New("a genesis is required to verify outcomes")
+
+// Config configures a Client. Only URLs is required.
+type Config struct {
+	// URLs are the nodes' base URLs, in order of preference.
+	URLs []string
+	// Genesis is the root of trust. Submissions and outcome lookups need it.
+	Genesis *types.Genesis
+	// Verifier replaces the default verifier of Genesis: to start from a
+	// checkpoint, or to share verified proofs between clients.
+	Verifier *verify.Verifier
+	// Token is the bearer token.
+	Token string
+	// RootCAs replaces the system's certificate authorities.
+	RootCAs *x509.CertPool
+	// AttemptTimeout bounds one request to one node, besides its wait for
+	// finality, and the silence of a stream. The default is 15 s.
+	AttemptTimeout time.Duration
+	// MaxAttempts bounds the consecutive failed requests of a call. With 0, only the context does.
+	MaxAttempts int
+	// OnRetry is called, possibly concurrently, after each failed request that may be retried.
+	OnRetry func(url string, err error)
+	// Transport replaces the default transport, and RootCAs with it.
+	Transport http.RoundTripper
+}
+
+// Client calls the nodes of one network. It is safe for concurrent use.
+type Client struct {
+	config      Config
+	genesisHash types.Hash
+	endpoints   []*endpoint
+	// preferredIndex is the index of the endpoint that calls try first.
+	preferredIndex atomic.Int32
+	// verifiedHeight is the highest height with a verified finality proof. No
+	// node below it answers this client, so a failover never undoes a transfer.
+	verifiedHeight atomic.Uint64
+	// finalityProofs is keyed by the proofs' JSON.
+	finalityProofs *lru.Cache[string, *cachedFinality]
+	eras           eraCache
+}
+
+// New validates config and returns a client. It makes no request.
+func New(config Config) (*Client, error) {
+	if len(config.URLs) == 0 {
+		return nil, errors.New("at least one node URL is required")
+	}
+	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
+	if config.Transport == nil {
+		config.Transport = newTransport(config.RootCAs)
+	}
+	c := &Client{config: config}
+	for _, text := range config.URLs {
+		baseURL, err := parseBaseURL(text, config.Token != "")
+		if err != nil {
+			return nil, err
+		}
+		c.endpoints = append(c.endpoints, &endpoint{baseURL: baseURL})
+	}
+	if config.Genesis != nil {
+		c.genesisHash = config.Genesis.Hash()
+		if config.Verifier == nil {
+			c.config.Verifier = verify.New(config.Genesis)
+		}
+	}
+	var err error
+	c.finalityProofs, err = lru.New[string, *cachedFinality](maxCachedFinalityProofs)
+	return c, err
+}
+
+// Close releases idle connections.
+func (c *Client) Close() { (&http.Client{Transport: c.config.Transport}).CloseIdleConnections() }
+
+func parseBaseURL(text string, hasToken bool) (string, error) {
+	parsed, err := url.Parse(strings.TrimSpace(text))
+	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || parsed.RawQuery != "" || parsed.Fragment != "" || parsed.User != nil {
+		return "", fmt.Errorf("node URL %q must have the form http://HOST:PORT or https://HOST:PORT", text)
+	}
+	if hasToken && parsed.Scheme == "http" && !IsLoopbackHost(parsed.Hostname()) {
+		return "", fmt.Errorf("node URL %q would send the bearer token unencrypted: use https", text)
+	}
+	return strings.TrimRight(parsed.String(), "/"), nil
+}
+
+// IsLoopbackHost reports whether host, without a port, is localhost or a loopback IP address.
+func IsLoopbackHost(host string) bool {
+	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
+}
+
+func newTransport(rootCAs *x509.CertPool) *http.Transport {
+	return &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:     &tls.Config{RootCAs: rootCAs, MinVersion: tls.VersionTLS12},
+		TLSHandshakeTimeout: defaultAttemptTimeout,
+		ForceAttemptHTTP2:   true,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: 10 * time.Second},
+		MaxIdleConnsPerHost: maxIdleConnectionsPerNode,
+		IdleConnTimeout:     idleConnectionTimeout,
+		WriteBufferSize:     connectionBufferBytes,
+		DisableCompression:  true,
+	}
+}

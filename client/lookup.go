@@ -1,0 +1,72 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"marlowe.example/marrow/types"
+)
+
+// GetOutcome returns the status of a member's ID. Its receipt, if any, is
+// verified and has the era proofs for offline use.
+func (c *Client) GetOutcome(ctx context.Context, member, id string) (*Lookup, error) {
+	lookups, err := c.LookupOutcomes(ctx, LookupRequest{Member: member, IDs: []string{id}})
+	if err != nil {
+		return nil, err
+	}
+	if receipt := lookups[0].Receipt; receipt != nil {
+		if err := c.AttachEras(ctx, receipt); err != nil {
+			return nil, err
+		}
+	}
+	return &lookups[0], nil
+}
+
+// LookupOutcomes returns the statuses of any number of IDs, in order. The
+// receipts are verified, and have finality proofs but no era proofs.
+func (c *Client) LookupOutcomes(ctx context.Context, query LookupRequest) ([]Lookup, error) {
+	if c.config.Genesis == nil {
+		return nil, ErrNoGenesis
+	}
+	lookups := make([]Lookup, 0, len(query.IDs))
+	for query.IDs = range slices.Chunk(query.IDs, MaxIDsPerLookup) {
+		response, err := callChecked(ctx, c, "/v1/outcomes", query, func(current *attempt, response *LookupResponse) error {
+			return c.verifyLookups(ctx, current, query, response)
+		})
+		if err != nil {
+			return nil, err
+		}
+		lookups = append(lookups, response.Lookups...)
+	}
+	return lookups, nil
+}
+
+// verifyLookups checks that response answers query, and sets its receipts' finality proofs.
+func (c *Client) verifyLookups(ctx context.Context, current *attempt, query LookupRequest, response *LookupResponse) error {
+	if len(response.Lookups) != len(query.IDs) {
+		return fmt.Errorf("%w: %d outcomes for %d IDs", ErrInvalidResponse, len(response.Lookups), len(query.IDs))
+	}
+	proofs := make(map[uint64]*types.FinalityProof)
+	for _, encoded := range response.Finality {
+		proof, err := c.verifyEncodedFinality(ctx, current, encoded)
+		if err != nil {
+			return err
+		}
+		proofs[proof.ProvenHeader().Height] = proof
+	}
+	for index, lookup := range response.Lookups {
+		receipt, id := lookup.Receipt, query.IDs[index]
+		if receipt == nil && lookup.ID == id && !hasReceipt(lookup.Status) {
+			continue
+		}
+		if receipt == nil || lookup.ID != id || receipt.ID != id || receipt.Member != query.Member || receipt.Status != lookup.Status || proofs[receipt.Height] == nil {
+			return fmt.Errorf("%w: the outcome of ID %q has no matching receipt and finality proof", ErrInvalidResponse, id)
+		}
+		receipt.Finality, receipt.Eras = proofs[receipt.Height], nil
+		if err := receipt.CheckInclusion(c.config.Genesis, receipt.Finality.ProvenHeader()); err != nil {
+			return markInvalid(err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"marlowe.example/marrow/types"
+)
+
+// DefaultLifetime is the lifetime of the transactions that the client signs. It
+// tolerates a local clock that is wrong by up to two minutes.
+const DefaultLifetime = types.MaxTransactionLifetime / 2
+
+// Execute signs transaction, submits it and waits for its outcomes. A zero Expiry
+// becomes DefaultLifetime from now. If the transaction is refused, the error is
+// that *Problem and the outcomes are nil. Otherwise see SubmitAndWait.
+func (c *Client) Execute(ctx context.Context, key *types.PrivateKey, transaction *types.Transaction) ([]Outcome, error) {
+	if c.config.Genesis == nil {
+		return nil, ErrNoGenesis
+	}
+	signed := *transaction
+	if signed.Expiry.IsZero() {
+		signed.Expiry = time.Now().Add(DefaultLifetime)
+	}
+	encoded, err := signed.Sign(c.genesisHash, key)
+	if err != nil {
+		return nil, err
+	}
+	results, err := c.SubmitAndWait(ctx, encoded)
+	if results[0].Error != nil {
+		return nil, results[0].Error
+	}
+	return results[0].Outcomes, err
+}
+
+// Pay settles any number of one member's independent transfers, in no particular
+// order, and returns one outcome for each. Calling it again with some or all of
+// the same transfers pays nothing twice. It validates all transfers before it
+// sends any; after that the outcomes are valid even with an error, as in
+// SubmitAndWait. onProgress, unless nil, gets the count of finished transfers,
+// one call at a time.
+func (c *Client) Pay(ctx context.Context, key *types.PrivateKey, transfers []types.Transfer, onProgress func(finishedCount int)) ([]Outcome, error) {
+	outcomes, indexes := make([]Outcome, len(transfers)), make([]int, len(transfers))
+	for index := range transfers {
+		transfer := &transfers[index]
+		if err := transfer.Validate(); err != nil {
+			return nil, fmt.Errorf("transfer %d: %w", index, err)
+		}
+		if member := transfers[0].From.Member; transfer.From.Member != member {
+			return nil, fmt.Errorf("transfer %d: account %v does not belong to member %q", index, transfer.From, member)
+		}
+		outcomes[index], indexes[index] = Outcome{ID: transfer.ID, Status: types.StatusUnknown}, index
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentChunks * maxChunkTransfers / types.MaxTransfersPerTransaction)
+	var progressMutex sync.Mutex
+	finishedCount := 0
+	for chunk := range slices.Chunk(indexes, types.MaxTransfersPerTransaction) {
+		group.Go(func() error {
+			err := c.payChunk(ctx, key, transfers, outcomes, chunk)
+			if err == nil && onProgress != nil {
+				progressMutex.Lock()
+				defer progressMutex.Unlock()
+				finishedCount += len(chunk)
+				onProgress(finishedCount)
+			}
+			return err
+		})
+	}
+	return outcomes, group.Wait()
+}
+
+// payChunk sets the outcomes at indexes. When only some of the IDs have
+// outcomes, it signs the others again as a new transaction.
+func (c *Client) payChunk(ctx context.Context, key *types.PrivateKey, transfers []types.Transfer, outcomes []Outcome, indexes []int) error {
+	for len(indexes) > 0 {
+		transaction := types.Transaction{Member: transfers[0].From.Member, Transfers: make([]types.Transfer, len(indexes))}
+		for position, index := range indexes {
+			transaction.Transfers[position] = transfers[index]
+		}
+		answers, err := c.Execute(ctx, key, &transaction)
+		var remaining []int
+		for position, answer := range answers {
+			if answer.Error != nil && answer.Error.Code == CodePartialRepeat {
+				remaining = append(remaining, indexes[position])
+			} else {
+				outcomes[indexes[position]] = answer
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if len(remaining) == len(indexes) {
+			return fmt.Errorf("%w: %s for a transaction without a known ID", ErrInvalidResponse, CodePartialRepeat)
+		}
+		indexes = remaining
+	}
+	return nil
+}

@@ -1,0 +1,229 @@
+package client
+
+import (
+	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/types"
+)
+
+// Amounts in this file are decimal strings, as types.FormatAmount writes them.
+
+// Balance is one account's balance.
+type Balance struct {
+	AtBlock
+	Account types.Account `json:"account"`
+	Balance string        `json:"balance"`
+}
+
+// BalancesRequest is the body of POST /v1/balances.
+type BalancesRequest struct {
+	Accounts []types.Account `json:"accounts"`
+	// Height selects a recent block. The default is the latest.
+	Height *uint64 `json:"height,omitzero"`
+}
+
+// Balances holds many balances at one height.
+type Balances struct {
+	AtBlock
+	// Balances are in the order of the request, with "" for an account that does not exist.
+	Balances []string `json:"balances"`
+}
+
+// Member is a firm with accounts 0 to AccountCount-1.
+type Member struct {
+	Name         string            `json:"name"`
+	OwnerKey     types.PublicKey   `json:"owner_key"`
+	PaymentKeys  []types.PublicKey `json:"payment_keys"`
+	AccountCount uint32            `json:"account_count"`
+}
+
+// MemberList is the response of GET /v1/members.
+type MemberList struct {
+	AtBlock
+	Members []Member `json:"members"`
+}
+
+// MemberDetail is the response of GET /v1/members/{member}.
+type MemberDetail struct {
+	AtBlock
+	Member
+}
+
+// Withdrawal is a part of a deposit that is unbonding.
+type Withdrawal struct {
+	Amount       string `json:"amount"`
+	PayoutHeight uint64 `json:"payout_height"`
+}
+
+// Validator is a registered validator.
+type Validator struct {
+	Index  types.NodeID `json:"index"`
+	Member string       `json:"member"`
+	Status string       `json:"status" enum:"pending,active,unbonding,withdrawn,slashed"`
+	// Deposit includes the unbonding parts. Stake is the weight in the current era.
+	Deposit string `json:"deposit"`
+	Stake   string `json:"stake"`
+	// PayoutHeight is that of the latest withdrawal, or 0.
+	PayoutHeight uint64       `json:"payout_height"`
+	Withdrawals  []Withdrawal `json:"withdrawals,omitempty"`
+	// Participation is the share, from 0 to 1, of recent blocks that recorded the validator's vote.
+	Participation  float64         `json:"participation"`
+	LastVoteHeight uint64          `json:"last_vote_height"`
+	Key            bls.PublicKey   `json:"key"`
+	TransportKey   types.PublicKey `json:"transport_key"`
+	Addresses      []string        `json:"addresses"`
+}
+
+// ValidatorList is the response of GET /v1/validators.
+type ValidatorList struct {
+	AtBlock
+	Era        uint64      `json:"era"`
+	TotalStake string      `json:"total_stake"`
+	Validators []Validator `json:"validators"`
+}
+
+// Observer is a registered node without stake.
+type Observer struct {
+	NodeID       types.NodeID    `json:"node_id"`
+	Member       string          `json:"member"`
+	TransportKey types.PublicKey `json:"transport_key"`
+	Addresses    []string        `json:"addresses"`
+}
+
+// ObserverList is the response of GET /v1/observers.
+type ObserverList struct {
+	AtBlock
+	Observers []Observer `json:"observers"`
+}
+
+// BlockSummary describes a finalized block.
+type BlockSummary struct {
+	AtBlock
+	Hash   types.Hash   `json:"hash"`
+	Era    uint64       `json:"era"`
+	Header types.Header `json:"header"`
+	// Counts is nil if the node has pruned the block or not indexed it yet.
+	Counts *BlockCounts `json:"counts,omitzero"`
+}
+
+// BlockCounts counts a block's content.
+type BlockCounts struct {
+	TransactionCount int `json:"transaction_count"`
+	TransactionBytes int `json:"transaction_bytes"`
+	TransferCount    int `json:"transfer_count"`
+	OperationCount   int `json:"operation_count"`
+	SettledCount     int `json:"settled_count"`
+	RejectedCount    int `json:"rejected_count"`
+	DuplicateCount   int `json:"duplicate_count"`
+	EntryCount       int `json:"entry_count"`
+	PenaltyCount     int `json:"penalty_count"`
+}
+
+// BlockList is a page of blocks, newest first.
+type BlockList struct {
+	Blocks []BlockSummary `json:"blocks"`
+	// NextCursor is empty on the last page.
+	NextCursor string `json:"next_cursor,omitzero"`
+}
+
+// Block is a finalized block without its transactions and entries.
+type Block struct {
+	BlockSummary
+	Votes types.Votes `json:"votes"`
+	// Finality is nil at height 0.
+	Finality *types.FinalityProof `json:"finality,omitzero"`
+}
+
+// EraList is a page of consecutive era proofs.
+type EraList struct {
+	// CurrentEra is the era of the next block. It has no proof yet.
+	CurrentEra uint64           `json:"current_era"`
+	Eras       []types.EraProof `json:"eras"`
+}
+
+// Entry is one movement of money.
+type Entry struct {
+	AtBlock
+	Index uint32 `json:"index"`
+	// Cursor resumes after this entry on any node.
+	Cursor string          `json:"cursor"`
+	Kind   types.EntryKind `json:"kind" enum:"transfer,deposit,payout,reward,penalty"`
+	From   types.Account   `json:"from"`
+	To     types.Account   `json:"to"`
+	Amount string          `json:"amount"`
+	ID     string          `json:"id,omitzero"`
+	Memo   string          `json:"memo,omitzero"`
+	// Validator is set for every kind except transfer.
+	Validator *types.NodeID `json:"validator,omitzero"`
+	// EvidenceIndex is a penalty's index in its block's evidence.
+	EvidenceIndex *uint32 `json:"evidence_index,omitzero"`
+	// Balance, in a statement, is the account's balance after the entry.
+	Balance string `json:"balance,omitzero"`
+}
+
+// EntryList is a page of entries in ledger order.
+type EntryList struct {
+	AtBlock
+	Entries []Entry `json:"entries"`
+	// NextCursor is empty on the last page.
+	NextCursor string `json:"next_cursor,omitzero"`
+}
+
+// StatementOpening precedes a statement's entries.
+type StatementOpening struct {
+	Account        types.Account `json:"account"`
+	OpeningBalance string        `json:"opening_balance"`
+}
+
+// StatementClosing follows a statement's entries.
+type StatementClosing struct {
+	AtBlock
+	ClosingBalance string `json:"closing_balance"`
+	// IsComplete is false until finality has passed the requested end.
+	IsComplete bool `json:"complete"`
+}
+
+// VoteEvent is one aggregate in a node's vote stream.
+type VoteEvent struct {
+	// Cursor resumes after this event. On another node it restarts from the first vote.
+	Cursor string `json:"cursor"`
+	types.Aggregate
+}
+
+// Penalty is the confiscation of a validator's deposit.
+type Penalty struct {
+	AtBlock
+	Validator     types.NodeID `json:"validator"`
+	Member        string       `json:"member"`
+	Amount        string       `json:"amount"`
+	EvidenceIndex uint32       `json:"evidence_index"`
+}
+
+// PenaltyList is the response of GET /v1/penalties.
+type PenaltyList struct {
+	AtBlock
+	Penalties []Penalty `json:"penalties"`
+}
+
+// EvidenceRequest is the body of POST /v1/evidence.
+type EvidenceRequest struct {
+	Votes    []types.Aggregate `json:"votes,omitempty"`
+	Evidence []types.Evidence  `json:"evidence,omitempty"`
+}
+
+// EvidenceResult answers one vote or evidence record. Either Status or Error is set.
+type EvidenceResult struct {
+	// Status is stored (no conflict is known), convicted (the evidence waits for a
+	// block) or no_deposit (the keys are already penalized or paid out).
+	Status string   `json:"status,omitzero" enum:"stored,convicted,no_deposit"`
+	Error  *Problem `json:"error,omitzero"`
+	// Validators are those that convicted or no_deposit refers to.
+	Validators []types.NodeID `json:"validators,omitempty"`
+	// Penalties are the finalized penalties of Validators.
+	Penalties []Penalty `json:"penalties,omitempty"`
+}
+
+// EvidenceResponse has one result per element of the request, in order.
+type EvidenceResponse struct {
+	Votes    []EvidenceResult `json:"votes"`
+	Evidence []EvidenceResult `json:"evidence"`
+}

@@ -1,0 +1,163 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"slices"
+	"strconv"
+
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/types"
+)
+
+// The methods in this file return what a node says, without verification.
+
+// GetStatus returns the status of the first node that answers.
+func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
+	return getJSON[Status](ctx, c, "/v1/status")
+}
+
+// GetGenesis returns the node's genesis. Receipts verified against it are only
+// as trustworthy as that node.
+func (c *Client) GetGenesis(ctx context.Context) (*types.Genesis, error) {
+	return callChecked(ctx, c, "/v1/genesis", nil, func(_ *attempt, genesis *types.Genesis) error { return markInvalid(genesis.Validate()) })
+}
+
+// GetBalance returns an account's finalized balance.
+func (c *Client) GetBalance(ctx context.Context, account types.Account) (*Balance, error) {
+	return getJSON[Balance](ctx, c, "%s", formatAccountPath(account))
+}
+
+func formatAccountPath(account types.Account) string {
+	return fmt.Sprintf("/v1/accounts/%s/%d", url.PathEscape(account.Member), account.Number)
+}
+
+// GetBalances returns the balances of any number of accounts, all at one height.
+func (c *Client) GetBalances(ctx context.Context, query BalancesRequest) (*Balances, error) {
+	all := &Balances{Balances: make([]string, 0, len(query.Accounts))}
+	for query.Accounts = range slices.Chunk(query.Accounts, MaxAccountsPerRequest) {
+		page, err := callChecked(ctx, c, "/v1/balances", query, func(_ *attempt, page *Balances) error {
+			return checkCount("balances", len(page.Balances), len(query.Accounts))
+		})
+		if err != nil {
+			return nil, err
+		}
+		all.AtBlock, all.Balances, query.Height = page.AtBlock, append(all.Balances, page.Balances...), &page.Height
+	}
+	return all, nil
+}
+
+func checkCount(field string, actual, expected int) error {
+	if actual != expected {
+		return fmt.Errorf("%w: %s has %d elements, expected %d", ErrInvalidResponse, field, actual, expected)
+	}
+	return nil
+}
+
+// ListMembers returns all members.
+func (c *Client) ListMembers(ctx context.Context) (*MemberList, error) {
+	return getJSON[MemberList](ctx, c, "/v1/members")
+}
+
+// GetMember returns one member.
+func (c *Client) GetMember(ctx context.Context, name string) (*MemberDetail, error) {
+	return getJSON[MemberDetail](ctx, c, "/v1/members/%s", url.PathEscape(name))
+}
+
+// ListValidators returns every validator ever registered, by index.
+func (c *Client) ListValidators(ctx context.Context) (*ValidatorList, error) {
+	return getJSON[ValidatorList](ctx, c, "/v1/validators")
+}
+
+// ListObservers returns the registered observers.
+func (c *Client) ListObservers(ctx context.Context) (*ObserverList, error) {
+	return getJSON[ObserverList](ctx, c, "/v1/observers")
+}
+
+// ListBlocks returns a page of blocks, newest first. An empty cursor starts at
+// the latest block, and limit 0 selects the node's default.
+func (c *Client) ListBlocks(ctx context.Context, cursor string, limit int) (*BlockList, error) {
+	return getJSON[BlockList](ctx, c, "/v1/blocks?%s", EntryQuery{Cursor: cursor, Limit: limit}.encode())
+}
+
+// GetBlock returns a finalized block's header, votes and finality proof.
+func (c *Client) GetBlock(ctx context.Context, height uint64) (*Block, error) {
+	return getJSON[Block](ctx, c, "/v1/blocks/%d", height)
+}
+
+// GetRawBlock returns a whole block, with its signed transactions and results.
+func (c *Client) GetRawBlock(ctx context.Context, height uint64) (*types.Block, error) {
+	block := new(types.Block)
+	err := c.retry(ctx, func(current *attempt) error {
+		data, err := c.fetchBytes(ctx, current, request{path: fmt.Sprintf("/v1/blocks/%d/raw", height)})
+		if err != nil {
+			return err
+		}
+		return markInvalid(codec.Decode(data, block))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return block, nil
+}
+
+// GetFinalityProof returns the proof that the block at height is final.
+func (c *Client) GetFinalityProof(ctx context.Context, height uint64) (*types.FinalityProof, error) {
+	return getJSON[types.FinalityProof](ctx, c, "/v1/blocks/%d/finality", height)
+}
+
+// ListEras returns a page of era proofs that starts with the one that ends firstEra.
+func (c *Client) ListEras(ctx context.Context, firstEra uint64) (*EraList, error) {
+	return getJSON[EraList](ctx, c, "%s", formatErasPath(firstEra))
+}
+
+// EntryQuery selects entries. The zero value selects all, from the first.
+type EntryQuery struct {
+	// Account, unless zero, selects the entries that debit or credit it.
+	Account types.Account
+	// Cursor selects the entries after it: an Entry.Cursor, a NextCursor, a
+	// height in decimal, or CursorLatest.
+	Cursor string
+	// Limit bounds a page. 0 selects the node's default.
+	Limit int
+}
+
+func (q EntryQuery) encode() string {
+	values := url.Values{}
+	if q.Account != (types.Account{}) {
+		values.Set("account", q.Account.String())
+	}
+	if q.Cursor != "" {
+		values.Set("cursor", q.Cursor)
+	}
+	if q.Limit != 0 {
+		values.Set("limit", strconv.Itoa(q.Limit))
+	}
+	return values.Encode()
+}
+
+// ListEntries returns a page of the ledger's entries.
+func (c *Client) ListEntries(ctx context.Context, query EntryQuery) (*EntryList, error) {
+	return getJSON[EntryList](ctx, c, "/v1/entries?%s", query.encode())
+}
+
+// ListBlockEntries returns a page of one block's entries.
+func (c *Client) ListBlockEntries(ctx context.Context, height uint64, query EntryQuery) (*EntryList, error) {
+	return getJSON[EntryList](ctx, c, "/v1/blocks/%d/entries?%s", height, query.encode())
+}
+
+// ListPenalties returns all finalized penalties, by height.
+func (c *Client) ListPenalties(ctx context.Context) (*PenaltyList, error) {
+	return getJSON[PenaltyList](ctx, c, "/v1/penalties")
+}
+
+// ExportEvidence returns the evidence that a validator's penalty cites.
+func (c *Client) ExportEvidence(ctx context.Context, validator types.NodeID) (*types.EvidenceRecord, error) {
+	return getJSON[types.EvidenceRecord](ctx, c, "/v1/evidence/%d", validator)
+}
+
+// GetForkReport returns the node's fork report, or the problem not_found.
+func (c *Client) GetForkReport(ctx context.Context) (*types.ForkReport, error) {
+	return getJSON[types.ForkReport](ctx, c, "/v1/fork-report")
+}

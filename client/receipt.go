@@ -1,0 +1,115 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"marlowe.example/marrow/internal/multiproof"
+	"marlowe.example/marrow/types"
+)
+
+// provenBlock collects the outcomes of one response that are in one block.
+type provenBlock struct {
+	genesis  *types.Genesis
+	leaves   []multiproof.Leaf
+	finality *types.FinalityProof
+	tree     *multiproof.PartialTree
+}
+
+// outcomeProof is what Outcome.Receipt needs. item aliases the submitted transaction.
+type outcomeProof struct {
+	block *provenBlock
+	item  types.RawItem
+	code  types.Outcome
+}
+
+// Receipt returns the verified receipt of a settled or rejected outcome, and nil
+// otherwise. Its Finality is shared and read-only. Client.AttachEras completes it
+// for offline use.
+func (o *Outcome) Receipt() *types.Receipt {
+	if o.proof == nil {
+		return nil
+	}
+	block, item := o.proof.block, types.BlockItem{RawItem: o.proof.item, Index: int(o.Index), Outcome: o.proof.code}
+	receipt := types.NewReceipt(block.genesis, block.finality.ProvenHeader(), &item, block.tree.Path(o.Index))
+	receipt.Finality = block.finality
+	return receipt
+}
+
+// verifyResponse checks every settled or rejected outcome in response. The leaves
+// are computed from the sent transactions, so a proof for other content fails.
+func (c *Client) verifyResponse(ctx context.Context, current *attempt, sent []*outgoing, response *SubmitResponse) error {
+	if len(response.Results) != len(sent) {
+		return fmt.Errorf("%w: %d results for %d transactions", ErrInvalidResponse, len(response.Results), len(sent))
+	}
+	blocks := make(map[uint64]*provenBlock)
+	for index := range response.Results {
+		result := &response.Results[index]
+		if result.Error != nil {
+			result.Outcomes = nil
+		} else if err := c.collectLeaves(blocks, &sent[index].raw, result.Outcomes, response.AtBlock); err != nil {
+			return markInvalid(err)
+		}
+	}
+	for _, proof := range response.Proofs {
+		finality, err := c.verifyEncodedFinality(ctx, current, proof.Finality)
+		if err != nil {
+			return err
+		}
+		header := finality.ProvenHeader()
+		block := blocks[header.Height]
+		if block == nil {
+			return fmt.Errorf("%w: the proof of block %d belongs to no outcome", ErrInvalidResponse, header.Height)
+		}
+		if block.tree, err = multiproof.Verify(header.OutcomeRoot, header.OutcomeCount, block.leaves, proof.Nodes); err != nil {
+			return fmt.Errorf("%w: block %d: %w", ErrInvalidResponse, header.Height, err)
+		}
+		block.finality, block.leaves = finality, nil
+		delete(blocks, header.Height)
+	}
+	if len(blocks) > 0 {
+		return fmt.Errorf("%w: the proofs of %d blocks are missing", ErrInvalidResponse, len(blocks))
+	}
+	return nil
+}
+
+// collectLeaves adds the leaves that outcomes claim for raw's items to blocks.
+func (c *Client) collectLeaves(blocks map[uint64]*provenBlock, raw *types.RawTransaction, outcomes []Outcome, at AtBlock) error {
+	if len(outcomes) != raw.ItemCount {
+		return fmt.Errorf("%d outcomes for %d transfers", len(outcomes), raw.ItemCount)
+	}
+	proofs := make([]outcomeProof, len(outcomes))
+	for index, item := range raw.Items() {
+		outcome := &outcomes[index]
+		code, isValid := outcome.parseCode()
+		if !isValid || outcome.ID != string(item.ID) || outcome.Status == types.StatusExpired && !at.BlockTime.After(raw.Expiry) {
+			return fmt.Errorf("outcome with ID %.64q, status %.32q and reason %.32q does not answer ID %q", outcome.ID, outcome.Status, outcome.Reason, item.ID)
+		}
+		if !outcome.HasReceipt() {
+			continue
+		}
+		block := blocks[outcome.Height]
+		if block == nil {
+			block = &provenBlock{genesis: c.config.Genesis}
+			blocks[outcome.Height] = block
+		}
+		block.leaves = append(block.leaves, multiproof.Leaf{Index: outcome.Index, Hash: item.HashOutcome(code)})
+		proofs[index] = outcomeProof{block: block, item: item, code: code}
+		outcome.proof = &proofs[index]
+	}
+	return nil
+}
+
+// parseCode returns the ledger's code for an outcome that has a receipt, and
+// reports whether the outcome's fields are consistent.
+func (o *Outcome) parseCode() (code types.Outcome, isValid bool) {
+	switch {
+	case o.Error != nil:
+		return 0, o.Status == ""
+	case o.Status == types.StatusRejected:
+		code, err := types.ParseOutcome(o.Reason)
+		return code, err == nil && code > types.OutcomeDuplicate
+	default:
+		return types.OutcomeSettled, o.Reason == "" && (o.Status == types.StatusSettled || o.Status == types.StatusPending || o.Status == types.StatusExpired)
+	}
+}

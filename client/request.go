@@ -1,0 +1,190 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	maxResponseBytes = 256 << 20
+	maxProblemBytes  = 64 << 10
+	// maxPreallocatedBytes bounds what a Content-Length header alone makes the client allocate.
+	maxPreallocatedBytes = 1 << 20
+)
+
+var (
+	// ErrInvalidResponse reports a response that is malformed or fails verification.
+	ErrInvalidResponse = errors.New("invalid response")
+
+	errAttemptTimeout = errors.New("request timed out")
+)
+
+// request describes one HTTP request. A body makes it a POST.
+type request struct {
+	path string
+	body []byte
+	// wait is how long the node may hold the request on purpose.
+	wait time.Duration
+}
+
+// watchdog cancels a request that makes no progress or whose node is silent.
+type watchdog struct {
+	body io.Reader
+	// blockedSince is when the current wait for the node began, in Unix
+	// nanoseconds. It is 0 while the caller is not waiting for the node.
+	blockedSince atomic.Int64
+}
+
+func (w *watchdog) Read(buffer []byte) (int, error) {
+	w.blockedSince.Store(time.Now().UnixNano())
+	defer w.blockedSince.Store(0)
+	return w.body.Read(buffer)
+}
+
+// watchRequest runs until ctx ends or it returns the cause for cancelling ctx.
+func (c *Client) watchRequest(ctx context.Context, w *watchdog, node *endpoint, timeout time.Duration) error {
+	for ctx.Err() == nil {
+		if since := w.blockedSince.Load(); since != 0 {
+			silence := time.Since(time.Unix(0, since))
+			if silence >= timeout {
+				return errAttemptTimeout
+			}
+			if silence >= probeInterval && len(c.endpoints) > 1 && !node.probeLiveness(c.config.Transport) {
+				return errNodeSilent
+			}
+		}
+		select {
+		case <-time.After(min(timeout, probeInterval)):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// send makes one request and passes the body of a successful response to consume.
+func (c *Client) send(ctx context.Context, current *attempt, r request, consume func(body io.Reader, sizeBytes int64) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	httpRequest, err := c.buildRequest(ctx, current, r)
+	if err != nil {
+		return permanentError{err}
+	}
+	timeout, monitor := c.config.AttemptTimeout+r.wait, new(watchdog)
+	monitor.blockedSince.Store(time.Now().UnixNano())
+	defer time.AfterFunc(min(timeout, probeInterval), func() { cancel(c.watchRequest(ctx, monitor, current.endpoint, timeout)) }).Stop()
+
+	response, err := c.config.Transport.RoundTrip(httpRequest)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	monitor.body = response.Body
+	if response.StatusCode != http.StatusOK {
+		return readProblem(response.StatusCode, monitor)
+	}
+	return consume(monitor, response.ContentLength)
+}
+
+func (c *Client) buildRequest(ctx context.Context, current *attempt, r request) (*http.Request, error) {
+	method := http.MethodGet
+	if r.body != nil {
+		method = http.MethodPost
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, method, current.baseURL+r.path, bytes.NewReader(r.body))
+	if err != nil {
+		return nil, err
+	}
+	if r.body != nil {
+		httpRequest.Header.Set("Content-Type", "application/json")
+	}
+	if c.config.Token != "" {
+		httpRequest.Header.Set("Authorization", "Bearer "+c.config.Token)
+	}
+	if current.requiresReady {
+		httpRequest.Header.Set(RequireReadyHeader, "true")
+	}
+	if height := c.verifiedHeight.Load(); height > 0 {
+		httpRequest.Header.Set(MinHeightHeader, strconv.FormatUint(height, 10))
+	}
+	return httpRequest, nil
+}
+
+// readProblem returns the error that a response with status describes.
+func readProblem(status int, body io.Reader) error {
+	data, err := io.ReadAll(io.LimitReader(body, maxProblemBytes))
+	if err != nil {
+		return err
+	}
+	problem := new(Problem)
+	isProblem := json.Unmarshal(data, problem) == nil && problem.Code != ""
+	problem.Status = status
+	switch {
+	case isProblem:
+		return problem
+	case problem.IsRetryable():
+		return fmt.Errorf("HTTP status %d: %.200q", status, data)
+	default:
+		return fmt.Errorf("%w: HTTP status %d: %.200q", ErrInvalidResponse, status, data)
+	}
+}
+
+// fetchBytes makes one request and returns the response's body.
+func (c *Client) fetchBytes(ctx context.Context, current *attempt, r request) ([]byte, error) {
+	var buffer bytes.Buffer
+	err := c.send(ctx, current, r, func(body io.Reader, sizeBytes int64) error {
+		buffer.Grow(int(min(sizeBytes, maxPreallocatedBytes)) + bytes.MinRead)
+		_, err := buffer.ReadFrom(io.LimitReader(body, maxResponseBytes))
+		return err
+	})
+	return buffer.Bytes(), err
+}
+
+// fetchJSON makes one request and decodes its response.
+func fetchJSON[T any](ctx context.Context, c *Client, current *attempt, r request) (*T, error) {
+	data, err := c.fetchBytes(ctx, current, r)
+	if err != nil {
+		return nil, err
+	}
+	response := new(T)
+	return response, markInvalid(json.Unmarshal(data, response))
+}
+
+func markInvalid(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrInvalidResponse, err)
+}
+
+// callChecked sends body (nil for a GET) with failover until a response passes check.
+func callChecked[T any](ctx context.Context, c *Client, path string, body any, check func(*attempt, *T) error) (response *T, err error) {
+	r := request{path: path}
+	if body != nil {
+		if r.body, err = json.Marshal(body); err != nil {
+			return nil, err
+		}
+	}
+	err = c.retry(ctx, func(current *attempt) (err error) {
+		if response, err = fetchJSON[T](ctx, c, current, r); err != nil || check == nil {
+			return err
+		}
+		return check(current, response)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// getJSON reads the formatted path with failover.
+func getJSON[T any](ctx context.Context, c *Client, pathFormat string, arguments ...any) (*T, error) {
+	return callChecked[T](ctx, c, fmt.Sprintf(pathFormat, arguments...), nil, nil)
+}

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"time"
+
+	"marlowe.example/marrow/types"
+)
+
+// State is a node's role at this moment.
+type State string
+
+// The node states.
+const (
+	StateRecovering State = "recovering"
+	StateActive     State = "active"
+	StateStandby    State = "standby"
+	StateObserver   State = "observer"
+	StateHalted     State = "halted"
+)
+
+// AtBlock names the finalized block whose state answered a read.
+type AtBlock struct {
+	Height    uint64    `json:"height"`
+	BlockTime time.Time `json:"block_time"`
+}
+
+// FinalizedBlock identifies a node's highest finalized block.
+type FinalizedBlock struct {
+	Height uint64 `json:"height"`
+	// Round is the round of the finalized checkpoint.
+	Round     uint64     `json:"round"`
+	Hash      types.Hash `json:"hash"`
+	Slot      uint64     `json:"slot"`
+	Era       uint64     `json:"era"`
+	BlockTime time.Time  `json:"block_time"`
+}
+
+// ReplicaStatus is the part of Status that consensus and the host report.
+type ReplicaStatus struct {
+	State State `json:"state" enum:"recovering,active,standby,observer,halted"`
+	// WaitingReason says why finality or recovery waits. It is empty if nothing does.
+	WaitingReason string `json:"waiting_reason"`
+	// NodeID is nil until the ledger lists the node's transport key.
+	NodeID *types.NodeID `json:"node_id,omitempty"`
+	View   types.View    `json:"view,string"`
+	Leader types.NodeID  `json:"leader"`
+
+	PeerCount int `json:"peer_count"`
+	// ConnectedStakeRatio is the share of stake, from 0 to 1, of this node and its connected peers.
+	ConnectedStakeRatio float64 `json:"connected_stake_ratio"`
+	// PeerHeight is the highest finalized height that a peer claims.
+	PeerHeight uint64 `json:"peer_height"`
+	// MissedVoteCount counts, since the process started, the finalized blocks that recorded no vote of this validator.
+	MissedVoteCount uint64 `json:"missed_vote_count"`
+	// ViewTimeoutCount counts the views that timed out since the process started.
+	ViewTimeoutCount uint64 `json:"view_timeout_count"`
+	// DuplicatedStakeRatio is the share of stake, from 0 to 1, whose key runs in more than one instance.
+	DuplicatedStakeRatio float64 `json:"duplicated_stake_ratio"`
+	// ClockOffsetSeconds is the local clock minus the network's.
+	ClockOffsetSeconds float64 `json:"clock_offset_seconds"`
+	// DiskAvailableBytes and DiskTotalBytes describe the file system of the data directory.
+	DiskAvailableBytes uint64 `json:"disk_available_bytes"`
+	DiskTotalBytes     uint64 `json:"disk_total_bytes"`
+
+	PeerBytesReceived       uint64 `json:"peer_bytes_received"`
+	PeerBytesSent           uint64 `json:"peer_bytes_sent"`
+	MempoolTransactionCount int    `json:"mempool_transaction_count"`
+	PendingEvidenceCount    int    `json:"pending_evidence_count"`
+}
+
+// Status is the response of GET /v1/status.
+type Status struct {
+	ReplicaStatus
+	Finalized FinalizedBlock `json:"finalized"`
+	// IsReady is the verdict of /readyz.
+	IsReady           bool `json:"ready"`
+	IsHistoryComplete bool `json:"history_complete"`
+	// PendingTransferCount counts the IDs accepted by this node that have no final status.
+	PendingTransferCount int        `json:"pending_transfer_count"`
+	GenesisHash          types.Hash `json:"genesis_hash"`
+	SlotMilliseconds     int64      `json:"slot_ms"`
+	// Time is the node's wall clock.
+	Time    time.Time `json:"time"`
+	Version string    `json:"version"`
+}

@@ -1,0 +1,150 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"time"
+
+	"marlowe.example/marrow/types"
+)
+
+// CursorLatest starts a stream after everything that the node has now.
+const CursorLatest = "latest"
+
+// The names of server-sent events.
+const (
+	EventEntry = "entry"
+	EventVote  = "vote"
+	// EventProgress only advances the cursor.
+	EventProgress = "progress"
+	EventOpening  = "opening"
+	EventClosing  = "closing"
+	// EventProblem ends a stream with a Problem.
+	EventProblem = "problem"
+)
+
+const maxEventLineBytes = 64 << 10
+
+var errStreamComplete = errors.New("stream is complete")
+
+// eventHandlers maps event names to the consumers of their data.
+type eventHandlers map[string]func(data []byte) error
+
+// decodeEvent adapts handle, whose errors end the stream.
+func decodeEvent[T any](handle func(*T) error) func([]byte) error {
+	return func(data []byte) error {
+		value := new(T)
+		if err := json.Unmarshal(data, value); err != nil {
+			return markInvalid(err)
+		}
+		if err := handle(value); err != nil {
+			return permanentError{err}
+		}
+		return nil
+	}
+}
+
+// WatchEntries calls handle once for each finalized entry that query selects, in
+// order and across failovers, until ctx ends or handle fails.
+func (c *Client) WatchEntries(ctx context.Context, query EntryQuery, handle func(*Entry) error) error {
+	path := "/v1/stream/entries?" + EntryQuery{Account: query.Account}.encode()
+	return c.followStream(ctx, path, query.Cursor, eventHandlers{EventEntry: decodeEvent(handle)})
+}
+
+// WatchVotes calls handle for each vote after cursor ("" for all) that the node
+// signs or sees, until ctx ends or handle fails. On another node, or one that has
+// lost data, the stream restarts from the first vote: it repeats but never skips.
+func (c *Client) WatchVotes(ctx context.Context, cursor string, handle func(*VoteEvent) error) error {
+	return c.followStream(ctx, "/v1/stream/votes?", cursor, eventHandlers{EventVote: decodeEvent(handle)})
+}
+
+// StatementQuery selects an account's entries with From <= block time < To. A
+// zero time leaves that end open.
+type StatementQuery struct {
+	Account  types.Account
+	From, To time.Time
+}
+
+// ReadStatement streams a statement in constant memory, across failovers. It
+// calls handleOpening once, then handleEntry for each entry.
+func (c *Client) ReadStatement(ctx context.Context, query StatementQuery, handleOpening func(*StatementOpening) error, handleEntry func(*Entry) error) (*StatementClosing, error) {
+	values := url.Values{}
+	for name, bound := range map[string]time.Time{"from": query.From, "to": query.To} {
+		if !bound.IsZero() {
+			values.Set(name, bound.UTC().Format(time.RFC3339Nano))
+		}
+	}
+	var closing *StatementClosing
+	err := c.followStream(ctx, formatAccountPath(query.Account)+"/statement?"+values.Encode(), "", eventHandlers{
+		EventOpening: decodeEvent(handleOpening),
+		EventEntry:   decodeEvent(handleEntry),
+		EventClosing: decodeEvent(func(event *StatementClosing) error {
+			closing = event
+			return errStreamComplete
+		}),
+	})
+	if errors.Is(err, errStreamComplete) {
+		return closing, nil
+	}
+	return nil, err
+}
+
+// followStream reads the events at path, and reconnects from the last handled one.
+func (c *Client) followStream(ctx context.Context, path, cursor string, handlers eventHandlers) error {
+	handlers[EventProblem] = func(data []byte) error {
+		problem := new(Problem)
+		if err := json.Unmarshal(data, problem); err != nil {
+			return markInvalid(err)
+		}
+		return problem
+	}
+	return c.retry(ctx, func(current *attempt) error {
+		return c.send(ctx, current, request{path: path + "&cursor=" + url.QueryEscape(cursor)}, func(body io.Reader, _ int64) error {
+			return readEvents(body, func(name, id string, data []byte) error {
+				if handle := handlers[name]; handle != nil {
+					if err := handle(data); err != nil {
+						return err
+					}
+				}
+				if id != "" && id != cursor {
+					cursor, current.hasProgressed = id, true
+				}
+				return nil
+			})
+		})
+	})
+}
+
+// readEvents passes each complete server-sent event to handle, until either fails.
+func readEvents(body io.Reader, handle func(name, id string, data []byte) error) error {
+	reader := bufio.NewReaderSize(body, maxEventLineBytes)
+	var name, id string
+	var data []byte
+	for {
+		line, err := reader.ReadSlice('\n')
+		if err != nil {
+			return fmt.Errorf("read event stream: %w", err)
+		}
+		line = bytes.TrimRight(line, "\r\n")
+		if len(line) == 0 && name != "" {
+			if err := handle(name, id, data); err != nil {
+				return err
+			}
+			name, id, data = "", "", data[:0]
+		}
+		switch field, value, _ := bytes.Cut(line, []byte(": ")); string(field) {
+		case "event":
+			name = string(value)
+		case "id":
+			id = string(value)
+		case "data":
+			data = append(data[:0], value...)
+		}
+	}
+}

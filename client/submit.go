@@ -1,0 +1,164 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// maxChunkBytes leaves room for base64 and for one largest transaction below MaxRequestBytes.
+	maxChunkBytes        = 1 << 20
+	maxChunkTransactions = 1024
+	maxChunkTransfers    = 4096
+	// maxConcurrentChunks lets 131,072 transfers share one block.
+	maxConcurrentChunks = 32
+	// waitSlots is how long one node may hold a submission before the next is tried.
+	waitSlots = 3
+	minWait   = 2 * time.Second
+)
+
+// ErrPending reports that a node accepted a transaction that is not final yet.
+var ErrPending = errors.New("transaction is pending")
+
+// outgoing is a transaction and the destination of its result.
+type outgoing struct {
+	raw    types.RawTransaction
+	result *Result
+}
+
+// ParseTransaction checks that encoded is exactly one well-formed transaction.
+func ParseTransaction(encoded []byte) (types.RawTransaction, *Problem) {
+	raw, rest, err := types.ParseRawTransaction(encoded)
+	if err != nil {
+		return raw, NewProblem(CodeMalformedTransaction, "%v", err)
+	}
+	if len(rest) > 0 {
+		return raw, NewProblem(CodeMalformedTransaction, "transaction has %d trailing bytes", len(rest))
+	}
+	return raw, nil
+}
+
+// SubmitAndWait sends signed transactions and returns one result for each, once
+// all are refused or final. It splits large inputs into concurrent requests.
+//
+// The results are valid even with an error: the outcomes that are not known then
+// have the status pending or unknown. Sending the same transactions again is
+// always safe. The results alias transactions, which must not change.
+func (c *Client) SubmitAndWait(ctx context.Context, transactions ...[]byte) ([]Result, error) {
+	return c.submit(ctx, transactions, true)
+}
+
+// Submit is SubmitAndWait without the wait: it returns once a node has accepted
+// or refused each transaction.
+func (c *Client) Submit(ctx context.Context, transactions ...[]byte) ([]Result, error) {
+	return c.submit(ctx, transactions, false)
+}
+
+func (c *Client) submit(ctx context.Context, transactions [][]byte, shouldWait bool) ([]Result, error) {
+	if c.config.Genesis == nil {
+		return nil, ErrNoGenesis
+	}
+	var wait time.Duration
+	if shouldWait {
+		wait = min(max(waitSlots*c.config.Genesis.SlotDuration(), minWait), MaxWait)
+	}
+	results := make([]Result, len(transactions))
+	chunks := splitChunks(transactions, results)
+	if len(chunks) == 1 {
+		return results, c.submitChunk(ctx, chunks[0], wait)
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentChunks)
+	for _, chunk := range chunks {
+		group.Go(func() error { return c.submitChunk(ctx, chunk, wait) })
+	}
+	return results, group.Wait()
+}
+
+// splitChunks groups the well-formed transactions into requests, and sets the results of the others.
+func splitChunks(transactions [][]byte, results []Result) (chunks [][]*outgoing) {
+	parsed := make([]outgoing, len(transactions))
+	chunk := make([]*outgoing, 0, min(len(transactions), maxChunkTransactions))
+	sizeBytes, transferCount := 0, 0
+	for index, encoded := range transactions {
+		next := &parsed[index]
+		next.result = &results[index]
+		if next.raw, next.result.Error = ParseTransaction(encoded); next.result.Error != nil {
+			continue
+		}
+		if sizeBytes >= maxChunkBytes || len(chunk) == maxChunkTransactions || transferCount+next.raw.ItemCount > maxChunkTransfers {
+			chunks, chunk, sizeBytes, transferCount = append(chunks, chunk), nil, 0, 0
+		}
+		chunk, sizeBytes, transferCount = append(chunk, next), sizeBytes+len(encoded), transferCount+next.raw.ItemCount
+	}
+	if len(chunk) > 0 {
+		chunks = append(chunks, chunk)
+	}
+	return chunks
+}
+
+// submitChunk sends the unfinished transactions again until none is left.
+func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait time.Duration) error {
+	err := c.retry(ctx, func(current *attempt) error {
+		response, err := c.sendTransactions(ctx, current, unfinished, wait)
+		if err != nil {
+			return err
+		}
+		remaining := unfinished[:0]
+		for index, transaction := range unfinished {
+			if cause := transaction.recordResult(response.Results[index], wait > 0); cause != nil {
+				remaining, err = append(remaining, transaction), cmp.Or(err, cause)
+			}
+		}
+		unfinished = remaining
+		return err
+	})
+	for _, transaction := range unfinished {
+		if result := transaction.result; result.Outcomes == nil {
+			for _, item := range transaction.raw.Items() {
+				result.Outcomes = append(result.Outcomes, Outcome{ID: string(item.ID), Status: types.StatusUnknown})
+			}
+		}
+	}
+	return err
+}
+
+func (c *Client) sendTransactions(ctx context.Context, current *attempt, transactions []*outgoing, wait time.Duration) (*SubmitResponse, error) {
+	submission := SubmitRequest{Transactions: make([][]byte, len(transactions)), WaitMilliseconds: uint32(wait.Milliseconds())}
+	for index, transaction := range transactions {
+		submission.Transactions[index] = transaction.raw.Bytes
+	}
+	body, err := json.Marshal(&submission)
+	if err != nil {
+		return nil, permanentError{err}
+	}
+	response, err := fetchJSON[SubmitResponse](ctx, c, current, request{path: "/v1/transactions", body: body, wait: wait})
+	if err != nil {
+		return nil, err
+	}
+	return response, c.verifyResponse(ctx, current, transactions, response)
+}
+
+// recordResult stores a verified result, and returns the cause if the
+// transaction must be sent again.
+func (o *outgoing) recordResult(result Result, shouldWait bool) error {
+	// Once one node has accepted the transaction, another's refusal does not
+	// rule out that it settles. Only an outcome or its expiry does.
+	wasAccepted := o.result.Outcomes != nil
+	if result.Error != nil && (result.Error.IsRetryable() || wasAccepted) {
+		return result.Error
+	}
+	*o.result = result
+	if shouldWait && slices.ContainsFunc(result.Outcomes, func(outcome Outcome) bool { return outcome.Status == types.StatusPending }) {
+		return ErrPending
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package client
+
+import (
+	"encoding/json"
+	"time"
+
+	"marlowe.example/marrow/types"
+)
+
+// Limits of one request. The client splits larger inputs.
+const (
+	MaxRequestBytes           = 4 << 20
+	MaxTransactionsPerRequest = 4096
+	MaxTransfersPerRequest    = 16384
+	MaxIDsPerLookup           = 1024
+	MaxAccountsPerRequest     = 50_000
+	MaxDocumentsPerRequest    = 256
+	// MaxWait bounds SubmitRequest.WaitMilliseconds.
+	MaxWait = time.Minute
+)
+
+// Request headers with which a client selects a node.
+const (
+	// RequireReadyHeader, if "true", makes a node that is not ready answer not_ready.
+	RequireReadyHeader = "Marrow-Require-Ready"
+	// MinHeightHeader makes a node that stays below that finalized height answer not_ready.
+	MinHeightHeader = "Marrow-Min-Height"
+)
+
+// SubmitRequest is the body of POST /v1/transactions.
+type SubmitRequest struct {
+	Transactions [][]byte `json:"transactions"`
+	// WaitMilliseconds is how long the node waits for final statuses. 0 does not wait.
+	WaitMilliseconds uint32 `json:"wait_ms,omitzero"`
+}
+
+// SubmitResponse has one result per transaction, in order.
+type SubmitResponse struct {
+	AtBlock
+	Results []Result `json:"results"`
+	// Proofs has one element per height of a settled or rejected outcome.
+	Proofs []BlockProof `json:"proofs,omitempty"`
+}
+
+// BlockProof proves all outcomes of one response that are in one block.
+type BlockProof struct {
+	// Finality is a types.FinalityProof, kept encoded so that it is decoded once per block.
+	Finality json.RawMessage `json:"finality"`
+	// Nodes is the Merkle multiproof of the outcomes.
+	Nodes []byte `json:"nodes"`
+}
+
+// Result answers one transaction. Either Error or Outcomes is set.
+type Result struct {
+	Error *Problem `json:"error,omitzero"`
+	// Outcomes has one element per transfer, or one for the operation.
+	Outcomes []Outcome `json:"outcomes,omitempty"`
+}
+
+// Outcome answers one transfer or operation. Either Error or Status is set. A
+// Client returns a settled or rejected outcome only after verifying it.
+type Outcome struct {
+	ID     string       `json:"id"`
+	Status types.Status `json:"status,omitzero" enum:"unknown,pending,settled,rejected,expired"`
+	Reason string       `json:"reason,omitzero"`
+	// Height and Index locate a settled or rejected outcome in a block's outcome tree.
+	Height uint64   `json:"height,omitzero"`
+	Index  uint32   `json:"index,omitzero"`
+	Error  *Problem `json:"error,omitzero"`
+
+	proof *outcomeProof
+}
+
+// HasReceipt reports whether the outcome is settled or rejected.
+func (o *Outcome) HasReceipt() bool { return hasReceipt(o.Status) }
+
+func hasReceipt(status types.Status) bool {
+	return status == types.StatusSettled || status == types.StatusRejected
+}
+
+// LookupRequest is the body of POST /v1/outcomes.
+type LookupRequest struct {
+	Member string   `json:"member"`
+	IDs    []string `json:"ids"`
+	// Expiry is the latest expiry with which the caller has signed the IDs. With
+	// it, a node that never saw the transaction can also answer expired.
+	Expiry time.Time `json:"expiry,omitzero"`
+}
+
+// LookupResponse has one element per requested ID. Its receipts omit their
+// finality proofs, which Finality lists once per height.
+type LookupResponse struct {
+	Lookups  []Lookup          `json:"outcomes"`
+	Finality []json.RawMessage `json:"finality,omitempty"`
+}
+
+// Lookup is the status of a member's ID at a finalized block.
+type Lookup struct {
+	AtBlock
+	ID     string       `json:"id"`
+	Status types.Status `json:"status" enum:"unknown,pending,settled,rejected,expired"`
+	// Receipt is set if Status is settled or rejected.
+	Receipt *types.Receipt `json:"receipt,omitzero"`
+}
