@@ -1,0 +1,150 @@
+package ledger
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"marlowe.example/marrow/types"
+)
+
+const (
+	balancesPerPage = 512
+	// stripeCount is the number of blocks over which hashing all pages is spread.
+	// Page p belongs to stripe p % stripeCount.
+	stripeCount = 16
+)
+
+// page holds big-endian balances, so that it is hashed and written as it is.
+type page [8 * balancesPerPage]byte
+
+var (
+	// zeroPage stands in for every page that was never written.
+	zeroPage     page
+	zeroPageHash = types.Hash(sha256.Sum256(zeroPage[:]))
+)
+
+func (p *page) getBalance(index uint32) uint64 {
+	return binary.BigEndian.Uint64(p[index%balancesPerPage*8:])
+}
+
+func (p *page) addDelta(index uint32, delta uint64) {
+	binary.BigEndian.PutUint64(p[index%balancesPerPage*8:], p.getBalance(index)+delta)
+}
+
+type pageFlags struct {
+	// isWritable is false for zeroPage, and for a page that a Snapshot shares.
+	isWritable bool
+	isHashed   bool
+}
+
+// balanceTable is the dense array of committed balances, in copy-on-write pages.
+type balanceTable struct {
+	pages        []*page
+	flags        []pageFlags
+	hashes       []types.Hash
+	prefetchSink uint64
+}
+
+// grow makes room for the indexes below balanceCount.
+func (t *balanceTable) grow(balanceCount uint32) {
+	for uint64(len(t.pages))*balancesPerPage < uint64(balanceCount) {
+		t.pages, t.flags, t.hashes = append(t.pages, &zeroPage), append(t.flags, pageFlags{}), append(t.hashes, types.Hash{})
+	}
+}
+
+// getPage returns zeroPage for accounts that only an uncommitted block has opened.
+func (t *balanceTable) getPage(pageIndex uint32) *page {
+	if int(pageIndex) >= len(t.pages) {
+		return &zeroPage
+	}
+	return t.pages[pageIndex]
+}
+
+func (t *balanceTable) getBalance(index uint32) uint64 {
+	return t.getPage(index / balancesPerPage).getBalance(index)
+}
+
+func (t *balanceTable) addDelta(index uint32, delta uint64) {
+	pageIndex := index / balancesPerPage
+	if !t.flags[pageIndex].isWritable {
+		t.pages[pageIndex] = (*page)(slices.Clone(t.pages[pageIndex][:]))
+	}
+	t.flags[pageIndex] = pageFlags{isWritable: true}
+	t.pages[pageIndex].addDelta(index, delta)
+}
+
+func (t *balanceTable) applyDeltas(deltas deltaList) {
+	for chunk := range slices.Chunk(deltas, prefetchItems*deltaBytes) {
+		var sink uint64
+		for position := range chunk.countRecords() {
+			index, _ := chunk.getRecord(position)
+			sink += t.getBalance(index)
+		}
+		t.prefetchSink = sink
+		for position := range chunk.countRecords() {
+			t.addDelta(chunk.getRecord(position))
+		}
+	}
+}
+
+// sharePages returns the pages, which later writes copy instead of changing.
+func (t *balanceTable) sharePages() []*page {
+	for pageIndex := range t.flags {
+		t.flags[pageIndex].isWritable = false
+	}
+	return slices.Clone(t.pages)
+}
+
+// adjustment is a difference between the table and the balances to be hashed.
+type adjustment struct {
+	index uint32
+	delta uint64
+}
+
+// appendAdjustments appends the records of deltas that are in stripe, each
+// multiplied by sign, which is 1 or -1.
+func appendAdjustments(adjustments []adjustment, deltas deltaList, stripe uint32, sign int64) []adjustment {
+	for position := range deltas.countRecords() {
+		if index, delta := deltas.getRecord(position); index/balancesPerPage%stripeCount == stripe {
+			adjustments = append(adjustments, adjustment{index, delta * uint64(sign)})
+		}
+	}
+	return adjustments
+}
+
+// hashStripe hashes the nonzero pages of stripe as if adjustments were applied.
+func (t *balanceTable) hashStripe(stripe uint32, adjustments []adjustment) types.Hash {
+	slices.SortFunc(adjustments, func(left, right adjustment) int { return cmp.Compare(left.index, right.index) })
+	var message []byte
+	for pageIndex := stripe; int(pageIndex) < len(t.pages) || len(adjustments) > 0; pageIndex += stripeCount {
+		count := 0
+		for count < len(adjustments) && adjustments[count].index/balancesPerPage == pageIndex {
+			count++
+		}
+		if hash := t.hashPage(pageIndex, adjustments[:count]); hash != zeroPageHash {
+			message = append(binary.BigEndian.AppendUint32(message, pageIndex), hash[:]...)
+		}
+		adjustments = adjustments[count:]
+	}
+	return sha256.Sum256(message)
+}
+
+func (t *balanceTable) hashPage(pageIndex uint32, adjustments []adjustment) types.Hash {
+	stored := t.getPage(pageIndex)
+	if len(adjustments) > 0 {
+		adjusted := *stored
+		for _, change := range adjustments {
+			adjusted.addDelta(change.index, change.delta)
+		}
+		return sha256.Sum256(adjusted[:])
+	}
+	if stored == &zeroPage {
+		return zeroPageHash
+	}
+	if !t.flags[pageIndex].isHashed {
+		t.hashes[pageIndex], t.flags[pageIndex].isHashed = sha256.Sum256(stored[:]), true
+	}
+	return t.hashes[pageIndex]
+}

@@ -1,0 +1,217 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"marlowe.example/marrow/internal/crypto/ed25519"
+	"marlowe.example/marrow/internal/crypto/merkle"
+	"marlowe.example/marrow/types"
+)
+
+var errFinished = errors.New("execution is already finished")
+
+// Execution executes one block into an overlay on its parent's state. Abandoning
+// it needs no cleanup. After an error, every later call returns an error.
+type Execution struct {
+	ledger *Ledger
+	// parent is nil if base was the committed state at Begin.
+	parent *Execution
+	// base is the parent's state, and state the one being built.
+	base, state *state
+	overlay     *overlay
+	// layers are the overlays of the ancestors that the ledger's tables lack. They
+	// are valid during one call.
+	layers []*overlay
+
+	blockTime, maxExpiry time.Time
+	// signatures is nil if ApplyBatch does not check them.
+	signatures       *ed25519.Stream
+	evidenceCount    int
+	usage            blockUsage
+	results          types.Results
+	outcomes         *merkle.Tree
+	transactionsHash types.Hash
+	isFinished       bool
+	err              error
+}
+
+// Begin starts the block in slot after parent, a finished Execution, or after the
+// committed state if parent is nil. It applies the penalties for evidence, whose
+// signatures and conflicts the caller has verified.
+func (l *Ledger) Begin(parent *Execution, slot uint64, evidence []types.Evidence, checkSignatures bool) (*Execution, error) {
+	if parent == l.headExecution {
+		parent = nil
+	}
+	base, err := l.sealState(parent)
+	if err != nil {
+		return nil, err
+	}
+	if slot <= base.slot {
+		return nil, fmt.Errorf("slot %d is not after the parent's slot %d", slot, base.slot)
+	}
+	e := &Execution{ledger: l, parent: parent, base: base, state: base.beginChild(slot, l.genesis), blockTime: l.genesis.SlotEnd(slot)}
+	e.maxExpiry = e.blockTime.Add(types.MaxTransactionLifetime)
+	e.allocateBuffers()
+	if err := e.applyEvidence(evidence); err != nil {
+		return nil, err
+	}
+	if checkSignatures {
+		e.signatures = ed25519.NewStream()
+	}
+	return e, nil
+}
+
+// sealState returns the state after e, or the committed state for nil, with its root.
+func (l *Ledger) sealState(e *Execution) (*state, error) {
+	l.flush()
+	if e == nil {
+		l.head.seal(l.balances, nil)
+		return l.head, nil
+	}
+	layers, err := e.listLayers([]*overlay{e.overlay})
+	if err != nil {
+		return nil, err
+	}
+	if !e.isFinished {
+		return nil, fmt.Errorf("parent block %d is not finished", e.state.height)
+	}
+	e.state.seal(l.balances, layers)
+	return e.state, nil
+}
+
+// allocateBuffers makes room for a block slightly larger than the parent.
+func (e *Execution) allocateBuffers() {
+	addHeadroom := func(count int) int { return count + count/8 }
+	itemCount := 0
+	if block := e.base.ids.findNewestBlock(e.base.height); block != nil {
+		itemCount = addHeadroom(len(block.viewIDs()))
+	}
+	parentDeltas := deltaList(e.base.deltas[e.base.height%stripeCount].data)
+	e.overlay = newOverlay(e.state.height, itemCount, addHeadroom(parentDeltas.countRecords()))
+	e.outcomes = new(merkle.Tree)
+}
+
+// listLayers appends the overlays between the ledger's tables and e.
+func (e *Execution) listLayers(layers []*overlay) ([]*overlay, error) {
+	for ancestor := e; ancestor.base != e.ledger.head; ancestor = ancestor.parent {
+		if ancestor.parent == nil {
+			return nil, ErrStale
+		}
+		layers = append(layers, ancestor.parent.overlay)
+	}
+	if e.ledger.unflushed != nil {
+		layers = append(layers, e.ledger.unflushed)
+	}
+	return layers, nil
+}
+
+// runStep runs step with current layers, and keeps its error for later calls.
+func (e *Execution) runStep(step func() error) error {
+	layers, err := e.listLayers(nil)
+	switch {
+	case err != nil:
+		return err
+	case e.isFinished:
+		return errFinished
+	case e.err == nil:
+		e.layers = layers
+		e.err = step()
+		e.layers = nil
+	}
+	return e.err
+}
+
+// ApplyBatch executes the block's next batch. An error other than ErrStale means
+// that the block is invalid. The verdict on signatures comes from Finish.
+func (e *Execution) ApplyBatch(batch []byte) error {
+	e.ledger.flush()
+	defer e.ledger.scratch.releaseInput()
+	return e.runStep(func() error {
+		if len(batch) > types.MaxBatchBytes || e.usage.batchCount == types.MaxBatchesPerBlock {
+			return ErrBlockFull
+		}
+		if err := e.applyTransactions(batch); err != nil {
+			return fmt.Errorf("batch %d: %w", e.usage.batchCount, err)
+		}
+		e.recordBatch(batch)
+		return nil
+	})
+}
+
+func (e *Execution) applyTransactions(batch []byte) error {
+	transactions, err := e.ledger.scratch.parseBatch(batch)
+	if err != nil {
+		return err
+	}
+	for transaction := range e.prepareTransactions(transactions) {
+		if err := e.checkAdmission(transaction.raw, transaction.member); err != nil {
+			return err
+		}
+		e.executeTransaction(transaction)
+	}
+	if e.signatures != nil {
+		for index := range transactions {
+			raw := &transactions[index]
+			e.signatures.Add(raw.Key, raw.Signature(), e.ledger.signingPrefix, raw.Body())
+		}
+		e.signatures.Flush()
+	}
+	return nil
+}
+
+func (e *Execution) recordBatch(batch []byte) {
+	e.transactionsHash = types.ExtendTransactionsHash(e.transactionsHash, batch)
+	e.usage.batchCount++
+}
+
+// Finish ends the block with its payouts and rewards. The caller has verified
+// votes, whose evidence is that given to Begin.
+func (e *Execution) Finish(votes *types.Votes) (result *Result, err error) {
+	err = e.runStep(func() error {
+		if len(votes.Evidence) != e.evidenceCount {
+			return fmt.Errorf("block has %d evidence records, but %d were executed", len(votes.Evidence), e.evidenceCount)
+		}
+		if e.signatures != nil && !e.signatures.Verify() {
+			return ErrInvalidSignature
+		}
+		paidOut := e.payWithdrawals()
+		e.accrueRewards(votes)
+		e.payRewards()
+		if err := e.finishState(); err != nil {
+			return err
+		}
+		// Root completes the tree, which makes it safe for concurrent reads.
+		e.outcomes.Root()
+		result = &Result{
+			Results: e.results, Outcomes: e.outcomes, IDs: e.overlay.ids, ParentStateRoot: e.base.root, TransactionsHash: e.transactionsHash,
+			Registry: e.state.registry, EndsEra: e.state.registry.Set != e.base.registry.Set, PaidOut: paidOut,
+		}
+		e.isFinished, e.signatures = true, nil
+		return nil
+	})
+	return result, err
+}
+
+func (e *Execution) finishState() error {
+	s, registry := e.state, e.state.registry
+	s.deltas[s.height%stripeCount] = section{data: e.overlay.deltas}
+	if len(e.overlay.ids) > 0 {
+		s.ids.appendBlock(&idBlock{height: s.height, slot: s.slot, digests: section{data: viewIDBytes(e.overlay.ids)}})
+	}
+	for index := range registry.Validators {
+		// The end of a grace period changes the node list.
+		if exitHeight := registry.Validators[index].ExitHeight; exitHeight != 0 && exitHeight+ExitGraceBlocks == s.height {
+			registry.beginEdit()
+		}
+	}
+	if registry.Revision != s.height {
+		return nil
+	}
+	if err := registry.updateSet(); err != nil {
+		return err
+	}
+	registry.finishEdit()
+	return nil
+}

@@ -1,0 +1,122 @@
+// Package ledger executes blocks: members, accounts, transfers, exactly-once IDs,
+// deposits, penalties and rewards. It is deterministic and does no I/O of its own.
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/crypto/merkle"
+	"marlowe.example/marrow/types"
+)
+
+// ErrStale reports an Execution that does not descend from the committed state.
+var ErrStale = errors.New("execution does not descend from the committed state")
+
+// Result is what a finished Execution computed. It is immutable.
+type Result struct {
+	Results  types.Results
+	Outcomes *merkle.Tree
+	// IDs has one digest per item, duplicates included.
+	IDs              []types.IDDigest
+	ParentStateRoot  types.Hash
+	TransactionsHash types.Hash
+	// Registry is the registry after the block.
+	Registry *Registry
+	EndsEra  bool
+	// PaidOut holds the validators to which the block pays any part of a deposit.
+	PaidOut types.Bitmap
+}
+
+// FillHeader sets the fields of header that execution determines: all except
+// View, ParentHash, SourceRound and VotesHash.
+func (r *Result) FillHeader(header *types.Header) {
+	header.Height, header.Slot = r.Registry.Height, r.Registry.Slot
+	header.ParentStateRoot, header.TransactionsHash, header.ResultsHash = r.ParentStateRoot, r.TransactionsHash, r.Results.Hash()
+	header.OutcomeRoot, header.OutcomeCount = r.Outcomes.Root(), uint32(r.Outcomes.Len())
+	header.EndsEra, header.NextSetHash, header.KeysHash = r.EndsEra, r.Registry.Set.Hash(), r.Registry.KeysHash
+}
+
+// Finalized is the event for a finalized block that is stored and committed.
+type Finalized struct {
+	Block  *types.Block
+	Hash   types.Hash
+	Result *Result
+	Proof  *types.FinalityProof
+}
+
+// Ledger holds the committed state. Begin, Commit, Snapshot, Restore and all
+// methods of its Executions run on one goroutine at a time. The other methods are
+// safe on any goroutine.
+type Ledger struct {
+	genesis       *types.Genesis
+	scheme        bls.Scheme
+	signingPrefix []byte
+
+	// mutex guards head, balances and unflushed. The executing goroutine is their
+	// only writer, so it reads them without locking.
+	mutex    sync.RWMutex
+	head     *state
+	balances *balanceTable
+	// unflushed holds the changes of head that balances and ids lack, or is nil.
+	unflushed *overlay
+	// registry is that of head. Its readers never wait for a flush.
+	registry atomic.Pointer[Registry]
+
+	ids *idIndex
+	// headExecution is the Execution that produced head, or nil.
+	headExecution *Execution
+	scratch       scratch
+}
+
+// New returns the ledger at height 0. genesis must not change afterwards.
+func New(genesis *types.Genesis, scheme bls.Scheme) (*Ledger, error) {
+	if err := genesis.Validate(); err != nil {
+		return nil, fmt.Errorf("invalid genesis: %w", err)
+	}
+	head, balances := buildGenesisState(genesis)
+	l := &Ledger{genesis: genesis, scheme: scheme, signingPrefix: types.BuildSigningPrefix(head.genesisHash), ids: new(idIndex)}
+	l.publishState(head, balances, nil)
+	return l, nil
+}
+
+// publishState replaces what readers see.
+func (l *Ledger) publishState(head *state, balances *balanceTable, unflushed *overlay) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.head, l.balances, l.unflushed = head, balances, unflushed
+	l.registry.Store(head.registry)
+}
+
+// Commit makes a finished child of the committed state the committed state.
+// Readers see it at once. Writing its changes to the large tables is left to the
+// next call that needs them, so that receipts do not wait for it.
+func (l *Ledger) Commit(e *Execution) error {
+	if _, err := e.listLayers(nil); err != nil {
+		return err
+	}
+	if !e.isFinished || e.base != l.head {
+		return fmt.Errorf("block %d is not a finished child of the committed block %d", e.state.height, l.head.height)
+	}
+	l.flush()
+	l.publishState(e.state, l.balances, e.overlay)
+	l.headExecution = e
+	*e = Execution{ledger: l}
+	return nil
+}
+
+// flush writes the changes of the last committed block to the tables.
+func (l *Ledger) flush() {
+	if l.unflushed == nil {
+		return
+	}
+	l.mutex.Lock()
+	l.balances.grow(l.head.registry.balanceCount)
+	l.balances.applyDeltas(l.unflushed.deltas)
+	l.unflushed = nil
+	l.mutex.Unlock()
+	l.ids.advance(l.head.ids, l.head.height)
+}

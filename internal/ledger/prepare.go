@@ -1,0 +1,128 @@
+package ledger
+
+import (
+	"fmt"
+	"iter"
+
+	"marlowe.example/marrow/internal/crypto/ed25519"
+	"marlowe.example/marrow/types"
+)
+
+// prefetchItems is the number of items whose cache misses are overlapped. Their
+// cache lines and TLB entries must stay resident until the items execute.
+const prefetchItems = 128
+
+// preparedItem is an item with its ID hashed and its accounts resolved.
+type preparedItem struct {
+	bytes              []byte
+	digest             types.IDDigest
+	amount             uint64
+	fromIndex, toIndex uint32
+	hasAccounts        bool
+}
+
+type preparedTransaction struct {
+	raw *types.RawTransaction
+	// member is nil if the signing member is unknown.
+	member *Member
+	items  []preparedItem
+}
+
+// scratch holds the buffers that every call on any Execution reuses.
+type scratch struct {
+	transactions []types.RawTransaction
+	members      []*Member
+	items        []preparedItem
+	leaves       [][32]byte
+	signatures   *ed25519.Batch
+	prefetchSink uint64
+}
+
+// releaseInput drops the references to the caller's bytes.
+func (s *scratch) releaseInput() {
+	clear(s.transactions)
+	clear(s.items[:cap(s.items)])
+	clear(s.members[:cap(s.members)])
+	s.transactions = s.transactions[:0]
+}
+
+func (s *scratch) parseBatch(batch []byte) ([]types.RawTransaction, error) {
+	for len(batch) > 0 {
+		raw, rest, err := types.ParseRawTransaction(batch)
+		if err != nil {
+			return nil, fmt.Errorf("transaction %d: %w", len(s.transactions), err)
+		}
+		s.transactions, batch = append(s.transactions, raw), rest
+	}
+	return s.transactions, nil
+}
+
+// prepareTransactions yields the transactions in order, ready to execute. It adds
+// the leaves of those that the loop body executes to the outcome tree.
+func (e *Execution) prepareTransactions(transactions []types.RawTransaction) iter.Seq[preparedTransaction] {
+	return func(yield func(preparedTransaction) bool) {
+		scratch := &e.ledger.scratch
+		defer e.flushLeaves()
+		for remaining := transactions; len(remaining) > 0; remaining = remaining[len(scratch.members):] {
+			e.prepareGroup(remaining)
+			e.prefetchState(scratch.items)
+			items := scratch.items
+			for index, member := range scratch.members {
+				raw := &remaining[index]
+				if !yield(preparedTransaction{raw: raw, member: member, items: items[:raw.ItemCount]}) {
+					return
+				}
+				items = items[raw.ItemCount:]
+			}
+			if len(scratch.leaves) >= types.MaxTransfersPerTransaction {
+				e.flushLeaves()
+			}
+		}
+	}
+}
+
+func (e *Execution) flushLeaves() {
+	scratch := &e.ledger.scratch
+	e.outcomes.Append(scratch.leaves...)
+	scratch.leaves = scratch.leaves[:0]
+}
+
+// prepareGroup fills scratch.members and scratch.items for the first transactions.
+// A group ends after an operation, which may change how names resolve.
+func (e *Execution) prepareGroup(transactions []types.RawTransaction) {
+	scratch, registry := &e.ledger.scratch, e.state.registry
+	scratch.members, scratch.items = scratch.members[:0], scratch.items[:0]
+	for index := range transactions {
+		raw := &transactions[index]
+		member := registry.FindMember(string(raw.Member))
+		scratch.members = append(scratch.members, member)
+		for _, item := range raw.Items() {
+			fromIndex, hasFrom := member.findBalanceIndex(item.FromNumber)
+			toIndex, hasTo := registry.FindMember(string(item.ToMember)).findBalanceIndex(item.ToNumber)
+			scratch.items = append(scratch.items, preparedItem{
+				bytes: item.Bytes, digest: item.Digest(), amount: item.Amount, fromIndex: fromIndex, toIndex: toIndex, hasAccounts: hasFrom && hasTo,
+			})
+		}
+		if raw.IsOperation || len(scratch.items) >= prefetchItems {
+			return
+		}
+	}
+}
+
+// prefetchState loads the memory that items will use. The loads are independent,
+// so the processor overlaps their cache misses, which execution would take in turn.
+func (e *Execution) prefetchState(items []preparedItem) {
+	var sink uint64
+	ids, balances, overlay := e.ledger.ids, e.ledger.balances, e.overlay
+	for index := range items {
+		key, shard := hashID(&items[index].digest)
+		sink += ids.shards[shard].prefetch(key) + overlay.idPositions.prefetch(key)
+	}
+	for index := range items {
+		sink += balances.getBalance(items[index].fromIndex)
+	}
+	for index := range items {
+		sink += overlay.deltaOffsets.prefetch(hashBalanceIndex(items[index].fromIndex)) + overlay.deltaOffsets.prefetch(hashBalanceIndex(items[index].toIndex))
+	}
+	e.ledger.scratch.prefetchSink = sink
+}

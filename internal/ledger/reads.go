@@ -1,0 +1,101 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+
+	"marlowe.example/marrow/types"
+)
+
+// Balance is an amount in the finalized state after the block at Height and Slot.
+type Balance struct {
+	Amount uint64
+	Height uint64
+	Slot   uint64
+}
+
+// Registry returns the finalized registry.
+func (l *Ledger) Registry() *Registry { return l.registry.Load() }
+
+// Balance returns the finalized balance of an account or a deposit's pseudo-account.
+// Its error wraps ErrUnknownAccount.
+func (l *Ledger) Balance(account types.Account) (Balance, error) {
+	amounts, registry, err := l.Balances([]types.Account{account})
+	balance := Balance{Height: registry.Height, Slot: registry.Slot}
+	if err == nil {
+		balance.Amount = amounts[0]
+	}
+	return balance, err
+}
+
+// Balances is like Balance for many accounts at one height, which the returned
+// registry names, also with an error.
+func (l *Ledger) Balances(accounts []types.Account) ([]uint64, *Registry, error) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	registry, amounts := l.head.registry, make([]uint64, len(accounts))
+	for position, account := range accounts {
+		if index, exists := registry.FindMember(account.Member).findBalanceIndex(account.Number); exists {
+			amounts[position] = l.getCommittedBalance(index)
+		} else if validator := registry.FindValidator(types.NodeID(account.Number)); account.Member == types.DepositMember && validator != nil {
+			amounts[position] = validator.Deposit()
+		} else {
+			return nil, registry, fmt.Errorf("%w: %v", ErrUnknownAccount, account)
+		}
+	}
+	return amounts, registry, nil
+}
+
+// BalanceRange returns the balances of at most count accounts of a member from
+// firstNumber on, and the registry at that height. Its error wraps ErrUnknownMember.
+func (l *Ledger) BalanceRange(name string, firstNumber, count uint32) ([]uint64, *Registry, error) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	registry := l.head.registry
+	member := registry.FindMember(name)
+	if member == nil {
+		return nil, registry, fmt.Errorf("%w: %.64q", ErrUnknownMember, name)
+	}
+	amounts := make([]uint64, min(count, member.AccountCount-min(firstNumber, member.AccountCount)))
+	for offset := range amounts {
+		index, _ := member.findBalanceIndex(firstNumber + uint32(offset))
+		amounts[offset] = l.getCommittedBalance(index)
+	}
+	return amounts, registry, nil
+}
+
+// SumSupply returns the sum of all finalized balances and deposits, and an error
+// if that is not the supply of genesis. It reads every account.
+func (l *Ledger) SumSupply() (Balance, error) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	supply, overflow := Balance{Height: l.head.height, Slot: l.head.slot}, uint64(0)
+	addAmount := func(amount uint64) {
+		sum, carry := bits.Add64(supply.Amount, amount, 0)
+		supply.Amount, overflow = sum, overflow|carry
+	}
+	for index := range l.head.registry.balanceCount {
+		addAmount(l.getCommittedBalance(index))
+	}
+	for index := range l.head.registry.Validators {
+		addAmount(l.head.registry.Validators[index].Deposit())
+	}
+	if overflow != 0 {
+		return supply, errors.New("the sum of all balances and deposits overflows 64 bits")
+	}
+	expected, err := l.genesis.SumSupply()
+	if err == nil && supply.Amount != expected {
+		err = fmt.Errorf("supply at height %d is %d minor units, expected %d", supply.Height, supply.Amount, expected)
+	}
+	return supply, err
+}
+
+// getCommittedBalance requires the read lock.
+func (l *Ledger) getCommittedBalance(index uint32) uint64 {
+	balance := l.balances.getBalance(index)
+	if l.unflushed != nil {
+		balance += l.unflushed.getDelta(index)
+	}
+	return balance
+}

@@ -1,0 +1,218 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/types"
+)
+
+// ExitGraceBlocks is how long a slashed or withdrawn validator's node may still
+// join the mesh, so that it learns of that block even if it was offline.
+const ExitGraceBlocks = 7200
+
+// ValidatorStatus is a stage of the deposit life cycle.
+type ValidatorStatus string
+
+// The statuses of a validator.
+const (
+	StatusPending   ValidatorStatus = "pending"
+	StatusActive    ValidatorStatus = "active"
+	StatusUnbonding ValidatorStatus = "unbonding"
+	StatusWithdrawn ValidatorStatus = "withdrawn"
+	StatusSlashed   ValidatorStatus = "slashed"
+)
+
+// Member is a firm, or the cooperative, with accounts 0 to AccountCount-1.
+type Member struct {
+	Name         string
+	OwnerKey     types.PublicKey
+	PaymentKeys  []types.PublicKey
+	AccountCount uint32
+
+	// The first genesisAccounts accounts have balance indexes from genesisIndex
+	// on, and the others from openedIndex on.
+	genesisAccounts, genesisIndex, openedIndex uint32
+	// stakeLimitHeight is the state of the rate limit on stake changes: the
+	// height at which the member's whole burst is available again.
+	stakeLimitHeight uint64
+	// validators and observers list every node that the member ever registered.
+	validators, observers []types.NodeID
+}
+
+// findBalanceIndex returns the index of an account in the balance table. m may be nil.
+func (m *Member) findBalanceIndex(number uint32) (uint32, bool) {
+	switch {
+	case m == nil || number >= m.AccountCount:
+		return 0, false
+	case number < m.genesisAccounts:
+		return m.genesisIndex + number, true
+	default:
+		return m.openedIndex + number - m.genesisAccounts, true
+	}
+}
+
+// Withdrawal is a part of a deposit that is unbonding.
+type Withdrawal struct {
+	Amount uint64
+	// PayoutHeight is the first height at which the amount can be paid.
+	PayoutHeight uint64
+}
+
+// Penalty locates the entry that took a deposit, and the evidence in that block.
+type Penalty struct {
+	Height        uint64
+	Slot          uint64
+	Amount        uint64
+	EntryIndex    uint32
+	EvidenceIndex uint32
+}
+
+// Validator is a registered validator. Its keys never change.
+type Validator struct {
+	Index        types.NodeID
+	Member       string
+	Key          bls.PublicKey
+	TransportKey types.PublicKey
+	Addresses    []string
+	Status       ValidatorStatus
+	// Bonded is the part of the deposit that is not being withdrawn. It is an
+	// active validator's stake.
+	Bonded    uint64
+	Unbonding []Withdrawal
+	// PayoutHeight is that of the latest withdrawal: 0 if there was none or the
+	// validator is slashed.
+	PayoutHeight uint64
+	// ExitHeight is the height at which it became withdrawn or slashed, or 0.
+	ExitHeight uint64
+	// Penalty is nil unless the validator is slashed.
+	Penalty *Penalty
+}
+
+// Deposit returns the whole slashable deposit, bonded and unbonding.
+func (v *Validator) Deposit() uint64 {
+	deposit := v.Bonded
+	for _, withdrawal := range v.Unbonding {
+		deposit += withdrawal.Amount
+	}
+	return deposit
+}
+
+func (v *Validator) getStake() uint64 {
+	if v.Status != StatusActive {
+		return 0
+	}
+	return v.Bonded
+}
+
+// Observer is a registered node that follows the chain without voting.
+type Observer struct {
+	Node
+	Member    string
+	IsRemoved bool
+}
+
+// Node is a validator or an observer that may join the mesh.
+type Node struct {
+	ID           types.NodeID
+	TransportKey types.PublicKey
+	Addresses    []string
+}
+
+// Participation is a validator's record of votes and unpaid rewards.
+type Participation struct {
+	// VoteCount counts the blocks that record a vote by the validator, and
+	// LastVoteHeight is the height of the latest.
+	VoteCount      uint64
+	LastVoteHeight uint64
+	AccruedReward  uint64
+	// accruedFraction is in units of 2^-64 minor units.
+	accruedFraction uint64
+}
+
+// Registry is the members, validators and observers after one block. It and all
+// that it refers to are immutable, and safe to read on any goroutine.
+type Registry struct {
+	Height uint64
+	Slot   uint64
+	// Revision is the height of the last block that changed anything other than
+	// Height, Slot and Participation.
+	Revision uint64
+	// Set votes on the next block. It holds the active validators, except that it
+	// stays unchanged while penalties leave no validator active.
+	Set      *types.ValidatorSet
+	Keys     types.RegisteredKeys
+	KeysHash types.Hash
+	// Members are in order of admission. The first is the cooperative.
+	Members []Member
+	// Validators and Participation are indexed by validator index.
+	Validators    []Validator
+	Participation []Participation
+	// Observers are indexed by ID minus types.FirstObserverID.
+	Observers []Observer
+
+	// balanceCount is the number of balance indexes reserved for accounts.
+	balanceCount uint32
+	// The remaining fields are derived from those above.
+	activeStake   uint64
+	memberIndexes map[string]uint32
+	keyOwners     map[types.PublicKey]keyOwner
+	nodes         []Node
+}
+
+// keyOwner is a member's index, or a node's ID.
+type keyOwner struct {
+	isNode bool
+	index  uint32
+}
+
+// FindMember returns the member with name, or nil.
+func (r *Registry) FindMember(name string) *Member {
+	if index, exists := r.memberIndexes[name]; exists {
+		return &r.Members[index]
+	}
+	return nil
+}
+
+// FindMemberByKey returns the member whose owner or payment key is key, or nil.
+func (r *Registry) FindMemberByKey(key types.PublicKey) *Member {
+	if owner, exists := r.keyOwners[key]; exists && !owner.isNode {
+		return &r.Members[owner.index]
+	}
+	return nil
+}
+
+// FindValidator returns the validator with index, whatever its status, or nil.
+func (r *Registry) FindValidator(index types.NodeID) *Validator {
+	if uint64(index) >= uint64(len(r.Validators)) {
+		return nil
+	}
+	return &r.Validators[index]
+}
+
+// HasDeposit reports whether evidence against the validator is valid (rule 19).
+func (r *Registry) HasDeposit(index types.NodeID) bool {
+	validator := r.FindValidator(index)
+	return validator != nil && validator.Deposit() > 0
+}
+
+// Nodes returns the nodes that may join the mesh, by ascending ID.
+func (r *Registry) Nodes() []Node { return r.nodes }
+
+// FindNode returns the element of Nodes with id.
+func (r *Registry) FindNode(id types.NodeID) (Node, bool) {
+	index, exists := slices.BinarySearchFunc(r.nodes, id, func(node Node, id types.NodeID) int { return cmp.Compare(node.ID, id) })
+	if !exists {
+		return Node{}, false
+	}
+	return r.nodes[index], true
+}
+
+// FindNodeByKey returns the element of Nodes with transportKey.
+func (r *Registry) FindNodeByKey(transportKey types.PublicKey) (Node, bool) {
+	if owner := r.keyOwners[transportKey]; owner.isNode {
+		return r.FindNode(types.NodeID(owner.index))
+	}
+	return Node{}, false
+}

@@ -1,0 +1,93 @@
+package ledger
+
+import (
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/types"
+)
+
+const maxStatusBytes = 16
+
+// registryRecord is the layout of the part of a Registry that changes rarely.
+type registryRecord Registry
+
+func (r *registryRecord) Code(c *codec.Coder) {
+	c.Uint64(&r.Revision)
+	c.Uint32(&r.balanceCount)
+	codec.Optional(c, &r.Set)
+	codec.SliceFunc(c, &r.Members, types.MaxMembers, func(member *Member) { member.code(c) })
+	codec.SliceFunc(c, &r.Validators, types.MaxValidators, func(validator *Validator) { validator.code(c) })
+	codec.SliceFunc(c, &r.Observers, types.MaxMembers*MaxObserverRegistrations, func(observer *Observer) {
+		codeNode(c, &observer.Member, &observer.TransportKey, &observer.Addresses)
+		c.Bool(&observer.IsRemoved)
+	})
+}
+
+func (m *Member) code(c *codec.Coder) {
+	c.String(&m.Name, types.MaxMemberNameBytes)
+	types.CodeMemberKeys(c, &m.OwnerKey, &m.PaymentKeys)
+	for _, field := range []*uint32{&m.AccountCount, &m.genesisAccounts, &m.genesisIndex, &m.openedIndex} {
+		c.Uint32(field)
+	}
+	c.Uint64(&m.stakeLimitHeight)
+}
+
+func (v *Validator) code(c *codec.Coder) {
+	codeNode(c, &v.Member, &v.TransportKey, &v.Addresses)
+	c.Fixed(v.Key[:])
+	c.String((*string)(&v.Status), maxStatusBytes)
+	codeIntegers(c, &v.Bonded, &v.PayoutHeight, &v.ExitHeight)
+	codec.SliceFunc(c, &v.Unbonding, MaxPartialWithdrawals+1, func(withdrawal *Withdrawal) {
+		codeIntegers(c, &withdrawal.Amount, &withdrawal.PayoutHeight)
+	})
+	codec.Optional(c, &v.Penalty)
+}
+
+// Code defines the binary layout.
+func (p *Penalty) Code(c *codec.Coder) {
+	codeIntegers(c, &p.Height, &p.Slot, &p.Amount)
+	c.Uint32(&p.EntryIndex)
+	c.Uint32(&p.EvidenceIndex)
+}
+
+func codeNode(c *codec.Coder, member *string, transportKey *types.PublicKey, addresses *[]string) {
+	c.String(member, types.MaxMemberNameBytes)
+	c.Fixed(transportKey[:])
+	types.CodeAddresses(c, addresses)
+}
+
+func codeIntegers(c *codec.Coder, fields ...*uint64) {
+	for _, field := range fields {
+		c.Uint64(field)
+	}
+}
+
+// participationRecord is the layout of the part that every block changes.
+type participationRecord []Participation
+
+func (p *participationRecord) Code(c *codec.Coder) {
+	codec.SliceFunc(c, (*[]Participation)(p), types.MaxValidators, func(record *Participation) {
+		codeIntegers(c, &record.VoteCount, &record.LastVoteHeight, &record.AccruedReward, &record.accruedFraction)
+	})
+}
+
+// decodeRegistry rebuilds the registry of a state whose sections are verified.
+func decodeRegistry(s *state) (*Registry, error) {
+	var record registryRecord
+	if err := codec.Decode(s.registrySection.data, &record); err != nil {
+		return nil, err
+	}
+	registry := newRegistry()
+	for _, member := range record.Members {
+		registry.addMember(member)
+	}
+	for _, validator := range record.Validators {
+		registry.addValidator(validator)
+	}
+	for _, observer := range record.Observers {
+		registry.addObserver(observer)
+	}
+	registry.Height, registry.Slot, registry.Revision = s.height, s.slot, record.Revision
+	registry.Set, registry.balanceCount = record.Set, record.balanceCount
+	registry.finishEdit()
+	return registry, codec.Decode(s.participationSection.data, (*participationRecord)(&registry.Participation))
+}

@@ -1,0 +1,181 @@
+package ledger
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/types"
+)
+
+// A snapshot is snapshotMagic, the manifest with a 32-bit length, the sections, and
+// for each page either a 0 byte if it is all zero or a 1 byte and its contents.
+// Everything after the manifest has its size and hash in a part before it.
+const (
+	snapshotMagic       = "marrow-snapshot/1\n"
+	maxManifestBytes    = 4 << 20
+	maxSnapshotIOBytes  = 256 << 10
+	manifestLengthBytes = 4
+)
+
+// ErrSnapshotMismatch reports a snapshot that does not have the expected root.
+var ErrSnapshotMismatch = errors.New("snapshot does not match the state root")
+
+// Snapshot is an immutable view of one committed state.
+type Snapshot struct {
+	Height uint64
+	// Root is the ParentStateRoot of the block after Height.
+	Root types.Hash
+
+	state *state
+	pages []*page
+}
+
+// Snapshot returns the committed state. It copies no balances or IDs.
+func (l *Ledger) Snapshot() *Snapshot {
+	l.flush()
+	l.head.seal(l.balances, nil)
+	return &Snapshot{Height: l.head.height, Root: l.head.root, state: l.head, pages: l.balances.sharePages()}
+}
+
+// WriteTo writes the same bytes on every node. It is safe on any goroutine.
+func (s *Snapshot) WriteTo(destination io.Writer) (int64, error) {
+	writer := bufio.NewWriterSize(destination, min(maxSnapshotIOBytes, len(s.pages)*len(zeroPage)))
+	var acceptedBytes int64
+	writeBytes := func(data []byte) {
+		// A bufio.Writer keeps its first error, and Flush returns it.
+		count, _ := writer.Write(data)
+		acceptedBytes += int64(count)
+	}
+	manifest := codec.Encode(s.state)
+	writeBytes(binary.BigEndian.AppendUint32([]byte(snapshotMagic), uint32(len(manifest))))
+	writeBytes(manifest)
+	for _, section := range s.state.listSections() {
+		writeBytes(section.data)
+	}
+	zeroMarker, dataMarker := []byte{0}, []byte{1}
+	for _, page := range s.pages {
+		if *page == zeroPage {
+			writeBytes(zeroMarker)
+		} else {
+			writeBytes(dataMarker)
+			writeBytes(page[:])
+		}
+	}
+	err := writer.Flush()
+	return acceptedBytes - int64(writer.Buffered()), err
+}
+
+// Restore replaces the committed state with the snapshot in source, only if all of
+// it matches expectedRoot. Every earlier Execution becomes stale.
+func (l *Ledger) Restore(source io.Reader, expectedRoot types.Hash) error {
+	restored, err := readState(source, expectedRoot)
+	if err != nil {
+		return fmt.Errorf("read snapshot: %w", err)
+	}
+	if restored.genesisHash != l.head.genesisHash {
+		return fmt.Errorf("snapshot belongs to network %v, expected %v", restored.genesisHash, l.head.genesisHash)
+	}
+	balances, err := readBalances(source, restored.registry.balanceCount)
+	if err != nil {
+		return fmt.Errorf("read snapshot balances: %w", err)
+	}
+	if err := restored.verifyBalances(balances); err != nil {
+		return err
+	}
+	l.ids, l.headExecution = buildIDIndex(restored.ids), nil
+	l.publishState(restored, balances, nil)
+	return nil
+}
+
+func readManifest(source io.Reader) (*state, error) {
+	var prefix [len(snapshotMagic) + manifestLengthBytes]byte
+	if _, err := io.ReadFull(source, prefix[:]); err != nil {
+		return nil, err
+	}
+	if magic := string(prefix[:len(snapshotMagic)]); magic != snapshotMagic {
+		return nil, fmt.Errorf("format is %q, expected %q", magic, snapshotMagic)
+	}
+	sizeBytes := int64(binary.BigEndian.Uint32(prefix[len(snapshotMagic):]))
+	if sizeBytes > maxManifestBytes {
+		return nil, fmt.Errorf("manifest has %d bytes, the limit is %d", sizeBytes, maxManifestBytes)
+	}
+	manifest, err := io.ReadAll(io.LimitReader(source, sizeBytes))
+	if err != nil {
+		return nil, err
+	}
+	if int64(len(manifest)) < sizeBytes {
+		return nil, io.ErrUnexpectedEOF
+	}
+	s := new(state)
+	return s, codec.Decode(manifest, s)
+}
+
+// readState reads and verifies everything before the pages.
+func readState(source io.Reader, expectedRoot types.Hash) (*state, error) {
+	s, err := readManifest(source)
+	if err != nil {
+		return nil, err
+	}
+	if s.root = s.hashManifest(); s.root != expectedRoot {
+		return nil, fmt.Errorf("%w: its root is %v, expected %v", ErrSnapshotMismatch, s.root, expectedRoot)
+	}
+	for index, section := range s.listSections() {
+		section.data = make([]byte, section.sizeBytes)
+		if _, err := io.ReadFull(source, section.data); err != nil {
+			return nil, err
+		}
+		if sha256.Sum256(section.data) != section.hash {
+			return nil, fmt.Errorf("%w: section %d has another hash", ErrSnapshotMismatch, index)
+		}
+	}
+	for _, block := range s.ids.blocks {
+		s.ids.assignSequence(block)
+	}
+	s.registry, err = decodeRegistry(s)
+	return s, err
+}
+
+func readBalances(source io.Reader, balanceCount uint32) (*balanceTable, error) {
+	balances := new(balanceTable)
+	balances.grow(balanceCount)
+	reader := bufio.NewReaderSize(source, min(maxSnapshotIOBytes, len(balances.pages)*len(zeroPage)))
+	for pageIndex := range balances.pages {
+		marker, err := reader.ReadByte()
+		if err == nil && marker == 1 {
+			balances.pages[pageIndex], balances.flags[pageIndex].isWritable = new(page), true
+			_, err = io.ReadFull(reader, balances.pages[pageIndex][:])
+		} else if marker > 1 {
+			err = fmt.Errorf("marker is %d, expected 0 or 1", marker)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("page %d: %w", pageIndex, err)
+		}
+	}
+	switch _, err := reader.ReadByte(); {
+	case err == nil:
+		return nil, errors.New("data follows the last page")
+	case !errors.Is(err, io.EOF):
+		return nil, err
+	}
+	return balances, nil
+}
+
+// verifyBalances checks each stripe against its hash, after undoing the blocks
+// since that hash was taken.
+func (s *state) verifyBalances(balances *balanceTable) error {
+	for stripe := range uint32(stripeCount) {
+		var adjustments []adjustment
+		for height := s.height; height > 0 && height%stripeCount != uint64(stripe); height-- {
+			adjustments = appendAdjustments(adjustments, s.deltas[height%stripeCount].data, stripe, -1)
+		}
+		if balances.hashStripe(stripe, adjustments) != s.stripeHashes[stripe] {
+			return fmt.Errorf("%w: stripe %d of the balances has another hash", ErrSnapshotMismatch, stripe)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,154 @@
+package ledger
+
+import (
+	"bytes"
+	"crypto/sha256"
+
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/types"
+)
+
+// maxIDBlocks exceeds the blocks of IDRetention at the shortest slot duration.
+const maxIDBlocks = 1 << 16
+
+// section is a byte string to which the state root commits by size and hash.
+type section struct {
+	data      []byte
+	sizeBytes uint32
+	hash      types.Hash
+}
+
+// seal computes the commitment. It also drops spare capacity, since a section
+// is retained for many blocks.
+func (s *section) seal() {
+	if cap(s.data) > len(s.data)+len(s.data)/8 {
+		s.data = bytes.Clone(s.data)
+	}
+	s.sizeBytes, s.hash = uint32(len(s.data)), sha256.Sum256(s.data)
+}
+
+func (s *section) code(c *codec.Coder) {
+	c.Uint32(&s.sizeBytes)
+	s.hash.Code(c)
+}
+
+// state is everything after one block except the balances themselves.
+//
+// Its root commits to the balances indirectly. Each block hashes one stripe of
+// pages, so a stripe's hash is up to stripeCount-1 blocks old, and the deltas
+// since then determine the current balances. This costs sequential hashing only,
+// where a Merkle tree would rehash a path for every account that a block touches.
+type state struct {
+	genesisHash  types.Hash
+	height, slot uint64
+	registry     *Registry
+	ids          idWindow
+	// stripeHashes[k] and deltas[k] belong to the latest height that is k modulo
+	// stripeCount, or to genesis.
+	stripeHashes [stripeCount]types.Hash
+	deltas       [stripeCount]section
+
+	// The remaining fields, and the hashes of this height, are set by seal.
+	registrySection, participationSection section
+	root                                  types.Hash
+}
+
+// Code defines the manifest: the preimage of the root, and a snapshot's first part.
+func (s *state) Code(c *codec.Coder) {
+	s.genesisHash.Code(c)
+	codeIntegers(c, &s.height, &s.slot, &s.ids.forgottenHeight)
+	s.registrySection.code(c)
+	s.participationSection.code(c)
+	for stripe := range stripeCount {
+		s.stripeHashes[stripe].Code(c)
+		s.deltas[stripe].code(c)
+	}
+	codec.SliceFunc(c, &s.ids.blocks, maxIDBlocks, func(block **idBlock) {
+		if c.IsDecoding() {
+			*block = new(idBlock)
+		}
+		codeIntegers(c, &(*block).height, &(*block).slot)
+		(*block).digests.code(c)
+	})
+}
+
+func (s *state) hashManifest() types.Hash { return types.HashInDomain("state", s) }
+
+// listSections returns the sections in the order in which a snapshot has them.
+func (s *state) listSections() []*section {
+	sections := []*section{&s.registrySection, &s.participationSection}
+	for stripe := range s.deltas {
+		sections = append(sections, &s.deltas[stripe])
+	}
+	for _, block := range s.ids.blocks {
+		sections = append(sections, &block.digests)
+	}
+	return sections
+}
+
+// seal computes the root, once. The state is immutable afterwards. balances with
+// unflushed applied must be the balances of this state.
+func (s *state) seal(balances *balanceTable, unflushed []*overlay) {
+	if s.root != (types.Hash{}) {
+		return
+	}
+	stripe := uint32(s.height % stripeCount)
+	var adjustments []adjustment
+	for _, layer := range unflushed {
+		adjustments = appendAdjustments(adjustments, layer.deltas, stripe, 1)
+	}
+	s.stripeHashes[stripe] = balances.hashStripe(stripe, adjustments)
+	s.deltas[stripe].seal()
+	if block := s.ids.findNewestBlock(s.height); block != nil {
+		block.digests.seal()
+	}
+	if s.registry.Revision == s.height {
+		s.registrySection.data = codec.Encode((*registryRecord)(s.registry))
+		s.registrySection.seal()
+	}
+	s.participationSection.data = codec.Append(make([]byte, 0, s.participationSection.sizeBytes), (*participationRecord)(&s.registry.Participation))
+	s.participationSection.seal()
+	s.root = s.hashManifest()
+}
+
+// beginChild returns the unsealed state from which the block in slot starts.
+func (s *state) beginChild(slot uint64, genesis *types.Genesis) *state {
+	child, registry := *s, *s.registry
+	child.height, child.slot, child.registry, child.root = s.height+1, slot, &registry, types.Hash{}
+	registry.Height, registry.Slot = child.height, slot
+	child.ids.dropExpired(child.height, slot, genesis.SlotDuration())
+	return &child
+}
+
+// buildGenesisState returns the state at height 0 of a valid genesis.
+func buildGenesisState(genesis *types.Genesis) (*state, *balanceTable) {
+	registry, balances := newRegistry(), new(balanceTable)
+	treasury := types.GenesisMember{Name: types.TreasuryMember, OwnerKey: genesis.CooperativeKey, AccountCount: 1, Balance: genesis.TreasuryBalance}
+	for _, member := range append([]types.GenesisMember{treasury}, genesis.Members...) {
+		firstIndex := registry.balanceCount
+		registry.addMember(Member{
+			Name: member.Name, OwnerKey: member.OwnerKey, PaymentKeys: member.PaymentKeys,
+			AccountCount: member.AccountCount, genesisAccounts: member.AccountCount, genesisIndex: firstIndex,
+		})
+		registry.balanceCount += member.AccountCount
+		balances.grow(registry.balanceCount)
+		balances.addDelta(firstIndex, member.Balance)
+		for index := firstIndex + 1; member.OtherBalance > 0 && index < registry.balanceCount; index++ {
+			balances.addDelta(index, member.OtherBalance)
+		}
+	}
+	for _, validator := range genesis.Validators {
+		registry.addValidator(Validator{
+			Member: validator.Member, Key: validator.Key, TransportKey: validator.TransportKey,
+			Addresses: validator.Addresses, Status: StatusActive, Bonded: validator.Deposit,
+		})
+	}
+	registry.Set = genesis.ValidatorSet()
+	registry.finishEdit()
+	s := &state{genesisHash: genesis.Hash(), registry: registry}
+	for stripe := range uint32(stripeCount) {
+		s.stripeHashes[stripe] = balances.hashStripe(stripe, nil)
+		s.deltas[stripe].seal()
+	}
+	return s, balances
+}
