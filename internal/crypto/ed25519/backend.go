@@ -1,5 +1,7 @@
 package ed25519
 
+import "marlowe.example/marrow/internal/crypto/ed25519/internal/avx512"
+
 // backend is an implementation of the curve arithmetic. All backends give the same verdicts.
 type backend interface {
 	// newPointSum returns an empty sum.
@@ -24,4 +26,11 @@ type pointSum interface {
 }
 
 // activeBackend is a variable so that tests can run on each backend.
-var activeBackend backend = portableBackend{}
+var activeBackend = selectBackend()
+
+func selectBackend() backend {
+	if avx512.Supported {
+		return avx512Backend{}
+	}
+	return portableBackend{}
+}
