@@ -4,6 +4,8 @@ import (
 	"crypto/sha512"
 
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"marlowe.example/marrow/internal/crypto/ed25519/internal/avx512"
 )
 
 // entry is one signature (R, S) under the key A, with its message replaced by the digest
@@ -17,23 +19,58 @@ type entry struct {
 
 func (e *entry) hasCanonicalS() bool { return scalar.ScMinimalVartime(e.s[:]) }
 
+// maxQueuedMessageBytes bounds the copy of a message that waits for seven others to be hashed with.
+// A longer one is hashed at once, because it would leave the other lanes idle.
+const maxQueuedMessageBytes = 768
+
 // entryList converts signed messages to entries.
 type entryList struct {
 	entries []entry
+	// hasher holds the messages of the last entries, whose digests are not set yet.
+	hasher avx512.Hasher
 }
 
 func (list *entryList) add(key *PublicKey, signature *Signature, prefix, body []byte) {
-	list.entries = append(list.entries, entry{key: *key, r: [32]byte(signature[:32]), s: [32]byte(signature[32:])})
-	hash := sha512.New()
-	for _, part := range [][]byte{signature[:32], key[:], prefix, body} {
-		hash.Write(part)
+	next := entry{key: *key, r: [32]byte(signature[:32]), s: [32]byte(signature[32:])}
+	parts := [][]byte{signature[:32], key[:], prefix, body}
+	queued := activeBackend == avx512Backend{} && len(prefix)+len(body) <= maxQueuedMessageBytes
+	if !queued || list.hasher.Len() == avx512.MaxHashedMessages {
+		list.hashQueued()
 	}
-	hash.Sum(list.entries[len(list.entries)-1].digest[:0])
+	if queued {
+		list.hasher.Add(parts...)
+	} else {
+		hash := sha512.New()
+		for _, part := range parts {
+			hash.Write(part)
+		}
+		hash.Sum(next.digest[:0])
+	}
+	list.entries = append(list.entries, next)
+}
+
+func (list *entryList) hashQueued() {
+	queued := list.entries[len(list.entries)-list.hasher.Len():]
+	if len(queued) == 0 {
+		return
+	}
+	var digests [avx512.MaxHashedMessages]*[sha512.Size]byte
+	for index := range queued {
+		digests[index] = &queued[index].digest
+	}
+	list.hasher.Sum(&digests)
+	list.hasher.Reset()
 }
 
 func (list *entryList) len() int { return len(list.entries) }
 
-// getEntries returns the entries, which stay valid until the next add.
-func (list *entryList) getEntries() []entry { return list.entries }
+// getEntries returns the complete entries, which stay valid until the next add.
+func (list *entryList) getEntries() []entry {
+	list.hashQueued()
+	return list.entries
+}
 
-func (list *entryList) reset() { list.entries = list.entries[:0] }
+func (list *entryList) reset() {
+	list.entries = list.entries[:0]
+	list.hasher.Reset()
+}
