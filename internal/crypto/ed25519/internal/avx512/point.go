@@ -53,32 +53,36 @@ func (points *pointVector) clearCofactor() (identity uint8) {
 	return xIsZero &^ zIsZero
 }
 
-// signedDigits is a scalar in radix 2^width with digits from 1 - 2^(width-1) to 2^(width-1).
-// Negating a point is free, so signed digits halve the number of buckets and table rows.
-type signedDigits struct {
-	// biased is the scalar plus bias in each digit.
-	biased      [4]uint64
-	width, bias uint64
-}
+// signedDigits is a scalar in radix 2^width with digits from 1 - 2^(width-1) to 2^(width-1). Negating a point
+// is free, so signed digits halve the number of buckets and table rows. They are stored negated, so that 128 fits.
+type signedDigits [64]int8
 
 // setScalar recodes scalar. The width is 4 or 8.
-func (digits *signedDigits) setScalar(scalar *[32]byte, width uint64) {
-	digits.width, digits.bias = width, 1<<(width-1)-1
-	biasWord := uint64(0x7f7f7f7f7f7f7f7f)
+func (digits *signedDigits) setScalar(scalar *[32]byte, width int) {
+	// Each unsigned digit of scalar + bias is the signed digit plus 2^(width-1) - 1.
+	bias := uint64(0x7f7f7f7f7f7f7f7f)
 	if width == 4 {
-		biasWord = 0x7777777777777777
+		bias = 0x7777777777777777
 	}
-	var carry uint64
-	for index := range digits.biased {
-		digits.biased[index], carry = bits.Add64(binary.LittleEndian.Uint64(scalar[8*index:]), biasWord, carry)
+	var biased [32]byte
+	var word, carry uint64
+	for offset := 0; offset < len(biased); offset += 8 {
+		word, carry = bits.Add64(binary.LittleEndian.Uint64(scalar[offset:]), bias, carry)
+		binary.LittleEndian.PutUint64(biased[offset:], word)
+	}
+	for index, value := range &biased {
+		if width == 4 {
+			digits[2*index], digits[2*index+1] = int8(7-value&15), int8(7-value>>4)
+		} else {
+			digits[index] = int8(127 - value)
+		}
 	}
 }
 
-// getDigit returns the absolute value of a digit, and 1 if it is negative or else 0.
+// getDigit returns the absolute value of a digit, and 1 if it is negative or zero, or else 0.
 // It has no branch, because the signs are unpredictable.
 func (digits *signedDigits) getDigit(index int) (magnitude int, negative uint8) {
-	bitIndex := uint64(index) * digits.width
-	digit := int64(digits.biased[bitIndex/64]>>(bitIndex%64)&(2*digits.bias+1) - digits.bias)
-	sign := digit >> 63
-	return int(digit ^ sign - sign), uint8(sign & 1)
+	negated := int64(digits[index])
+	sign := negated >> 63
+	return int(negated ^ sign - sign), uint8(sign + 1)
 }
