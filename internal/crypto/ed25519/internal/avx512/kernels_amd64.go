@@ -57,6 +57,9 @@ func convertToAddends(addends *addendVector, points *pointVector, twoD *elementV
 func gatherRows(vector *coordinateVector, rows *rowPointers)
 
 //go:noescape
+func prefetchRows(rows *rowPointers)
+
+//go:noescape
 func scatterRows(rows *rowPointers, vector *coordinateVector)
 
 // compressBlocks applies the SHA-512 compression function to the lanes of state whose bit is set in lanes.

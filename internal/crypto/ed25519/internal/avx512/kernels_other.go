@@ -31,6 +31,8 @@ func convertToAddends(addends *addendVector, points *pointVector, twoD *elementV
 
 func gatherRows(vector *coordinateVector, rows *rowPointers) { panic(unsupported) }
 
+func prefetchRows(rows *rowPointers) { panic(unsupported) }
+
 func scatterRows(rows *rowPointers, vector *coordinateVector) { panic(unsupported) }
 
 func compressBlocks(state *hashState, blocks *[laneCount]*hashBlock, lanes uint8) { panic(unsupported) }

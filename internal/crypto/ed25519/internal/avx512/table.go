@@ -13,6 +13,10 @@ const (
 
 	keyDigitBits  = 4
 	baseDigitBits = 8
+
+	maxSteps = 256/keyDigitBits + 256/baseDigitBits
+	// prefetchSteps is how many additions ahead rows are prefetched: the tables of 1,000 keys exceed the L2 cache.
+	prefetchSteps = 4
 )
 
 // Table holds the multiples [m * 2^(32*part)]P of a point P. The table of a key takes 10 KiB.
@@ -129,21 +133,15 @@ func addTableProducts(total *pointVector, equations []Equation) {
 		keyProducts[slot].digits.setScalar(&equations[slot].H, keyDigitBits)
 		baseProducts[slot].digits.setScalar(&equations[slot].S, baseDigitBits)
 	}
-	var addends addendVector
+	steps := make([]step, 0, maxSteps)
 	for bitIndex := partBits - keyDigitBits; bitIndex >= 0; bitIndex -= keyDigitBits {
-		var buffer [2 * partCount]selection
-		selections := appendSelections(buffer[:0], keyProducts[:slotCount], bitIndex/keyDigitBits, partBits/keyDigitBits)
+		steps = appendSteps(steps, keyProducts[:slotCount], bitIndex/keyDigitBits, partBits/keyDigitBits)
 		if bitIndex%baseDigitBits == 0 {
-			selections = appendSelections(selections, baseProducts[:slotCount], bitIndex/baseDigitBits, partBits/baseDigitBits)
+			steps = appendSteps(steps, baseProducts[:slotCount], bitIndex/baseDigitBits, partBits/baseDigitBits)
 		}
-		if bitIndex < partBits-keyDigitBits {
-			doublePoints(total, keyDigitBits)
-		}
-		for index := range selections {
-			gatherRows(&addends.coordinates, &selections[index].rows)
-			addPoints(total, &addends, selections[index].negate)
-		}
+		steps[len(steps)-1].endsDigit = bitIndex > 0
 	}
+	runSteps(total, steps)
 	upper := identityVector
 	for distance := laneCount / 2; distance >= slotCount; distance /= 2 {
 		upper.shiftLanes(total, distance)
@@ -151,16 +149,33 @@ func addTableProducts(total *pointVector, equations []Equation) {
 	}
 }
 
-// selection is the operand of one vector addition.
-type selection struct {
-	rows   rowPointers
-	negate uint8
+// step is one vector addition, followed by keyDigitBits doublings if endsDigit is set.
+type step struct {
+	rows      rowPointers
+	negate    uint8
+	endsDigit bool
 }
 
-// appendSelections appends the additions that cover the digit at digitIndex in every part of every product.
-func appendSelections(selections []selection, products []tableProduct, digitIndex, digitsPerPart int) []selection {
+func runSteps(total *pointVector, steps []step) {
+	var addends addendVector
+	prefetched := 0
+	for index := range steps {
+		for ; prefetched < min(len(steps), index+prefetchSteps); prefetched++ {
+			prefetchRows(&steps[prefetched].rows)
+		}
+		gatherRows(&addends.coordinates, &steps[index].rows)
+		addPoints(total, &addends, steps[index].negate)
+		if steps[index].endsDigit {
+			doublePoints(total, keyDigitBits)
+		}
+	}
+}
+
+// appendSteps appends the additions that cover the digit at digitIndex in every part of every product.
+func appendSteps(steps []step, products []tableProduct, digitIndex, digitsPerPart int) []step {
 	for partOffset := range products {
-		var next selection
+		steps = append(steps, step{})
+		next := &steps[len(steps)-1]
 		for lane := range laneCount {
 			slot := lane & (len(products) - 1)
 			part, product := lane-slot+partOffset, &products[slot]
@@ -171,7 +186,6 @@ func appendSelections(selections []selection, products []tableProduct, digitInde
 				next.negate |= negative << lane
 			}
 		}
-		selections = append(selections, next)
 	}
-	return selections
+	return steps
 }

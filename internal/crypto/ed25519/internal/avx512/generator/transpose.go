@@ -15,7 +15,10 @@ const (
 	swapMiddleBlocks = U8(0xd8)
 )
 
-const pointWords = 4 * limbCount
+const (
+	pointWords     = 4 * limbCount
+	cacheLineBytes = 64
+)
 
 // loadRowPointers loads a parameter that points to one pointer for each lane.
 func loadRowPointers(parameter string) (rows [laneCount]Mem) {
@@ -61,6 +64,14 @@ func generateTransposeKernels() {
 		for firstWord := 0; firstWord < pointWords; firstWord += 4 {
 			for index, word := range gatherWords(rows, firstWord) {
 				VMOVDQU64(word, vector.Offset((firstWord+index)*vectorBytes))
+			}
+		}
+	})
+
+	generateKernel("prefetchRows", "(rows *byte)", func() {
+		for _, row := range loadRowPointers("rows") {
+			for offset := 0; offset < 8*pointWords; offset += cacheLineBytes {
+				PREFETCHT0(row.Offset(offset))
 			}
 		}
 	})
