@@ -18,6 +18,11 @@ type Sum struct {
 	// buckets[v][m][lane] is the sum of the points whose digit in window 8v+lane is m, minus those where it is -m.
 	// The buckets of digit 0 are never read by Finish; they spare Add a branch.
 	buckets [windowVectorCount][maxWindowDigit + 1][laneCount]row
+
+	// The working vectors are here because a large allocation is aligned to cache lines and the stack is not.
+	decoded  [2]pointVector
+	addends  addendVector
+	selected [windowVectorCount]pointVector
 }
 
 var sumPool = sync.Pool{New: func() any { return new(Sum) }}
@@ -38,17 +43,15 @@ func NewSum() *Sum {
 // Add adds [scalars[i]]encodings[i] for each i. A scalar below 2^127 takes half as many additions.
 // If an encoding is not a point, Add returns false and the sum is unspecified.
 func (sum *Sum) Add(encodings, scalars [][32]byte) bool {
-	var points [2]pointVector
-	var addends addendVector
 	for group := range slices.Chunk(encodings, GroupSize) {
-		if decodePoints(&points, group) != 0 {
+		if decodePoints(&sum.decoded, group) != 0 {
 			return false
 		}
 		for index := range group {
 			if index%laneCount == 0 {
-				addends.setPoints(&points[index/laneCount])
+				sum.addends.setPoints(&sum.decoded[index/laneCount])
 			}
-			sum.addToBuckets(&addends.coordinates[0][0][index%laneCount], &scalars[index])
+			sum.addToBuckets(&sum.addends.coordinates[0][0][index%laneCount], &scalars[index])
 		}
 		scalars = scalars[len(group):]
 	}
@@ -62,18 +65,24 @@ func (sum *Sum) addToBuckets(addend *uint64, scalar *[32]byte) {
 	}
 	var digits signedDigits
 	digits.setScalar(scalar, windowBits)
-	var selected pointVector
+	var rows [windowVectorCount]rowPointers
+	var negate [windowVectorCount]uint8
+	// Each phase runs for all vectors before the next, so that the processor overlaps independent work.
 	for vectorIndex := range vectorCount {
-		var rows rowPointers
-		var negate uint8
+		var mask uint8
 		for lane := range laneCount {
 			magnitude, negative := digits.getDigit(vectorIndex*laneCount + lane)
-			rows[lane] = &sum.buckets[vectorIndex][magnitude][lane]
-			negate |= negative << lane
+			rows[vectorIndex][lane] = &sum.buckets[vectorIndex][magnitude][lane]
+			mask |= negative << lane
 		}
-		gatherRows(&selected.coordinates, &rows)
-		addBroadcastPoint(&selected, addend, negate)
-		scatterRows(&rows, &selected.coordinates)
+		negate[vectorIndex] = mask
+		gatherRows(&sum.selected[vectorIndex].coordinates, &rows[vectorIndex])
+	}
+	for vectorIndex := range vectorCount {
+		addBroadcastPoint(&sum.selected[vectorIndex], addend, negate[vectorIndex])
+	}
+	for vectorIndex := range vectorCount {
+		scatterRows(&rows[vectorIndex], &sum.selected[vectorIndex].coordinates)
 	}
 }
 
