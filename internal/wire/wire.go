@@ -50,7 +50,7 @@ const (
 	KindDuplicate
 	KindSegment
 	KindSegmentRequest
-	KindSegmentOffer
+	KindTransactionCredit
 	KindTransactions
 	KindCandidateRequest
 	KindCandidateResponse
@@ -96,7 +96,7 @@ var kinds = [KindCount]struct {
 	KindDuplicate:         {"duplicate", PriorityConsensus, maxControlBytes},
 	KindSegment:           {"segment", PriorityBlock, maxSegmentBytes},
 	KindSegmentRequest:    {"segment_request", PriorityConsensus, maxControlBytes},
-	KindSegmentOffer:      {"segment_offer", PriorityConsensus, maxControlBytes},
+	KindTransactionCredit: {"transaction_credit", PriorityConsensus, maxControlBytes},
 	KindTransactions:      {"transactions", PriorityBlock, maxSegmentBytes},
 	KindCandidateRequest:  {"candidate_request", PriorityConsensus, maxControlBytes},
 	KindCandidateResponse: {"candidate_response", PriorityBlock, MaxBlockMessageBytes},

@@ -1,0 +1,84 @@
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
+)
+
+// challenge is a message from an instance that is not preferred. It waits while
+// the preferred instance is probed.
+type challenge struct {
+	startedAt      time.Duration
+	accept, refuse func()
+}
+
+// sortInstances applies rule 14: an active instance first, then the lowest ID.
+func (t *Table) sortInstances(node types.NodeID) {
+	getRank := func(candidate *instance) int {
+		if candidate.role == RoleActive {
+			return 0
+		}
+		return 1
+	}
+	slices.SortFunc(t.instances[node], func(left, right *instance) int {
+		return cmp.Or(cmp.Compare(getRank(left), getRank(right)), cmp.Compare(left.peer.Instance, right.peer.Instance))
+	})
+}
+
+// Admit calls accept if peer is the instance of its key to deal with. If
+// another is preferred, it calls refuse once that one answers a fresh probe, or
+// closes the silent connection and tries again. Only the latest message of an
+// instance waits for the probe.
+func (t *Table) Admit(peer wire.Peer, accept, refuse func()) {
+	preferred, challenger := t.findPreferred(peer.Node), t.find(peer)
+	switch {
+	case peer == t.self || t.set.Find(peer.Node) == nil:
+		accept()
+	case challenger == nil || t.IsSelf(peer.Node):
+	case challenger == preferred:
+		accept()
+	case challenger.challenge != nil:
+		challenger.challenge.accept, challenger.challenge.refuse = accept, refuse
+	default:
+		started := &challenge{startedAt: t.ctx.Elapsed(), accept: accept, refuse: refuse}
+		challenger.challenge = started
+		t.Probe(peer.Node)
+		t.ctx.After(t.silenceLimit(), func() {
+			if challenger.challenge != started {
+				return
+			}
+			challenger.challenge = nil
+			if t.find(preferred.peer) == preferred {
+				t.Remove(preferred.peer)
+				t.ctx.Disconnect(preferred.peer)
+			}
+			t.Admit(peer, started.accept, started.refuse)
+		})
+	}
+}
+
+// refuseChallengers ends the challenges that began no later than the probe that
+// answerer has just answered.
+func (t *Table) refuseChallengers(answerer *instance, probedAt time.Duration) {
+	for _, other := range t.instances[answerer.peer.Node] {
+		if waiting := other.challenge; other != answerer && waiting != nil && waiting.startedAt <= probedAt {
+			other.challenge = nil
+			waiting.refuse()
+		}
+	}
+}
+
+// ListDuplicated returns the validators that run more than one instance.
+func (t *Table) ListDuplicated() types.Bitmap {
+	var duplicated types.Bitmap
+	for _, node := range t.byStake {
+		if len(t.instances[node]) > 1 || t.IsSelf(node) && t.role == RoleStandby {
+			duplicated.Add(node)
+		}
+	}
+	return duplicated
+}
