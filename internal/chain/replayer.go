@@ -1,0 +1,31 @@
+package chain
+
+import (
+	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/loop"
+	"marlowe.example/marrow/types"
+)
+
+// Replayer validates consecutive blocks from genesis as a validator does, with
+// every signature, but with no loop and no store.
+type Replayer struct{ chain Chain }
+
+// NewReplayer returns a replayer that commits to state, which is at genesis.
+func NewReplayer(genesis *types.Genesis, scheme bls.Scheme, state *ledger.Ledger) *Replayer {
+	return &Replayer{Chain{
+		ctx:    &loop.Context{Genesis: genesis, GenesisHash: genesis.Hash(), Scheme: scheme},
+		ledger: state,
+		tip:    newGenesisBase(genesis, state),
+	}}
+}
+
+// ApplyBlock validates, executes and commits the next block.
+func (r *Replayer) ApplyBlock(block *types.Block) error {
+	applied, err := r.chain.newAssembly(r.chain.tip, trustNothing).applyBlock(block)
+	if err != nil {
+		return err
+	}
+	r.chain.tip = applied
+	return r.chain.ledger.Commit(applied.execution)
+}
