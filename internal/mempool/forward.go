@@ -1,0 +1,79 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/schedule"
+	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
+)
+
+// HandleTurn forwards every pending transaction to the new leader.
+func (p *Pool) HandleTurn(turn schedule.Turn) {
+	p.adjustLimit()
+	p.turn, p.isAwaitingCredit, p.isForwardingComplete = turn, false, false
+	for _, pending := range p.entries {
+		p.unsent.Push(pending.member, pending)
+	}
+	p.forwardUncredited()
+
+	// The last message is timed to reach the leader just before it seals by its own
+	// clock. The one before keeps the last segments, which the votes wait for, small.
+	slot := p.ctx.Slot
+	roundTrip, clockOffset := p.peers.GetTiming(turn.Leader)
+	lastDelay := turn.SealAt - p.ctx.Elapsed() - roundTrip/2 - min(max(clockOffset, -slot/4), slot/4) - slot/64
+	p.ctx.After(lastDelay-slot/50-time.Duration(p.ctx.Random().Int64N(int64(slot/32))), p.forwardUncredited)
+	p.ctx.After(lastDelay, func() {
+		if p.turn.View == turn.View {
+			p.forwardUncredited()
+			p.isForwardingComplete = lastDelay > slot/4
+		}
+	})
+}
+
+// adjustLimit empties the unsent queue. If a transaction spent the whole view in
+// it, the leader was saturated, and the pool shrinks to what two blocks take.
+func (p *Pool) adjustLimit() {
+	isSaturated := false
+	for p.unsent.Len() > 0 {
+		_, pending := p.unsent.Pop()
+		isSaturated = isSaturated || pending.unresolvedCount > 0 && pending.addedInView < p.turn.View
+	}
+	if p.resolvedBytes > 0 && isSaturated {
+		p.limitBytes = min(max(2*p.resolvedBytes, minLimitBytes), maxLimitBytes)
+	} else if !isSaturated {
+		p.limitBytes = min(2*p.limitBytes, maxLimitBytes)
+	}
+	p.resolvedBytes = 0
+}
+
+func (p *Pool) forwardUncredited() {
+	if p.unsent.Len() > 0 && !p.isAwaitingCredit && !p.isForwardingComplete {
+		p.forward(min(max(uncreditedBytes/len(p.turn.Set.Validators()), minUncreditedBytes), creditBytes))
+	}
+}
+
+func (p *Pool) handleCredit(peer wire.Peer, view *types.View) {
+	if *view == p.turn.View && peer.Node == p.turn.Leader && p.isAwaitingCredit {
+		p.forward(creditBytes)
+	}
+}
+
+func (p *Pool) forward(limitBytes int) {
+	var selected [][]byte
+	sizeBytes := 0
+	for sizeBytes < limitBytes && p.unsent.Len() > 0 {
+		if _, pending := p.unsent.Pop(); pending.unresolvedCount > 0 {
+			selected = append(selected, pending.transaction.Bytes)
+			sizeBytes += len(pending.transaction.Bytes)
+		}
+	}
+	p.isAwaitingCredit = p.unsent.Len() > 0
+	payload := slices.Grow(codec.Encode(&forwarded{view: p.turn.View, checkedHeight: p.tip.Height, hasBacklog: p.isAwaitingCredit}), sizeBytes)
+	for _, transaction := range selected {
+		payload = append(payload, transaction...)
+	}
+	p.peers.SendTo(p.turn.Leader, wire.KindTransactions, payload)
+}

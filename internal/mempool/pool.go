@@ -1,0 +1,170 @@
+// Package mempool takes transactions from their ingress node to the leader. The
+// ingress node keeps each one until it has a final outcome, and forwards it in
+// every view. There is no gossip.
+package mempool
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"marlowe.example/marrow/internal/fairqueue"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/loop"
+	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/schedule"
+	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
+)
+
+// The reasons for which Add refuses a transaction.
+var (
+	ErrFull       = errors.New("the node has too many pending transactions")
+	ErrExpired    = errors.New("a finalized block's time has passed the transaction's expiry")
+	ErrStaleCheck = errors.New("a block was finalized after the IDs were checked")
+)
+
+const (
+	// Above the limit, only members below their share of it are admitted, up to
+	// twice the limit. It falls as far as minLimitBytes while leaders are saturated,
+	// because a longer queue would only lengthen the wait.
+	maxLimitBytes = 32 << 20
+	minLimitBytes = 256 << 10
+	// maxTransactionsPerID bounds how often one pending ID is signed again.
+	maxTransactionsPerID = 16
+)
+
+type entry struct {
+	transaction types.RawTransaction
+	member      string
+	ids         []types.IDDigest
+	// unresolvedCount is the number of ids with no outcome. At zero the entry is dead.
+	unresolvedCount int
+	addedInView     types.View
+}
+
+// Pool holds the transactions that this node's clients submitted.
+type Pool struct {
+	ctx   *loop.Context
+	peers *peers.Table
+	// tip is the last block whose IDs were removed from the pool.
+	tip types.Header
+
+	entries     []*entry
+	entriesByID map[types.IDDigest][]*entry
+	memberBytes map[string]int
+	sizeBytes   int
+	limitBytes  int
+	// resolvedBytes got their outcome during the current view.
+	resolvedBytes int
+
+	turn                 schedule.Turn
+	unsent               fairqueue.Queue[string, *entry]
+	isAwaitingCredit     bool
+	isForwardingComplete bool
+}
+
+// NewPool returns an empty pool for a chain whose finalized block is tip.
+func NewPool(ctx *loop.Context, table *peers.Table, tip types.Header) *Pool {
+	p := &Pool{
+		ctx: ctx, peers: table, tip: tip, limitBytes: maxLimitBytes,
+		entriesByID: map[types.IDDigest][]*entry{}, memberBytes: map[string]int{},
+	}
+	loop.Handle(ctx, wire.KindTransactionCredit, p.handleCredit)
+	ctx.RunEvery(ctx.Slot/8, p.forwardUncredited)
+	return p
+}
+
+// Len returns the number of pending transactions.
+func (p *Pool) Len() int { return len(p.entries) }
+
+// Add takes verified transactions, whose IDs had no outcome up to
+// checkedHeight, and returns nil or a refusal for each.
+func (p *Pool) Add(transactions []types.RawTransaction, checkedHeight uint64) []error {
+	refusals := make([]error, len(transactions))
+	for index := range transactions {
+		if checkedHeight < p.tip.Height {
+			refusals[index] = ErrStaleCheck
+		} else {
+			refusals[index] = p.addTransaction(transactions[index])
+		}
+	}
+	return refusals
+}
+
+func (p *Pool) addTransaction(transaction types.RawTransaction) error {
+	if p.isExpired(&transaction) {
+		return ErrExpired
+	}
+	added := &entry{transaction: transaction, member: string(transaction.Member), addedInView: p.turn.View}
+	for _, item := range transaction.Items() {
+		id := item.Digest()
+		others := p.entriesByID[id]
+		if slices.ContainsFunc(others, func(other *entry) bool { return bytes.Equal(other.transaction.Bytes, transaction.Bytes) }) {
+			return nil
+		}
+		if len(others) >= maxTransactionsPerID {
+			return ErrFull
+		}
+		added.ids = append(added.ids, id)
+	}
+	shareBytes := p.limitBytes / (len(p.memberBytes) + 1)
+	if p.sizeBytes >= 2*p.limitBytes || p.sizeBytes >= p.limitBytes && p.memberBytes[added.member] >= shareBytes {
+		return ErrFull
+	}
+	added.unresolvedCount = len(added.ids)
+	for _, id := range added.ids {
+		p.entriesByID[id] = append(p.entriesByID[id], added)
+	}
+	p.entries = append(p.entries, added)
+	p.sizeBytes += len(transaction.Bytes)
+	p.memberBytes[added.member] += len(transaction.Bytes)
+	p.unsent.Push(added.member, added)
+	return nil
+}
+
+func (p *Pool) isExpired(transaction *types.RawTransaction) bool {
+	return transaction.Expiry.Before(p.ctx.Genesis.SlotEnd(p.tip.Slot))
+}
+
+// HandleFinalized removes the transactions that the block resolves or expires.
+func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
+	// After a snapshot sync the skipped blocks may hold any of the IDs.
+	hasGap := finalized.Block.Header.Height != p.tip.Height+1
+	p.tip = finalized.Block.Header
+	if len(p.entries) == 0 {
+		return
+	}
+	for _, id := range finalized.Result.IDs {
+		if resolved := p.entriesByID[id]; resolved != nil {
+			for _, pending := range resolved {
+				pending.unresolvedCount--
+			}
+			delete(p.entriesByID, id)
+		}
+	}
+	p.entries = slices.DeleteFunc(p.entries, func(pending *entry) bool {
+		isFinal := pending.unresolvedCount == 0 || hasGap || p.isExpired(&pending.transaction)
+		if isFinal {
+			p.release(pending)
+		}
+		return isFinal
+	})
+}
+
+func (p *Pool) release(released *entry) {
+	if released.unresolvedCount > 0 {
+		released.unresolvedCount = 0
+		for _, id := range released.ids {
+			if p.entriesByID[id] = slices.DeleteFunc(p.entriesByID[id], func(other *entry) bool { return other == released }); len(p.entriesByID[id]) == 0 {
+				delete(p.entriesByID, id)
+			}
+		}
+	}
+	sizeBytes := len(released.transaction.Bytes)
+	p.sizeBytes -= sizeBytes
+	p.resolvedBytes += sizeBytes
+	if p.memberBytes[released.member] -= sizeBytes; p.memberBytes[released.member] == 0 {
+		delete(p.memberBytes, released.member)
+	}
+}

@@ -1,0 +1,153 @@
+package pipeline
+
+import (
+	"time"
+
+	"marlowe.example/marrow/internal/broadcast"
+	"marlowe.example/marrow/internal/chain"
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	targetSegmentBytes = 64 << 10
+	// A cut takes at least minCutBytes unless its timer is due. It takes at most
+	// maxCutBytes, so that one in progress delays the seal only briefly.
+	minCutBytes = 3 * targetSegmentBytes
+	maxCutBytes = 1 << 20
+	// Up to smallSegmentBytes, a copy costs less time than a hop.
+	smallSegmentBytes = 8 << 10
+	// maxLateVoteOffers bounds the signature checks that peers can ask of a leader.
+	maxLateVoteOffers = 8
+)
+
+var (
+	directShape = broadcast.Shape{RootCount: types.MaxValidators}
+	smallShape  = broadcast.Shape{RootCount: 32, FanOut: 32}
+	// tailShape saves a hop for the segments that the votes wait for.
+	tailShape = broadcast.Shape{RootCount: 8, FanOut: 8}
+	// bulkShape has the leader send one copy, like every other validator.
+	bulkShape = broadcast.Shape{RootCount: 1, FanOut: 8}
+)
+
+// maxTailBatches is the largest last cut that is worth tailShape's copies.
+const maxTailBatches = 4
+
+// production is the block that this validator builds as the current leader.
+type production struct {
+	builder      *chain.Builder
+	segmentCount uint32
+	offerers     types.Bitmap
+	// isDue asks for a cut, however small. isSealDue makes it the last.
+	isDue, isSealDue            bool
+	isCutting, isFull, isSealed bool
+}
+
+// Produce builds and streams a block until sealAt. onSealed is called once the
+// block is held, unless the view has changed.
+func (p *Pipeline) Produce(prologue *chain.Prologue, sealAt time.Duration, onSealed func(header *types.Header, segmentCount uint32)) {
+	current := &production{}
+	var err error
+	current.builder, err = p.chain.Begin(prologue, func(header *types.Header, err error) {
+		if err != nil {
+			p.OnFailure(prologue.View, err)
+		} else if p.production == current {
+			onSealed(header, current.segmentCount)
+		}
+	})
+	if err != nil {
+		p.OnFailure(prologue.View, err)
+		return
+	}
+	p.production = current
+	if payload := codec.Encode(prologue); len(payload) <= smallSegmentBytes {
+		p.publish(payload, directShape)
+	} else {
+		p.publish(payload, tailShape)
+	}
+	p.peers.ProbeValidators()
+	p.scheduleCuts(current, sealAt-p.ctx.Elapsed())
+	p.cutIfReady()
+}
+
+// scheduleCuts counts back from the seal, so that little is left for the last cut.
+func (p *Pipeline) scheduleCuts(current *production, sealDelay time.Duration) {
+	runAfter := func(delay time.Duration, callback func()) {
+		p.ctx.After(delay, func() {
+			if p.production == current {
+				callback()
+				p.cutIfReady()
+			}
+		})
+	}
+	for delay := sealDelay - p.ctx.Slot/40; delay > 0; delay -= p.ctx.Slot / 10 {
+		runAfter(delay, func() { current.isDue = true })
+	}
+	// The last segments have no time for repairs, so their trees need fresh probes.
+	if delay := sealDelay - p.ctx.Slot/4; delay > 0 {
+		runAfter(delay, p.peers.ProbeValidators)
+	}
+	runAfter(sealDelay, func() { current.isDue, current.isSealDue = true, true })
+}
+
+func (p *Pipeline) publish(payload []byte, shape broadcast.Shape) {
+	p.production.segmentCount = p.broadcaster.Publish(payload, shape)
+	p.OnProgress(p.turn.View)
+}
+
+func (p *Pipeline) publishPart(next part, largeShape broadcast.Shape) {
+	if len(next.batch) <= smallSegmentBytes {
+		largeShape = smallShape
+	}
+	p.publish(codec.Encode(&next), largeShape)
+}
+
+func (p *Pipeline) cutIfReady() {
+	current := p.production
+	if current == nil || current.isCutting || current.isSealed {
+		return
+	}
+	limitBytes := maxCutBytes
+	if current.isFull {
+		limitBytes = 0
+	}
+	if !current.isDue && min(p.inbox.SizeBytes(), limitBytes) < minCutBytes {
+		return
+	}
+	wasDue, isLast := current.isDue, current.isSealDue
+	current.isDue, current.isCutting, current.isSealed = false, true, isLast
+	current.builder.BuildBatches(p.inbox.Take(limitBytes), targetSegmentBytes, func(batches [][]byte, isFull bool) {
+		if p.production != current {
+			return
+		}
+		current.isCutting, current.isFull = false, current.isFull || isFull
+		if isLast {
+			current.builder.Finish()
+		}
+		shape := bulkShape
+		if isLast && len(batches) <= maxTailBatches {
+			shape = tailShape
+		}
+		if wasDue && !isLast && len(batches) == 0 {
+			p.publishPart(part{}, shape)
+		}
+		for _, batch := range batches {
+			p.publishPart(part{batch: batch}, shape)
+		}
+		p.cutIfReady()
+	})
+}
+
+// OfferLateVotes adds a validator's unverified late votes to the own block.
+func (p *Pipeline) OfferLateVotes(sender types.NodeID, lateVotes []types.Aggregate) {
+	current := p.production
+	if current == nil || current.isSealed || p.turn.Set.Find(sender) == nil || current.offerers.Has(sender) || current.offerers.Count() == maxLateVoteOffers {
+		return
+	}
+	current.offerers.Add(sender)
+	current.builder.OfferLateVotes(lateVotes, func(isAdded bool) {
+		if isAdded && p.production == current {
+			p.publishPart(part{lateVotes: lateVotes}, smallShape)
+		}
+	})
+}

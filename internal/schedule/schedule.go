@@ -1,0 +1,68 @@
+// Package schedule says who leads each view (rule 5) and when its block seals.
+package schedule
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/crypto/ed25519"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/types"
+)
+
+// Messages can overtake the proof of their view, and a slow validator still
+// needs the previous view's block, so a few views around the current one count.
+const (
+	pastViewCount   = 1
+	futureViewCount = 3
+)
+
+// Schedule is the immutable order of leaders in one era.
+type Schedule struct {
+	Set *types.ValidatorSet
+
+	genesisHash     types.Hash
+	registry        *ledger.Registry
+	cumulativeStake []uint64
+}
+
+// New returns the schedule of the era in which registry.Set votes.
+func New(genesisHash types.Hash, registry *ledger.Registry) *Schedule {
+	s := &Schedule{Set: registry.Set, genesisHash: genesisHash, registry: registry}
+	var stake uint64
+	for _, validator := range s.Set.Validators() {
+		stake += validator.Stake
+		s.cumulativeStake = append(s.cumulativeStake, stake)
+	}
+	return s
+}
+
+// FindLeader draws the leader of view in proportion to stake.
+func (s *Schedule) FindLeader(view types.View) types.NodeID {
+	seed := types.HashInDomain("leader", &s.genesisHash, &view)
+	draw := bits.Rem64(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]), s.Set.TotalStake())
+	position, _ := slices.BinarySearch(s.cumulativeStake, draw+1)
+	return s.Set.Validators()[position].Index
+}
+
+// VerifyLeaderSignature reports whether the transport key of view's leader
+// signed message.
+func (s *Schedule) VerifyLeaderSignature(view types.View, message []byte, signature ed25519.Signature) bool {
+	return ed25519.Verify(s.registry.Validators[s.FindLeader(view)].TransportKey, message, signature)
+}
+
+// Turn describes the current view.
+type Turn struct {
+	*Schedule
+	View   types.View
+	Leader types.NodeID
+	// SealAt is the elapsed time at which the leader is expected to seal.
+	SealAt time.Duration
+}
+
+// IsNear reports whether messages of view are kept during this turn.
+func (t Turn) IsNear(view types.View) bool {
+	return view.Era() == t.View.Era() && view+pastViewCount >= t.View && view <= t.View+futureViewCount
+}
