@@ -1,0 +1,203 @@
+package consensus
+
+import (
+	"errors"
+
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/crypto/ed25519"
+	"marlowe.example/marrow/types"
+)
+
+// Proof is a path of certificates on one block, optionally continued by a
+// permit. As an announcement it is steps 2, 3 and 4 of a view, and asks for a
+// vote on the permit.
+type Proof struct {
+	types.Justification
+	Permit *types.Aggregate
+}
+
+// Code defines the binary layout.
+func (p *Proof) Code(c *codec.Coder) {
+	p.Justification.Code(c)
+	codec.Optional(c, &p.Permit)
+}
+
+// getHighestLink returns the link of the permit, or else of the last certificate.
+func (p *Proof) getHighestLink() types.Link {
+	if p.Permit != nil {
+		return p.Permit.Link
+	}
+	return p.LastLink()
+}
+
+// getProvenView returns the view that the proof moves a validator to (rule 6).
+func (p *Proof) getProvenView() types.View {
+	switch {
+	case p == nil || p.Header.Height == 0:
+		return types.FirstView(0)
+	case p.IsFinal() && p.Header.EndsEra:
+		return types.FirstView(p.Header.Era() + 1)
+	case p.IsFinal():
+		return p.LastLink().View() + 1
+	default:
+		return p.getHighestLink().View()
+	}
+}
+
+// TimeoutCertificate is a quorum of timeouts for one view.
+type TimeoutCertificate struct {
+	View types.View
+	types.Multisignature
+}
+
+// Code defines the binary layout.
+func (t *TimeoutCertificate) Code(c *codec.Coder) {
+	t.View.Code(c)
+	t.Multisignature.Code(c)
+}
+
+// Status is rule 8's proofs. Each optional one is present only while it is
+// higher than those above it, and together they prove the sender's view.
+type Status struct {
+	Finality  Proof
+	Certified *Proof
+	// Permitted ends with a permit(J).
+	Permitted *Proof
+	TimedOut  *TimeoutCertificate
+}
+
+// Code defines the binary layout.
+func (s *Status) Code(c *codec.Coder) {
+	s.Finality.Justification.Code(c)
+	codec.Optional(c, &s.Certified)
+	codec.Optional(c, &s.Permitted)
+	codec.Optional(c, &s.TimedOut)
+}
+
+// GetView returns the view that the proofs prove.
+func (s *Status) GetView() types.View {
+	view := max(s.Finality.getProvenView(), s.Certified.getProvenView(), s.Permitted.getProvenView())
+	if s.TimedOut != nil {
+		return max(view, s.TimedOut.View+1)
+	}
+	return view
+}
+
+// Proposal is step 1. It asks for approvals of Justification.NextLink(View),
+// and has certificates only if it proposes the source's block again. It is
+// signed so that peers can relay it.
+type Proposal struct {
+	Signature ed25519.Signature
+	View      types.View
+	types.Justification
+	SegmentCount uint32
+}
+
+// Code defines the binary layout.
+func (p *Proposal) Code(c *codec.Coder) {
+	c.Fixed(p.Signature[:])
+	p.View.Code(c)
+	p.Justification.Code(c)
+	c.Uint32(&p.SegmentCount)
+}
+
+// BuildSignedMessage returns the bytes that the leader's transport key signs.
+func (p *Proposal) BuildSignedMessage(genesisHash types.Hash) []byte {
+	unsigned := *p
+	unsigned.Signature = ed25519.Signature{}
+	return types.EncodeInDomain("proposal", &genesisHash, &unsigned)
+}
+
+// SignedLink is one validator's vote or approval.
+type SignedLink struct {
+	Link  types.Link
+	Share bls.Share
+}
+
+// Code defines the binary layout.
+func (s *SignedLink) Code(c *codec.Coder) {
+	s.Link.Code(c)
+	c.Fixed(s.Share[:])
+}
+
+// Shares is a validator's reply to a proposal or an announcement.
+type Shares struct {
+	Validator      types.NodeID
+	Vote, Approval *SignedLink
+}
+
+// Code defines the binary layout.
+func (s *Shares) Code(c *codec.Coder) {
+	s.Validator.Code(c)
+	codec.Optional(c, &s.Vote)
+	codec.Optional(c, &s.Approval)
+	if s.Validator >= types.MaxValidators {
+		c.Fail(errors.New("shares name no validator index"))
+	}
+}
+
+// lateVotes takes the votes that missed their certificates to the next leader.
+type lateVotes []types.Aggregate
+
+func (l *lateVotes) Code(c *codec.Coder) {
+	codec.Slice(c, (*[]types.Aggregate)(l), types.MaxLateVotesPerBlock)
+}
+
+// Timeout gives up on the view that Status proves (rule 7).
+type Timeout struct {
+	Share  bls.Share
+	Status Status
+}
+
+// Code defines the binary layout.
+func (t *Timeout) Code(c *codec.Coder) {
+	c.Fixed(t.Share[:])
+	t.Status.Code(c)
+}
+
+// Nonce identifies one recovery query. It is also the payload of `duplicate`,
+// where zero answers a message that is not a query.
+type Nonce uint64
+
+// Code defines the binary layout.
+func (n *Nonce) Code(c *codec.Coder) { c.Uint64((*uint64)(n)) }
+
+// Query is rule 11's query. Status is present in the second one (rule 13.3).
+type Query struct {
+	Nonce  Nonce
+	Status *Status
+}
+
+// Code defines the binary layout.
+func (q *Query) Code(c *codec.Coder) {
+	q.Nonce.Code(c)
+	codec.Optional(c, &q.Status)
+}
+
+// QueryReply answers a Query. The connection authenticates the instance ID.
+type QueryReply struct {
+	Nonce               Nonce
+	IsActive, IsCurrent bool
+	Status              Status
+}
+
+// Code defines the binary layout.
+func (r *QueryReply) Code(c *codec.Coder) {
+	r.Nonce.Code(c)
+	c.Bool(&r.IsActive)
+	c.Bool(&r.IsCurrent)
+	r.Status.Code(c)
+}
+
+// subscription asks a peer for its Status at each view change, and with
+// needsRelay also for the messages of the leader of view.
+type subscription struct {
+	view       types.View
+	needsRelay bool
+}
+
+func (s *subscription) Code(c *codec.Coder) {
+	s.view.Code(c)
+	c.Bool(&s.needsRelay)
+}

@@ -1,0 +1,73 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+
+	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/types"
+)
+
+// maxNamedValidators bounds the indexes listed in a waiting reason.
+const maxNamedValidators = 20
+
+// Report describes the engine for `marrow status` and the metrics.
+type Report struct {
+	Role   peers.Role
+	View   types.View
+	Leader types.NodeID
+	// WaitingReason is empty while the node follows finality.
+	WaitingReason string
+	// MissingReplies are the validators that a recovery query waits for.
+	MissingReplies []types.NodeID
+	// LiveStake is held by the connected validators that can vote.
+	LiveStake       uint64
+	DuplicatedStake uint64
+	TotalStake      uint64
+	// TimeoutCount counts the views that this process timed out.
+	TimeoutCount uint64
+}
+
+// BuildReport returns the engine's present state.
+func (e *Engine) BuildReport() Report {
+	set := e.current.Set
+	report := Report{
+		Role: e.Peers.Role(), View: e.current.View, Leader: e.current.Leader, TotalStake: set.TotalStake(), TimeoutCount: e.timeoutCount,
+		LiveStake:       set.SumStake(e.Peers.ListLive(e.ctx.Slot)),
+		DuplicatedStake: set.SumStake(e.Peers.ListDuplicated()),
+	}
+	switch q := e.recovery.query; {
+	case report.Role == peers.RoleHalted:
+		report.WaitingReason = "conflicting finality was verified; see the fork report"
+	case q != nil && (report.Role == peers.RoleSyncing || report.Role == peers.RoleRecovering):
+		report.MissingReplies = slices.DeleteFunc(peers.SortByStake(q.set), q.counted.Has)
+		report.WaitingReason = describeQuery(q, report.MissingReplies)
+	case report.Role == peers.RoleRecovering:
+		report.WaitingReason = fmt.Sprintf("recovery waits for view %d to end, because this key may have signed up to that view", e.recovery.lastSkippedView)
+	case e.ctx.Elapsed()-e.finalizedAt <= 2*e.ctx.Slot:
+	case !set.IsQuorum(report.LiveStake):
+		report.WaitingReason = fmt.Sprintf("finality needs two thirds of the stake, and %s is connected", formatShare(report.LiveStake, set))
+	case e.ctx.Genesis.LastEndedSlot(e.ctx.Now()) <= e.status.Finality.Header.Slot:
+		report.WaitingReason = "the next slot has not ended by the local clock"
+	default:
+		report.WaitingReason = fmt.Sprintf("view %d, led by validator %d, has not finalized a block", report.View, report.Leader)
+		if reason := e.current.timeout.reason; reason != "" {
+			report.WaitingReason += ": " + reason
+		}
+	}
+	return report
+}
+
+func formatShare(stake uint64, set *types.ValidatorSet) string {
+	return fmt.Sprintf("%.2f%%", 100*float64(stake)/float64(set.TotalStake()))
+}
+
+func describeQuery(q *query, missing []types.NodeID) string {
+	stake := q.set.SumStake(q.counted)
+	requirement := "two thirds of the stake"
+	if q.set.IsQuorum(stake) {
+		requirement = "more than half of the validators, or more than a third of the stake with current state"
+	}
+	return fmt.Sprintf("recovery needs replies from %s; %d of %d validators with %s of the stake count, and %d more wait for blocks to sync; largest missing: %v",
+		requirement, q.counted.Count(), len(q.set.Validators()), formatShare(stake, q.set), q.adopting.Count(), missing[:min(len(missing), maxNamedValidators)])
+}
