@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	// Balances in minor units.
+	// Balances are in minor units. Hours of skewed load must not exhaust the other accounts.
 	firstAccountBalance = 1_000_000_00
-	otherAccountBalance = 1_000_000_00
+	otherAccountBalance = 100_000_000_00
 	// maxConcurrentWriters lets the fsyncs of many key files share journal commits.
 	maxConcurrentWriters = 64
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"marlowe.example/marrow/internal/home"
@@ -15,8 +16,11 @@ import (
 const (
 	// DefaultDirectory holds the network unless the user names another.
 	DefaultDirectory = "marrow-devnet"
-	manifestFile     = "devnet.json"
-	manifestVersion  = 1
+	// LogDirectory holds one log per process, inside the network's directory.
+	LogDirectory = "logs"
+
+	manifestFile    = "devnet.json"
+	manifestVersion = 1
 )
 
 // Manifest is the content of devnet.json. Its paths are relative to its directory.
@@ -79,19 +83,30 @@ func parseManifest(data []byte) (manifest Manifest, err error) {
 	return manifest, nil
 }
 
-// ErrMismatch reports a spec that contradicts an existing network.
-var ErrMismatch = errors.New("omit the flag to reopen this network, or use another --dir")
+// ErrInvalidSpec reports a spec that is out of range or contradicts an existing network.
+var ErrInvalidSpec = errors.New("invalid network parameters")
 
-// OpenOrCreate reopens the network in directory, which must match spec, or else creates it.
-func OpenOrCreate(directory string, spec Spec) (*Network, error) {
-	n, err := Open(directory)
-	if missing, isPathError := errors.AsType[*fs.PathError](err); isPathError && errors.Is(err, fs.ErrNotExist) && filepath.Base(missing.Path) == manifestFile {
+// OpenOrCreate reopens the network in directory, which must match spec, or else
+// creates it. With needsFreePorts it creates no network that cannot start here,
+// because genesis fixes the addresses.
+func OpenOrCreate(directory string, spec Spec, needsFreePorts bool) (*Network, error) {
+	if _, err := os.Stat(filepath.Join(directory, manifestFile)); errors.Is(err, fs.ErrNotExist) {
+		if spec, err = spec.Complete(); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalidSpec, err)
+		}
+		if needsFreePorts {
+			if err := spec.checkPorts(); err != nil {
+				return nil, err
+			}
+		}
 		return Create(directory, spec)
-	} else if err != nil {
+	}
+	n, err := Open(directory)
+	if err != nil {
 		return nil, err
 	}
 	if err := spec.checkMatches(&n.Spec); err != nil {
-		return nil, fmt.Errorf("%s already holds a network: %w: %w", directory, err, ErrMismatch)
+		return nil, fmt.Errorf("%w: %w: omit the flag to reopen %s, or use another --dir", ErrInvalidSpec, err, directory)
 	}
 	return n, nil
 }

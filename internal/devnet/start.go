@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"syscall"
 
 	"marlowe.example/marrow/internal/home"
 	"marlowe.example/marrow/internal/process"
@@ -27,7 +29,7 @@ func (n *Network) StartNode(nodeIndex int, command ...string) (*process.Process,
 	if err != nil {
 		return nil, err
 	}
-	logPath := n.ResolvePath("logs", fmt.Sprintf("node%d.log", nodeIndex))
+	logPath := n.ResolvePath(LogDirectory, fmt.Sprintf("node%d.log", nodeIndex))
 	return process.Start(logPath, n.listRuntimeLimits(), slices.Concat(command, []string{"--home", directory})...)
 }
 
@@ -47,23 +49,35 @@ func (n *Network) listRuntimeLimits() []string {
 	return environment
 }
 
-// CheckPorts reports a node that cannot listen on this machine.
-func (n *Network) CheckPorts() error {
-	for _, host := range n.Spec.Hosts {
-		if err := probeAddress(joinAddress(host, 0)); err != nil {
-			return fmt.Errorf("host %s is not this machine: use --init-only, copy each home to its host and run marrow node there: %w", host, err)
-		}
+func (s *Spec) checkPorts() (err error) {
+	for offset := 0; offset < s.CountPorts() && err == nil; offset++ {
+		err = checkNodeAddress(offset/2, joinAddress(s.Hosts[offset/2%len(s.Hosts)], s.BasePort+offset))
 	}
+	return err
+}
+
+// checkPorts reads the homes, whose addresses the user may have changed.
+func (n *Network) checkPorts() error {
 	for nodeIndex, node := range n.Nodes {
 		config, err := home.ReadConfig(n.ResolvePath(node.Home))
 		if err != nil {
 			return err
 		}
-		for _, address := range []string{config.APIListen, config.PeerListen} {
-			if err := probeAddress(address); err != nil {
-				return fmt.Errorf("node %d: %w: stop the process that uses the port, or create a network with another --dir and --base-port", nodeIndex, err)
+		for _, address := range []string{joinAddress(node.Host, 0), config.APIListen, config.PeerListen} {
+			if err := checkNodeAddress(nodeIndex, address); err != nil {
+				return err
 			}
 		}
+	}
+	return nil
+}
+
+func checkNodeAddress(nodeIndex int, address string) error {
+	switch err := probeAddress(address); {
+	case errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, syscall.EACCES):
+		return fmt.Errorf("node %d: %w: stop the process that uses the port, or create a network with another --base-port", nodeIndex, err)
+	case err != nil:
+		return fmt.Errorf("node %d: %w: for other machines use --init-only, copy each home to its host and run marrow node there", nodeIndex, err)
 	}
 	return nil
 }

@@ -153,3 +153,14 @@ func issueCertificate(issuer *Authority, template *x509.Certificate) (*x509.Cert
 func encodePEM(blockType string, data []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: data})
 }
+
+// ReadAuthorities reads the PEM certificates that a client trusts.
+func ReadAuthorities(path string) (*x509.CertPool, error) {
+	return ParseFile(path, func(data []byte) (*x509.CertPool, error) {
+		pool := x509.NewCertPool()
+		if !pool.AppendCertsFromPEM(data) {
+			return nil, errors.New("file has no PEM certificate")
+		}
+		return pool, nil
+	})
+}

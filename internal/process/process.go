@@ -10,8 +10,8 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"regexp"
 	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -25,6 +25,9 @@ const (
 	stopTimeout     = 10 * time.Second
 	maxLogTailBytes = 1024
 )
+
+// goRunPattern matches the go command's temporary directory, and an entry of its build cache.
+var goRunPattern = regexp.MustCompile(`/go-build[0-9]+/|/[0-9a-f]{64}-d/`)
 
 // Process is a started child. Its methods are safe for concurrent use.
 type Process struct {
@@ -137,7 +140,7 @@ func NewMainContext() (context.Context, context.CancelFunc) {
 	context.AfterFunc(ctx, cancel)
 	parentID, err := strconv.Atoi(os.Getenv(parentVariable))
 	if err != nil {
-		if !strings.Contains(os.Args[0], string(filepath.Separator)+"go-build") {
+		if !IsGoRun() {
 			return ctx, cancel
 		}
 		parentID = os.Getppid()
@@ -150,3 +153,6 @@ func NewMainContext() (context.Context, context.CancelFunc) {
 	}()
 	return ctx, cancel
 }
+
+// IsGoRun reports whether the go command built this executable in its own directories.
+func IsGoRun() bool { return goRunPattern.MatchString(os.Args[0]) }

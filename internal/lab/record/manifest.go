@@ -1,0 +1,110 @@
+package record
+
+import (
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/types"
+)
+
+// Version is the format version of a history, and covers all its files.
+const Version = 1
+
+// The files of a history that are not streams.
+const (
+	ManifestFile = "run.json"
+	GenesisFile  = home.GenesisFile
+)
+
+// Time is the recording machine's wall clock in Unix microseconds.
+type Time int64
+
+// Now returns the current time.
+func Now() Time { return NewTime(time.Now()) }
+
+// NewTime converts instant.
+func NewTime(instant time.Time) Time { return Time(instant.UnixMicro()) }
+
+// Sub returns t minus earlier.
+func (t Time) Sub(earlier Time) time.Duration { return time.Duration(t-earlier) * time.Microsecond }
+
+// Add returns t plus duration.
+func (t Time) Add(duration time.Duration) Time { return t + Time(duration.Microseconds()) }
+
+// Manifest is the content of run.json. It is written last.
+type Manifest struct {
+	Version int    `json:"version"`
+	Name    string `json:"name"`
+	Seed    uint64 `json:"seed"`
+	// Load and faults are scheduled from Start to End. Retries and the
+	// observation of nodes continue until Finish.
+	Start  Time `json:"start_us"`
+	End    Time `json:"end_us"`
+	Finish Time `json:"finish_us"`
+
+	Nodes []Node `json:"nodes"`
+	Shard Shard  `json:"shard"`
+	// MisbehavingValidators sign unprotected votes or run modified software at
+	// some time. Failover pairs are not listed: they are Nodes with one validator.
+	MisbehavingValidators []types.NodeID `json:"misbehaving_validators"`
+	ExpectsFork           bool           `json:"expect_fork"`
+
+	// Opening and Closing are the ledger before Start and after Finish. Closing
+	// is nil if no node served it, as after a fork. The streams that are read at
+	// the end (Blocks, Eras, Entries, ExportedEvidence, ClosingBalances) are then incomplete.
+	Opening *LedgerState `json:"opening"`
+	Closing *LedgerState `json:"closing"`
+	// Problems are the failures that the recorder noticed by itself.
+	Problems []string `json:"problems"`
+}
+
+// Node is one process, which keeps its index across restarts.
+type Node struct {
+	Validator types.NodeID `json:"validator"`
+	URL       string       `json:"url"`
+}
+
+// Shard is the part of a split load that one history covers. Its transfers stay
+// within its own accounts, so it can be checked without the other shards.
+type Shard struct {
+	Index int `json:"index"`
+	Count int `json:"count"`
+	// Nodes are the nodes that this shard sends to and observes.
+	Nodes []int `json:"nodes"`
+	// The shard uses AccountCount account numbers of every member, from
+	// FirstAccount on. Account 0, which gets rewards and payouts, is never among them.
+	FirstAccount uint32 `json:"first_account"`
+	AccountCount uint32 `json:"account_count"`
+}
+
+// CoversAccount reports whether the history has the account's balances and
+// entries: those of the shard, and every account 0.
+func (s *Shard) CoversAccount(account types.Account) bool {
+	return account.Number == 0 || account.Number-s.FirstAccount < s.AccountCount
+}
+
+// LedgerState is what nodes answered at one end of the run.
+type LedgerState struct {
+	// Height is that of the balances of the accounts numbered 0.
+	Height     uint64                `json:"height"`
+	Validators *client.ValidatorList `json:"validators"`
+	Penalties  *client.PenaltyList   `json:"penalties"`
+}
+
+// ReadManifest reads the run.json in directory.
+func ReadManifest(directory string) (*Manifest, error) {
+	return home.ParseFile(filepath.Join(directory, ManifestFile), func(data []byte) (*Manifest, error) {
+		manifest := new(Manifest)
+		if err := json.Unmarshal(data, manifest); err != nil {
+			return nil, err
+		}
+		if manifest.Version != Version {
+			return nil, fmt.Errorf("history version is %d, expected %d", manifest.Version, Version)
+		}
+		return manifest, nil
+	})
+}

@@ -1,0 +1,66 @@
+package record
+
+import (
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/types"
+)
+
+// The streams that are written while the run lasts.
+const (
+	// Statuses has about two samples per slot of each of the shard's nodes.
+	Statuses Stream[StatusSample] = "statuses"
+	// Votes has each distinct aggregate in those nodes' vote streams, from their beginnings.
+	Votes Stream[Vote] = "votes"
+)
+
+// The streams that are read from the nodes before and after the run.
+const (
+	OpeningBalances Stream[Balances] = "opening-balances"
+	ClosingBalances Stream[Balances] = "closing-balances"
+	// Blocks has the heights from Opening.Height+1 to Closing.Height, in order.
+	Blocks Stream[client.Block] = "blocks"
+	// Entries has the entries of those blocks, in order, except the transfers
+	// between two accounts that the shard does not cover.
+	Entries Stream[Entry] = "entries"
+	// Eras has the proofs that end era 0, 1 and so on.
+	Eras Stream[types.EraProof] = "eras"
+	// ExportedEvidence has the record of each penalty in Closing.Penalties, in order.
+	ExportedEvidence Stream[types.EvidenceRecord] = "exported-evidence"
+	// ForkReports has the report of each node that serves one at the end.
+	ForkReports Stream[ForkReport] = "fork-reports"
+)
+
+// StatusSample is a node's status, or the error of the request for it.
+type StatusSample struct {
+	Exchange
+	Status *client.Status `json:"status,omitzero"`
+}
+
+// Vote is an aggregate with the node that streamed it first.
+type Vote struct {
+	Time Time `json:"time_us"`
+	Node int  `json:"node"`
+	types.Aggregate
+}
+
+// Balances are those of a member's consecutive accounts at one height.
+type Balances struct {
+	Height       uint64   `json:"height"`
+	Member       string   `json:"member"`
+	FirstAccount uint32   `json:"first_account"`
+	Amounts      []uint64 `json:"amounts"`
+}
+
+// Entry is one ledger entry. The account "deposit/N" is the deposit of validator N.
+type Entry struct {
+	Height uint64          `json:"height"`
+	Index  uint32          `json:"index"`
+	Kind   types.EntryKind `json:"kind"`
+	Transfer
+}
+
+// ForkReport is the report that one node serves.
+type ForkReport struct {
+	Node   int               `json:"node"`
+	Report *types.ForkReport `json:"report"`
+}
