@@ -1,0 +1,188 @@
+package history
+
+import (
+	"iter"
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/types"
+)
+
+// model holds the expected answers for consecutive blocks, from a full scan.
+type model struct {
+	blocks        []*ledger.Finalized
+	heights       heightRange
+	ids           []types.IDDigest
+	firstOutcomes map[types.IDDigest]Position
+	entries       []types.Entry
+}
+
+func buildModel(blocks []*ledger.Finalized) *model {
+	m := &model{
+		blocks: blocks, heights: heightRange{blocks[0].Block.Header.Height, blocks[len(blocks)-1].Block.Header.Height},
+		ids: []types.IDDigest{types.NewIDDigest("acme", "never used")}, firstOutcomes: make(map[types.IDDigest]Position),
+	}
+	for _, finalized := range blocks {
+		m.entries, m.ids = slices.AppendSeq(m.entries, finalized.Block.Entries()), append(m.ids, finalized.Result.IDs...)
+		for index, id := range finalized.Result.IDs {
+			if m.firstOutcomes[id].Height == 0 && finalized.Block.Results.Outcomes[index] != types.OutcomeDuplicate {
+				m.firstOutcomes[id] = Position{finalized.Block.Header.Height, uint32(index)}
+			}
+		}
+	}
+	return m
+}
+
+func (m *model) filterEntries(isMatch func(types.Entry) bool) []types.Entry {
+	return slices.DeleteFunc(slices.Clone(m.entries), func(entry types.Entry) bool { return !isMatch(entry) })
+}
+
+func (m *model) listEntries(account *types.Account) []types.Entry {
+	return m.filterEntries(func(entry types.Entry) bool { return account == nil || entry.From == *account || entry.To == *account })
+}
+
+func collectEntries(scan iter.Seq2[types.Entry, error]) (entries []types.Entry, _ error) {
+	for entry, err := range scan {
+		if err != nil {
+			return entries, err
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
+}
+
+func requireEntries(t *testing.T, scan iter.Seq2[types.Entry, error], expected []types.Entry) {
+	t.Helper()
+	entries, err := collectEntries(scan)
+	if err != nil || !slices.Equal(entries, expected) {
+		t.Fatalf("scan returned %d entries and error %v, expected %d matching entries", len(entries), err, len(expected))
+	}
+}
+
+// checkContent waits until x is complete, and checks its IDs and one statement.
+func (m *model) checkContent(t *testing.T, x *Index) {
+	t.Helper()
+	waitUntil(t, "the index is complete", func() bool { return x.Coverage().IsComplete() })
+	positions, coverage, err := x.FindOutcomes(m.ids)
+	requireNoError(t, err)
+	if (heightRange{coverage.FirstHeight, coverage.Height}) != m.heights {
+		t.Fatalf("coverage is %+v, expected heights %v", coverage, m.heights)
+	}
+	m.checkPositions(t, positions, coverage)
+	requireEntries(t, x.ScanEntries(&testAccounts[0], Position{Height: m.heights.first}, math.MaxUint64), m.listEntries(&testAccounts[0]))
+}
+
+// checkPositions checks every ID whose first outcome is within coverage.
+func (m *model) checkPositions(t *testing.T, positions []Position, coverage Coverage) {
+	t.Helper()
+	for index, id := range m.ids {
+		expected := m.firstOutcomes[id]
+		isCovered := expected.Height == 0 || heightRange{coverage.FirstHeight, coverage.Height}.contains(expected.Height)
+		if isCovered && positions[index] != expected {
+			t.Fatalf("ID %d is at %v with coverage %+v, expected %v", index, positions[index], coverage, expected)
+		}
+	}
+}
+
+// checkAllQueries compares every kind of query with the model.
+func (m *model) checkAllQueries(t *testing.T, x *Index) {
+	t.Helper()
+	m.checkContent(t, x)
+	m.checkCursors(t, x, nil)
+	for _, account := range testAccounts {
+		m.checkCursors(t, x, &account)
+		m.checkBalances(t, x, account)
+	}
+	requireEntries(t, x.ScanPenalties(Position{Height: m.heights.first}), m.filterEntries(func(entry types.Entry) bool { return entry.Kind == types.EntryPenalty }))
+	for _, finalized := range m.blocks {
+		checkReceipts(t, x, finalized)
+		checkSummary(t, x, finalized.Block)
+		checkHeightForTime(t, x, &finalized.Block.Header)
+	}
+}
+
+func (m *model) checkCursors(t *testing.T, x *Index, account *types.Account) {
+	entries := m.listEntries(account)
+	requireEntries(t, x.ScanEntries(account, Position{Height: m.heights.first}, math.MaxUint64), entries)
+	for index := 0; index < len(entries); index += 37 {
+		cursor := Position{entries[index].Height, entries[index].Index}
+		end := index
+		for end < len(entries) && entries[end].Height <= cursor.Height+1 {
+			end++
+		}
+		requireEntries(t, x.ScanEntries(account, cursor, cursor.Height+1), entries[index:end])
+		requireEntries(t, x.ScanEntries(account, Position{cursor.Height, cursor.Index + 1}, cursor.Height+1), entries[index+1:end])
+	}
+}
+
+func (m *model) checkBalances(t *testing.T, x *Index, account types.Account) {
+	const openingBalance = 1 << 40
+	balance := uint64(openingBalance)
+	expected := map[Position]uint64{{Height: m.heights.first}: balance}
+	for index, entry := range m.listEntries(&account) {
+		if index%23 == 0 || entry.Kind != types.EntryTransfer {
+			expected[Position{entry.Height, entry.Index}] = balance
+		}
+		if entry.From != account {
+			balance += entry.Amount
+		} else if entry.To != account {
+			balance -= entry.Amount
+		}
+		expected[Position{Height: entry.Height + 1}], expected[Position{entry.Height, math.MaxUint32}] = balance, balance
+	}
+	for position, expectedBalance := range expected {
+		for _, anchor := range []Balance{{m.heights.last, balance}, {m.heights.first - 1, openingBalance}} {
+			if actual, err := x.ComputeBalance(account, position, anchor); err != nil || actual != expectedBalance {
+				t.Fatalf("balance of %v at %v from anchor %v is %d with error %v, expected %d", account, position, anchor, actual, err, expectedBalance)
+			}
+		}
+	}
+}
+
+func checkReceipts(t *testing.T, x *Index, finalized *ledger.Finalized) {
+	header := &finalized.Block.Header
+	var positions []Position
+	expected := []*types.Receipt{}
+	for item := range finalized.Block.Items() {
+		if item.Outcome != types.OutcomeDuplicate {
+			receipt := types.NewReceipt(x.genesis, header, &item, finalized.Result.Outcomes.Path(item.Index))
+			receipt.Finality = finalized.Proof
+			positions, expected = append(positions, Position{header.Height, uint32(item.Index)}), append(expected, receipt)
+		}
+	}
+	slices.Reverse(positions)
+	slices.Reverse(expected)
+	if receipts, err := x.ReadReceipts(positions); err != nil || !reflect.DeepEqual(receipts, expected) {
+		t.Fatalf("receipts of block %d differ from those of its full outcome tree (error %v)", header.Height, err)
+	}
+}
+
+func checkSummary(t *testing.T, x *Index, block *types.Block) {
+	expected := Summary{Header: block.Header, EntryCount: len(slices.Collect(block.Entries())), PenaltyCount: len(block.Results.Penalties)}
+	for rest := slices.Concat(block.Batches...); len(rest) > 0; expected.TransactionCount++ {
+		transaction, _, err := types.ParseRawTransaction(rest)
+		requireNoError(t, err)
+		rest, expected.TransactionBytes = rest[len(transaction.Bytes):], expected.TransactionBytes+len(transaction.Bytes)
+	}
+	kindCounts := map[bool]*int{false: &expected.TransferCount, true: &expected.OperationCount}
+	outcomeCounts := []*int{&expected.SettledCount, &expected.DuplicateCount, &expected.RejectedCount}
+	for item := range block.Items() {
+		*kindCounts[item.IsOperation]++
+		*outcomeCounts[item.Outcome]++
+	}
+	if summary, err := x.ReadSummary(block.Header.Height); err != nil || summary != expected {
+		t.Fatalf("summary is %+v with error %v, expected %+v", summary, err, expected)
+	}
+}
+
+func checkHeightForTime(t *testing.T, x *Index, header *types.Header) {
+	for offset, expected := range map[time.Duration]uint64{-1: header.Height, 0: header.Height, 1: header.Height + 1} {
+		if height, err := x.FindHeight(x.genesis.SlotEnd(header.Slot).Add(offset)); err != nil || height != expected {
+			t.Fatalf("height at %v from block %d is %d with error %v, expected %d", offset, header.Height, height, err, expected)
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package history
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"marlowe.example/marrow/internal/ledger"
+)
+
+const (
+	maxRecentBlocks  = 8
+	maxPendingBlocks = 4096
+	// resultBytesPerItem covers the outcome, the ID digest and the Merkle nodes.
+	resultBytesPerItem = 1 + 16 + 64
+)
+
+// blockQueue is a bounded FIFO queue that evicts its oldest blocks, but always
+// keeps the newest.
+type blockQueue struct {
+	blocks    []*ledger.Finalized
+	sizeBytes int
+}
+
+func estimateBytes(finalized *ledger.Finalized) int {
+	sizeBytes := len(finalized.Block.Results.Outcomes) * resultBytesPerItem
+	for _, batch := range finalized.Block.Batches {
+		sizeBytes += len(batch)
+	}
+	return sizeBytes
+}
+
+func (q *blockQueue) push(finalized *ledger.Finalized, maxBlocks, maxBytes int) {
+	q.blocks, q.sizeBytes = append(q.blocks, finalized), q.sizeBytes+estimateBytes(finalized)
+	for len(q.blocks) > 1 && (len(q.blocks) > maxBlocks || q.sizeBytes > maxBytes) {
+		q.pop()
+	}
+}
+
+func (q *blockQueue) pop() {
+	q.sizeBytes -= estimateBytes(q.blocks[0])
+	q.blocks[0], q.blocks = nil, q.blocks[1:]
+}
+
+// publishedBlocks has its own mutex, which is never held during I/O or indexing.
+type publishedBlocks struct {
+	limits limits
+	mutex  sync.Mutex
+	// A block that pending evicts is indexed later from the store.
+	pending, recent blockQueue
+	height          uint64
+	// heightChanged, if not nil, is closed by the next Publish.
+	heightChanged chan struct{}
+}
+
+// advance moves indexed, unless it is nil, to the recent blocks, and returns the
+// next pending block or nil.
+func (p *publishedBlocks) advance(indexed *ledger.Finalized) *ledger.Finalized {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.pending.blocks) > 0 && p.pending.blocks[0] == indexed {
+		p.pending.pop()
+		p.recent.push(indexed, maxRecentBlocks, p.limits.recentBytes)
+	}
+	if len(p.pending.blocks) == 0 {
+		return nil
+	}
+	return p.pending.blocks[0]
+}
+
+func (p *publishedBlocks) findRecent(height uint64) *ledger.Finalized {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, finalized := range slices.Backward(p.recent.blocks) {
+		if finalized.Block.Header.Height == height {
+			return finalized
+		}
+	}
+	return nil
+}
+
+// Publish adds a stored, finalized block. It never waits for I/O or indexing, and
+// every read that starts afterwards includes the block.
+func (x *Index) Publish(finalized *ledger.Finalized) {
+	p := &x.published
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pending.push(finalized, maxPendingBlocks, p.limits.pendingBytes)
+	p.height = max(p.height, finalized.Block.Header.Height)
+	if p.heightChanged != nil {
+		close(p.heightChanged)
+		p.heightChanged = nil
+	}
+	sendSignal(x.indexSignal)
+}
+
+// WaitForHeight returns nil once a block at height or above is finalized.
+func (x *Index) WaitForHeight(ctx context.Context, height uint64) error {
+	for p := &x.published; ; {
+		p.mutex.Lock()
+		if p.height >= height {
+			p.mutex.Unlock()
+			return nil
+		}
+		if p.heightChanged == nil {
+			p.heightChanged = make(chan struct{})
+		}
+		heightChanged := p.heightChanged
+		p.mutex.Unlock()
+		select {
+		case <-heightChanged:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-x.lifetime.Done():
+			return errClosed
+		}
+	}
+}
+
+// indexPublished indexes the pending blocks. Readers call it too, so that they
+// never wait for a flush or for Options.Yield.
+func (x *Index) indexPublished() {
+	x.indexingMutex.Lock()
+	defer x.indexingMutex.Unlock()
+	for finalized := x.published.advance(nil); finalized != nil; finalized = x.published.advance(finalized) {
+		// The only source of errors is the yield function.
+		block, _ := buildBlockIndex(finalized.Block, finalized.Result.Outcomes, &x.manifest.members, skipYield)
+		x.insertBlock(block, finalized.Result.IDs)
+	}
+}
+
+// includeHeight returns a coverage that includes height if that is published.
+func (x *Index) includeHeight(height uint64) Coverage {
+	if coverage := x.getCoverage(); height <= coverage.Height {
+		return coverage
+	}
+	return x.Coverage()
+}

@@ -1,0 +1,71 @@
+package history
+
+import (
+	"time"
+
+	"marlowe.example/marrow/types"
+)
+
+// Summary is a block's header with the counts of its content.
+type Summary struct {
+	Header           types.Header
+	TransactionCount int
+	TransactionBytes int
+	// TransferCount and OperationCount divide the items by kind.
+	TransferCount, OperationCount int
+	// SettledCount, RejectedCount and DuplicateCount divide the items by outcome.
+	SettledCount, RejectedCount, DuplicateCount int
+	// EntryCount includes the entries of every kind.
+	EntryCount, PenaltyCount int
+}
+
+// ReadSummary returns the summary of the block at height, without reading the block.
+func (x *Index) ReadSummary(height uint64) (Summary, error) {
+	if height == 0 {
+		return Summary{Header: x.genesis.Header()}, nil
+	}
+	layout, err := x.readLayout(height)
+	if err != nil {
+		return Summary{}, err
+	}
+	summary := Summary{
+		Header: layout.header, TransactionCount: int(layout.transactionCount), TransactionBytes: int(layout.transactionBytes),
+		TransferCount: len(layout.results.Outcomes) - int(layout.operationCount), OperationCount: int(layout.operationCount),
+		EntryCount: int(layout.entryCount), PenaltyCount: len(layout.results.Penalties),
+	}
+	for _, outcome := range layout.results.Outcomes {
+		switch outcome {
+		case types.OutcomeSettled:
+			summary.SettledCount++
+		case types.OutcomeDuplicate:
+			summary.DuplicateCount++
+		default:
+			summary.RejectedCount++
+		}
+	}
+	return summary, nil
+}
+
+// FindHeight returns the first height, at least 1, whose block time is not before
+// t. It returns the finalized height plus 1 if there is no such block yet.
+func (x *Index) FindHeight(t time.Time) (uint64, error) {
+	coverage := x.Coverage()
+	low, high := uint64(1), coverage.Height+1
+	for low < high {
+		middle := low + (high-low)/2
+		// Headers below FirstHeight can be missing, so read them only if necessary.
+		if middle < coverage.FirstHeight && coverage.FirstHeight <= high {
+			middle = min(coverage.FirstHeight, high-1)
+		}
+		header, err := x.source.ReadHeader(middle)
+		if err != nil {
+			return 0, x.explainFailure(middle, err)
+		}
+		if x.genesis.SlotEnd(header.Slot).Before(t) {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low, nil
+}

@@ -1,0 +1,96 @@
+package table
+
+import "slices"
+
+// Cursor reads an extent from front to back. It starts with a small read and
+// doubles the size of each further one.
+type Cursor struct {
+	reader Reader
+	// remaining starts at the first page of unverified.
+	remaining  Extent
+	buffer     []byte
+	unverified []byte
+	payload    []byte
+}
+
+// NewCursor returns a cursor at the start of extent.
+func (r Reader) NewCursor(extent Extent) *Cursor { return &Cursor{reader: r, remaining: extent} }
+
+// reset moves the cursor to the start of extent and keeps its buffer.
+func (c *Cursor) reset(extent Extent) {
+	c.remaining, c.buffer, c.unverified, c.payload = extent, c.buffer[:0], nil, nil
+}
+
+// advancePage sets payload to that of the next page, which must exist.
+func (c *Cursor) advancePage() (err error) {
+	if len(c.unverified) == 0 {
+		size := min(max(2, 2*len(c.buffer)/pageBytes), pagesPerStep/4, int(c.remaining.PageCount)) * pageBytes
+		c.buffer = slices.Grow(c.buffer[:0], size)[:size]
+		if err := c.reader.readPages(c.buffer, c.remaining.FirstPage); err != nil {
+			return err
+		}
+		c.unverified = c.buffer
+	}
+	c.payload, err = c.reader.verifyPage(c.unverified, c.remaining.FirstPage)
+	c.unverified, c.remaining = c.unverified[pageBytes:], c.remaining.skipPages(1)
+	return err
+}
+
+// AppendThrough consumes the records with keys up to maxKey and appends them.
+func (c *Cursor) AppendThrough(records []Record, maxKey uint64) ([]Record, error) {
+	return c.appendRange(records, 0, maxKey)
+}
+
+func (c *Cursor) appendRange(records []Record, minKey, maxKey uint64) ([]Record, error) {
+	for {
+		for payload := c.payload; len(payload) >= recordBytes; payload = payload[recordBytes:] {
+			if record := decodeRecord(payload); record.Key > maxKey {
+				c.payload = payload
+				return records, nil
+			} else if record.Key >= minKey {
+				records = append(records, record)
+			}
+		}
+		if c.payload = nil; c.remaining.PageCount == 0 {
+			return records, nil
+		}
+		if err := c.advancePage(); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// ReadBytes returns what Writer.WriteBytes stored in extent.
+func (r Reader) ReadBytes(extent Extent) ([]byte, error) {
+	cursor := r.NewCursor(extent)
+	data := make([]byte, 0, min(extent.PageCount, pagesPerStep)*payloadBytes)
+	for cursor.remaining.PageCount > 0 {
+		if err := cursor.advancePage(); err != nil {
+			return nil, err
+		}
+		data = append(data, cursor.payload...)
+	}
+	return data, nil
+}
+
+// ReadRange returns the records with keys from minKey through maxKey in an
+// extent that Writer.AppendRecords filled.
+func (r Reader) ReadRange(extent Extent, minKey, maxKey uint64) ([]Record, error) {
+	cursor := r.NewCursor(extent)
+	// Invariant: the first match is in a page from low through high.
+	low, high := uint32(0), extent.PageCount
+	for high-low > 1 {
+		middle := low + (high-low)/2
+		cursor.reset(Extent{extent.FirstPage + middle, 1})
+		if err := cursor.advancePage(); err != nil {
+			return nil, err
+		}
+		if len(cursor.payload) >= recordBytes && decodeRecord(cursor.payload).Key < minKey {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	cursor.reset(extent.skipPages(low))
+	return cursor.appendRange(nil, minKey, maxKey)
+}

@@ -1,0 +1,123 @@
+package table
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"marlowe.example/marrow/internal/codec"
+)
+
+const (
+	// meanRecordsPerBucket leaves enough slack that a bucket rarely overflows
+	// beyond the next page, which the same read fetches.
+	meanRecordsPerBucket = recordsPerPage - 4
+	// recordsPerMergeStep keeps the working set of a merge in the L2 cache.
+	recordsPerMergeStep = 2048
+)
+
+// Hashed describes sorted records with uniformly distributed keys. The key space
+// is divided into equal buckets, and bucket n starts in page n or, after an
+// overflow, in a later page. A lookup is one read and needs no index in memory.
+type Hashed struct {
+	Extent      Extent
+	BucketCount uint32
+	RecordCount uint64
+}
+
+// Code defines the binary layout.
+func (h *Hashed) Code(c *codec.Coder) {
+	h.Extent.Code(c)
+	c.Uint32(&h.BucketCount)
+	c.Uint64(&h.RecordCount)
+}
+
+// scaleKey maps key to the range from 0 to limit-1, preserving order.
+func scaleKey(key, limit uint64) uint64 {
+	scaled, _ := bits.Mul64(key, limit)
+	return scaled
+}
+
+// FindHashed calls visit for each record that has one of keys. It skips the keys
+// that filter excludes.
+func (r Reader) FindHashed(hashed Hashed, filter Filter, keys []uint64, visit func(keyIndex int, value uint64)) error {
+	cursor := Cursor{reader: r}
+	var matches []Record
+	for keyIndex, key := range keys {
+		if !filter.MayContain(key) {
+			continue
+		}
+		cursor.reset(hashed.Extent.skipPages(uint32(scaleKey(key, uint64(hashed.BucketCount)))))
+		var err error
+		if matches, err = cursor.appendRange(matches[:0], key, key); err != nil {
+			return err
+		}
+		for _, match := range matches {
+			visit(keyIndex, match.Value)
+		}
+	}
+	return nil
+}
+
+// Input is a sequence of records in key order.
+type Input interface {
+	// AppendThrough consumes the records with keys up to maxKey and appends them.
+	AppendThrough(records []Record, maxKey uint64) ([]Record, error)
+}
+
+// Merge describes the content of a new Hashed extent.
+type Merge struct {
+	Inputs []Input
+	// RecordCount is the total over Inputs.
+	RecordCount uint64
+	// MinValue drops the records with smaller values.
+	MinValue uint64
+	// Filter, if not empty, receives the keys that are written.
+	Filter Filter
+}
+
+// WriteHashed merges the inputs into one extent. It gathers one narrow key range
+// at a time and sorts that by interpolation, so the cost per record does not
+// depend on the number of inputs.
+func (w *Writer) WriteHashed(merge Merge) (hashed Hashed, err error) {
+	hashed.BucketCount = uint32(merge.RecordCount/meanRecordsPerBucket + 1)
+	prefixBits := bits.Len64(merge.RecordCount / recordsPerMergeStep)
+	var sorter Sorter
+	var records []Record
+	for prefix := range uint64(1) << prefixBits {
+		records = records[:0]
+		for _, input := range merge.Inputs {
+			if records, err = input.AppendThrough(records, prefix<<(64-prefixBits)|math.MaxUint64>>prefixBits); err != nil {
+				return Hashed{}, err
+			}
+		}
+		if merge.MinValue > 0 {
+			records = slices.DeleteFunc(records, func(record Record) bool { return record.Value < merge.MinValue })
+		}
+		sorted := records
+		if len(merge.Inputs) > 1 {
+			sorted = sorter.sortUniform(records, prefixBits)
+		}
+		w.appendBuckets(sorted, uint64(hashed.BucketCount))
+		merge.Filter.addKeys(sorted)
+		if hashed.RecordCount += uint64(len(sorted)); w.err != nil {
+			return Hashed{}, w.err
+		}
+	}
+	hashed.Extent = w.EndExtent()
+	return hashed, nil
+}
+
+func (w *Writer) appendBuckets(records []Record, bucketCount uint64) {
+	for len(records) > 0 {
+		pageNumber := w.pageNumber
+		count, maxCount := 0, min(len(records), recordsPerPage-w.length/recordBytes)
+		for count < maxCount && scaleKey(records[count].Key, bucketCount) <= uint64(pageNumber-w.extentStart) {
+			count++
+		}
+		w.AppendRecords(records[:count])
+		if records = records[count:]; len(records) > 0 && w.pageNumber == pageNumber {
+			w.endPage()
+		}
+	}
+}

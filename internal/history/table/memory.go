@@ -1,0 +1,78 @@
+package table
+
+// overflowSlots is spare capacity for probes that pass the last bucket.
+const overflowSlots = 64
+
+// Memory is a pointer-free multimap for uniformly distributed keys and nonzero
+// values. It is an ordered hash table with linear probing, so its slots are
+// always in key order and a flush needs no sort. The zero value is empty.
+type Memory struct {
+	slots       []Record
+	bucketCount uint64
+	recordCount uint64
+}
+
+// Len returns the record count.
+func (m *Memory) Len() uint64 { return m.recordCount }
+
+// Reserve makes room for count more records.
+func (m *Memory) Reserve(count int) {
+	required := m.recordCount + uint64(count)
+	if 4*required <= 3*m.bucketCount {
+		return
+	}
+	previous := m.slots
+	bucketCount := max(2*m.bucketCount, 2*required)
+	*m = Memory{slots: make([]Record, bucketCount, bucketCount+overflowSlots), bucketCount: bucketCount}
+	for _, record := range previous {
+		if record.Value != 0 {
+			m.Insert(record)
+		}
+	}
+}
+
+// Insert adds a record for which Reserve has made room.
+func (m *Memory) Insert(record Record) {
+	m.recordCount++
+	slots := m.slots[scaleKey(record.Key, m.bucketCount):]
+	for index, occupant := range slots {
+		if occupant.Value == 0 {
+			slots[index] = record
+			return
+		}
+		if occupant.Key > record.Key {
+			slots[index], record = record, occupant
+		}
+	}
+	m.slots = append(m.slots, record)
+}
+
+// Find calls visit for each record that has one of keys.
+func (m *Memory) Find(keys []uint64, visit func(keyIndex int, value uint64)) {
+	for keyIndex, key := range keys {
+		for _, record := range m.slots[scaleKey(key, m.bucketCount):] {
+			if record.Value == 0 || record.Key > key {
+				break
+			}
+			if record.Key == key {
+				visit(keyIndex, record.Value)
+			}
+		}
+	}
+}
+
+// NewInput returns the records in key order. The table must not change afterwards.
+func (m *Memory) NewInput() Input { return &memoryInput{m.slots} }
+
+type memoryInput struct{ slots []Record }
+
+func (m *memoryInput) AppendThrough(records []Record, maxKey uint64) ([]Record, error) {
+	slots := m.slots
+	for ; len(slots) > 0 && slots[0].Key <= maxKey; slots = slots[1:] {
+		if slots[0].Value != 0 {
+			records = append(records, slots[0])
+		}
+	}
+	m.slots = slots
+	return records, nil
+}

@@ -1,0 +1,161 @@
+package table
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/internal/recordlog"
+)
+
+const testFileID = 7
+
+func compareRecords(a, b Record) int {
+	return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Value, b.Value))
+}
+
+func generateRecords(count int, keyMask uint64) []Record {
+	random, records := rand.New(rand.NewPCG(uint64(count), keyMask)), make([]Record, count)
+	for index := range records {
+		records[index] = Record{random.Uint64() & keyMask, uint64(index + 1)}
+	}
+	return records
+}
+
+func writeFile(t testing.TB, write func(*Writer)) []byte {
+	fs := vfs.NewMem()
+	file, createErr := fs.Create("table", vfs.WriteCategoryUnspecified)
+	writer := NewWriter(file, testFileID, func() error { return nil })
+	write(writer)
+	closeErr := writer.Close()
+	file, openErr := fs.Open("table")
+	data, readErr := io.ReadAll(file)
+	if err := errors.Join(createErr, closeErr, openErr, readErr); err != nil {
+		t.Fatal(err)
+	}
+	return data
+}
+
+func newReader(data []byte) Reader { return Reader{bytes.NewReader(data), testFileID} }
+
+func TestMergeKeepsEveryRecordFindable(t *testing.T) {
+	for _, count := range []int{0, 1, recordsPerPage, 700, 30_000} {
+		// The repeated extreme keys overflow the first and the last bucket.
+		records := generateRecords(count, math.MaxUint64)
+		for index := range min(count/2, 200) {
+			records[index].Key = -uint64(index % 2)
+		}
+		memories := make([]Memory, 1+count%3)
+		for index, record := range records {
+			memories[index%len(memories)].Reserve(1)
+			memories[index%len(memories)].Insert(record)
+		}
+		merge := Merge{RecordCount: uint64(count), MinValue: uint64(count/100 + 1), Filter: NewFilter(uint64(count))}
+		for index := range memories {
+			merge.Inputs = append(merge.Inputs, memories[index].NewInput())
+		}
+		var hashed Hashed
+		var writeErr error
+		reader := newReader(writeFile(t, func(w *Writer) {
+			w.WriteBytes([]byte("preceding extent"))
+			hashed, writeErr = w.WriteHashed(merge)
+		}))
+		keys := []uint64{12345}
+		for _, record := range records {
+			keys = append(keys, record.Key)
+		}
+		slices.Sort(keys)
+		keys = slices.Compact(keys)
+		var found []Record
+		err := reader.FindHashed(hashed, merge.Filter, keys, func(keyIndex int, value uint64) { found = append(found, Record{keys[keyIndex], value}) })
+		expected := slices.SortedFunc(slices.Values(records[count/100:]), compareRecords)
+		slices.SortFunc(found, compareRecords)
+		if err = errors.Join(writeErr, err); err != nil || !slices.Equal(found, expected) || hashed.RecordCount != uint64(len(expected)) {
+			t.Fatalf("found %d of %d written records with error %v, expected %d", len(found), hashed.RecordCount, err, len(expected))
+		}
+	}
+}
+
+func TestReadRange(t *testing.T) {
+	for _, count := range []int{0, 1, recordsPerPage, recordsPerPage + 1, 20_000} {
+		records := generateRecords(count, 0xfe)
+		slices.SortFunc(records, compareRecords)
+		var extent Extent
+		reader := newReader(writeFile(t, func(w *Writer) { w.AppendRecords(records); extent = w.EndExtent() }))
+		for minKey := range uint64(258) {
+			maxKey := minKey + minKey%3
+			expected := slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return r.Key < minKey || r.Key > maxKey })
+			if found, err := reader.ReadRange(extent, minKey, maxKey); err != nil || !slices.Equal(found, expected) {
+				t.Fatalf("keys %d to %d of %d records: found %d with error %v, expected %d", minKey, maxKey, count, len(found), err, len(expected))
+			}
+		}
+	}
+}
+
+func TestSortStable(t *testing.T) {
+	var sorter Sorter
+	for _, count := range []int{0, 5, maxInsertionSortRecords + 1, 5000} {
+		for _, keyMask := range []uint64{0, 0x3f00, 0x8000_00f0_0000_0100, math.MaxUint64 &^ 0xff} {
+			records := generateRecords(count, keyMask)
+			expected := slices.SortedFunc(slices.Values(records), compareRecords)
+			if !slices.Equal(sorter.SortStable(records, 8), expected) {
+				t.Fatalf("%d records with key mask %x are not in stable key order", count, keyMask)
+			}
+		}
+	}
+}
+
+func TestFilterExcludesMostKeys(t *testing.T) {
+	records, filter, passedCount := generateRecords(40_000, math.MaxUint64), NewFilter(20_000), 0
+	filter.addKeys(records[:20_000])
+	for _, record := range records[20_000:] {
+		if filter.MayContain(record.Key) {
+			passedCount++
+		}
+	}
+	if passedCount > 400 {
+		t.Fatalf("%d of 20000 absent keys pass the filter, expected at most 400", passedCount)
+	}
+}
+
+func TestEveryChangedByteIsDetected(t *testing.T) {
+	var extent Extent
+	data := writeFile(t, func(w *Writer) { extent = w.WriteBytes(make([]byte, 2*payloadBytes+1)) })
+	readers := []Reader{{bytes.NewReader(data), testFileID + 1}, newReader(slices.Concat(data[pageBytes:2*pageBytes], data[pageBytes:]))}
+	for offset := range data {
+		changed := slices.Clone(data)
+		changed[offset]++
+		readers = append(readers, newReader(changed), newReader(data[:offset]))
+	}
+	for index, reader := range readers {
+		if _, err := reader.ReadBytes(extent); !errors.Is(err, recordlog.ErrDamaged) {
+			t.Fatalf("reader %d returned error %v, expected ErrDamaged", index, err)
+		}
+	}
+}
+
+// FuzzReader reads arbitrary bytes both as a file and as the payload of valid pages.
+func FuzzReader(f *testing.F) {
+	f.Add(writeFile(f, func(w *Writer) { w.AppendRecords(generateRecords(40, 0)); w.EndExtent() }), uint64(0))
+	f.Add([]byte("not a multiple of the record size"), uint64(math.MaxUint64))
+	f.Fuzz(func(t *testing.T, data []byte, key uint64) {
+		var extent Extent
+		sealed := newReader(writeFile(t, func(w *Writer) { extent = w.WriteBytes(data) }))
+		if payload, err := sealed.ReadBytes(extent); err != nil || !bytes.Equal(payload, data) {
+			t.Fatalf("read %d bytes with error %v, expected the %d written bytes", len(payload), err, len(data))
+		}
+		for _, reader := range []Reader{sealed, newReader(data)} {
+			records, err := reader.ReadRange(extent, key, key)
+			if err != nil && !errors.Is(err, recordlog.ErrDamaged) || slices.ContainsFunc(records, func(r Record) bool { return r.Key != key }) {
+				t.Fatalf("key %d: found %v with error %v", key, records, err)
+			}
+		}
+	})
+}
