@@ -16,7 +16,7 @@ var keyTables = mustSucceed(lru.New[PublicKey, *avx512.Table](maxKeyTables))
 // avx512Backend requires avx512.Supported.
 type avx512Backend struct{}
 
-func (avx512Backend) getMinCombinedEntries() int { return 256 }
+func (avx512Backend) getMinCombinedEntries() int { return 144 }
 
 func (avx512Backend) newPointSum() pointSum { return avx512Sum{avx512.NewSum()} }
 
@@ -42,7 +42,8 @@ func (avx512Backend) appendInvalid(invalid []int, entries []entry, firstIndex in
 }
 
 // getKeyTables returns the table of each entry's key through the cache, or nil if the key is not a point.
-// A miss costs no more than the library's single verification, so the cache needs no admission policy.
+// A miss costs about as much as the library's single verification, and less in a group,
+// so the cache needs no admission policy.
 func getKeyTables(group []entry) (tables [avx512.GroupSize]*avx512.Table) {
 	missingKeys := make([][32]byte, 0, avx512.GroupSize)
 	for index := range group {

@@ -3,6 +3,7 @@ package avx512
 import (
 	"crypto/sha512"
 	"encoding/binary"
+	"slices"
 )
 
 const (
@@ -49,7 +50,8 @@ func (hasher *Hasher) Reset() { hasher.padded, hasher.count = hasher.padded[:0],
 
 // Add queues a copy of the concatenation of parts as one message.
 func (hasher *Hasher) Add(parts ...[]byte) {
-	padded := hasher.padded
+	// A typical message has two blocks; reserving them spares a new Hasher one allocation per part.
+	padded := slices.Grow(hasher.padded, 2*sha512.BlockSize)
 	for _, part := range parts {
 		padded = append(padded, part...)
 	}
