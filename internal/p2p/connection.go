@@ -27,6 +27,8 @@ var errReplaced = errors.New("replaced by a newer connection")
 type connection struct {
 	mesh     *Mesh
 	peer     wire.Peer
+	closed   atomic.Bool
+	liveness liveness
 	key      ed25519.PublicKey
 	sequence uint64
 	openedAt time.Time
@@ -35,13 +37,11 @@ type connection struct {
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	closed atomic.Bool
 	// finished is closed after HandleDisconnect has returned.
 	finished chan struct{}
 
-	outbox   outbox
-	inbox    inbox
-	liveness liveness
+	outbox outbox
+	inbox  inbox
 }
 
 // registerConnection makes s the connection to its peer, and returns the one that it replaces,
@@ -65,7 +65,7 @@ func (m *Mesh) registerConnection(s session, sequence uint64) (c, previous *conn
 			continue
 		}
 		// If the peer's host has restarted, a heartbeat makes it reset the half-open connection.
-		existing.liveness.ticksUntilHeartbeat.Store(0)
+		existing.sendHeartbeat()
 		others = append(others, existing)
 	}
 	if len(others) >= maxInstancesPerNode {
@@ -94,7 +94,6 @@ func newConnection(m *Mesh, s session, peer wire.Peer, sequence uint64) *connect
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.outbox.hasWriter = true
 	c.inbox.released = make(chan struct{}, 1)
-	c.liveness.postponeHeartbeat()
 	return c
 }
 

@@ -56,20 +56,22 @@ func (h hello) encode() []byte {
 
 // readHello reads a hello and checks that it has the local format version and genesisHash.
 func readHello(reader io.Reader, genesisHash types.Hash) (hello, error) {
-	var prefix [helloPrefixBytes]byte
-	if _, err := io.ReadFull(reader, prefix[:]); err != nil {
+	// One read normally returns the whole hello. On an overloaded host, the deadline can expire between two.
+	var encoded [helloPrefixBytes + helloBodyBytes]byte
+	byteCount, err := io.ReadAtLeast(reader, encoded[:], helloPrefixBytes)
+	if err != nil {
 		return hello{}, fmt.Errorf("read hello: %w", err)
 	}
-	if magic := prefix[:len(helloMagic)]; string(magic) != helloMagic {
+	if magic := encoded[:len(helloMagic)]; string(magic) != helloMagic {
 		return hello{}, fmt.Errorf("%w: hello starts with %q, expected %q", errProtocol, magic, helloMagic)
 	}
-	if version := binary.BigEndian.Uint32(prefix[len(helloMagic):]); version != uint32(wire.FormatVersion) {
+	if version := binary.BigEndian.Uint32(encoded[len(helloMagic):]); version != uint32(wire.FormatVersion) {
 		return hello{}, fmt.Errorf("%w: format version is %d, expected %d", errProtocol, version, wire.FormatVersion)
 	}
-	var body [helloBodyBytes]byte
-	if _, err := io.ReadFull(reader, body[:]); err != nil {
-		return hello{}, fmt.Errorf("%w: truncated hello: %w", errProtocol, err)
+	if _, err := io.ReadFull(reader, encoded[byteCount:]); err != nil {
+		return hello{}, fmt.Errorf("read hello after %d bytes: %w", byteCount, err)
 	}
+	body := encoded[helloPrefixBytes:]
 	if actual := types.Hash(body[:32]); actual != genesisHash {
 		return hello{}, fmt.Errorf("%w: genesis hash is %x, expected %x", errProtocol, actual[:], genesisHash[:])
 	}

@@ -3,45 +3,44 @@ package p2p
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	minHeartbeatTicks = 9
-	maxHeartbeatTicks = 11
-	maxSilentTicks    = 30
+	heartbeatTicks = 50
+	maxSilentTicks = 3 * heartbeatTicks
 )
 
 var errSilent = errors.New("peer is silent")
 
-// liveness counts ticks of one mesh-wide ticker. Unlike deadlines, ticks need no timer
+// liveness counts the ticks of one mesh-wide timer. Unlike deadlines, ticks need no timer
 // update per message and do not elapse while the local process is paused.
 type liveness struct {
-	ticksUntilHeartbeat atomic.Int32
-	silentTicks         atomic.Int32
+	silentTicks atomic.Int32
 	// isReading is false while the reader waits for the local handler, which is not the peer's silence.
 	isReading atomic.Bool
 }
 
-func (l *liveness) postponeHeartbeat() {
-	l.ticksUntilHeartbeat.Store(minHeartbeatTicks + rand.Int32N(maxHeartbeatTicks-minHeartbeatTicks+1))
-}
-
+// monitorLiveness sends heartbeats and closes silent connections. The receiver's random instance ID
+// selects the wall-clock tick of its heartbeats. A sender's heartbeats are thus spread over the
+// interval, while those to one receiver arrive together and wake its process only a few times.
 func (m *Mesh) monitorLiveness() {
-	ticker := time.NewTicker(m.limits.livenessTick)
-	defer ticker.Stop()
-	for {
+	tickNanos := uint64(m.limits.livenessTick)
+	for previousTick := uint64(time.Now().UnixNano()) / tickNanos; ; {
 		select {
 		case <-m.ctx.Done():
 			return
-		case <-ticker.C:
+		case <-time.After(time.Duration(tickNanos - uint64(time.Now().UnixNano())%tickNanos)):
 		}
+		tick := uint64(time.Now().UnixNano()) / tickNanos
+		// After a backward clock step the difference wraps around, and every peer is due.
+		elapsedTicks := tick - previousTick
+		previousTick = tick
 		for _, c := range m.listConnections() {
 			if c.liveness.isReading.Load() && c.liveness.silentTicks.Add(1) > maxSilentTicks {
 				c.close(fmt.Errorf("%w: no frame for %v", errSilent, maxSilentTicks*m.limits.livenessTick))
-			} else if c.liveness.ticksUntilHeartbeat.Add(-1) <= 0 {
+			} else if (tick+c.peer.Instance%heartbeatTicks)%heartbeatTicks < elapsedTicks {
 				c.sendHeartbeat()
 			}
 		}

@@ -76,6 +76,7 @@ type Mesh struct {
 	ctx            context.Context
 	cancel         context.CancelCauseFunc
 	goroutines     sync.WaitGroup
+	startAccepting func()
 	warningLimiter *rate.Limiter
 	dialer         *dialer
 	inbound        inboundHandshakes
@@ -89,7 +90,8 @@ type Mesh struct {
 	lastSequence uint64
 }
 
-// New starts a mesh with an empty directory.
+// New starts a mesh with an empty directory. Inbound connections wait in the
+// listener's backlog until the first SetDirectory call.
 func New(config Config) (*Mesh, error) { return newMesh(config, defaultLimits) }
 
 func newMesh(config Config, limits limits) (*Mesh, error) {
@@ -115,7 +117,7 @@ func newMesh(config Config, limits limits) (*Mesh, error) {
 	}
 	m.ctx, m.cancel = context.WithCancelCause(context.Background())
 	m.dialer = newDialer(m)
-	m.goroutines.Go(m.acceptConnections)
+	m.startAccepting = sync.OnceFunc(func() { m.goroutines.Go(m.acceptConnections) })
 	m.goroutines.Go(m.dialer.scheduleDials)
 	m.goroutines.Go(m.monitorLiveness)
 	return m, nil
@@ -141,6 +143,9 @@ func (m *Mesh) SetDirectory(entries []Entry) {
 		}
 	}
 	m.dialer.setTargetsLocked(entries)
+	if m.ctx.Err() == nil {
+		m.startAccepting()
+	}
 }
 
 // Send transmits a message without blocking. Messages of one priority to one peer keep their order.
@@ -164,7 +169,9 @@ func (m *Mesh) Disconnect(peer wire.Peer) {
 
 // Close closes the listener and all connections, and waits until every Handler call has returned.
 func (m *Mesh) Close() error {
+	m.dialer.mutex.Lock() // SetDirectory must not start a goroutine after Wait.
 	m.cancel(errMeshClosed)
+	m.dialer.mutex.Unlock()
 	err := m.config.Listener.Close()
 	for _, c := range m.listConnections() {
 		c.close(errMeshClosed)

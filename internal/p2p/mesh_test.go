@@ -117,7 +117,7 @@ func TestProbeRateDoesNotDependOnDeadPeerCount(t *testing.T) {
 }
 
 func TestHeartbeatsKeepIdleConnectionsOpenAndSilenceClosesThem(t *testing.T) {
-	const tick = 40 * time.Millisecond
+	const tick = 8 * time.Millisecond
 	idle, acceptor := startPair(t, func(_ *Config, limits *limits) { limits.livenessTick = tick })
 	silent := startNode(t, 2, func(_ *Config, limits *limits) { limits.livenessTick = time.Hour })
 	silent.listNodes(acceptor)

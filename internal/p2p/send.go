@@ -147,7 +147,6 @@ func (c *connection) dequeueFrame() (header frameHeader, chunk []byte, found boo
 
 // encryptFrame appends the frame's TLS records to the socket's write buffer. It does not block.
 func (c *connection) encryptFrame(header frameHeader, chunk []byte) error {
-	c.liveness.postponeHeartbeat()
 	record := recordPool.Get().(*[maxRecordBytes]byte)
 	defer recordPool.Put(record)
 	offset := min(len(chunk), maxRecordBytes-frameHeaderBytes)

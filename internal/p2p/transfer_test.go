@@ -11,9 +11,9 @@ import (
 )
 
 func generatePayload(sizeBytes int) []byte {
-	payload := make([]byte, sizeBytes)
-	_, _ = rand.NewChaCha8([32]byte{byte(sizeBytes)}).Read(payload)
-	return payload
+	pattern := make([]byte, 4099) // A prime length makes consecutive chunks differ.
+	_, _ = rand.NewChaCha8([32]byte{}).Read(pattern)
+	return bytes.Repeat(pattern, sizeBytes/len(pattern)+1)[:sizeBytes]
 }
 
 // sendFrame writes a frame with chunkBytes zero bytes, without validating header.
