@@ -1,0 +1,244 @@
+package blocksync
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/loop"
+	"marlowe.example/marrow/internal/store"
+	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// backfillBlocksPerStep bounds the signature checks of one lane job.
+	backfillBlocksPerStep = 16
+	// backfillIdleRatio is the pause after a step, as a multiple of its duration.
+	backfillIdleRatio = 2
+	// After maxBackfillFailures requests for a gap, backfill asks for its headers
+	// only. After as many more, it skips the gap until the next pass.
+	maxBackfillFailures  = 8
+	maxPassIntervalSlots = 32
+)
+
+// gap is the next part of the history to fetch.
+type gap struct {
+	// request is for the highest missing heights.
+	request blocksRequest
+	// lastHash is the hash of the last requested block. child is the block after
+	// it, or nil if only the tip's header is known.
+	lastHash types.Hash
+	child    *types.Block
+	// hasHeader is set if the last requested block lacks only its body.
+	hasHeader bool
+	// skipHeight is the height below the whole missing range.
+	skipHeight uint64
+	// eras, unless nil, are fetched instead of blocks.
+	eras *store.Range
+	task fetchTask
+}
+
+// backfill fetches missing and damaged history. Each pass repairs the era proofs,
+// and then walks from the tip down, so that each block is proven by its child.
+type backfill struct {
+	*Syncer
+	pool     *peerPool
+	verifier historyVerifier
+
+	// cursorHeight is the highest height left in this pass, or zero between passes.
+	cursorHeight uint64
+	skipsEras    bool
+	gap          *gap
+	failureCount int
+	isBusy       bool
+
+	// The state at the end of the last pass.
+	missingHeights, missingEras []store.Range
+	nextPassTime, passInterval  time.Duration
+}
+
+func newBackfill(s *Syncer) *backfill {
+	b := &backfill{Syncer: s, verifier: historyVerifier{ctx: s.ctx, store: s.store}}
+	b.pool = newPeerPool(s, b.advanceBackfill)
+	return b
+}
+
+// handleTick starts a pass: at once for new gaps, and with a backoff for those that
+// no peer could fill.
+func (b *backfill) handleTick() {
+	heights, eras := b.store.ListMissing()
+	if b.cursorHeight == 0 && !b.isBusy && len(heights)+len(eras) > 0 {
+		if !slices.Equal(heights, b.missingHeights) || !slices.Equal(eras, b.missingEras) {
+			b.ctx.Logger.Info("fetching missing or damaged history", "block_count", b.countMissingBlocks(), "era_range_count", len(eras))
+			b.nextPassTime, b.passInterval = 0, b.ctx.Slot/2
+		}
+		if b.ctx.Elapsed() >= b.nextPassTime {
+			b.cursorHeight, b.skipsEras, b.failureCount = math.MaxUint64, false, 0
+		}
+	}
+	b.advanceBackfill()
+}
+
+func (b *backfill) advanceBackfill() {
+	switch {
+	case b.cursorHeight == 0 || b.isBusy:
+	case b.gap == nil:
+		b.planGap()
+	case b.failureCount >= 2*maxBackfillFailures || b.failureCount >= maxBackfillFailures && b.gap.hasHeader:
+		b.skipsEras, b.failureCount = b.skipsEras || b.gap.eras != nil, 0
+		b.finishStep(b.ctx.Elapsed(), b.gap.skipHeight, nil)
+	default:
+		b.requestGap(b.gap)
+	}
+}
+
+// finishStep pauses in proportion to the time since startTime, which limits
+// backfill to a fraction of one core, and then continues at cursorHeight.
+func (b *backfill) finishStep(startTime time.Duration, cursorHeight uint64, next *gap) {
+	now := b.ctx.Elapsed()
+	b.isBusy, b.cursorHeight, b.gap = true, cursorHeight, next
+	if cursorHeight == 0 {
+		b.missingHeights, b.missingEras = b.store.ListMissing()
+		b.passInterval = min(2*b.passInterval, maxPassIntervalSlots*b.ctx.Slot)
+		b.nextPassTime, b.verifier.sets = now+b.passInterval, nil
+	}
+	b.ctx.After(min(backfillIdleRatio*(now-startTime), b.ctx.Slot/4), func() {
+		b.isBusy = false
+		b.advanceBackfill()
+	})
+}
+
+func (b *backfill) planGap() {
+	if _, eras := b.store.ListMissing(); len(eras) > 0 && !b.skipsEras {
+		b.finishStep(b.ctx.Elapsed(), b.cursorHeight, &gap{eras: &eras[0], skipHeight: b.cursorHeight})
+		return
+	}
+	b.isBusy = true
+	var found *gap
+	startTime, cursorHeight := b.ctx.Elapsed(), b.cursorHeight
+	b.ctx.RunChecked(loop.LaneSync, func() (err error) {
+		found, cursorHeight, err = findGap(b.store, cursorHeight)
+		return err
+	}, func(err error) {
+		b.handleStoreError(err)
+		b.finishStep(startTime, cursorHeight, found)
+	})
+}
+
+// findGap checks a few heights of the highest missing range up to cursorHeight,
+// which can include intact blocks. It returns a gap, or nil, and the new cursor.
+func findGap(blocks *store.Store, cursorHeight uint64) (*gap, uint64, error) {
+	ranges, _ := blocks.ListMissing()
+	for _, missing := range slices.Backward(ranges) {
+		if missing.First > cursorHeight {
+			continue
+		}
+		height := min(missing.Last, cursorHeight)
+		for blockCount := 0; blockCount < backfillBlocksPerStep && height >= missing.First; blockCount, height = blockCount+1, height-1 {
+			if _, err := blocks.CheckBlock(height); errors.Is(err, store.ErrNotFound) {
+				if found := describeGap(blocks, store.Range{First: missing.First, Last: height}); found != nil {
+					return found, height, nil
+				}
+				return nil, missing.First - 1, nil
+			} else if err != nil {
+				return nil, 0, err
+			}
+		}
+		return nil, height, nil
+	}
+	return nil, 0, nil
+}
+
+// describeGap returns nil if the block above missing is not readable either. That
+// read marks it as missing, and the next pass starts there.
+func describeGap(blocks *store.Store, missing store.Range) *gap {
+	found := &gap{request: blocksRequest{heights: missing, isBackfill: true}, skipHeight: missing.First - 1}
+	found.request.heights.First = max(missing.First+backfillBlocksPerStep, missing.Last+1) - backfillBlocksPerStep
+	if prunedHeight := blocks.PrunedHeight(); missing.Last <= prunedHeight {
+		found.request.omitsBodies = true
+	} else {
+		found.request.heights.First = max(found.request.heights.First, prunedHeight+1)
+	}
+	_, err := blocks.ReadVotes(missing.Last)
+	found.hasHeader = err == nil
+	if tip := blocks.Tip(); tip.Header.Height == missing.Last {
+		found.lastHash = tip.Header.Hash()
+		return found
+	}
+	if found.child, err = blocks.ReadBlockWithoutBody(missing.Last + 1); err != nil {
+		return nil
+	}
+	found.lastHash = found.child.Header.ParentHash
+	return found
+}
+
+func (b *backfill) requestGap(current *gap) {
+	// Claimed heights can be stale, and a refusal is cheap, so all peers are eligible.
+	peer, isDue := b.pool.selectPeer(&current.task, true, func(wire.Peer) bool { return true })
+	if !isDue {
+		return
+	}
+	if current.eras != nil {
+		sendRequest(b.pool, &current.task, peer, wire.KindErasRequest, current.eras, func(proofs *eraProofs) bool {
+			isMatch := proofs.matchesRequest(*current.eras)
+			if b.shouldStore(current, isMatch) {
+				b.storeHistory(peer, b.cursorHeight, *proofs, func() ([]store.HistoryBlock, error) {
+					return nil, b.verifier.verifyEras(current.eras.First, *proofs)
+				})
+			}
+			return isMatch
+		})
+		return
+	}
+	request := current.request
+	request.omitsBodies = request.omitsBodies || b.failureCount >= maxBackfillFailures
+	sendRequest(b.pool, &current.task, peer, wire.KindSyncRequest, &request, func(fetched *blockRange) bool {
+		isMatch := fetched != nil && fetched.matchesRequest(&request)
+		if b.shouldStore(current, isMatch) {
+			b.storeHistory(peer, fetched.blocks[0].Header.Height-1, nil, func() ([]store.HistoryBlock, error) {
+				return b.verifier.verifyBlocks(fetched, current.lastHash, current.child, request.omitsBodies)
+			})
+		}
+		return isMatch
+	})
+}
+
+// shouldStore reports whether a response is usable now, and counts a failed one.
+func (b *backfill) shouldStore(requested *gap, isMatch bool) bool {
+	if b.gap == requested && !isMatch {
+		b.failureCount++
+	}
+	return b.gap == requested && isMatch && !b.isBusy
+}
+
+func (b *backfill) storeHistory(source wire.Peer, nextHeight uint64, eras eraProofs, verify func() ([]store.HistoryBlock, error)) {
+	b.isBusy = true
+	var blocks []store.HistoryBlock
+	startTime := b.ctx.Elapsed()
+	b.verifyAndWrite(func() (err error) {
+		blocks, err = verify()
+		return err
+	}, func() error { return b.store.AppendHistory(blocks, eras) }, func(verifyErr, _ error) {
+		if errors.Is(verifyErr, errUnknownSet) {
+			// The next pass repairs the era proof first.
+			b.finishStep(startTime, 0, nil)
+			return
+		}
+		b.pool.recordVerdict(source, verifyErr)
+		if verifyErr == nil {
+			// A pass that has fallen back to headers continues with headers.
+			b.failureCount = b.failureCount / maxBackfillFailures * maxBackfillFailures
+			if len(blocks) == 0 || !blocks[0].IsPruned {
+				b.failureCount = 0
+			}
+			b.finishStep(startTime, nextHeight, nil)
+			return
+		}
+		if b.failureCount++; errors.Is(verifyErr, errConflict) {
+			b.OnConflict(source)
+		}
+		b.finishStep(startTime, b.cursorHeight, b.gap)
+	})
+}

@@ -1,0 +1,125 @@
+package blocksync
+
+import (
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/store"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	maxBlocksPerResponse = 32
+	maxErasPerResponse   = 64
+	// targetResponseBytes is the size after which a server adds nothing more.
+	targetResponseBytes = 2 << 20
+)
+
+// response is the envelope of every reply. body is nil if the server is busy or
+// does not have the data.
+type response[T any, P codec.Pointer[T]] struct {
+	body *T
+}
+
+func (r *response[T, P]) Code(c *codec.Coder) {
+	codec.Optional[T, P](c, &r.body)
+}
+
+// blocksRequest asks for a prefix of heights, or a suffix if isBackfill.
+type blocksRequest struct {
+	heights     store.Range
+	isBackfill  bool
+	omitsBodies bool
+}
+
+func (r *blocksRequest) Code(c *codec.Coder) {
+	r.heights.Code(c)
+	c.Bool(&r.isBackfill)
+	c.Bool(&r.omitsBodies)
+}
+
+// blockRange is consecutive blocks by ascending height. Unless it is for
+// backfill, they are in one era.
+type blockRange struct {
+	blocks []*types.Block
+	// proof is for the last block.
+	proof types.FinalityProof
+}
+
+func (r *blockRange) Code(c *codec.Coder) {
+	codec.SliceFunc(c, &r.blocks, maxBlocksPerResponse, func(block **types.Block) {
+		if c.IsDecoding() {
+			*block = new(types.Block)
+		}
+		(*block).Code(c)
+	})
+	r.proof.Code(c)
+}
+
+func (r *blockRange) getLastHeader() *types.Header { return &r.blocks[len(r.blocks)-1].Header }
+
+// matchesRequest checks the heights and nothing that needs hashing.
+func (r *blockRange) matchesRequest(request *blocksRequest) bool {
+	count, first := uint64(len(r.blocks)), request.heights.First
+	if count == 0 || count-1 > request.heights.Last-first {
+		return false
+	}
+	if request.isBackfill {
+		first = request.heights.Last - count + 1
+	}
+	for index, block := range r.blocks {
+		if block.Header.Height != first+uint64(index) {
+			return false
+		}
+	}
+	return *r.proof.ProvenHeader() == *r.getLastHeader()
+}
+
+// estimateBlockBytes returns about the encoded size, without encoding.
+func estimateBlockBytes(block *types.Block) int {
+	const headerBytes, aggregateBytes = 300, 400
+	votes := &block.Votes
+	sizeBytes := headerBytes + aggregateBytes*(len(votes.Certificates)+2*len(votes.Evidence)+len(votes.StrayVotes)+len(votes.LateVotes))
+	for _, batch := range block.Batches {
+		sizeBytes += len(batch)
+	}
+	return sizeBytes
+}
+
+// eraProofs answers a request for a store.Range of eras with a prefix of it.
+type eraProofs []types.EraProof
+
+func (p *eraProofs) Code(c *codec.Coder) { codec.Slice(c, (*[]types.EraProof)(p), maxErasPerResponse) }
+
+// snapshotRequest asks for one chunk of the snapshot at height, or, if isProbe,
+// for an offer to a node whose tip is at height.
+type snapshotRequest struct {
+	isProbe    bool
+	height     uint64
+	chunkIndex uint64
+}
+
+func (r *snapshotRequest) Code(c *codec.Coder) {
+	c.Bool(&r.isProbe)
+	c.Uint64(&r.height)
+	c.Uint64(&r.chunkIndex)
+}
+
+// snapshotOffer describes a server's newest snapshot.
+type snapshotOffer struct {
+	// ancestorHash is the hash of the server's block at the requester's tip height.
+	ancestorHash types.Hash
+	manifest     store.SnapshotManifest
+	// rootProof finalizes the next block, whose ParentStateRoot is the manifest's Root.
+	rootProof types.FinalityProof
+}
+
+func (o *snapshotOffer) Code(c *codec.Coder) {
+	o.ancestorHash.Code(c)
+	o.manifest.Code(c)
+	o.rootProof.Code(c)
+}
+
+func (o *snapshotOffer) getHeight() uint64 { return o.manifest.Finality.Header.Height }
+
+type snapshotChunk []byte
+
+func (s *snapshotChunk) Code(c *codec.Coder) { c.Bytes((*[]byte)(s), store.SnapshotChunkBytes) }

@@ -1,0 +1,177 @@
+package blocksync
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/loop"
+	"marlowe.example/marrow/internal/store"
+	"marlowe.example/marrow/internal/wire"
+)
+
+const (
+	maxQueuedRequests = 32
+	// maxQueuedRequestsPerNode allows replay, state sync and backfill at once.
+	maxQueuedRequestsPerNode = 4
+	servedBytesPerSecond     = 64 << 20
+	servedBurstDuration      = 250 * time.Millisecond
+	// minChargedBytes limits the rate of requests with small responses.
+	minChargedBytes = 32 << 10
+)
+
+type queuedRequest struct {
+	peer wire.Peer
+	// read runs on LaneServe.
+	read    func() codec.Value
+	respond func(codec.Value)
+}
+
+// server answers one request at a time, at a limited rate.
+type server struct {
+	ctx   *loop.Context
+	store *store.Store
+	// queue[0] is being served.
+	queue []queuedRequest
+	// resumeTime is the elapsed time from which the rate limit allows a response.
+	resumeTime time.Duration
+}
+
+// encodedValue lets a lane do the encoding.
+type encodedValue []byte
+
+func (v encodedValue) Code(c *codec.Coder) { c.Fixed(v) }
+
+func startServer(ctx *loop.Context, blocks *store.Store) {
+	s := &server{ctx: ctx, store: blocks, resumeTime: -servedBurstDuration}
+	loop.Serve(ctx, wire.KindSyncRequest, newHandler(s, s.readBlocks))
+	loop.Serve(ctx, wire.KindErasRequest, newHandler(s, s.readEras))
+	handleProbe, handleChunk := newHandler(s, s.readOffer), newHandler(s, s.readChunk)
+	loop.Serve(ctx, wire.KindSnapshotRequest, func(peer wire.Peer, request *snapshotRequest, respond func(codec.Value)) {
+		if request.isProbe {
+			handleProbe(peer, request, respond)
+		} else {
+			handleChunk(peer, request, respond)
+		}
+	})
+}
+
+func newHandler[R, T any, P codec.Pointer[T]](s *server, read func(*R) (*T, error)) func(wire.Peer, *R, func(codec.Value)) {
+	return func(peer wire.Peer, request *R, respond func(codec.Value)) {
+		if !s.hasCapacity(peer) {
+			respond(&response[T, P]{})
+			return
+		}
+		s.queue = append(s.queue, queuedRequest{peer: peer, respond: respond, read: func() codec.Value {
+			body, err := read(request)
+			if err == nil {
+				return &response[T, P]{body: body}
+			}
+			if !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrPruned) {
+				s.ctx.Logger.Warn("cannot read stored data for a peer", "peer", peer, "error", err)
+			}
+			return &response[T, P]{}
+		}})
+		if len(s.queue) == 1 {
+			s.serveNext()
+		}
+	}
+}
+
+func (s *server) hasCapacity(peer wire.Peer) bool {
+	requestCount := 0
+	for _, queued := range s.queue {
+		if queued.peer.Node == peer.Node {
+			requestCount++
+		}
+	}
+	return len(s.queue) < maxQueuedRequests && requestCount < maxQueuedRequestsPerNode
+}
+
+func (s *server) serveNext() {
+	if delay := s.resumeTime - s.ctx.Elapsed(); delay > 0 {
+		s.ctx.After(delay, s.serveNext)
+		return
+	}
+	request := s.queue[0]
+	var encoded encodedValue
+	s.ctx.Run(loop.LaneServe, func() { encoded = codec.Encode(request.read()) }, func() {
+		request.respond(encoded)
+		charge := time.Duration(max(len(encoded), minChargedBytes)) * time.Second / servedBytesPerSecond
+		s.resumeTime = max(s.resumeTime, s.ctx.Elapsed()-servedBurstDuration) + charge
+		if s.queue = slices.Delete(s.queue, 0, 1); len(s.queue) > 0 {
+			s.serveNext()
+		}
+	})
+}
+
+func (s *server) readBlocks(request *blocksRequest) (*blockRange, error) {
+	read := s.store.ReadBlock
+	if request.omitsBodies {
+		read = s.store.ReadBlockWithoutBody
+	}
+	var result blockRange
+	sizeBytes := 0
+	for index := range min(request.heights.Last-request.heights.First, maxBlocksPerResponse-1) + 1 {
+		height := request.heights.First + index
+		if request.isBackfill {
+			height = request.heights.Last - index
+		}
+		block, err := read(height)
+		if err != nil && index == 0 {
+			return nil, err
+		} else if err != nil {
+			break
+		}
+		result.blocks = append(result.blocks, block)
+		if sizeBytes += estimateBlockBytes(block); sizeBytes >= targetResponseBytes || block.Header.EndsEra && !request.isBackfill {
+			break
+		}
+	}
+	if request.isBackfill {
+		slices.Reverse(result.blocks)
+	}
+	proof, err := s.store.ReadFinalityProof(result.getLastHeader().Height)
+	if err != nil {
+		return nil, err
+	}
+	result.proof = *proof
+	return &result, nil
+}
+
+func (s *server) readEras(request *store.Range) (*eraProofs, error) {
+	var proofs eraProofs
+	for era, sizeBytes := request.First, 0; era <= request.Last && len(proofs) < maxErasPerResponse && sizeBytes < targetResponseBytes; era++ {
+		proof, err := s.store.ReadEraProof(era)
+		if err != nil && len(proofs) == 0 {
+			return nil, err
+		} else if err != nil {
+			break
+		}
+		proofs, sizeBytes = append(proofs, *proof), sizeBytes+len(codec.Encode(proof))
+	}
+	return &proofs, nil
+}
+
+// readOffer offers the newest snapshot whose root is finalized.
+func (s *server) readOffer(request *snapshotRequest) (*snapshotOffer, error) {
+	ancestor, err := s.store.ReadHeader(request.height)
+	if err != nil {
+		return nil, err
+	}
+	for _, height := range slices.Backward(s.store.ListSnapshots()) {
+		manifest, manifestErr := s.store.ReadSnapshotManifest(height)
+		proof, proofErr := s.store.ReadFinalityProof(height + 1)
+		if manifestErr == nil && proofErr == nil {
+			manifest.Root = proof.ProvenHeader().ParentStateRoot
+			return &snapshotOffer{ancestorHash: ancestor.Hash(), manifest: *manifest, rootProof: *proof}, nil
+		}
+	}
+	return nil, store.ErrNotFound
+}
+
+func (s *server) readChunk(request *snapshotRequest) (*snapshotChunk, error) {
+	chunk, err := s.store.ReadSnapshotChunk(request.height, request.chunkIndex)
+	return (*snapshotChunk)(&chunk), err
+}
