@@ -7,16 +7,17 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// Replayer validates consecutive blocks from genesis as a validator does, with
-// every signature, but with no loop and no store.
+// Replayer validates consecutive blocks as a validator does, with every
+// signature, but with no loop and no store.
 type Replayer struct{ chain Chain }
 
-// NewReplayer returns a replayer that commits to state, which is at genesis.
-func NewReplayer(genesis *types.Genesis, scheme bls.Scheme, state *ledger.Ledger) *Replayer {
+// NewReplayer returns a replayer that commits to state. state is that after
+// header, on which set voted.
+func NewReplayer(genesis *types.Genesis, scheme bls.Scheme, state *ledger.Ledger, header *types.Header, set *types.ValidatorSet) *Replayer {
 	return &Replayer{Chain{
 		ctx:    &loop.Context{Genesis: genesis, GenesisHash: genesis.Hash(), Scheme: scheme},
 		ledger: state,
-		tip:    newGenesisBase(genesis, state),
+		tip:    newBase(header, state.Registry(), set),
 	}}
 }
 

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/enforcer"
+	"marlowe.example/marrow/internal/ingress"
+	"marlowe.example/marrow/internal/loop"
+	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
+)
+
+// maxLookupsPerPeer bounds the ID lookups that one peer has queued.
+const maxLookupsPerPeer = 64
+
+// AddTransactions implements ingress.Node.
+func (n *node) AddTransactions(ctx context.Context, transactions []types.RawTransaction, checkedHeight uint64) ([]error, error) {
+	return callOnLoop(ctx, n.loop, wire.PriorityBlock, func(respond func([]error)) {
+		respond(n.replica.Pool.Add(transactions, checkedHeight))
+	})
+}
+
+// SubmitEvidence implements api.Node.
+func (n *node) SubmitEvidence(ctx context.Context, sender string, votes []types.Aggregate, evidence []types.Evidence) ([]enforcer.Verdict, error) {
+	return callOnLoop(ctx, n.loop, wire.PriorityBackground, func(respond func([]enforcer.Verdict)) {
+		n.replica.Enforcer.Submit(sender, votes, evidence, respond)
+	})
+}
+
+// lookupPayload is a request or response that ingress encodes.
+type lookupPayload []byte
+
+func (p *lookupPayload) Code(c *codec.Coder) { c.Rest((*[]byte)(p)) }
+
+// CallPeer implements ingress.Node.
+func (n *node) CallPeer(ctx context.Context, request []byte) ([]byte, error) {
+	type outcome struct {
+		response []byte
+		err      error
+	}
+	result, err := callOnLoop(ctx, n.loop, wire.PriorityBlock, func(respond func(outcome)) {
+		sample := n.replica.Peers.SampleLive(1)
+		if len(sample) == 0 {
+			respond(outcome{err: errors.New("no peer is connected")})
+			return
+		}
+		loop.Call(n.replica.Context, sample[0], wire.KindLookupRequest, new(lookupPayload(request)), n.replica.Context.Slot/2,
+			func(response *lookupPayload, err error) { respond(outcome{response: *response, err: err}) })
+	})
+	return result.response, cmp.Or(err, result.err)
+}
+
+func (n *node) serveLookups(submissions *ingress.Ingress) {
+	queuedCounts := map[types.NodeID]int{}
+	loop.Serve(n.replica.Context, wire.KindLookupRequest, func(peer wire.Peer, request *lookupPayload, respond func(codec.Value)) {
+		var response lookupPayload
+		if queuedCounts[peer.Node] == maxLookupsPerPeer {
+			respond(&response)
+			return
+		}
+		queuedCounts[peer.Node]++
+		n.loop.Run(loop.LaneServe, func() { response = submissions.ServeLookup(*request) }, func() {
+			queuedCounts[peer.Node]--
+			respond(&response)
+		})
+	})
+}

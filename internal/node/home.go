@@ -1,0 +1,55 @@
+package node
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/signer"
+)
+
+// lockHome excludes a second process. It locks the home directory itself, so
+// erasing or restoring the data directory does not release the lock.
+func lockHome(h *home.Home) (io.Closer, error) {
+	directory, err := os.Open(h.Directory)
+	if err != nil {
+		return nil, err
+	}
+	err = unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		err = errors.New("another marrow process is running in this home")
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", h.Directory, err), directory.Close())
+	}
+	return directory, nil
+}
+
+// DigestPath returns the file with which the node of h recognizes a restart that
+// involved neither a reboot nor a restore (rule 12).
+func DigestPath(h *home.Home) string {
+	name := sha256.Sum256(fmt.Appendf(nil, "%v %v %s", h.Genesis.Hash(), h.TransportKey.PublicKey(), h.Directory))
+	return fmt.Sprintf("/dev/shm/marrow-%d/%x", os.Getuid(), name)
+}
+
+// openDigest returns no digest unless its directory is private and on tmpfs.
+func openDigest(h *home.Home) signer.Digest {
+	path := DigestPath(h)
+	directory := filepath.Dir(path)
+	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return signer.Digest{}
+	}
+	var info unix.Stat_t
+	if unix.Lstat(directory, &info) != nil || int(info.Uid) != os.Getuid() || info.Mode != unix.S_IFDIR|0o700 || !isOnTmpfs(directory) {
+		return signer.Digest{}
+	}
+	return signer.Digest{FS: vfs.Default, Path: path}
+}

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"marlowe.example/marrow/internal/p2p"
+	"marlowe.example/marrow/internal/schedule"
+	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
+)
+
+// preferredLeaderCount is how many upcoming leaders are dialed first.
+const preferredLeaderCount = 4
+
+// HandleConnect implements p2p.Handler.
+func (n *node) HandleConnect(peer wire.Peer) {
+	n.loop.events.push(wire.PriorityConsensus, func() { n.replica.Peers.Add(peer) })
+}
+
+// HandleDisconnect implements p2p.Handler.
+func (n *node) HandleDisconnect(peer wire.Peer) {
+	n.loop.events.push(wire.PriorityConsensus, func() { n.replica.Peers.Remove(peer) })
+}
+
+// HandleMessage implements p2p.Handler.
+func (n *node) HandleMessage(peer wire.Peer, kind wire.Kind, payload []byte, release func()) {
+	n.loop.events.push(kind.Priority(), func() {
+		defer release()
+		if err := n.replica.Context.Dispatch(peer, kind, payload); err != nil {
+			n.options.Logger.Warn("disconnecting a peer that sent an invalid message", "peer", peer, "error", err)
+			n.loop.Disconnect(peer)
+		}
+	})
+}
+
+// updateDirectory gives the mesh the nodes that the ledger lists, with the next
+// leaders and the largest stakes first.
+func (n *node) updateDirectory(turn schedule.Turn) {
+	registry := n.replica.Chain.Registry()
+	if n.directoryRevision != nil && *n.directoryRevision == registry.Revision {
+		return
+	}
+	n.directoryRevision = new(registry.Revision)
+	weights := map[types.NodeID]uint64{}
+	for _, validator := range registry.Set.Validators() {
+		weights[validator.Index] = validator.Stake
+	}
+	for offset := range types.View(preferredLeaderCount) {
+		weights[turn.FindLeader(turn.View+offset)] = math.MaxUint64
+	}
+	var entries []p2p.Entry
+	for _, listed := range registry.Nodes() {
+		entries = append(entries, p2p.Entry{Node: listed.ID, Key: listed.TransportKey, Addresses: listed.Addresses})
+	}
+	slices.SortStableFunc(entries, func(left, right p2p.Entry) int { return cmp.Compare(weights[right.Node], weights[left.Node]) })
+	n.loop.SetDirectory(entries)
+}

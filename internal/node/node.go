@@ -1,0 +1,180 @@
+// Package node drives a replica with real sockets, disks, timers and
+// goroutines, and serves its HTTP API.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/internal/api"
+	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/history"
+	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/ingress"
+	"marlowe.example/marrow/internal/loop"
+	"marlowe.example/marrow/internal/p2p"
+	"marlowe.example/marrow/internal/replica"
+	"marlowe.example/marrow/internal/schedule"
+)
+
+const historyDirectory = "history"
+
+// Options replace parts of a node's environment in tests and in marrow-lab. The
+// zero value is the production configuration.
+type Options struct {
+	Now     func() time.Time
+	FS      vfs.FS
+	WrapEnv func(loop.Env) loop.Env
+	// OnOpen is called with the replica before it starts.
+	OnOpen func(*replica.Replica)
+	Logger *slog.Logger
+}
+
+type node struct {
+	home    *home.Home
+	options Options
+	loop    *eventLoop
+	replica *replica.Replica
+	report  atomic.Pointer[report]
+
+	// The remaining fields belong to the loop.
+	directoryRevision *uint64
+	missedVoteCount   uint64
+}
+
+// Run runs the node of h until ctx ends or the node fails.
+func Run(ctx context.Context, h *home.Home, options Options) (err error) {
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	if options.FS == nil {
+		options.FS = vfs.Default
+	}
+	if options.Logger == nil {
+		options.Logger = h.Config.NewLogger(os.Stderr)
+	}
+	lock, err := lockHome(h)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+
+	n := &node{home: h, options: options, loop: newEventLoop(ctx, options.Now)}
+	defer n.loop.cancel(nil)
+	instanceID := n.loop.random.Uint64()
+	if err := n.openReplica(instanceID); err != nil {
+		return fmt.Errorf("open %s: %w", h.DataDirectory(), err)
+	}
+	defer func() { err = errors.Join(err, n.replica.Close()) }()
+	index, err := history.Open(options.FS, filepath.Join(h.DataDirectory(), historyDirectory), h.Genesis, n.replica.Store,
+		history.Options{Yield: n.loop.yield, Logger: options.Logger})
+	if err != nil {
+		return fmt.Errorf("open the history index: %w", err)
+	}
+	defer func() { err = errors.Join(err, index.Close()) }()
+	if err := n.openMesh(instanceID); err != nil {
+		return err
+	}
+	defer n.loop.Close()
+	if err := n.serve(index); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (n *node) openReplica(instanceID uint64) (err error) {
+	config := replica.Config{
+		Genesis: n.home.Genesis, Scheme: bls.NewScheme(), TransportKey: n.home.TransportKey, InstanceID: instanceID,
+		FS: n.options.FS, Directory: n.home.DataDirectory(), Digest: openDigest(n.home), Logger: n.options.Logger,
+		OnTurn: n.handleTurn, OnRole: n.publishReport,
+	}
+	if n.home.ValidatorKey != nil {
+		config.ValidatorKey = n.home.ValidatorKey
+	}
+	var env loop.Env = n.loop
+	if n.options.WrapEnv != nil {
+		env = n.options.WrapEnv(env)
+	}
+	if n.replica, err = replica.Open(env, config); err != nil {
+		return err
+	}
+	n.replica.Syncer.Retention, n.replica.Syncer.Yield = n.home.Config.Retention.Duration, n.loop.yield
+	n.replica.Chain.Subscribe(n.countMissedVote)
+	if n.options.OnOpen != nil {
+		n.options.OnOpen(n.replica)
+	}
+	return nil
+}
+
+func (n *node) openMesh(instanceID uint64) error {
+	listener, err := p2p.Listen(n.home.Config.PeerListen)
+	if err != nil {
+		return fmt.Errorf("peer_listen: %w", err)
+	}
+	n.loop.Mesh, err = p2p.New(p2p.Config{
+		GenesisHash: n.replica.Context.GenesisHash, Key: n.home.TransportKey, Instance: instanceID, Listener: listener,
+		DialOverrides: n.home.Config.DialOverrides, Handler: n, Logger: n.options.Logger,
+	})
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	return nil
+}
+
+// serve runs the loop and the API, and returns why they stopped.
+func (n *node) serve(index *history.Index) error {
+	r := n.replica
+	submissions := ingress.New(ingress.Config{
+		Genesis: n.home.Genesis, Scheme: r.Context.Scheme, Ledger: r.Ledger, History: index, Store: r.Store, Node: n, Now: n.options.Now,
+	})
+	r.Chain.Subscribe(index.Publish)
+	r.Chain.Subscribe(submissions.HandleFinalized)
+	n.serveLookups(submissions)
+
+	token, tokenErr := n.home.ReadAPIToken()
+	tlsConfig, tlsErr := n.home.LoadAPITLS()
+	if err := errors.Join(tokenErr, tlsErr); err != nil {
+		return err
+	}
+	server, err := api.New(api.Config{
+		Genesis: n.home.Genesis, Node: n, Votes: r.Enforcer.Votes(), Ledger: r.Ledger, Store: r.Store, History: index, Ingress: submissions,
+		Token: token, TLS: tlsConfig, Version: ReadVersion(), Logger: n.options.Logger, Now: n.options.Now,
+	})
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", n.home.Config.APIListen)
+	if err != nil {
+		return fmt.Errorf("api_listen: %w", err)
+	}
+	n.options.Logger.Info("node started", "api", listener.Addr(), "peer", n.home.Config.PeerListen, "height", r.Chain.Finality().Header.Height)
+
+	r.Start()
+	r.Context.RunEvery(r.Context.Slot/4, n.publishReport)
+	var services sync.WaitGroup
+	services.Go(func() { submissions.Run(n.loop.ctx) })
+	services.Go(func() { n.loop.Fail(server.Serve(n.loop.ctx, listener)) })
+	n.loop.run()
+	services.Wait()
+	return context.Cause(n.loop.ctx)
+}
+
+func (n *node) handleTurn(turn schedule.Turn) {
+	if slot := n.replica.Context.Slot; n.replica.Peers.Role().CanVote() {
+		n.loop.setCriticalWindow(turn.SealAt-slot/100, turn.SealAt+slot/4)
+	} else {
+		n.loop.setCriticalWindow(0, 0)
+	}
+	n.updateDirectory(turn)
+	n.publishReport()
+}

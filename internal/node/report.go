@@ -1,0 +1,65 @@
+package node
+
+import (
+	"runtime/debug"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/types"
+)
+
+// report is what the loop publishes for the API's goroutines.
+type report struct {
+	status client.ReplicaStatus
+	fork   *types.ForkReport
+}
+
+// ReadVersion returns the module version that the binary was built from.
+func ReadVersion() string {
+	if info, isAvailable := debug.ReadBuildInfo(); isAvailable {
+		return info.Main.Version
+	}
+	return "unknown"
+}
+
+// GetStatus implements api.Node.
+func (n *node) GetStatus() client.ReplicaStatus { return n.report.Load().status }
+
+// GetForkReport implements api.Node.
+func (n *node) GetForkReport() *types.ForkReport { return n.report.Load().fork }
+
+func (n *node) publishReport() {
+	r := n.replica
+	consensus, traffic := r.Consensus.BuildReport(), n.loop.Stats()
+	status := client.ReplicaStatus{
+		State: client.State(consensus.Role.String()), WaitingReason: consensus.WaitingReason,
+		View: consensus.View, Leader: consensus.Leader, PeerCount: traffic.PeerCount, PeerHeight: r.Peers.FindMaxHeight(),
+		ConnectedStakeRatio:     float64(consensus.LiveStake) / float64(consensus.TotalStake),
+		DuplicatedStakeRatio:    float64(consensus.DuplicatedStake) / float64(consensus.TotalStake),
+		MissedVoteCount:         n.missedVoteCount,
+		ViewTimeoutCount:        consensus.TimeoutCount,
+		ClockOffsetSeconds:      r.Peers.EstimateClockOffset().Seconds(),
+		MempoolTransactionCount: r.Pool.Len(),
+		PendingEvidenceCount:    len(r.Enforcer.Pending().Evidence),
+	}
+	if self, isRegistered := r.Peers.Self(); isRegistered {
+		status.NodeID = &self
+	}
+	for _, kind := range traffic.Kinds {
+		status.PeerBytesReceived += kind.BytesIn
+		status.PeerBytesSent += kind.BytesOut
+	}
+	if usage, err := n.options.FS.GetDiskUsage(n.home.DataDirectory()); err == nil {
+		status.DiskAvailableBytes, status.DiskTotalBytes = usage.AvailBytes, usage.TotalBytes
+	}
+	n.report.Store(&report{status: status, fork: r.Forks.Report()})
+}
+
+func (n *node) countMissedVote(finalized *ledger.Finalized) {
+	registry := finalized.Result.Registry
+	self, isRegistered := n.replica.Peers.Self()
+	isExpectedToVote := isRegistered && n.replica.Peers.Role().CanVote() && registry.Set.Find(self) != nil && registry.Height > 1
+	if isExpectedToVote && registry.Participation[self].LastVoteHeight != registry.Height {
+		n.missedVoteCount++
+	}
+}

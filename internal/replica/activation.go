@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"time"
+
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	activationRetryBlocks = 30
+	activationLifetime    = time.Minute
+)
+
+// activateIfPending asks for a registered validator's stake to count, once its
+// node has caught up and can sign with the registered key.
+func (r *Replica) activateIfPending(finalized *ledger.Finalized) {
+	header := &finalized.Block.Header
+	self, isRegistered := r.Peers.Self()
+	if !isRegistered || r.Peers.Role() != peers.RoleObserver || r.config.ValidatorKey == nil || header.Height < r.nextActivationHeight {
+		return
+	}
+	validator := finalized.Result.Registry.FindValidator(self)
+	if validator == nil || validator.Status != ledger.StatusPending {
+		return
+	}
+	r.nextActivationHeight = header.Height + activationRetryBlocks
+	if validator.Key != r.config.ValidatorKey.PublicKey() {
+		r.Context.Logger.Error("the validator key is not the registered one, so the validator stays pending", "validator", self)
+		return
+	}
+	transaction := types.Transaction{
+		Member:    validator.Member,
+		Expiry:    r.config.Genesis.SlotEnd(header.Slot).Add(activationLifetime),
+		Operation: types.NewActivation(self, header.Height),
+	}
+	signed, err := transaction.Sign(r.Context.GenesisHash, r.config.TransportKey)
+	var raw types.RawTransaction
+	if err == nil {
+		raw, _, err = types.ParseRawTransaction(signed)
+	}
+	if err == nil {
+		err = r.Pool.Add([]types.RawTransaction{raw}, header.Height)[0]
+	}
+	if err != nil {
+		r.Context.Logger.Warn("activation was not submitted", "validator", self, "error", err)
+	}
+}

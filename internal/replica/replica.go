@@ -1,0 +1,168 @@
+// Package replica composes consensus, the ledger, sync and the slasher into one
+// deterministic state machine. The node and the simulator drive the same code
+// through a loop.Env.
+package replica
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/internal/blocksync"
+	"marlowe.example/marrow/internal/chain"
+	"marlowe.example/marrow/internal/consensus"
+	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/crypto/ed25519"
+	"marlowe.example/marrow/internal/enforcer"
+	"marlowe.example/marrow/internal/forkwatch"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/loop"
+	"marlowe.example/marrow/internal/mempool"
+	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/pipeline"
+	"marlowe.example/marrow/internal/schedule"
+	"marlowe.example/marrow/internal/signer"
+	"marlowe.example/marrow/internal/store"
+	"marlowe.example/marrow/types"
+)
+
+// The entries of a data directory.
+const (
+	BlocksDirectory  = "blocks"
+	SlasherDirectory = "slasher"
+	ForkDirectory    = "fork"
+	WatermarksFile   = "watermarks"
+)
+
+// Config is everything that distinguishes one process.
+type Config struct {
+	Genesis      *types.Genesis
+	Scheme       bls.Scheme
+	TransportKey *ed25519.PrivateKey
+	// ValidatorKey is nil for an observer.
+	ValidatorKey bls.Signer
+	InstanceID   uint64
+	FS           vfs.FS
+	Directory    string
+	Digest       signer.Digest
+	Logger       *slog.Logger
+	// OnTurn and OnRole, unless nil, are called after the view or the role changes.
+	OnTurn func(schedule.Turn)
+	OnRole func()
+}
+
+// Replica is used on the loop only, except where a component says otherwise. Its
+// driver calls Peers.Add, Peers.Remove and Context.Dispatch.
+type Replica struct {
+	Context   *loop.Context
+	Store     *store.Store
+	Ledger    *ledger.Ledger
+	Peers     *peers.Table
+	Chain     *chain.Chain
+	Pool      *mempool.Pool
+	Syncer    *blocksync.Syncer
+	Enforcer  *enforcer.Enforcer
+	Forks     *forkwatch.Watcher
+	Consensus *consensus.Engine
+
+	config  Config
+	closers []func() error
+	// nextActivationHeight paces the attempts of a pending validator.
+	nextActivationHeight uint64
+}
+
+// Open loads the data directory. It blocks, and sends nothing until Start.
+func Open(env loop.Env, config Config) (*Replica, error) {
+	r := &Replica{config: config, Context: &loop.Context{
+		Env: env, Genesis: config.Genesis, GenesisHash: config.Genesis.Hash(), Slot: config.Genesis.SlotDuration(),
+		Scheme: config.Scheme, Logger: config.Logger,
+	}}
+	for _, open := range []func() error{r.openChain, r.openSlashing, r.openConsensus} {
+		if err := open(); err != nil {
+			return nil, errors.Join(err, r.Close())
+		}
+	}
+	return r, nil
+}
+
+func (r *Replica) joinPath(name string) string { return r.config.FS.PathJoin(r.config.Directory, name) }
+
+func (r *Replica) openChain() (err error) {
+	if r.Store, err = store.Open(r.config.FS, r.joinPath(BlocksDirectory), r.config.Genesis); err != nil {
+		return err
+	}
+	r.closers = append(r.closers, r.Store.Close)
+	if r.Ledger, err = ledger.New(r.config.Genesis, r.config.Scheme); err != nil {
+		return err
+	}
+	if r.Chain, err = chain.Open(r.Context, r.Store, r.Ledger); err != nil {
+		return err
+	}
+	r.Peers = peers.NewTable(r.Context, r.config.InstanceID)
+	r.Pool = mempool.NewPool(r.Context, r.Peers, r.Chain.Finality().Header)
+	r.Syncer = blocksync.New(r.Context, r.Chain, r.Peers, r.Store, r.Ledger)
+	r.Chain.Subscribe(r.Pool.HandleFinalized)
+	r.Chain.Subscribe(r.Syncer.HandleFinalized)
+	r.Chain.Subscribe(r.activateIfPending)
+	return nil
+}
+
+func (r *Replica) openSlashing() (err error) {
+	if r.Enforcer, err = enforcer.Open(r.Context, r.config.FS, r.joinPath(SlasherDirectory), r.Peers, r.Store, r.Chain.Registry()); err != nil {
+		return err
+	}
+	r.closers = append(r.closers, r.Enforcer.Close)
+	r.Chain.Subscribe(r.Enforcer.HandleFinalized)
+	if r.Forks, err = forkwatch.Open(r.Context, r.config.FS, r.joinPath(ForkDirectory), r.Chain, r.Peers, r.Store, func() { r.Consensus.Halt() }); err != nil {
+		return err
+	}
+	r.Syncer.OnConflict = r.Forks.Investigate
+	return nil
+}
+
+func (r *Replica) openConsensus() error {
+	guardedKey, stored, err := signer.Open(signer.Config{
+		GenesisHash: r.Context.GenesisHash, Key: r.config.ValidatorKey,
+		FS: r.config.FS, Path: r.joinPath(WatermarksFile), Digest: r.config.Digest,
+	})
+	if err != nil {
+		return err
+	}
+	r.closers = append(r.closers, guardedKey.Close)
+	if stored.IsDamaged {
+		r.config.Logger.Warn("the watermark file is damaged; recovery treats it as a restored disk")
+	}
+	r.Consensus, err = consensus.New(r.Context, consensus.Dependencies{
+		Peers: r.Peers, Chain: r.Chain, Signer: guardedKey, Enforcer: r.Enforcer, TransportKey: r.config.TransportKey,
+		Pipeline:   pipeline.New(r.Context, r.Peers, r.Chain, r.config.TransportKey),
+		SyncBlocks: r.Store.Sync, RequestSync: r.Syncer.Request, ObserveFinality: r.Forks.ObserveFinality,
+		OnTurn: r.handleTurn,
+		OnRole: func() {
+			if r.config.OnRole != nil {
+				r.config.OnRole()
+			}
+		},
+	}, stored)
+	return err
+}
+
+// Start begins recovery. The driver calls it before any other event.
+func (r *Replica) Start() { r.Consensus.Start(r.Forks.IsHalted()) }
+
+// Close releases the files. The loop and its lanes must have stopped.
+func (r *Replica) Close() error {
+	var err error
+	for _, closeComponent := range r.closers {
+		err = errors.Join(err, closeComponent())
+	}
+	return err
+}
+
+func (r *Replica) handleTurn(turn schedule.Turn) {
+	r.Pool.HandleTurn(turn)
+	r.Enforcer.HandleView(turn.View, turn.Leader, turn.FindLeader(turn.View+1))
+	if r.config.OnTurn != nil {
+		r.config.OnTurn(turn)
+	}
+}
