@@ -81,7 +81,7 @@ func NewEvidenceRecord(genesisHash Hash, evidence Evidence) *EvidenceRecord {
 	}
 }
 
-// ForkReport proves that two blocks of one height are final, and names the
+// ForkReport proves that two children of one block are final, and names the
 // validators that made it possible.
 type ForkReport struct {
 	DocumentHeader
@@ -107,8 +107,8 @@ func (r *ForkReport) Summarize(genesis *Genesis, set *ValidatorSet) error {
 		return fmt.Errorf("fork report has %d branches and %d evidence records, expected 2 and at most %d", len(r.Branches), len(r.Evidence), MaxForkReportEvidence)
 	}
 	first, second := r.Branches[0].ProvenHeader(), r.Branches[1].ProvenHeader()
-	if first.Height != second.Height || *first == *second {
-		return errors.New("branches do not prove two different blocks of one height")
+	if first.Height != second.Height || first.ParentHash != second.ParentHash || *first == *second {
+		return errors.New("branches do not prove two different children of one block")
 	}
 	var offenders Bitmap
 	for index := range r.Evidence {

@@ -51,7 +51,7 @@ func (c *eraChain) findSetLocked(era uint64) (*types.ValidatorSet, error) {
 	case era < c.recent.Era():
 		c.recent = c.base
 	}
-	set, err := DeriveSet(c.recent, c.proofs[c.recent.Era()-c.base.Era():era-c.base.Era()])
+	set, err := deriveSet(c.recent, c.proofs[c.recent.Era()-c.base.Era():era-c.base.Era()])
 	if err == nil {
 		c.recent = set
 	}
@@ -86,8 +86,8 @@ func (c *eraChain) addProof(scheme bls.Scheme, genesisHash types.Hash, proof *ty
 	return nil
 }
 
-// DeriveSet applies the changes of already verified era proofs to set.
-func DeriveSet(set *types.ValidatorSet, eras []types.EraProof) (*types.ValidatorSet, error) {
+// deriveSet applies the changes of already verified era proofs to set.
+func deriveSet(set *types.ValidatorSet, eras []types.EraProof) (*types.ValidatorSet, error) {
 	for index := range eras {
 		var err error
 		if set, err = set.ApplyChanges(eras[index].Changes); err != nil {

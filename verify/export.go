@@ -27,6 +27,17 @@ func ReadEras(history History, era uint64) ([]types.EraProof, error) {
 	return eras, nil
 }
 
+// ReadSet returns the validator set of era, and the proofs that lead to it. It
+// trusts history, and checks no signature.
+func ReadSet(genesis *types.Genesis, history History, era uint64) (*types.ValidatorSet, []types.EraProof, error) {
+	eras, err := ReadEras(history, era)
+	if err != nil {
+		return nil, nil, err
+	}
+	set, err := deriveSet(genesis.ValidatorSet(), eras)
+	return set, eras, err
+}
+
 // BuildEvidenceRecord exports evidence so that it verifies with only genesis.
 // keys are the registered keys after history's tip. If a registration was
 // finalized since the caller read them, it fails and the caller retries.

@@ -13,7 +13,16 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-const maxCachedProofs = 4096
+const (
+	maxCachedProofs = 4096
+	proofMutexCount = 64
+)
+
+// proofKey is the proven height and the signature of the last certificate.
+type proofKey struct {
+	height    uint64
+	signature bls.Signature
+}
 
 // Verifier checks the proofs of one network. It caches eras and finality
 // proofs, and is safe for concurrent use.
@@ -24,8 +33,9 @@ type Verifier struct {
 	scheme      bls.Scheme
 	// trustedEras start at the checkpoint. Without one they are genesisEras.
 	genesisEras, trustedEras *eraChain
-	// proofs are keyed by the signature of their last certificate.
-	proofs *lru.Cache[bls.Signature, *types.FinalityProof]
+	proofs                   *lru.Cache[proofKey, *types.FinalityProof]
+	// proofMutexes let concurrent calls for one block share one verification.
+	proofMutexes [proofMutexCount]sync.Mutex
 }
 
 // New returns a verifier that trusts only genesis.
@@ -33,7 +43,7 @@ func New(genesis *types.Genesis) *Verifier { return NewWithScheme(genesis, bls.N
 
 // NewWithScheme is New with the signature scheme of a node or a simulation.
 func NewWithScheme(genesis *types.Genesis, scheme bls.Scheme) *Verifier {
-	proofs, _ := lru.New[bls.Signature, *types.FinalityProof](maxCachedProofs) // Only a size below 1 fails.
+	proofs, _ := lru.New[proofKey, *types.FinalityProof](maxCachedProofs) // Only a size below 1 fails.
 	eras := newEraChain(genesis.ValidatorSet())
 	return &Verifier{
 		genesis: genesis, genesisHash: genesis.Hash(), genesisKeys: genesis.RegisteredKeys(),
@@ -101,9 +111,14 @@ func (v *Verifier) VerifyFinality(proof *types.FinalityProof) error {
 		return fmt.Errorf("finality proof has %d certificates and %d ancestors, expected 1 to %d and at most %d",
 			count, len(proof.Ancestors), types.MaxCertificatesPerBlock, types.MaxProofAncestors)
 	}
-	key := proof.Certificates[count-1].Signature
-	if cached, isCached := v.proofs.Peek(key); isCached &&
-		isSameJustification(&cached.Justification, &proof.Justification) && slices.Equal(cached.Ancestors, proof.Ancestors) {
+	key := proofKey{proof.ProvenHeader().Height, proof.Certificates[count-1].Signature}
+	if v.isCached(key, proof) {
+		return nil
+	}
+	mutex := &v.proofMutexes[proof.Header.Height%proofMutexCount]
+	mutex.Lock()
+	defer mutex.Unlock()
+	if v.isCached(key, proof) {
 		return nil
 	}
 	set, err := v.trustedEras.findSet(proof.Header.Era())
@@ -115,6 +130,11 @@ func (v *Verifier) VerifyFinality(proof *types.FinalityProof) error {
 	}
 	v.proofs.Add(key, &types.FinalityProof{Ancestors: slices.Clone(proof.Ancestors), Justification: cloneJustification(&proof.Justification)})
 	return nil
+}
+
+func (v *Verifier) isCached(key proofKey, proof *types.FinalityProof) bool {
+	cached, isCached := v.proofs.Peek(key)
+	return isCached && isSameJustification(&cached.Justification, &proof.Justification) && slices.Equal(cached.Ancestors, proof.Ancestors)
 }
 
 // VerifyReceipt checks every field of receipt. Its Eras may be omitted if the

@@ -1,0 +1,100 @@
+package forkwatch
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/loop"
+	"marlowe.example/marrow/internal/recordlog"
+	"marlowe.example/marrow/internal/slasher"
+	"marlowe.example/marrow/types"
+	"marlowe.example/marrow/verify"
+)
+
+const (
+	// ReportFileName is the fork report in the watcher's directory, as `marrow verify` reads it.
+	ReportFileName = "fork-report.json"
+	forkFileName   = "fork-proof"
+)
+
+var forkFormat = recordlog.Format{Name: "fork-proof", Version: 1}
+
+// storedFork is the state that keeps a node halted across restarts.
+type storedFork struct {
+	isHalted bool
+	// hasReport tells that the report file is about this fork.
+	hasReport bool
+	conflict  *slasher.Branch
+}
+
+func (f *storedFork) Code(c *codec.Coder) {
+	c.Bool(&f.isHalted)
+	c.Bool(&f.hasReport)
+	codec.Optional(c, &f.conflict)
+}
+
+type files struct {
+	fs        vfs.FS
+	directory string
+}
+
+// readFork returns nil if no fork was recorded. The file is written atomically
+// and only after a fork, so a damaged one keeps the node halted.
+func (f files) readFork() (*storedFork, error) {
+	stored := new(storedFork)
+	switch payload, err := recordlog.ReadFile(f.fs, f.fs.PathJoin(f.directory, forkFileName), forkFormat); {
+	case errors.Is(err, os.ErrNotExist):
+		return nil, nil
+	case errors.Is(err, recordlog.ErrDamaged):
+		return &storedFork{isHalted: true, hasReport: true}, nil
+	case err != nil:
+		return nil, err
+	default:
+		return stored, codec.Decode(payload, stored)
+	}
+}
+
+// writeFork stores report, unless nil, before the state that names it.
+func (f files) writeFork(stored *storedFork, report *types.ForkReport) error {
+	err := recordlog.MakeDirectory(f.fs, f.directory)
+	if err == nil && report != nil {
+		err = f.writeReport(report)
+	}
+	if err != nil {
+		return err
+	}
+	return recordlog.WriteFile(f.fs, f.fs.PathJoin(f.directory, forkFileName), forkFormat, codec.Encode(stored))
+}
+
+func (f files) writeReport(report *types.ForkReport) error {
+	file, err := f.fs.Create(f.fs.PathJoin(f.directory, ReportFileName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	encoder := json.NewEncoder(file)
+	encoder.SetIndent("", "  ")
+	return errors.Join(encoder.Encode(report), file.Sync(), file.Close())
+}
+
+// readReport verifies the report, which stands in for a checksum.
+func (f files) readReport(ctx *loop.Context) (*types.ForkReport, error) {
+	file, err := f.fs.Open(f.fs.PathJoin(f.directory, ReportFileName))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, verify.MaxDocumentBytes))
+	if err != nil {
+		return nil, err
+	}
+	document, err := verify.NewWithScheme(ctx.Genesis, ctx.Scheme).VerifyDocument(data)
+	if err != nil {
+		return nil, err
+	}
+	return document.ForkReport, nil
+}

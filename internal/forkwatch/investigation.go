@@ -1,0 +1,144 @@
+package forkwatch
+
+import (
+	"errors"
+	"time"
+
+	"marlowe.example/marrow/internal/loop"
+	"marlowe.example/marrow/internal/slasher"
+	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	requestTimeoutSlots = 2
+	// maxBackoffShift caps the pause after failed investigations at 16 slots.
+	maxBackoffShift = 5
+)
+
+// peerState bounds the work that one node can cause.
+type peerState struct {
+	isInvestigated bool
+	nextStartAt    time.Duration
+	failureCount   uint
+	// requestCount counts the requests served since windowStart.
+	windowStart  time.Duration
+	requestCount int
+}
+
+// investigation compares one peer's history with the node's own. Each peer has
+// its own, so one that stalls delays no other.
+type investigation struct {
+	*Watcher
+	peer  wire.Peer
+	state *peerState
+}
+
+func (w *Watcher) ensureState(node types.NodeID) *peerState {
+	if w.states[node] == nil {
+		w.states[node] = new(peerState)
+	}
+	return w.states[node]
+}
+
+// startInvestigation examines claimed, unless nil. If that yields no report it
+// searches the peer's history, unless claimed agrees with the node's own and
+// mustSearch is false.
+func (w *Watcher) startInvestigation(peer wire.Peer, claimed *slasher.Branch, mustSearch bool) {
+	i := &investigation{Watcher: w, peer: peer, state: w.ensureState(peer.Node)}
+	if w.isHalted && w.report != nil || i.state.isInvestigated || w.ctx.Elapsed() < i.state.nextStartAt {
+		return
+	}
+	i.state.isInvestigated = true
+	if claimed == nil {
+		i.startSearch()
+		return
+	}
+	i.examineBranch(claimed, func(err error) {
+		if err == nil || errors.Is(err, errNoConflict) && !mustSearch {
+			i.finishWithError(nil)
+		} else {
+			i.startSearch()
+		}
+	})
+}
+
+func (i *investigation) finishWithError(err error) {
+	pause := i.ctx.Slot / 2
+	if err != nil {
+		i.ctx.Logger.Debug("fork investigation ended without a report", "peer", i.peer, "error", err)
+		pause <<= min(i.state.failureCount, maxBackoffShift)
+		i.state.failureCount++
+	}
+	i.state.isInvestigated, i.state.nextStartAt = false, i.ctx.Elapsed()+pause
+}
+
+// examineBranch halts on the proof alone, because the certificates for the
+// report may have to come from another peer.
+func (i *investigation) examineBranch(branch *slasher.Branch, done func(error)) {
+	var mustHalt bool
+	i.ctx.RunChecked(loop.LaneUnsolicited, func() (err error) {
+		mustHalt, err = verifyConflict(i.ctx, i.store, &branch.Proof)
+		return err
+	}, func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		i.recordConflict(&branch.Proof, mustHalt)
+		if !i.needsReport(mustHalt) {
+			i.finishWithError(errors.New("a fork is already reported"))
+			return
+		}
+		i.buildReport(branch, mustHalt, done)
+	})
+}
+
+func (i *investigation) buildReport(branch *slasher.Branch, mustHalt bool, done func(error)) {
+	var report *types.ForkReport
+	i.ctx.RunChecked(loop.LaneUnsolicited, func() (err error) {
+		report, err = slasher.BuildForkReport(i.ctx.Genesis, i.ctx.Scheme, i.store, branch)
+		return err
+	}, func(err error) {
+		if err == nil && i.needsReport(mustHalt) {
+			i.recordReport(branch, report)
+		}
+		done(err)
+	})
+}
+
+func (i *investigation) callPeer(query *request, next func(*response)) {
+	loop.Call(i.ctx, i.peer, wire.KindForkRequest, query, requestTimeoutSlots*i.ctx.Slot, func(answer *response, err error) {
+		if err == nil && (len(answer.hashes) != len(query.heights) || (answer.branch == nil) != (query.branchHeight == 0)) {
+			err = errors.New("response lacks the requested hashes or branch")
+		}
+		if err != nil {
+			i.finishWithError(err)
+			return
+		}
+		next(answer)
+	})
+}
+
+func (i *investigation) startSearch() {
+	i.callPeer(new(request), func(answer *response) {
+		i.continueSearch(&slasher.ForkSearch{High: min(answer.tipHeight, i.chain.Finality().Header.Height)})
+	})
+}
+
+func (i *investigation) continueSearch(search *slasher.ForkSearch) {
+	heights := search.ListHeights()
+	i.callPeer(&request{heights: heights}, func(answer *response) {
+		var ownHashes []types.Hash
+		i.ctx.Run(loop.LaneServe, func() { ownHashes = slasher.ReadHashes(i.store, heights) }, func() {
+			switch {
+			case !search.NarrowRange(ownHashes, answer.hashes):
+				i.finishWithError(errNoConflict)
+			case !search.IsDone():
+				i.continueSearch(search)
+			default:
+				i.callPeer(&request{branchHeight: search.High}, func(answer *response) { i.examineBranch(answer.branch, i.finishWithError) })
+			}
+		})
+	})
+}

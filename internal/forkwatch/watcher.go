@@ -1,0 +1,165 @@
+// Package forkwatch implements rule 25: it detects finality that conflicts with
+// the node's own history, halts the node, and writes the fork report.
+package forkwatch
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/loop"
+	"marlowe.example/marrow/internal/slasher"
+	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// recentHeaderCount covers the peers that are a little behind, without a read.
+	recentHeaderCount = 8
+	noticeFanOut      = 8
+	// retryFanOut is the peers asked per slot while a halted node has no report.
+	retryFanOut = 2
+)
+
+// Chain is the part of the chain that the watcher uses.
+type Chain interface {
+	Finality() *types.Justification
+	Subscribe(callback func(*ledger.Finalized))
+}
+
+// Peers is the part of the peer table that the watcher uses.
+type Peers interface {
+	ListConnected() []wire.Peer
+}
+
+// Watcher is used on the loop only.
+type Watcher struct {
+	ctx    *loop.Context
+	chain  Chain
+	peers  Peers
+	store  slasher.History
+	files  files
+	onHalt func()
+
+	recentHeaders [recentHeaderCount]types.Header
+	states        map[types.NodeID]*peerState
+
+	isHalted bool
+	// conflict is the other branch. Its proof is verified, and its certificates
+	// are set once they have yielded report.
+	conflict *slasher.Branch
+	report   *types.ForkReport
+}
+
+// Open loads a fork recorded in directory and registers the watcher's handlers.
+// onHalt is called once, when a new fork halts the node. After a restart
+// IsHalted reports the halt instead.
+func Open(ctx *loop.Context, fs vfs.FS, directory string, chain Chain, peers Peers, store slasher.History, onHalt func()) (*Watcher, error) {
+	w := &Watcher{ctx: ctx, chain: chain, peers: peers, store: store, files: files{fs, directory}, onHalt: onHalt, states: map[types.NodeID]*peerState{}}
+	stored, err := w.files.readFork()
+	if err != nil {
+		return nil, err
+	}
+	if stored != nil {
+		w.isHalted, w.conflict = stored.isHalted, stored.conflict
+	}
+	if stored != nil && stored.hasReport {
+		if w.report, err = w.files.readReport(ctx); err != nil {
+			ctx.Logger.Warn("stored fork report is unusable", "error", err)
+		}
+	}
+	chain.Subscribe(func(finalized *ledger.Finalized) {
+		w.recentHeaders[finalized.Block.Header.Height%recentHeaderCount] = finalized.Block.Header
+	})
+	loop.Serve(ctx, wire.KindForkRequest, w.serveRequest)
+	loop.Handle(ctx, wire.KindForkNotice, func(peer wire.Peer, branch *slasher.Branch) { w.startInvestigation(peer, branch, true) })
+	ctx.RunEvery(ctx.Slot, w.continueHalt)
+	return w, nil
+}
+
+// IsHalted reports whether the node must neither sign nor settle.
+func (w *Watcher) IsHalted() bool { return w.isHalted }
+
+// Report returns the immutable fork report, or nil.
+func (w *Watcher) Report() *types.ForkReport { return w.report }
+
+// ObserveFinality compares a peer's unverified finality proof with the node's
+// history. One that may extend the tip is left to block sync.
+func (w *Watcher) ObserveFinality(peer wire.Peer, finality *types.Justification) {
+	header, tip := &finality.Header, w.chain.Finality()
+	if *header == tip.Header || *header == w.recentHeaders[header.Height%recentHeaderCount] || !finality.IsFinal() {
+		return
+	}
+	isAhead := header.Height > tip.Header.Height
+	if isAhead && header.View > tip.Header.View && (header.Height > tip.Header.Height+1 || header.ParentHash == tip.Header.Hash()) {
+		return
+	}
+	w.startInvestigation(peer, &slasher.Branch{Proof: types.FinalityProof{Justification: *finality}}, isAhead)
+}
+
+// Investigate searches for the first block at which peer's history differs.
+func (w *Watcher) Investigate(peer wire.Peer) { w.startInvestigation(peer, nil, true) }
+
+// needsReport reports whether a verified fork is the one to report. A fork that
+// halts the node supersedes one that does not.
+func (w *Watcher) needsReport(mustHalt bool) bool { return w.report == nil && mustHalt == w.isHalted }
+
+// recordConflict acts on a verified proof that conflicts with the node's history.
+func (w *Watcher) recordConflict(proof *types.FinalityProof, mustHalt bool) {
+	if w.isHalted || w.conflict != nil && !mustHalt {
+		return
+	}
+	header := proof.ProvenHeader()
+	w.ctx.Logger.Error("verified conflicting finality", "height", header.Height, "hash", header.Hash(), "halted", mustHalt)
+	w.isHalted, w.conflict, w.report = mustHalt, &slasher.Branch{Proof: *proof}, nil
+	w.publishFork()
+	if mustHalt {
+		w.onHalt()
+	}
+}
+
+func (w *Watcher) recordReport(branch *slasher.Branch, report *types.ForkReport) {
+	w.ctx.Logger.Error("built the fork report", "height", report.Height, "offender_stake", report.OffenderStake, "total_stake", report.TotalStake)
+	w.conflict, w.report = branch.TrimToReport(report), report
+	w.publishFork()
+}
+
+// publishFork stores the fork and passes it on. It uses LaneDisk, which does not yield.
+func (w *Watcher) publishFork() {
+	stored, report := &storedFork{isHalted: w.isHalted, hasReport: w.report != nil, conflict: w.conflict}, w.report
+	w.ctx.RunOrFail(loop.LaneDisk, func() error { return w.files.writeFork(stored, report) }, nil)
+	w.sendNotices()
+}
+
+// continueHalt runs once per slot, so that peers that were cut off halt too, and
+// a missing report is completed.
+func (w *Watcher) continueHalt() {
+	if !w.isHalted {
+		return
+	}
+	w.sendNotices()
+	if w.report == nil {
+		for _, peer := range w.samplePeers(retryFanOut) {
+			w.startInvestigation(peer, w.conflict, true)
+		}
+	}
+}
+
+func (w *Watcher) sendNotices() {
+	if w.conflict == nil {
+		return
+	}
+	payload := codec.Encode(w.conflict)
+	for _, peer := range w.samplePeers(noticeFanOut) {
+		w.ctx.Send(peer, wire.KindForkNotice, payload)
+	}
+}
+
+// samplePeers includes observers, standbys and halted nodes.
+func (w *Watcher) samplePeers(count int) (sample []wire.Peer) {
+	connected := w.peers.ListConnected()
+	for _, index := range w.ctx.Random().Perm(len(connected))[:min(count, len(connected))] {
+		sample = append(sample, connected[index])
+	}
+	return sample
+}

@@ -1,0 +1,139 @@
+package slasher
+
+import (
+	"bytes"
+	"fmt"
+
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/recordlog"
+	"marlowe.example/marrow/types"
+)
+
+// maxPageEntries trades memory per link against the cost of reading one page.
+// See journal/vote-index.md.
+const maxPageEntries = 16
+
+// entry is one link and the logged aggregates that vote for it.
+type entry struct {
+	link    types.Link
+	signers types.Bitmap
+	// locations are encoded recordlog.Locations. Only an offense decodes them.
+	locations []byte
+}
+
+// entryList is the content of a page. Decoded entries alias their input.
+type entryList []entry
+
+func (l *entryList) Code(c *codec.Coder) {
+	count := uint8(len(*l))
+	c.Uint8(&count)
+	if c.IsDecoding() {
+		*l = make(entryList, count)
+	}
+	for index := range *l {
+		current := &(*l)[index]
+		current.link.Code(c)
+		c.Bytes((*[]byte)(&current.signers), types.MaxValidators/8)
+		c.Bytes(&current.locations, recordlog.MaxRecordBytes)
+	}
+}
+
+// rounds are the source and target rounds of a link.
+type rounds struct{ source, target uint64 }
+
+func getRounds(link *types.Link) rounds { return rounds{link.Source.Round, link.Target.Round} }
+
+// page summarizes consecutive entries of a sequence. Only summaries stay in
+// memory.
+type page struct {
+	// owner identifies the sequence, and number the page within it.
+	owner       types.NodeID
+	number      uint32
+	first, last rounds
+	// signers is the union over the entries.
+	signers  types.Bitmap
+	location recordlog.Location
+	// dirty holds the entries if they changed since the last checkpoint.
+	dirty *entryList
+}
+
+func (p *page) Code(c *codec.Coder) {
+	p.owner.Code(c)
+	c.Uint32(&p.number)
+	for _, round := range [...]*uint64{&p.first.source, &p.first.target, &p.last.source, &p.last.target} {
+		c.Uint64(round)
+	}
+	p.signers.Code(c)
+	p.location.Code(c)
+}
+
+// pageFile stores pages copy-on-write.
+type pageFile struct {
+	log        *recordlog.Log
+	dirtyPages []*page
+	// One vote's lookups nearly always read the same page.
+	cachedLocation recordlog.Location
+	cachedEntries  entryList
+}
+
+func (f *pageFile) readEntries(p *page) (entryList, error) {
+	if p.dirty != nil {
+		return *p.dirty, nil
+	}
+	if f.cachedEntries == nil || p.location != f.cachedLocation {
+		var entries entryList
+		if err := readValue(f.log, p.location, &entries); err != nil {
+			return nil, err
+		}
+		f.cachedLocation, f.cachedEntries = p.location, entries
+	}
+	return f.cachedEntries, nil
+}
+
+// setEntries replaces the page's entries. The caller updates its signers.
+func (f *pageFile) setEntries(p *page, entries entryList) {
+	if p.dirty == nil {
+		p.dirty = new(entryList)
+		f.dirtyPages = append(f.dirtyPages, p)
+	}
+	*p.dirty, p.first, p.last = entries, getRounds(&entries[0].link), getRounds(&entries[len(entries)-1].link)
+}
+
+// flushPages makes the dirty pages durable, frees their entries and returns them.
+func (f *pageFile) flushPages() ([]*page, error) {
+	pages := f.dirtyPages
+	var buffer []byte
+	for index, p := range pages {
+		buffer = codec.Append(buffer[:0], p.dirty)
+		location, err := f.log.Append(buffer)
+		if err != nil {
+			return nil, err
+		}
+		p.location, p.dirty = location, nil
+		p.shareSigners(pages[max(index-1, 0)])
+	}
+	f.dirtyPages = nil
+	return pages, f.log.Sync()
+}
+
+// shareSigners saves a bitmap: neighbours nearly always have the same union.
+func (p *page) shareSigners(other *page) {
+	if bytes.Equal(p.signers, other.signers) {
+		p.signers = other.signers
+	}
+}
+
+func readValue(log *recordlog.Log, location recordlog.Location, value codec.Value) error {
+	payload, err := log.Read(location)
+	if err != nil {
+		return err
+	}
+	return decodeStored(payload, value)
+}
+
+func decodeStored(payload []byte, value codec.Value) error {
+	if err := codec.Decode(payload, value); err != nil {
+		return fmt.Errorf("%w: decode %T: %w", recordlog.ErrDamaged, value, err)
+	}
+	return nil
+}

@@ -1,0 +1,59 @@
+package verify_test
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/types"
+	"marlowe.example/marrow/verify"
+)
+
+var updateVectors = flag.Bool("update", false, "rewrite the vectors in testdata")
+
+func TestPublishedDocumentsVerify(t *testing.T) {
+	fileNames := map[string]string{
+		"evidence": "evidence.json", "evidence against a later validator": "evidence-added-key.json", "fork report": "fork-report.json",
+	}
+	if *updateVectors {
+		f := newFixture(testnet.Config{UseRealBLS: true})
+		writeVector("genesis.json", f.Genesis)
+		for name, fileName := range fileNames {
+			writeVector(fileName, json.RawMessage(f.documents[name]))
+		}
+	}
+	genesis := testnet.Must(types.ParseGenesis(readVector("genesis.json")))
+	for _, fileName := range fileNames {
+		if _, err := verify.New(genesis).VerifyDocument(readVector(fileName)); err != nil {
+			t.Errorf("%s: %v", fileName, err)
+		}
+	}
+}
+
+func readVector(fileName string) []byte {
+	return testnet.Must(os.ReadFile(filepath.Join("testdata", fileName)))
+}
+
+func writeVector(fileName string, value any) {
+	encoded := append(testnet.Must(json.MarshalIndent(value, "", "  ")), '\n')
+	testnet.Must(0, os.WriteFile(filepath.Join("testdata", fileName), encoded, 0o644))
+}
+
+func TestManualHasTheVoteVector(t *testing.T) {
+	manual := strings.Join(strings.Fields(string(testnet.Must(os.ReadFile("../docs/slashing.md")))), "")
+	key := testnet.Must(bls.ParseSecretKey([32]byte{31: 42}))
+	link := types.Link{Source: types.Checkpoint{Round: 5, Hash: types.Hash{0xaa}}, Target: types.Checkpoint{Round: 10_000_000_004, Hash: types.Hash{0xbb}}}
+	message := link.VoteMessage(types.Hash{0x11})
+	signature := testnet.Must(bls.NewScheme().Aggregate([]bls.Share{key.Sign(message)}))
+	for _, expected := range []string{key.PublicKey().String(), hex.EncodeToString(message), signature.String()} {
+		if !strings.Contains(manual, expected) {
+			t.Errorf("docs/slashing.md lacks %s", expected)
+		}
+	}
+}
