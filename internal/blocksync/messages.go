@@ -42,6 +42,8 @@ type blockRange struct {
 	blocks []*types.Block
 	// proof is for the last block.
 	proof types.FinalityProof
+	// tipHeight is the server's claim.
+	tipHeight uint64
 }
 
 func (r *blockRange) Code(c *codec.Coder) {
@@ -52,6 +54,7 @@ func (r *blockRange) Code(c *codec.Coder) {
 		(*block).Code(c)
 	})
 	r.proof.Code(c)
+	c.Uint64(&r.tipHeight)
 }
 
 func (r *blockRange) getLastHeader() *types.Header { return &r.blocks[len(r.blocks)-1].Header }

@@ -169,6 +169,7 @@ func (r *replay) requestRange(planned *replayRange, peer wire.Peer) {
 		if fetched == nil || !fetched.matchesRequest(request) {
 			return false
 		}
+		r.claimedHeights[peer] = max(r.claimedHeights[peer], fetched.tipHeight)
 		index, lastHeight := slices.Index(r.ranges, planned), fetched.getLastHeader().Height
 		if index < 0 || planned.fetched != nil || request.heights.First > planned.First || lastHeight < planned.First || lastHeight > planned.Last {
 			return true

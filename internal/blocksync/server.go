@@ -136,7 +136,7 @@ func (s *server) readBlocks(request *blocksRequest) (*blockRange, error) {
 	if err != nil {
 		return nil, err
 	}
-	result.proof = *proof
+	result.proof, result.tipHeight = *proof, s.store.Tip().Header.Height
 	return &result, nil
 }
 

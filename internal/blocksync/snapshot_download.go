@@ -109,10 +109,10 @@ func (y *stateSync) runDownloadStep(d *snapshotDownload, step downloadStep) {
 	remainingTime := d.deadline - y.ctx.Elapsed()
 	y.verifyAndWrite(step.verify, step.write, func(verifyErr, writeErr error) {
 		step.finish(verifyErr == nil)
+		y.pool.recordVerdict(step.source, verifyErr)
 		if verifyErr == nil {
 			remainingTime = min(remainingTime+y.ctx.Slot, downloadStallSlots*y.ctx.Slot)
 		} else {
-			y.pool.recordVerdict(step.source, verifyErr)
 			d.sources = slices.DeleteFunc(d.sources, func(peer wire.Peer) bool { return peer == step.source })
 		}
 		d.isBusy, d.hasFailed, d.deadline = false, d.hasFailed || writeErr != nil, y.ctx.Elapsed()+remainingTime

@@ -77,7 +77,7 @@ func New(ctx *loop.Context, chain Chain, peers Peers, blocks *store.Store, state
 // Request reports that peer claims to have finalized height.
 func (s *Syncer) Request(peer wire.Peer, height uint64) {
 	if height > s.getTipHeight() {
-		s.replay.claimedHeights[peer] = height
+		s.replay.claimedHeights[peer] = max(s.replay.claimedHeights[peer], height)
 		s.replay.startReplay()
 	}
 }

@@ -38,11 +38,16 @@ func (s *Store) PrunedHeight() uint64 {
 func (s *Store) Prune(retention time.Duration) (hasPruned bool, err error) {
 	s.historyMutex.Lock()
 	defer s.historyMutex.Unlock()
-	var group uint64
 	retainedHeight := s.computeRetainedHeight(retention)
-	s.runLocked(func() {
-		group, s.state.prunedHeight = s.state.firstUnprunedGroup, max(s.state.prunedHeight+1, retainedHeight)-1
-	})
+	if retainedHeight > s.PrunedHeight()+1 {
+		// The height is durable first, so a removed body never reads as missing.
+		s.runLocked(func() { s.state.prunedHeight = retainedHeight - 1 })
+		if err := s.runWrite(s.writeCheckpoint); err != nil {
+			return false, err
+		}
+	}
+	var group uint64
+	s.runLocked(func() { group = s.state.firstUnprunedGroup })
 	for ; group < retainedHeight/s.groupSize && !hasPruned; group++ {
 		// A group's first blocks can be in the previous group's journal, so each
 		// journal is removed one step after its own group.
