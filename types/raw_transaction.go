@@ -202,6 +202,11 @@ type IDDigest [16]byte
 // NewIDDigest returns the digest of a member's ID.
 func NewIDDigest[M, I text](member M, id I) IDDigest {
 	var buffer [2 + MaxMemberNameBytes + MaxIDBytes]byte
-	digest := sha256.Sum256(appendShortText(appendShortText(buffer[:0], member), id))
+	digest := sha256.Sum256(AppendIDMessage(buffer[:0], member, id))
 	return IDDigest(digest[:])
+}
+
+// AppendIDMessage appends the bytes whose SHA-256 digest starts with the IDDigest.
+func AppendIDMessage[M, I text](output []byte, member M, id I) []byte {
+	return appendShortText(appendShortText(output, member), id)
 }

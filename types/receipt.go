@@ -42,12 +42,16 @@ type Receipt struct {
 // IsOperation and Bytes.
 func (i *RawItem) HashOutcome(outcome Outcome) Hash {
 	const typicalLeafBytes = 256
+	return sha256.Sum256(i.AppendOutcomeMessage(make([]byte, 0, typicalLeafBytes), outcome))
+}
+
+// AppendOutcomeMessage appends the bytes that HashOutcome hashes.
+func (i *RawItem) AppendOutcomeMessage(output []byte, outcome Outcome) []byte {
 	format := byte(formatTransfers)
 	if i.IsOperation {
 		format = formatOperation
 	}
-	message := append(make([]byte, 0, typicalLeafBytes), format, byte(outcome))
-	return sha256.Sum256(append(appendShortText(message, i.Member), i.Bytes...))
+	return append(appendShortText(append(output, format, byte(outcome)), i.Member), i.Bytes...)
 }
 
 // BuildOutcomeTree returns the tree whose root is a valid block's OutcomeRoot.

@@ -1,11 +1,11 @@
 package ledger
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
+	"marlowe.example/marrow/internal/ledger/batchsha"
 	"marlowe.example/marrow/types"
 )
 
@@ -44,6 +44,7 @@ type balanceTable struct {
 	pages        []*page
 	flags        []pageFlags
 	hashes       []types.Hash
+	hasher       batchsha.Hasher
 	prefetchSink uint64
 }
 
@@ -95,56 +96,4 @@ func (t *balanceTable) sharePages() []*page {
 		t.flags[pageIndex].isWritable = false
 	}
 	return slices.Clone(t.pages)
-}
-
-// adjustment is a difference between the table and the balances to be hashed.
-type adjustment struct {
-	index uint32
-	delta uint64
-}
-
-// appendAdjustments appends the records of deltas that are in stripe, each
-// multiplied by sign, which is 1 or -1.
-func appendAdjustments(adjustments []adjustment, deltas deltaList, stripe uint32, sign int64) []adjustment {
-	for position := range deltas.countRecords() {
-		if index, delta := deltas.getRecord(position); index/balancesPerPage%stripeCount == stripe {
-			adjustments = append(adjustments, adjustment{index, delta * uint64(sign)})
-		}
-	}
-	return adjustments
-}
-
-// hashStripe hashes the nonzero pages of stripe as if adjustments were applied.
-func (t *balanceTable) hashStripe(stripe uint32, adjustments []adjustment) types.Hash {
-	slices.SortFunc(adjustments, func(left, right adjustment) int { return cmp.Compare(left.index, right.index) })
-	var message []byte
-	for pageIndex := stripe; int(pageIndex) < len(t.pages) || len(adjustments) > 0; pageIndex += stripeCount {
-		count := 0
-		for count < len(adjustments) && adjustments[count].index/balancesPerPage == pageIndex {
-			count++
-		}
-		if hash := t.hashPage(pageIndex, adjustments[:count]); hash != zeroPageHash {
-			message = append(binary.BigEndian.AppendUint32(message, pageIndex), hash[:]...)
-		}
-		adjustments = adjustments[count:]
-	}
-	return sha256.Sum256(message)
-}
-
-func (t *balanceTable) hashPage(pageIndex uint32, adjustments []adjustment) types.Hash {
-	stored := t.getPage(pageIndex)
-	if len(adjustments) > 0 {
-		adjusted := *stored
-		for _, change := range adjustments {
-			adjusted.addDelta(change.index, change.delta)
-		}
-		return sha256.Sum256(adjusted[:])
-	}
-	if stored == &zeroPage {
-		return zeroPageHash
-	}
-	if !t.flags[pageIndex].isHashed {
-		t.hashes[pageIndex], t.flags[pageIndex].isHashed = sha256.Sum256(stored[:]), true
-	}
-	return t.hashes[pageIndex]
 }

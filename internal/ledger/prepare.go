@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"marlowe.example/marrow/internal/crypto/ed25519"
+	"marlowe.example/marrow/internal/ledger/batchsha"
 	"marlowe.example/marrow/types"
 )
 
@@ -33,7 +34,9 @@ type scratch struct {
 	transactions []types.RawTransaction
 	members      []*Member
 	items        []preparedItem
-	leaves       [][32]byte
+	idHasher     batchsha.Hasher
+	leafHasher   batchsha.Hasher
+	digests      [][32]byte
 	signatures   *ed25519.Batch
 	prefetchSink uint64
 }
@@ -74,7 +77,7 @@ func (e *Execution) prepareTransactions(transactions []types.RawTransaction) ite
 				}
 				items = items[raw.ItemCount:]
 			}
-			if len(scratch.leaves) >= types.MaxTransfersPerTransaction {
+			if scratch.leafHasher.Len() >= prefetchItems {
 				e.flushLeaves()
 			}
 		}
@@ -83,8 +86,8 @@ func (e *Execution) prepareTransactions(transactions []types.RawTransaction) ite
 
 func (e *Execution) flushLeaves() {
 	scratch := &e.ledger.scratch
-	e.outcomes.Append(scratch.leaves...)
-	scratch.leaves = scratch.leaves[:0]
+	scratch.digests = scratch.leafHasher.AppendDigests(scratch.digests[:0])
+	e.outcomes.Append(scratch.digests...)
 }
 
 // prepareGroup fills scratch.members and scratch.items for the first transactions.
@@ -100,12 +103,17 @@ func (e *Execution) prepareGroup(transactions []types.RawTransaction) {
 			fromIndex, hasFrom := member.findBalanceIndex(item.FromNumber)
 			toIndex, hasTo := registry.FindMember(string(item.ToMember)).findBalanceIndex(item.ToNumber)
 			scratch.items = append(scratch.items, preparedItem{
-				bytes: item.Bytes, digest: item.Digest(), amount: item.Amount, fromIndex: fromIndex, toIndex: toIndex, hasAccounts: hasFrom && hasTo,
+				bytes: item.Bytes, amount: item.Amount, fromIndex: fromIndex, toIndex: toIndex, hasAccounts: hasFrom && hasTo,
 			})
+			scratch.idHasher.Add(func(buffer []byte) []byte { return types.AppendIDMessage(buffer, item.Member, item.ID) })
 		}
 		if raw.IsOperation || len(scratch.items) >= prefetchItems {
-			return
+			break
 		}
+	}
+	scratch.digests = scratch.idHasher.AppendDigests(scratch.digests[:0])
+	for index := range scratch.items {
+		scratch.items[index].digest = types.IDDigest(scratch.digests[index][:])
 	}
 }
 

@@ -31,7 +31,7 @@ func (e *Execution) executeTransaction(transaction preparedTransaction) {
 	leafItem := types.RawItem{Member: raw.Member, IsOperation: raw.IsOperation}
 	for index, outcome := range outcomes {
 		leafItem.Bytes = items[index].bytes
-		scratch.leaves = append(scratch.leaves, leafItem.HashOutcome(outcome))
+		scratch.leafHasher.Add(func(buffer []byte) []byte { return leafItem.AppendOutcomeMessage(buffer, outcome) })
 	}
 }
 
