@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"runtime/metrics"
 	"slices"
 	"syscall"
@@ -104,17 +105,18 @@ func openOnDisk(b *testing.B, directory string, source Source) *Index {
 }
 
 func measureMiss(b *testing.B, x *Index, idsPerCall int) (nanoseconds float64) {
-	ids := make([]types.IDDigest, 20_000)
+	ids := make([]types.IDDigest, 100_000)
 	for index := range ids {
 		binary.LittleEndian.PutUint64(ids[index][:], rand.Uint64())
 	}
-	start := time.Now()
+	runtime.GC()
+	start := getProcessCPUTime(b)
 	for chunk := range slices.Chunk(ids, idsPerCall) {
 		if positions, coverage, err := x.FindOutcomes(chunk); err != nil || !coverage.IsComplete() || slices.MaxFunc(positions, Position.Compare).Height != 0 {
 			b.Fatalf("new IDs have positions %v, coverage %+v and error %v", positions, coverage, err)
 		}
 	}
-	return float64(time.Since(start)) / float64(len(ids))
+	return float64(getProcessCPUTime(b)-start) / float64(len(ids))
 }
 
 // BenchmarkPublish indexes b.N transfers, flushes and merges included, and then
@@ -129,8 +131,8 @@ func BenchmarkPublish(b *testing.B) {
 				waitUntilIdle(b, x)
 			}
 			b.ReportMetric(float64(getProcessCPUTime(b)-start)/float64(blockCount*transferCount), "cpu-ns/transfer")
-			b.ReportMetric(measureMiss(b, x, 1), "ns/single-miss")
-			b.ReportMetric(measureMiss(b, x, 100), "ns/bulk-miss")
+			b.ReportMetric(measureMiss(b, x, 1), "cpu-ns/single-miss")
+			b.ReportMetric(measureMiss(b, x, 100), "cpu-ns/bulk-miss")
 			b.ReportMetric(float64(len(x.manifest.runs)), "runs")
 		})
 	}

@@ -86,11 +86,11 @@ func BenchmarkPebbleIngest(b *testing.B) {
 	}
 	b.ReportMetric(float64(getProcessCPUTime(b)-start)/float64(blockCount*transferCount), "cpu-ns/transfer")
 	const missCount = 20_000
-	missStart := time.Now()
+	missStart := getProcessCPUTime(b)
 	for range missCount {
 		if _, _, err := ids.Get(binary.BigEndian.AppendUint64(nil, rand.Uint64())); err == nil {
 			b.Fatal("a new ID was found")
 		}
 	}
-	b.ReportMetric(float64(time.Since(missStart))/missCount, "ns/single-miss")
+	b.ReportMetric(float64(getProcessCPUTime(b)-missStart)/missCount, "cpu-ns/single-miss")
 }
