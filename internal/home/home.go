@@ -43,23 +43,29 @@ func Load(directory string) (*Home, error) {
 		return nil, err
 	}
 	h := &Home{Directory: directory}
-	if h.Config, err = ReadConfig(directory); err != nil {
+	if err := h.LoadConfigAndKeys(); err != nil {
 		return nil, err
 	}
 	if h.Genesis, err = ReadGenesis(h.ResolvePath(GenesisFile)); err != nil {
 		return nil, err
 	}
+	return h, nil
+}
+
+// LoadConfigAndKeys reads everything in h.Directory except the genesis.
+func (h *Home) LoadConfigAndKeys() (err error) {
+	if h.Config, err = ReadConfig(h.Directory); err != nil {
+		return err
+	}
 	if h.TransportKey, err = ReadSigningKey(h.ResolvePath(TransportKeyFile)); err != nil {
-		return nil, err
+		return err
 	}
 	// Lstat, so that a dangling link is an error and does not select the observer role.
 	if _, err = os.Lstat(h.ResolvePath(ValidatorKeyFile)); errors.Is(err, fs.ErrNotExist) {
-		return h, nil
+		return nil
 	}
-	if h.ValidatorKey, err = ReadValidatorKey(h.ResolvePath(ValidatorKeyFile)); err != nil {
-		return nil, err
-	}
-	return h, nil
+	h.ValidatorKey, err = ReadValidatorKey(h.ResolvePath(ValidatorKeyFile))
+	return err
 }
 
 // Create writes the configuration and keys of h, and overwrites nothing. An

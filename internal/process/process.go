@@ -85,6 +85,14 @@ func (p *Process) IsRunning() bool {
 // SendSignal signals the process, unless it has exited.
 func (p *Process) SendSignal(number syscall.Signal) { _ = p.command.Process.Signal(number) }
 
+// Pause sends SIGSTOP and waits until no thread is in a system call, so that the process's files are stable.
+func (p *Process) Pause() {
+	p.SendSignal(syscall.SIGSTOP)
+	for deadline := time.Now().Add(stopTimeout); p.IsRunning() && hasRunnableThread(p.ID()) && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+}
+
 // Kill sends SIGKILL and waits for the exit.
 func (p *Process) Kill() {
 	p.SendSignal(syscall.SIGKILL)

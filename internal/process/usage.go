@@ -1,6 +1,7 @@
 package process
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -10,7 +11,6 @@ import (
 type Usage struct {
 	// CPUTime is the user and system time of all threads.
 	CPUTime      time.Duration
-	RSSBytes     uint64
 	PeakRSSBytes uint64
 }
 
@@ -25,7 +25,7 @@ func ReadUsage(processID int) (Usage, error) {
 		return Usage{}, err
 	}
 	status, err := entry.NewStatus()
-	return Usage{CPUTime: time.Duration(stat.CPUTime() * float64(time.Second)), RSSBytes: status.VmRSS, PeakRSSBytes: status.VmHWM}, err
+	return Usage{CPUTime: time.Duration(stat.CPUTime() * float64(time.Second)), PeakRSSBytes: status.VmHWM}, err
 }
 
 // ReadSystemMemoryBytes returns the size of physical memory, or 0 without Linux's /proc.
@@ -39,4 +39,13 @@ func ReadSystemMemoryBytes() uint64 {
 		return 0
 	}
 	return *memory.MemTotalBytes
+}
+
+// hasRunnableThread reports whether /proc lists a thread of the process that is not stopped.
+func hasRunnableThread(processID int) bool {
+	threads, _ := procfs.AllThreads(processID)
+	return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && stat.State != "T"
+	})
 }

@@ -31,6 +31,11 @@ type LinkRule struct {
 	Impairment
 }
 
+// CoversLink reports whether the rule applies to what node from sends to node to.
+func (r *LinkRule) CoversLink(from, to int) bool {
+	return r.From.Has(types.NodeID(from)) && r.To.Has(types.NodeID(to))
+}
+
 // Impairment is the state of one direction of a link.
 type Impairment struct {
 	IsBlocked bool          `json:"blocked"`
@@ -43,11 +48,13 @@ type NodeCondition struct {
 	ClockOffset time.Duration `json:"clock_offset_ns"`
 	IsDiskFull  bool          `json:"disk_full"`
 	Behaviors   []string      `json:"behaviors"`
+	// ProfilePath, while set, is the destination of a CPU profile.
+	ProfilePath string `json:"profile_path"`
 }
 
 func (c *Conditions) findImpairment(from, to int) (total Impairment) {
 	for _, rule := range c.Links {
-		if rule.From.Has(types.NodeID(from)) && rule.To.Has(types.NodeID(to)) {
+		if rule.CoversLink(from, to) {
 			total.IsBlocked = total.IsBlocked || rule.IsBlocked
 			total.Delay += rule.Delay
 			total.LossRatio = max(total.LossRatio, rule.LossRatio)

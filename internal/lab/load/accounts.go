@@ -23,6 +23,7 @@ func NewShard(genesis *types.Genesis, nodes []int, shardIndex, shardCount int) (
 	for position := shardIndex % len(nodes); position < len(nodes); position += shardCount {
 		shard.Nodes = append(shard.Nodes, nodes[position])
 	}
+	shard.LoadNodes = shard.Nodes
 	return shard, nil
 }
 

@@ -113,7 +113,7 @@ func (g *Generator) startRequests(ctx context.Context, scheduled time.Time, paym
 		} else {
 			g.polledIDs[rand.IntN(maxPolledIDs)] = transactions[0].Transfers[0]
 		}
-		nodePosition := g.requestCount % len(g.Shard.Nodes)
+		nodePosition := g.requestCount % len(g.Shard.LoadNodes)
 		g.requestCount++
 		g.senders.Go(func() { g.sendUntilFinal(ctx, record.NewTime(scheduled), nodePosition, transactions) })
 	}
@@ -124,7 +124,7 @@ func (g *Generator) startLookup(ctx context.Context) {
 	if len(g.polledIDs) == 0 {
 		return
 	}
-	transfer, node := g.polledIDs[rand.IntN(len(g.polledIDs))], g.Shard.Nodes[rand.IntN(len(g.Shard.Nodes))]
+	transfer, node := g.polledIDs[rand.IntN(len(g.polledIDs))], g.Shard.LoadNodes[rand.IntN(len(g.Shard.LoadNodes))]
 	g.lookups.TryGo(func() error {
 		sent := record.Now()
 		answers, err := g.Clients[node].LookupOutcomes(ctx, client.LookupRequest{Member: transfer.From.Member, IDs: []string{transfer.ID}})

@@ -22,10 +22,10 @@ const (
 
 var errNotSent = fmt.Errorf("not sent: %d requests are open", maxOpenRequests)
 
-// sendUntilFinal signs transactions and sends them to Shard.Nodes[nodePosition],
+// sendUntilFinal signs transactions and sends them to Shard.LoadNodes[nodePosition],
 // then those without a final answer to one random other node after another.
 func (g *Generator) sendUntilFinal(ctx context.Context, scheduled record.Time, nodePosition int, transactions []*transaction) {
-	nodes := g.Shard.Nodes
+	nodes := g.Shard.LoadNodes
 	request := record.Request{Scheduled: scheduled, FirstNode: nodes[nodePosition]}
 	defer g.openRequestCount.Add(-1)
 	isOverLimit := g.openRequestCount.Add(1) > maxOpenRequests
@@ -80,11 +80,9 @@ func (g *Generator) sendOnce(ctx context.Context, request record.Request, node i
 	sent := record.Now()
 	results, err := g.Clients[node].SubmitAndWait(ctx, encoded...)
 	request.Exchange = g.finishExchange(node, sent, err)
-	g.recordRequest(request, transactions, results)
+	answers := g.recordRequest(request, transactions, results)
 	for index, t := range transactions {
-		if slices.ContainsFunc(results[index].Outcomes, func(outcome client.Outcome) bool {
-			return outcome.Status == types.StatusUnknown || outcome.Status == types.StatusPending
-		}) {
+		if !answers[index].IsFinal() {
 			unfinished = append(unfinished, t)
 		} else {
 			g.applyResult(&request, t, &results[index])
@@ -138,7 +136,7 @@ func (g *Generator) recordTransactions(transactions []*transaction) {
 	record.Transactions.Append(g.Writer, lines...)
 }
 
-func (g *Generator) recordRequest(request record.Request, transactions []*transaction, results []client.Result) {
+func (g *Generator) recordRequest(request record.Request, transactions []*transaction, results []client.Result) []record.Answer {
 	request.Answers, request.BlockHashes = make([]record.Answer, len(transactions)), map[uint64]types.Hash{}
 	for index, t := range transactions {
 		answer, result := &request.Answers[index], &results[index]
@@ -155,6 +153,7 @@ func (g *Generator) recordRequest(request record.Request, transactions []*transa
 		}
 	}
 	record.Requests.Append(g.Writer, request)
+	return request.Answers
 }
 
 type proofKey struct {

@@ -26,7 +26,7 @@ func readFromAnyNode[T any](ctx context.Context, o *Observer, read func(*client.
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	err = devnet.WaitUntil(ctx, func() (err error) {
-		value, err = read(o.Clients[o.Shard.Nodes[rand.IntN(len(o.Shard.Nodes))]], ctx)
+		value, err = read(o.Clients[o.Shard.LoadNodes[rand.IntN(len(o.Shard.LoadNodes))]], ctx)
 		return err
 	})
 	return value, err

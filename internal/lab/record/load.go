@@ -2,6 +2,7 @@ package record
 
 import (
 	"iter"
+	"slices"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/types"
@@ -140,6 +141,14 @@ func (a *Answer) AddOutcome(outcome Outcome) {
 		}
 	}
 	a.Outcomes = append(a.Outcomes, OutcomeRun{Outcome: outcome})
+}
+
+// IsFinal reports whether the transaction needs no further attempt.
+func (a *Answer) IsFinal() bool {
+	isOpen := func(run OutcomeRun) bool {
+		return run.Status == types.StatusUnknown || run.Status == types.StatusPending
+	}
+	return a.Refusal != "" || len(a.Outcomes) > 0 && !slices.ContainsFunc(a.Outcomes, isOpen)
 }
 
 // AllOutcomes yields each transfer's index in the transaction, and its outcome.

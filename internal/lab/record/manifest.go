@@ -73,8 +73,10 @@ type Node struct {
 type Shard struct {
 	Index int `json:"index"`
 	Count int `json:"count"`
-	// Nodes are the nodes that this shard sends to and observes.
-	Nodes []int `json:"nodes"`
+	// Nodes are the nodes that this shard observes. LoadNodes, which get its
+	// transfers and reads, omit those that a scenario removes from the validator set.
+	Nodes     []int `json:"nodes"`
+	LoadNodes []int `json:"load_nodes"`
 	// The shard uses AccountCount account numbers of every member, from
 	// FirstAccount on. Account 0, which gets rewards and payouts, is never among them.
 	FirstAccount uint32 `json:"first_account"`
@@ -107,4 +109,14 @@ func ReadManifest(directory string) (*Manifest, error) {
 		}
 		return manifest, nil
 	})
+}
+
+// Verdict is the checker's result for one promise, which held if there is no violation.
+type Verdict struct {
+	// Promise is the promise's number, or 0 for a property that has none.
+	Promise    int      `json:"promise"`
+	Name       string   `json:"name"`
+	Violations []string `json:"violations"`
+	// Note says what the history exercised.
+	Note string `json:"note"`
 }

@@ -1,0 +1,10 @@
+// Command marrow runs a node or a test network, and is the client of both.
+package main
+
+import (
+	"os"
+
+	"marlowe.example/marrow/internal/cli"
+)
+
+func main() { os.Exit(cli.Execute(cli.NewRootCommand())) }

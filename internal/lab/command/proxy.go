@@ -1,0 +1,36 @@
+package command
+
+import (
+	"encoding/json"
+
+	"github.com/spf13/cobra"
+
+	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/lab/inject"
+)
+
+// newProxyCommand returns the child process that forwards a share of the impaired links.
+func newProxyCommand() *cobra.Command {
+	var conditionsPath string
+	command := &cobra.Command{
+		Use:    "proxy ROUTES.json",
+		Hidden: true,
+		Args:   cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			routes, err := home.ParseFile(arguments[0], func(data []byte) (routes []inject.Route, err error) {
+				err = json.Unmarshal(data, &routes)
+				return routes, err
+			})
+			if err != nil {
+				return err
+			}
+			watcher, err := inject.WatchConditions(command.Context(), conditionsPath)
+			if err != nil {
+				return err
+			}
+			return inject.RunProxy(command.Context(), watcher, routes)
+		},
+	}
+	command.Flags().StringVar(&conditionsPath, "conditions", "", "file with the active faults")
+	return command
+}
