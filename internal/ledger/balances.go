@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"marlowe.example/marrow/internal/ledger/batchsha"
 	"marlowe.example/marrow/types"
@@ -25,12 +26,18 @@ var (
 	zeroPageHash = types.Hash(sha256.Sum256(zeroPage[:]))
 )
 
+// locateBalance returns the address of a balance. Indexing p instead would check it
+// for nil by loading its first byte, which is a second cache miss per access.
+func (p *page) locateBalance(index uint32) *[8]byte {
+	return (*[8]byte)(unsafe.Add(unsafe.Pointer(p), index%balancesPerPage*8))
+}
+
 func (p *page) getBalance(index uint32) uint64 {
-	return binary.BigEndian.Uint64(p[index%balancesPerPage*8:])
+	return binary.BigEndian.Uint64(p.locateBalance(index)[:])
 }
 
 func (p *page) addDelta(index uint32, delta uint64) {
-	binary.BigEndian.PutUint64(p[index%balancesPerPage*8:], p.getBalance(index)+delta)
+	binary.BigEndian.PutUint64(p.locateBalance(index)[:], p.getBalance(index)+delta)
 }
 
 type pageFlags struct {
@@ -41,11 +48,10 @@ type pageFlags struct {
 
 // balanceTable is the dense array of committed balances, in copy-on-write pages.
 type balanceTable struct {
-	pages        []*page
-	flags        []pageFlags
-	hashes       []types.Hash
-	hasher       batchsha.Hasher
-	prefetchSink uint64
+	pages  []*page
+	flags  []pageFlags
+	hashes []types.Hash
+	hasher batchsha.Hasher
 }
 
 // grow makes room for the indexes below balanceCount.
@@ -67,6 +73,10 @@ func (t *balanceTable) getBalance(index uint32) uint64 {
 	return t.getPage(index / balancesPerPage).getBalance(index)
 }
 
+func (t *balanceTable) prefetchBalance(index uint32) {
+	prefetchMemory(unsafe.Pointer(t.getPage(index / balancesPerPage).locateBalance(index)))
+}
+
 func (t *balanceTable) addDelta(index uint32, delta uint64) {
 	pageIndex := index / balancesPerPage
 	if !t.flags[pageIndex].isWritable {
@@ -78,12 +88,10 @@ func (t *balanceTable) addDelta(index uint32, delta uint64) {
 
 func (t *balanceTable) applyDeltas(deltas deltaList) {
 	for chunk := range slices.Chunk(deltas, prefetchItems*deltaBytes) {
-		var sink uint64
 		for position := range chunk.countRecords() {
 			index, _ := chunk.getRecord(position)
-			sink += t.getBalance(index)
+			t.prefetchBalance(index)
 		}
-		t.prefetchSink = sink
 		for position := range chunk.countRecords() {
 			t.addDelta(chunk.getRecord(position))
 		}

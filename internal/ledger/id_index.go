@@ -106,9 +106,8 @@ func (w *idWindow) findHeight(sequence uint32, digest *types.IDDigest) uint64 {
 // idIndex maps each digest of the committed window to its latest sequence number.
 // Expiry does not touch it: a shard drops its dead slots when it is rebuilt.
 type idIndex struct {
-	window       idWindow
-	shards       [idShardCount]hashTable
-	prefetchSink uint64
+	window idWindow
+	shards [idShardCount]hashTable
 }
 
 // findHeight returns the height of the latest block with digest, or 0.
@@ -150,12 +149,10 @@ func buildIDIndex(window idWindow) *idIndex {
 func (x *idIndex) insertBlock(block *idBlock) {
 	sequence := block.firstSequence
 	for digests := range slices.Chunk(block.viewIDs(), prefetchItems) {
-		var sink uint64
 		for index := range digests {
 			key, shard := hashID(&digests[index])
-			sink += x.shards[shard].prefetch(key)
+			x.shards[shard].prefetchSlots(key)
 		}
-		x.prefetchSink = sink
 		for index := range digests {
 			x.insertDigest(&digests[index], sequence)
 			sequence++
