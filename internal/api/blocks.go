@@ -1,0 +1,137 @@
+package api
+
+import (
+	"context"
+	"strconv"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/types"
+)
+
+const maxErasPerPage = 64
+
+// HeightPath is exported because Huma skips unexported embedded structs.
+type HeightPath struct {
+	Height uint64 `path:"height"`
+}
+
+// checkFinalized returns nil once the block at height is finalized and readable.
+func (s *Server) checkFinalized(ctx context.Context, height uint64) error {
+	if tipHeight := s.config.Store.Tip().Header.Height; height > tipHeight {
+		return client.NewProblem(client.CodeNotFound, "block %d is not finalized: the finalized height is %d", height, tipHeight)
+	}
+	return s.waitForHeight(ctx, height)
+}
+
+func (s *Server) readBlockTime(height uint64) (client.AtBlock, error) {
+	header, err := s.config.Store.ReadHeader(height)
+	if err != nil {
+		return client.AtBlock{}, err
+	}
+	return s.describeBlock(height, header.Slot), nil
+}
+
+func (s *Server) summarizeBlock(header *types.Header) client.BlockSummary {
+	described := client.BlockSummary{AtBlock: s.describeBlock(header.Height, header.Slot), Hash: header.Hash(), Era: header.Era(), Header: *header}
+	if summary, err := s.config.History.ReadSummary(header.Height); err == nil || header.Height == 0 {
+		described.Counts = &client.BlockCounts{
+			TransactionCount: summary.TransactionCount, TransactionBytes: summary.TransactionBytes,
+			TransferCount: summary.TransferCount, OperationCount: summary.OperationCount,
+			SettledCount: summary.SettledCount, RejectedCount: summary.RejectedCount, DuplicateCount: summary.DuplicateCount,
+			EntryCount: summary.EntryCount, PenaltyCount: summary.PenaltyCount,
+		}
+	}
+	return described
+}
+
+type blockListInput struct {
+	Cursor uint64 `query:"cursor" doc:"Lists the blocks below this height. The default starts at the latest block."`
+	Limit  int    `query:"limit" default:"20" minimum:"1" maximum:"256"`
+}
+
+func (s *Server) listBlocks(_ context.Context, input *blockListInput) (*client.BlockList, error) {
+	list, end := new(client.BlockList), s.config.History.Coverage().Height+1
+	if input.Cursor != 0 {
+		end = min(end, input.Cursor)
+	}
+	for ; end > 0 && len(list.Blocks) < input.Limit; end-- {
+		header, err := s.config.Store.ReadHeader(end - 1)
+		if err != nil && len(list.Blocks) == 0 {
+			return nil, err
+		}
+		if err != nil {
+			// The next page reports the error, unless backfill has the block by then.
+			break
+		}
+		list.Blocks = append(list.Blocks, s.summarizeBlock(header))
+	}
+	if end > 0 {
+		list.NextCursor = strconv.FormatUint(end, 10)
+	}
+	return list, nil
+}
+
+func (s *Server) getBlock(ctx context.Context, input *HeightPath) (*client.Block, error) {
+	if err := s.checkFinalized(ctx, input.Height); err != nil {
+		return nil, err
+	}
+	stored, err := s.config.Store.ReadBlockWithoutBody(input.Height)
+	if err != nil {
+		return nil, err
+	}
+	block := &client.Block{BlockSummary: s.summarizeBlock(&stored.Header), Votes: stored.Votes}
+	if input.Height > 0 {
+		block.Finality, err = s.config.Store.ReadFinalityProof(input.Height)
+	}
+	return block, err
+}
+
+func (s *Server) getFinality(ctx context.Context, input *HeightPath) (*types.FinalityProof, error) {
+	if input.Height == 0 {
+		return nil, client.NewProblem(client.CodeNotFound, "block 0 is genesis, which needs no finality proof")
+	}
+	if err := s.checkFinalized(ctx, input.Height); err != nil {
+		return nil, err
+	}
+	return s.config.Store.ReadFinalityProof(input.Height)
+}
+
+type binaryOutput struct {
+	ContentType string `header:"Content-Type"`
+	Body        []byte
+}
+
+func (s *Server) getRawBlock(ctx context.Context, input *HeightPath) (*binaryOutput, error) {
+	if err := s.checkFinalized(ctx, input.Height); err != nil {
+		return nil, err
+	}
+	block, err := s.config.Store.ReadBlock(input.Height)
+	if err != nil {
+		return nil, err
+	}
+	return &binaryOutput{ContentType: mediaTypeBinary, Body: codec.Encode(block)}, nil
+}
+
+type eraListInput struct {
+	From uint64 `query:"from" doc:"The era that the first proof ends"`
+}
+
+func (s *Server) listEras(_ context.Context, input *eraListInput) (*client.EraList, error) {
+	currentEra := s.config.Ledger.Registry().Set.Era()
+	eras, err := s.readEras(input.From, min(currentEra, input.From+maxErasPerPage))
+	return &client.EraList{CurrentEra: currentEra, Eras: eras}, err
+}
+
+// readEras returns the proofs that lead from firstEra to lastEra.
+func (s *Server) readEras(firstEra, lastEra uint64) ([]types.EraProof, error) {
+	eras := []types.EraProof{}
+	for era := firstEra; era < lastEra; era++ {
+		proof, err := s.config.Store.ReadEraProof(era)
+		if err != nil {
+			return nil, err
+		}
+		eras = append(eras, *proof)
+	}
+	return eras, nil
+}

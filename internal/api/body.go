@@ -1,0 +1,90 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+
+	"marlowe.example/marrow/client"
+)
+
+const (
+	// maxBodyBytesPerPolicy bounds the bodies of all requests in progress under one policy.
+	maxBodyBytesPerPolicy = 64 << 20
+	// maxPreallocatedBytes bounds what a Content-Length header alone makes the node allocate.
+	maxPreallocatedBytes = 16 << 10
+)
+
+var (
+	errBodyTooLarge = client.NewProblem(client.CodeTooLarge, "the request body exceeds the limit of %d bytes", client.MaxRequestBytes)
+	errBodyBudget   = client.NewProblem(client.CodeOverloaded, "the requests in progress exceed the limit of %d bytes", maxBodyBytesPerPolicy)
+)
+
+// meteredBody charges a body to its policy as it arrives, so a declared length reserves nothing.
+type meteredBody struct {
+	source    io.Reader
+	policy    *policy
+	sizeBytes int64
+}
+
+func (b *meteredBody) Read(buffer []byte) (int, error) {
+	count, err := b.source.Read(buffer)
+	b.sizeBytes += int64(count)
+	if b.policy.bodyBytes.Add(int64(count)) > maxBodyBytesPerPolicy {
+		return count, errBodyBudget
+	}
+	if b.sizeBytes > client.MaxRequestBytes {
+		return count, errBodyTooLarge
+	}
+	return count, err
+}
+
+func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
+	if declaredBytes > client.MaxRequestBytes {
+		return nil, errBodyTooLarge
+	}
+	buffer := bytes.NewBuffer(make([]byte, 0, min(declaredBytes, maxPreallocatedBytes)+bytes.MinRead))
+	_, err := buffer.ReadFrom(b)
+	if err != nil && client.GetCode(err) == "" {
+		err = client.NewProblem(client.CodeInvalidRequest, "read the request body: %v", err)
+	}
+	return buffer.Bytes(), err
+}
+
+func (s *Server) servePost(p *policy, w http.ResponseWriter, r *http.Request, handle func(*http.Request, []byte) ([]byte, error)) {
+	body := meteredBody{source: r.Body, policy: p}
+	defer func() { p.bodyBytes.Add(-body.sizeBytes) }()
+	data, err := body.readAll(r.ContentLength)
+	if err == nil {
+		data, err = handle(r, data)
+	}
+	if err != nil {
+		s.writeProblem(w, err)
+		return
+	}
+	extendWriteDeadline(w)
+	w.Header().Set("Content-Type", mediaTypeJSON)
+	w.Header().Set("Content-Length", strconv.Itoa(len(data)))
+	_, _ = w.Write(data) // A write fails only if the client is gone.
+}
+
+// decodeBody decodes one JSON value with no unknown fields. maxCommas bounds the
+// number of array elements before any is allocated.
+func decodeBody(body []byte, maxCommas int, destination any) error {
+	if commaCount := bytes.Count(body, []byte{','}); commaCount > maxCommas {
+		return client.NewProblem(client.CodeTooLarge, "the request body has %d JSON values, the limit is %d", commaCount+1, maxCommas+1)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(destination)
+	if err == nil && len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
+		err = errors.New("data follows the JSON value")
+	}
+	if err != nil {
+		return client.NewProblem(client.CodeInvalidRequest, "decode the request body: %.300v", err)
+	}
+	return nil
+}

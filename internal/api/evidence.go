@@ -1,0 +1,107 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/enforcer"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/types"
+	"marlowe.example/marrow/verify"
+)
+
+const (
+	// maxEvidenceCommas allows for the 12 values of each evidence record.
+	maxEvidenceCommas = 12 * client.MaxDocumentsPerRequest
+	evidenceTimeout   = 30 * time.Second
+)
+
+var problemCodeByVerdict = map[enforcer.Status]client.Code{
+	enforcer.StatusInvalid:       client.CodeInvalidEvidence,
+	enforcer.StatusQuotaExceeded: client.CodeVoteQuotaExceeded,
+	enforcer.StatusBusy:          client.CodeOverloaded,
+}
+
+func (s *Server) submitEvidence(r *http.Request, input *client.EvidenceRequest) (*client.EvidenceResponse, error) {
+	if count := len(input.Votes) + len(input.Evidence); count == 0 || count > client.MaxDocumentsPerRequest {
+		return nil, client.NewProblem(client.CodeInvalidRequest, "request has %d votes and evidence records, expected 1 to %d", count, client.MaxDocumentsPerRequest)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), evidenceTimeout)
+	defer cancel()
+	sender := getHostname(r.RemoteAddr)
+	if client.IsLoopbackHost(sender) {
+		// Local clients share one IP address, so the port tells them apart.
+		sender = r.RemoteAddr
+	}
+	verdicts, err := s.config.Node.SubmitEvidence(ctx, sender, input.Votes, input.Evidence)
+	if err != nil {
+		return nil, err
+	}
+	registry, results := s.config.Ledger.Registry(), make([]client.EvidenceResult, len(verdicts))
+	for index, verdict := range verdicts {
+		result := &results[index]
+		if verdict.Err != nil {
+			result.Error = s.reportProblem(client.NewProblem(cmp.Or(problemCodeByVerdict[verdict.Status], client.CodeInternal), "%v", verdict.Err))
+			continue
+		}
+		result.Status, result.Validators = string(verdict.Status), slices.Collect(verdict.Validators.All())
+		for _, validator := range result.Validators {
+			result.Penalties = s.appendPenalty(result.Penalties, registry.FindValidator(validator))
+		}
+	}
+	return &client.EvidenceResponse{Votes: results[:len(input.Votes)], Evidence: results[len(input.Votes):]}, nil
+}
+
+// appendPenalty appends the validator's penalty, if it exists and has one.
+func (s *Server) appendPenalty(penalties []client.Penalty, validator *ledger.Validator) []client.Penalty {
+	if validator == nil || validator.Penalty == nil {
+		return penalties
+	}
+	penalty := validator.Penalty
+	return append(penalties, client.Penalty{
+		AtBlock: s.describeBlock(penalty.Height, penalty.Slot), Validator: validator.Index, Member: validator.Member,
+		Amount: s.formatAmount(penalty.Amount), EvidenceIndex: penalty.EvidenceIndex,
+	})
+}
+
+func (s *Server) listPenalties(context.Context, *noInput) (*client.PenaltyList, error) {
+	registry := s.config.Ledger.Registry()
+	list := &client.PenaltyList{AtBlock: s.describeBlock(registry.Height, registry.Slot), Penalties: []client.Penalty{}}
+	for index := range registry.Validators {
+		list.Penalties = s.appendPenalty(list.Penalties, &registry.Validators[index])
+	}
+	slices.SortStableFunc(list.Penalties, func(left, right client.Penalty) int { return cmp.Compare(left.Height, right.Height) })
+	return list, nil
+}
+
+type validatorInput struct {
+	Validator uint32 `path:"validator"`
+}
+
+func (s *Server) exportEvidence(_ context.Context, input *validatorInput) (*types.EvidenceRecord, error) {
+	registry := s.config.Ledger.Registry()
+	validator := registry.FindValidator(types.NodeID(input.Validator))
+	if validator == nil || validator.Penalty == nil {
+		return nil, client.NewProblem(client.CodeNotFound, "validator %d has no penalty at height %d", input.Validator, registry.Height)
+	}
+	votes, err := s.config.Store.ReadVotes(validator.Penalty.Height)
+	if err != nil {
+		return nil, fmt.Errorf("read the evidence of block %d: %w", validator.Penalty.Height, err)
+	}
+	return verify.BuildEvidenceRecord(s.config.Genesis, s.config.Store, registry.Keys, votes.Evidence[validator.Penalty.EvidenceIndex])
+}
+
+func (s *Server) getForkReport(context.Context, *noInput) (*types.ForkReport, error) {
+	if report := s.config.Node.GetForkReport(); report != nil {
+		return report, nil
+	}
+	if s.config.Node.GetStatus().State == client.StateHalted {
+		return nil, client.NewProblem(client.CodeNotReady, "the node has halted, and is fetching the other branch's certificates for its fork report")
+	}
+	return nil, client.NewProblem(client.CodeNotFound, "the node has seen no conflicting finality")
+}

@@ -1,0 +1,78 @@
+package api
+
+import (
+	"net/http"
+	"path"
+	"reflect"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"marlowe.example/marrow/client"
+)
+
+const (
+	mediaTypeJSON   = "application/json"
+	mediaTypeEvents = "text/event-stream"
+	mediaTypeBinary = "application/octet-stream"
+)
+
+// newHumaAPI omits Huma's documentation page, which loads scripts from a CDN.
+func newHumaAPI(mux *http.ServeMux) huma.API {
+	return humago.New(mux, huma.Config{
+		OpenAPI: &huma.OpenAPI{
+			OpenAPI: "3.1.0",
+			Info:    &huma.Info{Title: "Marrow", Version: "1"},
+			Components: &huma.Components{
+				Schemas:         huma.NewMapRegistry("#/components/schemas/", nameSchema),
+				SecuritySchemes: map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}},
+			},
+			Security: []map[string][]string{{"token": {}}, {}},
+		},
+		OpenAPIPath: "/openapi", Formats: huma.DefaultFormats, DefaultFormat: mediaTypeJSON,
+		RejectUnknownQueryParameters: true,
+	})
+}
+
+// nameSchema keeps apart the names, such as Validator, that two packages use.
+func nameSchema(t reflect.Type, hint string) string {
+	for t.Kind() == reflect.Pointer {
+		t = t.Elem()
+	}
+	if path.Base(t.PkgPath()) == "types" {
+		return "Ledger" + huma.DefaultSchemaNamer(t, hint)
+	}
+	return huma.DefaultSchemaNamer(t, hint)
+}
+
+// describeContent documents a body that has one of bodyTypes.
+func (s *Server) describeContent(mediaType string, bodyTypes ...reflect.Type) map[string]*huma.MediaType {
+	schema := new(huma.Schema)
+	for _, bodyType := range bodyTypes {
+		schema.AnyOf = append(schema.AnyOf, s.api.OpenAPI().Components.Schemas.Schema(bodyType, true, ""))
+	}
+	if len(bodyTypes) == 1 {
+		schema = schema.AnyOf[0]
+	}
+	return map[string]*huma.MediaType{mediaType: {Schema: schema}}
+}
+
+// describeResponses documents an operation whose response Huma cannot infer.
+func (s *Server) describeResponses(mediaType string, bodyTypes ...reflect.Type) map[string]*huma.Response {
+	return map[string]*huma.Response{
+		"200":     {Description: "OK", Content: s.describeContent(mediaType, bodyTypes...)},
+		"default": {Description: "Error", Content: s.describeContent(new(client.Problem).ContentType(""), reflect.TypeFor[client.Problem]())},
+	}
+}
+
+// describeQuotedIntegers corrects the fields with encoding/json's "string" option, which Huma ignores.
+func describeQuotedIntegers(registry huma.Registry) {
+	for name, schema := range registry.Map() {
+		for _, field := range reflect.VisibleFields(registry.TypeFromRef("#/components/schemas/" + name)) {
+			if property, options, _ := strings.Cut(field.Tag.Get("json"), ","); strings.Contains(options, "string") {
+				schema.Properties[property] = &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9]+$"}
+			}
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/limiter"
+)
+
+// Concurrent requests of each policy. Each has its own limit, so that one kind cannot starve another.
+const (
+	maxStatusRequests   = 256
+	maxSubmissions      = 16384
+	maxEvidenceRequests = 256
+	maxPointReads       = 256
+	maxPageReads        = 32
+	// maxBlockDownloads is low because a block can have 64 MiB.
+	maxBlockDownloads = 2
+	maxStreams        = 256
+
+	maxQueuedReads    = 1024
+	maxReadQueueDelay = 2 * time.Second
+	// heightWaitTimeout covers the delay between two nodes' finalization of one block.
+	heightWaitTimeout = 500 * time.Millisecond
+)
+
+// policy says in which states a node serves a route, and how many requests at once.
+type policy struct {
+	limiter                             *limiter.Limiter
+	isServedInRecovery, isRefusedInHalt bool
+	// bodyBytes is the size of the bodies of the requests in progress.
+	bodyBytes atomic.Int64
+}
+
+type policies struct{ status, submit, evidence, pointRead, pageRead, download, stream *policy }
+
+func newPolicies() policies {
+	newReadPolicy := func(name string, limit int) *policy {
+		return &policy{limiter: limiter.New(name, limit, maxQueuedReads, maxReadQueueDelay)}
+	}
+	return policies{
+		status:    &policy{limiter: newReadPolicy("status requests", maxStatusRequests).limiter, isServedInRecovery: true},
+		evidence:  &policy{limiter: limiter.New("evidence requests", maxEvidenceRequests, 0, 0), isServedInRecovery: true},
+		submit:    &policy{limiter: limiter.New("submissions", maxSubmissions, 0, 0), isRefusedInHalt: true},
+		stream:    &policy{limiter: limiter.New("streams", maxStreams, 0, 0)},
+		pointRead: newReadPolicy("reads", maxPointReads),
+		pageRead:  newReadPolicy("bulk reads", maxPageReads),
+		download:  newReadPolicy("block downloads", maxBlockDownloads),
+	}
+}
+
+// serveWithPolicy calls serve if the node's state and the policy's limit allow it.
+func (s *Server) serveWithPolicy(p *policy, w http.ResponseWriter, r *http.Request, serve func()) {
+	err := s.checkState(p, r)
+	if err == nil {
+		err = p.limiter.Acquire(r.Context())
+	}
+	if err != nil {
+		s.writeProblem(w, err)
+		return
+	}
+	defer p.limiter.Release()
+	serve()
+}
+
+func (s *Server) checkState(p *policy, r *http.Request) error {
+	status := s.config.Node.GetStatus()
+	isRefused := status.State == client.StateRecovering && !p.isServedInRecovery || status.State == client.StateHalted && p.isRefusedInHalt
+	if isRefused || r.Header.Get(client.RequireReadyHeader) == "true" {
+		if err := s.checkReadiness(status.State); err != nil {
+			return err
+		}
+	}
+	text := r.Header.Get(client.MinHeightHeader)
+	if text == "" || p.isServedInRecovery {
+		return nil
+	}
+	minHeight, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return client.NewProblem(client.CodeInvalidRequest, "header %s is %.32q, expected a height", client.MinHeightHeader, text)
+	}
+	return s.waitForHeight(r.Context(), minHeight)
+}
+
+// waitForHeight waits briefly until the block at height is readable.
+func (s *Server) waitForHeight(ctx context.Context, height uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, heightWaitTimeout)
+	defer cancel()
+	if s.config.History.WaitForHeight(ctx, height) != nil {
+		return newBehindProblem(height)
+	}
+	return nil
+}
+
+func newBehindProblem(height uint64) error {
+	return client.NewProblem(client.CodeNotReady, "the node has not finalized height %d yet", height)
+}

@@ -1,0 +1,139 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"reflect"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/types"
+)
+
+// route is one operation of the API.
+type route struct {
+	policy            *policy
+	id, path, summary string
+}
+
+func (s *Server) registerRoutes() {
+	p, schemas := &s.policies, s.api.OpenAPI().Components.Schemas
+	schemas.RegisterTypeAlias(reflect.TypeFor[json.RawMessage](), reflect.TypeFor[types.FinalityProof]())
+
+	registerGet(s, route{p.status, "get-status", "/v1/status", "The node's state and finalized block"}, s.getStatus)
+	registerGet(s, route{p.status, "get-health", "/healthz", "Succeeds while the process serves requests"}, s.getHealth)
+	registerGet(s, route{p.status, "get-readiness", "/readyz", "Succeeds while the node follows finality"}, s.getReadiness)
+	registerGet(s, route{p.status, "get-genesis", "/v1/genesis", "The genesis file"}, s.getGenesis)
+
+	registerPost[client.SubmitRequest, client.SubmitResponse](s, route{p.submit, "submit-transactions", "/v1/transactions", "Submit signed transactions, and optionally wait for their outcomes"}, s.submitTransactions)
+	registerJSONPost(s, route{p.pointRead, "look-up-outcomes", "/v1/outcomes", "The statuses and receipts of a member's IDs"}, maxLookupCommas, s.lookUpOutcomes)
+	registerGet(s, route{p.pointRead, "get-outcome", "/v1/members/{member}/outcome", "The status of one ID, with a self-contained receipt"}, s.getOutcome)
+	registerGet(s, route{p.pageRead, "list-eras", "/v1/eras", "Era proofs"}, s.listEras)
+
+	registerGet(s, route{p.pointRead, "get-balance", "/v1/accounts/{member}/{number}", "An account's balance"}, s.getBalance)
+	registerJSONPost(s, route{p.pageRead, "get-balances", "/v1/balances", "Many balances at one height"}, client.MaxAccountsPerRequest, s.getBalances)
+	registerGet(s, route{p.pointRead, "list-members", "/v1/members", "All members"}, s.listMembers)
+	registerGet(s, route{p.pointRead, "get-member", "/v1/members/{member}", "One member"}, s.getMember)
+	registerGet(s, route{p.pageRead, "list-validators", "/v1/validators", "All validators, with deposits and participation"}, s.listValidators)
+	registerGet(s, route{p.pointRead, "list-observers", "/v1/observers", "All observers"}, s.listObservers)
+
+	registerGet(s, route{p.pageRead, "list-blocks", "/v1/blocks", "Finalized blocks, newest first"}, s.listBlocks)
+	registerGet(s, route{p.pointRead, "get-block", "/v1/blocks/{height}", "A block's header, votes and finality proof"}, s.getBlock)
+	registerGet(s, route{p.pointRead, "get-finality", "/v1/blocks/{height}/finality", "A block's finality proof"}, s.getFinality)
+	registerOperation(s, route{p.download, "get-raw-block", "/v1/blocks/{height}/raw", "A whole block in its binary encoding"}, s.describeResponses(mediaTypeBinary), s.getRawBlock)
+	registerGet(s, route{p.pageRead, "list-block-entries", "/v1/blocks/{height}/entries", "A block's entries"}, s.listBlockEntries)
+	registerGet(s, route{p.pageRead, "list-entries", "/v1/entries", "Entries in ledger order"}, s.listEntries)
+
+	registerJSONPost(s, route{p.evidence, "submit-evidence", "/v1/evidence", "Show votes and evidence to the node"}, maxEvidenceCommas, s.submitEvidence)
+	registerGet(s, route{p.pointRead, "export-evidence", "/v1/evidence/{validator}", "The evidence record that a penalty cites"}, s.exportEvidence)
+	registerGet(s, route{p.pointRead, "list-penalties", "/v1/penalties", "All penalties"}, s.listPenalties)
+	registerGet(s, route{p.status, "get-fork-report", "/v1/fork-report", "The fork report"}, s.getForkReport)
+
+	entryType := reflect.TypeFor[client.Entry]()
+	registerStream(s, route{p.stream, "stream-entries", "/v1/stream/entries", "Finalized entries as server-sent events"}, s.streamEntries, entryType)
+	registerStream(s, route{p.stream, "stream-votes", "/v1/stream/votes", "Every vote that the node signs or sees, as server-sent events"}, s.streamVotes, reflect.TypeFor[client.VoteEvent]())
+	registerStream(s, route{p.stream, "stream-statement", "/v1/accounts/{member}/{number}/statement", "An account's statement as server-sent events"}, s.streamStatement,
+		reflect.TypeFor[client.StatementOpening](), entryType, reflect.TypeFor[client.StatementClosing]())
+
+	s.mux.Handle("GET /metrics", s.metrics.handler)
+	s.mux.HandleFunc("/", s.serveUnknownRoute)
+	describeQuotedIntegers(schemas)
+}
+
+// registerOperation adds a GET operation whose parameters Huma parses.
+func registerOperation[Input, Output any](s *Server, r route, responses map[string]*huma.Response, handle func(context.Context, *Input) (*Output, error)) {
+	requestCount := s.metrics.requests.WithLabelValues(r.id)
+	applyPolicy := func(ctx huma.Context, next func(huma.Context)) {
+		request, writer := humago.Unwrap(ctx)
+		requestCount.Inc()
+		s.serveWithPolicy(r.policy, writer, request, func() {
+			extendWriteDeadline(writer)
+			next(ctx)
+		})
+	}
+	operation := huma.Operation{OperationID: r.id, Method: http.MethodGet, Path: r.path, Summary: r.summary, Responses: responses, Middlewares: huma.Middlewares{applyPolicy}}
+	huma.Register(s.api, operation, func(ctx context.Context, input *Input) (*Output, error) {
+		output, err := handle(ctx, input)
+		if err != nil {
+			return nil, s.reportProblem(err)
+		}
+		return output, nil
+	})
+}
+
+func extendWriteDeadline(w http.ResponseWriter) {
+	// This fails only for a closed connection, which the next write reports.
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
+}
+
+// registerGet adds a GET operation with a JSON response.
+func registerGet[Input, Body any](s *Server, r route, handle func(context.Context, *Input) (*Body, error)) {
+	registerOperation(s, r, nil, func(ctx context.Context, input *Input) (*struct{ Body *Body }, error) {
+		body, err := handle(ctx, input)
+		return &struct{ Body *Body }{body}, err
+	})
+}
+
+// registerStream adds a GET operation whose events have data of eventTypes.
+func registerStream[Input any](s *Server, r route, produce func(*eventStream, *Input) error, eventTypes ...reflect.Type) {
+	registerOperation(s, r, s.describeResponses(mediaTypeEvents, eventTypes...), func(_ context.Context, input *Input) (*huma.StreamResponse, error) {
+		return &huma.StreamResponse{Body: func(ctx huma.Context) {
+			request, writer := humago.Unwrap(ctx)
+			s.serveStream(writer, request, func(stream *eventStream) error { return produce(stream, input) })
+		}}, nil
+	})
+}
+
+// registerPost adds an operation that decodes its own body: Huma would decode it
+// twice, and with no bound on the number of elements.
+func registerPost[Request, Response any](s *Server, r route, handle func(request *http.Request, body []byte) ([]byte, error)) {
+	s.api.OpenAPI().AddOperation(&huma.Operation{
+		OperationID: r.id, Method: http.MethodPost, Path: r.path, Summary: r.summary,
+		RequestBody: &huma.RequestBody{Required: true, Content: s.describeContent(mediaTypeJSON, reflect.TypeFor[Request]())},
+		Responses:   s.describeResponses(mediaTypeJSON, reflect.TypeFor[Response]()),
+	})
+	requestCount := s.metrics.requests.WithLabelValues(r.id)
+	s.mux.HandleFunc("POST "+r.path, func(writer http.ResponseWriter, request *http.Request) {
+		requestCount.Inc()
+		s.serveWithPolicy(r.policy, writer, request, func() { s.servePost(r.policy, writer, request, handle) })
+	})
+}
+
+// registerJSONPost is registerPost for a handler of decoded values.
+func registerJSONPost[Request, Response any](s *Server, r route, maxCommas int, handle func(*http.Request, *Request) (*Response, error)) {
+	registerPost[Request, Response](s, r, func(request *http.Request, body []byte) ([]byte, error) {
+		input := new(Request)
+		if err := decodeBody(body, maxCommas, input); err != nil {
+			return nil, err
+		}
+		output, err := handle(request, input)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(output)
+	})
+}

@@ -1,0 +1,80 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/ingress"
+	"marlowe.example/marrow/types"
+)
+
+type noInput struct{}
+
+// probeResult is the body of a successful /healthz or /readyz.
+type probeResult struct {
+	Status string `json:"status" enum:"ok"`
+}
+
+func (s *Server) describeBlock(height, slot uint64) client.AtBlock {
+	return client.AtBlock{Height: height, BlockTime: s.config.Genesis.SlotEnd(slot)}
+}
+
+func (s *Server) formatAmount(amount uint64) string {
+	return types.FormatAmount(amount, s.config.Genesis.Decimals)
+}
+
+// checkReadiness returns the reason why clients should prefer another node, or nil.
+func (s *Server) checkReadiness(state client.State) error {
+	blockTime, now := s.config.Genesis.SlotEnd(s.config.Ledger.Registry().Slot), s.config.Now()
+	switch {
+	case state == client.StateRecovering:
+		return client.NewProblem(client.CodeRecovering, "the node is recovering, and serves only status and evidence submission; retry later or use another node")
+	case state == client.StateHalted:
+		return client.NewProblem(client.CodeHalted, "the node has halted on conflicting finality and settles nothing; see /v1/fork-report")
+	case ingress.IsFinalityStale(s.config.Genesis, blockTime, now):
+		return client.NewProblem(client.CodeNotReady, "the node's last finalized block is %v old", now.Sub(blockTime).Round(time.Second))
+	default:
+		return nil
+	}
+}
+
+func (s *Server) buildStatus() *client.Status {
+	replica, tip := s.config.Node.GetStatus(), s.config.Store.Tip()
+	return &client.Status{
+		ReplicaStatus: replica,
+		Finalized: client.FinalizedBlock{
+			Height: tip.Header.Height, Round: tip.LastLink().Source.Round, Hash: tip.Header.Hash(),
+			Slot: tip.Header.Slot, Era: tip.Header.Era(), BlockTime: s.config.Genesis.SlotEnd(tip.Header.Slot),
+		},
+		IsReady:              s.checkReadiness(replica.State) == nil,
+		IsHistoryComplete:    s.config.History.IsComplete(),
+		PendingTransferCount: s.config.Ingress.CountPending(),
+		GenesisHash:          s.genesisHash,
+		SlotMilliseconds:     s.config.Genesis.SlotDuration().Milliseconds(),
+		Time:                 s.config.Now().UTC(),
+		Version:              s.config.Version,
+	}
+}
+
+func (s *Server) getStatus(ctx context.Context, _ *noInput) (*client.Status, error) {
+	status := s.buildStatus()
+	if status.State != client.StateRecovering {
+		// The store has a block just before the other readers do. After this wait,
+		// later reads include the reported block. The status is valid without it.
+		_ = s.waitForHeight(ctx, status.Finalized.Height)
+	}
+	return status, nil
+}
+
+func (s *Server) getHealth(context.Context, *noInput) (*probeResult, error) {
+	return &probeResult{"ok"}, nil
+}
+
+func (s *Server) getReadiness(context.Context, *noInput) (*probeResult, error) {
+	return &probeResult{"ok"}, s.checkReadiness(s.config.Node.GetStatus().State)
+}
+
+func (s *Server) getGenesis(context.Context, *noInput) (*types.Genesis, error) {
+	return s.config.Genesis, nil
+}

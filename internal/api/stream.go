@@ -1,0 +1,126 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/limiter"
+)
+
+const (
+	streamBufferBytes = 32 << 10
+	heartbeatInterval = 2 * time.Second
+)
+
+// Resumption is exported because Huma skips unexported embedded structs.
+type Resumption struct {
+	LastEventID string `header:"Last-Event-ID" doc:"Overrides cursor"`
+}
+
+// eventStream writes server-sent events. Producers pull from storage at the
+// reader's pace, so nothing queues for a slow reader. A producer runs only while
+// it holds a worker, and never holds one while it writes or waits.
+type eventStream struct {
+	ctx        context.Context
+	writer     http.ResponseWriter
+	workers    *limiter.Limiter
+	buffer     bytes.Buffer
+	hasWorker  bool
+	hasStarted bool
+}
+
+// serveStream runs produce. Its error is an ordinary problem response if nothing
+// was sent, and the stream's last event otherwise.
+func (s *Server) serveStream(w http.ResponseWriter, r *http.Request, produce func(*eventStream) error) {
+	stream := &eventStream{ctx: r.Context(), writer: w, workers: s.streamWorkers}
+	defer stream.releaseWorker()
+	err := stream.acquireWorker()
+	if err == nil {
+		err = produce(stream)
+	}
+	switch {
+	case err != nil && !stream.hasStarted:
+		s.writeProblem(w, err)
+		return
+	case err != nil && r.Context().Err() == nil:
+		err = stream.bufferEvent(client.EventProblem, "", s.reportProblem(err))
+	}
+	if err == nil {
+		_ = stream.flush() // A write fails only if the client is gone.
+	}
+}
+
+func (e *eventStream) acquireWorker() error {
+	err := e.workers.Acquire(e.ctx)
+	e.hasWorker = err == nil
+	return cmp.Or(e.ctx.Err(), err)
+}
+
+func (e *eventStream) releaseWorker() {
+	if e.hasWorker {
+		e.hasWorker = false
+		e.workers.Release()
+	}
+}
+
+func (e *eventStream) start() {
+	if !e.hasStarted {
+		e.hasStarted = true
+		e.writer.Header().Set("Content-Type", mediaTypeEvents)
+		e.writer.Header().Set("Cache-Control", "no-store")
+	}
+}
+
+func (e *eventStream) bufferEvent(name, id string, data any) error {
+	e.start()
+	if id != "" {
+		e.buffer.WriteString("id: " + id + "\n")
+	}
+	e.buffer.WriteString("event: " + name + "\ndata: ")
+	return cmp.Or(json.NewEncoder(&e.buffer).Encode(data), e.buffer.WriteByte('\n'))
+}
+
+// flush releases the worker and writes the buffer. A failed write cancels ctx.
+func (e *eventStream) flush() error {
+	e.releaseWorker()
+	e.start()
+	extendWriteDeadline(e.writer)
+	_, err := e.buffer.WriteTo(e.writer)
+	return cmp.Or(err, http.NewResponseController(e.writer).Flush())
+}
+
+// sendEvent adds an event, which is written when the buffer is full or the producer waits.
+func (e *eventStream) sendEvent(name, id string, data any) error {
+	if err := e.bufferEvent(name, id, data); err != nil || e.buffer.Len() < streamBufferBytes {
+		return err
+	}
+	if err := e.flush(); err != nil {
+		return err
+	}
+	return e.acquireWorker()
+}
+
+// waitUntil sends heartbeats until wait returns nil.
+func (e *eventStream) waitUntil(wait func(context.Context) error) error {
+	for {
+		if err := e.flush(); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(e.ctx, heartbeatInterval)
+		err := wait(ctx)
+		cancel()
+		if err == nil {
+			return e.acquireWorker()
+		}
+		if !errors.Is(err, context.DeadlineExceeded) || e.ctx.Err() != nil {
+			return err
+		}
+		e.buffer.WriteString(": heartbeat\n\n")
+	}
+}

@@ -1,0 +1,71 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/types"
+)
+
+const maxVotesPerRead = 64
+
+type voteStreamInput struct {
+	Resumption
+	Cursor string `query:"cursor" doc:"Resumes after this event ID; latest skips the stored votes"`
+}
+
+// formatVoteCursor names the votes that a read at offset returns first. An offset
+// means nothing in another node's log, or in one that was restored or erased,
+// so the cursor also has a checksum of the node and the votes.
+func formatVoteCursor(node types.NodeID, offset uint64, votes *types.Aggregate) string {
+	checksum := types.HashInDomain("vote-cursor", &node, votes)
+	return fmt.Sprintf("%d-%x", offset, checksum[:8])
+}
+
+// resolveVoteCursor returns the log offset after cursor, or 0 if the cursor is not of this log.
+func (s *Server) resolveVoteCursor(node types.NodeID, cursor string) (uint64, error) {
+	if cursor == client.CursorLatest {
+		_, end, err := s.config.Votes.ReadVotes(math.MaxUint64, 0)
+		return end, err
+	}
+	offsetText, _, _ := strings.Cut(cmp.Or(cursor, "0"), "-")
+	offset, err := strconv.ParseUint(offsetText, 10, 64)
+	if err != nil {
+		return 0, client.NewProblem(client.CodeInvalidRequest, "cursor is %.64q, expected a vote event's ID or %s", cursor, client.CursorLatest)
+	}
+	votes, _, err := s.config.Votes.ReadVotes(offset, 1)
+	if err != nil || len(votes) == 0 || formatVoteCursor(node, offset, &votes[0].Aggregate) != cursor {
+		return 0, err
+	}
+	return votes[0].Cursor, nil
+}
+
+func (s *Server) streamVotes(stream *eventStream, input *voteStreamInput) error {
+	node := *cmp.Or(s.config.Node.GetStatus().NodeID, new(types.NodeID))
+	offset, err := s.resolveVoteCursor(node, cmp.Or(input.LastEventID, input.Cursor))
+	if err != nil {
+		return err
+	}
+	for {
+		votes, next, err := s.config.Votes.ReadVotes(offset, maxVotesPerRead)
+		if err != nil {
+			return err
+		}
+		for _, logged := range votes {
+			event := client.VoteEvent{Cursor: formatVoteCursor(node, offset, &logged.Aggregate), Aggregate: logged.Aggregate}
+			if err := stream.sendEvent(client.EventVote, event.Cursor, &event); err != nil {
+				return err
+			}
+			offset = logged.Cursor
+		}
+		offset = next
+		if err := stream.waitUntil(func(ctx context.Context) error { return s.config.Votes.WaitForVotes(ctx, offset) }); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,128 @@
+// Package ingress admits clients' transactions exactly once, tracks each
+// accepted ID until it has a final status, and proves outcomes.
+//
+// History decides whether an ID has an outcome. The pending table only adds what
+// history cannot know: that an ID is in flight, or expired while it was.
+package ingress
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/history"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/limiter"
+	"marlowe.example/marrow/types"
+	"marlowe.example/marrow/verify"
+)
+
+const (
+	// maxPendingIDs bounds the pending table to about 40 MB.
+	maxPendingIDs = 1 << 19
+	// maxQueuedBlocks bounds the blocks that wait for Run. The table treats a
+	// dropped block like one that a snapshot sync skipped.
+	maxQueuedBlocks = 8
+	// maxQueuedSubmissions and maxQueueDelay bound the wait for signature checks.
+	maxQueuedSubmissions    = 1024
+	maxQueueDelay           = 500 * time.Millisecond
+	maxCachedFinalityProofs = 32
+)
+
+// Node is what ingress needs from the replica's loop. Its methods are called concurrently.
+type Node interface {
+	// AddTransactions calls mempool.Pool.Add on the loop. It fails only if that call did not happen.
+	AddTransactions(ctx context.Context, transactions []types.RawTransaction, checkedHeight uint64) ([]error, error)
+	// CallPeer returns the reply of a random peer's ServeLookup.
+	CallPeer(ctx context.Context, request []byte) ([]byte, error)
+}
+
+// History is the part of history.Index that ingress reads.
+type History interface {
+	Coverage() history.Coverage
+	FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error)
+	ReadOutcomes(positions []history.Position) ([]history.Outcome, error)
+	ReadReceipts(positions []history.Position) ([]*types.Receipt, error)
+}
+
+// Config holds the dependencies of an Ingress. All are required.
+type Config struct {
+	Genesis *types.Genesis
+	Scheme  bls.Scheme
+	Ledger  *ledger.Ledger
+	History History
+	// Store supplies the era proofs under which peers' receipts are verified.
+	Store verify.History
+	Node  Node
+	Now   func() time.Time
+}
+
+// Ingress is safe for concurrent use.
+type Ingress struct {
+	config        Config
+	genesisHash   types.Hash
+	signingPrefix []byte
+	verifier      *verify.Verifier
+	// signatureWorkers leaves half of the cores to consensus under any offered load.
+	signatureWorkers *limiter.Limiter
+	pending          *pendingTable
+	finalized        chan *ledger.Finalized
+	// finalityProofs maps heights to JSON.
+	finalityProofs *lru.Cache[uint64, []byte]
+}
+
+// New returns an Ingress. The caller runs Run, and passes every later block to HandleFinalized.
+func New(config Config) *Ingress {
+	genesisHash, coverage := config.Genesis.Hash(), config.History.Coverage()
+	finalityProofs, _ := lru.New[uint64, []byte](maxCachedFinalityProofs) // Only a size below 1 fails.
+	in := &Ingress{
+		config: config, genesisHash: genesisHash, signingPrefix: types.BuildSigningPrefix(genesisHash),
+		verifier:         verify.NewWithScheme(config.Genesis, config.Scheme),
+		signatureWorkers: limiter.New("signature checks", max(1, runtime.GOMAXPROCS(0)/2), maxQueuedSubmissions, maxQueueDelay),
+		finalized:        make(chan *ledger.Finalized, maxQueuedBlocks),
+		finalityProofs:   finalityProofs,
+	}
+	in.pending = newPendingTable(in.describeBlock(coverage.Height, coverage.Slot))
+	return in
+}
+
+func (in *Ingress) describeBlock(height, slot uint64) client.AtBlock {
+	return client.AtBlock{Height: height, BlockTime: in.config.Genesis.SlotEnd(slot)}
+}
+
+// HandleFinalized queues a block that history has published. It never blocks.
+func (in *Ingress) HandleFinalized(finalized *ledger.Finalized) {
+	select {
+	case in.finalized <- finalized:
+	default:
+	}
+}
+
+// Run resolves pending IDs until ctx ends.
+func (in *Ingress) Run(ctx context.Context) {
+	for {
+		select {
+		case finalized := <-in.finalized:
+			header := &finalized.Block.Header
+			in.pending.applyBlock(finalized, in.describeBlock(header.Height, header.Slot))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// CountPending returns the number of accepted IDs without a final status.
+func (in *Ingress) CountPending() int { return int(in.pending.count.Load()) }
+
+// CheckCapacity returns the problem overloaded if a submission would be refused
+// anyway. It lets a server refuse a request before decoding it.
+func (in *Ingress) CheckCapacity() error {
+	if count := in.CountPending(); count >= maxPendingIDs {
+		return client.NewProblem(client.CodeOverloaded, "the node has %d pending transfers, the limit is %d", count, maxPendingIDs)
+	}
+	return in.signatureWorkers.CheckQueue()
+}

@@ -1,0 +1,202 @@
+package ingress
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/crypto/merkle"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/types"
+)
+
+// expiredIDsPerGeneration is the least number of expired IDs that a node remembers.
+const expiredIDsPerGeneration = 1 << 18
+
+// outcomeBlock is what proves outcomes in one block. tree is nil for outcomes
+// from history, which have their own paths.
+type outcomeBlock struct {
+	finality *types.FinalityProof
+	tree     *merkle.Tree
+}
+
+// outcome is the first outcome of an ID, or has a nil block.
+type outcome struct {
+	block *outcomeBlock
+	index uint32
+	code  types.Outcome
+}
+
+// pendingID is shared by all submissions of one ID, and guarded by the table's mutex.
+type pendingID struct {
+	outcome
+	// expiryMilliseconds is the latest expiry among the ID's accepted transactions.
+	expiryMilliseconds int64
+	isExpired          bool
+	// hasMissedBlocks means that the outcome may be in a block that the table never saw.
+	hasMissedBlocks bool
+}
+
+// pendingTable holds the accepted IDs that have no final status. It keeps no
+// list of waiters: a block resolves nearly all of them, so it wakes them all.
+type pendingTable struct {
+	count atomic.Int64
+
+	mutex sync.RWMutex
+	at    client.AtBlock
+	ids   map[types.IDDigest]*pendingID
+	// expired holds the current generation and the previous one.
+	expired [2]map[types.IDDigest]struct{}
+	// fullMembers had a transaction refused by the mempool since the last block.
+	fullMembers map[string]struct{}
+	// blockApplied is closed by the next block.
+	blockApplied chan struct{}
+}
+
+func newPendingTable(at client.AtBlock) *pendingTable {
+	return &pendingTable{at: at, ids: make(map[types.IDDigest]*pendingID), fullMembers: make(map[string]struct{}), blockApplied: make(chan struct{})}
+}
+
+// applyBlock resolves the IDs that the block contains or expires.
+func (t *pendingTable) applyBlock(finalized *ledger.Finalized, at client.AtBlock) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if at.Height <= t.at.Height {
+		return
+	}
+	block, codes := &outcomeBlock{finality: finalized.Proof, tree: finalized.Result.Outcomes}, finalized.Block.Results.Outcomes
+	for index := 0; index < len(codes) && len(t.ids) > 0; index++ {
+		digest := finalized.Result.IDs[index]
+		if entry := t.ids[digest]; entry != nil && codes[index] != types.OutcomeDuplicate {
+			entry.outcome = outcome{block: block, index: uint32(index), code: codes[index]}
+			delete(t.ids, digest)
+		}
+	}
+	for digest, entry := range t.ids {
+		entry.hasMissedBlocks = entry.hasMissedBlocks || at.Height > t.at.Height+1
+		if entry.isExpired = at.BlockTime.UnixMilli() > entry.expiryMilliseconds; entry.isExpired {
+			delete(t.ids, digest)
+			t.addExpired(digest)
+		}
+	}
+	clear(t.fullMembers)
+	t.count.Store(int64(len(t.ids)))
+	close(t.blockApplied)
+	t.at, t.blockApplied = at, make(chan struct{})
+}
+
+func (t *pendingTable) addExpired(digest types.IDDigest) {
+	if t.expired[0] == nil || len(t.expired[0]) >= expiredIDsPerGeneration {
+		t.expired[0], t.expired[1] = make(map[types.IDDigest]struct{}), t.expired[0]
+	}
+	t.expired[0][digest] = struct{}{}
+}
+
+// register attaches the submission's undecided items to the table. It does
+// nothing and returns false if the table has applied a block above s.at, which
+// the submission's history check did not cover.
+func (t *pendingTable) register(s *submission) bool {
+	// One allocation serves all new entries.
+	entries := make([]pendingID, len(s.items))
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.at.Height > s.at.Height {
+		return false
+	}
+	for index := range s.items {
+		item := &s.items[index]
+		if !item.isUndecided() {
+			continue
+		}
+		// An item that was not forwarded still follows another transaction with its ID.
+		if item.pending = t.ids[item.digest]; !item.transaction.isForwarded {
+			continue
+		}
+		if item.pending == nil {
+			item.pending = &entries[index]
+			t.ids[item.digest] = item.pending
+		}
+		item.pending.expiryMilliseconds = max(item.pending.expiryMilliseconds, item.transaction.raw.Expiry.UnixMilli())
+		item.pending.hasMissedBlocks = false
+	}
+	t.count.Store(int64(len(t.ids)))
+	return true
+}
+
+// collect copies final statuses into the submission. It returns a channel that
+// the next block closes, or nil if waiting cannot resolve anything more.
+func (t *pendingTable) collect(s *submission) (blockApplied <-chan struct{}) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if t.at.Height > s.at.Height {
+		s.at = t.at
+	}
+	for index := range s.items {
+		switch item := &s.items[index]; {
+		case item.pending == nil:
+		case item.pending.block != nil:
+			item.outcome, item.pending = item.pending.outcome, nil
+		case item.pending.hasMissedBlocks:
+		case item.pending.isExpired:
+			item.pending = nil
+		default:
+			blockApplied = t.blockApplied
+		}
+	}
+	return blockApplied
+}
+
+// waitForOutcomes collects statuses until all are final, timeout has passed or ctx ends.
+func (t *pendingTable) waitForOutcomes(ctx context.Context, s *submission, timeout time.Duration) {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	for blockApplied := t.collect(s); blockApplied != nil; blockApplied = t.collect(s) {
+		select {
+		case <-blockApplied:
+		case <-timer.C:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// readStatuses returns the status that each ID has unless a later read of
+// history finds its outcome.
+func (t *pendingTable) readStatuses(digests []types.IDDigest) []types.Status {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	statuses := make([]types.Status, len(digests))
+	for index, digest := range digests {
+		statuses[index] = types.StatusUnknown
+		for _, generation := range t.expired {
+			if _, isExpired := generation[digest]; isExpired {
+				statuses[index] = types.StatusExpired
+			}
+		}
+		if t.ids[digest] != nil {
+			statuses[index] = types.StatusPending
+		}
+	}
+	return statuses
+}
+
+func (t *pendingTable) markMemberFull(member []byte) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.fullMembers[string(member)] = struct{}{}
+}
+
+// refuseFullMembers refuses the new transactions that the mempool would refuse.
+// A repeat of a pending transaction passes, so that its sender can go on waiting.
+func (t *pendingTable) refuseFullMembers(s *submission) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for transaction := range s.listOpen() {
+		if _, isFull := t.fullMembers[string(transaction.raw.Member)]; isFull && t.ids[transaction.items[0].digest] == nil {
+			transaction.problem = errMempoolFull
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package ingress
+
+import (
+	"iter"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/history"
+	"marlowe.example/marrow/types"
+)
+
+// submission is the state of one request.
+type submission struct {
+	transactions []transaction
+	// items holds the items of all well-formed transactions.
+	items []item
+	// at is the block up to which the statuses are known.
+	at client.AtBlock
+}
+
+type transaction struct {
+	raw     types.RawTransaction
+	items   []item
+	problem *client.Problem
+	// isForwarded means that the mempool took the transaction.
+	isForwarded bool
+	// hasKnownID means that history has an outcome for one of its IDs.
+	hasKnownID bool
+}
+
+// item is a transfer or an operation.
+type item struct {
+	transaction *transaction
+	bytes, id   []byte
+	digest      types.IDDigest
+	outcome
+	// stored is set if the outcome came from history.
+	stored  *history.Outcome
+	pending *pendingID
+}
+
+func (i *item) isUndecided() bool { return i.transaction.problem == nil && i.block == nil }
+
+// hasSameContent reports whether the ID's outcome is for this item's content.
+func (i *item) hasSameContent() bool {
+	raw := types.RawItem{Bytes: i.bytes, Member: i.transaction.raw.Member, IsOperation: i.transaction.raw.IsOperation}
+	if i.stored != nil {
+		return raw.HashOutcome(i.code) == i.stored.Leaf
+	}
+	return raw.HashOutcome(i.code) == i.block.tree.Leaf(int(i.index))
+}
+
+// parseSubmission fails only if the request exceeds a limit.
+func parseSubmission(encoded [][]byte) (*submission, error) {
+	if len(encoded) > client.MaxTransactionsPerRequest {
+		return nil, client.NewProblem(client.CodeTooLarge, "request has %d transactions, the limit is %d", len(encoded), client.MaxTransactionsPerRequest)
+	}
+	s, itemCount := &submission{transactions: make([]transaction, len(encoded))}, 0
+	for index := range s.transactions {
+		transaction := &s.transactions[index]
+		transaction.raw, transaction.problem = client.ParseTransaction(encoded[index])
+		itemCount += transaction.raw.ItemCount
+	}
+	if itemCount > client.MaxTransfersPerRequest {
+		return nil, client.NewProblem(client.CodeTooLarge, "request has %d transfers, the limit is %d", itemCount, client.MaxTransfersPerRequest)
+	}
+	s.items = make([]item, 0, itemCount)
+	for transaction := range s.listOpen() {
+		for _, raw := range transaction.raw.Items() {
+			s.items = append(s.items, item{transaction: transaction, bytes: raw.Bytes, id: raw.ID, digest: raw.Digest()})
+		}
+		transaction.items = s.items[len(s.items)-transaction.raw.ItemCount:]
+	}
+	return s, nil
+}
+
+// listOpen yields the transactions that are neither refused nor forwarded.
+func (s *submission) listOpen() iter.Seq[*transaction] {
+	return func(yield func(*transaction) bool) {
+		for index := range s.transactions {
+			if transaction := &s.transactions[index]; transaction.problem == nil && !transaction.isForwarded && !yield(transaction) {
+				return
+			}
+		}
+	}
+}
