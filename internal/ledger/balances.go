@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
-	"unsafe"
 
 	"marlowe.example/marrow/internal/ledger/batchsha"
 	"marlowe.example/marrow/types"
@@ -48,10 +47,11 @@ type pageFlags struct {
 
 // balanceTable is the dense array of committed balances, in copy-on-write pages.
 type balanceTable struct {
-	pages  []*page
-	flags  []pageFlags
-	hashes []types.Hash
-	hasher batchsha.Hasher
+	pages        []*page
+	flags        []pageFlags
+	hashes       []types.Hash
+	hasher       batchsha.Hasher
+	prefetchSink uint64
 }
 
 // grow makes room for the indexes below balanceCount.
@@ -73,10 +73,6 @@ func (t *balanceTable) getBalance(index uint32) uint64 {
 	return t.getPage(index / balancesPerPage).getBalance(index)
 }
 
-func (t *balanceTable) prefetchBalance(index uint32) {
-	prefetchMemory(unsafe.Pointer(t.getPage(index / balancesPerPage).locateBalance(index)))
-}
-
 func (t *balanceTable) addDelta(index uint32, delta uint64) {
 	pageIndex := index / balancesPerPage
 	if !t.flags[pageIndex].isWritable {
@@ -88,10 +84,12 @@ func (t *balanceTable) addDelta(index uint32, delta uint64) {
 
 func (t *balanceTable) applyDeltas(deltas deltaList) {
 	for chunk := range slices.Chunk(deltas, prefetchItems*deltaBytes) {
+		var sink uint64
 		for position := range chunk.countRecords() {
 			index, _ := chunk.getRecord(position)
-			t.prefetchBalance(index)
+			sink += t.getBalance(index)
 		}
+		t.prefetchSink = sink
 		for position := range chunk.countRecords() {
 			t.addDelta(chunk.getRecord(position))
 		}

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
-	"unsafe"
 
 	"marlowe.example/marrow/types"
 )
@@ -46,14 +45,15 @@ func (t *hashTable) getFirstSlot(key uint32) int {
 	return int(uint64(key) * uint64(len(t.slots)) >> 32)
 }
 
-// prefetchSlots starts loading the slots that a lookup of key is likely to probe.
-func (t *hashTable) prefetchSlots(key uint32) {
-	const typicalProbes = 5
-	if len(t.slots) > 0 {
-		index := t.getFirstSlot(key)
-		prefetchMemory(unsafe.Pointer(&t.slots[index]))
-		prefetchMemory(unsafe.Pointer(&t.slots[min(index+typicalProbes, len(t.slots)-1)]))
+// prefetchSlots loads the cache lines that a lookup of key is likely to probe. The caller
+// must keep the result, or the compiler removes the loads.
+func (t *hashTable) prefetchSlots(key uint32) uint64 {
+	if len(t.slots) == 0 {
+		return 0
 	}
+	const typicalProbes = 5
+	index := t.getFirstSlot(key)
+	return t.slots[index] + t.slots[min(index+typicalProbes, len(t.slots)-1)]
 }
 
 // findSlot returns the slot with key whose value isMatch accepts, or else the

@@ -108,7 +108,13 @@ func (w *idWindow) findHeight(sequence uint32, digest *types.IDDigest) uint64 {
 type idIndex struct {
 	window idWindow
 	shards [idShardCount]hashTable
+	// insertions is the reused buffer of insertBlock.
+	insertions   [idShardCount][]idInsertion
+	prefetchSink uint64
 }
+
+// idInsertion is a digest's table key and its position in its block.
+type idInsertion struct{ key, position uint32 }
 
 // findHeight returns the height of the latest block with digest, or 0.
 func (x *idIndex) findHeight(digest *types.IDDigest) (height uint64) {
@@ -146,28 +152,36 @@ func buildIDIndex(window idWindow) *idIndex {
 	return x
 }
 
+// insertBlock inserts shard by shard, because most of the cost of a random access
+// to a large table is the page table walk.
 func (x *idIndex) insertBlock(block *idBlock) {
-	sequence := block.firstSequence
-	for digests := range slices.Chunk(block.viewIDs(), prefetchItems) {
-		for index := range digests {
-			key, shard := hashID(&digests[index])
-			x.shards[shard].prefetchSlots(key)
+	digests := block.viewIDs()
+	for position := range digests {
+		key, shard := hashID(&digests[position])
+		x.insertions[shard] = append(x.insertions[shard], idInsertion{key, uint32(position)})
+	}
+	for shard := range x.insertions {
+		for group := range slices.Chunk(x.insertions[shard], prefetchItems) {
+			x.insertGroup(uint8(shard), block, group)
 		}
-		for index := range digests {
-			x.insertDigest(&digests[index], sequence)
-			sequence++
-		}
+		x.insertions[shard] = x.insertions[shard][:0]
 	}
 }
 
-func (x *idIndex) insertDigest(digest *types.IDDigest, sequence uint32) {
-	key, shard := hashID(digest)
-	table := &x.shards[shard]
-	if table.isFull() {
-		x.rebuildShard(shard)
+func (x *idIndex) insertGroup(shard uint8, block *idBlock, group []idInsertion) {
+	table, digests := &x.shards[shard], block.viewIDs()
+	var sink uint64
+	for _, insertion := range group {
+		sink += table.prefetchSlots(insertion.key)
 	}
-	slot := table.findSlot(key, func(previous uint32) bool { return x.window.findHeight(previous, digest) != 0 })
-	table.setSlot(slot, key, sequence)
+	x.prefetchSink = sink
+	for _, insertion := range group {
+		if table.isFull() {
+			x.rebuildShard(shard)
+		}
+		slot := table.findSlot(insertion.key, func(previous uint32) bool { return x.window.findHeight(previous, &digests[insertion.position]) != 0 })
+		table.setSlot(slot, insertion.key, block.firstSequence+insertion.position)
+	}
 }
 
 func (x *idIndex) rebuildShard(shard uint8) {

@@ -38,6 +38,7 @@ type scratch struct {
 	leafHasher   batchsha.Hasher
 	digests      [][32]byte
 	signatures   *ed25519.Batch
+	prefetchSink uint64
 }
 
 // releaseInput drops the references to the caller's bytes.
@@ -67,6 +68,7 @@ func (e *Execution) prepareTransactions(transactions []types.RawTransaction) ite
 		defer e.flushLeaves()
 		for remaining := transactions; len(remaining) > 0; remaining = remaining[len(scratch.members):] {
 			e.prepareGroup(remaining)
+			e.prefetchState(scratch.items)
 			items := scratch.items
 			for index, member := range scratch.members {
 				raw := &remaining[index]
@@ -103,7 +105,6 @@ func (e *Execution) prepareGroup(transactions []types.RawTransaction) {
 			scratch.items = append(scratch.items, preparedItem{
 				bytes: item.Bytes, amount: item.Amount, fromIndex: fromIndex, toIndex: toIndex, hasAccounts: hasFrom && hasTo,
 			})
-			e.prefetchAccounts(fromIndex, toIndex)
 			scratch.idHasher.Add(func(buffer []byte) []byte { return types.AppendIDMessage(buffer, item.Member, item.ID) })
 		}
 		if raw.IsOperation || len(scratch.items) >= prefetchItems {
@@ -113,20 +114,23 @@ func (e *Execution) prepareGroup(transactions []types.RawTransaction) {
 	scratch.digests = scratch.idHasher.AppendDigests(scratch.digests[:0])
 	for index := range scratch.items {
 		scratch.items[index].digest = types.IDDigest(scratch.digests[index][:])
-		e.prefetchID(&scratch.items[index].digest)
 	}
 }
 
-// prefetchAccounts and prefetchID overlap an item's cache misses with the work on
-// the other items of its group.
-func (e *Execution) prefetchAccounts(fromIndex, toIndex uint32) {
-	e.ledger.balances.prefetchBalance(fromIndex)
-	e.overlay.deltaOffsets.prefetchSlots(hashBalanceIndex(fromIndex))
-	e.overlay.deltaOffsets.prefetchSlots(hashBalanceIndex(toIndex))
-}
-
-func (e *Execution) prefetchID(digest *types.IDDigest) {
-	key, shard := hashID(digest)
-	e.ledger.ids.shards[shard].prefetchSlots(key)
-	e.overlay.idPositions.prefetchSlots(key)
+// prefetchState loads the memory that items will use. The loads are independent,
+// so the processor overlaps their cache misses, which execution would take in turn.
+func (e *Execution) prefetchState(items []preparedItem) {
+	var sink uint64
+	ids, balances, overlay := e.ledger.ids, e.ledger.balances, e.overlay
+	for index := range items {
+		key, shard := hashID(&items[index].digest)
+		sink += ids.shards[shard].prefetchSlots(key) + overlay.idPositions.prefetchSlots(key)
+	}
+	for index := range items {
+		sink += balances.getBalance(items[index].fromIndex)
+	}
+	for index := range items {
+		sink += overlay.deltaOffsets.prefetchSlots(hashBalanceIndex(items[index].fromIndex)) + overlay.deltaOffsets.prefetchSlots(hashBalanceIndex(items[index].toIndex))
+	}
+	e.ledger.scratch.prefetchSink = sink
 }
