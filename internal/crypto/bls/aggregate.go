@@ -1,6 +1,7 @@
 package bls
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -23,6 +24,18 @@ func (*scheme) Aggregate(shares []Share) (Signature, error) {
 		sum.AddMixed(&point)
 	}
 	return point.FromJacobian(&sum).Bytes(), nil
+}
+
+func (s *scheme) Combine(signatures ...Signature) (Signature, error) {
+	shares := make([]Share, len(signatures))
+	for index, signature := range signatures {
+		var point curve.G2Affine
+		if err := curve.NewDecoder(bytes.NewReader(signature[:]), curve.NoSubgroupChecks()).Decode(&point); err != nil {
+			return Signature{}, fmt.Errorf("decode BLS signature at index %d: %w", index, err)
+		}
+		shares[index] = point.RawBytes()
+	}
+	return s.Aggregate(shares)
 }
 
 // decodeShare avoids G2Affine.SetBytes, whose subgroup check costs far more than the addition.

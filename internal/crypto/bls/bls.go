@@ -42,6 +42,8 @@ type Scheme interface {
 	// Aggregate sums one or more shares. It checks only that each share is on the
 	// curve; Verify checks that the sum is in the prime-order subgroup.
 	Aggregate(shares []Share) (Signature, error)
+	// Combine sums one or more signatures. Like Aggregate, it omits the subgroup check.
+	Combine(signatures ...Signature) (Signature, error)
 	// VerifyPossession reports whether key is valid and proof is its proof of possession.
 	VerifyPossession(key PublicKey, proof Signature) bool
 }

@@ -109,6 +109,20 @@ func TestPossessionProofIsBoundToKeyAndDomain(t *testing.T) {
 	})
 }
 
+func TestCombineEqualsAggregateOfAllShares(t *testing.T) {
+	runWithEachImplementation(t, func(t *testing.T, i implementation) {
+		first, _ := i.signCheck(t, "vote", 0, 2)
+		second, _ := i.signCheck(t, "vote", 2, 3)
+		all, _ := i.signCheck(t, "vote", 0, 5)
+		if sum, err := i.newScheme().Combine(first.Signature, second.Signature); err != nil || sum != all.Signature {
+			t.Errorf("Combine returned %s, %v; expected %s", sum, err, all.Signature)
+		}
+		if _, err := i.newScheme().Combine(first.Signature, bls.Signature{}); err == nil {
+			t.Error("a malformed signature was combined")
+		}
+	})
+}
+
 func TestAggregateRejectsMalformedShares(t *testing.T) {
 	runWithEachImplementation(t, func(t *testing.T, i implementation) {
 		_, corrupted := i.signCheck(t, "vote", 0, 2)

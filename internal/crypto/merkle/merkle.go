@@ -18,7 +18,7 @@ import (
 const maxNodesPerCall = 4096
 
 // Tree is an append-only Merkle tree. The zero value is empty. From a call of Root
-// until the next Append, all other methods are safe for concurrent use.
+// until the next Append or Grow, all other methods are safe for concurrent use.
 type Tree struct {
 	// levels[h] holds the roots of the complete subtrees of height h.
 	levels [][][32]byte
@@ -33,6 +33,17 @@ func Build(leaves [][32]byte) *Tree {
 	tree.Append(leaves...)
 	tree.computeEdge()
 	return tree
+}
+
+// Grow reserves memory, so that appending leafCount more leaves does not allocate.
+func (t *Tree) Grow(leafCount int) {
+	totalCount := t.Len() + leafCount
+	for height := 0; totalCount>>height > 0; height++ {
+		if height == len(t.levels) {
+			t.levels = append(t.levels, nil)
+		}
+		t.levels[height] = slices.Grow(t.levels[height], totalCount>>height-len(t.levels[height]))
+	}
 }
 
 // Append copies leaves to the end of the tree and hashes every pair that they complete.

@@ -32,6 +32,7 @@ func TestBuildAndAppendMatchReference(t *testing.T) {
 	leaves := generateLeaves(260)
 	for _, step := range []int{1, 3, 64} {
 		var tree Tree
+		tree.Grow(50 * (step - 1))
 		for leafCount, depth := 0, 0; leafCount+step <= len(leaves); leafCount += step {
 			for 1<<depth < leafCount {
 				depth++

@@ -89,6 +89,14 @@ func (scheme) Aggregate(shares []bls.Share) (signature bls.Signature, err error)
 	return signature, nil
 }
 
+func (s scheme) Combine(signatures ...bls.Signature) (bls.Signature, error) {
+	shares := make([]bls.Share, len(signatures))
+	for index := range signatures {
+		copy(shares[index][:], signatures[index][:])
+	}
+	return s.Aggregate(shares)
+}
+
 func (scheme) VerifyPossession(key bls.PublicKey, proof bls.Signature) bool {
 	scalar, valid := decodeScalar(key[:])
 	return valid && proof == signer(scalar).ProvePossession()
