@@ -12,21 +12,20 @@ type BlockItem struct {
 	Outcome    Outcome
 }
 
-// BatchItems yields the items of one batch with their indexes in it. It stops at
-// a malformed transaction, which no valid block has.
+// BatchItems yields the items of a valid block's batch with their indexes in it. It
+// checks only bounds, and stops where the batch is truncated.
 func BatchItems(batch []byte) iter.Seq2[int, RawItem] {
 	return func(yield func(int, RawItem) bool) {
-		for firstIndex, remaining := 0, batch; len(remaining) > 0; {
-			raw, rest, err := ParseRawTransaction(remaining)
-			if err != nil {
-				return
-			}
-			for index, item := range raw.Items() {
-				if !yield(firstIndex+index, item) {
+		var envelope RawTransaction
+		for index, rest := 0, batch; envelope.parseEnvelope(rest); rest = rest[min(len(rest), len(Signature{})):] {
+			item := RawItem{Member: envelope.Member, IsOperation: envelope.IsOperation}
+			rest = rest[envelope.getItemsOffset():]
+			for range envelope.ItemCount {
+				if !item.parse(rest) || !yield(index, item) {
 					return
 				}
+				index, rest = index+1, rest[len(item.Bytes):]
 			}
-			firstIndex, remaining = firstIndex+raw.ItemCount, rest
 		}
 	}
 }

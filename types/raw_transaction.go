@@ -3,6 +3,7 @@ package types
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"iter"
 	"time"
@@ -14,6 +15,8 @@ import (
 const (
 	// memberOffset is the offset of the member name's length in a transaction.
 	memberOffset = 1 + len(PublicKey{})
+	// envelopeTailBytes covers the expiry and the item count.
+	envelopeTailBytes = 8 + 2
 	// transferTailBytes covers the recipient's account number, the amount and the memo's length.
 	transferTailBytes = 4 + 8 + 2
 )
@@ -36,9 +39,14 @@ type RawTransaction struct {
 // ParseRawTransaction validates the syntax of the transaction at the start of
 // data, and returns it with the bytes after it. It does not verify the signature.
 func ParseRawTransaction(data []byte) (raw RawTransaction, rest []byte, err error) {
-	if rest, err = raw.parseEnvelope(data); err != nil {
+	if !raw.parseEnvelope(data) {
+		return RawTransaction{}, nil, errTruncatedTransaction
+	}
+	expiry := int64(binary.BigEndian.Uint64(data[raw.getItemsOffset()-envelopeTailBytes:]))
+	if err := raw.validateEnvelope(data[0], expiry); err != nil {
 		return RawTransaction{}, nil, err
 	}
+	raw.Expiry, rest = time.UnixMilli(expiry).UTC(), data[raw.getItemsOffset():]
 	item := RawItem{IsOperation: raw.IsOperation}
 	for index := range raw.ItemCount {
 		if !item.parse(rest) {
@@ -57,33 +65,36 @@ func ParseRawTransaction(data []byte) (raw RawTransaction, rest []byte, err erro
 	return raw, data[end:], nil
 }
 
-// parseEnvelope reads the fields before the items and returns the bytes after them.
-func (r *RawTransaction) parseEnvelope(data []byte) ([]byte, error) {
+// parseEnvelope reads the fields before the items, except the expiry, and reports
+// whether they are complete.
+func (r *RawTransaction) parseEnvelope(data []byte) bool {
 	if len(data) <= memberOffset {
-		return nil, errTruncatedTransaction
-	}
-	if err := checkRange("transaction format", data[0], formatTransfers, formatOperation); err != nil {
-		return nil, err
+		return false
 	}
 	memberEnd := memberOffset + 1 + int(data[memberOffset])
-	if len(data) < memberEnd+8+2 {
-		return nil, errTruncatedTransaction
+	if len(data) < memberEnd+envelopeTailBytes {
+		return false
 	}
 	r.IsAtomic, r.IsOperation = data[0] == formatAtomicTransfers, data[0] == formatOperation
 	r.Key, r.Member = (*PublicKey)(data[1:]), data[memberOffset+1:memberEnd]
-	if err := ValidateMemberName(r.Member); err != nil {
-		return nil, err
-	}
-	expiry := int64(binary.BigEndian.Uint64(data[memberEnd:]))
-	if err := validateExpiry(expiry); err != nil {
-		return nil, err
-	}
-	r.Expiry, r.ItemCount = time.UnixMilli(expiry).UTC(), int(binary.BigEndian.Uint16(data[memberEnd+8:]))
+	r.ItemCount = int(binary.BigEndian.Uint16(data[memberEnd+8:]))
+	return true
+}
+
+func (r *RawTransaction) validateEnvelope(format byte, expiry int64) error {
 	maxItems := MaxTransfersPerTransaction
 	if r.IsOperation {
 		maxItems = 1
 	}
-	return data[memberEnd+8+2:], checkRange("item count", r.ItemCount, 1, maxItems)
+	return errors.Join(
+		checkRange("transaction format", format, formatTransfers, formatOperation),
+		ValidateMemberName(r.Member),
+		validateExpiry(expiry),
+		checkRange("item count", r.ItemCount, 1, maxItems))
+}
+
+func (r *RawTransaction) getItemsOffset() int {
+	return memberOffset + 1 + len(r.Member) + envelopeTailBytes
 }
 
 // Body returns the signed bytes that follow BuildSigningPrefix.
@@ -102,7 +113,7 @@ func (r *RawTransaction) VerifySignature(genesisHash Hash) bool {
 func (r *RawTransaction) Items() iter.Seq2[int, RawItem] {
 	return func(yield func(int, RawItem) bool) {
 		item := RawItem{Member: r.Member, IsOperation: r.IsOperation}
-		rest := r.Bytes[memberOffset+1+len(r.Member)+8+2:]
+		rest := r.Bytes[r.getItemsOffset():]
 		for index := 0; index < r.ItemCount && item.parse(rest) && yield(index, item); index++ {
 			rest = rest[len(item.Bytes):]
 		}

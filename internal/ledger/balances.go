@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"marlowe.example/marrow/internal/ledger/batchsha"
 	"marlowe.example/marrow/types"

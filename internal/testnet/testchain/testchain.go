@@ -55,6 +55,7 @@ func (c *Chain) AppendBlockAt(slot uint64, evidence []types.Evidence, batches ..
 		VotesHash:   block.Votes.Hash(),
 	}
 	result.FillHeader(&block.Header)
+	block.Results = result.Results
 	c.Tip = c.SignFinality(&block.Header, set)
 	if result.EndsEra {
 		c.Eras = append(c.Eras, types.EraProof{Finality: c.Tip, Changes: set.ListChanges(result.Registry.Set)})
