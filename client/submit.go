@@ -150,11 +150,13 @@ func (c *Client) sendTransactions(ctx context.Context, current *attempt, transac
 // recordResult stores a verified result, and returns the cause if the
 // transaction must be sent again.
 func (o *outgoing) recordResult(result Result, shouldWait bool) error {
+	if result.Error != nil && result.Error.IsRetryable() {
+		return result.Error
+	}
 	// Once one node has accepted the transaction, another's refusal does not
 	// rule out that it settles. Only an outcome or its expiry does.
-	wasAccepted := o.result.Outcomes != nil
-	if result.Error != nil && (result.Error.IsRetryable() || wasAccepted) {
-		return result.Error
+	if wasAccepted := o.result.Outcomes != nil; wasAccepted && result.Error != nil {
+		return fmt.Errorf("%w, but its repeat was refused: %s", ErrPending, result.Error.Detail)
 	}
 	*o.result = result
 	if shouldWait && slices.ContainsFunc(result.Outcomes, func(outcome Outcome) bool { return outcome.Status == types.StatusPending }) {

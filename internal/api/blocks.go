@@ -76,15 +76,15 @@ func (s *Server) getBlock(ctx context.Context, input *HeightPath) (*client.Block
 	if err := s.checkFinalized(ctx, input.Height); err != nil {
 		return nil, err
 	}
+	if input.Height == 0 {
+		return &client.Block{BlockSummary: s.summarizeBlock(new(s.config.Genesis.Header()))}, nil
+	}
 	stored, err := s.config.Store.ReadBlockWithoutBody(input.Height)
 	if err != nil {
 		return nil, err
 	}
-	block := &client.Block{BlockSummary: s.summarizeBlock(&stored.Header), Votes: stored.Votes}
-	if input.Height > 0 {
-		block.Finality, err = s.config.Store.ReadFinalityProof(input.Height)
-	}
-	return block, err
+	finality, err := s.config.Store.ReadFinalityProof(input.Height)
+	return &client.Block{BlockSummary: s.summarizeBlock(&stored.Header), Votes: stored.Votes, Finality: finality}, err
 }
 
 func (s *Server) getFinality(ctx context.Context, input *HeightPath) (*types.FinalityProof, error) {

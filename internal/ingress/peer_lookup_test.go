@@ -1,0 +1,119 @@
+package ingress_test
+
+import (
+	"bytes"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/api/apitest"
+	"marlowe.example/marrow/internal/history"
+	"marlowe.example/marrow/internal/ingress"
+	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/types"
+)
+
+// firstIndexedHeight is where the history of a node that synced from a snapshot starts.
+const firstIndexedHeight = 3
+
+type incompleteHistory struct{ ingress.History }
+
+func wrapIncomplete(complete ingress.History) ingress.History { return incompleteHistory{complete} }
+
+func (h incompleteHistory) FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+	positions, coverage, err := h.History.FindOutcomes(ids)
+	for index := range positions {
+		if positions[index].Height < firstIndexedHeight {
+			positions[index] = history.Position{}
+		}
+	}
+	coverage.FirstHeight = firstIndexedHeight
+	return positions, coverage, err
+}
+
+// newIncompleteFixture returns a node that lacks the outcomes of transfers, which
+// are in era 1. editReply changes its peer's replies.
+func newIncompleteFixture(t *testing.T, transfers []types.Transfer, editReply func([]byte) []byte) *fixture {
+	peer := newFixture(t, apitest.Options{})
+	f := peer.addNode(apitest.Options{WrapHistory: wrapIncomplete, CallPeer: func(request []byte) []byte { return editReply(peer.node.Ingress.ServeLookup(request)) }})
+	f.FinalizeBlockAfter(0, []types.Evidence{f.SignDoubleVote(9, 3)})
+	f.FinalizeBlock(f.SignWithLifetime(time.Minute, transfers...))
+	f.exceedIDRetention()
+	return f
+}
+
+func TestIncompleteHistoryUsesPeersReceipts(t *testing.T) {
+	var callCount atomic.Int32
+	old := apitest.NewTransfers("old", 300)
+	f := newIncompleteFixture(t, old, func(reply []byte) []byte {
+		if callCount.Add(1)%2 == 1 {
+			return nil
+		}
+		return reply
+	})
+	f.assertSubmit(strings.Repeat("settled ", len(old))+"| id_conflict | pending", f.SignWithLifetime(time.Minute, old...), f.signTransfer("old-7", 2), f.signTransfer("new", 1))
+	f.assertStatus("old-299", time.Time{}, types.StatusSettled)
+	f.FinalizeBlock()
+	apitest.AssertEqual(t, "paid amount", f.GetPaidAmount(), 301)
+}
+
+func TestUnusablePeerReplyAdmitsNothing(t *testing.T) {
+	for name, editReply := range map[string]func([]byte) []byte{
+		"forged receipt": func(reply []byte) []byte { return bytes.Replace(reply, []byte(`"0.01"`), []byte(`"0.02"`), 1) },
+		"no reply":       func([]byte) []byte { return nil },
+		"no progress":    func([]byte) []byte { return make([]byte, 8) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newIncompleteFixture(t, apitest.NewTransfers("old", 1), editReply)
+			_, err := f.node.Client.Submit(t.Context(), f.signTransfer("old-0", 2))
+			apitest.AssertEqual(t, "code", client.GetCode(err), client.CodeHistoryIncomplete)
+			apitest.AssertEqual(t, "forwarded count", f.CountForwarded(), 0)
+		})
+	}
+}
+
+func TestSecondPeerCorrectsOmittedReceipt(t *testing.T) {
+	var hasOmitted atomic.Bool
+	f := newIncompleteFixture(t, apitest.NewTransfers("old", 1), func(reply []byte) []byte {
+		if !hasOmitted.Swap(true) {
+			return append(reply[:4], 0, 0, 0, 0)
+		}
+		return reply
+	})
+	f.assertSubmit("settled", f.signTransfer("old-0", 1))
+}
+
+func TestPeerWithIncompleteHistoryDoesNotAnswer(t *testing.T) {
+	var f *fixture
+	f = newFixture(t, apitest.Options{WrapHistory: wrapIncomplete, CallPeer: func(request []byte) []byte { return f.node.Ingress.ServeLookup(request) }})
+	f.FinalizeBlock(f.signTransfer("a", 1))
+	f.exceedIDRetention()
+	_, err := f.node.Client.Submit(t.Context(), f.signTransfer("a", 1))
+	apitest.AssertEqual(t, "code", client.GetCode(err), client.CodeHistoryIncomplete)
+}
+
+// FuzzPeerLookup uses its input as a peer's request and as a peer's reply.
+func FuzzPeerLookup(f *testing.F) {
+	network := apitest.NewNetwork(f, testnet.Config{})
+	peer := network.AddNode(apitest.Options{})
+	callPeer := func(request []byte) []byte {
+		f.Add(request)
+		f.Add(peer.Ingress.ServeLookup(request))
+		return peer.Ingress.ServeLookup(request)
+	}
+	node := network.AddNode(apitest.Options{WrapHistory: wrapIncomplete, CallPeer: func(request []byte) []byte { return callPeer(request) }})
+	network.FinalizeBlock(network.SignWithLifetime(time.Minute, apitest.NewTransfer("a", 1)))
+	network.FinalizeBlock()
+	query := &client.LookupRequest{Member: payer, IDs: []string{"a"}}
+	testnet.Must(node.Ingress.Lookup(f.Context(), query))
+	f.Fuzz(func(t *testing.T, message []byte) {
+		peer.Ingress.ServeLookup(message)
+		callPeer = func([]byte) []byte { return message }
+		if lookups, err := node.Ingress.Lookup(t.Context(), query); err == nil && lookups[0].Receipt != nil {
+			apitest.AssertEqual(t, "amount", lookups[0].Receipt.Amount, "0.01")
+			apitest.AssertEqual(t, "status", lookups[0].Status, types.StatusSettled)
+		}
+	})
+}
