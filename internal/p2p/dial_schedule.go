@@ -19,6 +19,10 @@ const (
 	// so that silent addresses do not delay the others, and for up to dialTimeout during TLS.
 	maxPacedDials = 32
 	dialTick      = 100 * time.Millisecond
+	// Slow hellos indicate overloaded hosts, and extend both periods in proportion to their latency.
+	helloLatencyFactor     = 4
+	handshakeLatencyFactor = 16
+	helloLatencyMaxAge     = 5 * time.Second
 
 	// The backoff doubles for maxEagerAttempts attempts, up to 0.8 s ± 25%.
 	initialBackoff   = 100 * time.Millisecond
@@ -45,14 +49,14 @@ type endpoint struct {
 type dialTarget struct {
 	endpoint
 	// peer.Instance is the instance that answered the last dial, if isIdentified.
-	peer         wire.Peer
-	isIdentified bool
-	isDialing    bool
-	hasFailed    bool
-	hasWarned    bool
-	attemptCount int
-	nextDialAt   time.Time
-	pacedUntil   time.Time
+	peer           wire.Peer
+	isIdentified   bool
+	isDialing      bool
+	hasFailed      bool
+	hasWarned      bool
+	attemptCount   int
+	nextDialAt     time.Time
+	phaseStartedAt time.Time
 }
 
 // dialer dials every address whose instance is unknown or not connected.
@@ -65,6 +69,9 @@ type dialer struct {
 	mutex         sync.Mutex
 	targets       []*dialTarget
 	recoveryUntil time.Time
+	// helloLatency is a moving average, last updated at lastHelloAt.
+	helloLatency time.Duration
+	lastHelloAt  time.Time
 }
 
 func newDialer(m *Mesh) *dialer {
@@ -123,9 +130,12 @@ func (d *dialer) scheduleDials() {
 func (d *dialer) startDueDials(now time.Time) time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if now.Sub(d.lastHelloAt) > helloLatencyMaxAge {
+		d.helloLatency = 0
+	}
 	availableCount := maxPacedDials
 	for _, target := range d.targets {
-		if target.isDialing && now.Before(target.pacedUntil) {
+		if target.isDialing && now.Sub(target.phaseStartedAt) < d.getPacingPeriodLocked(target) {
 			availableCount--
 		}
 	}
@@ -156,21 +166,29 @@ func (d *dialer) startDueDials(now time.Time) time.Duration {
 	return delay
 }
 
+func (d *dialer) getPacingPeriodLocked(target *dialTarget) time.Duration {
+	if target.isIdentified {
+		return max(dialTimeout, handshakeLatencyFactor*d.helloLatency)
+	}
+	return max(dialTick, helloLatencyFactor*d.helloLatency)
+}
+
 func (d *dialer) startDialLocked(target *dialTarget, now time.Time) {
 	isProbe := target.attemptCount >= maxEagerAttempts
 	backoff := initialBackoff << target.attemptCount
 	target.attemptCount = min(target.attemptCount+1, maxEagerAttempts)
 	target.nextDialAt = now.Add(backoff*3/4 + rand.N(backoff/2))
-	target.isDialing, target.isIdentified, target.pacedUntil = true, false, now.Add(dialTick)
+	target.isDialing, target.isIdentified, target.phaseStartedAt = true, false, now
 	d.dialCount.Add(1)
 	d.mesh.goroutines.Go(func() { d.finishDial(target, isProbe, d.dialAddress(target, isProbe)) })
 }
 
-func (d *dialer) recordIdentity(target *dialTarget, remote identity) {
+func (d *dialer) recordHello(target *dialTarget, remote identity, latency time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	target.peer.Instance, target.isIdentified = remote.Instance, true
-	target.pacedUntil = time.Now().Add(dialTimeout)
+	target.phaseStartedAt, d.lastHelloAt = time.Now(), time.Now()
+	d.helloLatency += (min(latency, dialTimeout) - d.helloLatency) / 8
 	if remote == d.mesh.identity {
 		target.nextDialAt = time.Now().Add(selfRecheckInterval)
 	}
