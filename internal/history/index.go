@@ -41,6 +41,8 @@ type Index struct {
 	mutex     sync.RWMutex
 	manifest  *manifest
 	memtables []*memtable
+	// expectedIDCount is the size of the last full memtable, until a new one uses it.
+	expectedIDCount uint64
 	// obsoleteFileIDs are removed after the next write of the manifest.
 	obsoleteFileIDs []uint64
 	isManifestDirty bool

@@ -14,6 +14,10 @@ const (
 	// Further blocks stay unindexed until there is room.
 	maxMemtables     = 32
 	maxMemtableItems = 3 << 19
+
+	idsPerInsert = 64
+	// maxReservedBlocks bounds a new ID table, in multiples of its first block.
+	maxReservedBlocks = 128
 )
 
 // memtable indexes consecutive blocks in memory. It grows at both ends, because
@@ -47,12 +51,17 @@ func (m *memtable) insert(block *blockIndex, ids []types.IDDigest, hasher idHash
 	// Protocol entries take memory too.
 	m.itemCount += len(block.results.Penalties) + len(block.results.Payouts) + len(block.results.Rewards)
 	m.isSealed = m.itemCount >= limits.segmentItems || len(m.blocks) >= limits.segmentBlocks || m.itemCount*len(m.blocks) >= limits.segmentItemBlocks
-	m.ids.Reserve(len(ids))
+	records := make([]table.Record, 0, idsPerInsert)
 	for index, outcome := range block.results.Outcomes {
 		if outcome != types.OutcomeDuplicate {
-			m.ids.Insert(table.Record{Key: hasher.hashID(&ids[index]), Value: Position{height, uint32(index)}.pack()})
+			records = append(records, table.Record{Key: hasher.hashID(&ids[index]), Value: Position{height, uint32(index)}.pack()})
+		}
+		if len(records) == idsPerInsert {
+			m.ids.Insert(records)
+			records = records[:0]
 		}
 	}
+	m.ids.Insert(records)
 }
 
 // insertBlock advances the finalized height to block, and adds block to a
@@ -65,14 +74,25 @@ func (x *Index) insertBlock(block *blockIndex, ids []types.IDDigest) {
 		x.coverage.Height, x.coverage.Slot = height, block.header.Slot
 	}
 	if !x.indexed.contains(height) && x.hasMemtableRoom() {
-		index := slices.IndexFunc(x.memtables, func(m *memtable) bool { return m.canInsert(block) })
-		if index < 0 {
-			index, x.memtables = len(x.memtables), append(x.memtables, &memtable{heights: heightRange{height, height}})
+		m := x.selectMemtable(block)
+		if m.insert(block, ids, x.manifest.hasher, &x.options.limits); m.isSealed {
+			x.expectedIDCount = m.ids.Len()
 		}
-		x.memtables[index].insert(block, ids, x.manifest.hasher, &x.options.limits)
 		ranges = append(ranges, heightRange{height, height})
 	}
 	x.setIndexed(ranges)
+}
+
+// selectMemtable returns a memtable that can take block. It requires mutex.
+func (x *Index) selectMemtable(block *blockIndex) *memtable {
+	if index := slices.IndexFunc(x.memtables, func(m *memtable) bool { return m.canInsert(block) }); index >= 0 {
+		return x.memtables[index]
+	}
+	m := &memtable{heights: heightRange{block.header.Height, block.header.Height}}
+	// Under steady traffic the table then never grows. After a burst it starts small.
+	m.ids.Reserve(min(x.expectedIDCount, maxReservedBlocks*uint64(len(block.results.Outcomes))))
+	x.memtables, x.expectedIDCount = append(x.memtables, m), 0
+	return m
 }
 
 // hasMemtableRoom requires mutex.

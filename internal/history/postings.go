@@ -110,33 +110,27 @@ func (b *blockIndex) addProtocolEntries(members *memberTable, entries []types.En
 func (b *blockIndex) addBatch(members *memberTable, batch []byte) {
 	members.mutex.Lock()
 	defer members.mutex.Unlock()
-	firstItem, chunk := b.getFirstItem(len(b.batchEnds)), len(b.batchEnds)+1
-	b.transactionBytes += uint32(len(batch))
-	for len(batch) > 0 {
-		transaction, rest, err := types.ParseRawTransaction(batch)
-		if err != nil {
-			break
+	itemIndex, chunk := b.getFirstItem(len(b.batchEnds)), len(b.batchEnds)+1
+	// The items of one transaction share the bytes of the sender's name.
+	var senderName *byte
+	var sender uint64
+	for _, item := range types.BatchItems(batch) {
+		if senderName != &item.Member[0] {
+			senderName, sender = &item.Member[0], members.assignOrdinal(item.Member)
+			b.transactionCount++
 		}
-		b.addTransaction(members, &transaction, firstItem, chunk)
-		firstItem, batch = firstItem+transaction.ItemCount, rest
-	}
-	b.batchEnds = append(b.batchEnds, uint32(firstItem))
-}
-
-func (b *blockIndex) addTransaction(members *memberTable, transaction *types.RawTransaction, firstItem, chunk int) {
-	b.transactionCount++
-	sender := members.assignOrdinal(transaction.Member)
-	for index, item := range transaction.Items() {
 		if item.IsOperation {
 			b.operationCount++
-			if entry, hasEntry := b.results.BuildItemEntry(b.header.Height, firstItem+index, &item); hasEntry {
+			if entry, hasEntry := b.results.BuildItemEntry(b.header.Height, itemIndex, &item); hasEntry {
 				b.addEntry(members, &entry, chunk)
 			}
-		} else if b.results.Outcomes[firstItem+index] == types.OutcomeSettled {
+		} else if b.results.Outcomes[itemIndex] == types.OutcomeSettled {
 			recipient := members.assignOrdinal(item.ToMember)
 			b.addPostings(buildAccountKey(sender, item.FromNumber), buildAccountKey(recipient, item.ToNumber), item.Amount, chunk)
 		}
+		itemIndex++
 	}
+	b.batchEnds, b.transactionBytes = append(b.batchEnds, uint32(itemIndex)), b.transactionBytes+uint32(len(batch))
 }
 
 func (b *blockIndex) addEntry(members *memberTable, entry *types.Entry, chunk int) {

@@ -1,5 +1,7 @@
 package table
 
+import "runtime"
+
 // overflowSlots is spare capacity for probes that pass the last bucket.
 const overflowSlots = 64
 
@@ -16,23 +18,36 @@ type Memory struct {
 func (m *Memory) Len() uint64 { return m.recordCount }
 
 // Reserve makes room for count more records.
-func (m *Memory) Reserve(count int) {
-	required := m.recordCount + uint64(count)
+func (m *Memory) Reserve(count uint64) {
+	required := m.recordCount + count
 	if 4*required <= 3*m.bucketCount {
 		return
 	}
 	previous := m.slots
-	bucketCount := max(2*m.bucketCount, 2*required)
+	bucketCount := max(2*m.bucketCount, required*3/2+1)
 	*m = Memory{slots: make([]Record, bucketCount, bucketCount+overflowSlots), bucketCount: bucketCount}
 	for _, record := range previous {
 		if record.Value != 0 {
-			m.Insert(record)
+			m.insertRecord(record)
 		}
 	}
 }
 
-// Insert adds a record for which Reserve has made room.
-func (m *Memory) Insert(record Record) {
+// Insert adds records. It is fastest with a few dozen per call.
+func (m *Memory) Insert(records []Record) {
+	m.Reserve(uint64(len(records)))
+	// No branch depends on these loads, so their cache misses overlap.
+	var loaded uint64
+	for _, record := range records {
+		loaded |= m.slots[scaleKey(record.Key, m.bucketCount)].Value
+	}
+	runtime.KeepAlive(loaded)
+	for _, record := range records {
+		m.insertRecord(record)
+	}
+}
+
+func (m *Memory) insertRecord(record Record) {
 	m.recordCount++
 	slots := m.slots[scaleKey(record.Key, m.bucketCount):]
 	for index, occupant := range slots {

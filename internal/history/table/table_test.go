@@ -54,8 +54,7 @@ func TestMergeKeepsEveryRecordFindable(t *testing.T) {
 		}
 		memories := make([]Memory, 1+count%3)
 		for index, record := range records {
-			memories[index%len(memories)].Reserve(1)
-			memories[index%len(memories)].Insert(record)
+			memories[index%len(memories)].Insert([]Record{record})
 		}
 		merge := Merge{RecordCount: uint64(count), MinValue: uint64(count/100 + 1), Filter: NewFilter(uint64(count))}
 		for index := range memories {
