@@ -190,6 +190,8 @@ func (y *stateSync) installSnapshot(d *snapshotDownload) {
 			y.ctx.Logger.Info("installed a state snapshot", "height", d.offer.getHeight())
 			d.writer = nil
 			y.maintenance.startStep(y.backfill.handleTick)
+		} else {
+			y.ctx.Logger.Warn("cannot install a state snapshot", "height", d.offer.getHeight(), "error", err)
 		}
 		y.endDownload(restoreErr)
 	})

@@ -59,7 +59,7 @@ func (s *snapshotSchedule) observeFinalized(event *ledger.Finalized) {
 	s.isDue, s.isWriting = false, true
 	var snapshot *ledger.Snapshot
 	write := func() error {
-		return s.store.WriteSnapshot(snapshot.Height, &yieldingSnapshot{state: snapshot, yield: s.Yield})
+		return s.store.WriteSnapshot(snapshot.Height, snapshot.Root, &yieldingSnapshot{state: snapshot, yield: s.Yield})
 	}
 	s.ctx.Run(loop.LaneExecute, func() { snapshot = s.ledger.Snapshot() }, func() {
 		s.ctx.RunChecked(loop.LaneSnapshot, write, func(err error) {

@@ -67,7 +67,7 @@ func (w *workload) extendTo(lastHeight uint64) error {
 }
 
 func (w *workload) writeSnapshot() error {
-	err := w.store.WriteSnapshot(w.finalizedHeight, bytes.NewReader(buildState(w.finalizedHeight)))
+	err := w.store.WriteSnapshot(w.finalizedHeight, testRoot, bytes.NewReader(buildState(w.finalizedHeight)))
 	if err == nil {
 		w.snapshotHeight = w.finalizedHeight
 	}
@@ -90,6 +90,7 @@ func (w *workload) checkRecovery(t *testing.T, fs vfs.FS) {
 }
 
 func TestPowerLossAtEveryOperation(t *testing.T) {
+	t.Parallel()
 	var w workload
 	fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
 	requireNoError(t, w.runSteps(interceptOperations(fs, func(operation errorfs.Op) error {
@@ -116,6 +117,7 @@ func TestOpenMakesRecoveredRecordsDurable(t *testing.T) {
 
 // Incident 3 (Kusama): nodes voted although their state could not be written.
 func TestErrorAtEveryOperationLosesNothingAcknowledged(t *testing.T) {
+	t.Parallel()
 	for failingIndex := 0; ; failingIndex++ {
 		var w workload
 		var failed *errorfs.Op
@@ -183,6 +185,7 @@ func checkRepair(t *testing.T, images fileImages) {
 }
 
 func TestDamagedFileIsDetectedAndRepaired(t *testing.T) {
+	t.Parallel()
 	fs := vfs.NewMem()
 	requireNoError(t, new(workload).runSteps(fs))
 	intact := captureFiles(fs)
@@ -204,6 +207,7 @@ func TestDamagedFileIsDetectedAndRepaired(t *testing.T) {
 }
 
 func TestDirectoryCopiedWhileRunning(t *testing.T) {
+	t.Parallel()
 	fs, random := vfs.NewMem(), rand.New(rand.NewPCG(2, 2))
 	var versions []fileImages
 	requireNoError(t, new(workload).runSteps(interceptOperations(fs, func(operation errorfs.Op) error {

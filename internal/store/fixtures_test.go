@@ -23,6 +23,7 @@ const (
 
 var (
 	testGenesis = testnet.New(testnet.Config{}).Genesis
+	testRoot    = types.Hash{1}
 	// testBlocks is indexed by height.
 	testBlocks = buildBlocks(testHeight + 2)
 )
@@ -46,7 +47,7 @@ func buildBlocks(lastHeight uint64) []testBlock {
 func buildChild(parent *types.Justification, batchCount, batchBytes int) testBlock {
 	height := parent.Header.Height + 1
 	block := testBlock{Block: &types.Block{Votes: types.Votes{Certificates: parent.Certificates}, Header: types.Header{
-		Height: height, ParentHash: parent.Header.Hash(), ParentStateRoot: types.Hash{byte(height)},
+		Height: height, ParentHash: parent.Header.Hash(),
 		View: types.FirstView(countEndedEras(&parent.Header)) + types.View(height), EndsEra: height%7 == 0,
 	}}}
 	for index := range batchCount {
@@ -128,7 +129,7 @@ func installSnapshot(s *Store, height uint64) error {
 			return err
 		}
 	}
-	writer, err := s.CreateSnapshot(&testBlocks[height].proof.Finality, testBlocks[height+1].Header.ParentStateRoot)
+	writer, err := s.CreateSnapshot(&testBlocks[height].proof.Finality, testRoot)
 	if err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ func readIndexed[T any](s *Store, key indexKey, read func(*fileReader, indexEntr
 
 	files := fileReader{layout: &s.layout}
 	defer files.closeFile()
-	if !isFinalized {
+	if !isFinalized && key.kind == fileBlockIndex {
 		err = ErrNotFound
 	} else if !isPending {
 		entry, err = files.readIndexEntry(key)
@@ -119,7 +119,8 @@ func (s *Store) ReadVotes(height uint64) (*types.Votes, error) {
 	return &block.Votes, nil
 }
 
-// ReadEraProof returns the proof that ends era.
+// ReadEraProof returns the proof that ends era. Snapshot sync stores proofs before
+// the tip reaches them.
 func (s *Store) ReadEraProof(era uint64) (*types.EraProof, error) {
 	return readIndexed(s, newEraKey(era), (*fileReader).readFinality)
 }

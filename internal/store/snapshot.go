@@ -32,7 +32,7 @@ var snapshotFormat = recordlog.Format{Name: "marrow-snapshot", Version: formatVe
 type SnapshotManifest struct {
 	// Finality finalizes that block directly.
 	Finality types.Justification
-	// Root is the state root, or zero if it was unknown when the file was written.
+	// Root is the ParentStateRoot of the next block.
 	Root types.Hash
 	// ChunkHashes are the SHA-256 digests of the chunks.
 	ChunkHashes []types.Hash
@@ -122,20 +122,13 @@ func (s *Store) ReadSnapshotManifest(height uint64) (*SnapshotManifest, error) {
 	return &reader.manifest, reader.Close()
 }
 
-// ReadSnapshotRoot returns the state root that the snapshot at height must have:
-// the one in its manifest, or else the one in the next finalized header.
+// ReadSnapshotRoot returns the state root that the snapshot at height must have.
 func (s *Store) ReadSnapshotRoot(height uint64) (types.Hash, error) {
 	manifest, err := s.ReadSnapshotManifest(height)
 	if err != nil {
 		return types.Hash{}, err
-	} else if manifest.Root != (types.Hash{}) {
-		return manifest.Root, nil
 	}
-	child, err := s.ReadHeader(height + 1)
-	if err != nil {
-		return types.Hash{}, err
-	}
-	return child.ParentStateRoot, nil
+	return manifest.Root, nil
 }
 
 // ReadSnapshotChunk returns one chunk of the snapshot at height.

@@ -40,12 +40,12 @@ func (s *Store) CreateSnapshot(finality *types.Justification, root types.Hash) (
 // and deletes all but the newest two snapshots. It returns ErrIndirectFinality if
 // that block cannot be a snapshot's base. Its errors are not sticky, because a
 // snapshot can be recomputed.
-func (s *Store) WriteSnapshot(height uint64, state io.WriterTo) error {
+func (s *Store) WriteSnapshot(height uint64, root types.Hash, state io.WriterTo) error {
 	finality, err := s.readDirectFinality(height)
 	if err != nil {
 		return fmt.Errorf("snapshot %d: %w", height, err)
 	}
-	writer, err := s.CreateSnapshot(finality, types.Hash{})
+	writer, err := s.CreateSnapshot(finality, root)
 	if err != nil {
 		return err
 	}
@@ -55,9 +55,6 @@ func (s *Store) WriteSnapshot(height uint64, state io.WriterTo) error {
 	}
 	if err != nil {
 		return errors.Join(err, writer.Abort())
-	}
-	if child, err := s.ReadHeader(height + 1); err == nil {
-		writer.manifest.Root = child.ParentStateRoot
 	}
 	if err := writer.commitFile(); err != nil {
 		return err

@@ -134,11 +134,11 @@ func TestRewindEndsAtDirectlyFinalizedBlockOrSnapshot(t *testing.T) {
 
 func TestSnapshotsKeepNewestTwoAndNeedDirectFinality(t *testing.T) {
 	s, _ := newExtendedStore(t, 6)
-	requireError(t, s.WriteSnapshot(3, bytes.NewReader(nil)), ErrIndirectFinality)
+	requireError(t, s.WriteSnapshot(3, testRoot, bytes.NewReader(nil)), ErrIndirectFinality)
 	state := make([]byte, 2*SnapshotChunkBytes+5)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(state)
 	for index, content := range [][]byte{nil, state[:SnapshotChunkBytes], state} {
-		requireNoError(t, s.WriteSnapshot(uint64(index+4), bytes.NewReader(content)))
+		requireNoError(t, s.WriteSnapshot(uint64(index+4), testRoot, bytes.NewReader(content)))
 		if !bytes.Equal(testnet.Must(readSnapshot(s, uint64(index+4))), content) {
 			t.Fatalf("snapshot of %d bytes differs", len(content))
 		}
@@ -148,10 +148,7 @@ func TestSnapshotsKeepNewestTwoAndNeedDirectFinality(t *testing.T) {
 	}
 	_, err := s.ReadSnapshotChunk(6, 3)
 	requireError(t, err, ErrNotFound)
-	_, err = s.ReadSnapshotRoot(6)
-	requireError(t, err, ErrNotFound)
-	extendStore(t, s, 7)
-	if root := testnet.Must(s.ReadSnapshotRoot(6)); root != testBlocks[7].Header.ParentStateRoot {
+	if root := testnet.Must(s.ReadSnapshotRoot(6)); root != testRoot {
 		t.Fatalf("root of snapshot 6 is %v", root)
 	}
 }
@@ -166,7 +163,7 @@ func TestPruningRetainsOneDayAndAllProofs(t *testing.T) {
 	}
 	requireNoError(t, pruneAll(s))
 	requirePrunedHeight(0) // Without a snapshot, replay needs every block.
-	requireNoError(t, s.WriteSnapshot(testHeight, bytes.NewReader(buildState(testHeight))))
+	requireNoError(t, s.WriteSnapshot(testHeight, testRoot, bytes.NewReader(buildState(testHeight))))
 	testnet.Must(s.Prune(0))
 	requirePrunedHeight(0)
 	testnet.Must(s.Prune(3 * MinRetention))

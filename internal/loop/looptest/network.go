@@ -4,10 +4,10 @@
 package looptest
 
 import (
+	"cmp"
+	"container/heap"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
-	"sort"
 	"time"
 
 	"marlowe.example/marrow/internal/crypto/bls"
@@ -27,8 +27,29 @@ type Message struct {
 
 type event struct {
 	deadline time.Duration
+	sequence uint64
 	node     *Node
 	callback func()
+}
+
+// eventHeap orders events by deadline, then by insertion.
+type eventHeap []*event
+
+func (h eventHeap) Len() int { return len(h) }
+
+func (h eventHeap) Less(left, right int) bool {
+	return cmp.Or(cmp.Compare(h[left].deadline, h[right].deadline), cmp.Compare(h[left].sequence, h[right].sequence)) < 0
+}
+
+func (h eventHeap) Swap(left, right int) { h[left], h[right] = h[right], h[left] }
+
+func (h *eventHeap) Push(value any) { *h = append(*h, value.(*event)) }
+
+func (h *eventHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	last := (*h)[lastIndex]
+	(*h)[lastIndex], *h = nil, (*h)[:lastIndex]
+	return last
 }
 
 // Network is a full mesh of nodes.
@@ -41,20 +62,21 @@ type Network struct {
 	// message is dropped if Filter returns false.
 	Filter func(*Message) bool
 
-	genesis *types.Genesis
-	scheme  bls.Scheme
-	random  *rand.Rand
-	elapsed time.Duration
-	nodes   []*Node
-	// events is sorted by deadline, then by insertion order.
-	events []event
+	genesis     *types.Genesis
+	scheme      bls.Scheme
+	random      *rand.Rand
+	elapsed     time.Duration
+	nodes       []*Node
+	nodesByPeer map[wire.Peer]*Node
+	events      eventHeap
+	eventCount  uint64
 }
 
 // NewNetwork returns an empty network whose clock starts at the genesis time.
 func NewNetwork(seed uint64, genesis *types.Genesis, scheme bls.Scheme) *Network {
 	return &Network{
 		Latency: time.Millisecond, JobDuration: 100 * time.Microsecond,
-		genesis: genesis, scheme: scheme, random: rand.New(rand.NewPCG(seed, 0)),
+		genesis: genesis, scheme: scheme, random: rand.New(rand.NewPCG(seed, 0)), nodesByPeer: map[wire.Peer]*Node{},
 	}
 }
 
@@ -65,7 +87,7 @@ func (n *Network) AddNode(id types.NodeID) *Node {
 		Env: node, Genesis: n.genesis, GenesisHash: n.genesis.Hash(), Slot: n.genesis.SlotDuration(),
 		Scheme: n.scheme, Logger: slog.New(slog.DiscardHandler),
 	}
-	n.nodes = append(n.nodes, node)
+	n.nodes, n.nodesByPeer[node.Peer] = append(n.nodes, node), node
 	return node
 }
 
@@ -86,8 +108,8 @@ func (n *Network) RunUntil(timeout time.Duration, condition func() bool) bool {
 			n.elapsed = deadline
 			return condition()
 		}
-		next := n.events[0]
-		n.events[0], n.events, n.elapsed = event{}, n.events[1:], next.deadline
+		next := heap.Pop(&n.events).(*event)
+		n.elapsed = next.deadline
 		if !next.node.isStopped {
 			next.callback()
 		}
@@ -96,16 +118,6 @@ func (n *Network) RunUntil(timeout time.Duration, condition func() bool) bool {
 }
 
 func (n *Network) scheduleEvent(node *Node, delay time.Duration, callback func()) {
-	deadline := n.elapsed + max(delay, 0)
-	index := sort.Search(len(n.events), func(index int) bool { return n.events[index].deadline > deadline })
-	n.events = slices.Insert(n.events, index, event{deadline: deadline, node: node, callback: callback})
-}
-
-func (n *Network) findNode(peer wire.Peer) *Node {
-	for _, node := range n.nodes {
-		if node.Peer == peer {
-			return node
-		}
-	}
-	return nil
+	n.eventCount++
+	heap.Push(&n.events, &event{deadline: n.elapsed + max(delay, 0), sequence: n.eventCount, node: node, callback: callback})
 }

@@ -64,7 +64,7 @@ func (n *Node) Send(peer wire.Peer, kind wire.Kind, payload []byte) {
 	if n.isStopped || n.network.Filter != nil && !n.network.Filter(message) {
 		return
 	}
-	if receiver := n.network.findNode(message.To); receiver != nil {
+	if receiver := n.network.nodesByPeer[message.To]; receiver != nil {
 		receiver.After(message.Delay, func() {
 			if err := receiver.Context.Dispatch(message.From, message.Kind, message.Payload); err != nil {
 				receiver.DispatchErrors = append(receiver.DispatchErrors, err)
@@ -120,7 +120,7 @@ func (n *Node) Broadcast(kind wire.Kind, payload []byte) {
 
 // GetHeight returns the Height field of peer's node.
 func (n *Node) GetHeight(peer wire.Peer) uint64 {
-	if node := n.network.findNode(peer); node != nil {
+	if node := n.network.nodesByPeer[peer]; node != nil {
 		return node.Height
 	}
 	return 0

@@ -1,0 +1,193 @@
+package blocksync
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"marlowe.example/marrow/internal/loop/looptest"
+	"marlowe.example/marrow/internal/store"
+	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/wire"
+)
+
+func TestOneBlockTakesOneRoundTrip(t *testing.T) {
+	c := newCluster(t, 1, getTestChain())
+	server, client := c.startNodes(1, 3)[0], c.startNodes(1, 2)[0]
+	messageCount := 0
+	c.Latency, server.Height = 100*time.Millisecond, 0
+	c.Filter = func(*looptest.Message) bool { messageCount++; return true }
+	client.Request(server.Peer, 3)
+	if c.RunFor(210 * time.Millisecond); client.Height != 3 {
+		t.Fatalf("height after one round trip is %d, expected 3", client.Height)
+	}
+	if c.RunFor(time.Minute); messageCount != 2 {
+		t.Fatalf("sync sent %d messages, expected 2", messageCount)
+	}
+}
+
+func TestReplayFollowsErasAndAncestorsFromSeveralPeers(t *testing.T) {
+	c := newCluster(t, 1, getTestChain())
+	c.startNodes(4, replayHeight)
+	client, servers := c.startNodes(1, 0)[0], map[wire.Peer]bool{}
+	c.Filter = func(message *looptest.Message) bool {
+		editResponse(message, wire.KindSyncResponse, func(*blockRange) { servers[message.From] = true })
+		return true
+	}
+	c.requireHeight(client, replayHeight, 2)
+	c.requireHistory(client, 0)
+	if client.executedCount != replayHeight || len(servers) != 4 {
+		t.Fatalf("replayed %d blocks from %d peers, expected %d from 4", client.executedCount, len(servers), replayHeight)
+	}
+}
+
+func TestRequestHeightIsLowerBound(t *testing.T) {
+	c := newCluster(t, 1, getTestChain())
+	server, client := c.startNodes(1, longHeight)[0], c.startNodes(1, 0)[0]
+	server.Height = 0
+	client.Request(server.Peer, 1)
+	c.requireHeight(client, longHeight, 1)
+}
+
+func TestSnapshotIsFetchedFromSeveralPeersAndHistoryIsBackfilled(t *testing.T) {
+	source := buildChain(testnet.New(testnet.Config{AccountsPerMember: 100_000}), longHeight, "large")
+	c := newSlowCluster(t, 1, source)
+	c.startNodes(3, longHeight)
+	client, servers := c.startNodes(1, 2)[0], map[wire.Peer]bool{}
+	c.Filter = func(message *looptest.Message) bool {
+		editResponse(message, wire.KindSnapshotResponse, func(*snapshotChunk) { servers[message.From] = true })
+		return true
+	}
+	c.requireWithinSlots(2, "snapshot progress", func() bool {
+		progress := client.Progress()
+		return progress.SnapshotHeight == snapshotHeight && progress.FetchedChunkCount > 0 && progress.TargetHeight == longHeight
+	})
+	c.requireHeight(client, longHeight, 2)
+	if client.executedCount >= snapshotHeight/2 || len(servers) != 3 {
+		t.Fatalf("replayed %d blocks and fetched chunks from %d peers, expected few blocks and 3 peers", client.executedCount, len(servers))
+	}
+	c.requireHistory(client, 4)
+}
+
+func TestSyncResumesAfterPowerLossAtEveryWrite(t *testing.T) {
+	c := newSlowCluster(t, 1, getTestChain())
+	c.startNodes(2, longHeight)
+	fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+	var crashes []vfs.FS
+	client := c.startNode(errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
+			crashes = append(crashes, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
+		}
+		return nil
+	})), testDirectory)
+	for index := 0; ; index++ {
+		c.requireHeight(client, longHeight, 8)
+		c.requireHistory(client, 8)
+		if client.Stop(); index == len(crashes) {
+			return
+		}
+		client = c.startNode(crashes[index], testDirectory)
+	}
+}
+
+func TestDamagedNodeStartsAndRefetches(t *testing.T) {
+	c := newCluster(t, 1, getTestChain())
+	intact := c.startNodes(2, longHeight)[0].fs.(*vfs.MemFS)
+	for _, directory := range []string{"data/blocks", "data/snapshots"} {
+		for _, name := range slices.Sorted(slices.Values(testnet.Must(intact.List(directory)))) {
+			// A stride of zero deletes the file.
+			for _, stride := range []int{0, 101, 1999, 20011} {
+				fs, path := intact.CrashClone(vfs.CrashCloneCfg{}), intact.PathJoin(directory, name)
+				content := testnet.Must(fs.UnsafeGetFileDataBuffer(path))
+				if stride == 0 {
+					testnet.Must(0, fs.Remove(path))
+				}
+				for offset := len(content) - 1; offset >= 0 && stride > 0; offset -= stride {
+					content[offset] ^= 1
+				}
+				node := c.startNode(fs, testDirectory)
+				c.requireHeight(node, longHeight, 4)
+				c.RunFor(2 * node.Context.Slot)
+				c.requireHistory(node, 8)
+				node.Stop()
+			}
+		}
+	}
+}
+
+func TestStorageErrorStopsNodeUnlessOnlySnapshotFails(t *testing.T) {
+	for pathPart, expected := range map[string]error{".snapshot": nil, ".history": syscall.ENOSPC} {
+		c := newSlowCluster(t, 1, getTestChain())
+		c.startNodes(1, longHeight)
+		client := c.startNode(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWriteAt && strings.Contains(operation.Path, pathPart) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})), testDirectory)
+		c.requireHeight(client, longHeight, 10)
+		if c.RunFor(time.Minute); !errors.Is(client.Failure, expected) {
+			t.Errorf("failure after ENOSPC on %s files is %v, expected %v", pathPart, client.Failure, expected)
+		}
+	}
+}
+
+func TestSyncFromPrunedPeers(t *testing.T) {
+	const lastHeight, prunedHeight = 2500, 1023
+	c := newCluster(t, 1, buildChain(testnet.New(testnet.Config{Slot: time.Minute}), lastHeight, "long"))
+	startServer := func() *testNode {
+		server := c.startNode(vfs.NewMem(), testDirectory)
+		server.Halt()
+		c.finalizeBlocks(server, c.source, lastHeight)
+		return server
+	}
+	server := startServer()
+	server.Retention = store.MinRetention
+	c.requireWithinSlots(2, "pruning", func() bool { return server.store.PrunedHeight() == prunedHeight })
+
+	clients := c.startNodes(2, 0)
+	pruning, archive := clients[0], clients[1]
+	pruning.Retention = store.MinRetention
+	c.requireHeight(pruning, lastHeight, 4)
+	c.requireHistory(pruning, 8)
+	c.requireWithinSlots(60, "first header without a peer that has its body", func() bool {
+		_, err := archive.store.ReadVotes(1)
+		return err == nil
+	})
+	if missingCount := archive.Progress().MissingBlockCount; missingCount != prunedHeight {
+		t.Fatalf("%d blocks are missing, expected %d", missingCount, prunedHeight)
+	}
+	startServer()
+	c.requireHistory(archive, maxPassIntervalSlots+4)
+}
+
+func TestSnapshotHeightsDependOnLoad(t *testing.T) {
+	for _, test := range []struct {
+		startHeight uint64
+		itemCount   uint32
+		expected    []uint64
+	}{
+		{0, 0, []uint64{256}},
+		{0, 8000, []uint64{64, 128, 192, 256, 320}},
+		{200, 24_000, []uint64{224, 256, 288, 320}},
+		{70, 0, []uint64{96, 256}},
+	} {
+		schedule := snapshotSchedule{Syncer: &Syncer{SnapshotIntervalBlocks: defaultSnapshotIntervalBlocks}, startHeight: test.startHeight}
+		var actual []uint64
+		for height := test.startHeight + 1; height <= 320; height++ {
+			if schedule.isSnapshotHeight(height, test.itemCount) {
+				actual = append(actual, height)
+			}
+		}
+		if !slices.Equal(actual, test.expected) {
+			t.Errorf("snapshot heights are %v for %+v", actual, test)
+		}
+	}
+}
