@@ -6,10 +6,10 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"net/netip"
 	"strconv"
 	"time"
 
+	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/tomlfile"
 	"marlowe.example/marrow/types"
 )
@@ -109,6 +109,5 @@ func validateAddress(key, address string) error {
 // IsLoopback reports whether only this machine can reach address, a HOST:PORT.
 func IsLoopback(address string) bool {
 	host, _, _ := net.SplitHostPort(address)
-	ip, err := netip.ParseAddr(host)
-	return host == "localhost" || err == nil && ip.IsLoopback()
+	return client.IsLoopbackHost(host)
 }

@@ -16,6 +16,9 @@ import (
 
 const keyFileVersion = 1
 
+// scryptWorkFactor is age's default, which takes about a second. Tests lower it.
+var scryptWorkFactor = 18
+
 // The values of KeyFile.Scheme.
 const (
 	SchemeEd25519 = "ed25519"
@@ -131,6 +134,7 @@ func encryptSecret(secret, passphrase string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	recipient.SetWorkFactor(scryptWorkFactor)
 	encrypted, err := age.EncryptReader(bytes.NewBufferString(secret), recipient)
 	if err != nil {
 		return nil, err

@@ -66,9 +66,6 @@ func Start(logPath string, environment []string, arguments ...string) (*Process,
 // ID returns the process ID.
 func (p *Process) ID() int { return p.command.Process.Pid }
 
-// Exited is closed once the process has exited.
-func (p *Process) Exited() <-chan struct{} { return p.exited }
-
 // IsRunning reports whether p is not nil and has not exited.
 func (p *Process) IsRunning() bool {
 	if p == nil {
