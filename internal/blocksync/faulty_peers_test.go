@@ -63,8 +63,10 @@ var faults = map[string]fault{
 }
 
 func TestFaultyMajorityDoesNotStopOrCorruptSync(t *testing.T) {
+	t.Parallel()
 	for name, applyFault := range faults {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			for _, height := range []uint64{replayHeight, longHeight} {
 				c := newSlowCluster(t, height, getTestChain())
 				const faultyCount = 3
@@ -94,6 +96,7 @@ func TestFaultyMajorityDoesNotStopOrCorruptSync(t *testing.T) {
 }
 
 func TestFalseClaimsDoNotDelayFollowing(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, getTestChain())
 	nodes := c.startNodes(6, 0)
 	server, follower := nodes[0], nodes[1]
@@ -113,6 +116,7 @@ func TestFalseClaimsDoNotDelayFollowing(t *testing.T) {
 }
 
 func TestSyncResumesSoonAfterPartition(t *testing.T) {
+	t.Parallel()
 	for _, height := range []uint64{replayHeight, longHeight} {
 		c := newCluster(t, 1, getTestChain())
 		c.startNodes(1, height)
@@ -125,6 +129,7 @@ func TestSyncResumesSoonAfterPartition(t *testing.T) {
 }
 
 func TestNodeNeverMovesToAnotherBranch(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, getTestChain())
 	client := c.startNodes(1, 0)[0]
 	c.finalizeBlocks(client, buildChain(testNetwork, 2, "fork"), 2)
@@ -135,6 +140,7 @@ func TestNodeNeverMovesToAnotherBranch(t *testing.T) {
 }
 
 func TestManyNodesSyncFromOneServer(t *testing.T) {
+	t.Parallel()
 	c := newSlowCluster(t, 1, getTestChain())
 	server, clients := c.startNodes(1, longHeight)[0], c.startNodes(200, 0)
 	maxQueuedCount, queuedCount := 0, 0
@@ -156,6 +162,7 @@ func TestManyNodesSyncFromOneServer(t *testing.T) {
 }
 
 func TestFloodingPeerDoesNotDisplaceOthers(t *testing.T) {
+	t.Parallel()
 	c := newSlowCluster(t, 1, getTestChain())
 	servers, client := c.startNodes(2, 2), c.startNodes(1, 1)[0]
 	servedCount := 0

@@ -81,11 +81,16 @@ func (y *stateSync) advanceDownload() {
 	}
 }
 
-// endDownload charges sourceErr, unless nil, to all sources.
+// endDownload charges sourceErr, unless nil, to all sources, or only to the one that
+// sent the proofs if those could not be verified.
 func (y *stateSync) endDownload(sourceErr error) {
 	d := y.download
 	if sourceErr != nil {
+		if d.writer == nil {
+			d.sources = []wire.Peer{d.proofSource}
+		}
 		for _, peer := range d.sources {
+			y.failedOfferCounts[peer.Node]++
 			y.pool.recordVerdict(peer, sourceErr)
 		}
 	}
@@ -113,6 +118,7 @@ func (y *stateSync) runDownloadStep(d *snapshotDownload, step downloadStep) {
 		if verifyErr == nil {
 			remainingTime = min(remainingTime+y.ctx.Slot, downloadStallSlots*y.ctx.Slot)
 		} else {
+			y.failedOfferCounts[step.source.Node]++
 			d.sources = slices.DeleteFunc(d.sources, func(peer wire.Peer) bool { return peer == step.source })
 		}
 		d.isBusy, d.hasFailed, d.deadline = false, d.hasFailed || writeErr != nil, y.ctx.Elapsed()+remainingTime

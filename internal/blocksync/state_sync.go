@@ -2,6 +2,7 @@ package blocksync
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ type stateSync struct {
 	nextProbeTime time.Duration
 	// averageItemCount is over recently finalized blocks.
 	averageItemCount float64
+	// failedOfferCounts is by node, so that reconnecting does not reset a count.
+	failedOfferCounts map[types.NodeID]int
 }
 
 // offerGroup is an offer with the peers that sent the same chunk hashes. The
@@ -37,14 +40,19 @@ type offerGroup struct {
 	sources []wire.Peer
 }
 
+type receivedOffer struct {
+	*snapshotOffer
+	source wire.Peer
+}
+
 type snapshotProbe struct {
-	groups       []*offerGroup
+	offers       []receivedOffer
 	pendingCount int
 	deadline     time.Duration
 }
 
 func newStateSync(s *Syncer) *stateSync {
-	y := &stateSync{Syncer: s}
+	y := &stateSync{Syncer: s, failedOfferCounts: map[types.NodeID]int{}}
 	y.pool = newPeerPool(s, func() {
 		y.finishProbeIfDue()
 		y.advanceDownload()
@@ -79,30 +87,43 @@ func (y *stateSync) probeIfUseful(claimedHeight uint64) {
 				y.OnConflict(peer)
 				return false
 			}
-			probe.addOffer(peer, offer)
+			probe.offers = append(probe.offers, receivedOffer{snapshotOffer: offer, source: peer})
 			return true
 		})
 	}
 }
 
-func (p *snapshotProbe) addOffer(peer wire.Peer, offer *snapshotOffer) {
-	for _, group := range p.groups {
-		if group.offer.getHeight() == offer.getHeight() && slices.Equal(group.offer.manifest.ChunkHashes, offer.manifest.ChunkHashes) {
-			group.sources = append(group.sources, peer)
-			return
+// groupOffers groups the offers above the tip from the peers with the fewest failed
+// offers. So faulty peers cannot outnumber a correct one again after their backoff.
+func (y *stateSync) groupOffers(offers []receivedOffer) (groups []*offerGroup) {
+	minFailedCount := math.MaxInt
+	for _, received := range offers {
+		failedCount := y.failedOfferCounts[received.source.Node]
+		if received.getHeight() <= y.getTipHeight() || failedCount > minFailedCount {
+			continue
 		}
+		if failedCount < minFailedCount {
+			minFailedCount, groups = failedCount, nil
+		}
+		index := slices.IndexFunc(groups, func(group *offerGroup) bool {
+			return group.offer.getHeight() == received.getHeight() && slices.Equal(group.offer.manifest.ChunkHashes, received.manifest.ChunkHashes)
+		})
+		if index < 0 {
+			index, groups = len(groups), append(groups, &offerGroup{offer: received.snapshotOffer})
+		}
+		groups[index].sources = append(groups[index].sources, received.source)
 	}
-	p.groups = append(p.groups, &offerGroup{offer: offer, sources: []wire.Peer{peer}})
+	return groups
 }
 
 func (y *stateSync) finishProbeIfDue() {
 	probe, now := y.probe, y.ctx.Elapsed()
-	if probe == nil || probe.pendingCount > 0 && (now < probe.deadline || len(probe.groups) == 0) {
+	if probe == nil || probe.pendingCount > 0 && (now < probe.deadline || len(probe.offers) == 0) {
 		return
 	}
 	y.probe, y.nextProbeTime = nil, now+probeIntervalSlots*y.ctx.Slot
-	if group := y.selectOffer(probe.groups); group != nil {
-		y.startDownload(offerGroup{offer: group.offer, sources: slices.Clone(group.sources)})
+	if group := y.selectOffer(y.groupOffers(probe.offers)); group != nil {
+		y.startDownload(*group)
 	}
 }
 
@@ -110,7 +131,6 @@ func (y *stateSync) finishProbeIfDue() {
 // by a complete download, so it considers only the most widely offered ones.
 func (y *stateSync) selectOffer(groups []*offerGroup) *offerGroup {
 	maxSourceCount := 0
-	groups = slices.DeleteFunc(slices.Clone(groups), func(group *offerGroup) bool { return group.offer.getHeight() <= y.getTipHeight() })
 	for _, group := range groups {
 		maxSourceCount = max(maxSourceCount, len(group.sources))
 	}

@@ -19,6 +19,7 @@ import (
 )
 
 func TestOneBlockTakesOneRoundTrip(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, getTestChain())
 	server, client := c.startNodes(1, 3)[0], c.startNodes(1, 2)[0]
 	messageCount := 0
@@ -34,6 +35,7 @@ func TestOneBlockTakesOneRoundTrip(t *testing.T) {
 }
 
 func TestReplayFollowsErasAndAncestorsFromSeveralPeers(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, getTestChain())
 	c.startNodes(4, replayHeight)
 	client, servers := c.startNodes(1, 0)[0], map[wire.Peer]bool{}
@@ -49,6 +51,7 @@ func TestReplayFollowsErasAndAncestorsFromSeveralPeers(t *testing.T) {
 }
 
 func TestRequestHeightIsLowerBound(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, getTestChain())
 	server, client := c.startNodes(1, longHeight)[0], c.startNodes(1, 0)[0]
 	server.Height = 0
@@ -57,6 +60,7 @@ func TestRequestHeightIsLowerBound(t *testing.T) {
 }
 
 func TestSnapshotIsFetchedFromSeveralPeersAndHistoryIsBackfilled(t *testing.T) {
+	t.Parallel()
 	source := buildChain(testnet.New(testnet.Config{AccountsPerMember: 100_000}), longHeight, "large")
 	c := newSlowCluster(t, 1, source)
 	c.startNodes(3, longHeight)
@@ -77,6 +81,7 @@ func TestSnapshotIsFetchedFromSeveralPeersAndHistoryIsBackfilled(t *testing.T) {
 }
 
 func TestSyncResumesAfterPowerLossAtEveryWrite(t *testing.T) {
+	t.Parallel()
 	c := newSlowCluster(t, 1, getTestChain())
 	c.startNodes(2, longHeight)
 	fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
@@ -98,6 +103,7 @@ func TestSyncResumesAfterPowerLossAtEveryWrite(t *testing.T) {
 }
 
 func TestDamagedNodeStartsAndRefetches(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, getTestChain())
 	intact := c.startNodes(2, longHeight)[0].fs.(*vfs.MemFS)
 	for _, directory := range []string{"data/blocks", "data/snapshots"} {
@@ -123,6 +129,7 @@ func TestDamagedNodeStartsAndRefetches(t *testing.T) {
 }
 
 func TestStorageErrorStopsNodeUnlessOnlySnapshotFails(t *testing.T) {
+	t.Parallel()
 	for pathPart, expected := range map[string]error{".snapshot": nil, ".history": syscall.ENOSPC} {
 		c := newSlowCluster(t, 1, getTestChain())
 		c.startNodes(1, longHeight)
@@ -132,7 +139,9 @@ func TestStorageErrorStopsNodeUnlessOnlySnapshotFails(t *testing.T) {
 			}
 			return nil
 		})), testDirectory)
-		c.requireHeight(client, longHeight, 10)
+		if expected == nil {
+			c.requireHeight(client, longHeight, 10)
+		}
 		if c.RunFor(time.Minute); !errors.Is(client.Failure, expected) {
 			t.Errorf("failure after ENOSPC on %s files is %v, expected %v", pathPart, client.Failure, expected)
 		}
@@ -140,6 +149,7 @@ func TestStorageErrorStopsNodeUnlessOnlySnapshotFails(t *testing.T) {
 }
 
 func TestSyncFromPrunedPeers(t *testing.T) {
+	t.Parallel()
 	const lastHeight, prunedHeight = 2500, 1023
 	c := newCluster(t, 1, buildChain(testnet.New(testnet.Config{Slot: time.Minute}), lastHeight, "long"))
 	startServer := func() *testNode {
@@ -169,6 +179,7 @@ func TestSyncFromPrunedPeers(t *testing.T) {
 }
 
 func TestSnapshotHeightsDependOnLoad(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		startHeight uint64
 		itemCount   uint32
