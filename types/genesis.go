@@ -2,10 +2,11 @@ package types
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
+	"reflect"
+	"strings"
 	"time"
 
 	"marlowe.example/marrow/internal/codec"
@@ -103,16 +104,20 @@ func NewGenesis(start time.Time) *Genesis {
 	}
 }
 
-// ParseGenesis decodes and validates a genesis file. Unknown fields are errors.
+// ParseGenesis decodes and validates a genesis file. Unknown fields and missing
+// parameters are errors.
 func ParseGenesis(data []byte) (*Genesis, error) {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	genesis := new(Genesis)
-	if err := decoder.Decode(genesis); err != nil {
+	var fields map[string]*json.RawMessage
+	if err := cmp.Or(json.Unmarshal(data, &fields), decoder.Decode(genesis)); err != nil {
 		return nil, fmt.Errorf("decode genesis: %w", err)
 	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return nil, errors.New("decode genesis: data follows the JSON object")
+	for field := range reflect.TypeFor[Genesis]().Fields() {
+		if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); fields[name] == nil {
+			return nil, fmt.Errorf("decode genesis: field %q is missing", name)
+		}
 	}
 	if err := genesis.Validate(); err != nil {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
