@@ -144,10 +144,10 @@ func (s *server) readEras(request *store.Range) (*eraProofs, error) {
 	var proofs eraProofs
 	for era, sizeBytes := request.First, 0; era <= request.Last && len(proofs) < maxErasPerResponse && sizeBytes < targetResponseBytes; era++ {
 		proof, err := s.store.ReadEraProof(era)
-		if err != nil && len(proofs) == 0 {
-			return nil, err
-		} else if err != nil {
+		if errors.Is(err, store.ErrNotFound) && len(proofs) > 0 {
 			break
+		} else if err != nil {
+			return nil, err
 		}
 		proofs, sizeBytes = append(proofs, *proof), sizeBytes+len(codec.Encode(proof))
 	}
