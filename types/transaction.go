@@ -78,10 +78,17 @@ func ValidateMemo[T text](memo T) error {
 	if !utf8.Valid([]byte(memo)) {
 		return errors.New("memo is not valid UTF-8")
 	}
-	if len(memo) > MaxMemoCharacters {
-		return checkRange("memo length in characters", utf8.RuneCount([]byte(memo)), 0, MaxMemoCharacters)
+	if len(memo) <= MaxMemoCharacters {
+		return nil
 	}
-	return nil
+	// utf8.RuneCount would allocate for text that is not ASCII.
+	characterCount := 0
+	for index := range len(memo) {
+		if utf8.RuneStart(memo[index]) {
+			characterCount++
+		}
+	}
+	return checkRange("memo length in characters", characterCount, 0, MaxMemoCharacters)
 }
 
 // Transaction is one signature over either transfers or one operation.
