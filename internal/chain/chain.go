@@ -166,6 +166,7 @@ func (c *Chain) afterFinalizations(done func()) {
 
 func (c *Chain) publish(path []*candidate, finality *types.Justification) {
 	c.tip, c.finality = path[len(path)-1], finality
+	c.ctx.LogStep("finalized", &finality.Header)
 	c.Prune(0)
 	clear(c.fetches)
 	ancestors := make([]types.Header, len(path)-1)

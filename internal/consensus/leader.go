@@ -105,6 +105,7 @@ func (e *Engine) propose(justification types.Justification, segmentCount uint32)
 	e.collect(subject{link: justification.NextLink(proposal.View)}, func(permit types.Aggregate) {
 		e.collectVotes(&Proof{Justification: justification, Permit: &permit})
 	})
+	e.ctx.LogStep("proposed", &proposal.Header)
 	e.announce(wire.KindProposal, proposal)
 }
 
@@ -125,6 +126,7 @@ func (e *Engine) collectVotes(permitted *Proof) {
 		next.Header, next.Certificates = permitted.Header, append(slices.Clone(permitted.Certificates), certificate)
 		certified := &Proof{Justification: next.Justification}
 		if link.IsFinalizing() {
+			e.ctx.LogStep("certified", &certified.Header)
 			e.announce(wire.KindAnnouncement, certified)
 			e.scheduleLateVotes(certified.Certificates)
 			return
@@ -139,6 +141,7 @@ func (e *Engine) collectVotes(permitted *Proof) {
 			continueIfComplete()
 		})
 	}
+	e.ctx.LogStep("permitted", &permitted.Header)
 	e.announce(wire.KindAnnouncement, permitted)
 }
 

@@ -75,6 +75,11 @@ type Context struct {
 	lastRequestID requestID
 }
 
+// LogStep logs, at debug level, how long after its slot's end a block reached step.
+func (c *Context) LogStep(step string, header *types.Header) {
+	c.Logger.Debug("block progress", "step", step, "height", header.Height, "delay_ms", c.Now().Sub(c.Genesis.SlotEnd(header.Slot)).Milliseconds())
+}
+
 // RunChecked runs work on lane and passes its error to done.
 func (c *Context) RunChecked(lane Lane, work func() error, done func(error)) {
 	var err error
