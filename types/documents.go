@@ -100,8 +100,9 @@ type ForkReport struct {
 }
 
 // Summarize sets the fields from Era to TotalStake from Branches and Evidence,
-// by the weights of set. It checks no signature, and fails if the branches are
-// no fork or the offenders hold less than a third of the stake.
+// by the weights of set, and drops evidence that adds no offender. It checks no
+// signature, and fails if the branches are no fork or the offenders hold less
+// than a third of the stake.
 func (r *ForkReport) Summarize(genesis *Genesis, set *ValidatorSet) error {
 	if len(r.Branches) != 2 || len(r.Evidence) > MaxForkReportEvidence {
 		return fmt.Errorf("fork report has %d branches and %d evidence records, expected 2 and at most %d", len(r.Branches), len(r.Evidence), MaxForkReportEvidence)
@@ -110,9 +111,11 @@ func (r *ForkReport) Summarize(genesis *Genesis, set *ValidatorSet) error {
 	if first.Height != second.Height || first.ParentHash != second.ParentHash || *first == *second {
 		return errors.New("branches do not prove two different children of one block")
 	}
-	var offenders Bitmap
-	for index := range r.Evidence {
-		offenders = offenders.Union(r.Evidence[index].Offenders())
+	offenders := uniteOffenders(r.Evidence)
+	for index := len(r.Evidence) - 1; index >= 0; index-- {
+		if others := slices.Concat(r.Evidence[:index], r.Evidence[index+1:]); slices.Equal(uniteOffenders(others), offenders) {
+			r.Evidence = others
+		}
 	}
 	stake := set.SumStake(offenders)
 	if !set.ReachesThird(stake) {
@@ -121,4 +124,11 @@ func (r *ForkReport) Summarize(genesis *Genesis, set *ValidatorSet) error {
 	r.Era, r.Height, r.Offenders = set.Era(), first.Height, slices.Collect(offenders.All())
 	r.OffenderStake, r.TotalStake = FormatAmount(stake, genesis.Decimals), FormatAmount(set.TotalStake(), genesis.Decimals)
 	return nil
+}
+
+func uniteOffenders(evidence []Evidence) (offenders Bitmap) {
+	for index := range evidence {
+		offenders = offenders.Union(evidence[index].Offenders())
+	}
+	return offenders
 }

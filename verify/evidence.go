@@ -88,8 +88,8 @@ func (v *Verifier) VerifyForkReport(report *types.ForkReport) error {
 		return err
 	}
 	if !reflect.DeepEqual(report, &expected) {
-		return fmt.Errorf("summary does not match the proofs, which give height %d, offenders %v, offender_stake %s and total_stake %s",
-			expected.Height, expected.Offenders, expected.OffenderStake, expected.TotalStake)
+		return fmt.Errorf("summary does not match the proofs, which need %d evidence records and give height %d, offenders %v, offender_stake %s and total_stake %s",
+			len(expected.Evidence), expected.Height, expected.Offenders, expected.OffenderStake, expected.TotalStake)
 	}
 	for index := range report.Branches {
 		if err := report.Branches[index].Verify(v.scheme, v.genesisHash, set); err != nil {

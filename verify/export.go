@@ -14,8 +14,8 @@ type History interface {
 	ReadEraProof(era uint64) (*types.EraProof, error)
 }
 
-// ReadEras returns the proofs that lead from genesis to era.
-func ReadEras(history History, era uint64) ([]types.EraProof, error) {
+// readEras returns the proofs that lead from genesis to era.
+func readEras(history History, era uint64) ([]types.EraProof, error) {
 	var eras []types.EraProof
 	for ended := range era {
 		proof, err := history.ReadEraProof(ended)
@@ -30,7 +30,7 @@ func ReadEras(history History, era uint64) ([]types.EraProof, error) {
 // ReadSet returns the validator set of era, and the proofs that lead to it. It
 // trusts history, and checks no signature.
 func ReadSet(genesis *types.Genesis, history History, era uint64) (*types.ValidatorSet, []types.EraProof, error) {
-	eras, err := ReadEras(history, era)
+	eras, err := readEras(history, era)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -50,7 +50,7 @@ func BuildEvidenceRecord(genesis *types.Genesis, history History, keys types.Reg
 	if keys.Hash() != tip.Header.KeysHash || len(keys) < countRequiredKeys(&evidence) {
 		return nil, fmt.Errorf("the %d given keys are not those of block %d, or lack a signer", len(keys), tip.Header.Height)
 	}
-	eras, err := ReadEras(history, tip.Header.Era())
+	eras, err := readEras(history, tip.Header.Era())
 	if err != nil {
 		return nil, err
 	}

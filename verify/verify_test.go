@@ -29,7 +29,7 @@ type fixture struct {
 
 func newFixture(config testnet.Config) *fixture {
 	fork := forktest.New(config, forktest.Scenario{
-		Common: []forktest.Step{{EndsEra: true}, {EndsEra: true}},
+		Common: []forktest.Step{{EndsEra: true}},
 		First:  []forktest.Step{{}},
 		Second: []forktest.Step{{IsOnlyJustified: true}, {}},
 	})

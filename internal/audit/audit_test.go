@@ -48,7 +48,8 @@ func TestValidHistoryPasses(t *testing.T) {
 func TestReplayFromSnapshotPasses(t *testing.T) {
 	auditor, side := newHistory()
 	side.AppendSteps(forktest.Step{Evidence: []types.Evidence{side.SignDoubleVote(9, 5)}})
-	testnet.Must(0, side.Store.WriteSnapshot(24, side.Ledger.Snapshot()))
+	snapshot := side.Ledger.Snapshot()
+	testnet.Must(0, side.Store.WriteSnapshot(snapshot.Height, snapshot.Root, snapshot))
 	side.AppendSteps(forktest.Step{}, forktest.Step{})
 	state := testnet.Must(ledger.New(auditor.Genesis, auditor.Scheme))
 	testnet.Must(0, restoreOldestSnapshot(side.Store, state))

@@ -27,8 +27,13 @@ func verifyConflict(ctx *loop.Context, history slasher.History, proof *types.Fin
 	if err := verifyProof(ctx, set, proof); err != nil {
 		return false, fmt.Errorf("proof of block %d: %w", proof.ProvenHeader().Height, err)
 	}
-	ending, readErr := history.ReadEraProof(era)
-	return readErr != nil || history.Tip().Header.Height <= ending.Finality.Header.Height+ctx.Genesis.UnbondingBlocks, nil
+	return !isUnbonded(history, era, ctx.Genesis.UnbondingBlocks), nil
+}
+
+// isUnbonded reports whether era is known to have ended over unbondingBlocks ago.
+func isUnbonded(history slasher.History, era, unbondingBlocks uint64) bool {
+	ending, err := history.ReadEraProof(era)
+	return err == nil && history.Tip().Header.Height > ending.Finality.Header.Height+unbondingBlocks
 }
 
 // isExcluded reports whether history has another block at the height of header

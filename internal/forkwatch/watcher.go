@@ -17,6 +17,9 @@ const (
 	// recentHeaderCount covers the peers that are a little behind, without a read.
 	recentHeaderCount = 8
 	noticeFanOut      = 8
+	// maxNoticeBytes bounds a branch that is passed on with its certificates. The
+	// receivers of a proof alone fetch them from the other side.
+	maxNoticeBytes = 64 << 10
 	// retryFanOut is the peers asked per slot while a halted node has no report.
 	retryFanOut = 2
 )
@@ -120,7 +123,10 @@ func (w *Watcher) recordConflict(proof *types.FinalityProof, mustHalt bool) {
 
 func (w *Watcher) recordReport(branch *slasher.Branch, report *types.ForkReport) {
 	w.ctx.Logger.Error("built the fork report", "height", report.Height, "offender_stake", report.OffenderStake, "total_stake", report.TotalStake)
-	w.conflict, w.report = branch.TrimToReport(report), report
+	w.report = report
+	if len(codec.Encode(branch)) <= maxNoticeBytes {
+		w.conflict = branch
+	}
 	w.publishFork()
 }
 

@@ -53,27 +53,6 @@ func ReadBranch(history History, height uint64) (*Branch, error) {
 	return branch, nil
 }
 
-// TrimToReport returns the branch with only the certificates that its report
-// cites. The others are unverified, and the same report follows without them.
-func (b *Branch) TrimToReport(report *types.ForkReport) *Branch {
-	cited := map[types.Link]types.Aggregate{}
-	for _, evidence := range report.Evidence {
-		cited[evidence.First.Link], cited[evidence.Second.Link] = evidence.First, evidence.Second
-	}
-	trimmed := &Branch{Proof: b.Proof}
-	for _, step := range b.listPath() {
-		if certificate, isCited := cited[step.Link]; isCited {
-			trimmed.Certificates = append(trimmed.Certificates, certificate)
-			delete(cited, step.Link)
-		}
-	}
-	return trimmed
-}
-
-func (b *Branch) listPath() []types.Aggregate {
-	return slices.Concat(b.Certificates, b.Proof.Certificates)
-}
-
 // hasPath reports whether the branch has certificates wherever a real one does:
 // two finalize a block, and every block but the first records its parent's.
 func (b *Branch) hasPath() bool {
@@ -117,7 +96,7 @@ func BuildForkReport(genesis *types.Genesis, scheme bls.Scheme, history History,
 // appendConflicts pairs each of the two certificates that finalize the block of
 // finalized with the first certificate on the path of other that conflicts with it.
 func appendConflicts(evidence []types.Evidence, finalized, other *Branch) []types.Evidence {
-	path := other.listPath()
+	path := slices.Concat(other.Certificates, other.Proof.Certificates)
 	for _, certificate := range finalized.Proof.Certificates[len(finalized.Proof.Certificates)-2:] {
 		index := slices.IndexFunc(path, func(step types.Aggregate) bool {
 			return types.FindConflict(certificate.Link, step.Link) != types.NoConflict

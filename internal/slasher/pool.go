@@ -74,13 +74,7 @@ func (p *evidencePool) mergeAggregates(left, right types.Aggregate) (types.Aggre
 	case IsSubset(right.Signers, left.Signers):
 		return left, nil
 	}
-	combiner, canCombine := p.scheme.(interface {
-		Combine(...bls.Signature) (bls.Signature, error)
-	})
-	if !canCombine {
-		return left, errors.ErrUnsupported
-	}
-	signature, err := combiner.Combine(left.Signature, right.Signature)
+	signature, err := p.scheme.Combine(left.Signature, right.Signature)
 	if err == nil && signature == infinitySignature {
 		err = errors.New("signatures sum to the point at infinity")
 	}
