@@ -70,7 +70,7 @@ func (n *Network) Run(ctx context.Context, executable string, output io.Writer) 
 }
 
 func (s *supervisor) startNodes(ctx context.Context, cancel context.CancelCauseFunc, executable string) error {
-	s.output.Printf("Starting %d validators in %s", len(s.Nodes), s.Directory)
+	s.output.Printf("Starting the %d-validator network in %s", len(s.Nodes), s.Directory)
 	var exitedCount atomic.Int64
 	for nodeIndex, node := range s.Nodes {
 		child, err := s.StartNode(nodeIndex, executable, "node")

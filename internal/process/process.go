@@ -22,8 +22,11 @@ const (
 	parentVariable     = "MARROW_PARENT_PID"
 	parentPollInterval = 500 * time.Millisecond
 	// stopTimeout is the delay between SIGTERM and SIGKILL.
-	stopTimeout     = 10 * time.Second
-	maxLogTailBytes = 1024
+	stopTimeout = 10 * time.Second
+	// A second signal ends the process at once, but only after repeatedSignalDelay:
+	// timeout(1) signals both the process and its group.
+	repeatedSignalDelay = time.Second
+	maxLogTailBytes     = 1024
 )
 
 // goRunPattern matches the go command's temporary directory, and an entry of its build cache.
@@ -140,9 +143,9 @@ func readLastLine(path string) string {
 // when the parent exits, if the parent used Start or is "go run", which
 // forwards no signal.
 func NewMainContext() (context.Context, context.CancelFunc) {
-	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	// Restoring the default handlers lets a second signal end the process at once.
-	context.AfterFunc(ctx, cancel)
+	signalCtx, restoreHandlers := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, cancel := context.WithCancel(signalCtx)
+	context.AfterFunc(ctx, func() { time.AfterFunc(repeatedSignalDelay, restoreHandlers) })
 	parentID, err := strconv.Atoi(os.Getenv(parentVariable))
 	if err != nil {
 		if !IsGoRun() {

@@ -14,6 +14,7 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/devnet"
+	"marlowe.example/marrow/internal/lab/inject"
 	"marlowe.example/marrow/internal/lab/load"
 	"marlowe.example/marrow/internal/lab/record"
 	"marlowe.example/marrow/internal/lab/report"
@@ -106,7 +107,7 @@ func (r *runner) recordHistory(ctx context.Context) (*usageMeter, error) {
 	start := time.Now()
 	var faults sync.WaitGroup
 	faults.Go(func() { r.applyPlan(ctx, start, submissions) })
-	r.session.SendLoad(ctx, start, r.plan.Duration.Duration)
+	r.sendLoad(ctx, start)
 	usage = usage.stop()
 	faults.Wait()
 	r.ProfilePath = ""
@@ -118,6 +119,15 @@ func (r *runner) recordHistory(ctx context.Context) (*usageMeter, error) {
 		node.attachSession(nil)
 	}
 	return usage, errors.Join(r.session.Close(ctx), context.Cause(ctx))
+}
+
+func (r *runner) sendLoad(ctx context.Context, start time.Time) {
+	send := func() { r.session.SendLoad(ctx, start, r.plan.Duration.Duration) }
+	if r.ProfilePath == "" {
+		send()
+	} else {
+		r.session.ReportProblem(inject.CaptureProfiles(filepath.Join(r.Directory, loadProfileFile), send))
+	}
 }
 
 func (r *runner) buildManifest() (record.Manifest, error) {

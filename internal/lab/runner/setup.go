@@ -19,6 +19,7 @@ import (
 const (
 	networkDirectory = "network"
 	conditionsFile   = "conditions.json"
+	loadProfileFile  = "load.prof"
 	marrowPackage    = "marlowe.example/marrow/cmd/marrow"
 )
 
