@@ -95,13 +95,13 @@ func (x *Index) selectMemtable(block *blockIndex) *memtable {
 	return m
 }
 
-// hasMemtableRoom requires mutex.
+// hasMemtableRoom requires mutex. A closed index has no room.
 func (x *Index) hasMemtableRoom() bool {
 	itemCount := 0
 	for _, memtable := range x.memtables {
 		itemCount += memtable.itemCount
 	}
-	return itemCount < maxMemtableItems && len(x.memtables) < maxMemtables
+	return itemCount < maxMemtableItems && len(x.memtables) < maxMemtables && x.lifetime.Err() == nil
 }
 
 // sealNextMemtable returns a memtable that is due for a flush, or nil.

@@ -1,6 +1,9 @@
 package table
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"runtime"
+)
 
 // filterBitsPerKey gives about 1% false positives.
 const filterBitsPerKey = 12
@@ -25,6 +28,16 @@ func (f Filter) MayContain(key uint64) bool {
 	}
 	word, mask := f.locateKey(key)
 	return binary.LittleEndian.Uint64(word)&mask == mask
+}
+
+// prefetchKeys loads the words of keys with overlapping cache misses.
+func (f Filter) prefetchKeys(keys []uint64) {
+	var loaded byte
+	for index := 0; index < len(keys) && len(f) > 0; index++ {
+		word, _ := f.locateKey(keys[index])
+		loaded |= word[0]
+	}
+	runtime.KeepAlive(loaded)
 }
 
 func (f Filter) addKeys(records []Record) {

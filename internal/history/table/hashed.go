@@ -43,6 +43,7 @@ func scaleKey(key, limit uint64) uint64 {
 func (r Reader) FindHashed(hashed Hashed, filter Filter, keys []uint64, visit func(keyIndex int, value uint64)) error {
 	cursor := Cursor{reader: r}
 	var matches []Record
+	filter.prefetchKeys(keys)
 	for keyIndex, key := range keys {
 		if !filter.MayContain(key) {
 			continue

@@ -33,13 +33,16 @@ func (m *Memory) Reserve(count uint64) {
 	}
 }
 
+// loadBucket serves as a prefetch: in a loop with no branch that depends on the
+// result, the cache misses overlap.
+func (m *Memory) loadBucket(key uint64) uint64 { return m.slots[scaleKey(key, m.bucketCount)].Value }
+
 // Insert adds records. It is fastest with a few dozen per call.
 func (m *Memory) Insert(records []Record) {
 	m.Reserve(uint64(len(records)))
-	// No branch depends on these loads, so their cache misses overlap.
 	var loaded uint64
 	for _, record := range records {
-		loaded |= m.slots[scaleKey(record.Key, m.bucketCount)].Value
+		loaded |= m.loadBucket(record.Key)
 	}
 	runtime.KeepAlive(loaded)
 	for _, record := range records {
@@ -64,6 +67,14 @@ func (m *Memory) insertRecord(record Record) {
 
 // Find calls visit for each record that has one of keys.
 func (m *Memory) Find(keys []uint64, visit func(keyIndex int, value uint64)) {
+	if m.recordCount == 0 {
+		return
+	}
+	var loaded uint64
+	for _, key := range keys {
+		loaded |= m.loadBucket(key)
+	}
+	runtime.KeepAlive(loaded)
 	for keyIndex, key := range keys {
 		for _, record := range m.slots[scaleKey(key, m.bucketCount):] {
 			if record.Value == 0 || record.Key > key {
