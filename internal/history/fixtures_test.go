@@ -22,7 +22,7 @@ const testDirectory = "/history"
 // smallLimits make a few dozen blocks pass through every stage of the index.
 var smallLimits = limits{
 	segmentItems: 300, segmentBlocks: 4, segmentItemBlocks: 1 << 20,
-	filteredIDs: 900, filteredRuns: 3, recentBytes: 32 << 10, pendingBytes: 1 << 20,
+	smallRunIDs: 900, smallRuns: 3, recentBytes: 32 << 10, pendingBytes: 1 << 20,
 }
 
 func newTestGenesis() *types.Genesis {

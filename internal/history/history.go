@@ -55,9 +55,9 @@ type limits struct {
 	// segmentItemBlocks bounds a memtable's item count times its block count, so
 	// that its size follows the square root of the transfer rate.
 	segmentItemBlocks int
-	// filteredIDs and filteredRuns bound the ID runs with a filter in memory.
-	filteredIDs  uint64
-	filteredRuns int
+	// smallRunIDs and smallRuns bound the ID runs whose filters are in memory.
+	smallRunIDs uint64
+	smallRuns   int
 	// recentBytes bounds the indexed blocks that stay in memory, and pendingBytes
 	// the published blocks that are not indexed yet.
 	recentBytes, pendingBytes int
@@ -65,7 +65,7 @@ type limits struct {
 
 var defaultLimits = limits{
 	segmentItems: 1 << 19, segmentBlocks: 4096, segmentItemBlocks: 1 << 23,
-	filteredIDs: 6 << 20, filteredRuns: 16,
+	smallRunIDs: 6 << 20, smallRuns: 16,
 	recentBytes: 16 << 20, pendingBytes: 128 << 20,
 }
 

@@ -37,7 +37,7 @@ func TestReopenReadsOnlyUnflushedBlocks(t *testing.T) {
 		t.Fatalf("read %d whole blocks, expected fewer than %d", source.blockReadCount, smallLimits.segmentBlocks)
 	}
 	if runCount := len(x.manifest.runs); runCount > 4 || len(x.manifest.runs[0].filter) > 0 {
-		t.Fatalf("%d runs remain of %d flushes, expected at most 4 and the oldest unfiltered", runCount, len(x.manifest.segments))
+		t.Fatalf("%d runs remain of %d flushes, expected at most 4 and the oldest to be large", runCount, len(x.manifest.segments))
 	}
 }
 

@@ -113,7 +113,7 @@ func TestMergeRebuildsDamagedInput(t *testing.T) {
 	source := buildIndexFiles(t, fs, 26)
 	x := openIndex(t, fs, source, Options{})
 	path := fs.PathJoin(testDirectory, formatTableName(x.manifest.runs[0].fileID))
-	rewriteFile(t, fs, path, func(data []byte) []byte { data[0] ^= 1; return data })
+	rewriteFile(t, fs, path, func(data []byte) []byte { data[len(data)-1] ^= 1; return data })
 	source.update(func() { source.chain = generateChain(t, 1, 70) })
 	source.publishThrough(x, 70)
 	waitUntil(t, "a merge finds the damage", func() bool { _, err := fs.Stat(path); return err != nil })
@@ -145,7 +145,7 @@ func TestFailedWritesAreRetried(t *testing.T) {
 	var writeCount atomic.Int64
 	fs := vfs.NewMem()
 	source := buildIndexFiles(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		isWrite := operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpRename
+		isWrite := operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpFileWriteAt || operation.Kind == errorfs.OpRename
 		if isWrite && writeCount.Add(1)%7 == 0 && remainingFailures.Add(-1) >= 0 {
 			return errorfs.ErrInjected
 		}

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"math/bits"
 	"slices"
 	"time"
@@ -17,7 +18,7 @@ import (
 const (
 	// itemIndexBits holds any index below types.MaxItemsPerBlock.
 	itemIndexBits = 24
-	// runSizeRatio is the least ratio between the sizes of two unfiltered runs. A
+	// runSizeRatio is the least ratio between the sizes of two large runs. A
 	// higher one makes lookups cheaper and merges more expensive.
 	runSizeRatio = 2
 	// A merge sleeps mergePauseRatio times as long as it has worked, whenever it
@@ -44,13 +45,12 @@ func (h idHasher) hashID(id *types.IDDigest) uint64 {
 }
 
 // idRun describes a file that maps hashed IDs to packed item positions. Small
-// runs have a filter in memory. Each of the others costs a lookup one read.
+// runs have their filters in memory. Each large run costs a lookup one read.
 type idRun struct {
 	fileID uint64
 	// heights includes the heights of all records.
-	heights      heightRange
-	records      table.Hashed
-	filterExtent table.Extent
+	heights heightRange
+	records table.Hashed
 
 	file   *tableFile
 	filter table.Filter
@@ -61,26 +61,20 @@ func (r *idRun) Code(c *codec.Coder) {
 	c.Uint64(&r.fileID)
 	r.heights.Code(c)
 	r.records.Code(c)
-	r.filterExtent.Code(c)
 }
 
 func (x *Index) openRun(run *idRun) (err error) {
-	if run.file, err = x.openTable(run.fileID, vfs.RandomReadsOption); err == nil && run.filter == nil {
-		run.filter, err = run.file.ReadBytes(run.filterExtent)
+	if run.file, err = x.openTable(run.fileID, vfs.RandomReadsOption); err == nil && run.records.RecordCount < x.options.limits.smallRunIDs {
+		run.filter, err = run.file.ReadBytes(run.records.Filter)
 	}
 	return err
 }
 
 // writeRun creates and opens a run.
 func (x *Index) writeRun(merge table.Merge, heights heightRange, yield func() error) (run idRun, err error) {
-	if merge.RecordCount < x.options.limits.filteredIDs {
-		merge.Filter = table.NewFilter(merge.RecordCount)
-	}
-	run = idRun{heights: heights, filter: merge.Filter}
+	run.heights = heights
 	run.fileID, err = x.writeTable(yield, func(writer *table.Writer) (err error) {
-		if run.records, err = writer.WriteHashed(merge); err == nil {
-			run.filterExtent = writer.WriteBytes(merge.Filter)
-		}
+		run.records, err = writer.WriteHashed(merge)
 		return err
 	})
 	if err == nil {
@@ -93,23 +87,23 @@ func (x *Index) writeRun(merge table.Merge, heights heightRange, yield func() er
 
 // selectMergeInputs returns the runs to merge next, or nil.
 func selectMergeInputs(runs []idRun, limits *limits) []idRun {
-	var inputs, unfiltered []idRun
+	var inputs, large []idRun
 	var recordCount uint64
 	for _, run := range runs {
 		if len(run.filter) == 0 {
-			unfiltered = append(unfiltered, run)
+			large = append(large, run)
 		} else {
 			inputs, recordCount = append(inputs, run), recordCount+run.records.RecordCount
 		}
 	}
-	if recordCount < limits.filteredIDs {
-		if len(inputs) < limits.filteredRuns {
+	if recordCount < limits.smallRunIDs {
+		if len(inputs) < limits.smallRuns {
 			return nil
 		}
 		return inputs
 	}
-	slices.SortFunc(unfiltered, func(a, b idRun) int { return cmp.Compare(a.records.RecordCount, b.records.RecordCount) })
-	for _, run := range unfiltered {
+	slices.SortFunc(large, func(a, b idRun) int { return cmp.Compare(a.records.RecordCount, b.records.RecordCount) })
+	for _, run := range large {
 		if run.records.RecordCount < runSizeRatio*recordCount {
 			inputs, recordCount = append(inputs, run), recordCount+run.records.RecordCount
 		}
@@ -120,7 +114,7 @@ func selectMergeInputs(runs []idRun, limits *limits) []idRun {
 func (x *Index) runMerger() {
 	for {
 		signal, retry := x.mergeSignal, (<-chan time.Time)(nil)
-		if err := x.mergeRuns(); err != nil && x.lifetime.Err() == nil {
+		if err := errors.Join(x.mergeRuns(), x.commitManifest()); err != nil && x.lifetime.Err() == nil {
 			x.options.Logger.Error("cannot merge history index files", "error", err)
 			signal, retry = nil, time.After(mergeRetrySlots*x.genesis.SlotDuration())
 		}
@@ -170,7 +164,7 @@ func (x *Index) mergeRuns() error {
 	})
 	x.manifest.runs, x.isManifestDirty = append(x.manifest.runs, merged), true
 	x.mutex.Unlock()
-	return x.commitManifest()
+	return nil
 }
 
 // newPacedYield returns a yield function that limits a merge's share of one core.

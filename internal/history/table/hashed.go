@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"marlowe.example/marrow/internal/codec"
 )
@@ -19,15 +20,18 @@ const (
 // Hashed describes sorted records with uniformly distributed keys. The key space
 // is divided into equal buckets, and bucket n starts in page n or, after an
 // overflow, in a later page. A lookup is one read and needs no index in memory.
+// Absent keys nearly always end at the filter, which is a thirteenth of the size
+// and so stays in the page cache.
 type Hashed struct {
-	Extent      Extent
-	BucketCount uint32
-	RecordCount uint64
+	Extent, Filter Extent
+	BucketCount    uint32
+	RecordCount    uint64
 }
 
 // Code defines the binary layout.
 func (h *Hashed) Code(c *codec.Coder) {
 	h.Extent.Code(c)
+	h.Filter.Code(c)
 	c.Uint32(&h.BucketCount)
 	c.Uint64(&h.RecordCount)
 }
@@ -38,18 +42,25 @@ func scaleKey(key, limit uint64) uint64 {
 	return scaled
 }
 
-// FindHashed calls visit for each record that has one of keys. It skips the keys
-// that filter excludes.
-func (r Reader) FindHashed(hashed Hashed, filter Filter, keys []uint64, visit func(keyIndex int, value uint64)) error {
-	cursor := Cursor{reader: r}
+// cursorPool saves a lookup of one key the allocation of a buffer per file.
+var cursorPool = sync.Pool{New: func() any { return new(Cursor) }}
+
+// FindHashed calls visit for each record that has one of keys. resident is empty,
+// or the content of hashed.Filter.
+func (r Reader) FindHashed(hashed Hashed, resident Filter, keys []uint64, visit func(keyIndex int, value uint64)) error {
+	cursor := cursorPool.Get().(*Cursor)
+	defer cursorPool.Put(cursor)
+	cursor.reader = r
 	var matches []Record
-	filter.prefetchKeys(keys)
+	resident.prefetchKeys(keys)
 	for keyIndex, key := range keys {
-		if !filter.MayContain(key) {
+		isCandidate, err := cursor.mayContain(hashed.Filter, resident, key)
+		if err != nil {
+			return err
+		} else if !isCandidate {
 			continue
 		}
 		cursor.reset(hashed.Extent.skipPages(uint32(scaleKey(key, uint64(hashed.BucketCount)))))
-		var err error
 		if matches, err = cursor.appendRange(matches[:0], key, key); err != nil {
 			return err
 		}
@@ -73,8 +84,6 @@ type Merge struct {
 	RecordCount uint64
 	// MinValue drops the records with smaller values.
 	MinValue uint64
-	// Filter, if not empty, receives the keys that are written.
-	Filter Filter
 }
 
 // WriteHashed merges the inputs into one extent. It gathers one narrow key range
@@ -83,6 +92,8 @@ type Merge struct {
 func (w *Writer) WriteHashed(merge Merge) (hashed Hashed, err error) {
 	hashed.BucketCount = uint32(merge.RecordCount/meanRecordsPerBucket + 1)
 	prefixBits := bits.Len64(merge.RecordCount / recordsPerMergeStep)
+	var filter filterWriter
+	filter.Writer, filter.extent = w.reserveExtent(countFilterPages(merge.RecordCount))
 	var sorter Sorter
 	var records []Record
 	for prefix := range uint64(1) << prefixBits {
@@ -100,13 +111,13 @@ func (w *Writer) WriteHashed(merge Merge) (hashed Hashed, err error) {
 			sorted = sorter.sortUniform(records, prefixBits)
 		}
 		w.appendBuckets(sorted, uint64(hashed.BucketCount))
-		merge.Filter.addKeys(sorted)
+		filter.addKeys(sorted)
 		if hashed.RecordCount += uint64(len(sorted)); w.err != nil {
 			return Hashed{}, w.err
 		}
 	}
-	hashed.Extent = w.EndExtent()
-	return hashed, nil
+	hashed.Extent, hashed.Filter = w.EndExtent(), filter.extent
+	return hashed, filter.finishExtent()
 }
 
 func (w *Writer) appendBuckets(records []Record, bucketCount uint64) {

@@ -45,8 +45,21 @@ func writeFile(t testing.TB, write func(*Writer)) []byte {
 
 func newReader(data []byte) Reader { return Reader{bytes.NewReader(data), testFileID} }
 
+func writeHashed(t *testing.T, merge Merge) (reader Reader, hashed Hashed, filter Filter) {
+	var writeErr error
+	reader = newReader(writeFile(t, func(w *Writer) {
+		w.WriteBytes([]byte("preceding extent"))
+		hashed, writeErr = w.WriteHashed(merge)
+	}))
+	filter, readErr := reader.ReadBytes(hashed.Filter)
+	if err := errors.Join(writeErr, readErr); err != nil {
+		t.Fatal(err)
+	}
+	return reader, hashed, filter
+}
+
 func TestMergeKeepsEveryRecordFindable(t *testing.T) {
-	for _, count := range []int{0, 1, recordsPerPage, 700, 30_000} {
+	for _, count := range []int{0, 1, recordsPerPage, 700, 180_001} {
 		// The repeated extreme keys overflow the first and the last bucket.
 		records := generateRecords(count, math.MaxUint64)
 		for index := range min(count/2, 200) {
@@ -56,28 +69,25 @@ func TestMergeKeepsEveryRecordFindable(t *testing.T) {
 		for index, record := range records {
 			memories[index%len(memories)].Insert([]Record{record})
 		}
-		merge := Merge{RecordCount: uint64(count), MinValue: uint64(count/100 + 1), Filter: NewFilter(uint64(count))}
+		merge := Merge{RecordCount: uint64(count), MinValue: uint64(count/100 + 1)}
 		for index := range memories {
 			merge.Inputs = append(merge.Inputs, memories[index].NewInput())
 		}
-		var hashed Hashed
-		var writeErr error
-		reader := newReader(writeFile(t, func(w *Writer) {
-			w.WriteBytes([]byte("preceding extent"))
-			hashed, writeErr = w.WriteHashed(merge)
-		}))
+		reader, hashed, filter := writeHashed(t, merge)
 		keys := []uint64{12345}
 		for _, record := range records {
 			keys = append(keys, record.Key)
 		}
 		slices.Sort(keys)
 		keys = slices.Compact(keys)
-		var found []Record
-		err := reader.FindHashed(hashed, merge.Filter, keys, func(keyIndex int, value uint64) { found = append(found, Record{keys[keyIndex], value}) })
 		expected := slices.SortedFunc(slices.Values(records[count/100:]), compareRecords)
-		slices.SortFunc(found, compareRecords)
-		if err = errors.Join(writeErr, err); err != nil || !slices.Equal(found, expected) || hashed.RecordCount != uint64(len(expected)) {
-			t.Fatalf("found %d of %d written records with error %v, expected %d", len(found), hashed.RecordCount, err, len(expected))
+		for _, resident := range []Filter{nil, filter} {
+			var found []Record
+			err := reader.FindHashed(hashed, resident, keys, func(keyIndex int, value uint64) { found = append(found, Record{keys[keyIndex], value}) })
+			slices.SortFunc(found, compareRecords)
+			if err != nil || !slices.Equal(found, expected) || hashed.RecordCount != uint64(len(expected)) {
+				t.Fatalf("found %d of %d written records with error %v, expected %d", len(found), hashed.RecordCount, err, len(expected))
+			}
 		}
 	}
 }
@@ -112,10 +122,12 @@ func TestSortStable(t *testing.T) {
 }
 
 func TestFilterExcludesMostKeys(t *testing.T) {
-	records, filter, passedCount := generateRecords(40_000, math.MaxUint64), NewFilter(20_000), 0
-	filter.addKeys(records[:20_000])
+	records, passedCount := generateRecords(40_000, math.MaxUint64), 0
+	var memory Memory
+	memory.Insert(records[:20_000])
+	_, _, filter := writeHashed(t, Merge{Inputs: []Input{memory.NewInput()}, RecordCount: memory.Len()})
 	for _, record := range records[20_000:] {
-		if filter.MayContain(record.Key) {
+		if isCandidate, _ := new(Cursor).mayContain(Extent{}, filter, record.Key); isCandidate {
 			passedCount++
 		}
 	}

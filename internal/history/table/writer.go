@@ -7,17 +7,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// writebackPages bounds the dirty pages of a file to 2 MiB, so that its final
+// stepsPerWriteback bounds the dirty pages of a file to 2 MiB, so that its final
 // fsync does not delay an fsync on the voting path.
-const writebackPages = 8 * pagesPerStep
+const stepsPerWriteback = 8
 
 // Writer writes the extents of a new file. After its first error it discards
 // all input, and Close returns that error.
 type Writer struct {
-	file   vfs.File
-	fileID uint64
-	yield  func() error
-	buffer []byte
+	file                     vfs.File
+	fileID                   uint64
+	yield                    func() error
+	buffer                   []byte
+	bufferedBytes, stepCount int
 	// pageNumber is the page being filled, and length is its payload so far.
 	pageNumber  uint32
 	length      int
@@ -31,23 +32,38 @@ func NewWriter(file vfs.File, fileID uint64, yield func() error) *Writer {
 	return &Writer{file: file, fileID: fileID, yield: yield, buffer: make([]byte, pagesPerStep*pageBytes)}
 }
 
-func (w *Writer) getPage() []byte {
-	return w.buffer[w.pageNumber%pagesPerStep*pageBytes:][:pageBytes]
+// reserveExtent skips pageCount pages between two extents, and returns them with
+// a Writer that fills them.
+func (w *Writer) reserveExtent(pageCount uint32) (*Writer, Extent) {
+	w.flushBuffer()
+	reserved := *w
+	reserved.buffer = make([]byte, min(pageCount, pagesPerStep)*pageBytes)
+	w.pageNumber += pageCount
+	return &reserved, w.EndExtent()
 }
+
+func (w *Writer) getPage() []byte { return w.buffer[w.bufferedBytes:][:pageBytes] }
 
 func (w *Writer) endPage() {
 	sealPage(w.getPage(), w.fileID, w.pageNumber, w.length)
 	w.pageNumber, w.length = w.pageNumber+1, 0
-	if w.pageNumber%pagesPerStep != 0 || w.err != nil {
+	if w.bufferedBytes += pageBytes; w.bufferedBytes < len(w.buffer) {
 		return
 	}
-	_, w.err = w.file.Write(w.buffer)
-	if w.err == nil && w.pageNumber%writebackPages == 0 {
+	w.flushBuffer()
+	if w.stepCount++; w.err == nil && w.stepCount%stepsPerWriteback == 0 {
 		_, w.err = w.file.SyncTo(int64(w.pageNumber) * pageBytes)
 	}
 	if w.err == nil {
 		w.err = w.yield()
 	}
+}
+
+func (w *Writer) flushBuffer() {
+	if w.err == nil && w.bufferedBytes > 0 {
+		_, w.err = w.file.WriteAt(w.buffer[:w.bufferedBytes], int64(w.pageNumber)*pageBytes-int64(w.bufferedBytes))
+	}
+	w.bufferedBytes = 0
 }
 
 // AppendRecords adds records to the current extent, whose keys must ascend.
@@ -89,9 +105,7 @@ func (w *Writer) WriteBytes(data []byte) Extent {
 
 // Close makes the finished extents durable and closes the file.
 func (w *Writer) Close() error {
-	if w.err == nil {
-		_, w.err = w.file.Write(w.buffer[:w.pageNumber%pagesPerStep*pageBytes])
-	}
+	w.flushBuffer()
 	if w.err == nil {
 		w.err = w.file.Sync()
 	}
