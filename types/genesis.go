@@ -101,6 +101,7 @@ func NewGenesis(start time.Time) *Genesis {
 		BlockReward:          10_00,
 		RewardIntervalBlocks: 16,
 		TreasuryBalance:      1_000_000_000_00,
+		Members:              []GenesisMember{},
 	}
 }
 
@@ -119,6 +120,8 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 			return nil, fmt.Errorf("decode genesis: field %q is missing", name)
 		}
 	}
+	// Go decodes zone offsets that it refuses to encode.
+	genesis.Time = genesis.Time.UTC()
 	if err := genesis.Validate(); err != nil {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
 	}

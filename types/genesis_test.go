@@ -76,7 +76,9 @@ func TestSlotTimes(t *testing.T) {
 }
 
 func FuzzParseGenesis(f *testing.F) {
-	f.Add(testnet.Must(json.Marshal(testnet.New(testnet.Config{Stakes: []uint64{1}}).Genesis)))
+	encoded := testnet.Must(json.Marshal(testnet.New(testnet.Config{Stakes: []uint64{1}}).Genesis))
+	f.Add(encoded)
+	f.Add(bytes.Replace(encoded, []byte("00Z"), []byte("00+24:00"), 1))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		genesis, err := types.ParseGenesis(data)
 		if err == nil && testnet.Must(types.ParseGenesis(testnet.Must(json.Marshal(genesis)))).Header() != genesis.Header() {

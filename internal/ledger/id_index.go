@@ -152,8 +152,8 @@ func buildIDIndex(window idWindow) *idIndex {
 	return x
 }
 
-// insertBlock inserts shard by shard, because most of the cost of a random access
-// to a large table is the page table walk.
+// insertBlock inserts shard by shard, which keeps consecutive accesses within one
+// small range of addresses.
 func (x *idIndex) insertBlock(block *idBlock) {
 	digests := block.viewIDs()
 	for position := range digests {
