@@ -3,7 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/json"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"marlowe.example/marrow/internal/fastjson"
 	"marlowe.example/marrow/types"
 )
 
@@ -19,6 +20,8 @@ const (
 	maxChunkBytes        = 1 << 20
 	maxChunkTransactions = 1024
 	maxChunkTransfers    = 4096
+	// maxResponseBrackets allows for IDs that consist of brackets and appear twice.
+	maxResponseBrackets = maxChunkTransfers * 3 * types.MaxIDBytes
 	// maxConcurrentChunks lets 131,072 transfers share one block.
 	maxConcurrentChunks = 32
 	// waitSlots is how long one node may hold a submission before the next is tried.
@@ -134,16 +137,21 @@ func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait t
 
 func (c *Client) sendTransactions(ctx context.Context, current *attempt, transactions []*outgoing, wait time.Duration) (*SubmitResponse, error) {
 	submission := SubmitRequest{Transactions: make([][]byte, len(transactions)), WaitMilliseconds: uint32(wait.Milliseconds())}
+	sizeBytes := len(`{"transactions":[],"wait_ms":60000}`)
 	for index, transaction := range transactions {
 		submission.Transactions[index] = transaction.raw.Bytes
+		sizeBytes += base64.StdEncoding.EncodedLen(len(transaction.raw.Bytes)) + len(`"",`)
 	}
-	body, err := json.Marshal(&submission)
+	body, err := fastjson.Append(make([]byte, 0, sizeBytes), &submission)
 	if err != nil {
 		return nil, permanentError{err}
 	}
-	response, err := fetchJSON[SubmitResponse](ctx, c, current, request{path: "/v1/transactions", body: body, wait: wait})
-	if err != nil {
+	if body, err = c.fetchBytes(ctx, current, request{path: "/v1/transactions", body: body, wait: wait}); err != nil {
 		return nil, err
+	}
+	response := new(SubmitResponse)
+	if err := fastjson.Decode(body, response, fastjson.Options{MaxOpeningBrackets: maxResponseBrackets}); err != nil {
+		return nil, markInvalid(err)
 	}
 	return response, c.verifyResponse(ctx, current, transactions, response)
 }

@@ -31,7 +31,7 @@ const (
 type SubmitRequest struct {
 	Transactions [][]byte `json:"transactions"`
 	// WaitMilliseconds is how long the node waits for final statuses. 0 does not wait.
-	WaitMilliseconds uint32 `json:"wait_ms,omitzero"`
+	WaitMilliseconds uint32 `json:"wait_ms,omitempty"`
 }
 
 // SubmitResponse has one result per transaction, in order.
@@ -52,7 +52,7 @@ type BlockProof struct {
 
 // Result answers one transaction. Either Error or Outcomes is set.
 type Result struct {
-	Error *Problem `json:"error,omitzero"`
+	Error *Problem `json:"error,omitempty"`
 	// Outcomes has one element per transfer, or one for the operation.
 	Outcomes []Outcome `json:"outcomes,omitempty"`
 }
@@ -61,12 +61,12 @@ type Result struct {
 // Client returns a settled or rejected outcome only after verifying it.
 type Outcome struct {
 	ID     string       `json:"id"`
-	Status types.Status `json:"status,omitzero" enum:"unknown,pending,settled,rejected,expired"`
-	Reason string       `json:"reason,omitzero"`
+	Status types.Status `json:"status,omitempty" enum:"unknown,pending,settled,rejected,expired"`
+	Reason string       `json:"reason,omitempty"`
 	// Height and Index locate a settled or rejected outcome in a block's outcome tree.
-	Height uint64   `json:"height,omitzero"`
-	Index  uint32   `json:"index,omitzero"`
-	Error  *Problem `json:"error,omitzero"`
+	Height uint64   `json:"height,omitempty"`
+	Index  uint32   `json:"index,omitempty"`
+	Error  *Problem `json:"error,omitempty"`
 
 	proof *outcomeProof
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync"
 
 	"marlowe.example/marrow/client"
 )
@@ -15,12 +16,16 @@ const (
 	// maxBodyBytesPerPolicy bounds the bodies of all requests in progress under one policy.
 	maxBodyBytesPerPolicy = 64 << 20
 	// maxPreallocatedBytes bounds what a Content-Length header alone makes the node allocate.
-	maxPreallocatedBytes = 16 << 10
+	maxPreallocatedBytes = 32 << 10
+	// maxPooledBufferBytes keeps a small request from holding a large buffer while it waits.
+	maxPooledBufferBytes = 2 * maxPreallocatedBytes
 )
 
 var (
 	errBodyTooLarge = client.NewProblem(client.CodeTooLarge, "the request body exceeds the limit of %d bytes", client.MaxRequestBytes)
 	errBodyBudget   = client.NewProblem(client.CodeOverloaded, "the requests in progress exceed the limit of %d bytes", maxBodyBytesPerPolicy)
+
+	bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 )
 
 // meteredBody charges a body to its policy as it arrives, so a declared length reserves nothing.
@@ -42,11 +47,11 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
+func (b *meteredBody) readAll(buffer *bytes.Buffer, declaredBytes int64) ([]byte, error) {
 	if declaredBytes > client.MaxRequestBytes {
 		return nil, errBodyTooLarge
 	}
-	buffer := bytes.NewBuffer(make([]byte, 0, min(declaredBytes, maxPreallocatedBytes)+bytes.MinRead))
+	buffer.Grow(int(min(declaredBytes, maxPreallocatedBytes)) + bytes.MinRead)
 	_, err := buffer.ReadFrom(b)
 	if err != nil && client.GetCode(err) == "" {
 		err = client.NewProblem(client.CodeInvalidRequest, "read the request body: %v", err)
@@ -57,7 +62,8 @@ func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
 func (s *Server) servePost(p *policy, w http.ResponseWriter, r *http.Request, handle func(*http.Request, []byte) ([]byte, error)) {
 	body := meteredBody{source: r.Body, policy: p}
 	defer func() { p.bodyBytes.Add(-body.sizeBytes) }()
-	data, err := body.readAll(r.ContentLength)
+	buffer := bodyBuffers.Get().(*bytes.Buffer)
+	data, err := body.readAll(buffer, r.ContentLength)
 	if err == nil {
 		data, err = handle(r, data)
 	}
@@ -69,22 +75,28 @@ func (s *Server) servePost(p *policy, w http.ResponseWriter, r *http.Request, ha
 	w.Header().Set("Content-Type", mediaTypeJSON)
 	w.Header().Set("Content-Length", strconv.Itoa(len(data)))
 	_, _ = w.Write(data) // A write fails only if the client is gone.
+	if cap(data) <= maxPooledBufferBytes {
+		bodyBuffers.Put(bytes.NewBuffer(data[:0]))
+	}
 }
 
-// decodeBody decodes one JSON value with no unknown fields. maxCommas bounds the
-// number of array elements before any is allocated.
-func decodeBody(body []byte, maxCommas int, destination any) error {
+// decodeBody calls decode. maxCommas bounds the number of array elements before any is allocated.
+func decodeBody(decode func([]byte, any) error, body []byte, maxCommas int, destination any) error {
 	if commaCount := bytes.Count(body, []byte{','}); commaCount > maxCommas {
 		return client.NewProblem(client.CodeTooLarge, "the request body has %d JSON values, the limit is %d", commaCount+1, maxCommas+1)
 	}
+	if err := decode(body, destination); err != nil {
+		return client.NewProblem(client.CodeInvalidRequest, "decode the request body: %.300v", err)
+	}
+	return nil
+}
+
+func decodeKnownFields(body []byte, destination any) error {
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(destination)
 	if err == nil && len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
-		err = errors.New("data follows the JSON value")
+		return errors.New("data follows the JSON value")
 	}
-	if err != nil {
-		return client.NewProblem(client.CodeInvalidRequest, "decode the request body: %.300v", err)
-	}
-	return nil
+	return err
 }

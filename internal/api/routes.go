@@ -109,7 +109,8 @@ func registerStream[Input any](s *Server, r route, produce func(*eventStream, *I
 }
 
 // registerPost adds an operation that decodes its own body: Huma would decode it
-// twice, and with no bound on the number of elements.
+// twice, and with no bound on the number of elements. handle may overwrite the
+// body with its response, and must retain neither.
 func registerPost[Request, Response any](s *Server, r route, handle func(request *http.Request, body []byte) ([]byte, error)) {
 	s.api.OpenAPI().AddOperation(&huma.Operation{
 		OperationID: r.id, Method: http.MethodPost, Path: r.path, Summary: r.summary,
@@ -127,7 +128,7 @@ func registerPost[Request, Response any](s *Server, r route, handle func(request
 func registerJSONPost[Request, Response any](s *Server, r route, maxCommas int, handle func(*http.Request, *Request) (*Response, error)) {
 	registerPost[Request, Response](s, r, func(request *http.Request, body []byte) ([]byte, error) {
 		input := new(Request)
-		if err := decodeBody(body, maxCommas, input); err != nil {
+		if err := decodeBody(decodeKnownFields, body, maxCommas, input); err != nil {
 			return nil, err
 		}
 		output, err := handle(request, input)

@@ -2,12 +2,13 @@ package api
 
 import (
 	"context"
-	"encoding/base64"
-	"encoding/json"
 	"net/http"
 	"time"
 
+	"github.com/segmentio/asm/base64"
+
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/fastjson"
 	"marlowe.example/marrow/types"
 )
 
@@ -21,21 +22,32 @@ type encodedTransaction struct {
 }
 
 func (t *encodedTransaction) UnmarshalText(text []byte) error {
-	if t.bytes, t.err = base64.StdEncoding.AppendDecode(nil, text); t.err != nil {
-		t.bytes = nil
+	decoded := make([]byte, base64.StdEncoding.DecodedLen(len(text)))
+	sizeBytes, err := base64.StdEncoding.Decode(decoded, text)
+	if *t = (encodedTransaction{err: err}); err == nil {
+		t.bytes = decoded[:sizeBytes]
 	}
 	return nil
+}
+
+// submitRequest is client.SubmitRequest with deferred base64 errors.
+type submitRequest struct {
+	Encoded          []encodedTransaction `json:"transactions"`
+	WaitMilliseconds uint32               `json:"wait_ms"`
+}
+
+func decodeSubmitRequest(body []byte, destination any) error {
+	// A valid request has two. The others can only be in malformed transactions.
+	const maxOpeningBrackets = 1024
+	return fastjson.Decode(body, destination, fastjson.Options{MaxOpeningBrackets: maxOpeningBrackets, RefusesUnknownFields: true})
 }
 
 func (s *Server) submitTransactions(r *http.Request, body []byte) ([]byte, error) {
 	if err := s.config.Ingress.CheckCapacity(); err != nil {
 		return nil, err
 	}
-	var request struct {
-		client.SubmitRequest
-		Encoded []encodedTransaction `json:"transactions"`
-	}
-	if err := decodeBody(body, client.MaxTransactionsPerRequest, &request); err != nil {
+	var request submitRequest
+	if err := decodeBody(decodeSubmitRequest, body, client.MaxTransactionsPerRequest, &request); err != nil {
 		return nil, err
 	}
 	wait := time.Duration(request.WaitMilliseconds) * time.Millisecond
@@ -58,7 +70,7 @@ func (s *Server) submitTransactions(r *http.Request, body []byte) ([]byte, error
 		}
 	}
 	s.metrics.observeSubmission(response, wait > 0, time.Since(start))
-	return json.Marshal(response)
+	return fastjson.Append(body[:0], response)
 }
 
 func (s *Server) lookUpOutcomes(r *http.Request, query *client.LookupRequest) (*client.LookupResponse, error) {
