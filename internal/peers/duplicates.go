@@ -46,18 +46,36 @@ func (t *Table) Admit(peer wire.Peer, accept, refuse func()) {
 	default:
 		started := &challenge{startedAt: t.ctx.Elapsed(), accept: accept, refuse: refuse}
 		challenger.challenge = started
-		t.Probe(peer.Node)
-		t.ctx.After(t.silenceLimit(), func() {
-			if challenger.challenge != started {
-				return
+		t.checkPreferred(peer.Node, func() {
+			if challenger.challenge == started {
+				challenger.challenge = nil
+				t.Admit(peer, started.accept, started.refuse)
 			}
-			challenger.challenge = nil
-			if t.find(preferred.peer) == preferred {
-				t.Remove(preferred.peer)
-				t.ctx.Disconnect(preferred.peer)
-			}
-			t.Admit(peer, started.accept, started.refuse)
 		})
+	}
+}
+
+// checkPreferred probes the preferred instance of node, closes its connection
+// unless it answers in time, and then calls done.
+func (t *Table) checkPreferred(node types.NodeID, done func()) {
+	preferred, probedAt := t.findPreferred(node), t.ctx.Elapsed()
+	t.Probe(node)
+	t.ctx.After(t.silenceLimit(), func() {
+		if t.find(preferred.peer) == preferred && preferred.isProbed && preferred.probedAt <= probedAt {
+			t.Remove(preferred.peer)
+			t.ctx.Disconnect(preferred.peer)
+		}
+		done()
+	})
+}
+
+// checkPairs keeps a silent instance from hiding its standby. Standbys that query
+// only each other's silent partners would otherwise never hear from each other.
+func (t *Table) checkPairs() {
+	for _, node := range t.byStake {
+		if len(t.instances[node]) > 1 {
+			t.checkPreferred(node, func() {})
+		}
 	}
 }
 
