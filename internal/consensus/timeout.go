@@ -152,7 +152,8 @@ func (e *Engine) sendTimeout() {
 	if state.repeatCount == 0 && e.Peers.IsSelf(current.Leader) && current.View <= e.recovery.lastSkippedView {
 		e.Peers.Broadcast(wire.KindTimeout, payload)
 	}
-	if state.repeatCount > 0 || !e.isLive(current.Leader) {
+	// A leader that answers is only slow, and relays would add to its load.
+	if !e.isLive(current.Leader) {
 		e.subscribe(true)
 	}
 	state.repeatAt = e.ctx.Elapsed() + e.Peers.TypicalRoundTrip() + e.ctx.Slot/16<<min(state.repeatCount, 2)

@@ -49,6 +49,18 @@ func (p *Pool) adjustLimit() {
 	p.resolvedBytes = 0
 }
 
+// scheduleForwarding lets transactions collect, so that the leader gets a few
+// messages per node and slot.
+func (p *Pool) scheduleForwarding() {
+	if !p.isScheduled {
+		p.isScheduled = true
+		p.ctx.After(p.ctx.Slot/8, func() {
+			p.isScheduled = false
+			p.forwardUncredited()
+		})
+	}
+}
+
 func (p *Pool) forwardUncredited() {
 	if p.unsent.Len() > 0 && !p.isAwaitingCredit && !p.isForwardingComplete {
 		p.forward(min(max(uncreditedBytes/len(p.turn.Set.Validators()), minUncreditedBytes), creditBytes))

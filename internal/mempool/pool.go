@@ -60,6 +60,7 @@ type Pool struct {
 
 	turn                 schedule.Turn
 	unsent               fairqueue.Queue[string, *entry]
+	isScheduled          bool
 	isAwaitingCredit     bool
 	isForwardingComplete bool
 }
@@ -71,7 +72,6 @@ func NewPool(ctx *loop.Context, table *peers.Table, tip types.Header) *Pool {
 		entriesByID: map[types.IDDigest][]*entry{}, memberBytes: map[string]int{},
 	}
 	loop.Handle(ctx, wire.KindTransactionCredit, p.handleCredit)
-	ctx.RunEvery(ctx.Slot/8, p.forwardUncredited)
 	return p
 }
 
@@ -89,6 +89,7 @@ func (p *Pool) Add(transactions []types.RawTransaction, checkedHeight uint64) []
 			refusals[index] = p.addTransaction(transactions[index])
 		}
 	}
+	p.scheduleForwarding()
 	return refusals
 }
 

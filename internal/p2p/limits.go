@@ -14,7 +14,7 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	livenessTick:         10 * time.Second / heartbeatTicks,
+	livenessTick:         heartbeatInterval / heartbeatTicks,
 	handshakeTimeout:     15 * time.Second,
 	maxInboundHandshakes: 1024,
 	reassemblyBytes:      256 << 20,

@@ -8,8 +8,11 @@ import (
 )
 
 const (
-	heartbeatTicks = 50
-	maxSilentTicks = 3 * heartbeatTicks
+	// heartbeatInterval only cleans up idle links: consensus probes the peers that it needs, and
+	// unacknowledged data closes a connection. At 10 s, 640 processes spent 3 cores on heartbeats.
+	heartbeatInterval = time.Minute
+	heartbeatTicks    = 50
+	maxSilentTicks    = 3 * heartbeatTicks
 )
 
 var errSilent = errors.New("peer is silent")
