@@ -20,6 +20,7 @@ func requireError(t *testing.T, err, expected error) {
 }
 
 func TestQueriesMatchFullScan(t *testing.T) {
+	t.Parallel()
 	source := &fakeStore{chain: generateChain(t, 1, 68)}
 	x := openIndex(t, vfs.NewMem(), source, Options{})
 	for _, height := range []uint64{1, 6, 68} {
@@ -29,6 +30,7 @@ func TestQueriesMatchFullScan(t *testing.T) {
 }
 
 func TestReopenReadsOnlyUnflushedBlocks(t *testing.T) {
+	t.Parallel()
 	fs := vfs.NewMem()
 	source := buildIndexFiles(t, fs, 70)
 	x := openIndex(t, fs, source, Options{})
@@ -42,6 +44,7 @@ func TestReopenReadsOnlyUnflushedBlocks(t *testing.T) {
 }
 
 func TestReadsDuringFlushesAndMerges(t *testing.T) {
+	t.Parallel()
 	source := &fakeStore{chain: generateChain(t, 2, 80)}
 	x, expected := openIndex(t, vfs.NewMem(), source, Options{}), buildModel(source.chain)
 	var publisher sync.WaitGroup
@@ -57,6 +60,7 @@ func TestReadsDuringFlushesAndMerges(t *testing.T) {
 }
 
 func TestBlockedYieldDelaysNoReadAndBoundsMemory(t *testing.T) {
+	t.Parallel()
 	source, release := &fakeStore{chain: generateChain(t, 3, 160)}, make(chan struct{})
 	x := openIndex(t, vfs.NewMem(), source, Options{Yield: func() { <-release }})
 	unblock := sync.OnceFunc(func() { close(release) })
@@ -75,6 +79,7 @@ func TestBlockedYieldDelaysNoReadAndBoundsMemory(t *testing.T) {
 }
 
 func TestBackfillAfterSnapshotSync(t *testing.T) {
+	t.Parallel()
 	source := &fakeStore{chain: generateChain(t, 4, 50)}
 	x := openIndex(t, vfs.NewMem(), source, Options{})
 	source.publishThrough(x, 5)
@@ -98,6 +103,7 @@ func TestBackfillAfterSnapshotSync(t *testing.T) {
 }
 
 func TestDamagedBlockIsUnavailableNotUnknown(t *testing.T) {
+	t.Parallel()
 	fs := vfs.NewMem()
 	source := buildIndexFiles(t, fs, 20)
 	x := openIndex(t, fs, source, Options{})
@@ -109,6 +115,7 @@ func TestDamagedBlockIsUnavailableNotUnknown(t *testing.T) {
 }
 
 func TestPruning(t *testing.T) {
+	t.Parallel()
 	const prunedHeight = 35
 	fs, source := vfs.NewMem(), &fakeStore{chain: generateChain(t, 5, 90)}
 	x := openIndex(t, fs, source, Options{})
@@ -134,6 +141,7 @@ func TestPruning(t *testing.T) {
 }
 
 func TestHashCollisionIsNotAnOutcome(t *testing.T) {
+	t.Parallel()
 	source := &fakeStore{chain: generateChain(t, 6, 1)}
 	x := openIndex(t, vfs.NewMem(), source, Options{})
 	colliding := types.NewIDDigest("acme", "never used")
@@ -147,6 +155,7 @@ func TestHashCollisionIsNotAnOutcome(t *testing.T) {
 }
 
 func TestPositionsWithoutOutcomes(t *testing.T) {
+	t.Parallel()
 	source := &fakeStore{chain: generateChain(t, 7, 5)}
 	x := openIndex(t, vfs.NewMem(), source, Options{})
 	source.publishThrough(x, 5)
@@ -168,6 +177,7 @@ func TestPositionsWithoutOutcomes(t *testing.T) {
 }
 
 func TestWaitForHeight(t *testing.T) {
+	t.Parallel()
 	source := &fakeStore{chain: generateChain(t, 8, 2)}
 	x := openIndex(t, vfs.NewMem(), source, Options{})
 	results := make(chan error)

@@ -16,6 +16,7 @@ import (
 
 // TestRebuiltIndexAgreesWithLedger uses the real ledger, store and verifier.
 func TestRebuiltIndexAgreesWithLedger(t *testing.T) {
+	t.Parallel()
 	const blockCount, depositHeight, penaltyHeight = 20, 5, 9
 	chain := testchain.New(testnet.New(testnet.Config{Stakes: []uint64{1e6, 1e6, 1e6, 1e6, 1e6}, UseRealBLS: true}))
 	fs, accounts := vfs.NewMem(), []types.Account{testnet.NewAccount(0, 0), testnet.NewAccount(1, 0), {Member: types.TreasuryMember}}

@@ -48,6 +48,7 @@ func (m *model) checkRepair(t *testing.T, x *Index) {
 }
 
 func TestCrashBeforeEveryWrite(t *testing.T) {
+	t.Parallel()
 	fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
 	var mutex sync.Mutex
 	var crashed []*vfs.MemFS
@@ -82,6 +83,7 @@ func rewriteFile(t *testing.T, fs vfs.FS, path string, change func([]byte) []byt
 }
 
 func TestDamagedFilesAreRebuilt(t *testing.T) {
+	t.Parallel()
 	intact := vfs.NewCrashableMem()
 	source := buildIndexFiles(t, intact, 26)
 	expected := buildModel(source.chain)
@@ -109,6 +111,7 @@ func TestDamagedFilesAreRebuilt(t *testing.T) {
 }
 
 func TestMergeRebuildsDamagedInput(t *testing.T) {
+	t.Parallel()
 	fs := vfs.NewMem()
 	source := buildIndexFiles(t, fs, 26)
 	x := openIndex(t, fs, source, Options{})
@@ -121,6 +124,7 @@ func TestMergeRebuildsDamagedInput(t *testing.T) {
 }
 
 func TestIndexFollowsReplacedStore(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{1, 9} {
 		for _, tipHeight := range []uint64{0, 14, 30, 45} {
 			t.Run(fmt.Sprintf("seed %d tip %d", seed, tipHeight), func(t *testing.T) {
@@ -140,6 +144,7 @@ func TestIndexFollowsReplacedStore(t *testing.T) {
 }
 
 func TestFailedWritesAreRetried(t *testing.T) {
+	t.Parallel()
 	var remainingFailures atomic.Int64
 	remainingFailures.Store(12)
 	var writeCount atomic.Int64

@@ -1,0 +1,82 @@
+# The history index: purpose-built sorted runs instead of Pebble
+
+## Problem
+
+Every transfer needs one ID record and two account postings. The budget is 0.4 µs of CPU per transfer
+and 150 MB of RSS. Ingress looks up every submitted ID, nearly always in vain, in up to 345 million
+IDs a day. Filters for all of them would take 520 MB, and mapped files count as RSS too.
+
+All figures are process CPU time from `internal/history/benchmark_test.go` with `-cpu 2`, on a 32-core
+AMD EPYC VM whose load average was mostly between 150 and 900. Accounts follow Zipf's law over 10
+million. Blocks have 40,000 transfers unless stated. `BenchmarkPublish` gives every block new ID
+digests, but reuses its transactions after about 600,000 transfers.
+
+## Options
+
+Both options share the memtable and the sort. 10 million transfers, three runs each, not interleaved:
+
+| Storage | µs per transfer | µs per miss, one ID per call |
+| --- | --- | --- |
+| Pebble: ingested sstables, Bloom filters, no compression, no WAL, 32 MB cache | 4.08, 4.01, 3.54 | 32, 22, 16 |
+| Purpose-built runs, first version | 0.85, 0.95, 0.60 | 3.6, 4.6, 3.9 |
+
+The Pebble variant is `internal/history/pebble_test.go` in commit `abf5cdc`. Its postings were prefixed
+by height, so only the IDs overlapped and needed merging. It used Pebble's default compaction
+thresholds; no others were tried.
+
+## The chosen design
+
+- **Account postings are never merged.** Every account query names a range of heights, so it visits
+  the segments in that range: 2 to 8 ms for an opening balance over 10 million transfers. The cost is
+  linear in the range. A posting names a batch and the account's net change in it.
+- **Balances are computed backwards from the ledger's current balance.** Computing forwards from
+  genesis fails after pruning and during backfill.
+- **ID runs are laid out by hash,** so a key gives its page and no index is in memory. The hash has
+  seeds that are private to the node, because members choose their IDs. Every hit is compared with the
+  item in the block.
+- **Filters are in memory for the newest 6 million IDs.** Older IDs are in runs that double in size,
+  and each such run costs a miss one 512-byte read.
+- **Receipts** come from stored roots of 128-leaf subtrees and one or two batches: p99 2.3 to 3.0 ms
+  with 10 million transfers stored, for blocks of both 8,000 and 120,000.
+- **There is no write-ahead log.** One rule, "index the newest missing height that the store has",
+  covers restart, backfill, damage and failed flushes. Reopening with a full memtable takes 0.27 to
+  0.47 s.
+- **A memtable's size follows the square root of the rate.** Peak RSS of the whole benchmark process
+  over 900 blocks: 16 MB idle, 37 MB at 500 transfers/s, and 139 to 144 MB at 12,000/s.
+
+## What each change gained
+
+10 million transfers, three runs each. Alternating runs varied too much to compare (one version gave
+382 to 621 ns), so these versions ran at the same time. Each row adds one change.
+
+| Version | ns per transfer |
+| --- | --- |
+| First version | 609, 612, 623 |
+| Load 64 buckets before inserting into them, so that cache misses overlap | 572, 552, 596 |
+| Size a new ID table like the previous one | 522, 497, 551 |
+| Parse finalized batches once, without validating them again | 405, 390, 407 |
+
+| Change, each against its predecessor | µs per miss before, 100 IDs per call | After |
+| --- | --- | --- |
+| Prefetch filter words and buckets (within the noise) | 2.4, 2.6, 2.0 | 2.2, 2.4, 2.1 |
+| Stored filters for large runs, with pooled read buffers | 2.6, 2.6, 2.7 | 1.8, 2.0, 2.1 |
+
+Stored filters cost about 15 ns per transfer (427, 425, 417 before; 423, 447, 442 after).
+
+## Wrong guesses and failures
+
+- A large run seemed to need no filter, since its records also take one read (commit `df12229`). With
+  345 million IDs a miss then cost 41 µs. The likely cause is that the 6.5 GB of records had left the
+  page cache, which held 6 GB in all shortly afterwards. With stored filters it cost 8.8 µs. Each is one
+  run, and the second ended on a nearly idle machine, so the comparison is not controlled.
+- Merges first dropped every pruned ID. A store restored from a backup has the pruned blocks again,
+  and a partly pruned segment would then have reported their IDs as unknown. Merges now keep the IDs of
+  every remaining segment.
+- Injected write errors showed that a manifest write that failed after a merge was not retried.
+
+## Short of the targets
+
+With 345 million IDs, indexing averages 0.58 µs per transfer, and a miss costs 8.8 µs in bulk and
+13.6 µs alone, against targets of 0.4 and 1 to 2. One cached read costs 1.5 µs in the kernel here, so
+the target allows one read per miss. Fewer runs would cost more merging. One stored filter over all
+large runs would reach one read, but must be rewritten at every merge; it was not built.
