@@ -45,7 +45,11 @@ func (n *Node) Random() *rand.Rand { return n.network.random }
 
 // After implements loop.Env.
 func (n *Node) After(delay time.Duration, callback func()) {
-	n.network.scheduleEvent(n, delay, callback)
+	n.network.Schedule(delay, func() {
+		if !n.isStopped {
+			callback()
+		}
+	})
 }
 
 // Run implements loop.Env.
