@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/types"
+)
+
+// request is a transaction of one item that has no outcome yet.
+type request struct {
+	transaction types.RawTransaction
+	id          types.IDDigest
+}
+
+// SubmitTransfer sends a random transfer, which may overdraw its account, to random
+// hosts until it has an outcome.
+func (c *Cluster) SubmitTransfer() {
+	from, to := c.random.IntN(len(c.MemberKeys)), c.random.IntN(len(c.MemberKeys))
+	c.submitTransaction(c.SignTransfers(from, c.Registry().Slot, types.Transfer{
+		ID: c.generateID(), From: testnet.NewAccount(from, 1), To: testnet.NewAccount(to, 0), Amount: 1 + c.random.Uint64N(testnet.DefaultBalance/3),
+	}))
+}
+
+// SubmitOperation is like SubmitTransfer for an operation of the member at
+// memberIndex. It assigns the ID.
+func (c *Cluster) SubmitOperation(memberIndex int, operation *types.Operation) {
+	operation.ID = c.generateID()
+	c.recordEvent("operation_"+string(operation.Kind), operation.Node, operation.Amount)
+	c.submitTransaction(c.SignOperation(memberIndex, c.Registry().Slot, operation))
+}
+
+func (c *Cluster) generateID() string {
+	c.Counters["request"]++
+	return fmt.Sprint("request-", c.Counters["request"])
+}
+
+func (c *Cluster) submitTransaction(signed []byte) {
+	transaction, _, err := types.ParseRawTransaction(signed)
+	submitted := &request{transaction: testnet.Must(transaction, err)}
+	for _, item := range transaction.Items() {
+		submitted.id = item.Digest()
+	}
+	c.requests = append(c.requests, submitted)
+	c.sendRequest(submitted)
+}
+
+// sendRequest does what the ingress of a random host does, and reports whether that
+// host knows the outcome. One that lags accepts a settled transaction again.
+func (c *Cluster) sendRequest(submitted *request) (hasOutcome bool) {
+	h := drawElement(c.random, c.Hosts...)
+	if !h.isResponsive() {
+		return false
+	}
+	if height, isFinal := c.history.outcomeHeights[submitted.id]; isFinal && height <= h.Height() {
+		return true
+	}
+	h.Replica().Pool.Add([]types.RawTransaction{submitted.transaction}, h.Height())
+	return false
+}
+
+func (c *Cluster) retryRequests() { c.requests = slices.DeleteFunc(c.requests, c.sendRequest) }
+
+// HasPendingRequest reports whether a submitted transaction has no outcome yet.
+func (c *Cluster) HasPendingRequest() bool {
+	return slices.ContainsFunc(c.requests, func(submitted *request) bool { return c.history.outcomeHeights[submitted.id] == 0 })
+}

@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// finalityDeadline is promise 5's two epochs, and finalityTarget half of that.
+	finalityDeadline = 8 * Slot
+	finalityTarget   = 4 * Slot
+	// maxClockError is the offset up to which a clock counts as right.
+	maxClockError = Slot / 10
+	// maxExcusedPerView bounds the time that one Byzantine leader may add to a deadline.
+	maxExcusedPerView = 2 * Slot
+)
+
+// livenessMonitor measures the deadlines of promises 4 and 5.
+type livenessMonitor struct {
+	// clock stops during views with a Byzantine leader, because a random draw can give
+	// any number of those in a row. The other times in this struct are on this clock.
+	clock       time.Duration
+	finalizedAt time.Duration
+	// connectedAt has the pairs of keys, lower or equal index first, whose running
+	// hosts are all healthy and connected.
+	connectedAt map[[2]types.NodeID]time.Duration
+
+	view           types.View
+	excusedTime    time.Duration
+	isTargetMissed bool
+}
+
+func (m *livenessMonitor) recordFinality() { m.finalizedAt, m.isTargetMissed = m.clock, false }
+
+func (h *Host) isHealthy() bool {
+	return h.isResponsive() && h.isCorrect() && h.ExtraDelay == 0 && h.ClockOffset.Abs() <= maxClockError
+}
+
+func (c *Cluster) checkLiveness() {
+	m := &c.liveness
+	c.advanceDeadlineClock()
+	c.updateConnectivity()
+	hasStalled := func(limit time.Duration) bool {
+		return m.clock-m.finalizedAt > limit && c.hasConnectedQuorum(m.clock-limit, nil)
+	}
+	if !m.isTargetMissed && hasStalled(finalityTarget) {
+		m.isTargetMissed = true
+		c.recordEvent("finality_over_4_slots")
+	}
+	if hasStalled(finalityDeadline) {
+		c.reportViolation(PropertyLiveness, "no finality for %v with a connected quorum%v", finalityDeadline, (*hostSummary)(c))
+	}
+}
+
+func (c *Cluster) advanceDeadlineClock() {
+	m := &c.liveness
+	for _, h := range c.Hosts {
+		if h.IsRunning() && h.isCorrect() && h.View() > m.view {
+			m.view, m.excusedTime = h.View(), 0
+		}
+	}
+	if m.excusedTime < maxExcusedPerView && c.FindLeader(m.view).isByzantine() {
+		m.excusedTime += tickInterval
+	} else {
+		m.clock += tickInterval
+	}
+}
+
+func (c *Cluster) updateConnectivity() {
+	m, running := &c.liveness, c.listHosts((*Host).IsRunning)
+	isConnected := make(map[[2]types.NodeID]bool, len(m.connectedAt))
+	for index, first := range running {
+		for _, second := range running[:index+1] {
+			pair := [2]types.NodeID{min(first.Node, second.Node), max(first.Node, second.Node)}
+			if areOthersConnected, hasOthers := isConnected[pair]; !hasOthers || areOthersConnected {
+				isConnected[pair] = first.isHealthy() && second.isHealthy() && (first == second || first.isConnectedTo(second) && second.isConnectedTo(first))
+			}
+			if _, wasConnected := m.connectedAt[pair]; !wasConnected {
+				m.connectedAt[pair] = m.clock
+			}
+		}
+	}
+	for pair := range m.connectedAt {
+		if !isConnected[pair] {
+			delete(m.connectedAt, pair)
+		}
+	}
+}
+
+// hasConnectedQuorum reports whether required and a quorum have all been connected
+// to each other from before since.
+func (c *Cluster) hasConnectedQuorum(since time.Duration, required types.Bitmap) bool {
+	var search func(clique []types.NodeID, next types.NodeID) bool
+	search = func(clique []types.NodeID, next types.NodeID) bool {
+		if int(next) == len(c.Signers) {
+			return c.canFinalize(types.NewBitmap(clique...))
+		}
+		extended := append(slices.Clip(clique), next)
+		isClique := !slices.ContainsFunc(extended, func(member types.NodeID) bool {
+			connectedAt, isConnected := c.liveness.connectedAt[[2]types.NodeID{member, next}]
+			return !isConnected || connectedAt >= since
+		})
+		return isClique && search(extended, next+1) || !required.Has(next) && search(clique, next+1)
+	}
+	return search(nil, 0)
+}
+
+// canFinalize reports whether nodes are a quorum that rule 12's head count does not
+// keep waiting.
+func (c *Cluster) canFinalize(nodes types.Bitmap) bool {
+	set := c.Registry().Set
+	if !set.IsQuorum(set.SumStake(nodes)) {
+		return false
+	}
+	var validators, active types.Bitmap
+	for _, h := range c.Hosts {
+		if nodes.Has(h.Node) && set.Find(h.Node) != nil {
+			if validators.Add(h.Node); h.HasRole(peers.RoleActive) {
+				active.Add(h.Node)
+			}
+		}
+	}
+	return 2*validators.Count() > len(set.Validators()) || set.ExceedsThird(set.SumStake(active))
+}
+
+// HasConverged reports whether every running correct host has finalized height, each
+// validator has one active host with any other on standby, and the rest observe.
+func (c *Cluster) HasConverged(height uint64) bool {
+	var validators, active types.Bitmap
+	for _, h := range c.Hosts {
+		switch {
+		case h.isByzantine() || !h.IsRunning() || c.Registry().FindValidator(h.Node) == nil:
+		case h.Height() < height:
+			return false
+		case c.Registry().Set.Find(h.Node) == nil:
+			if !h.HasRole(peers.RoleObserver) {
+				return false
+			}
+		case h.HasRole(peers.RoleActive) && !active.Has(h.Node):
+			active.Add(h.Node)
+		case h.HasRole(peers.RoleStandby):
+			validators.Add(h.Node)
+		default:
+			return false
+		}
+	}
+	return len(validators.Subtract(active)) == 0
+}
+
+// hostSummary formats the state of all hosts.
+type hostSummary Cluster
+
+func (s *hostSummary) String() string {
+	var summary strings.Builder
+	for _, h := range s.Hosts {
+		if fmt.Fprintf(&summary, "\n  %v: running %t, Byzantine %t", h, h.IsRunning(), h.isByzantine()); h.IsRunning() {
+			report := h.Replica().Consensus.BuildReport()
+			fmt.Fprintf(&summary, ", %v, height %d, view %d, %d blocks to backfill; %s",
+				report.Role, h.Height(), report.View, h.Replica().Syncer.Progress().MissingBlockCount, report.WaitingReason)
+		}
+	}
+	return summary.String()
+}

@@ -1,0 +1,147 @@
+package sim
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"marlowe.example/marrow/internal/loop"
+	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/replica"
+	"marlowe.example/marrow/internal/schedule"
+	"marlowe.example/marrow/internal/signer"
+	"marlowe.example/marrow/internal/wire"
+)
+
+const (
+	dataDirectory          = "data"
+	snapshotIntervalBlocks = 4
+)
+
+// process is one run of a replica on a host. It implements loop.Env.
+type process struct {
+	cluster   *Cluster
+	host      *Host
+	peer      wire.Peer
+	replica   *replica.Replica
+	random    *rand.Rand
+	startedAt time.Duration
+	turn      schedule.Turn
+	endpoints []*endpoint
+	// lanes has the times at which each lane's last work and done callbacks run.
+	lanes [loop.LaneCount]struct{ workAt, doneAt time.Duration }
+	// adversary is nil unless the key is Byzantine.
+	adversary *adversary
+
+	isStopped, isPaused bool
+	deferred            []func()
+}
+
+func newProcess(h *Host) *process {
+	c := h.cluster
+	p := &process{
+		cluster: c, host: h, peer: wire.Peer{Node: h.Node, Instance: c.random.Uint64()},
+		random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), startedAt: c.Elapsed(),
+	}
+	if h.isByzantine() {
+		p.adversary = newAdversary(p)
+	}
+	return p
+}
+
+func (p *process) openReplica() {
+	c, h := p.cluster, p.host
+	var err error
+	p.replica, err = replica.Open(p, replica.Config{
+		Genesis: c.Genesis, Scheme: c.Scheme, InstanceID: p.peer.Instance, Logger: slog.New(logHandler{p}),
+		TransportKey: c.TransportKeys[h.Node], ValidatorKey: recordingSigner{Signer: c.Signers[h.Node], process: p},
+		FS: p.wrapFS(h.disk), Directory: dataDirectory, Digest: signer.Digest{FS: p.wrapFS(h.tmpfs), Path: "digest"},
+		OnTurn: p.handleTurn, OnRole: p.handleRole,
+	})
+	if err != nil || p.isStopped {
+		p.Fail(err)
+		return
+	}
+	p.replica.Syncer.SnapshotIntervalBlocks = snapshotIntervalBlocks
+	p.observeChain()
+	p.replica.Start()
+}
+
+func (p *process) handleTurn(turn schedule.Turn) {
+	p.turn = turn
+	if p.adversary != nil {
+		p.After(0, p.adversary.handleTurn)
+	}
+}
+
+func (p *process) handleRole() {
+	if !p.isStopped && p.host.HasRole(peers.RoleActive) {
+		p.host.isRolledBack = false
+	}
+}
+
+func (p *process) runCallback(callback func()) {
+	switch {
+	case p.isStopped:
+	case p.isPaused:
+		p.deferred = append(p.deferred, callback)
+	default:
+		callback()
+	}
+}
+
+// allowEffect reports whether the process lives to perform effect. The callback in
+// which it crashes runs to its end, but has no further effect.
+func (p *process) allowEffect(effect Effect) bool {
+	if crash := p.host.crash; !p.isStopped && crash != nil && crash.isDue(effect) {
+		p.cluster.recordEvent("crash_between_effects", p.host, effect)
+		p.host.Kill()
+		p.cluster.Schedule(0, crash.onCrash)
+	}
+	return !p.isStopped
+}
+
+func (p *process) Now() time.Time {
+	return p.cluster.Genesis.Time.Add(p.cluster.Elapsed() + p.host.ClockOffset)
+}
+
+func (p *process) Elapsed() time.Duration { return p.cluster.Elapsed() - p.startedAt }
+
+func (p *process) Random() *rand.Rand { return p.random }
+
+func (p *process) After(delay time.Duration, callback func()) {
+	p.cluster.Schedule(delay, func() { p.runCallback(callback) })
+}
+
+// Run schedules work and done as separate events, so that loop events and other
+// lanes interleave with them.
+func (p *process) Run(lane loop.Lane, work, done func()) {
+	c, times := p.cluster, &p.lanes[lane]
+	times.workAt = max(times.workAt, c.Elapsed()) + c.drawDelay(c.config.JobDuration+p.host.ExtraDelay/4)
+	p.After(times.workAt-c.Elapsed(), work)
+	if done != nil {
+		times.doneAt = max(times.doneAt, times.workAt+c.drawDelay(c.config.JobDuration/2))
+		p.After(times.doneAt-c.Elapsed(), done)
+	}
+}
+
+func (p *process) Send(peer wire.Peer, kind wire.Kind, payload []byte) {
+	if p.adversary != nil {
+		p.adversary.interceptSend(peer, kind, payload)
+	} else if local := p.findEndpoint(peer); local != nil {
+		local.sendMessage(kind, payload)
+	}
+}
+
+func (p *process) Disconnect(peer wire.Peer) {
+	if local := p.findEndpoint(peer); local != nil {
+		p.After(0, local.closeEndpoint)
+	}
+}
+
+func (p *process) Fail(err error) {
+	if !p.isStopped {
+		p.cluster.reportViolation(PropertyNoFailure, "%v stopped: %v", p.host, err)
+		p.host.Kill()
+	}
+}

@@ -1,0 +1,182 @@
+package sim
+
+import (
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/types"
+)
+
+// Mode selects how much stake is faulty in a random run.
+type Mode string
+
+// The modes.
+const (
+	// ModeWithin keeps the preconditions of all claims and promises.
+	ModeWithin Mode = "within"
+	// ModeBeyond makes a third or more of the stake Byzantine or duplicated. Claim 2,
+	// promise 2 and the ledger's invariants still hold.
+	ModeBeyond Mode = "beyond"
+)
+
+const (
+	// convergenceTimeout bounds the time from the last fault to a converged cluster.
+	convergenceTimeout = 40 * Slot
+	backupInterval     = 3 * Slot
+	maxBackupsPerHost  = 4
+)
+
+// BeyondExemptions are the properties that need faulty stake below a third.
+var BeyondExemptions = []Property{PropertyPermits, PropertyVotes, PropertySingleUse, PropertyAgreement, PropertyPenalty, PropertyLiveness, PropertyConvergence}
+
+// scenario is a cluster under random faults.
+type scenario struct {
+	*Cluster
+	mode        Mode
+	faultsEndAt time.Duration
+	bounds      stakeBounds
+	// fastClocks are the keys that are Byzantine or whose clocks have ever been ahead.
+	fastClocks      types.Bitmap
+	backups         map[*Host][]Backup
+	hasRegistration bool
+}
+
+// RunSeed runs the random scenario that mode and seed determine, and returns the
+// cluster with its violations. trace may be nil.
+func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
+	random := rand.New(rand.NewPCG(seed, 1))
+	s := &scenario{mode: mode, backups: map[*Host][]Backup{}, faultsEndAt: time.Duration(14+random.IntN(20)) * Slot}
+	config := Config{
+		Seed: seed, Trace: trace, Stakes: drawStakes(random),
+		Latency:     drawElement(random, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond, 40*time.Millisecond),
+		JobDuration: drawElement(random, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond),
+	}
+	for _, stake := range config.Stakes {
+		s.bounds = append(s.bounds, stakeRange{low: stake, high: stake})
+	}
+	var paired types.Bitmap
+	if mode == ModeWithin {
+		config.UnbondingBlocks = 1 + random.Uint64N(4)
+		config.Byzantine = drawFaulty(random, len(s.bounds), random.IntN(3), s.bounds.isBelowThird)
+	} else {
+		config.Exempt, paired = BeyondExemptions, drawFaulty(random, len(s.bounds), len(s.bounds), s.bounds.isBelowQuorum)
+		if random.IntN(2) == 0 {
+			config.Byzantine, paired = paired, nil
+		}
+	}
+	c = NewCluster(config)
+	defer func() {
+		if value := recover(); value != nil {
+			c.reportViolation(PropertyNoFailure, "panic: %v\n%s", value, debug.Stack())
+		}
+	}()
+	s.Cluster, s.fastClocks = c, config.Byzantine
+	s.configureHosts()
+	s.splitPairs(paired)
+	s.injectFaults()
+	s.checkOutcome()
+	return c
+}
+
+// drawStakes returns equal stakes, similar stakes, or stakes up to 100 times apart.
+func drawStakes(random *rand.Rand) []uint64 {
+	const unit = 1000
+	stakes, spread := make([]uint64, drawElement(random, 1, 2, 3, 4, 4, 4, 4, 4, 4, 5, 5, 5, 6, 7, 7, 7)), drawElement[uint64](random, 1, 1, 3, 100)
+	for index := range stakes {
+		stakes[index] = unit * (1 + random.Uint64N(spread))
+	}
+	return stakes
+}
+
+// drawFaulty returns a random set of at most maxCount keys for which isAllowed holds.
+func drawFaulty(random *rand.Rand, keyCount, maxCount int, isAllowed func(types.Bitmap) bool) (faulty types.Bitmap) {
+	for _, index := range random.Perm(keyCount) {
+		if extended := faulty.Union(types.NewBitmap(types.NodeID(index))); faulty.Count() < maxCount && isAllowed(extended) {
+			faulty = extended
+		}
+	}
+	return faulty
+}
+
+func (s *scenario) configureHosts() {
+	s.writeTrace("stakes %v, latency %v, job duration %v, faults end at %v", s.config.Stakes, s.config.Latency, s.config.JobDuration, s.faultsEndAt)
+	for _, h := range s.Hosts {
+		if h.ClockOffset = s.drawDuration(maxClockError) - maxClockError/2; h.isCorrect() {
+			continue
+		}
+		for bit := range behaviorCount {
+			if s.drawBool(0.25) {
+				h.Behavior |= 1 << bit
+			}
+		}
+		if s.mode == ModeBeyond {
+			// Validators ignore the sender of an invalid signature, which then cannot fork.
+			h.Behavior = h.Behavior&^(ForgePermits|SendBadShares|CorruptMessages) | Equivocate
+		}
+		s.writeTrace("%v is Byzantine with behavior %b", h, h.Behavior)
+	}
+}
+
+// splitPairs starts a second host for each of paired, and later separates the two
+// hosts of each pair by a partition of the whole network.
+func (s *scenario) splitPairs(paired types.Bitmap) {
+	if len(paired) == 0 {
+		return
+	}
+	side := s.listHosts(func(h *Host) bool { return !paired.Has(h.Node) })
+	side = side[:len(side)/2]
+	for node := range paired.All() {
+		side = append(side, s.AddHost(node))
+		side[len(side)-1].Start()
+	}
+	s.Schedule(s.drawDuration(s.faultsEndAt/2), func() { s.Schedule(s.faultsEndAt-s.Elapsed(), s.Isolate(side...)) })
+}
+
+// injectFaults enables a random subset of the faults, because a run with few kinds
+// repeats each often enough to reach the states that need it several times.
+func (s *scenario) injectFaults() {
+	probability := drawElement(s.random, 0.15, 0.4, 1)
+	enabled := slices.DeleteFunc(slices.Clone(faults), func(func(*scenario, *Host)) bool { return !s.drawBool(probability) })
+	enabled = append(enabled, drawElement(s.random, faults...))
+	maxInterval, backupAt := drawElement(s.random, Slot, 3*Slot, 6*Slot), s.drawDuration(backupInterval)
+	for {
+		s.RunFor(min(s.drawDuration(maxInterval), s.faultsEndAt-s.Elapsed()))
+		if s.Elapsed() == s.faultsEndAt {
+			return
+		}
+		drawElement(s.random, enabled...)(s, drawElement(s.random, s.Hosts...))
+		s.SubmitTransfer()
+		if s.Elapsed() >= backupAt {
+			backupAt = s.Elapsed() + backupInterval
+			for _, h := range s.Hosts {
+				backups := append(s.backups[h], h.TakeBackup())
+				s.backups[h] = backups[max(len(backups)-maxBackupsPerHost, 0):]
+			}
+		}
+	}
+}
+
+// checkOutcome runs without new faults, although Byzantine hosts stay so.
+func (s *scenario) checkOutcome() {
+	s.CheckConvergence()
+	if s.history.hasFork {
+		s.recordEvent("fork")
+		s.CheckForkReports(convergenceTimeout)
+	}
+}
+
+// CheckConvergence runs until all running hosts have finalized new blocks in their
+// proper roles, and no request or penalty is pending. It ends early after a fork.
+func (c *Cluster) CheckConvergence() {
+	height, deadline := c.Height()+2, c.Elapsed()+convergenceTimeout
+	for !c.history.hasFork && (!c.HasConverged(height) || c.HasPendingRequest() || c.hasPendingPenalty()) {
+		if c.RunFor(tickInterval); c.Elapsed() > deadline {
+			c.reportViolation(PropertyConvergence, "no convergence within %v; pending request %t, pending penalty %t%v",
+				convergenceTimeout, c.HasPendingRequest(), c.hasPendingPenalty(), (*hostSummary)(c))
+			return
+		}
+	}
+}
