@@ -23,8 +23,8 @@ one line.
 | Wait 2.5 slots, whatever the blocks hold | 6,357 | 24,166 |
 | Also wait after a full block (chosen) | 6,357 | 1,692 |
 
-Records over the same two links are merged by adding their signatures. Without that, the first case filled a block with 128 records
-and left 22 offenders for another era. With it, one block penalizes all 150, in the second view. The second case cannot merge, and
+Records over the same two links are merged by adding their signatures. Without that, the first case needed 150 records, more
+than the 128 of a block, and missed the second view. With it, one block penalizes all 150, in the second view. The second case cannot merge, and
 ends in the third view. Signer sets that partly overlap do not merge, because a bitmap cannot count a signature twice. Nor do
 signatures that sum to infinity: colluders with keys `k` and `-k` would make the merged record invalid, and with it the leader's block.
 
