@@ -13,7 +13,7 @@ import (
 
 // The methods in this file return what a node says, without verification.
 
-// GetStatus returns the status of the first node that answers.
+// GetStatus returns the status of the first ready node, or else of any that answers.
 func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 	return getJSON[Status](ctx, c, "/v1/status")
 }

@@ -159,7 +159,7 @@ func (c *Client) sendTransactions(ctx context.Context, current *attempt, transac
 // recordResult stores a verified result, and returns the cause if the
 // transaction must be sent again.
 func (o *outgoing) recordResult(result Result, shouldWait bool) error {
-	if result.Error != nil && result.Error.IsRetryable() {
+	if result.Error != nil && (result.Error.IsRetryable() || isNodeRefusal(result.Error)) {
 		return result.Error
 	}
 	// Once one node has accepted the transaction, another's refusal does not

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"sync"
 
 	"marlowe.example/marrow/client"
 )
@@ -17,15 +16,11 @@ const (
 	maxBodyBytesPerPolicy = 64 << 20
 	// maxPreallocatedBytes bounds what a Content-Length header alone makes the node allocate.
 	maxPreallocatedBytes = 32 << 10
-	// maxPooledBufferBytes keeps a small request from holding a large buffer while it waits.
-	maxPooledBufferBytes = 2 * maxPreallocatedBytes
 )
 
 var (
 	errBodyTooLarge = client.NewProblem(client.CodeTooLarge, "the request body exceeds the limit of %d bytes", client.MaxRequestBytes)
 	errBodyBudget   = client.NewProblem(client.CodeOverloaded, "the requests in progress exceed the limit of %d bytes", maxBodyBytesPerPolicy)
-
-	bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 )
 
 // meteredBody charges a body to its policy as it arrives, so a declared length reserves nothing.
@@ -47,11 +42,11 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (b *meteredBody) readAll(buffer *bytes.Buffer, declaredBytes int64) ([]byte, error) {
+func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
 	if declaredBytes > client.MaxRequestBytes {
 		return nil, errBodyTooLarge
 	}
-	buffer.Grow(int(min(declaredBytes, maxPreallocatedBytes)) + bytes.MinRead)
+	buffer := bytes.NewBuffer(make([]byte, 0, min(declaredBytes, maxPreallocatedBytes)+bytes.MinRead))
 	_, err := buffer.ReadFrom(b)
 	if err != nil && client.GetCode(err) == "" {
 		err = client.NewProblem(client.CodeInvalidRequest, "read the request body: %v", err)
@@ -62,8 +57,7 @@ func (b *meteredBody) readAll(buffer *bytes.Buffer, declaredBytes int64) ([]byte
 func (s *Server) servePost(p *policy, w http.ResponseWriter, r *http.Request, handle func(*http.Request, []byte) ([]byte, error)) {
 	body := meteredBody{source: r.Body, policy: p}
 	defer func() { p.bodyBytes.Add(-body.sizeBytes) }()
-	buffer := bodyBuffers.Get().(*bytes.Buffer)
-	data, err := body.readAll(buffer, r.ContentLength)
+	data, err := body.readAll(r.ContentLength)
 	if err == nil {
 		data, err = handle(r, data)
 	}
@@ -75,9 +69,6 @@ func (s *Server) servePost(p *policy, w http.ResponseWriter, r *http.Request, ha
 	w.Header().Set("Content-Type", mediaTypeJSON)
 	w.Header().Set("Content-Length", strconv.Itoa(len(data)))
 	_, _ = w.Write(data) // A write fails only if the client is gone.
-	if cap(data) <= maxPooledBufferBytes {
-		bodyBuffers.Put(bytes.NewBuffer(data[:0]))
-	}
 }
 
 // decodeBody calls decode. maxCommas bounds the number of array elements before any is allocated.

@@ -25,6 +25,7 @@ const (
 
 var (
 	errMempoolFull = client.NewProblem(client.CodeOverloaded, "the node's transaction queue for this member is full")
+	errPruned      = client.NewProblem(client.CodePruned, "the node has pruned the blocks that may hold the transaction's outcome")
 	errCatchingUp  = client.NewProblem(client.CodeNotReady, "the node is catching up")
 
 	signatureBatches = sync.Pool{New: func() any { return ed25519.NewBatch() }}
@@ -97,7 +98,7 @@ func (in *Ingress) checkHistory(ctx context.Context, s *submission) error {
 			undecided, digests = append(undecided, item), append(digests, item.digest)
 		}
 	}
-	outcomes, at, err := in.findOutcomes(ctx, digests)
+	outcomes, searched, err := in.findOutcomes(ctx, digests)
 	if err != nil {
 		return err
 	}
@@ -106,7 +107,7 @@ func (in *Ingress) checkHistory(ctx context.Context, s *submission) error {
 		item.outcome = outcome{block: &outcomeBlock{finality: stored.Finality}, index: stored.Position.Index, code: stored.Code}
 		item.stored, item.transaction.hasKnownID = stored, true
 	}
-	s.at = at
+	s.searchRange = searched
 	return nil
 }
 
@@ -117,7 +118,10 @@ func (in *Ingress) forwardNew(ctx context.Context, s *submission) error {
 	// The block time corrects a local clock that is behind.
 	now := slices.MaxFunc([]time.Time{in.config.Now(), s.at.BlockTime}, time.Time.Compare)
 	for transaction := range s.listOpen() {
-		if transaction.hasKnownID || s.at.BlockTime.After(transaction.raw.Expiry) {
+		if !transaction.raw.Expiry.After(s.maxPrunedExpiry) && slices.ContainsFunc(transaction.items, func(i item) bool { return i.block == nil }) {
+			transaction.problem = errPruned
+		}
+		if transaction.problem != nil || transaction.hasKnownID || s.at.BlockTime.After(transaction.raw.Expiry) {
 			continue
 		}
 		if transaction.problem = in.checkTransaction(&transaction.raw, s.at, now); transaction.problem == nil {

@@ -49,16 +49,21 @@ type History interface {
 	ReadReceipts(positions []history.Position) ([]*types.Receipt, error)
 }
 
+// Store is the part of store.Store that ingress reads.
+type Store interface {
+	ReadHeader(height uint64) (*types.Header, error)
+	ReadEraProof(era uint64) (*types.EraProof, error)
+}
+
 // Config holds the dependencies of an Ingress. All are required.
 type Config struct {
 	Genesis *types.Genesis
 	Scheme  bls.Scheme
 	Ledger  *ledger.Ledger
 	History History
-	// Store supplies the era proofs under which peers' receipts are verified.
-	Store verify.History
-	Node  Node
-	Now   func() time.Time
+	Store   Store
+	Node    Node
+	Now     func() time.Time
 }
 
 // Ingress is safe for concurrent use.

@@ -3,15 +3,25 @@ package ingress
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/history"
+	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/types"
 )
 
+// searchRange is the history in which a search found no other outcomes.
+type searchRange struct {
+	at client.AtBlock
+	// maxPrunedExpiry is the latest expiry that a transaction in a pruned block
+	// can have. Such a transaction is never reported as expired: it may have settled.
+	maxPrunedExpiry time.Time
+}
+
 // searchResult locates the outcomes of some IDs in all of history up to a block.
 type searchResult struct {
-	at client.AtBlock
+	searchRange
 	// positions are in the own history, and belong to the IDs at localIndexes.
 	positions    []history.Position
 	localIndexes []int
@@ -26,6 +36,17 @@ func (in *Ingress) searchHistory(ctx context.Context, digests []types.IDDigest) 
 		return result, err
 	}
 	result.at = in.describeBlock(coverage.Height, coverage.Slot)
+	if coverage.PrunedHeight > 0 {
+		header, err := in.config.Store.ReadHeader(coverage.PrunedHeight)
+		if err != nil {
+			return result, err
+		}
+		result.maxPrunedExpiry = in.config.Genesis.SlotEnd(header.Slot).Add(types.MaxTransactionLifetime)
+	}
+	if !coverage.IsComplete() {
+		// Any peer may prune all that this node may.
+		result.maxPrunedExpiry = result.at.BlockTime.Add(types.MaxTransactionLifetime - store.MinRetention)
+	}
 	var missing []types.IDDigest
 	for index, position := range positions {
 		if position.Height != 0 {
@@ -48,15 +69,15 @@ func (in *Ingress) searchHistory(ctx context.Context, digests []types.IDDigest) 
 }
 
 // findOutcomes returns the first outcomes, keyed by the index of their ID, and
-// the block up to which the other IDs have none.
-func (in *Ingress) findOutcomes(ctx context.Context, digests []types.IDDigest) (map[int]*history.Outcome, client.AtBlock, error) {
+// the range in which the other IDs have none.
+func (in *Ingress) findOutcomes(ctx context.Context, digests []types.IDDigest) (map[int]*history.Outcome, searchRange, error) {
 	result, err := in.searchHistory(ctx, digests)
 	if err != nil || len(result.positions)+len(result.peerReceipts) == 0 {
-		return nil, result.at, err
+		return nil, result.searchRange, err
 	}
 	local, err := in.config.History.ReadOutcomes(result.positions)
 	if err != nil {
-		return nil, result.at, err
+		return nil, result.searchRange, err
 	}
 	outcomes := make(map[int]*history.Outcome, len(local))
 	for position, index := range result.localIndexes {
@@ -64,10 +85,10 @@ func (in *Ingress) findOutcomes(ctx context.Context, digests []types.IDDigest) (
 	}
 	for index, receipt := range result.peerReceipts {
 		if outcomes[index], err = convertReceipt(receipt, in.config.Genesis.Decimals); err != nil {
-			return nil, result.at, err
+			return nil, result.searchRange, err
 		}
 	}
-	return outcomes, result.at, nil
+	return outcomes, result.searchRange, nil
 }
 
 func convertReceipt(receipt *types.Receipt, decimals uint8) (*history.Outcome, error) {
@@ -106,10 +127,10 @@ func (in *Ingress) Lookup(ctx context.Context, query *client.LookupRequest) ([]c
 		case lookup.Receipt != nil:
 			lookup.Status = lookup.Receipt.Status
 		case lookup.Status == types.StatusPending || query.Expiry.IsZero():
-		case result.at.BlockTime.After(query.Expiry):
+		case result.at.BlockTime.After(query.Expiry) && query.Expiry.After(result.maxPrunedExpiry):
 			lookup.Status = types.StatusExpired
 		default:
-			// The caller has signed the ID with a later expiry than this node saw.
+			// Whatever expired on this node, the caller's transaction is not known to have.
 			lookup.Status = types.StatusUnknown
 		}
 		lookups[index] = lookup

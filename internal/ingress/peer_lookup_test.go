@@ -18,9 +18,12 @@ import (
 // firstIndexedHeight is where the history of a node that synced from a snapshot starts.
 const firstIndexedHeight = 3
 
-type incompleteHistory struct{ ingress.History }
+type incompleteHistory struct {
+	ingress.History
+	prunedHeight uint64
+}
 
-func wrapIncomplete(complete ingress.History) ingress.History { return incompleteHistory{complete} }
+func wrapIncomplete(complete ingress.History) ingress.History { return incompleteHistory{complete, 0} }
 
 func (h incompleteHistory) FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
 	positions, coverage, err := h.History.FindOutcomes(ids)
@@ -29,7 +32,7 @@ func (h incompleteHistory) FindOutcomes(ids []types.IDDigest) ([]history.Positio
 			positions[index] = history.Position{}
 		}
 	}
-	coverage.FirstHeight = firstIndexedHeight
+	coverage.FirstHeight, coverage.PrunedHeight = firstIndexedHeight, h.prunedHeight
 	return positions, coverage, err
 }
 
@@ -92,6 +95,19 @@ func TestPeerWithIncompleteHistoryDoesNotAnswer(t *testing.T) {
 	f.exceedIDRetention()
 	_, err := f.node.Client.Submit(t.Context(), f.signTransfer("a", 1))
 	apitest.AssertEqual(t, "code", client.GetCode(err), client.CodeHistoryIncomplete)
+}
+
+func TestPrunedOutcomeIsNotReportedAsExpired(t *testing.T) {
+	f := newFixture(t, apitest.Options{WrapHistory: func(complete ingress.History) ingress.History {
+		return incompleteHistory{complete, firstIndexedHeight - 1}
+	}})
+	settled, expiry := f.signTransfer("a", 1), f.Now().Add(time.Minute)
+	f.FinalizeBlock(settled)
+	f.exceedIDRetention()
+	results, err := f.node.Client.Submit(t.Context(), settled, f.SignWithLifetime(-time.Second, apitest.NewTransfer("b", 1)))
+	apitest.AssertEqual(t, "code", client.GetCode(err), client.CodePruned)
+	apitest.AssertResults(t, results, "unknown | expired")
+	f.assertStatus("a", expiry, types.StatusUnknown)
 }
 
 // FuzzPeerLookup uses its input as a peer's request and as a peer's reply.

@@ -13,8 +13,7 @@ type submission struct {
 	transactions []transaction
 	// items holds the items of all well-formed transactions.
 	items []item
-	// at is the block up to which the statuses are known.
-	at client.AtBlock
+	searchRange
 }
 
 type transaction struct {
