@@ -45,7 +45,8 @@ func (e *Enforcer) AllowBlock(block *types.Block, result *ledger.Result, leader 
 			held.spreadAt = max(held.spreadAt, now+overdueSlots*e.ctx.Slot)
 		}
 	}
-	if len(omitted) > 0 {
+	if len(omitted) > 0 && !e.hasRefused {
+		e.hasRefused = true
 		e.ctx.Logger.Warn("withholding approval from a block that omits evidence", "height", block.Header.Height, "leader", leader, "offender_count", omitted.Count())
 		e.peers.SendTo(leader, wire.KindEvidence, e.encodeRecords(omitted))
 	}

@@ -156,7 +156,7 @@ func (e *Enforcer) sendToLeaders(kind wire.Kind, message codec.Value) {
 // start of its view, so it is normally the next one that includes it.
 func (e *Enforcer) HandleView(view types.View, leader, nextLeader types.NodeID) {
 	e.view, e.leaders = view, slices.Compact([]types.NodeID{leader, nextLeader})
-	e.offered = nil
+	e.offered, e.hasRefused = nil, false
 	clear(e.forwarded)
 	e.forwardPending()
 }

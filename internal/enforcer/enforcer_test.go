@@ -113,6 +113,23 @@ func TestRepeatedEvidenceNeedsNoSignatureCheck(t *testing.T) {
 	c.requirePenalties(7)
 }
 
+func TestQueuedDuplicatesAreVerifiedOnce(t *testing.T) {
+	c := newCluster(t, 4)
+	c.requireStatus(StatusConvicted, 0, nil, slices.Repeat([]types.Evidence{c.SignDoubleVote(1000, 2), c.SignDoubleVote(1000, 3)}, 400)...)
+	if count := c.nodes[0].scheme.checkCount; count != 4 {
+		t.Fatalf("two distinct records cost %d signature checks, expected 4", count)
+	}
+}
+
+func TestStallCausesNoBroadcast(t *testing.T) {
+	const validatorCount = 200
+	c := newCluster(t, validatorCount)
+	c.requireStatus(StatusConvicted, 0, nil, c.SignDoubleVote(1000, 3))
+	if c.runForSlots(5); c.messageCount == 0 || c.messageCount >= validatorCount {
+		t.Fatalf("%d messages were sent, expected some but fewer than one per validator", c.messageCount)
+	}
+}
+
 // Incident 10.
 func TestFloodIsRateLimitedAndDelaysNoOtherSender(t *testing.T) {
 	c := newCluster(t, 4)

@@ -41,8 +41,10 @@ func (m *evidenceMessage) Code(c *codec.Coder) {
 type holding struct {
 	heldSince time.Duration
 	// spreadAt is when the evidence goes to others than the leaders.
-	spreadAt     time.Duration
-	wasBroadcast bool
+	spreadAt time.Duration
+	// broadcastHeight is the finalized height that shows censorship.
+	broadcastHeight uint64
+	wasBroadcast    bool
 }
 
 // evidenceRelay is the state of rule 20's dissemination. See
@@ -50,7 +52,9 @@ type holding struct {
 type evidenceRelay struct {
 	holdings map[types.NodeID]*holding
 	// offered are the keys offered to the leaders in this view.
-	offered        types.Bitmap
+	offered types.Bitmap
+	// hasRefused tells that the leader of this view was sent omitted evidence.
+	hasRefused     bool
 	responseCounts map[types.NodeID]int
 }
 
@@ -63,7 +67,7 @@ func (e *Enforcer) updateHoldings(offenders types.Bitmap) {
 	e.ctx.Logger.Warn("pooled evidence of conflicting votes", "validators", added)
 	now := e.ctx.Elapsed()
 	for _, key := range added {
-		e.holdings[key] = &holding{heldSince: now, spreadAt: now + overdueSlots*e.ctx.Slot + e.ctx.Slot/2}
+		e.holdings[key] = &holding{heldSince: now, spreadAt: now + overdueSlots*e.ctx.Slot + e.ctx.Slot/2, broadcastHeight: e.registry.Height + overdueSlots}
 	}
 }
 
@@ -75,15 +79,18 @@ func (e *Enforcer) offerToLeaders() {
 }
 
 // spreadOverdueEvidence runs once per slot. It offers the evidence that leaders
-// have not proposed in time to all validators, unless another node has done so,
-// and from then on to a few random peers, in case that offer was lost or false.
+// have not proposed in time to a few random peers. If blocks are finalized
+// without it, it offers it once to all validators, unless another node has. In a
+// stall no payout comes closer, and broadcasts would only add to an overload.
 func (e *Enforcer) spreadOverdueEvidence() {
 	clear(e.responseCounts)
 	var offer evidenceMessage
 	for key := range e.pending.Offenders.All() {
 		if held := e.holdings[key]; e.ctx.Elapsed() >= held.spreadAt && e.registry.HasDeposit(key) {
 			offer.offered.Add(key)
-			offer.isBroadcast, held.wasBroadcast = offer.isBroadcast || !held.wasBroadcast, true
+			if !held.wasBroadcast && e.registry.Height >= held.broadcastHeight {
+				offer.isBroadcast, held.wasBroadcast = true, true
+			}
 		}
 	}
 	if len(offer.offered) == 0 {

@@ -21,6 +21,7 @@ const (
 	maxSharedQueued    = 2 * maxQueuedPerSender
 	// maxBatchSubmissions keeps a job short, because a lane yields only between jobs.
 	maxBatchSubmissions = 16
+	maxRequeuesPerBatch = 256
 
 	// Verification may use 1/cpuShareDivisor of a core, after a burst of cpuBurst.
 	cpuShareDivisor = 4
@@ -73,12 +74,7 @@ func (e *Enforcer) runNextBatch() {
 		e.ctx.After(delay, e.runNextBatch)
 		return
 	}
-	var batch []*submission
-	for len(batch) < maxBatchSubmissions && e.inbox.queue.Len() > 0 {
-		if _, submitted := e.inbox.queue.Pop(); !e.answerEarly(submitted) {
-			batch = append(batch, submitted)
-		}
-	}
+	batch := e.takeBatch()
 	if e.inbox.isRunning = len(batch) > 0; !e.inbox.isRunning {
 		return
 	}
@@ -88,6 +84,27 @@ func (e *Enforcer) runNextBatch() {
 		e.inbox.budgetRestoredAt = max(e.inbox.budgetRestoredAt, startedAt) + cpuShareDivisor*cost
 		e.finishVerification(job)
 	})
+}
+
+// takeBatch requeues a record whose offenders the batch already names, because a
+// leader gets the same evidence from hundreds of peers. It does not after an
+// invalid signature, so forged records cannot postpone a valid one for long.
+func (e *Enforcer) takeBatch() (batch []*submission) {
+	named := e.pending.Offenders
+	for requeueCount := 0; len(batch) < maxBatchSubmissions && requeueCount < min(e.inbox.queue.Len(), maxRequeuesPerBatch); {
+		sender, submitted := e.inbox.queue.Pop()
+		switch {
+		case e.answerEarly(submitted):
+		case submitted.evidence == nil || e.inbox.hadInvalidSignature:
+			batch = append(batch, submitted)
+		case slasher.IsSubset(submitted.listAccused(), named):
+			e.inbox.queue.Push(sender, submitted)
+			requeueCount++
+		default:
+			batch, named = append(batch, submitted), named.Union(submitted.listAccused())
+		}
+	}
+	return batch
 }
 
 // verification is one job of LaneUnsolicited.
