@@ -2,12 +2,16 @@
 package cli
 
 import (
-	"errors"
+	"context"
 	"fmt"
+	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/process"
+	"marlowe.example/marrow/internal/safetext"
 )
 
 // The exit codes of every command.
@@ -20,27 +24,58 @@ const (
 	ExitUnknownOutcome = 3
 )
 
-// exitError is an error with an exit code other than ExitFailure.
-type exitError struct {
-	error
-	code int
-}
-
-func (e exitError) Unwrap() error { return e.error }
-
-// WithExitCode makes err, unless nil, end the process with code.
-func WithExitCode(code int, err error) error {
-	if err == nil {
-		return nil
-	}
-	return exitError{err, code}
-}
-
 // NewRootCommand returns the marrow command.
 func NewRootCommand() *cobra.Command {
-	root := &cobra.Command{Use: "marrow", Short: "A settlement ledger with receipts that prove finality"}
-	root.AddCommand(newDevnetCommand(), newNodeCommand())
+	root := &cobra.Command{Use: "marrow", Short: "A settlement ledger with receipts that prove finality", Version: node.ReadVersion()}
+	a := &app{printer: printer{stdout: os.Stdout, stderr: os.Stderr}}
+	a.addCommonFlags(root.PersistentFlags())
+	addSection := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, command := range commands {
+			command.GroupID = title
+		}
+		root.AddCommand(commands...)
+	}
+	addSection("Nodes", newDevnetCommand(), newNodeCommand(), a.newStatusCommand())
+	addSection("Payments", a.newTransferCommand(), a.newReceiptCommand(), a.newBalanceCommand())
+	addSection("Membership", a.newValidatorCommand())
+	addSection("Proofs", a.newVerifyCommand(), a.newCheckpointCommand(), a.newBlockCommand(), a.newEvidenceCommand(), a.newAuditCommand())
+	root.AddCommand(a.newVersionCommand())
 	return root
+}
+
+// newCommand returns a command whose arguments are the words of usage before its
+// first flag: NAME is required, [NAME] optional and NAME... repeatable.
+func (a *app) newCommand(usage, summary string, run func(ctx context.Context, arguments []string) error) *cobra.Command {
+	positional, _, _ := strings.Cut(usage, " --")
+	maxCount := len(strings.Fields(positional)) - 1
+	minCount, isVariadic := maxCount-strings.Count(positional, "["), strings.HasSuffix(positional, "...")
+	return &cobra.Command{
+		Use: usage, Short: summary,
+		Args: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) < minCount || len(arguments) > maxCount && !isVariadic {
+				return fmt.Errorf("got arguments %q, expected: %s", arguments, command.UseLine())
+			}
+			return nil
+		},
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return a.reportFailure(run(command.Context(), arguments))
+		},
+	}
+}
+
+// newGroup returns a parent command. Unlike cobra's default, it fails without a valid subcommand.
+func newGroup(name, summary string, children ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{Use: name, Short: summary, FParseErrWhitelist: cobra.FParseErrWhitelist{UnknownFlags: true}}
+	group.RunE = func(*cobra.Command, []string) error {
+		var names []string
+		for _, child := range children {
+			names = append(names, child.Name())
+		}
+		return newUsageError("'%s' needs one of the subcommands %s", group.CommandPath(), strings.Join(names, ", "))
+	}
+	group.AddCommand(children...)
+	return group
 }
 
 // Execute runs root until it returns or the process is signalled, prints its
@@ -56,13 +91,13 @@ func Execute(root *cobra.Command) int {
 	if err == nil {
 		return ExitSuccess
 	}
-	code := ExitFailure
-	if exit, hasCode := errors.AsType[exitError](err); hasCode {
-		code = exit.code
-	} else if !hasRun {
+	code := getExitCode(err)
+	if !hasRun {
 		code = ExitUsage
 	}
-	fmt.Fprintf(root.ErrOrStderr(), "Error: %v\n", err)
+	for line := range strings.SplitSeq("Error: "+err.Error(), "\n") {
+		fmt.Fprintln(root.ErrOrStderr(), safetext.EscapeTerminal(strings.ReplaceAll(line, "\t", "  ")))
+	}
 	if code == ExitUsage {
 		fmt.Fprintf(root.ErrOrStderr(), "Run '%s --help' for usage.\n", command.CommandPath())
 	}

@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"marlowe.example/marrow/internal/audit"
+	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/replica"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	defaultForkReportPath = "fork-report.json"
+	auditProgressInterval = 2 * time.Second
+)
+
+// auditResult describes the longest of the histories, which do not conflict.
+type auditResult struct {
+	*audit.Summary
+	Offenders     []types.NodeID `json:"offenders"`
+	OffenderStake string         `json:"offender_stake"`
+}
+
+func (a *app) newAuditCommand() *cobra.Command {
+	var reportPath string
+	command := a.newCommand("audit HOME [HOME]", "Replay and check a stopped node's ledger; with two homes that conflict, write the fork report", func(ctx context.Context, homes []string) error {
+		genesis, err := home.ReadGenesis(cmp.Or(a.genesisPath, filepath.Join(homes[0], home.GenesisFile)))
+		if err != nil {
+			return err
+		}
+		auditor := &audit.Auditor{FS: vfs.Default, Genesis: genesis, Scheme: bls.NewScheme()}
+		if len(homes) == 2 {
+			report, err := auditor.CompareDirectories(getStoreDirectory(homes[0]), getStoreDirectory(homes[1]))
+			if err != nil {
+				return err
+			}
+			if report != nil {
+				return a.reportFork(report, reportPath)
+			}
+		}
+		return a.auditHomes(ctx, auditor, homes)
+	})
+	command.Flags().StringVar(&reportPath, "output", "", "`FILE` for the fork report (default "+defaultForkReportPath+", or only standard output with --json)")
+	return command
+}
+
+func getStoreDirectory(homeDirectory string) string {
+	return filepath.Join(homeDirectory, home.DataSubdirectory, replica.BlocksDirectory)
+}
+
+func (a *app) auditHomes(ctx context.Context, auditor *audit.Auditor, homes []string) error {
+	progress := newThrottle(auditProgressInterval)
+	summaries := make([]*audit.Summary, len(homes))
+	for index, directory := range homes {
+		auditor.OnProgress = func(height, tipHeight uint64) {
+			progress.Do(func() { a.printNote("%s: checked %d of %d blocks", directory, height, tipHeight) })
+		}
+		var err error
+		if summaries[index], err = auditor.CheckDirectory(ctx, getStoreDirectory(directory)); err != nil {
+			return fmt.Errorf("audit of %s, which must be the home of a stopped node, failed: %w", directory, err)
+		}
+	}
+	longest := slices.MaxFunc(summaries, func(left, right *audit.Summary) int { return cmp.Compare(left.Height, right.Height) })
+	return a.printResult(auditResult{longest, []types.NodeID{}, types.FormatAmount(0, auditor.Genesis.Decimals)}, func() {
+		for index, summary := range summaries {
+			a.printLine("%s passed the audit", homes[index])
+			a.printTable(row{"  Height:", summary.Height}, row{"  Block hash:", summary.Hash}, row{"  Replayed from height:", summary.BaseHeight},
+				row{"  Transfers:", summary.EntryCounts[types.EntryTransfer]}, row{"  Penalties:", summary.EntryCounts[types.EntryPenalty]}, row{"  Supply:", summary.Supply})
+		}
+		if len(homes) == 2 {
+			a.printLine("The two histories do not conflict")
+		}
+	})
+}
+
+func (a *app) reportFork(report *types.ForkReport, path string) (err error) {
+	if !a.isJSON {
+		path = cmp.Or(path, defaultForkReportPath)
+	}
+	if file := (outputFile{flag: "--output", path: path, marker: `"offender_stake"`}); path != "" {
+		if err = file.checkWritable(); err == nil {
+			err = file.writeJSON(report)
+		}
+	}
+	if err == nil {
+		err = a.printResult(report, func() { a.printLine("Fork report written to %s; check it with 'marrow verify'", path) })
+	}
+	return errors.Join(fmt.Errorf("the histories conflict: %s", describeFork(report)), err)
+}

@@ -1,0 +1,175 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/verify"
+)
+
+const (
+	// maxDialFailuresPerNode ends a command without --timeout in about a second if no node runs.
+	maxDialFailuresPerNode = 7
+	retryNoteInterval      = 5 * time.Second
+)
+
+var errUnreachable = errors.New("no node is reachable (start one, or pass --node URL or set " + nodeVariable + ")")
+
+// connection is a client whose context ends after the timeout.
+type connection struct {
+	*client.Client
+	config client.Config
+	// status is that of the first node that answered.
+	status  *client.Status
+	timer   *time.Timer
+	timeout time.Duration
+}
+
+// resetTimeout records progress.
+func (c *connection) resetTimeout() { c.timer.Reset(c.timeout) }
+
+// cancellationError names the cause in place of the text "context canceled".
+type cancellationError struct{ err, cause error }
+
+func (e cancellationError) Unwrap() error { return e.err }
+
+func (e cancellationError) Error() string {
+	return strings.Replace(e.err.Error(), context.Canceled.Error(), e.cause.Error(), 1)
+}
+
+// callNodes runs call once a node of the expected network has answered.
+func (a *app) callNodes(ctx context.Context, call func(context.Context, *connection) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	c := &connection{timeout: cmp.Or(a.timeout, defaultTimeout)}
+	c.timer = time.AfterFunc(c.timeout, func() { cancel(fmt.Errorf("timed out after %v", c.timeout)) })
+	defer c.timer.Stop()
+	err := a.openConnection(ctx, cancel, c)
+	if err == nil {
+		err = call(ctx, c)
+	}
+	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
+		return cancellationError{err, context.Cause(ctx)}
+	}
+	return err
+}
+
+func (a *app) openConnection(ctx context.Context, cancel context.CancelCauseFunc, c *connection) (err error) {
+	if c.config, err = a.loadClientConfig(); err != nil {
+		return err
+	}
+	var hasAnswer atomic.Bool
+	var dialFailureCount atomic.Int64
+	notes := newThrottle(retryNoteInterval)
+	c.config.OnRetry = func(nodeURL string, err error) {
+		notes.Do(func() { a.printNote("Still trying: %s: %v", nodeURL, err) })
+		if failed, ok := errors.AsType[*net.OpError](err); !ok || failed.Op != "dial" || hasAnswer.Load() || a.timeout != 0 {
+			dialFailureCount.Store(0)
+		} else if dialFailureCount.Add(1) == int64(maxDialFailuresPerNode*len(c.config.URLs)) {
+			cancel(errUnreachable)
+		}
+	}
+	if c.Client, err = client.New(c.config); err != nil {
+		return WithExitCode(ExitUsage, err)
+	}
+	if c.status, err = c.GetStatus(ctx); err != nil {
+		return err
+	}
+	hasAnswer.Store(true)
+	if genesis := c.config.Genesis; genesis != nil && genesis.Hash() != c.status.GenesisHash {
+		return fmt.Errorf("the node is on another network: its genesis hash is %v, but %s has %v\nCheck --node and --genesis (or %s and %s)",
+			c.status.GenesisHash, a.genesisPath, genesis.Hash(), nodeVariable, genesisVariable)
+	}
+	return nil
+}
+
+func (a *app) loadClientConfig() (config client.Config, err error) {
+	config.URLs = a.listNodeURLs()
+	if a.genesisPath != "" {
+		config.Genesis, err = a.requireGenesis()
+	}
+	if err == nil && a.tokenPath != "" {
+		config.Token, err = home.ReadToken(a.tokenPath)
+	}
+	if err == nil && a.authorityPath != "" {
+		config.RootCAs, err = home.ReadAuthorities(a.authorityPath)
+	}
+	return config, err
+}
+
+// callWithGenesis is callNodes for commands that sign or verify. Without a
+// genesis file it takes the genesis of a node on this machine. It never does so
+// from a remote node, which could then forge every receipt.
+func (a *app) callWithGenesis(ctx context.Context, call func(context.Context, *connection) error) error {
+	if a.genesisPath != "" {
+		return a.callNodes(ctx, call)
+	}
+	if slices.ContainsFunc(a.listNodeURLs(), isRemoteURL) {
+		return newUsageError("the answers of a remote node must be verified against your own genesis file: pass --genesis FILE or set %s", genesisVariable)
+	}
+	return a.callNodes(ctx, func(ctx context.Context, c *connection) (err error) {
+		if c.config.Genesis, err = c.GetGenesis(ctx); err != nil {
+			return err
+		}
+		a.printNote("No --genesis given: verifying against the genesis of the node on this machine, hash %v.", c.config.Genesis.Hash())
+		if c.Client, err = client.New(c.config); err != nil {
+			return err
+		}
+		return call(ctx, c)
+	})
+}
+
+// isRemoteURL returns false for a malformed URL, which client.New refuses.
+func isRemoteURL(text string) bool {
+	parsed, err := url.Parse(text)
+	return err == nil && parsed.Host != "" && !client.IsLoopbackHost(parsed.Hostname())
+}
+
+// followEras returns a verifier that has verified every era proof of the node.
+func (c *connection) followEras(ctx context.Context) (*verify.Verifier, error) {
+	verifier := verify.New(c.config.Genesis)
+	for {
+		era := verifier.LatestEra()
+		page, err := c.ListEras(ctx, era)
+		if err == nil {
+			err = verifier.AddEras(page.Eras)
+		}
+		if err != nil || verifier.LatestEra() >= page.CurrentEra {
+			return verifier, err
+		}
+		if verifier.LatestEra() == era {
+			return nil, fmt.Errorf("%w: the proof of era %d is missing", client.ErrInvalidResponse, era)
+		}
+		c.resetTimeout()
+	}
+}
+
+// newThrottle returns a rate limiter whose first call is due after one interval.
+func newThrottle(interval time.Duration) *rate.Sometimes {
+	throttle := &rate.Sometimes{Interval: interval}
+	throttle.Do(func() {})
+	return throttle
+}
+
+// runQuery prints the response of one read.
+func runQuery[T any](ctx context.Context, a *app, read func(*connection, context.Context) (*T, error), printText func(*T)) error {
+	return a.callNodes(ctx, func(ctx context.Context, c *connection) error {
+		response, err := read(c, ctx)
+		if err != nil {
+			return err
+		}
+		return a.printResult(response, func() { printText(response) })
+	})
+}

@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+
+	"marlowe.example/marrow/client"
+)
+
+// exitError is an error with an explicit exit code.
+type exitError struct {
+	error
+	code int
+}
+
+func (e exitError) Unwrap() error { return e.error }
+
+// WithExitCode makes err, unless nil, end the process with code.
+func WithExitCode(code int, err error) error {
+	if err == nil {
+		return nil
+	}
+	return exitError{err, code}
+}
+
+func newUsageError(format string, arguments ...any) error {
+	return WithExitCode(ExitUsage, fmt.Errorf(format, arguments...))
+}
+
+func getExitCode(err error) int {
+	if exit, hasCode := errors.AsType[exitError](err); hasCode {
+		return exit.code
+	}
+	return ExitFailure
+}
+
+var hintsByCode = map[client.Code]string{
+	client.CodeUnauthorized:    "Pass the node's api.token with --token-file FILE.",
+	client.CodeUnknownMember:   "'marrow member list' shows the members.",
+	client.CodeUnknownAccount:  "'marrow member list' shows the members and their account counts; accounts are numbered from 0.",
+	client.CodeUnauthorizedKey: "Operations need the member's owner key, and 'member admit' the cooperative's key; 'marrow member keys MEMBER' shows the keys.",
+	client.CodeIDConflict:      "Use a new ID for new content; 'marrow receipt MEMBER ID' shows the first use.",
+	client.CodeExpiryTooFar:    "Check the clock of the signing machine.",
+	client.CodePruned:          "Select a later range, or pass a node that keeps all history with --node.",
+	client.CodeRecovering:      "'marrow status' shows what the node waits for; --node takes further URLs.",
+	client.CodeHalted:          "The node has detected a fork; 'marrow evidence fork-report' exports its report.",
+}
+
+// addHint appends the next step for the errors that have a usual remedy.
+func addHint(err error) error {
+	hint := hintsByCode[client.GetCode(err)]
+	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+		hint = "Pass the node's ca.crt with --ca FILE, and use a host name that its certificate lists."
+	} else if _, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext || errors.Is(err, client.ErrInvalidResponse) {
+		hint = "Check the scheme (http or https) and API port in --node, or use another node."
+	}
+	if hint == "" {
+		return err
+	}
+	return fmt.Errorf("%w\n%s", err, hint)
+}
+
+// failure is the JSON output of a command that has no result.
+type failure struct {
+	Code  string `json:"code"`
+	Error string `json:"error"`
+}
+
+// reportFailure completes err, and gives standard output its JSON document.
+func (a *app) reportFailure(err error) error {
+	if err == nil {
+		return nil
+	}
+	if errors.Is(err, context.Canceled) {
+		err = WithExitCode(ExitUnknownOutcome, err)
+	}
+	if err = addHint(err); a.isJSON && !a.hasResult {
+		fallback := map[int]string{ExitFailure: "invalid", ExitUsage: "usage", ExitUnknownOutcome: "unavailable"}[getExitCode(err)]
+		return errors.Join(err, a.printJSON(failure{Code: cmp.Or(string(client.GetCode(err)), fallback), Error: err.Error()}))
+	}
+	return err
+}

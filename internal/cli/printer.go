@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/safetext"
+)
+
+const timeLayout = "2006-01-02T15:04:05.000Z"
+
+// printer writes results to standard output and notes to standard error. All
+// text passes through safetext, because nodes and members choose much of it.
+type printer struct {
+	stdout, stderr io.Writer
+	isJSON         bool
+	// hasResult is set once standard output has a JSON result or a part of one.
+	hasResult bool
+	// writeErr is the first failure to write to standard output.
+	writeErr error
+}
+
+// Write implements io.Writer for standard output.
+func (p *printer) Write(data []byte) (int, error) {
+	count, err := p.stdout.Write(data)
+	p.hasResult, p.writeErr = true, cmp.Or(p.writeErr, err)
+	return count, err
+}
+
+// printResult writes value with --json, and otherwise calls printText.
+func (p *printer) printResult(value any, printText func()) error {
+	if p.isJSON {
+		return p.printJSON(value)
+	}
+	printText()
+	return p.writeErr
+}
+
+func (p *printer) printJSON(value any) error { return encodeJSON(p, value) }
+
+func encodeJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}
+
+// printLine writes a line of text: to standard error if standard output is JSON.
+func (p *printer) printLine(format string, arguments ...any) {
+	if p.isJSON {
+		p.printNote(format, arguments...)
+	} else {
+		fmt.Fprintln(p, safetext.EscapeTerminal(fmt.Sprintf(format, arguments...)))
+	}
+}
+
+// printNote writes a line to standard error. It is safe for concurrent use.
+func (p *printer) printNote(format string, arguments ...any) {
+	fmt.Fprintln(p.stderr, safetext.EscapeTerminal(fmt.Sprintf(format, arguments...)))
+}
+
+// row is one line of a table.
+type row []any
+
+func (p *printer) printTable(rows ...row) {
+	table := tabwriter.NewWriter(p, 0, 0, 2, ' ', 0)
+	for _, values := range rows {
+		cells := make([]string, len(values))
+		for index, value := range values {
+			cells[index] = safetext.EscapeTerminal(fmt.Sprint(value))
+		}
+		fmt.Fprintln(table, strings.Join(cells, "\t"))
+	}
+	p.writeErr = cmp.Or(table.Flush(), p.writeErr)
+}
+
+// printList writes a table with one row per element, and the block that it was read at.
+func printList[T any](p *printer, at client.AtBlock, header row, elements []T, buildRow func(T) row) {
+	rows := []row{header}
+	for _, element := range elements {
+		rows = append(rows, buildRow(element))
+	}
+	p.printTable(rows...)
+	p.printLine("As of %s", formatBlock(at))
+}
+
+func formatBlock(at client.AtBlock) string {
+	return fmt.Sprintf("height %d (%s)", at.Height, formatTime(at.BlockTime))
+}
+
+func formatTime(instant time.Time) string { return instant.UTC().Format(timeLayout) }
+
+func formatPercent(ratio float64) string { return fmt.Sprintf("%.1f%%", 100*ratio) }

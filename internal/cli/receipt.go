@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/types"
+)
+
+func (a *app) newReceiptCommand() *cobra.Command {
+	var receiptPath string
+	command := a.newCommand("receipt MEMBER ID", "Look up and verify the outcome of a transfer or an operation", func(ctx context.Context, arguments []string) error {
+		member, id := arguments[0], arguments[1]
+		if err := errors.Join(types.ValidateMemberName(member), types.ValidateID(id), newReceiptFile(receiptPath).checkWritable()); err != nil {
+			return WithExitCode(ExitUsage, err)
+		}
+		return a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
+			lookup, err := c.GetOutcome(ctx, member, id)
+			if err != nil {
+				return err
+			}
+			if lookup.Receipt != nil {
+				return a.reportReceipt(ctx, c, lookup.Receipt, receiptPath, lookup.Receipt)
+			}
+			if err = checkIncluded(&client.Outcome{ID: id, Status: lookup.Status}); err == nil {
+				err = WithExitCode(ExitUnknownOutcome, fmt.Errorf("ID %q of the paying member %q has no outcome yet: look it up later, or submit it again with the same ID", id, member))
+			}
+			return errors.Join(err, a.printResult(lookup, func() { a.printLine("%s: %s at %s", id, lookup.Status, formatBlock(lookup.AtBlock)) }))
+		})
+	})
+	addReceiptFlag(command, &receiptPath)
+	return command
+}
+
+// reportReceipt saves and prints a verified receipt, and fails if it is a rejection.
+func (a *app) reportReceipt(ctx context.Context, c *connection, receipt *types.Receipt, path string, result any) error {
+	saveErr := c.saveReceipt(ctx, receipt, path)
+	printErr := a.printResult(result, func() {
+		a.printReceipt(receipt)
+		if path != "" && saveErr == nil {
+			a.printLine("Receipt verified and written to %s", path)
+		} else {
+			a.printLine("Receipt verified")
+		}
+	})
+	if receipt.Status == types.StatusRejected {
+		return errors.Join(fmt.Errorf("rejected as %s; a new attempt needs a new ID", describeReason(receipt.Reason)), saveErr, printErr)
+	}
+	if err := errors.Join(saveErr, printErr); err != nil {
+		// Exit code 1 would tell a script that no money has moved.
+		return WithExitCode(ExitUnknownOutcome, fmt.Errorf("settled, but the output is incomplete: %w\nFetch it with: marrow receipt %s %q", err, receipt.Member, receipt.ID))
+	}
+	return nil
+}
+
+func (c *connection) saveReceipt(ctx context.Context, receipt *types.Receipt, path string) error {
+	if path == "" {
+		return nil
+	}
+	if err := c.AttachEras(ctx, receipt); err != nil {
+		return err
+	}
+	return newReceiptFile(path).writeJSON(receipt)
+}
+
+func (a *app) printReceipt(receipt *types.Receipt) {
+	status := string(receipt.Status)
+	if receipt.Reason != "" {
+		status += " (" + receipt.Reason + ")"
+	}
+	a.printLine("%s at %s: %s", status, formatBlock(client.AtBlock{Height: receipt.Height, BlockTime: receipt.BlockTime}), describeContent(receipt))
+}
+
+func describeContent(receipt *types.Receipt) string {
+	if receipt.Operation != nil {
+		return fmt.Sprintf("%s by %s", receipt.Operation.Kind, receipt.Member)
+	}
+	description := fmt.Sprintf("%s from %v to %v", receipt.Amount, receipt.From, receipt.To)
+	if receipt.Memo != "" {
+		description += fmt.Sprintf(", memo %q", receipt.Memo)
+	}
+	return description
+}
+
+func describeReason(reason string) string {
+	outcome, err := types.ParseOutcome(reason)
+	if err != nil {
+		return reason
+	}
+	return reason + ": " + outcome.Description()
+}
