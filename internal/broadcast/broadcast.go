@@ -5,6 +5,7 @@ package broadcast
 import (
 	"errors"
 	"maps"
+	"time"
 
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/crypto/ed25519"
@@ -30,11 +31,19 @@ type stream struct {
 	sizeBytes      int
 	isSealed       bool
 	servedCounts   map[types.NodeID]int
+	// inquiryCount counts the inquiries since the last useful offer.
+	inquiryCount       int
+	isInquiryScheduled bool
 }
 
-// heldSegment is empty while the segment is missing.
 type heldSegment struct {
+	// encoded is nil while the segment is missing.
 	encoded, payload []byte
+	// repairAt and requestedFrom apply while it is missing.
+	repairAt      time.Duration
+	requestedFrom []types.NodeID
+	offeredTo     []types.NodeID
+	offersResetAt time.Duration
 }
 
 // Handler receives the segments of other validators' streams.
@@ -59,6 +68,8 @@ type Broadcaster struct {
 func New(ctx *loop.Context, table *peers.Table, key *ed25519.PrivateKey, handler Handler) *Broadcaster {
 	b := &Broadcaster{ctx: ctx, peers: table, key: key, handler: handler, streams: map[types.View]*stream{}}
 	ctx.HandlePayload(wire.KindSegment, b.handleSegment)
+	loop.Handle(ctx, wire.KindSegmentInquiry, b.handleInquiry)
+	loop.Handle(ctx, wire.KindSegmentOffer, b.handleOffer)
 	loop.Handle(ctx, wire.KindSegmentRequest, b.handleRequest)
 	return b
 }
@@ -80,7 +91,7 @@ func (b *Broadcaster) getStream(view types.View) *stream {
 // validator leads, and returns the stream's segment count.
 func (b *Broadcaster) Publish(payload []byte, shape Shape) uint32 {
 	s := b.getStream(b.turn.View)
-	relays := b.peers.ListLive(b.ctx.Slot/20 + 2*b.peers.TypicalRoundTrip())
+	relays := b.peers.ListRelays(b.ctx.Slot/20 + 2*b.peers.TypicalRoundTrip())
 	published := &segment{view: s.view, index: uint32(len(s.segments)), shape: shape, relays: relays, payload: payload}
 	encoded := codec.Encode(published)
 	signature := b.key.Sign(buildSignedMessage(b.ctx.GenesisHash, encoded))

@@ -2,91 +2,152 @@ package broadcast
 
 import (
 	"slices"
+	"time"
 
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
 
+// A validator asks several peers which of its missing segments they hold, and
+// pulls each segment from one of them. A segment is often late because links are
+// congested, and then further copies would make it later still.
 const (
-	maxRepairAttempts = 12
-	// maxRepairCopies is how many peers are asked for one segment at once.
-	maxRepairCopies = 3
-	// leaderRepairAttempt is the first attempt that also asks the leader, whose
-	// link is the scarcest.
-	leaderRepairAttempt   = 2
-	maxSegmentsPerRequest = 8
+	inquiredPeerCount     = 4
+	maxOffersPerDelay     = 8
+	maxRepairDoublings    = 3
+	maxInquiries          = 64
+	maxSegmentsPerMessage = 16
+	// leaderInquiryCount is the number of fruitless inquiries after which the
+	// leader, whose link is the scarcest, is asked too.
+	leaderInquiryCount = 3
 	// maxServedCopies bounds the segments served to one node, in whole streams.
 	maxServedCopies = 2
 )
 
-type request struct {
+// segmentList is an inquiry, the offer that answers it, or a request.
+type segmentList struct {
 	view    types.View
 	indexes []uint32
 }
 
-func (r *request) Code(c *codec.Coder) {
-	r.view.Code(c)
-	codec.SliceFunc(c, &r.indexes, maxSegmentsPerRequest, c.Uint32)
+func (l *segmentList) Code(c *codec.Coder) {
+	l.view.Code(c)
+	codec.SliceFunc(c, &l.indexes, maxSegmentsPerMessage, c.Uint32)
+}
+
+// getRepairDelay is the time that a tree, up to two round trips deep, may take.
+func (b *Broadcaster) getRepairDelay() time.Duration {
+	return b.ctx.Slot/40 + 2*b.peers.TypicalRoundTrip()
 }
 
 // expectSegments records that count segments exist, and pulls those that their
 // trees do not deliver in time.
 func (b *Broadcaster) expectSegments(s *stream, count int) {
-	var missing []uint32
-	for len(s.segments) < count {
-		missing = append(missing, uint32(len(s.segments)))
-		s.segments = append(s.segments, heldSegment{})
-	}
-	b.scheduleRepair(s, missing, 0)
-}
-
-func (b *Broadcaster) scheduleRepair(s *stream, missing []uint32, attempt int) {
-	if len(missing) == 0 || attempt == maxRepairAttempts {
-		return
-	}
-	// A tree is up to two round trips deep. Before the seal there is time to spare.
-	delay := b.ctx.Slot/32 + 2*b.peers.TypicalRoundTrip()
-	if !s.isSealed || attempt > leaderRepairAttempt {
+	delay := b.getRepairDelay()
+	if !s.isSealed {
 		delay *= 2
 	}
+	for len(s.segments) < count {
+		s.segments = append(s.segments, heldSegment{repairAt: b.ctx.Elapsed() + delay})
+	}
+	b.scheduleInquiry(s)
+}
+
+func (b *Broadcaster) scheduleInquiry(s *stream) {
+	if s.isInquiryScheduled || s.deliveredCount == len(s.segments) || s.inquiryCount == maxInquiries {
+		return
+	}
+	s.isInquiryScheduled = true
 	view := s.view
-	b.ctx.After(delay, func() {
+	b.ctx.After(b.getRepairDelay()/2, func() {
 		if s := b.streams[view]; s != nil {
-			missing = slices.DeleteFunc(missing, func(index uint32) bool { return s.has(int(index)) })
-			b.requestSegments(s, missing, attempt)
-			b.scheduleRepair(s, missing, attempt+1)
+			s.isInquiryScheduled = false
+			b.sendInquiry(s)
+			b.scheduleInquiry(s)
 		}
 	})
 }
 
-func (b *Broadcaster) requestSegments(s *stream, missing []uint32, attempt int) {
-	copyCount := 1 + attempt
-	if s.isSealed {
-		copyCount++
-	}
-	// With a long gap, extra copies would only congest the own link.
-	if len(missing) > maxSegmentsPerRequest {
-		copyCount = 1
-	}
-	for indexes := range slices.Chunk(missing, maxSegmentsPerRequest) {
-		payload := codec.Encode(&request{view: s.view, indexes: indexes})
-		for _, peer := range b.peers.SampleLive(min(copyCount, maxRepairCopies)) {
-			b.ctx.Send(peer, wire.KindSegmentRequest, payload)
+func (b *Broadcaster) isOverdue(s *stream, index int) bool {
+	return index < len(s.segments) && !s.has(index) && b.ctx.Elapsed() >= s.segments[index].repairAt
+}
+
+func (b *Broadcaster) sendInquiry(s *stream) {
+	inquiry, requestedCount := &segmentList{view: s.view}, 0
+	for index := s.deliveredCount; index < len(s.segments) && len(inquiry.indexes)+requestedCount < maxSegmentsPerMessage; index++ {
+		if b.isOverdue(s, index) {
+			inquiry.indexes = append(inquiry.indexes, uint32(index))
+		} else if len(s.segments[index].requestedFrom) > 0 {
+			requestedCount++
 		}
-		if attempt >= leaderRepairAttempt && indexes[0] == missing[0] {
-			b.peers.SendTo(b.turn.FindLeader(s.view), wire.KindSegmentRequest, payload)
-		}
+	}
+	if len(inquiry.indexes) == 0 {
+		return
+	}
+	payload := codec.Encode(inquiry)
+	for _, peer := range b.peers.SampleLive(inquiredPeerCount) {
+		b.ctx.Send(peer, wire.KindSegmentInquiry, payload)
+	}
+	if s.inquiryCount++; s.inquiryCount > leaderInquiryCount {
+		b.peers.SendTo(b.turn.FindLeader(s.view), wire.KindSegmentInquiry, payload)
 	}
 }
 
-func (b *Broadcaster) handleRequest(peer wire.Peer, r *request) {
-	s := b.streams[r.view]
+func (s *stream) canServe(node types.NodeID, index uint32) bool {
+	return s.has(int(index)) && s.servedCounts[node] < maxServedCopies*len(s.segments)
+}
+
+// handleInquiry offers each segment a limited number of times per repair delay.
+// Those who get it offer it in turn, so a segment that most validators lack
+// spreads without overloading its first holders.
+func (b *Broadcaster) handleInquiry(peer wire.Peer, inquiry *segmentList) {
+	s, now := b.streams[inquiry.view], b.ctx.Elapsed()
 	if s == nil {
 		return
 	}
-	for _, index := range r.indexes {
-		if s.has(int(index)) && s.servedCounts[peer.Node] < maxServedCopies*len(s.segments) {
+	offer := &segmentList{view: s.view}
+	for _, index := range inquiry.indexes {
+		if !s.canServe(peer.Node, index) {
+			continue
+		}
+		held := &s.segments[index]
+		if now >= held.offersResetAt {
+			held.offeredTo, held.offersResetAt = nil, now+b.getRepairDelay()
+		}
+		if len(held.offeredTo) < maxOffersPerDelay && !slices.Contains(held.offeredTo, peer.Node) {
+			held.offeredTo, offer.indexes = append(held.offeredTo, peer.Node), append(offer.indexes, index)
+		}
+	}
+	if len(offer.indexes) > 0 {
+		b.ctx.Send(peer, wire.KindSegmentOffer, codec.Encode(offer))
+	}
+}
+
+func (b *Broadcaster) handleOffer(peer wire.Peer, offer *segmentList) {
+	s := b.streams[offer.view]
+	if s == nil {
+		return
+	}
+	request := &segmentList{view: s.view}
+	for _, index := range offer.indexes {
+		// A peer that offers and does not deliver gets no second request.
+		if b.isOverdue(s, int(index)) && !slices.Contains(s.segments[index].requestedFrom, peer.Node) {
+			missing := &s.segments[index]
+			missing.requestedFrom = append(missing.requestedFrom, peer.Node)
+			missing.repairAt = b.ctx.Elapsed() + b.getRepairDelay()<<min(len(missing.requestedFrom), maxRepairDoublings)
+			request.indexes, s.inquiryCount = append(request.indexes, index), 0
+		}
+	}
+	if len(request.indexes) > 0 {
+		b.ctx.Send(peer, wire.KindSegmentRequest, codec.Encode(request))
+	}
+}
+
+func (b *Broadcaster) handleRequest(peer wire.Peer, request *segmentList) {
+	s := b.streams[request.view]
+	for _, index := range request.indexes {
+		if s != nil && s.canServe(peer.Node, index) {
 			s.servedCounts[peer.Node]++
 			b.ctx.Send(peer, wire.KindSegment, s.segments[index].encoded)
 		}

@@ -119,6 +119,18 @@ func (t *Table) ListLive(limit time.Duration) types.Bitmap {
 	return live
 }
 
+// ListRelays returns the live validators that have caught up. One that is behind
+// drops the current view's segments.
+func (t *Table) ListRelays(limit time.Duration) types.Bitmap {
+	var relays types.Bitmap
+	for node := range t.ListLive(limit).All() {
+		if t.IsSelf(node) || t.findPreferred(node).isProbed || t.findPreferred(node).height+1 >= t.height {
+			relays.Add(node)
+		}
+	}
+	return relays
+}
+
 // TypicalRoundTrip returns the recent average round trip to any peer.
 func (t *Table) TypicalRoundTrip() time.Duration { return t.typicalRoundTrip }
 

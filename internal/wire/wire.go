@@ -67,6 +67,8 @@ const (
 	KindForkResponse
 	KindLookupRequest
 	KindLookupResponse
+	KindSegmentInquiry
+	KindSegmentOffer
 	KindCount
 )
 
@@ -95,6 +97,8 @@ var kinds = [KindCount]struct {
 	KindQueryReply:        {"query_reply", PriorityConsensus, maxProofBytes},
 	KindDuplicate:         {"duplicate", PriorityConsensus, maxControlBytes},
 	KindSegment:           {"segment", PriorityBlock, maxSegmentBytes},
+	KindSegmentInquiry:    {"segment_inquiry", PriorityConsensus, maxControlBytes},
+	KindSegmentOffer:      {"segment_offer", PriorityConsensus, maxControlBytes},
 	KindSegmentRequest:    {"segment_request", PriorityConsensus, maxControlBytes},
 	KindTransactionCredit: {"transaction_credit", PriorityConsensus, maxControlBytes},
 	KindTransactions:      {"transactions", PriorityBlock, maxSegmentBytes},
