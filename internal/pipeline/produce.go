@@ -17,6 +17,9 @@ const (
 	maxCutBytes = 1 << 20
 	// Up to smallSegmentBytes, a copy costs less time than a hop.
 	smallSegmentBytes = 8 << 10
+	// After stalledSlotCount slots without finality, validators are busy recovering.
+	// A small block restores finality first, and its child takes the backlog.
+	stalledSlotCount = 3
 	// maxLateVoteOffers bounds the signature checks that peers can ask of a leader.
 	maxLateVoteOffers = 8
 )
@@ -35,18 +38,22 @@ const maxTailBatches = 4
 
 // production is the block that this validator builds as the current leader.
 type production struct {
-	builder      *chain.Builder
-	segmentCount uint32
-	offerers     types.Bitmap
+	builder        *chain.Builder
+	segmentCount   uint32
+	remainingBytes int
+	offerers       types.Bitmap
 	// isDue asks for a cut, however small. isSealDue makes it the last.
-	isDue, isSealDue            bool
-	isCutting, isFull, isSealed bool
+	isDue, isSealDue    bool
+	isCutting, isSealed bool
 }
 
 // Produce builds and streams a block until sealAt. onSealed is called once the
 // block is held, unless the view has changed.
 func (p *Pipeline) Produce(prologue *chain.Prologue, sealAt time.Duration, onSealed func(header *types.Header, segmentCount uint32)) {
-	current := &production{}
+	current := &production{remainingBytes: int(p.ctx.Genesis.MaxBlockBytes)}
+	if prologue.Slot > p.chain.Finality().Header.Slot+stalledSlotCount {
+		current.remainingBytes = targetSegmentBytes
+	}
 	var err error
 	current.builder, err = p.chain.Begin(prologue, func(header *types.Header, err error) {
 		if err != nil {
@@ -107,10 +114,7 @@ func (p *Pipeline) cutIfReady() {
 	if current == nil || current.isCutting || current.isSealed {
 		return
 	}
-	limitBytes := maxCutBytes
-	if current.isFull {
-		limitBytes = 0
-	}
+	limitBytes := min(maxCutBytes, current.remainingBytes)
 	if !current.isDue && min(p.inbox.SizeBytes(), limitBytes) < minCutBytes {
 		return
 	}
@@ -120,7 +124,13 @@ func (p *Pipeline) cutIfReady() {
 		if p.production != current {
 			return
 		}
-		current.isCutting, current.isFull = false, current.isFull || isFull
+		current.isCutting = false
+		for _, batch := range batches {
+			current.remainingBytes -= len(batch)
+		}
+		if isFull || current.remainingBytes < 0 {
+			current.remainingBytes = 0
+		}
 		if isLast {
 			current.builder.Finish()
 		}
