@@ -114,7 +114,7 @@ func (r *Replica) openSlashing() (err error) {
 	}
 	r.closers = append(r.closers, r.Enforcer.Close)
 	r.Chain.Subscribe(r.Enforcer.HandleFinalized)
-	if r.Forks, err = forkwatch.Open(r.Context, r.config.FS, r.joinPath(ForkDirectory), r.Chain, r.Peers, r.Store, func() { r.Consensus.Halt() }); err != nil {
+	if r.Forks, err = forkwatch.Open(r.Context, r.config.FS, r.joinPath(ForkDirectory), r.Chain, r.Peers, r.Store, r.halt); err != nil {
 		return err
 	}
 	r.Syncer.OnConflict = r.Forks.Investigate
@@ -148,7 +148,17 @@ func (r *Replica) openConsensus() error {
 }
 
 // Start begins recovery. The driver calls it before any other event.
-func (r *Replica) Start() { r.Consensus.Start(r.Forks.IsHalted()) }
+func (r *Replica) Start() {
+	r.Consensus.Start(r.Forks.IsHalted())
+	if r.Forks.IsHalted() {
+		r.Syncer.Halt()
+	}
+}
+
+func (r *Replica) halt() {
+	r.Consensus.Halt()
+	r.Syncer.Halt()
+}
 
 // Close releases the files. The loop and its lanes must have stopped.
 func (r *Replica) Close() error {
