@@ -38,3 +38,9 @@ func FormatAmount(amount uint64, decimals uint8) string {
 	pointIndex := len(digits) - int(decimals)
 	return digits[:pointIndex] + "." + digits[pointIndex:]
 }
+
+// CountDecimals returns the number of decimals in amount, at most MaxDecimals.
+func CountDecimals(amount string) uint8 {
+	_, fraction, _ := strings.Cut(amount, ".")
+	return uint8(min(len(fraction), MaxDecimals))
+}

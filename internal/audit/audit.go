@@ -35,6 +35,8 @@ type Summary struct {
 	EntryCounts map[types.EntryKind]uint64 `json:"entry_counts"`
 	// Supply is the decimal sum of all balances and deposits.
 	Supply string `json:"supply"`
+	// TotalStake is the decimal stake of the validator set after the last block.
+	TotalStake string `json:"total_stake"`
 }
 
 // CheckDirectory replays the store in directory. It checks certificates,

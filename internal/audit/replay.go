@@ -41,6 +41,7 @@ func (a *Auditor) replayHistory(ctx context.Context, history *store.Store, state
 		return nil, err
 	}
 	r.summary.Supply = types.FormatAmount(supply.Amount, a.Genesis.Decimals)
+	r.summary.TotalStake = types.FormatAmount(state.Registry().Set.TotalStake(), a.Genesis.Decimals)
 	return &r.summary, nil
 }
 

@@ -16,12 +16,11 @@ func newNodeCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			h, err := home.Load(directory)
 			if err != nil {
-				return err
+				return explainMissingHome(err)
 			}
 			return node.Run(command.Context(), h, node.Options{})
 		},
 	}
-	command.Flags().StringVar(&directory, "home", "", "directory with config.toml, genesis.json and the keys")
-	cobra.CheckErr(command.MarkFlagRequired("home"))
+	addHomeFlag(command, &directory)
 	return command
 }

@@ -108,11 +108,24 @@ func parsePositiveAmount(flag, text string, genesis *types.Genesis) (uint64, err
 
 // addChoiceFlag adds a flag whose value must be one of choices.
 func addChoiceFlag(command *cobra.Command, value *string, name, usage string, choices ...string) {
-	list := strings.Join(choices, ", ")
+	list := "'" + strings.Join(choices, "' or '") + "'"
 	command.Flags().Func(name, usage+": "+list, func(text string) error {
 		if *value = text; !slices.Contains(choices, text) {
-			return fmt.Errorf("expected one of %s", list)
+			return fmt.Errorf("expected %s", list)
 		}
 		return nil
+	})
+}
+
+// addTimeFlag refuses a time of day without a zone, whose meaning would depend on the machine.
+func addTimeFlag(command *cobra.Command, instant *time.Time, name, usage string) {
+	command.Flags().Func(name, usage+": an RFC 3339 `TIME`, or a date for 00:00 UTC", func(text string) error {
+		for _, layout := range []string{time.RFC3339Nano, "2006-01-02T15:04Z07:00", time.DateOnly} {
+			if parsed, err := time.Parse(layout, strings.Replace(text, " ", "T", 1)); err == nil {
+				*instant = parsed.UTC()
+				return nil
+			}
+		}
+		return errors.New("expected a date such as 2027-01-31, or a time with its zone such as 2027-01-31T17:00:00Z")
 	})
 }

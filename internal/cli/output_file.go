@@ -56,8 +56,9 @@ func (f outputFile) isDevice() bool {
 	return err == nil && !info.Mode().IsRegular() && !info.IsDir()
 }
 
+// createTemporary follows the umask, unlike os.CreateTemp.
 func (f outputFile) createTemporary() (*os.File, error) {
-	return os.CreateTemp(filepath.Dir(f.path), ".marrow-*.tmp")
+	return os.OpenFile(filepath.Join(filepath.Dir(f.path), ".marrow-"+generateID()+".tmp"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 }
 
 // write replaces a regular file atomically. It writes through a link or a device.
@@ -73,7 +74,7 @@ func (f outputFile) write(encode func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(writeBuffered(file, encode), file.Chmod(0o644), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(writeBuffered(file, encode), file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	return os.Rename(file.Name(), f.path)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -55,20 +56,26 @@ func (p *printer) printLine(format string, arguments ...any) {
 	if p.isJSON {
 		p.printNote(format, arguments...)
 	} else {
-		fmt.Fprintln(p, safetext.EscapeTerminal(fmt.Sprintf(format, arguments...)))
+		_ = writeTextLine(p, format, arguments...) // Write records the error.
 	}
 }
 
 // printNote writes a line to standard error. It is safe for concurrent use.
 func (p *printer) printNote(format string, arguments ...any) {
-	fmt.Fprintln(p.stderr, safetext.EscapeTerminal(fmt.Sprintf(format, arguments...)))
+	_ = writeTextLine(p.stderr, format, arguments...) // A lost note does not change the result.
+}
+
+func writeTextLine(output io.Writer, format string, arguments ...any) error {
+	_, err := fmt.Fprintln(output, safetext.EscapeTerminal(strings.TrimRight(fmt.Sprintf(format, arguments...), " ")))
+	return err
 }
 
 // row is one line of a table.
 type row []any
 
 func (p *printer) printTable(rows ...row) {
-	table := tabwriter.NewWriter(p, 0, 0, 2, ' ', 0)
+	buffer := bufio.NewWriter(p)
+	table := tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0)
 	for _, values := range rows {
 		cells := make([]string, len(values))
 		for index, value := range values {
@@ -76,7 +83,7 @@ func (p *printer) printTable(rows ...row) {
 		}
 		fmt.Fprintln(table, strings.Join(cells, "\t"))
 	}
-	p.writeErr = cmp.Or(table.Flush(), p.writeErr)
+	p.writeErr = cmp.Or(table.Flush(), buffer.Flush(), p.writeErr)
 }
 
 // printList writes a table with one row per element, and the block that it was read at.

@@ -36,9 +36,9 @@ func NewRootCommand() *cobra.Command {
 		}
 		root.AddCommand(commands...)
 	}
-	addSection("Nodes", newDevnetCommand(), newNodeCommand(), a.newStatusCommand())
-	addSection("Payments", a.newTransferCommand(), a.newReceiptCommand(), a.newBalanceCommand())
-	addSection("Membership", a.newValidatorCommand())
+	addSection("Nodes", newDevnetCommand(), newNodeCommand(), a.newStatusCommand(), a.newKeysCommand(), a.newInitCommand(), a.newGenesisCommand())
+	addSection("Payments", a.newTransferCommand(), a.newReceiptCommand(), a.newBalanceCommand(), a.newPayCommand(), a.newStatementCommand(), a.newWatchCommand(), a.newTxCommand())
+	addSection("Membership", a.newMemberCommand(), a.newAccountCommand(), a.newValidatorCommand(), a.newObserverCommand())
 	addSection("Proofs", a.newVerifyCommand(), a.newCheckpointCommand(), a.newBlockCommand(), a.newEvidenceCommand(), a.newAuditCommand())
 	root.AddCommand(a.newVersionCommand())
 	return root

@@ -1,15 +1,12 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,31 +14,6 @@ import (
 	"marlowe.example/marrow/internal/home"
 	"marlowe.example/marrow/types"
 )
-
-// statusRefused marks an item that no block includes, so its ID is not consumed.
-const statusRefused types.Status = "refused"
-
-// itemResult is the output for one transfer or operation.
-type itemResult struct {
-	ID     string       `json:"id"`
-	Member string       `json:"member,omitzero"`
-	Status types.Status `json:"status"`
-	// Reason is the ledger's reason for a rejection, or the API's code for a refusal.
-	Reason    string           `json:"reason,omitzero"`
-	Height    uint64           `json:"height"`
-	BlockTime time.Time        `json:"block_time,omitzero"`
-	From      types.Account    `json:"from,omitzero"`
-	To        types.Account    `json:"to,omitzero"`
-	Amount    string           `json:"amount,omitzero"`
-	Memo      string           `json:"memo,omitzero"`
-	Operation *types.Operation `json:"operation,omitzero"`
-	// IsRepeat is set if the ID had this outcome before the command ran.
-	IsRepeat bool `json:"repeated,omitzero"`
-	// GenesisSource is "file", or "node" if the genesis came from a local node.
-	GenesisSource string            `json:"genesis_source,omitzero"`
-	Validator     *client.Validator `json:"validator,omitzero"`
-	Observer      *client.Observer  `json:"observer,omitzero"`
-}
 
 // submission holds the flags of a command that signs one transfer or operation.
 type submission struct {
@@ -54,11 +26,35 @@ type submission struct {
 
 func (s *submission) addSigningFlags(command *cobra.Command) {
 	addKeyFlag(command, &s.keyPath)
+	s.addIDFlag(command)
+}
+
+func (s *submission) addIDFlag(command *cobra.Command) {
 	// An empty ID is an error: a script's unset variable must not become a new random ID on each retry.
 	command.Flags().Func("id", "unique `ID`; repeating a command with the same ID applies nothing twice (default random)", func(id string) error {
 		s.id = id
 		return types.ValidateID(id)
 	})
+}
+
+func (s *submission) buildValidTransaction(genesis *types.Genesis, member *client.Member, id string) (*types.Transaction, error) {
+	transaction, err := s.build(genesis, member, id)
+	if err != nil {
+		return nil, err
+	}
+	transaction.Member = member.Name
+	// The signer sets the expiry later.
+	withExpiry := *transaction
+	withExpiry.Expiry = genesis.Time
+	return transaction, WithExitCode(ExitUsage, withExpiry.Validate())
+}
+
+func readSigningKey(path string) (*types.PrivateKey, error) {
+	key, err := home.ReadSigningKey(path)
+	if err != nil {
+		return nil, fmt.Errorf("--key must be a file from 'marrow keys generate': %w", err)
+	}
+	return key, nil
 }
 
 func addKeyFlag(command *cobra.Command, path *string) {
@@ -81,9 +77,9 @@ func (a *app) runSubmission(ctx context.Context, s *submission) error {
 	if err := newReceiptFile(s.receiptPath).checkWritable(); err != nil {
 		return err
 	}
-	key, err := home.ReadSigningKey(s.keyPath)
+	key, err := readSigningKey(s.keyPath)
 	if err != nil {
-		return fmt.Errorf("--key: %w", err)
+		return err
 	}
 	result := &itemResult{ID: cmp.Or(s.id, generateID()), Status: types.StatusUnknown}
 	err = a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
@@ -97,6 +93,7 @@ func (a *app) runSubmission(ctx context.Context, s *submission) error {
 				a.printNote("The operation settled, but reading the new state failed: %v", err)
 			}
 		}
+		defer a.printNewState(result)
 		return a.reportReceipt(ctx, c, receipt, s.receiptPath, result)
 	})
 	return a.reportUnsettled(result, err)
@@ -108,14 +105,11 @@ func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key 
 	if err != nil {
 		return nil, err
 	}
-	transaction, err := s.build(c.config.Genesis, member, result.ID)
+	transaction, err := s.buildValidTransaction(c.config.Genesis, member, result.ID)
 	if err != nil {
 		return nil, err
 	}
-	transaction.Member, result.Member = member.Name, member.Name
-	if err := transaction.Validate(); err != nil {
-		return nil, WithExitCode(ExitUsage, err)
-	}
+	result.Member = member.Name
 	a.printLine("ID: %s", result.ID)
 	if s.id != "" {
 		// A Byzantine leader could apply a second signature once execution has forgotten the ID.
@@ -124,9 +118,12 @@ func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key 
 			return nil, err
 		}
 		if receipt := lookup.Receipt; receipt != nil {
-			err := checkSameContent(c.config.Genesis, receipt, transaction)
-			result.IsRepeat = err == nil
-			return receipt, err
+			if conflict := findConflict(c.config.Genesis, receipt, transaction); conflict != nil {
+				return nil, conflict
+			}
+			result.IsRepeat = true
+			a.printLine("The ID already has an outcome, so nothing is sent")
+			return receipt, nil
 		}
 	}
 	outcomes, err := c.Execute(ctx, key, transaction)
@@ -135,57 +132,6 @@ func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key 
 	}
 	result.Status = outcomes[0].Status
 	return outcomes[0].Receipt(), cmp.Or(WithExitCode(ExitUnknownOutcome, err), checkIncluded(&outcomes[0]))
-}
-
-// checkIncluded fails for a final outcome without a receipt.
-func checkIncluded(outcome *client.Outcome) error {
-	switch {
-	case outcome.Error != nil:
-		return outcome.Error
-	case outcome.Status == types.StatusExpired:
-		return fmt.Errorf("the transaction with ID %q expired and changed nothing: check the signing machine's clock, and sign it again with the same ID", outcome.ID)
-	}
-	return nil
-}
-
-// checkSameContent fails unless receipt is for the first item of transaction.
-func checkSameContent(genesis *types.Genesis, receipt *types.Receipt, transaction *types.Transaction) error {
-	if operation := transaction.Operation; operation != nil {
-		if receipt.Operation != nil && bytes.Equal(receipt.Operation.AppendItem(nil), operation.AppendItem(nil)) {
-			return nil
-		}
-	} else if transfer, err := receipt.ParseTransfer(genesis.Decimals); err == nil && transfer == transaction.Transfers[0] {
-		return nil
-	}
-	return client.NewProblem(client.CodeIDConflict, "ID %q was used at height %d for other content: %s", receipt.ID, receipt.Height, describeContent(receipt))
-}
-
-func (a *app) recordReceipt(result *itemResult, receipt *types.Receipt) {
-	result.Member, result.Status, result.Reason, result.Height, result.BlockTime = receipt.Member, receipt.Status, receipt.Reason, receipt.Height, receipt.BlockTime
-	result.From, result.To, result.Amount, result.Memo, result.Operation = receipt.From, receipt.To, receipt.Amount, receipt.Memo, receipt.Operation
-	result.GenesisSource = a.getGenesisSource()
-}
-
-func (a *app) getGenesisSource() string {
-	if a.genesisPath == "" {
-		return "node"
-	}
-	return "file"
-}
-
-// reportUnsettled gives a command that has no receipt its JSON result and next step.
-func (a *app) reportUnsettled(result *itemResult, err error) error {
-	switch code := client.GetCode(err); {
-	case err == nil || result.Height > 0:
-		return err
-	case getExitCode(err) == ExitUnknownOutcome || errors.Is(err, context.Canceled):
-		err = fmt.Errorf("the outcome is not known yet: %w\nRepeat the command with --id %q, which applies nothing twice; 'marrow status' shows why finality waits", err, result.ID)
-	case code != "":
-		result.Status, result.Reason = statusRefused, string(code)
-	case result.Status != types.StatusExpired:
-		return err
-	}
-	return errors.Join(err, a.printResult(result, func() {}))
 }
 
 // identifyMember returns the member that key signs for, and all members.

@@ -121,15 +121,3 @@ func WriteConfig(directory string, config Config) error {
 
 // ReadGenesis reads a genesis file.
 func ReadGenesis(path string) (*types.Genesis, error) { return ParseFile(path, types.ParseGenesis) }
-
-// ParseFile passes the content of path to parse, and adds path to its error.
-func ParseFile[T any](path string, parse func([]byte) (T, error)) (value T, err error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return value, err
-	}
-	if value, err = parse(data); err != nil {
-		err = fmt.Errorf("%s: %w", path, err)
-	}
-	return value, err
-}

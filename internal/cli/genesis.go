@@ -1,0 +1,179 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/spf13/cobra"
+
+	"marlowe.example/marrow/internal/ceremony"
+	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/types"
+)
+
+func (a *app) newGenesisCommand() *cobra.Command {
+	return newGroup("genesis", "Found a network in a ceremony that shares no private key",
+		a.newEntryCommand(), a.newCreateGenesisCommand(), a.newCheckGenesisCommand(), a.newInstallGenesisCommand())
+}
+
+func (a *app) newEntryCommand() *cobra.Command {
+	var firm ceremony.Firm
+	var validator ceremony.Validator
+	var keyPath, directory string
+	command := a.newCommand("entry NAME --key FILE", "Print a founding firm's signed entry: public keys and proofs of possession", func(_ context.Context, arguments []string) error {
+		if firm.Name = arguments[0]; directory != "" {
+			h, err := loadNodeKeys(directory, false)
+			if err != nil {
+				return err
+			}
+			validator.Key, validator.ProofOfPossession = h.ValidatorKey.PublicKey(), h.ValidatorKey.ProvePossession()
+			validator.TransportKey, firm.Validator = h.TransportKey.PublicKey(), &validator
+		}
+		key, err := readSigningKey(keyPath)
+		if err != nil {
+			return err
+		}
+		entry, err := ceremony.SignEntry(firm, key)
+		if err != nil {
+			return WithExitCode(ExitUsage, err)
+		}
+		return a.printJSON(entry)
+	})
+	flags := command.Flags()
+	flags.StringVar(&keyPath, "key", "", "`FILE` with the firm's owner key")
+	flags.StringVar(&firm.Balance, "balance", "0", "opening balance of account 0: an `AMOUNT` in addition to the deposit")
+	flags.StringVar(&directory, "home", "", "home `DIRECTORY` of the firm's validator, if it runs one")
+	flags.StringVar(&validator.Deposit, "deposit", "", "`AMOUNT` of the validator's deposit")
+	addAddressFlag(command, &validator.Addresses)
+	addMemberFlags(command, &firm.PaymentKeys, &firm.AccountCount)
+	requireFlags(command, "key")
+	command.MarkFlagsRequiredTogether("home", "deposit", "address")
+	return command
+}
+
+// genesisExpectation is what a firm knows about a genesis before it receives the file.
+type genesisExpectation struct {
+	hash      *types.Hash
+	entryPath string
+}
+
+func (e *genesisExpectation) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&e.entryPath, "entry", "", "fail unless the genesis has exactly the firm's entry in `FILE`")
+	command.Flags().Func("hash", "fail unless the genesis has this `HASH`", func(text string) error {
+		e.hash = new(types.Hash)
+		return e.hash.UnmarshalText([]byte(text))
+	})
+}
+
+func (e *genesisExpectation) readGenesis(path string) (*types.Genesis, error) {
+	genesis, err := readVerifiedGenesis(path)
+	if err != nil {
+		return nil, err
+	}
+	if e.hash != nil && genesis.Hash() != *e.hash {
+		return nil, fmt.Errorf("%s has the hash %v, expected %v: do not use it, and ask the cooperative for the agreed file", path, genesis.Hash(), *e.hash)
+	}
+	if e.entryPath == "" {
+		return genesis, nil
+	}
+	entry, err := home.ParseFile(e.entryPath, ceremony.ParseEntry)
+	if err != nil {
+		return nil, err
+	}
+	return genesis, ceremony.CheckEntry(genesis, entry)
+}
+
+func readVerifiedGenesis(path string) (*types.Genesis, error) {
+	genesis, err := home.ReadGenesis(path)
+	if err != nil {
+		return nil, err
+	}
+	return genesis, genesis.VerifyPossession(bls.NewScheme())
+}
+
+func (a *app) newCheckGenesisCommand() *cobra.Command {
+	var expectation genesisExpectation
+	command := a.newCommand("check FILE", "Verify a genesis, and show its hash, parameters and firms", func(_ context.Context, arguments []string) error {
+		genesis, err := expectation.readGenesis(arguments[0])
+		if err != nil {
+			return err
+		}
+		if expectation.entryPath != "" {
+			a.printLine("The genesis has exactly the entry in %s", expectation.entryPath)
+		}
+		return a.printGenesis(genesis)
+	})
+	expectation.addFlags(command)
+	return command
+}
+
+func (a *app) newInstallGenesisCommand() *cobra.Command {
+	var expectation genesisExpectation
+	var h home.Home
+	command := a.newCommand("install FILE --home DIRECTORY", "Verify a genesis, and copy it into a node's home", func(_ context.Context, arguments []string) error {
+		if _, err := home.ReadConfig(h.Directory); err != nil {
+			return explainMissingHome(err)
+		}
+		genesis, err := expectation.readGenesis(arguments[0])
+		if err != nil {
+			return err
+		}
+		if err := writeGenesis(h.ResolvePath(home.GenesisFile), genesis); err != nil {
+			return err
+		}
+		return a.printResult(map[string]any{"hash": genesis.Hash()}, func() {
+			a.printLine("Installed genesis %v. Start the node with: marrow node --home %s", genesis.Hash(), h.Directory)
+		})
+	})
+	expectation.addFlags(command)
+	addHomeFlag(command, &h.Directory)
+	return command
+}
+
+// writeGenesis never replaces a file, because receipts cannot be verified without their genesis.
+func writeGenesis(path string, genesis *types.Genesis) error {
+	existing, err := home.ReadGenesis(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return outputFile{path: path}.writeJSON(genesis)
+	}
+	if err != nil || existing.Hash() != genesis.Hash() {
+		return fmt.Errorf("%s exists with other content: move it away if no network uses it", path)
+	}
+	return nil
+}
+
+func (a *app) printGenesis(genesis *types.Genesis) error {
+	supply, err := genesis.SumSupply()
+	if err != nil {
+		return err
+	}
+	formatAmount := func(amount uint64) string { return types.FormatAmount(amount, genesis.Decimals) }
+	deposits, totalStake := map[string]uint64{}, genesis.ValidatorSet().TotalStake()
+	for _, validator := range genesis.Validators {
+		deposits[validator.Member] += validator.Deposit
+	}
+	firms := []row{{}, {"MEMBER", "ACCOUNTS", "BALANCE", "DEPOSIT", "STAKE"}}
+	for _, member := range genesis.Members {
+		balance, deposit := member.Balance+uint64(member.AccountCount-1)*member.OtherBalance, deposits[member.Name]
+		firms = append(firms, row{member.Name, member.AccountCount, formatAmount(balance), formatAmount(deposit), formatPercent(float64(deposit) / float64(totalStake))})
+		if deposit > totalStake/3 {
+			a.printNote("Note: %s has more than a third of the stake, so finality stops whenever it is offline.", member.Name)
+		}
+	}
+	return a.printResult(map[string]any{"hash": genesis.Hash(), "supply": formatAmount(supply), "genesis": genesis}, func() {
+		a.printTable(
+			row{"Hash:", genesis.Hash()},
+			row{"Start:", formatTime(genesis.Time)},
+			row{"Slot:", genesis.SlotDuration()},
+			row{"Unbonding:", fmt.Sprintf("%d blocks", genesis.UnbondingBlocks)},
+			row{"Deposits:", fmt.Sprintf("%s to %s per validator, at most %s per member", formatAmount(genesis.MinDeposit), formatAmount(genesis.MaxDeposit), formatAmount(genesis.MaxMemberDeposit))},
+			row{"Block reward:", formatAmount(genesis.BlockReward)},
+			row{"Cooperative key:", genesis.CooperativeKey},
+			row{"Treasury:", formatAmount(genesis.TreasuryBalance)},
+			row{"Supply:", formatAmount(supply)})
+		a.printTable(firms...)
+	})
+}

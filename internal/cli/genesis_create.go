@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"marlowe.example/marrow/internal/ceremony"
+	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/types"
+)
+
+// amountParameter is a flag that is parsed once --decimals is known.
+type amountParameter struct {
+	flag, usage, text string
+	destination       *uint64
+}
+
+// genesisParameters holds the flags of "marrow genesis create".
+type genesisParameters struct {
+	*types.Genesis
+	slot, unbonding time.Duration
+	amounts         []*amountParameter
+}
+
+func (a *app) newCreateGenesisCommand() *cobra.Command {
+	parameters := &genesisParameters{Genesis: types.NewGenesis(time.Now())}
+	var outputPath string
+	command := a.newCommand("create ENTRY... --cooperative-key KEY", "Combine the firms' entries into a genesis file", func(_ context.Context, paths []string) (err error) {
+		if err := parameters.applyFlags(); err != nil {
+			return WithExitCode(ExitUsage, err)
+		}
+		entries := make([]*ceremony.Entry, len(paths))
+		for index, path := range paths {
+			if entries[index], err = home.ParseFile(path, ceremony.ParseEntry); err != nil {
+				return err
+			}
+		}
+		genesis, err := ceremony.BuildGenesis(*parameters.Genesis, entries)
+		if err != nil {
+			return err
+		}
+		if err := writeGenesis(outputPath, genesis); err != nil {
+			return err
+		}
+		a.printLine("Created %s. Send it to every firm, and publish its hash through another channel.", outputPath)
+		return a.printGenesis(genesis)
+	})
+	command.Flags().StringVar(&outputPath, "output", home.GenesisFile, "`FILE` to create")
+	parameters.addFlags(command)
+	return command
+}
+
+func (p *genesisParameters) addFlags(command *cobra.Command) {
+	addPublicKeyFlag(command, &p.CooperativeKey, "cooperative-key", "key that admits members and controls the treasury")
+	addTimeFlag(command, &p.Time, "start", "start of the first slot (default now)")
+	flags := command.Flags()
+	flags.DurationVar(&p.slot, "slot", p.SlotDuration(), "slot duration")
+	flags.DurationVar(&p.unbonding, "unbonding", time.Duration(p.UnbondingBlocks)*p.SlotDuration(), "unbonding period")
+	flags.Uint8Var(&p.Decimals, "decimals", p.Decimals, "`NUMBER` of decimals of every amount")
+	p.amounts = []*amountParameter{
+		{flag: "treasury", usage: "opening balance of the treasury", destination: &p.TreasuryBalance},
+		{flag: "block-reward", usage: "reward per block, which the treasury pays", destination: &p.BlockReward},
+		{flag: "min-deposit", usage: "lowest deposit of a validator", destination: &p.MinDeposit},
+		{flag: "max-deposit", usage: "highest deposit of a validator", destination: &p.MaxDeposit},
+		{flag: "max-member-deposit", usage: "highest sum of one member's deposits", destination: &p.MaxMemberDeposit},
+	}
+	for _, amount := range p.amounts {
+		// The defaults are whole units, so they are valid with any number of decimals.
+		wholeUnits, _, _ := strings.Cut(types.FormatAmount(*amount.destination, p.Decimals), ".")
+		flags.StringVar(&amount.text, amount.flag, wholeUnits, amount.usage+": an `AMOUNT`")
+	}
+}
+
+func (p *genesisParameters) applyFlags() (err error) {
+	if p.slot <= 0 || p.slot%time.Millisecond != 0 || p.unbonding <= 0 {
+		return fmt.Errorf("--slot is %v and --unbonding is %v, expected positive whole milliseconds", p.slot, p.unbonding)
+	}
+	p.SlotMilliseconds, p.UnbondingBlocks = uint32(min(p.slot.Milliseconds(), math.MaxUint32)), uint64((p.unbonding-1)/p.slot+1)
+	for _, amount := range p.amounts {
+		if *amount.destination, err = types.ParseAmount(amount.text, p.Decimals); err != nil {
+			return fmt.Errorf("--%s: %w", amount.flag, err)
+		}
+	}
+	return nil
+}

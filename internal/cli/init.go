@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/types"
+)
+
+// homeSpec holds the flags of "marrow init".
+type homeSpec struct {
+	home.Home
+	apiHosts                  []string
+	isObserver, shouldEncrypt bool
+}
+
+func (a *app) newInitCommand() (command *cobra.Command) {
+	spec := &homeSpec{Home: home.Home{Config: home.NewConfig()}}
+	command = a.newCommand("init --home DIRECTORY", "Create a node's home: its configuration and keys", func(context.Context, []string) (err error) {
+		// MARROW_GENESIS may name a network other than the one that is about to be founded.
+		if command.Flag("genesis").Changed {
+			if spec.Genesis, err = readVerifiedGenesis(a.genesisPath); err != nil {
+				return err
+			}
+		}
+		if err := spec.completeConfig(); err != nil {
+			return WithExitCode(ExitUsage, err)
+		}
+		if err := spec.createHome(); errors.Is(err, fs.ErrExist) {
+			return fmt.Errorf("%w: a home is never overwritten, so choose another --home", err)
+		} else if err != nil {
+			return err
+		}
+		return a.printHome(spec)
+	})
+	addHomeFlag(command, &spec.Directory)
+	flags := command.Flags()
+	flags.StringVar(&spec.Config.PeerListen, "peer-listen", spec.Config.PeerListen, "`ADDRESS` that accepts connections from other nodes")
+	flags.StringVar(&spec.Config.APIListen, "api-listen", spec.Config.APIListen, "`ADDRESS` of the HTTP API; any but loopback gets a token and a TLS certificate")
+	flags.StringSliceVar(&spec.apiHosts, "api-host", nil, "`HOSTS` under which clients reach the API, for its certificate")
+	flags.BoolVar(&spec.isObserver, "observer", false, "create no validator key: the node follows the ledger and never votes")
+	addEncryptFlag(command, &spec.shouldEncrypt)
+	return command
+}
+
+// addHomeFlag adds a required flag.
+func addHomeFlag(command *cobra.Command, directory *string) {
+	command.Flags().StringVar(directory, "home", "", "`DIRECTORY` with the node's config.toml, genesis.json and keys")
+	requireFlags(command, "home")
+}
+
+func (s *homeSpec) completeConfig() error {
+	host, _, err := net.SplitHostPort(s.Config.APIListen)
+	if err == nil && (len(s.apiHosts) > 0 || !home.IsLoopback(s.Config.APIListen)) {
+		if host != "" && !net.ParseIP(host).IsUnspecified() {
+			s.apiHosts = append(s.apiHosts, host)
+		}
+		if len(s.apiHosts) == 0 {
+			return fmt.Errorf("--api-listen %s serves TLS: pass the host names or IP addresses for its certificate with --api-host", s.Config.APIListen)
+		}
+		s.Config.UseSecureAPI()
+	}
+	return s.Config.Validate()
+}
+
+func (s *homeSpec) createHome() error {
+	passphrase, err := readNewPassphrase(s.shouldEncrypt)
+	if err == nil {
+		s.TransportKey, err = types.GenerateKey()
+	}
+	if err == nil && !s.isObserver {
+		s.ValidatorKey, err = bls.GenerateKey(rand.Reader)
+	}
+	if err == nil {
+		err = home.Create(&s.Home, passphrase)
+	}
+	if err == nil && s.Genesis != nil {
+		err = writeGenesis(s.ResolvePath(home.GenesisFile), s.Genesis)
+	}
+	if err != nil || len(s.apiHosts) == 0 {
+		return err
+	}
+	authority, err := home.NewAuthority()
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.SecureAPI(authority, home.NewToken(), s.apiHosts...), os.WriteFile(s.ResolvePath(home.AuthorityFile), authority.EncodeCertificate(), 0o644))
+}
+
+func (a *app) printHome(spec *homeSpec) error {
+	result := map[string]any{"home": spec.Directory, "transport_key": spec.TransportKey.PublicKey()}
+	if !spec.isObserver {
+		result["validator_key"] = spec.ValidatorKey.PublicKey()
+	}
+	return a.printResult(result, func() {
+		a.printLine("Created %s. Back up its .key files.", spec.Directory)
+		if len(spec.apiHosts) > 0 {
+			a.printLine("API clients need https, --token-file %s and --ca %s", spec.ResolvePath(home.TokenFile), spec.ResolvePath(home.AuthorityFile))
+		}
+		role := "observer"
+		if !spec.isObserver {
+			role = "validator"
+		}
+		if spec.Genesis != nil {
+			a.printLine("Next: 'marrow %s register', then 'marrow node'.", role)
+			return
+		}
+		if !spec.isObserver {
+			a.printLine("To found a network: 'marrow genesis entry'.")
+		}
+		a.printLine("To join a running network: 'marrow genesis install', 'marrow %s register', then 'marrow node'.", role)
+	})
+}
+
+// loadNodeKeys reads a home that may have no genesis yet, and checks its role.
+func loadNodeKeys(directory string, isObserver bool) (*home.Home, error) {
+	h := &home.Home{Directory: directory}
+	switch err := h.LoadConfigAndKeys(); {
+	case err != nil:
+		return nil, explainMissingHome(err)
+	case isObserver && h.ValidatorKey != nil:
+		return nil, fmt.Errorf("%s is a validator's home: create an observer's with 'marrow init --observer'", directory)
+	case !isObserver && h.ValidatorKey == nil:
+		return nil, fmt.Errorf("%s is an observer's home: create a validator's with 'marrow init'", directory)
+	}
+	return h, nil
+}
+
+func explainMissingHome(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w\n'marrow init' creates a home, and 'marrow genesis install' adds the network's genesis to it", err)
+	}
+	return err
+}

@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/types"
+)
+
+// statusRefused marks an item that no block includes, so its ID is not consumed.
+const statusRefused types.Status = "refused"
+
+// itemResult is the output for one transfer or operation.
+type itemResult struct {
+	ID     string       `json:"id"`
+	Member string       `json:"member,omitzero"`
+	Status types.Status `json:"status"`
+	// Reason is the ledger's reason for a rejection, or the API's code for a refusal.
+	Reason    string           `json:"reason,omitzero"`
+	Height    uint64           `json:"height"`
+	BlockTime time.Time        `json:"block_time,omitzero"`
+	From      types.Account    `json:"from,omitzero"`
+	To        types.Account    `json:"to,omitzero"`
+	Amount    string           `json:"amount,omitzero"`
+	Memo      string           `json:"memo,omitzero"`
+	Operation *types.Operation `json:"operation,omitzero"`
+	// IsRepeat is set if the ID had this outcome before the command ran.
+	IsRepeat bool `json:"repeated,omitzero"`
+	// GenesisSource is "file", or "node" if the genesis came from a local node.
+	GenesisSource string `json:"genesis_source,omitzero"`
+	// MemberState, Validator and Observer are the node's view after a settled operation.
+	MemberState *client.Member    `json:"member_state,omitzero"`
+	Validator   *client.Validator `json:"validator,omitzero"`
+	Observer    *client.Observer  `json:"observer,omitzero"`
+}
+
+func (a *app) recordReceipt(result *itemResult, receipt *types.Receipt) {
+	result.Member, result.Status, result.Reason, result.Height, result.BlockTime = receipt.Member, receipt.Status, receipt.Reason, receipt.Height, receipt.BlockTime
+	result.From, result.To, result.Amount, result.Memo, result.Operation = receipt.From, receipt.To, receipt.Amount, receipt.Memo, receipt.Operation
+	result.GenesisSource = a.getGenesisSource()
+}
+
+func (a *app) getGenesisSource() string {
+	if a.genesisPath == "" {
+		return "node"
+	}
+	return "file"
+}
+
+func (a *app) printNewState(result *itemResult) {
+	switch {
+	case a.isJSON:
+	case result.MemberState != nil:
+		a.printMember(result.MemberState)
+	case result.Validator != nil:
+		a.printTable(validatorHeader, buildValidatorRow(*result.Validator))
+	case result.Observer != nil:
+		a.printTable(observerHeader, buildObserverRow(*result.Observer))
+	}
+}
+
+// reportUnsettled gives a command that has no receipt its JSON result and next step.
+func (a *app) reportUnsettled(result *itemResult, err error) error {
+	switch code := client.GetCode(err); {
+	case err == nil || result.Height > 0:
+		return err
+	case getExitCode(err) == ExitUnknownOutcome || errors.Is(err, context.Canceled):
+		err = fmt.Errorf("the outcome is not known yet: %w\nRepeat the command with --id %q, which applies nothing twice; 'marrow status' shows why finality waits", err, result.ID)
+	case code != "":
+		result.Status, result.Reason = statusRefused, string(code)
+	case result.Status != types.StatusExpired:
+		return err
+	}
+	return errors.Join(err, a.printResult(result, func() {}))
+}
+
+// checkIncluded fails for a final outcome without a receipt.
+func checkIncluded(outcome *client.Outcome) error {
+	switch {
+	case outcome.Error != nil:
+		return outcome.Error
+	case outcome.Status == types.StatusExpired:
+		return fmt.Errorf("the transaction with ID %q expired and changed nothing: check the signing machine's clock, and sign it again with the same ID", outcome.ID)
+	}
+	return nil
+}
+
+// getStatus returns the status and reason of an outcome or a refusal.
+func getStatus(outcome *client.Outcome) (status types.Status, reason string) {
+	if outcome.Error != nil {
+		return statusRefused, string(outcome.Error.Code)
+	}
+	return outcome.Status, outcome.Reason
+}
+
+// findConflict returns nil if receipt is for the first item of transaction.
+func findConflict(genesis *types.Genesis, receipt *types.Receipt, transaction *types.Transaction) *client.Problem {
+	if operation := transaction.Operation; operation != nil {
+		if receipt.Operation != nil && bytes.Equal(receipt.Operation.AppendItem(nil), operation.AppendItem(nil)) {
+			return nil
+		}
+	} else if transfer, err := receipt.ParseTransfer(genesis.Decimals); err == nil && transfer == transaction.Transfers[0] {
+		return nil
+	}
+	return client.NewProblem(client.CodeIDConflict, "ID %q was used at height %d for other content: %s", receipt.ID, receipt.Height, describeContent(receipt))
+}

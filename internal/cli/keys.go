@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/spf13/cobra"
+
+	"marlowe.example/marrow/internal/crypto/ed25519"
+	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/types"
+)
+
+func (a *app) newKeysCommand() *cobra.Command {
+	return newGroup("keys", "Create and inspect owner, payment and cooperative keys",
+		a.newGenerateKeyCommand(),
+		a.newCommand("show FILE", "Print the public key of a key file", func(_ context.Context, arguments []string) error { return a.printPublicKey(arguments[0]) }))
+}
+
+func (a *app) newGenerateKeyCommand() *cobra.Command {
+	var shouldEncrypt bool
+	command := a.newCommand("generate FILE", "Create a key file that only you can read, and print its public key", func(_ context.Context, arguments []string) error {
+		path := arguments[0]
+		passphrase, passphraseErr := readNewPassphrase(shouldEncrypt)
+		key, err := types.GenerateKey()
+		if err = errors.Join(err, passphraseErr); err != nil {
+			return err
+		}
+		if err := home.WriteSigningKey(path, key, passphrase); errors.Is(err, fs.ErrExist) {
+			return fmt.Errorf("%s exists, and a key is never overwritten: choose another file name", path)
+		} else if err != nil {
+			return err
+		}
+		a.printNote("Created %s. Back it up, and share only its public key.", path)
+		return a.printPublicKey(path)
+	})
+	addEncryptFlag(command, &shouldEncrypt)
+	return command
+}
+
+func (a *app) printPublicKey(path string) error {
+	file, err := home.ParseFile(path, home.ParseKeyFile)
+	if err != nil {
+		return err
+	}
+	return a.printResult(map[string]any{"public_key": file.PublicKey, "scheme": file.Scheme, "encrypted": file.SecretKey == ""}, func() {
+		a.printLine("%s", file.PublicKey)
+	})
+}
+
+func addEncryptFlag(command *cobra.Command, shouldEncrypt *bool) {
+	command.Flags().BoolVar(shouldEncrypt, "encrypt", false, "encrypt with a passphrase, from the terminal or the file $"+home.PassphraseFileVariable)
+}
+
+// readNewPassphrase asks twice, because a mistyped passphrase loses the key.
+func readNewPassphrase(shouldEncrypt bool) (string, error) {
+	if !shouldEncrypt {
+		return "", nil
+	}
+	passphrase, err := home.ReadPassphrase("New passphrase")
+	if err != nil {
+		return "", err
+	}
+	repeated, err := home.ReadPassphrase("Repeat the passphrase")
+	if err == nil && repeated != passphrase {
+		err = errors.New("the two passphrases differ: nothing was created")
+	}
+	return passphrase, err
+}
+
+// parsePublicKey accepts a public key in hexadecimal, or the path of a file that
+// holds one or is a key file.
+func parsePublicKey(text string) (key types.PublicKey, err error) {
+	if key.UnmarshalText([]byte(text)) != nil {
+		if key, err = home.ParseFile(text, decodePublicKeyFile); err != nil {
+			return key, fmt.Errorf("expected 64 hexadecimal digits, a file with them, or an Ed25519 key file: %w", err)
+		}
+	}
+	return key, ed25519.ValidateKey(key)
+}
+
+func decodePublicKeyFile(data []byte) (key types.PublicKey, err error) {
+	if file, err := home.ParseKeyFile(data); err == nil {
+		data = []byte(file.PublicKey)
+	}
+	err = key.UnmarshalText(bytes.TrimSpace(data))
+	return key, err
+}
+
+const publicKeySyntax = ": a public `KEY` in hexadecimal, or a file with it"
+
+// addPublicKeyFlag adds a required flag.
+func addPublicKeyFlag(command *cobra.Command, key *types.PublicKey, name, usage string) {
+	command.Flags().Func(name, usage+publicKeySyntax, func(text string) (err error) {
+		*key, err = parsePublicKey(text)
+		return err
+	})
+	requireFlags(command, name)
+}
+
+func addPublicKeysFlag(command *cobra.Command, keys *[]types.PublicKey, name, usage string) {
+	command.Flags().Func(name, usage+publicKeySyntax+" (repeatable)", func(text string) error {
+		key, err := parsePublicKey(text)
+		*keys = append(*keys, key)
+		return err
+	})
+}

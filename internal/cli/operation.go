@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/types"
+)
+
+// operationCommand is a command that signs one operation.
+type operationCommand struct {
+	*cobra.Command
+	submission
+	// operation holds the fields that flags and arguments set directly.
+	operation types.Operation
+	// amountFlag and amount are empty unless the user has given an amount.
+	amountFlag, amount string
+	sourceAccount      string
+	// parseArguments, unless nil, completes operation before anything is sent.
+	parseArguments func(arguments []string) error
+}
+
+func (a *app) newOperationCommand(kind types.OperationKind, usage, summary string) *operationCommand {
+	o := &operationCommand{operation: types.Operation{Kind: kind}}
+	o.build = o.buildTransaction
+	var offline offlineSigning
+	var isSignOnly bool
+	o.Command = a.newCommand(usage, summary, func(ctx context.Context, arguments []string) error {
+		if o.parseArguments != nil {
+			if err := o.parseArguments(arguments); err != nil {
+				return err
+			}
+		}
+		if isSignOnly {
+			return a.signOffline(&o.submission, offline)
+		}
+		if o.Flag("member").Changed || o.Flag("expires-in").Changed {
+			return newUsageError("--member and --expires-in need --sign-only")
+		}
+		return a.runSubmission(ctx, &o.submission)
+	})
+	o.addSigningFlags(o.Command)
+	addReceiptFlag(o.Command, &o.receiptPath)
+	offline.addFlags(o.Command)
+	o.Flags().BoolVar(&isSignOnly, "sign-only", false, "contact no node, and print the signed transaction for 'marrow tx submit'")
+	o.MarkFlagsMutuallyExclusive("sign-only", "receipt")
+	return o
+}
+
+// newNodeOperationCommand returns a command whose argument is a validator's or an observer's index.
+func (a *app) newNodeOperationCommand(kind types.OperationKind, usage, summary string) *operationCommand {
+	o := a.newOperationCommand(kind, usage, summary)
+	o.describe = describeNode
+	o.parseArguments = func(arguments []string) (err error) {
+		o.operation.Node, err = parseNodeID(arguments[0])
+		// Without this check, "observer update 0" would change validator 0.
+		if role := o.Parent().Name(); err == nil && (role == "observer") != (o.operation.Node >= types.FirstObserverID) {
+			return newUsageError("INDEX %d is not in the range of 'marrow %s list'", o.operation.Node, role)
+		}
+		return err
+	}
+	return o
+}
+
+func (o *operationCommand) addAmountFlag(name, usage string) {
+	o.Flags().Func(name, usage, func(text string) error {
+		o.amountFlag, o.amount = "--"+name, text
+		return nil
+	})
+}
+
+// addDepositFlags adds the required amount of a deposit, and the account that pays it.
+func (o *operationCommand) addDepositFlags(amountFlag string) {
+	o.addAmountFlag(amountFlag, "`AMOUNT` to move into the deposit")
+	addSourceFlag(o.Command, &o.sourceAccount)
+	requireFlags(o.Command, amountFlag)
+}
+
+func (o *operationCommand) buildTransaction(genesis *types.Genesis, member *client.Member, id string) (*types.Transaction, error) {
+	source, err := parseSourceAccount(o.sourceAccount, member.Name)
+	o.operation.ID, o.operation.FromNumber = id, source.Number
+	if err == nil && o.amountFlag != "" {
+		o.operation.Amount, err = parsePositiveAmount(o.amountFlag, o.amount, genesis)
+	}
+	return &types.Transaction{Operation: &o.operation}, err
+}

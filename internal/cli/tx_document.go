@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"marlowe.example/marrow/types"
+	"marlowe.example/marrow/verify"
+)
+
+const transactionDocumentType = "transaction"
+
+// transactionDocument is the file that "tx sign" prints: the signed bytes, and
+// their content for review.
+type transactionDocument struct {
+	types.DocumentHeader
+	Member    string           `json:"member"`
+	Expiry    time.Time        `json:"expiry"`
+	IsAtomic  bool             `json:"atomic,omitzero"`
+	Transfers []transferView   `json:"transfers,omitempty"`
+	Operation *types.Operation `json:"operation,omitzero"`
+	Signed    []byte           `json:"signed"`
+}
+
+// transferView is the JSON form of a transfer.
+type transferView struct {
+	ID     string        `json:"id"`
+	From   types.Account `json:"from"`
+	To     types.Account `json:"to"`
+	Amount string        `json:"amount"`
+	Memo   string        `json:"memo,omitzero"`
+}
+
+func buildTransferViews(transfers []types.Transfer, decimals uint8) []transferView {
+	views := make([]transferView, len(transfers))
+	for index, transfer := range transfers {
+		views[index] = transferView{transfer.ID, transfer.From, transfer.To, types.FormatAmount(transfer.Amount, decimals), transfer.Memo}
+	}
+	return views
+}
+
+func newTransactionDocument(genesis *types.Genesis, signed []byte) (*transactionDocument, error) {
+	transaction, err := types.DecodeTransaction(signed)
+	if err != nil {
+		return nil, err
+	}
+	return &transactionDocument{
+		DocumentHeader: types.DocumentHeader{Type: transactionDocumentType, Version: types.DocumentVersion, GenesisHash: genesis.Hash()},
+		Member:         transaction.Member, Expiry: transaction.Expiry.UTC(), IsAtomic: transaction.IsAtomic,
+		Transfers: buildTransferViews(transaction.Transfers, genesis.Decimals), Operation: transaction.Operation, Signed: signed,
+	}, nil
+}
+
+func parseTransactionDocument(data []byte) (*transactionDocument, error) {
+	document := new(transactionDocument)
+	if err := verify.DecodeStrict(data, document); err != nil {
+		return nil, fmt.Errorf("not an output of 'marrow tx sign': %w", err)
+	}
+	return document, nil
+}
+
+// checkContent fails if a reader of the file sees anything other than what is signed.
+func (d *transactionDocument) checkContent(genesis *types.Genesis) error {
+	if err := d.CheckHeader(transactionDocumentType, genesis.Hash()); err != nil {
+		return err
+	}
+	expected, err := newTransactionDocument(genesis, d.Signed)
+	if err != nil {
+		return err
+	}
+	actualJSON, actualErr := json.Marshal(d)
+	expectedJSON, expectedErr := json.Marshal(expected)
+	if err = errors.Join(actualErr, expectedErr); err == nil && !bytes.Equal(actualJSON, expectedJSON) {
+		return errors.New("the file was changed after it was signed: sign the transaction again")
+	}
+	return err
+}

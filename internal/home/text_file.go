@@ -1,0 +1,43 @@
+package home
+
+import (
+	"fmt"
+	"io"
+	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// MaxFileBytes bounds every file that ParseFile reads.
+const MaxFileBytes = 256 << 20
+
+// ParseFile passes the text in path to parse, without the byte-order mark that
+// Windows programs write, and adds path to its error.
+func ParseFile[T any](path string, parse func([]byte) (T, error)) (value T, err error) {
+	data, err := readText(path)
+	if err != nil {
+		return value, err
+	}
+	if value, err = parse(data); err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
+	}
+	return value, err
+}
+
+func readText(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	errTooLarge := fmt.Errorf("%s exceeds the limit of %d MiB", path, MaxFileBytes>>20)
+	if info, err := file.Stat(); err == nil && info.Size() > MaxFileBytes {
+		return nil, errTooLarge
+	}
+	data, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), MaxFileBytes+1))
+	if len(data) > MaxFileBytes {
+		return nil, errTooLarge
+	}
+	return data, err
+}

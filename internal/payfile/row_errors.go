@@ -1,0 +1,35 @@
+package payfile
+
+import (
+	"errors"
+	"fmt"
+)
+
+const maxListedRows = 50
+
+// RowErrors collects the errors of a file's rows in bounded memory.
+type RowErrors struct {
+	listed []error
+	count  int
+}
+
+// Add records err, unless it is nil.
+func (e *RowErrors) Add(rowNumber int, err error) {
+	if err == nil {
+		return
+	}
+	if e.count++; e.count <= maxListedRows {
+		e.listed = append(e.listed, fmt.Errorf("  row %d: %w", rowNumber, err))
+	}
+}
+
+// Err returns an error with one line per row, or nil if Add has recorded none.
+func (e *RowErrors) Err() error {
+	switch {
+	case e.count == 0:
+		return nil
+	case e.count > maxListedRows:
+		return fmt.Errorf("invalid rows:\n%w\n  and %d more", errors.Join(e.listed...), e.count-maxListedRows)
+	}
+	return fmt.Errorf("invalid rows:\n%w", errors.Join(e.listed...))
+}
