@@ -20,7 +20,7 @@ const defaultOutputParent = "lab-output"
 func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "marrow-lab", Short: "Load, faults and checks for Marrow test networks"}
 	root.AddCommand(
-		newRunCommand(), newBenchCommand(), newLoadCommand(), newSummarizeCommand(),
+		newRunCommand(), newBenchCommand(), newLoadCommand(), newCheckCommand(), newSummarizeCommand(),
 		newSignVoteCommand(), newNodeCommand(), newProxyCommand())
 	return root
 }

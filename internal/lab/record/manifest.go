@@ -52,6 +52,10 @@ type Manifest struct {
 	// some time. Failover pairs are not listed: they are Nodes with one validator.
 	MisbehavingValidators []types.NodeID `json:"misbehaving_validators"`
 	ExpectsFork           bool           `json:"expect_fork"`
+	// MaxAttempts, unless 0, bounds the requests per transaction, so a refused one may stay unfinished.
+	MaxAttempts int `json:"max_attempts,omitzero"`
+	// HasFaultTimeline is true if Faults and ProcessEvents list every fault of the run.
+	HasFaultTimeline bool `json:"fault_timeline"`
 
 	// Opening and Closing are the ledger before Start and after Finish. Closing
 	// is nil if no node served it, as after a fork. The streams that are read at
@@ -117,6 +121,9 @@ type Verdict struct {
 	Promise    int      `json:"promise"`
 	Name       string   `json:"name"`
 	Violations []string `json:"violations"`
-	// Note says what the history exercised.
-	Note string `json:"note"`
+	// IsExercised is false if the history never tested the promise. Note then says why.
+	IsExercised bool   `json:"exercised"`
+	Note        string `json:"note,omitzero"`
+	// Figures are what the checker measured. Their names end in their units.
+	Figures map[string]float64 `json:"figures,omitempty"`
 }

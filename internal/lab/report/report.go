@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 
 	"marlowe.example/marrow/internal/lab/record"
@@ -81,7 +83,14 @@ func (r *Report) FormatText() string {
 		if verdict.Promise != 0 {
 			title = fmt.Sprintf("promise %d, %s", verdict.Promise, title)
 		}
-		writeVerdict(&text, strings.TrimSuffix(title+": "+verdict.Note, ": "), verdict.Violations)
+		if verdict.IsExercised || len(verdict.Violations) > 0 {
+			writeVerdict(&text, title, verdict.Violations)
+		} else {
+			fmt.Fprintf(&text, "SKIP  %s: not exercised, since %s\n", title, verdict.Note)
+		}
+		for _, name := range slices.Sorted(maps.Keys(verdict.Figures)) {
+			fmt.Fprintf(&text, "        %-33s %s\n", name, strconv.FormatFloat(verdict.Figures[name], 'f', -1, 64))
+		}
 	}
 	if r.Figures != nil || len(r.Problems) > 0 {
 		writeVerdict(&text, "receipts, final balances and processes, as checked while recording", r.Problems)

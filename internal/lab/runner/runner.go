@@ -14,6 +14,7 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/devnet"
+	"marlowe.example/marrow/internal/lab/check"
 	"marlowe.example/marrow/internal/lab/inject"
 	"marlowe.example/marrow/internal/lab/load"
 	"marlowe.example/marrow/internal/lab/record"
@@ -60,10 +61,14 @@ func Run(ctx context.Context, plan *scenario.Plan, config Config) (*report.Histo
 		return nil, err
 	}
 	history, err := report.ReadHistory(config.Directory)
-	if err == nil && usage != nil {
+	if err != nil {
+		return nil, err
+	}
+	if usage != nil {
 		history.Resources = usage.summarize(history.SettledCount)
 	}
-	return history, err
+	history.Verdicts, err = check.Run(config.Directory)
+	return history, errors.Join(err, r.checkLimits(history))
 }
 
 // DeleteHomes deletes the keys and data of the run in directory, and keeps its logs.
@@ -107,6 +112,7 @@ func (r *runner) recordHistory(ctx context.Context) (*usageMeter, error) {
 	start := time.Now()
 	var faults sync.WaitGroup
 	faults.Go(func() { r.applyPlan(ctx, start, submissions) })
+	faults.Go(func() { r.sampleResources(ctx, start, manifest.Shard.LoadNodes) })
 	r.sendLoad(ctx, start)
 	usage = usage.stop()
 	faults.Wait()
@@ -152,6 +158,7 @@ func (r *runner) buildManifest() (record.Manifest, error) {
 	}
 	return record.Manifest{
 		Name: r.Name, Seed: r.plan.Seed, Shard: shard, ExpectsFork: r.plan.ExpectsFork, MisbehavingValidators: slices.Collect(misbehaving.All()),
+		HasFaultTimeline: true,
 	}, err
 }
 
