@@ -9,13 +9,13 @@ others need it only to refuse a censoring leader, or if the holder dies.
 ## Design
 
 A holder offers a bitmap of offenders, and the receiver requests the records that it lacks. Offers go to the current and the next
-leader at once and in each view. They go to everyone only after 2.5 slots in which no proposed block had the evidence or was full.
-A node that has heard such a broadcast skips its own. Since a peer can fake one, overdue offers also go to 8 random peers per slot.
+leader at once and in each view. After 2.5 slots in which no proposed block had the evidence or was full, they also go to 8 random
+peers per slot, and once to everyone if two blocks became final without it. A node that has heard such a broadcast skips its own.
 The payout is 12 blocks after the evidence deadline, which leaves time for this.
 
 `TestBadReleaseIsPenalizedWithoutAllToAllTraffic` runs 640 real enforcers and the ledger on a virtual network with a scripted
 consensus: 150 offenders, 6,000 valid and 6,000 invalid records, shown just after a leader has selected. Each variant is a change of
-one line.
+one line to commit c984c00.
 
 | Variant | Messages: same links, shown to all nodes | Messages: distinct links, shown to 64 nodes |
 | --- | --- | --- |
@@ -27,6 +27,20 @@ Records over the same two links are merged by adding their signatures. Without t
 than the 128 of a block, and missed the second view. With it, one block penalizes all 150, in the second view. The second case cannot merge, and
 ends in the third view. Signer sets that partly overlap do not merge, because a bitmap cannot count a signature twice. Nor do
 signatures that sum to infinity: colluders with keys `k` and `-k` would make the merged record invalid, and with it the leader's block.
+
+## What real processes showed
+
+In commit c984c00 the timer alone started the broadcast. `scenarios/640/bad-release.toml` ran on 32 shared cores that had stopped
+finalizing 8 slots before the flood. All 150 penalties landed in one block, but 11 slots after the flood began, and the run failed.
+The logs showed three ways in which the enforcer added to the overload, none of which the virtual network could show:
+
+- No block was proposed, so all evidence became overdue, and all 640 nodes fetched and verified it. A stall now starts no broadcast.
+- A leader's batches could fill with records for the same offenders, and two leaders lost their views for omitting some. A batch now
+  skips a record whose offenders it already names.
+- Consensus asks about one block several times, and each refusal sent the records again: 5,552 times. They now go once per view.
+
+The three changes were not timed separately, and the 640-validator run was not repeated. After them, one run with 200 validators, 48
+offenders and the same 12,000 records missed no slot and refused no block, and the slowest penalty took 2.34 slots.
 
 ## A gap in rule 17
 
