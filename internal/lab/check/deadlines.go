@@ -44,6 +44,7 @@ func (c *checker) checkLiveness(periods []period) {
 		v.recordMaximum("max_gap_slots", c.convertToSlots(gap.end.Sub(gap.begin)))
 	}
 	v.recordMaximum("without_quorum_slots", c.convertToSlots(c.finish.Sub(c.start)-quorumDuration))
+	c.measureRecovery()
 	if c.hasFaultTimeline {
 		c.checkFinalityHadQuorum()
 	}
@@ -168,4 +169,29 @@ func (c *checker) checkPenaltyDeadline(o offense, s *shard, periods []period) {
 		v.addViolation("%s: the offense of validator %d was shown at %s, and stayed unpenalized for %v slots with a connected quorum, expected at most %d",
 			failure, o.validator, c.formatTime(shown), slots, penaltyDeadlineSlots)
 	}
+}
+
+// measureRecovery reports how long honest nodes stayed recovering, and how many were not back at the end.
+func (c *checker) measureRecovery() {
+	unavailableCount := 0
+	for node, log := range c.buildNodeLogs() {
+		if len(log.samples) == 0 || !c.isHonestNode(node) {
+			continue
+		}
+		var recoveringSince record.Time
+		for _, sample := range log.samples {
+			if sample.Status != nil && recoveringSince != 0 {
+				c.liveness.recordMaximum("max_recovering_slots", c.convertToSlots(sample.Answered.Sub(recoveringSince)))
+			}
+			if sample.Status == nil || sample.Status.State != client.StateRecovering {
+				recoveringSince = 0
+			} else if recoveringSince == 0 {
+				recoveringSince = sample.Answered
+			}
+		}
+		if recoveringSince != 0 || log.samples[len(log.samples)-1].Status == nil {
+			unavailableCount++
+		}
+	}
+	c.liveness.addCount("unavailable_at_end_count", unavailableCount)
 }
