@@ -17,6 +17,10 @@ const (
 	maxCutBytes = 1 << 20
 	// Up to smallSegmentBytes, a copy costs less time than a hop.
 	smallSegmentBytes = 8 << 10
+	// The last two cuts, if each is below maxTailBytes, use segments that fit TCP's
+	// initial window. A larger one costs an idle connection further round trips.
+	tailSegmentBytes = 12 << 10
+	maxTailBytes     = 256 << 10
 	// After stalledSlotCount slots without finality, validators are busy recovering.
 	// A small block restores finality first, and its child takes the backlog.
 	stalledSlotCount = 3
@@ -27,20 +31,18 @@ const (
 var (
 	directShape = broadcast.Shape{RootCount: types.MaxValidators}
 	smallShape  = broadcast.Shape{RootCount: 32, FanOut: 32}
-	// tailShape saves a hop for the segments that the votes wait for.
-	tailShape = broadcast.Shape{RootCount: 8, FanOut: 8}
+	// tailShape saves two hops for the segments that the votes wait for.
+	tailShape = broadcast.Shape{RootCount: 8, FanOut: 12}
 	// bulkShape has the leader send one copy, like every other validator.
 	bulkShape = broadcast.Shape{RootCount: 1, FanOut: 8}
 )
-
-// maxTailBatches is the largest last cut that is worth tailShape's copies.
-const maxTailBatches = 4
 
 // production is the block that this validator builds as the current leader.
 type production struct {
 	builder        *chain.Builder
 	segmentCount   uint32
 	remainingBytes int
+	sealAt         time.Duration
 	offerers       types.Bitmap
 	// isDue asks for a cut, however small. isSealDue makes it the last.
 	isDue, isSealDue    bool
@@ -50,7 +52,7 @@ type production struct {
 // Produce builds and streams a block until sealAt. onSealed is called once the
 // block is held, unless the view has changed.
 func (p *Pipeline) Produce(prologue *chain.Prologue, sealAt time.Duration, onSealed func(header *types.Header, segmentCount uint32)) {
-	current := &production{remainingBytes: int(p.ctx.Genesis.MaxBlockBytes)}
+	current := &production{sealAt: sealAt, remainingBytes: int(p.ctx.Genesis.MaxBlockBytes)}
 	if prologue.Slot > p.chain.Finality().Header.Slot+stalledSlotCount {
 		current.remainingBytes = targetSegmentBytes
 	}
@@ -120,7 +122,11 @@ func (p *Pipeline) cutIfReady() {
 	}
 	wasDue, isLast := current.isDue, current.isSealDue
 	current.isDue, current.isCutting, current.isSealed = false, true, isLast
-	current.builder.BuildBatches(p.inbox.Take(limitBytes), targetSegmentBytes, func(batches [][]byte, isFull bool) {
+	shape, segmentBytes := bulkShape, targetSegmentBytes
+	if current.sealAt-p.ctx.Elapsed() < p.ctx.Slot/20 && p.inbox.SizeBytes() <= maxTailBytes && wasDue {
+		shape, segmentBytes = tailShape, tailSegmentBytes
+	}
+	current.builder.BuildBatches(p.inbox.Take(limitBytes), segmentBytes, func(batches [][]byte, isFull bool) {
 		if p.production != current {
 			return
 		}
@@ -133,10 +139,6 @@ func (p *Pipeline) cutIfReady() {
 		}
 		if isLast {
 			current.builder.Finish()
-		}
-		shape := bulkShape
-		if isLast && len(batches) <= maxTailBatches {
-			shape = tailShape
 		}
 		if wasDue && !isLast && len(batches) == 0 {
 			p.publishPart(part{}, shape)
