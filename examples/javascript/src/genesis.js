@@ -1,0 +1,70 @@
+// The genesis file, which is the only input that a verifier trusts.
+import { bls12_381 } from '@noble/curves/bls12-381.js';
+import {
+  computeHash, createLayoutEncoder, createListEncoder, encodeBytes32, encodeBytes48, encodeBytes96,
+  encodeDecimalU64, encodeText32, encodeU32, encodeU64, encodeU8, requireCondition, requireMatch,
+} from './encoding.js';
+
+const POSSESSION_CIPHERSUITE = 'BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_';
+
+/** Returns the Unix milliseconds of an RFC 3339 time. */
+export function parseTime(text) {
+  requireMatch(text, /^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d{1,3})?(Z|[+-]\d\d:\d\d)$/, 'an RFC 3339 time');
+  return Date.parse(text);
+}
+
+const encodeGenesis = createLayoutEncoder({
+  version: encodeU32,
+  time: (text) => encodeU64(parseTime(text)),
+  slot_milliseconds: encodeU32,
+  decimals: encodeU8,
+  transaction_scheme: encodeText32,
+  vote_scheme: encodeText32,
+  unbonding_blocks: encodeU64,
+  max_block_bytes: encodeU32,
+  max_block_signatures: encodeU32,
+  max_block_transfers: encodeU32,
+  max_opened_accounts: encodeU32,
+  min_deposit_minor_units: encodeDecimalU64,
+  max_deposit_minor_units: encodeDecimalU64,
+  max_member_deposit_minor_units: encodeDecimalU64,
+  block_reward_minor_units: encodeDecimalU64,
+  reward_interval_blocks: encodeU64,
+  cooperative_key: encodeBytes32,
+  treasury_balance_minor_units: encodeDecimalU64,
+  members: createListEncoder(createLayoutEncoder({
+    name: encodeText32,
+    owner_key: encodeBytes32,
+    payment_keys: createListEncoder(encodeBytes32),
+    account_count: encodeU32,
+    balance_minor_units: encodeDecimalU64,
+    other_balance_minor_units: encodeDecimalU64,
+  })),
+  validators: createListEncoder(createLayoutEncoder({
+    member: encodeText32,
+    key: encodeBytes48,
+    proof_of_possession: encodeBytes96,
+    transport_key: encodeBytes32,
+    addresses: createListEncoder(encodeText32),
+    deposit_minor_units: encodeDecimalU64,
+  })),
+});
+
+/** Returns the network, {genesis, genesisHash}, that the other functions take. */
+export function createNetwork(genesis) {
+  const genesisHash = computeHash('genesis', encodeGenesis(genesis));
+  for (const [name, expected] of Object.entries({ version: 1, transaction_scheme: 'ed25519-zip215', vote_scheme: 'bls12-381-pop' })) {
+    requireCondition(genesis[name] === expected, `genesis ${name} is ${genesis[name]}, expected ${expected}`);
+  }
+  return { genesis, genesisHash };
+}
+
+/** Verifies the founders' proofs of possession. Call it once, when you first accept a genesis file. */
+export function verifyPossession({ genesis }) {
+  const bls = bls12_381.longSignatures;
+  genesis.validators.forEach((validator, index) => {
+    const key = encodeBytes48(validator.key);
+    const isValid = bls.verify(encodeBytes96(validator.proof_of_possession), bls.hash(key, POSSESSION_CIPHERSUITE), key);
+    requireCondition(isValid, `validator ${index} has an invalid proof_of_possession`);
+  });
+}

@@ -1,0 +1,70 @@
+// Encodes and signs transactions. Signing needs no connection to a node.
+import { ed25519 } from '@noble/curves/ed25519.js';
+import {
+  concatBytes, encodeBytes32, encodeDomain, encodeText16, encodeText32, encodeText8,
+  encodeU16, encodeU32, encodeU64, encodeU8, requireCondition, requireMatch,
+} from './encoding.js';
+
+const FORMAT_TRANSFERS = 1;
+const FORMAT_OPERATION = 3;
+const MAX_TRANSFER_COUNT = 1024;
+const MAX_ID_BYTES = 64;
+const MAX_MEMO_CODE_POINTS = 140;
+
+/** Parses "name/number" or "name". */
+export function parseAccount(text) {
+  const [, member, number = 0] = requireMatch(text, /^([a-z0-9][a-z0-9_-]{0,31})(?:\/(0|[1-9]\d{0,9}))?$/, 'an account');
+  return { member, number: Number(number) };
+}
+
+function encodeAmount({ genesis: { decimals } }, text) {
+  const fraction = decimals > 0 ? `\\.\\d{${decimals}}` : '';
+  requireMatch(text, new RegExp(`^(0|[1-9]\\d{0,19})${fraction}$`), `an amount with ${decimals} decimals`);
+  const minorUnits = BigInt(text.replace('.', ''));
+  requireCondition(minorUnits > 0, `amount ${text} is not positive`);
+  return encodeU64(minorUnits);
+}
+
+function encodeId(id) {
+  requireMatch(id, /^\P{Cc}+$/u, 'an ID without control characters');
+  requireCondition(Buffer.byteLength(id) <= MAX_ID_BYTES, `id exceeds ${MAX_ID_BYTES} bytes`);
+  return encodeText8(id);
+}
+
+/** Returns a transfer's bytes, which are the same in a transaction and in an outcome leaf. */
+export function encodeTransfer(network, member, { id, from, to, amount, memo = '' }) {
+  const source = parseAccount(from);
+  const destination = parseAccount(to);
+  requireCondition(source.member === member, `account ${from} does not belong to member ${JSON.stringify(member)}`);
+  requireCondition([...memo].length <= MAX_MEMO_CODE_POINTS, `memo exceeds ${MAX_MEMO_CODE_POINTS} code points`);
+  return concatBytes(
+    encodeId(id), encodeU32(source.number), encodeText8(destination.member), encodeU32(destination.number),
+    encodeAmount(network, amount), encodeText16(memo),
+  );
+}
+
+function signTransaction(network, { member, secretKey }, expiry, format, items) {
+  const seed = encodeBytes32(secretKey);
+  const body = concatBytes(
+    encodeU8(format), ed25519.getPublicKey(seed), encodeText8(member), encodeU64(expiry), encodeU16(items.length), ...items,
+  );
+  const message = concatBytes(encodeDomain('transaction'), encodeBytes32(network.genesisHash), body);
+  return concatBytes(body, ed25519.sign(message, seed));
+}
+
+/**
+ * Signs `transfers`, each {id, from, to, amount, memo}. `signer` is {member, secretKey}, and `expiry`
+ * is in Unix milliseconds, at most 5 minutes ahead.
+ */
+export function signTransfers(network, signer, expiry, transfers) {
+  const count = transfers.length;
+  requireCondition(count >= 1 && count <= MAX_TRANSFER_COUNT, `got ${count} transfers, expected 1 to ${MAX_TRANSFER_COUNT}`);
+  const items = transfers.map((transfer) => encodeTransfer(network, signer.member, transfer));
+  return signTransaction(network, signer, expiry, FORMAT_TRANSFERS, items);
+}
+
+/** Signs an operation that adds `amount` from account `fromNumber` to the deposit of `validator`. */
+export function signDeposit(network, signer, expiry, { id, validator, fromNumber, amount }) {
+  const details = concatBytes(encodeText32('deposit'), encodeU32(validator), encodeU32(fromNumber), encodeAmount(network, amount));
+  return signTransaction(network, signer, expiry, FORMAT_OPERATION, [concatBytes(encodeId(id), encodeU16(details.length), details)]);
+}

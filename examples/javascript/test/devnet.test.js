@@ -1,0 +1,89 @@
+// Tests against a new, running devnet of at least 4 validators. MARROW_DEVNET is its directory, and
+// marrow and marrow-lab must be on PATH. The last test gets validator 1 slashed.
+import assert from 'node:assert/strict';
+import { execFileSync, spawnSync } from 'node:child_process';
+import { readFileSync, writeFileSync } from 'node:fs';
+import { join } from 'node:path';
+import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { fileURLToPath } from 'node:url';
+import { callNode, sendTransfer, submitTransaction } from '../src/api.js';
+import { parseDocument } from '../src/encoding.js';
+import { verifyEvidence } from '../src/evidence.js';
+import { createNetwork } from '../src/genesis.js';
+import { verifyReceipt } from '../src/receipt.js';
+import { signDeposit } from '../src/transaction.js';
+import { assertTamperingFails } from './tamper.js';
+
+assert.ok(process.env.MARROW_DEVNET, 'set MARROW_DEVNET to the directory of a running devnet');
+const resolvePath = (path) => join(process.env.MARROW_DEVNET, path);
+const readDocument = (path) => parseDocument(readFileSync(resolvePath(path), 'utf8'));
+
+const devnet = readDocument('devnet.json');
+const network = createNetwork(readDocument(devnet.genesis));
+const nodes = devnet.nodes.map((node) => ({ url: node.api }));
+const [payer, payee] = devnet.members.map(({ name, key }) => ({ member: name, secretKey: readDocument(key).secret_key }));
+const createTransfer = (id, amount = '12.50') => ({ id, from: payer.member, to: `${payee.member}/1`, amount, memo: 'Café ☕' });
+
+function runProgram(program, ...programArguments) {
+  const env = { ...process.env, MARROW_GENESIS: resolvePath(devnet.genesis), MARROW_NODE: nodes[0].url };
+  return spawnSync(program, programArguments, { env, encoding: 'utf8' });
+}
+
+const runCli = (...cliArguments) => runProgram(process.execPath, fileURLToPath(new URL('../cli.js', import.meta.url)), ...cliArguments);
+
+function signVote(validator, { source, target }) {
+  const { link, signers, signature } = JSON.parse(execFileSync('marrow-lab', [
+    'sign-vote', '--home', resolvePath(devnet.nodes[validator].home),
+    '--source-round', source.round, '--source-hash', source.hash, '--target-round', target.round, '--target-hash', target.hash,
+  ]));
+  return { link, signers, signature };
+}
+
+test('cli.js settles a transfer, and both verifiers accept its receipt', () => {
+  const transfer = runCli('transfer', resolvePath(devnet.members[0].key), 'cli & co/1', payer.member, payee.member, '7.25');
+  assert.equal(transfer.status, 0, transfer.stderr);
+  const receiptPath = resolvePath('javascript-receipt.json');
+  writeFileSync(receiptPath, transfer.stdout);
+  assert.match(runCli('verify', receiptPath).stdout, /^Valid receipt: 7.25 .* settled/);
+  assert.equal(runProgram('marrow', 'verify', receiptPath).status, 0);
+  writeFileSync(receiptPath, transfer.stdout.replace('"7.25"', '"72.50"'));
+  assert.equal(runCli('verify', receiptPath).status, 1);
+});
+
+test('an ID has one outcome', async () => {
+  const first = await sendTransfer(network, nodes, payer, createTransfer('repeated'));
+  const second = await sendTransfer(network, nodes.slice(1), payer, createTransfer('repeated'));
+  assert.deepEqual([second.status, second.height, second.index], ['settled', first.height, first.index]);
+  await assert.rejects(sendTransfer(network, nodes, payer, createTransfer('repeated', '1.00')), { code: 'id_conflict' });
+});
+
+test('a rejection has a receipt, which needs a quorum', async () => {
+  const receipt = await sendTransfer(network, nodes, payer, createTransfer('overdraft', '184467440737095516.15'));
+  assert.equal(receipt.reason, 'insufficient_funds');
+  receipt.finality.certificates = receipt.finality.certificates.map((certificate) => signVote(1, certificate.link));
+  assert.throws(() => verifyReceipt(network, receipt), /below two thirds/);
+});
+
+test('a receipt verifies across an era change', async () => {
+  const deposit = signDeposit(network, payee, Date.now() + 60_000, { id: 'deposit', validator: 1, fromNumber: 0, amount: '1.00' });
+  assert.equal((await submitTransaction(nodes, deposit)).status, 'settled');
+  const receipt = await sendTransfer(network, nodes, payer, createTransfer('next-era'));
+  assert.ok(receipt.eras.length >= 1);
+  assert.throws(() => verifyReceipt(network, { ...receipt, eras: receipt.eras.slice(0, -1) }), /outside era/);
+});
+
+test('evidence of a double vote verifies, as does a receipt after the removal', { timeout: 30_000 }, async (context) => {
+  const source = { round: '18446744073709551614', hash: '00'.repeat(32) };
+  const votes = ['aa', 'bb'].map((byte) => signVote(1, { source, target: { round: '18446744073709551615', hash: byte.repeat(32) } }));
+  await callNode(nodes[0], '/v1/evidence', { votes });
+  while (!(await callNode(nodes[0], '/v1/penalties')).penalties.some((penalty) => penalty.validator === 1)) {
+    await sleep(100, undefined, { signal: context.signal });
+  }
+  const record = await callNode(nodes[0], '/v1/evidence/1');
+  assert.deepEqual([record.conflict, record.offenders], ['double_vote', [1]]);
+  assertTamperingFails(record, (document) => verifyEvidence(network, document));
+
+  const receipt = await sendTransfer(network, nodes, payer, createTransfer('after-penalty'));
+  assert.ok(receipt.eras.flatMap((proof) => proof.changes).some((change) => change.index === 1 && change.stake === '0'));
+});

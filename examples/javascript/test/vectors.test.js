@@ -1,0 +1,103 @@
+// Offline tests against the vectors that docs/formats.md and docs/slashing.md publish.
+import assert from 'node:assert/strict';
+import { readFileSync } from 'node:fs';
+import { test } from 'node:test';
+import { parseDocument } from '../src/encoding.js';
+import { findConflict, verifyEvidence } from '../src/evidence.js';
+import { createNetwork, verifyPossession } from '../src/genesis.js';
+import { verifyReceipt } from '../src/receipt.js';
+import { signDeposit, signTransfers } from '../src/transaction.js';
+import { assertTamperingFails } from './tamper.js';
+
+const readRepositoryFile = (path) => readFileSync(new URL(`../../../${path}`, import.meta.url), 'utf8');
+const readTestDocument = (name) => parseDocument(readRepositoryFile(`verify/testdata/${name}.json`));
+
+const formats = readRepositoryFile('docs/formats.md');
+const [genesis, receipt] = [...formats.matchAll(/```json\n(.*?)```/gs)].map((match) => parseDocument(match[1]));
+const vectors = Object.fromEntries([...formats.matchAll(/^(\w+) = ([0-9a-f]+)$/gm)].map((match) => match.slice(1)));
+const network = createNetwork(genesis);
+const signer = { member: 'member-0', secretKey: vectors.member_0_seed };
+const expiry = Date.parse('2026-01-01T00:05:00Z');
+const invoice = { id: 'invoice-1', from: 'member-0', to: 'member-1/3', amount: '12.50', memo: 'Café' };
+
+test('genesis has the published hash and valid proofs of possession', () => {
+  assert.equal(network.genesisHash, vectors.genesis_hash);
+  verifyPossession(network);
+  const validators = [{ ...genesis.validators[0], key: genesis.validators[1].key }];
+  assert.throws(() => verifyPossession(createNetwork({ ...genesis, validators })), /invalid proof_of_possession/);
+});
+
+test('signed transactions equal the published bytes', () => {
+  const overdraft = { id: 'invoice-2', from: 'member-0/1', to: 'member-1', amount: '184467440737095516.15' };
+  assert.equal(
+    signTransfers(network, signer, expiry, [invoice, overdraft]).toString('hex'),
+    vectors.invoice_transaction_body + vectors.invoice_transaction_signature,
+  );
+  const deposit = { id: 'deposit-1', validator: 0, fromNumber: 2, amount: '500.00' };
+  assert.equal(signDeposit(network, signer, expiry, deposit).toString('hex'), vectors.deposit_transaction);
+});
+
+test('a malformed transfer is not signed', () => {
+  for (const [change, expectedError] of [
+    [{ amount: '12.5' }, /2 decimals/],
+    [{ amount: '0.00' }, /not positive/],
+    [{ amount: '184467440737095516.16' }, /not a u64/],
+    [{ from: 'member-1' }, /does not belong/],
+    [{ to: 'member-1/03' }, /not an account/],
+    [{ id: 'a\nb' }, /control characters/],
+    [{ memo: 'é'.repeat(141) }, /140 code points/],
+    [{ memo: '\ud800' }, /not Unicode text/],
+  ]) {
+    assert.throws(() => signTransfers(network, signer, expiry, [{ ...invoice, ...change }]), expectedError);
+  }
+});
+
+test('the published receipt verifies, and fails with any field changed', () => {
+  assertTamperingFails(receipt, (document) => verifyReceipt(network, document));
+});
+
+test('a receipt fails with a missing or added part, for another transfer, or on another network', () => {
+  const certificates = receipt.finality.certificates.slice(0, 1);
+  for (const [change, expectedError] of [
+    [{ eras: [] }, /outside era 0/],
+    [{ finality: { ...receipt.finality, certificates } }, /at least 2 certificates/],
+    [{ finality: { ...receipt.finality, ancestors: [receipt.finality.header] } }, /not the parent/],
+    [{ path: receipt.path.slice(1) }, /does not have 2 elements/],
+    [{ status: 'rejected', reason: 'insufficient_funds' }, /not in block 2/],
+    [{ Amount: '99.00' }, /unknown key/],
+  ]) {
+    assert.throws(() => verifyReceipt(network, { ...receipt, ...change }), expectedError);
+  }
+  assert.throws(() => verifyReceipt(network, receipt, { ...invoice, amount: '12.51' }), /another transfer/);
+  assert.throws(() => verifyReceipt(createNetwork({ ...genesis, unbonding_blocks: 1 }), receipt), /invalid signature/);
+});
+
+test('a repeated key is rejected', () => {
+  assert.throws(() => parseDocument('{"amount": "99.00", "\\u0061mount" : "12.50"}'), /repeats a key/);
+  assert.deepEqual(parseDocument('{"memo": "\\"memo\\": \\\\"}'), { memo: '"memo": \\' });
+});
+
+test('the published evidence records verify, and fail with a field changed', () => {
+  const evidenceNetwork = createNetwork(readTestDocument('genesis'));
+  const verifyRecord = (record) => verifyEvidence(evidenceNetwork, record);
+  assertTamperingFails(readTestDocument('evidence'), verifyRecord);
+  assertTamperingFails(readTestDocument('evidence-added-key'), verifyRecord, ['evidence', 'finality', 'eras']);
+});
+
+test('only double and surround votes conflict', () => {
+  const createLink = (source, target, hashDigit = '0') => ({
+    source: { round: String(source), hash: '0'.repeat(64) },
+    target: { round: String(target), hash: hashDigit.repeat(64) },
+  });
+  const maxRound = 2n ** 64n - 1n;
+  for (const [first, second, expected] of [
+    [createLink(1, 4), createLink(1, 4), undefined],
+    [createLink(1, 4), createLink(1, 6), undefined],
+    [createLink(1, 4), createLink(2, 6), undefined],
+    [createLink(1, 4), createLink(1, 4, '1'), 'double_vote'],
+    [createLink(0, maxRound), createLink(1, maxRound - 1n), 'surround_vote'],
+  ]) {
+    assert.equal(findConflict(first, second), expected);
+    assert.equal(findConflict(second, first), expected);
+  }
+});
