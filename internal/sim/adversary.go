@@ -20,7 +20,7 @@ const (
 	ProposeOldSource
 	// CensorEvidence proposes blocks without evidence, and ignores evidence messages.
 	CensorEvidence
-	// ForgePermits announces permits that no quorum has signed.
+	// ForgePermits sends permits and certificates that no quorum has signed.
 	ForgePermits
 	// DelayProofs shows the proofs of its own views to few validators, or late.
 	DelayProofs
@@ -66,11 +66,6 @@ func newAdversary(p *process) *adversary {
 
 func (a *adversary) hasBehavior(behavior Behavior) bool { return a.host.Behavior&behavior != 0 }
 
-// SendMessage sends message from a running host to the connected hosts of recipients.
-func (h *Host) SendMessage(recipients types.Bitmap, kind wire.Kind, message codec.Value) {
-	h.process.sendToNodes(recipients, kind, codec.Encode(message))
-}
-
 func (p *process) sendToNodes(recipients types.Bitmap, kind wire.Kind, payload []byte) {
 	for _, local := range p.endpoints {
 		if recipients.Has(local.remote.owner.peer.Node) {
@@ -81,7 +76,7 @@ func (p *process) sendToNodes(recipients types.Bitmap, kind wire.Kind, payload [
 
 func (a *adversary) interceptSend(peer wire.Peer, kind wire.Kind, payload []byte) {
 	local := a.findEndpoint(peer)
-	isLeaderMessage := a.turn.Leader == a.peer.Node && (kind == wire.KindSegment || kind == wire.KindProposal || kind == wire.KindAnnouncement)
+	isLeaderMessage := a.turn.Leader == a.peer.Node && isLeaderKind(kind)
 	switch {
 	case local == nil:
 	case a.streamAudience != nil:

@@ -70,6 +70,13 @@ func RemoveLastCertificate(justification types.Justification) types.Justificatio
 	return justification
 }
 
+// ForgeSource returns a path that justifies finality's block with a wrong signature.
+func ForgeSource(finality types.Justification) types.Justification {
+	forged := finality.Certificates[0]
+	forged.Signature = finality.Certificates[1].Signature
+	return types.Justification{Header: finality.Header, Certificates: []types.Aggregate{forged}}
+}
+
 func (a *adversary) handleTurn() {
 	view := a.turn.View
 	if view == a.handledView {
@@ -107,9 +114,12 @@ func (a *adversary) leadView(view types.View) {
 				a.sendForgedPermit(proposal)
 			}
 		}
-		if isOldSource && c.drawBool(0.3) {
+		switch {
+		case isOldSource && c.drawBool(0.3):
 			propose(a.host.SignProposal(view, source, 0))
-		} else if !a.isStopped {
+		case a.hasBehavior(ForgePermits) && source.IsFinal() && c.drawBool(0.3):
+			a.sendToNodes(audience, wire.KindProposal, codec.Encode(a.host.SignProposal(view, ForgeSource(source), 0)))
+		case !a.isStopped:
 			a.host.BuildBlock(view, source, variant, audience, propose)
 		}
 	}
@@ -151,9 +161,9 @@ func (a *adversary) announceSteps(proposal *consensus.Proposal, audience types.B
 
 func (a *adversary) completeTimeouts(view types.View) {
 	a.pollUntil(func() bool {
-		timeouts := a.cluster.aggregateQuorum(subject{domain: domainTimeout, view: view})
+		timeouts := a.cluster.aggregateTimeouts(view)
 		if timeouts != nil {
-			status := &consensus.Status{TimedOut: &consensus.TimeoutCertificate{View: view, Multisignature: timeouts.Multisignature}}
+			status := &consensus.Status{TimedOut: timeouts}
 			status.Finality.Header = a.cluster.Genesis.Header()
 			a.releaseProof(a.cluster.drawNodes(1), true, wire.KindStatus, codec.Encode(status))
 		}

@@ -36,12 +36,22 @@ func (c *Cluster) generateID() string {
 	return fmt.Sprint("request-", c.Counters["request"])
 }
 
-func (c *Cluster) submitTransaction(signed []byte) {
+func parseRequest(signed []byte) *request {
 	transaction, _, err := types.ParseRawTransaction(signed)
-	submitted := &request{transaction: testnet.Must(transaction, err)}
+	parsed := &request{transaction: testnet.Must(transaction, err)}
 	for _, item := range transaction.Items() {
-		submitted.id = item.Digest()
+		parsed.id = item.Digest()
 	}
+	return parsed
+}
+
+// addTransaction ignores a refusal, since the client retries anyway.
+func (h *Host) addTransaction(submitted *request) {
+	h.Replica().Pool.Add([]types.RawTransaction{submitted.transaction}, h.Height())
+}
+
+func (c *Cluster) submitTransaction(signed []byte) {
+	submitted := parseRequest(signed)
 	c.requests = append(c.requests, submitted)
 	c.sendRequest(submitted)
 }
@@ -56,7 +66,7 @@ func (c *Cluster) sendRequest(submitted *request) (hasOutcome bool) {
 	if height, isFinal := c.history.outcomeHeights[submitted.id]; isFinal && height <= h.Height() {
 		return true
 	}
-	h.Replica().Pool.Add([]types.RawTransaction{submitted.transaction}, h.Height())
+	h.addTransaction(submitted)
 	return false
 }
 

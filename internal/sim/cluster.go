@@ -31,6 +31,8 @@ type Config struct {
 	Stakes []uint64
 	// UnbondingBlocks defaults to the default of genesis.
 	UnbondingBlocks uint64
+	// SnapshotIntervalBlocks defaults to 4.
+	SnapshotIntervalBlocks uint64
 	// Latency is the mean one-way delay of a message, and JobDuration the mean time
 	// of a lane's job. Both default to 1 ms.
 	Latency, JobDuration time.Duration
@@ -48,8 +50,6 @@ type Cluster struct {
 	*testnet.Network
 	// Hosts start with one host per genesis validator, in index order.
 	Hosts []*Host
-	// Filter, unless nil, is called for each sent message, and drops it by returning false.
-	Filter func(*Message) bool
 	// Violations holds the first violation of each property.
 	Violations []Violation
 	Counters   Counters
@@ -62,6 +62,7 @@ type Cluster struct {
 	liveness    livenessMonitor
 	offenses    []*offense
 	requests    []*request
+	dropRules   []*func(*Message) bool
 	// onVote, unless nil, is called when a correct process signs a vote.
 	onVote func(*Host, types.Link)
 }
@@ -72,6 +73,7 @@ type Counters map[string]int
 // NewCluster returns a cluster at genesis whose validators have all started.
 func NewCluster(config Config) *Cluster {
 	config.Latency, config.JobDuration = cmp.Or(config.Latency, time.Millisecond), cmp.Or(config.JobDuration, time.Millisecond)
+	config.SnapshotIntervalBlocks = cmp.Or(config.SnapshotIntervalBlocks, 4)
 	c := &Cluster{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), Counters: Counters{}}
 	c.Network = testnet.New(testnet.Config{
 		Seed: config.Seed, Stakes: config.Stakes, Slot: Slot, AccountsPerMember: accountsPerMember,
@@ -109,6 +111,7 @@ const (
 	PropertyWatermarks   Property = "claim 2, no conflicting signatures from one disk"
 	PropertyVotes        Property = "promise 3, no conflicting votes"
 	PropertyPermitFirst  Property = "rule 4, no vote without a permit"
+	PropertyTimeouts     Property = "rule 7, no early timeout"
 	PropertySingleUse    Property = "rule 13, no view used twice"
 	PropertyAgreement    Property = "promise 1, agreement"
 	PropertyDurability   Property = "promise 1, durability"
@@ -119,6 +122,7 @@ const (
 	PropertyPenalty      Property = "promise 4, penalty"
 	PropertyLiveness     Property = "promise 5, liveness"
 	PropertyConvergence  Property = "convergence"
+	PropertyNoFalseBlock Property = "no correct node is ignored"
 	PropertyNoFailure    Property = "no failure of a correct process"
 )
 

@@ -20,12 +20,12 @@ var faults = []func(*scenario, *Host){
 	(*scenario).restartHost, (*scenario).crashBetweenEffects, (*scenario).restartMany, (*scenario).restoreHost,
 	(*scenario).restoreAfterPermit, (*scenario).pauseHost, (*scenario).slowHost, (*scenario).addPair,
 	(*scenario).partitionNetwork, (*scenario).cutLeaderAfterPermit, (*scenario).resetConnections, (*scenario).jumpClock,
-	(*scenario).changeStake, (*scenario).registerValidator, (*scenario).showOffense,
+	(*scenario).changeStake, (*scenario).registerValidator, (*scenario).showOffense, (*scenario).restoreInTurn,
 }
 
 // scheduleRepair calls repair after a random time, and at the latest when the faults end.
 func (s *scenario) scheduleRepair(repair func()) {
-	duration := s.drawDuration(drawElement(s.random, Slot/20, Slot, 4*Slot, 4*Slot, 16*Slot))
+	duration := s.drawDuration(drawElement(s.random, Slot/20, Slot, 4*Slot, 4*Slot, s.faultsEndAt))
 	s.Schedule(min(duration, s.faultsEndAt-s.Elapsed()), repair)
 }
 
@@ -98,6 +98,33 @@ func (s *scenario) restoreAfterPermit(*Host) {
 			s.scheduleRepair(s.Isolate(leader))
 		}
 		s.planCrash(voter, 3, func(Effect) bool { return true }, s.restoreHost)
+	})
+}
+
+// restoreInTurn cuts off a leader just after its permit, and rolls the other hosts
+// back to one earlier instant, each as soon as the fault budget allows.
+func (s *scenario) restoreInTurn(*Host) {
+	backups := map[*Host]Backup{}
+	for _, h := range s.Hosts {
+		backups[h] = h.TakeBackup()
+	}
+	var restoreNext func(remaining []*Host, deadline time.Duration)
+	restoreNext = func(remaining []*Host, deadline time.Duration) {
+		if len(remaining) == 0 || s.Elapsed() >= deadline {
+			return
+		}
+		if index := s.random.IntN(len(remaining)); s.canAddFaulty(remaining[index].Node) {
+			remaining[index].Restore(backups[remaining[index]])
+			remaining[index].Start()
+			remaining = slices.Delete(remaining, index, index+1)
+		}
+		s.Schedule(s.drawDuration(Slot/50), func() { restoreNext(remaining, deadline) })
+	}
+	s.runAfterPermit(func(_, leader *Host) {
+		s.Schedule(min(s.drawDuration(4*s.config.Latency), s.faultsEndAt-s.Elapsed()), func() {
+			s.scheduleRepair(s.Isolate(leader))
+			restoreNext(s.ListOthers(leader), min(s.Elapsed()+6*Slot, s.faultsEndAt))
+		})
 	})
 }
 

@@ -86,7 +86,7 @@ func (c *Cluster) updateConnectivity() {
 		}
 	}
 	for pair := range m.connectedAt {
-		if !isConnected[pair] {
+		if !isConnected[pair] || len(c.dropRules) > 0 {
 			delete(m.connectedAt, pair)
 		}
 	}
@@ -98,7 +98,7 @@ func (c *Cluster) hasConnectedQuorum(since time.Duration, required types.Bitmap)
 	var search func(clique []types.NodeID, next types.NodeID) bool
 	search = func(clique []types.NodeID, next types.NodeID) bool {
 		if int(next) == len(c.Signers) {
-			return c.canFinalize(types.NewBitmap(clique...))
+			return c.canFinalize(types.NewBitmap(clique...), since)
 		}
 		extended := append(slices.Clip(clique), next)
 		isClique := !slices.ContainsFunc(extended, func(member types.NodeID) bool {
@@ -110,9 +110,9 @@ func (c *Cluster) hasConnectedQuorum(since time.Duration, required types.Bitmap)
 	return search(nil, 0)
 }
 
-// canFinalize reports whether nodes are a quorum that rule 12's head count does not
-// keep waiting.
-func (c *Cluster) canFinalize(nodes types.Bitmap) bool {
+// canFinalize reports whether nodes are a quorum that rule 12's head count has not
+// kept waiting after since.
+func (c *Cluster) canFinalize(nodes types.Bitmap, since time.Duration) bool {
 	set := c.Registry().Set
 	if !set.IsQuorum(set.SumStake(nodes)) {
 		return false
@@ -120,7 +120,7 @@ func (c *Cluster) canFinalize(nodes types.Bitmap) bool {
 	var validators, active types.Bitmap
 	for _, h := range c.Hosts {
 		if nodes.Has(h.Node) && set.Find(h.Node) != nil {
-			if validators.Add(h.Node); h.HasRole(peers.RoleActive) {
+			if validators.Add(h.Node); h.HasRole(peers.RoleActive) && h.process.activeAt <= since {
 				active.Add(h.Node)
 			}
 		}
@@ -128,14 +128,14 @@ func (c *Cluster) canFinalize(nodes types.Bitmap) bool {
 	return 2*validators.Count() > len(set.Validators()) || set.ExceedsThird(set.SumStake(active))
 }
 
-// HasConverged reports whether every running correct host has finalized height, each
+// HasConverged reports whether every running correct host has all blocks up to height, each
 // validator has one active host with any other on standby, and the rest observe.
 func (c *Cluster) HasConverged(height uint64) bool {
 	var validators, active types.Bitmap
 	for _, h := range c.Hosts {
 		switch {
 		case h.isByzantine() || !h.IsRunning() || c.Registry().FindValidator(h.Node) == nil:
-		case h.Height() < height:
+		case h.Height() < height || h.Replica().Syncer.Progress().MissingBlockCount > 0:
 			return false
 		case c.Registry().Set.Find(h.Node) == nil:
 			if !h.HasRole(peers.RoleObserver) {

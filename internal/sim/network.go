@@ -53,7 +53,7 @@ func (e *endpoint) sendMessage(kind wire.Kind, payload []byte) {
 	if kind == wire.KindProposal {
 		c.recordProposal(message)
 	}
-	if c.Filter == nil || c.Filter(message) {
+	if !slices.ContainsFunc(c.dropRules, func(isDropped *func(*Message) bool) bool { return (*isDropped)(message) }) {
 		arrivalAt := &e.arrivalAt[kind.Priority()]
 		*arrivalAt = max(*arrivalAt, c.Elapsed()+c.drawDelay(c.config.Latency+message.From.ExtraDelay+message.To.ExtraDelay))
 		c.Schedule(*arrivalAt-c.Elapsed(), func() { e.deliverMessage(message) })

@@ -13,10 +13,7 @@ import (
 	"marlowe.example/marrow/internal/wire"
 )
 
-const (
-	dataDirectory          = "data"
-	snapshotIntervalBlocks = 4
-)
+const dataDirectory = "data"
 
 // process is one run of a replica on a host. It implements loop.Env.
 type process struct {
@@ -30,6 +27,8 @@ type process struct {
 	endpoints []*endpoint
 	// lanes has the times at which each lane's last work and done callbacks run.
 	lanes [loop.LaneCount]struct{ workAt, doneAt time.Duration }
+	// activeAt is when the process last became active, on the clock of livenessMonitor.
+	activeAt time.Duration
 	// adversary is nil unless the key is Byzantine.
 	adversary *adversary
 
@@ -62,7 +61,7 @@ func (p *process) openReplica() {
 		p.Fail(err)
 		return
 	}
-	p.replica.Syncer.SnapshotIntervalBlocks = snapshotIntervalBlocks
+	p.replica.Syncer.SnapshotIntervalBlocks = c.config.SnapshotIntervalBlocks
 	p.observeChain()
 	p.replica.Start()
 }
@@ -76,7 +75,7 @@ func (p *process) handleTurn(turn schedule.Turn) {
 
 func (p *process) handleRole() {
 	if !p.isStopped && p.host.HasRole(peers.RoleActive) {
-		p.host.isRolledBack = false
+		p.host.isRolledBack, p.activeAt = false, p.cluster.liveness.clock
 	}
 }
 

@@ -30,7 +30,9 @@ const (
 )
 
 // BeyondExemptions are the properties that need faulty stake below a third.
-var BeyondExemptions = []Property{PropertyPermits, PropertyVotes, PropertySingleUse, PropertyAgreement, PropertyPenalty, PropertyLiveness, PropertyConvergence}
+var BeyondExemptions = []Property{
+	PropertyPermits, PropertyVotes, PropertySingleUse, PropertyAgreement, PropertyPenalty, PropertyLiveness, PropertyConvergence, PropertyNoFalseBlock,
+}
 
 // scenario is a cluster under random faults.
 type scenario struct {
@@ -53,6 +55,11 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 		Seed: seed, Trace: trace, Stakes: drawStakes(random),
 		Latency:     drawElement(random, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond, 40*time.Millisecond),
 		JobDuration: drawElement(random, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond),
+	}
+	// With an interval of 4, a snapshot pays only for a gap of 38 blocks or more.
+	config.SnapshotIntervalBlocks = drawElement[uint64](random, 1, 1, 4)
+	if random.IntN(4) == 0 {
+		s.faultsEndAt *= 4
 	}
 	for _, stake := range config.Stakes {
 		s.bounds = append(s.bounds, stakeRange{low: stake, high: stake})
@@ -141,7 +148,7 @@ func (s *scenario) injectFaults() {
 	probability := drawElement(s.random, 0.15, 0.4, 1)
 	enabled := slices.DeleteFunc(slices.Clone(faults), func(func(*scenario, *Host)) bool { return !s.drawBool(probability) })
 	enabled = append(enabled, drawElement(s.random, faults...))
-	maxInterval, backupAt := drawElement(s.random, Slot, 3*Slot, 6*Slot), s.drawDuration(backupInterval)
+	maxInterval, backupAt := s.faultsEndAt/drawElement[time.Duration](s.random, 4, 8, 24), s.drawDuration(backupInterval)
 	for {
 		s.RunFor(min(s.drawDuration(maxInterval), s.faultsEndAt-s.Elapsed()))
 		if s.Elapsed() == s.faultsEndAt {
@@ -161,7 +168,16 @@ func (s *scenario) injectFaults() {
 
 // checkOutcome runs without new faults, although Byzantine hosts stay so.
 func (s *scenario) checkOutcome() {
-	s.CheckConvergence()
+	var correct types.Bitmap
+	for _, h := range s.listHosts((*Host).isHealthy) {
+		correct.Add(h.Node)
+	}
+	// A head count can depend on a Byzantine validator that never replies.
+	if s.mode == ModeBeyond || s.canFinalize(correct, s.liveness.clock) {
+		s.CheckConvergence()
+	} else {
+		s.recordEvent("head_count_wait")
+	}
 	if s.history.hasFork {
 		s.recordEvent("fork")
 		s.CheckForkReports(convergenceTimeout)

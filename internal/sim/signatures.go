@@ -40,13 +40,14 @@ func (s subject) buildMessage(genesisHash types.Hash) []byte {
 
 func parseSubject(genesisHash types.Hash, message []byte) subject {
 	for _, kind := range []domain{domainVote, domainApproval, domainTimeout} {
-		parsed := subject{domain: kind}
+		var link types.Link
+		var view types.View
 		switch body, hasDomain := bytes.CutPrefix(message, types.EncodeInDomain(string(kind), &genesisHash)); {
 		case !hasDomain:
-		case codec.Decode(body, &parsed.link) == nil:
-			return newSubject(kind, parsed.link)
-		case codec.Decode(body, &parsed.view) == nil:
-			return parsed
+		case codec.Decode(body, &link) == nil:
+			return newSubject(kind, link)
+		case codec.Decode(body, &view) == nil:
+			return subject{domain: kind, view: view}
 		}
 	}
 	panic(fmt.Sprintf("signed message %q is no vote, approval or timeout", message))
@@ -88,6 +89,9 @@ func (c *Cluster) recordSignature(h *Host, signed subject) {
 	log := &c.signatures
 	log.signers[signed] = log.signers[signed].Union(types.NewBitmap(h.Node))
 	if signed.domain == domainTimeout {
+		if signed.view > h.View() {
+			c.reportViolation(PropertyTimeouts, "%v timed out view %d while in view %d", h, signed.view, h.View())
+		}
 		return
 	}
 	c.writeTrace("%v signed %s %v %.6s", h, signed.domain, signed.link, signed.link.Target.Hash)
@@ -178,6 +182,14 @@ func (c *Cluster) aggregateQuorum(signed subject) *types.Aggregate {
 		return nil
 	}
 	return &types.Aggregate{Link: signed.link, Multisignature: c.SignMessage(signed.buildMessage(c.GenesisHash), signers...)}
+}
+
+// aggregateTimeouts returns the certificate of view's recorded timeouts, or nil.
+func (c *Cluster) aggregateTimeouts(view types.View) *consensus.TimeoutCertificate {
+	if timeouts := c.aggregateQuorum(subject{domain: domainTimeout, view: view}); timeouts != nil {
+		return &consensus.TimeoutCertificate{View: view, Multisignature: timeouts.Multisignature}
+	}
+	return nil
 }
 
 // Step is a leader's announcement after its proposal.

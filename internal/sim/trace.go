@@ -30,16 +30,16 @@ func (h logHandler) Enabled(_ context.Context, level slog.Level) bool {
 }
 
 func (h logHandler) Handle(_ context.Context, record slog.Record) error {
-	line, isFalseBlame := record.Message, false
+	line, isFalseBlock := record.Message, false
 	for attribute := range record.Attrs {
 		line += " " + attribute.String()
 		if node, isNode := attribute.Value.Any().(types.NodeID); isNode && strings.HasPrefix(record.Message, "ignoring a node") {
-			isFalseBlame = !h.host.isByzantine() && !h.cluster.config.Byzantine.Has(node)
+			isFalseBlock = !h.host.isByzantine() && !h.cluster.config.Byzantine.Has(node)
 		}
 	}
 	h.cluster.writeTrace("%v %s", h.host, line)
-	if isFalseBlame {
-		h.cluster.reportViolation(PropertyNoFailure, "%v: %s", h.host, line)
+	if isFalseBlock {
+		h.cluster.reportViolation(PropertyNoFalseBlock, "%v: %s", h.host, line)
 	}
 	return nil
 }

@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/internal/peers"
+)
+
+func TestExactlyTwoThirdsOfTheStakeFinalizes(t *testing.T) {
+	for missingStake, isQuorum := range []bool{true, false} {
+		t.Run(fmt.Sprintf("%d units less", missingStake), func(t *testing.T) {
+			const third = 1_000_000_000
+			s := startScript(t, Config{Stakes: []uint64{third, third - uint64(missingStake), third + uint64(missingStake)}})
+			s.Hosts[2].Kill()
+			height := s.Height()
+			if s.RunFor(20 * Slot); (s.Height() > height) != isQuorum {
+				t.Errorf("%d blocks were finalized, expected finality: %t", s.Height()-height, isQuorum)
+			}
+			s.Hosts[2].Start()
+			s.CheckConvergence()
+		})
+	}
+}
+
+func TestPeersRelayForAValidatorCutOffFromTheLeader(t *testing.T) {
+	s := startScript(t, Config{})
+	leader, relay, cutOff := s.Hosts[0], s.Hosts[1], s.Hosts[2]
+	s.Hosts[3].Kill()
+	s.Cut([]*Host{leader}, []*Host{cutOff})
+	view := s.FindViewLedBy(leader, leader.View()+4)
+	s.WaitForView(view+1, relay)
+	if finality := relay.Replica().Chain.Finality(); finality.Header.View != view || !finality.Certificates[1].Signers.Has(cutOff.Node) {
+		t.Errorf("the last finalized block is from view %d, expected view %d with the vote of %v", finality.Header.View, view, cutOff)
+	}
+}
+
+func TestStandbyTakesOverWithinTenSeconds(t *testing.T) {
+	for name, startOutage := range outages {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t, Config{Latency: 40 * time.Millisecond})
+			standby := s.AddHost(0)
+			standby.Start()
+			s.WaitForRole(peers.RoleStandby, standby)
+			s.RunFor(2*Slot + s.drawDuration(Slot))
+			startOutage(s.Hosts[0])
+			s.WaitWithin(10*time.Second, "takeover", func() bool { return standby.HasRole(peers.RoleActive) })
+		})
+	}
+}
+
+func TestLargestValidatorsRestoredAtOnceRecoverFromTheSmallest(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{100, 100, 100, 1, 1, 1, 1}})
+	backups := []Backup{s.Hosts[0].TakeBackup(), s.Hosts[1].TakeBackup(), {}}
+	for step := range stepCount {
+		s.WaitForBlocks(2, s.Hosts...)
+		s.WaitForProof(s.Hosts[0].View(), step)
+		for index, backup := range backups {
+			s.Hosts[index].CutPower()
+			s.Hosts[index].Restore(backup)
+			s.Hosts[index].Start()
+		}
+		s.CheckConvergence()
+	}
+}
+
+func TestEmptyDiskSyncsFromASnapshot(t *testing.T) {
+	s := startScript(t, Config{})
+	s.waitForEraEndingProposal(1)
+	s.WaitForBlocks(64, s.Hosts...)
+	s.restoreAndRecover(s.Hosts[0], Backup{})
+	if s.CheckConvergence(); s.Counters["snapshot_sync"] != 1 {
+		t.Errorf("%d snapshot syncs, expected 1", s.Counters["snapshot_sync"])
+	}
+}

@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"testing"
+
+	"marlowe.example/marrow/internal/consensus"
+	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
+)
+
+// startScript marks the test as parallel and returns its cluster.
+func startScript(t *testing.T, config Config) *Script {
+	t.Helper()
+	t.Parallel()
+	config.Seed, config.Trace = *firstSeed, getTrace()
+	return NewScript(t, config)
+}
+
+// restoreAndRecover restores h and runs until it is active again.
+func (s *Script) restoreAndRecover(h *Host, backup Backup) {
+	s.t.Helper()
+	h.Restore(backup)
+	h.Start()
+	s.WaitForRole(peers.RoleActive, h)
+}
+
+// rollBackAfter runs action while no message reaches or leaves h, and then restores h
+// to its earlier disk. So only h's signatures remain of what it did.
+func (s *Script) rollBackAfter(h *Host, action func()) {
+	s.t.Helper()
+	backup, undo := h.TakeBackup(), s.Drop(func(m *Message) bool { return m.From == h || m.To == h })
+	action()
+	undo()
+	s.restoreAndRecover(h, backup)
+}
+
+// dropTimeoutsFrom keeps the cluster in view, if no block is finalized in it.
+func (s *Script) dropTimeoutsFrom(view types.View) (undo func()) {
+	return s.Drop(func(m *Message) bool { return m.Kind == wire.KindTimeout && m.From.View() >= view })
+}
+
+// stopAtViewLedBy runs until all running hosts are in leader's next view, and keeps
+// them from timing it out until undo is called.
+func (s *Script) stopAtViewLedBy(leader *Host) (undo func()) {
+	s.t.Helper()
+	view := s.FindViewLedBy(leader, leader.View()+2)
+	undo = s.dropTimeoutsFrom(view)
+	s.WaitForView(view, s.listHosts((*Host).IsRunning)...)
+	return undo
+}
+
+// waitForEraEndingProposal adds amount to the deposit of validator 0.
+func (s *Script) waitForEraEndingProposal(amount uint64) *consensus.Proposal {
+	s.t.Helper()
+	s.SubmitOperation(0, &types.Operation{Kind: types.OperationDeposit, Amount: amount})
+	getLatest := func() *consensus.Proposal { return s.signatures.proposals[len(s.signatures.proposals)-1] }
+	s.WaitWithin(stepTimeout, "era-ending proposal", func() bool { return getLatest().Header.EndsEra })
+	return getLatest()
+}
