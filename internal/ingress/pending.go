@@ -2,6 +2,8 @@ package ingress
 
 import (
 	"context"
+	"encoding/binary"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,13 +68,8 @@ func (t *pendingTable) applyBlock(finalized *ledger.Finalized, at client.AtBlock
 	if at.Height <= t.at.Height {
 		return
 	}
-	block, codes := &outcomeBlock{finality: finalized.Proof, tree: finalized.Result.Outcomes}, finalized.Block.Results.Outcomes
-	for index := 0; index < len(codes) && len(t.ids) > 0; index++ {
-		digest := finalized.Result.IDs[index]
-		if entry := t.ids[digest]; entry != nil && codes[index] != types.OutcomeDuplicate {
-			entry.outcome = outcome{block: block, index: uint32(index), code: codes[index]}
-			delete(t.ids, digest)
-		}
+	if len(t.ids) > 0 {
+		t.resolveIncluded(finalized)
 	}
 	for digest, entry := range t.ids {
 		entry.hasMissedBlocks = entry.hasMissedBlocks || at.Height > t.at.Height+1
@@ -85,6 +82,31 @@ func (t *pendingTable) applyBlock(finalized *ledger.Finalized, at client.AtBlock
 	t.count.Store(int64(len(t.ids)))
 	close(t.blockApplied)
 	t.at, t.blockApplied = at, make(chan struct{})
+}
+
+// resolveIncluded sets the outcomes of the pending IDs that the block contains.
+func (t *pendingTable) resolveIncluded(finalized *ledger.Finalized) {
+	// Most of a block came through other nodes. A filter of one word per 2 to 4
+	// pending IDs fits in the CPU cache, and spares those items the map lookup.
+	filter := make([]uint64, 1<<bits.Len(uint(len(t.ids)/4)))
+	locateBit := func(digest *types.IDDigest) (word *uint64, mask uint64) {
+		return &filter[binary.LittleEndian.Uint32(digest[1:])&uint32(len(filter)-1)], 1 << (digest[0] % 64)
+	}
+	for digest := range t.ids {
+		word, mask := locateBit(&digest)
+		*word |= mask
+	}
+	block := &outcomeBlock{finality: finalized.Proof, tree: finalized.Result.Outcomes}
+	for index, code := range finalized.Block.Results.Outcomes {
+		digest := &finalized.Result.IDs[index]
+		if word, mask := locateBit(digest); *word&mask == 0 || code == types.OutcomeDuplicate {
+			continue
+		}
+		if entry := t.ids[*digest]; entry != nil {
+			entry.outcome = outcome{block: block, index: uint32(index), code: code}
+			delete(t.ids, *digest)
+		}
+	}
 }
 
 func (t *pendingTable) addExpired(digest types.IDDigest) {
