@@ -27,7 +27,7 @@ func TestRestoredValidatorDoesNotSurroundItsForgottenVote(t *testing.T) {
 	s.DropLeaderMessages()
 
 	s.restoreAndRecover(victim, backup)
-	s.stopAtViewLedBy(byzantine)
+	s.StopAtViewLedBy(byzantine)
 	sibling := s.ProposeChild(byzantine, 0, victim)
 	s.Deliver(byzantine, wire.KindAnnouncement, s.ForgePermit(sibling), victim)
 	if !victim.Replica().Chain.IsHeld(sibling.Header.Hash()) {
@@ -40,7 +40,7 @@ func TestRecoveredValidatorDoesNotVoteTwiceInOneRound(t *testing.T) {
 	s := startScript(t, Config{Stakes: EqualStakes(7), Byzantine: types.NewBitmap(0)})
 	byzantine, victim := s.Hosts[0], s.Hosts[1]
 	s.DropLeaderMessages()
-	resumeViews := s.stopAtViewLedBy(byzantine)
+	resumeViews := s.StopAtViewLedBy(byzantine)
 	first := s.ProposeChild(byzantine, 0, victim)
 	second := byzantine.SignProposal(first.View, RemoveLastCertificate(*victim.Replica().Chain.Finality()), 0)
 	resumeViews()
@@ -205,7 +205,7 @@ func TestRecoveredValidatorRefusesASourceBelowItsFinalizedCheckpoint(t *testing.
 	s.DropLeaderMessages()
 	secondApprover.Kill()
 	s.RunFor(Slot)
-	resumeViews := s.stopAtViewLedBy(byzantine)
+	resumeViews := s.StopAtViewLedBy(byzantine)
 	if inner := s.ProposeChild(byzantine, 0, append(victims, firstApprover)...); s.BuildProof(inner, StepPermitJ) == nil {
 		t.Fatal("no quorum approved the inner link")
 	}

@@ -72,7 +72,7 @@ func TestCertificateBetweenSiblingsJustifiesNothing(t *testing.T) {
 	s := startScript(t, Config{Stakes: EqualStakes(6), Byzantine: types.NewBitmap(0, 1, 2, 3), Exempt: []Property{PropertyPermits}})
 	leader, firstHost, secondHost := s.Hosts[0], s.Hosts[4], s.Hosts[5]
 	s.DropLeaderMessages()
-	s.stopAtViewLedBy(leader)
+	s.StopAtViewLedBy(leader)
 	block, sibling := s.ProposeChild(leader, 0, firstHost), s.ProposeChild(leader, 1, secondHost)
 	s.Isolate(secondHost)
 	finality := s.BuildProof(block, StepCertificateF)

@@ -135,6 +135,21 @@ func (s *Script) DropFinalizingVotes() (undo func()) {
 	})
 }
 
+// dropTimeoutsFrom keeps the cluster in view, if no block is finalized in it.
+func (s *Script) dropTimeoutsFrom(view types.View) (undo func()) {
+	return s.Drop(func(m *Message) bool { return m.Kind == wire.KindTimeout && m.From.View() >= view })
+}
+
+// StopAtViewLedBy runs until all running hosts are in leader's next view, and keeps
+// them from timing it out until undo is called.
+func (s *Script) StopAtViewLedBy(leader *Host) (undo func()) {
+	s.t.Helper()
+	view := s.FindViewLedBy(leader, leader.View()+2)
+	undo = s.dropTimeoutsFrom(view)
+	s.WaitForView(view, s.listHosts((*Host).IsRunning)...)
+	return undo
+}
+
 // Peer returns the identity of a running host's process.
 func (h *Host) Peer() wire.Peer { return h.process.peer }
 

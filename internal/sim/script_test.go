@@ -5,7 +5,6 @@ import (
 
 	"marlowe.example/marrow/internal/consensus"
 	"marlowe.example/marrow/internal/peers"
-	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
 
@@ -33,21 +32,6 @@ func (s *Script) rollBackAfter(h *Host, action func()) {
 	action()
 	undo()
 	s.restoreAndRecover(h, backup)
-}
-
-// dropTimeoutsFrom keeps the cluster in view, if no block is finalized in it.
-func (s *Script) dropTimeoutsFrom(view types.View) (undo func()) {
-	return s.Drop(func(m *Message) bool { return m.Kind == wire.KindTimeout && m.From.View() >= view })
-}
-
-// stopAtViewLedBy runs until all running hosts are in leader's next view, and keeps
-// them from timing it out until undo is called.
-func (s *Script) stopAtViewLedBy(leader *Host) (undo func()) {
-	s.t.Helper()
-	view := s.FindViewLedBy(leader, leader.View()+2)
-	undo = s.dropTimeoutsFrom(view)
-	s.WaitForView(view, s.listHosts((*Host).IsRunning)...)
-	return undo
 }
 
 // waitForEraEndingProposal adds amount to the deposit of validator 0.
