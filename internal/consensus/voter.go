@@ -66,8 +66,7 @@ func (e *Engine) handleProposal(sender wire.Peer, payload []byte) error {
 	e.admit(sender, 0, func() {
 		held := e.proposals[proposal.View]
 		if held == nil && e.current.IsNear(proposal.View) {
-			held = e.holdProposal(sender, proposal, link)
-			e.relayLeaderMessage(sender, proposal.View, wire.KindProposal, payload)
+			held = e.holdProposal(sender, proposal, link, payload)
 		}
 		if held != nil && held.link == link {
 			held.senders = addRecipient(held.senders, sender)
@@ -77,16 +76,22 @@ func (e *Engine) handleProposal(sender wire.Peer, payload []byte) error {
 	return nil
 }
 
-func (e *Engine) holdProposal(sender wire.Peer, proposal *Proposal, link types.Link) *heldProposal {
-	held := &heldProposal{Proposal: proposal, link: link, isSourceVerified: len(proposal.Certificates) == 0}
+func (e *Engine) holdProposal(sender wire.Peer, proposal *Proposal, link types.Link, payload []byte) *heldProposal {
+	held := &heldProposal{Proposal: proposal, link: link}
 	e.proposals[proposal.View] = held
 	e.recordProgress(proposal.View)
-	if held.isSourceVerified {
+	// The relay waits for the source's verification, because its recipient would
+	// blame this node for a forged certificate.
+	finishVerification := func(isVerified bool) {
+		if held.isSourceVerified = isVerified; isVerified {
+			e.relayLeaderMessage(sender, proposal.View, wire.KindProposal, payload)
+		}
+	}
+	if len(proposal.Certificates) == 0 {
 		e.Pipeline.Seal(proposal.View, proposal.SegmentCount)
+		finishVerification(true)
 	} else {
-		e.adopt(&adoption{peer: sender, proof: &Proof{Justification: proposal.Justification}, isRequest: true, done: func(isAdopted bool) {
-			held.isSourceVerified = isAdopted
-		}})
+		e.adopt(&adoption{peer: sender, proof: &Proof{Justification: proposal.Justification}, isRequest: true, done: finishVerification})
 	}
 	return held
 }
