@@ -69,7 +69,7 @@ func (e *Engine) handleProposal(sender wire.Peer, payload []byte) error {
 			held = e.holdProposal(sender, proposal, link, payload)
 		}
 		if held != nil && held.link == link {
-			held.senders = addRecipient(held.senders, sender)
+			held.senders = e.addRecipient(held.senders, sender)
 			e.update()
 		}
 	})
@@ -96,8 +96,10 @@ func (e *Engine) holdProposal(sender wire.Peer, proposal *Proposal, link types.L
 	return held
 }
 
-func addRecipient(recipients []wire.Peer, peer wire.Peer) []wire.Peer {
-	if len(recipients) == maxBallotRecipients || slices.Contains(recipients, peer) {
+// addRecipient always has room for the leader, so that peers cannot displace it by
+// repeating its request first.
+func (e *Engine) addRecipient(recipients []wire.Peer, peer wire.Peer) []wire.Peer {
+	if len(recipients) >= maxBallotRecipients && peer.Node != e.current.Leader || slices.Contains(recipients, peer) {
 		return recipients
 	}
 	return append(recipients, peer)
@@ -177,7 +179,7 @@ func (e *Engine) castBallot(recipient wire.Peer, reply ballot) {
 			e.completeBallot(signed, reply, response)
 		})
 	}
-	signed.recipients = addRecipient(signed.recipients, recipient)
+	signed.recipients = e.addRecipient(signed.recipients, recipient)
 	e.sendBallot(signed)
 }
 
