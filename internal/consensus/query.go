@@ -61,6 +61,11 @@ func (e *Engine) sendQuery(q *query) {
 	}
 	q.sendAt = now + e.ctx.Slot/(2*ticksPerSlot)
 	repliers := q.adopting.Union(q.counted).Union(q.uncounted)
+	if len(q.duplicates) > 0 {
+		// The repliers may have reached the other instance since. Unless they are asked
+		// again, neither they nor the accusers may ever hold enough stake.
+		repliers = q.adopting
+	}
 	for _, validator := range q.set.Validators() {
 		if repliers.Has(validator.Index) {
 			continue
