@@ -95,7 +95,10 @@ func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*E
 	}
 	e.recovery.isCurrent = stored.IsCurrent && isComplete
 
-	e.Chain.OnChange = e.update
+	e.Chain.OnChange = func() {
+		e.update()
+		e.Pipeline.ResumeReceptions()
+	}
 	e.Pipeline.OnProgress, e.Pipeline.OnPrologue, e.Pipeline.OnFailure = e.recordProgress, e.handlePrologue, e.handleStreamFailure
 	ctx.HandlePayload(wire.KindProposal, e.handleProposal)
 	ctx.HandlePayload(wire.KindAnnouncement, e.handleAnnouncement)
