@@ -74,12 +74,13 @@ func (c *Chain) Rebase(restore func() error, finality *types.Justification, done
 	}
 	c.isRebasing = true
 	c.generation++
-	isPassed := c.head.block.Header.Height >= finality.Header.Height
+	// A held block may have descendants with permits, which must not be forgotten.
+	isPassed := c.head.block.Header.Height >= finality.Header.Height || c.IsHeld(finality.Header.Hash())
 	var endedSet *types.ValidatorSet
 	c.afterFinalizations(func() {
 		c.ctx.RunChecked(loop.LaneExecute, func() (err error) {
 			if isPassed {
-				return errors.New("the finalized tip has passed the snapshot")
+				return errors.New("the chain has reached the snapshot's block")
 			}
 			if endedSet, err = c.readEndedSet(&finality.Header); err != nil {
 				return err
