@@ -245,10 +245,15 @@ func (e *Engine) fetchBlock(a *adoption) {
 		e.RequestSync(a.peer, height)
 		return
 	}
-	// Every signer holds the block. Asking one first spares the leader's link.
-	source := a.peer
-	if a.fetchCount++; a.proof.Permit != nil && a.fetchCount%2 == 1 {
-		signers := slices.Collect(a.proof.Permit.Signers.All())
+	// Every signer holds the block. Asking one first spares the leader's link. Later
+	// choices are random, because all adoptions of a block share one retry timer, which
+	// a peer that withholds the block could otherwise always be the one to trigger.
+	source, quorum := a.peer, a.proof.Permit
+	if quorum == nil {
+		quorum = &a.proof.Certificates[len(a.proof.Certificates)-1]
+	}
+	if a.fetchCount++; a.fetchCount == 1 || e.ctx.Random().IntN(2) == 0 {
+		signers := slices.Collect(quorum.Signers.All())
 		if signer, isConnected := e.Peers.FindPreferred(signers[e.ctx.Random().IntN(len(signers))]); isConnected {
 			source = signer
 		}
