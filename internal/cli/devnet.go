@@ -10,7 +10,7 @@ import (
 	"marlowe.example/marrow/internal/devnet"
 )
 
-func newDevnetCommand() *cobra.Command {
+func (a *app) newDevnetCommand() *cobra.Command {
 	var spec devnet.Spec
 	var directory string
 	var isInitOnly bool
@@ -31,15 +31,21 @@ func newDevnetCommand() *cobra.Command {
 			} else if err != nil {
 				return err
 			}
+			output := a.stdout
+			if a.isJSON {
+				if output, err = a.stderr, a.printJSON(network.Manifest); err != nil {
+					return err
+				}
+			}
 			if isInitOnly {
-				_, err := fmt.Fprintf(command.OutOrStdout(), "%s holds a network of %d validators; devnet.json lists their hosts and homes.\nStart each with: marrow node --home HOME\n", directory, len(network.Nodes))
+				_, err := fmt.Fprintf(output, "%s holds a network of %d validators; devnet.json lists their hosts and homes.\nStart each with: marrow node --home HOME\n", directory, len(network.Nodes))
 				return err
 			}
 			executable, err := os.Executable()
 			if err != nil {
 				return err
 			}
-			return network.Run(command.Context(), executable, command.OutOrStdout())
+			return network.Run(command.Context(), executable, output)
 		},
 	}
 	flags := command.Flags()

@@ -42,7 +42,7 @@ var hintsByCode = map[client.Code]string{
 	client.CodeUnknownMember:   "'marrow member list' shows the members.",
 	client.CodeUnknownAccount:  "'marrow member list' shows the members and their account counts; accounts are numbered from 0.",
 	client.CodeUnauthorizedKey: "Operations need the member's owner key, and 'member admit' the cooperative's key; 'marrow member keys MEMBER' shows the keys.",
-	client.CodeIDConflict:      "Use a new ID for new content; 'marrow receipt MEMBER ID' shows the first use.",
+	client.CodeIDConflict:      "The first outcome stands, and 'marrow receipt MEMBER ID' shows it. Only an additional payment needs a new ID.",
 	client.CodeExpiryTooFar:    "Check the clock of the signing machine.",
 	client.CodePruned:          "Select a later range, or pass a node that keeps all history with --node.",
 	client.CodeRecovering:      "'marrow status' shows what the node waits for; --node takes further URLs.",

@@ -51,7 +51,7 @@ type keyRotation struct {
 
 func (a *app) newMemberKeysCommand() *cobra.Command {
 	rotation := new(keyRotation)
-	s := &submission{build: rotation.buildTransaction, describe: describeMember}
+	s := &submission{build: rotation.buildTransaction, describe: describeMember, needsCurrentState: true}
 	command := a.newCommand("keys [MEMBER]", "Show a member's keys, or change them with the owner key", func(ctx context.Context, arguments []string) error {
 		if len(arguments) > 0 {
 			rotation.memberName = arguments[0]

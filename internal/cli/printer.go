@@ -21,6 +21,8 @@ const timeLayout = "2006-01-02T15:04:05.000Z"
 type printer struct {
 	stdout, stderr io.Writer
 	isJSON         bool
+	// isTerminal is set if standard output is a terminal.
+	isTerminal bool
 	// hasResult is set once standard output has a JSON result or a part of one.
 	hasResult bool
 	// writeErr is the first failure to write to standard output.

@@ -50,7 +50,7 @@ func (a *app) selectStatementFormat(name string) (statementFormat, error) {
 	case a.isJSON:
 		return nil, newUsageError("--json contradicts the format %s", name)
 	case name == "csv":
-		return csvStatement{}, nil
+		return csvStatement{isTerminal: a.isTerminal}, nil
 	}
 	return new(tableStatement), nil
 }

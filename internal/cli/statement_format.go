@@ -55,14 +55,17 @@ func (t *tableStatement) writeClosing(output io.Writer, closing *client.Statemen
 }
 
 // csvStatement has the balances as rows of the kinds opening and closing, or closing_incomplete.
-type csvStatement struct{}
+type csvStatement struct{ isTerminal bool }
 
 func (s csvStatement) writeOpening(output io.Writer, opening *client.StatementOpening) error {
 	header := safetext.AppendCSVRecord(nil, "block_time", "height", "index", "kind", "from", "to", "amount", "balance", "id", "memo")
 	return s.writeBalance(output, header, "opening", opening.OpeningBalance)
 }
 
-func (csvStatement) writeEntry(output io.Writer, entry *client.Entry) error {
+func (s csvStatement) writeEntry(output io.Writer, entry *client.Entry) error {
+	if s.isTerminal {
+		entry.ID, entry.Memo = safetext.EscapeTerminal(entry.ID), safetext.EscapeTerminal(entry.Memo)
+	}
 	const typicalRecordBytes = 192
 	_, err := output.Write(safetext.AppendCSVRecord(make([]byte, 0, typicalRecordBytes),
 		formatTime(entry.BlockTime), strconv.FormatUint(entry.Height, 10), strconv.FormatUint(uint64(entry.Index), 10), string(entry.Kind),

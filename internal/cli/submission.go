@@ -12,12 +12,15 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/ingress"
 	"marlowe.example/marrow/types"
 )
 
 // submission holds the flags of a command that signs one transfer or operation.
 type submission struct {
 	keyPath, id, receiptPath string
+	// needsCurrentState is set if build depends on the member's keys: stale ones could restore a revoked key.
+	needsCurrentState bool
 	// build returns the transaction's content. The caller sets Member.
 	build func(genesis *types.Genesis, member *client.Member, id string) (*types.Transaction, error)
 	// describe, unless nil, adds the state after a settled operation to result.
@@ -101,9 +104,12 @@ func (a *app) runSubmission(ctx context.Context, s *submission) error {
 
 // settleItem returns the verified receipt of the submission's item.
 func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key *types.PrivateKey, result *itemResult) (*types.Receipt, error) {
-	member, _, err := c.identifyMember(ctx, key.PublicKey())
+	member, members, err := c.identifyMember(ctx, key.PublicKey())
 	if err != nil {
 		return nil, err
+	}
+	if s.needsCurrentState && ingress.IsFinalityStale(c.config.Genesis, members.BlockTime, c.status.Time) {
+		return nil, WithExitCode(ExitUnknownOutcome, fmt.Errorf("nothing was sent, because the node's state at %s is stale", formatBlock(members.AtBlock)))
 	}
 	transaction, err := s.buildValidTransaction(c.config.Genesis, member, result.ID)
 	if err != nil {

@@ -132,13 +132,13 @@ func (p *parser) checkShape(record []string, isUnterminated bool) error {
 
 func (p *parser) addRow(record []string, rowNumber int) error {
 	transfer, err := p.parseTransfer(record)
+	if firstRowNumber, isUsed := p.rowNumberByID[transfer.ID]; isUsed && checkID(transfer.ID) == nil {
+		return fmt.Errorf("duplicate id %.64q, first used in row %d: each payment needs its own", transfer.ID, firstRowNumber)
+	}
+	p.rowNumberByID[transfer.ID] = rowNumber
 	if err != nil {
 		return err
 	}
-	if firstRowNumber, isUsed := p.rowNumberByID[transfer.ID]; isUsed {
-		return fmt.Errorf("duplicate id %q, first used in row %d: each payment needs its own", transfer.ID, firstRowNumber)
-	}
-	p.rowNumberByID[transfer.ID] = rowNumber
 	p.file.Transfers, p.file.RowNumbers = append(p.file.Transfers, transfer), append(p.file.RowNumbers, rowNumber)
 	return nil
 }
