@@ -57,7 +57,7 @@ func (a *app) newPayCommand() *cobra.Command {
 		return a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
 			run, err := a.preparePayments(ctx, c, input, key)
 			if err != nil {
-				return fmt.Errorf("%w\nThis run has sent nothing", err)
+				return fmt.Errorf("this run sent nothing: %w", err)
 			}
 			if isDryRun {
 				return run.printPlan()

@@ -38,9 +38,10 @@ func writeEntryHeader(output io.Writer, balanceTitle string) error {
 
 func (t *tableStatement) writeEntry(output io.Writer, entry *client.Entry) error {
 	counterparty, sign := entry.From, "+"
-	if entry.From == entry.To {
+	switch entry.From {
+	case entry.To:
 		sign = "±"
-	} else if entry.From == t.account {
+	case t.account:
 		counterparty, sign = entry.To, "-"
 	}
 	return writeTextLine(output, entryLayout, formatTime(entry.BlockTime), entry.Cursor, entry.Kind, counterparty, sign+entry.Amount, entry.Balance, entry.ID, entry.Memo)

@@ -1,6 +1,9 @@
 package home
 
 import (
+	"bytes"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -20,6 +23,9 @@ func ParseFile[T any](path string, parse func([]byte) (T, error)) (value T, err 
 		return value, err
 	}
 	if value, err = parse(data); err != nil {
+		if syntax, ok := errors.AsType[*json.SyntaxError](err); ok && syntax.Offset <= int64(len(data)) {
+			err = fmt.Errorf("line %d: %w", 1+bytes.Count(data[:syntax.Offset], []byte("\n")), err)
+		}
 		err = fmt.Errorf("%s: %w", path, err)
 	}
 	return value, err

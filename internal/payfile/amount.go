@@ -13,7 +13,7 @@ var (
 	groupSeparatorReplacer = strings.NewReplacer("\u00a0", " ", "\u202f", " ", "\u2009", " ", "'", " ", "’", " ")
 	// groupedPattern matches groups of three digits, or the Indian groups of two.
 	groupedPattern  = regexp.MustCompile(`^([1-9]\d{0,2}( \d{3})+|[1-9]\d?( \d{2})+ \d{3})$`)
-	exponentPattern = regexp.MustCompile(`^\d([.,]\d+)?[eE]\+\d+$`)
+	exponentPattern = regexp.MustCompile(`^\d([.,]\d+)?[eE][+-]?\d+$`)
 )
 
 // parseAmount converts a number in any common locale to minor units. Unless
