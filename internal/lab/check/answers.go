@@ -87,8 +87,8 @@ func (k *shardChecker) checkAnswerWithoutReceipt(answer *deferredAnswer) {
 	case record.KindConflict:
 		if refusal != client.CodeIDConflict {
 			k.receipts.addViolation("node %d refused %s as %s, expected id_conflict", node, formatID(&version.Transfer), refusal)
-		} else if version.id.paid == version && answer.request.Attempt == 0 {
-			k.exactlyOnce.addViolation("node %d refused the only submission of %s as id_conflict, and it moved money at %v", node, formatID(&version.Transfer), version.id.entry)
+		} else if included, at, _ := version.id.getOutcome(); included == version {
+			k.exactlyOnce.addViolation("node %d refused %s as id_conflict, but that content has the outcome at %v", node, formatID(&version.Transfer), at)
 		}
 	case record.KindPayment, record.KindDuplicate, record.KindResigned, record.KindOverdraft:
 		k.receipts.addViolation("node %d refused the valid %s as %s", node, formatID(&version.Transfer), refusal)

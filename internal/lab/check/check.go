@@ -23,6 +23,7 @@ const (
 // Options states what happened outside the recorder.
 type Options struct {
 	// MisbehavingValidators are the indexes of the keys that were made to sign conflicting votes.
+	// Each must be penalized, also if no observed node has its votes.
 	MisbehavingValidators []int
 }
 
@@ -54,7 +55,7 @@ func RunShards(directories []string, options Options) ([]record.Verdict, error) 
 		return nil, err
 	}
 	c.checkOutcomeRoots()
-	c.checkPenaltyDeadlines(offenses, connectivity)
+	c.checkPenaltyDeadlines(offenses, connectivity, options.MisbehavingValidators)
 	return c.verdicts.export(), nil
 }
 

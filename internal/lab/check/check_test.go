@@ -75,6 +75,10 @@ func TestShardsPassAloneAndTogetherWithoutTimeline(t *testing.T) {
 	requirePass(t, runChecker(t, options, directories...), accountability, expiry)
 	// Shard 1 observes the standby, but not the other instance.
 	requirePass(t, runChecker(t, options, directories[1]), accountability, expiry, takeover)
+	results := runChecker(t, Options{MisbehavingValidators: []int{1}}, directories...)
+	if len(results[honestKeys].Violations) == 0 || len(results[penalties].Violations) == 0 {
+		t.Errorf("verdicts are %+v, expected a false penalty of validator 6 and a missed one of validator 1", results)
+	}
 }
 
 func TestReportedForkPassesPromise2(t *testing.T) {
@@ -107,7 +111,8 @@ func (f *fixture) addReportedFork() *types.ForkReport {
 	f.addFork()
 	first, second := f.getTip().Finality, f.proofs[len(f.proofs)-1].Finality
 	report := &types.ForkReport{
-		DocumentHeader: types.DocumentHeader{GenesisHash: f.genesisHash}, Era: f.set.era, Offenders: []types.NodeID{0, 1, 2}, OffenderStake: "300", TotalStake: "500",
+		DocumentHeader: types.DocumentHeader{GenesisHash: f.genesisHash}, Era: f.set.era, Height: first.Header.Height,
+		Offenders: []types.NodeID{0, 1, 2}, OffenderStake: "300", TotalStake: "500",
 		Evidence: []types.Evidence{{First: first.Certificates[0], Second: second.Certificates[0]}}, Branches: []types.FinalityProof{*first, *second},
 	}
 	f.ExpectsFork, f.MisbehavingValidators = true, []types.NodeID{0, 1, 2, offender}
@@ -143,6 +148,7 @@ var doctoredHistories = []struct {
 	{"unreported fork", nil, (*fixture).addFork, accountability, "no node serves"},
 	{"report below a third", nil, func(f *fixture) { f.addReportedFork().Offenders = []types.NodeID{0} }, accountability, "at least a third"},
 	{"report without evidence", nil, func(f *fixture) { f.addReportedFork().Offenders[0] = 3 }, accountability, "no valid evidence"},
+	{"report with one branch twice", nil, func(f *fixture) { f.addReportedFork().Branches[1] = *f.getTip().Finality }, accountability, "not siblings"},
 	{"halt without a fork", nil, func(f *fixture) { f.statuses[1].Status.State = client.StateHalted }, accountability, "halted, but"},
 
 	{"false penalty", func(p *plan) { p.penaltiesByHeight[12] = 3 }, nil, honestKeys, "false penalty: validator 3"},
@@ -181,6 +187,10 @@ var doctoredHistories = []struct {
 		f.shards[0].entries = append(f.shards[0].entries, entry)
 	}, exactlyOnce, "double payment"},
 	{"second outcome", nil, func(f *fixture) { f.addAnswer(3, record.Outcome{Status: types.StatusSettled, Height: 2}) }, exactlyOnce, "two outcomes"},
+	{"settled after id_conflict", nil, func(f *fixture) {
+		f.shards[0].transactions[0].Kind = record.KindConflict
+		f.addAnswer(1, record.Outcome{Refusal: client.CodeIDConflict})
+	}, exactlyOnce, "as id_conflict"},
 	{"altered entry", nil, func(f *fixture) { f.shards[0].entries[0].Amount++ }, exactlyOnce, "matches no sent transfer"},
 
 	{"receipt outside the root", nil, func(f *fixture) { f.shards[0].transactions[0].Transfers[0].Memo = "x" }, receipts, "outcome_root"},

@@ -106,7 +106,7 @@ func (c *checker) checkTakeovers(periods []period) {
 }
 
 // checkPenaltyDeadlines checks that promise 4 held for each offense. The replay has checked the penalties themselves.
-func (c *checker) checkPenaltyDeadlines(offenses []offense, periods []period) {
+func (c *checker) checkPenaltyDeadlines(offenses []offense, periods []period, declaredOffenders []int) {
 	getHeight := func(s *shard) uint64 { return cmp.Or(s.Closing, new(record.LedgerState)).Height }
 	latest := slices.MaxFunc(c.shards, func(a, b *shard) int { return cmp.Compare(getHeight(a), getHeight(b)) })
 	c.penalties.addCount("offender_count", len(offenses))
@@ -119,9 +119,12 @@ func (c *checker) checkPenaltyDeadlines(offenses []offense, periods []period) {
 			c.checkPenaltyDeadline(o, latest, periods)
 		}
 	}
-	for validator := range c.isMisbehaving {
-		if !isOffender[validator] {
-			c.penalties.addCount("misbehaving_without_offense_count", 1)
+	for _, penalty := range latest.Closing.Penalties.Penalties {
+		isOffender[penalty.Validator] = true
+	}
+	for _, validator := range declaredOffenders {
+		if !isOffender[types.NodeID(validator)] {
+			c.penalties.addViolation("missed penalty: validator %d is declared as misbehaving, but has no penalty, and no observed node has its conflicting votes", validator)
 		}
 	}
 }

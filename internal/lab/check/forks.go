@@ -54,8 +54,10 @@ func (c *checker) verifyForkReport(report *types.ForkReport) error {
 	if err := errors.Join(firstErr, secondErr); err != nil {
 		return err
 	}
-	if set != otherSet || set.era != report.Era || !c.hasFork() {
-		return fmt.Errorf("its branches do not conflict under one set of era %d", report.Era)
+	first, second := listHeaders(&report.Branches[0])[0], listHeaders(&report.Branches[1])[0]
+	areSiblings := first != second && first.ParentHash == second.ParentHash && first.Height == report.Height && second.Height == report.Height
+	if set != otherSet || set.era != report.Era || !areSiblings {
+		return fmt.Errorf("its branches are not siblings at height %d under one set of era %d", report.Height, report.Era)
 	}
 	for _, offender := range report.Offenders {
 		if !c.provesOffense(offender, report.Evidence...) {

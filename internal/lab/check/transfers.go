@@ -85,7 +85,15 @@ func (c *checker) checkShard(s *shard) error {
 	group.Go(func() error {
 		return visitStream(s.directory, record.Entries, func(entry *record.Entry) { entries = append(entries, entry) })
 	})
-	startRead(group, s.directory, record.Requests, &requests)
+	group.Go(func() error {
+		return visitStream(s.directory, record.Requests, func(request *record.Request) {
+			// The decoder gives each slice a capacity of at least 10, and most answers have one outcome.
+			for index := range request.Answers {
+				request.Answers[index].Outcomes = slices.Clone(request.Answers[index].Outcomes)
+			}
+			requests = append(requests, *request)
+		})
+	})
 	startRead(group, s.directory, record.Lookups, &lookups)
 	startRead(group, s.directory, record.OpeningBalances, &opening)
 	startRead(group, s.directory, record.ClosingBalances, &closing)
