@@ -18,6 +18,7 @@ import (
 
 	"marlowe.example/marrow/internal/api"
 	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/explorer"
 	"marlowe.example/marrow/internal/history"
 	"marlowe.example/marrow/internal/home"
 	"marlowe.example/marrow/internal/ingress"
@@ -148,7 +149,7 @@ func (n *node) serve(index *history.Index) error {
 	}
 	server, err := api.New(api.Config{
 		Genesis: n.home.Genesis, Node: n, Votes: r.Enforcer.Votes(), Ledger: r.Ledger, Store: r.Store, History: index, Ingress: submissions,
-		Token: token, TLS: tlsConfig, Version: ReadVersion(), Logger: n.options.Logger, Now: n.options.Now,
+		Token: token, TLS: tlsConfig, Explorer: explorer.NewHandler(), Version: ReadVersion(), Logger: n.options.Logger, Now: n.options.Now,
 	})
 	if err != nil {
 		return err

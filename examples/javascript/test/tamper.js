@@ -21,6 +21,6 @@ export function assertTamperingFails(document, verifyDocument, skippedKeys = [])
       parent[key] = value;
     }
   }
-  visitFields(document, document.type);
+  visitFields(document, 'document');
   verifyDocument(document);
 }

@@ -1,0 +1,168 @@
+// Set MARROW_SCREENSHOTS to a directory to keep a screenshot of every page.
+import assert from 'node:assert/strict';
+import { readFileSync, writeFileSync } from 'node:fs';
+import { join } from 'node:path';
+import { before, test } from 'node:test';
+import { devnet, openPage, readColumn, readField, resolvePath, runProgram, submitField, verifyDownload, waitForHeading } from './fixtures.js';
+
+const MAX_ROUND = 2n ** 64n - 1n;
+const MARKUP_ID = '<b>id</b> ?#&/%2F';
+const MARKUP_MEMO = '<img src=x onerror="document.title=1"><script>1</script> =SUM(A1:A9) &amp;';
+const BULK_IDS = Array.from({ length: 120 }, (_, index) => `bulk-${index}`);
+
+const fetchJson = async (path) => (await fetch(devnet.nodes[0].api + path)).json();
+const forkReport = JSON.parse(readFileSync(new URL('../../../verify/testdata/fork-report.json', import.meta.url)));
+
+function submitVotes(validator, ...links) {
+  const paths = links.map(([source, target, hashByte], index) => {
+    const path = resolvePath(`vote-${validator}-${index}.json`);
+    writeFileSync(path, runProgram('marrow-lab', 'sign-vote', '--home', devnet.nodes[validator].home,
+      `--source-round=${source}`, `--target-round=${target}`, `--target-hash=${hashByte.repeat(32)}`));
+    return path;
+  });
+  runProgram('marrow', 'evidence', 'submit', ...paths);
+}
+
+before(() => {
+  submitVotes(4, [MAX_ROUND - 2n, MAX_ROUND - 1n, 'aa'], [0, MAX_ROUND, 'bb']);
+  submitVotes(5, [4_000_000_000, 4_000_000_002, 'aa'], [4_000_000_000, 4_000_000_002, 'bb']);
+  const keyFlag = `--key=${devnet.members[2].key}`;
+  writeFileSync(resolvePath('bulk.csv'), ['id,to,amount', ...BULK_IDS.map((id) => `${id},member3/7,1.00`)].join('\n'));
+  runProgram('marrow', 'pay', 'bulk.csv', keyFlag);
+  runProgram('marrow', 'transfer', keyFlag, '--to=member3/7', '--amount=1234.50', '--id', MARKUP_ID, '--memo', MARKUP_MEMO);
+  assert.throws(() => runProgram('marrow', 'transfer', keyFlag, '--to=member3', '--amount=184467440737095516.15', '--id=overdraft'), { status: 1 });
+});
+
+test('the overview follows finality and shows throughput', async (context) => {
+  const page = await openPage(context, '');
+  const height = Number(await readField(page, 'Finalized height'));
+  assert.equal(await readField(page, 'State'), 'Active');
+  assert.ok(Number(await readField(page, 'Settled per second')) > 0);
+  await page.locator('td[data-label="Height"]').getByText(`${height + 2}`, { exact: true }).waitFor();
+  assert.ok(Number(await readField(page, 'Finalized height')) > height);
+});
+
+test('markup in a memo or an ID stays text, and the downloaded receipt verifies', async (context) => {
+  const page = await openPage(context, 'account?account=member3/7');
+  assert.equal(await readField(page, 'Balance'), (await fetchJson('/v1/accounts/member3/7')).balance.replace(/\B(?=(\d{3})+\.)/g, ','));
+  assert.equal((await readColumn(page, 'Memo')).at(-1), MARKUP_MEMO);
+  assert.equal((await readColumn(page, 'Amount')).at(-1), '+1,234.50');
+  await page.getByRole('link', { name: MARKUP_ID }).click();
+  await waitForHeading(page, 'Transfer Settled');
+  assert.deepEqual([await readField(page, 'ID'), await readField(page, 'Memo')], [MARKUP_ID, MARKUP_MEMO]);
+  assert.equal(await page.locator('main :is(img, script, b)').count(), 0);
+  await assert.rejects(page.evaluate(() => { document.body.innerHTML = '<b></b>'; }), /TrustedHTML/);
+  await verifyDownload(page, 'Download receipt');
+});
+
+test('the pages of an account hold each entry once', async (context) => {
+  const page = await openPage(context, 'account?account=member3/7');
+  const ids = [];
+  for (const name of ['Oldest', 'Newer', 'Newer']) {
+    await page.getByRole('link', { name }).click();
+    await page.locator('tbody tr').first().getByText(BULK_IDS[ids.length], { exact: true }).waitFor();
+    ids.push(...await readColumn(page, 'Reference'));
+  }
+  assert.deepEqual(ids, [...BULK_IDS, MARKUP_ID]);
+});
+
+test('search finds each kind of object, and explains a miss', async (context) => {
+  const page = await openPage(context, '');
+  for (const [query, expectedHeading] of [
+    ['0', 'Block 0'], ['999999999', 'Not found'], ['#2', 'Validator #2'], ['#77', 'Unknown validator'],
+    ['Member3', 'Member member3'], ['mem', 'Accounts by member'], ['deposit/0', 'Account deposit/0'], ['nobody/0', 'Unknown account'],
+    ['<i>', 'No result'], ['member2 missing', 'Transfer Unknown'], ['member2 overdraft', 'Transfer Rejected'],
+  ]) {
+    await submitField(page, 'Search', query);
+    await waitForHeading(page, expectedHeading);
+  }
+  assert.deepEqual([await readField(page, 'Amount'), await readField(page, 'Reason')], ['184,467,440,737,095,516.15', 'Insufficient funds']);
+});
+
+test('a penalty has a drawing with exact rounds, and evidence that verifies', async (context) => {
+  for (const [index, name, expectedRounds] of [
+    [4, /^Surround vote/, [0, MAX_ROUND - 2n, MAX_ROUND - 1n, MAX_ROUND]],
+    [5, /^Double vote/, [4_000_000_000, 4_000_000_002]],
+  ]) {
+    const page = await openPage(context, `penalty?index=${index}`);
+    await page.getByRole('img', { name }).waitFor();
+    const rounds = await page.locator('svg .round').allTextContents();
+    // The widest vote also surrounds the validator's real votes, and the node may cite any of them.
+    assert.deepEqual([rounds.length, rounds[0], rounds.at(-1)], [expectedRounds.length, `${expectedRounds[0]}`, `${expectedRounds.at(-1)}`]);
+    await verifyDownload(page, 'Download evidence');
+  }
+});
+
+test('1,000 validators can be paged, sorted and filtered', async (context) => {
+  const list = await fetchJson('/v1/validators');
+  const validators = Array.from({ length: 1000 }, (_, index) => (
+    { ...list.validators[0], index, member: `firm${index}`, stake: `${index + 1}.00`, participation: index === 321 ? 0.25 : 1 }));
+  const page = await openPage(context, 'validators', { mocks: { '/v1/validators': { json: { ...list, validators, total_stake: '500500.00' } } } });
+  const waitForFirstRow = (member) => page.locator('tbody tr').first().getByText(member, { exact: true }).waitFor();
+  await waitForFirstRow('firm999');
+  await page.getByRole('link', { name: 'Next' }).click();
+  await waitForFirstRow('firm949');
+  await page.getByLabel('Sort order').selectOption('participation');
+  await waitForFirstRow('firm321');
+  assert.deepEqual((await readColumn(page, 'Participation')).slice(0, 2), ['25%', '100%']);
+  await submitField(page, 'Member, #index or status', '#640');
+  await waitForFirstRow('firm640');
+  assert.deepEqual(await readColumn(page, 'Share'), ['0.128%']);
+});
+
+test('a halted node links to its fork report, whose drawing separates adjacent 64-bit rounds', async (context) => {
+  const report = structuredClone(forkReport);
+  const { first, second } = report.evidence[0];
+  const rounds = [3n, 2n, 1n, 0n].map((offset) => `${MAX_ROUND - offset}`);
+  [second.link.source.round, first.link.source.round, first.link.target.round, second.link.target.round] = rounds;
+  const status = { ...await fetchJson('/v1/status'), state: 'halted', ready: false };
+  const page = await openPage(context, '', { mocks: { '/v1/status': { json: status }, '/v1/fork-report': { json: report } } });
+  await page.getByRole('link', { name: 'Open the fork report' }).click();
+  await page.getByRole('img', { name: 'Vote B surrounds vote A' }).waitFor();
+  assert.deepEqual(await page.locator('svg .round').allTextContents(), rounds);
+  assert.equal(await readField(page, 'Fork height'), `${report.height}`);
+});
+
+test('the page reports a recovering or unreachable node, and resumes by itself', async (context) => {
+  const status = { ...await fetchJson('/v1/status'), state: 'recovering', ready: false, waiting_reason: 'no reply from validators 1, 2' };
+  const mocks = { '/v1/status': { json: status }, '/v1/blocks*': { status: 503, json: { code: 'recovering' } } };
+  const page = await openPage(context, '', { mocks });
+  await page.getByText(status.waiting_reason).waitFor();
+  assert.equal(await readField(page, 'State'), 'Recovering');
+  await page.route('/v1/**', (request) => request.abort());
+  await page.getByText('The node does not answer').waitFor();
+  await page.unrouteAll();
+  await page.getByText('Latest blocks').waitFor();
+  await page.locator('.notice').waitFor({ state: 'detached' });
+});
+
+test('a protected node asks for its token', async (context) => {
+  const token = readFileSync(process.env.MARROW_TOKEN_FILE, 'utf8');
+  const page = await openPage(context, 'member?name=member3', { nodeIndex: 3 });
+  await submitField(page, 'API token', 'wrong-token');
+  await page.getByText('The node refused that token').waitFor();
+  await submitField(page, 'API token', token);
+  await waitForHeading(page, 'Member member3');
+  assert.ok(!page.url().includes(token));
+});
+
+for (const width of [1280, 360]) {
+  test(`every page fits a width of ${width} pixels`, async (context) => {
+    const page = await openPage(context, '', { viewport: { width, height: 720 }, mocks: { '/v1/fork-report': { json: forkReport } } });
+    for (const [route, heading] of Object.entries({
+      overview: 'Overview', blocks: 'Finalized blocks', 'block?height=1': 'Block 1',
+      validators: 'Validators', 'validator?index=4': 'Validator #4', members: 'Accounts by member',
+      'member?name=member3': 'Member member3', 'account?account=member2': 'Account member2/0',
+      'transfer?member=member2&id=overdraft': 'Transfer', penalties: 'Penalties', 'penalty?index=4': 'Penalty of validator #4',
+      fork: 'Fork report', 'search?query=!': 'No result', missing: 'Page not found',
+    })) {
+      await page.goto(`/#/${route}`);
+      await waitForHeading(page, heading);
+      const overflowCount = await page.locator('html, nav, .table-container')
+        .evaluateAll((elements) => elements.filter((element) => element.scrollWidth > element.clientWidth).length);
+      const directory = process.env.MARROW_SCREENSHOTS;
+      if (directory) await page.screenshot({ path: join(directory, `${route.split('?')[0]}-${width}.png`), fullPage: true });
+      assert.equal(overflowCount, 0, `${route} scrolls horizontally`);
+    }
+  });
+}

@@ -1,0 +1,61 @@
+// The devnet and the browser. e2e_test.go sets MARROW_DEVNET, MARROW_TOKEN_FILE, CHROMIUM and PATH.
+import assert from 'node:assert/strict';
+import { execFileSync } from 'node:child_process';
+import { readFileSync } from 'node:fs';
+import { join } from 'node:path';
+import { after } from 'node:test';
+import { chromium } from 'playwright-core';
+
+const ACTION_TIMEOUT_MS = 20_000;
+
+export const resolvePath = (path) => join(process.env.MARROW_DEVNET, path);
+
+export const devnet = JSON.parse(readFileSync(resolvePath('devnet.json')));
+
+/** Runs a program in the devnet's directory and returns its output. It throws on a nonzero exit code. */
+export const runProgram = (program, ...programArguments) => execFileSync(program, programArguments, {
+  cwd: resolvePath('.'),
+  env: { ...process.env, MARROW_NODE: devnet.nodes[0].api, MARROW_GENESIS: devnet.genesis },
+  encoding: 'utf8',
+  stdio: 'pipe',
+});
+
+const browser = await chromium.launch({ executablePath: process.env.CHROMIUM, args: ['--disable-gpu', '--disable-quic'] });
+after(() => browser.close());
+
+/** Opens `route` in a new page. The test fails on a script error, a policy violation or a request to another origin. */
+export async function openPage(context, route, { nodeIndex = 0, mocks = {}, ...pageOptions } = {}) {
+  const baseURL = devnet.nodes[nodeIndex].api;
+  const page = await browser.newPage({ baseURL, ...pageOptions });
+  page.setDefaultTimeout(ACTION_TIMEOUT_MS);
+  const errors = [];
+  page.on('pageerror', (error) => errors.push(error.message));
+  page.on('console', (message) => /Content.Security.Policy/.test(message.text()) && errors.push(message.text()));
+  page.on('request', (request) => new URL(request.url()).origin !== baseURL && errors.push(request.url()));
+  context.after(async () => {
+    await page.unrouteAll({ behavior: 'ignoreErrors' });
+    await page.close();
+    assert.deepEqual(errors, []);
+  });
+  for (const [path, response] of Object.entries(mocks)) await page.route(path, (request) => request.fulfill(response));
+  await page.goto(`/#/${route}`);
+  return page;
+}
+
+export const waitForHeading = (page, name) => page.getByRole('heading', { name, level: 1 }).waitFor();
+
+export const readField = (page, label) => page.locator(`dt:text-is("${label}") + dd`).textContent();
+
+export const readColumn = (page, label) => page.locator(`td[data-label="${label}"]`).allTextContents();
+
+export async function submitField(page, label, text) {
+  const field = page.getByLabel(label, { exact: true });
+  await field.fill(text);
+  await field.press('Enter');
+}
+
+/** Clicks a download button and checks the file with `marrow verify`. */
+export async function verifyDownload(page, name) {
+  const [download] = await Promise.all([page.waitForEvent('download'), page.getByRole('button', { name }).click()]);
+  runProgram('marrow', 'verify', await download.path());
+}

@@ -1,0 +1,19 @@
+// Text formats. Amounts and rounds exceed the precision of Number, so they stay strings.
+
+/** Groups the integer digits of a number or a decimal string. */
+export const formatNumber = (value) => String(value).replace(/^\d+/, (digits) => BigInt(digits).toLocaleString('en-US'));
+
+export const formatPercent = (ratio) => ratio.toLocaleString('en-US', { style: 'percent', maximumSignificantDigits: 3 });
+
+export const formatTime = (time) => `${new Date(time).toISOString().slice(0, 19).replace('T', ' ')} UTC`;
+
+export function formatDuration(milliseconds) {
+  const seconds = Math.max(0, milliseconds / 1000);
+  if (seconds < 120) return `${seconds.toFixed(1)} s`;
+  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
+}
+
+/** Turns "insufficient_funds" into "Insufficient funds". */
+export const formatName = (name) => name[0].toUpperCase() + name.slice(1).replaceAll('_', ' ');
+
+export const abbreviateHash = (hash) => `${hash.slice(0, 4)}…${hash.slice(-4)}`;

@@ -1,0 +1,39 @@
+import { fetchDocument } from '../api.js';
+import {
+  renderAccountLink, renderCard, renderCode, renderFields, renderFilterForm, renderMemberLink, renderTable, renderTitle, selectPage,
+} from '../components.js';
+import { createElement } from '../dom.js';
+import { formatNumber } from '../format.js';
+
+export async function renderMembers(parameters) {
+  const filter = (parameters.filter ?? '').trim().toLowerCase();
+  const matches = (await fetchDocument(['members'])).members.filter((member) => member.name.includes(filter));
+  const { start, end, pager } = selectPage('members', parameters, matches.length);
+  return [
+    renderTitle('Accounts by member'),
+    renderCard('', renderFilterForm('members', filter, 'Member name'), renderTable(matches.slice(start, end), [
+      ['Member', (member) => renderMemberLink(member.name)],
+      ['Owner key', (member) => renderCode(member.owner_key), 'wide-only'],
+      ['Accounts', (member) => formatNumber(member.account_count), 'number'],
+    ], 'No member matches the filter.'), pager),
+  ];
+}
+
+export async function renderMember(parameters) {
+  const member = await fetchDocument(['members', parameters.name]);
+  const { start, end, pager } = selectPage('member', parameters, member.account_count);
+  const accounts = Array.from({ length: end - start }, (_, offset) => `${member.name}/${start + offset}`);
+  const { balances, height } = await fetchDocument(['balances'], {}, { accounts });
+  return [
+    renderTitle(`Member ${member.name}`),
+    renderCard('', renderFields({
+      Accounts: formatNumber(member.account_count),
+      'Owner key': renderCode(member.owner_key),
+      'Payment keys': member.payment_keys.length > 0 ? member.payment_keys.map((key) => createElement('div', {}, renderCode(key))) : 'None',
+    })),
+    renderCard(`Balances at block ${formatNumber(height)}`, renderTable([...accounts.keys()], [
+      ['Account', (index) => renderAccountLink(accounts[index])],
+      ['Balance', (index) => formatNumber(balances[index]), 'number'],
+    ], 'No accounts.'), pager),
+  ];
+}
