@@ -17,8 +17,9 @@ const (
 	maxCutBytes = 1 << 20
 	// Up to smallSegmentBytes, a copy costs less time than a hop.
 	smallSegmentBytes = 8 << 10
-	// The last two cuts, if each is below maxTailBytes, use segments that fit TCP's
+	// Cuts within bulkRoundTrips of the seal, if below maxTailBytes, use segments that fit TCP's
 	// initial window. A larger one costs an idle connection further round trips.
+	bulkRoundTrips   = 8
 	tailSegmentBytes = 12 << 10
 	maxTailBytes     = 256 << 10
 	// After stalledSlotCount slots without finality, validators are busy recovering.
@@ -123,7 +124,8 @@ func (p *Pipeline) cutIfReady() {
 	wasDue, isLast := current.isDue, current.isSealDue
 	current.isDue, current.isCutting, current.isSealed = false, true, isLast
 	shape, segmentBytes := bulkShape, targetSegmentBytes
-	if current.sealAt-p.ctx.Elapsed() < p.ctx.Slot/20 && p.inbox.SizeBytes() <= maxTailBytes && wasDue {
+	isTail := current.sealAt-p.ctx.Elapsed() < p.ctx.Slot/20+bulkRoundTrips*p.peers.TypicalRoundTrip()
+	if isTail && p.inbox.SizeBytes() <= maxTailBytes {
 		shape, segmentBytes = tailShape, tailSegmentBytes
 	}
 	current.builder.BuildBatches(p.inbox.Take(limitBytes), segmentBytes, func(batches [][]byte, isFull bool) {
