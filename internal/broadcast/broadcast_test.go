@@ -1,0 +1,123 @@
+package broadcast
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/loop/looptest"
+	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/schedule"
+	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	testValidatorCount = 100
+	testSegmentCount   = 10
+	testView           = types.View(5)
+)
+
+type testNode struct {
+	*looptest.Node
+	broadcaster *Broadcaster
+	payloads    [][]byte
+}
+
+func (n *testNode) HandleArrival(types.View) {}
+
+func (n *testNode) HandlePayload(_ wire.Peer, _ types.View, payload []byte) {
+	n.payloads = append(n.payloads, payload)
+}
+
+// startValidators returns the leader of testView and the other validators.
+func startValidators() (network *looptest.Network, leader *testNode, others []*testNode) {
+	keys := testnet.New(testnet.Config{Stakes: slices.Repeat([]uint64{1000}, testValidatorCount)})
+	leaders := schedule.New(keys.GenesisHash, testnet.Must(ledger.New(keys.Genesis, keys.Scheme)).Registry())
+	turn := schedule.Turn{Schedule: leaders, View: testView, Leader: leaders.FindLeader(testView)}
+	network = looptest.NewNetwork(1, keys.Genesis, keys.Scheme)
+	for index := range types.NodeID(testValidatorCount) {
+		others = append(others, &testNode{Node: network.AddNode(index)})
+	}
+	for index, node := range others {
+		table := peers.NewTable(node.Context, node.Peer.Instance)
+		table.SetSelf(node.Peer.Node)
+		table.SetFinalized(0, leaders.Set)
+		table.SetRole(peers.RoleActive)
+		for _, peer := range node.ListConnected() {
+			table.Add(peer)
+		}
+		node.broadcaster = New(node.Context, table, keys.TransportKeys[index], node)
+		node.broadcaster.HandleTurn(turn)
+	}
+	network.RunFor(time.Second)
+	leader = others[turn.Leader]
+	return network, leader, slices.Delete(others, int(turn.Leader), int(turn.Leader)+1)
+}
+
+func checkStreamArrives(t *testing.T, network *looptest.Network, leader *testNode, receivers []*testNode, timeout time.Duration) {
+	t.Helper()
+	var expected [][]byte
+	for index := range byte(testSegmentCount) {
+		expected = append(expected, bytes.Repeat([]byte{index}, 10_000))
+		leader.broadcaster.Publish(expected[index], Shape{RootCount: 1, FanOut: 8})
+	}
+	for _, node := range receivers {
+		node.broadcaster.Seal(testView, testSegmentCount)
+	}
+	network.RunFor(timeout)
+	for _, node := range receivers {
+		if !slices.EqualFunc(node.payloads, expected, bytes.Equal) {
+			t.Fatalf("validator %d has %d of %d segments, or wrong ones", node.Peer.Node, len(node.payloads), len(expected))
+		}
+	}
+}
+
+func TestValidatorsReceiveFewCopies(t *testing.T) {
+	for name, test := range map[string]struct {
+		hopDelay  time.Duration
+		maxCopies int
+	}{"idle links": {time.Millisecond, 1}, "congested links": {200 * time.Millisecond, 3}} {
+		t.Run(name, func(t *testing.T) {
+			network, leader, others := startValidators()
+			sentCount := 0
+			network.Filter = func(message *looptest.Message) bool {
+				if message.Kind == wire.KindSegment {
+					message.Delay = test.hopDelay
+					sentCount++
+				}
+				return true
+			}
+			checkStreamArrives(t, network, leader, others, 2*time.Second)
+			if limit := test.maxCopies * testSegmentCount * len(others); sentCount > limit {
+				t.Fatalf("%d segments were sent, expected at most %d", sentCount, limit)
+			}
+		})
+	}
+}
+
+func TestRepairRoutesAroundSilentRelays(t *testing.T) {
+	network, leader, others := startValidators()
+	for _, node := range others[:30] {
+		node.Stop()
+	}
+	checkStreamArrives(t, network, leader, others[30:], 500*time.Millisecond)
+}
+
+func TestAlteredSegmentIsRefusedAndRepaired(t *testing.T) {
+	network, leader, others := startValidators()
+	victim, isAltered := others[0], false
+	network.Filter = func(message *looptest.Message) bool {
+		if message.Kind == wire.KindSegment && message.To == victim.Peer && !isAltered {
+			message.Payload, isAltered = append(slices.Clone(message.Payload), 1), true
+		}
+		return true
+	}
+	checkStreamArrives(t, network, leader, others, 500*time.Millisecond)
+	if len(victim.DispatchErrors) != 1 {
+		t.Fatalf("got errors %v, expected one", victim.DispatchErrors)
+	}
+}
