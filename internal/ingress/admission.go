@@ -55,7 +55,9 @@ func (in *Ingress) authenticate(ctx context.Context, encoded [][]byte) (*submiss
 	if err != nil {
 		return nil, err
 	}
-	in.pending.refuseFullMembers(s)
+	if err := in.refuseOverQuota(s); err != nil {
+		return nil, err
+	}
 
 	batch := signatureBatches.Get().(*ed25519.Batch)
 	defer signatureBatches.Put(batch)
@@ -69,6 +71,22 @@ func (in *Ingress) authenticate(ctx context.Context, encoded [][]byte) (*submiss
 			"the signature is not valid for key %v on the network with genesis hash %v: the transaction was changed, or signed for another network", *unverified[index].raw.Key, in.genesisHash)
 	}
 	return s, nil
+}
+
+// refuseOverQuota refuses, before their signature checks, the transactions that
+// the mempool would refuse. A repeat passes, so that its sender gets its outcome.
+func (in *Ingress) refuseOverQuota(s *submission) error {
+	transactions, digests := in.pending.listOverQuota(s)
+	if len(transactions) == 0 {
+		return nil
+	}
+	positions, _, err := in.config.History.FindOutcomes(digests)
+	for index, position := range positions {
+		if position.Height == 0 {
+			transactions[index].problem = errMempoolFull
+		}
+	}
+	return err
 }
 
 // admit checks the IDs, forwards the new transactions and registers them as

@@ -216,10 +216,14 @@ func TestFullMempoolRefusesMemberBeforeSignatureCheck(t *testing.T) {
 	}
 	accepted, forged := f.signTransfer("accepted", 1), f.signTransfer("forged", 1)
 	forged[len(forged)-40] ^= 1
-	results := f.startWaiting(1, accepted)
+	settled := f.signTransfer("settled", 1)
+	results := f.startWaiting(1, settled)
+	f.FinalizeBlock()
+	<-results
+	results = f.startWaiting(1, accepted)
 	isFull.Store(true)
 	apitest.AssertResults(t, submit(f.signTransfer("refused", 1)), "!overloaded")
-	apitest.AssertResults(t, submit(forged, accepted, f.SignTransfer(2, 3, "other member", 1, 0)), "!overloaded | pending | pending")
+	apitest.AssertResults(t, submit(forged, settled, accepted, f.SignTransfer(2, 3, "other member", 1, 0)), "!overloaded | settled | pending | pending")
 	f.assertStatus("refused", time.Time{}, types.StatusUnknown)
 	f.FinalizeBlock()
 	<-results

@@ -211,14 +211,16 @@ func (t *pendingTable) markMemberFull(member []byte) {
 	t.fullMembers[string(member)] = struct{}{}
 }
 
-// refuseFullMembers refuses the new transactions that the mempool would refuse.
-// A repeat of a pending transaction passes, so that its sender can go on waiting.
-func (t *pendingTable) refuseFullMembers(s *submission) {
+// listOverQuota returns the transactions of full members whose first IDs are
+// not pending, and the digests of those IDs.
+func (t *pendingTable) listOverQuota(s *submission) (transactions []*transaction, digests []types.IDDigest) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for transaction := range s.listOpen() {
-		if _, isFull := t.fullMembers[string(transaction.raw.Member)]; isFull && t.ids[transaction.items[0].digest] == nil {
-			transaction.problem = errMempoolFull
+		digest := transaction.items[0].digest
+		if _, isFull := t.fullMembers[string(transaction.raw.Member)]; isFull && t.ids[digest] == nil {
+			transactions, digests = append(transactions, transaction), append(digests, digest)
 		}
 	}
+	return transactions, digests
 }
