@@ -122,7 +122,7 @@ const (
 	PropertyPenalty      Property = "promise 4, penalty"
 	PropertyLiveness     Property = "promise 5, liveness"
 	PropertyConvergence  Property = "convergence"
-	PropertyNoFalseBlock Property = "no correct node is ignored"
+	PropertyNoFalseBlock Property = "no correct node is ignored or disconnected"
 	PropertyNoFailure    Property = "no failure of a correct process"
 )
 

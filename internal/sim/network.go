@@ -75,12 +75,15 @@ func (e *endpoint) deliverMessage(message *Message) {
 
 func (e *endpoint) dispatchMessage(message *Message) {
 	p := e.owner
+	if p.cluster.config.Trace != nil && message.Kind != wire.KindPresence {
+		p.cluster.writeTrace("%v received %v from %v", message.To, message.Kind, message.From)
+	}
 	if p.adversary != nil && !p.adversary.interceptReceive(e, message) {
 		return
 	}
 	if err := p.replica.Context.Dispatch(e.remote.owner.peer, message.Kind, message.Payload); err != nil {
 		if message.From.isCorrect() {
-			p.cluster.reportViolation(PropertyNoFailure, "%v refused a message from %v: %v", message.To, message.From, err)
+			p.cluster.reportViolation(PropertyNoFalseBlock, "%v refused a message from %v: %v", message.To, message.From, err)
 		}
 		e.closeEndpoint()
 	}
