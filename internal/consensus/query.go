@@ -27,10 +27,14 @@ type query struct {
 	resendAt map[wire.Peer]time.Duration
 	sendAt   time.Duration
 
-	// A replier is in exactly one of adopting, counted and uncounted. uncounted
-	// repliers would count in a further query (rule 13.3).
+	// adopting repliers wait for their proofs to be stored. uncounted ones sent a
+	// reply that would count only in a further query (rule 13.3).
 	adopting, counted, uncounted types.Bitmap
 	current, duplicates          types.Bitmap
+}
+
+func (q *query) hasReplied(node types.NodeID) bool {
+	return q.counted.Has(node) || q.uncounted.Has(node)
 }
 
 func (e *Engine) startQuery(isSecond bool) {
@@ -53,28 +57,26 @@ func (e *Engine) startQuery(isSecond bool) {
 }
 
 // sendQuery sends q to the instances that have connected since the last call,
-// and again to those that have not replied for a slot.
+// and again each slot to those whose reply it still needs.
 func (e *Engine) sendQuery(q *query) {
 	now := e.ctx.Elapsed()
 	if now < q.sendAt {
 		return
 	}
 	q.sendAt = now + e.ctx.Slot/(2*ticksPerSlot)
-	repliers := q.adopting.Union(q.counted).Union(q.uncounted)
-	if len(q.duplicates) > 0 {
-		// The repliers may have reached the other instance since. Unless they are asked
-		// again, neither they nor the accusers may ever hold enough stake.
-		repliers = q.adopting
-	}
 	for _, validator := range q.set.Validators() {
-		if repliers.Has(validator.Index) {
-			continue
-		}
-		if peer, isConnected := e.Peers.FindPreferred(validator.Index); isConnected && now >= q.resendAt[peer] {
+		if peer, isConnected := e.Peers.FindPreferred(validator.Index); isConnected && e.needsReply(q, peer.Node) && now >= q.resendAt[peer] {
 			q.resendAt[peer] = now + e.ctx.Slot
 			e.ctx.Send(peer, wire.KindQuery, q.payload)
 		}
 	}
+}
+
+// needsReply reports whether node has not replied, or may answer differently now.
+// Otherwise early replies could leave a query undecided for good: their senders may
+// since have reached another instance of this key, or have become active.
+func (e *Engine) needsReply(q *query, node types.NodeID) bool {
+	return !q.adopting.Has(node) && (!q.hasReplied(node) || len(q.duplicates) > 0 || !q.current.Has(node) && e.Peers.IsActive(node))
 }
 
 // isQueryComplete applies rule 12 to the given repliers.
@@ -133,7 +135,7 @@ func (e *Engine) replyToQuery(sender wire.Peer, nonce Nonce) {
 func (e *Engine) handleQueryReply(sender wire.Peer, reply *QueryReply) {
 	node, q := sender.Node, e.recovery.query
 	e.recovery.answeredInstances[node] = sender.Instance
-	if q == nil || reply.Nonce != q.nonce || q.set.Find(node) == nil || q.adopting.Has(node) || q.counted.Has(node) || q.uncounted.Has(node) {
+	if q == nil || reply.Nonce != q.nonce || q.set.Find(node) == nil || q.adopting.Has(node) || q.hasReplied(node) && !reply.IsActive {
 		e.adoptStatus(sender, &reply.Status, nil)
 		return
 	}

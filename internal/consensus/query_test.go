@@ -26,3 +26,20 @@ func TestInstanceWithEarlyRepliesStillBecomesAStandby(t *testing.T) {
 	heal()
 	s.WaitWithin(3*sim.Slot, "standby", func() bool { return second.HasRole(peers.RoleStandby) })
 }
+
+// Two of four validators hold a quorum but fail the head count, so the first can
+// complete its query only by learning that the second has become active.
+func TestQueryIsRepeatedToAReplierThatBecomesActive(t *testing.T) {
+	s := sim.NewScript(t, sim.Config{Stakes: []uint64{30, 50, 10, 10}})
+	waiting, replier := s.Hosts[0], s.Hosts[1]
+	s.Cut(s.Hosts[:1], s.Hosts[2:])
+	heal := s.Cut(s.Hosts[1:2], s.Hosts[2:])
+	for _, h := range s.Hosts[:2] {
+		h.CutPower()
+		h.Start()
+	}
+	s.RunFor(3 * sim.Slot)
+	heal()
+	s.WaitForRole(peers.RoleActive, replier)
+	s.WaitWithin(6*sim.Slot, "recovery", func() bool { return waiting.HasRole(peers.RoleActive) })
+}

@@ -108,6 +108,12 @@ func (t *Table) IsLive(node types.NodeID, limit time.Duration) bool {
 	return preferred != nil && preferred.role.CanVote() && !t.isUnanswered(preferred, limit)
 }
 
+// IsActive reports whether the preferred instance of node says that it is active.
+func (t *Table) IsActive(node types.NodeID) bool {
+	preferred := t.findPreferred(node)
+	return preferred != nil && preferred.role == RoleActive
+}
+
 // ListLive returns the validators for which IsLive holds.
 func (t *Table) ListLive(limit time.Duration) types.Bitmap {
 	var live types.Bitmap
