@@ -21,6 +21,9 @@ type query struct {
 	set       *types.ValidatorSet
 	startedAt time.Duration
 	isSecond  bool
+	// minDuration grows with each repetition under rule 13.3, so that a fast replier
+	// that is never counted cannot end every query before the others reply.
+	minDuration time.Duration
 	// earlierInstances are the instances that answered before this query began.
 	earlierInstances map[types.NodeID]uint64
 	// resendAt has the instances that the query was sent to.

@@ -4,8 +4,12 @@ import (
 	"slices"
 	"testing"
 
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/consensus"
 	"marlowe.example/marrow/internal/peers"
 	"marlowe.example/marrow/internal/sim"
+	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
 )
 
 // Three of seven validators reply before they reach the active instance, two answer
@@ -42,4 +46,28 @@ func TestQueryIsRepeatedToAReplierThatBecomesActive(t *testing.T) {
 	heal()
 	s.WaitForRole(peers.RoleActive, replier)
 	s.WaitWithin(6*sim.Slot, "recovery", func() bool { return waiting.HasRole(peers.RoleActive) })
+}
+
+// A validator that answers each nonce at once as a new instance is never counted. It
+// must not restart the second query forever, before a slower validator can reply.
+func TestUncountedReplierCannotStarveTheSecondQuery(t *testing.T) {
+	s := sim.NewScript(t, sim.Config{Byzantine: types.NewBitmap(1)})
+	victim, liar := s.Hosts[0], s.Hosts[1]
+	s.Hosts[2].ExtraDelay = sim.Slot / 40
+	s.Drop(func(m *sim.Message) bool {
+		var query consensus.Query
+		if m.To != liar || m.Kind != wire.KindQuery || codec.Decode(m.Payload, &query) != nil {
+			return false
+		}
+		sender := wire.Peer{Node: liar.Node, Instance: uint64(query.Nonce)}
+		s.Schedule(0, func() {
+			if err := victim.Replica().Context.Dispatch(sender, wire.KindQueryReply, codec.Encode(&consensus.QueryReply{Nonce: query.Nonce})); err != nil {
+				t.Error(err)
+			}
+		})
+		return true
+	})
+	victim.Kill()
+	victim.Start()
+	s.WaitWithin(4*sim.Slot, "recovery", func() bool { return victim.HasRole(peers.RoleActive) })
 }

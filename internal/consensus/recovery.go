@@ -90,8 +90,9 @@ func (e *Engine) advanceQuery(q *query) {
 		e.completeQuery(q)
 	case e.Peers.Role() == peers.RoleStandby && len(q.duplicates) > 0 && age > e.ctx.Slot:
 		e.startQuery(false)
-	case len(q.uncounted) > 0 && e.isQueryComplete(q, q.counted.Union(q.uncounted)):
+	case len(q.uncounted) > 0 && age >= q.minDuration && e.isQueryComplete(q, q.counted.Union(q.uncounted)):
 		e.startQuery(true)
+		e.recovery.query.minDuration = q.minDuration + e.ctx.Slot/8
 	default:
 		e.sendQuery(q)
 	}
