@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"marlowe.example/marrow/internal/fairqueue"
 	"marlowe.example/marrow/internal/ledger"
@@ -30,6 +31,9 @@ const (
 	// because a longer queue would only lengthen the wait.
 	maxLimitBytes = 32 << 20
 	minLimitBytes = 256 << 10
+	// After haltSlots without finality the limit is minLimitBytes too, so that memory
+	// stays flat during a halt, and clients learn of it.
+	haltSlots = 10
 	// maxTransactionsPerID bounds how often one pending ID is signed again.
 	maxTransactionsPerID = 16
 )
@@ -48,7 +52,8 @@ type Pool struct {
 	ctx   *loop.Context
 	peers *peers.Table
 	// tip is the last block whose IDs were removed from the pool.
-	tip types.Header
+	tip         types.Header
+	finalizedAt time.Duration
 
 	entries     []*entry
 	entriesByID map[types.IDDigest][]*entry
@@ -68,7 +73,7 @@ type Pool struct {
 // NewPool returns an empty pool for a chain whose finalized block is tip.
 func NewPool(ctx *loop.Context, table *peers.Table, tip types.Header) *Pool {
 	p := &Pool{
-		ctx: ctx, peers: table, tip: tip, limitBytes: maxLimitBytes,
+		ctx: ctx, peers: table, tip: tip, finalizedAt: ctx.Elapsed(), limitBytes: maxLimitBytes,
 		entriesByID: map[types.IDDigest][]*entry{}, memberBytes: map[string]int{},
 	}
 	loop.Handle(ctx, wire.KindTransactionCredit, p.handleCredit)
@@ -109,8 +114,7 @@ func (p *Pool) addTransaction(transaction types.RawTransaction) error {
 		}
 		added.ids = append(added.ids, id)
 	}
-	shareBytes := p.limitBytes / (len(p.memberBytes) + 1)
-	if p.sizeBytes >= 2*p.limitBytes || p.sizeBytes >= p.limitBytes && p.memberBytes[added.member] >= shareBytes {
+	if !p.hasCapacity(added.member) {
 		return ErrFull
 	}
 	added.unresolvedCount = len(added.ids)
@@ -124,6 +128,15 @@ func (p *Pool) addTransaction(transaction types.RawTransaction) error {
 	return nil
 }
 
+func (p *Pool) hasCapacity(member string) bool {
+	limitBytes := p.limitBytes
+	if p.ctx.Elapsed()-p.finalizedAt > haltSlots*p.ctx.Slot {
+		limitBytes = minLimitBytes
+	}
+	shareBytes := limitBytes / (len(p.memberBytes) + 1)
+	return p.sizeBytes < limitBytes || p.sizeBytes < 2*limitBytes && p.memberBytes[member] < shareBytes
+}
+
 func (p *Pool) isExpired(transaction *types.RawTransaction) bool {
 	return transaction.Expiry.Before(p.ctx.Genesis.SlotEnd(p.tip.Slot))
 }
@@ -132,7 +145,7 @@ func (p *Pool) isExpired(transaction *types.RawTransaction) bool {
 func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	// After a snapshot sync the skipped blocks may hold any of the IDs.
 	hasGap := finalized.Block.Header.Height != p.tip.Height+1
-	p.tip = finalized.Block.Header
+	p.tip, p.finalizedAt = finalized.Block.Header, p.ctx.Elapsed()
 	if len(p.entries) == 0 {
 		return
 	}
