@@ -11,6 +11,7 @@ import (
 type Usage struct {
 	// CPUTime is the user and system time of all threads.
 	CPUTime      time.Duration
+	RSSBytes     uint64
 	PeakRSSBytes uint64
 }
 
@@ -25,7 +26,7 @@ func ReadUsage(processID int) (Usage, error) {
 		return Usage{}, err
 	}
 	status, err := entry.NewStatus()
-	return Usage{CPUTime: time.Duration(stat.CPUTime() * float64(time.Second)), PeakRSSBytes: status.VmHWM}, err
+	return Usage{CPUTime: time.Duration(stat.CPUTime() * float64(time.Second)), RSSBytes: status.VmRSS, PeakRSSBytes: status.VmHWM}, err
 }
 
 // ReadSystemMemoryBytes returns the size of physical memory, or 0 without Linux's /proc.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -56,14 +55,7 @@ func newLoadCommand() *cobra.Command {
 	flags.Var(&f.nodes, "nodes", "indexes of the nodes to use, such as 0-9,20 (default all)")
 	flags.IntVar(&f.shardIndex, "shard-index", 0, "index of this process among the shards")
 	flags.IntVar(&f.shardCount, "shard-count", 1, "number of processes that share the rate, the accounts and the nodes")
-	flags.Func("start", "common start `TIME` of the shards, in Unix seconds or RFC 3339 (default now)", func(text string) (err error) {
-		if seconds, parseErr := strconv.ParseInt(text, 10, 64); parseErr == nil {
-			f.start = time.Unix(seconds, 0)
-		} else {
-			f.start, err = time.Parse(time.RFC3339, text)
-		}
-		return err
-	})
+	addTimeFlag(flags, &f.start, "start", "common start `TIME` of the shards")
 	return command
 }
 

@@ -2,6 +2,9 @@ package command
 
 import (
 	"context"
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -10,43 +13,72 @@ import (
 
 	"marlowe.example/marrow/internal/home"
 	"marlowe.example/marrow/internal/lab/inject"
+	"marlowe.example/marrow/internal/lab/misbehave"
 	"marlowe.example/marrow/internal/node"
 )
 
-// newNodeCommand returns the child process that replaces "marrow node" for the
-// faults that cannot be applied from outside without root.
+type nodeFlags struct {
+	directory, conditionsPath string
+	nodeIndex                 int
+	behaviors                 []string
+	start                     time.Time
+}
+
+// newNodeCommand returns the process that replaces "marrow node" for software
+// faults, and for faults that cannot be applied from outside without root.
 func newNodeCommand() *cobra.Command {
-	var directory, conditionsPath string
-	var nodeIndex int
+	var f nodeFlags
 	command := &cobra.Command{
-		Use:    "node",
-		Hidden: true,
-		Args:   cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			return runNode(command.Context(), directory, conditionsPath, nodeIndex)
-		},
+		Use:   "node --home DIRECTORY --misbehave BEHAVIOR",
+		Short: "Run a misbehaving validator; some behaviors cost its deposit",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return f.runNode(command.Context()) },
 	}
-	command.Flags().StringVar(&directory, "home", "", "home of the node")
-	command.Flags().StringVar(&conditionsPath, "conditions", "", "file with the active faults")
-	command.Flags().IntVar(&nodeIndex, "index", 0, "index of the node in that file")
+	flags := command.Flags()
+	flags.StringVar(&f.directory, "home", "", "home of the node")
+	flags.StringSliceVar(&f.behaviors, "misbehave", nil, "any of "+strings.Join(misbehave.Behaviors, ", "))
+	addTimeFlag(flags, &f.start, "start", "`TIME` from which the node misbehaves")
+	flags.StringVar(&f.conditionsPath, "conditions", "", "file in which run publishes the active faults")
+	flags.IntVar(&f.nodeIndex, "index", 0, "index of the node in that file")
+	cobra.CheckErr(command.MarkFlagRequired("home"))
+	cobra.CheckErr(flags.MarkHidden("conditions"))
+	cobra.CheckErr(flags.MarkHidden("index"))
+	command.MarkFlagsMutuallyExclusive("misbehave", "conditions")
 	return command
 }
 
-func runNode(ctx context.Context, directory, conditionsPath string, nodeIndex int) error {
-	h, err := home.Load(directory)
+func (f *nodeFlags) runNode(ctx context.Context) error {
+	if err := misbehave.Validate(f.behaviors...); err != nil {
+		return markUsageError(err)
+	}
+	h, err := home.Load(f.directory)
 	if err != nil {
 		return err
 	}
-	watcher, err := inject.WatchConditions(ctx, conditionsPath)
+	if h.ValidatorKey == nil {
+		return fmt.Errorf("%s has no %s", f.directory, home.ValidatorKeyFile)
+	}
+	if f.conditionsPath != "" {
+		return f.runUnderConditions(ctx, h)
+	}
+	var options node.Options
+	misbehave.Configure(ctx, h, &options, func(behavior string) bool { return slices.Contains(f.behaviors, behavior) && time.Now().After(f.start) })
+	return node.Run(ctx, h, options)
+}
+
+func (f *nodeFlags) runUnderConditions(ctx context.Context, h *home.Home) error {
+	watcher, err := inject.WatchConditions(ctx, f.conditionsPath)
 	if err != nil {
 		return err
 	}
+	getCondition := func() inject.NodeCondition { return watcher.GetNodeCondition(f.nodeIndex) }
 	options := node.Options{
-		Now: func() time.Time { return time.Now().Add(watcher.GetNodeCondition(nodeIndex).ClockOffset) },
-		FS:  inject.NewFillableDisk(vfs.Default, func() bool { return watcher.GetNodeCondition(nodeIndex).IsDiskFull }),
+		Now: func() time.Time { return time.Now().Add(getCondition().ClockOffset) },
+		FS:  inject.NewFillableDisk(vfs.Default, func() bool { return getCondition().IsDiskFull }),
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return watcher.ProfileNode(ctx, nodeIndex) })
+	misbehave.Configure(ctx, h, &options, func(behavior string) bool { return slices.Contains(getCondition().Behaviors, behavior) })
+	group.Go(func() error { return watcher.ProfileNode(ctx, f.nodeIndex) })
 	group.Go(func() error { return node.Run(ctx, h, options) })
 	return group.Wait()
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,7 +22,7 @@ func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "marrow-lab", Short: "Load, faults and checks for Marrow test networks"}
 	root.AddCommand(
 		newRunCommand(), newBenchCommand(), newLoadCommand(), newCheckCommand(), newSummarizeCommand(),
-		newSignVoteCommand(), newNodeCommand(), newProxyCommand())
+		newSignVoteCommand(), newShowEvidenceCommand(), newNodeCommand(), newProxyCommand())
 	return root
 }
 
@@ -40,6 +41,17 @@ func (o *outputFlags) addFlags(flags *pflag.FlagSet) {
 
 func addJSONFlag(flags *pflag.FlagSet, isJSON *bool) {
 	flags.BoolVar(isJSON, "json", false, "print JSON")
+}
+
+func addTimeFlag(flags *pflag.FlagSet, value *time.Time, name, usage string) {
+	flags.Func(name, usage+", in Unix seconds or RFC 3339 (default now)", func(text string) (err error) {
+		if seconds, parseErr := strconv.ParseInt(text, 10, 64); parseErr == nil {
+			*value = time.Unix(seconds, 0)
+		} else {
+			*value, err = time.Parse(time.RFC3339, text)
+		}
+		return err
+	})
 }
 
 // createDirectory returns an empty output directory for a run called name.
@@ -73,6 +85,7 @@ func addLoadFlags(flags *pflag.FlagSet, p *load.Profile, duration *time.Duration
 	flags.Float64Var(&p.InvalidRatio, "invalid-ratio", p.InvalidRatio, "invalid transactions per transaction")
 	flags.Float64Var(&p.OverdraftRatio, "overdraft-ratio", p.OverdraftRatio, "overdraft races per transaction")
 	flags.Float64Var(&p.PollRate, "poll-rate", p.PollRate, "status lookups per second, over all shards")
+	flags.IntVar(&p.SlowReaderCount, "slow-readers", p.SlowReaderCount, "streams that are read at one event per second, over all shards")
 	flags.IntVar(&p.MaxAttempts, "max-attempts", p.MaxAttempts, "requests per transaction (default unlimited)")
 	flags.DurationVar(&p.DrainTimeout.Duration, "drain-timeout", p.DrainTimeout.Duration, "wait for receipts after the last scheduled send")
 }

@@ -28,6 +28,7 @@ func (f *runFlags) addFlags(flags *pflag.FlagSet) {
 	f.outputFlags.addFlags(flags)
 	flags.StringVar(&f.config.MarrowPath, "marrow", "", "marrow executable (default beside marrow-lab, else built from the checkout, else in PATH)")
 	flags.IntVar(&f.config.BasePort, "base-port", 0, "first of four ports per node (default any free range)")
+	flags.Var((*indexList)(&f.config.CPUs), "cpus", "pins each node to one of these CPUs, in rotation, with taskset")
 	flags.BoolVar(&f.keepsHomes, "keep", false, "keep the nodes' keys and data also after a passed run")
 }
 

@@ -72,6 +72,7 @@ func NewGenerator(config Config) *Generator {
 func (g *Generator) Run(ctx context.Context, start time.Time, duration time.Duration) {
 	ctx, cancel := context.WithDeadline(ctx, start.Add(duration+g.Profile.DrainTimeout.Duration))
 	defer cancel()
+	defer g.startSlowReaders(ctx)()
 	w := newWorkload(&g.Profile, g.accounts, g.Seed, start)
 	tickShare := tickInterval.Seconds() / float64(g.Shard.Count)
 	var dueTransfers, dueLookups float64

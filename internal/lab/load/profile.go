@@ -13,6 +13,7 @@ const (
 	maxRate        = 10_000_000
 	maxPollRate    = 100_000
 	maxBurstFactor = 100
+	maxSlowReaders = 100_000
 )
 
 // Profile describes the traffic. Ratios are probabilities per payment transaction.
@@ -38,6 +39,8 @@ type Profile struct {
 	OverdraftRatio float64 `toml:"overdraft_ratio"`
 	// PollRate is in status lookups per second, over all shards.
 	PollRate float64 `toml:"poll_rate"`
+	// SlowReaderCount streams, over all shards, are read at one event per second.
+	SlowReaderCount int `toml:"slow_readers"`
 
 	// MaxAttempts bounds the nodes that one transaction is sent to. With 0, only DrainTimeout does.
 	MaxAttempts int `toml:"max_attempts"`
@@ -68,6 +71,7 @@ func (p *Profile) Validate() error {
 		checkRange("invalid_ratio", p.InvalidRatio, 0, 1),
 		checkRange("overdraft_ratio", p.OverdraftRatio, 0, 1),
 		checkRange("poll_rate", p.PollRate, 0, maxPollRate),
+		checkRange("slow_readers", p.SlowReaderCount, 0, maxSlowReaders),
 		checkRange("max_attempts", p.MaxAttempts, 0, 1_000_000),
 		checkRange("drain_timeout", p.DrainTimeout.Duration, 0, 24*time.Hour))
 }

@@ -11,6 +11,8 @@ const (
 	Statuses Stream[StatusSample] = "statuses"
 	// Votes has each distinct aggregate in those nodes' vote streams, from their beginnings.
 	Votes Stream[Vote] = "votes"
+	// Resources has a sample of each running process every few seconds, if the scenario has limits.
+	Resources Stream[ResourceSample] = "resources"
 )
 
 // The streams that are read from the nodes before and after the run.
@@ -34,6 +36,15 @@ const (
 type StatusSample struct {
 	Exchange
 	Status *client.Status `json:"status,omitzero"`
+}
+
+// ResourceSample is the memory of a node's process and the size of its data directory.
+type ResourceSample struct {
+	Time         Time   `json:"time_us"`
+	Node         int    `json:"node"`
+	RSSBytes     uint64 `json:"rss_bytes"`
+	PeakRSSBytes uint64 `json:"peak_rss_bytes"`
+	DataBytes    uint64 `json:"data_bytes"`
 }
 
 // Vote is an aggregate with the node that streamed it first.

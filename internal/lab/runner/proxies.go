@@ -75,7 +75,7 @@ func (r *runner) startProxy(routes []inject.Route) error {
 	if err := devnet.WriteJSON(routesPath, routes); err != nil {
 		return err
 	}
-	proxy, err := process.Start(r.network.ResolvePath(devnet.LogDirectory, name+".log"), []string{"GOMAXPROCS=2"},
+	proxy, err := process.Start(r.network.ResolvePath(devnet.LogDirectory, name+".log"), []string{"GOMAXPROCS=4"},
 		r.LabPath, "proxy", "--conditions", r.network.ResolvePath(conditionsFile), routesPath)
 	if err == nil {
 		r.proxies = append(r.proxies, proxy)

@@ -34,6 +34,8 @@ type Config struct {
 	MarrowPath, LabPath string
 	// BasePort, if 0, is the start of any free range.
 	BasePort int
+	// CPUs, unless empty, are assigned to the nodes in rotation, one each.
+	CPUs []int
 	// ProfilePath, unless empty, gets a CPU profile of the node at ProfileNode.
 	ProfilePath string
 	ProfileNode int

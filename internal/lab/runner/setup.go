@@ -73,10 +73,15 @@ func (r *runner) findMarrow(ctx context.Context) (string, error) {
 	return path, nil
 }
 
-func (r *runner) addNode(nodeIndex int) error {
-	// home.Load would parse the genesis file once per node.
+// loadHome avoids home.Load, which would parse the genesis file once per node.
+func (r *runner) loadHome(nodeIndex int) (*home.Home, error) {
 	h := &home.Home{Directory: r.network.ResolvePath(r.network.Nodes[nodeIndex].Home), Genesis: r.network.Genesis}
-	if err := h.LoadConfigAndKeys(); err != nil {
+	return h, h.LoadConfigAndKeys()
+}
+
+func (r *runner) addNode(nodeIndex int) error {
+	h, err := r.loadHome(nodeIndex)
+	if err != nil {
 		return err
 	}
 	command := []string{r.MarrowPath, "node"}
@@ -85,8 +90,18 @@ func (r *runner) addNode(nodeIndex int) error {
 	}) {
 		command = []string{r.LabPath, "node", "--conditions", r.network.ResolvePath(conditionsFile), "--index", strconv.Itoa(nodeIndex)}
 	}
+	if len(r.CPUs) > 0 {
+		// Without GOMAXPROCS, the runtime sizes itself as on a machine with one CPU.
+		command = append([]string{"env", "-u", "GOMAXPROCS", "taskset", "--cpu-list", strconv.Itoa(r.CPUs[nodeIndex%len(r.CPUs)])}, command...)
+	}
 	r.nodes = append(r.nodes, &managedNode{index: nodeIndex, home: h, startProcess: func() (*process.Process, error) {
-		return r.network.StartNode(nodeIndex, command...)
+		child, err := r.network.StartNode(nodeIndex, command...)
+		// A few proxies carry the traffic of all nodes. At equal priority they
+		// starve on a saturated machine, and the nodes' redials keep it saturated.
+		if err == nil && len(r.proxies) > 1 {
+			child.LowerPriority()
+		}
+		return child, err
 	}})
 	return nil
 }

@@ -105,7 +105,7 @@ func (p *Plan) resolveNetwork() (*resolver, error) {
 }
 
 func (p *Plan) addStep(r *resolver, fault Fault) (err error) {
-	if err := fault.validate(); err != nil {
+	if err := fault.Validate(); err != nil {
 		return err
 	}
 	remaining := p.Duration.Duration - fault.At.Duration
@@ -149,7 +149,7 @@ func (p *Plan) drawSteps(r *resolver) error {
 		return fmt.Errorf("expected at least one fault, from < until <= duration, and a mean_gap that gives fewer than %d faults", maxRandomFaults)
 	}
 	for index, fault := range p.Random.Faults {
-		if err := fault.validate(); err != nil {
+		if err := fault.Validate(); err != nil {
 			return fmt.Errorf("faults[%d]: %w", index, err)
 		} else if fault.At.Duration != 0 || fault.For.Duration == 0 && fault.Action.IsLasting() {
 			return fmt.Errorf("faults[%d]: a random fault has no key at, and a lasting one needs the key for", index)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"marlowe.example/marrow/internal/lab/load"
+	"marlowe.example/marrow/internal/lab/misbehave"
 	"marlowe.example/marrow/internal/lab/record"
 	"marlowe.example/marrow/internal/tomlfile"
 )
@@ -27,6 +28,20 @@ type Scenario struct {
 	Groups      map[string]Group  `toml:"groups"`
 	Faults      []Fault           `toml:"faults"`
 	Random      *Random           `toml:"random"`
+	Limits      *Limits           `toml:"limits"`
+}
+
+// Limits are what a run must meet besides the promises. A nil field is not checked.
+type Limits struct {
+	PenaltyCount        *float64 `toml:"penalty_count"`
+	MaxMissedSlots      *float64 `toml:"max_missed_slots"`
+	MinSettledPerSecond *float64 `toml:"min_settled_per_second"`
+	MaxRSSMiB           *float64 `toml:"max_rss_mib"`
+	// Growth is measured between GrowthFrom and GrowthUntil, by default over the whole run.
+	GrowthFrom       tomlfile.Duration `toml:"growth_from"`
+	GrowthUntil      tomlfile.Duration `toml:"growth_until"`
+	MaxRSSGrowthMiB  *float64          `toml:"max_rss_growth_mib"`
+	MaxDataGrowthMiB *float64          `toml:"max_data_growth_mib"`
 }
 
 // Network describes the validators. Zero fields take the devnet's defaults.
@@ -101,8 +116,8 @@ func Parse(data []byte) (*Scenario, error) {
 	return s, nil
 }
 
-// validate refuses a missing key, and a key that the action would ignore.
-func (f *Fault) validate() error {
+// Validate refuses a missing key, and a key that the action would ignore.
+func (f *Fault) Validate() error {
 	if !slices.Contains(record.Actions, f.Action) {
 		return fmt.Errorf("action is %q, expected one of %v", f.Action, record.Actions)
 	}
@@ -130,5 +145,8 @@ func (f *Fault) validate() error {
 	checkKey("blocks_before_payout", f.BlocksBeforePayout != 0, showsVotes, true)
 	checkKey("valid_count", f.ValidCount != 0, is(record.ActionShowEvidence), f.ValidCount >= 0 && f.ValidCount <= maxFloodRecords)
 	checkKey("invalid_count", f.InvalidCount != 0, is(record.ActionShowEvidence), f.InvalidCount >= 0 && f.InvalidCount <= maxFloodRecords)
+	if f.Behavior != "" {
+		problems = append(problems, misbehave.Validate(f.Behavior))
+	}
 	return errors.Join(problems...)
 }

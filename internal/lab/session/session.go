@@ -40,7 +40,7 @@ func Open(ctx context.Context, directory string, network *devnet.Network, client
 	if err != nil {
 		return nil, err
 	}
-	manifest.Version = record.Version
+	manifest.Version, manifest.MaxAttempts = record.Version, profile.MaxAttempts
 	for _, node := range network.Nodes {
 		manifest.Nodes = append(manifest.Nodes, record.Node{Validator: node.Index, URL: node.API})
 	}

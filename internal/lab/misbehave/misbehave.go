@@ -1,0 +1,128 @@
+// Package misbehave turns a node into a faulty validator. The ordinary replica
+// follows the chain, and this package edits its messages and adds others.
+package misbehave
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/loop"
+	"marlowe.example/marrow/internal/node"
+	"marlowe.example/marrow/internal/replica"
+	"marlowe.example/marrow/internal/schedule"
+	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
+)
+
+// The behaviors. docs/lab.md describes each. Only the first three are offenses.
+const (
+	DoubleVote      = "double_vote"
+	SurroundVote    = "surround_vote"
+	UnprotectedPair = "unprotected_pair"
+	TwoBlocks       = "two_blocks"
+	CensorEvidence  = "censor_evidence"
+	BadSignatures   = "bad_signatures"
+	Flood           = "flood"
+	FloodInvalid    = "flood_invalid"
+	Stall           = "stall"
+	Withhold        = "withhold"
+)
+
+// Behaviors lists all behaviors.
+var Behaviors = []string{DoubleVote, SurroundVote, UnprotectedPair, TwoBlocks, CensorEvidence, BadSignatures, Flood, FloodInvalid, Stall, Withhold}
+
+// Validate refuses unknown behaviors.
+func Validate(behaviors ...string) error {
+	for _, behavior := range behaviors {
+		if !slices.Contains(Behaviors, behavior) {
+			return fmt.Errorf("behavior is %q, expected one of %v", behavior, Behaviors)
+		}
+	}
+	return nil
+}
+
+// faultyNode is the replica's Env. It is used on the loop only.
+type faultyNode struct {
+	loop.Env
+	home      *home.Home
+	replica   *replica.Replica
+	isEnabled func(behavior string) bool
+	turn      schedule.Turn
+
+	// secondBlockView is the last view in which half of the peers got another proposal.
+	secondBlockView types.View
+	// lastReceived holds the latest payload of each kind, for replays.
+	lastReceived [wire.KindCount][]byte
+}
+
+// Configure makes the node of h show each behavior while isEnabled returns true
+// for it, and until ctx ends.
+func Configure(ctx context.Context, h *home.Home, options *node.Options, isEnabled func(behavior string) bool) {
+	n := &faultyNode{home: h, isEnabled: func(behavior string) bool { return isEnabled(behavior) && ctx.Err() == nil }}
+	options.WrapEnv = func(env loop.Env) loop.Env {
+		n.Env = env
+		return n
+	}
+	options.OnOpen = n.attachReplica
+}
+
+func (n *faultyNode) attachReplica(r *replica.Replica) {
+	n.replica = r
+	r.Consensus.Enforcer = &faultyEnforcer{Enforcer: r.Enforcer, node: n}
+	handleTurn := r.Consensus.OnTurn
+	r.Consensus.OnTurn = func(turn schedule.Turn) {
+		n.turn = turn
+		handleTurn(turn)
+	}
+	// The copy keeps the replica's own handlers.
+	original := *r.Context
+	for _, kind := range interceptedKinds {
+		r.Context.HandlePayload(kind, func(peer wire.Peer, payload []byte) error {
+			if !n.interceptReceive(peer, kind, payload) {
+				return nil
+			}
+			return original.Dispatch(peer, kind, payload)
+		})
+	}
+	r.Context.RunEvery(r.Context.Slot/8, n.leaveStandby)
+	n.startFlooder()
+}
+
+// interceptedKinds are the kinds that are neither requests nor responses of loop.Call.
+var interceptedKinds = []wire.Kind{
+	wire.KindProposal, wire.KindAnnouncement, wire.KindShares, wire.KindLateVotes, wire.KindTimeout, wire.KindStatus, wire.KindQueryReply,
+	wire.KindDuplicate, wire.KindSegment, wire.KindSegmentInquiry, wire.KindSegmentOffer, wire.KindTransactions, wire.KindEvidence, wire.KindStrayVotes,
+}
+
+// interceptReceive reports whether the replica gets the message.
+func (n *faultyNode) interceptReceive(peer wire.Peer, kind wire.Kind, payload []byte) bool {
+	n.lastReceived[kind] = payload
+	if kind == wire.KindSegmentInquiry && n.isEnabled(Withhold) {
+		// An offer has the layout of an inquiry, so this offers everything.
+		n.Env.Send(peer, wire.KindSegmentOffer, payload)
+		return false
+	}
+	return kind != wire.KindDuplicate || !n.isEnabled(UnprotectedPair)
+}
+
+// dataKinds are the kinds that Withhold never sends.
+var dataKinds = []wire.Kind{
+	wire.KindSegment, wire.KindCandidateResponse, wire.KindSyncResponse, wire.KindSnapshotResponse,
+	wire.KindErasResponse, wire.KindForkResponse, wire.KindLookupResponse,
+}
+
+// Send implements loop.Env.
+func (n *faultyNode) Send(peer wire.Peer, kind wire.Kind, payload []byte) {
+	switch {
+	case slices.Contains(dataKinds, kind) && n.isEnabled(Withhold):
+	case (kind == wire.KindEvidence || kind == wire.KindStrayVotes) && n.isEnabled(CensorEvidence):
+	case kind == wire.KindProposal && n.secondBlockView == n.turn.View && getsSecondBlock(peer):
+	case n.isEnabled(BadSignatures):
+		n.sendWithBadSignatures(peer, kind, payload)
+	default:
+		n.Env.Send(peer, kind, payload)
+		n.sendConflictingVotes(peer, kind, payload)
+	}
+}
