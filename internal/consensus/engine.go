@@ -59,6 +59,8 @@ type Engine struct {
 	current *viewState
 	// backoff multiplies the view timers.
 	backoff float64
+	// failedLeaders have raised backoff since the last finality.
+	failedLeaders types.Bitmap
 
 	adoptions      []*adoption
 	adoptionCounts map[wire.Peer]int

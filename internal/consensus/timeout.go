@@ -19,6 +19,8 @@ const (
 	backoffGrowth = 1.5
 	backoffDecay  = 0.85
 	maxBackoff    = 8
+	// unusedBackoffDecay applies after a view that kept the unscaled limits.
+	unusedBackoffDecay = 0.5
 	// maxBackoffWithFinality keeps a validator whose clock is wrong from slowing
 	// the view changes that need it.
 	maxBackoffWithFinality = 2
@@ -29,6 +31,7 @@ type timeoutState struct {
 	// reason is empty until the validator times out.
 	reason         string
 	isTimerExpired bool
+	hasUsedBackoff bool
 	hasProbed      bool
 	share          *bls.Share
 	repeatCount    int
@@ -44,11 +47,19 @@ func (e *Engine) scaleTimeout(limit time.Duration) time.Duration {
 func (e *Engine) adjustBackoff() {
 	hasFinalized := e.finalizedAt > e.current.enteredAt
 	wasLeaderSlow := e.current.timeout.isTimerExpired && e.Peers.IsLive(e.current.Leader, e.ctx.Slot/8)
+	if hasFinalized || e.current.Set.ExceedsThird(e.current.Set.SumStake(e.failedLeaders)) {
+		e.failedLeaders = nil
+	}
 	switch {
+	case e.failedLeaders.Has(e.current.Leader):
+		// These leaders may all be faulty, so another failure says nothing about the network.
 	case wasLeaderSlow && hasFinalized:
 		e.backoff = max(e.backoff, min(e.backoff*backoffGrowth, maxBackoffWithFinality))
 	case wasLeaderSlow || !hasFinalized && e.ctx.Elapsed()-e.finalizedAt > 2*e.ctx.Slot && !e.mustSkipView():
 		e.backoff = min(e.backoff*backoffGrowth, maxBackoff)
+		e.failedLeaders.Add(e.current.Leader)
+	case hasFinalized && !e.current.timeout.hasUsedBackoff:
+		e.backoff = max(e.backoff*unusedBackoffDecay, 1)
 	case hasFinalized:
 		e.backoff = max(e.backoff*backoffDecay, 1)
 	}
@@ -90,6 +101,7 @@ func (e *Engine) advanceTimeout() {
 		return
 	}
 	idleTime := now - current.progressAt
+	state.hasUsedBackoff = state.hasUsedBackoff || idleTime > e.ctx.Slot/4 || now > current.SealAt+e.ctx.Slot/2
 	// A leader that misses one segment may have failed together with its successors.
 	if !state.hasProbed && idleTime > e.scaleTimeout(e.ctx.Slot*3/20) {
 		state.hasProbed = true
