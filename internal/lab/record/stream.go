@@ -18,6 +18,7 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/gzip"
+	fastjson "github.com/segmentio/encoding/json"
 )
 
 const (
@@ -54,7 +55,7 @@ func (s Stream[T]) scanFile(path string, yield func(*T, error) bool) error {
 	scanner.Buffer(nil, maxLineBytes)
 	for lineNumber := 1; scanner.Scan(); lineNumber++ {
 		value := new(T)
-		if err := json.Unmarshal(scanner.Bytes(), value); err != nil {
+		if err := fastjson.Unmarshal(scanner.Bytes(), value); err != nil {
 			return fmt.Errorf("line %d: %w", lineNumber, err)
 		}
 		if !yield(value, nil) {
