@@ -6,6 +6,9 @@ import (
 
 	"marlowe.example/marrow/internal/cli"
 	"marlowe.example/marrow/internal/lab/command"
+	"marlowe.example/marrow/internal/process"
 )
+
+func init() { process.RaiseNodeTimerSlack() }
 
 func main() { os.Exit(cli.Execute(command.NewRootCommand())) }

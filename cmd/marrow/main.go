@@ -5,6 +5,9 @@ import (
 	"os"
 
 	"marlowe.example/marrow/internal/cli"
+	"marlowe.example/marrow/internal/process"
 )
+
+func init() { process.RaiseNodeTimerSlack() }
 
 func main() { os.Exit(cli.Execute(cli.NewRootCommand())) }
