@@ -15,6 +15,9 @@ const (
 	// maxCutBytes, so that one in progress delays the seal only briefly.
 	minCutBytes = 3 * targetSegmentBytes
 	maxCutBytes = 1 << 20
+	// minEarlyCutBytes replaces minCutBytes while the seal is distant. Validators
+	// execute a cut's segments back to back, and refill their caches once per cut.
+	minEarlyCutBytes = maxCutBytes
 	// Up to smallSegmentBytes, a copy costs less time than a hop.
 	smallSegmentBytes = 8 << 10
 	// Cuts within bulkRoundTrips of the seal, if below maxTailBytes, use segments that fit TCP's
@@ -112,20 +115,31 @@ func (p *Pipeline) publishPart(next part, largeShape broadcast.Shape) {
 	p.publish(codec.Encode(&next), largeShape)
 }
 
+// getTimeUntilTail returns the time until cuts become those that the votes wait for.
+func (p *Pipeline) getTimeUntilTail() time.Duration {
+	return p.production.sealAt - p.ctx.Elapsed() - p.ctx.Slot/20 - bulkRoundTrips*p.peers.TypicalRoundTrip()
+}
+
+func (p *Pipeline) getMinCutBytes() int {
+	if p.getTimeUntilTail() > p.ctx.Slot/10 {
+		return minEarlyCutBytes
+	}
+	return minCutBytes
+}
+
 func (p *Pipeline) cutIfReady() {
 	current := p.production
 	if current == nil || current.isCutting || current.isSealed {
 		return
 	}
 	limitBytes := min(maxCutBytes, current.remainingBytes)
-	if !current.isDue && min(p.inbox.SizeBytes(), limitBytes) < minCutBytes {
+	if !current.isDue && min(p.inbox.SizeBytes(), limitBytes) < p.getMinCutBytes() {
 		return
 	}
 	wasDue, isLast := current.isDue, current.isSealDue
 	current.isDue, current.isCutting, current.isSealed = false, true, isLast
 	shape, segmentBytes := bulkShape, targetSegmentBytes
-	isTail := current.sealAt-p.ctx.Elapsed() < p.ctx.Slot/20+bulkRoundTrips*p.peers.TypicalRoundTrip()
-	if isTail && p.inbox.SizeBytes() <= maxTailBytes {
+	if p.getTimeUntilTail() < 0 && p.inbox.SizeBytes() <= maxTailBytes {
 		shape, segmentBytes = tailShape, tailSegmentBytes
 	}
 	current.builder.BuildBatches(p.inbox.Take(limitBytes), segmentBytes, func(batches [][]byte, isFull bool) {
