@@ -46,7 +46,9 @@ func (e *Engine) BuildReport() Report {
 		report.WaitingReason = fmt.Sprintf("recovery waits for view %d to end, because this key may have signed up to that view", e.recovery.lastSkippedView)
 	case e.ctx.Elapsed()-e.finalizedAt <= 2*e.ctx.Slot:
 	case !set.IsQuorum(report.LiveStake):
-		report.WaitingReason = fmt.Sprintf("finality needs two thirds of the stake, and %s is connected", formatShare(report.LiveStake, set))
+		missing := slices.DeleteFunc(peers.SortByStake(set), e.Peers.ListLive(e.ctx.Slot).Has)
+		report.WaitingReason = fmt.Sprintf("finality needs two thirds of the stake, and %s is connected; largest missing: %v",
+			formatShare(report.LiveStake, set), missing[:min(len(missing), maxNamedValidators)])
 	case e.ctx.Genesis.LastEndedSlot(e.ctx.Now()) <= e.status.Finality.Header.Slot:
 		report.WaitingReason = "the next slot has not ended by the local clock"
 	default:
