@@ -1,0 +1,102 @@
+# Prometheus alert rules. Each runbook annotation names a section of docs/runbook.md.
+groups:
+  - name: marrow
+    interval: 15s
+    rules:
+      - alert: MarrowNodeDown
+        expr: up{job="marrow"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The node does not serve its metrics.
+          runbook: A node is down
+
+      - alert: MarrowFinalityStalled
+        expr: marrow_finality_age_seconds > 8 * marrow_slot_seconds
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The last finalized block is {{ $value | humanizeDuration }} old.
+          runbook: A halt of finality
+
+      - alert: MarrowRecoveryStalled
+        expr: marrow_state{state="recovering"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node has been recovering for 5 minutes.
+          runbook: A halt of finality
+
+      - alert: MarrowMissedVotes
+        expr: increase(marrow_missed_votes_total[5m]) / (delta(marrow_finalized_height[5m]) > 0) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The validator's vote is missing from {{ $value | humanizePercentage }} of the recent blocks.
+          runbook: Missed votes and clock offset
+
+      - alert: MarrowDuplicatedStake
+        expr: marrow_duplicated_stake_ratio >= 0.2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Failover pairs hold {{ $value | humanizePercentage }} of the stake, and are safe only below a third.
+          runbook: Failover pairs
+
+      - alert: MarrowDuplicatedStakeUnsafe
+        expr: marrow_duplicated_stake_ratio >= 1 / 3
+        labels: {severity: critical}
+        annotations:
+          summary: Failover pairs hold {{ $value | humanizePercentage }} of the stake, so a partition can fork the ledger.
+          runbook: Failover pairs
+
+      # Validators tolerate an offset of a quarter slot (rule 2).
+      - alert: MarrowClockOffset
+        expr: abs(marrow_clock_offset_seconds) > marrow_slot_seconds / 8
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The clock differs from the network's by {{ $value | humanizeDuration }}.
+          runbook: Missed votes and clock offset
+
+      - alert: MarrowDiskFullWithinThreeDays
+        expr: predict_linear(marrow_disk_available_bytes[6h], 3 * 24 * 3600) <= 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: At the rate of the last 6 hours, the disk is full within 3 days.
+          runbook: A full disk
+
+      - alert: MarrowDiskFullWithinFourHours
+        expr: predict_linear(marrow_disk_available_bytes[1h], 4 * 3600) <= 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: At the rate of the last hour, the disk is full within 4 hours.
+          runbook: A full disk
+
+      - alert: MarrowHalted
+        expr: marrow_state{state="halted"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The node has halted on conflicting finality.
+          runbook: A fork
+
+      - alert: MarrowOldForkReported
+        expr: marrow_fork_reported == 1 unless ignoring(state) marrow_state{state="halted"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The node has reported a fork that is older than the unbonding period, and keeps running.
+          runbook: A fork
+
+      # The count drops while a restored node catches up, so the baseline is the earlier maximum.
+      # In the first hour of scraping there is none, and the minimum stands in for it.
+      - alert: MarrowPenalty
+        expr: >-
+          marrow_validators{status="slashed"}
+          - (max_over_time(marrow_validators{status="slashed"}[1d] offset 1h) or min_over_time(marrow_validators{status="slashed"}[1h]))
+          > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Validators slashed in the last hour: {{ $value }}."
+          runbook: A penalty

@@ -1,0 +1,115 @@
+# Run with: promtool test rules deploy/alerts_test.yml
+# Each case lists all firing alerts, so it also checks that the healthy instances raise none.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: a long outage alerts, and a restart does not
+    interval: 15s
+    input_series:
+      - {series: 'up{job="marrow", instance="down"}', values: 0x24}
+      - {series: 'up{job="marrow", instance="restarted"}', values: 1x22 0 0}
+      - {series: 'marrow_state{state="recovering", instance="waiting"}', values: 1x24}
+      - {series: 'marrow_state{state="recovering", instance="restarted"}', values: 0x22 1 1}
+    promql_expr_test:
+      - expr: &firing sum by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="MarrowNodeDown", instance="down"}', value: 1}
+          - {labels: '{alertname="MarrowRecoveryStalled", instance="waiting"}', value: 1}
+
+  - name: the finality and clock thresholds scale with the slot
+    interval: 1m
+    input_series:
+      - {series: 'marrow_slot_seconds{instance="short-slot"}', values: 2x3}
+      - {series: 'marrow_slot_seconds{instance="long-slot"}', values: 60x3}
+      - {series: 'marrow_finality_age_seconds{instance="short-slot"}', values: 1 1 30 90}
+      - {series: 'marrow_finality_age_seconds{instance="long-slot"}', values: 1 1 30 90}
+      - {series: 'marrow_clock_offset_seconds{instance="short-slot"}', values: -0.3x3}
+      - {series: 'marrow_clock_offset_seconds{instance="long-slot"}', values: -0.3x3}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m, exp_samples: []}
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="MarrowFinalityStalled", instance="short-slot"}', value: 1}
+          - {labels: '{alertname="MarrowClockOffset", instance="short-slot"}', value: 1}
+    alert_rule_test:
+      - alertname: MarrowFinalityStalled
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: short-slot}
+            exp_annotations: {summary: The last finalized block is 1m 30s old., runbook: A halt of finality}
+
+  - name: frequent missed votes alert, and rare ones across a counter reset do not
+    interval: 1m
+    input_series:
+      - {series: 'marrow_finalized_height{instance="frequent"}', values: 0+30x10}
+      - {series: 'marrow_finalized_height{instance="rare"}', values: 0+30x10}
+      - {series: 'marrow_missed_votes_total{instance="frequent"}', values: 0+6x10}
+      - {series: 'marrow_missed_votes_total{instance="rare"}', values: 900+1x4 0+1x5}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="MarrowMissedVotes", instance="frequent"}', value: 1}
+
+  - name: duplicated stake warns from a fifth, and is critical at once from a third
+    interval: 1m
+    input_series:
+      - {series: 'marrow_duplicated_stake_ratio{instance="tenth"}', values: 0.1x3}
+      - {series: 'marrow_duplicated_stake_ratio{instance="quarter"}', values: 0.25x3}
+      - {series: 'marrow_duplicated_stake_ratio{instance="third"}', values: 0 0 0 0.3333333333333333}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="MarrowDuplicatedStake", instance="quarter"}', value: 1}
+          - {labels: '{alertname="MarrowDuplicatedStakeUnsafe", instance="third"}', value: 1}
+
+  - name: disk alerts follow the time to full
+    interval: 1m
+    input_series:
+      - {series: 'marrow_disk_available_bytes{instance="constant"}', values: 100x90}
+      - {series: 'marrow_disk_available_bytes{instance="week"}', values: 10080-1x90}
+      - {series: 'marrow_disk_available_bytes{instance="day"}', values: 1440-1x90}
+      - {series: 'marrow_disk_available_bytes{instance="hours"}', values: 240-1x90}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 90m
+        exp_samples:
+          - {labels: '{alertname="MarrowDiskFullWithinThreeDays", instance="day"}', value: 1}
+          - {labels: '{alertname="MarrowDiskFullWithinThreeDays", instance="hours"}', value: 1}
+          - {labels: '{alertname="MarrowDiskFullWithinFourHours", instance="hours"}', value: 1}
+
+  - name: a fork raises one alert at once
+    interval: 1m
+    input_series:
+      - {series: 'marrow_state{state="halted", instance="halted"}', values: 0 1}
+      - {series: 'marrow_state{state="halted", instance="running"}', values: 0 0}
+      - {series: 'marrow_fork_reported{instance="halted"}', values: 0 1}
+      - {series: 'marrow_fork_reported{instance="running"}', values: 0 1}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 45s, exp_samples: []}
+      - expr: *firing
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="MarrowHalted", instance="halted"}', value: 1}
+          - {labels: '{alertname="MarrowOldForkReported", instance="running"}', value: 1}
+
+  - name: a new penalty alerts for an hour, and a restored node's replay does not
+    interval: 1m
+    input_series:
+      - {series: 'marrow_validators{status="slashed", instance="early"}', values: 0x9 1x170}
+      - {series: 'marrow_validators{status="slashed", instance="late"}', values: 2x99 3x80}
+      - {series: 'marrow_validators{status="slashed", instance="restored"}', values: 2x95 0 1 2x82}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="MarrowPenalty", instance="early"}', value: 1}
+      - expr: *firing
+        eval_time: 100m
+        exp_samples:
+          - {labels: '{alertname="MarrowPenalty", instance="late"}', value: 1}
+      - {expr: *firing, eval_time: 170m, exp_samples: []}

@@ -1,0 +1,46 @@
+// Package deploy tests the deployment files against the node and the docs.
+package deploy
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"marlowe.example/marrow/internal/api/apitest"
+	"marlowe.example/marrow/internal/testnet"
+)
+
+// findInRules returns the first group of each match of pattern in alerts.yml.
+func findInRules(t *testing.T, pattern string) (groups []string) {
+	t.Helper()
+	for _, match := range regexp.MustCompile(pattern).FindAllSubmatch(testnet.Must(os.ReadFile("alerts.yml")), -1) {
+		groups = append(groups, string(match[1]))
+	}
+	if len(groups) == 0 {
+		t.Fatalf("alerts.yml has no match of %s", pattern)
+	}
+	return groups
+}
+
+func TestNodeServesEverySeriesOfTheAlertRules(t *testing.T) {
+	node := apitest.NewNetwork(t, testnet.Config{}).AddNode(apitest.Options{})
+	response := httptest.NewRecorder()
+	node.Server.ServeHTTP(response, httptest.NewRequest(http.MethodGet, node.URL+"/metrics", nil))
+	for _, selector := range findInRules(t, `(marrow_\w+(?:\{[^}]*\})?)`) {
+		if !strings.Contains(response.Body.String(), "\n"+selector+" ") {
+			t.Errorf("/metrics has no series %s", selector)
+		}
+	}
+}
+
+func TestRunbookHasEverySectionOfTheAlertRules(t *testing.T) {
+	runbook := string(testnet.Must(os.ReadFile("../docs/runbook.md")))
+	for _, section := range findInRules(t, `runbook: (.+)`) {
+		if !strings.Contains(runbook, "\n## "+section+"\n") {
+			t.Errorf("docs/runbook.md has no section %q", section)
+		}
+	}
+}

@@ -1,0 +1,39 @@
+# The explorer, and what the runbook drills found
+
+## Untrusted text
+
+Every member writes memos and IDs that every other member's browser displays, next to an API token. Escaping in templates has to
+be right at each call site. The explorer instead has one DOM constructor, which turns strings into text nodes, and a policy with
+`trusted-types 'none'`, under which an assignment to `innerHTML` throws. A browser test checks both. No template version was built.
+
+Live pages are rendered again and patched into the document, so a refresh keeps the focus and a half-typed filter. They poll:
+`EventSource` cannot send a bearer token, and the entry stream would carry every transfer just to draw one count per block.
+
+## The newest entries of an account
+
+The API pages only forward, so its first page is the least useful one. The explorer bisects the heights for the last page: one
+probe for an account with at most 50 entries, and about log2(height) more otherwise. Pages then start at block boundaries, so the
+last one can be short. A reverse scan in the history index would take one request, and was not built.
+
+## Test time
+
+The client's and the explorer's suites took 70 s in sequence, unpinned, at a load average near 800. Running them concurrently, and
+changing each field of one finality proof instead of two, gave 50 s pinned to two cores at a load average above 900. The two
+changes were not timed separately. The JavaScript client matched the vectors and a devnet on its first run; the only gap in the
+docs was the key file format.
+
+## Drills
+
+Each runbook procedure ran once on a devnet; all but the fork on 7 validators with 2 s slots and 800 transfers/s.
+
+| Procedure | Until `active` |
+| --- | --- |
+| Restart | 3.5 s |
+| Restore of a `tar` of a running node | 1.9 s |
+| Restore without `data` | 4.0 s |
+| Takeover by a standby after SIGKILL; after SIGTERM | 4.2 s; 5.3 s |
+| Start after freeing a full disk | 3.8 s |
+| A new validator after a penalty | 8.3 s |
+
+One wrong guess: that participation would show who is missing during a halt. It is computed from finalized blocks, so it stayed at
+100% for the stopped validators. The waiting reason now names them.
