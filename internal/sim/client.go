@@ -72,7 +72,6 @@ func (c *Cluster) sendRequest(submitted *request) (hasOutcome bool) {
 
 func (c *Cluster) retryRequests() { c.requests = slices.DeleteFunc(c.requests, c.sendRequest) }
 
-// HasPendingRequest reports whether a submitted transaction has no outcome yet.
-func (c *Cluster) HasPendingRequest() bool {
+func (c *Cluster) hasPendingRequest() bool {
 	return slices.ContainsFunc(c.requests, func(submitted *request) bool { return c.history.outcomeHeights[submitted.id] == 0 })
 }

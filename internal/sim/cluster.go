@@ -92,6 +92,7 @@ func NewCluster(config Config) *Cluster {
 		c.checkPenaltyDeadlines()
 	})
 	c.runEvery(Slot, c.retryRequests)
+	c.runEvery(Slot, c.checkCatchUp)
 	return c
 }
 

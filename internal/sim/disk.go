@@ -53,6 +53,29 @@ func (c *Cluster) cloneAfterPowerLoss(disk *vfs.MemFS) *vfs.MemFS {
 	return clone
 }
 
+// damageBackup returns a copy in which one file is removed, truncated or has a wrong byte.
+func (c *Cluster) damageBackup(backup Backup) Backup {
+	disk := cloneSynced(backup.disk)
+	paths := listFiles(disk, "")
+	if len(paths) == 0 {
+		return backup
+	}
+	path := drawElement(c.random, paths...)
+	content := append(bytes.Clone(testnet.Must(disk.UnsafeGetFileDataBuffer(path))), 0)
+	offset := c.random.IntN(len(content))
+	if content[offset] ^= 0xff; c.drawBool(0.5) {
+		content = content[:offset]
+	}
+	file := testnet.Must(disk.Create(path, vfs.WriteCategoryUnspecified))
+	_, err := file.Write(content)
+	isRemoved := c.drawBool(0.2)
+	if isRemoved {
+		err = errors.Join(err, disk.Remove(path))
+	}
+	c.recordEvent("damaged_file", path, "offset", offset, "length", len(content), "removed", isRemoved)
+	return Backup{disk: testnet.Must(disk, errors.Join(err, file.Sync(), testnet.Must(disk.OpenDir(disk.PathDir(path))).Sync()))}
+}
+
 // listFiles returns the sorted paths of the regular files under directory.
 func listFiles(disk *vfs.MemFS, directory string) (paths []string) {
 	for _, name := range slices.Sorted(slices.Values(testnet.Must(disk.List(directory)))) {

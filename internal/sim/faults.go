@@ -71,12 +71,16 @@ func (s *scenario) crashBetweenEffects(h *Host) {
 	}
 }
 
-// restoreHost uses an old, an empty or another host's disk. If the fault budget does
-// not allow that, it only restarts the host.
+// restoreHost uses an old, an empty, a damaged or another host's disk. If the fault
+// budget does not allow that, it only restarts the host.
 func (s *scenario) restoreHost(h *Host) {
 	if s.canAddFaulty(h.Node) {
 		backups := s.backups[drawElement(s.random, h, h, drawElement(s.random, s.Hosts...))]
-		h.Restore(drawElement(s.random, append([]Backup{{}}, backups...)...))
+		backup := drawElement(s.random, append([]Backup{{}}, backups...)...)
+		if s.mode == ModeWithin && s.drawBool(0.25) {
+			backup = s.damageBackup(h.TakeBackup())
+		}
+		h.Restore(backup)
 	}
 	s.restartHost(h)
 }

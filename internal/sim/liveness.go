@@ -1,9 +1,7 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"marlowe.example/marrow/internal/peers"
@@ -126,43 +124,4 @@ func (c *Cluster) canFinalize(nodes types.Bitmap, since time.Duration) bool {
 		}
 	}
 	return 2*validators.Count() > len(set.Validators()) || set.ExceedsThird(set.SumStake(active))
-}
-
-// HasConverged reports whether every running correct host has all blocks up to height, each
-// validator has one active host with any other on standby, and the rest observe.
-func (c *Cluster) HasConverged(height uint64) bool {
-	var validators, active types.Bitmap
-	for _, h := range c.Hosts {
-		switch {
-		case h.isByzantine() || !h.IsRunning() || c.Registry().FindValidator(h.Node) == nil:
-		case h.Height() < height || h.Replica().Syncer.Progress().MissingBlockCount > 0:
-			return false
-		case c.Registry().Set.Find(h.Node) == nil:
-			if !h.HasRole(peers.RoleObserver) {
-				return false
-			}
-		case h.HasRole(peers.RoleActive) && !active.Has(h.Node):
-			active.Add(h.Node)
-		case h.HasRole(peers.RoleStandby):
-			validators.Add(h.Node)
-		default:
-			return false
-		}
-	}
-	return len(validators.Subtract(active)) == 0
-}
-
-// hostSummary formats the state of all hosts.
-type hostSummary Cluster
-
-func (s *hostSummary) String() string {
-	var summary strings.Builder
-	for _, h := range s.Hosts {
-		if fmt.Fprintf(&summary, "\n  %v: running %t, Byzantine %t", h, h.IsRunning(), h.isByzantine()); h.IsRunning() {
-			report := h.Replica().Consensus.BuildReport()
-			fmt.Fprintf(&summary, ", %v, height %d, view %d, %d blocks to backfill; %s",
-				report.Role, h.Height(), report.View, h.Replica().Syncer.Progress().MissingBlockCount, report.WaitingReason)
-		}
-	}
-	return summary.String()
 }

@@ -27,8 +27,9 @@ type process struct {
 	endpoints []*endpoint
 	// lanes has the times at which each lane's last work and done callbacks run.
 	lanes [loop.LaneCount]struct{ workAt, doneAt time.Duration }
-	// activeAt is when the process last became active, on the clock of livenessMonitor.
-	activeAt time.Duration
+	// activeAt is when the process last became active, and caughtUpAt when it was last
+	// near the tip in its proper role. Both are on the clock of livenessMonitor.
+	activeAt, caughtUpAt time.Duration
 	// adversary is nil unless the key is Byzantine.
 	adversary *adversary
 

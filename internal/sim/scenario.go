@@ -23,10 +23,8 @@ const (
 )
 
 const (
-	// convergenceTimeout bounds the time from the last fault to a converged cluster.
-	convergenceTimeout = 40 * Slot
-	backupInterval     = 3 * Slot
-	maxBackupsPerHost  = 4
+	backupInterval    = 3 * Slot
+	maxBackupsPerHost = 4
 )
 
 // BeyondExemptions are the properties that need faulty stake below a third.
@@ -181,18 +179,5 @@ func (s *scenario) checkOutcome() {
 	if s.history.hasFork {
 		s.recordEvent("fork")
 		s.CheckForkReports(convergenceTimeout)
-	}
-}
-
-// CheckConvergence runs until all running hosts have finalized new blocks in their
-// proper roles, and no request or penalty is pending. It ends early after a fork.
-func (c *Cluster) CheckConvergence() {
-	height, deadline := c.Height()+2, c.Elapsed()+convergenceTimeout
-	for !c.history.hasFork && (!c.HasConverged(height) || c.HasPendingRequest() || c.hasPendingPenalty()) {
-		if c.RunFor(tickInterval); c.Elapsed() > deadline {
-			c.reportViolation(PropertyConvergence, "no convergence within %v; pending request %t, pending penalty %t%v",
-				convergenceTimeout, c.HasPendingRequest(), c.hasPendingPenalty(), (*hostSummary)(c))
-			return
-		}
 	}
 }

@@ -34,7 +34,7 @@ func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 	for attribute := range record.Attrs {
 		line += " " + attribute.String()
 		if node, isNode := attribute.Value.Any().(types.NodeID); isNode && strings.HasPrefix(record.Message, "ignoring a node") {
-			isFalseBlock = !h.host.isByzantine() && !h.cluster.config.Byzantine.Has(node)
+			isFalseBlock = h.host.isCorrect() && node < types.FirstObserverID && !h.cluster.config.Byzantine.Has(node)
 		}
 	}
 	h.cluster.writeTrace("%v %s", h.host, line)
