@@ -10,6 +10,8 @@ const (
 	// windowVectorCount is the number of vectors that hold one lane for each window of a scalar.
 	windowVectorCount = 256 / windowBits / laneCount
 	maxWindowDigit    = 1 << (windowBits - 1)
+	// prefetchPoints is how many points ahead buckets are prefetched. In a node, other work evicts them between calls.
+	prefetchPoints = 2
 )
 
 // Sum is an incremental multi-scalar multiplication by Pippenger's method. Each lane handles one window
@@ -23,6 +25,13 @@ type Sum struct {
 	decoded  [2]pointVector
 	addends  addendVector
 	selected [windowVectorCount]pointVector
+}
+
+// bucketSelection is the buckets to which one point is added, and the lanes in which it is negated.
+type bucketSelection struct {
+	rows        [windowVectorCount]rowPointers
+	negate      [windowVectorCount]uint8
+	vectorCount int
 }
 
 var sumPool = sync.Pool{New: func() any { return new(Sum) }}
@@ -43,7 +52,14 @@ func NewSum() *Sum {
 // Add adds [scalars[i]]encodings[i] for each i. A scalar below 2^127 takes half as many additions.
 // If an encoding is not a point, Add returns false and the sum is unspecified.
 func (sum *Sum) Add(encodings, scalars [][32]byte) bool {
+	var selections [GroupSize]bucketSelection
 	for group := range slices.Chunk(encodings, GroupSize) {
+		for index := range group {
+			sum.selectBuckets(&selections[index], &scalars[index])
+			if index < prefetchPoints {
+				selections[index].prefetchBuckets()
+			}
+		}
 		if decodePoints(&sum.decoded, group) != 0 {
 			return false
 		}
@@ -51,38 +67,51 @@ func (sum *Sum) Add(encodings, scalars [][32]byte) bool {
 			if index%laneCount == 0 {
 				sum.addends.setPoints(&sum.decoded[index/laneCount])
 			}
-			sum.addToBuckets(&sum.addends.coordinates[0][0][index%laneCount], &scalars[index])
+			if index+prefetchPoints < len(group) {
+				selections[index+prefetchPoints].prefetchBuckets()
+			}
+			sum.addToBuckets(&sum.addends.coordinates[0][0][index%laneCount], &selections[index])
 		}
 		scalars = scalars[len(group):]
 	}
 	return true
 }
 
-func (sum *Sum) addToBuckets(addend *uint64, scalar *[32]byte) {
-	vectorCount := windowVectorCount
+func (sum *Sum) selectBuckets(selection *bucketSelection, scalar *[32]byte) {
+	selection.vectorCount = windowVectorCount
 	if scalar[15] < 0x80 && [16]byte(scalar[16:]) == [16]byte{} {
-		vectorCount /= 2
+		selection.vectorCount /= 2
 	}
 	var digits signedDigits
 	digits.setScalar(scalar, windowBits)
-	var rows [windowVectorCount]rowPointers
-	var negate [windowVectorCount]uint8
-	// Each phase runs for all vectors before the next, so that the processor overlaps independent work.
-	for vectorIndex := range vectorCount {
+	for vectorIndex := range selection.vectorCount {
 		var mask uint8
+		rows, buckets := &selection.rows[vectorIndex], &sum.buckets[vectorIndex]
 		for lane := range laneCount {
 			magnitude, negative := digits.getDigit(vectorIndex*laneCount + lane)
-			rows[vectorIndex][lane] = &sum.buckets[vectorIndex][magnitude][lane]
+			rows[lane] = &buckets[magnitude][lane]
 			mask |= negative << lane
 		}
-		negate[vectorIndex] = mask
-		gatherRows(&sum.selected[vectorIndex].coordinates, &rows[vectorIndex])
+		selection.negate[vectorIndex] = mask
 	}
-	for vectorIndex := range vectorCount {
-		addBroadcastPoint(&sum.selected[vectorIndex], addend, negate[vectorIndex])
+}
+
+func (selection *bucketSelection) prefetchBuckets() {
+	for vectorIndex := range selection.vectorCount {
+		prefetchRows(&selection.rows[vectorIndex])
 	}
-	for vectorIndex := range vectorCount {
-		scatterRows(&rows[vectorIndex], &sum.selected[vectorIndex].coordinates)
+}
+
+// addToBuckets runs each phase for all vectors before the next, so that the processor overlaps independent work.
+func (sum *Sum) addToBuckets(addend *uint64, selection *bucketSelection) {
+	for vectorIndex := range selection.vectorCount {
+		gatherRows(&sum.selected[vectorIndex].coordinates, &selection.rows[vectorIndex])
+	}
+	for vectorIndex := range selection.vectorCount {
+		addBroadcastPoint(&sum.selected[vectorIndex], addend, selection.negate[vectorIndex])
+	}
+	for vectorIndex := range selection.vectorCount {
+		scatterRows(&selection.rows[vectorIndex], &sum.selected[vectorIndex].coordinates)
 	}
 }
 

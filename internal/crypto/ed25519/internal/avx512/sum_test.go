@@ -117,6 +117,8 @@ func BenchmarkKernels(b *testing.B) {
 	pair, addends := new(elementPair), new(addendVector)
 	scalar := sha512.Sum512_256(nil)
 	scalar[31] = 0
+	var selection bucketSelection
+	sum.selectBuckets(&selection, &scalar)
 	for name, operation := range map[string]func(){
 		"squarePair100":     func() { squarePair(pair, pair, 100) },
 		"multiplyPair":      func() { multiplyPair(pair, pair, pair) },
@@ -124,7 +126,7 @@ func BenchmarkKernels(b *testing.B) {
 		"addPoints":         func() { addPoints(&points[0], addends, 0) },
 		"addBroadcastPoint": func() { addBroadcastPoint(&points[0], &addends.coordinates[0][0][0], 0) },
 		"doublePoints100":   func() { doublePoints(&points[0], 100) },
-		"addToBuckets":      func() { sum.addToBuckets(&addends.coordinates[0][0][0], &scalar) },
+		"addToBuckets":      func() { sum.addToBuckets(&addends.coordinates[0][0][0], &selection) },
 		"emptySum":          func() { NewSum().Finish() },
 	} {
 		b.Run(name, func(b *testing.B) {
