@@ -50,7 +50,7 @@ func (s *Schedule) FindLeader(view types.View) types.NodeID {
 // VerifyLeaderSignature reports whether the transport key of view's leader
 // signed message.
 func (s *Schedule) VerifyLeaderSignature(view types.View, message []byte, signature ed25519.Signature) bool {
-	return ed25519.Verify(s.registry.Validators[s.FindLeader(view)].TransportKey, message, signature)
+	return ed25519.VerifyCached(s.registry.Validators[s.FindLeader(view)].TransportKey, message, signature)
 }
 
 // Turn describes the current view.

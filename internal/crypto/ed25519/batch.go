@@ -1,6 +1,9 @@
 package ed25519
 
-import "slices"
+import (
+	"slices"
+	"sync"
+)
 
 // splitFactor is the number of parts into which a range with an invalid signature is split. A large value
 // keeps the recursion shallow, which bounds the cost of a batch in which every signature is invalid.
@@ -28,6 +31,17 @@ func (batch *Batch) Reset() { batch.list.reset() }
 
 // FindInvalid returns the indexes of the invalid signatures in ascending order, or nil if there are none.
 func (batch *Batch) FindInvalid() []int { return searchInvalid(nil, batch.list.getEntries(), 0) }
+
+var batchPool = sync.Pool{New: func() any { return NewBatch() }}
+
+// VerifyCached is Verify for a key that signs many messages: it caches the key's precomputed multiples.
+func VerifyCached(key PublicKey, message []byte, signature Signature) bool {
+	batch := batchPool.Get().(*Batch)
+	defer batchPool.Put(batch)
+	batch.Reset()
+	batch.Add(&key, &signature, nil, message)
+	return batch.FindInvalid() == nil
+}
 
 // searchInvalid appends firstIndex+i to invalid for each invalid entries[i].
 func searchInvalid(invalid []int, entries []entry, firstIndex int) []int {

@@ -27,7 +27,7 @@ func TestZIP215VectorsVerifyButCannotBeRegistered(t *testing.T) {
 		if key.UnmarshalText([]byte(vector[0])) != nil || signature.UnmarshalText([]byte(vector[1])) != nil {
 			t.Fatalf("vector %d is malformed", index)
 		}
-		if !Verify(key, []byte("Zcash"), signature) {
+		if !Verify(key, []byte("Zcash"), signature) || !VerifyCached(key, []byte("Zcash"), signature) {
 			t.Errorf("Verify rejected vector %d", index)
 		}
 		if ValidateKey(key) == nil {
