@@ -38,7 +38,10 @@ type hashTable struct {
 }
 
 func newHashTable(slotCount int) hashTable {
-	return hashTable{slots: make([]uint64, max(slotCount, minTableSlots))}
+	slots := make([]uint64, max(slotCount, minTableSlots))
+	// A new page that is read before it is written faults twice, and flushes other cores' TLBs.
+	clear(slots)
+	return hashTable{slots: slots}
 }
 
 func (t *hashTable) getFirstSlot(key uint32) int {

@@ -26,6 +26,8 @@ func (m *Memory) Reserve(count uint64) {
 	previous := m.slots
 	bucketCount := max(2*m.bucketCount, required*3/2+1)
 	*m = Memory{slots: make([]Record, bucketCount, bucketCount+overflowSlots), bucketCount: bucketCount}
+	// Writing first saves the second fault of a new page that a probe has read.
+	clear(m.slots)
 	for _, record := range previous {
 		if record.Value != 0 {
 			m.insertRecord(record)
