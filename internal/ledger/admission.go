@@ -70,7 +70,7 @@ func (l *Ledger) checkEnvelope(registry *Registry, member *Member, raw *types.Ra
 func (r *Registry) isAuthorized(member *Member, raw *types.RawTransaction) bool {
 	isOwner := *raw.Key == member.OwnerKey
 	if !raw.IsOperation {
-		return isOwner || slices.Contains(member.PaymentKeys, *raw.Key)
+		return isOwner || *raw.Key == member.firstPaymentKey || slices.Contains(member.PaymentKeys, *raw.Key)
 	}
 	switch operation := decodeOperation(raw); operation.Kind {
 	case types.OperationAdmitMember:

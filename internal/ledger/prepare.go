@@ -15,11 +15,12 @@ const prefetchItems = 128
 
 // preparedItem is an item with its ID hashed and its accounts resolved.
 type preparedItem struct {
-	bytes              []byte
-	digest             types.IDDigest
-	amount             uint64
-	fromIndex, toIndex uint32
-	hasAccounts        bool
+	bytes                []byte
+	digest               types.IDDigest
+	amount               uint64
+	fromNumber, toNumber uint32
+	fromIndex, toIndex   uint32
+	hasAccounts          bool
 }
 
 type preparedTransaction struct {
@@ -32,6 +33,7 @@ type preparedTransaction struct {
 // scratch holds the buffers that every call on any Execution reuses.
 type scratch struct {
 	transactions []types.RawTransaction
+	lookups      []memberLookup
 	members      []*Member
 	items        []preparedItem
 	idHasher     batchsha.Hasher
@@ -45,6 +47,7 @@ type scratch struct {
 func (s *scratch) releaseInput() {
 	clear(s.transactions)
 	clear(s.items[:cap(s.items)])
+	clear(s.lookups[:cap(s.lookups)])
 	clear(s.members[:cap(s.members)])
 	s.transactions = s.transactions[:0]
 }
@@ -93,18 +96,14 @@ func (e *Execution) flushLeaves() {
 // prepareGroup fills scratch.members and scratch.items for the first transactions.
 // A group ends after an operation, which may change how names resolve.
 func (e *Execution) prepareGroup(transactions []types.RawTransaction) {
-	scratch, registry := &e.ledger.scratch, e.state.registry
-	scratch.members, scratch.items = scratch.members[:0], scratch.items[:0]
+	scratch := &e.ledger.scratch
+	scratch.lookups, scratch.members, scratch.items = scratch.lookups[:0], scratch.members[:0], scratch.items[:0]
 	for index := range transactions {
 		raw := &transactions[index]
-		member := registry.FindMember(string(raw.Member))
-		scratch.members = append(scratch.members, member)
+		scratch.lookups, scratch.members = append(scratch.lookups, memberLookup{raw.Member, hashMemberName(raw.Member)}), append(scratch.members, nil)
 		for _, item := range raw.Items() {
-			fromIndex, hasFrom := member.findBalanceIndex(item.FromNumber)
-			toIndex, hasTo := registry.FindMember(string(item.ToMember)).findBalanceIndex(item.ToNumber)
-			scratch.items = append(scratch.items, preparedItem{
-				bytes: item.Bytes, amount: item.Amount, fromIndex: fromIndex, toIndex: toIndex, hasAccounts: hasFrom && hasTo,
-			})
+			scratch.lookups = append(scratch.lookups, memberLookup{item.ToMember, hashMemberName(item.ToMember)})
+			scratch.items = append(scratch.items, preparedItem{bytes: item.Bytes, amount: item.Amount, fromNumber: item.FromNumber, toNumber: item.ToNumber})
 			scratch.idHasher.Add(func(buffer []byte) []byte { return types.AppendIDMessage(buffer, item.Member, item.ID) })
 		}
 		if raw.IsOperation || len(scratch.items) >= prefetchItems {
@@ -114,6 +113,23 @@ func (e *Execution) prepareGroup(transactions []types.RawTransaction) {
 	scratch.digests = scratch.idHasher.AppendDigests(scratch.digests[:0])
 	for index := range scratch.items {
 		scratch.items[index].digest = types.IDDigest(scratch.digests[index][:])
+	}
+	scratch.resolveAccounts(e.state.registry, transactions)
+}
+
+// resolveAccounts consumes lookups, which names each transaction's member and then its recipients.
+func (s *scratch) resolveAccounts(registry *Registry, transactions []types.RawTransaction) {
+	s.prefetchSink = registry.prefetchMembers(s.lookups)
+	lookups, items := s.lookups, s.items
+	for index := range s.members {
+		member, itemCount := registry.findHashedMember(lookups[0].name, lookups[0].key), transactions[index].ItemCount
+		for position, recipient := range lookups[1:][:itemCount] {
+			item := &items[position]
+			fromIndex, hasFrom := member.findBalanceIndex(item.fromNumber)
+			toIndex, hasTo := registry.findHashedMember(recipient.name, recipient.key).findBalanceIndex(item.toNumber)
+			item.fromIndex, item.toIndex, item.hasAccounts = fromIndex, toIndex, hasFrom && hasTo
+		}
+		s.members[index], lookups, items = member, lookups[1+itemCount:], items[itemCount:]
 	}
 }
 
@@ -131,6 +147,9 @@ func (e *Execution) prefetchState(items []preparedItem) {
 	}
 	for index := range items {
 		sink += overlay.deltaOffsets.prefetchSlots(hashBalanceIndex(items[index].fromIndex)) + overlay.deltaOffsets.prefetchSlots(hashBalanceIndex(items[index].toIndex))
+	}
+	for index := range items {
+		sink += overlay.prefetchDelta(items[index].fromIndex) + overlay.prefetchDelta(items[index].toIndex)
 	}
 	e.ledger.scratch.prefetchSink = sink
 }

@@ -26,14 +26,18 @@ const (
 
 // Member is a firm, or the cooperative, with accounts 0 to AccountCount-1.
 type Member struct {
-	Name         string
-	OwnerKey     types.PublicKey
-	PaymentKeys  []types.PublicKey
+	// The fields through firstPaymentKey are adjacent because every transfer reads them.
+	packedName   packedName
 	AccountCount uint32
-
 	// The first genesisAccounts accounts have balance indexes from genesisIndex
 	// on, and the others from openedIndex on.
 	genesisAccounts, genesisIndex, openedIndex uint32
+	OwnerKey                                   types.PublicKey
+	// firstPaymentKey copies PaymentKeys[0], or OwnerKey if there is none.
+	firstPaymentKey types.PublicKey
+
+	Name        string
+	PaymentKeys []types.PublicKey
 	// stakeLimitHeight is the state of the rate limit on stake changes: the
 	// height at which the member's whole burst is available again.
 	stakeLimitHeight uint64
@@ -155,8 +159,9 @@ type Registry struct {
 	// balanceCount is the number of balance indexes reserved for accounts.
 	balanceCount uint32
 	// The remaining fields are derived from those above.
-	activeStake   uint64
-	memberIndexes map[string]uint32
+	activeStake uint64
+	// memberIndexes maps hashMemberName to an index in Members.
+	memberIndexes hashTable
 	keyOwners     map[types.PublicKey]keyOwner
 	nodes         []Node
 }
@@ -165,14 +170,6 @@ type Registry struct {
 type keyOwner struct {
 	isNode bool
 	index  uint32
-}
-
-// FindMember returns the member with name, or nil.
-func (r *Registry) FindMember(name string) *Member {
-	if index, exists := r.memberIndexes[name]; exists {
-		return &r.Members[index]
-	}
-	return nil
 }
 
 // FindMemberByKey returns the member whose owner or payment key is key, or nil.

@@ -8,7 +8,7 @@ import (
 )
 
 func newRegistry() *Registry {
-	return &Registry{memberIndexes: map[string]uint32{}, keyOwners: map[types.PublicKey]keyOwner{}}
+	return &Registry{memberIndexes: newHashTable(0), keyOwners: map[types.PublicKey]keyOwner{}}
 }
 
 // beginEdit unshares the registry from its parent's, at most once per block.
@@ -21,7 +21,7 @@ func (r *Registry) beginEdit() {
 	r.Revision = r.Height
 	r.Members, r.Validators, r.Observers = slices.Clone(r.Members), slices.Clone(r.Validators), slices.Clone(r.Observers)
 	r.Keys, r.Participation = slices.Clip(r.Keys), slices.Clip(r.Participation)
-	r.memberIndexes, r.keyOwners = maps.Clone(r.memberIndexes), maps.Clone(r.keyOwners)
+	r.memberIndexes.slots, r.keyOwners = slices.Clone(r.memberIndexes.slots), maps.Clone(r.keyOwners)
 }
 
 func (r *Registry) editMember(name string) *Member {
@@ -44,7 +44,10 @@ func (r *Registry) editObserver(id types.NodeID) *Observer {
 
 func (r *Registry) addMember(member Member) {
 	r.beginEdit()
-	r.memberIndexes[member.Name] = uint32(len(r.Members))
+	member.packedName.set([]byte(member.Name))
+	key := hashMemberName([]byte(member.Name))
+	r.memberIndexes.reserveSlot()
+	r.memberIndexes.setSlot(r.memberIndexes.findSlot(key, matchNothing), key, uint32(len(r.Members)))
 	r.Members = append(r.Members, member)
 	r.setMemberKeys(member.Name, member.OwnerKey, member.PaymentKeys)
 }
@@ -55,8 +58,12 @@ func (r *Registry) setMemberKeys(name string, ownerKey types.PublicKey, paymentK
 		delete(r.keyOwners, key)
 	}
 	member.OwnerKey, member.PaymentKeys = ownerKey, paymentKeys
+	if member.firstPaymentKey = ownerKey; len(paymentKeys) > 0 {
+		member.firstPaymentKey = paymentKeys[0]
+	}
+	index, _ := r.findMemberIndex([]byte(name), hashMemberName([]byte(name)))
 	for _, key := range joinKeys(ownerKey, paymentKeys) {
-		r.keyOwners[key] = keyOwner{index: r.memberIndexes[name]}
+		r.keyOwners[key] = keyOwner{index: index}
 	}
 }
 
