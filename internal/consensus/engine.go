@@ -59,6 +59,8 @@ type Engine struct {
 	current *viewState
 	// backoff multiplies the view timers.
 	backoff float64
+	// calmView is the first view in which the last own timeout is no longer recent.
+	calmView types.View
 	// failedLeaders have raised backoff since the last finality.
 	failedLeaders types.Bitmap
 
@@ -125,7 +127,7 @@ func (e *Engine) Start(isHalted bool) {
 	e.update()
 	e.ctx.RunEvery(e.ctx.Slot/ticksPerSlot, e.update)
 	e.ctx.RunEvery(e.ctx.Slot, func() {
-		e.probeLeaders()
+		e.probeNextLeaders()
 		e.exchangeStatus()
 	})
 }

@@ -13,6 +13,8 @@ import (
 
 const (
 	probedLeaderCount = 16
+	// calmLeaderCount of them get periodic probes while views end without timeouts.
+	calmLeaderCount = 3
 	// maxTimeoutRecipients bounds each of a repeat's two groups of recipients.
 	maxTimeoutRecipients = 4
 
@@ -82,6 +84,16 @@ func (e *Engine) listLeaders(first types.View) []types.NodeID {
 
 func (e *Engine) probeLeaders() { e.Peers.Probe(e.listLeaders(e.current.View)...) }
 
+// probeNextLeaders looks far ahead only after a recent timeout: each probe wakes
+// two processes, and a leader that stalls triggers probeLeaders anyway.
+func (e *Engine) probeNextLeaders() {
+	leaders := e.listLeaders(e.current.View)
+	if e.current.View >= e.calmView {
+		leaders = leaders[:min(len(leaders), calmLeaderCount)]
+	}
+	e.Peers.Probe(leaders...)
+}
+
 func (e *Engine) recordProgress(view types.View) {
 	if view == e.current.View {
 		e.current.progressAt = e.ctx.Elapsed()
@@ -133,6 +145,7 @@ func (e *Engine) timeOut(reason string) {
 	}
 	current.timeout.reason = reason
 	e.timeoutCount++
+	e.calmView = current.View + probedLeaderCount
 	e.ctx.Logger.Debug("timed out", "view", current.View, "leader", current.Leader, "reason", reason)
 	e.storeAndSign(signer.Request{Timeout: current.View}, func(response signer.Response, _ *Status) {
 		current.timeout.share = response.Timeout

@@ -161,7 +161,7 @@ func (n *node) serve(index *history.Index) error {
 	n.options.Logger.Info("node started", "api", listener.Addr(), "peer", n.home.Config.PeerListen, "height", r.Chain.Finality().Header.Height)
 
 	r.Start()
-	r.Context.RunEvery(r.Context.Slot/4, n.publishReport)
+	r.Context.RunEvery(r.Context.Slot/2, n.publishReport)
 	var services sync.WaitGroup
 	services.Go(func() { submissions.Run(n.loop.ctx) })
 	services.Go(func() { n.loop.Fail(server.Serve(n.loop.ctx, listener)) })

@@ -69,9 +69,14 @@ func (t *Table) checkPreferred(node types.NodeID, done func()) {
 	})
 }
 
+func (t *Table) hasPairs() bool { return len(t.connected) > len(t.instances) }
+
 // checkPairs keeps a silent instance from hiding its standby. Standbys that query
 // only each other's silent partners would otherwise never hear from each other.
 func (t *Table) checkPairs() {
+	if !t.hasPairs() {
+		return
+	}
 	for _, node := range t.byStake {
 		if len(t.instances[node]) > 1 {
 			t.checkPreferred(node, func() {})
@@ -93,6 +98,9 @@ func (t *Table) refuseChallengers(answerer *instance, probedAt time.Duration) {
 // ListDuplicated returns the validators that run more than one instance.
 func (t *Table) ListDuplicated() types.Bitmap {
 	var duplicated types.Bitmap
+	if !t.hasPairs() && t.role != RoleStandby {
+		return duplicated
+	}
 	for _, node := range t.byStake {
 		if len(t.instances[node]) > 1 || t.IsSelf(node) && t.role == RoleStandby {
 			duplicated.Add(node)

@@ -118,7 +118,9 @@ func (t *Table) Remove(peer wire.Peer) {
 	}
 	isRemoved := func(candidate *instance) bool { return candidate == removed }
 	t.connected = slices.DeleteFunc(t.connected, isRemoved)
-	t.instances[peer.Node] = slices.DeleteFunc(t.instances[peer.Node], isRemoved)
+	if t.instances[peer.Node] = slices.DeleteFunc(t.instances[peer.Node], isRemoved); len(t.instances[peer.Node]) == 0 {
+		delete(t.instances, peer.Node)
+	}
 }
 
 func (t *Table) find(peer wire.Peer) *instance {
