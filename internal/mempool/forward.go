@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/fairqueue"
 	"marlowe.example/marrow/internal/schedule"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
@@ -12,7 +13,7 @@ import (
 
 // HandleTurn forwards every pending transaction to the new leader.
 func (p *Pool) HandleTurn(turn schedule.Turn) {
-	p.adjustLimit()
+	p.unsent = fairqueue.Queue[string, *entry]{}
 	p.turn, p.isAwaitingCredit, p.isForwardingComplete = turn, false, false
 	for _, pending := range p.entries {
 		p.unsent.Push(pending.member, pending)
@@ -31,22 +32,6 @@ func (p *Pool) HandleTurn(turn schedule.Turn) {
 			p.isForwardingComplete = lastDelay > slot/4
 		}
 	})
-}
-
-// adjustLimit empties the unsent queue. If a transaction spent the whole view in
-// it, the leader was saturated, and the pool shrinks to what two blocks take.
-func (p *Pool) adjustLimit() {
-	isSaturated := false
-	for p.unsent.Len() > 0 {
-		_, pending := p.unsent.Pop()
-		isSaturated = isSaturated || pending.unresolvedCount > 0 && pending.addedInView < p.turn.View
-	}
-	if p.resolvedBytes > 0 && isSaturated {
-		p.limitBytes = min(max(2*p.resolvedBytes, minLimitBytes), maxLimitBytes)
-	} else if !isSaturated {
-		p.limitBytes = min(2*p.limitBytes, maxLimitBytes)
-	}
-	p.resolvedBytes = 0
 }
 
 // scheduleForwarding lets transactions collect, so that the leader gets a few

@@ -25,18 +25,8 @@ var (
 	ErrStaleCheck = errors.New("a block was finalized after the IDs were checked")
 )
 
-const (
-	// Above the limit, only members below their share of it are admitted, up to
-	// twice the limit. It falls as far as minLimitBytes while leaders are saturated,
-	// because a longer queue would only lengthen the wait.
-	maxLimitBytes = 32 << 20
-	minLimitBytes = 256 << 10
-	// After haltSlots without finality the limit is minLimitBytes too, so that memory
-	// stays flat during a halt, and clients learn of it.
-	haltSlots = 10
-	// maxTransactionsPerID bounds how often one pending ID is signed again.
-	maxTransactionsPerID = 16
-)
+// maxTransactionsPerID bounds how often one pending ID is signed again.
+const maxTransactionsPerID = 16
 
 type entry struct {
 	transaction types.RawTransaction
@@ -60,8 +50,8 @@ type Pool struct {
 	memberBytes map[string]int
 	sizeBytes   int
 	limitBytes  int
-	// resolvedBytes got their outcome during the current view.
-	resolvedBytes int
+	// wasFull tells that the pool has refused a transaction since the last block.
+	wasFull bool
 
 	turn                 schedule.Turn
 	unsent               fairqueue.Queue[string, *entry]
@@ -115,6 +105,7 @@ func (p *Pool) addTransaction(transaction types.RawTransaction) error {
 		added.ids = append(added.ids, id)
 	}
 	if !p.hasCapacity(added.member) {
+		p.wasFull = true
 		return ErrFull
 	}
 	added.unresolvedCount = len(added.ids)
@@ -128,15 +119,6 @@ func (p *Pool) addTransaction(transaction types.RawTransaction) error {
 	return nil
 }
 
-func (p *Pool) hasCapacity(member string) bool {
-	limitBytes := p.limitBytes
-	if p.ctx.Elapsed()-p.finalizedAt > haltSlots*p.ctx.Slot {
-		limitBytes = minLimitBytes
-	}
-	shareBytes := limitBytes / (len(p.memberBytes) + 1)
-	return p.sizeBytes < limitBytes || p.sizeBytes < 2*limitBytes && p.memberBytes[member] < shareBytes
-}
-
 func (p *Pool) isExpired(transaction *types.RawTransaction) bool {
 	return transaction.Expiry.Before(p.ctx.Genesis.SlotEnd(p.tip.Slot))
 }
@@ -146,10 +128,15 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	// After a snapshot sync the skipped blocks may hold any of the IDs.
 	hasGap := finalized.Block.Header.Height != p.tip.Height+1
 	p.tip, p.finalizedAt = finalized.Block.Header, p.ctx.Elapsed()
-	if len(p.entries) == 0 {
-		return
+	previousBytes := p.sizeBytes
+	if len(p.entries) > 0 {
+		p.removeFinal(finalized.Result.IDs, hasGap)
 	}
-	for _, id := range finalized.Result.IDs {
+	p.adjustLimit(previousBytes - p.sizeBytes)
+}
+
+func (p *Pool) removeFinal(resolvedIDs []types.IDDigest, hasGap bool) {
+	for _, id := range resolvedIDs {
 		if resolved := p.entriesByID[id]; resolved != nil {
 			for _, pending := range resolved {
 				pending.unresolvedCount--
@@ -177,7 +164,6 @@ func (p *Pool) release(released *entry) {
 	}
 	sizeBytes := len(released.transaction.Bytes)
 	p.sizeBytes -= sizeBytes
-	p.resolvedBytes += sizeBytes
 	if p.memberBytes[released.member] -= sizeBytes; p.memberBytes[released.member] == 0 {
 		delete(p.memberBytes, released.member)
 	}

@@ -1,0 +1,112 @@
+package mempool
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/loop/looptest"
+	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
+)
+
+const smallBlockTransfers = 2000
+
+func limitBlockTransfers(genesis *types.Genesis) { genesis.MaxBlockTransfers = smallBlockTransfers }
+
+// checkItemCounts finalizes one view per element of expectedCounts.
+func (c *cluster) checkItemCounts(t *testing.T, expectedCounts ...int) {
+	t.Helper()
+	for index, expectedCount := range expectedCounts {
+		if itemCount := len(c.finalizeView().Result.IDs); itemCount != expectedCount {
+			t.Fatalf("block %d has %d items, expected %d", index, itemCount, expectedCount)
+		}
+	}
+}
+
+func (c *cluster) signOperation(memberIndex, index int) types.RawTransaction {
+	operation := &types.Operation{ID: fmt.Sprint("open-", index), Kind: types.OperationOpenAccounts, AccountCount: 1}
+	return parseTransaction(c.chain.SignOperation(memberIndex, 1, operation))
+}
+
+func TestTransactionAddedJustBeforeTheSealIsInThatBlock(t *testing.T) {
+	c := newCluster(nil)
+	for _, n := range c.nodes {
+		c.Schedule(c.slot-c.slot/32, func() { n.checkAdd(t, c.signTransfers(0, 1), nil) })
+	}
+	c.checkItemCounts(t, len(c.nodes), 0)
+}
+
+func TestLostTransactionIsForwardedInTheNextView(t *testing.T) {
+	c := newCluster(nil)
+	c.Filter = func(message *looptest.Message) bool { return message.Kind != wire.KindTransactions || c.turn.View > 1 }
+	c.getFollower(1).checkAdd(t, c.signTransfers(0, 1), nil)
+	c.checkItemCounts(t, 0, 1, 0)
+}
+
+func TestRateLimitedOperationsAreForwardedAgain(t *testing.T) {
+	const limit = ledger.MaxMemberOperationsPerBlock
+	c := newCluster(nil)
+	n := c.getFollower(1)
+	for index := range 2*limit + 1 {
+		n.checkAdd(t, c.signOperation(0, index), nil)
+	}
+	n.checkAdd(t, c.signTransfers(0, 1), nil)
+	c.checkItemCounts(t, limit+1, limit, 1)
+	checkEmpty(t, n.pool)
+}
+
+func TestOperationThatMissesAFullBlockIsForwardedAgain(t *testing.T) {
+	c := newCluster(limitBlockTransfers)
+	n := c.getFollower(1)
+	for range 4 {
+		n.checkAdd(t, c.signTransfers(0, smallBlockTransfers/2), nil)
+	}
+	n.checkAdd(t, c.signOperation(0, 0), nil)
+	c.checkItemCounts(t, smallBlockTransfers, smallBlockTransfers, 1)
+	checkEmpty(t, n.pool)
+}
+
+func TestBacklogOfOneMemberDelaysNoOther(t *testing.T) {
+	c := newCluster(limitBlockTransfers)
+	busy := c.nodes[0]
+	if err := c.addBacklog(busy, 0, 2*creditBytes); err != nil {
+		t.Fatal(err)
+	}
+	for range 6 {
+		// Member 1 shares the node with the backlog, and member 2 does not.
+		transactions := []types.RawTransaction{c.signTransfers(1, 1), c.signTransfers(2, 1)}
+		for index, transaction := range transactions {
+			c.nodes[index].checkAdd(t, transaction, nil)
+		}
+		// The backlog may have filled the current block already.
+		ids := slices.Concat(c.finalizeView().Result.IDs, c.finalizeView().Result.IDs)
+		for _, transaction := range transactions {
+			if !slices.Contains(ids, getFirstID(transaction)) {
+				t.Fatalf("the transfer of %s is not in the two blocks before view %d", transaction.Member, c.turn.View)
+			}
+		}
+	}
+	if busy.pool.Len() == 0 {
+		t.Fatal("the backlog ended before the test")
+	}
+}
+
+func TestLimitFollowsTheThroughputOfSaturatedLeaders(t *testing.T) {
+	c := newCluster(limitBlockTransfers)
+	n := c.nodes[0]
+	if err := c.addBacklog(n, 0, 2*creditBytes); err != nil {
+		t.Fatal(err)
+	}
+	c.checkItemCounts(t, smallBlockTransfers, smallBlockTransfers, smallBlockTransfers)
+	n.checkAdd(t, c.signTransfers(0, 1), ErrFull)
+	n.checkAdd(t, c.signTransfers(1, 1), nil)
+	for range 30 {
+		c.finalizeView()
+	}
+	checkEmpty(t, n.pool)
+	if err := c.addBacklog(n, 0, 2*creditBytes); err != nil {
+		t.Fatalf("Add returned %v after the overload ended", err)
+	}
+}
