@@ -1,0 +1,68 @@
+// Package nodetest runs real nodes inside a test's process, on loopback sockets.
+package nodetest
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/devnet"
+	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/node"
+	"marlowe.example/marrow/internal/testnet"
+)
+
+const waitTimeout = 2 * time.Minute
+
+// Network is a devnet with short slots. Homes and Clients are by node index.
+type Network struct {
+	*devnet.Network
+	Homes   []*home.Home
+	Clients []*client.Client
+}
+
+// CreateNetwork writes a network with one validator per stake, and starts no node.
+func CreateNetwork(t *testing.T, stakes ...string) *Network {
+	t.Helper()
+	spec := testnet.Must(devnet.Spec{Stakes: stakes, Slot: 250 * time.Millisecond}.Complete())
+	spec.BasePort = testnet.Must(devnet.FindBasePort(spec.CountPorts()))
+	n := &Network{Network: testnet.Must(devnet.Create(t.TempDir(), spec))}
+	n.Clients = testnet.Must(n.NewClients())
+	for _, listed := range n.Nodes {
+		h := testnet.Must(home.Load(n.ResolvePath(listed.Home)))
+		n.Homes = append(n.Homes, h)
+		t.Cleanup(func() { _ = os.Remove(node.DigestPath(h)) })
+	}
+	return n
+}
+
+// StartNode runs the node at index until ctx or the test ends. The result waits
+// for the error of node.Run.
+func (n *Network) StartNode(ctx context.Context, t *testing.T, index int, options node.Options) (waitForExit func() error) {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", index)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	errs := make(chan error, 1)
+	go func() { errs <- node.Run(ctx, n.Homes[index], options) }()
+	waitForExit = sync.OnceValue(func() error { return <-errs })
+	t.Cleanup(func() {
+		cancel()
+		t.Logf("node %d returned %v", index, waitForExit())
+	})
+	return waitForExit
+}
+
+// WaitUntil polls check until it returns nil, and fails the test after a timeout.
+func WaitUntil(t *testing.T, check func(context.Context) error) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	if err := devnet.WaitUntil(ctx, func() error { return check(ctx) }); err != nil {
+		t.Fatal(err)
+	}
+}
