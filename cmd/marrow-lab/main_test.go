@@ -110,6 +110,8 @@ func TestDevnetServesShardedLoadWithoutOneNodeAndReopens(t *testing.T) {
 		})
 	}
 	shards.Wait()
+	runProgram(t, 0, "marrow-lab check shard0 shard1")
+	runProgram(t, cli.ExitFailure, "marrow-lab check shard1 --misbehaving 2")
 	if fields := decodeFields(t, runProgram(t, 0, "marrow-lab summarize --json shard0 shard1/summary.json")); fields["settled_count"] != 200.0 || fields["retried_count"] == 0.0 {
 		t.Errorf("figures are %v, expected 200 settled transfers, some after a retry", fields)
 	}

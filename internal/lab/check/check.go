@@ -56,7 +56,7 @@ func RunShards(directories []string, options Options) ([]record.Verdict, error) 
 	}
 	c.checkOutcomeRoots()
 	c.checkPenaltyDeadlines(offenses, connectivity, options.MisbehavingValidators)
-	return c.verdicts.export(), nil
+	return c.exportVerdicts(), nil
 }
 
 type checker struct {
@@ -94,7 +94,7 @@ func newVerdicts() *verdicts {
 	return v
 }
 
-func (v *verdicts) export() (results []record.Verdict) {
+func (v *verdicts) exportVerdicts() (results []record.Verdict) {
 	for _, element := range v.all {
 		result := element.result
 		if element.omittedCount > 0 {
