@@ -7,8 +7,6 @@ import (
 	"maps"
 	"time"
 
-	"github.com/klauspost/reedsolomon"
-
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/crypto/ed25519"
 	"marlowe.example/marrow/internal/loop"
@@ -33,8 +31,6 @@ type stream struct {
 	sizeBytes      int
 	isSealed       bool
 	servedCounts   map[types.NodeID]int
-	shardSets      map[uint32]*shardSet
-	shardBytes     int
 	// inquiryCount counts the inquiries since the last useful offer.
 	inquiryCount       int
 	isInquiryScheduled bool
@@ -60,25 +56,18 @@ type Handler interface {
 
 // Broadcaster sends, forwards and repairs streams.
 type Broadcaster struct {
-	// UseErasureCoding sends large segments as Reed-Solomon shards, which spares a
-	// repair when relays die. It is off because it doubles the traffic; turn it on
-	// to compare the designs (journal/broadcast.md).
-	UseErasureCoding bool
-
-	encoders [maxDataShards + 1]reedsolomon.Encoder
-	ctx      *loop.Context
-	peers    *peers.Table
-	key      *ed25519.PrivateKey
-	handler  Handler
-	turn     schedule.Turn
-	streams  map[types.View]*stream
+	ctx     *loop.Context
+	peers   *peers.Table
+	key     *ed25519.PrivateKey
+	handler Handler
+	turn    schedule.Turn
+	streams map[types.View]*stream
 }
 
 // New returns a broadcaster that signs with the transport key.
 func New(ctx *loop.Context, table *peers.Table, key *ed25519.PrivateKey, handler Handler) *Broadcaster {
 	b := &Broadcaster{ctx: ctx, peers: table, key: key, handler: handler, streams: map[types.View]*stream{}}
 	ctx.HandlePayload(wire.KindSegment, b.handleSegment)
-	ctx.HandlePayload(wire.KindShard, b.handleShard)
 	loop.Handle(ctx, wire.KindSegmentInquiry, b.handleInquiry)
 	loop.Handle(ctx, wire.KindSegmentOffer, b.handleOffer)
 	loop.Handle(ctx, wire.KindSegmentRequest, b.handleRequest)
@@ -93,7 +82,7 @@ func (b *Broadcaster) HandleTurn(turn schedule.Turn) {
 
 func (b *Broadcaster) getStream(view types.View) *stream {
 	if b.streams[view] == nil {
-		b.streams[view] = &stream{view: view, shardSets: map[uint32]*shardSet{}, servedCounts: map[types.NodeID]int{}}
+		b.streams[view] = &stream{view: view, servedCounts: map[types.NodeID]int{}}
 	}
 	return b.streams[view]
 }
@@ -104,32 +93,19 @@ func (b *Broadcaster) Publish(payload []byte, shape Shape) uint32 {
 	s := b.getStream(b.turn.View)
 	relays := b.peers.ListRelays(b.ctx.Slot/20 + 2*b.peers.TypicalRoundTrip())
 	published := &segment{view: s.view, index: uint32(len(s.segments)), shape: shape, relays: relays, payload: payload}
-	isCoded := b.UseErasureCoding && len(payload) > targetShardBytes
-	if isCoded {
-		published.shape = Shape{}
-	}
-	encoded := b.signSegment(published)
+	encoded := codec.Encode(published)
+	signature := b.key.Sign(buildSignedMessage(b.ctx.GenesisHash, encoded))
+	copy(encoded, signature[:])
 	s.segments = append(s.segments, heldSegment{encoded: encoded})
 	s.deliveredCount = len(s.segments)
-	if !isCoded {
-		b.forward(published, wire.KindSegment, encoded)
-	} else if err := b.publishShards(*published, encoded); err != nil {
-		b.ctx.Fail(err)
-	}
+	b.forward(published, encoded)
 	return uint32(len(s.segments))
 }
 
-func (b *Broadcaster) signSegment(unsigned *segment) []byte {
-	encoded := codec.Encode(unsigned)
-	signature := b.key.Sign(buildSignedMessage(b.ctx.GenesisHash, encoded))
-	copy(encoded, signature[:])
-	return encoded
-}
-
-func (b *Broadcaster) forward(received *segment, kind wire.Kind, encoded []byte) {
+func (b *Broadcaster) forward(received *segment, encoded []byte) {
 	if self, isRegistered := b.peers.Self(); isRegistered {
 		for _, child := range received.listChildren(b.turn.Schedule, self) {
-			b.peers.SendTo(child, kind, encoded)
+			b.peers.SendTo(child, wire.KindSegment, encoded)
 		}
 	}
 }
@@ -149,7 +125,7 @@ func (b *Broadcaster) handleSegment(sender wire.Peer, encoded []byte) error {
 	if !b.turn.VerifyLeaderSignature(s.view, buildSignedMessage(b.ctx.GenesisHash, encoded), received.signature) {
 		return errors.New("segment is not signed by the leader of its view")
 	}
-	b.forward(&received, wire.KindSegment, encoded)
+	b.forward(&received, encoded)
 	b.expectSegments(s, index)
 	if index == len(s.segments) {
 		s.segments = append(s.segments, heldSegment{})

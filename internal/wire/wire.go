@@ -69,7 +69,6 @@ const (
 	KindLookupResponse
 	KindSegmentInquiry
 	KindSegmentOffer
-	KindShard
 	KindCount
 )
 
@@ -100,7 +99,6 @@ var kinds = [KindCount]struct {
 	KindSegment:           {"segment", PriorityBlock, maxSegmentBytes},
 	KindSegmentInquiry:    {"segment_inquiry", PriorityConsensus, maxControlBytes},
 	KindSegmentOffer:      {"segment_offer", PriorityConsensus, maxControlBytes},
-	KindShard:             {"shard", PriorityBlock, maxSegmentBytes},
 	KindSegmentRequest:    {"segment_request", PriorityConsensus, maxControlBytes},
 	KindTransactionCredit: {"transaction_credit", PriorityConsensus, maxControlBytes},
 	KindTransactions:      {"transactions", PriorityBlock, maxSegmentBytes},
