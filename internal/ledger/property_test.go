@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -30,9 +29,7 @@ type replicaPair struct {
 }
 
 func TestLedgerMatchesModel(t *testing.T) {
-	if seed := flag.Lookup("rapid.seed").Value; seed.String() == "0" {
-		assertError(t, seed.Set("1"), nil)
-	}
+	testnet.SeedPropertyTests()
 	rapid.Check(t, func(t *rapid.T) {
 		network := testnet.New(testnet.Config{Stakes: []uint64{100, 200, 300}, MemberCount: modelMembers, AccountsPerMember: 2, Balance: 200, Edit: func(g *types.Genesis) {
 			g.UnbondingBlocks, g.BlockReward, g.RewardIntervalBlocks, g.TreasuryBalance, g.MaxOpenedAccounts, g.MaxBlockTransfers = 1, 7, 3, 100, 600, 16

@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"marlowe.example/marrow/internal/crypto/bls/blstest"
+	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/types"
 )
 
@@ -43,6 +44,7 @@ func signRequest(t rapid.TB, s *Signer, request Request) Response {
 
 // Claim 2: an intact disk prevents conflicts, whatever is requested.
 func TestNoConflictAcrossPowerLoss(t *testing.T) {
+	testnet.SeedPropertyTests()
 	rapid.Check(t, func(t *rapid.T) {
 		disk := vfs.NewCrashableMem()
 		s, _ := openSigner(t, disk, nil)

@@ -3,11 +3,9 @@ package slasher
 import (
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 
@@ -15,16 +13,9 @@ import (
 
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/recordlog"
+	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/types"
 )
-
-func TestMain(m *testing.M) {
-	// The command line can still override the seed.
-	if err := flag.Set("rapid.seed", "1"); err != nil {
-		panic(err)
-	}
-	os.Exit(m.Run())
-}
 
 // findOffendersPairwise is the reference detector.
 func findOffendersPairwise(history []types.Aggregate, votes types.Aggregate) (offenders types.Bitmap) {
@@ -57,6 +48,7 @@ func drawVotes(random *rand.Rand, baseRound uint64) (types.Aggregate, Origin) {
 }
 
 func TestAgreesWithPairwiseReference(t *testing.T) {
+	testnet.SeedPropertyTests()
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		baseRound := rapid.SampledFrom([]uint64{0, 1<<32 - 70, math.MaxUint64 - 300}).Draw(t, "baseRound")

@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"marlowe.example/marrow/internal/lab/record"
+	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/types"
 )
 
@@ -47,6 +48,7 @@ func TestThresholdsMatchExactArithmetic(t *testing.T) {
 	multiply := func(value uint64, factor int64) *big.Int {
 		return new(big.Int).Mul(new(big.Int).SetUint64(value), big.NewInt(factor))
 	}
+	testnet.SeedPropertyTests()
 	rapid.Check(t, func(t *rapid.T) {
 		total := rapid.Uint64Min(1).Draw(t, "total")
 		stake := total/3*rapid.Uint64Range(1, 2).Draw(t, "thirds") + rapid.Uint64Max(3).Draw(t, "offset") - 1
@@ -57,6 +59,7 @@ func TestThresholdsMatchExactArithmetic(t *testing.T) {
 }
 
 func TestSortedConflictSearchMatchesPairwise(t *testing.T) {
+	testnet.SeedPropertyTests()
 	rapid.Check(t, func(t *rapid.T) {
 		votes := make([]*shownVote, rapid.IntRange(0, 8).Draw(t, "count"))
 		for index := range votes {
