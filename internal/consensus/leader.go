@@ -98,6 +98,36 @@ func (e *Engine) announce(kind wire.Kind, message codec.Value) {
 	e.Peers.Broadcast(kind, payload)
 }
 
+// minPromptVoters is the number of validators below which deferring saves no time.
+const minPromptVoters = 32
+
+func (e *Engine) getDeferralDelay() time.Duration { return e.ctx.Slot / 8 }
+
+// announcePermit asks the largest live validators, with four fifths of the stake,
+// for their votes at once. The others are most of the messages and are rarely
+// needed for the quorum, so they are asked later, and normally cast late votes.
+func (e *Engine) announcePermit(permitted *Proof) {
+	payload, set := codec.Encode(permitted), e.current.Set
+	var deferred []types.NodeID
+	var promptStake uint64
+	for rank, node := range e.Peers.ListByStake() {
+		// After the end of an era, nobody votes on its links.
+		if rank >= minPromptVoters && promptStake > set.TotalStake()/5*4 && !permitted.Header.EndsEra && !e.Peers.IsSelf(node) {
+			deferred = append(deferred, node)
+			continue
+		}
+		e.Peers.SendTo(node, wire.KindAnnouncement, payload)
+		if e.Peers.IsLive(node, e.getDeferralDelay()) && !e.isBlocked(node) {
+			promptStake += set.Find(node).Stake
+		}
+	}
+	e.ctx.After(e.getDeferralDelay(), func() {
+		for _, node := range deferred {
+			e.Peers.SendTo(node, wire.KindAnnouncement, payload)
+		}
+	})
+}
+
 // propose is step 1.
 func (e *Engine) propose(justification types.Justification, segmentCount uint32) {
 	proposal := &Proposal{View: e.current.View, Justification: justification, SegmentCount: segmentCount}
@@ -142,7 +172,7 @@ func (e *Engine) collectVotes(permitted *Proof) {
 		})
 	}
 	e.ctx.LogStep("permitted", &permitted.Header)
-	e.announce(wire.KindAnnouncement, permitted)
+	e.announcePermit(permitted)
 }
 
 // scheduleLateVotes passes the votes that came after the quorum to the next
@@ -155,7 +185,7 @@ func (e *Engine) scheduleLateVotes(certificates []types.Aggregate) {
 			links, collectors = append(links, certificate.Link), append(collectors, c)
 		}
 	}
-	e.ctx.After(e.ctx.Slot/4, func() {
+	e.ctx.After(e.getDeferralDelay()+e.ctx.Slot/4, func() {
 		var late lateVotes
 		for index, c := range collectors {
 			// From now on a vote for this link goes to the slasher by itself.

@@ -211,6 +211,9 @@ func (t *Table) SendTo(node types.NodeID, kind wire.Kind, payload []byte) {
 	}
 }
 
+// ListByStake returns the validators by descending stake. It is read-only.
+func (t *Table) ListByStake() []types.NodeID { return t.byStake }
+
 // Broadcast sends payload to all other validators, by descending stake.
 func (t *Table) Broadcast(kind wire.Kind, payload []byte) {
 	for _, node := range t.byStake {
