@@ -35,6 +35,9 @@ type entry struct {
 	// unresolvedCount is the number of ids with no outcome. At zero the entry is dead.
 	unresolvedCount int
 	addedInView     types.View
+	// exceedsIDRetention means that the transaction is still valid when execution
+	// forgets one of its resolved IDs, so forwarding it could pay that ID twice.
+	exceedsIDRetention bool
 }
 
 // Pool holds the transactions that this node's clients submitted.
@@ -136,16 +139,20 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 }
 
 func (p *Pool) removeFinal(resolvedIDs []types.IDDigest, hasGap bool) {
+	retentionEnd := p.ctx.Genesis.SlotEnd(p.tip.Slot).Add(ledger.IDRetention)
 	for _, id := range resolvedIDs {
 		if resolved := p.entriesByID[id]; resolved != nil {
 			for _, pending := range resolved {
 				pending.unresolvedCount--
+				if pending.transaction.Expiry.After(retentionEnd) {
+					pending.exceedsIDRetention = true
+				}
 			}
 			delete(p.entriesByID, id)
 		}
 	}
 	p.entries = slices.DeleteFunc(p.entries, func(pending *entry) bool {
-		isFinal := pending.unresolvedCount == 0 || hasGap || p.isExpired(&pending.transaction)
+		isFinal := pending.unresolvedCount == 0 || pending.exceedsIDRetention || hasGap || p.isExpired(&pending.transaction)
 		if isFinal {
 			p.release(pending)
 		}

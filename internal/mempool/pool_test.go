@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/types"
 )
 
@@ -92,4 +93,25 @@ func TestPoolStaysSmallDuringAHaltAndLosesNothing(t *testing.T) {
 	if err := c.addBacklog(n, 0, 2*minLimitBytes); err != nil {
 		t.Fatalf("Add returned %v after finality resumed", err)
 	}
+}
+
+// A node that lags accepts an ID whose outcome is in a block that it imports later.
+func TestLaggingNodeDoesNotForwardAnIDThatExecutionForgot(t *testing.T) {
+	c := newCluster(nil)
+	settled := types.Transfer{ID: "settled", From: testnet.NewAccount(0, 0), To: testnet.NewAccount(1, 0), Amount: 1}
+	unsettled := settled
+	unsettled.ID = "unsettled"
+	c.chain.AppendBlock(c.chain.SignTransfers(0, 1, settled))
+	for range 2 * ledger.IDRetention / c.slot {
+		c.chain.AppendBlock()
+	}
+	n := c.getFollower(1)
+	n.checkAdd(t, parseTransaction(c.chain.SignTransfers(0, c.chain.NextSlot(), settled, unsettled)), nil)
+	for _, finalized := range c.chain.Blocks {
+		n.pool.HandleFinalized(finalized)
+	}
+	if outcomes := c.finalizeView().Block.Results.Outcomes; len(outcomes) > 0 {
+		t.Fatalf("block has outcomes %v, expected none: the first ID settled at height 1", outcomes)
+	}
+	checkEmpty(t, n.pool)
 }
