@@ -14,11 +14,11 @@ version=$(git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo 
 name="marrow-$version-$(go env GOOS)-$(go env GOARCH)"
 CGO_ENABLED="${CGO_ENABLED:-0}" GOFLAGS="-trimpath $(go env GOFLAGS)" \
 	go build -ldflags=-w -o "$staging_directory/$name/bin/" ./cmd/marrow ./cmd/marrow-lab
-for path in README.md docs deploy scenarios; do
+for path in README.md docs deploy examples scenarios; do
 	if [ -e "$path" ]; then cp -R "$path" "$staging_directory/$name/"; fi
 done
 
 cd "$output_directory"
-tar -czf "$name.tar.gz" -C "$staging_directory" "$name"
+tar -czf "$name.tar.gz" --exclude node_modules --exclude '*_test.*' -C "$staging_directory" "$name"
 if command -v sha256sum >/dev/null; then sha256sum "$name.tar.gz"; else shasum -a 256 "$name.tar.gz"; fi >"$name.tar.gz.sha256"
 echo "$output_directory/$name.tar.gz"

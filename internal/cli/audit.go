@@ -36,7 +36,7 @@ func (a *app) newAuditCommand() *cobra.Command {
 	command := a.newCommand("audit HOME [HOME]", "Replay and check a stopped node's ledger; with two homes that conflict, write the fork report", func(ctx context.Context, homes []string) error {
 		genesis, err := home.ReadGenesis(cmp.Or(a.genesisPath, filepath.Join(homes[0], home.GenesisFile)))
 		if err != nil {
-			return err
+			return fmt.Errorf("an audit needs a node's home with its genesis.json, or --genesis FILE: %w", err)
 		}
 		auditor := &audit.Auditor{FS: vfs.Default, Genesis: genesis, Scheme: bls.NewScheme()}
 		if len(homes) == 2 {

@@ -1,0 +1,40 @@
+# Payment files
+
+## Problem
+
+`pay` must pay each row once when it is killed at any moment and run again, perhaps from another machine and against
+another node. It must also read what spreadsheets save without ever guessing an amount.
+
+## Where the progress is kept
+
+| Option | Verdict |
+| --- | --- |
+| A local progress file | Not built. It is missing on another machine, and wrong after a kill between a send and its write. |
+| Sign every row again, and let the node answer known IDs | Not built. An `id_conflict` would show only after other rows were sent, and a Byzantine leader could apply a second signature once execution has forgotten the ID. |
+| Look up every ID first, verify the receipts, and sign only the rest | Chosen. A row that is still in flight is signed twice, but execution still remembers its ID. |
+
+Measured on a default devnet (4 validators, 2 s slots), on 32 cores that other work kept at a load average above 150:
+
+| Run | Wall time | Client CPU | Client RSS |
+| --- | --- | --- | --- |
+| 100,000 new rows, three files | 1.83, 1.85, 1.79 s | 2.05, 1.96, 1.77 s | 140 to 148 MB |
+| 100,000 settled rows again | 1.38 s | 4.65 s | 124 MB |
+| Killed with 74,400 rows sent; again 3 s later on another node | 1.70 s | 3.64 s | 129 MB |
+| Killed while sending; again at once on another node | 2.97 s | 1.58 s | 143 MB |
+| 1,000,000 new rows | 22.7 s | 22.0 s | 1,208 MB |
+
+After both kills, the statement had each of the 100,000 IDs once. Looking a settled row up costs over twice the CPU of
+paying it, because a lookup returns one Merkle path per row and a submission one multiproof per block. Memory grows with
+the file, because every row is validated before the first is sent; hence the limit of 2,000,000 rows.
+
+Killing `pay` 10 ms after it began to send interrupted nothing: no row had left. All 100,000 fit in one block, so the
+test stops half of the requests in a proxy and depends on no timing.
+
+## Amounts
+
+Each amount is parsed twice, with `.` and with `,` as the decimal separator, and is accepted if only one reading exists or
+both agree. Inferring the separator from the delimiter or from other rows was not built: the value of a row would then
+change when another row is deleted.
+
+Of 61 rewritten forms of one file (delimiters, encodings, number formats, title rows), none was misread. Scientific
+notation, currency units and total rows are refused by row.
