@@ -259,3 +259,18 @@ func TestConcurrentClientsWithOneKeyAllGetFinalStatuses(t *testing.T) {
 	group.Wait()
 	apitest.AssertEqual(t, "paid amount", f.GetPaidAmount(), (clientCount+1)*roundCount)
 }
+
+// The node tracks no ID of a partial repeat, which another node may have forwarded.
+func TestUntrackedTransferDoesNotExpireDuringTheWait(t *testing.T) {
+	f := newFixture(t, apitest.Options{})
+	f.FinalizeBlock(f.signTransfer("a", 1))
+	repeat := f.SignWithLifetime(10*time.Second, apitest.NewTransfer("a", 1), apitest.NewTransfer("b", 1))
+	other := f.signTransfer("c", 1)
+	results := f.startWaiting(1, repeat, other)
+	f.DropForwarded()
+	f.FinalizeBlock(repeat)
+	f.FinalizeBlockAfter(20*time.Second, nil, other)
+	if status := (<-results)[0].Outcomes[1].Status; status == types.StatusExpired {
+		t.Fatalf("status of the settled transfer is %s", status)
+	}
+}

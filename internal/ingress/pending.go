@@ -132,6 +132,7 @@ func (t *pendingTable) register(s *submission) bool {
 		if !item.isUndecided() {
 			continue
 		}
+		item.isExpired = s.at.BlockTime.After(item.transaction.raw.Expiry)
 		// An item that was not forwarded still follows another transaction with its ID.
 		if item.pending = t.ids[item.digest]; !item.transaction.isForwarded {
 			continue
@@ -162,6 +163,7 @@ func (t *pendingTable) collect(s *submission) (blockApplied <-chan struct{}) {
 			item.outcome, item.pending = item.pending.outcome, nil
 		case item.pending.hasMissedBlocks:
 		case item.pending.isExpired:
+			item.isExpired = item.isExpired || item.pending.expiryMilliseconds >= item.transaction.raw.Expiry.UnixMilli()
 			item.pending = nil
 		default:
 			blockApplied = t.blockApplied

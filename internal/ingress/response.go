@@ -16,7 +16,7 @@ var errPartialRepeat = client.NewProblem(client.CodePartialRepeat, "another ID o
 func (in *Ingress) buildResponse(s *submission) (*client.SubmitResponse, error) {
 	outcomes, proven := make([]client.Outcome, len(s.items)), make([]*item, 0, len(s.items))
 	for index := range s.items {
-		if outcomes[index] = s.items[index].describe(s.at); outcomes[index].HasReceipt() {
+		if outcomes[index] = s.items[index].describe(); outcomes[index].HasReceipt() {
 			proven = append(proven, &s.items[index])
 		}
 	}
@@ -46,8 +46,8 @@ func (in *Ingress) buildResponse(s *submission) (*client.SubmitResponse, error) 
 
 func (b *outcomeBlock) getHeight() uint64 { return b.finality.ProvenHeader().Height }
 
-// describe returns the item's answer at a block. It is unused for a refused transaction.
-func (i *item) describe(at client.AtBlock) client.Outcome {
+// describe returns the item's answer. It is unused for a refused transaction.
+func (i *item) describe() client.Outcome {
 	answer := client.Outcome{ID: string(i.id)}
 	switch {
 	case i.block != nil && i.hasSameContent():
@@ -56,7 +56,7 @@ func (i *item) describe(at client.AtBlock) client.Outcome {
 		answer.Error = client.NewProblem(client.CodeIDConflict, "ID %q was used with other content at height %d", i.id, i.block.getHeight())
 	case i.pending != nil:
 		answer.Status = types.StatusPending
-	case at.BlockTime.After(i.transaction.raw.Expiry):
+	case i.isExpired:
 		answer.Status = types.StatusExpired
 	default:
 		answer.Error = errPartialRepeat

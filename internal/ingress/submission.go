@@ -35,6 +35,8 @@ type item struct {
 	// stored is set if the outcome came from history.
 	stored  *history.Outcome
 	pending *pendingID
+	// isExpired means that no block up to the transaction's expiry has the ID.
+	isExpired bool
 }
 
 func (i *item) isUndecided() bool { return i.transaction.problem == nil && i.block == nil }
