@@ -18,10 +18,9 @@ func TestStreamContinuesWhenItsParentArrivesAfterTheSeal(t *testing.T) {
 	s.DropLeaderMessages()
 	s.StopAtViewLedBy(leader)
 	undo()
+	undo = s.DropKinds(wire.KindSyncResponse)
 	proposal := s.ProposeChild(leader, 0, late)
-	if late.Height() == leader.Height() {
-		t.Fatal("the parent arrived before the seal")
-	}
+	undo()
 	s.WaitForBlocks(0, late)
 	s.WaitWithin(sim.ReactionTime, "executed child", func() bool { return late.Replica().Chain.IsHeld(proposal.Header.Hash()) })
 }

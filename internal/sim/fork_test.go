@@ -52,7 +52,7 @@ func TestForkIsProvenByEachSlashingRule(t *testing.T) {
 			// The second side waits, so that its block has another slot.
 			undo := s.Drop(func(m *Message) bool { return m.From == second[2] && m.Kind == wire.KindTimeout })
 			s.WaitForBlocks(1, first...)
-			s.RunFor(Slot)
+			s.RunFor(3 * Slot)
 			undo()
 			s.WaitForBlocks(0, second...)
 			heal()

@@ -91,12 +91,15 @@ func (c *Cluster) updateConnectivity() {
 }
 
 // hasConnectedQuorum reports whether required and a quorum have all been connected
-// to each other from before since.
+// to each other from before since. One of them must have known that the quorum's era
+// has begun, since validators that left may have finalized the change on their own.
 func (c *Cluster) hasConnectedQuorum(since time.Duration, required types.Bitmap) bool {
 	var search func(clique []types.NodeID, next types.NodeID) bool
 	search = func(clique []types.NodeID, next types.NodeID) bool {
 		if int(next) == len(c.Signers) {
-			return c.canFinalize(types.NewBitmap(clique...), since)
+			return c.canFinalize(types.NewBitmap(clique...), since) && slices.ContainsFunc(c.Hosts, func(h *Host) bool {
+				return slices.Contains(clique, h.Node) && h.IsRunning() && h.View().Era() == c.Registry().Set.Era() && h.process.eraEnteredAt <= since
+			})
 		}
 		extended := append(slices.Clip(clique), next)
 		isClique := !slices.ContainsFunc(extended, func(member types.NodeID) bool {

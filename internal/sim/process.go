@@ -27,9 +27,9 @@ type process struct {
 	endpoints []*endpoint
 	// lanes has the times at which each lane's last work and done callbacks run.
 	lanes [loop.LaneCount]struct{ workAt, doneAt time.Duration }
-	// activeAt is when the process last became active, and caughtUpAt when it was last
-	// near the tip in its proper role. Both are on the clock of livenessMonitor.
-	activeAt, caughtUpAt time.Duration
+	// On the clock of livenessMonitor: when the process last became active, entered an
+	// era, and was near the tip in its proper role.
+	activeAt, eraEnteredAt, caughtUpAt time.Duration
 	// adversary is nil unless the key is Byzantine.
 	adversary *adversary
 
@@ -41,7 +41,7 @@ func newProcess(h *Host) *process {
 	c := h.cluster
 	p := &process{
 		cluster: c, host: h, peer: wire.Peer{Node: h.Node, Instance: c.random.Uint64()},
-		random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), startedAt: c.Elapsed(),
+		random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), startedAt: c.Elapsed(), caughtUpAt: c.liveness.clock,
 	}
 	if h.isByzantine() {
 		p.adversary = newAdversary(p)
@@ -68,6 +68,9 @@ func (p *process) openReplica() {
 }
 
 func (p *process) handleTurn(turn schedule.Turn) {
+	if turn.View.Era() != p.turn.View.Era() {
+		p.eraEnteredAt = p.cluster.liveness.clock
+	}
 	p.turn = turn
 	if p.adversary != nil {
 		p.After(0, p.adversary.handleTurn)
