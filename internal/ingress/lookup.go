@@ -36,16 +36,15 @@ func (in *Ingress) searchHistory(ctx context.Context, digests []types.IDDigest) 
 		return result, err
 	}
 	result.at = in.describeBlock(coverage.Height, coverage.Slot)
-	if coverage.PrunedHeight > 0 {
+	if !coverage.IsComplete() {
+		// Any peer may prune all that this node may.
+		result.maxPrunedExpiry = result.at.BlockTime.Add(types.MaxTransactionLifetime - store.MinRetention)
+	} else if coverage.PrunedHeight > 0 {
 		header, err := in.config.Store.ReadHeader(coverage.PrunedHeight)
 		if err != nil {
 			return result, err
 		}
 		result.maxPrunedExpiry = in.config.Genesis.SlotEnd(header.Slot).Add(types.MaxTransactionLifetime)
-	}
-	if !coverage.IsComplete() {
-		// Any peer may prune all that this node may.
-		result.maxPrunedExpiry = result.at.BlockTime.Add(types.MaxTransactionLifetime - store.MinRetention)
 	}
 	var missing []types.IDDigest
 	for index, position := range positions {

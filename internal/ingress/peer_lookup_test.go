@@ -7,10 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/api/apitest"
 	"marlowe.example/marrow/internal/history"
 	"marlowe.example/marrow/internal/ingress"
+	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -132,4 +135,29 @@ func FuzzPeerLookup(f *testing.F) {
 			apitest.AssertEqual(t, "status", lookups[0].Status, types.StatusSettled)
 		}
 	})
+}
+
+// A faulty leader can include an ID again after execution has forgotten it.
+func TestIncompleteHistoryReturnsTheFirstOfTwoOutcomes(t *testing.T) {
+	f := newIncompleteFixture(t, apitest.NewTransfers("old", 1), func(reply []byte) []byte { return reply })
+	f.FinalizeBlock(f.signTransfer("old-0", 2*testnet.DefaultBalance))
+	f.assertStatus("old-0", time.Time{}, types.StatusSettled)
+	f.assertSubmit("settled", f.signTransfer("old-0", 1))
+}
+
+// After a snapshot sync, the header at the pruned height is the last that backfill needs.
+func TestIncompleteHistoryNeedsNoHeaderAtThePrunedHeight(t *testing.T) {
+	peer := newFixture(t, apitest.Options{})
+	var index ingress.History
+	node := peer.AddNode(apitest.Options{CallPeer: peer.node.Ingress.ServeLookup, WrapHistory: func(complete ingress.History) ingress.History {
+		index = incompleteHistory{complete, 1}
+		return index
+	}})
+	peer.FinalizeBlock()
+	peer.FinalizeBlock(peer.signTransfer("a", 1))
+	emptyStore := testnet.Must(store.Open(vfs.NewMem(), "blocks", peer.Genesis))
+	in := ingress.New(ingress.Config{Genesis: peer.Genesis, Scheme: peer.Scheme, History: index, Store: emptyStore, Node: node})
+	lookups, err := in.Lookup(t.Context(), &client.LookupRequest{Member: payer, IDs: []string{"a"}})
+	apitest.AssertEqual(t, "error", err, nil)
+	apitest.AssertEqual(t, "status", lookups[0].Status, types.StatusSettled)
 }
