@@ -26,6 +26,7 @@ const (
 	// A second signal ends the process at once, but only after repeatedSignalDelay:
 	// timeout(1) signals both the process and its group.
 	repeatedSignalDelay = time.Second
+	lowPriorityNiceness = 15
 	maxLogTailBytes     = 1024
 )
 
@@ -84,6 +85,11 @@ func (p *Process) IsRunning() bool {
 
 // SendSignal signals the process, unless it has exited.
 func (p *Process) SendSignal(number syscall.Signal) { _ = p.command.Process.Signal(number) }
+
+// LowerPriority makes all threads of the process yield the CPU to its siblings, unless it has exited.
+func (p *Process) LowerPriority() {
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, p.ID(), lowPriorityNiceness)
+}
 
 // Pause sends SIGSTOP and waits until no thread is in a system call, so that the process's files are stable.
 func (p *Process) Pause() {
