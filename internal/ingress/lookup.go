@@ -25,7 +25,7 @@ type searchResult struct {
 	// positions are in the own history, and belong to the IDs at localIndexes.
 	positions    []history.Position
 	localIndexes []int
-	// peerReceipts are verified, and keyed by the index of their ID.
+	// peerReceipts are verified, and keyed by the index of their ID. They override positions.
 	peerReceipts map[int]*types.Receipt
 }
 
@@ -46,21 +46,19 @@ func (in *Ingress) searchHistory(ctx context.Context, digests []types.IDDigest) 
 		}
 		result.maxPrunedExpiry = in.config.Genesis.SlotEnd(header.Slot).Add(types.MaxTransactionLifetime)
 	}
-	var missing []types.IDDigest
 	for index, position := range positions {
 		if position.Height != 0 {
 			result.positions, result.localIndexes = append(result.positions, position), append(result.localIndexes, index)
-		} else if !coverage.IsComplete() {
-			missing = append(missing, digests[index])
 		}
 	}
-	if len(missing) == 0 {
+	if coverage.IsComplete() {
 		return result, nil
 	}
-	receipts, err := in.searchPeers(ctx, missing, coverage.FirstHeight-1)
+	// A local outcome need not be the first: a faulty leader can repeat an old ID.
+	receipts, err := in.searchPeers(ctx, digests, coverage.FirstHeight-1)
 	result.peerReceipts = make(map[int]*types.Receipt)
 	for index, digest := range digests {
-		if receipt := receipts[digest]; receipt != nil {
+		if receipt := receipts[digest]; receipt != nil && (positions[index].Height == 0 || receipt.Height < positions[index].Height) {
 			result.peerReceipts[index] = receipt
 		}
 	}
@@ -121,7 +119,7 @@ func (in *Ingress) Lookup(ctx context.Context, query *client.LookupRequest) ([]c
 		lookups[index].Receipt = local[position]
 	}
 	for index := range lookups {
-		lookup := client.Lookup{AtBlock: result.at, ID: query.IDs[index], Status: statuses[index], Receipt: cmp.Or(lookups[index].Receipt, result.peerReceipts[index])}
+		lookup := client.Lookup{AtBlock: result.at, ID: query.IDs[index], Status: statuses[index], Receipt: cmp.Or(result.peerReceipts[index], lookups[index].Receipt)}
 		switch {
 		case lookup.Receipt != nil:
 			lookup.Status = lookup.Receipt.Status

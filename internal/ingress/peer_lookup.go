@@ -120,7 +120,9 @@ func (in *Ingress) callPeer(ctx context.Context, lookup *peerLookup, receipts ma
 		if err != nil {
 			return 0, fmt.Errorf("verify the peer's receipt: %w", err)
 		}
-		receipts[types.NewIDDigest(receipt.Member, receipt.ID)] = receipt
+		if digest := types.NewIDDigest(receipt.Member, receipt.ID); receipts[digest] == nil || receipt.Height < receipts[digest].Height {
+			receipts[digest] = receipt
+		}
 	}
 	return int(reply.answeredCount), nil
 }

@@ -2,6 +2,7 @@ package ingress_test
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -137,9 +138,20 @@ func FuzzPeerLookup(f *testing.F) {
 	})
 }
 
+// repeatedHistory has a second outcome of every ID in its newest block.
+type repeatedHistory struct{ ingress.History }
+
+func (h repeatedHistory) FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+	_, coverage, err := wrapIncomplete(h.History).FindOutcomes(ids)
+	return slices.Repeat([]history.Position{{Height: coverage.Height}}, len(ids)), coverage, err
+}
+
 // A faulty leader can include an ID again after execution has forgotten it.
 func TestIncompleteHistoryReturnsTheFirstOfTwoOutcomes(t *testing.T) {
-	f := newIncompleteFixture(t, apitest.NewTransfers("old", 1), func(reply []byte) []byte { return reply })
+	peer := newFixture(t, apitest.Options{})
+	f := peer.addNode(apitest.Options{CallPeer: peer.node.Ingress.ServeLookup, WrapHistory: func(complete ingress.History) ingress.History { return repeatedHistory{complete} }})
+	f.FinalizeBlock(f.signTransfer("old-0", 1))
+	f.exceedIDRetention()
 	f.FinalizeBlock(f.signTransfer("old-0", 2*testnet.DefaultBalance))
 	f.assertStatus("old-0", time.Time{}, types.StatusSettled)
 	f.assertSubmit("settled", f.signTransfer("old-0", 1))
