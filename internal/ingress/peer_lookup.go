@@ -55,15 +55,22 @@ func (in *Ingress) ServeLookup(request []byte) []byte {
 	if codec.Decode(request, &lookup) != nil {
 		return nil
 	}
-	positions, coverage, err := in.config.History.FindOutcomes(lookup.digests)
-	if err != nil || !coverage.IsComplete() || coverage.Height < lookup.lastHeight {
-		return nil
-	}
 	var found []history.Position
 	var foundIndexes []int
-	for index, position := range positions {
-		if position.Height != 0 && position.Height <= lookup.lastHeight {
-			found, foundIndexes = append(found, position), append(foundIndexes, index)
+	searchedCount := 0
+	// Each outcome costs a read, so the search ends once the reply is full.
+	for digests := range slices.Chunk(lookup.digests, maxReceiptsPerReply) {
+		positions, coverage, err := in.config.History.FindOutcomes(digests)
+		if err != nil || !coverage.IsComplete() || coverage.Height < lookup.lastHeight {
+			return nil
+		}
+		for index, position := range positions {
+			if position.Height != 0 && position.Height <= lookup.lastHeight {
+				found, foundIndexes = append(found, position), append(foundIndexes, searchedCount+index)
+			}
+		}
+		if searchedCount += len(digests); len(found) >= maxReceiptsPerReply {
+			break
 		}
 	}
 	receipts, err := in.config.History.ReadReceipts(found[:min(len(found), maxReceiptsPerReply)])
@@ -78,7 +85,7 @@ func (in *Ingress) ServeLookup(request []byte) []byte {
 		}
 		reply.receipts, sizeBytes = append(reply.receipts, encoded), sizeBytes+len(encoded)
 	}
-	reply.answeredCount = uint32(append(foundIndexes, len(positions))[len(reply.receipts)])
+	reply.answeredCount = uint32(append(foundIndexes, searchedCount)[len(reply.receipts)])
 	return codec.Encode(&reply)
 }
 

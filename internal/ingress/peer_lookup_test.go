@@ -2,6 +2,7 @@ package ingress_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -172,4 +173,27 @@ func TestIncompleteHistoryNeedsNoHeaderAtThePrunedHeight(t *testing.T) {
 	lookups, err := in.Lookup(t.Context(), &client.LookupRequest{Member: payer, IDs: []string{"a"}})
 	apitest.AssertEqual(t, "error", err, nil)
 	apitest.AssertEqual(t, "status", lookups[0].Status, types.StatusSettled)
+}
+
+// countingHistory counts the IDs passed to FindOutcomes, which reads a batch for each outcome.
+type countingHistory struct {
+	ingress.History
+	outcomeCount *atomic.Int64
+}
+
+func (h countingHistory) FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+	h.outcomeCount.Add(int64(len(ids)))
+	return h.History.FindOutcomes(ids)
+}
+
+func TestPeerLookupStopsReadingOnceItsReplyIsFull(t *testing.T) {
+	const idCount, maxOutcomeCount = 8192, 512
+	var outcomeCount atomic.Int64
+	f := newFixture(t, apitest.Options{WrapHistory: func(complete ingress.History) ingress.History { return countingHistory{complete, &outcomeCount} }})
+	digest := f.FinalizeBlock(f.signTransfer("a", 1)).Result.IDs[0]
+	request := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, 1), idCount)
+	reply := f.node.Ingress.ServeLookup(append(request, bytes.Repeat(digest[:], idCount)...))
+	if count := outcomeCount.Load(); reply == nil || count > maxOutcomeCount {
+		t.Fatalf("reply of %d bytes cost %d reads, expected a reply and at most %d", len(reply), count, maxOutcomeCount)
+	}
 }
