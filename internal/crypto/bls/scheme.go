@@ -11,6 +11,9 @@ import (
 const (
 	maxCachedChecks = 8192
 	maxCachedKeys   = 8192
+	// firstBatchChecks covers a usual proof in one batch.
+	firstBatchChecks  = 4
+	batchGrowthFactor = 4
 )
 
 type checkDigest [sha256.Size]byte
@@ -28,7 +31,20 @@ func NewScheme() Scheme {
 	}
 }
 
+// Verify uses batches of growing size, so that a forged list costs a bounded
+// multiple of its valid prefix, however long it is.
 func (s *scheme) Verify(checks ...Check) bool {
+	for maxCount := firstBatchChecks; len(checks) > 0; maxCount *= batchGrowthFactor {
+		count := min(maxCount, len(checks))
+		if !s.verifyBatch(checks[:count]) {
+			return false
+		}
+		checks = checks[count:]
+	}
+	return true
+}
+
+func (s *scheme) verifyBatch(checks []Check) bool {
 	var pending batch
 	digests := make(map[checkDigest]bool)
 	for index := range checks {

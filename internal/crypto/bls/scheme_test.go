@@ -189,3 +189,31 @@ func FuzzOnlyTheValidEncodingVerifies(f *testing.F) {
 		}
 	})
 }
+
+// A peer's forged proof can have types.MaxCertificatesPerBlock certificates.
+func TestVerifyStopsSoonAfterTheFirstInvalidCheck(t *testing.T) {
+	const checkCount, maxProcessedCount = 32, 4
+	forged, _ := production.signCheck(t, "message", 0, 1)
+	checks := slices.Repeat([]bls.Check{forged}, checkCount)
+	for index := range checks {
+		checks[index].Keys = []bls.PublicKey{generateSigner(uint64(index + 1)).PublicKey()}
+	}
+	scheme := bls.NewScheme()
+	if isValid := scheme.Verify(checks...); isValid || bls.CountCachedKeys(scheme) > maxProcessedCount {
+		t.Fatalf("Verify returned %v after %d checks, expected false after at most %d", isValid, bls.CountCachedKeys(scheme), maxProcessedCount)
+	}
+}
+
+func TestVerifyRejectsAnInvalidCheckAtAnyIndex(t *testing.T) {
+	checks := make([]bls.Check, 22)
+	for index := range checks {
+		checks[index], _ = production.signCheck(t, "message", uint64(index), 1)
+	}
+	for _, index := range []int{3, 4, 19, 20, 21} {
+		forged := slices.Clone(checks)
+		forged[index].Message = []byte("other")
+		if scheme := bls.NewScheme(); scheme.Verify(forged...) || !scheme.Verify(checks...) {
+			t.Errorf("Verify does not distinguish an invalid check at index %d from a valid one", index)
+		}
+	}
+}
