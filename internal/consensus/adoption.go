@@ -15,6 +15,9 @@ import (
 const (
 	maxAdoptionsPerPeer  = 24
 	adoptionTimeoutSlots = 3
+	// maxVerificationsPerNode covers one Status. It bounds the forged proofs that
+	// are queued on LaneProofs when the first one blocks their sender.
+	maxVerificationsPerNode = 4
 )
 
 // adoption takes one proof from a peer's message into the own status. It waits
@@ -170,10 +173,15 @@ func (e *Engine) advanceVerification(a *adoption) bool {
 		if a.proof != nil && e.isRetryDue(a) {
 			e.RequestSync(a.peer, max(a.getFinalizedHeight(), e.status.Finality.Header.Height+1))
 		}
-	case !a.isVerifying:
+	case a.isVerifying:
+	case e.isBlocked(a.peer.Node):
+		a.isInvalid = true
+	case e.verificationCounts[a.peer.Node] < maxVerificationsPerNode:
 		a.isVerifying = true
+		e.verificationCounts[a.peer.Node]++
 		scheme, genesisHash := e.ctx.Scheme, e.ctx.GenesisHash
 		e.ctx.RunChecked(loop.LaneProofs, func() error { return a.verify(scheme, genesisHash, set) }, func(err error) {
+			e.verificationCounts[a.peer.Node]--
 			a.isVerified, a.isInvalid = err == nil, err != nil
 			if err != nil {
 				e.blockSender(a.peer.Node, err)

@@ -3,8 +3,13 @@ package consensus_test
 import (
 	"testing"
 
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/consensus"
+	"marlowe.example/marrow/internal/crypto/bls"
 	"marlowe.example/marrow/internal/sim"
+	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
 )
 
 func TestCertifiedBlockIsFetchedFromASignerIfTheSenderWithholdsIt(t *testing.T) {
@@ -20,5 +25,37 @@ func TestCertifiedBlockIsFetchedFromASignerIfTheSenderWithholdsIt(t *testing.T) 
 	s.Deliver(withholder, wire.KindAnnouncement, certified, victim)
 	if !victim.Replica().Chain.IsHeld(certified.Header.Hash()) {
 		t.Error("the certified block is not held")
+	}
+}
+
+type failureCountingScheme struct {
+	bls.Scheme
+	failureCount int
+}
+
+func (s *failureCountingScheme) Verify(checks ...bls.Check) bool {
+	isValid := s.Scheme.Verify(checks...)
+	if !isValid {
+		s.failureCount++
+	}
+	return isValid
+}
+
+func TestBurstOfForgedProofsCostsFewVerifications(t *testing.T) {
+	const proofCount, maxFailureCount = 24, 4
+	s := sim.NewScript(t, sim.Config{Stakes: sim.EqualStakes(4), Byzantine: types.NewBitmap(1)})
+	victim := s.Hosts[0].Replica()
+	scheme := &failureCountingScheme{Scheme: victim.Context.Scheme}
+	victim.Context.Scheme = scheme
+	finality := victim.Chain.Finality()
+	forged := &consensus.Status{
+		Finality: consensus.Proof{Justification: *finality},
+		TimedOut: &consensus.TimeoutCertificate{View: s.Hosts[0].View() + 10, Multisignature: finality.Certificates[0].Multisignature},
+	}
+	for range proofCount {
+		testnet.Must(0, victim.Context.Dispatch(s.Hosts[1].Peer(), wire.KindStatus, codec.Encode(forged)))
+	}
+	if s.RunFor(sim.Slot / 4); scheme.failureCount == 0 || scheme.failureCount > maxFailureCount {
+		t.Errorf("%d forged proofs were verified, expected 1 to %d", scheme.failureCount, maxFailureCount)
 	}
 }

@@ -64,11 +64,12 @@ type Engine struct {
 	// failedLeaders have raised backoff since the last finality.
 	failedLeaders types.Bitmap
 
-	adoptions      []*adoption
-	adoptionCounts map[wire.Peer]int
-	proposals      map[types.View]*heldProposal
-	ballots        map[ballot]*signedBallot
-	collectors     map[subject]*collector
+	adoptions          []*adoption
+	adoptionCounts     map[wire.Peer]int
+	verificationCounts map[types.NodeID]int
+	proposals          map[types.View]*heldProposal
+	ballots            map[ballot]*signedBallot
+	collectors         map[subject]*collector
 	// blockedUntil remembers the nodes that sent a bad signature.
 	blockedUntil map[types.NodeID]time.Duration
 	subscribers  []subscriber
@@ -85,13 +86,14 @@ type Engine struct {
 func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*Engine, error) {
 	e := &Engine{
 		Dependencies: dependencies, ctx: ctx, backoff: 1,
-		status:         Status{Finality: Proof{Justification: *dependencies.Chain.Finality()}},
-		adoptionCounts: map[wire.Peer]int{},
-		proposals:      map[types.View]*heldProposal{},
-		ballots:        map[ballot]*signedBallot{},
-		collectors:     map[subject]*collector{},
-		blockedUntil:   map[types.NodeID]time.Duration{},
-		recovery:       recoveryState{answeredInstances: map[types.NodeID]uint64{}, unanswered: map[wire.Peer]Nonce{}},
+		status:             Status{Finality: Proof{Justification: *dependencies.Chain.Finality()}},
+		adoptionCounts:     map[wire.Peer]int{},
+		verificationCounts: map[types.NodeID]int{},
+		proposals:          map[types.View]*heldProposal{},
+		ballots:            map[ballot]*signedBallot{},
+		collectors:         map[subject]*collector{},
+		blockedUntil:       map[types.NodeID]time.Duration{},
+		recovery:           recoveryState{answeredInstances: map[types.NodeID]uint64{}, unanswered: map[wire.Peer]Nonce{}},
 	}
 	isComplete, err := e.restoreStatus(stored.Proofs)
 	if err != nil {
