@@ -48,6 +48,8 @@ type production struct {
 	remainingBytes int
 	sealAt         time.Duration
 	offerers       types.Bitmap
+	// parentView is the view of the parent's last certificate.
+	parentView types.View
 	// isDue asks for a cut, however small. isSealDue makes it the last.
 	isDue, isSealDue    bool
 	isCutting, isSealed bool
@@ -56,7 +58,7 @@ type production struct {
 // Produce builds and streams a block until sealAt. onSealed is called once the
 // block is held, unless the view has changed.
 func (p *Pipeline) Produce(prologue *chain.Prologue, sealAt time.Duration, onSealed func(header *types.Header, segmentCount uint32)) {
-	current := &production{sealAt: sealAt, remainingBytes: int(p.ctx.Genesis.MaxBlockBytes)}
+	current := &production{sealAt: sealAt, parentView: prologue.Parent.LastLink().View(), remainingBytes: int(p.ctx.Genesis.MaxBlockBytes)}
 	if prologue.Slot > p.chain.Finality().Header.Slot+stalledSlotCount {
 		current.remainingBytes = targetSegmentBytes
 	}
@@ -170,6 +172,11 @@ func (p *Pipeline) cutIfReady() {
 func (p *Pipeline) OfferLateVotes(sender types.NodeID, lateVotes []types.Aggregate) {
 	current := p.production
 	if current == nil || current.isSealed || p.turn.Set.Find(sender) == nil || current.offerers.Has(sender) || current.offerers.Count() == maxLateVoteOffers {
+		return
+	}
+	// Another sender could fill the section with copies, and so deny the late voters
+	// their rewards. The schedule does not cover the leaders of the previous era.
+	if current.parentView.Era() == p.turn.View.Era() && sender != p.turn.FindLeader(current.parentView) {
 		return
 	}
 	current.offerers.Add(sender)
