@@ -98,11 +98,12 @@ func (t *Table) refuseChallengers(answerer *instance, probedAt time.Duration) {
 // ListDuplicated returns the validators that run more than one instance.
 func (t *Table) ListDuplicated() types.Bitmap {
 	var duplicated types.Bitmap
-	if !t.hasPairs() && t.role != RoleStandby {
+	isSelfDuplicated := t.role == RoleStandby || t.isRegistered && len(t.instances[t.self.Node]) > 0
+	if !t.hasPairs() && !isSelfDuplicated {
 		return duplicated
 	}
 	for _, node := range t.byStake {
-		if len(t.instances[node]) > 1 || t.IsSelf(node) && t.role == RoleStandby {
+		if len(t.instances[node]) > 1 || t.IsSelf(node) && isSelfDuplicated {
 			duplicated.Add(node)
 		}
 	}

@@ -70,6 +70,14 @@ func TestActiveInstanceIsPreferredAndOtherwiseTheLowest(t *testing.T) {
 	}
 }
 
+func TestActiveInstanceCountsItsOwnKeyAsDuplicated(t *testing.T) {
+	_, _, active, _ := connectPair()
+	active.table.SetRole(RoleActive)
+	if duplicated := active.table.ListDuplicated(); !slices.Equal(duplicated, types.NewBitmap(1)) {
+		t.Errorf("duplicated validators are %v, expected validator 1", duplicated)
+	}
+}
+
 func TestSilentPreferredInstanceIsDisconnected(t *testing.T) {
 	network, validator, lower, higher := connectPair()
 	lower.Stop()
