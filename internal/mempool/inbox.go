@@ -3,6 +3,7 @@ package mempool
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/fairqueue"
@@ -20,9 +21,10 @@ const (
 	minUncreditedBytes = 32 << 10
 	// creditBytes is what one credit lets a node with a backlog forward.
 	creditBytes = 1 << 20
-	// Credits are granted while the queue and the open credits are below this.
+	// Credits are granted while the open ones and the queued bytes of used ones are
+	// below this. Unasked bytes do not count, or one flood would withhold all credits.
 	creditThresholdBytes = 4 * creditBytes
-	// Above maxInboxBytes, only senders below their share of it are accepted.
+	// Above maxInboxBytes, a sender is accepted only up to its share of it, plus its credit.
 	maxInboxBytes = 24 << 20
 )
 
@@ -50,6 +52,10 @@ type viewQueue struct {
 	senderBytes  map[types.NodeID]int
 	// backlogged senders wait for a credit, and credited ones have not used theirs.
 	backlogged, credited []wire.Peer
+	lastCreditAt         time.Duration
+	// creditedBytes and senderCreditedBytes count the queued bytes that used a credit.
+	creditedBytes       int
+	senderCreditedBytes map[types.NodeID]int
 }
 
 // Inbox is the leader's side of forwarding. It is fair between senders, and
@@ -78,7 +84,7 @@ func (i *Inbox) HandleTurn(turn schedule.Turn) {
 
 func (i *Inbox) getQueue(view types.View) *viewQueue {
 	if i.queues[view] == nil {
-		i.queues[view] = &viewQueue{senderBytes: map[types.NodeID]int{}}
+		i.queues[view] = &viewQueue{senderBytes: map[types.NodeID]int{}, senderCreditedBytes: map[types.NodeID]int{}}
 	}
 	return i.queues[view]
 }
@@ -92,11 +98,14 @@ func (i *Inbox) handleForwarded(sender wire.Peer, payload []byte) error {
 		return nil
 	}
 	queue := i.getQueue(message.view)
-	queue.credited = removePeer(queue.credited, sender)
+	allowanceBytes, previousBytes := 0, queue.sizeBytes
+	if slices.Contains(queue.credited, sender) {
+		queue.credited, allowanceBytes = removePeer(queue.credited, sender), creditBytes
+	}
 	if queue.backlogged = removePeer(queue.backlogged, sender); message.hasBacklog {
 		queue.backlogged = append(queue.backlogged, sender)
 	}
-	shareBytes := maxInboxBytes / len(i.turn.Set.Validators())
+	shareBytes := maxInboxBytes/len(i.turn.Set.Validators()) + allowanceBytes
 	for rest := message.transactions; len(rest) > 0 && (queue.sizeBytes < maxInboxBytes || queue.senderBytes[sender.Node] < shareBytes); {
 		transaction, next, err := types.ParseRawTransaction(rest)
 		if err != nil {
@@ -107,8 +116,14 @@ func (i *Inbox) handleForwarded(sender wire.Peer, payload []byte) error {
 		queue.senderBytes[sender.Node] += len(transaction.Bytes)
 		rest = next
 	}
+	queue.addCreditedBytes(sender.Node, min(allowanceBytes, queue.sizeBytes-previousBytes))
 	i.onArrival()
 	return nil
+}
+
+func (q *viewQueue) addCreditedBytes(sender types.NodeID, deltaBytes int) {
+	q.creditedBytes += deltaBytes
+	q.senderCreditedBytes[sender] += deltaBytes
 }
 
 func removePeer(list []wire.Peer, removed wire.Peer) []wire.Peer {
@@ -139,12 +154,16 @@ func (i *Inbox) Take(limitBytes int) []ledger.Candidate {
 		takenBytes += len(transaction.Bytes)
 		queue.sizeBytes -= len(transaction.Bytes)
 		queue.senderBytes[sender] -= len(transaction.Bytes)
+		if queue.creditedBytes > 0 {
+			queue.addCreditedBytes(sender, -min(len(transaction.Bytes), queue.senderCreditedBytes[sender]))
+		}
 	}
-	if len(taken) == 0 {
-		// The queue has run dry, so the open credits are held by stalled senders.
+	if len(taken) == 0 || queue.creditedBytes == 0 && i.ctx.Elapsed()-queue.lastCreditAt >= i.ctx.Slot/8 {
+		// No credited transaction is left, so the open credits are held by stalled senders.
 		queue.credited = nil
 	}
-	for len(queue.backlogged) > 0 && queue.sizeBytes+len(queue.credited)*creditBytes < creditThresholdBytes {
+	for len(queue.backlogged) > 0 && queue.creditedBytes+len(queue.credited)*creditBytes < creditThresholdBytes {
+		queue.lastCreditAt = i.ctx.Elapsed()
 		i.peers.Send(queue.backlogged[0], wire.KindTransactionCredit, codec.Encode(&i.turn.View))
 		queue.credited, queue.backlogged = append(queue.credited, queue.backlogged[0]), queue.backlogged[1:]
 	}
