@@ -7,17 +7,15 @@ import (
 	"log/slog"
 	"net"
 	"strconv"
-	"time"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/internal/tomlfile"
 	"marlowe.example/marrow/types"
 )
 
 const (
 	configVersion = 1
-	// MinRetention is the shortest history that a pruning node keeps.
-	MinRetention = 24 * time.Hour
 	// DefaultAPIPort and DefaultPeerPort are below every usual ephemeral port range.
 	DefaultAPIPort  = 7600
 	DefaultPeerPort = 7601
@@ -73,7 +71,7 @@ func (c *Config) Validate() error {
 	}
 	require(c.Version == configVersion, "version is %d, expected %d", c.Version, configVersion)
 	require(c.LogFormat == "text" || c.LogFormat == "json", "log_format is %q, expected text or json", c.LogFormat)
-	require(c.Retention.Duration == 0 || c.Retention.Duration >= MinRetention, "retention %v is below the minimum of %v", c.Retention, MinRetention)
+	require(c.Retention.Duration == 0 || c.Retention.Duration >= store.MinRetention, "retention %v is below the minimum of %v", c.Retention, store.MinRetention)
 	require((c.TLSCertificateFile == "") == (c.TLSKeyFile == ""), "tls_certificate_file and tls_key_file must be set together")
 	require(IsLoopback(c.APIListen) || c.APITokenFile != "" && c.TLSCertificateFile != "",
 		"api_listen %q is not a loopback address, so it needs api_token_file, tls_certificate_file and tls_key_file", c.APIListen)

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/types"
 )
 
@@ -20,7 +21,7 @@ func createTestHome(t *testing.T) *Home {
 	validatorKey, err := bls.GenerateKey(rand.Reader)
 	h := &Home{Directory: t.TempDir(), Config: NewConfig(), TransportKey: types.NewKeyFromSeed([32]byte{1}), ValidatorKey: validatorKey}
 	h.Config.DialOverrides = map[types.NodeID][]string{3: {"127.0.0.1:9003", "[::1]:9004"}}
-	h.Config.Retention.Duration = MinRetention
+	h.Config.Retention.Duration = store.MinRetention
 	h.Config.UseSecureAPI()
 	if err := errors.Join(err, Create(h, "")); err != nil {
 		t.Fatal(err)
