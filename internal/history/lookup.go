@@ -34,7 +34,8 @@ func (x *Index) FindOutcomes(ids []types.IDDigest) (positions []Position, covera
 		coverage.FirstHeight = max(coverage.FirstHeight, min(firstHeight, coverage.Height+1))
 	}
 	positions, err = x.verifyCandidates(ids, candidates)
-	coverage.PrunedHeight = x.getCoverage().PrunedHeight
+	// The index learns of pruning only at the next block.
+	coverage.PrunedHeight = x.source.PrunedHeight()
 	return positions, coverage, err
 }
 
