@@ -3,6 +3,7 @@ package enforcer
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"marlowe.example/marrow/internal/crypto/bls"
@@ -29,6 +30,9 @@ const (
 	// maxCheckCost caps what a job is charged per signature check, so that the
 	// time that its lane spent yielding does not count.
 	maxCheckCost = 2 * time.Millisecond
+	// A correct peer sends only votes that it has verified, so one invalid signature
+	// has its submissions ignored for blockedSlots.
+	blockedSlots = 8
 )
 
 // inbox holds unverified submissions, and serves their senders in round-robin
@@ -40,6 +44,7 @@ type inbox struct {
 	hadInvalidSignature bool
 	// budgetRestoredAt is when the CPU time used so far is paid off.
 	budgetRestoredAt time.Duration
+	blockedUntil     map[string]time.Duration
 }
 
 func (b *inbox) pushSubmission(sender string, submitted *submission) bool {
@@ -52,8 +57,16 @@ func (b *inbox) pushSubmission(sender string, submitted *submission) bool {
 	return true
 }
 
+func (e *Enforcer) isBlocked(sender string) bool {
+	return e.ctx.Elapsed() < e.inbox.blockedUntil[sender]
+}
+
 func (e *Enforcer) enqueueSubmissions(sender string, submissions []*submission) {
+	if e.isBlocked(sender) {
+		return
+	}
 	for _, submitted := range submissions {
+		submitted.sender = sender
 		if err := e.checkStructure(submitted); err != nil {
 			submitted.sendVerdict(Verdict{Status: StatusInvalid, Err: err})
 		} else if !e.answerEarly(submitted) && !e.inbox.pushSubmission(sender, submitted) {
@@ -94,7 +107,7 @@ func (e *Enforcer) takeBatch() (batch []*submission) {
 	for requeueCount := 0; len(batch) < maxBatchSubmissions && requeueCount < min(e.inbox.queue.Len(), maxRequeuesPerBatch); {
 		sender, submitted := e.inbox.queue.Pop()
 		switch {
-		case e.answerEarly(submitted):
+		case e.isBlocked(sender), e.answerEarly(submitted):
 		case submitted.evidence == nil || e.inbox.hadInvalidSignature:
 			batch = append(batch, submitted)
 		case slasher.IsSubset(submitted.listAccused(), named):
@@ -141,6 +154,9 @@ func (e *Enforcer) finishVerification(job *verification) {
 	var valid []*submission
 	for index, submitted := range job.submissions {
 		if err := job.errs[index]; err != nil {
+			if strings.HasPrefix(submitted.sender, peerSenderPrefix) {
+				e.inbox.blockedUntil[submitted.sender] = e.ctx.Elapsed() + blockedSlots*e.ctx.Slot
+			}
 			submitted.sendVerdict(Verdict{Status: StatusInvalid, Err: err})
 		} else {
 			submitted.isVerified, valid = true, append(valid, submitted)

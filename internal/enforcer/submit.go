@@ -47,6 +47,7 @@ type submission struct {
 	// done, unless nil, gets the verdict after an fsync.
 	done       func(Verdict)
 	isVerified bool
+	sender     string
 }
 
 // Submit verifies and stores what an API client shows. done is called once, on
@@ -69,7 +70,9 @@ func (e *Enforcer) Submit(sender string, votes []types.Aggregate, evidence []typ
 	e.enqueueSubmissions("client "+sender, submissions)
 }
 
-func formatPeerSender(node types.NodeID) string { return fmt.Sprint("peer ", node) }
+const peerSenderPrefix = "peer "
+
+func formatPeerSender(node types.NodeID) string { return fmt.Sprint(peerSenderPrefix, node) }
 
 func newSubmissions(votes []types.Aggregate, evidence []types.Evidence) (submissions []*submission) {
 	for _, aggregate := range votes {
