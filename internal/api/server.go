@@ -140,6 +140,7 @@ func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
 		Handler: s, TLSConfig: s.config.TLS.Clone(), Protocols: protocols,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection, WriteByteTimeout: writeTimeout},
 		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       limitUnsentBytes,
 		ConnState:         newConnectionLimit(),
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 		MaxHeaderBytes:    maxHeaderBytes,
