@@ -15,7 +15,7 @@ const (
 	maxQueuedRequests = 32
 	// maxQueuedRequestsPerNode allows replay, state sync and backfill at once.
 	maxQueuedRequestsPerNode = 4
-	servedBytesPerSecond     = 64 << 20
+	servedBytesPerSecond     = 32 << 20
 	servedBurstDuration      = 250 * time.Millisecond
 	// minChargedBytes limits the rate of requests with small responses.
 	minChargedBytes = 32 << 10

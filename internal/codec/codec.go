@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
 )
@@ -129,6 +130,10 @@ func (c *Coder) Fixed(value []byte) {
 	if c.isDecoding {
 		c.checkRead(c.input.CopyBytes(value))
 		return
+	}
+	if len(value) > cap(c.output)-len(c.output) {
+		// append grows a large slice by a quarter, which would copy a block five times.
+		c.output = slices.Grow(c.output, max(len(value), len(c.output)))
 	}
 	c.output = append(c.output, value...)
 }
