@@ -1,0 +1,42 @@
+# Collecting votes from 640 validators
+
+## Problem
+
+With 640 validators on 40 four-core machines at 4,000 transfers/s, p99 was 2,358 to 2,401 ms against a target of
+2,400 and a floor of 1,980. The debug log (`block progress`) gave the typical time after the slot's end:
+
+| Step | Empty blocks | 4,000/s |
+| --- | --- | --- |
+| Proposed | 1 ms | 20 ms |
+| Executed by two thirds of the validators | 20 ms | 75 ms |
+| permit(J) | 40 ms | 115 ms |
+| certificate(J) and permit(F) | 95 ms | 195 ms |
+| certificate(F) | 135 ms | 275 ms |
+| Final on two thirds of the validators | 180 ms | 325 ms |
+
+Each vote round took 80 ms, but one validator's part is about 4 ms of pairings and signing plus an fsync. The rest is
+the leader's 640 sends and receives, and 16 validators on each machine doing their part at the same instant. With
+deposits spread over 100x, the 150 largest validators are a quorum, so three quarters of that work delays the
+votes that count.
+
+## Choice
+
+The leader sends each permit at once to the largest live validators that hold four fifths of the stake, and to the
+rest an eighth of a slot later. Those still verify and execute the block, get the finality proof without delay, and
+vote late. The next block records their votes, so rewards do not change. If fewer than four fifths are live, everyone is
+asked at once. If over 13% of the stake dies between the last probe and a vote round, that round waits 250 ms.
+
+Leaders switched every 16 s during one load:
+
+| | p50 (ms) | p99 (ms) |
+| --- | --- | --- |
+| Everyone at once | 1,343, 1,358, 1,370 | 2,298, 2,341, 2,345 |
+| Smallest fifth of the stake later | 1,289, 1,280, 1,307 | 2,236, 2,257, 2,254 |
+
+CPU per validator did not change. With one validator per machine the gain should be smaller, since only the
+leader's share remains. That was not measured.
+
+## Not done
+
+Signing before the fsync completes would save about 1 ms per round. It would also create signatures that the disk
+does not yet account for, so the signer keeps the simple order.
