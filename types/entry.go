@@ -93,19 +93,19 @@ func (p *Posting) buildEntry(kind EntryKind, height uint64, index uint32) Entry 
 	return entry
 }
 
-// BuildItemEntry returns the entry of item, which is at itemIndex in the block
-// at height. It returns false if the item moved no money.
-func (r *Results) BuildItemEntry(height uint64, itemIndex int, item *RawItem) (Entry, bool) {
-	if r.Outcomes[itemIndex] != OutcomeSettled {
+// BuildItemEntry returns the entry of item, which is in the block at height.
+// It returns false if the item moved no money. It does not read r.Outcomes.
+func (r *Results) BuildItemEntry(height uint64, item *BlockItem) (Entry, bool) {
+	if item.Outcome != OutcomeSettled {
 		return Entry{}, false
 	}
-	index := r.GetEntryIndex(itemIndex)
+	index := r.GetEntryIndex(item.Index)
 	if !item.IsOperation {
 		t := item.Transfer()
 		return Entry{Height: height, Index: index, Kind: EntryTransfer, From: t.From, To: t.To, Amount: t.Amount, ID: t.ID, Memo: t.Memo}, true
 	}
 	for _, deposit := range r.Deposits {
-		if int(deposit.Reference) == itemIndex {
+		if int(deposit.Reference) == item.Index {
 			entry := deposit.buildEntry(EntryDeposit, height, index)
 			entry.ID = string(item.ID)
 			return entry, true
@@ -115,8 +115,9 @@ func (r *Results) BuildItemEntry(height uint64, itemIndex int, item *RawItem) (E
 }
 
 // ListProtocolEntries returns the entries that belong to no item: the penalties,
-// payouts and rewards of the block at height, by ascending index.
-func (r *Results) ListProtocolEntries(height uint64) []Entry {
+// payouts and rewards of the block at height, by ascending index. The block has
+// itemCount items; r.Outcomes is not read.
+func (r *Results) ListProtocolEntries(height uint64, itemCount int) []Entry {
 	entries := make([]Entry, 0, len(r.Penalties)+len(r.Payouts)+len(r.Rewards))
 	appendEntries := func(kind EntryKind, postings []Posting, precedingItems int) {
 		for _, posting := range postings {
@@ -124,8 +125,8 @@ func (r *Results) ListProtocolEntries(height uint64) []Entry {
 		}
 	}
 	appendEntries(EntryPenalty, r.Penalties, 0)
-	appendEntries(EntryPayout, r.Payouts, len(r.Outcomes))
-	appendEntries(EntryReward, r.Rewards, len(r.Outcomes))
+	appendEntries(EntryPayout, r.Payouts, itemCount)
+	appendEntries(EntryReward, r.Rewards, itemCount)
 	return entries
 }
 
@@ -134,14 +135,14 @@ func (r *Results) ListProtocolEntries(height uint64) []Entry {
 func (b *Block) Entries() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		height, penaltyCount := b.Header.Height, len(b.Results.Penalties)
-		protocolEntries := b.Results.ListProtocolEntries(height)
+		protocolEntries := b.Results.ListProtocolEntries(height, len(b.Results.Outcomes))
 		for _, entry := range protocolEntries[:penaltyCount] {
 			if !yield(entry) {
 				return
 			}
 		}
 		for item := range b.Items() {
-			if entry, hasEntry := b.Results.BuildItemEntry(height, item.Index, &item.RawItem); hasEntry && !yield(entry) {
+			if entry, hasEntry := b.Results.BuildItemEntry(height, &item); hasEntry && !yield(entry) {
 				return
 			}
 		}

@@ -160,7 +160,7 @@ func BenchmarkMemory(b *testing.B) {
 
 // BenchmarkStoredHistory queries 10 million transfers in a real block store.
 func BenchmarkStoredHistory(b *testing.B) {
-	for _, transferCount := range []int{8000, 120_000} {
+	for _, transferCount := range []int{8000, 120_000, 400_000} {
 		b.Run(fmt.Sprint("block=", transferCount), func(b *testing.B) {
 			blocks, err := store.Open(vfs.Default, b.TempDir(), newTestGenesis())
 			requireNoError(b, err)

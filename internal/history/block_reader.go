@@ -8,8 +8,8 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// blockReader reads parts of blocks for one query. It caches one block's layout
-// and one batch's items, so ascending reads cost each of them once.
+// blockReader reads parts of blocks for one query. It caches one block's layout,
+// one group and one batch's items, so ascending reads cost each of them once.
 type blockReader struct {
 	index  *Index
 	layout *blockLayout
@@ -18,13 +18,16 @@ type blockReader struct {
 	// items are those of the batch at batchIndex, and start at index firstItem.
 	items                 []types.RawItem
 	batchIndex, firstItem int
+	// group is the one at groupIndex, unless it is empty.
+	group      itemGroup
+	groupIndex int
 }
 
 // seekBlock makes the block at height the current one.
 func (r *blockReader) seekBlock(height uint64) (err error) {
 	if r.layout == nil || r.layout.header.Height != height {
 		r.layout, err = r.index.readLayout(height)
-		r.recent, r.items = r.index.published.findRecent(height), r.items[:0]
+		r.recent, r.items, r.group = r.index.published.findRecent(height), r.items[:0], itemGroup{}
 	}
 	return err
 }
@@ -44,16 +47,40 @@ func (r *blockReader) readItem(position Position) (types.BlockItem, error) {
 	if err := r.seekBlock(position.Height); err != nil {
 		return types.BlockItem{}, err
 	}
-	index, outcomes := int(position.Index), r.layout.results.Outcomes
-	if index >= len(outcomes) {
-		return types.BlockItem{}, fmt.Errorf("block %d has %d items, none at index %d: %w", position.Height, len(outcomes), index, ErrNotFound)
+	index := int(position.Index)
+	if err := r.layout.checkItemIndex(index); err != nil {
+		return types.BlockItem{}, err
 	}
 	if index < r.firstItem || index >= r.firstItem+len(r.items) {
 		if err := r.loadItems(r.layout.findBatch(index)); err != nil {
 			return types.BlockItem{}, err
 		}
 	}
-	return types.BlockItem{RawItem: r.items[index-r.firstItem], Index: index, BatchIndex: r.batchIndex, Outcome: outcomes[index]}, nil
+	if err := r.loadGroup(index / groupItems); err != nil {
+		return types.BlockItem{}, err
+	}
+	outcome := types.Outcome(r.group.outcomes[index%groupItems])
+	return types.BlockItem{RawItem: r.items[index-r.firstItem], Index: index, BatchIndex: r.batchIndex, Outcome: outcome}, nil
+}
+
+func (r *blockReader) loadGroup(groupIndex int) error {
+	if len(r.group.outcomes) > 0 && r.groupIndex == groupIndex {
+		return nil
+	}
+	height := r.layout.header.Height
+	partition, _, err := r.index.findPartition(height)
+	if err != nil {
+		return err
+	}
+	group, err := partition.readGroup(height, groupIndex)
+	if expectedCount := min(groupItems, r.layout.countItems()-groupIndex*groupItems); err == nil && len(group.outcomes) != expectedCount {
+		err = fmt.Errorf("group %d has %d outcomes, expected %d", groupIndex, len(group.outcomes), expectedCount)
+	}
+	if err != nil {
+		return r.index.explainFailure(height, err)
+	}
+	r.group, r.groupIndex = group, groupIndex
+	return nil
 }
 
 func (r *blockReader) loadItems(batchIndex int) error {

@@ -83,7 +83,7 @@ func (s *entryScanner) visitChunk(height uint64, chunk int) error {
 	case chunk > 0 && chunk < s.layout.countChunks()-1:
 		return s.visitBatch(chunk - 1)
 	}
-	for _, entry := range s.layout.results.ListProtocolEntries(height) {
+	for _, entry := range s.layout.results.ListProtocolEntries(height, s.layout.countItems()) {
 		if (entry.Kind == types.EntryPenalty) == (chunk == 0) && !s.visitEntry(&entry) {
 			return errScanStopped
 		}
@@ -99,11 +99,14 @@ func (s *entryScanner) visitBatch(batchIndex int) error {
 		return err
 	}
 	for index := range s.items {
-		item := &s.items[index]
-		if s.account != nil && !mayInvolve(item, s.account) {
+		if s.account != nil && !mayInvolve(&s.items[index], s.account) {
 			continue
 		}
-		if entry, hasEntry := s.layout.results.BuildItemEntry(height, s.firstItem+index, item); hasEntry && !s.visitEntry(&entry) {
+		item, err := s.readItem(Position{height, uint32(s.firstItem + index)})
+		if err != nil {
+			return err
+		}
+		if entry, hasEntry := s.layout.results.BuildItemEntry(height, &item); hasEntry && !s.visitEntry(&entry) {
 			return errScanStopped
 		}
 	}

@@ -29,6 +29,17 @@ func TestQueriesMatchFullScan(t *testing.T) {
 	}
 }
 
+func TestQueriesAcrossGroupBoundaries(t *testing.T) {
+	t.Parallel()
+	itemCounts := []int{groupItems, groupItems + 1, 2*groupItems + subtreeLeaves + 1, 1}
+	source := &fakeStore{chain: generateSizedChain(t, 1, len(itemCounts), itemCounts)}
+	x := openIndex(t, vfs.NewMem(), source, Options{})
+	source.publishThrough(x, uint64(len(itemCounts)))
+	waitUntil(t, "the index is complete", x.IsComplete)
+	waitUntilIdle(t, x)
+	buildModel(source.chain).checkAllQueries(t, x)
+}
+
 func TestReopenReadsOnlyUnflushedBlocks(t *testing.T) {
 	t.Parallel()
 	fs := vfs.NewMem()

@@ -12,7 +12,7 @@ import (
 
 const manifestName = "manifest"
 
-var manifestFormat = recordlog.Format{Name: "marrow-history-manifest", Version: 2}
+var manifestFormat = recordlog.Format{Name: "marrow-history-manifest", Version: 3}
 
 // manifest lists the index's files. Invariant: the runs hold the ID of every
 // outcome in the segments. They may hold further records, which lookups ignore.

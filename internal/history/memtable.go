@@ -52,8 +52,8 @@ func (m *memtable) insert(block *blockIndex, ids []types.IDDigest, hasher idHash
 	m.itemCount += len(block.results.Penalties) + len(block.results.Payouts) + len(block.results.Rewards)
 	m.isSealed = m.itemCount >= limits.segmentItems || len(m.blocks) >= limits.segmentBlocks || m.itemCount*len(m.blocks) >= limits.segmentItemBlocks
 	records := make([]table.Record, 0, idsPerInsert)
-	for index, outcome := range block.results.Outcomes {
-		if outcome != types.OutcomeDuplicate {
+	for index := range block.countItems() {
+		if block.getOutcome(index) != types.OutcomeDuplicate {
 			records = append(records, table.Record{Key: hasher.hashID(&ids[index]), Value: Position{height, uint32(index)}.pack()})
 		}
 		if len(records) == idsPerInsert {
@@ -128,6 +128,10 @@ func (p memoryPartition) readLayout(height uint64) (*blockLayout, error) {
 	// The copy does not keep the block's postings alive.
 	layout := p.getBlock(height).blockLayout
 	return &layout, nil
+}
+
+func (p memoryPartition) readGroup(height uint64, groupIndex int) (itemGroup, error) {
+	return p.getBlock(height).groups[groupIndex], nil
 }
 
 func (p memoryPartition) readPostings(accountKey uint64, heights heightRange) (postings []posting, _ error) {

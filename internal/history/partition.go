@@ -20,6 +20,8 @@ type posting struct {
 // partition reads consecutive indexed blocks from a memtable or a segment.
 type partition interface {
 	readLayout(height uint64) (*blockLayout, error)
+	// readGroup requires a groupIndex that the block's layout has a root for.
+	readGroup(height uint64, groupIndex int) (itemGroup, error)
 	// readPostings returns at most one posting per chunk, in ascending order.
 	readPostings(accountKey uint64, heights heightRange) ([]posting, error)
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"sync"
 
 	"marlowe.example/marrow/internal/codec"
@@ -73,6 +74,7 @@ func (m *memberTable) findAccountKey(account types.Account) uint64 {
 // blockIndex is a block in a memtable. It is immutable once built.
 type blockIndex struct {
 	blockLayout
+	groups []itemGroup
 	// postings are in chunk order.
 	postings []table.Record
 }
@@ -80,13 +82,16 @@ type blockIndex struct {
 // buildBlockIndex indexes a valid block. It calls yield before each batch.
 func buildBlockIndex(block *types.Block, outcomes *merkle.Tree, members *memberTable, yield func() error) (*blockIndex, error) {
 	results := &block.Results
-	protocolEntries, penaltyCount := results.ListProtocolEntries(block.Header.Height), len(results.Penalties)
+	protocolEntries, penaltyCount := results.ListProtocolEntries(block.Header.Height, len(results.Outcomes)), len(results.Penalties)
 	b := &blockIndex{
-		blockLayout: blockLayout{header: block.Header, results: *results, subtreeRoots: make([][32]byte, countSubtrees(len(results.Outcomes)))},
+		blockLayout: blockLayout{header: block.Header, results: *results},
 		postings:    make([]table.Record, 0, 2*(len(results.Outcomes)+len(protocolEntries))+penaltyCount),
 	}
-	for index := range b.subtreeRoots {
-		b.subtreeRoots[index] = outcomes.Node(subtreeHeight, index)
+	b.results.Outcomes = nil
+	b.groups, b.groupRoots = buildGroups(results.Outcomes, outcomes)
+	for _, group := range b.groups {
+		b.settledCount += uint32(bytes.Count(group.outcomes, []byte{byte(types.OutcomeSettled)}))
+		b.duplicateCount += uint32(bytes.Count(group.outcomes, []byte{byte(types.OutcomeDuplicate)}))
 	}
 	b.addProtocolEntries(members, protocolEntries[:penaltyCount], 0)
 	for _, batch := range block.Batches {
@@ -97,6 +102,10 @@ func buildBlockIndex(block *types.Block, outcomes *merkle.Tree, members *memberT
 	}
 	b.addProtocolEntries(members, protocolEntries[penaltyCount:], b.countChunks()-1)
 	return b, nil
+}
+
+func (b *blockIndex) getOutcome(itemIndex int) types.Outcome {
+	return types.Outcome(b.groups[itemIndex/groupItems].outcomes[itemIndex%groupItems])
 }
 
 func (b *blockIndex) addProtocolEntries(members *memberTable, entries []types.Entry, chunk int) {
@@ -119,12 +128,12 @@ func (b *blockIndex) addBatch(members *memberTable, batch []byte) {
 			senderName, sender = &item.Member[0], members.assignOrdinal(item.Member)
 			b.transactionCount++
 		}
-		if item.IsOperation {
+		if outcome := b.getOutcome(itemIndex); item.IsOperation {
 			b.operationCount++
-			if entry, hasEntry := b.results.BuildItemEntry(b.header.Height, itemIndex, &item); hasEntry {
+			if entry, hasEntry := b.results.BuildItemEntry(b.header.Height, &types.BlockItem{RawItem: item, Index: itemIndex, Outcome: outcome}); hasEntry {
 				b.addEntry(members, &entry, chunk)
 			}
-		} else if b.results.Outcomes[itemIndex] == types.OutcomeSettled {
+		} else if outcome == types.OutcomeSettled {
 			recipient := members.assignOrdinal(item.ToMember)
 			b.addPostings(buildAccountKey(sender, item.FromNumber), buildAccountKey(recipient, item.ToNumber), item.Amount, chunk)
 		}

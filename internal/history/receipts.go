@@ -57,30 +57,27 @@ func (x *Index) ReadReceipts(positions []Position) ([]*types.Receipt, error) {
 type outcomeReader struct {
 	blockReader
 	finality *types.FinalityProof
-	// For a block that is not in memory, upperTree has the subtree roots as leaves,
-	// and subtree is the one at subtreeIndex, with subtreeItems as leaves.
+	// For a block that is not in memory, upperTree has the group roots as leaves.
+	// subtree has subtreeItems as leaves, and upperPath continues its paths.
 	upperTree, subtree *merkle.Tree
-	subtreeIndex       int
 	subtreeItems       []types.BlockItem
+	upperPath          [][32]byte
 }
 
-func (r *outcomeReader) readOutcome(position Position) (outcome Outcome, err error) {
+func (r *outcomeReader) readOutcome(position Position) (Outcome, error) {
 	if err := r.seekProof(position.Height); err != nil {
 		return Outcome{}, err
 	}
-	index, codes := int(position.Index), r.layout.results.Outcomes
-	if index >= len(codes) || codes[index] == types.OutcomeDuplicate {
-		return Outcome{}, fmt.Errorf("block %d has no outcome at item index %d: %w", position.Height, index, ErrNotFound)
+	outcome := Outcome{Position: position, Slot: r.layout.header.Slot, Finality: r.finality}
+	item, err := r.proveItem(&outcome)
+	if err != nil {
+		return Outcome{}, err
 	}
-	outcome = Outcome{Position: position, Slot: r.layout.header.Slot, Code: codes[index], Finality: r.finality}
-	if r.recent == nil {
-		err = r.rebuildProof(&outcome)
-		return outcome, err
+	if item.Outcome == types.OutcomeDuplicate {
+		return Outcome{}, fmt.Errorf("block %d has no outcome at item index %d: %w", position.Height, position.Index, ErrNotFound)
 	}
-	item, err := r.readItem(position)
-	tree := r.recent.Result.Outcomes
-	outcome.Item, outcome.Leaf, outcome.Path = item.RawItem, tree.Leaf(index), tree.Path(index)
-	return outcome, err
+	outcome.Item, outcome.Code = item.RawItem, item.Outcome
+	return outcome, nil
 }
 
 func (r *outcomeReader) seekProof(height uint64) (err error) {
@@ -97,46 +94,62 @@ func (r *outcomeReader) seekProof(height uint64) (err error) {
 	if r.finality, err = r.index.source.ReadFinalityProof(height); err != nil {
 		return r.index.explainFailure(height, err)
 	}
-	r.upperTree, r.subtree = merkle.Build(r.layout.subtreeRoots), nil
+	r.upperTree, r.subtree = merkle.Build(r.layout.groupRoots), nil
 	return nil
 }
 
-// rebuildProof sets the item, leaf and path of an outcome from the stored batches.
-func (r *outcomeReader) rebuildProof(outcome *Outcome) error {
+// proveItem returns the item at outcome.Position, and sets the leaf and the path.
+func (r *outcomeReader) proveItem(outcome *Outcome) (types.BlockItem, error) {
 	index := int(outcome.Position.Index)
-	if err := r.loadSubtree(index / subtreeLeaves); err != nil {
-		return err
+	if err := r.layout.checkItemIndex(index); err != nil {
+		return types.BlockItem{}, err
+	}
+	if r.recent != nil {
+		tree := r.recent.Result.Outcomes
+		outcome.Leaf, outcome.Path = tree.Leaf(index), tree.Path(index)
+		return r.readItem(outcome.Position)
 	}
 	leafIndex := index % subtreeLeaves
-	outcome.Item, outcome.Leaf, outcome.Path = r.subtreeItems[leafIndex].RawItem, r.subtree.Leaf(leafIndex), r.subtree.Path(leafIndex)
-	if r.upperTree.Len() > 1 {
-		// The last subtree can be shallower, and is then paired with zeros.
-		outcome.Path = slices.Concat(outcome.Path, make([][32]byte, subtreeHeight-len(outcome.Path)), r.upperTree.Path(r.subtreeIndex))
+	if err := r.loadSubtree(index - leafIndex); err != nil {
+		return types.BlockItem{}, err
 	}
-	return nil
+	outcome.Leaf, outcome.Path = r.subtree.Leaf(leafIndex), r.buildPath(leafIndex)
+	return r.subtreeItems[leafIndex], nil
 }
 
-func (r *outcomeReader) loadSubtree(subtreeIndex int) error {
-	if r.subtree != nil && r.subtreeIndex == subtreeIndex {
+func (r *outcomeReader) buildPath(leafIndex int) [][32]byte {
+	return joinPaths(r.subtree.Path(leafIndex), subtreeHeight, r.upperPath)
+}
+
+// joinPaths continues lower with upper, which starts lowerHeight levels above it.
+// The last subtree of a level can be shallower, and is then paired with zeros.
+func joinPaths(lower [][32]byte, lowerHeight int, upper [][32]byte) [][32]byte {
+	if len(upper) == 0 {
+		return lower
+	}
+	return slices.Concat(lower, make([][32]byte, lowerHeight-len(lower)), upper)
+}
+
+// loadSubtree rebuilds the subtree that starts at firstItem from the stored batches,
+// and verifies it against the finalized header.
+func (r *outcomeReader) loadSubtree(firstItem int) error {
+	if r.subtree != nil && r.subtreeItems[0].Index == firstItem {
 		return nil
 	}
-	height, first := r.layout.header.Height, subtreeIndex*subtreeLeaves
-	leaves := make([][32]byte, min(subtreeLeaves, len(r.layout.results.Outcomes)-first))
-	r.subtreeItems = slices.Grow(r.subtreeItems[:0], len(leaves))
+	height, itemCount := r.layout.header.Height, r.layout.countItems()
+	leaves := make([][32]byte, min(subtreeLeaves, itemCount-firstItem))
+	r.subtree, r.subtreeItems = nil, slices.Grow(r.subtreeItems[:0], len(leaves))
 	for index := range leaves {
-		item, err := r.readItem(Position{height, uint32(first + index)})
+		item, err := r.readItem(Position{height, uint32(firstItem + index)})
 		if err != nil {
 			return err
 		}
 		leaves[index], r.subtreeItems = item.HashOutcome(item.Outcome), append(r.subtreeItems, item)
 	}
-	r.subtree, r.subtreeIndex = merkle.Build(leaves), subtreeIndex
-	root := r.upperTree.Root()
-	if r.upperTree.Len() == 1 {
-		root = r.subtree.Root()
-	}
-	if r.subtree.Node(subtreeHeight, 0) != r.upperTree.Leaf(subtreeIndex) || root != r.finality.ProvenHeader().OutcomeRoot {
-		return r.index.explainFailure(height, fmt.Errorf("items from index %d do not match the outcome root", first))
+	groupPath := merkle.Build(r.group.subtreeRoots).Path(firstItem % groupItems / subtreeLeaves)
+	r.subtree, r.upperPath = merkle.Build(leaves), joinPaths(groupPath, groupHeight-subtreeHeight, r.upperTree.Path(r.groupIndex))
+	if !merkle.VerifyPath(r.finality.ProvenHeader().OutcomeRoot, leaves[0], firstItem, itemCount, r.buildPath(0)) {
+		return r.index.explainFailure(height, fmt.Errorf("items from index %d do not match the outcome root", firstItem))
 	}
 	return nil
 }

@@ -175,9 +175,11 @@ func FuzzDecodeManifestAndLayout(f *testing.F) {
 	layout, err := x.readLayout(4)
 	requireNoError(f, err)
 	f.Add(codec.Encode(layout))
+	f.Add(codec.Encode(&itemGroup{outcomes: []byte{0, 1}, subtreeRoots: [][32]byte{{1}}}))
 	f.Add(codec.Encode(x.loadManifest()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		checkRoundTrip(t, data, new(manifest))
 		checkRoundTrip(t, data, new(blockLayout))
+		checkRoundTrip(t, data, new(itemGroup))
 	})
 }

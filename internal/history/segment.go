@@ -14,7 +14,7 @@ import (
 type segment struct {
 	fileID  uint64
 	heights heightRange
-	// layouts maps each height to the extent of its encoded blockLayout.
+	// layouts maps the key of each blockLayout and itemGroup to the extent of its encoding.
 	layouts table.Extent
 	// postings number the chunks of the nth block from n*chunksPerBlock.
 	postings       table.Extent
@@ -39,14 +39,26 @@ func (s *segment) getFirstChunk(height uint64) uint64 {
 	return (height - s.heights.first) * s.chunksPerBlock
 }
 
+func buildLayoutKey(height uint64) uint64 { return Position{Height: height}.pack() }
+
+func buildGroupKey(height uint64, groupIndex int) uint64 {
+	return Position{height, uint32(groupIndex + 1)}.pack()
+}
+
 func (x *Index) writeSegment(m *memtable) (s segment, err error) {
 	s = segment{heights: m.heights, chunksPerBlock: uint64(m.chunksPerBlock)}
 	s.fileID, err = x.writeTable(x.yield, func(writer *table.Writer) error {
-		layouts := make([]table.Record, len(m.blocks))
+		var layouts []table.Record
 		var encoded []byte
-		for index, block := range m.blocks {
-			encoded = codec.Append(encoded[:0], &block.blockLayout)
-			layouts[index] = table.Record{Key: block.header.Height, Value: writer.WriteBytes(encoded).Pack()}
+		writeValue := func(key uint64, value codec.Value) {
+			encoded = codec.Append(encoded[:0], value)
+			layouts = append(layouts, table.Record{Key: key, Value: writer.WriteBytes(encoded).Pack()})
+		}
+		for _, block := range m.blocks {
+			writeValue(buildLayoutKey(block.header.Height), &block.blockLayout)
+			for index := range block.groups {
+				writeValue(buildGroupKey(block.header.Height, index), &block.groups[index])
+			}
 			s.hasPenalties = s.hasPenalties || len(block.results.Penalties) > 0
 		}
 		writer.AppendRecords(layouts)
@@ -117,8 +129,17 @@ func (p filePartition) readFile(read func(table.Reader) error) error {
 
 func (p filePartition) readLayout(height uint64) (*blockLayout, error) {
 	layout := new(blockLayout)
-	return layout, p.readFile(func(reader table.Reader) error {
-		records, err := reader.ReadRange(p.layouts, height, height)
+	return layout, p.readValue(buildLayoutKey(height), layout)
+}
+
+func (p filePartition) readGroup(height uint64, groupIndex int) (group itemGroup, err error) {
+	err = p.readValue(buildGroupKey(height, groupIndex), &group)
+	return group, err
+}
+
+func (p filePartition) readValue(key uint64, value codec.Value) error {
+	return p.readFile(func(reader table.Reader) error {
+		records, err := reader.ReadRange(p.layouts, key, key)
 		var encoded []byte
 		if len(records) == 1 {
 			encoded, err = reader.ReadBytes(table.UnpackExtent(records[0].Value))
@@ -126,8 +147,8 @@ func (p filePartition) readLayout(height uint64) (*blockLayout, error) {
 		if err != nil {
 			return err
 		}
-		if err := codec.Decode(encoded, layout); err != nil {
-			return fmt.Errorf("decode layout of block %d: %w: %w", height, err, recordlog.ErrDamaged)
+		if err := codec.Decode(encoded, value); err != nil {
+			return fmt.Errorf("decode %T of block %d: %w: %w", value, unpackPosition(key).Height, err, recordlog.ErrDamaged)
 		}
 		return nil
 	})

@@ -28,22 +28,13 @@ func (x *Index) ReadSummary(height uint64) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	summary := Summary{
+	return Summary{
 		Header: layout.header, TransactionCount: int(layout.transactionCount), TransactionBytes: int(layout.transactionBytes),
-		TransferCount: len(layout.results.Outcomes) - int(layout.operationCount), OperationCount: int(layout.operationCount),
+		TransferCount: layout.countItems() - int(layout.operationCount), OperationCount: int(layout.operationCount),
 		EntryCount: int(layout.entryCount), PenaltyCount: len(layout.results.Penalties),
-	}
-	for _, outcome := range layout.results.Outcomes {
-		switch outcome {
-		case types.OutcomeSettled:
-			summary.SettledCount++
-		case types.OutcomeDuplicate:
-			summary.DuplicateCount++
-		default:
-			summary.RejectedCount++
-		}
-	}
-	return summary, nil
+		SettledCount: int(layout.settledCount), DuplicateCount: int(layout.duplicateCount),
+		RejectedCount: layout.countItems() - int(layout.settledCount+layout.duplicateCount),
+	}, nil
 }
 
 // FindHeight returns the first height, at least 1, whose block time is not before
