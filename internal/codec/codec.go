@@ -184,9 +184,17 @@ func (c *Coder) String(value *string, maxBytes int) {
 // SliceFunc codes at most maxCount elements with codeElement. The slice grows
 // with the elements actually read, never with the declared count.
 func SliceFunc[T any](c *Coder, values *[]T, maxCount int, codeElement func(*T)) {
-	count := c.codeLength(len(*values), maxCount)
 	if c.isDecoding {
 		*values = nil
+	}
+	ReuseSlice(c, values, maxCount, codeElement)
+}
+
+// ReuseSlice is like SliceFunc, but decoding overwrites the array of *values.
+func ReuseSlice[T any](c *Coder, values *[]T, maxCount int, codeElement func(*T)) {
+	count := c.codeLength(len(*values), maxCount)
+	if c.isDecoding {
+		*values = (*values)[:0]
 	}
 	for index := 0; index < count && c.err == nil; index++ {
 		if c.isDecoding {

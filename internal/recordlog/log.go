@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -155,7 +156,9 @@ func (l *Log) Sync() error {
 }
 
 func (l *Log) recordError(operation string, err error) error {
-	if err != nil {
+	if _, hasPath := errors.AsType[*os.PathError](err); hasPath {
+		l.err = err
+	} else if err != nil {
 		l.err = fmt.Errorf("%s %s: %w", operation, l.path, err)
 	}
 	return l.err
@@ -163,6 +166,12 @@ func (l *Log) recordError(operation string, err error) error {
 
 // Read returns the payload at location, or ErrDamaged, or an I/O error.
 func (l *Log) Read(location Location) ([]byte, error) { return Read(l.file, location) }
+
+// ReadWithBuffer is like Read, but the payload aliases *buffer, which it
+// overwrites and grows as needed.
+func (l *Log) ReadWithBuffer(location Location, buffer *[]byte) ([]byte, error) {
+	return readPayload(l.file, location, buffer)
+}
 
 // ReadAt is like Read for the record that starts at offset.
 func (l *Log) ReadAt(offset uint64) ([]byte, error) {

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"marlowe.example/marrow/internal/codec"
 )
@@ -110,12 +111,14 @@ func readFull(file io.ReaderAt, buffer []byte, offset uint64) error {
 	return err
 }
 
-// readRecord returns the verified record at location, with its frame.
-func readRecord(file io.ReaderAt, location Location) ([]byte, error) {
+// readRecord returns the verified record at location, with its frame. It
+// overwrites buffer if that has the capacity.
+func readRecord(file io.ReaderAt, location Location, buffer []byte) ([]byte, error) {
 	if location.Length > MaxRecordBytes || int64(location.Offset) < 0 {
 		return nil, fmt.Errorf("record at offset %d with length %d is out of range: %w", location.Offset, location.Length, ErrDamaged)
 	}
-	record := make([]byte, FrameBytes+location.Length)
+	recordBytes := FrameBytes + int(location.Length)
+	record := slices.Grow(buffer[:0], recordBytes)[:recordBytes]
 	if err := readFull(file, record, location.Offset); err != nil {
 		return nil, err
 	}
@@ -127,11 +130,17 @@ func readRecord(file io.ReaderAt, location Location) ([]byte, error) {
 
 // Read returns the payload at location in file, or ErrDamaged, or an I/O error.
 func Read(file io.ReaderAt, location Location) ([]byte, error) {
-	record, err := readRecord(file, location)
+	var buffer []byte
+	return readPayload(file, location, &buffer)
+}
+
+func readPayload(file io.ReaderAt, location Location, buffer *[]byte) ([]byte, error) {
+	record, err := readRecord(file, location, *buffer)
 	if err != nil {
 		return nil, err
 	}
-	return record[FrameBytes:], nil
+	*buffer = record
+	return slices.Clip(record[FrameBytes:]), nil
 }
 
 // locateRecord returns the unverified location of the record that starts at offset. It

@@ -48,7 +48,7 @@ func readRecordAt(file io.ReaderAt, offset, endOffset uint64) (Location, []byte,
 	if err != nil {
 		return Location{}, nil, err
 	}
-	record, err := readRecord(file, location)
+	record, err := readRecord(file, location, nil)
 	return location, record, err
 }
 

@@ -30,7 +30,7 @@ func (p *checkpoint) Code(c *codec.Coder) {
 	c.Uint64(&p.number)
 	c.Uint64(&p.logOffset)
 	p.blocks.Code(c)
-	codec.Slice(c, &p.pages, math.MaxInt32)
+	codec.ReuseSlice(c, &p.pages, math.MaxInt32, func(summary *page) { summary.Code(c) })
 }
 
 // writeCheckpoint makes the votes and the pages durable before the manifest
@@ -69,7 +69,12 @@ func (s *Slasher) openIndex() (err error) {
 		return err
 	}
 	var logOffset uint64
-	err = scanValues(s.manifest, 0, func(_ recordlog.Location, record *checkpoint) error {
+	// Most summaries are superseded, so all checkpoints share one decoding buffer.
+	record := new(checkpoint)
+	err = s.manifest.Scan(0, func(_ recordlog.Location, payload []byte) error {
+		if err := decodeStored(payload, record); err != nil {
+			return err
+		}
 		logOffset = record.logOffset
 		return s.loadCheckpoint(record)
 	})
@@ -103,9 +108,9 @@ func (s *Slasher) loadCheckpoint(record *checkpoint) error {
 		loaded.shareSigners(&record.pages[max(index-1, 0)])
 		links := s.index.ensureSequence(loaded.owner)
 		if int(loaded.number) == len(links.pages) {
-			links.pages = append(links.pages, nil)
+			links.pages = append(links.pages, new(page))
 		}
-		links.pages[loaded.number] = loaded
+		*links.pages[loaded.number] = *loaded
 	}
 	return nil
 }

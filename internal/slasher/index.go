@@ -57,13 +57,13 @@ type finding struct {
 // inspectVotes checks votes against all indexed votes, and changes nothing.
 func (x *voteIndex) inspectVotes(votes *types.Aggregate) (*finding, error) {
 	found := &finding{votes: votes, newSigners: votes.Signers}
-	sameRound, err := x.certified.findTarget(votes.Link.Target.Round)
+	sameRound, err := x.certified.findTarget(getRounds(&votes.Link))
 	if err != nil {
 		return nil, err
 	}
 	found.isRoundCertified = sameRound != nil
 	if found.isRoundCertified && sameRound.link == votes.Link {
-		found.isLinkCertified, found.newSigners = true, votes.Signers.Subtract(sameRound.signers)
+		found.isLinkCertified, found.newSigners = true, removeSigners(votes.Signers, sameRound.signers)
 	}
 	if HasOverlap(found.newSigners, x.validatorsWithVotes) {
 		for validator := range found.newSigners.All() {
@@ -83,7 +83,7 @@ func (x *voteIndex) inspectValidator(validator types.NodeID, found *finding) err
 	if links == nil || found.offenders.Has(validator) {
 		return nil
 	}
-	sameRound, err := links.findTarget(found.votes.Link.Target.Round)
+	sameRound, err := links.findTarget(getRounds(&found.votes.Link))
 	if err != nil {
 		return err
 	}

@@ -13,36 +13,6 @@ import (
 // See journal/vote-index.md.
 const maxPageEntries = 16
 
-// entry is one link and the logged aggregates that vote for it.
-type entry struct {
-	link    types.Link
-	signers types.Bitmap
-	// locations are encoded recordlog.Locations. Only an offense decodes them.
-	locations []byte
-}
-
-// entryList is the content of a page. Decoded entries alias their input.
-type entryList []entry
-
-func (l *entryList) Code(c *codec.Coder) {
-	count := uint8(len(*l))
-	c.Uint8(&count)
-	if c.IsDecoding() {
-		*l = make(entryList, count)
-	}
-	for index := range *l {
-		current := &(*l)[index]
-		current.link.Code(c)
-		c.Bytes((*[]byte)(&current.signers), types.MaxValidators/8)
-		c.Bytes(&current.locations, recordlog.MaxRecordBytes)
-	}
-}
-
-// rounds are the source and target rounds of a link.
-type rounds struct{ source, target uint64 }
-
-func getRounds(link *types.Link) rounds { return rounds{link.Source.Round, link.Target.Round} }
-
 // page summarizes consecutive entries of a sequence. Only summaries stay in
 // memory.
 type page struct {
@@ -71,23 +41,38 @@ func (p *page) Code(c *codec.Coder) {
 type pageFile struct {
 	log        *recordlog.Log
 	dirtyPages []*page
-	// One vote's lookups nearly always read the same page.
-	cachedLocation recordlog.Location
-	cachedEntries  entryList
+	// One vote's lookups nearly always read the same page. cachedPayload is nil or
+	// aliases readBuffer.
+	cachedLocation            recordlog.Location
+	cachedPayload, readBuffer []byte
+	candidates                entryList
 }
 
-func (f *pageFile) readEntries(p *page) (entryList, error) {
+// readCandidates returns at least the entries of p that neither precede nor follow
+// vote. They are valid until the next call, because allocating and decoding a
+// whole page costs more than reading it.
+func (f *pageFile) readCandidates(p *page, vote rounds) (_ entryList, err error) {
 	if p.dirty != nil {
 		return *p.dirty, nil
 	}
-	if f.cachedEntries == nil || p.location != f.cachedLocation {
-		var entries entryList
-		if err := readValue(f.log, p.location, &entries); err != nil {
+	if f.cachedPayload == nil || p.location != f.cachedLocation {
+		if f.cachedPayload, err = f.log.ReadWithBuffer(p.location, &f.readBuffer); err != nil {
 			return nil, err
 		}
-		f.cachedLocation, f.cachedEntries = p.location, entries
+		f.cachedLocation = p.location
 	}
-	return f.cachedEntries, nil
+	f.candidates, err = appendCandidates(f.candidates[:0], f.cachedPayload, vote)
+	return f.candidates, err
+}
+
+// readMutableEntries returns entries that the caller may pass to setEntries.
+func (f *pageFile) readMutableEntries(p *page) (entryList, error) {
+	if p.dirty != nil {
+		return *p.dirty, nil
+	}
+	var entries entryList
+	err := readValue(f.log, p.location, &entries)
+	return entries, err
 }
 
 // setEntries replaces the page's entries. The caller updates its signers.

@@ -20,21 +20,18 @@ type sequence struct {
 
 // visitConflicts calls visit for each entry that conflicts with link and whose
 // signers pass isRelevant, until visit returns false. It reads only pages whose
-// union of signers passes.
+// union of signers passes. visit must not read a page or retain the entry.
 func (s *sequence) visitConflicts(link *types.Link, isRelevant func(types.Bitmap) bool, visit func(*entry) bool) error {
 	vote := getRounds(link)
-	start := sort.Search(len(s.pages), func(index int) bool {
-		last := s.pages[index].last
-		return last.source > vote.source || last.target >= vote.target
-	})
+	start := sort.Search(len(s.pages), func(index int) bool { return !s.pages[index].last.isBefore(vote) })
 	for _, p := range s.pages[start:] {
-		if p.first.source >= vote.source && p.first.target > vote.target {
+		if vote.isBefore(p.first) {
 			break
 		}
 		if !isRelevant(p.signers) {
 			continue
 		}
-		entries, err := s.file.readEntries(p)
+		entries, err := s.file.readCandidates(p, vote)
 		if err != nil {
 			return err
 		}
@@ -57,13 +54,15 @@ func (l entryList) searchTarget(target uint64) (position int, isFound bool) {
 	return position, position < len(l) && l[position].link.Target.Round == target
 }
 
-// findTarget returns the entry with the target round, or nil.
-func (s *sequence) findTarget(target uint64) (*entry, error) {
+// findTarget returns the entry with vote's target round, or nil. The entry is valid
+// until the next page is read. vote.source only narrows the search.
+func (s *sequence) findTarget(vote rounds) (*entry, error) {
+	target := vote.target
 	pageIndex := s.searchPages(target)
 	if pageIndex == len(s.pages) || s.pages[pageIndex].first.target > target {
 		return nil, nil
 	}
-	entries, err := s.file.readEntries(s.pages[pageIndex])
+	entries, err := s.file.readCandidates(s.pages[pageIndex], vote)
 	if position, isFound := entries.searchTarget(target); isFound {
 		return &entries[position], nil
 	}
@@ -77,7 +76,7 @@ func (s *sequence) insertVotes(link *types.Link, signers types.Bitmap, location 
 	}
 	pageIndex := min(s.searchPages(link.Target.Round), len(s.pages)-1)
 	p := s.pages[pageIndex]
-	entries, err := s.file.readEntries(p)
+	entries, err := s.file.readMutableEntries(p)
 	if err != nil {
 		return err
 	}

@@ -52,6 +52,18 @@ func addSigners(set, added types.Bitmap) types.Bitmap {
 	}
 }
 
+// removeSigners returns the difference, which may alias set.
+func removeSigners(set, removed types.Bitmap) types.Bitmap {
+	switch {
+	case IsSubset(set, removed):
+		return nil
+	case HasOverlap(set, removed):
+		return set.Subtract(removed)
+	default:
+		return set
+	}
+}
+
 // GetFirstSigner returns the lowest signer index of votes, which stands for an
 // aggregate wherever validators take turns.
 func GetFirstSigner(votes *types.Aggregate) types.NodeID {

@@ -278,7 +278,10 @@ func FuzzOpen(f *testing.F) {
 	f.Add(codec.Encode(&checkpoint{pages: []page{{owner: certifiedOwner, last: rounds{9, 9}, signers: votes.Signers}}}))
 	f.Add(codec.Encode(&entryList{{link: votes.Link, signers: votes.Signers}}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		_ = codec.Decode(payload, new(entryList))
+		_, err := appendCandidates(nil, payload, rounds{1, 2})
+		if codec.Decode(payload, new(entryList)) == nil {
+			requireNoError(t, err)
+		}
 		opened := newFixture(t, 10)
 		for _, file := range []*recordlog.Log{opened.votes.file, opened.pendingLog, opened.manifest} {
 			_, err := file.Append(payload)

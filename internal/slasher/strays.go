@@ -91,7 +91,7 @@ func (s *Slasher) checkQuota(key types.NodeID) (bool, error) {
 	}
 	var uncertified []uint64
 	for _, round := range s.strays.quotaRounds[key] {
-		certified, err := s.index.certified.findTarget(round)
+		certified, err := s.index.certified.findTarget(rounds{target: round})
 		if err != nil {
 			return false, err
 		}
