@@ -1,6 +1,6 @@
 package ed25519
 
-import "marlowe.example/marrow/internal/crypto/ed25519/internal/avx512"
+import "marlowe.example/marrow/internal/crypto/ed25519/internal/simd"
 
 // backend is an implementation of the curve arithmetic. All backends give the same verdicts.
 type backend interface {
@@ -29,8 +29,8 @@ type pointSum interface {
 var activeBackend = selectBackend()
 
 func selectBackend() backend {
-	if avx512.Supported {
-		return avx512Backend{}
+	if simd.Supported {
+		return simdBackend{}
 	}
 	return portableBackend{}
 }

@@ -3,22 +3,28 @@ package ed25519
 import (
 	"bytes"
 	"crypto/sha512"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"marlowe.example/marrow/internal/crypto/ed25519/internal/simd"
 )
 
-// runOnEachBackend runs test on the portable backend and on the one that this processor selects.
+// runOnEachBackend runs test on every backend and instruction set that this processor supports.
 func runOnEachBackend(t *testing.T, test func(t *testing.T)) {
-	selected := activeBackend
-	defer func() { activeBackend = selected }()
-	for _, activeBackend = range slices.Compact([]backend{portableBackend{}, selected}) {
-		t.Run(fmt.Sprintf("%T", activeBackend), test)
+	selected, hasIFMA := activeBackend, simd.UsesIFMA
+	defer func() { activeBackend, simd.UsesIFMA = selected, hasIFMA }()
+	if hasIFMA {
+		t.Run("IFMA", test)
 	}
+	if simd.UsesIFMA = false; simd.Supported {
+		t.Run("AVX2", test)
+	}
+	activeBackend = portableBackend{}
+	t.Run("portable", test)
 }
 
 // findInvalidWithLibrary is the reference for Batch and Stream, with which it shares no code in this module.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
-	"marlowe.example/marrow/internal/crypto/ed25519/internal/avx512"
+	"marlowe.example/marrow/internal/crypto/ed25519/internal/simd"
 )
 
 // entry is one signature (R, S) under the key A, with its message replaced by the digest
@@ -27,14 +27,14 @@ const maxQueuedMessageBytes = 768
 type entryList struct {
 	entries []entry
 	// hasher holds the messages of the last entries, whose digests are not set yet.
-	hasher avx512.Hasher
+	hasher simd.Hasher
 }
 
 func (list *entryList) add(key *PublicKey, signature *Signature, prefix, body []byte) {
 	next := entry{key: *key, r: [32]byte(signature[:32]), s: [32]byte(signature[32:])}
 	parts := [][]byte{signature[:32], key[:], prefix, body}
-	queued := activeBackend == avx512Backend{} && len(prefix)+len(body) <= maxQueuedMessageBytes
-	if !queued || list.hasher.Len() == avx512.MaxHashedMessages {
+	queued := activeBackend == simdBackend{} && len(prefix)+len(body) <= maxQueuedMessageBytes
+	if !queued || list.hasher.Len() == simd.MaxHashedMessages {
 		list.hashQueued()
 	}
 	if queued {
@@ -54,7 +54,7 @@ func (list *entryList) hashQueued() {
 	if len(queued) == 0 {
 		return
 	}
-	var digests [avx512.MaxHashedMessages]*[sha512.Size]byte
+	var digests [simd.MaxHashedMessages]*[sha512.Size]byte
 	for index := range queued {
 		digests[index] = &queued[index].digest
 	}

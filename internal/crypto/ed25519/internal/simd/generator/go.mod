@@ -1,4 +1,4 @@
-module marlowe.example/marrow/internal/crypto/ed25519/internal/avx512/generator
+module marlowe.example/marrow/internal/crypto/ed25519/internal/simd/generator
 
 go 1.26.0
 

@@ -1,11 +1,14 @@
 //go:build !amd64 || purego
 
-package avx512
+package simd
 
 // Supported reports whether the processor can run this package.
 var Supported = false
 
-const unsupported = "avx512: kernel called although Supported is false"
+// UsesIFMA reports whether the kernels use AVX-512 instead of AVX2.
+var UsesIFMA = false
+
+const unsupported = "simd: kernel called although Supported is false"
 
 func addPair(result, a, b *elementPair) { panic(unsupported) }
 

@@ -87,6 +87,7 @@ func emitRound(state [8]Op, schedule [blockWords]Op, round int, constant Mem) {
 
 func generateSHA512Kernel() {
 	roundConstants, byteSwap := defineRoundConstants(), defineByteSwap()
+	narrowKernels["compressBlocks"] = func(stack *narrowStack) { emitNarrowCompression(stack, roundConstants, byteSwap) }
 	generateKernel("compressBlocks", "(state, blocks *byte, lanes uint8)", func() {
 		rows := loadRowPointers("blocks")
 		var schedule [blockWords]Op

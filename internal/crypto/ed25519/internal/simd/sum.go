@@ -1,4 +1,4 @@
-package avx512
+package simd
 
 import (
 	"slices"

@@ -1,11 +1,11 @@
-// Package avx512 implements the arithmetic of Ed25519 verification on eight 64-bit lanes with AVX-512 IFMA.
+// Package simd implements the arithmetic of Ed25519 verification on eight 64-bit lanes, with AVX-512 IFMA or AVX2.
 // It runs in variable time and must not be used with private keys. Its functions require Supported.
 //
 // Point encodings follow ZIP-215: the y coordinate need not be reduced, and x = 0 may have either sign.
 // Scalars are little-endian and less than 2^253.
-package avx512
+package simd
 
-//go:generate go run -C generator . -out ../kernels_amd64.s -pkg avx512
+//go:generate go run -C generator . -out ../kernels_amd64.s -pkg simd
 
 const (
 	laneCount = 8

@@ -1,8 +1,10 @@
-// Command generator writes the assembly of package avx512. It is a separate module so that avo
+// Command generator writes the assembly of package simd. It is a separate module so that avo
 // is not a dependency of the product. Run it with "go generate" in the parent directory.
 package main
 
 import (
+	"fmt"
+
 	. "github.com/mmcloughlin/avo/build"
 	. "github.com/mmcloughlin/avo/operand"
 	. "github.com/mmcloughlin/avo/reg"
@@ -24,12 +26,24 @@ func main() {
 }
 
 // generateKernel emits one function. Its Go declaration, which go vet checks against parameters,
-// is in kernels_amd64.go; here every pointer is a *byte.
+// is in kernels_amd64.go; here every pointer is a *byte. The function branches to its body
+// in narrowKernels, if it has one, unless the variable UsesIFMA is set.
 func generateKernel(name, parameters string, emitBody func()) {
 	TEXT(name, 0, "func"+parameters)
+	emitNarrowBody := narrowKernels[name]
+	if emitNarrowBody != nil {
+		CMPB(NewDataAddr(Symbol{Name: "·UsesIFMA"}, 0), Imm(0))
+		JEQ(LabelRef("avx2"))
+	}
 	emitBody()
 	VZEROUPPER()
 	RET()
+	if emitNarrowBody != nil {
+		Label("avx2")
+		emitNarrowBody(newNarrowStack())
+		VZEROUPPER()
+		RET()
+	}
 }
 
 func loadPointer(parameter string) Mem { return Mem{Base: Load(Param(parameter), GP64())} }
@@ -46,12 +60,16 @@ func storeMask(mask Register, result string) {
 	Store(value.As8(), Return(result))
 }
 
+var loopCount int
+
 // emitLoop repeats emitBody's instructions count times. The register count is positive.
 func emitLoop(count Register, emitBody func()) {
-	Label("loop")
+	loopCount++
+	label := fmt.Sprint("loop", loopCount)
+	Label(label)
 	emitBody()
 	DECQ(count)
-	JNZ(LabelRef("loop"))
+	JNZ(LabelRef(label))
 }
 
 // emit appends a new destination register to operands, emits instruction and returns that register.

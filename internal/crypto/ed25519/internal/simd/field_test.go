@@ -1,4 +1,4 @@
-package avx512
+package simd
 
 import (
 	"encoding/binary"
@@ -14,7 +14,7 @@ var modulus = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(
 
 func requireSupport(tb testing.TB) {
 	if !Supported {
-		tb.Skip("AVX-512 IFMA is not available")
+		tb.Skip("AVX2 is not available")
 	}
 }
 

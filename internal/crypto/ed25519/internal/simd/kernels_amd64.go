@@ -1,11 +1,15 @@
 //go:build !purego
 
-package avx512
+package simd
 
 import "golang.org/x/sys/cpu"
 
-// Supported reports whether the processor can run this package. GODEBUG=cpu.avx512ifma=off clears it.
-var Supported = cpu.X86.HasAVX512F && cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ &&
+// Supported reports whether the processor can run this package. GODEBUG=cpu.avx2=off clears it.
+var Supported = cpu.X86.HasAVX2
+
+// UsesIFMA selects the kernels' AVX-512 instructions instead of their AVX2 instructions.
+// GODEBUG=cpu.avx512ifma=off clears it. Only tests assign to it.
+var UsesIFMA = Supported && cpu.X86.HasAVX512F && cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ &&
 	cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL
 
 // The result of a field kernel may alias its operands.
