@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"bytes"
+	"maps"
 	"slices"
 
 	"marlowe.example/marrow/internal/crypto/bls"
@@ -41,6 +43,8 @@ type collector struct {
 	pending      []contribution
 	pendingStake uint64
 	isVerifying  bool
+	// hasLateVoteTimer means that scheduleLateVotes will aggregate pending.
+	hasLateVoteTimer bool
 }
 
 func (e *Engine) newCollector(message []byte, onQuorum func(types.Multisignature)) *collector {
@@ -52,6 +56,27 @@ func (e *Engine) collect(target subject, onQuorum func(types.Aggregate)) {
 	e.collectors[target] = e.newCollector(target.buildMessage(e.ctx.GenesisHash), func(signature types.Multisignature) {
 		onQuorum(types.Aggregate{Link: target.link, Multisignature: signature})
 	})
+}
+
+// dropPastCollectors passes the votes that formed no certificate to the slasher (rule 15).
+func (e *Engine) dropPastCollectors() {
+	compareMessages := func(left, right subject) int {
+		return bytes.Compare(e.collectors[left].message, e.collectors[right].message)
+	}
+	for _, target := range slices.SortedFunc(maps.Keys(e.collectors), compareMessages) {
+		c := e.collectors[target]
+		if e.current.IsNear(c.view) {
+			continue
+		}
+		delete(e.collectors, target)
+		if target.isVote && !c.hasLateVoteTimer && len(c.pending) > 0 {
+			e.aggregatePending(c, func(valid []contribution, signature types.Multisignature) {
+				if len(valid) > 0 {
+					e.Enforcer.ObserveVerified(types.Aggregate{Link: target.link, Multisignature: signature})
+				}
+			})
+		}
+	}
 }
 
 func (e *Engine) handleShares(sender wire.Peer, shares *Shares) {

@@ -194,7 +194,7 @@ func (e *Engine) enterView(view types.View) {
 
 	maps.DeleteFunc(e.proposals, func(proposed types.View, _ *heldProposal) bool { return !turn.IsNear(proposed) })
 	maps.DeleteFunc(e.ballots, func(_ ballot, signed *signedBallot) bool { return !turn.IsNear(signed.view) })
-	maps.DeleteFunc(e.collectors, func(_ subject, c *collector) bool { return !turn.IsNear(c.view) })
+	e.dropPastCollectors()
 	keep := []types.Hash{e.getSource().Header.Hash()}
 	if e.status.Permitted != nil {
 		keep = append(keep, e.status.Permitted.Header.Hash())

@@ -183,6 +183,7 @@ func (e *Engine) scheduleLateVotes(certificates []types.Aggregate) {
 	for _, certificate := range certificates {
 		if c := e.collectors[subject{link: certificate.Link, isVote: true}]; c != nil {
 			links, collectors = append(links, certificate.Link), append(collectors, c)
+			c.hasLateVoteTimer = true
 		}
 	}
 	e.ctx.After(e.getDeferralDelay()+e.ctx.Slot/4, func() {

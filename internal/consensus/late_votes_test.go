@@ -1,0 +1,56 @@
+package consensus_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/consensus"
+	"marlowe.example/marrow/internal/sim"
+	"marlowe.example/marrow/internal/slasher"
+	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
+)
+
+type lateVoteList []types.Aggregate
+
+func (l *lateVoteList) Code(c *codec.Coder) {
+	codec.Slice(c, (*[]types.Aggregate)(l), types.MaxLateVotesPerBlock)
+}
+
+// Copies of a certificate would fill the section, and cost the late voters their rewards.
+func TestLeaderAcceptsLateVotesOnlyFromTheirCollector(t *testing.T) {
+	s := sim.NewScript(t, sim.Config{Stakes: sim.EqualStakes(7)})
+	s.RunFor(sim.ReactionTime)
+	leader := s.FindLeader(s.Hosts[0].View())
+	parent := leader.Replica().Chain.Finality()
+	sender := s.ListOthers(leader, s.FindLeader(parent.LastLink().View()))[0]
+	copies := lateVoteList(slices.Repeat(parent.Certificates[:1], types.MaxLateVotesPerBlock))
+	s.Deliver(sender, wire.KindLateVotes, &copies, leader)
+	s.WaitForBlocks(1, leader)
+	for index, participation := range leader.Replica().Chain.Registry().Participation {
+		if expected := parent.Header.Height + 1; participation.LastVoteHeight != expected {
+			t.Errorf("last recorded vote of validator %d is at height %d, expected %d", index, participation.LastVoteHeight, expected)
+		}
+	}
+}
+
+// Rule 15.
+func TestLeaderIndexesVotesThatFormNoCertificate(t *testing.T) {
+	s := sim.NewScript(t, sim.Config{Stakes: sim.EqualStakes(7)})
+	view := s.Hosts[0].View()
+	leader := s.FindLeader(view)
+	voter := s.ListOthers(leader)[0]
+	s.Drop(func(m *sim.Message) bool {
+		var shares consensus.Shares
+		return m.Kind == wire.KindShares && m.From != voter && codec.Decode(m.Payload, &shares) == nil && shares.Vote != nil
+	})
+	link := s.WaitForProof(view, sim.StepPermitJ).Permit.Link
+	s.WaitForView(view+3, leader)
+	logged, _, err := leader.Replica().Enforcer.Votes().ReadVotes(0, math.MaxInt)
+	if !slices.ContainsFunc(testnet.Must(logged, err), func(votes slasher.LoggedVotes) bool { return votes.Link == link && votes.Signers.Has(voter.Node) }) {
+		t.Errorf("the vote log lacks the vote of validator %d for %v", voter.Node, link)
+	}
+}
