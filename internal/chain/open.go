@@ -12,6 +12,9 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// longReplayBlocks exceeds the distance from the older snapshot to the tip.
+const longReplayBlocks = 1024
+
 // Open brings state, which is at genesis, to the store's tip: it restores the
 // newest intact snapshot and replays the blocks after it. The tip is lowered
 // below a damaged block, which sync then fetches again. It blocks.
@@ -25,6 +28,9 @@ func Open(ctx *loop.Context, blocks *store.Store, state *ledger.Ledger) (*Chain,
 			break
 		}
 		ctx.Logger.Warn("snapshot is not usable", "height", height, "error", err)
+	}
+	if blockCount := blocks.Tip().Header.Height - base.block.Header.Height; blockCount > longReplayBlocks {
+		ctx.Logger.Warn("no recent snapshot is usable, so the node replays its blocks before it starts", "block_count", blockCount)
 	}
 	tip, err := c.replay(base)
 	if err != nil {
