@@ -17,6 +17,9 @@ type Candidate struct {
 	Bytes []byte
 	// CheckedHeight is the height up to which ingress found none of its IDs.
 	CheckedHeight uint64
+	Sender        types.NodeID
+	// IsForged is set by BuildBatches if the signature is invalid.
+	IsForged bool
 }
 
 // BuildBatches verifies and executes candidates in order, and packs them into the
@@ -54,15 +57,16 @@ func (e *Execution) verifyCandidates(candidates []Candidate) []types.RawTransact
 	}
 	scratch.signatures.Reset()
 	scratch.releaseInput()
-	for _, candidate := range candidates {
+	verified := make([]*Candidate, 0, len(candidates))
+	for index, candidate := range candidates {
 		raw, rest, err := types.ParseRawTransaction(candidate.Bytes)
 		if err == nil && len(rest) == 0 && candidate.CheckedHeight >= e.state.ids.forgottenHeight {
-			scratch.transactions = append(scratch.transactions, raw)
+			scratch.transactions, verified = append(scratch.transactions, raw), append(verified, &candidates[index])
 			scratch.signatures.Add(raw.Key, raw.Signature(), e.ledger.signingPrefix, raw.Body())
 		}
 	}
 	for _, index := range scratch.signatures.FindInvalid() {
-		scratch.transactions[index].Bytes = nil
+		scratch.transactions[index].Bytes, verified[index].IsForged = nil, true
 	}
 	return slices.DeleteFunc(scratch.transactions, func(raw types.RawTransaction) bool { return raw.Bytes == nil })
 }

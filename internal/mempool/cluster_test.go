@@ -81,7 +81,9 @@ func (c *cluster) finalizeView() *ledger.Finalized {
 	for range cutsPerSlot {
 		if c.RunFor(c.slot / cutsPerSlot); !isFull {
 			var cut [][]byte
-			cut, isFull = execution.BuildBatches(c.getLeader().inbox.Take(creditBytes), 64<<10)
+			candidates := c.getLeader().inbox.Take(creditBytes)
+			cut, isFull = execution.BuildBatches(candidates, 64<<10)
+			c.getLeader().inbox.BlockForgers(candidates)
 			batches = append(batches, cut...)
 		}
 	}

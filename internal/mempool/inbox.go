@@ -26,6 +26,8 @@ const (
 	creditThresholdBytes = 4 * creditBytes
 	// Above maxInboxBytes, a sender is accepted only up to its share of it, plus its credit.
 	maxInboxBytes = 24 << 20
+	// blockedSlots is how long a node that forwarded an invalid signature is ignored.
+	blockedSlots = 32
 )
 
 // forwarded carries transactions from their ingress node to a view's leader.
@@ -62,16 +64,17 @@ type viewQueue struct {
 // paces those with a backlog to the speed at which the block is built. Ingress
 // nodes forward again in each view, so nothing is kept for a later one.
 type Inbox struct {
-	ctx       *loop.Context
-	peers     *peers.Table
-	onArrival func()
-	turn      schedule.Turn
-	queues    map[types.View]*viewQueue
+	ctx          *loop.Context
+	peers        *peers.Table
+	onArrival    func()
+	turn         schedule.Turn
+	queues       map[types.View]*viewQueue
+	blockedUntil map[types.NodeID]time.Duration
 }
 
 // NewInbox returns an inbox that calls onArrival after each accepted message.
 func NewInbox(ctx *loop.Context, table *peers.Table, onArrival func()) *Inbox {
-	inbox := &Inbox{ctx: ctx, peers: table, onArrival: onArrival, queues: map[types.View]*viewQueue{}}
+	inbox := &Inbox{ctx: ctx, peers: table, onArrival: onArrival, queues: map[types.View]*viewQueue{}, blockedUntil: map[types.NodeID]time.Duration{}}
 	ctx.HandlePayload(wire.KindTransactions, inbox.handleForwarded)
 	return inbox
 }
@@ -94,7 +97,7 @@ func (i *Inbox) handleForwarded(sender wire.Peer, payload []byte) error {
 	if err := codec.Decode(payload, &message); err != nil {
 		return err
 	}
-	if message.view < i.turn.View || !i.turn.IsNear(message.view) || !i.peers.IsSelf(i.turn.FindLeader(message.view)) {
+	if i.isBlocked(sender.Node) || message.view < i.turn.View || !i.turn.IsNear(message.view) || !i.peers.IsSelf(i.turn.FindLeader(message.view)) {
 		return nil
 	}
 	queue := i.getQueue(message.view)
@@ -111,7 +114,7 @@ func (i *Inbox) handleForwarded(sender wire.Peer, payload []byte) error {
 		if err != nil {
 			return err
 		}
-		queue.transactions.Push(sender.Node, ledger.Candidate{Bytes: transaction.Bytes, CheckedHeight: message.checkedHeight})
+		queue.transactions.Push(sender.Node, ledger.Candidate{Bytes: transaction.Bytes, CheckedHeight: message.checkedHeight, Sender: sender.Node})
 		queue.sizeBytes += len(transaction.Bytes)
 		queue.senderBytes[sender.Node] += len(transaction.Bytes)
 		rest = next
@@ -150,8 +153,10 @@ func (i *Inbox) Take(limitBytes int) []ledger.Candidate {
 	var taken []ledger.Candidate
 	for takenBytes := 0; takenBytes < limitBytes && queue.transactions.Len() > 0; {
 		sender, transaction := queue.transactions.Pop()
-		taken = append(taken, transaction)
-		takenBytes += len(transaction.Bytes)
+		if !i.isBlocked(sender) {
+			taken = append(taken, transaction)
+			takenBytes += len(transaction.Bytes)
+		}
 		queue.sizeBytes -= len(transaction.Bytes)
 		queue.senderBytes[sender] -= len(transaction.Bytes)
 		if queue.creditedBytes > 0 {
@@ -168,4 +173,21 @@ func (i *Inbox) Take(limitBytes int) []ledger.Candidate {
 		queue.credited, queue.backlogged = append(queue.credited, queue.backlogged[0]), queue.backlogged[1:]
 	}
 	return taken
+}
+
+// BlockForgers ignores the senders of the candidates that BuildBatches has found
+// forged. A correct node verifies what it forwards, and finding an invalid
+// signature costs many times as much as accepting a valid one.
+func (i *Inbox) BlockForgers(candidates []ledger.Candidate) {
+	for _, candidate := range candidates {
+		if candidate.IsForged && !i.isBlocked(candidate.Sender) {
+			i.ctx.Logger.Warn("ignoring a node that forwarded a transaction with an invalid signature", "node", candidate.Sender)
+			i.blockedUntil[candidate.Sender] = i.ctx.Elapsed() + blockedSlots*i.ctx.Slot
+		}
+	}
+}
+
+func (i *Inbox) isBlocked(node types.NodeID) bool {
+	until, wasBlocked := i.blockedUntil[node]
+	return wasBlocked && i.ctx.Elapsed() < until
 }

@@ -8,6 +8,7 @@ import (
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/loop/looptest"
+	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
@@ -37,6 +38,20 @@ func TestFloodingSenderIsBoundedAndDisplacesNobody(t *testing.T) {
 	c.deliverToLeader(t, c.getFollower(2).Peer, forwarded{view: c.turn.View, transactions: transaction.Bytes})
 	if !hasTransaction(inbox.Take(2*len(repeated)), transaction) {
 		t.Fatal("the other sender's transaction waits behind the flood")
+	}
+}
+
+func TestOnlyTheSenderOfAForgedTransactionIsIgnored(t *testing.T) {
+	c := newCluster(nil)
+	forged, valid := c.signTransfers(0, 1).Bytes, c.signTransfers(1, 1)
+	forged[len(forged)-8]++
+	c.deliverToLeader(t, c.getFollower(1).Peer, forwarded{view: c.turn.View, transactions: forged})
+	c.Schedule(c.slot/2, func() {
+		c.getFollower(1).checkAdd(t, c.signTransfers(0, 1), nil)
+		c.getFollower(2).checkAdd(t, valid, nil)
+	})
+	if ids := c.finalizeView().Result.IDs; len(ids) != 1 || ids[0] != getFirstID(valid) {
+		t.Fatalf("block has the IDs %x, expected only that of the correct sender", ids)
 	}
 }
 
@@ -85,4 +100,19 @@ func FuzzForwardedTransactions(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestFloodAndUnusedCreditsDoNotStarveABacklog(t *testing.T) {
+	c := newCluster(nil)
+	repeated := c.signTransfers(1, 100).Bytes
+	for range maxInboxBytes / creditBytes {
+		c.deliverToLeader(t, c.getFollower(2).Peer, forwarded{view: c.turn.View, transactions: bytes.Repeat(repeated, creditBytes/len(repeated))})
+	}
+	for instance := range uint64(creditThresholdBytes / creditBytes) {
+		c.deliverToLeader(t, wire.Peer{Node: types.FirstObserverID, Instance: instance}, forwarded{view: c.turn.View, hasBacklog: true})
+	}
+	n := c.getFollower(1)
+	testnet.Must(0, c.addBacklog(n, 0, 3*creditBytes/2))
+	c.finalizeView()
+	checkEmpty(t, n.pool)
 }

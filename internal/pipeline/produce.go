@@ -144,7 +144,9 @@ func (p *Pipeline) cutIfReady() {
 	if p.getTimeUntilTail() < 0 && p.inbox.SizeBytes() <= maxTailBytes {
 		shape, segmentBytes = tailShape, tailSegmentBytes
 	}
-	current.builder.BuildBatches(p.inbox.Take(limitBytes), segmentBytes, func(batches [][]byte, isFull bool) {
+	candidates := p.inbox.Take(limitBytes)
+	current.builder.BuildBatches(candidates, segmentBytes, func(batches [][]byte, isFull bool) {
+		p.inbox.BlockForgers(candidates)
 		if p.production != current {
 			return
 		}
