@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"marlowe.example/marrow/internal/p2p"
 	"marlowe.example/marrow/internal/schedule"
@@ -27,13 +28,26 @@ func (n *node) HandleDisconnect(peer wire.Peer) {
 // HandleMessage implements p2p.Handler.
 func (n *node) HandleMessage(peer wire.Peer, kind wire.Kind, payload []byte, release func()) {
 	n.loop.events.push(kind.Priority(), func() {
+		if n.isDisconnecting[peer] {
+			// The mesh stops reading from a peer with unreleased messages.
+			n.loop.After(n.getDisconnectDelay(), release)
+			return
+		}
 		defer release()
 		if err := n.replica.Context.Dispatch(peer, kind, payload); err != nil {
 			n.options.Logger.Warn("disconnecting a peer that sent an invalid message", "peer", peer, "error", err)
-			n.loop.Disconnect(peer)
+			n.isDisconnecting[peer] = true
+			n.loop.After(n.getDisconnectDelay(), func() {
+				delete(n.isDisconnecting, peer)
+				n.loop.Disconnect(peer)
+			})
 		}
 	})
 }
+
+// getDisconnectDelay bounds the rate of handshakes and log lines that a peer can
+// cause with invalid messages.
+func (n *node) getDisconnectDelay() time.Duration { return n.replica.Context.Slot / 4 }
 
 // updateDirectory gives the mesh the nodes that the ledger lists, with the next
 // leaders and the largest stakes first.

@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,7 @@ import (
 	"marlowe.example/marrow/internal/p2p"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/schedule"
+	"marlowe.example/marrow/internal/wire"
 )
 
 const historyDirectory = "history"
@@ -50,6 +52,7 @@ type node struct {
 
 	// The remaining fields belong to the loop.
 	directoryRevision *uint64
+	isDisconnecting   map[wire.Peer]bool
 	missedVoteCount   uint64
 }
 
@@ -70,13 +73,14 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	}
 	defer lock.Close()
 
-	n := &node{home: h, options: options, loop: newEventLoop(ctx, options.Now)}
+	n := &node{home: h, options: options, loop: newEventLoop(ctx, options.Now), isDisconnecting: map[wire.Peer]bool{}}
 	defer n.loop.cancel(nil)
 	instanceID := n.loop.random.Uint64()
 	if err := n.openReplica(instanceID); err != nil {
 		return fmt.Errorf("open %s: %w", h.DataDirectory(), err)
 	}
-	defer func() { err = errors.Join(err, n.replica.Close()) }()
+	// After a storage failure, Close only repeats it.
+	defer func() { err = cmp.Or(err, n.replica.Close()) }()
 	index, err := history.Open(options.FS, filepath.Join(h.DataDirectory(), historyDirectory), h.Genesis, n.replica.Store,
 		history.Options{Yield: n.loop.yield, Logger: options.Logger})
 	if err != nil {

@@ -90,8 +90,8 @@ func TestFullDiskStopsTheNodeAndLosesNoReceipt(t *testing.T) {
 	waitForExit := network.StartNode(t.Context(), t, 0, node.Options{FS: inject.NewFillableDisk(vfs.Default, isFull.Load)})
 	expectedHeight := settleTransfer(t, network, 0, "before")
 	isFull.Store(true)
-	if err := waitForExit(); !errors.Is(err, syscall.ENOSPC) {
-		t.Fatalf("Run returned %v, expected ENOSPC", err)
+	if err := waitForExit(); !errors.Is(err, syscall.ENOSPC) || strings.Count(err.Error(), "write /") != 1 {
+		t.Fatalf("Run returned %q, expected ENOSPC with the path named once", err)
 	}
 	network.StartNode(t.Context(), t, 0, node.Options{})
 	if height := settleTransfer(t, network, 0, "before"); height != expectedHeight {
