@@ -1,7 +1,9 @@
 package api
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"net/http"
 	"time"
 
@@ -14,6 +16,12 @@ import (
 
 // maxLookupCommas allows for IDs that consist of commas.
 const maxLookupCommas = client.MaxIDsPerLookup * (types.MaxIDBytes + 2)
+
+const (
+	// minBulkRequestBytes is about 75 single transfers.
+	minBulkRequestBytes     = 16 << 10
+	sampledTransactionCount = 8
+)
 
 // encodedTransaction defers a base64 error, so that it refuses one transaction and not the request.
 type encodedTransaction struct {
@@ -42,8 +50,27 @@ func decodeSubmitRequest(body []byte, destination any) error {
 	return fastjson.Decode(body, destination, fastjson.Options{MaxOpeningBrackets: maxOpeningBrackets, RefusesUnknownFields: true})
 }
 
+// checkCapacity refuses a request before it is decoded. A bulk request is refused
+// whole if one of its first transactions would be, which makes overload cheap.
+func (s *Server) checkCapacity(body []byte) error {
+	if err := s.config.Ingress.CheckCapacity(); err != nil || len(body) < minBulkRequestBytes || !s.config.Ingress.HasFullMember() {
+		return err
+	}
+	// The transactions are the only array of a valid request, and base64 has no comma.
+	_, elements, _ := bytes.Cut(body, []byte("["))
+	var sample [][]byte
+	for element := range bytes.SplitSeq(elements, []byte(",")) {
+		var next encodedTransaction
+		if len(sample) == sampledTransactionCount || json.NewDecoder(bytes.NewReader(element)).Decode(&next) != nil {
+			break
+		}
+		sample = append(sample, next.bytes)
+	}
+	return s.config.Ingress.CheckQuota(sample)
+}
+
 func (s *Server) submitTransactions(r *http.Request, body []byte) ([]byte, error) {
-	if err := s.config.Ingress.CheckCapacity(); err != nil {
+	if err := s.checkCapacity(body); err != nil {
 		return nil, err
 	}
 	var request submitRequest

@@ -8,6 +8,7 @@ package ingress
 import (
 	"context"
 	"runtime"
+	"slices"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -130,4 +131,24 @@ func (in *Ingress) CheckCapacity() error {
 		return client.NewProblem(client.CodeOverloaded, "the node has %d pending transfers, the limit is %d", count, maxPendingIDs)
 	}
 	return in.signatureWorkers.CheckQueue()
+}
+
+// CheckQuota returns the problem overloaded if any of encoded is a new transaction
+// of a member that has used its share of the mempool.
+func (in *Ingress) CheckQuota(encoded [][]byte) error {
+	s, err := parseSubmission(encoded)
+	if err == nil {
+		err = in.refuseOverQuota(s)
+	}
+	if err == nil && slices.ContainsFunc(s.transactions, func(t transaction) bool { return t.problem == errMempoolFull }) {
+		return errMempoolFull
+	}
+	return err
+}
+
+// HasFullMember reports whether the mempool has refused a transaction since the last block.
+func (in *Ingress) HasFullMember() bool {
+	in.pending.mutex.RLock()
+	defer in.pending.mutex.RUnlock()
+	return len(in.pending.fullMembers) > 0
 }

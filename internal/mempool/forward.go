@@ -11,11 +11,17 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// Of every fairTurnInterval forwarded transactions, one is the next member's, so
+// that a backlog delays no other member. The rest are the oldest, so that the
+// busiest member's transactions are final before its clients time out.
+const fairTurnInterval = 4
+
 // HandleTurn forwards every pending transaction to the new leader.
 func (p *Pool) HandleTurn(turn schedule.Turn) {
-	p.unsent = fairqueue.Queue[string, *entry]{}
+	p.unsent, p.overdue = fairqueue.Queue[string, *entry]{}, slices.Clone(p.entries)
 	p.turn, p.isAwaitingCredit, p.isForwardingComplete = turn, false, false
 	for _, pending := range p.entries {
+		pending.isSent = false
 		p.unsent.Push(pending.member, pending)
 	}
 	p.forwardUncredited()
@@ -62,7 +68,14 @@ func (p *Pool) forward(limitBytes int) {
 	var selected [][]byte
 	sizeBytes := 0
 	for sizeBytes < limitBytes && p.unsent.Len() > 0 {
-		if _, pending := p.unsent.Pop(); pending.unresolvedCount > 0 {
+		var pending *entry
+		if len(p.overdue) > 0 && len(selected)%fairTurnInterval != 0 {
+			pending, p.overdue = p.overdue[0], p.overdue[1:]
+		} else {
+			_, pending = p.unsent.Pop()
+		}
+		if pending.unresolvedCount > 0 && !pending.isSent {
+			pending.isSent = true
 			selected = append(selected, pending.transaction.Bytes)
 			sizeBytes += len(pending.transaction.Bytes)
 		}

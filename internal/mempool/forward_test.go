@@ -110,3 +110,27 @@ func TestLimitFollowsTheThroughputOfSaturatedLeaders(t *testing.T) {
 		t.Fatalf("Add returned %v after the overload ended", err)
 	}
 }
+
+func TestOldestTransactionsGetMostOfAFullBlock(t *testing.T) {
+	const transfersPerTransaction = 50
+	c := newCluster(limitBlockTransfers)
+	n := c.nodes[0]
+	for memberIndex := range testMemberCount {
+		for range smallBlockTransfers / transfersPerTransaction / 2 {
+			n.checkAdd(t, c.signTransfers(memberIndex, transfersPerTransaction), nil)
+		}
+	}
+	oldestMember := n.pool.entries[0].member
+	c.enterNextView()
+	if c.finalizeView(); n.pool.memberBytes[oldestMember] > 0 {
+		t.Fatalf("%d bytes of the oldest transactions remain", n.pool.memberBytes[oldestMember])
+	}
+}
+
+func TestLateBlockStopsTheGrowthOfThePool(t *testing.T) {
+	c := newCluster(nil)
+	c.RunFor(2 * c.slot)
+	if c.addBacklog(c.nodes[0], 0, 2*minLimitBytes) == nil {
+		t.Fatalf("pool took %d bytes, expected ErrFull at %d", c.nodes[0].pool.sizeBytes, minLimitBytes)
+	}
+}

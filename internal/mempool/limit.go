@@ -15,8 +15,11 @@ const (
 // hasCapacity admits, above the limit, only the members below their share of it.
 func (p *Pool) hasCapacity(member string) bool {
 	limitBytes := p.limitBytes
-	if p.ctx.Elapsed()-p.finalizedAt > haltSlots*p.ctx.Slot {
+	if age := p.ctx.Elapsed() - p.finalizedAt; age > haltSlots*p.ctx.Slot {
 		limitBytes = minLimitBytes
+	} else if age > p.ctx.Slot*5/4 {
+		// Admissions may be taking the CPU time that the late block needs.
+		limitBytes = min(limitBytes, max(2*p.averageResolvedBytes, minLimitBytes))
 	}
 	shareBytes := limitBytes / (len(p.memberBytes) + 1)
 	return p.sizeBytes < limitBytes || p.sizeBytes < maxPoolBytes && p.memberBytes[member] < shareBytes
@@ -24,7 +27,8 @@ func (p *Pool) hasCapacity(member string) bool {
 
 // adjustLimit runs after each block, which took resolvedBytes from the pool.
 func (p *Pool) adjustLimit(resolvedBytes int) {
-	targetBytes := resolvedBytes + resolvedBytes/4
+	p.averageResolvedBytes += (resolvedBytes - p.averageResolvedBytes) / 3
+	targetBytes := p.averageResolvedBytes * 3 / 2
 	switch {
 	case p.hasSkippedTransfer():
 		// One unusually small block must not close the pool.

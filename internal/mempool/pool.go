@@ -35,6 +35,8 @@ type entry struct {
 	// unresolvedCount is the number of ids with no outcome. At zero the entry is dead.
 	unresolvedCount int
 	addedInView     types.View
+	// isSent tells that the leader of the current view got the transaction.
+	isSent bool
 	// exceedsIDRetention means that the transaction is still valid when execution
 	// forgets one of its resolved IDs, so forwarding it could pay that ID twice.
 	exceedsIDRetention bool
@@ -53,11 +55,15 @@ type Pool struct {
 	memberBytes map[string]int
 	sizeBytes   int
 	limitBytes  int
+	// averageResolvedBytes is a moving average of what one block takes from the pool.
+	averageResolvedBytes int
 	// wasFull tells that the pool has refused a transaction since the last block.
 	wasFull bool
 
-	turn                 schedule.Turn
-	unsent               fairqueue.Queue[string, *entry]
+	turn   schedule.Turn
+	unsent fairqueue.Queue[string, *entry]
+	// overdue are the entries of earlier views, oldest first. They are also in unsent.
+	overdue              []*entry
 	isScheduled          bool
 	isAwaitingCredit     bool
 	isForwardingComplete bool
