@@ -29,6 +29,8 @@ func (f *runFlags) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.config.MarrowPath, "marrow", "", "marrow executable (default beside marrow-lab, else built from the checkout, else in PATH)")
 	flags.IntVar(&f.config.BasePort, "base-port", 0, "first of four ports per node (default any free range)")
 	flags.Var((*indexList)(&f.config.CPUs), "cpus", "pins each node to one of these CPUs, in rotation, with taskset")
+	flags.StringVar(&f.config.ProfilePath, "cpu-profile", "", "`FILE` for one validator's CPU profile; its heap profile is FILE"+inject.HeapProfileSuffix)
+	flags.IntVar(&f.config.ProfileNode, "profile-node", 0, "index of the profiled validator")
 	flags.BoolVar(&f.keepsHomes, "keep", false, "keep the nodes' keys and data also after a passed run")
 }
 
@@ -63,10 +65,8 @@ func newBenchCommand() *cobra.Command {
 		Short: "Measure throughput, latency, CPU and memory without faults",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if count, index := s.Network.ValidatorCount, flags.config.ProfileNode; count < 1 || s.Load.Rate == 0 {
+			if s.Network.ValidatorCount < 1 || s.Load.Rate == 0 {
 				return markUsageError(errors.New("--validators and --rate must be positive"))
-			} else if index < 0 || index >= count {
-				return markUsageError(fmt.Errorf("--profile-node is %d, expected 0 to %d", index, count-1))
 			}
 			return flags.runScenario(command, "bench", s)
 		},
@@ -78,8 +78,6 @@ func newBenchCommand() *cobra.Command {
 	set.IntVar(&s.Network.MemberCount, "members", 0, "number of signing members (default 640, or one per validator)")
 	set.IntVar(&s.Network.AccountCount, "accounts", 0, "total number of accounts (default 100 per member)")
 	set.DurationVar(&s.Network.Slot.Duration, "slot", 0, "slot duration (default 2s)")
-	set.StringVar(&flags.config.ProfilePath, "cpu-profile", "", "`FILE` for one validator's CPU profile; its heap profile is FILE"+inject.HeapProfileSuffix)
-	set.IntVar(&flags.config.ProfileNode, "profile-node", 0, "index of the profiled validator")
 	return command
 }
 
@@ -89,6 +87,9 @@ func (f *runFlags) runScenario(command *cobra.Command, name string, s *scenario.
 		return markUsageError(fmt.Errorf("%s: %w", name, err))
 	}
 	config := f.config
+	if count, index := plan.Spec.ValidatorCount, config.ProfileNode; index < 0 || index >= count {
+		return markUsageError(fmt.Errorf("--profile-node is %d, expected 0 to %d", index, count-1))
+	}
 	config.Name, config.Progress = name, log.New(command.ErrOrStderr(), "", log.Ltime)
 	if config.LabPath, err = os.Executable(); err != nil {
 		return err

@@ -93,7 +93,7 @@ func countVerdicts(directory string) (map[string]int, error) {
 			if verdict.Error != nil {
 				counts[prefix+string(verdict.Error.Code)]++
 			} else {
-				counts[prefix+string(verdict.Status)]++
+				counts[prefix+verdict.Status]++
 			}
 		}
 	}

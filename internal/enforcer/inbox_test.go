@@ -1,0 +1,25 @@
+package enforcer
+
+import (
+	"slices"
+	"testing"
+
+	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
+)
+
+func TestForgedEvidenceFromAPeerCostsOneBatch(t *testing.T) {
+	c := newCluster(t, 4)
+	forged := c.SignDoubleVote(1000, 1)
+	forged.Second.Signature = forged.First.Signature
+	for range blockedSlots / 2 {
+		c.nodes[0].handleEvidence(wire.Peer{Node: 3}, &evidenceMessage{records: slices.Repeat([]types.Evidence{forged}, 4*maxBatchSubmissions)})
+		c.runForSlots(1)
+	}
+	if checkCount := c.nodes[0].scheme.checkCount; checkCount > 4*maxBatchSubmissions {
+		t.Fatalf("forged records cost %d signature checks, expected at most one batch", checkCount)
+	}
+	c.nodes[0].handleEvidence(wire.Peer{Node: 2}, &evidenceMessage{records: []types.Evidence{c.SignDoubleVote(1000, 3)}})
+	c.runViews(3)
+	c.requirePenalties(3)
+}
