@@ -7,7 +7,7 @@ import (
 
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/enforcer"
-	"marlowe.example/marrow/internal/ingress"
+	"marlowe.example/marrow/internal/fairqueue"
 	"marlowe.example/marrow/internal/loop"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
@@ -53,18 +53,34 @@ func (n *node) CallPeer(ctx context.Context, request []byte) ([]byte, error) {
 	return result.response, cmp.Or(err, result.err)
 }
 
-func (n *node) serveLookups(submissions *ingress.Ingress) {
-	queuedCounts := map[types.NodeID]int{}
-	loop.Serve(n.replica.Context, wire.KindLookupRequest, func(peer wire.Peer, request *lookupPayload, respond func(codec.Value)) {
-		var response lookupPayload
-		if queuedCounts[peer.Node] == maxLookupsPerPeer {
-			respond(&response)
+// serveLookups has one job at a time on LaneServe, so that one peer's backlog
+// delays neither block sync nor the lookups of other peers.
+func serveLookups(ctx *loop.Context, serveLookup func(request []byte) []byte) {
+	type lookup struct {
+		request []byte
+		respond func(codec.Value)
+	}
+	var queue fairqueue.Queue[types.NodeID, lookup]
+	var isServing bool
+	var serveNext func()
+	serveNext = func() {
+		if isServing = queue.Len() > 0; !isServing {
 			return
 		}
-		queuedCounts[peer.Node]++
-		n.loop.Run(loop.LaneServe, func() { response = submissions.ServeLookup(*request) }, func() {
-			queuedCounts[peer.Node]--
-			respond(&response)
+		_, next := queue.Pop()
+		var response lookupPayload
+		ctx.Run(loop.LaneServe, func() { response = serveLookup(next.request) }, func() {
+			next.respond(&response)
+			serveNext()
 		})
+	}
+	loop.Serve(ctx, wire.KindLookupRequest, func(peer wire.Peer, request *lookupPayload, respond func(codec.Value)) {
+		if queue.CountValues(peer.Node) == maxLookupsPerPeer {
+			respond(new(lookupPayload))
+			return
+		}
+		if queue.Push(peer.Node, lookup{*request, respond}); !isServing {
+			serveNext()
+		}
 	})
 }

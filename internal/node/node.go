@@ -144,7 +144,7 @@ func (n *node) serve(index *history.Index) error {
 	})
 	r.Chain.Subscribe(index.Publish)
 	r.Chain.Subscribe(submissions.HandleFinalized)
-	n.serveLookups(submissions)
+	serveLookups(r.Context, submissions.ServeLookup)
 
 	token, tokenErr := n.home.ReadAPIToken()
 	tlsConfig, tlsErr := n.home.LoadAPITLS()
