@@ -18,7 +18,7 @@ type Candidate struct {
 	// CheckedHeight is the height up to which ingress found none of its IDs.
 	CheckedHeight uint64
 	Sender        types.NodeID
-	// IsForged is set by BuildBatches if the signature is invalid.
+	// IsForged is set by BuildBatches if this or another signature from Sender is invalid.
 	IsForged bool
 }
 
@@ -49,26 +49,46 @@ func (e *Execution) BuildBatches(candidates []Candidate, targetBatchBytes int) (
 }
 
 // verifyCandidates returns those that are well-formed, validly signed and leave no
-// gap between the history that ingress checked and the remembered IDs.
+// gap between the history that ingress checked and the remembered IDs. It locates an
+// invalid signature only by its sender, because finding each one would let a single
+// node delay every leader.
 func (e *Execution) verifyCandidates(candidates []Candidate) []types.RawTransaction {
+	if !e.verifySignatures(candidates) {
+		bySender, isForger := map[types.NodeID][]Candidate{}, map[types.NodeID]bool{}
+		for _, candidate := range candidates {
+			bySender[candidate.Sender] = append(bySender[candidate.Sender], candidate)
+		}
+		for sender, offered := range bySender {
+			isForger[sender] = !e.verifySignatures(offered)
+		}
+		for index := range candidates {
+			candidates[index].IsForged = isForger[candidates[index].Sender]
+		}
+		e.parseCandidates(candidates)
+	}
+	return e.ledger.scratch.transactions
+}
+
+func (e *Execution) verifySignatures(candidates []Candidate) bool {
+	e.parseCandidates(candidates)
+	return e.ledger.scratch.signatures.Verify()
+}
+
+// parseCandidates fills scratch.transactions and scratch.signatures.
+func (e *Execution) parseCandidates(candidates []Candidate) {
 	scratch := &e.ledger.scratch
 	if scratch.signatures == nil {
 		scratch.signatures = ed25519.NewBatch()
 	}
 	scratch.signatures.Reset()
 	scratch.releaseInput()
-	verified := make([]*Candidate, 0, len(candidates))
-	for index, candidate := range candidates {
+	for _, candidate := range candidates {
 		raw, rest, err := types.ParseRawTransaction(candidate.Bytes)
-		if err == nil && len(rest) == 0 && candidate.CheckedHeight >= e.state.ids.forgottenHeight {
-			scratch.transactions, verified = append(scratch.transactions, raw), append(verified, &candidates[index])
+		if err == nil && len(rest) == 0 && candidate.CheckedHeight >= e.state.ids.forgottenHeight && !candidate.IsForged {
+			scratch.transactions = append(scratch.transactions, raw)
 			scratch.signatures.Add(raw.Key, raw.Signature(), e.ledger.signingPrefix, raw.Body())
 		}
 	}
-	for _, index := range scratch.signatures.FindInvalid() {
-		scratch.transactions[index].Bytes, verified[index].IsForged = nil, true
-	}
-	return slices.DeleteFunc(scratch.transactions, func(raw types.RawTransaction) bool { return raw.Bytes == nil })
 }
 
 func (e *Execution) packTransactions(transactions []types.RawTransaction, packer *batchPacker) (isFull bool) {

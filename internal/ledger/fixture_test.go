@@ -126,7 +126,7 @@ func (f *fixture) assertBalance(account types.Account, expected uint64) {
 
 func listCandidates(checkedHeight uint64, transactions ...[]byte) (candidates []ledger.Candidate) {
 	for _, transaction := range transactions {
-		candidates = append(candidates, ledger.Candidate{Bytes: transaction, CheckedHeight: checkedHeight})
+		candidates = append(candidates, ledger.Candidate{Bytes: transaction, CheckedHeight: checkedHeight, Sender: types.NodeID(len(candidates))})
 	}
 	return candidates
 }

@@ -116,3 +116,16 @@ func TestFloodAndUnusedCreditsDoNotStarveABacklog(t *testing.T) {
 	c.finalizeView()
 	checkEmpty(t, n.pool)
 }
+
+// Finding each invalid signature costs several times as much as a batch check.
+func TestForgedSignatureExcludesOnlyItsSenderFromTheBlock(t *testing.T) {
+	c := newCluster(nil)
+	forged, valid := bytes.Clone(c.signTransfers(0, 1).Bytes), c.signTransfers(1, 1)
+	forged[len(forged)-8] ^= 1
+	c.deliverToLeader(t, c.getFollower(1).Peer, forwarded{view: c.turn.View, transactions: slices.Concat(forged, c.signTransfers(0, 1).Bytes)})
+	c.getFollower(2).checkAdd(t, valid, nil)
+	c.RunFor(c.slot / 4)
+	if ids := c.finalizeView().Result.IDs; !slices.Equal(ids, []types.IDDigest{getFirstID(valid)}) {
+		t.Fatalf("block has %d items, expected only that of the correct sender", len(ids))
+	}
+}

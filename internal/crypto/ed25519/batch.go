@@ -32,6 +32,20 @@ func (batch *Batch) Reset() { batch.list.reset() }
 // FindInvalid returns the indexes of the invalid signatures in ascending order, or nil if there are none.
 func (batch *Batch) FindInvalid() []int { return searchInvalid(nil, batch.list.getEntries(), 0) }
 
+// Verify reports whether all signatures are valid. Unlike FindInvalid, it costs no more if some are not.
+func (batch *Batch) Verify() bool {
+	if batch.Len() < activeBackend.getMinCombinedEntries() {
+		return batch.FindInvalid() == nil
+	}
+	return verifyCombined(batch.list.getEntries())
+}
+
+func verifyCombined(entries []entry) bool {
+	equation := newCombinedEquation()
+	equation.addEntries(entries)
+	return equation.finish()
+}
+
 var batchPool = sync.Pool{New: func() any { return NewBatch() }}
 
 // VerifyCached is Verify for a key that signs many messages: it caches the key's precomputed multiples.
@@ -48,9 +62,7 @@ func searchInvalid(invalid []int, entries []entry, firstIndex int) []int {
 	if len(entries) < activeBackend.getMinCombinedEntries() {
 		return activeBackend.appendInvalid(invalid, entries, firstIndex)
 	}
-	equation := newCombinedEquation()
-	equation.addEntries(entries)
-	if equation.finish() {
+	if verifyCombined(entries) {
 		return invalid
 	}
 	for part := range slices.Chunk(entries, (len(entries)+splitFactor-1)/splitFactor) {
