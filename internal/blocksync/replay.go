@@ -31,10 +31,11 @@ type replayRange struct {
 // in order.
 type replay struct {
 	*Syncer
-	pool           *peerPool
-	claimedHeights map[wire.Peer]uint64
-	isActive       bool
-	targetHeight   uint64
+	pool               *peerPool
+	claimedHeights     map[wire.Peer]uint64
+	isAdvanceScheduled bool
+	isActive           bool
+	targetHeight       uint64
 
 	ranges []*replayRange
 	// rangeBlockCount is the number of blocks that fills about one response.
@@ -56,8 +57,15 @@ func newReplay(s *Syncer) *replay {
 func (r *replay) startReplay() {
 	if !r.isActive {
 		r.isActive, r.progressTime = true, r.ctx.Elapsed()
+		r.advanceReplay()
+	} else if !r.isAdvanceScheduled {
+		// Every peer's reply repeats its claim, and each advance visits all peers.
+		r.isAdvanceScheduled = true
+		r.ctx.After(r.ctx.Slot/64, func() {
+			r.isAdvanceScheduled = false
+			r.advanceReplay()
+		})
 	}
-	r.advanceReplay()
 }
 
 // handleTick starts sync without a Request if the tip has not moved for a slot.

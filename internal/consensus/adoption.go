@@ -190,7 +190,7 @@ func (e *Engine) advanceVerification(a *adoption) bool {
 					e.Enforcer.ObserveVerified(certificate)
 				}
 			}
-			e.update()
+			e.scheduleUpdate()
 		})
 	}
 	return a.isVerified

@@ -76,9 +76,9 @@ type Engine struct {
 	storage      storageState
 	recovery     recoveryState
 
-	timeoutCount                 uint64
-	finalizedAt                  time.Duration
-	isUpdating, isUpdateRequired bool
+	timeoutCount                                    uint64
+	finalizedAt                                     time.Duration
+	isUpdating, isUpdateRequired, isUpdateScheduled bool
 }
 
 // New returns an engine that continues from what the signer had stored. Every
@@ -161,6 +161,18 @@ func (e *Engine) update() {
 		e.advanceTimeout()
 	}
 	e.isUpdating = false
+}
+
+// scheduleUpdate runs one update after the events that are queued now. It is for
+// events that come once per validator, since update visits every adoption.
+func (e *Engine) scheduleUpdate() {
+	if !e.isUpdateScheduled {
+		e.isUpdateScheduled = true
+		e.ctx.After(0, func() {
+			e.isUpdateScheduled = false
+			e.update()
+		})
+	}
 }
 
 // viewState is what a validator knows about the current view.

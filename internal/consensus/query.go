@@ -156,6 +156,6 @@ func (e *Engine) handleQueryReply(sender wire.Peer, reply *QueryReply) {
 		} else {
 			q.uncounted.Add(node)
 		}
-		e.update()
+		e.scheduleUpdate()
 	})
 }

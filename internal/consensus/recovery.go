@@ -120,5 +120,5 @@ func (e *Engine) handleDuplicate(sender wire.Peer, nonce *Nonce) {
 	case q != nil && q.nonce == *nonce:
 		q.duplicates.Add(sender.Node)
 	}
-	e.update()
+	e.scheduleUpdate()
 }
