@@ -45,10 +45,12 @@ type Chain struct {
 
 	// tip is stored, committed and published. head is ahead of it while a
 	// finalization is on its way through the lanes.
-	tip, head   *candidate
-	finality    *types.Justification
-	candidates  map[types.Hash]*candidate
-	subscribers []func(*ledger.Finalized)
+	tip, head  *candidate
+	finality   *types.Justification
+	candidates map[types.Hash]*candidate
+	// importedHash is the last block that Import added. It may wait for a descendant.
+	importedHash types.Hash
+	subscribers  []func(*ledger.Finalized)
 
 	// generation invalidates the builders that a rebase or a halt displaces.
 	generation           uint64
@@ -107,6 +109,7 @@ func (c *Chain) listPath(ancestor *candidate, hash types.Hash) ([]*candidate, bo
 // Prune drops the blocks proposed before view, except ancestors of later blocks
 // and of those in keep. It bounds memory while views pass without finality.
 func (c *Chain) Prune(view types.View, keep ...types.Hash) {
+	keep = append(keep, c.importedHash)
 	for hash, held := range c.candidates {
 		if held.block.Header.View >= view {
 			keep = append(keep, hash)

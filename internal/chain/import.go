@@ -53,7 +53,10 @@ func (c *Chain) importFirstFinalized(blocks []*types.Block, lastCertificates []t
 		case len(remaining) > 0:
 			next := remaining[0]
 			remaining = remaining[1:]
-			c.addBlock(next, trustTransactions, addNext)
+			c.addBlock(next, trustTransactions, func(err error) {
+				c.importedHash = next.Header.Hash()
+				addNext(err)
+			})
 		case c.Finalize(&proof.Justification):
 			done(nil)
 		default:
