@@ -76,15 +76,25 @@ func measureHeapMegabytes() float64 {
 	return float64(stats.HeapAlloc) / 1e6
 }
 
-func measureCheckNanoseconds(b *testing.B, s *Slasher, count uint64, key types.NodeID, buildLink func(uint64) types.Link) float64 {
-	signers, start := types.NewBitmap(key), time.Now()
-	for index := range count {
-		votes := newUnsignedVotes(buildLink(index), signers)
-		if found, err := s.index.inspectVotes(&votes); err != nil || len(found.evidence) > 0 {
-			b.Fatalf("legal vote %v gave evidence or the error %v", votes.Link, err)
+// measureChecks reports the mean duration of checkCount checks, and the median over
+// 100 equal batches of them, which a preemption on a busy machine does not inflate.
+func measureChecks(b *testing.B, s *Slasher, name string, checkCount uint64, key types.NodeID, buildLink func(uint64) types.Link) {
+	const batchCount = 100
+	signers, batchSize, start := types.NewBitmap(key), checkCount/batchCount, time.Now()
+	var durations []time.Duration
+	for batchIndex := range uint64(batchCount) {
+		batchStart := time.Now()
+		for index := range batchSize {
+			votes := newUnsignedVotes(buildLink(batchIndex*batchSize+index), signers)
+			if found, err := s.index.inspectVotes(&votes); err != nil || len(found.evidence) > 0 {
+				b.Fatalf("legal vote %v gave evidence or the error %v", votes.Link, err)
+			}
 		}
+		durations = append(durations, time.Since(batchStart))
 	}
-	return float64(time.Since(start).Nanoseconds()) / float64(count)
+	b.ReportMetric(float64(time.Since(start))/float64(checkCount), name+"-ns")
+	slices.Sort(durations)
+	b.ReportMetric(float64(durations[batchCount/2])/float64(batchSize), name+"-median-ns")
 }
 
 func measureHistory(b *testing.B, linkCount uint64, origin Origin, parts ...types.Bitmap) {
@@ -100,16 +110,16 @@ func measureHistory(b *testing.B, linkCount uint64, origin Origin, parts ...type
 	b.ReportMetric(time.Since(start).Seconds()*1e3, "reopen-ms")
 	b.ReportMetric(measureHeapMegabytes()-heapBefore, "heap-MB")
 
-	b.ReportMetric(measureCheckNanoseconds(b, s, 200_000, 300, func(index uint64) types.Link {
+	measureChecks(b, s, "new-vote", 200_000, 300, func(index uint64) types.Link {
 		return newLink(linkCount, linkCount+1+index, 0)
-	}), "new-vote-ns")
-	b.ReportMetric(measureCheckNanoseconds(b, s, 200_000, 300, func(index uint64) types.Link {
+	})
+	measureChecks(b, s, "old-vote", 200_000, 300, func(index uint64) types.Link {
 		round := index * scatterStride % linkCount
 		return newLink(round, round+1, 0)
-	}), "old-vote-ns")
-	b.ReportMetric(measureCheckNanoseconds(b, s, 100, validatorCount, func(uint64) types.Link {
+	})
+	measureChecks(b, s, "widest-vote", 100, validatorCount, func(uint64) types.Link {
 		return newLink(0, math.MaxUint64, 0)
-	}), "widest-vote-ns")
+	})
 	checkPlantedOffenses(b, s, linkCount)
 	requireNoError(b, s.Close())
 }

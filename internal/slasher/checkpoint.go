@@ -1,11 +1,9 @@
 package slasher
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/recordlog"
@@ -81,9 +79,9 @@ func (s *Slasher) openIndex() (err error) {
 	if err != nil {
 		return err
 	}
-	sortPages(s.index.certified)
+	s.index.certified.sortPages()
 	for _, links := range s.index.byValidator {
-		sortPages(links)
+		links.sortPages()
 	}
 	return scanValues(s.votes.file, logOffset, func(location recordlog.Location, record *voteRecord) error {
 		found, err := s.index.inspectVotes(&record.votes)
@@ -113,10 +111,6 @@ func (s *Slasher) loadCheckpoint(record *checkpoint) error {
 		*links.pages[loaded.number] = *loaded
 	}
 	return nil
-}
-
-func sortPages(links *sequence) {
-	slices.SortFunc(links.pages, func(left, right *page) int { return cmp.Compare(left.first.target, right.first.target) })
 }
 
 // rebuildIndex derives the index again from the intact records of the vote log.

@@ -1,6 +1,7 @@
 package slasher
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -16,6 +17,8 @@ type sequence struct {
 	file  *pageFile
 	owner types.NodeID
 	pages []*page
+	// lastTargets[n] is pages[n].last.target. Searching it dereferences no page.
+	lastTargets []uint64
 }
 
 // visitConflicts calls visit for each entry that conflicts with link and whose
@@ -46,7 +49,8 @@ func (s *sequence) visitConflicts(link *types.Link, isRelevant func(types.Bitmap
 }
 
 func (s *sequence) searchPages(target uint64) int {
-	return sort.Search(len(s.pages), func(index int) bool { return s.pages[index].last.target >= target })
+	pageIndex, _ := slices.BinarySearch(s.lastTargets, target)
+	return pageIndex
 }
 
 func (l entryList) searchTarget(target uint64) (position int, isFound bool) {
@@ -99,6 +103,7 @@ func (s *sequence) insertVotes(link *types.Link, signers types.Bitmap, location 
 		p.signers = entries.uniteSigners()
 	}
 	s.file.setEntries(p, entries)
+	s.lastTargets[pageIndex] = p.last.target
 	return nil
 }
 
@@ -106,6 +111,16 @@ func (s *sequence) insertPage(pageIndex int, entries entryList) {
 	p := &page{owner: s.owner, number: uint32(len(s.pages)), signers: entries.uniteSigners()}
 	s.file.setEntries(p, entries)
 	s.pages = slices.Insert(s.pages, pageIndex, p)
+	s.lastTargets = slices.Insert(s.lastTargets, pageIndex, p.last.target)
+}
+
+// sortPages makes the loaded pages searchable.
+func (s *sequence) sortPages() {
+	slices.SortFunc(s.pages, func(left, right *page) int { return cmp.Compare(left.first.target, right.first.target) })
+	s.lastTargets = make([]uint64, len(s.pages))
+	for index, p := range s.pages {
+		s.lastTargets[index] = p.last.target
+	}
 }
 
 func (l entryList) uniteSigners() (union types.Bitmap) {
