@@ -35,6 +35,9 @@ const (
 // ErrDamaged reports stored data that is truncated or fails its checksum.
 var ErrDamaged = errors.New("stored data is damaged")
 
+// ErrFormatMismatch reports a file with another format name or version.
+var ErrFormatMismatch = errors.New("format mismatch")
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Format identifies a file's content. Only the first 28 bytes of Name count.
@@ -54,7 +57,7 @@ func (f Format) check(stored []byte) error {
 	if bytes.Equal(stored, f.encode()) {
 		return nil
 	}
-	return fmt.Errorf("file has format %q version %d, expected %q version %d",
+	return fmt.Errorf("%w: file has format %q version %d, expected %q version %d", ErrFormatMismatch,
 		bytes.TrimRight(stored[:formatNameBytes], "\x00"), binary.BigEndian.Uint32(stored[formatNameBytes:]), f.Name, f.Version)
 }
 

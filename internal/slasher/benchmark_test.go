@@ -40,11 +40,16 @@ func openOnDisk(b *testing.B, directory string) *Slasher {
 	return s
 }
 
+// newChainedLink returns round -> round+1, whose source is the previous link's target.
+func newChainedLink(round uint64) types.Link {
+	return types.Link{Source: newLink(0, round, 0).Target, Target: newLink(0, round+1, 0).Target}
+}
+
 // addHistory adds the links round -> round+1, each as one aggregate per part.
 func addHistory(b *testing.B, s *Slasher, linkCount uint64, origin Origin, parts ...types.Bitmap) {
 	for round := range linkCount {
 		for _, signers := range parts {
-			if err := s.AddVotes(newUnsignedVotes(newLink(round, round+1, 0), signers), origin); err != nil {
+			if err := s.AddVotes(newUnsignedVotes(newChainedLink(round), signers), origin); err != nil {
 				b.Fatal(err)
 			}
 		}
@@ -115,7 +120,7 @@ func measureHistory(b *testing.B, linkCount uint64, origin Origin, parts ...type
 	})
 	measureChecks(b, s, "old-vote", 200_000, 300, func(index uint64) types.Link {
 		round := index * scatterStride % linkCount
-		return newLink(round, round+1, 0)
+		return newChainedLink(round)
 	})
 	measureChecks(b, s, "widest-vote", 100, validatorCount, func(uint64) types.Link {
 		return newLink(0, math.MaxUint64, 0)

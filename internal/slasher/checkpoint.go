@@ -60,10 +60,11 @@ func (s *Slasher) openIndex() (err error) {
 		certified: &sequence{file: pages, owner: certifiedOwner}, byValidator: map[types.NodeID]*sequence{},
 	}
 	s.blocks, s.checkpointCount, s.uncheckpointedCount = blockCoverage{}, 0, 0
-	if s.manifest, err = s.openFile(manifestName); err != nil {
-		return err
-	}
-	if pages.log, err = s.openFile(pagesName); err != nil {
+	// Both files are opened in any case, so that rebuildIndex finds both to remove.
+	var pagesErr error
+	s.manifest, err = s.openFile(manifestName, indexVersion)
+	pages.log, pagesErr = s.openFile(pagesName, indexVersion)
+	if err = errors.Join(err, pagesErr); err != nil {
 		return err
 	}
 	var logOffset uint64

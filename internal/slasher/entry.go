@@ -1,19 +1,26 @@
 package slasher
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
-	"marlowe.example/marrow/internal/codec"
+	"golang.org/x/crypto/cryptobyte"
+
 	"marlowe.example/marrow/internal/recordlog"
 	"marlowe.example/marrow/types"
 )
 
-// An encoded entry is two checkpoints, each starting with its round, and two
-// length-prefixed byte strings.
+// A stored entry starts with flags for the fields that it omits, because the entry
+// before it has them. Reading an old page costs mostly per byte.
 const (
-	checkpointBytes   = 8 + len(types.Hash{})
-	lengthPrefixBytes = 4
+	sourceIsPreviousTarget = 1 << iota
+	signersArePrevious
+)
+
+const (
+	roundBytes      = 8
+	checkpointBytes = roundBytes + len(types.Hash{})
 )
 
 // rounds are the source and target rounds of a link.
@@ -34,61 +41,80 @@ type entry struct {
 	locations []byte
 }
 
-func (e *entry) Code(c *codec.Coder) {
-	e.link.Code(c)
-	c.Bytes((*[]byte)(&e.signers), types.MaxValidators/8)
-	c.Bytes(&e.locations, recordlog.MaxRecordBytes)
-}
-
-// entryList is the content of a page. Decoded entries alias their input.
+// entryList is the content of a page.
 type entryList []entry
 
-func (l *entryList) Code(c *codec.Coder) {
-	count := uint8(len(*l))
-	c.Uint8(&count)
-	if c.IsDecoding() {
-		*l = make(entryList, count)
+// appendPage appends the encoding that entryCursor reads.
+func (l entryList) appendPage(output []byte) []byte {
+	for index := range l {
+		current, flagsOffset := &l[index], len(output)
+		output = append(output, 0)
+		if index > 0 && current.link.Source == l[index-1].link.Target {
+			output[flagsOffset] |= sourceIsPreviousTarget
+		} else {
+			output = appendCheckpoint(output, &current.link.Source)
+		}
+		output = appendCheckpoint(output, &current.link.Target)
+		if index > 0 && bytes.Equal(current.signers, l[index-1].signers) {
+			output[flagsOffset] |= signersArePrevious
+		} else {
+			output = appendPrefixed(output, current.signers)
+		}
+		output = appendPrefixed(output, current.locations)
 	}
-	for index := range *l {
-		(*l)[index].Code(c)
-	}
+	return output
 }
 
-// appendCandidates decodes only those entries of the encoded entryList in payload
-// that neither precede nor follow vote.
-func appendCandidates(candidates entryList, payload []byte, vote rounds) (entryList, error) {
-	// The first byte is the entry count.
-	for offset := 1; offset < len(payload); {
-		encoded := sliceFirstEntry(payload[offset:])
-		if encoded == nil {
-			return nil, fmt.Errorf("%w: page entry at offset %d is truncated", recordlog.ErrDamaged, offset)
+func appendCheckpoint(output []byte, checkpoint *types.Checkpoint) []byte {
+	return append(binary.BigEndian.AppendUint64(output, checkpoint.Round), checkpoint.Hash[:]...)
+}
+
+func decodeCheckpoint(encoded []byte) types.Checkpoint {
+	return types.Checkpoint{Round: binary.BigEndian.Uint64(encoded), Hash: types.Hash(encoded[roundBytes:])}
+}
+
+func appendPrefixed(output, value []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(output, uint32(len(value))), value...)
+}
+
+// entryCursor steps through an encoded page without copying any field.
+type entryCursor struct {
+	input                              cryptobyte.String
+	source, target, signers, locations []byte
+}
+
+func (c *entryCursor) readPrefixed(value *[]byte) bool {
+	var length uint32
+	return c.input.ReadUint32(&length) && c.input.ReadBytes(value, int(length))
+}
+
+// readEntry reports whether input starts with a complete entry.
+func (c *entryCursor) readEntry() bool {
+	var flags uint8
+	c.source = c.target
+	return c.input.ReadUint8(&flags) &&
+		(flags&sourceIsPreviousTarget != 0 || c.input.ReadBytes(&c.source, checkpointBytes)) && c.source != nil &&
+		c.input.ReadBytes(&c.target, checkpointBytes) &&
+		(flags&signersArePrevious != 0 || c.readPrefixed(&c.signers)) &&
+		c.readPrefixed(&c.locations)
+}
+
+// appendEntries decodes the page in payload, which the entries alias. Unless vote
+// is nil, it omits the entries that precede or follow vote.
+func appendEntries(entries entryList, payload []byte, vote *rounds) (entryList, error) {
+	cursor := entryCursor{input: payload}
+	for !cursor.input.Empty() {
+		if !cursor.readEntry() {
+			return nil, fmt.Errorf("%w: page of %d bytes has an incomplete entry", recordlog.ErrDamaged, len(payload))
 		}
-		offset += len(encoded)
-		stored := rounds{binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint64(encoded[checkpointBytes:])}
-		if stored.isBefore(vote) {
-			continue
-		} else if vote.isBefore(stored) {
+		stored := rounds{binary.BigEndian.Uint64(cursor.source), binary.BigEndian.Uint64(cursor.target)}
+		if vote != nil && vote.isBefore(stored) {
 			break
 		}
-		candidates = append(candidates, entry{})
-		if err := decodeStored(encoded, &candidates[len(candidates)-1]); err != nil {
-			return nil, err
+		if vote == nil || !stored.isBefore(*vote) {
+			link := types.Link{Source: decodeCheckpoint(cursor.source), Target: decodeCheckpoint(cursor.target)}
+			entries = append(entries, entry{link, cursor.signers, cursor.locations})
 		}
 	}
-	return candidates, nil
-}
-
-// sliceFirstEntry returns the encoded entry at the start of data, or nil if it is truncated.
-func sliceFirstEntry(data []byte) []byte {
-	end, size := uint64(2*checkpointBytes), uint64(len(data))
-	for range 2 {
-		if end+lengthPrefixBytes > size {
-			return nil
-		}
-		end += lengthPrefixBytes + uint64(binary.BigEndian.Uint32(data[end:]))
-	}
-	if end > size {
-		return nil
-	}
-	return data[:end]
+	return entries, nil
 }

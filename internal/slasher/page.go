@@ -61,7 +61,7 @@ func (f *pageFile) readCandidates(p *page, vote rounds) (_ entryList, err error)
 		}
 		f.cachedLocation = p.location
 	}
-	f.candidates, err = appendCandidates(f.candidates[:0], f.cachedPayload, vote)
+	f.candidates, err = appendEntries(f.candidates[:0], f.cachedPayload, &vote)
 	return f.candidates, err
 }
 
@@ -70,9 +70,11 @@ func (f *pageFile) readMutableEntries(p *page) (entryList, error) {
 	if p.dirty != nil {
 		return *p.dirty, nil
 	}
-	var entries entryList
-	err := readValue(f.log, p.location, &entries)
-	return entries, err
+	payload, err := f.log.Read(p.location)
+	if err != nil {
+		return nil, err
+	}
+	return appendEntries(make(entryList, 0, maxPageEntries+1), payload, nil)
 }
 
 // setEntries replaces the page's entries. The caller updates its signers.
@@ -89,7 +91,7 @@ func (f *pageFile) flushPages() ([]*page, error) {
 	pages := f.dirtyPages
 	var buffer []byte
 	for index, p := range pages {
-		buffer = codec.Append(buffer[:0], p.dirty)
+		buffer = p.dirty.appendPage(buffer[:0])
 		location, err := f.log.Append(buffer)
 		if err != nil {
 			return nil, err

@@ -51,7 +51,7 @@ func (r *pendingRecord) Code(c *codec.Coder) {
 }
 
 func (s *Slasher) openPending() (err error) {
-	if s.pendingLog, err = s.openFile(pendingName); err != nil {
+	if s.pendingLog, err = s.openFile(pendingName, logVersion); err != nil {
 		return err
 	}
 	return scanValues(s.pendingLog, 0, func(_ recordlog.Location, record *pendingRecord) error {

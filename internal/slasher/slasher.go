@@ -16,11 +16,13 @@ import (
 
 // The files of a slasher. The manifest and the pages are derived from the votes.
 const (
-	votesName     = "votes"
-	pendingName   = "pending"
-	manifestName  = "index-manifest"
-	pagesName     = "index-pages"
-	formatVersion = 1
+	votesName    = "votes"
+	pendingName  = "pending"
+	manifestName = "index-manifest"
+	pagesName    = "index-pages"
+
+	logVersion   = 1
+	indexVersion = 2
 )
 
 // ErrQuotaExceeded reports a stray vote that conflicts with nothing and that
@@ -64,7 +66,8 @@ type Slasher struct {
 }
 
 // Open opens or creates the slasher in directory. It skips damaged records and
-// rebuilds a damaged index. hasDeposit is as for SetDeposits.
+// rebuilds an index that is damaged or has another version. hasDeposit is as for
+// SetDeposits.
 func Open(fs vfs.FS, directory string, scheme bls.Scheme, logger *slog.Logger, hasDeposit func(types.NodeID) bool) (*Slasher, error) {
 	s := &Slasher{
 		fs: fs, directory: directory, logger: logger, votes: new(Log), checkpointInterval: defaultCheckpointInterval,
@@ -80,13 +83,13 @@ func (s *Slasher) openFiles() (err error) {
 	if err = recordlog.MakeDirectory(s.fs, s.directory); err != nil {
 		return err
 	}
-	if s.votes.file, err = s.openFile(votesName); err != nil {
+	if s.votes.file, err = s.openFile(votesName, logVersion); err != nil {
 		return err
 	}
 	if err = s.openPending(); err != nil {
 		return err
 	}
-	if err = s.openIndex(); errors.Is(err, recordlog.ErrDamaged) {
+	if err = s.openIndex(); errors.Is(err, recordlog.ErrDamaged) || errors.Is(err, recordlog.ErrFormatMismatch) {
 		return s.rebuildIndex(err)
 	}
 	return err
@@ -94,8 +97,8 @@ func (s *Slasher) openFiles() (err error) {
 
 func (s *Slasher) getPath(name string) string { return s.fs.PathJoin(s.directory, name+".log") }
 
-func (s *Slasher) openFile(name string) (*recordlog.Log, error) {
-	return recordlog.Open(s.fs, s.getPath(name), recordlog.Format{Name: "slasher-" + name, Version: formatVersion}, nil)
+func (s *Slasher) openFile(name string, version uint32) (*recordlog.Log, error) {
+	return recordlog.Open(s.fs, s.getPath(name), recordlog.Format{Name: "slasher-" + name, Version: version}, nil)
 }
 
 // Votes returns the vote log.

@@ -276,12 +276,9 @@ func FuzzOpen(f *testing.F) {
 	f.Add(codec.Encode(&pendingRecord{kind: strayQueued, votes: votes, chargedKeys: votes.Signers}))
 	f.Add(codec.Encode(&pendingRecord{evidence: types.Evidence{First: votes, Second: votes}}))
 	f.Add(codec.Encode(&checkpoint{pages: []page{{owner: certifiedOwner, last: rounds{9, 9}, signers: votes.Signers}}}))
-	f.Add(codec.Encode(&entryList{{link: votes.Link, signers: votes.Signers}}))
+	f.Add(entryList{{link: votes.Link, signers: votes.Signers}, {link: types.NewFinalizingLink(votes.Link.Target), signers: votes.Signers}}.appendPage(nil))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		_, err := appendCandidates(nil, payload, rounds{1, 2})
-		if codec.Decode(payload, new(entryList)) == nil {
-			requireNoError(t, err)
-		}
+		_, _ = appendEntries(nil, payload, nil)
 		opened := newFixture(t, 10)
 		for _, file := range []*recordlog.Log{opened.votes.file, opened.pendingLog, opened.manifest} {
 			_, err := file.Append(payload)
