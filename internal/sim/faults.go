@@ -71,67 +71,6 @@ func (s *scenario) crashBetweenEffects(h *Host) {
 	}
 }
 
-// restoreHost uses an old, an empty, a damaged or another host's disk. If the fault
-// budget does not allow that, it only restarts the host.
-func (s *scenario) restoreHost(h *Host) {
-	if s.canAddFaulty(h.Node) {
-		backups := s.backups[drawElement(s.random, h, h, drawElement(s.random, s.Hosts...))]
-		backup := drawElement(s.random, append([]Backup{{}}, backups...)...)
-		if s.mode == ModeWithin && s.drawBool(0.25) {
-			backup = s.damageBackup(h.TakeBackup())
-		}
-		h.Restore(backup)
-	}
-	s.restartHost(h)
-}
-
-// runAfterPermit calls action once, when a host votes on a permit that it just got.
-func (s *scenario) runAfterPermit(action func(voter, leader *Host)) {
-	s.onVote = func(voter *Host, link types.Link) {
-		if s.Elapsed() < s.faultsEndAt && s.drawBool(0.3) {
-			s.onVote = nil
-			action(voter, s.FindLeader(link.View()))
-		}
-	}
-}
-
-func (s *scenario) restoreAfterPermit(*Host) {
-	s.runAfterPermit(func(voter, leader *Host) {
-		s.recordEvent("fault_after_permit", voter)
-		if s.drawBool(0.5) {
-			s.scheduleRepair(s.Isolate(leader))
-		}
-		s.planCrash(voter, 3, func(Effect) bool { return true }, s.restoreHost)
-	})
-}
-
-// restoreInTurn cuts off a leader just after its permit, and rolls the other hosts
-// back to one earlier instant, each as soon as the fault budget allows.
-func (s *scenario) restoreInTurn(*Host) {
-	backups := map[*Host]Backup{}
-	for _, h := range s.Hosts {
-		backups[h] = h.TakeBackup()
-	}
-	var restoreNext func(remaining []*Host, deadline time.Duration)
-	restoreNext = func(remaining []*Host, deadline time.Duration) {
-		if len(remaining) == 0 || s.Elapsed() >= deadline {
-			return
-		}
-		if index := s.random.IntN(len(remaining)); s.canAddFaulty(remaining[index].Node) {
-			remaining[index].Restore(backups[remaining[index]])
-			remaining[index].Start()
-			remaining = slices.Delete(remaining, index, index+1)
-		}
-		s.Schedule(s.drawDuration(Slot/50), func() { restoreNext(remaining, deadline) })
-	}
-	s.runAfterPermit(func(_, leader *Host) {
-		s.Schedule(min(s.drawDuration(4*s.config.Latency), s.faultsEndAt-s.Elapsed()), func() {
-			s.scheduleRepair(s.Isolate(leader))
-			restoreNext(s.ListOthers(leader), min(s.Elapsed()+6*Slot, s.faultsEndAt))
-		})
-	})
-}
-
 func (s *scenario) cutLeaderAfterPermit(*Host) {
 	s.runAfterPermit(func(_, leader *Host) { s.scheduleRepair(s.CutOneWay([]*Host{leader}, s.drawHosts(0.7))) })
 }
