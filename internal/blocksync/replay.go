@@ -61,7 +61,7 @@ func (r *replay) startReplay() {
 	} else if !r.isAdvanceScheduled {
 		// Every peer's reply repeats its claim, and each advance visits all peers.
 		r.isAdvanceScheduled = true
-		r.ctx.After(r.ctx.Slot/64, func() {
+		r.ctx.After(0, func() {
 			r.isAdvanceScheduled = false
 			r.advanceReplay()
 		})
