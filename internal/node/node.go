@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/api"
 	"marlowe.example/marrow/internal/crypto/bls"
 	"marlowe.example/marrow/internal/explorer"
@@ -82,7 +83,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	// After a storage failure, Close only repeats it.
 	defer func() { err = cmp.Or(err, n.replica.Close()) }()
 	index, err := history.Open(options.FS, filepath.Join(h.DataDirectory(), historyDirectory), h.Genesis, n.replica.Store,
-		history.Options{Yield: n.loop.yield, Logger: options.Logger})
+		history.Options{Yield: n.yieldToConsensus, Logger: options.Logger})
 	if err != nil {
 		return fmt.Errorf("open the history index: %w", err)
 	}
@@ -172,6 +173,21 @@ func (n *node) serve(index *history.Index) error {
 	n.loop.run()
 	services.Wait()
 	return context.Cause(n.loop.ctx)
+}
+
+// maxRecoveryYieldSlots lets the history index follow a long sync.
+const maxRecoveryYieldSlots = 10
+
+// yieldToConsensus also pauses the history index during recovery, when the node
+// serves no reads and its CPU is needed for handshakes and queries.
+func (n *node) yieldToConsensus() {
+	for n.loop.ctx.Err() == nil && n.loop.Elapsed() < maxRecoveryYieldSlots*n.replica.Context.Slot {
+		if published := n.report.Load(); published == nil || published.status.State != client.StateRecovering {
+			break
+		}
+		time.Sleep(yieldPollInterval)
+	}
+	n.loop.yield()
 }
 
 func (n *node) handleTurn(turn schedule.Turn) {
