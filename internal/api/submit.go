@@ -3,7 +3,6 @@ package api
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"net/http"
 	"time"
 
@@ -61,7 +60,7 @@ func (s *Server) checkCapacity(body []byte) error {
 	var sample [][]byte
 	for element := range bytes.SplitSeq(elements, []byte(",")) {
 		var next encodedTransaction
-		if len(sample) == sampledTransactionCount || json.NewDecoder(bytes.NewReader(element)).Decode(&next) != nil {
+		if len(sample) == sampledTransactionCount || next.UnmarshalText(bytes.Trim(element, "\"]} \t\r\n")) != nil {
 			break
 		}
 		sample = append(sample, next.bytes)
