@@ -15,7 +15,9 @@ type blockReader struct {
 	layout *blockLayout
 	// recent is the current block if that is still in memory.
 	recent *ledger.Finalized
-	// items are those of the batch at batchIndex, and start at index firstItem.
+	// items are consecutive items of batch, which is at batchIndex unless items is
+	// empty. They start at index firstItem.
+	batch                 []byte
 	items                 []types.RawItem
 	batchIndex, firstItem int
 	// group is the one at groupIndex, unless it is empty.
@@ -52,7 +54,7 @@ func (r *blockReader) readItem(position Position) (types.BlockItem, error) {
 		return types.BlockItem{}, err
 	}
 	if index < r.firstItem || index >= r.firstItem+len(r.items) {
-		if err := r.loadItems(r.layout.findBatch(index)); err != nil {
+		if err := r.seekItem(index); err != nil {
 			return types.BlockItem{}, err
 		}
 	}
@@ -83,20 +85,44 @@ func (r *blockReader) loadGroup(groupIndex int) error {
 	return nil
 }
 
-func (r *blockReader) loadItems(batchIndex int) error {
-	batch, err := r.readBatch(batchIndex)
+// seekItem loads the items from index to the end of its subtree, which is all that
+// one receipt needs. A query that continues in the batch gets the whole batch.
+func (r *blockReader) seekItem(index int) error {
+	batchIndex := r.layout.findBatch(index)
+	if r.hasBatch(batchIndex) {
+		return r.loadBatch(batchIndex)
+	}
+	return r.loadItems(batchIndex, index, min(index-index%subtreeLeaves+subtreeLeaves, r.layout.getFirstItem(batchIndex+1)))
+}
+
+func (r *blockReader) hasBatch(batchIndex int) bool {
+	return len(r.items) > 0 && r.batchIndex == batchIndex
+}
+
+func (r *blockReader) loadBatch(batchIndex int) error {
+	return r.loadItems(batchIndex, r.layout.getFirstItem(batchIndex), r.layout.getFirstItem(batchIndex+1))
+}
+
+// loadItems loads the block's items from firstItem to endItem, which is exclusive.
+func (r *blockReader) loadItems(batchIndex, firstItem, endItem int) (err error) {
+	if !r.hasBatch(batchIndex) {
+		r.batch, err = r.readBatch(batchIndex)
+	}
+	r.batchIndex, r.firstItem, r.items = batchIndex, firstItem, slices.Grow(r.items[:0], endItem-firstItem)
 	if err != nil {
 		return err
 	}
-	r.batchIndex, r.firstItem = batchIndex, r.layout.getFirstItem(batchIndex)
-	expectedCount := r.layout.getFirstItem(batchIndex+1) - r.firstItem
-	r.items = slices.Grow(r.items[:0], expectedCount)
-	for _, item := range types.BatchItems(batch) {
-		r.items = append(r.items, item)
+	batchStart := r.layout.getFirstItem(batchIndex)
+	for index, item := range types.BatchItems(r.batch) {
+		if batchStart+index == endItem {
+			break
+		} else if batchStart+index >= firstItem {
+			r.items = append(r.items, item)
+		}
 	}
-	if count := len(r.items); count != expectedCount {
+	if len(r.items) != endItem-firstItem {
 		r.items = r.items[:0]
-		return r.index.explainFailure(r.layout.header.Height, fmt.Errorf("batch %d has %d items, expected %d", batchIndex, count, expectedCount))
+		return r.index.explainFailure(r.layout.header.Height, fmt.Errorf("batch %d has fewer than %d items", batchIndex, endItem-batchStart))
 	}
 	return nil
 }

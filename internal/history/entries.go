@@ -94,7 +94,7 @@ func (s *entryScanner) visitChunk(height uint64, chunk int) error {
 func (s *entryScanner) visitBatch(batchIndex int) error {
 	height := s.layout.header.Height
 	s.recent = s.index.published.findRecent(height)
-	err := s.loadItems(batchIndex)
+	err := s.loadBatch(batchIndex)
 	if s.recent = nil; err != nil {
 		return err
 	}
