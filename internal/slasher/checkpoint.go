@@ -1,6 +1,7 @@
 package slasher
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -99,13 +100,17 @@ func (s *Slasher) loadCheckpoint(record *checkpoint) error {
 		return fmt.Errorf("%w: checkpoint %d lacks its predecessor or its votes", recordlog.ErrDamaged, record.number)
 	}
 	s.checkpointCount, s.blocks = s.checkpointCount+1, record.blocks
+	var signers types.Bitmap
 	for index := range record.pages {
 		loaded := &record.pages[index]
-		if loaded.owner > certifiedOwner || uint64(loaded.number) > uint64(len(s.index.ensureSequence(loaded.owner).pages)) {
-			return fmt.Errorf("%w: page %d of sequence %d is out of range", recordlog.ErrDamaged, loaded.number, loaded.owner)
+		links := s.index.ensureSequence(min(loaded.owner, certifiedOwner))
+		if loaded.owner > certifiedOwner || uint64(loaded.number) > uint64(len(links.pages)) || loaded.signers.Validate() != nil {
+			return fmt.Errorf("%w: page %d of sequence %d is invalid", recordlog.ErrDamaged, loaded.number, loaded.owner)
 		}
-		loaded.shareSigners(&record.pages[max(index-1, 0)])
-		links := s.index.ensureSequence(loaded.owner)
+		if !bytes.Equal(signers, loaded.signers) {
+			signers = bytes.Clone(loaded.signers)
+		}
+		loaded.signers = signers
 		if int(loaded.number) == len(links.pages) {
 			links.pages = append(links.pages, new(page))
 		}

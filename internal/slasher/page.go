@@ -33,7 +33,8 @@ func (p *page) Code(c *codec.Coder) {
 	for _, round := range [...]*uint64{&p.first.source, &p.first.target, &p.last.source, &p.last.target} {
 		c.Uint64(round)
 	}
-	p.signers.Code(c)
+	// Decoded signers alias the input. loadCheckpoint copies each distinct set.
+	c.Bytes((*[]byte)(&p.signers), types.MaxValidators/8)
 	p.location.Code(c)
 }
 
