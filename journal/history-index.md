@@ -36,8 +36,8 @@ thresholds; no others were tried.
   item in the block.
 - **Filters are in memory for the newest 6 million IDs.** Older IDs are in runs that double in size,
   and each such run costs a miss one 512-byte read.
-- **Receipts** come from stored roots of 128-leaf subtrees and one or two batches: p99 2.3 to 3.0 ms
-  with 10 million transfers stored, for blocks of both 8,000 and 120,000.
+- **Receipts** come from stored roots of 128-leaf subtrees and one or two batches. See
+  "Receipts from large blocks".
 - **There is no write-ahead log.** One rule, "index the newest missing height that the store has",
   covers restart, backfill, damage and failed flushes. Reopening with a full memtable takes 0.27 to
   0.47 s.
@@ -62,6 +62,38 @@ thresholds; no others were tried.
 | Stored filters for large runs, with pooled read buffers | 2.6, 2.6, 2.7 | 1.8, 2.0, 2.1 |
 
 Stored filters cost about 15 ns per transfer (427, 425, 417 before; 423, 447, 442 after).
+
+## Receipts from large blocks
+
+The first version had a p99 of 2.3 to 3.0 ms for blocks of both 8,000 and 120,000 transfers, which
+suggested that block size did not matter. With blocks of 400,000 it missed the 10 ms target over HTTP.
+The profile had 77% of a lookup in reading the block's layout, twice: it held every outcome code and
+subtree root, 1.25 bytes per item.
+
+`BenchmarkStoredHistory/block=N/receipt`, three runs, with the versions running at the same time. Each
+row adds one change.
+
+| Version | Mean ms, blocks of 8,000 | Mean ms, 400,000 | p99 ms, 400,000 | Allocated, 400,000 |
+| --- | --- | --- | --- | --- |
+| One layout per block | 0.40, 0.44, 0.44 | 2.36, 2.90, 2.52 | 6.3, 10.1, 7.2 | 5,400 kB |
+| Codes and subtree roots in separate groups of 4,096 items | 0.43, 0.51, 0.45 | 0.55, 0.62, 0.57 | 1.7, 2.9, 1.9 | 620 kB |
+| Keep only one subtree's parsed items | 0.39, 0.44, 0.42 | 0.47, 0.52, 0.46 | 1.2, 2.1, 1.3 | 354 kB |
+
+The list of batches, in the layout and in the store, and the group roots still grow with the block:
+50 times the items cost about a fifth more.
+
+Over HTTP, on a voting 4-validator devnet at 4,000 transfers/s with about 12 million stored. Four
+clients made 10,000 lookups of each kind, of random transfers. The versions ran alternately, on copies
+of one network, at a load average of 11 to 25:
+
+| Version | Receipt p50 ms | Receipt p99 ms | Balance p50 ms | Balance p99 ms |
+| --- | --- | --- | --- | --- |
+| One layout per block | 4.3, 4.4, 4.5 | 17.8, 19.0, 17.0 | 1.1, 1.2, 1.2 | 5.4, 5.7, 5.4 |
+| Both changes | 2.4, 2.7, 2.1 | 6.9, 9.7, 4.9 | 1.1, 1.1, 0.7 | 4.1, 6.6, 2.3 |
+
+The balance code is the same in both, so its spread is the machine's. An earlier series with only the
+groups ran at a load average of 23 to 51 and missed the target twice: receipt p99 13.7, 26.1 and 7.0 ms
+(before: 22.7, 22.7, 45.9), and balance p99 8.5, 16.8 and 3.2 ms (9.7, 7.5, 18.8).
 
 ## Wrong guesses and failures
 

@@ -41,7 +41,7 @@ log's fsync, because a power loss can keep a later record and drop an earlier on
 | 64 | 0.28 MB | 3 to 5 ms | 25 to 29 µs |
 
 Wrong guess: an old round was expected to cost about 3 µs with 16 links per page. The profile shows 3 µs in `pread` alone, and about
-as much each in allocation and decoding. So only votes for recent rounds meet 5 µs. Each old vote first needs a signature check of
+as much each in allocation and decoding. So at first only recent rounds met 5 µs. Each old vote first needs a signature check of
 1.6 to 1.9 ms (2.0 to 2.5 ms for 640 signers), so memory was the better use.
 
 | History | Index | Disk | Memory | Reopen | Old round |
@@ -51,3 +51,39 @@ as much each in allocation and decoding. So only votes for recent rounds meet 5 
 | 5 million single votes (two runs) | 71 to 75 s | 2,584 MB | 68 MB | 0.57 to 1.25 s | 10.6 to 11.8 µs |
 
 Each run plants 600 offenses at distances from 3 links to the whole history, and 40 legal votes. All 600 were found, and nothing else.
+
+## Old rounds and reopening
+
+The figures above are the first version's. Four changes made old rounds cheaper, with the same 16 links per page and no added cache.
+Each row is the mean of `History/day` in alternating runs, at a load average of 34 to 47.
+
+| Change | µs before | After |
+| --- | --- | --- |
+| Reuse the read buffer and the entries | 13.6, 13.4, 14.8 | 8.0, 7.9, 8.3 |
+| Decode only entries that can match or conflict; allocate no bitmap for a known vote | 8.0, 7.9, 8.3 | 5.1, 5.8, 6.2 |
+| Search a contiguous array of target rounds (within the noise) | 6.6, 4.9, 6.2, 6.9 | 5.1, 5.3, 6.0, 5.6 |
+| Omit a source or signer set that the previous entry has | 6.2, 6.3, 5.6 | 4.2, 4.2, 4.5 |
+
+With the last change the benchmark's links became a chain, as real ones are; their source hashes had been zero. Every key signs every
+link there. A build that never omits signers, which models a set that changes with each link, took 5.8, 5.1 and 4.8 µs. Eight links
+per page instead of the last change gave 4.1 to 4.9 µs, but doubled the memory.
+
+A start allocated every checkpoint's summaries, and retained superseded ones. It now decodes them into one buffer and copies them into
+the live pages. For 5 million single votes, with both versions running at once, that took memory from 68 to 40 MB, and reopening from
+884, 866 and 471 ms to 693, 663 and 607 ms. Sharing equal signer sets while decoding came last and was not timed alone. The manifest is
+never compacted, so reopening remains linear in the history.
+
+The final version, three consecutive runs at a load average of 12 to 24. Vote times are means.
+
+| History | Index, s | Disk, MB | Memory, MB | Reopen, ms | New round, µs | Old round, µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| A day | 0.56, 0.56, 0.73 | 30.7 | 0.72 | 7, 8, 14 | 0.37, 0.32, 0.40 | 3.8, 3.4, 4.2 |
+| Ten days | 5.7, 6.7, 9.9 | 307 | 7.2 | 55, 62, 64 | 0.30, 0.44, 0.40 | 4.4, 4.7, 5.4 |
+| A day as a node gets it | 2.3, 2.5, 2.9 | 97 | 0.76 | 15, 12, 15 | 0.43, 0.25, 0.54 | 4.0, 4.2, 4.6 |
+| 5 million single votes | 57, 66, 73 | 2,082 | 40 | 555, 595, 569 | 0.64, 0.61, 0.70 | 4.1, 5.1, 5.3 |
+
+`SignatureCheck` takes 2.0 ms for one signer and 2.5 to 3.1 ms for 640.
+
+Still above 5 µs: an old round among 5 million single votes in two runs of three; an old round on an oversubscribed machine (a day took
+6.9, 5.2 and 4.8 µs at a load average near 45); and a vote that surrounds all history by a key that never voted. That one scans the
+summaries in memory: 0.19 to 0.39 ms for a day and 2.8 to 4.1 ms for ten.
