@@ -28,7 +28,7 @@ func (p *Pool) hasCapacity(member string) bool {
 // adjustLimit runs after each block, which took resolvedBytes from the pool.
 func (p *Pool) adjustLimit(resolvedBytes int) {
 	p.averageResolvedBytes += (resolvedBytes - p.averageResolvedBytes) / 3
-	targetBytes := p.averageResolvedBytes * 3 / 2
+	targetBytes := p.averageResolvedBytes * 9 / 8
 	switch {
 	case p.hasSkippedTransfer():
 		// One unusually small block must not close the pool.
