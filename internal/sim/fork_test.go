@@ -50,7 +50,7 @@ func TestForkIsProvenByEachSlashingRule(t *testing.T) {
 				return m.IsFromLeader() && m.From.View() != map[bool]types.View{true: firstView, false: secondView}[slices.Contains(first, m.From)]
 			})
 			// The second side waits, so that its block has another slot.
-			undo := s.Drop(func(m *Message) bool { return m.From == second[2] && m.Kind == wire.KindTimeout })
+			undo := s.Drop(func(m *Message) bool { return slices.Contains(second, m.From) && m.Kind == wire.KindTimeout })
 			s.WaitForBlocks(1, first...)
 			s.RunFor(3 * Slot)
 			undo()
