@@ -53,29 +53,33 @@ func (e *Engine) newCollector(message []byte, onQuorum func(types.Multisignature
 
 // collect starts gathering votes or approvals for link.
 func (e *Engine) collect(target subject, onQuorum func(types.Aggregate)) {
+	e.dropCollector(target)
 	e.collectors[target] = e.newCollector(target.buildMessage(e.ctx.GenesisHash), func(signature types.Multisignature) {
 		onQuorum(types.Aggregate{Link: target.link, Multisignature: signature})
 	})
 }
 
-// dropPastCollectors passes the votes that formed no certificate to the slasher (rule 15).
 func (e *Engine) dropPastCollectors() {
 	compareMessages := func(left, right subject) int {
 		return bytes.Compare(e.collectors[left].message, e.collectors[right].message)
 	}
 	for _, target := range slices.SortedFunc(maps.Keys(e.collectors), compareMessages) {
-		c := e.collectors[target]
-		if e.current.IsNear(c.view) {
-			continue
+		if !e.current.IsNear(e.collectors[target].view) {
+			e.dropCollector(target)
 		}
-		delete(e.collectors, target)
-		if target.isVote && !c.hasLateVoteTimer && len(c.pending) > 0 {
-			e.aggregatePending(c, func(valid []contribution, signature types.Multisignature) {
-				if len(valid) > 0 {
-					e.Enforcer.ObserveVerified(types.Aggregate{Link: target.link, Multisignature: signature})
-				}
-			})
-		}
+	}
+}
+
+// dropCollector passes the votes that formed no certificate to the slasher (rule 15).
+func (e *Engine) dropCollector(target subject) {
+	c := e.collectors[target]
+	delete(e.collectors, target)
+	if c != nil && target.isVote && !c.hasLateVoteTimer && len(c.pending) > 0 {
+		e.aggregatePending(c, func(valid []contribution, signature types.Multisignature) {
+			if len(valid) > 0 {
+				e.Enforcer.ObserveVerified(types.Aggregate{Link: target.link, Multisignature: signature})
+			}
+		})
 	}
 }
 

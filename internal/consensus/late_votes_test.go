@@ -39,7 +39,12 @@ func TestLeaderAcceptsLateVotesOnlyFromTheirCollector(t *testing.T) {
 
 // Rule 15.
 func TestLeaderIndexesVotesThatFormNoCertificate(t *testing.T) {
-	s := sim.NewScript(t, sim.Config{Stakes: sim.EqualStakes(7)})
+	expectIndexedVote(t, sim.NewScript(t, sim.Config{Stakes: sim.EqualStakes(7)}))
+}
+
+// expectIndexedVote lets only one validator's votes reach the current view's leader.
+func expectIndexedVote(t *testing.T, s *sim.Script) {
+	t.Helper()
 	view := s.Hosts[0].View()
 	leader := s.FindLeader(view)
 	voter := s.ListOthers(leader)[0]
@@ -53,4 +58,15 @@ func TestLeaderIndexesVotesThatFormNoCertificate(t *testing.T) {
 	if !slices.ContainsFunc(testnet.Must(logged, err), func(votes slasher.LoggedVotes) bool { return votes.Link == link && votes.Signers.Has(voter.Node) }) {
 		t.Errorf("the vote log lacks the vote of validator %d for %v", voter.Node, link)
 	}
+}
+
+// A leader of two views in a row collects the votes for one link twice.
+func TestLeaderIndexesVotesOfACollectionThatItRepeats(t *testing.T) {
+	s := sim.NewScript(t, sim.Config{})
+	view := s.Hosts[0].View()
+	for s.FindLeader(view) != s.FindLeader(view+1) {
+		view++
+	}
+	s.WaitForView(view, s.Hosts...)
+	expectIndexedVote(t, s)
 }
