@@ -1,0 +1,85 @@
+# The simulator
+
+## Problem
+
+The protocol's safety rests on orderings that real processes almost never produce: a crash between a write and its fsync, a restore a
+millisecond after a permit, a leader that tells one validator. The rules had been checked in an abstract model, and the code only on
+networks without faults.
+
+## Design
+
+`internal/sim` drives `replica.Replica` through `loop.Env`, on one goroutine and in virtual time.
+
+| Part | Model |
+| --- | --- |
+| Lanes | A job's work and its completion are separate events, so everything else can run between them. |
+| Network | Connections deliver in order per priority, and lose messages only by closing. A partition is silent and buffers for 20 s. |
+| Disk | `vfs.NewCrashableMem` behind `errorfs`. Each send, write and fsync is a point at which the process can die. |
+| Power loss | Synced data survives, with none, half or nine tenths of the unsynced sectors. |
+| Byzantine validators | A real replica follows the chain, and an adversary edits its messages and leads its views. The adversary may aggregate any signature that exists, even one that was never sent. |
+
+Three choices make the checks stricter than an outside observer's:
+
+- A link counts as permitted once a quorum of approvals exists anywhere, with every Byzantine key assumed to sign. Claim 1 is checked on
+  those links, so a test need not get a leader to assemble the bad permit.
+- The deadlines are checked during the faults, for any quorum whose members are pairwise connected. The clock stops for up to two slots per
+  view with a Byzantine leader, since the draw can give any number of those in a row.
+- Each host that is connected to a quorum must catch up and reach its role in 12 slots.
+
+A run has 1 to 7 genesis validators, up to 10 hosts, and 14 to 132 slots of faults. It enables a random subset of the fault kinds. The fault
+budget uses each key's lowest and highest stake over all eras that the submitted operations could give.
+
+Ed25519 stays real. Checking the leader's segments and proposals is 27% of the CPU time, and a seed costs 0.22 s.
+
+## Bugs
+
+Each has a scripted regression test that failed before its fix. None was a conflicting vote or a fork.
+
+| Commit | Bug | Found by |
+| --- | --- | --- |
+| 71319c9 | Relays passed on a proposal before verifying its source, so a Byzantine leader could make correct validators ignore each other. | Review. With that attack added, 17 of 1,500 seeds showed it and 2 of them stalled. |
+| fca33e4 | Eight peers that repeated a leader's request displaced the leader from the reply's recipients. | Review |
+| 187e585 | An instance with some early replies and some `duplicate` answers became neither active nor a standby. | Review, after a stuck instance in `scenarios/fork.toml`. That run left no history, so the cause there is not confirmed. |
+| f7b7a4d | A sealed stream did not resume when its parent arrived. | Review |
+| 5d0604f | Installing a snapshot of a held block dropped the permits of its descendants. | Review |
+| a26eb2e | A certified block was fetched only from the proof's sender. | Review |
+| b86e42c | A replier that later became active was never asked again, so a query could stay incomplete for good. | 1 of 4,000 seeds |
+| 439f728 | A validator that answered each nonce first, as a new instance, restarted the second query forever. | Review, prompted by that seed |
+| 97c8b4c | A leader that collected one link twice discarded the first votes before the slasher saw them. | The scripts under 35 other leader orders |
+
+### Timeouts under stalling leaders
+
+The limits grew by half after each slow leader and fell by 15% per finalized block. With 30% of the stake stalling, growth wins
+(0.3 ln 1.5 > 0.7 ln(1/0.85)), and the limits drift to their maximum. The table counts the gaps between 5,000 finalized blocks that exceed 4 and 8
+slots, and gives the longest in slots (`go test ./internal/consensus -run '^$' -bench FinalityGaps -benchtime 5000x`).
+
+| Rule | One key with 30% | Three keys with 10% each |
+| --- | --- | --- |
+| Before 3cd8c0d | 180, 23, 23.2 | 194, 17, 15.8 |
+| A leader raises the limits once per stall | 29, 2, 9.4 | 130, 11, 16.2 |
+| A view that needed no backoff halves it | 16, 2, 17.8 | 7, 2, 13.0 |
+| Both (chosen) | 2, 0, 6.7 | 7, 0, 6.9 |
+
+On three slow networks that need the backoff, the two changes moved the time for ten blocks by at most 2.2 s of about 50.
+
+## Results
+
+At 8df74d1:
+
+| Mode | Seeds | Blocks | Violations | Other |
+| --- | --- | --- | --- | --- |
+| Within the preconditions | 2,000 | 61,708 | 0 | Finality took over 4 slots twice. None of 538 offenses took over 6. 18 seeds ended in the head-count wait. |
+| A third or more faulty | 600 | 13,842 | 0 | 255 forks. Every correct host halted with a valid report that named only offenders. |
+
+Shortly before, 6,000 other seeds passed with 183,161 blocks, 15,464 restores, 10,366 crashes between effects, 7,128 eras and 924 snapshot
+syncs. Finality took over 4 slots 14 times. [permits-and-recovery.md](permits-and-recovery.md) shows which mistakes random seeds detect.
+
+## Wrong guesses
+
+- `CrashClone` can keep a share of unsynced data, but it draws in map order, which a seed cannot reproduce. The simulator tears sectors itself.
+- With `SnapshotIntervalBlocks = 4`, 1 of 1,000 seeds synced from a snapshot, because replay is cheaper below a gap of 38 blocks. With longer
+  runs and an interval of 1 in two thirds of the seeds, 188 of 1,500 did.
+- Restores at random times, even just after a permit, were too weak: with recovery removed, 160 seeds had no conflicting votes. Restoring
+  hosts in turn, each as soon as the budget allows, gave them in 9 of 250, and in 11 once each host first acts on hidden proofs.
+- The liveness check raised three kinds of false alarm: a head count that needs a Byzantine validator's reply, a deadline that included the
+  head-count wait, and a new era's quorum that was cut off from everyone who knew of the era. The first and the last are limits of the protocol.
