@@ -2,14 +2,13 @@ package ingress
 
 import (
 	"context"
-	"encoding/binary"
-	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/crypto/merkle"
+	"marlowe.example/marrow/internal/idfilter"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/types"
 )
@@ -86,25 +85,11 @@ func (t *pendingTable) applyBlock(finalized *ledger.Finalized, at client.AtBlock
 
 // resolveIncluded sets the outcomes of the pending IDs that the block contains.
 func (t *pendingTable) resolveIncluded(finalized *ledger.Finalized) {
-	// Most of a block came through other nodes. A filter of one word per 2 to 4
-	// pending IDs fits in the CPU cache, and spares those items the map lookup.
-	filter := make([]uint64, 1<<bits.Len(uint(len(t.ids)/4)))
-	locateBit := func(digest *types.IDDigest) (word *uint64, mask uint64) {
-		return &filter[binary.LittleEndian.Uint32(digest[1:])&uint32(len(filter)-1)], 1 << (digest[0] % 64)
-	}
-	for digest := range t.ids {
-		word, mask := locateBit(&digest)
-		*word |= mask
-	}
 	block := &outcomeBlock{finality: finalized.Proof, tree: finalized.Result.Outcomes}
-	for index, code := range finalized.Block.Results.Outcomes {
-		digest := &finalized.Result.IDs[index]
-		if word, mask := locateBit(digest); *word&mask == 0 || code == types.OutcomeDuplicate {
-			continue
-		}
-		if entry := t.ids[*digest]; entry != nil {
+	for index, entry := range idfilter.FindPending(t.ids, finalized.Result.IDs) {
+		if code := finalized.Block.Results.Outcomes[index]; code != types.OutcomeDuplicate {
 			entry.outcome = outcome{block: block, index: uint32(index), code: code}
-			delete(t.ids, *digest)
+			delete(t.ids, finalized.Result.IDs[index])
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/fairqueue"
+	"marlowe.example/marrow/internal/idfilter"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/loop"
 	"marlowe.example/marrow/internal/peers"
@@ -146,16 +147,14 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 
 func (p *Pool) removeFinal(resolvedIDs []types.IDDigest, hasGap bool) {
 	retentionEnd := p.ctx.Genesis.SlotEnd(p.tip.Slot).Add(ledger.IDRetention)
-	for _, id := range resolvedIDs {
-		if resolved := p.entriesByID[id]; resolved != nil {
-			for _, pending := range resolved {
-				pending.unresolvedCount--
-				if pending.transaction.Expiry.After(retentionEnd) {
-					pending.exceedsIDRetention = true
-				}
+	for index, resolved := range idfilter.FindPending(p.entriesByID, resolvedIDs) {
+		for _, pending := range resolved {
+			pending.unresolvedCount--
+			if pending.transaction.Expiry.After(retentionEnd) {
+				pending.exceedsIDRetention = true
 			}
-			delete(p.entriesByID, id)
 		}
+		delete(p.entriesByID, resolvedIDs[index])
 	}
 	p.entries = slices.DeleteFunc(p.entries, func(pending *entry) bool {
 		isFinal := pending.unresolvedCount == 0 || pending.exceedsIDRetention || hasGap || p.isExpired(&pending.transaction)
