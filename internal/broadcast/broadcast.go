@@ -62,6 +62,9 @@ type Broadcaster struct {
 	handler Handler
 	turn    schedule.Turn
 	streams map[types.View]*stream
+	// relays is shared by the segments of one cut.
+	relays         types.Bitmap
+	relaysExpireAt time.Duration
 }
 
 // New returns a broadcaster that signs with the transport key.
@@ -91,8 +94,10 @@ func (b *Broadcaster) getStream(view types.View) *stream {
 // validator leads, and returns the stream's segment count.
 func (b *Broadcaster) Publish(payload []byte, shape Shape) uint32 {
 	s := b.getStream(b.turn.View)
-	relays := b.peers.ListRelays(b.ctx.Slot/20 + 2*b.peers.TypicalRoundTrip())
-	published := &segment{view: s.view, index: uint32(len(s.segments)), shape: shape, relays: relays, payload: payload}
+	if now := b.ctx.Elapsed(); now >= b.relaysExpireAt {
+		b.relays, b.relaysExpireAt = b.peers.ListRelays(b.ctx.Slot/20+2*b.peers.TypicalRoundTrip()), now+b.ctx.Slot/100
+	}
+	published := &segment{view: s.view, index: uint32(len(s.segments)), shape: shape, relays: b.relays, payload: payload}
 	encoded := codec.Encode(published)
 	signature := b.key.Sign(buildSignedMessage(b.ctx.GenesisHash, encoded))
 	copy(encoded, signature[:])

@@ -116,6 +116,12 @@ func (b *Builder) AddBatch(batch []byte) {
 	}
 }
 
+// VerifyTransactions takes the signature checks out of a later BuildBatches, so
+// that they overlap with the execution of earlier transactions.
+func (b *Builder) VerifyTransactions(transactions []ledger.Candidate, next func()) {
+	b.chain.ctx.Run(loop.LaneForwarded, func() { b.chain.ledger.VerifyCandidates(transactions) }, next)
+}
+
 // BuildBatches adds the valid ones of transactions, and passes next the batches
 // that validators must add to get the same block.
 func (b *Builder) BuildBatches(transactions []ledger.Candidate, targetBatchBytes int, next func(batches [][]byte, isFull bool)) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"marlowe.example/marrow/internal/crypto/ed25519"
 	"marlowe.example/marrow/types"
 )
 
@@ -18,8 +17,12 @@ type Candidate struct {
 	// CheckedHeight is the height up to which ingress found none of its IDs.
 	CheckedHeight uint64
 	Sender        types.NodeID
-	// IsForged is set by BuildBatches if this or another signature from Sender is invalid.
+	// IsForged is set by VerifyCandidates if this or another signature from Sender is invalid.
 	IsForged bool
+
+	// VerifyCandidates sets isChecked, and raw unless Bytes is malformed.
+	isChecked bool
+	raw       *types.RawTransaction
 }
 
 // BuildBatches verifies and executes candidates in order, and packs them into the
@@ -49,46 +52,17 @@ func (e *Execution) BuildBatches(candidates []Candidate, targetBatchBytes int) (
 }
 
 // verifyCandidates returns those that are well-formed, validly signed and leave no
-// gap between the history that ingress checked and the remembered IDs. It locates an
-// invalid signature only by its sender, because finding each one would let a single
-// node delay every leader.
+// gap between the history that ingress checked and the remembered IDs.
 func (e *Execution) verifyCandidates(candidates []Candidate) []types.RawTransaction {
-	if !e.verifySignatures(candidates) {
-		bySender, isForger := map[types.NodeID][]Candidate{}, map[types.NodeID]bool{}
-		for _, candidate := range candidates {
-			bySender[candidate.Sender] = append(bySender[candidate.Sender], candidate)
-		}
-		for sender, offered := range bySender {
-			isForger[sender] = !e.verifySignatures(offered)
-		}
-		for index := range candidates {
-			candidates[index].IsForged = isForger[candidates[index].Sender]
-		}
-		e.parseCandidates(candidates)
-	}
-	return e.ledger.scratch.transactions
-}
-
-func (e *Execution) verifySignatures(candidates []Candidate) bool {
-	e.parseCandidates(candidates)
-	return e.ledger.scratch.signatures.Verify()
-}
-
-// parseCandidates fills scratch.transactions and scratch.signatures.
-func (e *Execution) parseCandidates(candidates []Candidate) {
+	e.ledger.VerifyCandidates(candidates)
 	scratch := &e.ledger.scratch
-	if scratch.signatures == nil {
-		scratch.signatures = ed25519.NewBatch()
-	}
-	scratch.signatures.Reset()
 	scratch.releaseInput()
-	for _, candidate := range candidates {
-		raw, rest, err := types.ParseRawTransaction(candidate.Bytes)
-		if err == nil && len(rest) == 0 && candidate.CheckedHeight >= e.state.ids.forgottenHeight && !candidate.IsForged {
-			scratch.transactions = append(scratch.transactions, raw)
-			scratch.signatures.Add(raw.Key, raw.Signature(), e.ledger.signingPrefix, raw.Body())
+	for index := range candidates {
+		if candidate := &candidates[index]; candidate.raw != nil && !candidate.IsForged && candidate.CheckedHeight >= e.state.ids.forgottenHeight {
+			scratch.transactions = append(scratch.transactions, *candidate.raw)
 		}
 	}
+	return scratch.transactions
 }
 
 func (e *Execution) packTransactions(transactions []types.RawTransaction, packer *batchPacker) (isFull bool) {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"iter"
 
-	"marlowe.example/marrow/internal/crypto/ed25519"
 	"marlowe.example/marrow/internal/ledger/batchsha"
 	"marlowe.example/marrow/types"
 )
@@ -39,7 +38,6 @@ type scratch struct {
 	idHasher     batchsha.Hasher
 	leafHasher   batchsha.Hasher
 	digests      [][32]byte
-	signatures   *ed25519.Batch
 	prefetchSink uint64
 }
 

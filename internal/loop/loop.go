@@ -25,6 +25,8 @@ const (
 	LaneDisk
 	// LaneExecute is the only user of the ledger's executions.
 	LaneExecute
+	// LaneForwarded verifies forwarded transactions ahead of the leader's execution.
+	LaneForwarded
 	// LaneSlasher owns the vote index.
 	LaneSlasher
 	// LaneUnsolicited verifies votes and evidence under a CPU budget.

@@ -13,8 +13,9 @@ const (
 	targetSegmentBytes = 64 << 10
 	// A cut takes at least minCutBytes unless its timer is due. It takes at most
 	// maxCutBytes, so that one in progress delays the seal only briefly.
-	minCutBytes = 3 * targetSegmentBytes
-	maxCutBytes = 1 << 20
+	minCutBytes       = 3 * targetSegmentBytes
+	maxConcurrentCuts = 2
+	maxCutBytes       = 1 << 20
 	// minEarlyCutBytes replaces minCutBytes while the seal is distant. Validators
 	// execute a cut's segments back to back, and refill their caches once per cut.
 	minEarlyCutBytes = maxCutBytes
@@ -51,8 +52,9 @@ type production struct {
 	// parentView is the view of the parent's last certificate.
 	parentView types.View
 	// isDue asks for a cut, however small. isSealDue makes it the last.
-	isDue, isSealDue    bool
-	isCutting, isSealed bool
+	isDue, isSealDue      bool
+	cutCount              int
+	isVerifying, isSealed bool
 }
 
 // Produce builds and streams a block until sealAt. onSealed is called once the
@@ -129,45 +131,71 @@ func (p *Pipeline) getMinCutBytes() int {
 	return minCutBytes
 }
 
+// cutIfReady starts a cut. Each is verified, executed and published in turn, and
+// those three stages run at once for consecutive cuts.
 func (p *Pipeline) cutIfReady() {
 	current := p.production
-	if current == nil || current.isCutting || current.isSealed {
+	if current == nil || current.isVerifying || current.isSealed || current.cutCount == maxConcurrentCuts {
 		return
 	}
-	limitBytes := min(maxCutBytes, current.remainingBytes)
+	limitBytes := min(maxCutBytes, max(current.remainingBytes, 0))
 	if !current.isDue && min(p.inbox.SizeBytes(), limitBytes) < p.getMinCutBytes() {
 		return
 	}
-	wasDue, isLast := current.isDue, current.isSealDue
-	current.isDue, current.isCutting, current.isSealed = false, true, isLast
-	shape, segmentBytes := bulkShape, targetSegmentBytes
+	next := cut{wasDue: current.isDue, isLast: current.isSealDue, shape: bulkShape}
+	segmentBytes := targetSegmentBytes
 	if p.getTimeUntilTail() < 0 && p.inbox.SizeBytes() <= maxTailBytes {
-		shape, segmentBytes = tailShape, tailSegmentBytes
+		next.shape, segmentBytes = tailShape, tailSegmentBytes
 	}
 	candidates := p.inbox.Take(limitBytes)
-	current.builder.BuildBatches(candidates, segmentBytes, func(batches [][]byte, isFull bool) {
+	for index := range candidates {
+		next.reservedBytes += len(candidates[index].Bytes)
+	}
+	current.isDue, current.isVerifying, current.isSealed = false, true, next.isLast
+	current.cutCount++
+	current.remainingBytes -= next.reservedBytes
+	current.builder.VerifyTransactions(candidates, func() {
 		p.inbox.BlockForgers(candidates)
 		if p.production != current {
 			return
 		}
-		current.isCutting = false
-		for _, batch := range batches {
-			current.remainingBytes -= len(batch)
-		}
-		if isFull || current.remainingBytes < 0 {
-			current.remainingBytes = 0
-		}
-		if isLast {
-			current.builder.Finish()
-		}
-		if wasDue && !isLast && len(batches) == 0 {
-			p.publishPart(part{}, shape)
-		}
-		for _, batch := range batches {
-			p.publishPart(part{batch: batch}, shape)
-		}
+		current.isVerifying = false
+		current.builder.BuildBatches(candidates, segmentBytes, func(batches [][]byte, isFull bool) {
+			if p.production == current {
+				p.publishCut(next, batches, isFull)
+			}
+		})
 		p.cutIfReady()
 	})
+}
+
+// cut is one group of forwarded transactions on its way into the block.
+type cut struct {
+	wasDue, isLast bool
+	shape          broadcast.Shape
+	reservedBytes  int
+}
+
+func (p *Pipeline) publishCut(built cut, batches [][]byte, isFull bool) {
+	current := p.production
+	current.cutCount--
+	current.remainingBytes += built.reservedBytes
+	for _, batch := range batches {
+		current.remainingBytes -= len(batch)
+	}
+	if isFull {
+		current.remainingBytes = 0
+	}
+	if built.isLast {
+		current.builder.Finish()
+	}
+	p.cutIfReady()
+	if built.wasDue && !built.isLast && len(batches) == 0 {
+		p.publishPart(part{}, built.shape)
+	}
+	for _, batch := range batches {
+		p.publishPart(part{batch: batch}, built.shape)
+	}
 }
 
 // OfferLateVotes adds a validator's unverified late votes to the own block.
