@@ -110,6 +110,14 @@ func (p *Pipeline) scheduleCuts(current *production, sealDelay time.Duration) {
 func (p *Pipeline) publish(payload []byte, shape broadcast.Shape) {
 	p.production.segmentCount = p.broadcaster.Publish(payload, shape)
 	p.OnProgress(p.turn.View)
+	// An empty segment shows that the leader is alive. It does not wait for a cut,
+	// since a view change would discard all that a briefly stalled leader has built.
+	current, segmentCount := p.production, p.production.segmentCount
+	p.ctx.After(p.ctx.Slot/8, func() {
+		if p.production == current && current.segmentCount == segmentCount && (!current.isSealed || current.cutCount > 0) {
+			p.publishPart(part{}, smallShape)
+		}
+	})
 }
 
 func (p *Pipeline) publishPart(next part, largeShape broadcast.Shape) {
@@ -142,7 +150,7 @@ func (p *Pipeline) cutIfReady() {
 	if !current.isDue && min(p.inbox.SizeBytes(), limitBytes) < p.getMinCutBytes() {
 		return
 	}
-	next := cut{wasDue: current.isDue, isLast: current.isSealDue, shape: bulkShape}
+	next := cut{isLast: current.isSealDue, shape: bulkShape}
 	segmentBytes := targetSegmentBytes
 	if p.getTimeUntilTail() < 0 && p.inbox.SizeBytes() <= maxTailBytes {
 		next.shape, segmentBytes = tailShape, tailSegmentBytes
@@ -171,9 +179,9 @@ func (p *Pipeline) cutIfReady() {
 
 // cut is one group of forwarded transactions on its way into the block.
 type cut struct {
-	wasDue, isLast bool
-	shape          broadcast.Shape
-	reservedBytes  int
+	isLast        bool
+	shape         broadcast.Shape
+	reservedBytes int
 }
 
 func (p *Pipeline) publishCut(built cut, batches [][]byte, isFull bool) {
@@ -190,9 +198,6 @@ func (p *Pipeline) publishCut(built cut, batches [][]byte, isFull bool) {
 		current.builder.Finish()
 	}
 	p.cutIfReady()
-	if built.wasDue && !built.isLast && len(batches) == 0 {
-		p.publishPart(part{}, built.shape)
-	}
 	for _, batch := range batches {
 		p.publishPart(part{batch: batch}, built.shape)
 	}
