@@ -21,6 +21,9 @@ const (
 	lastSearchedPort    = 32_767
 	maxPortSearches     = 100
 	minMemoryLimitBytes = 64 << 20
+	// From this many nodes per core, a node's second thread of Go code costs more in
+	// wake-ups than it saves in latency (journal/cpu-per-transfer.md).
+	singleThreadNodesPerCore = 10
 )
 
 // StartNode starts "COMMAND... --home H" for the node at nodeIndex.
@@ -37,6 +40,9 @@ func (n *Network) StartNode(nodeIndex int, command ...string) (*process.Process,
 // unless the user has set the variables. The other half is for sockets and the page cache.
 func (n *Network) listRuntimeLimits() []string {
 	limits := map[string]uint64{"GOMAXPROCS": uint64(max(2, runtime.GOMAXPROCS(0)/len(n.Nodes)))}
+	if len(n.Nodes) >= singleThreadNodesPerCore*runtime.GOMAXPROCS(0) {
+		limits["GOMAXPROCS"] = 1
+	}
 	if memoryBytes := process.ReadSystemMemoryBytes(); memoryBytes > 0 {
 		limits["GOMEMLIMIT"] = max(minMemoryLimitBytes, memoryBytes/2/uint64(len(n.Nodes)))
 	}
