@@ -8,10 +8,12 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"marlowe.example/marrow/client"
@@ -52,6 +54,17 @@ func editJSON[T any](edit func(*T)) editingTransport {
 		testnet.Must(response, json.NewDecoder(body).Decode(response))
 		edit(response)
 		return bytes.NewReader(testnet.Must(json.Marshal(response)))
+	}
+}
+
+// dropResponses returns a transport that loses the bodies of the first lostCount responses.
+func dropResponses(lostCount int64) editingTransport {
+	var responseCount atomic.Int64
+	return func(body io.Reader) io.Reader {
+		if responseCount.Add(1) > lostCount {
+			return body
+		}
+		return iotest.ErrReader(io.ErrUnexpectedEOF)
 	}
 }
 
@@ -176,15 +189,7 @@ func TestFailoverSkipsUnusableNodes(t *testing.T) {
 func TestLostResponsesPayOnce(t *testing.T) {
 	network, node := startNetwork(t)
 	network.StartFinalizing()
-	var responseCount atomic.Int64
-	c := network.NewClient(client.Config{URLs: []string{node.URL}, Transport: editingTransport(func(body io.Reader) io.Reader {
-		if responseCount.Add(1) > 2 {
-			return body
-		}
-		reader, writer := io.Pipe()
-		writer.CloseWithError(io.ErrUnexpectedEOF)
-		return reader
-	})})
+	c := network.NewClient(client.Config{URLs: []string{node.URL}, Transport: dropResponses(2)})
 	apitest.AssertResults(t, testnet.Must(c.SubmitAndWait(t.Context(), network.SignTransfer(0, 1, "a", 7, 0), []byte("malformed"))), "settled | !malformed_transaction")
 	apitest.AssertEqual(t, "paid amount", network.GetPaidAmount(), 7)
 }
@@ -209,6 +214,54 @@ func TestRefusalAfterAcceptanceLeavesTheOutcomeOpen(t *testing.T) {
 	}).SubmitAndWait(ctx, transaction)
 	apitest.AssertEqual(t, "error is context.Canceled", errors.Is(err, context.Canceled), true)
 	apitest.AssertResults(t, results, "pending")
+}
+
+func TestRefusalAfterLostResponseIsNotFinal(t *testing.T) {
+	network, accepting := startNetwork(t)
+	for _, code := range []client.Code{client.CodeUnknownAccount, client.CodeUnauthorizedKey, client.CodeExpiryTooFar, client.CodeInvalidSignature} {
+		refusing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(w).Encode(client.SubmitResponse{Results: []client.Result{{Error: client.NewProblem(code, "refused")}}})
+		}))
+		t.Cleanup(refusing.Close)
+		c := network.NewClient(client.Config{URLs: []string{accepting.URL, refusing.URL}, MaxAttempts: 2, Transport: dropResponses(1)})
+		results, err := c.Submit(t.Context(), network.SignTransfer(0, 1, string(code), 1, 0))
+		apitest.AssertResults(t, results, "unknown")
+		apitest.AssertEqual(t, "error is ErrOutcomeUnknown", errors.Is(err, client.ErrOutcomeUnknown), true)
+		apitest.AssertEqual(t, "problem code", client.GetCode(err), "")
+	}
+	network.StartFinalizing()
+	testnet.Must(accepting.Client.SubmitAndWait(t.Context(), network.SignTransfer(0, 1, "last", 1, 0)))
+	apitest.AssertEqual(t, "paid amount, with the 4 refused transfers", network.GetPaidAmount(), 5)
+}
+
+func TestRefusalIsFinalIfTransactionCannotApply(t *testing.T) {
+	network, node := startNetwork(t)
+	ctx, forged := apitest.NewContext(t, apitest.Timeout), network.SignTransfer(0, 1, "a", 1, 0)
+	forged[len(forged)-1] ^= 1
+	c := network.NewClient(client.Config{URLs: []string{node.URL}, Transport: dropResponses(1)})
+	apitest.AssertResults(t, testnet.Must(c.Submit(ctx, forged)), "!invalid_signature")
+
+	recovering, transfer := network.AddNode(apitest.Options{}), apitest.NewTransfer("b", 1)
+	recovering.SetState(client.StateRecovering)
+	transfer.To.Member = "missing"
+	c = network.NewClient(client.Config{URLs: []string{recovering.URL, node.URL}})
+	apitest.AssertResults(t, testnet.Must(c.Submit(ctx, network.SignTransfers(0, 0, transfer))), "!unknown_account")
+}
+
+func TestPartialRepeatAfterLostResponseIsNotFinal(t *testing.T) {
+	network, node := startNetwork(t)
+	transfers := apitest.NewTransfers("a", 2)
+	network.FinalizeBlock(network.SignTransfers(0, 0, transfers[0]))
+	config := client.Config{URLs: []string{node.URL}, Transport: dropResponses(1)}
+	results, err := network.NewClient(config).Submit(t.Context(), network.SignTransfers(0, 0, transfers...))
+	apitest.AssertResults(t, results, "settled unknown")
+	apitest.AssertEqual(t, "error is ErrOutcomeUnknown", errors.Is(err, client.ErrOutcomeUnknown), true)
+
+	network.StartFinalizing()
+	config.Transport = dropResponses(1)
+	outcomes := testnet.Must(network.NewClient(config).Pay(t.Context(), network.MemberKeys[0], transfers, nil))
+	apitest.AssertResults(t, []client.Result{{Outcomes: outcomes}}, "settled settled")
+	apitest.AssertEqual(t, "paid amount", network.GetPaidAmount(), 2)
 }
 
 func TestLargeSubmissionsAreSplit(t *testing.T) {

@@ -109,10 +109,14 @@ func (c *Client) retry(ctx context.Context, try func(*attempt) error) error {
 
 // isNodeRefusal reports an error that this node will repeat but another may not.
 func isNodeRefusal(err error) bool {
+	code := GetCode(err)
+	return isHandshakeError(err) || errors.Is(err, ErrInvalidResponse) || code == CodeUnauthorized || code == CodeForbiddenOrigin || code == CodePruned
+}
+
+func isHandshakeError(err error) bool {
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	_, isPlaintext := errors.AsType[tls.RecordHeaderError](err)
-	code := GetCode(err)
-	return isUntrusted || isPlaintext || errors.Is(err, ErrInvalidResponse) || code == CodeUnauthorized || code == CodeForbiddenOrigin || code == CodePruned
+	return isUntrusted || isPlaintext
 }
 
 // waitBackoff doubles previous, sleeps for a random part of it and returns it.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -86,13 +87,13 @@ func (c *Client) payChunk(ctx context.Context, key *types.PrivateKey, transfers 
 		answers, err := c.Execute(ctx, key, &transaction)
 		var remaining []int
 		for position, answer := range answers {
-			if answer.Error != nil && answer.Error.Code == CodePartialRepeat {
+			if answer.needsNewTransaction() {
 				remaining = append(remaining, indexes[position])
 			} else {
 				outcomes[indexes[position]] = answer
 			}
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, errUnknownPartialRepeat) {
 			return err
 		}
 		if len(remaining) == len(indexes) {

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -32,10 +33,17 @@ const (
 // ErrPending reports that a node accepted a transaction that is not final yet.
 var ErrPending = errors.New("transaction is pending")
 
+// ErrOutcomeUnknown reports a refusal of a transaction that an earlier request may have delivered.
+var ErrOutcomeUnknown = errors.New("an earlier request may have been accepted")
+
+var errUnknownPartialRepeat = fmt.Errorf("%w, and only some of its IDs have outcomes: sign the others again with the same IDs", ErrOutcomeUnknown)
+
 // outgoing is a transaction and the destination of its result.
 type outgoing struct {
 	raw    types.RawTransaction
 	result *Result
+	// mayBeAccepted means that a node has, or may have, forwarded the transaction.
+	mayBeAccepted bool
 }
 
 // ParseTransaction checks that encoded is exactly one well-formed transaction.
@@ -111,15 +119,23 @@ func splitChunks(transactions [][]byte, results []Result) (chunks [][]*outgoing)
 
 // submitChunk sends the unfinished transactions again until none is left.
 func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait time.Duration) error {
+	var partialRepeatErr error
 	err := c.retry(ctx, func(current *attempt) error {
 		response, err := c.sendTransactions(ctx, current, unfinished, wait)
 		if err != nil {
+			if !isBeforeAdmission(err) {
+				for _, transaction := range unfinished {
+					transaction.mayBeAccepted = true
+				}
+			}
 			return err
 		}
 		remaining := unfinished[:0]
 		for index, transaction := range unfinished {
-			if cause := transaction.recordResult(response.Results[index], wait > 0); cause != nil {
+			if cause := transaction.recordResult(response.Results[index], c.genesisHash, wait > 0); cause != nil {
 				remaining, err = append(remaining, transaction), cmp.Or(err, cause)
+			} else if transaction.mayBeAccepted && markPartialRepeatsUnknown(transaction.result.Outcomes) {
+				partialRepeatErr = errUnknownPartialRepeat
 			}
 		}
 		unfinished = remaining
@@ -132,7 +148,26 @@ func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait t
 			}
 		}
 	}
-	return err
+	return cmp.Or(err, partialRepeatErr)
+}
+
+// isBeforeAdmission reports whether a request that failed with err delivered no
+// transaction. A node can return not_ready or overloaded after it has forwarded some.
+func isBeforeAdmission(err error) bool {
+	networkError, isNetworkError := errors.AsType[*net.OpError](err)
+	return isNetworkError && networkError.Op == "dial" || isHandshakeError(err) ||
+		slices.Contains([]Code{CodeUnauthorized, CodeForbiddenOrigin, CodeRecovering, CodeHalted}, GetCode(err))
+}
+
+// markPartialRepeatsUnknown replaces each partial_repeat error by the status unknown,
+// since an accepted copy can still apply that transfer. It reports whether there was one.
+func markPartialRepeatsUnknown(outcomes []Outcome) (hasPartialRepeat bool) {
+	for index, outcome := range outcomes {
+		if outcome.needsNewTransaction() {
+			outcomes[index], hasPartialRepeat = Outcome{ID: outcome.ID, Status: types.StatusUnknown, isPartialRepeat: true}, true
+		}
+	}
+	return hasPartialRepeat
 }
 
 func (c *Client) sendTransactions(ctx context.Context, current *attempt, transactions []*outgoing, wait time.Duration) (*SubmitResponse, error) {
@@ -158,17 +193,18 @@ func (c *Client) sendTransactions(ctx context.Context, current *attempt, transac
 
 // recordResult stores a verified result, and returns the cause if the
 // transaction must be sent again.
-func (o *outgoing) recordResult(result Result, shouldWait bool) error {
+func (o *outgoing) recordResult(result Result, genesisHash types.Hash, shouldWait bool) error {
 	if result.Error != nil && (result.Error.IsRetryable() || isNodeRefusal(result.Error)) {
 		return result.Error
 	}
-	// Once one node has accepted the transaction, another's refusal does not
-	// rule out that it settles. Only an outcome or its expiry does.
-	if wasAccepted := o.result.Outcomes != nil; wasAccepted && result.Error != nil {
-		return fmt.Errorf("%w, but its repeat was refused: %s", ErrPending, result.Error.Detail)
+	// A refusal can depend on the node's state, clock or genesis. Only an outcome, the
+	// expiry or an invalid signature rules out that an accepted copy settles.
+	if result.Error != nil && o.mayBeAccepted && o.raw.VerifySignature(genesisHash) {
+		return fmt.Errorf("%w, but its repeat was refused: %s", ErrOutcomeUnknown, result.Error.Detail)
 	}
-	*o.result = result
-	if shouldWait && slices.ContainsFunc(result.Outcomes, func(outcome Outcome) bool { return outcome.Status == types.StatusPending }) {
+	wasAccepted := slices.ContainsFunc(result.Outcomes, func(outcome Outcome) bool { return outcome.Status == types.StatusPending })
+	*o.result, o.mayBeAccepted = result, o.mayBeAccepted || wasAccepted
+	if shouldWait && wasAccepted {
 		return ErrPending
 	}
 	return nil

@@ -69,6 +69,13 @@ type Outcome struct {
 	Error  *Problem `json:"error,omitempty"`
 
 	proof *outcomeProof
+	// isPartialRepeat marks a status unknown that replaces a partial_repeat error.
+	isPartialRepeat bool
+}
+
+// needsNewTransaction reports whether nodes forward the transfer only without its transaction's other IDs.
+func (o *Outcome) needsNewTransaction() bool {
+	return o.isPartialRepeat || o.Error != nil && o.Error.Code == CodePartialRepeat
 }
 
 // HasReceipt reports whether the outcome is settled or rejected.
