@@ -83,3 +83,19 @@ syncs. Finality took over 4 slots 14 times. [permits-and-recovery.md](permits-an
   hosts in turn, each as soon as the budget allows, gave them in 9 of 250, and in 11 once each host first acts on hidden proofs.
 - The liveness check raised three kinds of false alarm: a head count that needs a Byzantine validator's reply, a deadline that included the
   head-count wait, and a new era's quorum that was cut off from everyone who knew of the era. The first and the last are limits of the protocol.
+
+## Independent check of the exclusions
+
+The liveness check was changed after seeds had failed, so each change was compared with the limits of the promises.
+
+| Change | Verdict |
+| --- | --- |
+| The head-count wait does not count towards a deadline, and a Byzantine validator counts as not replying (034410f). | Follows from the head count's limit: a silent validator cannot be distinguished from an unreachable one. It was too wide, because it also excused processes that restarted with a matching digest, and the limit covers only reboots and restores. Those now count as current. |
+| A new era's quorum must know of the era (99ceff1). | A real limit that the promises had not stated: nodes that cannot learn of a set cannot vote under it. It was too wide, because it also excused nodes that are a quorum of the ended era too, and so can finalize its last block again. They now have the usual 8 slots for both steps. |
+| The clock stops for up to 2 slots per view with a Byzantine leader. | Follows from the limit that those deadlines are probabilistic, and is unchanged since the first version. Timeouts that such a leader inflates still count in later views. The simulator does not bound the elapsed time; the table under "Timeouts under stalling leaders" measures it. |
+| The catch-up deadline starts with the process (99ceff1). | Correct: the time before a start is not that process's. |
+| The fork script delays its second side, and the stream script withholds the parent (99ceff1, ef7d083). | Setup only. The assertions on the outcome are unchanged. |
+| `scenarios/` and `internal/lab/check`, up to ffe1f80 | No limit, timing, workload or seed was loosened. Later changes add faults or checks. |
+
+With both narrower exclusions, seeds 0 to 1,999 pass with 60,956 blocks, so they showed no fault that the wider ones had hidden. Finality took
+over 4 slots 5 times, and 7 seeds ended in the head-count wait. Those 7 skip the final convergence check.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"marlowe.example/marrow/internal/peers"
 	"marlowe.example/marrow/types"
 )
 
@@ -91,15 +90,12 @@ func (c *Cluster) updateConnectivity() {
 }
 
 // hasConnectedQuorum reports whether required and a quorum have all been connected
-// to each other from before since. One of them must have known that the quorum's era
-// has begun, since validators that left may have finalized the change on their own.
+// to each other from before since.
 func (c *Cluster) hasConnectedQuorum(since time.Duration, required types.Bitmap) bool {
 	var search func(clique []types.NodeID, next types.NodeID) bool
 	search = func(clique []types.NodeID, next types.NodeID) bool {
 		if int(next) == len(c.Signers) {
-			return c.canFinalize(types.NewBitmap(clique...), since) && slices.ContainsFunc(c.Hosts, func(h *Host) bool {
-				return slices.Contains(clique, h.Node) && h.IsRunning() && h.View().Era() == c.Registry().Set.Era() && h.process.eraEnteredAt <= since
-			})
+			return c.canFinalize(types.NewBitmap(clique...), since)
 		}
 		extended := append(slices.Clip(clique), next)
 		isClique := !slices.ContainsFunc(extended, func(member types.NodeID) bool {
@@ -111,20 +107,32 @@ func (c *Cluster) hasConnectedQuorum(since time.Duration, required types.Bitmap)
 	return search(nil, 0)
 }
 
-// canFinalize reports whether nodes are a quorum that rule 12's head count has not
-// kept waiting after since.
+// canFinalize reports whether nodes can finalize in every era from the latest that one
+// of them knew at since. Validators that left may have finalized the change on their own.
 func (c *Cluster) canFinalize(nodes types.Bitmap, since time.Duration) bool {
-	set := c.Registry().Set
+	for era := c.Registry().Set.Era(); c.canFinalizeUnder(c.history.sets[era][0], nodes, since); era-- {
+		if era == 0 || slices.ContainsFunc(c.Hosts, func(h *Host) bool {
+			return nodes.Has(h.Node) && h.IsRunning() && h.View().Era() == era && h.process.eraEnteredAt <= since
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// canFinalizeUnder reports whether nodes are a quorum of set that rule 12's head count
+// has not kept waiting after since.
+func (c *Cluster) canFinalizeUnder(set *types.ValidatorSet, nodes types.Bitmap, since time.Duration) bool {
 	if !set.IsQuorum(set.SumStake(nodes)) {
 		return false
 	}
-	var validators, active types.Bitmap
+	var validators, current types.Bitmap
 	for _, h := range c.Hosts {
 		if nodes.Has(h.Node) && set.Find(h.Node) != nil {
-			if validators.Add(h.Node); h.HasRole(peers.RoleActive) && h.process.activeAt <= since {
-				active.Add(h.Node)
+			if validators.Add(h.Node); h.IsRunning() && h.process.isCurrent && h.process.currentAt <= since {
+				current.Add(h.Node)
 			}
 		}
 	}
-	return 2*validators.Count() > len(set.Validators()) || set.ExceedsThird(set.SumStake(active))
+	return 2*validators.Count() > len(set.Validators()) || set.ExceedsThird(set.SumStake(current))
 }

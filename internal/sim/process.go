@@ -13,6 +13,8 @@ import (
 	"marlowe.example/marrow/internal/wire"
 )
 
+const digestPath = "digest"
+
 const dataDirectory = "data"
 
 // process is one run of a replica on a host. It implements loop.Env.
@@ -27,9 +29,11 @@ type process struct {
 	endpoints []*endpoint
 	// lanes has the times at which each lane's last work and done callbacks run.
 	lanes [loop.LaneCount]struct{ workAt, doneAt time.Duration }
-	// On the clock of livenessMonitor: when the process last became active, entered an
-	// era, and was near the tip in its proper role.
-	activeAt, eraEnteredAt, caughtUpAt time.Duration
+	// On the clock of livenessMonitor: when isCurrent was last set, and when the process
+	// last entered an era and was near the tip in its proper role.
+	currentAt, eraEnteredAt, caughtUpAt time.Duration
+	// isCurrent holds while the process is active, or recovers with a matching digest (rule 12).
+	isCurrent bool
 	// adversary is nil unless the key is Byzantine.
 	adversary *adversary
 
@@ -55,7 +59,7 @@ func (p *process) openReplica() {
 	p.replica, err = replica.Open(p, replica.Config{
 		Genesis: c.Genesis, Scheme: c.Scheme, InstanceID: p.peer.Instance, Logger: slog.New(logHandler{p}),
 		TransportKey: c.TransportKeys[h.Node], ValidatorKey: recordingSigner{Signer: c.Signers[h.Node], process: p},
-		FS: p.wrapFS(h.disk), Directory: dataDirectory, Digest: signer.Digest{FS: p.wrapFS(h.tmpfs), Path: "digest"},
+		FS: p.wrapFS(h.disk), Directory: dataDirectory, Digest: signer.Digest{FS: p.wrapFS(h.tmpfs), Path: digestPath},
 		OnTurn: p.handleTurn, OnRole: p.handleRole,
 	})
 	if err != nil || p.isStopped {
@@ -63,6 +67,9 @@ func (p *process) openReplica() {
 		return
 	}
 	p.replica.Syncer.SnapshotIntervalBlocks = c.config.SnapshotIntervalBlocks
+	// Open deletes a digest that does not match the disk.
+	_, err = h.tmpfs.Stat(digestPath)
+	p.isCurrent, p.currentAt = err == nil, c.liveness.clock
 	p.observeChain()
 	p.replica.Start()
 }
@@ -78,8 +85,14 @@ func (p *process) handleTurn(turn schedule.Turn) {
 }
 
 func (p *process) handleRole() {
-	if !p.isStopped && p.host.HasRole(peers.RoleActive) {
-		p.host.isRolledBack, p.activeAt = false, p.cluster.liveness.clock
+	switch {
+	case p.isStopped, p.host.HasRole(peers.RoleRecovering):
+	case p.host.HasRole(peers.RoleActive):
+		if p.host.isRolledBack = false; !p.isCurrent {
+			p.isCurrent, p.currentAt = true, p.cluster.liveness.clock
+		}
+	default:
+		p.isCurrent = false
 	}
 }
 

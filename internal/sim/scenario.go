@@ -171,7 +171,7 @@ func (s *scenario) checkOutcome() {
 		correct.Add(h.Node)
 	}
 	// A head count can depend on a Byzantine validator that never replies.
-	if s.mode == ModeBeyond || s.canFinalize(correct, s.liveness.clock) {
+	if s.mode == ModeBeyond || s.canFinalizeUnder(s.Registry().Set, correct, s.liveness.clock) {
 		s.CheckConvergence()
 	} else {
 		s.recordEvent("head_count_wait")
