@@ -6,6 +6,7 @@ import (
 
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/peers"
 	"marlowe.example/marrow/internal/signer"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
@@ -34,11 +35,13 @@ type timeoutState struct {
 	reason         string
 	isTimerExpired bool
 	hasUsedBackoff bool
-	hasProbed      bool
-	share          *bls.Share
-	repeatCount    int
-	repeatAt       time.Duration
-	collector      *collector
+	// surveyedAt is when all validators were last probed in this view.
+	surveyedAt  time.Duration
+	hasProbed   bool
+	share       *bls.Share
+	repeatCount int
+	repeatAt    time.Duration
+	collector   *collector
 }
 
 func (e *Engine) scaleTimeout(limit time.Duration) time.Duration {
@@ -121,6 +124,7 @@ func (e *Engine) advanceTimeout() {
 	}
 	switch {
 	case state.reason != "":
+		e.surveyValidators()
 		if state.share != nil && now >= state.repeatAt {
 			e.sendTimeout()
 		}
@@ -134,6 +138,22 @@ func (e *Engine) advanceTimeout() {
 		e.timeOut("the leader has not finalized in time")
 	case !e.isLive(current.Leader):
 		e.timeOut("the leader is silent")
+	}
+}
+
+// surveyIntervalSlots spaces out surveys, each of which is all-to-all traffic.
+const surveyIntervalSlots = 16
+
+// surveyValidators probes all validators once repeated timeouts have not ended the
+// view. A silent partition closes no connection, so the node would otherwise go on
+// reporting a connected quorum.
+func (e *Engine) surveyValidators() {
+	const unansweredRepeatCount = 4
+	state, now := &e.current.timeout, e.ctx.Elapsed()
+	isDue := state.surveyedAt == 0 || now-state.surveyedAt > surveyIntervalSlots*e.ctx.Slot
+	if isDue && state.repeatCount >= unansweredRepeatCount && e.Peers.Role() == peers.RoleActive {
+		state.surveyedAt = now
+		e.Peers.ProbeValidators()
 	}
 }
 
