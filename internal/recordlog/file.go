@@ -3,6 +3,7 @@ package recordlog
 import (
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -92,10 +93,15 @@ func SyncDirectory(fs vfs.FS, directory string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// MakeDirectory durably creates directory and its missing parents.
+// MakeDirectory durably creates directory and its missing parents. It also syncs
+// the entry of the deepest existing directory, whose creator may have been killed
+// before that fsync. Each entry is durable before a child is created, so no
+// higher entry needs one.
 func MakeDirectory(fs vfs.FS, directory string) error {
 	parent := fs.PathDir(directory)
-	if _, err := fs.Stat(parent); err != nil && parent != directory {
+	_, err := fs.Stat(directory)
+	exists := err == nil
+	if !exists && parent != directory {
 		if err := MakeDirectory(fs, parent); err != nil {
 			return err
 		}
@@ -103,5 +109,8 @@ func MakeDirectory(fs vfs.FS, directory string) error {
 	if err := fs.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	return SyncDirectory(fs, parent)
+	if err = SyncDirectory(fs, parent); exists && errors.Is(err, os.ErrPermission) {
+		return nil // Another user created directory, in a parent that this user cannot open.
+	}
+	return err
 }
