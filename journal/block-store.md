@@ -46,3 +46,11 @@ reading one 64 KiB batch 0.12 ms.
 - Era proofs were readable only up to the tip's era. A snapshot at the end of an era needs them before the tip
   moves, so it could never be installed, and the error was not logged. Replay hid this in most tests; the
   faulty-peer test drops all replay responses and exposed it.
+- Seven simulator seeds at 65ef7a5 restarted below a published height. Each had first started on a damaged journal,
+  and the checkpoint hid the damage until the next replay. `Open` now handles both causes:
+  - The checkpoint listed a candidate with damaged records, so `AppendBlock` skipped the intact copy and `Finalize`
+    indexed the damaged one. Discarding such candidates fixed seeds 12191, 19728, 51747, 52858, 74038 and 79941.
+  - The tip's finality record was damaged, but reads used the checkpoint's copy until the tip advanced. Rewriting
+    the record from that copy fixed seed 52328.
+- The first guess for those seeds, an unsynced directory entry, fixed none of them but was a real defect: after a kill
+  between `mkdir` and the parent's `fsync`, the next `MakeDirectory` of a child never synced that entry.

@@ -119,3 +119,20 @@ func (r *recovery) hasBody(block *blockRecord) bool {
 	}
 	return true
 }
+
+// repairTipFinality rewrites a damaged finality record of the tip from the
+// checkpoint's copy. That copy hides the damage from reads, and is lost when the
+// tip advances; the next replay would then stop below this height.
+func (s *Store) repairTipFinality() error {
+	tip := s.Tip()
+	if _, err := readIndexed(s, newHeightKey(tip.Header.Height), (*fileReader).readFinality); !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	block, err := s.ReadBlock(tip.Header.Height)
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrPruned) {
+		return nil // Replay either starts after this block or lowers the tip.
+	} else if err != nil {
+		return err
+	}
+	return s.AppendHistory([]HistoryBlock{{Block: block, Certificates: tip.Certificates}}, nil)
+}

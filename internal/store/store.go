@@ -93,6 +93,14 @@ func openStore(files layout, genesis *types.Genesis) (*Store, error) {
 			return nil, err
 		}
 	}
+	// The checkpoint can list candidates whose records are damaged. Unless they are
+	// discarded, AppendBlock skips those blocks and Finalize indexes the damaged records.
+	if _, err := s.ReadCandidates(); err != nil {
+		return nil, err
+	}
+	if err := s.repairTipFinality(); err != nil {
+		return nil, err
+	}
 	// The stored checkpoint can point past the end of a truncated journal, where
 	// recovery would skip new records.
 	if err := s.selectJournalAndCheckpoint(); err != nil {
