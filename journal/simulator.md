@@ -99,3 +99,16 @@ The liveness check was changed after seeds had failed, so each change was compar
 
 With both narrower exclusions, seeds 0 to 1,999 pass with 60,956 blocks, so they showed no fault that the wider ones had hidden. Finality took
 over 4 slots 5 times, and 7 seeds ended in the head-count wait. Those 7 skip the final convergence check.
+
+## Three stalls in 80,000 seeds
+
+The seeds are those of 65ef7a5. The simulator is unchanged, and `stall_test.go` has a script for each.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 24392 | The only peer with the blocks resumed from a pause with 12 sync requests pending, and queues 4 per node. Each refusal doubled the backoff, to 32 s. | Refusals alone raise the backoff to at most 2 slots. |
+| 76016 | A leader approved F before anyone else saw permit(J), and then lost blocks to a damaged file, so it discarded the permit. Its watermark forbade every source that a leader could propose. The quorum needed it, so finality stopped until another validator returned. | The floor from rule 13.4 replaces the stored floor, and bounds the source of a recorded approval of F. With an intact disk it is never lower. A disk that lost the permit is rolled back, which rule 13 already covers. The vote watermark is unchanged. |
+| 30467 | Earlier views' permits arrived late in a run with a Byzantine validator. Each vote for one counted as the current leader's progress, and restarted a 4 s timer in the views that a restarted validator had to skip or refuse. | An earlier view's permit counts as progress only if the current leader sends it. |
+
+A leader still does not abandon its proposal on learning of a higher permit. If a validator that the quorum needs has just taken that permit
+as its floor, the view lasts until its timeout.

@@ -19,6 +19,9 @@ const (
 	maxFailureCount = 8
 	// invalidDataFailureCount is the weight of data that fails verification.
 	invalidDataFailureCount = 6
+	// maxRefusalFailureCount limits the backoff that refusals cause to two slots. A
+	// correct peer refuses many requests at once when its queue is full.
+	maxRefusalFailureCount = 5
 )
 
 // peerState exists for a peer with a failure or an unanswered request.
@@ -149,7 +152,7 @@ func sendRequest[T any, P codec.Pointer[T]](p *peerPool, task *fetchTask, peer w
 			}
 			accept(nil)
 		case reply.body == nil:
-			p.recordFailures(peer, 1)
+			p.recordFailures(peer, min(max(maxRefusalFailureCount-p.states[peer].failureCount, 0), 1))
 			accept(nil)
 		case accept(reply.body):
 			// The cap keeps a slow peer from delaying hedged requests much.

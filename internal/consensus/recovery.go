@@ -43,7 +43,7 @@ func (e *Engine) setRole(role peers.Role) {
 		e.recovery.isCurrent = isActive
 		if isActive {
 			// The digest may vouch only for a record that has the query's proofs.
-			e.storeAndSign(signer.Request{}, func(signer.Response, *Status) {})
+			e.storeAndSign(signer.Request{EndsRecovery: true}, func(signer.Response, *Status) {})
 		}
 		e.ctx.RunOrFail(loop.LaneDisk, func() error { return e.Signer.SetActive(isActive) }, nil)
 	}

@@ -164,7 +164,8 @@ func (e *Engine) vote(collector wire.Peer, link types.Link) {
 	if !link.IsFinalizing() && link.View() == e.current.View && e.canApprove() {
 		reply.approval = types.NewFinalizingLink(link.Target)
 	}
-	if e.ballots[reply] == nil {
+	// Any peer can reveal an earlier view's permit, which must not extend this view.
+	if e.ballots[reply] == nil && (link.View() == e.current.View || collector.Node == e.current.Leader) {
 		e.recordProgress(e.current.View)
 	}
 	e.castBallot(collector, reply)

@@ -31,6 +31,17 @@ func (r *record) Code(c *codec.Coder) {
 	c.Rest(&r.proofs)
 }
 
+// replaceApprovalFloor applies rule 13.4. The stored floor and an approval of F are
+// both stored with their permit(J), so floor is lower only if the disk has lost that
+// permit or its block. No peer may have it either, and then no leader could propose a
+// source that is high enough. Rule 13 is safe without any approval watermark.
+func (r *record) replaceApprovalFloor(floor uint64) {
+	r.approvalFloor = floor
+	if r.approved.IsFinalizing() {
+		r.approved.Source.Round = min(r.approved.Source.Round, floor)
+	}
+}
+
 // Config names a signer's key and files.
 type Config struct {
 	GenesisHash types.Hash
@@ -101,6 +112,9 @@ type Request struct {
 	Vote          types.Link
 	Approval      types.Link
 	Timeout       types.View
+	// EndsRecovery means that ApprovalFloor is the result of rule 13, and replaces
+	// the stored floor even if it is lower.
+	EndsRecovery bool
 }
 
 // Response has nil for each signature that was not requested, or that a
@@ -114,6 +128,9 @@ func (s *Signer) Sign(request Request) (Response, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.record.proofs = request.Proofs
+	if request.EndsRecovery {
+		s.record.replaceApprovalFloor(request.ApprovalFloor)
+	}
 	s.record.approvalFloor = max(s.record.approvalFloor, request.ApprovalFloor)
 	canVote := advanceWatermark(&s.record.voted, request.Vote)
 	canApprove := request.Approval.Source.Round >= s.record.approvalFloor && advanceWatermark(&s.record.approved, request.Approval)

@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"testing"
+
+	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/wire"
+)
+
+// Hedged requests accumulate during the pause, and overflow the server's queue after it.
+func TestSyncResumesAfterTheOnlyPeerRefusesManyRequests(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{10, 1000}})
+	client, server := s.Hosts[0], s.Hosts[1]
+	client.Kill()
+	s.WaitForBlocks(20, server)
+	s.DropKinds(wire.KindSnapshotRequest)
+	client.Start()
+	s.WaitWithin(stepTimeout, "sync target", func() bool { return client.Replica().Syncer.Progress().TargetHeight > client.Height() })
+	server.Pause()
+	s.RunFor(15 * Slot)
+	// Only the refusals arrive, because an imported block would reset the backoff.
+	const maxRefusalBytes = 64
+	undo := s.Drop(func(m *Message) bool { return m.Kind == wire.KindSyncResponse && len(m.Payload) > maxRefusalBytes })
+	server.Resume()
+	s.RunFor(ReactionTime)
+	undo()
+	s.WaitWithin(4*Slot, "completed sync", func() bool { return client.Height() == server.Height() })
+}
+
+func TestValidatorApprovesAfterLosingTheOnlyCopyOfAPermittedBlock(t *testing.T) {
+	s := startScript(t, Config{})
+	leader := s.Hosts[0]
+	s.Hosts[3].Kill()
+	view := s.FindViewLedBy(leader, leader.View()+2)
+	s.WaitForView(view, s.Hosts[:3]...)
+	s.WaitForProof(view, StepPermitJ)
+	// The leader approves F, and no other host learns of the permit.
+	undo := s.Drop(func(m *Message) bool { return m.From == leader && m.To != leader })
+	s.RunFor(Slot / 8)
+	leader.CutPower()
+	leader.Restore(leader.TakeBackup())
+	if err := leader.disk.RemoveAll("data/blocks"); err != nil {
+		t.Fatal(err)
+	}
+	undo()
+	leader.Start()
+	s.WaitForRole(peers.RoleActive, leader)
+	height := s.Height()
+	s.WaitWithin(finalityTarget, "finality", func() bool { return s.Height() > height })
+}
+
+func TestEarlierPermitFromANonLeaderDoesNotDelayTheTimeout(t *testing.T) {
+	s := startScript(t, Config{Stakes: EqualStakes(5)})
+	view := s.Hosts[0].View() + 1
+	for s.FindLeader(view) == s.FindLeader(view+1) {
+		view++
+	}
+	permitted := s.WaitForProof(view, StepPermitJ)
+	s.FindLeader(view).Kill()
+	s.DropLeaderMessages()
+	followers := s.listHosts(func(h *Host) bool { return h.IsRunning() && h != s.FindLeader(view+1) })
+	sender, recipient := followers[0], followers[1]
+	s.WaitForView(view+1, followers...)
+	getTimeoutCount := func(h *Host) uint64 { return h.Replica().Consensus.BuildReport().TimeoutCount }
+	senderCount, recipientCount := getTimeoutCount(sender), getTimeoutCount(recipient)
+	s.RunFor(Slot / 5)
+	s.Deliver(sender, wire.KindAnnouncement, permitted, recipient)
+	s.WaitWithin(stepTimeout, "timeout of the sender", func() bool { return getTimeoutCount(sender) > senderCount })
+	s.WaitWithin(Slot/10, "timeout of the recipient", func() bool { return getTimeoutCount(recipient) > recipientCount })
+}
