@@ -70,8 +70,9 @@ func (e *Engine) adjustBackoff() {
 	}
 }
 
+// isLive excludes a node that answers probes while it syncs, since it cannot lead.
 func (e *Engine) isLive(node types.NodeID) bool {
-	return e.Peers.IsLive(node, e.scaleTimeout(e.ctx.Slot/4))
+	return e.Peers.IsLive(node, e.scaleTimeout(e.ctx.Slot/4)) && !e.Peers.IsBehind(node)
 }
 
 // listLeaders returns the distinct leaders of probedLeaderCount views from first.

@@ -56,7 +56,8 @@ func (t *Table) handlePresence(peer wire.Peer, message *presence) {
 	if sender == nil {
 		return
 	}
-	sender.role, sender.height = message.role, message.height
+	sender.role = message.role
+	t.SetHeight(peer, message.height)
 	t.sortInstances(peer.Node)
 	if message.probe != 0 {
 		t.ctx.Send(peer, wire.KindPresence, t.encodePresence(0, message.probe))
@@ -125,12 +126,18 @@ func (t *Table) ListLive(limit time.Duration) types.Bitmap {
 	return live
 }
 
+// IsBehind reports whether node was still syncing when it last stated its height.
+func (t *Table) IsBehind(node types.NodeID) bool {
+	preferred := t.findPreferred(node)
+	return preferred != nil && preferred.isBehind && !t.IsSelf(node)
+}
+
 // ListRelays returns the live validators that have caught up. One that is behind
 // drops the current view's segments.
 func (t *Table) ListRelays(limit time.Duration) types.Bitmap {
 	var relays types.Bitmap
 	for node := range t.ListLive(limit).All() {
-		if t.IsSelf(node) || t.findPreferred(node).isProbed || t.findPreferred(node).height+1 >= t.height {
+		if !t.IsBehind(node) {
 			relays.Add(node)
 		}
 	}

@@ -39,6 +39,8 @@ type instance struct {
 	peer   wire.Peer
 	role   Role
 	height uint64
+	// isBehind says that height was more than one below the own when it was claimed.
+	isBehind bool
 	// probedAt is when the oldest unanswered probe was sent, if isProbed.
 	isProbed    bool
 	probedAt    time.Duration
@@ -185,7 +187,7 @@ func (t *Table) GetHeight(peer wire.Peer) uint64 {
 // SetHeight records the finalized height that peer claims.
 func (t *Table) SetHeight(peer wire.Peer, height uint64) {
 	if found := t.find(peer); found != nil {
-		found.height = height
+		found.height, found.isBehind = height, height < max(t.height, 1)-1
 	}
 }
 

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/wire"
 )
 
 func TestExactlyTwoThirdsOfTheStakeFinalizes(t *testing.T) {
@@ -72,5 +74,26 @@ func TestEmptyDiskSyncsFromASnapshot(t *testing.T) {
 	s.restoreAndRecover(s.Hosts[0], Backup{})
 	if s.CheckConvergence(); s.Counters["snapshot_sync"] != 1 {
 		t.Errorf("%d snapshot syncs, expected 1", s.Counters["snapshot_sync"])
+	}
+}
+
+func TestLeaderThatIsStillSyncingCostsNoTimeout(t *testing.T) {
+	s := startScript(t, Config{})
+	lagging, other := s.Hosts[0], s.Hosts[1]
+	s.Drop(func(m *Message) bool { return m.To == lagging && m.Kind != wire.KindPresence })
+	s.WaitForBlocks(4, other)
+	view := s.FindViewLedBy(lagging, other.View()+4)
+	s.WaitForView(view, other)
+	s.WaitWithin(Slot/5, "view change", func() bool { return other.View() > view })
+}
+
+func TestSilentPartitionIsReportedAsNoQuorum(t *testing.T) {
+	s := startScript(t, Config{Stakes: slices.Repeat([]uint64{1_000_000_000}, 60)})
+	s.Drop(func(m *Message) bool {
+		return slices.Contains(s.Hosts[:21], m.From) != slices.Contains(s.Hosts[:21], m.To)
+	})
+	s.RunFor(2*Slot + Slot/4)
+	if report := s.Hosts[59].Replica().Consensus.BuildReport(); 3*report.LiveStake >= 2*report.TotalStake {
+		t.Errorf("live stake is %d of %d, expected no quorum", report.LiveStake, report.TotalStake)
 	}
 }
