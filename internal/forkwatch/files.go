@@ -55,7 +55,8 @@ func (f files) readFork() (*storedFork, error) {
 	case err != nil:
 		return nil, err
 	default:
-		return stored, codec.Decode(payload, stored)
+		// The process that wrote the file may have been killed before it synced the entry.
+		return stored, errors.Join(codec.Decode(payload, stored), recordlog.SyncDirectory(f.fs, f.directory))
 	}
 }
 

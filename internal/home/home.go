@@ -11,8 +11,11 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"marlowe.example/marrow/internal/crypto/bls"
 	"marlowe.example/marrow/internal/crypto/ed25519"
+	"marlowe.example/marrow/internal/recordlog"
 	"marlowe.example/marrow/types"
 )
 
@@ -75,7 +78,7 @@ func Create(h *Home, passphrase string) error {
 	if err := h.Config.Validate(); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(h.Directory, 0o700); err != nil {
+	if err := recordlog.MakeDirectory(vfs.Default, h.Directory); err != nil {
 		return err
 	}
 	for _, name := range []string{ConfigFile, TransportKeyFile, ValidatorKeyFile} {
@@ -91,7 +94,11 @@ func Create(h *Home, passphrase string) error {
 			return err
 		}
 	}
-	return WriteConfig(h.Directory, h.Config)
+	config, err := toml.Marshal(h.Config)
+	if err != nil {
+		return err
+	}
+	return WritePrivateFile(h.ResolvePath(ConfigFile), config)
 }
 
 // DataDirectory returns the directory of everything that the node writes.
