@@ -16,3 +16,10 @@ validator now probes all others after four unanswered repeats of its timeout, an
 After a 32 s partition of 30% of the stake healed, finality paused for 5.74 slots. Six leaders in a row were among the returning
 validators. They answered probes while they synced, so each cost a timeout, and the timeouts grew. A leader whose last stated height was more
 than one block behind now counts as silent, and its view ends at once. Such a validator is also no relay in the broadcast tree.
+
+## Result
+
+With both changes, the same random schedule passed: the longest gap with a quorum was 2.3 slots, and finality came within 0.99 slots
+of each quorum's return. The two 32 s partitions then gave a longest gap of 2.28 slots. Keys, and so leaders, differ between runs.
+
+On one 32-core machine, `scenarios/640/mass-restore.toml` still needs 4.93 slots from quorum to finality (one run), and fails. It was not profiled.
