@@ -112,3 +112,11 @@ The seeds are those of 65ef7a5. The simulator is unchanged, and `stall_test.go` 
 
 A leader still does not abandon its proposal on learning of a higher permit. If a validator that the quorum needs has just taken that permit
 as its floor, the view lasts until its timeout.
+
+## The 100,000-seed sweep at 18e0b2d
+
+Seeds 1 to 100,000 finalized 3,074,617 blocks with no safety violation. Finality took over 4 slots 207 times, one penalty took over 6, and 460 seeds
+ended in the head-count wait. One seed fails and is not fixed: in 90774, a host restored from a backup with a damaged journal becomes active and follows
+the chain, but never backfills 64 old blocks. The cause is unknown.
+
+    go test ./internal/sim -run 'TestRandomFaults$' -first-seed 90774 -seed-count 1 -trace-events -v
