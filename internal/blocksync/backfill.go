@@ -138,10 +138,7 @@ func findGap(blocks *store.Store, cursorHeight uint64) (*gap, uint64, error) {
 		height := min(missing.Last, cursorHeight)
 		for blockCount := 0; blockCount < backfillBlocksPerStep && height >= missing.First; blockCount, height = blockCount+1, height-1 {
 			if _, err := blocks.CheckBlock(height); errors.Is(err, store.ErrNotFound) {
-				if found := describeGap(blocks, store.Range{First: missing.First, Last: height}); found != nil {
-					return found, height, nil
-				}
-				return nil, missing.First - 1, nil
+				return describeGap(blocks, store.Range{First: missing.First, Last: height})
 			} else if err != nil {
 				return nil, 0, err
 			}
@@ -151,9 +148,9 @@ func findGap(blocks *store.Store, cursorHeight uint64) (*gap, uint64, error) {
 	return nil, 0, nil
 }
 
-// describeGap returns nil if the block above missing is not readable either. That
-// read marks it as missing, and the next pass starts there.
-func describeGap(blocks *store.Store, missing store.Range) *gap {
+// describeGap returns a gap and the new cursor. If the block above missing is lost
+// too, the read marks it as missing, and the cursor moves up to it.
+func describeGap(blocks *store.Store, missing store.Range) (*gap, uint64, error) {
 	found := &gap{request: blocksRequest{heights: missing, isBackfill: true}, skipHeight: missing.First - 1}
 	found.request.heights.First = max(missing.First+backfillBlocksPerStep, missing.Last+1) - backfillBlocksPerStep
 	if prunedHeight := blocks.PrunedHeight(); missing.Last <= prunedHeight {
@@ -165,13 +162,15 @@ func describeGap(blocks *store.Store, missing store.Range) *gap {
 	found.hasHeader = err == nil
 	if tip := blocks.Tip(); tip.Header.Height == missing.Last {
 		found.lastHash = tip.Header.Hash()
-		return found
+		return found, missing.Last, nil
 	}
-	if found.child, err = blocks.ReadBlockWithoutBody(missing.Last + 1); err != nil {
-		return nil
+	if found.child, err = blocks.ReadBlockWithoutBody(missing.Last + 1); errors.Is(err, store.ErrNotFound) {
+		return nil, missing.Last + 1, nil
+	} else if err != nil {
+		return nil, found.skipHeight, err
 	}
 	found.lastHash = found.child.Header.ParentHash
-	return found
+	return found, missing.Last, nil
 }
 
 func (b *backfill) requestGap(current *gap) {

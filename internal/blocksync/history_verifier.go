@@ -36,6 +36,10 @@ func (v *historyVerifier) deriveSet(era uint64) (*types.ValidatorSet, error) {
 			set, err = set.ApplyChanges(proof.Changes)
 		}
 		if err != nil {
+			// A failed read marks its era as missing, so one pass repairs all of them.
+			for later := v.sets[len(v.sets)-1].Era() + 1; later < era; later++ {
+				_, _ = v.store.ReadEraProof(later)
+			}
 			return nil, fmt.Errorf("%w: %w", errUnknownSet, err)
 		}
 		if v.sets = append(v.sets, set); len(v.sets) > maxCachedSets {

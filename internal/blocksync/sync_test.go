@@ -2,6 +2,7 @@ package blocksync
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -15,7 +16,9 @@ import (
 	"marlowe.example/marrow/internal/loop/looptest"
 	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/testnet/testchain"
 	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
 )
 
 func TestOneBlockTakesOneRoundTrip(t *testing.T) {
@@ -126,6 +129,25 @@ func TestDamagedNodeStartsAndRefetches(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Each lost block or era proof is noticed only when its neighbor's repair needs it.
+func TestDamageAcrossManyErasIsRepairedWithoutBackoff(t *testing.T) {
+	t.Parallel()
+	const eraCount = 20
+	source := testchain.New(testNetwork)
+	for height := uint64(1); height <= eraCount; height++ {
+		source.AppendBlock(source.SignOperation(0, height, &types.Operation{ID: fmt.Sprint(height), Kind: types.OperationDeposit, Amount: 1}))
+	}
+	source.AppendBlock()
+	c := newCluster(t, 1, source)
+	node := c.startNodes(2, eraCount+1)[1]
+	c.RunFor(4 * node.Context.Slot) // The scrub at start has ended.
+	clear(testnet.Must(node.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer("data/blocks/000000000000.journal")))
+	if _, err := node.store.ReadBlock(1); !errors.Is(err, store.ErrNotFound) {
+		t.Fatalf("reading a damaged block returned %v, expected %v", err, store.ErrNotFound)
+	}
+	c.requireHistory(node, 6)
 }
 
 func TestStorageErrorStopsNodeUnlessOnlySnapshotFails(t *testing.T) {
