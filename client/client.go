@@ -70,6 +70,7 @@ type Client struct {
 	// verifiedHeight is the highest height with a verified finality proof. No
 	// node below it answers this client, so a failover never undoes a transfer.
 	verifiedHeight atomic.Uint64
+	blockTimeCheck atomic.Pointer[blockTimeCheck]
 	// finalityProofs is keyed by the proofs' JSON.
 	finalityProofs *lru.Cache[string, *cachedFinality]
 	eras           eraCache

@@ -6,19 +6,15 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"marlowe.example/marrow/types"
 )
 
-// DefaultLifetime is the lifetime of the transactions that the client signs. It
-// tolerates a local clock that is wrong by up to two minutes.
-const DefaultLifetime = types.MaxTransactionLifetime / 2
-
 // Execute signs transaction, submits it and waits for its outcomes. A zero Expiry
-// becomes DefaultLifetime from now. If the transaction is refused, the error is
+// becomes DefaultLifetime from now, or from the latest block time if that is ahead
+// of the local clock. If the transaction is refused, the error is
 // that *Problem and the outcomes are nil. Otherwise see SubmitAndWait.
 func (c *Client) Execute(ctx context.Context, key *types.PrivateKey, transaction *types.Transaction) ([]Outcome, error) {
 	if c.config.Genesis == nil {
@@ -26,7 +22,7 @@ func (c *Client) Execute(ctx context.Context, key *types.PrivateKey, transaction
 	}
 	signed := *transaction
 	if signed.Expiry.IsZero() {
-		signed.Expiry = time.Now().Add(DefaultLifetime)
+		signed.Expiry = c.selectExpiry(ctx)
 	}
 	encoded, err := signed.Sign(c.genesisHash, key)
 	if err != nil {

@@ -11,11 +11,15 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+const statusPath = "/v1/status"
+
+func formatFinalityPath(height uint64) string { return fmt.Sprintf("/v1/blocks/%d/finality", height) }
+
 // The methods in this file return what a node says, without verification.
 
 // GetStatus returns the status of the first ready node, or else of any that answers.
 func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
-	return getJSON[Status](ctx, c, "/v1/status")
+	return getJSON[Status](ctx, c, statusPath)
 }
 
 // GetGenesis returns the node's genesis. Receipts verified against it are only
@@ -104,7 +108,7 @@ func (c *Client) GetRawBlock(ctx context.Context, height uint64) (*types.Block, 
 
 // GetFinalityProof returns the proof that the block at height is final.
 func (c *Client) GetFinalityProof(ctx context.Context, height uint64) (*types.FinalityProof, error) {
-	return getJSON[types.FinalityProof](ctx, c, "/v1/blocks/%d/finality", height)
+	return getJSON[types.FinalityProof](ctx, c, "%s", formatFinalityPath(height))
 }
 
 // ListEras returns a page of era proofs that starts with the one that ends firstEra.

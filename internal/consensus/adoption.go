@@ -96,7 +96,7 @@ func (e *Engine) handlePrologue(sender wire.Peer, prologue *chain.Prologue) {
 		return
 	}
 	e.adopt(&adoption{peer: origin, proof: &Proof{Justification: prologue.Parent}})
-	if prologue.View == e.current.View && prologue.Slot > e.ctx.Genesis.LastEndedSlot(e.ctx.Now().Add(2*e.ctx.Slot)) {
+	if prologue.View == e.current.View && prologue.Slot > max(prologue.Parent.Header.Slot+1, e.ctx.Genesis.LastEndedSlot(e.ctx.Now().Add(2*e.ctx.Slot))) {
 		e.timeOut("the leader's slot is far ahead of the local clock")
 	}
 }

@@ -55,8 +55,9 @@ type Engine struct {
 	ctx *loop.Context
 
 	// status holds the own highest proofs. All are verified, and their blocks held.
-	status  Status
-	current *viewState
+	status    Status
+	current   *viewState
+	slotTimer slotTimer
 	// backoff multiplies the view timers.
 	backoff float64
 	// calmView is the first view in which the last own timeout is no longer recent.
@@ -197,7 +198,7 @@ func (e *Engine) enterView(view types.View) {
 	if isNewEra {
 		turn.Schedule = schedule.New(e.ctx.GenesisHash, registry)
 	}
-	_, sealDelay := e.planSlot(&e.getSource().Header)
+	_, sealDelay := e.planSlot()
 	turn.Leader, turn.SealAt = turn.FindLeader(view), now+min(sealDelay, e.getMaxSealDelay())
 	e.current = &viewState{Turn: turn, enteredAt: now, progressAt: now, relayedCounts: map[types.NodeID]int{}}
 	if isNewEra {

@@ -19,23 +19,6 @@ type leadership struct {
 	hasProposed   bool
 }
 
-// planSlot returns the slot of a child of parent that starts now, and the time
-// until its seal. A slot that has ended and is free is sealed after a short
-// collection, and missed slots before it are not backfilled.
-func (e *Engine) planSlot(parent *types.Header) (uint64, time.Duration) {
-	now := e.ctx.Now()
-	slot := max(parent.Slot+1, e.ctx.Genesis.LastEndedSlot(now))
-	if sealDelay := e.ctx.Genesis.SlotEnd(slot).Sub(now); sealDelay > e.getCollectionDelay() {
-		return slot, sealDelay
-	}
-	return slot, e.getCollectionDelay()
-}
-
-func (e *Engine) getCollectionDelay() time.Duration { return e.ctx.Slot * 3 / 40 }
-
-// getMaxSealDelay allows for a parent that was sealed by a slightly faster clock.
-func (e *Engine) getMaxSealDelay() time.Duration { return e.ctx.Slot * 5 / 4 }
-
 // advanceLeader applies rule 8 until the leader has chosen its proposal.
 func (e *Engine) advanceLeader() {
 	current := e.current
@@ -66,9 +49,9 @@ func (e *Engine) advanceLeader() {
 
 func (e *Engine) startProposal() {
 	source, registry := e.getSource(), e.Chain.Registry()
-	slot, sealDelay := e.planSlot(&source.Header)
+	slot, sealDelay := e.planSlot()
 	if _, result := e.Chain.FindUnfinalized(source.Header.Hash()); result != nil {
-		isSlotFree := slot <= e.ctx.Genesis.LastEndedSlot(e.ctx.Now())
+		isSlotFree := e.getTimeUntilFreeSlot() <= 0
 		depth := source.Header.Height - e.status.Finality.Header.Height
 		if !isSlotFree || source.Header.EndsEra || depth >= chain.MaxUnfinalizedDepth/2 {
 			e.current.leadership.hasProposed = true
@@ -78,7 +61,7 @@ func (e *Engine) startProposal() {
 		registry = result.Registry
 	}
 	if sealDelay > e.getMaxSealDelay() {
-		return // The local clock is behind the chain, or genesis is still ahead.
+		return // The genesis time is still ahead.
 	}
 	e.current.leadership.hasProposed = true
 	prologue := &chain.Prologue{View: e.current.View, Slot: slot, Parent: *source}

@@ -30,10 +30,10 @@ type Report struct {
 
 // BuildReport returns the engine's present state.
 func (e *Engine) BuildReport() Report {
-	set := e.current.Set
+	set, live := e.current.Set, e.Peers.ListLive(e.ctx.Slot/2)
 	report := Report{
 		Role: e.Peers.Role(), View: e.current.View, Leader: e.current.Leader, TotalStake: set.TotalStake(), TimeoutCount: e.timeoutCount,
-		LiveStake:       set.SumStake(e.Peers.ListLive(e.ctx.Slot / 2)),
+		LiveStake:       set.SumStake(live),
 		DuplicatedStake: set.SumStake(e.Peers.ListDuplicated()),
 	}
 	switch q := e.recovery.query; {
@@ -46,10 +46,10 @@ func (e *Engine) BuildReport() Report {
 		report.WaitingReason = fmt.Sprintf("recovery waits for view %d to end, because this key may have signed up to that view", e.recovery.lastSkippedView)
 	case e.ctx.Elapsed()-e.finalizedAt <= 2*e.ctx.Slot:
 	case !set.IsQuorum(report.LiveStake):
-		missing := slices.DeleteFunc(peers.SortByStake(set), e.Peers.ListLive(e.ctx.Slot/2).Has)
+		missing := slices.DeleteFunc(peers.SortByStake(set), live.Has)
 		report.WaitingReason = fmt.Sprintf("finality needs two thirds of the stake, and %s is connected; largest missing: %v",
 			formatShare(report.LiveStake, set), missing[:min(len(missing), maxNamedValidators)])
-	case e.ctx.Genesis.LastEndedSlot(e.ctx.Now()) <= e.status.Finality.Header.Slot:
+	case e.getTimeUntilFreeSlot() > e.getMaxSealDelay():
 		report.WaitingReason = "the next slot has not ended by the local clock"
 	default:
 		report.WaitingReason = fmt.Sprintf("view %d, led by validator %d, has not finalized a block", report.View, report.Leader)

@@ -99,6 +99,7 @@ func (e *Engine) refreshStatus() {
 		}
 		e.Peers.SetFinalized(finality.Header.Height, e.Chain.Registry().Set)
 	}
+	e.updateSlotTimer()
 	view := e.status.GetView()
 	if e.status.TimedOut != nil && e.status.TimedOut.View+1 < view {
 		e.status.TimedOut = nil

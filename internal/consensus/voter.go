@@ -112,8 +112,8 @@ func (e *Engine) advanceProposal() {
 	if held == nil || len(held.senders) == 0 || !e.canApprove() || !held.isSourceVerified || !e.Chain.IsHeld(held.link.Target.Hash) {
 		return
 	}
-	hasSlotEnded := held.Header.Slot <= e.ctx.Genesis.LastEndedSlot(e.ctx.Now().Add(e.ctx.Slot/4))
-	if !hasSlotEnded {
+	// A quorum has already accepted the slot of a justified block.
+	if len(held.Certificates) == 0 && !e.hasSlotEnded(&held.Header) {
 		return
 	}
 	senders := held.senders

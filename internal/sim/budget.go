@@ -55,7 +55,7 @@ func (s *scenario) canAddFaulty(key types.NodeID) bool {
 
 // trySetBounds adopts bounds if the preconditions hold under them.
 func (s *scenario) trySetBounds(bounds stakeBounds) bool {
-	isAllowed := (s.mode == ModeBeyond || bounds.isBelowThird(s.listFaulty())) && bounds.isBelowQuorum(s.fastClocks)
+	isAllowed := s.mode == ModeBeyond || bounds.isBelowThird(s.listFaulty())
 	if isAllowed {
 		s.bounds = bounds
 	}

@@ -12,15 +12,18 @@ import (
 type request struct {
 	transaction types.RawTransaction
 	id          types.IDDigest
+	// sign returns the transaction with an expiry that follows from slot.
+	sign func(slot uint64) []byte
 }
 
 // SubmitTransfer sends a random transfer, which may overdraw its account, to random
 // hosts until it has an outcome.
 func (c *Cluster) SubmitTransfer() {
 	from, to := c.random.IntN(len(c.MemberKeys)), c.random.IntN(len(c.MemberKeys))
-	c.submitTransaction(c.SignTransfers(from, c.Registry().Slot, types.Transfer{
+	transfer := types.Transfer{
 		ID: c.generateID(), From: testnet.NewAccount(from, 1), To: testnet.NewAccount(to, 0), Amount: 1 + c.random.Uint64N(testnet.DefaultBalance/3),
-	}))
+	}
+	c.submitTransaction(func(slot uint64) []byte { return c.SignTransfers(from, slot, transfer) })
 }
 
 // SubmitOperation is like SubmitTransfer for an operation of the member at
@@ -28,7 +31,7 @@ func (c *Cluster) SubmitTransfer() {
 func (c *Cluster) SubmitOperation(memberIndex int, operation *types.Operation) {
 	operation.ID = c.generateID()
 	c.recordEvent("operation_"+string(operation.Kind), operation.Node, operation.Amount)
-	c.submitTransaction(c.SignOperation(memberIndex, c.Registry().Slot, operation))
+	c.submitTransaction(func(slot uint64) []byte { return c.SignOperation(memberIndex, slot, operation) })
 }
 
 func (c *Cluster) generateID() string {
@@ -50,8 +53,9 @@ func (h *Host) addTransaction(submitted *request) {
 	h.Replica().Pool.Add([]types.RawTransaction{submitted.transaction}, h.Height())
 }
 
-func (c *Cluster) submitTransaction(signed []byte) {
-	submitted := parseRequest(signed)
+func (c *Cluster) submitTransaction(sign func(slot uint64) []byte) {
+	submitted := parseRequest(sign(c.Registry().Slot))
+	submitted.sign = sign
 	c.requests = append(c.requests, submitted)
 	c.sendRequest(submitted)
 }
@@ -65,6 +69,11 @@ func (c *Cluster) sendRequest(submitted *request) (hasOutcome bool) {
 	}
 	if height, isFinal := c.history.outcomeHeights[submitted.id]; isFinal && height <= h.Height() {
 		return true
+	}
+	// A jump of block time expires the transaction, and the client signs its ID again.
+	if slot := c.Registry().Slot; c.history.outcomeHeights[submitted.id] == 0 && c.Genesis.SlotEnd(slot).After(submitted.transaction.Expiry) {
+		c.recordEvent("expired_request")
+		submitted.transaction = parseRequest(submitted.sign(slot)).transaction
 	}
 	h.addTransaction(submitted)
 	return false

@@ -132,13 +132,22 @@ func (s *scenario) resetConnections(*Host) {
 	}
 }
 
-// jumpClock keeps the fast clocks below a quorum, which could finalize a block of a
-// future slot, and then the chain would wait for that slot.
 func (s *scenario) jumpClock(h *Host) {
-	offset, fastClocks := drawElement(s.random, largeClockJump, s.drawDuration(3*Slot)), s.fastClocks.Union(types.NewBitmap(h.Node))
-	if h.ClockOffset = -offset; s.drawBool(0.6) && s.bounds.isBelowQuorum(fastClocks) {
-		h.ClockOffset, s.fastClocks = offset, fastClocks
+	offset := drawElement(s.random, largeClockJump, s.drawDuration(3*Slot))
+	if !s.drawBool(0.6) {
+		offset = -offset
 	}
+	hosts := []*Host{h}
+	if s.drawBool(0.1) {
+		hosts = s.Hosts // A shared time source is wrong.
+	}
+	for _, h := range hosts {
+		s.offsetClock(h, offset)
+	}
+}
+
+func (s *scenario) offsetClock(h *Host, offset time.Duration) {
+	h.ClockOffset = offset
 	s.recordEvent("clock_jump", h, h.ClockOffset)
 	s.scheduleRepair(func() {
 		s.recordEvent("clock_reset", h)

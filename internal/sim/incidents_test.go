@@ -113,11 +113,6 @@ func runClockJump(s *Script, offset time.Duration, hostCount int, isRestored boo
 		s.Hosts[0].Start()
 	}
 	setClocks(0)
-	if offset > 0 && hostCount == len(s.Hosts) {
-		// A quorum has finalized a future slot, so the chain waits until that slot.
-		s.RunFor(4 * Slot)
-		setClocks(offset)
-	}
 	s.CheckConvergence()
 	height := s.Height()
 	s.WaitWithin(finalityDeadline, "recorded vote of validator 0", func() bool { return s.Registry().Participation[0].LastVoteHeight > height })

@@ -35,11 +35,9 @@ var BeyondExemptions = []Property{
 // scenario is a cluster under random faults.
 type scenario struct {
 	*Cluster
-	mode        Mode
-	faultsEndAt time.Duration
-	bounds      stakeBounds
-	// fastClocks are the keys that are Byzantine or whose clocks have ever been ahead.
-	fastClocks      types.Bitmap
+	mode            Mode
+	faultsEndAt     time.Duration
+	bounds          stakeBounds
 	backups         map[*Host][]Backup
 	hasRegistration bool
 }
@@ -78,7 +76,7 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 			c.reportViolation(PropertyNoFailure, "panic: %v\n%s", value, debug.Stack())
 		}
 	}()
-	s.Cluster, s.fastClocks = c, config.Byzantine
+	s.Cluster = c
 	s.configureHosts()
 	s.splitPairs(paired)
 	s.injectFaults()

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"marlowe.example/marrow/internal/peers"
 	"marlowe.example/marrow/internal/wire"
@@ -67,4 +68,22 @@ func TestEarlierPermitFromANonLeaderDoesNotDelayTheTimeout(t *testing.T) {
 	s.Deliver(sender, wire.KindAnnouncement, permitted, recipient)
 	s.WaitWithin(stepTimeout, "timeout of the sender", func() bool { return getTimeoutCount(sender) > senderCount })
 	s.WaitWithin(Slot/10, "timeout of the recipient", func() bool { return getTimeoutCount(recipient) > recipientCount })
+}
+
+func TestChainAheadOfCorrectedClocksFinalizesAndReturnsToRealTime(t *testing.T) {
+	const jumpSlots = 20
+	s := startScript(t, Config{})
+	for _, offset := range []time.Duration{jumpSlots * Slot, 0} {
+		for _, h := range s.Hosts {
+			h.ClockOffset = offset
+		}
+		s.RunFor(2 * Slot)
+	}
+	getLead := func() time.Duration { return s.Genesis.SlotEnd(s.Registry().Slot).Sub(s.Genesis.Time) - s.Elapsed() }
+	if lead := getLead(); lead < (jumpSlots-3)*Slot {
+		t.Fatalf("block time is ahead by %v, expected about %d slots", lead, jumpSlots)
+	}
+	s.SubmitTransfer()
+	s.WaitWithin(finalityTarget, "outcome of the transfer", func() bool { return !s.hasPendingRequest() })
+	s.WaitWithin(5*jumpSlots*Slot, "block time at real time", func() bool { return getLead() <= 0 })
 }

@@ -1,0 +1,61 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// DefaultLifetime is the lifetime of the transactions that the client signs. It
+	// tolerates a local clock that is ahead by up to two minutes.
+	DefaultLifetime = types.MaxTransactionLifetime / 2
+	// maxBlockTimeError bounds both the age of a blockTimeCheck and the lead of block
+	// time that it ignores. Each shortens a transaction's lifetime.
+	maxBlockTimeError = DefaultLifetime / 5
+)
+
+// blockTimeCheck is one comparison of the latest block time with the local clock.
+type blockTimeCheck struct {
+	checkedAt time.Time
+	// blockTime is zero unless it was ahead of the local clock.
+	blockTime time.Time
+}
+
+// selectExpiry returns DefaultLifetime after the local time, or after the latest
+// block time if that is ahead.
+func (c *Client) selectExpiry(ctx context.Context) time.Time {
+	check := c.blockTimeCheck.Load()
+	if check == nil || time.Since(check.checkedAt) > maxBlockTimeError {
+		blockTime, err := c.fetchLeadingBlockTime(ctx)
+		// After an error the local clock applies, and the submission reports a node that is still unavailable.
+		if check = (&blockTimeCheck{checkedAt: time.Now(), blockTime: blockTime}); err == nil {
+			c.blockTimeCheck.Store(check)
+		}
+	}
+	now := time.Now()
+	return now.Add(max(check.blockTime.Sub(now), 0) + DefaultLifetime)
+}
+
+// fetchLeadingBlockTime returns the latest block time if it is ahead of the local
+// clock, or else zero. The time is verified: a false one would obtain a signature
+// that becomes valid only after execution has forgotten the transfer's ID.
+func (c *Client) fetchLeadingBlockTime(ctx context.Context) (blockTime time.Time, err error) {
+	err = c.retry(ctx, func(current *attempt) error {
+		status, err := fetchJSON[Status](ctx, c, current, request{path: statusPath})
+		if err != nil || time.Until(status.Finalized.BlockTime) <= maxBlockTimeError {
+			return err
+		}
+		encoded, err := c.fetchBytes(ctx, current, request{path: formatFinalityPath(status.Finalized.Height)})
+		if err != nil {
+			return err
+		}
+		proof, err := c.verifyEncodedFinality(ctx, current, encoded)
+		if err == nil {
+			blockTime = c.config.Genesis.SlotEnd(proof.ProvenHeader().Slot)
+		}
+		return err
+	})
+	return blockTime, err
+}
