@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"marlowe.example/marrow/internal/codec"
@@ -29,6 +30,8 @@ type query struct {
 	// resendAt has the instances that the query was sent to.
 	resendAt map[wire.Peer]time.Duration
 	sendAt   time.Duration
+	// sample, unless nil, has the only validators that get the query.
+	sample []types.NodeID
 
 	// adopting repliers wait for their proofs to be stored. uncounted ones sent a
 	// reply that would count only in a further query (rule 13.3).
@@ -55,6 +58,7 @@ func (e *Engine) startQuery(isSecond bool) {
 			q.current.Add(self)
 		}
 	}
+	q.sample = e.drawSample()
 	e.recovery.query = q
 	e.isUpdateRequired = true
 }
@@ -67,10 +71,15 @@ func (e *Engine) sendQuery(q *query) {
 		return
 	}
 	q.sendAt = now + e.ctx.Slot/(2*ticksPerSlot)
+	e.endSampling(q)
 	for _, validator := range q.set.Validators() {
+		if q.sample != nil && !slices.Contains(q.sample, validator.Index) {
+			continue
+		}
 		if peer, isConnected := e.Peers.FindPreferred(validator.Index); isConnected && e.needsReply(q, peer.Node) && now >= q.resendAt[peer] {
 			q.resendAt[peer] = now + e.ctx.Slot
 			e.ctx.Send(peer, wire.KindQuery, q.payload)
+			e.Peers.CheckPair(peer.Node)
 		}
 	}
 }

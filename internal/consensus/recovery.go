@@ -88,7 +88,7 @@ func (e *Engine) advanceQuery(q *query) {
 		}
 	case e.isQueryComplete(q, q.counted):
 		e.completeQuery(q)
-	case e.Peers.Role() == peers.RoleStandby && len(q.duplicates) > 0 && age > e.ctx.Slot:
+	case e.Peers.Role() == peers.RoleStandby && len(q.duplicates) > 0 && age >= e.ctx.Slot:
 		e.startQuery(false)
 	case len(q.uncounted) > 0 && age >= q.minDuration && e.isQueryComplete(q, q.counted.Union(q.uncounted)):
 		e.startQuery(true)

@@ -35,6 +35,7 @@ type timeoutState struct {
 	reason         string
 	isTimerExpired bool
 	hasUsedBackoff bool
+	timedOutAt     time.Duration
 	// surveyedAt is when all validators were last probed in this view.
 	surveyedAt  time.Duration
 	hasProbed   bool
@@ -147,12 +148,16 @@ const surveyIntervalSlots = 16
 
 // surveyValidators probes all validators once repeated timeouts have not ended the
 // view. A silent partition closes no connection, so the node would otherwise go on
-// reporting a connected quorum.
+// reporting a connected quorum. If no upcoming leader is silent, the network is more
+// likely overloaded than partitioned, and the survey waits longer.
 func (e *Engine) surveyValidators() {
-	const unansweredRepeatCount = 4
 	state, now := &e.current.timeout, e.ctx.Elapsed()
 	isDue := state.surveyedAt == 0 || now-state.surveyedAt > surveyIntervalSlots*e.ctx.Slot
-	if isDue && state.repeatCount >= unansweredRepeatCount && e.Peers.Role() == peers.RoleActive {
+	if !isDue || now-state.timedOutAt < e.ctx.Slot*2/5 || e.Peers.Role() != peers.RoleActive {
+		return
+	}
+	isSilent := func(node types.NodeID) bool { return e.Peers.IsSilent(node, e.ctx.Slot/2) }
+	if now-state.timedOutAt > 2*e.ctx.Slot || slices.ContainsFunc(e.listLeaders(e.current.View), isSilent) {
 		state.surveyedAt = now
 		e.Peers.ProbeValidators()
 	}
@@ -164,7 +169,7 @@ func (e *Engine) timeOut(reason string) {
 	if current.timeout.reason != "" || !e.Peers.Role().CanVote() {
 		return
 	}
-	current.timeout.reason = reason
+	current.timeout.reason, current.timeout.timedOutAt = reason, e.ctx.Elapsed()
 	e.timeoutCount++
 	e.calmView = current.View + probedLeaderCount
 	e.ctx.Logger.Debug("timed out", "view", current.View, "leader", current.Leader, "reason", reason)

@@ -9,6 +9,9 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// silentRoundTrips is the least number of typical round trips that a probe of a pair may take.
+const silentRoundTrips = 6
+
 // challenge is a message from an instance that is not preferred. It waits while
 // the preferred instance is probed.
 type challenge struct {
@@ -60,7 +63,8 @@ func (t *Table) Admit(peer wire.Peer, accept, refuse func()) {
 func (t *Table) checkPreferred(node types.NodeID, done func()) {
 	preferred, probedAt := t.findPreferred(node), t.ctx.Elapsed()
 	t.Probe(node)
-	t.ctx.After(t.silenceLimit(), func() {
+	// When all answers are slow, closing connections only adds handshakes to the load.
+	t.ctx.After(max(t.silenceLimit(), silentRoundTrips*t.typicalRoundTrip), func() {
 		if t.find(preferred.peer) == preferred && preferred.isProbed && preferred.probedAt <= probedAt {
 			t.Remove(preferred.peer)
 			t.ctx.Disconnect(preferred.peer)
@@ -71,16 +75,11 @@ func (t *Table) checkPreferred(node types.NodeID, done func()) {
 
 func (t *Table) hasPairs() bool { return len(t.connected) > len(t.instances) }
 
-// checkPairs keeps a silent instance from hiding its standby. Standbys that query
+// CheckPair keeps a silent instance of node from hiding another. Standbys that query
 // only each other's silent partners would otherwise never hear from each other.
-func (t *Table) checkPairs() {
-	if !t.hasPairs() {
-		return
-	}
-	for _, node := range t.byStake {
-		if len(t.instances[node]) > 1 {
-			t.checkPreferred(node, func() {})
-		}
+func (t *Table) CheckPair(node types.NodeID) {
+	if len(t.instances[node]) > 1 {
+		t.checkPreferred(node, func() {})
 	}
 }
 

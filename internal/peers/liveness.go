@@ -109,6 +109,12 @@ func (t *Table) IsLive(node types.NodeID, limit time.Duration) bool {
 	return preferred != nil && preferred.role.CanVote() && !t.isUnanswered(preferred, limit)
 }
 
+// IsSilent reports whether node is connected, but has left a probe unanswered for longer than limit.
+func (t *Table) IsSilent(node types.NodeID, limit time.Duration) bool {
+	preferred := t.findPreferred(node)
+	return preferred != nil && t.isUnanswered(preferred, limit)
+}
+
 // IsActive reports whether the preferred instance of node says that it is active.
 func (t *Table) IsActive(node types.NodeID) bool {
 	preferred := t.findPreferred(node)

@@ -69,7 +69,6 @@ type Table struct {
 func NewTable(ctx *loop.Context, instanceID uint64) *Table {
 	t := &Table{ctx: ctx, self: wire.Peer{Instance: instanceID}, instances: map[types.NodeID][]*instance{}}
 	loop.Handle(ctx, wire.KindPresence, t.handlePresence)
-	ctx.RunEvery(ctx.Slot, t.checkPairs)
 	return t
 }
 
