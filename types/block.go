@@ -126,3 +126,11 @@ func (b *Block) CheckBody() error {
 	}
 	return nil
 }
+
+// CountBatchBytes returns the size of the block's transactions.
+func (b *Block) CountBatchBytes() (sizeBytes int) {
+	for _, batch := range b.Batches {
+		sizeBytes += len(batch)
+	}
+	return sizeBytes
+}

@@ -1,12 +1,14 @@
 package api
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 	"strconv"
+	"sync"
 
 	"marlowe.example/marrow/client"
 )
@@ -21,6 +23,8 @@ const (
 var (
 	errBodyTooLarge = client.NewProblem(client.CodeTooLarge, "the request body exceeds the limit of %d bytes", client.MaxRequestBytes)
 	errBodyBudget   = client.NewProblem(client.CodeOverloaded, "the requests in progress exceed the limit of %d bytes", maxBodyBytesPerPolicy)
+
+	bodyReaders = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, maxPreallocatedBytes) }}
 )
 
 // meteredBody charges a body to its policy as it arrives, so a declared length reserves nothing.
@@ -39,6 +43,9 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 	if b.sizeBytes > client.MaxRequestBytes {
 		return count, errBodyTooLarge
 	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = client.NewProblem(client.CodeInvalidRequest, "read the request body: %v", err)
+	}
 	return count, err
 }
 
@@ -46,11 +53,23 @@ func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
 	if declaredBytes > client.MaxRequestBytes {
 		return nil, errBodyTooLarge
 	}
-	buffer := bytes.NewBuffer(make([]byte, 0, min(declaredBytes, maxPreallocatedBytes)+bytes.MinRead))
-	_, err := buffer.ReadFrom(b)
-	if err != nil && client.GetCode(err) == "" {
-		err = client.NewProblem(client.CodeInvalidRequest, "read the request body: %v", err)
+	reader := bodyReaders.Get().(*bufio.Reader)
+	reader.Reset(b)
+	defer bodyReaders.Put(reader)
+	defer reader.Reset(nil)
+	prefix, err := reader.Peek(minBulkRequestBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
 	}
+	if b.policy.checkPrefix != nil {
+		if err := b.policy.checkPrefix(prefix); err != nil {
+			// A client that cannot finish its write may never read the refusal.
+			_, _ = reader.Discard(client.MaxRequestBytes)
+			return nil, err
+		}
+	}
+	buffer := bytes.NewBuffer(make([]byte, 0, min(declaredBytes, maxPreallocatedBytes)+bytes.MinRead))
+	_, err = buffer.ReadFrom(reader)
 	return buffer.Bytes(), err
 }
 

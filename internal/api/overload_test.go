@@ -10,19 +10,13 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/api/apitest"
-	"marlowe.example/marrow/internal/mempool"
 	"marlowe.example/marrow/internal/testnet"
 )
 
 func TestBulkRequestIsRefusedWholeOnlyIfNewAndOfAFullMember(t *testing.T) {
 	const transactionCount = 200
 	var isFull atomic.Bool
-	network, node := startNode(t, apitest.Options{BeforeAdd: func() error {
-		if isFull.Load() {
-			return mempool.ErrFull
-		}
-		return nil
-	}})
+	network, node := startNode(t, apitest.Options{HasCapacity: func(member string) bool { return member != testnet.FormatMemberName(0) || !isFull.Load() }})
 	submitBulk := func(memberIndex int, prefix string) *httptest.ResponseRecorder {
 		var request client.SubmitRequest
 		for index := range transactionCount {
@@ -32,8 +26,6 @@ func TestBulkRequestIsRefusedWholeOnlyIfNewAndOfAFullMember(t *testing.T) {
 	}
 	submitBulk(0, "pending")
 	isFull.Store(true)
-	submitBulk(0, "refused")
-	isFull.Store(false)
 	assertCode(t, submitBulk(0, "new"), client.CodeOverloaded)
 	apitest.AssertEqual(t, "status of a repeat", submitBulk(0, "pending").Code, http.StatusOK)
 	apitest.AssertEqual(t, "status of another member's request", submitBulk(1, "new").Code, http.StatusOK)

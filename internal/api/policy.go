@@ -32,20 +32,22 @@ const (
 type policy struct {
 	limiter                             *limiter.Limiter
 	isServedInRecovery, isRefusedInHalt bool
+	// checkPrefix, unless nil, can refuse a request by the first minBulkRequestBytes of its body.
+	checkPrefix func(prefix []byte) error
 	// bodyBytes is the size of the bodies of the requests in progress.
 	bodyBytes atomic.Int64
 }
 
 type policies struct{ status, submit, evidence, pointRead, pageRead, download, stream *policy }
 
-func newPolicies() policies {
+func (s *Server) newPolicies() policies {
 	newReadPolicy := func(name string, limit int) *policy {
 		return &policy{limiter: limiter.New(name, limit, maxQueuedReads, maxReadQueueDelay)}
 	}
 	return policies{
 		status:    &policy{limiter: newReadPolicy("status requests", maxStatusRequests).limiter, isServedInRecovery: true},
 		evidence:  &policy{limiter: limiter.New("evidence requests", maxEvidenceRequests, 0, 0), isServedInRecovery: true},
-		submit:    &policy{limiter: limiter.New("submissions", maxSubmissions, 0, 0), isRefusedInHalt: true},
+		submit:    &policy{limiter: limiter.New("submissions", maxSubmissions, 0, 0), isRefusedInHalt: true, checkPrefix: s.checkCapacity},
 		stream:    &policy{limiter: limiter.New("streams", maxStreams, 0, 0)},
 		pointRead: newReadPolicy("reads", maxPointReads),
 		pageRead:  newReadPolicy("bulk reads", maxPageReads),

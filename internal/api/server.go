@@ -80,10 +80,10 @@ func New(config Config) (*Server, error) {
 		return nil, errors.New("api: Config.Logger and Config.Now are required")
 	}
 	s := &Server{
-		config: config, genesisHash: config.Genesis.Hash(), mux: http.NewServeMux(), policies: newPolicies(),
+		config: config, genesisHash: config.Genesis.Hash(), mux: http.NewServeMux(),
 		streamWorkers: limiter.New("stream encoders", max(1, runtime.GOMAXPROCS(0)/4), maxStreams, writeTimeout),
 	}
-	s.api, s.metrics = newHumaAPI(s.mux), newMetrics(s)
+	s.api, s.metrics, s.policies = newHumaAPI(s.mux), newMetrics(s), s.newPolicies()
 	s.registerRoutes()
 	s.handler = s.buildHandler()
 	return s, nil

@@ -49,14 +49,14 @@ func decodeSubmitRequest(body []byte, destination any) error {
 	return fastjson.Decode(body, destination, fastjson.Options{MaxOpeningBrackets: maxOpeningBrackets, RefusesUnknownFields: true})
 }
 
-// checkCapacity refuses a request before it is decoded. A bulk request is refused
+// checkCapacity refuses a request by the prefix of its body. A bulk request is refused
 // whole if one of its first transactions would be, which makes overload cheap.
-func (s *Server) checkCapacity(body []byte) error {
-	if err := s.config.Ingress.CheckCapacity(); err != nil || len(body) < minBulkRequestBytes || !s.config.Ingress.HasFullMember() {
+func (s *Server) checkCapacity(prefix []byte) error {
+	if err := s.config.Ingress.CheckCapacity(); err != nil || len(prefix) < minBulkRequestBytes || !s.config.Ingress.IsMempoolFull() {
 		return err
 	}
 	// The transactions are the only array of a valid request, and base64 has no comma.
-	_, elements, _ := bytes.Cut(body, []byte("["))
+	_, elements, _ := bytes.Cut(prefix, []byte("["))
 	var sample [][]byte
 	for element := range bytes.SplitSeq(elements, []byte(",")) {
 		var next encodedTransaction
@@ -69,9 +69,6 @@ func (s *Server) checkCapacity(body []byte) error {
 }
 
 func (s *Server) submitTransactions(r *http.Request, body []byte) ([]byte, error) {
-	if err := s.checkCapacity(body); err != nil {
-		return nil, err
-	}
 	var request submitRequest
 	if err := decodeBody(decodeSubmitRequest, body, client.MaxTransactionsPerRequest, &request); err != nil {
 		return nil, err

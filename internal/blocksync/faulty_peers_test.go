@@ -204,3 +204,23 @@ func FuzzMessages(f *testing.F) {
 		c.requireHistory(client, 20)
 	})
 }
+
+func TestSaturatedServerAnswersOneRequestAtATimeAndSyncCompletes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, getTestChain())
+	server := c.startNodes(1, replayHeight)[0]
+	server.IsSaturated = func() bool { return true }
+	flooder, servedCount := c.AddNode(3), 0
+	for range maxQueuedRequestsPerNode {
+		request := &blocksRequest{heights: store.Range{First: 1, Last: replayHeight}}
+		loop.Call(flooder.Context, server.Peer, wire.KindSyncRequest, request, time.Second, func(reply *response[blockRange, *blockRange], _ error) {
+			if reply.body != nil {
+				servedCount++
+			}
+		})
+	}
+	if c.RunFor(time.Second); servedCount != 1 {
+		t.Fatalf("%d simultaneous requests were served, expected 1", servedCount)
+	}
+	c.requireHeight(c.startNodes(1, 0)[0], replayHeight, 4)
+}

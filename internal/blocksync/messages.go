@@ -80,11 +80,7 @@ func (r *blockRange) matchesRequest(request *blocksRequest) bool {
 func estimateBlockBytes(block *types.Block) int {
 	const headerBytes, aggregateBytes = 300, 400
 	votes := &block.Votes
-	sizeBytes := headerBytes + aggregateBytes*(len(votes.Certificates)+2*len(votes.Evidence)+len(votes.StrayVotes)+len(votes.LateVotes))
-	for _, batch := range block.Batches {
-		sizeBytes += len(batch)
-	}
-	return sizeBytes
+	return headerBytes + aggregateBytes*(len(votes.Certificates)+2*len(votes.Evidence)+len(votes.StrayVotes)+len(votes.LateVotes)) + block.CountBatchBytes()
 }
 
 // eraProofs answers a request for a store.Range of eras with a prefix of it.

@@ -9,6 +9,7 @@ import (
 	"marlowe.example/marrow/internal/loop"
 	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
 )
 
 const (
@@ -19,6 +20,10 @@ const (
 	servedBurstDuration      = 250 * time.Millisecond
 	// minChargedBytes limits the rate of requests with small responses.
 	minChargedBytes = 32 << 10
+	// A node that asks up to maxSaturatedSources saturated validators gets, from all of
+	// them together, saturatedRateFactor times the chain's own rate.
+	saturatedRateFactor = 2
+	maxSaturatedSources = 4
 )
 
 type queuedRequest struct {
@@ -30,12 +35,13 @@ type queuedRequest struct {
 
 // server answers one request at a time, at a limited rate.
 type server struct {
-	ctx   *loop.Context
-	store *store.Store
+	*Syncer
 	// queue[0] is being served.
 	queue []queuedRequest
 	// resumeTime is the elapsed time from which the rate limit allows a response.
 	resumeTime time.Duration
+	// refusedUntil limits the rate of each node during saturation.
+	refusedUntil map[types.NodeID]time.Duration
 }
 
 // encodedValue lets a lane do the encoding.
@@ -43,8 +49,8 @@ type encodedValue []byte
 
 func (v encodedValue) Code(c *codec.Coder) { c.Fixed(v) }
 
-func startServer(ctx *loop.Context, blocks *store.Store) {
-	s := &server{ctx: ctx, store: blocks, resumeTime: -servedBurstDuration}
+func startServer(syncer *Syncer) {
+	s, ctx := &server{Syncer: syncer, resumeTime: -servedBurstDuration, refusedUntil: map[types.NodeID]time.Duration{}}, syncer.ctx
 	loop.Serve(ctx, wire.KindSyncRequest, newHandler(s, s.readBlocks))
 	loop.Serve(ctx, wire.KindErasRequest, newHandler(s, s.readEras))
 	handleProbe, handleChunk := newHandler(s, s.readOffer), newHandler(s, s.readChunk)
@@ -63,6 +69,7 @@ func newHandler[R, T any, P codec.Pointer[T]](s *server, read func(*R) (*T, erro
 			respond(&response[T, P]{})
 			return
 		}
+		s.ctx.ExemptMessage()
 		s.queue = append(s.queue, queuedRequest{peer: peer, respond: respond, read: func() codec.Value {
 			body, err := read(request)
 			if err == nil {
@@ -86,7 +93,18 @@ func (s *server) hasCapacity(peer wire.Peer) bool {
 			requestCount++
 		}
 	}
+	if s.IsSaturated() && (requestCount > 0 || s.ctx.Elapsed() < s.refusedUntil[peer.Node]) {
+		return false
+	}
 	return len(s.queue) < maxQueuedRequests && requestCount < maxQueuedRequestsPerNode
+}
+
+// getSaturatedInterval returns the time for which a saturated server refuses a node
+// after a response of sizeBytes.
+func (s *server) getSaturatedInterval(sizeBytes int) time.Duration {
+	sourceCount := min(max(len(s.chain.Registry().Set.Validators())-1, 1), maxSaturatedSources)
+	bytesPerSlot := max(saturatedRateFactor*s.ctx.LastBlockBytes/sourceCount, targetResponseBytes)
+	return s.ctx.Slot / time.Duration(bytesPerSlot>>10) * time.Duration(max(sizeBytes, minChargedBytes)>>10)
 }
 
 func (s *server) serveNext() {
@@ -98,6 +116,7 @@ func (s *server) serveNext() {
 	var encoded encodedValue
 	s.ctx.Run(loop.LaneServe, func() { encoded = codec.Encode(request.read()) }, func() {
 		request.respond(encoded)
+		s.refusedUntil[request.peer.Node] = s.ctx.Elapsed() + s.getSaturatedInterval(len(encoded))
 		charge := time.Duration(max(len(encoded), minChargedBytes)) * time.Second / servedBytesPerSecond
 		s.resumeTime = max(s.resumeTime, s.ctx.Elapsed()-servedBurstDuration) + charge
 		if s.queue = slices.Delete(s.queue, 0, 1); len(s.queue) > 0 {

@@ -42,6 +42,8 @@ type Syncer struct {
 	Retention time.Duration
 	// Yield is called, off the loop, between the writes of a snapshot.
 	Yield func()
+	// IsSaturated reports whether the node refuses clients for lack of capacity.
+	IsSaturated func() bool
 	// SnapshotIntervalBlocks is the shortest distance between snapshots. It must be
 	// the same on all nodes, so that their snapshots have common heights.
 	SnapshotIntervalBlocks uint64
@@ -64,12 +66,13 @@ type Syncer struct {
 func New(ctx *loop.Context, chain Chain, peers Peers, blocks *store.Store, state Ledger) *Syncer {
 	s := &Syncer{
 		OnConflict: func(wire.Peer) {}, Yield: func() {}, SnapshotIntervalBlocks: defaultSnapshotIntervalBlocks,
-		ctx: ctx, chain: chain, peers: peers, store: blocks, ledger: state,
+		IsSaturated: func() bool { return false },
+		ctx:         ctx, chain: chain, peers: peers, store: blocks, ledger: state,
 	}
 	s.replay, s.stateSync, s.backfill = newReplay(s), newStateSync(s), newBackfill(s)
 	s.snapshots = snapshotSchedule{Syncer: s, startHeight: blocks.Tip().Header.Height}
 	s.maintenance = maintenance{Syncer: s}
-	startServer(ctx, blocks)
+	startServer(s)
 	ctx.RunEvery(ctx.Slot, s.handleTick)
 	return s
 }

@@ -130,6 +130,7 @@ func (b *Broadcaster) handleSegment(sender wire.Peer, encoded []byte) error {
 	if !b.turn.VerifyLeaderSignature(s.view, buildSignedMessage(b.ctx.GenesisHash, encoded), received.signature) {
 		return errors.New("segment is not signed by the leader of its view")
 	}
+	b.ctx.ExemptMessage()
 	b.forward(&received, encoded)
 	b.expectSegments(s, index)
 	if index == len(s.segments) {

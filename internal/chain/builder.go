@@ -81,17 +81,32 @@ func (b *Builder) checkRunning() bool {
 	return !b.isDone
 }
 
+// runBlockWork is Env.Run for the jobs that OnExecuting reports. A job that done
+// starts continues the same busy period.
+func (c *Chain) runBlockWork(lane loop.Lane, work, done func()) {
+	if c.blockJobCount++; c.blockJobCount == 1 {
+		c.OnExecuting(true)
+	}
+	c.ctx.Run(lane, work, func() {
+		done()
+		if c.blockJobCount--; c.blockJobCount == 0 {
+			c.OnExecuting(false)
+		}
+	})
+}
+
 // execute runs step on LaneExecute and then next, unless any step has failed.
 func (b *Builder) execute(step func() error, next func()) {
 	if !b.checkRunning() {
 		return
 	}
-	b.chain.ctx.RunChecked(loop.LaneExecute, func() error {
+	var err error
+	b.chain.runBlockWork(loop.LaneExecute, func() {
 		if b.assemblyErr == nil {
 			b.assemblyErr = step()
 		}
-		return b.assemblyErr
-	}, func(err error) {
+		err = b.assemblyErr
+	}, func() {
 		if err != nil {
 			b.end(nil, err)
 		} else if b.checkRunning() && next != nil {
@@ -119,7 +134,7 @@ func (b *Builder) AddBatch(batch []byte) {
 // VerifyTransactions takes the signature checks out of a later BuildBatches, so
 // that they overlap with the execution of earlier transactions.
 func (b *Builder) VerifyTransactions(transactions []ledger.Candidate, next func()) {
-	b.chain.ctx.Run(loop.LaneForwarded, func() { b.chain.ledger.VerifyCandidates(transactions) }, next)
+	b.chain.runBlockWork(loop.LaneForwarded, func() { b.chain.ledger.VerifyCandidates(transactions) }, next)
 }
 
 // BuildBatches adds the valid ones of transactions, and passes next the batches

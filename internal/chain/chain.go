@@ -38,6 +38,8 @@ type candidate struct {
 type Chain struct {
 	// OnChange is called after a block becomes held or final.
 	OnChange func()
+	// OnExecuting is called when work on unfinalized blocks starts, and when none is left.
+	OnExecuting func(isExecuting bool)
 
 	ctx    *loop.Context
 	store  *store.Store
@@ -52,6 +54,7 @@ type Chain struct {
 	importedHash types.Hash
 	subscribers  []func(*ledger.Finalized)
 
+	blockJobCount int
 	// generation invalidates the builders that a rebase or a halt displaces.
 	generation           uint64
 	isRebasing, isHalted bool

@@ -23,11 +23,7 @@ type blockQueue struct {
 }
 
 func estimateBytes(finalized *ledger.Finalized) int {
-	sizeBytes := len(finalized.Block.Results.Outcomes) * resultBytesPerItem
-	for _, batch := range finalized.Block.Batches {
-		sizeBytes += len(batch)
-	}
-	return sizeBytes
+	return len(finalized.Block.Results.Outcomes)*resultBytesPerItem + finalized.Block.CountBatchBytes()
 }
 
 func (q *blockQueue) push(finalized *ledger.Finalized, maxBlocks, maxBytes int) {

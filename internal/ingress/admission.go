@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"marlowe.example/marrow/client"
@@ -27,8 +26,6 @@ var (
 	errMempoolFull = client.NewProblem(client.CodeOverloaded, "the node's transaction queue for this member is full")
 	errPruned      = client.NewProblem(client.CodePruned, "the node has pruned the blocks that may hold the transaction's outcome")
 	errCatchingUp  = client.NewProblem(client.CodeNotReady, "the node is catching up")
-
-	signatureBatches = sync.Pool{New: func() any { return ed25519.NewBatch() }}
 )
 
 // Submit admits encoded transactions, and waits at most wait for their final
@@ -59,9 +56,8 @@ func (in *Ingress) authenticate(ctx context.Context, encoded [][]byte) (*submiss
 		return nil, err
 	}
 
-	batch := signatureBatches.Get().(*ed25519.Batch)
-	defer signatureBatches.Put(batch)
-	batch.Reset()
+	batch := ed25519.AcquireBatch()
+	defer batch.Release()
 	unverified := slices.AppendSeq(make([]*transaction, 0, len(encoded)), s.listOpen())
 	for _, transaction := range unverified {
 		batch.Add(transaction.raw.Key, transaction.raw.Signature(), in.signingPrefix, transaction.raw.Body())
@@ -76,7 +72,10 @@ func (in *Ingress) authenticate(ctx context.Context, encoded [][]byte) (*submiss
 // refuseOverQuota refuses, before their signature checks, the transactions that
 // the mempool would refuse. A repeat passes, so that its sender gets its outcome.
 func (in *Ingress) refuseOverQuota(s *submission) error {
-	transactions, digests := in.pending.listOverQuota(s)
+	if !in.IsMempoolFull() {
+		return nil
+	}
+	transactions, digests := in.pending.listOverQuota(s, in.config.Quota)
 	if len(transactions) == 0 {
 		return nil
 	}
@@ -161,7 +160,6 @@ func (in *Ingress) forwardNew(ctx context.Context, s *submission) error {
 			selected[index].isForwarded = true
 		case errors.Is(verdict, mempool.ErrFull):
 			selected[index].problem = errMempoolFull
-			in.pending.markMemberFull(raws[index].Member)
 		default:
 			return verdict
 		}

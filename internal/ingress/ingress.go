@@ -42,6 +42,12 @@ type Node interface {
 	CallPeer(ctx context.Context, request []byte) ([]byte, error)
 }
 
+// Quota is the part of mempool.Quota that ingress reads.
+type Quota interface {
+	IsFull() bool
+	HasCapacity(member []byte) bool
+}
+
 // History is the part of history.Index that ingress reads.
 type History interface {
 	Coverage() history.Coverage
@@ -64,6 +70,7 @@ type Config struct {
 	History History
 	Store   Store
 	Node    Node
+	Quota   Quota
 	Now     func() time.Time
 }
 
@@ -146,9 +153,5 @@ func (in *Ingress) CheckQuota(encoded [][]byte) error {
 	return err
 }
 
-// HasFullMember reports whether the mempool has refused a transaction since the last block.
-func (in *Ingress) HasFullMember() bool {
-	in.pending.mutex.RLock()
-	defer in.pending.mutex.RUnlock()
-	return len(in.pending.fullMembers) > 0
-}
+// IsMempoolFull reports whether CheckQuota may refuse anything.
+func (in *Ingress) IsMempoolFull() bool { return in.config.Quota.IsFull() }

@@ -12,7 +12,6 @@ import (
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/api/apitest"
 	"marlowe.example/marrow/internal/ledger"
-	"marlowe.example/marrow/internal/mempool"
 	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -205,12 +204,7 @@ func TestOneResponseProvesOldAndNewOutcomes(t *testing.T) {
 
 func TestFullMempoolRefusesMemberBeforeSignatureCheck(t *testing.T) {
 	var isFull atomic.Bool
-	f := newFixture(t, apitest.Options{BeforeAdd: func() error {
-		if isFull.Swap(false) {
-			return mempool.ErrFull
-		}
-		return nil
-	}})
+	f := newFixture(t, apitest.Options{HasCapacity: func(member string) bool { return member != payer || !isFull.Load() }})
 	submit := func(transactions ...[]byte) []client.Result {
 		return testnet.Must(f.node.Ingress.Submit(t.Context(), transactions, 0)).Results
 	}
@@ -227,6 +221,7 @@ func TestFullMempoolRefusesMemberBeforeSignatureCheck(t *testing.T) {
 	f.assertStatus("refused", time.Time{}, types.StatusUnknown)
 	f.FinalizeBlock()
 	<-results
+	isFull.Store(false)
 	apitest.AssertResults(t, submit(forged), "!invalid_signature")
 }
 

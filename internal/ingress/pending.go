@@ -50,14 +50,12 @@ type pendingTable struct {
 	ids   map[types.IDDigest]*pendingID
 	// expired holds the current generation and the previous one.
 	expired [2]map[types.IDDigest]struct{}
-	// fullMembers had a transaction refused by the mempool since the last block.
-	fullMembers map[string]struct{}
 	// blockApplied is closed by the next block.
 	blockApplied chan struct{}
 }
 
 func newPendingTable(at client.AtBlock) *pendingTable {
-	return &pendingTable{at: at, ids: make(map[types.IDDigest]*pendingID), fullMembers: make(map[string]struct{}), blockApplied: make(chan struct{})}
+	return &pendingTable{at: at, ids: make(map[types.IDDigest]*pendingID), blockApplied: make(chan struct{})}
 }
 
 // applyBlock resolves the IDs that the block contains or expires.
@@ -77,7 +75,6 @@ func (t *pendingTable) applyBlock(finalized *ledger.Finalized, at client.AtBlock
 			t.addExpired(digest)
 		}
 	}
-	clear(t.fullMembers)
 	t.count.Store(int64(len(t.ids)))
 	close(t.blockApplied)
 	t.at, t.blockApplied = at, make(chan struct{})
@@ -192,20 +189,14 @@ func (t *pendingTable) readStatuses(digests []types.IDDigest) []types.Status {
 	return statuses
 }
 
-func (t *pendingTable) markMemberFull(member []byte) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.fullMembers[string(member)] = struct{}{}
-}
-
 // listOverQuota returns the transactions of full members whose first IDs are
 // not pending, and the digests of those IDs.
-func (t *pendingTable) listOverQuota(s *submission) (transactions []*transaction, digests []types.IDDigest) {
+func (t *pendingTable) listOverQuota(s *submission, quota Quota) (transactions []*transaction, digests []types.IDDigest) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for transaction := range s.listOpen() {
 		digest := transaction.items[0].digest
-		if _, isFull := t.fullMembers[string(transaction.raw.Member)]; isFull && t.ids[digest] == nil {
+		if !quota.HasCapacity(transaction.raw.Member) && t.ids[digest] == nil {
 			transactions, digests = append(transactions, transaction), append(digests, digest)
 		}
 	}

@@ -1,13 +1,9 @@
 package ledger
 
 import (
-	"sync"
-
 	"marlowe.example/marrow/internal/crypto/ed25519"
 	"marlowe.example/marrow/types"
 )
-
-var signatureBatches = sync.Pool{New: func() any { return ed25519.NewBatch() }}
 
 // VerifyCandidates checks the signatures of candidates, unless it has already. It
 // reads no state, so any goroutine can run it ahead of BuildBatches. It locates an
@@ -45,9 +41,8 @@ func (l *Ledger) VerifyCandidates(candidates []Candidate) {
 }
 
 func (l *Ledger) verifySignatures(candidates []*Candidate) bool {
-	batch := signatureBatches.Get().(*ed25519.Batch)
-	defer signatureBatches.Put(batch)
-	batch.Reset()
+	batch := ed25519.AcquireBatch()
+	defer batch.Release()
 	for _, candidate := range candidates {
 		batch.Add(candidate.raw.Key, candidate.raw.Signature(), l.signingPrefix, candidate.raw.Body())
 	}

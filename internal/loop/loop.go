@@ -45,7 +45,8 @@ const (
 type Env interface {
 	// Now returns the wall clock, which can jump.
 	Now() time.Time
-	// Elapsed returns the monotonic time since the process started.
+	// Elapsed returns the monotonic time since the process started. Unlike the other
+	// methods, it is safe on any goroutine.
 	Elapsed() time.Duration
 	// Random returns the process's random source.
 	Random() *rand.Rand
@@ -71,10 +72,15 @@ type Context struct {
 	Slot   time.Duration
 	Scheme bls.Scheme
 	Logger *slog.Logger
+	// LastBlockBytes is the size of the last finalized block's transactions.
+	LastBlockBytes int
 
 	handlers      [wire.KindCount]func(wire.Peer, []byte) error
 	requests      map[requestID]pendingRequest
 	lastRequestID requestID
+	// budgetTimes has the elapsed time at which each node's budget is full again.
+	budgetTimes     map[types.NodeID]time.Duration
+	isMessageExempt bool
 }
 
 // LogStep logs, at debug level, how long after its slot's end a block reached step.

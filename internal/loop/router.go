@@ -23,10 +23,14 @@ func (c *Context) Dispatch(peer wire.Peer, kind wire.Kind, payload []byte) error
 	if !kind.IsValid() || len(payload) > kind.MaxBytes() {
 		return fmt.Errorf("%v message of %d bytes is unknown or oversized", kind, len(payload))
 	}
+	c.isMessageExempt = false
 	if handler := c.handlers[kind]; handler != nil {
 		if err := handler(peer, payload); err != nil {
 			return fmt.Errorf("%v message: %w", kind, err)
 		}
+	}
+	if !c.isMessageExempt {
+		c.chargeMessage(peer.Node, len(payload))
 	}
 	return nil
 }
@@ -101,6 +105,7 @@ func Call[T any, P codec.Pointer[T]](c *Context, peer wire.Peer, kind wire.Kind,
 func (c *Context) finishRequest(peer wire.Peer, id requestID, body []byte, err error) {
 	if request, isPending := c.requests[id]; isPending && request.peer == peer {
 		delete(c.requests, id)
+		c.ExemptMessage()
 		request.done(body, err)
 	}
 }

@@ -122,8 +122,8 @@ func TestOldestTransactionsGetMostOfAFullBlock(t *testing.T) {
 	}
 	oldestMember := n.pool.entries[0].member
 	c.enterNextView()
-	if c.finalizeView(); n.pool.memberBytes[oldestMember] > 0 {
-		t.Fatalf("%d bytes of the oldest transactions remain", n.pool.memberBytes[oldestMember])
+	if c.finalizeView(); n.pool.Quota.memberBytes[oldestMember] > 0 {
+		t.Fatalf("%d bytes of the oldest transactions remain", n.pool.Quota.memberBytes[oldestMember])
 	}
 }
 
@@ -131,6 +131,6 @@ func TestLateBlockStopsTheGrowthOfThePool(t *testing.T) {
 	c := newCluster(nil)
 	c.RunFor(2 * c.slot)
 	if c.addBacklog(c.nodes[0], 0, 2*minLimitBytes) == nil {
-		t.Fatalf("pool took %d bytes, expected ErrFull at %d", c.nodes[0].pool.sizeBytes, minLimitBytes)
+		t.Fatalf("pool took %d bytes, expected ErrFull at %d", c.nodes[0].pool.Quota.sizeBytes, minLimitBytes)
 	}
 }

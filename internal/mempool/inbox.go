@@ -119,6 +119,9 @@ func (i *Inbox) handleForwarded(sender wire.Peer, payload []byte) error {
 		queue.senderBytes[sender.Node] += len(transaction.Bytes)
 		rest = next
 	}
+	if queue.sizeBytes > previousBytes {
+		i.ctx.ExemptMessage()
+	}
 	queue.addCreditedBytes(sender.Node, min(allowanceBytes, queue.sizeBytes-previousBytes))
 	i.onArrival()
 	return nil

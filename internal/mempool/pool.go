@@ -7,7 +7,6 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"time"
 
 	"marlowe.example/marrow/internal/fairqueue"
 	"marlowe.example/marrow/internal/idfilter"
@@ -45,21 +44,15 @@ type entry struct {
 
 // Pool holds the transactions that this node's clients submitted.
 type Pool struct {
+	Quota *Quota
+
 	ctx   *loop.Context
 	peers *peers.Table
 	// tip is the last block whose IDs were removed from the pool.
-	tip         types.Header
-	finalizedAt time.Duration
+	tip types.Header
 
 	entries     []*entry
 	entriesByID map[types.IDDigest][]*entry
-	memberBytes map[string]int
-	sizeBytes   int
-	limitBytes  int
-	// averageResolvedBytes is a moving average of what one block takes from the pool.
-	averageResolvedBytes int
-	// wasFull tells that the pool has refused a transaction since the last block.
-	wasFull bool
 
 	turn   schedule.Turn
 	unsent fairqueue.Queue[string, *entry]
@@ -73,8 +66,8 @@ type Pool struct {
 // NewPool returns an empty pool for a chain whose finalized block is tip.
 func NewPool(ctx *loop.Context, table *peers.Table, tip types.Header) *Pool {
 	p := &Pool{
-		ctx: ctx, peers: table, tip: tip, finalizedAt: ctx.Elapsed(), limitBytes: maxLimitBytes,
-		entriesByID: map[types.IDDigest][]*entry{}, memberBytes: map[string]int{},
+		ctx: ctx, peers: table, tip: tip, entriesByID: map[types.IDDigest][]*entry{},
+		Quota: &Quota{ctx: ctx, finalizedAt: ctx.Elapsed(), limitBytes: maxLimitBytes, memberBytes: map[string]int{}},
 	}
 	loop.Handle(ctx, wire.KindTransactionCredit, p.handleCredit)
 	return p
@@ -114,8 +107,7 @@ func (p *Pool) addTransaction(transaction types.RawTransaction) error {
 		}
 		added.ids = append(added.ids, id)
 	}
-	if !p.hasCapacity(added.member) {
-		p.wasFull = true
+	if !p.Quota.HasCapacity(transaction.Member) {
 		return ErrFull
 	}
 	added.unresolvedCount = len(added.ids)
@@ -123,8 +115,7 @@ func (p *Pool) addTransaction(transaction types.RawTransaction) error {
 		p.entriesByID[id] = append(p.entriesByID[id], added)
 	}
 	p.entries = append(p.entries, added)
-	p.sizeBytes += len(transaction.Bytes)
-	p.memberBytes[added.member] += len(transaction.Bytes)
+	p.Quota.addBytes(added.member, len(transaction.Bytes))
 	p.unsent.Push(added.member, added)
 	return nil
 }
@@ -137,12 +128,22 @@ func (p *Pool) isExpired(transaction *types.RawTransaction) bool {
 func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	// After a snapshot sync the skipped blocks may hold any of the IDs.
 	hasGap := finalized.Block.Header.Height != p.tip.Height+1
-	p.tip, p.finalizedAt = finalized.Block.Header, p.ctx.Elapsed()
-	previousBytes := p.sizeBytes
+	p.tip = finalized.Block.Header
 	if len(p.entries) > 0 {
 		p.removeFinal(finalized.Result.IDs, hasGap)
 	}
-	p.adjustLimit(previousBytes - p.sizeBytes)
+	p.Quota.adjustLimit(p.hasSkippedTransfer())
+}
+
+// hasSkippedTransfer reports whether a transfer was pending for the whole view of
+// the last block. Operations are rate-limited, so they show no saturation.
+func (p *Pool) hasSkippedTransfer() bool {
+	for _, oldest := range p.entries {
+		if !oldest.transaction.IsOperation {
+			return oldest.addedInView < p.tip.View
+		}
+	}
+	return false
 }
 
 func (p *Pool) removeFinal(resolvedIDs []types.IDDigest, hasGap bool) {
@@ -174,9 +175,5 @@ func (p *Pool) release(released *entry) {
 			}
 		}
 	}
-	sizeBytes := len(released.transaction.Bytes)
-	p.sizeBytes -= sizeBytes
-	if p.memberBytes[released.member] -= sizeBytes; p.memberBytes[released.member] == 0 {
-		delete(p.memberBytes, released.member)
-	}
+	p.Quota.releaseBytes(released.member, len(released.transaction.Bytes))
 }

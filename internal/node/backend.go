@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/enforcer"
@@ -13,8 +14,12 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// maxLookupsPerPeer bounds the ID lookups that one peer has queued.
-const maxLookupsPerPeer = 64
+const (
+	// maxLookupsPerPeer bounds the ID lookups that one peer has queued.
+	maxLookupsPerPeer = 64
+	// saturatedLookupBytesPerSecond applies while the node refuses its own clients.
+	saturatedLookupBytesPerSecond = 256 << 10
+)
 
 // AddTransactions implements ingress.Node.
 func (n *node) AddTransactions(ctx context.Context, transactions []types.RawTransaction, checkedHeight uint64) ([]error, error) {
@@ -55,7 +60,7 @@ func (n *node) CallPeer(ctx context.Context, request []byte) ([]byte, error) {
 
 // serveLookups has one job at a time on LaneServe, so that one peer's backlog
 // delays neither block sync nor the lookups of other peers.
-func serveLookups(ctx *loop.Context, serveLookup func(request []byte) []byte) {
+func serveLookups(ctx *loop.Context, isSaturated func() bool, serveLookup func(request []byte) []byte) {
 	type lookup struct {
 		request []byte
 		respond func(codec.Value)
@@ -71,7 +76,11 @@ func serveLookups(ctx *loop.Context, serveLookup func(request []byte) []byte) {
 		var response lookupPayload
 		ctx.Run(loop.LaneServe, func() { response = serveLookup(next.request) }, func() {
 			next.respond(&response)
-			serveNext()
+			if isSaturated() {
+				ctx.After(time.Duration(len(next.request)+len(response))*time.Second/saturatedLookupBytesPerSecond, serveNext)
+			} else {
+				serveNext()
+			}
 		})
 	}
 	loop.Serve(ctx, wire.KindLookupRequest, func(peer wire.Peer, request *lookupPayload, respond func(codec.Value)) {
@@ -79,6 +88,7 @@ func serveLookups(ctx *loop.Context, serveLookup func(request []byte) []byte) {
 			respond(new(lookupPayload))
 			return
 		}
+		ctx.ExemptMessage()
 		if queue.Push(peer.Node, lookup{*request, respond}); !isServing {
 			serveNext()
 		}

@@ -15,7 +15,7 @@ func TestLookupBacklogOfOnePeerDoesNotDelayAnother(t *testing.T) {
 	network := looptest.NewNetwork(1, keys.Genesis, keys.Scheme)
 	server := network.AddNode(0)
 	var served []byte
-	serveLookups(server.Context, func(request []byte) []byte {
+	serveLookups(server.Context, func() bool { return false }, func(request []byte) []byte {
 		served = append(served, request...)
 		return nil
 	})

@@ -41,8 +41,17 @@ func (n *node) HandleMessage(peer wire.Peer, kind wire.Kind, payload []byte, rel
 				delete(n.isDisconnecting, peer)
 				n.loop.Disconnect(peer)
 			})
+		} else {
+			n.throttlePeer(peer)
 		}
 	})
+}
+
+func (n *node) throttlePeer(peer wire.Peer) {
+	if delay := n.replica.Context.GetThrottleDelay(peer.Node); delay > 0 {
+		n.loop.PauseReading(peer, delay)
+		n.throttleWarning.Do(func() { n.options.Logger.Warn("throttling a peer that exceeds its message budget", "peer", peer) })
+	}
 }
 
 // getDisconnectDelay bounds the rate of handshakes and log lines that a peer can

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/api"
@@ -23,6 +24,7 @@ import (
 	"marlowe.example/marrow/internal/explorer"
 	"marlowe.example/marrow/internal/history"
 	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/ingress"
 	"marlowe.example/marrow/internal/loop"
 	"marlowe.example/marrow/internal/p2p"
@@ -54,6 +56,7 @@ type node struct {
 	// The remaining fields belong to the loop.
 	directoryRevision *uint64
 	isDisconnecting   map[wire.Peer]bool
+	throttleWarning   rate.Sometimes
 	missedVoteCount   uint64
 }
 
@@ -76,6 +79,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 
 	n := &node{home: h, options: options, loop: newEventLoop(ctx, options.Now), isDisconnecting: map[wire.Peer]bool{}}
 	defer n.loop.cancel(nil)
+	n.throttleWarning.Interval = time.Minute
 	instanceID := n.loop.random.Uint64()
 	if err := n.openReplica(instanceID); err != nil {
 		return fmt.Errorf("open %s: %w", h.DataDirectory(), err)
@@ -116,6 +120,7 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 	}
 	n.replica.Syncer.Retention, n.replica.Syncer.Yield = n.home.Config.Retention.Duration, n.loop.yield
 	n.replica.Chain.Subscribe(n.countMissedVote)
+	n.replica.Chain.Subscribe(func(*ledger.Finalized) { adjustGCPercent() })
 	if n.options.OnOpen != nil {
 		n.options.OnOpen(n.replica)
 	}
@@ -141,11 +146,11 @@ func (n *node) openMesh(instanceID uint64) error {
 func (n *node) serve(index *history.Index) error {
 	r := n.replica
 	submissions := ingress.New(ingress.Config{
-		Genesis: n.home.Genesis, Scheme: r.Context.Scheme, Ledger: r.Ledger, History: index, Store: r.Store, Node: n, Now: n.options.Now,
+		Genesis: n.home.Genesis, Scheme: r.Context.Scheme, Ledger: r.Ledger, History: index, Store: r.Store, Node: n, Quota: r.Pool.Quota, Now: n.options.Now,
 	})
 	r.Chain.Subscribe(index.Publish)
 	r.Chain.Subscribe(submissions.HandleFinalized)
-	serveLookups(r.Context, submissions.ServeLookup)
+	serveLookups(r.Context, r.Pool.Quota.IsSaturated, submissions.ServeLookup)
 
 	token, tokenErr := n.home.ReadAPIToken()
 	tlsConfig, tlsErr := n.home.LoadAPITLS()

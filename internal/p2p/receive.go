@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"marlowe.example/marrow/internal/wire"
 )
@@ -28,12 +29,31 @@ type receiveLane struct {
 type inbox struct {
 	lanes    [wire.PriorityCount]receiveLane
 	released chan struct{}
-	header   [frameHeaderBytes]byte
+	// resumeAge is the age of the connection, in nanoseconds, until which reading is paused.
+	resumeAge atomic.Int64
+	header    [frameHeaderBytes]byte
+}
+
+// PauseReading stops reading from peer for duration, after the frame in progress.
+func (m *Mesh) PauseReading(peer wire.Peer, duration time.Duration) {
+	if c := m.findConnection(peer); c != nil {
+		c.inbox.resumeAge.Store(int64(time.Since(c.openedAt) + duration))
+	}
+}
+
+func (c *connection) waitWhilePaused() {
+	for c.inbox.resumeAge.Load() != 0 {
+		select {
+		case <-time.After(time.Duration(c.inbox.resumeAge.Swap(0)) - time.Since(c.openedAt)):
+		case <-c.ctx.Done():
+		}
+	}
 }
 
 // readFrames delivers messages until an error occurs or the connection closes.
 func (c *connection) readFrames(reader io.Reader) (err error) {
 	for err == nil && !c.closed.Load() {
+		c.waitWhilePaused()
 		err = c.readFrame(reader)
 	}
 	for priority := range c.inbox.lanes {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"marlowe.example/marrow/internal/wire"
 )
@@ -150,4 +151,17 @@ func FuzzReadFrames(f *testing.F) {
 			t.Fatalf("expected an error and an unused budget, got %v and %d incomplete bytes", err, budget.incompleteBytes)
 		}
 	})
+}
+
+func TestPausedConnectionDeliversLaterAndLosesNothing(t *testing.T) {
+	const duration = 100 * time.Millisecond
+	sender, receiver := startPair(t)
+	pausedAt := time.Now()
+	receiver.PauseReading(sender.peer, duration)
+	// The read of the first message may be in progress already.
+	sender.assertDelivery(receiver)
+	sender.assertDelivery(receiver)
+	if elapsed := time.Since(pausedAt); elapsed < duration {
+		t.Fatalf("the second message arrived after %v, expected at least %v", elapsed, duration)
+	}
 }

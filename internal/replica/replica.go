@@ -102,6 +102,9 @@ func (r *Replica) openChain() (err error) {
 	r.Peers = peers.NewTable(r.Context, r.config.InstanceID)
 	r.Pool = mempool.NewPool(r.Context, r.Peers, r.Chain.Finality().Header)
 	r.Syncer = blocksync.New(r.Context, r.Chain, r.Peers, r.Store, r.Ledger)
+	r.Chain.OnExecuting = r.Pool.Quota.SetExecuting
+	r.Syncer.IsSaturated = r.Pool.Quota.IsSaturated
+	r.Chain.Subscribe(func(finalized *ledger.Finalized) { r.Context.LastBlockBytes = finalized.Block.CountBatchBytes() })
 	r.Chain.Subscribe(r.Pool.HandleFinalized)
 	r.Chain.Subscribe(r.Syncer.HandleFinalized)
 	r.Chain.Subscribe(r.activateIfPending)

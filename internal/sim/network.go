@@ -86,6 +86,8 @@ func (e *endpoint) dispatchMessage(message *Message) {
 			p.cluster.reportViolation(PropertyNoFalseBlock, "%v refused a message from %v: %v", message.To, message.From, err)
 		}
 		e.closeEndpoint()
+	} else if message.From.isCorrect() && message.To.isCorrect() && p.replica.Context.GetThrottleDelay(message.From.Node) > 0 {
+		p.cluster.reportViolation(PropertyNoFalseBlock, "%v throttles %v after a %v message", message.To, message.From, message.Kind)
 	}
 }
 

@@ -55,10 +55,7 @@ func (s *Store) CheckBlock(height uint64) (sizeBytes int, err error) {
 	if block.Header.EndsEra {
 		_, _ = s.ReadEraProof(block.Header.Era()) // A failure marks the era as missing.
 	}
-	for _, batch := range block.Batches {
-		sizeBytes += len(batch)
-	}
-	return sizeBytes, nil
+	return block.CountBatchBytes(), nil
 }
 
 // HistoryBlock is a verified block at or below the tip.

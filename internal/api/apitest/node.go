@@ -31,6 +31,8 @@ type Options struct {
 	WrapHistory func(ingress.History) ingress.History
 	// BeforeAdd runs before each AddTransactions. Its error refuses all the transactions.
 	BeforeAdd func() error
+	// HasCapacity, unless nil, makes the mempool full and decides which members it admits.
+	HasCapacity func(member string) bool
 	// CallPeer answers the node's peer lookups.
 	CallPeer func(request []byte) []byte
 	// GetVerdict returns the verdict on a vote, or on the first half of an evidence record.
@@ -70,7 +72,7 @@ func (n *Network) AddNode(options Options) *Node {
 	if options.WrapHistory != nil {
 		index = options.WrapHistory(index)
 	}
-	node.Ingress = ingress.New(ingress.Config{Genesis: n.Genesis, Scheme: n.Scheme, Ledger: n.chain.Ledger, History: index, Store: node.store, Node: node, Now: n.Now})
+	node.Ingress = ingress.New(ingress.Config{Genesis: n.Genesis, Scheme: n.Scheme, Ledger: n.chain.Ledger, History: index, Store: node.store, Node: node, Quota: node, Now: n.Now})
 	runInBackground(n.tb, node.Ingress.Run)
 
 	config := api.Config{
@@ -142,6 +144,12 @@ func (n *Node) AddTransactions(_ context.Context, transactions []types.RawTransa
 	}
 	return slices.Repeat([]error{verdict}, len(transactions)), nil
 }
+
+// IsFull implements ingress.Quota.
+func (n *Node) IsFull() bool { return n.options.HasCapacity != nil }
+
+// HasCapacity implements ingress.Quota.
+func (n *Node) HasCapacity(member []byte) bool { return n.options.HasCapacity(string(member)) }
 
 // CallPeer implements ingress.Node.
 func (n *Node) CallPeer(_ context.Context, request []byte) ([]byte, error) {

@@ -48,11 +48,19 @@ func verifyCombined(entries []entry) bool {
 
 var batchPool = sync.Pool{New: func() any { return NewBatch() }}
 
+// AcquireBatch returns an empty Batch that reuses the buffers of a released one.
+func AcquireBatch() *Batch { return batchPool.Get().(*Batch) }
+
+// Release ends the use of the batch.
+func (batch *Batch) Release() {
+	batch.Reset()
+	batchPool.Put(batch)
+}
+
 // VerifyCached is Verify for a key that signs many messages: it caches the key's precomputed multiples.
 func VerifyCached(key PublicKey, message []byte, signature Signature) bool {
-	batch := batchPool.Get().(*Batch)
-	defer batchPool.Put(batch)
-	batch.Reset()
+	batch := AcquireBatch()
+	defer batch.Release()
 	batch.Add(&key, &signature, nil, message)
 	return batch.FindInvalid() == nil
 }

@@ -1,0 +1,37 @@
+package loop
+
+import (
+	"time"
+
+	"marlowe.example/marrow/types"
+)
+
+// Each node has a budget for the messages that this one has no use for, or that are
+// rare from a correct peer. It bounds the CPU time that a flood takes from blocks.
+const (
+	// messageCostBytes is about what can be read in the time that one handler takes.
+	messageCostBytes = 32 << 10
+	// The budget per slot is this plus the last block's size, because repair requests
+	// and duplicate segments grow with it.
+	budgetBytesPerSlot = 256 * messageCostBytes
+	budgetBurstSlots   = 8
+	maxThrottleSlots   = 4
+)
+
+// ExemptMessage makes the message that is being dispatched free of charge. Its
+// handler calls it for new data, and for a request that a bounded queue has taken.
+func (c *Context) ExemptMessage() { c.isMessageExempt = true }
+
+func (c *Context) chargeMessage(sender types.NodeID, sizeBytes int) {
+	if c.budgetTimes == nil {
+		c.budgetTimes = map[types.NodeID]time.Duration{}
+	}
+	now := c.Elapsed()
+	cost := time.Duration(float64(c.Slot) * float64(sizeBytes+messageCostBytes) / float64(budgetBytesPerSlot+c.LastBlockBytes))
+	c.budgetTimes[sender] = min(max(c.budgetTimes[sender], now)+cost, now+(budgetBurstSlots+maxThrottleSlots)*c.Slot)
+}
+
+// GetThrottleDelay returns for how long the driver must not read from sender.
+func (c *Context) GetThrottleDelay(sender types.NodeID) time.Duration {
+	return max(c.budgetTimes[sender]-c.Elapsed()-budgetBurstSlots*c.Slot, 0)
+}
