@@ -21,7 +21,7 @@ func (d *dialer) dialAddress(target *dialTarget, isProbe bool) error {
 		return err
 	}
 	return m.runHandshake(socket, func() error {
-		connectedAt := time.Now()
+		connectedAt, roundTrip := time.Now(), socket.getRoundTrip()
 		remote, err := m.exchangeHellos(socket)
 		switch {
 		case err != nil:
@@ -31,7 +31,7 @@ func (d *dialer) dialAddress(target *dialTarget, isProbe bool) error {
 		case remote.refused:
 			return fmt.Errorf("%w: the peer's directory does not list the local transport key %s", errProtocol, m.identity.Key)
 		}
-		d.recordHello(target, remote.sender, time.Since(connectedAt))
+		d.recordHello(target, remote.sender, time.Since(connectedAt), roundTrip)
 		// A probe never yields, because the claim of an inbound handshake can be forged.
 		if remote.sender == m.identity || m.isConnected(remote.sender) || !isProbe && m.shouldYield(remote.sender, startedAt) {
 			disableLinger(socket.Conn)

@@ -24,13 +24,20 @@ const (
 	handshakeLatencyFactor = 16
 	helloLatencyMaxAge     = 5 * time.Second
 
+	// What a hello takes beyond the network's round trip is time spent waiting for a CPU at either
+	// end. Above targetQueueDelay, dials are spaced in proportion to it, up to 104 ms apart, so that
+	// the handshakes of a mass restart leave CPU time for consensus.
+	targetQueueDelay   = 3 * time.Millisecond
+	maxQueueDelay      = 16 * time.Millisecond
+	dialIntervalFactor = 8
+
 	// The backoff doubles for maxEagerAttempts attempts, up to 0.8 s ± 25%.
 	initialBackoff   = 100 * time.Millisecond
 	maxEagerAttempts = 3
 
 	// Further attempts are probes, which share one rate limit: their cost does not depend on the number
 	// of dead peers. A successful probe indicates a healed partition and lifts the limit for recoveryPeriod.
-	maxProbesPerSecond = 20
+	maxProbesPerSecond = 5
 	maxProbeBurst      = 4
 	recoveryPeriod     = 3 * time.Second
 
@@ -69,9 +76,10 @@ type dialer struct {
 	mutex         sync.Mutex
 	targets       []*dialTarget
 	recoveryUntil time.Time
-	// helloLatency is a moving average, last updated at lastHelloAt.
-	helloLatency time.Duration
-	lastHelloAt  time.Time
+	lastDialAt    time.Time
+	// helloLatency and queueDelay are moving averages, last updated at lastHelloAt.
+	helloLatency, queueDelay time.Duration
+	lastHelloAt              time.Time
 }
 
 func newDialer(m *Mesh) *dialer {
@@ -131,7 +139,11 @@ func (d *dialer) startDueDials(now time.Time) time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if now.Sub(d.lastHelloAt) > helloLatencyMaxAge {
-		d.helloLatency = 0
+		d.helloLatency, d.queueDelay = 0, 0
+	}
+	interval := dialIntervalFactor * (d.queueDelay - targetQueueDelay)
+	if remaining := d.lastDialAt.Add(interval).Sub(now); remaining > 0 {
+		return remaining
 	}
 	availableCount := maxPacedDials
 	for _, target := range d.targets {
@@ -152,7 +164,9 @@ func (d *dialer) startDueDials(now time.Time) time.Duration {
 		switch {
 		case now.Before(target.nextDialAt):
 		case target.attemptCount < maxEagerAttempts || now.Before(d.recoveryUntil):
-			d.startDialLocked(target, now)
+			if d.startDialLocked(target, now); interval > 0 {
+				return interval
+			}
 			availableCount--
 		default:
 			probes = append(probes, target)
@@ -179,16 +193,20 @@ func (d *dialer) startDialLocked(target *dialTarget, now time.Time) {
 	target.attemptCount = min(target.attemptCount+1, maxEagerAttempts)
 	target.nextDialAt = now.Add(backoff*3/4 + rand.N(backoff/2))
 	target.isDialing, target.isIdentified, target.phaseStartedAt = true, false, now
+	d.lastDialAt = now
 	d.dialCount.Add(1)
 	d.mesh.goroutines.Go(func() { d.finishDial(target, isProbe, d.dialAddress(target, isProbe)) })
 }
 
-func (d *dialer) recordHello(target *dialTarget, remote identity, latency time.Duration) {
+func (d *dialer) recordHello(target *dialTarget, remote identity, latency, roundTrip time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	target.peer.Instance, target.isIdentified = remote.Instance, true
 	target.phaseStartedAt, d.lastHelloAt = time.Now(), time.Now()
 	d.helloLatency += (min(latency, dialTimeout) - d.helloLatency) / 8
+	if roundTrip > 0 {
+		d.queueDelay += (min(max(latency-roundTrip, 0), maxQueueDelay) - d.queueDelay) / 8
+	}
 	if remote == d.mesh.identity {
 		target.nextDialAt = time.Now().Add(selfRecheckInterval)
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // socketBufferBytes fits the TLS records of one frame.
@@ -51,6 +52,14 @@ type socket struct {
 	// outputMutex is needed because the TLS reader writes too: alerts and key updates.
 	outputMutex sync.Mutex
 	output      *socketBuffer
+}
+
+// getRoundTrip returns the network's round trip, or zero if it is unknown.
+func (s *socket) getRoundTrip() (roundTrip time.Duration) {
+	if s.raw != nil {
+		_ = s.raw.Control(func(descriptor uintptr) { roundTrip = readRoundTrip(int(descriptor)) }) // Only a closed socket fails.
+	}
+	return roundTrip
 }
 
 // newSocket takes ownership of conn, and closes it on failure.

@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"errors"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,4 +23,13 @@ func readNonblocking(descriptor uintptr, data []byte) (int, error) {
 
 func writeNonblocking(descriptor uintptr, data []byte) (int, error) {
 	return unix.Write(int(descriptor), data)
+}
+
+// readRoundTrip returns the kernel's estimate, or zero if it has none.
+func readRoundTrip(descriptor int) time.Duration {
+	info, err := unix.GetsockoptTCPConnectionInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Srtt) * time.Millisecond
 }

@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"errors"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -51,4 +52,13 @@ func transferBytes(trap, descriptor uintptr, data []byte) (int, error) {
 		return 0, errno
 	}
 	return int(byteCount), nil
+}
+
+// readRoundTrip returns the kernel's estimate, or zero if it has none.
+func readRoundTrip(descriptor int) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Rtt) * time.Microsecond
 }
