@@ -62,6 +62,9 @@ func Decode(input []byte, values ...Value) error {
 // IsDecoding reports whether the coder fills fields from its input.
 func (c *Coder) IsDecoding() bool { return c.isDecoding }
 
+// HasInput reports whether bytes remain to be decoded.
+func (c *Coder) HasInput() bool { return !c.input.Empty() }
+
 // Fail ends decoding with err, unless it has failed already.
 func (c *Coder) Fail(err error) {
 	if c.err == nil {

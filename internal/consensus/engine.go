@@ -58,6 +58,8 @@ type Engine struct {
 	status    Status
 	current   *viewState
 	slotTimer slotTimer
+	// lostProofs were in the stored status, but a damaged disk has lost their blocks.
+	lostProofs []*Proof
 	// backoff multiplies the view timers.
 	backoff float64
 	// calmView is the first view in which the last own timeout is no longer recent.
@@ -155,6 +157,7 @@ func (e *Engine) update() {
 		if e.Peers.Role() == peers.RoleHalted {
 			break
 		}
+		e.adoptLostProofs()
 		e.advanceAdoptions()
 		e.advanceRecovery()
 		e.advanceProposal()
@@ -183,8 +186,9 @@ type viewState struct {
 	leadership            leadership
 	timeout               timeoutState
 	// leaderMessages are kept for validators that ask for a relay.
-	leaderMessages []relayedMessage
-	relayedCounts  map[types.NodeID]int
+	leaderMessages      []relayedMessage
+	relayedCounts       map[types.NodeID]int
+	forwardedShareCount int
 }
 
 func (e *Engine) enterView(view types.View) {

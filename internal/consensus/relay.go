@@ -141,10 +141,12 @@ func (e *Engine) relayShares(sender wire.Peer, shares *Shares) {
 		switch {
 		case !isValid:
 			e.blockSender(sender.Node, types.ErrInvalidSignature)
-		case isFirstHop:
-			e.Peers.SendTo(current.Leader, wire.KindShares, codec.Encode(shares))
-		default:
+		case !isFirstHop:
 			e.collectShares(shares)
+		case current.forwardedShareCount < maxRelayedShares:
+			// The leader would ignore more, and charge them to this node's message budget.
+			current.forwardedShareCount++
+			e.Peers.SendTo(current.Leader, wire.KindShares, codec.Encode(shares))
 		}
 	})
 }

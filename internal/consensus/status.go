@@ -2,9 +2,11 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 
 	"marlowe.example/marrow/internal/chain"
 	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
 
@@ -14,27 +16,40 @@ func (e *Engine) restoreStatus(encoded []byte) (bool, error) {
 	if len(encoded) == 0 {
 		return false, nil
 	}
-	var stored Status
+	var stored storedProofs
 	if err := codec.Decode(encoded, &stored); err != nil {
 		return false, fmt.Errorf("decode the stored proofs: %w", err)
 	}
 	isComplete := stored.Finality.Header.Height <= e.status.Finality.Header.Height
 	era := e.Chain.Registry().Set.Era()
-	for _, proof := range []*Proof{&stored.Finality, stored.Certified, stored.Permitted} {
+	for _, proof := range append(stored.lost, &stored.Finality, stored.Certified, stored.Permitted) {
 		if proof == nil || !e.isHigher(proof) {
 			continue
 		}
-		// Finality above the tip means that the block store lost it. Peers supply it again.
+		// Finality above the tip means that the block store lost it.
 		if e.isNewFinality(proof) || proof.Header.Era() != era || !e.Chain.LoadStored(proof.Header.Hash()) {
-			isComplete = false
+			isComplete, e.lostProofs = false, append(e.lostProofs, proof)
 			continue
 		}
 		e.recordProof(proof)
 	}
+	e.lostProofs = e.lostProofs[max(len(e.lostProofs)-maxLostProofs, 0):]
 	if stored.TimedOut != nil && stored.TimedOut.View.Era() == era {
 		e.status.TimedOut = stored.TimedOut
 	}
 	return isComplete, nil
+}
+
+// adoptLostProofs restores each proof whose block is held again. This may be its only
+// reachable copy, and the vote watermark can forbid the votes that would rebuild it.
+func (e *Engine) adoptLostProofs() {
+	e.lostProofs = slices.DeleteFunc(e.lostProofs, func(proof *Proof) bool { return !e.isHigher(proof) })
+	for _, proof := range e.lostProofs {
+		if e.Chain.IsHeld(proof.Header.Hash()) && !slices.ContainsFunc(e.adoptions, func(a *adoption) bool { return a.proof == proof }) {
+			self, _ := e.Peers.Self()
+			e.adopt(&adoption{peer: wire.Peer{Node: self}, proof: proof, isVerifying: true, isVerified: true})
+		}
+	}
 }
 
 // getSource returns the proof of the highest justified checkpoint.

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/loop"
 	"marlowe.example/marrow/internal/peers"
@@ -13,23 +15,40 @@ type storageState struct {
 	waiting   []func(stored *Status)
 }
 
+// maxLostProofs covers the proofs of two starts from damaged disks.
+const maxLostProofs = 6
+
+// storedProofs is what the signer keeps with its watermarks.
+type storedProofs struct {
+	Status
+	lost []*Proof
+}
+
+// Code omits an empty list of lost proofs.
+func (s *storedProofs) Code(c *codec.Coder) {
+	s.Status.Code(c)
+	if len(s.lost) > 0 || c.HasInput() {
+		codec.SliceFunc(c, &s.lost, maxLostProofs, func(proof **Proof) { codec.Optional(c, proof) })
+	}
+}
+
 // storeAndSign fsyncs the held blocks, then the proofs and watermarks, and only
 // then signs (rule 1). done gets the proofs that were stored. LaneDisk is FIFO,
 // so signatures and query replies leave in the order in which they were decided.
 func (e *Engine) storeAndSign(request signer.Request, done func(response signer.Response, stored *Status)) {
-	status := e.status
+	stored := &storedProofs{Status: e.status, lost: slices.Clone(e.lostProofs)}
 	request.ApprovalFloor = e.recovery.approvalFloor
 	var response signer.Response
 	e.ctx.RunOrFail(loop.LaneDisk, func() (err error) {
 		if err := e.SyncBlocks(); err != nil {
 			return err
 		}
-		request.Proofs = codec.Encode(&status)
+		request.Proofs = codec.Encode(stored)
 		response, err = e.Signer.Sign(request)
 		return err
 	}, func() {
 		if e.Peers.Role() != peers.RoleHalted {
-			done(response, &status)
+			done(response, &stored.Status)
 		}
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/consensus"
 	"marlowe.example/marrow/internal/peers"
 	"marlowe.example/marrow/internal/wire"
 )
@@ -46,6 +48,38 @@ func TestValidatorApprovesAfterLosingTheOnlyCopyOfAPermittedBlock(t *testing.T) 
 	undo()
 	leader.Start()
 	s.WaitForRole(peers.RoleActive, leader)
+	height := s.Height()
+	s.WaitWithin(finalityTarget, "finality", func() bool { return s.Height() > height })
+}
+
+// Having voted for F, the victim may not vote for J again, and the quorum needs it.
+func TestCertificateSurvivesTheLossOfItsBlock(t *testing.T) {
+	s := startScript(t, Config{})
+	leader, victim := s.Hosts[0], s.Hosts[1]
+	view := s.FindViewLedBy(leader, leader.View()+2)
+	s.WaitForView(view, s.Hosts...)
+	undo := s.Drop(func(m *Message) bool {
+		var proof consensus.Proof
+		hasCertificate := m.Kind == wire.KindStatus || m.Kind == wire.KindAnnouncement && codec.Decode(m.Payload, &proof) == nil && len(proof.Certificates) > 0
+		return hasCertificate && m.To != leader && m.To != victim
+	})
+	s.WaitForProof(view, StepCertificateJ)
+	s.RunFor(Slot / 16)
+	leader.Kill()
+	victim.CutPower()
+	victim.Restore(victim.TakeBackup())
+	if err := victim.disk.RemoveAll("data/blocks"); err != nil {
+		t.Fatal(err)
+	}
+	undo()
+	// The first process stores its proofs again before it can fetch a block.
+	undo = s.DropKinds(wire.KindSyncResponse, wire.KindSnapshotResponse, wire.KindCandidateResponse)
+	victim.Start()
+	s.RunFor(Slot / 2)
+	s.Deliver(s.Hosts[2], wire.KindQuery, &consensus.Query{Nonce: 1}, victim)
+	victim.Kill()
+	undo()
+	victim.Start()
 	height := s.Height()
 	s.WaitWithin(finalityTarget, "finality", func() bool { return s.Height() > height })
 }
