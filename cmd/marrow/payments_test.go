@@ -180,6 +180,7 @@ func TestTransferExitCodes(t *testing.T) {
 	signed := c.runMarrow(0, "tx sign --genesis genesis.json --to member1/1 --amount 3"+payerKey).stdout
 	c.writeFile("edited.json", strings.Replace(signed, `"3.00"`, `"1.00"`, 1))
 	c.requireSubstrings(c.runMarrow(1, "tx submit edited.json").stderr, "changed after it was signed")
+	c.requireSubstrings(c.runMarrow(0, "tx sign --genesis genesis.json --to member1/1 --amount 3 --block-time 2100-01-01T00:00:00Z"+payerKey).stdout, "2100-01-01T00:04:")
 
 	c.nodes[0].Kill()
 	c.requireFields(c.runJSON(3, transfer+"--id stalled --timeout 1s"), jsonObject{"id": "stalled", "height": 0})

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/ingress"
 	"marlowe.example/marrow/types"
 )
 
@@ -26,14 +25,14 @@ func (s *Server) formatAmount(amount uint64) string {
 
 // checkReadiness returns the reason why clients should prefer another node, or nil.
 func (s *Server) checkReadiness(state client.State) error {
-	blockTime, now := s.config.Genesis.SlotEnd(s.config.Ledger.Registry().Slot), s.config.Now()
+	age, isStale := s.config.Ingress.GetFinalityAge(s.config.Genesis.SlotEnd(s.config.Ledger.Registry().Slot), s.config.Now())
 	switch {
 	case state == client.StateRecovering:
 		return client.NewProblem(client.CodeRecovering, "the node is recovering, and serves only status and evidence submission; retry later or use another node")
 	case state == client.StateHalted:
 		return client.NewProblem(client.CodeHalted, "the node has halted on conflicting finality and settles nothing; see /v1/fork-report")
-	case ingress.IsFinalityStale(s.config.Genesis, blockTime, now):
-		return client.NewProblem(client.CodeNotReady, "the node's last finalized block is %v old", now.Sub(blockTime).Round(time.Second))
+	case isStale:
+		return client.NewProblem(client.CodeNotReady, "the node's last finalized block is %v old", age.Round(time.Second))
 	default:
 		return nil
 	}

@@ -36,8 +36,8 @@ func (a *app) newOperationCommand(kind types.OperationKind, usage, summary strin
 		if isSignOnly {
 			return a.signOffline(&o.submission, offline)
 		}
-		if o.Flag("member").Changed || o.Flag("expires-in").Changed {
-			return newUsageError("--member and --expires-in need --sign-only")
+		if o.Flag("member").Changed || o.Flag("expires-in").Changed || o.Flag("block-time").Changed {
+			return newUsageError("--member, --expires-in and --block-time need --sign-only")
 		}
 		return a.runSubmission(ctx, &o.submission)
 	})

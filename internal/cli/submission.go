@@ -12,7 +12,6 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/home"
-	"marlowe.example/marrow/internal/ingress"
 	"marlowe.example/marrow/types"
 )
 
@@ -108,7 +107,7 @@ func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key 
 	if err != nil {
 		return nil, err
 	}
-	if s.needsCurrentState && ingress.IsFinalityStale(c.config.Genesis, members.BlockTime, c.status.Time) {
+	if s.needsCurrentState && (!c.status.IsReady || members.Height < c.status.Finalized.Height) {
 		return nil, WithExitCode(ExitUnknownOutcome, fmt.Errorf("nothing was sent, because the node's state at %s is stale", formatBlock(members.AtBlock)))
 	}
 	transaction, err := s.buildValidTransaction(c.config.Genesis, member, result.ID)

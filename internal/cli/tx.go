@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,11 +22,14 @@ const defaultOfflineLifetime = types.MaxTransactionLifetime - 30*time.Second
 type offlineSigning struct {
 	memberName string
 	lifetime   time.Duration
+	blockTime  time.Time
 }
 
 func (o *offlineSigning) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&o.memberName, "member", "", "when signing offline, the member's `NAME`, if the key is not in the genesis")
 	command.Flags().DurationVar(&o.lifetime, "expires-in", defaultOfflineLifetime, "when signing offline, the time to submit the transaction in, at most 5m")
+	command.Flags().TimeVar(&o.blockTime, "block-time", time.Time{}, []string{time.RFC3339},
+		"when signing offline, the latest block's `TIME` in RFC 3339, if the ledger is ahead of this machine's clock")
 }
 
 func (a *app) newTxCommand() *cobra.Command {
@@ -84,7 +88,7 @@ func (a *app) signOffline(s *submission, offline offlineSigning) error {
 	if err != nil {
 		return err
 	}
-	transaction.Expiry = time.Now().Add(offline.lifetime)
+	transaction.Expiry = slices.MaxFunc([]time.Time{time.Now(), offline.blockTime}, time.Time.Compare).Add(offline.lifetime)
 	signed, err := transaction.Sign(genesis.Hash(), key)
 	if err != nil {
 		return err

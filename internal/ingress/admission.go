@@ -17,9 +17,6 @@ const (
 	// maxHistoryChecks bounds how often new blocks make a submission repeat its
 	// check. Only a node that is catching up reaches it.
 	maxHistoryChecks = 8
-	// Finality is stale when the last block is older than both of these.
-	staleFinalitySlots  = 5
-	minStaleFinalityAge = 3 * time.Second
 )
 
 var (
@@ -177,15 +174,10 @@ func (in *Ingress) checkTransaction(raw *types.RawTransaction, at client.AtBlock
 	if err == nil {
 		return nil
 	}
-	if IsFinalityStale(in.config.Genesis, at.BlockTime, now) {
+	if _, isStale := in.GetFinalityAge(at.BlockTime, now); isStale {
 		return client.NewProblem(client.CodeNotReady, "%v at height %d, but the node's finality is stale", err, at.Height)
 	}
 	return DescribeLedgerError(err)
-}
-
-// IsFinalityStale reports whether a node whose last finalized block has blockTime may lag behind the network.
-func IsFinalityStale(genesis *types.Genesis, blockTime, now time.Time) bool {
-	return now.Sub(blockTime) > max(staleFinalitySlots*genesis.SlotDuration(), minStaleFinalityAge)
 }
 
 // DescribeLedgerError returns the problem for an error of a ledger read or check.

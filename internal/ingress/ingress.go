@@ -9,6 +9,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -84,6 +85,7 @@ type Ingress struct {
 	signatureWorkers *limiter.Limiter
 	pending          *pendingTable
 	finalized        chan *ledger.Finalized
+	tipReceivedAt    atomic.Pointer[time.Time]
 	// finalityProofs maps heights to JSON.
 	finalityProofs *lru.Cache[uint64, []byte]
 }
@@ -100,6 +102,7 @@ func New(config Config) *Ingress {
 		finalityProofs:   finalityProofs,
 	}
 	in.pending = newPendingTable(in.describeBlock(coverage.Height, coverage.Slot))
+	in.tipReceivedAt.Store(new(config.Now()))
 	return in
 }
 
@@ -109,6 +112,7 @@ func (in *Ingress) describeBlock(height, slot uint64) client.AtBlock {
 
 // HandleFinalized queues a block that history has published. It never blocks.
 func (in *Ingress) HandleFinalized(finalized *ledger.Finalized) {
+	in.tipReceivedAt.Store(new(in.config.Now()))
 	select {
 	case in.finalized <- finalized:
 	default:

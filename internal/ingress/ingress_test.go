@@ -11,7 +11,9 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/api/apitest"
+	"marlowe.example/marrow/internal/ingress"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/mempool"
 	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -223,6 +225,31 @@ func TestFullMempoolRefusesMemberBeforeSignatureCheck(t *testing.T) {
 	<-results
 	isFull.Store(false)
 	apitest.AssertResults(t, submit(forged), "!invalid_signature")
+}
+
+func TestTransactionThatTheMempoolRefusesIsNotPending(t *testing.T) {
+	f := newFixture(t, apitest.Options{BeforeAdd: func() error { return mempool.ErrFull }})
+	apitest.AssertResults(t, testnet.Must(f.node.Ingress.Submit(t.Context(), [][]byte{f.signTransfer("refused", 1)}, 0)).Results, "!overloaded")
+	f.assertStatus("refused", time.Time{}, types.StatusUnknown)
+}
+
+func TestFinalityBecomesStaleWhileBlockTimeIsAheadOfTheClock(t *testing.T) {
+	var index ingress.History
+	f := newFixture(t, apitest.Options{WrapHistory: func(wrapped ingress.History) ingress.History {
+		index = wrapped
+		return wrapped
+	}})
+	now := f.Now()
+	in := ingress.New(ingress.Config{Genesis: f.Genesis, Scheme: f.Scheme, History: index, Now: func() time.Time { return now }})
+	isStale := func() bool {
+		_, isStale := in.GetFinalityAge(f.Now(), now)
+		return isStale
+	}
+	in.HandleFinalized(f.FinalizeBlockAfter(4*time.Hour, nil))
+	now = now.Add(time.Minute)
+	apitest.AssertEqual(t, "stale a minute after the last block", isStale(), true)
+	in.HandleFinalized(f.FinalizeBlock())
+	apitest.AssertEqual(t, "stale after a new block", isStale(), false)
 }
 
 func TestRequestAboveTransferLimitIsRefused(t *testing.T) {

@@ -169,7 +169,7 @@ func TestIncompleteHistoryNeedsNoHeaderAtThePrunedHeight(t *testing.T) {
 	peer.FinalizeBlock()
 	peer.FinalizeBlock(peer.signTransfer("a", 1))
 	emptyStore := testnet.Must(store.Open(vfs.NewMem(), "blocks", peer.Genesis))
-	in := ingress.New(ingress.Config{Genesis: peer.Genesis, Scheme: peer.Scheme, History: index, Store: emptyStore, Node: node})
+	in := ingress.New(ingress.Config{Genesis: peer.Genesis, Scheme: peer.Scheme, History: index, Store: emptyStore, Node: node, Now: peer.Now})
 	lookups, err := in.Lookup(t.Context(), &client.LookupRequest{Member: payer, IDs: []string{"a"}})
 	apitest.AssertEqual(t, "error", err, nil)
 	apitest.AssertEqual(t, "status", lookups[0].Status, types.StatusSettled)
