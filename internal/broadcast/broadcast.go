@@ -3,8 +3,11 @@
 package broadcast
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"maps"
+	"math/big"
 	"time"
 
 	"marlowe.example/marrow/internal/codec"
@@ -20,6 +23,8 @@ const (
 	// maxSegmentsPerStream leaves room for votes and empty segments.
 	maxSegmentsPerStream = types.MaxBatchesPerBlock + 256
 	maxStreamBytes       = wire.MaxBlockMessageBytes
+	// droppedSegmentCostBytes is charged, besides its size, for a segment that is not needed.
+	droppedSegmentCostBytes = 1 << 10
 )
 
 // stream holds the segments of one view.
@@ -31,6 +36,8 @@ type stream struct {
 	sizeBytes      int
 	isSealed       bool
 	servedCounts   map[types.NodeID]int
+	// receivedIndexes has, by sender, the indexes that it has sent.
+	receivedIndexes map[types.NodeID]*big.Int
 	// inquiryCount counts the inquiries since the last useful offer.
 	inquiryCount       int
 	isInquiryScheduled bool
@@ -85,7 +92,7 @@ func (b *Broadcaster) HandleTurn(turn schedule.Turn) {
 
 func (b *Broadcaster) getStream(view types.View) *stream {
 	if b.streams[view] == nil {
-		b.streams[view] = &stream{view: view, servedCounts: map[types.NodeID]int{}}
+		b.streams[view] = &stream{view: view, servedCounts: map[types.NodeID]int{}, receivedIndexes: map[types.NodeID]*big.Int{}}
 	}
 	return b.streams[view]
 }
@@ -120,17 +127,25 @@ func (b *Broadcaster) handleSegment(sender wire.Peer, encoded []byte) error {
 	if err := codec.Decode(encoded, &received); err != nil {
 		return err
 	}
+	b.ctx.SetMessageCost(len(encoded) + droppedSegmentCostBytes)
 	if !b.isReceivable(received.view) || received.index >= maxSegmentsPerStream {
 		return nil
 	}
 	s, index := b.getStream(received.view), int(received.index)
-	if s.has(index) || s.sizeBytes+len(encoded) > maxStreamBytes {
+	isFirstCopy := s.recordCopy(sender.Node, index)
+	isNew := !s.has(index) && s.sizeBytes+len(encoded) <= maxStreamBytes
+	if !isNew && !isFirstCopy {
 		return nil
 	}
-	if !b.turn.VerifyLeaderSignature(s.view, buildSignedMessage(b.ctx.GenesisHash, encoded), received.signature) {
+	isKnown := s.has(index) && bytes.Equal(encoded, s.segments[index].encoded)
+	if !isKnown && !b.turn.VerifyLeaderSignature(s.view, buildSignedMessage(b.ctx.GenesisHash, encoded), received.signature) {
 		return errors.New("segment is not signed by the leader of its view")
 	}
+	// A faulty leader can make every correct validator forward one copy of each index.
 	b.ctx.ExemptMessage()
+	if !isNew {
+		return nil
+	}
 	b.forward(&received, encoded)
 	b.expectSegments(s, index)
 	if index == len(s.segments) {
@@ -159,6 +174,14 @@ func (b *Broadcaster) Seal(view types.View, segmentCount uint32) {
 		s.isSealed = true
 		b.expectSegments(s, int(segmentCount))
 	}
+}
+
+// recordCopy reports whether this is sender's first copy of index.
+func (s *stream) recordCopy(sender types.NodeID, index int) bool {
+	indexes := cmp.Or(s.receivedIndexes[sender], new(big.Int))
+	isFirst := indexes.Bit(index) == 0
+	s.receivedIndexes[sender] = indexes.SetBit(indexes, index, 1)
+	return isFirst
 }
 
 func (s *stream) has(index int) bool {

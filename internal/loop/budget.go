@@ -20,14 +20,17 @@ const (
 
 // ExemptMessage makes the message that is being dispatched free of charge. Its
 // handler calls it for new data, and for a request that a bounded queue has taken.
-func (c *Context) ExemptMessage() { c.isMessageExempt = true }
+func (c *Context) ExemptMessage() { c.SetMessageCost(0) }
 
-func (c *Context) chargeMessage(sender types.NodeID, sizeBytes int) {
+// SetMessageCost replaces the charge for the message that is being dispatched.
+func (c *Context) SetMessageCost(costBytes int) { c.dispatchCostBytes = costBytes }
+
+func (c *Context) chargeMessage(sender types.NodeID, costBytes int) {
 	if c.budgetTimes == nil {
 		c.budgetTimes = map[types.NodeID]time.Duration{}
 	}
 	now := c.Elapsed()
-	cost := time.Duration(float64(c.Slot) * float64(sizeBytes+messageCostBytes) / float64(budgetBytesPerSlot+c.LastBlockBytes))
+	cost := time.Duration(float64(c.Slot) * float64(costBytes) / float64(budgetBytesPerSlot+c.LastBlockBytes))
 	c.budgetTimes[sender] = min(max(c.budgetTimes[sender], now)+cost, now+(budgetBurstSlots+maxThrottleSlots)*c.Slot)
 }
 

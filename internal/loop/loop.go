@@ -79,8 +79,8 @@ type Context struct {
 	requests      map[requestID]pendingRequest
 	lastRequestID requestID
 	// budgetTimes has the elapsed time at which each node's budget is full again.
-	budgetTimes     map[types.NodeID]time.Duration
-	isMessageExempt bool
+	budgetTimes       map[types.NodeID]time.Duration
+	dispatchCostBytes int
 }
 
 // LogStep logs, at debug level, how long after its slot's end a block reached step.

@@ -23,14 +23,14 @@ func (c *Context) Dispatch(peer wire.Peer, kind wire.Kind, payload []byte) error
 	if !kind.IsValid() || len(payload) > kind.MaxBytes() {
 		return fmt.Errorf("%v message of %d bytes is unknown or oversized", kind, len(payload))
 	}
-	c.isMessageExempt = false
+	c.dispatchCostBytes = len(payload) + messageCostBytes
 	if handler := c.handlers[kind]; handler != nil {
 		if err := handler(peer, payload); err != nil {
 			return fmt.Errorf("%v message: %w", kind, err)
 		}
 	}
-	if !c.isMessageExempt {
-		c.chargeMessage(peer.Node, len(payload))
+	if c.dispatchCostBytes > 0 {
+		c.chargeMessage(peer.Node, c.dispatchCostBytes)
 	}
 	return nil
 }

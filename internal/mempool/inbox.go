@@ -120,7 +120,7 @@ func (i *Inbox) handleForwarded(sender wire.Peer, payload []byte) error {
 		rest = next
 	}
 	if queue.sizeBytes > previousBytes {
-		i.ctx.ExemptMessage()
+		i.ctx.SetMessageCost(len(message.transactions) - (queue.sizeBytes - previousBytes))
 	}
 	queue.addCreditedBytes(sender.Node, min(allowanceBytes, queue.sizeBytes-previousBytes))
 	i.onArrival()

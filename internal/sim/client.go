@@ -71,7 +71,7 @@ func (c *Cluster) sendRequest(submitted *request) (hasOutcome bool) {
 		return true
 	}
 	// A jump of block time expires the transaction, and the client signs its ID again.
-	if slot := c.Registry().Slot; c.history.outcomeHeights[submitted.id] == 0 && c.Genesis.SlotEnd(slot).After(submitted.transaction.Expiry) {
+	if slot := c.Registry().Slot; c.Counters["clock_jump"] > 0 && c.history.outcomeHeights[submitted.id] == 0 && c.Genesis.SlotEnd(slot).After(submitted.transaction.Expiry) {
 		c.recordEvent("expired_request")
 		submitted.transaction = parseRequest(submitted.sign(slot)).transaction
 	}
