@@ -24,8 +24,8 @@ import (
 	"marlowe.example/marrow/internal/explorer"
 	"marlowe.example/marrow/internal/history"
 	"marlowe.example/marrow/internal/home"
-	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/ingress"
+	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/loop"
 	"marlowe.example/marrow/internal/p2p"
 	"marlowe.example/marrow/internal/replica"
@@ -170,8 +170,12 @@ func (n *node) serve(index *history.Index) error {
 	}
 	n.options.Logger.Info("node started", "api", listener.Addr(), "peer", n.home.Config.PeerListen, "height", r.Chain.Finality().Header.Height)
 
+	n.loop.SetDialSpacing(true)
 	r.Start()
-	r.Context.RunEvery(r.Context.Slot/2, n.publishReport)
+	r.Context.RunEvery(r.Context.Slot/2, func() {
+		n.publishReport()
+		n.loop.SetDialSpacing(r.Peers.IsMostStakeActive())
+	})
 	var services sync.WaitGroup
 	services.Go(func() { submissions.Run(n.loop.ctx) })
 	services.Go(func() { n.loop.Fail(server.Serve(n.loop.ctx, listener)) })

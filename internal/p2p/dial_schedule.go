@@ -72,19 +72,26 @@ type dialer struct {
 	wakeup                    chan struct{}
 	probeLimiter              *rate.Limiter
 	dialCount, handshakeCount atomic.Uint64
+	isSpacing                 atomic.Bool
 
 	mutex         sync.Mutex
 	targets       []*dialTarget
 	recoveryUntil time.Time
 	lastDialAt    time.Time
+	// minQueueDelay is the lowest sample. It is latency that a proxy hides from the kernel.
+	minQueueDelay time.Duration
 	// helloLatency and queueDelay are moving averages, last updated at lastHelloAt.
 	helloLatency, queueDelay time.Duration
 	lastHelloAt              time.Time
 }
 
 func newDialer(m *Mesh) *dialer {
-	return &dialer{mesh: m, wakeup: make(chan struct{}, 1), probeLimiter: rate.NewLimiter(maxProbesPerSecond, maxProbeBurst)}
+	return &dialer{mesh: m, minQueueDelay: maxQueueDelay, wakeup: make(chan struct{}, 1), probeLimiter: rate.NewLimiter(maxProbesPerSecond, maxProbeBurst)}
 }
+
+// SetDialSpacing makes dials yield to other work on busy hosts. It is for the time in which
+// consensus runs: before that, a delayed connection only prolongs the outage.
+func (m *Mesh) SetDialSpacing(isEnabled bool) { m.dialer.isSpacing.Store(isEnabled) }
 
 // setTargetsLocked keeps the state of the addresses that remain listed.
 func (d *dialer) setTargetsLocked(entries []Entry) {
@@ -141,7 +148,10 @@ func (d *dialer) startDueDials(now time.Time) time.Duration {
 	if now.Sub(d.lastHelloAt) > helloLatencyMaxAge {
 		d.helloLatency, d.queueDelay = 0, 0
 	}
-	interval := dialIntervalFactor * (d.queueDelay - targetQueueDelay)
+	var interval time.Duration
+	if d.isSpacing.Load() {
+		interval = dialIntervalFactor * (d.queueDelay - d.minQueueDelay - targetQueueDelay)
+	}
 	if remaining := d.lastDialAt.Add(interval).Sub(now); remaining > 0 {
 		return remaining
 	}
@@ -205,7 +215,9 @@ func (d *dialer) recordHello(target *dialTarget, remote identity, latency, round
 	target.phaseStartedAt, d.lastHelloAt = time.Now(), time.Now()
 	d.helloLatency += (min(latency, dialTimeout) - d.helloLatency) / 8
 	if roundTrip > 0 {
-		d.queueDelay += (min(max(latency-roundTrip, 0), maxQueueDelay) - d.queueDelay) / 8
+		sample := min(max(latency-roundTrip, 0), maxQueueDelay)
+		d.queueDelay += (sample - d.queueDelay) / 8
+		d.minQueueDelay = min(d.minQueueDelay, sample)
 	}
 	if remote == d.mesh.identity {
 		target.nextDialAt = time.Now().Add(selfRecheckInterval)

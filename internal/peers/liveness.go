@@ -56,9 +56,13 @@ func (t *Table) handlePresence(peer wire.Peer, message *presence) {
 	if sender == nil {
 		return
 	}
+	hasTakenOver := message.role == RoleActive && sender.role != RoleActive
 	sender.role = message.role
 	t.SetHeight(peer, message.height)
 	t.sortInstances(peer.Node)
+	if hasTakenOver && t.findPreferred(peer.Node) != sender {
+		t.CheckPair(peer.Node)
+	}
 	if message.probe != 0 {
 		t.ctx.Send(peer, wire.KindPresence, t.encodePresence(0, message.probe))
 	}
@@ -119,6 +123,20 @@ func (t *Table) IsSilent(node types.NodeID, limit time.Duration) bool {
 func (t *Table) IsActive(node types.NodeID) bool {
 	preferred := t.findPreferred(node)
 	return preferred != nil && preferred.role == RoleActive
+}
+
+// IsMostStakeActive reports whether active validators hold most of the stake that is
+// connected, the own included.
+func (t *Table) IsMostStakeActive() bool {
+	var activeStake, otherStake uint64
+	for _, validator := range t.set.Validators() {
+		if isSelf := t.IsSelf(validator.Index); t.IsActive(validator.Index) || isSelf && t.role == RoleActive {
+			activeStake += validator.Stake
+		} else if isSelf || t.findPreferred(validator.Index) != nil {
+			otherStake += validator.Stake
+		}
+	}
+	return activeStake > otherStake
 }
 
 // ListLive returns the validators for which IsLive holds.

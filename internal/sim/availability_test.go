@@ -87,6 +87,24 @@ func TestLeaderThatIsStillSyncingCostsNoTimeout(t *testing.T) {
 	s.WaitWithin(Slot/5, "view change", func() bool { return other.View() > view })
 }
 
+func TestValidatorThatMissedATakeoverPrefersTheNewInstance(t *testing.T) {
+	s := startScript(t, Config{Stakes: append([]uint64{10}, EqualStakes(6)...)})
+	active, standby := s.Hosts[0], s.AddHost(0)
+	for standby.Start(); standby.Peer().Instance < active.Peer().Instance; standby.Start() {
+		standby.Kill()
+	}
+	s.WaitForRole(peers.RoleStandby, standby)
+	heal := s.Cut([]*Host{standby}, s.Hosts[1:2])
+	active.Pause()
+	s.WaitForRole(peers.RoleActive, standby)
+	s.RunFor(15 * Slot)
+	heal()
+	s.WaitWithin(3*Slot, "preference for the new instance", func() bool {
+		preferred, _ := s.Hosts[1].Replica().Peers.FindPreferred(0)
+		return preferred == standby.Peer()
+	})
+}
+
 func TestSilentPartitionIsReportedAsNoQuorum(t *testing.T) {
 	s := startScript(t, Config{Stakes: slices.Repeat([]uint64{1_000_000_000}, 60)})
 	s.Drop(func(m *Message) bool {
