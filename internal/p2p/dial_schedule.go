@@ -24,13 +24,6 @@ const (
 	handshakeLatencyFactor = 16
 	helloLatencyMaxAge     = 5 * time.Second
 
-	// What a hello takes beyond the network's round trip is time spent waiting for a CPU at either
-	// end. Above targetQueueDelay, dials are spaced in proportion to it, up to 104 ms apart, so that
-	// the handshakes of a mass restart leave CPU time for consensus.
-	targetQueueDelay   = 3 * time.Millisecond
-	maxQueueDelay      = 16 * time.Millisecond
-	dialIntervalFactor = 8
-
 	// The backoff doubles for maxEagerAttempts attempts, up to 0.8 s ± 25%.
 	initialBackoff   = 100 * time.Millisecond
 	maxEagerAttempts = 3
@@ -72,26 +65,20 @@ type dialer struct {
 	wakeup                    chan struct{}
 	probeLimiter              *rate.Limiter
 	dialCount, handshakeCount atomic.Uint64
-	isSpacing                 atomic.Bool
+	spacing                   dialSpacing
 
 	mutex         sync.Mutex
 	targets       []*dialTarget
 	recoveryUntil time.Time
 	lastDialAt    time.Time
-	// minQueueDelay is the lowest sample. It is latency that a proxy hides from the kernel.
-	minQueueDelay time.Duration
-	// helloLatency and queueDelay are moving averages, last updated at lastHelloAt.
-	helloLatency, queueDelay time.Duration
-	lastHelloAt              time.Time
+	// helloLatency is a moving average, last updated at lastHelloAt.
+	helloLatency time.Duration
+	lastHelloAt  time.Time
 }
 
 func newDialer(m *Mesh) *dialer {
-	return &dialer{mesh: m, minQueueDelay: maxQueueDelay, wakeup: make(chan struct{}, 1), probeLimiter: rate.NewLimiter(maxProbesPerSecond, maxProbeBurst)}
+	return &dialer{mesh: m, spacing: dialSpacing{minQueueDelay: maxQueueDelay}, wakeup: make(chan struct{}, 1), probeLimiter: rate.NewLimiter(maxProbesPerSecond, maxProbeBurst)}
 }
-
-// SetDialSpacing makes dials yield to other work on busy hosts. It is for the time in which
-// consensus runs: before that, a delayed connection only prolongs the outage.
-func (m *Mesh) SetDialSpacing(isEnabled bool) { m.dialer.isSpacing.Store(isEnabled) }
 
 // setTargetsLocked keeps the state of the addresses that remain listed.
 func (d *dialer) setTargetsLocked(entries []Entry) {
@@ -146,12 +133,9 @@ func (d *dialer) startDueDials(now time.Time) time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if now.Sub(d.lastHelloAt) > helloLatencyMaxAge {
-		d.helloLatency, d.queueDelay = 0, 0
+		d.helloLatency = 0
 	}
-	var interval time.Duration
-	if d.isSpacing.Load() {
-		interval = dialIntervalFactor * (d.queueDelay - d.minQueueDelay - targetQueueDelay)
-	}
+	interval := d.spacing.getInterval(now)
 	if remaining := d.lastDialAt.Add(interval).Sub(now); remaining > 0 {
 		return remaining
 	}
@@ -215,9 +199,7 @@ func (d *dialer) recordHello(target *dialTarget, remote identity, latency, round
 	target.phaseStartedAt, d.lastHelloAt = time.Now(), time.Now()
 	d.helloLatency += (min(latency, dialTimeout) - d.helloLatency) / 8
 	if roundTrip > 0 {
-		sample := min(max(latency-roundTrip, 0), maxQueueDelay)
-		d.queueDelay += (sample - d.queueDelay) / 8
-		d.minQueueDelay = min(d.minQueueDelay, sample)
+		d.spacing.addSample(d.lastHelloAt, latency-roundTrip)
 	}
 	if remote == d.mesh.identity {
 		target.nextDialAt = time.Now().Add(selfRecheckInterval)
@@ -229,6 +211,9 @@ func (d *dialer) finishDial(target *dialTarget, isProbe bool, err error) {
 	log := d.mesh.config.Logger.Debug
 	d.mutex.Lock()
 	if isProbe && target.hasFailed && !failed {
+		if now := time.Now(); now.After(d.recoveryUntil) {
+			d.spacing.startSlowly(now)
+		}
 		d.recoveryUntil = time.Now().Add(recoveryPeriod)
 	}
 	shouldLog := failed && !target.hasFailed
