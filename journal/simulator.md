@@ -113,10 +113,18 @@ The seeds are those of 65ef7a5. The simulator is unchanged, and `stall_test.go` 
 A leader still does not abandon its proposal on learning of a higher permit. If a validator that the quorum needs has just taken that permit
 as its floor, the view lasts until its timeout.
 
-## The 100,000-seed sweep at 18e0b2d
+## Sweeps of 100,000 seeds
 
-Seeds 1 to 100,000 finalized 3,074,617 blocks with no safety violation. Finality took over 4 slots 207 times, one penalty took over 6, and 460 seeds
-ended in the head-count wait. One seed fails and is not fixed: in 90774, a host restored from a backup with a damaged journal becomes active and follows
-the chain, but never backfills 64 old blocks. The cause is unknown.
+A seed's meaning changes with the code, so each sweep is a new sample. None had a safety violation.
 
-    go test ./internal/sim -run 'TestRandomFaults$' -first-seed 90774 -seed-count 1 -trace-events -v
+| Commit | Failures | Cause | Fix |
+| --- | --- | --- | --- |
+| 18e0b2d | Seed 90774: a host restored with a damaged journal never backfilled 64 blocks. | Deriving a validator set stopped at the first lost era proof, so each pass repaired one of nine, and the interval between passes doubles. A run of lost blocks had the same fault. | One failed derivation checks all later eras, and the cursor moves up through lost blocks (05ffc84). The seed passed with only that change. |
+| 0f0f3cc | Seed 39653: no finality with three of four validators. | One validator had the only reachable certificate(J), voted F, and lost the block to damage. It dropped the certificate at its start, and its watermark forbade voting J again. | Proofs without a block stay in the watermark file, unreported, and are adopted once the block is held. The list follows the old layout and is omitted if empty. |
+| fb793ae | None | | |
+
+Signing J again was considered for the second. It needs the vote before the last one to be stored, and weakens the argument for claim 2.
+
+Since 286a772, any number of clocks may be ahead, and a tenth of the jumps hit all hosts. Requests then expire, so the simulated client signs
+them again, in runs with a jump only. A correct host that throttles another is a violation. An independent review found these changes at
+least as strict, after it had the re-signing restricted in that way.
