@@ -185,6 +185,7 @@ type viewState struct {
 	enteredAt, progressAt time.Duration
 	leadership            leadership
 	timeout               timeoutState
+	survey                surveyState
 	// leaderMessages are kept for validators that ask for a relay.
 	leaderMessages      []relayedMessage
 	relayedCounts       map[types.NodeID]int

@@ -6,7 +6,6 @@ import (
 
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/crypto/bls"
-	"marlowe.example/marrow/internal/peers"
 	"marlowe.example/marrow/internal/signer"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
@@ -36,13 +35,11 @@ type timeoutState struct {
 	isTimerExpired bool
 	hasUsedBackoff bool
 	timedOutAt     time.Duration
-	// surveyedAt is when all validators were last probed in this view.
-	surveyedAt  time.Duration
-	hasProbed   bool
-	share       *bls.Share
-	repeatCount int
-	repeatAt    time.Duration
-	collector   *collector
+	hasProbed      bool
+	share          *bls.Share
+	repeatCount    int
+	repeatAt       time.Duration
+	collector      *collector
 }
 
 func (e *Engine) scaleTimeout(limit time.Duration) time.Duration {
@@ -140,26 +137,6 @@ func (e *Engine) advanceTimeout() {
 		e.timeOut("the leader has not finalized in time")
 	case !e.isLive(current.Leader):
 		e.timeOut("the leader is silent")
-	}
-}
-
-// surveyIntervalSlots spaces out surveys, each of which is all-to-all traffic.
-const surveyIntervalSlots = 16
-
-// surveyValidators probes all validators once repeated timeouts have not ended the
-// view. A silent partition closes no connection, so the node would otherwise go on
-// reporting a connected quorum. If no upcoming leader is silent, the network is more
-// likely overloaded than partitioned, and the survey waits longer.
-func (e *Engine) surveyValidators() {
-	state, now := &e.current.timeout, e.ctx.Elapsed()
-	isDue := state.surveyedAt == 0 || now-state.surveyedAt > surveyIntervalSlots*e.ctx.Slot
-	if !isDue || now-state.timedOutAt < e.ctx.Slot*2/5 || e.Peers.Role() != peers.RoleActive {
-		return
-	}
-	isSilent := func(node types.NodeID) bool { return e.Peers.IsSilent(node, e.ctx.Slot/2) }
-	if now-state.timedOutAt > 2*e.ctx.Slot || slices.ContainsFunc(e.listLeaders(e.current.View), isSilent) {
-		state.surveyedAt = now
-		e.Peers.ProbeValidators()
 	}
 }
 

@@ -9,9 +9,6 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// silentRoundTrips is the least number of typical round trips that a probe of a pair may take.
-const silentRoundTrips = 6
-
 // challenge is a message from an instance that is not preferred. It waits while
 // the preferred instance is probed.
 type challenge struct {
@@ -63,8 +60,7 @@ func (t *Table) Admit(peer wire.Peer, accept, refuse func()) {
 func (t *Table) checkPreferred(node types.NodeID, done func()) {
 	preferred, probedAt := t.findPreferred(node), t.ctx.Elapsed()
 	t.Probe(node)
-	// When all answers are slow, closing connections only adds handshakes to the load.
-	t.ctx.After(max(t.silenceLimit(), silentRoundTrips*t.typicalRoundTrip), func() {
+	t.ctx.After(t.getProbeTimeout(), func() {
 		if t.find(preferred.peer) == preferred && preferred.isProbed && preferred.probedAt <= probedAt {
 			t.Remove(preferred.peer)
 			t.ctx.Disconnect(preferred.peer)

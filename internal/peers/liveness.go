@@ -99,6 +99,13 @@ func (t *Table) ProbeValidators() { t.Probe(t.byStake...) }
 
 func (t *Table) silenceLimit() time.Duration { return t.ctx.Slot / 4 }
 
+// getProbeTimeout grows when all answers are slow, so that overload is not mistaken
+// for silence and answered with more traffic.
+func (t *Table) getProbeTimeout() time.Duration {
+	const roundTripCount = 6
+	return max(t.silenceLimit(), roundTripCount*t.typicalRoundTrip)
+}
+
 func (t *Table) isUnanswered(target *instance, limit time.Duration) bool {
 	return target.isProbed && t.ctx.Elapsed()-target.probedAt > limit
 }
@@ -113,10 +120,10 @@ func (t *Table) IsLive(node types.NodeID, limit time.Duration) bool {
 	return preferred != nil && preferred.role.CanVote() && !t.isUnanswered(preferred, limit)
 }
 
-// IsSilent reports whether node is connected, but has left a probe unanswered for longer than limit.
-func (t *Table) IsSilent(node types.NodeID, limit time.Duration) bool {
+// IsSilent reports whether node is connected, but its answer to a probe is long overdue.
+func (t *Table) IsSilent(node types.NodeID) bool {
 	preferred := t.findPreferred(node)
-	return preferred != nil && t.isUnanswered(preferred, limit)
+	return preferred != nil && t.isUnanswered(preferred, 2*t.getProbeTimeout())
 }
 
 // IsActive reports whether the preferred instance of node says that it is active.

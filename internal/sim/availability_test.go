@@ -105,6 +105,19 @@ func TestValidatorThatMissedATakeoverPrefersTheNewInstance(t *testing.T) {
 	})
 }
 
+// The silent validators are the smallest, so the last of them are beyond the survey's first batch.
+func TestSurveyReachesAllValidators(t *testing.T) {
+	const validatorCount, silentCount = 100, 34
+	s := startScript(t, Config{Stakes: append(slices.Repeat([]uint64{1001}, validatorCount-silentCount), EqualStakes(silentCount)...)})
+	for _, h := range s.Hosts[validatorCount-silentCount:] {
+		h.Pause()
+	}
+	s.WaitWithin(finalityTarget, "report of no quorum", func() bool {
+		report := s.Hosts[0].Replica().Consensus.BuildReport()
+		return 3*report.LiveStake < 2*report.TotalStake
+	})
+}
+
 func TestSilentPartitionIsReportedAsNoQuorum(t *testing.T) {
 	s := startScript(t, Config{Stakes: slices.Repeat([]uint64{1_000_000_000}, 60)})
 	s.Drop(func(m *Message) bool {
