@@ -27,12 +27,13 @@ type Resumption struct {
 // reader's pace, so nothing queues for a slow reader. A producer runs only while
 // it holds a worker, and never holds one while it writes or waits.
 type eventStream struct {
-	ctx        context.Context
-	writer     http.ResponseWriter
-	workers    *limiter.Limiter
-	buffer     bytes.Buffer
-	hasWorker  bool
-	hasStarted bool
+	ctx          context.Context
+	writer       http.ResponseWriter
+	workers      *limiter.Limiter
+	buffer       bytes.Buffer
+	hasWorker    bool
+	hasStarted   bool
+	isClientGone bool
 }
 
 // serveStream runs produce. Its error is an ordinary problem response if nothing
@@ -48,7 +49,7 @@ func (s *Server) serveStream(w http.ResponseWriter, r *http.Request, produce fun
 	case err != nil && !stream.hasStarted:
 		s.writeProblem(w, err)
 		return
-	case err != nil && r.Context().Err() == nil:
+	case err != nil && r.Context().Err() == nil && !stream.isClientGone:
 		err = stream.bufferEvent(client.EventProblem, "", s.reportProblem(err))
 	}
 	if err == nil {
@@ -86,13 +87,15 @@ func (e *eventStream) bufferEvent(name, id string, data any) error {
 	return cmp.Or(json.NewEncoder(&e.buffer).Encode(data), e.buffer.WriteByte('\n'))
 }
 
-// flush releases the worker and writes the buffer. A failed write cancels ctx.
+// flush releases the worker and writes the buffer.
 func (e *eventStream) flush() error {
 	e.releaseWorker()
 	e.start()
 	extendWriteDeadline(e.writer)
 	_, err := e.buffer.WriteTo(e.writer)
-	return cmp.Or(err, http.NewResponseController(e.writer).Flush())
+	err = cmp.Or(err, http.NewResponseController(e.writer).Flush())
+	e.isClientGone = err != nil
+	return err
 }
 
 // sendEvent adds an event, which is written when the buffer is full or the producer waits.

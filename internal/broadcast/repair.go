@@ -21,8 +21,6 @@ const (
 	// leaderInquiryCount is the number of fruitless inquiries after which the
 	// leader, whose link is the scarcest, is asked too.
 	leaderInquiryCount = 3
-	// maxServedCopies bounds the segments served to one node, in whole streams.
-	maxServedCopies = 2
 )
 
 // segmentList is an inquiry, the offer that answers it, or a request.
@@ -94,8 +92,9 @@ func (b *Broadcaster) sendInquiry(s *stream) {
 	}
 }
 
+// canServe allows a node one stream's worth, since it requests no segment twice from one peer.
 func (s *stream) canServe(node types.NodeID, index uint32) bool {
-	return s.has(int(index)) && s.servedCounts[node] < maxServedCopies*len(s.segments)
+	return s.has(int(index)) && s.servedCounts[node] < len(s.segments)
 }
 
 // handleInquiry offers each segment a limited number of times per repair delay.

@@ -20,8 +20,7 @@ const (
 	// Refusals during a stall of more than stallSlots say nothing about capacity.
 	stallSlots = 3
 	// A counter rises with each block before which the pool was closed, and falls with
-	// each other. Its threshold ignores one burst, and its ceiling ends saturation soon.
-	minSaturatedBlocks = 2
+	// each other. Its ceiling ends saturation soon after the overload.
 	maxSaturatedBlocks = 5
 )
 
@@ -66,7 +65,7 @@ func (q *Quota) IsFull() bool {
 func (q *Quota) IsSaturated() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.saturatedBlockCount >= minSaturatedBlocks && q.getTipAge() < 2*q.ctx.Slot
+	return (q.saturatedBlockCount > 0 || q.wasSaturated) && q.getTipAge() <= stallSlots*q.ctx.Slot
 }
 
 // HasCapacity reports whether the pool would now take a transaction of member.
@@ -89,6 +88,8 @@ func (q *Quota) hasBacklog() bool {
 	return q.isExecuting && q.ctx.Elapsed()-q.executionStartedAt > q.ctx.Slot/4
 }
 
+func (q *Quota) getTargetBytes() int { return q.averageResolvedBytes * 3 / 2 }
+
 func (q *Quota) getCurrentLimit() int {
 	if q.getTipAge() > haltSlots*q.ctx.Slot {
 		return minLimitBytes
@@ -99,7 +100,8 @@ func (q *Quota) getCurrentLimit() int {
 		limitBytes = min(limitBytes, 2*q.averageResolvedBytes)
 	}
 	if q.hasBacklog() {
-		limitBytes = min(limitBytes, q.sizeBytes)
+		// A node near its capacity is often busy. Refusing what blocks do take would only add retries.
+		limitBytes = min(limitBytes, max(q.sizeBytes, q.getTargetBytes()))
 	}
 	return max(limitBytes, minLimitBytes)
 }
@@ -129,15 +131,17 @@ func (q *Quota) adjustLimit(hasSkippedTransfer bool) {
 	if q.getTipAge() > stallSlots*q.ctx.Slot {
 		q.wasFull, q.wasSaturated = false, false
 	}
+	if q.resolvedBytes > 2*q.averageResolvedBytes {
+		q.averageResolvedBytes = q.resolvedBytes // The load has risen.
+	}
 	q.averageResolvedBytes += (q.resolvedBytes - q.averageResolvedBytes) / 3
-	targetBytes := q.averageResolvedBytes * 3 / 2
+	targetBytes := q.getTargetBytes()
 	switch {
 	case hasSkippedTransfer:
 		// One unusually small block must not close the pool.
 		q.limitBytes = max(targetBytes, min(q.limitBytes, q.sizeBytes)/2)
 	case q.wasSaturated:
-		// The average is too low when an overload has just begun.
-		q.limitBytes = max(targetBytes, q.resolvedBytes)
+		q.limitBytes = targetBytes
 	case !q.wasFull || q.sizeBytes < q.resolvedBytes/8:
 		q.limitBytes *= 2
 	default:

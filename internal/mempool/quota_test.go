@@ -23,13 +23,14 @@ func TestSaturationLimitsThePoolToAboutOneBlockAndEnds(t *testing.T) {
 	c := newCluster(nil)
 	n := c.nodes[0]
 	quota := n.pool.Quota
-	for blockCount := range minSaturatedBlocks {
-		if err := c.addBacklog(n, 0, 2*minLimitBytes); err != nil || quota.IsSaturated() {
-			t.Fatalf("after %d blocks, Add returned %v and IsSaturated %t", blockCount, err, quota.IsSaturated())
-		}
+	for blockCount := range 2 {
 		quota.SetExecuting(true)
 		c.RunFor(c.slot / 2)
-		n.checkAdd(t, c.signTransfers(0, 1), ErrFull)
+		// Each block takes the whole pool, so a backlog admits half as much again.
+		expectedBytes := minLimitBytes * (2 + blockCount) / 2
+		if err := c.addBacklog(n, 0, 4*minLimitBytes); !errors.Is(err, ErrFull) || quota.sizeBytes < expectedBytes || !quota.IsSaturated() {
+			t.Fatalf("after %d blocks, Add returned %v at %d bytes, and IsSaturated %t", blockCount, err, quota.sizeBytes, quota.IsSaturated())
+		}
 		quota.SetExecuting(false)
 		c.finalizeView()
 	}
