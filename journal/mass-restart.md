@@ -24,3 +24,17 @@ machines, and that one of them entered no view for 54 s.
 
 After 1 to 3, a restart of all 640 without load had the last validator active after 26 s. The gains were not measured one
 by one. [docs/performance.md](../docs/performance.md) has the figures under load.
+
+## Handshakes starve the validators that stayed up
+
+With all 640 on one 32-core machine, a reboot of 200 small validators stopped finality, although the others were a quorum. Their 108,000 connections
+saturate the machine for about 14 s. Handshakes were a quarter of a system-wide profile, and the rest had no single peak.
+
+| Change | Longest gap in slots |
+| --- | --- |
+| 7627866 | 11.13, 7.75, 7.55 |
+| Dials are spaced by a hello's delay beyond the kernel's round trip, and dead addresses get 5 probes a second, not 20 (0f0f3cc); alternating with the row above | 6.16, 5.13, 5.03 |
+| Spacing starts at its maximum when peers return; on another machine | 3.84, and 5.56 in the whole scenario |
+
+Spacing applies only while most of the connected stake is active, since without a quorum it can only prolong the outage. `scenarios/640/power-cut.toml`
+still fails on one machine, and passes its limit of 4 slots on 40.

@@ -2,9 +2,9 @@
 
 The goal: at three times the saturation load, with slow readers, and with a peer that floods or stalls,
 memory stays bounded, finality stays on time, and goodput stays above 90% of its peak. In a halt, memory
-and disk stay flat. **Goodput at three times saturation is about 87% of the peak, which misses the goal.**
+and disk stay flat.
 
-All figures are from one 32-core AMD EPYC machine that ran other work, with load averages from 15 to 1,500.
+Figures before 7627866 are from one 32-core AMD EPYC machine that ran other work, with load averages from 15 to 1,500.
 Only runs that are marked as simultaneous can be compared closely.
 
 ## Three times the saturation load
@@ -33,11 +33,33 @@ Simultaneous runs near saturation and at three times that rate:
 | E | 20,953 | 60,000 | 17,413 | 83% | 1.30 | 332 MB |
 | F | 22,117 | 69,000 | 19,311 | 87% | 1.38 | 345 MB |
 
-No slot was missed. The remaining loss has no single peak in the profile. Block sizes still alternate, and a
-node still reads each refused body in full. Refusing after the first kilobytes was not tried.
+No slot was missed, but the goal was. The guess was that refusals cost the rest.
 
 The price of C and D: in a request above 16 KiB that mixes members, one full member gets the others refused.
 Smaller requests, and other members' own requests, are unaffected.
+
+### Admission yields to execution
+
+The guess was mostly wrong. On slower machines, 75,000/s gave 59 to 86% of the peak. In one run the chain settled 612,000 transfers and only
+467,000 had a receipt within the client's wait. The limit reacted only after a block, and by then several blocks' worth had been admitted.
+
+Three machines, 66,000/s, one run each. Machine speed varied by 20% and more between runs, so the share of settled transfers that got a
+receipt in time is the better figure.
+
+| Change | Goodput | Receipts in time |
+| --- | --- | --- |
+| G. Ingress reads the pool's quota directly, and refuses by the first 16 KiB of a body | 18,959; 21,593; 17,128 | 74, 83, 76% |
+| H. The pool stops growing once execution has been busy for a quarter slot | 9,604; 21,602; 18,082 | 59, 84, 79% |
+| The same after an eighth of a slot, with a limit of 3/2 blocks | 11,873; 27,081; 23,671 | 74, 98, 96% |
+| I. H, and such a slot sets the limit to 3/2 blocks instead of doubling it (7627866) | 32,847; 30,238; 24,449 | 100, 100, 99% |
+
+Version I had a cost just below saturation, where execution is often busy. With 16 validators on 4 cores at 28,000/s and clients that retry, p99 rose from
+2.7, 2.6 and 2.4 s to 18.7, 6.8 and 4.4 s. **J** (6a8378c) admits 3/2 of the average block even then, and lets the average jump when the load rises. In
+alternating runs it gave 3.4, 2.4 and 3.3 s, against 14.8, 3.5 and 2.6 s for F. Using the last block instead of the average was as good there, but
+lost up to 4% of the receipts under overload.
+
+On an idle Zen 3 machine, F itself held 98 to 107% of its best lower rate at 81,000/s, so its miss depended on the machine. Version I reached 21,008, 21,811
+and 23,021/s there, against 17,422, 20,923 and 21,336/s for F.
 
 ## A flooding or stalling peer, and slow readers
 
@@ -54,8 +76,29 @@ Smaller requests, and other members' own requests, are unaffected.
 
 With all five, no slot was missed, p99 was 2.17 s and memory 293 MiB. The machine was also quieter, and the changes
 were not timed one by one. At 50,000/s every transfer settled, with a p99 of 2.52 s and 634 MiB, which is above the
-scenario's limit of 512 MiB. The flood still takes about a fifth of a core, so a saturated node with one core would
-lose more than 10%. A flood during a threefold overload was not run.
+scenario's limit of 512 MiB.
+
+### During an overload
+
+`scenarios/long/overload-flood.toml` showed that this was far from enough: with version I, goodput was 1,400 to 2,000/s during the flood and about
+12,000/s during the stall, against 23,600/s without faults, and 5 to 7 slots were missed. Serving sync requests and reading the flood were its largest costs.
+Three changes, not timed one by one, gave the figures in [docs/performance.md](../docs/performance.md):
+
+- A message budget per peer, enforced by not reading. Banning a peer for a forged signature was rejected: a flood needs no forgery, and a bad
+  release could then halt the chain.
+- A saturated node serves each peer about half of the chain's rate. A total limit was rejected, because standbys and observers follow by sync.
+- A peer gets one copy of a stream, not two.
+
+The first budget charged every duplicate segment. A review showed that a leader could then make correct relays throttle each other and stop
+finality for 17.9 s, so each peer's first copy is free. Valid transactions that are replayed to a leader and sequential lookups are still free; only
+their fair queues bound them.
+
+Two baselines were wrong at first. Without a fault, the lab also sends load to the fifth validator, whose own CPU then does a part of the admissions.
+Against that baseline, 49d41f9 held 83 to 89%. And in 40 s runs at 112,500/s, an intermediate version held 73 to 77%, because the first ten seconds dominate: the step
+admits over two blocks' worth while the flooder spends its burst.
+
+Higher goodput means more remembered IDs, and RSS reached 540 to 600 MiB, above the scenario's 512. Half of it was the garbage collector's headroom.
+With 128 MiB of headroom, it was 380 to 450 MiB.
 
 ## A 30-minute halt
 

@@ -60,6 +60,7 @@ heartbeats arrive together: 2.3 and 2.8 cores in two runs.
 - After three attempts, a process probes at most 20 addresses per second in total. One successful probe lifts that limit
   for 3 s. With 200 dead peers, 440 processes made 8,800 dials/s and used 4.7 to 6.7 cores, heartbeats included.
   The trade-off: if one link heals while both of its ends also probe 200 dead peers, the redial can take 10 s.
+  The limit has since become 5 per second ([mass-restart.md](mass-restart.md)), which makes that 40 s.
 
 64 processes in two network namespaces, each sending to all every 100 ms, with packets between the halves silently dropped:
 
