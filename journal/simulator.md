@@ -121,7 +121,7 @@ A seed's meaning changes with the code, so each sweep is a new sample. None had 
 | --- | --- | --- | --- |
 | 18e0b2d | Seed 90774: a host restored with a damaged journal never backfilled 64 blocks. | Deriving a validator set stopped at the first lost era proof, so each pass repaired one of nine, and the interval between passes doubles. A run of lost blocks had the same fault. | One failed derivation checks all later eras, and the cursor moves up through lost blocks (05ffc84). The seed passed with only that change. |
 | 0f0f3cc | Seed 39653: no finality with three of four validators. | One validator had the only reachable certificate(J), voted F, and lost the block to damage. It dropped the certificate at its start, and its watermark forbade voting J again. | Proofs without a block stay in the watermark file, unreported, and are adopted once the block is held. The list follows the old layout and is omitted if empty. |
-| fb793ae | None | | |
+| fb793ae, 49d41f9, 6a8378c | None. In the last, finality took over 4 slots 206 times in 3,074,878 blocks, and 434 seeds ended in the head-count wait. | | |
 
 Signing J again was considered for the second. It needs the vote before the last one to be stored, and weakens the argument for claim 2.
 
