@@ -25,3 +25,4 @@ lasts about 20. A slower timer would shorten that, but the view timers assume a 
   get a second signature for a settled ID. So was an unverified time, which yields a signature that becomes valid later.
 - A review found that a cut-off node stayed "ready" for the whole lead, since its last block never looked old. Its age is now measured from
   its arrival if its time is in the future.
+  The first version of that fix missed admission, which passed a time that was never below the block's.

@@ -174,7 +174,7 @@ func (in *Ingress) checkTransaction(raw *types.RawTransaction, at client.AtBlock
 	if err == nil {
 		return nil
 	}
-	if _, isStale := in.GetFinalityAge(at.BlockTime, now); isStale {
+	if _, isStale := in.GetFinalityAge(at.BlockTime, in.config.Now()); isStale {
 		return client.NewProblem(client.CodeNotReady, "%v at height %d, but the node's finality is stale", err, at.Height)
 	}
 	return DescribeLedgerError(err)

@@ -252,6 +252,20 @@ func TestFinalityBecomesStaleWhileBlockTimeIsAheadOfTheClock(t *testing.T) {
 	apitest.AssertEqual(t, "stale after a new block", isStale(), false)
 }
 
+func TestStaleNodeRefusesNoAccountWhileBlockTimeIsAhead(t *testing.T) {
+	now := time.Now()
+	f := newFixture(t, apitest.Options{GetIngressTime: func() time.Time { return now }})
+	f.FinalizeBlockAfter(4*time.Hour, nil)
+	transfer := apitest.NewTransfer("a", 1)
+	transfer.From.Number = 1 << 30
+	submit := func() []client.Result {
+		return testnet.Must(f.node.Ingress.Submit(t.Context(), [][]byte{f.SignWithLifetime(time.Minute, transfer)}, 0)).Results
+	}
+	apitest.AssertResults(t, submit(), "!unknown_account")
+	now = now.Add(time.Minute)
+	apitest.AssertResults(t, submit(), "!not_ready")
+}
+
 func TestRequestAboveTransferLimitIsRefused(t *testing.T) {
 	f := newFixture(t, apitest.Options{})
 	large := f.SignWithLifetime(time.Minute, apitest.NewTransfers("a", types.MaxTransfersPerTransaction)...)

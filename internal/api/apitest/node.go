@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -33,6 +34,8 @@ type Options struct {
 	BeforeAdd func() error
 	// HasCapacity, unless nil, makes the mempool full and decides which members it admits.
 	HasCapacity func(member string) bool
+	// GetIngressTime, unless nil, replaces the clock that ingress reads.
+	GetIngressTime func() time.Time
 	// CallPeer answers the node's peer lookups.
 	CallPeer func(request []byte) []byte
 	// GetVerdict returns the verdict on a vote, or on the first half of an evidence record.
@@ -72,7 +75,11 @@ func (n *Network) AddNode(options Options) *Node {
 	if options.WrapHistory != nil {
 		index = options.WrapHistory(index)
 	}
-	node.Ingress = ingress.New(ingress.Config{Genesis: n.Genesis, Scheme: n.Scheme, Ledger: n.chain.Ledger, History: index, Store: node.store, Node: node, Quota: node, Now: n.Now})
+	getTime := n.Now
+	if options.GetIngressTime != nil {
+		getTime = options.GetIngressTime
+	}
+	node.Ingress = ingress.New(ingress.Config{Genesis: n.Genesis, Scheme: n.Scheme, Ledger: n.chain.Ledger, History: index, Store: node.store, Node: node, Quota: node, Now: getTime})
 	runInBackground(n.tb, node.Ingress.Run)
 
 	config := api.Config{
