@@ -46,7 +46,7 @@ func (e *Engine) BuildReport() Report {
 		report.WaitingReason = fmt.Sprintf("recovery waits for view %d to end, because this key may have signed up to that view", e.recovery.lastSkippedView)
 	case e.ctx.Elapsed()-e.finalizedAt <= 2*e.ctx.Slot:
 	case !set.IsQuorum(report.LiveStake):
-		missing := slices.DeleteFunc(peers.SortByStake(set), live.Has)
+		missing := slices.DeleteFunc(slices.Clone(e.Peers.ListByStake()), live.Has)
 		report.WaitingReason = fmt.Sprintf("finality needs two thirds of the stake, and %s is connected; largest missing: %v",
 			formatShare(report.LiveStake, set), missing[:min(len(missing), maxNamedValidators)])
 	case e.getTimeUntilFreeSlot() > e.getMaxSealDelay():
