@@ -38,3 +38,6 @@ saturate the machine for about 14 s. Handshakes were a quarter of a system-wide 
 
 Spacing applies only while most of the connected stake is active, since without a quorum it can only prolong the outage. `scenarios/640/power-cut.toml`
 still fails on one machine, and passes its limit of 4 slots on 40.
+
+`scenarios/640/mass-restore.toml` once needed 4.93 slots from quorum to finality. The same code later needed 2.45, and three later versions 2.99, 2.50
+and 2.65. So no change explains the difference; a busy machine is the unconfirmed guess.
