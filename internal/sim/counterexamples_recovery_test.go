@@ -14,7 +14,7 @@ import (
 )
 
 // The counterexamples are numbered as in journal/permits-and-recovery.md.
-// mutation_test.go shows that each test fails under its simpler rule.
+// Package mutants shows that each test fails under its simpler rule.
 
 // Counterexample 1: waiting after a restart does not bring back a forgotten vote.
 func TestRestoredValidatorDoesNotSurroundItsForgottenVote(t *testing.T) {
