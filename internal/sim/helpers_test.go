@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"marlowe.example/marrow/internal/enforcer"
+	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/types"
+)
+
+// futureRound is above every round that a test reaches.
+const futureRound = 1 << 60
+
+// submitVotes shows votes to h in one request, and returns the verdicts.
+func (s *Script) submitVotes(h *Host, votes ...types.Aggregate) (verdicts []enforcer.Verdict) {
+	s.t.Helper()
+	h.Replica().Enforcer.Submit("test", votes, nil, func(received []enforcer.Verdict) { verdicts = received })
+	s.WaitWithin(stepTimeout, "verdicts", func() bool { return verdicts != nil })
+	return verdicts
+}
+
+// signStrayVotes returns count votes of key for consecutive rounds from firstRound.
+// No two such votes conflict.
+func (s *Script) signStrayVotes(key types.NodeID, firstRound uint64, count int) (votes []types.Aggregate) {
+	for round := firstRound; len(votes) < count; round++ {
+		votes = append(votes, s.SignVotes(types.Link{Source: types.Checkpoint{Round: round - 1}, Target: types.Checkpoint{Round: round}}, key))
+	}
+	return votes
+}
+
+// signDoubleVoteFrom returns a double vote from sourceRound to the next round.
+func (s *Script) signDoubleVoteFrom(sourceRound uint64, offender types.NodeID) types.Evidence {
+	signVote := func(hash types.Hash) types.Aggregate {
+		return s.SignVotes(types.Link{Source: types.Checkpoint{Round: sourceRound}, Target: types.Checkpoint{Round: sourceRound + 1, Hash: hash}}, offender)
+	}
+	return types.Evidence{First: signVote(types.Hash{1}), Second: signVote(types.Hash{2})}
+}
+
+// registerValidator registers the next validator for the member at memberIndex.
+func (s *Script) registerValidator(memberIndex int, deposit uint64) types.NodeID {
+	s.t.Helper()
+	node := types.NodeID(len(s.Signers))
+	s.SubmitOperation(memberIndex, s.NewRegistration("", deposit))
+	s.WaitWithin(stepTimeout, "registration", func() bool { return s.Registry().HasDeposit(node) })
+	return node
+}
+
+// addValidator registers the next validator, starts its host and waits for its activation.
+func (s *Script) addValidator(memberIndex int, deposit uint64) *Host {
+	s.t.Helper()
+	h := s.AddHost(s.registerValidator(memberIndex, deposit))
+	h.Start()
+	s.WaitForRole(peers.RoleActive, h)
+	return h
+}
+
+// settleTransaction signs transaction with key, and waits for its outcome.
+func (s *Script) settleTransaction(key *types.PrivateKey, transaction types.Transaction) {
+	s.t.Helper()
+	s.submitTransaction(func(slot uint64) []byte {
+		transaction.Expiry = s.ComputeExpiry(slot)
+		return s.SignTransaction(key, transaction)
+	})
+	s.WaitWithin(stepTimeout, "outcome", func() bool { return !s.hasPendingRequest() })
+}
+
+// replaceFounders adds four validators, and pays out the founders in leaving.
+func (s *Script) replaceFounders(leaving ...*Host) (added []*Host) {
+	s.t.Helper()
+	for memberIndex := range 4 {
+		added = append(added, s.addValidator(memberIndex, 400))
+	}
+	for _, h := range leaving {
+		s.withdrawDeposit(h.Node)
+	}
+	s.WaitWithin(stepTimeout, "payouts", func() bool { return len(s.history.payouts) == len(leaving) })
+	for _, h := range leaving {
+		h.CutPower()
+	}
+	s.WaitForBlocks(4, added...)
+	return added
+}
