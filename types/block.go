@@ -21,7 +21,10 @@ const (
 
 // Header identifies a block and commits to all of it.
 type Header struct {
-	Height uint64 `json:"height"`
+	// Version is zero in a header of protocol version 1, which has no such field.
+	// Use Rules to read it and SetVersion to write it.
+	Version ProtocolVersion `json:"version,omitzero"`
+	Height  uint64          `json:"height"`
 	// Slot s ends s slot durations after genesis. That is the block's time.
 	Slot uint64 `json:"slot"`
 	// View is the view in which the block was first proposed.
@@ -41,10 +44,32 @@ type Header struct {
 	NextSetHash Hash `json:"next_set_hash"`
 	// KeysHash commits to the RegisteredKeys after the block.
 	KeysHash Hash `json:"keys_hash"`
+	// HistoryRoot commits to the hashes of all earlier blocks, if Rules.HasHistoryRoot.
+	HistoryRoot Hash `json:"history_root,omitzero"`
 }
 
-// Code defines the binary layout.
+// Rules returns the rules under which the block is valid.
+func (h *Header) Rules() *Rules { return h.Version.Rules() }
+
+// SetVersion makes h a header of version.
+func (h *Header) SetVersion(version ProtocolVersion) {
+	h.Version = 0
+	if version.Rules().HasVersionField {
+		h.Version = version
+	}
+}
+
+// Code defines the binary layout. A header of version 1 has neither Version nor
+// HistoryRoot, and starts with the zero high byte of Height.
 func (h *Header) Code(c *codec.Coder) {
+	// A HistoryRoot added to a header of version 1 must change its hash.
+	isVersioned := h.Version != 0 || h.HistoryRoot != Hash{}
+	if c.IsDecoding() {
+		*h, isVersioned = Header{}, c.PeekUint8() != 0
+	}
+	if isVersioned {
+		h.Version.Code(c)
+	}
 	c.Uint64(&h.Height)
 	c.Uint64(&h.Slot)
 	h.View.Code(c)
@@ -59,6 +84,9 @@ func (h *Header) Code(c *codec.Coder) {
 	c.Bool(&h.EndsEra)
 	h.NextSetHash.Code(c)
 	h.KeysHash.Code(c)
+	if isVersioned {
+		h.HistoryRoot.Code(c)
+	}
 }
 
 // Hash returns the block hash.

@@ -15,13 +15,14 @@ import (
 
 // The genesis format and the signature schemes that this release implements.
 const (
-	GenesisVersion    = 1
+	GenesisVersion    = 2
 	TransactionScheme = "ed25519-zip215"
 	VoteScheme        = "bls12-381-pop"
 )
 
 // Genesis is a network's parameters and initial state. Amounts are minor units.
 type Genesis struct {
+	// Version is that of the file format, and the protocol version of block 0.
 	Version uint32 `json:"version"`
 	// Time is the end of slot 0, in whole milliseconds.
 	Time              time.Time `json:"time"`
@@ -29,6 +30,8 @@ type Genesis struct {
 	Decimals          uint8     `json:"decimals"`
 	TransactionScheme string    `json:"transaction_scheme"`
 	VoteScheme        string    `json:"vote_scheme"`
+	// Currency is the ISO 4217 code of every amount, or empty. It needs Version 2.
+	Currency string `json:"currency,omitempty"`
 	// UnbondingBlocks is the evidence deadline of rule 23.
 	UnbondingBlocks uint64 `json:"unbonding_blocks"`
 
@@ -116,7 +119,7 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 		return nil, fmt.Errorf("decode genesis: %w", err)
 	}
 	for field := range reflect.TypeFor[Genesis]().Fields() {
-		if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); fields[name] == nil {
+		if name, options, _ := strings.Cut(field.Tag.Get("json"), ","); fields[name] == nil && !strings.Contains(options, "omit") {
 			return nil, fmt.Errorf("decode genesis: field %q is missing", name)
 		}
 	}
@@ -167,7 +170,21 @@ func (g *genesisEncoder) Code(c *codec.Coder) {
 		CodeAddresses(c, &validator.Addresses)
 		c.Uint64(&validator.Deposit)
 	})
+	if g.Version != firstGenesisVersion {
+		(*genesisExtension)(g).Code(c)
+	}
 }
+
+// genesisExtension is the hashed layout of the fields that version 2 adds. In a
+// genesis of version 1 they must be zero.
+type genesisExtension Genesis
+
+func (g *genesisExtension) Code(c *codec.Coder) {
+	c.String(&g.Currency, currencyCodeBytes)
+}
+
+// ProtocolVersion returns the protocol version of block 0.
+func (g *Genesis) ProtocolVersion() ProtocolVersion { return ProtocolVersion(g.Version) }
 
 // SlotDuration returns the length of a slot.
 func (g *Genesis) SlotDuration() time.Duration {
@@ -213,5 +230,7 @@ func (g *Genesis) RegisteredKeys() RegisteredKeys {
 
 // Header returns the header at height 0.
 func (g *Genesis) Header() Header {
-	return Header{ParentHash: g.Hash(), NextSetHash: g.ValidatorSet().Hash(), KeysHash: g.RegisteredKeys().Hash()}
+	header := Header{ParentHash: g.Hash(), NextSetHash: g.ValidatorSet().Hash(), KeysHash: g.RegisteredKeys().Hash()}
+	header.SetVersion(g.ProtocolVersion())
+	return header
 }

@@ -29,7 +29,9 @@ func TestInvalidGenesis(t *testing.T) {
 	network := testnet.New(testnet.Config{})
 	encoded := testnet.Must(json.Marshal(network.Genesis))
 	for expected, edit := range map[string]func(*types.Genesis){
-		"version is 2":              func(g *types.Genesis) { g.Version = 2 },
+		"version is 3":              func(g *types.Genesis) { g.Version = 3 },
+		"has fields of version 2":   func(g *types.Genesis) { g.Version, g.Currency = 1, "EUR" },
+		"ISO 4217":                  func(g *types.Genesis) { g.Currency = "EuR" },
 		"signature schemes":         func(g *types.Genesis) { g.VoteScheme = "none" },
 		"slot_milliseconds":         func(g *types.Genesis) { g.SlotMilliseconds = 0 },
 		"max_block_bytes":           func(g *types.Genesis) { g.MaxBlockBytes = types.MaxBlockBytesLimit + 1 },

@@ -1,12 +1,15 @@
 package types
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
 	"math/bits"
+	"strings"
 	"time"
 
+	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/crypto/bls"
 	"marlowe.example/marrow/internal/crypto/ed25519"
 )
@@ -21,6 +24,8 @@ const (
 	// MaxGenesisAccounts bounds the accounts of all founding members together.
 	MaxGenesisAccounts = 1 << 28
 
+	firstGenesisVersion = 1
+	currencyCodeBytes   = 3
 	// maxOpenedAccountsLimit keeps the accounts of MaxMembers members below 2^32.
 	maxOpenedAccountsLimit = 1 << 19
 	// maxUnixMilliseconds is the end of year 9999, the last time that RFC 3339 can express.
@@ -73,8 +78,12 @@ func (g *Genesis) Validate() error {
 
 func (g *Genesis) validateParameters() error {
 	switch {
-	case g.Version != GenesisVersion:
-		return fmt.Errorf("version is %d, expected %d", g.Version, GenesisVersion)
+	case g.Version < firstGenesisVersion || g.Version > GenesisVersion:
+		return fmt.Errorf("version is %d, expected %d to %d", g.Version, firstGenesisVersion, GenesisVersion)
+	case g.Version == firstGenesisVersion && !bytes.Equal(codec.Encode((*genesisExtension)(g)), codec.Encode(new(genesisExtension))):
+		return fmt.Errorf("version is %d, but the file has fields of version %d", g.Version, GenesisVersion)
+	case g.Currency != "" && (len(g.Currency) != currencyCodeBytes || strings.Trim(g.Currency, "ABCDEFGHIJKLMNOPQRSTUVWXYZ") != ""):
+		return fmt.Errorf("currency is %.16q, expected an ISO 4217 code of three capital letters, such as EUR", g.Currency)
 	case g.TransactionScheme != TransactionScheme || g.VoteScheme != VoteScheme:
 		return fmt.Errorf("signature schemes are %.32q and %.32q, expected %q and %q", g.TransactionScheme, g.VoteScheme, TransactionScheme, VoteScheme)
 	case g.Time.Nanosecond()%int(time.Millisecond) != 0:

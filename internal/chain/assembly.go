@@ -69,6 +69,8 @@ type assembly struct {
 	trust     trustLevel
 	block     *types.Block
 	execution *ledger.Execution
+	// replayed is the header of a complete block, or nil for a new block.
+	replayed *types.Header
 }
 
 func (c *Chain) newAssembly(parent *candidate, trust trustLevel) *assembly {
@@ -95,7 +97,11 @@ func (a *assembly) begin(prologue *Prologue) (err error) {
 		Header: types.Header{Height: parent.Height + 1, Slot: prologue.Slot, View: prologue.View, ParentHash: a.parent.hash, SourceRound: sourceRound},
 		Votes:  types.Votes{Certificates: prologue.Parent.Certificates, Evidence: prologue.Evidence, StrayVotes: prologue.StrayVotes},
 	}
-	a.execution, err = a.ledger.Begin(a.parent.execution, prologue.Slot, prologue.Evidence, a.trust == trustNothing)
+	if a.replayed != nil {
+		a.execution, err = a.ledger.BeginReplay(a.parent.execution, a.replayed, prologue.Evidence, a.trust == trustNothing)
+	} else {
+		a.execution, err = a.ledger.Begin(a.parent.execution, prologue.Slot, prologue.Evidence, a.trust == trustNothing)
+	}
 	return err
 }
 
@@ -173,6 +179,7 @@ func (a *assembly) finish() (*candidate, error) {
 
 // applyBlock runs all steps for a complete block.
 func (a *assembly) applyBlock(block *types.Block) (*candidate, error) {
+	a.replayed = &block.Header
 	if err := a.begin(newPrologue(a.parent, block)); err != nil {
 		return nil, err
 	}

@@ -62,6 +62,7 @@ func (p *genesisParameters) addFlags(command *cobra.Command) {
 	flags.DurationVar(&p.slot, "slot", p.SlotDuration(), "slot duration")
 	flags.DurationVar(&p.unbonding, "unbonding", time.Duration(p.UnbondingBlocks)*p.SlotDuration(), "unbonding period")
 	flags.Uint8Var(&p.Decimals, "decimals", p.Decimals, "`NUMBER` of decimals of every amount")
+	flags.StringVar(&p.Currency, "currency", "", "ISO 4217 `CODE` of every amount, such as EUR")
 	p.amounts = []*amountParameter{
 		{flag: "treasury", usage: "opening balance of the treasury", destination: &p.TreasuryBalance},
 		{flag: "block-reward", usage: "reward per block, which the treasury pays", destination: &p.BlockReward},

@@ -65,6 +65,14 @@ func (c *Coder) IsDecoding() bool { return c.isDecoding }
 // HasInput reports whether bytes remain to be decoded.
 func (c *Coder) HasInput() bool { return !c.input.Empty() }
 
+// PeekUint8 returns the next byte of the input without consuming it, or 0 at its end.
+func (c *Coder) PeekUint8() uint8 {
+	if c.input.Empty() {
+		return 0
+	}
+	return c.input[0]
+}
+
 // Fail ends decoding with err, unless it has failed already.
 func (c *Coder) Fail(err error) {
 	if c.err == nil {

@@ -87,6 +87,7 @@ func (b *builder) initializeGenesis() error {
 		return err
 	}
 	g := types.NewGenesis(time.Now())
+	g.Currency = "EUR"
 	g.SlotMilliseconds = uint32(b.Spec.Slot.Milliseconds())
 	g.UnbondingBlocks = uint64((b.Spec.Unbonding-1)/b.Spec.Slot + 1)
 	g.MinDeposit = min(g.MinDeposit, slices.Min(deposits))

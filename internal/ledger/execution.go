@@ -41,6 +41,16 @@ type Execution struct {
 // committed state if parent is nil. It applies the penalties for evidence, whose
 // signatures and conflicts the caller has verified.
 func (l *Ledger) Begin(parent *Execution, slot uint64, evidence []types.Evidence, checkSignatures bool) (*Execution, error) {
+	return l.begin(parent, nil, slot, evidence, checkSignatures)
+}
+
+// BeginReplay is like Begin for the complete block with header, whose protocol
+// version may be below types.MinLiveProtocolVersion.
+func (l *Ledger) BeginReplay(parent *Execution, header *types.Header, evidence []types.Evidence, checkSignatures bool) (*Execution, error) {
+	return l.begin(parent, header, header.Slot, evidence, checkSignatures)
+}
+
+func (l *Ledger) begin(parent *Execution, replayed *types.Header, slot uint64, evidence []types.Evidence, checkSignatures bool) (*Execution, error) {
 	if parent == l.headExecution {
 		parent = nil
 	}
@@ -51,7 +61,11 @@ func (l *Ledger) Begin(parent *Execution, slot uint64, evidence []types.Evidence
 	if slot <= base.slot {
 		return nil, fmt.Errorf("slot %d is not after the parent's slot %d", slot, base.slot)
 	}
-	e := &Execution{ledger: l, parent: parent, base: base, state: base.beginChild(slot, l.genesis), blockTime: l.genesis.SlotEnd(slot)}
+	version, err := base.registry.selectChildVersion(replayed)
+	if err != nil {
+		return nil, err
+	}
+	e := &Execution{ledger: l, parent: parent, base: base, state: base.beginChild(version, slot, l.genesis), blockTime: l.genesis.SlotEnd(slot)}
 	e.maxExpiry = e.blockTime.Add(types.MaxTransactionLifetime)
 	e.allocateBuffers()
 	if err := e.applyEvidence(evidence); err != nil {

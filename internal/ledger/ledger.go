@@ -34,6 +34,7 @@ type Result struct {
 // FillHeader sets the fields of header that execution determines: all except
 // View, ParentHash, SourceRound and VotesHash.
 func (r *Result) FillHeader(header *types.Header) {
+	header.SetVersion(r.Registry.Version)
 	header.Height, header.Slot = r.Registry.Height, r.Registry.Slot
 	header.ParentStateRoot, header.TransactionsHash, header.ResultsHash = r.ParentStateRoot, r.TransactionsHash, r.Results.Hash()
 	header.OutcomeRoot, header.OutcomeCount = r.Outcomes.Root(), uint32(r.Outcomes.Len())

@@ -138,8 +138,10 @@ type Participation struct {
 // Registry is the members, validators and observers after one block. It and all
 // that it refers to are immutable, and safe to read on any goroutine.
 type Registry struct {
-	Height uint64
-	Slot   uint64
+	// Version is the protocol version of the block at Height.
+	Version types.ProtocolVersion
+	Height  uint64
+	Slot    uint64
 	// Revision is the height of the last block that changed anything other than
 	// Height, Slot and Participation.
 	Revision uint64

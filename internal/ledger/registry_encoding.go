@@ -72,11 +72,15 @@ func (p *participationRecord) Code(c *codec.Coder) {
 
 // decodeRegistry rebuilds the registry of a state whose sections are verified.
 func decodeRegistry(s *state) (*Registry, error) {
-	var record registryRecord
+	if err := s.version.CheckSupport(); err != nil {
+		return nil, err
+	}
+	record := registryRecord{Version: s.version}
 	if err := codec.Decode(s.registrySection.data, &record); err != nil {
 		return nil, err
 	}
 	registry := newRegistry()
+	registry.Version = s.version
 	for _, member := range record.Members {
 		registry.addMember(member)
 	}

@@ -16,10 +16,12 @@ import (
 // for each page either a 0 byte if it is all zero or a 1 byte and its contents.
 // Everything after the manifest has its size and hash in a part before it.
 const (
-	snapshotMagic       = "marrow-snapshot/1\n"
-	maxManifestBytes    = 4 << 20
-	maxSnapshotIOBytes  = 256 << 10
-	manifestLengthBytes = 4
+	snapshotMagic = "marrow-snapshot/2\n"
+	// unversionedSnapshotMagic precedes a manifest without a protocol version.
+	unversionedSnapshotMagic = "marrow-snapshot/1\n"
+	maxManifestBytes         = 4 << 20
+	maxSnapshotIOBytes       = 256 << 10
+	manifestLengthBytes      = 4
 )
 
 // ErrSnapshotMismatch reports a snapshot that does not have the expected root.
@@ -51,8 +53,11 @@ func (s *Snapshot) WriteTo(destination io.Writer) (int64, error) {
 		count, _ := writer.Write(data)
 		acceptedBytes += int64(count)
 	}
-	manifest := codec.Encode(s.state)
-	writeBytes(binary.BigEndian.AppendUint32([]byte(snapshotMagic), uint32(len(manifest))))
+	manifest, magic := codec.Encode(s.state), snapshotMagic
+	if !s.state.version.Rules().HasVersionField {
+		magic = unversionedSnapshotMagic
+	}
+	writeBytes(binary.BigEndian.AppendUint32([]byte(magic), uint32(len(manifest))))
 	writeBytes(manifest)
 	for _, section := range s.state.listSections() {
 		writeBytes(section.data)
@@ -97,7 +102,11 @@ func readManifest(source io.Reader) (*state, error) {
 	if _, err := io.ReadFull(source, prefix[:]); err != nil {
 		return nil, err
 	}
-	if magic := string(prefix[:len(snapshotMagic)]); magic != snapshotMagic {
+	// Decoding replaces a version that the manifest encodes.
+	s := &state{version: types.MinLiveProtocolVersion}
+	if magic := string(prefix[:len(snapshotMagic)]); magic == unversionedSnapshotMagic {
+		s.version = types.FirstProtocolVersion
+	} else if magic != snapshotMagic {
 		return nil, fmt.Errorf("format is %q, expected %q", magic, snapshotMagic)
 	}
 	sizeBytes := int64(binary.BigEndian.Uint32(prefix[len(snapshotMagic):]))
@@ -111,7 +120,6 @@ func readManifest(source io.Reader) (*state, error) {
 	if int64(len(manifest)) < sizeBytes {
 		return nil, io.ErrUnexpectedEOF
 	}
-	s := new(state)
 	return s, codec.Decode(manifest, s)
 }
 

@@ -39,6 +39,7 @@ func (s *section) code(c *codec.Coder) {
 // since then determine the current balances. This costs sequential hashing only,
 // where a Merkle tree would rehash a path for every account that a block touches.
 type state struct {
+	version      types.ProtocolVersion
 	genesisHash  types.Hash
 	height, slot uint64
 	registry     *Registry
@@ -55,6 +56,9 @@ type state struct {
 
 // Code defines the manifest: the preimage of the root, and a snapshot's first part.
 func (s *state) Code(c *codec.Coder) {
+	if s.version.Rules().HasVersionField {
+		s.version.Code(c)
+	}
 	s.genesisHash.Code(c)
 	codeIntegers(c, &s.height, &s.slot, &s.ids.forgottenHeight)
 	s.registrySection.code(c)
@@ -112,10 +116,15 @@ func (s *state) seal(balances *balanceTable, unflushed []*overlay) {
 }
 
 // beginChild returns the unsealed state from which the block in slot starts.
-func (s *state) beginChild(slot uint64, genesis *types.Genesis) *state {
+func (s *state) beginChild(version types.ProtocolVersion, slot uint64, genesis *types.Genesis) *state {
 	child, registry := *s, *s.registry
 	child.height, child.slot, child.registry, child.root = s.height+1, slot, &registry, types.Hash{}
 	registry.Height, registry.Slot = child.height, slot
+	if version != s.version {
+		// The layout of the registry section depends on the version.
+		child.version, registry.Version = version, version
+		registry.beginEdit()
+	}
 	child.ids.dropExpired(child.height, slot, genesis.SlotDuration())
 	return &child
 }
@@ -145,7 +154,8 @@ func buildGenesisState(genesis *types.Genesis) (*state, *balanceTable) {
 	}
 	registry.Set = genesis.ValidatorSet()
 	registry.finishEdit()
-	s := &state{genesisHash: genesis.Hash(), registry: registry}
+	registry.Version = genesis.ProtocolVersion()
+	s := &state{version: registry.Version, genesisHash: genesis.Hash(), registry: registry}
 	for stripe := range uint32(stripeCount) {
 		s.stripeHashes[stripe] = balances.hashStripe(stripe, nil)
 		s.deltas[stripe].seal()

@@ -10,7 +10,7 @@ const VIEWS_PER_ERA = 5_000_000_000n;
 const ROUNDS_PER_ERA = 2n * VIEWS_PER_ERA;
 const MAX_ANCESTOR_COUNT = 64;
 
-const encodeHeader = createLayoutEncoder({
+const VERSION_1_HEADER_FIELDS = {
   height: encodeU64,
   slot: encodeU64,
   view: encodeDecimalU64,
@@ -25,7 +25,15 @@ const encodeHeader = createLayoutEncoder({
   ends_era: encodeBoolean,
   next_set_hash: encodeBytes32,
   keys_hash: encodeBytes32,
+};
+
+const encodeVersion1Header = createLayoutEncoder(VERSION_1_HEADER_FIELDS);
+const encodeVersionedHeader = createLayoutEncoder({
+  version: encodeU8,
+  ...VERSION_1_HEADER_FIELDS,
+  history_root: (root) => (root === undefined ? Buffer.alloc(32) : encodeBytes32(root)),
 });
+const encodeHeader = (header) => (header?.version === undefined ? encodeVersion1Header(header) : encodeVersionedHeader(header));
 
 const encodeMembers = createListEncoder(createLayoutEncoder({ index: encodeU32, key: encodeBytes48, stake: encodeDecimalU64 }));
 

@@ -13,7 +13,7 @@ export function parseTime(text) {
   return Date.parse(text);
 }
 
-const encodeGenesis = createLayoutEncoder({
+const VERSION_1_FIELDS = {
   version: encodeU32,
   time: (text) => encodeU64(parseTime(text)),
   slot_milliseconds: encodeU32,
@@ -48,12 +48,22 @@ const encodeGenesis = createLayoutEncoder({
     addresses: createListEncoder(encodeText32),
     deposit_minor_units: encodeDecimalU64,
   })),
-});
+};
+
+const GENESIS_ENCODERS = new Map([
+  [1, createLayoutEncoder(VERSION_1_FIELDS)],
+  [2, createLayoutEncoder({
+    ...VERSION_1_FIELDS,
+    currency: (code) => encodeText32(code ?? ''),
+  })],
+]);
 
 /** Returns the network, {genesis, genesisHash}, that the other functions take. */
 export function createNetwork(genesis) {
+  const encodeGenesis = GENESIS_ENCODERS.get(genesis.version);
+  requireCondition(encodeGenesis, `genesis version is ${genesis.version}, expected one of ${[...GENESIS_ENCODERS.keys()]}`);
   const genesisHash = computeHash('genesis', encodeGenesis(genesis));
-  for (const [name, expected] of Object.entries({ version: 1, transaction_scheme: 'ed25519-zip215', vote_scheme: 'bls12-381-pop' })) {
+  for (const [name, expected] of Object.entries({ transaction_scheme: 'ed25519-zip215', vote_scheme: 'bls12-381-pop' })) {
     requireCondition(genesis[name] === expected, `genesis ${name} is ${genesis[name]}, expected ${expected}`);
   }
   return { genesis, genesisHash };

@@ -78,6 +78,9 @@ func hashGenesis(g *types.Genesis) types.Hash {
 		}
 		l = l.addUint64(v.Deposit)
 	}
+	if g.Version != 1 {
+		l = l.addText32(g.Currency)
+	}
 	return l.computeHash()
 }
 
@@ -86,9 +89,17 @@ func hashHeader(h *types.Header) types.Hash {
 	if h.EndsEra {
 		endsEra = 1
 	}
-	return newLayout("header").addUint64(h.Height, h.Slot, uint64(h.View)).addHashes(h.ParentHash).addUint64(h.SourceRound).
+	l := newLayout("header")
+	if h.Version != 0 {
+		l = l.addBytes(byte(h.Version))
+	}
+	l = l.addUint64(h.Height, h.Slot, uint64(h.View)).addHashes(h.ParentHash).addUint64(h.SourceRound).
 		addHashes(h.ParentStateRoot, h.VotesHash, h.TransactionsHash, h.ResultsHash, h.OutcomeRoot).
-		addUint32(h.OutcomeCount).addBytes(endsEra).addHashes(h.NextSetHash, h.KeysHash).computeHash()
+		addUint32(h.OutcomeCount).addBytes(endsEra).addHashes(h.NextSetHash, h.KeysHash)
+	if h.Version != 0 {
+		l = l.addHashes(h.HistoryRoot)
+	}
+	return l.computeHash()
 }
 
 func hashVotes(v *types.Votes) types.Hash {
