@@ -1,5 +1,5 @@
-// Package client is the Go client of Marrow's HTTP API, and defines the API's
-// request and response types. A Client fails over between nodes, retries until
+// Package client is the Go client of Marrow's HTTP API.
+// A Client fails over between nodes, retries until
 // its context ends, and reports a transfer as settled or rejected only after
 // verifying its proof against the genesis file.
 package client
@@ -116,11 +116,6 @@ func parseBaseURL(text string, hasToken bool) (string, error) {
 		return "", fmt.Errorf("node URL %q would send the bearer token unencrypted: use https", text)
 	}
 	return strings.TrimRight(parsed.String(), "/"), nil
-}
-
-// IsLoopbackHost reports whether host, without a port, is localhost or a loopback IP address.
-func IsLoopbackHost(host string) bool {
-	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
 }
 
 func newTransport(rootCAs *x509.CertPool) *http.Transport {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/types"
 )
 
@@ -57,7 +58,7 @@ func (c *Client) verifyLookups(ctx context.Context, current *attempt, query Look
 	}
 	for index, lookup := range response.Lookups {
 		receipt, id := lookup.Receipt, query.IDs[index]
-		if receipt == nil && lookup.ID == id && !hasReceipt(lookup.Status) {
+		if receipt == nil && lookup.ID == id && !apitypes.HasReceipt(lookup.Status) {
 			continue
 		}
 		if receipt == nil || lookup.ID != id || receipt.ID != id || receipt.Member != query.Member || receipt.Status != lookup.Status || proofs[receipt.Height] == nil {

@@ -83,7 +83,7 @@ func (c *Client) payChunk(ctx context.Context, key *types.PrivateKey, transfers 
 		answers, err := c.Execute(ctx, key, &transaction)
 		var remaining []int
 		for position, answer := range answers {
-			if answer.needsNewTransaction() {
+			if answer.NeedsNewTransaction() {
 				remaining = append(remaining, indexes[position])
 			} else {
 				outcomes[indexes[position]] = answer

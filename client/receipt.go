@@ -23,15 +23,10 @@ type outcomeProof struct {
 	code  types.Outcome
 }
 
-// Receipt returns the verified receipt of a settled or rejected outcome, and nil
-// otherwise. Its Finality is shared and read-only. Client.AttachEras completes it
-// for offline use.
-func (o *Outcome) Receipt() *types.Receipt {
-	if o.proof == nil {
-		return nil
-	}
-	block, item := o.proof.block, types.BlockItem{RawItem: o.proof.item, Index: int(o.Index), Outcome: o.proof.code}
-	receipt := types.NewReceipt(block.genesis, block.finality.ProvenHeader(), &item, block.tree.Path(o.Index))
+// BuildReceipt implements apitypes.OutcomeProof.
+func (p *outcomeProof) BuildReceipt(index uint32) *types.Receipt {
+	block, item := p.block, types.BlockItem{RawItem: p.item, Index: int(index), Outcome: p.code}
+	receipt := types.NewReceipt(block.genesis, block.finality.ProvenHeader(), &item, block.tree.Path(index))
 	receipt.Finality = block.finality
 	return receipt
 }
@@ -81,7 +76,7 @@ func (c *Client) collectLeaves(blocks map[uint64]*provenBlock, raw *types.RawTra
 	proofs := make([]outcomeProof, len(outcomes))
 	for index, item := range raw.Items() {
 		outcome := &outcomes[index]
-		code, isValid := outcome.parseCode()
+		code, isValid := parseCode(outcome)
 		if !isValid || outcome.ID != string(item.ID) || outcome.Status == types.StatusExpired && !at.BlockTime.After(raw.Expiry) {
 			return fmt.Errorf("outcome with ID %.64q, status %.32q and reason %.32q does not answer ID %q", outcome.ID, outcome.Status, outcome.Reason, item.ID)
 		}
@@ -95,14 +90,14 @@ func (c *Client) collectLeaves(blocks map[uint64]*provenBlock, raw *types.RawTra
 		}
 		block.leaves = append(block.leaves, multiproof.Leaf{Index: outcome.Index, Hash: item.HashOutcome(code)})
 		proofs[index] = outcomeProof{block: block, item: item, code: code}
-		outcome.proof = &proofs[index]
+		outcome.Proof = &proofs[index]
 	}
 	return nil
 }
 
 // parseCode returns the ledger's code for an outcome that has a receipt, and
 // reports whether the outcome's fields are consistent.
-func (o *Outcome) parseCode() (code types.Outcome, isValid bool) {
+func parseCode(o *Outcome) (code types.Outcome, isValid bool) {
 	switch {
 	case o.Error != nil:
 		return 0, o.Status == ""

@@ -14,21 +14,6 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// CursorLatest starts a stream after everything that the node has now.
-const CursorLatest = "latest"
-
-// The names of server-sent events.
-const (
-	EventEntry = "entry"
-	EventVote  = "vote"
-	// EventProgress only advances the cursor.
-	EventProgress = "progress"
-	EventOpening  = "opening"
-	EventClosing  = "closing"
-	// EventProblem ends a stream with a Problem.
-	EventProblem = "problem"
-)
-
 const maxEventLineBytes = 64 << 10
 
 var errStreamComplete = errors.New("stream is complete")

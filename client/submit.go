@@ -46,18 +46,6 @@ type outgoing struct {
 	mayBeAccepted bool
 }
 
-// ParseTransaction checks that encoded is exactly one well-formed transaction.
-func ParseTransaction(encoded []byte) (types.RawTransaction, *Problem) {
-	raw, rest, err := types.ParseRawTransaction(encoded)
-	if err != nil {
-		return raw, NewProblem(CodeMalformedTransaction, "%v", err)
-	}
-	if len(rest) > 0 {
-		return raw, NewProblem(CodeMalformedTransaction, "transaction has %d trailing bytes", len(rest))
-	}
-	return raw, nil
-}
-
 // SubmitAndWait sends signed transactions and returns one result for each, once
 // all are refused or final. It splits large inputs into concurrent requests.
 //
@@ -163,8 +151,8 @@ func isBeforeAdmission(err error) bool {
 // since an accepted copy can still apply that transfer. It reports whether there was one.
 func markPartialRepeatsUnknown(outcomes []Outcome) (hasPartialRepeat bool) {
 	for index, outcome := range outcomes {
-		if outcome.needsNewTransaction() {
-			outcomes[index], hasPartialRepeat = Outcome{ID: outcome.ID, Status: types.StatusUnknown, isPartialRepeat: true}, true
+		if outcome.NeedsNewTransaction() {
+			outcomes[index], hasPartialRepeat = Outcome{ID: outcome.ID, Status: types.StatusUnknown, IsPartialRepeat: true}, true
 		}
 	}
 	return hasPartialRepeat

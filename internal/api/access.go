@@ -7,7 +7,7 @@ import (
 	"net/url"
 	"strings"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 )
 
 // buildHandler puts the access rules in front of the routes.
@@ -21,12 +21,12 @@ func (s *Server) buildHandler() http.Handler {
 		switch {
 		// Without a token, a web page could reach the API through DNS rebinding.
 		case s.config.Token == "" && !isLoopbackAddress(r.Host):
-			s.writeProblem(w, client.NewProblem(client.CodeForbiddenOrigin, "Host %.100q is not localhost or a loopback address", r.Host))
+			s.writeProblem(w, apitypes.NewProblem(apitypes.CodeForbiddenOrigin, "Host %.100q is not localhost or a loopback address", r.Host))
 		case crossOrigin.Check(r) != nil:
-			s.writeProblem(w, client.NewProblem(client.CodeForbiddenOrigin, "cross-origin %s requests are not allowed", r.Method))
+			s.writeProblem(w, apitypes.NewProblem(apitypes.CodeForbiddenOrigin, "cross-origin %s requests are not allowed", r.Method))
 		case isProtected && s.config.Token != "" && !hasToken(r, tokenHash):
 			w.Header().Set("WWW-Authenticate", "Bearer")
-			s.writeProblem(w, client.NewProblem(client.CodeUnauthorized, "the bearer token is missing or wrong"))
+			s.writeProblem(w, apitypes.NewProblem(apitypes.CodeUnauthorized, "the bearer token is missing or wrong"))
 		case isProtected || isProbe:
 			s.mux.ServeHTTP(w, r)
 		case s.config.Explorer != nil:
@@ -39,7 +39,7 @@ func (s *Server) buildHandler() http.Handler {
 
 func getHostname(address string) string { return (&url.URL{Host: address}).Hostname() }
 
-func isLoopbackAddress(address string) bool { return client.IsLoopbackHost(getHostname(address)) }
+func isLoopbackAddress(address string) bool { return apitypes.IsLoopbackHost(getHostname(address)) }
 
 // hasToken compares hashes, so that its time does not depend on the token's length.
 func hasToken(r *http.Request, expectedHash [sha256.Size]byte) bool {
@@ -52,9 +52,9 @@ func (s *Server) serveUnknownRoute(w http.ResponseWriter, r *http.Request) {
 	for _, method := range []string{http.MethodGet, http.MethodPost} {
 		if _, pattern := s.mux.Handler(&http.Request{Method: method, URL: r.URL}); strings.HasPrefix(pattern, method) && method != r.Method {
 			w.Header().Set("Allow", method)
-			s.writeProblem(w, client.NewProblem(client.CodeMethodNotAllowed, "%.100q requires method %s", r.URL.Path, method))
+			s.writeProblem(w, apitypes.NewProblem(apitypes.CodeMethodNotAllowed, "%.100q requires method %s", r.URL.Path, method))
 			return
 		}
 	}
-	s.writeProblem(w, client.NewProblem(client.CodeNotFound, "%.100q is not a path of the API; see /openapi.json", r.URL.Path))
+	s.writeProblem(w, apitypes.NewProblem(apitypes.CodeNotFound, "%.100q is not a path of the API; see /openapi.json", r.URL.Path))
 }

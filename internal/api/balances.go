@@ -4,7 +4,7 @@ import (
 	"context"
 	"net/http"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/history"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/types"
@@ -22,9 +22,9 @@ type AccountPath struct {
 	Number uint32 `path:"number"`
 }
 
-func (s *Server) getBalance(_ context.Context, input *AccountPath) (*client.Balance, error) {
+func (s *Server) getBalance(_ context.Context, input *AccountPath) (*apitypes.Balance, error) {
 	balance, err := s.config.Ledger.Balance(types.Account(*input))
-	return &client.Balance{AtBlock: s.describeBlock(balance.Height, balance.Slot), Account: types.Account(*input), Balance: s.formatAmount(balance.Amount)}, err
+	return &apitypes.Balance{AtBlock: s.describeBlock(balance.Height, balance.Slot), Account: types.Account(*input), Balance: s.formatAmount(balance.Amount)}, err
 }
 
 func hasAccount(registry *ledger.Registry, account types.Account) bool {
@@ -35,7 +35,7 @@ func hasAccount(registry *ledger.Registry, account types.Account) bool {
 	return member != nil && account.Number < member.AccountCount
 }
 
-func (s *Server) getBalances(r *http.Request, query *client.BalancesRequest) (*client.Balances, error) {
+func (s *Server) getBalances(r *http.Request, query *apitypes.BalancesRequest) (*apitypes.Balances, error) {
 	// Accounts are never closed, so those that exist now also exist at the read.
 	registry := s.config.Ledger.Registry()
 	existing, queryIndexes := make([]types.Account, 0, len(query.Accounts)), make([]int, 0, len(query.Accounts))
@@ -48,7 +48,7 @@ func (s *Server) getBalances(r *http.Request, query *client.BalancesRequest) (*c
 	if err != nil {
 		return nil, err
 	}
-	response := &client.Balances{AtBlock: s.describeBlock(registry.Height, registry.Slot), Balances: make([]string, len(query.Accounts))}
+	response := &apitypes.Balances{AtBlock: s.describeBlock(registry.Height, registry.Slot), Balances: make([]string, len(query.Accounts))}
 	if query.Height != nil && *query.Height != registry.Height {
 		if response.AtBlock, err = s.rewindBalances(r.Context(), existing, amounts, registry.Height, *query.Height); err != nil {
 			return nil, err
@@ -61,11 +61,11 @@ func (s *Server) getBalances(r *http.Request, query *client.BalancesRequest) (*c
 }
 
 // rewindBalances changes amounts, the balances of accounts at currentHeight, to those at height.
-func (s *Server) rewindBalances(ctx context.Context, accounts []types.Account, amounts []uint64, currentHeight, height uint64) (at client.AtBlock, err error) {
+func (s *Server) rewindBalances(ctx context.Context, accounts []types.Account, amounts []uint64, currentHeight, height uint64) (at apitypes.AtBlock, err error) {
 	if height > currentHeight {
 		return at, newBehindProblem(height)
 	}
-	tooOld := client.NewProblem(client.CodeInvalidRequest, "height %d is more than %d blocks or %d entries before the finalized height %d", height, maxUndoneBlocks, maxUndoneEntries, currentHeight)
+	tooOld := apitypes.NewProblem(apitypes.CodeInvalidRequest, "height %d is more than %d blocks or %d entries before the finalized height %d", height, maxUndoneBlocks, maxUndoneEntries, currentHeight)
 	if currentHeight-height > maxUndoneBlocks {
 		return at, tooOld
 	}

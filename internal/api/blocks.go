@@ -4,7 +4,7 @@ import (
 	"context"
 	"strconv"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/types"
 )
@@ -19,23 +19,23 @@ type HeightPath struct {
 // checkFinalized returns nil once the block at height is finalized and readable.
 func (s *Server) checkFinalized(ctx context.Context, height uint64) error {
 	if tipHeight := s.config.Store.Tip().Header.Height; height > tipHeight {
-		return client.NewProblem(client.CodeNotFound, "block %d is not finalized: the finalized height is %d", height, tipHeight)
+		return apitypes.NewProblem(apitypes.CodeNotFound, "block %d is not finalized: the finalized height is %d", height, tipHeight)
 	}
 	return s.waitForHeight(ctx, height)
 }
 
-func (s *Server) readBlockTime(height uint64) (client.AtBlock, error) {
+func (s *Server) readBlockTime(height uint64) (apitypes.AtBlock, error) {
 	header, err := s.config.Store.ReadHeader(height)
 	if err != nil {
-		return client.AtBlock{}, err
+		return apitypes.AtBlock{}, err
 	}
 	return s.describeBlock(height, header.Slot), nil
 }
 
-func (s *Server) summarizeBlock(header *types.Header) client.BlockSummary {
-	described := client.BlockSummary{AtBlock: s.describeBlock(header.Height, header.Slot), Hash: header.Hash(), Era: header.Era(), Header: *header}
+func (s *Server) summarizeBlock(header *types.Header) apitypes.BlockSummary {
+	described := apitypes.BlockSummary{AtBlock: s.describeBlock(header.Height, header.Slot), Hash: header.Hash(), Era: header.Era(), Header: *header}
 	if summary, err := s.config.History.ReadSummary(header.Height); err == nil || header.Height == 0 {
-		described.Counts = &client.BlockCounts{
+		described.Counts = &apitypes.BlockCounts{
 			TransactionCount: summary.TransactionCount, TransactionBytes: summary.TransactionBytes,
 			TransferCount: summary.TransferCount, OperationCount: summary.OperationCount,
 			SettledCount: summary.SettledCount, RejectedCount: summary.RejectedCount, DuplicateCount: summary.DuplicateCount,
@@ -50,8 +50,8 @@ type blockListInput struct {
 	Limit  int    `query:"limit" default:"20" minimum:"1" maximum:"256"`
 }
 
-func (s *Server) listBlocks(_ context.Context, input *blockListInput) (*client.BlockList, error) {
-	list, end := new(client.BlockList), s.config.History.Coverage().Height+1
+func (s *Server) listBlocks(_ context.Context, input *blockListInput) (*apitypes.BlockList, error) {
+	list, end := new(apitypes.BlockList), s.config.History.Coverage().Height+1
 	if input.Cursor != 0 {
 		end = min(end, input.Cursor)
 	}
@@ -72,24 +72,24 @@ func (s *Server) listBlocks(_ context.Context, input *blockListInput) (*client.B
 	return list, nil
 }
 
-func (s *Server) getBlock(ctx context.Context, input *HeightPath) (*client.Block, error) {
+func (s *Server) getBlock(ctx context.Context, input *HeightPath) (*apitypes.Block, error) {
 	if err := s.checkFinalized(ctx, input.Height); err != nil {
 		return nil, err
 	}
 	if input.Height == 0 {
-		return &client.Block{BlockSummary: s.summarizeBlock(new(s.config.Genesis.Header()))}, nil
+		return &apitypes.Block{BlockSummary: s.summarizeBlock(new(s.config.Genesis.Header()))}, nil
 	}
 	stored, err := s.config.Store.ReadBlockWithoutBody(input.Height)
 	if err != nil {
 		return nil, err
 	}
 	finality, err := s.config.Store.ReadFinalityProof(input.Height)
-	return &client.Block{BlockSummary: s.summarizeBlock(&stored.Header), Votes: stored.Votes, Finality: finality}, err
+	return &apitypes.Block{BlockSummary: s.summarizeBlock(&stored.Header), Votes: stored.Votes, Finality: finality}, err
 }
 
 func (s *Server) getFinality(ctx context.Context, input *HeightPath) (*types.FinalityProof, error) {
 	if input.Height == 0 {
-		return nil, client.NewProblem(client.CodeNotFound, "block 0 is genesis, which needs no finality proof")
+		return nil, apitypes.NewProblem(apitypes.CodeNotFound, "block 0 is genesis, which needs no finality proof")
 	}
 	if err := s.checkFinalized(ctx, input.Height); err != nil {
 		return nil, err
@@ -117,10 +117,10 @@ type eraListInput struct {
 	From uint64 `query:"from" doc:"The era that the first proof ends"`
 }
 
-func (s *Server) listEras(_ context.Context, input *eraListInput) (*client.EraList, error) {
+func (s *Server) listEras(_ context.Context, input *eraListInput) (*apitypes.EraList, error) {
 	currentEra := s.config.Ledger.Registry().Set.Era()
 	eras, err := s.readEras(input.From, min(currentEra, input.From+maxErasPerPage))
-	return &client.EraList{CurrentEra: currentEra, Eras: eras}, err
+	return &apitypes.EraList{CurrentEra: currentEra, Eras: eras}, err
 }
 
 // readEras returns the proofs that lead from firstEra to lastEra.

@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"sync"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 )
 
 const (
@@ -21,8 +21,8 @@ const (
 )
 
 var (
-	errBodyTooLarge = client.NewProblem(client.CodeTooLarge, "the request body exceeds the limit of %d bytes", client.MaxRequestBytes)
-	errBodyBudget   = client.NewProblem(client.CodeOverloaded, "the requests in progress exceed the limit of %d bytes", maxBodyBytesPerPolicy)
+	errBodyTooLarge = apitypes.NewProblem(apitypes.CodeTooLarge, "the request body exceeds the limit of %d bytes", apitypes.MaxRequestBytes)
+	errBodyBudget   = apitypes.NewProblem(apitypes.CodeOverloaded, "the requests in progress exceed the limit of %d bytes", maxBodyBytesPerPolicy)
 
 	bodyReaders = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, maxPreallocatedBytes) }}
 )
@@ -40,17 +40,17 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 	if b.policy.bodyBytes.Add(int64(count)) > maxBodyBytesPerPolicy {
 		return count, errBodyBudget
 	}
-	if b.sizeBytes > client.MaxRequestBytes {
+	if b.sizeBytes > apitypes.MaxRequestBytes {
 		return count, errBodyTooLarge
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
-		err = client.NewProblem(client.CodeInvalidRequest, "read the request body: %v", err)
+		err = apitypes.NewProblem(apitypes.CodeInvalidRequest, "read the request body: %v", err)
 	}
 	return count, err
 }
 
 func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
-	if declaredBytes > client.MaxRequestBytes {
+	if declaredBytes > apitypes.MaxRequestBytes {
 		return nil, errBodyTooLarge
 	}
 	reader := bodyReaders.Get().(*bufio.Reader)
@@ -64,7 +64,7 @@ func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
 	if b.policy.checkPrefix != nil {
 		if err := b.policy.checkPrefix(prefix); err != nil {
 			// A client that cannot finish its write may never read the refusal.
-			_, _ = reader.Discard(client.MaxRequestBytes)
+			_, _ = reader.Discard(apitypes.MaxRequestBytes)
 			return nil, err
 		}
 	}
@@ -93,10 +93,10 @@ func (s *Server) servePost(p *policy, w http.ResponseWriter, r *http.Request, ha
 // decodeBody calls decode. maxCommas bounds the number of array elements before any is allocated.
 func decodeBody(decode func([]byte, any) error, body []byte, maxCommas int, destination any) error {
 	if commaCount := bytes.Count(body, []byte{','}); commaCount > maxCommas {
-		return client.NewProblem(client.CodeTooLarge, "the request body has %d JSON values, the limit is %d", commaCount+1, maxCommas+1)
+		return apitypes.NewProblem(apitypes.CodeTooLarge, "the request body has %d JSON values, the limit is %d", commaCount+1, maxCommas+1)
 	}
 	if err := decode(body, destination); err != nil {
-		return client.NewProblem(client.CodeInvalidRequest, "decode the request body: %.300v", err)
+		return apitypes.NewProblem(apitypes.CodeInvalidRequest, "decode the request body: %.300v", err)
 	}
 	return nil
 }

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/history"
 	"marlowe.example/marrow/types"
 )
@@ -27,7 +27,7 @@ type EntryPage struct {
 
 // parseEntryCursor returns the first position after cursor.
 func (s *Server) parseEntryCursor(cursor string) (history.Position, error) {
-	if cursor == client.CursorLatest {
+	if cursor == apitypes.CursorLatest {
 		return history.Position{Height: s.config.History.Coverage().Height + 1}, nil
 	}
 	heightText, indexText, hasIndex := strings.Cut(cmp.Or(cursor, "0"), ":")
@@ -36,7 +36,7 @@ func (s *Server) parseEntryCursor(cursor string) (history.Position, error) {
 	index, indexErr := strconv.ParseUint(indexText, 10, 31)
 	switch {
 	case heightErr != nil || hasIndex && indexErr != nil:
-		return history.Position{}, client.NewProblem(client.CodeInvalidRequest, "cursor is %.64q, expected HEIGHT:INDEX, HEIGHT or %s", cursor, client.CursorLatest)
+		return history.Position{}, apitypes.NewProblem(apitypes.CodeInvalidRequest, "cursor is %.64q, expected HEIGHT:INDEX, HEIGHT or %s", cursor, apitypes.CursorLatest)
 	case hasIndex && height > 0:
 		return history.Position{Height: height, Index: uint32(index) + 1}, nil
 	default:
@@ -52,7 +52,7 @@ func (s *Server) parseFilter(filter EntryFilter) (*types.Account, history.Positi
 	}
 	account, err := types.ParseAccount(filter.Account)
 	if err != nil {
-		return nil, from, client.NewProblem(client.CodeInvalidRequest, "%v", err)
+		return nil, from, apitypes.NewProblem(apitypes.CodeInvalidRequest, "%v", err)
 	}
 	_, err = s.config.Ledger.Balance(account)
 	return &account, from, err
@@ -61,7 +61,7 @@ func (s *Server) parseFilter(filter EntryFilter) (*types.Account, history.Positi
 // timedEntry is an entry with its block's time.
 type timedEntry struct {
 	types.Entry
-	at client.AtBlock
+	at apitypes.AtBlock
 }
 
 // scanEntries is history's ScanEntries with block times.
@@ -79,8 +79,8 @@ func (s *Server) scanEntries(account *types.Account, from history.Position, last
 	}
 }
 
-func (s *Server) describeEntry(entry *timedEntry) client.Entry {
-	described := client.Entry{
+func (s *Server) describeEntry(entry *timedEntry) apitypes.Entry {
+	described := apitypes.Entry{
 		AtBlock: entry.at, Index: entry.Index, Cursor: strconv.FormatUint(entry.Height, 10) + ":" + strconv.FormatUint(uint64(entry.Index), 10),
 		Kind: entry.Kind, From: entry.From, To: entry.To, Amount: s.formatAmount(entry.Amount), ID: entry.ID, Memo: entry.Memo,
 	}
@@ -94,13 +94,13 @@ func (s *Server) describeEntry(entry *timedEntry) client.Entry {
 }
 
 // readEntryPage returns a page of the entries from firstHeight through the block last.
-func (s *Server) readEntryPage(page *EntryPage, firstHeight uint64, last client.AtBlock) (*client.EntryList, error) {
+func (s *Server) readEntryPage(page *EntryPage, firstHeight uint64, last apitypes.AtBlock) (*apitypes.EntryList, error) {
 	account, from, err := s.parseFilter(page.EntryFilter)
 	if err != nil {
 		return nil, err
 	}
 	from = slices.MaxFunc([]history.Position{from, {Height: firstHeight}}, history.Position.Compare)
-	list := &client.EntryList{AtBlock: last, Entries: []client.Entry{}}
+	list := &apitypes.EntryList{AtBlock: last, Entries: []apitypes.Entry{}}
 	for entry, err := range s.scanEntries(account, from, last.Height) {
 		if err != nil {
 			return nil, err
@@ -114,7 +114,7 @@ func (s *Server) readEntryPage(page *EntryPage, firstHeight uint64, last client.
 	return list, nil
 }
 
-func (s *Server) listEntries(_ context.Context, page *EntryPage) (*client.EntryList, error) {
+func (s *Server) listEntries(_ context.Context, page *EntryPage) (*apitypes.EntryList, error) {
 	coverage := s.config.History.Coverage()
 	return s.readEntryPage(page, 1, s.describeBlock(coverage.Height, coverage.Slot))
 }
@@ -124,7 +124,7 @@ type blockEntriesInput struct {
 	EntryPage
 }
 
-func (s *Server) listBlockEntries(ctx context.Context, input *blockEntriesInput) (*client.EntryList, error) {
+func (s *Server) listBlockEntries(ctx context.Context, input *blockEntriesInput) (*apitypes.EntryList, error) {
 	if err := s.checkFinalized(ctx, input.Height); err != nil {
 		return nil, err
 	}
@@ -150,7 +150,7 @@ func (s *Server) streamEntries(stream *eventStream, input *entryStreamInput) err
 		for entry, err := range s.scanEntries(account, from, coverage.Height) {
 			if err == nil {
 				described := s.describeEntry(entry)
-				err = stream.sendEvent(client.EventEntry, described.Cursor, &described)
+				err = stream.sendEvent(apitypes.EventEntry, described.Cursor, &described)
 			}
 			if err != nil {
 				return err
@@ -159,7 +159,7 @@ func (s *Server) streamEntries(stream *eventStream, input *entryStreamInput) err
 		// A cursor from a node that is ahead must not move back.
 		if next := (history.Position{Height: coverage.Height + 1}); from.Compare(next) <= 0 {
 			from = next
-			if err := stream.sendEvent(client.EventProgress, strconv.FormatUint(coverage.Height, 10), s.describeBlock(coverage.Height, coverage.Slot)); err != nil {
+			if err := stream.sendEvent(apitypes.EventProgress, strconv.FormatUint(coverage.Height, 10), s.describeBlock(coverage.Height, coverage.Slot)); err != nil {
 				return err
 			}
 		}

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/enforcer"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/types"
@@ -17,24 +17,24 @@ import (
 
 const (
 	// maxEvidenceCommas allows for the 12 values of each evidence record.
-	maxEvidenceCommas = 12 * client.MaxDocumentsPerRequest
+	maxEvidenceCommas = 12 * apitypes.MaxDocumentsPerRequest
 	evidenceTimeout   = 30 * time.Second
 )
 
-var problemCodeByVerdict = map[enforcer.Status]client.Code{
-	enforcer.StatusInvalid:       client.CodeInvalidEvidence,
-	enforcer.StatusQuotaExceeded: client.CodeVoteQuotaExceeded,
-	enforcer.StatusBusy:          client.CodeOverloaded,
+var problemCodeByVerdict = map[enforcer.Status]apitypes.Code{
+	enforcer.StatusInvalid:       apitypes.CodeInvalidEvidence,
+	enforcer.StatusQuotaExceeded: apitypes.CodeVoteQuotaExceeded,
+	enforcer.StatusBusy:          apitypes.CodeOverloaded,
 }
 
-func (s *Server) submitEvidence(r *http.Request, input *client.EvidenceRequest) (*client.EvidenceResponse, error) {
-	if count := len(input.Votes) + len(input.Evidence); count == 0 || count > client.MaxDocumentsPerRequest {
-		return nil, client.NewProblem(client.CodeInvalidRequest, "request has %d votes and evidence records, expected 1 to %d", count, client.MaxDocumentsPerRequest)
+func (s *Server) submitEvidence(r *http.Request, input *apitypes.EvidenceRequest) (*apitypes.EvidenceResponse, error) {
+	if count := len(input.Votes) + len(input.Evidence); count == 0 || count > apitypes.MaxDocumentsPerRequest {
+		return nil, apitypes.NewProblem(apitypes.CodeInvalidRequest, "request has %d votes and evidence records, expected 1 to %d", count, apitypes.MaxDocumentsPerRequest)
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), evidenceTimeout)
 	defer cancel()
 	sender := getHostname(r.RemoteAddr)
-	if client.IsLoopbackHost(sender) {
+	if apitypes.IsLoopbackHost(sender) {
 		// Local clients share one IP address, so the port tells them apart.
 		sender = r.RemoteAddr
 	}
@@ -42,11 +42,11 @@ func (s *Server) submitEvidence(r *http.Request, input *client.EvidenceRequest) 
 	if err != nil {
 		return nil, err
 	}
-	registry, results := s.config.Ledger.Registry(), make([]client.EvidenceResult, len(verdicts))
+	registry, results := s.config.Ledger.Registry(), make([]apitypes.EvidenceResult, len(verdicts))
 	for index, verdict := range verdicts {
 		result := &results[index]
 		if verdict.Err != nil {
-			result.Error = s.reportProblem(client.NewProblem(cmp.Or(problemCodeByVerdict[verdict.Status], client.CodeInternal), "%v", verdict.Err))
+			result.Error = s.reportProblem(apitypes.NewProblem(cmp.Or(problemCodeByVerdict[verdict.Status], apitypes.CodeInternal), "%v", verdict.Err))
 			continue
 		}
 		result.Status, result.Validators = string(verdict.Status), slices.Collect(verdict.Validators.All())
@@ -54,28 +54,28 @@ func (s *Server) submitEvidence(r *http.Request, input *client.EvidenceRequest) 
 			result.Penalties = s.appendPenalty(result.Penalties, registry.FindValidator(validator))
 		}
 	}
-	return &client.EvidenceResponse{Votes: results[:len(input.Votes)], Evidence: results[len(input.Votes):]}, nil
+	return &apitypes.EvidenceResponse{Votes: results[:len(input.Votes)], Evidence: results[len(input.Votes):]}, nil
 }
 
 // appendPenalty appends the validator's penalty, if it exists and has one.
-func (s *Server) appendPenalty(penalties []client.Penalty, validator *ledger.Validator) []client.Penalty {
+func (s *Server) appendPenalty(penalties []apitypes.Penalty, validator *ledger.Validator) []apitypes.Penalty {
 	if validator == nil || validator.Penalty == nil {
 		return penalties
 	}
 	penalty := validator.Penalty
-	return append(penalties, client.Penalty{
+	return append(penalties, apitypes.Penalty{
 		AtBlock: s.describeBlock(penalty.Height, penalty.Slot), Validator: validator.Index, Member: validator.Member,
 		Amount: s.formatAmount(penalty.Amount), EvidenceIndex: penalty.EvidenceIndex,
 	})
 }
 
-func (s *Server) listPenalties(context.Context, *noInput) (*client.PenaltyList, error) {
+func (s *Server) listPenalties(context.Context, *noInput) (*apitypes.PenaltyList, error) {
 	registry := s.config.Ledger.Registry()
-	list := &client.PenaltyList{AtBlock: s.describeBlock(registry.Height, registry.Slot), Penalties: []client.Penalty{}}
+	list := &apitypes.PenaltyList{AtBlock: s.describeBlock(registry.Height, registry.Slot), Penalties: []apitypes.Penalty{}}
 	for index := range registry.Validators {
 		list.Penalties = s.appendPenalty(list.Penalties, &registry.Validators[index])
 	}
-	slices.SortStableFunc(list.Penalties, func(left, right client.Penalty) int { return cmp.Compare(left.Height, right.Height) })
+	slices.SortStableFunc(list.Penalties, func(left, right apitypes.Penalty) int { return cmp.Compare(left.Height, right.Height) })
 	return list, nil
 }
 
@@ -87,7 +87,7 @@ func (s *Server) exportEvidence(_ context.Context, input *validatorInput) (*type
 	registry := s.config.Ledger.Registry()
 	validator := registry.FindValidator(types.NodeID(input.Validator))
 	if validator == nil || validator.Penalty == nil {
-		return nil, client.NewProblem(client.CodeNotFound, "validator %d has no penalty at height %d", input.Validator, registry.Height)
+		return nil, apitypes.NewProblem(apitypes.CodeNotFound, "validator %d has no penalty at height %d", input.Validator, registry.Height)
 	}
 	votes, err := s.config.Store.ReadVotes(validator.Penalty.Height)
 	if err != nil {
@@ -100,8 +100,8 @@ func (s *Server) getForkReport(context.Context, *noInput) (*types.ForkReport, er
 	if report := s.config.Node.GetForkReport(); report != nil {
 		return report, nil
 	}
-	if s.config.Node.GetStatus().State == client.StateHalted {
-		return nil, client.NewProblem(client.CodeNotReady, "the node has halted, and is fetching the other branch's certificates for its fork report")
+	if s.config.Node.GetStatus().State == apitypes.StateHalted {
+		return nil, apitypes.NewProblem(apitypes.CodeNotReady, "the node has halted, and is fetching the other branch's certificates for its fork report")
 	}
-	return nil, client.NewProblem(client.CodeNotFound, "the node has seen no conflicting finality")
+	return nil, apitypes.NewProblem(apitypes.CodeNotFound, "the node has seen no conflicting finality")
 }

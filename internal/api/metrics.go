@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/types"
 )
@@ -41,13 +41,13 @@ func newMetrics(s *Server) *metrics {
 	}
 }
 
-func (m *metrics) countProblem(problem *client.Problem) {
+func (m *metrics) countProblem(problem *apitypes.Problem) {
 	if problem != nil {
 		m.problems.WithLabelValues(string(problem.Code)).Inc()
 	}
 }
 
-func (m *metrics) observeSubmission(response *client.SubmitResponse, hasWaited bool, duration time.Duration) {
+func (m *metrics) observeSubmission(response *apitypes.SubmitResponse, hasWaited bool, duration time.Duration) {
 	counts := make(map[types.Status]float64)
 	for _, result := range response.Results {
 		m.countProblem(result.Error)
@@ -73,7 +73,7 @@ func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	status, sink := c.server.buildStatus(), metricSink(output)
-	for _, state := range []client.State{client.StateRecovering, client.StateActive, client.StateStandby, client.StateObserver, client.StateHalted} {
+	for _, state := range []apitypes.State{apitypes.StateRecovering, apitypes.StateActive, apitypes.StateStandby, apitypes.StateObserver, apitypes.StateHalted} {
 		sink.sendMetric(prometheus.GaugeValue, "state", "1 for the node's current state.", convertBool(status.State == state), prometheus.Labels{"state": string(state)})
 	}
 	sink.sendGauge("ready", "1 if /readyz succeeds.", convertBool(status.IsReady))

@@ -3,7 +3,7 @@ package api
 import (
 	"context"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/enforcer"
 	"marlowe.example/marrow/internal/slasher"
 	"marlowe.example/marrow/types"
@@ -13,7 +13,7 @@ import (
 type Node interface {
 	// GetStatus returns the latest published status. Every request calls it, so
 	// it must not wait for the loop.
-	GetStatus() client.ReplicaStatus
+	GetStatus() apitypes.ReplicaStatus
 	// GetForkReport returns nil if the node has seen no fork.
 	GetForkReport() *types.ForkReport
 	// SubmitEvidence calls enforcer.Submit on the loop and waits for its verdicts.

@@ -9,7 +9,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 )
 
 const (
@@ -62,7 +62,7 @@ func (s *Server) describeContent(mediaType string, bodyTypes ...reflect.Type) ma
 func (s *Server) describeResponses(mediaType string, bodyTypes ...reflect.Type) map[string]*huma.Response {
 	return map[string]*huma.Response{
 		"200":     {Description: "OK", Content: s.describeContent(mediaType, bodyTypes...)},
-		"default": {Description: "Error", Content: s.describeContent(new(client.Problem).ContentType(""), reflect.TypeFor[client.Problem]())},
+		"default": {Description: "Error", Content: s.describeContent(new(apitypes.Problem).ContentType(""), reflect.TypeFor[apitypes.Problem]())},
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/limiter"
 )
 
@@ -71,19 +71,19 @@ func (s *Server) serveWithPolicy(p *policy, w http.ResponseWriter, r *http.Reque
 
 func (s *Server) checkState(p *policy, r *http.Request) error {
 	status := s.config.Node.GetStatus()
-	isRefused := status.State == client.StateRecovering && !p.isServedInRecovery || status.State == client.StateHalted && p.isRefusedInHalt
-	if isRefused || r.Header.Get(client.RequireReadyHeader) == "true" {
+	isRefused := status.State == apitypes.StateRecovering && !p.isServedInRecovery || status.State == apitypes.StateHalted && p.isRefusedInHalt
+	if isRefused || r.Header.Get(apitypes.RequireReadyHeader) == "true" {
 		if err := s.checkReadiness(status.State); err != nil {
 			return err
 		}
 	}
-	text := r.Header.Get(client.MinHeightHeader)
+	text := r.Header.Get(apitypes.MinHeightHeader)
 	if text == "" || p.isServedInRecovery {
 		return nil
 	}
 	minHeight, err := strconv.ParseUint(text, 10, 64)
 	if err != nil {
-		return client.NewProblem(client.CodeInvalidRequest, "header %s is %.32q, expected a height", client.MinHeightHeader, text)
+		return apitypes.NewProblem(apitypes.CodeInvalidRequest, "header %s is %.32q, expected a height", apitypes.MinHeightHeader, text)
 	}
 	return s.waitForHeight(r.Context(), minHeight)
 }
@@ -99,5 +99,5 @@ func (s *Server) waitForHeight(ctx context.Context, height uint64) error {
 }
 
 func newBehindProblem(height uint64) error {
-	return client.NewProblem(client.CodeNotReady, "the node has not finalized height %d yet", height)
+	return apitypes.NewProblem(apitypes.CodeNotReady, "the node has not finalized height %d yet", height)
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/history"
 	"marlowe.example/marrow/internal/ingress"
 	"marlowe.example/marrow/internal/ledger"
@@ -18,34 +18,34 @@ import (
 // Huma's only hook for its own errors, and for their schema, is this global.
 func init() {
 	huma.NewError = func(status int, message string, causes ...error) huma.StatusError {
-		code := client.CodeInvalidRequest
+		code := apitypes.CodeInvalidRequest
 		if status >= http.StatusInternalServerError {
-			code = client.CodeInternal
+			code = apitypes.CodeInternal
 		}
 		if cause := errors.Join(causes...); cause != nil {
 			message = cause.Error()
 		}
-		return client.NewProblem(code, "%.500s", message)
+		return apitypes.NewProblem(code, "%.500s", message)
 	}
 }
 
 // reportProblem converts err for the client, and counts it.
-func (s *Server) reportProblem(err error) *client.Problem {
-	problem, isProblem := errors.AsType[*client.Problem](err)
+func (s *Server) reportProblem(err error) *apitypes.Problem {
+	problem, isProblem := errors.AsType[*apitypes.Problem](err)
 	switch {
 	case isProblem:
 	case errors.Is(err, ledger.ErrUnknownAccount), errors.Is(err, ledger.ErrUnknownMember):
 		problem = ingress.DescribeLedgerError(err)
 	case errors.Is(err, history.ErrPruned), errors.Is(err, store.ErrPruned):
-		problem = client.NewProblem(client.CodePruned, "%v", err)
+		problem = apitypes.NewProblem(apitypes.CodePruned, "%v", err)
 	// Handlers check heights against the tip first, so the store lacks only what backfill will fetch.
 	case errors.Is(err, history.ErrUnavailable), errors.Is(err, history.ErrNotFound), errors.Is(err, store.ErrNotFound):
-		problem = client.NewProblem(client.CodeHistoryIncomplete, "%v", err)
+		problem = apitypes.NewProblem(apitypes.CodeHistoryIncomplete, "%v", err)
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
-		problem = client.NewProblem(client.CodeNotReady, "the request timed out, or the node is shutting down")
+		problem = apitypes.NewProblem(apitypes.CodeNotReady, "the request timed out, or the node is shutting down")
 	default:
 		s.config.Logger.Error("API request failed", "error", err)
-		problem = client.NewProblem(client.CodeInternal, "the request failed; the node's log has the cause")
+		problem = apitypes.NewProblem(apitypes.CodeInternal, "the request failed; the node's log has the cause")
 	}
 	s.metrics.countProblem(problem)
 	return problem

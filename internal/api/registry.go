@@ -4,21 +4,21 @@ import (
 	"context"
 	"slices"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/types"
 )
 
-// participationWindowBlocks is the number of recent blocks behind client.Validator.Participation.
+// participationWindowBlocks is the number of recent blocks behind apitypes.Validator.Participation.
 const participationWindowBlocks = 32
 
-func describeMember(member *ledger.Member) client.Member {
-	return client.Member{Name: member.Name, OwnerKey: member.OwnerKey, PaymentKeys: append([]types.PublicKey{}, member.PaymentKeys...), AccountCount: member.AccountCount}
+func describeMember(member *ledger.Member) apitypes.Member {
+	return apitypes.Member{Name: member.Name, OwnerKey: member.OwnerKey, PaymentKeys: append([]types.PublicKey{}, member.PaymentKeys...), AccountCount: member.AccountCount}
 }
 
-func (s *Server) listMembers(context.Context, *noInput) (*client.MemberList, error) {
+func (s *Server) listMembers(context.Context, *noInput) (*apitypes.MemberList, error) {
 	registry := s.config.Ledger.Registry()
-	list := &client.MemberList{AtBlock: s.describeBlock(registry.Height, registry.Slot)}
+	list := &apitypes.MemberList{AtBlock: s.describeBlock(registry.Height, registry.Slot)}
 	for index := range registry.Members {
 		list.Members = append(list.Members, describeMember(&registry.Members[index]))
 	}
@@ -29,32 +29,32 @@ type memberInput struct {
 	Member string `path:"member"`
 }
 
-func (s *Server) getMember(_ context.Context, input *memberInput) (*client.MemberDetail, error) {
+func (s *Server) getMember(_ context.Context, input *memberInput) (*apitypes.MemberDetail, error) {
 	registry := s.config.Ledger.Registry()
 	member := registry.FindMember(input.Member)
 	if member == nil {
-		return nil, client.NewProblem(client.CodeUnknownMember, "member %.64q does not exist at height %d", input.Member, registry.Height)
+		return nil, apitypes.NewProblem(apitypes.CodeUnknownMember, "member %.64q does not exist at height %d", input.Member, registry.Height)
 	}
-	return &client.MemberDetail{AtBlock: s.describeBlock(registry.Height, registry.Slot), Member: describeMember(member)}, nil
+	return &apitypes.MemberDetail{AtBlock: s.describeBlock(registry.Height, registry.Slot), Member: describeMember(member)}, nil
 }
 
-func (s *Server) listValidators(context.Context, *noInput) (*client.ValidatorList, error) {
+func (s *Server) listValidators(context.Context, *noInput) (*apitypes.ValidatorList, error) {
 	registry := s.config.Ledger.Registry()
 	participation := s.measureParticipation(registry)
-	list := &client.ValidatorList{AtBlock: s.describeBlock(registry.Height, registry.Slot), Era: registry.Set.Era(), TotalStake: s.formatAmount(registry.Set.TotalStake())}
+	list := &apitypes.ValidatorList{AtBlock: s.describeBlock(registry.Height, registry.Slot), Era: registry.Set.Era(), TotalStake: s.formatAmount(registry.Set.TotalStake())}
 	for index := range registry.Validators {
 		validator, stake := &registry.Validators[index], uint64(0)
 		if member := registry.Set.Find(validator.Index); member != nil {
 			stake = member.Stake
 		}
-		described := client.Validator{
+		described := apitypes.Validator{
 			Index: validator.Index, Member: validator.Member, Status: string(validator.Status),
 			Deposit: s.formatAmount(validator.Deposit()), Stake: s.formatAmount(stake), PayoutHeight: validator.PayoutHeight,
 			Participation: participation[index], LastVoteHeight: registry.Participation[index].LastVoteHeight,
 			Key: validator.Key, TransportKey: validator.TransportKey, Addresses: validator.Addresses,
 		}
 		for _, withdrawal := range validator.Unbonding {
-			described.Withdrawals = append(described.Withdrawals, client.Withdrawal{Amount: s.formatAmount(withdrawal.Amount), PayoutHeight: withdrawal.PayoutHeight})
+			described.Withdrawals = append(described.Withdrawals, apitypes.Withdrawal{Amount: s.formatAmount(withdrawal.Amount), PayoutHeight: withdrawal.PayoutHeight})
 		}
 		list.Validators = append(list.Validators, described)
 	}
@@ -84,12 +84,12 @@ func (s *Server) measureParticipation(registry *ledger.Registry) []float64 {
 	return shares
 }
 
-func (s *Server) listObservers(context.Context, *noInput) (*client.ObserverList, error) {
+func (s *Server) listObservers(context.Context, *noInput) (*apitypes.ObserverList, error) {
 	registry := s.config.Ledger.Registry()
-	list := &client.ObserverList{AtBlock: s.describeBlock(registry.Height, registry.Slot), Observers: []client.Observer{}}
+	list := &apitypes.ObserverList{AtBlock: s.describeBlock(registry.Height, registry.Slot), Observers: []apitypes.Observer{}}
 	for _, observer := range registry.Observers {
 		if !observer.IsRemoved {
-			list.Observers = append(list.Observers, client.Observer{NodeID: observer.ID, Member: observer.Member, TransportKey: observer.TransportKey, Addresses: observer.Addresses})
+			list.Observers = append(list.Observers, apitypes.Observer{NodeID: observer.ID, Member: observer.Member, TransportKey: observer.TransportKey, Addresses: observer.Addresses})
 		}
 	}
 	return list, nil

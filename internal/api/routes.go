@@ -10,7 +10,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/types"
 )
 
@@ -29,13 +29,13 @@ func (s *Server) registerRoutes() {
 	registerGet(s, route{p.status, "get-readiness", "/readyz", "Succeeds while the node follows finality"}, s.getReadiness)
 	registerGet(s, route{p.status, "get-genesis", "/v1/genesis", "The genesis file"}, s.getGenesis)
 
-	registerPost[client.SubmitRequest, client.SubmitResponse](s, route{p.submit, "submit-transactions", "/v1/transactions", "Submit signed transactions, and optionally wait for their outcomes"}, s.submitTransactions)
+	registerPost[apitypes.SubmitRequest, apitypes.SubmitResponse](s, route{p.submit, "submit-transactions", "/v1/transactions", "Submit signed transactions, and optionally wait for their outcomes"}, s.submitTransactions)
 	registerJSONPost(s, route{p.pointRead, "look-up-outcomes", "/v1/outcomes", "The statuses and receipts of a member's IDs"}, maxLookupCommas, s.lookUpOutcomes)
 	registerGet(s, route{p.pointRead, "get-outcome", "/v1/members/{member}/outcome", "The status of one ID, with a self-contained receipt"}, s.getOutcome)
 	registerGet(s, route{p.pageRead, "list-eras", "/v1/eras", "Era proofs"}, s.listEras)
 
 	registerGet(s, route{p.pointRead, "get-balance", "/v1/accounts/{member}/{number}", "An account's balance"}, s.getBalance)
-	registerJSONPost(s, route{p.pageRead, "get-balances", "/v1/balances", "Many balances at one height"}, client.MaxAccountsPerRequest, s.getBalances)
+	registerJSONPost(s, route{p.pageRead, "get-balances", "/v1/balances", "Many balances at one height"}, apitypes.MaxAccountsPerRequest, s.getBalances)
 	registerGet(s, route{p.pointRead, "list-members", "/v1/members", "All members"}, s.listMembers)
 	registerGet(s, route{p.pointRead, "get-member", "/v1/members/{member}", "One member"}, s.getMember)
 	registerGet(s, route{p.pageRead, "list-validators", "/v1/validators", "All validators, with deposits and participation"}, s.listValidators)
@@ -53,11 +53,11 @@ func (s *Server) registerRoutes() {
 	registerGet(s, route{p.pointRead, "list-penalties", "/v1/penalties", "All penalties"}, s.listPenalties)
 	registerGet(s, route{p.status, "get-fork-report", "/v1/fork-report", "The fork report"}, s.getForkReport)
 
-	entryType := reflect.TypeFor[client.Entry]()
+	entryType := reflect.TypeFor[apitypes.Entry]()
 	registerStream(s, route{p.stream, "stream-entries", "/v1/stream/entries", "Finalized entries as server-sent events"}, s.streamEntries, entryType)
-	registerStream(s, route{p.stream, "stream-votes", "/v1/stream/votes", "Every vote that the node signs or sees, as server-sent events"}, s.streamVotes, reflect.TypeFor[client.VoteEvent]())
+	registerStream(s, route{p.stream, "stream-votes", "/v1/stream/votes", "Every vote that the node signs or sees, as server-sent events"}, s.streamVotes, reflect.TypeFor[apitypes.VoteEvent]())
 	registerStream(s, route{p.stream, "stream-statement", "/v1/accounts/{member}/{number}/statement", "An account's statement as server-sent events"}, s.streamStatement,
-		reflect.TypeFor[client.StatementOpening](), entryType, reflect.TypeFor[client.StatementClosing]())
+		reflect.TypeFor[apitypes.StatementOpening](), entryType, reflect.TypeFor[apitypes.StatementClosing]())
 
 	s.mux.Handle("GET /metrics", s.metrics.handler)
 	s.mux.HandleFunc("/", s.serveUnknownRoute)

@@ -17,7 +17,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/history"
 	"marlowe.example/marrow/internal/ingress"
 	"marlowe.example/marrow/internal/ledger"
@@ -144,7 +144,7 @@ func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
 		ConnState:         newConnectionLimit(),
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 		MaxHeaderBytes:    maxHeaderBytes,
-		ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: readTimeout, WriteTimeout: client.MaxWait + writeTimeout, IdleTimeout: idleTimeout,
+		ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: readTimeout, WriteTimeout: apitypes.MaxWait + writeTimeout, IdleTimeout: idleTimeout,
 	}
 }
 

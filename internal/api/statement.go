@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"time"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/history"
 	"marlowe.example/marrow/types"
 )
@@ -21,7 +21,7 @@ type statementInput struct {
 // findStatementRange returns the statement's first position and last height, at most finalizedHeight.
 func (s *Server) findStatementRange(input *statementInput, cursor string, finalizedHeight uint64) (from history.Position, lastHeight uint64, err error) {
 	if !input.To.IsZero() && input.From.After(input.To) {
-		return from, 0, client.NewProblem(client.CodeInvalidRequest, "from (%s) is after to (%s)", input.From.Format(time.RFC3339), input.To.Format(time.RFC3339))
+		return from, 0, apitypes.NewProblem(apitypes.CodeInvalidRequest, "from (%s) is after to (%s)", input.From.Format(time.RFC3339), input.To.Format(time.RFC3339))
 	}
 	end := history.Position{Height: finalizedHeight + 1}
 	if from, err = s.parseEntryCursor(cursor); err == nil && from.Compare(end) > 0 {
@@ -52,7 +52,7 @@ func (s *Server) streamStatement(stream *eventStream, input *statementInput) err
 	}
 	balance, err := s.config.History.ComputeBalance(account, from, history.Balance{Height: current.Height, Amount: current.Amount})
 	if err == nil && cursor == "" {
-		err = stream.sendEvent(client.EventOpening, strconv.FormatUint(from.Height-1, 10), client.StatementOpening{Account: account, OpeningBalance: s.formatAmount(balance)})
+		err = stream.sendEvent(apitypes.EventOpening, strconv.FormatUint(from.Height-1, 10), apitypes.StatementOpening{Account: account, OpeningBalance: s.formatAmount(balance)})
 	}
 	if err != nil {
 		return err
@@ -64,10 +64,10 @@ func (s *Server) streamStatement(stream *eventStream, input *statementInput) err
 		balance = history.ApplyEntry(balance, account, &entry.Entry)
 		described := s.describeEntry(entry)
 		described.Balance = s.formatAmount(balance)
-		if err := stream.sendEvent(client.EventEntry, described.Cursor, &described); err != nil {
+		if err := stream.sendEvent(apitypes.EventEntry, described.Cursor, &described); err != nil {
 			return err
 		}
 	}
 	at := s.describeBlock(current.Height, current.Slot)
-	return stream.sendEvent(client.EventClosing, "", client.StatementClosing{AtBlock: at, ClosingBalance: s.formatAmount(balance), IsComplete: !at.BlockTime.Before(input.To)})
+	return stream.sendEvent(apitypes.EventClosing, "", apitypes.StatementClosing{AtBlock: at, ClosingBalance: s.formatAmount(balance), IsComplete: !at.BlockTime.Before(input.To)})
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/types"
 )
 
@@ -15,8 +15,8 @@ type probeResult struct {
 	Status string `json:"status" enum:"ok"`
 }
 
-func (s *Server) describeBlock(height, slot uint64) client.AtBlock {
-	return client.AtBlock{Height: height, BlockTime: s.config.Genesis.SlotEnd(slot)}
+func (s *Server) describeBlock(height, slot uint64) apitypes.AtBlock {
+	return apitypes.AtBlock{Height: height, BlockTime: s.config.Genesis.SlotEnd(slot)}
 }
 
 func (s *Server) formatAmount(amount uint64) string {
@@ -24,25 +24,25 @@ func (s *Server) formatAmount(amount uint64) string {
 }
 
 // checkReadiness returns the reason why clients should prefer another node, or nil.
-func (s *Server) checkReadiness(state client.State) error {
+func (s *Server) checkReadiness(state apitypes.State) error {
 	age, isStale := s.config.Ingress.GetFinalityAge(s.config.Genesis.SlotEnd(s.config.Ledger.Registry().Slot), s.config.Now())
 	switch {
-	case state == client.StateRecovering:
-		return client.NewProblem(client.CodeRecovering, "the node is recovering, and serves only status and evidence submission; retry later or use another node")
-	case state == client.StateHalted:
-		return client.NewProblem(client.CodeHalted, "the node has halted on conflicting finality and settles nothing; see /v1/fork-report")
+	case state == apitypes.StateRecovering:
+		return apitypes.NewProblem(apitypes.CodeRecovering, "the node is recovering, and serves only status and evidence submission; retry later or use another node")
+	case state == apitypes.StateHalted:
+		return apitypes.NewProblem(apitypes.CodeHalted, "the node has halted on conflicting finality and settles nothing; see /v1/fork-report")
 	case isStale:
-		return client.NewProblem(client.CodeNotReady, "the node's last finalized block is %v old", age.Round(time.Second))
+		return apitypes.NewProblem(apitypes.CodeNotReady, "the node's last finalized block is %v old", age.Round(time.Second))
 	default:
 		return nil
 	}
 }
 
-func (s *Server) buildStatus() *client.Status {
+func (s *Server) buildStatus() *apitypes.Status {
 	replica, tip := s.config.Node.GetStatus(), s.config.Store.Tip()
-	return &client.Status{
+	return &apitypes.Status{
 		ReplicaStatus: replica,
-		Finalized: client.FinalizedBlock{
+		Finalized: apitypes.FinalizedBlock{
 			Height: tip.Header.Height, Round: tip.LastLink().Source.Round, Hash: tip.Header.Hash(),
 			Slot: tip.Header.Slot, Era: tip.Header.Era(), BlockTime: s.config.Genesis.SlotEnd(tip.Header.Slot),
 		},
@@ -56,9 +56,9 @@ func (s *Server) buildStatus() *client.Status {
 	}
 }
 
-func (s *Server) getStatus(ctx context.Context, _ *noInput) (*client.Status, error) {
+func (s *Server) getStatus(ctx context.Context, _ *noInput) (*apitypes.Status, error) {
 	status := s.buildStatus()
-	if status.State != client.StateRecovering {
+	if status.State != apitypes.StateRecovering {
 		// The store has a block just before the other readers do. After this wait,
 		// later reads include the reported block. The status is valid without it.
 		_ = s.waitForHeight(ctx, status.Finalized.Height)

@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"time"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/limiter"
 )
 
@@ -50,7 +50,7 @@ func (s *Server) serveStream(w http.ResponseWriter, r *http.Request, produce fun
 		s.writeProblem(w, err)
 		return
 	case err != nil && r.Context().Err() == nil && !stream.isClientGone:
-		err = stream.bufferEvent(client.EventProblem, "", s.reportProblem(err))
+		err = stream.bufferEvent(apitypes.EventProblem, "", s.reportProblem(err))
 	}
 	if err == nil {
 		_ = stream.flush() // A write fails only if the client is gone.

@@ -8,13 +8,13 @@ import (
 
 	"github.com/segmentio/asm/base64"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/fastjson"
 	"marlowe.example/marrow/types"
 )
 
 // maxLookupCommas allows for IDs that consist of commas.
-const maxLookupCommas = client.MaxIDsPerLookup * (types.MaxIDBytes + 2)
+const maxLookupCommas = apitypes.MaxIDsPerLookup * (types.MaxIDBytes + 2)
 
 const (
 	// minBulkRequestBytes is about 75 single transfers.
@@ -37,7 +37,7 @@ func (t *encodedTransaction) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// submitRequest is client.SubmitRequest with deferred base64 errors.
+// submitRequest is apitypes.SubmitRequest with deferred base64 errors.
 type submitRequest struct {
 	Encoded          []encodedTransaction `json:"transactions"`
 	WaitMilliseconds uint32               `json:"wait_ms"`
@@ -70,13 +70,13 @@ func (s *Server) checkCapacity(prefix []byte) error {
 
 func (s *Server) submitTransactions(r *http.Request, body []byte) ([]byte, error) {
 	var request submitRequest
-	if err := decodeBody(decodeSubmitRequest, body, client.MaxTransactionsPerRequest, &request); err != nil {
+	if err := decodeBody(decodeSubmitRequest, body, apitypes.MaxTransactionsPerRequest, &request); err != nil {
 		return nil, err
 	}
 	wait := time.Duration(request.WaitMilliseconds) * time.Millisecond
-	if len(request.Encoded) == 0 || wait > client.MaxWait {
-		return nil, client.NewProblem(client.CodeInvalidRequest, "request has %d transactions and wait_ms %d, expected at least 1 and at most %d",
-			len(request.Encoded), request.WaitMilliseconds, client.MaxWait.Milliseconds())
+	if len(request.Encoded) == 0 || wait > apitypes.MaxWait {
+		return nil, apitypes.NewProblem(apitypes.CodeInvalidRequest, "request has %d transactions and wait_ms %d, expected at least 1 and at most %d",
+			len(request.Encoded), request.WaitMilliseconds, apitypes.MaxWait.Milliseconds())
 	}
 	transactions := make([][]byte, len(request.Encoded))
 	for index, encoded := range request.Encoded {
@@ -89,14 +89,14 @@ func (s *Server) submitTransactions(r *http.Request, body []byte) ([]byte, error
 	}
 	for index, encoded := range request.Encoded {
 		if encoded.err != nil {
-			response.Results[index].Error = client.NewProblem(client.CodeMalformedTransaction, "%v", encoded.err)
+			response.Results[index].Error = apitypes.NewProblem(apitypes.CodeMalformedTransaction, "%v", encoded.err)
 		}
 	}
 	s.metrics.observeSubmission(response, wait > 0, time.Since(start))
 	return fastjson.Append(body[:0], response)
 }
 
-func (s *Server) lookUpOutcomes(r *http.Request, query *client.LookupRequest) (*client.LookupResponse, error) {
+func (s *Server) lookUpOutcomes(r *http.Request, query *apitypes.LookupRequest) (*apitypes.LookupResponse, error) {
 	lookups, err := s.config.Ingress.Lookup(r.Context(), query)
 	if err != nil {
 		return nil, err
@@ -110,8 +110,8 @@ type outcomeInput struct {
 	Expiry time.Time `query:"expiry" doc:"The latest expiry with which the caller has signed the ID"`
 }
 
-func (s *Server) getOutcome(ctx context.Context, input *outcomeInput) (*client.Lookup, error) {
-	lookups, err := s.config.Ingress.Lookup(ctx, &client.LookupRequest{Member: input.Member, IDs: []string{input.ID}, Expiry: input.Expiry})
+func (s *Server) getOutcome(ctx context.Context, input *outcomeInput) (*apitypes.Lookup, error) {
+	lookups, err := s.config.Ingress.Lookup(ctx, &apitypes.LookupRequest{Member: input.Member, IDs: []string{input.ID}, Expiry: input.Expiry})
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/types"
 )
 
@@ -29,14 +29,14 @@ func formatVoteCursor(node types.NodeID, offset uint64, votes *types.Aggregate) 
 
 // resolveVoteCursor returns the log offset after cursor, or 0 if the cursor is not of this log.
 func (s *Server) resolveVoteCursor(node types.NodeID, cursor string) (uint64, error) {
-	if cursor == client.CursorLatest {
+	if cursor == apitypes.CursorLatest {
 		_, end, err := s.config.Votes.ReadVotes(math.MaxUint64, 0)
 		return end, err
 	}
 	offsetText, _, _ := strings.Cut(cmp.Or(cursor, "0"), "-")
 	offset, err := strconv.ParseUint(offsetText, 10, 64)
 	if err != nil {
-		return 0, client.NewProblem(client.CodeInvalidRequest, "cursor is %.64q, expected a vote event's ID or %s", cursor, client.CursorLatest)
+		return 0, apitypes.NewProblem(apitypes.CodeInvalidRequest, "cursor is %.64q, expected a vote event's ID or %s", cursor, apitypes.CursorLatest)
 	}
 	votes, _, err := s.config.Votes.ReadVotes(offset, 1)
 	if err != nil || len(votes) == 0 || formatVoteCursor(node, offset, &votes[0].Aggregate) != cursor {
@@ -57,8 +57,8 @@ func (s *Server) streamVotes(stream *eventStream, input *voteStreamInput) error 
 			return err
 		}
 		for _, logged := range votes {
-			event := client.VoteEvent{Cursor: formatVoteCursor(node, offset, &logged.Aggregate), Aggregate: logged.Aggregate}
-			if err := stream.sendEvent(client.EventVote, event.Cursor, &event); err != nil {
+			event := apitypes.VoteEvent{Cursor: formatVoteCursor(node, offset, &logged.Aggregate), Aggregate: logged.Aggregate}
+			if err := stream.sendEvent(apitypes.EventVote, event.Cursor, &event); err != nil {
 				return err
 			}
 			offset = logged.Cursor

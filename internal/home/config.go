@@ -8,7 +8,7 @@ import (
 	"net"
 	"strconv"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/internal/tomlfile"
 	"marlowe.example/marrow/types"
@@ -107,5 +107,5 @@ func validateAddress(key, address string) error {
 // IsLoopback reports whether only this machine can reach address, a HOST:PORT.
 func IsLoopback(address string) bool {
 	host, _, _ := net.SplitHostPort(address)
-	return client.IsLoopbackHost(host)
+	return apitypes.IsLoopbackHost(host)
 }

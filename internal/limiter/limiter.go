@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 )
 
 // Limiter is a FIFO semaphore whose queue is bounded in length and in delay.
@@ -17,14 +17,14 @@ type Limiter struct {
 	queuedCount atomic.Int64
 	maxQueued   int64
 	maxDelay    time.Duration
-	overloaded  *client.Problem
+	overloaded  *apitypes.Problem
 }
 
 // New returns a limiter with permitCount permits. name appears in its errors.
 func New(name string, permitCount, maxQueued int, maxDelay time.Duration) *Limiter {
 	return &Limiter{
 		permits: semaphore.NewWeighted(int64(permitCount)), maxQueued: int64(maxQueued), maxDelay: maxDelay,
-		overloaded: client.NewProblem(client.CodeOverloaded, "the node is at its limit of concurrent %s (%d)", name, permitCount),
+		overloaded: apitypes.NewProblem(apitypes.CodeOverloaded, "the node is at its limit of concurrent %s (%d)", name, permitCount),
 	}
 }
 

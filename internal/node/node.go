@@ -18,7 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/api"
 	"marlowe.example/marrow/internal/crypto/bls"
 	"marlowe.example/marrow/internal/explorer"
@@ -191,7 +191,7 @@ const maxRecoveryYieldSlots = 10
 // serves no reads and its CPU is needed for handshakes and queries.
 func (n *node) yieldToConsensus() {
 	for n.loop.ctx.Err() == nil && n.loop.Elapsed() < maxRecoveryYieldSlots*n.replica.Context.Slot {
-		if published := n.report.Load(); published == nil || published.status.State != client.StateRecovering {
+		if published := n.report.Load(); published == nil || published.status.State != apitypes.StateRecovering {
 			break
 		}
 		time.Sleep(yieldPollInterval)

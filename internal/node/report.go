@@ -3,14 +3,14 @@ package node
 import (
 	"runtime/debug"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/types"
 )
 
 // report is what the loop publishes for the API's goroutines.
 type report struct {
-	status client.ReplicaStatus
+	status apitypes.ReplicaStatus
 	fork   *types.ForkReport
 }
 
@@ -23,7 +23,7 @@ func ReadVersion() string {
 }
 
 // GetStatus implements api.Node.
-func (n *node) GetStatus() client.ReplicaStatus { return n.report.Load().status }
+func (n *node) GetStatus() apitypes.ReplicaStatus { return n.report.Load().status }
 
 // GetForkReport implements api.Node.
 func (n *node) GetForkReport() *types.ForkReport { return n.report.Load().fork }
@@ -31,8 +31,8 @@ func (n *node) GetForkReport() *types.ForkReport { return n.report.Load().fork }
 func (n *node) publishReport() {
 	r := n.replica
 	consensus, traffic := r.Consensus.BuildReport(), n.loop.Stats()
-	status := client.ReplicaStatus{
-		State: client.State(consensus.Role.String()), WaitingReason: consensus.WaitingReason,
+	status := apitypes.ReplicaStatus{
+		State: apitypes.State(consensus.Role.String()), WaitingReason: consensus.WaitingReason,
 		View: consensus.View, Leader: consensus.Leader, PeerCount: traffic.PeerCount, PeerHeight: r.Peers.FindMaxHeight(),
 		ConnectedStakeRatio:     float64(consensus.LiveStake) / float64(consensus.TotalStake),
 		DuplicatedStakeRatio:    float64(consensus.DuplicatedStake) / float64(consensus.TotalStake),

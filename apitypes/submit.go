@@ -1,4 +1,4 @@
-package client
+package apitypes
 
 import (
 	"encoding/json"
@@ -68,20 +68,37 @@ type Outcome struct {
 	Index  uint32   `json:"index,omitempty"`
 	Error  *Problem `json:"error,omitempty"`
 
-	proof *outcomeProof
-	// isPartialRepeat marks a status unknown that replaces a partial_repeat error.
-	isPartialRepeat bool
+	// Proof is set by a Client that has verified the outcome.
+	Proof OutcomeProof `json:"-"`
+	// IsPartialRepeat marks a status unknown with which a Client has replaced a partial_repeat error.
+	IsPartialRepeat bool `json:"-"`
 }
 
-// needsNewTransaction reports whether nodes forward the transfer only without its transaction's other IDs.
-func (o *Outcome) needsNewTransaction() bool {
-	return o.isPartialRepeat || o.Error != nil && o.Error.Code == CodePartialRepeat
+// OutcomeProof builds the receipt of a verified outcome on demand.
+type OutcomeProof interface {
+	BuildReceipt(index uint32) *types.Receipt
+}
+
+// Receipt returns the verified receipt of a settled or rejected outcome, and nil
+// otherwise. Its Finality is shared and read-only. Client.AttachEras completes it
+// for offline use.
+func (o *Outcome) Receipt() *types.Receipt {
+	if o.Proof == nil {
+		return nil
+	}
+	return o.Proof.BuildReceipt(o.Index)
+}
+
+// NeedsNewTransaction reports whether nodes forward the transfer only without its transaction's other IDs.
+func (o *Outcome) NeedsNewTransaction() bool {
+	return o.IsPartialRepeat || o.Error != nil && o.Error.Code == CodePartialRepeat
 }
 
 // HasReceipt reports whether the outcome is settled or rejected.
-func (o *Outcome) HasReceipt() bool { return hasReceipt(o.Status) }
+func (o *Outcome) HasReceipt() bool { return HasReceipt(o.Status) }
 
-func hasReceipt(status types.Status) bool {
+// HasReceipt reports whether status is settled or rejected.
+func HasReceipt(status types.Status) bool {
 	return status == types.StatusSettled || status == types.StatusRejected
 }
 
@@ -108,4 +125,16 @@ type Lookup struct {
 	Status types.Status `json:"status" enum:"unknown,pending,settled,rejected,expired"`
 	// Receipt is set if Status is settled or rejected.
 	Receipt *types.Receipt `json:"receipt,omitzero"`
+}
+
+// ParseTransaction checks that encoded is exactly one well-formed transaction.
+func ParseTransaction(encoded []byte) (types.RawTransaction, *Problem) {
+	raw, rest, err := types.ParseRawTransaction(encoded)
+	if err != nil {
+		return raw, NewProblem(CodeMalformedTransaction, "%v", err)
+	}
+	if len(rest) > 0 {
+		return raw, NewProblem(CodeMalformedTransaction, "transaction has %d trailing bytes", len(rest))
+	}
+	return raw, nil
 }

@@ -1,0 +1,16 @@
+package apitypes
+
+// CursorLatest starts a stream after everything that the node has now.
+const CursorLatest = "latest"
+
+// The names of server-sent events.
+const (
+	EventEntry = "entry"
+	EventVote  = "vote"
+	// EventProgress only advances the cursor.
+	EventProgress = "progress"
+	EventOpening  = "opening"
+	EventClosing  = "closing"
+	// EventProblem ends a stream with a Problem.
+	EventProblem = "problem"
+)
