@@ -83,7 +83,8 @@ Zen 3, µs per signature, range of three alternating runs:
 So groups of fewer than five stay on the library. Each of the seven fuzz targets ran 30,000 times on the AVX2 bodies with no
 disagreement. `GODEBUG=cpu.avx512ifma=off` now selects AVX2, and `cpu.avx2=off` the library. A network of 8 IFMA, 4 AVX2 and 4 library
 validators settled 200,000 transfers with `--invalid-ratio 0.02`, refused 1,148 invalid signatures, and passed the checker.
-With its honest validators divided in the same way, `faulty-leaders.toml`, whose leaders put invalid signatures into blocks, passed too.
+With its honest validators divided in the same way, `faulty-leaders.toml` passed too. That says nothing about the kernels' refusals: at that
+commit its leaders forged only votes and proposals, and no test put an invalid transaction signature into a streamed block. The `forged_transfers` behavior now does.
 
 ## Tried and not kept
 

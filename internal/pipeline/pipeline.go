@@ -18,16 +18,16 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// part is the payload of every segment after the prologue. An empty part only
+// Part is the payload of every segment after the prologue. An empty part only
 // shows that the leader is alive.
-type part struct {
-	lateVotes []types.Aggregate
-	batch     []byte
+type Part struct {
+	LateVotes []types.Aggregate
+	Batch     []byte
 }
 
-func (p *part) Code(c *codec.Coder) {
-	codec.Slice(c, &p.lateVotes, types.MaxLateVotesPerBlock)
-	c.Rest(&p.batch)
+func (p *Part) Code(c *codec.Coder) {
+	codec.Slice(c, &p.LateVotes, types.MaxLateVotesPerBlock)
+	c.Rest(&p.Batch)
 }
 
 // Pipeline is used on the loop only.

@@ -115,13 +115,13 @@ func (p *Pipeline) publish(payload []byte, shape broadcast.Shape) {
 	current, segmentCount := p.production, p.production.segmentCount
 	p.ctx.After(p.ctx.Slot/8, func() {
 		if p.production == current && current.segmentCount == segmentCount && (!current.isSealed || current.cutCount > 0) {
-			p.publishPart(part{}, smallShape)
+			p.publishPart(Part{}, smallShape)
 		}
 	})
 }
 
-func (p *Pipeline) publishPart(next part, largeShape broadcast.Shape) {
-	if len(next.batch) <= smallSegmentBytes {
+func (p *Pipeline) publishPart(next Part, largeShape broadcast.Shape) {
+	if len(next.Batch) <= smallSegmentBytes {
 		largeShape = smallShape
 	}
 	p.publish(codec.Encode(&next), largeShape)
@@ -199,7 +199,7 @@ func (p *Pipeline) publishCut(built cut, batches [][]byte, isFull bool) {
 	}
 	p.cutIfReady()
 	for _, batch := range batches {
-		p.publishPart(part{batch: batch}, built.shape)
+		p.publishPart(Part{Batch: batch}, built.shape)
 	}
 }
 
@@ -217,7 +217,7 @@ func (p *Pipeline) OfferLateVotes(sender types.NodeID, lateVotes []types.Aggrega
 	current.offerers.Add(sender)
 	current.builder.OfferLateVotes(lateVotes, func(isAdded bool) {
 		if isAdded && p.production == current {
-			p.publishPart(part{lateVotes: lateVotes}, smallShape)
+			p.publishPart(Part{LateVotes: lateVotes}, smallShape)
 		}
 	})
 }

@@ -17,7 +17,7 @@ type reception struct {
 	prologue *chain.Prologue
 	// builder is nil, and parts wait, until the view is entered and the parent held.
 	builder      *chain.Builder
-	waitingParts []part
+	waitingParts []Part
 	payloadCount uint32
 	// sealedCount is zero until the proposal arrives.
 	sealedCount         uint32
@@ -57,7 +57,7 @@ func (p *Pipeline) HandlePayload(sender wire.Peer, view types.View, payload []by
 func (r *reception) addPayload(payload []byte) error {
 	r.payloadCount++
 	if r.prologue != nil {
-		r.waitingParts = append(r.waitingParts, part{})
+		r.waitingParts = append(r.waitingParts, Part{})
 		return codec.Decode(payload, &r.waitingParts[len(r.waitingParts)-1])
 	}
 	r.prologue = new(chain.Prologue)
@@ -109,11 +109,11 @@ func (p *Pipeline) resume(r *reception) {
 		}
 	}
 	for _, next := range r.waitingParts {
-		if len(next.lateVotes) > 0 {
-			r.builder.AddLateVotes(next.lateVotes)
+		if len(next.LateVotes) > 0 {
+			r.builder.AddLateVotes(next.LateVotes)
 		}
-		if len(next.batch) > 0 {
-			r.builder.AddBatch(next.batch)
+		if len(next.Batch) > 0 {
+			r.builder.AddBatch(next.Batch)
 		}
 	}
 	r.waitingParts = nil

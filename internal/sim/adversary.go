@@ -40,10 +40,12 @@ const (
 	CorruptMessages
 	// ReplayMessages sends received messages to other validators, much later.
 	ReplayMessages
+	// ForgeTransfers proposes blocks with an invalid signature or an unauthorized key.
+	ForgeTransfers
 
 	behaviorCount = iota
 	// leaderBehaviors replace the proposals of the host's replica.
-	leaderBehaviors = Equivocate | ProposeOldSource | CensorEvidence | ForgePermits | DelayProofs
+	leaderBehaviors = Equivocate | ProposeOldSource | CensorEvidence | ForgePermits | DelayProofs | ForgeTransfers
 )
 
 // adversary is the Byzantine part of a process. An ordinary replica follows the

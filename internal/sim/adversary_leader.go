@@ -4,11 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"marlowe.example/marrow/internal/broadcast"
 	"marlowe.example/marrow/internal/chain"
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/consensus"
-	"marlowe.example/marrow/internal/loop"
+	"marlowe.example/marrow/internal/testing/forgery"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
@@ -28,22 +27,35 @@ func (h *Host) BuildBlock(view types.View, parent types.Justification, variant i
 		StrayVotes: slices.Repeat([]types.Aggregate{harmlessVote}, variant),
 	}
 	builder, err := p.replica.Chain.Begin(prologue, func(header *types.Header, err error) {
-		if err != nil {
-			return
+		if err == nil {
+			done(h.streamBlock(audience, header, prologue))
 		}
-		// A separate context keeps the broadcaster from replacing the replica's handlers.
-		ctx := &loop.Context{Env: p, Genesis: c.Genesis, GenesisHash: c.GenesisHash, Slot: Slot, Logger: p.replica.Context.Logger}
-		stream, turn := broadcast.New(ctx, p.replica.Peers, c.TransportKeys[h.Node], nil), p.turn
-		turn.View, turn.Leader = view, h.Node
-		stream.HandleTurn(turn)
-		p.adversary.streamAudience = &audience
-		stream.Publish(codec.Encode(prologue), broadcast.Shape{RootCount: types.MaxValidators})
-		p.adversary.streamAudience = nil
-		done(h.SignProposal(view, types.Justification{Header: *header}, 1))
 	})
 	if err == nil {
 		builder.Finish()
 	}
+}
+
+func (h *Host) newFaultyLeader(view types.View) forgery.Leader {
+	turn := h.process.turn
+	turn.View, turn.Leader = view, h.Node
+	return forgery.Leader{Env: h.process, Replica: h.Replica(), TransportKey: h.cluster.TransportKeys[h.Node], Turn: turn}
+}
+
+func (h *Host) streamBlock(audience types.Bitmap, header *types.Header, prologue *chain.Prologue, batches ...[]byte) *consensus.Proposal {
+	adversary := h.process.adversary
+	adversary.streamAudience = &audience
+	defer func() { adversary.streamAudience = nil }()
+	return h.newFaultyLeader(prologue.View).StreamBlock(header, prologue, batches...)
+}
+
+// BuildForgedBlock is like BuildBlock for a child of the tip with an unauthorized transfer.
+func (h *Host) BuildForgedBlock(view types.View, audience types.Bitmap, done func(*consensus.Proposal)) {
+	h.newFaultyLeader(view).BuildForgedBlock(func(header *types.Header, prologue *chain.Prologue, batch []byte) {
+		h.cluster.recordEvent("forged_block", view)
+		h.cluster.forgedHashes = append(h.cluster.forgedHashes, header.Hash())
+		done(h.streamBlock(audience, header, prologue, batch))
+	})
 }
 
 // SignProposal returns the host's proposal of justification's block in view.
@@ -119,6 +131,8 @@ func (a *adversary) leadView(view types.View) {
 			propose(a.host.SignProposal(view, source, 0))
 		case a.hasBehavior(ForgePermits) && source.IsFinal() && c.drawBool(0.3):
 			a.sendToNodes(audience, wire.KindProposal, codec.Encode(a.host.SignProposal(view, ForgeSource(source), 0)))
+		case !a.isStopped && a.hasBehavior(ForgeTransfers) && c.drawBool(0.5):
+			a.host.BuildForgedBlock(view, audience, propose)
 		case !a.isStopped:
 			a.host.BuildBlock(view, source, variant, audience, propose)
 		}

@@ -97,6 +97,9 @@ func (c *Cluster) recordSignature(h *Host, signed subject) {
 	c.writeTrace("%v signed %s %v %.6s", h, signed.domain, signed.link, signed.link.Target.Hash)
 	record := signatureRecord{subject: signed, host: h, restoreCount: h.restoreCount}
 	c.checkKeyConflicts(&record)
+	if slices.Contains(c.forgedHashes, signed.link.Target.Hash) {
+		c.reportViolation(PropertyValidity, "%v signed %s %v", h, signed.domain, signed.link)
+	}
 	log.byKey[h.Node] = append(log.byKey[h.Node], record)
 
 	_, isPermitted := c.listSigners(newSubject(domainApproval, signed.link))

@@ -5,6 +5,8 @@ import (
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/consensus"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/schedule"
+	"marlowe.example/marrow/internal/testing/forgery"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
@@ -59,4 +61,15 @@ func (n *faultyNode) proposeSecondBlock(header *types.Header) {
 			n.Env.Send(peer, wire.KindProposal, codec.Encode(proposal))
 		}
 	}
+}
+
+func (n *faultyNode) proposeForgedBlock(turn schedule.Turn) {
+	leader := forgery.Leader{Env: n.Env, Replica: n.replica, TransportKey: n.home.TransportKey, Turn: turn}
+	leader.BuildForgedBlock(func(header *types.Header, prologue *chain.Prologue, batch []byte) {
+		n.replica.Context.Logger.Info("proposing a block with a forged transfer", "view", header.View, "height", header.Height)
+		payload := codec.Encode(leader.StreamBlock(header, prologue, batch))
+		for _, peer := range n.replica.Peers.ListConnected() {
+			n.Env.Send(peer, wire.KindProposal, payload)
+		}
+	})
 }

@@ -24,6 +24,7 @@ const (
 	TwoBlocks       = "two_blocks"
 	CensorEvidence  = "censor_evidence"
 	BadSignatures   = "bad_signatures"
+	ForgedTransfers = "forged_transfers"
 	Flood           = "flood"
 	FloodInvalid    = "flood_invalid"
 	Stall           = "stall"
@@ -31,7 +32,10 @@ const (
 )
 
 // Behaviors lists all behaviors.
-var Behaviors = []string{DoubleVote, SurroundVote, UnprotectedPair, TwoBlocks, CensorEvidence, BadSignatures, Flood, FloodInvalid, Stall, Withhold}
+var Behaviors = []string{
+	DoubleVote, SurroundVote, UnprotectedPair, TwoBlocks, CensorEvidence, BadSignatures, ForgedTransfers,
+	Flood, FloodInvalid, Stall, Withhold,
+}
 
 // Validate refuses unknown behaviors.
 func Validate(behaviors ...string) error {
@@ -53,6 +57,8 @@ type faultyNode struct {
 
 	// secondBlockView is the last view in which half of the peers got another proposal.
 	secondBlockView types.View
+	// isForging holds during a view in which a forged block replaces the replica's own.
+	isForging bool
 	// lastReceived holds the latest payload of each kind, for replays.
 	lastReceived [wire.KindCount][]byte
 }
@@ -75,6 +81,9 @@ func (n *faultyNode) attachReplica(r *replica.Replica) {
 	r.Consensus.OnTurn = func(turn schedule.Turn) {
 		n.turn = turn
 		handleTurn(turn)
+		if n.isForging = n.isEnabled(ForgedTransfers) && r.Peers.IsSelf(turn.Leader); n.isForging {
+			n.After(0, func() { n.proposeForgedBlock(turn) })
+		}
 	}
 	// The copy keeps the replica's own handlers.
 	original := *r.Context
@@ -119,6 +128,7 @@ func (n *faultyNode) Send(peer wire.Peer, kind wire.Kind, payload []byte) {
 	case slices.Contains(dataKinds, kind) && n.isEnabled(Withhold):
 	case (kind == wire.KindEvidence || kind == wire.KindStrayVotes) && n.isEnabled(CensorEvidence):
 	case kind == wire.KindProposal && n.secondBlockView == n.turn.View && getsSecondBlock(peer):
+	case n.isForging && (kind == wire.KindSegment || kind == wire.KindProposal):
 	case n.isEnabled(BadSignatures):
 		n.sendWithBadSignatures(peer, kind, payload)
 	default:

@@ -1,0 +1,103 @@
+// Package forgery makes a faulty leader propose a block that debits a member which
+// has not authorized it. The simulator and the lab use it.
+package forgery
+
+import (
+	"fmt"
+
+	"marlowe.example/marrow/internal/broadcast"
+	"marlowe.example/marrow/internal/chain"
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/consensus"
+	"marlowe.example/marrow/internal/loop"
+	"marlowe.example/marrow/internal/pipeline"
+	"marlowe.example/marrow/internal/replica"
+	"marlowe.example/marrow/internal/schedule"
+	"marlowe.example/marrow/types"
+)
+
+// Leader is the faulty leader of Turn. Its messages go to Env.
+type Leader struct {
+	Env          loop.Env
+	Replica      *replica.Replica
+	TransportKey *types.PrivateKey
+	Turn         schedule.Turn
+}
+
+// StreamBlock sends the segments of the block with header, and returns its signed
+// proposal, which has not been sent.
+func (l Leader) StreamBlock(header *types.Header, prologue *chain.Prologue, batches ...[]byte) *consensus.Proposal {
+	// A separate context keeps the broadcaster from replacing the replica's handlers.
+	original := l.Replica.Context
+	ctx := &loop.Context{Env: l.Env, Genesis: original.Genesis, GenesisHash: original.GenesisHash, Slot: original.Slot, Logger: original.Logger}
+	stream, shape := broadcast.New(ctx, l.Replica.Peers, l.TransportKey, nil), broadcast.Shape{RootCount: types.MaxValidators}
+	stream.HandleTurn(l.Turn)
+	proposal := &consensus.Proposal{View: l.Turn.View, Justification: types.Justification{Header: *header}}
+	proposal.SegmentCount = stream.Publish(codec.Encode(prologue), shape)
+	for _, batch := range batches {
+		proposal.SegmentCount = stream.Publish(codec.Encode(&pipeline.Part{Batch: batch}), shape)
+	}
+	proposal.Signature = l.TransportKey.Sign(proposal.BuildSignedMessage(ctx.GenesisHash))
+	return proposal
+}
+
+// BuildForgedBlock builds a child of the tip whose only defect is one transfer. In an
+// even view its signature is invalid, and in an odd view its key is not the member's.
+func (l Leader) BuildForgedBlock(done func(header *types.Header, prologue *chain.Prologue, batch []byte)) {
+	ctx, parent := l.Replica.Context, *l.Replica.Chain.Finality()
+	prologue := &chain.Prologue{View: l.Turn.View, Slot: max(parent.Header.Slot+1, ctx.Genesis.LastEndedSlot(ctx.Now())), Parent: parent}
+	builder, err := l.Replica.Chain.Begin(prologue, func(emptyHeader *types.Header, err error) {
+		if err != nil {
+			return
+		}
+		header := *emptyHeader
+		var batch []byte
+		ctx.RunChecked(loop.LaneExecute, func() (err error) {
+			batch, err = l.addForgedTransfer(&header, prologue)
+			return err
+		}, func(err error) {
+			if err == nil {
+				done(&header, prologue, batch)
+			}
+		})
+	})
+	if err == nil {
+		builder.Finish()
+	}
+}
+
+// addForgedTransfer changes the header of an empty block to what a validator without
+// the check would derive from the returned batch.
+func (l Leader) addForgedTransfer(header *types.Header, prologue *chain.Prologue) ([]byte, error) {
+	ctx := l.Replica.Context
+	victim := ctx.Genesis.Members[0]
+	transfer := types.Transfer{
+		ID: fmt.Sprint("forged-", header.View), From: types.Account{Member: victim.Name}, To: types.Account{Member: types.TreasuryMember}, Amount: 1,
+	}
+	transaction := types.Transaction{Member: victim.Name, Expiry: ctx.Genesis.SlotEnd(header.Slot), Transfers: []types.Transfer{transfer}}
+	withWrongKey, err := transaction.Sign(ctx.GenesisHash, l.TransportKey)
+	if err != nil {
+		return nil, err
+	}
+	withInvalidSignature, _, err := types.ParseRawTransaction(append([]byte(nil), withWrongKey...))
+	if err != nil {
+		return nil, err
+	}
+	*withInvalidSignature.Key = victim.OwnerKey
+	execution, err := l.Replica.Ledger.Begin(nil, header.Slot, nil, false)
+	if err == nil {
+		err = execution.ApplyBatch(withInvalidSignature.Bytes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	result, err := execution.Finish(&types.Votes{Certificates: prologue.Parent.Certificates})
+	if err != nil {
+		return nil, err
+	}
+	if result.FillHeader(header); header.View%2 == 0 {
+		return withInvalidSignature.Bytes, nil
+	}
+	header.TransactionsHash = types.ExtendTransactionsHash(types.Hash{}, withWrongKey)
+	return withWrongKey, nil
+}
