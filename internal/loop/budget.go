@@ -3,6 +3,7 @@ package loop
 import (
 	"time"
 
+	"marlowe.example/marrow/internal/base/ratelimit"
 	"marlowe.example/marrow/types"
 )
 
@@ -26,15 +27,16 @@ func (c *Context) ExemptMessage() { c.SetMessageCost(0) }
 func (c *Context) SetMessageCost(costBytes int) { c.dispatchCostBytes = costBytes }
 
 func (c *Context) chargeMessage(sender types.NodeID, costBytes int) {
-	if c.budgetTimes == nil {
-		c.budgetTimes = map[types.NodeID]time.Duration{}
+	if c.budgets == nil {
+		c.budgets = map[types.NodeID]ratelimit.Budget{}
 	}
-	now := c.Elapsed()
-	cost := time.Duration(float64(c.Slot) * float64(costBytes) / float64(budgetBytesPerSlot+c.LastBlockBytes))
-	c.budgetTimes[sender] = min(max(c.budgetTimes[sender], now)+cost, now+(budgetBurstSlots+maxThrottleSlots)*c.Slot)
+	now, budget := c.Elapsed(), c.budgets[sender]
+	budget.Charge(now, time.Duration(float64(c.Slot)*float64(costBytes)/float64(budgetBytesPerSlot+c.LastBlockBytes)))
+	budget.LimitDebt(now, (budgetBurstSlots+maxThrottleSlots)*c.Slot)
+	c.budgets[sender] = budget
 }
 
 // GetThrottleDelay returns for how long the driver must not read from sender.
 func (c *Context) GetThrottleDelay(sender types.NodeID) time.Duration {
-	return max(c.budgetTimes[sender]-c.Elapsed()-budgetBurstSlots*c.Slot, 0)
+	return c.budgets[sender].GetDelay(c.Elapsed(), budgetBurstSlots*c.Slot)
 }

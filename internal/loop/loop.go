@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"marlowe.example/marrow/internal/base/ratelimit"
 	"marlowe.example/marrow/internal/crypto/bls"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
@@ -75,11 +76,10 @@ type Context struct {
 	// LastBlockBytes is the size of the last finalized block's transactions.
 	LastBlockBytes int
 
-	handlers      [wire.KindCount]func(wire.Peer, []byte) error
-	requests      map[requestID]pendingRequest
-	lastRequestID requestID
-	// budgetTimes has the elapsed time at which each node's budget is full again.
-	budgetTimes       map[types.NodeID]time.Duration
+	handlers          [wire.KindCount]func(wire.Peer, []byte) error
+	requests          map[requestID]pendingRequest
+	lastRequestID     requestID
+	budgets           map[types.NodeID]ratelimit.Budget
 	dispatchCostBytes int
 }
 

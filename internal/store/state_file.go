@@ -20,7 +20,8 @@ const (
 	sequenceBytes  = 8
 )
 
-var stateFormat = recordlog.Format{Name: "marrow-state", Version: formatVersion}
+// stateFormat is that of the container. The record has its own version.
+var stateFormat = recordlog.Format{Name: "marrow-state", Version: 1}
 
 // StateFile holds one small record that is replaced often. Each version
 // overwrites pages that the previous version does not occupy, so a power loss

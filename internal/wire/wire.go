@@ -69,6 +69,8 @@ const (
 	KindLookupResponse
 	KindSegmentInquiry
 	KindSegmentOffer
+	KindVoteCheckRequest
+	KindVoteCheckResponse
 	KindCount
 )
 
@@ -110,8 +112,10 @@ var kinds = [KindCount]struct {
 	KindSnapshotResponse:  {"snapshot_response", PriorityBackground, maxSegmentBytes},
 	KindErasRequest:       {"eras_request", PriorityBlock, maxControlBytes},
 	KindErasResponse:      {"eras_response", PriorityBackground, 2 * maxSegmentBytes},
-	KindEvidence:          {"evidence", PriorityBackground, maxSegmentBytes},
+	KindEvidence:          {"evidence", PriorityBlock, maxSegmentBytes},
 	KindStrayVotes:        {"stray_votes", PriorityBackground, maxProofBytes},
+	KindVoteCheckRequest:  {"vote_check_request", PriorityBackground, maxSegmentBytes},
+	KindVoteCheckResponse: {"vote_check_response", PriorityBackground, maxControlBytes},
 	KindForkNotice:        {"fork_notice", PriorityBackground, maxProofBytes},
 	KindForkRequest:       {"fork_request", PriorityBackground, maxControlBytes},
 	KindForkResponse:      {"fork_response", PriorityBackground, 2 * maxSegmentBytes},
