@@ -1,7 +1,6 @@
 package types
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"marlowe.example/marrow/internal/base/strictjson"
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/crypto/bls"
 )
@@ -111,11 +111,9 @@ func NewGenesis(start time.Time) *Genesis {
 // ParseGenesis decodes and validates a genesis file. Unknown fields and missing
 // parameters are errors.
 func ParseGenesis(data []byte) (*Genesis, error) {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
 	genesis := new(Genesis)
 	var fields map[string]*json.RawMessage
-	if err := cmp.Or(json.Unmarshal(data, &fields), decoder.Decode(genesis)); err != nil {
+	if err := cmp.Or(strictjson.Decode(data, genesis), json.Unmarshal(data, &fields)); err != nil {
 		return nil, fmt.Errorf("decode genesis: %w", err)
 	}
 	for field := range reflect.TypeFor[Genesis]().Fields() {

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -97,8 +98,8 @@ func TestSharedKeyAndStreamsSurviveNodeFailure(t *testing.T) {
 		})
 	}
 	var watched []any
-	watchUntil := func(entryCount int, cursor string) {
-		watcher := c.newCommand(marrowPath, "watch", "member1/1", "--json", "--timeout", waitTimeout.String(), "--cursor", cursor)
+	watchUntil := func(entryCount int, flags ...string) {
+		watcher := c.newCommand(marrowPath, append([]string{"watch", "member1/1", "--json", "--timeout", waitTimeout.String()}, flags...)...)
 		output, err := watcher.StdoutPipe()
 		c.requireNoError(err)
 		c.requireNoError(watcher.Start())
@@ -110,8 +111,8 @@ func TestSharedKeyAndStreamsSurviveNodeFailure(t *testing.T) {
 		c.requireNoError(watcher.Process.Kill())
 		c.requireEqual("the end of watch", watcher.Wait(), "signal: killed")
 	}
-	watchUntil(transferCount*3/4, "")
-	watchUntil(transferCount, watched[len(watched)-1].(jsonObject)["cursor"].(string))
+	watchUntil(transferCount * 3 / 4)
+	watchUntil(transferCount, "--cursor", watched[len(watched)-1].(jsonObject)["cursor"].(string))
 	c.requireNoError(clients.Wait())
 	// A later transfer through this node proves that it has all earlier blocks.
 	c.runMarrow(0, "transfer --to member2 --amount 1 --node "+c.urls[1]+payerKey)
@@ -163,17 +164,20 @@ func TestForgedAnswersAreRefused(t *testing.T) {
 
 func TestTransferExitCodes(t *testing.T) {
 	const transfer = "transfer --to member1/1 --amount 1" + payerKey
+	replaceFlag := func(flag string) string {
+		return regexp.MustCompile(strings.Fields(flag)[0]+` \S+`).ReplaceAllString(transfer, "") + flag
+	}
 	c := startCluster(t, 2)
 	c.environment = []string{"MARROW_NODE=" + c.urls[1]}
 	c.requireFields(c.runJSON(0, transfer+"--id a"), jsonObject{"status": "settled", "genesis_source": "node"})
 	c.requireFields(c.runJSON(1, transfer+"--id a --memo other"), jsonObject{"status": "refused", "reason": "id_conflict"})
-	c.requireFields(c.runJSON(1, "--genesis genesis.json "+transfer+"--amount 900000000"), jsonObject{"status": "rejected", "reason": "insufficient_funds", "genesis_source": "file"})
+	c.requireFields(c.runJSON(1, "--genesis genesis.json "+replaceFlag("--amount 900000000")), jsonObject{"status": "rejected", "reason": "insufficient_funds", "genesis_source": "file"})
 	c.runMarrow(0, "devnet --init-only --dir other")
 	for _, flags := range []string{"--genesis other/genesis.json", "--key other/members/member0.key", "--to nobody", "--from member1"} {
-		c.runJSON(1, transfer+flags)
+		c.runJSON(1, replaceFlag(flags))
 	}
 	for _, flags := range []string{"--amount 1,5", "--amount 0", "--amount 0.001", "--id=", "--receipt members/member0.key", "--receipt missing/receipt.json", "--unknown", "extra"} {
-		c.runMarrow(2, transfer+flags)
+		c.runMarrow(2, replaceFlag(flags))
 	}
 	c.runMarrow(2, "validator withdraw 0 --amount 0"+payerKey)
 	c.runMarrow(2, "validator withdraw 0 --amount="+payerKey)

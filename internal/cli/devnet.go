@@ -20,9 +20,9 @@ func (a *app) newDevnetCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			// A zero field means "not given", so an explicit zero must not become a default.
-			for _, name := range []string{"validators", "stakes", "members", "accounts", "slot", "unbonding", "base-port", "hosts"} {
-				if flag := command.Flag(name); flag.Changed && flag.Value.String() == flag.DefValue {
-					return WithExitCode(ExitUsage, fmt.Errorf("--%s must not be zero or empty", name))
+			for _, name := range []string{"validators", "members", "accounts", "slot", "unbonding", "base-port"} {
+				if flag := command.Flag(name); flag.Changed && (flag.Value.String() == "0" || flag.Value.String() == "0s") {
+					return WithExitCode(ExitUsage, fmt.Errorf("--%s must not be zero", name))
 				}
 			}
 			network, err := devnet.OpenOrCreate(directory, spec, !isInitOnly)

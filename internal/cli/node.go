@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/internal/home"
@@ -18,9 +20,22 @@ func newNodeCommand() *cobra.Command {
 			if err != nil {
 				return explainMissingHome(err)
 			}
+			if flag := command.Flag("genesis"); flag.Changed {
+				if err := checkHomeGenesis(h, flag.Value.String()); err != nil {
+					return err
+				}
+			}
 			return node.Run(command.Context(), h, node.Options{})
 		},
 	}
 	addHomeFlag(command, &directory)
 	return command
+}
+
+func checkHomeGenesis(h *home.Home, expectedPath string) error {
+	expected, err := home.ReadGenesis(expectedPath)
+	if err == nil && expected.Hash() != h.Genesis.Hash() {
+		return fmt.Errorf("--genesis has the hash %v, but the home's %s has %v", expected.Hash(), home.GenesisFile, h.Genesis.Hash())
+	}
+	return err
 }

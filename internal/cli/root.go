@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -54,7 +55,7 @@ func (a *app) newCommand(usage, summary string, run func(ctx context.Context, ar
 	return &cobra.Command{
 		Use: usage, Short: summary,
 		Args: func(command *cobra.Command, arguments []string) error {
-			if len(arguments) < minCount || len(arguments) > maxCount && !isVariadic {
+			if len(arguments) < minCount || (len(arguments) > maxCount && !isVariadic) || slices.Contains(arguments, "") {
 				return fmt.Errorf("got arguments %q, expected: %s", arguments, command.UseLine())
 			}
 			return nil
@@ -87,6 +88,7 @@ func Execute(root *cobra.Command) int {
 	// cobra's own errors, which precede RunE, are usage errors.
 	hasRun := false
 	markRuns(root, &hasRun)
+	makeFlagsStrict(root)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {

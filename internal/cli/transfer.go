@@ -17,7 +17,7 @@ func (f *transferFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.to, "to", "", "`ACCOUNT` to credit, such as acme or acme/17")
 	flags.StringVar(&f.amount, "amount", "", "decimal `AMOUNT`, such as 12.50")
-	flags.StringVar(&f.memo, "memo", "", "`TEXT` of up to 140 characters, which every member can read")
+	flags.StringVar(&f.memo, "memo", "", "`TEXT` of up to 140 characters, which every member can read "+mayBeEmptyUsage)
 	addSourceFlag(command, &f.from)
 }
 

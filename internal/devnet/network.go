@@ -2,13 +2,13 @@
 package devnet
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 
+	"marlowe.example/marrow/internal/base/strictjson"
 	"marlowe.example/marrow/internal/home"
 	"marlowe.example/marrow/types"
 )
@@ -73,7 +73,7 @@ func Open(directory string) (*Network, error) {
 }
 
 func parseManifest(data []byte) (manifest Manifest, err error) {
-	if err := json.Unmarshal(data, &manifest); err != nil {
+	if err := strictjson.Decode(data, &manifest); err != nil {
 		return manifest, err
 	}
 	if manifest.Version != manifestVersion || len(manifest.Nodes) == 0 || len(manifest.Members) < 2 {

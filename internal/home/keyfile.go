@@ -9,6 +9,7 @@ import (
 
 	"filippo.io/age"
 
+	"marlowe.example/marrow/internal/base/strictjson"
 	"marlowe.example/marrow/internal/crypto/bls"
 	"marlowe.example/marrow/internal/crypto/ed25519"
 	"marlowe.example/marrow/internal/hextext"
@@ -39,7 +40,7 @@ type KeyFile struct {
 // ParseKeyFile decodes a key file without decrypting it.
 func ParseKeyFile(data []byte) (*KeyFile, error) {
 	file := new(KeyFile)
-	if err := json.Unmarshal(data, file); err != nil {
+	if err := strictjson.Decode(data, file); err != nil {
 		return nil, fmt.Errorf("not a key file: %w", err)
 	}
 	if file.Version != keyFileVersion {

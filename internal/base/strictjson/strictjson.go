@@ -8,12 +8,15 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 )
+
+var options = json.JoinOptions(json.RejectUnknownMembers(true), jsonv1.FormatDurationAsNano(true))
 
 // Decode fills destination from data. Unlike encoding/json, it refuses duplicate,
 // unknown and differently-cased keys and invalid UTF-8. Its errors name the line.
 func Decode(data []byte, destination any) error {
-	err := json.Unmarshal(data, destination, json.RejectUnknownMembers(true))
+	err := json.Unmarshal(data, destination, options)
 	if err == nil {
 		return nil
 	}

@@ -1,10 +1,9 @@
 package command
 
 import (
-	"encoding/json"
-
 	"github.com/spf13/cobra"
 
+	"marlowe.example/marrow/internal/base/strictjson"
 	"marlowe.example/marrow/internal/home"
 	"marlowe.example/marrow/internal/lab/inject"
 )
@@ -18,7 +17,7 @@ func newProxyCommand() *cobra.Command {
 		Args:   cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			routes, err := home.ParseFile(arguments[0], func(data []byte) (routes []inject.Route, err error) {
-				err = json.Unmarshal(data, &routes)
+				err = strictjson.Decode(data, &routes)
 				return routes, err
 			})
 			if err != nil {

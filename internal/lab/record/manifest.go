@@ -1,12 +1,12 @@
 package record
 
 import (
-	"encoding/json"
 	"fmt"
 	"path/filepath"
 	"time"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/base/strictjson"
 	"marlowe.example/marrow/internal/home"
 	"marlowe.example/marrow/types"
 )
@@ -105,7 +105,7 @@ type LedgerState struct {
 func ReadManifest(directory string) (*Manifest, error) {
 	return home.ParseFile(filepath.Join(directory, ManifestFile), func(data []byte) (*Manifest, error) {
 		manifest := new(Manifest)
-		if err := json.Unmarshal(data, manifest); err != nil {
+		if err := strictjson.Decode(data, manifest); err != nil {
 			return nil, err
 		}
 		if manifest.Version != Version {

@@ -3,12 +3,12 @@ package report
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/base/strictjson"
 	"marlowe.example/marrow/internal/lab/record"
 	"marlowe.example/marrow/types"
 )
@@ -70,7 +70,7 @@ func newSummary() *Summary {
 // ParseSummary decodes the JSON form of a summary.
 func ParseSummary(data []byte) (*Summary, error) {
 	s := new(Summary)
-	if err := json.Unmarshal(data, s); err != nil {
+	if err := strictjson.Decode(data, s); err != nil {
 		return nil, err
 	}
 	if s.Version != summaryVersion || s.Latency == nil || s.Lag == nil || s.BlockHashes == nil || s.End <= s.Start {
