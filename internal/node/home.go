@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,23 +14,6 @@ import (
 	"marlowe.example/marrow/internal/home"
 	"marlowe.example/marrow/internal/signer"
 )
-
-// lockHome excludes a second process. It locks the home directory itself, so
-// erasing or restoring the data directory does not release the lock.
-func lockHome(h *home.Home) (io.Closer, error) {
-	directory, err := os.Open(h.Directory)
-	if err != nil {
-		return nil, err
-	}
-	err = unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB)
-	if errors.Is(err, unix.EWOULDBLOCK) {
-		err = errors.New("another marrow process is running in this home")
-	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("lock %s: %w", h.Directory, err), directory.Close())
-	}
-	return directory, nil
-}
 
 // DigestPath returns the file with which the node of h recognizes a restart that
 // involved neither a reboot nor a restore (rule 12).
