@@ -26,6 +26,8 @@ type Log struct {
 	file            vfs.File
 	path            string
 	marker          marker
+	format          Format
+	version         uint32
 	size            uint64
 	writebackOffset uint64
 	isDirty         bool
@@ -35,7 +37,7 @@ type Log struct {
 
 // Open opens the file at path, or creates it in an existing directory. Unless
 // visit is nil, it is called as by Scan for all records. A file with another
-// format is refused.
+// format is refused, and one with an older version is migrated.
 func Open(fs vfs.FS, path string, format Format, visit func(Location, []byte) error) (*Log, error) {
 	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -44,6 +46,12 @@ func Open(fs vfs.FS, path string, format Format, visit func(Location, []byte) er
 	log, err := newLog(file, path, format, nil)
 	if err != nil {
 		return nil, err
+	}
+	if log.version != format.Version {
+		if err := log.migrateFile(fs); err != nil {
+			return nil, fmt.Errorf("migrate %s: %w", path, err)
+		}
+		return Open(fs, path, format, visit)
 	}
 	if visit != nil {
 		err = log.Scan(FirstOffset, visit)
@@ -69,14 +77,14 @@ func OpenReadOnly(fs vfs.FS, path string, format Format) (*Log, error) {
 // newLog takes ownership of file. All writes return writeErr unless it is nil.
 func newLog(file vfs.File, path string, format Format, writeErr error) (*Log, error) {
 	// The file counts as dirty, because a killed process leaves unsynced pages.
-	log := &Log{file: file, path: path, isDirty: true, err: writeErr}
+	log := &Log{file: file, path: path, format: format, isDirty: true, err: writeErr}
 	info, err := file.Stat()
 	if err != nil {
 		return nil, log.abortOpen(err)
 	}
 	log.SetAppendOffset(max(uint64(info.Size()), FirstOffset))
-	if log.marker, err = readFormat(file, format); errors.Is(err, ErrDamaged) {
-		err = log.restoreFormat(format)
+	if log.marker, log.version, err = readFormat(file, format); errors.Is(err, ErrDamaged) {
+		err = log.restoreFormat()
 	}
 	if err != nil {
 		return nil, log.abortOpen(err)
@@ -90,7 +98,8 @@ func (l *Log) abortOpen(err error) error {
 
 // restoreFormat replaces a missing or damaged format record. It keeps the marker
 // of an intact first record.
-func (l *Log) restoreFormat(format Format) error {
+func (l *Log) restoreFormat() error {
+	l.version = l.format.Version
 	switch _, record, err := readRecordAt(l.file, FirstOffset, l.size); {
 	case err == nil:
 		l.marker = marker(record)
@@ -102,9 +111,7 @@ func (l *Log) restoreFormat(format Format) error {
 	if errors.Is(l.err, errReadOnly) {
 		return nil
 	}
-	record, _ := encodeRecord(nil, l.marker, 0, format.encode())
-	_, err := l.file.WriteAt(record, 0)
-	return err
+	return l.writeFormat()
 }
 
 // SetAppendOffset makes the next Append write at offset, which is at least
@@ -134,16 +141,27 @@ func (l *Log) Append(parts ...[]byte) (Location, error) {
 	return location, nil
 }
 
+// WritebackMode selects whether writeback applies backpressure to the writer.
+type WritebackMode int
+
+// The modes.
+const (
+	// WritebackAsync does not wait for the disk.
+	WritebackAsync WritebackMode = iota
+	// WritebackPaced waits for the previous writeback, so that a background writer
+	// never queues much data ahead of an fsync on the voting path.
+	WritebackPaced
+)
+
 // StartWriteback starts writing complete dirty pages to the disk, which shortens
 // the next Sync. It makes nothing durable.
-func (l *Log) StartWriteback() error {
+func (l *Log) StartWriteback(mode WritebackMode) error {
 	end := l.size / pageBytes * pageBytes
 	if l.err != nil || end < l.writebackOffset+writebackBytes {
 		return l.err
 	}
 	l.writebackOffset = end
-	_, err := l.file.SyncTo(int64(end))
-	return l.recordError("write back", err)
+	return l.recordError("write back", StartFileWriteback(l.file, end, mode))
 }
 
 // Sync makes all records durable. It does no I/O if they already are.
@@ -165,12 +183,16 @@ func (l *Log) recordError(operation string, err error) error {
 }
 
 // Read returns the payload at location, or ErrDamaged, or an I/O error.
-func (l *Log) Read(location Location) ([]byte, error) { return Read(l.file, location) }
+func (l *Log) Read(location Location) ([]byte, error) { return l.ReadWithBuffer(location, new([]byte)) }
 
 // ReadWithBuffer is like Read, but the payload aliases *buffer, which it
 // overwrites and grows as needed.
 func (l *Log) ReadWithBuffer(location Location, buffer *[]byte) ([]byte, error) {
-	return readPayload(l.file, location, buffer)
+	payload, err := readPayload(l.file, location, buffer)
+	if err != nil {
+		return nil, err
+	}
+	return l.format.Migrate(l.version, payload)
 }
 
 // ReadAt is like Read for the record that starts at offset.

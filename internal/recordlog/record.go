@@ -8,7 +8,6 @@
 package recordlog
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -35,31 +34,7 @@ const (
 // ErrDamaged reports stored data that is truncated or fails its checksum.
 var ErrDamaged = errors.New("stored data is damaged")
 
-// ErrFormatMismatch reports a file with another format name or version.
-var ErrFormatMismatch = errors.New("format mismatch")
-
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// Format identifies a file's content. Only the first 28 bytes of Name count.
-type Format struct {
-	Name    string
-	Version uint32
-}
-
-func (f Format) encode() []byte {
-	name := make([]byte, formatNameBytes, formatNameBytes+4)
-	copy(name, f.Name)
-	return binary.BigEndian.AppendUint32(name, f.Version)
-}
-
-// check compares f with the payload of an intact format record.
-func (f Format) check(stored []byte) error {
-	if bytes.Equal(stored, f.encode()) {
-		return nil
-	}
-	return fmt.Errorf("%w: file has format %q version %d, expected %q version %d", ErrFormatMismatch,
-		bytes.TrimRight(stored[:formatNameBytes], "\x00"), binary.BigEndian.Uint32(stored[formatNameBytes:]), f.Name, f.Version)
-}
 
 // Location identifies a record in its file. It includes the checksum, so it
 // does not match another record that is later written at the same offset.

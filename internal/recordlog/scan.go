@@ -3,7 +3,6 @@ package recordlog
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 )
 
@@ -16,7 +15,9 @@ func (l *Log) Scan(offset uint64, visit func(Location, []byte) error) error {
 	for offset = max(offset, FirstOffset); offset < l.size; {
 		location, record, err := readRecordAt(l.file, offset, l.size)
 		if err == nil && marker(record) == l.marker {
-			offset, err = location.End(), visit(location, record[FrameBytes:])
+			if record, err = l.format.Migrate(l.version, record[FrameBytes:]); err == nil {
+				offset, err = location.End(), visit(location, record)
+			}
 		} else if err == nil || errors.Is(err, ErrDamaged) {
 			offset, err = l.findMarker(offset + 1)
 		}
@@ -50,16 +51,4 @@ func readRecordAt(file io.ReaderAt, offset, endOffset uint64) (Location, []byte,
 	}
 	record, err := readRecord(file, location, nil)
 	return location, record, err
-}
-
-// readFormat checks the format record and returns the file's marker.
-func readFormat(file io.ReaderAt, format Format) (marker, error) {
-	location, record, err := readRecordAt(file, 0, FirstOffset)
-	if err != nil {
-		return marker{}, err
-	}
-	if location.End() != FirstOffset {
-		return marker{}, fmt.Errorf("format record has length %d: %w", location.Length, ErrDamaged)
-	}
-	return marker(record), format.check(record[FrameBytes:])
 }

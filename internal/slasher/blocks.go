@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/types"
 )
@@ -13,37 +14,31 @@ type VoteSource interface {
 	ReadVotes(height uint64) (*types.Votes, error)
 }
 
-// heightRange is inclusive.
-type heightRange struct{ first, last uint64 }
-
 // blockCoverage tracks the finalized blocks whose votes are indexed: those up
 // to tip that are in no gap. Only a checkpoint stores it, after the votes' fsync.
 type blockCoverage struct {
 	tip  uint64
-	gaps []heightRange
+	gaps interval.Set
 }
 
 func (b *blockCoverage) Code(c *codec.Coder) {
 	c.Uint64(&b.tip)
-	codec.SliceFunc(c, &b.gaps, math.MaxInt32, func(gap *heightRange) {
-		c.Uint64(&gap.first)
-		c.Uint64(&gap.last)
-	})
+	// A stored list can hold ranges that touch, which Add joins.
+	ranges := []interval.Range(b.gaps)
+	if codec.Slice(c, &ranges, math.MaxInt32); c.IsDecoding() {
+		b.gaps = interval.Set{}.Add(ranges...)
+	}
 }
 
 func (b *blockCoverage) raiseTip(height uint64) {
 	if height > b.tip {
-		b.tip, b.gaps = height, append(b.gaps, heightRange{b.tip + 1, height})
+		b.tip, b.gaps = height, b.gaps.Add(interval.New(b.tip+1, height))
 	}
 }
 
 func (b *blockCoverage) markIndexed(height uint64) {
 	b.raiseTip(height)
-	if index := slices.IndexFunc(b.gaps, func(gap heightRange) bool { return gap.first <= height && height <= gap.last }); index >= 0 {
-		gap := b.gaps[index]
-		b.gaps = slices.Replace(b.gaps, index, index+1, heightRange{gap.first, height - 1}, heightRange{height + 1, gap.last})
-		b.gaps = slices.DeleteFunc(b.gaps, func(gap heightRange) bool { return gap.first > gap.last })
-	}
+	b.gaps = b.gaps.Remove(interval.New(height, height))
 }
 
 // AddBlock indexes the votes of the finalized block at height.
@@ -84,7 +79,7 @@ func (s *Slasher) AddStoredBlocks(source VoteSource, tipHeight uint64, maxBlocks
 
 func (s *Slasher) readGapEnd(source VoteSource) (uint64, *types.Votes) {
 	for _, gap := range slices.Backward(s.blocks.gaps) {
-		for _, height := range [...]uint64{gap.first, gap.last} {
+		for _, height := range [...]uint64{gap.First, gap.Last} {
 			if votes, err := source.ReadVotes(height); err == nil {
 				return height, votes
 			}

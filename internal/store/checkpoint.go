@@ -20,8 +20,6 @@ const (
 	maxPendingGroups = 8
 )
 
-var checkpointFormat = recordlog.Format{Name: "marrow-checkpoint", Version: formatVersion}
-
 // checkpoint is the state from which Open replays the journal.
 type checkpoint struct {
 	genesisHash types.Hash

@@ -46,10 +46,10 @@ type indexEntry struct {
 }
 
 func (e *indexEntry) Code(c *codec.Coder) {
-	version := uint8(formatVersion)
+	version := uint8(indexEntryVersion)
 	c.Uint8(&version)
-	if version != formatVersion {
-		c.Fail(fmt.Errorf("index entry has version %d, expected %d", version, formatVersion))
+	if version != indexEntryVersion {
+		c.Fail(fmt.Errorf("index entry has version %d, expected %d", version, indexEntryVersion))
 	}
 	c.Uint8((*uint8)(&e.key.kind))
 	c.Uint64(&e.key.number)

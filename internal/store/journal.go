@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/recordlog"
 	"marlowe.example/marrow/types"
 )
 
@@ -18,7 +19,7 @@ func (s *Store) AppendBatch(batch []byte) (BatchRef, error) {
 	var ref BatchRef
 	err := s.runWrite(func() error {
 		ref.recordRef = s.journal.appendRecord(recordBatch, batch)
-		return cmp.Or(s.journal.err, s.journal.StartWriteback())
+		return cmp.Or(s.journal.err, s.journal.StartWriteback(recordlog.WritebackAsync))
 	})
 	return ref, err
 }

@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	formatVersion = 1
 	// defaultGroupSize is the number of heights, or eras, that share a file.
 	defaultGroupSize = 1024
 
@@ -83,12 +82,6 @@ func (l *layout) getFile(kind fileKind, number uint64) fileID {
 
 func (l *layout) getPath(file fileID) string {
 	return l.joinPath(blocksDirectory, formatFileName(file.group, fileExtensions[file.kind]))
-}
-
-// getLogFormat includes a prefix of the genesis hash, so that another network's
-// files are refused even if the checkpoint is lost.
-func (l *layout) getLogFormat() recordlog.Format {
-	return recordlog.Format{Name: fmt.Sprintf("network-%x", l.genesisHash[:10]), Version: formatVersion}
 }
 
 func (l *layout) openLog(file fileID) (*recordWriter, error) {

@@ -26,8 +26,6 @@ const (
 	snapshotTrailerBytes  = recordlog.FrameBytes + 16
 )
 
-var snapshotFormat = recordlog.Format{Name: "marrow-snapshot", Version: formatVersion}
-
 // SnapshotManifest describes the snapshot of the state after one block.
 type SnapshotManifest struct {
 	// Finality finalizes that block directly.

@@ -98,7 +98,7 @@ func (w *SnapshotWriter) flushChunk() error {
 	}
 	w.manifest.ChunkHashes = append(w.manifest.ChunkHashes, sha256.Sum256(w.chunk))
 	w.chunk = w.chunk[:0]
-	return w.file.StartWriteback()
+	return w.file.StartWriteback(recordlog.WritebackPaced)
 }
 
 // NewReader returns the bytes written so far. It is valid until the next call of

@@ -21,8 +21,6 @@ const (
 )
 
 // stateFormat is that of the container. The record has its own version.
-var stateFormat = recordlog.Format{Name: "marrow-state", Version: 1}
-
 // StateFile holds one small record that is replaced often. Each version
 // overwrites pages that the previous version does not occupy, so a power loss
 // during Save leaves one of the two. It is safe for concurrent use.

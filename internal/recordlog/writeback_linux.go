@@ -1,0 +1,24 @@
+package recordlog
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// StartFileWriteback starts writing file's dirty pages below endOffset. It avoids
+// vfs.File.SyncTo, which is a full fdatasync on every file system but ext4.
+func StartFileWriteback(file vfs.File, endOffset uint64, mode WritebackMode) error {
+	if file.Fd() == vfs.InvalidFd {
+		return nil
+	}
+	flags := unix.SYNC_FILE_RANGE_WRITE
+	if mode == WritebackPaced {
+		flags |= unix.SYNC_FILE_RANGE_WAIT_BEFORE
+	}
+	if err := unix.SyncFileRange(int(file.Fd()), 0, int64(endOffset), flags); !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	return nil
+}
