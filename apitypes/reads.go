@@ -152,6 +152,8 @@ type Entry struct {
 	Amount string          `json:"amount"`
 	ID     string          `json:"id,omitzero"`
 	Memo   string          `json:"memo,omitzero"`
+	// Key signed the transfer, or the operation that made the deposit.
+	Key types.PublicKey `json:"key,omitzero"`
 	// Validator is set for every kind except transfer.
 	Validator *types.NodeID `json:"validator,omitzero"`
 	// EvidenceIndex is a penalty's index in its block's evidence.

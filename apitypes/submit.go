@@ -64,9 +64,11 @@ type Outcome struct {
 	Status types.Status `json:"status,omitempty" enum:"unknown,pending,settled,rejected,expired"`
 	Reason string       `json:"reason,omitempty"`
 	// Height and Index locate a settled or rejected outcome in a block's outcome tree.
-	Height uint64   `json:"height,omitempty"`
-	Index  uint32   `json:"index,omitempty"`
-	Error  *Problem `json:"error,omitempty"`
+	Height uint64 `json:"height,omitempty"`
+	Index  uint32 `json:"index,omitempty"`
+	// Key is set if the outcome is that of the same item signed with another key.
+	Key   *types.PublicKey `json:"key,omitempty"`
+	Error *Problem         `json:"error,omitempty"`
 
 	// Proof is set by a Client that has verified the outcome.
 	Proof OutcomeProof `json:"-"`

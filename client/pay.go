@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,7 +17,7 @@ import (
 // becomes DefaultLifetime from now, or from the latest block time if that is ahead
 // of the local clock. If the transaction is refused, the error is
 // that *Problem and the outcomes are nil. Otherwise see SubmitAndWait.
-func (c *Client) Execute(ctx context.Context, key *types.PrivateKey, transaction *types.Transaction) ([]Outcome, error) {
+func (c *Client) Execute(ctx context.Context, key crypto.Signer, transaction *types.Transaction) ([]Outcome, error) {
 	if c.config.Genesis == nil {
 		return nil, ErrNoGenesis
 	}
@@ -40,8 +41,8 @@ func (c *Client) Execute(ctx context.Context, key *types.PrivateKey, transaction
 // the same transfers pays nothing twice. It validates all transfers before it
 // sends any; after that the outcomes are valid even with an error, as in
 // SubmitAndWait. onProgress, unless nil, gets the count of finished transfers,
-// one call at a time.
-func (c *Client) Pay(ctx context.Context, key *types.PrivateKey, transfers []types.Transfer, onProgress func(finishedCount int)) ([]Outcome, error) {
+// one call at a time. key must be safe for concurrent use.
+func (c *Client) Pay(ctx context.Context, key crypto.Signer, transfers []types.Transfer, onProgress func(finishedCount int)) ([]Outcome, error) {
 	outcomes, indexes := make([]Outcome, len(transfers)), make([]int, len(transfers))
 	for index := range transfers {
 		transfer := &transfers[index]
@@ -74,7 +75,7 @@ func (c *Client) Pay(ctx context.Context, key *types.PrivateKey, transfers []typ
 
 // payChunk sets the outcomes at indexes. When only some of the IDs have
 // outcomes, it signs the others again as a new transaction.
-func (c *Client) payChunk(ctx context.Context, key *types.PrivateKey, transfers []types.Transfer, outcomes []Outcome, indexes []int) error {
+func (c *Client) payChunk(ctx context.Context, key crypto.Signer, transfers []types.Transfer, outcomes []Outcome, indexes []int) error {
 	for len(indexes) > 0 {
 		transaction := types.Transaction{Member: transfers[0].From.Member, Transfers: make([]types.Transfer, len(indexes))}
 		for position, index := range indexes {

@@ -10,8 +10,9 @@ import (
 
 // provenBlock collects the outcomes of one response that are in one block.
 type provenBlock struct {
-	genesis  *types.Genesis
-	leaves   []multiproof.Leaf
+	genesis *types.Genesis
+	// unproven is empty once tree is set.
+	unproven []*outcomeProof
 	finality *types.FinalityProof
 	tree     *multiproof.PartialTree
 }
@@ -21,6 +22,16 @@ type outcomeProof struct {
 	block *provenBlock
 	item  types.RawItem
 	code  types.Outcome
+	index uint32
+}
+
+// hashLeaves returns the leaves that the outcomes have in a block with rules.
+func (b *provenBlock) hashLeaves(rules *types.Rules) []multiproof.Leaf {
+	leaves := make([]multiproof.Leaf, len(b.unproven))
+	for position, proof := range b.unproven {
+		leaves[position] = multiproof.Leaf{Index: proof.index, Hash: proof.item.HashOutcome(rules, proof.code)}
+	}
+	return leaves
 }
 
 // BuildReceipt implements apitypes.OutcomeProof.
@@ -56,10 +67,10 @@ func (c *Client) verifyResponse(ctx context.Context, current *attempt, sent []*o
 		if block == nil {
 			return fmt.Errorf("%w: the proof of block %d belongs to no outcome", ErrInvalidResponse, header.Height)
 		}
-		if block.tree, err = multiproof.Verify(header.OutcomeRoot, header.OutcomeCount, block.leaves, proof.Nodes); err != nil {
+		if block.tree, err = multiproof.Verify(header.OutcomeRoot, header.OutcomeCount, block.hashLeaves(header.Rules()), proof.Nodes); err != nil {
 			return fmt.Errorf("%w: block %d: %w", ErrInvalidResponse, header.Height, err)
 		}
-		block.finality, block.leaves = finality, nil
+		block.finality, block.unproven = finality, nil
 		delete(blocks, header.Height)
 	}
 	if len(blocks) > 0 {
@@ -88,9 +99,11 @@ func (c *Client) collectLeaves(blocks map[uint64]*provenBlock, raw *types.RawTra
 			block = &provenBlock{genesis: c.config.Genesis}
 			blocks[outcome.Height] = block
 		}
-		block.leaves = append(block.leaves, multiproof.Leaf{Index: outcome.Index, Hash: item.HashOutcome(code)})
-		proofs[index] = outcomeProof{block: block, item: item, code: code}
-		outcome.Proof = &proofs[index]
+		if outcome.Key != nil {
+			item.Key = outcome.Key
+		}
+		proofs[index] = outcomeProof{block: block, item: item, code: code, index: outcome.Index}
+		outcome.Proof, block.unproven = &proofs[index], append(block.unproven, &proofs[index])
 	}
 	return nil
 }

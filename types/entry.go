@@ -18,7 +18,7 @@ func BatchItems(batch []byte) iter.Seq2[int, RawItem] {
 	return func(yield func(int, RawItem) bool) {
 		var envelope RawTransaction
 		for index, rest := 0, batch; envelope.parseEnvelope(rest); rest = rest[min(len(rest), len(Signature{})):] {
-			item := RawItem{Member: envelope.Member, IsOperation: envelope.IsOperation}
+			item := RawItem{Member: envelope.Member, Key: envelope.Key, IsOperation: envelope.IsOperation}
 			rest = rest[envelope.getItemsOffset():]
 			for range envelope.ItemCount {
 				if !item.parse(rest) || !yield(index, item) {
@@ -71,6 +71,8 @@ type Entry struct {
 	// ID is that of the transfer, or of the operation that made the deposit.
 	ID   string
 	Memo string
+	// Key signed the transfer or operation. It is zero if ID is empty.
+	Key PublicKey
 	// Validator is set for every kind except EntryTransfer.
 	Validator NodeID
 	// EvidenceIndex is a penalty's index in the block's Votes.Evidence.
@@ -102,12 +104,12 @@ func (r *Results) BuildItemEntry(height uint64, item *BlockItem) (Entry, bool) {
 	index := r.GetEntryIndex(item.Index)
 	if !item.IsOperation {
 		t := item.Transfer()
-		return Entry{Height: height, Index: index, Kind: EntryTransfer, From: t.From, To: t.To, Amount: t.Amount, ID: t.ID, Memo: t.Memo}, true
+		return Entry{Height: height, Index: index, Kind: EntryTransfer, From: t.From, To: t.To, Amount: t.Amount, ID: t.ID, Memo: t.Memo, Key: *item.Key}, true
 	}
 	for _, deposit := range r.Deposits {
 		if int(deposit.Reference) == item.Index {
 			entry := deposit.buildEntry(EntryDeposit, height, index)
-			entry.ID = string(item.ID)
+			entry.ID, entry.Key = string(item.ID), *item.Key
 			return entry, true
 		}
 	}

@@ -1,9 +1,16 @@
 package types
 
-import "marlowe.example/marrow/internal/crypto/ed25519"
+import (
+	"crypto"
+	standard "crypto/ed25519"
+	"crypto/rand"
+	"fmt"
+
+	"marlowe.example/marrow/internal/crypto/ed25519"
+)
 
 type (
-	// PrivateKey is an Ed25519 signing key: an owner, payment or transport key.
+	// PrivateKey is an Ed25519 signing key: an owner, payment or transport key. It is a crypto.Signer.
 	PrivateKey = ed25519.PrivateKey
 	// PublicKey is an Ed25519 public key. Its text form is hexadecimal.
 	PublicKey = ed25519.PublicKey
@@ -16,3 +23,22 @@ func GenerateKey() (*PrivateKey, error) { return ed25519.GenerateKey(nil) }
 
 // NewKeyFromSeed derives a key from an RFC 8032 seed.
 func NewKeyFromSeed(seed [32]byte) *PrivateKey { return ed25519.NewKeyFromSeed(seed) }
+
+// GetPublicKey returns the key of signer, which must be an Ed25519 key.
+func GetPublicKey(signer crypto.Signer) (PublicKey, error) {
+	if key, _ := signer.Public().(standard.PublicKey); len(key) == len(PublicKey{}) {
+		return PublicKey(key), nil
+	}
+	return PublicKey{}, fmt.Errorf("signer has a public key of type %T, expected an ed25519.PublicKey of %d bytes", signer.Public(), len(PublicKey{}))
+}
+
+func signMessage(signer crypto.Signer, message []byte) (Signature, error) {
+	signature, err := signer.Sign(rand.Reader, message, crypto.Hash(0))
+	if err != nil {
+		return Signature{}, fmt.Errorf("sign: %w", err)
+	}
+	if len(signature) != len(Signature{}) {
+		return Signature{}, fmt.Errorf("signer returned %d bytes, expected an Ed25519 signature of %d", len(signature), len(Signature{}))
+	}
+	return Signature(signature), nil
+}

@@ -112,7 +112,7 @@ func (r *RawTransaction) VerifySignature(genesisHash Hash) bool {
 // transaction.
 func (r *RawTransaction) Items() iter.Seq2[int, RawItem] {
 	return func(yield func(int, RawItem) bool) {
-		item := RawItem{Member: r.Member, IsOperation: r.IsOperation}
+		item := RawItem{Member: r.Member, Key: r.Key, IsOperation: r.IsOperation}
 		rest := r.Bytes[r.getItemsOffset():]
 		for index := 0; index < r.ItemCount && item.parse(rest) && yield(index, item); index++ {
 			rest = rest[len(item.Bytes):]
@@ -126,7 +126,9 @@ type RawItem struct {
 	// Bytes is the item's whole encoding.
 	Bytes []byte
 	// Member is the name of the signing member.
-	Member      []byte
+	Member []byte
+	// Key is the member's key that signed the item.
+	Key         *PublicKey
 	ID          []byte
 	IsOperation bool
 	// The remaining fields are zero for an operation.

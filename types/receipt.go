@@ -18,6 +18,8 @@ type Receipt struct {
 	Type   string `json:"type"`
 	Member string `json:"member"`
 	ID     string `json:"id"`
+	// Key signed the item. It is zero unless the block has Rules.HasOutcomeKeys.
+	Key PublicKey `json:"key,omitzero"`
 	// From, To, Amount and Memo are set for a transfer, and Operation otherwise.
 	From      Account    `json:"from,omitzero"`
 	To        Account    `json:"to,omitzero"`
@@ -38,27 +40,43 @@ type Receipt struct {
 	Eras     []EraProof     `json:"eras,omitempty"`
 }
 
-// HashOutcome returns the item's leaf in the outcome tree. It reads only Member,
-// IsOperation and Bytes.
-func (i *RawItem) HashOutcome(outcome Outcome) Hash {
-	const typicalLeafBytes = 256
-	return sha256.Sum256(i.AppendOutcomeMessage(make([]byte, 0, typicalLeafBytes), outcome))
+// leafKeyFlag marks the first byte of a leaf that has a key.
+const leafKeyFlag = 0x80
+
+// HashOutcome returns the item's leaf in the outcome tree of a block with rules. It
+// reads only Member, Key, IsOperation and Bytes.
+func (i *RawItem) HashOutcome(rules *Rules, outcome Outcome) Hash {
+	return i.hashLeaf(rules.HasOutcomeKeys, outcome)
 }
 
 // AppendOutcomeMessage appends the bytes that HashOutcome hashes.
-func (i *RawItem) AppendOutcomeMessage(output []byte, outcome Outcome) []byte {
+func (i *RawItem) AppendOutcomeMessage(output []byte, rules *Rules, outcome Outcome) []byte {
+	return i.appendLeaf(output, rules.HasOutcomeKeys, outcome)
+}
+
+func (i *RawItem) hashLeaf(hasKey bool, outcome Outcome) Hash {
+	const typicalLeafBytes = 256
+	return sha256.Sum256(i.appendLeaf(make([]byte, 0, typicalLeafBytes), hasKey, outcome))
+}
+
+func (i *RawItem) appendLeaf(output []byte, hasKey bool, outcome Outcome) []byte {
 	format := byte(formatTransfers)
 	if i.IsOperation {
 		format = formatOperation
 	}
-	return append(appendShortText(append(output, format, byte(outcome)), i.Member), i.Bytes...)
+	if hasKey {
+		output = append(append(output, format|leafKeyFlag, byte(outcome)), i.Key[:]...)
+	} else {
+		output = append(output, format, byte(outcome))
+	}
+	return append(appendShortText(output, i.Member), i.Bytes...)
 }
 
 // BuildOutcomeTree returns the tree whose root is a valid block's OutcomeRoot.
 func BuildOutcomeTree(block *Block) *merkle.Tree {
 	leaves := make([][32]byte, 0, len(block.Results.Outcomes))
 	for item := range block.Items() {
-		leaves = append(leaves, item.HashOutcome(item.Outcome))
+		leaves = append(leaves, item.HashOutcome(block.Header.Rules(), item.Outcome))
 	}
 	return merkle.Build(leaves)
 }
@@ -72,6 +90,9 @@ func NewReceipt(genesis *Genesis, header *Header, item *BlockItem, path [][32]by
 	}
 	for level, sibling := range path {
 		receipt.Path[level] = sibling
+	}
+	if header.Rules().HasOutcomeKeys {
+		receipt.Key = *item.Key
 	}
 	if item.IsOperation {
 		receipt.Member, receipt.ID, receipt.Operation = string(item.Member), string(item.ID), item.Operation()
@@ -120,11 +141,11 @@ func (r *Receipt) HashOutcome(decimals uint8) (Hash, error) {
 	if outcome == OutcomeDuplicate || r.Status != outcome.Status() || r.Reason != outcome.Reason() {
 		return Hash{}, fmt.Errorf("status %.32q with reason %q is not an outcome that has a receipt", r.Status, r.Reason)
 	}
-	item := RawItem{Member: []byte(r.Member), IsOperation: r.Operation != nil}
+	item := RawItem{Member: []byte(r.Member), Key: &r.Key, IsOperation: r.Operation != nil}
 	if item.Bytes, err = r.encodeItem(decimals); err != nil {
 		return Hash{}, err
 	}
-	return item.HashOutcome(outcome), nil
+	return item.hashLeaf(r.Key != PublicKey{}, outcome), nil
 }
 
 func (r *Receipt) encodeItem(decimals uint8) ([]byte, error) {

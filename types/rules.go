@@ -26,6 +26,8 @@ type Rules struct {
 	HasVersionField bool
 	// HasHistoryRoot is set if Header.HistoryRoot commits to all earlier blocks.
 	HasHistoryRoot bool
+	// HasOutcomeKeys is set if an outcome's leaf names the key that signed the item.
+	HasOutcomeKeys bool
 }
 
 // protocolRules[i] are the rules of version i+1.
@@ -39,6 +41,7 @@ func buildProtocolRules() []Rules {
 	version2.Version = 2
 	version2.HasVersionField = true
 	version2.HasHistoryRoot = true
+	version2.HasOutcomeKeys = true
 
 	return []Rules{version1, version2}
 }

@@ -2,6 +2,7 @@ package types
 
 import (
 	"cmp"
+	"crypto"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -112,15 +113,19 @@ func BuildSigningPrefix(genesisHash Hash) []byte {
 	return prefix[:len(prefix):len(prefix)]
 }
 
-// Sign sets Key and Signature, and returns the encoded transaction.
-func (t *Transaction) Sign(genesisHash Hash, key *PrivateKey) ([]byte, error) {
-	t.Key = key.PublicKey()
-	encoded, err := t.Encode()
-	if err != nil {
+// Sign sets Key and Signature, and returns the encoded transaction. signer holds an
+// Ed25519 key: a *PrivateKey, or a key in a hardware module.
+func (t *Transaction) Sign(genesisHash Hash, signer crypto.Signer) (encoded []byte, err error) {
+	if t.Key, err = GetPublicKey(signer); err != nil {
+		return nil, err
+	}
+	if encoded, err = t.Encode(); err != nil {
 		return nil, err
 	}
 	body := encoded[:len(encoded)-len(t.Signature)]
-	t.Signature = key.Sign(append(BuildSigningPrefix(genesisHash), body...))
+	if t.Signature, err = signMessage(signer, append(BuildSigningPrefix(genesisHash), body...)); err != nil {
+		return nil, err
+	}
 	return append(body, t.Signature[:]...), nil
 }
 

@@ -115,7 +115,7 @@ func TestRawTransfersDoNotAllocate(t *testing.T) {
 		raw, _, _ := types.ParseRawTransaction(encoded)
 		for _, item := range raw.Items() {
 			item.Digest()
-			item.HashOutcome(types.OutcomeSettled)
+			item.HashOutcome(types.MaxProtocolVersion().Rules(), types.OutcomeSettled)
 		}
 	}); count != 0 {
 		t.Fatalf("parsing and hashing made %v allocations, expected 0", count)

@@ -106,7 +106,7 @@ func (b *Broadcaster) Publish(payload []byte, shape Shape) uint32 {
 	}
 	published := &segment{view: s.view, index: uint32(len(s.segments)), shape: shape, relays: b.relays, payload: payload}
 	encoded := codec.Encode(published)
-	signature := b.key.Sign(buildSignedMessage(b.ctx.GenesisHash, encoded))
+	signature := b.key.SignMessage(buildSignedMessage(b.ctx.GenesisHash, encoded))
 	copy(encoded, signature[:])
 	s.segments = append(s.segments, heldSegment{encoded: encoded})
 	s.deliveredCount = len(s.segments)

@@ -56,7 +56,7 @@ func SignEntry(firm Firm, ownerKey *types.PrivateKey) (*Entry, error) {
 	if err = errors.Join(err, firm.validate()); err != nil {
 		return nil, err
 	}
-	return &Entry{Type: entryType, Version: entryVersion, Firm: firm, Signature: ownerKey.Sign(message)}, nil
+	return &Entry{Type: entryType, Version: entryVersion, Firm: firm, Signature: ownerKey.SignMessage(message)}, nil
 }
 
 // ParseEntry decodes an entry and verifies its signature.

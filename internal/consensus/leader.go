@@ -114,7 +114,7 @@ func (e *Engine) announcePermit(permitted *Proof) {
 // propose is step 1.
 func (e *Engine) propose(justification types.Justification, segmentCount uint32) {
 	proposal := &Proposal{View: e.current.View, Justification: justification, SegmentCount: segmentCount}
-	proposal.Signature = e.TransportKey.Sign(proposal.BuildSignedMessage(e.ctx.GenesisHash))
+	proposal.Signature = e.TransportKey.SignMessage(proposal.BuildSignedMessage(e.ctx.GenesisHash))
 	e.collect(subject{link: justification.NextLink(proposal.View)}, func(permit types.Aggregate) {
 		e.collectVotes(&Proof{Justification: justification, Permit: &permit})
 	})

@@ -132,7 +132,7 @@ func (x *Index) indexStoredBlock(block *types.Block, yield func() error) error {
 	var outcomes merkle.Tree
 	var leaves [][32]byte
 	for item := range block.Items() {
-		ids, leaves = append(ids, item.Digest()), append(leaves, item.HashOutcome(item.Outcome))
+		ids, leaves = append(ids, item.Digest()), append(leaves, item.HashOutcome(block.Header.Rules(), item.Outcome))
 		if len(leaves) == itemsPerHashingStep {
 			outcomes.Append(leaves...)
 			leaves = leaves[:0]

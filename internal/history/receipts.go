@@ -144,7 +144,7 @@ func (r *outcomeReader) loadSubtree(firstItem int) error {
 		if err != nil {
 			return err
 		}
-		leaves[index], r.subtreeItems = item.HashOutcome(item.Outcome), append(r.subtreeItems, item)
+		leaves[index], r.subtreeItems = item.HashOutcome(r.finality.ProvenHeader().Rules(), item.Outcome), append(r.subtreeItems, item)
 	}
 	groupPath := merkle.Build(r.group.subtreeRoots).Path(firstItem % groupItems / subtreeLeaves)
 	r.subtree, r.upperPath = merkle.Build(leaves), joinPaths(groupPath, groupHeight-subtreeHeight, r.upperTree.Path(r.groupIndex))

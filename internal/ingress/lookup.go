@@ -92,6 +92,7 @@ func convertReceipt(receipt *types.Receipt, decimals uint8) (*history.Outcome, e
 	code, codeErr := types.ParseOutcome(cmp.Or(receipt.Reason, types.OutcomeSettled.String()))
 	leaf, leafErr := receipt.HashOutcome(decimals)
 	converted := &history.Outcome{Position: history.Position{Height: receipt.Height, Index: receipt.Index}, Code: code, Leaf: leaf, Finality: receipt.Finality}
+	converted.Item.Key = &receipt.Key
 	for _, sibling := range receipt.Path {
 		converted.Path = append(converted.Path, sibling)
 	}

@@ -21,6 +21,8 @@ const expiredIDsPerGeneration = 1 << 18
 type outcomeBlock struct {
 	finality *types.FinalityProof
 	tree     *merkle.Tree
+	// listKeys returns the signing key of each leaf of tree.
+	listKeys func() []*types.PublicKey
 }
 
 // outcome is the first outcome of an ID, or has a nil block.
@@ -83,6 +85,12 @@ func (t *pendingTable) applyBlock(finalized *ledger.Finalized, at client.AtBlock
 // resolveIncluded sets the outcomes of the pending IDs that the block contains.
 func (t *pendingTable) resolveIncluded(finalized *ledger.Finalized) {
 	block := &outcomeBlock{finality: finalized.Proof, tree: finalized.Result.Outcomes}
+	block.listKeys = sync.OnceValue(func() (keys []*types.PublicKey) {
+		for item := range finalized.Block.Items() {
+			keys = append(keys, item.Key)
+		}
+		return keys
+	})
 	for index, entry := range idfilter.FindPending(t.ids, finalized.Result.IDs) {
 		if code := finalized.Block.Results.Outcomes[index]; code != types.OutcomeDuplicate {
 			entry.outcome = outcome{block: block, index: uint32(index), code: code}

@@ -49,8 +49,9 @@ func (b *outcomeBlock) getHeight() uint64 { return b.finality.ProvenHeader().Hei
 // describe returns the item's answer. It is unused for a refused transaction.
 func (i *item) describe() client.Outcome {
 	answer := client.Outcome{ID: string(i.id)}
-	switch {
-	case i.block != nil && i.hasSameContent():
+	switch otherKey, isSame := i.matchContent(); {
+	case isSame:
+		answer.Key = otherKey
 		answer.Status, answer.Reason, answer.Height, answer.Index = i.code.Status(), i.code.Reason(), i.block.getHeight(), i.index
 	case i.block != nil:
 		answer.Error = client.NewProblem(client.CodeIDConflict, "ID %q was used with other content at height %d", i.id, i.block.getHeight())

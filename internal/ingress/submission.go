@@ -41,13 +41,30 @@ type item struct {
 
 func (i *item) isUndecided() bool { return i.transaction.problem == nil && i.block == nil }
 
-// hasSameContent reports whether the ID's outcome is for this item's content.
-func (i *item) hasSameContent() bool {
-	raw := types.RawItem{Bytes: i.bytes, Member: i.transaction.raw.Member, IsOperation: i.transaction.raw.IsOperation}
-	if i.stored != nil {
-		return raw.HashOutcome(i.code) == i.stored.Leaf
+// matchContent reports whether the ID has an outcome for this item's content.
+// otherKey is set if a key other than the transaction's signed that outcome's item.
+func (i *item) matchContent() (otherKey *types.PublicKey, isSame bool) {
+	if i.block == nil {
+		return nil, false
 	}
-	return raw.HashOutcome(i.code) == i.block.tree.Leaf(int(i.index))
+	if i.hasLeafWithKey(i.transaction.raw.Key) {
+		return nil, true
+	}
+	if i.stored != nil {
+		otherKey = i.stored.Item.Key
+	} else {
+		otherKey = i.block.listKeys()[i.index]
+	}
+	return otherKey, i.hasLeafWithKey(otherKey)
+}
+
+func (i *item) hasLeafWithKey(key *types.PublicKey) bool {
+	raw := types.RawItem{Bytes: i.bytes, Member: i.transaction.raw.Member, Key: key, IsOperation: i.transaction.raw.IsOperation}
+	leaf := raw.HashOutcome(i.block.finality.ProvenHeader().Rules(), i.code)
+	if i.stored != nil {
+		return leaf == i.stored.Leaf
+	}
+	return leaf == i.block.tree.Leaf(int(i.index))
 }
 
 // parseSubmission fails only if the request exceeds a limit.

@@ -25,6 +25,7 @@ type Execution struct {
 	// are valid during one call.
 	layers []*overlay
 
+	rules                *types.Rules
 	blockTime, maxExpiry time.Time
 	// signatures is nil if ApplyBatch does not check them.
 	signatures       *ed25519.Stream
@@ -66,7 +67,7 @@ func (l *Ledger) begin(parent *Execution, replayed *types.Header, slot uint64, e
 		return nil, err
 	}
 	e := &Execution{ledger: l, parent: parent, base: base, state: base.beginChild(version, slot, l.genesis), blockTime: l.genesis.SlotEnd(slot)}
-	e.maxExpiry = e.blockTime.Add(types.MaxTransactionLifetime)
+	e.rules, e.maxExpiry = version.Rules(), e.blockTime.Add(types.MaxTransactionLifetime)
 	e.allocateBuffers()
 	if err := e.applyEvidence(evidence); err != nil {
 		return nil, err

@@ -28,10 +28,10 @@ func (e *Execution) executeTransaction(transaction preparedTransaction) {
 	if raw.IsAtomic && slices.ContainsFunc(outcomes, func(outcome types.Outcome) bool { return outcome != types.OutcomeSettled }) {
 		e.revertTransfers(items, outcomes)
 	}
-	leafItem := types.RawItem{Member: raw.Member, IsOperation: raw.IsOperation}
+	leafItem := types.RawItem{Member: raw.Member, Key: raw.Key, IsOperation: raw.IsOperation}
 	for index, outcome := range outcomes {
 		leafItem.Bytes = items[index].bytes
-		scratch.leafHasher.Add(func(buffer []byte) []byte { return leafItem.AppendOutcomeMessage(buffer, outcome) })
+		scratch.leafHasher.Add(func(buffer []byte) []byte { return leafItem.AppendOutcomeMessage(buffer, e.rules, outcome) })
 	}
 }
 

@@ -61,7 +61,7 @@ func (h *Host) BuildForgedBlock(view types.View, audience types.Bitmap, done fun
 // SignProposal returns the host's proposal of justification's block in view.
 func (h *Host) SignProposal(view types.View, justification types.Justification, segmentCount uint32) *consensus.Proposal {
 	proposal := &consensus.Proposal{View: view, Justification: justification, SegmentCount: segmentCount}
-	proposal.Signature = h.cluster.TransportKeys[h.Node].Sign(proposal.BuildSignedMessage(h.cluster.GenesisHash))
+	proposal.Signature = h.cluster.TransportKeys[h.Node].SignMessage(proposal.BuildSignedMessage(h.cluster.GenesisHash))
 	return proposal
 }
 

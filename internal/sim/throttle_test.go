@@ -40,7 +40,7 @@ func TestLeaderCannotMakeCorrectRelaysThrottleEachOther(t *testing.T) {
 		for offset := range uint32(segmentCount) {
 			encoded := codec.Encode(&emptySegment{view: view, index: firstIndex + offset, rootCount: 1, fanOut: 32, relays: types.NewBitmap(relay.Node)})
 			hash := types.Hash(sha256.Sum256(encoded[len(ed25519.Signature{}):]))
-			signature := s.TransportKeys[0].Sign(types.EncodeInDomain("segment", &s.GenesisHash, &hash))
+			signature := s.TransportKeys[0].SignMessage(types.EncodeInDomain("segment", &s.GenesisHash, &hash))
 			copy(encoded, signature[:])
 			testnet.Must(0, relay.Replica().Context.Dispatch(leader.Peer(), wire.KindSegment, encoded))
 		}

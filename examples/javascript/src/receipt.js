@@ -5,11 +5,14 @@ import { parseTime } from './genesis.js';
 import { encodeTransfer } from './transaction.js';
 
 const ITEM_TYPE_TRANSFER = 1;
+const LEAF_KEY_FLAG = 0x80;
 const RECEIPT_KEYS = [
-  'type', 'member', 'id', 'from', 'to', 'amount', 'memo', 'status', 'reason',
+  'type', 'member', 'id', 'key', 'from', 'to', 'amount', 'memo', 'status', 'reason',
   'height', 'block_time', 'index', 'path', 'finality', 'eras',
 ];
-const TRANSFER_REJECTION_CODES = new Map([['insufficient_funds', 2], ['unknown_account', 3], ['atomic_failure', 4]]);
+const TRANSFER_REJECTION_CODES = new Map([
+  ['insufficient_funds', 2], ['unknown_account', 3], ['atomic_failure', 4], ['member_suspended', 15], ['key_limit_exceeded', 16],
+]);
 
 function getOutcomeCode({ status, reason }) {
   if (status === 'settled' && reason === undefined) return 0;
@@ -39,7 +42,10 @@ export function verifyReceipt(network, receipt, expectedTransfer = receipt) {
   requireKnownKeys(receipt, RECEIPT_KEYS);
   const item = encodeTransfer(network, receipt.member, receipt);
   requireCondition(item.equals(encodeTransfer(network, receipt.member, expectedTransfer)), 'the receipt is for another transfer');
-  const leaf = computeSha256(encodeU8(ITEM_TYPE_TRANSFER), encodeU8(getOutcomeCode(receipt)), encodeText8(receipt.member), item);
+  // A receipt from a block of protocol version 1 has no key.
+  const key = receipt.key === undefined ? [] : [encodeBytes32(receipt.key)];
+  const itemType = ITEM_TYPE_TRANSFER | (key.length > 0 ? LEAF_KEY_FLAG : 0);
+  const leaf = computeSha256(encodeU8(itemType), encodeU8(getOutcomeCode(receipt)), ...key, encodeText8(receipt.member), item);
 
   const header = verifyFinality(network, receipt);
   const blockTime = parseTime(network.genesis.time) + header.slot * network.genesis.slot_milliseconds;

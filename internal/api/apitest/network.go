@@ -43,7 +43,12 @@ type Network struct {
 func NewNetwork(tb testing.TB, config testnet.Config) *Network {
 	config.Start = time.Now()
 	// Without rewards, only transfers change balances.
-	config.Edit = func(genesis *types.Genesis) { genesis.BlockReward = 0 }
+	edit := config.Edit
+	config.Edit = func(genesis *types.Genesis) {
+		if genesis.BlockReward = 0; edit != nil {
+			edit(genesis)
+		}
+	}
 	network := testnet.New(config)
 	return &Network{Network: network, tb: tb, chain: testchain.New(network)}
 }

@@ -67,7 +67,7 @@ func TestAddRetainsNothingAndDoesNotAllocate(t *testing.T) {
 	runOnEachBackend(t, func(t *testing.T) {
 		for _, bodyBytes := range []int{0, 150, maxQueuedMessageBytes - 1, maxQueuedMessageBytes, 200_000} {
 			body := make([]byte, bodyBytes)
-			validSignature := private.Sign(slices.Concat([]byte{7}, body))
+			validSignature := private.SignMessage(slices.Concat([]byte{7}, body))
 			batch := NewBatch()
 			allocationCount := testing.AllocsPerRun(10, func() {
 				key, signature, prefix := private.PublicKey(), validSignature, []byte{7}

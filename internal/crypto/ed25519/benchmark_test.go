@@ -88,9 +88,9 @@ func BenchmarkSingle(b *testing.B) {
 	private := deriveKey(0)
 	standardPrivate, key := private.Standard(), private.PublicKey()
 	message := make([]byte, 150)
-	signature := private.Sign(message)
+	signature := private.SignMessage(message)
 	for name, operation := range map[string]func(){
-		"Sign":           func() { private.Sign(message) },
+		"Sign":           func() { private.SignMessage(message) },
 		"StandardSign":   func() { standard.Sign(standardPrivate, message) },
 		"Verify":         func() { Verify(key, message, signature) },
 		"StandardVerify": func() { standard.Verify(key[:], message, signature[:]) },

@@ -41,7 +41,7 @@ func TestTextRoundTrip(t *testing.T) {
 		Key       PublicKey
 		Signature Signature
 	}
-	expected := document{deriveKey(0).PublicKey(), deriveKey(0).Sign(nil)}
+	expected := document{deriveKey(0).PublicKey(), deriveKey(0).SignMessage(nil)}
 	text := mustSucceed(json.Marshal(expected))
 	if string(text) != `{"Key":"`+expected.Key.String()+`","Signature":"`+expected.Signature.String()+`"}` {
 		t.Errorf("unexpected JSON %s", text)

@@ -26,7 +26,7 @@ func signMessages(count int, selectKey func(index int) int) []signedMessage {
 			keys[keyIndex] = deriveKey(keyIndex)
 		}
 		message := fmt.Appendf(nil, "%*d", 130+index%31, index)
-		messages[index] = signedMessage{keys[keyIndex].PublicKey(), keys[keyIndex].Sign(message), message}
+		messages[index] = signedMessage{keys[keyIndex].PublicKey(), keys[keyIndex].SignMessage(message), message}
 	}
 	return messages
 }

@@ -1,6 +1,7 @@
 package ed25519
 
 import (
+	"crypto"
 	standard "crypto/ed25519"
 	"crypto/rand"
 	"fmt"
@@ -38,9 +39,22 @@ func (private *PrivateKey) Seed() [32]byte { return [32]byte(private.key[:32]) }
 // PublicKey returns the key that verifies this key's signatures.
 func (private *PrivateKey) PublicKey() PublicKey { return PublicKey(private.key[32:]) }
 
-// Sign returns the deterministic RFC 8032 signature of message.
-func (private *PrivateKey) Sign(message []byte) Signature {
+// SignMessage returns the deterministic RFC 8032 signature of message.
+func (private *PrivateKey) SignMessage(message []byte) Signature {
 	return Signature(voi.Sign(private.key, message))
+}
+
+// Public implements crypto.Signer.
+func (private *PrivateKey) Public() crypto.PublicKey {
+	return standard.PublicKey(slices.Clone(private.key[32:]))
+}
+
+// Sign implements crypto.Signer.
+func (private *PrivateKey) Sign(_ io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	if options != crypto.Hash(0) {
+		return private.Standard().Sign(nil, message, options)
+	}
+	return voi.Sign(private.key, message), nil
 }
 
 // Standard returns a copy of the key for crypto/tls and crypto/x509.

@@ -256,7 +256,7 @@ func (f *fixture) appendTransfers(header *types.Header, penaltyCount int) (leave
 			answer.AddOutcome(record.Outcome{Status: types.StatusSettled, Height: header.Height, Index: uint32(len(leaves))})
 			s.transactions = append(s.transactions, record.Transaction{Sequence: answer.Sequence, Expiry: request.Sent, Transfers: []record.Transfer{transfer}})
 			s.entries = append(s.entries, record.Entry{Height: header.Height, Index: uint32(penaltyCount + len(leaves)), Kind: types.EntryTransfer, Transfer: transfer})
-			request.Answers, leaves = append(request.Answers, answer), append(leaves, hashLeaf(&transfer, codeSettled))
+			request.Answers, leaves = append(request.Answers, answer), append(leaves, hashLeaf(&transfer, types.PublicKey{}, codeSettled))
 			f.changes[transfer.From] -= transfer.Amount
 			f.changes[transfer.To] += transfer.Amount
 		}

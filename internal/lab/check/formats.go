@@ -135,9 +135,10 @@ func getOutcomeCode(outcome *record.Outcome) byte {
 	return codeInvalid
 }
 
-func hashLeaf(t *record.Transfer, code byte) types.Hash {
-	const itemTypeTransfer = 1
-	l := make(layout, 0, 128).addBytes(itemTypeTransfer, code).addText8(t.From.Member).addText8(t.ID).addUint32(t.From.Number).
+// hashLeaf returns a leaf of protocol version 2, the lowest under which a load runs.
+func hashLeaf(t *record.Transfer, key types.PublicKey, code byte) types.Hash {
+	const itemTypeTransfer = 0x81
+	l := make(layout, 0, 128).addBytes(itemTypeTransfer, code).addBytes(key[:]...).addText8(t.From.Member).addText8(t.ID).addUint32(t.From.Number).
 		addText8(t.To.Member).addUint32(t.To.Number).addUint64(t.Amount)
 	return sha256.Sum256(append(binary.BigEndian.AppendUint16(l, uint16(len(t.Memo))), t.Memo...))
 }

@@ -37,8 +37,8 @@ func TestDocumentedVectorsVerify(t *testing.T) {
 	if _, err := v.verifyFinality(receipt.Finality); err != nil {
 		t.Error(err)
 	}
-	leaf := hashLeaf(&record.Transfer{ID: receipt.ID, From: receipt.From, To: receipt.To, Amount: 1250, Memo: receipt.Memo}, codeSettled)
-	refund := hashLeaf(&record.Transfer{ID: "refund-1", From: types.Account{Member: "member-1"}, To: receipt.From, Amount: 1}, codeSettled)
+	leaf := hashLeaf(&record.Transfer{ID: receipt.ID, From: receipt.From, To: receipt.To, Amount: 1250, Memo: receipt.Memo}, receipt.Key, codeSettled)
+	refund := hashLeaf(&record.Transfer{ID: "refund-1", From: types.Account{Member: "member-1"}, To: receipt.From, Amount: 1}, genesis.Members[1].OwnerKey, codeSettled)
 	if !strings.Contains(vectors, fmt.Sprintf("invoice_1_leaf = %x", leaf[:])) || computeRoot([]types.Hash{leaf, receipt.Path[0], refund}) != receipt.Finality.Header.OutcomeRoot {
 		t.Error("the leaf or the outcome root differs from the documented one")
 	}

@@ -25,9 +25,15 @@ func (k *shardChecker) addLeaves() {
 	if k.leaves.byHeight == nil {
 		k.leaves.byHeight = map[uint64][]indexedLeaf{}
 	}
+	// The load generator signs with the founders' owner keys.
+	keys := map[string]types.PublicKey{}
+	for _, member := range k.genesis.Members {
+		keys[member.Name] = member.OwnerKey
+	}
 	for _, state := range k.orderedIDs {
 		if version, at, code := state.getOutcome(); version != nil {
-			k.leaves.byHeight[at.height] = append(k.leaves.byHeight[at.height], indexedLeaf{at.index, hashLeaf(&version.Transfer, code)})
+			leaf := hashLeaf(&version.Transfer, keys[version.From.Member], code)
+			k.leaves.byHeight[at.height] = append(k.leaves.byHeight[at.height], indexedLeaf{at.index, leaf})
 		}
 	}
 }

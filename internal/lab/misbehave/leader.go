@@ -53,7 +53,7 @@ func (n *faultyNode) buildSecondBlock(evidence []types.Evidence, strayVotes []ty
 
 func (n *faultyNode) proposeSecondBlock(header *types.Header) {
 	proposal := &consensus.Proposal{View: header.View, Justification: types.Justification{Header: *header}, SegmentCount: 1}
-	proposal.Signature = n.home.TransportKey.Sign(proposal.BuildSignedMessage(n.replica.Context.GenesisHash))
+	proposal.Signature = n.home.TransportKey.SignMessage(proposal.BuildSignedMessage(n.replica.Context.GenesisHash))
 	n.secondBlockView = header.View
 	n.replica.Context.Logger.Info("proposing a second block", "view", header.View, "height", header.Height)
 	for _, peer := range n.replica.Peers.ListConnected() {

@@ -71,7 +71,7 @@ func (n *faultyNode) sendWithBadSignatures(peer wire.Peer, kind wire.Kind, paylo
 		timeout.Share = n.home.ValidatorKey.Sign(payload)
 		payload = codec.Encode(&timeout)
 	case kind == wire.KindProposal && codec.Decode(payload, &proposal) == nil:
-		proposal.Signature = n.home.TransportKey.Sign(payload)
+		proposal.Signature = n.home.TransportKey.SignMessage(payload)
 		payload = codec.Encode(&proposal)
 	}
 	n.Env.Send(peer, kind, payload)

@@ -37,7 +37,7 @@ func (l Leader) StreamBlock(header *types.Header, prologue *chain.Prologue, batc
 	for _, batch := range batches {
 		proposal.SegmentCount = stream.Publish(codec.Encode(&pipeline.Part{Batch: batch}), shape)
 	}
-	proposal.Signature = l.TransportKey.Sign(proposal.BuildSignedMessage(ctx.GenesisHash))
+	proposal.Signature = l.TransportKey.SignMessage(proposal.BuildSignedMessage(ctx.GenesisHash))
 	return proposal
 }
 
