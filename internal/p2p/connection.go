@@ -25,15 +25,16 @@ var errReplaced = errors.New("replaced by a newer connection")
 // connection is an established connection. It has one reader goroutine,
 // and a writer goroutine only while data is queued.
 type connection struct {
-	mesh     *Mesh
-	peer     wire.Peer
-	closed   atomic.Bool
-	liveness liveness
-	key      ed25519.PublicKey
-	sequence uint64
-	openedAt time.Time
-	socket   *socket
-	stream   *tls.Conn
+	mesh      *Mesh
+	peer      wire.Peer
+	closed    atomic.Bool
+	isStalled atomic.Bool
+	liveness  liveness
+	key       ed25519.PublicKey
+	sequence  uint64
+	openedAt  time.Time
+	socket    *socket
+	stream    *tls.Conn
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -131,7 +132,7 @@ func (c *connection) serve(previous *connection) {
 	c.discardQueues()
 	c.mesh.config.Handler.HandleDisconnect(c.peer)
 	c.mesh.unregisterConnection(c)
-	c.mesh.dialer.handleDisconnect(c)
+	c.mesh.dialer.scheduleRedial(c)
 }
 
 func (c *connection) logClosure() {

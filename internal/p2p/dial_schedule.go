@@ -3,6 +3,7 @@ package p2p
 import (
 	"errors"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,6 +58,8 @@ type dialTarget struct {
 	attemptCount   int
 	nextDialAt     time.Time
 	phaseStartedAt time.Time
+	// failureCount changes only between dials, so a dial reads it without the mutex.
+	failureCount int
 }
 
 // dialer dials every address whose instance is unknown or not connected.
@@ -104,7 +107,8 @@ func (d *dialer) setTargetsLocked(entries []Entry) {
 	notifyChannel(d.wakeup)
 }
 
-func (d *dialer) handleDisconnect(c *connection) {
+// scheduleRedial is called when c has closed or stalled.
+func (d *dialer) scheduleRedial(c *connection) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, target := range d.targets {
@@ -151,7 +155,7 @@ func (d *dialer) startDueDials(now time.Time) time.Duration {
 		if availableCount <= 0 {
 			return dialTick
 		}
-		if target.isDialing || target.isIdentified && d.mesh.findConnection(target.peer) != nil {
+		if target.isDialing || (target.isIdentified && d.mesh.hasWorkingConnection(target.peer)) {
 			continue
 		}
 		delay = min(delay, max(target.nextDialAt.Sub(now), dialTick))
@@ -217,7 +221,11 @@ func (d *dialer) finishDial(target *dialTarget, isProbe bool, err error) {
 		d.recoveryUntil = time.Now().Add(recoveryPeriod)
 	}
 	shouldLog := failed && !target.hasFailed
-	if errors.Is(err, errProtocol) && !target.hasWarned {
+	if failed {
+		target.failureCount++
+	}
+	_, isUnresolved := errors.AsType[*net.DNSError](err)
+	if needsOperator := isUnresolved || errors.Is(err, errProtocol); needsOperator && !target.hasWarned {
 		log, shouldLog, target.hasWarned = d.mesh.logWarning, true, true
 	}
 	target.isDialing, target.hasFailed, target.hasWarned = false, failed, failed && target.hasWarned

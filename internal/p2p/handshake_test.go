@@ -59,7 +59,8 @@ func TestInvalidHelloClosesOnlyItsConnection(t *testing.T) {
 	dialer, acceptor := startPair(t, func(_ *Config, limits *limits) { limits.handshakeTimeout = time.Second })
 	for input, expectedLog := range map[string]string{
 		"GET / HT":             "hello starts with",
-		"MRRW\x00\x00\x01\x00": "format version is 256",
+		"MRRW\x00\x00\x00\x01": "the peer supports protocol versions 0 to 1",
+		"MRRW\x00\xff\x01\x00": "the peer supports protocol versions 255 to 256",
 		"":                     "i/o timeout",
 	} {
 		conn := acceptor.dialUnauthenticated()

@@ -9,12 +9,11 @@ import (
 	"io"
 
 	"marlowe.example/marrow/internal/crypto/ed25519"
-	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
 
-// A hello is: magic, format version (uint32), genesis hash, key, instance (uint64), refusal flag.
-// The magic and the version keep their offsets in every format version.
+// A hello is: magic, the lowest and the highest supported protocol version (uint16 each), genesis hash,
+// key, instance (uint64), refusal flag. The magic and the versions keep their offsets in every release.
 const (
 	helloMagic       = "MRRW"
 	helloPrefixBytes = len(helloMagic) + 4
@@ -45,7 +44,8 @@ type hello struct {
 }
 
 func (h hello) encode() []byte {
-	encoded := binary.BigEndian.AppendUint32([]byte(helloMagic), uint32(wire.FormatVersion))
+	encoded := binary.BigEndian.AppendUint16([]byte(helloMagic), uint16(types.MinLiveProtocolVersion))
+	encoded = binary.BigEndian.AppendUint16(encoded, uint16(types.MaxProtocolVersion()))
 	encoded = append(append(encoded, h.genesisHash[:]...), h.sender.Key[:]...)
 	encoded = binary.BigEndian.AppendUint64(encoded, h.sender.Instance)
 	if h.refused {
@@ -54,7 +54,17 @@ func (h hello) encode() []byte {
 	return append(encoded, 0)
 }
 
-// readHello reads a hello and checks that it has the local format version and genesisHash.
+// checkVersionRange requires a version that both releases support. The chain selects the one in use.
+func checkVersionRange(lowest, highest uint16) error {
+	localLowest, localHighest := uint16(types.MinLiveProtocolVersion), uint16(types.MaxProtocolVersion())
+	if max(lowest, localLowest) > min(highest, localHighest) {
+		return fmt.Errorf("%w: the peer supports protocol versions %d to %d, and this release %d to %d",
+			errProtocol, lowest, highest, localLowest, localHighest)
+	}
+	return nil
+}
+
+// readHello reads a hello and checks its protocol versions and genesisHash.
 func readHello(reader io.Reader, genesisHash types.Hash) (hello, error) {
 	// One read normally returns the whole hello. On an overloaded host, the deadline can expire between two.
 	var encoded [helloPrefixBytes + helloBodyBytes]byte
@@ -65,8 +75,9 @@ func readHello(reader io.Reader, genesisHash types.Hash) (hello, error) {
 	if magic := encoded[:len(helloMagic)]; string(magic) != helloMagic {
 		return hello{}, fmt.Errorf("%w: hello starts with %q, expected %q", errProtocol, magic, helloMagic)
 	}
-	if version := binary.BigEndian.Uint32(encoded[len(helloMagic):]); version != uint32(wire.FormatVersion) {
-		return hello{}, fmt.Errorf("%w: format version is %d, expected %d", errProtocol, version, wire.FormatVersion)
+	versions := encoded[len(helloMagic):]
+	if err := checkVersionRange(binary.BigEndian.Uint16(versions), binary.BigEndian.Uint16(versions[2:])); err != nil {
+		return hello{}, err
 	}
 	if _, err := io.ReadFull(reader, encoded[byteCount:]); err != nil {
 		return hello{}, fmt.Errorf("read hello after %d bytes: %w", byteCount, err)

@@ -11,7 +11,7 @@ const (
 	// heartbeatInterval only cleans up idle links: consensus probes the peers that it needs, and
 	// unacknowledged data closes a connection. At 10 s, 640 processes spent 3 cores on heartbeats.
 	heartbeatInterval = time.Minute
-	heartbeatTicks    = 50
+	heartbeatTicks    = 150
 	maxSilentTicks    = 3 * heartbeatTicks
 )
 
@@ -25,7 +25,7 @@ type liveness struct {
 	isReading atomic.Bool
 }
 
-// monitorLiveness sends heartbeats and closes silent connections. The receiver's random instance ID
+// monitorLiveness sends heartbeats, and finds stalled and silent connections. The receiver's random instance ID
 // selects the wall-clock tick of its heartbeats. A sender's heartbeats are thus spread over the
 // interval, while those to one receiver arrive together and wake its process only a few times.
 func (m *Mesh) monitorLiveness() {
@@ -41,6 +41,7 @@ func (m *Mesh) monitorLiveness() {
 		elapsedTicks := tick - previousTick
 		previousTick = tick
 		for _, c := range m.listConnections() {
+			c.checkStall()
 			if c.liveness.isReading.Load() && c.liveness.silentTicks.Add(1) > maxSilentTicks {
 				c.close(fmt.Errorf("%w: no frame for %v", errSilent, maxSilentTicks*m.limits.livenessTick))
 			} else if (tick+c.peer.Instance%heartbeatTicks)%heartbeatTicks < elapsedTicks {

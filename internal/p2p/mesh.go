@@ -9,8 +9,11 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -52,8 +55,9 @@ type Config struct {
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 
-	// dial replaces the TCP dialer in tests.
-	dial func(ctx context.Context, address string) (net.Conn, error)
+	// dial and lookUpHost replace the TCP dialer and the resolver in tests.
+	dial       func(ctx context.Context, address string) (net.Conn, error)
+	lookUpHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
 }
 
 // Handler receives the events of a Mesh. Calls for one peer are sequential: connects and
@@ -82,6 +86,8 @@ type Mesh struct {
 	inbound        inboundHandshakes
 	reassembly     *reassemblyBudget
 	counters       [kindCount]kindCounters
+	// stateLossAt is when confirmStall last found a stalled connection to a reachable peer.
+	stateLossAt atomic.Pointer[time.Time]
 
 	mutex      sync.RWMutex
 	nodesByKey map[ed25519.PublicKey]types.NodeID
@@ -100,6 +106,12 @@ func newMesh(config Config, limits limits) (*Mesh, error) {
 	}
 	if config.Logger == nil {
 		config.Logger = slog.Default()
+	}
+	if config.dial == nil {
+		config.dial = dialTCP
+	}
+	if config.lookUpHost == nil {
+		config.lookUpHost = net.DefaultResolver.LookupNetIP
 	}
 	certificate, err := createCertificate(config.Key)
 	if err != nil {
@@ -215,7 +227,7 @@ func (m *Mesh) findPeer(remote identity) (peer wire.Peer, listed bool) {
 
 func (m *Mesh) isConnected(remote identity) bool {
 	peer, listed := m.findPeer(remote)
-	return listed && m.findConnection(peer) != nil
+	return listed && m.hasWorkingConnection(peer)
 }
 
 func (m *Mesh) logWarning(message string, attributes ...any) {

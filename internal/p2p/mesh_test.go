@@ -106,7 +106,7 @@ func TestProbeRateDoesNotDependOnDeadPeerCount(t *testing.T) {
 	})
 	var entries []Entry
 	for node := range types.NodeID(deadCount) {
-		entries = append(entries, Entry{node, deriveKey(node).PublicKey(), []string{fmt.Sprint("mock-", node)}})
+		entries = append(entries, Entry{node, deriveKey(node).PublicKey(), []string{fmt.Sprint("127.0.0.1:", node)}})
 	}
 	n.SetDirectory(entries)
 	countProbes := func() int { return int(n.Stats().DialCount) - deadCount*maxEagerAttempts }
@@ -117,7 +117,7 @@ func TestProbeRateDoesNotDependOnDeadPeerCount(t *testing.T) {
 }
 
 func TestHeartbeatsKeepIdleConnectionsOpenAndSilenceClosesThem(t *testing.T) {
-	const tick = 8 * time.Millisecond
+	const tick = 400 * time.Millisecond / heartbeatTicks
 	idle, acceptor := startPair(t, func(_ *Config, limits *limits) { limits.livenessTick = tick })
 	silent := startNode(t, 2, func(_ *Config, limits *limits) { limits.livenessTick = time.Hour })
 	silent.listNodes(acceptor)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -44,6 +45,8 @@ type socket struct {
 	// raw is nil if Conn has no file descriptor; then every flush needs a goroutine.
 	raw   syscall.RawConn
 	input *socketBuffer
+	// hasDataInFlight is set by every write, and cleared once the kernel has no unacknowledged data.
+	hasDataInFlight atomic.Bool
 	// isBuffered is set at the end of the handshake.
 	isBuffered bool
 	// flushing belongs to the holder of the writer role, and precedes output in the stream.
@@ -54,12 +57,32 @@ type socket struct {
 	output      *socketBuffer
 }
 
-// getRoundTrip returns the network's round trip, or zero if it is unknown.
-func (s *socket) getRoundTrip() (roundTrip time.Duration) {
+// tcpState is what the kernel reports about a connection.
+type tcpState struct {
+	roundTrip       time.Duration
+	hasDataInFlight bool
+	// retransmissionCount counts the timeouts since the last acknowledgement.
+	retransmissionCount int
+}
+
+// getState returns the zero value if the state is unknown.
+func (s *socket) getState() (state tcpState) {
 	if s.raw != nil {
-		_ = s.raw.Control(func(descriptor uintptr) { roundTrip = readRoundTrip(int(descriptor)) }) // Only a closed socket fails.
+		_ = s.raw.Control(func(descriptor uintptr) { state = readTCPState(int(descriptor)) }) // Only a closed socket fails.
 	}
-	return roundTrip
+	return state
+}
+
+// countRetransmissions makes no system call for an idle socket.
+func (s *socket) countRetransmissions() int {
+	if !s.hasDataInFlight.Swap(false) {
+		return 0
+	}
+	state := s.getState()
+	if state.hasDataInFlight {
+		s.hasDataInFlight.Store(true)
+	}
+	return state.retransmissionCount
 }
 
 // newSocket takes ownership of conn, and closes it on failure.
@@ -154,6 +177,7 @@ func (s *socket) tryFlush() bool {
 				s.flushing = s.flushing.consumeBytes(byteCount)
 			}
 		})
+		s.hasDataInFlight.Store(true)
 	}
 	return s.flushing == nil
 }
@@ -161,9 +185,12 @@ func (s *socket) tryFlush() bool {
 // flush blocks until the kernel has accepted all buffered bytes.
 func (s *socket) flush() error {
 	for data := s.getUnflushed(); data != nil; data = s.getUnflushed() {
+		// Write can block on a stalled connection, so the flag is set on both sides of it.
+		s.hasDataInFlight.Store(true)
 		if _, err := s.Conn.Write(data); err != nil {
 			return err
 		}
+		s.hasDataInFlight.Store(true)
 		s.flushing = s.flushing.consumeBytes(len(data))
 	}
 	return nil

@@ -25,11 +25,11 @@ func writeNonblocking(descriptor uintptr, data []byte) (int, error) {
 	return unix.Write(int(descriptor), data)
 }
 
-// readRoundTrip returns the kernel's estimate, or zero if it has none.
-func readRoundTrip(descriptor int) time.Duration {
+// readTCPState reports no retransmissions: retransmissionTimeoutSeconds ends a stall.
+func readTCPState(descriptor int) tcpState {
 	info, err := unix.GetsockoptTCPConnectionInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
 	if err != nil {
-		return 0
+		return tcpState{}
 	}
-	return time.Duration(info.Srtt) * time.Millisecond
+	return tcpState{roundTrip: time.Duration(info.Srtt) * time.Millisecond}
 }

@@ -54,11 +54,15 @@ func transferBytes(trap, descriptor uintptr, data []byte) (int, error) {
 	return int(byteCount), nil
 }
 
-// readRoundTrip returns the kernel's estimate, or zero if it has none.
-func readRoundTrip(descriptor int) time.Duration {
+func readTCPState(descriptor int) tcpState {
 	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
-		return 0
+		return tcpState{}
 	}
-	return time.Duration(info.Rtt) * time.Microsecond
+	return tcpState{
+		roundTrip:       time.Duration(info.Rtt) * time.Microsecond,
+		hasDataInFlight: info.Unacked > 0 || info.Notsent_bytes > 0,
+		// A segment that the local firewall drops is repeated as a window probe.
+		retransmissionCount: int(max(info.Retransmits, info.Probes)),
+	}
 }

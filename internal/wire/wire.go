@@ -8,9 +8,6 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// FormatVersion is the version of the peer protocol.
-const FormatVersion = 1
-
 // Peer is one running process of a node. A failover pair is two peers.
 type Peer struct {
 	Node types.NodeID

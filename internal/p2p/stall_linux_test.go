@@ -1,0 +1,53 @@
+package p2p
+
+import (
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// setPacketDropping makes the kernel discard what arrives for c, as a firewall does.
+func setPacketDropping(t *testing.T, c *connection, isEnabled bool) {
+	instruction := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: 1 << 30}
+	if isEnabled {
+		instruction.K = 0
+	}
+	requireNoError(t, c.socket.raw.Control(func(descriptor uintptr) {
+		requireNoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &instruction}))
+	}))
+}
+
+func TestFirewallStateLossReplacesBusyAndIdleConnections(t *testing.T) {
+	dialer, busy := startPair(t)
+	idle := startNode(t, 2)
+	idle.allowNodes(0)
+	dialer.listNodes(busy, idle)
+	dialer.waitForPeers(2)
+	idle.waitForPeers(1)
+	setPacketDropping(t, busy.findConnection(dialer.peer), true)
+	setPacketDropping(t, idle.findConnection(dialer.peer), true)
+
+	startedAt := time.Now()
+	dialer.findConnection(busy.peer).sendHeartbeat()
+	dialer.waitForConnects(4)
+	if elapsed, limit := time.Since(startedAt), 8*time.Second; elapsed > limit {
+		t.Fatalf("the connections were replaced after %v, expected at most %v", elapsed, limit)
+	}
+	idle.waitForConnects(2)
+	dialer.assertDelivery(idle)
+}
+
+func TestConnectionThatResumesIsNotReplaced(t *testing.T) {
+	dialer, acceptor := startPair(t)
+	local, remote := dialer.findConnection(acceptor.peer), acceptor.findConnection(dialer.peer)
+	setPacketDropping(t, remote, true)
+	local.sendHeartbeat()
+	dialer.waitUntil("a redial", func() bool { return dialer.Stats().DialCount > 1 })
+	setPacketDropping(t, remote, false)
+	time.Sleep(2 * stallConfirmationDelay)
+	if handshakeCount := dialer.Stats().HandshakeCount; handshakeCount != 1 {
+		t.Fatalf("made %d handshakes, expected 1", handshakeCount)
+	}
+	dialer.assertDelivery(acceptor)
+}
