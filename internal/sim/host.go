@@ -22,10 +22,14 @@ type Host struct {
 	ExtraDelay time.Duration
 	// Behavior is what a host with a Byzantine key does.
 	Behavior Behavior
+	// Site and Limits apply under Config.Hardware.
+	Site   int
+	Limits Limits
 
 	cluster     *Cluster
 	index       int
 	disk, tmpfs *vfs.MemFS
+	devices     devices
 	// process is nil while the host is stopped.
 	process   *process
 	isPowered bool
@@ -56,6 +60,9 @@ type plannedCrash struct {
 // a failover pair.
 func (c *Cluster) AddHost(node types.NodeID) *Host {
 	h := &Host{Node: node, cluster: c, index: len(c.Hosts), disk: vfs.NewCrashableMem(), tmpfs: vfs.NewMem(), cutCounts: map[*Host]int{}}
+	if c.config.Hardware != nil {
+		h.disk = vfs.NewMem() // A crashable disk copies the whole file in each fsync.
+	}
 	c.Hosts = append(c.Hosts, h)
 	return h
 }

@@ -30,6 +30,7 @@ type endpoint struct {
 	// stalled messages have waited since stalledAt for the remote host.
 	stalled   []*Message
 	stalledAt time.Duration
+	tcp       tcpSender
 }
 
 func (p *process) findEndpoint(peer wire.Peer) *endpoint {
@@ -53,7 +54,14 @@ func (e *endpoint) sendMessage(kind wire.Kind, payload []byte) {
 	if kind == wire.KindProposal {
 		c.recordProposal(message)
 	}
-	if !slices.ContainsFunc(c.dropRules, func(isDropped *func(*Message) bool) bool { return (*isDropped)(message) }) {
+	if c.onSend != nil {
+		c.onSend(message)
+	}
+	switch {
+	case slices.ContainsFunc(c.dropRules, func(isDropped *func(*Message) bool) bool { return (*isDropped)(message) }):
+	case c.config.Hardware != nil:
+		e.queueMessage(message)
+	default:
 		arrivalAt := &e.arrivalAt[kind.Priority()]
 		*arrivalAt = max(*arrivalAt, c.Elapsed()+c.drawDelay(c.config.Latency+message.From.ExtraDelay+message.To.ExtraDelay))
 		c.Schedule(*arrivalAt-c.Elapsed(), func() { e.deliverMessage(message) })

@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+)
+
+var (
+	peakValidatorCount = flag.Int("peak-validators", 16, "validators in TestPeakLoad")
+	peakRate           = flag.Int("peak-rate", 300, "transfers per second in TestPeakLoad")
+	peakSeedCount      = flag.Uint64("peak-seeds", 1, "runs of each fault in TestPeakLoad")
+	peakPacketBytes    = flag.Int("peak-packet-bytes", 1448, "TCP's maximum segment size in TestPeakLoad")
+	peakDuration       = flag.Duration("peak-duration", 12*time.Second, "duration of each fault in TestPeakLoad")
+	peakRecovery       = flag.Duration("peak-recovery", 6*time.Second, "duration of the load after each fault in TestPeakLoad")
+	printsPeakBlocks   = flag.Bool("peak-blocks", false, "print each block and the message counts in TestPeakLoad")
+)
+
+func TestPeakLoad(t *testing.T) {
+	for _, fault := range slices.Sorted(maps.Keys(PeakFaults)) {
+		for seed := range *peakSeedCount {
+			t.Run(fmt.Sprint(fault, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				checkPeakLoad(t, PeakConfig{
+					Seed: seed, ValidatorCount: *peakValidatorCount, TransfersPerSecond: *peakRate,
+					Hardware: Hardware{SiteRoundTrip: 80 * time.Millisecond, LossRatio: 0.005, PacketBytes: *peakPacketBytes},
+					Fault:    fault, FaultDuration: *peakDuration, RecoveryDuration: *peakRecovery,
+				})
+			})
+		}
+	}
+}
+
+func checkPeakLoad(t *testing.T, config PeakConfig) {
+	t.Helper()
+	if *printsPeakBlocks {
+		config.Blocks = t.Output()
+	}
+	result := RunPeakLoad(config)
+	t.Logf("%s, seed %d: %v; afterwards %v; %.2f copies", config.Fault, config.Seed, result.DuringFault, result.AfterFault, result.CopyCount)
+	if *printsPeakBlocks {
+		t.Log(result.MessageCounts)
+	}
+	for _, violation := range result.Violations {
+		t.Error(violation)
+	}
+	if latency := max(result.DuringFault.FindQuantile(1), result.AfterFault.FindQuantile(1)); latency >= peakDrainTimeout {
+		t.Errorf("a transfer waited for %v, expected less than %v", latency, peakDrainTimeout)
+	}
+}
