@@ -46,6 +46,9 @@ type Header struct {
 	KeysHash Hash `json:"keys_hash"`
 	// HistoryRoot commits to the hashes of all earlier blocks, if Rules.HasHistoryRoot.
 	HistoryRoot Hash `json:"history_root,omitzero"`
+	// Turnover sums ValidatorSet.MeasureTurnover over all eras that have ended with
+	// this block or earlier, if Rules.HasHistoryRoot. Use NextTurnover to read it.
+	Turnover uint64 `json:"turnover,omitzero,string"`
 }
 
 // Rules returns the rules under which the block is valid.
@@ -59,11 +62,11 @@ func (h *Header) SetVersion(version ProtocolVersion) {
 	}
 }
 
-// Code defines the binary layout. A header of version 1 has neither Version nor
-// HistoryRoot, and starts with the zero high byte of Height.
+// Code defines the binary layout. A header of version 1 has no Version, HistoryRoot
+// or Turnover, and starts with the zero high byte of Height.
 func (h *Header) Code(c *codec.Coder) {
-	// A HistoryRoot added to a header of version 1 must change its hash.
-	isVersioned := h.Version != 0 || h.HistoryRoot != Hash{}
+	// A field added to a header of version 1 must change its hash.
+	isVersioned := h.Version != 0 || h.HistoryRoot != Hash{} || h.Turnover != 0
 	if c.IsDecoding() {
 		*h, isVersioned = Header{}, c.PeekUint8() != 0
 	}
@@ -86,6 +89,7 @@ func (h *Header) Code(c *codec.Coder) {
 	h.KeysHash.Code(c)
 	if isVersioned {
 		h.HistoryRoot.Code(c)
+		c.Uint64(&h.Turnover)
 	}
 }
 

@@ -24,7 +24,8 @@ type Rules struct {
 	Version ProtocolVersion
 	// HasVersionField is set if headers and state manifests encode Version.
 	HasVersionField bool
-	// HasHistoryRoot is set if Header.HistoryRoot commits to all earlier blocks.
+	// HasHistoryRoot is set if Header.HistoryRoot commits to all earlier blocks,
+	// Header.Turnover is set, and the state has what proofs need to skip eras.
 	HasHistoryRoot bool
 	// HasOutcomeKeys is set if an outcome's leaf names the key that signed the item.
 	HasOutcomeKeys bool

@@ -105,9 +105,14 @@ func (s *ValidatorSet) SumStake(indexes Bitmap) uint64 {
 
 // compareThirds compares 3*stake with thirds*totalStake in 128 bits.
 func (s *ValidatorSet) compareThirds(stake, thirds uint64) int {
-	stakeHigh, stakeLow := bits.Mul64(3, stake)
-	totalHigh, totalLow := bits.Mul64(thirds, s.totalStake)
-	return cmp.Or(cmp.Compare(stakeHigh, totalHigh), cmp.Compare(stakeLow, totalLow))
+	return compareProducts(3, stake, thirds, s.totalStake)
+}
+
+// compareProducts compares left*leftFactor with right*rightFactor in 128 bits.
+func compareProducts(left, leftFactor, right, rightFactor uint64) int {
+	leftHigh, leftLow := bits.Mul64(left, leftFactor)
+	rightHigh, rightLow := bits.Mul64(right, rightFactor)
+	return cmp.Or(cmp.Compare(leftHigh, rightHigh), cmp.Compare(leftLow, rightLow))
 }
 
 // IsQuorum reports whether stake is at least two thirds of the total.

@@ -7,6 +7,7 @@ import (
 
 	"marlowe.example/marrow/internal/chain"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/storage/prover"
 	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
@@ -68,7 +69,9 @@ func (a *Auditor) newReplay(history *store.Store, state *ledger.Ledger) (*replay
 	if err != nil {
 		return nil, err
 	}
-	set, _, err := verify.ReadSet(a.Genesis, history, base.Era())
+	proofs := prover.New(prover.Config{Genesis: a.Genesis, Scheme: a.Scheme, Blocks: history})
+	state.ReadHistory = proofs.ReadHistory
+	set, err := proofs.ReadSet(base.Era())
 	if err != nil {
 		return nil, err
 	}

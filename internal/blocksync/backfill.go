@@ -219,7 +219,7 @@ func (b *backfill) storeHistory(source wire.Peer, nextHeight uint64, eras eraPro
 	b.verifyAndWrite(func() (err error) {
 		blocks, err = verify()
 		return err
-	}, func() error { return b.store.AppendHistory(blocks, eras) }, func(verifyErr, _ error) {
+	}, func() error { return b.appendHistory(blocks, eras) }, func(verifyErr, _ error) {
 		if errors.Is(verifyErr, errUnknownSet) {
 			// The next pass repairs the era proof first.
 			b.finishStep(startTime, 0, nil)
@@ -240,4 +240,14 @@ func (b *backfill) storeHistory(source wire.Peer, nextHeight uint64, eras eraPro
 		}
 		b.finishStep(startTime, b.cursorHeight, b.gap)
 	})
+}
+
+func (b *backfill) appendHistory(blocks []store.HistoryBlock, eras eraProofs) error {
+	for _, block := range blocks {
+		if block.Header.EndsEra {
+			// The proof may have been lost with its block. A failed read marks it as missing.
+			_, _ = b.store.ReadEraProof(block.Header.Era())
+		}
+	}
+	return b.store.AppendHistory(blocks, eras)
 }

@@ -102,7 +102,10 @@ func (a *assembly) begin(prologue *Prologue) (err error) {
 	} else {
 		a.execution, err = a.ledger.Begin(a.parent.execution, prologue.Slot, prologue.Evidence, a.trust == trustNothing)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return a.execution.AppendParent(a.parent.hash)
 }
 
 func (a *assembly) verifyPrologue(prologue *Prologue) error {

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -52,23 +53,19 @@ func (c *Chain) resetTo(tip *candidate, finality *types.Justification) {
 }
 
 // newBase returns the candidate for the block to which the ledger was restored.
-// endedSet is the set of its era if it ends that era, and otherwise nil.
+// endedSet is the set of its era if it ends that era and registry lacks it, and otherwise nil.
 func newBase(header *types.Header, registry *ledger.Registry, endedSet *types.ValidatorSet) *candidate {
-	base := &candidate{block: &types.Block{Header: *header}, hash: header.Hash(), set: registry.Set, registry: registry}
-	if endedSet != nil {
-		base.set = endedSet
-	}
-	return base
+	return &candidate{block: &types.Block{Header: *header}, hash: header.Hash(), set: cmp.Or(endedSet, registry.EndedSet, registry.Set), registry: registry}
 }
 
 func newGenesisBase(genesis *types.Genesis, state *ledger.Ledger) *candidate {
 	return newBase(new(genesis.Header()), state.Registry(), nil)
 }
 
-// readEndedSet returns newBase's endedSet. The ledger holds only the next set,
-// so this one comes from the stored era proofs.
+// readEndedSet returns newBase's endedSet. A state without ledger.ProofState holds
+// only the next set, so this one comes from the stored era proofs.
 func (c *Chain) readEndedSet(header *types.Header) (*types.ValidatorSet, error) {
-	if !header.EndsEra {
+	if !header.EndsEra || header.Rules().HasHistoryRoot {
 		return nil, nil
 	}
 	set := c.ctx.Genesis.ValidatorSet()

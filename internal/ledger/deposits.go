@@ -41,6 +41,9 @@ func (e *Execution) registerValidator(member *Member, operation *types.Operation
 	index := registry.addValidator(Validator{
 		Member: member.Name, Key: operation.ValidatorKey, TransportKey: operation.TransportKey, Addresses: operation.Addresses, Status: StatusPending,
 	})
+	if registry.Rules().HasHistoryRoot {
+		registry.Validators[index].ProofOfPossession = operation.ProofOfPossession
+	}
 	e.bondDeposit(member, index, operation)
 	return types.OutcomeSettled
 }

@@ -102,7 +102,8 @@ func (f *fixture) assertInvalid(expected error, transactions ...[]byte) {
 }
 
 func (f *fixture) beginBlock() *ledger.Execution {
-	return testnet.Must(f.Ledger.Begin(nil, f.NextSlot(), nil, true))
+	execution := testnet.Must(f.Ledger.Begin(nil, f.NextSlot(), nil, true))
+	return testnet.Must(execution, execution.AppendParent(f.Tip.Header.Hash()))
 }
 
 func (f *fixture) advanceTo(height uint64) {

@@ -39,6 +39,9 @@ func (r *Result) FillHeader(header *types.Header) {
 	header.ParentStateRoot, header.TransactionsHash, header.ResultsHash = r.ParentStateRoot, r.TransactionsHash, r.Results.Hash()
 	header.OutcomeRoot, header.OutcomeCount = r.Outcomes.Root(), uint32(r.Outcomes.Len())
 	header.EndsEra, header.NextSetHash, header.KeysHash = r.EndsEra, r.Registry.Set.Hash(), r.Registry.KeysHash
+	if header.Rules().HasHistoryRoot {
+		header.HistoryRoot, header.Turnover = r.Registry.History.ComputeRoot(), r.Registry.Turnover
+	}
 }
 
 // Finalized is the event for a finalized block that is stored and committed.
@@ -53,6 +56,10 @@ type Finalized struct {
 // methods of its Executions run on one goroutine at a time. The other methods are
 // safe on any goroutine.
 type Ledger struct {
+	// ReadHistory returns the frontier of the first blockCount finalized blocks. It
+	// is needed only after Restore of a state that has no ProofState.
+	ReadHistory func(blockCount uint64) (types.HistoryFrontier, error)
+
 	genesis       *types.Genesis
 	scheme        bls.Scheme
 	signingPrefix []byte

@@ -81,6 +81,8 @@ type Validator struct {
 	TransportKey types.PublicKey
 	Addresses    []string
 	Status       ValidatorStatus
+	// ProofOfPossession is zero for a key that was registered without Rules.HasHistoryRoot, or in genesis.
+	ProofOfPossession bls.Signature
 	// Bonded is the part of the deposit that is not being withdrawn. It is an
 	// active validator's stake.
 	Bonded    uint64
@@ -143,13 +145,14 @@ type Registry struct {
 	Height  uint64
 	Slot    uint64
 	// Revision is the height of the last block that changed anything other than
-	// Height, Slot and Participation.
+	// Height, Slot, ProofState and Participation.
 	Revision uint64
 	// Set votes on the next block. It holds the active validators, except that it
 	// stays unchanged while penalties leave no validator active.
 	Set      *types.ValidatorSet
 	Keys     types.RegisteredKeys
 	KeysHash types.Hash
+	ProofState
 	// Members are in order of admission. The first is the cooperative.
 	Members []Member
 	// Validators and Participation are indexed by validator index.

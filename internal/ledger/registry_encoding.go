@@ -20,6 +20,11 @@ func (r *registryRecord) Code(c *codec.Coder) {
 		codeNode(c, &observer.Member, &observer.TransportKey, &observer.Addresses)
 		c.Bool(&observer.IsRemoved)
 	})
+	if r.Version.Rules().HasHistoryRoot {
+		for index := range r.Validators {
+			c.Fixed(r.Validators[index].ProofOfPossession[:])
+		}
+	}
 }
 
 func (m *Member) code(c *codec.Coder) {
@@ -62,12 +67,15 @@ func codeIntegers(c *codec.Coder, fields ...*uint64) {
 }
 
 // participationRecord is the layout of the part that every block changes.
-type participationRecord []Participation
+type participationRecord Registry
 
 func (p *participationRecord) Code(c *codec.Coder) {
-	codec.SliceFunc(c, (*[]Participation)(p), types.MaxValidators, func(record *Participation) {
+	codec.SliceFunc(c, &p.Participation, types.MaxValidators, func(record *Participation) {
 		codeIntegers(c, &record.VoteCount, &record.LastVoteHeight, &record.AccruedReward, &record.accruedFraction)
 	})
+	if p.Version.Rules().HasHistoryRoot {
+		p.code(c)
+	}
 }
 
 // decodeRegistry rebuilds the registry of a state whose sections are verified.
@@ -92,6 +100,7 @@ func decodeRegistry(s *state) (*Registry, error) {
 	}
 	registry.Height, registry.Slot, registry.Revision = s.height, s.slot, record.Revision
 	registry.Set, registry.balanceCount = record.Set, record.balanceCount
+	registry.Turnover = registry.Set.Era() * types.FullTurnover
 	registry.finishEdit()
-	return registry, codec.Decode(s.participationSection.data, (*participationRecord)(&registry.Participation))
+	return registry, codec.Decode(s.participationSection.data, (*participationRecord)(registry))
 }

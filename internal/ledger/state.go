@@ -110,7 +110,7 @@ func (s *state) seal(balances *balanceTable, unflushed []*overlay) {
 		s.registrySection.data = codec.Encode((*registryRecord)(s.registry))
 		s.registrySection.seal()
 	}
-	s.participationSection.data = codec.Append(make([]byte, 0, s.participationSection.sizeBytes), (*participationRecord)(&s.registry.Participation))
+	s.participationSection.data = codec.Append(make([]byte, 0, s.participationSection.sizeBytes), (*participationRecord)(s.registry))
 	s.participationSection.seal()
 	s.root = s.hashManifest()
 }

@@ -23,6 +23,7 @@ import (
 	"marlowe.example/marrow/internal/pipeline"
 	"marlowe.example/marrow/internal/schedule"
 	"marlowe.example/marrow/internal/signer"
+	"marlowe.example/marrow/internal/storage/prover"
 	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/types"
 )
@@ -32,6 +33,7 @@ const (
 	BlocksDirectory  = "blocks"
 	SlasherDirectory = "slasher"
 	ForkDirectory    = "fork"
+	HistoryTreeFile  = "history-tree"
 	WatermarksFile   = "watermarks"
 )
 
@@ -58,6 +60,7 @@ type Replica struct {
 	Context   *loop.Context
 	Store     *store.Store
 	Ledger    *ledger.Ledger
+	Prover    *prover.Prover
 	Peers     *peers.Table
 	Chain     *chain.Chain
 	Pool      *mempool.Pool
@@ -96,6 +99,11 @@ func (r *Replica) openChain() (err error) {
 	if r.Ledger, err = ledger.New(r.config.Genesis, r.config.Scheme); err != nil {
 		return err
 	}
+	r.Prover = prover.New(prover.Config{
+		Genesis: r.config.Genesis, Scheme: r.config.Scheme, Blocks: r.Store, GetRegistry: r.Ledger.Registry,
+		FS: r.config.FS, TreePath: r.joinPath(HistoryTreeFile),
+	})
+	r.Ledger.ReadHistory = r.Prover.ReadHistory
 	if r.Chain, err = chain.Open(r.Context, r.Store, r.Ledger); err != nil {
 		return err
 	}

@@ -32,6 +32,7 @@ const encodeVersionedHeader = createLayoutEncoder({
   version: encodeU8,
   ...VERSION_1_HEADER_FIELDS,
   history_root: (root) => (root === undefined ? Buffer.alloc(32) : encodeBytes32(root)),
+  turnover: (turnover = '0') => encodeDecimalU64(turnover),
 });
 const encodeHeader = (header) => (header?.version === undefined ? encodeVersion1Header(header) : encodeVersionedHeader(header));
 

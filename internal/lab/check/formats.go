@@ -97,7 +97,7 @@ func hashHeader(h *types.Header) types.Hash {
 		addHashes(h.ParentStateRoot, h.VotesHash, h.TransactionsHash, h.ResultsHash, h.OutcomeRoot).
 		addUint32(h.OutcomeCount).addBytes(endsEra).addHashes(h.NextSetHash, h.KeysHash)
 	if h.Version != 0 {
-		l = l.addHashes(h.HistoryRoot)
+		l = l.addHashes(h.HistoryRoot).addUint64(h.Turnover)
 	}
 	return l.computeHash()
 }

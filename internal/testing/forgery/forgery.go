@@ -86,6 +86,9 @@ func (l Leader) addForgedTransfer(header *types.Header, prologue *chain.Prologue
 	*withInvalidSignature.Key = victim.OwnerKey
 	execution, err := l.Replica.Ledger.Begin(nil, header.Slot, nil, false)
 	if err == nil {
+		err = execution.AppendParent(header.ParentHash)
+	}
+	if err == nil {
 		err = execution.ApplyBatch(withInvalidSignature.Bytes)
 	}
 	if err != nil {

@@ -41,6 +41,7 @@ func (c *Chain) AppendBlock(batches ...[]byte) *ledger.Finalized {
 func (c *Chain) AppendBlockAt(slot uint64, evidence []types.Evidence, batches ...[]byte) *ledger.Finalized {
 	set := c.Ledger.Registry().Set
 	block := &types.Block{Votes: types.Votes{Certificates: c.Tip.Certificates, Evidence: evidence}, Batches: batches}
+	block.Header.ParentHash = c.Tip.Header.Hash()
 	execution, result, err := ExecuteBlock(c.Ledger, nil, slot, block, false)
 	if err == nil {
 		err = c.Ledger.Commit(execution)
@@ -68,6 +69,9 @@ func (c *Chain) AppendBlockAt(slot uint64, evidence []types.Evidence, batches ..
 // ExecuteBlock executes the votes and batches of block in slot, as a validator does.
 func ExecuteBlock(l *ledger.Ledger, parent *ledger.Execution, slot uint64, block *types.Block, checkSignatures bool) (*ledger.Execution, *ledger.Result, error) {
 	execution, err := l.Begin(parent, slot, block.Votes.Evidence, checkSignatures)
+	if err == nil {
+		err = execution.AppendParent(block.Header.ParentHash)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

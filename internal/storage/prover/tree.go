@@ -1,0 +1,160 @@
+package prover
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/store"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// minStoredLevel trades 4.5 bytes of disk per block for about 30 header reads per path.
+	minStoredLevel = 4
+	// maxPathHeaderReads bounds the work of one path while the file is incomplete.
+	maxPathHeaderReads   = 1 << 12
+	maxUpdateHeaderReads = 1 << 14
+)
+
+var errTreeIncomplete = fmt.Errorf("history tree is not rebuilt yet: %w", store.ErrNotFound)
+
+// nodeID names the subtree of the 2^level blocks from height index<<level.
+type nodeID struct {
+	level int
+	index uint64
+}
+
+// listFrontierNodes returns the nodes of types.HistoryFrontier.Roots.
+func listFrontierNodes(blockCount uint64) (nodes []nodeID) {
+	for level := bits.Len64(blockCount) - 1; level >= 0; level-- {
+		if blockCount>>level&1 == 1 {
+			nodes = append(nodes, nodeID{level: level, index: blockCount>>level - 1})
+		}
+	}
+	return nodes
+}
+
+// historyTree computes the nodes of the history tree from the stored headers. A
+// node is in the file only after all of its descendants.
+type historyTree struct {
+	blocks Blocks
+	file   nodeFile
+	// storedBlockCount is the number of blocks whose nodes are known to be in the file.
+	storedBlockCount atomic.Uint64
+	// frontierHashes maps a nodeID to its types.Hash from the ledger's state, for the
+	// subtrees that could not be computed, as after a snapshot sync.
+	frontierHashes sync.Map
+}
+
+func newHistoryTree(config Config) *historyTree {
+	return &historyTree{blocks: config.Blocks, file: nodeFile{fs: config.FS, path: config.TreePath, genesisHash: config.Genesis.Hash()}}
+}
+
+// treeReader is one operation on the tree.
+type treeReader struct {
+	*historyTree
+	remainingHeaderReads int
+	usesFrontierHashes   bool
+}
+
+func (r *treeReader) readNode(id nodeID) (types.Hash, error) {
+	if hash, exists := r.frontierHashes.Load(id); exists && r.usesFrontierHashes {
+		return hash.(types.Hash), nil
+	}
+	if id.level == 0 {
+		return r.readLeaf(id.index)
+	}
+	if hash, exists := r.file.readNode(id); exists {
+		return hash, nil
+	}
+	// Backfill stores the newest blocks first.
+	right, err := r.readNode(nodeID{level: id.level - 1, index: 2*id.index + 1})
+	if err != nil {
+		return types.Hash{}, err
+	}
+	left, err := r.readNode(nodeID{level: id.level - 1, index: 2 * id.index})
+	hash := types.HashHistoryNode(left, right)
+	if err == nil && !r.usesFrontierHashes {
+		err = r.file.writeNode(id, hash)
+	}
+	return hash, err
+}
+
+func (r *treeReader) readLeaf(height uint64) (types.Hash, error) {
+	if r.remainingHeaderReads--; r.remainingHeaderReads < 0 {
+		return types.Hash{}, errTreeIncomplete
+	}
+	header, err := r.blocks.ReadHeader(height)
+	if err != nil {
+		return types.Hash{}, err
+	}
+	return types.HashHistoryLeaf(header.Hash()), nil
+}
+
+// ReadHashes implements tlog.HashReader.
+func (r *treeReader) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
+	hashes := make([]tlog.Hash, len(indexes))
+	for position, storedIndex := range indexes {
+		level, index := tlog.SplitStoredHashIndex(storedIndex)
+		hash, err := r.readNode(nodeID{level: level, index: uint64(index)})
+		if err != nil {
+			return nil, err
+		}
+		hashes[position] = tlog.Hash(hash)
+	}
+	return hashes, nil
+}
+
+func (t *historyTree) storeNodes(registry *ledger.Registry) (err error) {
+	reader := treeReader{historyTree: t, remainingHeaderReads: maxUpdateHeaderReads}
+	for position, id := range slices.Backward(listFrontierNodes(registry.Height)) {
+		_, nodeErr := reader.readNode(id)
+		if nodeErr != nil && registry.History.BlockCount == registry.Height {
+			t.frontierHashes.Store(id, registry.History.Roots[position])
+		}
+		err = cmp.Or(err, nodeErr)
+	}
+	if err == nil {
+		t.storedBlockCount.Store(registry.Height)
+	}
+	return err
+}
+
+// ReadHistory returns the frontier of the first blockCount blocks. It reads every
+// header that the cache does not cover.
+func (p *Prover) ReadHistory(blockCount uint64) (types.HistoryFrontier, error) {
+	frontier, reader := types.HistoryFrontier{BlockCount: blockCount}, treeReader{historyTree: p.tree, remainingHeaderReads: math.MaxInt}
+	for _, id := range listFrontierNodes(blockCount) {
+		root, err := reader.readNode(id)
+		if err != nil {
+			return types.HistoryFrontier{}, err
+		}
+		frontier.Roots = append(frontier.Roots, root)
+	}
+	return frontier, nil
+}
+
+// ReadHistoryPath returns the path from the block at height to the HistoryRoot of
+// the block at laterHeight. It is empty unless height is below laterHeight.
+func (p *Prover) ReadHistoryPath(height, laterHeight uint64) (path types.HistoryPath, err error) {
+	if height >= laterHeight {
+		return nil, nil
+	}
+	if tipHeight := p.Tip().Header.Height; laterHeight > tipHeight+1 {
+		return nil, fmt.Errorf("history of block %d at tip height %d: %w", laterHeight, tipHeight, store.ErrNotFound)
+	}
+	reader := &treeReader{historyTree: p.tree, remainingHeaderReads: maxPathHeaderReads, usesFrontierHashes: true}
+	proof, err := tlog.ProveRecord(int64(laterHeight), int64(height), reader)
+	for _, sibling := range proof {
+		path = append(path, types.Hash(sibling))
+	}
+	return path, err
+}
