@@ -102,7 +102,7 @@ func (b *Broadcaster) getStream(view types.View) *stream {
 func (b *Broadcaster) Publish(payload []byte, shape Shape) uint32 {
 	s := b.getStream(b.turn.View)
 	if now := b.ctx.Elapsed(); now >= b.relaysExpireAt {
-		b.relays, b.relaysExpireAt = b.peers.ListRelays(b.ctx.Slot/20+2*b.peers.TypicalRoundTrip()), now+b.ctx.Slot/100
+		b.relays, b.relaysExpireAt = b.peers.ListValidators(peers.Healthy), now+b.ctx.Slot/100
 	}
 	published := &segment{view: s.view, index: uint32(len(s.segments)), shape: shape, relays: b.relays, payload: payload}
 	encoded := codec.Encode(published)

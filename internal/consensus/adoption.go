@@ -46,7 +46,7 @@ func (e *Engine) adopt(a *adoption) {
 		e.finishAdoption(a, true)
 		return
 	}
-	if e.isBlocked(a.peer.Node) || e.adoptionCounts[a.peer] == maxAdoptionsPerPeer {
+	if e.ctx.IsBlocked(a.peer.Node) || e.adoptionCounts[a.peer] == maxAdoptionsPerPeer {
 		e.finishAdoption(a, false)
 		return
 	}
@@ -174,7 +174,7 @@ func (e *Engine) advanceVerification(a *adoption) bool {
 			e.RequestSync(a.peer, max(a.getFinalizedHeight(), e.status.Finality.Header.Height+1))
 		}
 	case a.isVerifying:
-	case e.isBlocked(a.peer.Node):
+	case e.ctx.IsBlocked(a.peer.Node):
 		a.isInvalid = true
 	case e.verificationCounts[a.peer.Node] < maxVerificationsPerNode:
 		a.isVerifying = true

@@ -84,7 +84,7 @@ func (e *Engine) dropCollector(target subject) {
 }
 
 func (e *Engine) handleShares(sender wire.Peer, shares *Shares) {
-	if e.isBlocked(sender.Node) {
+	if e.ctx.IsBlocked(sender.Node) {
 		return
 	}
 	isDirect := sender.Node == shares.Validator

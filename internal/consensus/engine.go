@@ -73,11 +73,9 @@ type Engine struct {
 	proposals          map[types.View]*heldProposal
 	ballots            map[ballot]*signedBallot
 	collectors         map[subject]*collector
-	// blockedUntil remembers the nodes that sent a bad signature.
-	blockedUntil map[types.NodeID]time.Duration
-	subscribers  []subscriber
-	storage      storageState
-	recovery     recoveryState
+	subscribers        []subscriber
+	storage            storageState
+	recovery           recoveryState
 
 	timeoutCount                                    uint64
 	finalizedAt                                     time.Duration
@@ -95,7 +93,6 @@ func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*E
 		proposals:          map[types.View]*heldProposal{},
 		ballots:            map[ballot]*signedBallot{},
 		collectors:         map[subject]*collector{},
-		blockedUntil:       map[types.NodeID]time.Duration{},
 		recovery:           recoveryState{answeredInstances: map[types.NodeID]uint64{}, unanswered: map[wire.Peer]Nonce{}},
 	}
 	isComplete, err := e.restoreStatus(stored.Proofs)
@@ -229,14 +226,8 @@ func (e *Engine) enterView(view types.View) {
 // retainedViewCount is for how many views a block with no permit is kept.
 const retainedViewCount = 3
 
-// blockedSlots is how long a node that sent a bad signature is ignored.
-const blockedSlots = 32
-
 func (e *Engine) blockSender(node types.NodeID, err error) {
-	if !e.Peers.IsSelf(node) && !e.isBlocked(node) {
-		e.ctx.Logger.Warn("ignoring a node that sent an invalid proof or signature", "node", node, "error", err)
-		e.blockedUntil[node] = e.ctx.Elapsed() + blockedSlots*e.ctx.Slot
+	if !e.Peers.IsSelf(node) {
+		e.ctx.BlockNode(node, err)
 	}
 }
-
-func (e *Engine) isBlocked(node types.NodeID) bool { return e.ctx.Elapsed() < e.blockedUntil[node] }

@@ -6,6 +6,7 @@ import (
 
 	"marlowe.example/marrow/internal/chain"
 	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/peers"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
@@ -100,7 +101,7 @@ func (e *Engine) announcePermit(permitted *Proof) {
 			continue
 		}
 		e.Peers.SendTo(node, wire.KindAnnouncement, payload)
-		if e.Peers.IsLive(node, e.getDeferralDelay()) && !e.isBlocked(node) {
+		if e.Peers.GetHealth(node) == peers.Healthy && !e.ctx.IsBlocked(node) {
 			promptStake += set.Find(node).Stake
 		}
 	}

@@ -30,7 +30,7 @@ type Report struct {
 
 // BuildReport returns the engine's present state.
 func (e *Engine) BuildReport() Report {
-	set, live := e.current.Set, e.Peers.ListLive(e.ctx.Slot/2)
+	set, live := e.current.Set, e.Peers.ListValidators(peers.Behind)
 	report := Report{
 		Role: e.Peers.Role(), View: e.current.View, Leader: e.current.Leader, TotalStake: set.TotalStake(), TimeoutCount: e.timeoutCount,
 		LiveStake:       set.SumStake(live),

@@ -6,6 +6,7 @@ import (
 
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/peers"
 	"marlowe.example/marrow/internal/signer"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
@@ -49,7 +50,7 @@ func (e *Engine) scaleTimeout(limit time.Duration) time.Duration {
 // adjustBackoff runs on leaving a view, which shows that a quorum is reachable.
 func (e *Engine) adjustBackoff() {
 	hasFinalized := e.finalizedAt > e.current.enteredAt
-	wasLeaderSlow := e.current.timeout.isTimerExpired && e.Peers.IsLive(e.current.Leader, e.ctx.Slot/8)
+	wasLeaderSlow := e.current.timeout.isTimerExpired && e.Peers.GetHealth(e.current.Leader) == peers.Healthy
 	if hasFinalized || e.current.Set.ExceedsThird(e.current.Set.SumStake(e.failedLeaders)) {
 		e.failedLeaders = nil
 	}
@@ -70,7 +71,7 @@ func (e *Engine) adjustBackoff() {
 
 // isLive excludes a node that answers probes while it syncs, since it cannot lead.
 func (e *Engine) isLive(node types.NodeID) bool {
-	return e.Peers.IsLive(node, e.scaleTimeout(e.ctx.Slot/4)) && !e.Peers.IsBehind(node)
+	return e.Peers.GetHealth(node) <= peers.Slow
 }
 
 // listLeaders returns the distinct leaders of probedLeaderCount views from first.
@@ -201,7 +202,7 @@ func (e *Engine) handleTimeout(sender wire.Peer, timeout *Timeout) {
 
 func (e *Engine) countTimeout(node types.NodeID, view types.View, share *bls.Share) {
 	current := e.current
-	if view != current.View || !e.Peers.Role().CanVote() || e.isBlocked(node) {
+	if view != current.View || !e.Peers.Role().CanVote() || e.ctx.IsBlocked(node) {
 		return
 	}
 	if node == current.Leader && e.proposals[view] == nil && !e.Pipeline.IsReceiving(view) {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"math/bits"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -72,7 +71,6 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, peers Peers, store sla
 	e := &Enforcer{
 		ctx: ctx, peers: peers, store: store, slasher: opened, pending: new(slasher.Pending), registry: registry,
 		deferredCounts: map[types.NodeID]int{},
-		inbox:          inbox{blockedUntil: map[string]time.Duration{}},
 		evidenceRelay:  evidenceRelay{holdings: map[types.NodeID]*holding{}, responseCounts: map[types.NodeID]int{}},
 		strayRelay:     strayRelay{forwarded: map[bls.Signature]bool{}, relayed: map[types.NodeID][]types.Aggregate{}},
 	}

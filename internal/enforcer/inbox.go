@@ -3,7 +3,6 @@ package enforcer
 import (
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"marlowe.example/marrow/internal/crypto/bls"
@@ -30,9 +29,6 @@ const (
 	// maxCheckCost caps what a job is charged per signature check, so that the
 	// time that its lane spent yielding does not count.
 	maxCheckCost = 2 * time.Millisecond
-	// A correct peer sends only votes that it has verified, so one invalid signature
-	// has its submissions ignored for blockedSlots.
-	blockedSlots = 8
 )
 
 // inbox holds unverified submissions, and serves their senders in round-robin
@@ -44,7 +40,6 @@ type inbox struct {
 	hadInvalidSignature bool
 	// budgetRestoredAt is when the CPU time used so far is paid off.
 	budgetRestoredAt time.Duration
-	blockedUntil     map[string]time.Duration
 }
 
 func (b *inbox) pushSubmission(sender string, submitted *submission) bool {
@@ -58,7 +53,8 @@ func (b *inbox) pushSubmission(sender string, submitted *submission) bool {
 }
 
 func (e *Enforcer) isBlocked(sender string) bool {
-	return e.ctx.Elapsed() < e.inbox.blockedUntil[sender]
+	node, isPeer := parsePeerSender(sender)
+	return isPeer && e.ctx.IsBlocked(node)
 }
 
 func (e *Enforcer) enqueueSubmissions(sender string, submissions []*submission) {
@@ -154,8 +150,8 @@ func (e *Enforcer) finishVerification(job *verification) {
 	var valid []*submission
 	for index, submitted := range job.submissions {
 		if err := job.errs[index]; err != nil {
-			if strings.HasPrefix(submitted.sender, peerSenderPrefix) {
-				e.inbox.blockedUntil[submitted.sender] = e.ctx.Elapsed() + blockedSlots*e.ctx.Slot
+			if node, isPeer := parsePeerSender(submitted.sender); isPeer && errors.Is(err, types.ErrInvalidSignature) {
+				e.ctx.BlockNode(node, err)
 			}
 			submitted.sendVerdict(Verdict{Status: StatusInvalid, Err: err})
 		} else {

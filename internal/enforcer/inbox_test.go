@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"marlowe.example/marrow/internal/loop"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
@@ -12,7 +13,7 @@ func TestForgedEvidenceFromAPeerCostsOneBatch(t *testing.T) {
 	c := newCluster(t, 4)
 	forged := c.SignDoubleVote(1000, 1)
 	forged.Second.Signature = forged.First.Signature
-	for range blockedSlots / 2 {
+	for range loop.BlockedSlots / 2 {
 		c.nodes[0].handleEvidence(wire.Peer{Node: 3}, &evidenceMessage{records: slices.Repeat([]types.Evidence{forged}, 4*maxBatchSubmissions)})
 		c.runForSlots(1)
 	}

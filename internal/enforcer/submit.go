@@ -3,6 +3,8 @@ package enforcer
 import (
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 
 	"marlowe.example/marrow/internal/crypto/bls"
 	"marlowe.example/marrow/internal/slasher"
@@ -73,6 +75,12 @@ func (e *Enforcer) Submit(sender string, votes []types.Aggregate, evidence []typ
 const peerSenderPrefix = "peer "
 
 func formatPeerSender(node types.NodeID) string { return fmt.Sprint(peerSenderPrefix, node) }
+
+func parsePeerSender(sender string) (node types.NodeID, isPeer bool) {
+	text, hasPrefix := strings.CutPrefix(sender, peerSenderPrefix)
+	index, err := strconv.ParseUint(text, 10, 32)
+	return types.NodeID(index), hasPrefix && err == nil
+}
 
 func newSubmissions(votes []types.Aggregate, evidence []types.Evidence) (submissions []*submission) {
 	for _, aggregate := range votes {

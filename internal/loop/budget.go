@@ -3,7 +3,6 @@ package loop
 import (
 	"time"
 
-	"marlowe.example/marrow/internal/base/ratelimit"
 	"marlowe.example/marrow/types"
 )
 
@@ -27,16 +26,14 @@ func (c *Context) ExemptMessage() { c.SetMessageCost(0) }
 func (c *Context) SetMessageCost(costBytes int) { c.dispatchCostBytes = costBytes }
 
 func (c *Context) chargeMessage(sender types.NodeID, costBytes int) {
-	if c.budgets == nil {
-		c.budgets = map[types.NodeID]ratelimit.Budget{}
-	}
-	now, budget := c.Elapsed(), c.budgets[sender]
+	now, updated := c.Elapsed(), c.reputations[sender]
+	budget := &updated.messageBudget
 	budget.Charge(now, time.Duration(float64(c.Slot)*float64(costBytes)/float64(budgetBytesPerSlot+c.LastBlockBytes)))
 	budget.LimitDebt(now, (budgetBurstSlots+maxThrottleSlots)*c.Slot)
-	c.budgets[sender] = budget
+	c.setReputation(sender, updated)
 }
 
 // GetThrottleDelay returns for how long the driver must not read from sender.
 func (c *Context) GetThrottleDelay(sender types.NodeID) time.Duration {
-	return c.budgets[sender].GetDelay(c.Elapsed(), budgetBurstSlots*c.Slot)
+	return c.reputations[sender].messageBudget.GetDelay(c.Elapsed(), budgetBurstSlots*c.Slot)
 }

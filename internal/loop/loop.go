@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"marlowe.example/marrow/internal/base/ratelimit"
 	"marlowe.example/marrow/internal/crypto/bls"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
@@ -79,7 +78,7 @@ type Context struct {
 	handlers          [wire.KindCount]func(wire.Peer, []byte) error
 	requests          map[requestID]pendingRequest
 	lastRequestID     requestID
-	budgets           map[types.NodeID]ratelimit.Budget
+	reputations       map[types.NodeID]reputation
 	dispatchCostBytes int
 }
 

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -26,9 +27,9 @@ const (
 	creditThresholdBytes = 4 * creditBytes
 	// Above maxInboxBytes, a sender is accepted only up to its share of it, plus its credit.
 	maxInboxBytes = 24 << 20
-	// blockedSlots is how long a node that forwarded an invalid signature is ignored.
-	blockedSlots = 32
 )
+
+var errForgedTransaction = errors.New("a forwarded transaction has an invalid signature")
 
 // forwarded carries transactions from their ingress node to a view's leader.
 type forwarded struct {
@@ -64,17 +65,16 @@ type viewQueue struct {
 // paces those with a backlog to the speed at which the block is built. Ingress
 // nodes forward again in each view, so nothing is kept for a later one.
 type Inbox struct {
-	ctx          *loop.Context
-	peers        *peers.Table
-	onArrival    func()
-	turn         schedule.Turn
-	queues       map[types.View]*viewQueue
-	blockedUntil map[types.NodeID]time.Duration
+	ctx       *loop.Context
+	peers     *peers.Table
+	onArrival func()
+	turn      schedule.Turn
+	queues    map[types.View]*viewQueue
 }
 
 // NewInbox returns an inbox that calls onArrival after each accepted message.
 func NewInbox(ctx *loop.Context, table *peers.Table, onArrival func()) *Inbox {
-	inbox := &Inbox{ctx: ctx, peers: table, onArrival: onArrival, queues: map[types.View]*viewQueue{}, blockedUntil: map[types.NodeID]time.Duration{}}
+	inbox := &Inbox{ctx: ctx, peers: table, onArrival: onArrival, queues: map[types.View]*viewQueue{}}
 	ctx.HandlePayload(wire.KindTransactions, inbox.handleForwarded)
 	return inbox
 }
@@ -97,7 +97,7 @@ func (i *Inbox) handleForwarded(sender wire.Peer, payload []byte) error {
 	if err := codec.Decode(payload, &message); err != nil {
 		return err
 	}
-	if i.isBlocked(sender.Node) || message.view < i.turn.View || !i.turn.IsNear(message.view) || !i.peers.IsSelf(i.turn.FindLeader(message.view)) {
+	if i.ctx.IsBlocked(sender.Node) || message.view < i.turn.View || !i.turn.IsNear(message.view) || !i.peers.IsSelf(i.turn.FindLeader(message.view)) {
 		return nil
 	}
 	queue := i.getQueue(message.view)
@@ -156,7 +156,7 @@ func (i *Inbox) Take(limitBytes int) []ledger.Candidate {
 	var taken []ledger.Candidate
 	for takenBytes := 0; takenBytes < limitBytes && queue.transactions.Len() > 0; {
 		sender, transaction := queue.transactions.Pop()
-		if !i.isBlocked(sender) {
+		if !i.ctx.IsBlocked(sender) {
 			taken = append(taken, transaction)
 			takenBytes += len(transaction.Bytes)
 		}
@@ -179,18 +179,11 @@ func (i *Inbox) Take(limitBytes int) []ledger.Candidate {
 }
 
 // BlockForgers ignores the senders of the candidates that BuildBatches has found
-// forged. A correct node verifies what it forwards, and finding an invalid
-// signature costs many times as much as accepting a valid one.
+// forged. A correct node verifies what it forwards.
 func (i *Inbox) BlockForgers(candidates []ledger.Candidate) {
 	for _, candidate := range candidates {
-		if candidate.IsForged && !i.isBlocked(candidate.Sender) {
-			i.ctx.Logger.Warn("ignoring a node that forwarded a transaction with an invalid signature", "node", candidate.Sender)
-			i.blockedUntil[candidate.Sender] = i.ctx.Elapsed() + blockedSlots*i.ctx.Slot
+		if candidate.IsForged {
+			i.ctx.BlockNode(candidate.Sender, errForgedTransaction)
 		}
 	}
-}
-
-func (i *Inbox) isBlocked(node types.NodeID) bool {
-	until, wasBlocked := i.blockedUntil[node]
-	return wasBlocked && i.ctx.Elapsed() < until
 }

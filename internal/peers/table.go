@@ -1,5 +1,5 @@
 // Package peers tracks the connected instances of each node: which one a
-// validator deals with (rule 14), and whether it answers.
+// validator deals with (rule 14), and how healthy it is.
 package peers
 
 import (
@@ -42,11 +42,13 @@ type instance struct {
 	// isBehind says that height was more than one below the own when it was claimed.
 	isBehind bool
 	// probedAt is when the oldest unanswered probe was sent, if isProbed.
-	isProbed    bool
-	probedAt    time.Duration
-	roundTrip   time.Duration
-	clockOffset time.Duration
-	challenge   *challenge
+	isProbed bool
+	probedAt time.Duration
+	// isSlow is the instance's own diagnosis. wasLate says that its last answer came too
+	// late to be a sample.
+	isSlow, wasLate bool
+	timing
+	challenge *challenge
 }
 
 // Table is the set of connected instances.
@@ -55,14 +57,14 @@ type Table struct {
 	self         wire.Peer
 	isRegistered bool
 	role         Role
+	isSlow       bool
 	height       uint64
 	set          *types.ValidatorSet
 	byStake      []types.NodeID
 	// instances lists each node's preferred instance first.
 	instances map[types.NodeID][]*instance
 	connected []*instance
-	// typicalRoundTrip is a moving average over all probes.
-	typicalRoundTrip time.Duration
+	estimate  networkEstimate
 }
 
 // NewTable returns an empty table for the process with instanceID.
@@ -155,24 +157,6 @@ func (t *Table) ListConnected() []wire.Peer {
 		connected[index] = candidate.peer
 	}
 	return connected
-}
-
-// SampleLive returns up to count random instances that are not silent. It
-// prefers those that vote, because they have caught up.
-func (t *Table) SampleLive(count int) []wire.Peer {
-	var voting, others []wire.Peer
-	for _, index := range t.ctx.Random().Perm(len(t.connected)) {
-		switch candidate := t.connected[index]; {
-		case len(voting) == count:
-			return voting
-		case t.isUnanswered(candidate, t.silenceLimit()):
-		case candidate.role.CanVote():
-			voting = append(voting, candidate.peer)
-		case len(others) < count:
-			others = append(others, candidate.peer)
-		}
-	}
-	return append(voting, others[:min(len(others), count-len(voting))]...)
 }
 
 // GetHeight returns the finalized height that peer last claimed.

@@ -93,7 +93,7 @@ func TestLiveValidatorsAnswerProbesAndVote(t *testing.T) {
 	nodes[3].table.SetRole(RoleStandby)
 	nodes[0].table.ProbeValidators()
 	network.RunFor(slot / 2)
-	if live := slices.Collect(nodes[0].table.ListLive(slot / 4).All()); !slices.Equal(live, []types.NodeID{0, 1}) {
+	if live := slices.Collect(nodes[0].table.ListValidators(Healthy).All()); !slices.Equal(live, []types.NodeID{0, 1}) {
 		t.Errorf("live validators are %v, expected 0 and 1", live)
 	}
 	if sample := nodes[0].table.SampleLive(3); len(sample) != 2 || sample[0] != nodes[1].Peer || sample[1] != nodes[3].Peer {
