@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"log/slog"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -43,11 +44,19 @@ type Impairment struct {
 	LossRatio float64       `json:"loss_ratio"`
 }
 
+// Limits cap one node's disk, and each direction of its peer traffic. A zero field is unlimited.
+type Limits struct {
+	DiskIOPS          float64 `json:"iops,omitzero" toml:"iops"`
+	DiskMiBPerSecond  float64 `json:"mib_per_second,omitzero" toml:"mib_per_second"`
+	LinkMbitPerSecond float64 `json:"mbit_per_second,omitzero" toml:"mbit_per_second"`
+}
+
 // NodeCondition is the state of one node's host and software.
 type NodeCondition struct {
 	ClockOffset time.Duration `json:"clock_offset_ns"`
 	IsDiskFull  bool          `json:"disk_full"`
 	Behaviors   []string      `json:"behaviors"`
+	Limits      Limits        `json:"limits"`
 	// ProfilePath, while set, is the destination of a CPU profile.
 	ProfilePath string `json:"profile_path"`
 }
@@ -87,6 +96,8 @@ type revision struct {
 type Watcher struct {
 	path    string
 	current atomic.Pointer[revision]
+	// links maps a linkDirection to its *device.
+	links sync.Map
 }
 
 // WatchConditions reads path, and then follows it until ctx ends.

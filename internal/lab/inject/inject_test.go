@@ -8,12 +8,15 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/types"
 )
 
@@ -113,4 +116,35 @@ func TestFullDiskRefusesWritesUntilFreed(t *testing.T) {
 			t.Errorf("isFull is %t, but Write returned %v", isFull, err)
 		}
 	}
+}
+
+func TestSlowDiskDelaysASyncByItsOperationAndBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := NewSlowDisk(vfs.NewMem(), func() Limits { return Limits{DiskIOPS: 10, DiskMiBPerSecond: 2} })
+		file := testnet.Must(disk.Create("file", vfs.WriteCategoryUnspecified))
+		start := time.Now()
+		testnet.Must(file.Write(make([]byte, 1<<20)))
+		testnet.Must(file, errors.Join(file.SyncData(), file.Sync()))
+		if elapsed, expected := time.Since(start), 700*time.Millisecond; elapsed != expected {
+			t.Errorf("two syncs of 1 MiB in all took %v, expected %v", elapsed, expected)
+		}
+	})
+}
+
+func TestBandwidthCapIsSharedByANodesConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		watcher := new(Watcher)
+		watcher.current.Store(&revision{Conditions: Conditions{Nodes: map[int]NodeCondition{0: {Limits: Limits{LinkMbitPerSecond: 8}}}}})
+		start := time.Now()
+		var readers sync.WaitGroup
+		for peer := range 2 {
+			output, receiver := net.Pipe()
+			go (&pipe{watcher: watcher, toNode: 1 + peer, output: output}).forwardChunk(make([]byte, 50_000))
+			readers.Go(func() { testnet.Must(io.CopyN(io.Discard, receiver, 50_000)) })
+		}
+		readers.Wait()
+		if elapsed, expected := time.Since(start), 100*time.Millisecond; elapsed != expected {
+			t.Errorf("100 kB at 8 Mbit/s took %v, expected %v", elapsed, expected)
+		}
+	})
 }

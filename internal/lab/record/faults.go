@@ -29,6 +29,8 @@ const (
 	ActionErase        Action = "erase"
 	ActionCorrupt      Action = "corrupt"
 	ActionFillDisk     Action = "fill_disk"
+	ActionSlowDisk     Action = "slow_disk"
+	ActionCapBandwidth Action = "cap_bandwidth"
 	ActionOffsetClock  Action = "offset_clock"
 	ActionPartition    Action = "partition"
 	ActionDegrade      Action = "degrade"
@@ -43,6 +45,7 @@ const (
 var Actions = []Action{
 	ActionKill, ActionRestart, ActionReboot, ActionPause, ActionSnapshot, ActionRestore, ActionErase, ActionCorrupt, ActionFillDisk,
 	ActionOffsetClock, ActionPartition, ActionDegrade, ActionMisbehave, ActionShowVotes, ActionShowEvidence, ActionDeposit, ActionWithdraw,
+	ActionSlowDisk, ActionCapBandwidth,
 }
 
 // IsAnyOf reports whether a is among actions.
@@ -59,11 +62,13 @@ func (a Action) StopsNode() bool {
 }
 
 // ImpairsLinks reports whether the action is a network fault.
-func (a Action) ImpairsLinks() bool { return a.IsAnyOf(ActionPartition, ActionDegrade) }
+func (a Action) ImpairsLinks() bool {
+	return a.IsAnyOf(ActionPartition, ActionDegrade, ActionCapBandwidth)
+}
 
 // NeedsLabNode reports whether the target must run as "marrow-lab node".
 func (a Action) NeedsLabNode() bool {
-	return a.IsAnyOf(ActionFillDisk, ActionOffsetClock, ActionMisbehave)
+	return a.IsAnyOf(ActionFillDisk, ActionSlowDisk, ActionOffsetClock, ActionMisbehave)
 }
 
 // ShowsVotes reports whether the action signs unprotected votes with the target's keys.

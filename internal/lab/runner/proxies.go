@@ -7,6 +7,8 @@ import (
 	"marlowe.example/marrow/internal/devnet"
 	"marlowe.example/marrow/internal/home"
 	"marlowe.example/marrow/internal/lab/inject"
+	"marlowe.example/marrow/internal/lab/record"
+	"marlowe.example/marrow/internal/lab/scenario"
 	"marlowe.example/marrow/internal/process"
 	"marlowe.example/marrow/types"
 )
@@ -44,6 +46,10 @@ func (r *runner) startProxies() error {
 			return err
 		}
 		routes = routes[routeCount:]
+	}
+	capsBandwidth := slices.ContainsFunc(r.plan.Steps, func(step *scenario.Step) bool { return step.Action == record.ActionCapBandwidth })
+	if capsBandwidth && len(r.proxies) > 1 {
+		return fmt.Errorf("%s needs all impaired links in one proxy, which takes about %d: use fewer validators", record.ActionCapBandwidth, maxDialersPerProxy)
 	}
 	return nil
 }

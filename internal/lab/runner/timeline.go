@@ -127,14 +127,19 @@ func (r *runner) writeConditions() error {
 		conditions.Nodes[r.ProfileNode] = inject.NodeCondition{ProfilePath: r.ProfilePath}
 	}
 	for _, step := range r.plan.Steps {
-		if _, isActive := r.activeFaults[step]; isActive && step.Action.ImpairsLinks() {
+		if _, isActive := r.activeFaults[step]; isActive && step.Action.IsAnyOf(record.ActionPartition, record.ActionDegrade) {
 			conditions.Links = append(conditions.Links, buildLinkRules(step)...)
-		} else if isActive && step.Action.NeedsLabNode() {
+		} else if isActive && (step.Action.NeedsLabNode() || step.Action == record.ActionCapBandwidth) {
 			for _, nodeIndex := range step.TargetNodes {
 				condition := conditions.Nodes[nodeIndex]
 				condition.ClockOffset += step.ClockOffset.Duration
 				condition.IsDiskFull = condition.IsDiskFull || step.Action == record.ActionFillDisk
 				condition.Behaviors = append(condition.Behaviors, step.Behavior)
+				condition.Limits = inject.Limits{
+					DiskIOPS:          cmp.Or(step.DiskIOPS, condition.Limits.DiskIOPS),
+					DiskMiBPerSecond:  cmp.Or(step.DiskMiBPerSecond, condition.Limits.DiskMiBPerSecond),
+					LinkMbitPerSecond: cmp.Or(step.LinkMbitPerSecond, condition.Limits.LinkMbitPerSecond),
+				}
 				conditions.Nodes[nodeIndex] = condition
 			}
 		}

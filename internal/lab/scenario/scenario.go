@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"marlowe.example/marrow/internal/lab/inject"
 	"marlowe.example/marrow/internal/lab/load"
 	"marlowe.example/marrow/internal/lab/misbehave"
 	"marlowe.example/marrow/internal/lab/record"
@@ -74,6 +75,7 @@ type Fault struct {
 	ClockOffset tomlfile.Duration `toml:"offset"`
 	Behavior    string            `toml:"behavior"`
 	Amount      string            `toml:"amount"`
+	inject.Limits
 
 	// Conflict is one of the Conflict constants.
 	Conflict string `toml:"conflict"`
@@ -132,8 +134,12 @@ func (f *Fault) Validate() error {
 	is, showsVotes := f.Action.IsAnyOf, f.Action.ShowsVotes()
 	checkKey("target", true, true, len(f.Target) > 0)
 	checkKey("for", f.For.Duration != 0, f.Action.IsLasting() || f.Action.StopsNode() || is(record.ActionShowEvidence), f.For.Duration >= 0)
-	checkKey("peers", len(f.Peers) > 0, f.Action.ImpairsLinks() || f.Action.SendsRequests(), true)
-	checkKey("one_way", f.IsOneWay, f.Action.ImpairsLinks(), true)
+	hasSides := is(record.ActionPartition, record.ActionDegrade)
+	checkKey("peers", len(f.Peers) > 0, hasSides || f.Action.SendsRequests(), true)
+	checkKey("one_way", f.IsOneWay, hasSides, true)
+	checkKey("iops", f.DiskIOPS != 0, is(record.ActionSlowDisk), f.DiskIOPS > 0)
+	checkKey("mib_per_second", f.DiskMiBPerSecond != 0, is(record.ActionSlowDisk), f.DiskMiBPerSecond > 0)
+	checkKey("mbit_per_second", f.LinkMbitPerSecond != 0, is(record.ActionCapBandwidth), f.LinkMbitPerSecond > 0)
 	checkKey("delay", f.Delay.Duration != 0, is(record.ActionDegrade), f.Delay.Duration > 0 || f.Delay.Duration == 0 && f.LossRatio > 0)
 	checkKey("loss", f.LossRatio != 0, is(record.ActionDegrade), f.LossRatio >= 0 && f.LossRatio < 1)
 	checkKey("offset", f.ClockOffset.Duration != 0, is(record.ActionOffsetClock), f.ClockOffset.Duration != 0)
