@@ -22,6 +22,7 @@ const (
 	CodeInternal             Code = "internal"
 	CodeRecovering           Code = "recovering"
 	CodeHalted               Code = "halted"
+	CodeDisputed             Code = "disputed"
 	CodeNotReady             Code = "not_ready"
 	CodeHistoryIncomplete    Code = "history_incomplete"
 	CodeMalformedTransaction Code = "malformed_transaction"
@@ -48,6 +49,7 @@ var statusByCode = map[Code]int{
 	CodeMethodNotAllowed:  http.StatusMethodNotAllowed,
 	CodeIDConflict:        http.StatusConflict,
 	CodePartialRepeat:     http.StatusConflict,
+	CodeDisputed:          http.StatusConflict,
 	CodePruned:            http.StatusGone,
 	CodeTooLarge:          http.StatusRequestEntityTooLarge,
 	CodeOverloaded:        http.StatusTooManyRequests,
@@ -74,6 +76,16 @@ func NewProblem(code Code, format string, arguments ...any) *Problem {
 		status = http.StatusUnprocessableEntity
 	}
 	return &Problem{Title: http.StatusText(status), Status: status, Code: code, Detail: fmt.Sprintf(format, arguments...)}
+}
+
+// NewDisputedProblem returns the problem for an answer that rests on a block at or
+// above disputedHeight, which is 0 if it is unknown.
+func NewDisputedProblem(disputedHeight uint64) *Problem {
+	const detail = "conflicting blocks are final, and this answer holds on only one branch"
+	if disputedHeight == 0 {
+		return NewProblem(CodeDisputed, detail)
+	}
+	return NewProblem(CodeDisputed, "from height %d on, %s", disputedHeight, detail)
 }
 
 func (p *Problem) Error() string { return fmt.Sprintf("%s: %s", p.Code, p.Detail) }

@@ -28,6 +28,16 @@ type Balances struct {
 	Balances []string `json:"balances"`
 }
 
+// MemberBalances is a page of the balances of one member's consecutive accounts.
+type MemberBalances struct {
+	AtBlock
+	// Balances[n] is that of the account with the number FirstNumber+n.
+	FirstNumber uint32   `json:"first_number"`
+	Balances    []string `json:"balances"`
+	// NextCursor is empty on the last page.
+	NextCursor string `json:"next_cursor,omitzero"`
+}
+
 // Member is a firm with accounts 0 to AccountCount-1.
 type Member struct {
 	Name         string            `json:"name"`
@@ -65,6 +75,8 @@ type Validator struct {
 	// PayoutHeight is that of the latest withdrawal, or 0.
 	PayoutHeight uint64       `json:"payout_height"`
 	Withdrawals  []Withdrawal `json:"withdrawals,omitempty"`
+	// IsVoting is false if the latest blocks record no vote of the validator, or if finality waits for it.
+	IsVoting bool `json:"voting"`
 	// Participation is the share, from 0 to 1, of recent blocks that recorded the validator's vote.
 	Participation  float64         `json:"participation"`
 	LastVoteHeight uint64          `json:"last_vote_height"`
@@ -158,7 +170,7 @@ type Entry struct {
 	Validator *types.NodeID `json:"validator,omitzero"`
 	// EvidenceIndex is a penalty's index in its block's evidence.
 	EvidenceIndex *uint32 `json:"evidence_index,omitzero"`
-	// Balance, in a statement, is the account's balance after the entry.
+	// Balance, in a statement, is the account's or the member's balance after the entry.
 	Balance string `json:"balance,omitzero"`
 }
 
@@ -172,16 +184,40 @@ type EntryList struct {
 
 // StatementOpening precedes a statement's entries.
 type StatementOpening struct {
-	Account        types.Account `json:"account"`
-	OpeningBalance string        `json:"opening_balance"`
+	// Account is set for one account, and Member for the sum of all accounts of a member.
+	Account types.Account `json:"account,omitzero"`
+	Member  string        `json:"member,omitzero"`
+	// OpeningBalance is the balance after the block at OpeningHeight.
+	OpeningHeight  uint64 `json:"opening_height"`
+	OpeningBalance string `json:"opening_balance"`
+	IsDisputed     bool   `json:"disputed,omitzero"`
 }
 
 // StatementClosing follows a statement's entries.
 type StatementClosing struct {
 	AtBlock
+	// ClosingBalance is the balance after the block at ClosingHeight.
+	ClosingHeight  uint64 `json:"closing_height"`
 	ClosingBalance string `json:"closing_balance"`
-	// IsComplete is false until finality has passed the requested end.
+	// IsComplete is false until finality has passed the requested end, and for a disputed statement.
 	IsComplete bool `json:"complete"`
+}
+
+// RewardList is a page of the rewards paid for one validator, newest first.
+type RewardList struct {
+	EntryList
+	// AccruedReward is due in the block at NextRewardHeight.
+	AccruedReward    string `json:"accrued_reward"`
+	NextRewardHeight uint64 `json:"next_reward_height"`
+}
+
+// RejectionList is a page of the transfers and operations that one block rejected.
+type RejectionList struct {
+	AtBlock
+	// Rejections have no finality proof and no era proofs.
+	Rejections []*types.Receipt `json:"rejections"`
+	// NextCursor is empty on the last page.
+	NextCursor string `json:"next_cursor,omitzero"`
 }
 
 // VoteEvent is one aggregate in a node's vote stream.

@@ -22,6 +22,20 @@ const (
 type AtBlock struct {
 	Height    uint64    `json:"height"`
 	BlockTime time.Time `json:"block_time"`
+	// IsDisputed means that the answer rests on a block at or above a fork, and may differ on the other branch.
+	IsDisputed bool `json:"disputed,omitempty,omitzero"`
+}
+
+// GetAnswerHeight returns the height of the highest block that the answer rests on.
+func (a AtBlock) GetAnswerHeight() uint64 { return a.Height }
+
+// MissingValidator is a validator that finality or recovery waits for.
+type MissingValidator struct {
+	Index  types.NodeID `json:"index"`
+	Member string       `json:"member"`
+	Stake  string       `json:"stake"`
+	// StakeRatio is the share of the total stake, from 0 to 1.
+	StakeRatio float64 `json:"stake_ratio"`
 }
 
 // FinalizedBlock identifies a node's highest finalized block.
@@ -40,6 +54,10 @@ type ReplicaStatus struct {
 	State State `json:"state" enum:"recovering,active,standby,observer,halted"`
 	// WaitingReason says why finality or recovery waits. It is empty if nothing does.
 	WaitingReason string `json:"waiting_reason"`
+	// MissingIndexes are the validators that finality or recovery waits for, by descending stake.
+	MissingIndexes []types.NodeID `json:"-"`
+	// DisputedHeight is the first height that a fork disputes, or 0 if the node has not halted.
+	DisputedHeight uint64 `json:"disputed_height,omitzero"`
 	// NodeID is nil until the ledger lists the node's transport key.
 	NodeID *types.NodeID `json:"node_id,omitempty"`
 	View   types.View    `json:"view,string"`
@@ -72,6 +90,9 @@ type ReplicaStatus struct {
 type Status struct {
 	ReplicaStatus
 	Finalized FinalizedBlock `json:"finalized"`
+	// MissingValidators describes the largest 20 of the MissingValidatorCount validators that the node waits for.
+	MissingValidators     []MissingValidator `json:"missing_validators,omitempty"`
+	MissingValidatorCount int                `json:"missing_validator_count,omitzero"`
 	// IsReady is the verdict of /readyz.
 	IsReady           bool `json:"ready"`
 	IsHistoryComplete bool `json:"history_complete"`

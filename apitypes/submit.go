@@ -27,6 +27,9 @@ const (
 	MinHeightHeader = "Marrow-Min-Height"
 )
 
+// DisputedHeader marks a response that rests on a disputed block. Its value is the first disputed height.
+const DisputedHeader = "Marrow-Disputed"
+
 // SubmitRequest is the body of POST /v1/transactions.
 type SubmitRequest struct {
 	Transactions [][]byte `json:"transactions"`
@@ -127,6 +130,14 @@ type Lookup struct {
 	Status types.Status `json:"status" enum:"unknown,pending,settled,rejected,expired"`
 	// Receipt is set if Status is settled or rejected.
 	Receipt *types.Receipt `json:"receipt,omitzero"`
+}
+
+// GetAnswerHeight returns the receipt's height, or else the height up to which the ID has no outcome.
+func (l Lookup) GetAnswerHeight() uint64 {
+	if l.Receipt != nil {
+		return l.Receipt.Height
+	}
+	return l.Height
 }
 
 // ParseTransaction checks that encoded is exactly one well-formed transaction.

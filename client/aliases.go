@@ -27,6 +27,8 @@ type (
 	Lookup           = apitypes.Lookup
 	LookupRequest    = apitypes.LookupRequest
 	LookupResponse   = apitypes.LookupResponse
+	MemberBalances   = apitypes.MemberBalances
+	MissingValidator = apitypes.MissingValidator
 	Member           = apitypes.Member
 	MemberDetail     = apitypes.MemberDetail
 	MemberList       = apitypes.MemberList
@@ -37,6 +39,8 @@ type (
 	PenaltyList      = apitypes.PenaltyList
 	Problem          = apitypes.Problem
 	ReplicaStatus    = apitypes.ReplicaStatus
+	RejectionList    = apitypes.RejectionList
+	RewardList       = apitypes.RewardList
 	Result           = apitypes.Result
 	State            = apitypes.State
 	StatementClosing = apitypes.StatementClosing
@@ -52,6 +56,7 @@ type (
 
 // The API's constants, which package apitypes documents.
 const (
+	CodeDisputed              = apitypes.CodeDisputed
 	CodeExpiryTooFar          = apitypes.CodeExpiryTooFar
 	CodeForbiddenOrigin       = apitypes.CodeForbiddenOrigin
 	CodeHalted                = apitypes.CodeHalted
@@ -77,6 +82,7 @@ const (
 	CodeUnknownMember         = apitypes.CodeUnknownMember
 	CodeVoteQuotaExceeded     = apitypes.CodeVoteQuotaExceeded
 	CursorLatest              = apitypes.CursorLatest
+	DisputedHeader            = apitypes.DisputedHeader
 	EventClosing              = apitypes.EventClosing
 	EventEntry                = apitypes.EventEntry
 	EventOpening              = apitypes.EventOpening

@@ -56,6 +56,10 @@ type Config struct {
 	MaxAttempts int
 	// OnRetry is called, possibly concurrently, after each failed request that may be retried.
 	OnRetry func(url string, err error)
+	// OnDisputed is called, possibly concurrently, for each answer that a halted node
+	// marks as disputed. If it returns nil, the read returns that answer. Without it,
+	// the read fails with the problem.
+	OnDisputed func(*Problem) error
 	// Transport replaces the default transport, and RootCAs with it.
 	Transport http.RoundTripper
 }

@@ -58,6 +58,8 @@ type attempt struct {
 	requiresReady bool
 	// hasProgressed is set by a stream that delivered an event. It resets the backoff.
 	hasProgressed bool
+	// disputedHeight is the DisputedHeader of the latest response, or 0.
+	disputedHeight uint64
 }
 
 // permanentError ends a call without a retry.

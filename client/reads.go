@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/url"
@@ -32,6 +33,36 @@ func (c *Client) GetGenesis(ctx context.Context) (*types.Genesis, error) {
 func (c *Client) GetBalance(ctx context.Context, account types.Account) (*Balance, error) {
 	return getJSON[Balance](ctx, c, "%s", formatAccountPath(account))
 }
+
+// GetBalanceAt returns an account's balance after the block at height.
+func (c *Client) GetBalanceAt(ctx context.Context, account types.Account, height uint64) (*Balance, error) {
+	return getJSON[Balance](ctx, c, "%s?height=%d", formatAccountPath(account), height)
+}
+
+// GetMemberBalances returns the balances of all accounts of member after the block
+// at height, or after the latest block if height is nil.
+func (c *Client) GetMemberBalances(ctx context.Context, member string, height *uint64) (*MemberBalances, error) {
+	all, query := new(MemberBalances), url.Values{}
+	for {
+		if height != nil {
+			query.Set("height", strconv.FormatUint(*height, 10))
+		}
+		query.Set("cursor", strconv.Itoa(len(all.Balances)))
+		page, err := getJSON[MemberBalances](ctx, c, "%s/balances?%s", formatMemberPath(member), query.Encode())
+		if err != nil {
+			return nil, err
+		}
+		all.AtBlock, all.Balances, height = page.AtBlock, append(all.Balances, page.Balances...), &page.Height
+		if page.NextCursor == "" {
+			return all, nil
+		}
+		if err := checkCount("balances", len(page.Balances), MaxAccountsPerRequest); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func formatMemberPath(member string) string { return "/v1/members/" + url.PathEscape(member) }
 
 func formatAccountPath(account types.Account) string {
 	return fmt.Sprintf("/v1/accounts/%s/%d", url.PathEscape(account.Member), account.Number)
@@ -66,7 +97,7 @@ func (c *Client) ListMembers(ctx context.Context) (*MemberList, error) {
 
 // GetMember returns one member.
 func (c *Client) GetMember(ctx context.Context, name string) (*MemberDetail, error) {
-	return getJSON[MemberDetail](ctx, c, "/v1/members/%s", url.PathEscape(name))
+	return getJSON[MemberDetail](ctx, c, "%s", formatMemberPath(name))
 }
 
 // ListValidators returns every validator ever registered, by index.
@@ -98,7 +129,7 @@ func (c *Client) GetRawBlock(ctx context.Context, height uint64) (*types.Block, 
 		if err != nil {
 			return err
 		}
-		return markInvalid(codec.Decode(data, block))
+		return cmp.Or(c.checkDispute(current), markInvalid(codec.Decode(data, block)))
 	})
 	if err != nil {
 		return nil, err
@@ -120,6 +151,8 @@ func (c *Client) ListEras(ctx context.Context, firstEra uint64) (*EraList, error
 type EntryQuery struct {
 	// Account, unless zero, selects the entries that debit or credit it.
 	Account types.Account
+	// Member, in place of Account, selects the entries of all its accounts.
+	Member string
 	// Cursor selects the entries after it: an Entry.Cursor, a NextCursor, a
 	// height in decimal, or CursorLatest.
 	Cursor string
@@ -131,6 +164,10 @@ func (q EntryQuery) encode() string {
 	values := url.Values{}
 	if q.Account != (types.Account{}) {
 		values.Set("account", q.Account.String())
+	}
+	if q.Member != "" {
+		// The node refuses a query that also has an Account.
+		values.Add("account", types.SelectMember(q.Member).String())
 	}
 	if q.Cursor != "" {
 		values.Set("cursor", q.Cursor)

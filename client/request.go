@@ -90,6 +90,12 @@ func (c *Client) send(ctx context.Context, current *attempt, r request, consume 
 	if response.StatusCode != http.StatusOK {
 		return readProblem(response.StatusCode, monitor)
 	}
+	current.disputedHeight = 0
+	if text := response.Header.Get(DisputedHeader); text != "" {
+		if current.disputedHeight, err = strconv.ParseUint(text, 10, 64); err != nil {
+			return markInvalid(err)
+		}
+	}
 	return consume(monitor, response.ContentLength)
 }
 
@@ -173,7 +179,10 @@ func callChecked[T any](ctx context.Context, c *Client, path string, body any, c
 		}
 	}
 	err = c.retry(ctx, func(current *attempt) (err error) {
-		if response, err = fetchJSON[T](ctx, c, current, r); err != nil || check == nil {
+		if response, err = fetchJSON[T](ctx, c, current, r); err != nil {
+			return err
+		}
+		if err := c.checkDispute(current); err != nil || check == nil {
 			return err
 		}
 		return check(current, response)

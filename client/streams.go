@@ -16,6 +16,9 @@ import (
 
 const maxEventLineBytes = 64 << 10
 
+// disputedField marks an event of any type. It cannot occur inside a string, whose quotes are escaped.
+var disputedField = []byte(`"disputed":true`)
+
 var errStreamComplete = errors.New("stream is complete")
 
 // eventHandlers maps event names to the consumers of their data.
@@ -38,7 +41,7 @@ func decodeEvent[T any](handle func(*T) error) func([]byte) error {
 // WatchEntries calls handle once for each finalized entry that query selects, in
 // order and across failovers, until ctx ends or handle fails.
 func (c *Client) WatchEntries(ctx context.Context, query EntryQuery, handle func(*Entry) error) error {
-	path := "/v1/stream/entries?" + EntryQuery{Account: query.Account}.encode()
+	path := "/v1/stream/entries?" + EntryQuery{Account: query.Account, Member: query.Member}.encode()
 	return c.followStream(ctx, path, query.Cursor, eventHandlers{EventEntry: decodeEvent(handle)})
 }
 
@@ -52,21 +55,29 @@ func (c *Client) WatchVotes(ctx context.Context, cursor string, handle func(*Vot
 // StatementQuery selects an account's entries with From <= block time < To. A
 // zero time leaves that end open.
 type StatementQuery struct {
-	Account  types.Account
+	Account types.Account
+	// Member, in place of Account, selects all its accounts. The balances are then their sum.
+	Member   string
 	From, To time.Time
 }
 
 // ReadStatement streams a statement in constant memory, across failovers. It
 // calls handleOpening once, then handleEntry for each entry.
 func (c *Client) ReadStatement(ctx context.Context, query StatementQuery, handleOpening func(*StatementOpening) error, handleEntry func(*Entry) error) (*StatementClosing, error) {
-	values := url.Values{}
+	path, values := formatAccountPath(query.Account), url.Values{}
+	if query.Member != "" {
+		if query.Account != (types.Account{}) {
+			return nil, fmt.Errorf("the query has both the account %v and the member %q, expected one", query.Account, query.Member)
+		}
+		path = formatMemberPath(query.Member)
+	}
 	for name, bound := range map[string]time.Time{"from": query.From, "to": query.To} {
 		if !bound.IsZero() {
 			values.Set(name, bound.UTC().Format(time.RFC3339Nano))
 		}
 	}
 	var closing *StatementClosing
-	err := c.followStream(ctx, formatAccountPath(query.Account)+"/statement?"+values.Encode(), "", eventHandlers{
+	err := c.followStream(ctx, path+"/statement?"+values.Encode(), "", eventHandlers{
 		EventOpening: decodeEvent(handleOpening),
 		EventEntry:   decodeEvent(handleEntry),
 		EventClosing: decodeEvent(func(event *StatementClosing) error {
@@ -92,6 +103,11 @@ func (c *Client) followStream(ctx context.Context, path, cursor string, handlers
 	return c.retry(ctx, func(current *attempt) error {
 		return c.send(ctx, current, request{path: path + "&cursor=" + url.QueryEscape(cursor)}, func(body io.Reader, _ int64) error {
 			return readEvents(body, func(name, id string, data []byte) error {
+				if bytes.Contains(data, disputedField) {
+					if err := c.handleDispute(0); err != nil {
+						return err
+					}
+				}
 				if handle := handlers[name]; handle != nil {
 					if err := handle(data); err != nil {
 						return err

@@ -46,3 +46,15 @@ func (s AccountSelector) String() string {
 	}
 	return s.Account().String()
 }
+
+// ApplyMovement returns the sum of the selected balances after amount has moved
+// between two accounts, given their sum before.
+func (s AccountSelector) ApplyMovement(balance uint64, from, to Account, amount uint64) uint64 {
+	if s.Matches(from) {
+		balance -= amount
+	}
+	if s.Matches(to) {
+		balance += amount
+	}
+	return balance
+}

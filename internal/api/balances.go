@@ -2,7 +2,9 @@ package api
 
 import (
 	"context"
+	"math"
 	"net/http"
+	"strconv"
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/history"
@@ -22,9 +24,112 @@ type AccountPath struct {
 	Number uint32 `path:"number"`
 }
 
-func (s *Server) getBalance(_ context.Context, input *AccountPath) (*apitypes.Balance, error) {
-	balance, err := s.config.Ledger.Balance(types.Account(*input))
-	return &apitypes.Balance{AtBlock: s.describeBlock(balance.Height, balance.Slot), Account: types.Account(*input), Balance: s.formatAmount(balance.Amount)}, err
+// HeightQuery is exported because Huma skips unexported embedded structs.
+type HeightQuery struct {
+	// Height is text, because Huma cannot tell an absent integer from 0.
+	Height string `query:"height" doc:"Reads the state after this block. The default is the latest."`
+}
+
+// selectBlock returns the block that query names, which is at most that of registry.
+func (s *Server) selectBlock(query HeightQuery, registry *ledger.Registry) (apitypes.AtBlock, error) {
+	if query.Height == "" {
+		return s.describeBlock(registry.Height, registry.Slot), nil
+	}
+	height, err := strconv.ParseUint(query.Height, 10, 64)
+	if err != nil {
+		return apitypes.AtBlock{}, newInvalidRequest("height is %.32q, expected a non-negative integer", query.Height)
+	}
+	if height > registry.Height {
+		return apitypes.AtBlock{}, newUnfinalizedProblem(height, registry.Height)
+	}
+	return s.readBlockTime(height)
+}
+
+type balanceInput struct {
+	AccountPath
+	HeightQuery
+}
+
+func (s *Server) getBalance(ctx context.Context, input *balanceInput) (*apitypes.Balance, error) {
+	account := types.Account(input.AccountPath)
+	amounts, registry, err := s.config.Ledger.Balances([]types.Account{account})
+	if err != nil {
+		return nil, err
+	}
+	at, err := s.selectBlock(input.HeightQuery, registry)
+	if err == nil && at.Height < registry.Height {
+		amounts[0], err = s.computeBalance(ctx, types.SelectAccount(account), history.Position{Height: at.Height + 1})
+	}
+	return &apitypes.Balance{AtBlock: at, Account: account, Balance: s.formatAmount(amounts[0])}, err
+}
+
+type memberBalancesInput struct {
+	MemberPath
+	HeightQuery
+	Cursor uint32 `query:"cursor" doc:"The number of the first account"`
+	Limit  uint32 `query:"limit" default:"50000" minimum:"1" maximum:"50000"`
+}
+
+func (s *Server) listMemberBalances(ctx context.Context, input *memberBalancesInput) (*apitypes.MemberBalances, error) {
+	amounts, registry, err := s.config.Ledger.BalanceRange(input.Member, input.Cursor, input.Limit)
+	if err != nil {
+		return nil, err
+	}
+	at, err := s.selectBlock(input.HeightQuery, registry)
+	if err == nil {
+		first := types.Account{Member: input.Member, Number: input.Cursor}
+		err = s.rewindRange(ctx, first, history.Position{Height: at.Height + 1}, registry.Height, amounts)
+	}
+	if err != nil {
+		return nil, err
+	}
+	page := &apitypes.MemberBalances{AtBlock: at, FirstNumber: input.Cursor, Balances: make([]string, len(amounts))}
+	for index, amount := range amounts {
+		page.Balances[index] = s.formatAmount(amount)
+	}
+	if next := input.Cursor + uint32(len(amounts)); next < registry.FindMember(input.Member).AccountCount {
+		page.NextCursor = strconv.FormatUint(uint64(next), 10)
+	}
+	return page, nil
+}
+
+// rewindRange is history's ComputeBalances for an anchor that history may not have yet.
+func (s *Server) rewindRange(ctx context.Context, first types.Account, at history.Position, anchorHeight uint64, amounts []uint64) error {
+	if at.Height > anchorHeight {
+		return nil
+	}
+	if err := s.waitForHeight(ctx, anchorHeight); err != nil {
+		return err
+	}
+	return s.config.History.ComputeBalances(first, at, anchorHeight, amounts)
+}
+
+// computeBalance returns the sum of the balances of selector before the position at.
+func (s *Server) computeBalance(ctx context.Context, selector types.AccountSelector, at history.Position) (total uint64, err error) {
+	if !selector.IsWildcard {
+		current, err := s.config.Ledger.Balance(selector.Account())
+		if err != nil {
+			return 0, err
+		}
+		return s.config.History.ComputeBalance(selector.Account(), at, history.Balance{Height: current.Height, Amount: current.Amount})
+	}
+	amounts, registry, err := s.config.Ledger.BalanceRange(selector.Member, 0, math.MaxUint32)
+	if err == nil {
+		err = s.rewindRange(ctx, selector.Account(), at, registry.Height, amounts)
+	}
+	for _, amount := range amounts {
+		total += amount
+	}
+	return total, err
+}
+
+// checkSelector returns an error if selector names an unknown member or account.
+func (s *Server) checkSelector(selector types.AccountSelector) error {
+	if selector.IsWildcard {
+		return checkMember(s.config.Ledger.Registry(), selector.Member)
+	}
+	_, err := s.config.Ledger.Balance(selector.Account())
+	return err
 }
 
 func hasAccount(registry *ledger.Registry, account types.Account) bool {

@@ -19,9 +19,13 @@ type HeightPath struct {
 // checkFinalized returns nil once the block at height is finalized and readable.
 func (s *Server) checkFinalized(ctx context.Context, height uint64) error {
 	if tipHeight := s.config.Store.Tip().Header.Height; height > tipHeight {
-		return apitypes.NewProblem(apitypes.CodeNotFound, "block %d is not finalized: the finalized height is %d", height, tipHeight)
+		return newUnfinalizedProblem(height, tipHeight)
 	}
 	return s.waitForHeight(ctx, height)
+}
+
+func newUnfinalizedProblem(height, tipHeight uint64) error {
+	return apitypes.NewProblem(apitypes.CodeNotFound, "block %d is not finalized: the finalized height is %d", height, tipHeight)
 }
 
 func (s *Server) readBlockTime(height uint64) (apitypes.AtBlock, error) {
@@ -30,6 +34,14 @@ func (s *Server) readBlockTime(height uint64) (apitypes.AtBlock, error) {
 		return apitypes.AtBlock{}, err
 	}
 	return s.describeBlock(height, header.Slot), nil
+}
+
+// readFinalizedBlockTime is readBlockTime for a height that a client has chosen.
+func (s *Server) readFinalizedBlockTime(ctx context.Context, height uint64) (apitypes.AtBlock, error) {
+	if err := s.checkFinalized(ctx, height); err != nil {
+		return apitypes.AtBlock{}, err
+	}
+	return s.readBlockTime(height)
 }
 
 func (s *Server) summarizeBlock(header *types.Header) apitypes.BlockSummary {
@@ -46,7 +58,7 @@ func (s *Server) summarizeBlock(header *types.Header) apitypes.BlockSummary {
 }
 
 type blockListInput struct {
-	Cursor uint64 `query:"cursor" doc:"Lists the blocks below this height. The default starts at the latest block."`
+	Cursor uint64 `query:"cursor" minimum:"1" doc:"Lists the blocks below this height. The default starts at the latest block."`
 	Limit  int    `query:"limit" default:"20" minimum:"1" maximum:"256"`
 }
 
@@ -97,12 +109,7 @@ func (s *Server) getFinality(ctx context.Context, input *HeightPath) (*types.Fin
 	return s.config.Store.ReadFinalityProof(input.Height)
 }
 
-type binaryOutput struct {
-	ContentType string `header:"Content-Type"`
-	Body        []byte
-}
-
-func (s *Server) getRawBlock(ctx context.Context, input *HeightPath) (*binaryOutput, error) {
+func (s *Server) getRawBlock(ctx context.Context, input *HeightPath) (*output[[]byte], error) {
 	if err := s.checkFinalized(ctx, input.Height); err != nil {
 		return nil, err
 	}
@@ -110,7 +117,34 @@ func (s *Server) getRawBlock(ctx context.Context, input *HeightPath) (*binaryOut
 	if err != nil {
 		return nil, err
 	}
-	return &binaryOutput{ContentType: mediaTypeBinary, Body: codec.Encode(block)}, nil
+	disputed := s.formatDisputedHeader(apitypes.AtBlock{Height: input.Height})
+	return &output[[]byte]{ContentType: mediaTypeBinary, Disputed: disputed, Body: codec.Encode(block)}, nil
+}
+
+type rejectionListInput struct {
+	HeightPath
+	Cursor uint32 `query:"cursor" doc:"The index of the first item"`
+	Limit  int    `query:"limit" default:"100" minimum:"1" maximum:"1000"`
+}
+
+func (s *Server) listRejections(ctx context.Context, input *rejectionListInput) (*apitypes.RejectionList, error) {
+	at, err := s.readFinalizedBlockTime(ctx, input.Height)
+	list := &apitypes.RejectionList{AtBlock: at, Rejections: []*types.Receipt{}}
+	if err != nil || input.Height == 0 {
+		return list, err
+	}
+	positions, err := s.config.History.ListRejected(input.Height, input.Cursor, input.Limit+1)
+	if err != nil {
+		return nil, err
+	}
+	if len(positions) > input.Limit {
+		positions, list.NextCursor = positions[:input.Limit], strconv.FormatUint(uint64(positions[input.Limit].Index), 10)
+	}
+	list.Rejections, err = s.config.History.ReadReceipts(positions)
+	for _, receipt := range list.Rejections {
+		receipt.Finality = nil
+	}
+	return list, err
 }
 
 type eraListInput struct {

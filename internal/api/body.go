@@ -73,12 +73,15 @@ func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
 	return buffer.Bytes(), err
 }
 
-func (s *Server) servePost(p *policy, w http.ResponseWriter, r *http.Request, handle func(*http.Request, []byte) ([]byte, error)) {
+// postHandler returns the body of the response to a request with body, and may add to its header.
+type postHandler func(header http.Header, request *http.Request, body []byte) ([]byte, error)
+
+func (s *Server) servePost(p *policy, w http.ResponseWriter, r *http.Request, handle postHandler) {
 	body := meteredBody{source: r.Body, policy: p}
 	defer func() { p.bodyBytes.Add(-body.sizeBytes) }()
 	data, err := body.readAll(r.ContentLength)
 	if err == nil {
-		data, err = handle(r, data)
+		data, err = handle(w.Header(), r, data)
 	}
 	if err != nil {
 		s.writeProblem(w, err)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,14 +16,16 @@ import (
 
 // EntryFilter is exported because Huma skips unexported embedded structs.
 type EntryFilter struct {
-	Account string `query:"account" doc:"Selects the entries that debit or credit this account, such as acme/17"`
+	Account string `query:"account" doc:"Selects the entries that debit or credit this account, such as acme/17, or any of acme/*"`
 	Cursor  string `query:"cursor" doc:"Selects the entries after HEIGHT:INDEX, after block HEIGHT, or after the latest block"`
 }
 
 // EntryPage is exported because Huma skips unexported embedded structs.
 type EntryPage struct {
 	EntryFilter
-	Limit int `query:"limit" default:"1000" minimum:"1" maximum:"10000"`
+	TimeRange
+	Limit int    `query:"limit" default:"1000" minimum:"1" maximum:"10000"`
+	Order string `query:"order" default:"ascending" enum:"ascending,descending" doc:"With descending, cursor selects the entries before HEIGHT:INDEX, or through block HEIGHT"`
 }
 
 // parseEntryCursor returns the first position after cursor.
@@ -44,18 +47,16 @@ func (s *Server) parseEntryCursor(cursor string) (history.Position, error) {
 	}
 }
 
-// parseFilter returns the selected account, or nil for all, and the first position.
-func (s *Server) parseFilter(filter EntryFilter) (*types.Account, history.Position, error) {
-	from, err := s.parseEntryCursor(filter.Cursor)
-	if err != nil || filter.Account == "" {
-		return nil, from, err
+// parseSelector returns the selector of existing accounts, or of all if text is empty.
+func (s *Server) parseSelector(text string) (types.AccountSelector, error) {
+	if text == "" {
+		return types.AccountSelector{}, nil
 	}
-	account, err := types.ParseAccount(filter.Account)
+	selector, err := types.ParseAccountSelector(text)
 	if err != nil {
-		return nil, from, apitypes.NewProblem(apitypes.CodeInvalidRequest, "%v", err)
+		return selector, newInvalidRequest("%v", err)
 	}
-	_, err = s.config.Ledger.Balance(account)
-	return &account, from, err
+	return selector, s.checkSelector(selector)
 }
 
 // timedEntry is an entry with its block's time.
@@ -64,11 +65,11 @@ type timedEntry struct {
 	at apitypes.AtBlock
 }
 
-// scanEntries is history's ScanEntries with block times.
-func (s *Server) scanEntries(account *types.Account, from history.Position, lastHeight uint64) iter.Seq2[*timedEntry, error] {
+// addBlockTimes yields entries with their blocks' times. It reuses the yielded value.
+func (s *Server) addBlockTimes(entries iter.Seq2[types.Entry, error]) iter.Seq2[*timedEntry, error] {
 	return func(yield func(*timedEntry, error) bool) {
 		var current timedEntry
-		for entry, err := range s.config.History.ScanEntries(account, from, lastHeight) {
+		for entry, err := range entries {
 			if current.Entry = entry; err == nil && current.at.Height != entry.Height {
 				current.at, err = s.readBlockTime(entry.Height)
 			}
@@ -93,20 +94,40 @@ func (s *Server) describeEntry(entry *timedEntry) apitypes.Entry {
 	return described
 }
 
+// scanPage yields the entries that page selects from firstHeight through lastHeight.
+func (s *Server) scanPage(page *EntryPage, firstHeight, lastHeight uint64) (iter.Seq2[types.Entry, error], error) {
+	selector, selectorErr := s.parseSelector(page.Account)
+	position, cursorErr := s.parseEntryCursor(page.Cursor)
+	firstInRange, lastHeight, rangeErr := s.findHeights(page.TimeRange, lastHeight)
+	if err := cmp.Or(selectorErr, cursorErr, rangeErr); err != nil {
+		return nil, err
+	}
+	start, end := history.Position{Height: max(firstHeight, firstInRange)}, history.Position{Height: lastHeight + 1}
+	if page.Order == "ascending" {
+		return s.config.History.ScanSelected(selector, slices.MaxFunc([]history.Position{position, start}, history.Position.Compare), lastHeight), nil
+	}
+	if page.Cursor != "" {
+		// An entry's cursor excludes that entry in both directions.
+		position.Index = max(position.Index, 1) - 1
+		end = slices.MinFunc([]history.Position{position, end}, history.Position.Compare)
+	}
+	return s.config.History.ScanEntriesBackward(selector, end, start.Height), nil
+}
+
 // readEntryPage returns a page of the entries from firstHeight through the block last.
 func (s *Server) readEntryPage(page *EntryPage, firstHeight uint64, last apitypes.AtBlock) (*apitypes.EntryList, error) {
-	account, from, err := s.parseFilter(page.EntryFilter)
+	entries, err := s.scanPage(page, firstHeight, last.Height)
 	if err != nil {
 		return nil, err
 	}
-	from = slices.MaxFunc([]history.Position{from, {Height: firstHeight}}, history.Position.Compare)
 	list := &apitypes.EntryList{AtBlock: last, Entries: []apitypes.Entry{}}
-	for entry, err := range s.scanEntries(account, from, last.Height) {
-		if err != nil {
+	for entry, err := range s.addBlockTimes(entries) {
+		if err != nil && len(list.Entries) == 0 {
 			return nil, err
 		}
-		if len(list.Entries) == page.Limit {
-			list.NextCursor = list.Entries[page.Limit-1].Cursor
+		// After an error, such as for pruned history, the next page reports it.
+		if err != nil || len(list.Entries) == page.Limit {
+			list.NextCursor = list.Entries[len(list.Entries)-1].Cursor
 			break
 		}
 		list.Entries = append(list.Entries, s.describeEntry(entry))
@@ -125,10 +146,7 @@ type blockEntriesInput struct {
 }
 
 func (s *Server) listBlockEntries(ctx context.Context, input *blockEntriesInput) (*apitypes.EntryList, error) {
-	if err := s.checkFinalized(ctx, input.Height); err != nil {
-		return nil, err
-	}
-	at, err := s.readBlockTime(input.Height)
+	at, err := s.readFinalizedBlockTime(ctx, input.Height)
 	if err != nil {
 		return nil, err
 	}
@@ -141,13 +159,14 @@ type entryStreamInput struct {
 }
 
 func (s *Server) streamEntries(stream *eventStream, input *entryStreamInput) error {
-	account, from, err := s.parseFilter(EntryFilter{Account: input.Account, Cursor: cmp.Or(input.LastEventID, input.Cursor)})
-	if err != nil {
+	selector, selectorErr := s.parseSelector(input.Account)
+	from, cursorErr := s.parseEntryCursor(cmp.Or(input.LastEventID, input.Cursor))
+	if err := cmp.Or(selectorErr, cursorErr); err != nil {
 		return err
 	}
 	for {
 		coverage := s.config.History.Coverage()
-		for entry, err := range s.scanEntries(account, from, coverage.Height) {
+		for entry, err := range s.addBlockTimes(s.config.History.ScanSelected(selector, from, coverage.Height)) {
 			if err == nil {
 				described := s.describeEntry(entry)
 				err = stream.sendEvent(apitypes.EventEntry, described.Cursor, &described)
@@ -163,8 +182,17 @@ func (s *Server) streamEntries(stream *eventStream, input *entryStreamInput) err
 				return err
 			}
 		}
-		if err := stream.waitUntil(func(ctx context.Context) error { return s.config.History.WaitForHeight(ctx, from.Height) }); err != nil {
+		if err := stream.waitUntil(func(ctx context.Context) error { return s.waitForNextBlock(ctx, from.Height) }); err != nil {
 			return err
 		}
 	}
+}
+
+// waitForNextBlock fails once a fork has halted the node: no block follows, and a
+// subscriber must learn that entries which it has received are disputed.
+func (s *Server) waitForNextBlock(ctx context.Context, height uint64) error {
+	if err := s.checkUndisputed(math.MaxUint64); err != nil && s.config.History.Coverage().Height < height {
+		return err
+	}
+	return s.config.History.WaitForHeight(ctx, height)
 }

@@ -32,6 +32,7 @@ const (
 type policy struct {
 	limiter                             *limiter.Limiter
 	isServedInRecovery, isRefusedInHalt bool
+	isStream                            bool
 	// checkPrefix, unless nil, can refuse a request by the first minBulkRequestBytes of its body.
 	checkPrefix func(prefix []byte) error
 	// bodyBytes is the size of the bodies of the requests in progress.
@@ -48,7 +49,7 @@ func (s *Server) newPolicies() policies {
 		status:    &policy{limiter: newReadPolicy("status requests", maxStatusRequests).limiter, isServedInRecovery: true},
 		evidence:  &policy{limiter: limiter.New("evidence requests", maxEvidenceRequests, 0, 0), isServedInRecovery: true},
 		submit:    &policy{limiter: limiter.New("submissions", maxSubmissions, 0, 0), isRefusedInHalt: true, checkPrefix: s.checkCapacity},
-		stream:    &policy{limiter: limiter.New("streams", maxStreams, 0, 0)},
+		stream:    &policy{limiter: limiter.New("streams", maxStreams, 0, 0), isStream: true},
 		pointRead: newReadPolicy("reads", maxPointReads),
 		pageRead:  newReadPolicy("bulk reads", maxPageReads),
 		download:  newReadPolicy("block downloads", maxBlockDownloads),
@@ -57,7 +58,10 @@ func (s *Server) newPolicies() policies {
 
 // serveWithPolicy calls serve if the node's state and the policy's limit allow it.
 func (s *Server) serveWithPolicy(p *policy, w http.ResponseWriter, r *http.Request, serve func()) {
-	err := s.checkState(p, r)
+	err := checkParameters(p, r)
+	if err == nil {
+		err = s.checkState(p, r)
+	}
 	if err == nil {
 		err = p.limiter.Acquire(r.Context())
 	}

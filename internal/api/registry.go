@@ -2,15 +2,11 @@ package api
 
 import (
 	"context"
-	"slices"
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/types"
 )
-
-// participationWindowBlocks is the number of recent blocks behind apitypes.Validator.Participation.
-const participationWindowBlocks = 32
 
 func describeMember(member *ledger.Member) apitypes.Member {
 	return apitypes.Member{Name: member.Name, OwnerKey: member.OwnerKey, PaymentKeys: append([]types.PublicKey{}, member.PaymentKeys...), AccountCount: member.AccountCount}
@@ -25,63 +21,26 @@ func (s *Server) listMembers(context.Context, *noInput) (*apitypes.MemberList, e
 	return list, nil
 }
 
-type memberInput struct {
+// MemberPath is exported because Huma skips unexported embedded structs.
+type MemberPath struct {
 	Member string `path:"member"`
 }
 
-func (s *Server) getMember(_ context.Context, input *memberInput) (*apitypes.MemberDetail, error) {
+// checkMember returns the problem unknown_member unless registry has the member name.
+func checkMember(registry *ledger.Registry, name string) error {
+	if registry.FindMember(name) == nil {
+		return apitypes.NewProblem(apitypes.CodeUnknownMember, "there is no such member as %.64q at height %d", name, registry.Height)
+	}
+	return nil
+}
+
+func (s *Server) getMember(_ context.Context, input *MemberPath) (*apitypes.MemberDetail, error) {
 	registry := s.config.Ledger.Registry()
 	member := registry.FindMember(input.Member)
 	if member == nil {
-		return nil, apitypes.NewProblem(apitypes.CodeUnknownMember, "member %.64q does not exist at height %d", input.Member, registry.Height)
+		return nil, checkMember(registry, input.Member)
 	}
 	return &apitypes.MemberDetail{AtBlock: s.describeBlock(registry.Height, registry.Slot), Member: describeMember(member)}, nil
-}
-
-func (s *Server) listValidators(context.Context, *noInput) (*apitypes.ValidatorList, error) {
-	registry := s.config.Ledger.Registry()
-	participation := s.measureParticipation(registry)
-	list := &apitypes.ValidatorList{AtBlock: s.describeBlock(registry.Height, registry.Slot), Era: registry.Set.Era(), TotalStake: s.formatAmount(registry.Set.TotalStake())}
-	for index := range registry.Validators {
-		validator, stake := &registry.Validators[index], uint64(0)
-		if member := registry.Set.Find(validator.Index); member != nil {
-			stake = member.Stake
-		}
-		described := apitypes.Validator{
-			Index: validator.Index, Member: validator.Member, Status: string(validator.Status),
-			Deposit: s.formatAmount(validator.Deposit()), Stake: s.formatAmount(stake), PayoutHeight: validator.PayoutHeight,
-			Participation: participation[index], LastVoteHeight: registry.Participation[index].LastVoteHeight,
-			Key: validator.Key, TransportKey: validator.TransportKey, Addresses: validator.Addresses,
-		}
-		for _, withdrawal := range validator.Unbonding {
-			described.Withdrawals = append(described.Withdrawals, apitypes.Withdrawal{Amount: s.formatAmount(withdrawal.Amount), PayoutHeight: withdrawal.PayoutHeight})
-		}
-		list.Validators = append(list.Validators, described)
-	}
-	return list, nil
-}
-
-// measureParticipation returns, by validator index, the share of the recent stored blocks that record its vote.
-func (s *Server) measureParticipation(registry *ledger.Registry) []float64 {
-	shares, blockCount := make([]float64, len(registry.Validators)), 0.0
-	for age := range min(registry.Height, participationWindowBlocks) {
-		votes, err := s.config.Store.ReadVotes(registry.Height - age)
-		if err != nil || len(votes.Certificates) == 0 {
-			continue
-		}
-		var voters types.Bitmap
-		for _, aggregate := range slices.Concat(votes.Certificates, votes.LateVotes) {
-			voters = voters.Union(aggregate.Signers)
-		}
-		for voter := range voters.All() {
-			shares[voter]++
-		}
-		blockCount++
-	}
-	for index := range shares {
-		shares[index] /= max(blockCount, 1)
-	}
-	return shares
 }
 
 func (s *Server) listObservers(context.Context, *noInput) (*apitypes.ObserverList, error) {

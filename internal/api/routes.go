@@ -36,9 +36,11 @@ func (s *Server) registerRoutes() {
 
 	registerGet(s, route{p.pointRead, "get-balance", "/v1/accounts/{member}/{number}", "An account's balance"}, s.getBalance)
 	registerJSONPost(s, route{p.pageRead, "get-balances", "/v1/balances", "Many balances at one height"}, apitypes.MaxAccountsPerRequest, s.getBalances)
+	registerGet(s, route{p.pageRead, "list-member-balances", "/v1/members/{member}/balances", "The balances of a member's accounts"}, s.listMemberBalances)
 	registerGet(s, route{p.pointRead, "list-members", "/v1/members", "All members"}, s.listMembers)
 	registerGet(s, route{p.pointRead, "get-member", "/v1/members/{member}", "One member"}, s.getMember)
 	registerGet(s, route{p.pageRead, "list-validators", "/v1/validators", "All validators, with deposits and participation"}, s.listValidators)
+	registerGet(s, route{p.pageRead, "list-rewards", "/v1/validators/{validator}/rewards", "A validator's accrued and paid rewards"}, s.listRewards)
 	registerGet(s, route{p.pointRead, "list-observers", "/v1/observers", "All observers"}, s.listObservers)
 
 	registerGet(s, route{p.pageRead, "list-blocks", "/v1/blocks", "Finalized blocks, newest first"}, s.listBlocks)
@@ -46,6 +48,7 @@ func (s *Server) registerRoutes() {
 	registerGet(s, route{p.pointRead, "get-finality", "/v1/blocks/{height}/finality", "A block's finality proof"}, s.getFinality)
 	registerOperation(s, route{p.download, "get-raw-block", "/v1/blocks/{height}/raw", "A whole block in its binary encoding"}, s.describeResponses(mediaTypeBinary), s.getRawBlock)
 	registerGet(s, route{p.pageRead, "list-block-entries", "/v1/blocks/{height}/entries", "A block's entries"}, s.listBlockEntries)
+	registerGet(s, route{p.pageRead, "list-rejections", "/v1/blocks/{height}/rejections", "A block's rejected transfers and operations"}, s.listRejections)
 	registerGet(s, route{p.pageRead, "list-entries", "/v1/entries", "Entries in ledger order"}, s.listEntries)
 
 	registerJSONPost(s, route{p.evidence, "submit-evidence", "/v1/evidence", "Show votes and evidence to the node"}, maxEvidenceCommas, s.submitEvidence)
@@ -54,10 +57,11 @@ func (s *Server) registerRoutes() {
 	registerGet(s, route{p.status, "get-fork-report", "/v1/fork-report", "The fork report"}, s.getForkReport)
 
 	entryType := reflect.TypeFor[apitypes.Entry]()
+	statementTypes := []reflect.Type{reflect.TypeFor[apitypes.StatementOpening](), entryType, reflect.TypeFor[apitypes.StatementClosing]()}
 	registerStream(s, route{p.stream, "stream-entries", "/v1/stream/entries", "Finalized entries as server-sent events"}, s.streamEntries, entryType)
 	registerStream(s, route{p.stream, "stream-votes", "/v1/stream/votes", "Every vote that the node signs or sees, as server-sent events"}, s.streamVotes, reflect.TypeFor[apitypes.VoteEvent]())
-	registerStream(s, route{p.stream, "stream-statement", "/v1/accounts/{member}/{number}/statement", "An account's statement as server-sent events"}, s.streamStatement,
-		reflect.TypeFor[apitypes.StatementOpening](), entryType, reflect.TypeFor[apitypes.StatementClosing]())
+	registerStream(s, route{p.stream, "stream-statement", "/v1/accounts/{member}/{number}/statement", "An account's statement as server-sent events"}, s.streamAccountStatement, statementTypes...)
+	registerStream(s, route{p.stream, "stream-member-statement", "/v1/members/{member}/statement", "The statement of all accounts of a member"}, s.streamMemberStatement, statementTypes...)
 
 	s.mux.Handle("GET /metrics", s.metrics.handler)
 	s.mux.HandleFunc("/", s.serveUnknownRoute)
@@ -90,11 +94,21 @@ func extendWriteDeadline(w http.ResponseWriter) {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
 }
 
+// output is a response of Huma, which omits empty headers.
+type output[Body any] struct {
+	ContentType string `header:"Content-Type"`
+	Disputed    string `header:"Marrow-Disputed" doc:"The first height that a fork disputes, if the response rests on such a block"`
+	Body        Body
+}
+
 // registerGet adds a GET operation with a JSON response.
 func registerGet[Input, Body any](s *Server, r route, handle func(context.Context, *Input) (*Body, error)) {
-	registerOperation(s, r, nil, func(ctx context.Context, input *Input) (*struct{ Body *Body }, error) {
+	registerOperation(s, r, nil, func(ctx context.Context, input *Input) (*output[*Body], error) {
 		body, err := handle(ctx, input)
-		return &struct{ Body *Body }{body}, err
+		if err != nil {
+			return nil, err
+		}
+		return &output[*Body]{Disputed: s.formatDisputedHeader(body), Body: body}, nil
 	})
 }
 
@@ -111,7 +125,7 @@ func registerStream[Input any](s *Server, r route, produce func(*eventStream, *I
 // registerPost adds an operation that decodes its own body: Huma would decode it
 // twice, and with no bound on the number of elements. handle may overwrite the
 // body with its response, and must retain neither.
-func registerPost[Request, Response any](s *Server, r route, handle func(request *http.Request, body []byte) ([]byte, error)) {
+func registerPost[Request, Response any](s *Server, r route, handle postHandler) {
 	s.api.OpenAPI().AddOperation(&huma.Operation{
 		OperationID: r.id, Method: http.MethodPost, Path: r.path, Summary: r.summary,
 		RequestBody: &huma.RequestBody{Required: true, Content: s.describeContent(mediaTypeJSON, reflect.TypeFor[Request]())},
@@ -126,7 +140,7 @@ func registerPost[Request, Response any](s *Server, r route, handle func(request
 
 // registerJSONPost is registerPost for a handler of decoded values.
 func registerJSONPost[Request, Response any](s *Server, r route, maxCommas int, handle func(*http.Request, *Request) (*Response, error)) {
-	registerPost[Request, Response](s, r, func(request *http.Request, body []byte) ([]byte, error) {
+	registerPost[Request, Response](s, r, func(header http.Header, request *http.Request, body []byte) ([]byte, error) {
 		input := new(Request)
 		if err := decodeBody(decodeKnownFields, body, maxCommas, input); err != nil {
 			return nil, err
@@ -134,6 +148,9 @@ func registerJSONPost[Request, Response any](s *Server, r route, maxCommas int, 
 		output, err := handle(request, input)
 		if err != nil {
 			return nil, err
+		}
+		if disputed := s.formatDisputedHeader(output); disputed != "" {
+			header.Set(apitypes.DisputedHeader, disputed)
 		}
 		return json.Marshal(output)
 	})

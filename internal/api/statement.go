@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"strconv"
 	"time"
 
@@ -10,64 +11,117 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-type statementInput struct {
-	AccountPath
-	Resumption
-	From   time.Time `query:"from" doc:"The earliest block time, inclusive"`
-	To     time.Time `query:"to" doc:"The latest block time, exclusive"`
-	Cursor string    `query:"cursor" doc:"Resumes after this event ID, without the opening event"`
+// TimeRange is exported because Huma skips unexported embedded structs.
+type TimeRange struct {
+	From time.Time `query:"from" doc:"The earliest block time, inclusive"`
+	To   time.Time `query:"to" doc:"The latest block time, exclusive"`
 }
 
-// findStatementRange returns the statement's first position and last height, at most finalizedHeight.
-func (s *Server) findStatementRange(input *statementInput, cursor string, finalizedHeight uint64) (from history.Position, lastHeight uint64, err error) {
-	if !input.To.IsZero() && input.From.After(input.To) {
-		return from, 0, apitypes.NewProblem(apitypes.CodeInvalidRequest, "from (%s) is after to (%s)", input.From.Format(time.RFC3339), input.To.Format(time.RFC3339))
+// findHeights returns the first and last height of the blocks in times, up to
+// finalizedHeight. For an empty range, firstHeight is lastHeight+1.
+func (s *Server) findHeights(times TimeRange, finalizedHeight uint64) (firstHeight, lastHeight uint64, err error) {
+	if !times.To.IsZero() && times.From.After(times.To) {
+		return 0, 0, newInvalidRequest("from (%s) is after to (%s)", times.From.Format(time.RFC3339), times.To.Format(time.RFC3339))
 	}
-	end := history.Position{Height: finalizedHeight + 1}
-	if from, err = s.parseEntryCursor(cursor); err == nil && from.Compare(end) > 0 {
+	firstHeight, endHeight := 1, finalizedHeight+1
+	if !times.From.IsZero() {
+		firstHeight, err = s.config.History.FindHeight(times.From)
+	}
+	if err == nil && !times.To.IsZero() {
+		endHeight, err = s.config.History.FindHeight(times.To)
+	}
+	return min(firstHeight, finalizedHeight+1), min(endHeight-1, finalizedHeight), err
+}
+
+// StatementRange is exported because Huma skips unexported embedded structs.
+type StatementRange struct {
+	TimeRange
+	Resumption
+	Cursor string `query:"cursor" doc:"Resumes after this event ID, without the opening event"`
+}
+
+type accountStatementInput struct {
+	AccountPath
+	StatementRange
+}
+
+type memberStatementInput struct {
+	MemberPath
+	StatementRange
+}
+
+func (s *Server) streamAccountStatement(stream *eventStream, input *accountStatementInput) error {
+	return s.streamStatement(stream, types.SelectAccount(types.Account(input.AccountPath)), input.StatementRange)
+}
+
+func (s *Server) streamMemberStatement(stream *eventStream, input *memberStatementInput) error {
+	return s.streamStatement(stream, types.SelectMember(input.Member), input.StatementRange)
+}
+
+// statementBounds are the first position and the last height of a statement.
+type statementBounds struct {
+	from       history.Position
+	lastHeight uint64
+	// tip is the finalized block at which they were determined.
+	tip       apitypes.AtBlock
+	isResumed bool
+}
+
+func (s *Server) findStatementBounds(ctx context.Context, input StatementRange) (bounds statementBounds, err error) {
+	registry, cursor := s.config.Ledger.Registry(), cmp.Or(input.LastEventID, input.Cursor)
+	bounds.tip, bounds.isResumed = s.describeBlock(registry.Height, registry.Slot), cursor != ""
+	if err := s.waitForHeight(ctx, registry.Height); err != nil {
+		return bounds, err
+	}
+	if bounds.from.Height, bounds.lastHeight, err = s.findHeights(input.TimeRange, registry.Height); err != nil || !bounds.isResumed {
+		return bounds, err
+	}
+	end := history.Position{Height: registry.Height + 1}
+	if bounds.from, err = s.parseEntryCursor(cursor); err == nil && bounds.from.Compare(end) > 0 {
 		err = newBehindProblem(end.Height)
 	}
-	if err == nil && cursor == "" && !input.From.IsZero() {
-		from.Height, err = s.config.History.FindHeight(input.From)
-	}
-	if err == nil && !input.To.IsZero() {
-		end.Height, err = s.config.History.FindHeight(input.To)
-	}
-	from.Height = min(from.Height, finalizedHeight+1)
-	return from, min(end.Height-1, finalizedHeight), err
+	return bounds, err
 }
 
-func (s *Server) streamStatement(stream *eventStream, input *statementInput) error {
-	account, cursor := types.Account(input.AccountPath), cmp.Or(input.LastEventID, input.Cursor)
-	current, err := s.config.Ledger.Balance(account)
+func (s *Server) streamStatement(stream *eventStream, selector types.AccountSelector, input StatementRange) error {
+	if err := s.checkSelector(selector); err != nil {
+		return err
+	}
+	bounds, err := s.findStatementBounds(stream.ctx, input)
 	if err != nil {
 		return err
 	}
-	if err := s.waitForHeight(stream.ctx, current.Height); err != nil {
-		return err
-	}
-	from, lastHeight, err := s.findStatementRange(input, cursor, current.Height)
-	if err != nil {
-		return err
-	}
-	balance, err := s.config.History.ComputeBalance(account, from, history.Balance{Height: current.Height, Amount: current.Amount})
-	if err == nil && cursor == "" {
-		err = stream.sendEvent(apitypes.EventOpening, strconv.FormatUint(from.Height-1, 10), apitypes.StatementOpening{Account: account, OpeningBalance: s.formatAmount(balance)})
+	balance, err := s.computeBalance(stream.ctx, selector, bounds.from)
+	if err == nil && !bounds.isResumed {
+		err = s.sendOpening(stream, selector, bounds.from.Height-1, balance)
 	}
 	if err != nil {
 		return err
 	}
-	for entry, err := range s.scanEntries(&account, from, lastHeight) {
+	for entry, err := range s.addBlockTimes(s.config.History.ScanSelected(selector, bounds.from, bounds.lastHeight)) {
 		if err != nil {
 			return err
 		}
-		balance = history.ApplyEntry(balance, account, &entry.Entry)
+		balance = selector.ApplyMovement(balance, entry.From, entry.To, entry.Amount)
 		described := s.describeEntry(entry)
 		described.Balance = s.formatAmount(balance)
 		if err := stream.sendEvent(apitypes.EventEntry, described.Cursor, &described); err != nil {
 			return err
 		}
 	}
-	at := s.describeBlock(current.Height, current.Slot)
-	return stream.sendEvent(apitypes.EventClosing, "", apitypes.StatementClosing{AtBlock: at, ClosingBalance: s.formatAmount(balance), IsComplete: !at.BlockTime.Before(input.To)})
+	closing := apitypes.StatementClosing{AtBlock: bounds.tip, ClosingHeight: bounds.lastHeight, ClosingBalance: s.formatAmount(balance)}
+	// The block after the range shows that the range has ended. On another branch that block may be inside it.
+	closing.IsDisputed = s.isDisputed(bounds.lastHeight + 1)
+	closing.IsComplete = !closing.IsDisputed && !bounds.tip.BlockTime.Before(input.To)
+	return stream.sendEvent(apitypes.EventClosing, "", closing)
+}
+
+func (s *Server) sendOpening(stream *eventStream, selector types.AccountSelector, height, balance uint64) error {
+	opening := apitypes.StatementOpening{OpeningHeight: height, OpeningBalance: s.formatAmount(balance), IsDisputed: s.isDisputed(height)}
+	if selector.IsWildcard {
+		opening.Member = selector.Member
+	} else {
+		opening.Account = selector.Account()
+	}
+	return stream.sendEvent(apitypes.EventOpening, strconv.FormatUint(height, 10), opening)
 }

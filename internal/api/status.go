@@ -16,7 +16,7 @@ type probeResult struct {
 }
 
 func (s *Server) describeBlock(height, slot uint64) apitypes.AtBlock {
-	return apitypes.AtBlock{Height: height, BlockTime: s.config.Genesis.SlotEnd(slot)}
+	return apitypes.AtBlock{Height: height, BlockTime: s.config.Genesis.SlotEnd(slot), IsDisputed: s.isDisputed(height)}
 }
 
 func (s *Server) formatAmount(amount uint64) string {
@@ -46,13 +46,15 @@ func (s *Server) buildStatus() *apitypes.Status {
 			Height: tip.Header.Height, Round: tip.LastLink().Source.Round, Hash: tip.Header.Hash(),
 			Slot: tip.Header.Slot, Era: tip.Header.Era(), BlockTime: s.config.Genesis.SlotEnd(tip.Header.Slot),
 		},
-		IsReady:              s.checkReadiness(replica.State) == nil,
-		IsHistoryComplete:    s.config.History.IsComplete(),
-		PendingTransferCount: s.config.Ingress.CountPending(),
-		GenesisHash:          s.genesisHash,
-		SlotMilliseconds:     s.config.Genesis.SlotDuration().Milliseconds(),
-		Time:                 s.config.Now().UTC(),
-		Version:              s.config.Version,
+		MissingValidators:     s.describeMissing(replica.MissingIndexes),
+		MissingValidatorCount: len(replica.MissingIndexes),
+		IsReady:               s.checkReadiness(replica.State) == nil,
+		IsHistoryComplete:     s.config.History.IsComplete(),
+		PendingTransferCount:  s.config.Ingress.CountPending(),
+		GenesisHash:           s.genesisHash,
+		SlotMilliseconds:      s.config.Genesis.SlotDuration().Milliseconds(),
+		Time:                  s.config.Now().UTC(),
+		Version:               s.config.Version,
 	}
 }
 

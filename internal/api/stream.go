@@ -75,6 +75,8 @@ func (e *eventStream) start() {
 		e.hasStarted = true
 		e.writer.Header().Set("Content-Type", mediaTypeEvents)
 		e.writer.Header().Set("Cache-Control", "no-store")
+		// nginx otherwise holds events until its buffer is full.
+		e.writer.Header().Set("X-Accel-Buffering", "no")
 	}
 }
 

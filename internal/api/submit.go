@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"context"
 	"net/http"
 	"time"
 
@@ -10,11 +9,7 @@ import (
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/fastjson"
-	"marlowe.example/marrow/types"
 )
-
-// maxLookupCommas allows for IDs that consist of commas.
-const maxLookupCommas = apitypes.MaxIDsPerLookup * (types.MaxIDBytes + 2)
 
 const (
 	// minBulkRequestBytes is about 75 single transfers.
@@ -68,7 +63,7 @@ func (s *Server) checkCapacity(prefix []byte) error {
 	return s.config.Ingress.CheckQuota(sample)
 }
 
-func (s *Server) submitTransactions(r *http.Request, body []byte) ([]byte, error) {
+func (s *Server) submitTransactions(_ http.Header, r *http.Request, body []byte) ([]byte, error) {
 	var request submitRequest
 	if err := decodeBody(decodeSubmitRequest, body, apitypes.MaxTransactionsPerRequest, &request); err != nil {
 		return nil, err
@@ -84,6 +79,9 @@ func (s *Server) submitTransactions(r *http.Request, body []byte) ([]byte, error
 	}
 	start := time.Now()
 	response, err := s.config.Ingress.Submit(r.Context(), transactions, wait)
+	if err == nil {
+		err = s.checkUndisputed(response.Height)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -94,29 +92,4 @@ func (s *Server) submitTransactions(r *http.Request, body []byte) ([]byte, error
 	}
 	s.metrics.observeSubmission(response, wait > 0, time.Since(start))
 	return fastjson.Append(body[:0], response)
-}
-
-func (s *Server) lookUpOutcomes(r *http.Request, query *apitypes.LookupRequest) (*apitypes.LookupResponse, error) {
-	lookups, err := s.config.Ingress.Lookup(r.Context(), query)
-	if err != nil {
-		return nil, err
-	}
-	return s.config.Ingress.BuildLookupResponse(lookups)
-}
-
-type outcomeInput struct {
-	Member string    `path:"member"`
-	ID     string    `query:"id" required:"true"`
-	Expiry time.Time `query:"expiry" doc:"The latest expiry with which the caller has signed the ID"`
-}
-
-func (s *Server) getOutcome(ctx context.Context, input *outcomeInput) (*apitypes.Lookup, error) {
-	lookups, err := s.config.Ingress.Lookup(ctx, &apitypes.LookupRequest{Member: input.Member, IDs: []string{input.ID}, Expiry: input.Expiry})
-	if err != nil {
-		return nil, err
-	}
-	if receipt := lookups[0].Receipt; receipt != nil {
-		receipt.Eras, err = s.readEras(0, receipt.Finality.Header.Era())
-	}
-	return &lookups[0], err
 }

@@ -19,6 +19,8 @@ const (
 // so that the caller sees every answer, and all share one verifier.
 func (n *Network) NewClients() (clients []*client.Client, err error) {
 	config := client.Config{Genesis: n.Genesis, Verifier: verify.New(n.Genesis), MaxAttempts: 1, AttemptTimeout: attemptTimeout}
+	// After a fork, the lab records both branches.
+	config.OnDisputed = func(*client.Problem) error { return nil }
 	if n.TokenFile != "" {
 		if config.Token, err = home.ReadToken(n.ResolvePath(n.TokenFile)); err != nil {
 			return nil, err

@@ -1,9 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"runtime/debug"
+	"slices"
 
 	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/consensus"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/types"
 )
@@ -34,13 +37,18 @@ func (n *node) publishReport() {
 	status := apitypes.ReplicaStatus{
 		State: apitypes.State(consensus.Role.String()), WaitingReason: consensus.WaitingReason,
 		View: consensus.View, Leader: consensus.Leader, PeerCount: traffic.PeerCount, PeerHeight: r.Peers.FindMaxHeight(),
-		ConnectedStakeRatio:     float64(consensus.LiveStake) / float64(consensus.TotalStake),
+		ConnectedStakeRatio:     float64(n.sumConnectedStake()) / float64(consensus.TotalStake),
 		DuplicatedStakeRatio:    float64(consensus.DuplicatedStake) / float64(consensus.TotalStake),
+		MissingIndexes:          n.listMissingValidators(&consensus),
 		MissedVoteCount:         n.missedVoteCount,
 		ViewTimeoutCount:        consensus.TimeoutCount,
 		ClockOffsetSeconds:      r.Peers.EstimateClockOffset().Seconds(),
 		MempoolTransactionCount: r.Pool.Len(),
 		PendingEvidenceCount:    len(r.Enforcer.Pending().Evidence),
+	}
+	if r.Forks.IsHalted() {
+		// Until the report names the first block that differs, any block may be.
+		status.DisputedHeight = cmp.Or(r.Forks.Report(), &types.ForkReport{Height: 1}).Height
 	}
 	if self, isRegistered := r.Peers.Self(); isRegistered {
 		status.NodeID = &self
@@ -53,6 +61,27 @@ func (n *node) publishReport() {
 		status.DiskAvailableBytes, status.DiskTotalBytes = usage.AvailBytes, usage.TotalBytes
 	}
 	n.report.Store(&report{status: status, fork: r.Forks.Report()})
+}
+
+// sumConnectedStake counts the validators that answer, whether or not they may vote yet.
+func (n *node) sumConnectedStake() (stake uint64) {
+	table := n.replica.Peers
+	for _, validator := range n.replica.Chain.Registry().Set.Validators() {
+		_, isConnected := table.FindPreferred(validator.Index)
+		if table.IsSelf(validator.Index) || (isConnected && !table.IsSilent(validator.Index)) {
+			stake += validator.Stake
+		}
+	}
+	return stake
+}
+
+// listMissingValidators returns, by descending stake, the validators that recovery or finality waits for.
+func (n *node) listMissingValidators(state *consensus.Report) []types.NodeID {
+	if state.WaitingReason == "" || state.MissingReplies != nil || n.replica.Forks.IsHalted() {
+		return state.MissingReplies
+	}
+	table := n.replica.Peers
+	return slices.DeleteFunc(slices.Clone(table.ListByStake()), table.ListLive(n.replica.Context.Slot/2).Has)
 }
 
 func (n *node) countMissedVote(finalized *ledger.Finalized) {

@@ -55,11 +55,12 @@ type Node struct {
 	IsSkippingBlocks atomic.Bool
 	ForkReport       atomic.Pointer[types.ForkReport]
 
-	network *Network
-	options Options
-	state   atomic.Pointer[client.State]
-	store   *store.Store
-	history *history.Index
+	network        *Network
+	options        Options
+	state          atomic.Pointer[client.State]
+	disputedHeight atomic.Uint64
+	store          *store.Store
+	history        *history.Index
 }
 
 // AddNode starts a node. It must be called before the first block.
@@ -117,8 +118,16 @@ func (n *Node) importBlock(finalized *ledger.Finalized, changes []types.Validato
 // SetState changes the state that the node reports.
 func (n *Node) SetState(state client.State) { n.state.Store(&state) }
 
+// HaltOnFork makes the node report a fork at height.
+func (n *Node) HaltOnFork(height uint64) {
+	n.disputedHeight.Store(height)
+	n.SetState(client.StateHalted)
+}
+
 // GetStatus implements api.Node.
-func (n *Node) GetStatus() client.ReplicaStatus { return client.ReplicaStatus{State: *n.state.Load()} }
+func (n *Node) GetStatus() client.ReplicaStatus {
+	return client.ReplicaStatus{State: *n.state.Load(), DisputedHeight: n.disputedHeight.Load()}
+}
 
 // GetForkReport implements api.Node.
 func (n *Node) GetForkReport() *types.ForkReport { return n.ForkReport.Load() }

@@ -16,6 +16,9 @@ const (
 	// A link with more loss, or with a delay above a slot divided by maxDelayDivisor, counts as blocked.
 	maxLossRatio    = 0.1
 	maxDelayDivisor = 10
+	// maxDialDuration after its start, a node counts as connected whatever it reports,
+	// so that a wrong status or a failure to dial cannot excuse a stall.
+	maxDialDuration = 20 * time.Second
 	// disconnected is the component of a node that is down or has no path to a quorum.
 	disconnected = -1
 )
@@ -66,6 +69,7 @@ type nodeCursor struct {
 	isStopped  bool
 	// isDialing is true from a process start until the node reports connections to a quorum.
 	isDialing bool
+	startedAt record.Time
 }
 
 func reportsQuorum(sample record.StatusSample) bool {
@@ -80,19 +84,19 @@ func (n *nodeCursor) advanceTo(instant record.Time) {
 	}
 	for ; len(n.events) > 0 && n.events[0].Time <= instant; n.events = n.events[1:] {
 		if n.isStopped = stopsProcess(n.events[0]); n.events[0].State == record.ProcessStarted {
-			n.state, n.isDialing = client.StateRecovering, true
+			n.state, n.isDialing, n.startedAt = client.StateRecovering, true, n.events[0].Time
 		}
 	}
 }
 
 // isNodeUp trusts the fault timeline if there is one. Otherwise the samples before
 // and after the cursor must both report a quorum, and be close enough to exclude a pause.
-func (h *history) isNodeUp(n *nodeCursor) bool {
+func (h *history) isNodeUp(n *nodeCursor, instant record.Time) bool {
 	if n.state == client.StateHalted {
 		return false
 	}
 	if h.hasFaultTimeline {
-		return !n.isStopped && !n.isDialing
+		return !n.isStopped && (!n.isDialing || instant.Sub(n.startedAt) > maxDialDuration)
 	}
 	return len(n.samples) > 0 && reportsQuorum(n.lastSample) && reportsQuorum(n.samples[0]) && n.samples[0].Answered.Sub(n.lastSample.Answered) <= 3*h.slot/2
 }
@@ -109,7 +113,7 @@ func (c *checker) buildConnectivity() (periods []period) {
 		isUp := make([]bool, len(c.nodes))
 		for node := range cursors {
 			cursors[node].advanceTo(instant)
-			next.states[node], isUp[node] = cursors[node].state, c.isNodeUp(&cursors[node])
+			next.states[node], isUp[node] = cursors[node].state, c.isNodeUp(&cursors[node], instant)
 		}
 		blockingFaults := c.applyFaults(instant, isUp)
 		next.components = findComponents(isUp, blockingFaults)

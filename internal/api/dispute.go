@@ -1,0 +1,59 @@
+package api
+
+import (
+	"math"
+	"strconv"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/types"
+)
+
+// isDisputed reports whether the node has verified a fork at or below height.
+func (s *Server) isDisputed(height uint64) bool {
+	disputedHeight := s.config.Node.GetStatus().DisputedHeight
+	return disputedHeight != 0 && height >= disputedHeight
+}
+
+// checkUndisputed returns the problem disputed if the block at height is.
+func (s *Server) checkUndisputed(height uint64) error {
+	if s.isDisputed(height) {
+		return apitypes.NewDisputedProblem(s.config.Node.GetStatus().DisputedHeight)
+	}
+	return nil
+}
+
+// formatDisputedHeader returns the value of apitypes.DisputedHeader for response, or "" for none.
+func (s *Server) formatDisputedHeader(response any) string {
+	if !s.isDisputed(findAnswerHeight(response)) {
+		return ""
+	}
+	return strconv.FormatUint(s.config.Node.GetStatus().DisputedHeight, 10)
+}
+
+// findAnswerHeight returns the highest block that response rests on. A response
+// that names none rests on the latest state, so a new endpoint is disputed by default.
+func findAnswerHeight(response any) (height uint64) {
+	switch response := response.(type) {
+	case *apitypes.Status, *probeResult, *types.Genesis, *types.ForkReport, *types.EvidenceRecord, *apitypes.EvidenceResponse:
+		// These hold on every branch.
+	case *types.FinalityProof:
+		return response.ProvenHeader().Height
+	case *apitypes.BlockList:
+		for _, block := range response.Blocks {
+			height = max(height, block.Height)
+		}
+	case *apitypes.EraList:
+		for _, era := range response.Eras {
+			height = max(height, era.Finality.Header.Height)
+		}
+	case *apitypes.LookupResponse:
+		for _, lookup := range response.Lookups {
+			height = max(height, lookup.GetAnswerHeight())
+		}
+	case interface{ GetAnswerHeight() uint64 }:
+		return response.GetAnswerHeight()
+	default:
+		return math.MaxUint64
+	}
+	return height
+}

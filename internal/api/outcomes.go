@@ -1,0 +1,50 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/types"
+)
+
+// maxLookupCommas allows for IDs that consist of commas.
+const maxLookupCommas = apitypes.MaxIDsPerLookup * (types.MaxIDBytes + 2)
+
+// lookUp is Ingress.Lookup for a member that exists, with the disputed answers marked.
+func (s *Server) lookUp(ctx context.Context, query *apitypes.LookupRequest) ([]apitypes.Lookup, error) {
+	lookups, err := s.config.Ingress.Lookup(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	for index := range lookups {
+		lookups[index].IsDisputed = s.isDisputed(lookups[index].GetAnswerHeight())
+	}
+	return lookups, checkMember(s.config.Ledger.Registry(), query.Member)
+}
+
+func (s *Server) lookUpOutcomes(r *http.Request, query *apitypes.LookupRequest) (*apitypes.LookupResponse, error) {
+	lookups, err := s.lookUp(r.Context(), query)
+	if err != nil {
+		return nil, err
+	}
+	return s.config.Ingress.BuildLookupResponse(lookups)
+}
+
+type outcomeInput struct {
+	Member string    `path:"member"`
+	ID     string    `query:"id" required:"true"`
+	Expiry time.Time `query:"expiry" doc:"The latest expiry with which the caller has signed the ID"`
+}
+
+func (s *Server) getOutcome(ctx context.Context, input *outcomeInput) (*apitypes.Lookup, error) {
+	lookups, err := s.lookUp(ctx, &apitypes.LookupRequest{Member: input.Member, IDs: []string{input.ID}, Expiry: input.Expiry})
+	if err != nil {
+		return nil, err
+	}
+	if receipt := lookups[0].Receipt; receipt != nil {
+		receipt.Eras, err = s.readEras(0, receipt.Finality.Header.Era())
+	}
+	return &lookups[0], err
+}
