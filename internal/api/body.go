@@ -3,7 +3,6 @@ package api
 import (
 	"bufio"
 	"bytes"
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -11,6 +10,7 @@ import (
 	"sync"
 
 	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/base/strictjson"
 )
 
 const (
@@ -93,23 +93,13 @@ func (s *Server) servePost(p *policy, w http.ResponseWriter, r *http.Request, ha
 	_, _ = w.Write(data) // A write fails only if the client is gone.
 }
 
-// decodeBody calls decode. maxCommas bounds the number of array elements before any is allocated.
-func decodeBody(decode func([]byte, any) error, body []byte, maxCommas int, destination any) error {
+// decodeBody decodes strictly. maxCommas bounds the number of array elements before any is allocated.
+func decodeBody(body []byte, maxCommas int, destination any) error {
 	if commaCount := bytes.Count(body, []byte{','}); commaCount > maxCommas {
 		return apitypes.NewProblem(apitypes.CodeTooLarge, "the request body has %d JSON values, the limit is %d", commaCount+1, maxCommas+1)
 	}
-	if err := decode(body, destination); err != nil {
+	if err := strictjson.Decode(body, destination); err != nil {
 		return apitypes.NewProblem(apitypes.CodeInvalidRequest, "decode the request body: %.300v", err)
 	}
 	return nil
-}
-
-func decodeKnownFields(body []byte, destination any) error {
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(destination)
-	if err == nil && len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
-		return errors.New("data follows the JSON value")
-	}
-	return err
 }

@@ -142,7 +142,7 @@ func registerPost[Request, Response any](s *Server, r route, handle postHandler)
 func registerJSONPost[Request, Response any](s *Server, r route, maxCommas int, handle func(*http.Request, *Request) (*Response, error)) {
 	registerPost[Request, Response](s, r, func(header http.Header, request *http.Request, body []byte) ([]byte, error) {
 		input := new(Request)
-		if err := decodeBody(decodeKnownFields, body, maxCommas, input); err != nil {
+		if err := decodeBody(body, maxCommas, input); err != nil {
 			return nil, err
 		}
 		output, err := handle(request, input)

@@ -38,12 +38,6 @@ type submitRequest struct {
 	WaitMilliseconds uint32               `json:"wait_ms"`
 }
 
-func decodeSubmitRequest(body []byte, destination any) error {
-	// A valid request has two. The others can only be in malformed transactions.
-	const maxOpeningBrackets = 1024
-	return fastjson.Decode(body, destination, fastjson.Options{MaxOpeningBrackets: maxOpeningBrackets, RefusesUnknownFields: true})
-}
-
 // checkCapacity refuses a request by the prefix of its body. A bulk request is refused
 // whole if one of its first transactions would be, which makes overload cheap.
 func (s *Server) checkCapacity(prefix []byte) error {
@@ -65,7 +59,7 @@ func (s *Server) checkCapacity(prefix []byte) error {
 
 func (s *Server) submitTransactions(_ http.Header, r *http.Request, body []byte) ([]byte, error) {
 	var request submitRequest
-	if err := decodeBody(decodeSubmitRequest, body, apitypes.MaxTransactionsPerRequest, &request); err != nil {
+	if err := decodeBody(body, apitypes.MaxTransactionsPerRequest, &request); err != nil {
 		return nil, err
 	}
 	wait := time.Duration(request.WaitMilliseconds) * time.Millisecond

@@ -171,6 +171,18 @@ var doctoredHistories = []struct {
 	{"stall", func(p *plan) { p.nextBlockSlot++ }, nil, liveness, "stall"},
 	{"stall without a timeline", func(p *plan) { p.nextBlockSlot += 2 }, (*fixture).removeTimeline, liveness, "stall"},
 	{"stall until the end", func(p *plan) { p.nextBlockSlot = 99 }, nil, liveness, "stall"},
+	{"stall of restarted nodes that report no connected stake", func(p *plan) { p.resumeSlot, p.nextBlockSlot = 20, 99 }, func(f *fixture) {
+		for index, event := range f.processEvents {
+			if event.State == record.ProcessResumed {
+				f.processEvents[index].State = record.ProcessStarted
+			}
+		}
+		for _, sample := range f.statuses {
+			if sample.Status != nil && sample.Answered > f.getTime(20) {
+				sample.Status.ConnectedStakeRatio = 0
+			}
+		}
+	}, liveness, "stall"},
 	{"stall in a non-transitive partition", nil, func(f *fixture) {
 		f.processEvents, f.faults = f.processEvents[:1], []record.Fault{{Begin: f.Start, End: f.Finish, Action: record.ActionPartition, Nodes: []int{0, 1}, Peers: []int{2, 3}}}
 	}, liveness, "stall"},
