@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/home"
 	"marlowe.example/marrow/verify"
@@ -35,6 +36,31 @@ type connection struct {
 	status  *client.Status
 	timer   *time.Timer
 	timeout time.Duration
+	// printsDisputed is set by a command that labels disputed answers. The others fail on the first.
+	printsDisputed bool
+	dispute        atomic.Pointer[client.Problem]
+}
+
+// recordDispute implements client.Config.OnDisputed.
+func (c *connection) recordDispute(problem *client.Problem) error {
+	if c.status != nil && c.status.DisputedHeight != 0 {
+		problem = apitypes.NewDisputedProblem(c.status.DisputedHeight)
+	}
+	if c.dispute.Store(problem); c.printsDisputed {
+		return nil
+	}
+	return problem
+}
+
+// applyDispute makes the result err of a command that has had a disputed answer an unknown outcome.
+func (c *connection) applyDispute(err error) error {
+	if client.GetCode(err) == client.CodeDisputed {
+		return WithExitCode(ExitUnknownOutcome, err)
+	}
+	if problem := c.dispute.Load(); problem != nil {
+		return WithExitCode(ExitUnknownOutcome, errors.Join(problem, err))
+	}
+	return err
 }
 
 // resetTimeout records progress.
@@ -58,7 +84,7 @@ func (a *app) callNodes(ctx context.Context, call func(context.Context, *connect
 	defer c.timer.Stop()
 	err := a.openConnection(ctx, cancel, c)
 	if err == nil {
-		err = call(ctx, c)
+		err = c.applyDispute(call(ctx, c))
 	}
 	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
 		return cancellationError{err, context.Cause(ctx)}
@@ -73,6 +99,7 @@ func (a *app) openConnection(ctx context.Context, cancel context.CancelCauseFunc
 	var hasAnswer atomic.Bool
 	var dialFailureCount atomic.Int64
 	notes := newThrottle(retryNoteInterval)
+	c.config.OnDisputed = c.recordDispute
 	c.config.OnRetry = func(nodeURL string, err error) {
 		notes.Do(func() { a.printNote("Still trying: %s: %v", nodeURL, err) })
 		if failed, ok := errors.AsType[*net.OpError](err); !ok || failed.Op != "dial" || hasAnswer.Load() || a.timeout != 0 {
@@ -166,6 +193,7 @@ func newThrottle(interval time.Duration) *rate.Sometimes {
 // runQuery prints the response of one read.
 func runQuery[T any](ctx context.Context, a *app, read func(*connection, context.Context) (*T, error), printText func(*T)) error {
 	return a.callNodes(ctx, func(ctx context.Context, c *connection) error {
+		c.printsDisputed = true
 		response, err := read(c, ctx)
 		if err != nil {
 			return err

@@ -46,6 +46,7 @@ var hintsByCode = map[client.Code]string{
 	client.CodeExpiryTooFar:    "Check the clock of the signing machine.",
 	client.CodePruned:          "Select a later range, or pass a node that keeps all history with --node.",
 	client.CodeRecovering:      "'marrow status' shows what the node waits for; --node takes further URLs.",
+	client.CodeDisputed:        "Do not act on it until the members have resolved the fork; 'marrow evidence fork-report' exports the report.",
 	client.CodeHalted:          "The node has detected a fork; 'marrow evidence fork-report' exports its report.",
 }
 

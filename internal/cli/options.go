@@ -38,6 +38,8 @@ type app struct {
 	authorityPath string
 	// timeout is 0 unless --timeout is given.
 	timeout time.Duration
+	// timeZone is nil unless --time-zone is given.
+	timeZone *time.Location
 }
 
 func (a *app) addCommonFlags(flags *pflag.FlagSet) {
@@ -119,13 +121,8 @@ func addChoiceFlag(command *cobra.Command, value *string, name, usage string, ch
 
 // addTimeFlag refuses a time of day without a zone, whose meaning would depend on the machine.
 func addTimeFlag(command *cobra.Command, instant *time.Time, name, usage string) {
-	command.Flags().Func(name, usage+": an RFC 3339 `TIME`, or a date for 00:00 UTC", func(text string) error {
-		for _, layout := range []string{time.RFC3339Nano, "2006-01-02T15:04Z07:00", time.DateOnly} {
-			if parsed, err := time.Parse(layout, strings.Replace(text, " ", "T", 1)); err == nil {
-				*instant = parsed.UTC()
-				return nil
-			}
-		}
-		return errors.New("expected a date such as 2027-01-31, or a time with its zone such as 2027-01-31T17:00:00Z")
+	command.Flags().Func(name, usage+": an RFC 3339 `TIME`, or a date for 00:00 UTC", func(text string) (err error) {
+		*instant, err = parseTime(text, nil)
+		return err
 	})
 }

@@ -14,7 +14,11 @@ import (
 	"marlowe.example/marrow/internal/safetext"
 )
 
-const timeLayout = "2006-01-02T15:04:05.000Z"
+const (
+	timeLayout = "2006-01-02T15:04:05.000Z07:00"
+	// disputedLabel marks an answer at or above the height of a fork.
+	disputedLabel = "DISPUTED"
+)
 
 // printer writes results to standard output and notes to standard error. All
 // text passes through safetext, because nodes and members choose much of it.
@@ -99,9 +103,17 @@ func printList[T any](p *printer, at client.AtBlock, header row, elements []T, b
 }
 
 func formatBlock(at client.AtBlock) string {
+	if at.IsDisputed {
+		return fmt.Sprintf("height %d (%s, %s)", at.Height, formatTime(at.BlockTime), disputedLabel)
+	}
 	return fmt.Sprintf("height %d (%s)", at.Height, formatTime(at.BlockTime))
 }
 
-func formatTime(instant time.Time) string { return instant.UTC().Format(timeLayout) }
+func formatTime(instant time.Time) string { return formatTimeIn(instant, time.UTC) }
+
+// formatTimeIn uses UTC if zone is nil.
+func formatTimeIn(instant time.Time, zone *time.Location) string {
+	return instant.In(cmp.Or(zone, time.UTC)).Format(timeLayout)
+}
 
 func formatPercent(ratio float64) string { return fmt.Sprintf("%.1f%%", 100*ratio) }

@@ -63,19 +63,17 @@ func (a *app) printStatus(status *client.Status) {
 		row{"History complete:", status.IsHistoryComplete},
 		row{"Genesis hash:", status.GenesisHash},
 		row{"Version:", status.Version})
-}
-
-func (a *app) newBalanceCommand() *cobra.Command {
-	return a.newCommand("balance ACCOUNT", "Show an account's finalized balance", func(ctx context.Context, arguments []string) error {
-		account, err := parseAccountArgument("ACCOUNT", arguments[0])
-		if err != nil {
-			return err
+	if status.DisputedHeight != 0 {
+		a.printLine("DISPUTED: the blocks from height %d on conflict with another finalized branch.", status.DisputedHeight)
+	}
+	if len(status.MissingValidators) > 0 {
+		rows := []row{{"VALIDATOR", "MEMBER", "STAKE", "SHARE"}}
+		for _, missing := range status.MissingValidators {
+			rows = append(rows, row{missing.Index, missing.Member, missing.Stake, formatPercent(missing.StakeRatio)})
 		}
-		readBalance := func(c *connection, ctx context.Context) (*client.Balance, error) { return c.GetBalance(ctx, account) }
-		return runQuery(ctx, a, readBalance, func(balance *client.Balance) {
-			a.printLine("%v has %s at %s", balance.Account, balance.Balance, formatBlock(balance.AtBlock))
-		})
-	})
+		a.printLine("Missing validators (%d), largest first:", status.MissingValidatorCount)
+		a.printTable(rows...)
+	}
 }
 
 // blockResult is a block, and whether its finality was verified against the genesis file.
@@ -99,7 +97,7 @@ func (a *app) newBlockCommand() *cobra.Command {
 			if err != nil || c.config.Genesis == nil {
 				return &blockResult{Block: block}, err
 			}
-			return &blockResult{Block: block, IsVerified: true}, c.verifyBlock(ctx, block, height)
+			return &blockResult{Block: block, IsVerified: !block.IsDisputed}, c.verifyBlock(ctx, block, height)
 		}, a.printBlock)
 	})
 }
@@ -136,6 +134,8 @@ func (a *app) printBlock(block *blockResult) {
 	finality := "not verified (pass --genesis)"
 	if block.IsVerified {
 		finality = "verified"
+	} else if block.IsDisputed {
+		finality = disputedLabel
 	}
 	a.printTable(append(rows, row{"Finality:", finality})...)
 }

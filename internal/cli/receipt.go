@@ -19,9 +19,13 @@ func (a *app) newReceiptCommand() *cobra.Command {
 			return WithExitCode(ExitUsage, err)
 		}
 		return a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
+			c.printsDisputed = true
 			lookup, err := c.GetOutcome(ctx, member, id)
 			if err != nil {
 				return err
+			}
+			if c.dispute.Load() != nil {
+				return a.printDisputedLookup(lookup)
 			}
 			if lookup.Receipt != nil {
 				return a.reportReceipt(ctx, c, lookup.Receipt, receiptPath, lookup.Receipt)
@@ -34,6 +38,17 @@ func (a *app) newReceiptCommand() *cobra.Command {
 	})
 	addReceiptFlag(command, &receiptPath)
 	return command
+}
+
+// printDisputedLookup writes no receipt file, which would verify on either branch.
+func (a *app) printDisputedLookup(lookup *client.Lookup) error {
+	return a.printResult(lookup, func() {
+		a.printLine("%s: %s. On this node's branch it is %s.", lookup.ID, disputedLabel, lookup.Status)
+		if lookup.Receipt != nil {
+			at := client.AtBlock{Height: lookup.Receipt.Height, BlockTime: lookup.Receipt.BlockTime, IsDisputed: true}
+			a.printLine("At %s: %s", formatBlock(at), describeContent(lookup.Receipt))
+		}
+	})
 }
 
 // reportReceipt saves and prints a verified receipt, and fails if it is a rejection.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,52 +14,79 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// statementQuery selects the entries of selector with from <= block time < to.
+type statementQuery struct {
+	selector types.AccountSelector
+	from, to time.Time
+}
+
+// splitSelector returns the Account and Member fields of the client's queries.
+func splitSelector(selector types.AccountSelector) (account types.Account, member string) {
+	if selector.IsWildcard {
+		return account, selector.Member
+	}
+	return selector.Account(), ""
+}
+
+// parseEntrySelector notes that a member's name alone does not select all its entries.
+func (a *app) parseEntrySelector(text string) (types.AccountSelector, error) {
+	selector, err := parseSelectorArgument(text)
+	if err == nil && text == selector.Member {
+		a.printNote("Reading only account %v; '%v' selects all accounts.", selector, types.SelectMember(text))
+	}
+	return selector, err
+}
+
 func (a *app) newStatementCommand() *cobra.Command {
-	var query client.StatementQuery
+	var times timeRangeFlags
 	var formatName string
 	var isCSV bool
-	command := a.newCommand("statement ACCOUNT", "Print the opening balance, the entries with a running balance, and the closing balance", func(ctx context.Context, arguments []string) (err error) {
-		if query.Account, err = parseAccountArgument("ACCOUNT", arguments[0]); err != nil {
+	const summary = "Print the opening balance, entries and closing balance of an account, or of all in 'MEMBER/*'"
+	command := a.newCommand("statement ACCOUNT", summary, func(ctx context.Context, arguments []string) (err error) {
+		var query statementQuery
+		if query.selector, err = a.parseEntrySelector(arguments[0]); err != nil {
 			return err
 		}
-		if !query.To.IsZero() && query.From.After(query.To) {
-			return newUsageError("--from %s is after --to %s", formatTime(query.From), formatTime(query.To))
+		if query.from, query.to, err = times.resolveRange(a.timeZone); err != nil {
+			return err
 		}
 		if isCSV {
 			formatName = "csv"
 		}
-		format, err := a.selectStatementFormat(formatName)
+		format, err := a.selectStatementFormat(formatName, query.selector)
 		if err != nil {
 			return err
 		}
 		return a.callNodes(ctx, func(ctx context.Context, c *connection) error {
+			c.printsDisputed = true
 			return writeBuffered(a, func(output io.Writer) error { return c.streamStatement(ctx, query, format, output) })
 		})
 	})
-	addTimeFlag(command, &query.From, "from", "first block time, inclusive")
-	addTimeFlag(command, &query.To, "to", "last block time, exclusive")
+	times.addFlags(command)
+	a.addTimeZoneFlag(command)
 	addChoiceFlag(command, &formatName, "format", "output `FORMAT`", "table", "csv", "json")
 	command.Flags().BoolVar(&isCSV, "csv", false, "the same as --format csv")
 	command.MarkFlagsMutuallyExclusive("csv", "format")
 	return command
 }
 
-func (a *app) selectStatementFormat(name string) (statementFormat, error) {
+func (a *app) selectStatementFormat(name string, selector types.AccountSelector) (statementFormat, error) {
 	switch {
 	case name == "json" || name == "" && a.isJSON:
 		return new(jsonStatement), nil
 	case a.isJSON:
 		return nil, newUsageError("--json contradicts the format %s", name)
 	case name == "csv":
-		return csvStatement{isTerminal: a.isTerminal}, nil
+		return csvStatement{isTerminal: a.isTerminal, timeZone: a.timeZone}, nil
 	}
-	return new(tableStatement), nil
+	return tableStatement{selector, a.timeZone}, nil
 }
 
 // streamStatement writes no closing balance unless the statement is whole and reconciles.
-func (c *connection) streamStatement(ctx context.Context, query client.StatementQuery, format statementFormat, output io.Writer) error {
-	balance := runningBalance{account: query.Account}
-	closing, err := c.ReadStatement(ctx, query, func(opening *client.StatementOpening) error {
+func (c *connection) streamStatement(ctx context.Context, query statementQuery, format statementFormat, output io.Writer) error {
+	balance, request := runningBalance{selector: query.selector}, client.StatementQuery{From: query.from, To: query.to}
+	request.Account, request.Member = splitSelector(query.selector)
+	closing, err := c.ReadStatement(ctx, request, func(opening *client.StatementOpening) error {
 		return cmp.Or(balance.setOpening(opening.OpeningBalance), format.writeOpening(output, opening))
 	}, func(entry *client.Entry) error {
 		// A slow reader of the output, such as a pager, is not a timeout.
@@ -80,7 +108,7 @@ func (c *connection) streamStatement(ctx context.Context, query client.Statement
 
 // runningBalance recomputes a statement's balances from its entries.
 type runningBalance struct {
-	account  types.Account
+	selector types.AccountSelector
 	decimals uint8
 	amount   uint64
 }
@@ -93,12 +121,7 @@ func (b *runningBalance) setOpening(balance string) (err error) {
 
 func (b *runningBalance) applyEntry(entry *client.Entry) error {
 	amount, err := types.ParseAmount(entry.Amount, b.decimals)
-	if entry.From == b.account {
-		b.amount -= amount
-	}
-	if entry.To == b.account {
-		b.amount += amount
-	}
+	b.amount = b.selector.ApplyMovement(b.amount, entry.From, entry.To, amount)
 	return errors.Join(err, b.checkBalance(entry.Balance))
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"time"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/safetext"
@@ -19,48 +20,87 @@ type statementFormat interface {
 }
 
 // entryLayout has fixed widths, because aligning to the content would need all entries in memory.
-const entryLayout = "%-24s  %-14s  %-8s  %-18s  %16s  %16s  %-26s  %s"
+const entryLayout = "%-*s  %-14s  %-8s  %s  %16s  %16s  %-26s  %s"
 
 // tableStatement is the format for terminals.
-type tableStatement struct{ account types.Account }
+type tableStatement struct {
+	selector types.AccountSelector
+	timeZone *time.Location
+}
 
-func (t *tableStatement) writeOpening(output io.Writer, opening *client.StatementOpening) error {
-	t.account = opening.Account
-	if err := writeTextLine(output, "Opening balance of %v: %s", opening.Account, opening.OpeningBalance); err != nil {
+func (t tableStatement) writeOpening(output io.Writer, opening *client.StatementOpening) error {
+	balance := opening.OpeningBalance
+	if opening.IsDisputed {
+		balance += " (" + disputedLabel + ")"
+	}
+	if err := writeTextLine(output, "Opening balance of %v: %s", t.selector, balance); err != nil {
 		return err
 	}
-	return writeEntryHeader(output, "BALANCE")
+	return t.writeHeader(output, "BALANCE")
 }
 
-func writeEntryHeader(output io.Writer, balanceTitle string) error {
-	return writeTextLine(output, entryLayout, "TIME", "CURSOR", "KIND", "COUNTERPARTY", "AMOUNT", balanceTitle, "ID", "MEMO")
+func (t tableStatement) getTimeWidth() int {
+	if t.timeZone == nil {
+		return len(timeLayout) - len("07:00")
+	}
+	return len(timeLayout)
 }
 
-func (t *tableStatement) writeEntry(output io.Writer, entry *client.Entry) error {
-	counterparty, sign := entry.From, "+"
-	switch entry.From {
-	case entry.To:
+// formatAccounts omits the own account unless there can be several.
+func (t tableStatement) formatAccounts(own, counterparty any) string {
+	if t.selector.IsWildcard {
+		return fmt.Sprintf("%-18v  %-18v", own, counterparty)
+	}
+	return fmt.Sprintf("%-18v", counterparty)
+}
+
+func (t tableStatement) writeHeader(output io.Writer, balanceTitle string) error {
+	accounts := t.formatAccounts("ACCOUNT", "COUNTERPARTY")
+	return writeTextLine(output, entryLayout, t.getTimeWidth(), "TIME", "CURSOR", "KIND", accounts, "AMOUNT", balanceTitle, "ID", "MEMO")
+}
+
+func (t tableStatement) writeEntry(output io.Writer, entry *client.Entry) error {
+	own, counterparty, sign, kind := entry.To, entry.From, "+", string(entry.Kind)
+	if t.selector.Matches(entry.From) {
+		own, counterparty, sign = entry.From, entry.To, "-"
+	}
+	if t.selector.Matches(counterparty) {
 		sign = "±"
-	case t.account:
-		counterparty, sign = entry.To, "-"
 	}
-	return writeTextLine(output, entryLayout, formatTime(entry.BlockTime), entry.Cursor, entry.Kind, counterparty, sign+entry.Amount, entry.Balance, entry.ID, entry.Memo)
+	if entry.IsDisputed {
+		kind += " (" + disputedLabel + ")"
+	}
+	return writeTextLine(output, entryLayout, t.getTimeWidth(), formatTimeIn(entry.BlockTime, t.timeZone), entry.Cursor, kind,
+		t.formatAccounts(own, counterparty), sign+entry.Amount, entry.Balance, entry.ID, entry.Memo)
 }
 
-func (t *tableStatement) writeClosing(output io.Writer, closing *client.StatementClosing) error {
+func (t tableStatement) writeClosing(output io.Writer, closing *client.StatementClosing) error {
 	completeness := "complete"
-	if !closing.IsComplete {
-		completeness = "INCOMPLETE, because finality has not passed --to"
+	if closing.IsDisputed {
+		completeness = disputedLabel
+	} else if !closing.IsComplete {
+		completeness = "INCOMPLETE, because finality has not passed the end of the range"
 	}
-	return writeTextLine(output, "Closing balance of %v: %s (%s), as of %s", t.account, closing.ClosingBalance, completeness, formatBlock(closing.AtBlock))
+	return writeTextLine(output, "Closing balance of %v: %s (%s), as of %s", t.selector, closing.ClosingBalance, completeness, formatBlock(closing.AtBlock))
 }
 
-// csvStatement has the balances as rows of the kinds opening and closing, or closing_incomplete.
-type csvStatement struct{ isTerminal bool }
+// csvStatement has the balances as rows of the kinds opening and closing. The kind
+// has the suffix _disputed or _incomplete where that applies.
+type csvStatement struct {
+	isTerminal bool
+	timeZone   *time.Location
+}
+
+func formatCSVKind(kind string, isDisputed bool) string {
+	if isDisputed {
+		return kind + "_disputed"
+	}
+	return kind
+}
 
 func (s csvStatement) writeOpening(output io.Writer, opening *client.StatementOpening) error {
 	header := safetext.AppendCSVRecord(nil, "block_time", "height", "index", "kind", "from", "to", "amount", "balance", "id", "memo")
-	return s.writeBalance(output, header, "opening", opening.OpeningBalance)
+	return s.writeBalance(output, header, formatCSVKind("opening", opening.IsDisputed), opening.OpeningBalance)
 }
 
 func (s csvStatement) writeEntry(output io.Writer, entry *client.Entry) error {
@@ -69,14 +109,14 @@ func (s csvStatement) writeEntry(output io.Writer, entry *client.Entry) error {
 	}
 	const typicalRecordBytes = 192
 	_, err := output.Write(safetext.AppendCSVRecord(make([]byte, 0, typicalRecordBytes),
-		formatTime(entry.BlockTime), strconv.FormatUint(entry.Height, 10), strconv.FormatUint(uint64(entry.Index), 10), string(entry.Kind),
-		entry.From.String(), entry.To.String(), entry.Amount, entry.Balance, entry.ID, entry.Memo))
+		formatTimeIn(entry.BlockTime, s.timeZone), strconv.FormatUint(entry.Height, 10), strconv.FormatUint(uint64(entry.Index), 10),
+		formatCSVKind(string(entry.Kind), entry.IsDisputed), entry.From.String(), entry.To.String(), entry.Amount, entry.Balance, entry.ID, entry.Memo))
 	return err
 }
 
 func (s csvStatement) writeClosing(output io.Writer, closing *client.StatementClosing) error {
-	kind := "closing"
-	if !closing.IsComplete {
+	kind := formatCSVKind("closing", closing.IsDisputed)
+	if !closing.IsComplete && !closing.IsDisputed {
 		kind = "closing_incomplete"
 	}
 	return s.writeBalance(output, nil, kind, closing.ClosingBalance)

@@ -99,7 +99,11 @@ func buildValidatorRow(v client.Validator) row {
 	if v.PayoutHeight > 0 {
 		payoutHeight = v.PayoutHeight
 	}
-	return row{v.Index, v.Member, v.Status, v.Deposit, v.Stake, formatPercent(v.Participation), payoutHeight, strings.Join(v.Addresses, ",")}
+	participation := formatPercent(v.Participation)
+	if v.Status == "active" && !v.IsVoting {
+		participation += " (not voting)"
+	}
+	return row{v.Index, v.Member, v.Status, v.Deposit, v.Stake, participation, payoutHeight, strings.Join(v.Addresses, ",")}
 }
 
 func buildObserverRow(observer client.Observer) row {

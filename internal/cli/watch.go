@@ -8,33 +8,40 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/types"
 )
 
 func (a *app) newWatchCommand() *cobra.Command {
-	var query client.EntryQuery
-	command := a.newCommand("watch ACCOUNT", "Follow an account's finalized entries, until Ctrl-C or --timeout", func(ctx context.Context, arguments []string) (err error) {
-		if query.Account, err = parseAccountArgument("ACCOUNT", arguments[0]); err != nil {
+	var cursor string
+	const summary = "Follow the finalized entries of an account, or of all in 'MEMBER/*', until Ctrl-C or --timeout"
+	command := a.newCommand("watch ACCOUNT", summary, func(ctx context.Context, arguments []string) error {
+		selector, err := a.parseEntrySelector(arguments[0])
+		if err != nil {
 			return err
 		}
-		return a.callNodes(ctx, func(ctx context.Context, c *connection) error { return a.watchEntries(ctx, c, query) })
+		return a.callNodes(ctx, func(ctx context.Context, c *connection) error { return a.watchEntries(ctx, c, selector, cursor) })
 	})
-	command.Flags().StringVar(&query.Cursor, "cursor", "", "start after this entry's `CURSOR`, or 'latest' for only new entries (default the first entry)")
+	command.Flags().StringVar(&cursor, "cursor", "", "start after this entry's `CURSOR`, or 'latest' for only new entries (default the first entry)")
+	a.addTimeZoneFlag(command)
 	return command
 }
 
-func (a *app) watchEntries(ctx context.Context, c *connection, query client.EntryQuery) error {
-	// A misspelled account must fail, not wait for ever.
-	if _, err := c.GetBalance(ctx, query.Account); err != nil {
+func (a *app) watchEntries(ctx context.Context, c *connection, selector types.AccountSelector, cursor string) error {
+	query := client.EntryQuery{Cursor: client.CursorLatest}
+	query.Account, query.Member = splitSelector(selector)
+	c.printsDisputed = true
+	// A misspelled account must fail before any output, and a node that serves no reads must time out.
+	if _, err := c.ListEntries(ctx, query); err != nil {
 		return err
 	}
-	if a.timeout == 0 {
+	if query.Cursor = cursor; a.timeout == 0 {
 		c.timer.Stop()
 	}
 	printEntry := func(entry *client.Entry) error { return json.NewEncoder(a).Encode(entry) }
 	if !a.isJSON {
-		table := tableStatement{account: query.Account}
+		table := tableStatement{selector, a.timeZone}
 		printEntry = func(entry *client.Entry) error { return table.writeEntry(a, entry) }
-		if err := writeEntryHeader(a, ""); err != nil {
+		if err := table.writeHeader(a, ""); err != nil {
 			return err
 		}
 	}
