@@ -8,6 +8,7 @@ import (
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/consensus"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/peers"
 	"marlowe.example/marrow/types"
 )
 
@@ -81,7 +82,7 @@ func (n *node) listMissingValidators(state *consensus.Report) []types.NodeID {
 		return state.MissingReplies
 	}
 	table := n.replica.Peers
-	return slices.DeleteFunc(slices.Clone(table.ListByStake()), table.ListLive(n.replica.Context.Slot/2).Has)
+	return slices.DeleteFunc(slices.Clone(table.ListByStake()), table.ListValidators(peers.Behind).Has)
 }
 
 func (n *node) countMissedVote(finalized *ledger.Finalized) {
