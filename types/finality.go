@@ -130,8 +130,8 @@ func (p *FinalityProof) ProvenHeader() *Header {
 func (p *FinalityProof) Verify(scheme bls.Scheme, genesisHash Hash, set *ValidatorSet) error {
 	child := &p.Header
 	for index := len(p.Ancestors) - 1; index >= 0; index-- {
-		if p.Ancestors[index].Hash() != child.ParentHash {
-			return fmt.Errorf("ancestor %d is not the parent of block %d", index, child.Height)
+		if parent := &p.Ancestors[index]; parent.Height+1 != child.Height || parent.Era() != child.Era() || parent.ConflictsWith(child) {
+			return fmt.Errorf("ancestor %d is not the parent of block %d in its era", index, child.Height)
 		}
 		child = &p.Ancestors[index]
 	}

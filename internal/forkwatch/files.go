@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/loop"
+	"marlowe.example/marrow/internal/crypto/bls"
 	"marlowe.example/marrow/internal/recordlog"
 	"marlowe.example/marrow/internal/slasher"
 	"marlowe.example/marrow/types"
@@ -55,8 +55,7 @@ func (f files) readFork() (*storedFork, error) {
 	case err != nil:
 		return nil, err
 	default:
-		// The process that wrote the file may have been killed before it synced the entry.
-		return stored, errors.Join(codec.Decode(payload, stored), recordlog.SyncDirectory(f.fs, f.directory))
+		return stored, codec.Decode(payload, stored)
 	}
 }
 
@@ -72,18 +71,23 @@ func (f files) writeFork(stored *storedFork, report *types.ForkReport) error {
 	return recordlog.WriteFile(f.fs, f.fs.PathJoin(f.directory, forkFileName), forkFormat, codec.Encode(stored))
 }
 
+// writeReport replaces the file atomically. writeFork syncs the directory.
 func (f files) writeReport(report *types.ForkReport) error {
-	file, err := f.fs.Create(f.fs.PathJoin(f.directory, ReportFileName), vfs.WriteCategoryUnspecified)
+	path := f.fs.PathJoin(f.directory, ReportFileName)
+	file, err := f.fs.Create(path+recordlog.TemporarySuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	encoder := json.NewEncoder(file)
 	encoder.SetIndent("", "  ")
-	return errors.Join(encoder.Encode(report), file.Sync(), file.Close())
+	if err := errors.Join(encoder.Encode(report), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return f.fs.Rename(path+recordlog.TemporarySuffix, path)
 }
 
 // readReport verifies the report, which stands in for a checksum.
-func (f files) readReport(ctx *loop.Context) (*types.ForkReport, error) {
+func (f files) readReport(genesis *types.Genesis, scheme bls.Scheme) (*types.ForkReport, error) {
 	file, err := f.fs.Open(f.fs.PathJoin(f.directory, ReportFileName))
 	if err != nil {
 		return nil, err
@@ -93,9 +97,23 @@ func (f files) readReport(ctx *loop.Context) (*types.ForkReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	document, err := verify.NewWithScheme(ctx.Genesis, ctx.Scheme).VerifyDocument(data)
+	document, err := verify.NewWithScheme(genesis, scheme).VerifyDocument(data)
 	if err != nil {
 		return nil, err
 	}
 	return document.ForkReport, nil
+}
+
+// ReadDisputedHeight returns the lowest height that the fork which halted a node may
+// affect, or 0 if directory records no halt. It does not write.
+func ReadDisputedHeight(fs vfs.FS, directory string, genesis *types.Genesis, scheme bls.Scheme) (uint64, error) {
+	f := files{fs, directory}
+	stored, err := f.readFork()
+	if err != nil || stored == nil || !stored.isHalted {
+		return 0, err
+	}
+	if report, err := f.readReport(genesis, scheme); err == nil && report != nil && stored.hasReport {
+		return report.FindDisputedHeight(), nil
+	}
+	return 1, nil
 }

@@ -21,9 +21,6 @@ type peerState struct {
 	isInvestigated bool
 	nextStartAt    time.Duration
 	failureCount   uint
-	// requestCount counts the requests served since windowStart.
-	windowStart  time.Duration
-	requestCount int
 }
 
 // investigation compares one peer's history with the node's own. Each peer has
@@ -41,12 +38,12 @@ func (w *Watcher) ensureState(node types.NodeID) *peerState {
 	return w.states[node]
 }
 
-// startInvestigation examines claimed, unless nil. If that yields no report it
-// searches the peer's history, unless claimed agrees with the node's own and
+// startInvestigation examines claimed, unless nil. If that yields no complete report
+// it searches the peer's history, unless claimed agrees with the node's own and
 // mustSearch is false.
 func (w *Watcher) startInvestigation(peer wire.Peer, claimed *slasher.Branch, mustSearch bool) {
 	i := &investigation{Watcher: w, peer: peer, state: w.ensureState(peer.Node)}
-	if w.isHalted && w.report != nil || i.state.isInvestigated || w.ctx.Elapsed() < i.state.nextStartAt {
+	if i.state.isInvestigated || w.ctx.Elapsed() < i.state.nextStartAt || claimed != nil && w.isReported(claimed.Proof.ProvenHeader()) {
 		return
 	}
 	i.state.isInvestigated = true
@@ -54,8 +51,8 @@ func (w *Watcher) startInvestigation(peer wire.Peer, claimed *slasher.Branch, mu
 		i.startSearch()
 		return
 	}
-	i.examineBranch(claimed, func(err error) {
-		if err == nil || errors.Is(err, errNoConflict) && !mustSearch {
+	i.examineBranch(claimed, func(isConflicting bool, err error) {
+		if err == nil || !isConflicting && !mustSearch {
 			i.finishWithError(nil)
 		} else {
 			i.startSearch()
@@ -73,37 +70,22 @@ func (i *investigation) finishWithError(err error) {
 	i.state.isInvestigated, i.state.nextStartAt = false, i.ctx.Elapsed()+pause
 }
 
-// examineBranch halts on the proof alone, because the certificates for the
-// report may have to come from another peer.
-func (i *investigation) examineBranch(branch *slasher.Branch, done func(error)) {
-	var mustHalt bool
-	i.ctx.RunChecked(loop.LaneUnsolicited, func() (err error) {
-		mustHalt, err = verifyConflict(i.ctx, i.store, &branch.Proof)
-		return err
-	}, func(err error) {
-		if err != nil {
-			done(err)
-			return
-		}
-		i.recordConflict(&branch.Proof, mustHalt)
-		if !i.needsReport(mustHalt) {
-			i.finishWithError(errors.New("a fork is already reported"))
-			return
-		}
-		i.buildReport(branch, mustHalt, done)
-	})
-}
-
-func (i *investigation) buildReport(branch *slasher.Branch, mustHalt bool, done func(error)) {
+// examineBranch halts and reports on the proof alone. done gets an error unless the
+// report is complete.
+func (i *investigation) examineBranch(branch *slasher.Branch, done func(isConflicting bool, err error)) {
 	var report *types.ForkReport
+	var isConflicting, mustHalt bool
 	i.ctx.RunChecked(loop.LaneUnsolicited, func() (err error) {
-		report, err = slasher.BuildForkReport(i.ctx.Genesis, i.ctx.Scheme, i.store, branch)
+		isConflicting = isExcluded(i.store, &branch.Proof.Header)
+		if report, err = slasher.BuildForkReport(i.ctx.Genesis, i.ctx.Scheme, i.store, branch); err == nil {
+			mustHalt = !isUnbonded(i.store, report.Era, i.ctx.Genesis.UnbondingBlocks)
+		}
 		return err
 	}, func(err error) {
-		if err == nil && i.needsReport(mustHalt) {
-			i.recordReport(branch, report)
+		if err == nil && (!i.recordReport(branch, report, mustHalt) || !isComplete(report)) {
+			err = errors.New("the branch gives no new complete report")
 		}
-		done(err)
+		done(isConflicting, err)
 	})
 }
 
@@ -133,11 +115,13 @@ func (i *investigation) continueSearch(search *slasher.ForkSearch) {
 		i.ctx.Run(loop.LaneServe, func() { ownHashes = slasher.ReadHashes(i.store, heights) }, func() {
 			switch {
 			case !search.NarrowRange(ownHashes, answer.hashes):
-				i.finishWithError(errNoConflict)
+				i.finishWithError(slasher.ErrNoConflict)
 			case !search.IsDone():
 				i.continueSearch(search)
 			default:
-				i.callPeer(&request{branchHeight: search.High}, func(answer *response) { i.examineBranch(answer.branch, i.finishWithError) })
+				i.callPeer(&request{branchHeight: search.High}, func(answer *response) {
+					i.examineBranch(answer.branch, func(_ bool, err error) { i.finishWithError(err) })
+				})
 			}
 		})
 	})

@@ -37,11 +37,7 @@ func (r *response) Code(c *codec.Coder) {
 
 // serveRequest also runs on a halted node: the other side needs its certificates.
 func (w *Watcher) serveRequest(peer wire.Peer, query *request, respond func(codec.Value)) {
-	state := w.ensureState(peer.Node)
-	if now := w.ctx.Elapsed(); now-state.windowStart >= w.ctx.Slot {
-		state.windowStart, state.requestCount = now, 0
-	}
-	if state.requestCount++; state.requestCount > maxRequestsPerSlot {
+	if !w.requestLimiter.Allow(peer.Node, w.ctx.Elapsed(), maxRequestsPerSlot, w.ctx.Slot) {
 		return
 	}
 	answer := &response{tipHeight: w.chain.Finality().Header.Height}

@@ -3,11 +3,15 @@
 package forkwatch
 
 import (
+	"slices"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/base/ratelimit"
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/loop"
+	"marlowe.example/marrow/internal/recordlog"
 	"marlowe.example/marrow/internal/slasher"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
@@ -20,7 +24,7 @@ const (
 	// maxNoticeBytes bounds a branch that is passed on with its certificates. The
 	// receivers of a proof alone fetch them from the other side.
 	maxNoticeBytes = 64 << 10
-	// retryFanOut is the peers asked per slot while a halted node has no report.
+	// retryFanOut is the peers asked per slot while a halted node has no complete report.
 	retryFanOut = 2
 )
 
@@ -44,12 +48,12 @@ type Watcher struct {
 	files  files
 	onHalt func()
 
-	recentHeaders [recentHeaderCount]types.Header
-	states        map[types.NodeID]*peerState
+	recentHeaders  [recentHeaderCount]types.Header
+	states         map[types.NodeID]*peerState
+	requestLimiter ratelimit.PerKey[types.NodeID]
 
 	isHalted bool
-	// conflict is the other branch. Its proof is verified, and its certificates
-	// are set once they have yielded report.
+	// conflict is the other branch. It has yielded report.
 	conflict *slasher.Branch
 	report   *types.ForkReport
 }
@@ -64,10 +68,14 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, chain Chain, peers Pee
 		return nil, err
 	}
 	if stored != nil {
+		// The process that wrote the file may have been killed before it synced the entry.
+		if err := recordlog.SyncDirectory(fs, directory); err != nil {
+			return nil, err
+		}
 		w.isHalted, w.conflict = stored.isHalted, stored.conflict
 	}
 	if stored != nil && stored.hasReport {
-		if w.report, err = w.files.readReport(ctx); err != nil {
+		if w.report, err = w.files.readReport(ctx.Genesis, ctx.Scheme); err != nil {
 			ctx.Logger.Warn("stored fork report is unusable", "error", err)
 		}
 	}
@@ -94,7 +102,7 @@ func (w *Watcher) ObserveFinality(peer wire.Peer, finality *types.Justification)
 		return
 	}
 	isAhead := header.Height > tip.Header.Height
-	if isAhead && header.View > tip.Header.View && (header.Height > tip.Header.Height+1 || header.ParentHash == tip.Header.Hash()) {
+	if isAhead && header.View > tip.Header.View && !header.ConflictsWith(&tip.Header) {
 		return
 	}
 	w.startInvestigation(peer, &slasher.Branch{Proof: types.FinalityProof{Justification: *finality}}, isAhead)
@@ -103,31 +111,31 @@ func (w *Watcher) ObserveFinality(peer wire.Peer, finality *types.Justification)
 // Investigate searches for the first block at which peer's history differs.
 func (w *Watcher) Investigate(peer wire.Peer) { w.startInvestigation(peer, nil, true) }
 
-// needsReport reports whether a verified fork is the one to report. A fork that
-// halts the node supersedes one that does not.
-func (w *Watcher) needsReport(mustHalt bool) bool { return w.report == nil && mustHalt == w.isHalted }
-
-// recordConflict acts on a verified proof that conflicts with the node's history.
-func (w *Watcher) recordConflict(proof *types.FinalityProof, mustHalt bool) {
-	if w.isHalted || w.conflict != nil && !mustHalt {
-		return
-	}
-	header := proof.ProvenHeader()
-	w.ctx.Logger.Error("verified conflicting finality", "height", header.Height, "hash", header.Hash(), "halted", mustHalt)
-	w.isHalted, w.conflict, w.report = mustHalt, &slasher.Branch{Proof: *proof}, nil
-	w.publishFork()
-	if mustHalt {
-		w.onHalt()
-	}
+// isReported reports whether a complete report has a branch that starts with header.
+func (w *Watcher) isReported(header *types.Header) bool {
+	return isComplete(w.report) && slices.ContainsFunc(w.report.Branches, func(branch types.FinalityProof) bool {
+		return *branch.ProvenHeader() == *header
+	})
 }
 
-func (w *Watcher) recordReport(branch *slasher.Branch, report *types.ForkReport) {
-	w.ctx.Logger.Error("built the fork report", "height", report.Height, "offender_stake", report.OffenderStake, "total_stake", report.TotalStake)
-	w.report = report
-	if len(codec.Encode(branch)) <= maxNoticeBytes {
-		w.conflict = branch
+// recordReport adopts a verified report unless the present one is as good, and reports
+// whether it did. A fork that halts the node supersedes one that does not.
+func (w *Watcher) recordReport(branch *slasher.Branch, report *types.ForkReport, mustHalt bool) bool {
+	startsHalt := mustHalt && !w.isHalted
+	if !startsHalt && (mustHalt != w.isHalted || w.report != nil && !isBetter(report, w.report)) {
+		return false
+	}
+	w.ctx.Logger.Error("verified conflicting finality and built the fork report",
+		"height", report.Height, "halted", mustHalt, "offender_stake", report.OffenderStake, "total_stake", report.TotalStake)
+	w.isHalted, w.conflict, w.report = mustHalt, branch, report
+	if len(codec.Encode(branch)) > maxNoticeBytes {
+		w.conflict = &slasher.Branch{Proof: branch.Proof}
 	}
 	w.publishFork()
+	if startsHalt {
+		w.onHalt()
+	}
+	return true
 }
 
 // publishFork stores the fork and passes it on. It uses LaneDisk, which does not yield.
@@ -138,13 +146,13 @@ func (w *Watcher) publishFork() {
 }
 
 // continueHalt runs once per slot, so that peers that were cut off halt too, and
-// a missing report is completed.
+// the report is completed.
 func (w *Watcher) continueHalt() {
 	if !w.isHalted {
 		return
 	}
 	w.sendNotices()
-	if w.report == nil {
+	if !isComplete(w.report) {
 		for _, peer := range w.samplePeers(retryFanOut) {
 			w.startInvestigation(peer, w.conflict, true)
 		}

@@ -104,18 +104,18 @@ func TestOneContactHaltsEveryNodeWithTheAuditsReport(t *testing.T) {
 	}
 }
 
-func TestProofAloneHaltsAndTheReportFollowsAfterARestart(t *testing.T) {
+func TestProofAloneGivesAReportAndTheEvidenceFollowsAfterARestart(t *testing.T) {
 	c := newCluster(testnet.Config{}, forktest.Scenarios["double votes"], 2)
 	c.nodes[0].process.Stop()
 	exchangeFinality(c.nodes[1], c.nodes[0])
 	c.runForSlots(1)
-	if node := c.simulatePowerLoss(1); !node.IsHalted() || node.Report() != nil {
-		t.Fatalf("halted is %v and the report is %v, expected a halt without a report", node.IsHalted(), node.Report())
+	if node := c.simulatePowerLoss(1); !node.IsHalted() || node.Report() == nil || node.Report().FindDisputedHeight() != 1 {
+		t.Fatalf("halted is %v and the report is %v, expected a halt and a report that disputes all heights", node.IsHalted(), node.Report())
 	}
 	c.simulatePowerLoss(0)
 	c.runForSlots(3)
-	if c.nodes[1].Report() == nil || !c.nodes[0].IsHalted() {
-		t.Fatal("expected a report, and a halt of the peer that came back")
+	if report := c.nodes[1].Report(); report.FindDisputedHeight() != c.Height || len(report.Evidence) == 0 || !c.nodes[0].IsHalted() {
+		t.Fatal("expected a report with evidence at the fork's height, and a halt of the peer that came back")
 	}
 }
 

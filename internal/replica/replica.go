@@ -135,7 +135,7 @@ func (r *Replica) openSlashing() (err error) {
 func (r *Replica) openConsensus() error {
 	guardedKey, stored, err := signer.Open(signer.Config{
 		GenesisHash: r.Context.GenesisHash, Key: r.config.ValidatorKey,
-		FS: r.config.FS, Path: r.joinPath(WatermarksFile), Digest: r.config.Digest,
+		FS: r.config.FS, Path: r.joinPath(WatermarksFile), Digest: r.config.Digest, Headers: r.Store,
 	})
 	if err != nil {
 		return err

@@ -16,32 +16,6 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// record is the durable state.
-type record struct {
-	approved, voted types.Link
-	// approvalFloor is the lowest source round that may be approved (rule 13.4).
-	approvalFloor uint64
-	proofs        []byte
-}
-
-func (r *record) Code(c *codec.Coder) {
-	r.approved.Code(c)
-	r.voted.Code(c)
-	c.Uint64(&r.approvalFloor)
-	c.Rest(&r.proofs)
-}
-
-// replaceApprovalFloor applies rule 13.4. The stored floor and an approval of F are
-// both stored with their permit(J), so floor is lower only if the disk has lost that
-// permit or its block. No peer may have it either, and then no leader could propose a
-// source that is high enough. Rule 13 is safe without any approval watermark.
-func (r *record) replaceApprovalFloor(floor uint64) {
-	r.approvalFloor = floor
-	if r.approved.IsFinalizing() {
-		r.approved.Source.Round = min(r.approved.Source.Round, floor)
-	}
-}
-
 // Config names a signer's key and files.
 type Config struct {
 	GenesisHash types.Hash
@@ -50,6 +24,8 @@ type Config struct {
 	FS     vfs.FS
 	Path   string
 	Digest Digest
+	// Headers has each block before its finalizing vote is requested.
+	Headers Headers
 }
 
 // Stored is what a signer found on its disk.
@@ -88,7 +64,7 @@ func Open(config Config) (*Signer, Stored, error) {
 		s.publicKey = config.Key.PublicKey()
 	}
 	if saved != nil {
-		if err := codec.Decode(saved, &s.record); err != nil {
+		if s.record, err = decodeRecord(saved, config.Headers); err != nil {
 			return nil, stored, errors.Join(fmt.Errorf("decode %s: %w", config.Path, err), file.Close())
 		}
 		stored.Proofs, stored.IsCurrent = s.record.proofs, config.Digest.matches(saved)
@@ -132,7 +108,7 @@ func (s *Signer) Sign(request Request) (Response, error) {
 		s.record.replaceApprovalFloor(request.ApprovalFloor)
 	}
 	s.record.approvalFloor = max(s.record.approvalFloor, request.ApprovalFloor)
-	canVote := advanceWatermark(&s.record.voted, request.Vote)
+	canVote := s.record.advanceVote(s.config.Headers, request.Vote)
 	canApprove := request.Approval.Source.Round >= s.record.approvalFloor && advanceWatermark(&s.record.approved, request.Approval)
 	if s.err == nil {
 		s.err = s.saveRecord()

@@ -16,12 +16,13 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// newLink returns a link between two different blocks.
 func newLink(source, target uint64, variant byte) types.Link {
-	return types.Link{Source: types.Checkpoint{Round: source}, Target: types.Checkpoint{Round: target, Hash: types.Hash{variant}}}
+	return types.Link{Source: types.Checkpoint{Round: source, Hash: types.Hash{0xff}}, Target: types.Checkpoint{Round: target, Hash: types.Hash{variant}}}
 }
 
 func newConfig(disk, tmpfs vfs.FS) Config {
-	return Config{Key: blstest.NewSigner(1), FS: disk, Path: "watermarks", Digest: Digest{FS: tmpfs, Path: "digest"}}
+	return Config{Key: blstest.NewSigner(1), FS: disk, Path: "watermarks", Digest: Digest{FS: tmpfs, Path: "digest"}, Headers: newHeaderStore()}
 }
 
 func openSigner(t rapid.TB, disk, tmpfs vfs.FS) (*Signer, Stored) {

@@ -36,7 +36,8 @@ func (b *Branch) Code(c *codec.Coder) {
 	codec.Slice(c, &b.Certificates, maxBranchCertificates)
 }
 
-// ReadBranch returns the branch of history that starts at height.
+// ReadBranch returns the branch of history that starts at height. It omits the
+// certificates of a block that is not backfilled yet, since the proof suffices.
 func ReadBranch(history History, height uint64) (*Branch, error) {
 	proof, err := history.ReadFinalityProof(height)
 	if err != nil {
@@ -44,32 +45,56 @@ func ReadBranch(history History, height uint64) (*Branch, error) {
 	}
 	branch := &Branch{Proof: *proof}
 	for ; height <= proof.Header.Height; height++ {
-		votes, err := history.ReadVotes(height)
-		if err != nil {
-			return nil, fmt.Errorf("read votes of block %d: %w", height, err)
+		if votes, err := history.ReadVotes(height); err == nil {
+			branch.Certificates = append(branch.Certificates, votes.Certificates...)
 		}
-		branch.Certificates = append(branch.Certificates, votes.Certificates...)
 	}
 	return branch, nil
 }
 
-// hasPath reports whether the branch has certificates wherever a real one does:
-// two finalize a block, and every block but the first records its parent's.
-func (b *Branch) hasPath() bool {
-	return len(b.Proof.Certificates) >= 2 && (len(b.Certificates) > 0 || b.Proof.Header.Height == 1)
+// ErrNoConflict reports a proof that conflicts with no stored block of its era.
+var ErrNoConflict = errors.New("no conflict with the stored history is evident")
+
+// findConflictingHeight returns the height of a block of history that has the era of
+// proof, and whose own proof conflicts with it.
+func findConflictingHeight(history History, proof *types.FinalityProof) (uint64, error) {
+	era, proven := proof.Header.Era(), proof.ProvenHeader()
+	isConflicting := func(own, other *types.Header) bool {
+		return own.Height > 0 && own.Era() == era && own.ConflictsWith(other)
+	}
+	for _, height := range []uint64{proven.Height, proven.Height - 1} {
+		if own, err := history.ReadHeader(height); err == nil && isConflicting(own, proven) {
+			return height, nil
+		}
+	}
+	last := history.Tip().Header
+	if ending, err := history.ReadEraProof(era); err == nil {
+		last = ending.Finality.Header
+	}
+	if isConflicting(&last, &proof.Header) {
+		return last.Height, nil
+	}
+	return 0, ErrNoConflict
 }
 
-// BuildForkReport applies claim 3 to the other branch and to history's branch at
-// the same height. other is untrusted: the report is verified before it is returned.
+// BuildForkReport applies claim 3 to the other branch and to history. other is
+// untrusted: the report is verified before it is returned. It has evidence if the
+// certificates of the branches include a valid double vote or surround vote.
 func BuildForkReport(genesis *types.Genesis, scheme bls.Scheme, history History, other *Branch) (*types.ForkReport, error) {
-	own, err := ReadBranch(history, other.Proof.ProvenHeader().Height)
+	other = &Branch{Proof: removeCommonAncestors(history, other.Proof), Certificates: other.Certificates}
+	height, err := findConflictingHeight(history, &other.Proof)
 	if err != nil {
 		return nil, err
 	}
-	if !own.hasPath() || !other.hasPath() {
-		return nil, errors.New("a branch lacks the certificates from the common ancestor on")
+	set, eras, err := verify.ReadSet(genesis, history, other.Proof.Header.Era())
+	if err != nil {
+		return nil, err
 	}
-	set, eras, err := verify.ReadSet(genesis, history, own.Proof.Header.Era())
+	genesisHash := genesis.Hash()
+	if err := verifyProof(scheme, genesisHash, set, &other.Proof); err != nil {
+		return nil, fmt.Errorf("proof of block %d: %w", other.Proof.ProvenHeader().Height, err)
+	}
+	own, err := ReadBranch(history, height)
 	if err != nil {
 		return nil, err
 	}
@@ -78,9 +103,12 @@ func BuildForkReport(genesis *types.Genesis, scheme bls.Scheme, history History,
 	if firstHash, secondHash := first.Proof.ProvenHeader().Hash(), second.Proof.ProvenHeader().Hash(); bytes.Compare(firstHash[:], secondHash[:]) > 0 {
 		first, second = second, first
 	}
+	evidence := slices.DeleteFunc(appendConflicts(appendConflicts(nil, first, second), second, first), func(record types.Evidence) bool {
+		return verifyCertificate(scheme, genesisHash, set, &record.Second) != nil
+	})
 	report := &types.ForkReport{
-		DocumentHeader: types.DocumentHeader{Type: types.ForkReportType, Version: types.DocumentVersion, GenesisHash: genesis.Hash()},
-		Evidence:       appendConflicts(appendConflicts(nil, first, second), second, first),
+		DocumentHeader: types.DocumentHeader{Type: types.ForkReportType, Version: types.DocumentVersion, GenesisHash: genesisHash},
+		Evidence:       evidence,
 		Branches:       []types.FinalityProof{first.Proof, second.Proof},
 		Eras:           eras,
 	}
@@ -91,6 +119,38 @@ func BuildForkReport(genesis *types.Genesis, scheme bls.Scheme, history History,
 		return nil, err
 	}
 	return report, nil
+}
+
+// removeCommonAncestors returns the proof of the first block of proof that history
+// does not have, or else of its last block.
+func removeCommonAncestors(history History, proof types.FinalityProof) types.FinalityProof {
+	for len(proof.Ancestors) > 0 {
+		if own, err := history.ReadHeader(proof.Ancestors[0].Height); err != nil || *own != proof.Ancestors[0] {
+			break
+		}
+		proof.Ancestors = proof.Ancestors[1:]
+	}
+	return proof
+}
+
+// verifyProof checks the last certificate first and alone, so that a forged
+// proof costs one pairing however many certificates it has.
+func verifyProof(scheme bls.Scheme, genesisHash types.Hash, set *types.ValidatorSet, proof *types.FinalityProof) error {
+	if !proof.IsFinal() || proof.LastLink().Target.Hash != proof.Header.Hash() {
+		return fmt.Errorf("last certificate does not finalize block %d", proof.Header.Height)
+	}
+	if err := verifyCertificate(scheme, genesisHash, set, &proof.Certificates[len(proof.Certificates)-1]); err != nil {
+		return err
+	}
+	return proof.Verify(scheme, genesisHash, set)
+}
+
+func verifyCertificate(scheme bls.Scheme, genesisHash types.Hash, set *types.ValidatorSet, certificate *types.Aggregate) error {
+	check, err := set.BuildQuorumCheck(&certificate.Multisignature, certificate.Link.VoteMessage(genesisHash))
+	if err = errors.Join(err, certificate.Link.Validate()); err == nil && !scheme.Verify(check) {
+		return types.ErrInvalidSignature
+	}
+	return err
 }
 
 // appendConflicts pairs each of the two certificates that finalize the block of

@@ -60,7 +60,8 @@ func (c *checker) verifyForkReport(report *types.ForkReport) error {
 		return fmt.Errorf("its branches are not siblings at height %d under one set of era %d", report.Height, report.Era)
 	}
 	for _, offender := range report.Offenders {
-		if !c.provesOffense(offender, report.Evidence...) {
+		signedBoth := isFinalizingSigner(&report.Branches[0], offender) && isFinalizingSigner(&report.Branches[1], offender)
+		if !c.provesOffense(offender, report.Evidence...) && (len(report.Evidence) > 0 || !signedBoth) {
 			return fmt.Errorf("it has no valid evidence against validator %d", offender)
 		}
 		if c.isHonestKey(offender) {
@@ -76,4 +77,8 @@ func (c *checker) verifyForkReport(report *types.ForkReport) error {
 	}
 	c.accountability.recordMaximum("max_offender_stake_percent", float64(int(1000*float64(stake)/float64(set.totalStake)))/10)
 	return nil
+}
+
+func isFinalizingSigner(proof *types.FinalityProof, validator types.NodeID) bool {
+	return slices.Contains(listSigners(proof.Certificates[len(proof.Certificates)-1].Signers), validator)
 }

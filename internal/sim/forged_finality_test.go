@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"marlowe.example/marrow/internal/slasher"
+	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
+)
+
+// A quorum signs a header from a source that was never justified, in rounds that
+// conflict with none of its other votes.
+func TestFinalityProofWithAnUnjustifiedSourceYieldsAReport(t *testing.T) {
+	quorum := []types.NodeID{0, 1, 2}
+	for name, test := range map[string]struct {
+		editHeader func(*types.Header)
+		endsEra    bool
+	}{
+		"sibling":                  {editHeader: func(header *types.Header) { header.OutcomeRoot = types.Hash{1} }},
+		"unknown parent":           {editHeader: func(header *types.Header) { header.ParentHash = types.Hash{1} }},
+		"child of another block":   {editHeader: func(header *types.Header) { header.Height, header.Slot = header.Height+1, header.Slot+1 }},
+		"above the end of its era": {editHeader: func(header *types.Header) { header.Height, header.Slot = 1<<20, 1<<20 }, endsEra: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t, Config{Byzantine: types.NewBitmap(quorum...), Exempt: BeyondExemptions})
+			witness := s.Hosts[3]
+			forged := witness.Replica().Chain.Finality().Header
+			if test.endsEra {
+				s.withdrawDeposit(0)
+				s.WaitForBlocks(2, witness)
+			}
+			forged.View = 1_000_000_000
+			forged.SourceRound = forged.View.Round() - 1
+			test.editHeader(&forged)
+			proof := types.FinalityProof{Justification: types.Justification{Header: forged}}
+			link := proof.NextLink(forged.View)
+			proof.Certificates = []types.Aggregate{s.SignVotes(link, quorum...), s.SignVotes(types.NewFinalizingLink(link.Target), quorum...)}
+			s.submitVotes(witness, proof.Certificates...)
+			s.Deliver(s.Hosts[1], wire.KindForkNotice, &slasher.Branch{Proof: proof}, witness)
+			s.CheckForkReports(Slot)
+			if report := witness.Replica().Forks.Report(); report != nil && !slices.Equal(report.Offenders, quorum) {
+				t.Errorf("report names validators %v, expected %v", report.Offenders, quorum)
+			}
+		})
+	}
+}

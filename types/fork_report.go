@@ -1,0 +1,107 @@
+package types
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// MaxForkReportEvidence bounds a fork report's evidence: one record for each of
+// the two finalizing certificates of each branch.
+const MaxForkReportEvidence = 4
+
+// MaxConflictDistance is the largest difference in height between the finalized
+// blocks of two proofs whose ancestors can show a conflict.
+const MaxConflictDistance = MaxProofAncestors + 1
+
+// ForkReport proves that one validator set finalized two blocks that are not on one
+// chain, and names the validators that made it possible (claim 3).
+type ForkReport struct {
+	DocumentHeader
+	Era uint64 `json:"era"`
+	// Height is that of the lower of the blocks that Branches prove.
+	Height uint64 `json:"height"`
+	// Offenders signed both halves of a record in Evidence. If Evidence is empty,
+	// they signed the finalizing certificates of both Branches.
+	Offenders []NodeID `json:"offenders"`
+	// OffenderStake and TotalStake are decimal amounts, by the weights of Era.
+	OffenderStake string     `json:"offender_stake"`
+	TotalStake    string     `json:"total_stake"`
+	Evidence      []Evidence `json:"evidence"`
+	// Branches are the two conflicting finality proofs.
+	Branches []FinalityProof `json:"branches"`
+	// Eras lead from genesis to Era.
+	Eras []EraProof `json:"eras,omitempty"`
+}
+
+// ConflictsWith reports whether the headers alone show that no valid chain has both
+// blocks.
+func (h *Header) ConflictsWith(other *Header) bool {
+	isChildOfAnother := func(child, parent *Header) bool {
+		return child.Height == parent.Height+1 && child.ParentHash != parent.Hash()
+	}
+	return CheckSameChain(h, other) != nil || isChildOfAnother(h, other) || isChildOfAnother(other, h)
+}
+
+// ConflictsWith reports whether the finalized blocks conflict, or the proven blocks
+// do at equal or adjacent heights.
+func (p *FinalityProof) ConflictsWith(other *FinalityProof) bool {
+	first, second := p.ProvenHeader(), other.ProvenHeader()
+	areAdjacent := max(first.Height, second.Height)-min(first.Height, second.Height) <= 1
+	return areAdjacent && first.ConflictsWith(second) || p.Header.ConflictsWith(&other.Header)
+}
+
+// HasCommonParent reports whether the branches of a valid report prove two children
+// of one block.
+func (r *ForkReport) HasCommonParent() bool {
+	first, second := r.Branches[0].ProvenHeader(), r.Branches[1].ProvenHeader()
+	return first.Height == second.Height && first.ParentHash == second.ParentHash
+}
+
+// FindDisputedHeight returns the lowest height at which the branches of a valid
+// report may differ.
+func (r *ForkReport) FindDisputedHeight() uint64 {
+	if r.HasCommonParent() {
+		return r.Height
+	}
+	return 1
+}
+
+// Summarize sets the fields from Era to TotalStake from Branches and Evidence,
+// by the weights of set, and drops evidence that adds no offender. It checks no
+// signature, and fails if the branches are no fork or the offenders hold less
+// than a third of the stake.
+func (r *ForkReport) Summarize(genesis *Genesis, set *ValidatorSet) error {
+	if len(r.Branches) != 2 || len(r.Evidence) > MaxForkReportEvidence {
+		return fmt.Errorf("fork report has %d branches and %d evidence records, expected 2 and at most %d", len(r.Branches), len(r.Evidence), MaxForkReportEvidence)
+	}
+	first, second := &r.Branches[0], &r.Branches[1]
+	if !first.IsFinal() || !second.IsFinal() || !first.ConflictsWith(second) {
+		return errors.New("branches do not finalize two conflicting blocks")
+	}
+	offenders := uniteOffenders(r.Evidence)
+	for index := len(r.Evidence) - 1; index >= 0; index-- {
+		if others := slices.Concat(r.Evidence[:index], r.Evidence[index+1:]); slices.Equal(uniteOffenders(others), offenders) {
+			r.Evidence = others
+		}
+	}
+	if len(r.Evidence) == 0 {
+		r.Evidence = []Evidence{}
+		offenders = first.Certificates[len(first.Certificates)-1].Signers.Intersect(second.Certificates[len(second.Certificates)-1].Signers)
+	}
+	stake := set.SumStake(offenders)
+	if !set.ReachesThird(stake) {
+		return fmt.Errorf("offenders hold stake %d of %d, which is less than one third", stake, set.TotalStake())
+	}
+	r.Era, r.Height = set.Era(), min(first.ProvenHeader().Height, second.ProvenHeader().Height)
+	r.Offenders = slices.Collect(offenders.All())
+	r.OffenderStake, r.TotalStake = FormatAmount(stake, genesis.Decimals), FormatAmount(set.TotalStake(), genesis.Decimals)
+	return nil
+}
+
+func uniteOffenders(evidence []Evidence) (offenders Bitmap) {
+	for index := range evidence {
+		offenders = offenders.Union(evidence[index].Offenders())
+	}
+	return offenders
+}
