@@ -24,6 +24,7 @@ const (
 var problemCodeByVerdict = map[enforcer.Status]apitypes.Code{
 	enforcer.StatusInvalid:       apitypes.CodeInvalidEvidence,
 	enforcer.StatusQuotaExceeded: apitypes.CodeVoteQuotaExceeded,
+	enforcer.StatusNotReady:      apitypes.CodeNotReady,
 	enforcer.StatusBusy:          apitypes.CodeOverloaded,
 }
 

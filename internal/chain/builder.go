@@ -9,9 +9,10 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// MaxUnfinalizedDepth bounds how far above the tip a new block may be, so that
-// every finality proof stays within types.MaxProofAncestors.
-const MaxUnfinalizedDepth = 16
+// MaxUnfinalizedDepth bounds how far above the tip a new block may be. It is below
+// ledger.PayoutDelayBlocks, so no payout is justified before the deadline for evidence
+// is final (rule 23).
+const MaxUnfinalizedDepth = 8
 
 // Builder verifies, executes and writes a block while its parts arrive. After
 // a failure its methods do nothing.

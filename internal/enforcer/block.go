@@ -29,6 +29,7 @@ func (e *Enforcer) selectEvidence(registry *ledger.Registry, limit int) ([]types
 // not, it sends the evidence to leader. The source's block, proposed again, is
 // always allowed: it may be the only block that the quorum can finalize.
 func (e *Enforcer) AllowBlock(block *types.Block, result *ledger.Result, leader types.NodeID) bool {
+	e.proposedHeight = max(e.proposedHeight, block.Header.Height)
 	if len(e.pending.Offenders) == 0 || block.Header.View < e.view {
 		return true
 	}

@@ -5,6 +5,7 @@ package enforcer
 
 import (
 	"errors"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -29,6 +30,7 @@ const (
 // Peers is the part of the peer table that the enforcer uses.
 type Peers interface {
 	Self() (types.NodeID, bool)
+	ListConnected() []wire.Peer
 	SampleLive(count int) []wire.Peer
 	SendTo(node types.NodeID, kind wire.Kind, payload []byte)
 	Broadcast(kind wire.Kind, payload []byte)
@@ -47,12 +49,14 @@ type Enforcer struct {
 
 	known          knownVotes
 	deferredCounts map[types.NodeID]int
-	inbox          inbox
 	isIndexing     bool
 
 	view               types.View
 	leaders            []types.NodeID
 	isForwardScheduled bool
+	voteChecks         voteChecks
+	voteCheckServer    voteCheckServer
+	inboxes
 	evidenceRelay
 	strayRelay
 }
@@ -71,10 +75,16 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, peers Peers, store sla
 	e := &Enforcer{
 		ctx: ctx, peers: peers, store: store, slasher: opened, pending: new(slasher.Pending), registry: registry,
 		deferredCounts: map[types.NodeID]int{},
-		evidenceRelay:  evidenceRelay{holdings: map[types.NodeID]*holding{}, responseCounts: map[types.NodeID]int{}},
+		inboxes:        newInboxes(),
+		voteChecks:     voteChecks{recent: map[sender][]waitingVotes{}},
+		evidenceRelay:  evidenceRelay{holdings: map[types.NodeID]*holding{}},
 		strayRelay:     strayRelay{forwarded: map[bls.Signature]bool{}, relayed: map[types.NodeID][]types.Aggregate{}},
 	}
 	e.setPending(pending)
+	for _, votes := range opened.ListStrayVotes(math.MaxInt) {
+		e.scheduleVoteCheck(sender{client: "stored"}, &votes)
+	}
+	loop.Serve(ctx, wire.KindVoteCheckRequest, e.serveVoteCheck)
 	loop.Handle(ctx, wire.KindEvidence, e.handleEvidence)
 	loop.Handle(ctx, wire.KindStrayVotes, e.handleStrayVotes)
 	ctx.RunEvery(ctx.Slot, func() {
@@ -139,6 +149,7 @@ func (e *Enforcer) setPending(pending *slasher.Pending) {
 
 func (e *Enforcer) forwardPending() {
 	e.offerToLeaders()
+	e.broadcastUrgentEvidence()
 	e.forwardStrayVotes()
 }
 
@@ -173,7 +184,7 @@ func (e *Enforcer) HandleFinalized(finalized *ledger.Finalized) {
 	e.runSlasher(func(s *slasher.Slasher) error {
 		s.SetDeposits(hasDeposit)
 		return s.AddBlock(height, &votes)
-	}, nil)
+	}, e.advanceVoteChecks)
 }
 
 // indexStoredBlocks indexes the blocks that a restart, a snapshot sync or a

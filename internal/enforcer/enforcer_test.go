@@ -142,7 +142,7 @@ func TestFloodIsRateLimitedAndDelaysNoOtherSender(t *testing.T) {
 	c.nodes[0].Submit("flood", nil, []types.Evidence{invalid}, func(verdicts []Verdict) { overflow = verdicts[0].Status })
 	c.runForSlots(10)
 	c.requireStatus(StatusConvicted, 0, nil, c.SignDoubleVote(1000, 2))
-	used, limit := time.Duration(c.nodes[0].scheme.checkCount)*maxCheckCost, cpuBurst+c.network.Elapsed()/cpuShareDivisor+2*c.network.JobDuration
+	used, limit := time.Duration(c.nodes[0].scheme.checkCount)*maxCheckCost, (cpuBurst+c.network.Elapsed())/defaultCPUDivisor+2*c.network.JobDuration
 	if used > limit || overflow != StatusBusy {
 		t.Fatalf("verification used %v and overflow got %q, expected at most %v and %q", used, overflow, limit, StatusBusy)
 	}

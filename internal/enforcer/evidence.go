@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/base/ratelimit"
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/slasher"
 	"marlowe.example/marrow/internal/wire"
@@ -13,7 +14,9 @@ import (
 
 const (
 	// overdueSlots is how long a correct leader needs to propose evidence (rule 21).
-	overdueSlots          = 2
+	overdueSlots = 2
+	// urgentBlocks is the distance from a payout at which all validators get the evidence.
+	urgentBlocks          = 8
 	gossipFanOut          = 8
 	maxEvidencePerMessage = 2 * types.MaxEvidencePerBlock
 	maxResponsesPerSlot   = 2 * maxForwardsPerSlot
@@ -44,7 +47,8 @@ type holding struct {
 	spreadAt time.Duration
 	// broadcastHeight is the finalized height that shows censorship.
 	broadcastHeight uint64
-	wasBroadcast    bool
+	// wasBroadcast may rest on a peer's claim, and isUrgent never does.
+	wasBroadcast, isUrgent bool
 }
 
 // evidenceRelay is the state of rule 20's dissemination. See
@@ -54,8 +58,10 @@ type evidenceRelay struct {
 	// offered are the keys offered to the leaders in this view.
 	offered types.Bitmap
 	// hasRefused tells that the leader of this view was sent omitted evidence.
-	hasRefused     bool
-	responseCounts map[types.NodeID]int
+	hasRefused      bool
+	responseLimiter ratelimit.PerKey[types.NodeID]
+	// proposedHeight is that of the highest block that the validator was asked to approve.
+	proposedHeight uint64
 }
 
 func (e *Enforcer) updateHoldings(offenders types.Bitmap) {
@@ -78,12 +84,28 @@ func (e *Enforcer) offerToLeaders() {
 	}
 }
 
+// broadcastUrgentEvidence offers evidence to all validators at once if a few leaders
+// in a row could reach the offender's payout before it is overdue.
+func (e *Enforcer) broadcastUrgentEvidence() {
+	offer := evidenceMessage{isBroadcast: true}
+	urgentHeight := max(e.registry.Height, e.proposedHeight) + urgentBlocks
+	for key := range e.pending.Offenders.All() {
+		held, validator := e.holdings[key], e.registry.FindValidator(key)
+		if !held.isUrgent && validator != nil && len(validator.Unbonding) > 0 && validator.Unbonding[0].PayoutHeight <= urgentHeight {
+			held.isUrgent, held.spreadAt = true, e.ctx.Elapsed()
+			offer.offered.Add(key)
+		}
+	}
+	if len(offer.offered) > 0 {
+		e.peers.Broadcast(wire.KindEvidence, codec.Encode(&offer))
+	}
+}
+
 // spreadOverdueEvidence runs once per slot. It offers the evidence that leaders
 // have not proposed in time to a few random peers. If blocks are finalized
 // without it, it offers it once to all validators, unless another node has. In a
 // stall no payout comes closer, and broadcasts would only add to an overload.
 func (e *Enforcer) spreadOverdueEvidence() {
-	clear(e.responseCounts)
 	var offer evidenceMessage
 	for key := range e.pending.Offenders.All() {
 		if held := e.holdings[key]; e.ctx.Elapsed() >= held.spreadAt && e.registry.HasDeposit(key) {
@@ -116,11 +138,10 @@ func (e *Enforcer) handleEvidence(peer wire.Peer, message *evidenceMessage) {
 	if missing := slasher.FilterSigners(message.offered.Subtract(e.pending.Offenders), e.registry.HasDeposit); len(missing) > 0 {
 		e.ctx.Send(peer, wire.KindEvidence, codec.Encode(&evidenceMessage{requested: missing}))
 	}
-	if slasher.HasOverlap(message.requested, e.pending.Offenders) && e.responseCounts[peer.Node] < maxResponsesPerSlot {
-		e.responseCounts[peer.Node]++
+	if slasher.HasOverlap(message.requested, e.pending.Offenders) && e.responseLimiter.Allow(peer.Node, e.ctx.Elapsed(), maxResponsesPerSlot, e.ctx.Slot) {
 		e.ctx.Send(peer, wire.KindEvidence, e.encodeRecords(message.requested))
 	}
-	e.enqueueSubmissions(formatPeerSender(peer.Node), newSubmissions(nil, message.records))
+	e.enqueueSubmissions(&e.peerEvidence, sender{node: peer.Node}, newSubmissions(nil, message.records))
 }
 
 // encodeRecords returns the message with the pooled records against offenders.

@@ -1,11 +1,10 @@
 package enforcer
 
 import (
-	"errors"
-	"slices"
+	"cmp"
 	"time"
 
-	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/base/ratelimit"
 	"marlowe.example/marrow/internal/fairqueue"
 	"marlowe.example/marrow/internal/loop"
 	"marlowe.example/marrow/internal/slasher"
@@ -23,91 +22,113 @@ const (
 	maxBatchSubmissions = 16
 	maxRequeuesPerBatch = 256
 
-	// Verification may use 1/cpuShareDivisor of a core, after a burst of cpuBurst.
-	cpuShareDivisor = 4
-	cpuBurst        = time.Second
+	// An inbox may use 1/cpuDivisor of a core. It can spend its share of cpuBurst at once.
+	defaultCPUDivisor  = 4
+	peerVoteCPUDivisor = 8
+	cpuBurst           = 4 * time.Second
 	// maxCheckCost caps what a job is charged per signature check, so that the
 	// time that its lane spent yielding does not count.
 	maxCheckCost = 2 * time.Millisecond
 )
 
-// inbox holds unverified submissions, and serves their senders in round-robin
-// order (rule 20).
+// sender is an API client, or a peer if client is empty.
+type sender struct {
+	client string
+	node   types.NodeID
+}
+
+func compareSenders(left, right sender) int {
+	return cmp.Or(cmp.Compare(left.client, right.client), cmp.Compare(left.node, right.node))
+}
+
+// inbox holds one class of unverified submissions, and serves their senders in
+// round-robin order (rule 20).
 type inbox struct {
-	queue     fairqueue.Queue[string, *submission]
+	queue     fairqueue.Queue[sender, *submission]
 	isRunning bool
 	// hadInvalidSignature turns batching off while it would only add work.
 	hadInvalidSignature bool
-	// budgetRestoredAt is when the CPU time used so far is paid off.
-	budgetRestoredAt time.Duration
+	cpuDivisor          time.Duration
+	budget              ratelimit.Budget
 }
 
-func (b *inbox) pushSubmission(sender string, submitted *submission) bool {
-	count := b.queue.CountValues(sender)
+// inboxes have separate queues and budgets. Correct peers forward any number of valid
+// votes for an offender, and those must not delay evidence or a vote that is shown.
+type inboxes struct {
+	peerEvidence, clientEvidence, clientVotes, observedVotes, forwardedVotes inbox
+}
+
+func newInboxes() inboxes {
+	large, small := inbox{cpuDivisor: defaultCPUDivisor}, inbox{cpuDivisor: peerVoteCPUDivisor}
+	return inboxes{peerEvidence: large, clientEvidence: large, clientVotes: large, observedVotes: small, forwardedVotes: small}
+}
+
+func (b *inbox) pushSubmission(submitted *submission) bool {
+	count := b.queue.CountValues(submitted.sender)
 	if count == 0 && b.queue.CountKeys() == maxSenders || count == maxQueuedPerSender ||
 		count >= reservedPerSender && b.queue.Len() >= maxSharedQueued {
 		return false
 	}
-	b.queue.Push(sender, submitted)
+	b.queue.Push(submitted.sender, submitted)
 	return true
 }
 
-func (e *Enforcer) isBlocked(sender string) bool {
-	node, isPeer := parsePeerSender(sender)
-	return isPeer && e.ctx.IsBlocked(node)
+func (e *Enforcer) isBlocked(from sender) bool {
+	return from.client == "" && e.ctx.IsBlocked(from.node)
 }
 
-func (e *Enforcer) enqueueSubmissions(sender string, submissions []*submission) {
-	if e.isBlocked(sender) {
+func (e *Enforcer) enqueueSubmissions(b *inbox, from sender, submissions []*submission) {
+	if e.isBlocked(from) {
 		return
 	}
 	for _, submitted := range submissions {
-		submitted.sender = sender
+		submitted.sender = from
 		if err := e.checkStructure(submitted); err != nil {
-			submitted.sendVerdict(Verdict{Status: StatusInvalid, Err: err})
-		} else if !e.answerEarly(submitted) && !e.inbox.pushSubmission(sender, submitted) {
+			submitted.sendVerdict(e.buildRefusal(err))
+		} else if !e.answerEarly(submitted) && !b.pushSubmission(submitted) {
 			submitted.sendVerdict(Verdict{Status: StatusBusy, Err: errQueueFull})
 		}
 	}
-	if !e.inbox.isRunning {
-		e.runNextBatch()
+	if !b.isRunning {
+		e.runNextBatch(b)
 	}
 }
 
 // runNextBatch verifies and stores one batch at a time, so that the next one is
 // filtered by the offenders of this one.
-func (e *Enforcer) runNextBatch() {
+func (e *Enforcer) runNextBatch(b *inbox) {
 	startedAt := e.ctx.Elapsed()
-	e.inbox.isRunning = true
-	if delay := e.inbox.budgetRestoredAt - startedAt - cpuShareDivisor*cpuBurst; delay > 0 {
-		e.ctx.After(delay, e.runNextBatch)
+	b.isRunning = true
+	if delay := b.budget.GetDelay(startedAt, cpuBurst); delay > 0 {
+		e.ctx.After(delay, func() { e.runNextBatch(b) })
 		return
 	}
-	batch := e.takeBatch()
-	if e.inbox.isRunning = len(batch) > 0; !e.inbox.isRunning {
+	batch := e.takeBatch(b)
+	if b.isRunning = len(batch) > 0; !b.isRunning {
 		return
 	}
-	job := &verification{submissions: batch, keys: e.registry.Keys, isBatched: !e.inbox.hadInvalidSignature}
+	job := &verification{submissions: batch, keys: e.registry.Keys, isBatched: !b.hadInvalidSignature}
 	e.ctx.Run(loop.LaneUnsolicited, func() { job.verifySubmissions(e.ctx.Scheme, e.ctx.GenesisHash) }, func() {
-		cost := min(e.ctx.Elapsed()-startedAt, time.Duration(job.checkCount)*maxCheckCost)
-		e.inbox.budgetRestoredAt = max(e.inbox.budgetRestoredAt, startedAt) + cpuShareDivisor*cost
-		e.finishVerification(job)
+		b.budget.Charge(startedAt, b.cpuDivisor*min(e.ctx.Elapsed()-startedAt, time.Duration(job.checkCount)*maxCheckCost))
+		valid := e.finishVerification(job)
+		b.hadInvalidSignature = len(valid) < len(batch)
+		e.storeSubmissions(valid, func() { e.runNextBatch(b) })
 	})
 }
 
 // takeBatch requeues a record whose offenders the batch already names, because a
 // leader gets the same evidence from hundreds of peers. It does not after an
 // invalid signature, so forged records cannot postpone a valid one for long.
-func (e *Enforcer) takeBatch() (batch []*submission) {
+func (e *Enforcer) takeBatch(b *inbox) (batch []*submission) {
 	named := e.pending.Offenders
-	for requeueCount := 0; len(batch) < maxBatchSubmissions && requeueCount < min(e.inbox.queue.Len(), maxRequeuesPerBatch); {
-		sender, submitted := e.inbox.queue.Pop()
+	for requeueCount := 0; len(batch) < maxBatchSubmissions && requeueCount < min(b.queue.Len(), maxRequeuesPerBatch); {
+		from, submitted := b.queue.Pop()
 		switch {
-		case e.isBlocked(sender), e.answerEarly(submitted):
-		case submitted.evidence == nil || e.inbox.hadInvalidSignature:
+		case e.isBlocked(from), e.answerEarly(submitted):
+		case submitted.evidence == nil || b.hadInvalidSignature:
 			batch = append(batch, submitted)
 		case slasher.IsSubset(submitted.listAccused(), named):
-			e.inbox.queue.Push(sender, submitted)
+			b.queue.Push(from, submitted)
 			requeueCount++
 		default:
 			batch, named = append(batch, submitted), named.Union(submitted.listAccused())
@@ -116,89 +137,18 @@ func (e *Enforcer) takeBatch() (batch []*submission) {
 	return batch
 }
 
-// verification is one job of LaneUnsolicited.
-type verification struct {
-	submissions []*submission
-	keys        types.RegisteredKeys
-	isBatched   bool
-
-	errs       []error
-	checkCount int
-}
-
-func (v *verification) verifySubmissions(scheme bls.Scheme, genesisHash types.Hash) {
-	v.errs = make([]error, len(v.submissions))
-	checks := make([][]bls.Check, len(v.submissions))
-	for index, submitted := range v.submissions {
-		checks[index], v.errs[index] = submitted.buildChecks(genesisHash, v.keys)
-	}
-	verifyChecks := func(checks []bls.Check) bool {
-		v.checkCount += len(checks)
-		return scheme.Verify(checks...)
-	}
-	if v.isBatched && len(checks) > 1 && verifyChecks(slices.Concat(checks...)) {
-		return
-	}
-	for index := range checks {
-		if v.errs[index] == nil && !verifyChecks(checks[index]) {
-			v.errs[index] = types.ErrInvalidSignature
-		}
-	}
-}
-
-func (e *Enforcer) finishVerification(job *verification) {
-	var valid []*submission
+// finishVerification answers the invalid submissions of job, and returns the others.
+func (e *Enforcer) finishVerification(job *verification) (valid []*submission) {
 	for index, submitted := range job.submissions {
-		if err := job.errs[index]; err != nil {
-			if node, isPeer := parsePeerSender(submitted.sender); isPeer && errors.Is(err, types.ErrInvalidSignature) {
-				e.ctx.BlockNode(node, err)
-			}
-			submitted.sendVerdict(Verdict{Status: StatusInvalid, Err: err})
-		} else {
+		if job.errs[index] == nil {
 			submitted.isVerified, valid = true, append(valid, submitted)
-		}
-	}
-	e.inbox.hadInvalidSignature = len(valid) < len(job.submissions)
-	if len(valid) == 0 {
-		e.runNextBatch()
-		return
-	}
-	var isRefused []bool
-	set := e.registry.Set
-	e.runSlasher(func(s *slasher.Slasher) (err error) {
-		isRefused, err = storeSubmissions(s, set, valid)
-		return err
-	}, func() { e.finishStoring(valid, isRefused) })
-}
-
-func storeSubmissions(s *slasher.Slasher, set *types.ValidatorSet, submissions []*submission) (isRefused []bool, err error) {
-	for _, submitted := range submissions {
-		switch {
-		case submitted.evidence != nil:
-			err = s.AddEvidence(*submitted.evidence)
-		case set.IsQuorum(set.SumStake(submitted.votes.Signers)):
-			err = s.AddVotes(*submitted.votes, slasher.Permitted)
-		default:
-			err = s.AddVotes(*submitted.votes, slasher.Unsolicited)
-		}
-		if err != nil && !errors.Is(err, slasher.ErrQuotaExceeded) {
-			return nil, err
-		}
-		isRefused = append(isRefused, err != nil)
-	}
-	return isRefused, s.Sync()
-}
-
-func (e *Enforcer) finishStoring(submissions []*submission, isRefused []bool) {
-	for index, submitted := range submissions {
-		if isRefused[index] {
-			submitted.sendVerdict(Verdict{Status: StatusQuotaExceeded, Err: slasher.ErrQuotaExceeded})
 			continue
 		}
-		if submitted.votes != nil {
-			e.known.addVotes(submitted.votes)
+		if submitted.sender.client == "" {
+			// A correct peer sends only votes that it has verified.
+			e.ctx.BlockNode(submitted.sender.node, job.errs[index])
 		}
-		submitted.sendVerdict(e.buildSuccess(submitted))
+		submitted.sendVerdict(Verdict{Status: StatusInvalid, Err: job.errs[index]})
 	}
-	e.runNextBatch()
+	return valid
 }

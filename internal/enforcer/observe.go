@@ -59,10 +59,10 @@ func (e *Enforcer) ObserveUnverified(sender wire.Peer, votes types.Aggregate) {
 // deferVotes waits half a slot, in which consensus usually verifies the same
 // votes. That saves a signature check, and keeps a legal vote whose permit is
 // still in transit from becoming a stray vote.
-func (e *Enforcer) deferVotes(sender types.NodeID, votes types.Aggregate) {
-	e.deferredCounts[sender]++
+func (e *Enforcer) deferVotes(node types.NodeID, votes types.Aggregate) {
+	e.deferredCounts[node]++
 	e.ctx.After(e.ctx.Slot/2, func() {
-		e.deferredCounts[sender]--
-		e.enqueueSubmissions(formatPeerSender(sender), []*submission{{votes: &votes}})
+		e.deferredCounts[node]--
+		e.enqueueSubmissions(&e.observedVotes, sender{node: node}, []*submission{{votes: &votes}})
 	})
 }

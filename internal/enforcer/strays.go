@@ -60,7 +60,13 @@ func (e *Enforcer) markRecorded(strayVotes []types.Aggregate) {
 	}
 }
 
+// handleStrayVotes drops the message if peer has a backlog. A peer sends its votes
+// again in each view, and a longer queue would only hold stale copies.
 func (e *Enforcer) handleStrayVotes(peer wire.Peer, message *strayMessage) {
+	from := sender{node: peer.Node}
+	if e.forwardedVotes.queue.CountValues(from) >= slasher.MaxForwardedVotes {
+		return
+	}
 	submissions := newSubmissions(*message, nil)
 	for _, submitted := range submissions[:min(len(submissions), types.MaxStrayVotesPerBlock)] {
 		submitted.done = func(Verdict) {
@@ -69,7 +75,7 @@ func (e *Enforcer) handleStrayVotes(peer wire.Peer, message *strayMessage) {
 			}
 		}
 	}
-	e.enqueueSubmissions(formatPeerSender(peer.Node), submissions)
+	e.enqueueSubmissions(&e.forwardedVotes, from, submissions)
 }
 
 // relayVotes keeps a verified vote for this node's next block.

@@ -3,8 +3,6 @@ package enforcer
 import (
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
 
 	"marlowe.example/marrow/internal/crypto/bls"
 	"marlowe.example/marrow/internal/slasher"
@@ -28,9 +26,14 @@ const (
 	StatusQuotaExceeded Status = "quota_exceeded"
 	// StatusBusy means that the sender's queue is full. A retry can succeed.
 	StatusBusy Status = "busy"
+	// StatusNotReady means that a signer may be registered in a block that the node lacks.
+	StatusNotReady Status = "not_ready"
 )
 
-var errQueueFull = errors.New("the sender's queue of unverified votes and evidence is full")
+var (
+	errQueueFull     = errors.New("the sender's queue of votes and evidence is full")
+	errUnknownSigner = errors.New("a signer is not registered")
+)
 
 // Verdict answers one submitted vote or evidence record.
 type Verdict struct {
@@ -49,37 +52,7 @@ type submission struct {
 	// done, unless nil, gets the verdict after an fsync.
 	done       func(Verdict)
 	isVerified bool
-	sender     string
-}
-
-// Submit verifies and stores what an API client shows. done is called once, on
-// the loop and after the fsync, with a verdict for each of votes and then each
-// of evidence. sender names the client, for fair queueing.
-func (e *Enforcer) Submit(sender string, votes []types.Aggregate, evidence []types.Evidence, done func([]Verdict)) {
-	submissions := newSubmissions(votes, evidence)
-	verdicts, remainingCount := make([]Verdict, len(submissions)), len(submissions)
-	if remainingCount == 0 {
-		done(nil)
-	}
-	for index, submitted := range submissions {
-		submitted.done = func(verdict Verdict) {
-			verdicts[index] = verdict
-			if remainingCount--; remainingCount == 0 {
-				done(verdicts)
-			}
-		}
-	}
-	e.enqueueSubmissions("client "+sender, submissions)
-}
-
-const peerSenderPrefix = "peer "
-
-func formatPeerSender(node types.NodeID) string { return fmt.Sprint(peerSenderPrefix, node) }
-
-func parsePeerSender(sender string) (node types.NodeID, isPeer bool) {
-	text, hasPrefix := strings.CutPrefix(sender, peerSenderPrefix)
-	index, err := strconv.ParseUint(text, 10, 32)
-	return types.NodeID(index), hasPrefix && err == nil
+	sender     sender
 }
 
 func newSubmissions(votes []types.Aggregate, evidence []types.Evidence) (submissions []*submission) {
@@ -125,10 +98,7 @@ func (s *submission) buildChecks(genesisHash types.Hash, keys types.RegisteredKe
 // signature could make valid.
 func (e *Enforcer) checkStructure(submitted *submission) error {
 	for _, votes := range submitted.listAggregates() {
-		if !areRegistered(e.registry, votes.Signers) {
-			return fmt.Errorf("signer set is empty or has an index that is not below %d", len(e.registry.Keys))
-		}
-		if err := errors.Join(votes.Signers.Validate(), votes.Link.Validate()); err != nil {
+		if err := e.checkVotes(votes); err != nil {
 			return err
 		}
 	}
@@ -137,6 +107,29 @@ func (e *Enforcer) checkStructure(submitted *submission) error {
 		return fmt.Errorf("links %v and %v do not conflict, or no validator signed both", record.First.Link, record.Second.Link)
 	}
 	return nil
+}
+
+func (e *Enforcer) checkVotes(votes *types.Aggregate) error {
+	if len(votes.Signers) == 0 {
+		return errors.New("signer set is empty")
+	}
+	if err := errors.Join(votes.Signers.Validate(), votes.Link.Validate()); err != nil || areRegistered(e.registry, votes.Signers) {
+		return err
+	}
+	return fmt.Errorf("%w: block %d has validator indexes below %d", errUnknownSigner, e.registry.Height, len(e.registry.Keys))
+}
+
+// hasLatestBlock reports whether no slot has ended since that of the finalized tip.
+func (e *Enforcer) hasLatestBlock() bool {
+	return e.registry.Slot >= e.ctx.Genesis.LastEndedSlot(e.ctx.Now())
+}
+
+// buildRefusal answers a submission that checkStructure has rejected.
+func (e *Enforcer) buildRefusal(err error) Verdict {
+	if errors.Is(err, errUnknownSigner) && !e.hasLatestBlock() {
+		return Verdict{Status: StatusNotReady, Err: fmt.Errorf("the node may be behind, and %w", err)}
+	}
+	return Verdict{Status: StatusInvalid, Err: err}
 }
 
 // answerEarly answers a submission that can convict nobody new, before any

@@ -2,8 +2,12 @@ package sim
 
 import (
 	"testing"
+	"time"
 
+	"marlowe.example/marrow/internal/chain"
+	"marlowe.example/marrow/internal/consensus"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
 
@@ -75,4 +79,63 @@ func TestCensoringLeaderCannotPayOutAnOffender(t *testing.T) {
 	undo()
 	s.CheckConvergence()
 	s.expectEntryCounts(1, 0)
+}
+
+// The leader justifies as many blocks as it can without finalizing one.
+func TestEvidenceAtTheDeadlinePrecedesAJustifiedPayout(t *testing.T) {
+	config := exitConfig
+	config.Byzantine = types.NewBitmap(3, 4)
+	s := startScript(t, config)
+	leader, correct := s.Hosts[3], s.Hosts[:3]
+	payoutHeight := s.withdrawDeposit(4)
+	s.WaitForBlocks(payoutHeight-ledger.PayoutDelayBlocks-s.Height(), s.Hosts...)
+	resumeFinality := s.DropFinalizingVotes()
+	// Correct leaders extend the justified chain to 8 blocks, and then propose its last block again.
+	s.RunFor(60 * Slot)
+	resumeLeader := s.Drop(func(m *Message) bool { return m.From == leader && m.IsFromLeader() })
+	var source *consensus.Proof
+	for source == nil || source.Header.Height < min(payoutHeight, s.Height()+chain.MaxUnfinalizedDepth) {
+		resumeViews := s.StopAtViewLedBy(leader)
+		for _, proposal := range s.signatures.proposals {
+			if proof := s.BuildProof(proposal, StepCertificateJ); proof != nil && (source == nil || proof.LastLink().Target.Round > source.LastLink().Target.Round) {
+				source = proof
+			}
+		}
+		var proposal *consensus.Proposal
+		leader.BuildBlock(leader.View(), source.Justification, 0, types.NewBitmap(0, 1, 2), func(built *consensus.Proposal) { proposal = built })
+		s.WaitWithin(Slot, "block", func() bool { return proposal != nil })
+		s.Deliver(leader, wire.KindProposal, proposal, correct...)
+		for _, step := range []Step{StepPermitJ, StepCertificateJ} {
+			s.WaitWithin(4*Slot, "quorum", func() bool { return s.BuildProof(proposal, step) != nil })
+			source = s.BuildProof(proposal, step)
+			s.Deliver(leader, wire.KindAnnouncement, source, correct...)
+		}
+		resumeViews()
+	}
+	t.Logf("evidence is shown at finalized height %d, and the payout height is %d", s.Height(), payoutHeight)
+	for _, h := range correct {
+		s.ShowEvidence(h, s.SignDoubleVote(3, 4))
+	}
+	s.RunFor(ReactionTime)
+	resumeLeader()
+	resumeFinality()
+	s.WaitWithin(stepTimeout, "penalty or payout", func() bool { return !s.Registry().HasDeposit(4) })
+	s.expectEntryCounts(1, 0)
+}
+
+func TestUnbondingTakesOneSlotPerBlockAfterAHalt(t *testing.T) {
+	config := exitConfig
+	config.UnbondingBlocks = 40
+	s := startScript(t, config)
+	payoutHeight := s.withdrawDeposit(0)
+	heal := s.Isolate(s.Hosts[1:3]...)
+	undo := s.DropLeaderMessages()
+	s.RunFor(100 * Slot)
+	heal()
+	undo()
+	healedAt, blockCount := s.Elapsed(), payoutHeight-s.Height()
+	s.WaitWithin(stepTimeout, "payout", func() bool { return len(s.history.payouts) == 1 })
+	if elapsed := s.Elapsed() - healedAt; elapsed < time.Duration(blockCount-2)*Slot {
+		t.Errorf("%d blocks took %v", blockCount, elapsed)
+	}
 }

@@ -38,6 +38,8 @@ type pendingRecord struct {
 	evidence    types.Evidence
 	votes       types.Aggregate
 	chargedKeys types.Bitmap
+	// client is not stored.
+	client string
 }
 
 func (r *pendingRecord) Code(c *codec.Coder) {
@@ -51,7 +53,7 @@ func (r *pendingRecord) Code(c *codec.Coder) {
 }
 
 func (s *Slasher) openPending() (err error) {
-	if s.pendingLog, err = s.openFile(pendingName, logVersion); err != nil {
+	if s.pendingLog, err = s.openFile(pendingName, pendingVersion); err != nil {
 		return err
 	}
 	return scanValues(s.pendingLog, 0, func(_ recordlog.Location, record *pendingRecord) error {
@@ -72,7 +74,7 @@ func (s *Slasher) applyPending(record *pendingRecord) {
 	case evidencePooled:
 		s.pool.addRecord(record.evidence)
 	case strayQueued:
-		s.strays.enqueueVotes(&record.votes, record.chargedKeys)
+		s.strays.enqueueVotes(&record.votes, record.chargedKeys, record.client)
 	case strayRecorded, strayPermitted:
 		for owner := range s.strays.queuesByLink[record.votes.Link].All() {
 			s.strays.removeVotes(owner, func(queued *types.Aggregate) bool {
@@ -94,7 +96,9 @@ func (s *Slasher) poolEvidence(evidence types.Evidence) error {
 func (s *Slasher) SetDeposits(hasDeposit func(types.NodeID) bool) {
 	s.pool.setDeposits(hasDeposit)
 	for owner := range s.strays.queues {
-		s.strays.removeVotes(owner, func(queued *types.Aggregate) bool { return len(s.pool.filterUnconvicted(queued.Signers)) == 0 })
+		if !s.pool.isUnconvicted(owner) {
+			s.strays.removeVotes(owner, func(queued *types.Aggregate) bool { return len(s.pool.filterUnconvicted(queued.Signers)) == 0 })
+		}
 	}
 	s.pending = nil
 }
@@ -112,7 +116,7 @@ func (s *Slasher) CommitPending() (*Pending, error) {
 		s.pending = &Pending{
 			Evidence:   slices.Clone(s.pool.records),
 			Offenders:  s.pool.offenders,
-			StrayVotes: TakeRoundRobin(s.strays.queues, s.blocks.tip*MaxForwardedVotes, MaxForwardedVotes),
+			StrayVotes: s.ListStrayVotes(MaxForwardedVotes),
 		}
 	}
 	return s.pending, nil

@@ -24,9 +24,13 @@ type evidencePool struct {
 	offenders types.Bitmap
 }
 
-// filterUnconvicted returns the keys that have a deposit and no pooled record.
+// isUnconvicted reports whether key has a deposit and no pooled record.
+func (p *evidencePool) isUnconvicted(key types.NodeID) bool {
+	return !p.offenders.Has(key) && p.hasDeposit(key)
+}
+
 func (p *evidencePool) filterUnconvicted(keys types.Bitmap) types.Bitmap {
-	return FilterSigners(keys, func(key types.NodeID) bool { return !p.offenders.Has(key) && p.hasDeposit(key) })
+	return FilterSigners(keys, p.isUnconvicted)
 }
 
 // addRecord merges evidence into a record over the same links if it can. Each

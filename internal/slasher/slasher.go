@@ -21,13 +21,10 @@ const (
 	manifestName = "index-manifest"
 	pagesName    = "index-pages"
 
-	logVersion   = 1
-	indexVersion = 2
+	votesVersion   = 1
+	pendingVersion = 1
+	indexVersion   = 2
 )
-
-// ErrQuotaExceeded reports a stray vote that conflicts with nothing and that
-// was not stored (rule 17).
-var ErrQuotaExceeded = fmt.Errorf("the key already has %d stray votes for rounds without a certificate", StrayVoteQuota)
 
 // Origin tells what is known about the link of an aggregate.
 type Origin uint8
@@ -83,7 +80,7 @@ func (s *Slasher) openFiles() (err error) {
 	if err = recordlog.MakeDirectory(s.fs, s.directory); err != nil {
 		return err
 	}
-	if s.votes.file, err = s.openFile(votesName, logVersion); err != nil {
+	if s.votes.file, err = s.openFile(votesName, votesVersion); err != nil {
 		return err
 	}
 	if err = s.openPending(); err != nil {
@@ -107,16 +104,26 @@ func (s *Slasher) Votes() *Log { return s.votes }
 // AddVotes checks and stores verified votes, and pools the evidence of any
 // offense. An error other than ErrQuotaExceeded is a storage failure.
 func (s *Slasher) AddVotes(votes types.Aggregate, origin Origin) error {
-	err := s.addVotesOnce(&votes, origin)
+	return s.retryAfterRebuild(func() error { return s.addVotesOnce(&votes, origin, "") })
+}
+
+// AddClientVotes is AddVotes for Unsolicited votes, under the quotas of client.
+func (s *Slasher) AddClientVotes(votes types.Aggregate, client string) error {
+	return s.retryAfterRebuild(func() error { return s.addVotesOnce(&votes, Unsolicited, client) })
+}
+
+// retryAfterRebuild calls useIndex again after a rebuild if it finds the index damaged.
+func (s *Slasher) retryAfterRebuild(useIndex func() error) error {
+	err := useIndex()
 	if errors.Is(err, recordlog.ErrDamaged) {
 		if err = s.rebuildIndex(err); err == nil {
-			err = s.addVotesOnce(&votes, origin)
+			err = useIndex()
 		}
 	}
 	return err
 }
 
-func (s *Slasher) addVotesOnce(votes *types.Aggregate, origin Origin) error {
+func (s *Slasher) addVotesOnce(votes *types.Aggregate, origin Origin, client string) error {
 	found, err := s.index.inspectVotes(votes)
 	if err != nil {
 		return err
@@ -128,7 +135,7 @@ func (s *Slasher) addVotesOnce(votes *types.Aggregate, origin Origin) error {
 		return nil
 	}
 	if origin == Unsolicited && !found.isLinkCertified {
-		if isAdmitted, err := s.admitStrayVotes(found); !isAdmitted {
+		if isAdmitted, err := s.admitStrayVotes(found, client); !isAdmitted {
 			return err
 		}
 	}

@@ -6,37 +6,55 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// StrayVoteQuota bounds a key's stray votes for rounds without a certificate.
-const StrayVoteQuota = 64
+// queuedVotes count against QueuedVoteQuota of their first signer.
+type queuedVotes struct {
+	types.Aggregate
+	charge
+}
 
 // strayVotes is the state of rule 17.
 type strayVotes struct {
 	// queues hold the votes that no block records yet, by first signer.
-	queues map[types.NodeID][]types.Aggregate
+	queues map[types.NodeID][]queuedVotes
 	// queuesByLink names the queues that may hold votes for a link.
 	queuesByLink map[types.Link]types.Bitmap
-	// quotaRounds are the target rounds that count against each key's quota.
-	quotaRounds map[types.NodeID][]uint64
+	// charges count against each key's StrayVoteQuota.
+	charges map[types.NodeID][]charge
 }
 
 func newStrayVotes() strayVotes {
-	return strayVotes{map[types.NodeID][]types.Aggregate{}, map[types.Link]types.Bitmap{}, map[types.NodeID][]uint64{}}
+	return strayVotes{map[types.NodeID][]queuedVotes{}, map[types.Link]types.Bitmap{}, map[types.NodeID][]charge{}}
 }
 
-func (v *strayVotes) enqueueVotes(votes *types.Aggregate, chargedKeys types.Bitmap) {
-	owner := GetFirstSigner(votes)
-	v.queues[owner] = append(v.queues[owner], *votes)
+func (v *strayVotes) enqueueVotes(votes *types.Aggregate, chargedKeys types.Bitmap, client string) {
+	owner, charged := GetFirstSigner(votes), charge{votes.Link.Target.Round, client}
+	v.queues[owner] = append(v.queues[owner], queuedVotes{*votes, charged})
 	v.queuesByLink[votes.Link] = addSigners(v.queuesByLink[votes.Link], types.NewBitmap(owner))
 	for key := range chargedKeys.All() {
-		v.quotaRounds[key] = append(v.quotaRounds[key], votes.Link.Target.Round)
+		v.charges[key] = append(v.charges[key], charged)
 	}
 }
+
+// ListStrayVotes returns up to limit of the votes that wait for a block: the oldest of
+// each validator, in round-robin order.
+func (s *Slasher) ListStrayVotes(limit int) (votes []types.Aggregate) {
+	for _, queued := range TakeRoundRobin(s.strays.queues, s.blocks.tip*MaxForwardedVotes, limit) {
+		votes = append(votes, queued.Aggregate)
+	}
+	return votes
+}
+
+// HasStrayVotes reports whether a vote for link waits for a block.
+func (s *Slasher) HasStrayVotes(link types.Link) bool { return len(s.strays.queuesByLink[link]) > 0 }
+
+// CountStrayVotes returns the number of waiting votes whose first signer is key.
+func (s *Slasher) CountStrayVotes(key types.NodeID) int { return len(s.strays.queues[key]) }
 
 // removeVotes dequeues the votes of owner that pass isObsolete.
 func (v *strayVotes) removeVotes(owner types.NodeID, isObsolete func(*types.Aggregate) bool) {
 	removedLinks := map[types.Link]bool{}
-	v.queues[owner] = slices.DeleteFunc(v.queues[owner], func(queued types.Aggregate) bool {
-		if !isObsolete(&queued) {
+	v.queues[owner] = slices.DeleteFunc(v.queues[owner], func(queued queuedVotes) bool {
+		if !isObsolete(&queued.Aggregate) {
 			return false
 		}
 		removedLinks[queued.Link] = true
@@ -57,17 +75,18 @@ func (v *strayVotes) removeVotes(owner types.NodeID, isObsolete func(*types.Aggr
 
 // admitStrayVotes applies the quota, after the conflict check, and queues the
 // votes for forwarding. It reports whether they are to be stored.
-func (s *Slasher) admitStrayVotes(found *finding) (bool, error) {
+func (s *Slasher) admitStrayVotes(found *finding, client string) (bool, error) {
 	unconvicted := s.pool.filterUnconvicted(found.newSigners)
 	isOffense := HasOverlap(unconvicted, found.offenders)
 	innocent := unconvicted.Subtract(found.offenders)
 	if len(innocent) == 0 {
 		return isOffense, nil
 	}
-	record := pendingRecord{kind: strayQueued, votes: *found.votes}
+	record := pendingRecord{kind: strayQueued, votes: *found.votes, client: client}
+	hasRoom := found.isRoundCertified && isBelowQuota(s.strays.queues[GetFirstSigner(found.votes)], client, QueuedVoteQuota)
 	if !found.isRoundCertified {
 		for key := range innocent.All() {
-			hasQuota, err := s.checkQuota(key)
+			hasQuota, err := s.checkQuota(key, client)
 			if err != nil {
 				return false, err
 			}
@@ -75,32 +94,12 @@ func (s *Slasher) admitStrayVotes(found *finding) (bool, error) {
 				record.chargedKeys.Add(key)
 			}
 		}
-		if len(record.chargedKeys) == 0 && !isOffense {
-			return false, ErrQuotaExceeded
-		}
+	}
+	if !hasRoom && len(record.chargedKeys) == 0 && !isOffense {
+		return false, ErrQuotaExceeded
 	}
 	err := s.appendPending(&record)
 	return err == nil, err
-}
-
-// checkQuota reports whether key is below its quota. Rounds that got a
-// certificate since they were charged no longer count.
-func (s *Slasher) checkQuota(key types.NodeID) (bool, error) {
-	if len(s.strays.quotaRounds[key]) < StrayVoteQuota {
-		return true, nil
-	}
-	var uncertified []uint64
-	for _, round := range s.strays.quotaRounds[key] {
-		certified, err := s.index.certified.findTarget(rounds{target: round})
-		if err != nil {
-			return false, err
-		}
-		if certified == nil {
-			uncertified = append(uncertified, round)
-		}
-	}
-	s.strays.quotaRounds[key] = uncertified
-	return len(uncertified) < StrayVoteQuota, nil
 }
 
 // retireStrayVotes ends the forwarding of votes that are now recorded, or whose
