@@ -26,3 +26,23 @@ conflict.
   first, and differ from the audit. The format now requires a common parent.
 - The report listed every conflicting pair of certificates. The test that mutates each part of a document showed that a record could
   be repeated without failing verification. Each record must now name an offender that no other does.
+
+## Proofs with an unjustified source
+
+A finality proof has the certificates on its own block, but not those that justify its source. A quorum can sign a sibling of a final
+block with the links `r-1 -> r` and `r -> r+1` for a huge `r`. Nothing surrounds anything, `verify` accepts it, and nodes halted without a report.
+
+| Option | Result |
+| --- | --- |
+| Proofs include the path from the era's anchor | Two certificates of about 260 bytes per block of the era, 22 MB for a day. Released receipts would still verify without it. Not built. |
+| A third slashing rule for two finalizing votes | The rules allow exactly two. |
+| The signer keeps its finalizing votes on one chain, and the report names the overlap of two finalizing certificates | Chosen. No format of a proof changes. |
+
+A signer that always proves descent cannot vote after a snapshot sync until its backfill reaches its last vote, which can take hours and
+stalls a quorum that needs it. But a proof reaches only 64 ancestors. The signer therefore proves descent within 65 blocks, and beyond that
+checks only the order of the headers. That is exactly what a report can show. It follows parent hashes itself: the store's block at the
+old height may be from before the snapshot, and so on another branch.
+
+The requirement of a common parent, listed above as a fix, was itself a wrong guess: a forged header can name any parent. A node now
+reports at once and replaces the report when the search finds a better one. The test that mutates documents then showed that removing the
+evidence or the ancestors from a report left a valid, weaker one. The flags `lacks_evidence` and `lacks_common_parent` make that explicit.

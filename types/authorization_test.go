@@ -54,7 +54,7 @@ func TestFinalityProofCoversOnlyAncestorsOfItsFinalizedBlock(t *testing.T) {
 	network := testnet.New(testnet.Config{})
 	set := network.Genesis.ValidatorSet()
 	parent := types.Header{Height: 1, View: 3}
-	child := types.Header{Height: 2, View: 5, SourceRound: 6, ParentHash: parent.Hash()}
+	child := types.Header{Height: 2, Slot: 2, View: 5, SourceRound: 6, ParentHash: parent.Hash()}
 	for name, edit := range map[string]func(*types.FinalityProof){
 		"valid":   func(*types.FinalityProof) {},
 		"sibling": func(proof *types.FinalityProof) { proof.Ancestors[0].OutcomeRoot = types.Hash{1} },

@@ -21,8 +21,12 @@ type ForkReport struct {
 	Era uint64 `json:"era"`
 	// Height is that of the lower of the blocks that Branches prove.
 	Height uint64 `json:"height"`
-	// Offenders signed both halves of a record in Evidence. If Evidence is empty,
-	// they signed the finalizing certificates of both Branches.
+	// LacksCommonParent is set unless Branches prove two children of one block.
+	LacksCommonParent bool `json:"lacks_common_parent,omitzero"`
+	// LacksEvidence is set if Evidence is empty.
+	LacksEvidence bool `json:"lacks_evidence,omitzero"`
+	// Offenders signed both halves of a record in Evidence, or with LacksEvidence
+	// the finalizing certificates of both Branches.
 	Offenders []NodeID `json:"offenders"`
 	// OffenderStake and TotalStake are decimal amounts, by the weights of Era.
 	OffenderStake string     `json:"offender_stake"`
@@ -51,20 +55,12 @@ func (p *FinalityProof) ConflictsWith(other *FinalityProof) bool {
 	return areAdjacent && first.ConflictsWith(second) || p.Header.ConflictsWith(&other.Header)
 }
 
-// HasCommonParent reports whether the branches of a valid report prove two children
-// of one block.
-func (r *ForkReport) HasCommonParent() bool {
-	first, second := r.Branches[0].ProvenHeader(), r.Branches[1].ProvenHeader()
-	return first.Height == second.Height && first.ParentHash == second.ParentHash
-}
-
-// FindDisputedHeight returns the lowest height at which the branches of a valid
-// report may differ.
+// FindDisputedHeight returns the lowest height at which the branches may differ.
 func (r *ForkReport) FindDisputedHeight() uint64 {
-	if r.HasCommonParent() {
-		return r.Height
+	if r.LacksCommonParent {
+		return 1
 	}
-	return 1
+	return r.Height
 }
 
 // Summarize sets the fields from Era to TotalStake from Branches and Evidence,
@@ -85,7 +81,7 @@ func (r *ForkReport) Summarize(genesis *Genesis, set *ValidatorSet) error {
 			r.Evidence = others
 		}
 	}
-	if len(r.Evidence) == 0 {
+	if r.LacksEvidence = len(r.Evidence) == 0; r.LacksEvidence {
 		r.Evidence = []Evidence{}
 		offenders = first.Certificates[len(first.Certificates)-1].Signers.Intersect(second.Certificates[len(second.Certificates)-1].Signers)
 	}
@@ -93,7 +89,9 @@ func (r *ForkReport) Summarize(genesis *Genesis, set *ValidatorSet) error {
 	if !set.ReachesThird(stake) {
 		return fmt.Errorf("offenders hold stake %d of %d, which is less than one third", stake, set.TotalStake())
 	}
-	r.Era, r.Height = set.Era(), min(first.ProvenHeader().Height, second.ProvenHeader().Height)
+	left, right := first.ProvenHeader(), second.ProvenHeader()
+	r.Era, r.Height = set.Era(), min(left.Height, right.Height)
+	r.LacksCommonParent = left.Height != right.Height || left.ParentHash != right.ParentHash
 	r.Offenders = slices.Collect(offenders.All())
 	r.OffenderStake, r.TotalStake = FormatAmount(stake, genesis.Decimals), FormatAmount(set.TotalStake(), genesis.Decimals)
 	return nil

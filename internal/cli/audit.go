@@ -14,6 +14,7 @@ import (
 
 	"marlowe.example/marrow/internal/audit"
 	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/forkwatch"
 	"marlowe.example/marrow/internal/home"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/types"
@@ -29,6 +30,9 @@ type auditResult struct {
 	*audit.Summary
 	Offenders     []types.NodeID `json:"offenders"`
 	OffenderStake string         `json:"offender_stake"`
+	// Disputed is set if a fork has halted a node. Blocks from DisputedHeight on may not be final.
+	Disputed       bool   `json:"disputed,omitzero"`
+	DisputedHeight uint64 `json:"disputed_height,omitzero"`
 }
 
 func (a *app) newAuditCommand() *cobra.Command {
@@ -61,26 +65,54 @@ func getStoreDirectory(homeDirectory string) string {
 func (a *app) auditHomes(ctx context.Context, auditor *audit.Auditor, homes []string) error {
 	progress := newThrottle(auditProgressInterval)
 	summaries := make([]*audit.Summary, len(homes))
+	halt, err := findHalt(auditor, homes)
+	if err != nil {
+		return err
+	}
 	for index, directory := range homes {
 		auditor.OnProgress = func(height, tipHeight uint64) {
 			progress.Do(func() { a.printNote("%s: checked %d of %d blocks", directory, height, tipHeight) })
 		}
-		var err error
 		if summaries[index], err = auditor.CheckDirectory(ctx, getStoreDirectory(directory)); err != nil {
 			return fmt.Errorf("audit of %s, which must be the home of a stopped node, failed: %w", directory, err)
 		}
 	}
 	longest := slices.MaxFunc(summaries, func(left, right *audit.Summary) int { return cmp.Compare(left.Height, right.Height) })
-	return a.printResult(auditResult{longest, []types.NodeID{}, types.FormatAmount(0, auditor.Genesis.Decimals)}, func() {
+	result := auditResult{Summary: longest, Offenders: []types.NodeID{}, OffenderStake: types.FormatAmount(0, auditor.Genesis.Decimals)}
+	verdict := "passed the audit"
+	if halt != nil {
+		result.Disputed, result.DisputedHeight = true, halt.DisputedHeight
+		if halt.Report != nil {
+			result.Offenders, result.OffenderStake = halt.Report.Offenders, halt.Report.OffenderStake
+		}
+		verdict = fmt.Sprintf("replays correctly, but is disputed from height %d", halt.DisputedHeight)
+		err = fmt.Errorf("a fork has halted the node, and its blocks from height %d are disputed; see %s in its home",
+			halt.DisputedHeight, filepath.Join(home.DataSubdirectory, replica.ForkDirectory, forkwatch.ReportFileName))
+	}
+	return errors.Join(err, a.printResult(result, func() {
 		for index, summary := range summaries {
-			a.printLine("%s passed the audit", homes[index])
+			a.printLine("%s %s", homes[index], verdict)
 			a.printTable(row{"  Height:", summary.Height}, row{"  Block hash:", summary.Hash}, row{"  Replayed from height:", summary.BaseHeight},
 				row{"  Transfers:", summary.EntryCounts[types.EntryTransfer]}, row{"  Penalties:", summary.EntryCounts[types.EntryPenalty]}, row{"  Supply:", summary.Supply})
 		}
 		if len(homes) == 2 {
 			a.printLine("The two histories do not conflict")
 		}
-	})
+	}))
+}
+
+// findHalt returns the halt of homes with the lowest disputed height, or nil.
+func findHalt(auditor *audit.Auditor, homes []string) (lowest *forkwatch.Halt, err error) {
+	for _, directory := range homes {
+		halt, err := forkwatch.ReadHalt(auditor.FS, filepath.Join(directory, home.DataSubdirectory, replica.ForkDirectory), auditor.Genesis, auditor.Scheme)
+		if err != nil {
+			return nil, fmt.Errorf("read the fork files of %s: %w", directory, err)
+		}
+		if lowest == nil || halt != nil && halt.DisputedHeight < lowest.DisputedHeight {
+			lowest = halt
+		}
+	}
+	return lowest, nil
 }
 
 func (a *app) reportFork(report *types.ForkReport, path string) (err error) {

@@ -50,7 +50,7 @@ func TestHalvesMeetDespiteAFloodAtEveryNode(t *testing.T) {
 
 func TestForgedVoteInAVoteCheckConvictsNobody(t *testing.T) {
 	c := newCluster(t, 4)
-	offense := c.SignDoubleVote(1000, 1)
+	offense := types.Evidence{First: c.signVote(5000, 6000, 1)[0], Second: c.signVote(5001, 6000, 1)[0]}
 	c.requireStatus(StatusStored, 0, []types.Aggregate{offense.First})
 	offense.Second.Signature = offense.First.Signature
 	c.nodes[0].serveVoteCheck(wire.Peer{Node: 3}, &voteCheckRequest{offense.Second}, func(codec.Value) {})

@@ -76,7 +76,7 @@ func (e *Enforcer) finishRequest(r *request) {
 	}
 	e.runSlasher(func(s *slasher.Slasher) error { return s.AddConflicts(verified) }, func() {
 		for index, submitted := range r.votes {
-			if verdict := e.buildSuccess(submitted); r.verdicts[index].Status == StatusQuotaExceeded && verdict.Status != StatusStored {
+			if verdict := e.buildSuccess(submitted); submitted.isVerified && verdict.Status != StatusStored {
 				r.verdicts[index] = verdict
 			}
 		}

@@ -22,14 +22,14 @@ func isExcluded(history slasher.History, header *types.Header) bool {
 
 // isComplete reports whether report shows where its branches diverge, with evidence.
 func isComplete(report *types.ForkReport) bool {
-	return report != nil && report.HasCommonParent() && len(report.Evidence) > 0
+	return report != nil && !report.LacksCommonParent && !report.LacksEvidence
 }
 
 // isBetter prefers the report with a common parent, then the lower one, and then the
 // one with evidence.
 func isBetter(report, other *types.ForkReport) bool {
-	if report.HasCommonParent() != other.HasCommonParent() {
-		return report.HasCommonParent()
+	if report.LacksCommonParent != other.LacksCommonParent {
+		return other.LacksCommonParent
 	}
 	return cmp.Or(cmp.Compare(other.Height, report.Height), cmp.Compare(len(report.Evidence), len(other.Evidence))) > 0
 }

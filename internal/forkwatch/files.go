@@ -104,16 +104,23 @@ func (f files) readReport(genesis *types.Genesis, scheme bls.Scheme) (*types.For
 	return document.ForkReport, nil
 }
 
-// ReadDisputedHeight returns the lowest height that the fork which halted a node may
-// affect, or 0 if directory records no halt. It does not write.
-func ReadDisputedHeight(fs vfs.FS, directory string, genesis *types.Genesis, scheme bls.Scheme) (uint64, error) {
+// Halt describes the fork that has halted a node.
+type Halt struct {
+	// DisputedHeight is the lowest height that the fork may affect.
+	DisputedHeight uint64
+	// Report is nil if its file is missing or damaged.
+	Report *types.ForkReport
+}
+
+// ReadHalt returns the halt that directory records, or nil. It does not write.
+func ReadHalt(fs vfs.FS, directory string, genesis *types.Genesis, scheme bls.Scheme) (*Halt, error) {
 	f := files{fs, directory}
 	stored, err := f.readFork()
 	if err != nil || stored == nil || !stored.isHalted {
-		return 0, err
+		return nil, err
 	}
 	if report, err := f.readReport(genesis, scheme); err == nil && report != nil && stored.hasReport {
-		return report.FindDisputedHeight(), nil
+		return &Halt{DisputedHeight: report.FindDisputedHeight(), Report: report}, nil
 	}
-	return 1, nil
+	return &Halt{DisputedHeight: 1}, nil
 }
