@@ -42,3 +42,15 @@ func TestBlocksOfOneChainGiveNoForkReport(t *testing.T) {
 		}
 	}
 }
+
+func TestForkReportNeedsAThirdOfTheStake(t *testing.T) {
+	network := testnet.New(testnet.Config{})
+	set := network.Genesis.ValidatorSet()
+	report := types.ForkReport{Evidence: []types.Evidence{network.SignDoubleVote(7, 1)}}
+	for slot := range uint64(2) {
+		report.Branches = append(report.Branches, types.FinalityProof{Justification: network.SignFinality(&types.Header{Height: 1, Slot: slot, View: 2}, set)})
+	}
+	if report.Summarize(network.Genesis, set) == nil {
+		t.Errorf("report names stake %s of %s, expected an error", report.OffenderStake, report.TotalStake)
+	}
+}

@@ -90,3 +90,14 @@ func TestUnknownSignerIsRetryableWhileTheNodeIsBehind(t *testing.T) {
 		t.Fatalf("status is %q, expected %q", status, StatusNotReady)
 	}
 }
+
+func TestForgedStrayVoteIsNotProposed(t *testing.T) {
+	c := newCluster(t, 4)
+	forged := c.signVote(5000, 6000, 3)[0]
+	forged.Signers = types.NewBitmap(2)
+	c.nodes[0].handleStrayVotes(wire.Peer{Node: 3}, &strayMessage{forged})
+	c.runForSlots(1)
+	if _, strayVotes := c.nodes[0].SelectForBlock(c.Ledger.Registry()); len(strayVotes) > 0 {
+		t.Errorf("block has stray votes %v, expected none", strayVotes)
+	}
+}

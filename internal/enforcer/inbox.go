@@ -2,6 +2,7 @@ package enforcer
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"marlowe.example/marrow/internal/base/ratelimit"
@@ -144,7 +145,7 @@ func (e *Enforcer) finishVerification(job *verification) (valid []*submission) {
 			submitted.isVerified, valid = true, append(valid, submitted)
 			continue
 		}
-		if submitted.sender.client == "" {
+		if submitted.sender.client == "" && errors.Is(job.errs[index], types.ErrInvalidSignature) {
 			// A correct peer sends only votes that it has verified.
 			e.ctx.BlockNode(submitted.sender.node, job.errs[index])
 		}
