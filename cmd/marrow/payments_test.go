@@ -73,7 +73,9 @@ func TestPaySendsNothingUnlessEveryRowIsValid(t *testing.T) {
 	}
 	c.writeFile("rows.csv", "\ufeffID;To;Amount\r\na;member1/1;5,00\r\nb;member1/1;900.000.000,00\r\n")
 	c.runMarrow(2, "pay rows.csv --results rows.csv"+payerKey)
-	c.requireFields(c.runJSON(0, "pay rows.csv --dry-run"+payerKey), jsonObject{"amount": "900000005.00"})
+	c.requireFields(c.runJSON(1, "pay rows.csv --dry-run --from member0/5"+payerKey), jsonObject{
+		"amount": "900000005.00", "insufficient_funds": []any{jsonObject{"account": "member0/5", "balance": "100000000.00", "required": "900000005.00"}},
+	})
 	c.requireFields(c.runJSON(3, "receipt member0 a"), jsonObject{"status": "unknown"})
 	c.requireFields(c.runJSON(1, "pay rows.csv"+payerKey), jsonObject{"settled_count": 1, "rejected_count": 1, "settled_amount": "5.00"})
 	c.requireSubstrings(c.readFile("rows.results.csv"), "rejected,insufficient_funds")

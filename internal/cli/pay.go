@@ -1,75 +1,87 @@
 package cli
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
-	"marlowe.example/marrow/internal/home"
-	"marlowe.example/marrow/internal/payfile"
 	"marlowe.example/marrow/types"
 )
 
-// paymentFile holds the flags that select and interpret a payment file.
-type paymentFile struct{ path, sourceAccount, decimalSeparator string }
-
-func (f *paymentFile) addSeparatorFlag(command *cobra.Command) {
-	addChoiceFlag(command, &f.decimalSeparator, "decimal-separator", "`CHARACTER` that resolves amounts such as 1,234", ".", ",")
-}
-
-func (a *app) readPayments(f paymentFile, genesis *types.Genesis, member string) (*payfile.File, error) {
-	source, err := parseSourceAccount(f.sourceAccount, member)
-	if err != nil {
-		return nil, err
-	}
-	file, err := home.ParseFile(resolveInput(f.path), func(data []byte) (*payfile.File, error) {
-		return payfile.Parse(data, payfile.Options{Source: source, Decimals: genesis.Decimals, DecimalSeparator: f.decimalSeparator})
-	})
-	if err == nil && len(file.IgnoredColumns) > 0 {
-		a.printNote("Ignoring the columns %q.", file.IgnoredColumns)
-	}
-	return file, err
+// payFlags are the flags of "marrow pay".
+type payFlags struct {
+	paymentFile
+	keyPath, resultsPath string
+	isDryRun             bool
 }
 
 func (a *app) newPayCommand() *cobra.Command {
-	var input paymentFile
-	var keyPath, resultsPath string
-	var isDryRun bool
-	command := a.newCommand("pay FILE.csv --key FILE", "Settle a payment file; running it again pays nothing twice", func(ctx context.Context, arguments []string) error {
-		if input.path = arguments[0]; input.path == "-" && resultsPath == "" && !isDryRun {
-			return newUsageError("a payment file on standard input needs --results FILE")
-		}
-		defaultPath := strings.TrimSuffix(input.path, filepath.Ext(input.path)) + ".results.csv"
-		results := outputFile{flag: "--results", path: cmp.Or(resultsPath, defaultPath), marker: strings.Join(resultColumns, ",")}
-		if !isDryRun {
-			if err := results.checkWritable(); err != nil {
-				return err
-			}
-		}
-		key, err := readSigningKey(keyPath)
-		if err != nil {
-			return err
-		}
-		return a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
-			run, err := a.preparePayments(ctx, c, input, key)
-			if err != nil {
-				return fmt.Errorf("this run sent nothing: %w", err)
-			}
-			if isDryRun {
-				return run.printPlan()
-			}
-			return run.reportResults(results, run.sendRemaining(ctx))
+	flags := new(payFlags)
+	command := a.newCommand("pay FILE --key FILE", "Settle a payment file; running it again pays nothing twice",
+		func(ctx context.Context, arguments []string) error {
+			flags.path = arguments[0]
+			return a.payFile(ctx, flags)
 		})
-	})
-	command.Long = command.Short + ".\n\nThe file is CSV with the columns id, to and amount, and optionally from and memo.\nNothing is sent unless every row is valid."
-	addKeyFlag(command, &keyPath)
-	addSourceFlag(command, &input.sourceAccount)
-	input.addSeparatorFlag(command)
-	command.Flags().StringVar(&resultsPath, "results", "", "CSV `FILE` for each row's outcome (default FILE.results.csv)")
-	command.Flags().BoolVar(&isDryRun, "dry-run", false, "validate, list the rows that would be sent, and send nothing")
+	command.Long = command.Short + `.
+
+The file is CSV or an .xlsx workbook with the columns id, to and amount, and optionally from,
+memo and currency; or it is a pain.001.001.03, pain.001.001.09 or pacs.008.001.08 message.
+Nothing is sent unless every row is valid.`
+	addKeyFlag(command, &flags.keyPath)
+	addSourceFlag(command, &flags.sourceAccount)
+	flags.addFlags(command)
+	command.Flags().StringVar(&flags.resultsPath, "results", "",
+		"`FILE` for each row's outcome: CSV, or pain.002 or pacs.002 for a message (default FILE.results.csv or .xml)")
+	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "validate, check the balances, list the rows that would be sent, and send nothing")
 	return command
+}
+
+func (a *app) payFile(ctx context.Context, flags *payFlags) error {
+	if flags.path == "-" && flags.resultsPath == "" && !flags.isDryRun {
+		return newUsageError("a payment file on standard input needs --results FILE")
+	}
+	key, err := readSigningKey(flags.keyPath)
+	if err != nil {
+		return err
+	}
+	return a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
+		run, err := a.preparePayments(ctx, c, flags, key)
+		if err != nil {
+			return fmt.Errorf("this run sent nothing: %w", err)
+		}
+		if flags.isDryRun {
+			return run.reportPlan(ctx)
+		}
+		return run.reportResults(run.sendRemaining(ctx))
+	})
+}
+
+// preparePayments makes every check that precedes sending.
+func (a *app) preparePayments(ctx context.Context, c *connection, flags *payFlags, key *types.PrivateKey) (*paymentRun, error) {
+	member, members, err := c.identifyMember(ctx, key.PublicKey())
+	if err != nil {
+		return nil, err
+	}
+	c.timer.Stop()
+	file, refusal := flags.readPayments(c.config.Genesis, member.Name)
+	if file == nil {
+		return nil, refusal
+	}
+	c.resetTimeout()
+	r := &paymentRun{File: file, app: a, connection: c, member: member.Name, key: key}
+	if !flags.isDryRun {
+		r.results = selectResultsFile(file, flags.path, flags.resultsPath)
+		err = r.results.checkWritable()
+	}
+	if err == nil && refusal == nil {
+		if err = r.selectRemaining(ctx); err == nil {
+			refusal = r.checkRows(members.Members)
+		}
+	}
+	if err == nil && refusal != nil && file.Message != nil && !flags.isDryRun {
+		err = r.answerRefusal(ctx, refusal)
+	}
+	return r, errors.Join(refusal, err)
 }

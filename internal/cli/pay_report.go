@@ -1,12 +1,18 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
-	"math/big"
+	"path/filepath"
 	"strconv"
+	"strings"
 
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/iso20022"
+	"marlowe.example/marrow/internal/payfile"
 	"marlowe.example/marrow/internal/safetext"
 	"marlowe.example/marrow/types"
 )
@@ -27,46 +33,18 @@ type paymentSummary struct {
 	GenesisSource string `json:"genesis_source"`
 }
 
-// amountSum adds amounts without overflow: a file's total may exceed the supply.
-type amountSum struct{ total, operand big.Int }
-
-func (s *amountSum) addAmount(amount uint64) { s.total.Add(&s.total, s.operand.SetUint64(amount)) }
-
-func (r *paymentRun) formatSum(sum *amountSum) string {
-	decimals := int64(r.connection.config.Genesis.Decimals)
-	unit := new(big.Int).Exp(big.NewInt(10), big.NewInt(decimals), nil)
-	return new(big.Rat).SetFrac(&sum.total, unit).FloatString(int(decimals))
-}
-
-func (r *paymentRun) formatRemainingAmount() string {
-	var sum amountSum
-	for _, transfer := range r.remaining {
-		sum.addAmount(transfer.Amount)
-	}
-	return r.formatSum(&sum)
-}
-
-func (r *paymentRun) printPlan() error {
-	views, total := buildTransferViews(r.remaining, r.connection.config.Genesis.Decimals), r.formatRemainingAmount()
-	plan := map[string]any{"row_count": len(r.Transfers), "repeated_count": len(r.Transfers) - len(views), "amount": total, "transfers": views}
-	return r.app.printResult(plan, func() {
-		rows := []row{{"ID", "FROM", "TO", "AMOUNT", "MEMO"}}
-		for _, view := range views {
-			rows = append(rows, row{view.ID, view.From, view.To, view.Amount, view.Memo})
-		}
-		r.app.printTable(rows...)
-		r.app.printLine("All %d rows are valid. Without --dry-run, the %d above would be sent, in total %s.", len(r.Transfers), len(views), total)
-	})
+func (r *paymentRun) formatSum(sum *payfile.Sum) string {
+	return sum.FormatAmount(r.connection.config.Genesis.Decimals)
 }
 
 func (r *paymentRun) summarizeOutcomes() paymentSummary {
 	summary := paymentSummary{RowCount: len(r.Transfers), RepeatedCount: len(r.Transfers) - len(r.remaining), GenesisSource: r.app.getGenesisSource()}
-	var settled amountSum
+	var settled payfile.Sum
 	for index := range r.outcomes {
 		switch status, _ := getStatus(&r.outcomes[index]); status {
 		case types.StatusSettled:
 			summary.SettledCount++
-			settled.addAmount(r.Transfers[index].Amount)
+			settled.AddAmount(r.Transfers[index].Amount)
 		case types.StatusRejected, statusRefused:
 			summary.RejectedCount++
 		case types.StatusExpired:
@@ -79,7 +57,53 @@ func (r *paymentRun) summarizeOutcomes() paymentSummary {
 	return summary
 }
 
+// selectResultsFile returns the file at path, or by default beside the payment file.
+func selectResultsFile(file *payfile.File, inputPath, path string) outputFile {
+	suffix, marker := ".results.csv", strings.Join(resultColumns, ",")
+	if file.Message != nil {
+		suffix, marker = ".results.xml", iso20022.StatusReportMarker
+	}
+	defaultPath := strings.TrimSuffix(inputPath, filepath.Ext(inputPath)) + suffix
+	return outputFile{flag: "--results", path: cmp.Or(path, defaultPath), marker: marker}
+}
+
+// answerRefusal writes the rejection of a refused message, unless an earlier run
+// may have paid a part of it: its sender would issue those payments again.
+func (r *paymentRun) answerRefusal(ctx context.Context, cause error) error {
+	var ids []string
+	for _, transfer := range r.Transfers {
+		if types.ValidateID(transfer.ID) == nil {
+			ids = append(ids, transfer.ID)
+		}
+	}
+	err := r.lookUpIDs(ctx, ids, func(_ int, lookup *client.Lookup) error {
+		if mayBePaid(lookup) {
+			return fmt.Errorf("ID %q is %s", lookup.ID, lookup.Status)
+		}
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("no rejection was written to %s: %w", r.results.path, err)
+	}
+	return r.results.write(func(output io.Writer) error { return r.Message.WriteRejection(output, cause.Error()) })
+}
+
+func (r *paymentRun) writeStatusReport(output io.Writer) error {
+	results := make([]iso20022.Result, len(r.outcomes))
+	for index := range results {
+		status, reason := getStatus(&r.outcomes[index])
+		if status == statusRefused {
+			status = types.StatusRejected
+		}
+		results[index] = iso20022.Result{Status: status, Reason: reason}
+	}
+	return r.Message.WriteStatusReport(output, results)
+}
+
 func (r *paymentRun) writeResults(output io.Writer) error {
+	if r.Message != nil {
+		return r.writeStatusReport(output)
+	}
 	record := safetext.AppendCSVRecord(nil, resultColumns...)
 	_, err := output.Write(record)
 	for index := 0; index < len(r.Transfers) && err == nil; index++ {
@@ -96,14 +120,14 @@ func (r *paymentRun) writeResults(output io.Writer) error {
 }
 
 // reportResults writes what is known about each row, also after sendErr.
-func (r *paymentRun) reportResults(results outputFile, sendErr error) error {
+func (r *paymentRun) reportResults(sendErr error) error {
 	summary := r.summarizeOutcomes()
-	summary.ResultsFile = results.path
-	err := errors.Join(sendErr, results.write(r.writeResults), r.app.printResult(summary, func() {
+	summary.ResultsFile = r.results.path
+	err := errors.Join(sendErr, r.results.write(r.writeResults), r.app.printResult(summary, func() {
 		r.app.printTable(
 			row{"Settled:", fmt.Sprintf("%d of %d rows, in total %s; receipts verified", summary.SettledCount, summary.RowCount, summary.SettledAmount)},
 			row{"Rejected:", summary.RejectedCount}, row{"Expired:", summary.ExpiredCount}, row{"Unknown:", summary.UnknownCount},
-			row{"Final before this run:", summary.RepeatedCount}, row{"Results:", results.path})
+			row{"Final before this run:", summary.RepeatedCount}, row{"Results:", r.results.path})
 	}))
 	switch {
 	case err != nil:
@@ -111,7 +135,7 @@ func (r *paymentRun) reportResults(results outputFile, sendErr error) error {
 	case summary.ExpiredCount > 0:
 		return fmt.Errorf("%d rows expired unpaid: check this machine's clock and 'marrow status', and run the same file again", summary.ExpiredCount)
 	case summary.RejectedCount > 0:
-		return fmt.Errorf("%d of %d rows were rejected, and %s has the reasons; a new attempt needs a new id for each", summary.RejectedCount, summary.RowCount, results.path)
+		return fmt.Errorf("%d of %d rows were rejected, and %s has the reasons; a new attempt needs a new id for each", summary.RejectedCount, summary.RowCount, r.results.path)
 	}
 	return nil
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,7 +23,9 @@ type paymentRun struct {
 	*payfile.File
 	app        *app
 	connection *connection
+	member     string
 	key        *types.PrivateKey
+	results    outputFile
 	// outcomes has one element per transfer.
 	outcomes []client.Outcome
 	// remaining are the transfers that had no outcome at the start, and remainingIndexes their indexes.
@@ -32,64 +33,60 @@ type paymentRun struct {
 	remainingIndexes []int
 }
 
-// preparePayments makes every check that precedes sending.
-func (a *app) preparePayments(ctx context.Context, c *connection, input paymentFile, key *types.PrivateKey) (*paymentRun, error) {
-	member, members, err := c.identifyMember(ctx, key.PublicKey())
-	if err != nil {
-		return nil, err
-	}
-	c.timer.Stop()
-	file, err := a.readPayments(input, c.config.Genesis, member.Name)
-	if err != nil {
-		return nil, err
-	}
-	c.resetTimeout()
-	r := &paymentRun{File: file, app: a, connection: c, key: key, outcomes: make([]client.Outcome, len(file.Transfers))}
+// selectRemaining finds the rows that no earlier run has paid.
+func (r *paymentRun) selectRemaining(ctx context.Context) error {
 	if err := r.lookUpOutcomes(ctx); err != nil {
-		return nil, err
-	}
-	if err := r.checkRows(members.Members); err != nil {
-		return nil, fmt.Errorf("%s: %w", input.path, err)
+		return err
 	}
 	for index := range r.outcomes {
 		if !r.outcomes[index].HasReceipt() {
-			r.remaining, r.remainingIndexes = append(r.remaining, r.Transfers[index]), append(r.remainingIndexes, index)
+			r.remainingIndexes = append(r.remainingIndexes, index)
 		}
 	}
-	return r, nil
+	if r.remaining = r.Transfers; len(r.remainingIndexes) < len(r.Transfers) {
+		r.remaining = make([]types.Transfer, len(r.remainingIndexes))
+		for position, index := range r.remainingIndexes {
+			r.remaining[position] = r.Transfers[index]
+		}
+	}
+	return r.checkOtherSpellings(ctx)
 }
 
-// lookUpOutcomes records the verified outcomes of earlier runs, so that those rows are not signed again.
-func (r *paymentRun) lookUpOutcomes(ctx context.Context) error {
+// lookUpIDs calls visit, concurrently, with the verified status of each of the paying member's ids.
+func (r *paymentRun) lookUpIDs(ctx context.Context, ids []string, visit func(index int, lookup *client.Lookup) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentLookups)
 	progress := newThrottle(payProgressInterval)
-	for start := 0; start < len(r.Transfers); start += client.MaxIDsPerLookup {
-		end := min(start+client.MaxIDsPerLookup, len(r.Transfers))
-		group.Go(func() error { return r.lookUpChunk(ctx, r.Transfers[start:end], r.outcomes[start:end]) })
-		progress.Do(func() { r.app.printNote("Checking for earlier payments: %d of %d rows", start, len(r.Transfers)) })
+	for start := 0; start < len(ids); start += client.MaxIDsPerLookup {
+		group.Go(func() error {
+			query := client.LookupRequest{Member: r.member, IDs: ids[start:min(start+client.MaxIDsPerLookup, len(ids))]}
+			lookups, err := r.connection.LookupOutcomes(ctx, query)
+			for offset := 0; offset < len(lookups) && err == nil; offset++ {
+				err = visit(start+offset, &lookups[offset])
+			}
+			r.connection.resetTimeout()
+			return err
+		})
+		progress.Do(func() { r.app.printNote("Checking for earlier payments: %d of %d IDs", start, len(ids)) })
 	}
 	return group.Wait()
 }
 
-func (r *paymentRun) lookUpChunk(ctx context.Context, transfers []types.Transfer, outcomes []client.Outcome) error {
-	query := client.LookupRequest{Member: transfers[0].From.Member, IDs: make([]string, len(transfers))}
-	for index := range transfers {
-		query.IDs[index] = transfers[index].ID
+// lookUpOutcomes records the verified outcomes of earlier runs, so that those rows are not signed again.
+func (r *paymentRun) lookUpOutcomes(ctx context.Context) error {
+	r.outcomes = make([]client.Outcome, len(r.Transfers))
+	ids := make([]string, len(r.Transfers))
+	for index := range ids {
+		ids[index] = r.Transfers[index].ID
 	}
-	lookups, err := r.connection.LookupOutcomes(ctx, query)
-	if err != nil {
-		return err
-	}
-	r.connection.resetTimeout()
-	for index, lookup := range lookups {
-		outcomes[index] = client.Outcome{Status: types.StatusUnknown}
+	return r.lookUpIDs(ctx, ids, func(index int, lookup *client.Lookup) error {
+		r.outcomes[index] = client.Outcome{Status: types.StatusUnknown}
 		if receipt := lookup.Receipt; receipt != nil {
-			conflict := findConflict(r.connection.config.Genesis, receipt, &types.Transaction{Transfers: transfers[index:]})
-			outcomes[index] = client.Outcome{Status: receipt.Status, Reason: receipt.Reason, Height: receipt.Height, Error: conflict}
+			conflict := findConflict(r.connection.config.Genesis, receipt, &types.Transaction{Transfers: r.Transfers[index:]})
+			r.outcomes[index] = client.Outcome{Status: receipt.Status, Reason: receipt.Reason, Height: receipt.Height, Error: conflict}
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // checkRows finds the rows that a node would refuse.
@@ -98,7 +95,7 @@ func (r *paymentRun) checkRows(members []client.Member) error {
 	for _, member := range members {
 		accountCounts[member.Name] = member.AccountCount
 	}
-	var problems payfile.RowErrors
+	problems := r.NewRowErrors()
 	for index, transfer := range r.Transfers {
 		problem := r.outcomes[index].Error
 		for _, account := range []types.Account{transfer.From, transfer.To} {
@@ -115,7 +112,8 @@ func (r *paymentRun) checkRows(members []client.Member) error {
 
 func (r *paymentRun) sendRemaining(ctx context.Context) error {
 	rowCount, repeatedCount := len(r.Transfers), len(r.Transfers)-len(r.remaining)
-	r.app.printNote("%d rows are valid, and %d of them were final before. Sending %d, in total %s.", rowCount, repeatedCount, len(r.remaining), r.formatRemainingAmount())
+	r.app.printNote("%d rows are valid, and %d of them were final before. Sending %d, in total %s.",
+		rowCount, repeatedCount, len(r.remaining), r.formatSum(payfile.SumAmounts(r.remaining)))
 	progress := rate.Sometimes{Interval: payProgressInterval}
 	outcomes, err := r.connection.Pay(ctx, r.key, r.remaining, func(finishedCount int) {
 		r.connection.resetTimeout()

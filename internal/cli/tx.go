@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/home"
@@ -46,7 +47,7 @@ func (a *app) newSignCommand() *cobra.Command {
 			return transfer.buildTransaction(genesis, member, id)
 		}
 		payments.sourceAccount = transfer.from
-		file, err := a.readPayments(payments, genesis, member.Name)
+		file, err := payments.readPayments(genesis, member.Name)
 		if err != nil {
 			return nil, err
 		}
@@ -57,9 +58,10 @@ func (a *app) newSignCommand() *cobra.Command {
 	transfer.addFlags(command)
 	s.addSigningFlags(command)
 	offline.addFlags(command)
-	payments.addSeparatorFlag(command)
+	fileFlags := payments.addFlags(command)
 	command.Flags().StringVar(&payments.path, "file", "", "payment `FILE` with up to 1,024 rows")
 	command.Flags().BoolVar(&isAtomic, "atomic", false, "settle all rows of --file or none")
+	fileFlags.VisitAll(func(flag *pflag.Flag) { command.MarkFlagsMutuallyExclusive("to", flag.Name) })
 	command.MarkFlagsOneRequired("to", "file")
 	command.MarkFlagsRequiredTogether("to", "amount")
 	for _, name := range []string{"to", "id", "memo"} {

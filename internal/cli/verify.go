@@ -31,7 +31,7 @@ func (a *app) newVerifyCommand() *cobra.Command {
 // resolveInput maps "-" to standard input.
 func resolveInput(path string) string {
 	if path == "-" {
-		return "/dev/stdin"
+		return home.StandardInputPath
 	}
 	return path
 }

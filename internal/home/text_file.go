@@ -31,8 +31,19 @@ func ParseFile[T any](path string, parse func([]byte) (T, error)) (value T, err 
 	return value, err
 }
 
+// StandardInputPath names standard input, also on Windows.
+const StandardInputPath = "/dev/stdin"
+
+// OpenFile opens path, which may be StandardInputPath, for reading.
+func OpenFile(path string) (*os.File, error) {
+	if path == StandardInputPath {
+		return os.Stdin, nil
+	}
+	return os.Open(path)
+}
+
 func readText(path string) ([]byte, error) {
-	file, err := os.Open(path)
+	file, err := OpenFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -1,12 +1,26 @@
 package payfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"marlowe.example/marrow/types"
+)
+
+// The values of Options.AmountUnit.
+const (
+	UnitMajor = "major"
+	UnitMinor = "minor"
+)
+
+const (
+	digits = "0123456789"
+	// maxAmountGroups bounds the comma-separated groups of an amount that fits in 64 bits.
+	maxAmountGroups = 10
 )
 
 var (
@@ -15,6 +29,26 @@ var (
 	groupedPattern  = regexp.MustCompile(`^([1-9]\d{0,2}( \d{3})+|[1-9]\d?( \d{2})+ \d{3})$`)
 	exponentPattern = regexp.MustCompile(`^\d([.,]\d+)?[eE][+-]?\d+$`)
 )
+
+func (o *Options) parseAmountCell(text string) (uint64, error) {
+	switch {
+	case o.AmountUnit == UnitMinor && !isDigits(text):
+		return 0, fmt.Errorf("amount %.48q must have only digits with --amount-unit minor", text)
+	case o.AmountUnit == UnitMinor:
+		return types.ParseAmount(text, 0)
+	case o.AmountUnit == "" && o.Decimals > 0 && len(text) > 1 && text[0] == '0' && isDigits(text):
+		return 0, fmt.Errorf("amount %.48q has leading zeros, so its decimals may be implied: pass --amount-unit major or minor", text)
+	}
+	return parseAmount(text, o.DecimalSeparator, o.Decimals)
+}
+
+// isPossibleAmount reports whether text is an amount with a decimal separator that o allows.
+func (o *Options) isPossibleAmount(text string) bool {
+	return slices.ContainsFunc([]string{".", ","}, func(separator string) bool {
+		_, err := parseAmount(text, cmp.Or(o.DecimalSeparator, separator), o.Decimals)
+		return err == nil
+	})
+}
 
 // parseAmount converts a number in any common locale to minor units. Unless
 // decimalSeparator is given, it refuses text whose value depends on the locale.
@@ -62,4 +96,6 @@ func normalizeNumber(text, decimalSeparator, groupSeparator string) string {
 	return whole
 }
 
-func isDigits(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }
+func isDigits(text string) bool { return text != "" && strings.Trim(text, digits) == "" }
+
+func isNumberPart(text string) bool { return text != "" && strings.Trim(text, digits+".") == "" }

@@ -1,185 +1,199 @@
-// Package payfile reads payment files: CSV as spreadsheets save it.
+// Package payfile reads payment files: CSV, workbooks and ISO 20022 messages. It
+// refuses a file that may mean something other than its transfers.
 package payfile
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"io/fs"
 	"strings"
+	"time"
 	"unicode/utf8"
 
-	"marlowe.example/marrow/internal/safetext"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"marlowe.example/marrow/internal/cli/iso20022"
 	"marlowe.example/marrow/types"
 )
 
-// MaxRows bounds the payments of one file.
-const MaxRows = 2_000_000
+const (
+	// MaxRows bounds the payments of one file.
+	MaxRows = iso20022.MaxPayments
+	// maxFileBytes bounds CSV and workbooks, which are read into memory.
+	maxFileBytes    = 256 << 20
+	readBufferBytes = 64 << 10
+
+	zipSignature          = "PK\x03\x04"
+	compoundFileSignature = "\xd0\xcf\x11\xe0"
+)
+
+var errFileTooLarge = fmt.Errorf("the file exceeds the limit of %d MiB", maxFileBytes>>20)
 
 // Options say how to interpret a file.
 type Options struct {
-	// Source pays the rows without a from cell. Its member must own every source account.
-	Source   types.Account
-	Decimals uint8
+	// Source pays the rows that name no source. Its member must own every source account.
+	Source types.Account
+	// IsSourceStated is set if the user has chosen Source.
+	IsSourceStated bool
+	Decimals       uint8
+	// Currency is the network's ISO 4217 code, or empty if it has none.
+	Currency  string
+	Directory Directory
+	// ControlTotal, unless 0, must equal the sum of the amounts.
+	ControlTotal uint64
+
+	// Encoding, unless nil, is that of CSV without a byte-order mark.
+	Encoding encoding.Encoding
 	// DecimalSeparator is ".", "," or, to accept only unambiguous amounts, empty.
 	DecimalSeparator string
+	// AmountUnit is UnitMajor, UnitMinor or, to refuse zero-padded integers, empty.
+	AmountUnit     string
+	IgnoredColumns []string
+	// HasTextIDs accepts IDs that a spreadsheet would convert to numbers or dates.
+	HasTextIDs bool
+	// Sheet selects one of a workbook's sheets.
+	Sheet string
+
+	// IDElement replaces EndToEndId as the ID of an ISO 20022 payment.
+	IDElement string
+	// Now is the time that a payment's requested date must not exceed.
+	Now time.Time
 }
 
-// File is a payment file in which every row is valid.
+// File is a payment file.
 type File struct {
 	Transfers []types.Transfer
-	// RowNumbers has the row of each transfer, as a spreadsheet numbers it.
-	RowNumbers     []int
-	IgnoredColumns []string
+	// RowNumbers has the row of each transfer as a spreadsheet numbers it, or its position in a message.
+	RowNumbers []int
+	// Message is nil unless the file is an ISO 20022 message.
+	Message *iso20022.Message
 }
 
+// NewRowErrors returns a collector whose messages refer to f.RowNumbers.
+func (f *File) NewRowErrors() *RowErrors { return &RowErrors{isXML: f.Message != nil} }
+
+// parser makes the checks that all formats share.
 type parser struct {
-	*header
-	options       Options
+	Options
 	file          File
+	problems      RowErrors
 	rowNumberByID map[string]int
 }
 
-// Parse reads UTF-8 text. Its error lists the invalid rows and their causes.
-func Parse(data []byte, options Options) (*File, error) {
-	if bytes.HasPrefix(data, []byte("PK\x03\x04")) {
-		return nil, errors.New("the file is a workbook or a ZIP archive: save the sheet as CSV UTF-8")
+// Read selects the format by the content of input. Its error lists the invalid
+// rows and their causes. With an error, the file is nil unless it is a
+// well-formed ISO 20022 message; then only its Message and its IDs are valid.
+func Read(input io.Reader, options Options) (*File, error) {
+	p := &parser{Options: options, rowNumberByID: map[string]int{}}
+	err := p.readAnyFormat(input)
+	if err = errors.Join(p.problems.Err(), err); err == nil {
+		err = p.checkTotal()
 	}
-	if !bytes.ContainsRune(data, '\n') {
-		data = bytes.ReplaceAll(data, []byte("\r"), []byte("\n"))
-	}
-	h, err := findHeader(data)
-	if err != nil {
+	if err != nil && p.file.Message == nil {
 		return nil, err
 	}
-	p := &parser{header: h, options: options, file: File{IgnoredColumns: h.listIgnoredColumns()}, rowNumberByID: map[string]int{}}
-	if err := p.readRows(data); err != nil {
-		return nil, err
-	}
-	if len(p.file.Transfers) == 0 {
-		return nil, errors.New("the file has no payment below its header")
-	}
-	return &p.file, nil
+	file := p.file
+	return &file, err
 }
 
-func (p *parser) readRows(data []byte) error {
-	var problems RowErrors
-	reader, embeddedLineCount := newCSVReader(data, p.delimiter), 0
-	for len(p.file.Transfers)+problems.count <= MaxRows {
-		record, err := reader.Read()
-		if errors.Is(err, io.EOF) {
-			return problems.Err()
-		} else if err != nil {
-			return errors.Join(problems.Err(), fmt.Errorf(`%w: enclose the cell in " and double each " inside it`, err))
-		}
-		lineNumber, _ := reader.FieldPos(0)
-		rowNumber := lineNumber - embeddedLineCount
-		for index, cell := range record {
-			embeddedLineCount += strings.Count(cell, "\n")
-			record[index] = trimCell(cell)
-		}
-		switch {
-		case lineNumber < p.lineNumber:
-			problems.Add(rowNumber, p.checkTitle(record))
-		case lineNumber > p.lineNumber && !isBlank(record):
-			isUnterminated := reader.InputOffset() == int64(len(data)) && !bytes.HasSuffix(data, []byte("\n"))
-			if err = p.checkShape(record, isUnterminated); err == nil {
-				err = p.addRow(record, rowNumber)
-			}
-			problems.Add(rowNumber, err)
-		}
+func (p *parser) readAnyFormat(source io.Reader) error {
+	input := bufio.NewReaderSize(source, readBufferBytes)
+	// After a failed Peek, the format's reader gets the error again.
+	signature, _ := input.Peek(len(zipSignature))
+	switch {
+	case string(signature) == compoundFileSignature:
+		return errors.New("the file is an .xls workbook or is encrypted: save it as .xlsx without a password")
+	case string(signature) == zipSignature && isTooLarge(source):
+		return errFileTooLarge
+	case string(signature) == zipSignature:
+		return p.readWorkbook(input)
 	}
-	return fmt.Errorf("the file has more than %d rows: split it", MaxRows)
-}
-
-func isBlank(cells []string) bool {
-	return !slices.ContainsFunc(cells, func(cell string) bool { return cell != "" })
-}
-
-// checkTitle refuses a payment that sorting has moved above the header.
-func (p *parser) checkTitle(record []string) error {
-	if _, err := p.parseTransfer(record); err == nil {
-		return errors.New("a payment precedes the header: move the header above it")
+	text := bufio.NewReaderSize(decodeText(input, p.Encoding), readBufferBytes)
+	if prefix, _ := text.Peek(readBufferBytes); bytes.HasPrefix(bytes.TrimSpace(prefix), []byte("<")) {
+		return p.readMessage(text)
 	}
-	return nil
-}
-
-// checkShape refuses a row whose cells may not be in the intended columns.
-func (p *parser) checkShape(record []string, isUnterminated bool) error {
-	columnCount := len(p.names)
-	if len(record) < columnCount && isUnterminated {
-		return fmt.Errorf("the last row has %d of %d cells and no line break: the file may be truncated", len(record), columnCount)
+	if isTooLarge(source) {
+		return errFileTooLarge
 	}
-	if len(record) > columnCount {
-		// An unquoted 12,50 before an empty last cell differs from a trailing delimiter only in these digits.
-		afterAmount := record[slices.Index(p.names, columnAmount)+1]
-		if !isBlank(record[columnCount:]) || p.delimiter == ',' && isDigits(strings.ReplaceAll(afterAmount, ".", "")) {
-			return fmt.Errorf("the row has %d cells, but the header has %d: quote each amount or memo that contains %q", len(record), columnCount, p.delimiter)
-		}
+	if p.Sheet != "" || p.IDElement != "" {
+		return errors.New("the file is CSV, to which --sheet and --id-element do not apply")
 	}
-	if slices.Contains(p.names, columnFrom) {
-		return nil
-	}
-	for index, cell := range record[:min(len(record), columnCount)] {
-		if member, number, _ := strings.Cut(cell, "/"); strings.EqualFold(member, p.options.Source.Member) && isDigits(number) && !slices.Contains(knownColumns, p.names[index]) {
-			return fmt.Errorf("the unknown column %.32q has the source account %q: rename the column to %q, or remove it", p.names[index], cell, columnFrom)
-		}
-	}
-	return nil
-}
-
-func (p *parser) addRow(record []string, rowNumber int) error {
-	transfer, err := p.parseTransfer(record)
-	if firstRowNumber, isUsed := p.rowNumberByID[transfer.ID]; isUsed && checkID(transfer.ID) == nil {
-		return fmt.Errorf("duplicate id %.64q, first used in row %d: each payment needs its own", transfer.ID, firstRowNumber)
-	}
-	p.rowNumberByID[transfer.ID] = rowNumber
-	if err != nil {
+	t := &table{parser: p}
+	if err := readCSV(text, requiredColumns, t.addRow); err != nil {
 		return err
 	}
-	p.file.Transfers, p.file.RowNumbers = append(p.file.Transfers, transfer), append(p.file.RowNumbers, rowNumber)
+	return t.checkHasHeader()
+}
+
+func decodeText(input io.Reader, fallback encoding.Encoding) io.Reader {
+	return transform.NewReader(input, unicode.BOMOverride(cmp.Or(fallback, encoding.Nop).NewDecoder()))
+}
+
+// isTooLarge reports whether input is a file that readBounded would refuse after reading it.
+func isTooLarge(input io.Reader) bool {
+	file, isFile := input.(fs.File)
+	if !isFile {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Size() > maxFileBytes
+}
+
+func readBounded(input io.Reader) ([]byte, error) {
+	data, err := io.ReadAll(io.LimitReader(input, maxFileBytes+1))
+	if len(data) > maxFileBytes {
+		return nil, errFileTooLarge
+	}
+	return data, err
+}
+
+// addTransfer records a row, with formatErr if its format's reader found it invalid.
+func (p *parser) addTransfer(rowNumber int, transfer types.Transfer, formatErr error) {
+	err := cmp.Or(formatErr, transfer.Validate())
+	if strings.ContainsRune(transfer.ID, utf8.RuneError) || strings.ContainsRune(transfer.Memo, utf8.RuneError) {
+		err = errors.New("id or memo has bytes that are not text: save the file as CSV UTF-8, or pass --encoding, such as windows-1252")
+	}
+	if firstRowNumber, isUsed := p.rowNumberByID[transfer.ID]; isUsed {
+		err = fmt.Errorf("duplicate id %.64q, first used in %s: each payment needs its own", transfer.ID, p.problems.formatRow(firstRowNumber))
+	} else if checkID(transfer.ID) == nil {
+		p.rowNumberByID[transfer.ID] = rowNumber
+	}
+	if err == nil && transfer.From.Member != p.Source.Member {
+		err = fmt.Errorf("from is %v, but the key signs for member %q", transfer.From, p.Source.Member)
+	}
+	p.problems.Add(rowNumber, err)
+	// Of a refused file, only a message needs its transfers.
+	if p.problems.count == 0 || p.problems.isXML {
+		p.file.Transfers, p.file.RowNumbers = append(p.file.Transfers, transfer), append(p.file.RowNumbers, rowNumber)
+	}
+}
+
+func (p *parser) checkCurrency(code string) error {
+	switch {
+	case p.Currency == "":
+		return fmt.Errorf("currency is %.16q, but the genesis names none: state the network's currency with --currency", code)
+	case !strings.EqualFold(code, p.Currency):
+		return fmt.Errorf("currency is %.16q, but the network settles in %s", code, p.Currency)
+	}
 	return nil
 }
 
-func (p *parser) parseTransfer(record []string) (types.Transfer, error) {
-	transfer := types.Transfer{ID: p.getCell(record, columnID), From: p.options.Source, Memo: p.getCell(record, columnMemo)}
-	if !utf8.ValidString(transfer.ID) || !utf8.ValidString(transfer.Memo) {
-		return transfer, errors.New("id or memo is not UTF-8 text: save the file as CSV UTF-8")
+func (p *parser) checkTotal() error {
+	if len(p.file.Transfers) == 0 {
+		return errors.New("the file has no payment below its header")
 	}
-	var fromErr, toErr, amountErr error
-	if p.getCell(record, columnFrom) != "" {
-		if transfer.From, fromErr = p.parseAccount(record, columnFrom); fromErr == nil && transfer.From.Member != p.options.Source.Member {
-			fromErr = fmt.Errorf("from is %v, but the key signs for member %q", transfer.From, p.options.Source.Member)
-		}
+	if p.ControlTotal == 0 {
+		return nil
 	}
-	transfer.To, toErr = p.parseAccount(record, columnTo)
-	transfer.Amount, amountErr = parseAmount(p.getCell(record, columnAmount), p.options.DecimalSeparator, p.options.Decimals)
-	return transfer, cmp.Or(checkID(transfer.ID), toErr, amountErr, fromErr, transfer.Validate())
-}
-
-func (p *parser) parseAccount(record []string, column string) (types.Account, error) {
-	cell := p.getCell(record, column)
-	if cell == "" {
-		return types.Account{}, fmt.Errorf("column %q is empty: complete the row, or remove it if it is a total or a note", column)
-	}
-	account, err := types.ParseAccount(strings.ToLower(cell))
-	if err != nil {
-		return account, fmt.Errorf("column %q: %w", column, err)
-	}
-	return account, nil
-}
-
-// checkID refuses an ID that a program has rewritten, under which a settled row would be paid again.
-func checkID(id string) error {
-	switch {
-	case id == "":
-		return errors.New("id is empty: give each payment a unique id, and remove totals and notes")
-	case id[0] == '\'' && safetext.EscapeCell(id[1:]) == id:
-		return fmt.Errorf("id %q has the apostrophe that a results file adds: remove it", id)
-	case strings.Contains(id, "+") && exponentPattern.MatchString(id):
-		return fmt.Errorf("id %q is a number that a spreadsheet has rounded: format the column as text, and restore the ids", id)
+	actual, expected := SumAmounts(p.file.Transfers).FormatAmount(p.Decimals), types.FormatAmount(p.ControlTotal, p.Decimals)
+	if actual != expected {
+		return fmt.Errorf("--control-total is %s, but the %d amounts add up to %s", expected, len(p.file.Transfers), actual)
 	}
 	return nil
 }

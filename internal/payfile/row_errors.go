@@ -11,6 +11,14 @@ const maxListedRows = 50
 type RowErrors struct {
 	listed []error
 	count  int
+	isXML  bool
+}
+
+func (e *RowErrors) formatRow(rowNumber int) string {
+	if e.isXML {
+		return fmt.Sprintf("payment %d", rowNumber)
+	}
+	return fmt.Sprintf("row %d", rowNumber)
 }
 
 // Add records err, unless it is nil.
@@ -19,7 +27,7 @@ func (e *RowErrors) Add(rowNumber int, err error) {
 		return
 	}
 	if e.count++; e.count <= maxListedRows {
-		e.listed = append(e.listed, fmt.Errorf("  row %d: %w", rowNumber, err))
+		e.listed = append(e.listed, fmt.Errorf("  %s: %w", e.formatRow(rowNumber), err))
 	}
 }
 

@@ -1,0 +1,156 @@
+package iso20022
+
+import (
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"golang.org/x/net/html/charset"
+)
+
+const (
+	batchElement   = "PmtInf"
+	paymentElement = "CdtTrfTxInf"
+	// maxPaymentBytes bounds the input between two payments, and with it every
+	// text, attribute list and nesting depth that the decoder keeps in memory.
+	maxPaymentBytes = 1 << 20
+	maxPathBytes    = 1 << 10
+)
+
+var errNoElement = errors.New("the XML is not an ISO 20022 credit transfer")
+
+// fields maps the path of each element that usedPaths lists to its text, and
+// PATH/@Ccy to its currency. The path omits GrpHdr.
+type fields map[string]string
+
+func (f fields) checkPresent(paths ...string) error {
+	for _, path := range paths {
+		if f[path] == "" {
+			return fmt.Errorf("the element %s is missing or empty", path)
+		}
+	}
+	return nil
+}
+
+func (f fields) addText(path, text string) error {
+	if previous, isPresent := f[path]; isPresent {
+		if !strings.HasPrefix(path, "RmtInf/") {
+			return fmt.Errorf("the element %s is repeated", path)
+		}
+		text = previous + " " + text
+	}
+	f[path] = strings.TrimSpace(text)
+	return nil
+}
+
+// elementReader collects fields from tokens. xml.Unmarshal would silently keep
+// the last of two amounts.
+type elementReader struct {
+	input   io.LimitedReader
+	decoder *xml.Decoder
+	// path is that of the current element, with a leading slash.
+	path []byte
+}
+
+func newElementReader(input io.Reader) *elementReader {
+	r := &elementReader{input: io.LimitedReader{R: input, N: maxPaymentBytes}}
+	r.decoder = xml.NewDecoder(&r.input)
+	r.decoder.CharsetReader = func(label string, input io.Reader) (io.Reader, error) {
+		if strings.HasPrefix(strings.ToLower(label), "utf-16") {
+			return input, nil // The declaration was readable, so the text is already converted.
+		}
+		return charset.NewReaderLabel(label, input)
+	}
+	return r
+}
+
+func (r *elementReader) readToken() (xml.Token, error) {
+	token, err := r.decoder.Token()
+	if err != nil && r.input.N == 0 {
+		return nil, fmt.Errorf("a payment or a header exceeds the limit of %d bytes", maxPaymentBytes)
+	}
+	if syntax, ok := errors.AsType[*xml.SyntaxError](err); ok {
+		return nil, fmt.Errorf("the XML is malformed or truncated: %.200s", syntax.Msg)
+	}
+	return token, err
+}
+
+// findElement skips to the next element called name, and returns its namespace.
+func (r *elementReader) findElement(name string) (string, error) {
+	for {
+		token, err := r.readToken()
+		if errors.Is(err, io.EOF) {
+			return "", fmt.Errorf("%w: it has no element %s", errNoElement, name)
+		} else if err != nil {
+			return "", err
+		}
+		if start, ok := token.(xml.StartElement); ok && start.Name.Local == name {
+			return start.Name.Space, nil
+		}
+	}
+}
+
+// readFields reads to the end of the current element. At each child called
+// childName it calls readChild, which must consume the child, with the fields so far.
+func (r *elementReader) readFields(childName string, readChild func(fields) error) (fields, error) {
+	values, hasChild := fields{}, false
+	_, err := r.readContent(func(start xml.StartElement) (err error) {
+		fieldCount := len(values)
+		switch start.Name.Local {
+		case childName:
+			hasChild = true
+			if childName == paymentElement {
+				r.input.N = maxPaymentBytes
+			}
+			err = readChild(values)
+		case "GrpHdr":
+			_, err = r.readContent(func(child xml.StartElement) error { return r.readField(values, child) })
+		default:
+			err = r.readField(values, start)
+		}
+		if err == nil && hasChild && len(values) > fieldCount {
+			return fmt.Errorf("the element %s follows the payments that it applies to", start.Name.Local)
+		}
+		return err
+	})
+	return values, err
+}
+
+// readField adds the element that start opens, and its descendants, to values.
+func (r *elementReader) readField(values fields, start xml.StartElement) error {
+	parentLength := len(r.path)
+	r.path = append(append(r.path, '/'), start.Name.Local...)
+	defer func() { r.path = r.path[:parentLength] }()
+	if start.Name.Local == paymentElement || len(r.path) > maxPathBytes {
+		return fmt.Errorf("unexpected element %.100s", r.path[1:])
+	}
+	text, err := r.readContent(func(child xml.StartElement) error { return r.readField(values, child) })
+	path, isUsed := usedPaths[string(r.path[1:])]
+	if err != nil || !isUsed {
+		return err
+	}
+	for _, attribute := range start.Attr {
+		if attribute.Name.Local == "Ccy" {
+			err = errors.Join(err, values.addText(path+"/@Ccy", attribute.Value))
+		}
+	}
+	return errors.Join(err, values.addText(path, string(text)))
+}
+
+// readContent reads to the end of the current element, and returns its text.
+func (r *elementReader) readContent(readChild func(xml.StartElement) error) (text []byte, err error) {
+	for err == nil {
+		var token xml.Token
+		switch token, err = r.readToken(); token := token.(type) {
+		case xml.StartElement:
+			err = readChild(token)
+		case xml.CharData:
+			text = append(text, token...)
+		case xml.EndElement:
+			return text, nil
+		}
+	}
+	return nil, err
+}

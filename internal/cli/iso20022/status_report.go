@@ -1,0 +1,120 @@
+package iso20022
+
+import (
+	"io"
+
+	"marlowe.example/marrow/types"
+)
+
+// StatusReportMarker occurs near the start of every status report.
+const StatusReportMarker = "PmtStsRpt>"
+
+const maxInformationCharacters = 105
+
+// Codes of the external code sets for statuses and their reasons.
+const (
+	statusSettled           = "ACSC"
+	statusRejected          = "RJCT"
+	statusPending           = "PDNG"
+	statusPartlyAccepted    = "PART"
+	reasonInsufficientFunds = "AM04"
+	reasonNarrative         = "NARR"
+)
+
+// Result is what is known about one payment.
+type Result struct {
+	Status types.Status
+	Reason string
+}
+
+// getStatusCode reports an expired payment as pending, because the next run of its file pays it.
+func (r Result) getStatusCode() string {
+	switch r.Status {
+	case types.StatusSettled:
+		return statusSettled
+	case types.StatusRejected:
+		return statusRejected
+	}
+	return statusPending
+}
+
+func getGroupStatusCode(results []Result) string {
+	hasCode := map[string]bool{}
+	for _, result := range results {
+		hasCode[result.getStatusCode()] = true
+	}
+	switch {
+	case len(hasCode) == 1:
+		return results[0].getStatusCode()
+	case hasCode[statusSettled]:
+		return statusPartlyAccepted
+	}
+	return statusPending
+}
+
+type statusReason struct {
+	Code        string   `xml:"Rsn>Cd"`
+	Information []string `xml:"AddtlInf"`
+}
+
+func newStatusReason(reason string) *statusReason {
+	if reason == "" {
+		return nil
+	}
+	code := reasonNarrative
+	if reason == types.OutcomeInsufficientFunds.Reason() {
+		code = reasonInsufficientFunds
+	}
+	return &statusReason{Code: code, Information: splitText(reason, maxInformationCharacters)}
+}
+
+type groupStatus struct {
+	MessageID    string        `xml:"OrgnlMsgId"`
+	MessageName  string        `xml:"OrgnlMsgNmId"`
+	PaymentCount int           `xml:"OrgnlNbOfTxs"`
+	Status       string        `xml:"GrpSts"`
+	Reason       *statusReason `xml:"StsRsnInf"`
+}
+
+type paymentStatus struct {
+	References
+	Status string        `xml:"TxSts"`
+	Reason *statusReason `xml:"StsRsnInf"`
+}
+
+// WriteStatusReport writes the pain.002 or pacs.002 that answers m. results has one element per payment.
+func (m *Message) WriteStatusReport(output io.Writer, results []Result) error {
+	w := m.startReport(output, getGroupStatusCode(results), "")
+	writePayments := func(start, end int) {
+		for index := start; index < end; index++ {
+			result := results[index]
+			w.writeElement("TxInfAndSts", paymentStatus{m.references[index], result.getStatusCode(), newStatusReason(result.Reason)})
+		}
+	}
+	if m.isInterbank {
+		writePayments(0, len(results))
+	}
+	for _, b := range m.batches {
+		w.openElement("OrgnlPmtInfAndSts")
+		w.writeElement("OrgnlPmtInfId", formatReference(b.id))
+		w.writeElement("PmtInfSts", getGroupStatusCode(results[b.start:b.end]))
+		writePayments(b.start, b.end)
+		w.closeElement()
+	}
+	return w.closeDocument()
+}
+
+// WriteRejection writes the status report of a message of which no payment was sent.
+func (m *Message) WriteRejection(output io.Writer, reason string) error {
+	return m.startReport(output, statusRejected, reason).closeDocument()
+}
+
+func (m *Message) startReport(output io.Writer, status, reason string) *documentWriter {
+	rootElement := "CstmrPmtStsRpt"
+	if m.isInterbank {
+		rootElement = "FIToFIPmtStsRpt"
+	}
+	w := startDocument(output, m.reportName, rootElement)
+	w.writeElement("OrgnlGrpInfAndSts", groupStatus{formatReference(m.id), m.Name, len(m.references), status, newStatusReason(reason)})
+	return w
+}

@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"golang.org/x/text/encoding/htmlindex"
+
+	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/payfile"
+	"marlowe.example/marrow/types"
+)
+
+// paymentFile holds the flags that select and interpret a payment file.
+type paymentFile struct {
+	path, sourceAccount, directoryPath, controlTotal string
+	options                                          payfile.Options
+}
+
+// addFlags adds and returns the flags that interpret the file.
+func (f *paymentFile) addFlags(command *cobra.Command) *pflag.FlagSet {
+	group, options := new(cobra.Command), &f.options
+	flags := group.Flags()
+	flags.StringVar(&f.directoryPath, "directory", "", "CSV `FILE` of identifier,account that maps an IBAN or a BIC to an account")
+	flags.StringVar(&f.controlTotal, "control-total", "", "refuse the file unless its amounts add up to `AMOUNT`")
+	flags.StringVar(&options.Currency, "currency", "", "the network's currency `CODE`, if its genesis names none")
+	flags.StringSliceVar(&options.IgnoredColumns, "ignore-column", nil, "`NAME` of a column that does not affect the payments "+repeatableUsage)
+	flags.BoolVar(&options.HasTextIDs, "text-ids", false, "accept IDs such as 000123 and 2027.10, because no spreadsheet has rewritten them")
+	flags.StringVar(&options.Sheet, "sheet", "", "`NAME` of the workbook's sheet with the payments")
+	flags.Func("encoding", "`NAME` of the CSV's encoding, such as windows-1252 or shift_jis (default utf-8)", func(name string) (err error) {
+		if options.Encoding, err = htmlindex.Get(name); err != nil {
+			return errors.New("expected an encoding such as windows-1252, iso-8859-15, shift_jis or utf-16le")
+		}
+		return nil
+	})
+	addChoiceFlag(group, &options.DecimalSeparator, "decimal-separator", "`CHARACTER` that resolves amounts such as 1,234", ".", ",")
+	addChoiceFlag(group, &options.AmountUnit, "amount-unit", "`UNIT` of amounts such as 0000056789", payfile.UnitMajor, payfile.UnitMinor)
+	addChoiceFlag(group, &options.IDElement, "id-element", "`ELEMENT` with the ID of an ISO 20022 payment (default EndToEndId)", payfile.IDElements...)
+	command.Flags().AddFlagSet(flags)
+	return flags
+}
+
+// readPayments returns what payfile.Read returns.
+func (f *paymentFile) readPayments(genesis *types.Genesis, member string) (*payfile.File, error) {
+	options := f.options
+	if options.Currency != "" && genesis.Currency != "" && !strings.EqualFold(options.Currency, genesis.Currency) {
+		return nil, newUsageError("--currency is %q, but the genesis names %s", options.Currency, genesis.Currency)
+	}
+	options.Decimals, options.Currency, options.Now = genesis.Decimals, cmp.Or(genesis.Currency, options.Currency), time.Now()
+	var sourceErr, totalErr, directoryErr error
+	options.IsSourceStated = f.sourceAccount != ""
+	options.Source, sourceErr = parseSourceAccount(f.sourceAccount, member)
+	if f.controlTotal != "" {
+		options.ControlTotal, totalErr = parsePositiveAmount("--control-total", f.controlTotal, genesis)
+	}
+	if f.directoryPath != "" {
+		options.Directory, directoryErr = readStream(f.directoryPath, payfile.ReadDirectory)
+	}
+	if err := cmp.Or(sourceErr, totalErr, directoryErr); err != nil {
+		return nil, err
+	}
+	return readStream(resolveInput(f.path), func(input io.Reader) (*payfile.File, error) { return payfile.Read(input, options) })
+}
+
+// readStream passes the file at path to read, and adds path to its error.
+func readStream[T any](path string, read func(io.Reader) (T, error)) (value T, err error) {
+	file, err := home.OpenFile(path)
+	if err != nil {
+		return value, err
+	}
+	defer file.Close()
+	if value, err = read(file); err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
+	}
+	return value, err
+}
