@@ -41,7 +41,11 @@ func New(genesisHash types.Hash, registry *ledger.Registry) *Schedule {
 
 // FindLeader draws the leader of view in proportion to stake.
 func (s *Schedule) FindLeader(view types.View) types.NodeID {
-	seed := types.HashInDomain("leader", &s.genesisHash, &view)
+	return s.DrawByStake(types.HashInDomain("leader", &s.genesisHash, &view))
+}
+
+// DrawByStake maps a uniform seed to a validator, in proportion to stake.
+func (s *Schedule) DrawByStake(seed types.Hash) types.NodeID {
 	draw := bits.Rem64(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]), s.Set.TotalStake())
 	position, _ := slices.BinarySearch(s.cumulativeStake, draw+1)
 	return s.Set.Validators()[position].Index
@@ -50,7 +54,12 @@ func (s *Schedule) FindLeader(view types.View) types.NodeID {
 // VerifyLeaderSignature reports whether the transport key of view's leader
 // signed message.
 func (s *Schedule) VerifyLeaderSignature(view types.View, message []byte, signature ed25519.Signature) bool {
-	return ed25519.VerifyCached(s.registry.Validators[s.FindLeader(view)].TransportKey, message, signature)
+	return s.VerifySignature(s.FindLeader(view), message, signature)
+}
+
+// VerifySignature reports whether signer is in Set, and its transport key signed message.
+func (s *Schedule) VerifySignature(signer types.NodeID, message []byte, signature ed25519.Signature) bool {
+	return s.Set.Find(signer) != nil && ed25519.VerifyCached(s.registry.Validators[signer].TransportKey, message, signature)
 }
 
 // Turn describes the current view.
