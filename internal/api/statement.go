@@ -1,12 +1,15 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"net/http"
 	"strconv"
 	"time"
 
 	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/base/statementcsv"
 	"marlowe.example/marrow/internal/history"
 	"marlowe.example/marrow/types"
 )
@@ -38,6 +41,7 @@ type StatementRange struct {
 	TimeRange
 	Resumption
 	Cursor string `query:"cursor" doc:"Resumes after this event ID, without the opening event"`
+	Format string `query:"format" default:"events" enum:"events,csv"`
 }
 
 type accountStatementInput struct {
@@ -57,6 +61,21 @@ func (s *Server) streamAccountStatement(stream *eventStream, input *accountState
 func (s *Server) streamMemberStatement(stream *eventStream, input *memberStatementInput) error {
 	return s.streamStatement(stream, types.SelectMember(input.Member), input.StatementRange)
 }
+
+// csvFormat has no row for a problem, so it aborts the response: a download must not end early unnoticed.
+var csvFormat = streamFormat{mediaType: "text/csv; charset=utf-8", encodeEvent: func(buffer *bytes.Buffer, _, _ string, data any) error {
+	switch data := data.(type) {
+	case apitypes.StatementOpening:
+		buffer.Write(statementcsv.AppendOpening(buffer.AvailableBuffer(), &data))
+	case *apitypes.Entry:
+		buffer.Write(statementcsv.AppendEntry(buffer.AvailableBuffer(), data, time.UTC))
+	case apitypes.StatementClosing:
+		buffer.Write(statementcsv.AppendClosing(buffer.AvailableBuffer(), &data))
+	default:
+		panic(http.ErrAbortHandler)
+	}
+	return nil
+}}
 
 // statementBounds are the first position and the last height of a statement.
 type statementBounds struct {
@@ -84,6 +103,9 @@ func (s *Server) findStatementBounds(ctx context.Context, input StatementRange) 
 }
 
 func (s *Server) streamStatement(stream *eventStream, selector types.AccountSelector, input StatementRange) error {
+	if input.Format == "csv" {
+		stream.format = csvFormat
+	}
 	if err := s.checkSelector(selector); err != nil {
 		return err
 	}

@@ -23,12 +23,29 @@ type Resumption struct {
 	LastEventID string `header:"Last-Event-ID" doc:"Overrides cursor"`
 }
 
+// streamFormat is the encoding of a stream's events.
+type streamFormat struct {
+	mediaType   string
+	encodeEvent func(buffer *bytes.Buffer, name, id string, data any) error
+}
+
+var serverSentEventFormat = streamFormat{mediaTypeEvents, encodeServerSentEvent}
+
+func encodeServerSentEvent(buffer *bytes.Buffer, name, id string, data any) error {
+	if id != "" {
+		buffer.WriteString("id: " + id + "\n")
+	}
+	buffer.WriteString("event: " + name + "\ndata: ")
+	return cmp.Or(json.NewEncoder(buffer).Encode(data), buffer.WriteByte('\n'))
+}
+
 // eventStream writes server-sent events. Producers pull from storage at the
 // reader's pace, so nothing queues for a slow reader. A producer runs only while
 // it holds a worker, and never holds one while it writes or waits.
 type eventStream struct {
 	ctx          context.Context
 	writer       http.ResponseWriter
+	format       streamFormat
 	workers      *limiter.Limiter
 	buffer       bytes.Buffer
 	hasWorker    bool
@@ -39,7 +56,7 @@ type eventStream struct {
 // serveStream runs produce. Its error is an ordinary problem response if nothing
 // was sent, and the stream's last event otherwise.
 func (s *Server) serveStream(w http.ResponseWriter, r *http.Request, produce func(*eventStream) error) {
-	stream := &eventStream{ctx: r.Context(), writer: w, workers: s.streamWorkers}
+	stream := &eventStream{ctx: r.Context(), writer: w, format: serverSentEventFormat, workers: s.streamWorkers}
 	defer stream.releaseWorker()
 	err := stream.acquireWorker()
 	if err == nil {
@@ -73,7 +90,7 @@ func (e *eventStream) releaseWorker() {
 func (e *eventStream) start() {
 	if !e.hasStarted {
 		e.hasStarted = true
-		e.writer.Header().Set("Content-Type", mediaTypeEvents)
+		e.writer.Header().Set("Content-Type", e.format.mediaType)
 		e.writer.Header().Set("Cache-Control", "no-store")
 		// nginx otherwise holds events until its buffer is full.
 		e.writer.Header().Set("X-Accel-Buffering", "no")
@@ -82,11 +99,7 @@ func (e *eventStream) start() {
 
 func (e *eventStream) bufferEvent(name, id string, data any) error {
 	e.start()
-	if id != "" {
-		e.buffer.WriteString("id: " + id + "\n")
-	}
-	e.buffer.WriteString("event: " + name + "\ndata: ")
-	return cmp.Or(json.NewEncoder(&e.buffer).Encode(data), e.buffer.WriteByte('\n'))
+	return e.format.encodeEvent(&e.buffer, name, id, data)
 }
 
 // flush releases the worker and writes the buffer.

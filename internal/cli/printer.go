@@ -11,11 +11,12 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/base/statementcsv"
 	"marlowe.example/marrow/internal/safetext"
 )
 
 const (
-	timeLayout = "2006-01-02T15:04:05.000Z07:00"
+	timeLayout = statementcsv.TimeLayout
 	// disputedLabel marks an answer at or above the height of a fork.
 	disputedLabel = "DISPUTED"
 )

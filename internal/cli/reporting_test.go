@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -80,7 +81,7 @@ func TestAnswersAboveAForkAreDisputed(t *testing.T) {
 		"statement member-0/2": "(DISPUTED), as of", "statement member-0/* --csv": "closing_disputed", "statement member-0/* --json": `"complete":false`,
 		// The other branch's block 3 may be earlier than this one's.
 		"statement member-0/2 --to " + blockTimes[2]: "(DISPUTED), as of",
-		"watch member-0/*": "transfer (DISPUTED)", "watch member-0/0 --cursor latest": "from height 3 on",
+		"watch member-0/*":                           "transfer (DISPUTED)", "watch member-0/0 --cursor latest": "from height 3 on",
 		"block latest": "DISPUTED", "member list": "DISPUTED", "validator list": "DISPUTED", "evidence list": "DISPUTED",
 	} {
 		f.requireOutput(ExitUnknownOutcome, commandLine, expectedText)
@@ -103,6 +104,10 @@ func TestWildcardCoversEveryAccountOfAMember(t *testing.T) {
 	f.requireOutput(ExitFailure, "balance member-0/* --height 3", "not finalized")
 	f.requireOutput(ExitFailure, "receipt membr0 first", "no such member")
 	f.requireOutput(ExitFailure, "watch membr0/*", "no such member")
+	response := testnet.Must(http.Get(f.node.URL + "/v1/members/member-0/statement?format=csv"))
+	defer response.Body.Close()
+	apitest.AssertEqual(t, "the API's CSV", string(testnet.Must(io.ReadAll(response.Body))), f.runCommand(ExitSuccess, "statement member-0/* --csv"))
+	apitest.AssertEqual(t, "buffering by nginx", response.Header.Get("X-Accel-Buffering"), "no")
 	apitest.AssertEqual(t, "watched entries", strings.Count(f.runCommand(ExitSuccess, "watch member-0/* --json --timeout 2s"), "\n"), 4)
 }
 

@@ -1,13 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
-	"strconv"
 	"time"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/base/statementcsv"
 	"marlowe.example/marrow/internal/safetext"
 	"marlowe.example/marrow/types"
 )
@@ -84,23 +85,14 @@ func (t tableStatement) writeClosing(output io.Writer, closing *client.Statement
 	return writeTextLine(output, "Closing balance of %v: %s (%s), as of %s", t.selector, closing.ClosingBalance, completeness, formatBlock(closing.AtBlock))
 }
 
-// csvStatement has the balances as rows of the kinds opening and closing. The kind
-// has the suffix _disputed or _incomplete where that applies.
 type csvStatement struct {
 	isTerminal bool
 	timeZone   *time.Location
 }
 
-func formatCSVKind(kind string, isDisputed bool) string {
-	if isDisputed {
-		return kind + "_disputed"
-	}
-	return kind
-}
-
-func (s csvStatement) writeOpening(output io.Writer, opening *client.StatementOpening) error {
-	header := safetext.AppendCSVRecord(nil, "block_time", "height", "index", "kind", "from", "to", "amount", "balance", "id", "memo")
-	return s.writeBalance(output, header, formatCSVKind("opening", opening.IsDisputed), opening.OpeningBalance)
+func (csvStatement) writeOpening(output io.Writer, opening *client.StatementOpening) error {
+	_, err := output.Write(statementcsv.AppendOpening(nil, opening))
+	return err
 }
 
 func (s csvStatement) writeEntry(output io.Writer, entry *client.Entry) error {
@@ -108,22 +100,12 @@ func (s csvStatement) writeEntry(output io.Writer, entry *client.Entry) error {
 		entry.ID, entry.Memo = safetext.EscapeTerminal(entry.ID), safetext.EscapeTerminal(entry.Memo)
 	}
 	const typicalRecordBytes = 192
-	_, err := output.Write(safetext.AppendCSVRecord(make([]byte, 0, typicalRecordBytes),
-		formatTimeIn(entry.BlockTime, s.timeZone), strconv.FormatUint(entry.Height, 10), strconv.FormatUint(uint64(entry.Index), 10),
-		formatCSVKind(string(entry.Kind), entry.IsDisputed), entry.From.String(), entry.To.String(), entry.Amount, entry.Balance, entry.ID, entry.Memo))
+	_, err := output.Write(statementcsv.AppendEntry(make([]byte, 0, typicalRecordBytes), entry, cmp.Or(s.timeZone, time.UTC)))
 	return err
 }
 
-func (s csvStatement) writeClosing(output io.Writer, closing *client.StatementClosing) error {
-	kind := formatCSVKind("closing", closing.IsDisputed)
-	if !closing.IsComplete && !closing.IsDisputed {
-		kind = "closing_incomplete"
-	}
-	return s.writeBalance(output, nil, kind, closing.ClosingBalance)
-}
-
-func (csvStatement) writeBalance(output io.Writer, prefix []byte, kind, balance string) error {
-	_, err := output.Write(safetext.AppendCSVRecord(prefix, "", "", "", kind, "", "", "", balance, "", ""))
+func (csvStatement) writeClosing(output io.Writer, closing *client.StatementClosing) error {
+	_, err := output.Write(statementcsv.AppendClosing(nil, closing))
 	return err
 }
 
