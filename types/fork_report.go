@@ -56,8 +56,9 @@ func (p *FinalityProof) ConflictsWith(other *FinalityProof) bool {
 }
 
 // FindDisputedHeight returns the lowest height at which the branches may differ.
+// A nil report excludes no height.
 func (r *ForkReport) FindDisputedHeight() uint64 {
-	if r.LacksCommonParent {
+	if r == nil || r.LacksCommonParent {
 		return 1
 	}
 	return r.Height

@@ -24,3 +24,15 @@ func TestForgedEvidenceFromAPeerCostsOneBatch(t *testing.T) {
 	c.runViews(3)
 	c.requirePenalties(3)
 }
+
+func TestOneForgedVoteInABatchIsRefused(t *testing.T) {
+	c := newCluster(t, 4)
+	votes := slices.Concat(c.signVote(5000, 6000, 1), c.signVote(5001, 6000, 2))
+	votes[1].Signers = votes[0].Signers
+	var verdicts []Verdict
+	c.nodes[0].Submit("test", votes, nil, func(received []Verdict) { verdicts = received })
+	if c.runViews(3); verdicts[0].Status != StatusStored || verdicts[1].Status != StatusInvalid {
+		t.Errorf("verdicts are %+v, expected %q and %q", verdicts, StatusStored, StatusInvalid)
+	}
+	c.requirePenalties()
+}

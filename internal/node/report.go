@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"runtime/debug"
 	"slices"
 
@@ -48,8 +47,7 @@ func (n *node) publishReport() {
 		PendingEvidenceCount:    len(r.Enforcer.Pending().Evidence),
 	}
 	if r.Forks.IsHalted() {
-		// Until the report names the first block that differs, any block may be.
-		status.DisputedHeight = cmp.Or(r.Forks.Report(), &types.ForkReport{Height: 1}).Height
+		status.DisputedHeight = r.Forks.Report().FindDisputedHeight()
 	}
 	if self, isRegistered := r.Peers.Self(); isRegistered {
 		status.NodeID = &self

@@ -21,6 +21,7 @@ var faults = []func(*scenario, *Host){
 	(*scenario).restoreAfterPermit, (*scenario).pauseHost, (*scenario).slowHost, (*scenario).addPair,
 	(*scenario).partitionNetwork, (*scenario).cutLeaderAfterPermit, (*scenario).resetConnections, (*scenario).jumpClock,
 	(*scenario).changeStake, (*scenario).registerValidator, (*scenario).showOffense, (*scenario).restoreInTurn,
+	(*scenario).floodAndExit,
 }
 
 // scheduleRepair calls repair after a random time, and at the latest when the faults end.
@@ -176,6 +177,17 @@ func (s *scenario) changeStake(h *Host) {
 	}
 }
 
+// tryExit withdraws the whole deposit of a founder if the fault budget allows it.
+func (s *scenario) tryExit(node types.NodeID) bool {
+	bounds := slices.Clone(s.bounds)
+	bounds[node].low = 0
+	isAllowed := s.trySetBounds(bounds)
+	if isAllowed {
+		s.SubmitOperation(int(node), &types.Operation{Kind: types.OperationWithdraw, Node: node})
+	}
+	return isAllowed
+}
+
 func (s *scenario) registerValidator(h *Host) {
 	node, deposit := len(s.bounds), 1+s.random.Uint64N(s.bounds[h.Node].high)
 	if s.mode == ModeWithin && len(s.Hosts) < maxHostCount && !s.hasRegistration && s.trySetBounds(append(slices.Clip(s.bounds), stakeRange{high: deposit})) {
@@ -192,15 +204,21 @@ func (s *scenario) showOffense(*Host) {
 	if len(s.config.Byzantine) == 0 {
 		return
 	}
-	offender, correct := drawElement(s.random, slices.Collect(s.config.Byzantine.All())...), s.listHosts((*Host).isCorrect)
+	offender := drawElement(s.random, slices.Collect(s.config.Byzantine.All())...)
 	round := drawElement(s.random, 3, s.liveness.view.Round()+3, math.MaxUint64-s.random.Uint64N(1<<40))
 	evidence := s.SignDoubleVote(round, offender)
 	if s.drawBool(0.5) {
 		evidence.Second = s.SignVotes(types.Link{Source: types.Checkpoint{Round: round - 2}, Target: types.Checkpoint{Round: round - 1}}, offender)
 	}
+	s.showToRandomHosts(evidence, 3*Slot)
+}
+
+// showToRandomHosts shows evidence whole, or its halves less than maxDelay apart.
+func (s *scenario) showToRandomHosts(evidence types.Evidence, maxDelay time.Duration) {
+	correct := s.listHosts((*Host).isCorrect)
 	if first := drawElement(s.random, correct...); s.drawBool(0.3) {
 		s.ShowEvidence(first, evidence)
 	} else {
-		s.ShowVotes(first, drawElement(s.random, first, drawElement(s.random, correct...)), s.drawDuration(3*Slot), evidence)
+		s.ShowVotes(first, drawElement(s.random, first, drawElement(s.random, correct...)), s.drawDuration(maxDelay), evidence)
 	}
 }

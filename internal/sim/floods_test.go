@@ -13,13 +13,8 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-type strayMessage []types.Aggregate
-
-func (m *strayMessage) Code(c *codec.Coder) {
-	codec.Slice(c, (*[]types.Aggregate)(m), slasher.MaxForwardedVotes)
-}
-
 func TestForwardedStrayVotesDoNotDelayEvidence(t *testing.T) {
+	t.Parallel()
 	const strayKeyCount = slasher.MaxForwardedVotes / slasher.StrayVoteQuota
 	skewedStakes := slices.Concat(slices.Repeat([]uint64{100_000}, 8), EqualStakes(56))
 	for _, test := range []struct {
@@ -33,7 +28,8 @@ func TestForwardedStrayVotesDoNotDelayEvidence(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			offender := types.NodeID(len(test.stakes) - 1)
-			s := startScript(t, Config{
+			// The cases do not run in parallel, because each has 64 replicas in memory.
+			s := NewScript(t, Config{
 				Stakes: test.stakes, Byzantine: types.NewBitmap(offender), UnbondingBlocks: 24, CheckDuration: 1500 * time.Microsecond,
 			})
 			var strayKeys []types.NodeID

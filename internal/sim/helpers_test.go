@@ -6,32 +6,12 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// futureRound is above every round that a test reaches.
-const futureRound = 1 << 60
-
 // submitVotes shows votes to h in one request, and returns the verdicts.
 func (s *Script) submitVotes(h *Host, votes ...types.Aggregate) (verdicts []enforcer.Verdict) {
 	s.t.Helper()
 	h.Replica().Enforcer.Submit("test", votes, nil, func(received []enforcer.Verdict) { verdicts = received })
 	s.WaitWithin(stepTimeout, "verdicts", func() bool { return verdicts != nil })
 	return verdicts
-}
-
-// signStrayVotes returns count votes of key for consecutive rounds from firstRound.
-// No two such votes conflict.
-func (s *Script) signStrayVotes(key types.NodeID, firstRound uint64, count int) (votes []types.Aggregate) {
-	for round := firstRound; len(votes) < count; round++ {
-		votes = append(votes, s.SignVotes(types.Link{Source: types.Checkpoint{Round: round - 1}, Target: types.Checkpoint{Round: round}}, key))
-	}
-	return votes
-}
-
-// signDoubleVoteFrom returns a double vote from sourceRound to the next round.
-func (s *Script) signDoubleVoteFrom(sourceRound uint64, offender types.NodeID) types.Evidence {
-	signVote := func(hash types.Hash) types.Aggregate {
-		return s.SignVotes(types.Link{Source: types.Checkpoint{Round: sourceRound}, Target: types.Checkpoint{Round: sourceRound + 1, Hash: hash}}, offender)
-	}
-	return types.Evidence{First: signVote(types.Hash{1}), Second: signVote(types.Hash{2})}
 }
 
 // registerValidator registers the next validator for the member at memberIndex.

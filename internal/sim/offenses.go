@@ -129,26 +129,35 @@ func (c *Cluster) isOffender(key types.NodeID) bool {
 }
 
 // CheckForkReports runs until every correct host has halted with a fork report, for
-// at most timeout, and checks the reports (promise 2). All hosts must be running.
+// at most timeout, and checks the reports (promise 2). If two correct hosts have
+// finalized the branches, each report needs evidence. All hosts must be running.
 func (c *Cluster) CheckForkReports(timeout time.Duration) {
-	correct := c.listHosts((*Host).isCorrect)
+	correct, isChecked := c.listHosts((*Host).isCorrect), map[*types.ForkReport]bool{}
 	lacksReport := func(h *Host) bool {
-		return !h.IsRunning() || !h.Replica().Forks.IsHalted() || h.Replica().Forks.Report() == nil
+		if !h.IsRunning() || !h.Replica().Forks.IsHalted() {
+			return true
+		}
+		report := h.Replica().Forks.Report()
+		if report != nil && !isChecked[report] {
+			isChecked[report] = true
+			c.checkForkReport(h, report)
+		}
+		return report == nil || c.history.hasFork && (report.LacksEvidence || report.LacksCommonParent)
 	}
 	if !c.RunUntil(timeout, func() bool { return !slices.ContainsFunc(correct, lacksReport) }) {
 		c.reportViolation(PropertyForkReport, "%v has not halted with a report within %v%v", correct[slices.IndexFunc(correct, lacksReport)], timeout, (*hostSummary)(c))
-		return
 	}
-	for _, h := range correct {
-		// Verification includes that the offenders hold a third of the stake.
-		report := h.Replica().Forks.Report()
-		if err := verify.NewWithScheme(c.Genesis, c.Scheme).VerifyForkReport(report); err != nil {
-			c.reportViolation(PropertyForkReport, "the report of %v is invalid: %v", h, err)
-		}
-		for _, key := range report.Offenders {
-			if !c.isOffender(key) {
-				c.reportViolation(PropertyNoFalseBlame, "the report of %v names key %d, which signed no conflicting votes", h, key)
-			}
+}
+
+func (c *Cluster) checkForkReport(h *Host, report *types.ForkReport) {
+	// Verification includes that the offenders hold a third of the stake.
+	if err := verify.NewWithScheme(c.Genesis, c.Scheme).VerifyForkReport(report); err != nil {
+		c.reportViolation(PropertyForkReport, "the report of %v is invalid: %v", h, err)
+	}
+	for _, key := range report.Offenders {
+		isIntact := !slices.ContainsFunc(c.Hosts, func(other *Host) bool { return other.Node == key && (other.isPaired() || other.restoreCount > 0) })
+		if !c.isOffender(key) && (isIntact || !report.LacksEvidence) {
+			c.reportViolation(PropertyNoFalseBlame, "the report of %v names key %d, which signed no conflicting votes", h, key)
 		}
 	}
 }

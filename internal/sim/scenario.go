@@ -60,6 +60,7 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 	for _, stake := range config.Stakes {
 		s.bounds = append(s.bounds, stakeRange{low: stake, high: stake})
 	}
+	config.CheckDuration = drawElement(random, 500*time.Microsecond, 1500*time.Microsecond, 3*time.Millisecond)
 	var paired types.Bitmap
 	if mode == ModeWithin {
 		config.UnbondingBlocks = 1 + random.Uint64N(4)
