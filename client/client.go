@@ -70,7 +70,8 @@ type Client struct {
 	genesisHash types.Hash
 	endpoints   []*endpoint
 	// preferredIndex is the index of the endpoint that calls try first.
-	preferredIndex atomic.Int32
+	preferredIndex    atomic.Int32
+	failbackCheckedAt atomic.Pointer[time.Time]
 	// verifiedHeight is the highest height with a verified finality proof. No
 	// node below it answers this client, so a failover never undoes a transfer.
 	verifiedHeight atomic.Uint64
@@ -95,7 +96,7 @@ func New(config Config) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.endpoints = append(c.endpoints, &endpoint{baseURL: baseURL})
+		c.endpoints = append(c.endpoints, &endpoint{index: len(c.endpoints), baseURL: baseURL})
 	}
 	if config.Genesis != nil {
 		c.genesisHash = config.Genesis.Hash()

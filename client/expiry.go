@@ -47,15 +47,24 @@ func (c *Client) fetchLeadingBlockTime(ctx context.Context) (blockTime time.Time
 		if err != nil || time.Until(status.Finalized.BlockTime) <= maxBlockTimeError {
 			return err
 		}
-		encoded, err := c.fetchBytes(ctx, current, request{path: formatFinalityPath(status.Finalized.Height)})
-		if err != nil {
-			return err
-		}
-		proof, err := c.verifyEncodedFinality(ctx, current, encoded)
+		header, err := c.fetchFinalHeader(ctx, current, status.Finalized.Height)
 		if err == nil {
-			blockTime = c.config.Genesis.SlotEnd(proof.ProvenHeader().Slot)
+			blockTime = c.config.Genesis.SlotEnd(header.Slot)
 		}
 		return err
 	})
 	return blockTime, err
+}
+
+// fetchFinalHeader requests the proof for height, and returns the header that it proves.
+func (c *Client) fetchFinalHeader(ctx context.Context, current *attempt, height uint64) (*types.Header, error) {
+	encoded, err := c.fetchBytes(ctx, current, request{path: formatFinalityPath(height)})
+	if err != nil {
+		return nil, err
+	}
+	proof, err := c.verifyEncodedFinality(ctx, current, encoded)
+	if err != nil {
+		return nil, err
+	}
+	return proof.ProvenHeader(), nil
 }

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
-	"sync"
 	"time"
 )
 
@@ -15,47 +13,24 @@ const (
 	minBackoff         = 20 * time.Millisecond
 	minOverloadBackoff = 250 * time.Millisecond
 	maxBackoff         = time.Second
-	// A request that is unanswered after probeInterval triggers a liveness probe
-	// of its node, because a silent node and a wait for finality look alike.
-	probeInterval = time.Second
-	probeTimeout  = 2 * time.Second
+	maxStalledRepeats  = 2
+	// failbackInterval separates the checks of the first node while another one is preferred.
+	failbackInterval = 5 * time.Second
 )
-
-var errNodeSilent = errors.New("node does not answer liveness probes")
 
 // endpoint is one node.
 type endpoint struct {
+	index   int
 	baseURL string
-
-	probeMutex sync.Mutex
-	probeTime  time.Time
-	isAlive    bool
-}
-
-// probeLiveness reports whether the node answers. Concurrent and recent callers share one request.
-func (e *endpoint) probeLiveness(transport http.RoundTripper) bool {
-	e.probeMutex.Lock()
-	defer e.probeMutex.Unlock()
-	if time.Since(e.probeTime) < probeInterval {
-		return e.isAlive
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, e.baseURL+"/healthz", nil)
-	if err == nil {
-		var response *http.Response
-		if response, err = transport.RoundTrip(request); err == nil {
-			err = response.Body.Close()
-		}
-	}
-	e.isAlive, e.probeTime = err == nil, time.Now()
-	return e.isAlive
+	probe   probeCache
 }
 
 // attempt is one try of a call on one node.
 type attempt struct {
 	*endpoint
 	requiresReady bool
+	// isProbe exempts the request from being probed itself.
+	isProbe bool
 	// hasProgressed is set by a stream that delivered an event. It resets the backoff.
 	hasProgressed bool
 	// disputedHeight is the DisputedHeader of the latest response, or 0.
@@ -69,10 +44,10 @@ type permanentError struct{ error }
 // permanently or ctx ends. The first pass over several nodes skips those that
 // are not ready.
 func (c *Client) retry(ctx context.Context, try func(*attempt) error) error {
-	nodeCount, index := len(c.endpoints), int(c.preferredIndex.Load())
+	nodeCount, index := len(c.endpoints), c.selectFirstNode()
 	var lastErr error
 	var backoff time.Duration
-	for failureCount, refusalCount := 0, 0; ctx.Err() == nil; index = (index + 1) % nodeCount {
+	for failureCount, refusalCount := 0, 0; ctx.Err() == nil; {
 		current := attempt{endpoint: c.endpoints[index], requiresReady: nodeCount > 1 && failureCount < nodeCount}
 		err := try(&current)
 		if permanent, ok := errors.AsType[permanentError](err); ok {
@@ -92,7 +67,7 @@ func (c *Client) retry(ctx context.Context, try func(*attempt) error) error {
 		if !isNodeRefusal(err) {
 			refusalCount = 0
 		}
-		c.preferredIndex.CompareAndSwap(int32(index), int32((index+1)%nodeCount))
+		index = c.selectNextNode(current.endpoint, failureCount, err)
 		if c.config.OnRetry != nil {
 			c.config.OnRetry(current.baseURL, err)
 		}
@@ -107,6 +82,42 @@ func (c *Client) retry(ctx context.Context, try func(*attempt) error) error {
 		return ctx.Err()
 	}
 	return fmt.Errorf("%w; last attempt: %w", ctx.Err(), lastErr)
+}
+
+// selectFirstNode returns the index at which a call starts. After a failover, it checks
+// in the background whether the first node is usable again.
+func (c *Client) selectFirstNode() int {
+	index := c.preferredIndex.Load()
+	if index != 0 && c.config.Genesis != nil {
+		checkedAt := c.failbackCheckedAt.Load()
+		if time.Since(*checkedAt) > failbackInterval && c.failbackCheckedAt.CompareAndSwap(checkedAt, new(time.Now())) {
+			go c.tryFailback()
+		}
+	}
+	return int(index)
+}
+
+func (c *Client) tryFailback() {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	if c.hasProvenHeight(ctx, c.endpoints[0], c.verifiedHeight.Load()) {
+		c.preferredIndex.Store(0)
+	}
+}
+
+// selectNextNode returns the index to try after failed has returned err.
+func (c *Client) selectNextNode(failed *endpoint, failureCount int, err error) int {
+	// The stall is the node's claim, so it postpones a failover only maxStalledRepeats times.
+	if errors.Is(err, ErrPending) && failed.probe.isNetworkStalled.Load() && failureCount%(maxStalledRepeats+1) != 0 {
+		return failed.index
+	}
+	nextIndex := (failed.index + 1) % len(c.endpoints)
+	if behind, isBehind := errors.AsType[*behindError](err); isBehind {
+		nextIndex = behind.aheadIndex
+	}
+	c.failbackCheckedAt.Store(new(time.Now()))
+	c.preferredIndex.CompareAndSwap(int32(failed.index), int32(nextIndex))
+	return nextIndex
 }
 
 // isNodeRefusal reports an error that this node will repeat but another may not.

@@ -50,15 +50,17 @@ func (w *watchdog) Read(buffer []byte) (int, error) {
 }
 
 // watchRequest runs until ctx ends or it returns the cause for cancelling ctx.
-func (c *Client) watchRequest(ctx context.Context, w *watchdog, node *endpoint, timeout time.Duration) error {
+func (c *Client) watchRequest(ctx context.Context, w *watchdog, current *attempt, timeout time.Duration) error {
 	for ctx.Err() == nil {
 		if since := w.blockedSince.Load(); since != 0 {
 			silence := time.Since(time.Unix(0, since))
 			if silence >= timeout {
 				return errAttemptTimeout
 			}
-			if silence >= probeInterval && len(c.endpoints) > 1 && !node.probeLiveness(c.config.Transport) {
-				return errNodeSilent
+			if silence >= probeDelay && len(c.endpoints) > 1 && !current.isProbe {
+				if err := c.checkNode(current.endpoint); err != nil {
+					return err
+				}
 			}
 		}
 		select {
@@ -79,7 +81,7 @@ func (c *Client) send(ctx context.Context, current *attempt, r request, consume 
 	}
 	timeout, monitor := c.config.AttemptTimeout+r.wait, new(watchdog)
 	monitor.blockedSince.Store(time.Now().UnixNano())
-	defer time.AfterFunc(min(timeout, probeInterval), func() { cancel(c.watchRequest(ctx, monitor, current.endpoint, timeout)) }).Stop()
+	defer time.AfterFunc(min(timeout, probeDelay), func() { cancel(c.watchRequest(ctx, monitor, current, timeout)) }).Stop()
 
 	response, err := c.config.Transport.RoundTrip(httpRequest)
 	if err != nil {

@@ -42,6 +42,8 @@ var errUnknownPartialRepeat = fmt.Errorf("%w, and only some of its IDs have outc
 type outgoing struct {
 	raw    types.RawTransaction
 	result *Result
+	// index is the index among the call's transactions.
+	index int
 	// mayBeAccepted means that a node has, or may have, forwarded the transaction.
 	mayBeAccepted bool
 }
@@ -90,7 +92,7 @@ func splitChunks(transactions [][]byte, results []Result) (chunks [][]*outgoing)
 	sizeBytes, transferCount := 0, 0
 	for index, encoded := range transactions {
 		next := &parsed[index]
-		next.result = &results[index]
+		next.result, next.index = &results[index], index
 		if next.raw, next.result.Error = ParseTransaction(encoded); next.result.Error != nil {
 			continue
 		}
@@ -108,35 +110,47 @@ func splitChunks(transactions [][]byte, results []Result) (chunks [][]*outgoing)
 // submitChunk sends the unfinished transactions again until none is left.
 func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait time.Duration) error {
 	var partialRepeatErr error
-	err := c.retry(ctx, func(current *attempt) error {
-		response, err := c.sendTransactions(ctx, current, unfinished, wait)
+	retryCount := 0
+	err := c.retry(ctx, func(current *attempt) (err error) {
+		sent, sentAt := unfinished, time.Now()
+		defer func() {
+			traceAttempt(ctx, SubmitAttempt{NodeIndex: current.index, RetryCount: retryCount, SentAt: sentAt, Err: err}, sent)
+			retryCount++
+		}()
+		response, err := c.sendTransactions(ctx, current, sent, wait)
 		if err != nil {
 			if !isBeforeAdmission(err) {
-				for _, transaction := range unfinished {
+				for _, transaction := range sent {
 					transaction.mayBeAccepted = true
 				}
 			}
 			return err
 		}
-		remaining := unfinished[:0]
-		for index, transaction := range unfinished {
+		unfinished = nil
+		for index, transaction := range sent {
 			if cause := transaction.recordResult(response.Results[index], c.genesisHash, wait > 0); cause != nil {
-				remaining, err = append(remaining, transaction), cmp.Or(err, cause)
+				unfinished, err = append(unfinished, transaction), cmp.Or(err, cause)
 			} else if transaction.mayBeAccepted && markPartialRepeatsUnknown(transaction.result.Outcomes) {
 				partialRepeatErr = errUnknownPartialRepeat
 			}
 		}
-		unfinished = remaining
 		return err
 	})
 	for _, transaction := range unfinished {
-		if result := transaction.result; result.Outcomes == nil {
-			for _, item := range transaction.raw.Items() {
-				result.Outcomes = append(result.Outcomes, Outcome{ID: string(item.ID), Status: types.StatusUnknown})
-			}
-		}
+		*transaction.result = transaction.describeResult()
 	}
 	return cmp.Or(err, partialRepeatErr)
+}
+
+// describeResult returns the result so far, with the status unknown if no node has answered.
+func (o *outgoing) describeResult() Result {
+	result := *o.result
+	if result.Error == nil && result.Outcomes == nil {
+		for _, item := range o.raw.Items() {
+			result.Outcomes = append(result.Outcomes, Outcome{ID: string(item.ID), Status: types.StatusUnknown})
+		}
+	}
+	return result
 }
 
 // isBeforeAdmission reports whether a request that failed with err delivered no

@@ -15,20 +15,30 @@ const (
 	pollInterval   = 100 * time.Millisecond
 )
 
-// NewClients returns one client per node. Each makes a single attempt per call,
-// so that the caller sees every answer, and all share one verifier.
-func (n *Network) NewClients() (clients []*client.Client, err error) {
-	config := client.Config{Genesis: n.Genesis, Verifier: verify.New(n.Genesis), MaxAttempts: 1, AttemptTimeout: attemptTimeout}
+// BuildClientConfig returns a configuration without URLs. Its clients share one verifier.
+func (n *Network) BuildClientConfig() (config client.Config, err error) {
+	config = client.Config{Genesis: n.Genesis, Verifier: verify.New(n.Genesis)}
 	// After a fork, the lab records both branches.
 	config.OnDisputed = func(*client.Problem) error { return nil }
 	if n.TokenFile != "" {
 		if config.Token, err = home.ReadToken(n.ResolvePath(n.TokenFile)); err != nil {
-			return nil, err
+			return config, err
 		}
 		if config.RootCAs, err = home.ReadAuthorities(n.ResolvePath(n.AuthorityFile)); err != nil {
-			return nil, err
+			return config, err
 		}
 	}
+	return config, nil
+}
+
+// NewClients returns one client per node. Each makes a single attempt per call,
+// so that the caller sees every answer.
+func (n *Network) NewClients() (clients []*client.Client, err error) {
+	config, err := n.BuildClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	config.MaxAttempts, config.AttemptTimeout = 1, attemptTimeout
 	clients = make([]*client.Client, len(n.Nodes))
 	for nodeIndex, node := range n.Nodes {
 		config.URLs = []string{node.API}

@@ -24,7 +24,7 @@ type loadFlags struct {
 	seed                   uint64
 	networkDirectory       string
 	urls                   []string
-	nodes                  indexList
+	nodes, fallbackNodes   indexList
 	shardIndex, shardCount int
 	start                  time.Time
 }
@@ -53,6 +53,7 @@ func newLoadCommand() *cobra.Command {
 	flags.StringVar(&f.networkDirectory, "dir", devnet.DefaultDirectory, "devnet directory with the genesis, member keys, token and CA")
 	flags.StringSliceVar(&f.urls, "node", nil, "`URL`s that replace the nodes of devnet.json")
 	flags.Var(&f.nodes, "nodes", "indexes of the nodes to use, such as 0-9,20 (default all)")
+	flags.Var(&f.fallbackNodes, "fallback-nodes", "each client lists its own node and one of these (default its shard's other nodes)")
 	flags.IntVar(&f.shardIndex, "shard-index", 0, "index of this process among the shards")
 	flags.IntVar(&f.shardCount, "shard-count", 1, "number of processes that share the rate, the accounts and the nodes")
 	addTimeFlag(flags, &f.start, "start", "common start `TIME` of the shards")
@@ -107,10 +108,12 @@ func (f *loadFlags) buildShard(network *devnet.Network) (record.Shard, error) {
 	if len(f.nodes) == 0 {
 		f.nodes.addRange(0, len(network.Nodes)-1)
 	}
-	if highest := slices.Max(f.nodes); highest >= len(network.Nodes) {
-		return record.Shard{}, fmt.Errorf("--nodes has index %d, but the network has %d nodes", highest, len(network.Nodes))
+	if highest := slices.Max(slices.Concat(f.nodes, f.fallbackNodes)); highest >= len(network.Nodes) {
+		return record.Shard{}, fmt.Errorf("--nodes or --fallback-nodes has index %d, but the network has %d nodes", highest, len(network.Nodes))
 	}
-	return load.NewShard(network.Genesis, f.nodes, f.shardIndex, f.shardCount)
+	shard, err := load.NewShard(network.Genesis, f.nodes, f.shardIndex, f.shardCount)
+	shard.FallbackNodes = f.fallbackNodes
+	return shard, err
 }
 
 func (f *loadFlags) connectNetwork(ctx context.Context) (*devnet.Network, []*client.Client, error) {

@@ -37,6 +37,8 @@ type Config struct {
 	// MemberKeys are by genesis member index, and Clients by node index.
 	MemberKeys []*types.PrivateKey
 	Clients    []*client.Client
+	// Submitters are in the order of Shard.LoadNodes.
+	Submitters []Submitter
 	Shard      record.Shard
 	Writer     *record.Writer
 	// ReportProblem gets each answer that no correct node gives. It is called concurrently.

@@ -4,29 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
-	"time"
+	"sync/atomic"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/crypto/bls"
-	"marlowe.example/marrow/internal/devnet"
 	"marlowe.example/marrow/internal/lab/record"
 	"marlowe.example/marrow/types"
 )
 
-const (
-	minRetryDelay = 20 * time.Millisecond
-	maxRetryDelay = time.Second
-)
-
 var errNotSent = fmt.Errorf("not sent: %d requests are open", maxOpenRequests)
 
-// sendUntilFinal signs transactions and sends them to Shard.LoadNodes[nodePosition],
-// then those without a final answer to one random other node after another.
+// sendUntilFinal signs transactions, passes them to Submitters[nodePosition] and records each of its requests.
 func (g *Generator) sendUntilFinal(ctx context.Context, scheduled record.Time, nodePosition int, transactions []*transaction) {
-	nodes := g.Shard.LoadNodes
-	request := record.Request{Scheduled: scheduled, FirstNode: nodes[nodePosition]}
+	submitter := &g.Submitters[nodePosition]
+	request := record.Request{Scheduled: scheduled, FirstNode: submitter.nodes[0]}
 	defer g.openRequestCount.Add(-1)
 	isOverLimit := g.openRequestCount.Add(1) > maxOpenRequests
 	// Recording on another goroutine delays neither this send nor the verification of a block's receipts.
@@ -36,20 +28,22 @@ func (g *Generator) sendUntilFinal(ctx context.Context, scheduled record.Time, n
 		g.recordRequest(request, transactions, make([]client.Result, len(transactions)))
 		return
 	}
-	for _, t := range transactions {
+	encoded := make([][]byte, len(transactions))
+	for index, t := range transactions {
 		g.signTransaction(t)
+		encoded[index] = t.encoded
 	}
-	unfinished := transactions
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		unfinished = g.sendOnce(ctx, request, nodes[nodePosition], unfinished)
-		request.Attempt++
-		if len(unfinished) == 0 || request.Attempt == g.Profile.MaxAttempts || !devnet.SleepFor(ctx, delay) {
-			break
-		}
-		nodePosition = (nodePosition + 1 + rand.IntN(max(1, len(nodes)-1))) % len(nodes)
+	var hasSent atomic.Bool
+	ctx = client.WithSubmitTrace(ctx, func(attempt *client.SubmitAttempt) {
+		hasSent.Store(true)
+		g.recordAttempt(request, submitter.nodes[attempt.NodeIndex], attempt, transactions)
+	})
+	if results, err := submitter.client.SubmitAndWait(ctx, encoded...); !hasSent.Load() {
+		request.Exchange = record.NewExchange(request.FirstNode, record.Now(), err)
+		g.recordRequest(request, transactions, results)
 	}
-	for _, t := range unfinished {
-		if !t.isInvalid() {
+	for _, t := range transactions {
+		if !t.isFinished && !t.isInvalid() {
 			g.accounts.markUncertain(t.Transfers)
 		}
 	}
@@ -71,24 +65,17 @@ func (g *Generator) signTransaction(t *transaction) {
 	}
 }
 
-// sendOnce makes one attempt and returns the transactions without a final answer.
-func (g *Generator) sendOnce(ctx context.Context, request record.Request, node int, transactions []*transaction) (unfinished []*transaction) {
-	encoded := make([][]byte, len(transactions))
-	for index, t := range transactions {
-		encoded[index] = t.encoded
+func (g *Generator) recordAttempt(request record.Request, node int, attempt *client.SubmitAttempt, transactions []*transaction) {
+	sent := make([]*transaction, len(attempt.TransactionIndexes))
+	for position, index := range attempt.TransactionIndexes {
+		sent[position] = transactions[index]
 	}
-	sent := record.Now()
-	results, err := g.Clients[node].SubmitAndWait(ctx, encoded...)
-	request.Exchange = g.finishExchange(node, sent, err)
-	answers := g.recordRequest(request, transactions, results)
-	for index, t := range transactions {
-		if !answers[index].IsFinal() {
-			unfinished = append(unfinished, t)
-		} else {
-			g.applyResult(&request, t, &results[index])
+	request.Attempt, request.Exchange = attempt.RetryCount, g.finishExchange(node, record.NewTime(attempt.SentAt), attempt.Err)
+	for position, answer := range g.recordRequest(request, sent, attempt.Results) {
+		if sent[position].isFinished = answer.IsFinal(); answer.IsFinal() {
+			g.applyResult(&request, sent[position], &attempt.Results[position])
 		}
 	}
-	return unfinished
 }
 
 func (g *Generator) finishExchange(node int, sent record.Time, err error) record.Exchange {

@@ -26,9 +26,10 @@ const (
 // transaction is a transaction from its scheduling to its final answer.
 type transaction struct {
 	types.Transaction
-	kind     record.Kind
-	sequence uint64
-	encoded  []byte
+	kind       record.Kind
+	sequence   uint64
+	encoded    []byte
+	isFinished bool
 	// isApplied is shared by the transactions with the same IDs, which move money once.
 	isApplied *atomic.Bool
 }

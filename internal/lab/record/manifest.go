@@ -81,6 +81,8 @@ type Shard struct {
 	// transfers and reads, omit those that a scenario removes from the validator set.
 	Nodes     []int `json:"nodes"`
 	LoadNodes []int `json:"load_nodes"`
+	// FallbackNodes, unless empty, replace the other load nodes as the targets of a failover.
+	FallbackNodes []int `json:"fallback_nodes,omitempty"`
 	// The shard uses AccountCount account numbers of every member, from
 	// FirstAccount on. Account 0, which gets rewards and payouts, is never among them.
 	FirstAccount uint32 `json:"first_account"`

@@ -40,6 +40,10 @@ func Open(ctx context.Context, directory string, network *devnet.Network, client
 	if err != nil {
 		return nil, err
 	}
+	submitters, err := load.NewSubmitters(network, manifest.Shard, profile.MaxAttempts)
+	if err != nil {
+		return nil, err
+	}
 	manifest.Version, manifest.MaxAttempts = record.Version, profile.MaxAttempts
 	for _, node := range network.Nodes {
 		manifest.Nodes = append(manifest.Nodes, record.Node{Validator: node.Index, URL: node.API})
@@ -57,7 +61,7 @@ func Open(ctx context.Context, directory string, network *devnet.Network, client
 	}
 	s.Generator = load.NewGenerator(load.Config{
 		Profile: profile, Seed: manifest.Seed, Genesis: network.Genesis, MemberKeys: keys,
-		Clients: clients, Shard: manifest.Shard, Writer: s.Writer, ReportProblem: s.ReportProblem,
+		Clients: clients, Submitters: submitters, Shard: manifest.Shard, Writer: s.Writer, ReportProblem: s.ReportProblem,
 	})
 	watchCtx, cancel := context.WithCancel(ctx)
 	var watcher sync.WaitGroup

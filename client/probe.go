@@ -1,0 +1,122 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A request that is unanswered after probeDelay triggers probes of its node, because
+	// a silent node, a cut-off node and a wait for finality look alike.
+	probeDelay    = time.Second
+	probeInterval = 250 * time.Millisecond
+	probeTimeout  = 2 * time.Second
+	// maxComparedNodes bounds the nodes that are asked for a block that the probed one lacks.
+	maxComparedNodes = 8
+)
+
+var errNodeSilent = errors.New("node does not answer liveness probes")
+
+// behindError reports that the node at aheadIndex has proven a block that the probed node lacks.
+type behindError struct {
+	height     uint64
+	aheadIndex int
+}
+
+func (e *behindError) Error() string {
+	return fmt.Sprintf("node has not finalized block %d, which another node has proven final", e.height)
+}
+
+// probeCache lets concurrent and recent requests share one probe of a node.
+type probeCache struct {
+	mutex      sync.Mutex
+	validUntil time.Time
+	verdict    error
+	// isNetworkStalled is set while the node's next block is overdue and no other node has it.
+	isNetworkStalled atomic.Bool
+}
+
+// checkNode returns the reason to abandon the requests that node holds, or nil. A stall of the
+// whole network is no such reason: repeating the requests elsewhere would only add load.
+func (c *Client) checkNode(node *endpoint) error {
+	node.probe.mutex.Lock()
+	defer node.probe.mutex.Unlock()
+	if time.Now().After(node.probe.validUntil) {
+		validity, verdict := c.probeNode(node)
+		node.probe.validUntil, node.probe.verdict = time.Now().Add(min(max(validity, probeInterval/2), probeDelay)), verdict
+	}
+	return node.probe.verdict
+}
+
+// probeNode also returns the time until the node's next block is overdue.
+func (c *Client) probeNode(node *endpoint) (validity time.Duration, verdict error) {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	isNetworkStalled := false
+	defer func() { node.probe.isNetworkStalled.Store(isNetworkStalled) }()
+	status, err := c.fetchStatus(ctx, node)
+	if err != nil {
+		if hasAnswered := GetCode(err) != "" || errors.Is(err, ErrInvalidResponse); hasAnswered {
+			return probeDelay, nil
+		}
+		return probeDelay, errNodeSilent
+	}
+	if c.config.Genesis == nil {
+		return probeDelay, nil
+	}
+	slot := c.config.Genesis.SlotDuration()
+	if validity = status.Finalized.BlockTime.Add(3 * slot / 2).Sub(status.Time); validity > 0 {
+		return validity, nil
+	}
+	behind := c.findNodeAhead(node, status.Finalized.Height+1)
+	if isNetworkStalled = behind == nil; isNetworkStalled {
+		return slot / 4, nil
+	}
+	// A late block reaches the nodes at slightly different times.
+	if status, err = c.fetchStatus(ctx, node); err != nil || status.Finalized.Height >= behind.height {
+		return 0, nil
+	}
+	return probeDelay, behind
+}
+
+func (c *Client) fetchStatus(ctx context.Context, node *endpoint) (*Status, error) {
+	return fetchJSON[Status](ctx, c, &attempt{endpoint: node, isProbe: true}, request{path: statusPath})
+}
+
+// findNodeAhead asks the nodes after node for a block at minHeight or above. It verifies
+// the proof, so that no node can attract the client with a false height.
+func (c *Client) findNodeAhead(node *endpoint, minHeight uint64) *behindError {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout/2)
+	defer cancel()
+	results := make(chan *behindError, min(len(c.endpoints)-1, maxComparedNodes))
+	for offset := range cap(results) {
+		other := c.endpoints[(node.index+1+offset)%len(c.endpoints)]
+		go func() {
+			if c.hasProvenHeight(ctx, other, minHeight) {
+				results <- &behindError{height: minHeight, aheadIndex: other.index}
+			} else {
+				results <- nil
+			}
+		}()
+	}
+	for range cap(results) {
+		if behind := <-results; behind != nil {
+			return behind
+		}
+	}
+	return nil
+}
+
+// hasProvenHeight reports whether node is ready and proves a block at minHeight or above.
+func (c *Client) hasProvenHeight(ctx context.Context, node *endpoint, minHeight uint64) bool {
+	status, err := c.fetchStatus(ctx, node)
+	if err != nil || !status.IsReady || status.Finalized.Height < minHeight {
+		return false
+	}
+	header, err := c.fetchFinalHeader(ctx, &attempt{endpoint: node, isProbe: true}, status.Finalized.Height)
+	return err == nil && header.Height >= minHeight
+}

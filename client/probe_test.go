@@ -1,0 +1,70 @@
+package client_test
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/api/apitest"
+	"marlowe.example/marrow/internal/testnet"
+)
+
+// startStalledNode reports an overdue block after height, proves nothing, and holds every submission.
+func startStalledNode(t *testing.T, height uint64) (url string, submissionCount *atomic.Int32) {
+	submissionCount = new(atomic.Int32)
+	mux := http.NewServeMux()
+	mux.HandleFunc("/v1/status", func(w http.ResponseWriter, _ *http.Request) {
+		finalized := client.FinalizedBlock{Height: height, BlockTime: time.Now().Add(-time.Minute)}
+		testnet.Must(0, json.NewEncoder(w).Encode(client.Status{Finalized: finalized, IsReady: true, Time: time.Now()}))
+	})
+	mux.HandleFunc("/v1/transactions", func(_ http.ResponseWriter, r *http.Request) {
+		submissionCount.Add(1)
+		_, _ = io.Copy(io.Discard, r.Body)
+		<-r.Context().Done()
+	})
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return server.URL, submissionCount
+}
+
+func TestClientLeavesACutOffNodeForOneThatProvesALaterBlock(t *testing.T) {
+	network, healthy := startNetwork(t)
+	network.FinalizeBlock()
+	network.StartFinalizing()
+	firstURL, _ := startStalledNode(t, 0)
+	secondURL, secondSubmissionCount := startStalledNode(t, 0)
+	c := network.NewClient(client.Config{URLs: []string{firstURL, secondURL, healthy.URL}, AttemptTimeout: time.Hour})
+	results := testnet.Must(c.SubmitAndWait(apitest.NewContext(t, apitest.Timeout), network.SignTransfer(0, 1, "a", 1, 0)))
+	apitest.AssertResults(t, results, "settled")
+	apitest.AssertEqual(t, "submissions to the other cut-off node", secondSubmissionCount.Load(), 0)
+}
+
+func TestUnprovenHeightCausesNoFailover(t *testing.T) {
+	network, _ := startNetwork(t)
+	firstURL, firstSubmissionCount := startStalledNode(t, 0)
+	liarURL, liarSubmissionCount := startStalledNode(t, 1000)
+	c := network.NewClient(client.Config{URLs: []string{firstURL, liarURL}})
+	_, _ = c.SubmitAndWait(apitest.NewContext(t, 3*time.Second), network.SignTransfer(0, 1, "a", 1, 0))
+	apitest.AssertEqual(t, "submission counts", []int32{firstSubmissionCount.Load(), liarSubmissionCount.Load()}, []int32{1, 0})
+}
+
+func TestClientReturnsToItsFirstNode(t *testing.T) {
+	network, first := startNetwork(t)
+	second := network.AddNode(apitest.Options{})
+	network.StartFinalizing()
+	c, transaction := network.NewClient(client.Config{URLs: []string{first.URL, second.URL}}), network.SignTransfer(0, 1, "a", 1, 0)
+	listAttemptedNodes := func() (indexes []int) {
+		ctx := client.WithSubmitTrace(t.Context(), func(attempt *client.SubmitAttempt) { indexes = append(indexes, attempt.NodeIndex) })
+		apitest.AssertResults(t, testnet.Must(c.SubmitAndWait(ctx, transaction)), "settled")
+		return indexes
+	}
+	first.SetState(client.StateRecovering)
+	apitest.AssertEqual(t, "attempted nodes", listAttemptedNodes(), []int{0, 1})
+	first.SetState(client.StateActive)
+	apitest.WaitUntil(t, "the client uses its first node", func() bool { return listAttemptedNodes()[0] == 0 })
+}
