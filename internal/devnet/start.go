@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"syscall"
 
 	"marlowe.example/marrow/internal/home"
@@ -19,6 +20,7 @@ const (
 	// FindBasePort stays above the default ports and below Linux's ephemeral range.
 	firstSearchedPort   = 10_000
 	lastSearchedPort    = 32_767
+	portsPerBlock       = 8
 	maxPortSearches     = 100
 	minMemoryLimitBytes = 64 << 20
 	// From this many nodes per core, a node's second thread of Go code costs more in
@@ -104,11 +106,35 @@ func ProbePorts(basePort, portCount int) (err error) {
 	return err
 }
 
+// portReservations keeps the sockets of reservePorts open until the process exits.
+var portReservations sync.Map
+
+// reservePorts binds the first UDP port of each block. That leaves the TCP ports free
+// for the nodes, and keeps other searches away while the nodes are not running.
+func reservePorts(basePort, portCount int) error {
+	var sockets []net.PacketConn
+	for offset := 0; offset < portCount; offset += portsPerBlock {
+		socket, err := net.ListenPacket("udp", joinAddress("127.0.0.1", basePort+offset))
+		if err != nil {
+			for _, opened := range sockets {
+				opened.Close()
+			}
+			return err
+		}
+		sockets = append(sockets, socket)
+	}
+	portReservations.Store(basePort, sockets)
+	return nil
+}
+
 // FindBasePort returns the first of portCount consecutive free loopback ports.
-// It is random, so that concurrent searches rarely select the same range.
+// No other search selects them while this process runs.
 func FindBasePort(portCount int) (basePort int, err error) {
 	for range maxPortSearches {
-		basePort = firstSearchedPort + rand.IntN(lastSearchedPort-firstSearchedPort-portCount)
+		basePort = firstSearchedPort + portsPerBlock*rand.IntN((lastSearchedPort-firstSearchedPort-portCount)/portsPerBlock)
+		if err = reservePorts(basePort, portCount); err != nil {
+			continue
+		}
 		if err = ProbePorts(basePort, portCount); err == nil {
 			return basePort, nil
 		}
