@@ -21,9 +21,6 @@ var errCrashed = errors.New("simulated process has crashed")
 
 // wrapFS makes each change to fs an effect of the process.
 func (p *process) wrapFS(fs vfs.FS) vfs.FS {
-	if p.cluster.config.Hardware != nil && fs == p.host.disk {
-		fs = timedFS{FS: fs, process: p}
-	}
 	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && !p.allowEffect(Effect{IsSync: isSync}) {

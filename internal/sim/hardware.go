@@ -3,13 +3,16 @@ package sim
 import "time"
 
 // Hardware adds sites, TCP's dynamics, bandwidth and disk speed to a cluster. It is for
-// timing large clusters, so disks cannot lose power and no deadline is checked.
+// timing large clusters, so disks cannot lose power or be restored, and no
+// deadline is checked.
 type Hardware struct {
 	// SiteRoundTrip and LossRatio, per packet and direction, apply between sites.
 	SiteRoundTrip time.Duration
 	LossRatio     float64
 	// PacketBytes is TCP's maximum segment size.
 	PacketBytes int
+	// Directory gets the hosts' files, which are too large for memory.
+	Directory string
 }
 
 // Limits are a host's capacities under Hardware. Zero is unlimited.

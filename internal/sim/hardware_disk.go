@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,6 +17,13 @@ const operationsPerSync = 3
 type timedFS struct {
 	vfs.FS
 	process *process
+}
+
+func (p *process) locateData() (disk vfs.FS, directory string) {
+	if hardware := p.cluster.config.Hardware; hardware != nil {
+		return timedFS{FS: vfs.Default, process: p}, filepath.Join(hardware.Directory, strconv.Itoa(p.host.index))
+	}
+	return p.host.disk, dataDirectory
 }
 
 type timedFile struct {
@@ -56,16 +65,16 @@ func (f *timedFile) startWriteback(operationCount int) time.Duration {
 	return h.devices.disk.reserve(writtenAt, operationCount, h.Limits.DiskOperationsPerSecond)
 }
 
-func (f *timedFile) SyncTo(length int64) (bool, error) {
+func (f *timedFile) SyncTo(int64) (bool, error) {
 	f.startWriteback(0)
-	return f.File.SyncTo(length)
+	return false, nil
 }
 
 func (f *timedFile) SyncData() error { return f.Sync() }
 
 func (f *timedFile) Sync() error {
 	f.process.blockedUntil = f.startWriteback(operationsPerSync)
-	return f.File.Sync()
+	return nil
 }
 
 type laneJob struct{ work, done func() }

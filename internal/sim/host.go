@@ -60,9 +60,6 @@ type plannedCrash struct {
 // a failover pair.
 func (c *Cluster) AddHost(node types.NodeID) *Host {
 	h := &Host{Node: node, cluster: c, index: len(c.Hosts), disk: vfs.NewCrashableMem(), tmpfs: vfs.NewMem(), cutCounts: map[*Host]int{}}
-	if c.config.Hardware != nil {
-		h.disk = vfs.NewMem() // A crashable disk copies the whole file in each fsync.
-	}
 	c.Hosts = append(c.Hosts, h)
 	return h
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
@@ -119,6 +120,9 @@ func RunPeakLoad(config PeakConfig) PeakResult {
 		for _, submittedAt := range pending {
 			r.recordLatency(submittedAt)
 		}
+	}
+	for _, h := range r.listHosts((*Host).IsRunning) {
+		testnet.Must(0, h.Replica().Close())
 	}
 	slices.Sort(r.result.DuringFault)
 	slices.Sort(r.result.AfterFault)

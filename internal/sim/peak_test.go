@@ -26,7 +26,7 @@ func TestPeakLoad(t *testing.T) {
 				t.Parallel()
 				checkPeakLoad(t, PeakConfig{
 					Seed: seed, ValidatorCount: *peakValidatorCount, TransfersPerSecond: *peakRate,
-					Hardware: Hardware{SiteRoundTrip: 80 * time.Millisecond, LossRatio: 0.005, PacketBytes: *peakPacketBytes},
+					Hardware: Hardware{SiteRoundTrip: 80 * time.Millisecond, LossRatio: 0.005, PacketBytes: *peakPacketBytes, Directory: t.TempDir()},
 					Fault:    fault, FaultDuration: *peakDuration, RecoveryDuration: *peakRecovery,
 				})
 			})
