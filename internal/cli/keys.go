@@ -16,7 +16,7 @@ import (
 
 func (a *app) newKeysCommand() *cobra.Command {
 	return newGroup("keys", "Create and inspect owner, payment and cooperative keys",
-		a.newGenerateKeyCommand(),
+		a.newGenerateKeyCommand(), a.newEncryptKeyCommand(),
 		a.newCommand("show FILE", "Print the public key of a key file", func(_ context.Context, arguments []string) error { return a.printPublicKey(arguments[0]) }))
 }
 

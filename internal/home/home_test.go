@@ -92,9 +92,6 @@ func TestUnusableKeyFilesAreRefused(t *testing.T) {
 }
 
 func TestEncryptedKeyNeedsItsPassphrase(t *testing.T) {
-	defaultWorkFactor := scryptWorkFactor
-	scryptWorkFactor = 10
-	t.Cleanup(func() { scryptWorkFactor = defaultWorkFactor })
 	directory, key := t.TempDir(), types.NewKeyFromSeed([32]byte{0xab, 0xcd, 0xef})
 	keyPath, passphrasePath := filepath.Join(directory, "key"), filepath.Join(directory, "passphrase")
 	t.Setenv(PassphraseFileVariable, passphrasePath)

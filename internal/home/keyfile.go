@@ -1,13 +1,9 @@
 package home
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-
-	"filippo.io/age"
 
 	"marlowe.example/marrow/internal/base/strictjson"
 	"marlowe.example/marrow/internal/crypto/bls"
@@ -15,10 +11,16 @@ import (
 	"marlowe.example/marrow/internal/hextext"
 )
 
-const keyFileVersion = 1
+// The versions of a key file differ only in their encryption. An unencrypted key has version 1.
+const (
+	keyFileVersion1 = 1
+	keyFileVersion2 = 2
+)
 
-// scryptWorkFactor is age's default, which takes about a second. Tests lower it.
-var scryptWorkFactor = 18
+var decryptersByVersion = map[int]func(encrypted []byte, passphrase string) ([]byte, error){
+	keyFileVersion1: decryptVersion1Secret,
+	keyFileVersion2: decryptSecret,
+}
 
 // The values of KeyFile.Scheme.
 const (
@@ -33,7 +35,7 @@ type KeyFile struct {
 	PublicKey string `json:"public_key"`
 	// SecretKey is the Ed25519 seed or the BLS scalar, in hexadecimal.
 	SecretKey string `json:"secret_key,omitempty"`
-	// EncryptedSecretKey is SecretKey as an age file with a passphrase recipient.
+	// EncryptedSecretKey is SecretKey under a passphrase.
 	EncryptedSecretKey []byte `json:"encrypted_secret_key,omitempty"`
 }
 
@@ -43,8 +45,8 @@ func ParseKeyFile(data []byte) (*KeyFile, error) {
 	if err := strictjson.Decode(data, file); err != nil {
 		return nil, fmt.Errorf("not a key file: %w", err)
 	}
-	if file.Version != keyFileVersion {
-		return nil, fmt.Errorf("key file version is %d, expected %d", file.Version, keyFileVersion)
+	if decryptersByVersion[file.Version] == nil {
+		return nil, fmt.Errorf("key file version is %d, expected %d or %d", file.Version, keyFileVersion1, keyFileVersion2)
 	}
 	if (file.SecretKey == "") == (len(file.EncryptedSecretKey) == 0) {
 		return nil, errors.New("key file needs exactly one of secret_key and encrypted_secret_key")
@@ -66,12 +68,12 @@ func ReadValidatorKey(path string) (*bls.SecretKey, error) {
 
 // WriteSigningKey creates an Ed25519 key file, encrypted unless passphrase is empty.
 func WriteSigningKey(path string, key *ed25519.PrivateKey, passphrase string) error {
-	return writeKey(path, SchemeEd25519, key.PublicKey(), key.Seed(), passphrase)
+	return writeKey(path, SchemeEd25519, key.PublicKey().String(), key.Seed(), passphrase)
 }
 
 // WriteValidatorKey creates a BLS key file, encrypted unless passphrase is empty.
 func WriteValidatorKey(path string, key *bls.SecretKey, passphrase string) error {
-	return writeKey(path, SchemeBLS, key.PublicKey(), key.Bytes(), passphrase)
+	return writeKey(path, SchemeBLS, key.PublicKey().String(), key.Bytes(), passphrase)
 }
 
 func readKey[Key interface{ PublicKey() Public }, Public fmt.Stringer](path, scheme string, derive func([32]byte) (Key, error)) (Key, error) {
@@ -106,22 +108,22 @@ func (f *KeyFile) decodeSecret(path string) (secret [32]byte, err error) {
 		if err != nil {
 			return secret, err
 		}
-		if text, err = decryptSecret(f.EncryptedSecretKey, passphrase); err != nil {
-			return secret, err
+		if text, err = decryptersByVersion[f.Version](f.EncryptedSecretKey, passphrase); err != nil {
+			return secret, fmt.Errorf("wrong passphrase or damaged file: %w", err)
 		}
 	}
 	err = hextext.Unmarshal(secret[:], text)
 	return secret, err
 }
 
-func writeKey(path, scheme string, publicKey fmt.Stringer, secret [32]byte, passphrase string) error {
-	file := KeyFile{Version: keyFileVersion, Scheme: scheme, PublicKey: publicKey.String(), SecretKey: fmt.Sprintf("%x", secret)}
+func writeKey(path, scheme, publicKey string, secret [32]byte, passphrase string) error {
+	file := KeyFile{Version: keyFileVersion1, Scheme: scheme, PublicKey: publicKey, SecretKey: fmt.Sprintf("%x", secret)}
 	if passphrase != "" {
 		encrypted, err := encryptSecret(file.SecretKey, passphrase)
 		if err != nil {
 			return err
 		}
-		file.SecretKey, file.EncryptedSecretKey = "", encrypted
+		file.Version, file.SecretKey, file.EncryptedSecretKey = keyFileVersion2, "", encrypted
 	}
 	data, err := json.MarshalIndent(file, "", "  ")
 	if err != nil {
@@ -130,27 +132,19 @@ func writeKey(path, scheme string, publicKey fmt.Stringer, secret [32]byte, pass
 	return WritePrivateFile(path, append(data, '\n'))
 }
 
-func encryptSecret(secret, passphrase string) ([]byte, error) {
-	recipient, err := age.NewScryptRecipient(passphrase)
+// EncryptKeyFile creates newPath with the key in path, encrypted in the current format.
+func EncryptKeyFile(path, newPath string, readNewPassphrase func() (string, error)) error {
+	file, err := ParseFile(path, ParseKeyFile)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	recipient.SetWorkFactor(scryptWorkFactor)
-	encrypted, err := age.EncryptReader(bytes.NewBufferString(secret), recipient)
+	secret, err := file.decodeSecret(path)
 	if err != nil {
-		return nil, err
+		return fmt.Errorf("%s: %w", path, err)
 	}
-	return io.ReadAll(encrypted)
-}
-
-func decryptSecret(encrypted []byte, passphrase string) ([]byte, error) {
-	identity, err := age.NewScryptIdentity(passphrase)
+	passphrase, err := readNewPassphrase()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	secret, err := age.Decrypt(bytes.NewReader(encrypted), identity)
-	if err != nil {
-		return nil, fmt.Errorf("wrong passphrase or damaged file: %w", err)
-	}
-	return io.ReadAll(secret)
+	return writeKey(newPath, file.Scheme, file.PublicKey, secret, passphrase)
 }

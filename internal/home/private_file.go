@@ -29,14 +29,17 @@ func WritePrivateFile(path string, data []byte) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-// checkPrivate refuses a secret file that other users can access.
+// mountedSecretMode is how containers and service managers give a service a secret that root owns.
+const mountedSecretMode = 0o440
+
+// checkPrivate refuses a secret file that other users can access, unless it has mountedSecretMode.
 func checkPrivate(path string) error {
 	info, err := os.Stat(path)
 	if err != nil {
 		return err
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 && runtime.GOOS != "windows" {
-		return fmt.Errorf("%s has mode %04o, which lets other users access it: run chmod 600 on it", path, mode)
+	if mode := info.Mode().Perm(); mode&0o077 != 0 && mode != mountedSecretMode && runtime.GOOS != "windows" {
+		return fmt.Errorf("%s has mode %04o, which lets other users access it: run chmod 600 on it, or mount it with mode 0440", path, mode)
 	}
 	return nil
 }
