@@ -36,6 +36,8 @@ type itemResult struct {
 	MemberState *client.Member    `json:"member_state,omitzero"`
 	Validator   *client.Validator `json:"validator,omitzero"`
 	Observer    *client.Observer  `json:"observer,omitzero"`
+	// isIDDerived is set if the command has no --id, and repeats its ID by itself.
+	isIDDerived bool
 }
 
 func (a *app) recordReceipt(result *itemResult, receipt *types.Receipt) {
@@ -69,7 +71,11 @@ func (a *app) reportUnsettled(result *itemResult, err error) error {
 	case err == nil || result.Height > 0:
 		return err
 	case getExitCode(err) == ExitUnknownOutcome || errors.Is(err, context.Canceled):
-		err = fmt.Errorf("the outcome is not known yet: %w\nRepeat the command with --id %q, which applies nothing twice; 'marrow status' shows why finality waits", err, result.ID)
+		idHint := fmt.Sprintf(" with --id %q", result.ID)
+		if result.isIDDerived {
+			idHint = ""
+		}
+		err = fmt.Errorf("the outcome is not known yet: %w\nRepeat the command%s, which applies nothing twice; 'marrow status' shows why finality waits", err, idHint)
 	case code != "":
 		result.Status, result.Reason = statusRefused, string(code)
 	case result.Status != types.StatusExpired:

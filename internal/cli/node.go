@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/internal/home"
-	"marlowe.example/marrow/internal/node"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -25,7 +24,7 @@ func newNodeCommand() *cobra.Command {
 					return err
 				}
 			}
-			return node.Run(command.Context(), h, node.Options{})
+			return runNode(command.Context(), h)
 		},
 	}
 	addHomeFlag(command, &directory)

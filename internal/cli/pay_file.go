@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 	"time"
 
@@ -29,7 +30,7 @@ func (f *paymentFile) addFlags(command *cobra.Command) *pflag.FlagSet {
 	flags := group.Flags()
 	flags.StringVar(&f.directoryPath, "directory", "", "CSV `FILE` of identifier,account that maps an IBAN or a BIC to an account")
 	flags.StringVar(&f.controlTotal, "control-total", "", "refuse the file unless its amounts add up to `AMOUNT`")
-	flags.StringVar(&options.Currency, "currency", "", "the network's currency `CODE`, if its genesis names none")
+	addCurrencyFlag(group, &options.Currency)
 	flags.StringSliceVar(&options.IgnoredColumns, "ignore-column", nil, "`NAME` of a column that does not affect the payments "+repeatableUsage)
 	flags.BoolVar(&options.HasTextIDs, "text-ids", false, "accept IDs such as 000123 and 2027.10, because no spreadsheet has rewritten them")
 	flags.StringVar(&options.Sheet, "sheet", "", "`NAME` of the workbook's sheet with the payments")
@@ -46,14 +47,32 @@ func (f *paymentFile) addFlags(command *cobra.Command) *pflag.FlagSet {
 	return flags
 }
 
+var currencyPattern = regexp.MustCompile(`^[A-Z]{3}$`)
+
+func addCurrencyFlag(command *cobra.Command, code *string) {
+	command.Flags().Func("currency", "the network's currency `CODE`, if its genesis names none", func(text string) error {
+		if *code = strings.ToUpper(text); !currencyPattern.MatchString(*code) {
+			return errors.New("expected an ISO 4217 code such as EUR")
+		}
+		return nil
+	})
+}
+
+// resolveCurrency returns the genesis's currency, or else flagValue. Both may be empty.
+func resolveCurrency(flagValue string, genesis *types.Genesis) (string, error) {
+	code := cmp.Or(genesis.Currency, flagValue)
+	if flagValue != "" && flagValue != code {
+		return "", newUsageError("--currency is %s, but the genesis names %s", flagValue, code)
+	}
+	return code, nil
+}
+
 // readPayments returns what payfile.Read returns.
 func (f *paymentFile) readPayments(genesis *types.Genesis, member string) (*payfile.File, error) {
 	options := f.options
-	if options.Currency != "" && genesis.Currency != "" && !strings.EqualFold(options.Currency, genesis.Currency) {
-		return nil, newUsageError("--currency is %q, but the genesis names %s", options.Currency, genesis.Currency)
-	}
-	options.Decimals, options.Currency, options.Now = genesis.Decimals, cmp.Or(genesis.Currency, options.Currency), time.Now()
-	var sourceErr, totalErr, directoryErr error
+	options.Decimals, options.Now = genesis.Decimals, time.Now()
+	var currencyErr, sourceErr, totalErr, directoryErr error
+	options.Currency, currencyErr = resolveCurrency(options.Currency, genesis)
 	options.IsSourceStated = f.sourceAccount != ""
 	options.Source, sourceErr = parseSourceAccount(f.sourceAccount, member)
 	if f.controlTotal != "" {
@@ -62,7 +81,7 @@ func (f *paymentFile) readPayments(genesis *types.Genesis, member string) (*payf
 	if f.directoryPath != "" {
 		options.Directory, directoryErr = readStream(f.directoryPath, payfile.ReadDirectory)
 	}
-	if err := cmp.Or(sourceErr, totalErr, directoryErr); err != nil {
+	if err := cmp.Or(currencyErr, sourceErr, totalErr, directoryErr); err != nil {
 		return nil, err
 	}
 	return readStream(resolveInput(f.path), func(input io.Reader) (*payfile.File, error) { return payfile.Read(input, options) })

@@ -11,12 +11,12 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/devnet"
-	"marlowe.example/marrow/internal/node"
+	"marlowe.example/marrow/internal/process"
 )
 
 func (a *app) newVersionCommand() *cobra.Command {
 	return a.newCommand("version", "Print the version", func(context.Context, []string) error {
-		version, platform := node.ReadVersion(), runtime.GOOS+"/"+runtime.GOARCH
+		version, platform := process.ReadVersion(), runtime.GOOS+"/"+runtime.GOARCH
 		return a.printResult(map[string]string{"version": version, "go_version": runtime.Version(), "platform": platform}, func() {
 			a.printLine("marrow %s (%s, %s)", version, runtime.Version(), platform)
 		})

@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/process"
 	"marlowe.example/marrow/internal/safetext"
 )
@@ -28,7 +27,7 @@ const (
 
 // NewRootCommand returns the marrow command.
 func NewRootCommand() *cobra.Command {
-	root := &cobra.Command{Use: "marrow", Short: "A settlement ledger with receipts that prove finality", Version: node.ReadVersion()}
+	root := &cobra.Command{Use: "marrow", Short: "A settlement ledger with receipts that prove finality", Version: process.ReadVersion()}
 	a := &app{printer: printer{stdout: os.Stdout, stderr: os.Stderr, isTerminal: term.IsTerminal(int(os.Stdout.Fd()))}}
 	a.addCommonFlags(root.PersistentFlags())
 	addSection := func(title string, commands ...*cobra.Command) {
@@ -39,7 +38,8 @@ func NewRootCommand() *cobra.Command {
 		root.AddCommand(commands...)
 	}
 	addSection("Nodes", a.newDevnetCommand(), newNodeCommand(), a.newStatusCommand(), a.newKeysCommand(), a.newInitCommand(), a.newGenesisCommand())
-	addSection("Payments", a.newTransferCommand(), a.newReceiptCommand(), a.newBalanceCommand(), a.newPayCommand(), a.newStatementCommand(), a.newWatchCommand(), a.newTxCommand())
+	addSection("Payments", a.newTransferCommand(), a.newReceiptCommand(), a.newBalanceCommand(), a.newPayCommand(), a.newReturnCommand(),
+		a.newStatementCommand(), a.newWatchCommand(), a.newTxCommand())
 	addSection("Membership", a.newMemberCommand(), a.newAccountCommand(), a.newValidatorCommand(), a.newObserverCommand())
 	addSection("Proofs", a.newVerifyCommand(), a.newCheckpointCommand(), a.newBlockCommand(), a.newEvidenceCommand(), a.newAuditCommand())
 	root.AddCommand(a.newVersionCommand())

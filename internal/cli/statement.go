@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/iso20022"
 	"marlowe.example/marrow/types"
 )
 
@@ -39,7 +40,7 @@ func (a *app) parseEntrySelector(text string) (types.AccountSelector, error) {
 
 func (a *app) newStatementCommand() *cobra.Command {
 	var times timeRangeFlags
-	var formatName string
+	var formatName, currency string
 	var isCSV bool
 	const summary = "Print the opening balance, entries and closing balance of an account, or of all in 'MEMBER/*'"
 	command := a.newCommand("statement ACCOUNT", summary, func(ctx context.Context, arguments []string) (err error) {
@@ -53,18 +54,26 @@ func (a *app) newStatementCommand() *cobra.Command {
 		if isCSV {
 			formatName = "csv"
 		}
+		if currency != "" && formatName != formatCamt053 {
+			return newUsageError("--currency needs --format %s", formatCamt053)
+		}
 		format, err := a.selectStatementFormat(formatName, query.selector)
 		if err != nil {
 			return err
 		}
 		return a.callNodes(ctx, func(ctx context.Context, c *connection) error {
+			if formatName == formatCamt053 {
+				options := iso20022.StatementOptions{Currency: currency, TimeZone: cmp.Or(a.timeZone, time.UTC)}
+				return writeBuffered(a, func(output io.Writer) error { return c.writeCamtStatement(ctx, query, options, output) })
+			}
 			c.printsDisputed = true
 			return writeBuffered(a, func(output io.Writer) error { return c.streamStatement(ctx, query, format, output) })
 		})
 	})
 	times.addFlags(command)
 	a.addTimeZoneFlag(command)
-	addChoiceFlag(command, &formatName, "format", "output `FORMAT`", "table", "csv", "json")
+	addChoiceFlag(command, &formatName, "format", "output `FORMAT`", "table", "csv", "json", formatCamt053)
+	addCurrencyFlag(command, &currency)
 	command.Flags().BoolVar(&isCSV, "csv", false, "the same as --format csv")
 	command.MarkFlagsMutuallyExclusive("csv", "format")
 	return command

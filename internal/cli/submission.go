@@ -22,6 +22,8 @@ type submission struct {
 	needsCurrentState bool
 	// build returns the transaction's content. The caller sets Member.
 	build func(genesis *types.Genesis, member *client.Member, id string) (*types.Transaction, error)
+	// deriveID, unless nil, replaces --id.
+	deriveID func(ctx context.Context, c *connection, member string) (string, error)
 	// describe, unless nil, adds the state after a settled operation to result.
 	describe func(ctx context.Context, c *connection, result *itemResult) error
 }
@@ -84,6 +86,9 @@ func (a *app) runSubmission(ctx context.Context, s *submission) error {
 		return err
 	}
 	result := &itemResult{ID: cmp.Or(s.id, generateID()), Status: types.StatusUnknown}
+	if s.deriveID != nil {
+		result.ID, result.isIDDerived = "", true
+	}
 	err = a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
 		receipt, err := a.settleItem(ctx, c, s, key, result)
 		if err != nil {
@@ -109,6 +114,12 @@ func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key 
 	}
 	if s.needsCurrentState && (!c.status.IsReady || members.Height < c.status.Finalized.Height) {
 		return nil, WithExitCode(ExitUnknownOutcome, fmt.Errorf("nothing was sent, because the node's state at %s is stale", formatBlock(members.AtBlock)))
+	}
+	if s.deriveID != nil {
+		if s.id, err = s.deriveID(ctx, c, member.Name); err != nil {
+			return nil, err
+		}
+		result.ID = s.id
 	}
 	transaction, err := s.buildValidTransaction(c.config.Genesis, member, result.ID)
 	if err != nil {

@@ -1,13 +1,13 @@
 package node
 
 import (
-	"runtime/debug"
 	"slices"
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/consensus"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/process"
 	"marlowe.example/marrow/types"
 )
 
@@ -18,12 +18,7 @@ type report struct {
 }
 
 // ReadVersion returns the module version that the binary was built from.
-func ReadVersion() string {
-	if info, isAvailable := debug.ReadBuildInfo(); isAvailable {
-		return info.Main.Version
-	}
-	return "unknown"
-}
+func ReadVersion() string { return process.ReadVersion() }
 
 // GetStatus implements api.Node.
 func (n *node) GetStatus() apitypes.ReplicaStatus { return n.report.Load().status }

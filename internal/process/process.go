@@ -26,7 +26,6 @@ const (
 	// A second signal ends the process at once, but only after repeatedSignalDelay:
 	// timeout(1) signals both the process and its group.
 	repeatedSignalDelay = time.Second
-	lowPriorityNiceness = 15
 	maxLogTailBytes     = 1024
 )
 
@@ -53,9 +52,9 @@ func Start(logPath string, environment []string, arguments ...string) (*Process,
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr = log, log
 	command.Env = append(append(os.Environ(), environment...), parentVariable+"="+strconv.Itoa(os.Getpid()))
-	// In its own process group, a child does not get the terminal's SIGINT before its parent does.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	setParentDeathSignal(command.SysProcAttr)
+	if command.SysProcAttr, err = newAttributes(); err != nil {
+		return nil, err
+	}
 	if err := command.Start(); err != nil {
 		return nil, err
 	}
@@ -86,19 +85,6 @@ func (p *Process) IsRunning() bool {
 // SendSignal signals the process, unless it has exited.
 func (p *Process) SendSignal(number syscall.Signal) { _ = p.command.Process.Signal(number) }
 
-// LowerPriority makes all threads of the process yield the CPU to its siblings, unless it has exited.
-func (p *Process) LowerPriority() {
-	_ = syscall.Setpriority(syscall.PRIO_PGRP, p.ID(), lowPriorityNiceness)
-}
-
-// Pause sends SIGSTOP and waits until no thread is in a system call, so that the process's files are stable.
-func (p *Process) Pause() {
-	p.SendSignal(syscall.SIGSTOP)
-	for deadline := time.Now().Add(stopTimeout); p.IsRunning() && hasRunnableThread(p.ID()) && time.Now().Before(deadline); {
-		time.Sleep(time.Millisecond)
-	}
-}
-
 // Kill sends SIGKILL and waits for the exit.
 func (p *Process) Kill() {
 	p.SendSignal(syscall.SIGKILL)
@@ -108,7 +94,7 @@ func (p *Process) Kill() {
 // Stop sends SIGTERM, then SIGKILL after a timeout, and waits for the exit.
 func (p *Process) Stop() {
 	p.SendSignal(syscall.SIGTERM)
-	p.SendSignal(syscall.SIGCONT)
+	p.Resume()
 	select {
 	case <-p.exited:
 	case <-time.After(stopTimeout):

@@ -1,0 +1,101 @@
+// Command go makes one transfer, and prints its verified receipt. With a running "marrow devnet":
+//
+//	go run ./examples/go -id invoice-7 -to member1/4 -amount 12.50 > receipt.json
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"strings"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/types"
+)
+
+var (
+	nodeURLs    = flag.String("node", "http://127.0.0.1:7600", "comma-separated URLs of nodes")
+	genesisPath = flag.String("genesis", "marrow-devnet/genesis.json", "genesis file, the root of trust")
+	keyPath     = flag.String("key", "marrow-devnet/members/member0.key", "unencrypted key file")
+	id          = flag.String("id", "", "your unique reference; repeating it pays nothing twice")
+	fromText    = flag.String("from", "member0", "account to debit")
+	toText      = flag.String("to", "", "account to credit")
+	amountText  = flag.String("amount", "", "decimal amount")
+)
+
+func main() {
+	flag.Parse()
+	if err := payAndPrintReceipt(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func payAndPrintReceipt() error {
+	genesis, genesisErr := readGenesis(*genesisPath)
+	key, keyErr := readKey(*keyPath)
+	if err := errors.Join(genesisErr, keyErr); err != nil {
+		return err
+	}
+	from, fromErr := types.ParseAccount(*fromText)
+	to, toErr := types.ParseAccount(*toText)
+	amount, amountErr := types.ParseAmount(*amountText, genesis.Decimals)
+	// A node on another machine also needs Token and RootCAs.
+	nodes, clientErr := client.New(client.Config{URLs: strings.Split(*nodeURLs, ","), Genesis: genesis})
+	if err := errors.Join(fromErr, toErr, amountErr, clientErr); err != nil {
+		return err
+	}
+	defer nodes.Close()
+
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	transfer := types.Transfer{ID: *id, From: from, To: to, Amount: amount}
+	outcomes, err := nodes.Execute(ctx, key, &types.Transaction{Member: from.Member, Transfers: []types.Transfer{transfer}})
+	switch {
+	case err != nil:
+		return fmt.Errorf("no verified outcome; retry only with the same ID: %w", err)
+	case outcomes[0].Error != nil:
+		return outcomes[0].Error
+	case outcomes[0].Status != types.StatusSettled:
+		return fmt.Errorf("the transfer is %s %s", outcomes[0].Status, outcomes[0].Reason)
+	}
+	// With the proofs of the validator set's changes, anyone can verify the receipt offline.
+	receipt := outcomes[0].Receipt()
+	if err := nodes.AttachEras(ctx, receipt); err != nil {
+		return fmt.Errorf("the transfer is settled, but its receipt is incomplete: %w", err)
+	}
+	return json.NewEncoder(os.Stdout).Encode(receipt)
+}
+
+func readGenesis(path string) (*types.Genesis, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return types.ParseGenesis(data)
+}
+
+// readKey returns a crypto.Signer. That of a hardware module works as well.
+func readKey(path string) (ed25519.PrivateKey, error) {
+	var file struct {
+		SecretKey string `json:"secret_key"`
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(data, &file); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	seed, err := hex.DecodeString(file.SecretKey)
+	if err != nil || len(seed) != ed25519.SeedSize {
+		return nil, fmt.Errorf("%s has no unencrypted secret_key", path)
+	}
+	return ed25519.NewKeyFromSeed(seed), nil
+}

@@ -1,0 +1,170 @@
+package iso20022
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/types"
+)
+
+const spoolBufferBytes = 64 << 10
+
+// StatementOptions describe a statement.
+type StatementOptions struct {
+	// Selector selects one account, or all accounts of one member.
+	Selector types.AccountSelector
+	Currency string
+	Decimals uint8
+	TimeZone *time.Location
+}
+
+// Period is the range of a statement: From <= block time < To, and OpeningHeight < height <= ClosingHeight.
+type Period struct {
+	From, To                     time.Time
+	OpeningHeight, ClosingHeight uint64
+	// IsComplete is false if the closing balances are interim ones.
+	IsComplete bool
+}
+
+// Statement builds a camt.053.001.08 message. The format groups entries by account,
+// below the closing balance, so they wait in a temporary file.
+type Statement struct {
+	StatementOptions
+	accounts   map[uint32]*accountStatement
+	spool      *os.File
+	spoolInput *bufio.Writer
+	spoolBytes int64
+	// encoder writes one entry at a time to encoded.
+	encoder *xml.Encoder
+	encoded bytes.Buffer
+}
+
+type accountStatement struct {
+	openingBalance, closingBalance uint64
+	// extents locate the account's entries in the spool.
+	extents []extent
+}
+
+type extent struct{ start, end int64 }
+
+// NewStatement returns an empty statement, which the caller must close.
+func NewStatement(options StatementOptions) (*Statement, error) {
+	spool, err := os.CreateTemp("", "marrow-statement-")
+	if err != nil {
+		return nil, err
+	}
+	_ = os.Remove(spool.Name()) // A killed process then leaves no file. On Windows this fails, and Close removes it.
+	s := &Statement{StatementOptions: options, accounts: map[uint32]*accountStatement{}, spool: spool}
+	s.spoolInput, s.encoder = bufio.NewWriterSize(spool, spoolBufferBytes), xml.NewEncoder(&s.encoded)
+	return s, nil
+}
+
+// Close releases the temporary file.
+func (s *Statement) Close() {
+	s.spool.Close()
+	_ = os.Remove(s.spool.Name())
+}
+
+func (s *Statement) getAccount(number uint32) *accountStatement {
+	if s.accounts[number] == nil {
+		s.accounts[number] = new(accountStatement)
+	}
+	return s.accounts[number]
+}
+
+// OpenAccount sets an account's opening balance, before any AddEntry. The default is 0.
+func (s *Statement) OpenAccount(number uint32, balance uint64) {
+	s.accounts[number] = &accountStatement{openingBalance: balance, closingBalance: balance}
+}
+
+// AddEntry books entry in each of its two accounts that is selected.
+func (s *Statement) AddEntry(entry *apitypes.Entry) error {
+	value, valueErr := newAmount(s.Currency, entry.Amount)
+	minorUnits, err := types.ParseAmount(entry.Amount, s.Decimals)
+	if err = errors.Join(err, valueErr); err == nil && s.Selector.Matches(entry.From) {
+		account := s.getAccount(entry.From.Number)
+		account.closingBalance -= minorUnits
+		err = s.spoolEntry(account, newStatementEntry(entry, value, indicatorDebit, s.TimeZone))
+	}
+	if err == nil && s.Selector.Matches(entry.To) {
+		account := s.getAccount(entry.To.Number)
+		account.closingBalance += minorUnits
+		err = s.spoolEntry(account, newStatementEntry(entry, value, indicatorCredit, s.TimeZone))
+	}
+	return err
+}
+
+func (s *Statement) spoolEntry(account *accountStatement, entry *statementEntry) error {
+	s.encoded.WriteString("\n   ")
+	if err := s.encoder.EncodeElement(entry, xml.StartElement{Name: xml.Name{Local: "Ntry"}}); err != nil {
+		return err
+	}
+	if last := len(account.extents) - 1; last < 0 || account.extents[last].end != s.spoolBytes {
+		account.extents = append(account.extents, extent{start: s.spoolBytes})
+	}
+	byteCount, err := s.encoded.WriteTo(s.spoolInput)
+	s.spoolBytes += byteCount
+	account.extents[len(account.extents)-1].end = s.spoolBytes
+	return err
+}
+
+// WriteMessage writes the message, with one Stmt per account.
+func (s *Statement) WriteMessage(output io.Writer, period Period) error {
+	if err := s.spoolInput.Flush(); err != nil {
+		return err
+	}
+	s.getAccount(s.Selector.Number) // A message needs a Stmt, even for a period before the member's admission.
+	w := startDocument(output, "camt.053.001.08", "BkToCstmrStmt")
+	period.From, period.To = period.From.In(s.TimeZone), period.To.In(s.TimeZone)
+	buffer := make([]byte, spoolBufferBytes)
+	for _, number := range slices.Sorted(maps.Keys(s.accounts)) {
+		w.openElement("Stmt")
+		s.writeAccountHeader(w, number, period)
+		for _, e := range s.accounts[number].extents {
+			if w.err == nil {
+				_, w.err = io.CopyBuffer(struct{ io.Writer }{output}, io.NewSectionReader(s.spool, e.start, e.end-e.start), buffer)
+			}
+		}
+		w.closeElement()
+	}
+	return w.closeDocument()
+}
+
+type balance struct {
+	Type      string `xml:"Tp>CdOrPrtry>Cd"`
+	Amount    amount `xml:"Amt"`
+	Indicator string `xml:"CdtDbtInd"`
+	Date      string `xml:"Dt>Dt"`
+}
+
+func (s *Statement) writeAccountHeader(w *documentWriter, number uint32, period Period) {
+	w.writeElement("Id", fmt.Sprintf("%d-%d-%d", number, period.OpeningHeight, period.ClosingHeight))
+	w.openElement("FrToDt")
+	w.writeElement("FrDtTm", period.From)
+	w.writeElement("ToDtTm", period.To)
+	w.closeElement()
+	identity := newCashAccount(types.Account{Member: s.Selector.Member, Number: number})
+	identity.Currency = s.Currency
+	w.writeElement("Acct", identity)
+	writeBalance := func(balanceType string, minorUnits uint64, instant time.Time) {
+		value, err := newAmount(s.Currency, types.FormatAmount(minorUnits, s.Decimals))
+		w.err = cmp.Or(w.err, err)
+		w.writeElement("Bal", balance{balanceType, value, indicatorCredit, instant.Format(time.DateOnly)})
+	}
+	closingType := "ITBD"
+	if period.IsComplete {
+		closingType = "CLBD"
+	}
+	writeBalance("OPBD", s.accounts[number].openingBalance, period.From)
+	writeBalance(closingType, s.accounts[number].closingBalance, period.To.Add(-time.Nanosecond))
+}

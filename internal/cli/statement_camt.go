@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/iso20022"
+	"marlowe.example/marrow/types"
+)
+
+const formatCamt053 = "camt.053"
+
+// camtStatement writes nothing until the statement is whole and reconciles.
+type camtStatement struct {
+	*iso20022.Statement
+	period            iso20022.Period
+	getMemberBalances func(height uint64) (*client.MemberBalances, error)
+}
+
+// writeCamtStatement fails on a disputed statement, which the format cannot mark.
+func (c *connection) writeCamtStatement(ctx context.Context, query statementQuery, options iso20022.StatementOptions, output io.Writer) (err error) {
+	genesis := c.config.Genesis
+	if genesis == nil {
+		if genesis, err = c.GetGenesis(ctx); err != nil {
+			return err
+		}
+	}
+	if options.Currency, err = resolveCurrency(options.Currency, genesis); err != nil || options.Currency == "" {
+		return cmp.Or(err, newUsageError("%s needs a currency, but the genesis names none: pass --currency CODE", formatCamt053))
+	}
+	options.Selector, options.Decimals = query.selector, genesis.Decimals
+	format := &camtStatement{period: iso20022.Period{From: cmp.Or(query.from, genesis.Time), To: query.to}}
+	format.getMemberBalances = func(height uint64) (*client.MemberBalances, error) {
+		return c.GetMemberBalances(ctx, query.selector.Member, &height)
+	}
+	if format.Statement, err = iso20022.NewStatement(options); err != nil {
+		return err
+	}
+	defer format.Close()
+	return c.streamStatement(ctx, query, format, output)
+}
+
+func (s *camtStatement) writeOpening(_ io.Writer, opening *client.StatementOpening) error {
+	s.period.OpeningHeight = opening.OpeningHeight
+	balances := []string{opening.OpeningBalance}
+	if s.Selector.IsWildcard {
+		response, err := s.getMemberBalances(opening.OpeningHeight)
+		if err != nil {
+			return err
+		}
+		balances = response.Balances
+	}
+	total := runningBalance{decimals: s.Decimals}
+	for offset, text := range balances {
+		balance, err := types.ParseAmount(text, s.Decimals)
+		if err != nil {
+			return err
+		}
+		total.amount += balance
+		s.OpenAccount(s.Selector.Number+uint32(offset), balance)
+	}
+	return total.checkBalance(opening.OpeningBalance)
+}
+
+func (s *camtStatement) writeEntry(_ io.Writer, entry *client.Entry) error { return s.AddEntry(entry) }
+
+func (s *camtStatement) writeClosing(output io.Writer, closing *client.StatementClosing) error {
+	period := s.period
+	period.ClosingHeight, period.IsComplete = closing.ClosingHeight, closing.IsComplete
+	if period.To.IsZero() || !period.IsComplete {
+		period.To = closing.BlockTime.Add(time.Millisecond)
+	}
+	if period.From.After(period.To) {
+		period.From = period.To
+	}
+	return s.WriteMessage(output, period)
+}
