@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/consensus"
 	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/sim"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
@@ -16,7 +16,7 @@ import (
 type stoppedView struct {
 	*sim.Script
 	leader, victim *sim.Host
-	proposal       *consensus.Proposal
+	proposal       *protocol.Proposal
 	// replyCount counts the victim's later messages with a vote or an approval.
 	replyCount *int
 }
@@ -63,7 +63,7 @@ func TestVoteNeedsAValidPermit(t *testing.T) {
 			v := newStoppedView(t)
 			link := v.proposal.NextLink(v.proposal.View)
 			permit := &types.Aggregate{Link: link, Multisignature: test.sign(v.Script, link.ApprovalMessage(v.GenesisHash))}
-			v.Deliver(v.leader, wire.KindAnnouncement, &consensus.Proof{Justification: v.proposal.Justification, Permit: permit}, v.victim)
+			v.Deliver(v.leader, wire.KindAnnouncement, &protocol.Proof{Justification: v.proposal.Justification, Permit: permit}, v.victim)
 			if hasVoted := *v.replyCount > 0; hasVoted != test.isValid {
 				t.Errorf("the validator has voted: %t, expected %t", hasVoted, test.isValid)
 			}
@@ -75,7 +75,7 @@ func TestFinalizingVoteNeedsTheJustifyingCertificate(t *testing.T) {
 	v := newStoppedView(t)
 	link := types.NewFinalizingLink(v.proposal.NextLink(v.proposal.View).Target)
 	permit := &types.Aggregate{Link: link, Multisignature: v.SignMessage(link.ApprovalMessage(v.GenesisHash), 0, 2, 3)}
-	v.Deliver(v.leader, wire.KindAnnouncement, &consensus.Proof{Justification: v.proposal.Justification, Permit: permit}, v.victim)
+	v.Deliver(v.leader, wire.KindAnnouncement, &protocol.Proof{Justification: v.proposal.Justification, Permit: permit}, v.victim)
 	if *v.replyCount > 0 {
 		t.Error("the validator voted for F without certificate(J)")
 	}
@@ -85,7 +85,7 @@ func TestFinalityNeedsValidCertificates(t *testing.T) {
 	for name, test := range quorumCases {
 		t.Run(name, func(t *testing.T) {
 			v := newStoppedView(t)
-			proof, justifying := &consensus.Proof{Justification: v.proposal.Justification}, v.proposal.NextLink(v.proposal.View)
+			proof, justifying := &protocol.Proof{Justification: v.proposal.Justification}, v.proposal.NextLink(v.proposal.View)
 			for _, link := range []types.Link{justifying, types.NewFinalizingLink(justifying.Target)} {
 				signature := test.sign(v.Script, link.VoteMessage(v.GenesisHash))
 				proof.Certificates = append(proof.Certificates, types.Aggregate{Link: link, Multisignature: signature})
@@ -103,9 +103,9 @@ func TestViewChangeNeedsAValidTimeoutCertificate(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			v := newStoppedView(t)
 			view := v.proposal.View
-			v.Deliver(v.leader, wire.KindStatus, &consensus.Status{
-				Finality: consensus.Proof{Justification: *v.victim.Replica().Chain.Finality()},
-				TimedOut: &consensus.TimeoutCertificate{View: view, Multisignature: test.sign(v.Script, view.TimeoutMessage(v.GenesisHash))},
+			v.Deliver(v.leader, wire.KindStatus, &protocol.Status{
+				Finality: protocol.Proof{Justification: *v.victim.Replica().Chain.Finality()},
+				TimedOut: &protocol.TimeoutCertificate{View: view, Multisignature: test.sign(v.Script, view.TimeoutMessage(v.GenesisHash))},
 			}, v.victim)
 			if hasLeft := v.victim.View() > view; hasLeft != test.isValid {
 				t.Errorf("the validator has left view %d: %t, expected %t", view, hasLeft, test.isValid)
@@ -120,14 +120,18 @@ func TestOnlyTheLeadersProposalIsApproved(t *testing.T) {
 	s.DropLeaderMessages()
 	s.StopAtViewLedBy(leader)
 	s.RunFor(sim.Slot)
-	var proposal *consensus.Proposal
-	leader.BuildBlock(leader.View(), *leader.Replica().Chain.Finality(), 0, types.NewBitmap(victim.Node), func(built *consensus.Proposal) {
+	var proposal *protocol.Proposal
+	leader.BuildBlock(leader.View(), *leader.Replica().Chain.Finality(), 0, types.NewBitmap(victim.Node), func(built *protocol.Proposal) {
 		proposal = built
 	})
 	s.RunFor(sim.ReactionTime)
 	replyCount := countMessages(s, victim, wire.KindShares)
-	forged := impostor.SignProposal(proposal.View, proposal.Justification, proposal.SegmentCount)
-	_ = victim.Replica().Context.Dispatch(impostor.Peer(), wire.KindProposal, codec.Encode(forged))
+	for _, claimed := range []*sim.Host{impostor, leader} {
+		forged := *proposal
+		forged.Leader = claimed.Node
+		forged.Signature = s.TransportKeys[impostor.Node].SignMessage(forged.BuildSignedMessage(s.GenesisHash))
+		_ = victim.Replica().Context.Dispatch(impostor.Peer(), wire.KindProposal, codec.Encode(&forged))
+	}
 	if s.RunFor(sim.ReactionTime); *replyCount > 0 {
 		t.Fatal("the validator approved a proposal that the leader has not signed")
 	}
@@ -167,9 +171,9 @@ func TestProposalMustContinueAJustifiedCheckpointInItsView(t *testing.T) {
 	}
 }
 
-func signApproval(s *sim.Script, claimed, signer *sim.Host, link types.Link) *consensus.Shares {
+func signApproval(s *sim.Script, claimed, signer *sim.Host, link types.Link) *protocol.Shares {
 	share := s.Signers[signer.Node].Sign(link.ApprovalMessage(s.GenesisHash))
-	return &consensus.Shares{Validator: claimed.Node, Approval: &consensus.SignedLink{Link: link, Share: share}}
+	return &protocol.Shares{Validator: claimed.Node, Approval: &protocol.SignedLink{Link: link, Share: share}}
 }
 
 // The leader has its own approval and one more, so that a third completes the permit.
@@ -200,13 +204,13 @@ func TestLeaderCountsOnlyAuthenticShares(t *testing.T) {
 func TestOnlyAQuorumOfAuthenticTimeoutsEndsAView(t *testing.T) {
 	v := newStoppedView(t)
 	view := v.proposal.View
-	var status consensus.Status
+	var status protocol.Status
 	v.Drop(func(m *sim.Message) bool {
 		return m.From == v.victim && m.Kind == wire.KindStatus && codec.Decode(m.Payload, &status) != nil
 	})
 	v.RunFor(sim.Slot)
 	deliverTimeout := func(sender, signer *sim.Host) {
-		timeout := &consensus.Timeout{Share: v.Signers[signer.Node].Sign(view.TimeoutMessage(v.GenesisHash)), Status: status}
+		timeout := &protocol.Timeout{Share: v.Signers[signer.Node].Sign(view.TimeoutMessage(v.GenesisHash)), Status: status}
 		v.Deliver(sender, wire.KindTimeout, timeout, v.victim)
 	}
 	deliverTimeout(v.Hosts[2], v.Hosts[2])
@@ -220,10 +224,10 @@ func TestOnlyAQuorumOfAuthenticTimeoutsEndsAView(t *testing.T) {
 
 // startIsolatedRecovery restarts the first validator, and returns the nonce
 // of its query, which reaches nobody.
-func startIsolatedRecovery(t *testing.T, stakes []uint64) (*sim.Script, *sim.Host, consensus.Nonce) {
+func startIsolatedRecovery(t *testing.T, stakes []uint64) (*sim.Script, *sim.Host, protocol.Nonce) {
 	t.Helper()
 	s := sim.NewScript(t, sim.Config{Stakes: stakes})
-	var query consensus.Query
+	var query protocol.Query
 	s.Drop(func(m *sim.Message) bool { return m.Kind == wire.KindQuery && codec.Decode(m.Payload, &query) == nil })
 	s.Hosts[0].CutPower()
 	s.Hosts[0].Start()
@@ -234,7 +238,7 @@ func startIsolatedRecovery(t *testing.T, stakes []uint64) (*sim.Script, *sim.Hos
 func TestFirstQueryNeedsAQuorumOfFreshReplies(t *testing.T) {
 	for name, test := range map[string]struct {
 		replierCount, currentCount int
-		nonceOffset                consensus.Nonce
+		nonceOffset                protocol.Nonce
 		isComplete                 bool
 	}{
 		"quorum":        {replierCount: 4, currentCount: 3, isComplete: true},
@@ -245,7 +249,7 @@ func TestFirstQueryNeedsAQuorumOfFreshReplies(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s, victim, nonce := startIsolatedRecovery(t, sim.EqualStakes(7))
 			for index, replier := range s.Hosts[1 : 1+test.replierCount] {
-				reply := &consensus.QueryReply{Nonce: nonce + test.nonceOffset, IsCurrent: index < test.currentCount}
+				reply := &protocol.QueryReply{Nonce: nonce + test.nonceOffset, IsCurrent: index < test.currentCount}
 				reply.Status.Finality.Justification = *victim.Replica().Chain.Finality()
 				s.Deliver(replier, wire.KindQueryReply, reply, victim)
 			}
@@ -258,7 +262,7 @@ func TestFirstQueryNeedsAQuorumOfFreshReplies(t *testing.T) {
 
 func TestDuplicateAnswersCountOnlyForTheCurrentNonce(t *testing.T) {
 	s, victim, nonce := startIsolatedRecovery(t, sim.EqualStakes(4))
-	for _, answered := range []consensus.Nonce{nonce + 2, nonce} {
+	for _, answered := range []protocol.Nonce{nonce + 2, nonce} {
 		for _, sender := range s.Hosts[1:3] {
 			s.Deliver(sender, wire.KindDuplicate, &answered, victim)
 		}

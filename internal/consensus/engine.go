@@ -1,17 +1,22 @@
-// Package consensus implements rules 2 to 14 of docs/protocol.md: views,
-// permits, certificates, eras, recovery and standby. It runs on the loop.
+// Package consensus runs rules 2 to 14 of docs/protocol.md on the loop. The decisions
+// are made by state machines without effects, in the packages safety, pacemaker,
+// recovery and collector. This package gives them their events and performs their actions.
 package consensus
 
 import (
-	"maps"
-	"time"
-
+	"marlowe.example/marrow/internal/base/assert"
 	"marlowe.example/marrow/internal/chain"
+	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/crypto/ed25519"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/loop"
 	"marlowe.example/marrow/internal/peers"
 	"marlowe.example/marrow/internal/pipeline"
+	"marlowe.example/marrow/internal/replica/consensus/pacemaker"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
+	"marlowe.example/marrow/internal/replica/consensus/recovery"
+	"marlowe.example/marrow/internal/replica/consensus/safety"
+	"marlowe.example/marrow/internal/replica/consensus/verified"
 	"marlowe.example/marrow/internal/schedule"
 	"marlowe.example/marrow/internal/signer"
 	"marlowe.example/marrow/internal/wire"
@@ -34,7 +39,7 @@ type Dependencies struct {
 	Signer       *signer.Signer
 	Enforcer     Enforcer
 	TransportKey *ed25519.PrivateKey
-	// SyncBlocks makes all held blocks durable. It runs on LaneDisk.
+	// SyncBlocks makes all executed blocks durable. It runs on LaneDisk.
 	SyncBlocks func() error
 	// RequestSync reports that a peer claims to have finalized a height.
 	RequestSync func(wire.Peer, uint64)
@@ -46,73 +51,89 @@ type Dependencies struct {
 	OnRole func()
 }
 
-// ticksPerSlot is the resolution of the view timers.
+// ticksPerSlot is the resolution of retries.
 const ticksPerSlot = 20
 
-// Engine is one validator's or observer's consensus state.
-type Engine struct {
+// retainedViewCount is for how many views a block with no permit is kept.
+const retainedViewCount = 3
+
+// core is what all parts of the engine share.
+type core struct {
 	Dependencies
-	ctx *loop.Context
-
-	// status holds the own highest proofs. All are verified, and their blocks held.
-	status    Status
-	current   *viewState
-	slotTimer slotTimer
-	// lostProofs were in the stored status, but a damaged disk has lost their blocks.
-	lostProofs []*Proof
-	// backoff multiplies the view timers.
-	backoff float64
-	// calmView is the first view in which the last own timeout is no longer recent.
-	calmView types.View
-	// failedLeaders have raised backoff since the last finality.
-	failedLeaders types.Bitmap
-
-	adoptions          []*adoption
-	adoptionCounts     map[wire.Peer]int
-	verificationCounts map[types.NodeID]int
-	proposals          map[types.View]*heldProposal
-	ballots            map[ballot]*signedBallot
-	collectors         map[subject]*collector
-	subscribers        []subscriber
-	storage            storageState
-	recovery           recoveryState
-
-	timeoutCount                                    uint64
-	finalizedAt                                     time.Duration
-	isUpdating, isUpdateRequired, isUpdateScheduled bool
+	ctx    *loop.Context
+	status *verified.Status
+	turn   schedule.Turn
+	// trigger runs Engine.advance. Event handlers change state and ask for it, so that
+	// no step depends on the order of events, or runs inside another.
+	trigger *loop.Trigger
 }
 
-// New returns an engine that continues from what the signer had stored. Every
-// start is treated as a start from a stale disk.
-func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*Engine, error) {
-	e := &Engine{
-		Dependencies: dependencies, ctx: ctx, backoff: 1,
-		status:             Status{Finality: Proof{Justification: *dependencies.Chain.Finality()}},
-		adoptionCounts:     map[wire.Peer]int{},
-		verificationCounts: map[types.NodeID]int{},
-		proposals:          map[types.View]*heldProposal{},
-		ballots:            map[ballot]*signedBallot{},
-		collectors:         map[subject]*collector{},
-		recovery:           recoveryState{answeredInstances: map[types.NodeID]uint64{}, unanswered: map[wire.Peer]Nonce{}},
+func (c *core) newVerifier() verified.Verifier {
+	return verified.Verifier{Scheme: c.ctx.Scheme, GenesisHash: c.ctx.GenesisHash, Schedule: c.turn.Schedule}
+}
+
+func (c *core) blockSender(node types.NodeID, err error) {
+	if !c.Peers.IsSelf(node) {
+		c.ctx.BlockNode(node, err)
 	}
-	isComplete, err := e.restoreStatus(stored.Proofs)
-	if err != nil {
+}
+
+func (c *core) sendStatus(peer wire.Peer) {
+	if peer != c.Peers.SelfPeer() {
+		c.ctx.Send(peer, wire.KindStatus, codec.Encode(c.status.Content()))
+	}
+}
+
+// checkSenderInstance calls accept unless rule 14 prefers another instance of sender's key.
+func (c *core) checkSenderInstance(sender wire.Peer, nonce protocol.Nonce, accept func()) {
+	c.Peers.Admit(sender, accept, func() { c.ctx.Send(sender, wire.KindDuplicate, codec.Encode(&nonce)) })
+}
+
+// Engine is one validator's or observer's consensus.
+type Engine struct {
+	*core
+
+	voter     *safety.Voter
+	pacemaker *pacemaker.Pacemaker
+	recovery  *recovery.Recovery
+
+	collection *collection
+	leader     *leader
+	pending    *pendingProofs
+	relay      *relay
+	slots      *slotClock
+	storage    *storage
+}
+
+// New returns an engine that continues from what the signer had stored. Every start is
+// treated as a start from a stale disk. The caller connects the chain's and the
+// pipeline's events to the Handle methods.
+func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*Engine, error) {
+	shared := &core{Dependencies: dependencies, ctx: ctx, status: verified.NewStatus(dependencies.Chain.Finality())}
+	shared.turn.Schedule = schedule.New(ctx.GenesisHash, shared.Chain.Registry())
+	e := &Engine{
+		core:      shared,
+		voter:     safety.NewVoter(),
+		pacemaker: pacemaker.New(ctx.Slot, shared.Peers),
+		recovery:  recovery.New(ctx.Slot, ctx.Random(), shared.Peers),
+		pending:   newPendingProofs(shared),
+		relay:     &relay{core: shared},
+		slots:     &slotClock{core: shared},
+		storage:   &storage{core: shared, unansweredQueries: map[wire.Peer]protocol.Nonce{}},
+	}
+	e.collection = &collection{core: shared, pending: e.pending}
+	e.leader = &leader{core: shared, collection: e.collection, slots: e.slots, storage: e.storage}
+	e.trigger = loop.NewTrigger(ctx, e.advance)
+	if err := e.storage.restoreStatus(stored); err != nil {
 		return nil, err
 	}
-	e.recovery.isCurrent = stored.IsCurrent && isComplete
-
-	e.Chain.OnChange = func() {
-		e.update()
-		e.Pipeline.ResumeReceptions()
-	}
-	e.Pipeline.OnProgress, e.Pipeline.OnPrologue, e.Pipeline.OnFailure = e.recordProgress, e.handlePrologue, e.handleStreamFailure
 	ctx.HandlePayload(wire.KindProposal, e.handleProposal)
-	ctx.HandlePayload(wire.KindAnnouncement, e.handleAnnouncement)
+	loop.Handle(ctx, wire.KindAnnouncement, e.handleAnnouncement)
 	loop.Handle(ctx, wire.KindShares, e.handleShares)
-	loop.Handle(ctx, wire.KindLateVotes, func(peer wire.Peer, votes *lateVotes) { e.Pipeline.OfferLateVotes(peer.Node, *votes) })
+	loop.Handle(ctx, wire.KindLateVotes, e.leader.handleLateVotes)
 	loop.Handle(ctx, wire.KindTimeout, e.handleTimeout)
-	loop.Handle(ctx, wire.KindStatus, e.handleStatus)
-	loop.Handle(ctx, wire.KindSubscribe, e.handleSubscription)
+	loop.Handle(ctx, wire.KindStatus, e.pending.handleStatus)
+	loop.Handle(ctx, wire.KindSubscribe, e.relay.handleSubscription)
 	loop.Handle(ctx, wire.KindQuery, e.handleQuery)
 	loop.Handle(ctx, wire.KindQueryReply, e.handleQueryReply)
 	loop.Handle(ctx, wire.KindDuplicate, e.handleDuplicate)
@@ -122,15 +143,15 @@ func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*E
 // Start enters the stored view and, unless an earlier process has halted, begins
 // recovery. It must precede any message.
 func (e *Engine) Start(isHalted bool) {
-	e.refreshStatus()
+	e.recordTip()
+	e.enterProvenView()
 	if isHalted {
 		e.Halt()
 	}
-	e.update()
-	e.ctx.RunEvery(e.ctx.Slot/ticksPerSlot, e.update)
+	e.advance()
 	e.ctx.RunEvery(e.ctx.Slot, func() {
-		e.probeNextLeaders()
-		e.exchangeStatus()
+		e.Peers.Probe(e.pacemaker.ListMonitoredLeaders(e.ctx.Elapsed())...)
+		e.relay.exchangeStatus()
 	})
 }
 
@@ -140,94 +161,85 @@ func (e *Engine) Halt() {
 	e.setRole(peers.RoleHalted)
 }
 
-// update takes every step that the current state allows. Handlers change state
-// and call it, so that no step depends on the order in which events arrive.
-func (e *Engine) update() {
-	e.isUpdateRequired = true
-	if e.isUpdating {
+// HandleChainChange reports that a block has been executed or finalized.
+func (e *Engine) HandleChainChange() { e.trigger.RunSoon() }
+
+// advance takes every step that the current state allows.
+func (e *Engine) advance() {
+	if finality := e.Chain.Finality(); finality.Header.Height != e.status.GetHeight() {
+		e.status.SetFinality(finality, e.Chain.IsHeld)
+		e.recordTip()
+	}
+	e.enterProvenView()
+	if e.Peers.Role() == peers.RoleHalted {
 		return
 	}
-	e.isUpdating = true
-	for e.isUpdateRequired {
-		e.isUpdateRequired = false
-		e.refreshStatus()
-		if e.Peers.Role() == peers.RoleHalted {
-			break
-		}
-		e.adoptLostProofs()
-		e.advanceAdoptions()
-		e.advanceRecovery()
-		e.advanceProposal()
-		e.advanceLeader()
-		e.advanceTimeout()
+	resolved := e.pending.advance(e.storage.listRecoverableProofs())
+	e.enterProvenView()
+	for _, message := range resolved {
+		e.finishMessage(message)
 	}
-	e.isUpdating = false
+	e.advanceRecovery()
+	if proposal := e.leader.advance(e.canApprove(), e.pending.hasHigherProof); proposal != nil {
+		e.acceptProposal(e.Peers.SelfPeer(), proposal)
+	}
+	e.performVoterActions(e.voter.Advance(e.buildVoterInput(), proposedBlocks{e.slots}))
+	e.advancePacemaker()
+	e.Peers.SetSlow(e.storage.isSlow())
+	e.trigger.RunBy(e.ctx.Elapsed() + e.ctx.Slot/ticksPerSlot)
 }
 
-// scheduleUpdate runs one update after the events that are queued now. It is for
-// events that come once per validator, since update visits every adoption.
-func (e *Engine) scheduleUpdate() {
-	if !e.isUpdateScheduled {
-		e.isUpdateScheduled = true
-		e.ctx.After(0, func() {
-			e.isUpdateScheduled = false
-			e.update()
-		})
+// finishMessage continues with a message that has waited for its proofs.
+func (e *Engine) finishMessage(resolved *pendingMessage) {
+	switch message := resolved.content.(type) {
+	case *protocol.Proposal:
+		e.finishProposal(resolved, message)
+	case *protocol.Proof:
+		e.finishPermit(resolved, message)
+	case *protocol.Timeout:
+		e.countTimeout(resolved.sender.Node, message)
+	case *protocol.Query:
+		e.storage.answerQuery(resolved.sender, message)
+	case *protocol.QueryReply:
+		e.recovery.FinishReply(resolved.sender, message, resolved.isAdopted)
 	}
 }
 
-// viewState is what a validator knows about the current view.
-type viewState struct {
-	schedule.Turn
-	enteredAt, progressAt time.Duration
-	leadership            leadership
-	timeout               timeoutState
-	survey                surveyState
-	// leaderMessages are kept for validators that ask for a relay.
-	leaderMessages      []relayedMessage
-	relayedCounts       map[types.NodeID]int
-	forwardedShareCount int
+func (e *Engine) recordTip() {
+	registry := e.Chain.Registry()
+	if node, isListed := registry.FindNodeByKey(e.TransportKey.PublicKey()); isListed {
+		e.Peers.SetSelf(node.ID)
+	}
+	e.Peers.SetFinalized(e.status.GetHeight(), registry.Set)
+	e.pacemaker.RecordFinality(e.ctx.Elapsed())
 }
 
-func (e *Engine) enterView(view types.View) {
-	registry, now := e.Chain.Registry(), e.ctx.Elapsed()
-	turn := schedule.Turn{View: view}
-	if e.current != nil {
-		turn.Schedule = e.current.Schedule
-		e.adjustBackoff()
+// enterProvenView applies rule 6.
+func (e *Engine) enterProvenView() {
+	e.slots.followSource()
+	view, now := e.status.GetView(), e.ctx.Elapsed()
+	if view <= e.turn.View {
+		return
 	}
-	isNewEra := turn.Schedule == nil || turn.Set.Era() != registry.Set.Era()
-	if isNewEra {
-		turn.Schedule = schedule.New(e.ctx.GenesisHash, registry)
+	leaders := schedule.New(e.ctx.GenesisHash, e.Chain.Registry())
+	assert.That(view.Era() == leaders.Set.Era(), "view %d is not in the tip's era %d", view, leaders.Set.Era())
+	_, sealDelay := e.slots.planSlot()
+	e.turn = schedule.Turn{
+		Schedule: leaders, View: view, Leader: leaders.FindLeader(view),
+		SealAt: now + min(sealDelay, e.slots.getMaxSealDelay()),
 	}
-	_, sealDelay := e.planSlot()
-	turn.Leader, turn.SealAt = turn.FindLeader(view), now+min(sealDelay, e.getMaxSealDelay())
-	e.current = &viewState{Turn: turn, enteredAt: now, progressAt: now, relayedCounts: map[types.NodeID]int{}}
-	if isNewEra {
-		e.probeLeaders()
-	}
+	e.ctx.Logger.Debug("entered view", "view", view, "leader", e.turn.Leader, "height", e.status.GetHeight())
 
-	maps.DeleteFunc(e.proposals, func(proposed types.View, _ *heldProposal) bool { return !turn.IsNear(proposed) })
-	maps.DeleteFunc(e.ballots, func(_ ballot, signed *signedBallot) bool { return !turn.IsNear(signed.view) })
-	e.dropPastCollectors()
-	keep := []types.Hash{e.getSource().Header.Hash()}
-	if e.status.Permitted != nil {
-		keep = append(keep, e.status.Permitted.Header.Hash())
+	keep := []types.Hash{e.status.GetSource().Header.Hash()}
+	if permitted := e.status.Content().Permitted; permitted != nil {
+		keep = append(keep, permitted.Header.Hash())
 	}
 	e.Chain.Prune(view-min(view, retainedViewCount), keep...)
-
-	e.ctx.Logger.Debug("entered view", "view", view, "leader", turn.Leader, "height", e.status.Finality.Header.Height)
-	e.Pipeline.HandleTurn(turn)
-	e.OnTurn(turn)
-	e.notifySubscribers()
-	e.isUpdateRequired = true
-}
-
-// retainedViewCount is for how many views a block with no permit is kept.
-const retainedViewCount = 3
-
-func (e *Engine) blockSender(node types.NodeID, err error) {
-	if !e.Peers.IsSelf(node) {
-		e.ctx.BlockNode(node, err)
-	}
+	e.pacemaker.EnterView(now, e.turn)
+	e.voter.EnterView(e.buildVoterInput(), e.turn.IsNear)
+	e.collection.enterView()
+	e.leader.enterView()
+	e.relay.enterView()
+	e.Pipeline.HandleTurn(e.turn)
+	e.OnTurn(e.turn)
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/consensus"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/sim"
 	"marlowe.example/marrow/internal/slasher"
 	"marlowe.example/marrow/internal/testnet"
@@ -49,7 +49,7 @@ func expectIndexedVote(t *testing.T, s *sim.Script) {
 	leader := s.FindLeader(view)
 	voter := s.ListOthers(leader)[0]
 	s.Drop(func(m *sim.Message) bool {
-		var shares consensus.Shares
+		var shares protocol.Shares
 		return m.Kind == wire.KindShares && m.From != voter && codec.Decode(m.Payload, &shares) == nil && shares.Vote != nil
 	})
 	link := s.WaitForProof(view, sim.StepPermitJ).Permit.Link

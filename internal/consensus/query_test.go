@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/consensus"
 	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/sim"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
@@ -55,13 +55,13 @@ func TestUncountedReplierCannotStarveTheSecondQuery(t *testing.T) {
 	victim, liar := s.Hosts[0], s.Hosts[1]
 	s.Hosts[2].ExtraDelay = sim.Slot / 40
 	s.Drop(func(m *sim.Message) bool {
-		var query consensus.Query
+		var query protocol.Query
 		if m.To != liar || m.Kind != wire.KindQuery || codec.Decode(m.Payload, &query) != nil {
 			return false
 		}
 		sender := wire.Peer{Node: liar.Node, Instance: uint64(query.Nonce)}
 		s.Schedule(0, func() {
-			if err := victim.Replica().Context.Dispatch(sender, wire.KindQueryReply, codec.Encode(&consensus.QueryReply{Nonce: query.Nonce})); err != nil {
+			if err := victim.Replica().Context.Dispatch(sender, wire.KindQueryReply, codec.Encode(&protocol.QueryReply{Nonce: query.Nonce})); err != nil {
 				t.Error(err)
 			}
 		})

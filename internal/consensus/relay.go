@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -9,6 +8,7 @@ import (
 	"marlowe.example/marrow/internal/crypto/bls"
 	"marlowe.example/marrow/internal/loop"
 	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
@@ -16,137 +16,145 @@ import (
 const (
 	subscriptionPeerCount = 3
 	subscriptionSlots     = 2
-	// maxLeaderMessages covers a proposal and the permits of one view.
-	maxLeaderMessages = 6
+	// maxRelayedMessages covers a proposal and the permits of one view.
+	maxRelayedMessages = 6
 	// maxRelayedShares bounds the single signature checks per sender and view.
 	maxRelayedShares = 64
 )
 
-// subscriber is a peer that the leader's messages do not reach: an observer, a
-// standby, or a validator that is cut off from the leader.
+// relay serves the peers that the leader's messages do not reach: observers, standbys,
+// and validators that are cut off from the leader (rule 7).
+type relay struct {
+	*core
+	subscribers []subscriber
+
+	// The other fields are about the current view.
+	messages            []relayedMessage
+	verifiedShareCounts map[types.NodeID]int
+	forwardedShareCount int
+}
+
 type subscriber struct {
-	subscription
+	protocol.Subscription
 	peer      wire.Peer
 	expiresAt time.Duration
 }
 
+// relayedMessage is a verified request to sign link.
 type relayedMessage struct {
 	kind    wire.Kind
-	payload []byte
-}
-
-func (e *Engine) sendStatus(peer wire.Peer) {
-	e.Peers.Send(peer, wire.KindStatus, codec.Encode(&e.status))
-}
-
-func (e *Engine) handleStatus(sender wire.Peer, status *Status) {
-	e.adoptStatus(sender, status, nil)
-	// One view of difference is usual, since a status crosses the view change.
-	if status.GetView()+1 < e.status.GetView() {
-		e.sendStatus(sender)
-	}
+	link    types.Link
+	content codec.Value
 }
 
 // exchangeStatus runs once per slot. It spreads finality proofs across a healed
 // partition (rule 25), and keeps a node that does not vote subscribed.
-func (e *Engine) exchangeStatus() {
-	for _, peer := range e.Peers.SampleLive(1) {
-		e.sendStatus(peer)
+func (r *relay) exchangeStatus() {
+	for _, peer := range r.Peers.SampleLive(1) {
+		r.sendStatus(peer)
 	}
-	if role := e.Peers.Role(); role == peers.RoleObserver || role == peers.RoleStandby {
-		e.subscribe(false)
-	}
-}
-
-func (e *Engine) subscribe(needsRelay bool) {
-	payload := codec.Encode(&subscription{view: e.current.View, needsRelay: needsRelay})
-	for _, peer := range e.Peers.SampleLive(subscriptionPeerCount) {
-		e.ctx.Send(peer, wire.KindSubscribe, payload)
+	if role := r.Peers.Role(); role == peers.RoleObserver || role == peers.RoleStandby {
+		r.subscribe(false)
 	}
 }
 
-func (e *Engine) handleSubscription(peer wire.Peer, request *subscription) {
-	index := slices.IndexFunc(e.subscribers, func(existing subscriber) bool { return existing.peer == peer })
+func (r *relay) subscribe(needsRelay bool) {
+	payload := codec.Encode(&protocol.Subscription{View: r.turn.View, NeedsRelay: needsRelay})
+	for _, peer := range r.Peers.SampleLive(subscriptionPeerCount) {
+		r.ctx.Send(peer, wire.KindSubscribe, payload)
+	}
+}
+
+func (r *relay) handleSubscription(peer wire.Peer, request *protocol.Subscription) {
+	index := slices.IndexFunc(r.subscribers, func(existing subscriber) bool { return existing.peer == peer })
 	if index < 0 {
-		index, e.subscribers = len(e.subscribers), append(e.subscribers, subscriber{peer: peer})
+		index, r.subscribers = len(r.subscribers), append(r.subscribers, subscriber{})
 	}
-	isRepeat := e.subscribers[index].subscription == *request
-	e.subscribers[index].subscription, e.subscribers[index].expiresAt = *request, e.ctx.Elapsed()+subscriptionSlots*e.ctx.Slot
-	if request.view < e.current.View {
-		e.sendStatus(peer)
-	} else if request.needsRelay && request.view == e.current.View && !isRepeat {
-		for _, message := range e.current.leaderMessages {
-			e.ctx.Send(peer, message.kind, message.payload)
+	isRepeat := r.subscribers[index].Subscription == *request
+	r.subscribers[index] = subscriber{Subscription: *request, peer: peer, expiresAt: r.ctx.Elapsed() + subscriptionSlots*r.ctx.Slot}
+	if request.View < r.turn.View {
+		r.sendStatus(peer)
+	} else if request.NeedsRelay && request.View == r.turn.View && !isRepeat {
+		for _, message := range r.messages {
+			r.ctx.Send(peer, message.kind, codec.Encode(message.content))
 		}
 	}
 }
 
-// notifySubscribers runs on entering a view. A relay lasts for one view only.
-func (e *Engine) notifySubscribers() {
-	e.subscribers = slices.DeleteFunc(e.subscribers, func(s subscriber) bool {
-		if e.ctx.Elapsed() > s.expiresAt {
+// enterView tells the subscribers. A relay lasts for one view only.
+func (r *relay) enterView() {
+	r.messages, r.verifiedShareCounts, r.forwardedShareCount = nil, map[types.NodeID]int{}, 0
+	r.subscribers = slices.DeleteFunc(r.subscribers, func(s subscriber) bool {
+		if r.ctx.Elapsed() > s.expiresAt {
 			return true
 		}
-		isBehind := s.view < e.current.View
+		isBehind := s.View < r.turn.View
 		if isBehind {
-			e.sendStatus(s.peer)
+			r.sendStatus(s.peer)
 		}
-		return isBehind && s.needsRelay
+		return isBehind && s.NeedsRelay
 	})
 }
 
-// relayLeaderMessage passes a verified message that came straight from the
-// current leader to the validators that cannot reach it (rule 7).
-func (e *Engine) relayLeaderMessage(sender wire.Peer, view types.View, kind wire.Kind, payload []byte) {
-	current := e.current
-	isRepeat := slices.ContainsFunc(current.leaderMessages, func(message relayedMessage) bool { return bytes.Equal(message.payload, payload) })
-	if view != current.View || sender.Node != current.Leader || isRepeat || len(current.leaderMessages) == maxLeaderMessages {
+// forwardProposal passes on a verified proposal that came straight from the current leader.
+func (r *relay) forwardProposal(sender wire.Peer, proposal *protocol.Proposal) {
+	if proposal.View == r.turn.View && sender.Node == r.turn.Leader {
+		r.forwardMessage(relayedMessage{kind: wire.KindProposal, content: proposal})
+	}
+}
+
+func (r *relay) forwardMessage(message relayedMessage) {
+	isRepeat := slices.ContainsFunc(r.messages, func(earlier relayedMessage) bool {
+		return earlier.kind == message.kind && earlier.link == message.link
+	})
+	if isRepeat || len(r.messages) == maxRelayedMessages {
 		return
 	}
-	current.leaderMessages = append(current.leaderMessages, relayedMessage{kind: kind, payload: payload})
-	for _, s := range e.subscribers {
-		if s.needsRelay && s.view == view {
-			e.ctx.Send(s.peer, kind, payload)
+	r.messages = append(r.messages, message)
+	for _, s := range r.subscribers {
+		if s.NeedsRelay && s.View == r.turn.View {
+			r.ctx.Send(s.peer, message.kind, codec.Encode(message.content))
 		}
 	}
 }
 
-// relayShares handles both hops of a relayed reply. Each hop verifies the
-// shares, so that a bad one is always the fault of the node that sent it.
-func (e *Engine) relayShares(sender wire.Peer, shares *Shares) {
-	current := e.current
-	validator, isFirstHop := current.Set.Find(shares.Validator), sender.Node == shares.Validator
-	if validator == nil || current.relayedCounts[sender.Node] == maxRelayedShares {
+// forwardShares passes a subscriber's own shares to the leader.
+func (r *relay) forwardShares(sender wire.Peer, shares *protocol.Shares) {
+	leader := r.turn.Leader
+	isSubscriber := slices.ContainsFunc(r.subscribers, func(s subscriber) bool { return s.peer == sender && s.NeedsRelay })
+	if !isSubscriber || r.Peers.IsSelf(leader) {
 		return
 	}
-	if isFirstHop && (e.Peers.IsSelf(current.Leader) || !slices.ContainsFunc(e.subscribers, func(s subscriber) bool { return s.peer == sender && s.needsRelay })) {
+	r.verifyShares(sender, shares, func() {
+		// The leader would ignore more, and charge them to this node's message budget.
+		if r.forwardedShareCount < maxRelayedShares {
+			r.forwardedShareCount++
+			r.Peers.SendTo(leader, wire.KindShares, codec.Encode(shares))
+		}
+	})
+}
+
+// verifyShares calls onValid if shares are valid. Both hops of a relayed reply verify
+// it, so that an invalid one is always the fault of the node that sent it.
+func (r *relay) verifyShares(sender wire.Peer, shares *protocol.Shares, onValid func()) {
+	validator, scheme := r.turn.Set.Find(shares.Validator), r.ctx.Scheme
+	if validator == nil || r.verifiedShareCounts[sender.Node] == maxRelayedShares {
 		return
 	}
-	current.relayedCounts[sender.Node]++
+	r.verifiedShareCounts[sender.Node]++
 	var checks []bls.Check
-	isNeeded := isFirstHop
-	for signed, share := range shares.listSigned {
-		c := e.collectors[signed]
-		isNeeded = isNeeded || c != nil && !c.contributors.Has(validator.Index)
+	for subject, share := range shares.All {
 		// A malformed share gives the zero signature, which fails the check.
-		signature, _ := e.ctx.Scheme.Aggregate([]bls.Share{*share})
-		checks = append(checks, bls.Check{Keys: []bls.PublicKey{validator.Key}, Message: signed.buildMessage(e.ctx.GenesisHash), Signature: signature})
-	}
-	if !isNeeded {
-		return
+		signature, _ := scheme.Aggregate([]bls.Share{*share})
+		message := subject.BuildMessage(r.ctx.GenesisHash)
+		checks = append(checks, bls.Check{Keys: []bls.PublicKey{validator.Key}, Message: message, Signature: signature})
 	}
 	var isValid bool
-	scheme := e.ctx.Scheme
-	e.ctx.Run(loop.LaneProofs, func() { isValid = scheme.Verify(checks...) }, func() {
-		switch {
-		case !isValid:
-			e.blockSender(sender.Node, types.ErrInvalidSignature)
-		case !isFirstHop:
-			e.collectShares(shares)
-		case current.forwardedShareCount < maxRelayedShares:
-			// The leader would ignore more, and charge them to this node's message budget.
-			current.forwardedShareCount++
-			e.Peers.SendTo(current.Leader, wire.KindShares, codec.Encode(shares))
+	r.ctx.Run(loop.LaneProofs, func() { isValid = scheme.Verify(checks...) }, func() {
+		if isValid {
+			onValid()
+		} else {
+			r.blockSender(sender.Node, types.ErrInvalidSignature)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/replica/consensus/recovery"
 	"marlowe.example/marrow/types"
 )
 
@@ -30,30 +31,30 @@ type Report struct {
 
 // BuildReport returns the engine's present state.
 func (e *Engine) BuildReport() Report {
-	set, live := e.current.Set, e.Peers.ListValidators(peers.Behind)
+	set, live := e.turn.Set, e.Peers.ListValidators(peers.Behind)
 	report := Report{
-		Role: e.Peers.Role(), View: e.current.View, Leader: e.current.Leader, TotalStake: set.TotalStake(), TimeoutCount: e.timeoutCount,
+		Role: e.Peers.Role(), View: e.turn.View, Leader: e.turn.Leader, TotalStake: set.TotalStake(), TimeoutCount: e.pacemaker.CountTimeouts(),
 		LiveStake:       set.SumStake(live),
 		DuplicatedStake: set.SumStake(e.Peers.ListDuplicated()),
 	}
-	switch q := e.recovery.query; {
+	switch q := e.recovery.GetProgress(); {
 	case report.Role == peers.RoleHalted:
 		report.WaitingReason = "conflicting finality was verified; see the fork report"
 	case q != nil && (report.Role == peers.RoleSyncing || report.Role == peers.RoleRecovering):
-		report.MissingReplies = slices.DeleteFunc(peers.SortByStake(q.set), q.counted.Has)
+		report.MissingReplies = slices.DeleteFunc(peers.SortByStake(q.Set), q.Counted.Has)
 		report.WaitingReason = describeQuery(q, report.MissingReplies)
 	case report.Role == peers.RoleRecovering:
-		report.WaitingReason = fmt.Sprintf("recovery waits for view %d to end, because this key may have signed up to that view", e.recovery.lastSkippedView)
-	case e.ctx.Elapsed()-e.finalizedAt <= 2*e.ctx.Slot:
+		report.WaitingReason = fmt.Sprintf("recovery waits for view %d to end, because this key may have signed up to that view", e.recovery.GetLastSkippedView())
+	case !e.pacemaker.IsStalled(e.ctx.Elapsed()):
 	case !set.IsQuorum(report.LiveStake):
 		missing := slices.DeleteFunc(slices.Clone(e.Peers.ListByStake()), live.Has)
 		report.WaitingReason = fmt.Sprintf("finality needs two thirds of the stake, and %s is connected; largest missing: %v",
 			formatShare(report.LiveStake, set), missing[:min(len(missing), maxNamedValidators)])
-	case e.getTimeUntilFreeSlot() > e.getMaxSealDelay():
+	case e.slots.getTimeUntilFreeSlot() > e.slots.getMaxSealDelay():
 		report.WaitingReason = "the next slot has not ended by the local clock"
 	default:
 		report.WaitingReason = fmt.Sprintf("view %d, led by validator %d, has not finalized a block", report.View, report.Leader)
-		if reason := e.current.timeout.reason; reason != "" {
+		if reason := e.pacemaker.GetTimeoutReason(); reason != "" {
 			report.WaitingReason += ": " + reason
 		}
 	}
@@ -64,12 +65,12 @@ func formatShare(stake uint64, set *types.ValidatorSet) string {
 	return fmt.Sprintf("%.2f%%", 100*float64(stake)/float64(set.TotalStake()))
 }
 
-func describeQuery(q *query, missing []types.NodeID) string {
-	stake := q.set.SumStake(q.counted)
+func describeQuery(q *recovery.Progress, missing []types.NodeID) string {
+	stake := q.Set.SumStake(q.Counted)
 	requirement := "two thirds of the stake"
-	if q.set.IsQuorum(stake) {
+	if q.Set.IsQuorum(stake) {
 		requirement = "more than half of the validators, or more than a third of the stake with current state"
 	}
 	return fmt.Sprintf("recovery needs replies from %s; %d of %d validators with %s of the stake count, and %d more wait for blocks to sync; largest missing: %v",
-		requirement, q.counted.Count(), len(q.set.Validators()), formatShare(stake, q.set), q.adopting.Count(), missing[:min(len(missing), maxNamedValidators)])
+		requirement, q.Counted.Count(), len(q.Set.Validators()), formatShare(stake, q.Set), q.Pending.Count(), missing[:min(len(missing), maxNamedValidators)])
 }

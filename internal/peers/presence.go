@@ -86,6 +86,9 @@ func (t *Table) handlePresence(peer wire.Peer, message *presence) {
 
 // Probe asks the preferred instance of each of nodes for an answer.
 func (t *Table) Probe(nodes ...types.NodeID) {
+	if len(nodes) == 0 {
+		return
+	}
 	now := t.ctx.Elapsed()
 	payload := t.encodePresence(uint64(now)+1, 0)
 	for _, node := range nodes {

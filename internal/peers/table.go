@@ -80,6 +80,9 @@ func (t *Table) SetSelf(node types.NodeID) { t.self.Node, t.isRegistered = node,
 // Self returns the node's own ID, if it is known.
 func (t *Table) Self() (types.NodeID, bool) { return t.self.Node, t.isRegistered }
 
+// SelfPeer returns the identity of this process.
+func (t *Table) SelfPeer() wire.Peer { return t.self }
+
 // IsSelf reports whether node is the node's own ID.
 func (t *Table) IsSelf(node types.NodeID) bool { return t.isRegistered && node == t.self.Node }
 
@@ -200,8 +203,11 @@ func (t *Table) SendTo(node types.NodeID, kind wire.Kind, payload []byte) {
 func (t *Table) ListByStake() []types.NodeID { return t.byStake }
 
 // Broadcast sends payload to all other validators, by descending stake.
-func (t *Table) Broadcast(kind wire.Kind, payload []byte) {
-	for _, node := range t.byStake {
+func (t *Table) Broadcast(kind wire.Kind, payload []byte) { t.Multicast(t.byStake, kind, payload) }
+
+// Multicast sends payload to each of nodes except the own.
+func (t *Table) Multicast(nodes []types.NodeID, kind wire.Kind, payload []byte) {
+	for _, node := range nodes {
 		if !t.IsSelf(node) {
 			t.SendTo(node, kind, payload)
 		}

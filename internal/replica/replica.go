@@ -144,9 +144,10 @@ func (r *Replica) openConsensus() error {
 	if stored.IsDamaged {
 		r.config.Logger.Warn("the watermark file is damaged; recovery treats it as a restored disk")
 	}
+	stream := pipeline.New(r.Context, r.Peers, r.Chain, r.config.TransportKey)
 	r.Consensus, err = consensus.New(r.Context, consensus.Dependencies{
 		Peers: r.Peers, Chain: r.Chain, Signer: guardedKey, Enforcer: r.Enforcer, TransportKey: r.config.TransportKey,
-		Pipeline:   pipeline.New(r.Context, r.Peers, r.Chain, r.config.TransportKey),
+		Pipeline:   stream,
 		SyncBlocks: r.Store.Sync, RequestSync: r.Syncer.Request, ObserveFinality: r.Forks.ObserveFinality,
 		OnTurn: r.handleTurn,
 		OnRole: func() {
@@ -155,7 +156,16 @@ func (r *Replica) openConsensus() error {
 			}
 		},
 	}, stored)
-	return err
+	if err != nil {
+		return err
+	}
+	engine := r.Consensus
+	stream.OnProgress, stream.OnPrologue, stream.OnFailure = engine.HandleProgress, engine.HandlePrologue, engine.HandleStreamFailure
+	r.Chain.OnChange = func() {
+		engine.HandleChainChange()
+		stream.ResumeReceptions()
+	}
+	return nil
 }
 
 // Start begins recovery. The driver calls it before any other event.

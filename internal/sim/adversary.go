@@ -4,7 +4,7 @@ import (
 	"bytes"
 
 	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/consensus"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
@@ -96,8 +96,8 @@ func (a *adversary) interceptSend(peer wire.Peer, kind wire.Kind, payload []byte
 }
 
 func (a *adversary) editPayload(kind wire.Kind, payload []byte) []byte {
-	var shares consensus.Shares
-	var timeout consensus.Timeout
+	var shares protocol.Shares
+	var timeout protocol.Timeout
 	switch key := a.cluster.Signers[a.peer.Node]; {
 	case a.hasBehavior(CorruptMessages) && len(payload) > 0 && a.cluster.drawBool(0.1):
 		payload = bytes.Clone(payload)
@@ -130,13 +130,13 @@ func (a *adversary) interceptReceive(local *endpoint, message *Message) bool {
 	if a.hasBehavior(SignEverything) {
 		a.signRequest(local, message)
 	}
-	var query consensus.Query
+	var query protocol.Query
 	isQuery := message.Kind == wire.KindQuery && codec.Decode(message.Payload, &query) == nil
 	if a.hasBehavior(ClaimDuplicate) && (isQuery || message.Kind == wire.KindStatus) {
 		local.sendMessage(wire.KindDuplicate, codec.Encode(&query.Nonce))
 	}
 	if a.hasBehavior(LieInRecovery) && isQuery {
-		reply := &consensus.QueryReply{Nonce: query.Nonce, IsActive: true, IsCurrent: true}
+		reply := &protocol.QueryReply{Nonce: query.Nonce, IsActive: true, IsCurrent: true}
 		reply.Status.Finality.Header = c.Genesis.Header()
 		local.sendMessage(wire.KindQueryReply, codec.Encode(reply))
 		return false
@@ -146,12 +146,12 @@ func (a *adversary) interceptReceive(local *endpoint, message *Message) bool {
 
 // signRequest signs what a proposal or an announcement asks for, with no check.
 func (a *adversary) signRequest(local *endpoint, message *Message) {
-	sign := func(kind domain, link types.Link) *consensus.SignedLink {
-		return &consensus.SignedLink{Link: link, Share: a.cluster.Signers[a.peer.Node].Sign(newSubject(kind, link).buildMessage(a.cluster.GenesisHash))}
+	sign := func(kind domain, link types.Link) *protocol.SignedLink {
+		return &protocol.SignedLink{Link: link, Share: a.cluster.Signers[a.peer.Node].Sign(newSubject(kind, link).buildMessage(a.cluster.GenesisHash))}
 	}
-	var proposal consensus.Proposal
-	var proof consensus.Proof
-	shares := &consensus.Shares{Validator: a.peer.Node}
+	var proposal protocol.Proposal
+	var proof protocol.Proof
+	shares := &protocol.Shares{Validator: a.peer.Node}
 	switch {
 	case message.Kind == wire.KindProposal && codec.Decode(message.Payload, &proposal) == nil:
 		shares.Approval = sign(domainApproval, proposal.NextLink(proposal.View))

@@ -6,7 +6,7 @@ import (
 
 	"marlowe.example/marrow/internal/chain"
 	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/consensus"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/testing/forgery"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
@@ -18,7 +18,7 @@ const maxProofDelay = 10 * Slot
 // BuildBlock makes a Byzantine host build an empty child of parent, which it must
 // hold, and stream it to audience as the leader of view. Each variant gives another
 // block. done gets the signed proposal, which has not been sent.
-func (h *Host) BuildBlock(view types.View, parent types.Justification, variant int, audience types.Bitmap, done func(*consensus.Proposal)) {
+func (h *Host) BuildBlock(view types.View, parent types.Justification, variant int, audience types.Bitmap, done func(*protocol.Proposal)) {
 	c, p := h.cluster, h.process
 	// No link conflicts with 0 -> 1 except by having the same target round.
 	harmlessVote := c.SignVotes(types.Link{Target: types.Checkpoint{Round: 1}}, h.Node)
@@ -42,7 +42,7 @@ func (h *Host) newFaultyLeader(view types.View) forgery.Leader {
 	return forgery.Leader{Env: h.process, Replica: h.Replica(), TransportKey: h.cluster.TransportKeys[h.Node], Turn: turn}
 }
 
-func (h *Host) streamBlock(audience types.Bitmap, header *types.Header, prologue *chain.Prologue, batches ...[]byte) *consensus.Proposal {
+func (h *Host) streamBlock(audience types.Bitmap, header *types.Header, prologue *chain.Prologue, batches ...[]byte) *protocol.Proposal {
 	adversary := h.process.adversary
 	adversary.streamAudience = &audience
 	defer func() { adversary.streamAudience = nil }()
@@ -50,7 +50,7 @@ func (h *Host) streamBlock(audience types.Bitmap, header *types.Header, prologue
 }
 
 // BuildForgedBlock is like BuildBlock for a child of the tip with an unauthorized transfer.
-func (h *Host) BuildForgedBlock(view types.View, audience types.Bitmap, done func(*consensus.Proposal)) {
+func (h *Host) BuildForgedBlock(view types.View, audience types.Bitmap, done func(*protocol.Proposal)) {
 	h.newFaultyLeader(view).BuildForgedBlock(func(header *types.Header, prologue *chain.Prologue, batch []byte) {
 		h.cluster.recordEvent("forged_block", view)
 		h.cluster.forgedHashes = append(h.cluster.forgedHashes, header.Hash())
@@ -59,21 +59,21 @@ func (h *Host) BuildForgedBlock(view types.View, audience types.Bitmap, done fun
 }
 
 // SignProposal returns the host's proposal of justification's block in view.
-func (h *Host) SignProposal(view types.View, justification types.Justification, segmentCount uint32) *consensus.Proposal {
-	proposal := &consensus.Proposal{View: view, Justification: justification, SegmentCount: segmentCount}
+func (h *Host) SignProposal(view types.View, justification types.Justification, segmentCount uint32) *protocol.Proposal {
+	proposal := &protocol.Proposal{View: view, Leader: h.Node, Justification: justification, SegmentCount: segmentCount}
 	proposal.Signature = h.cluster.TransportKeys[h.Node].SignMessage(proposal.BuildSignedMessage(h.cluster.GenesisHash))
 	return proposal
 }
 
 // ForgePermit returns a permit(J) that names all validators, and that only the
 // Byzantine keys have signed.
-func (c *Cluster) ForgePermit(proposal *consensus.Proposal) *consensus.Proof {
+func (c *Cluster) ForgePermit(proposal *protocol.Proposal) *protocol.Proof {
 	link := proposal.NextLink(proposal.View)
 	signature := c.SignMessage(link.ApprovalMessage(c.GenesisHash), slices.Collect(c.config.Byzantine.All())...)
 	for _, validator := range c.Registry().Set.Validators() {
 		signature.Signers.Add(validator.Index)
 	}
-	return &consensus.Proof{Justification: proposal.Justification, Permit: &types.Aggregate{Link: link, Multisignature: signature}}
+	return &protocol.Proof{Justification: proposal.Justification, Permit: &types.Aggregate{Link: link, Multisignature: signature}}
 }
 
 // RemoveLastCertificate returns the proof of the previous checkpoint on the same block.
@@ -119,7 +119,7 @@ func (a *adversary) leadView(view types.View) {
 		source = RemoveLastCertificate(source)
 	}
 	for variant, audience := range audiences {
-		propose := func(proposal *consensus.Proposal) {
+		propose := func(proposal *protocol.Proposal) {
 			a.sendToNodes(audience, wire.KindProposal, codec.Encode(proposal))
 			a.announceSteps(proposal, audience, a.hasBehavior(DelayProofs))
 			if a.hasBehavior(ForgePermits) {
@@ -140,7 +140,7 @@ func (a *adversary) leadView(view types.View) {
 }
 
 // sendForgedPermit draws per connection, so that the hosts of a pair get different ones.
-func (a *adversary) sendForgedPermit(proposal *consensus.Proposal) {
+func (a *adversary) sendForgedPermit(proposal *protocol.Proposal) {
 	for _, local := range a.endpoints {
 		if a.cluster.drawBool(0.5) {
 			local.sendMessage(wire.KindAnnouncement, codec.Encode(a.cluster.ForgePermit(proposal)))
@@ -161,7 +161,7 @@ func (a *adversary) pollUntil(attempt func() bool) {
 }
 
 // announceSteps announces each step of proposal once its signatures exist.
-func (a *adversary) announceSteps(proposal *consensus.Proposal, audience types.Bitmap, mayDelay bool) {
+func (a *adversary) announceSteps(proposal *protocol.Proposal, audience types.Bitmap, mayDelay bool) {
 	for step := range stepCount {
 		a.pollUntil(func() bool {
 			proof := a.cluster.BuildProof(proposal, step)
@@ -177,7 +177,7 @@ func (a *adversary) completeTimeouts(view types.View) {
 	a.pollUntil(func() bool {
 		timeouts := a.cluster.aggregateTimeouts(view)
 		if timeouts != nil {
-			status := &consensus.Status{TimedOut: timeouts}
+			status := &protocol.Status{TimedOut: timeouts}
 			status.Finality.Header = a.cluster.Genesis.Header()
 			a.releaseProof(a.cluster.drawNodes(1), true, wire.KindStatus, codec.Encode(status))
 		}

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"marlowe.example/marrow/internal/consensus"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/schedule"
 	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/internal/wire"
@@ -113,7 +113,7 @@ func TestRepliesFromSuccessiveEmptyDisksDoNotCompleteRecovery(t *testing.T) {
 	victim.Start()
 	replyFromEmptyDisks()
 	s.WaitForRole(peers.RoleRecovering, victim)
-	status := &consensus.Status{Finality: consensus.Proof{Justification: *victim.Replica().Chain.Finality()}, TimedOut: s.aggregateTimeouts(skippedView)}
+	status := &protocol.Status{Finality: protocol.Proof{Justification: *victim.Replica().Chain.Finality()}, TimedOut: s.aggregateTimeouts(skippedView)}
 	s.Deliver(s.Hosts[6], wire.KindStatus, status, victim)
 	replyFromEmptyDisks()
 	if victim.HasRole(peers.RoleActive) {

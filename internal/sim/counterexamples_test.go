@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"marlowe.example/marrow/internal/consensus"
 	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
@@ -80,7 +80,7 @@ func TestCertificateBetweenSiblingsJustifiesNothing(t *testing.T) {
 
 	link := types.Link{Source: finality.LastLink().Target, Target: types.Checkpoint{Round: (block.View + 1).Round(), Hash: sibling.Header.Hash()}}
 	certificates := []types.Aggregate{s.SignVotes(link, 0, 1, 2, 3), s.SignVotes(types.NewFinalizingLink(link.Target), 0, 1, 2, 3)}
-	s.Deliver(leader, wire.KindAnnouncement, &consensus.Proof{Justification: types.Justification{Header: sibling.Header, Certificates: certificates}}, secondHost)
+	s.Deliver(leader, wire.KindAnnouncement, &protocol.Proof{Justification: types.Justification{Header: sibling.Header, Certificates: certificates}}, secondHost)
 	if firstHost.Height() != block.Header.Height || secondHost.Height() == block.Header.Height {
 		t.Errorf("heights are %d and %d, expected only the first host at %d", firstHost.Height(), secondHost.Height(), block.Header.Height)
 	}

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/chain"
-	"marlowe.example/marrow/internal/consensus"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
@@ -93,7 +93,7 @@ func TestEvidenceAtTheDeadlinePrecedesAJustifiedPayout(t *testing.T) {
 	// Correct leaders extend the justified chain to 8 blocks, and then propose its last block again.
 	s.RunFor(60 * Slot)
 	resumeLeader := s.Drop(func(m *Message) bool { return m.From == leader && m.IsFromLeader() })
-	var source *consensus.Proof
+	var source *protocol.Proof
 	for source == nil || source.Header.Height < min(payoutHeight, s.Height()+chain.MaxUnfinalizedDepth) {
 		resumeViews := s.StopAtViewLedBy(leader)
 		for _, proposal := range s.signatures.proposals {
@@ -101,8 +101,8 @@ func TestEvidenceAtTheDeadlinePrecedesAJustifiedPayout(t *testing.T) {
 				source = proof
 			}
 		}
-		var proposal *consensus.Proposal
-		leader.BuildBlock(leader.View(), source.Justification, 0, types.NewBitmap(0, 1, 2), func(built *consensus.Proposal) { proposal = built })
+		var proposal *protocol.Proposal
+		leader.BuildBlock(leader.View(), source.Justification, 0, types.NewBitmap(0, 1, 2), func(built *protocol.Proposal) { proposal = built })
 		s.WaitWithin(Slot, "block", func() bool { return proposal != nil })
 		s.Deliver(leader, wire.KindProposal, proposal, correct...)
 		for _, step := range []Step{StepPermitJ, StepCertificateJ} {

@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"marlowe.example/marrow/internal/consensus"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
@@ -17,8 +17,8 @@ func TestLeaderCannotSpendAnotherMembersMoney(t *testing.T) {
 			for undo := s.StopAtViewLedBy(leader); leader.View()%2 != viewParity; undo = s.StopAtViewLedBy(leader) {
 				undo()
 			}
-			var proposal *consensus.Proposal
-			leader.BuildForgedBlock(leader.View(), types.NewBitmap(0, 1, 2), func(built *consensus.Proposal) { proposal = built })
+			var proposal *protocol.Proposal
+			leader.BuildForgedBlock(leader.View(), types.NewBitmap(0, 1, 2), func(built *protocol.Proposal) { proposal = built })
 			s.WaitWithin(ReactionTime, "block", func() bool { return proposal != nil })
 			s.Deliver(leader, wire.KindProposal, proposal, correct...)
 			s.RunFor(2 * Slot)

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/consensus"
 	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
@@ -80,7 +80,7 @@ func (s *Script) WaitForBlocks(count uint64, hosts ...*Host) {
 }
 
 // WaitForProof runs until the signatures for step of view's proposal exist.
-func (s *Script) WaitForProof(view types.View, step Step) (proof *consensus.Proof) {
+func (s *Script) WaitForProof(view types.View, step Step) (proof *protocol.Proof) {
 	s.t.Helper()
 	s.WaitWithin(stepTimeout, "quorum of signatures", func() bool {
 		if proposal := s.FindProposal(view); proposal != nil {
@@ -130,7 +130,7 @@ func (s *Script) DropLeaderMessages() (undo func()) { return s.Drop((*Message).I
 // DropFinalizingVotes lets blocks be justified but not finalized.
 func (s *Script) DropFinalizingVotes() (undo func()) {
 	return s.Drop(func(message *Message) bool {
-		var shares consensus.Shares
+		var shares protocol.Shares
 		return message.Kind == wire.KindShares && codec.Decode(message.Payload, &shares) == nil && shares.Vote != nil && shares.Vote.Link.IsFinalizing()
 	})
 }
@@ -167,13 +167,13 @@ func (s *Script) Deliver(sender *Host, kind wire.Kind, message codec.Value, reci
 
 // ProposeChild makes the Byzantine leader of the current view propose an empty child
 // of its tip to recipients. Each variant gives another block.
-func (s *Script) ProposeChild(leader *Host, variant int, recipients ...*Host) (proposal *consensus.Proposal) {
+func (s *Script) ProposeChild(leader *Host, variant int, recipients ...*Host) (proposal *protocol.Proposal) {
 	s.t.Helper()
 	var audience types.Bitmap
 	for _, recipient := range recipients {
 		audience.Add(recipient.Node)
 	}
-	leader.BuildBlock(leader.View(), *leader.Replica().Chain.Finality(), variant, audience, func(built *consensus.Proposal) { proposal = built })
+	leader.BuildBlock(leader.View(), *leader.Replica().Chain.Finality(), variant, audience, func(built *protocol.Proposal) { proposal = built })
 	s.WaitWithin(ReactionTime, "block", func() bool { return proposal != nil })
 	s.Deliver(leader, wire.KindProposal, proposal, recipients...)
 	return proposal

@@ -3,8 +3,8 @@ package sim
 import (
 	"testing"
 
-	"marlowe.example/marrow/internal/consensus"
 	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/types"
 )
 
@@ -35,10 +35,10 @@ func (s *Script) rollBackAfter(h *Host, action func()) {
 }
 
 // waitForEraEndingProposal adds amount to the deposit of validator 0.
-func (s *Script) waitForEraEndingProposal(amount uint64) *consensus.Proposal {
+func (s *Script) waitForEraEndingProposal(amount uint64) *protocol.Proposal {
 	s.t.Helper()
 	s.SubmitOperation(0, &types.Operation{Kind: types.OperationDeposit, Amount: amount})
-	getLatest := func() *consensus.Proposal { return s.signatures.proposals[len(s.signatures.proposals)-1] }
+	getLatest := func() *protocol.Proposal { return s.signatures.proposals[len(s.signatures.proposals)-1] }
 	s.WaitWithin(stepTimeout, "era-ending proposal", func() bool { return getLatest().Header.EndsEra })
 	return getLatest()
 }

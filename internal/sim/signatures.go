@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/consensus"
 	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/types"
 )
 
@@ -66,7 +66,7 @@ type signatureLog struct {
 	byKey   map[types.NodeID][]signatureRecord
 	// permitted are the links whose approvals could be aggregated into a permit.
 	permitted []types.Link
-	proposals []*consensus.Proposal
+	proposals []*protocol.Proposal
 }
 
 func newSignatureLog() signatureLog {
@@ -141,12 +141,12 @@ func (c *Cluster) checkKeyConflicts(record *signatureRecord) {
 
 // recordProposal takes each proposal from its first sender, which is its leader.
 func (c *Cluster) recordProposal(message *Message) {
-	proposal := new(consensus.Proposal)
+	proposal := new(protocol.Proposal)
 	if message.From.isByzantine() || codec.Decode(message.Payload, proposal) != nil {
 		return
 	}
 	proposals := c.signatures.proposals
-	if slices.ContainsFunc(proposals, func(earlier *consensus.Proposal) bool { return earlier.Signature == proposal.Signature }) {
+	if slices.ContainsFunc(proposals, func(earlier *protocol.Proposal) bool { return earlier.Signature == proposal.Signature }) {
 		return
 	}
 	if !message.From.isPaired() && c.FindLeader(proposal.View).Node == message.From.Node && c.FindProposal(proposal.View) != nil {
@@ -156,7 +156,7 @@ func (c *Cluster) recordProposal(message *Message) {
 }
 
 // FindProposal returns the first proposal that a correct host sent for view, or nil.
-func (c *Cluster) FindProposal(view types.View) *consensus.Proposal {
+func (c *Cluster) FindProposal(view types.View) *protocol.Proposal {
 	for _, proposal := range c.signatures.proposals {
 		if proposal.View == view {
 			return proposal
@@ -188,9 +188,9 @@ func (c *Cluster) aggregateQuorum(signed subject) *types.Aggregate {
 }
 
 // aggregateTimeouts returns the certificate of view's recorded timeouts, or nil.
-func (c *Cluster) aggregateTimeouts(view types.View) *consensus.TimeoutCertificate {
+func (c *Cluster) aggregateTimeouts(view types.View) *protocol.TimeoutCertificate {
 	if timeouts := c.aggregateQuorum(subject{domain: domainTimeout, view: view}); timeouts != nil {
-		return &consensus.TimeoutCertificate{View: view, Multisignature: timeouts.Multisignature}
+		return &protocol.TimeoutCertificate{View: view, Multisignature: timeouts.Multisignature}
 	}
 	return nil
 }
@@ -209,8 +209,8 @@ const (
 
 // BuildProof returns the announcement of step for proposal, or nil if the
 // signatures that exist so far do not suffice.
-func (c *Cluster) BuildProof(proposal *consensus.Proposal, step Step) *consensus.Proof {
-	proof, link := &consensus.Proof{Justification: proposal.Justification}, proposal.NextLink(proposal.View)
+func (c *Cluster) BuildProof(proposal *protocol.Proposal, step Step) *protocol.Proof {
+	proof, link := &protocol.Proof{Justification: proposal.Justification}, proposal.NextLink(proposal.View)
 	for range (step + 1) / 2 {
 		certificate := c.aggregateQuorum(newSubject(domainVote, link))
 		if certificate == nil {

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/consensus"
 	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/wire"
 )
 
@@ -59,7 +59,7 @@ func TestCertificateSurvivesTheLossOfItsBlock(t *testing.T) {
 	view := s.FindViewLedBy(leader, leader.View()+2)
 	s.WaitForView(view, s.Hosts...)
 	undo := s.Drop(func(m *Message) bool {
-		var proof consensus.Proof
+		var proof protocol.Proof
 		hasCertificate := m.Kind == wire.KindStatus || m.Kind == wire.KindAnnouncement && codec.Decode(m.Payload, &proof) == nil && len(proof.Certificates) > 0
 		return hasCertificate && m.To != leader && m.To != victim
 	})
@@ -76,7 +76,7 @@ func TestCertificateSurvivesTheLossOfItsBlock(t *testing.T) {
 	undo = s.DropKinds(wire.KindSyncResponse, wire.KindSnapshotResponse, wire.KindCandidateResponse)
 	victim.Start()
 	s.RunFor(Slot / 2)
-	s.Deliver(s.Hosts[2], wire.KindQuery, &consensus.Query{Nonce: 1}, victim)
+	s.Deliver(s.Hosts[2], wire.KindQuery, &protocol.Query{Nonce: 1}, victim)
 	victim.Kill()
 	undo()
 	victim.Start()

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/consensus"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
@@ -64,7 +64,7 @@ func (f *flooder) buildRequests() []message {
 		newMessage(wire.KindSegmentRequest, &view, segmentIndexes),
 		newMessage(wire.KindSubscribe, new(view-1), true),
 		newMessage(wire.KindSubscribe, &view, true),
-		newMessage(wire.KindQuery, &consensus.Query{Nonce: consensus.Nonce(requestID)}),
+		newMessage(wire.KindQuery, &protocol.Query{Nonce: protocol.Nonce(requestID)}),
 		newMessage(wire.KindTransactionCredit, &view),
 	}
 }

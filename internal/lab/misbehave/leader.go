@@ -5,6 +5,7 @@ import (
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/consensus"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/schedule"
 	"marlowe.example/marrow/internal/testing/forgery"
 	"marlowe.example/marrow/internal/wire"
@@ -52,7 +53,7 @@ func (n *faultyNode) buildSecondBlock(evidence []types.Evidence, strayVotes []ty
 }
 
 func (n *faultyNode) proposeSecondBlock(header *types.Header) {
-	proposal := &consensus.Proposal{View: header.View, Justification: types.Justification{Header: *header}, SegmentCount: 1}
+	proposal := &protocol.Proposal{View: header.View, Leader: n.turn.Leader, Justification: types.Justification{Header: *header}, SegmentCount: 1}
 	proposal.Signature = n.home.TransportKey.SignMessage(proposal.BuildSignedMessage(n.replica.Context.GenesisHash))
 	n.secondBlockView = header.View
 	n.replica.Context.Logger.Info("proposing a second block", "view", header.View, "height", header.Height)

@@ -2,8 +2,8 @@ package misbehave
 
 import (
 	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/consensus"
 	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
@@ -15,17 +15,17 @@ const surroundRounds = 1 << 24
 // sendVote sends a vote that has bypassed the signer's watermarks and permit check.
 func (n *faultyNode) sendVote(peer wire.Peer, link types.Link) {
 	self, _ := n.replica.Peers.Self()
-	vote := &consensus.SignedLink{Link: link, Share: n.home.ValidatorKey.Sign(link.VoteMessage(n.replica.Context.GenesisHash))}
-	n.Env.Send(peer, wire.KindShares, codec.Encode(&consensus.Shares{Validator: self, Vote: vote}))
+	vote := &protocol.SignedLink{Link: link, Share: n.home.ValidatorKey.Sign(link.VoteMessage(n.replica.Context.GenesisHash))}
+	n.Env.Send(peer, wire.KindShares, codec.Encode(&protocol.Shares{Validator: self, Vote: vote}))
 }
 
 // sendConflictingVotes follows a message of the replica with the enabled offenses.
 func (n *faultyNode) sendConflictingVotes(peer wire.Peer, kind wire.Kind, payload []byte) {
-	var proposal consensus.Proposal
+	var proposal protocol.Proposal
 	if kind == wire.KindProposal && n.isEnabled(UnprotectedPair) && codec.Decode(payload, &proposal) == nil {
 		n.sendVote(peer, proposal.NextLink(proposal.View))
 	}
-	var shares consensus.Shares
+	var shares protocol.Shares
 	if kind != wire.KindShares || codec.Decode(payload, &shares) != nil || shares.Vote == nil || !n.replica.Peers.IsSelf(shares.Validator) {
 		return
 	}
@@ -55,12 +55,12 @@ func (n *faultyNode) leaveStandby() {
 // sendWithBadSignatures replaces each signature by a well-formed one of another
 // message, so that only a full verification refuses it.
 func (n *faultyNode) sendWithBadSignatures(peer wire.Peer, kind wire.Kind, payload []byte) {
-	var shares consensus.Shares
-	var timeout consensus.Timeout
-	var proposal consensus.Proposal
+	var shares protocol.Shares
+	var timeout protocol.Timeout
+	var proposal protocol.Proposal
 	switch {
 	case kind == wire.KindShares && codec.Decode(payload, &shares) == nil:
-		for _, signed := range []*consensus.SignedLink{shares.Vote, shares.Approval} {
+		for _, signed := range []*protocol.SignedLink{shares.Vote, shares.Approval} {
 			if signed != nil {
 				signed.Share = n.home.ValidatorKey.Sign(payload)
 			}
@@ -78,12 +78,12 @@ func (n *faultyNode) sendWithBadSignatures(peer wire.Peer, kind wire.Kind, paylo
 }
 
 // sendForgedConflicts sends votes that would convict each of accused if they were valid.
-func (n *faultyNode) sendForgedConflicts(peer wire.Peer, vote *consensus.SignedLink, accused ...types.NodeID) {
+func (n *faultyNode) sendForgedConflicts(peer wire.Peer, vote *protocol.SignedLink, accused ...types.NodeID) {
 	if vote == nil {
 		return
 	}
-	forged := &consensus.SignedLink{Link: replaceTarget(vote.Link), Share: vote.Share}
+	forged := &protocol.SignedLink{Link: replaceTarget(vote.Link), Share: vote.Share}
 	for _, validator := range accused {
-		n.Env.Send(peer, wire.KindShares, codec.Encode(&consensus.Shares{Validator: validator, Vote: forged}))
+		n.Env.Send(peer, wire.KindShares, codec.Encode(&protocol.Shares{Validator: validator, Vote: forged}))
 	}
 }

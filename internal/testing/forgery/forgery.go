@@ -8,10 +8,10 @@ import (
 	"marlowe.example/marrow/internal/broadcast"
 	"marlowe.example/marrow/internal/chain"
 	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/consensus"
 	"marlowe.example/marrow/internal/loop"
 	"marlowe.example/marrow/internal/pipeline"
 	"marlowe.example/marrow/internal/replica"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/schedule"
 	"marlowe.example/marrow/types"
 )
@@ -26,13 +26,13 @@ type Leader struct {
 
 // StreamBlock sends the segments of the block with header, and returns its signed
 // proposal, which has not been sent.
-func (l Leader) StreamBlock(header *types.Header, prologue *chain.Prologue, batches ...[]byte) *consensus.Proposal {
+func (l Leader) StreamBlock(header *types.Header, prologue *chain.Prologue, batches ...[]byte) *protocol.Proposal {
 	// A separate context keeps the broadcaster from replacing the replica's handlers.
 	original := l.Replica.Context
 	ctx := &loop.Context{Env: l.Env, Genesis: original.Genesis, GenesisHash: original.GenesisHash, Slot: original.Slot, Logger: original.Logger}
 	stream, shape := broadcast.New(ctx, l.Replica.Peers, l.TransportKey, nil), broadcast.Shape{RootCount: types.MaxValidators}
 	stream.HandleTurn(l.Turn)
-	proposal := &consensus.Proposal{View: l.Turn.View, Justification: types.Justification{Header: *header}}
+	proposal := &protocol.Proposal{View: l.Turn.View, Leader: l.Turn.Leader, Justification: types.Justification{Header: *header}}
 	proposal.SegmentCount = stream.Publish(codec.Encode(prologue), shape)
 	for _, batch := range batches {
 		proposal.SegmentCount = stream.Publish(codec.Encode(&pipeline.Part{Batch: batch}), shape)

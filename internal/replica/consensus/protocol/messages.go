@@ -1,4 +1,6 @@
-package consensus
+// Package protocol defines the messages of consensus, as peers send them. Nothing in
+// them has been verified; package verified has the types that have.
+package protocol
 
 import (
 	"errors"
@@ -84,12 +86,19 @@ func (s *Status) GetView() types.View {
 	return view
 }
 
+// MaxCollectors bounds Proposal.Collectors.
+const MaxCollectors = 3
+
 // Proposal is step 1. It asks for approvals of Justification.NextLink(View),
 // and has certificates only if it proposes the source's block again. It is
 // signed so that peers can relay it.
 type Proposal struct {
 	Signature ed25519.Signature
 	View      types.View
+	// Leader is the signer, which validators with different tips may not expect (rule 5).
+	Leader types.NodeID
+	// Collectors aggregate the view's signatures besides the leader.
+	Collectors []types.NodeID
 	types.Justification
 	SegmentCount uint32
 }
@@ -98,6 +107,8 @@ type Proposal struct {
 func (p *Proposal) Code(c *codec.Coder) {
 	c.Fixed(p.Signature[:])
 	p.View.Code(c)
+	p.Leader.Code(c)
+	codec.Slice(c, &p.Collectors, MaxCollectors)
 	p.Justification.Code(c)
 	c.Uint32(&p.SegmentCount)
 }
@@ -137,10 +148,11 @@ func (s *Shares) Code(c *codec.Coder) {
 	}
 }
 
-// lateVotes takes the votes that missed their certificates to the next leader.
-type lateVotes []types.Aggregate
+// LateVotes takes the votes that missed their certificates to the next leader.
+type LateVotes []types.Aggregate
 
-func (l *lateVotes) Code(c *codec.Coder) {
+// Code defines the binary layout.
+func (l *LateVotes) Code(c *codec.Coder) {
 	codec.Slice(c, (*[]types.Aggregate)(l), types.MaxLateVotesPerBlock)
 }
 
@@ -190,14 +202,15 @@ func (r *QueryReply) Code(c *codec.Coder) {
 	r.Status.Code(c)
 }
 
-// subscription asks a peer for its Status at each view change, and with
-// needsRelay also for the messages of the leader of view.
-type subscription struct {
-	view       types.View
-	needsRelay bool
+// Subscription asks a peer for its Status at each view change, and with
+// NeedsRelay also for the messages of the leader of View.
+type Subscription struct {
+	View       types.View
+	NeedsRelay bool
 }
 
-func (s *subscription) Code(c *codec.Coder) {
-	s.view.Code(c)
-	c.Bool(&s.needsRelay)
+// Code defines the binary layout.
+func (s *Subscription) Code(c *codec.Coder) {
+	s.View.Code(c)
+	c.Bool(&s.NeedsRelay)
 }

@@ -1,4 +1,4 @@
-package consensus
+package recovery
 
 import (
 	"marlowe.example/marrow/internal/peers"
@@ -15,29 +15,30 @@ const (
 )
 
 // drawSample returns validators drawn by stake, or nil if all must be asked.
-func (e *Engine) drawSample() []types.NodeID {
-	if e.Peers.Role() != peers.RoleStandby || len(e.current.Set.Validators()) < minSampledValidators {
+func (r *Recovery) drawSample(in Input) []types.NodeID {
+	if in.Role != peers.RoleStandby || len(in.Turn.Set.Validators()) < minSampledValidators {
 		return nil
 	}
 	sample := make([]types.NodeID, sampleSize)
 	for index := range sample {
-		sample[index] = e.current.FindLeader(types.View(e.ctx.Random().Uint64()))
+		sample[index] = in.Turn.FindLeader(types.View(r.random.Uint64()))
 	}
 	return sample
 }
 
 // endSampling extends q to all validators once half of its sample has replied, or
 // after half a slot unless `duplicate` is the more frequent answer.
-func (e *Engine) endSampling(q *query) {
+func (r *Recovery) endSampling(in Input) {
+	q := r.query
 	var replyCount, duplicateCount int
 	for _, node := range q.sample {
 		if q.duplicates.Has(node) {
 			duplicateCount++
-		} else if !e.Peers.IsSelf(node) && (q.hasReplied(node) || q.adopting.Has(node)) {
+		} else if node != in.Self && (q.hasReplied(node) || q.pending.Has(node)) {
 			replyCount++
 		}
 	}
-	if replyCount >= sampleSize/2 || replyCount >= duplicateCount && e.ctx.Elapsed()-q.startedAt > e.ctx.Slot/2 {
+	if replyCount >= sampleSize/2 || (replyCount >= duplicateCount && in.Now-q.startedAt > r.slot/2) {
 		q.sample = nil
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/consensus"
 	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/sim"
 	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/internal/wire"
@@ -48,9 +48,9 @@ func TestBurstOfForgedProofsCostsFewVerifications(t *testing.T) {
 	scheme := &failureCountingScheme{Scheme: victim.Context.Scheme}
 	victim.Context.Scheme = scheme
 	finality := victim.Chain.Finality()
-	forged := &consensus.Status{
-		Finality: consensus.Proof{Justification: *finality},
-		TimedOut: &consensus.TimeoutCertificate{View: s.Hosts[0].View() + 10, Multisignature: finality.Certificates[0].Multisignature},
+	forged := &protocol.Status{
+		Finality: protocol.Proof{Justification: *finality},
+		TimedOut: &protocol.TimeoutCertificate{View: s.Hosts[0].View() + 10, Multisignature: finality.Certificates[0].Multisignature},
 	}
 	for range proofCount {
 		testnet.Must(0, victim.Context.Dispatch(s.Hosts[1].Peer(), wire.KindStatus, codec.Encode(forged)))

@@ -1,0 +1,221 @@
+// Package pacemaker decides when a validator gives up on a view, and whom it tells
+// (rule 7 of docs/protocol.md). It is a state machine with no effects or clock: events
+// carry the elapsed time, and Advance returns the actions that are due.
+package pacemaker
+
+import (
+	"cmp"
+	"time"
+
+	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/schedule"
+	"marlowe.example/marrow/types"
+)
+
+// stallSlots without finality are a stall, in which a slow leader is better than none.
+const stallSlots = 2
+
+// Detector is the failure detector.
+type Detector interface {
+	GetHealth(node types.NodeID) peers.Health
+	IsSilent(node types.NodeID) bool
+	TypicalRoundTrip() time.Duration
+	ListByStake() []types.NodeID
+}
+
+// Input is the state of a validator that can vote, when Advance is called.
+type Input struct {
+	Now      time.Duration
+	IsActive bool
+	// MustSkip applies rules 10 and 13 to the current view.
+	MustSkip bool
+}
+
+// Actions are what the caller must do after Advance.
+type Actions struct {
+	// Probes are the validators to probe.
+	Probes []types.NodeID
+	// Sign asks for the current view's timeout, which goes to HandleSignature.
+	Sign bool
+	// Share, unless nil, is sent to Recipients. IsRepeat is false the first time.
+	Share      *bls.Share
+	Recipients []types.NodeID
+	IsRepeat   bool
+	// AdvanceBy is the time of the next timer.
+	AdvanceBy time.Duration
+}
+
+// Pacemaker holds the timers of the current view, and what earlier views have shown.
+type Pacemaker struct {
+	slot     time.Duration
+	detector Detector
+	view     viewState
+	history  history
+
+	finalizedAt  time.Duration
+	timeoutCount uint64
+}
+
+type viewState struct {
+	schedule.Turn
+	progressAt                            time.Duration
+	hasProgress, hasProposal, hasFinality bool
+	// usage is the largest share of an unscaled limit that the view has needed.
+	usage     float64
+	hasProbed bool
+	survey    surveyState
+
+	// refusal is a reason to time out that another state machine has given.
+	refusal     string
+	hasResigned bool
+	// timeout is nil until the validator times out.
+	timeout *timeoutState
+}
+
+type timeoutState struct {
+	cause
+	startedAt, repeatAt time.Duration
+	share               *bls.Share
+	sendCount           int
+}
+
+// cause is why a validator times out.
+type cause struct {
+	reason string
+	// isLate means that a limit has passed, and isRefusal that the leader's block was refused.
+	isLate, isRefusal bool
+}
+
+// New returns a pacemaker. EnterView must precede other calls.
+func New(slot time.Duration, detector Detector) *Pacemaker {
+	return &Pacemaker{slot: slot, detector: detector, history: history{scale: 1, failures: map[types.NodeID]failure{}}}
+}
+
+// EnterView leaves the current view and starts the timers of turn.
+func (p *Pacemaker) EnterView(now time.Duration, turn schedule.Turn) {
+	if p.view.Schedule != nil {
+		p.recordOutcome(now)
+	}
+	p.view = viewState{Turn: turn, progressAt: now}
+}
+
+// RecordFinality records that a block has become final.
+func (p *Pacemaker) RecordFinality(now time.Duration) { p.finalizedAt, p.view.hasFinality = now, true }
+
+// RecordProgress records a new message from the leader of view.
+func (p *Pacemaker) RecordProgress(now time.Duration, view types.View) {
+	if view == p.view.View {
+		p.measureUsage(now)
+		p.view.progressAt, p.view.hasProgress = now, true
+	}
+}
+
+// RecordProposal records that the leader of view has sealed its block.
+func (p *Pacemaker) RecordProposal(now time.Duration, view types.View) {
+	p.RecordProgress(now, view)
+	p.view.hasProposal = p.view.hasProposal || view == p.view.View
+}
+
+// Refuse gives up on view for reason. The validator still signs in it.
+func (p *Pacemaker) Refuse(view types.View, reason string) {
+	if view == p.view.View {
+		p.view.refusal = cmp.Or(p.view.refusal, reason)
+	}
+}
+
+// RecordResignation records that the leader of view has timed out itself.
+func (p *Pacemaker) RecordResignation(view types.View) {
+	p.view.hasResigned = p.view.hasResigned || view == p.view.View
+}
+
+// HandleSignature takes the signed timeout of view.
+func (p *Pacemaker) HandleSignature(view types.View, share *bls.Share) {
+	if view == p.view.View {
+		p.view.timeout.share = share
+	}
+}
+
+// Advance returns the actions that are due.
+func (p *Pacemaker) Advance(in Input) Actions {
+	if p.view.timeout != nil {
+		return p.repeatTimeout(in)
+	}
+	p.measureUsage(in.Now)
+	idleAt, lateAt := p.getDeadlines()
+	actions := Actions{AdvanceBy: min(idleAt, lateAt)}
+	// A leader that misses one segment may have failed together with its successors.
+	if probeAt := p.getProbeTime(); !p.view.hasProbed && in.Now >= probeAt {
+		p.view.hasProbed, actions.Probes = true, p.listLeaders(p.view.View)
+	} else if !p.view.hasProbed {
+		actions.AdvanceBy = min(actions.AdvanceBy, probeAt)
+	}
+	if found := p.findCause(in); found.reason != "" {
+		p.view.timeout = &timeoutState{cause: found, startedAt: in.Now}
+		p.timeoutCount++
+		actions.Sign, actions.AdvanceBy = true, in.Now+p.slot
+	}
+	return actions
+}
+
+// getTimerStarts returns when the limits on the leader's silence and on the end of the
+// view begin to run.
+func (p *Pacemaker) getTimerStarts() (idleFrom, lateFrom time.Duration) {
+	return p.view.progressAt, p.view.SealAt
+}
+
+func (p *Pacemaker) getIdleLimit() time.Duration { return p.slot / 4 }
+
+func (p *Pacemaker) getLateLimit() time.Duration { return p.slot / 2 }
+
+func (p *Pacemaker) getDeadlines() (idleAt, lateAt time.Duration) {
+	idleFrom, lateFrom := p.getTimerStarts()
+	return idleFrom + p.history.scaleLimit(p.getIdleLimit()), lateFrom + p.history.scaleLimit(p.getLateLimit())
+}
+
+func (p *Pacemaker) getProbeTime() time.Duration {
+	idleFrom, _ := p.getTimerStarts()
+	return idleFrom + p.history.scaleLimit(p.getIdleLimit()*3/5)
+}
+
+func (p *Pacemaker) measureUsage(now time.Duration) {
+	idleFrom, lateFrom := p.getTimerStarts()
+	idleUsage, lateUsage := float64(now-idleFrom)/float64(p.getIdleLimit()), float64(now-lateFrom)/float64(p.getLateLimit())
+	p.view.usage = max(p.view.usage, idleUsage, lateUsage)
+}
+
+func (p *Pacemaker) findCause(in Input) cause {
+	view, health := &p.view, p.assessLeader(in.Now, p.view.Leader)
+	idleAt, lateAt := p.getDeadlines()
+	isProgressing := view.hasProgress && in.Now < p.getProbeTime()
+	switch {
+	case in.MustSkip:
+		return cause{reason: "the view is skipped"}
+	case view.hasResigned:
+		return cause{reason: "the leader has timed out"}
+	case view.refusal != "":
+		return cause{reason: view.refusal, isRefusal: true}
+	case in.Now >= idleAt:
+		return cause{reason: "the leader makes no progress", isLate: true}
+	case in.Now >= lateAt:
+		return cause{reason: "the leader has not finalized in time", isLate: true}
+	case health >= peers.Behind && !isProgressing:
+		return cause{reason: "the leader is " + health.String()}
+	default:
+		return cause{}
+	}
+}
+
+// IsStalled reports whether finality is overdue.
+func (p *Pacemaker) IsStalled(now time.Duration) bool { return now-p.finalizedAt > stallSlots*p.slot }
+
+// GetTimeoutReason returns why the validator has timed out the current view, or "".
+func (p *Pacemaker) GetTimeoutReason() string {
+	if p.view.timeout == nil {
+		return ""
+	}
+	return p.view.timeout.reason
+}
+
+// CountTimeouts returns the number of views that the validator has timed out.
+func (p *Pacemaker) CountTimeouts() uint64 { return p.timeoutCount }

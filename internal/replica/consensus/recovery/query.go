@@ -1,0 +1,172 @@
+package recovery
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
+	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// majorityFallbackDelaySlots is how long after its start a process may complete a
+	// query by counting validators (rule 12).
+	majorityFallbackDelaySlots = 2
+	// sendsPerSlot is how often a query goes to the instances that have newly connected.
+	sendsPerSlot = 40
+)
+
+// query is one nonce and its replies (rule 11).
+type query struct {
+	nonce     protocol.Nonce
+	payload   []byte
+	set       *types.ValidatorSet
+	startedAt time.Duration
+	isSecond  bool
+	// minDuration grows with each repetition under rule 13.3, so that a fast replier
+	// that is never counted cannot end every query before the others reply.
+	minDuration time.Duration
+	// earlierInstances are the instances that answered before this query began.
+	earlierInstances map[types.NodeID]uint64
+	// resendAt has the instances that the query was sent to.
+	resendAt map[wire.Peer]time.Duration
+	sendAt   time.Duration
+	// sample, unless nil, has the only validators that get the query.
+	sample []types.NodeID
+
+	// pending repliers wait for their proofs to be adopted. uncounted ones sent a reply
+	// that would count only in a further query (rule 13.3).
+	pending, counted, uncounted types.Bitmap
+	current, duplicates         types.Bitmap
+}
+
+func (q *query) hasReplied(node types.NodeID) bool {
+	return q.counted.Has(node) || q.uncounted.Has(node)
+}
+
+func (r *Recovery) startQuery(in Input) {
+	message := &protocol.Query{Nonce: protocol.Nonce(r.random.Uint64() | 1)}
+	if in.Role == peers.RoleRecovering {
+		message.Status = in.Status.Content()
+	}
+	r.query = &query{
+		nonce: message.Nonce, payload: codec.Encode(message), isSecond: message.Status != nil,
+		set: in.Turn.Set, startedAt: in.Now, sample: r.drawSample(in),
+		earlierInstances: maps.Clone(r.answeredInstances), resendAt: map[wire.Peer]time.Duration{},
+	}
+	if in.IsValidator {
+		r.query.counted.Add(in.Self)
+	}
+	if in.IsValidator && in.IsCurrent {
+		r.query.current.Add(in.Self)
+	}
+}
+
+// listRecipients returns the instances that have connected since the last call, and
+// again each slot those whose reply the query still needs.
+func (r *Recovery) listRecipients(in Input) (recipients []wire.Peer) {
+	q := r.query
+	if in.Now < q.sendAt {
+		return nil
+	}
+	q.sendAt = in.Now + r.slot/sendsPerSlot
+	r.endSampling(in)
+	for _, validator := range q.set.Validators() {
+		if q.sample != nil && !slices.Contains(q.sample, validator.Index) {
+			continue
+		}
+		peer, isConnected := r.connections.FindPreferred(validator.Index)
+		if isConnected && r.needsReply(peer.Node) && in.Now >= q.resendAt[peer] {
+			q.resendAt[peer] = in.Now + r.slot
+			recipients = append(recipients, peer)
+		}
+	}
+	return recipients
+}
+
+// needsReply reports whether node has not replied, or may answer differently now.
+// Otherwise early replies could leave a query undecided for good: their senders may
+// since have reached another instance of this key, or have become active.
+func (r *Recovery) needsReply(node types.NodeID) bool {
+	q := r.query
+	hasBecomeActive := !q.current.Has(node) && r.connections.IsActive(node)
+	return !q.pending.Has(node) && (!q.hasReplied(node) || len(q.duplicates) > 0 || hasBecomeActive)
+}
+
+// isQueryComplete applies rule 12 to the given repliers.
+func (r *Recovery) isQueryComplete(now time.Duration, repliers types.Bitmap) bool {
+	set := r.query.set
+	if !set.IsQuorum(set.SumStake(repliers)) {
+		return false
+	}
+	hasCurrentThird := set.ExceedsThird(set.SumStake(r.query.current.Intersect(repliers)))
+	hasAllValidators := repliers.Count() == len(set.Validators())
+	hasMajority := 2*repliers.Count() > len(set.Validators())
+	return hasCurrentThird || hasAllValidators || (hasMajority && now >= majorityFallbackDelaySlots*r.slot)
+}
+
+// HandleReply reports whether reply can count. If so, the caller adopts its proofs and
+// then calls FinishReply.
+func (r *Recovery) HandleReply(sender wire.Peer, reply *protocol.QueryReply) bool {
+	node, q := sender.Node, r.query
+	r.answeredInstances[node] = sender.Instance
+	if !r.isAnswer(reply.Nonce) || q.set.Find(node) == nil || q.pending.Has(node) || (q.hasReplied(node) && !reply.IsActive) {
+		return false
+	}
+	q.pending.Add(node)
+	return true
+}
+
+func (r *Recovery) isAnswer(nonce protocol.Nonce) bool {
+	return r.query != nil && r.query.nonce == nonce
+}
+
+// FinishReply counts reply if the own status now has its proofs, or higher ones.
+func (r *Recovery) FinishReply(sender wire.Peer, reply *protocol.QueryReply, isAdopted bool) {
+	node, q := sender.Node, r.query
+	if !r.isAnswer(reply.Nonce) {
+		return
+	}
+	if q.pending = q.pending.Subtract(types.NewBitmap(node)); !isAdopted {
+		return
+	}
+	if reply.IsCurrent {
+		q.current.Add(node)
+	}
+	instance, hasAnswered := q.earlierInstances[node]
+	if !q.isSecond || reply.IsActive || (hasAnswered && instance == sender.Instance) {
+		q.counted.Add(node)
+	} else {
+		q.uncounted.Add(node)
+	}
+}
+
+// HandleDuplicate records that sender deals with another instance of the own key.
+func (r *Recovery) HandleDuplicate(in Input, sender types.NodeID, nonce protocol.Nonce) {
+	switch {
+	case in.Turn.Set.Find(sender) == nil:
+	case r.query == nil && in.Role == peers.RoleActive:
+		r.startQuery(in)
+	case r.isAnswer(nonce):
+		r.query.duplicates.Add(sender)
+	}
+}
+
+// Progress describes a query.
+type Progress struct {
+	Set *types.ValidatorSet
+	// Counted repliers include the process itself. Pending ones wait for blocks.
+	Counted, Pending types.Bitmap
+}
+
+// GetProgress returns the read-only state of the running query, or nil.
+func (r *Recovery) GetProgress() *Progress {
+	if r.query == nil {
+		return nil
+	}
+	return &Progress{Set: r.query.set, Counted: r.query.counted, Pending: r.query.pending}
+}

@@ -1,0 +1,144 @@
+// Package recovery decides when a process whose disk may be stale can sign again, and
+// when it must leave that to another instance of its key (rules 11 to 14 of
+// docs/protocol.md). It is a state machine with no effects or clock: Advance returns
+// the actions that are due.
+package recovery
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"marlowe.example/marrow/internal/base/assert"
+	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/replica/consensus/verified"
+	"marlowe.example/marrow/internal/schedule"
+	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
+)
+
+// Connections tells which validators can be asked.
+type Connections interface {
+	FindPreferred(node types.NodeID) (wire.Peer, bool)
+	IsActive(node types.NodeID) bool
+}
+
+// Input is the state of the process when an event occurs.
+type Input struct {
+	Now time.Duration
+	// Role names the step: RoleSyncing and RoleStandby are 13.1, and RoleRecovering
+	// 13.2 and 13.3.
+	Role peers.Role
+	Self types.NodeID
+	// IsValidator says that the own keys vote in the current era.
+	IsValidator bool
+	// IsCurrent says that the state is known to be current (rule 12).
+	IsCurrent bool
+	Turn      schedule.Turn
+	Status    *verified.Status
+}
+
+// Actions are what the caller must do after Advance.
+type Actions struct {
+	// Role is the role to take. If it is new, Advance must be called again.
+	Role peers.Role
+	// Query is the encoded message for Recipients.
+	Query      []byte
+	Recipients []wire.Peer
+}
+
+// Recovery is the progress of one process through rules 13 and 14.
+type Recovery struct {
+	slot        time.Duration
+	random      *rand.Rand
+	connections Connections
+
+	query *query
+	// lastSkippedView is w+1, the last view in which the key may have signed.
+	lastSkippedView types.View
+	approvalFloor   uint64
+	// answeredInstances has the instance of each validator that last replied.
+	answeredInstances map[types.NodeID]uint64
+}
+
+// New returns the state of a process that has just started.
+func New(slot time.Duration, random *rand.Rand, connections Connections) *Recovery {
+	return &Recovery{slot: slot, random: random, connections: connections, answeredInstances: map[types.NodeID]uint64{}}
+}
+
+// GetLastSkippedView returns the last view in which an earlier process may have signed.
+func (r *Recovery) GetLastSkippedView() types.View { return r.lastSkippedView }
+
+// GetApprovalFloor returns the lowest source round that may be approved (rule 13.4).
+func (r *Recovery) GetApprovalFloor() uint64 { return r.approvalFloor }
+
+// MustSkip reports whether the process may neither propose nor approve in view, whatever
+// its role (rules 10 and 13.2).
+func (r *Recovery) MustSkip(view types.View) bool {
+	return view <= r.lastSkippedView || view == types.FirstView(view.Era())
+}
+
+// Advance returns the actions that are due.
+func (r *Recovery) Advance(in Input) Actions {
+	if role := r.chooseRole(in); role != in.Role {
+		r.query = nil
+		return Actions{Role: role}
+	}
+	if r.renewQuery(in); r.query == nil {
+		return Actions{Role: in.Role}
+	}
+	return Actions{Role: in.Role, Query: r.query.payload, Recipients: r.listRecipients(in)}
+}
+
+func (r *Recovery) chooseRole(in Input) peers.Role {
+	switch q := r.query; {
+	case in.Role == peers.RoleObserver && in.IsValidator:
+		return peers.RoleSyncing
+	case in.Role != peers.RoleSyncing && !in.IsValidator:
+		return peers.RoleObserver
+	case q == nil:
+		return in.Role
+	case in.Role != peers.RoleStandby && q.set.ExceedsThird(q.set.SumStake(q.duplicates)):
+		return peers.RoleStandby
+	case in.Role == peers.RoleActive, q.set.Era() != in.Turn.Set.Era(), !r.isQueryComplete(in.Now, q.counted):
+		return in.Role
+	case !in.IsValidator:
+		return peers.RoleObserver
+	case !q.isSecond:
+		r.lastSkippedView = in.Turn.View + 1
+		return peers.RoleRecovering
+	default:
+		assert.That(in.Turn.View > r.lastSkippedView, "recovery ends in view %d, which it must skip", in.Turn.View)
+		// The highest round is 2p, or 2p+1 if view p has a certificate(F) (rule 13.4).
+		r.approvalFloor = in.Status.GetHighestRound()
+		return peers.RoleActive
+	}
+}
+
+// renewQuery starts, restarts or drops the query.
+func (r *Recovery) renewQuery(in Input) {
+	q, isRecovering := r.query, in.Role == peers.RoleRecovering
+	if q == nil {
+		isFirstDue := in.Role == peers.RoleSyncing || in.Role == peers.RoleStandby
+		if isFirstDue || (isRecovering && in.Turn.View > r.lastSkippedView) {
+			r.startQuery(in)
+		}
+		return
+	}
+	switch age := in.Now - q.startedAt; {
+	case in.Role == peers.RoleActive:
+		// The query only checks a `duplicate`.
+		if age > r.slot {
+			r.query = nil
+		}
+	case q.set.Era() != in.Turn.Set.Era():
+		// A sync passes many eras, and each restart is a message to every validator.
+		if age > r.slot/8 {
+			r.startQuery(in)
+		}
+	case in.Role == peers.RoleStandby && len(q.duplicates) > 0 && age >= r.slot:
+		r.startQuery(in)
+	case len(q.uncounted) > 0 && age >= q.minDuration && r.isQueryComplete(in.Now, q.counted.Union(q.uncounted)):
+		r.startQuery(in)
+		r.query.minDuration = q.minDuration + r.slot/8
+	}
+}

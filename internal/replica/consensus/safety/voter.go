@@ -1,0 +1,145 @@
+// Package safety decides what a validator approves and votes for (rules 2 to 4 of
+// docs/protocol.md). It is a state machine with no effects: each method takes an event
+// and returns the actions that follow. The signer's watermarks (rule 1) apply after it.
+package safety
+
+import (
+	"maps"
+
+	"marlowe.example/marrow/internal/base/assert"
+	"marlowe.example/marrow/internal/replica/consensus/verified"
+	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
+)
+
+// Input is the state of the other state machines when an event occurs.
+type Input struct {
+	View   types.View
+	Leader types.NodeID
+	// CanVote and CanApprove apply rules 10 and 13.
+	CanVote, CanApprove bool
+	// HighestRound is the highest target round of any known certificate or permit(J).
+	HighestRound uint64
+}
+
+// IsSuperseded reports whether a later view than that of the permitted link has a permit.
+func IsSuperseded(permitted types.Link, highestRound uint64) bool {
+	return permitted.View() < types.View(highestRound/2)
+}
+
+// Blocks answers rule 2's questions about a proposed block.
+type Blocks interface {
+	// HasExecutedBlock holds for a block that is verified as a valid child of its parent.
+	HasExecutedBlock(hash types.Hash) bool
+	HasSlotEnded(header *types.Header) bool
+	// HasDueEvidence applies rule 21 to an executed block.
+	HasDueEvidence(hash types.Hash) bool
+}
+
+// Actions are what the caller must do after an event.
+type Actions struct {
+	// Sign, unless nil, goes to the signer, and the result to HandleSignatures.
+	Sign *Ballot
+	// Reply, unless nil, is sent.
+	Reply *Reply
+	// Refusal, unless empty, is why the current view's proposal gets no approval.
+	Refusal string
+}
+
+// proposalState is about the first proposal that the leader of a view has signed.
+type proposalState struct {
+	*verified.Proposal
+	// collectors get the view's signatures without asking.
+	collectors []wire.Peer
+	// requesters have not been answered yet.
+	requesters []wire.Peer
+	// isSourceVerified is true for a new block, whose own votes justify its source.
+	isSourceVerified bool
+}
+
+// Voter holds the proposals and ballots of the views near the current one.
+type Voter struct {
+	proposals map[types.View]*proposalState
+	ballots   map[Ballot]*ballotState
+}
+
+// NewVoter returns a voter that has seen nothing.
+func NewVoter() *Voter {
+	return &Voter{proposals: map[types.View]*proposalState{}, ballots: map[Ballot]*ballotState{}}
+}
+
+// EnterView forgets the views for which isKept is false, and a proposal that was
+// accepted under an earlier schedule from another validator than in.Leader.
+func (v *Voter) EnterView(in Input, isKept func(types.View) bool) {
+	maps.DeleteFunc(v.proposals, func(view types.View, proposal *proposalState) bool {
+		return !isKept(view) || (view == in.View && proposal.Content().Leader != in.Leader)
+	})
+	maps.DeleteFunc(v.ballots, func(_ Ballot, state *ballotState) bool { return !isKept(state.view) })
+}
+
+// FindProposal returns the proposal of view, or nil.
+func (v *Voter) FindProposal(view types.View) *verified.Proposal {
+	if state := v.proposals[view]; state != nil {
+		return state.Proposal
+	}
+	return nil
+}
+
+// HandleProposal records that sender asks for an approval of proposal, and reports
+// whether it is the first of its view. A leader's other proposals are ignored.
+func (v *Voter) HandleProposal(in Input, sender wire.Peer, proposal *verified.Proposal, collectors []wire.Peer) (isFirst bool) {
+	content := proposal.Content()
+	if isFirst = v.proposals[content.View] == nil; isFirst {
+		isNewBlock := len(content.Certificates) == 0
+		v.proposals[content.View] = &proposalState{Proposal: proposal, collectors: collectors, isSourceVerified: isNewBlock}
+	}
+	if state := v.proposals[content.View]; state.Link() == proposal.Link() {
+		state.requesters = addRequester(state.requesters, sender, in.Leader)
+	}
+	return isFirst
+}
+
+// HandleSource supplies the certificates of view's proposal, which repeats a justified block.
+func (v *Voter) HandleSource(view types.View, source *verified.Proof) {
+	if state := v.proposals[view]; state != nil && source.Content().LastLink().Target == state.Link().Source {
+		state.isSourceVerified = true
+	}
+}
+
+// Advance approves J once rule 2 allows it.
+func (v *Voter) Advance(in Input, blocks Blocks) Actions {
+	state := v.proposals[in.View]
+	if state == nil || len(state.requesters) == 0 || !in.CanApprove || !state.isSourceVerified {
+		return Actions{}
+	}
+	// A quorum has already accepted the slot and the evidence of a justified block.
+	link, isNewBlock := state.Link(), len(state.Content().Certificates) == 0
+	if !blocks.HasExecutedBlock(link.Target.Hash) || (isNewBlock && !blocks.HasSlotEnded(&state.Content().Header)) {
+		return Actions{}
+	}
+	requesters := state.requesters
+	state.requesters = nil
+	switch {
+	case in.HighestRound >= link.Target.Round:
+		return Actions{} // The permit exists already.
+	case isNewBlock && !blocks.HasDueEvidence(link.Target.Hash):
+		return Actions{Refusal: "the block omits evidence"}
+	default:
+		return v.requestBallot(in, Ballot{Approval: link}, requesters...)
+	}
+}
+
+// HandlePermit applies rules 3 and 4. The caller has added proof to its status, and so
+// has executed the block. For F, the same proof has certificate(J).
+func (v *Voter) HandlePermit(in Input, sender wire.Peer, proof *verified.Proof) Actions {
+	link := proof.Content().Permit.Link
+	assert.That(in.HighestRound >= link.View().Round(), "the status with round %d lacks the permit of %v", in.HighestRound, link)
+	if !in.CanVote || IsSuperseded(link, in.HighestRound) {
+		return Actions{}
+	}
+	ballot := Ballot{Vote: link}
+	if !link.IsFinalizing() && link.View() == in.View && in.CanApprove {
+		ballot.Approval = types.NewFinalizingLink(link.Target)
+	}
+	return v.requestBallot(in, ballot, sender)
+}
