@@ -58,6 +58,7 @@ type signatureRecord struct {
 	subject
 	host         *Host
 	restoreCount int
+	instance     uint64
 }
 
 // signatureLog holds every signature of the correct keys, sent or not.
@@ -95,7 +96,7 @@ func (c *Cluster) recordSignature(h *Host, signed subject) {
 		return
 	}
 	c.writeTrace("%v signed %s %v %.6s", h, signed.domain, signed.link, signed.link.Target.Hash)
-	record := signatureRecord{subject: signed, host: h, restoreCount: h.restoreCount}
+	record := signatureRecord{subject: signed, host: h, restoreCount: h.restoreCount, instance: h.Peer().Instance}
 	c.checkKeyConflicts(&record)
 	if slices.Contains(c.forgedHashes, signed.link.Target.Hash) {
 		c.reportViolation(PropertyValidity, "%v signed %s %v", h, signed.domain, signed.link)
@@ -128,8 +129,11 @@ func (c *Cluster) checkKeyConflicts(record *signatureRecord) {
 			continue
 		}
 		detail := fmt.Sprintf("%v signed %s %v after %v (%s)", record.host, record.domain, record.link, earlier.link, conflict)
-		switch {
-		case earlier.host == record.host && earlier.restoreCount == record.restoreCount:
+		switch isSameDisk := earlier.host == record.host && earlier.restoreCount == record.restoreCount; {
+		case isSameDisk && earlier.instance != record.instance && earlier.domain == domainApproval && earlier.link.IsFinalizing() && conflict == types.SurroundVote:
+			// Rule 13.4 drops an approval of F whose permit conflicts with a finalized block.
+			c.reportViolation(PropertyPermits, "%s", detail)
+		case isSameDisk:
 			c.reportViolation(PropertyWatermarks, "%s", detail)
 		case record.domain == domainVote:
 			c.reportViolation(PropertyVotes, "%s", detail)
