@@ -125,7 +125,11 @@ func (v *Votes) Hash() Hash { return HashInDomain("votes", v) }
 // ExtendTransactionsHash returns the TransactionsHash after one more batch. The
 // hash of no batches is zero.
 func ExtendTransactionsHash(previous Hash, batch []byte) Hash {
-	batchHash := Hash(sha256.Sum256(batch))
+	return ExtendTransactionsHashWithDigest(previous, sha256.Sum256(batch))
+}
+
+// ExtendTransactionsHashWithDigest is ExtendTransactionsHash given the batch's SHA-256.
+func ExtendTransactionsHashWithDigest(previous, batchHash Hash) Hash {
 	return HashInDomain("transactions", &previous, &batchHash)
 }
 

@@ -1,0 +1,116 @@
+// Package archive keeps finalized blocks and index tables in a directory or an
+// S3-compatible store. The store is not trusted: every write is read back, and every
+// read is verified against a finalized header or a hash that the caller has kept.
+// Objects depend only on the chain, so any number of nodes can share one archive.
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// formatVersion is part of every object's name.
+	formatVersion = 1
+	// A request times out after baseTimeout plus its size at minBytesPerSecond.
+	baseTimeout       = 10 * time.Second
+	minBytesPerSecond = 256 << 10
+	// maxAttempts bounds the reads, or the writes, of an object that is damaged.
+	maxAttempts = 3
+	// maxCachedRanges bounds the cache of verified ranges to about 16 MiB.
+	maxCachedRanges = 1024
+)
+
+// ErrDamaged reports an object that is absent or fails verification.
+var ErrDamaged = errors.New("object is missing or damaged")
+
+// Bucket stores named objects. It is safe for concurrent use.
+type Bucket interface {
+	// PutObject atomically and durably creates or replaces an object.
+	PutObject(ctx context.Context, name string, data []byte) error
+	// GetRange returns length bytes from offset on, or fewer at the object's end.
+	// For an absent object its error matches fs.ErrNotExist.
+	GetRange(ctx context.Context, name string, offset, length int) ([]byte, error)
+}
+
+// Archive is one network's objects in a Bucket. It is safe for concurrent use.
+type Archive struct {
+	bucket Bucket
+	prefix string
+	cache  *lru.Cache[objectRange, []byte]
+}
+
+type objectRange struct {
+	name           string
+	offset, length int
+}
+
+// New returns the archive of the network with genesisHash. It makes no request.
+func New(bucket Bucket, genesisHash types.Hash) *Archive {
+	cache, _ := lru.New[objectRange, []byte](maxCachedRanges) // Only a size below 1 fails.
+	return &Archive{bucket: bucket, prefix: fmt.Sprintf("%x/v%d/", genesisHash[:10], formatVersion), cache: cache}
+}
+
+func withTimeout(ctx context.Context, sizeBytes int) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, baseTimeout+time.Duration(sizeBytes)*time.Second/minBytesPerSecond)
+}
+
+// readOnce returns the bytes of r if isValid accepts them.
+func (a *Archive) readOnce(ctx context.Context, r objectRange, isValid func([]byte) bool) ([]byte, error) {
+	ctx, cancel := withTimeout(ctx, r.length)
+	defer cancel()
+	data, err := a.bucket.GetRange(ctx, a.prefix+r.name, r.offset, r.length)
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && !isValid(data)) {
+		err = ErrDamaged
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s from the archive: %w", r.name, err)
+	}
+	return data, nil
+}
+
+// readVerified is readOnce with retries, since data can be damaged in transit.
+func (a *Archive) readVerified(ctx context.Context, r objectRange, isValid func([]byte) bool) (data []byte, err error) {
+	for range maxAttempts {
+		if data, err = a.readOnce(ctx, r, isValid); !errors.Is(err, ErrDamaged) {
+			break
+		}
+	}
+	return data, err
+}
+
+// readCached is readVerified for a small range that is often read again. The result is read-only.
+func (a *Archive) readCached(ctx context.Context, r objectRange, isValid func([]byte) bool) ([]byte, error) {
+	if data, isCached := a.cache.Get(r); isCached {
+		return data, nil
+	}
+	data, err := a.readVerified(ctx, r, isValid)
+	if err == nil {
+		a.cache.Add(r, data)
+	}
+	return data, err
+}
+
+// storeObject returns nil only after it has read exactly data from the bucket. It
+// writes nothing if another node has stored the object.
+func (a *Archive) storeObject(ctx context.Context, name string, data []byte) error {
+	for writeCount := 0; ; writeCount++ {
+		_, err := a.readOnce(ctx, objectRange{name, 0, len(data) + 1}, func(stored []byte) bool { return bytes.Equal(stored, data) })
+		if !errors.Is(err, ErrDamaged) || writeCount == maxAttempts {
+			return err
+		}
+		writeContext, cancel := withTimeout(ctx, len(data))
+		err = a.bucket.PutObject(writeContext, a.prefix+name, data)
+		if cancel(); err != nil {
+			return fmt.Errorf("write %s to the archive: %w", name, err)
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+)
+
+const defaultRegion = "us-east-1"
+
+// S3Config locates a bucket in an S3-compatible store.
+type S3Config struct {
+	// URL has the form https://HOST[:PORT]/BUCKET[/PREFIX].
+	URL string
+	// Region defaults to the one in an Amazon host name, or else to us-east-1.
+	Region                       string
+	AccessKeyID, SecretAccessKey string
+}
+
+type s3Bucket struct {
+	client       minio.Core
+	name, prefix string
+}
+
+// NewS3Bucket validates config, and makes no request. The bucket uses only config's
+// credentials: never the environment, a profile or an instance metadata service.
+func NewS3Bucket(config S3Config) (Bucket, error) {
+	// The URL is left out of the error, because it may hold a password.
+	endpoint, err := url.Parse(config.URL)
+	if err != nil || (endpoint.Scheme != "https" && endpoint.Scheme != "http") || endpoint.User != nil || endpoint.RawQuery+endpoint.Fragment != "" {
+		return nil, errors.New("expected a URL of the form https://HOST/BUCKET[/PREFIX], without credentials or a query")
+	}
+	name, prefix, _ := strings.Cut(strings.Trim(endpoint.Path, "/"), "/")
+	if err := s3utils.CheckValidBucketName(name); err != nil {
+		return nil, fmt.Errorf("bucket %q in https://HOST/BUCKET[/PREFIX]: %w", name, err)
+	}
+	client, err := minio.New(endpoint.Host, &minio.Options{
+		Creds:      credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, ""),
+		Secure:     endpoint.Scheme == "https",
+		Region:     cmp.Or(config.Region, s3utils.GetRegionFromURL(*endpoint), defaultRegion),
+		MaxRetries: maxAttempts,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &s3Bucket{minio.Core{Client: client}, name, prefix}, nil
+}
+
+func (b *s3Bucket) PutObject(ctx context.Context, name string, data []byte) error {
+	// With the MD5 the server refuses a body that was damaged in transit. Object Lock requires it.
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
+	_, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), options)
+	return err
+}
+
+func (b *s3Bucket) GetRange(ctx context.Context, name string, offset, length int) ([]byte, error) {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(int64(offset), int64(offset+max(length, 1)-1)); err != nil {
+		return nil, err
+	}
+	body, _, _, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), options)
+	switch response := minio.ToErrorResponse(err); {
+	case response.Code == minio.NoSuchKey:
+		return nil, fs.ErrNotExist
+	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+		return nil, nil
+	case err != nil:
+		return nil, err
+	}
+	defer body.Close()
+	return readAtMost(body, length)
+}
