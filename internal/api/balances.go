@@ -186,7 +186,7 @@ func (s *Server) rewindBalances(ctx context.Context, accounts []types.Account, a
 			changes[account] = change + amount
 		}
 	}
-	for entry, err := range s.config.History.ScanEntries(nil, history.Position{Height: height + 1}, currentHeight) {
+	for entry, err := range s.config.History.ScanSelected(types.AccountSelector{}, history.Position{Height: height + 1}, currentHeight) {
 		if err != nil {
 			return at, err
 		}

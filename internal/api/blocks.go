@@ -113,7 +113,7 @@ func (s *Server) getRawBlock(ctx context.Context, input *HeightPath) (*output[[]
 	if err := s.checkFinalized(ctx, input.Height); err != nil {
 		return nil, err
 	}
-	block, err := s.config.Store.ReadBlock(input.Height)
+	block, err := s.config.History.ReadBlock(input.Height)
 	if err != nil {
 		return nil, err
 	}

@@ -34,7 +34,7 @@ func (s *Server) checkReadiness(state apitypes.State) error {
 	case isStale:
 		return apitypes.NewProblem(apitypes.CodeNotReady, "the node's last finalized block is %v old", age.Round(time.Second))
 	default:
-		return nil
+		return s.config.Ingress.CheckHistoryReadiness()
 	}
 }
 

@@ -47,11 +47,8 @@ func newPrunedNode() *prunedNode {
 			testnet.Must(0, n.blocks.WriteSnapshot(height, snapshot.Root, snapshot))
 		}
 	}
-	// The indexer is idle by then, as it is when a node prunes between two blocks.
-	n.index.Coverage()
-	time.Sleep(100 * time.Millisecond)
-	for hasPruned := true; hasPruned; {
-		hasPruned = testnet.Must(n.blocks.Prune(store.MinRetention))
+	for deadline := time.Now().Add(time.Minute); n.index.Coverage().PrunedHeight < prunedHeight && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
 	}
 	return n
 }
@@ -61,14 +58,13 @@ func (n *prunedNode) openFiles() types.Hash {
 	n.blocks = testnet.Must(store.Open(n.fs, "blocks", n.Genesis))
 	state := testnet.Must(ledger.New(n.Genesis, n.Scheme))
 	testnet.Must(chain.Open(looptest.NewNetwork(1, n.Genesis, n.Scheme).AddNode(0).Context, n.blocks, state))
-	n.index = testnet.Must(history.Open(n.fs, "history", n.Genesis, n.blocks, history.Options{}))
+	n.index = testnet.Must(history.Open(n.fs, "history", n.Genesis, n.blocks, state, history.Options{Retention: store.MinRetention}))
 	return state.Snapshot().Root
 }
 
 func (n *prunedNode) closeFiles() { testnet.Must(0, errors.Join(n.index.Close(), n.blocks.Close())) }
 
-// checkReceipts checks the IDs on both sides of prunedHeight. Ingress reports an
-// absent ID as expired unless the coverage names the pruned height.
+// checkReceipts checks the IDs on both sides of prunedHeight.
 func (n *prunedNode) checkReceipts(t *testing.T) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); !n.index.Coverage().IsComplete() && time.Now().Before(deadline); {
@@ -76,8 +72,8 @@ func (n *prunedNode) checkReceipts(t *testing.T) {
 	}
 	member := testnet.FormatMemberName(0)
 	positions, coverage, err := n.index.FindOutcomes([]types.IDDigest{types.NewIDDigest(member, fmt.Sprint(prunedHeight)), types.NewIDDigest(member, fmt.Sprint(prunedHeight+1))})
-	if err != nil || coverage.PrunedHeight != prunedHeight || positions[0].Height != 0 || positions[1].Height != prunedHeight+1 {
-		t.Fatalf("FindOutcomes returned %v, %+v and %v, expected only the outcome above pruned height %d", positions, coverage, err, prunedHeight)
+	if err != nil || coverage.PrunedHeight != prunedHeight || positions[0] != history.NewPrunedPosition(prunedHeight) || positions[1].Height != prunedHeight+1 {
+		t.Fatalf("FindOutcomes returned %v, %+v and %v, expected a pruned outcome at height %d and a readable one above", positions, coverage, err, prunedHeight)
 	}
 	receipt := testnet.Must(n.index.ReadReceipts(positions[1:]))[0]
 	receipt.Eras = []types.EraProof{*testnet.Must(n.blocks.ReadEraProof(0))}

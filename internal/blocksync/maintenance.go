@@ -14,7 +14,7 @@ const (
 	minScrubInterval   = 24 * time.Hour
 )
 
-// maintenance writes the store's checkpoints, prunes it, and scrubs it: it reads
+// maintenance writes the store's checkpoints and scrubs it: it reads
 // the history from the tip down, so that damage is repaired before a client or a
 // peer asks for the block.
 type maintenance struct {
@@ -33,15 +33,14 @@ func (m *maintenance) startStep(done func()) {
 	if now := m.ctx.Elapsed(); m.scrubHeight == 0 && now >= m.nextScrubTime {
 		m.scrubHeight, m.nextScrubTime = m.getTipHeight(), now+minScrubInterval
 	}
-	if m.scrubHeight == 0 && m.Retention == 0 && !m.store.IsCheckpointDue() {
+	if m.scrubHeight == 0 && !m.store.IsCheckpointDue() {
 		done()
 		return
 	}
 	m.isRunning = true
 	scrubHeight := m.scrubHeight
-	m.ctx.RunChecked(loop.LaneSync, func() error {
-		_, err := m.store.Prune(m.Retention)
-		if err == nil && m.store.IsCheckpointDue() {
+	m.ctx.RunChecked(loop.LaneSync, func() (err error) {
+		if m.store.IsCheckpointDue() {
 			err = m.store.WriteCheckpoint()
 		}
 		if err == nil {

@@ -181,13 +181,16 @@ func TestSyncFromPrunedPeers(t *testing.T) {
 		return server
 	}
 	server := startServer()
-	server.Retention = store.MinRetention
-	c.requireWithinSlots(2, "pruning", func() bool { return server.store.PrunedHeight() == prunedHeight })
+	pruneStore := func(node *testNode) {
+		c.requireWithinSlots(2, "a prunable group", func() bool { return node.store.ComputePrunableHeight(store.MinRetention) == prunedHeight })
+		testnet.Must(0, node.store.Prune(prunedHeight))
+	}
+	pruneStore(server)
 
 	clients := c.startNodes(2, 0)
 	pruning, archive := clients[0], clients[1]
-	pruning.Retention = store.MinRetention
 	c.requireHeight(pruning, lastHeight, 4)
+	pruneStore(pruning)
 	c.requireHistory(pruning, 8)
 	c.requireWithinSlots(60, "first header without a peer that has its body", func() bool {
 		_, err := archive.store.ReadVotes(1)

@@ -5,7 +5,6 @@ package blocksync
 
 import (
 	"io"
-	"time"
 
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/loop"
@@ -38,8 +37,6 @@ type Ledger interface {
 type Syncer struct {
 	// OnConflict is called when a peer claims a history that does not extend ours.
 	OnConflict func(wire.Peer)
-	// Retention is the time for which block bodies are kept. Zero keeps all.
-	Retention time.Duration
 	// Yield is called, off the loop, between the writes of a snapshot.
 	Yield func()
 	// IsSaturated reports whether the node refuses clients for lack of capacity.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/types"
 )
 
@@ -25,56 +26,62 @@ func ApplyEntry(balance uint64, account types.Account, entry *types.Entry) uint6
 // starts from anchor, usually the ledger's current balance, so it needs only the
 // history between the two and works on a node that prunes or backfills.
 func (x *Index) ComputeBalance(account types.Account, at Position, anchor Balance) (uint64, error) {
+	amounts := []uint64{anchor.Amount}
+	err := x.ComputeBalances(account, at, anchor.Height, amounts)
+	return amounts[0], err
+}
+
+// ComputeBalances changes amounts, the balances of consecutive accounts from first
+// on after the block at anchorHeight, to those before the entry position at.
+func (x *Index) ComputeBalances(first types.Account, at Position, anchorHeight uint64, amounts []uint64) error {
 	// The ledger commits a block shortly before it is published.
 	ctx, cancel := context.WithTimeout(context.Background(), x.genesis.SlotDuration())
 	defer cancel()
-	if err := x.WaitForHeight(ctx, anchor.Height); err != nil {
-		return 0, fmt.Errorf("anchor height %d is not published: %w", anchor.Height, ErrUnavailable)
+	if err := x.WaitForHeight(ctx, anchorHeight); err != nil {
+		return fmt.Errorf("anchor height %d is not published: %w", anchorHeight, ErrUnavailable)
 	}
 	if at.Height == 0 {
 		at = Position{Height: 1}
 	}
-	x.includeHeight(max(anchor.Height, at.Height))
-	accountKey, balance := x.manifest.members.findAccountKey(account), anchor.Amount
-	// Move the anchor to the start of the block at at.Height.
-	for next, err := range x.scanPostings(accountKey, heightRange{min(at.Height, anchor.Height+1), max(at.Height-1, anchor.Height)}) {
-		switch {
-		case err != nil:
-			return 0, err
-		case next.height <= anchor.Height:
-			balance -= next.balanceChange
-		default:
-			balance += next.balanceChange
+	if height := x.includeHeight(max(anchorHeight, at.Height)).Height; at.Height > height+1 {
+		return fmt.Errorf("height %d is above the finalized height %d: %w", at.Height, height, ErrNotFound)
+	}
+	chunk, err := x.applyChunkPrefix(first, at, amounts)
+	if err != nil {
+		return err
+	}
+	target, anchor := packChunk(at.Height, chunk), packChunk(anchorHeight+1, 0)
+	changes, err := x.sumChanges(x.getMembers().findAccountKey(first), len(amounts), interval.New(min(target, anchor), max(target, anchor)-1))
+	for index, change := range changes {
+		if target < anchor {
+			change = -change
 		}
+		amounts[index] += change
 	}
-	if at.Index == 0 {
-		return balance, nil
-	}
-	return x.applyBlockPrefix(balance, account, accountKey, at)
+	return err
 }
 
-// applyBlockPrefix applies account's entries that precede end in its block.
-func (x *Index) applyBlockPrefix(balance uint64, account types.Account, accountKey uint64, end Position) (uint64, error) {
-	scanner := entryScanner{blockReader: blockReader{index: x}, account: &account, visit: func(entry types.Entry) bool {
-		if entry.Index < end.Index {
-			balance = ApplyEntry(balance, account, &entry)
-		}
-		return true
-	}}
-	if err := scanner.seekBlock(end.Height); err != nil {
+// applyChunkPrefix returns the chunk of end, and applies its entries before end to amounts.
+func (x *Index) applyChunkPrefix(first types.Account, end Position, amounts []uint64) (chunk int, _ error) {
+	if end.Index == 0 {
+		return 0, nil
+	}
+	reader := entryReader{blockReader: blockReader{index: x}, selector: types.SelectMember(first.Member)}
+	if err := reader.seekBlock(end.Height); err != nil {
 		return 0, err
 	}
-	endChunk := scanner.layout.findChunk(end.Index)
-	for next, err := range x.scanPostings(accountKey, heightRange{end.Height, end.Height}) {
-		if err == nil && next.chunk == endChunk {
-			err = scanner.visitChunk(end.Height, endChunk)
-		}
-		if err != nil {
-			return 0, err
-		}
-		if next.chunk < endChunk {
-			balance += next.balanceChange
+	addAmount := func(account types.Account, amount uint64) {
+		if offset := account.Number - first.Number; account.Member == first.Member && uint64(offset) < uint64(len(amounts)) {
+			amounts[offset] += amount
 		}
 	}
-	return balance, nil
+	chunk = reader.layout.findChunk(end.Index)
+	entries, err := reader.readChunk(end.Height, chunk)
+	for _, entry := range entries {
+		if entry.Index < end.Index {
+			addAmount(entry.From, -entry.Amount)
+			addAmount(entry.To, entry.Amount)
+		}
+	}
+	return chunk, err
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/ledger"
-	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/types"
 )
 
@@ -98,7 +97,11 @@ func newRecyclingGenerator(b *testing.B, transferCount int) func(height uint64) 
 }
 
 func openOnDisk(b *testing.B, directory string, source Source) *Index {
-	x, err := Open(vfs.Default, directory, newTestGenesis(), source, Options{})
+	names := make([]string, loadMembers)
+	for index := range names {
+		names[index] = fmt.Sprint("member-", index)
+	}
+	x, err := Open(vfs.Default, directory, newTestGenesis(), source, newFakeLedger(names...), Options{})
 	requireNoError(b, err)
 	b.Cleanup(func() { requireNoError(b, x.Close()) })
 	return x
@@ -133,7 +136,7 @@ func BenchmarkPublish(b *testing.B) {
 			b.ReportMetric(float64(getProcessCPUTime(b)-start)/float64(blockCount*transferCount), "cpu-ns/transfer")
 			b.ReportMetric(measureMiss(b, x, 1), "cpu-ns/single-miss")
 			b.ReportMetric(measureMiss(b, x, 100), "cpu-ns/bulk-miss")
-			b.ReportMetric(float64(len(x.manifest.runs)), "runs")
+			b.ReportMetric(float64(len(x.manifest.runs[familyIDs])), "runs")
 		})
 	}
 }
@@ -155,87 +158,5 @@ func BenchmarkMemory(b *testing.B) {
 				b.ReportMetric(peak, fmt.Sprint("peak-MB-", third+1))
 			}
 		})
-	}
-}
-
-// BenchmarkStoredHistory queries 10 million transfers in a real block store.
-func BenchmarkStoredHistory(b *testing.B) {
-	for _, transferCount := range []int{8000, 120_000, 400_000} {
-		b.Run(fmt.Sprint("block=", transferCount), func(b *testing.B) {
-			blocks, err := store.Open(vfs.Default, b.TempDir(), newTestGenesis())
-			requireNoError(b, err)
-			b.Cleanup(func() { requireNoError(b, blocks.Close()) })
-			directory := b.TempDir()
-			sampleIDs := fillStore(b, blocks, openOnDisk(b, directory, blocks), transferCount)
-			b.Run("reopen", func(b *testing.B) {
-				for b.Loop() {
-					x := openOnDisk(b, directory, blocks)
-					waitUntil(b, "the index is complete", x.IsComplete)
-					requireNoError(b, x.Close())
-				}
-			})
-			x := openOnDisk(b, directory, blocks)
-			waitUntil(b, "the index is complete", x.IsComplete)
-			b.Run("receipt", func(b *testing.B) { measureReceipts(b, x, sampleIDs) })
-			b.Run("statement", func(b *testing.B) { measureStatement(b, x, types.Account{Member: "member-0"}) })
-			b.Run("sparse-statement", func(b *testing.B) { measureStatement(b, x, types.Account{Member: "member-7", Number: 20}) })
-		})
-	}
-}
-
-// fillStore closes x with an almost full memtable, and returns some of the IDs.
-func fillStore(b *testing.B, blocks *store.Store, x *Index, transferCount int) (sampleIDs []types.IDDigest) {
-	for height := uint64(1); ; height++ {
-		parent := blocks.Tip().Header
-		finalized := generateLoadBlock(b, &parent, transferCount)
-		requireNoError(b, blocks.AppendBlock(finalized.Block, nil))
-		requireNoError(b, blocks.Finalize(&finalized.Proof.Justification, nil))
-		x.Publish(finalized)
-		waitUntilIdle(b, x)
-		for range transferCount / 100 {
-			sampleIDs = append(sampleIDs, finalized.Result.IDs[rand.IntN(transferCount)])
-		}
-		if int(height)*transferCount >= 10_000_000 && (height+1)%x.manifest.segments[0].heights.last == 0 {
-			requireNoError(b, x.Close())
-			return sampleIDs
-		}
-	}
-}
-
-func measureReceipts(b *testing.B, x *Index, ids []types.IDDigest) {
-	var latencies []time.Duration
-	for b.Loop() {
-		id, start := ids[rand.IntN(len(ids))], time.Now()
-		positions, _, err := x.FindOutcomes([]types.IDDigest{id})
-		requireNoError(b, err)
-		receipts, err := x.ReadReceipts(positions)
-		requireNoError(b, err)
-		latencies = append(latencies, time.Since(start))
-		receipt := receipts[0]
-		if err := receipt.CheckInclusion(x.genesis, receipt.Finality.ProvenHeader()); err != nil || types.NewIDDigest(receipt.Member, receipt.ID) != id {
-			b.Fatalf("receipt %+v does not prove ID digest %x: %v", receipt, id, err)
-		}
-	}
-	slices.Sort(latencies)
-	b.ReportMetric(float64(latencies[len(latencies)*99/100]), "p99-ns")
-}
-
-func measureStatement(b *testing.B, x *Index, account types.Account) {
-	for b.Loop() {
-		closing, start := Balance{x.Coverage().Height, 1 << 40}, time.Now()
-		balance, err := x.ComputeBalance(account, Position{}, closing)
-		requireNoError(b, err)
-		b.ReportMetric(float64(time.Since(start)), "opening-balance-ns")
-		entryCount := 0
-		for entry, err := range x.ScanEntries(&account, Position{}, closing.Height) {
-			if err != nil {
-				b.Fatal(err)
-			}
-			balance, entryCount = ApplyEntry(balance, account, &entry), entryCount+1
-		}
-		if balance != closing.Amount {
-			b.Fatalf("running balance ends at %d, expected %d", balance, closing.Amount)
-		}
-		b.ReportMetric(float64(entryCount), "entries")
 	}
 }

@@ -39,6 +39,9 @@ func (r *blockReader) readBatch(batchIndex int) ([]byte, error) {
 		return r.recent.Block.Batches[batchIndex], nil
 	}
 	batch, err := r.index.source.ReadBatch(r.layout.header.Height, batchIndex)
+	if remote := r.index.options.Archive; err != nil && remote != nil {
+		batch, err = remote.ReadBatch(r.index.lifetime, &r.layout.header, len(r.layout.batchEnds), batchIndex)
+	}
 	if err != nil {
 		return nil, r.index.explainFailure(r.layout.header.Height, err)
 	}
@@ -70,19 +73,16 @@ func (r *blockReader) loadGroup(groupIndex int) error {
 		return nil
 	}
 	height := r.layout.header.Height
-	partition, _, err := r.index.findPartition(height)
-	if err != nil {
+	return r.index.readBlockPartition(height, func(p partition) error {
+		group, err := p.readGroup(height, groupIndex)
+		if expectedCount := min(groupItems, r.layout.countItems()-groupIndex*groupItems); err == nil && len(group.outcomes) != expectedCount {
+			err = fmt.Errorf("group %d has %d outcomes, expected %d", groupIndex, len(group.outcomes), expectedCount)
+		}
+		if err == nil {
+			r.group, r.groupIndex = group, groupIndex
+		}
 		return err
-	}
-	group, err := partition.readGroup(height, groupIndex)
-	if expectedCount := min(groupItems, r.layout.countItems()-groupIndex*groupItems); err == nil && len(group.outcomes) != expectedCount {
-		err = fmt.Errorf("group %d has %d outcomes, expected %d", groupIndex, len(group.outcomes), expectedCount)
-	}
-	if err != nil {
-		return r.index.explainFailure(height, err)
-	}
-	r.group, r.groupIndex = group, groupIndex
-	return nil
+	})
 }
 
 // seekItem loads the items from index to the end of its subtree, which is all that
@@ -125,4 +125,24 @@ func (r *blockReader) loadItems(batchIndex, firstItem, endItem int) (err error) 
 		return r.index.explainFailure(r.layout.header.Height, fmt.Errorf("batch %d has fewer than %d items", batchIndex, endItem-batchStart))
 	}
 	return nil
+}
+
+// ReadBlock returns the finalized block at height, from the store or else the archive.
+func (x *Index) ReadBlock(height uint64) (*types.Block, error) {
+	block, err := x.source.ReadBlock(height)
+	if err != nil && x.options.Archive != nil {
+		block, err = x.readArchivedBlock(height)
+	}
+	if err != nil {
+		return nil, x.explainFailure(height, err)
+	}
+	return block, nil
+}
+
+func (x *Index) readArchivedBlock(height uint64) (*types.Block, error) {
+	header, err := x.source.ReadHeader(height)
+	if err != nil {
+		return nil, err
+	}
+	return x.options.Archive.ReadBlock(x.lifetime, header)
 }

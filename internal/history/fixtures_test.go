@@ -1,15 +1,17 @@
 package history
 
 import (
-	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/types"
@@ -18,12 +20,6 @@ import (
 var _ Source = (*store.Store)(nil)
 
 const testDirectory = "/history"
-
-// smallLimits make a few dozen blocks pass through every stage of the index.
-var smallLimits = limits{
-	segmentItems: 300, segmentBlocks: 4, segmentItemBlocks: 1 << 20,
-	smallRunIDs: 900, smallRuns: 3, recentBytes: 32 << 10, pendingBytes: 1 << 20,
-}
 
 func newTestGenesis() *types.Genesis {
 	genesis := types.NewGenesis(time.Unix(1_800_000_000, 0))
@@ -59,7 +55,12 @@ func waitUntilIdle(t testing.TB, x *Index) {
 		}
 		x.mutex.RLock()
 		defer x.mutex.RUnlock()
-		return !x.isManifestDirty && selectMergeInputs(x.manifest.runs, &x.options.limits) == nil
+		for kind := range familyCount {
+			if x.selectMergeInputs(kind) != nil || slices.ContainsFunc(x.manifest.runs[kind], isMerging) {
+				return false
+			}
+		}
+		return !x.isManifestDirty
 	})
 }
 
@@ -169,7 +170,7 @@ type fakeStore struct {
 	mutex                   sync.Mutex
 	chain                   []*ledger.Finalized
 	tipHeight, prunedHeight uint64
-	missing                 heightRange
+	missing                 interval.Range
 	blockReadCount          int
 }
 
@@ -182,8 +183,8 @@ func (s *fakeStore) update(change func()) {
 func readFake[T any](s *fakeStore, height uint64, read func(*ledger.Finalized) T) (value T, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if height == 0 || height > s.tipHeight || s.missing.contains(height) {
-		return value, errors.New("block is not stored")
+	if height == 0 || height > s.tipHeight || (height > s.prunedHeight && s.missing.Contains(height)) {
+		return value, store.ErrNotFound
 	}
 	return read(s.chain[height-1]), nil
 }
@@ -203,6 +204,9 @@ func (s *fakeStore) PrunedHeight() (height uint64) {
 }
 
 func (s *fakeStore) ReadBlock(height uint64) (*types.Block, error) {
+	if height <= s.PrunedHeight() {
+		return nil, store.ErrPruned
+	}
 	return readFake(s, height, func(f *ledger.Finalized) *types.Block { s.blockReadCount++; return f.Block })
 }
 
@@ -221,6 +225,48 @@ func (s *fakeStore) ReadFinalityProof(height uint64) (*types.FinalityProof, erro
 	return readFake(s, height, func(f *ledger.Finalized) *types.FinalityProof { return f.Proof })
 }
 
+const testGroupSize = 8
+
+func (s *fakeStore) GroupSize() uint64 { return testGroupSize }
+
+// ComputePrunableHeight takes the retention in blocks.
+func (s *fakeStore) ComputePrunableHeight(retention time.Duration) uint64 {
+	return alignHeights(max(s.Tip().Header.Height, uint64(retention))-uint64(retention), testGroupSize).First - 1
+}
+
+func (s *fakeStore) MayHaveBodies(height uint64) (mayHave bool) {
+	s.update(func() { mayHave = !interval.Set{s.missing}.Covers(alignHeights(height, testGroupSize)) })
+	return mayHave
+}
+
+func (s *fakeStore) Prune(lastHeight uint64) error {
+	s.update(func() { s.prunedHeight = lastHeight })
+	return nil
+}
+
+// fakeLedger is a Ledger whose members have only names.
+type fakeLedger struct{ registry ledger.Registry }
+
+func newFakeLedger(names ...string) *fakeLedger {
+	l := new(fakeLedger)
+	for _, name := range names {
+		l.registry.Members = append(l.registry.Members, ledger.Member{Name: name})
+	}
+	return l
+}
+
+func (l *fakeLedger) Registry() *ledger.Registry { return &l.registry }
+
+var testLedger = newFakeLedger(types.TreasuryMember, "acme", "bolt")
+
+// scanAccount scans all entries if account is nil.
+func scanAccount(x *Index, account *types.Account, from Position, lastHeight uint64) iter.Seq2[types.Entry, error] {
+	if account == nil {
+		return x.ScanSelected(types.AccountSelector{}, from, lastHeight)
+	}
+	return x.ScanSelected(types.SelectAccount(*account), from, lastHeight)
+}
+
 // publishThrough finalizes and publishes the blocks after the tip through height.
 func (s *fakeStore) publishThrough(x *Index, height uint64) {
 	for _, finalized := range s.chain[s.Tip().Header.Height:height] {
@@ -232,7 +278,7 @@ func (s *fakeStore) publishThrough(x *Index, height uint64) {
 func openIndex(t testing.TB, fs vfs.FS, source Source, options Options) *Index {
 	t.Helper()
 	options.limits = smallLimits
-	x, err := Open(fs, testDirectory, newTestGenesis(), source, options)
+	x, err := Open(fs, testDirectory, newTestGenesis(), source, testLedger, options)
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, x.Close()) })
 	return x

@@ -1,17 +1,25 @@
 // Package history indexes finalized blocks by ID and by account.
 //
 // The index is derived data. New blocks enter a memtable, which is flushed to a
-// segment (block layouts and account postings, never merged) and an ID run
-// (merged in the background). Heights that are missing from the index for any
-// reason are indexed from the block store, newest first, and a read that needs
-// them fails with ErrUnavailable in the meantime.
+// segment (block layouts and account postings) and an ID run. Both are merged in the
+// background. Heights that are missing from the index for any reason are indexed from
+// the block store, newest first, and a read that needs them fails with ErrUnavailable
+// in the meantime.
+//
+// The package also prunes the block store, once the IDs of the blocks are durable and
+// the archive, if there is one, has verified copies.
 package history
 
 import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
+	"time"
 
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/storage/archive"
+	"marlowe.example/marrow/internal/storage/usedids"
 	"marlowe.example/marrow/types"
 )
 
@@ -34,6 +42,20 @@ type Source interface {
 	ReadHeader(height uint64) (*types.Header, error)
 	ReadBatch(height uint64, index int) ([]byte, error)
 	ReadFinalityProof(height uint64) (*types.FinalityProof, error)
+
+	// GroupSize returns the number of heights that are pruned together.
+	GroupSize() uint64
+	// ComputePrunableHeight returns the last height of the last group that retention does not need, or 0.
+	ComputePrunableHeight(retention time.Duration) uint64
+	// MayHaveBodies returns false only if no body of height's group is stored.
+	MayHaveBodies(height uint64) bool
+	// Prune removes the bodies through lastHeight, which ends a group.
+	Prune(lastHeight uint64) error
+}
+
+// Ledger supplies a registry that is at least as new as every stored block.
+type Ledger interface {
+	Registry() *ledger.Registry
 }
 
 // Options configures an Index. The zero value is valid.
@@ -43,6 +65,20 @@ type Options struct {
 	Yield func()
 	// Logger receives reports of damaged files and failed writes.
 	Logger *slog.Logger
+	// Retention is the time for which block bodies are kept. Zero keeps all.
+	Retention time.Duration
+	// Archive, unless nil, receives blocks before they are pruned, and then serves them.
+	Archive *archive.Archive
+	// KeepsAllIDs keeps the IDs of archived blocks on the local disk too.
+	KeepsAllIDs bool
+	// GetMember, unless nil, returns the node's own member or "". Its IDs always stay on the local disk.
+	GetMember func() string
+	// InheritedIDs, unless nil, were used on the network's predecessor.
+	InheritedIDs *usedids.Set
+	// Random, unless nil, makes the index deterministic for a simulation: it is the
+	// only source of randomness, background work runs only in calls of RunTasks, and
+	// the files are tiny.
+	Random *rand.Rand
 
 	limits limits
 }
@@ -58,6 +94,10 @@ type limits struct {
 	// smallRunIDs and smallRuns bound the ID runs whose filters are in memory.
 	smallRunIDs uint64
 	smallRuns   int
+	// segmentPolicy and idPolicy merge the segments and the large ID runs.
+	segmentPolicy, idPolicy mergePolicy
+	// archiveFanIn is the number of archived segments that are merged into one.
+	archiveFanIn uint64
 	// recentBytes bounds the indexed blocks that stay in memory, and pendingBytes
 	// the published blocks that are not indexed yet.
 	recentBytes, pendingBytes int
@@ -66,7 +106,20 @@ type limits struct {
 var defaultLimits = limits{
 	segmentItems: 1 << 19, segmentBlocks: 4096, segmentItemBlocks: 1 << 23,
 	smallRunIDs: 6 << 20, smallRuns: 16,
-	recentBytes: 16 << 20, pendingBytes: 128 << 20,
+	segmentPolicy: mergePolicy{fanIn: 8, minRunLimit: 36, runsPerDoubling: 2.5, unitPages: 1 << 13},
+	idPolicy:      mergePolicy{fanIn: 2, minRunLimit: 4, runsPerDoubling: 0.75, unitPages: 1 << 18},
+	archiveFanIn:  16,
+	recentBytes:   16 << 20, pendingBytes: 128 << 20,
+}
+
+// smallLimits make a few dozen blocks pass through every stage of the index.
+var smallLimits = limits{
+	segmentItems: 300, segmentBlocks: 4, segmentItemBlocks: 1 << 20,
+	smallRunIDs: 500, smallRuns: 3,
+	segmentPolicy: mergePolicy{fanIn: 3, minRunLimit: 4, unitPages: 1},
+	idPolicy:      mergePolicy{fanIn: 2, minRunLimit: 2, unitPages: 1},
+	archiveFanIn:  2,
+	recentBytes:   32 << 10, pendingBytes: 1 << 20,
 }
 
 // Position locates an item or an entry. The two have separate index spaces; see
@@ -90,6 +143,17 @@ type Coverage struct {
 	FirstHeight uint64
 	// PrunedHeight is the highest pruned height, or 0.
 	PrunedHeight uint64
+	// MissingIDHeight is the highest height whose IDs are not on the local disk, or 0.
+	MissingIDHeight uint64
+	// Member, unless empty, has its IDs of all heights on the local disk.
+	Member string
+	// IsRestArchived tells that the archive has all IDs that the local disk lacks.
+	IsRestArchived bool
+}
+
+// HasLocalIDs reports whether the local disk has member's IDs of all heights.
+func (c *Coverage) HasLocalIDs(member []byte) bool {
+	return c.MissingIDHeight == 0 || (c.Member != "" && c.Member == string(member))
 }
 
 // IsComplete reports whether every block that is not pruned is indexed.

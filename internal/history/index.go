@@ -3,13 +3,17 @@ package history
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/types"
 )
 
@@ -25,19 +29,23 @@ type Index struct {
 	directory string
 	genesis   *types.Genesis
 	source    Source
+	ledger    Ledger
 	options   Options
 	published publishedBlocks
+	members   atomic.Pointer[memberTable]
+	// unlistedBlock is the last block that a read has indexed on demand.
+	unlistedBlock atomic.Pointer[blockIndex]
 
 	// lifetime ends at Close.
-	lifetime                 context.Context
-	cancel                   context.CancelCauseFunc
-	workers                  sync.WaitGroup
-	indexSignal, mergeSignal chan struct{}
-	// indexingMutex serializes the indexing of published blocks, and commitMutex
-	// the writes of the manifest. Both are locked before mutex.
-	indexingMutex, commitMutex sync.Mutex
+	lifetime context.Context
+	cancel   context.CancelCauseFunc
+	tasks    []task
+	workers  sync.WaitGroup
+	// indexingMutex serializes the indexing of published blocks, archivingMutex the archiving
+	// of groups, and commitMutex the writes of the manifest. All are locked before mutex.
+	indexingMutex, archivingMutex, commitMutex sync.Mutex
 
-	// mutex guards the remaining fields.
+	// mutex guards the remaining fields, and is never held during a read of a file.
 	mutex     sync.RWMutex
 	manifest  *manifest
 	memtables []*memtable
@@ -46,33 +54,42 @@ type Index struct {
 	// obsoleteFileIDs are removed after the next write of the manifest.
 	obsoleteFileIDs []uint64
 	isManifestDirty bool
-	indexed         heightSet
-	coverage        Coverage
+	// indexed has the heights of the segments and memtables, and archived those of
+	// the archived segments.
+	indexed, archived interval.Set
+	coverage          Coverage
 }
 
 // Open opens or creates the index in directory, which it owns. It discards
 // whatever is damaged or does not match source.
-func Open(fs vfs.FS, directory string, genesis *types.Genesis, source Source, options Options) (*Index, error) {
+func Open(fs vfs.FS, directory string, genesis *types.Genesis, source Source, state Ledger, options Options) (*Index, error) {
+	if options.Random != nil {
+		options.limits = smallLimits
+	}
 	options.limits = cmp.Or(options.limits, defaultLimits)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	tip := source.Tip().Header
 	x := &Index{
-		fs: fs, directory: directory, genesis: genesis, source: source, options: options,
-		published:   publishedBlocks{limits: options.limits, height: tip.Height},
-		indexSignal: make(chan struct{}, 1), mergeSignal: make(chan struct{}, 1),
-		coverage: Coverage{Height: tip.Height, Slot: tip.Slot, PrunedHeight: source.PrunedHeight()},
-	}
-	if err := x.recoverFiles(); err != nil {
-		return nil, fmt.Errorf("open history index in %s: %w", directory, err)
+		fs: fs, directory: directory, genesis: genesis, source: source, ledger: state, options: options,
+		published: publishedBlocks{limits: options.limits, height: tip.Height},
+		coverage:  Coverage{Height: tip.Height, Slot: tip.Slot, PrunedHeight: source.PrunedHeight()},
 	}
 	x.lifetime, x.cancel = context.WithCancelCause(context.Background())
+	x.tasks = x.listTasks()
+	if err := x.recoverFiles(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open history index in %s: %w", directory, err), x.Close())
+	}
+	if options.Random != nil {
+		return x, nil
+	}
 	for deadline := time.Now().Add(maxOpenIndexingDuration); time.Now().Before(deadline); {
 		if !x.indexMissingBlock(skipYield) {
 			break
 		}
 	}
-	x.workers.Go(x.runIndexer)
-	x.workers.Go(x.runMerger)
+	for _, background := range x.tasks {
+		x.workers.Go(func() { x.runTask(background) })
+	}
 	return x, nil
 }
 
@@ -80,75 +97,68 @@ func Open(fs vfs.FS, directory string, genesis *types.Genesis, source Source, op
 // blocks of the memtables from the store.
 func (x *Index) Close() error {
 	x.cancel(errClosed)
-	x.workers.Wait()
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	x.dropRuns(func(*idRun) bool { return true })
-	x.manifest.segments, x.memtables = nil, nil
-	x.recomputeCoverage()
+	if x.workers.Wait(); x.manifest != nil {
+		x.editManifest(func() {
+			x.memtables = nil
+			x.dropHeightsAbove(0)
+		})
+	}
 	return nil
 }
 
 // Coverage returns the heights that the index can answer for.
 func (x *Index) Coverage() Coverage {
 	x.indexPublished()
-	return x.getCoverage()
+	return x.PeekCoverage()
 }
 
-// IsComplete reports whether every block that is not pruned is indexed. It does
-// not wait for published blocks to be indexed.
-func (x *Index) IsComplete() bool { return x.getCoverage().IsComplete() }
-
-func (x *Index) getCoverage() Coverage {
+// PeekCoverage is Coverage without the wait for published blocks to be indexed.
+func (x *Index) PeekCoverage() Coverage {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	return x.coverage
 }
 
+// IsComplete reports whether every block that is not pruned is indexed. It does
+// not wait for published blocks to be indexed.
+func (x *Index) IsComplete() bool { return x.PeekCoverage().IsComplete() }
+
 // recomputeCoverage requires mutex.
 func (x *Index) recomputeCoverage() {
-	ranges := make([]heightRange, 0, len(x.manifest.segments)+len(x.memtables))
-	for _, segment := range x.manifest.segments {
-		ranges = append(ranges, segment.heights)
-	}
+	c, m := &x.coverage, x.manifest
+	x.indexed = listHeights(m.runs[familySegments])
+	idHeights := m.idHeights
 	for _, memtable := range x.memtables {
-		ranges = append(ranges, memtable.heights)
+		x.indexed, idHeights = x.indexed.Add(memtable.heights), idHeights.Add(memtable.heights)
 	}
-	x.setIndexed(ranges)
-}
-
-// setIndexed requires mutex.
-func (x *Index) setIndexed(ranges []heightRange) {
-	x.indexed = newHeightSet(ranges)
-	x.coverage.FirstHeight = x.coverage.Height + 1
-	if count := len(x.indexed); count > 0 && x.indexed[count-1].contains(x.coverage.Height) {
-		x.coverage.FirstHeight = max(x.indexed[count-1].first, x.coverage.PrunedHeight+1)
+	if x.options.Archive != nil {
+		x.archived = listHeights(m.runs[familyArchived])
+	}
+	c.FirstHeight = c.Height + 1
+	if count := len(x.indexed); count > 0 && x.indexed[count-1].Contains(c.Height) {
+		c.FirstHeight = max(x.indexed[count-1].First, c.PrunedHeight+1)
+	}
+	c.MissingIDHeight, c.Member, c.IsRestArchived = 0, m.member, true
+	for _, gap := range idHeights.ListGaps(interval.New(1, c.Height)) {
+		c.MissingIDHeight, c.IsRestArchived = gap.Last, c.IsRestArchived && x.archived.Covers(gap)
+		if !m.memberIDHeights.Covers(gap) {
+			c.Member = ""
+		}
 	}
 }
 
 // explainFailure turns the cause of a failed read at height into a public error.
 func (x *Index) explainFailure(height uint64, cause error) error {
-	if prunedHeight := x.source.PrunedHeight(); height <= prunedHeight {
+	if prunedHeight := x.source.PrunedHeight(); height <= prunedHeight && x.options.Archive == nil {
 		return fmt.Errorf("read block %d: %w through height %d", height, ErrPruned, prunedHeight)
 	}
 	// The cause is not wrapped: the store's "not found" is temporary here.
 	return fmt.Errorf("read block %d: %w: %s", height, ErrUnavailable, cause.Error())
 }
 
-// yield pauses background work as Options.Yield requires, and fails after Close.
-func (x *Index) yield() error {
-	if x.options.Yield != nil && x.lifetime.Err() == nil {
-		x.options.Yield()
+func (x *Index) drawRandom() uint64 {
+	if x.options.Random != nil {
+		return x.options.Random.Uint64()
 	}
-	return context.Cause(x.lifetime)
-}
-
-// skipYield is the yield function of work that a caller waits for.
-func skipYield() error { return nil }
-
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
+	return rand.Uint64()
 }

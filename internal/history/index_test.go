@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/types"
 )
 
@@ -49,8 +50,8 @@ func TestReopenReadsOnlyUnflushedBlocks(t *testing.T) {
 	if source.blockReadCount >= smallLimits.segmentBlocks {
 		t.Fatalf("read %d whole blocks, expected fewer than %d", source.blockReadCount, smallLimits.segmentBlocks)
 	}
-	if runCount := len(x.manifest.runs); runCount > 4 || len(x.manifest.runs[0].filter) > 0 {
-		t.Fatalf("%d runs remain of %d flushes, expected at most 4 and the oldest to be large", runCount, len(x.manifest.segments))
+	if idRuns, segments := x.manifest.runs[familyIDs], x.manifest.runs[familySegments]; len(idRuns) > 4 || len(segments) > 4 || len(idRuns[0].filter) > 0 {
+		t.Fatalf("%d ID runs and %d segments remain, expected at most 4 of each and the oldest ID run to be large", len(idRuns), len(segments))
 	}
 }
 
@@ -94,12 +95,12 @@ func TestBackfillAfterSnapshotSync(t *testing.T) {
 	source := &fakeStore{chain: generateChain(t, 4, 50)}
 	x := openIndex(t, vfs.NewMem(), source, Options{})
 	source.publishThrough(x, 5)
-	source.update(func() { source.tipHeight, source.missing = 44, heightRange{6, 44} })
+	source.update(func() { source.tipHeight, source.missing = 44, interval.New(6, 44) })
 	source.publishThrough(x, 50)
 	for _, lastMissing := range []uint64{44, 30, 6} {
-		source.update(func() { source.missing.last = lastMissing })
+		source.update(func() { source.missing.Last = lastMissing })
 		waitUntil(t, "the index follows the backfill", func() bool { return x.Coverage().FirstHeight == lastMissing+1 })
-		entries, err := collectEntries(x.ScanEntries(nil, Position{}, math.MaxUint64))
+		entries, err := collectEntries(scanAccount(x, nil, Position{}, math.MaxUint64))
 		requireError(t, err, ErrUnavailable)
 		if expectedCount := len(buildModel(source.chain[:5]).entries); x.IsComplete() || len(entries) != expectedCount {
 			t.Fatalf("IsComplete is %v after %d entries, expected false after %d", x.IsComplete(), len(entries), expectedCount)
@@ -109,7 +110,7 @@ func TestBackfillAfterSnapshotSync(t *testing.T) {
 		buildModel(source.chain[lastMissing:]).checkBalances(t, x, testAccounts[0])
 		checkHeightForTime(t, x, &source.chain[lastMissing+1].Block.Header)
 	}
-	source.update(func() { source.missing = heightRange{} })
+	source.update(func() { source.missing = interval.Range{} })
 	buildModel(source.chain).checkAllQueries(t, x)
 }
 
@@ -118,37 +119,11 @@ func TestDamagedBlockIsUnavailableNotUnknown(t *testing.T) {
 	fs := vfs.NewMem()
 	source := buildIndexFiles(t, fs, 20)
 	x := openIndex(t, fs, source, Options{})
-	source.update(func() { source.missing = heightRange{5, 5} })
+	source.update(func() { source.missing = interval.New(5, 5) })
 	_, _, err := x.FindOutcomes(source.chain[4].Result.IDs)
 	requireError(t, err, ErrUnavailable)
-	source.update(func() { source.missing = heightRange{} })
+	source.update(func() { source.missing = interval.Range{} })
 	buildModel(source.chain).checkContent(t, x)
-}
-
-func TestPruning(t *testing.T) {
-	t.Parallel()
-	const prunedHeight = 35
-	fs, source := vfs.NewMem(), &fakeStore{chain: generateChain(t, 5, 90)}
-	x := openIndex(t, fs, source, Options{})
-	source.publishThrough(x, 40)
-	waitUntilIdle(t, x)
-	source.update(func() { source.prunedHeight = prunedHeight })
-	source.publishThrough(x, 90)
-	waitUntil(t, "the index follows the pruning", func() bool { return x.Coverage().PrunedHeight == prunedHeight })
-	waitUntilIdle(t, x)
-	buildModel(source.chain[prunedHeight:]).checkAllQueries(t, x)
-	_, err := collectEntries(x.ScanEntries(&testAccounts[0], Position{Height: prunedHeight}, math.MaxUint64))
-	requireError(t, err, ErrPruned)
-	names, err := fs.List(testDirectory)
-	requireNoError(t, err)
-	if first := x.manifest.segments[0].heights; !first.contains(prunedHeight+1) || len(names) != 1+len(x.manifest.segments)+len(x.manifest.runs) {
-		t.Fatalf("first segment has heights %v and the directory %d files, expected no pruned or unlisted file", first, len(names))
-	}
-
-	// A store that is restored from a backup has the pruned blocks again.
-	requireNoError(t, x.Close())
-	source.prunedHeight = 0
-	buildModel(source.chain).checkContent(t, openIndex(t, fs, source, Options{}))
 }
 
 func TestHashCollisionIsNotAnOutcome(t *testing.T) {
@@ -184,7 +159,7 @@ func TestPositionsWithoutOutcomes(t *testing.T) {
 	requireError(t, err, ErrNotFound)
 	_, err = x.ComputeBalance(testAccounts[0], Position{}, Balance{Height: 6})
 	requireError(t, err, ErrUnavailable)
-	requireEntries(t, x.ScanEntries(nil, Position{Height: math.MaxUint64}, math.MaxUint64), nil)
+	requireEntries(t, scanAccount(x, nil, Position{Height: math.MaxUint64}, math.MaxUint64), nil)
 }
 
 func TestWaitForHeight(t *testing.T) {

@@ -39,7 +39,7 @@ func TestRebuiltIndexAgreesWithLedger(t *testing.T) {
 			balances[account] = append(balances[account], Balance{slot, testnet.Must(chain.Ledger.Balance(account)).Amount})
 		}
 	}
-	x := testnet.Must(Open(fs, testDirectory, chain.Genesis, blocks, Options{limits: smallLimits}))
+	x := testnet.Must(Open(fs, testDirectory, chain.Genesis, blocks, chain.Ledger, Options{limits: smallLimits}))
 	defer x.Close()
 	waitUntil(t, "the index is complete", x.IsComplete)
 
@@ -60,7 +60,7 @@ func TestRebuiltIndexAgreesWithLedger(t *testing.T) {
 	if penalties, err := collectEntries(x.ScanPenalties(Position{})); err != nil || len(penalties) != 1 || penalties[0].Height != penaltyHeight {
 		t.Fatalf("penalties are %+v with error %v, expected one at height %d", penalties, err, penaltyHeight)
 	}
-	for entry, err := range x.ScanEntries(new(types.NewDepositAccount(1)), Position{}, math.MaxUint64) {
+	for entry, err := range scanAccount(x, new(types.NewDepositAccount(1)), Position{}, math.MaxUint64) {
 		if err == nil && entry.Kind == types.EntryDeposit && entry.Height == depositHeight {
 			return
 		}

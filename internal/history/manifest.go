@@ -1,97 +1,112 @@
 package history
 
 import (
+	"cmp"
 	"math"
-	"math/rand/v2"
 	"slices"
 
+	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/recordlog"
 	"marlowe.example/marrow/types"
 )
 
-const manifestName = "manifest"
+// manifestNames are two copies, so that damage to one costs no rebuild.
+var manifestNames = []string{"manifest", "manifest-copy"}
 
-var manifestFormat = recordlog.Format{Name: "marrow-history-manifest", Version: 3}
+var manifestFormat = recordlog.Format{
+	Name: "marrow-history-manifest", Version: 4,
+	Migrations: map[uint32]recordlog.Migration{3: migrateManifestVersion3},
+}
 
-// manifest lists the index's files. Invariant: the runs hold the ID of every
-// outcome in the segments. They may hold further records, which lookups ignore.
+// manifest lists the index's runs.
 type manifest struct {
 	genesisHash types.Hash
 	hasher      idHasher
-	members     memberTable
-	// segments ascend by height and do not overlap.
-	segments []segment
-	runs     []idRun
-}
-
-func newManifest(genesisHash types.Hash) *manifest {
-	return &manifest{genesisHash: genesisHash, hasher: idHasher{rand.Uint64(), rand.Uint64()}}
+	// runs ascend by first height in each family.
+	runs [familyCount][]*run
+	// idHeights are the heights of which familyIDs holds every ID. They include those of
+	// all segments. memberIDHeights is the same for familyMemberIDs and member.
+	idHeights, memberIDHeights interval.Set
+	member                     string
 }
 
 // Code defines the binary layout.
 func (m *manifest) Code(c *codec.Coder) {
 	m.genesisHash.Code(c)
-	c.Uint64(&m.hasher[0])
-	c.Uint64(&m.hasher[1])
-	m.members.Code(c)
-	codec.Slice(c, &m.segments, math.MaxInt32)
-	codec.Slice(c, &m.runs, math.MaxInt32)
-}
-
-// dropSegments removes the matching segments. It requires mutex.
-func (x *Index) dropSegments(isMatch func(*segment) bool) {
-	x.manifest.segments = slices.DeleteFunc(x.manifest.segments, func(s segment) bool {
-		if !isMatch(&s) {
-			return false
-		}
-		x.markObsolete(s.fileID)
-		return true
-	})
-	x.recomputeCoverage()
-}
-
-// dropRuns removes and closes the matching runs. It requires mutex.
-func (x *Index) dropRuns(isMatch func(*idRun) bool) {
-	x.manifest.runs = slices.DeleteFunc(x.manifest.runs, func(run idRun) bool {
-		if !isMatch(&run) {
-			return false
-		}
-		if run.file != nil {
-			run.file.Close()
-		}
-		x.markObsolete(run.fileID)
-		return true
-	})
-}
-
-// markObsolete requires mutex.
-func (x *Index) markObsolete(fileID uint64) {
-	x.obsoleteFileIDs, x.isManifestDirty = append(x.obsoleteFileIDs, fileID), true
-}
-
-// checkDamage returns err, after it has discarded the file if err reports damage.
-func (x *Index) checkDamage(fileID uint64, err error) error {
-	if isDamage(err) {
-		x.discardFile(fileID, err)
+	m.hasher.Code(c)
+	for kind := range m.runs {
+		codec.SliceFunc(c, &m.runs[kind], math.MaxInt32, func(listed **run) {
+			if c.IsDecoding() {
+				*listed = new(run)
+			}
+			(*listed).Code(c)
+		})
 	}
-	return err
+	m.idHeights.Code(c)
+	m.memberIDHeights.Code(c)
+	c.String(&m.member, types.MaxMemberNameBytes)
 }
 
-// discardFile drops a damaged file, so that its heights are indexed again.
-func (x *Index) discardFile(fileID uint64, cause error) {
-	x.options.Logger.Warn("history index file is unreadable; rebuilding it from the block store", "error", cause)
+func (m *manifest) getIDHeights(kind family) *interval.Set {
+	if kind == familyMemberIDs {
+		return &m.memberIDHeights
+	}
+	return &m.idHeights
+}
+
+// editManifest runs edit under mutex. A background task then saves the manifest.
+func (x *Index) editManifest(edit func()) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	var lostIDHeights heightRange
-	x.dropRuns(func(run *idRun) bool {
-		if run.fileID == fileID {
-			lostIDHeights = run.heights
+	edit()
+	x.isManifestDirty = true
+	x.recomputeCoverage()
+	x.wakeTasks()
+}
+
+// insertRun is called within editManifest.
+func (x *Index) insertRun(kind family, inserted *run) {
+	runs := append(x.manifest.runs[kind], inserted)
+	slices.SortStableFunc(runs, func(left, right *run) int { return cmp.Compare(left.heights.First, right.heights.First) })
+	x.manifest.runs[kind] = runs
+}
+
+// dropRuns removes the matching runs. It is called within editManifest.
+func (x *Index) dropRuns(kind family, isMatch func(*run) bool) {
+	x.manifest.runs[kind] = slices.DeleteFunc(x.manifest.runs[kind], func(listed *run) bool {
+		if !isMatch(listed) {
+			return false
 		}
-		return run.fileID == fileID
+		if releaseRuns(listed); kind != familyArchived {
+			x.obsoleteFileIDs = append(x.obsoleteFileIDs, listed.fileID)
+		}
+		return true
 	})
-	x.dropSegments(func(s *segment) bool { return s.fileID == fileID || s.heights.overlaps(lostIDHeights) })
-	sendSignal(x.indexSignal)
+}
+
+// dropSegmentsWithoutIDs makes the indexer read their blocks again. It is called within editManifest.
+func (x *Index) dropSegmentsWithoutIDs() {
+	x.dropRuns(familySegments, func(segment *run) bool {
+		return !x.manifest.idHeights.Covers(segment.heights.Intersect(interval.New(x.coverage.PrunedHeight+1, math.MaxUint64)))
+	})
+}
+
+// dropHeightsAbove is called within editManifest. ID runs can keep records of higher
+// heights, which lookups compare with the blocks like all others.
+func (x *Index) dropHeightsAbove(height uint64) {
+	for _, kind := range []family{familySegments, familyArchived} {
+		x.dropRuns(kind, func(listed *run) bool { return listed.heights.Last > height })
+	}
+	for _, kind := range []family{familyIDs, familyMemberIDs} {
+		x.dropRuns(kind, func(listed *run) bool { return listed.heights.First > height })
+		x.forgetIDHeights(kind, interval.New(height+1, math.MaxUint64))
+	}
+}
+
+func (x *Index) forgetIDHeights(kind family, forgotten interval.Range) {
+	heights := x.manifest.getIDHeights(kind)
+	*heights = heights.Remove(forgotten)
 }
 
 // commitManifest saves the manifest if it has changed, and then removes the files
@@ -108,16 +123,17 @@ func (x *Index) commitManifest() error {
 	x.obsoleteFileIDs, x.isManifestDirty = nil, false
 	x.mutex.Unlock()
 
-	err := recordlog.WriteFile(x.fs, x.fs.PathJoin(x.directory, manifestName), manifestFormat, encoded)
-	if err != nil {
-		x.mutex.Lock()
-		x.isManifestDirty = true
-		x.mutex.Unlock()
+	for _, name := range manifestNames {
+		if err := recordlog.WriteFile(x.fs, x.joinPath(name), manifestFormat, encoded); err != nil {
+			x.mutex.Lock()
+			defer x.mutex.Unlock()
+			// The stored manifest may list the files, and the IDs of pruned blocks cannot be rebuilt.
+			x.obsoleteFileIDs, x.isManifestDirty = append(x.obsoleteFileIDs, obsoleteFileIDs...), true
+			return err
+		}
 	}
-	// Even after an error: a full disk needs the space, and Open treats a file
-	// that an older manifest lists in vain as damaged.
 	for _, fileID := range obsoleteFileIDs {
 		x.removeFile(formatTableName(fileID))
 	}
-	return err
+	return nil
 }

@@ -3,6 +3,7 @@ package history
 import (
 	"slices"
 
+	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/history/table"
 	"marlowe.example/marrow/types"
 )
@@ -23,7 +24,7 @@ const (
 // memtable indexes consecutive blocks in memory. It grows at both ends, because
 // backfill proceeds downwards. Index.mutex guards it until it is sealed.
 type memtable struct {
-	heights heightRange
+	heights interval.Range
 	// The elements of blocks are never overwritten, so readers may keep the slice.
 	blocks    []*blockIndex
 	ids       table.Memory
@@ -35,26 +36,29 @@ type memtable struct {
 
 func (m *memtable) canInsert(block *blockIndex) bool {
 	height := block.header.Height
-	return !m.isSealed && (height == m.heights.last+1 || height+1 == m.heights.first) &&
+	return !m.isSealed && (height == m.heights.Last+1 || height+1 == m.heights.First) &&
 		(len(m.blocks)+1)*max(m.chunksPerBlock, block.countChunks()) <= 1<<chunkBits
 }
 
-func (m *memtable) insert(block *blockIndex, ids []types.IDDigest, hasher idHasher, limits *limits) {
+func (m *memtable) insertBlock(block *blockIndex, limits *limits) {
 	height := block.header.Height
-	if height < m.heights.first {
+	if height < m.heights.First {
 		m.blocks = slices.Concat([]*blockIndex{block}, m.blocks)
 	} else {
 		m.blocks = append(m.blocks, block)
 	}
-	m.heights = m.heights.extend(heightRange{height, height})
-	m.itemCount, m.chunksPerBlock = m.itemCount+len(ids), max(m.chunksPerBlock, block.countChunks())
+	m.heights = m.heights.Extend(interval.New(height, height))
+	m.itemCount, m.chunksPerBlock = m.itemCount+block.countItems(), max(m.chunksPerBlock, block.countChunks())
 	// Protocol entries take memory too.
 	m.itemCount += len(block.results.Penalties) + len(block.results.Payouts) + len(block.results.Rewards)
 	m.isSealed = m.itemCount >= limits.segmentItems || len(m.blocks) >= limits.segmentBlocks || m.itemCount*len(m.blocks) >= limits.segmentItemBlocks
+}
+
+func (m *memtable) insertIDs(block *blockIndex, ids []types.IDDigest, hasher idHasher) {
 	records := make([]table.Record, 0, idsPerInsert)
 	for index := range block.countItems() {
 		if block.getOutcome(index) != types.OutcomeDuplicate {
-			records = append(records, table.Record{Key: hasher.hashID(&ids[index]), Value: Position{height, uint32(index)}.pack()})
+			records = append(records, table.Record{Key: hasher.hashID(&ids[index]), Value: Position{block.header.Height, uint32(index)}.pack()})
 		}
 		if len(records) == idsPerInsert {
 			m.ids.Insert(records)
@@ -69,18 +73,18 @@ func (m *memtable) insert(block *blockIndex, ids []types.IDDigest, hasher idHash
 func (x *Index) insertBlock(block *blockIndex, ids []types.IDDigest) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	height, ranges := block.header.Height, x.indexed
+	height := block.header.Height
 	if height > x.coverage.Height {
 		x.coverage.Height, x.coverage.Slot = height, block.header.Slot
 	}
-	if !x.indexed.contains(height) && x.hasMemtableRoom() {
+	if !x.indexed.Contains(height) && x.hasMemtableRoom() {
 		m := x.selectMemtable(block)
-		if m.insert(block, ids, x.manifest.hasher, &x.options.limits); m.isSealed {
+		m.insertBlock(block, &x.options.limits)
+		if m.insertIDs(block, ids, x.manifest.hasher); m.isSealed {
 			x.expectedIDCount = m.ids.Len()
 		}
-		ranges = append(ranges, heightRange{height, height})
 	}
-	x.setIndexed(ranges)
+	x.recomputeCoverage()
 }
 
 // selectMemtable returns a memtable that can take block. It requires mutex.
@@ -88,7 +92,7 @@ func (x *Index) selectMemtable(block *blockIndex) *memtable {
 	if index := slices.IndexFunc(x.memtables, func(m *memtable) bool { return m.canInsert(block) }); index >= 0 {
 		return x.memtables[index]
 	}
-	m := &memtable{heights: heightRange{block.header.Height, block.header.Height}}
+	m := &memtable{heights: interval.New(block.header.Height, block.header.Height)}
 	// Under steady traffic the table then never grows. After a burst it starts small.
 	m.ids.Reserve(min(x.expectedIDCount, maxReservedBlocks*uint64(len(block.results.Outcomes))))
 	x.memtables, x.expectedIDCount = append(x.memtables, m), 0
@@ -109,8 +113,8 @@ func (x *Index) sealNextMemtable() *memtable {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	for _, m := range x.memtables {
-		below := m.heights.first - 1
-		canGrow := !x.indexed.contains(m.heights.last+1) || below > x.coverage.PrunedHeight && !x.indexed.contains(below)
+		below := m.heights.First - 1
+		canGrow := !x.indexed.Contains(m.heights.Last+1) || below > x.coverage.PrunedHeight && !x.indexed.Contains(below)
 		if m.isSealed || !canGrow || len(x.memtables) > maxOpenMemtables {
 			m.isSealed = true
 			return m
@@ -134,19 +138,35 @@ func (p memoryPartition) readGroup(height uint64, groupIndex int) (itemGroup, er
 	return p.getBlock(height).groups[groupIndex], nil
 }
 
-func (p memoryPartition) readPostings(accountKey uint64, heights heightRange) (postings []posting, _ error) {
-	for height := heights.first; height <= heights.last; height++ {
-		for _, record := range p.getBlock(height).postings {
-			if record.Key&^chunkMask != accountKey {
-				continue
-			}
-			next := posting{height, int(record.Key & chunkMask), record.Value}
-			if last := len(postings) - 1; last >= 0 && postings[last].height == height && postings[last].chunk == next.chunk {
-				postings[last].balanceChange += next.balanceChange
-			} else {
-				postings = append(postings, next)
+// visitPostings passes to visit the postings of one block that have one of keys and chunks.
+func (p memoryPartition) visitPostings(height uint64, keys, chunks interval.Range, visit func(table.Row)) {
+	for _, record := range p.getBlock(height).postings {
+		if key := record.Key >> chunkBits; key-keys.First <= keys.Last-keys.First {
+			if position := packChunk(height, int(record.Key&chunkMask)); chunks.Contains(position) {
+				visit(table.Row{Key: key, Position: position, Value: record.Value})
 			}
 		}
 	}
-	return postings, nil
+}
+
+func (p memoryPartition) readPostings(key uint64, heights interval.Range, direction table.Direction) (postings []table.Row, _ interval.Range, _ error) {
+	for height := heights.First; height <= heights.Last; height++ {
+		p.visitPostings(height, interval.New(key, key), listChunks(heights), func(row table.Row) {
+			if len(postings) == 0 || postings[len(postings)-1].Position != row.Position {
+				postings = append(postings, row)
+			}
+		})
+	}
+	if direction == table.Backward {
+		slices.Reverse(postings)
+	}
+	return postings, heights, nil
+}
+
+func (p memoryPartition) addChanges(firstKey uint64, chunks interval.Range, changes []uint64) error {
+	keys := interval.New(firstKey, firstKey+uint64(len(changes))-1)
+	for height := chunks.First >> positionChunkBits; height <= chunks.Last>>positionChunkBits; height++ {
+		p.visitPostings(height, keys, chunks, func(row table.Row) { changes[row.Key-firstKey] += row.Value })
+	}
+	return nil
 }

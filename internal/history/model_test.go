@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/types"
 )
@@ -15,7 +16,7 @@ import (
 // model holds the expected answers for consecutive blocks, from a full scan.
 type model struct {
 	blocks        []*ledger.Finalized
-	heights       heightRange
+	heights       interval.Range
 	ids           []types.IDDigest
 	firstOutcomes map[types.IDDigest]Position
 	entries       []types.Entry
@@ -23,7 +24,7 @@ type model struct {
 
 func buildModel(blocks []*ledger.Finalized) *model {
 	m := &model{
-		blocks: blocks, heights: heightRange{blocks[0].Block.Header.Height, blocks[len(blocks)-1].Block.Header.Height},
+		blocks: blocks, heights: interval.New(blocks[0].Block.Header.Height, blocks[len(blocks)-1].Block.Header.Height),
 		ids: []types.IDDigest{types.NewIDDigest("acme", "never used")}, firstOutcomes: make(map[types.IDDigest]Position),
 	}
 	for _, finalized := range blocks {
@@ -69,11 +70,11 @@ func (m *model) checkContent(t *testing.T, x *Index) {
 	waitUntil(t, "the index is complete", func() bool { return x.Coverage().IsComplete() })
 	positions, coverage, err := x.FindOutcomes(m.ids)
 	requireNoError(t, err)
-	if (heightRange{coverage.FirstHeight, coverage.Height}) != m.heights {
+	if (interval.New(coverage.FirstHeight, coverage.Height)) != m.heights {
 		t.Fatalf("coverage is %+v, expected heights %v", coverage, m.heights)
 	}
 	m.checkPositions(t, positions, coverage)
-	requireEntries(t, x.ScanEntries(&testAccounts[0], Position{Height: m.heights.first}, math.MaxUint64), m.listEntries(&testAccounts[0]))
+	requireEntries(t, scanAccount(x, &testAccounts[0], Position{Height: m.heights.First}, math.MaxUint64), m.listEntries(&testAccounts[0]))
 }
 
 // checkPositions checks every ID whose first outcome is within coverage.
@@ -81,7 +82,7 @@ func (m *model) checkPositions(t *testing.T, positions []Position, coverage Cove
 	t.Helper()
 	for index, id := range m.ids {
 		expected := m.firstOutcomes[id]
-		isCovered := expected.Height == 0 || heightRange{coverage.FirstHeight, coverage.Height}.contains(expected.Height)
+		isCovered := expected.Height == 0 || interval.New(coverage.FirstHeight, coverage.Height).Contains(expected.Height)
 		if isCovered && positions[index] != expected {
 			t.Fatalf("ID %d is at %v with coverage %+v, expected %v", index, positions[index], coverage, expected)
 		}
@@ -93,11 +94,13 @@ func (m *model) checkAllQueries(t *testing.T, x *Index) {
 	t.Helper()
 	m.checkContent(t, x)
 	m.checkCursors(t, x, nil)
+	m.checkSelectors(t, x)
+	m.checkMemberBalances(t, x)
 	for _, account := range testAccounts {
 		m.checkCursors(t, x, &account)
 		m.checkBalances(t, x, account)
 	}
-	requireEntries(t, x.ScanPenalties(Position{Height: m.heights.first}), m.filterEntries(func(entry types.Entry) bool { return entry.Kind == types.EntryPenalty }))
+	requireEntries(t, x.ScanPenalties(Position{Height: m.heights.First}), m.filterEntries(func(entry types.Entry) bool { return entry.Kind == types.EntryPenalty }))
 	for _, finalized := range m.blocks {
 		checkReceipts(t, x, finalized)
 		checkSummary(t, x, finalized.Block)
@@ -107,22 +110,47 @@ func (m *model) checkAllQueries(t *testing.T, x *Index) {
 
 func (m *model) checkCursors(t *testing.T, x *Index, account *types.Account) {
 	entries := m.listEntries(account)
-	requireEntries(t, x.ScanEntries(account, Position{Height: m.heights.first}, math.MaxUint64), entries)
+	requireEntries(t, scanAccount(x, account, Position{Height: m.heights.First}, math.MaxUint64), entries)
 	for index := 0; index < len(entries); index += 37 {
 		cursor := Position{entries[index].Height, entries[index].Index}
 		end := index
 		for end < len(entries) && entries[end].Height <= cursor.Height+1 {
 			end++
 		}
-		requireEntries(t, x.ScanEntries(account, cursor, cursor.Height+1), entries[index:end])
-		requireEntries(t, x.ScanEntries(account, Position{cursor.Height, cursor.Index + 1}, cursor.Height+1), entries[index+1:end])
+		requireEntries(t, scanAccount(x, account, cursor, cursor.Height+1), entries[index:end])
+		requireEntries(t, scanAccount(x, account, Position{cursor.Height, cursor.Index + 1}, cursor.Height+1), entries[index+1:end])
+	}
+}
+
+func (m *model) checkSelectors(t *testing.T, x *Index) {
+	for _, selector := range []types.AccountSelector{{}, types.SelectMember("acme"), types.SelectMember(types.DepositMember), types.SelectMember("unused"), {Member: "bolt"}} {
+		expected := m.filterEntries(func(entry types.Entry) bool { return selector.Matches(entry.From) || selector.Matches(entry.To) })
+		requireEntries(t, x.ScanSelected(selector, Position{Height: m.heights.First}, math.MaxUint64), expected)
+		slices.Reverse(expected)
+		requireEntries(t, x.ScanEntriesBackward(selector, Position{Height: math.MaxUint64}, m.heights.First), expected)
+		if middle := len(expected) / 2; middle > 0 {
+			requireEntries(t, x.ScanEntriesBackward(selector, Position{expected[middle].Height, expected[middle].Index}, m.heights.First), expected[middle+1:])
+		}
+	}
+}
+
+func (m *model) checkMemberBalances(t *testing.T, x *Index) {
+	later, actual, closing := m.entries[len(m.entries)/3:], make([]uint64, 3), make([]uint64, 3)
+	requireNoError(t, x.ComputeBalances(testAccounts[0], Position{later[0].Height, later[0].Index}, m.heights.Last, actual))
+	for number := range actual {
+		for _, entry := range later {
+			actual[number] = ApplyEntry(actual[number], types.Account{Member: "acme", Number: uint32(number)}, &entry)
+		}
+	}
+	if !slices.Equal(actual, closing) {
+		t.Fatalf("opening balances and entries give %v, expected %v", actual, closing)
 	}
 }
 
 func (m *model) checkBalances(t *testing.T, x *Index, account types.Account) {
 	const openingBalance = 1 << 40
 	balance := uint64(openingBalance)
-	expected := map[Position]uint64{{Height: m.heights.first}: balance}
+	expected := map[Position]uint64{{Height: m.heights.First}: balance}
 	for index, entry := range m.listEntries(&account) {
 		if index%23 == 0 || entry.Kind != types.EntryTransfer {
 			expected[Position{entry.Height, entry.Index}] = balance
@@ -135,7 +163,7 @@ func (m *model) checkBalances(t *testing.T, x *Index, account types.Account) {
 		expected[Position{Height: entry.Height + 1}], expected[Position{entry.Height, math.MaxUint32}] = balance, balance
 	}
 	for position, expectedBalance := range expected {
-		for _, anchor := range []Balance{{m.heights.last, balance}, {m.heights.first - 1, openingBalance}} {
+		for _, anchor := range []Balance{{m.heights.Last, balance}, {m.heights.First - 1, openingBalance}} {
 			if actual, err := x.ComputeBalance(account, position, anchor); err != nil || actual != expectedBalance {
 				t.Fatalf("balance of %v at %v from anchor %v is %d with error %v, expected %d", account, position, anchor, actual, err, expectedBalance)
 			}

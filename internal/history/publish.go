@@ -87,7 +87,7 @@ func (x *Index) Publish(finalized *ledger.Finalized) {
 		close(p.heightChanged)
 		p.heightChanged = nil
 	}
-	sendSignal(x.indexSignal)
+	x.wakeTasks()
 }
 
 // WaitForHeight returns nil once a block at height or above is finalized.
@@ -120,14 +120,14 @@ func (x *Index) indexPublished() {
 	defer x.indexingMutex.Unlock()
 	for finalized := x.published.advance(nil); finalized != nil; finalized = x.published.advance(finalized) {
 		// The only source of errors is the yield function.
-		block, _ := buildBlockIndex(finalized.Block, finalized.Result.Outcomes, &x.manifest.members, skipYield)
+		block, _ := buildBlockIndex(finalized.Block, finalized.Result.Outcomes, x.getMembers(), skipYield)
 		x.insertBlock(block, finalized.Result.IDs)
 	}
 }
 
 // includeHeight returns a coverage that includes height if that is published.
 func (x *Index) includeHeight(height uint64) Coverage {
-	if coverage := x.getCoverage(); height <= coverage.Height {
+	if coverage := x.PeekCoverage(); height <= coverage.Height {
 		return coverage
 	}
 	return x.Coverage()

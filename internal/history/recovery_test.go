@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/types"
 )
 
@@ -29,7 +30,7 @@ func (m *model) checkRepair(t *testing.T, x *Index) {
 		}
 		errs := []error{err}
 		for _, account := range []*types.Account{nil, &testAccounts[0], &testAccounts[3]} {
-			entries, err := collectEntries(x.ScanEntries(account, Position{}, math.MaxUint64))
+			entries, err := collectEntries(scanAccount(x, account, Position{}, math.MaxUint64))
 			expected := m.listEntries(account)
 			if err != nil {
 				expected = expected[:len(entries)]
@@ -115,10 +116,10 @@ func TestMergeRebuildsDamagedInput(t *testing.T) {
 	fs := vfs.NewMem()
 	source := buildIndexFiles(t, fs, 26)
 	x := openIndex(t, fs, source, Options{})
-	path := fs.PathJoin(testDirectory, formatTableName(x.manifest.runs[0].fileID))
-	rewriteFile(t, fs, path, func(data []byte) []byte { data[len(data)-1] ^= 1; return data })
-	source.update(func() { source.chain = generateChain(t, 1, 70) })
-	source.publishThrough(x, 70)
+	path := fs.PathJoin(testDirectory, formatTableName(x.manifest.runs[familyIDs][0].fileID))
+	rewriteFile(t, fs, path, func(data []byte) []byte { return data[:len(data)/4] })
+	source.update(func() { source.chain = generateChain(t, 1, 120) })
+	source.publishThrough(x, 120)
 	waitUntil(t, "a merge finds the damage", func() bool { _, err := fs.Stat(path); return err != nil })
 	buildModel(source.chain).checkContent(t, x)
 }
@@ -176,7 +177,7 @@ func FuzzDecodeManifestAndLayout(f *testing.F) {
 	requireNoError(f, err)
 	f.Add(codec.Encode(layout))
 	f.Add(codec.Encode(&itemGroup{outcomes: []byte{0, 1}, subtreeRoots: [][32]byte{{1}}}))
-	f.Add(codec.Encode(x.loadManifest()))
+	f.Add(codec.Encode(testnet.Must(x.loadManifest())))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		checkRoundTrip(t, data, new(manifest))
 		checkRoundTrip(t, data, new(blockLayout))

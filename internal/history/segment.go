@@ -1,84 +1,62 @@
 package history
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 
+	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/history/table"
-	"marlowe.example/marrow/internal/recordlog"
 )
 
-// segment describes a file with the layouts and postings of consecutive blocks.
-// Segments are never merged: queries name a range of heights anyway.
-type segment struct {
-	fileID  uint64
-	heights heightRange
-	// layouts maps the key of each blockLayout and itemGroup to the extent of its encoding.
-	layouts table.Extent
-	// postings number the chunks of the nth block from n*chunksPerBlock.
-	postings       table.Extent
-	chunksPerBlock uint64
-	hasPenalties   bool
-}
+// A segment has the layouts and postings of consecutive blocks. Its layouts tree has a
+// row for each blockLayout and itemGroup, with the height as the key and the extent of
+// the encoding as the value. The layout has position 0, and group n position n+1.
+const layoutPosition = 0
 
-// Code defines the binary layout.
-func (s *segment) Code(c *codec.Coder) {
-	c.Uint64(&s.fileID)
-	s.heights.Code(c)
-	s.layouts.Code(c)
-	s.postings.Code(c)
-	c.Uint64(&s.chunksPerBlock)
-	c.Bool(&s.hasPenalties)
-	if s.chunksPerBlock == 0 {
-		c.Fail(errors.New("chunksPerBlock is 0"))
+// postingsPerRead bounds the postings that a scan holds, apart from those of one block.
+const postingsPerRead = 1024
+
+// writeSegment is a contentWriter.
+func (m *memtable) writeSegment(writer *table.Writer, segment *run) error {
+	layouts := writer.NewTreeWriter()
+	var encoded []byte
+	writeValue := func(height, position uint64, value codec.Value) {
+		encoded = codec.Append(encoded[:0], value)
+		layouts.Append(table.Row{Key: height, Position: position, Value: writer.WriteBytes(encoded).Pack()})
 	}
-}
-
-func (s *segment) getFirstChunk(height uint64) uint64 {
-	return (height - s.heights.first) * s.chunksPerBlock
-}
-
-func buildLayoutKey(height uint64) uint64 { return Position{Height: height}.pack() }
-
-func buildGroupKey(height uint64, groupIndex int) uint64 {
-	return Position{height, uint32(groupIndex + 1)}.pack()
-}
-
-func (x *Index) writeSegment(m *memtable) (s segment, err error) {
-	s = segment{heights: m.heights, chunksPerBlock: uint64(m.chunksPerBlock)}
-	s.fileID, err = x.writeTable(x.yield, func(writer *table.Writer) error {
-		var layouts []table.Record
-		var encoded []byte
-		writeValue := func(key uint64, value codec.Value) {
-			encoded = codec.Append(encoded[:0], value)
-			layouts = append(layouts, table.Record{Key: key, Value: writer.WriteBytes(encoded).Pack()})
+	for _, block := range m.blocks {
+		writeValue(block.header.Height, layoutPosition, &block.blockLayout)
+		for index := range block.groups {
+			writeValue(block.header.Height, uint64(index+1), &block.groups[index])
 		}
-		for _, block := range m.blocks {
-			writeValue(buildLayoutKey(block.header.Height), &block.blockLayout)
-			for index := range block.groups {
-				writeValue(buildGroupKey(block.header.Height, index), &block.groups[index])
-			}
-			s.hasPenalties = s.hasPenalties || len(block.results.Penalties) > 0
-		}
-		writer.AppendRecords(layouts)
-		s.layouts = writer.EndExtent()
-		var sorter table.Sorter
-		for _, postings := range s.groupByMember(m.blocks) {
-			writer.AppendRecords(sumEqualKeys(sorter.SortStable(postings, chunkBits)))
-		}
-		s.postings = writer.EndExtent()
-		return nil
-	})
-	return s, err
+	}
+	segment.layouts, segment.lastHash = layouts.Finish(), m.blocks[len(m.blocks)-1].header.Hash()
+	segment.postings = m.writePostings(writer)
+	return nil
 }
 
-// groupByMember returns the postings of each member ordinal in chunk order, with
-// the segment's chunk numbers. Most groups can then be sorted in the CPU cache.
-func (s *segment) groupByMember(blocks []*blockIndex) [][]table.Record {
-	var counts [1 << (64 - memberShift)]uint32
+func (m *memtable) writePostings(writer *table.Writer) table.Tree {
+	postings, chunksPerBlock := writer.NewTreeWriter(), uint32(m.chunksPerBlock)
+	var sorter table.Sorter
+	for _, records := range m.groupByMember() {
+		for _, record := range sumEqualKeys(sorter.SortStable(records, chunkBits)) {
+			chunk := uint32(record.Key & chunkMask)
+			position := packChunk(m.heights.First+uint64(chunk/chunksPerBlock), int(chunk%chunksPerBlock))
+			postings.Append(table.Row{Key: record.Key >> chunkBits, Position: position, Value: record.Value})
+		}
+	}
+	return postings.Finish()
+}
+
+// groupByMember returns the postings of each member ordinal in chunk order, with the
+// chunks of the nth block numbered from n*chunksPerBlock. Most groups can then be
+// sorted in the CPU cache.
+func (m *memtable) groupByMember() [][]table.Record {
+	const memberShift = numberBits + chunkBits
+	var counts [ordinalCount]uint32
 	total, lastOrdinal := 0, uint64(0)
-	for _, block := range blocks {
+	for _, block := range m.blocks {
 		total += len(block.postings)
 		for _, record := range block.postings {
 			counts[record.Key>>memberShift]++
@@ -89,8 +67,8 @@ func (s *segment) groupByMember(blocks []*blockIndex) [][]table.Record {
 	for ordinal := range groups {
 		groups[ordinal], free = free[:0], free[counts[ordinal]:]
 	}
-	for _, block := range blocks {
-		firstChunk := s.getFirstChunk(block.header.Height)
+	for index, block := range m.blocks {
+		firstChunk := uint64(index * m.chunksPerBlock)
 		for _, record := range block.postings {
 			group := &groups[record.Key>>memberShift]
 			*group = append(*group, table.Record{Key: record.Key + firstChunk, Value: record.Value})
@@ -111,61 +89,103 @@ func sumEqualKeys(sorted []table.Record) []table.Record {
 	return sums
 }
 
-// filePartition is the partition of a segment.
-type filePartition struct {
-	index *Index
-	segment
-}
-
-// readFile opens the file for one call of read, so that a long history holds no
-// file descriptors. It drops the segment if that is damaged.
-func (p filePartition) readFile(read func(table.Reader) error) error {
-	file, err := p.index.openTable(p.fileID)
-	if err == nil {
-		err = errors.Join(read(file.Reader), file.Close())
-	}
-	return p.index.checkDamage(p.fileID, err)
-}
-
-func (p filePartition) readLayout(height uint64) (*blockLayout, error) {
-	layout := new(blockLayout)
-	return layout, p.readValue(buildLayoutKey(height), layout)
-}
-
-func (p filePartition) readGroup(height uint64, groupIndex int) (group itemGroup, err error) {
-	err = p.readValue(buildGroupKey(height, groupIndex), &group)
-	return group, err
-}
-
-func (p filePartition) readValue(key uint64, value codec.Value) error {
-	return p.readFile(func(reader table.Reader) error {
-		records, err := reader.ReadRange(p.layouts, key, key)
-		var encoded []byte
-		if len(records) == 1 {
-			encoded, err = reader.ReadBytes(table.UnpackExtent(records[0].Value))
+// newSegmentMerge joins segments of consecutive heights. readers[n] reads inputs[n].
+func newSegmentMerge(inputs []*run, readers []table.Reader) contentWriter {
+	return func(writer *table.Writer, merged *run) (err error) {
+		var postings, sortedIDs []*table.TreeCursor
+		layouts := writer.NewTreeWriter()
+		for index, input := range inputs {
+			if err := copyLayouts(writer, layouts, readers[index], input); err != nil {
+				return err
+			}
+			postings = append(postings, readers[index].NewTreeCursor(input.postings))
+			sortedIDs = append(sortedIDs, readers[index].NewTreeCursor(input.sortedIDs))
 		}
+		merged.layouts, merged.lastHash = layouts.Finish(), inputs[len(inputs)-1].lastHash
+		if merged.postings, err = writer.MergeTrees(postings); err == nil {
+			merged.sortedIDs, err = writer.MergeTrees(sortedIDs)
+		}
+		return err
+	}
+}
+
+func copyLayouts(writer *table.Writer, layouts *table.TreeWriter, reader table.Reader, segment *run) error {
+	cursor := reader.NewTreeCursor(segment.layouts)
+	for hasRow := cursor.Seek(0, 0); hasRow && writer.Err() == nil; hasRow = cursor.Step(table.Forward) {
+		row := cursor.Row()
+		encoded, err := reader.ReadBytes(table.UnpackExtent(row.Value))
 		if err != nil {
 			return err
 		}
-		if err := codec.Decode(encoded, value); err != nil {
-			return fmt.Errorf("decode %T of block %d: %w: %w", value, unpackPosition(key).Height, err, recordlog.ErrDamaged)
-		}
-		return nil
-	})
+		row.Value = writer.WriteBytes(encoded).Pack()
+		layouts.Append(row)
+	}
+	return cursor.Err()
 }
 
-func (p filePartition) readPostings(accountKey uint64, heights heightRange) (postings []posting, err error) {
-	if accountKey == unusedKey || accountKey == penaltyKey && !p.hasPenalties {
-		return nil, nil
+// segmentPartition is the partition of a local or an archived segment.
+type segmentPartition struct {
+	*run
+	reader table.Reader
+}
+
+func (p segmentPartition) readLayout(height uint64) (*blockLayout, error) {
+	layout := new(blockLayout)
+	return layout, p.readValue(height, layoutPosition, layout)
+}
+
+func (p segmentPartition) readGroup(height uint64, groupIndex int) (group itemGroup, err error) {
+	err = p.readValue(height, uint64(groupIndex+1), &group)
+	return group, err
+}
+
+func (p segmentPartition) readValue(height, position uint64, value codec.Value) error {
+	cursor := p.reader.NewTreeCursor(p.layouts)
+	if !cursor.Seek(height, position) || cursor.Row().Key != height || cursor.Row().Position != position {
+		return cmp.Or(cursor.Err(), fmt.Errorf("segment has no %T at height %d and position %d", value, height, position))
 	}
-	err = p.readFile(func(reader table.Reader) error {
-		records, err := reader.ReadRange(p.postings, accountKey+p.getFirstChunk(heights.first), accountKey+p.getFirstChunk(heights.last+1)-1)
-		postings = make([]posting, len(records))
-		for index, record := range records {
-			chunk := record.Key & chunkMask
-			postings[index] = posting{p.heights.first + chunk/p.chunksPerBlock, int(chunk % p.chunksPerBlock), record.Value}
-		}
+	encoded, err := p.reader.ReadBytes(table.UnpackExtent(cursor.Row().Value))
+	if err != nil {
 		return err
-	})
-	return postings, err
+	}
+	return codec.Decode(encoded, value)
+}
+
+func (p segmentPartition) readPostings(key uint64, heights interval.Range, direction table.Direction) (postings []table.Row, _ interval.Range, _ error) {
+	cursor, chunks := p.reader.NewTreeCursor(p.postings), listChunks(heights)
+	var hasRow bool
+	if direction == table.Forward {
+		hasRow = cursor.Seek(key, chunks.First)
+	} else {
+		cursor.Seek(key, chunks.Last+1)
+		hasRow = cursor.Step(direction)
+	}
+	for previousHeight := uint64(0); hasRow; hasRow = cursor.Step(direction) {
+		row := cursor.Row()
+		if row.Key != key || !chunks.Contains(row.Position) {
+			break
+		}
+		height, _ := unpackChunk(row.Position)
+		if start := getStart(heights, direction); len(postings) >= postingsPerRead && height != previousHeight {
+			return postings, interval.New(min(start, previousHeight), max(start, previousHeight)), nil
+		}
+		postings, previousHeight = append(postings, row), height
+	}
+	return postings, heights, cursor.Err()
+}
+
+// addChanges takes two seeks per account, however many postings that has.
+func (p segmentPartition) addChanges(firstKey uint64, chunks interval.Range, changes []uint64) error {
+	cursor := p.reader.NewTreeCursor(p.postings)
+	for key := firstKey; key-firstKey < uint64(len(changes)) && cursor.Seek(key, chunks.First); {
+		if nextKey := cursor.Row().Key; nextKey > key {
+			key = nextKey
+			continue
+		}
+		precedingSum := cursor.SumPreceding()
+		cursor.Seek(key, chunks.Last+1)
+		changes[key-firstKey] += cursor.SumPreceding() - precedingSum
+		key++
+	}
+	return cursor.Err()
 }

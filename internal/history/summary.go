@@ -60,3 +60,21 @@ func (x *Index) FindHeight(t time.Time) (uint64, error) {
 	}
 	return low, nil
 }
+
+// ListRejected returns the positions of at most limit rejected items of the block
+// at height, from the item at fromIndex on.
+func (x *Index) ListRejected(height uint64, fromIndex uint32, limit int) (positions []Position, err error) {
+	reader := blockReader{index: x}
+	if err := reader.seekBlock(height); err != nil {
+		return nil, err
+	}
+	for index := int(fromIndex); index < reader.layout.countItems() && len(positions) < limit; index++ {
+		if err := reader.loadGroup(index / groupItems); err != nil {
+			return nil, err
+		}
+		if types.Outcome(reader.group.outcomes[index%groupItems]) > types.OutcomeDuplicate {
+			positions = append(positions, Position{height, uint32(index)})
+		}
+	}
+	return positions, nil
+}

@@ -36,6 +36,12 @@ type Config struct {
 
 	// Retention is how long blocks are kept. Zero keeps all of them.
 	Retention tomlfile.Duration `toml:"retention,omitempty"`
+	// Archive is a directory, or the URL of a bucket in an S3-compatible store.
+	Archive                string `toml:"archive,omitempty"`
+	ArchiveCredentialsFile string `toml:"archive_credentials_file,omitempty"`
+	ArchiveRegion          string `toml:"archive_region,omitempty"`
+	// KeepsAllIDs keeps the archived IDs of other members on the disk too.
+	KeepsAllIDs bool `toml:"keep_all_ids,omitempty"`
 	// DialOverrides replace the addresses that the ledger lists for a node.
 	DialOverrides map[types.NodeID][]string `toml:"dial_overrides,omitempty"`
 }
@@ -72,6 +78,8 @@ func (c *Config) Validate() error {
 	require(c.Version == configVersion, "version is %d, expected %d", c.Version, configVersion)
 	require(c.LogFormat == "text" || c.LogFormat == "json", "log_format is %q, expected text or json", c.LogFormat)
 	require(c.Retention.Duration == 0 || c.Retention.Duration >= store.MinRetention, "retention %v is below the minimum of %v", c.Retention, store.MinRetention)
+	require(c.hasArchiveURL() == (c.ArchiveCredentialsFile != ""), "archive_credentials_file must be set if, and only if, archive is a URL")
+	require(c.hasArchiveURL() || c.ArchiveRegion == "", "archive_region is set, but archive is not a URL")
 	require((c.TLSCertificateFile == "") == (c.TLSKeyFile == ""), "tls_certificate_file and tls_key_file must be set together")
 	require(IsLoopback(c.APIListen) || c.APITokenFile != "" && c.TLSCertificateFile != "",
 		"api_listen %q is not a loopback address, so it needs api_token_file, tls_certificate_file and tls_key_file", c.APIListen)

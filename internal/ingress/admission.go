@@ -21,7 +21,6 @@ const (
 
 var (
 	errMempoolFull = client.NewProblem(client.CodeOverloaded, "the node's transaction queue for this member is full")
-	errPruned      = client.NewProblem(client.CodePruned, "the node has pruned the blocks that may hold the transaction's outcome")
 	errCatchingUp  = client.NewProblem(client.CodeNotReady, "the node is catching up")
 )
 
@@ -78,7 +77,7 @@ func (in *Ingress) refuseOverQuota(s *submission) error {
 	}
 	positions, _, err := in.config.History.FindOutcomes(digests)
 	for index, position := range positions {
-		if position.Height == 0 {
+		if !position.HasOutcome() {
 			transactions[index].problem = errMempoolFull
 		}
 	}
@@ -112,16 +111,23 @@ func (in *Ingress) checkHistory(ctx context.Context, s *submission) error {
 			undecided, digests = append(undecided, item), append(digests, item.digest)
 		}
 	}
-	outcomes, searched, err := in.findOutcomes(ctx, digests)
+	result, err := in.searchHistory(ctx, digests, func(index int) []byte { return undecided[index].transaction.raw.Member })
 	if err != nil {
 		return err
+	}
+	outcomes, err := in.readOutcomes(&result)
+	if err != nil {
+		return err
+	}
+	for index, height := range result.prunedHeights {
+		undecided[index].transaction.problem = newPrunedProblem(string(undecided[index].id), height)
 	}
 	for index, stored := range outcomes {
 		item := undecided[index]
 		item.outcome = outcome{block: &outcomeBlock{finality: stored.Finality}, index: stored.Position.Index, code: stored.Code}
 		item.stored, item.transaction.hasKnownID = stored, true
 	}
-	s.searchRange = searched
+	s.at = result.at
 	return nil
 }
 
@@ -132,10 +138,7 @@ func (in *Ingress) forwardNew(ctx context.Context, s *submission) error {
 	// The block time corrects a local clock that is behind.
 	now := slices.MaxFunc([]time.Time{in.config.Now(), s.at.BlockTime}, time.Time.Compare)
 	for transaction := range s.listOpen() {
-		if !transaction.raw.Expiry.After(s.maxPrunedExpiry) && slices.ContainsFunc(transaction.items, func(i item) bool { return i.block == nil }) {
-			transaction.problem = errPruned
-		}
-		if transaction.problem != nil || transaction.hasKnownID || s.at.BlockTime.After(transaction.raw.Expiry) {
+		if transaction.hasKnownID || s.at.BlockTime.After(transaction.raw.Expiry) {
 			continue
 		}
 		if transaction.problem = in.checkTransaction(&transaction.raw, s.at, now); transaction.problem == nil {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/crypto/bls"
@@ -39,8 +40,9 @@ const (
 type Node interface {
 	// AddTransactions calls mempool.Pool.Add on the loop. It fails only if that call did not happen.
 	AddTransactions(ctx context.Context, transactions []types.RawTransaction, checkedHeight uint64) ([]error, error)
-	// CallPeer returns the reply of a random peer's ServeLookup.
-	CallPeer(ctx context.Context, request []byte) ([]byte, error)
+	// CallPeers sends all requests at once, and returns the reply of each validator's
+	// ServeLookup, or nil if there is none in time.
+	CallPeers(ctx context.Context, requests []PeerRequest) ([][]byte, error)
 }
 
 // Quota is the part of mempool.Quota that ingress reads.
@@ -52,7 +54,9 @@ type Quota interface {
 // History is the part of history.Index that ingress reads.
 type History interface {
 	Coverage() history.Coverage
+	PeekCoverage() history.Coverage
 	FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error)
+	FindOutcomesWithArchive(ctx context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error)
 	ReadOutcomes(positions []history.Position) ([]history.Outcome, error)
 	ReadReceipts(positions []history.Position) ([]*types.Receipt, error)
 }
@@ -86,6 +90,8 @@ type Ingress struct {
 	pending          *pendingTable
 	finalized        chan *ledger.Finalized
 	tipReceivedAt    atomic.Pointer[time.Time]
+	// hasRemoteIDs tells that the last probe of the archive and the peers succeeded.
+	hasRemoteIDs atomic.Bool
 	// finalityProofs maps heights to JSON.
 	finalityProofs *lru.Cache[uint64, []byte]
 }
@@ -121,15 +127,28 @@ func (in *Ingress) HandleFinalized(finalized *ledger.Finalized) {
 
 // Run resolves pending IDs until ctx ends.
 func (in *Ingress) Run(ctx context.Context) {
+	var probes errgroup.Group
+	probes.SetLimit(1)
 	for {
 		select {
 		case finalized := <-in.finalized:
-			header := &finalized.Block.Header
-			in.pending.applyBlock(finalized, in.describeBlock(header.Height, header.Slot))
+			in.ApplyBlock(finalized)
+			if in.hasLocalIDs() {
+				in.hasRemoteIDs.Store(false)
+			} else {
+				probes.TryGo(func() error { return in.probeRemoteIDs(ctx) })
+			}
 		case <-ctx.Done():
+			_ = probes.Wait() // CheckHistoryReadiness reports the result of a probe.
 			return
 		}
 	}
+}
+
+// ApplyBlock is the synchronous form of HandleFinalized, for a caller that does not run Run.
+func (in *Ingress) ApplyBlock(finalized *ledger.Finalized) {
+	header := &finalized.Block.Header
+	in.pending.applyBlock(finalized, in.describeBlock(header.Height, header.Slot))
 }
 
 // CountPending returns the number of accepted IDs without a final status.

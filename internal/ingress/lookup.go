@@ -3,78 +3,22 @@ package ingress
 import (
 	"cmp"
 	"context"
-	"time"
+	"maps"
+	"slices"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/history"
-	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/types"
 )
 
-// searchRange is the history in which a search found no other outcomes.
-type searchRange struct {
-	at client.AtBlock
-	// maxPrunedExpiry is the latest expiry that a transaction in a pruned block
-	// can have. Such a transaction is never reported as expired: it may have settled.
-	maxPrunedExpiry time.Time
-}
-
-// searchResult locates the outcomes of some IDs in all of history up to a block.
-type searchResult struct {
-	searchRange
-	// positions are in the own history, and belong to the IDs at localIndexes.
-	positions    []history.Position
-	localIndexes []int
-	// peerReceipts are verified, and keyed by the index of their ID. They override positions.
-	peerReceipts map[int]*types.Receipt
-}
-
-// searchHistory asks peers for the heights that the own index lacks.
-func (in *Ingress) searchHistory(ctx context.Context, digests []types.IDDigest) (result searchResult, err error) {
-	positions, coverage, err := in.config.History.FindOutcomes(digests)
-	if err != nil {
-		return result, err
-	}
-	result.at = in.describeBlock(coverage.Height, coverage.Slot)
-	if !coverage.IsComplete() {
-		// Any peer may prune all that this node may.
-		result.maxPrunedExpiry = result.at.BlockTime.Add(types.MaxTransactionLifetime - store.MinRetention)
-	} else if coverage.PrunedHeight > 0 {
-		header, err := in.config.Store.ReadHeader(coverage.PrunedHeight)
-		if err != nil {
-			return result, err
-		}
-		result.maxPrunedExpiry = in.config.Genesis.SlotEnd(header.Slot).Add(types.MaxTransactionLifetime)
-	}
-	for index, position := range positions {
-		if position.Height != 0 {
-			result.positions, result.localIndexes = append(result.positions, position), append(result.localIndexes, index)
-		}
-	}
-	if coverage.IsComplete() {
-		return result, nil
-	}
-	// A local outcome need not be the first: a faulty leader can repeat an old ID.
-	receipts, err := in.searchPeers(ctx, digests, coverage.FirstHeight-1)
-	result.peerReceipts = make(map[int]*types.Receipt)
-	for index, digest := range digests {
-		if receipt := receipts[digest]; receipt != nil && (positions[index].Height == 0 || receipt.Height < positions[index].Height) {
-			result.peerReceipts[index] = receipt
-		}
-	}
-	return result, err
-}
-
-// findOutcomes returns the first outcomes, keyed by the index of their ID, and
-// the range in which the other IDs have none.
-func (in *Ingress) findOutcomes(ctx context.Context, digests []types.IDDigest) (map[int]*history.Outcome, searchRange, error) {
-	result, err := in.searchHistory(ctx, digests)
-	if err != nil || len(result.positions)+len(result.peerReceipts) == 0 {
-		return nil, result.searchRange, err
+// readOutcomes returns the first outcomes that can be proven, keyed by the index of their ID.
+func (in *Ingress) readOutcomes(result *searchResult) (map[int]*history.Outcome, error) {
+	if len(result.positions)+len(result.peerReceipts) == 0 {
+		return nil, nil
 	}
 	local, err := in.config.History.ReadOutcomes(result.positions)
 	if err != nil {
-		return nil, result.searchRange, err
+		return nil, err
 	}
 	outcomes := make(map[int]*history.Outcome, len(local))
 	for position, index := range result.localIndexes {
@@ -82,10 +26,10 @@ func (in *Ingress) findOutcomes(ctx context.Context, digests []types.IDDigest) (
 	}
 	for index, receipt := range result.peerReceipts {
 		if outcomes[index], err = convertReceipt(receipt, in.config.Genesis.Decimals); err != nil {
-			return nil, result.searchRange, err
+			return nil, err
 		}
 	}
-	return outcomes, result.searchRange, nil
+	return outcomes, nil
 }
 
 func convertReceipt(receipt *types.Receipt, decimals uint8) (*history.Outcome, error) {
@@ -107,9 +51,13 @@ func (in *Ingress) Lookup(ctx context.Context, query *client.LookupRequest) ([]c
 	}
 	// The table comes first: an ID that leaves it afterwards is then in history.
 	statuses := in.pending.readStatuses(digests)
-	result, err := in.searchHistory(ctx, digests)
+	result, err := in.searchHistory(ctx, digests, func(int) []byte { return []byte(query.Member) })
 	if err != nil {
 		return nil, err
+	}
+	if len(result.prunedHeights) > 0 {
+		index := slices.Min(slices.Collect(maps.Keys(result.prunedHeights)))
+		return nil, newPrunedProblem(query.IDs[index], result.prunedHeights[index])
 	}
 	local, err := in.config.History.ReadReceipts(result.positions)
 	if err != nil {
@@ -125,7 +73,7 @@ func (in *Ingress) Lookup(ctx context.Context, query *client.LookupRequest) ([]c
 		case lookup.Receipt != nil:
 			lookup.Status = lookup.Receipt.Status
 		case lookup.Status == types.StatusPending || query.Expiry.IsZero():
-		case result.at.BlockTime.After(query.Expiry) && query.Expiry.After(result.maxPrunedExpiry):
+		case result.at.BlockTime.After(query.Expiry):
 			lookup.Status = types.StatusExpired
 		default:
 			// Whatever expired on this node, the caller's transaction is not known to have.

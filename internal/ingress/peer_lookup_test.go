@@ -2,6 +2,7 @@ package ingress_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -9,13 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/api/apitest"
 	"marlowe.example/marrow/internal/history"
 	"marlowe.example/marrow/internal/ingress"
-	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -23,13 +21,20 @@ import (
 // firstIndexedHeight is where the history of a node that synced from a snapshot starts.
 const firstIndexedHeight = 3
 
-type incompleteHistory struct {
-	ingress.History
-	prunedHeight uint64
+type incompleteHistory struct{ ingress.History }
+
+func wrapIncomplete(complete ingress.History) ingress.History { return incompleteHistory{complete} }
+
+func (h incompleteHistory) PeekCoverage() history.Coverage {
+	_, coverage, _ := h.FindOutcomes(nil)
+	return coverage
 }
 
-func wrapIncomplete(complete ingress.History) ingress.History { return incompleteHistory{complete, 0} }
+func (h incompleteHistory) FindOutcomesWithArchive(_ context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+	return h.FindOutcomes(ids)
+}
 
+// FindOutcomes reports the missing blocks as pruned, like a node that pruned them with their IDs.
 func (h incompleteHistory) FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
 	positions, coverage, err := h.History.FindOutcomes(ids)
 	for index := range positions {
@@ -37,15 +42,24 @@ func (h incompleteHistory) FindOutcomes(ids []types.IDDigest) ([]history.Positio
 			positions[index] = history.Position{}
 		}
 	}
-	coverage.FirstHeight, coverage.PrunedHeight = firstIndexedHeight, h.prunedHeight
+	coverage.FirstHeight, coverage.PrunedHeight = firstIndexedHeight, firstIndexedHeight-1
+	coverage.MissingIDHeight, coverage.IsRestArchived = coverage.PrunedHeight, false
 	return positions, coverage, err
+}
+
+type replyEditor func(validator types.NodeID, reply []byte) []byte
+
+func (f *fixture) serveLookup(_ types.NodeID, request []byte) []byte {
+	return f.node.Ingress.ServeLookup(request)
 }
 
 // newIncompleteFixture returns a node that lacks the outcomes of transfers, which
 // are in era 1. editReply changes its peer's replies.
-func newIncompleteFixture(t *testing.T, transfers []types.Transfer, editReply func([]byte) []byte) *fixture {
-	peer := newFixture(t, apitest.Options{})
-	f := peer.addNode(apitest.Options{WrapHistory: wrapIncomplete, CallPeer: func(request []byte) []byte { return editReply(peer.node.Ingress.ServeLookup(request)) }})
+func newIncompleteFixture(t *testing.T, transfers []types.Transfer, editReply replyEditor) *fixture {
+	peer := (&fixture{Network: apitest.NewNetwork(t, testnet.Config{Stakes: []uint64{1000, 1000, 1000, 1000, 1000}}), t: t}).addNode(apitest.Options{})
+	f := peer.addNode(apitest.Options{WrapHistory: wrapIncomplete, CallPeer: func(validator types.NodeID, request []byte) []byte {
+		return editReply(validator, peer.serveLookup(validator, request))
+	}})
 	f.FinalizeBlockAfter(0, []types.Evidence{f.SignDoubleVote(9, 3)})
 	f.FinalizeBlock(f.SignWithLifetime(time.Minute, transfers...))
 	f.exceedIDRetention()
@@ -53,10 +67,9 @@ func newIncompleteFixture(t *testing.T, transfers []types.Transfer, editReply fu
 }
 
 func TestIncompleteHistoryUsesPeersReceipts(t *testing.T) {
-	var callCount atomic.Int32
 	old := apitest.NewTransfers("old", 300)
-	f := newIncompleteFixture(t, old, func(reply []byte) []byte {
-		if callCount.Add(1)%2 == 1 {
+	f := newIncompleteFixture(t, old, func(validator types.NodeID, reply []byte) []byte {
+		if validator < 2 {
 			return nil
 		}
 		return reply
@@ -68,10 +81,12 @@ func TestIncompleteHistoryUsesPeersReceipts(t *testing.T) {
 }
 
 func TestUnusablePeerReplyAdmitsNothing(t *testing.T) {
-	for name, editReply := range map[string]func([]byte) []byte{
-		"forged receipt": func(reply []byte) []byte { return bytes.Replace(reply, []byte(`"0.01"`), []byte(`"0.02"`), 1) },
-		"no reply":       func([]byte) []byte { return nil },
-		"no progress":    func([]byte) []byte { return make([]byte, 8) },
+	for name, editReply := range map[string]replyEditor{
+		"forged receipt": func(_ types.NodeID, reply []byte) []byte {
+			return bytes.Replace(reply, []byte(`"0.01"`), []byte(`"0.02"`), 1)
+		},
+		"no reply":    func(types.NodeID, []byte) []byte { return nil },
+		"no progress": func(types.NodeID, []byte) []byte { return make([]byte, 8) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newIncompleteFixture(t, apitest.NewTransfers("old", 1), editReply)
@@ -82,37 +97,80 @@ func TestUnusablePeerReplyAdmitsNothing(t *testing.T) {
 	}
 }
 
-func TestSecondPeerCorrectsOmittedReceipt(t *testing.T) {
-	var hasOmitted atomic.Bool
-	f := newIncompleteFixture(t, apitest.NewTransfers("old", 1), func(reply []byte) []byte {
-		if !hasOmitted.Swap(true) {
-			return append(reply[:4], 0, 0, 0, 0)
-		}
-		return reply
-	})
-	f.assertSubmit("settled", f.signTransfer("old-0", 1))
+func TestLyingPeerBelowAThirdChangesNoAnswer(t *testing.T) {
+	noOutcome, pruned := make([]byte, 8), []byte{7: 1, 19: 1}
+	for _, falseAnswer := range [][]byte{noOutcome, pruned} {
+		f := newIncompleteFixture(t, apitest.NewTransfers("old", 1), func(validator types.NodeID, reply []byte) []byte {
+			if validator == 0 && reply != nil {
+				return append(reply[:4], falseAnswer...)
+			}
+			return reply
+		})
+		f.assertSubmit("settled", f.signTransfer("old-0", 1))
+		f.assertSubmit("pending", f.signTransfer("new", 1))
+	}
 }
 
-func TestPeerWithIncompleteHistoryDoesNotAnswer(t *testing.T) {
+func TestAnswersOfLessThanAThirdAdmitNothing(t *testing.T) {
+	var answeringCount atomic.Uint32
+	answeringCount.Store(1)
+	f := newIncompleteFixture(t, apitest.NewTransfers("old", 1), func(validator types.NodeID, reply []byte) []byte {
+		if uint32(validator) < answeringCount.Load() {
+			return reply
+		}
+		return nil
+	})
+	_, err := f.node.Client.Submit(t.Context(), f.signTransfer("new", 1))
+	apitest.AssertEqual(t, "code", client.GetCode(err), client.CodeHistoryIncomplete)
+	answeringCount.Store(2)
+	f.assertSubmit("pending", f.signTransfer("new", 1))
+	apitest.WaitUntil(t, "the node is ready", func() bool {
+		f.FinalizeBlock()
+		return f.node.Ingress.CheckHistoryReadiness() == nil
+	})
+}
+
+func TestNodesThatPrunedIDsRefuseAndAreNotReady(t *testing.T) {
 	var f *fixture
-	f = newFixture(t, apitest.Options{WrapHistory: wrapIncomplete, CallPeer: func(request []byte) []byte { return f.node.Ingress.ServeLookup(request) }})
+	f = newFixture(t, apitest.Options{WrapHistory: wrapIncomplete, CallPeer: func(_ types.NodeID, request []byte) []byte { return f.node.Ingress.ServeLookup(request) }})
 	f.FinalizeBlock(f.signTransfer("a", 1))
 	f.exceedIDRetention()
 	_, err := f.node.Client.Submit(t.Context(), f.signTransfer("a", 1))
 	apitest.AssertEqual(t, "code", client.GetCode(err), client.CodeHistoryIncomplete)
+	_, err = f.node.Ingress.Lookup(t.Context(), &client.LookupRequest{Member: payer, IDs: []string{"a"}})
+	apitest.AssertEqual(t, "lookup code", client.GetCode(err), client.CodeHistoryIncomplete)
+	apitest.AssertEqual(t, "readiness", testnet.Must(f.node.Client.GetStatus(t.Context())).IsReady, false)
 }
 
-func TestPrunedOutcomeIsNotReportedAsExpired(t *testing.T) {
-	f := newFixture(t, apitest.Options{WrapHistory: func(complete ingress.History) ingress.History {
-		return incompleteHistory{complete, firstIndexedHeight - 1}
-	}})
-	settled, expiry := f.signTransfer("a", 1), f.Now().Add(time.Minute)
-	f.FinalizeBlock(settled)
-	f.exceedIDRetention()
-	results, err := f.node.Client.Submit(t.Context(), settled, f.SignWithLifetime(-time.Second, apitest.NewTransfer("b", 1)))
-	apitest.AssertEqual(t, "code", client.GetCode(err), client.CodePruned)
-	apitest.AssertResults(t, results, "unknown | expired")
-	f.assertStatus("a", expiry, types.StatusUnknown)
+// prunedHistory has all IDs, but no blocks below firstIndexedHeight.
+type prunedHistory struct{ ingress.History }
+
+func (h prunedHistory) FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+	positions, coverage, err := h.History.FindOutcomes(ids)
+	for index, position := range positions {
+		if position.HasOutcome() && position.Height < firstIndexedHeight {
+			positions[index] = history.NewPrunedPosition(position.Height)
+		}
+	}
+	return positions, coverage, err
+}
+
+func (h prunedHistory) FindOutcomesWithArchive(_ context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+	return h.FindOutcomes(ids)
+}
+
+func TestPrunedIDIsNeitherAdmittedNorExpiredNorUnknown(t *testing.T) {
+	pruned := newFixture(t, apitest.Options{WrapHistory: func(complete ingress.History) ingress.History { return prunedHistory{complete} }})
+	erased := pruned.addNode(apitest.Options{WrapHistory: wrapIncomplete, CallPeer: pruned.serveLookup})
+	settled, expiry := pruned.signTransfer("a", 1), pruned.Now().Add(time.Minute)
+	pruned.FinalizeBlock(settled)
+	pruned.exceedIDRetention()
+	for _, f := range []*fixture{pruned, erased} {
+		transactions := [][]byte{settled, f.signTransfer("a", 1), f.SignWithLifetime(-time.Second, apitest.NewTransfer("b", 1)), f.signTransfer("c", 1)}
+		apitest.AssertResults(t, testnet.Must(f.node.Ingress.Submit(t.Context(), transactions, 0)).Results, "!pruned | !pruned | expired | pending")
+		_, err := f.node.Ingress.Lookup(t.Context(), &client.LookupRequest{Member: payer, IDs: []string{"a"}, Expiry: expiry})
+		apitest.AssertEqual(t, "code", client.GetCode(err), client.CodePruned)
+	}
 }
 
 // FuzzPeerLookup uses its input as a peer's request and as a peer's reply.
@@ -124,7 +182,7 @@ func FuzzPeerLookup(f *testing.F) {
 		f.Add(peer.Ingress.ServeLookup(request))
 		return peer.Ingress.ServeLookup(request)
 	}
-	node := network.AddNode(apitest.Options{WrapHistory: wrapIncomplete, CallPeer: func(request []byte) []byte { return callPeer(request) }})
+	node := network.AddNode(apitest.Options{WrapHistory: wrapIncomplete, CallPeer: func(_ types.NodeID, request []byte) []byte { return callPeer(request) }})
 	network.FinalizeBlock(network.SignWithLifetime(time.Minute, apitest.NewTransfer("a", 1)))
 	network.FinalizeBlock()
 	query := &client.LookupRequest{Member: payer, IDs: []string{"a"}}
@@ -150,7 +208,7 @@ func (h repeatedHistory) FindOutcomes(ids []types.IDDigest) ([]history.Position,
 // A faulty leader can include an ID again after execution has forgotten it.
 func TestIncompleteHistoryReturnsTheFirstOfTwoOutcomes(t *testing.T) {
 	peer := newFixture(t, apitest.Options{})
-	f := peer.addNode(apitest.Options{CallPeer: peer.node.Ingress.ServeLookup, WrapHistory: func(complete ingress.History) ingress.History { return repeatedHistory{complete} }})
+	f := peer.addNode(apitest.Options{CallPeer: peer.serveLookup, WrapHistory: func(complete ingress.History) ingress.History { return repeatedHistory{complete} }})
 	f.FinalizeBlock(f.signTransfer("old-0", 1))
 	f.exceedIDRetention()
 	f.FinalizeBlock(f.signTransfer("old-0", 2*testnet.DefaultBalance))
@@ -158,32 +216,15 @@ func TestIncompleteHistoryReturnsTheFirstOfTwoOutcomes(t *testing.T) {
 	f.assertSubmit("settled", f.signTransfer("old-0", 1))
 }
 
-// After a snapshot sync, the header at the pruned height is the last that backfill needs.
-func TestIncompleteHistoryNeedsNoHeaderAtThePrunedHeight(t *testing.T) {
-	peer := newFixture(t, apitest.Options{})
-	var index ingress.History
-	node := peer.AddNode(apitest.Options{CallPeer: peer.node.Ingress.ServeLookup, WrapHistory: func(complete ingress.History) ingress.History {
-		index = incompleteHistory{complete, 1}
-		return index
-	}})
-	peer.FinalizeBlock()
-	peer.FinalizeBlock(peer.signTransfer("a", 1))
-	emptyStore := testnet.Must(store.Open(vfs.NewMem(), "blocks", peer.Genesis))
-	in := ingress.New(ingress.Config{Genesis: peer.Genesis, Scheme: peer.Scheme, History: index, Store: emptyStore, Node: node, Now: peer.Now})
-	lookups, err := in.Lookup(t.Context(), &client.LookupRequest{Member: payer, IDs: []string{"a"}})
-	apitest.AssertEqual(t, "error", err, nil)
-	apitest.AssertEqual(t, "status", lookups[0].Status, types.StatusSettled)
-}
-
-// countingHistory counts the IDs passed to FindOutcomes, which reads a batch for each outcome.
+// countingHistory counts the IDs of a search, which reads a batch for each outcome.
 type countingHistory struct {
 	ingress.History
 	outcomeCount *atomic.Int64
 }
 
-func (h countingHistory) FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+func (h countingHistory) FindOutcomesWithArchive(_ context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
 	h.outcomeCount.Add(int64(len(ids)))
-	return h.History.FindOutcomes(ids)
+	return h.FindOutcomes(ids)
 }
 
 func TestPeerLookupStopsReadingOnceItsReplyIsFull(t *testing.T) {

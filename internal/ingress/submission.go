@@ -3,6 +3,7 @@ package ingress
 import (
 	"iter"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/history"
 	"marlowe.example/marrow/types"
@@ -13,7 +14,8 @@ type submission struct {
 	transactions []transaction
 	// items holds the items of all well-formed transactions.
 	items []item
-	searchRange
+	// at is the last block in which the undecided items have no outcome.
+	at apitypes.AtBlock
 }
 
 type transaction struct {

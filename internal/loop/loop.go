@@ -33,6 +33,8 @@ const (
 	LaneUnsolicited
 	// LaneServe reads stored data for peers.
 	LaneServe
+	// LaneLookup answers the ID lookups of peers, which can wait for the archive.
+	LaneLookup
 	// LaneSync checks and writes fetched history and snapshots.
 	LaneSync
 	// LaneSnapshot writes state snapshots.

@@ -1,14 +1,13 @@
 package node
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/enforcer"
 	"marlowe.example/marrow/internal/fairqueue"
+	"marlowe.example/marrow/internal/ingress"
 	"marlowe.example/marrow/internal/loop"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
@@ -40,26 +39,33 @@ type lookupPayload []byte
 
 func (p *lookupPayload) Code(c *codec.Coder) { c.Rest((*[]byte)(p)) }
 
-// CallPeer implements ingress.Node.
-func (n *node) CallPeer(ctx context.Context, request []byte) ([]byte, error) {
-	type outcome struct {
-		response []byte
-		err      error
-	}
-	result, err := callOnLoop(ctx, n.loop, wire.PriorityBlock, func(respond func(outcome)) {
-		sample := n.replica.Peers.SampleLive(1)
-		if len(sample) == 0 {
-			respond(outcome{err: errors.New("no peer is connected")})
-			return
+// CallPeers implements ingress.Node.
+func (n *node) CallPeers(ctx context.Context, requests []ingress.PeerRequest) ([][]byte, error) {
+	return callOnLoop(ctx, n.loop, wire.PriorityBlock, func(respond func([][]byte)) {
+		replies, pendingCount := make([][]byte, len(requests)), 0
+		for index, request := range requests {
+			peer, isConnected := n.replica.Peers.FindPreferred(request.Validator)
+			if !isConnected {
+				continue
+			}
+			pendingCount++
+			loop.Call(n.replica.Context, peer, wire.KindLookupRequest, new(lookupPayload(request.Payload)), n.replica.Context.Slot/2, func(reply *lookupPayload, err error) {
+				if err == nil {
+					replies[index] = *reply
+				}
+				if pendingCount--; pendingCount == 0 {
+					respond(replies)
+				}
+			})
 		}
-		loop.Call(n.replica.Context, sample[0], wire.KindLookupRequest, new(lookupPayload(request)), n.replica.Context.Slot/2,
-			func(response *lookupPayload, err error) { respond(outcome{response: *response, err: err}) })
+		if pendingCount == 0 {
+			respond(replies)
+		}
 	})
-	return result.response, cmp.Or(err, result.err)
 }
 
-// serveLookups has one job at a time on LaneServe, so that one peer's backlog
-// delays neither block sync nor the lookups of other peers.
+// serveLookups has one job at a time on LaneLookup, so that one peer's backlog
+// does not delay the lookups of other peers.
 func serveLookups(ctx *loop.Context, isSaturated func() bool, serveLookup func(request []byte) []byte) {
 	type lookup struct {
 		request []byte
@@ -74,7 +80,7 @@ func serveLookups(ctx *loop.Context, isSaturated func() bool, serveLookup func(r
 		}
 		_, next := queue.Pop()
 		var response lookupPayload
-		ctx.Run(loop.LaneServe, func() { response = serveLookup(next.request) }, func() {
+		ctx.Run(loop.LaneLookup, func() { response = serveLookup(next.request) }, func() {
 			next.respond(&response)
 			if isSaturated() {
 				ctx.After(time.Duration(len(next.request)+len(response))*time.Second/saturatedLookupBytesPerSecond, serveNext)

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,8 +32,6 @@ import (
 	"marlowe.example/marrow/internal/wire"
 )
 
-const historyDirectory = "history"
-
 // Options replace parts of a node's environment in tests and in marrow-lab. The
 // zero value is the production configuration.
 type Options struct {
@@ -43,7 +40,9 @@ type Options struct {
 	WrapEnv func(loop.Env) loop.Env
 	// OnOpen is called with the replica before it starts.
 	OnOpen func(*replica.Replica)
-	Logger *slog.Logger
+	// BlockGroupSize is replica.Config.BlockGroupSize.
+	BlockGroupSize uint64
+	Logger         *slog.Logger
 }
 
 type node struct {
@@ -86,8 +85,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	}
 	// After a storage failure, Close only repeats it.
 	defer func() { err = cmp.Or(err, n.replica.Close()) }()
-	index, err := history.Open(options.FS, filepath.Join(h.DataDirectory(), historyDirectory), h.Genesis, n.replica.Store,
-		history.Options{Yield: n.yieldToConsensus, Logger: options.Logger})
+	index, err := n.openHistory()
 	if err != nil {
 		return fmt.Errorf("open the history index: %w", err)
 	}
@@ -106,7 +104,7 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 	config := replica.Config{
 		Genesis: n.home.Genesis, Scheme: bls.NewScheme(), TransportKey: n.home.TransportKey, InstanceID: instanceID,
 		FS: n.options.FS, Directory: n.home.DataDirectory(), Digest: openDigest(n.home), Logger: n.options.Logger,
-		OnTurn: n.handleTurn, OnRole: n.publishReport,
+		BlockGroupSize: n.options.BlockGroupSize, OnTurn: n.handleTurn, OnRole: n.publishReport,
 	}
 	if n.home.ValidatorKey != nil {
 		config.ValidatorKey = n.home.ValidatorKey
@@ -118,7 +116,7 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 	if n.replica, err = replica.Open(env, config); err != nil {
 		return err
 	}
-	n.replica.Syncer.Retention, n.replica.Syncer.Yield = n.home.Config.Retention.Duration, n.loop.yield
+	n.replica.Syncer.Yield = n.loop.yield
 	n.replica.Chain.Subscribe(n.countMissedVote)
 	n.replica.Chain.Subscribe(func(*ledger.Finalized) { adjustGCPercent() })
 	if n.options.OnOpen != nil {

@@ -49,6 +49,8 @@ type Config struct {
 	Directory    string
 	Digest       signer.Digest
 	Logger       *slog.Logger
+	// BlockGroupSize is zero except in tests; see store.OpenWithGroupSize.
+	BlockGroupSize uint64
 	// OnTurn and OnRole, unless nil, are called after the view or the role changes.
 	OnTurn func(schedule.Turn)
 	OnRole func()
@@ -92,7 +94,7 @@ func Open(env loop.Env, config Config) (*Replica, error) {
 func (r *Replica) joinPath(name string) string { return r.config.FS.PathJoin(r.config.Directory, name) }
 
 func (r *Replica) openChain() (err error) {
-	if r.Store, err = store.Open(r.config.FS, r.joinPath(BlocksDirectory), r.config.Genesis); err != nil {
+	if r.Store, err = store.OpenWithGroupSize(r.config.FS, r.joinPath(BlocksDirectory), r.config.Genesis, r.config.BlockGroupSize); err != nil {
 		return err
 	}
 	r.closers = append(r.closers, r.Store.Close)

@@ -48,7 +48,7 @@ func parseRequest(signed []byte) *request {
 	return parsed
 }
 
-// addTransaction ignores a refusal, since the client retries anyway.
+// addTransaction bypasses ingress, and ignores a refusal.
 func (h *Host) addTransaction(submitted *request) {
 	h.Replica().Pool.Add([]types.RawTransaction{submitted.transaction}, h.Height())
 }
@@ -60,23 +60,34 @@ func (c *Cluster) submitTransaction(sign func(slot uint64) []byte) {
 	c.sendRequest(submitted)
 }
 
-// sendRequest does what the ingress of a random host does, and reports whether that
-// host knows the outcome. One that lags accepts a settled transaction again.
+// sendRequest submits to the ingress of a random host, and reports whether that host
+// knows the outcome. One that lags accepts a settled transaction again.
 func (c *Cluster) sendRequest(submitted *request) (hasOutcome bool) {
 	h := drawElement(c.random, c.Hosts...)
 	if !h.isResponsive() {
 		return false
-	}
-	if height, isFinal := c.history.outcomeHeights[submitted.id]; isFinal && height <= h.Height() {
-		return true
 	}
 	// A jump of block time expires the transaction, and the client signs its ID again.
 	if slot := c.Registry().Slot; c.Counters["clock_jump"] > 0 && c.history.outcomeHeights[submitted.id] == 0 && c.Genesis.SlotEnd(slot).After(submitted.transaction.Expiry) {
 		c.recordEvent("expired_request")
 		submitted.transaction = parseRequest(submitted.sign(slot)).transaction
 	}
-	h.addTransaction(submitted)
-	return false
+	if hasOutcome = h.submitRequest(submitted); hasOutcome {
+		c.decidedRequests = append(c.decidedRequests, submitted)
+	}
+	return hasOutcome
+}
+
+// repeatDecidedRequest signs an ID that has an outcome again, and submits it to every host.
+func (c *Cluster) repeatDecidedRequest() {
+	if len(c.decidedRequests) == 0 {
+		return
+	}
+	c.Counters["repeated_id"]++
+	repeated := parseRequest(c.decidedRequests[c.Counters["repeated_id"]%len(c.decidedRequests)].sign(c.Registry().Slot))
+	for _, h := range c.listHosts((*Host).isResponsive) {
+		h.submitRequest(repeated)
+	}
 }
 
 func (c *Cluster) retryRequests() { c.requests = slices.DeleteFunc(c.requests, c.sendRequest) }

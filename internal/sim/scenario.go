@@ -63,6 +63,7 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 	config.CheckDuration = drawElement(random, 500*time.Microsecond, 1500*time.Microsecond, 3*time.Millisecond)
 	var paired types.Bitmap
 	if mode == ModeWithin {
+		config.SelectStorage = newStorageSelector(seed)
 		config.UnbondingBlocks = 1 + random.Uint64N(4)
 		config.Byzantine = drawFaulty(random, len(s.bounds), random.IntN(3), s.bounds.isBelowThird)
 	} else {

@@ -49,12 +49,7 @@ func (w *workload) runSteps(fs vfs.FS) (err error) {
 	return err
 }
 
-func pruneAll(s *Store) (err error) {
-	for hasPruned := true; hasPruned && err == nil; {
-		hasPruned, err = s.Prune(1)
-	}
-	return err
-}
+func pruneAll(s *Store) error { return s.Prune(s.ComputePrunableHeight(MinRetention)) }
 
 func (w *workload) extendTo(lastHeight uint64) error {
 	for height := w.store.Tip().Header.Height + 1; height <= lastHeight; height++ {

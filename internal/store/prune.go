@@ -9,20 +9,23 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// MinRetention is the shortest time for which pruning retains block bodies.
+// MinRetention is the shortest retention that a node's configuration may set.
 const MinRetention = 24 * time.Hour
 
-// computeRetainedHeight returns the height below which bodies are not needed. It is zero
-// if retention is zero; otherwise retention is at least MinRetention. The blocks
-// after the oldest snapshot are always needed, for replay.
-func (s *Store) computeRetainedHeight(retention time.Duration) uint64 {
+// GroupSize returns the number of heights that share a file, and are pruned together.
+func (s *Store) GroupSize() uint64 { return s.groupSize }
+
+// ComputePrunableHeight returns the last height of the last group whose bodies are
+// older than retention, or zero. A retention of zero keeps all. The blocks after the
+// oldest snapshot are always needed, for replay.
+func (s *Store) ComputePrunableHeight(retention time.Duration) uint64 {
 	// A slot has at most one block, so this many blocks span at least retention.
-	retainedBlocks := uint64(max(retention, MinRetention)/s.slotDuration) + 1
+	retainedBlocks := uint64(retention/s.slotDuration) + 1
 	tipHeight, snapshots := s.Tip().Header.Height, s.ListSnapshots()
 	if retention == 0 || tipHeight < retainedBlocks || len(snapshots) == 0 {
 		return 0
 	}
-	return min(tipHeight-retainedBlocks, snapshots[0]) / s.groupSize * s.groupSize
+	return max(min(tipHeight-retainedBlocks, snapshots[0])/s.groupSize*s.groupSize, 1) - 1
 }
 
 // PrunedHeight returns the highest height whose body is pruned, or zero.
@@ -32,37 +35,46 @@ func (s *Store) PrunedHeight() uint64 {
 	return s.state.prunedHeight
 }
 
-// Prune removes the bodies of at most one group of blocks that are older than
-// retention, and reports whether it did. It retains their
-// headers, votes, finality proofs and era proofs.
-func (s *Store) Prune(retention time.Duration) (hasPruned bool, err error) {
+// listObsoleteFiles returns the files that pruning group removes. A group's first
+// blocks can be in the previous group's journal, so each journal is removed one step
+// after its own group.
+func listObsoleteFiles(group uint64) []fileID {
+	files := []fileID{{kind: fileHistory, group: group}}
+	if group > 0 {
+		files = append(files, fileID{kind: fileJournal, group: group - 1})
+	}
+	return files
+}
+
+// MayHaveBodies returns false only if no body of height's group is stored.
+func (s *Store) MayHaveBodies(height uint64) bool {
+	return s.hasAnyFile(append(listObsoleteFiles(height/s.groupSize), s.getFile(fileJournal, height)))
+}
+
+// Prune removes the bodies through lastHeight, which ends a group and is at most the
+// result of ComputePrunableHeight. It retains their headers, votes, finality proofs
+// and era proofs. It also completes an earlier call that a crash interrupted.
+func (s *Store) Prune(lastHeight uint64) error {
 	s.historyMutex.Lock()
 	defer s.historyMutex.Unlock()
-	retainedHeight := s.computeRetainedHeight(retention)
-	if retainedHeight > s.PrunedHeight()+1 {
+	if lastHeight > s.PrunedHeight() {
 		// The height is durable first, so a removed body never reads as missing.
-		s.runLocked(func() { s.state.prunedHeight = retainedHeight - 1 })
+		s.runLocked(func() { s.state.prunedHeight = lastHeight })
 		if err := s.runWrite(s.writeCheckpoint); err != nil {
-			return false, err
+			return err
 		}
 	}
 	var group uint64
 	s.runLocked(func() { group = s.state.firstUnprunedGroup })
-	for ; group < retainedHeight/s.groupSize && !hasPruned; group++ {
-		// A group's first blocks can be in the previous group's journal, so each
-		// journal is removed one step after its own group.
-		obsoleteFiles := []fileID{{kind: fileHistory, group: group}}
-		if group > 0 {
-			obsoleteFiles = append(obsoleteFiles, fileID{kind: fileJournal, group: group - 1})
-		}
-		if hasPruned = s.hasAnyFile(append(obsoleteFiles, fileID{kind: fileJournal, group: group})); hasPruned {
-			if err := s.runWrite(func() error { return s.pruneGroup(group, obsoleteFiles) }); err != nil {
-				return false, err
+	for ; group < (lastHeight+1)/s.groupSize; group++ {
+		if s.MayHaveBodies(group * s.groupSize) {
+			if err := s.runWrite(func() error { return s.pruneGroup(group, listObsoleteFiles(group)) }); err != nil {
+				return err
 			}
 		}
 		s.runLocked(func() { s.state.firstUnprunedGroup = group + 1 })
 	}
-	return hasPruned, nil
+	return nil
 }
 
 func (l *layout) hasAnyFile(files []fileID) bool {

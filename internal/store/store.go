@@ -3,6 +3,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -60,7 +61,15 @@ type Store struct {
 // Open opens or creates the store in directory. It refuses the data of another
 // network, and skips torn and damaged records.
 func Open(fs vfs.FS, directory string, genesis *types.Genesis) (*Store, error) {
-	return openStore(newLayout(fs, directory, genesis), genesis)
+	return OpenWithGroupSize(fs, directory, genesis, 0)
+}
+
+// OpenWithGroupSize is Open with groupSize heights per file, unless that is zero. Small
+// groups let tests prune short chains. A directory must always be opened with one size.
+func OpenWithGroupSize(fs vfs.FS, directory string, genesis *types.Genesis, groupSize uint64) (*Store, error) {
+	files := newLayout(fs, directory, genesis)
+	files.groupSize = cmp.Or(groupSize, files.groupSize)
+	return openStore(files, genesis)
 }
 
 // OpenReadOnly opens an existing store and never modifies its files, so a node

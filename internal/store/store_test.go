@@ -164,9 +164,9 @@ func TestPruningRetainsOneDayAndAllProofs(t *testing.T) {
 	requireNoError(t, pruneAll(s))
 	requirePrunedHeight(0) // Without a snapshot, replay needs every block.
 	requireNoError(t, s.WriteSnapshot(testHeight, testRoot, bytes.NewReader(buildState(testHeight))))
-	testnet.Must(s.Prune(0))
+	requireNoError(t, s.Prune(s.ComputePrunableHeight(0)))
 	requirePrunedHeight(0)
-	testnet.Must(s.Prune(3 * MinRetention))
+	requireNoError(t, s.Prune(s.ComputePrunableHeight(3*MinRetention)))
 	requirePrunedHeight(15)
 	requireNoError(t, pruneAll(s))
 	s = mustOpenStore(t, fs)

@@ -37,7 +37,7 @@ type Options struct {
 	// GetIngressTime, unless nil, replaces the clock that ingress reads.
 	GetIngressTime func() time.Time
 	// CallPeer answers the node's peer lookups.
-	CallPeer func(request []byte) []byte
+	CallPeer func(validator types.NodeID, request []byte) []byte
 	// GetVerdict returns the verdict on a vote, or on the first half of an evidence record.
 	GetVerdict func(types.Aggregate) enforcer.Verdict
 }
@@ -68,7 +68,7 @@ func (n *Network) AddNode(options Options) *Node {
 	fs, logger := vfs.NewMem(), slog.New(slog.NewTextHandler(n.tb.Output(), nil))
 	node := &Node{network: n, options: options, store: testnet.Must(store.Open(fs, "blocks", n.Genesis))}
 	node.SetState(client.StateActive)
-	node.history = testnet.Must(history.Open(fs, "history", n.Genesis, node.store, history.Options{}))
+	node.history = testnet.Must(history.Open(fs, "history", n.Genesis, node.store, n.chain.Ledger, history.Options{}))
 	node.Slasher = testnet.Must(slasher.Open(fs, "votes", n.Scheme, logger, func(types.NodeID) bool { return true }))
 	n.tb.Cleanup(func() { n.reportError(errors.Join(node.history.Close(), node.store.Close(), node.Slasher.Close())) })
 
@@ -167,7 +167,10 @@ func (n *Node) IsFull() bool { return n.options.HasCapacity != nil }
 // HasCapacity implements ingress.Quota.
 func (n *Node) HasCapacity(member []byte) bool { return n.options.HasCapacity(string(member)) }
 
-// CallPeer implements ingress.Node.
-func (n *Node) CallPeer(_ context.Context, request []byte) ([]byte, error) {
-	return n.options.CallPeer(request), nil
+// CallPeers implements ingress.Node.
+func (n *Node) CallPeers(_ context.Context, requests []ingress.PeerRequest) (replies [][]byte, _ error) {
+	for _, request := range requests {
+		replies = append(replies, n.options.CallPeer(request.Validator, request.Payload))
+	}
+	return replies, nil
 }

@@ -1,6 +1,9 @@
 package table
 
-import "slices"
+import (
+	"slices"
+	"sync"
+)
 
 // Cursor reads an extent from front to back. It starts with a small read and
 // doubles the size of each further one.
@@ -26,12 +29,16 @@ func (c *Cursor) advancePage() (err error) {
 	if len(c.unverified) == 0 {
 		size := min(max(2, 2*len(c.buffer)/pageBytes), pagesPerStep/4, int(c.remaining.PageCount)) * pageBytes
 		c.buffer = slices.Grow(c.buffer[:0], size)[:size]
-		if err := c.reader.readPages(c.buffer, c.remaining.FirstPage); err != nil {
+		// Pages that cannot be read fail verification, and are then repaired singly.
+		if err := c.reader.readPages(c.buffer, c.remaining.FirstPage); err != nil && c.reader.repair == nil {
 			return err
 		}
 		c.unverified = c.buffer
 	}
 	c.payload, err = c.reader.verifyPage(c.unverified, c.remaining.FirstPage)
+	if err != nil && c.reader.repair != nil && c.reader.repair(c.unverified[:pageBytes], c.remaining.FirstPage) == nil {
+		c.payload, err = c.reader.verifyPage(c.unverified, c.remaining.FirstPage)
+	}
 	c.unverified, c.remaining = c.unverified[pageBytes:], c.remaining.skipPages(1)
 	return err
 }
@@ -61,9 +68,15 @@ func (c *Cursor) appendRange(records []Record, minKey, maxKey uint64) ([]Record,
 }
 
 // ReadBytes returns what Writer.WriteBytes stored in extent.
-func (r Reader) ReadBytes(extent Extent) ([]byte, error) {
-	cursor := r.NewCursor(extent)
-	data := make([]byte, 0, min(extent.PageCount, pagesPerStep)*payloadBytes)
+func (r Reader) ReadBytes(extent Extent) ([]byte, error) { return r.appendBytes(nil, extent) }
+
+func (r Reader) appendBytes(data []byte, extent Extent) ([]byte, error) {
+	cursor := r.acquireCursor()
+	defer cursor.release()
+	cursor.reset(extent)
+	// The whole extent is needed, so the first read is as large as possible.
+	sizeBytes := int(min(extent.PageCount, pagesPerStep/4)) * pageBytes
+	cursor.buffer, data = slices.Grow(cursor.buffer, sizeBytes)[:sizeBytes], slices.Grow(data, sizeBytes)
 	for cursor.remaining.PageCount > 0 {
 		if err := cursor.advancePage(); err != nil {
 			return nil, err
@@ -73,24 +86,16 @@ func (r Reader) ReadBytes(extent Extent) ([]byte, error) {
 	return data, nil
 }
 
-// ReadRange returns the records with keys from minKey through maxKey in an
-// extent that Writer.AppendRecords filled.
-func (r Reader) ReadRange(extent Extent, minKey, maxKey uint64) ([]Record, error) {
-	cursor := r.NewCursor(extent)
-	// Invariant: the first match is in a page from low through high.
-	low, high := uint32(0), extent.PageCount
-	for high-low > 1 {
-		middle := low + (high-low)/2
-		cursor.reset(Extent{extent.FirstPage + middle, 1})
-		if err := cursor.advancePage(); err != nil {
-			return nil, err
-		}
-		if len(cursor.payload) >= recordBytes && decodeRecord(cursor.payload).Key < minKey {
-			low = middle
-		} else {
-			high = middle
-		}
-	}
-	cursor.reset(extent.skipPages(low))
-	return cursor.appendRange(nil, minKey, maxKey)
+// cursorPool saves a lookup the allocation of a buffer per read.
+var cursorPool = sync.Pool{New: func() any { return new(Cursor) }}
+
+func (r Reader) acquireCursor() *Cursor {
+	cursor := cursorPool.Get().(*Cursor)
+	cursor.reader = r
+	return cursor
+}
+
+func (c *Cursor) release() {
+	c.reader = Reader{}
+	cursorPool.Put(c)
 }

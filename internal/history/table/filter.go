@@ -16,8 +16,8 @@ const (
 // page. Words ascend with their keys, so a merge writes the filter sequentially.
 type Filter []byte
 
-func countFilterPages(keyCount uint64) uint32 {
-	return uint32(keyCount*filterBitsPerKey/8/payloadBytes + 1)
+func countFilterPages(keyCount uint64) uint64 {
+	return keyCount*filterBitsPerKey/8/payloadBytes + 1
 }
 
 // locateWord returns the offset of key's word in a filter of sizeBytes.
@@ -26,9 +26,9 @@ func locateWord(key, sizeBytes uint64) uint64 {
 }
 
 // locateStoredWord returns the page of key's word in filter, and the offset in it.
-func locateStoredWord(key uint64, filter Extent) (pageNumber uint32, offset int) {
-	filterOffset := locateWord(key, uint64(filter.PageCount)*payloadBytes)
-	return filter.FirstPage + uint32(filterOffset/payloadBytes), int(filterOffset % payloadBytes)
+func locateStoredWord(key uint64, filter Extent) (pageNumber uint64, offset int) {
+	filterOffset := locateWord(key, filter.PageCount*payloadBytes)
+	return filter.FirstPage + filterOffset/payloadBytes, int(filterOffset % payloadBytes)
 }
 
 func computeMask(key uint64) uint64 {
@@ -78,7 +78,7 @@ func (f *filterWriter) addKeys(records []Record) {
 	}
 }
 
-func (f *filterWriter) advanceTo(pageNumber uint32) {
+func (f *filterWriter) advanceTo(pageNumber uint64) {
 	for f.pageNumber < pageNumber {
 		f.WriteBytes(f.payload[:])
 		clear(f.payload[:])

@@ -3,8 +3,6 @@ package table
 import (
 	"math"
 	"math/bits"
-	"slices"
-	"sync"
 
 	"marlowe.example/marrow/internal/codec"
 )
@@ -24,7 +22,7 @@ const (
 // and so stays in the page cache.
 type Hashed struct {
 	Extent, Filter Extent
-	BucketCount    uint32
+	BucketCount    uint64
 	RecordCount    uint64
 }
 
@@ -32,7 +30,7 @@ type Hashed struct {
 func (h *Hashed) Code(c *codec.Coder) {
 	h.Extent.Code(c)
 	h.Filter.Code(c)
-	c.Uint32(&h.BucketCount)
+	c.Uint64(&h.BucketCount)
 	c.Uint64(&h.RecordCount)
 }
 
@@ -42,15 +40,11 @@ func scaleKey(key, limit uint64) uint64 {
 	return scaled
 }
 
-// cursorPool saves a lookup of one key the allocation of a buffer per file.
-var cursorPool = sync.Pool{New: func() any { return new(Cursor) }}
-
 // FindHashed calls visit for each record that has one of keys. resident is empty,
 // or the content of hashed.Filter.
 func (r Reader) FindHashed(hashed Hashed, resident Filter, keys []uint64, visit func(keyIndex int, value uint64)) error {
-	cursor := cursorPool.Get().(*Cursor)
-	defer cursorPool.Put(cursor)
-	cursor.reader = r
+	cursor := r.acquireCursor()
+	defer cursor.release()
 	var matches []Record
 	resident.prefetchKeys(keys)
 	for keyIndex, key := range keys {
@@ -60,7 +54,7 @@ func (r Reader) FindHashed(hashed Hashed, resident Filter, keys []uint64, visit 
 		} else if !isCandidate {
 			continue
 		}
-		cursor.reset(hashed.Extent.skipPages(uint32(scaleKey(key, uint64(hashed.BucketCount)))))
+		cursor.reset(hashed.Extent.skipPages(scaleKey(key, hashed.BucketCount)))
 		if matches, err = cursor.appendRange(matches[:0], key, key); err != nil {
 			return err
 		}
@@ -82,15 +76,13 @@ type Merge struct {
 	Inputs []Input
 	// RecordCount is the total over Inputs.
 	RecordCount uint64
-	// MinValue drops the records with smaller values.
-	MinValue uint64
 }
 
 // WriteHashed merges the inputs into one extent. It gathers one narrow key range
 // at a time and sorts that by interpolation, so the cost per record does not
 // depend on the number of inputs.
 func (w *Writer) WriteHashed(merge Merge) (hashed Hashed, err error) {
-	hashed.BucketCount = uint32(merge.RecordCount/meanRecordsPerBucket + 1)
+	hashed.BucketCount = merge.RecordCount/meanRecordsPerBucket + 1
 	prefixBits := bits.Len64(merge.RecordCount / recordsPerMergeStep)
 	var filter filterWriter
 	filter.Writer, filter.extent = w.reserveExtent(countFilterPages(merge.RecordCount))
@@ -103,14 +95,11 @@ func (w *Writer) WriteHashed(merge Merge) (hashed Hashed, err error) {
 				return Hashed{}, err
 			}
 		}
-		if merge.MinValue > 0 {
-			records = slices.DeleteFunc(records, func(record Record) bool { return record.Value < merge.MinValue })
-		}
 		sorted := records
 		if len(merge.Inputs) > 1 {
 			sorted = sorter.sortUniform(records, prefixBits)
 		}
-		w.appendBuckets(sorted, uint64(hashed.BucketCount))
+		w.appendBuckets(sorted, hashed.BucketCount)
 		filter.addKeys(sorted)
 		if hashed.RecordCount += uint64(len(sorted)); w.err != nil {
 			return Hashed{}, w.err
@@ -124,10 +113,10 @@ func (w *Writer) appendBuckets(records []Record, bucketCount uint64) {
 	for len(records) > 0 {
 		pageNumber := w.pageNumber
 		count, maxCount := 0, min(len(records), recordsPerPage-w.length/recordBytes)
-		for count < maxCount && scaleKey(records[count].Key, bucketCount) <= uint64(pageNumber-w.extentStart) {
+		for count < maxCount && scaleKey(records[count].Key, bucketCount) <= pageNumber-w.extentStart {
 			count++
 		}
-		w.AppendRecords(records[:count])
+		w.appendRecords(records[:count])
 		if records = records[count:]; len(records) > 0 && w.pageNumber == pageNumber {
 			w.endPage()
 		}

@@ -1,5 +1,5 @@
 // Package table implements the history index's immutable files: sequences of
-// checksummed pages that hold byte strings and sorted fixed-size records.
+// checksummed pages that hold byte strings, hash tables and B-trees.
 package table
 
 import (
@@ -42,56 +42,90 @@ func decodeRecord(data []byte) Record {
 }
 
 // Extent is a range of pages.
-type Extent struct{ FirstPage, PageCount uint32 }
+type Extent struct{ FirstPage, PageCount uint64 }
 
 // Code defines the binary layout.
 func (e *Extent) Code(c *codec.Coder) {
-	c.Uint32(&e.FirstPage)
-	c.Uint32(&e.PageCount)
+	c.Uint64(&e.FirstPage)
+	c.Uint64(&e.PageCount)
 }
 
+// packedCountBits allows packed extents of 496 MiB in a table of 8 PiB.
+const packedCountBits = 20
+
 // Pack returns the extent as a record value.
-func (e Extent) Pack() uint64 { return uint64(e.FirstPage)<<32 | uint64(e.PageCount) }
+func (e Extent) Pack() uint64 { return e.FirstPage<<packedCountBits | e.PageCount }
 
 // UnpackExtent is the inverse of Extent.Pack.
-func UnpackExtent(value uint64) Extent { return Extent{uint32(value >> 32), uint32(value)} }
+func UnpackExtent(value uint64) Extent {
+	return Extent{value >> packedCountBits, value % (1 << packedCountBits)}
+}
 
-func (e Extent) skipPages(count uint32) Extent {
+func (e Extent) skipPages(count uint64) Extent {
 	count = min(count, e.PageCount)
 	return Extent{e.FirstPage + count, e.PageCount - count}
 }
 
-func sealPage(page []byte, fileID uint64, pageNumber uint32, length int) {
+func sealPage(page []byte, fileID uint64, pageNumber uint64, length int) {
 	clear(page[length:payloadBytes])
-	binary.BigEndian.PutUint64(page[fileIDOffset:], fileID)
 	binary.BigEndian.PutUint16(page[lengthOffset:], uint16(length))
-	binary.BigEndian.PutUint16(page[versionOffset:], formatVersion)
-	binary.BigEndian.PutUint32(page[checksumOffset:], crc32.Update(pageNumber, castagnoli, page[:checksumOffset]))
+	writeIdentity(page, fileID, pageNumber)
 }
 
-// Reader reads a file that a Writer finished. It is safe for concurrent use. An
-// error that matches recordlog.ErrDamaged means that the file must be rebuilt.
+// writeIdentity sets the file ID, the version and the checksum.
+func writeIdentity(page []byte, fileID, pageNumber uint64) {
+	binary.BigEndian.PutUint64(page[fileIDOffset:], fileID)
+	binary.BigEndian.PutUint16(page[versionOffset:], formatVersion)
+	binary.BigEndian.PutUint32(page[checksumOffset:], computeChecksum(page, pageNumber))
+}
+
+func computeChecksum(page []byte, pageNumber uint64) uint32 {
+	return crc32.Update(uint32(pageNumber^pageNumber>>32), castagnoli, page[:checksumOffset])
+}
+
+// ReadError reports a page that can be neither read nor reconstructed.
+type ReadError struct {
+	FileID, PageNumber uint64
+	Cause              error
+}
+
+func (e *ReadError) Error() string {
+	return fmt.Sprintf("read page %d of table %016x: %v", e.PageNumber, e.FileID, e.Cause)
+}
+
+func (e *ReadError) Unwrap() error { return e.Cause }
+
+// Reader reads a table that a Writer finished. It is safe for concurrent use if File is.
 type Reader struct {
 	File   io.ReaderAt
 	FileID uint64
+	// repair, unless nil, reconstructs a page that fails verification.
+	repair func(page []byte, pageNumber uint64) error
 }
 
 // readPages fills buffer with unverified pages.
-func (r Reader) readPages(buffer []byte, firstPage uint32) error {
+func (r Reader) readPages(buffer []byte, firstPage uint64) error {
 	count, err := r.File.ReadAt(buffer, int64(firstPage)*pageBytes)
-	if count < len(buffer) {
-		return fmt.Errorf("read page %d of file %016x: %w", firstPage, r.FileID, errors.Join(recordlog.ErrDamaged, err))
+	if count == len(buffer) {
+		return nil
 	}
-	return nil
+	if clear(buffer[count:]); errors.Is(err, io.EOF) {
+		err = recordlog.ErrDamaged
+	}
+	return &ReadError{r.FileID, firstPage, err}
+}
+
+func (r Reader) isIntact(page []byte, pageNumber uint64) bool {
+	return binary.BigEndian.Uint32(page[checksumOffset:]) == computeChecksum(page, pageNumber) &&
+		binary.BigEndian.Uint64(page[fileIDOffset:]) == r.FileID &&
+		binary.BigEndian.Uint16(page[versionOffset:]) == formatVersion
 }
 
 // verifyPage returns the payload of the first page in pages.
-func (r Reader) verifyPage(pages []byte, pageNumber uint32) ([]byte, error) {
+func (r Reader) verifyPage(pages []byte, pageNumber uint64) ([]byte, error) {
 	length := binary.BigEndian.Uint16(pages[lengthOffset:])
-	if binary.BigEndian.Uint32(pages[checksumOffset:]) != crc32.Update(pageNumber, castagnoli, pages[:checksumOffset]) ||
-		binary.BigEndian.Uint64(pages[fileIDOffset:]) != r.FileID ||
-		binary.BigEndian.Uint16(pages[versionOffset:]) != formatVersion || length > payloadBytes {
-		return nil, fmt.Errorf("verify page %d of file %016x: %w", pageNumber, r.FileID, recordlog.ErrDamaged)
+	if !r.isIntact(pages, pageNumber) || length > payloadBytes {
+		return nil, &ReadError{r.FileID, pageNumber, recordlog.ErrDamaged}
 	}
 	return pages[:length], nil
 }

@@ -34,16 +34,16 @@ func writeFile(t testing.TB, write func(*Writer)) []byte {
 	file, createErr := fs.Create("table", vfs.WriteCategoryUnspecified)
 	writer := NewWriter(file, testFileID, func() error { return nil })
 	write(writer)
-	closeErr := writer.Close()
+	_, flushErr := writer.Flush()
 	file, openErr := fs.Open("table")
 	data, readErr := io.ReadAll(file)
-	if err := errors.Join(createErr, closeErr, openErr, readErr); err != nil {
+	if err := errors.Join(createErr, flushErr, openErr, readErr); err != nil {
 		t.Fatal(err)
 	}
 	return data
 }
 
-func newReader(data []byte) Reader { return Reader{bytes.NewReader(data), testFileID} }
+func newReader(data []byte) Reader { return Reader{File: bytes.NewReader(data), FileID: testFileID} }
 
 func writeHashed(t *testing.T, merge Merge) (reader Reader, hashed Hashed, filter Filter) {
 	var writeErr error
@@ -69,7 +69,7 @@ func TestMergeKeepsEveryRecordFindable(t *testing.T) {
 		for index, record := range records {
 			memories[index%len(memories)].Insert([]Record{record})
 		}
-		merge := Merge{RecordCount: uint64(count), MinValue: uint64(count/100 + 1)}
+		merge := Merge{RecordCount: uint64(count)}
 		for index := range memories {
 			merge.Inputs = append(merge.Inputs, memories[index].NewInput())
 		}
@@ -80,29 +80,13 @@ func TestMergeKeepsEveryRecordFindable(t *testing.T) {
 		}
 		slices.Sort(keys)
 		keys = slices.Compact(keys)
-		expected := slices.SortedFunc(slices.Values(records[count/100:]), compareRecords)
+		expected := slices.SortedFunc(slices.Values(records), compareRecords)
 		for _, resident := range []Filter{nil, filter} {
 			var found []Record
 			err := reader.FindHashed(hashed, resident, keys, func(keyIndex int, value uint64) { found = append(found, Record{keys[keyIndex], value}) })
 			slices.SortFunc(found, compareRecords)
 			if err != nil || !slices.Equal(found, expected) || hashed.RecordCount != uint64(len(expected)) {
 				t.Fatalf("found %d of %d written records with error %v, expected %d", len(found), hashed.RecordCount, err, len(expected))
-			}
-		}
-	}
-}
-
-func TestReadRange(t *testing.T) {
-	for _, count := range []int{0, 1, recordsPerPage, recordsPerPage + 1, 20_000} {
-		records := generateRecords(count, 0xfe)
-		slices.SortFunc(records, compareRecords)
-		var extent Extent
-		reader := newReader(writeFile(t, func(w *Writer) { w.AppendRecords(records); extent = w.EndExtent() }))
-		for minKey := range uint64(258) {
-			maxKey := minKey + minKey%3
-			expected := slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return r.Key < minKey || r.Key > maxKey })
-			if found, err := reader.ReadRange(extent, minKey, maxKey); err != nil || !slices.Equal(found, expected) {
-				t.Fatalf("keys %d to %d of %d records: found %d with error %v, expected %d", minKey, maxKey, count, len(found), err, len(expected))
 			}
 		}
 	}
@@ -139,7 +123,7 @@ func TestFilterExcludesMostKeys(t *testing.T) {
 func TestEveryChangedByteIsDetected(t *testing.T) {
 	var extent Extent
 	data := writeFile(t, func(w *Writer) { extent = w.WriteBytes(make([]byte, 2*payloadBytes+1)) })
-	readers := []Reader{{bytes.NewReader(data), testFileID + 1}, newReader(slices.Concat(data[pageBytes:2*pageBytes], data[pageBytes:]))}
+	readers := []Reader{{File: bytes.NewReader(data), FileID: testFileID + 1}, newReader(slices.Concat(data[pageBytes:2*pageBytes], data[pageBytes:]))}
 	for offset := range data {
 		changed := slices.Clone(data)
 		changed[offset]++
@@ -154,7 +138,7 @@ func TestEveryChangedByteIsDetected(t *testing.T) {
 
 // FuzzReader reads arbitrary bytes both as a file and as the payload of valid pages.
 func FuzzReader(f *testing.F) {
-	f.Add(writeFile(f, func(w *Writer) { w.AppendRecords(generateRecords(40, 0)); w.EndExtent() }), uint64(0))
+	f.Add(writeFile(f, func(w *Writer) { w.appendRecords(generateRecords(40, 0)); w.EndExtent() }), uint64(0))
 	f.Add([]byte("not a multiple of the record size"), uint64(math.MaxUint64))
 	f.Fuzz(func(t *testing.T, data []byte, key uint64) {
 		var extent Extent
@@ -163,7 +147,8 @@ func FuzzReader(f *testing.F) {
 			t.Fatalf("read %d bytes with error %v, expected the %d written bytes", len(payload), err, len(data))
 		}
 		for _, reader := range []Reader{sealed, newReader(data)} {
-			records, err := reader.ReadRange(extent, key, key)
+			reader.NewTreeCursor(Tree{extent, 2}).Seek(key, 0)
+			records, err := reader.NewCursor(extent).appendRange(nil, key, key)
 			if err != nil && !errors.Is(err, recordlog.ErrDamaged) || slices.ContainsFunc(records, func(r Record) bool { return r.Key != key }) {
 				t.Fatalf("key %d: found %v with error %v", key, records, err)
 			}

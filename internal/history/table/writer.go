@@ -2,39 +2,33 @@ package table
 
 import (
 	"encoding/binary"
-	"errors"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"io"
 )
 
-// stepsPerWriteback bounds the dirty pages of a file to 2 MiB, so that its final
-// fsync does not delay an fsync on the voting path.
-const stepsPerWriteback = 8
-
-// Writer writes the extents of a new file. After its first error it discards
-// all input, and Close returns that error.
+// Writer writes the extents of a new table. After its first error it discards
+// all input, and Flush returns that error.
 type Writer struct {
-	file                     vfs.File
-	fileID                   uint64
-	yield                    func() error
-	buffer                   []byte
-	bufferedBytes, stepCount int
+	file          io.WriterAt
+	fileID        uint64
+	yield         func() error
+	buffer        []byte
+	bufferedBytes int
 	// pageNumber is the page being filled, and length is its payload so far.
-	pageNumber  uint32
+	pageNumber  uint64
 	length      int
-	extentStart uint32
+	extentStart uint64
 	err         error
 }
 
-// NewWriter returns a Writer that owns file. It calls yield between steps, and
-// stops if yield returns an error.
-func NewWriter(file vfs.File, fileID uint64, yield func() error) *Writer {
+// NewWriter returns a Writer that calls yield between steps, and stops if that
+// fails. Only WriteHashed writes to file out of order.
+func NewWriter(file io.WriterAt, fileID uint64, yield func() error) *Writer {
 	return &Writer{file: file, fileID: fileID, yield: yield, buffer: make([]byte, pagesPerStep*pageBytes)}
 }
 
 // reserveExtent skips pageCount pages between two extents, and returns them with
 // a Writer that fills them.
-func (w *Writer) reserveExtent(pageCount uint32) (*Writer, Extent) {
+func (w *Writer) reserveExtent(pageCount uint64) (*Writer, Extent) {
 	w.flushBuffer()
 	reserved := *w
 	reserved.buffer = make([]byte, min(pageCount, pagesPerStep)*pageBytes)
@@ -51,9 +45,6 @@ func (w *Writer) endPage() {
 		return
 	}
 	w.flushBuffer()
-	if w.stepCount++; w.err == nil && w.stepCount%stepsPerWriteback == 0 {
-		_, w.err = w.file.SyncTo(int64(w.pageNumber) * pageBytes)
-	}
 	if w.err == nil {
 		w.err = w.yield()
 	}
@@ -66,8 +57,8 @@ func (w *Writer) flushBuffer() {
 	w.bufferedBytes = 0
 }
 
-// AppendRecords adds records to the current extent, whose keys must ascend.
-func (w *Writer) AppendRecords(records []Record) {
+// appendRecords adds records to the current extent, whose keys must ascend.
+func (w *Writer) appendRecords(records []Record) {
 	for len(records) > 0 {
 		free := w.getPage()[w.length:payloadBytes]
 		count := min(len(records), len(free)/recordBytes)
@@ -103,11 +94,11 @@ func (w *Writer) WriteBytes(data []byte) Extent {
 	return w.EndExtent()
 }
 
-// Close makes the finished extents durable and closes the file.
-func (w *Writer) Close() error {
+// Flush writes the finished extents, and returns the table's page count.
+func (w *Writer) Flush() (pageCount uint64, _ error) {
 	w.flushBuffer()
-	if w.err == nil {
-		w.err = w.file.Sync()
-	}
-	return errors.Join(w.err, w.file.Close())
+	return w.pageNumber, w.err
 }
+
+// Err returns the first error.
+func (w *Writer) Err() error { return w.err }

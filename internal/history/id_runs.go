@@ -1,0 +1,68 @@
+package history
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"marlowe.example/marrow/internal/base/interval"
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/history/table"
+	"marlowe.example/marrow/types"
+)
+
+// itemIndexBits holds any index below types.MaxItemsPerBlock, and leaves 40 bits for the height.
+const (
+	itemIndexBits = 24
+	_             = uint(1<<itemIndexBits - types.MaxItemsPerBlock)
+)
+
+func (p Position) pack() uint64 { return p.Height<<itemIndexBits | uint64(p.Index) }
+
+func unpackPosition(value uint64) Position {
+	return Position{value >> itemIndexBits, uint32(value & (1<<itemIndexBits - 1))}
+}
+
+// idHasher shortens digests to the keys of ID runs. Its seeds are private to the node,
+// so a member cannot choose IDs that collide or that fill one bucket.
+type idHasher [2]uint64
+
+// Code defines the binary layout.
+func (h *idHasher) Code(c *codec.Coder) {
+	c.Uint64(&h[0])
+	c.Uint64(&h[1])
+}
+
+func (h idHasher) hashID(id *types.IDDigest) uint64 {
+	high, low := bits.Mul64(binary.LittleEndian.Uint64(id[:])^h[0], binary.LittleEndian.Uint64(id[8:])^h[1])
+	return high ^ low
+}
+
+// truncateID returns the key of an ID in an archived segment. It is the same on all
+// nodes, so those segments use a tree, which chosen keys cannot unbalance.
+func truncateID(id *types.IDDigest) uint64 { return binary.BigEndian.Uint64(id[:]) }
+
+func newIDMerge(merge table.Merge) contentWriter {
+	return func(writer *table.Writer, merged *run) (err error) {
+		merged.hashedIDs, err = writer.WriteHashed(merge)
+		return err
+	}
+}
+
+// flushIDs records that the family kind has the IDs of heights, which are ids.
+func (x *Index) flushIDs(kind family, ids *table.Memory, heights interval.Range) (err error) {
+	var written *run
+	if ids.Len() > 0 {
+		merge := table.Merge{Inputs: []table.Input{ids.NewInput()}, RecordCount: ids.Len()}
+		if written, err = x.writeRun(heights, x.yield, newIDMerge(merge)); err != nil {
+			return err
+		}
+	}
+	x.editManifest(func() {
+		if written != nil {
+			x.insertRun(kind, written)
+		}
+		idHeights := x.manifest.getIDHeights(kind)
+		*idHeights = idHeights.Add(heights)
+	})
+	return nil
+}

@@ -1,0 +1,114 @@
+package history
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// pollsPerSlot is how often an incomplete index asks the store for missing blocks.
+	pollsPerSlot = 8
+	// The delay after a failed step doubles from one slot up to maxRetrySlots.
+	maxRetrySlots = 32
+	// A merge sleeps mergePauseRatio times as long as it has worked, whenever it
+	// has worked for mergeBurstDuration.
+	mergeBurstDuration = 2 * time.Millisecond
+	mergePauseRatio    = 2
+)
+
+// task is background work with a goroutine of its own, so that neither a long merge
+// nor a slow archive delays the other tasks.
+type task struct {
+	failureMessage string
+	runStep        func() (hasProgress bool, err error)
+	signal         chan struct{}
+}
+
+func (x *Index) listTasks() (tasks []task) {
+	addTask := func(failureMessage string, runStep func() (bool, error)) {
+		tasks = append(tasks, task{failureMessage, runStep, make(chan struct{}, 1)})
+	}
+	addTask("cannot write the history index", x.advanceIndex)
+	addTask("cannot merge history index files", x.newMerger(familyIDs, familySegments, familyMemberIDs))
+	if x.options.Retention > 0 {
+		addTask("cannot archive or prune old blocks, so they stay on the disk", (&archiver{Index: x}).pruneNextGroup)
+	}
+	if x.options.Archive != nil {
+		addTask("cannot complete the archive", (&archiver{Index: x}).archiveMissingGroup)
+		addTask("cannot merge the archive's index", x.newMerger(familyArchived))
+		addTask("cannot check the archive's index", x.checkSuspectSegment)
+	}
+	return tasks
+}
+
+func (x *Index) wakeTasks() {
+	for _, background := range x.tasks {
+		select {
+		case background.signal <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (x *Index) runTask(background task) {
+	slot := x.genesis.SlotDuration()
+	for retryDelay := slot; x.lifetime.Err() == nil; {
+		signal, timer := background.signal, (<-chan time.Time)(nil)
+		switch hasProgress, err := x.runLoggedStep(background); {
+		case err != nil:
+			signal, timer, retryDelay = nil, time.After(retryDelay), min(2*retryDelay, maxRetrySlots*slot)
+		case hasProgress:
+			retryDelay = slot
+			continue
+		case x.IsComplete():
+			retryDelay = slot
+		default:
+			timer, retryDelay = time.After(slot/pollsPerSlot), slot
+		}
+		select {
+		case <-signal:
+		case <-timer:
+		case <-x.lifetime.Done():
+		}
+	}
+}
+
+func (x *Index) runLoggedStep(background task) (hasProgress bool, err error) {
+	if hasProgress, err = background.runStep(); err != nil && x.lifetime.Err() == nil {
+		x.options.Logger.Error(background.failureMessage, "error", err)
+	}
+	return hasProgress && err == nil, err
+}
+
+// RunTasks runs one step of each background task of an index with Options.Random,
+// and reports whether any made progress.
+func (x *Index) RunTasks() (hasProgress bool) {
+	for _, background := range x.tasks {
+		hasAdvanced, _ := x.runLoggedStep(background)
+		hasProgress = hasProgress || hasAdvanced
+	}
+	return hasProgress
+}
+
+// yield pauses background work as Options.Yield requires, and fails after Close.
+func (x *Index) yield() error {
+	if x.options.Yield != nil && x.lifetime.Err() == nil {
+		x.options.Yield()
+	}
+	return context.Cause(x.lifetime)
+}
+
+// skipYield is the yield function of work that a caller waits for.
+func skipYield() error { return nil }
+
+// newPacedYield returns a yield function that limits a task's share of one core.
+func (x *Index) newPacedYield() func() error {
+	burstStart := time.Now()
+	return func() error {
+		if x.options.Random == nil && time.Since(burstStart) >= mergeBurstDuration {
+			time.Sleep(mergePauseRatio * mergeBurstDuration)
+			burstStart = time.Now()
+		}
+		return x.yield()
+	}
+}

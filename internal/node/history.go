@@ -1,0 +1,37 @@
+package node
+
+import (
+	"path/filepath"
+
+	"marlowe.example/marrow/internal/history"
+	"marlowe.example/marrow/types"
+)
+
+const historyDirectory = "history"
+
+func (n *node) openHistory() (*history.Index, error) {
+	remote, err := n.home.OpenArchive(n.options.FS)
+	if err != nil {
+		return nil, err
+	}
+	config := &n.home.Config
+	options := history.Options{
+		Yield: n.yieldToConsensus, Logger: n.options.Logger,
+		Retention: config.Retention.Duration, Archive: remote, KeepsAllIDs: config.KeepsAllIDs, GetMember: n.findOwnMember,
+	}
+	directory := filepath.Join(n.home.DataDirectory(), historyDirectory)
+	return history.Open(n.options.FS, directory, n.home.Genesis, n.replica.Store, n.replica.Ledger, options)
+}
+
+// findOwnMember returns the member that registered the node, or "".
+func (n *node) findOwnMember() string {
+	registry := n.replica.Ledger.Registry()
+	self, isListed := registry.FindNodeByKey(n.home.TransportKey.PublicKey())
+	if !isListed {
+		return ""
+	}
+	if validator := registry.FindValidator(self.ID); validator != nil {
+		return validator.Member
+	}
+	return registry.Observers[self.ID-types.FirstObserverID].Member
+}

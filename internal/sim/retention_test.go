@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"testing"
+
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/peers"
+)
+
+// This run outlasts execution's memory of IDs, so only ingress stands against a second payment.
+func TestErasedNodeAmongPrunedPeersAppliesNoIDTwice(t *testing.T) {
+	t.Parallel()
+	for _, hasArchive := range []bool{false, true} {
+		s := NewScript(t, Config{SelectStorage: func(hostIndex int) Storage {
+			if hostIndex == 0 {
+				return Storage{}
+			}
+			return Storage{Retention: 8 * Slot, HasArchive: hasArchive}
+		}})
+		for range 8 {
+			s.SubmitTransfer()
+		}
+		s.RunFor(ledger.IDRetention + 10*Slot)
+		erased := s.Hosts[0]
+		erased.Restore(Backup{})
+		erased.Start()
+		s.WaitForRole(peers.RoleActive, erased)
+		for _, decided := range s.decidedRequests {
+			for _, h := range s.Hosts {
+				if !h.submitRequest(parseRequest(decided.sign(s.Registry().Slot))) {
+					t.Errorf("%v does not report a repeated ID as used (archive: %v)", h, hasArchive)
+				}
+			}
+		}
+		added := parseRequest(s.SignTransfer(1, 2, "new", 1, s.Registry().Slot))
+		s.WaitWithin(4*Slot, "a new ID settles through the erased node", func() bool { return erased.submitRequest(added) })
+		if coverage := erased.process.index.Coverage(); len(s.decidedRequests) != 8 || coverage.MissingIDHeight < 100 {
+			t.Errorf("%d requests were decided and the erased node has coverage %+v, expected 8 and no old IDs", len(s.decidedRequests), coverage)
+		}
+	}
+}
