@@ -44,6 +44,11 @@ type Member struct {
 	OwnerKey     types.PublicKey   `json:"owner_key"`
 	PaymentKeys  []types.PublicKey `json:"payment_keys"`
 	AccountCount uint32            `json:"account_count"`
+	KeyLimits    []KeyLimit        `json:"key_limits,omitempty"`
+	IsSuspended  bool              `json:"suspended"`
+	// IsSponsored means that the member's stake above ApprovedStake counts as the cooperative's.
+	IsSponsored   bool   `json:"sponsored"`
+	ApprovedStake string `json:"approved_stake"`
 }
 
 // MemberList is the response of GET /v1/members.
@@ -68,7 +73,13 @@ type Withdrawal struct {
 type Validator struct {
 	Index  types.NodeID `json:"index"`
 	Member string       `json:"member"`
-	Status string       `json:"status" enum:"pending,active,unbonding,withdrawn,slashed"`
+	Status string       `json:"status" enum:"pending,active,unbonding,withdrawn,slashed,replaced"`
+	// Successor is the validator that has replaced this one, or is pending to. Its
+	// deposit answers for a replaced key until ReleaseHeight, which is then omitted.
+	Successor     types.NodeID `json:"successor,omitzero"`
+	ReleaseHeight uint64       `json:"release_height,omitzero"`
+	// SupportedVersion is the highest protocol version that the validator has signaled.
+	SupportedVersion types.ProtocolVersion `json:"supported_version"`
 	// Deposit includes the unbonding parts. Stake is the weight in the current era.
 	Deposit string `json:"deposit"`
 	Stake   string `json:"stake"`

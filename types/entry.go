@@ -18,7 +18,7 @@ func BatchItems(batch []byte) iter.Seq2[int, RawItem] {
 	return func(yield func(int, RawItem) bool) {
 		var envelope RawTransaction
 		for index, rest := 0, batch; envelope.parseEnvelope(rest); rest = rest[min(len(rest), len(Signature{})):] {
-			item := RawItem{Member: envelope.Member, Key: envelope.Key, IsOperation: envelope.IsOperation}
+			item := RawItem{Member: envelope.Member, Key: envelope.GetMemberKey(), IsOperation: envelope.IsOperation}
 			rest = rest[envelope.getItemsOffset():]
 			for range envelope.ItemCount {
 				if !item.parse(rest) || !yield(index, item) {

@@ -53,6 +53,12 @@ type Genesis struct {
 	BlockReward          uint64 `json:"block_reward_minor_units,string"`
 	RewardIntervalBlocks uint64 `json:"reward_interval_blocks"`
 
+	// ProposalBlocks is how long a proposal can be approved, and OwnerKeyDelayBlocks
+	// how long an approved replacement of an owner key waits for an objection. They
+	// need Version 2. Zero selects DefaultProposalPeriod and DefaultOwnerKeyDelay.
+	ProposalBlocks      uint64 `json:"proposal_blocks,omitempty"`
+	OwnerKeyDelayBlocks uint64 `json:"owner_key_delay_blocks,omitempty"`
+
 	// CooperativeKey is the owner key of the member "treasury".
 	CooperativeKey  PublicKey       `json:"cooperative_key"`
 	TreasuryBalance uint64          `json:"treasury_balance_minor_units,string"`
@@ -70,6 +76,26 @@ type GenesisMember struct {
 	// Balance is that of account 0, and OtherBalance that of each other account.
 	Balance      uint64 `json:"balance_minor_units,string"`
 	OtherBalance uint64 `json:"other_balance_minor_units,string"`
+	// Restrictions need Version 2.
+	Restrictions
+}
+
+// Restrictions are what limits a member's keys, payments and stake.
+type Restrictions struct {
+	// KeyLimits has at most one element for each payment key.
+	KeyLimits []KeyLimit `json:"key_limits,omitempty"`
+	// IsSuspended means that the member cannot pay.
+	IsSuspended bool `json:"suspended,omitempty"`
+	// IsSponsored means that the cooperative's key alone admitted the member, and
+	// so may control it.
+	IsSponsored bool `json:"sponsored,omitempty"`
+}
+
+// Code defines the binary layout.
+func (r *Restrictions) Code(c *codec.Coder) {
+	codec.Slice(c, &r.KeyLimits, MaxPaymentKeys)
+	c.Bool(&r.IsSuspended)
+	c.Bool(&r.IsSponsored)
 }
 
 // GenesisValidator is a founding validator. Its deposit is part of the supply,
@@ -159,6 +185,9 @@ func (g *genesisEncoder) Code(c *codec.Coder) {
 		c.Uint32(&member.AccountCount)
 		c.Uint64(&member.Balance)
 		c.Uint64(&member.OtherBalance)
+		if g.Version != firstGenesisVersion {
+			member.Code(c)
+		}
 	})
 	codec.SliceFunc(c, &g.Validators, MaxValidators, func(validator *GenesisValidator) {
 		c.String(&validator.Member, MaxMemberNameBytes)
@@ -179,6 +208,8 @@ type genesisExtension Genesis
 
 func (g *genesisExtension) Code(c *codec.Coder) {
 	c.String(&g.Currency, currencyCodeBytes)
+	c.Uint64(&g.ProposalBlocks)
+	c.Uint64(&g.OwnerKeyDelayBlocks)
 }
 
 // ProtocolVersion returns the protocol version of block 0.

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math"
 	"math/bits"
+	"slices"
 	"strings"
 	"time"
 
@@ -80,7 +80,7 @@ func (g *Genesis) validateParameters() error {
 	switch {
 	case g.Version < firstGenesisVersion || g.Version > GenesisVersion:
 		return fmt.Errorf("version is %d, expected %d to %d", g.Version, firstGenesisVersion, GenesisVersion)
-	case g.Version == firstGenesisVersion && !bytes.Equal(codec.Encode((*genesisExtension)(g)), codec.Encode(new(genesisExtension))):
+	case g.Version == firstGenesisVersion && g.hasExtension():
 		return fmt.Errorf("version is %d, but the file has fields of version %d", g.Version, GenesisVersion)
 	case g.Currency != "" && (len(g.Currency) != currencyCodeBytes || strings.Trim(g.Currency, "ABCDEFGHIJKLMNOPQRSTUVWXYZ") != ""):
 		return fmt.Errorf("currency is %.16q, expected an ISO 4217 code of three capital letters, such as EUR", g.Currency)
@@ -93,17 +93,27 @@ func (g *Genesis) validateParameters() error {
 		checkRange("time in Unix milliseconds", g.Time.UnixMilli(), 0, maxUnixMilliseconds),
 		checkRange("slot_milliseconds", g.SlotMilliseconds, 10, 60_000),
 		checkRange("decimals", g.Decimals, 0, MaxDecimals),
-		checkRange("unbonding_blocks", g.UnbondingBlocks, 1, math.MaxUint32),
-		checkRange("max_block_bytes", g.MaxBlockBytes, 4096, MaxBlockBytesLimit),
-		checkRange("max_block_signatures", g.MaxBlockSignatures, 1, MaxItemsPerBlock),
-		checkRange("max_block_transfers", g.MaxBlockTransfers, 1, MaxItemsPerBlock),
 		checkRange("max_opened_accounts", g.MaxOpenedAccounts, 1, maxOpenedAccountsLimit),
-		checkRange("min_deposit_minor_units", g.MinDeposit, 1, g.MaxDeposit),
-		checkRange("max_member_deposit_minor_units", g.MaxMemberDeposit, g.MaxDeposit, math.MaxUint64),
-		checkRange("reward_interval_blocks", g.RewardIntervalBlocks, 1, math.MaxUint32),
-		checkRange("block_reward_minor_units", g.BlockReward, 0, math.MaxInt64/max(1, g.RewardIntervalBlocks)),
+		new(g.Parameters()).Validate(),
 		checkRange("member count", len(g.Members), 0, MaxMembers-1),
 		checkRange("validator count", len(g.Validators), 1, MaxValidators))
+}
+
+func (g *Genesis) hasExtension() bool {
+	isRestricted := func(member GenesisMember) bool {
+		return len(member.KeyLimits) > 0 || member.IsSuspended || member.IsSponsored
+	}
+	return slices.ContainsFunc(g.Members, isRestricted) ||
+		!bytes.Equal(codec.Encode((*genesisExtension)(g)), codec.Encode(new(genesisExtension)))
+}
+
+func (m *GenesisMember) validateKeyLimits() error {
+	for _, limit := range m.KeyLimits {
+		if !slices.Contains(m.PaymentKeys, limit.Key) || limit.Key == m.OwnerKey {
+			return fmt.Errorf("key %v has a limit, but is the owner key or not a payment key", limit.Key)
+		}
+	}
+	return validateKeyLimits(m.KeyLimits)
 }
 
 // validateMembers returns a map from each member's name to zero.
@@ -121,6 +131,7 @@ func (g *Genesis) validateMembers(owners keyOwners) (map[string]uint64, error) {
 			ValidateMemberName(member.Name),
 			checkRange("account_count", member.AccountCount, 1, remainingAccounts),
 			checkRange("payment key count", len(member.PaymentKeys), 0, MaxPaymentKeys),
+			member.validateKeyLimits(),
 			owners.addKeys(member.Name, member.OwnerKey),
 			owners.addKeys(member.Name, member.PaymentKeys...),
 		); err != nil {

@@ -1,11 +1,13 @@
 package types
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
-	"reflect"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -20,8 +22,9 @@ const (
 	MaxAddressBytes = 260
 
 	maxOperationKindBytes = 32
-	// activationIDPrefix keeps a transport key from consuming its member's other IDs.
+	// These prefixes keep a transport key from consuming its member's other IDs.
 	activationIDPrefix = "activate:"
+	signalIDPrefix     = "signal:"
 )
 
 // OperationKind names what an operation does.
@@ -29,16 +32,23 @@ type OperationKind string
 
 // The kinds of operations, each with the Operation fields that it uses.
 const (
-	OperationAdmitMember       OperationKind = "admit_member"       // Name, OwnerKey, PaymentKeys, AccountCount
-	OperationSetKeys           OperationKind = "set_keys"           // OwnerKey, PaymentKeys
-	OperationOpenAccounts      OperationKind = "open_accounts"      // AccountCount
-	OperationRegisterValidator OperationKind = "register_validator" // ValidatorKey, ProofOfPossession, TransportKey, Addresses, FromNumber, Amount
-	OperationActivate          OperationKind = "activate"           // Node
-	OperationDeposit           OperationKind = "deposit"            // Node, FromNumber, Amount
-	OperationWithdraw          OperationKind = "withdraw"           // Node, Amount (0 for the whole deposit)
-	OperationUpdateAddresses   OperationKind = "update_addresses"   // Node, Addresses
-	OperationRegisterObserver  OperationKind = "register_observer"  // TransportKey, Addresses
-	OperationRemoveObserver    OperationKind = "remove_observer"    // Node
+	OperationAdmitMember         OperationKind = "admit_member"          // Name, OwnerKey, PaymentKeys, AccountCount
+	OperationSetKeys             OperationKind = "set_keys"              // OwnerKey, PaymentKeys; only in protocol version 1
+	OperationChangeKeys          OperationKind = "change_keys"           // OwnerKey (zero keeps it), PaymentKeys (added), RemovedKeys, KeyLimits
+	OperationOpenAccounts        OperationKind = "open_accounts"         // AccountCount
+	OperationRegisterValidator   OperationKind = "register_validator"    // ValidatorKey, ProofOfPossession, TransportKey, Addresses, FromNumber, Amount
+	OperationActivate            OperationKind = "activate"              // Node
+	OperationDeposit             OperationKind = "deposit"               // Node, FromNumber, Amount
+	OperationWithdraw            OperationKind = "withdraw"              // Node, Amount (0 for the whole deposit)
+	OperationUpdateAddresses     OperationKind = "update_addresses"      // Node, Addresses
+	OperationRegisterObserver    OperationKind = "register_observer"     // TransportKey, Addresses
+	OperationRemoveObserver      OperationKind = "remove_observer"       // Node
+	OperationReplaceVoteKey      OperationKind = "replace_vote_key"      // Node, ValidatorKey, ProofOfPossession, TransportKey, Addresses (empty keeps them)
+	OperationReplaceTransportKey OperationKind = "replace_transport_key" // Node, TransportKey
+	OperationSignalVersion       OperationKind = "signal_version"        // Node, Version
+	OperationCreateProposal      OperationKind = "create_proposal"       // Proposal
+	OperationApproveProposal     OperationKind = "approve_proposal"      // ProposalNumber
+	OperationObjectToProposal    OperationKind = "object_to_proposal"    // ProposalNumber
 )
 
 // Operation changes members, validators or observers. It has an ID, an outcome
@@ -50,6 +60,8 @@ type Operation struct {
 	Name        string      `json:"name,omitzero"`
 	OwnerKey    PublicKey   `json:"owner_key,omitzero"`
 	PaymentKeys []PublicKey `json:"payment_keys,omitempty"`
+	RemovedKeys []PublicKey `json:"removed_keys,omitempty"`
+	KeyLimits   []KeyLimit  `json:"key_limits,omitempty"`
 	// AccountCount is the number of accounts to add.
 	AccountCount      uint32        `json:"account_count,omitzero"`
 	Node              NodeID        `json:"node,omitzero"`
@@ -60,6 +72,17 @@ type Operation struct {
 	// FromNumber is the number of the member's account that pays a deposit.
 	FromNumber uint32 `json:"from_number,omitzero"`
 	Amount     uint64 `json:"amount_minor_units,string,omitzero"`
+	// Version is the highest protocol version that the validator's node supports.
+	Version        ProtocolVersion `json:"version,omitzero"`
+	Proposal       Proposal        `json:"proposal,omitzero"`
+	ProposalNumber uint64          `json:"proposal_number,omitzero"`
+}
+
+// NewVersionSignal returns the operation with which a validator's node, at the
+// finalized height, states the version that it supports. The transport key signs it.
+func NewVersionSignal(validator NodeID, version ProtocolVersion, height uint64) *Operation {
+	id := fmt.Sprintf("%s%d:%d", signalIDPrefix, validator, height)
+	return &Operation{ID: id, Kind: OperationSignalVersion, Node: validator, Version: version}
 }
 
 // NewActivation returns the operation that a pending validator's node signs with
@@ -84,10 +107,7 @@ func (o *operationBody) Code(c *codec.Coder) {
 	case OperationOpenAccounts:
 		c.Uint32(&o.AccountCount)
 	case OperationRegisterValidator:
-		c.Fixed(o.ValidatorKey[:])
-		c.Fixed(o.ProofOfPossession[:])
-		c.Fixed(o.TransportKey[:])
-		CodeAddresses(c, &o.Addresses)
+		o.codeValidator(c)
 		c.Uint32(&o.FromNumber)
 		c.Uint64(&o.Amount)
 	case OperationActivate, OperationRemoveObserver:
@@ -105,9 +125,33 @@ func (o *operationBody) Code(c *codec.Coder) {
 	case OperationRegisterObserver:
 		c.Fixed(o.TransportKey[:])
 		CodeAddresses(c, &o.Addresses)
+	case OperationChangeKeys:
+		CodeMemberKeys(c, &o.OwnerKey, &o.PaymentKeys)
+		codeKeys(c, &o.RemovedKeys, MaxPaymentKeys)
+		codec.Slice(c, &o.KeyLimits, MaxPaymentKeys)
+	case OperationReplaceVoteKey:
+		o.Node.Code(c)
+		o.codeValidator(c)
+	case OperationReplaceTransportKey:
+		o.Node.Code(c)
+		c.Fixed(o.TransportKey[:])
+	case OperationSignalVersion:
+		o.Node.Code(c)
+		o.Version.Code(c)
+	case OperationCreateProposal:
+		o.Proposal.Code(c)
+	case OperationApproveProposal, OperationObjectToProposal:
+		c.Uint64(&o.ProposalNumber)
 	default:
 		c.Fail(fmt.Errorf("operation kind %q is unknown", o.Kind))
 	}
+}
+
+func (o *operationBody) codeValidator(c *codec.Coder) {
+	c.Fixed(o.ValidatorKey[:])
+	c.Fixed(o.ProofOfPossession[:])
+	c.Fixed(o.TransportKey[:])
+	CodeAddresses(c, &o.Addresses)
 }
 
 // Validate makes the checks that need no ledger state.
@@ -124,38 +168,54 @@ func (o *Operation) Validate() error {
 		return err
 	}
 	// The encoding omits unused fields, so no signature or receipt would cover them.
-	if len(o.PaymentKeys) == 0 {
-		decoded.PaymentKeys = o.PaymentKeys
-	}
-	if len(o.Addresses) == 0 {
-		decoded.Addresses = o.Addresses
-	}
-	if !reflect.DeepEqual(decoded, o) {
+	actual, actualErr := json.Marshal(o)
+	covered, coveredErr := json.Marshal(decoded)
+	if err = errors.Join(actualErr, coveredErr); err == nil && !bytes.Equal(actual, covered) {
 		return fmt.Errorf("operation %q sets a field that kind %s does not use", o.ID, o.Kind)
 	}
-	return nil
+	return err
 }
 
 func decodeOperation(id string, body []byte) (*Operation, error) {
 	o := &Operation{ID: id}
-	if err := codec.Decode(body, (*operationBody)(o)); err != nil {
-		return nil, fmt.Errorf("operation %q: %w", id, err)
-	}
-	err := ValidateAddresses(o.Addresses)
-	switch {
-	case o.AccountCount == 0 && (o.Kind == OperationAdmitMember || o.Kind == OperationOpenAccounts):
-		err = errors.New("account count must be positive")
-	case o.Amount == 0 && (o.Kind == OperationRegisterValidator || o.Kind == OperationDeposit):
-		err = errZeroAmount
-	case o.Kind == OperationAdmitMember:
-		err = ValidateMemberName(o.Name)
-	case o.Kind == OperationActivate && !strings.HasPrefix(id, activationIDPrefix):
-		err = fmt.Errorf("the ID of an activation must start with %q", activationIDPrefix)
+	err := codec.Decode(body, (*operationBody)(o))
+	if err == nil {
+		err = o.validateFields()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("operation %q: %w", id, err)
 	}
 	return o, nil
+}
+
+func (o *Operation) validateFields() error {
+	switch {
+	case o.AccountCount == 0 && (o.Kind == OperationAdmitMember || o.Kind == OperationOpenAccounts):
+		return errors.New("account count must be positive")
+	case o.Amount == 0 && (o.Kind == OperationRegisterValidator || o.Kind == OperationDeposit):
+		return errZeroAmount
+	case o.Kind == OperationAdmitMember:
+		return ValidateMemberName(o.Name)
+	case o.Kind == OperationActivate && !strings.HasPrefix(o.ID, activationIDPrefix):
+		return fmt.Errorf("the ID of an activation must start with %q", activationIDPrefix)
+	case o.Kind == OperationSignalVersion && !strings.HasPrefix(o.ID, signalIDPrefix):
+		return fmt.Errorf("the ID of a version signal must start with %q", signalIDPrefix)
+	case o.Kind == OperationChangeKeys:
+		return o.validateKeyChanges()
+	case o.Kind == OperationCreateProposal:
+		return o.Proposal.validate()
+	}
+	return ValidateAddresses(o.Addresses)
+}
+
+func (o *Operation) validateKeyChanges() error {
+	keys := slices.Concat(o.PaymentKeys, o.RemovedKeys)
+	for index, key := range keys {
+		if slices.Contains(keys[:index], key) {
+			return fmt.Errorf("key %v is named twice among the added and removed keys", key)
+		}
+	}
+	return validateKeyLimits(o.KeyLimits)
 }
 
 var hostPattern = regexp.MustCompile(`^[A-Za-z0-9._:%-]+$`)
@@ -184,5 +244,5 @@ func CodeAddresses(c *codec.Coder, addresses *[]string) {
 // CodeMemberKeys defines the binary layout of a member's keys.
 func CodeMemberKeys(c *codec.Coder, ownerKey *PublicKey, paymentKeys *[]PublicKey) {
 	c.Fixed(ownerKey[:])
-	codec.SliceFunc(c, paymentKeys, MaxPaymentKeys, func(key *PublicKey) { c.Fixed(key[:]) })
+	codeKeys(c, paymentKeys, MaxPaymentKeys)
 }

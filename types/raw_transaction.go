@@ -8,6 +8,8 @@ import (
 	"iter"
 	"time"
 
+	"golang.org/x/crypto/cryptobyte"
+
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/crypto/ed25519"
 )
@@ -27,13 +29,16 @@ var errTruncatedTransaction = fmt.Errorf("transaction: %w", codec.ErrTruncated)
 // slices and Key alias the parsed bytes, which must not change.
 type RawTransaction struct {
 	// Bytes is the whole encoding, signature included.
-	Bytes       []byte
-	Member      []byte
+	Bytes  []byte
+	Member []byte
+	// Key made Signature. GetMemberKey returns the key that needs authority.
 	Key         *PublicKey
 	Expiry      time.Time
 	ItemCount   int
 	IsAtomic    bool
 	IsOperation bool
+	// approvals is nil, or the result of Approvals.encodeSection.
+	approvals []byte
 }
 
 // ParseRawTransaction validates the syntax of the transaction at the start of
@@ -42,8 +47,8 @@ func ParseRawTransaction(data []byte) (raw RawTransaction, rest []byte, err erro
 	if !raw.parseEnvelope(data) {
 		return RawTransaction{}, nil, errTruncatedTransaction
 	}
-	expiry := int64(binary.BigEndian.Uint64(data[raw.getItemsOffset()-envelopeTailBytes:]))
-	if err := raw.validateEnvelope(data[0], expiry); err != nil {
+	expiry := int64(binary.BigEndian.Uint64(data[memberOffset+1+len(raw.Member):]))
+	if err := raw.validateEnvelope(data[0]&^formatApprovalsFlag, expiry); err != nil {
 		return RawTransaction{}, nil, err
 	}
 	raw.Expiry, rest = time.UnixMilli(expiry).UTC(), data[raw.getItemsOffset():]
@@ -75,16 +80,26 @@ func (r *RawTransaction) parseEnvelope(data []byte) bool {
 	if len(data) < memberEnd+envelopeTailBytes {
 		return false
 	}
-	r.IsAtomic, r.IsOperation = data[0] == formatAtomicTransfers, data[0] == formatOperation
+	format := data[0] &^ formatApprovalsFlag
+	r.IsAtomic, r.IsOperation = format == formatAtomicTransfers, format == formatOperation
 	r.Key, r.Member = (*PublicKey)(data[1:]), data[memberOffset+1:memberEnd]
-	r.ItemCount = int(binary.BigEndian.Uint16(data[memberEnd+8:]))
-	return true
+	r.ItemCount, r.approvals = int(binary.BigEndian.Uint16(data[memberEnd+8:])), nil
+	if data[0]&formatApprovalsFlag == 0 {
+		return true
+	}
+	rest := cryptobyte.String(data[memberEnd+envelopeTailBytes:])
+	return rest.ReadUint16LengthPrefixed((*cryptobyte.String)(&r.approvals)) && len(r.approvals) >= len(PublicKey{})
 }
 
 func (r *RawTransaction) validateEnvelope(format byte, expiry int64) error {
 	maxItems := MaxTransfersPerTransaction
 	if r.IsOperation {
 		maxItems = 1
+	}
+	if r.approvals != nil {
+		if _, err := decodeApprovals(r.approvals); err != nil {
+			return err
+		}
 	}
 	return errors.Join(
 		checkRange("transaction format", format, formatTransfers, formatOperation),
@@ -94,7 +109,11 @@ func (r *RawTransaction) validateEnvelope(format byte, expiry int64) error {
 }
 
 func (r *RawTransaction) getItemsOffset() int {
-	return memberOffset + 1 + len(r.Member) + envelopeTailBytes
+	offset := memberOffset + 1 + len(r.Member) + envelopeTailBytes
+	if r.approvals != nil {
+		offset += 2 + len(r.approvals)
+	}
+	return offset
 }
 
 // Body returns the signed bytes that follow BuildSigningPrefix.
@@ -112,7 +131,7 @@ func (r *RawTransaction) VerifySignature(genesisHash Hash) bool {
 // transaction.
 func (r *RawTransaction) Items() iter.Seq2[int, RawItem] {
 	return func(yield func(int, RawItem) bool) {
-		item := RawItem{Member: r.Member, Key: r.Key, IsOperation: r.IsOperation}
+		item := RawItem{Member: r.Member, Key: r.GetMemberKey(), IsOperation: r.IsOperation}
 		rest := r.Bytes[r.getItemsOffset():]
 		for index := 0; index < r.ItemCount && item.parse(rest) && yield(index, item); index++ {
 			rest = rest[len(item.Bytes):]

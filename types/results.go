@@ -29,6 +29,13 @@ const (
 	OutcomeLastValidator
 	OutcomeLimitExceeded
 	OutcomeRateLimited
+	OutcomeMemberSuspended
+	OutcomeKeyLimitExceeded
+	OutcomeUnknownKey
+	OutcomeUnknownMember
+	OutcomeUnknownProposal
+	OutcomeProposalClosed
+	OutcomeInvalidParameter
 )
 
 type outcomeText struct{ name, description string }
@@ -41,14 +48,21 @@ var outcomeTexts = [...]outcomeText{
 	OutcomeAtomicFailure:      {"atomic_failure", "another transfer of the all-or-nothing transaction did not settle"},
 	OutcomeNameInUse:          {"name_in_use", "the member name is reserved or already in use"},
 	OutcomeInvalidKey:         {"invalid_key", "a public key or its proof of possession is invalid"},
-	OutcomeKeyInUse:           {"key_in_use", "a key is registered to another member or node"},
+	OutcomeKeyInUse:           {"key_in_use", "a key is already registered"},
 	OutcomeUnknownNode:        {"unknown_node", "the member has no such validator or observer"},
 	OutcomeWrongStatus:        {"wrong_status", "the validator's status does not allow the operation"},
-	OutcomeDepositOutOfBounds: {"deposit_out_of_bounds", "the deposit would be outside the bounds set in genesis"},
-	OutcomeStakeConcentration: {"stake_concentration", "the member's stake would rise above one third, or to two thirds, of the total"},
+	OutcomeDepositOutOfBounds: {"deposit_out_of_bounds", "the deposit would be outside the network's bounds"},
+	OutcomeStakeConcentration: {"stake_concentration", "one key could control too much of the stake, so an approve-stake proposal must pass first"},
 	OutcomeLastValidator:      {"last_validator", "the withdrawal would empty the validator set"},
-	OutcomeLimitExceeded:      {"limit_exceeded", "a limit on members, accounts, nodes or withdrawals in progress would be exceeded"},
+	OutcomeLimitExceeded:      {"limit_exceeded", "a limit on members, accounts, keys, nodes, proposals or withdrawals in progress would be exceeded"},
 	OutcomeRateLimited:        {"rate_limited", "the member has changed its stake too often in recent blocks"},
+	OutcomeMemberSuspended:    {"member_suspended", "a proposal has suspended the member"},
+	OutcomeKeyLimitExceeded:   {"key_limit_exceeded", "the payment key's limit on accounts, on one transfer or on 24 hours forbids the transfer"},
+	OutcomeUnknownKey:         {"unknown_key", "a key to remove or limit is not a payment key of the member"},
+	OutcomeUnknownMember:      {"unknown_member", "the proposal names a member that does not exist"},
+	OutcomeUnknownProposal:    {"unknown_proposal", "there is no such proposal, or none to which the member may object"},
+	OutcomeProposalClosed:     {"proposal_closed", "the proposal has already been decided or has expired"},
+	OutcomeInvalidParameter:   {"invalid_parameter", "the parameter is unknown or permanent, or the value is out of its range"},
 }
 
 // ParseOutcome is the inverse of Outcome.String.

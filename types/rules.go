@@ -29,6 +29,47 @@ type Rules struct {
 	HasHistoryRoot bool
 	// HasOutcomeKeys is set if an outcome's leaf names the key that signed the item.
 	HasOutcomeKeys bool
+	// HasGovernance is set if the state has parameters, proposals, restrictions of
+	// members, replaced keys and version signals.
+	HasGovernance bool
+	// OperationKinds are the kinds that a block may include.
+	OperationKinds []OperationKind
+	// UpgradeShare is the stake whose signals start a higher version.
+	UpgradeShare Share
+
+	// ConcentrationIncludesThird is set if a member needs approval to reach exactly a
+	// third of the stake, and not only to exceed it.
+	ConcentrationIncludesThird bool
+	// MaxSponsoredShare bounds the unapproved stake of all sponsored members.
+	MaxSponsoredShare Share
+	// MaxSponsoredValidatorShare bounds their share of the active validators by
+	// count, once they have more than ExemptSponsoredValidators.
+	MaxSponsoredValidatorShare Share
+	ExemptSponsoredValidators  uint64
+	// PayoutDelayBlocks separates the evidence deadline from the payout (rule 23).
+	PayoutDelayBlocks uint64
+	// StakeChangeBurst and StakeChangeIntervalBlocks are a token bucket on one
+	// member's changes to active validators. Each ends an era, which costs a view.
+	StakeChangeBurst, StakeChangeIntervalBlocks uint64
+	// SignalIntervalBlocks is the least distance between a validator's version signals.
+	SignalIntervalBlocks uint64
+
+	// Operations cost far more than transfers, and a registration costs a pairing
+	// check. The limits per member leave room for the other members.
+	MaxOperationsPerBlock, MaxMemberOperationsPerBlock       int
+	MaxRegistrationsPerBlock, MaxMemberRegistrationsPerBlock int
+	// MaxValidatorRegistrations and MaxObserverRegistrations bound the indexes that
+	// one member ever gets, and MaxObserversPerMember its observers at a time.
+	MaxValidatorRegistrations, MaxObserverRegistrations, MaxObserversPerMember int
+	// MaxPartialWithdrawals bounds one validator's partial withdrawals in progress.
+	MaxPartialWithdrawals int
+	// MaxOpenProposals bounds the undecided proposals of the cooperative, of each
+	// member with stake, and of all other members together.
+	MaxOpenProposals int
+	// MaxClosedProposals is the number of decided proposals that the state keeps.
+	MaxClosedProposals int
+	// MaxUsedApprovals is the number of one member's Approvals that the state keeps.
+	MaxUsedApprovals int
 }
 
 // protocolRules[i] are the rules of version i+1.
@@ -36,13 +77,45 @@ var protocolRules = buildProtocolRules()
 
 // buildProtocolRules defines each version by its changes to the previous one.
 func buildProtocolRules() []Rules {
-	version1 := Rules{Version: 1}
+	commonKinds := []OperationKind{
+		OperationAdmitMember, OperationOpenAccounts, OperationRegisterValidator, OperationActivate, OperationDeposit,
+		OperationWithdraw, OperationUpdateAddresses, OperationRegisterObserver, OperationRemoveObserver,
+	}
+	version1 := Rules{
+		Version:                        1,
+		OperationKinds:                 append([]OperationKind{OperationSetKeys}, commonKinds...),
+		PayoutDelayBlocks:              12,
+		StakeChangeBurst:               32,
+		StakeChangeIntervalBlocks:      7200,
+		MaxOperationsPerBlock:          256,
+		MaxMemberOperationsPerBlock:    16,
+		MaxRegistrationsPerBlock:       8,
+		MaxMemberRegistrationsPerBlock: 1,
+		MaxValidatorRegistrations:      MaxValidators / MaxMembers,
+		MaxObserverRegistrations:       64,
+		MaxObserversPerMember:          8,
+		MaxPartialWithdrawals:          16,
+	}
 
 	version2 := version1
 	version2.Version = 2
 	version2.HasVersionField = true
 	version2.HasHistoryRoot = true
 	version2.HasOutcomeKeys = true
+	version2.HasGovernance = true
+	version2.OperationKinds = append([]OperationKind{
+		OperationChangeKeys, OperationReplaceVoteKey, OperationReplaceTransportKey, OperationSignalVersion,
+		OperationCreateProposal, OperationApproveProposal, OperationObjectToProposal,
+	}, commonKinds...)
+	version2.UpgradeShare = Share{5, 6}
+	version2.ConcentrationIncludesThird = true
+	version2.MaxSponsoredShare = Share{1, 4}
+	version2.MaxSponsoredValidatorShare = Share{1, 5}
+	version2.ExemptSponsoredValidators = 3
+	version2.SignalIntervalBlocks = 8
+	version2.MaxOpenProposals = 16
+	version2.MaxClosedProposals = 256
+	version2.MaxUsedApprovals = 128
 
 	return []Rules{version1, version2}
 }

@@ -30,6 +30,8 @@ const (
 	formatTransfers       = 1
 	formatAtomicTransfers = 2
 	formatOperation       = 3
+	// formatApprovalsFlag is added to a format if approvals precede the items.
+	formatApprovalsFlag = 0x80
 )
 
 var errZeroAmount = errors.New("amount must be positive")
@@ -103,6 +105,8 @@ type Transaction struct {
 	IsAtomic  bool
 	Transfers []Transfer
 	Operation *Operation
+	// Approvals, unless nil, authorize the transaction instead of Key.
+	Approvals *Approvals
 	Signature Signature
 }
 
@@ -145,6 +149,10 @@ func (t *Transaction) Encode() ([]byte, error) {
 	output = appendShortText(append(output, t.Key[:]...), t.Member)
 	output = binary.BigEndian.AppendUint64(output, uint64(t.Expiry.UnixMilli()))
 	output = binary.BigEndian.AppendUint16(output, uint16(itemCount))
+	if t.Approvals != nil {
+		output[0] |= formatApprovalsFlag
+		output = appendLongText(output, t.Approvals.encodeSection())
+	}
 	for index := range t.Transfers {
 		output = t.Transfers[index].AppendItem(output)
 	}
@@ -158,6 +166,11 @@ func (t *Transaction) Encode() ([]byte, error) {
 func (t *Transaction) Validate() error {
 	if err := cmp.Or(ValidateMemberName(t.Member), validateExpiry(t.Expiry.UnixMilli())); err != nil {
 		return err
+	}
+	if t.Approvals != nil {
+		if err := t.Approvals.validate(); err != nil {
+			return err
+		}
 	}
 	if t.Operation != nil {
 		if len(t.Transfers) > 0 || t.IsAtomic {
@@ -215,6 +228,7 @@ func DecodeTransaction(data []byte) (*Transaction, error) {
 		return nil, fmt.Errorf("transaction has %d trailing bytes", len(rest))
 	}
 	transaction := &Transaction{Member: string(raw.Member), Key: *raw.Key, Expiry: raw.Expiry, IsAtomic: raw.IsAtomic, Signature: *raw.Signature()}
+	transaction.Approvals = raw.DecodeApprovals()
 	for _, item := range raw.Items() {
 		if item.IsOperation {
 			transaction.Operation = item.Operation()

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 
 	"marlowe.example/marrow/internal/codec"
@@ -103,16 +102,8 @@ func (s *ValidatorSet) SumStake(indexes Bitmap) uint64 {
 	return stake
 }
 
-// compareThirds compares 3*stake with thirds*totalStake in 128 bits.
 func (s *ValidatorSet) compareThirds(stake, thirds uint64) int {
-	return compareProducts(3, stake, thirds, s.totalStake)
-}
-
-// compareProducts compares left*leftFactor with right*rightFactor in 128 bits.
-func compareProducts(left, leftFactor, right, rightFactor uint64) int {
-	leftHigh, leftLow := bits.Mul64(left, leftFactor)
-	rightHigh, rightLow := bits.Mul64(right, rightFactor)
-	return cmp.Or(cmp.Compare(leftHigh, rightHigh), cmp.Compare(leftLow, rightLow))
+	return Share{stake, s.totalStake}.Compare(Share{thirds, 3})
 }
 
 // IsQuorum reports whether stake is at least two thirds of the total.

@@ -51,8 +51,12 @@ func (s *Server) submitEvidence(r *http.Request, input *apitypes.EvidenceRequest
 			continue
 		}
 		result.Status, result.Validators = string(verdict.Status), slices.Collect(verdict.Validators.All())
+		var holders types.Bitmap
 		for _, validator := range result.Validators {
-			result.Penalties = s.appendPenalty(result.Penalties, registry.FindValidator(validator))
+			if holder := registry.FindDepositHolder(validator); holder != nil && !holders.Has(holder.Index) {
+				holders.Add(holder.Index)
+				result.Penalties = s.appendPenalty(result.Penalties, holder)
+			}
 		}
 	}
 	return &apitypes.EvidenceResponse{Votes: results[:len(input.Votes)], Evidence: results[len(input.Votes):]}, nil

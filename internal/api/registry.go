@@ -8,15 +8,19 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-func describeMember(member *ledger.Member) apitypes.Member {
-	return apitypes.Member{Name: member.Name, OwnerKey: member.OwnerKey, PaymentKeys: append([]types.PublicKey{}, member.PaymentKeys...), AccountCount: member.AccountCount}
+func (s *Server) describeMember(member *ledger.Member) apitypes.Member {
+	return apitypes.Member{
+		Name: member.Name, OwnerKey: member.OwnerKey, PaymentKeys: append([]types.PublicKey{}, member.PaymentKeys...),
+		AccountCount: member.AccountCount, KeyLimits: apitypes.DescribeKeyLimits(member.KeyLimits, s.config.Genesis.Decimals),
+		IsSuspended: member.IsSuspended, IsSponsored: member.IsSponsored, ApprovedStake: s.formatAmount(member.ApprovedStake),
+	}
 }
 
 func (s *Server) listMembers(context.Context, *noInput) (*apitypes.MemberList, error) {
 	registry := s.config.Ledger.Registry()
 	list := &apitypes.MemberList{AtBlock: s.describeBlock(registry.Height, registry.Slot)}
 	for index := range registry.Members {
-		list.Members = append(list.Members, describeMember(&registry.Members[index]))
+		list.Members = append(list.Members, s.describeMember(&registry.Members[index]))
 	}
 	return list, nil
 }
@@ -40,7 +44,7 @@ func (s *Server) getMember(_ context.Context, input *MemberPath) (*apitypes.Memb
 	if member == nil {
 		return nil, checkMember(registry, input.Member)
 	}
-	return &apitypes.MemberDetail{AtBlock: s.describeBlock(registry.Height, registry.Slot), Member: describeMember(member)}, nil
+	return &apitypes.MemberDetail{AtBlock: s.describeBlock(registry.Height, registry.Slot), Member: s.describeMember(member)}, nil
 }
 
 func (s *Server) listObservers(context.Context, *noInput) (*apitypes.ObserverList, error) {

@@ -106,6 +106,7 @@ func (s *Server) listValidators(context.Context, *noInput) (*apitypes.ValidatorL
 			Participation: participation[index], LastVoteHeight: lastVoteHeight,
 			IsVoting: stake > 0 && registry.Height-lastVoteHeight < votingWindowBlocks && !missing.Has(validator.Index),
 			Key:      validator.Key, TransportKey: validator.TransportKey, Addresses: validator.Addresses,
+			Successor: validator.Successor, ReleaseHeight: validator.ReleaseHeight, SupportedVersion: registry.GetSupportedVersion(validator),
 		}
 		for _, withdrawal := range validator.Unbonding {
 			described.Withdrawals = append(described.Withdrawals, apitypes.Withdrawal{Amount: s.formatAmount(withdrawal.Amount), PayoutHeight: withdrawal.PayoutHeight})

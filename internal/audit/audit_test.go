@@ -24,7 +24,7 @@ func newHistory() (*Auditor, *forktest.Side) {
 	side := fork.Sides[0]
 	side.AppendSteps(
 		forktest.Step{Batches: [][]byte{side.SignOperation(3, 1, &types.Operation{ID: "exit", Kind: types.OperationWithdraw, Node: 3})}},
-		forktest.Step{IsOnlyJustified: true, Batches: [][]byte{side.SignOperation(2, 1, side.NewRegistration("join", 5_00))}},
+		forktest.Step{IsOnlyJustified: true, Batches: [][]byte{side.SignOperation(2, 1, side.NewRegistration("join", 4_00))}},
 		forktest.Step{Evidence: []types.Evidence{side.SignDoubleVote(9, 4)}},
 	)
 	side.AppendSteps(make([]forktest.Step, 20)...)

@@ -10,7 +10,7 @@ import (
 )
 
 // MaxUnfinalizedDepth bounds how far above the tip a new block may be. It is below
-// ledger.PayoutDelayBlocks, so no payout is justified before the deadline for evidence
+// types.MaxProtocolVersion().Rules().PayoutDelayBlocks, so no payout is justified before the deadline for evidence
 // is final (rule 23).
 const MaxUnfinalizedDepth = 8
 

@@ -144,36 +144,3 @@ func writeGenesis(path string, genesis *types.Genesis) error {
 	}
 	return nil
 }
-
-func (a *app) printGenesis(genesis *types.Genesis) error {
-	supply, err := genesis.SumSupply()
-	if err != nil {
-		return err
-	}
-	formatAmount := func(amount uint64) string { return types.FormatAmount(amount, genesis.Decimals) }
-	deposits, totalStake := map[string]uint64{}, genesis.ValidatorSet().TotalStake()
-	for _, validator := range genesis.Validators {
-		deposits[validator.Member] += validator.Deposit
-	}
-	firms := []row{{}, {"MEMBER", "ACCOUNTS", "BALANCE", "DEPOSIT", "STAKE"}}
-	for _, member := range genesis.Members {
-		balance, deposit := member.Balance+uint64(member.AccountCount-1)*member.OtherBalance, deposits[member.Name]
-		firms = append(firms, row{member.Name, member.AccountCount, formatAmount(balance), formatAmount(deposit), formatPercent(float64(deposit) / float64(totalStake))})
-		if deposit > totalStake/3 {
-			a.printNote("Note: %s has more than a third of the stake, so finality stops whenever it is offline.", member.Name)
-		}
-	}
-	return a.printResult(map[string]any{"hash": genesis.Hash(), "supply": formatAmount(supply), "genesis": genesis}, func() {
-		a.printTable(
-			row{"Hash:", genesis.Hash()},
-			row{"Start:", formatTime(genesis.Time)},
-			row{"Slot:", genesis.SlotDuration()},
-			row{"Unbonding:", fmt.Sprintf("%d blocks", genesis.UnbondingBlocks)},
-			row{"Deposits:", fmt.Sprintf("%s to %s per validator, at most %s per member", formatAmount(genesis.MinDeposit), formatAmount(genesis.MaxDeposit), formatAmount(genesis.MaxMemberDeposit))},
-			row{"Block reward:", formatAmount(genesis.BlockReward)},
-			row{"Cooperative key:", genesis.CooperativeKey},
-			row{"Treasury:", formatAmount(genesis.TreasuryBalance)},
-			row{"Supply:", formatAmount(supply)})
-		a.printTable(firms...)
-	})
-}

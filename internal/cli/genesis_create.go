@@ -23,8 +23,8 @@ type amountParameter struct {
 // genesisParameters holds the flags of "marrow genesis create".
 type genesisParameters struct {
 	*types.Genesis
-	slot, unbonding time.Duration
-	amounts         []*amountParameter
+	slot, unbonding, proposalPeriod, ownerKeyDelay time.Duration
+	amounts                                        []*amountParameter
 }
 
 func (a *app) newCreateGenesisCommand() *cobra.Command {
@@ -61,6 +61,8 @@ func (p *genesisParameters) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.DurationVar(&p.slot, "slot", p.SlotDuration(), "slot duration")
 	flags.DurationVar(&p.unbonding, "unbonding", time.Duration(p.UnbondingBlocks)*p.SlotDuration(), "unbonding period")
+	flags.DurationVar(&p.proposalPeriod, "proposal-period", types.DefaultProposalPeriod, "time in which a proposal must be approved")
+	flags.DurationVar(&p.ownerKeyDelay, "owner-key-delay", types.DefaultOwnerKeyDelay, "time in which an owner key can object to its approved replacement")
 	flags.Uint8Var(&p.Decimals, "decimals", p.Decimals, "`NUMBER` of decimals of every amount")
 	flags.StringVar(&p.Currency, "currency", "", "ISO 4217 `CODE` of every amount, such as EUR")
 	p.amounts = []*amountParameter{
@@ -81,7 +83,11 @@ func (p *genesisParameters) applyFlags() (err error) {
 	if p.slot <= 0 || p.slot%time.Millisecond != 0 || p.unbonding <= 0 {
 		return fmt.Errorf("--slot is %v and --unbonding is %v, expected positive whole milliseconds", p.slot, p.unbonding)
 	}
-	p.SlotMilliseconds, p.UnbondingBlocks = uint32(min(p.slot.Milliseconds(), math.MaxUint32)), uint64((p.unbonding-1)/p.slot+1)
+	if p.proposalPeriod <= 0 || p.ownerKeyDelay <= 0 {
+		return fmt.Errorf("--proposal-period is %v and --owner-key-delay is %v, expected positive durations", p.proposalPeriod, p.ownerKeyDelay)
+	}
+	p.SlotMilliseconds = uint32(min(p.slot.Milliseconds(), math.MaxUint32))
+	p.UnbondingBlocks, p.ProposalBlocks, p.OwnerKeyDelayBlocks = p.CountSlots(p.unbonding), p.CountSlots(p.proposalPeriod), p.CountSlots(p.ownerKeyDelay)
 	for _, amount := range p.amounts {
 		if *amount.destination, err = types.ParseAmount(amount.text, p.Decimals); err != nil {
 			return fmt.Errorf("--%s: %w", amount.flag, err)

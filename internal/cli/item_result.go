@@ -23,6 +23,7 @@ type itemResult struct {
 	Reason    string           `json:"reason,omitzero"`
 	Height    uint64           `json:"height"`
 	BlockTime time.Time        `json:"block_time,omitzero"`
+	Key       types.PublicKey  `json:"key,omitzero"`
 	From      types.Account    `json:"from,omitzero"`
 	To        types.Account    `json:"to,omitzero"`
 	Amount    string           `json:"amount,omitzero"`
@@ -38,12 +39,15 @@ type itemResult struct {
 	Observer    *client.Observer  `json:"observer,omitzero"`
 	// isIDDerived is set if the command has no --id, and repeats its ID by itself.
 	isIDDerived bool
+	// Proposal is the number of the proposal that the operation created or names.
+	Proposal      uint64           `json:"proposal,omitzero"`
+	ProposalState *client.Proposal `json:"proposal_state,omitzero"`
 }
 
 func (a *app) recordReceipt(result *itemResult, receipt *types.Receipt) {
 	result.Member, result.Status, result.Reason, result.Height, result.BlockTime = receipt.Member, receipt.Status, receipt.Reason, receipt.Height, receipt.BlockTime
 	result.From, result.To, result.Amount, result.Memo, result.Operation = receipt.From, receipt.To, receipt.Amount, receipt.Memo, receipt.Operation
-	result.GenesisSource = a.getGenesisSource()
+	result.Key, result.GenesisSource = receipt.Key, a.getGenesisSource()
 }
 
 func (a *app) getGenesisSource() string {
@@ -60,6 +64,8 @@ func (a *app) printNewState(result *itemResult) {
 		a.printMember(result.MemberState)
 	case result.Validator != nil:
 		a.printTable(validatorHeader, buildValidatorRow(*result.Validator))
+	case result.ProposalState != nil:
+		a.printTable(proposalHeader, buildProposalRow(*result.ProposalState))
 	case result.Observer != nil:
 		a.printTable(observerHeader, buildObserverRow(*result.Observer))
 	}

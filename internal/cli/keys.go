@@ -2,10 +2,10 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 
 	"github.com/spf13/cobra"
 
@@ -16,7 +16,7 @@ import (
 
 func (a *app) newKeysCommand() *cobra.Command {
 	return newGroup("keys", "Create and inspect owner, payment and cooperative keys",
-		a.newGenerateKeyCommand(), a.newEncryptKeyCommand(),
+		a.newGenerateKeyCommand(), a.newEncryptKeyCommand(), a.newCombineKeysCommand(),
 		a.newCommand("show FILE", "Print the public key of a key file", func(_ context.Context, arguments []string) error { return a.printPublicKey(arguments[0]) }))
 }
 
@@ -29,10 +29,8 @@ func (a *app) newGenerateKeyCommand() *cobra.Command {
 		if err = errors.Join(err, passphraseErr); err != nil {
 			return err
 		}
-		if err := home.WriteSigningKey(path, key, passphrase); errors.Is(err, fs.ErrExist) {
-			return fmt.Errorf("%s exists, and a key is never overwritten: choose another file name", path)
-		} else if err != nil {
-			return err
+		if err := home.WriteSigningKey(path, key, passphrase); err != nil {
+			return explainExistingKey(path, err)
 		}
 		a.printNote("Created %s. Back it up, and share only its public key.", path)
 		return a.printPublicKey(path)
@@ -44,7 +42,11 @@ func (a *app) newGenerateKeyCommand() *cobra.Command {
 func (a *app) printPublicKey(path string) error {
 	file, err := home.ParseFile(path, home.ParseKeyFile)
 	if err != nil {
-		return err
+		threshold, thresholdErr := readThresholdKey(path)
+		if threshold == nil {
+			return cmp.Or(thresholdErr, err)
+		}
+		return a.printThresholdKey(threshold)
 	}
 	return a.printResult(map[string]any{"public_key": file.PublicKey, "scheme": file.Scheme, "encrypted": file.SecretKey == ""}, func() {
 		a.printLine("%s", file.PublicKey)
@@ -83,6 +85,11 @@ func parsePublicKey(text string) (key types.PublicKey, err error) {
 }
 
 func decodePublicKeyFile(data []byte) (key types.PublicKey, err error) {
+	if threshold, err := parseThresholdKey(data); err != nil {
+		return key, err
+	} else if threshold != nil {
+		return threshold.PublicKey(), nil
+	}
 	if file, err := home.ParseKeyFile(data); err == nil {
 		data = []byte(file.PublicKey)
 	}

@@ -20,6 +20,10 @@ type operationCommand struct {
 	sourceAccount      string
 	// parseArguments, unless nil, completes operation before anything is sent.
 	parseArguments func(arguments []string) error
+	// complete, unless nil, sets the fields of operation that need the genesis or the signing member.
+	complete func(genesis *types.Genesis, member string) error
+	// run signs the operation. A command that also has a query wraps it.
+	run func(ctx context.Context, arguments []string) error
 }
 
 func (a *app) newOperationCommand(kind types.OperationKind, usage, summary string) *operationCommand {
@@ -27,7 +31,13 @@ func (a *app) newOperationCommand(kind types.OperationKind, usage, summary strin
 	o.build = o.buildTransaction
 	var offline offlineSigning
 	var isSignOnly bool
-	o.Command = a.newCommand(usage, summary, func(ctx context.Context, arguments []string) error {
+	// A proposal's --member is its subject.
+	memberFlag := "member"
+	if kind == types.OperationCreateProposal {
+		memberFlag = "creator"
+	}
+	o.Command = a.newCommand(usage, summary, func(ctx context.Context, arguments []string) error { return o.run(ctx, arguments) })
+	o.run = func(ctx context.Context, arguments []string) error {
 		if o.parseArguments != nil {
 			if err := o.parseArguments(arguments); err != nil {
 				return err
@@ -36,15 +46,15 @@ func (a *app) newOperationCommand(kind types.OperationKind, usage, summary strin
 		if isSignOnly {
 			return a.signOffline(&o.submission, offline)
 		}
-		if o.Flag("member").Changed || o.Flag("expires-in").Changed || o.Flag("block-time").Changed {
-			return newUsageError("--member, --expires-in and --block-time need --sign-only")
+		if o.Flag(memberFlag).Changed || o.Flag("expires-in").Changed || o.Flag("block-time").Changed {
+			return newUsageError("--%s, --expires-in and --block-time need --sign-only", memberFlag)
 		}
 		return a.runSubmission(ctx, &o.submission)
-	})
+	}
 	o.addSigningFlags(o.Command)
 	addReceiptFlag(o.Command, &o.receiptPath)
-	offline.addFlags(o.Command)
-	o.Flags().BoolVar(&isSignOnly, "sign-only", false, "contact no node, and print the signed transaction for 'marrow tx submit'")
+	offline.addFlags(o.Command, memberFlag)
+	o.Flags().BoolVar(&isSignOnly, "sign-only", false, "contact no node, and print the transaction for 'marrow tx submit', or with a threshold key for 'marrow tx approve'")
 	o.MarkFlagsMutuallyExclusive("sign-only", "receipt")
 	return o
 }
@@ -52,7 +62,6 @@ func (a *app) newOperationCommand(kind types.OperationKind, usage, summary strin
 // newNodeOperationCommand returns a command whose argument is a validator's or an observer's index.
 func (a *app) newNodeOperationCommand(kind types.OperationKind, usage, summary string) *operationCommand {
 	o := a.newOperationCommand(kind, usage, summary)
-	o.describe = describeNode
 	o.parseArguments = func(arguments []string) (err error) {
 		o.operation.Node, err = parseNodeID(arguments[0])
 		// Without this check, "observer update 0" would change validator 0.
@@ -83,6 +92,9 @@ func (o *operationCommand) buildTransaction(genesis *types.Genesis, member *clie
 	o.operation.ID, o.operation.FromNumber = id, source.Number
 	if err == nil && o.amountFlag != "" {
 		o.operation.Amount, err = parsePositiveAmount(o.amountFlag, o.amount, genesis)
+	}
+	if err == nil && o.complete != nil {
+		err = o.complete(genesis, member.Name)
 	}
 	return &types.Transaction{Operation: &o.operation}, err
 }

@@ -41,6 +41,7 @@ func NewRootCommand() *cobra.Command {
 	addSection("Payments", a.newTransferCommand(), a.newReceiptCommand(), a.newBalanceCommand(), a.newPayCommand(), a.newReturnCommand(),
 		a.newStatementCommand(), a.newWatchCommand(), a.newTxCommand())
 	addSection("Membership", a.newMemberCommand(), a.newAccountCommand(), a.newValidatorCommand(), a.newObserverCommand())
+	addSection("Governance", a.newProposalCommand(), a.newProtocolCommand())
 	addSection("Proofs", a.newVerifyCommand(), a.newCheckpointCommand(), a.newBlockCommand(), a.newEvidenceCommand(), a.newAuditCommand())
 	root.AddCommand(a.newVersionCommand())
 	return root

@@ -11,21 +11,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/home"
 	"marlowe.example/marrow/types"
 )
 
 // submission holds the flags of a command that signs one transfer or operation.
 type submission struct {
 	keyPath, id, receiptPath string
-	// needsCurrentState is set if build depends on the member's keys: stale ones could restore a revoked key.
-	needsCurrentState bool
 	// build returns the transaction's content. The caller sets Member.
 	build func(genesis *types.Genesis, member *client.Member, id string) (*types.Transaction, error)
 	// deriveID, unless nil, replaces --id.
 	deriveID func(ctx context.Context, c *connection, member string) (string, error)
-	// describe, unless nil, adds the state after a settled operation to result.
-	describe func(ctx context.Context, c *connection, result *itemResult) error
 }
 
 func (s *submission) addSigningFlags(command *cobra.Command) {
@@ -54,11 +49,14 @@ func (s *submission) buildValidTransaction(genesis *types.Genesis, member *clien
 }
 
 func readSigningKey(path string) (*types.PrivateKey, error) {
-	key, err := home.ReadSigningKey(path)
+	key, err := readMemberKey(path)
 	if err != nil {
 		return nil, fmt.Errorf("--key must be a file from 'marrow keys generate': %w", err)
 	}
-	return key, nil
+	if key.private == nil {
+		return nil, fmt.Errorf("%s is a threshold key: create a file for its holders with --sign-only or 'marrow tx sign', and pass it to 'marrow tx approve'", path)
+	}
+	return key.private, nil
 }
 
 func addKeyFlag(command *cobra.Command, path *string) {
@@ -94,26 +92,39 @@ func (a *app) runSubmission(ctx context.Context, s *submission) error {
 		if err != nil {
 			return err
 		}
-		a.recordReceipt(result, receipt)
-		if s.describe != nil && receipt.Status == types.StatusSettled {
-			if err := s.describe(ctx, c, result); err != nil {
-				a.printNote("The operation settled, but reading the new state failed: %v", err)
-			}
-		}
-		defer a.printNewState(result)
-		return a.reportReceipt(ctx, c, receipt, s.receiptPath, result)
+		return a.reportNewState(ctx, c, receipt, s.receiptPath, result)
 	})
 	return a.reportUnsettled(result, err)
 }
 
+// reportNewState prints receipt, and what a settled operation has changed.
+func (a *app) reportNewState(ctx context.Context, c *connection, receipt *types.Receipt, receiptPath string, result *itemResult) error {
+	a.recordReceipt(result, receipt)
+	if receipt.Operation != nil && receipt.Status == types.StatusSettled {
+		if err := describeNewState(ctx, c, result); err != nil {
+			a.printNote("The operation settled, but reading the new state failed: %v", err)
+		}
+	}
+	defer a.printNewState(result)
+	return a.reportReceipt(ctx, c, receipt, receiptPath, result)
+}
+
+func describeNewState(ctx context.Context, c *connection, result *itemResult) error {
+	switch result.Operation.Kind {
+	case types.OperationAdmitMember, types.OperationSetKeys, types.OperationChangeKeys, types.OperationOpenAccounts:
+		return describeMember(ctx, c, result)
+	case types.OperationCreateProposal, types.OperationApproveProposal, types.OperationObjectToProposal:
+		return describeProposal(ctx, c, result)
+	default:
+		return describeNode(ctx, c, result)
+	}
+}
+
 // settleItem returns the verified receipt of the submission's item.
 func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key *types.PrivateKey, result *itemResult) (*types.Receipt, error) {
-	member, members, err := c.identifyMember(ctx, key.PublicKey())
+	member, _, err := c.identifyMember(ctx, key.PublicKey())
 	if err != nil {
 		return nil, err
-	}
-	if s.needsCurrentState && (!c.status.IsReady || members.Height < c.status.Finalized.Height) {
-		return nil, WithExitCode(ExitUnknownOutcome, fmt.Errorf("nothing was sent, because the node's state at %s is stale", formatBlock(members.AtBlock)))
 	}
 	if s.deriveID != nil {
 		if s.id, err = s.deriveID(ctx, c, member.Name); err != nil {

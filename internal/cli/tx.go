@@ -12,29 +12,52 @@ import (
 	"github.com/spf13/pflag"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/home"
 	"marlowe.example/marrow/types"
 )
 
-// defaultOfflineLifetime tolerates a signing machine whose clock is 30 s ahead.
-const defaultOfflineLifetime = types.MaxTransactionLifetime - 30*time.Second
+const (
+	// defaultOfflineLifetime tolerates a signing machine whose clock is 30 s ahead.
+	defaultOfflineLifetime  = types.MaxTransactionLifetime - 30*time.Second
+	defaultApprovalLifetime = 24 * time.Hour
+)
 
 // offlineSigning holds the flags for signing without a node.
 type offlineSigning struct {
-	memberName string
-	lifetime   time.Duration
-	blockTime  time.Time
+	// memberFlag is the name of the flag that sets memberName.
+	memberFlag, memberName string
+	// lifetime is 0 unless --expires-in is given.
+	lifetime  time.Duration
+	blockTime time.Time
 }
 
-func (o *offlineSigning) addFlags(command *cobra.Command) {
-	command.Flags().StringVar(&o.memberName, "member", "", "when signing offline, the member's `NAME`, if the key is not in the genesis")
-	command.Flags().DurationVar(&o.lifetime, "expires-in", defaultOfflineLifetime, "when signing offline, the time to submit the transaction in, at most 5m")
+func (o *offlineSigning) addFlags(command *cobra.Command, memberFlag string) {
+	o.memberFlag = memberFlag
+	command.Flags().StringVar(&o.memberName, memberFlag, "", "when signing offline, the signing member's `NAME`, if the key is not in the genesis")
+	const lifetimeUsage = "when signing offline, the `DURATION` to submit the transaction in: " +
+		"at most 5m (default 4m30s), or for a threshold key 168h (default 24h)"
+	command.Flags().Func("expires-in", lifetimeUsage, func(text string) (err error) {
+		if o.lifetime, err = time.ParseDuration(text); err != nil || o.lifetime <= 0 {
+			return errors.New("expected a positive duration such as 3m or 8h")
+		}
+		return nil
+	})
 	command.Flags().TimeVar(&o.blockTime, "block-time", time.Time{}, []string{time.RFC3339},
 		"when signing offline, the latest block's `TIME` in RFC 3339, if the ledger is ahead of this machine's clock")
 }
 
+func (o *offlineSigning) computeExpiry(key memberKey) (time.Time, error) {
+	lifetime, maxLifetime := cmp.Or(o.lifetime, defaultOfflineLifetime), types.MaxTransactionLifetime
+	if key.threshold != nil {
+		lifetime, maxLifetime = cmp.Or(o.lifetime, defaultApprovalLifetime), types.MaxApprovalLifetime
+	}
+	if lifetime > maxLifetime {
+		return time.Time{}, newUsageError("--expires-in is %v, expected a positive duration of at most %v", lifetime, maxLifetime)
+	}
+	return slices.MaxFunc([]time.Time{time.Now(), o.blockTime}, time.Time.Compare).Add(lifetime), nil
+}
+
 func (a *app) newTxCommand() *cobra.Command {
-	return newGroup("tx", "Sign a transaction offline, and submit it from another machine", a.newSignCommand(), a.newSubmitCommand())
+	return newGroup("tx", "Sign a transaction offline, and submit it from another machine", a.newSignCommand(), a.newApproveCommand(), a.newSubmitCommand())
 }
 
 func (a *app) newSignCommand() *cobra.Command {
@@ -57,7 +80,7 @@ func (a *app) newSignCommand() *cobra.Command {
 		func(context.Context, []string) error { return a.signOffline(s, offline) })
 	transfer.addFlags(command)
 	s.addSigningFlags(command)
-	offline.addFlags(command)
+	offline.addFlags(command, "member")
 	fileFlags := payments.addFlags(command)
 	command.Flags().StringVar(&payments.path, "file", "", "payment `FILE` with up to 1,024 rows")
 	command.Flags().BoolVar(&isAtomic, "atomic", false, "settle all rows of --file or none")
@@ -71,27 +94,31 @@ func (a *app) newSignCommand() *cobra.Command {
 }
 
 func (a *app) signOffline(s *submission, offline offlineSigning) error {
-	if offline.lifetime <= 0 || offline.lifetime > types.MaxTransactionLifetime {
-		return newUsageError("--expires-in is %v, expected a positive duration of at most %v", offline.lifetime, types.MaxTransactionLifetime)
-	}
 	genesis, err := a.requireGenesis()
 	if err != nil {
 		return err
 	}
-	key, err := readSigningKey(s.keyPath)
+	key, err := readMemberKey(s.keyPath)
+	if err != nil {
+		return fmt.Errorf("--key: %w", err)
+	}
+	expiry, err := offline.computeExpiry(key)
 	if err != nil {
 		return err
 	}
-	member := &client.Member{Name: cmp.Or(offline.memberName, findFoundingMember(genesis, key.PublicKey()))}
+	member := &client.Member{Name: cmp.Or(offline.memberName, findFoundingMember(genesis, key.publicKey))}
 	if member.Name == "" {
-		return newUsageError("key %v is not in the genesis, and offline signing cannot ask a node for its member: pass --member NAME", key.PublicKey())
+		return newUsageError("key %v is not in the genesis, and offline signing cannot ask a node for its member: pass --%s NAME", key.publicKey, offline.memberFlag)
 	}
 	transaction, err := s.buildValidTransaction(genesis, member, cmp.Or(s.id, generateID()))
 	if err != nil {
 		return err
 	}
-	transaction.Expiry = slices.MaxFunc([]time.Time{time.Now(), offline.blockTime}, time.Time.Compare).Add(offline.lifetime)
-	signed, err := transaction.Sign(genesis.Hash(), key)
+	if transaction.Expiry = expiry; key.threshold != nil {
+		transaction.Approvals = &types.Approvals{ThresholdKey: *key.threshold, Deadline: expiry}
+		return a.printApprovalRequest(genesis, transaction)
+	}
+	signed, err := transaction.Sign(genesis.Hash(), key.private)
 	if err != nil {
 		return err
 	}
@@ -117,36 +144,50 @@ func findFoundingMember(genesis *types.Genesis, key types.PublicKey) string {
 
 func (a *app) newSubmitCommand() *cobra.Command {
 	var receiptPath string
-	command := a.newCommand("submit FILE", "Submit a signed transaction, wait for its finality and verify its outcomes", func(ctx context.Context, arguments []string) error {
-		document, err := home.ParseFile(resolveInput(arguments[0]), parseTransactionDocument)
+	const summary = "Submit a signed transaction, or its holders' approved copies, and wait for its verified outcomes"
+	command := a.newCommand("submit FILE...", summary, func(ctx context.Context, paths []string) error {
+		documents, err := readTransactionDocuments(paths)
 		if err = cmp.Or(err, newReceiptFile(receiptPath).checkWritable()); err != nil {
 			return err
 		}
-		if receiptPath != "" && len(document.Transfers) > 1 {
-			return newUsageError("--receipt holds one receipt, but the transaction has %d transfers: fetch theirs with 'marrow receipt'", len(document.Transfers))
+		if count := len(documents[0].Transfers); receiptPath != "" && count > 1 {
+			return newUsageError("--receipt holds one receipt, but the transaction has %d transfers: fetch theirs with 'marrow receipt'", count)
 		}
 		return a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
-			if err := document.checkContent(c.config.Genesis); err != nil {
-				return fmt.Errorf("%s: %w", arguments[0], err)
-			}
-			results, err := c.SubmitAndWait(ctx, document.Signed)
-			if results[0].Error != nil {
-				return results[0].Error
+			outcomes, err := c.submitDocuments(ctx, documents, paths)
+			if outcomes == nil {
+				return err
 			}
 			if err != nil {
 				err = WithExitCode(ExitUnknownOutcome, fmt.Errorf("the outcome is not known yet: %w\nSubmit the file again, which applies nothing twice", err))
 			}
-			outcomes := results[0].Outcomes
 			if receipt := outcomes[0].Receipt(); len(outcomes) == 1 && receipt != nil {
-				result := &itemResult{ID: receipt.ID}
-				a.recordReceipt(result, receipt)
-				return a.reportReceipt(ctx, c, receipt, receiptPath, result)
+				return a.reportNewState(ctx, c, receipt, receiptPath, &itemResult{ID: receipt.ID})
 			}
 			return cmp.Or(err, a.reportOutcomes(outcomes))
 		})
 	})
 	addReceiptFlag(command, &receiptPath)
 	return command
+}
+
+// submitDocuments returns no outcomes if the transaction is invalid or refused.
+func (c *connection) submitDocuments(ctx context.Context, documents []*transactionDocument, paths []string) ([]client.Outcome, error) {
+	if len(documents) > 1 || documents[0].Approvals != nil {
+		transaction, err := mergeApprovals(c.config.Genesis, documents, paths)
+		if err != nil {
+			return nil, err
+		}
+		return c.ExecuteApproved(ctx, transaction)
+	}
+	if err := documents[0].checkContent(c.config.Genesis); err != nil {
+		return nil, fmt.Errorf("%s: %w", paths[0], err)
+	}
+	results, err := c.SubmitAndWait(ctx, documents[0].Signed)
+	if results[0].Error != nil {
+		return nil, results[0].Error
+	}
+	return results[0].Outcomes, err
 }
 
 // reportOutcomes prints the outcomes of one transaction, and fails unless all are settled.

@@ -22,6 +22,7 @@ type transactionDocument struct {
 	IsAtomic  bool             `json:"atomic,omitzero"`
 	Transfers []transferView   `json:"transfers,omitempty"`
 	Operation *types.Operation `json:"operation,omitzero"`
+	Approvals *types.Approvals `json:"approvals,omitzero"`
 	Signed    []byte           `json:"signed"`
 }
 
@@ -50,7 +51,8 @@ func newTransactionDocument(genesis *types.Genesis, signed []byte) (*transaction
 	return &transactionDocument{
 		DocumentHeader: types.DocumentHeader{Type: transactionDocumentType, Version: types.DocumentVersion, GenesisHash: genesis.Hash()},
 		Member:         transaction.Member, Expiry: transaction.Expiry.UTC(), IsAtomic: transaction.IsAtomic,
-		Transfers: buildTransferViews(transaction.Transfers, genesis.Decimals), Operation: transaction.Operation, Signed: signed,
+		Transfers: buildTransferViews(transaction.Transfers, genesis.Decimals), Operation: transaction.Operation,
+		Approvals: transaction.Approvals, Signed: signed,
 	}, nil
 }
 

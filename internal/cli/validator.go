@@ -2,16 +2,18 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/home"
 	"marlowe.example/marrow/types"
 )
 
 var (
-	validatorHeader = row{"INDEX", "MEMBER", "STATUS", "DEPOSIT", "STAKE", "PARTICIPATION", "PAYOUT_HEIGHT", "ADDRESSES"}
+	validatorHeader = row{"INDEX", "MEMBER", "STATUS", "DEPOSIT", "STAKE", "PARTICIPATION", "PAYOUT_HEIGHT", "ADDRESSES", "VERSION"}
 	observerHeader  = row{"INDEX", "MEMBER", "TRANSPORT_KEY", "ADDRESSES"}
 )
 
@@ -30,7 +32,31 @@ func (a *app) newValidatorCommand() *cobra.Command {
 			a.printLine("Total stake in era %d: %s", list.Era, list.TotalStake)
 		})
 	})
-	return newGroup("validator", "List and register validators, and manage their deposits", list, register.Command, deposit.Command, withdraw.Command, a.newUpdateCommand())
+	return newGroup("validator", "List and register validators, and manage their deposits and keys",
+		list, register.Command, deposit.Command, withdraw.Command, a.newUpdateCommand(), a.newReplaceVoteKeyCommand(), a.newReplaceTransportKeyCommand())
+}
+
+func (a *app) newReplaceVoteKeyCommand() *cobra.Command {
+	o := a.newNodeOperationCommand(types.OperationReplaceVoteKey, "replace-vote-key INDEX --home DIRECTORY --key FILE",
+		"Move a deposit to the keys of a new home, under a new index, once that node has caught up")
+	o.addNodeKeyFlags()
+	return o.Command
+}
+
+func (a *app) newReplaceTransportKeyCommand() *cobra.Command {
+	o := a.newNodeOperationCommand(types.OperationReplaceTransportKey, "replace-transport-key INDEX --new-key FILE --key FILE",
+		"Replace the key of a validator's peer connections, at once")
+	path := o.Flags().String("new-key", "", "key `FILE` from 'marrow keys generate' that will be the node's transport.key")
+	requireFlags(o.Command, "new-key")
+	o.complete = func(*types.Genesis, string) error {
+		key, err := home.ReadSigningKey(*path)
+		if err != nil {
+			return fmt.Errorf("--new-key: %w", err)
+		}
+		o.operation.TransportKey = key.PublicKey()
+		return nil
+	}
+	return o.Command
 }
 
 func (a *app) newObserverCommand() *cobra.Command {
@@ -46,10 +72,15 @@ func (a *app) newObserverCommand() *cobra.Command {
 
 func (a *app) newRegisterCommand(kind types.OperationKind, usage, summary string) *operationCommand {
 	o := a.newOperationCommand(kind, usage, summary)
+	o.addNodeKeyFlags()
+	return o
+}
+
+// addNodeKeyFlags adds the home whose keys the operation registers, and its addresses.
+func (o *operationCommand) addNodeKeyFlags() {
 	var directory string
-	o.describe = describeNode
-	o.parseArguments = func([]string) error {
-		h, err := loadNodeKeys(directory, kind == types.OperationRegisterObserver)
+	o.complete = func(*types.Genesis, string) error {
+		h, err := loadNodeKeys(directory, o.operation.Kind == types.OperationRegisterObserver)
 		if err != nil {
 			return err
 		}
@@ -60,7 +91,6 @@ func (a *app) newRegisterCommand(kind types.OperationKind, usage, summary string
 	}
 	addHomeFlag(o.Command, &directory)
 	addAddressFlag(o.Command, &o.operation.Addresses)
-	return o
 }
 
 func (a *app) newUpdateCommand() *cobra.Command {
@@ -103,7 +133,7 @@ func buildValidatorRow(v client.Validator) row {
 	if v.Status == "active" && !v.IsVoting {
 		participation += " (not voting)"
 	}
-	return row{v.Index, v.Member, v.Status, v.Deposit, v.Stake, participation, payoutHeight, strings.Join(v.Addresses, ",")}
+	return row{v.Index, v.Member, v.Status, v.Deposit, v.Stake, participation, payoutHeight, strings.Join(v.Addresses, ","), v.SupportedVersion}
 }
 
 func buildObserverRow(observer client.Observer) row {

@@ -89,7 +89,8 @@ func (b *builder) initializeGenesis() error {
 	g := types.NewGenesis(time.Now())
 	g.Currency = "EUR"
 	g.SlotMilliseconds = uint32(b.Spec.Slot.Milliseconds())
-	g.UnbondingBlocks = uint64((b.Spec.Unbonding-1)/b.Spec.Slot + 1)
+	g.UnbondingBlocks = g.CountSlots(b.Spec.Unbonding)
+	g.OwnerKeyDelayBlocks = g.UnbondingBlocks
 	g.MinDeposit = min(g.MinDeposit, slices.Min(deposits))
 	g.MaxDeposit = max(g.MaxDeposit, 2*slices.Max(deposits))
 	g.MaxMemberDeposit = max(g.MaxMemberDeposit, g.MaxDeposit)

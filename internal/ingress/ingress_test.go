@@ -122,7 +122,7 @@ func TestRepeatReturnsFirstOutcomeAfterExecutionForgotTheID(t *testing.T) {
 
 func TestRepeatReturnsOutcomeAfterKeyRotation(t *testing.T) {
 	f := newFixture(t, apitest.Options{})
-	rotation := f.SignOperation(0, 0, &types.Operation{ID: "rotate", Kind: types.OperationSetKeys, OwnerKey: f.DeriveKey("rotated", 0).PublicKey()})
+	rotation := f.SignOperation(0, 0, &types.Operation{ID: "rotate", Kind: types.OperationChangeKeys, OwnerKey: f.DeriveKey("rotated", 0).PublicKey()})
 	f.FinalizeBlock(rotation)
 	f.assertSubmit("settled | !unauthorized_key", rotation, f.signTransfer("a", 1))
 }

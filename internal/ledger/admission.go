@@ -8,20 +8,11 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// Limits on a block's operations, which cost far more than transfers. The limits
-// per member leave room for the other members.
-const (
-	MaxOperationsPerBlock       = 256
-	MaxMemberOperationsPerBlock = 16
-	// MaxRegistrationsPerBlock bounds the proofs of possession, a pairing check each.
-	MaxRegistrationsPerBlock       = 8
-	MaxMemberRegistrationsPerBlock = 1
-)
-
 // Reasons for which a transaction cannot be in a block.
 var (
 	ErrUnknownMember    = errors.New("unknown member")
 	ErrUnauthorizedKey  = errors.New("unauthorized key")
+	ErrUnsupported      = errors.New("the protocol version does not allow the transaction")
 	ErrTooLarge         = errors.New("transaction exceeds the limits of a block")
 	ErrExpired          = errors.New("transaction has expired")
 	ErrExpiryTooFar     = errors.New("transaction expiry is too far ahead")
@@ -35,11 +26,11 @@ var ErrUnknownAccount = errors.New("unknown account")
 
 // CheckTransaction checks a transaction's size, member, key and accounts against
 // the finalized state. It checks neither signature, expiry, IDs nor funds. Its error
-// wraps ErrTooLarge, ErrUnknownMember, ErrUnauthorizedKey or ErrUnknownAccount.
+// wraps ErrTooLarge, ErrUnsupported, ErrUnknownMember, ErrUnauthorizedKey or ErrUnknownAccount.
 func (l *Ledger) CheckTransaction(raw types.RawTransaction) error {
 	registry := l.Registry()
 	member := registry.FindMember(string(raw.Member))
-	if err := l.checkEnvelope(registry, member, &raw); err != nil || raw.IsOperation {
+	if err := l.checkEnvelope(registry, registry.NextVersion().Rules(), member, &raw); err != nil || raw.IsOperation {
 		return err
 	}
 	for _, item := range raw.Items() {
@@ -55,29 +46,42 @@ func (l *Ledger) CheckTransaction(raw types.RawTransaction) error {
 
 // checkEnvelope checks that raw fits in an empty block, and that its key may sign
 // it for member, which is nil if unknown.
-func (l *Ledger) checkEnvelope(registry *Registry, member *Member, raw *types.RawTransaction) error {
+func (l *Ledger) checkEnvelope(registry *Registry, rules *types.Rules, member *Member, raw *types.RawTransaction) error {
 	switch {
-	case len(raw.Bytes) > int(l.genesis.MaxBlockBytes) || raw.ItemCount > int(l.genesis.MaxBlockTransfers):
+	case len(raw.Bytes) > int(registry.Parameters.MaxBlockBytes) || raw.ItemCount > int(registry.Parameters.MaxBlockTransfers):
 		return fmt.Errorf("%w: %d bytes and %d items", ErrTooLarge, len(raw.Bytes), raw.ItemCount)
 	case member == nil:
 		return fmt.Errorf("%w: %q", ErrUnknownMember, string(raw.Member))
+	case raw.IsOperation && !slices.Contains(rules.OperationKinds, decodeOperation(raw).Kind):
+		return fmt.Errorf("%w: version %d has no operation %s", ErrUnsupported, rules.Version, decodeOperation(raw).Kind)
 	case !registry.isAuthorized(member, raw):
-		return fmt.Errorf("%w: %v may not sign this transaction for member %q", ErrUnauthorizedKey, *raw.Key, member.Name)
+		return fmt.Errorf("%w: %v may not sign this transaction for member %q", ErrUnauthorizedKey, *raw.GetMemberKey(), member.Name)
+	case !raw.HasApprovals():
+		return nil
+	case !rules.HasGovernance:
+		return fmt.Errorf("%w: version %d has no threshold keys", ErrUnsupported, rules.Version)
+	}
+	if err := l.checkApprovals(rules, member, raw); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnauthorizedKey, err)
 	}
 	return nil
 }
 
 func (r *Registry) isAuthorized(member *Member, raw *types.RawTransaction) bool {
-	isOwner := *raw.Key == member.OwnerKey
+	key := raw.GetMemberKey()
+	isOwner := *key == member.OwnerKey
 	if !raw.IsOperation {
-		return isOwner || *raw.Key == member.firstPaymentKey || slices.Contains(member.PaymentKeys, *raw.Key)
+		return isOwner || *key == member.firstPaymentKey || slices.Contains(member.PaymentKeys, *key)
 	}
 	switch operation := decodeOperation(raw); operation.Kind {
 	case types.OperationAdmitMember:
 		return isOwner && member.Name == types.TreasuryMember
 	case types.OperationActivate:
 		validator := r.findOwnValidator(member, operation.Node)
-		return validator != nil && validator.Status == StatusPending && *raw.Key == validator.TransportKey
+		return validator != nil && validator.Status == StatusPending && *key == validator.TransportKey
+	case types.OperationSignalVersion:
+		validator := r.findOwnValidator(member, operation.Node)
+		return validator != nil && *key == validator.TransportKey && r.CanSignalVersion(validator, operation.Version)
 	default:
 		return isOwner
 	}
@@ -100,21 +104,21 @@ type blockUsage struct {
 
 // checkAdmission reports why raw cannot be the block's next transaction.
 func (e *Execution) checkAdmission(raw *types.RawTransaction, member *Member) error {
-	if err := e.ledger.checkEnvelope(e.state.registry, member, raw); err != nil {
+	if err := e.ledger.checkEnvelope(e.state.registry, e.rules, member, raw); err != nil {
 		return err
 	}
-	genesis, usage := e.ledger.genesis, &e.usage
+	parameters, rules, usage := &e.state.registry.Parameters, e.rules, &e.usage
 	switch {
 	case raw.Expiry.Before(e.blockTime):
 		return fmt.Errorf("%w: expiry %v, block time %v", ErrExpired, raw.Expiry, e.blockTime)
 	case raw.Expiry.After(e.maxExpiry):
 		return fmt.Errorf("%w: expiry %v, block time %v", ErrExpiryTooFar, raw.Expiry, e.blockTime)
-	case usage.sizeBytes+len(raw.Bytes) > int(genesis.MaxBlockBytes),
-		usage.signatureCount == int(genesis.MaxBlockSignatures),
-		len(e.results.Outcomes)+raw.ItemCount > int(genesis.MaxBlockTransfers):
+	case usage.sizeBytes+len(raw.Bytes) > int(parameters.MaxBlockBytes),
+		usage.signatureCount == int(parameters.MaxBlockSignatures),
+		len(e.results.Outcomes)+raw.ItemCount > int(parameters.MaxBlockTransfers):
 		return ErrBlockFull
-	case raw.IsOperation && !hasQuota(usage.operations, member.Name, MaxOperationsPerBlock, MaxMemberOperationsPerBlock),
-		isRegistration(raw) && !hasQuota(usage.registrations, member.Name, MaxRegistrationsPerBlock, MaxMemberRegistrationsPerBlock):
+	case editsRegistry(raw) && !hasQuota(usage.operations, member.Name, rules.MaxOperationsPerBlock, rules.MaxMemberOperationsPerBlock),
+		isRegistration(raw) && !hasQuota(usage.registrations, member.Name, rules.MaxRegistrationsPerBlock, rules.MaxMemberRegistrationsPerBlock):
 		return ErrOperationLimit
 	}
 	return nil
@@ -123,7 +127,7 @@ func (e *Execution) checkAdmission(raw *types.RawTransaction, member *Member) er
 func (u *blockUsage) addTransaction(raw *types.RawTransaction, member *Member) {
 	u.sizeBytes += len(raw.Bytes)
 	u.signatureCount++
-	if raw.IsOperation {
+	if editsRegistry(raw) {
 		u.operations = append(u.operations, member.Name)
 	}
 	if isRegistration(raw) {
@@ -131,8 +135,16 @@ func (u *blockUsage) addTransaction(raw *types.RawTransaction, member *Member) {
 	}
 }
 
+// editsRegistry reports whether raw counts as an operation in a block's limits.
+func editsRegistry(raw *types.RawTransaction) bool { return raw.IsOperation || raw.HasApprovals() }
+
 func isRegistration(raw *types.RawTransaction) bool {
-	return raw.IsOperation && decodeOperation(raw).Kind == types.OperationRegisterValidator
+	return raw.IsOperation && isRegistrationOperation(raw)
+}
+
+func isRegistrationOperation(raw *types.RawTransaction) bool {
+	kind := decodeOperation(raw).Kind
+	return kind == types.OperationRegisterValidator || kind == types.OperationReplaceVoteKey
 }
 
 func hasQuota(usedBy []string, member string, totalLimit, memberLimit int) bool {

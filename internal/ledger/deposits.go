@@ -7,53 +7,49 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-const (
-	// PayoutDelayBlocks separates the evidence deadline from the payout: three
-	// epochs' worth (rule 23).
-	PayoutDelayBlocks = 12
-	// MaxValidatorRegistrations is one member's share of the validator indexes,
-	// which are never reused.
-	MaxValidatorRegistrations = types.MaxValidators / types.MaxMembers
-	// MaxPartialWithdrawals bounds one validator's partial withdrawals in progress.
-	MaxPartialWithdrawals = 16
-
-	// StakeChangeBurst and StakeChangeIntervalBlocks are a token bucket on one
-	// member's additions to and partial withdrawals from active validators. Each
-	// ends an era, which costs a view and lengthens every later receipt.
-	StakeChangeBurst          = 32
-	StakeChangeIntervalBlocks = 7200
-)
-
 func (e *Execution) registerValidator(member *Member, operation *types.Operation) types.Outcome {
+	index, outcome := e.addPendingValidator(member, operation, e.checkDeposit(member, 0, operation))
+	if outcome == types.OutcomeSettled {
+		e.bondDeposit(member, index, operation)
+	}
+	return outcome
+}
+
+// addPendingValidator registers the keys of operation, unless they are invalid or
+// depositOutcome is a rejection.
+func (e *Execution) addPendingValidator(member *Member, operation *types.Operation, depositOutcome types.Outcome) (types.NodeID, types.Outcome) {
 	registry := e.state.registry
 	switch {
-	case len(member.validators) >= MaxValidatorRegistrations || len(registry.Validators) == types.MaxValidators:
-		return types.OutcomeLimitExceeded
+	case len(member.validators) >= e.rules.MaxValidatorRegistrations || len(registry.Validators) == types.MaxValidators:
+		return 0, types.OutcomeLimitExceeded
 	case slices.Contains(registry.Keys, operation.ValidatorKey):
-		return types.OutcomeKeyInUse
+		return 0, types.OutcomeKeyInUse
 	}
-	if outcome := cmp.Or(registry.checkKeys(nil, operation.TransportKey), e.checkDeposit(member, 0, operation)); outcome != types.OutcomeSettled {
-		return outcome
+	if outcome := cmp.Or(registry.checkKeys(nil, operation.TransportKey), depositOutcome); outcome != types.OutcomeSettled {
+		return 0, outcome
 	}
 	if !e.ledger.scheme.VerifyPossession(operation.ValidatorKey, operation.ProofOfPossession) {
-		return types.OutcomeInvalidKey
+		return 0, types.OutcomeInvalidKey
 	}
-	index := registry.addValidator(Validator{
+	validator := Validator{
 		Member: member.Name, Key: operation.ValidatorKey, TransportKey: operation.TransportKey, Addresses: operation.Addresses, Status: StatusPending,
-	})
-	if registry.Rules().HasHistoryRoot {
-		registry.Validators[index].ProofOfPossession = operation.ProofOfPossession
 	}
-	e.bondDeposit(member, index, operation)
-	return types.OutcomeSettled
+	if e.rules.HasHistoryRoot {
+		validator.ProofOfPossession = operation.ProofOfPossession
+	}
+	return registry.addValidator(validator), types.OutcomeSettled
 }
 
 // activateValidator requires a pending validator, which authorization has checked.
-func (r *Registry) activateValidator(member *Member, index types.NodeID) types.Outcome {
-	if r.concentratesStake(member, r.Validators[index].Bonded) {
+func (e *Execution) activateValidator(member *Member, index types.NodeID) types.Outcome {
+	registry := e.state.registry
+	if predecessor := registry.findPredecessor(&registry.Validators[index]); predecessor != nil {
+		return e.activateSuccessor(*predecessor)
+	}
+	if registry.concentratesStake(member, registry.Validators[index].Bonded, true) {
 		return types.OutcomeStakeConcentration
 	}
-	r.editValidator(index, func(v *Validator) { v.Status = StatusActive })
+	registry.editValidator(index, func(v *Validator) { v.Status = StatusActive })
 	return types.OutcomeSettled
 }
 
@@ -87,29 +83,35 @@ func (r *Registry) findBondedValidator(member *Member, index types.NodeID) (*Val
 
 // checkDeposit checks adding operation.Amount to a deposit of bonded.
 func (e *Execution) checkDeposit(member *Member, bonded uint64, operation *types.Operation) types.Outcome {
-	genesis, registry, amount := e.ledger.genesis, e.state.registry, operation.Amount
+	bounds, registry, amount := &e.state.registry.Parameters, e.state.registry, operation.Amount
 	memberBonded, _ := registry.sumMemberDeposits(member)
 	switch index, exists := member.findBalanceIndex(operation.FromNumber); {
 	case !exists:
 		return types.OutcomeUnknownAccount
-	case amount > genesis.MaxDeposit-bonded || amount > genesis.MaxMemberDeposit-memberBonded || bonded+amount < genesis.MinDeposit:
+	case exceedsBound(bonded, amount, bounds.MaxDeposit), exceedsBound(memberBonded, amount, bounds.MaxMemberDeposit), bonded+amount < bounds.MinDeposit:
 		return types.OutcomeDepositOutOfBounds
 	case amount > e.getBalance(index):
 		return types.OutcomeInsufficientFunds
-	case registry.concentratesStake(member, amount):
+	case registry.concentratesStake(member, amount, bonded == 0):
 		return types.OutcomeStakeConcentration
 	}
 	return types.OutcomeSettled
 }
 
+// exceedsBound reports whether bonded+amount exceeds bound, which a proposal may have set below bonded.
+func exceedsBound(bonded, amount, bound uint64) bool { return bonded > bound || amount > bound-bonded }
+
 func (e *Execution) bondDeposit(member *Member, validator types.NodeID, operation *types.Operation) {
 	index, _ := member.findBalanceIndex(operation.FromNumber)
 	e.overlay.addDelta(index, -operation.Amount)
 	e.state.registry.editValidator(validator, func(v *Validator) { v.Bonded += operation.Amount })
-	e.results.Deposits = append(e.results.Deposits, types.Posting{
-		Validator: validator, Account: types.Account{Member: member.Name, Number: operation.FromNumber},
-		Amount: operation.Amount, Reference: uint32(len(e.results.Outcomes)),
-	})
+	e.recordDeposit(types.Account{Member: member.Name, Number: operation.FromNumber}, validator, operation.Amount)
+}
+
+// recordDeposit adds the posting of the operation that is executing.
+func (e *Execution) recordDeposit(source types.Account, validator types.NodeID, amount uint64) {
+	posting := types.Posting{Validator: validator, Account: source, Amount: amount, Reference: uint32(len(e.results.Outcomes))}
+	e.results.Deposits = append(e.results.Deposits, posting)
 }
 
 func (r *Registry) sumMemberDeposits(member *Member) (bonded, stake uint64) {
@@ -120,27 +122,15 @@ func (r *Registry) sumMemberDeposits(member *Member) (bonded, stake uint64) {
 	return bonded, stake
 }
 
-// concentratesStake reports whether addedStake gives member a power that it lacks:
-// to halt the network alone (over a third), or to finalize alone (a quorum).
-func (r *Registry) concentratesStake(member *Member, addedStake uint64) bool {
-	_, stake := r.sumMemberDeposits(member)
-	before, beforeErr := types.NewValidatorSet(0, []types.Validator{{Stake: r.activeStake}})
-	after, afterErr := types.NewValidatorSet(0, []types.Validator{{Stake: r.activeStake + addedStake}})
-	if beforeErr != nil || afterErr != nil {
-		// Penalties have left no stake, so any validator with a deposit may replace the set.
-		return false
-	}
-	return after.ExceedsThird(stake+addedStake) && !before.ExceedsThird(stake) || after.IsQuorum(stake+addedStake) && !before.IsQuorum(stake)
-}
-
 // takeStakeChangeToken reports whether member may change validator's deposit now,
 // and if so counts the change.
 func (r *Registry) takeStakeChangeToken(member *Member, validator *Validator) bool {
 	if validator.Status != StatusActive {
 		return true
 	}
-	limitHeight := max(member.stakeLimitHeight, r.Height) + StakeChangeIntervalBlocks
-	if limitHeight > r.Height+StakeChangeBurst*StakeChangeIntervalBlocks {
+	rules := r.Rules()
+	limitHeight := max(member.stakeLimitHeight, r.Height) + rules.StakeChangeIntervalBlocks
+	if limitHeight > r.Height+rules.StakeChangeBurst*rules.StakeChangeIntervalBlocks {
 		return false
 	}
 	r.editMember(member.Name).stakeLimitHeight = limitHeight
@@ -148,7 +138,7 @@ func (r *Registry) takeStakeChangeToken(member *Member, validator *Validator) bo
 }
 
 func (e *Execution) withdrawDeposit(member *Member, operation *types.Operation) types.Outcome {
-	genesis, registry := e.ledger.genesis, e.state.registry
+	registry := e.state.registry
 	validator, outcome := registry.findBondedValidator(member, operation.Node)
 	if outcome != types.OutcomeSettled {
 		return outcome
@@ -157,29 +147,43 @@ func (e *Execution) withdrawDeposit(member *Member, operation *types.Operation) 
 	switch isPartial := amount < validator.Bonded; {
 	case amount > validator.Bonded:
 		return types.OutcomeInsufficientFunds
-	case validator.Status == StatusActive && amount == registry.activeStake:
+	case registry.isLastStake(validator, amount):
 		return types.OutcomeLastValidator
-	case isPartial && validator.Bonded-amount < genesis.MinDeposit:
+	case isPartial && validator.Bonded-amount < registry.Parameters.MinDeposit:
 		return types.OutcomeDepositOutOfBounds
-	case isPartial && len(validator.Unbonding) == MaxPartialWithdrawals:
+	case isPartial && len(validator.Unbonding) >= e.rules.MaxPartialWithdrawals:
 		return types.OutcomeLimitExceeded
 	case isPartial && !registry.takeStakeChangeToken(member, validator):
 		return types.OutcomeRateLimited
 	}
-	// The stake leaves the set with this block, so unbonding starts here.
-	registry.editValidator(validator.Index, func(v *Validator) {
-		v.PayoutHeight = registry.Height + genesis.UnbondingBlocks + PayoutDelayBlocks
+	registry.startUnbonding(validator.Index, amount)
+	return types.OutcomeSettled
+}
+
+// startUnbonding withdraws amount. The stake leaves the set with this block.
+func (r *Registry) startUnbonding(index types.NodeID, amount uint64) {
+	r.editValidator(index, func(v *Validator) {
+		v.PayoutHeight = r.computePayoutHeight(v)
 		v.Unbonding = append(slices.Clip(v.Unbonding), Withdrawal{Amount: amount, PayoutHeight: v.PayoutHeight})
 		if v.Bonded -= amount; v.Bonded == 0 {
 			v.Status = StatusUnbonding
 		}
 	})
-	return types.OutcomeSettled
 }
 
-// payWithdrawals pays the withdrawals that are due, and returns their validators.
-// A block whose evidence section is full pays none, because evidence against them
-// may not have fitted (rule 21).
+// computePayoutHeight returns the end of an unbonding period that starts now. After a
+// proposal has shortened the period, it still ends no earlier than the running ones.
+func (r *Registry) computePayoutHeight(validator *Validator) uint64 {
+	height := max(validator.PayoutHeight, r.Height+r.Parameters.UnbondingBlocks+r.Rules().PayoutDelayBlocks)
+	for _, index := range r.listLiableKeys(validator) {
+		height = max(height, r.Validators[index].ReleaseHeight)
+	}
+	return height
+}
+
+// payWithdrawals pays the withdrawals and releases the replaced keys that are due. It
+// returns the vote keys for which less answers afterwards. A block whose evidence
+// section is full does neither, because evidence may not have fitted (rule 21).
 func (e *Execution) payWithdrawals() (paidOut types.Bitmap) {
 	if e.evidenceCount == types.MaxEvidencePerBlock {
 		return nil
@@ -187,10 +191,14 @@ func (e *Execution) payWithdrawals() (paidOut types.Bitmap) {
 	registry := e.state.registry
 	isDue := func(v *Validator) bool { return len(v.Unbonding) > 0 && v.Unbonding[0].PayoutHeight <= registry.Height }
 	for index := range types.NodeID(len(registry.Validators)) {
+		if releaseHeight := registry.Validators[index].ReleaseHeight; releaseHeight != 0 && releaseHeight <= registry.Height {
+			paidOut.Add(index)
+			registry.editValidator(index, func(v *Validator) { v.ReleaseHeight = 0 })
+		}
 		if !isDue(&registry.Validators[index]) {
 			continue
 		}
-		paidOut.Add(index)
+		paidOut = paidOut.Union(types.NewBitmap(registry.listLiableKeys(&registry.Validators[index])...))
 		registry.editValidator(index, func(v *Validator) {
 			var amount uint64
 			for ; isDue(v); v.Unbonding = v.Unbonding[1:] {

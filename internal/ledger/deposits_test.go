@@ -29,7 +29,7 @@ func TestDepositLifeCycle(t *testing.T) {
 	f.assertOperation(3, newWithdrawal(4, 0), types.OutcomeUnknownNode)
 	f.assertOperation(4, newWithdrawal(4, 1001), types.OutcomeInsufficientFunds)
 	assertStage(f.assertOperation(4, newWithdrawal(4, 300), settled), ledger.StatusActive, 3, 700, 1000)
-	payoutHeight := f.Tip.Header.Height + f.Genesis.UnbondingBlocks + ledger.PayoutDelayBlocks
+	payoutHeight := f.Tip.Header.Height + f.Genesis.UnbondingBlocks + rules.PayoutDelayBlocks
 	assertStage(f.assertOperation(4, newWithdrawal(4, 0), settled), ledger.StatusUnbonding, 4, 0, 1000)
 	f.assertOperation(4, newDeposit(4, 1), types.OutcomeWrongStatus)
 	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signOperation(4, *types.NewActivation(4, 1)))
@@ -96,10 +96,10 @@ func TestDepositBounds(t *testing.T) {
 
 func TestNoDepositGainsThePowerToHaltOrFinalize(t *testing.T) {
 	f := newFixture(t, testnet.Config{Stakes: []uint64{100, 100}, MemberCount: 3})
-	first, second := *f.NewRegistration("", 101), *f.NewRegistration("", 1)
+	first, second := *f.NewRegistration("", 100), *f.NewRegistration("", 1)
 	f.assertOperation(2, first, types.OutcomeStakeConcentration)
 	f.assertOperation(0, newDeposit(0, 100), types.OutcomeStakeConcentration)
-	first.Amount = 100
+	first.Amount = 99
 	f.assertOperation(2, first, settled)
 	f.assertOperation(2, second, settled)
 	f.assertOperation(2, *types.NewActivation(2, 0), settled)
@@ -119,20 +119,20 @@ func TestLastValidatorCannotWithdraw(t *testing.T) {
 
 func TestOneMemberCannotExhaustIndexesOrEndErasForever(t *testing.T) {
 	f := newFixture(t, testnet.Config{})
-	for range ledger.MaxValidatorRegistrations - 1 {
+	for range rules.MaxValidatorRegistrations - 1 {
 		f.assertOperation(0, *f.NewRegistration("", 1), settled)
 	}
 	f.assertOperation(0, *f.NewRegistration("", 1), types.OutcomeLimitExceeded)
 	firstChangeHeight := f.Tip.Header.Height + 1
-	for range ledger.MaxPartialWithdrawals {
+	for range rules.MaxPartialWithdrawals {
 		f.assertOperation(0, newWithdrawal(0, 1), settled)
 	}
 	f.assertOperation(0, newWithdrawal(0, 1), types.OutcomeLimitExceeded)
-	for range ledger.StakeChangeBurst - ledger.MaxPartialWithdrawals {
+	for range int(rules.StakeChangeBurst) - rules.MaxPartialWithdrawals {
 		f.assertOperation(0, newDeposit(0, 1), settled)
 	}
 	f.assertOperation(1, newDeposit(1, 1), settled)
-	f.advanceTo(firstChangeHeight + ledger.StakeChangeIntervalBlocks - 2)
+	f.advanceTo(firstChangeHeight + rules.StakeChangeIntervalBlocks - 2)
 	f.assertOperation(0, newDeposit(0, 1), types.OutcomeRateLimited)
 	f.assertOperation(0, newDeposit(0, 1), settled)
 	f.assertOperation(0, newWithdrawal(0, 1), types.OutcomeRateLimited)

@@ -28,7 +28,10 @@ type Execution struct {
 	rules                *types.Rules
 	blockTime, maxExpiry time.Time
 	// signatures is nil if ApplyBatch does not check them.
-	signatures       *ed25519.Stream
+	signatures *ed25519.Stream
+	allowance  allowance
+	// endsEra is set if the era ends even if the validator set is unchanged.
+	endsEra          bool
 	evidenceCount    int
 	usage            blockUsage
 	results          types.Results
@@ -192,6 +195,7 @@ func (e *Execution) Finish(votes *types.Votes) (result *Result, err error) {
 		if e.signatures != nil && !e.signatures.Verify() {
 			return ErrInvalidSignature
 		}
+		e.decideProposals()
 		paidOut := e.payWithdrawals()
 		e.accrueRewards(votes)
 		e.payRewards()
@@ -219,14 +223,19 @@ func (e *Execution) finishState() error {
 	}
 	for index := range registry.Validators {
 		// The end of a grace period changes the node list.
-		if exitHeight := registry.Validators[index].ExitHeight; exitHeight != 0 && exitHeight+ExitGraceBlocks == s.height {
+		if validator := &registry.Validators[index]; validator.ExitHeight != 0 && validator.getDisconnectHeight() == s.height {
 			registry.beginEdit()
 		}
 	}
 	if registry.Revision != s.height {
 		return nil
 	}
-	if err := registry.updateSet(); err != nil {
+	if e.rules.HasGovernance {
+		registry.limitSponsoredPool(e.base.registry)
+		registry.cancelObsoleteSuccessors()
+		e.endsEra = registry.scheduleUpgrade() || e.endsEra
+	}
+	if err := registry.updateSet(e.endsEra); err != nil {
 		return err
 	}
 	registry.finishEdit()

@@ -20,7 +20,10 @@ const (
 	defaultStake = 1000_00
 )
 
-var treasury = types.Account{Member: types.TreasuryMember}
+var (
+	treasury = types.Account{Member: types.TreasuryMember}
+	rules    = types.MaxProtocolVersion().Rules()
+)
 
 // failureReporter is a *testing.T or a *rapid.T.
 type failureReporter interface {
@@ -45,8 +48,9 @@ func assertError(t failureReporter, actual, expected error) {
 // fixture is a chain with 5 unbonding blocks and, unless configured, no rewards.
 type fixture struct {
 	*testchain.Chain
-	t       *testing.T
-	idCount int
+	t             *testing.T
+	idCount       int
+	proposalCount uint64
 }
 
 func newFixture(t *testing.T, config testnet.Config) *fixture {

@@ -27,7 +27,7 @@ type Result struct {
 	// Registry is the registry after the block.
 	Registry *Registry
 	EndsEra  bool
-	// PaidOut holds the validators to which the block pays any part of a deposit.
+	// PaidOut holds the vote keys for which a part of a deposit answers no longer.
 	PaidOut types.Bitmap
 }
 
@@ -61,6 +61,7 @@ type Ledger struct {
 	ReadHistory func(blockCount uint64) (types.HistoryFrontier, error)
 
 	genesis       *types.Genesis
+	genesisHash   types.Hash
 	scheme        bls.Scheme
 	signingPrefix []byte
 
@@ -86,7 +87,7 @@ func New(genesis *types.Genesis, scheme bls.Scheme) (*Ledger, error) {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
 	}
 	head, balances := buildGenesisState(genesis)
-	l := &Ledger{genesis: genesis, scheme: scheme, signingPrefix: types.BuildSigningPrefix(head.genesisHash), ids: new(idIndex)}
+	l := &Ledger{genesis: genesis, genesisHash: head.genesisHash, scheme: scheme, signingPrefix: types.BuildSigningPrefix(head.genesisHash), ids: new(idIndex)}
 	l.publishState(head, balances, nil)
 	return l, nil
 }

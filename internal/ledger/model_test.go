@@ -116,7 +116,7 @@ func (m *model) applyOperation(transaction *types.Transaction, header types.Head
 			amount = m.bonded[index]
 		}
 		m.bonded[index] -= amount
-		m.payouts[[2]uint64{header.Height + m.genesis.UnbondingBlocks + ledger.PayoutDelayBlocks, uint64(index)}] += amount
+		m.payouts[[2]uint64{header.Height + m.genesis.UnbondingBlocks + rules.PayoutDelayBlocks, uint64(index)}] += amount
 	case types.OperationOpenAccounts:
 		for account, remaining := (types.Account{Member: transaction.Member}), operation.AccountCount; remaining > 0; account.Number++ {
 			if _, exists := m.balances[account]; !exists {

@@ -4,25 +4,26 @@ import (
 	"fmt"
 	"slices"
 
-	"marlowe.example/marrow/internal/crypto/ed25519"
 	"marlowe.example/marrow/types"
 )
 
-// Limits on one member's observers: at a time, and ever.
-const (
-	MaxObserversPerMember    = 8
-	MaxObserverRegistrations = 64
-)
+// suspendedKinds are the operations that a suspended member cannot make, besides transfers.
+var suspendedKinds = []types.OperationKind{types.OperationAdmitMember, types.OperationRegisterValidator, types.OperationDeposit}
 
 // executeOperation applies an authorized operation. Every handler makes all its
 // checks before its first change, so that a rejection changes nothing.
 func (e *Execution) executeOperation(member *Member, operation *types.Operation) types.Outcome {
 	registry, accountQuota := e.state.registry, e.ledger.genesis.MaxOpenedAccounts
+	if member.IsSuspended && slices.Contains(suspendedKinds, operation.Kind) {
+		return types.OutcomeMemberSuspended
+	}
 	switch operation.Kind {
 	case types.OperationAdmitMember:
 		return registry.admitMember(operation, accountQuota)
 	case types.OperationSetKeys:
-		return registry.rotateKeys(member, operation)
+		return registry.replaceAllKeys(member, operation)
+	case types.OperationChangeKeys:
+		return registry.changeKeys(member, operation)
 	case types.OperationOpenAccounts:
 		return registry.openAccounts(member, operation.AccountCount, accountQuota)
 	case types.OperationRegisterObserver:
@@ -34,27 +35,26 @@ func (e *Execution) executeOperation(member *Member, operation *types.Operation)
 	case types.OperationRegisterValidator:
 		return e.registerValidator(member, operation)
 	case types.OperationActivate:
-		return registry.activateValidator(member, operation.Node)
+		return e.activateValidator(member, operation.Node)
 	case types.OperationDeposit:
 		return e.increaseDeposit(member, operation)
 	case types.OperationWithdraw:
 		return e.withdrawDeposit(member, operation)
+	case types.OperationReplaceVoteKey:
+		return e.replaceVoteKey(member, operation)
+	case types.OperationReplaceTransportKey:
+		return e.replaceTransportKey(member, operation)
+	case types.OperationSignalVersion:
+		return registry.recordVersionSignal(operation)
+	case types.OperationCreateProposal:
+		return e.createProposal(member, operation)
+	case types.OperationApproveProposal:
+		return registry.approveProposal(member, operation.ProposalNumber)
+	case types.OperationObjectToProposal:
+		return registry.objectToProposal(member, operation.ProposalNumber)
 	default:
 		panic(fmt.Sprintf("ledger: parsed operation kind %q has no handler", operation.Kind))
 	}
-}
-
-// checkKeys accepts valid keys that are unused or belong to member, which may be nil.
-func (r *Registry) checkKeys(member *Member, keys ...types.PublicKey) types.Outcome {
-	for _, key := range keys {
-		if _, isUsed := r.keyOwners[key]; isUsed && (member == nil || !slices.Contains(joinKeys(member.OwnerKey, member.PaymentKeys), key)) {
-			return types.OutcomeKeyInUse
-		}
-		if ed25519.ValidateKey(key) != nil {
-			return types.OutcomeInvalidKey
-		}
-	}
-	return types.OutcomeSettled
 }
 
 func (r *Registry) admitMember(operation *types.Operation, accountQuota uint32) types.Outcome {
@@ -67,16 +67,11 @@ func (r *Registry) admitMember(operation *types.Operation, accountQuota uint32) 
 	if outcome := r.checkKeys(nil, joinKeys(operation.OwnerKey, operation.PaymentKeys)...); outcome != types.OutcomeSettled {
 		return outcome
 	}
-	r.addMember(Member{Name: operation.Name, OwnerKey: operation.OwnerKey, PaymentKeys: operation.PaymentKeys})
+	r.addMember(Member{
+		Name: operation.Name, OwnerKey: operation.OwnerKey, PaymentKeys: operation.PaymentKeys,
+		Restrictions: types.Restrictions{IsSponsored: r.Rules().HasGovernance},
+	})
 	return r.openAccounts(r.FindMember(operation.Name), operation.AccountCount, accountQuota)
-}
-
-func (r *Registry) rotateKeys(member *Member, operation *types.Operation) types.Outcome {
-	outcome := r.checkKeys(member, joinKeys(operation.OwnerKey, operation.PaymentKeys)...)
-	if outcome == types.OutcomeSettled {
-		r.setMemberKeys(member.Name, operation.OwnerKey, operation.PaymentKeys)
-	}
-	return outcome
 }
 
 func (r *Registry) openAccounts(member *Member, count, accountQuota uint32) types.Outcome {
@@ -96,7 +91,7 @@ func (r *Registry) openAccounts(member *Member, count, accountQuota uint32) type
 }
 
 func (r *Registry) registerObserver(member *Member, operation *types.Operation) types.Outcome {
-	if len(member.observers) == MaxObserverRegistrations || len(r.listObservers(member)) == MaxObserversPerMember {
+	if len(member.observers) >= r.Rules().MaxObserverRegistrations || len(r.listObservers(member)) >= r.Rules().MaxObserversPerMember {
 		return types.OutcomeLimitExceeded
 	}
 	outcome := r.checkKeys(nil, operation.TransportKey)

@@ -52,7 +52,7 @@ func TestRotateKeys(t *testing.T) {
 	f := newFixture(t, testnet.Config{})
 	ownerKey, paymentKey := f.DeriveKey("owner", 0), f.DeriveKey("payment", 0)
 	newRotation := func(paymentKeys ...types.PublicKey) types.Operation {
-		return types.Operation{Kind: types.OperationSetKeys, OwnerKey: ownerKey.PublicKey(), PaymentKeys: paymentKeys}
+		return types.Operation{Kind: types.OperationChangeKeys, OwnerKey: ownerKey.PublicKey(), PaymentKeys: paymentKeys}
 	}
 	f.assertOperation(0, newRotation(paymentKey.PublicKey(), smallOrderKey), types.OutcomeInvalidKey)
 	f.assertOperation(0, newRotation(f.MemberKeys[1].PublicKey()), types.OutcomeKeyInUse)
@@ -92,7 +92,7 @@ func TestObservers(t *testing.T) {
 	newRemoval := func(index int) types.Operation {
 		return types.Operation{Kind: types.OperationRemoveObserver, Node: types.FirstObserverID + types.NodeID(index)}
 	}
-	for index := range ledger.MaxObserversPerMember {
+	for index := range rules.MaxObserversPerMember {
 		f.assertOperation(0, newObserver(index), settled)
 	}
 	f.assertOperation(0, newObserver(100), types.OutcomeLimitExceeded)
@@ -104,18 +104,18 @@ func TestObservers(t *testing.T) {
 		assertEqual(t, "addresses and EndsEra", []any{node.Addresses, result.EndsEra}, []any{update.Addresses, false})
 	}
 	f.assertOperation(1, newRemoval(0), types.OutcomeUnknownNode)
-	for index := range ledger.MaxObserverRegistrations - ledger.MaxObserversPerMember {
+	for index := range rules.MaxObserverRegistrations - rules.MaxObserversPerMember {
 		f.assertOperation(0, newRemoval(index), settled)
-		f.assertOperation(0, newObserver(index+ledger.MaxObserversPerMember), settled)
+		f.assertOperation(0, newObserver(index+rules.MaxObserversPerMember), settled)
 	}
-	f.assertOperation(0, newRemoval(ledger.MaxObserverRegistrations-1), settled)
+	f.assertOperation(0, newRemoval(rules.MaxObserverRegistrations-1), settled)
 	f.assertOperation(0, newObserver(100), types.OutcomeLimitExceeded)
 	f.assertOperation(1, newObserver(0), types.OutcomeKeyInUse)
 	registry := f.assertOperation(1, newObserver(100), settled).Registry
 	_, isListed := registry.FindNodeByKey(newObserver(0).TransportKey)
 	assertEqual(t, "listing of a removed observer", isListed, false)
 	node, _ := registry.FindNodeByKey(newObserver(100).TransportKey)
-	assertEqual(t, "ID of the last observer", node.ID, types.FirstObserverID+ledger.MaxObserverRegistrations)
+	assertEqual(t, "ID of the last observer", node.ID, types.FirstObserverID+types.NodeID(rules.MaxObserverRegistrations))
 }
 
 func TestOperationsAreBoundedPerBlock(t *testing.T) {
@@ -124,8 +124,8 @@ func TestOperationsAreBoundedPerBlock(t *testing.T) {
 		total, perMember int
 		operation        types.Operation
 	}{
-		{ledger.MaxOperationsPerBlock, ledger.MaxMemberOperationsPerBlock, types.Operation{Kind: types.OperationOpenAccounts, AccountCount: 1}},
-		{ledger.MaxRegistrationsPerBlock, ledger.MaxMemberRegistrationsPerBlock, *f.NewRegistration("", 1)},
+		{rules.MaxOperationsPerBlock, rules.MaxMemberOperationsPerBlock, types.Operation{Kind: types.OperationOpenAccounts, AccountCount: 1}},
+		{rules.MaxRegistrationsPerBlock, rules.MaxMemberRegistrationsPerBlock, *f.NewRegistration("", 1)},
 	} {
 		var transactions [][]byte
 		for index := range limit.total + 1 {

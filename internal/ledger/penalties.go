@@ -15,14 +15,18 @@ func (e *Execution) applyEvidence(evidence []types.Evidence) error {
 	if len(evidence) > types.MaxEvidencePerBlock {
 		return fmt.Errorf("block has %d evidence records, the limit is %d", len(evidence), types.MaxEvidencePerBlock)
 	}
+	// Two keys of one deposit are two offenders, so that a leader can select records by key.
+	var convicted types.Bitmap
 	for evidenceIndex := range evidence {
-		previousCount := len(e.results.Penalties)
+		hasNewOffender := false
 		for offender := range evidence[evidenceIndex].Offenders().All() {
+			hasNewOffender = hasNewOffender || e.base.registry.HasDeposit(offender) && !convicted.Has(offender)
+			convicted.Add(offender)
 			if e.state.registry.HasDeposit(offender) {
-				e.applyPenalty(offender, uint32(evidenceIndex))
+				e.applyPenalty(e.state.registry.FindDepositHolder(offender).Index, uint32(evidenceIndex))
 			}
 		}
-		if len(e.results.Penalties) == previousCount {
+		if !hasNewOffender {
 			return fmt.Errorf("record %d: %w", evidenceIndex, ErrNoNewOffender)
 		}
 	}

@@ -92,7 +92,7 @@ func (e *Execution) flushLeaves() {
 }
 
 // prepareGroup fills scratch.members and scratch.items for the first transactions.
-// A group ends after an operation, which may change how names resolve.
+// A group ends after a transaction that may change the registry.
 func (e *Execution) prepareGroup(transactions []types.RawTransaction) {
 	scratch := &e.ledger.scratch
 	scratch.lookups, scratch.members, scratch.items = scratch.lookups[:0], scratch.members[:0], scratch.items[:0]
@@ -104,7 +104,7 @@ func (e *Execution) prepareGroup(transactions []types.RawTransaction) {
 			scratch.items = append(scratch.items, preparedItem{bytes: item.Bytes, amount: item.Amount, fromNumber: item.FromNumber, toNumber: item.ToNumber})
 			scratch.idHasher.Add(func(buffer []byte) []byte { return types.AppendIDMessage(buffer, item.Member, item.ID) })
 		}
-		if raw.IsOperation || len(scratch.items) >= prefetchItems {
+		if editsRegistry(raw) || len(scratch.items) >= prefetchItems {
 			break
 		}
 	}

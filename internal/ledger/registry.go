@@ -12,6 +12,9 @@ import (
 // join the mesh, so that it learns of that block even if it was offline.
 const ExitGraceBlocks = 7200
 
+// replacedGraceBlocks is the same for a replaced validator, whose keys may be stolen.
+const replacedGraceBlocks = 32
+
 // ValidatorStatus is a stage of the deposit life cycle.
 type ValidatorStatus string
 
@@ -22,12 +25,16 @@ const (
 	StatusUnbonding ValidatorStatus = "unbonding"
 	StatusWithdrawn ValidatorStatus = "withdrawn"
 	StatusSlashed   ValidatorStatus = "slashed"
+	// StatusReplaced means that the deposit has moved to Validator.Successor.
+	StatusReplaced ValidatorStatus = "replaced"
 )
 
 // Member is a firm, or the cooperative, with accounts 0 to AccountCount-1.
 type Member struct {
 	// The fields through firstPaymentKey are adjacent because every transfer reads them.
-	packedName   packedName
+	packedName packedName
+	// isRestricted is set if the member is suspended or has KeyLimits.
+	isRestricted bool
 	AccountCount uint32
 	// The first genesisAccounts accounts have balance indexes from genesisIndex
 	// on, and the others from openedIndex on.
@@ -38,6 +45,13 @@ type Member struct {
 
 	Name        string
 	PaymentKeys []types.PublicKey
+	types.Restrictions
+	// ApprovedStake is the stake that genesis or the latest approve-stake proposal
+	// allows, and approvedThirds the countThirds of that proposal when it passed.
+	ApprovedStake  uint64
+	approvedThirds uint8
+	// usedApprovals ascend by deadline.
+	usedApprovals []usedApproval
 	// stakeLimitHeight is the state of the rate limit on stake changes: the
 	// height at which the member's whole burst is available again.
 	stakeLimitHeight uint64
@@ -73,7 +87,7 @@ type Penalty struct {
 	EvidenceIndex uint32
 }
 
-// Validator is a registered validator. Its keys never change.
+// Validator is a registered validator. Its vote key never changes.
 type Validator struct {
 	Index        types.NodeID
 	Member       string
@@ -90,10 +104,26 @@ type Validator struct {
 	// PayoutHeight is that of the latest withdrawal: 0 if there was none or the
 	// validator is slashed.
 	PayoutHeight uint64
-	// ExitHeight is the height at which it became withdrawn or slashed, or 0.
+	// ExitHeight is the height at which it became withdrawn, slashed or replaced, or 0.
 	ExitHeight uint64
 	// Penalty is nil unless the validator is slashed.
 	Penalty *Penalty
+	// Successor is the validator that has replaced this one, or is pending to, or 0.
+	Successor types.NodeID
+	// ReleaseHeight is the first height at which the deposit can cease to answer for
+	// a replaced key. It is 0 once it has.
+	ReleaseHeight uint64
+	// SignaledVersion is that of the signal at signalHeight, or 0.
+	SignaledVersion types.ProtocolVersion
+	signalHeight    uint64
+}
+
+// getDisconnectHeight returns the end of the grace period after ExitHeight.
+func (v *Validator) getDisconnectHeight() uint64 {
+	if v.Status == StatusReplaced {
+		return v.ExitHeight + replacedGraceBlocks
+	}
+	return v.ExitHeight + ExitGraceBlocks
 }
 
 // Deposit returns the whole slashable deposit, bonded and unbonding.
@@ -160,7 +190,16 @@ type Registry struct {
 	Participation []Participation
 	// Observers are indexed by ID minus types.FirstObserverID.
 	Observers []Observer
+	// Parameters apply to the next block.
+	Parameters types.Parameters
+	// Proposals ascend by number: all undecided ones, and the latest decided ones.
+	Proposals []ProposalRecord
 
+	proposalCount uint64
+	// upgradeVersion is the latest version that signals have selected, or 0.
+	upgradeVersion types.ProtocolVersion
+	// spending changes without a new Revision.
+	spending spendingTable
 	// balanceCount is the number of balance indexes reserved for accounts.
 	balanceCount uint32
 	// The remaining fields are derived from those above.
@@ -196,7 +235,8 @@ func (r *Registry) FindValidator(index types.NodeID) *Validator {
 // HasDeposit reports whether evidence against the validator is valid (rule 19).
 func (r *Registry) HasDeposit(index types.NodeID) bool {
 	validator := r.FindValidator(index)
-	return validator != nil && validator.Deposit() > 0
+	isLiable := validator != nil && (validator.Status != StatusReplaced || validator.ReleaseHeight != 0)
+	return isLiable && r.FindDepositHolder(index).Deposit() > 0
 }
 
 // Nodes returns the nodes that may join the mesh, by ascending ID.

@@ -20,7 +20,7 @@ func (r *Registry) beginEdit() {
 	}
 	r.Revision = r.Height
 	r.Members, r.Validators, r.Observers = slices.Clone(r.Members), slices.Clone(r.Validators), slices.Clone(r.Observers)
-	r.Keys, r.Participation = slices.Clip(r.Keys), slices.Clip(r.Participation)
+	r.Keys, r.Participation, r.Proposals = slices.Clip(r.Keys), slices.Clip(r.Participation), slices.Clone(r.Proposals)
 	r.memberIndexes.slots, r.keyOwners = slices.Clone(r.memberIndexes.slots), maps.Clone(r.keyOwners)
 }
 
@@ -44,6 +44,7 @@ func (r *Registry) editObserver(id types.NodeID) *Observer {
 
 func (r *Registry) addMember(member Member) {
 	r.beginEdit()
+	member.updateIsRestricted()
 	member.packedName.set([]byte(member.Name))
 	key := hashMemberName([]byte(member.Name))
 	r.memberIndexes.reserveSlot()
@@ -99,7 +100,7 @@ func (r *Registry) finishEdit() {
 	r.nodes = make([]Node, 0, len(r.Validators))
 	for index := range r.Validators {
 		validator := &r.Validators[index]
-		if validator.ExitHeight == 0 || r.Height < validator.ExitHeight+ExitGraceBlocks || r.Set.Find(validator.Index) != nil {
+		if validator.ExitHeight == 0 || r.Height < validator.getDisconnectHeight() || r.Set.Find(validator.Index) != nil {
 			r.nodes = append(r.nodes, Node{ID: validator.Index, TransportKey: validator.TransportKey, Addresses: validator.Addresses})
 		}
 	}
@@ -110,16 +111,16 @@ func (r *Registry) finishEdit() {
 	}
 }
 
-// updateSet starts a new era if the active validators differ from Set. If none
-// is active, Set stays: a change may not empty it (rule 10).
-func (r *Registry) updateSet() (err error) {
+// updateSet starts a new era if endsEra or the active validators differ from Set. If
+// none is active, Set stays: a change may not empty it (rule 10).
+func (r *Registry) updateSet(endsEra bool) (err error) {
 	var active []types.Validator
 	for index := range r.Validators {
 		if validator := &r.Validators[index]; validator.Status == StatusActive {
 			active = append(active, types.Validator{Index: validator.Index, Key: validator.Key, Stake: validator.Bonded})
 		}
 	}
-	if len(active) > 0 && !slices.Equal(active, r.Set.Validators()) {
+	if len(active) > 0 && (endsEra || !slices.Equal(active, r.Set.Validators())) {
 		r.Set, err = types.NewValidatorSet(r.Set.Era()+1, active)
 	}
 	return err

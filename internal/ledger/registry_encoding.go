@@ -15,11 +15,14 @@ func (r *registryRecord) Code(c *codec.Coder) {
 	c.Uint32(&r.balanceCount)
 	codec.Optional(c, &r.Set)
 	codec.SliceFunc(c, &r.Members, types.MaxMembers, func(member *Member) { member.code(c) })
-	codec.SliceFunc(c, &r.Validators, types.MaxValidators, func(validator *Validator) { validator.code(c) })
-	codec.SliceFunc(c, &r.Observers, types.MaxMembers*MaxObserverRegistrations, func(observer *Observer) {
+	codec.SliceFunc(c, &r.Validators, types.MaxValidators, func(validator *Validator) { validator.code(c, r.Version.Rules()) })
+	codec.SliceFunc(c, &r.Observers, types.MaxMembers*r.Version.Rules().MaxObserverRegistrations, func(observer *Observer) {
 		codeNode(c, &observer.Member, &observer.TransportKey, &observer.Addresses)
 		c.Bool(&observer.IsRemoved)
 	})
+	if r.Version.Rules().HasGovernance {
+		r.codeGovernance(c)
+	}
 	if r.Version.Rules().HasHistoryRoot {
 		for index := range r.Validators {
 			c.Fixed(r.Validators[index].ProofOfPossession[:])
@@ -36,12 +39,12 @@ func (m *Member) code(c *codec.Coder) {
 	c.Uint64(&m.stakeLimitHeight)
 }
 
-func (v *Validator) code(c *codec.Coder) {
+func (v *Validator) code(c *codec.Coder, rules *types.Rules) {
 	codeNode(c, &v.Member, &v.TransportKey, &v.Addresses)
 	c.Fixed(v.Key[:])
 	c.String((*string)(&v.Status), maxStatusBytes)
 	codeIntegers(c, &v.Bonded, &v.PayoutHeight, &v.ExitHeight)
-	codec.SliceFunc(c, &v.Unbonding, MaxPartialWithdrawals+1, func(withdrawal *Withdrawal) {
+	codec.SliceFunc(c, &v.Unbonding, rules.MaxPartialWithdrawals+1, func(withdrawal *Withdrawal) {
 		codeIntegers(c, &withdrawal.Amount, &withdrawal.PayoutHeight)
 	})
 	codec.Optional(c, &v.Penalty)
@@ -73,6 +76,9 @@ func (p *participationRecord) Code(c *codec.Coder) {
 	codec.SliceFunc(c, &p.Participation, types.MaxValidators, func(record *Participation) {
 		codeIntegers(c, &record.VoteCount, &record.LastVoteHeight, &record.AccruedReward, &record.accruedFraction)
 	})
+	if p.Version.Rules().HasGovernance {
+		p.spending.code(c)
+	}
 	if p.Version.Rules().HasHistoryRoot {
 		p.code(c)
 	}
@@ -101,6 +107,8 @@ func decodeRegistry(s *state) (*Registry, error) {
 	registry.Height, registry.Slot, registry.Revision = s.height, s.slot, record.Revision
 	registry.Set, registry.balanceCount = record.Set, record.balanceCount
 	registry.Turnover = registry.Set.Era() * types.FullTurnover
+	registry.Parameters, registry.upgradeVersion = record.Parameters, record.upgradeVersion
+	registry.Proposals, registry.proposalCount = record.Proposals, record.proposalCount
 	registry.finishEdit()
 	return registry, codec.Decode(s.participationSection.data, (*participationRecord)(registry))
 }

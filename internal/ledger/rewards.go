@@ -28,7 +28,7 @@ func (e *Execution) accrueRewards(votes *types.Votes) {
 		record.VoteCount++
 		record.LastVoteHeight = registry.Height
 		// Fractions carry over, so that rounding does not starve a small stake.
-		whole, remainder := multiplyRatio(e.ledger.genesis.BlockReward, voter.Stake, set.TotalStake())
+		whole, remainder := multiplyRatio(e.base.registry.Parameters.BlockReward, voter.Stake, set.TotalStake())
 		fraction, _ := bits.Div64(remainder, 0, set.TotalStake())
 		var carry uint64
 		record.accruedFraction, carry = bits.Add64(record.accruedFraction, fraction, 0)
@@ -40,7 +40,8 @@ func (e *Execution) accrueRewards(votes *types.Votes) {
 // validators. A treasury that cannot cover them pays pro rata, and the rest lapses.
 func (e *Execution) payRewards() {
 	registry := e.state.registry
-	if registry.Height%e.ledger.genesis.RewardIntervalBlocks != 0 {
+	// A change of the interval ends the current one, which bounds the accrued sum.
+	if interval := e.base.registry.Parameters.RewardIntervalBlocks; registry.Height%interval != 0 && registry.Parameters.RewardIntervalBlocks == interval {
 		return
 	}
 	var owed uint64

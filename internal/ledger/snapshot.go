@@ -85,6 +85,9 @@ func (l *Ledger) Restore(source io.Reader, expectedRoot types.Hash) error {
 	if restored.genesisHash != l.head.genesisHash {
 		return fmt.Errorf("snapshot belongs to network %v, expected %v", restored.genesisHash, l.head.genesisHash)
 	}
+	if !restored.version.Rules().HasGovernance {
+		restored.registry.Parameters = l.genesis.Parameters()
+	}
 	balances, err := readBalances(source, restored.registry.balanceCount)
 	if err != nil {
 		return fmt.Errorf("read snapshot balances: %w", err)

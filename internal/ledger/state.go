@@ -125,6 +125,9 @@ func (s *state) beginChild(version types.ProtocolVersion, slot uint64, genesis *
 		child.version, registry.Version = version, version
 		registry.beginEdit()
 	}
+	if version.Rules().HasGovernance && !s.version.Rules().HasGovernance {
+		registry.startGovernance(genesis)
+	}
 	child.ids.dropExpired(child.height, slot, genesis.SlotDuration())
 	return &child
 }
@@ -154,7 +157,10 @@ func buildGenesisState(genesis *types.Genesis) (*state, *balanceTable) {
 	}
 	registry.Set = genesis.ValidatorSet()
 	registry.finishEdit()
-	registry.Version = genesis.ProtocolVersion()
+	registry.Version, registry.Parameters = genesis.ProtocolVersion(), genesis.Parameters()
+	if registry.Rules().HasGovernance {
+		registry.startGovernance(genesis)
+	}
 	s := &state{version: registry.Version, genesisHash: genesis.Hash(), registry: registry}
 	for stripe := range uint32(stripeCount) {
 		s.stripeHashes[stripe] = balances.hashStripe(stripe, nil)

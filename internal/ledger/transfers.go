@@ -10,6 +10,10 @@ import (
 func (e *Execution) executeTransaction(transaction preparedTransaction) {
 	raw, items, firstIndex := transaction.raw, transaction.items, len(e.results.Outcomes)
 	e.usage.addTransaction(raw, transaction.member)
+	var allowance *allowance
+	if transaction.member.isRestricted {
+		allowance = e.findAllowance(transaction.member, raw.GetMemberKey())
+	}
 	for index := range items {
 		var outcome types.Outcome
 		// A duplicate is recorded again, which restarts its retention. Otherwise the
@@ -19,6 +23,8 @@ func (e *Execution) executeTransaction(transaction preparedTransaction) {
 			outcome = types.OutcomeDuplicate
 		case raw.IsOperation:
 			outcome = e.executeOperation(transaction.member, decodeOperation(raw))
+		case allowance != nil:
+			outcome = e.executeRestrictedTransfer(item, allowance)
 		default:
 			outcome = e.executeTransfer(item)
 		}
@@ -26,9 +32,12 @@ func (e *Execution) executeTransaction(transaction preparedTransaction) {
 	}
 	outcomes, scratch := e.results.Outcomes[firstIndex:], &e.ledger.scratch
 	if raw.IsAtomic && slices.ContainsFunc(outcomes, func(outcome types.Outcome) bool { return outcome != types.OutcomeSettled }) {
-		e.revertTransfers(items, outcomes)
+		e.revertTransfers(items, outcomes, allowance)
 	}
-	leafItem := types.RawItem{Member: raw.Member, Key: raw.Key, IsOperation: raw.IsOperation}
+	if raw.HasApprovals() {
+		e.recordApprovals(transaction.member.Name, raw)
+	}
+	leafItem := types.RawItem{Member: raw.Member, Key: raw.GetMemberKey(), IsOperation: raw.IsOperation}
 	for index, outcome := range outcomes {
 		leafItem.Bytes = items[index].bytes
 		scratch.leafHasher.Add(func(buffer []byte) []byte { return leafItem.AppendOutcomeMessage(buffer, e.rules, outcome) })
@@ -50,12 +59,13 @@ func (e *Execution) executeTransfer(item *preparedItem) types.Outcome {
 
 // revertTransfers rejects the settled transfers of a failed atomic transaction.
 // Their IDs stay consumed.
-func (e *Execution) revertTransfers(items []preparedItem, outcomes []types.Outcome) {
+func (e *Execution) revertTransfers(items []preparedItem, outcomes []types.Outcome, allowance *allowance) {
 	for index, item := range items {
 		if outcomes[index] == types.OutcomeSettled {
 			outcomes[index] = types.OutcomeAtomicFailure
 			e.overlay.addDelta(item.fromIndex, item.amount)
 			e.overlay.addDelta(item.toIndex, -item.amount)
+			allowance.addPayment(-item.amount)
 		}
 	}
 }

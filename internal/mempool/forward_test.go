@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/loop/looptest"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
@@ -46,7 +45,7 @@ func TestLostTransactionIsForwardedInTheNextView(t *testing.T) {
 }
 
 func TestRateLimitedOperationsAreForwardedAgain(t *testing.T) {
-	const limit = ledger.MaxMemberOperationsPerBlock
+	limit := types.MaxProtocolVersion().Rules().MaxMemberOperationsPerBlock
 	c := newCluster(nil)
 	n := c.getFollower(1)
 	for index := range 2*limit + 1 {

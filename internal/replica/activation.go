@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	activationRetryBlocks = 30
-	activationLifetime    = time.Minute
+	operationRetryBlocks = 30
+	operationLifetime    = time.Minute
 )
 
 // activateIfPending asks for a registered validator's stake to count, once its
@@ -25,15 +25,20 @@ func (r *Replica) activateIfPending(finalized *ledger.Finalized) {
 	if validator == nil || validator.Status != ledger.StatusPending {
 		return
 	}
-	r.nextActivationHeight = header.Height + activationRetryBlocks
+	r.nextActivationHeight = header.Height + operationRetryBlocks
 	if validator.Key != r.config.ValidatorKey.PublicKey() {
 		r.Context.Logger.Error("the validator key is not the registered one, so the validator stays pending", "validator", self)
 		return
 	}
+	r.submitOperation(finalized.Result.Registry, validator, types.NewActivation(self, header.Height))
+}
+
+// submitOperation signs operation with the transport key. registry is the finalized one.
+func (r *Replica) submitOperation(registry *ledger.Registry, validator *ledger.Validator, operation *types.Operation) {
 	transaction := types.Transaction{
 		Member:    validator.Member,
-		Expiry:    r.config.Genesis.SlotEnd(header.Slot).Add(activationLifetime),
-		Operation: types.NewActivation(self, header.Height),
+		Expiry:    r.config.Genesis.SlotEnd(registry.Slot).Add(operationLifetime),
+		Operation: operation,
 	}
 	signed, err := transaction.Sign(r.Context.GenesisHash, r.config.TransportKey)
 	var raw types.RawTransaction
@@ -41,9 +46,9 @@ func (r *Replica) activateIfPending(finalized *ledger.Finalized) {
 		raw, _, err = types.ParseRawTransaction(signed)
 	}
 	if err == nil {
-		err = r.Pool.Add([]types.RawTransaction{raw}, header.Height)[0]
+		err = r.Pool.Add([]types.RawTransaction{raw}, registry.Height)[0]
 	}
 	if err != nil {
-		r.Context.Logger.Warn("activation was not submitted", "validator", self, "error", err)
+		r.Context.Logger.Warn("operation was not submitted", "kind", operation.Kind, "validator", validator.Index, "error", err)
 	}
 }

@@ -73,8 +73,8 @@ type Replica struct {
 
 	config  Config
 	closers []func() error
-	// nextActivationHeight paces the attempts of a pending validator.
-	nextActivationHeight uint64
+	// nextActivationHeight and nextSignalHeight pace the node's own operations.
+	nextActivationHeight, nextSignalHeight uint64
 }
 
 // Open loads the data directory. It blocks, and sends nothing until Start.
@@ -118,6 +118,7 @@ func (r *Replica) openChain() (err error) {
 	r.Chain.Subscribe(r.Pool.HandleFinalized)
 	r.Chain.Subscribe(r.Syncer.HandleFinalized)
 	r.Chain.Subscribe(r.activateIfPending)
+	r.Chain.Subscribe(r.signalVersion)
 	return nil
 }
 
@@ -193,6 +194,7 @@ func (r *Replica) Close() error {
 }
 
 func (r *Replica) handleTurn(turn schedule.Turn) {
+	r.stopIfOutdated()
 	r.Pool.HandleTurn(turn)
 	r.Enforcer.HandleView(turn.View, turn.Leader, turn.FindLeader(turn.View+1))
 	if r.config.OnTurn != nil {

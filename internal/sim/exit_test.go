@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/chain"
-	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
@@ -19,7 +18,7 @@ func (s *Script) withdrawDeposit(node types.NodeID) uint64 {
 	s.t.Helper()
 	s.SubmitOperation(int(node), &types.Operation{Kind: types.OperationWithdraw, Node: node})
 	s.WaitWithin(stepTimeout, "withdrawal", func() bool { return s.Registry().Set.Find(node) == nil })
-	return s.Height() + s.Genesis.UnbondingBlocks + ledger.PayoutDelayBlocks
+	return s.Height() + s.Genesis.UnbondingBlocks + types.MaxProtocolVersion().Rules().PayoutDelayBlocks
 }
 
 func (s *Script) expectEntryCounts(penaltyCount, payoutCount int) {
@@ -88,7 +87,7 @@ func TestEvidenceAtTheDeadlinePrecedesAJustifiedPayout(t *testing.T) {
 	s := startScript(t, config)
 	leader, correct := s.Hosts[3], s.Hosts[:3]
 	payoutHeight := s.withdrawDeposit(4)
-	s.WaitForBlocks(payoutHeight-ledger.PayoutDelayBlocks-s.Height(), s.Hosts...)
+	s.WaitForBlocks(payoutHeight-types.MaxProtocolVersion().Rules().PayoutDelayBlocks-s.Height(), s.Hosts...)
 	resumeFinality := s.DropFinalizingVotes()
 	// Correct leaders extend the justified chain to 8 blocks, and then propose its last block again.
 	s.RunFor(60 * Slot)

@@ -5,7 +5,6 @@ import (
 
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/enforcer"
-	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/slasher"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
@@ -41,7 +40,7 @@ func (f *flood) runSlot() {
 		f.floodHost(h)
 	}
 	validator := f.Registry().FindValidator(f.offender.Node)
-	if validator.Bonded == 0 && f.Height()+1+ledger.PayoutDelayBlocks >= validator.PayoutHeight {
+	if validator.Bonded == 0 && f.Height()+1+types.MaxProtocolVersion().Rules().PayoutDelayBlocks >= validator.PayoutHeight {
 		f.recordEvent("offense_after_flood")
 		f.showToRandomHosts(f.signDoubleVoteFrom(2*futureRound, f.offender.Node), Slot/4)
 	} else if f.remainingSlots--; f.remainingSlots > 0 {

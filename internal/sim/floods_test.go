@@ -46,7 +46,7 @@ func TestForwardedStrayVotesDoNotDelayEvidence(t *testing.T) {
 				}
 				s.Hosts[offender].process.sendToNodes(types.NewBitmap(h.Node), wire.KindStrayVotes, codec.Encode(&message))
 			}
-			s.WaitForBlocks(payoutHeight-ledger.PayoutDelayBlocks-s.Height(), s.Hosts[10])
+			s.WaitForBlocks(payoutHeight-types.MaxProtocolVersion().Rules().PayoutDelayBlocks-s.Height(), s.Hosts[10])
 			shownAt := s.Elapsed()
 			s.ShowEvidence(s.Hosts[10], s.SignDoubleVote(3, offender))
 			s.WaitWithin(stepTimeout, "penalty or payout", func() bool { return !s.Registry().HasDeposit(offender) })

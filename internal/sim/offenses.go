@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/enforcer"
-	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )
@@ -112,7 +111,7 @@ func (c *Cluster) checkPenalty(penalty types.Entry) {
 
 func (c *Cluster) checkPayout(payout types.Entry) {
 	for _, shown := range c.offenses {
-		if shown.offender == payout.Validator && shown.shownHeight+ledger.PayoutDelayBlocks <= payout.Height && c.isEnforceable(shown, shown.shownAt) {
+		if shown.offender == payout.Validator && shown.shownHeight+types.MaxProtocolVersion().Rules().PayoutDelayBlocks <= payout.Height && c.isEnforceable(shown, shown.shownAt) {
 			c.reportViolation(PropertyPenalty, "key %d is paid out at height %d, and its offense was shown at height %d", shown.offender, payout.Height, shown.shownHeight)
 		}
 	}

@@ -1,6 +1,7 @@
 package testnet
 
 import (
+	"fmt"
 	"time"
 
 	"marlowe.example/marrow/internal/crypto/bls"
@@ -71,4 +72,34 @@ func (n *Network) SignFinality(header *types.Header, set *types.ValidatorSet) ty
 	link := finality.NextLink(header.View)
 	finality.Certificates = []types.Aggregate{n.SignVotes(link, signers...), n.SignVotes(types.NewFinalizingLink(link.Target), signers...)}
 	return finality
+}
+
+// SignProposal returns the transactions with which the first of the members creates
+// the proposal that gets number, and the others approve it.
+func (n *Network) SignProposal(slot, number uint64, proposal types.Proposal, memberIndexes ...int) (transactions [][]byte) {
+	operation := types.Operation{ID: fmt.Sprint("proposal-", number), Kind: types.OperationCreateProposal, Proposal: proposal}
+	for _, memberIndex := range memberIndexes {
+		transactions = append(transactions, n.SignOperation(memberIndex, slot, &operation))
+		operation = types.Operation{ID: operation.ID, Kind: types.OperationApproveProposal, ProposalNumber: number}
+	}
+	return transactions
+}
+
+// SignSponsoredValidator returns the transactions with which the holder of the cooperative's
+// key admits and funds a new member, and registers and activates the next validator for it.
+func (n *Network) SignSponsoredValidator(slot, deposit uint64) [][]byte {
+	node := len(n.Signers)
+	name, key := fmt.Sprint("admitted-", node), n.DeriveKey("admitted", node)
+	signOperation := func(member string, key *types.PrivateKey, operation *types.Operation) []byte {
+		return n.SignTransaction(key, types.Transaction{Member: member, Expiry: n.ComputeExpiry(slot), Operation: operation})
+	}
+	admission := &types.Operation{ID: "admit-" + name, Kind: types.OperationAdmitMember, Name: name, OwnerKey: key.PublicKey(), AccountCount: 1}
+	funding := types.Transfer{ID: "fund-" + name, From: types.Account{Member: types.TreasuryMember}, To: types.Account{Member: name}, Amount: deposit}
+	registration := n.NewRegistration("register", deposit)
+	return [][]byte{
+		signOperation(types.TreasuryMember, n.CooperativeKey, admission),
+		n.SignTransaction(n.CooperativeKey, types.Transaction{Member: types.TreasuryMember, Expiry: n.ComputeExpiry(slot), Transfers: []types.Transfer{funding}}),
+		signOperation(name, key, registration),
+		signOperation(name, n.TransportKeys[node], types.NewActivation(types.NodeID(node), 0)),
+	}
 }

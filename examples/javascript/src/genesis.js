@@ -1,7 +1,7 @@
 // The genesis file, which is the only input that a verifier trusts.
 import { bls12_381 } from '@noble/curves/bls12-381.js';
 import {
-  computeHash, createLayoutEncoder, createListEncoder, encodeBytes32, encodeBytes48, encodeBytes96,
+  computeHash, createLayoutEncoder, createListEncoder, encodeBoolean, encodeBytes32, encodeBytes48, encodeBytes96,
   encodeDecimalU64, encodeText32, encodeU32, encodeU64, encodeU8, requireCondition, requireMatch,
 } from './encoding.js';
 
@@ -12,6 +12,27 @@ export function parseTime(text) {
   requireMatch(text, /^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d{1,3})?(Z|[+-]\d\d:\d\d)$/, 'an RFC 3339 time');
   return Date.parse(text);
 }
+
+const VERSION_1_MEMBER_FIELDS = {
+  name: encodeText32,
+  owner_key: encodeBytes32,
+  payment_keys: createListEncoder(encodeBytes32),
+  account_count: encodeU32,
+  balance_minor_units: encodeDecimalU64,
+  other_balance_minor_units: encodeDecimalU64,
+};
+
+const encodeVersion2Member = createLayoutEncoder({
+  ...VERSION_1_MEMBER_FIELDS,
+  key_limits: createListEncoder(createLayoutEncoder({
+    key: encodeBytes32,
+    accounts: createListEncoder(createLayoutEncoder({ first: encodeU32, last: encodeU32 })),
+    max_per_transfer_minor_units: (amount) => encodeDecimalU64(amount ?? '0'),
+    max_per_day_minor_units: (amount) => encodeDecimalU64(amount ?? '0'),
+  })),
+  suspended: (flag) => encodeBoolean(flag ?? false),
+  sponsored: (flag) => encodeBoolean(flag ?? false),
+});
 
 const VERSION_1_FIELDS = {
   version: encodeU32,
@@ -32,14 +53,7 @@ const VERSION_1_FIELDS = {
   reward_interval_blocks: encodeU64,
   cooperative_key: encodeBytes32,
   treasury_balance_minor_units: encodeDecimalU64,
-  members: createListEncoder(createLayoutEncoder({
-    name: encodeText32,
-    owner_key: encodeBytes32,
-    payment_keys: createListEncoder(encodeBytes32),
-    account_count: encodeU32,
-    balance_minor_units: encodeDecimalU64,
-    other_balance_minor_units: encodeDecimalU64,
-  })),
+  members: createListEncoder(createLayoutEncoder(VERSION_1_MEMBER_FIELDS)),
   validators: createListEncoder(createLayoutEncoder({
     member: encodeText32,
     key: encodeBytes48,
@@ -54,7 +68,10 @@ const GENESIS_ENCODERS = new Map([
   [1, createLayoutEncoder(VERSION_1_FIELDS)],
   [2, createLayoutEncoder({
     ...VERSION_1_FIELDS,
+    members: createListEncoder(encodeVersion2Member),
     currency: (code) => encodeText32(code ?? ''),
+    proposal_blocks: (count) => encodeU64(count ?? 0),
+    owner_key_delay_blocks: (count) => encodeU64(count ?? 0),
   })],
 ]);
 

@@ -33,7 +33,7 @@ test('signed transactions equal the published bytes', () => {
     signTransfers(network, signer, expiry, [invoice, overdraft]).toString('hex'),
     vectors.invoice_transaction_body + vectors.invoice_transaction_signature,
   );
-  const deposit = { id: 'deposit-1', validator: 0, fromNumber: 2, amount: '500.00' };
+  const deposit = { id: 'deposit-1', validator: 0, fromNumber: 2, amount: '400.00' };
   assert.equal(signDeposit(network, signer, expiry, deposit).toString('hex'), vectors.deposit_transaction);
 });
 

@@ -57,6 +57,25 @@ func (l layout) addAggregates(aggregates ...types.Aggregate) layout {
 
 func (l layout) computeHash() types.Hash { return sha256.Sum256(l) }
 
+func (l layout) addBool(value bool) layout {
+	if value {
+		return l.addBytes(1)
+	}
+	return l.addBytes(0)
+}
+
+func (l layout) addRestrictions(r types.Restrictions) layout {
+	l = l.addCount(len(r.KeyLimits))
+	for _, limit := range r.KeyLimits {
+		l = l.addBytes(limit.Key[:]...).addCount(len(limit.Accounts))
+		for _, accounts := range limit.Accounts {
+			l = l.addUint32(accounts.First, accounts.Last)
+		}
+		l = l.addUint64(limit.MaxPerTransfer, limit.MaxPerDay)
+	}
+	return l.addBool(r.IsSuspended).addBool(r.IsSponsored)
+}
+
 func hashGenesis(g *types.Genesis) types.Hash {
 	l := newLayout("genesis").addUint32(g.Version).addUint64(uint64(g.Time.UnixMilli())).addUint32(g.SlotMilliseconds).addBytes(g.Decimals).
 		addText32(g.TransactionScheme).addText32(g.VoteScheme).addUint64(g.UnbondingBlocks).
@@ -69,6 +88,9 @@ func hashGenesis(g *types.Genesis) types.Hash {
 			l = l.addBytes(key[:]...)
 		}
 		l = l.addUint32(member.AccountCount).addUint64(member.Balance, member.OtherBalance)
+		if g.Version != 1 {
+			l = l.addRestrictions(member.Restrictions)
+		}
 	}
 	l = l.addCount(len(g.Validators))
 	for _, v := range g.Validators {
@@ -79,23 +101,19 @@ func hashGenesis(g *types.Genesis) types.Hash {
 		l = l.addUint64(v.Deposit)
 	}
 	if g.Version != 1 {
-		l = l.addText32(g.Currency)
+		l = l.addText32(g.Currency).addUint64(g.ProposalBlocks, g.OwnerKeyDelayBlocks)
 	}
 	return l.computeHash()
 }
 
 func hashHeader(h *types.Header) types.Hash {
-	var endsEra byte
-	if h.EndsEra {
-		endsEra = 1
-	}
 	l := newLayout("header")
 	if h.Version != 0 {
 		l = l.addBytes(byte(h.Version))
 	}
 	l = l.addUint64(h.Height, h.Slot, uint64(h.View)).addHashes(h.ParentHash).addUint64(h.SourceRound).
 		addHashes(h.ParentStateRoot, h.VotesHash, h.TransactionsHash, h.ResultsHash, h.OutcomeRoot).
-		addUint32(h.OutcomeCount).addBytes(endsEra).addHashes(h.NextSetHash, h.KeysHash)
+		addUint32(h.OutcomeCount).addBool(h.EndsEra).addHashes(h.NextSetHash, h.KeysHash)
 	if h.Version != 0 {
 		l = l.addHashes(h.HistoryRoot).addUint64(h.Turnover)
 	}

@@ -1,0 +1,55 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/types"
+)
+
+// The types of the governance API.
+type (
+	KeyLimit     = apitypes.KeyLimit
+	Proposal     = apitypes.Proposal
+	ProposalList = apitypes.ProposalList
+	Parameter    = apitypes.Parameter
+	Protocol     = apitypes.Protocol
+)
+
+// ListProposals returns every undecided proposal, and the latest decided ones.
+func (c *Client) ListProposals(ctx context.Context) (*ProposalList, error) {
+	return getJSON[ProposalList](ctx, c, "/v1/proposals")
+}
+
+// GetProtocol returns the protocol version and the parameters of the next block.
+func (c *Client) GetProtocol(ctx context.Context) (*Protocol, error) {
+	return getJSON[Protocol](ctx, c, "/v1/protocol")
+}
+
+// ExecuteApproved is Execute for a transaction that enough holders of a threshold key
+// have approved. Anybody can submit approvals until their deadline, so it reports
+// an expiry only after that.
+func (c *Client) ExecuteApproved(ctx context.Context, transaction *types.Transaction) ([]Outcome, error) {
+	if c.config.Genesis == nil {
+		return nil, ErrNoGenesis
+	}
+	if err := transaction.VerifyApprovals(c.genesisHash); err != nil {
+		return nil, NewProblem(CodeUnauthorizedKey, "%v", err)
+	}
+	// The signature of the transaction itself carries no authority.
+	key, err := types.GenerateKey()
+	if err != nil {
+		return nil, err
+	}
+	attempt, deadline := *transaction, transaction.Approvals.Deadline
+	for {
+		attempt.Expiry = slices.MinFunc([]time.Time{c.selectExpiry(ctx), deadline}, time.Time.Compare)
+		outcomes, err := c.Execute(ctx, key, &attempt)
+		isExpired := func(outcome Outcome) bool { return outcome.Status == types.StatusExpired }
+		if !attempt.Expiry.Before(deadline) || !slices.ContainsFunc(outcomes, isExpired) {
+			return outcomes, err
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package api
+
+import (
+	"context"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/types"
+)
+
+func (s *Server) listProposals(context.Context, *noInput) (*apitypes.ProposalList, error) {
+	registry := s.config.Ledger.Registry()
+	list := &apitypes.ProposalList{
+		AtBlock: s.describeBlock(registry.Height, registry.Slot), TotalStake: s.formatAmount(registry.Set.TotalStake()),
+		Proposals: make([]apitypes.Proposal, len(registry.Proposals)),
+	}
+	for index := range registry.Proposals {
+		list.Proposals[index] = s.describeProposal(registry, &registry.Proposals[index])
+	}
+	return list, nil
+}
+
+func (s *Server) describeProposal(registry *ledger.Registry, record *ledger.ProposalRecord) apitypes.Proposal {
+	stake := registry.SumApprovingStake(record, registry.Set)
+	proposal := apitypes.Proposal{
+		Number: record.Number, Kind: record.Kind, Status: string(record.Status), Reason: record.Failure.Reason(),
+		Member: record.Member, Validators: record.Validators, OwnerKey: record.OwnerKey, Parameter: record.Parameter.TrimUnit(),
+		Creator: record.Creator, ID: record.ID, CreatedHeight: record.CreatedHeight, EndHeight: record.EndHeight,
+		ApprovingStake: s.formatAmount(stake), ApprovingStakeRatio: float64(stake) / float64(registry.Set.TotalStake()),
+	}
+	switch record.Kind {
+	case types.ProposalApproveStake:
+		proposal.Value = s.formatAmount(record.Value)
+	case types.ProposalSetParameter:
+		proposal.Value = record.Parameter.FormatValue(record.Value, s.config.Genesis.Decimals)
+	}
+	for index := range record.Approvers.All() {
+		proposal.Approvers = append(proposal.Approvers, registry.Members[index].Name)
+	}
+	return proposal
+}
+
+func (s *Server) getProtocol(context.Context, *noInput) (*apitypes.Protocol, error) {
+	registry := s.config.Ledger.Registry()
+	protocol := &apitypes.Protocol{
+		AtBlock: s.describeBlock(registry.Height, registry.Slot), Version: registry.NextVersion(), NodeVersion: types.MaxProtocolVersion(),
+		UpgradeStakeRatio: float64(registry.SumSupportingStake(registry.NextVersion()+1)) / float64(registry.Set.TotalStake()),
+	}
+	for _, parameter := range registry.Parameters.List() {
+		value := parameter.Name.FormatValue(*parameter.Value, s.config.Genesis.Decimals)
+		protocol.Parameters = append(protocol.Parameters, apitypes.Parameter{Name: parameter.Name.TrimUnit(), Value: value})
+	}
+	return protocol, nil
+}

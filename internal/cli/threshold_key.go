@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/spf13/cobra"
+
+	"marlowe.example/marrow/internal/base/strictjson"
+	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	thresholdKeyFileVersion = 1
+	thresholdKeyScheme      = "ed25519-threshold"
+)
+
+// thresholdKeyFile describes an m-of-n key. It holds no secret.
+type thresholdKeyFile struct {
+	Version int             `json:"version"`
+	Scheme  string          `json:"scheme"`
+	Key     types.PublicKey `json:"public_key"`
+	types.ThresholdKey
+}
+
+func newThresholdKeyFile(key *types.ThresholdKey) thresholdKeyFile {
+	return thresholdKeyFile{Version: thresholdKeyFileVersion, Scheme: thresholdKeyScheme, Key: key.PublicKey(), ThresholdKey: *key}
+}
+
+// memberKey has either a private key or a threshold key.
+type memberKey struct {
+	publicKey types.PublicKey
+	private   *types.PrivateKey
+	threshold *types.ThresholdKey
+}
+
+func readMemberKey(path string) (memberKey, error) {
+	private, err := home.ReadSigningKey(path)
+	if err == nil {
+		return memberKey{publicKey: private.PublicKey(), private: private}, nil
+	}
+	threshold, thresholdErr := readThresholdKey(path)
+	if threshold == nil {
+		return memberKey{}, cmp.Or(thresholdErr, err)
+	}
+	return memberKey{publicKey: threshold.PublicKey(), threshold: threshold}, nil
+}
+
+// readThresholdKey returns nil if path is another kind of file.
+func readThresholdKey(path string) (*types.ThresholdKey, error) {
+	return home.ParseFile(path, parseThresholdKey)
+}
+
+func parseThresholdKey(data []byte) (*types.ThresholdKey, error) {
+	var kind struct{ Scheme string }
+	// The parsers of the other kinds report a syntax error.
+	if _ = json.Unmarshal(data, &kind); kind.Scheme != thresholdKeyScheme {
+		return nil, nil
+	}
+	var file thresholdKeyFile
+	if err := strictjson.Decode(data, &file); err != nil {
+		return nil, err
+	}
+	if file.Version != thresholdKeyFileVersion {
+		return nil, fmt.Errorf("threshold key version is %d, expected %d", file.Version, thresholdKeyFileVersion)
+	}
+	key, err := types.NewThresholdKey(int(file.Threshold), file.Holders...)
+	if err == nil && key.PublicKey() != file.Key {
+		return nil, errors.New("threshold and holders do not match public_key")
+	}
+	return key, err
+}
+
+func (a *app) newCombineKeysCommand() *cobra.Command {
+	var threshold int
+	var holders []types.PublicKey
+	const summary = "Create an m-of-n key from its holders' public keys, and print its public key"
+	command := a.newCommand("combine FILE --threshold M --holder KEY...", summary, func(_ context.Context, arguments []string) error {
+		key, err := types.NewThresholdKey(threshold, holders...)
+		if err != nil {
+			return WithExitCode(ExitUsage, err)
+		}
+		path := arguments[0]
+		data, err := json.MarshalIndent(newThresholdKeyFile(key), "", "  ")
+		if err == nil {
+			err = home.WritePrivateFile(path, append(data, '\n'))
+		}
+		if err != nil {
+			return explainExistingKey(path, err)
+		}
+		a.printNote("Created %s. It holds no secret, but signing needs it: give every holder a copy.", path)
+		return a.printPublicKey(path)
+	})
+	command.Flags().IntVar(&threshold, "threshold", 0, "`NUMBER` of holders that must approve a transaction")
+	addPublicKeysFlag(command, &holders, "holder", "a holder's own key")
+	requireFlags(command, "threshold", "holder")
+	return command
+}
+
+func explainExistingKey(path string, err error) error {
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s exists, and a key is never overwritten: choose another file name", path)
+	}
+	return err
+}
+
+func (a *app) printThresholdKey(key *types.ThresholdKey) error {
+	return a.printResult(newThresholdKeyFile(key), func() {
+		a.printLine("%v", key.PublicKey())
+		a.printNote("Any %d of these holders sign together: %v", key.Threshold, key.Holders)
+	})
+}

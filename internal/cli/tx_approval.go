@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/types"
+)
+
+// printApprovalRequest prints the document that the holders of a threshold key pass on.
+func (a *app) printApprovalRequest(genesis *types.Genesis, transaction *types.Transaction) error {
+	encoded, err := transaction.Encode()
+	if err != nil {
+		return err
+	}
+	document, err := newTransactionDocument(genesis, encoded)
+	if err != nil {
+		return err
+	}
+	approvals, nextStep := transaction.Approvals, "Each holder adds one with 'marrow tx approve FILE --key FILE'"
+	if len(approvals.Signatures) >= int(approvals.Threshold) {
+		nextStep = "Submit it with 'marrow tx submit FILE'"
+	}
+	a.printNote("It has %d of %d approvals. %s before %s.", len(approvals.Signatures), approvals.Threshold, nextStep, formatTime(approvals.Deadline))
+	return a.printJSON(document)
+}
+
+func (a *app) newApproveCommand() *cobra.Command {
+	var keyPath string
+	const summary = "Print a transaction of a threshold key with one more holder's approval, without contacting a node"
+	command := a.newCommand("approve FILE --key FILE --genesis FILE", summary, func(_ context.Context, paths []string) error {
+		genesis, err := a.requireGenesis()
+		if err != nil {
+			return err
+		}
+		documents, err := readTransactionDocuments(paths)
+		if err != nil {
+			return err
+		}
+		transaction, err := mergeApprovals(genesis, documents, paths)
+		if err != nil {
+			return err
+		}
+		key, err := readSigningKey(keyPath)
+		if err != nil {
+			return err
+		}
+		if err := transaction.Approve(genesis.Hash(), key); err != nil {
+			return err
+		}
+		return a.printApprovalRequest(genesis, transaction)
+	})
+	command.Flags().StringVar(&keyPath, "key", "", "`FILE` with the holder's own key")
+	requireFlags(command, "key")
+	return command
+}
+
+func readTransactionDocuments(paths []string) (documents []*transactionDocument, err error) {
+	documents = make([]*transactionDocument, len(paths))
+	for index, path := range paths {
+		if documents[index], err = home.ParseFile(resolveInput(path), parseTransactionDocument); err != nil {
+			return nil, err
+		}
+	}
+	return documents, nil
+}
+
+// mergeApprovals returns the one transaction that documents hold, with the approvals of all.
+func mergeApprovals(genesis *types.Genesis, documents []*transactionDocument, paths []string) (merged *types.Transaction, err error) {
+	var firstContent []byte
+	for index, document := range documents {
+		transaction, err := decodeApprovalRequest(genesis, document)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", paths[index], err)
+		}
+		signatures := transaction.Approvals.Signatures
+		transaction.Approvals.Signatures = nil
+		content, err := transaction.Encode()
+		if err != nil {
+			return nil, err
+		}
+		if merged == nil {
+			merged, firstContent = transaction, content
+		} else if !bytes.Equal(content, firstContent) {
+			return nil, fmt.Errorf("%s and %s are different transactions: all holders must approve copies of one file", paths[0], paths[index])
+		}
+		for _, signature := range signatures {
+			merged.Approvals.AddSignature(signature)
+		}
+	}
+	return merged, nil
+}
+
+func decodeApprovalRequest(genesis *types.Genesis, document *transactionDocument) (*types.Transaction, error) {
+	if err := document.checkContent(genesis); err != nil {
+		return nil, err
+	}
+	if document.Approvals == nil {
+		return nil, errors.New("a single key has signed this transaction, so it takes no approvals: submit it alone")
+	}
+	return types.DecodeTransaction(document.Signed)
+}

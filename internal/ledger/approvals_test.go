@@ -1,0 +1,117 @@
+package ledger_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/types"
+)
+
+// thresholdFixture is a chain in which member 0 has a 2-of-3 owner key.
+type thresholdFixture struct {
+	*fixture
+	key     *types.ThresholdKey
+	holders []*types.PrivateKey
+}
+
+func newThresholdFixture(t *testing.T) *thresholdFixture {
+	f := &thresholdFixture{fixture: newFixture(t, testnet.Config{})}
+	var keys []types.PublicKey
+	for index := range 3 {
+		f.holders = append(f.holders, f.DeriveKey("holder", index))
+		keys = append(keys, f.holders[index].PublicKey())
+	}
+	f.key = testnet.Must(types.NewThresholdKey(2, keys...))
+	f.assertOperation(0, types.Operation{Kind: types.OperationChangeKeys, OwnerKey: f.key.PublicKey()}, settled)
+	return f
+}
+
+func (f *thresholdFixture) approvePayment(lifetime time.Duration, holderIndexes ...int) types.Transaction {
+	transaction := f.newPayments(0, 5)
+	transaction.Approvals = &types.Approvals{ThresholdKey: *f.key, Deadline: f.Genesis.SlotEnd(f.NextSlot()).Add(lifetime)}
+	for _, index := range holderIndexes {
+		assertError(f.t, transaction.Approve(f.GenesisHash, f.holders[index]), nil)
+	}
+	return transaction
+}
+
+// signApproved returns transaction as holder 0 submits it for the next block.
+func (f *thresholdFixture) signApproved(transaction types.Transaction) []byte {
+	transaction.Expiry = f.Genesis.SlotEnd(f.NextSlot())
+	return f.SignTransaction(f.holders[0], transaction)
+}
+
+func (f *thresholdFixture) forgetIDs() {
+	f.AppendBlockAt(f.NextSlot()+f.Genesis.CountSlots(time.Hour), nil)
+	f.advanceTo(f.Tip.Header.Height + ledger.MinIDRetentionBlocks)
+}
+
+func TestApprovalsFromHoursAgoApplyOnce(t *testing.T) {
+	f := newThresholdFixture(t)
+	transaction, expired := f.approvePayment(24*time.Hour, 2, 0), f.approvePayment(5*time.Hour, 0, 1)
+	f.AppendBlockAt(f.Genesis.CountSlots(6*time.Hour), nil)
+	f.assertOutcomes(slices.Concat(f.signApproved(transaction), f.SignTransfer(1, 2, "next", 1, f.NextSlot())), settled, settled)
+	for index, expected := range []types.PublicKey{f.key.PublicKey(), f.MemberKeys[1].PublicKey()} {
+		receipt := f.BuildReceipt(f.Tip.Header.Height, index)
+		assertError(t, receipt.CheckInclusion(f.Genesis, &f.Tip.Header), nil)
+		assertEqual(t, "key of the receipt", receipt.Key, expected)
+	}
+	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signApproved(expired))
+	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signApproved(f.approvePayment(types.MaxApprovalLifetime+time.Second, 0, 1)))
+	f.forgetIDs()
+	f.Ledger = restoreCopy(t, f.Network, f.Ledger)
+	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signApproved(transaction))
+}
+
+func TestDroppedApprovalsCannotBeUsedAgain(t *testing.T) {
+	f := newThresholdFixture(t)
+	var transactions []types.Transaction
+	for len(transactions) <= rules.MaxUsedApprovals {
+		first, second := f.approvePayment(24*time.Hour, 0, 1), f.approvePayment(24*time.Hour, 1, 2)
+		f.assertOutcomes(slices.Concat(f.signApproved(first), f.signApproved(second)), settled, settled)
+		transactions = append(transactions, first, second)
+	}
+	f.forgetIDs()
+	for _, transaction := range transactions {
+		f.assertInvalid(ledger.ErrUnauthorizedKey, f.signApproved(transaction))
+	}
+}
+
+func TestOneHolderOfAThresholdKeyCanDoNothing(t *testing.T) {
+	f := newThresholdFixture(t)
+	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signPayments(f.holders[0], 1))
+	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signApproved(f.approvePayment(time.Hour, 0)))
+	for _, edit := range []func(*types.Transaction){
+		func(changed *types.Transaction) { changed.Transfers[0].Amount++ },
+		func(changed *types.Transaction) { changed.Transfers[0].ID += "-again" },
+		func(changed *types.Transaction) { changed.IsAtomic = true },
+		func(changed *types.Transaction) {
+			changed.Approvals.Deadline = changed.Approvals.Deadline.Add(time.Second)
+		},
+		func(changed *types.Transaction) { changed.Approvals.Threshold, changed.Approvals.Signatures = 1, nil },
+	} {
+		transaction := f.approvePayment(time.Hour, 1)
+		edit(&transaction)
+		assertError(t, transaction.Approve(f.GenesisHash, f.holders[0]), nil)
+		f.assertInvalid(ledger.ErrUnauthorizedKey, f.signApproved(transaction))
+	}
+
+	// Encode refuses to write the remaining cases.
+	single, ownerKey := f.approvePayment(time.Hour, 0), f.key.PublicKey()
+	encoded := f.signApproved(single)
+	encoded[bytes.Index(encoded, ownerKey[:])+len(ownerKey)] = 1
+	raw, _, err := types.ParseRawTransaction(encoded)
+	assertError(t, err, nil)
+	assertError(t, f.Ledger.CheckTransaction(raw), ledger.ErrUnauthorizedKey)
+
+	complete := f.approvePayment(time.Hour, 0, 1)
+	first, second := complete.Approvals.Signatures[0], complete.Approvals.Signatures[1]
+	repeated := bytes.Replace(f.signApproved(complete), slices.Concat(second.Holder[:], second.Signature[:]), slices.Concat(first.Holder[:], first.Signature[:]), 1)
+	if _, _, err := types.ParseRawTransaction(repeated); err == nil {
+		t.Error("a transaction with two approvals of one holder is well-formed")
+	}
+}

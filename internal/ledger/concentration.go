@@ -1,0 +1,135 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+
+	"marlowe.example/marrow/types"
+)
+
+var oneThird, twoThirds = types.Share{Part: 1, Whole: 3}, types.Share{Part: 2, Whole: 3}
+
+func reachesShare(part, whole uint64, share types.Share) bool {
+	return types.Share{Part: part, Whole: whole}.Compare(share) >= 0
+}
+
+func exceedsShare(part, whole uint64, share types.Share) bool {
+	return types.Share{Part: part, Whole: whole}.Compare(share) > 0
+}
+
+// countThirds returns 2 if stake can finalize alone, 1 if it can halt or fork the
+// network alone, and otherwise 0.
+func (r *Registry) countThirds(stake, totalStake uint64) uint8 {
+	switch {
+	case reachesShare(stake, totalStake, twoThirds):
+		return 2
+	case exceedsShare(stake, totalStake, oneThird), r.Rules().ConcentrationIncludesThird && reachesShare(stake, totalStake, oneThird):
+		return 1
+	}
+	return 0
+}
+
+// concentratesStake reports whether addedStake needs an approval that member lacks.
+func (r *Registry) concentratesStake(member *Member, addedStake uint64, addsValidator bool) bool {
+	if r.activeStake == 0 {
+		// Penalties have left no stake, so any validator with a deposit may replace the set.
+		return false
+	}
+	_, stake := r.sumMemberDeposits(member)
+	isApproved, allowedThirds := stake+addedStake <= member.ApprovedStake, r.countThirds(stake, r.activeStake)
+	if isApproved {
+		allowedThirds = max(allowedThirds, member.approvedThirds)
+	}
+	if r.countThirds(stake+addedStake, r.activeStake+addedStake) > allowedThirds {
+		return true
+	}
+	if isApproved || !member.IsSponsored {
+		return false
+	}
+	pool, rules := r.measureSponsoredPool(), r.Rules()
+	pool.stake += member.getUnapprovedStake(stake+addedStake) - member.getUnapprovedStake(stake)
+	if exceedsShare(pool.stake, r.activeStake+addedStake, rules.MaxSponsoredShare) {
+		return true
+	}
+	// Recovery counts validators too (rule 12), so their number is bounded like their stake.
+	return addsValidator && pool.validatorCount >= rules.ExemptSponsoredValidators &&
+		exceedsShare(pool.validatorCount+1, pool.activeCount+1, rules.MaxSponsoredValidatorShare)
+}
+
+// sponsoredPool is what the cooperative's key may control without anyone's approval.
+type sponsoredPool struct {
+	stake uint64
+	// validatorCount counts the active validators of the members with a part of stake,
+	// and activeCount all active validators.
+	validatorCount, activeCount uint64
+}
+
+// getUnapprovedStake returns the part of stake that is in the sponsoredPool.
+func (m *Member) getUnapprovedStake(stake uint64) uint64 {
+	if !m.IsSponsored {
+		return 0
+	}
+	return stake - min(stake, m.ApprovedStake)
+}
+
+func (r *Registry) measureSponsoredPool() (pool sponsoredPool) {
+	for index := range r.Members {
+		member := &r.Members[index]
+		_, stake := r.sumMemberDeposits(member)
+		var activeCount uint64
+		for _, validator := range member.validators {
+			if r.Validators[validator].Status == StatusActive {
+				activeCount++
+			}
+		}
+		pool.activeCount += activeCount
+		if unapproved := member.getUnapprovedStake(stake); unapproved > 0 {
+			pool.stake, pool.validatorCount = pool.stake+unapproved, pool.validatorCount+activeCount
+		}
+	}
+	return pool
+}
+
+// isLastStake reports whether a withdrawal of amount would leave no stake, or take
+// the last stake outside the sponsoredPool.
+func (r *Registry) isLastStake(validator *Validator, amount uint64) bool {
+	member := r.FindMember(validator.Member)
+	if _, stake := r.sumMemberDeposits(member); validator.Status != StatusActive || amount < stake {
+		return false
+	}
+	approved := amount - member.getUnapprovedStake(amount)
+	return amount == r.activeStake || approved > 0 && approved == r.activeStake-r.measureSponsoredPool().stake
+}
+
+// limitSponsoredPool returns the newest sponsored validators to the status pending
+// if the exits and penalties since parent have raised the pool to a third.
+func (r *Registry) limitSponsoredPool(parent *Registry) {
+	poolStake := r.measureSponsoredPool().stake
+	if poolStake == r.activeStake || !reachesShare(poolStake, r.activeStake, oneThird) ||
+		reachesShare(parent.measureSponsoredPool().stake, parent.activeStake, oneThird) || !parent.Rules().HasGovernance {
+		return
+	}
+	for _, validator := range slices.Backward(r.Validators) {
+		member := r.FindMember(validator.Member)
+		_, stake := r.sumMemberDeposits(member)
+		unapproved := member.getUnapprovedStake(stake)
+		// Removing stake that is mostly approved would raise the pool's share.
+		if validator.Status != StatusActive || validator.Bonded == r.activeStake || !reachesShare(unapproved, stake, oneThird) {
+			continue
+		}
+		r.editValidator(validator.Index, func(v *Validator) { v.Status = StatusPending })
+		poolStake -= unapproved - member.getUnapprovedStake(stake-validator.Bonded)
+		if !reachesShare(poolStake, r.activeStake, oneThird) {
+			return
+		}
+	}
+}
+
+// approveStake lets the member hold amount, with the power that this gives it now.
+func (r *Registry) approveStake(name string, amount uint64) {
+	member := r.editMember(name)
+	_, stake := r.sumMemberDeposits(member)
+	otherStake := r.activeStake - stake
+	member.ApprovedStake = min(amount, math.MaxUint64-otherStake)
+	member.approvedThirds = r.countThirds(member.ApprovedStake, otherStake+member.ApprovedStake)
+}

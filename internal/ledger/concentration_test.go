@@ -1,0 +1,112 @@
+package ledger_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/types"
+)
+
+// sponsorValidator uses only the cooperative's key and new keys. It returns the last outcome.
+func (f *fixture) sponsorValidator(deposit uint64) types.Outcome {
+	transactions := f.SignSponsoredValidator(f.NextSlot(), deposit)
+	if outcome := f.AppendBlock(transactions[:3]...).Result.Results.Outcomes[2]; outcome != settled {
+		return outcome
+	}
+	return f.AppendBlock(transactions[3]).Result.Results.Outcomes[0]
+}
+
+func (f *fixture) assertSponsoredDeposit(validator types.NodeID, amount uint64, expected types.Outcome) {
+	f.t.Helper()
+	name, deposit := fmt.Sprint("admitted-", validator), newDeposit(validator, amount)
+	deposit.ID = fmt.Sprint("deposit-", f.NextSlot())
+	funding := f.signAs(types.TreasuryMember, f.CooperativeKey, nil, types.Transfer{ID: deposit.ID, From: treasury, To: types.Account{Member: name}, Amount: amount})
+	f.assertOutcomes(slices.Concat(funding, f.signAs(name, f.DeriveKey("admitted", int(validator)), &deposit)), settled, expected)
+}
+
+func TestOneMemberCannotReachAThirdOfTheStake(t *testing.T) {
+	f := newFixture(t, testnet.Config{Stakes: slices.Repeat([]uint64{1000}, 5)})
+	f.assertOperation(0, newDeposit(0, 1000), types.OutcomeStakeConcentration)
+	f.assertOperation(0, newDeposit(0, 999), settled)
+	f.assertOperation(0, newDeposit(0, 1), types.OutcomeStakeConcentration)
+	f.assertOperation(0, *f.NewRegistration("", 1), types.OutcomeStakeConcentration)
+
+	f.assertProposal(ledger.ProposalEnacted, types.Proposal{Kind: types.ProposalApproveStake, Member: "member-0", Value: 2500}, 1, 2, 3, 4)
+	f.assertOperation(0, newDeposit(0, 502), types.OutcomeStakeConcentration)
+	f.assertOperation(0, newDeposit(0, 501), settled)
+}
+
+func TestApprovalOfASmallShareDoesNotCoverAThirdLater(t *testing.T) {
+	f := newFixture(t, testnet.Config{Stakes: []uint64{1, 1000, 1000, 1000, 1000}})
+	f.assertProposal(ledger.ProposalEnacted, types.Proposal{Kind: types.ProposalApproveStake, Member: "member-0", Value: 1500}, 1, 2, 3)
+	f.assertOperation(4, newWithdrawal(4, 0), settled)
+	f.assertOperation(0, newDeposit(0, 1499), types.OutcomeStakeConcentration)
+}
+
+func TestCooperativeKeyAloneGainsAtMostAQuarterOfTheStake(t *testing.T) {
+	f := newFixture(t, testnet.Config{Stakes: slices.Repeat([]uint64{1500}, 4)})
+	assertEqual(t, "first outcome", f.sponsorValidator(1000), settled)
+	assertEqual(t, "second outcome", f.sponsorValidator(999), settled)
+	// No allowance grows back with time.
+	f.AppendBlockAt(1<<32, nil)
+	f.advanceTo(f.Tip.Header.Height + 2*f.Genesis.UnbondingBlocks)
+	f.assertSponsoredDeposit(5, 2, types.OutcomeStakeConcentration)
+	f.assertSponsoredDeposit(5, 1, settled)
+	assertEqual(t, "outcome for one more member", f.sponsorValidator(1), types.OutcomeStakeConcentration)
+	f.assertOutcomes(f.signAs(types.TreasuryMember, f.CooperativeKey, f.NewRegistration("own", 1)), types.OutcomeStakeConcentration)
+
+	// An approval frees only the approved amount: 2,333 of 9,333 is a quarter.
+	f.assertProposal(ledger.ProposalEnacted, types.Proposal{Kind: types.ProposalApproveStake, Member: "admitted-4", Value: 1000}, 0, 1, 2, 3)
+	f.assertSponsoredDeposit(4, 1334, types.OutcomeStakeConcentration)
+	f.assertSponsoredDeposit(4, 1333, settled)
+}
+
+func TestCooperativeKeyAloneCannotFinalizeABlock(t *testing.T) {
+	// The founders' deposits are those of docs/launch.md.
+	f := newFixture(t, testnet.Config{Stakes: slices.Repeat([]uint64{50_000_00}, 4)})
+	for range 4 {
+		assertEqual(t, "outcome", f.sponsorValidator(100_000_00), types.OutcomeStakeConcentration)
+	}
+	assertEqual(t, "validator set", f.Ledger.Registry().Set.Hash(), f.Genesis.ValidatorSet().Hash())
+}
+
+func TestPendingSponsoredValidatorsCannotActivateTogether(t *testing.T) {
+	f := newFixture(t, testnet.Config{})
+	first, second := f.SignSponsoredValidator(1, defaultStake), f.SignSponsoredValidator(1, defaultStake)
+	f.assertOutcomes(slices.Concat(slices.Concat(first[:3], second[:3])...), slices.Repeat([]types.Outcome{settled}, 6)...)
+	f.assertOutcomes(slices.Concat(first[3], second[3]), settled, types.OutcomeStakeConcentration)
+}
+
+func TestCooperativeKeyAloneGainsAtMostAFifthOfTheValidators(t *testing.T) {
+	for founderCount, expectedCount := range map[int]int{4: 3, 20: 5} {
+		f := newFixture(t, testnet.Config{Stakes: slices.Repeat([]uint64{defaultStake}, founderCount)})
+		for range expectedCount {
+			assertEqual(t, "outcome below the limit", f.sponsorValidator(1), settled)
+		}
+		assertEqual(t, "outcome at the limit", f.sponsorValidator(1), types.OutcomeStakeConcentration)
+	}
+}
+
+func TestExitsOfOthersDoNotGiveTheCooperativeKeyAThird(t *testing.T) {
+	f := newFixture(t, testnet.Config{Stakes: slices.Repeat([]uint64{1500}, 4)})
+	f.sponsorValidator(1000)
+	f.sponsorValidator(1000)
+	assertStatuses := func(expected ...ledger.ValidatorStatus) {
+		t.Helper()
+		assertEqual(t, "statuses", []ledger.ValidatorStatus{f.getValidator(4).Status, f.getValidator(5).Status}, expected)
+	}
+	f.assertOperation(0, newWithdrawal(0, 0), settled)
+	assertStatuses(ledger.StatusActive, ledger.StatusActive)
+	f.slashValidators(1)
+	assertStatuses(ledger.StatusActive, ledger.StatusPending)
+	f.assertOutcomes(f.signAs("admitted-5", f.TransportKeys[5], types.NewActivation(5, 1)), types.OutcomeStakeConcentration)
+	f.assertOutcomes(slices.Concat(f.signOperation(2, newWithdrawal(2, 0)), f.signOperation(3, newWithdrawal(3, 0))), settled, types.OutcomeLastValidator)
+	assertStatuses(ledger.StatusPending, ledger.StatusPending)
+	f.assertBalance(types.NewDepositAccount(5), 1000)
+
+	f.assertProposal(ledger.ProposalEnacted, types.Proposal{Kind: types.ProposalApproveStake, Member: "admitted-5", Value: 1000}, 3)
+	f.assertOutcomes(f.signAs("admitted-5", f.TransportKeys[5], types.NewActivation(5, 2)), settled)
+}

@@ -1,0 +1,109 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"marlowe.example/marrow/internal/crypto/ed25519"
+	"marlowe.example/marrow/types"
+)
+
+// checkKeys accepts valid keys that are unused or belong to member, which may be nil.
+func (r *Registry) checkKeys(member *Member, keys ...types.PublicKey) types.Outcome {
+	for _, key := range keys {
+		if _, isUsed := r.keyOwners[key]; isUsed && (member == nil || !slices.Contains(joinKeys(member.OwnerKey, member.PaymentKeys), key)) {
+			return types.OutcomeKeyInUse
+		}
+		if ed25519.ValidateKey(key) != nil {
+			return types.OutcomeInvalidKey
+		}
+	}
+	// Registering a proposed owner key would let any member defeat the proposal.
+	for index := range r.Proposals {
+		proposal := &r.Proposals[index]
+		if proposal.IsUndecided() && slices.Contains(keys, proposal.OwnerKey) && (member == nil || member.Name != proposal.Member) {
+			return types.OutcomeKeyInUse
+		}
+	}
+	return types.OutcomeSettled
+}
+
+func (r *Registry) replaceAllKeys(member *Member, operation *types.Operation) types.Outcome {
+	outcome := r.checkKeys(member, joinKeys(operation.OwnerKey, operation.PaymentKeys)...)
+	if outcome == types.OutcomeSettled {
+		r.setMemberKeys(member.Name, operation.OwnerKey, operation.PaymentKeys)
+	}
+	return outcome
+}
+
+func (r *Registry) changeKeys(member *Member, operation *types.Operation) types.Outcome {
+	applyChange, outcome := r.planKeyChange(member, operation)
+	if outcome == types.OutcomeSettled {
+		applyChange()
+	}
+	return outcome
+}
+
+// planKeyChange touches only the keys and limits that operation names, so that it
+// cannot undo a change that its signer had not seen.
+func (r *Registry) planKeyChange(member *Member, operation *types.Operation) (applyChange func(), outcome types.Outcome) {
+	isPaymentKey := func(key types.PublicKey) bool { return slices.Contains(member.PaymentKeys, key) }
+	isRemoved := func(key types.PublicKey) bool { return slices.Contains(operation.RemovedKeys, key) }
+	ownerKey := cmp.Or(operation.OwnerKey, member.OwnerKey)
+	paymentKeys := slices.Concat(slices.DeleteFunc(slices.Clone(member.PaymentKeys), isRemoved), operation.PaymentKeys)
+	limits := listChangedLimits(member.KeyLimits, operation.KeyLimits, paymentKeys)
+	switch {
+	case slices.ContainsFunc(operation.PaymentKeys, isPaymentKey), findKeyLimit(limits, &ownerKey) != nil:
+		return nil, types.OutcomeKeyInUse
+	case slices.ContainsFunc(operation.RemovedKeys, func(key types.PublicKey) bool { return !isPaymentKey(key) }),
+		slices.ContainsFunc(operation.KeyLimits, func(limit types.KeyLimit) bool { return !slices.Contains(paymentKeys, limit.Key) }):
+		return nil, types.OutcomeUnknownKey
+	case len(paymentKeys) > types.MaxPaymentKeys:
+		return nil, types.OutcomeLimitExceeded
+	}
+	hasNewOwnerKey := ownerKey != member.OwnerKey
+	return func() {
+		r.setMemberKeys(member.Name, ownerKey, paymentKeys)
+		r.editRestrictions(member.Name, func(restrictions *types.Restrictions) { restrictions.KeyLimits = limits })
+		for _, key := range operation.RemovedKeys {
+			delete(r.editSpending(), key)
+		}
+		if hasNewOwnerKey {
+			r.cancelOwnerKeyProposals(member.Name)
+		}
+	}, r.checkKeys(member, joinKeys(ownerKey, operation.PaymentKeys)...)
+}
+
+// listChangedLimits returns the limits that paymentKeys have after changes.
+func listChangedLimits(limits, changes []types.KeyLimit, paymentKeys []types.PublicKey) (changed []types.KeyLimit) {
+	for _, key := range paymentKeys {
+		limit := types.KeyLimit{Key: key}
+		for _, source := range [][]types.KeyLimit{limits, changes} {
+			if change := findKeyLimit(source, &key); change != nil {
+				limit.ApplyChange(change)
+			}
+		}
+		if !limit.IsEmpty() && findKeyLimit(changed, &key) == nil {
+			changed = append(changed, limit)
+		}
+	}
+	return changed
+}
+
+func findKeyLimit(limits []types.KeyLimit, key *types.PublicKey) *types.KeyLimit {
+	for index := range limits {
+		if limits[index].Key == *key {
+			return &limits[index]
+		}
+	}
+	return nil
+}
+
+// cancelOwnerKeyProposals ends the proposals that would undo a change of the owner key.
+func (r *Registry) cancelOwnerKeyProposals(name string) {
+	for index := range r.Proposals {
+		if proposal := &r.Proposals[index]; proposal.IsUndecided() && proposal.Kind == types.ProposalReplaceOwnerKey && proposal.Member == name {
+			r.closeProposal(proposal.Number, ProposalCanceled)
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package ledger
+
+import (
+	"slices"
+
+	"marlowe.example/marrow/types"
+)
+
+// planProposal checks proposal against the current state, and returns the function
+// that applies it. It runs when the proposal is created, and again when it has passed.
+func (e *Execution) planProposal(proposal *types.Proposal) (applyEffect func(), outcome types.Outcome) {
+	registry := e.state.registry
+	member := registry.FindMember(proposal.Member)
+	switch {
+	case proposal.Kind == types.ProposalRemoveValidator:
+		return registry.planRemoval(proposal.Validators)
+	case proposal.Kind == types.ProposalSetParameter:
+		changed, err := registry.Parameters.ApplyChange(e.ledger.genesis, proposal.Parameter, proposal.Value)
+		if err != nil {
+			return nil, types.OutcomeInvalidParameter
+		}
+		return func() { registry.Parameters = changed }, types.OutcomeSettled
+	case member == nil:
+		return nil, types.OutcomeUnknownMember
+	case proposal.Kind == types.ProposalApproveStake:
+		return func() { registry.approveStake(member.Name, proposal.Value) }, types.OutcomeSettled
+	case proposal.Kind == types.ProposalReplaceOwnerKey && proposal.OwnerKey == types.PublicKey{}:
+		return nil, types.OutcomeInvalidKey
+	case proposal.Kind == types.ProposalReplaceOwnerKey:
+		return registry.planKeyChange(member, &types.Operation{OwnerKey: proposal.OwnerKey})
+	default:
+		setSuspension := func(restrictions *types.Restrictions) {
+			restrictions.IsSuspended = proposal.Kind == types.ProposalSuspend
+		}
+		return func() { registry.editRestrictions(member.Name, setSuspension) }, types.OutcomeSettled
+	}
+}
+
+// planRemoval withdraws whole deposits as their members could. It follows replaced
+// keys, so that a replacement does not evade it, and skips validators that have left.
+func (r *Registry) planRemoval(indexes []types.NodeID) (applyEffect func(), outcome types.Outcome) {
+	var removed []types.NodeID
+	var removedStake uint64
+	for _, index := range indexes {
+		if r.FindValidator(index) == nil {
+			return nil, types.OutcomeUnknownNode
+		}
+		if validator := r.FindDepositHolder(index); validator.Bonded > 0 && !slices.Contains(removed, validator.Index) {
+			removed, removedStake = append(removed, validator.Index), removedStake+validator.getStake()
+		}
+	}
+	switch {
+	case len(removed) == 0:
+		return nil, types.OutcomeWrongStatus
+	case removedStake == r.activeStake:
+		return nil, types.OutcomeLastValidator
+	}
+	return func() {
+		for _, index := range removed {
+			r.startUnbonding(index, r.Validators[index].Bonded)
+		}
+	}, types.OutcomeSettled
+}

@@ -1,0 +1,70 @@
+package types
+
+import (
+	"fmt"
+
+	"marlowe.example/marrow/internal/codec"
+)
+
+const (
+	// MaxRemovalsPerProposal bounds Proposal.Validators.
+	MaxRemovalsPerProposal = 256
+
+	maxParameterNameBytes = 64
+)
+
+// ProposalKind names what a proposal does once two thirds of the stake approve it.
+type ProposalKind string
+
+// The kinds of proposals, each with the Proposal fields that it uses.
+const (
+	ProposalApproveStake    ProposalKind = "approve-stake"     // Member, Value (its stake in minor units)
+	ProposalRemoveValidator ProposalKind = "remove-validator"  // Validators
+	ProposalSuspend         ProposalKind = "suspend"           // Member
+	ProposalResume          ProposalKind = "resume"            // Member
+	ProposalSetParameter    ProposalKind = "set-parameter"     // Parameter, Value
+	ProposalReplaceOwnerKey ProposalKind = "replace-owner-key" // Member, OwnerKey
+)
+
+// Proposal is a decision of the members. Fields that its kind does not use must be zero.
+type Proposal struct {
+	Kind       ProposalKind  `json:"kind"`
+	Member     string        `json:"member,omitzero"`
+	Validators []NodeID      `json:"validators,omitempty"`
+	OwnerKey   PublicKey     `json:"owner_key,omitzero"`
+	Parameter  ParameterName `json:"parameter,omitzero"`
+	Value      uint64        `json:"value,string,omitzero"`
+}
+
+// Code defines the binary layout.
+func (p *Proposal) Code(c *codec.Coder) {
+	c.String((*string)(&p.Kind), maxOperationKindBytes)
+	switch p.Kind {
+	case ProposalApproveStake:
+		c.String(&p.Member, MaxMemberNameBytes)
+		c.Uint64(&p.Value)
+	case ProposalRemoveValidator:
+		codec.Slice(c, &p.Validators, MaxRemovalsPerProposal)
+	case ProposalSuspend, ProposalResume:
+		c.String(&p.Member, MaxMemberNameBytes)
+	case ProposalSetParameter:
+		c.String((*string)(&p.Parameter), maxParameterNameBytes)
+		c.Uint64(&p.Value)
+	case ProposalReplaceOwnerKey:
+		c.String(&p.Member, MaxMemberNameBytes)
+		c.Fixed(p.OwnerKey[:])
+	default:
+		c.Fail(fmt.Errorf("proposal kind %q is unknown", p.Kind))
+	}
+}
+
+func (p *Proposal) validate() error {
+	switch p.Kind {
+	case ProposalRemoveValidator:
+		return checkRange("validator count", len(p.Validators), 1, MaxRemovalsPerProposal)
+	case ProposalSetParameter:
+		return ValidateID(p.Parameter)
+	default:
+		return ValidateMemberName(p.Member)
+	}
+}
