@@ -1,4 +1,4 @@
-// The devnet and the browser. e2e_test.go sets MARROW_DEVNET, MARROW_TOKEN_FILE, CHROMIUM and PATH.
+// The devnet and the browser. e2e_test.go sets the MARROW_ variables, CHROMIUM and PATH.
 import assert from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
 import { readFileSync } from 'node:fs';
@@ -24,8 +24,7 @@ const browser = await chromium.launch({ executablePath: process.env.CHROMIUM, ar
 after(() => browser.close());
 
 /** Opens `route` in a new page. The test fails on a script error, a policy violation or a request to another origin. */
-export async function openPage(context, route, { nodeIndex = 0, mocks = {}, ...pageOptions } = {}) {
-  const baseURL = devnet.nodes[nodeIndex].api;
+export async function openPage(context, route, { baseURL = devnet.nodes[0].api, mocks = {}, ...pageOptions } = {}) {
   const page = await browser.newPage({ baseURL, ...pageOptions });
   page.setDefaultTimeout(ACTION_TIMEOUT_MS);
   const errors = [];
@@ -54,8 +53,26 @@ export async function submitField(page, label, text) {
   await field.press('Enter');
 }
 
-/** Clicks a download button and checks the file with `marrow verify`. */
-export async function verifyDownload(page, name) {
+/** Clicks a download button and returns the path of the file. */
+export async function downloadFile(page, name) {
   const [download] = await Promise.all([page.waitForEvent('download'), page.getByRole('button', { name }).click()]);
-  runProgram('marrow', 'verify', await download.path());
+  return download.path();
+}
+
+export const verifyDownload = async (page, name, ...flags) => runProgram('marrow', 'verify', await downloadFile(page, name), ...flags);
+
+/** Clicks the link `name` and waits until its route is displayed. */
+export async function followLink(page, name) {
+  const firstRow = await page.locator('tbody tr').first().elementHandle();
+  await page.getByRole('link', { name, exact: true }).click();
+  await firstRow.waitForElementState('hidden');
+}
+
+/** Requires that nothing scrolls horizontally. With MARROW_SCREENSHOTS, it also saves a screenshot as `name`. */
+export async function checkLayout(page, name) {
+  const directory = process.env.MARROW_SCREENSHOTS;
+  if (directory) await page.screenshot({ path: join(directory, `${name.replace(/\W/g, '-')}.png`), fullPage: true });
+  const overflowCount = await page.locator('html, nav, .table-container')
+    .evaluateAll((elements) => elements.filter((element) => element.scrollWidth > element.clientWidth).length);
+  assert.equal(overflowCount, 0, `${name} scrolls horizontally`);
 }

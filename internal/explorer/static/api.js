@@ -7,28 +7,45 @@ export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
 
 export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 
-/** Encodes the defined values of `parameters` as a query string with its question mark. */
+/** Encodes the values of `parameters` that are neither undefined nor empty as a query string with its question mark. */
 export function encodeQuery(parameters = {}) {
-  const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value !== undefined)).toString();
+  const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value !== undefined && value !== '')).toString();
   return query && `?${query}`;
 }
 
-/** Requests the path `segments` under /v1, by POST if `body` is given. An API error has the problem's `code`. */
-export async function fetchDocument(segments, query, body) {
+/** Returns the code of the API's problem document, or undefined for another error, such as a timeout. */
+export const getProblemCode = (error) => error.problem?.code;
+
+let disputedResponseCount = 0;
+
+/** Returns how many responses so far rested on a block at or above a fork. */
+export const countDisputedResponses = () => disputedResponseCount;
+
+/** Requests the path `segments` under /v1, by POST if `body` is given. It rejects unless the response is successful. */
+export async function fetchResponse(segments, query, { body, timeoutMs = REQUEST_TIMEOUT_MS } = {}) {
   const token = getToken();
   const response = await fetch(`v1/${segments.map(encodeURIComponent).join('/')}${encodeQuery(query)}`, {
     method: body ? 'POST' : 'GET',
     headers: { 'Content-Type': 'application/json', ...(token && { Authorization: `Bearer ${token}` }) },
     body: JSON.stringify(body),
     cache: 'no-store',
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    signal: AbortSignal.timeout(timeoutMs),
   });
-  const result = await response.json();
-  if (!response.ok) throw Object.assign(new Error(result.detail), { code: result.code });
-  return result;
+  if (!response.ok) {
+    const problem = await response.json().catch(() => ({ detail: `The response has HTTP status ${response.status}.` }));
+    throw Object.assign(new Error(problem.detail), { problem });
+  }
+  if (response.headers.has('Marrow-Disputed')) disputedResponseCount++;
+  return response;
 }
+
+export const fetchDocument = async (segments, query, options) => (await fetchResponse(segments, query, options)).json();
+
+let genesis;
+
+export const fetchGenesis = async () => (genesis ??= await fetchDocument(['genesis']));
 
 /** Returns a rejection handler that yields undefined for the problem `codes`, and rethrows other errors. */
 export const ignoreProblems = (...codes) => (error) => {
-  if (!codes.includes(error.code)) throw error;
+  if (!codes.includes(getProblemCode(error))) throw error;
 };

@@ -7,19 +7,19 @@ export const PAGE_SIZE = 50;
 
 const SEVERITY_BY_STATUS = {
   active: 'success', settled: 'success',
-  pending: 'warning', unbonding: 'warning', recovering: 'warning', expired: 'warning',
-  slashed: 'error', rejected: 'error', halted: 'error', penalty: 'error', unreachable: 'error',
+  pending: 'warning', unbonding: 'warning', recovering: 'warning', expired: 'warning', not_voting: 'warning',
+  slashed: 'error', rejected: 'error', halted: 'error', penalty: 'error', unreachable: 'error', disputed: 'error',
 };
 
 export const buildRoute = (page, parameters) => `#/${page}${encodeQuery(parameters)}`;
 
-export const renderLink = (page, parameters, content) => createElement('a', { href: buildRoute(page, parameters) }, content);
+export const renderLink = (page, parameters, content, attributes) => createElement('a', { href: buildRoute(page, parameters), ...attributes }, content);
 
 export const renderBlockLink = (height) => renderLink('block', { height }, formatNumber(height));
 
-export const renderAccountLink = (account) => renderLink('account', { account }, account);
+export const renderAccountLink = (account) => renderLink('account', { account }, account, { class: 'name' });
 
-export const renderMemberLink = (name) => renderLink('member', { name }, name);
+export const renderMemberLink = (name) => renderLink('member', { name }, name, { class: 'name' });
 
 export const renderValidatorLink = (index) => renderLink('validator', { index }, `#${index}`);
 
@@ -39,7 +39,8 @@ export const renderTitle = (...content) => createElement('h1', {}, content);
 export const renderNotice = (severity, title, ...content) =>
   createElement('p', { class: `notice ${severity}` }, createElement('strong', {}, title), content);
 
-export const renderCard = (title, ...content) => createElement('section', { class: 'card' }, title && createElement('h2', {}, title), content);
+export const renderCard = (title, ...content) =>
+  createElement('section', { class: 'card', 'data-key': title }, title && createElement('h2', {}, title), content);
 
 export const renderColumns = (...columns) => createElement('div', { class: 'columns' }, columns);
 
@@ -49,7 +50,7 @@ export const renderMeter = (ratio, severity = '', maxRatio = 1) =>
 function renderDefinitions(className, values) {
   const entries = Object.entries(values).filter(([, value]) => value !== undefined && value !== false);
   return createElement('dl', { class: className }, entries.map(([label, value]) =>
-    createElement('div', {}, createElement('dt', {}, label), createElement('dd', {}, value))));
+    createElement('div', { 'data-key': label }, createElement('dt', {}, label), createElement('dd', {}, value))));
 }
 
 /** Renders labelled values as rows, without those that are undefined or false. */
@@ -58,19 +59,28 @@ export const renderFields = (values) => renderDefinitions('fields', values);
 /** Renders labelled values as headline figures. */
 export const renderTiles = (values) => renderDefinitions('tiles', values);
 
-/** Renders `rows`. A column is [label, renderCell, className]; class "wide-only" hides it on phones. */
+/**
+ * Renders `rows`. A column is [label, renderCell, className]; class "wide-only" hides it on phones.
+ * A row's cursor, or else its first cell, identifies it across updates.
+ */
 export function renderTable(rows, columns, emptyText) {
   if (rows.length === 0) return renderNote(emptyText);
-  const renderRow = (row) => createElement('tr', {}, columns.map(([label, renderCell, className = '']) =>
-    createElement('td', { class: className, 'data-label': label }, renderCell(row))));
+  function renderRow(row) {
+    const cells = columns.map(([label, renderCell, className = '']) => createElement('td', { class: className, 'data-label': label }, renderCell(row)));
+    return createElement('tr', { 'data-key': row.cursor ?? cells[0].textContent }, cells);
+  }
   return createElement('div', { class: 'table-container' }, createElement('table', {},
     createElement('thead', {}, createElement('tr', {}, columns.map(([label, , className = '']) => createElement('th', { class: className }, label)))),
     createElement('tbody', {}, rows.map(renderRow))));
 }
 
+/** Renders a table whose rows become labelled blocks on phones, so that no column is hidden. */
+export const renderStackedTable = (rows, columns, emptyText) => createElement('div', { class: 'stacked' }, renderTable(rows, columns, emptyText));
+
 /** Renders a link to `page` for each label of `targets` that has parameters. */
 export function renderPager(page, targets, summary) {
-  const links = Object.entries(targets).filter(([, parameters]) => parameters).map(([label, parameters]) => renderLink(page, parameters, label));
+  const links = Object.entries(targets).filter(([, parameters]) => parameters)
+    .map(([label, parameters]) => renderLink(page, parameters, label, { 'data-key': label }));
   return links.length > 0 && createElement('nav', { class: 'pager', 'aria-label': 'Pages' }, createElement('span', {}, summary), links);
 }
 
@@ -93,19 +103,32 @@ export const createSubmitListener = (handleValues) => (event) => {
   handleValues(Object.fromEntries(new FormData(event.currentTarget)));
 };
 
-/** Renders a form that opens `page` with the parameter `filter` and those of `controls`. */
-export function renderFilterForm(page, filter, placeholder, ...controls) {
-  const submit = createSubmitListener((values) => location.assign(buildRoute(page, values)));
-  return createElement('form', { class: 'filter', submit },
-    createElement('input', { name: 'filter', type: 'search', value: filter, placeholder, 'aria-label': placeholder }),
-    controls, createElement('button', {}, 'Filter'));
+/** Renders a form that opens `page` with `parameters` and the values of `controls`. */
+export function renderRouteForm(page, parameters, ...controls) {
+  const submit = createSubmitListener((values) => location.assign(buildRoute(page, { ...parameters, ...values })));
+  return createElement('form', { class: 'filter', submit }, controls);
 }
 
-export function renderDownloadButton(label, fileName, content) {
-  function downloadFile() {
-    const url = URL.createObjectURL(new Blob([JSON.stringify(content, null, 2), '\n'], { type: 'application/json' }));
-    createElement('a', { href: url, download: fileName }).click();
-    URL.revokeObjectURL(url);
+/** Renders a form that opens `page` with the parameter `filter` and those of `controls`. */
+export const renderFilterForm = (page, filter, placeholder, ...controls) => renderRouteForm(page, {},
+  createElement('input', { name: 'filter', type: 'search', value: filter, placeholder, 'aria-label': placeholder }),
+  controls, createElement('button', {}, 'Filter'));
+
+/** Renders a button that saves the Blob that `loadFile` resolves to. */
+export function renderFileButton(label, fileName, loadFile) {
+  async function downloadFile() {
+    document.body.classList.add('downloading');
+    try {
+      const url = URL.createObjectURL(await loadFile());
+      createElement('a', { href: url, download: fileName }).click();
+      URL.revokeObjectURL(url);
+    } catch (error) {
+      alert(`The download failed: ${error.message}`);
+    }
+    document.body.classList.remove('downloading');
   }
-  return createElement('button', { class: 'primary download', click: downloadFile }, label);
+  return createElement('button', { class: 'primary download', type: 'button', click: downloadFile }, label);
 }
+
+export const renderDownloadButton = (label, fileName, content) =>
+  renderFileButton(label, fileName, () => new Blob([JSON.stringify(content, null, 2), '\n'], { type: 'application/json' }));

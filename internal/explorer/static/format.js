@@ -3,6 +3,12 @@
 /** Groups the integer digits of a number or a decimal string. */
 export const formatNumber = (value) => String(value).replace(/^\d+/, (digits) => BigInt(digits).toLocaleString('en-US'));
 
+/** Formats the integer `minorUnits` as an amount with `decimals` decimal places. */
+export function formatMinorUnits(minorUnits, decimals) {
+  const digits = String(minorUnits).padStart(decimals + 1, '0');
+  return formatNumber(decimals > 0 ? `${digits.slice(0, -decimals)}.${digits.slice(-decimals)}` : digits);
+}
+
 export const formatPercent = (ratio) => ratio.toLocaleString('en-US', { style: 'percent', maximumSignificantDigits: 3 });
 
 export const formatTime = (time) => `${new Date(time).toISOString().slice(0, 19).replace('T', ' ')} UTC`;

@@ -1,6 +1,7 @@
 // Routing and polling. A route is #/PAGE?PARAMETERS, and a page is an async function from its
 // parameters to its content.
-import { buildRoute, createSubmitListener, renderCard, renderTitle } from './components.js';
+import { countDisputedResponses, getProblemCode } from './api.js';
+import { buildRoute, createSubmitListener, renderCard, renderNotice, renderTitle } from './components.js';
 import { patchChildren } from './dom.js';
 import { formatName } from './format.js';
 import { renderAccount } from './pages/account.js';
@@ -13,73 +14,91 @@ import { renderSearch } from './pages/search.js';
 import { renderTokenForm } from './pages/token.js';
 import { renderTransfer } from './pages/transfer.js';
 import { renderValidator, renderValidators } from './pages/validators.js';
+import { restoreScrollPosition, saveScrollPosition } from './scroll.js';
 import { refreshStatus } from './status.js';
 
 const POLL_INTERVAL_MS = 1000;
-const SLOW_POLL_INTERVAL_MS = 10_000;
-const RETRY_INTERVAL_MS = 2000;
+// Pages that load every validator or member, or a proof, refresh less often.
+const SLOW_POLL_INTERVAL_MS = 3000;
 
 const PAGES = new Map(Object.entries({
-  overview: { renderPage: renderOverview, section: 'overview', refreshIntervalMs: POLL_INTERVAL_MS },
-  blocks: { renderPage: renderBlocks, section: 'blocks', refreshIntervalMs: POLL_INTERVAL_MS },
-  block: { renderPage: renderBlock, section: 'blocks' },
-  validators: { renderPage: renderValidators, section: 'validators', refreshIntervalMs: SLOW_POLL_INTERVAL_MS },
-  validator: { renderPage: renderValidator, section: 'validators', refreshIntervalMs: SLOW_POLL_INTERVAL_MS },
-  members: { renderPage: renderMembers, section: 'members' },
-  member: { renderPage: renderMember, section: 'members' },
+  overview: { renderPage: renderOverview, section: 'overview' },
+  blocks: { renderPage: renderBlocks, section: 'blocks' },
+  block: { renderPage: renderBlock, section: 'blocks', isSlow: true },
+  validators: { renderPage: renderValidators, section: 'validators', isSlow: true },
+  validator: { renderPage: renderValidator, section: 'validators', isSlow: true },
+  members: { renderPage: renderMembers, section: 'members', isSlow: true },
+  member: { renderPage: renderMember, section: 'members', isSlow: true },
   account: { renderPage: renderAccount, section: 'members' },
-  transfer: { renderPage: renderTransfer, section: 'members' },
-  penalties: { renderPage: renderPenalties, section: 'penalties', refreshIntervalMs: SLOW_POLL_INTERVAL_MS },
-  penalty: { renderPage: renderPenalty, section: 'penalties' },
-  fork: { renderPage: renderFork },
-  search: { renderPage: renderSearch },
+  transfer: { renderPage: renderTransfer, section: 'members', isSlow: true },
+  penalties: { renderPage: renderPenalties, section: 'penalties' },
+  penalty: { renderPage: renderPenalty, section: 'penalties', isSlow: true },
+  fork: { renderPage: renderFork, isSlow: true },
+  search: { renderPage: renderSearch, isSlow: true },
 }));
 const UNKNOWN_PAGE = { renderPage: () => renderTitle('Page not found') };
 
 const main = document.querySelector('main');
 let latestRequestId = 0;
-let pageRefreshTime = Infinity;
+let refreshTimer;
 
-async function loadPage({ renderPage, refreshIntervalMs }, parameters) {
+async function loadPage(name, { renderPage }, parameters) {
+  const disputedCount = countDisputedResponses();
   try {
-    return { content: await renderPage(parameters), kind: 'page', refreshIntervalMs };
+    const content = await renderPage(parameters);
+    const isDisputed = countDisputedResponses() > disputedCount;
+    return { content: [isDisputed && renderNotice('error', 'This page is disputed', 'It shows only this node’s branch of the fork.'), content], view: name };
   } catch (error) {
-    if (error.code === 'unauthorized') return { content: renderTokenForm(), kind: 'token' };
-    const content = [renderTitle(formatName(error.code ?? 'request_failed')), renderCard('', error.message)];
-    return { content, kind: 'error', refreshIntervalMs: RETRY_INTERVAL_MS };
+    const code = getProblemCode(error);
+    if (code === 'unauthorized') return { content: renderTokenForm(), view: 'token' };
+    return { content: [renderTitle(formatName(code ?? 'request_failed')), renderCard('', error.message)], view: 'error' };
   }
+}
+
+/** Shows the content of a new route. Within one view, as after sorting, the focused control stays. */
+function navigateTo(content, view) {
+  const isFormSubmission = view === main.dataset.view && document.activeElement.matches('main form *');
+  saveScrollPosition();
+  if (view !== main.dataset.view) main.replaceChildren();
+  patchChildren(main, content);
+  for (const form of main.querySelectorAll('form')) form.reset();
+  if (document.activeElement === document.body && main.dataset.view) main.focus({ preventScroll: true });
+  restoreScrollPosition(isFormSubmission ? scrollY : 0);
 }
 
 async function showPage({ isRefresh = false } = {}) {
-  const [, name, query] = location.hash.match(/^#?\/?([^?]*)(.*)$/);
-  const page = PAGES.get(name || 'overview') ?? UNKNOWN_PAGE;
+  const [, path, query] = location.hash.match(/^#?\/?([^?]*)(.*)$/);
+  const name = path || 'overview';
+  const page = PAGES.get(name) ?? UNKNOWN_PAGE;
   const requestId = ++latestRequestId;
-  pageRefreshTime = Infinity;
+  clearTimeout(refreshTimer);
   main.setAttribute('aria-busy', !isRefresh);
-  const { content, kind, refreshIntervalMs = Infinity } = await loadPage(page, Object.fromEntries(new URLSearchParams(query)));
+  const { content, view } = await loadPage(name, page, Object.fromEntries(new URLSearchParams(query)));
   if (requestId !== latestRequestId) return;
 
-  // Patched elements keep their listeners, so only a refresh of the same content may reuse them.
-  if (!isRefresh || kind !== main.dataset.kind) {
-    main.replaceChildren();
-    scrollTo(0, 0);
-  }
-  patchChildren(main, content);
-  main.dataset.kind = kind;
+  if (isRefresh) patchChildren(main, content);
+  else navigateTo(content, view);
+  main.dataset.view = view;
   main.setAttribute('aria-busy', false);
   document.title = `${main.querySelector('h1').textContent} · Marrow`;
   for (const link of document.querySelectorAll('#sections a')) link.setAttribute('aria-current', link.hash === buildRoute(page.section));
-  pageRefreshTime = performance.now() + refreshIntervalMs;
+  if (view !== 'token') scheduleRefresh(page.isSlow && view !== 'error' ? SLOW_POLL_INTERVAL_MS : POLL_INTERVAL_MS);
 }
 
-async function pollNode() {
-  if (!document.hidden && main.dataset.kind !== 'token') {
-    await Promise.all([refreshStatus(), performance.now() >= pageRefreshTime && showPage({ isRefresh: true })]);
+function scheduleRefresh(delayMs) {
+  refreshTimer = setTimeout(() => (document.hidden ? scheduleRefresh(POLL_INTERVAL_MS) : showPage({ isRefresh: true })), delayMs);
+}
+
+/** Polls independently of the page, so that no slow or failed page request leaves an old status on screen. */
+async function pollStatus() {
+  try {
+    if (!document.hidden && main.dataset.view !== 'token') await refreshStatus();
+  } finally {
+    setTimeout(pollStatus, POLL_INTERVAL_MS);
   }
-  setTimeout(pollNode, POLL_INTERVAL_MS);
 }
 
 document.getElementById('search').addEventListener('submit', createSubmitListener((values) => location.assign(buildRoute('search', values))));
 addEventListener('hashchange', () => showPage());
 showPage();
-pollNode();
+pollStatus();

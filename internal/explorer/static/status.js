@@ -1,26 +1,38 @@
 // The node's state, which every page shows above its content.
-import { fetchDocument, ignoreProblems } from './api.js';
-import { renderBadge, renderBlockLink, renderLink, renderNotice } from './components.js';
-import { patchChildren } from './dom.js';
-import { formatTime } from './format.js';
+import { fetchDocument, getProblemCode, ignoreProblems } from './api.js';
+import { renderBadge, renderBlockLink, renderLink, renderMemberLink, renderNotice, renderValidatorLink } from './components.js';
+import { createElement, patchChildren } from './dom.js';
+import { formatNumber, formatPercent, formatTime } from './format.js';
 
 // A node reports an old fork without halting, so its state does not reveal every report.
 const FORK_POLL_INTERVAL_MS = 30_000;
+const STATUS_TIMEOUT_MS = 3000;
 
 let hasForkReport = false;
 let forkPollTime = -Infinity;
 
 async function pollForkReport(status) {
-  if (hasForkReport || (status.state !== 'halted' && performance.now() - forkPollTime < FORK_POLL_INTERVAL_MS)) return;
-  hasForkReport = Boolean(await fetchDocument(['fork-report']).catch(ignoreProblems('not_found')));
+  hasForkReport ||= status.state === 'halted';
+  if (hasForkReport || performance.now() - forkPollTime < FORK_POLL_INTERVAL_MS) return;
+  hasForkReport = Boolean(await fetchDocument(['fork-report'], {}, { timeoutMs: STATUS_TIMEOUT_MS }).catch(ignoreProblems('not_found')));
   forkPollTime = performance.now();
 }
 
-function renderStateNotice({ state, ready, waiting_reason: reason, finalized }) {
-  if (state === 'halted') return renderNotice('error', 'This node has halted', reason);
-  if (state === 'recovering') return renderNotice('warning', 'This node is recovering', reason);
+function renderMissingValidators({ missing_validators: validators = [], missing_validator_count: count }) {
+  return [
+    validators.map(({ index, member, stake, stake_ratio: ratio }) => createElement('span', { class: 'missing', 'data-key': index },
+      'Missing: ', renderMemberLink(member), ', validator ', renderValidatorLink(index), `, stake ${formatNumber(stake)} (${formatPercent(ratio)})`)),
+    count > validators.length && `${count - validators.length} smaller validators are missing too.`,
+  ];
+}
+
+function renderStateNotice(status) {
+  const { state, ready, waiting_reason: reason, disputed_height: disputedHeight = 1, finalized } = status;
+  if (state === 'halted') return renderNotice('error', 'This node has halted', `Block ${formatNumber(disputedHeight)} and all later blocks are disputed.`);
+  if (state === 'recovering') return renderNotice('warning', 'This node is recovering', reason, renderMissingValidators(status));
   if (ready && !reason) return undefined;
-  return renderNotice('warning', ready ? 'This node is waiting' : 'Finality has stalled', reason || `The last block is from ${formatTime(finalized.block_time)}.`);
+  return renderNotice('warning', ready ? 'This node is waiting' : 'Finality has stalled',
+    reason || `The last block is from ${formatTime(finalized.block_time)}.`, renderMissingValidators(status));
 }
 
 function showStatus(summary, notices) {
@@ -30,14 +42,14 @@ function showStatus(summary, notices) {
 
 export async function refreshStatus() {
   try {
-    const status = await fetchDocument(['status']);
+    const status = await fetchDocument(['status'], {}, { timeoutMs: STATUS_TIMEOUT_MS });
     await pollForkReport(status);
     showStatus([renderBadge(status.state), ' Block ', renderBlockLink(status.finalized.height)], [
       hasForkReport && renderNotice('error', 'Conflicting blocks were finalized', renderLink('fork', {}, 'Open the fork report')),
       renderStateNotice(status),
     ]);
   } catch (error) {
-    if (error.code === 'unauthorized') showStatus([], []);
+    if (getProblemCode(error) === 'unauthorized') showStatus([], []);
     else showStatus(renderBadge('unreachable'), renderNotice('error', 'The node does not answer', `This page may be out of date: ${error.message}`));
   }
 }

@@ -1,15 +1,16 @@
 import { fetchDocument, ignoreProblems } from '../api.js';
 import {
-  PAGE_SIZE, renderBlockLink, renderCard, renderCode, renderFields, renderLink, renderNote, renderPager, renderTable, renderTiles, renderTitle,
+  PAGE_SIZE, renderAccountLink, renderBadge, renderBlockLink, renderCard, renderCode, renderFields, renderLink, renderMemberLink,
+  renderNote, renderPager, renderStackedTable, renderTable, renderTiles, renderTitle, renderUserText,
 } from '../components.js';
 import { listSigners } from '../conflict.js';
 import { renderEntries } from '../entries.js';
-import { abbreviateHash, formatNumber, formatTime } from '../format.js';
+import { abbreviateHash, formatName, formatNumber, formatTime } from '../format.js';
 
 const formatCount = (block, name) => (block.counts ? formatNumber(block.counts[name]) : '–');
 
 export const renderBlockTable = (blocks, ...extraColumns) => renderTable(blocks, [
-  ['Height', (block) => renderBlockLink(block.height)],
+  ['Height', (block) => [renderBlockLink(block.height), block.disputed && [' ', renderBadge('disputed')]], 'wrapping'],
   ['Time', (block) => formatTime(block.block_time)],
   ['Settled', (block) => formatCount(block, 'settled_count'), 'number'],
   ['Rejected', (block) => formatCount(block, 'rejected_count'), 'number wide-only'],
@@ -44,10 +45,20 @@ function renderHeader({ height, header, hash, era, block_time: time, finality })
   }), renderPager('block', { 'Previous block': previous, 'Next block': { height: height + 1 } }));
 }
 
-export async function renderBlock({ height, cursor }) {
-  const [block, list] = await Promise.all([
+const renderRejections = (rejections) => renderStackedTable(rejections, [
+  ['Reference', ({ member, id }) => renderLink('transfer', { member, id }, renderUserText(id)), 'text'],
+  ['From', ({ from, member }) => (from ? renderAccountLink(from) : renderMemberLink(member))],
+  ['To', ({ to }) => to && renderAccountLink(to)],
+  ['Amount', ({ amount, operation }) => (operation ? formatName(operation.kind) : formatNumber(amount)), 'number'],
+  ['Reason', ({ reason }) => formatName(reason)],
+], 'No rejected transfers.');
+
+export async function renderBlock(parameters) {
+  const { height, cursor, rejection } = parameters;
+  const [block, list, rejected] = await Promise.all([
     fetchDocument(['blocks', height]),
     fetchDocument(['blocks', height, 'entries'], { cursor, limit: PAGE_SIZE }).catch(ignoreProblems('pruned')),
+    fetchDocument(['blocks', height, 'rejections'], { cursor: rejection, limit: PAGE_SIZE }).catch(ignoreProblems('pruned')),
   ]);
   return [
     renderTitle(`Block ${formatNumber(block.height)}`),
@@ -58,6 +69,10 @@ export async function renderBlock({ height, cursor }) {
       Penalties: formatCount(block, 'penalty_count'),
     }),
     renderHeader(block),
+    rejected?.rejections.length > 0 && renderCard('Rejected', renderRejections(rejected.rejections), renderPager('block', {
+      'First rejected': rejection && { height, cursor },
+      'More rejected': rejected.next_cursor && { ...parameters, rejection: rejected.next_cursor },
+    })),
     renderCard('Entries',
       list ? renderEntries(list.entries) : renderNote('This node has pruned the entries of this block.'),
       renderPager('block', { 'First entries': cursor && { height }, 'More entries': list?.next_cursor && { height, cursor: list.next_cursor } })),

@@ -26,6 +26,7 @@ export async function renderFork() {
       Offenders: renderValidatorLinks(report.offenders),
       'Offenders’ stake': `${formatNumber(report.offender_stake)} of ${formatNumber(report.total_stake)}`,
     }), renderDownloadButton('Download fork report', 'fork-report.json', report)),
+    report.evidence.length === 0 && renderCard('', 'These validators signed the finalizing certificates of both branches.'),
     report.evidence.map((evidence) => renderCard('', renderConflict(evidence))),
   ];
 }

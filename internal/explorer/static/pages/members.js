@@ -1,9 +1,11 @@
 import { fetchDocument } from '../api.js';
 import {
-  renderAccountLink, renderCard, renderCode, renderFields, renderFilterForm, renderMemberLink, renderTable, renderTitle, selectPage,
+  renderAccountLink, renderBlockLink, renderCard, renderCode, renderFields, renderFilterForm, renderMemberLink,
+  renderTable, renderTitle, renderValidatorLink, selectPage,
 } from '../components.js';
 import { createElement } from '../dom.js';
 import { formatNumber } from '../format.js';
+import { renderValidatorStatus } from './validators.js';
 
 export async function renderMembers(parameters) {
   const filter = (parameters.filter ?? '').trim().toLowerCase();
@@ -23,15 +25,22 @@ export async function renderMember(parameters) {
   const member = await fetchDocument(['members', parameters.name]);
   const { start, end, pager } = selectPage('member', parameters, member.account_count);
   const accounts = Array.from({ length: end - start }, (_, offset) => `${member.name}/${start + offset}`);
-  const { balances, height } = await fetchDocument(['balances'], {}, { accounts });
+  const [{ balances, height }, { validators }] = await Promise.all([fetchDocument(['balances'], {}, { body: { accounts } }), fetchDocument(['validators'])]);
   return [
     renderTitle(`Member ${member.name}`),
     renderCard('', renderFields({
       Accounts: formatNumber(member.account_count),
+      'At block': renderBlockLink(height),
+      'All entries': renderAccountLink(`${member.name}/*`),
       'Owner key': renderCode(member.owner_key),
       'Payment keys': member.payment_keys.length > 0 ? member.payment_keys.map((key) => createElement('div', {}, renderCode(key))) : 'None',
     })),
-    renderCard(`Balances at block ${formatNumber(height)}`, renderTable([...accounts.keys()], [
+    renderCard('Validators', renderTable(validators.filter((validator) => validator.member === member.name), [
+      ['Validator', (validator) => renderValidatorLink(validator.index)],
+      ['Status', renderValidatorStatus],
+      ['Deposit', (validator) => formatNumber(validator.deposit), 'number'],
+    ], 'This member has no validator.')),
+    renderCard('Balances', renderTable([...accounts.keys()], [
       ['Account', (index) => renderAccountLink(accounts[index])],
       ['Balance', (index) => formatNumber(balances[index]), 'number'],
     ], 'No accounts.'), pager),

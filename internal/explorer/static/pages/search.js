@@ -5,7 +5,7 @@ async function findRoute(query) {
   if (/^\d[\d,]*$/.test(query)) return buildRoute('block', { height: query.replaceAll(',', '') });
   if (/^#\d+$/.test(query)) return buildRoute('validator', { index: Number(query.slice(1)) });
   const lowercaseQuery = query.toLowerCase();
-  if (/^[\w-]+\/\d+$/.test(query)) return buildRoute('account', { account: lowercaseQuery });
+  if (/^[\w-]+\/(\d+|\*)$/.test(query)) return buildRoute('account', { account: lowercaseQuery });
   const [, member, id] = query.match(/^([\w-]+) (.+)$/) ?? [];
   if (id) return buildRoute('transfer', { member: member.toLowerCase(), id });
 
@@ -26,7 +26,7 @@ export async function renderSearch({ query = '' }) {
       Block: ['Its height: ', renderCode('42')],
       Validator: ['Its index: ', renderCode('#3')],
       Member: ['Its name, or a part of it: ', renderCode('acme')],
-      Account: ['Its member and number: ', renderCode('acme/17')],
+      Account: ['Its member and number: ', renderCode('acme/17'), ', or ', renderCode('acme/*'), ' for all'],
       Transfer: ['The paying member, a space and the ID: ', renderCode('acme invoice-1')],
     })),
   ];

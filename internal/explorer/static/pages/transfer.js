@@ -1,24 +1,21 @@
-import { fetchDocument } from '../api.js';
+import { fetchDocument, fetchGenesis } from '../api.js';
 import {
   renderAccountLink, renderBadge, renderBlockLink, renderCard, renderCode, renderDownloadButton, renderFields,
   renderMemberLink, renderNote, renderTiles, renderTitle, renderUserText,
 } from '../components.js';
 import { formatName, formatNumber, formatTime } from '../format.js';
+import { renderOperation } from '../operation.js';
 
 const EXPLANATION_BY_STATUS = {
   unknown: 'This node knows no transfer with this ID. It may be pending on another node.',
-  pending: 'This node has accepted the transfer, which is not final yet. Reload the page to check again.',
+  pending: 'This node has accepted the transfer, which is not final yet.',
   expired: 'The transaction expired without an outcome. The member can sign the same ID again.',
 };
 
-const renderOperation = (operation) => renderCard('Details', renderFields(Object.fromEntries(
-  Object.entries(operation).filter(([name]) => name !== 'id').map(([name, value]) => [formatName(name), renderCode([value].flat().join(' '))]),
-)));
-
 export async function renderTransfer({ member, id }) {
-  const { status, receipt } = await fetchDocument(['members', member, 'outcome'], { id });
-  const title = renderTitle(receipt?.operation ? 'Operation ' : 'Transfer ', renderBadge(status));
-  const identity = { ID: renderUserText(id), Member: renderMemberLink(member) };
+  const { status, receipt, disputed } = await fetchDocument(['members', member, 'outcome'], { id });
+  const title = renderTitle(receipt?.operation ? 'Operation ' : 'Transfer ', renderBadge(disputed ? 'disputed' : status));
+  const identity = { ID: renderUserText(id), Member: renderMemberLink(member), 'On this branch': disputed && formatName(status) };
   if (!receipt) return [title, renderCard('', renderFields(identity), renderNote(EXPLANATION_BY_STATUS[status]))];
   return [
     title,
@@ -27,9 +24,10 @@ export async function renderTransfer({ member, id }) {
       Reason: receipt.reason && formatName(receipt.reason),
       ...identity,
       Memo: receipt.memo && renderUserText(receipt.memo),
+      'Signed by': receipt.key && renderCode(receipt.key),
       Block: renderBlockLink(receipt.height),
       Time: formatTime(receipt.block_time),
-    }), renderDownloadButton('Download receipt', `receipt-${receipt.height}-${receipt.index}.json`, receipt)),
-    receipt.operation && renderOperation(receipt.operation),
+    }), !disputed && renderDownloadButton('Download receipt', `receipt-${receipt.height}-${receipt.index}.json`, receipt)),
+    receipt.operation && renderCard('Details', renderOperation(receipt.operation, await fetchGenesis())),
   ];
 }
