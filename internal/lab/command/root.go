@@ -21,7 +21,7 @@ const defaultOutputParent = "lab-output"
 func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "marrow-lab", Short: "Load, faults and checks for Marrow test networks"}
 	root.AddCommand(
-		newRunCommand(), newBenchCommand(), newLoadCommand(), newCheckCommand(), newSummarizeCommand(),
+		newRunCommand(), newBenchCommand(), newBenchAPICommand(), newLoadCommand(), newCheckCommand(), newSummarizeCommand(),
 		newSignVoteCommand(), newShowEvidenceCommand(), newNodeCommand(), newProxyCommand())
 	return root
 }
