@@ -11,9 +11,16 @@ Live pages are rendered again and patched into the document, so a refresh keeps 
 
 ## The newest entries of an account
 
-The API pages only forward, so its first page is the least useful one. The explorer bisects the heights for the last page: one
-probe for an account with at most 50 entries, and about log2(height) more otherwise. Pages then start at block boundaries, so the
-last one can be short. A reverse scan in the history index would take one request, and was not built.
+The first API paged only forward, so the explorer bisected the heights for the last page. That was wrong: pages started at block
+boundaries, so going back showed only the first page of each large block (120 of 3,020 entries), and repeated entries after small ones.
+The API now scans backward from an entry cursor. The browser test walks both ways over blocks smaller and larger than a page.
+
+## A page that stayed healthy
+
+Status and page shared one polling loop. A timeout is a `DOMException`, whose `code` is the number 23, and the error page treated it as the
+API's text code and threw, which ended the loop for good. Problems now have their own property, and the status has its own loop.
+
+Patching by position kept the focus on an element, but changed its link when a row was inserted above. Rows are now matched by key.
 
 ## Test time
 
