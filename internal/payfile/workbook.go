@@ -18,8 +18,15 @@ import (
 	"golang.org/x/text/currency"
 )
 
-// maxUnzippedBytes holds a full sheet of 1,048,576 payments.
-const maxUnzippedBytes = 512 << 20
+// These limits bound what a small archive makes excelize allocate.
+const (
+	// maxUnzippedBytes holds a full sheet of 1,048,576 payments.
+	maxUnzippedBytes = 512 << 20
+	maxTokenBytes    = 1 << 20
+	// maxItemElements bounds the elements of a row, of a string, or of a part that has neither.
+	maxItemElements = 1 << 19
+	maxItems        = 1 << 22
+)
 
 // cellNumberPattern matches a number as a workbook stores it.
 var cellNumberPattern = regexp.MustCompile(`^(0|[1-9]\d*)(\.\d*[1-9])?([eE][+-]?\d{1,3})?$`)
@@ -73,18 +80,26 @@ func openWorkbook(data []byte) (*excelize.File, error) {
 	return excelize.OpenReader(bytes.NewReader(data))
 }
 
-// checkPart verifies the checksum and the syntax of an XML part.
+// checkPart verifies the checksum, the syntax and the limits of an XML part.
 func checkPart(part *zip.File) error {
 	content, err := part.Open()
 	if err != nil {
 		return err
 	}
 	defer content.Close()
-	const maxTokenBytes = 1 << 20
-	limited := &io.LimitedReader{R: content}
+	limited, itemCount, elementCount := &io.LimitedReader{R: content}, 0, 0
 	for decoder := xml.NewDecoder(limited); err == nil; {
 		limited.N = maxTokenBytes
-		_, err = decoder.Token()
+		var token xml.Token
+		token, err = decoder.Token()
+		if start, isStart := token.(xml.StartElement); start.Name.Local == "row" || start.Name.Local == "si" {
+			itemCount, elementCount = itemCount+1, 0
+		} else if isStart {
+			elementCount++
+		}
+		if itemCount > maxItems || elementCount > maxItemElements {
+			err = fmt.Errorf("it exceeds the limit of %d rows or strings, or of %d other elements", maxItems, maxItemElements)
+		}
 	}
 	if !errors.Is(err, io.EOF) {
 		return fmt.Errorf("%.100s: %w", part.Name, err)

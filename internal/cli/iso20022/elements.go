@@ -6,17 +6,12 @@ import (
 	"fmt"
 	"io"
 	"strings"
-
-	"golang.org/x/net/html/charset"
 )
 
 const (
 	batchElement   = "PmtInf"
 	paymentElement = "CdtTrfTxInf"
-	// maxPaymentBytes bounds the input between two payments, and with it every
-	// text, attribute list and nesting depth that the decoder keeps in memory.
-	maxPaymentBytes = 1 << 20
-	maxPathBytes    = 1 << 10
+	maxPathBytes   = 1 << 10
 )
 
 var errNoElement = errors.New("the XML is not an ISO 20022 credit transfer")
@@ -48,33 +43,19 @@ func (f fields) addText(path, text string) error {
 // elementReader collects fields from tokens. xml.Unmarshal would silently keep
 // the last of two amounts.
 type elementReader struct {
-	input   io.LimitedReader
-	decoder *xml.Decoder
+	nextToken  func() (scannedToken, bool)
+	lineNumber int
 	// path is that of the current element, with a leading slash.
 	path []byte
 }
 
-func newElementReader(input io.Reader) *elementReader {
-	r := &elementReader{input: io.LimitedReader{R: input, N: maxPaymentBytes}}
-	r.decoder = xml.NewDecoder(&r.input)
-	r.decoder.CharsetReader = func(label string, input io.Reader) (io.Reader, error) {
-		if strings.HasPrefix(strings.ToLower(label), "utf-16") {
-			return input, nil // The declaration was readable, so the text is already converted.
-		}
-		return charset.NewReaderLabel(label, input)
-	}
-	return r
-}
-
 func (r *elementReader) readToken() (xml.Token, error) {
-	token, err := r.decoder.Token()
-	if err != nil && r.input.N == 0 {
-		return nil, fmt.Errorf("a payment or a header exceeds the limit of %d bytes", maxPaymentBytes)
+	scanned, isValid := r.nextToken()
+	if !isValid {
+		return nil, io.EOF
 	}
-	if syntax, ok := errors.AsType[*xml.SyntaxError](err); ok {
-		return nil, fmt.Errorf("the XML is malformed or truncated: %.200s", syntax.Msg)
-	}
-	return token, err
+	r.lineNumber = scanned.lineNumber
+	return scanned.token, scanned.err
 }
 
 // findElement skips to the next element called name, and returns its namespace.
@@ -101,9 +82,6 @@ func (r *elementReader) readFields(childName string, readChild func(fields) erro
 		switch start.Name.Local {
 		case childName:
 			hasChild = true
-			if childName == paymentElement {
-				r.input.N = maxPaymentBytes
-			}
 			err = readChild(values)
 		case "GrpHdr":
 			_, err = r.readContent(func(child xml.StartElement) error { return r.readField(values, child) })

@@ -11,6 +11,8 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+
+	"marlowe.example/marrow/internal/base/prefetch"
 )
 
 // definition describes one supported version of a credit transfer message.
@@ -66,10 +68,12 @@ type messageReader struct {
 // its one Document. If it has read all of input, it returns the message also
 // with an error, so that the caller can answer with a rejection.
 func Read(input io.Reader, visit func(*Payment)) (*Message, error) {
-	r := &messageReader{elementReader: newElementReader(input), visit: visit}
+	const batchTokens = 2048
+	nextToken, stop := prefetch.Pull(scanTokens(input), batchTokens)
+	defer stop()
+	r := &messageReader{elementReader: &elementReader{nextToken: nextToken}, visit: visit}
 	if err := r.readDocument(); err != nil {
-		lineNumber, _ := r.decoder.InputPos()
-		return nil, fmt.Errorf("line %d: %w", lineNumber, err)
+		return nil, fmt.Errorf("line %d: %w", r.lineNumber, err)
 	}
 	message := r.Message
 	return &message, r.controlErr
@@ -114,7 +118,7 @@ func (r *messageReader) readBatch(fields) error {
 }
 
 func (r *messageReader) readPayment(parent fields) error {
-	lineNumber, _ := r.decoder.InputPos()
+	lineNumber := r.lineNumber
 	own, err := r.readFields("", nil)
 	if err != nil {
 		return err
