@@ -20,6 +20,8 @@ type (
 	Entry            = apitypes.Entry
 	EntryList        = apitypes.EntryList
 	EraList          = apitypes.EraList
+	StepList         = apitypes.StepList
+	ChainProof       = apitypes.ChainProof
 	EvidenceRequest  = apitypes.EvidenceRequest
 	EvidenceResponse = apitypes.EvidenceResponse
 	EvidenceResult   = apitypes.EvidenceResult

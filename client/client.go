@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +46,9 @@ type Config struct {
 	// Verifier replaces the default verifier of Genesis: to start from a
 	// checkpoint, or to share verified proofs between clients.
 	Verifier *verify.Verifier
+	// OnCheckpoint is called with each newer validator set that the client verifies.
+	// Save it, and start the next process with verify.NewFromCheckpoint.
+	OnCheckpoint func(*verify.Checkpoint)
 	// Token is the bearer token.
 	Token string
 	// RootCAs replaces the system's certificate authorities.
@@ -77,8 +81,11 @@ type Client struct {
 	verifiedHeight atomic.Uint64
 	blockTimeCheck atomic.Pointer[blockTimeCheck]
 	// finalityProofs is keyed by the proofs' JSON.
-	finalityProofs *lru.Cache[string, *cachedFinality]
-	eras           eraCache
+	finalityProofs *lru.Cache[string, *sharedResult[types.FinalityProof]]
+	chainProofs    *lru.Cache[chainProofKey, *sharedResult[ChainProof]]
+	// getGenesisVerifier returns the verifier that checks receipts for third parties.
+	getGenesisVerifier  func() *verify.Verifier
+	checkpointSemaphore chan struct{}
 }
 
 // New validates config and returns a client. It makes no request.
@@ -103,10 +110,13 @@ func New(config Config) (*Client, error) {
 		if config.Verifier == nil {
 			c.config.Verifier = verify.New(config.Genesis)
 		}
+		c.getGenesisVerifier = sync.OnceValue(c.config.Verifier.NewGenesisVerifier)
 	}
-	var err error
-	c.finalityProofs, err = lru.New[string, *cachedFinality](maxCachedFinalityProofs)
-	return c, err
+	var finalityErr, chainErr error
+	c.checkpointSemaphore = make(chan struct{}, 1)
+	c.finalityProofs, finalityErr = lru.New[string, *sharedResult[types.FinalityProof]](maxCachedFinalityProofs)
+	c.chainProofs, chainErr = lru.New[chainProofKey, *sharedResult[ChainProof]](maxCachedChainProofs)
+	return c, errors.Join(finalityErr, chainErr)
 }
 
 // Close releases idle connections.

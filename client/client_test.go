@@ -47,6 +47,16 @@ func (edit editingTransport) RoundTrip(request *http.Request) (*http.Response, e
 	return response, err
 }
 
+// routingTransport selects a transport by the request's path. Other requests are unchanged.
+type routingTransport map[string]http.RoundTripper
+
+func (routes routingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if transport, exists := routes[request.URL.Path]; exists {
+		return transport.RoundTrip(request)
+	}
+	return http.DefaultTransport.RoundTrip(request)
+}
+
 // editJSON returns a transport that changes responses of type T.
 func editJSON[T any](edit func(*T)) editingTransport {
 	return func(body io.Reader) io.Reader {
@@ -109,16 +119,24 @@ func TestForgedSubmitResponseIsNeverReportedAsSettled(t *testing.T) {
 		"other content":       setOutcome(2, client.Outcome{ID: "conflict", Status: types.StatusSettled, Height: 1, Index: 2}),
 		"other height":        setOutcome(0, client.Outcome{ID: "a", Status: types.StatusSettled, Height: 2}),
 		"expired too early":   setOutcome(2, client.Outcome{ID: "conflict", Status: types.StatusExpired}),
-		"status with error":   func(r *response) { r.Results[0].Outcomes[2].Status = types.StatusSettled },
-		"no results":          func(r *response) { r.Results = nil },
-		"no proofs":           func(r *response) { r.Proofs = nil },
-		"other node":          func(r *response) { r.Proofs[0].Nodes[0] ^= 1 },
+		"false conflict": func(r *response) {
+			conflict := r.Results[0].Outcomes[2].Error
+			r.Proofs, r.Results[0].Outcomes[0], r.Results[0].Outcomes[1] = nil, client.Outcome{ID: "a", Error: conflict}, client.Outcome{ID: "overdraft", Error: conflict}
+		},
+		"expired at a false time": func(r *response) {
+			r.BlockTime, r.Results[0].Outcomes[2] = r.BlockTime.AddDate(1, 0, 0), client.Outcome{ID: "conflict", Status: types.StatusExpired}
+		},
+		"status with error": func(r *response) { r.Results[0].Outcomes[2].Status = types.StatusSettled },
+		"no results":        func(r *response) { r.Results = nil },
+		"no proofs":         func(r *response) { r.Proofs = nil },
+		"other node":        func(r *response) { r.Proofs[0].Nodes[0] ^= 1 },
 		"other header": func(r *response) {
 			r.Proofs[0].Finality = bytes.Replace(r.Proofs[0].Finality, []byte(`"slot":1`), []byte(`"slot":2`), 1)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			results, err := network.NewClient(client.Config{URLs: []string{node.URL}, Transport: editJSON(edit)}).SubmitAndWait(t.Context(), sent)
+			transport := routingTransport{"/v1/transactions": editJSON(edit)}
+			results, err := network.NewClient(client.Config{URLs: []string{node.URL}, Transport: transport}).SubmitAndWait(t.Context(), sent)
 			apitest.AssertEqual(t, "error is ErrInvalidResponse", errors.Is(err, client.ErrInvalidResponse), true)
 			apitest.AssertResults(t, results, "unknown unknown unknown")
 		})

@@ -55,16 +55,3 @@ func (c *Client) fetchLeadingBlockTime(ctx context.Context) (blockTime time.Time
 	})
 	return blockTime, err
 }
-
-// fetchFinalHeader requests the proof for height, and returns the header that it proves.
-func (c *Client) fetchFinalHeader(ctx context.Context, current *attempt, height uint64) (*types.Header, error) {
-	encoded, err := c.fetchBytes(ctx, current, request{path: formatFinalityPath(height)})
-	if err != nil {
-		return nil, err
-	}
-	proof, err := c.verifyEncodedFinality(ctx, current, encoded)
-	if err != nil {
-		return nil, err
-	}
-	return proof.ProvenHeader(), nil
-}

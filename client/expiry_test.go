@@ -31,6 +31,9 @@ func TestForgedBlockTimeDoesNotExtendTheExpiry(t *testing.T) {
 		URLs:    []string{node.URL},
 		OnRetry: func(_ string, err error) { retryErr = err },
 		Transport: editingTransport(func(body io.Reader) io.Reader {
+			if retryErr != nil {
+				return body // The status expired needs a valid proof too.
+			}
 			return bytes.NewReader(slotField.ReplaceAll(testnet.Must(io.ReadAll(body)), []byte("${1}9")))
 		}),
 	})

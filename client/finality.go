@@ -2,68 +2,106 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"marlowe.example/marrow/types"
+	"marlowe.example/marrow/verify"
 )
 
-const maxCachedFinalityProofs = 128
+const (
+	maxCachedFinalityProofs = 128
+	maxCachedChainProofs    = 32
+)
 
-// cachedFinality lets the requests that one block answers share one verification.
-type cachedFinality struct {
-	decode func() (*types.FinalityProof, error)
-
-	verification sync.Once
-	verdict      error
+// sharedResult lets concurrent calls share one computation, which is repeated only
+// after an error.
+type sharedResult[T any] struct {
+	semaphore chan struct{}
+	value     atomic.Pointer[T]
 }
 
-// eraCache holds the verified proofs from era 0 on, for self-contained receipts.
-type eraCache struct {
-	mutex  sync.Mutex
-	proofs []types.EraProof
+// computeShared returns the value of key in cache, and calls compute if it has none.
+func computeShared[K comparable, T any](ctx context.Context, cache *lru.Cache[K, *sharedResult[T]], key K, compute func() (*T, error)) (*T, error) {
+	shared, isCached := cache.Peek(key)
+	if !isCached {
+		shared = &sharedResult[T]{semaphore: make(chan struct{}, 1)}
+		if previous, exists, _ := cache.PeekOrAdd(key, shared); exists {
+			shared = previous
+		}
+	}
+	if value := shared.value.Load(); value != nil {
+		return value, nil
+	}
+	err := runExclusively(ctx, shared.semaphore, func() error {
+		if shared.value.Load() != nil {
+			return nil
+		}
+		value, err := compute()
+		if err == nil {
+			shared.value.Store(value)
+		}
+		return err
+	})
+	return shared.value.Load(), err
 }
 
-// extend appends what is new in proofs, which start at firstEra, and returns all cached proofs.
-func (e *eraCache) extend(firstEra int, proofs []types.EraProof) []types.EraProof {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.proofs = append(e.proofs, proofs[min(len(e.proofs)-firstEra, len(proofs)):]...)
-	return e.proofs
+func runExclusively(ctx context.Context, semaphore chan struct{}, run func() error) error {
+	select {
+	case semaphore <- struct{}{}:
+		defer func() { <-semaphore }()
+		return run()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // verifyEncodedFinality decodes and verifies a finality proof, once per distinct encoding.
 func (c *Client) verifyEncodedFinality(ctx context.Context, current *attempt, encoded []byte) (*types.FinalityProof, error) {
-	key := string(encoded)
-	cached, isCached := c.finalityProofs.Peek(key)
-	if !isCached {
-		cached = &cachedFinality{decode: sync.OnceValues(func() (*types.FinalityProof, error) {
-			proof := new(types.FinalityProof)
-			return proof, markInvalid(json.Unmarshal([]byte(key), proof))
-		})}
-		if previous, exists, _ := c.finalityProofs.PeekOrAdd(key, cached); exists {
-			cached = previous
+	return computeShared(ctx, c.finalityProofs, string(encoded), func() (*types.FinalityProof, error) {
+		proof := new(types.FinalityProof)
+		if err := verify.DecodeStrict(encoded, proof); err != nil {
+			return nil, markInvalid(err)
 		}
-	}
-	proof, err := cached.decode()
-	if err != nil {
-		return nil, err
-	}
+		return c.verifyFinality(ctx, current, proof)
+	})
+}
+
+// verifyFinality returns what it has verified of proof. It trusts only the newest
+// validator set, because the keys of an earlier one may have been withdrawn.
+func (c *Client) verifyFinality(ctx context.Context, current *attempt, proof *types.FinalityProof) (*types.FinalityProof, error) {
 	verifier := c.config.Verifier
-	for era := verifier.LatestEra(); era < proof.Header.Era(); era = verifier.LatestEra() {
-		if _, err := c.fetchEras(ctx, current, era); err != nil {
+	if proof.Header.Era() > verifier.LatestEra() {
+		if err := c.followSets(ctx, current); err != nil {
 			return nil, err
 		}
 	}
-	cached.verification.Do(func() {
-		if cached.verdict = markInvalid(verifier.VerifyFinality(proof)); cached.verdict == nil {
-			c.raiseVerifiedHeight(proof.ProvenHeader().Height)
+	if era := verifier.LatestEra(); era != proof.Header.Era() || len(proof.Certificates) == 0 {
+		chainProof, err := c.fetchChainProof(ctx, current, verifier, era, proof.ProvenHeader())
+		if err != nil {
+			return nil, err
 		}
+		proof = &chainProof.Finality
+	} else if err := verifier.VerifyFinality(proof); err != nil {
+		return nil, markInvalid(err)
+	}
+	c.raiseVerifiedHeight(proof.ProvenHeader().Height)
+	return proof, nil
+}
+
+// VerifyFinality checks that proof.ProvenHeader() is final. It makes requests unless
+// the block is in the era of the client's checkpoint.
+func (c *Client) VerifyFinality(ctx context.Context, proof *types.FinalityProof) error {
+	if c.config.Genesis == nil {
+		return ErrNoGenesis
+	}
+	return c.retry(ctx, func(current *attempt) error {
+		_, err := c.verifyFinality(ctx, current, proof)
+		return err
 	})
-	return proof, cached.verdict
 }
 
 func (c *Client) raiseVerifiedHeight(height uint64) {
@@ -74,42 +112,63 @@ func (c *Client) raiseVerifiedHeight(height uint64) {
 	}
 }
 
-// fetchEras returns at least one verified era proof, starting at firstEra.
-func (c *Client) fetchEras(ctx context.Context, current *attempt, firstEra uint64) ([]types.EraProof, error) {
-	page, err := fetchJSON[EraList](ctx, c, current, request{path: formatErasPath(firstEra)})
+// fetchProof is fetchJSON for a proof. Its memory is proportional to the response.
+func fetchProof[T any](ctx context.Context, c *Client, current *attempt, pathFormat string, arguments ...any) (*T, error) {
+	data, err := c.fetchBytes(ctx, current, request{path: fmt.Sprintf(pathFormat, arguments...)})
 	if err != nil {
 		return nil, err
 	}
-	if len(page.Eras) == 0 || page.Eras[0].Finality.Header.Era() != firstEra {
-		return nil, fmt.Errorf("%w: the proof of era %d is missing", ErrInvalidResponse, firstEra)
-	}
-	return page.Eras, markInvalid(c.config.Verifier.AddEras(page.Eras))
+	proof := new(T)
+	return proof, markInvalid(verify.DecodeStrict(data, proof))
 }
 
-func formatErasPath(firstEra uint64) string { return fmt.Sprintf("/v1/eras?from=%d", firstEra) }
+// fetchChainProof returns a proof of header that verifier has accepted from fromEra.
+func (c *Client) fetchChainProof(ctx context.Context, current *attempt, verifier *verify.Verifier, fromEra uint64, header *types.Header) (*ChainProof, error) {
+	proof, err := fetchProof[ChainProof](ctx, c, current, "/v1/blocks/%d/proof?from_era=%d", header.Height, fromEra)
+	if GetCode(err) == CodeNotFound || err == nil && *proof.Finality.ProvenHeader() != *header {
+		return nil, fmt.Errorf("%w: block %v is not the node's block %d", ErrInvalidResponse, header.Hash(), header.Height)
+	} else if err != nil {
+		return nil, err
+	}
+	return proof, markInvalid(verifier.VerifyBlock(fromEra, &proof.Finality, proof.Steps))
+}
 
-// AttachEras sets receipt.Eras, so that the receipt verifies with only the
-// genesis file. It makes a request only for eras that are not cached.
+// chainProofKey includes the newest era, because a later checkpoint needs a later proof.
+type chainProofKey struct {
+	blockHash          types.Hash
+	fromEra, latestEra uint64
+}
+
+// AttachEras sets receipt.Finality and receipt.Steps, which are then shared and
+// read-only. The receipt verifies with only the genesis file, and from every
+// checkpoint that exists now. It makes one request per block.
 func (c *Client) AttachEras(ctx context.Context, receipt *types.Receipt) error {
+	if c.config.Genesis == nil {
+		return ErrNoGenesis
+	}
+	return c.AttachSteps(ctx, receipt, c.getGenesisVerifier())
+}
+
+// AttachSteps is AttachEras for a recipient that has the root of trust of verifier,
+// or a later checkpoint. The size of the receipt depends only on the eras since then.
+func (c *Client) AttachSteps(ctx context.Context, receipt *types.Receipt, verifier *verify.Verifier) error {
 	if c.config.Genesis == nil {
 		return ErrNoGenesis
 	}
 	if receipt == nil || receipt.Finality == nil {
 		return errors.New("receipt has no finality proof")
 	}
-	era, eras := receipt.Finality.Header.Era(), c.eras.extend(0, nil)
-	for uint64(len(eras)) < era {
-		err := c.retry(ctx, func(current *attempt) error {
-			page, err := c.fetchEras(ctx, current, uint64(len(eras)))
-			if err == nil {
-				eras = c.eras.extend(len(eras), page)
-			}
+	header := receipt.Finality.ProvenHeader()
+	key := chainProofKey{blockHash: header.Hash(), fromEra: verifier.RootEra(), latestEra: c.config.Verifier.LatestEra()}
+	proof, err := computeShared(ctx, c.chainProofs, key, func() (proof *ChainProof, err error) {
+		err = c.retry(ctx, func(current *attempt) (err error) {
+			proof, err = c.fetchChainProof(ctx, current, verifier, key.fromEra, header)
 			return err
 		})
-		if err != nil {
-			return err
-		}
+		return proof, err
+	})
+	if err == nil {
+		receipt.Finality, receipt.Eras, receipt.Steps = &proof.Finality, nil, proof.Steps
 	}
-	receipt.Eras = slices.Clip(eras[:era])
-	return nil
+	return err
 }

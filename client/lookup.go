@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -10,7 +11,7 @@ import (
 )
 
 // GetOutcome returns the status of a member's ID. Its receipt, if any, is
-// verified and has the era proofs for offline use.
+// verified and has the steps for offline use.
 func (c *Client) GetOutcome(ctx context.Context, member, id string) (*Lookup, error) {
 	lookups, err := c.LookupOutcomes(ctx, LookupRequest{Member: member, IDs: []string{id}})
 	if err != nil {
@@ -25,22 +26,42 @@ func (c *Client) GetOutcome(ctx context.Context, member, id string) (*Lookup, er
 }
 
 // LookupOutcomes returns the statuses of any number of IDs, in order. The
-// receipts are verified, and have finality proofs but no era proofs.
+// receipts are verified, and have finality proofs but no steps.
 func (c *Client) LookupOutcomes(ctx context.Context, query LookupRequest) ([]Lookup, error) {
 	if c.config.Genesis == nil {
 		return nil, ErrNoGenesis
 	}
 	lookups := make([]Lookup, 0, len(query.IDs))
 	for query.IDs = range slices.Chunk(query.IDs, MaxIDsPerLookup) {
-		response, err := callChecked(ctx, c, "/v1/outcomes", query, func(current *attempt, response *LookupResponse) error {
-			return c.verifyLookups(ctx, current, query, response)
+		err := c.retry(ctx, func(current *attempt) error {
+			page, err := c.fetchLookups(ctx, current, query)
+			lookups = append(lookups, page...)
+			return err
 		})
 		if err != nil {
 			return nil, err
 		}
-		lookups = append(lookups, response.Lookups...)
 	}
 	return lookups, nil
+}
+
+// fetchLookups makes one lookup request, and returns its verified answers.
+func (c *Client) fetchLookups(ctx context.Context, current *attempt, query LookupRequest) ([]Lookup, error) {
+	body, err := json.Marshal(query)
+	if err != nil {
+		return nil, permanentError{err}
+	}
+	response, err := fetchJSON[LookupResponse](ctx, c, current, request{path: "/v1/outcomes", body: body})
+	if err == nil {
+		err = c.checkDispute(current)
+	}
+	if err == nil {
+		err = c.verifyLookups(ctx, current, query, response)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return response.Lookups, nil
 }
 
 // verifyLookups checks that response answers query, and sets its receipts' finality proofs.
@@ -64,10 +85,10 @@ func (c *Client) verifyLookups(ctx context.Context, current *attempt, query Look
 		if receipt == nil || lookup.ID != id || receipt.ID != id || receipt.Member != query.Member || receipt.Status != lookup.Status || proofs[receipt.Height] == nil {
 			return fmt.Errorf("%w: the outcome of ID %q has no matching receipt and finality proof", ErrInvalidResponse, id)
 		}
-		receipt.Finality, receipt.Eras = proofs[receipt.Height], nil
+		receipt.Finality, receipt.Eras, receipt.Steps = proofs[receipt.Height], nil, nil
 		if err := receipt.CheckInclusion(c.config.Genesis, receipt.Finality.ProvenHeader()); err != nil {
 			return markInvalid(err)
 		}
 	}
-	return nil
+	return c.verifyExpiredLookups(ctx, current, query.Expiry, response.Lookups)
 }

@@ -144,7 +144,7 @@ func (c *Client) GetFinalityProof(ctx context.Context, height uint64) (*types.Fi
 
 // ListEras returns a page of era proofs that starts with the one that ends firstEra.
 func (c *Client) ListEras(ctx context.Context, firstEra uint64) (*EraList, error) {
-	return getJSON[EraList](ctx, c, "%s", formatErasPath(firstEra))
+	return getJSON[EraList](ctx, c, "/v1/eras?from=%d", firstEra)
 }
 
 // EntryQuery selects entries. The zero value selects all, from the first.

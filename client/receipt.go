@@ -42,7 +42,7 @@ func (p *outcomeProof) BuildReceipt(index uint32) *types.Receipt {
 	return receipt
 }
 
-// verifyResponse checks every settled or rejected outcome in response. The leaves
+// verifyResponse checks every final outcome in response. The leaves
 // are computed from the sent transactions, so a proof for other content fails.
 func (c *Client) verifyResponse(ctx context.Context, current *attempt, sent []*outgoing, response *SubmitResponse) error {
 	if len(response.Results) != len(sent) {
@@ -53,7 +53,7 @@ func (c *Client) verifyResponse(ctx context.Context, current *attempt, sent []*o
 		result := &response.Results[index]
 		if result.Error != nil {
 			result.Outcomes = nil
-		} else if err := c.collectLeaves(blocks, &sent[index].raw, result.Outcomes, response.AtBlock); err != nil {
+		} else if err := c.collectLeaves(blocks, &sent[index].raw, result.Outcomes); err != nil {
 			return markInvalid(err)
 		}
 	}
@@ -76,11 +76,11 @@ func (c *Client) verifyResponse(ctx context.Context, current *attempt, sent []*o
 	if len(blocks) > 0 {
 		return fmt.Errorf("%w: the proofs of %d blocks are missing", ErrInvalidResponse, len(blocks))
 	}
-	return nil
+	return c.verifyStatusesWithoutReceipt(ctx, current, sent, response)
 }
 
 // collectLeaves adds the leaves that outcomes claim for raw's items to blocks.
-func (c *Client) collectLeaves(blocks map[uint64]*provenBlock, raw *types.RawTransaction, outcomes []Outcome, at AtBlock) error {
+func (c *Client) collectLeaves(blocks map[uint64]*provenBlock, raw *types.RawTransaction, outcomes []Outcome) error {
 	if len(outcomes) != raw.ItemCount {
 		return fmt.Errorf("%d outcomes for %d transfers", len(outcomes), raw.ItemCount)
 	}
@@ -88,7 +88,7 @@ func (c *Client) collectLeaves(blocks map[uint64]*provenBlock, raw *types.RawTra
 	for index, item := range raw.Items() {
 		outcome := &outcomes[index]
 		code, isValid := parseCode(outcome)
-		if !isValid || outcome.ID != string(item.ID) || outcome.Status == types.StatusExpired && !at.BlockTime.After(raw.Expiry) {
+		if !isValid || outcome.ID != string(item.ID) {
 			return fmt.Errorf("outcome with ID %.64q, status %.32q and reason %.32q does not answer ID %q", outcome.ID, outcome.Status, outcome.Reason, item.ID)
 		}
 		if !outcome.HasReceipt() {

@@ -89,6 +89,9 @@ type Evidence struct {
 // Offenders returns the validators that signed both halves.
 func (e *Evidence) Offenders() Bitmap { return e.First.Signers.Intersect(e.Second.Signers) }
 
+// ListSigners returns the validators that signed either half.
+func (e *Evidence) ListSigners() Bitmap { return e.First.Signers.Union(e.Second.Signers) }
+
 // Code defines the binary layout.
 func (e *Evidence) Code(c *codec.Coder) {
 	e.First.Code(c)

@@ -51,9 +51,18 @@ type KeysProof struct {
 	// AddedKeys follow the genesis keys. Together they hash to the KeysHash of
 	// the block that Finality finalizes.
 	AddedKeys []bls.PublicKey `json:"added_keys"`
-	Finality  Justification   `json:"finality"`
-	// Eras lead from genesis to the era of Finality.
-	Eras []EraProof `json:"eras,omitempty"`
+	// ProofsOfPossession are those of the signers among AddedKeys, if genesis has
+	// Rules.HasHistoryRoot.
+	ProofsOfPossession []bls.Signature `json:"proofs_of_possession,omitempty"`
+	Finality           Justification   `json:"finality"`
+	// Eras and Steps are as in a Receipt.
+	Eras  []EraProof  `json:"eras,omitempty"`
+	Steps []ProofStep `json:"steps,omitempty"`
+}
+
+// ListAddedValidators returns those of validators that were registered after genesis.
+func (g *Genesis) ListAddedValidators(validators Bitmap) []NodeID {
+	return slices.DeleteFunc(slices.Collect(validators.All()), func(index NodeID) bool { return int(index) < len(g.Validators) })
 }
 
 // EvidenceRecord is evidence with all that a verifier needs besides genesis.

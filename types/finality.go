@@ -19,7 +19,7 @@ var ErrInvalidSignature = errors.New("aggregate signature is invalid")
 // own Votes justify, and each further certificate targets the same block.
 type Justification struct {
 	Header       Header      `json:"header"`
-	Certificates []Aggregate `json:"certificates"`
+	Certificates []Aggregate `json:"certificates,omitempty"`
 }
 
 // Code defines the binary layout.
@@ -128,6 +128,17 @@ func (p *FinalityProof) ProvenHeader() *Header {
 
 // Verify checks that the proven block is final under set.
 func (p *FinalityProof) Verify(scheme bls.Scheme, genesisHash Hash, set *ValidatorSet) error {
+	if err := p.CheckAncestors(); err != nil {
+		return err
+	}
+	return p.VerifyFinality(scheme, genesisHash, set)
+}
+
+// CheckAncestors checks that Ancestors lead to Header.
+func (p *FinalityProof) CheckAncestors() error {
+	if len(p.Ancestors) > MaxProofAncestors {
+		return fmt.Errorf("proof has %d ancestors, the limit is %d", len(p.Ancestors), MaxProofAncestors)
+	}
 	child := &p.Header
 	for index := len(p.Ancestors) - 1; index >= 0; index-- {
 		if parent := &p.Ancestors[index]; parent.Height+1 != child.Height || parent.Era() != child.Era() || parent.ConflictsWith(child) {
@@ -135,7 +146,7 @@ func (p *FinalityProof) Verify(scheme bls.Scheme, genesisHash Hash, set *Validat
 		}
 		child = &p.Ancestors[index]
 	}
-	return p.VerifyFinality(scheme, genesisHash, set)
+	return nil
 }
 
 // EraProof leads from one era's validator set to the next.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"marlowe.example/marrow/internal/crypto/bls"
 )
 
 // MaxForkReportEvidence bounds a fork report's evidence: one record for each of
@@ -34,8 +36,25 @@ type ForkReport struct {
 	Evidence      []Evidence `json:"evidence"`
 	// Branches are the two conflicting finality proofs.
 	Branches []FinalityProof `json:"branches"`
-	// Eras lead from genesis to Era.
-	Eras []EraProof `json:"eras,omitempty"`
+	// ProofsOfPossession are those of the validators in ListSigners that were
+	// registered after genesis, if genesis has Rules.HasHistoryRoot.
+	ProofsOfPossession []bls.Signature `json:"proofs_of_possession,omitempty"`
+	// Eras, and then Steps, lead from genesis to the set of Era.
+	Eras  []EraProof  `json:"eras,omitempty"`
+	Steps []ProofStep `json:"steps,omitempty"`
+}
+
+// ListSigners returns the signers of the aggregates from which Offenders follow.
+func (r *ForkReport) ListSigners() (signers Bitmap) {
+	for index := range r.Evidence {
+		signers = signers.Union(r.Evidence[index].ListSigners())
+	}
+	for _, branch := range r.Branches {
+		if r.LacksEvidence {
+			signers = signers.Union(branch.Certificates[len(branch.Certificates)-1].Signers)
+		}
+	}
+	return signers
 }
 
 // ConflictsWith reports whether the headers alone show that no valid chain has both

@@ -161,10 +161,11 @@ func (s *ProofStep) verifyKeys(scheme bls.Scheme, trusted, next TrustedSet) erro
 			unproven = append(unproven, added)
 		}
 	}
-	return verifyPossessions(scheme, unproven)
+	return VerifyPossessions(scheme, unproven)
 }
 
-func verifyPossessions(scheme bls.Scheme, keys []AddedKey) error {
+// VerifyPossessions checks the proofs of possession of keys, on all cores.
+func VerifyPossessions(scheme bls.Scheme, keys []AddedKey) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, added := range keys {

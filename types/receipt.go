@@ -1,6 +1,7 @@
 package types
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -34,10 +35,13 @@ type Receipt struct {
 	// siblings from that leaf up to the root.
 	Index uint32 `json:"index"`
 	Path  []Hash `json:"path"`
-	// Finality is shared by a block's receipts, and Eras by an era's, so they may
-	// travel separately.
+	// The remaining fields are shared by a block's receipts, so they may travel
+	// separately. Finality needs no certificates if the last step commits to its block.
 	Finality *FinalityProof `json:"finality,omitzero"`
-	Eras     []EraProof     `json:"eras,omitempty"`
+	// Eras, and then Steps, lead from a trusted set to that of Finality, or to a block
+	// that commits to it. Nodes write only Steps.
+	Eras  []EraProof  `json:"eras,omitempty"`
+	Steps []ProofStep `json:"steps,omitempty"`
 }
 
 // leafKeyFlag marks the first byte of a leaf that has a key.
@@ -81,7 +85,7 @@ func BuildOutcomeTree(block *Block) *merkle.Tree {
 	return merkle.Build(leaves)
 }
 
-// NewReceipt returns the receipt, without Finality and Eras, of an item that is
+// NewReceipt returns the receipt, without Finality and Steps, of an item that is
 // not a duplicate. path is the Merkle path of item.Index in header's outcome tree.
 func NewReceipt(genesis *Genesis, header *Header, item *BlockItem, path [][32]byte) *Receipt {
 	receipt := &Receipt{
@@ -104,7 +108,7 @@ func NewReceipt(genesis *Genesis, header *Header, item *BlockItem, path [][32]by
 	return receipt
 }
 
-// CheckInclusion checks every field except Finality and Eras against header. The
+// CheckInclusion checks every field except Finality, Eras and Steps against header. The
 // receipt is valid if header is also final.
 func (r *Receipt) CheckInclusion(genesis *Genesis, header *Header) error {
 	if r.Type != ReceiptType {
@@ -146,6 +150,12 @@ func (r *Receipt) HashOutcome(decimals uint8) (Hash, error) {
 		return Hash{}, err
 	}
 	return item.hashLeaf(r.Key != PublicKey{}, outcome), nil
+}
+
+// HasItem reports whether the receipt shows the transfer or operation of item.
+func (r *Receipt) HasItem(decimals uint8, item *RawItem) bool {
+	encoded, err := r.encodeItem(decimals)
+	return err == nil && item.IsOperation == (r.Operation != nil) && bytes.Equal(encoded, item.Bytes)
 }
 
 func (r *Receipt) encodeItem(decimals uint8) ([]byte, error) {

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"encoding/json"
 	"fmt"
 
 	"marlowe.example/marrow/types"
@@ -20,8 +21,11 @@ func ParseDocument(data []byte) (*Document, error) {
 	var envelope struct {
 		Type string `json:"type"`
 	}
-	if err := decodeBounded(data, &envelope); err != nil {
+	if err := checkSize(data); err != nil {
 		return nil, err
+	}
+	if err := json.Unmarshal(data, &envelope); err != nil {
+		return nil, fmt.Errorf("decode document: %w", err)
 	}
 	document := new(Document)
 	destination, isKnown := map[string]any{
@@ -43,19 +47,38 @@ func ParseDocument(data []byte) (*Document, error) {
 // report in JSON.
 func (v *Verifier) VerifyDocument(data []byte) (*Document, error) {
 	document, err := ParseDocument(data)
-	switch {
-	case err != nil:
-	case document.Receipt != nil:
-		err = v.VerifyReceipt(document.Receipt)
-	case document.Evidence != nil:
-		err = v.VerifyEvidence(document.Evidence)
-	case document.ForkReport != nil:
-		err = v.VerifyForkReport(document.ForkReport)
-	default:
-		err = fmt.Errorf("document has type %q, expected a receipt, an evidence record or a fork report", types.VoteDocumentType)
+	if err == nil {
+		err = v.VerifyParsedDocument(document)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return document, nil
+}
+
+// FindProvenHeader returns the finalized header that a receipt or an evidence record
+// relies on, or nil.
+func (d *Document) FindProvenHeader() *types.Header {
+	switch {
+	case d.Receipt != nil && d.Receipt.Finality != nil:
+		return &d.Receipt.Finality.Header
+	case d.Evidence != nil && d.Evidence.Keys != nil:
+		return &d.Evidence.Keys.Finality.Header
+	default:
+		return nil
+	}
+}
+
+// VerifyParsedDocument checks a result of ParseDocument.
+func (v *Verifier) VerifyParsedDocument(document *Document) error {
+	switch {
+	case document.Receipt != nil:
+		return v.VerifyReceipt(document.Receipt)
+	case document.Evidence != nil:
+		return v.VerifyEvidence(document.Evidence)
+	case document.ForkReport != nil:
+		return v.VerifyForkReport(document.ForkReport)
+	default:
+		return fmt.Errorf("document has type %q, expected a receipt, an evidence record or a fork report", types.VoteDocumentType)
+	}
 }

@@ -3,11 +3,10 @@ package verify
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
-	"unicode/utf8"
 )
 
 // MaxDocumentBytes bounds a document. It holds about 30,000 era proofs.
@@ -18,8 +17,14 @@ const MaxDocumentBytes = 128 << 20
 // and differently-cased keys, with which a file could show a reader one value
 // and the verifier another. Whitespace, key order and string escapes are free.
 func DecodeStrict(data []byte, document any) error {
-	if err := decodeBounded(data, document); err != nil {
+	if err := checkSize(data); err != nil {
 		return err
+	}
+	if err := checkShape(data, reflect.TypeOf(document)); err != nil {
+		return fmt.Errorf("decode document: %w", err)
+	}
+	if err := json.Unmarshal(data, document); err != nil {
+		return fmt.Errorf("decode document: %w", err)
 	}
 	canonical, err := json.Marshal(document)
 	if err != nil {
@@ -32,15 +37,9 @@ func DecodeStrict(data []byte, document any) error {
 	return matchValue(newNumberDecoder(data), expected, "$")
 }
 
-func decodeBounded(data []byte, document any) error {
+func checkSize(data []byte) error {
 	if len(data) > MaxDocumentBytes {
 		return fmt.Errorf("document has %d bytes, the limit is %d", len(data), MaxDocumentBytes)
-	}
-	if !utf8.Valid(data) {
-		return errors.New("document is not valid UTF-8")
-	}
-	if err := json.Unmarshal(data, document); err != nil {
-		return fmt.Errorf("decode document: %w", err)
 	}
 	return nil
 }

@@ -1,8 +1,9 @@
 // Package verify checks receipts, evidence records and fork reports offline,
-// with only the genesis file.
+// from the genesis file or a trusted checkpoint.
 package verify
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,18 +26,20 @@ type proofKey struct {
 	signature bls.Signature
 }
 
-// Verifier checks the proofs of one network. It caches eras and finality
-// proofs, and is safe for concurrent use.
+// Verifier checks the proofs of one network. It remembers the validator sets of the
+// documents that it accepts, and refuses blocks that conflict with theirs. A rejected
+// document does not change it. It is safe for concurrent use.
 type Verifier struct {
 	genesis     *types.Genesis
 	genesisHash types.Hash
 	genesisKeys types.RegisteredKeys
 	scheme      bls.Scheme
-	// trustedEras start at the checkpoint. Without one they are genesisEras.
-	genesisEras, trustedEras *eraChain
-	proofs                   *lru.Cache[proofKey, *types.FinalityProof]
+	proofs      *lru.Cache[proofKey, *types.FinalityProof]
 	// proofMutexes let concurrent calls for one block share one verification.
 	proofMutexes [proofMutexCount]sync.Mutex
+
+	mutex sync.Mutex
+	sets  knownSets
 }
 
 // New returns a verifier that trusts only genesis.
@@ -44,77 +47,73 @@ func New(genesis *types.Genesis) *Verifier { return NewWithScheme(genesis, bls.N
 
 // NewWithScheme is New with the signature scheme of a node or a simulation.
 func NewWithScheme(genesis *types.Genesis, scheme bls.Scheme) *Verifier {
+	return newVerifier(genesis, scheme, &knownSet{header: new(genesis.Header()), set: genesis.ValidatorSet()})
+}
+
+// NewGenesisVerifier returns a new verifier of v's network that trusts only genesis.
+func (v *Verifier) NewGenesisVerifier() *Verifier { return NewWithScheme(v.genesis, v.scheme) }
+
+func newVerifier(genesis *types.Genesis, scheme bls.Scheme, root *knownSet) *Verifier {
 	proofs, _ := lru.New[proofKey, *types.FinalityProof](maxCachedProofs) // Only a size below 1 fails.
-	eras := newEraChain(genesis.ValidatorSet())
 	return &Verifier{
 		genesis: genesis, genesisHash: genesis.Hash(), genesisKeys: genesis.RegisteredKeys(),
-		scheme: scheme, genesisEras: eras, trustedEras: eras, proofs: proofs,
+		scheme: scheme, proofs: proofs, sets: knownSets{entries: []*knownSet{root}},
 	}
 }
 
-// Checkpoint is the validator set of one era, from a source that the user trusts.
-type Checkpoint struct {
-	GenesisHash types.Hash        `json:"genesis_hash"`
-	Era         uint64            `json:"era"`
-	Validators  []types.Validator `json:"validators"`
+// RootEra returns the era of the checkpoint that the verifier started from, or 0.
+func (v *Verifier) RootEra() uint64 {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.sets.getRoot().era
 }
 
-// NewFromCheckpoint returns a verifier that follows eras from checkpoint. It
-// refuses proofs of earlier eras, whose keys may have been withdrawn.
-func NewFromCheckpoint(genesis *types.Genesis, checkpoint *Checkpoint) (*Verifier, error) {
-	v := New(genesis)
-	if checkpoint.GenesisHash != v.genesisHash {
-		return nil, fmt.Errorf("checkpoint is for another network: genesis_hash is %v, expected %v", checkpoint.GenesisHash, v.genesisHash)
-	}
-	set, err := types.NewValidatorSet(checkpoint.Era, slices.Clone(checkpoint.Validators))
-	if err != nil {
-		return nil, fmt.Errorf("checkpoint: %w", err)
-	}
-	v.trustedEras = newEraChain(set)
-	return v, nil
+// LatestEra returns the highest era whose validator set is known.
+func (v *Verifier) LatestEra() uint64 {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.sets.getLatest().era
 }
 
-// ExportCheckpoint returns the checkpoint of era, which is at most LatestEra.
-func (v *Verifier) ExportCheckpoint(era uint64) (*Checkpoint, error) {
-	set, err := v.trustedEras.findSet(era)
-	if err != nil {
-		return nil, err
-	}
-	return &Checkpoint{GenesisHash: v.genesisHash, Era: era, Validators: slices.Clone(set.Validators())}, nil
-}
-
-// LatestEra returns the highest era whose validator set is known. The next
-// proof that AddEras needs is the one that ends this era.
-func (v *Verifier) LatestEra() uint64 { return v.trustedEras.getLatestEra() }
-
-// AddEras verifies and caches the proofs of consecutive eras. They may start at
-// any era up to LatestEra.
+// AddEras verifies the proofs of consecutive eras, and adds all their sets or none.
+// They may start at any known era.
 func (v *Verifier) AddEras(eras []types.EraProof) error {
-	for index := range eras {
-		era, chain := eras[index].Finality.Header.Era(), v.trustedEras
-		if expected := eras[0].Finality.Header.Era() + uint64(index); era != expected {
-			return fmt.Errorf("era proof %d is for era %d, expected era %d", index, era, expected)
-		}
-		if era < chain.base.Era() {
-			chain = v.genesisEras
-		}
-		if err := chain.addProof(v.scheme, v.genesisHash, &eras[index]); err != nil {
-			return err
-		}
-	}
-	return nil
+	return v.runSession(0, func(s session) error { return s.addEras(eras) })
 }
 
-// VerifyFinality checks that proof.ProvenHeader() is final.
+// AddSteps verifies steps under the sets from fromEra on, and adds all their sets or none.
+func (v *Verifier) AddSteps(fromEra uint64, steps []types.ProofStep) error {
+	return v.runSession(fromEra, func(s session) error { return s.addSteps(steps) })
+}
+
+// VerifyBlock checks, under the sets from fromEra on, that steps and proof make
+// proof.ProvenHeader() final.
+func (v *Verifier) VerifyBlock(fromEra uint64, proof *types.FinalityProof, steps []types.ProofStep) error {
+	return describeFinalityError(proof, v.runSession(fromEra, func(s session) error { return s.verifyBlock(proof, nil, steps) }))
+}
+
+func describeFinalityError(proof *types.FinalityProof, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("finality of block %d: %w", proof.ProvenHeader().Height, err)
+}
+
+// VerifyFinality checks that the known set of its era finalized proof.ProvenHeader().
 func (v *Verifier) VerifyFinality(proof *types.FinalityProof) error {
 	count := len(proof.Certificates)
 	if count == 0 || count > types.MaxCertificatesPerBlock || len(proof.Ancestors) > types.MaxProofAncestors {
 		return fmt.Errorf("finality proof has %d certificates and %d ancestors, expected 1 to %d and at most %d",
 			count, len(proof.Ancestors), types.MaxCertificatesPerBlock, types.MaxProofAncestors)
 	}
+	var set *types.ValidatorSet
+	err := v.runSession(0, func(s session) (err error) {
+		set, err = s.findVotingSet(proof)
+		return err
+	})
 	key := proofKey{proof.ProvenHeader().Height, proof.Certificates[count-1].Signature}
-	if v.isCached(key, proof) {
-		return nil
+	if err != nil || v.isCached(key, proof) {
+		return describeFinalityError(proof, err)
 	}
 	mutex := &v.proofMutexes[proof.Header.Height%proofMutexCount]
 	mutex.Lock()
@@ -122,12 +121,8 @@ func (v *Verifier) VerifyFinality(proof *types.FinalityProof) error {
 	if v.isCached(key, proof) {
 		return nil
 	}
-	set, err := v.trustedEras.findSet(proof.Header.Era())
-	if err == nil {
-		err = proof.Verify(v.scheme, v.genesisHash, set)
-	}
-	if err != nil {
-		return fmt.Errorf("finality of block %d: %w", proof.ProvenHeader().Height, err)
+	if err := proof.Verify(v.scheme, v.genesisHash, set); err != nil {
+		return describeFinalityError(proof, err)
 	}
 	v.proofs.Add(key, &types.FinalityProof{Ancestors: slices.Clone(proof.Ancestors), Justification: cloneJustification(&proof.Justification)})
 	return nil
@@ -138,8 +133,8 @@ func (v *Verifier) isCached(key proofKey, proof *types.FinalityProof) bool {
 	return isCached && isSameJustification(&cached.Justification, &proof.Justification) && slices.Equal(cached.Ancestors, proof.Ancestors)
 }
 
-// VerifyReceipt checks every field of receipt. Its Eras may be omitted if the
-// verifier has them. With its Finality cached, it costs about its Merkle path.
+// VerifyReceipt checks every field of receipt. Its Eras and Steps may be omitted if
+// the verifier has its set. With its Finality cached, it costs about its Merkle path.
 func (v *Verifier) VerifyReceipt(receipt *types.Receipt) error {
 	if receipt.Finality == nil {
 		return errors.New("receipt has no finality proof")
@@ -147,8 +142,26 @@ func (v *Verifier) VerifyReceipt(receipt *types.Receipt) error {
 	if err := receipt.CheckInclusion(v.genesis, receipt.Finality.ProvenHeader()); err != nil {
 		return err
 	}
-	if err := v.AddEras(receipt.Eras); err != nil {
-		return err
+	if len(receipt.Eras)+len(receipt.Steps) == 0 {
+		return v.VerifyFinality(receipt.Finality)
 	}
-	return v.VerifyFinality(receipt.Finality)
+	return describeFinalityError(receipt.Finality, v.runSession(0, func(s session) error {
+		return s.verifyBlock(receipt.Finality, receipt.Eras, receipt.Steps)
+	}))
+}
+
+func isSameJustification(left, right *types.Justification) bool {
+	return left.Header == right.Header && slices.EqualFunc(left.Certificates, right.Certificates, func(left, right types.Aggregate) bool {
+		return left.Link == right.Link && left.Signature == right.Signature && bytes.Equal(left.Signers, right.Signers)
+	})
+}
+
+// cloneJustification returns a deep copy, so that a caller cannot change a
+// cache entry.
+func cloneJustification(original *types.Justification) types.Justification {
+	certificates := slices.Clone(original.Certificates)
+	for index := range certificates {
+		certificates[index].Signers = bytes.Clone(certificates[index].Signers)
+	}
+	return types.Justification{Header: original.Header, Certificates: certificates}
 }

@@ -34,11 +34,11 @@ func newFixture(config testnet.Config) *fixture {
 		Second: []forktest.Step{{IsOnlyJustified: true}, {}},
 	})
 	side, chain := fork.Sides[0], testchain.New(fork.Network)
-	report := testnet.Must(slasher.BuildForkReport(fork.Genesis, fork.Scheme, side.Store, testnet.Must(slasher.ReadBranch(fork.Sides[1].Store, fork.Height))))
+	report := testnet.Must(slasher.BuildForkReport(fork.Genesis, fork.Scheme, side.Prover, testnet.Must(slasher.ReadBranch(fork.Sides[1].Store, fork.Height))))
 	registration := fork.SignOperation(4, 1, fork.NewRegistration("join", 5_00))
 	side.AppendSteps(forktest.Step{Batches: [][]byte{registration}})
 	exportEvidence := func(offenders ...types.NodeID) *types.EvidenceRecord {
-		return testnet.Must(verify.BuildEvidenceRecord(fork.Genesis, side.Store, side.Ledger.Registry().Keys, fork.SignDoubleVote(7, offenders...)))
+		return testnet.Must(side.Prover.BuildEvidenceRecord(0, fork.SignDoubleVote(7, offenders...)))
 	}
 	chain.AppendBlockAt(1, []types.Evidence{fork.SignDoubleVote(7, 4)}, chain.SignTransfer(0, 1, "early", 1, 1))
 	chain.AppendBlockAt(2, []types.Evidence{fork.SignDoubleVote(7, 3)})
@@ -87,7 +87,7 @@ func TestErasAreSeparable(t *testing.T) {
 	if err := errors.Join(verifier.AddEras(f.chain.Eras), verifier.VerifyReceipt(receipt), verifier.VerifyReceipt(f.chain.BuildReceipt(1, 0))); err != nil {
 		t.Fatal(err)
 	}
-	if err := verifier.AddEras(f.lateEvidence.Keys.Eras); err == nil {
+	if err := verifier.AddSteps(0, f.lateEvidence.Keys.Steps); err == nil {
 		t.Fatal("era proofs of another branch were accepted")
 	}
 }

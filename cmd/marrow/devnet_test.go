@@ -70,7 +70,7 @@ func changeScalar(value any) any {
 
 func TestReceiptWithAnyFieldChangedFailsOffline(t *testing.T) {
 	c := startCluster(t, 1)
-	// The deposit gives the receipt an era proof, and the second row a Merkle path.
+	// The deposit gives the receipt a step, and the second row a Merkle path.
 	c.runMarrow(0, "validator deposit 0 --amount 5"+payerKey)
 	c.writeFile("rows.csv", "id,to,amount,memo\na1,member1,1,rent\na2,member1,2,\n")
 	c.runMarrow(0, "pay rows.csv"+payerKey)
@@ -90,7 +90,7 @@ func TestReceiptWithAnyFieldChangedFailsOffline(t *testing.T) {
 		paths = append(paths, path)
 	})
 	verifyReceipt(0, "unchanged")
-	c.requireSubstrings(strings.Join(paths, " "), "receipt.amount", "receipt.memo", "receipt.path.0", "receipt.finality.header", "receipt.eras.0.changes")
+	c.requireSubstrings(strings.Join(paths, " "), "receipt.amount", "receipt.memo", "receipt.path.0", "receipt.finality.header", "receipt.steps.0.changes")
 }
 
 func TestDoubleVoteBecomesVerifiedEvidence(t *testing.T) {

@@ -36,6 +36,7 @@ func TestMain(m *testing.M) {
 	for _, name := range []string{"MARROW_NODE", "MARROW_GENESIS", "MARROW_TOKEN_FILE", "MARROW_CA", "MARROW_PASSPHRASE_FILE"} {
 		os.Unsetenv(name)
 	}
+	os.Setenv("XDG_STATE_HOME", directory)
 	// These settings reuse the packages that "go test" has compiled.
 	release := exec.Command("sh", "-ec", `
 		archive=$(CGO_ENABLED=$(go env CGO_ENABLED) GOFLAGS="-trimpath=false -buildvcs=false $(go env GOFLAGS)" scripts/release.sh "$0")

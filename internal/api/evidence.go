@@ -12,7 +12,6 @@ import (
 	"marlowe.example/marrow/internal/enforcer"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/types"
-	"marlowe.example/marrow/verify"
 )
 
 const (
@@ -85,10 +84,11 @@ func (s *Server) listPenalties(context.Context, *noInput) (*apitypes.PenaltyList
 }
 
 type validatorInput struct {
+	FromEraQuery
 	Validator uint32 `path:"validator"`
 }
 
-func (s *Server) exportEvidence(_ context.Context, input *validatorInput) (*types.EvidenceRecord, error) {
+func (s *Server) exportEvidence(ctx context.Context, input *validatorInput) (*types.EvidenceRecord, error) {
 	registry := s.config.Ledger.Registry()
 	validator := registry.FindValidator(types.NodeID(input.Validator))
 	if validator == nil || validator.Penalty == nil {
@@ -98,7 +98,10 @@ func (s *Server) exportEvidence(_ context.Context, input *validatorInput) (*type
 	if err != nil {
 		return nil, fmt.Errorf("read the evidence of block %d: %w", validator.Penalty.Height, err)
 	}
-	return verify.BuildEvidenceRecord(s.config.Genesis, s.config.Store, registry.Keys, votes.Evidence[validator.Penalty.EvidenceIndex])
+	if err := s.reserveProof(ctx, input.FromEra); err != nil {
+		return nil, err
+	}
+	return s.config.Prover.BuildEvidenceRecord(input.FromEra, votes.Evidence[validator.Penalty.EvidenceIndex])
 }
 
 func (s *Server) getForkReport(context.Context, *noInput) (*types.ForkReport, error) {

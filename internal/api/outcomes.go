@@ -33,6 +33,7 @@ func (s *Server) lookUpOutcomes(r *http.Request, query *apitypes.LookupRequest) 
 }
 
 type outcomeInput struct {
+	FromEraQuery
 	Member string    `path:"member"`
 	ID     string    `query:"id" required:"true"`
 	Expiry time.Time `query:"expiry" doc:"The latest expiry with which the caller has signed the ID"`
@@ -44,7 +45,7 @@ func (s *Server) getOutcome(ctx context.Context, input *outcomeInput) (*apitypes
 		return nil, err
 	}
 	if receipt := lookups[0].Receipt; receipt != nil {
-		receipt.Eras, err = s.readEras(0, receipt.Finality.Header.Era())
+		receipt.Finality, receipt.Steps, err = s.proveBlock(ctx, input.FromEra, receipt.Finality)
 	}
 	return &lookups[0], err
 }

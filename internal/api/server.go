@@ -22,6 +22,7 @@ import (
 	"marlowe.example/marrow/internal/ingress"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/limiter"
+	"marlowe.example/marrow/internal/storage/prover"
 	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/types"
 )
@@ -45,6 +46,7 @@ type Config struct {
 	Votes   VoteLog
 	Ledger  *ledger.Ledger
 	Store   *store.Store
+	Prover  *prover.Prover
 	History *history.Index
 	Ingress *ingress.Ingress
 	Logger  *slog.Logger
@@ -70,6 +72,8 @@ type Server struct {
 	metrics     *metrics
 	// streamWorkers bounds the cores that all event streams use together.
 	streamWorkers *limiter.Limiter
+	// longProofs bounds the memory and the cores of all responses with many steps.
+	longProofs *limiter.Limiter
 	// activeHandlers is read-locked by each request, so that Serve can wait for them.
 	activeHandlers sync.RWMutex
 }
@@ -82,6 +86,7 @@ func New(config Config) (*Server, error) {
 	s := &Server{
 		config: config, genesisHash: config.Genesis.Hash(), mux: http.NewServeMux(),
 		streamWorkers: limiter.New("stream encoders", max(1, runtime.GOMAXPROCS(0)/4), maxStreams, writeTimeout),
+		longProofs:    limiter.New("proofs over many eras", maxLongProofs, maxQueuedReads, maxReadQueueDelay),
 	}
 	s.api, s.metrics, s.policies = newHumaAPI(s.mux), newMetrics(s), s.newPolicies()
 	s.registerRoutes()

@@ -5,12 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/chain"
 	"marlowe.example/marrow/internal/crypto/bls"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/loop"
 	"marlowe.example/marrow/internal/slasher"
+	"marlowe.example/marrow/internal/storage/prover"
 	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/types"
 )
@@ -80,11 +84,29 @@ func (a *Auditor) CompareDirectories(firstDirectory, secondDirectory string) (*t
 	if err != nil {
 		return nil, err
 	}
-	report, err := slasher.BuildForkReport(a.Genesis, a.Scheme, histories[0], other)
+	proofs, err := a.openProver(histories[0])
+	if err != nil {
+		return nil, err
+	}
+	report, err := slasher.BuildForkReport(a.Genesis, a.Scheme, proofs, other)
 	if err != nil {
 		return nil, fmt.Errorf("histories differ at height %d, but yield no fork report: %w", height, err)
 	}
 	return report, nil
+}
+
+// openProver replays history from its newest snapshot if validators have joined,
+// because only the registry has their proofs of possession.
+func (a *Auditor) openProver(history *store.Store) (*prover.Prover, error) {
+	state, err := ledger.New(a.Genesis, a.Scheme)
+	if err != nil {
+		return nil, err
+	}
+	proofs := prover.New(prover.Config{Genesis: a.Genesis, Scheme: a.Scheme, Blocks: history, GetRegistry: state.Registry})
+	if state.ReadHistory = proofs.ReadHistory; history.Tip().Header.KeysHash != state.Registry().KeysHash {
+		_, err = chain.Open(&loop.Context{Genesis: a.Genesis, GenesisHash: a.Genesis.Hash(), Scheme: a.Scheme, Logger: slog.New(slog.DiscardHandler)}, history, state)
+	}
+	return proofs, err
 }
 
 // findForkHeight returns the first height at which the histories differ, or 0.

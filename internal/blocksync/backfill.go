@@ -60,7 +60,7 @@ type backfill struct {
 }
 
 func newBackfill(s *Syncer) *backfill {
-	b := &backfill{Syncer: s, verifier: historyVerifier{ctx: s.ctx, store: s.store}}
+	b := &backfill{Syncer: s, verifier: historyVerifier{ctx: s.ctx, store: s.store, prover: s.prover}}
 	b.pool = newPeerPool(s, b.advanceBackfill)
 	return b
 }
@@ -102,7 +102,7 @@ func (b *backfill) finishStep(startTime time.Duration, cursorHeight uint64, next
 	if cursorHeight == 0 {
 		b.missingHeights, b.missingEras = b.store.ListMissing()
 		b.passInterval = min(2*b.passInterval, maxPassIntervalSlots*b.ctx.Slot)
-		b.nextPassTime, b.verifier.sets = now+b.passInterval, nil
+		b.nextPassTime = now + b.passInterval
 	}
 	b.ctx.After(min(backfillIdleRatio*(now-startTime), b.ctx.Slot/4), func() {
 		b.isBusy = false
@@ -180,11 +180,13 @@ func (b *backfill) requestGap(current *gap) {
 		return
 	}
 	if current.eras != nil {
-		sendRequest(b.pool, &current.task, peer, wire.KindErasRequest, current.eras, func(proofs *eraProofs) bool {
+		tip := b.chain.Finality().Header
+		sendRequest(b.pool, &current.task, peer, wire.KindErasRequest, &erasRequest{eras: *current.eras, pathHeight: tip.Height}, func(proofs *eraProofs) bool {
 			isMatch := proofs.matchesRequest(*current.eras)
 			if b.shouldStore(current, isMatch) {
-				b.storeHistory(peer, b.cursorHeight, *proofs, func() ([]store.HistoryBlock, error) {
-					return nil, b.verifier.verifyEras(current.eras.First, *proofs)
+				b.storeHistory(peer, b.cursorHeight, func(history *verifiedHistory) (err error) {
+					history.eras, err = b.verifier.verifyEras(current.eras.First, *proofs, &tip)
+					return err
 				})
 			}
 			return isMatch
@@ -196,8 +198,9 @@ func (b *backfill) requestGap(current *gap) {
 	sendRequest(b.pool, &current.task, peer, wire.KindSyncRequest, &request, func(fetched *blockRange) bool {
 		isMatch := fetched != nil && fetched.matchesRequest(&request)
 		if b.shouldStore(current, isMatch) {
-			b.storeHistory(peer, fetched.blocks[0].Header.Height-1, nil, func() ([]store.HistoryBlock, error) {
-				return b.verifier.verifyBlocks(fetched, current.lastHash, current.child, request.omitsBodies)
+			b.storeHistory(peer, fetched.blocks[0].Header.Height-1, func(history *verifiedHistory) (err error) {
+				history.blocks, err = b.verifier.verifyBlocks(fetched, current.lastHash, current.child, request.omitsBodies)
+				return err
 			})
 		}
 		return isMatch
@@ -212,42 +215,47 @@ func (b *backfill) shouldStore(requested *gap, isMatch bool) bool {
 	return b.gap == requested && isMatch && !b.isBusy
 }
 
-func (b *backfill) storeHistory(source wire.Peer, nextHeight uint64, eras eraProofs, verify func() ([]store.HistoryBlock, error)) {
+type verifiedHistory struct {
+	blocks []store.HistoryBlock
+	eras   []types.EraProof
+}
+
+func (b *backfill) storeHistory(source wire.Peer, nextHeight uint64, verify func(*verifiedHistory) error) {
 	b.isBusy = true
-	var blocks []store.HistoryBlock
-	startTime := b.ctx.Elapsed()
-	b.verifyAndWrite(func() (err error) {
-		blocks, err = verify()
-		return err
-	}, func() error { return b.appendHistory(blocks, eras) }, func(verifyErr, _ error) {
+	history, startTime := new(verifiedHistory), b.ctx.Elapsed()
+	b.verifyAndWrite(func() error { return verify(history) }, func() error { return b.appendHistory(history) }, func(verifyErr, _ error) {
 		if errors.Is(verifyErr, errUnknownSet) {
 			// The next pass repairs the era proof first.
 			b.finishStep(startTime, 0, nil)
 			return
 		}
-		b.pool.recordVerdict(source, verifyErr)
+		if errors.Is(verifyErr, errNoHistoryPath) {
+			b.pool.recordRefusal(source)
+		} else {
+			b.pool.recordVerdict(source, verifyErr)
+		}
 		if verifyErr == nil {
 			// A pass that has fallen back to headers continues with headers.
 			b.failureCount = b.failureCount / maxBackfillFailures * maxBackfillFailures
-			if len(blocks) == 0 || !blocks[0].IsPruned {
+			if len(history.blocks) == 0 || !history.blocks[0].IsPruned {
 				b.failureCount = 0
 			}
 			b.finishStep(startTime, nextHeight, nil)
 			return
 		}
 		if b.failureCount++; errors.Is(verifyErr, errConflict) {
-			b.OnConflict(source)
+			b.reportConflict(source)
 		}
 		b.finishStep(startTime, b.cursorHeight, b.gap)
 	})
 }
 
-func (b *backfill) appendHistory(blocks []store.HistoryBlock, eras eraProofs) error {
-	for _, block := range blocks {
+func (b *backfill) appendHistory(history *verifiedHistory) error {
+	for _, block := range history.blocks {
 		if block.Header.EndsEra {
 			// The proof may have been lost with its block. A failed read marks it as missing.
 			_, _ = b.store.ReadEraProof(block.Header.Era())
 		}
 	}
-	return b.store.AppendHistory(blocks, eras)
+	return b.store.AppendHistory(history.blocks, history.eras)
 }

@@ -13,6 +13,7 @@ import (
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/loop/looptest"
+	"marlowe.example/marrow/internal/storage/prover"
 	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/internal/testnet/testchain"
@@ -83,7 +84,8 @@ func (c *cluster) startNode(fs vfs.FS, directory string) *testNode {
 	tip := testnet.Must(chain.Open(node.Context, blocks, state))
 	tip.OnChange = func() { node.Height = tip.Finality().Header.Height }
 	tip.OnChange()
-	node.Syncer = New(node.Context, tip, node.Node, blocks, state)
+	proofs := prover.New(prover.Config{Genesis: c.source.Genesis, Scheme: c.source.Scheme, Blocks: blocks, GetRegistry: state.Registry})
+	node.Syncer = New(node.Context, tip, node.Node, blocks, state, proofs)
 	node.SnapshotIntervalBlocks = testSnapshotIntervalBlocks
 	node.OnConflict = func(peer wire.Peer) { node.conflicts = append(node.conflicts, peer) }
 	tip.Subscribe(node.HandleFinalized)

@@ -7,57 +7,62 @@ import (
 
 	"marlowe.example/marrow/internal/crypto/bls"
 	"marlowe.example/marrow/internal/loop"
+	"marlowe.example/marrow/internal/storage/prover"
 	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/types"
 )
 
-// maxCachedSets bounds the validator sets that backfill keeps. Sets can only be
-// derived forwards, and backfill needs them backwards.
-const maxCachedSets = 64
-
-// errUnknownSet is a fault of the local store, not of the peer.
-var errUnknownSet = errors.New("validator set cannot be derived from the stored era proofs")
+var (
+	// errUnknownSet is a fault of the local store, not of the peer.
+	errUnknownSet = errors.New("validator set cannot be derived from the stored era proofs")
+	// errNoHistoryPath is no fault either: the peer's backfill is incomplete too.
+	errNoHistoryPath = errors.New("era proof has neither a stored header nor a history path")
+)
 
 // historyVerifier checks fetched history. Its methods run on LaneSync.
 type historyVerifier struct {
-	ctx   *loop.Context
-	store *store.Store
-	// sets are those of consecutive eras.
-	sets []*types.ValidatorSet
+	ctx    *loop.Context
+	store  *store.Store
+	prover *prover.Prover
 }
 
 func (v *historyVerifier) deriveSet(era uint64) (*types.ValidatorSet, error) {
-	if len(v.sets) == 0 || era < v.sets[0].Era() {
-		v.sets = []*types.ValidatorSet{v.ctx.Genesis.ValidatorSet()}
+	set, err := v.prover.ReadSet(era)
+	if err != nil {
+		// A failed read marks its era as missing, so one pass repairs all of them.
+		for earlier := range era {
+			_, _ = v.store.ReadEraProof(earlier)
+		}
+		return nil, fmt.Errorf("%w: %w", errUnknownSet, err)
 	}
-	for set := v.sets[len(v.sets)-1]; set.Era() < era; {
-		proof, err := v.store.ReadEraProof(set.Era())
-		if err == nil {
-			set, err = set.ApplyChanges(proof.Changes)
-		}
-		if err != nil {
-			// A failed read marks its era as missing, so one pass repairs all of them.
-			for later := v.sets[len(v.sets)-1].Era() + 1; later < era; later++ {
-				_, _ = v.store.ReadEraProof(later)
-			}
-			return nil, fmt.Errorf("%w: %w", errUnknownSet, err)
-		}
-		if v.sets = append(v.sets, set); len(v.sets) > maxCachedSets {
-			v.sets = slices.Delete(v.sets, 0, 1)
-		}
-	}
-	return v.sets[era-v.sets[0].Era()], nil
+	return set, nil
 }
 
-func (v *historyVerifier) verifyEras(firstEra uint64, proofs eraProofs) error {
+// verifyEras returns the prefix of fetched whose blocks are known to be ancestors of
+// tip. Signatures do not suffice, because their keys may have been withdrawn.
+func (v *historyVerifier) verifyEras(firstEra uint64, fetched eraProofs, tip *types.Header) (proofs []types.EraProof, _ error) {
 	set, err := v.deriveSet(firstEra)
-	for index := 0; index < len(proofs) && err == nil; index++ {
-		if set, err = proofs[index].Verify(v.ctx.Scheme, v.ctx.GenesisHash, set); err == nil {
-			header := &proofs[index].Finality.Header
-			err = v.checkStoredHash(header.Height, header.Hash())
+	for index := 0; index < len(fetched) && err == nil; index++ {
+		if set, err = fetched[index].Verify(v.ctx.Scheme, v.ctx.GenesisHash, set); err == nil {
+			err = v.checkAncestor(&fetched[index].Finality.Header, fetched[index].historyPath, tip)
 		}
+		if index > 0 && errors.Is(err, errNoHistoryPath) {
+			return proofs, nil
+		}
+		proofs = append(proofs, fetched[index].EraProof)
 	}
-	return err
+	return proofs, err
+}
+
+func (v *historyVerifier) checkAncestor(header *types.Header, path types.HistoryPath, tip *types.Header) error {
+	switch stored, _ := v.store.ReadHeader(header.Height); {
+	case stored != nil || !tip.Rules().HasHistoryRoot:
+		return v.checkStoredHash(header.Height, header.Hash())
+	case len(path) == 0:
+		return errNoHistoryPath
+	default:
+		return tip.CheckAncestor(header, path)
+	}
 }
 
 // checkStoredHash returns errConflict if another block is stored at height.

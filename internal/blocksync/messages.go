@@ -28,20 +28,24 @@ type blocksRequest struct {
 	heights     store.Range
 	isBackfill  bool
 	omitsBodies bool
+	// pathHeight, unless 0, is the block to which the response needs a history path.
+	pathHeight uint64
 }
 
 func (r *blocksRequest) Code(c *codec.Coder) {
 	r.heights.Code(c)
 	c.Bool(&r.isBackfill)
 	c.Bool(&r.omitsBodies)
+	c.Uint64(&r.pathHeight)
 }
 
 // blockRange is consecutive blocks by ascending height. Unless it is for
 // backfill, they are in one era.
 type blockRange struct {
 	blocks []*types.Block
-	// proof is for the last block.
-	proof types.FinalityProof
+	// proof and historyPath are for the last block.
+	proof       types.FinalityProof
+	historyPath types.HistoryPath
 	// tipHeight is the server's claim.
 	tipHeight uint64
 }
@@ -54,6 +58,7 @@ func (r *blockRange) Code(c *codec.Coder) {
 		(*block).Code(c)
 	})
 	r.proof.Code(c)
+	r.historyPath.Code(c)
 	c.Uint64(&r.tipHeight)
 }
 
@@ -83,10 +88,50 @@ func estimateBlockBytes(block *types.Block) int {
 	return headerBytes + aggregateBytes*(len(votes.Certificates)+2*len(votes.Evidence)+len(votes.StrayVotes)+len(votes.LateVotes)) + block.CountBatchBytes()
 }
 
-// eraProofs answers a request for a store.Range of eras with a prefix of it.
-type eraProofs []types.EraProof
+// erasRequest asks for the proofs of a prefix of eras, with history paths to the block
+// at pathHeight.
+type erasRequest struct {
+	eras       store.Range
+	pathHeight uint64
+}
 
-func (p *eraProofs) Code(c *codec.Coder) { codec.Slice(c, (*[]types.EraProof)(p), maxErasPerResponse) }
+func (r *erasRequest) Code(c *codec.Coder) {
+	r.eras.Code(c)
+	c.Uint64(&r.pathHeight)
+}
+
+// servedEra has no historyPath if the server lacks the headers for it.
+type servedEra struct {
+	types.EraProof
+	historyPath types.HistoryPath
+}
+
+func (e *servedEra) Code(c *codec.Coder) {
+	e.EraProof.Code(c)
+	e.historyPath.Code(c)
+}
+
+type eraProofs []servedEra
+
+func (p *eraProofs) Code(c *codec.Coder) { codec.Slice(c, (*[]servedEra)(p), maxErasPerResponse) }
+
+func (p *eraProofs) matchesRequest(eras store.Range) bool {
+	return p != nil && len(*p) > 0 && uint64(len(*p)-1) <= eras.Last-eras.First
+}
+
+// stepsRequest asks for the first steps from the set of fromEra to that of toEra.
+type stepsRequest struct{ fromEra, toEra uint64 }
+
+func (r *stepsRequest) Code(c *codec.Coder) {
+	c.Uint64(&r.fromEra)
+	c.Uint64(&r.toEra)
+}
+
+type proofSteps []types.ProofStep
+
+func (s *proofSteps) Code(c *codec.Coder) {
+	codec.Slice(c, (*[]types.ProofStep)(s), maxErasPerResponse)
+}
 
 // snapshotRequest asks for one chunk of the snapshot at height, or, if isProbe,
 // for an offer to a node whose tip is at height.
@@ -94,12 +139,15 @@ type snapshotRequest struct {
 	isProbe    bool
 	height     uint64
 	chunkIndex uint64
+	// pathHeight, unless 0, is the block to which an offer below it needs a history path.
+	pathHeight uint64
 }
 
 func (r *snapshotRequest) Code(c *codec.Coder) {
 	c.Bool(&r.isProbe)
 	c.Uint64(&r.height)
 	c.Uint64(&r.chunkIndex)
+	c.Uint64(&r.pathHeight)
 }
 
 // snapshotOffer describes a server's newest snapshot.
@@ -109,12 +157,15 @@ type snapshotOffer struct {
 	manifest     store.SnapshotManifest
 	// rootProof finalizes the next block, whose ParentStateRoot is the manifest's Root.
 	rootProof types.FinalityProof
+	// historyPath is for the block of rootProof.
+	historyPath types.HistoryPath
 }
 
 func (o *snapshotOffer) Code(c *codec.Coder) {
 	o.ancestorHash.Code(c)
 	o.manifest.Code(c)
 	o.rootProof.Code(c)
+	o.historyPath.Code(c)
 }
 
 func (o *snapshotOffer) getHeight() uint64 { return o.manifest.Finality.Header.Height }

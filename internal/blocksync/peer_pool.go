@@ -80,6 +80,10 @@ func (p *peerPool) recordFailures(peer wire.Peer, count int) {
 	})
 }
 
+func (p *peerPool) recordRefusal(peer wire.Peer) {
+	p.recordFailures(peer, min(max(maxRefusalFailureCount-p.states[peer].failureCount, 0), 1))
+}
+
 // recordVerdict records the result of verifying peer's data.
 func (p *peerPool) recordVerdict(peer wire.Peer, err error) {
 	if err == nil {
@@ -152,7 +156,7 @@ func sendRequest[T any, P codec.Pointer[T]](p *peerPool, task *fetchTask, peer w
 			}
 			accept(nil)
 		case reply.body == nil:
-			p.recordFailures(peer, min(max(maxRefusalFailureCount-p.states[peer].failureCount, 0), 1))
+			p.recordRefusal(peer)
 			accept(nil)
 		case accept(reply.body):
 			// The cap keeps a slow peer from delaying hedged requests much.

@@ -172,7 +172,7 @@ func (r *replay) requestRanges() {
 }
 
 func (r *replay) requestRange(planned *replayRange, peer wire.Peer) {
-	request := &blocksRequest{heights: planned.Range}
+	request := &blocksRequest{heights: planned.Range, pathHeight: r.getCheckpointHeight()}
 	sendRequest(r.pool, &planned.task, peer, wire.KindSyncRequest, request, func(fetched *blockRange) bool {
 		if fetched == nil || !fetched.matchesRequest(request) {
 			return false

@@ -24,10 +24,12 @@ func (r *replay) importFirstRange() {
 	}
 	r.isImporting = true
 	fetched, set := first.fetched, r.chain.Registry().Set
-	switch {
+	switch trustErr := r.checkRangeAgainstCheckpoint(fetched); {
+	case trustErr != nil:
+		r.ctx.After(0, func() { r.finishImport(trustErr) })
 	case fetched.blocks[0].Header.ParentHash != parent.Hash():
 		r.ctx.After(0, func() {
-			r.OnConflict(first.source)
+			r.reportConflict(first.source)
 			r.finishImport(errConflict)
 		})
 	case len(fetched.proof.Ancestors) == 0:
@@ -40,6 +42,19 @@ func (r *replay) importFirstRange() {
 			return verifyHashChain(fetched.blocks, fetched.proof.ProvenHeader().Hash(), true)
 		}, r.importVerifiedAncestors)
 	}
+}
+
+// checkRangeAgainstCheckpoint covers every block, because an import finalizes the
+// first ones before it reads the last.
+func (r *replay) checkRangeAgainstCheckpoint(fetched *blockRange) error {
+	checkpoint, last := r.FindCheckpointAhead(), fetched.getLastHeader()
+	if checkpoint == nil {
+		return nil
+	}
+	return errors.Join(
+		checkAgainstCheckpoint(checkpoint, r.chain.Registry().Set.Era(), last, fetched.historyPath),
+		verifyHashChain(fetched.blocks, last.Hash(), false),
+	)
 }
 
 // importVerifiedAncestors imports up to the last block that its child's votes

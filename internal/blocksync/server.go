@@ -53,6 +53,7 @@ func startServer(syncer *Syncer) {
 	s, ctx := &server{Syncer: syncer, resumeTime: -servedBurstDuration, refusedUntil: map[types.NodeID]time.Duration{}}, syncer.ctx
 	loop.Serve(ctx, wire.KindSyncRequest, newHandler(s, s.readBlocks))
 	loop.Serve(ctx, wire.KindErasRequest, newHandler(s, s.readEras))
+	loop.Serve(ctx, wire.KindStepsRequest, newHandler(s, s.readSteps))
 	handleProbe, handleChunk := newHandler(s, s.readOffer), newHandler(s, s.readChunk)
 	loop.Serve(ctx, wire.KindSnapshotRequest, func(peer wire.Peer, request *snapshotRequest, respond func(codec.Value)) {
 		if request.isProbe {
@@ -156,21 +157,28 @@ func (s *server) readBlocks(request *blocksRequest) (*blockRange, error) {
 		return nil, err
 	}
 	result.proof, result.tipHeight = *proof, s.store.Tip().Header.Height
-	return &result, nil
+	result.historyPath, err = s.prover.ReadHistoryPath(result.getLastHeader().Height, request.pathHeight)
+	return &result, err
 }
 
-func (s *server) readEras(request *store.Range) (*eraProofs, error) {
+func (s *server) readEras(request *erasRequest) (*eraProofs, error) {
 	var proofs eraProofs
-	for era, sizeBytes := request.First, 0; era <= request.Last && len(proofs) < maxErasPerResponse && sizeBytes < targetResponseBytes; era++ {
+	for era, sizeBytes := request.eras.First, 0; era <= request.eras.Last && len(proofs) < maxErasPerResponse && sizeBytes < targetResponseBytes; era++ {
 		proof, err := s.store.ReadEraProof(era)
 		if errors.Is(err, store.ErrNotFound) && len(proofs) > 0 {
 			break
 		} else if err != nil {
 			return nil, err
 		}
-		proofs, sizeBytes = append(proofs, *proof), sizeBytes+len(codec.Encode(proof))
+		path, _ := s.prover.ReadHistoryPath(proof.Finality.Header.Height, request.pathHeight) // The peer may have the header.
+		proofs, sizeBytes = append(proofs, servedEra{EraProof: *proof, historyPath: path}), sizeBytes+len(codec.Encode(proof))
 	}
 	return &proofs, nil
+}
+
+func (s *server) readSteps(request *stepsRequest) (*proofSteps, error) {
+	steps, err := s.prover.ProveSet(request.fromEra, request.toEra, maxErasPerResponse)
+	return (*proofSteps)(&steps), err
 }
 
 // readOffer offers the newest snapshot whose root is finalized.
@@ -184,7 +192,8 @@ func (s *server) readOffer(request *snapshotRequest) (*snapshotOffer, error) {
 		proof, proofErr := s.store.ReadFinalityProof(height + 1)
 		if manifestErr == nil && proofErr == nil {
 			manifest.Root = proof.ProvenHeader().ParentStateRoot
-			return &snapshotOffer{ancestorHash: ancestor.Hash(), manifest: *manifest, rootProof: *proof}, nil
+			path, err := s.prover.ReadHistoryPath(height+1, request.pathHeight)
+			return &snapshotOffer{ancestorHash: ancestor.Hash(), manifest: *manifest, rootProof: *proof, historyPath: path}, err
 		}
 	}
 	return nil, store.ErrNotFound

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/loop"
+	"marlowe.example/marrow/internal/replica/trust"
 	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
@@ -30,9 +31,14 @@ type pendingChunk struct {
 type snapshotDownload struct {
 	offerGroup
 	proofSource wire.Peer
+	// checkpoint is nil unless it was ahead of the chain when the download started.
+	checkpoint *trust.Checkpoint
 	// set is the last validator set that is proven from the node's own.
-	previousSet, set *types.ValidatorSet
-	eraTask          *fetchTask
+	set         types.TrustedSet
+	previousSet *types.ValidatorSet
+	// steps are the last ones that have led to set.
+	steps     []provenStep
+	stepsTask *fetchTask
 
 	// writer is nil until the offer is proven.
 	writer       *store.SnapshotWriter
@@ -49,8 +55,10 @@ func (d *snapshotDownload) hasSource(peer wire.Peer) bool { return slices.Contai
 
 func (y *stateSync) startDownload(group offerGroup) {
 	y.ctx.Logger.Info("fetching a state snapshot", "height", group.offer.getHeight(), "chunk_count", len(group.offer.manifest.ChunkHashes), "peer_count", len(group.sources))
+	registry := y.chain.Registry()
 	y.download = &snapshotDownload{
-		offerGroup: group, proofSource: group.sources[0], set: y.chain.Registry().Set, eraTask: &fetchTask{},
+		offerGroup: group, proofSource: group.sources[0], checkpoint: y.FindCheckpointAhead(),
+		set: types.TrustedSet{ValidatorSet: registry.Set, Turnover: registry.Turnover}, stepsTask: &fetchTask{},
 		deadline: y.ctx.Elapsed() + downloadStallSlots*y.ctx.Slot,
 	}
 }
@@ -195,6 +203,7 @@ func (y *stateSync) installSnapshot(d *snapshotDownload) {
 		if isRestored {
 			y.ctx.Logger.Info("installed a state snapshot", "height", d.offer.getHeight())
 			d.writer = nil
+			y.updateProver()
 			y.maintenance.startStep(y.backfill.handleTick)
 		} else {
 			y.ctx.Logger.Warn("cannot install a state snapshot", "height", d.offer.getHeight(), "error", err)

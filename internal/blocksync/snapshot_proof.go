@@ -4,23 +4,49 @@ import (
 	"errors"
 	"fmt"
 
+	"marlowe.example/marrow/internal/replica/trust"
 	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
 
+// provenStep is a verified step from the set of fromEra to next.
+type provenStep struct {
+	fromEra uint64
+	step    *types.ProofStep
+	next    types.TrustedSet
+}
+
+// findNextEra returns the lowest era after that of d.set whose set the download
+// needs, or else that of d.set.
+func (d *snapshotDownload) findNextEra() uint64 {
+	era, eras := max(d.offer.rootProof.Header.Era(), d.set.Era()), []uint64{d.offer.manifest.Finality.Header.Era()}
+	if d.checkpoint != nil {
+		eras = append(eras, d.checkpoint.Set.Era())
+	}
+	for _, needed := range eras {
+		if needed > d.set.Era() {
+			era = min(era, needed)
+		}
+	}
+	return era
+}
+
 // proveOffer runs the next step that links the offer to the last trusted validator
-// set: the era proofs up to its root's era, then its two finality proofs.
+// set: the proof steps up to its root's era, then its two finality proofs.
 func (y *stateSync) proveOffer(d *snapshotDownload) {
-	if rootEra := d.offer.rootProof.Header.Era(); d.set.Era() < rootEra {
-		y.requestEras(d, store.Range{First: d.set.Era(), Last: rootEra - 1})
+	if era := d.findNextEra(); era > d.set.Era() {
+		y.requestSteps(d, stepsRequest{fromEra: d.set.Era(), toEra: era})
 		return
 	}
 	var writer *store.SnapshotWriter
 	y.runDownloadStep(d, downloadStep{
 		source: d.proofSource,
-		verify: func() error { return y.verifyOffer(d.offer, d.previousSet, d.set) },
+		verify: func() error { return y.verifyOffer(d) },
 		write: func() (err error) {
+			for _, proven := range d.steps {
+				y.prover.AddStep(proven.fromEra, proven.step, proven.next)
+			}
 			writer, err = y.store.CreateSnapshot(&d.offer.manifest.Finality, d.offer.manifest.Root)
 			return err
 		},
@@ -28,59 +54,86 @@ func (y *stateSync) proveOffer(d *snapshotDownload) {
 	})
 }
 
-func (y *stateSync) requestEras(d *snapshotDownload, eras store.Range) {
-	peer, isDue := y.pool.selectPeer(d.eraTask, true, d.hasSource)
+func (y *stateSync) requestSteps(d *snapshotDownload, request stepsRequest) {
+	peer, isDue := y.pool.selectPeer(d.stepsTask, true, d.hasSource)
 	if !isDue {
 		return
 	}
-	sendRequest(y.pool, d.eraTask, peer, wire.KindErasRequest, &eras, func(proofs *eraProofs) bool {
-		if !proofs.matchesRequest(eras) {
+	sendRequest(y.pool, d.stepsTask, peer, wire.KindStepsRequest, &request, func(steps *proofSteps) bool {
+		if steps == nil || len(*steps) == 0 {
 			return false
 		}
-		if y.download == d && !d.isBusy && d.set.Era() == eras.First {
-			y.applyEras(d, peer, *proofs)
+		if y.download == d && !d.isBusy && d.set.Era() == request.fromEra {
+			y.applySteps(d, peer, *steps, request.toEra)
 		}
 		return true
 	})
 }
 
-func (p *eraProofs) matchesRequest(eras store.Range) bool {
-	return p != nil && len(*p) > 0 && uint64(len(*p)-1) <= eras.Last-eras.First
-}
-
-func (y *stateSync) applyEras(d *snapshotDownload, source wire.Peer, proofs eraProofs) {
-	previousSet, set := d.previousSet, d.set
+func (y *stateSync) applySteps(d *snapshotDownload, source wire.Peer, steps proofSteps, toEra uint64) {
+	var proven []provenStep
 	y.runDownloadStep(d, downloadStep{
 		source: source,
 		verify: func() (err error) {
-			for index := 0; index < len(proofs) && err == nil; index++ {
-				previousSet = set
-				set, err = proofs[index].Verify(y.ctx.Scheme, y.ctx.GenesisHash, set)
-			}
+			proven, err = y.verifySteps(d, steps, toEra)
 			return err
 		},
-		write: func() error { return y.store.AppendHistory(nil, proofs) },
-		finish: func(isValid bool) {
-			if isValid {
-				d.previousSet, d.set, d.eraTask = previousSet, set, &fetchTask{}
+		write: func() error { return nil },
+		finish: func(bool) {
+			for _, step := range proven {
+				d.previousSet, d.set, d.stepsTask = d.set.ValidatorSet, step.next, &fetchTask{}
+				d.steps = append(d.steps[max(len(d.steps)-maxErasPerResponse, 0):], step)
 			}
 		},
 	})
 }
 
-// verifyOffer checks that the manifest's block and root are finalized. set is that
-// of the root's era, and previousSet, unless nil, that of the era before it.
-func (y *stateSync) verifyOffer(offer *snapshotOffer, previousSet, set *types.ValidatorSet) error {
+func (y *stateSync) verifySteps(d *snapshotDownload, steps proofSteps, toEra uint64) (proven []provenStep, _ error) {
+	set := d.set
+	for index := range steps {
+		next, err := steps[index].Verify(y.ctx.Scheme, y.ctx.GenesisHash, set)
+		if err != nil {
+			return nil, err
+		}
+		if next.Era() <= set.Era() || next.Era() > toEra {
+			return nil, fmt.Errorf("step leads from era %d to era %d, expected at most era %d", set.Era(), next.Era(), toEra)
+		}
+		if trusted := d.checkpoint; trusted != nil && next.Era() == trusted.Set.Era() && (next.Hash() != trusted.Set.Hash() || next.Turnover != trusted.Set.Turnover) {
+			return nil, fmt.Errorf("set of era %d is not that of the trusted checkpoint", next.Era())
+		}
+		steps[index].HistoryPath = nil
+		proven, set = append(proven, provenStep{fromEra: set.Era(), step: &steps[index], next: next}), next
+	}
+	return proven, nil
+}
+
+// verifyOffer checks that the manifest's block and root are finalized. d.set is that
+// of the root's era.
+func (y *stateSync) verifyOffer(d *snapshotDownload) error {
+	offer := d.offer
 	base, child := &offer.manifest.Finality, offer.rootProof.ProvenHeader()
 	if child.ParentHash != base.Header.Hash() || child.ParentStateRoot != offer.manifest.Root {
 		return fmt.Errorf("block %d does not commit to the root of snapshot %d", child.Height, base.Header.Height)
 	}
-	baseSet := set
-	if base.Header.EndsEra && previousSet != nil {
-		baseSet = previousSet
+	baseSet := d.set.ValidatorSet
+	if base.Header.EndsEra && d.previousSet != nil {
+		baseSet = d.previousSet
 	}
 	return errors.Join(
+		checkAgainstCheckpoint(d.checkpoint, d.set.Era(), child, offer.historyPath),
 		base.VerifyFinality(y.ctx.Scheme, y.ctx.GenesisHash, baseSet),
-		offer.rootProof.Verify(y.ctx.Scheme, y.ctx.GenesisHash, set),
+		offer.rootProof.Verify(y.ctx.Scheme, y.ctx.GenesisHash, d.set.ValidatorSet),
 	)
+}
+
+// checkAgainstCheckpoint checks that checkpoint, unless nil, commits to header if
+// that is verified under the set of an earlier era (rule 28).
+func checkAgainstCheckpoint(checkpoint *trust.Checkpoint, era uint64, header *types.Header, path types.HistoryPath) error {
+	if checkpoint == nil || era >= checkpoint.Set.Era() {
+		return nil
+	}
+	if err := checkpoint.Header.CheckAncestor(header, path); err != nil {
+		return fmt.Errorf("trusted checkpoint: %w", err)
+	}
+	return nil
 }

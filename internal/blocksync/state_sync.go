@@ -79,12 +79,13 @@ func (y *stateSync) probeIfUseful(claimedHeight uint64) {
 	y.probe = probe
 	y.ctx.After(y.ctx.Slot/4, y.pool.onChange)
 	for _, peer := range peers {
-		sendRequest(y.pool, &fetchTask{}, peer, wire.KindSnapshotRequest, &snapshotRequest{isProbe: true, height: tip.Height}, func(offer *snapshotOffer) bool {
+		request := &snapshotRequest{isProbe: true, height: tip.Height, pathHeight: y.getCheckpointHeight()}
+		sendRequest(y.pool, &fetchTask{}, peer, wire.KindSnapshotRequest, request, func(offer *snapshotOffer) bool {
 			probe.pendingCount--
 			if offer == nil {
 				return false
 			} else if offer.ancestorHash != tip.Hash() {
-				y.OnConflict(peer)
+				y.reportConflict(peer)
 				return false
 			}
 			probe.offers = append(probe.offers, receivedOffer{snapshotOffer: offer, source: peer})

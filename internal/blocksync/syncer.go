@@ -8,6 +8,8 @@ import (
 
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/loop"
+	"marlowe.example/marrow/internal/replica/trust"
+	"marlowe.example/marrow/internal/storage/prover"
 	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
@@ -37,6 +39,8 @@ type Ledger interface {
 type Syncer struct {
 	// OnConflict is called when a peer claims a history that does not extend ours.
 	OnConflict func(wire.Peer)
+	// FindCheckpointAhead returns the trusted checkpoint while its era is ahead of the chain's.
+	FindCheckpointAhead func() *trust.Checkpoint
 	// Yield is called, off the loop, between the writes of a snapshot.
 	Yield func()
 	// IsSaturated reports whether the node refuses clients for lack of capacity.
@@ -50,27 +54,30 @@ type Syncer struct {
 	peers  Peers
 	store  *store.Store
 	ledger Ledger
+	prover *prover.Prover
 
-	replay      *replay
-	stateSync   *stateSync
-	backfill    *backfill
-	snapshots   snapshotSchedule
-	maintenance maintenance
-	isHalted    bool
+	replay                     *replay
+	stateSync                  *stateSync
+	backfill                   *backfill
+	snapshots                  snapshotSchedule
+	maintenance                maintenance
+	isHalted, isUpdatingProver bool
 }
 
 // New registers the request handlers and starts the background work.
-func New(ctx *loop.Context, chain Chain, peers Peers, blocks *store.Store, state Ledger) *Syncer {
+func New(ctx *loop.Context, chain Chain, peers Peers, blocks *store.Store, state Ledger, proofs *prover.Prover) *Syncer {
 	s := &Syncer{
 		OnConflict: func(wire.Peer) {}, Yield: func() {}, SnapshotIntervalBlocks: defaultSnapshotIntervalBlocks,
-		IsSaturated: func() bool { return false },
-		ctx:         ctx, chain: chain, peers: peers, store: blocks, ledger: state,
+		IsSaturated: func() bool { return false }, FindCheckpointAhead: func() *trust.Checkpoint { return nil },
+		ctx: ctx, chain: chain, peers: peers, store: blocks, ledger: state, prover: proofs,
 	}
 	s.replay, s.stateSync, s.backfill = newReplay(s), newStateSync(s), newBackfill(s)
 	s.snapshots = snapshotSchedule{Syncer: s, startHeight: blocks.Tip().Header.Height}
 	s.maintenance = maintenance{Syncer: s}
 	startServer(s)
 	ctx.RunEvery(ctx.Slot, s.handleTick)
+	ctx.After(0, s.updateProver)
+	ctx.After(0, s.pollWhileBehindCheckpoint)
 	return s
 }
 
@@ -132,5 +139,40 @@ func (s *Syncer) handleTick() {
 	}
 	s.replay.handleTick()
 	s.stateSync.advanceDownload()
+	s.updateProver()
 	s.maintenance.startStep(s.backfill.handleTick)
+}
+
+// pollWhileBehindCheckpoint replaces the calls of Request, since consensus is suspended.
+func (s *Syncer) pollWhileBehindCheckpoint() {
+	if s.FindCheckpointAhead() != nil {
+		s.replay.startReplay()
+		s.ctx.After(s.ctx.Slot/16, s.pollWhileBehindCheckpoint)
+	}
+}
+
+// getCheckpointHeight returns the height that fetched blocks need a history path to, or 0.
+func (s *Syncer) getCheckpointHeight() uint64 {
+	if checkpoint := s.FindCheckpointAhead(); checkpoint != nil {
+		return checkpoint.Header.Height
+	}
+	return 0
+}
+
+// reportConflict calls OnConflict, unless the sets that would judge the conflict are not trusted.
+func (s *Syncer) reportConflict(peer wire.Peer) {
+	if s.FindCheckpointAhead() == nil {
+		s.OnConflict(peer)
+	}
+}
+
+func (s *Syncer) updateProver() {
+	if s.isUpdatingProver || !s.prover.IsUpdateDue() {
+		return
+	}
+	s.isUpdatingProver = true
+	s.ctx.RunChecked(loop.LaneSync, s.prover.UpdateCaches, func(err error) {
+		s.isUpdatingProver = false
+		s.handleStoreError(err)
+	})
 }

@@ -32,6 +32,8 @@ var errUnreachable = errors.New("no node is reachable (start one, or pass --node
 type connection struct {
 	*client.Client
 	config client.Config
+	// documentVerifier has the trust of a document's recipient: --checkpoint, or else genesis.
+	documentVerifier *verify.Verifier
 	// status is that of the first node that answered.
 	status  *client.Status
 	timer   *time.Timer
@@ -96,6 +98,11 @@ func (a *app) openConnection(ctx context.Context, cancel context.CancelCauseFunc
 	if c.config, err = a.loadClientConfig(); err != nil {
 		return err
 	}
+	if c.config.Genesis != nil {
+		if err := a.configureTrust(c); err != nil {
+			return err
+		}
+	}
 	var hasAnswer atomic.Bool
 	var dialFailureCount atomic.Int64
 	notes := newThrottle(retryNoteInterval)
@@ -151,6 +158,9 @@ func (a *app) callWithGenesis(ctx context.Context, call func(context.Context, *c
 			return err
 		}
 		a.printNote("No --genesis given: verifying against the genesis of the node on this machine, hash %v.", c.config.Genesis.Hash())
+		if err := a.configureTrust(c); err != nil {
+			return err
+		}
 		if c.Client, err = client.New(c.config); err != nil {
 			return err
 		}
@@ -162,25 +172,6 @@ func (a *app) callWithGenesis(ctx context.Context, call func(context.Context, *c
 func isRemoteURL(text string) bool {
 	parsed, err := url.Parse(text)
 	return err == nil && parsed.Host != "" && !client.IsLoopbackHost(parsed.Hostname())
-}
-
-// followEras returns a verifier that has verified every era proof of the node.
-func (c *connection) followEras(ctx context.Context) (*verify.Verifier, error) {
-	verifier := verify.New(c.config.Genesis)
-	for {
-		era := verifier.LatestEra()
-		page, err := c.ListEras(ctx, era)
-		if err == nil {
-			err = verifier.AddEras(page.Eras)
-		}
-		if err != nil || verifier.LatestEra() >= page.CurrentEra {
-			return verifier, err
-		}
-		if verifier.LatestEra() == era {
-			return nil, fmt.Errorf("%w: the proof of era %d is missing", client.ErrInvalidResponse, era)
-		}
-		c.resetTimeout()
-	}
 }
 
 // newThrottle returns a rate limiter whose first call is due after one interval.

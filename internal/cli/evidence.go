@@ -134,7 +134,7 @@ func exportDocument[T any](ctx context.Context, a *app, read func(*connection, c
 	return a.callNodes(ctx, func(ctx context.Context, c *connection) error {
 		document, err := read(c, ctx)
 		if err == nil && c.config.Genesis != nil {
-			err = check(verify.New(c.config.Genesis), document)
+			err = check(c.documentVerifier, document)
 		}
 		if err != nil {
 			return err

@@ -9,16 +9,19 @@ import (
 	"net"
 	"os"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/internal/crypto/bls"
 	"marlowe.example/marrow/internal/home"
 	"marlowe.example/marrow/types"
+	"marlowe.example/marrow/verify"
 )
 
 // homeSpec holds the flags of "marrow init".
 type homeSpec struct {
 	home.Home
+	checkpoint                *verify.Checkpoint
 	apiHosts                  []string
 	isObserver, shouldEncrypt bool
 }
@@ -29,6 +32,14 @@ func (a *app) newInitCommand() (command *cobra.Command) {
 		// MARROW_GENESIS may name a network other than the one that is about to be founded.
 		if command.Flag("genesis").Changed {
 			if spec.Genesis, err = readVerifiedGenesis(a.genesisPath); err != nil {
+				return err
+			}
+		}
+		if a.checkpointPath != "" {
+			if spec.Genesis == nil {
+				return newUsageError("--checkpoint needs --genesis FILE")
+			}
+			if spec.checkpoint, err = readNodeCheckpoint(spec.Genesis, a.checkpointPath); err != nil {
 				return err
 			}
 		}
@@ -85,6 +96,9 @@ func (s *homeSpec) createHome() error {
 	}
 	if err == nil && s.Genesis != nil {
 		err = writeGenesis(s.ResolvePath(home.GenesisFile), s.Genesis)
+	}
+	if err == nil && s.checkpoint != nil {
+		err = s.LocateCheckpoint(vfs.Default).Write(s.checkpoint)
 	}
 	if err != nil || len(s.apiHosts) == 0 {
 		return err

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/storage/checkpointfile"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -24,7 +25,13 @@ func newNodeCommand() *cobra.Command {
 					return err
 				}
 			}
-			return runNode(command.Context(), h)
+			var checkpoint checkpointfile.File
+			if flag := command.Flag("checkpoint"); flag.Changed {
+				if checkpoint, err = installCheckpoint(h, flag.Value.String()); err != nil {
+					return err
+				}
+			}
+			return runNode(command.Context(), h, checkpoint)
 		},
 	}
 	addHomeFlag(command, &directory)

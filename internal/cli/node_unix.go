@@ -7,6 +7,9 @@ import (
 
 	"marlowe.example/marrow/internal/home"
 	"marlowe.example/marrow/internal/node"
+	"marlowe.example/marrow/internal/storage/checkpointfile"
 )
 
-func runNode(ctx context.Context, h *home.Home) error { return node.Run(ctx, h, node.Options{}) }
+func runNode(ctx context.Context, h *home.Home, checkpoint checkpointfile.File) error {
+	return node.Run(ctx, h, node.Options{Checkpoint: checkpoint})
+}

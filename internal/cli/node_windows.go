@@ -5,8 +5,9 @@ import (
 	"errors"
 
 	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/storage/checkpointfile"
 )
 
-func runNode(context.Context, *home.Home) error {
+func runNode(context.Context, *home.Home, checkpointfile.File) error {
 	return errors.New("a node needs Linux or macOS: on Windows, pass the URL of one with --node")
 }

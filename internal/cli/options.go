@@ -32,10 +32,11 @@ var defaultNodeURL = fmt.Sprintf("http://127.0.0.1:%d", home.DefaultAPIPort)
 // app holds the common flags and the output of one invocation.
 type app struct {
 	printer
-	nodeURLs      []string
-	genesisPath   string
-	tokenPath     string
-	authorityPath string
+	nodeURLs       []string
+	genesisPath    string
+	checkpointPath string
+	tokenPath      string
+	authorityPath  string
 	// timeout is 0 unless --timeout is given.
 	timeout time.Duration
 	// timeZone is nil unless --time-zone is given.
@@ -45,6 +46,7 @@ type app struct {
 func (a *app) addCommonFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&a.nodeURLs, "node", nil, "comma-separated `URLS` of nodes, in order of preference (default $"+nodeVariable+", or "+defaultNodeURL+")")
 	flags.StringVar(&a.genesisPath, "genesis", os.Getenv(genesisVariable), "genesis `FILE` that proofs are verified against (or $"+genesisVariable+")")
+	flags.StringVar(&a.checkpointPath, "checkpoint", "", "trust only the validator set in `FILE`, from 'marrow checkpoint', and its successors")
 	flags.StringVar(&a.tokenPath, "token-file", os.Getenv(tokenFileVariable), "`FILE` with the API's bearer token (or $"+tokenFileVariable+")")
 	flags.StringVar(&a.authorityPath, "ca", os.Getenv(authorityVariable), "PEM `FILE` with the API's certificate authorities (or $"+authorityVariable+")")
 	flags.BoolVar(&a.isJSON, "json", false, "write only JSON to standard output")

@@ -106,12 +106,8 @@ func (c *connection) verifyBlock(ctx context.Context, block *client.Block, heigh
 	genesis := c.config.Genesis
 	proven := genesis.Header()
 	if block.Finality != nil {
-		verifier, err := c.followEras(ctx)
-		if err != nil {
+		if err := c.VerifyFinality(ctx, block.Finality); err != nil {
 			return err
-		}
-		if err := verifier.VerifyFinality(block.Finality); err != nil {
-			return fmt.Errorf("%w: %w", client.ErrInvalidResponse, err)
 		}
 		proven = *block.Finality.ProvenHeader()
 	}

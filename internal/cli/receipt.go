@@ -20,7 +20,7 @@ func (a *app) newReceiptCommand() *cobra.Command {
 		}
 		return a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
 			c.printsDisputed = true
-			lookup, err := c.GetOutcome(ctx, member, id)
+			lookup, err := c.lookUpOutcome(ctx, member, id)
 			if err != nil {
 				return err
 			}
@@ -51,6 +51,18 @@ func (a *app) printDisputedLookup(lookup *client.Lookup) error {
 	})
 }
 
+// lookUpOutcome is GetOutcome with a receipt for c.documentVerifier.
+func (c *connection) lookUpOutcome(ctx context.Context, member, id string) (*client.Lookup, error) {
+	lookups, err := c.LookupOutcomes(ctx, client.LookupRequest{Member: member, IDs: []string{id}})
+	if err != nil {
+		return nil, err
+	}
+	if receipt := lookups[0].Receipt; receipt != nil {
+		err = c.AttachSteps(ctx, receipt, c.documentVerifier)
+	}
+	return &lookups[0], err
+}
+
 // reportReceipt saves and prints a verified receipt, and fails if it is a rejection.
 func (a *app) reportReceipt(ctx context.Context, c *connection, receipt *types.Receipt, path string, result any) error {
 	saveErr := c.saveReceipt(ctx, receipt, path)
@@ -76,7 +88,7 @@ func (c *connection) saveReceipt(ctx context.Context, receipt *types.Receipt, pa
 	if path == "" {
 		return nil
 	}
-	if err := c.AttachEras(ctx, receipt); err != nil {
+	if err := c.AttachSteps(ctx, receipt, c.documentVerifier); err != nil {
 		return err
 	}
 	return newReceiptFile(path).writeJSON(receipt)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -12,20 +13,26 @@ import (
 )
 
 func (a *app) newVerifyCommand() *cobra.Command {
-	var checkpointPath string
-	command := a.newCommand("verify FILE --genesis FILE", "Check a receipt, an evidence record or a fork report offline", func(_ context.Context, arguments []string) error {
-		verifier, err := a.loadVerifier(checkpointPath)
+	return a.newCommand("verify FILE --genesis FILE", "Check a receipt, an evidence record or a fork report offline", func(_ context.Context, arguments []string) error {
+		genesis, err := a.requireGenesis()
+		if err != nil {
+			return err
+		}
+		verifier, err := a.loadVerifier(genesis)
 		if err != nil {
 			return err
 		}
 		document, err := home.ParseFile(resolveInput(arguments[0]), verifier.VerifyDocument)
 		if err != nil {
-			return fmt.Errorf("not verified against %s: %w", a.genesisPath, err)
+			return fmt.Errorf("not verified against %s: %w", cmp.Or(a.checkpointPath, a.genesisPath), err)
+		}
+		if a.checkpointPath == "" {
+			if err := a.compareWithUserCheckpoint(genesis, document); err != nil {
+				return err
+			}
 		}
 		return a.printVerdict(document)
 	})
-	command.Flags().StringVar(&checkpointPath, "checkpoint", "", "trust only the validator set in `FILE`, from 'marrow checkpoint', and its successors")
-	return command
 }
 
 // resolveInput maps "-" to standard input.
@@ -34,23 +41,6 @@ func resolveInput(path string) string {
 		return home.StandardInputPath
 	}
 	return path
-}
-
-func (a *app) loadVerifier(checkpointPath string) (*verify.Verifier, error) {
-	genesis, err := a.requireGenesis()
-	if err != nil {
-		return nil, err
-	}
-	if checkpointPath == "" {
-		return verify.New(genesis), nil
-	}
-	return home.ParseFile(checkpointPath, func(data []byte) (*verify.Verifier, error) {
-		checkpoint := new(verify.Checkpoint)
-		if err := verify.DecodeStrict(data, checkpoint); err != nil {
-			return nil, fmt.Errorf("not an output of 'marrow checkpoint': %w", err)
-		}
-		return verify.NewFromCheckpoint(genesis, checkpoint)
-	})
 }
 
 // printVerdict prints what a verified document proves, without its proofs.
@@ -85,18 +75,25 @@ func describeFork(report *types.ForkReport) string {
 		report.Height, report.Offenders, report.OffenderStake, report.TotalStake)
 }
 
-func (a *app) newCheckpointCommand() *cobra.Command {
-	return a.newCommand("checkpoint", "Print the verified current validator set, for 'verify --checkpoint'", func(ctx context.Context, _ []string) error {
-		return a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
-			verifier, err := c.followEras(ctx)
-			if err != nil {
-				return err
-			}
-			checkpoint, err := verifier.ExportCheckpoint(verifier.LatestEra())
-			if err != nil {
-				return err
-			}
-			return a.printJSON(checkpoint)
-		})
-	})
+// compareWithUserCheckpoint refuses a document that verifies from genesis but conflicts
+// with the checkpoint that client commands keep, and notes if that cannot confirm it.
+func (a *app) compareWithUserCheckpoint(genesis *types.Genesis, document *verify.Document) error {
+	stored, err := readUserCheckpoint(genesis)
+	if stored == nil || stored.Header == nil {
+		return err
+	}
+	verifier, err := verify.NewFromCheckpoint(genesis, stored)
+	if err != nil || verifier.VerifyParsedDocument(document) == nil {
+		return err
+	}
+	if header := document.FindProvenHeader(); header != nil {
+		if err := types.CheckSameChain(stored.Header, header); err != nil {
+			return fmt.Errorf("not verified against the checkpoint that earlier commands have saved: %w", err)
+		}
+		if header.Era() >= stored.Era {
+			return fmt.Errorf("not verified against the checkpoint that earlier commands have saved: block %d does not follow its validators", header.Height)
+		}
+	}
+	a.printNote("The document relies on validators before era %d, whose keys may have been withdrawn. A node can supply a current one.", stored.Era)
+	return nil
 }

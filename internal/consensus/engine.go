@@ -45,6 +45,8 @@ type Dependencies struct {
 	RequestSync func(wire.Peer, uint64)
 	// ObserveFinality reports a peer's unverified latest finality proof (rule 25).
 	ObserveFinality func(wire.Peer, *types.Justification)
+	// IsBehindCheckpoint reports that the own validator set may have been withdrawn (rule 28).
+	IsBehindCheckpoint func() bool
 	// OnTurn is called on entering each view.
 	OnTurn func(schedule.Turn)
 	// OnRole is called after the own role changes.

@@ -19,6 +19,9 @@ func (e *Engine) buildRecoveryInput() recovery.Input {
 }
 
 func (e *Engine) advanceRecovery() {
+	if e.IsBehindCheckpoint() {
+		return
+	}
 	actions := e.recovery.Advance(e.buildRecoveryInput())
 	e.setRole(actions.Role)
 	for _, peer := range actions.Recipients {

@@ -44,7 +44,7 @@ type Watcher struct {
 	ctx    *loop.Context
 	chain  Chain
 	peers  Peers
-	store  slasher.History
+	store  slasher.ProvenHistory
 	files  files
 	onHalt func()
 
@@ -61,7 +61,7 @@ type Watcher struct {
 // Open loads a fork recorded in directory and registers the watcher's handlers.
 // onHalt is called once, when a new fork halts the node. After a restart
 // IsHalted reports the halt instead.
-func Open(ctx *loop.Context, fs vfs.FS, directory string, chain Chain, peers Peers, store slasher.History, onHalt func()) (*Watcher, error) {
+func Open(ctx *loop.Context, fs vfs.FS, directory string, chain Chain, peers Peers, store slasher.ProvenHistory, onHalt func()) (*Watcher, error) {
 	w := &Watcher{ctx: ctx, chain: chain, peers: peers, store: store, files: files{fs, directory}, onHalt: onHalt, states: map[types.NodeID]*peerState{}}
 	stored, err := w.files.readFork()
 	if err != nil {

@@ -60,7 +60,7 @@ func newCluster(config testnet.Config, scenario forktest.Scenario, nodeCount int
 func (c *cluster) startNode(id types.NodeID, fs *vfs.MemFS) *testNode {
 	n := &testNode{Scheme: c.Scheme, side: c.Sides[id%2], process: c.network.AddNode(id), fs: fs}
 	n.process.Context.Scheme = n
-	n.Watcher = testnet.Must(Open(n.process.Context, fs, "/fork", n, n.process, n.side.Store, func() { n.haltCount++ }))
+	n.Watcher = testnet.Must(Open(n.process.Context, fs, "/fork", n, n.process, n.side.Prover, func() { n.haltCount++ }))
 	return n
 }
 

@@ -1,5 +1,6 @@
 // Package home reads and creates a node's home: its configuration, genesis and
-// keys. Everything that a running node changes is in the data subdirectory.
+// keys. Everything that a running node changes, except its trusted checkpoint, is in
+// the data subdirectory.
 package home
 
 import (
@@ -16,6 +17,7 @@ import (
 	"marlowe.example/marrow/internal/crypto/bls"
 	"marlowe.example/marrow/internal/crypto/ed25519"
 	"marlowe.example/marrow/internal/recordlog"
+	"marlowe.example/marrow/internal/storage/checkpointfile"
 	"marlowe.example/marrow/types"
 )
 
@@ -26,6 +28,8 @@ const (
 	TransportKeyFile = "transport.key"
 	ValidatorKeyFile = "validator.key"
 	DataSubdirectory = "data"
+	// CheckpointFile has a directory of its own, which can be writable in a read-only home.
+	CheckpointFile = "trust/checkpoint.json"
 )
 
 // Home is a loaded home directory.
@@ -103,6 +107,11 @@ func Create(h *Home, passphrase string) error {
 
 // DataDirectory returns the directory of everything that the node writes.
 func (h *Home) DataDirectory() string { return h.ResolvePath(DataSubdirectory) }
+
+// LocateCheckpoint returns the file of the node's trusted checkpoint in fileSystem.
+func (h *Home) LocateCheckpoint(fileSystem vfs.FS) checkpointfile.File {
+	return checkpointfile.File{FS: fileSystem, Path: h.ResolvePath(CheckpointFile)}
+}
 
 // ResolvePath interprets a relative path as starting at the home.
 func (h *Home) ResolvePath(path string) string {

@@ -161,7 +161,9 @@ func TestIDExpiresOnlyAfterItsLastTransaction(t *testing.T) {
 
 	f.FinalizeBlock()
 	apitest.AssertResults(t, <-results, "expired")
-	f.assertStatus("a", time.Time{}, types.StatusExpired)
+	lookups := testnet.Must(f.node.Ingress.Lookup(t.Context(), &client.LookupRequest{Member: testnet.FormatMemberName(0), IDs: []string{"a"}}))
+	apitest.AssertEqual(t, "node's status without an expiry", lookups[0].Status, types.StatusExpired)
+	f.assertStatus("a", time.Time{}, types.StatusUnknown) // The client cannot verify that status.
 	f.assertStatus("a", f.Now().Add(time.Minute), types.StatusUnknown)
 	other.assertStatus("a", expiry, types.StatusExpired)
 

@@ -74,6 +74,8 @@ type Context struct {
 	Slot   time.Duration
 	Scheme bls.Scheme
 	Logger *slog.Logger
+	// IgnoresKind, unless nil, selects the messages that Dispatch drops.
+	IgnoresKind func(wire.Kind) bool
 	// LastBlockBytes is the size of the last finalized block's transactions.
 	LastBlockBytes int
 

@@ -24,7 +24,7 @@ func (c *Context) Dispatch(peer wire.Peer, kind wire.Kind, payload []byte) error
 		return fmt.Errorf("%v message of %d bytes is unknown or oversized", kind, len(payload))
 	}
 	c.dispatchCostBytes = len(payload) + messageCostBytes
-	if handler := c.handlers[kind]; handler != nil {
+	if handler := c.handlers[kind]; handler != nil && (c.IgnoresKind == nil || !c.IgnoresKind(kind)) {
 		if err := handler(peer, payload); err != nil {
 			return fmt.Errorf("%v message: %w", kind, err)
 		}

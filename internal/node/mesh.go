@@ -62,10 +62,11 @@ func (n *node) getDisconnectDelay() time.Duration { return n.replica.Context.Slo
 // leaders and the largest stakes first.
 func (n *node) updateDirectory(turn schedule.Turn) {
 	registry := n.replica.Chain.Registry()
-	if n.directoryRevision != nil && *n.directoryRevision == registry.Revision {
+	nodes, revision := n.replica.Trust.ListNodes()
+	if n.directoryRevision != nil && *n.directoryRevision == revision {
 		return
 	}
-	n.directoryRevision = new(registry.Revision)
+	n.directoryRevision = &revision
 	weights := map[types.NodeID]uint64{}
 	for _, validator := range registry.Set.Validators() {
 		weights[validator.Index] = validator.Stake
@@ -74,7 +75,7 @@ func (n *node) updateDirectory(turn schedule.Turn) {
 		weights[turn.FindLeader(turn.View+offset)] = math.MaxUint64
 	}
 	var entries []p2p.Entry
-	for _, listed := range registry.Nodes() {
+	for _, listed := range nodes {
 		entries = append(entries, p2p.Entry{Node: listed.ID, Key: listed.TransportKey, Addresses: listed.Addresses})
 	}
 	slices.SortStableFunc(entries, func(left, right p2p.Entry) int { return cmp.Compare(weights[right.Node], weights[left.Node]) })

@@ -29,6 +29,7 @@ import (
 	"marlowe.example/marrow/internal/p2p"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/schedule"
+	"marlowe.example/marrow/internal/storage/checkpointfile"
 	"marlowe.example/marrow/internal/wire"
 )
 
@@ -38,6 +39,8 @@ type Options struct {
 	Now     func() time.Time
 	FS      vfs.FS
 	WrapEnv func(loop.Env) loop.Env
+	// Checkpoint replaces the trusted checkpoint of a read-only home.
+	Checkpoint checkpointfile.File
 	// OnOpen is called with the replica before it starts.
 	OnOpen func(*replica.Replica)
 	// BlockGroupSize is replica.Config.BlockGroupSize.
@@ -66,6 +69,9 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	}
 	if options.FS == nil {
 		options.FS = vfs.Default
+	}
+	if options.Checkpoint.FS == nil {
+		options.Checkpoint = h.LocateCheckpoint(options.FS)
 	}
 	if options.Logger == nil {
 		options.Logger = h.Config.NewLogger(os.Stderr)
@@ -104,6 +110,7 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 	config := replica.Config{
 		Genesis: n.home.Genesis, Scheme: bls.NewScheme(), TransportKey: n.home.TransportKey, InstanceID: instanceID,
 		FS: n.options.FS, Directory: n.home.DataDirectory(), Digest: openDigest(n.home), Logger: n.options.Logger,
+		Checkpoint: n.options.Checkpoint,
 		BlockGroupSize: n.options.BlockGroupSize, OnTurn: n.handleTurn, OnRole: n.publishReport,
 	}
 	if n.home.ValidatorKey != nil {
@@ -156,7 +163,7 @@ func (n *node) serve(index *history.Index) error {
 		return err
 	}
 	server, err := api.New(api.Config{
-		Genesis: n.home.Genesis, Node: n, Votes: r.Enforcer.Votes(), Ledger: r.Ledger, Store: r.Store, History: index, Ingress: submissions,
+		Genesis: n.home.Genesis, Node: n, Votes: r.Enforcer.Votes(), Ledger: r.Ledger, Store: r.Store, History: index, Ingress: submissions, Prover: r.Prover,
 		Token: token, TLS: tlsConfig, Explorer: explorer.NewHandler(), Version: ReadVersion(), Logger: n.options.Logger, Now: n.options.Now,
 	})
 	if err != nil {

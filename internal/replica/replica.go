@@ -6,6 +6,7 @@ package replica
 import (
 	"errors"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,10 +22,13 @@ import (
 	"marlowe.example/marrow/internal/mempool"
 	"marlowe.example/marrow/internal/peers"
 	"marlowe.example/marrow/internal/pipeline"
+	"marlowe.example/marrow/internal/replica/trust"
 	"marlowe.example/marrow/internal/schedule"
 	"marlowe.example/marrow/internal/signer"
+	"marlowe.example/marrow/internal/storage/checkpointfile"
 	"marlowe.example/marrow/internal/storage/prover"
 	"marlowe.example/marrow/internal/store"
+	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
 
@@ -51,6 +55,8 @@ type Config struct {
 	Logger       *slog.Logger
 	// BlockGroupSize is zero except in tests; see store.OpenWithGroupSize.
 	BlockGroupSize uint64
+	// Checkpoint is outside Directory. If its FS is nil, the node keeps no checkpoint.
+	Checkpoint checkpointfile.File
 	// OnTurn and OnRole, unless nil, are called after the view or the role changes.
 	OnTurn func(schedule.Turn)
 	OnRole func()
@@ -62,6 +68,7 @@ type Replica struct {
 	Context   *loop.Context
 	Store     *store.Store
 	Ledger    *ledger.Ledger
+	Trust     *trust.Keeper
 	Prover    *prover.Prover
 	Peers     *peers.Table
 	Chain     *chain.Chain
@@ -83,7 +90,7 @@ func Open(env loop.Env, config Config) (*Replica, error) {
 		Env: env, Genesis: config.Genesis, GenesisHash: config.Genesis.Hash(), Slot: config.Genesis.SlotDuration(),
 		Scheme: config.Scheme, Logger: config.Logger,
 	}}
-	for _, open := range []func() error{r.openChain, r.openSlashing, r.openConsensus} {
+	for _, open := range []func() error{r.openChain, r.openTrust, r.openSlashing, r.openConsensus} {
 		if err := open(); err != nil {
 			return nil, errors.Join(err, r.Close())
 		}
@@ -111,7 +118,7 @@ func (r *Replica) openChain() (err error) {
 	}
 	r.Peers = peers.NewTable(r.Context, r.config.InstanceID)
 	r.Pool = mempool.NewPool(r.Context, r.Peers, r.Chain.Finality().Header)
-	r.Syncer = blocksync.New(r.Context, r.Chain, r.Peers, r.Store, r.Ledger)
+	r.Syncer = blocksync.New(r.Context, r.Chain, r.Peers, r.Store, r.Ledger, r.Prover)
 	r.Chain.OnExecuting = r.Pool.Quota.SetExecuting
 	r.Syncer.IsSaturated = r.Pool.Quota.IsSaturated
 	r.Chain.Subscribe(func(finalized *ledger.Finalized) { r.Context.LastBlockBytes = finalized.Block.CountBatchBytes() })
@@ -122,13 +129,30 @@ func (r *Replica) openChain() (err error) {
 	return nil
 }
 
+// syncKinds are the messages that a node handles while its checkpoint is ahead (rule 28).
+var syncKinds = []wire.Kind{
+	wire.KindPresence, wire.KindSyncRequest, wire.KindSyncResponse, wire.KindSnapshotRequest, wire.KindSnapshotResponse,
+	wire.KindErasRequest, wire.KindErasResponse, wire.KindStepsRequest, wire.KindStepsResponse,
+}
+
+func (r *Replica) openTrust() (err error) {
+	if r.Trust, err = trust.Open(r.Context, r.config.Checkpoint, r.Chain, r.Store); err != nil {
+		return err
+	}
+	r.Syncer.FindCheckpointAhead = r.Trust.FindCheckpointAhead
+	r.Context.IgnoresKind = func(kind wire.Kind) bool { return r.isBehindCheckpoint() && !slices.Contains(syncKinds, kind) }
+	return nil
+}
+
+func (r *Replica) isBehindCheckpoint() bool { return r.Trust.FindCheckpointAhead() != nil }
+
 func (r *Replica) openSlashing() (err error) {
 	if r.Enforcer, err = enforcer.Open(r.Context, r.config.FS, r.joinPath(SlasherDirectory), r.Peers, r.Store, r.Chain.Registry()); err != nil {
 		return err
 	}
 	r.closers = append(r.closers, r.Enforcer.Close)
 	r.Chain.Subscribe(r.Enforcer.HandleFinalized)
-	if r.Forks, err = forkwatch.Open(r.Context, r.config.FS, r.joinPath(ForkDirectory), r.Chain, r.Peers, r.Store, r.halt); err != nil {
+	if r.Forks, err = forkwatch.Open(r.Context, r.config.FS, r.joinPath(ForkDirectory), r.Chain, r.Peers, r.Prover, r.halt); err != nil {
 		return err
 	}
 	r.Syncer.OnConflict = r.Forks.Investigate
@@ -152,7 +176,7 @@ func (r *Replica) openConsensus() error {
 		Peers: r.Peers, Chain: r.Chain, Signer: guardedKey, Enforcer: r.Enforcer, TransportKey: r.config.TransportKey,
 		Pipeline:   stream,
 		SyncBlocks: r.Store.Sync, RequestSync: r.Syncer.Request, ObserveFinality: r.Forks.ObserveFinality,
-		OnTurn: r.handleTurn,
+		IsBehindCheckpoint: r.isBehindCheckpoint, OnTurn: r.handleTurn,
 		OnRole: func() {
 			if r.config.OnRole != nil {
 				r.config.OnRole()

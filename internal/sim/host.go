@@ -30,6 +30,8 @@ type Host struct {
 	index       int
 	disk, tmpfs *vfs.MemFS
 	devices     devices
+	// home holds the trusted checkpoint. A restore does not change it.
+	home *vfs.MemFS
 	// process is nil while the host is stopped.
 	process   *process
 	isPowered bool
@@ -60,6 +62,7 @@ type plannedCrash struct {
 // a failover pair.
 func (c *Cluster) AddHost(node types.NodeID) *Host {
 	h := &Host{Node: node, cluster: c, index: len(c.Hosts), disk: vfs.NewCrashableMem(), tmpfs: vfs.NewMem(), cutCounts: map[*Host]int{}}
+	h.home = vfs.NewCrashableMem()
 	c.Hosts = append(c.Hosts, h)
 	return h
 }
@@ -124,6 +127,7 @@ func (h *Host) Kill() {
 func (h *Host) CutPower() {
 	h.Kill()
 	h.cluster.recordEvent("power_loss", h)
+	h.home = cloneSynced(h.home)
 	h.isPowered, h.disk, h.tmpfs = false, h.cluster.cloneAfterPowerLoss(h.disk), vfs.NewMem()
 }
 

@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"cmp"
 	"hash/crc32"
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
 )
 
 // ackTimeout is how long a connection stays open with undelivered data.
@@ -156,9 +159,10 @@ func (h *Host) isConnectedTo(other *Host) bool {
 	return local != nil && local.remote.isOpen && h.canReach(other)
 }
 
-// canDial requires that the own ledger lists the other key, as the mesh does.
+// canDial requires that the own ledger or checkpoint lists the other key, as the mesh does.
 func (h *Host) canDial(other *Host) bool {
-	_, isListed := h.Replica().Chain.Registry().FindNode(other.Node)
+	nodes, _ := h.Replica().Trust.ListNodes()
+	_, isListed := slices.BinarySearchFunc(nodes, other.Node, func(node ledger.Node, id types.NodeID) int { return cmp.Compare(node.ID, id) })
 	return isListed && h.canReach(other)
 }
 

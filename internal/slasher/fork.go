@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"marlowe.example/marrow/internal/codec"
@@ -16,10 +17,19 @@ const maxBranchCertificates = (types.MaxProofAncestors + 1) * types.MaxCertifica
 
 // History is the part of a node's store that fork analysis reads.
 type History interface {
-	verify.History
 	VoteSource
+	Tip() types.Justification
+	ReadEraProof(era uint64) (*types.EraProof, error)
 	ReadHeader(height uint64) (*types.Header, error)
 	ReadFinalityProof(height uint64) (*types.FinalityProof, error)
+}
+
+// ProvenHistory is a History that can prove its validator sets from genesis.
+type ProvenHistory interface {
+	History
+	ReadSet(era uint64) (*types.ValidatorSet, error)
+	ProveSet(fromEra, toEra uint64, maxStepCount int) ([]types.ProofStep, error)
+	ListProofsOfPossession(signers types.Bitmap) ([]bls.Signature, error)
 }
 
 // Branch is one side of a fork, from the first height at which the sides differ.
@@ -80,13 +90,13 @@ func findConflictingHeight(history History, proof *types.FinalityProof) (uint64,
 // BuildForkReport applies claim 3 to the other branch and to history. other is
 // untrusted: the report is verified before it is returned. It has evidence if the
 // certificates of the branches include a valid double vote or surround vote.
-func BuildForkReport(genesis *types.Genesis, scheme bls.Scheme, history History, other *Branch) (*types.ForkReport, error) {
+func BuildForkReport(genesis *types.Genesis, scheme bls.Scheme, history ProvenHistory, other *Branch) (*types.ForkReport, error) {
 	other = &Branch{Proof: removeCommonAncestors(history, other.Proof), Certificates: other.Certificates}
 	height, err := findConflictingHeight(history, &other.Proof)
 	if err != nil {
 		return nil, err
 	}
-	set, eras, err := verify.ReadSet(genesis, history, other.Proof.Header.Era())
+	set, err := history.ReadSet(other.Proof.Header.Era())
 	if err != nil {
 		return nil, err
 	}
@@ -110,9 +120,14 @@ func BuildForkReport(genesis *types.Genesis, scheme bls.Scheme, history History,
 		DocumentHeader: types.DocumentHeader{Type: types.ForkReportType, Version: types.DocumentVersion, GenesisHash: genesisHash},
 		Evidence:       evidence,
 		Branches:       []types.FinalityProof{first.Proof, second.Proof},
-		Eras:           eras,
 	}
 	if err := report.Summarize(genesis, set); err != nil {
+		return nil, err
+	}
+	if report.Steps, err = history.ProveSet(0, set.Era(), math.MaxInt); err != nil {
+		return nil, err
+	}
+	if report.ProofsOfPossession, err = history.ListProofsOfPossession(report.ListSigners()); err != nil {
 		return nil, err
 	}
 	if err := verify.NewWithScheme(genesis, scheme).VerifyForkReport(report); err != nil {

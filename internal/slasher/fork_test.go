@@ -25,7 +25,7 @@ func TestInvalidCertificatesOfABranchGiveAReportWithoutEvidence(t *testing.T) {
 		for index := range other.Certificates {
 			editCertificate(&other.Certificates[index])
 		}
-		report, err := BuildForkReport(fork.Genesis, fork.Scheme, fork.Sides[0].Store, other)
+		report, err := BuildForkReport(fork.Genesis, fork.Scheme, fork.Sides[0].Prover, other)
 		if err != nil || report.LacksEvidence == (name == "valid") || !slices.Equal(report.Offenders, forktest.Offenders) {
 			t.Fatalf("%s: report is %+v with error %v, expected offenders %v", name, report, err, forktest.Offenders)
 		}

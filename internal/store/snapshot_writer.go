@@ -147,7 +147,12 @@ func (w *SnapshotWriter) Install() error {
 	if err := w.commitFile(); err != nil {
 		return err
 	}
-	if err := s.moveTip(func(state *checkpoint) { state.advanceTip(finality, finality.Header.Height+1) }); err != nil {
+	if err := s.moveTip(func(state *checkpoint) {
+		if firstEra, nextEra := state.tip.Header.NextEra(), finality.Header.NextEra(); firstEra < nextEra {
+			state.missingEras = state.missingEras.addRange(firstEra, nextEra-1)
+		}
+		state.advanceTip(finality, finality.Header.Height+1)
+	}); err != nil {
 		return err
 	}
 	return s.deleteOldSnapshots()

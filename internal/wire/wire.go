@@ -57,6 +57,8 @@ const (
 	KindSnapshotResponse
 	KindErasRequest
 	KindErasResponse
+	KindStepsRequest
+	KindStepsResponse
 	KindEvidence
 	KindStrayVotes
 	KindForkNotice
@@ -109,6 +111,8 @@ var kinds = [KindCount]struct {
 	KindSnapshotResponse:  {"snapshot_response", PriorityBackground, maxSegmentBytes},
 	KindErasRequest:       {"eras_request", PriorityBlock, maxControlBytes},
 	KindErasResponse:      {"eras_response", PriorityBackground, 2 * maxSegmentBytes},
+	KindStepsRequest:      {"steps_request", PriorityBlock, maxControlBytes},
+	KindStepsResponse:     {"steps_response", PriorityBackground, MaxBlockMessageBytes},
 	KindEvidence:          {"evidence", PriorityBlock, maxSegmentBytes},
 	KindStrayVotes:        {"stray_votes", PriorityBackground, maxProofBytes},
 	KindVoteCheckRequest:  {"vote_check_request", PriorityBackground, maxSegmentBytes},

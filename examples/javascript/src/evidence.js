@@ -1,7 +1,8 @@
 // Evidence records, as docs/slashing.md defines them.
 import { isDeepStrictEqual } from 'node:util';
 import { computeHash, createListEncoder, encodeBytes48, requireCondition, requireKnownKeys } from './encoding.js';
-import { verifyFinality } from './finality.js';
+import { verifyKeyPossession } from './genesis.js';
+import { verifyFinality } from './steps.js';
 import { encodeLink, getRounds, listSigners, verifyAggregate } from './votes.js';
 
 const encodeKeys = createListEncoder(encodeBytes48);
@@ -19,14 +20,19 @@ export function findConflict(first, second) {
 
 function verifyRegisteredKeys(network, { evidence, keys: proof }) {
   const genesisKeys = network.genesis.validators.map((validator) => validator.key);
-  const needsProof = [evidence.first, evidence.second].some((aggregate) => listSigners(aggregate).at(-1) >= genesisKeys.length);
+  const signers = new Set([evidence.first, evidence.second].flatMap(listSigners));
+  const addedSigners = [...signers].filter((index) => index >= genesisKeys.length).sort((first, second) => first - second);
+  const needsProof = addedSigners.length > 0;
   requireCondition(needsProof === (proof !== undefined), 'keys must be present exactly if a signer is not in genesis');
   if (!needsProof) return genesisKeys;
 
-  requireKnownKeys(proof, ['added_keys', 'finality', 'eras']);
+  requireKnownKeys(proof, ['added_keys', 'proofs_of_possession', 'finality', 'eras', 'steps']);
   const keys = [...genesisKeys, ...proof.added_keys];
   const header = verifyFinality(network, proof);
   requireCondition(computeHash('registered-keys', encodeKeys(keys)) === header.keys_hash, 'added_keys does not match keys_hash');
+  if (network.genesis.version > 1) {
+    addedSigners.forEach((index, position) => verifyKeyPossession(index, keys[index], proof.proofs_of_possession?.[position]));
+  }
   return keys;
 }
 

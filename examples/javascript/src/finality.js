@@ -1,8 +1,8 @@
-// Finality proofs and era proofs. A validator set is {era, members}, where members maps an index
+// Headers and finality proofs. A validator set is {era, members}, where members maps an index
 // to {index, key, stake}.
 import {
   computeHash, concatBytes, createLayoutEncoder, createListEncoder, encodeBoolean, encodeBytes32,
-  encodeBytes48, encodeDecimalU64, encodeU32, encodeU64, requireCondition, requireKnownKeys,
+  encodeBytes48, encodeDecimalU64, encodeU32, encodeU64, encodeU8, requireCondition, requireKnownKeys,
 } from './encoding.js';
 import { getRounds, verifyAggregate } from './votes.js';
 
@@ -38,9 +38,16 @@ const encodeHeader = (header) => (header?.version === undefined ? encodeVersion1
 
 const encodeMembers = createListEncoder(createLayoutEncoder({ index: encodeU32, key: encodeBytes48, stake: encodeDecimalU64 }));
 
-const hashHeader = (header) => computeHash('header', encodeHeader(header));
+export const hashHeader = (header) => computeHash('header', encodeHeader(header));
 
-const sumStake = (members) => members.reduce((sum, member) => sum + BigInt(member.stake), 0n);
+export const getEra = (header) => BigInt(header.view) / VIEWS_PER_ERA;
+
+export function hashSet(set) {
+  const members = [...set.members.values()].sort((first, second) => first.index - second.index);
+  return computeHash('validator-set', concatBytes(encodeU64(set.era), encodeMembers(members)));
+}
+
+export const sumStake = (members) => members.reduce((sum, member) => sum + BigInt(member.stake), 0n);
 
 function verifyCertificate(network, set, certificate) {
   const signers = verifyAggregate(network, certificate, (index) => set.members.get(index)?.key);
@@ -72,9 +79,15 @@ function verifyCertificateChain(network, set, header, certificates) {
   for (const certificate of certificates) verifyCertificate(network, set, certificate);
 }
 
-function verifyFinalityProof(network, set, proof) {
-  requireKnownKeys(proof, ['ancestors', 'header', 'certificates']);
+/** Verifies `proof` under `set`, and returns the proven header. */
+export function verifyFinalityProof(network, set, proof) {
   verifyCertificateChain(network, set, proof.header, proof.certificates);
+  return verifyAncestors(proof);
+}
+
+/** Returns the proven header of a proof whose `header` is known to be final. */
+export function verifyAncestors(proof) {
+  requireKnownKeys(proof, ['ancestors', 'header', 'certificates']);
   const ancestors = proof.ancestors ?? [];
   requireCondition(ancestors.length <= MAX_ANCESTOR_COUNT, `the proof has more than ${MAX_ANCESTOR_COUNT} ancestors`);
   return ancestors.reduceRight((child, parent) => {
@@ -83,7 +96,8 @@ function verifyFinalityProof(network, set, proof) {
   }, proof.header);
 }
 
-function applyChanges(set, changes) {
+/** Returns the members of `set` after `changes`. */
+export function applyChanges(set, changes) {
   encodeMembers(changes); // Rejects malformed changes, including removals, which no hash covers.
   const members = new Map(set.members);
   let previousIndex = -1;
@@ -100,25 +114,5 @@ function applyChanges(set, changes) {
     }
     previousIndex = index;
   }
-  return { era: set.era + 1n, members };
-}
-
-function applyEraProof(network, set, proof) {
-  requireKnownKeys(proof, ['finality', 'changes']);
-  requireKnownKeys(proof.finality, ['header', 'certificates']);
-  const header = verifyFinalityProof(network, set, proof.finality);
-  requireCondition(header.ends_era, `block ${header.height} does not end era ${set.era}`);
-  const nextSet = applyChanges(set, proof.changes);
-  const members = [...nextSet.members.values()].sort((first, second) => first.index - second.index);
-  const setHash = computeHash('validator-set', concatBytes(encodeU64(nextSet.era), encodeMembers(members)));
-  requireCondition(setHash === header.next_set_hash, `the set of era ${nextSet.era} does not match next_set_hash`);
-  return nextSet;
-}
-
-/** Verifies `finality` under the set to which `eras` lead from genesis, and returns the proven header. */
-export function verifyFinality(network, { finality, eras }) {
-  const founders = network.genesis.validators.map(({ key, deposit_minor_units: stake }, index) => [index, { index, key, stake }]);
-  let set = { era: 0n, members: new Map(founders) };
-  for (const proof of eras ?? []) set = applyEraProof(network, set, proof);
-  return verifyFinalityProof(network, set, finality);
+  return members;
 }

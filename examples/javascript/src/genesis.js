@@ -88,10 +88,11 @@ export function createNetwork(genesis) {
 
 /** Verifies the founders' proofs of possession. Call it once, when you first accept a genesis file. */
 export function verifyPossession({ genesis }) {
+  genesis.validators.forEach((validator, index) => verifyKeyPossession(index, validator.key, validator.proof_of_possession));
+}
+
+export function verifyKeyPossession(index, key, proof) {
   const bls = bls12_381.longSignatures;
-  genesis.validators.forEach((validator, index) => {
-    const key = encodeBytes48(validator.key);
-    const isValid = bls.verify(encodeBytes96(validator.proof_of_possession), bls.hash(key, POSSESSION_CIPHERSUITE), key);
-    requireCondition(isValid, `validator ${index} has an invalid proof_of_possession`);
-  });
+  const isValid = bls.verify(encodeBytes96(proof), bls.hash(encodeBytes48(key), POSSESSION_CIPHERSUITE), encodeBytes48(key));
+  requireCondition(isValid, `validator ${index} has an invalid proof_of_possession`);
 }

@@ -1,14 +1,14 @@
 // Receipts of transfers.
 import { computeSha256, encodeBytes32, encodeText8, encodeU8, requireCondition, requireKnownKeys } from './encoding.js';
-import { verifyFinality } from './finality.js';
 import { parseTime } from './genesis.js';
+import { verifyFinality } from './steps.js';
 import { encodeTransfer } from './transaction.js';
 
 const ITEM_TYPE_TRANSFER = 1;
 const LEAF_KEY_FLAG = 0x80;
 const RECEIPT_KEYS = [
   'type', 'member', 'id', 'key', 'from', 'to', 'amount', 'memo', 'status', 'reason',
-  'height', 'block_time', 'index', 'path', 'finality', 'eras',
+  'height', 'block_time', 'index', 'path', 'finality', 'eras', 'steps',
 ];
 const TRANSFER_REJECTION_CODES = new Map([
   ['insufficient_funds', 2], ['unknown_account', 3], ['atomic_failure', 4], ['member_suspended', 15], ['key_limit_exceeded', 16],

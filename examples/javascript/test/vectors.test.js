@@ -87,6 +87,16 @@ test('the published evidence records verify, and fail with a field changed', () 
   assertTamperingFails(readTestDocument('evidence-added-key'), verifyRecord, ['evidence', 'finality', 'eras']);
 });
 
+test('documents that skip eras verify, and fail with a field changed', () => {
+  const stepsNetwork = createNetwork(readTestDocument('steps/genesis'));
+  const oldReceipt = readTestDocument('steps/old-receipt');
+  const verifyOldReceipt = () => verifyReceipt(stepsNetwork, oldReceipt);
+  assertTamperingFails(oldReceipt.steps[0], verifyOldReceipt, ['header']);
+  assertTamperingFails(oldReceipt.steps.at(-1).history_path, verifyOldReceipt);
+  verifyReceipt(stepsNetwork, readTestDocument('steps/new-receipt'));
+  assertTamperingFails(readTestDocument('steps/evidence'), (record) => verifyEvidence(stepsNetwork, record), ['evidence', 'finality', 'steps', 'added_keys']);
+});
+
 test('only double and surround votes conflict', () => {
   const createLink = (source, target, hashDigit = '0') => ({
     source: { round: String(source), hash: '0'.repeat(64) },

@@ -19,6 +19,7 @@ import (
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/mempool"
 	"marlowe.example/marrow/internal/slasher"
+	"marlowe.example/marrow/internal/storage/prover"
 	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/types"
@@ -72,6 +73,7 @@ func (n *Network) AddNode(options Options) *Node {
 	node.Slasher = testnet.Must(slasher.Open(fs, "votes", n.Scheme, logger, func(types.NodeID) bool { return true }))
 	n.tb.Cleanup(func() { n.reportError(errors.Join(node.history.Close(), node.store.Close(), node.Slasher.Close())) })
 
+	proofs := prover.New(prover.Config{Genesis: n.Genesis, Scheme: n.Scheme, Blocks: node.store, GetRegistry: n.chain.Ledger.Registry})
 	var index ingress.History = node.history
 	if options.WrapHistory != nil {
 		index = options.WrapHistory(index)
@@ -85,7 +87,7 @@ func (n *Network) AddNode(options Options) *Node {
 
 	config := api.Config{
 		Genesis: n.Genesis, Node: node, Votes: node.Slasher.Votes(), Ledger: n.chain.Ledger, Store: node.store,
-		History: node.history, Ingress: node.Ingress, Logger: logger, Now: n.Now,
+		Prover: proofs, History: node.history, Ingress: node.Ingress, Logger: logger, Now: n.Now,
 	}
 	if options.EditConfig != nil {
 		options.EditConfig(&config)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/storage/prover"
 	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/internal/testnet/testchain"
@@ -22,6 +23,7 @@ var Offenders = []types.NodeID{1, 2}
 type Side struct {
 	*testchain.Chain
 	Store     *store.Store
+	Prover    *prover.Prover
 	Directory string
 	voters    []types.NodeID
 }
@@ -74,6 +76,7 @@ func New(config testnet.Config, scenario Scenario) *Fork {
 	for index, steps := range [][]Step{scenario.First, scenario.Second} {
 		side := &Side{Chain: testchain.New(fork.Network), Directory: fmt.Sprint("/side-", index), voters: []types.NodeID{0, 1, 2}}
 		side.Store = testnet.Must(store.Open(fork.FS, side.Directory, fork.Genesis))
+		side.Prover = prover.New(prover.Config{Genesis: fork.Genesis, Scheme: fork.Scheme, Blocks: side.Store, GetRegistry: side.Ledger.Registry})
 		side.AppendSteps(scenario.Common...)
 		side.voters = append([]types.NodeID{types.NodeID(3 * index)}, Offenders...)
 		side.AppendSteps(steps...)

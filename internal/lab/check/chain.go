@@ -57,7 +57,11 @@ func (c *checker) checkChain() {
 		c.addBlocks(s)
 	}
 	for _, proof := range c.proofs {
-		if c.addProof(proof.Finality, fmt.Sprintf("a receipt from node %d", proof.Node)) {
+		origin := fmt.Sprintf("a receipt from node %d", proof.Node)
+		if proof.Finality != nil && len(proof.Finality.Certificates) == 0 && len(c.sets[getEra(&proof.Finality.Header)+1]) > 0 {
+			// After its era, a client verifies a block by a history path. It must equal the ledger's.
+			c.addClaims(proof.Finality, origin)
+		} else if c.addProof(proof.Finality, origin) {
 			header := &proof.Finality.Header
 			c.advances = append(c.advances, advance{proof.Time, header.Height, header.Slot, getEra(header)})
 		}
@@ -84,12 +88,14 @@ func (c *checker) addEras() {
 	for _, s := range c.shards {
 		proofs = append(proofs, s.eras...)
 	}
-	for _, served := range c.forkReports {
-		proofs = append(proofs, served.Report.Eras...)
-	}
 	for index := range proofs {
 		if err := c.addEra(&proofs[index]); err != nil {
 			c.liveness.addViolation("the proof that ends era %d is invalid: %v", getEra(&proofs[index].Finality.Header), err)
+		}
+	}
+	for _, served := range c.forkReports {
+		if err := c.addSteps(served.Report.Steps); err != nil {
+			c.accountability.addViolation("the fork report of node %d does not prove its set: %v", served.Node, err)
 		}
 	}
 	// A pending validator is in no set, and can still offend.
@@ -148,13 +154,17 @@ func (c *checker) addProof(proof *types.FinalityProof, origin string) bool {
 		c.liveness.addViolation("the finality proof of %s is invalid: %v", origin, err)
 		return false
 	}
+	c.addClaims(proof, origin)
+	return true
+}
+
+func (c *chain) addClaims(proof *types.FinalityProof, origin string) {
 	for _, header := range listHeaders(proof) {
 		if c.addClaim(header.Height, claim{hashHeader(&header), origin}) {
 			c.headers[header.Height] = header
 		}
 		c.addClaim(header.Height-1, claim{header.ParentHash, "the parent hash in " + origin})
 	}
-	return true
 }
 
 // addClaim reports whether added agrees with the first claim for height.

@@ -55,8 +55,10 @@ func (f *flooder) buildRequests() []message {
 	requestID, view, tip := f.Random().Uint64(), f.turn.View, f.replica.Chain.Finality().Header
 	segmentIndexes := []uint32{0, 1, 2, 3, 4, 5, 6, 7}
 	return []message{
-		newMessage(wire.KindSyncRequest, requestID, 1+f.Random().Uint64N(max(1, tip.Height)), uint64(math.MaxUint32), false, false),
-		newMessage(wire.KindSnapshotRequest, requestID, true, uint64(0), uint64(0)),
+		newMessage(wire.KindSyncRequest, requestID, 1+f.Random().Uint64N(max(1, tip.Height)), uint64(math.MaxUint32), false, false, tip.Height),
+		newMessage(wire.KindErasRequest, requestID, uint64(0), tip.Era(), tip.Height),
+		newMessage(wire.KindStepsRequest, requestID, uint64(0), tip.Era()),
+		newMessage(wire.KindSnapshotRequest, requestID, true, uint64(0), uint64(0), tip.Height),
 		newMessage(wire.KindCandidateRequest, requestID, new(tip.Hash())),
 		newMessage(wire.KindForkRequest, requestID, []uint64{1, tip.Height}, tip.Height),
 		newMessage(wire.KindLookupRequest, requestID, tip.Height, make([]types.IDDigest, lookupIDCount)),

@@ -22,10 +22,9 @@ func (p *Prover) ProveBlock(fromEra uint64, proof *types.FinalityProof) (*types.
 		return proof, steps, err
 	}
 	steps, err := p.listStepsToTip(fromEra, target, &tip)
-	for index := 0; index < len(steps) && err == nil; index++ {
-		if step := &steps[index]; step.Header.Rules().HasHistoryRoot {
-			step.HistoryPath, err = p.ReadHistoryPath(target.Height, step.Header.Height)
-		}
+	if err == nil && len(steps) > 0 {
+		last := &steps[len(steps)-1]
+		last.HistoryPath, err = p.ReadHistoryPath(target.Height, last.Header.Height)
 	}
 	provesTargetSet := func(step types.ProofStep) bool { return step.HasNextSet() && step.Header.NextEra() == target.Era() }
 	if fromEra != target.Era() && !slices.ContainsFunc(steps, provesTargetSet) {

@@ -82,16 +82,15 @@ func (p *Prover) searchSkippingStep(trusted types.TrustedSet, toEra uint64) *typ
 	return furthest
 }
 
-// findStepInto returns a step, without its next set, for a block near the start of
+// findStepInto returns a step, without its next set, for a block just before
 // era. That block's next era is at most era, and at least two after that of trusted.
 func (p *Prover) findStepInto(trusted types.TrustedSet, era uint64) *types.ProofStep {
 	proof, err := p.sets.readEraProof(era - 1)
 	if err != nil {
 		return nil
 	}
-	endHeight := proof.Finality.Header.Height
-	return p.findStep(trusted, endHeight+candidateBlockCount/2, func(header *types.Header) bool {
-		return header.NextEra() <= era && header.NextEra() > trusted.Era()+1
+	return p.findStep(trusted, proof.Finality.Header.Height, func(header *types.Header) bool {
+		return header.NextEra() > trusted.Era()+1
 	})
 }
 

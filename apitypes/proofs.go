@@ -1,0 +1,17 @@
+package apitypes
+
+import "marlowe.example/marrow/types"
+
+// StepList is the response of GET /v1/steps.
+type StepList struct {
+	CurrentEra uint64 `json:"current_era"`
+	// Steps lead from the set of from_era towards that of CurrentEra.
+	Steps []types.ProofStep `json:"steps,omitempty"`
+}
+
+// ChainProof is the response of GET /v1/blocks/{height}/proof. Its fields are those
+// of the block's receipts.
+type ChainProof struct {
+	Finality types.FinalityProof `json:"finality"`
+	Steps    []types.ProofStep   `json:"steps,omitempty"`
+}

@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"marlowe.example/marrow/types"
+	"marlowe.example/marrow/verify"
+)
+
+// followSets advances the verifier to the node's current validator set.
+func (c *Client) followSets(ctx context.Context, current *attempt) error {
+	return runExclusively(ctx, c.checkpointSemaphore, func() error {
+		for verifier := c.config.Verifier; ; {
+			era := verifier.LatestEra()
+			page, err := fetchProof[StepList](ctx, c, current, "/v1/steps?from_era=%d", era)
+			if err != nil || page.CurrentEra <= era {
+				return err
+			}
+			if err := verifier.AddSteps(era, page.Steps); err != nil {
+				return markInvalid(err)
+			}
+			checkpoint, err := verifier.ExportCheckpoint(verifier.LatestEra())
+			if err != nil || checkpoint.Era == era {
+				return fmt.Errorf("%w: the step from era %d is missing", ErrInvalidResponse, era)
+			}
+			c.raiseVerifiedHeight(checkpoint.Header.Height)
+			if c.config.OnCheckpoint != nil && current.disputedHeight == 0 {
+				c.config.OnCheckpoint(checkpoint)
+			}
+			if checkpoint.Era >= page.CurrentEra {
+				return nil
+			}
+		}
+	})
+}
+
+// fetchFinalHeader returns the header that the node proves for height.
+func (c *Client) fetchFinalHeader(ctx context.Context, current *attempt, height uint64) (*types.Header, error) {
+	if height == 0 {
+		return new(c.config.Genesis.Header()), nil
+	}
+	encoded, err := c.fetchBytes(ctx, current, request{path: formatFinalityPath(height)})
+	if GetCode(err) == CodeNotFound {
+		return nil, fmt.Errorf("%w: the node has no finality proof of block %d", ErrInvalidResponse, height)
+	} else if err != nil {
+		return nil, err
+	}
+	proof, err := c.verifyEncodedFinality(ctx, current, encoded)
+	if err != nil {
+		return nil, err
+	}
+	return proof.ProvenHeader(), nil
+}
+
+// GetCheckpoint returns the verified current validator set, with the latest header
+// and the validators' addresses. Only the addresses and transport keys are unverified.
+func (c *Client) GetCheckpoint(ctx context.Context) (checkpoint *verify.Checkpoint, err error) {
+	if c.config.Genesis == nil {
+		return nil, ErrNoGenesis
+	}
+	_, err = callChecked(ctx, c, "/v1/validators", nil, func(current *attempt, list *ValidatorList) (err error) {
+		if checkpoint, err = c.fetchCheckpoint(ctx, current, list.Height); err != nil {
+			return err
+		}
+		set, err := checkpoint.BuildSet(c.config.Genesis)
+		for _, validator := range list.Validators {
+			if err == nil && set.Find(validator.Index) != nil {
+				checkpoint.Peers = append(checkpoint.Peers, verify.Peer{ID: validator.Index, TransportKey: validator.TransportKey, Addresses: validator.Addresses})
+			}
+		}
+		return err
+	})
+	return checkpoint, err
+}
+
+// fetchCheckpoint has the header at height, unless a later era has started.
+func (c *Client) fetchCheckpoint(ctx context.Context, current *attempt, height uint64) (*verify.Checkpoint, error) {
+	if err := c.followSets(ctx, current); err != nil {
+		return nil, err
+	}
+	header, err := c.fetchFinalHeader(ctx, current, height)
+	if err != nil {
+		return nil, err
+	}
+	checkpoint, err := c.config.Verifier.ExportCheckpoint(c.config.Verifier.LatestEra())
+	if err == nil && header.NextEra() == checkpoint.Era {
+		checkpoint.Header = new(*header)
+	}
+	return checkpoint, err
+}

@@ -1,0 +1,154 @@
+// Package trust implements rule 28: it keeps the node's trusted checkpoint and peer
+// list outside the data directory, so that they survive a restore.
+package trust
+
+import (
+	"fmt"
+	"slices"
+
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/loop"
+	"marlowe.example/marrow/internal/storage/checkpointfile"
+	"marlowe.example/marrow/types"
+	"marlowe.example/marrow/verify"
+)
+
+// writeRetryBlocks paces the attempts, and the warnings, after a failed write.
+const writeRetryBlocks = 1800
+
+// Chain is the node's finalized tip.
+type Chain interface {
+	Registry() *ledger.Registry
+	Subscribe(callback func(*ledger.Finalized))
+}
+
+// Headers are the node's stored headers.
+type Headers interface {
+	ReadHeader(height uint64) (*types.Header, error)
+}
+
+// Checkpoint is a finalized block with a HistoryRoot, and what follows it.
+type Checkpoint struct {
+	Header types.Header
+	Set    types.TrustedSet
+	nodes  []ledger.Node
+}
+
+// Keeper is used on the loop only.
+type Keeper struct {
+	ctx   *loop.Context
+	chain Chain
+	file  checkpointfile.File
+	// stored is the content of file, or nil.
+	stored *Checkpoint
+	// checkedRevision is the registry revision that stored is known to describe, or nil.
+	checkedRevision *uint64
+	nextWriteHeight uint64
+	isWriting       bool
+}
+
+// Open loads the checkpoint in file, if any, and keeps it current. If file.FS is nil,
+// the node has no checkpoint.
+func Open(ctx *loop.Context, file checkpointfile.File, chain Chain, headers Headers) (*Keeper, error) {
+	k := &Keeper{ctx: ctx, chain: chain, file: file}
+	if file.FS == nil {
+		return k, nil
+	}
+	chain.Subscribe(k.handleFinalized)
+	document, err := file.Read(ctx.Genesis)
+	if document == nil {
+		return k, err
+	}
+	if k.stored, err = ConvertCheckpoint(ctx.Genesis, document); err != nil {
+		return nil, fmt.Errorf("%s: %w", file.Path, err)
+	}
+	header := &k.stored.Header
+	if own, err := headers.ReadHeader(header.Height); err == nil && own.NextSetHash != header.NextSetHash {
+		return nil, fmt.Errorf("block %d has other validators than the trusted checkpoint %s: keep the data directory as evidence, and start with an empty one",
+			header.Height, file.Path)
+	}
+	if k.FindCheckpointAhead() != nil {
+		ctx.Logger.Info("the node signs nothing until it has synced to the era of its trusted checkpoint", "era", k.stored.Set.Era(), "height", header.Height, "file", file.Path)
+	}
+	return k, nil
+}
+
+// ConvertCheckpoint validates a checkpoint for the use by a node.
+func ConvertCheckpoint(genesis *types.Genesis, document *verify.Checkpoint) (*Checkpoint, error) {
+	set, err := document.BuildSet(genesis)
+	if err != nil {
+		return nil, err
+	}
+	if document.Header == nil || !document.Header.Rules().HasHistoryRoot {
+		return nil, fmt.Errorf("checkpoint of era %d has no header with a history_root: create a new one with 'marrow checkpoint'", document.Era)
+	}
+	checkpoint := &Checkpoint{Header: *document.Header, Set: set}
+	for _, peer := range document.Peers {
+		checkpoint.nodes = append(checkpoint.nodes, ledger.Node(peer))
+	}
+	return checkpoint, nil
+}
+
+// FindCheckpointAhead returns the checkpoint while its era is ahead of the chain's,
+// and otherwise nil. Until then the keys of the chain's set may have been withdrawn.
+func (k *Keeper) FindCheckpointAhead() *Checkpoint {
+	if k.stored != nil && k.stored.Set.Era() > k.chain.Registry().Set.Era() {
+		return k.stored
+	}
+	return nil
+}
+
+// ListNodes returns the read-only list of the nodes that may join the mesh, and a
+// number that changes with it: the checkpoint's list until the chain has reached it.
+func (k *Keeper) ListNodes() (nodes []ledger.Node, revision uint64) {
+	registry := k.chain.Registry()
+	if k.stored != nil && len(k.stored.nodes) > 0 && k.stored.Header.Height > registry.Height {
+		return k.stored.nodes, 0
+	}
+	return registry.Nodes(), registry.Revision + 1
+}
+
+func (k *Keeper) handleFinalized(finalized *ledger.Finalized) {
+	header, registry := finalized.Block.Header, finalized.Result.Registry
+	if k.isWriting || header.Height < k.nextWriteHeight || k.checkedRevision != nil && *k.checkedRevision == registry.Revision || !isSuitable(finalized.Block) {
+		return
+	}
+	if k.stored != nil && header.Height <= k.stored.Header.Height {
+		return
+	}
+	next := &Checkpoint{Header: header, Set: types.TrustedSet{ValidatorSet: registry.Set, Turnover: registry.Turnover}, nodes: registry.Nodes()}
+	if k.checkedRevision = new(registry.Revision); k.stored != nil && k.stored.isEquivalent(next) {
+		return
+	}
+	k.isWriting = true
+	k.ctx.RunChecked(loop.LaneSync, func() error { return k.file.Write(next.buildDocument(k.ctx.GenesisHash)) }, func(err error) {
+		if k.isWriting = false; err == nil {
+			k.stored = next
+			return
+		}
+		k.checkedRevision, k.nextWriteHeight = nil, header.Height+writeRetryBlocks
+		k.ctx.Logger.Warn("cannot update the trusted checkpoint; after a restore, start the node with a recent --checkpoint", "error", err)
+	})
+}
+
+// isSuitable reports whether the quorum that voted on block had finalized its parent
+// and votes on its child. That quorum can then lead a node into the checkpoint's era
+// without the node's votes, even if nobody else knows that block is final.
+func isSuitable(block *types.Block) bool {
+	parent := types.Justification{Certificates: block.Votes.Certificates}
+	return block.Header.Rules().HasHistoryRoot && !block.Header.EndsEra && parent.IsFinal()
+}
+
+func (c *Checkpoint) isEquivalent(other *Checkpoint) bool {
+	return c.Set.Hash() == other.Set.Hash() && slices.EqualFunc(c.nodes, other.nodes, func(left, right ledger.Node) bool {
+		return left.ID == right.ID && left.TransportKey == right.TransportKey && slices.Equal(left.Addresses, right.Addresses)
+	})
+}
+
+func (c *Checkpoint) buildDocument(genesisHash types.Hash) *verify.Checkpoint {
+	document := &verify.Checkpoint{GenesisHash: genesisHash, Era: c.Set.Era(), Header: &c.Header, Validators: c.Set.Validators()}
+	for _, node := range c.nodes {
+		document.Peers = append(document.Peers, verify.Peer(node))
+	}
+	return document
+}

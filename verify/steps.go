@@ -1,0 +1,173 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"marlowe.example/marrow/types"
+)
+
+// maxStepLead bounds how far a block that commits to the proven one may be ahead of
+// both that block and the local clock. A false step conflicts with the real chain at
+// the latest when that reaches its slot (claim 4).
+const maxStepLead = 24 * time.Hour
+
+// session verifies one document, under the sets from rootEra on. It holds the
+// verifier's mutex.
+type session struct {
+	*Verifier
+	rootEra uint64
+}
+
+// runSession changes the verifier only if verify succeeds.
+func (v *Verifier) runSession(minEra uint64, verify func(session) error) error {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.sets.runTransaction(func() error { return verify(session{Verifier: v, rootEra: max(minEra, v.sets.getRoot().era)}) })
+}
+
+// addEras ignores the proofs of the eras below the root.
+func (s session) addEras(eras []types.EraProof) error {
+	for index := range eras {
+		era := eras[index].Finality.Header.Era()
+		if expected := eras[0].Finality.Header.Era() + uint64(index); era != expected {
+			return fmt.Errorf("era proof %d is for era %d, expected era %d", index, era, expected)
+		}
+		if era < s.rootEra {
+			continue
+		}
+		if err := s.addEra(&eras[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s session) addEra(proof *types.EraProof) error {
+	header, proofHash := &proof.Finality.Header, types.HashInDomain("era-proof", proof)
+	if s.sets.isVerified(header.NextEra(), proofHash) {
+		return nil
+	}
+	trusted, err := s.sets.findSet(header.Era())
+	if err != nil {
+		return err
+	}
+	next, err := proof.Verify(s.scheme, s.genesisHash, trusted.ValidatorSet)
+	if err == nil {
+		_, err = trusted.AcceptSuccessor(next, header)
+	}
+	if err == nil {
+		err = s.sets.checkHeader(header)
+	}
+	if err != nil {
+		return err
+	}
+	return s.sets.addSet(*header, next, proof.Changes, proofHash)
+}
+
+// addSteps ignores the steps of the eras below the root. Only the last step may have
+// a history path or lack a set.
+func (s session) addSteps(steps []types.ProofStep) error {
+	for index := range steps {
+		step := &steps[index]
+		if index+1 < len(steps) && (!step.HasNextSet() || len(step.HistoryPath) > 0 || step.Header.Height >= steps[index+1].Header.Height) {
+			return fmt.Errorf("step %d must have a validator set, no history path and a lower height than the next step", index)
+		}
+		if step.Header.Era() < s.rootEra {
+			continue
+		}
+		if err := s.addStep(*step); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s session) addStep(step types.ProofStep) error {
+	step.HistoryPath = nil
+	header, proofHash := &step.Header, types.HashInDomain("proof-step", &step)
+	if s.sets.isVerified(header.NextEra(), proofHash) {
+		return nil
+	}
+	// A step is not verified under the set that it proves, even if that is known.
+	baseEra := header.Era()
+	if step.HasNextSet() {
+		baseEra = max(header.NextEra(), 1) - 1
+	}
+	trusted, err := s.sets.findSet(max(s.sets.findLatestEraUpTo(baseEra), s.rootEra))
+	if err != nil {
+		return err
+	}
+	next, err := step.Verify(s.scheme, s.genesisHash, trusted)
+	if err == nil {
+		err = s.sets.checkHeader(header)
+	}
+	if err != nil || !step.HasNextSet() {
+		return err
+	}
+	return s.sets.addSet(*header, next.ValidatorSet, step.Changes, proofHash)
+}
+
+// verifyBlock checks that proof's block is final: by its certificates, or as an
+// ancestor of the last step's block. If the document has both, both must be valid.
+func (s session) verifyBlock(proof *types.FinalityProof, eras []types.EraProof, steps []types.ProofStep) error {
+	if err := proof.CheckAncestors(); err != nil {
+		return err
+	}
+	if err := s.addEras(eras); err != nil {
+		return err
+	}
+	if err := s.addSteps(steps); err != nil {
+		return err
+	}
+	header := &proof.Header
+	isCommitted, err := s.checkCommitment(header, steps)
+	switch {
+	case err != nil:
+		return err
+	case isCommitted && (len(proof.Certificates) == 0 || header.Era() < s.rootEra):
+		return s.sets.checkHeader(header)
+	case header.Era() < s.rootEra:
+		return newPrecedingEraError(header.Era(), s.rootEra)
+	}
+	set, err := s.findVotingSet(proof)
+	if err != nil {
+		return err
+	}
+	return proof.Verify(s.scheme, s.genesisHash, set)
+}
+
+// findVotingSet returns the set under which proof is verified. It refuses blocks
+// outside the known bounds of their era.
+func (s session) findVotingSet(proof *types.FinalityProof) (*types.ValidatorSet, error) {
+	set, err := s.sets.findSet(proof.Header.Era())
+	if err == nil {
+		err = s.sets.checkHeader(&proof.Header)
+	}
+	if err == nil {
+		err = s.sets.checkHeader(proof.ProvenHeader())
+	}
+	return set.ValidatorSet, err
+}
+
+// checkCommitment reports whether the last of the added steps is trusted and
+// commits to header.
+func (s session) checkCommitment(header *types.Header, steps []types.ProofStep) (isCommitted bool, err error) {
+	if len(steps) == 0 {
+		return false, nil
+	}
+	last := &steps[len(steps)-1]
+	if last.Header.Height < header.Height {
+		if !last.HasNextSet() || len(last.HistoryPath) > 0 {
+			err = errors.New("a step below the proven block must have a validator set and no history path")
+		}
+		return false, err
+	}
+	if stepTime := s.genesis.SlotEnd(last.Header.Slot); stepTime.Sub(s.genesis.SlotEnd(header.Slot)) > maxStepLead && time.Until(stepTime) > maxStepLead {
+		return false, fmt.Errorf("block %d has time %v, which is more than %v ahead of the local clock", last.Header.Height, stepTime, maxStepLead)
+	}
+	root := s.sets.findEntry(s.rootEra)
+	isTrusted := last.Header.Era() >= s.rootEra || root != nil && root.header != nil && *root.header == last.Header
+	return isTrusted, last.Header.CheckAncestor(header, last.HistoryPath)
+}
