@@ -54,7 +54,15 @@ func (p *Prover) findSetStep(era, toEra uint64) (*types.ProofStep, error) {
 			return step, nil
 		}
 	}
-	return &types.ProofStep{Header: finality.Header, Votes: finality.Certificates[len(finality.Certificates)-1], Changes: proof.Changes}, nil
+	step := &types.ProofStep{Header: finality.Header, Votes: finality.Certificates[len(finality.Certificates)-1], Changes: proof.Changes}
+	if !step.HasNextSet() {
+		unchanged, err := p.sets.readSet(era + 1)
+		if err != nil {
+			return nil, err
+		}
+		step.Stakes = unchanged.ListStakes()
+	}
+	return step, nil
 }
 
 // searchSkippingStep returns a step over at least two eras, or nil. Participation
