@@ -86,7 +86,7 @@ func (b *builder) initializeGenesis() error {
 	if err != nil {
 		return err
 	}
-	g := types.NewGenesis(time.Now())
+	g := types.NewGenesis(time.Now().Add(-b.Spec.GenesisAge))
 	g.Currency = "EUR"
 	g.SlotMilliseconds = uint32(b.Spec.Slot.Milliseconds())
 	g.UnbondingBlocks = g.CountSlots(b.Spec.Unbonding)

@@ -48,6 +48,8 @@ type Spec struct {
 	Unbonding    time.Duration `json:"unbonding_ns"`
 	// BasePort+2i is the API port of node i, and the next one its peer port.
 	BasePort int `json:"base_port"`
+	// GenesisAge puts the genesis time into the past.
+	GenesisAge time.Duration `json:"-"`
 	// Hosts get the nodes in rotation.
 	Hosts []string `json:"hosts"`
 	// Pairs are the validators with a second instance. Their nodes follow the first instances.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -46,22 +45,7 @@ func waitUntil(t testing.TB, description string, isDone func() bool) {
 // waitUntilIdle waits for all flushes and merges that are due.
 func waitUntilIdle(t testing.TB, x *Index) {
 	t.Helper()
-	waitUntil(t, "the background work ends", func() bool {
-		x.indexPublished()
-		x.commitMutex.Lock()
-		defer x.commitMutex.Unlock()
-		if x.sealNextMemtable() != nil {
-			return false
-		}
-		x.mutex.RLock()
-		defer x.mutex.RUnlock()
-		for kind := range familyCount {
-			if x.selectMergeInputs(kind) != nil || slices.ContainsFunc(x.manifest.runs[kind], isMerging) {
-				return false
-			}
-		}
-		return !x.isManifestDirty
-	})
+	waitUntil(t, "the background work ends", x.IsIdle)
 }
 
 // finalizeBlock completes the header of block as the child of parent. The index

@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"slices"
 	"time"
 )
 
@@ -111,4 +112,22 @@ func (x *Index) newPacedYield() func() error {
 		}
 		return x.yield()
 	}
+}
+
+// IsIdle reports whether the index is complete, and no flush or merge is due or running.
+func (x *Index) IsIdle() bool {
+	isComplete := x.Coverage().IsComplete()
+	x.commitMutex.Lock()
+	defer x.commitMutex.Unlock()
+	if !isComplete || x.sealNextMemtable() != nil {
+		return false
+	}
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	for kind := range familyCount {
+		if x.selectMergeInputs(kind) != nil || slices.ContainsFunc(x.manifest.runs[kind], isMerging) {
+			return false
+		}
+	}
+	return !x.isManifestDirty
 }

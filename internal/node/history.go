@@ -7,7 +7,8 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-const historyDirectory = "history"
+// HistoryDirectory is the history index's entry in a data directory.
+const HistoryDirectory = "history"
 
 func (n *node) openHistory() (*history.Index, error) {
 	remote, err := n.home.OpenArchive(n.options.FS)
@@ -19,7 +20,7 @@ func (n *node) openHistory() (*history.Index, error) {
 		Yield: n.yieldToConsensus, Logger: n.options.Logger,
 		Retention: config.Retention.Duration, Archive: remote, KeepsAllIDs: config.KeepsAllIDs, GetMember: n.findOwnMember,
 	}
-	directory := filepath.Join(n.home.DataDirectory(), historyDirectory)
+	directory := filepath.Join(n.home.DataDirectory(), HistoryDirectory)
 	return history.Open(n.options.FS, directory, n.home.Genesis, n.replica.Store, n.replica.Ledger, options)
 }
 

@@ -18,13 +18,13 @@ import (
 // directoryLocks holds an exclusive lock on each of its open directories.
 type directoryLocks []*os.File
 
-// lockHome excludes a second process. It locks the home itself, so erasing or
+// LockHome excludes a second process. It locks the home itself, so erasing or
 // restoring the data directory does not release the lock. It also locks the data
 // directory and its subdirectories, which links or mounts can share between homes.
-func lockHome(h *home.Home) (io.Closer, error) {
+func LockHome(h *home.Home) (io.Closer, error) {
 	locks := new(directoryLocks)
 	err := locks.lockDirectory(h.Directory, "another marrow process is running in this home")
-	for _, name := range []string{"", replica.BlocksDirectory, replica.SlasherDirectory, historyDirectory} {
+	for _, name := range []string{"", replica.BlocksDirectory, replica.SlasherDirectory, HistoryDirectory} {
 		path := filepath.Join(h.DataDirectory(), name)
 		if err == nil {
 			err = recordlog.MakeDirectory(vfs.Default, path)

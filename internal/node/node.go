@@ -76,7 +76,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	if options.Logger == nil {
 		options.Logger = h.Config.NewLogger(os.Stderr)
 	}
-	lock, err := lockHome(h)
+	lock, err := LockHome(h)
 	if err != nil {
 		return err
 	}
@@ -110,7 +110,7 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 	config := replica.Config{
 		Genesis: n.home.Genesis, Scheme: bls.NewScheme(), TransportKey: n.home.TransportKey, InstanceID: instanceID,
 		FS: n.options.FS, Directory: n.home.DataDirectory(), Digest: openDigest(n.home), Logger: n.options.Logger,
-		Checkpoint: n.options.Checkpoint,
+		Checkpoint:     n.options.Checkpoint,
 		BlockGroupSize: n.options.BlockGroupSize, OnTurn: n.handleTurn, OnRole: n.publishReport,
 	}
 	if n.home.ValidatorKey != nil {

@@ -30,7 +30,12 @@ func CreateNetwork(t *testing.T, stakes ...string) *Network {
 	t.Helper()
 	spec := testnet.Must(devnet.Spec{Stakes: stakes, Slot: 250 * time.Millisecond}.Complete())
 	spec.BasePort = testnet.Must(devnet.FindBasePort(spec.CountPorts()))
-	n := &Network{Network: testnet.Must(devnet.Create(t.TempDir(), spec))}
+	return LoadNetwork(t, testnet.Must(devnet.Create(t.TempDir(), spec)))
+}
+
+// LoadNetwork reads the homes of an existing network, and starts no node.
+func LoadNetwork(t *testing.T, network *devnet.Network) *Network {
+	n := &Network{Network: network}
 	n.Clients = testnet.Must(n.NewClients())
 	for _, listed := range n.Nodes {
 		h := testnet.Must(home.Load(n.ResolvePath(listed.Home)))

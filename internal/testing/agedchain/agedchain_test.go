@@ -1,0 +1,32 @@
+package agedchain
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/internal/devnet"
+	"marlowe.example/marrow/internal/node"
+	"marlowe.example/marrow/internal/node/nodetest"
+	"marlowe.example/marrow/internal/testnet"
+)
+
+func TestBuiltChainIsMeasurableAndItsNodesContinueIt(t *testing.T) {
+	spec := Spec{Network: devnet.Spec{ValidatorCount: 2, Slot: 250 * time.Millisecond}, TransferCount: 2950, TransfersPerBlock: 100, TransfersPerTransaction: 7}
+	spec.Network.BasePort = testnet.Must(devnet.FindBasePort(spec.Network.CountPorts()))
+	network := nodetest.LoadNetwork(t, testnet.Must(Build(t.Context(), t.TempDir(), spec)))
+	if _, err := Measure(t.Context(), network.Homes[0]); err != nil {
+		t.Fatal(err)
+	}
+	for index := range network.Homes {
+		network.StartNode(t.Context(), t, index, node.Options{})
+	}
+	nodetest.WaitUntil(t, func(ctx context.Context) error {
+		status, err := network.Clients[1].GetStatus(ctx)
+		if err == nil && (!status.IsHistoryComplete || status.Finalized.Height < uint64(spec.countBlocks()+3)) {
+			err = fmt.Errorf("node 1 is at height %d with complete history %v", status.Finalized.Height, status.IsHistoryComplete)
+		}
+		return err
+	})
+}

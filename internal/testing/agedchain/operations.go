@@ -1,0 +1,146 @@
+package agedchain
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"marlowe.example/marrow/internal/history"
+	"marlowe.example/marrow/types"
+)
+
+func (s *subject) listOperations() []operation {
+	return []operation{
+		{"new ID", 201, s.prepareNewID},
+		{"receipt", 201, s.prepareReceipt},
+		{"statement of the last day", 21, func() (sample, error) { return s.prepareDayStatement(s.getTipTime().Add(-24 * time.Hour)) }},
+		{"statement of the first day", 21, func() (sample, error) { return s.prepareDayStatement(s.home.Genesis.Time) }},
+		{"empty statement of all time", 41, s.prepareEmptyStatement},
+		{"restart", 3, func() (sample, error) { return sample{s.closeFiles, s.openFiles}, nil }},
+		{"new ID with a repair of one byte", 41, s.newRepairPreparer()},
+	}
+}
+
+func (s *subject) getTipTime() time.Time { return s.home.Genesis.SlotEnd(s.blocks.Tip().Header.Slot) }
+
+func (s *subject) prepareNewID() (sample, error) {
+	ids := []types.IDDigest{types.NewIDDigest(types.TreasuryMember, fmt.Sprint(s.random.Uint64()))}
+	return sample{run: func() error {
+		positions, coverage, err := s.index.FindOutcomes(ids)
+		if err == nil && (positions[0].HasOutcome() || coverage.MissingIDHeight > 0) {
+			err = fmt.Errorf("a new ID has position %v and coverage %+v", positions[0], coverage)
+		}
+		return err
+	}}, nil
+}
+
+func (s *subject) prepareReceipt() (sample, error) {
+	block, err := s.blocks.ReadBlock(1 + s.random.Uint64N(s.ledger.Registry().Height))
+	if err != nil {
+		return sample{}, err
+	}
+	items := slices.Collect(block.Items())
+	if len(items) == 0 {
+		return s.prepareReceipt()
+	}
+	item := items[s.random.IntN(len(items))]
+	return sample{run: func() error {
+		positions, _, err := s.index.FindOutcomes([]types.IDDigest{item.Digest()})
+		if err != nil {
+			return err
+		}
+		receipts, err := s.index.ReadReceipts(positions)
+		if err == nil && receipts[0].ID != string(item.ID) {
+			err = fmt.Errorf("receipt has ID %q, expected %q", receipts[0].ID, item.ID)
+		}
+		return err
+	}}, nil
+}
+
+// prepareDayStatement draws an account of the second percentile of activity.
+func (s *subject) prepareDayStatement(from time.Time) (sample, error) {
+	percentile := countActiveAccounts(s.home.Genesis)/100 + 1
+	account := getAccount(s.home.Genesis, percentile+s.random.IntN(percentile))
+	return sample{run: func() error { return s.checkStatement(account, from, from.Add(24*time.Hour)) }}, nil
+}
+
+func (s *subject) prepareEmptyStatement() (sample, error) {
+	genesis := s.home.Genesis
+	account := getAccount(genesis, countActiveAccounts(genesis)+s.random.IntN(len(genesis.Members)))
+	return sample{run: func() error { return s.checkStatement(account, genesis.Time, s.getTipTime()) }}, nil
+}
+
+// checkStatement reads a statement, and checks that its entries lead from its opening to its closing balance.
+func (s *subject) checkStatement(account types.Account, from, to time.Time) error {
+	firstHeight, balance, openingErr := s.findBalance(account, from)
+	endHeight, closingBalance, closingErr := s.findBalance(account, to)
+	if err := errors.Join(openingErr, closingErr); err != nil {
+		return err
+	}
+	for entry, err := range s.index.ScanSelected(types.SelectAccount(account), history.Position{Height: firstHeight}, endHeight-1) {
+		if err != nil {
+			return err
+		}
+		balance = history.ApplyEntry(balance, account, &entry)
+	}
+	if balance != closingBalance {
+		return fmt.Errorf("the entries of %v end at a balance of %d, expected %d", account, balance, closingBalance)
+	}
+	return nil
+}
+
+// findBalance returns the first height at or after at, and account's balance before it.
+func (s *subject) findBalance(account types.Account, at time.Time) (height, amount uint64, err error) {
+	current, balanceErr := s.ledger.Balance(account)
+	height, heightErr := s.index.FindHeight(at)
+	if err = errors.Join(balanceErr, heightErr); err == nil {
+		amount, err = s.index.ComputeBalance(account, history.Position{Height: height}, history.Balance{Height: current.Height, Amount: current.Amount})
+	}
+	return height, amount, err
+}
+
+// newRepairPreparer returns samples that damage the last page that a lookup reads.
+func (s *subject) newRepairPreparer() func() (sample, error) {
+	var lastRead atomic.Pointer[errorfs.Op]
+	traceReads := sync.OnceValue(func() error {
+		s.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(read errorfs.Op) error {
+			if read.Kind == errorfs.OpFileReadAt {
+				lastRead.Store(&read)
+			}
+			return nil
+		}))
+		return errors.Join(s.closeFiles(), s.openFiles())
+	})
+	return func() (sample, error) {
+		if err := traceReads(); err != nil {
+			return sample{}, err
+		}
+		lookup, _ := s.prepareNewID()
+		lastRead.Store(nil)
+		err := lookup.run()
+		// The filters of a short chain are all in memory.
+		if read := lastRead.Load(); read != nil {
+			lookup.setup = func() error { return flipByte(read.Path, read.Offset) }
+		}
+		return lookup, err
+	}
+}
+
+func flipByte(path string, offset int64) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	data := make([]byte, 1)
+	if _, err = file.ReadAt(data, offset); err == nil {
+		_, err = file.WriteAt([]byte{^data[0]}, offset)
+	}
+	return errors.Join(err, file.Sync(), file.Close())
+}
