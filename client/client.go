@@ -135,6 +135,7 @@ func parseBaseURL(text string, hasToken bool) (string, error) {
 
 func newTransport(rootCAs *x509.CertPool) *http.Transport {
 	return &http.Transport{
+		Proxy:               selectProxy,
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		TLSClientConfig:     &tls.Config{RootCAs: rootCAs, MinVersion: tls.VersionTLS12},
 		TLSHandshakeTimeout: defaultAttemptTimeout,

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"net/http"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -56,6 +58,22 @@ func TestCamtStatementReconcilesEachAccount(t *testing.T) {
 		c.requireSubstrings(c.readFile("statement.xml"), expected)
 		c.requireValidMessage("statement.xml", "camt.053.001.08")
 	}
+}
+
+func TestClientHonorsProxyVariables(t *testing.T) {
+	c := startCluster(t, 1)
+	var requestCount atomic.Int32
+	proxyURL := c.startProxy(func(response http.ResponseWriter, request *http.Request, node http.Handler) {
+		requestCount.Add(1)
+		request.Host = ""
+		node.ServeHTTP(response, request)
+	})
+	c.environment = append(c.environment, "HTTP_PROXY="+proxyURL, "NO_PROXY=", "no_proxy=")
+	c.runMarrow(0, "balance member1 --node", strings.Replace(c.urls[0], "127.0.0.1", "LOCALHOST", 1))
+	c.requireEqual("the proxied requests to a loopback node", requestCount.Load(), 0)
+	// The unspecified address is not a loopback address, but is still this machine.
+	c.runMarrow(0, "transfer --to member1 --amount 1"+payerKey, "--node", strings.Replace(c.urls[0], "127.0.0.1", "0.0.0.0", 1))
+	c.requireEqual("whether the proxy was used", requestCount.Load() > 0, true)
 }
 
 func TestGoExamplePrintsVerifiableReceipt(t *testing.T) {

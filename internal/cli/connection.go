@@ -109,7 +109,8 @@ func (a *app) openConnection(ctx context.Context, cancel context.CancelCauseFunc
 	c.config.OnDisputed = c.recordDispute
 	c.config.OnRetry = func(nodeURL string, err error) {
 		notes.Do(func() { a.printNote("Still trying: %s: %v", nodeURL, err) })
-		if failed, ok := errors.AsType[*net.OpError](err); !ok || failed.Op != "dial" || hasAnswer.Load() || a.timeout != 0 {
+		failed, ok := errors.AsType[*net.OpError](err)
+		if isDialFailure := ok && (failed.Op == "dial" || failed.Op == "proxyconnect"); !isDialFailure || hasAnswer.Load() || a.timeout != 0 {
 			dialFailureCount.Store(0)
 		} else if dialFailureCount.Add(1) == int64(maxDialFailuresPerNode*len(c.config.URLs)) {
 			cancel(errUnreachable)
