@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/loop/looptest"
 	"marlowe.example/marrow/internal/peers"
@@ -25,6 +26,14 @@ type testNode struct {
 	*looptest.Node
 	broadcaster *Broadcaster
 	payloads    [][]byte
+	batches     []Batch
+}
+
+func (n *testNode) IsCurrent(types.NodeID, uint64) bool { return true }
+
+func (n *testNode) Admit(batch Batch, _ bool) bool {
+	n.batches = append(n.batches, batch)
+	return true
 }
 
 func (n *testNode) HandleArrival(types.View) {}
@@ -50,7 +59,8 @@ func startValidators() (network *looptest.Network, leader *testNode, others []*t
 		for _, peer := range node.ListConnected() {
 			table.Add(peer)
 		}
-		node.broadcaster = New(node.Context, table, keys.TransportKeys[index], node)
+		node.broadcaster = New(node.Context, table, keys.TransportKeys[index])
+		node.broadcaster.Segments, node.broadcaster.Batches = node, node
 		node.broadcaster.HandleTurn(turn)
 	}
 	network.RunFor(time.Second)
@@ -63,10 +73,10 @@ func checkStreamArrives(t *testing.T, network *looptest.Network, leader *testNod
 	var expected [][]byte
 	for index := range byte(testSegmentCount) {
 		expected = append(expected, bytes.Repeat([]byte{index}, 10_000))
-		leader.broadcaster.Publish(expected[index], Shape{RootCount: 1, FanOut: 8})
+		leader.broadcaster.PublishSegment(expected[index], ShapeBulk)
 	}
 	for _, node := range receivers {
-		node.broadcaster.Seal(testView, testSegmentCount)
+		node.broadcaster.HandleSeal(leader.Peer, testView, Seal{SegmentCount: testSegmentCount})
 	}
 	network.RunFor(timeout)
 	for _, node := range receivers {
@@ -119,5 +129,66 @@ func TestAlteredSegmentIsRefusedAndRepaired(t *testing.T) {
 	checkStreamArrives(t, network, leader, others, 500*time.Millisecond)
 	if len(victim.DispatchErrors) != 1 {
 		t.Fatalf("got errors %v, expected one", victim.DispatchErrors)
+	}
+}
+
+func publishBatch(disseminator *testNode) Key {
+	b := disseminator.broadcaster
+	return b.PublishBatch(0, []*ledger.Batch{{Bytes: []byte("transactions")}}, ShapeBulk).Key
+}
+
+func checkBatchArrives(t *testing.T, network *looptest.Network, key Key, receivers []*testNode, timeout time.Duration) {
+	t.Helper()
+	for _, node := range receivers {
+		node.broadcaster.Expect(testView, key)
+	}
+	network.RunFor(timeout)
+	for _, node := range receivers {
+		if len(node.batches) != 1 || node.batches[0].Key != key {
+			t.Fatalf("validator %d has the batches %v, expected only that with key %x", node.Peer.Node, node.batches, key)
+		}
+	}
+}
+
+func TestBatchThatOnlyTheLeaderGotSpreadsWithOneCopyEach(t *testing.T) {
+	network, leader, others := startValidators()
+	sentCounts := map[wire.Peer]int{}
+	network.Filter = func(message *looptest.Message) bool {
+		if message.Kind == wire.KindBatch {
+			sentCounts[message.From]++
+			sentCounts[wire.Peer{}]++
+		}
+		return message.From != others[0].Peer || message.To == leader.Peer
+	}
+	checkBatchArrives(t, network, publishBatch(others[0]), others[1:], 50*time.Millisecond)
+	if total, byLeader := sentCounts[wire.Peer{}]-sentCounts[others[0].Peer], sentCounts[leader.Peer]; total >= len(others) || byLeader > 3*leaderSampleCount {
+		t.Fatalf("%d copies were sent, %d of them by the leader", total, byLeader)
+	}
+}
+
+func TestAlteredBatchIsRefusedAndRepaired(t *testing.T) {
+	network, _, others := startValidators()
+	victim, isAltered := others[1], false
+	network.Filter = func(message *looptest.Message) bool {
+		if message.Kind == wire.KindBatch && message.To == victim.Peer && !isAltered {
+			message.Payload, isAltered = append(slices.Clone(message.Payload), 1), true
+		}
+		return true
+	}
+	checkBatchArrives(t, network, publishBatch(others[0]), others[1:], 500*time.Millisecond)
+	if len(victim.DispatchErrors) != 1 {
+		t.Fatalf("got errors %v, expected one", victim.DispatchErrors)
+	}
+}
+
+func TestOnlyTheLeaderCanSignASegment(t *testing.T) {
+	network, leader, others := startValidators()
+	impostor, victim := others[0].broadcaster, others[1]
+	impostor.turn.Leader = others[0].Peer.Node
+	impostor.PublishSegment([]byte("signed by another validator"), ShapeDirect)
+	unsigned := codec.Encode(&segment{view: testView, route: route{signer: leader.Peer.Node}, payload: []byte("unsigned")})
+	victim.broadcaster.HandleSeal(others[0].Peer, testView, Seal{lastSegments: [][]byte{unsigned}})
+	if network.RunFor(time.Second); len(victim.payloads) > 0 {
+		t.Fatalf("validator has accepted the segments %q", victim.payloads)
 	}
 }

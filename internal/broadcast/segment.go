@@ -1,35 +1,40 @@
 package broadcast
 
 import (
+	"bytes"
 	"crypto/sha256"
-	"math/rand/v2"
-	"slices"
+	"encoding/binary"
+	"errors"
 
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/crypto/ed25519"
-	"marlowe.example/marrow/internal/schedule"
+	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
 
-// Shape is the form of a segment's tree: the leader sends to RootCount
-// validators, and each validator to up to FanOut more.
-type Shape struct {
-	RootCount uint32
-	FanOut    uint8
-}
+const (
+	// maxSegmentsPerStream leaves room for votes and empty segments.
+	maxSegmentsPerStream = types.MaxBatchesPerBlock + 256
+	// maxStreamBytes holds the largest prologue and that many other segments.
+	maxStreamBytes = 8 << 20
+	// maxSealedSegments cover about the time that a repair takes.
+	maxSealedSegments = 4
+)
 
-// maxFanOut bounds the copies that a leader can make another validator send.
-const maxFanOut = 32
+// SegmentHandler receives the segments of other validators' streams.
+type SegmentHandler interface {
+	// HandleArrival reports a new segment, in any order.
+	HandleArrival(view types.View)
+	// HandlePayload delivers each segment of view once, in order.
+	HandlePayload(sender wire.Peer, view types.View, payload []byte)
+}
 
 // segment is one signed part of a view's stream.
 type segment struct {
 	signature ed25519.Signature
 	view      types.View
 	index     uint32
-	shape     Shape
-	// relays are the validators that answer the leader. The others are leaves, so
-	// that a silent one delays nobody.
-	relays  types.Bitmap
+	route
 	payload []byte
 }
 
@@ -37,49 +42,166 @@ func (s *segment) Code(c *codec.Coder) {
 	c.Fixed(s.signature[:])
 	s.view.Code(c)
 	c.Uint32(&s.index)
-	c.Uint32(&s.shape.RootCount)
-	c.Uint8(&s.shape.FanOut)
-	s.relays.Code(c)
+	s.route.Code(c)
 	c.Rest(&s.payload)
 }
 
-// buildSignedMessage returns what the leader signs for an encoded segment.
-func buildSignedMessage(genesisHash types.Hash, encoded []byte) []byte {
+// buildSegmentMessage returns what the leader signs for an encoded segment.
+func buildSegmentMessage(genesisHash types.Hash, encoded []byte) []byte {
 	contentHash := types.Hash(sha256.Sum256(encoded[len(ed25519.Signature{}):]))
 	return types.EncodeInDomain("segment", &genesisHash, &contentHash)
 }
 
-// listChildren returns the validators to which node forwards the segment. Each
-// segment has its own pseudo-random tree, which spreads the sending evenly.
-func (s *segment) listChildren(leaders *schedule.Schedule, node types.NodeID) []types.NodeID {
-	leader, validators := leaders.FindLeader(s.view), leaders.Set.Validators()
-	order := make([]types.NodeID, 0, len(validators))
-	var leaves []types.NodeID
-	for position := range validators {
-		switch index := validators[position].Index; {
-		case index == leader:
-		case s.relays.Has(index):
-			order = append(order, index)
-		default:
-			leaves = append(leaves, index)
+func newSegmentKey(view types.View, index int) (key Key) {
+	binary.BigEndian.PutUint64(key[:], uint64(view))
+	binary.BigEndian.PutUint64(key[8:], uint64(index))
+	return key
+}
+
+// Seal ends a stream. It travels with the proposal, straight from the leader.
+type Seal struct {
+	SegmentCount uint32
+	// lastSegments are repeated, so that no approval waits for their repair.
+	lastSegments [][]byte
+}
+
+// Code defines the binary layout.
+func (s *Seal) Code(c *codec.Coder) {
+	c.Uint32(&s.SegmentCount)
+	codec.SliceFunc(c, &s.lastSegments, maxSealedSegments, func(encoded *[]byte) { c.Bytes(encoded, types.MaxBatchBytes) })
+}
+
+// stream is the state of one view's segments.
+type stream struct {
+	view   types.View
+	leader types.NodeID
+	// payloads has one element for each index known to exist.
+	payloads       [][]byte
+	deliveredCount int
+	sizeBytes      int
+	// relays is from the latest segment.
+	relays types.Bitmap
+}
+
+func (b *Broadcaster) getStream(view types.View) *stream {
+	if b.streams[view] == nil {
+		b.streams[view] = &stream{view: view, leader: b.turn.FindLeader(view)}
+	}
+	return b.streams[view]
+}
+
+// PublishSegment appends payload to the stream of the current view, which this validator leads.
+func (b *Broadcaster) PublishSegment(payload []byte, shape Shape) {
+	s := b.getStream(b.turn.View)
+	s.relays = b.listHealthy()
+	b.refreshSites()
+	path := route{signer: b.turn.Leader, leader: b.turn.Leader, shape: shape, relays: s.relays, sites: b.sites}
+	encoded := codec.Encode(&segment{view: s.view, index: uint32(len(s.payloads)), route: path, payload: payload})
+	signature := b.key.SignMessage(buildSegmentMessage(b.ctx.GenesisHash, encoded))
+	copy(encoded, signature[:])
+	key := newSegmentKey(s.view, len(s.payloads))
+	s.payloads = append(s.payloads, payload)
+	b.holdItem(key, &heldItem{kind: wire.KindSegment, encoded: encoded})
+	b.relayItem(key, &path)
+}
+
+// BuildSeal returns the end of the own stream.
+func (b *Broadcaster) BuildSeal() Seal {
+	s := b.getStream(b.turn.View)
+	seal := Seal{SegmentCount: uint32(len(s.payloads))}
+	for index := max(1, len(s.payloads)-maxSealedSegments); index < len(s.payloads); index++ {
+		seal.lastSegments = append(seal.lastSegments, b.held[newSegmentKey(s.view, index)].encoded)
+	}
+	return seal
+}
+
+// HandleSeal takes a seal that the leader of view has signed.
+func (b *Broadcaster) HandleSeal(sender wire.Peer, view types.View, seal Seal) {
+	if !b.isReceivable(view) || seal.SegmentCount > maxSegmentsPerStream {
+		return
+	}
+	for _, encoded := range seal.lastSegments {
+		var received segment
+		if codec.Decode(encoded, &received) == nil && b.isNewSegment(&received, encoded) && b.verifySegment(&received, encoded) {
+			b.acceptSegment(sender, &received, encoded)
+			b.deliverSegments(sender, b.getStream(received.view))
 		}
 	}
-	// The shuffle is part of the protocol, so it depends on PCG's output alone.
-	source := rand.NewPCG(uint64(s.view), uint64(s.index))
-	for count := len(order); count > 1; count-- {
-		other := source.Uint64() % uint64(count)
-		order[count-1], order[other] = order[other], order[count-1]
-	}
-	order = append(order, leaves...)
+	b.expectSegments(b.getStream(view), int(seal.SegmentCount))
+}
 
-	rootCount, fanOut := min(int(s.shape.RootCount), len(order)), min(int(s.shape.FanOut), maxFanOut)
-	if node == leader {
-		return order[:rootCount]
+// isReceivable excludes the own views, whose segments can only come from the
+// other instance of a failover pair.
+func (b *Broadcaster) isReceivable(view types.View) bool {
+	return b.turn.IsNear(view) && !b.peers.IsSelf(b.turn.FindLeader(view))
+}
+
+func (b *Broadcaster) isNewSegment(received *segment, encoded []byte) bool {
+	if !b.isReceivable(received.view) || received.index >= maxSegmentsPerStream {
+		return false
 	}
-	position := slices.Index(order, node)
-	if position < 0 {
+	s := b.getStream(received.view)
+	return received.signer == s.leader && s.sizeBytes+len(encoded) <= maxStreamBytes && b.held[newSegmentKey(s.view, int(received.index))] == nil
+}
+
+func (b *Broadcaster) verifySegment(received *segment, encoded []byte) bool {
+	return b.turn.VerifySignature(received.signer, buildSegmentMessage(b.ctx.GenesisHash, encoded), received.signature)
+}
+
+func (b *Broadcaster) handleSegment(sender wire.Peer, encoded []byte) error {
+	var received segment
+	if err := codec.Decode(encoded, &received); err != nil {
+		return err
+	}
+	b.ctx.SetMessageCost(len(encoded) + droppedItemCostBytes)
+	key := newSegmentKey(received.view, int(received.index))
+	held, isNew := b.held[key], b.isNewSegment(&received, encoded)
+	if !isNew && (held == nil || !held.recordCopy(sender.Node)) {
 		return nil
 	}
-	first := min(rootCount+position*fanOut, len(order))
-	return order[first:min(first+fanOut, len(order))]
+	if (isNew || !bytes.Equal(encoded, held.encoded)) && !b.verifySegment(&received, encoded) {
+		return errors.New("segment has an invalid signature")
+	}
+	// A faulty leader can make every correct validator relay one copy of each index.
+	b.ctx.ExemptMessage()
+	if isNew {
+		b.acceptSegment(sender, &received, encoded)
+		b.relayItem(key, &received.route)
+		b.deliverSegments(sender, b.getStream(received.view))
+	}
+	return nil
+}
+
+func (b *Broadcaster) acceptSegment(sender wire.Peer, received *segment, encoded []byte) {
+	s, index := b.getStream(received.view), int(received.index)
+	key := newSegmentKey(s.view, index)
+	b.endRepair(key, sender)
+	b.holdItem(key, &heldItem{kind: wire.KindSegment, encoded: encoded, senders: []types.NodeID{sender.Node}})
+	b.expectSegments(s, index+1)
+	s.payloads[index], s.sizeBytes = received.payload, s.sizeBytes+len(encoded)
+	if index == len(s.payloads)-1 && s.view == b.turn.View {
+		s.relays, b.sites = received.relays, received.sites
+	}
+}
+
+func (b *Broadcaster) deliverSegments(sender wire.Peer, s *stream) {
+	b.Segments.HandleArrival(s.view)
+	for b.streams[s.view] == s && b.held[newSegmentKey(s.view, s.deliveredCount)] != nil {
+		s.deliveredCount++
+		b.Segments.HandlePayload(sender, s.view, s.payloads[s.deliveredCount-1])
+	}
+}
+
+// expectSegments records that count segments exist.
+func (b *Broadcaster) expectSegments(s *stream, count int) {
+	for len(s.payloads) < count {
+		b.Expect(s.view, newSegmentKey(s.view, len(s.payloads)))
+		s.payloads = append(s.payloads, nil)
+	}
+}
+
+// HasGap reports whether a segment of view is known to be missing.
+func (b *Broadcaster) HasGap(view types.View) bool {
+	s := b.streams[view]
+	return s != nil && s.deliveredCount < len(s.payloads)
 }

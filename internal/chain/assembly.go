@@ -165,6 +165,20 @@ func (a *assembly) addBatch(batch []byte) error {
 	return a.execution.ApplyBatch(batch)
 }
 
+func (a *assembly) filterBatches(batches []*ledger.Batch) (added [][]byte, isFull bool, err error) {
+	for _, batch := range batches {
+		included, hasRemainder, err := a.execution.FilterBatch(batch)
+		if err != nil {
+			return nil, false, err
+		}
+		if isFull = isFull || hasRemainder; len(included) > 0 {
+			added = append(added, included)
+		}
+	}
+	a.block.Batches = append(a.block.Batches, added...)
+	return added, isFull, nil
+}
+
 func (a *assembly) finish() (*candidate, error) {
 	result, err := a.execution.Finish(&a.block.Votes)
 	if err != nil {

@@ -82,27 +82,13 @@ func (b *Builder) checkRunning() bool {
 	return !b.isDone
 }
 
-// runBlockWork is Env.Run for the jobs that OnExecuting reports. A job that done
-// starts continues the same busy period.
-func (c *Chain) runBlockWork(lane loop.Lane, work, done func()) {
-	if c.blockJobCount++; c.blockJobCount == 1 {
-		c.OnExecuting(true)
-	}
-	c.ctx.Run(lane, work, func() {
-		done()
-		if c.blockJobCount--; c.blockJobCount == 0 {
-			c.OnExecuting(false)
-		}
-	})
-}
-
 // execute runs step on LaneExecute and then next, unless any step has failed.
 func (b *Builder) execute(step func() error, next func()) {
 	if !b.checkRunning() {
 		return
 	}
 	var err error
-	b.chain.runBlockWork(loop.LaneExecute, func() {
+	b.chain.ctx.Run(loop.LaneExecute, func() {
 		if b.assemblyErr == nil {
 			b.assemblyErr = step()
 		}
@@ -116,43 +102,29 @@ func (b *Builder) execute(step func() error, next func()) {
 	})
 }
 
-func (b *Builder) writeBatch(batch []byte) {
-	b.chain.ctx.RunOrFail(loop.LaneDisk, func() error {
-		ref, err := b.chain.store.AppendBatch(batch)
-		b.refs = append(b.refs, ref)
-		return err
-	}, nil)
-}
-
-// AddBatch adds a batch of transactions that the leader has built.
-func (b *Builder) AddBatch(batch []byte) {
-	if b.checkRunning() {
-		b.execute(func() error { return b.assembly.addBatch(batch) }, nil)
-		b.writeBatch(batch)
-	}
-}
-
-// VerifyTransactions takes the signature checks out of a later BuildBatches, so
-// that they overlap with the execution of earlier transactions.
-func (b *Builder) VerifyTransactions(transactions []ledger.Candidate, next func()) {
-	b.chain.runBlockWork(loop.LaneForwarded, func() { b.chain.ledger.VerifyCandidates(transactions) }, next)
-}
-
-// BuildBatches adds the valid ones of transactions, and passes next the batches
-// that validators must add to get the same block.
-func (b *Builder) BuildBatches(transactions []ledger.Candidate, targetBatchBytes int, next func(batches [][]byte, isFull bool)) {
-	var batches [][]byte
+// AddBatches adds what the block can take of batches, and tells next whether it is full.
+// The block fails at its end if any of them has an invalid signature.
+func (b *Builder) AddBatches(batches []*ledger.Batch, next func(isFull bool)) {
+	var added [][]byte
 	var isFull bool
-	b.execute(func() error {
-		batches, isFull = b.assembly.execution.BuildBatches(transactions, targetBatchBytes)
-		b.assembly.block.Batches = append(b.assembly.block.Batches, batches...)
-		return nil
+	b.execute(func() (err error) {
+		added, isFull, err = b.assembly.filterBatches(batches)
+		return err
 	}, func() {
-		for _, batch := range batches {
-			b.writeBatch(batch)
-		}
-		next(batches, isFull)
+		b.chain.ctx.RunOrFail(loop.LaneDisk, func() error { return b.writeBatches(added) }, nil)
+		next(isFull)
 	})
+}
+
+func (b *Builder) writeBatches(batches [][]byte) error {
+	for _, batch := range batches {
+		ref, err := b.chain.store.AppendBatch(batch)
+		if err != nil {
+			return err
+		}
+		b.refs = append(b.refs, ref)
+	}
+	return nil
 }
 
 // AddLateVotes adds late votes that the leader has accepted.

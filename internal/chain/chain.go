@@ -38,8 +38,6 @@ type candidate struct {
 type Chain struct {
 	// OnChange is called after a block becomes held or final.
 	OnChange func()
-	// OnExecuting is called when work on unfinalized blocks starts, and when none is left.
-	OnExecuting func(isExecuting bool)
 
 	ctx    *loop.Context
 	store  *store.Store
@@ -54,7 +52,6 @@ type Chain struct {
 	importedHash types.Hash
 	subscribers  []func(*ledger.Finalized)
 
-	blockJobCount int
 	// generation invalidates the builders that a rebase or a halt displaces.
 	generation           uint64
 	isRebasing, isHalted bool
@@ -84,6 +81,16 @@ func (c *Chain) FindUnfinalized(hash types.Hash) (*types.Block, *ledger.Result) 
 		return found.block, found.result
 	}
 	return nil, nil
+}
+
+// ListUnfinalizedResults returns the results of the held block with hash and of its
+// ancestors above the tip.
+func (c *Chain) ListUnfinalizedResults(hash types.Hash) (results []*ledger.Result) {
+	path, _ := c.listPath(c.tip, hash)
+	for _, held := range path {
+		results = append(results, held.result)
+	}
+	return results
 }
 
 // Halt stops accepting and finalizing blocks for good.

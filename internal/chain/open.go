@@ -21,7 +21,6 @@ const longReplayBlocks = 1024
 // below a damaged block, which sync then fetches again. It blocks.
 func Open(ctx *loop.Context, blocks *store.Store, state *ledger.Ledger) (*Chain, error) {
 	c := &Chain{ctx: ctx, store: blocks, ledger: state, fetches: map[types.Hash]fetchState{}, served: map[servedBlock]bool{}}
-	c.OnExecuting = func(bool) {}
 	base := newGenesisBase(ctx.Genesis, state)
 	for _, height := range slices.Backward(blocks.ListSnapshots()) {
 		restored, err := c.restoreSnapshot(height)

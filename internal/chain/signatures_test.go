@@ -24,7 +24,7 @@ func streamBlock(s *sim.Script, h *sim.Host, block *types.Block) (derived *types
 	}
 	builder := testnet.Must(blocks.Begin(prologue, func(header *types.Header, _ error) { derived = header }))
 	builder.AddLateVotes(block.Votes.LateVotes)
-	builder.AddBatch(block.Batches[0])
+	builder.AddBatches([]*ledger.Batch{{Bytes: block.Batches[0]}}, func(bool) {})
 	builder.Finish()
 	s.RunFor(sim.ReactionTime)
 	return derived
@@ -56,7 +56,10 @@ func (b *optionalBlock) Code(c *codec.Coder) { codec.Optional(c, &b.block) }
 // blockPaths are the ways in which a block without a finality proof is validated. Each
 // reports whether the block was accepted.
 var blockPaths = map[string]func(*sim.Script, *types.Block) bool{
-	"streamed": func(s *sim.Script, block *types.Block) bool { return streamBlock(s, s.Hosts[0], block) != nil },
+	"streamed": func(s *sim.Script, block *types.Block) bool {
+		derived := streamBlock(s, s.Hosts[0], block)
+		return derived != nil && *derived == block.Header
+	},
 	"fetched": func(s *sim.Script, block *types.Block) bool {
 		loop.Serve(s.Hosts[1].Replica().Context, wire.KindCandidateRequest, func(_ wire.Peer, _ *types.Hash, respond func(codec.Value)) {
 			respond(&optionalBlock{block})

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/assert"
+	"marlowe.example/marrow/internal/broadcast"
 	"marlowe.example/marrow/internal/chain"
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
@@ -84,8 +85,8 @@ func (l *leader) chooseBlock() {
 	state.hasChosenBlock = true
 	prologue := &chain.Prologue{View: l.turn.View, Slot: slot, Parent: *source}
 	prologue.Evidence, prologue.StrayVotes = l.Enforcer.SelectForBlock(registry)
-	l.Pipeline.Produce(prologue, l.ctx.Elapsed()+sealDelay, func(header *types.Header, segmentCount uint32) {
-		state.sealed = &protocol.Proposal{Justification: types.Justification{Header: *header}, SegmentCount: segmentCount}
+	l.Pipeline.Produce(prologue, l.ctx.Elapsed()+sealDelay, func(header *types.Header, seal broadcast.Seal) {
+		state.sealed = &protocol.Proposal{Justification: types.Justification{Header: *header}, Seal: seal}
 		l.trigger.RunSoon()
 	})
 }

@@ -67,7 +67,7 @@ func (e *Engine) acceptProposal(sender wire.Peer, proposal *verified.Proposal) {
 		e.collection.tallies.CollectView(message, e.turn.Set)
 	}
 	if len(message.Certificates) == 0 {
-		e.Pipeline.Seal(message.View, message.SegmentCount)
+		e.Pipeline.Seal(sender, message.View, message.Seal)
 		e.relay.forwardProposal(sender, message)
 		return
 	}

@@ -1,86 +1,95 @@
 package ledger
 
 import (
+	"crypto/sha256"
 	"errors"
 	"slices"
 
 	"marlowe.example/marrow/types"
 )
 
-// maxVerifiedCandidates bounds the signatures that are verified together, and so
-// those verified in vain when the block becomes full.
-const maxVerifiedCandidates = 4096
-
-// Candidate is an unverified transaction offered to the leader.
-type Candidate struct {
-	Bytes []byte
-	// CheckedHeight is the height up to which ingress found none of its IDs.
-	CheckedHeight uint64
-	Sender        types.NodeID
-	// IsForged is set by VerifyCandidates if this or another signature from Sender is invalid.
-	IsForged bool
-
-	// VerifyCandidates sets isChecked, and raw unless Bytes is malformed.
-	isChecked bool
-	raw       *types.RawTransaction
-}
-
-// BuildBatches verifies and executes candidates in order, and packs them into the
-// block's next batches. It skips those that would invalidate the block, those whose
-// IDs are all known, and those whose IDs may have been forgotten since
-// CheckedHeight. isFull reports that the block takes no more: a limit is reached,
-// or the Execution has an error, which Finish returns.
-func (e *Execution) BuildBatches(candidates []Candidate, targetBatchBytes int) (batches [][]byte, isFull bool) {
+// FilterBatch executes the transactions of batch that the block can take, and returns
+// them as the block's next batch, unless there are none. It skips those that would
+// invalidate the block, those whose IDs are all known, and all if their IDs may have
+// been forgotten since CheckedHeight. Every validator gets the same result, so a leader
+// only has to name the batch. Finish checks the signatures unless batch is verified.
+// isFull reports that a limit of the block left a part of batch for a later block.
+func (e *Execution) FilterBatch(batch *Batch) (included []byte, isFull bool, err error) {
 	e.ledger.flush()
 	defer e.ledger.scratch.releaseInput()
-	packer := batchPacker{targetBytes: min(targetBatchBytes, types.MaxBatchBytes), maxBatches: types.MaxBatchesPerBlock - e.usage.batchCount}
-	for _, candidate := range candidates {
-		packer.remainingBytes += len(candidate.Bytes)
-	}
-	err := e.runStep(func() error {
-		for chunk := range slices.Chunk(candidates, maxVerifiedCandidates) {
-			if isFull = e.packTransactions(e.verifyCandidates(chunk), &packer); isFull {
-				break
-			}
+	err = e.runStep(func() error {
+		transactions, err := e.ledger.scratch.parseBatch(batch.Bytes)
+		if isFull = e.usage.batchCount == types.MaxBatchesPerBlock; err != nil || isFull {
+			return err
 		}
-		for _, batch := range packer.batches {
-			e.recordBatch(batch)
+		if batch.CheckedHeight >= e.state.ids.forgottenHeight {
+			included, isFull = e.executeAdmissible(batch, transactions)
+		}
+		e.filtered = append(e.filtered, batch)
+		if !isFull {
+			e.batchHashes = append(e.batchHashes, batch.Hash())
+		}
+		switch len(included) {
+		case 0:
+		case len(batch.Bytes):
+			e.recordBatch(batch.Hash())
+		default:
+			e.recordBatch(sha256.Sum256(included))
 		}
 		return nil
 	})
-	return packer.batches, isFull || err != nil
+	return included, isFull, err
 }
 
-// verifyCandidates returns those that are well-formed, validly signed and leave no
-// gap between the history that ingress checked and the remembered IDs.
-func (e *Execution) verifyCandidates(candidates []Candidate) []types.RawTransaction {
-	e.ledger.VerifyCandidates(candidates)
-	scratch := &e.ledger.scratch
-	scratch.releaseInput()
-	for index := range candidates {
-		if candidate := &candidates[index]; candidate.raw != nil && !candidate.IsForged && candidate.CheckedHeight >= e.state.ids.forgottenHeight {
-			scratch.transactions = append(scratch.transactions, *candidate.raw)
-		}
-	}
-	return scratch.transactions
+// verifySignatures also checks the filtered batches that no BatchVerifier has accepted by now.
+func (e *Execution) verifySignatures() bool {
+	remainder := BatchVerifier{signingPrefix: e.ledger.signingPrefix, signatures: e.signatures}
+	remainder.addSignatures(slices.DeleteFunc(e.filtered, (*Batch).IsVerified))
+	e.filtered = nil
+	return remainder.concludeEquation(nil)
 }
 
-func (e *Execution) packTransactions(transactions []types.RawTransaction, packer *batchPacker) (isFull bool) {
+// executeAdmissible returns the executed ones of transactions, which were parsed from
+// batch. It copies only after it has skipped one.
+func (e *Execution) executeAdmissible(batch *Batch, transactions []types.RawTransaction) (included []byte, isFull bool) {
+	hasSkipped := false
 	for transaction := range e.prepareTransactions(transactions) {
-		if !e.hasNewID(transaction.items) {
+		err := e.checkInclusion(transaction, batch.Sender)
+		switch end := len(included) + len(transaction.raw.Bytes); {
+		case errors.Is(err, ErrBlockFull):
+			return included, true
+		case err != nil:
+			hasSkipped = true
 			continue
+		case hasSkipped:
+			included = append(included, transaction.raw.Bytes...)
+		default:
+			included = batch.Bytes[:end:end]
 		}
-		err := e.checkAdmission(transaction.raw, transaction.member)
-		if err == nil {
-			err = packer.appendTransaction(transaction.raw.Bytes)
-		}
-		if err == nil {
-			e.executeTransaction(transaction)
-		} else if errors.Is(err, ErrBlockFull) {
-			return true
-		}
+		e.executeTransaction(transaction)
 	}
-	return false
+	return included, false
+}
+
+// maxSkippedApprovals bounds, per block and sender, the skipped transactions whose
+// approvals are checked, because each check verifies several signatures one by one.
+const maxSkippedApprovals = 16
+
+var errSkipped = errors.New("transaction has no new ID, or its sender has exceeded maxSkippedApprovals")
+
+func (e *Execution) checkInclusion(transaction preparedTransaction, sender types.NodeID) error {
+	hasApprovals := transaction.raw.HasApprovals()
+	if !e.hasNewID(transaction.items) || hasApprovals && e.skippedApprovalCounts[sender] == maxSkippedApprovals {
+		return errSkipped
+	}
+	err := e.checkAdmission(transaction.raw, transaction.member)
+	if err != nil && hasApprovals {
+		if e.skippedApprovalCounts == nil {
+			e.skippedApprovalCounts = map[types.NodeID]int{}
+		}
+		e.skippedApprovalCounts[sender]++
+	}
+	return err
 }
 
 func (e *Execution) hasNewID(items []preparedItem) bool {
@@ -90,26 +99,4 @@ func (e *Execution) hasNewID(items []preparedItem) bool {
 		}
 	}
 	return false
-}
-
-// batchPacker concatenates transactions into batches. Only a batch of one
-// transaction exceeds targetBytes.
-type batchPacker struct {
-	batches                 [][]byte
-	targetBytes, maxBatches int
-	// remainingBytes bounds what is still to come, so that small batches stay small.
-	remainingBytes int
-}
-
-func (p *batchPacker) appendTransaction(transaction []byte) error {
-	if count := len(p.batches); count == 0 || len(p.batches[count-1])+len(transaction) > p.targetBytes {
-		if count == p.maxBatches {
-			return ErrBlockFull
-		}
-		p.batches = append(p.batches, make([]byte, 0, max(len(transaction), min(p.targetBytes, p.remainingBytes))))
-	}
-	last := &p.batches[len(p.batches)-1]
-	*last = append(*last, transaction...)
-	p.remainingBytes -= len(transaction)
-	return nil
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
@@ -37,8 +38,12 @@ type Execution struct {
 	results          types.Results
 	outcomes         *merkle.Tree
 	transactionsHash types.Hash
-	isFinished       bool
-	err              error
+	batchHashes      []types.Hash
+	filtered         []*Batch
+	// skippedApprovalCounts has, by sender, the skipped transactions with approvals.
+	skippedApprovalCounts map[types.NodeID]int
+	isFinished            bool
+	err                   error
 }
 
 // Begin starts the block in slot after parent, a finished Execution, or after the
@@ -154,7 +159,9 @@ func (e *Execution) ApplyBatch(batch []byte) error {
 		if err := e.applyTransactions(batch); err != nil {
 			return fmt.Errorf("batch %d: %w", e.usage.batchCount, err)
 		}
-		e.recordBatch(batch)
+		hash := sha256.Sum256(batch)
+		e.batchHashes = append(e.batchHashes, hash)
+		e.recordBatch(hash)
 		return nil
 	})
 }
@@ -180,8 +187,8 @@ func (e *Execution) applyTransactions(batch []byte) error {
 	return nil
 }
 
-func (e *Execution) recordBatch(batch []byte) {
-	e.transactionsHash = types.ExtendTransactionsHash(e.transactionsHash, batch)
+func (e *Execution) recordBatch(hash types.Hash) {
+	e.transactionsHash = types.ExtendTransactionsHashWithDigest(e.transactionsHash, hash)
 	e.usage.batchCount++
 }
 
@@ -192,7 +199,7 @@ func (e *Execution) Finish(votes *types.Votes) (result *Result, err error) {
 		if len(votes.Evidence) != e.evidenceCount {
 			return fmt.Errorf("block has %d evidence records, but %d were executed", len(votes.Evidence), e.evidenceCount)
 		}
-		if e.signatures != nil && !e.signatures.Verify() {
+		if e.signatures != nil && !e.verifySignatures() {
 			return ErrInvalidSignature
 		}
 		e.decideProposals()
@@ -207,7 +214,7 @@ func (e *Execution) Finish(votes *types.Votes) (result *Result, err error) {
 		e.outcomes.Root()
 		result = &Result{
 			Results: e.results, Outcomes: e.outcomes, IDs: e.overlay.ids, ParentStateRoot: e.base.root, TransactionsHash: e.transactionsHash,
-			Registry: e.state.registry, EndsEra: e.state.registry.Set != e.base.registry.Set, PaidOut: paidOut,
+			Registry: e.state.registry, EndsEra: e.state.registry.Set != e.base.registry.Set, PaidOut: paidOut, BatchHashes: e.batchHashes,
 		}
 		e.isFinished, e.signatures = true, nil
 		return nil

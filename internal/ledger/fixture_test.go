@@ -100,7 +100,7 @@ func (f *fixture) assertInvalid(expected error, transactions ...[]byte) {
 	f.t.Helper()
 	_, _, err := testchain.ExecuteBlock(f.Ledger, nil, f.NextSlot(), &types.Block{Batches: transactions}, true)
 	assertError(f.t, err, expected)
-	batches, isFull := f.beginBlock().BuildBatches(listCandidates(f.Tip.Header.Height, transactions...), 1000)
+	batches, isFull := f.buildBatches(f.beginBlock(), f.Tip.Header.Height, transactions...)
 	assertEqual(f.t, "leader's transactions", bytes.Join(batches, nil), bytes.Join(transactions[:len(transactions)-1], nil))
 	assertEqual(f.t, "isFull", isFull, errors.Is(expected, ledger.ErrBlockFull))
 }
@@ -129,11 +129,25 @@ func (f *fixture) assertBalance(account types.Account, expected uint64) {
 	assertEqual(f.t, "balance of "+account.String(), testnet.Must(f.Ledger.Balance(account)).Amount, expected)
 }
 
-func listCandidates(checkedHeight uint64, transactions ...[]byte) (candidates []ledger.Candidate) {
-	for _, transaction := range transactions {
-		candidates = append(candidates, ledger.Candidate{Bytes: transaction, CheckedHeight: checkedHeight, Sender: types.NodeID(len(candidates))})
+// buildBatches does what a leader does with a batch of each transaction.
+func (f *fixture) buildBatches(execution *ledger.Execution, checkedHeight uint64, transactions ...[]byte) (batches [][]byte, isFull bool) {
+	verifier := ledger.NewBatchVerifier(f.GenesisHash)
+	var offered []*ledger.Batch
+	for index, transaction := range transactions {
+		offered = append(offered, &ledger.Batch{Bytes: transaction, CheckedHeight: checkedHeight, Sender: types.NodeID(index)})
 	}
-	return candidates
+	verifier.Add(offered...)
+	verifier.Conclude()
+	for _, batch := range offered {
+		if !batch.IsVerified() {
+			continue
+		}
+		included, hasRemainder, err := execution.FilterBatch(batch)
+		if isFull = testnet.Must(hasRemainder, err); len(included) > 0 {
+			batches = append(batches, included)
+		}
+	}
+	return batches, isFull
 }
 
 // newTransfer returns a transfer from member 0 to member 1.

@@ -24,6 +24,8 @@ type Result struct {
 	IDs              []types.IDDigest
 	ParentStateRoot  types.Hash
 	TransactionsHash types.Hash
+	// BatchHashes are those of the batches that the block has consumed whole, before FilterBatch.
+	BatchHashes []types.Hash
 	// Registry is the registry after the block.
 	Registry *Registry
 	EndsEra  bool

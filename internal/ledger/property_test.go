@@ -75,7 +75,7 @@ func (p *replicaPair) drawEvidence() []types.Evidence {
 	return nil
 }
 
-func (p *replicaPair) drawCandidates() []ledger.Candidate {
+func (p *replicaPair) drawCandidates() [][]byte {
 	var transactions [][]byte
 	for range 1 + p.drawBelow(6) {
 		if len(p.signed) > 0 && p.drawBelow(5) == 4 {
@@ -85,7 +85,12 @@ func (p *replicaPair) drawCandidates() []ledger.Candidate {
 		}
 	}
 	p.signed = append(p.signed, transactions...)
-	return listCandidates(p.leader.Registry().Height, transactions...)
+	return transactions
+}
+
+func (p *replicaPair) filterTransactions(execution *ledger.Execution, transactions [][]byte) []byte {
+	included, _, err := execution.FilterBatch(&ledger.Batch{Bytes: slices.Concat(transactions...), CheckedHeight: p.leader.Registry().Height})
+	return testnet.Must(included, err)
 }
 
 func (p *replicaPair) drawTransaction() []byte {
@@ -120,18 +125,19 @@ func (p *replicaPair) drawTransaction() []byte {
 func (p *replicaPair) executeSibling() {
 	evidence := p.drawEvidence()
 	sibling := testnet.Must(p.validator.Begin(p.parent, p.leader.Registry().Slot+1, evidence, false))
-	sibling.BuildBatches(p.drawCandidates(), 400)
+	p.filterTransactions(sibling, p.drawCandidates())
 	testnet.Must(sibling.Finish(&types.Votes{Evidence: evidence}))
 	p.siblings = append(p.siblings, sibling, testnet.Must(p.validator.Begin(sibling, 1<<40, nil, false)))
 }
 
-func (p *replicaPair) appendBlock(slotGap uint64, evidence []types.Evidence, candidates []ledger.Candidate) {
+func (p *replicaPair) appendBlock(slotGap uint64, evidence []types.Evidence, candidates [][]byte) {
 	block := &types.Block{Votes: types.Votes{Evidence: evidence, Certificates: make([]types.Aggregate, 1)}}
 	block.Votes.Certificates[0].Signers = types.NewBitmap(0, 2, 3, 100)
 	execution := testnet.Must(p.leader.Begin(nil, p.leader.Registry().Slot+slotGap, evidence, false))
 	for chunk := range slices.Chunk(candidates, 4) {
-		batches, _ := execution.BuildBatches(chunk, 400)
-		block.Batches = append(block.Batches, batches...)
+		if batch := p.filterTransactions(execution, chunk); len(batch) > 0 {
+			block.Batches = append(block.Batches, batch)
+		}
 	}
 	result := testnet.Must(execution.Finish(&block.Votes))
 	assertError(p.t, p.leader.Commit(execution), nil)

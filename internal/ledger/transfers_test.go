@@ -80,7 +80,7 @@ func TestHaltOpensNoGapInRememberedIDs(t *testing.T) {
 	f.assertOutcomes(f.SignTransfer(0, 1, "a", 1, 1), settled)
 	f.AppendBlockAt(1_000_000, nil)
 	isPacked := func(id string, checkedHeight uint64) bool {
-		batches, _ := f.beginBlock().BuildBatches(listCandidates(checkedHeight, f.SignTransfer(0, 1, id, 1, f.NextSlot())), 1000)
+		batches, _ := f.buildBatches(f.beginBlock(), checkedHeight, f.SignTransfer(0, 1, id, 1, f.NextSlot()))
 		return len(batches) == 1
 	}
 	f.advanceTo(ledger.MinIDRetentionBlocks)
@@ -131,7 +131,7 @@ func TestBlockLimits(t *testing.T) {
 		for range types.MaxBatchesPerBlock {
 			assertError(t, execution.ApplyBatch(nil), nil)
 		}
-		batches, isFull := execution.BuildBatches(listCandidates(0, f.SignTransfer(0, 1, "a", 1, 1)), 1000)
+		batches, isFull := f.buildBatches(execution, 0, f.SignTransfer(0, 1, "a", 1, 1))
 		assertEqual(t, "batches and isFull", []any{len(batches), isFull}, []any{0, true})
 		assertError(t, execution.ApplyBatch(nil), ledger.ErrBlockFull)
 		_, err := execution.Finish(&types.Votes{})

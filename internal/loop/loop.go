@@ -25,8 +25,8 @@ const (
 	LaneDisk
 	// LaneExecute is the only user of the ledger's executions.
 	LaneExecute
-	// LaneForwarded verifies forwarded transactions ahead of the leader's execution.
-	LaneForwarded
+	// LaneSignatures verifies transactions ahead of their execution.
+	LaneSignatures
 	// LaneSlasher owns the vote index.
 	LaneSlasher
 	// LaneUnsolicited verifies votes and evidence under a CPU budget.

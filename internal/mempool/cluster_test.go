@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/internal/broadcast"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/loop/looptest"
 	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/replica/batchpool"
 	"marlowe.example/marrow/internal/schedule"
 	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/internal/testnet/testchain"
@@ -17,14 +19,16 @@ import (
 
 const (
 	testMemberCount = 8
-	cutsPerSlot     = 8
+	partsPerSlot    = 8
 )
 
 type testNode struct {
 	*looptest.Node
-	table *peers.Table
-	pool  *Pool
-	inbox *Inbox
+	table        *peers.Table
+	pool         *Pool
+	broadcaster  *broadcast.Broadcaster
+	batches      *batchpool.Pool
+	disseminator *Disseminator
 }
 
 // cluster is four validators whose leaders build blocks on one real ledger.
@@ -46,7 +50,10 @@ func newCluster(editGenesis func(*types.Genesis)) *cluster {
 		n.table = peers.NewTable(n.Context, n.Peer.Instance)
 		n.table.SetSelf(validator.Index)
 		n.table.SetFinalized(0, c.turn.Set)
-		n.pool, n.inbox = NewPool(n.Context, n.table, chain.Tip.Header), NewInbox(n.Context, n.table, func() {})
+		n.table.SetRole(peers.RoleActive)
+		n.broadcaster = broadcast.New(n.Context, n.table, chain.TransportKeys[validator.Index])
+		n.batches = batchpool.New(n.Context, n.broadcaster, chain.Ledger.Registry())
+		n.pool, n.disseminator = NewPool(n.Context, n.table, n.batches, chain.Tip.Header), NewDisseminator(n.Context, n.table, n.batches)
 		for _, other := range c.nodes {
 			n.table.Add(other.Peer)
 			other.table.Add(n.Peer)
@@ -61,16 +68,38 @@ func (c *cluster) enterNextView() {
 	c.turn.View++
 	c.turn.Leader, c.turn.SealAt = c.turn.FindLeader(c.turn.View), c.Elapsed()+c.slot
 	for _, n := range c.nodes {
-		n.inbox.HandleTurn(c.turn)
+		n.broadcaster.HandleTurn(c.turn)
+		n.batches.HandleTurn(c.turn)
+		n.batches.OpenBlock(nil)
+		n.disseminator.HandleTurn(c.turn)
 		n.pool.HandleTurn(c.turn)
 	}
 }
 
 func (c *cluster) getLeader() *testNode { return c.nodes[c.turn.Leader] }
 
-// getFollower returns a different non-leader for each offset from 1 to 3.
-func (c *cluster) getFollower(offset int) *testNode {
-	return c.nodes[(int(c.turn.Leader)+offset)%len(c.nodes)]
+// getDisseminator returns the first in the order of preference.
+func (c *cluster) getDisseminator() *testNode { return c.getIngress(0) }
+
+// getIngress returns a different node than getDisseminator for each offset from 1 to 3.
+func (c *cluster) getIngress(offset int) *testNode {
+	return c.nodes[c.nodes[0].batches.ListDisseminators()[offset]]
+}
+
+// orderBatches stands in for one segment of the leader.
+func (c *cluster) orderBatches() []*ledger.Batch {
+	leader, isVerified := c.getLeader().batches, false
+	leader.ConcludeVerification(func() { isVerified = true })
+	c.RunUntil(c.slot, func() bool { return isVerified })
+	ordered := leader.OrderVerified(maxLimitBytes, types.MaxBatchesPerBlock)
+	for _, n := range c.nodes {
+		for _, batch := range ordered {
+			if held := n.batches.Find(batch.Key); held != nil {
+				n.batches.MarkOrdered([]*batchpool.Batch{held})
+			}
+		}
+	}
+	return batchpool.ListContents(ordered)
 }
 
 // finalizeView lets the leader build a block for one slot, and enters the next view.
@@ -78,17 +107,21 @@ func (c *cluster) finalizeView() *ledger.Finalized {
 	execution := testnet.Must(c.chain.Ledger.Begin(nil, c.chain.NextSlot(), nil, true))
 	var batches [][]byte
 	isFull := false
-	for range cutsPerSlot {
-		if c.RunFor(c.slot / cutsPerSlot); !isFull {
-			var cut [][]byte
-			candidates := c.getLeader().inbox.Take(creditBytes)
-			cut, isFull = execution.BuildBatches(candidates, 64<<10)
-			c.getLeader().inbox.BlockForgers(candidates)
-			batches = append(batches, cut...)
+	for range partsPerSlot {
+		if c.RunFor(c.slot / partsPerSlot); !isFull {
+			for _, batch := range c.orderBatches() {
+				included, hasRemainder, err := execution.FilterBatch(batch)
+				if isFull = testnet.Must(isFull || hasRemainder, err); len(included) > 0 {
+					batches = append(batches, included)
+				}
+			}
 		}
 	}
+	consumed := testnet.Must(execution.Finish(&types.Votes{})).BatchHashes
 	finalized := c.chain.AppendBlock(batches...)
+	finalized.Result.BatchHashes = consumed
 	for _, n := range c.nodes {
+		n.batches.HandleFinalized(finalized)
 		n.pool.HandleFinalized(finalized)
 	}
 	c.enterNextView()

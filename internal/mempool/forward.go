@@ -1,89 +1,170 @@
 package mempool
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/broadcast"
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/fairqueue"
+	"marlowe.example/marrow/internal/loop"
 	"marlowe.example/marrow/internal/schedule"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
 
-// Of every fairTurnInterval forwarded transactions, one is the next member's, so
-// that a backlog delays no other member. The rest are the oldest, so that the
-// busiest member's transactions are final before its clients time out.
-const fairTurnInterval = 4
+const (
+	// bundleBytes fits TCP's initial window, so an idle connection needs no further round trip.
+	bundleBytes = 12 << 10
+	// maxForwardedBytes is how much may be unacknowledged.
+	maxForwardedBytes = 1 << 20
+	// In a backlog, one of every fairTurnInterval forwarded transactions is the next
+	// member's, so that it delays no other member. The rest are the oldest, so that the
+	// busiest member's transactions are final before its clients time out.
+	fairTurnInterval = 4
+)
 
-// HandleTurn forwards every pending transaction to the new leader.
+// bundle is forwarded transactions, until a block resolves them or they are lost.
+type bundle struct {
+	sequence     uint64
+	entries      []*entry
+	sizeBytes    int
+	disseminator types.NodeID
+	// key is that of the batch, if isAcknowledged.
+	key            broadcast.Key
+	isAcknowledged bool
+	// changedAt is when the bundle was sent or acknowledged.
+	changedAt time.Duration
+}
+
+type forwarding struct {
+	turn schedule.Turn
+	// unsent is oldest first. A backlog also puts unsent[:fairCount] into byMember, and then
+	// both may have entries that were sent.
+	unsent      []*entry
+	unsentBytes int
+	byMember    fairqueue.Queue[string, *entry]
+	fairCount   int
+	takenCount  int
+
+	// bundles ascend by sequence.
+	bundles      []*bundle
+	lastSequence uint64
+	// probedSequence is the last bundle whose delay has caused probes.
+	probedSequence      uint64
+	unacknowledgedBytes int
+	acknowledgedAt      time.Duration
+	// failureCount counts the timeouts since a block last resolved an own transaction.
+	failureCount             int
+	sendTimer, deliveryTimer *loop.Trigger
+}
+
+// HandleTurn times the next message for the new seal.
 func (p *Pool) HandleTurn(turn schedule.Turn) {
-	p.unsent, p.overdue = fairqueue.Queue[string, *entry]{}, slices.Clone(p.entries)
-	p.turn, p.isAwaitingCredit, p.isForwardingComplete = turn, false, false
-	for _, pending := range p.entries {
-		pending.isSent = false
-		p.unsent.Push(pending.member, pending)
-	}
-	p.forwardUncredited()
-
-	// The last message is timed to reach the leader just before it seals by its own
-	// clock. The one before keeps the last segments, which the votes wait for, small.
-	slot := p.ctx.Slot
-	roundTrip, clockOffset := p.peers.GetTiming(turn.Leader)
-	lastDelay := turn.SealAt - p.ctx.Elapsed() - roundTrip/2 - min(max(clockOffset, -slot/4), slot/4) - slot/64
-	p.ctx.After(lastDelay-slot/50-time.Duration(p.ctx.Random().Int64N(int64(slot/32))), p.forwardUncredited)
-	p.ctx.After(lastDelay, func() {
-		if p.turn.View == turn.View {
-			p.forwardUncredited()
-			p.isForwardingComplete = lastDelay > slot/4
-		}
-	})
+	p.turn = turn
+	p.scheduleForwarding()
 }
 
-// scheduleForwarding lets transactions collect, so that the leader gets a few
-// messages per node and slot.
+func (p *Pool) queueEntry(pending *entry) {
+	p.unsent, p.unsentBytes = append(p.unsent, pending), p.unsentBytes+len(pending.transaction.Bytes)
+}
+
+// scheduleForwarding lets transactions collect, so that a disseminator gets a few messages
+// per node and slot. The last is timed so that its batch reaches the leader just before
+// the seal. The one before keeps the last batches, which the votes wait for, small.
 func (p *Pool) scheduleForwarding() {
-	if !p.isScheduled {
-		p.isScheduled = true
-		p.ctx.After(p.ctx.Slot/8, func() {
-			p.isScheduled = false
-			p.forwardUncredited()
-		})
+	if len(p.unsent) == 0 || p.turn.Schedule == nil {
+		return
 	}
+	slot, disseminator := p.ctx.Slot, p.selectDisseminator()
+	pathDelay := getLatency(p.peers, disseminator)
+	if disseminator != p.turn.Leader {
+		pathDelay += max(pathDelay, getLatency(p.peers, p.turn.Leader))
+	}
+	delay := slot / 8
+	switch remaining := getTimeUntilSeal(p.ctx, p.peers, p.turn) - pathDelay - slot/100; {
+	case remaining > slot/16:
+		delay = min(delay, remaining-slot/32-time.Duration(p.ctx.Random().Int64N(int64(slot/32))))
+	case remaining >= 0:
+		delay = remaining
+	}
+	p.sendTimer.RunBy(p.ctx.Elapsed() + delay)
 }
 
-func (p *Pool) forwardUncredited() {
-	if p.unsent.Len() > 0 && !p.isAwaitingCredit && !p.isForwardingComplete {
-		p.forward(min(max(uncreditedBytes/len(p.turn.Set.Validators()), minUncreditedBytes), creditBytes))
-	}
-}
-
-func (p *Pool) handleCredit(peer wire.Peer, view *types.View) {
-	if *view == p.turn.View && peer.Node == p.turn.Leader && p.isAwaitingCredit {
-		p.forward(creditBytes)
-	}
-}
-
-func (p *Pool) forward(limitBytes int) {
-	var selected [][]byte
-	sizeBytes := 0
-	for sizeBytes < limitBytes && p.unsent.Len() > 0 {
-		var pending *entry
-		if len(p.overdue) > 0 && len(selected)%fairTurnInterval != 0 {
-			pending, p.overdue = p.overdue[0], p.overdue[1:]
+// takeUnsent returns the next transaction to forward, or nil.
+func (p *Pool) takeUnsent() *entry {
+	for len(p.unsent) > 0 {
+		var next *entry
+		if p.takenCount%fairTurnInterval == 0 && p.byMember.Len() > 0 {
+			_, next = p.byMember.Pop()
 		} else {
-			_, pending = p.unsent.Pop()
+			next, p.unsent, p.fairCount = p.unsent[0], p.unsent[1:], max(p.fairCount-1, 0)
+			p.unsentBytes -= len(next.transaction.Bytes)
 		}
-		if pending.unresolvedCount > 0 && !pending.isSent {
-			pending.isSent = true
-			selected = append(selected, pending.transaction.Bytes)
-			sizeBytes += len(pending.transaction.Bytes)
+		if next.isUnresolved() && !next.isSent {
+			next.isSent = true
+			p.takenCount++
+			return next
 		}
 	}
-	p.isAwaitingCredit = p.unsent.Len() > 0
-	payload := slices.Grow(codec.Encode(&forwarded{view: p.turn.View, checkedHeight: p.tip.Height, hasBacklog: p.isAwaitingCredit}), sizeBytes)
-	for _, transaction := range selected {
-		payload = append(payload, transaction...)
+	p.unsent, p.byMember = nil, fairqueue.Queue[string, *entry]{}
+	return nil
+}
+
+// forward sends as much as the window allows.
+func (p *Pool) forward() {
+	limitBytes := min(maxForwardedBytes, p.batches.EstimateFullBlockBytes()/4) - p.unacknowledgedBytes
+	for ; p.unsentBytes > limitBytes && p.fairCount < len(p.unsent); p.fairCount++ {
+		p.byMember.Push(p.unsent[p.fairCount].member, p.unsent[p.fairCount])
 	}
-	p.peers.SendTo(p.turn.Leader, wire.KindTransactions, payload)
+	var added []*bundle
+	for limitBytes > 0 {
+		next := p.takeUnsent()
+		if next == nil {
+			break
+		}
+		sizeBytes := len(next.transaction.Bytes)
+		if len(added) == 0 || added[len(added)-1].sizeBytes+sizeBytes > bundleBytes {
+			added = append(added, &bundle{})
+		}
+		last := added[len(added)-1]
+		last.entries, last.sizeBytes, limitBytes = append(last.entries, next), last.sizeBytes+sizeBytes, limitBytes-sizeBytes
+	}
+	if len(added) > 0 {
+		p.sendBundles(added)
+	}
+}
+
+func (p *Pool) sendBundles(bundles []*bundle) {
+	disseminator, message := p.selectDisseminator(), &forwarded{checkedHeight: p.tip.Height}
+	for _, sent := range bundles {
+		p.lastSequence++
+		sent.sequence, sent.disseminator, sent.changedAt = p.lastSequence, disseminator, p.ctx.Elapsed()
+		transactions := make([]byte, 0, sent.sizeBytes)
+		for _, pending := range sent.entries {
+			transactions = append(transactions, pending.transaction.Bytes...)
+		}
+		message.bundles = append(message.bundles, forwardedBundle{sequence: sent.sequence, transactions: transactions})
+		p.unacknowledgedBytes += sent.sizeBytes
+	}
+	p.bundles = append(p.bundles, bundles...)
+	p.peers.SendTo(disseminator, wire.KindTransactions, codec.Encode(message))
+	p.deliveryTimer.RunBy(p.ctx.Elapsed() + p.getAcknowledgmentDelay())
+}
+
+func (p *Pool) handleAcknowledgments(sender wire.Peer, received *acknowledgments) {
+	for _, next := range *received {
+		index, isFound := slices.BinarySearchFunc(p.bundles, next.sequence, func(sent *bundle, sequence uint64) int { return cmp.Compare(sent.sequence, sequence) })
+		if !isFound || p.bundles[index].isAcknowledged || p.bundles[index].disseminator != sender.Node {
+			continue
+		}
+		sent := p.bundles[index]
+		p.acknowledgedAt, p.unacknowledgedBytes = p.ctx.Elapsed(), p.unacknowledgedBytes-sent.sizeBytes
+		sent.key, sent.isAcknowledged, sent.changedAt = next.key, true, p.acknowledgedAt
+		p.ctx.ExemptMessage()
+	}
+	if p.fairCount > 0 {
+		p.forward()
+	}
 }

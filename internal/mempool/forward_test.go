@@ -37,17 +37,49 @@ func TestTransactionAddedJustBeforeTheSealIsInThatBlock(t *testing.T) {
 	c.checkItemCounts(t, len(c.nodes), 0)
 }
 
-func TestLostTransactionIsForwardedInTheNextView(t *testing.T) {
+func TestFailedDisseminatorIsReplacedWithinTheSlot(t *testing.T) {
+	for name, isLost := range map[string]func(message *looptest.Message, failed wire.Peer) bool{
+		"cut off": func(m *looptest.Message, failed wire.Peer) bool { return m.To == failed || m.From == failed },
+		"drops bundles": func(m *looptest.Message, failed wire.Peer) bool {
+			return m.To == failed && m.Kind == wire.KindTransactions
+		},
+		"sends no batch": func(m *looptest.Message, failed wire.Peer) bool { return m.From == failed && m.Kind == wire.KindBatch },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(nil)
+			for c.finalizeView(); c.getLeader() == c.getDisseminator(); {
+				c.finalizeView()
+			}
+			failed := c.getDisseminator().Peer
+			c.Filter = func(message *looptest.Message) bool { return !isLost(message, failed) }
+			c.getIngress(2).checkAdd(t, c.signTransfers(0, 1), nil)
+			c.checkItemCounts(t, 1, 0)
+		})
+	}
+}
+
+func TestViewChangesCauseNoFurtherCopy(t *testing.T) {
 	c := newCluster(nil)
-	c.Filter = func(message *looptest.Message) bool { return message.Kind != wire.KindTransactions || c.turn.View > 1 }
-	c.getFollower(1).checkAdd(t, c.signTransfers(0, 1), nil)
-	c.checkItemCounts(t, 0, 1, 0)
+	counts := map[wire.Kind]int{}
+	c.Filter = func(message *looptest.Message) bool {
+		counts[message.Kind]++
+		return true
+	}
+	c.getIngress(1).checkAdd(t, c.signTransfers(0, 1), nil)
+	for range 10 {
+		c.RunFor(c.slot)
+		c.enterNextView()
+	}
+	c.checkItemCounts(t, 1, 0)
+	if counts[wire.KindTransactions] != 1 || counts[wire.KindBatch] != len(c.nodes)-1 {
+		t.Fatalf("message counts are %v, expected one bundle and one batch per other validator", counts)
+	}
 }
 
 func TestRateLimitedOperationsAreForwardedAgain(t *testing.T) {
 	limit := types.MaxProtocolVersion().Rules().MaxMemberOperationsPerBlock
 	c := newCluster(nil)
-	n := c.getFollower(1)
+	n := c.getIngress(1)
 	for index := range 2*limit + 1 {
 		n.checkAdd(t, c.signOperation(0, index), nil)
 	}
@@ -58,7 +90,7 @@ func TestRateLimitedOperationsAreForwardedAgain(t *testing.T) {
 
 func TestOperationThatMissesAFullBlockIsForwardedAgain(t *testing.T) {
 	c := newCluster(limitBlockTransfers)
-	n := c.getFollower(1)
+	n := c.getIngress(1)
 	for range 4 {
 		n.checkAdd(t, c.signTransfers(0, smallBlockTransfers/2), nil)
 	}
@@ -70,7 +102,7 @@ func TestOperationThatMissesAFullBlockIsForwardedAgain(t *testing.T) {
 func TestBacklogOfOneMemberDelaysNoOther(t *testing.T) {
 	c := newCluster(limitBlockTransfers)
 	busy := c.nodes[0]
-	if err := c.addBacklog(busy, 0, 2*creditBytes); err != nil {
+	if err := c.addBacklog(busy, 0, 2*maxForwardedBytes); err != nil {
 		t.Fatal(err)
 	}
 	for range 6 {
@@ -95,7 +127,7 @@ func TestBacklogOfOneMemberDelaysNoOther(t *testing.T) {
 func TestLimitFollowsTheThroughputOfSaturatedLeaders(t *testing.T) {
 	c := newCluster(limitBlockTransfers)
 	n := c.nodes[0]
-	if err := c.addBacklog(n, 0, 2*creditBytes); err != nil {
+	if err := c.addBacklog(n, 0, 2*maxForwardedBytes); err != nil {
 		t.Fatal(err)
 	}
 	c.checkItemCounts(t, smallBlockTransfers, smallBlockTransfers, smallBlockTransfers)
@@ -105,7 +137,7 @@ func TestLimitFollowsTheThroughputOfSaturatedLeaders(t *testing.T) {
 		c.finalizeView()
 	}
 	checkEmpty(t, n.pool)
-	if err := c.addBacklog(n, 0, 2*creditBytes); err != nil {
+	if err := c.addBacklog(n, 0, 2*maxForwardedBytes); err != nil {
 		t.Fatalf("Add returned %v after the overload ended", err)
 	}
 }

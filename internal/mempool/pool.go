@@ -1,19 +1,19 @@
-// Package mempool takes transactions from their ingress node to the leader. The
-// ingress node keeps each one until it has a final outcome, and forwards it in
-// every view. There is no gossip.
+// Package mempool takes transactions from their ingress node to a disseminator, which
+// sends them to all validators in batches. The ingress node keeps each transaction until
+// it has a final outcome, and forwards it again only if it was lost.
 package mempool
 
 import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
-	"marlowe.example/marrow/internal/fairqueue"
 	"marlowe.example/marrow/internal/idfilter"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/loop"
 	"marlowe.example/marrow/internal/peers"
-	"marlowe.example/marrow/internal/schedule"
+	"marlowe.example/marrow/internal/replica/batchpool"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
@@ -34,13 +34,15 @@ type entry struct {
 	ids         []types.IDDigest
 	// unresolvedCount is the number of ids with no outcome. At zero the entry is dead.
 	unresolvedCount int
-	addedInView     types.View
-	// isSent tells that the leader of the current view got the transaction.
+	addedAt         time.Duration
+	// isSent tells that the transaction is in a bundle.
 	isSent bool
 	// exceedsIDRetention means that the transaction is still valid when execution
 	// forgets one of its resolved IDs, so forwarding it could pay that ID twice.
 	exceedsIDRetention bool
 }
+
+func (e *entry) isUnresolved() bool { return e.unresolvedCount > 0 }
 
 // Pool holds the transactions that this node's clients submitted.
 type Pool struct {
@@ -54,22 +56,16 @@ type Pool struct {
 	entries     []*entry
 	entriesByID map[types.IDDigest][]*entry
 
-	turn   schedule.Turn
-	unsent fairqueue.Queue[string, *entry]
-	// overdue are the entries of earlier views, oldest first. They are also in unsent.
-	overdue              []*entry
-	isScheduled          bool
-	isAwaitingCredit     bool
-	isForwardingComplete bool
+	batches   *batchpool.Pool
+	selection selection
+	forwarding
 }
 
 // NewPool returns an empty pool for a chain whose finalized block is tip.
-func NewPool(ctx *loop.Context, table *peers.Table, tip types.Header) *Pool {
-	p := &Pool{
-		ctx: ctx, peers: table, tip: tip, entriesByID: map[types.IDDigest][]*entry{},
-		Quota: &Quota{ctx: ctx, finalizedAt: ctx.Elapsed(), limitBytes: maxLimitBytes, memberBytes: map[string]int{}},
-	}
-	loop.Handle(ctx, wire.KindTransactionCredit, p.handleCredit)
+func NewPool(ctx *loop.Context, table *peers.Table, batches *batchpool.Pool, tip types.Header) *Pool {
+	p := &Pool{Quota: newQuota(ctx), ctx: ctx, peers: table, batches: batches, tip: tip, entriesByID: map[types.IDDigest][]*entry{}}
+	p.sendTimer, p.deliveryTimer = loop.NewTrigger(ctx, p.forward), loop.NewTrigger(ctx, p.checkDelivery)
+	loop.Handle(ctx, wire.KindAcknowledgments, p.handleAcknowledgments)
 	return p
 }
 
@@ -79,6 +75,7 @@ func (p *Pool) Len() int { return len(p.entries) }
 // Add takes verified transactions, whose IDs had no outcome up to
 // checkedHeight, and returns nil or a refusal for each.
 func (p *Pool) Add(transactions []types.RawTransaction, checkedHeight uint64) []error {
+	isScheduled := len(p.unsent) > 0
 	refusals := make([]error, len(transactions))
 	for index := range transactions {
 		if checkedHeight < p.tip.Height {
@@ -87,7 +84,9 @@ func (p *Pool) Add(transactions []types.RawTransaction, checkedHeight uint64) []
 			refusals[index] = p.addTransaction(transactions[index])
 		}
 	}
-	p.scheduleForwarding()
+	if !isScheduled {
+		p.scheduleForwarding()
+	}
 	return refusals
 }
 
@@ -95,7 +94,7 @@ func (p *Pool) addTransaction(transaction types.RawTransaction) error {
 	if p.isExpired(&transaction) {
 		return ErrExpired
 	}
-	added := &entry{transaction: transaction, member: string(transaction.Member), addedInView: p.turn.View}
+	added := &entry{transaction: transaction, member: string(transaction.Member), addedAt: p.ctx.Elapsed()}
 	for _, item := range transaction.Items() {
 		id := item.Digest()
 		others := p.entriesByID[id]
@@ -116,7 +115,7 @@ func (p *Pool) addTransaction(transaction types.RawTransaction) error {
 	}
 	p.entries = append(p.entries, added)
 	p.Quota.addBytes(added.member, len(transaction.Bytes))
-	p.unsent.Push(added.member, added)
+	p.queueEntry(added)
 	return nil
 }
 
@@ -132,18 +131,19 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	if len(p.entries) > 0 {
 		p.removeFinal(finalized.Result.IDs, hasGap)
 	}
-	p.Quota.adjustLimit(p.hasSkippedTransfer())
+	p.reviewBundles()
+	p.Quota.adjustLimit(p.countOverdueBytes(), p.batches.EstimateFullBlockBytes()/len(finalized.Result.Registry.Set.Validators()))
 }
 
-// hasSkippedTransfer reports whether a transfer was pending for the whole view of
-// the last block. Operations are rate-limited, so they show no saturation.
-func (p *Pool) hasSkippedTransfer() bool {
-	for _, oldest := range p.entries {
-		if !oldest.transaction.IsOperation {
-			return oldest.addedInView < p.tip.View
+func (p *Pool) countOverdueBytes() (sizeBytes int) {
+	deadline := p.ctx.Elapsed() - p.ctx.Slot/2
+	for _, pending := range p.entries {
+		if pending.addedAt > deadline {
+			break
 		}
+		sizeBytes += len(pending.transaction.Bytes)
 	}
-	return false
+	return sizeBytes
 }
 
 func (p *Pool) removeFinal(resolvedIDs []types.IDDigest, hasGap bool) {

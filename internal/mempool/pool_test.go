@@ -18,7 +18,7 @@ func checkEmpty(t *testing.T, p *Pool) {
 
 func TestOneOutcomeReleasesEveryTransactionWithItsID(t *testing.T) {
 	c := newCluster(nil)
-	n := c.getFollower(1)
+	n := c.getIngress(1)
 	signAmount := func(amount uint64) types.RawTransaction {
 		return parseTransaction(c.chain.SignTransfer(0, 1, "same", amount, 1))
 	}
@@ -57,11 +57,11 @@ func TestExpiryAndSkippedBlocksEndForwarding(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(nil)
-			n, transaction := c.getFollower(1), c.signTransfers(0, 3)
+			n, transaction := c.getIngress(1), c.signTransfers(0, 3)
 			n.checkAdd(t, transaction, nil)
 			n.pool.HandleFinalized(test.advanceChain(c))
 			checkEmpty(t, n.pool)
-			if c.RunFor(c.slot); c.getLeader().inbox.SizeBytes() != 0 {
+			if c.RunFor(c.slot); len(c.orderBatches()) != 0 {
 				t.Fatal("the released transaction was forwarded")
 			}
 			n.checkAdd(t, transaction, test.expectedRefusal)
@@ -72,7 +72,7 @@ func TestExpiryAndSkippedBlocksEndForwarding(t *testing.T) {
 func TestFullPoolAdmitsOnlyMembersBelowTheirShare(t *testing.T) {
 	c := newCluster(nil)
 	n := c.nodes[0]
-	if err := c.addBacklog(n, 0, maxLimitBytes+creditBytes); !errors.Is(err, ErrFull) {
+	if err := c.addBacklog(n, 0, maxLimitBytes+maxForwardedBytes); !errors.Is(err, ErrFull) {
 		t.Fatalf("pool took %d bytes of one member, expected ErrFull at %d", n.pool.Quota.sizeBytes, maxLimitBytes)
 	}
 	n.checkAdd(t, c.signTransfers(1, 1), nil)
@@ -81,7 +81,7 @@ func TestFullPoolAdmitsOnlyMembersBelowTheirShare(t *testing.T) {
 func TestPoolStaysSmallDuringAHaltAndLosesNothing(t *testing.T) {
 	c := newCluster(nil)
 	n := c.nodes[0]
-	c.RunFor((haltSlots + 1) * c.slot)
+	c.RunFor(11 * c.slot)
 	if err := c.addBacklog(n, 0, 2*minLimitBytes); !errors.Is(err, ErrFull) {
 		t.Fatalf("pool took %d bytes during a halt, expected ErrFull at %d", n.pool.Quota.sizeBytes, minLimitBytes)
 	}
@@ -105,7 +105,7 @@ func TestLaggingNodeDoesNotForwardAnIDThatExecutionForgot(t *testing.T) {
 	for range 2 * ledger.IDRetention / c.slot {
 		c.chain.AppendBlock()
 	}
-	n := c.getFollower(1)
+	n := c.getIngress(1)
 	n.checkAdd(t, parseTransaction(c.chain.SignTransfers(0, c.chain.NextSlot(), settled, unsettled)), nil)
 	for _, finalized := range c.chain.Blocks {
 		n.pool.HandleFinalized(finalized)

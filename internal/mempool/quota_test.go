@@ -3,44 +3,27 @@ package mempool
 import (
 	"errors"
 	"testing"
+
+	"marlowe.example/marrow/types"
 )
 
-func TestExecutionBacklogClosesThePoolUntilItDrains(t *testing.T) {
-	c := newCluster(nil)
+func TestOverloadKeepsBlocksFullAndTheBacklogShort(t *testing.T) {
+	const blockTransfers = 8000
+	c := newCluster(func(genesis *types.Genesis) { genesis.MaxBlockTransfers = blockTransfers })
 	n := c.nodes[0]
-	n.pool.Quota.SetExecuting(true)
-	if err := c.addBacklog(n, 0, 2*minLimitBytes); err != nil {
-		t.Fatalf("Add returned %v at the start of an execution", err)
-	}
-	c.RunFor(c.slot / 2)
-	n.checkAdd(t, c.signTransfers(0, 1), ErrFull)
-	n.checkAdd(t, c.signTransfers(1, 1), nil)
-	n.pool.Quota.SetExecuting(false)
-	n.checkAdd(t, c.signTransfers(0, 1), nil)
-}
-
-func TestSaturationLimitsThePoolToAboutOneBlockAndEnds(t *testing.T) {
-	c := newCluster(nil)
-	n := c.nodes[0]
-	quota := n.pool.Quota
-	for blockCount := range 2 {
-		quota.SetExecuting(true)
-		c.RunFor(c.slot / 2)
-		// Each block takes the whole pool, so a backlog admits half as much again.
-		expectedBytes := minLimitBytes * (2 + blockCount) / 2
-		if err := c.addBacklog(n, 0, 4*minLimitBytes); !errors.Is(err, ErrFull) || quota.sizeBytes < expectedBytes || !quota.IsSaturated() {
-			t.Fatalf("after %d blocks, Add returned %v at %d bytes, and IsSaturated %t", blockCount, err, quota.sizeBytes, quota.IsSaturated())
+	blockBytes := len(c.signTransfers(0, 250).Bytes) * blockTransfers / 250
+	for blockCount := range 6 {
+		if err := c.addBacklog(n, 0, 3*blockBytes); blockCount > 0 && (!errors.Is(err, ErrFull) || !n.pool.Quota.IsSaturated()) {
+			t.Fatalf("after %d blocks, Add returned %v and IsSaturated %t", blockCount, err, n.pool.Quota.IsSaturated())
 		}
-		quota.SetExecuting(false)
+		c.checkItemCounts(t, blockTransfers)
+	}
+	c.finalizeView()
+	checkEmpty(t, n.pool)
+	for range saturatedSlots {
 		c.finalizeView()
 	}
-	if err := c.addBacklog(n, 0, 4*minLimitBytes); !errors.Is(err, ErrFull) || !quota.IsSaturated() {
-		t.Fatalf("two blocks' worth gave %v and IsSaturated %t, expected ErrFull and true", err, quota.IsSaturated())
-	}
-	for range maxSaturatedBlocks {
-		c.finalizeView()
-	}
-	if err := c.addBacklog(n, 0, 8*minLimitBytes); err != nil || quota.IsSaturated() {
-		t.Fatalf("after the overload, Add returned %v and IsSaturated %t", err, quota.IsSaturated())
+	if err := c.addBacklog(n, 0, 4*blockBytes); err != nil || n.pool.Quota.IsSaturated() {
+		t.Fatalf("after the overload, Add returned %v and IsSaturated %t", err, n.pool.Quota.IsSaturated())
 	}
 }

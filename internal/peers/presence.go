@@ -14,7 +14,8 @@ type presence struct {
 	role   Role
 	height uint64
 	// isSlow is the sender's own diagnosis.
-	isSlow bool
+	isSlow   bool
+	landmark Landmark
 	// probe is the sender's elapsed nanoseconds plus one if it expects an answer.
 	probe uint64
 	// echo is the probe that the message answers, or zero.
@@ -26,6 +27,7 @@ func (p *presence) Code(c *codec.Coder) {
 	c.Uint8((*uint8)(&p.role))
 	c.Uint64(&p.height)
 	c.Bool(&p.isSlow)
+	c.Uint8((*uint8)(&p.landmark))
 	c.Uint64(&p.probe)
 	c.Uint64(&p.echo)
 	c.Uint64(&p.clockNanos)
@@ -36,7 +38,7 @@ func (p *presence) Code(c *codec.Coder) {
 
 func (t *Table) encodePresence(probe, echo uint64) []byte {
 	return codec.Encode(&presence{
-		role: t.role, height: t.height, isSlow: t.isSlow,
+		role: t.role, height: t.height, isSlow: t.isSlow, landmark: t.landmark,
 		probe: probe, echo: echo, clockNanos: uint64(t.ctx.Now().UnixNano()),
 	})
 }
@@ -66,7 +68,7 @@ func (t *Table) handlePresence(peer wire.Peer, message *presence) {
 		return
 	}
 	hasTakenOver := message.role == RoleActive && sender.role != RoleActive
-	sender.role, sender.isSlow = message.role, message.isSlow
+	sender.role, sender.isSlow, sender.landmark = message.role, message.isSlow, min(message.landmark, MaxLandmarks)
 	t.SetHeight(peer, message.height)
 	t.sortInstances(peer.Node)
 	if hasTakenOver && t.findPreferred(peer.Node) != sender {

@@ -36,9 +36,10 @@ func (r Role) String() string {
 }
 
 type instance struct {
-	peer   wire.Peer
-	role   Role
-	height uint64
+	landmark Landmark
+	peer     wire.Peer
+	role     Role
+	height   uint64
 	// isBehind says that height was more than one below the own when it was claimed.
 	isBehind bool
 	// probedAt is when the oldest unanswered probe was sent, if isProbed.
@@ -56,6 +57,7 @@ type Table struct {
 	ctx          *loop.Context
 	self         wire.Peer
 	isRegistered bool
+	landmark     Landmark
 	role         Role
 	isSlow       bool
 	height       uint64
@@ -85,6 +87,9 @@ func (t *Table) SelfPeer() wire.Peer { return t.self }
 
 // IsSelf reports whether node is the node's own ID.
 func (t *Table) IsSelf(node types.NodeID) bool { return t.isRegistered && node == t.self.Node }
+
+// IsOwnInstance reports whether peer is this process.
+func (t *Table) IsOwnInstance(peer wire.Peer) bool { return peer == t.self }
 
 // SetFinalized records the finalized height and the set that votes after it.
 func (t *Table) SetFinalized(height uint64, set *types.ValidatorSet) {

@@ -80,14 +80,6 @@ func (t *Table) TypicalRoundTrip() time.Duration {
 // TypicalPropagation is TypicalRoundTrip without the queueing, so overload does not raise it.
 func (t *Table) TypicalPropagation() time.Duration { return t.estimateNetwork().propagation }
 
-// GetPropagation returns the shortest round trip to node, or zero without a sample.
-func (t *Table) GetPropagation(node types.NodeID) time.Duration {
-	if preferred := t.findPreferred(node); preferred != nil {
-		return preferred.minRoundTrip
-	}
-	return 0
-}
-
 // GetTiming returns the last round trip to node, and how far its clock is ahead.
 func (t *Table) GetTiming(node types.NodeID) (roundTrip, clockOffset time.Duration) {
 	if preferred := t.findPreferred(node); preferred != nil {

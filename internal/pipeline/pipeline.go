@@ -1,6 +1,6 @@
-// Package pipeline overlaps a block's transfer and execution with its slot. The
-// leader turns forwarded transactions into a stream of segments, and every
-// other validator turns that stream into the same block.
+// Package pipeline overlaps a block's execution with its slot. The leader orders
+// disseminated batches in a stream of segments, and every other validator turns that
+// stream into the same block.
 package pipeline
 
 import (
@@ -9,25 +9,28 @@ import (
 	"marlowe.example/marrow/internal/broadcast"
 	"marlowe.example/marrow/internal/chain"
 	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/crypto/ed25519"
 	"marlowe.example/marrow/internal/loop"
-	"marlowe.example/marrow/internal/mempool"
 	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/replica/batchpool"
 	"marlowe.example/marrow/internal/schedule"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
 
+// maxOrderedBytes bounds the batches of one block, the transactions that it skips included.
+const maxOrderedBytes = types.MaxBlockBytesLimit + types.MaxBlockBytesLimit/4
+
 // Part is the payload of every segment after the prologue. An empty part only
 // shows that the leader is alive.
 type Part struct {
 	LateVotes []types.Aggregate
-	Batch     []byte
+	Batches   []broadcast.Key
 }
 
+// Code defines the binary layout.
 func (p *Part) Code(c *codec.Coder) {
 	codec.Slice(c, &p.LateVotes, types.MaxLateVotesPerBlock)
-	c.Rest(&p.Batch)
+	codec.Slice(c, &p.Batches, types.MaxBatchesPerBlock)
 }
 
 // Pipeline is used on the loop only.
@@ -36,32 +39,57 @@ type Pipeline struct {
 	OnProgress func(types.View)
 	// OnPrologue is called with each stream's prologue, before it is verified.
 	OnPrologue func(wire.Peer, *chain.Prologue)
-	// OnFailure is called when a view's stream does not give a valid block.
+	// OnFailure is called when a view's stream does not give an acceptable block.
 	OnFailure func(types.View, error)
+	// OrdersNothing makes this a faulty leader, for the simulator and the lab.
+	OrdersNothing bool
 
 	ctx         *loop.Context
 	peers       *peers.Table
 	chain       *chain.Chain
-	inbox       *mempool.Inbox
+	batches     *batchpool.Pool
 	broadcaster *broadcast.Broadcaster
 	turn        schedule.Turn
-	receptions  map[types.View]*reception
-	production  *production
+	// landmarks change only with the validator set.
+	landmarks  []types.NodeID
+	receptions map[types.View]*reception
+	production *production
 }
 
-// New returns a pipeline that signs segments with the transport key.
-func New(ctx *loop.Context, table *peers.Table, blocks *chain.Chain, key *ed25519.PrivateKey) *Pipeline {
-	p := &Pipeline{ctx: ctx, peers: table, chain: blocks, receptions: map[types.View]*reception{}}
-	p.broadcaster = broadcast.New(ctx, table, key, p)
-	p.inbox = mempool.NewInbox(ctx, table, p.cutIfReady)
+// New returns a pipeline. It passes each turn on to broadcaster and batches.
+func New(ctx *loop.Context, table *peers.Table, blocks *chain.Chain, broadcaster *broadcast.Broadcaster, batches *batchpool.Pool) *Pipeline {
+	p := &Pipeline{ctx: ctx, peers: table, chain: blocks, broadcaster: broadcaster, batches: batches, receptions: map[types.View]*reception{}}
+	broadcaster.Segments = p
+	ctx.RunEvery(ctx.Slot, func() { table.UpdateLandmark(p.landmarks) })
+	batches.OnChange = func() {
+		p.ResumeReceptions()
+		p.orderIfReady()
+	}
 	return p
 }
 
 // HandleTurn abandons the own block and the streams of views that have passed.
 func (p *Pipeline) HandleTurn(turn schedule.Turn) {
-	p.turn, p.production = turn, nil
+	if p.turn.Schedule == nil || p.turn.Set != turn.Set {
+		p.landmarks = turn.DrawDisseminators(0)
+	}
+	if turn.View != p.turn.View || turn.Leader != p.turn.Leader {
+		p.production = nil
+	}
+	p.turn = turn
 	p.broadcaster.HandleTurn(turn)
-	p.inbox.HandleTurn(turn)
-	maps.DeleteFunc(p.receptions, func(view types.View, _ *reception) bool { return !turn.IsNear(view) })
+	p.batches.HandleTurn(turn)
+	maps.DeleteFunc(p.receptions, func(view types.View, r *reception) bool {
+		return !turn.IsNear(view) || turn.FindLeader(view) != r.leader
+	})
 	p.ResumeReceptions()
+}
+
+// beginBlock starts the block of prologue, and for the current view its order of batches.
+func (p *Pipeline) beginBlock(prologue *chain.Prologue, done func(*types.Header, error)) (*chain.Builder, error) {
+	builder, err := p.chain.Begin(prologue, done)
+	if err == nil && prologue.View == p.turn.View {
+		p.batches.OpenBlock(p.chain.ListUnfinalizedResults(prologue.Parent.Header.Hash()))
+	}
+	return builder, err
 }

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"time"
 
+	"marlowe.example/marrow/internal/broadcast"
 	"marlowe.example/marrow/internal/chain"
 	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/replica/batchpool"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
@@ -14,11 +16,15 @@ import (
 // reception turns another leader's stream into a block.
 type reception struct {
 	view     types.View
+	leader   types.NodeID
 	prologue *chain.Prologue
 	// builder is nil, and parts wait, until the view is entered and the parent held.
 	builder      *chain.Builder
 	waitingParts []Part
-	payloadCount uint32
+	// waitingKeys are the ordered batches from the first one that has not arrived.
+	waitingKeys            []broadcast.Key
+	batchCount, addedBytes int
+	payloadCount           uint32
 	// sealedCount is zero until the proposal arrives.
 	sealedCount         uint32
 	progressAt          time.Duration
@@ -27,7 +33,7 @@ type reception struct {
 
 func (p *Pipeline) getReception(view types.View) *reception {
 	if p.receptions[view] == nil {
-		p.receptions[view] = &reception{view: view}
+		p.receptions[view] = &reception{view: view, leader: p.turn.FindLeader(view)}
 	}
 	return p.receptions[view]
 }
@@ -70,11 +76,11 @@ func (r *reception) addPayload(payload []byte) error {
 	return nil
 }
 
-// Seal records the segment count of a proposal for a near view.
-func (p *Pipeline) Seal(view types.View, segmentCount uint32) {
+// Seal takes the seal of a proposal for a near view.
+func (p *Pipeline) Seal(sender wire.Peer, view types.View, seal broadcast.Seal) {
 	r := p.getReception(view)
-	r.sealedCount, r.progressAt = segmentCount, p.ctx.Elapsed()
-	p.broadcaster.Seal(view, segmentCount)
+	r.sealedCount, r.progressAt = seal.SegmentCount, p.ctx.Elapsed()
+	p.broadcaster.HandleSeal(sender, view, seal)
 	p.resume(r)
 }
 
@@ -100,32 +106,79 @@ func (p *Pipeline) resume(r *reception) {
 	}
 	if r.builder == nil {
 		var err error
-		r.builder, err = p.chain.Begin(r.prologue, func(_ *types.Header, err error) { p.endReception(r, err) })
+		r.builder, err = p.beginBlock(r.prologue, func(_ *types.Header, err error) { p.endReception(r, err) })
 		if err != nil {
 			if !errors.Is(err, chain.ErrUnknownParent) {
 				p.endReception(r, err)
 			}
 			return
 		}
+		p.watchOrder(r, p.ctx.Elapsed())
 	}
-	for _, next := range r.waitingParts {
+	if err := p.addParts(r); err != nil {
+		p.endReception(r, err)
+		return
+	}
+	p.addHeldBatches(r)
+	if r.sealedCount != 0 && r.payloadCount >= r.sealedCount && len(r.waitingKeys) == 0 {
+		r.isFinishing = true
+		p.batches.ConcludeVerification(r.builder.Finish)
+	}
+}
+
+func (p *Pipeline) addParts(r *reception) error {
+	parts := r.waitingParts
+	r.waitingParts = nil
+	for _, next := range parts {
+		if r.batchCount += len(next.Batches); r.batchCount > types.MaxBatchesPerBlock {
+			return fmt.Errorf("stream orders more than %d batches", types.MaxBatchesPerBlock)
+		}
 		if len(next.LateVotes) > 0 {
 			r.builder.AddLateVotes(next.LateVotes)
 		}
-		if len(next.Batch) > 0 {
-			r.builder.AddBatch(next.Batch)
+		r.waitingKeys = append(r.waitingKeys, next.Batches...)
+	}
+	if orderedBytes := p.countOrderedBytes(r); orderedBytes > maxOrderedBytes {
+		return fmt.Errorf("stream orders %d bytes, the limit is %d", orderedBytes, maxOrderedBytes)
+	}
+	return nil
+}
+
+// countOrderedBytes omits the batches that have not arrived.
+func (p *Pipeline) countOrderedBytes(r *reception) int {
+	sizeBytes := r.addedBytes
+	for _, key := range r.waitingKeys {
+		if batch := p.batches.Find(key); batch != nil {
+			sizeBytes += len(batch.Bytes)
 		}
 	}
-	r.waitingParts = nil
-	if r.sealedCount != 0 && r.payloadCount >= r.sealedCount {
-		r.isFinishing = true
-		r.builder.Finish()
+	return sizeBytes
+}
+
+// addHeldBatches executes the ordered batches up to the first missing one, and pulls the missing ones.
+func (p *Pipeline) addHeldBatches(r *reception) {
+	var held []*batchpool.Batch
+	for index, key := range r.waitingKeys {
+		if batch := p.batches.Find(key); batch == nil {
+			p.broadcaster.Expect(r.view, key)
+		} else if index == len(held) {
+			held, r.addedBytes = append(held, batch), r.addedBytes+len(batch.Bytes)
+		}
 	}
+	if len(held) == 0 {
+		return
+	}
+	r.waitingKeys, r.progressAt = r.waitingKeys[len(held):], p.ctx.Elapsed()
+	if r.view == p.turn.View {
+		p.batches.MarkOrdered(held)
+	}
+	r.builder.AddBatches(batchpool.ListContents(held), func(bool) {})
 }
 
 func (p *Pipeline) endReception(r *reception, err error) {
 	r.isDone = true
 	if err != nil {
+		p.broadcaster.Cancel(r.view)
 		p.OnFailure(r.view, err)
 	}
 }

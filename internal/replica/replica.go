@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/blocksync"
+	"marlowe.example/marrow/internal/broadcast"
 	"marlowe.example/marrow/internal/chain"
 	"marlowe.example/marrow/internal/consensus"
 	"marlowe.example/marrow/internal/crypto/bls"
@@ -22,6 +23,7 @@ import (
 	"marlowe.example/marrow/internal/mempool"
 	"marlowe.example/marrow/internal/peers"
 	"marlowe.example/marrow/internal/pipeline"
+	"marlowe.example/marrow/internal/replica/batchpool"
 	"marlowe.example/marrow/internal/replica/trust"
 	"marlowe.example/marrow/internal/schedule"
 	"marlowe.example/marrow/internal/signer"
@@ -73,13 +75,15 @@ type Replica struct {
 	Peers     *peers.Table
 	Chain     *chain.Chain
 	Pool      *mempool.Pool
+	Pipeline  *pipeline.Pipeline
 	Syncer    *blocksync.Syncer
 	Enforcer  *enforcer.Enforcer
 	Forks     *forkwatch.Watcher
 	Consensus *consensus.Engine
 
-	config  Config
-	closers []func() error
+	config       Config
+	disseminator *mempool.Disseminator
+	closers      []func() error
 	// nextActivationHeight and nextSignalHeight pace the node's own operations.
 	nextActivationHeight, nextSignalHeight uint64
 }
@@ -117,11 +121,15 @@ func (r *Replica) openChain() (err error) {
 		return err
 	}
 	r.Peers = peers.NewTable(r.Context, r.config.InstanceID)
-	r.Pool = mempool.NewPool(r.Context, r.Peers, r.Chain.Finality().Header)
+	broadcaster := broadcast.New(r.Context, r.Peers, r.config.TransportKey)
+	batches := batchpool.New(r.Context, broadcaster, r.Chain.Registry())
+	r.Pipeline = pipeline.New(r.Context, r.Peers, r.Chain, broadcaster, batches)
+	r.disseminator = mempool.NewDisseminator(r.Context, r.Peers, batches)
+	r.Pool = mempool.NewPool(r.Context, r.Peers, batches, r.Chain.Finality().Header)
 	r.Syncer = blocksync.New(r.Context, r.Chain, r.Peers, r.Store, r.Ledger, r.Prover)
-	r.Chain.OnExecuting = r.Pool.Quota.SetExecuting
 	r.Syncer.IsSaturated = r.Pool.Quota.IsSaturated
 	r.Chain.Subscribe(func(finalized *ledger.Finalized) { r.Context.LastBlockBytes = finalized.Block.CountBatchBytes() })
+	r.Chain.Subscribe(batches.HandleFinalized)
 	r.Chain.Subscribe(r.Pool.HandleFinalized)
 	r.Chain.Subscribe(r.Syncer.HandleFinalized)
 	r.Chain.Subscribe(r.activateIfPending)
@@ -171,10 +179,9 @@ func (r *Replica) openConsensus() error {
 	if stored.IsDamaged {
 		r.config.Logger.Warn("the watermark file is damaged; recovery treats it as a restored disk")
 	}
-	stream := pipeline.New(r.Context, r.Peers, r.Chain, r.config.TransportKey)
 	r.Consensus, err = consensus.New(r.Context, consensus.Dependencies{
 		Peers: r.Peers, Chain: r.Chain, Signer: guardedKey, Enforcer: r.Enforcer, TransportKey: r.config.TransportKey,
-		Pipeline:   stream,
+		Pipeline:   r.Pipeline,
 		SyncBlocks: r.Store.Sync, RequestSync: r.Syncer.Request, ObserveFinality: r.Forks.ObserveFinality,
 		IsBehindCheckpoint: r.isBehindCheckpoint, OnTurn: r.handleTurn,
 		OnRole: func() {
@@ -187,10 +194,10 @@ func (r *Replica) openConsensus() error {
 		return err
 	}
 	engine := r.Consensus
-	stream.OnProgress, stream.OnPrologue, stream.OnFailure = engine.HandleProgress, engine.HandlePrologue, engine.HandleStreamFailure
+	r.Pipeline.OnProgress, r.Pipeline.OnPrologue, r.Pipeline.OnFailure = engine.HandleProgress, engine.HandlePrologue, engine.HandleStreamFailure
 	r.Chain.OnChange = func() {
 		engine.HandleChainChange()
-		stream.ResumeReceptions()
+		r.Pipeline.ResumeReceptions()
 	}
 	return nil
 }
@@ -219,6 +226,7 @@ func (r *Replica) Close() error {
 
 func (r *Replica) handleTurn(turn schedule.Turn) {
 	r.stopIfOutdated()
+	r.disseminator.HandleTurn(turn)
 	r.Pool.HandleTurn(turn)
 	r.Enforcer.HandleView(turn.View, turn.Leader, turn.FindLeader(turn.View+1))
 	if r.config.OnTurn != nil {

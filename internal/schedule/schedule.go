@@ -59,7 +59,15 @@ func (s *Schedule) VerifyLeaderSignature(view types.View, message []byte, signat
 
 // VerifySignature reports whether signer is in Set, and its transport key signed message.
 func (s *Schedule) VerifySignature(signer types.NodeID, message []byte, signature ed25519.Signature) bool {
-	return s.Set.Find(signer) != nil && ed25519.VerifyCached(s.registry.Validators[signer].TransportKey, message, signature)
+	return s.Set.Find(signer) != nil && ed25519.VerifyCached(s.FindTransportKey(signer), message, signature)
+}
+
+// FindTransportKey returns the zero key unless node is in Set.
+func (s *Schedule) FindTransportKey(node types.NodeID) (key types.PublicKey) {
+	if s.Set.Find(node) != nil {
+		key = s.registry.Validators[node].TransportKey
+	}
+	return key
 }
 
 // Turn describes the current view.

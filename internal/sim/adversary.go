@@ -88,7 +88,7 @@ func (a *adversary) interceptSend(peer wire.Peer, kind wire.Kind, payload []byte
 			local.sendMessage(kind, payload)
 		}
 	case a.hasBehavior(leaderBehaviors) && isLeaderMessage:
-	case a.hasBehavior(RelayNothing) && !isLeaderMessage && (kind == wire.KindSegment || kind == wire.KindCandidateResponse):
+	case a.hasBehavior(RelayNothing) && !isLeaderMessage && (kind == wire.KindSegment || kind == wire.KindBatch || kind == wire.KindCandidateResponse):
 	case a.hasBehavior(Withhold) && (a.withheldKinds>>kind&1 == 1 || a.withheldFrom.Has(peer.Node)):
 	default:
 		local.sendMessage(kind, a.editPayload(kind, payload))
@@ -123,9 +123,6 @@ func (a *adversary) interceptReceive(local *endpoint, message *Message) bool {
 	}
 	if a.hasBehavior(ReplayMessages) && c.drawBool(0.1) {
 		a.After(c.drawDuration(drawElement(a.random, Slot/8, 8*Slot)), func() { a.sendToNodes(c.drawNodes(0.5), message.Kind, message.Payload) })
-	}
-	if a.hasBehavior(RelayNothing) && message.Kind == wire.KindTransactions {
-		return false
 	}
 	if a.hasBehavior(SignEverything) {
 		a.signRequest(local, message)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/broadcast"
 	"marlowe.example/marrow/internal/chain"
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
@@ -60,7 +61,7 @@ func (h *Host) BuildForgedBlock(view types.View, audience types.Bitmap, done fun
 
 // SignProposal returns the host's proposal of justification's block in view.
 func (h *Host) SignProposal(view types.View, justification types.Justification, segmentCount uint32) *protocol.Proposal {
-	proposal := &protocol.Proposal{View: view, Leader: h.Node, Justification: justification, SegmentCount: segmentCount}
+	proposal := &protocol.Proposal{View: view, Leader: h.Node, Justification: justification, Seal: broadcast.Seal{SegmentCount: segmentCount}}
 	proposal.Signature = h.cluster.TransportKeys[h.Node].SignMessage(proposal.BuildSignedMessage(h.cluster.GenesisHash))
 	return proposal
 }

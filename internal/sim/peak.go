@@ -190,7 +190,7 @@ func (r *peakRun) hasPendingTransfer() bool {
 }
 
 func (r *peakRun) handleFinalized(h *Host, finalized *ledger.Finalized) {
-	if header := &finalized.Block.Header; h.index == 0 && r.config.Blocks != nil {
+	if header := &finalized.Block.Header; h.index == 0 && header.Height > 3 && r.config.Blocks != nil {
 		fmt.Fprintf(r.config.Blocks, "%7.3f s after the fault's start: height %d, view %d, %d transfers, final %v after its slot\n",
 			(r.Elapsed() - r.faultStartedAt).Seconds(), header.Height, header.View, header.OutcomeCount,
 			h.process.Now().Sub(r.Genesis.SlotEnd(header.Slot)).Round(time.Millisecond))

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"testing"
 
+	"marlowe.example/marrow/internal/broadcast"
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/crypto/ed25519"
 	"marlowe.example/marrow/internal/testnet"
@@ -12,20 +13,20 @@ import (
 )
 
 type emptySegment struct {
-	signature        ed25519.Signature
-	view             types.View
-	index, rootCount uint32
-	fanOut           uint8
-	relays           types.Bitmap
+	signature ed25519.Signature
+	view      types.View
+	index     uint32
+	relays    types.Bitmap
 }
 
 func (s *emptySegment) Code(c *codec.Coder) {
 	c.Fixed(s.signature[:])
 	s.view.Code(c)
 	c.Uint32(&s.index)
-	c.Uint32(&s.rootCount)
-	c.Uint8(&s.fanOut)
+	c.Uint64(new(uint64)) // Validator 0 is the signer and the leader.
+	c.Uint8(new(uint8(broadcast.ShapeBulk)))
 	s.relays.Code(c)
+	codec.Slice(c, &[]types.Bitmap{types.NewBitmap(1, 2, 3)}, 1) // The others are one site.
 }
 
 // Each validator gets its own variant of each segment, and forwards it to all others.
@@ -38,7 +39,7 @@ func TestLeaderCannotMakeCorrectRelaysThrottleEachOther(t *testing.T) {
 	s.WaitForView(view, s.Hosts...)
 	for _, relay := range s.Hosts[1:] {
 		for offset := range uint32(segmentCount) {
-			encoded := codec.Encode(&emptySegment{view: view, index: firstIndex + offset, rootCount: 1, fanOut: 32, relays: types.NewBitmap(relay.Node)})
+			encoded := codec.Encode(&emptySegment{view: view, index: firstIndex + offset, relays: types.NewBitmap(relay.Node)})
 			hash := types.Hash(sha256.Sum256(encoded[len(ed25519.Signature{}):]))
 			signature := s.TransportKeys[0].SignMessage(types.EncodeInDomain("segment", &s.GenesisHash, &hash))
 			copy(encoded, signature[:])

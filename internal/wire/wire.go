@@ -46,8 +46,8 @@ const (
 	KindQueryReply
 	KindDuplicate
 	KindSegment
-	KindSegmentRequest
-	KindTransactionCredit
+	KindRepairRequest
+	KindAcknowledgments
 	KindTransactions
 	KindCandidateRequest
 	KindCandidateResponse
@@ -66,10 +66,12 @@ const (
 	KindForkResponse
 	KindLookupRequest
 	KindLookupResponse
-	KindSegmentInquiry
-	KindSegmentOffer
+	KindRepairInquiry
+	KindRepairOffer
 	KindVoteCheckRequest
 	KindVoteCheckResponse
+	KindBatch
+	KindBatchReminder
 	KindCount
 )
 
@@ -97,11 +99,13 @@ var kinds = [KindCount]struct {
 	KindQuery:             {"query", PriorityConsensus, maxProofBytes},
 	KindQueryReply:        {"query_reply", PriorityConsensus, maxProofBytes},
 	KindDuplicate:         {"duplicate", PriorityConsensus, maxControlBytes},
-	KindSegment:           {"segment", PriorityBlock, maxSegmentBytes},
-	KindSegmentInquiry:    {"segment_inquiry", PriorityConsensus, maxControlBytes},
-	KindSegmentOffer:      {"segment_offer", PriorityConsensus, maxControlBytes},
-	KindSegmentRequest:    {"segment_request", PriorityConsensus, maxControlBytes},
-	KindTransactionCredit: {"transaction_credit", PriorityConsensus, maxControlBytes},
+	KindSegment:           {"segment", PriorityConsensus, maxSegmentBytes},
+	KindBatch:             {"batch", PriorityBlock, maxProofBytes},
+	KindBatchReminder:     {"batch_reminder", PriorityBlock, maxControlBytes},
+	KindRepairInquiry:     {"repair_inquiry", PriorityConsensus, maxControlBytes},
+	KindRepairOffer:       {"repair_offer", PriorityBlock, maxControlBytes},
+	KindRepairRequest:     {"repair_request", PriorityConsensus, maxControlBytes},
+	KindAcknowledgments:   {"acknowledgments", PriorityConsensus, maxControlBytes},
 	KindTransactions:      {"transactions", PriorityBlock, maxSegmentBytes},
 	KindCandidateRequest:  {"candidate_request", PriorityConsensus, maxControlBytes},
 	KindCandidateResponse: {"candidate_response", PriorityBlock, MaxBlockMessageBytes},

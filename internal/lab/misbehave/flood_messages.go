@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/broadcast"
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/wire"
@@ -29,9 +30,9 @@ func (f fields) Code(c *codec.Coder) {
 		case uint64:
 			c.Uint64(&value)
 		case []byte:
-			c.Fixed(value)
-		case []uint32:
-			codec.SliceFunc(c, &value, len(value), c.Uint32)
+			c.Bytes(&value, len(value))
+		case []broadcast.Key:
+			codec.Slice(c, &value, len(value))
 		case []uint64:
 			codec.SliceFunc(c, &value, len(value), c.Uint64)
 		case []types.IDDigest:
@@ -53,7 +54,10 @@ func newMessage(kind wire.Kind, values ...any) message {
 // buildRequests returns small valid requests with large or expensive responses.
 func (f *flooder) buildRequests() []message {
 	requestID, view, tip := f.Random().Uint64(), f.turn.View, f.replica.Chain.Finality().Header
-	segmentIndexes := []uint32{0, 1, 2, 3, 4, 5, 6, 7}
+	var segmentKeys []broadcast.Key
+	for index := range 8 {
+		segmentKeys = append(segmentKeys, broadcast.Key(codec.Encode(fields{&view, uint64(index)})))
+	}
 	return []message{
 		newMessage(wire.KindSyncRequest, requestID, 1+f.Random().Uint64N(max(1, tip.Height)), uint64(math.MaxUint32), false, false, tip.Height),
 		newMessage(wire.KindErasRequest, requestID, uint64(0), tip.Era(), tip.Height),
@@ -62,22 +66,22 @@ func (f *flooder) buildRequests() []message {
 		newMessage(wire.KindCandidateRequest, requestID, new(tip.Hash())),
 		newMessage(wire.KindForkRequest, requestID, []uint64{1, tip.Height}, tip.Height),
 		newMessage(wire.KindLookupRequest, requestID, tip.Height, make([]types.IDDigest, lookupIDCount)),
-		newMessage(wire.KindSegmentInquiry, &view, segmentIndexes),
-		newMessage(wire.KindSegmentRequest, &view, segmentIndexes),
+		newMessage(wire.KindRepairInquiry, segmentKeys),
+		newMessage(wire.KindRepairRequest, segmentKeys),
 		newMessage(wire.KindSubscribe, new(view-1), true),
 		newMessage(wire.KindSubscribe, &view, true),
 		newMessage(wire.KindQuery, &protocol.Query{Nonce: protocol.Nonce(requestID)}),
-		newMessage(wire.KindTransactionCredit, &view),
+		newMessage(wire.KindBatchReminder, segmentKeys),
 	}
 }
 
 // buildFlood returns well-formed messages: requests, replays, and transactions,
 // votes and evidence that only a signature check refuses.
 func (f *flooder) buildFlood() []message {
-	view, finality := f.turn.View, f.replica.Chain.Finality()
+	finality := f.replica.Chain.Finality()
 	messages := append(f.buildRequests(),
 		newMessage(wire.KindDuplicate, uint64(0)),
-		newMessage(wire.KindTransactions, &view, finality.Header.Height, true, f.getForgedTransactions()))
+		newMessage(wire.KindTransactions, finality.Header.Height, []uint64{f.Random().Uint64()}, f.getForgedTransactions()))
 	for kind, payload := range f.lastReceived {
 		if len(payload) > 0 {
 			messages = append(messages, message{wire.Kind(kind), payload})

@@ -1,6 +1,7 @@
 package misbehave
 
 import (
+	"marlowe.example/marrow/internal/broadcast"
 	"marlowe.example/marrow/internal/chain"
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/consensus"
@@ -53,7 +54,7 @@ func (n *faultyNode) buildSecondBlock(evidence []types.Evidence, strayVotes []ty
 }
 
 func (n *faultyNode) proposeSecondBlock(header *types.Header) {
-	proposal := &protocol.Proposal{View: header.View, Leader: n.turn.Leader, Justification: types.Justification{Header: *header}, SegmentCount: 1}
+	proposal := &protocol.Proposal{View: header.View, Leader: n.turn.Leader, Justification: types.Justification{Header: *header}, Seal: broadcast.Seal{SegmentCount: 1}}
 	proposal.Signature = n.home.TransportKey.SignMessage(proposal.BuildSignedMessage(n.replica.Context.GenesisHash))
 	n.secondBlockView = header.View
 	n.replica.Context.Logger.Info("proposing a second block", "view", header.View, "height", header.Height)

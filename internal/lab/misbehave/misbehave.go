@@ -102,15 +102,16 @@ func (n *faultyNode) attachReplica(r *replica.Replica) {
 // interceptedKinds are the kinds that are neither requests nor responses of loop.Call.
 var interceptedKinds = []wire.Kind{
 	wire.KindProposal, wire.KindAnnouncement, wire.KindShares, wire.KindLateVotes, wire.KindTimeout, wire.KindStatus, wire.KindQueryReply,
-	wire.KindDuplicate, wire.KindSegment, wire.KindSegmentInquiry, wire.KindSegmentOffer, wire.KindTransactions, wire.KindEvidence, wire.KindStrayVotes,
+	wire.KindDuplicate, wire.KindSegment, wire.KindBatch, wire.KindRepairInquiry, wire.KindRepairOffer, wire.KindTransactions,
+	wire.KindEvidence, wire.KindStrayVotes,
 }
 
 // interceptReceive reports whether the replica gets the message.
 func (n *faultyNode) interceptReceive(peer wire.Peer, kind wire.Kind, payload []byte) bool {
 	n.lastReceived[kind] = payload
-	if kind == wire.KindSegmentInquiry && n.isEnabled(Withhold) {
+	if kind == wire.KindRepairInquiry && n.isEnabled(Withhold) {
 		// An offer has the layout of an inquiry, so this offers everything.
-		n.Env.Send(peer, wire.KindSegmentOffer, payload)
+		n.Env.Send(peer, wire.KindRepairOffer, payload)
 		return false
 	}
 	return kind != wire.KindDuplicate || !n.isEnabled(UnprotectedPair)
@@ -118,7 +119,7 @@ func (n *faultyNode) interceptReceive(peer wire.Peer, kind wire.Kind, payload []
 
 // dataKinds are the kinds that Withhold never sends.
 var dataKinds = []wire.Kind{
-	wire.KindSegment, wire.KindCandidateResponse, wire.KindSyncResponse, wire.KindSnapshotResponse,
+	wire.KindSegment, wire.KindBatch, wire.KindCandidateResponse, wire.KindSyncResponse, wire.KindSnapshotResponse,
 	wire.KindErasResponse, wire.KindForkResponse, wire.KindLookupResponse,
 }
 

@@ -8,6 +8,7 @@ import (
 	"marlowe.example/marrow/internal/broadcast"
 	"marlowe.example/marrow/internal/chain"
 	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/loop"
 	"marlowe.example/marrow/internal/pipeline"
 	"marlowe.example/marrow/internal/replica"
@@ -30,13 +31,18 @@ func (l Leader) StreamBlock(header *types.Header, prologue *chain.Prologue, batc
 	// A separate context keeps the broadcaster from replacing the replica's handlers.
 	original := l.Replica.Context
 	ctx := &loop.Context{Env: l.Env, Genesis: original.Genesis, GenesisHash: original.GenesisHash, Slot: original.Slot, Logger: original.Logger}
-	stream, shape := broadcast.New(ctx, l.Replica.Peers, l.TransportKey, nil), broadcast.Shape{RootCount: types.MaxValidators}
+	stream := broadcast.New(ctx, l.Replica.Peers, l.TransportKey)
 	stream.HandleTurn(l.Turn)
-	proposal := &protocol.Proposal{View: l.Turn.View, Leader: l.Turn.Leader, Justification: types.Justification{Header: *header}}
-	proposal.SegmentCount = stream.Publish(codec.Encode(prologue), shape)
+	stream.PublishSegment(codec.Encode(prologue), broadcast.ShapeDirect)
 	for _, batch := range batches {
-		proposal.SegmentCount = stream.Publish(codec.Encode(&pipeline.Part{Batch: batch}), shape)
+		// Unless the leader is a disseminator, only the copy that follows the order is kept.
+		publishBatch := func() broadcast.Key {
+			return stream.PublishBatch(header.Height-1, []*ledger.Batch{{Bytes: batch, CheckedHeight: header.Height - 1}}, broadcast.ShapeDirect).Key
+		}
+		stream.PublishSegment(codec.Encode(&pipeline.Part{Batches: []broadcast.Key{publishBatch()}}), broadcast.ShapeDirect)
+		publishBatch()
 	}
+	proposal := &protocol.Proposal{View: l.Turn.View, Leader: l.Turn.Leader, Justification: types.Justification{Header: *header}, Seal: stream.BuildSeal()}
 	proposal.Signature = l.TransportKey.SignMessage(proposal.BuildSignedMessage(ctx.GenesisHash))
 	return proposal
 }

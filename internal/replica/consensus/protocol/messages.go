@@ -5,6 +5,7 @@ package protocol
 import (
 	"errors"
 
+	"marlowe.example/marrow/internal/broadcast"
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/crypto/bls"
 	"marlowe.example/marrow/internal/crypto/ed25519"
@@ -100,7 +101,7 @@ type Proposal struct {
 	// Collectors aggregate the view's signatures besides the leader.
 	Collectors []types.NodeID
 	types.Justification
-	SegmentCount uint32
+	broadcast.Seal
 }
 
 // Code defines the binary layout.
@@ -110,7 +111,7 @@ func (p *Proposal) Code(c *codec.Coder) {
 	p.Leader.Code(c)
 	codec.Slice(c, &p.Collectors, MaxCollectors)
 	p.Justification.Code(c)
-	c.Uint32(&p.SegmentCount)
+	p.Seal.Code(c)
 }
 
 // BuildSignedMessage returns the bytes that the leader's transport key signs.

@@ -1,0 +1,97 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"sync/atomic"
+
+	"marlowe.example/marrow/internal/crypto/ed25519"
+	"marlowe.example/marrow/types"
+)
+
+// Batch is concatenated transactions that a leader can order into a block. Its fields
+// are immutable, and its methods are safe on any goroutine.
+type Batch struct {
+	Bytes []byte
+	// CheckedHeight is the height up to which ingress found none of its IDs.
+	CheckedHeight uint64
+	// Sender is the node that is responsible for the signatures.
+	Sender types.NodeID
+
+	hash       atomic.Pointer[types.Hash]
+	isVerified atomic.Bool
+}
+
+// Hash returns the SHA-256 digest of Bytes, which it computes once.
+func (b *Batch) Hash() types.Hash {
+	if b.hash.Load() == nil {
+		b.hash.Store(new(types.Hash(sha256.Sum256(b.Bytes))))
+	}
+	return *b.hash.Load()
+}
+
+// IsVerified reports whether this process has found all signatures valid.
+func (b *Batch) IsVerified() bool { return b.isVerified.Load() }
+
+// MarkVerified is for a batch of transactions that this process has verified before.
+func (b *Batch) MarkVerified() { b.isVerified.Store(true) }
+
+// BatchVerifier checks the signatures of many batches with one equation. It reads no
+// state, so it can run ahead of execution. It is not safe for concurrent use.
+type BatchVerifier struct {
+	signingPrefix []byte
+	signatures    *ed25519.Stream
+	added         []*Batch
+	isMalformed   bool
+}
+
+// NewBatchVerifier returns a verifier for the network with genesisHash.
+func NewBatchVerifier(genesisHash types.Hash) *BatchVerifier {
+	return &BatchVerifier{signingPrefix: types.BuildSigningPrefix(genesisHash), signatures: ed25519.NewStream()}
+}
+
+// Add does most of the work for batches. Their verdict comes from Conclude.
+func (v *BatchVerifier) Add(batches ...*Batch) {
+	v.added = append(v.added, batches...)
+	v.addSignatures(batches)
+}
+
+func (v *BatchVerifier) addSignatures(batches []*Batch) {
+	for _, batch := range batches {
+		for rest := batch.Bytes; len(rest) > 0 && !v.isMalformed; {
+			raw, next, err := types.ParseRawTransaction(rest)
+			if rest, v.isMalformed = next, err != nil; err == nil {
+				v.signatures.Add(raw.Key, raw.Signature(), v.signingPrefix, raw.Body())
+			}
+		}
+	}
+	v.signatures.Flush()
+}
+
+// Conclude marks the added batches as verified, except all of a sender with an invalid
+// signature or a malformed transaction. Locating each defect would let one node
+// multiply the work of every validator.
+func (v *BatchVerifier) Conclude() {
+	added := v.added
+	if v.added = nil; v.concludeEquation(added) {
+		return
+	}
+	bySender := map[types.NodeID][]*Batch{}
+	for _, batch := range added {
+		bySender[batch.Sender] = append(bySender[batch.Sender], batch)
+	}
+	for _, batches := range bySender {
+		v.addSignatures(batches)
+		v.concludeEquation(batches)
+	}
+}
+
+func (v *BatchVerifier) concludeEquation(batches []*Batch) bool {
+	isValid := v.signatures.Verify() && !v.isMalformed
+	v.signatures, v.isMalformed = ed25519.NewStream(), false
+	if isValid {
+		for _, batch := range batches {
+			batch.MarkVerified()
+		}
+	}
+	return isValid
+}

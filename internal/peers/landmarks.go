@@ -1,0 +1,57 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/types"
+)
+
+// Landmark names a node's site: it is one plus the position of the first near validator
+// in a list that all nodes share. So sites need no configuration, and few probes.
+type Landmark uint8
+
+// NoLandmark is that of a node near none of the MaxLandmarks validators.
+const (
+	NoLandmark   Landmark = 0
+	MaxLandmarks          = 32
+)
+
+// getNearRoundTrip is the round trip up to which two nodes count as one site.
+func (t *Table) getNearRoundTrip() time.Duration { return t.ctx.Slot / 80 }
+
+// IsNear reports whether node is this one, or has answered a probe from the same site.
+func (t *Table) IsNear(node types.NodeID) bool {
+	preferred := t.findPreferred(node)
+	return t.IsSelf(node) || preferred != nil && preferred.roundTrip > 0 && preferred.minRoundTrip <= t.getNearRoundTrip()
+}
+
+// IsWideArea reports whether the typical peer is at another site.
+func (t *Table) IsWideArea() bool { return t.TypicalPropagation() > t.getNearRoundTrip() }
+
+// UpdateLandmark sets the own landmark, and probes those of landmarks that could replace it:
+// a few without a sample, and a random one, whose samples may all have included queueing.
+func (t *Table) UpdateLandmark(landmarks []types.NodeID) {
+	const maxFirstProbes = 8
+	landmarks = landmarks[:min(len(landmarks), MaxLandmarks)]
+	position := slices.IndexFunc(landmarks, t.IsNear)
+	if t.landmark = Landmark(position + 1); position >= 0 {
+		landmarks = landmarks[:position]
+	}
+	if len(landmarks) == 0 {
+		return
+	}
+	unsampled := slices.DeleteFunc(slices.Clone(landmarks), func(node types.NodeID) bool {
+		preferred := t.findPreferred(node)
+		return preferred == nil || preferred.roundTrip > 0 || preferred.isProbed
+	})
+	t.Probe(append(unsampled[:min(len(unsampled), maxFirstProbes)], landmarks[t.ctx.Random().IntN(len(landmarks))])...)
+}
+
+// GetLandmark returns the landmark that node last stated, and whether it has answered a probe.
+func (t *Table) GetLandmark(node types.NodeID) (landmark Landmark, isKnown bool) {
+	if preferred := t.findPreferred(node); preferred != nil && !t.IsSelf(node) {
+		return preferred.landmark, preferred.roundTrip > 0
+	}
+	return t.landmark, t.IsSelf(node)
+}

@@ -1,0 +1,86 @@
+package batchpool
+
+import (
+	"time"
+
+	"marlowe.example/marrow/internal/broadcast"
+	"marlowe.example/marrow/internal/fairqueue"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/types"
+)
+
+// OpenBlock starts the current view's block on unfinalized ancestors with these results.
+// The batches of abandoned blocks become unordered again.
+func (p *Pool) OpenBlock(ancestors []*ledger.Result) {
+	consumed := collectHashes(ancestors...)
+	p.removeBatches(func(batch *Batch) bool { return batch.isExcess && !consumed[batch.Hash()] })
+	for _, batch := range p.batches {
+		switch {
+		case !batch.IsPending():
+		case consumed[batch.Hash()]:
+			p.setState(batch, stateOrdered)
+		default:
+			p.setState(batch, stateUnordered)
+		}
+	}
+}
+
+// MarkOrdered records that batches are in the open block.
+func (p *Pool) MarkOrdered(batches []*Batch) {
+	for _, batch := range batches {
+		if batch.state == stateUnordered {
+			p.setState(batch, stateOrdered)
+		}
+		if !batch.isSubmitted {
+			p.verification.urgent = append(p.verification.urgent, batch)
+		}
+	}
+	p.OnWindow()
+}
+
+// CountOrderableBytes returns what OrderVerified could take after ConcludeVerification.
+func (p *Pool) CountOrderableBytes() (sizeBytes int) {
+	for _, batch := range p.batches {
+		if batch.state == stateUnordered && batch.isSubmitted {
+			sizeBytes += len(batch.Bytes)
+		}
+	}
+	return sizeBytes
+}
+
+// OrderVerified marks and returns up to maxCount verified batches, and stops once they
+// have limitBytes. Each sender gets an equal turn.
+func (p *Pool) OrderVerified(limitBytes, maxCount int) (ordered []*Batch) {
+	var queue fairqueue.Queue[types.NodeID, *Batch]
+	for _, batch := range p.batches {
+		if batch.state == stateUnordered && batch.IsVerified() {
+			queue.Push(batch.Sender, batch)
+		}
+	}
+	for limitBytes > 0 && len(ordered) < maxCount && queue.Len() > 0 {
+		_, batch := queue.Pop()
+		ordered, limitBytes = append(ordered, batch), limitBytes-len(batch.Bytes)
+	}
+	p.MarkOrdered(ordered)
+	return ordered
+}
+
+// ListUnordered returns the batches that have waited for a leader for minAge or longer.
+func (p *Pool) ListUnordered(minAge time.Duration) (keys []broadcast.Key, sizeBytes int) {
+	now := p.ctx.Elapsed()
+	for _, batch := range p.batches {
+		if batch.state == stateUnordered && now-batch.receivedAt >= minAge {
+			keys, sizeBytes = append(keys, batch.Key), sizeBytes+len(batch.Bytes)
+		}
+	}
+	return keys, sizeBytes
+}
+
+// ListContents returns what the ledger executes of batches.
+func ListContents(batches []*Batch) []*ledger.Batch {
+	contents := make([]*ledger.Batch, len(batches))
+	for index, batch := range batches {
+		contents[index] = batch.Batch.Batch
+	}
+	return contents
+}
