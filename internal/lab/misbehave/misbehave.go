@@ -28,13 +28,14 @@ const (
 	Flood           = "flood"
 	FloodInvalid    = "flood_invalid"
 	Stall           = "stall"
+	SlowLeader      = "slow_leader"
 	Withhold        = "withhold"
 )
 
 // Behaviors lists all behaviors.
 var Behaviors = []string{
 	DoubleVote, SurroundVote, UnprotectedPair, TwoBlocks, CensorEvidence, BadSignatures, ForgedTransfers,
-	Flood, FloodInvalid, Stall, Withhold,
+	Flood, FloodInvalid, Stall, Withhold, SlowLeader,
 }
 
 // Validate refuses unknown behaviors.
@@ -81,6 +82,7 @@ func (n *faultyNode) attachReplica(r *replica.Replica) {
 	r.Consensus.OnTurn = func(turn schedule.Turn) {
 		n.turn = turn
 		handleTurn(turn)
+		r.Pipeline.OrdersNothing = n.isEnabled(SlowLeader)
 		if n.isForging = n.isEnabled(ForgedTransfers) && r.Peers.IsSelf(turn.Leader); n.isForging {
 			n.After(0, func() { n.proposeForgedBlock(turn) })
 		}
@@ -123,10 +125,14 @@ var dataKinds = []wire.Kind{
 	wire.KindErasResponse, wire.KindForkResponse, wire.KindLookupResponse,
 }
 
+func (n *faultyNode) isOwnSegment(kind wire.Kind) bool {
+	return kind == wire.KindSegment && n.replica.Peers.IsSelf(n.turn.Leader)
+}
+
 // Send implements loop.Env.
 func (n *faultyNode) Send(peer wire.Peer, kind wire.Kind, payload []byte) {
 	switch {
-	case slices.Contains(dataKinds, kind) && n.isEnabled(Withhold):
+	case slices.Contains(dataKinds, kind) && (n.isEnabled(Withhold) || n.isEnabled(SlowLeader) && !n.isOwnSegment(kind)):
 	case (kind == wire.KindEvidence || kind == wire.KindStrayVotes) && n.isEnabled(CensorEvidence):
 	case kind == wire.KindProposal && n.secondBlockView == n.turn.View && getsSecondBlock(peer):
 	case n.isForging && (kind == wire.KindSegment || kind == wire.KindProposal):
