@@ -100,3 +100,17 @@ groups:
         annotations:
           summary: "Validators slashed in the last hour: {{ $value }}."
           runbook: A penalty
+
+      - alert: MarrowOwnerKeyReplacement
+        expr: marrow_owner_key_proposals > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A proposal would replace a member's owner key. Object if that key is yours and is not lost.
+          runbook: A lost owner key
+
+      - alert: MarrowReleaseOutdated
+        expr: marrow_newer_release_stake_ratio > 1 / 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the stake supports a protocol version that this node lacks."
+          runbook: A new release

@@ -182,17 +182,23 @@ func (w *workspace) startDevnet(program string, basePort int, flags ...string) *
 // cluster is a devnet in the working directory whose nodes the test controls.
 type cluster struct {
 	*workspace
-	urls  []string
-	nodes []*process.Process
+	network *devnet.Network
+	urls    []string
+	nodes   []*process.Process
 }
 
 const payerKey = " --key members/member0.key "
 
 func startCluster(t *testing.T, validatorCount int) *cluster {
-	c := &cluster{workspace: newWorkspace(t)}
-	network, err := devnet.Create(c.directory, devnet.Spec{ValidatorCount: validatorCount, Slot: testSlot, BasePort: c.findBasePort(2 * validatorCount)})
-	c.requireNoError(err)
-	t.Cleanup(func() { process.StopAll(c.nodes) })
+	return newWorkspace(t).startCluster(devnet.Spec{ValidatorCount: validatorCount, Slot: testSlot})
+}
+
+func (w *workspace) startCluster(spec devnet.Spec) *cluster {
+	spec.BasePort = w.findBasePort(spec.CountPorts())
+	network, err := devnet.Create(w.directory, spec)
+	w.requireNoError(err)
+	c := &cluster{workspace: w, network: network}
+	w.Cleanup(func() { process.StopAll(c.nodes) })
 	for index, node := range network.Nodes {
 		child, err := network.StartNode(index, marrowPath, "node")
 		c.requireNoError(err)

@@ -44,11 +44,30 @@ func (s *Server) getProtocol(context.Context, *noInput) (*apitypes.Protocol, err
 	registry := s.config.Ledger.Registry()
 	protocol := &apitypes.Protocol{
 		AtBlock: s.describeBlock(registry.Height, registry.Slot), Version: registry.NextVersion(), NodeVersion: types.MaxProtocolVersion(),
-		UpgradeStakeRatio: float64(registry.SumSupportingStake(registry.NextVersion()+1)) / float64(registry.Set.TotalStake()),
+		UpgradeStakeRatio: computeSupportingRatio(registry, registry.NextVersion()+1),
 	}
 	for _, parameter := range registry.Parameters.List() {
 		value := parameter.Name.FormatValue(*parameter.Value, s.config.Genesis.Decimals)
 		protocol.Parameters = append(protocol.Parameters, apitypes.Parameter{Name: parameter.Name.TrimUnit(), Value: value})
 	}
 	return protocol, nil
+}
+
+func computeSupportingRatio(registry *ledger.Registry, version types.ProtocolVersion) float64 {
+	return float64(registry.SumSupportingStake(version)) / float64(registry.Set.TotalStake())
+}
+
+func (s metricSink) sendGovernanceGauges(registry *ledger.Registry) {
+	var undecidedCount, ownerKeyCount float64
+	for index := range registry.Proposals {
+		if proposal := &registry.Proposals[index]; proposal.IsUndecided() {
+			undecidedCount++
+			ownerKeyCount += convertBool(proposal.Kind == types.ProposalReplaceOwnerKey)
+		}
+	}
+	s.sendGauge("undecided_proposals", "Proposals that are open or delayed.", undecidedCount)
+	s.sendGauge("owner_key_proposals", "Undecided proposals that would replace an owner key.", ownerKeyCount)
+	s.sendGauge("protocol_version", "Protocol version of the next block.", float64(registry.NextVersion()))
+	s.sendGauge("newer_release_stake_ratio", "Share of stake that supports a protocol version which this node lacks.",
+		computeSupportingRatio(registry, types.MaxProtocolVersion()+1))
 }

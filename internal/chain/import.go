@@ -75,6 +75,10 @@ func (c *Chain) Rebase(restore func() error, finality *types.Justification, done
 		c.ctx.After(0, func() { done(ErrUnavailable) })
 		return
 	}
+	if err := finality.Header.Version.CheckSupport(); err != nil {
+		c.ctx.Fail(err)
+		return
+	}
 	c.isRebasing = true
 	c.generation++
 	// A held block may have descendants with permits, which must not be forgotten.

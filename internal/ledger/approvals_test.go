@@ -110,8 +110,10 @@ func TestOneHolderOfAThresholdKeyCanDoNothing(t *testing.T) {
 
 	complete := f.approvePayment(time.Hour, 0, 1)
 	first, second := complete.Approvals.Signatures[0], complete.Approvals.Signatures[1]
-	repeated := bytes.Replace(f.signApproved(complete), slices.Concat(second.Holder[:], second.Signature[:]), slices.Concat(first.Holder[:], first.Signature[:]), 1)
-	if _, _, err := types.ParseRawTransaction(repeated); err == nil {
-		t.Error("a transaction with two approvals of one holder is well-formed")
+	for _, holder := range []types.PublicKey{first.Holder, {0xff, 0xff}} {
+		if _, _, err := types.ParseRawTransaction(bytes.Replace(f.signApproved(complete),
+			slices.Concat(second.Holder[:], second.Signature[:]), slices.Concat(holder[:], first.Signature[:]), 1)); err == nil {
+			t.Errorf("a transaction with approvals of %v and %v is well-formed", first.Holder, holder)
+		}
 	}
 }

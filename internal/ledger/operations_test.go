@@ -28,7 +28,9 @@ func (f *fixture) signAdmission(name string, ownerKey types.PublicKey, accountCo
 func TestAdmitMember(t *testing.T) {
 	f := newFixture(t, testnet.Config{})
 	key, account := f.DeriveKey("acme", 0), types.Account{Member: "acme", Number: 9999}
-	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signOperation(0, types.Operation{Kind: types.OperationAdmitMember, Name: "acme", OwnerKey: key.PublicKey(), AccountCount: 1}))
+	admission := types.Operation{ID: "admit", Kind: types.OperationAdmitMember, Name: "acme", OwnerKey: key.PublicKey(), AccountCount: 1}
+	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signOperation(0, admission))
+	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signAs(types.TreasuryMember, key, &admission))
 	f.assertOutcomes(slices.Concat(
 		f.signAdmission("member-0", key.PublicKey(), 1),
 		f.signAdmission(types.DepositMember, key.PublicKey(), 1),

@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"bytes"
+	"io"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/types"
+)
+
+// changeEachField changes one scalar in value at a time, and calls visit with its path.
+func changeEachField(t *testing.T, path string, value reflect.Value, visit func(path string)) {
+	original := value.Interface()
+	defer func() { value.Set(reflect.ValueOf(original)) }()
+	switch kind := value.Kind(); {
+	case value.Type() == reflect.TypeFor[time.Time]():
+		value.Set(reflect.ValueOf(original.(time.Time).Add(time.Millisecond)))
+	case kind == reflect.Struct:
+		for field, child := range value.Fields() {
+			changeEachField(t, path+"."+field.Name, child, visit)
+		}
+		return
+	case (kind == reflect.Slice || kind == reflect.Pointer) && value.IsNil():
+		t.Fatalf("the sample genesis lacks %s", path)
+	case kind == reflect.Slice || kind == reflect.Array:
+		changeEachField(t, path, value.Index(0), visit)
+		return
+	case kind == reflect.Pointer:
+		changeEachField(t, path, value.Elem(), visit)
+		return
+	case kind == reflect.String:
+		value.SetString(value.String() + "x")
+	case kind == reflect.Bool:
+		value.SetBool(!value.Bool())
+	default:
+		value.SetUint(value.Uint() + 1)
+	}
+	visit(path)
+}
+
+func TestGenesisCheckShowsEveryField(t *testing.T) {
+	genesis := testnet.New(testnet.Config{}).Genesis
+	member := &genesis.Members[0]
+	member.PaymentKeys = []types.PublicKey{{1}}
+	member.KeyLimits = []types.KeyLimit{{Key: member.PaymentKeys[0], Accounts: []types.AccountRange{{Last: 5}}}}
+	formatWithoutHash := func() string {
+		var output bytes.Buffer
+		testnet.Must(0, (&app{printer: printer{stdout: &output, stderr: io.Discard}}).printGenesis(genesis))
+		return strings.ReplaceAll(output.String(), genesis.Hash().String(), "")
+	}
+	original := formatWithoutHash()
+	changeEachField(t, "Genesis", reflect.ValueOf(genesis).Elem(), func(path string) {
+		// The command verifies a proof of possession, of which a key has only one.
+		if formatWithoutHash() == original && !strings.HasSuffix(path, "ProofOfPossession") {
+			t.Errorf("the output does not show %s", path)
+		}
+	})
+}
