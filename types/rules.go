@@ -2,6 +2,7 @@ package types
 
 import (
 	"fmt"
+	"time"
 
 	"marlowe.example/marrow/internal/codec"
 )
@@ -46,6 +47,17 @@ type Rules struct {
 	// count, once they have more than ExemptSponsoredValidators.
 	MaxSponsoredValidatorShare Share
 	ExemptSponsoredValidators  uint64
+	// MaxTransactionLifetime bounds how far an expiry is ahead of the block time.
+	// IDRetention is the block time for which execution remembers an ID after its
+	// latest inclusion. It is longer, so the including transaction expires first.
+	MaxTransactionLifetime, IDRetention time.Duration
+	// MinIDRetentionBlocks keeps the first blocks after a halt from forgetting
+	// IDs that a slightly lagging history index does not have yet.
+	MinIDRetentionBlocks uint64
+	// ExitGraceBlocks is how long a slashed or withdrawn validator's node may still
+	// join the mesh, so that it learns of that block even if it was offline.
+	// ReplacedGraceBlocks is the same for a replaced one, whose keys may be stolen.
+	ExitGraceBlocks, ReplacedGraceBlocks uint64
 	// PayoutDelayBlocks separates the evidence deadline from the payout (rule 23).
 	PayoutDelayBlocks uint64
 	// StakeChangeBurst and StakeChangeIntervalBlocks are a token bucket on one
@@ -84,6 +96,10 @@ func buildProtocolRules() []Rules {
 	version1 := Rules{
 		Version:                        1,
 		OperationKinds:                 append([]OperationKind{OperationSetKeys}, commonKinds...),
+		MaxTransactionLifetime:         MaxTransactionLifetime,
+		IDRetention:                    MaxTransactionLifetime + 30*time.Second,
+		MinIDRetentionBlocks:           128,
+		ExitGraceBlocks:                7200,
 		PayoutDelayBlocks:              12,
 		StakeChangeBurst:               32,
 		StakeChangeIntervalBlocks:      7200,
@@ -112,6 +128,7 @@ func buildProtocolRules() []Rules {
 	version2.MaxSponsoredShare = Share{1, 4}
 	version2.MaxSponsoredValidatorShare = Share{1, 5}
 	version2.ExemptSponsoredValidators = 3
+	version2.ReplacedGraceBlocks = 32
 	version2.SignalIntervalBlocks = 8
 	version2.MaxOpenProposals = 16
 	version2.MaxClosedProposals = 256

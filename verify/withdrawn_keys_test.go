@@ -3,6 +3,8 @@ package verify_test
 import (
 	"encoding/json"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
@@ -105,5 +107,28 @@ func TestRejectedReceiptDoesNotChangeACheckpointVerifier(t *testing.T) {
 	}
 	if err := verifier.VerifyReceipt(chain.BuildReceipt(chain.Tip.Header.Height, 0)); err != nil {
 		t.Errorf("genuine receipt fails after the forged one was rejected: %v", err)
+	}
+}
+
+func TestCooperativeKeyAloneCannotForgeAReceipt(t *testing.T) {
+	// The founders' deposits are those of docs/launch.md. All other amounts are defaults.
+	chain := testchain.New(testnet.New(testnet.Config{UseRealBLS: true, Stakes: slices.Repeat([]uint64{50_000_00}, 4)}))
+	for _, deposit := range []uint64{60_000_00, 100_000_00, 100_000_00, 100_000_00, 100_000_00} {
+		for _, transaction := range chain.SignSponsoredValidator(chain.NextSlot(), deposit) {
+			// No block includes the activation of a validator whose registration was rejected.
+			if raw, _, _ := types.ParseRawTransaction(transaction); chain.Ledger.CheckTransaction(raw) == nil {
+				chain.AppendBlock(transaction)
+			}
+		}
+	}
+	chain.AppendBlock()
+	set := chain.Ledger.Registry().Set
+	var signers []types.NodeID
+	for _, validator := range set.Validators()[4:] {
+		signers = append(signers, validator.Index)
+	}
+	verifier := testnet.Must(verify.NewFromCheckpoint(chain.Genesis, &verify.Checkpoint{GenesisHash: chain.GenesisHash, Era: set.Era(), Validators: set.Validators()}))
+	if err := verifier.VerifyReceipt(forgeReceipt(chain, set.Era(), signers)); err == nil || !strings.Contains(err.Error(), "less than two thirds") {
+		t.Errorf("the cooperative's key controls stake %d of %d, and its forged receipt gives the error %v", set.SumStake(types.NewBitmap(signers...)), set.TotalStake(), err)
 	}
 }

@@ -90,7 +90,7 @@ type validatorInput struct {
 
 func (s *Server) exportEvidence(ctx context.Context, input *validatorInput) (*types.EvidenceRecord, error) {
 	registry := s.config.Ledger.Registry()
-	validator := registry.FindValidator(types.NodeID(input.Validator))
+	validator := registry.FindDepositHolder(types.NodeID(input.Validator))
 	if validator == nil || validator.Penalty == nil {
 		return nil, apitypes.NewProblem(apitypes.CodeNotFound, "validator %d has no penalty at height %d", input.Validator, registry.Height)
 	}

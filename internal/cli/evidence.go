@@ -123,10 +123,27 @@ func (a *app) exportEvidence(ctx context.Context, arguments []string) error {
 	return exportDocument(ctx, a, func(c *connection, ctx context.Context) (*types.EvidenceRecord, error) {
 		record, err := c.ExportEvidence(ctx, index)
 		if err == nil && !slices.Contains(record.Offenders, index) {
-			err = fmt.Errorf("%w: the evidence does not name validator %d", client.ErrInvalidResponse, index)
+			err = c.checkMemberOffended(ctx, index, record.Offenders)
 		}
 		return record, err
 	}, (*verify.Verifier).VerifyEvidence)
+}
+
+// checkMemberOffended checks that the member of validator index has one of offenders,
+// because a deposit also answers for the other keys of a replacement.
+func (c *connection) checkMemberOffended(ctx context.Context, index types.NodeID, offenders []types.NodeID) error {
+	list, err := c.ListValidators(ctx)
+	if err != nil {
+		return err
+	}
+	penalized := findElement(list.Validators, func(v client.Validator) bool { return v.Index == index })
+	isOwnOffender := func(v client.Validator) bool {
+		return v.Member == penalized.Member && slices.Contains(offenders, v.Index)
+	}
+	if penalized == nil || !slices.ContainsFunc(list.Validators, isOwnOffender) {
+		return fmt.Errorf("%w: the evidence does not name validator %d", client.ErrInvalidResponse, index)
+	}
+	return nil
 }
 
 // exportDocument prints a node's document, after verifying it if a genesis file is given.

@@ -100,6 +100,9 @@ func (a *app) printReceipt(receipt *types.Receipt) {
 		status += " (" + receipt.Reason + ")"
 	}
 	a.printLine("%s at %s: %s", status, formatBlock(client.AtBlock{Height: receipt.Height, BlockTime: receipt.BlockTime}), describeContent(receipt))
+	if receipt.Key != (types.PublicKey{}) {
+		a.printLine("Signed with key %v", receipt.Key)
+	}
 }
 
 func describeContent(receipt *types.Receipt) string {

@@ -12,7 +12,6 @@ import (
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/api/apitest"
 	"marlowe.example/marrow/internal/ingress"
-	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/mempool"
 	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/types"
@@ -70,7 +69,7 @@ func (f *fixture) assertStatus(id string, expiry time.Time, expected types.Statu
 
 // exceedIDRetention finalizes blocks until execution has forgotten all IDs.
 func (f *fixture) exceedIDRetention() {
-	for range 2 * ledger.MinIDRetentionBlocks {
+	for range 2 * types.MaxProtocolVersion().Rules().MinIDRetentionBlocks {
 		f.FinalizeBlockAfter(time.Minute, nil)
 	}
 }

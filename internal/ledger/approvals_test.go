@@ -47,7 +47,7 @@ func (f *thresholdFixture) signApproved(transaction types.Transaction) []byte {
 
 func (f *thresholdFixture) forgetIDs() {
 	f.AppendBlockAt(f.NextSlot()+f.Genesis.CountSlots(time.Hour), nil)
-	f.advanceTo(f.Tip.Header.Height + ledger.MinIDRetentionBlocks)
+	f.advanceTo(f.Tip.Header.Height + rules.MinIDRetentionBlocks)
 }
 
 func TestApprovalsFromHoursAgoApplyOnce(t *testing.T) {

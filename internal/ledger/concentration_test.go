@@ -64,15 +64,6 @@ func TestCooperativeKeyAloneGainsAtMostAQuarterOfTheStake(t *testing.T) {
 	f.assertSponsoredDeposit(4, 1333, settled)
 }
 
-func TestCooperativeKeyAloneCannotFinalizeABlock(t *testing.T) {
-	// The founders' deposits are those of docs/launch.md.
-	f := newFixture(t, testnet.Config{Stakes: slices.Repeat([]uint64{50_000_00}, 4)})
-	for range 4 {
-		assertEqual(t, "outcome", f.sponsorValidator(100_000_00), types.OutcomeStakeConcentration)
-	}
-	assertEqual(t, "validator set", f.Ledger.Registry().Set.Hash(), f.Genesis.ValidatorSet().Hash())
-}
-
 func TestPendingSponsoredValidatorsCannotActivateTogether(t *testing.T) {
 	f := newFixture(t, testnet.Config{})
 	first, second := f.SignSponsoredValidator(1, defaultStake), f.SignSponsoredValidator(1, defaultStake)

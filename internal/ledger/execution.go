@@ -75,7 +75,7 @@ func (l *Ledger) begin(parent *Execution, replayed *types.Header, slot uint64, e
 		return nil, err
 	}
 	e := &Execution{ledger: l, parent: parent, base: base, state: base.beginChild(version, slot, l.genesis), blockTime: l.genesis.SlotEnd(slot)}
-	e.rules, e.maxExpiry = version.Rules(), e.blockTime.Add(types.MaxTransactionLifetime)
+	e.rules, e.maxExpiry = version.Rules(), e.blockTime.Add(version.Rules().MaxTransactionLifetime)
 	e.allocateBuffers()
 	if err := e.applyEvidence(evidence); err != nil {
 		return nil, err
@@ -230,7 +230,7 @@ func (e *Execution) finishState() error {
 	}
 	for index := range registry.Validators {
 		// The end of a grace period changes the node list.
-		if validator := &registry.Validators[index]; validator.ExitHeight != 0 && validator.getDisconnectHeight() == s.height {
+		if validator := &registry.Validators[index]; validator.ExitHeight != 0 && validator.getDisconnectHeight(e.rules) == s.height {
 			registry.beginEdit()
 		}
 	}

@@ -10,14 +10,6 @@ import (
 )
 
 const (
-	// IDRetention is the block time for which execution remembers an ID after its
-	// latest inclusion. It exceeds types.MaxTransactionLifetime, so the including
-	// transaction has expired before its IDs are forgotten.
-	IDRetention = types.MaxTransactionLifetime + 30*time.Second
-	// MinIDRetentionBlocks keeps the first blocks after a halt from forgetting
-	// IDs that a slightly lagging history index does not have yet.
-	MinIDRetentionBlocks = 128
-
 	idShardCount = 256
 	idBytes      = len(types.IDDigest{})
 )
@@ -50,11 +42,11 @@ type idWindow struct {
 }
 
 // dropExpired forgets the IDs that the block at height and slot no longer sees.
-func (w *idWindow) dropExpired(height, slot uint64, slotDuration time.Duration) {
-	retentionSlots := uint64(IDRetention / slotDuration)
+func (w *idWindow) dropExpired(rules *types.Rules, height, slot uint64, slotDuration time.Duration) {
+	retentionSlots := uint64(rules.IDRetention / slotDuration)
 	expiredCount := 0
 	for _, block := range w.blocks {
-		if height-block.height <= MinIDRetentionBlocks || slot-block.slot <= retentionSlots {
+		if height-block.height <= rules.MinIDRetentionBlocks || slot-block.slot <= retentionSlots {
 			break
 		}
 		w.forgottenHeight = block.height

@@ -11,11 +11,12 @@ import (
 
 // The test covers growth, expiry, repeated IDs, sequence wraparound and shrinking.
 func TestIDIndexMatchesMap(t *testing.T) {
+	rules := types.MaxProtocolVersion().Rules()
 	const idsPerBlock, loadedBlocks = 300, 400
 	window := idWindow{firstSequence: math.MaxUint32 - 50_000, endSequence: math.MaxUint32 - 50_000}
 	index, latestHeights := new(idIndex), map[types.IDDigest]uint64{}
-	for height := uint64(1); height <= loadedBlocks+MinIDRetentionBlocks+idShardCount+1; height++ {
-		window.dropExpired(height, height, time.Minute)
+	for height := uint64(1); height <= loadedBlocks+rules.MinIDRetentionBlocks+idShardCount+1; height++ {
+		window.dropExpired(rules, height, height, time.Minute)
 		if height <= loadedBlocks {
 			var ids []types.IDDigest
 			for position := range uint64(idsPerBlock) {
@@ -29,7 +30,7 @@ func TestIDIndexMatchesMap(t *testing.T) {
 		}
 		rebuilt := buildIDIndex(window)
 		for digest, expected := range latestHeights {
-			if height-expected > MinIDRetentionBlocks {
+			if height-expected > rules.MinIDRetentionBlocks {
 				expected = 0
 			}
 			if index.findHeight(&digest) != expected || rebuilt.findHeight(&digest) != expected {

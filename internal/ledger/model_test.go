@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -66,7 +65,7 @@ func (m *model) applyBlock(block *types.Block) (outcomes []types.Outcome) {
 func (m *model) recordID(member, id string, header types.Header) bool {
 	last, exists := m.lastInclusions[[2]string{member, id}]
 	m.lastInclusions[[2]string{member, id}] = header
-	return exists && (header.Height-last.Height <= ledger.MinIDRetentionBlocks || m.genesis.SlotEnd(header.Slot).Sub(m.genesis.SlotEnd(last.Slot)) <= ledger.IDRetention)
+	return exists && (header.Height-last.Height <= rules.MinIDRetentionBlocks || m.genesis.SlotEnd(header.Slot).Sub(m.genesis.SlotEnd(last.Slot)) <= rules.IDRetention)
 }
 
 func (m *model) applyTransfers(transaction *types.Transaction, header types.Header) []types.Outcome {

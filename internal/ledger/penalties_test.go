@@ -100,7 +100,7 @@ func TestExitedValidatorsStayInTheMeshForTheGracePeriod(t *testing.T) {
 	f.slashValidators(1)
 	f.assertOperation(2, newWithdrawal(2, 0), settled)
 	for _, index := range []types.NodeID{1, 2} {
-		f.advanceTo(f.getValidator(index).ExitHeight + ledger.ExitGraceBlocks - 2)
+		f.advanceTo(f.getValidator(index).ExitHeight + rules.ExitGraceBlocks - 2)
 		for _, expected := range []bool{true, false} {
 			_, isListed := f.AppendBlock().Result.Registry.FindNodeByKey(f.TransportKeys[index].PublicKey())
 			assertEqual(t, "listing of the exited validator", isListed, expected)

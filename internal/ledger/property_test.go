@@ -40,7 +40,7 @@ func TestLedgerMatchesModel(t *testing.T) {
 			switch p.drawBelow(8) {
 			case 7:
 				// The blocks end near both retention limits.
-				for range ledger.MinIDRetentionBlocks - 3 {
+				for range rules.MinIDRetentionBlocks - 3 {
 					p.appendBlock(1, nil, nil)
 				}
 				p.appendBlock(uint64(30+p.drawBelow(15)), nil, nil)

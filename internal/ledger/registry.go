@@ -8,13 +8,6 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// ExitGraceBlocks is how long a slashed or withdrawn validator's node may still
-// join the mesh, so that it learns of that block even if it was offline.
-const ExitGraceBlocks = 7200
-
-// replacedGraceBlocks is the same for a replaced validator, whose keys may be stolen.
-const replacedGraceBlocks = 32
-
 // ValidatorStatus is a stage of the deposit life cycle.
 type ValidatorStatus string
 
@@ -119,11 +112,11 @@ type Validator struct {
 }
 
 // getDisconnectHeight returns the end of the grace period after ExitHeight.
-func (v *Validator) getDisconnectHeight() uint64 {
+func (v *Validator) getDisconnectHeight(rules *types.Rules) uint64 {
 	if v.Status == StatusReplaced {
-		return v.ExitHeight + replacedGraceBlocks
+		return v.ExitHeight + rules.ReplacedGraceBlocks
 	}
-	return v.ExitHeight + ExitGraceBlocks
+	return v.ExitHeight + rules.ExitGraceBlocks
 }
 
 // Deposit returns the whole slashable deposit, bonded and unbonding.

@@ -100,7 +100,7 @@ func (r *Registry) finishEdit() {
 	r.nodes = make([]Node, 0, len(r.Validators))
 	for index := range r.Validators {
 		validator := &r.Validators[index]
-		if validator.ExitHeight == 0 || r.Height < validator.getDisconnectHeight() || r.Set.Find(validator.Index) != nil {
+		if validator.ExitHeight == 0 || r.Height < validator.getDisconnectHeight(r.Rules()) || r.Set.Find(validator.Index) != nil {
 			r.nodes = append(r.nodes, Node{ID: validator.Index, TransportKey: validator.TransportKey, Addresses: validator.Addresses})
 		}
 	}

@@ -128,7 +128,7 @@ func (s *state) beginChild(version types.ProtocolVersion, slot uint64, genesis *
 	if version.Rules().HasGovernance && !s.version.Rules().HasGovernance {
 		registry.startGovernance(genesis)
 	}
-	child.ids.dropExpired(child.height, slot, genesis.SlotDuration())
+	child.ids.dropExpired(version.Rules(), child.height, slot, genesis.SlotDuration())
 	return &child
 }
 

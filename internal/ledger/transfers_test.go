@@ -83,7 +83,7 @@ func TestHaltOpensNoGapInRememberedIDs(t *testing.T) {
 		batches, _ := f.buildBatches(f.beginBlock(), checkedHeight, f.SignTransfer(0, 1, id, 1, f.NextSlot()))
 		return len(batches) == 1
 	}
-	f.advanceTo(ledger.MinIDRetentionBlocks)
+	f.advanceTo(rules.MinIDRetentionBlocks)
 	assertEqual(t, "inclusion of a remembered ID", isPacked("a", 0), false)
 	assertEqual(t, "inclusion of a new ID checked before the halt", isPacked("b", 0), true)
 	f.AppendBlock()

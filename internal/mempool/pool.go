@@ -147,7 +147,7 @@ func (p *Pool) countOverdueBytes() (sizeBytes int) {
 }
 
 func (p *Pool) removeFinal(resolvedIDs []types.IDDigest, hasGap bool) {
-	retentionEnd := p.ctx.Genesis.SlotEnd(p.tip.Slot).Add(ledger.IDRetention)
+	retentionEnd := p.ctx.Genesis.SlotEnd(p.tip.Slot).Add(p.tip.Rules().IDRetention)
 	for index, resolved := range idfilter.FindPending(p.entriesByID, resolvedIDs) {
 		for _, pending := range resolved {
 			pending.unresolvedCount--

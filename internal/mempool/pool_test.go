@@ -102,7 +102,7 @@ func TestLaggingNodeDoesNotForwardAnIDThatExecutionForgot(t *testing.T) {
 	unsettled := settled
 	unsettled.ID = "unsettled"
 	c.chain.AppendBlock(c.chain.SignTransfers(0, 1, settled))
-	for range 2 * ledger.IDRetention / c.slot {
+	for range 2 * types.MaxProtocolVersion().Rules().IDRetention / c.slot {
 		c.chain.AppendBlock()
 	}
 	n := c.getIngress(1)

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"marlowe.example/marrow/types"
 )
 
 // A handshake has three phases: plaintext hellos, TLS, and confirmation. A confirmation is a
@@ -24,7 +26,12 @@ type session struct {
 	startedAt time.Time
 }
 
-func (m *Mesh) newHello() hello { return hello{genesisHash: m.config.GenesisHash, sender: m.identity} }
+func (m *Mesh) newHello() hello {
+	return hello{
+		lowestVersion: uint16(types.MinLiveProtocolVersion), highestVersion: uint16(types.MaxProtocolVersion()),
+		genesisHash: m.config.GenesisHash, sender: m.identity,
+	}
+}
 
 // exchangeHellos runs the dialer's first phase and returns the acceptor's hello.
 func (m *Mesh) exchangeHellos(socket *socket) (hello, error) {

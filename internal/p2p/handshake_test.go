@@ -87,7 +87,7 @@ func TestStalledHandshakesDoNotExcludePeers(t *testing.T) {
 }
 
 func FuzzReadHello(f *testing.F) {
-	f.Add(hello{sender: identity{Instance: 7}, refused: true}.encode())
+	f.Add(hello{lowestVersion: 1, highestVersion: 300, sender: identity{Instance: 7}, refused: true}.encode())
 	f.Add([]byte(helloMagic))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := readHello(bytes.NewReader(data), types.Hash{}); err == nil && !bytes.HasPrefix(data, decoded.encode()) {

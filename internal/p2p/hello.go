@@ -37,15 +37,16 @@ func (i identity) isCoordinatorOf(other identity) bool {
 // hello precedes TLS in each direction, so that a redundant or misconfigured dial costs no
 // public-key operation. The TLS handshake authenticates both hellos afterwards.
 type hello struct {
-	genesisHash types.Hash
-	sender      identity
+	lowestVersion, highestVersion uint16
+	genesisHash                   types.Hash
+	sender                        identity
 	// refused is set by an acceptor whose directory does not list the dialer's key.
 	refused bool
 }
 
 func (h hello) encode() []byte {
-	encoded := binary.BigEndian.AppendUint16([]byte(helloMagic), uint16(types.MinLiveProtocolVersion))
-	encoded = binary.BigEndian.AppendUint16(encoded, uint16(types.MaxProtocolVersion()))
+	encoded := binary.BigEndian.AppendUint16([]byte(helloMagic), h.lowestVersion)
+	encoded = binary.BigEndian.AppendUint16(encoded, h.highestVersion)
 	encoded = append(append(encoded, h.genesisHash[:]...), h.sender.Key[:]...)
 	encoded = binary.BigEndian.AppendUint64(encoded, h.sender.Instance)
 	if h.refused {
@@ -76,7 +77,8 @@ func readHello(reader io.Reader, genesisHash types.Hash) (hello, error) {
 		return hello{}, fmt.Errorf("%w: hello starts with %q, expected %q", errProtocol, magic, helloMagic)
 	}
 	versions := encoded[len(helloMagic):]
-	if err := checkVersionRange(binary.BigEndian.Uint16(versions), binary.BigEndian.Uint16(versions[2:])); err != nil {
+	lowest, highest := binary.BigEndian.Uint16(versions), binary.BigEndian.Uint16(versions[2:])
+	if err := checkVersionRange(lowest, highest); err != nil {
 		return hello{}, err
 	}
 	if _, err := io.ReadFull(reader, encoded[byteCount:]); err != nil {
@@ -91,5 +93,5 @@ func readHello(reader io.Reader, genesisHash types.Hash) (hello, error) {
 		return hello{}, fmt.Errorf("%w: refusal flag is %d, expected 0 or 1", errProtocol, refusalFlag)
 	}
 	sender := identity{ed25519.PublicKey(body[32:64]), binary.BigEndian.Uint64(body[64:])}
-	return hello{genesisHash, sender, refusalFlag == 1}, nil
+	return hello{lowest, highest, genesisHash, sender, refusalFlag == 1}, nil
 }

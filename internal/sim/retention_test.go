@@ -3,8 +3,8 @@ package sim
 import (
 	"testing"
 
-	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/types"
 )
 
 // This run outlasts execution's memory of IDs, so only ingress stands against a second payment.
@@ -20,7 +20,7 @@ func TestErasedNodeAmongPrunedPeersAppliesNoIDTwice(t *testing.T) {
 		for range 8 {
 			s.SubmitTransfer()
 		}
-		s.RunFor(ledger.IDRetention + 10*Slot)
+		s.RunFor(types.MaxProtocolVersion().Rules().IDRetention + 10*Slot)
 		erased := s.Hosts[0]
 		erased.Restore(Backup{})
 		erased.Start()
