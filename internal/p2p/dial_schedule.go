@@ -13,6 +13,7 @@ import (
 
 	"marlowe.example/marrow/internal/crypto/ed25519"
 	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
 )
 
 const (
@@ -72,6 +73,7 @@ type dialer struct {
 
 	mutex         sync.Mutex
 	targets       []*dialTarget
+	urgentNodes   []types.NodeID
 	recoveryUntil time.Time
 	lastDialAt    time.Time
 	// helloLatency is a moving average, last updated at lastHelloAt.
@@ -107,6 +109,14 @@ func (d *dialer) setTargetsLocked(entries []Entry) {
 	notifyChannel(d.wakeup)
 }
 
+// SetUrgentNodes replaces the few nodes that are needed next. Only their own backoff delays their dials.
+func (m *Mesh) SetUrgentNodes(nodes []types.NodeID) {
+	m.dialer.mutex.Lock()
+	defer m.dialer.mutex.Unlock()
+	m.dialer.urgentNodes = nodes
+	notifyChannel(m.dialer.wakeup)
+}
+
 // scheduleRedial is called when c has closed or stalled.
 func (d *dialer) scheduleRedial(c *connection) {
 	d.mutex.Lock()
@@ -136,6 +146,28 @@ func (d *dialer) scheduleDials() {
 func (d *dialer) startDueDials(now time.Time) time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	return min(d.startUrgentDialsLocked(now), d.startPacedDialsLocked(now))
+}
+
+func (d *dialer) needsDialLocked(target *dialTarget) bool {
+	return !target.isDialing && (!target.isIdentified || !d.mesh.hasWorkingConnection(target.peer))
+}
+
+func (d *dialer) startUrgentDialsLocked(now time.Time) time.Duration {
+	delay := selfRecheckInterval
+	for _, target := range d.targets {
+		if !slices.Contains(d.urgentNodes, target.peer.Node) || !d.needsDialLocked(target) {
+			continue
+		}
+		if !now.Before(target.nextDialAt) {
+			d.startDialLocked(target, now)
+		}
+		delay = min(delay, target.nextDialAt.Sub(now))
+	}
+	return delay
+}
+
+func (d *dialer) startPacedDialsLocked(now time.Time) time.Duration {
 	if now.Sub(d.lastHelloAt) > helloLatencyMaxAge {
 		d.helloLatency = 0
 	}
@@ -155,7 +187,7 @@ func (d *dialer) startDueDials(now time.Time) time.Duration {
 		if availableCount <= 0 {
 			return dialTick
 		}
-		if target.isDialing || (target.isIdentified && d.mesh.hasWorkingConnection(target.peer)) {
+		if !d.needsDialLocked(target) {
 			continue
 		}
 		delay = min(delay, max(target.nextDialAt.Sub(now), dialTick))

@@ -12,6 +12,11 @@ const (
 	// tcpRTOMaxOption is TCP_RTO_MAX_MS, available since Linux 6.15. Its minimum value is 1000.
 	tcpRTOMaxOption         = 44
 	maxRetransmissionMillis = 1000
+	// tcpRTOMinOption is TCP_RTO_MIN_US, of the same release. Only the retransmission timeout repairs
+	// the loss of a message's last packet, and its default is 200 ms above the round trip.
+	tcpRTOMinOption = 45
+	// minRetransmissionMicros exceeds the 40 ms by which an older peer delays an acknowledgement.
+	minRetransmissionMicros = 50_000
 
 	// With a capped retransmission interval, a connection resumes within 1 s after a partition.
 	cappedUserTimeoutMillis = 20_000
@@ -24,6 +29,7 @@ func setSocketOptions(descriptor int) error {
 	if unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, tcpRTOMaxOption, maxRetransmissionMillis) != nil {
 		userTimeoutMillis = uncappedUserTimeoutMillis
 	}
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, tcpRTOMinOption, minRetransmissionMicros) // Older kernels keep their default.
 	err := errors.Join(
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMillis),
 		// About one unsent frame can precede a message of a higher priority in the kernel.
