@@ -15,7 +15,7 @@ import (
 )
 
 // startStalledNode reports an overdue block after height, proves nothing, and holds every submission.
-func startStalledNode(t *testing.T, height uint64) (url string, submissionCount *atomic.Int32) {
+func startStalledNode(t *testing.T, height uint64) (server *httptest.Server, submissionCount *atomic.Int32) {
 	submissionCount = new(atomic.Int32)
 	mux := http.NewServeMux()
 	mux.HandleFunc("/v1/status", func(w http.ResponseWriter, _ *http.Request) {
@@ -27,18 +27,20 @@ func startStalledNode(t *testing.T, height uint64) (url string, submissionCount 
 		_, _ = io.Copy(io.Discard, r.Body)
 		<-r.Context().Done()
 	})
-	server := httptest.NewServer(mux)
+	server = httptest.NewUnstartedServer(mux)
+	server.EnableHTTP2 = true
+	server.StartTLS()
 	t.Cleanup(server.Close)
-	return server.URL, submissionCount
+	return server, submissionCount
 }
 
 func TestClientLeavesACutOffNodeForOneThatProvesALaterBlock(t *testing.T) {
 	network, healthy := startNetwork(t)
 	network.FinalizeBlock()
 	network.StartFinalizing()
-	firstURL, _ := startStalledNode(t, 0)
-	secondURL, secondSubmissionCount := startStalledNode(t, 0)
-	c := network.NewClient(client.Config{URLs: []string{firstURL, secondURL, healthy.URL}, AttemptTimeout: time.Hour})
+	first, _ := startStalledNode(t, 0)
+	second, secondSubmissionCount := startStalledNode(t, 0)
+	c := network.NewClient(client.Config{URLs: []string{first.URL, second.URL, healthy.URL}, AttemptTimeout: time.Hour, Transport: first.Client().Transport})
 	results := testnet.Must(c.SubmitAndWait(apitest.NewContext(t, apitest.Timeout), network.SignTransfer(0, 1, "a", 1, 0)))
 	apitest.AssertResults(t, results, "settled")
 	apitest.AssertEqual(t, "submissions to the other cut-off node", secondSubmissionCount.Load(), 0)
@@ -46,9 +48,9 @@ func TestClientLeavesACutOffNodeForOneThatProvesALaterBlock(t *testing.T) {
 
 func TestUnprovenHeightCausesNoFailover(t *testing.T) {
 	network, _ := startNetwork(t)
-	firstURL, firstSubmissionCount := startStalledNode(t, 0)
-	liarURL, liarSubmissionCount := startStalledNode(t, 1000)
-	c := network.NewClient(client.Config{URLs: []string{firstURL, liarURL}})
+	first, firstSubmissionCount := startStalledNode(t, 0)
+	liar, liarSubmissionCount := startStalledNode(t, 1000)
+	c := network.NewClient(client.Config{URLs: []string{first.URL, liar.URL}, Transport: first.Client().Transport})
 	_, _ = c.SubmitAndWait(apitest.NewContext(t, 3*time.Second), network.SignTransfer(0, 1, "a", 1, 0))
 	apitest.AssertEqual(t, "submission counts", []int32{firstSubmissionCount.Load(), liarSubmissionCount.Load()}, []int32{1, 0})
 }

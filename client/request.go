@@ -72,9 +72,15 @@ func (c *Client) watchRequest(ctx context.Context, w *watchdog, current *attempt
 }
 
 // send makes one request and passes the body of a successful response to consume.
-func (c *Client) send(ctx context.Context, current *attempt, r request, consume func(body io.Reader, sizeBytes int64) error) error {
+func (c *Client) send(ctx context.Context, current *attempt, r request, consume func(body io.Reader, sizeBytes int64) error) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
+	defer func() {
+		// HTTP/2 reports a cancellation without its cause.
+		if errors.Is(err, context.Canceled) && ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+		cancel(nil)
+	}()
 	httpRequest, err := c.buildRequest(ctx, current, r)
 	if err != nil {
 		return permanentError{err}
