@@ -63,6 +63,7 @@ type tcpState struct {
 	hasDataInFlight bool
 	// retransmissionCount counts the timeouts since the last acknowledgement.
 	retransmissionCount int
+	acknowledgementAge  time.Duration
 }
 
 // getState returns the zero value if the state is unknown.
@@ -73,8 +74,9 @@ func (s *socket) getState() (state tcpState) {
 	return state
 }
 
-// countRetransmissions makes no system call for an idle socket.
-func (s *socket) countRetransmissions() int {
+// measureStall returns the age of the last acknowledgement while data is being retransmitted,
+// and otherwise zero. It makes no system call for an idle socket.
+func (s *socket) measureStall() time.Duration {
 	if !s.hasDataInFlight.Swap(false) {
 		return 0
 	}
@@ -82,7 +84,10 @@ func (s *socket) countRetransmissions() int {
 	if state.hasDataInFlight {
 		s.hasDataInFlight.Store(true)
 	}
-	return state.retransmissionCount
+	if state.retransmissionCount < minStalledRetransmissions {
+		return 0
+	}
+	return state.acknowledgementAge
 }
 
 // newSocket takes ownership of conn, and closes it on failure.

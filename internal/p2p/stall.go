@@ -10,7 +10,9 @@ import (
 // partition it resumes by itself, but not after a firewall or NAT has lost its state. So it
 // stays open while the dialer tries the peer again, and is replaced only if that succeeds.
 const (
-	minStalledRetransmissions = 2
+	minStalledRetransmissions = 3
+	// minStallDuration excludes a congested link, on which some acknowledgements arrive.
+	minStallDuration = time.Second
 	// stallConfirmationDelay lets a connection retransmit once more after a partition has healed.
 	stallConfirmationDelay = 1250 * time.Millisecond
 	// stateLossPeriod is how long after a confirmed stall the others need no confirmation.
@@ -19,7 +21,7 @@ const (
 
 // checkStall updates and returns c.isStalled.
 func (c *connection) checkStall() bool {
-	isStalled := c.socket.countRetransmissions() >= minStalledRetransmissions
+	isStalled := c.socket.measureStall() >= minStallDuration
 	if wasStalled := c.isStalled.Swap(isStalled); isStalled && !wasStalled {
 		c.mesh.dialer.scheduleRedial(c)
 	}
@@ -44,7 +46,9 @@ func (m *Mesh) confirmStall(remote identity) {
 	case <-c.ctx.Done():
 		return
 	}
-	if c.checkStall() && !m.hasRecentStateLoss() {
+	if c.socket.measureStall() < minStallDuration+stallConfirmationDelay {
+		c.isStalled.Store(false)
+	} else if !m.hasRecentStateLoss() {
 		m.stateLossAt.Store(new(time.Now()))
 		m.logWarning("replacing a stalled connection to a reachable peer; a firewall may have lost its state", "node", peer.Node)
 		for _, other := range m.listConnections() {
