@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -58,9 +57,16 @@ func (n *node) throttlePeer(peer wire.Peer) {
 // cause with invalid messages.
 func (n *node) getDisconnectDelay() time.Duration { return n.replica.Context.Slot / 4 }
 
-// updateDirectory gives the mesh the nodes that the ledger lists, with the next
-// leaders and the largest stakes first.
-func (n *node) updateDirectory(turn schedule.Turn) {
+func (n *node) prioritizeLeaders(turn schedule.Turn) {
+	leaders := make([]types.NodeID, preferredLeaderCount)
+	for offset := range leaders {
+		leaders[offset] = turn.FindLeader(turn.View + types.View(offset))
+	}
+	n.loop.SetUrgentNodes(leaders)
+}
+
+// updateDirectory gives the mesh the nodes that the ledger lists, with the largest stakes first.
+func (n *node) updateDirectory() {
 	registry := n.replica.Chain.Registry()
 	nodes, revision := n.replica.Trust.ListNodes()
 	if n.directoryRevision != nil && *n.directoryRevision == revision {
@@ -70,9 +76,6 @@ func (n *node) updateDirectory(turn schedule.Turn) {
 	weights := map[types.NodeID]uint64{}
 	for _, validator := range registry.Set.Validators() {
 		weights[validator.Index] = validator.Stake
-	}
-	for offset := range types.View(preferredLeaderCount) {
-		weights[turn.FindLeader(turn.View+offset)] = math.MaxUint64
 	}
 	var entries []p2p.Entry
 	for _, listed := range nodes {

@@ -49,11 +49,12 @@ type Options struct {
 }
 
 type node struct {
-	home    *home.Home
-	options Options
-	loop    *eventLoop
-	replica *replica.Replica
-	report  atomic.Pointer[report]
+	home      *home.Home
+	options   Options
+	loop      *eventLoop
+	replica   *replica.Replica
+	report    atomic.Pointer[report]
+	diskUsage atomic.Pointer[vfs.DiskUsage]
 
 	// The remaining fields belong to the loop.
 	directoryRevision *uint64
@@ -182,6 +183,7 @@ func (n *node) serve(index *history.Index) error {
 		n.loop.SetDialSpacing(r.Peers.IsMostStakeActive())
 	})
 	var services sync.WaitGroup
+	services.Go(n.monitorDiskUsage)
 	services.Go(func() { submissions.Run(n.loop.ctx) })
 	services.Go(func() { n.loop.Fail(server.Serve(n.loop.ctx, listener)) })
 	n.loop.run()
@@ -210,6 +212,7 @@ func (n *node) handleTurn(turn schedule.Turn) {
 	} else {
 		n.loop.setCriticalWindow(0, 0)
 	}
-	n.updateDirectory(turn)
+	n.prioritizeLeaders(turn)
+	n.updateDirectory()
 	n.publishReport()
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/consensus"
@@ -51,10 +52,23 @@ func (n *node) publishReport() {
 		status.PeerBytesReceived += kind.BytesIn
 		status.PeerBytesSent += kind.BytesOut
 	}
-	if usage, err := n.options.FS.GetDiskUsage(n.home.DataDirectory()); err == nil {
+	if usage := n.diskUsage.Load(); usage != nil {
 		status.DiskAvailableBytes, status.DiskTotalBytes = usage.AvailBytes, usage.TotalBytes
 	}
 	n.report.Store(&report{status: status, fork: r.Forks.Report()})
+}
+
+// monitorDiskUsage runs outside the loop, because a busy file system can block the call.
+func (n *node) monitorDiskUsage() {
+	for n.loop.ctx.Err() == nil {
+		if usage, err := n.options.FS.GetDiskUsage(n.home.DataDirectory()); err == nil {
+			n.diskUsage.Store(&usage)
+		}
+		select {
+		case <-time.After(n.replica.Context.Slot):
+		case <-n.loop.ctx.Done():
+		}
+	}
 }
 
 // sumConnectedStake counts the validators that answer, whether or not they may vote yet.
