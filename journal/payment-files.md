@@ -38,3 +38,38 @@ change when another row is deleted.
 
 Of 61 rewritten forms of one file (delimiters, encodings, number formats, title rows), none was misread. Scientific
 notation, currency units and total rows are refused by row.
+
+Those forms all kept the file's meaning, so they missed files that have two. `1,250.00` under `amount,memo` has the right
+cell count, and an ignored `status` column can say "cancelled". A list of dangerous column names was not built, because no
+list covers every language. Any unknown column with a value is refused instead.
+
+## IDs that a spreadsheet rewrites
+
+A spreadsheet saves `000123` as `123`, and the file then paid again.
+
+| Option | Verdict |
+| --- | --- |
+| Normalize IDs before signing | Not built. Rows that were paid under the padded ID would be paid again. |
+| Refuse every numeric ID | Not built. Invoice numbers are common, so everyone would pass the flag. |
+| Refuse only the IDs that a spreadsheet changes | Not enough: `transfer`, a message or `--text-ids` can have paid `000123`. |
+| That, and look up the other spellings of each unpaid numeric ID | Chosen. 100,000 numeric IDs take 3.7 s, against 1.5 s for text IDs. |
+
+The lookup covers padding to 20 digits or 6 decimals. Dates have too many spellings, so only their refusal protects them.
+
+## Formats
+
+`xml.Unmarshal` keeps the last of two amounts, so the reader collects known paths from tokens. excelize's row iterator
+drops XML errors, so a truncated sheet would pay its first rows; each part is checked first. It also gives no cell types, so
+a sheet is read twice, as stored and as shown. The expected cost was the ledger, but it is `encoding/xml`, at about 25 MB/s.
+
+Reading 100,000 payments, in alternating runs at a load average of 50 to 120:
+
+| File | One goroutine | Second goroutine (chosen) |
+| --- | --- | --- |
+| pain.001, 142 MB | 7.8, 7.1, 7.1 s; 81 MB | 5.6, 7.0, 6.0 s; 81 MB |
+| Workbook, 2.6 MB | 7.7, 6.7, 7.4 s; 187 MB | 5.5, 6.1, 5.9 s; 240 MB |
+
+Tokenizing chunks in parallel would gain more, but needs its own handling of nesting, comments and encodings, and was not built.
+
+A refused message gets an `RJCT` only if none of its IDs is settled or pending. Otherwise a repeat with a wrong directory
+would tell the sender's system to issue paid payments again.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"regexp"
 	"strconv"
 	"strings"
@@ -16,6 +17,8 @@ import (
 	"github.com/xuri/excelize/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/text/currency"
+
+	"marlowe.example/marrow/internal/base/prefetch"
 )
 
 // These limits bound what a small archive makes excelize allocate.
@@ -43,7 +46,6 @@ func (p *parser) readWorkbook(input io.Reader) error {
 	if err != nil {
 		return fmt.Errorf("the file is not an intact .xlsx workbook: %w", err)
 	}
-	defer workbook.Close()
 	sheet, err := selectSheet(workbook, p.Sheet)
 	if err != nil {
 		return err
@@ -77,7 +79,8 @@ func openWorkbook(data []byte) (*excelize.File, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return excelize.OpenReader(bytes.NewReader(data))
+	// Without temporary files, two goroutines can read one sheet, and there is nothing to close.
+	return excelize.OpenReader(bytes.NewReader(data), excelize.Options{UnzipXMLSizeLimit: maxUnzippedBytes})
 }
 
 // checkPart verifies the checksum, the syntax and the limits of an XML part.
@@ -127,37 +130,55 @@ func selectSheet(workbook *excelize.File, name string) (string, error) {
 	return names[0], nil
 }
 
+// sheetRow is a row, or the error that ends its sheet.
+type sheetRow struct {
+	cells    []string
+	isHidden bool
+	err      error
+}
+
+// scanSheet yields every row from the first, with its stored values if isRaw is set.
+func scanSheet(workbook *excelize.File, sheet string, isRaw bool) iter.Seq[sheetRow] {
+	return func(yield func(sheetRow) bool) {
+		rows, err := workbook.Rows(sheet)
+		for err == nil && rows.Next() {
+			current := sheetRow{isHidden: rows.GetRowOpts().Hidden}
+			if current.cells, err = rows.Columns(excelize.Options{RawCellValue: isRaw}); err == nil && !yield(current) {
+				return
+			}
+		}
+		if err == nil {
+			err = rows.Close()
+		}
+		if err != nil {
+			yield(sheetRow{err: err})
+		}
+	}
+}
+
 // isEmptySheet returns false for a sheet that it cannot read.
 func isEmptySheet(workbook *excelize.File, sheet string) bool {
-	rows, err := workbook.Rows(sheet)
-	if err != nil {
-		return false
-	}
-	defer rows.Close()
-	for rows.Next() {
-		if cells, err := rows.Columns(); err != nil || !isBlank(cells) {
+	for current := range scanSheet(workbook, sheet, true) {
+		if current.err != nil || !isBlank(current.cells) {
 			return false
 		}
 	}
-	return rows.Error() == nil
+	return true
 }
 
 // readSheet reads each row twice: as its stored values, and as the text that a spreadsheet shows.
 func (t *table) readSheet(workbook *excelize.File, sheet string) error {
-	storedRows, storedErr := workbook.Rows(sheet)
-	shownRows, shownErr := workbook.Rows(sheet)
-	if err := cmp.Or(storedErr, shownErr); err != nil {
-		return err
-	}
-	defer storedRows.Close()
-	defer shownRows.Close()
-	for number := 1; storedRows.Next() && shownRows.Next(); number++ {
-		isHidden := shownRows.GetRowOpts().Hidden
-		stored, storedErr := storedRows.Columns(excelize.Options{RawCellValue: true})
-		shown, shownErr := shownRows.Columns()
-		if err := cmp.Or(storedErr, shownErr); err != nil {
+	const batchRows = 64
+	nextShown, stop := prefetch.Pull(scanSheet(workbook, sheet, false), batchRows)
+	defer stop()
+	number := 0
+	for storedRow := range scanSheet(workbook, sheet, true) {
+		number++
+		shownRow, _ := nextShown()
+		if err := cmp.Or(storedRow.err, shownRow.err); err != nil {
 			return fmt.Errorf("row %d: %w", number, err)
 		}
+		stored, shown := storedRow.cells, shownRow.cells
 		current := &row{number: number, cells: make([]string, len(stored))}
 		for index := range stored {
 			stored[index] = trimCell(stored[index])
@@ -166,14 +187,14 @@ func (t *table) readSheet(workbook *excelize.File, sheet string) error {
 		if isBlank(current.cells) {
 			continue
 		}
-		if current.err = t.applyStoredValues(current.cells, stored); isHidden {
+		if current.err = t.applyStoredValues(current.cells, stored); storedRow.isHidden {
 			current.err = errors.New("the row is hidden or filtered out: show it to pay it, or delete it")
 		}
 		if err := t.addRow(current); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(storedRows.Error(), shownRows.Error())
+	return nil
 }
 
 // applyStoredValues replaces the shown amount by the stored one. It fails if a
