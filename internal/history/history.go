@@ -106,8 +106,8 @@ type limits struct {
 var defaultLimits = limits{
 	segmentItems: 1 << 19, segmentBlocks: 4096, segmentItemBlocks: 1 << 23,
 	smallRunIDs: 6 << 20, smallRuns: 16,
-	segmentPolicy: mergePolicy{fanIn: 8, minRunLimit: 36, runsPerDoubling: 2.5, unitPages: 1 << 13},
-	idPolicy:      mergePolicy{fanIn: 2, minRunLimit: 4, runsPerDoubling: 0.75, unitPages: 1 << 18},
+	segmentPolicy: mergePolicy{minRunLimit: 40, basePages: 16 << 21, runsPerDoubling: 3},
+	idPolicy:      mergePolicy{minRunLimit: 4, basePages: 4 << 21, runsPerDoubling: 1.5},
 	archiveFanIn:  16,
 	recentBytes:   16 << 20, pendingBytes: 128 << 20,
 }
@@ -116,8 +116,8 @@ var defaultLimits = limits{
 var smallLimits = limits{
 	segmentItems: 300, segmentBlocks: 4, segmentItemBlocks: 1 << 20,
 	smallRunIDs: 500, smallRuns: 3,
-	segmentPolicy: mergePolicy{fanIn: 3, minRunLimit: 4, unitPages: 1},
-	idPolicy:      mergePolicy{fanIn: 2, minRunLimit: 2, unitPages: 1},
+	segmentPolicy: mergePolicy{minRunLimit: 4, basePages: 1},
+	idPolicy:      mergePolicy{minRunLimit: 2, basePages: 1},
 	archiveFanIn:  2,
 	recentBytes:   32 << 10, pendingBytes: 1 << 20,
 }

@@ -17,9 +17,9 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// maxOpenIndexingDuration bounds how long Open indexes missing blocks before it
-// leaves the rest to the background.
-const maxOpenIndexingDuration = time.Second
+// maxStartupDuration bounds how long reads after Open wait for the blocks of the last
+// process's memtables to be indexed again.
+const maxStartupDuration = 3 * time.Second
 
 var errClosed = fmt.Errorf("index is closed: %w", ErrUnavailable)
 
@@ -37,10 +37,10 @@ type Index struct {
 	unlistedBlock atomic.Pointer[blockIndex]
 
 	// lifetime ends at Close.
-	lifetime context.Context
-	cancel   context.CancelCauseFunc
-	tasks    []task
-	workers  sync.WaitGroup
+	lifetime         context.Context
+	cancel           context.CancelCauseFunc
+	tasks            []task
+	startup, workers sync.WaitGroup
 	// indexingMutex serializes the indexing of published blocks, archivingMutex the archiving
 	// of groups, and commitMutex the writes of the manifest. All are locked before mutex.
 	indexingMutex, archivingMutex, commitMutex sync.Mutex
@@ -82,13 +82,18 @@ func Open(fs vfs.FS, directory string, genesis *types.Genesis, source Source, st
 	if options.Random != nil {
 		return x, nil
 	}
-	for deadline := time.Now().Add(maxOpenIndexingDuration); time.Now().Before(deadline); {
-		if !x.indexMissingBlock(skipYield) {
-			break
+	x.startup.Go(func() {
+		for deadline := time.Now().Add(maxStartupDuration); time.Now().Before(deadline); {
+			if !x.indexMissingBlock(skipYield) {
+				break
+			}
 		}
-	}
+	})
 	for _, background := range x.tasks {
-		x.workers.Go(func() { x.runTask(background) })
+		x.workers.Go(func() {
+			x.startup.Wait()
+			x.runTask(background)
+		})
 	}
 	return x, nil
 }

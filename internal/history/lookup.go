@@ -88,6 +88,7 @@ func (x *Index) findLocalCandidates(ids []types.IDDigest) (candidates []candidat
 		return err
 	}
 
+	x.startup.Wait()
 	x.indexPublished()
 	x.mutex.RLock()
 	coverage = x.coverage

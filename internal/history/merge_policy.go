@@ -8,16 +8,23 @@ import (
 	"marlowe.example/marrow/internal/history/table"
 )
 
+const (
+	// A merge joins one run for each runsPerInput of the limit, but 2 to maxFanIn runs.
+	runsPerInput = 3
+	maxFanIn     = 8
+	// newerWindowMargin prefers the oldest of similar choices, so that no small runs are
+	// left between large ones.
+	newerWindowMargin = 1.2
+)
+
 // mergePolicy merges lazily: only while there are more runs than a limit that is
 // logarithmic in their size. Every node pays for each merge, but only one for a read.
 type mergePolicy struct {
-	// fanIn is the number of adjacent runs that a merge joins.
-	fanIn int
-	// The limit is runsPerDoubling for each doubling of the total size from unitPages,
-	// but at least minRunLimit.
+	// The limit is minRunLimit up to a total of basePages, and then rises by
+	// runsPerDoubling with each doubling of the total.
 	minRunLimit     int
+	basePages       uint64
 	runsPerDoubling float64
-	unitPages       uint64
 }
 
 func sumPages(runs []*run) (totalPages, maxPages uint64) {
@@ -30,18 +37,19 @@ func sumPages(runs []*run) (totalPages, maxPages uint64) {
 // selectInputs returns the adjacent runs of the most even sizes that canMerge accepts, or nil.
 func (p *mergePolicy) selectInputs(runs []*run, canMerge func([]*run) bool) (inputs []*run) {
 	totalPages, _ := sumPages(runs)
-	runLimit := max(p.minRunLimit, int(p.runsPerDoubling*math.Log2(1+float64(totalPages/p.unitPages))))
+	runLimit := p.minRunLimit + int(p.runsPerDoubling*math.Log2(max(1, float64(totalPages)/float64(p.basePages))))
+	fanIn := min(max(2, runLimit/runsPerInput), maxFanIn)
 	// The inputs of a merge in progress count as its one output.
-	mergeCount := (len(runs) - len(slices.DeleteFunc(slices.Clone(runs), isMerging))) / p.fanIn
-	if len(runs)-mergeCount*(p.fanIn-1) <= runLimit {
+	mergeCount := (len(runs) - len(slices.DeleteFunc(slices.Clone(runs), isMerging))) / fanIn
+	if len(runs)-mergeCount*(fanIn-1) <= runLimit {
 		return nil
 	}
 	bestGrowth := 0.0
-	for end := p.fanIn; end <= len(runs); end++ {
-		window := runs[end-p.fanIn : end]
+	for end := fanIn; end <= len(runs); end++ {
+		window := runs[end-fanIn : end]
 		windowPages, maxPages := sumPages(window)
 		growth := float64(windowPages) / float64(maxPages)
-		if growth > bestGrowth && windowPages <= table.MaxFilePages && canMerge(window) {
+		if growth > newerWindowMargin*bestGrowth && windowPages <= table.MaxFilePages && canMerge(window) {
 			inputs, bestGrowth = window, growth
 		}
 	}
@@ -61,7 +69,7 @@ func (x *Index) selectMergeInputs(kind family) []*run {
 	runs := slices.DeleteFunc(slices.Clone(x.manifest.runs[kind]), func(r *run) bool {
 		// A run that pruning has reached must not gain newer heights, or it is never dropped.
 		isExpiring := x.isPrunedFamily(kind) && r.heights.First <= x.coverage.PrunedHeight
-		return isExpiring || r.pageCount > table.MaxFilePages/uint64(limits.getPolicy(kind).fanIn)
+		return isExpiring || r.pageCount > table.MaxFilePages/maxFanIn
 	})
 	if kind != familySegments {
 		small := slices.DeleteFunc(slices.Clone(runs), func(r *run) bool { return r.isMerging || !limits.isSmall(r) })

@@ -25,6 +25,7 @@ type partition interface {
 
 // readPartition calls read with the partition that holds height, and its heights.
 func (x *Index) readPartition(height uint64, read func(partition, interval.Range) error) error {
+	x.startup.Wait()
 	coverage := x.includeHeight(height)
 	if height == 0 || height > coverage.Height {
 		return fmt.Errorf("height %d is outside the range from 1 to %d: %w", height, coverage.Height, ErrNotFound)

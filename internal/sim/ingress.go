@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/base/interval"
 	historyindex "marlowe.example/marrow/internal/history"
 	"marlowe.example/marrow/internal/ingress"
 	"marlowe.example/marrow/internal/storage/archive"
@@ -77,6 +78,7 @@ func (p *process) openIngress() (err error) {
 		for step := 0; step < indexStepsPerTick && p.index.RunTasks(); {
 			step++
 		}
+		c.maxPrunedHeight = max(c.maxPrunedHeight, r.Store.PrunedHeight())
 	})
 	return nil
 }
@@ -161,4 +163,22 @@ func (h *Host) serveLookup(request []byte) []byte {
 	}
 	// The reply has the request's ID count, and then two empty lists.
 	return binary.BigEndian.AppendUint64(slices.Clone(request[8:12]), 0)
+}
+
+// lacksAvailableBlock reports whether backfill has work left. It excuses only a body
+// that a host has pruned and that no correct host stores any more.
+func (h *Host) lacksAvailableBlock() bool {
+	missing, _ := h.Replica().Store.ListMissing()
+	for _, heights := range missing {
+		for height := heights.First; height <= heights.Last; height++ {
+			isStored := slices.ContainsFunc(h.cluster.listHosts((*Host).IsRunning), func(other *Host) bool {
+				otherMissing, _ := other.Replica().Store.ListMissing()
+				return other.isCorrect() && height > other.Replica().Store.PrunedHeight() && !interval.Set(otherMissing).Contains(height)
+			})
+			if isStored || height <= h.Replica().Store.PrunedHeight() || height > h.cluster.maxPrunedHeight {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -65,9 +65,9 @@ func (r Reader) FindHashed(hashed Hashed, resident Filter, keys []uint64, visit 
 	return nil
 }
 
-// Input is a sequence of records in key order.
+// Input is a source of records.
 type Input interface {
-	// AppendThrough consumes the records with keys up to maxKey and appends them.
+	// AppendThrough consumes the records with keys up to maxKey and appends them, in any order.
 	AppendThrough(records []Record, maxKey uint64) ([]Record, error)
 }
 
@@ -95,10 +95,7 @@ func (w *Writer) WriteHashed(merge Merge) (hashed Hashed, err error) {
 				return Hashed{}, err
 			}
 		}
-		sorted := records
-		if len(merge.Inputs) > 1 {
-			sorted = sorter.sortUniform(records, prefixBits)
-		}
+		sorted := sorter.sortUniform(records, prefixBits)
 		w.appendBuckets(sorted, hashed.BucketCount)
 		filter.addKeys(sorted)
 		if hashed.RecordCount += uint64(len(sorted)); w.err != nil {

@@ -1,70 +1,47 @@
 package table
 
-import "runtime"
+import "slices"
 
-// overflowSlots is spare capacity for probes that pass the last bucket.
-const overflowSlots = 64
+// With 1,024 buckets, the ends that inserts write to stay in the CPU cache, and a
+// lookup among half a million records scans 8 KiB.
+const (
+	memoryBucketBits  = 10
+	memoryBucketCount = 1 << memoryBucketBits
+)
 
-// Memory is a pointer-free multimap for uniformly distributed keys and nonzero
-// values. It is an ordered hash table with linear probing, so its slots are
-// always in key order and a flush needs no sort. The zero value is empty.
+// Memory is a multimap for uniformly distributed keys. It favors inserts, which every
+// node makes for every ID, over lookups: a bucket is an unsorted list of the records
+// with one key prefix. The zero value is empty.
 type Memory struct {
-	slots       []Record
-	bucketCount uint64
+	buckets     *[memoryBucketCount][]Record
 	recordCount uint64
 }
+
+func selectBucket(key uint64) uint64 { return key >> (64 - memoryBucketBits) }
 
 // Len returns the record count.
 func (m *Memory) Len() uint64 { return m.recordCount }
 
-// Reserve makes room for count more records.
+// Reserve sizes an empty table for count records.
 func (m *Memory) Reserve(count uint64) {
-	required := m.recordCount + count
-	if 4*required <= 3*m.bucketCount {
-		return
-	}
-	previous := m.slots
-	bucketCount := max(2*m.bucketCount, required*3/2+1)
-	*m = Memory{slots: make([]Record, bucketCount, bucketCount+overflowSlots), bucketCount: bucketCount}
-	// Writing first saves the second fault of a new page that a probe has read.
-	clear(m.slots)
-	for _, record := range previous {
-		if record.Value != 0 {
-			m.insertRecord(record)
-		}
+	capacity := (count + count/8) / memoryBucketCount
+	records := make([]Record, capacity*memoryBucketCount)
+	m.buckets = new([memoryBucketCount][]Record)
+	for index := range m.buckets {
+		m.buckets[index], records = records[:0:capacity], records[capacity:]
 	}
 }
 
-// loadBucket serves as a prefetch: in a loop with no branch that depends on the
-// result, the cache misses overlap.
-func (m *Memory) loadBucket(key uint64) uint64 { return m.slots[scaleKey(key, m.bucketCount)].Value }
-
-// Insert adds records. It is fastest with a few dozen per call.
+// Insert adds records.
 func (m *Memory) Insert(records []Record) {
-	m.Reserve(uint64(len(records)))
-	var loaded uint64
+	if m.buckets == nil {
+		m.Reserve(0)
+	}
 	for _, record := range records {
-		loaded |= m.loadBucket(record.Key)
+		bucket := &m.buckets[selectBucket(record.Key)]
+		*bucket = append(*bucket, record)
 	}
-	runtime.KeepAlive(loaded)
-	for _, record := range records {
-		m.insertRecord(record)
-	}
-}
-
-func (m *Memory) insertRecord(record Record) {
-	m.recordCount++
-	slots := m.slots[scaleKey(record.Key, m.bucketCount):]
-	for index, occupant := range slots {
-		if occupant.Value == 0 {
-			slots[index] = record
-			return
-		}
-		if occupant.Key > record.Key {
-			slots[index], record = record, occupant
-		}
-	}
-	m.slots = append(m.slots, record)
+	m.recordCount += uint64(len(records))
 }
 
 // Find calls visit for each record that has one of keys.
@@ -72,16 +49,8 @@ func (m *Memory) Find(keys []uint64, visit func(keyIndex int, value uint64)) {
 	if m.recordCount == 0 {
 		return
 	}
-	var loaded uint64
-	for _, key := range keys {
-		loaded |= m.loadBucket(key)
-	}
-	runtime.KeepAlive(loaded)
 	for keyIndex, key := range keys {
-		for _, record := range m.slots[scaleKey(key, m.bucketCount):] {
-			if record.Value == 0 || record.Key > key {
-				break
-			}
+		for _, record := range m.buckets[selectBucket(key)] {
 			if record.Key == key {
 				visit(keyIndex, record.Value)
 			}
@@ -89,18 +58,23 @@ func (m *Memory) Find(keys []uint64, visit func(keyIndex int, value uint64)) {
 	}
 }
 
-// NewInput returns the records in key order. The table must not change afterwards.
-func (m *Memory) NewInput() Input { return &memoryInput{m.slots} }
+// NewInput returns the records of a table that is not empty. It must not change afterwards.
+func (m *Memory) NewInput() Input { return &memoryInput{Memory: m} }
 
-type memoryInput struct{ slots []Record }
+type memoryInput struct {
+	*Memory
+	nextKey uint64
+}
 
 func (m *memoryInput) AppendThrough(records []Record, maxKey uint64) ([]Record, error) {
-	slots := m.slots
-	for ; len(slots) > 0 && slots[0].Key <= maxKey; slots = slots[1:] {
-		if slots[0].Value != 0 {
-			records = append(records, slots[0])
+	for _, bucket := range m.buckets[selectBucket(m.nextKey) : selectBucket(maxKey)+1] {
+		records = slices.Grow(records, len(bucket))
+		for _, record := range bucket {
+			if record.Key >= m.nextKey && record.Key <= maxKey {
+				records = append(records, record)
+			}
 		}
 	}
-	m.slots = slots
+	m.nextKey = maxKey + 1
 	return records, nil
 }
