@@ -58,7 +58,7 @@ func (m *Memory) Find(keys []uint64, visit func(keyIndex int, value uint64)) {
 	}
 }
 
-// NewInput returns the records of a table that is not empty. It must not change afterwards.
+// NewInput returns the records. The table must not change afterwards.
 func (m *Memory) NewInput() Input { return &memoryInput{Memory: m} }
 
 type memoryInput struct {
@@ -67,6 +67,9 @@ type memoryInput struct {
 }
 
 func (m *memoryInput) AppendThrough(records []Record, maxKey uint64) ([]Record, error) {
+	if m.recordCount == 0 {
+		return records, nil
+	}
 	for _, bucket := range m.buckets[selectBucket(m.nextKey) : selectBucket(maxKey)+1] {
 		records = slices.Grow(records, len(bucket))
 		for _, record := range bucket {

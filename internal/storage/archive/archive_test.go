@@ -1,0 +1,100 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/testnet/testchain"
+	"marlowe.example/marrow/types"
+)
+
+// openArchive returns an archive with an empty cache.
+func openArchive(fs vfs.FS) *Archive { return New(NewDirectoryBucket(fs, "/"), types.Hash{}) }
+
+func TestNoChangedByteOfABlockGivesWrongContent(t *testing.T) {
+	chain, fs := testchain.New(testnet.New(testnet.Config{})), vfs.NewMem()
+	block := chain.AppendBlock(chain.SignTransfer(0, 1, "a", 1, 1), chain.SignTransfer(0, 1, "b", 1, 1)).Block
+	testnet.Must(0, openArchive(fs).StoreBlock(t.Context(), block))
+	checkReads := func(offset int) error {
+		read, blockErr := openArchive(fs).ReadBlock(t.Context(), &block.Header)
+		batch, batchErr := openArchive(fs).ReadBatch(t.Context(), &block.Header, 2, 1)
+		if (blockErr == nil && !bytes.Equal(codec.Encode(read), codec.Encode(block))) || (batchErr == nil && !bytes.Equal(batch, block.Batches[1])) {
+			t.Fatalf("a change at offset %d gave wrong content", offset)
+		}
+		return errors.Join(blockErr, batchErr)
+	}
+	stored := testnet.Must(fs.UnsafeGetFileDataBuffer(openArchive(fs).prefix + formatBlockName(&block.Header)))
+	for offset := range stored {
+		stored[offset]++
+		if err := checkReads(offset); offset >= sizeFieldBytes && !errors.Is(err, ErrDamaged) {
+			t.Fatalf("a change at offset %d gave error %v, expected %v", offset, err, ErrDamaged)
+		}
+		stored[offset]--
+	}
+	clear(stored)
+	if err := errors.Join(openArchive(fs).StoreBlock(t.Context(), block), checkReads(0)); err != nil {
+		t.Fatalf("storing the block again did not repair it: %v", err)
+	}
+}
+
+func TestBlobReadsAreVerifiedAtAnyOffset(t *testing.T) {
+	const goldenRoot = "3d2bf66c8c0cb84f905535d27a6538bd5c261c7032200bdd9f963e3f973829ec"
+	var blob Blob
+	for _, sizeBytes := range []int{1, chunkBytes + 1, partBytes, partBytes + chunkBytes + 1} {
+		fs, content := vfs.NewMem(), make([]byte, sizeBytes)
+		testnet.Must(rand.NewChaCha8([32]byte{}).Read(content))
+		writer := openArchive(fs).NewBlobWriter(t.Context())
+		testnet.Must(writer.WriteAt(content, 0))
+		blob = testnet.Must(writer.Finish())
+		tail := make([]byte, min(sizeBytes, 3*chunkBytes))
+		_, err := openArchive(fs).NewBlobReader(t.Context(), blob).ReadAt(tail, int64(sizeBytes-len(tail)))
+		if err = errors.Join(err, openArchive(fs).CheckBlob(t.Context(), blob)); err != nil || !bytes.HasSuffix(content, tail) {
+			t.Fatalf("a blob of %d bytes reads wrong content, or fails with %v", sizeBytes, err)
+		}
+		root := testnet.Must(fs.UnsafeGetFileDataBuffer(openArchive(fs).prefix + formatPartName(blob.Root)))
+		root[len(root)-1]++
+		if err := openArchive(fs).CheckBlob(t.Context(), blob); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("a damaged blob of %d bytes has error %v, expected %v", sizeBytes, err, ErrDamaged)
+		}
+	}
+	if blob.Root.String() != goldenRoot {
+		t.Fatalf("root has hash %v, expected %s", blob.Root, goldenRoot)
+	}
+}
+
+func TestMissingDirectoryIsUnreachableAndIsNotCreated(t *testing.T) {
+	fs := vfs.NewMem()
+	err := New(NewDirectoryBucket(fs, "/unmounted"), types.Hash{}).storeObject(t.Context(), "name", []byte("data"))
+	if names := testnet.Must(fs.List("/")); err == nil || errors.Is(err, ErrDamaged) || len(names) > 0 {
+		t.Fatalf("error is %v and the files are %v, expected an unavailable directory and no files", err, names)
+	}
+}
+
+func TestS3RequestsUseOnlyTheConfiguredCredentials(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "from-environment")
+	requests := make(chan *http.Request, maxAttempts)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		requests <- request
+		w.WriteHeader(http.StatusForbidden)
+	}))
+	defer server.Close()
+	bucket := testnet.Must(NewS3Bucket(S3Config{URL: server.URL + "/ledger/prefix/", AccessKeyID: "configured", SecretAccessKey: "secret"}))
+	_, err := bucket.GetRange(t.Context(), "name", 0, 1)
+	request := <-requests
+	if authorization := request.Header.Get("Authorization"); request.URL.Path != "/ledger/prefix/name" || !strings.Contains(authorization, "Credential=configured/") {
+		t.Fatalf("request has path %s and authorization %q", request.URL.Path, authorization)
+	}
+	if err == nil || errors.Is(err, os.ErrNotExist) {
+		t.Fatalf("a refused request has error %v, expected one that is not an absent object", err)
+	}
+}
