@@ -22,7 +22,8 @@ func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "marrow-lab", Short: "Load, faults and checks for Marrow test networks"}
 	root.AddCommand(
 		newRunCommand(), newBenchCommand(), newBenchAPICommand(), newLoadCommand(), newCheckCommand(), newSummarizeCommand(),
-		newSignVoteCommand(), newShowEvidenceCommand(), newNodeCommand(), newProxyCommand())
+		newSignVoteCommand(), newShowEvidenceCommand(), newNodeCommand(), newProxyCommand(),
+		newBuildChainCommand(), newMeasureHistoryCommand())
 	return root
 }
 
