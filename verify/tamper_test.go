@@ -17,7 +17,9 @@ func encodeJSON(value any) json.RawMessage { return testnet.Must(json.Marshal(va
 
 // visitMutations calls visit with each single change to the JSON tree of value.
 func visitMutations(value json.RawMessage, visit func(description string, mutated json.RawMessage)) {
-	visit(" set to null", json.RawMessage("null"))
+	if string(value) != "[]" { // The format allows null for an empty list.
+		visit(" set to null", json.RawMessage("null"))
+	}
 	switch value[0] {
 	case '{':
 		visitObjectMutations(value, visit)
@@ -84,10 +86,16 @@ func visitScalarMutations(value json.RawMessage, visit func(string, json.RawMess
 
 func TestAnyChangeToADocumentFails(t *testing.T) {
 	f := newFixture(testnet.Config{})
-	for name, document := range f.documents {
+	requireChangesFail(t, f.documents, f.newVerifier)
+	b, documents := buildSkippingDocuments(testnet.Config{})
+	requireChangesFail(t, documents, func() *verify.Verifier { return verify.NewWithScheme(b.Genesis, b.Scheme) })
+}
+
+func requireChangesFail(t *testing.T, documents map[string][]byte, newVerifier func() *verify.Verifier) {
+	for name, document := range documents {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cached, mutationCount := f.newVerifier(), 0
+			cached, mutationCount := newVerifier(), 0
 			if _, err := cached.VerifyDocument(document); err != nil {
 				t.Fatal(err)
 			}
@@ -97,7 +105,7 @@ func TestAnyChangeToADocumentFails(t *testing.T) {
 				// misses the caches, and so takes the path of a new verifier too.
 				verifier := cached
 				if strings.HasSuffix(description, " removed") {
-					verifier = f.newVerifier()
+					verifier = newVerifier()
 				}
 				if _, err := verifier.VerifyDocument(mutated); err == nil {
 					t.Errorf("document verifies with $%s", description)

@@ -18,20 +18,22 @@ import (
 var updateVectors = flag.Bool("update", false, "rewrite the vectors in testdata")
 
 func TestPublishedDocumentsVerify(t *testing.T) {
-	fileNames := map[string]string{
-		"evidence": "evidence.json", "evidence against a later validator": "evidence-added-key.json", "fork report": "fork-report.json",
-	}
 	if *updateVectors {
-		f := newFixture(testnet.Config{UseRealBLS: true})
-		writeVector("genesis.json", f.Genesis)
-		for name, fileName := range fileNames {
-			writeVector(fileName, json.RawMessage(f.documents[name]))
+		b, documents := buildSkippingDocuments(testnet.Config{UseRealBLS: true})
+		writeVector("steps/genesis.json", b.Genesis)
+		for name, document := range documents {
+			writeVector("steps/"+name+".json", json.RawMessage(document))
 		}
 	}
-	genesis := testnet.Must(types.ParseGenesis(readVector("genesis.json")))
-	for _, fileName := range fileNames {
-		if _, err := verify.New(genesis).VerifyDocument(readVector(fileName)); err != nil {
-			t.Errorf("%s: %v", fileName, err)
+	// The documents outside steps are of protocol version 1, and are never rewritten.
+	for directory, names := range map[string][]string{
+		".": {"evidence", "evidence-added-key", "fork-report"}, "steps": {"evidence", "new-receipt", "old-receipt"},
+	} {
+		genesis := testnet.Must(types.ParseGenesis(readVector(directory + "/genesis.json")))
+		for _, name := range names {
+			if _, err := verify.New(genesis).VerifyDocument(readVector(directory + "/" + name + ".json")); err != nil {
+				t.Errorf("%s/%s: %v", directory, name, err)
+			}
 		}
 	}
 }

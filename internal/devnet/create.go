@@ -78,8 +78,11 @@ func (b *builder) writeNetwork() error {
 		}
 	}
 	// The manifest is last: its presence marks a complete network.
-	return WriteJSON(b.ResolvePath(manifestFile), b.Manifest)
+	return b.WriteManifest()
 }
+
+// WriteManifest replaces the network's devnet.json.
+func (n *Network) WriteManifest() error { return WriteJSON(n.ResolvePath(manifestFile), n.Manifest) }
 
 func (b *builder) initializeGenesis() error {
 	deposits, err := ComputeDeposits(b.Spec.Stakes)

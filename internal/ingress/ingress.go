@@ -21,7 +21,6 @@ import (
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/limiter"
 	"marlowe.example/marrow/types"
-	"marlowe.example/marrow/verify"
 )
 
 const (
@@ -61,10 +60,12 @@ type History interface {
 	ReadReceipts(positions []history.Position) ([]*types.Receipt, error)
 }
 
-// Store is the part of store.Store that ingress reads.
+// Store is the part of prover.Prover that ingress reads.
 type Store interface {
 	ReadHeader(height uint64) (*types.Header, error)
-	ReadEraProof(era uint64) (*types.EraProof, error)
+	Tip() types.Justification
+	ReadSet(era uint64) (*types.ValidatorSet, error)
+	ReadHistoryPath(height, laterHeight uint64) (types.HistoryPath, error)
 }
 
 // Config holds the dependencies of an Ingress. All are required.
@@ -84,7 +85,6 @@ type Ingress struct {
 	config        Config
 	genesisHash   types.Hash
 	signingPrefix []byte
-	verifier      *verify.Verifier
 	// signatureWorkers leaves half of the cores to consensus under any offered load.
 	signatureWorkers *limiter.Limiter
 	pending          *pendingTable
@@ -102,7 +102,6 @@ func New(config Config) *Ingress {
 	finalityProofs, _ := lru.New[uint64, []byte](maxCachedFinalityProofs) // Only a size below 1 fails.
 	in := &Ingress{
 		config: config, genesisHash: genesisHash, signingPrefix: types.BuildSigningPrefix(genesisHash),
-		verifier:         verify.NewWithScheme(config.Genesis, config.Scheme),
 		signatureWorkers: limiter.New("signature checks", max(1, runtime.GOMAXPROCS(0)/2), maxQueuedSubmissions, maxQueueDelay),
 		finalized:        make(chan *ledger.Finalized, maxQueuedBlocks),
 		finalityProofs:   finalityProofs,

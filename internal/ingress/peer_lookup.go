@@ -2,7 +2,6 @@ package ingress
 
 import (
 	"context"
-	"encoding/json"
 	"slices"
 
 	"marlowe.example/marrow/internal/codec"
@@ -18,14 +17,16 @@ const (
 	targetReplyBytes    = 512 << 10
 )
 
-// peerLookup asks for the outcomes at heights up to lastHeight.
+// peerLookup asks for the outcomes at heights up to lastHeight, with history paths to
+// the block at pathHeight.
 type peerLookup struct {
-	lastHeight uint64
-	digests    []types.IDDigest
+	lastHeight, pathHeight uint64
+	digests                []types.IDDigest
 }
 
 func (l *peerLookup) Code(c *codec.Coder) {
 	c.Uint64(&l.lastHeight)
+	c.Uint64(&l.pathHeight)
 	codec.SliceFunc(c, &l.digests, maxIDsPerPeerLookup, func(digest *types.IDDigest) { c.Fixed(digest[:]) })
 }
 
@@ -88,8 +89,9 @@ func (in *Ingress) ServeLookup(request []byte) []byte {
 	if err != nil {
 		return nil
 	}
+	paths := make(map[uint64]types.HistoryPath)
 	for sizeBytes := 0; len(reply.receipts) < len(receipts) && sizeBytes < targetReplyBytes; {
-		encoded, err := json.Marshal(receipts[len(reply.receipts)])
+		encoded, err := in.encodePeerReceipt(receipts[len(reply.receipts)], lookup.pathHeight, paths)
 		if err != nil {
 			return nil
 		}
@@ -97,26 +99,4 @@ func (in *Ingress) ServeLookup(request []byte) []byte {
 	}
 	reply.answeredCount = uint32(append(foundIndexes, searchedCount)[len(reply.receipts)])
 	return codec.Encode(&reply)
-}
-
-func (in *Ingress) verifyPeerReceipt(data []byte) (*types.Receipt, error) {
-	// Decoding into RawMessage discards the peer's era proofs: only the own chain's count.
-	var decoded struct {
-		types.Receipt
-		Eras json.RawMessage `json:"eras"`
-	}
-	if err := json.Unmarshal(data, &decoded); err != nil {
-		return nil, err
-	}
-	receipt := &decoded.Receipt
-	for era := in.verifier.LatestEra(); receipt.Finality != nil && era < receipt.Finality.Header.Era(); era++ {
-		proof, err := in.config.Store.ReadEraProof(era)
-		if err == nil {
-			err = in.verifier.AddEras([]types.EraProof{*proof})
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return receipt, in.verifier.VerifyReceipt(receipt)
 }

@@ -97,6 +97,21 @@ func TestUnusablePeerReplyAdmitsNothing(t *testing.T) {
 	}
 }
 
+func TestPeerReceiptFromAnotherHistoryIsRefused(t *testing.T) {
+	var forged *fixture
+	f := newFixture(t, apitest.Options{WrapHistory: wrapIncomplete, CallPeer: func(validator types.NodeID, request []byte) []byte {
+		return forged.serveLookup(validator, request)
+	}})
+	sameGenesis := testnet.Config{Edit: func(genesis *types.Genesis) { genesis.Time = f.Genesis.Time }}
+	forged = (&fixture{Network: apitest.NewNetwork(t, sameGenesis), t: t}).addNode(apitest.Options{})
+	forged.FinalizeBlock(forged.signTransfer("a", 1))
+	forged.exceedIDRetention()
+	f.FinalizeBlock()
+	f.exceedIDRetention()
+	_, err := f.node.Ingress.Lookup(t.Context(), &client.LookupRequest{Member: payer, IDs: []string{"a"}})
+	apitest.AssertEqual(t, "code", client.GetCode(err), client.CodeHistoryIncomplete)
+}
+
 func TestLyingPeerBelowAThirdChangesNoAnswer(t *testing.T) {
 	noOutcome, pruned := make([]byte, 8), []byte{7: 1, 19: 1}
 	for _, falseAnswer := range [][]byte{noOutcome, pruned} {

@@ -98,7 +98,7 @@ func (s *peerSearch) runQueries(ctx context.Context, queries []peerQuery) error 
 	for len(queries) > 0 {
 		requests := make([]PeerRequest, len(queries))
 		for index, query := range queries {
-			lookup := peerLookup{s.lastHeight, listDigests(query.listRequested())}
+			lookup := peerLookup{s.lastHeight, s.ingress.config.Store.Tip().Header.Height, listDigests(query.listRequested())}
 			requests[index] = PeerRequest{query.validator.Index, codec.Encode(&lookup)}
 		}
 		replies, err := s.ingress.config.Node.CallPeers(ctx, requests)

@@ -152,7 +152,7 @@ func (n *node) openMesh(instanceID uint64) error {
 func (n *node) serve(index *history.Index) error {
 	r := n.replica
 	submissions := ingress.New(ingress.Config{
-		Genesis: n.home.Genesis, Scheme: r.Context.Scheme, Ledger: r.Ledger, History: index, Store: r.Store, Node: n, Quota: r.Pool.Quota, Now: n.options.Now,
+		Genesis: n.home.Genesis, Scheme: r.Context.Scheme, Ledger: r.Ledger, History: index, Store: r.Prover, Node: n, Quota: r.Pool.Quota, Now: n.options.Now,
 	})
 	r.Chain.Subscribe(index.Publish)
 	r.Chain.Subscribe(submissions.HandleFinalized)

@@ -70,7 +70,7 @@ func (p *process) openIngress() (err error) {
 		return err
 	}
 	p.ingress = ingress.New(ingress.Config{
-		Genesis: c.Genesis, Scheme: c.Scheme, Ledger: r.Ledger, History: p.index, Store: r.Store, Node: p, Quota: r.Pool.Quota, Now: p.Now,
+		Genesis: c.Genesis, Scheme: c.Scheme, Ledger: r.Ledger, History: p.index, Store: r.Prover, Node: p, Quota: r.Pool.Quota, Now: p.Now,
 	})
 	r.Chain.Subscribe(p.index.Publish)
 	r.Chain.Subscribe(p.ingress.ApplyBlock)

@@ -82,7 +82,7 @@ func (n *Network) AddNode(options Options) *Node {
 	if options.GetIngressTime != nil {
 		getTime = options.GetIngressTime
 	}
-	node.Ingress = ingress.New(ingress.Config{Genesis: n.Genesis, Scheme: n.Scheme, Ledger: n.chain.Ledger, History: index, Store: node.store, Node: node, Quota: node, Now: getTime})
+	node.Ingress = ingress.New(ingress.Config{Genesis: n.Genesis, Scheme: n.Scheme, Ledger: n.chain.Ledger, History: index, Store: proofs, Node: node, Quota: node, Now: getTime})
 	runInBackground(n.tb, node.Ingress.Run)
 
 	config := api.Config{

@@ -65,7 +65,7 @@ func (f *flooder) buildRequests() []message {
 		newMessage(wire.KindSnapshotRequest, requestID, true, uint64(0), uint64(0), tip.Height),
 		newMessage(wire.KindCandidateRequest, requestID, new(tip.Hash())),
 		newMessage(wire.KindForkRequest, requestID, []uint64{1, tip.Height}, tip.Height),
-		newMessage(wire.KindLookupRequest, requestID, tip.Height, make([]types.IDDigest, lookupIDCount)),
+		newMessage(wire.KindLookupRequest, requestID, tip.Height, tip.Height, make([]types.IDDigest, lookupIDCount)),
 		newMessage(wire.KindRepairInquiry, segmentKeys),
 		newMessage(wire.KindRepairRequest, segmentKeys),
 		newMessage(wire.KindSubscribe, new(view-1), true),

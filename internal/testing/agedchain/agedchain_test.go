@@ -2,7 +2,10 @@ package agedchain
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 	"marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/node/nodetest"
 	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/verify"
 )
 
 func TestBuiltChainIsMeasurableAndItsNodesContinueIt(t *testing.T) {
@@ -28,5 +32,26 @@ func TestBuiltChainIsMeasurableAndItsNodesContinueIt(t *testing.T) {
 			err = fmt.Errorf("node 1 is at height %d with complete history %v", status.Finalized.Height, status.IsHistoryComplete)
 		}
 		return err
+	})
+}
+
+func TestEmptyNodeJoinsAChainWhoseValidatorsWereAllReplaced(t *testing.T) {
+	spec := Spec{
+		Network:       devnet.Spec{ValidatorCount: 5, Stakes: slices.Repeat([]string{"1"}, 5), Slot: 250 * time.Millisecond},
+		TransferCount: 1, TransfersPerBlock: 1, TransfersPerTransaction: 1, EraCount: 40, ReplacesValidators: true, Participation: 1,
+	}
+	spec.Network.BasePort = testnet.Must(devnet.FindBasePort(spec.Network.CountPorts()))
+	network := nodetest.LoadNetwork(t, testnet.Must(Build(t.Context(), t.TempDir(), spec)))
+	testnet.Must(0, os.RemoveAll(network.Homes[1].DataDirectory()))
+	for index := range network.Homes {
+		network.StartNode(t.Context(), t, index, node.Options{})
+	}
+	nodetest.WaitUntil(t, func(ctx context.Context) error {
+		checkpoint, checkpointErr := network.Clients[1].GetCheckpoint(ctx)
+		lookup, lookupErr := network.Clients[1].GetOutcome(ctx, "member0", FirstEraTransferID)
+		if err := errors.Join(checkpointErr, lookupErr); err != nil {
+			return err
+		}
+		return testnet.Must(verify.NewFromCheckpoint(network.Homes[1].Genesis, checkpoint)).VerifyReceipt(lookup.Receipt)
 	})
 }

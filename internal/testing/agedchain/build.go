@@ -20,7 +20,6 @@ import (
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/internal/testnet"
-	"marlowe.example/marrow/internal/testnet/testchain"
 	"marlowe.example/marrow/types"
 )
 
@@ -31,6 +30,12 @@ type Spec struct {
 	Network devnet.Spec
 	// The transfers have the IDs that FormatID returns, and amounts of one minor unit.
 	TransferCount, TransfersPerBlock, TransfersPerTransaction int
+	// EraCount stake changes follow the transfers, each in a block of its own.
+	EraCount int
+	// ReplacesValidators spends two eras per validator on replacing it by a new member's.
+	ReplacesValidators bool
+	// Participation is that of Builder.
+	Participation float64
 }
 
 func (s *Spec) countBlocks() int {
@@ -43,48 +48,61 @@ func Build(ctx context.Context, directory string, spec Spec) (_ *devnet.Network,
 	if min(spec.TransferCount, spec.TransfersPerBlock, spec.TransfersPerTransaction) < 1 || spec.TransfersPerBlock > maxTransfersPerBlock || spec.TransfersPerTransaction > transfersPerBatch {
 		return nil, fmt.Errorf("expected at least 1 transfer, 1 to %d per block and 1 to %d per transaction", maxTransfersPerBlock, transfersPerBatch)
 	}
+	if spec.ReplacesValidators {
+		spec.Network.MemberCount = max(spec.Network.MemberCount, 2*spec.Network.ValidatorCount)
+	}
 	if spec.Network, err = spec.Network.Complete(); err != nil {
 		return nil, err
 	}
+	if err := spec.validateEras(); err != nil {
+		return nil, err
+	}
 	// One more block finalizes the snapshot's root.
-	spec.Network.GenesisAge = time.Duration(spec.countBlocks()+1) * spec.Network.Slot
+	spec.Network.GenesisAge = time.Duration(spec.countBlocks()+spec.EraCount+min(spec.EraCount, 1)+1) * spec.Network.Slot
 	network, err := devnet.Create(directory, spec.Network)
 	if err != nil {
 		return nil, err
 	}
-	b := builder{spec: spec}
-	if err := b.loadKeys(network); err != nil {
+	b := devnetBuilder{spec: spec, network: network}
+	keys, err := b.loadKeys()
+	if err != nil {
 		return nil, err
 	}
-	if b.blocks, err = openStore(b.homes[0]); err != nil {
+	blocks, err := openStore(b.homes[0])
+	if err != nil {
 		return nil, err
 	}
-	return network, errors.Join(b.buildChain(ctx), b.blocks.Close())
+	b.Builder = NewBuilder(keys, blocks)
+	b.Participation = spec.Participation
+	return network, errors.Join(b.buildChain(ctx), b.Store.Close())
 }
 
-type builder struct {
-	spec   Spec
-	homes  []*home.Home
-	chain  *testchain.Chain
-	blocks *store.Store
-	index  *history.Index
+type devnetBuilder struct {
+	*Builder
+	spec    Spec
+	homes   []*home.Home
+	network *devnet.Network
+	index   *history.Index
 }
 
-func (b *builder) loadKeys(network *devnet.Network) (err error) {
-	keys := &testnet.Network{Genesis: network.Genesis, GenesisHash: network.Genesis.Hash(), Scheme: bls.NewScheme()}
-	if keys.MemberKeys, err = network.ReadMemberKeys(); err != nil {
-		return err
+func (b *devnetBuilder) loadKeys() (keys *testnet.Network, err error) {
+	keys = &testnet.Network{Genesis: b.network.Genesis, Scheme: bls.NewScheme()}
+	if keys.MemberKeys, err = b.network.ReadMemberKeys(); err != nil {
+		return nil, err
 	}
-	for _, listed := range network.Nodes {
-		h, err := home.Load(network.ResolvePath(listed.Home))
-		if err != nil {
-			return err
+	for _, listed := range b.network.Nodes {
+		h := &home.Home{Directory: b.network.ResolvePath(listed.Home), Genesis: keys.Genesis}
+		if err := h.LoadConfigAndKeys(); err != nil {
+			return nil, err
 		}
 		b.homes, keys.Signers = append(b.homes, h), append(keys.Signers, h.ValidatorKey)
 		keys.TransportKeys = append(keys.TransportKeys, h.TransportKey)
 	}
-	b.chain = testchain.New(keys)
-	return nil
+	if b.spec.ReplacesValidators {
+		err = replaceFounders(b.network, keys)
+	}
+	keys.GenesisHash = keys.Genesis.Hash()
+	return keys, err
 }
 
 func openStore(h *home.Home) (*store.Store, error) {
@@ -95,46 +113,43 @@ func openIndex(fs vfs.FS, h *home.Home, blocks *store.Store, state history.Ledge
 	return history.Open(fs, filepath.Join(h.DataDirectory(), node.HistoryDirectory), h.Genesis, blocks, state, history.Options{})
 }
 
-func (b *builder) buildChain(ctx context.Context) (err error) {
-	if b.index, err = openIndex(vfs.Default, b.homes[0], b.blocks, b.chain.Ledger); err != nil {
+func (b *devnetBuilder) buildChain(ctx context.Context) (err error) {
+	if b.index, err = openIndex(vfs.Default, b.homes[0], b.Store, b.Ledger); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, b.index.Close()) }()
-	for batches := range generateBlocks(b.chain.Network, &b.spec) {
-		if err := errors.Join(b.appendBlock(batches), waitUntil(ctx, b.index.IsComplete)); err != nil {
+	b.OnStored = b.index.Publish
+	for batches := range generateBlocks(b.Network, &b.spec) {
+		b.StoreBlock(batches...)
+		if err := errors.Join(b.Err, waitUntil(ctx, b.index.IsComplete)); err != nil {
 			return err
 		}
 	}
-	if err := errors.Join(b.writeSnapshots(), b.appendBlock(nil)); err != nil {
+	if err := b.appendEras(ctx); err != nil {
+		return err
+	}
+	if err := b.writeSnapshots(); err != nil {
+		return err
+	}
+	b.StoreBlock()
+	if err := errors.Join(b.Err, writeCheckpoints(b.network, b.ExportCheckpoint())); err != nil {
 		return err
 	}
 	return waitUntil(ctx, b.index.IsIdle)
 }
 
-func (b *builder) appendBlock(batches [][]byte) error {
-	set := b.chain.Ledger.Registry().Set
-	finalized := b.chain.AppendBlock(batches...)
-	b.chain.Blocks = nil
-	err := errors.Join(b.blocks.AppendBlock(finalized.Block, nil), b.blocks.Finalize(&b.chain.Tip, set.ListChanges(finalized.Result.Registry.Set)))
-	if err == nil && b.blocks.IsCheckpointDue() {
-		err = b.blocks.WriteCheckpoint()
-	}
-	b.index.Publish(finalized)
-	return err
-}
-
-func (b *builder) writeSnapshots() error {
-	snapshot := b.chain.Ledger.Snapshot()
+func (b *devnetBuilder) writeSnapshots() error {
+	snapshot := b.Ledger.Snapshot()
 	for _, h := range b.homes[1:] {
 		blocks, err := openStore(h)
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(installSnapshot(blocks, &b.chain.Tip, snapshot), blocks.Close()); err != nil {
+		if err := errors.Join(installSnapshot(blocks, &b.Tip, snapshot), blocks.Close()); err != nil {
 			return err
 		}
 	}
-	return b.blocks.WriteSnapshot(b.chain.Tip.Header.Height, snapshot.Root, snapshot)
+	return b.Store.WriteSnapshot(b.Tip.Header.Height, snapshot.Root, snapshot)
 }
 
 func installSnapshot(blocks *store.Store, finality *types.Justification, snapshot *ledger.Snapshot) error {

@@ -20,6 +20,10 @@ type Chain struct {
 	Eras []types.EraProof
 	// Tip is the finality of the last block, or the genesis header.
 	Tip types.Justification
+	// SignBlock, unless nil, replaces SignFinality. The next block records lateVotes.
+	SignBlock func(*types.Header, *types.ValidatorSet) (finality types.Justification, lateVotes []types.Aggregate)
+
+	lateVotes []types.Aggregate
 }
 
 // New returns the chain of network at height 0.
@@ -40,7 +44,7 @@ func (c *Chain) AppendBlock(batches ...[]byte) *ledger.Finalized {
 // validators. It does not verify transaction signatures.
 func (c *Chain) AppendBlockAt(slot uint64, evidence []types.Evidence, batches ...[]byte) *ledger.Finalized {
 	set := c.Ledger.Registry().Set
-	block := &types.Block{Votes: types.Votes{Certificates: c.Tip.Certificates, Evidence: evidence}, Batches: batches}
+	block := &types.Block{Votes: types.Votes{Certificates: c.Tip.Certificates, Evidence: evidence, LateVotes: c.lateVotes}, Batches: batches}
 	block.Header.ParentHash = c.Tip.Header.Hash()
 	execution, result, err := ExecuteBlock(c.Ledger, nil, slot, block, false)
 	if err == nil {
@@ -57,7 +61,11 @@ func (c *Chain) AppendBlockAt(slot uint64, evidence []types.Evidence, batches ..
 	}
 	result.FillHeader(&block.Header)
 	block.Results = result.Results
-	c.Tip = c.SignFinality(&block.Header, set)
+	if c.SignBlock != nil {
+		c.Tip, c.lateVotes = c.SignBlock(&block.Header, set)
+	} else {
+		c.Tip = c.SignFinality(&block.Header, set)
+	}
 	if result.EndsEra {
 		c.Eras = append(c.Eras, types.EraProof{Finality: c.Tip, Changes: set.ListChanges(result.Registry.Set)})
 	}
