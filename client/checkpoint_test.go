@@ -69,3 +69,14 @@ func TestExpiredLookupNeedsAFinalizedBlockTime(t *testing.T) {
 	_, err := c.LookupOutcomes(t.Context(), client.LookupRequest{Member: "member-0", IDs: []string{"a"}, Expiry: network.Now()})
 	apitest.AssertEqual(t, "error is ErrInvalidResponse", errors.Is(err, client.ErrInvalidResponse), true)
 }
+
+func TestForgedStepsAreRefused(t *testing.T) {
+	network, node := startNetwork(t)
+	network.FinalizeBlock(network.SignTransfer(0, 1, "old", 1, 0))
+	withdrawFounders(network)
+	c := network.NewClient(client.Config{URLs: []string{node.URL}, Transport: routingTransport{"/v1/blocks/1/proof": editJSON(func(proof *client.ChainProof) {
+		proof.Steps[0].Votes.Signature[0]++
+	})}})
+	_, err := c.GetOutcome(t.Context(), "member-0", "old")
+	apitest.AssertEqual(t, "error is ErrInvalidResponse", errors.Is(err, client.ErrInvalidResponse), true)
+}

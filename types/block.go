@@ -49,6 +49,9 @@ type Header struct {
 	// Turnover sums ValidatorSet.MeasureTurnover over all eras that have ended with
 	// this block or earlier, if Rules.HasHistoryRoot. Use NextTurnover to read it.
 	Turnover uint64 `json:"turnover,omitzero,string"`
+	// AnchorHeight is the height of the last block that is in an earlier era or lacks
+	// this field, if Rules.HasHistoryRoot.
+	AnchorHeight uint64 `json:"anchor_height,omitzero"`
 }
 
 // Rules returns the rules under which the block is valid.
@@ -62,11 +65,11 @@ func (h *Header) SetVersion(version ProtocolVersion) {
 	}
 }
 
-// Code defines the binary layout. A header of version 1 has no Version, HistoryRoot
-// or Turnover, and starts with the zero high byte of Height.
+// Code defines the binary layout. A header of version 1 has no Version, ends with
+// KeysHash, and starts with the zero high byte of Height.
 func (h *Header) Code(c *codec.Coder) {
 	// A field added to a header of version 1 must change its hash.
-	isVersioned := h.Version != 0 || h.HistoryRoot != Hash{} || h.Turnover != 0
+	isVersioned := h.Version != 0 || h.HistoryRoot != Hash{} || h.Turnover != 0 || h.AnchorHeight != 0
 	if c.IsDecoding() {
 		*h, isVersioned = Header{}, c.PeekUint8() != 0
 	}
@@ -90,6 +93,7 @@ func (h *Header) Code(c *codec.Coder) {
 	if isVersioned {
 		h.HistoryRoot.Code(c)
 		c.Uint64(&h.Turnover)
+		c.Uint64(&h.AnchorHeight)
 	}
 }
 

@@ -36,6 +36,8 @@ type ForkReport struct {
 	Evidence      []Evidence `json:"evidence"`
 	// Branches are the two conflicting finality proofs.
 	Branches []FinalityProof `json:"branches"`
+	// StepBranch is set if the second branch has only the Header and the Votes of a ProofStep.
+	StepBranch *StepBranch `json:"step_branch,omitzero"`
 	// ProofsOfPossession are those of the validators in ListSigners that were
 	// registered after genesis, if genesis has Rules.HasHistoryRoot.
 	ProofsOfPossession []bls.Signature `json:"proofs_of_possession,omitempty"`
@@ -44,15 +46,33 @@ type ForkReport struct {
 	Steps []ProofStep `json:"steps,omitempty"`
 }
 
+// StepBranch is what the step in a fork report needs besides its header and votes (claim 4).
+type StepBranch struct {
+	// FromEra is that of the set under which the step verifies.
+	FromEra uint64 `json:"from_era"`
+	// Keys are those of the signers outside that set, who are not named as offenders.
+	Keys []AddedKey `json:"keys,omitempty"`
+}
+
+// listFinalizingSigners returns the signers of the last certificate of each branch.
+func (r *ForkReport) listFinalizingSigners() (first, second Bitmap) {
+	getSigners := func(branch *FinalityProof) Bitmap { return branch.Certificates[len(branch.Certificates)-1].Signers }
+	var added Bitmap
+	if r.StepBranch != nil {
+		for _, key := range r.StepBranch.Keys {
+			added.Add(min(key.Index, MaxValidators))
+		}
+	}
+	return getSigners(&r.Branches[0]), getSigners(&r.Branches[1]).Subtract(added)
+}
+
 // ListSigners returns the signers of the aggregates from which Offenders follow.
 func (r *ForkReport) ListSigners() (signers Bitmap) {
 	for index := range r.Evidence {
 		signers = signers.Union(r.Evidence[index].ListSigners())
 	}
-	for _, branch := range r.Branches {
-		if r.LacksEvidence {
-			signers = signers.Union(branch.Certificates[len(branch.Certificates)-1].Signers)
-		}
+	if r.LacksEvidence {
+		return Bitmap.Union(r.listFinalizingSigners())
 	}
 	return signers
 }
@@ -103,7 +123,7 @@ func (r *ForkReport) Summarize(genesis *Genesis, set *ValidatorSet) error {
 	}
 	if r.LacksEvidence = len(r.Evidence) == 0; r.LacksEvidence {
 		r.Evidence = []Evidence{}
-		offenders = first.Certificates[len(first.Certificates)-1].Signers.Intersect(second.Certificates[len(second.Certificates)-1].Signers)
+		offenders = Bitmap.Intersect(r.listFinalizingSigners())
 	}
 	stake := set.SumStake(offenders)
 	if !set.ReachesThird(stake) {

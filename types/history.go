@@ -108,8 +108,18 @@ func CheckSameChain(first, second *Header) error {
 		cause = fmt.Sprintf("protocol version %d cannot follow version %d", second.Rules().Version, first.Version)
 	case first.NextTurnover() > second.NextTurnover():
 		cause = fmt.Sprintf("turnover %d cannot follow turnover %d", second.NextTurnover(), first.NextTurnover())
+	case second.Rules().HasHistoryRoot && !isOnSideOfAnchor(first, second):
+		cause = fmt.Sprintf("era %d has its anchor at height %d", second.Era(), second.AnchorHeight)
 	default:
 		return nil
 	}
 	return fmt.Errorf("conflicting finality: blocks %d and %d are not on one chain, because %s", first.Height, second.Height, cause)
+}
+
+// isOnSideOfAnchor reports whether the height of earlier agrees with the AnchorHeight of later.
+func isOnSideOfAnchor(earlier, later *Header) bool {
+	if earlier.Height > 0 && earlier.Era() == later.Era() && earlier.Rules().HasHistoryRoot {
+		return earlier.Height > later.AnchorHeight && earlier.AnchorHeight == later.AnchorHeight
+	}
+	return earlier.Height <= later.AnchorHeight
 }

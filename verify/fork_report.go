@@ -1,8 +1,10 @@
 package verify
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 
 	"marlowe.example/marrow/internal/crypto/bls"
 	"marlowe.example/marrow/types"
@@ -29,12 +31,10 @@ func (s session) verifyForkReport(report *types.ForkReport) error {
 		return fmt.Errorf("summary does not match the proofs, which need %d evidence records and give height %d, offenders %v, offender_stake %s and total_stake %s",
 			len(expected.Evidence), expected.Height, expected.Offenders, expected.OffenderStake, expected.TotalStake)
 	}
-	for index := range report.Branches {
-		if err := report.Branches[index].Verify(s.scheme, s.genesisHash, set); err != nil {
-			return fmt.Errorf("branch %d: %w", index, err)
-		}
+	keys, err := s.verifyBranches(report, set)
+	if err != nil {
+		return err
 	}
-	keys := listKeysByIndex(set)
 	for index := range report.Evidence {
 		if err := s.verifyOffense(&report.Evidence[index], keys); err != nil {
 			return fmt.Errorf("evidence %d: %w", index, err)
@@ -58,13 +58,43 @@ func (s session) verifyForkSet(report *types.ForkReport) (*types.ValidatorSet, e
 	return set.ValidatorSet, err
 }
 
-// listKeysByIndex returns the keys of set. An index outside the set gets the
-// zero key, which is not a valid point and so verifies no signature.
-func listKeysByIndex(set *types.ValidatorSet) types.RegisteredKeys {
-	validators := set.Validators()
-	keys := make([]bls.PublicKey, validators[len(validators)-1].Index+1)
+// verifyBranches returns the keys of the sets under which the branches verify.
+func (s session) verifyBranches(report *types.ForkReport, set *types.ValidatorSet) (types.RegisteredKeys, error) {
+	first, second := &report.Branches[0], &report.Branches[1]
+	if err := first.Verify(s.scheme, s.genesisHash, set); err != nil {
+		return nil, fmt.Errorf("branch 0: %w", err)
+	}
+	secondSet, err := s.verifySecondBranch(second, report.StepBranch, set)
+	if err != nil {
+		return nil, fmt.Errorf("branch 1: %w", err)
+	}
+	return listKeysByIndex(slices.Concat(set.Validators(), secondSet.Validators()))
+}
+
+func (s session) verifySecondBranch(branch *types.FinalityProof, stepBranch *types.StepBranch, set *types.ValidatorSet) (*types.ValidatorSet, error) {
+	if stepBranch == nil {
+		return set, branch.Verify(s.scheme, s.genesisHash, set)
+	}
+	if len(branch.Ancestors) > 0 || len(branch.Certificates) != 1 {
+		return nil, errors.New("a step has one certificate and no ancestors")
+	}
+	trusted, err := s.sets.findSet(stepBranch.FromEra)
+	if err == nil {
+		step := types.ProofStep{Header: branch.Header, Votes: branch.Certificates[0], Keys: stepBranch.Keys}
+		_, err = step.Verify(s.scheme, s.genesisHash, trusted)
+	}
+	return trusted.ValidatorSet, err
+}
+
+// listKeysByIndex returns the keys of validators. Any other index gets the zero key,
+// which is not a valid point and so verifies no signature.
+func listKeysByIndex(validators []types.Validator) (keys types.RegisteredKeys, _ error) {
 	for _, validator := range validators {
+		keys = append(keys, make([]bls.PublicKey, max(int(validator.Index)+1-len(keys), 0))...)
+		if known := keys[validator.Index]; known != validator.Key && known != (bls.PublicKey{}) {
+			return nil, fmt.Errorf("validator %d has two keys", validator.Index)
+		}
 		keys[validator.Index] = validator.Key
 	}
-	return keys
+	return keys, nil
 }

@@ -73,6 +73,8 @@ func TestStepCannotUnderstateTheTurnoverOfItsSet(t *testing.T) {
 	step := forgeStep(network, 0, func(header *types.Header) { header.NextSetHash = next.Hash() }, 0, 1, 2)
 	step.Stakes = next.ListStakes()
 	requireError(t, verifyOwnBlock(network, step), "expected at least 750000000")
+	step.Stakes = network.Genesis.ValidatorSet().ListStakes()
+	requireError(t, verifyOwnBlock(network, step), "do not match next_set_hash")
 }
 
 // subtractKeys returns the fake key that sums with the keys of victims to that of signer.
@@ -156,4 +158,13 @@ func TestRejectedDocumentLeavesNoneOfItsSets(t *testing.T) {
 	if err := verifier.VerifyReceipt(f.chain.BuildReceipt(3, 0)); err != nil {
 		t.Errorf("receipt of another branch fails after the rejected record: %v", err)
 	}
+}
+
+func TestCheckpointRefusesABlockBelowTheStartOfItsEra(t *testing.T) {
+	chain := buildChainWithWithdrawnFounders()
+	checkpoint := &verify.Checkpoint{GenesisHash: chain.GenesisHash, Era: 1, Header: &chain.Tip.Header, Validators: chain.Ledger.Registry().Set.Validators()}
+	header := chain.Blocks[1].Block.Header
+	header.Height, header.Slot, header.AnchorHeight = 1, 1, 0
+	proof := &types.FinalityProof{Justification: signFinality(chain.Network, header, []types.NodeID{3})}
+	requireError(t, testnet.Must(verify.NewFromCheckpoint(chain.Genesis, checkpoint)).VerifyFinality(proof), "anchor at height 1")
 }

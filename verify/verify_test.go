@@ -95,7 +95,8 @@ func TestErasAreSeparable(t *testing.T) {
 func TestCacheDoesNotAliasTheCallersProof(t *testing.T) {
 	f := newFixture(testnet.Config{})
 	verifier, receipt := f.newVerifier(), f.chain.BuildReceipt(3, 0)
-	if err := verifier.VerifyReceipt(receipt); err != nil {
+	receipt.Eras = nil
+	if err := errors.Join(verifier.AddEras(f.chain.Eras), verifier.VerifyReceipt(receipt)); err != nil {
 		t.Fatal(err)
 	}
 	receipt.Finality.Certificates[0].Signers[0] ^= 1

@@ -226,3 +226,30 @@ func TestSaturatedServerAnswersOneRequestAtATimeAndSyncCompletes(t *testing.T) {
 	}
 	c.requireHeight(c.startNodes(1, 0)[0], replayHeight, 4)
 }
+
+func TestForgedSignatureIsNeverStored(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		applyFault     fault
+		expectedHeight uint64
+	}{
+		"base":     {faults["unsigned base"], 0},
+		"step":     {faults["wrong step"], 0},
+		"root":     {newOfferFault(func(offer *snapshotOffer) { offer.rootProof.Certificates[0].Signature[0]++ }), 0},
+		"backfill": {faults["wrong signature"], snapshotHeight},
+	} {
+		c := newSlowCluster(t, 1, getTestChain())
+		c.startNodes(1, longHeight)
+		client := c.startNodes(1, 0)[0]
+		c.Filter = func(message *looptest.Message) bool {
+			isReplay := false
+			editResponse(message, wire.KindSyncResponse, func(r *blockRange) { isReplay = r.getLastHeader().Height > client.Height })
+			test.applyFault(message)
+			return !isReplay
+		}
+		c.RunFor(time.Minute)
+		if _, err := client.store.ReadBlock(snapshotHeight); err == nil || client.Height != test.expectedHeight {
+			t.Errorf("%s: node has height %d and its block has error %v, expected height %d and no block", name, client.Height, err, test.expectedHeight)
+		}
+	}
+}

@@ -36,26 +36,47 @@ type auditResult struct {
 }
 
 func (a *app) newAuditCommand() *cobra.Command {
-	var reportPath string
+	var reportPath, receiptPath string
 	command := a.newCommand("audit HOME [HOME]", "Replay and check a stopped node's ledger; with two homes that conflict, write the fork report", func(ctx context.Context, homes []string) error {
 		genesis, err := home.ReadGenesis(cmp.Or(a.genesisPath, filepath.Join(homes[0], home.GenesisFile)))
 		if err != nil {
 			return fmt.Errorf("an audit needs a node's home with its genesis.json, or --genesis FILE: %w", err)
 		}
 		auditor := &audit.Auditor{FS: vfs.Default, Genesis: genesis, Scheme: bls.NewScheme()}
-		if len(homes) == 2 {
-			report, err := auditor.CompareDirectories(getStoreDirectory(homes[0]), getStoreDirectory(homes[1]))
-			if err != nil {
-				return err
-			}
-			if report != nil {
-				return a.reportFork(report, reportPath)
-			}
+		report, err := a.compareReceipt(auditor, homes[0], receiptPath)
+		if err == nil && report == nil && len(homes) == 2 {
+			report, err = auditor.CompareDirectories(getStoreDirectory(homes[0]), getStoreDirectory(homes[1]))
+		}
+		if err != nil {
+			return err
+		}
+		if report != nil {
+			return a.reportFork(report, reportPath)
 		}
 		return a.auditHomes(ctx, auditor, homes)
 	})
 	command.Flags().StringVar(&reportPath, "output", "", "`FILE` for the fork report (default "+defaultForkReportPath+", or only standard output with --json)")
+	command.Flags().StringVar(&receiptPath, "receipt", "", "write the fork report if the receipt in `FILE` verifies but is not from the node's history")
 	return command
+}
+
+// compareReceipt returns nil if receiptPath is empty or the receipt agrees with the home.
+func (a *app) compareReceipt(auditor *audit.Auditor, homeDirectory, receiptPath string) (*types.ForkReport, error) {
+	if receiptPath == "" {
+		return nil, nil
+	}
+	verifier, err := a.loadVerifier(auditor.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	document, err := home.ParseFile(resolveInput(receiptPath), verifier.VerifyDocument)
+	if err != nil {
+		return nil, err
+	}
+	if document.Receipt == nil {
+		return nil, newUsageError("--receipt %s is not a receipt", receiptPath)
+	}
+	return auditor.CompareReceipt(getStoreDirectory(homeDirectory), verifier.RootEra(), document.Receipt)
 }
 
 func getStoreDirectory(homeDirectory string) string {

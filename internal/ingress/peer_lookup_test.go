@@ -247,7 +247,7 @@ func TestPeerLookupStopsReadingOnceItsReplyIsFull(t *testing.T) {
 	var outcomeCount atomic.Int64
 	f := newFixture(t, apitest.Options{WrapHistory: func(complete ingress.History) ingress.History { return countingHistory{complete, &outcomeCount} }})
 	digest := f.FinalizeBlock(f.signTransfer("a", 1)).Result.IDs[0]
-	request := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, 1), idCount)
+	request := binary.BigEndian.AppendUint32(bytes.Repeat(binary.BigEndian.AppendUint64(nil, 1), 2), idCount)
 	reply := f.node.Ingress.ServeLookup(append(request, bytes.Repeat(digest[:], idCount)...))
 	if count := outcomeCount.Load(); reply == nil || count > maxOutcomeCount {
 		t.Fatalf("reply of %d bytes cost %d reads, expected a reply and at most %d", len(reply), count, maxOutcomeCount)

@@ -209,7 +209,7 @@ func (e *Execution) Finish(votes *types.Votes) (result *Result, err error) {
 		if err := e.finishState(); err != nil {
 			return err
 		}
-		e.state.registry.recordEraEnd(e.base.registry.Set)
+		e.state.registry.finishProofState(e.base.registry)
 		// Root completes the tree, which makes it safe for concurrent reads.
 		e.outcomes.Root()
 		result = &Result{

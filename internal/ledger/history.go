@@ -16,13 +16,15 @@ type ProofState struct {
 	History types.HistoryFrontier
 	// Turnover is types.Header.NextTurnover.
 	Turnover uint64
+	// AnchorHeight is that of the block's header.
+	AnchorHeight uint64
 	// EndedSet voted on the block if it ends its era. Otherwise it is nil.
 	EndedSet *types.ValidatorSet
 }
 
 func (p *ProofState) code(c *codec.Coder) {
 	p.History.Code(c)
-	c.Uint64(&p.Turnover)
+	codeIntegers(c, &p.Turnover, &p.AnchorHeight)
 	codec.Optional(c, &p.EndedSet)
 }
 
@@ -50,9 +52,12 @@ func (e *Execution) readParentHistory() (types.HistoryFrontier, error) {
 	}
 }
 
-// recordEraEnd updates the ProofState of a block on which votingSet votes.
-func (r *Registry) recordEraEnd(votingSet *types.ValidatorSet) {
-	switch {
+// finishProofState derives the fields other than History from the parent's registry.
+func (r *Registry) finishProofState(parent *Registry) {
+	if parent.EndedSet != nil || !parent.Rules().HasHistoryRoot {
+		r.AnchorHeight = parent.Height
+	}
+	switch votingSet := parent.Set; {
 	case r.Set == votingSet:
 		r.EndedSet = nil
 	case r.Rules().HasHistoryRoot:

@@ -43,6 +43,7 @@ func (r *Result) FillHeader(header *types.Header) {
 	header.EndsEra, header.NextSetHash, header.KeysHash = r.EndsEra, r.Registry.Set.Hash(), r.Registry.KeysHash
 	if header.Rules().HasHistoryRoot {
 		header.HistoryRoot, header.Turnover = r.Registry.History.ComputeRoot(), r.Registry.Turnover
+		header.AnchorHeight = r.Registry.AnchorHeight
 	}
 }
 

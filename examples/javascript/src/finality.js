@@ -33,6 +33,7 @@ const encodeVersionedHeader = createLayoutEncoder({
   ...VERSION_1_HEADER_FIELDS,
   history_root: (root) => (root === undefined ? Buffer.alloc(32) : encodeBytes32(root)),
   turnover: (turnover = '0') => encodeDecimalU64(turnover),
+  anchor_height: (height = 0) => encodeU64(height),
 });
 const encodeHeader = (header) => (header?.version === undefined ? encodeVersion1Header(header) : encodeVersionedHeader(header));
 

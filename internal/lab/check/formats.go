@@ -115,7 +115,7 @@ func hashHeader(h *types.Header) types.Hash {
 		addHashes(h.ParentStateRoot, h.VotesHash, h.TransactionsHash, h.ResultsHash, h.OutcomeRoot).
 		addUint32(h.OutcomeCount).addBool(h.EndsEra).addHashes(h.NextSetHash, h.KeysHash)
 	if h.Version != 0 {
-		l = l.addHashes(h.HistoryRoot).addUint64(h.Turnover)
+		l = l.addHashes(h.HistoryRoot).addUint64(h.Turnover, h.AnchorHeight)
 	}
 	return l.computeHash()
 }
