@@ -16,7 +16,10 @@ const getTotalStake = (set) => sumStake([...set.members.values()]);
 /** Throws unless `header` can be on one chain with the earlier header that proved `set`. */
 function requireLaterHeader({ header: earlier, era, turnover }, header) {
   const isLater = header.height > earlier.height && header.slot > earlier.slot && (header.version ?? 1) >= (earlier.version ?? 1);
-  requireCondition(isLater && getEra(header) >= era && getTurnover(header) >= turnover, `block ${header.height} cannot follow block ${earlier.height}`);
+  const anchorHeight = header.anchor_height ?? 0;
+  const hasSameAnchor = earlier.height > 0 && earlier.version !== undefined && getEra(earlier) === getEra(header);
+  const agreesOnAnchor = hasSameAnchor ? anchorHeight === (earlier.anchor_height ?? 0) : header.version === undefined || anchorHeight >= earlier.height;
+  requireCondition(isLater && agreesOnAnchor && getEra(header) >= era && getTurnover(header) >= turnover, `block ${header.height} cannot follow block ${earlier.height}`);
 }
 
 /** Returns the set with `members` that follows the finalized `header`. */

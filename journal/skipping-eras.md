@@ -1,0 +1,43 @@
+# Proofs that skip eras
+
+## Problem
+
+Every stake change added 3 KB and 5 to 8 ms to each later receipt, evidence record and sync: 10.8 MB and 17 s at 3,650 eras. A
+checkpoint removed that cost, but refused every older receipt. Whatever replaces the chain of era proofs must keep promise 2.
+
+## Options
+
+The sizes of the options that were not built are estimates for 640 validators.
+
+| Option | Verdict |
+| --- | --- |
+| Accept a later certificate if a third of the trusted stake signed it | A forgery then needs only a third of the stake, and may share no signer with the real block. |
+| The same with two thirds | Two proofs from different sets overlap in a third minus the drift between those sets. |
+| Let consensus also require a quorum of an older reference set | Finality would need more than two thirds of the current stake, against promise 5. |
+| Put the hash of every era's last block into the checkpoint | 1.2 MB at 36,500 eras, and no help from genesis. |
+| **Two thirds plus the turnover in between** | Chosen. The signers are a quorum of every skipped set, so claim 3 applies unchanged. |
+
+A certificate has a bare quorum, so the margin comes from the late votes that the next block records anyway. With no late votes,
+the prover falls back to one step per era.
+
+Turnover is the sum of total variation distances, in billionths. An absolute sum of stake changes was the first design. It can
+overflow, and needs a special case for eras from before the field existed. In relative units such an era simply counts as 1.
+
+New signers' keys come with proofs of possession, 300 bytes each in JSON. The alternative was one step per new validator, about 2 KB.
+
+The history tree is RFC 6962 from `golang.org/x/mod/sumdb/tlog`. `transparency-dev/merkle` has a frontier type, which would have
+saved 15 lines, but its newest tagged version here is 0.0.2. The frontier is in the ledger's state, so snapshots carry and authenticate it. Nodes
+cache the levels from 4 up, 4.5 bytes per block against 72 for all levels, and read at most 30 headers per path.
+
+## Wrong guesses
+
+- **"The verifier can trust the turnover in a signed header."** A forger understates it. The verifier now measures the distance to
+  each new set, and an understated value conflicts with the first real block that exceeds it.
+- **"A history path is as good as a certificate."** A quorum can sign a block far in the future that commits to a false present block.
+  It conflicts with no real block for years, and a validator that synced by snapshot cannot promise more than the order of headers.
+  A path in every step does not help. Verifiers now refuse a committing block that is a day ahead of their clock.
+- **"Ordered heights, slots and eras are enough."** A checkpoint does not show where its era began, so its quorum could sign a block of
+  that era at any old height, which conflicts with no block that the same set signed. Headers now have `anchor_height`.
+- **"Every era changes the set."** An upgrade does not, and its step had no way to say that it proves a set.
+
+`TestEveryAcceptedForgeryConvictsAThirdOfTheStake` draws 600 forged headers, and builds a report for each one that verifies.

@@ -1,0 +1,26 @@
+# Checkpoints that nodes and clients keep
+
+## Problem
+
+A node with an erased disk trusted the genesis validators again. If they had been paid out, they could run a second chain, get the
+node's votes on it, and have it slashed. If they were gone, the node had nobody to dial. Clients started from genesis in every command.
+
+## Options
+
+Nothing here was measured. The choices follow from counterexamples.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| What does a node behind its checkpoint accept? | Only messages from the checkpoint's peers: one current peer can relay the withdrawn keys' chain. Any chain, checked on reaching the checkpoint: the false blocks are final on the disk by then. | Only blocks with a history path to the checkpoint |
+| When is it behind? | Below the checkpoint's height: if only this node saw that block become final and the others need its vote, nobody can proceed. | Below the checkpoint's era. The checkpoint is a block inside that era whose voters had finalized its parent. |
+| When is it written? | Periodically: 200 KB and an fsync, with no new information. | When the set or the peer list changes |
+| What if the file is damaged? | Start without it, which silently restores the old risk. | Stop, and name the two remedies. |
+| Does `marrow verify` use the saved checkpoint? | As its only root: every saved receipt would fail after the next stake change. | To refuse what contradicts it, and to print a note for what it cannot confirm |
+
+## The same fault elsewhere
+
+Backfill accepted era proofs, and ingress accepted peers' receipts, on the signatures of old sets alone. Both now need a history
+path. The client also reported `id_conflict` on a node's word, after which a user would pay again under a new ID. It now verifies the other receipt.
+
+`expired` proves only that the transaction can no longer be included. Outcome trees are not sorted by ID, so there is no short proof of
+absence. A false `expired` costs nothing if the user repeats the same ID.
