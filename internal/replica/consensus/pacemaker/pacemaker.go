@@ -159,8 +159,12 @@ func (p *Pacemaker) Advance(in Input) Actions {
 }
 
 // getTimerStarts returns when the limits on the leader's silence and on the end of the
-// view begin to run.
+// view begin to run. A sealed block gets each limit once more, because no segments come
+// then, and a view change would discard more.
 func (p *Pacemaker) getTimerStarts() (idleFrom, lateFrom time.Duration) {
+	if p.view.hasProposal {
+		return p.view.progressAt + p.getIdleLimit(), p.view.SealAt + p.getLateLimit()
+	}
 	return p.view.progressAt, p.view.SealAt
 }
 
@@ -188,6 +192,7 @@ func (p *Pacemaker) findCause(in Input) cause {
 	view, health := &p.view, p.assessLeader(in.Now, p.view.Leader)
 	idleAt, lateAt := p.getDeadlines()
 	isProgressing := view.hasProgress && in.Now < p.getProbeTime()
+	isCheapToReplace := !view.hasProgress || (!view.hasProposal && in.Now < view.SealAt-p.slot/4)
 	switch {
 	case in.MustSkip:
 		return cause{reason: "the view is skipped"}
@@ -199,7 +204,7 @@ func (p *Pacemaker) findCause(in Input) cause {
 		return cause{reason: "the leader makes no progress", isLate: true}
 	case in.Now >= lateAt:
 		return cause{reason: "the leader has not finalized in time", isLate: true}
-	case health >= peers.Behind && !isProgressing:
+	case health >= peers.Behind && !isProgressing, health == peers.Slow && isCheapToReplace && !p.IsStalled(in.Now):
 		return cause{reason: "the leader is " + health.String()}
 	default:
 		return cause{}
