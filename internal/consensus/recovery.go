@@ -44,6 +44,7 @@ func (e *Engine) setRole(role peers.Role) {
 	if role != peers.RoleRecovering {
 		e.storage.setCurrent(role == peers.RoleActive)
 	}
+	e.Peers.SetLastSkippedView(e.recovery.GetLastSkippedView())
 	e.Peers.SetRole(role)
 	if role == peers.RoleStandby {
 		e.relay.subscribe(false)

@@ -73,10 +73,6 @@ func (e *Engine) sendTimeout(actions *pacemaker.Actions) {
 			e.Peers.SendTo(node, wire.KindTimeout, payload)
 		}
 	}
-	// A leader that will not propose saves everyone the wait.
-	if !actions.IsRepeat && e.Peers.IsSelf(e.turn.Leader) && e.turn.View <= e.recovery.GetLastSkippedView() {
-		e.Peers.Broadcast(wire.KindTimeout, payload)
-	}
 	// A leader that answers is only slow, and relays would add to its load.
 	if e.Peers.GetHealth(e.turn.Leader) == peers.Down {
 		e.relay.subscribe(true)
@@ -101,10 +97,6 @@ func (e *Engine) countTimeout(node types.NodeID, timeout *protocol.Timeout) {
 	view := timeout.Status.GetView()
 	if view != e.turn.View || !e.Peers.Role().CanVote() || e.ctx.IsBlocked(node) {
 		return
-	}
-	if node == e.turn.Leader && e.voter.FindProposal(view) == nil && !e.Pipeline.IsReceiving(view) {
-		e.pacemaker.RecordResignation(view)
-		e.trigger.RunSoon()
 	}
 	e.collection.addTimeout(node, &timeout.Share)
 }

@@ -16,6 +16,8 @@ type presence struct {
 	// isSlow is the sender's own diagnosis.
 	isSlow   bool
 	landmark Landmark
+	// lastSkippedView is the last view in which the sender cannot approve (rule 13.2).
+	lastSkippedView types.View
 	// probe is the sender's elapsed nanoseconds plus one if it expects an answer.
 	probe uint64
 	// echo is the probe that the message answers, or zero.
@@ -28,6 +30,7 @@ func (p *presence) Code(c *codec.Coder) {
 	c.Uint64(&p.height)
 	c.Bool(&p.isSlow)
 	c.Uint8((*uint8)(&p.landmark))
+	p.lastSkippedView.Code(c)
 	c.Uint64(&p.probe)
 	c.Uint64(&p.echo)
 	c.Uint64(&p.clockNanos)
@@ -38,7 +41,7 @@ func (p *presence) Code(c *codec.Coder) {
 
 func (t *Table) encodePresence(probe, echo uint64) []byte {
 	return codec.Encode(&presence{
-		role: t.role, height: t.height, isSlow: t.isSlow, landmark: t.landmark,
+		role: t.role, height: t.height, isSlow: t.isSlow, landmark: t.landmark, lastSkippedView: t.lastSkippedView,
 		probe: probe, echo: echo, clockNanos: uint64(t.ctx.Now().UnixNano()),
 	})
 }
@@ -58,6 +61,23 @@ func (t *Table) SetRole(role Role) {
 	}
 }
 
+// SetLastSkippedView records the last view in which the process cannot approve. Peers
+// learn it with the next role.
+func (t *Table) SetLastSkippedView(view types.View) { t.lastSkippedView = view }
+
+// ListSkipping returns the other validators that say that they cannot approve in view.
+func (t *Table) ListSkipping(view types.View) (skipping types.Bitmap) {
+	for _, candidate := range t.connected {
+		if view > candidate.lastSkippedView {
+			continue
+		}
+		if node := candidate.peer.Node; t.set.Find(node) != nil && t.findPreferred(node) == candidate && !t.IsSelf(node) {
+			skipping.Add(node)
+		}
+	}
+	return skipping
+}
+
 // SetSlow records whether the process cannot keep up with the network. Peers learn
 // it from their next probe.
 func (t *Table) SetSlow(isSlow bool) { t.isSlow = isSlow }
@@ -68,7 +88,8 @@ func (t *Table) handlePresence(peer wire.Peer, message *presence) {
 		return
 	}
 	hasTakenOver := message.role == RoleActive && sender.role != RoleActive
-	sender.role, sender.isSlow, sender.landmark = message.role, message.isSlow, min(message.landmark, MaxLandmarks)
+	sender.role, sender.isSlow, sender.lastSkippedView = message.role, message.isSlow, message.lastSkippedView
+	sender.landmark = min(message.landmark, MaxLandmarks)
 	t.SetHeight(peer, message.height)
 	t.sortInstances(peer.Node)
 	if hasTakenOver && t.findPreferred(peer.Node) != sender {

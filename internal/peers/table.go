@@ -48,21 +48,23 @@ type instance struct {
 	// isSlow is the instance's own diagnosis. wasLate says that its last answer came too
 	// late to be a sample.
 	isSlow, wasLate bool
+	lastSkippedView types.View
 	timing
 	challenge *challenge
 }
 
 // Table is the set of connected instances.
 type Table struct {
-	ctx          *loop.Context
-	self         wire.Peer
-	isRegistered bool
-	landmark     Landmark
-	role         Role
-	isSlow       bool
-	height       uint64
-	set          *types.ValidatorSet
-	byStake      []types.NodeID
+	ctx             *loop.Context
+	self            wire.Peer
+	isRegistered    bool
+	landmark        Landmark
+	role            Role
+	isSlow          bool
+	lastSkippedView types.View
+	height          uint64
+	set             *types.ValidatorSet
+	byStake         []types.NodeID
 	// instances lists each node's preferred instance first.
 	instances map[types.NodeID][]*instance
 	connected []*instance

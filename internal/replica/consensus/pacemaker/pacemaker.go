@@ -19,6 +19,8 @@ const stallSlots = 2
 // Detector is the failure detector.
 type Detector interface {
 	GetHealth(node types.NodeID) peers.Health
+	ListValidators(worst peers.Health) types.Bitmap
+	ListSkipping(view types.View) types.Bitmap
 	IsSilent(node types.NodeID) bool
 	TypicalRoundTrip() time.Duration
 	ListByStake() []types.NodeID
@@ -38,10 +40,9 @@ type Actions struct {
 	Probes []types.NodeID
 	// Sign asks for the current view's timeout, which goes to HandleSignature.
 	Sign bool
-	// Share, unless nil, is sent to Recipients. IsRepeat is false the first time.
+	// Share, unless nil, is sent to Recipients.
 	Share      *bls.Share
 	Recipients []types.NodeID
-	IsRepeat   bool
 	// AdvanceBy is the time of the next timer.
 	AdvanceBy time.Duration
 }
@@ -67,8 +68,7 @@ type viewState struct {
 	survey    surveyState
 
 	// refusal is a reason to time out that another state machine has given.
-	refusal     string
-	hasResigned bool
+	refusal string
 	// timeout is nil until the validator times out.
 	timeout *timeoutState
 }
@@ -122,11 +122,6 @@ func (p *Pacemaker) Refuse(view types.View, reason string) {
 	if view == p.view.View {
 		p.view.refusal = cmp.Or(p.view.refusal, reason)
 	}
-}
-
-// RecordResignation records that the leader of view has timed out itself.
-func (p *Pacemaker) RecordResignation(view types.View) {
-	p.view.hasResigned = p.view.hasResigned || view == p.view.View
 }
 
 // HandleSignature takes the signed timeout of view.
@@ -196,8 +191,8 @@ func (p *Pacemaker) findCause(in Input) cause {
 	switch {
 	case in.MustSkip:
 		return cause{reason: "the view is skipped"}
-	case view.hasResigned:
-		return cause{reason: "the leader has timed out"}
+	case p.isBlockedByRecovery():
+		return cause{reason: "the view needs validators that skip it"}
 	case view.refusal != "":
 		return cause{reason: view.refusal, isRefusal: true}
 	case in.Now >= idleAt:
@@ -209,6 +204,17 @@ func (p *Pacemaker) findCause(in Input) cause {
 	default:
 		return cause{}
 	}
+}
+
+// isBlockedByRecovery reports whether the view cannot give a permit, because its leader
+// or too many others are recovering (rule 13.2).
+func (p *Pacemaker) isBlockedByRecovery() bool {
+	skipping, set := p.detector.ListSkipping(p.view.View), p.view.Set
+	if len(skipping) == 0 {
+		return false
+	}
+	approvers := p.detector.ListValidators(peers.Behind).Subtract(skipping)
+	return skipping.Has(p.view.Leader) || !set.IsQuorum(set.SumStake(approvers))
 }
 
 // IsStalled reports whether finality is overdue.

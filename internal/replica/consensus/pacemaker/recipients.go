@@ -60,7 +60,7 @@ func (p *Pacemaker) repeatTimeout(in Input) Actions {
 		return actions
 	}
 	if in.Now >= timeout.repeatAt {
-		actions.Share, actions.Recipients, actions.IsRepeat = timeout.share, p.listRecipients(in.Now), timeout.sendCount > 0
+		actions.Share, actions.Recipients = timeout.share, p.listRecipients(in.Now)
 		timeout.repeatAt = in.Now + 2*p.detector.TypicalRoundTrip() + p.slot/16<<min(timeout.sendCount, 2)
 		timeout.sendCount++
 	}
