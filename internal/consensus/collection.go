@@ -123,7 +123,11 @@ func (c *collection) finishJob(job *collector.Job) {
 // announceProof is steps 2 to 4. A proof is passed on only with its block (rule 6).
 func (c *collection) announceProof(proof *protocol.Proof) {
 	if proof.IsFinal() {
-		c.ctx.After(c.getDeferralDelay()+c.ctx.Slot/4, func() { c.runJobs(c.tallies.CloseView(proof.LastLink())) })
+		c.ctx.After(c.getDeferralDelay()+c.ctx.Slot/4, func() {
+			c.runJobs(c.tallies.CloseView(proof.LastLink()))
+			// A collector serves its own site first, because the others have collectors of their own.
+			c.Peers.ProbeUnmeasured()
+		})
 	}
 	if !c.Chain.IsHeld(proof.Header.Hash()) || proof.Header.Era() != c.turn.View.Era() {
 		return
@@ -133,7 +137,7 @@ func (c *collection) announceProof(proof *protocol.Proof) {
 		c.announcePermit(proof)
 	} else if proof.IsFinal() {
 		c.ctx.LogStep("certified", &proof.Header)
-		c.Peers.Broadcast(wire.KindAnnouncement, codec.Encode(proof))
+		c.Peers.SendNearFirst(c.Peers.ListByStake(), wire.KindAnnouncement, codec.Encode(proof))
 	}
 }
 
@@ -158,17 +162,18 @@ func (c *collection) announcePermit(permitted *protocol.Proof) {
 			promptStake += set.Find(node).Stake
 		}
 	}
-	c.Peers.Multicast(prompt, wire.KindAnnouncement, payload)
-	c.ctx.After(c.getDeferralDelay(), func() { c.Peers.Multicast(deferred, wire.KindAnnouncement, payload) })
+	c.Peers.SendNearFirst(prompt, wire.KindAnnouncement, payload)
+	c.ctx.After(c.getDeferralDelay(), func() { c.Peers.SendNearFirst(deferred, wire.KindAnnouncement, payload) })
 }
 
-// sendLateVotes passes all votes of the own view to the current leader, so that the
-// chain records them and their signers are rewarded (rule 9).
+// sendLateVotes passes all votes of a view that this validator has led to the current
+// leader, so that the chain records them and their signers are rewarded (rule 9).
 func (c *collection) sendLateVotes(votes protocol.LateVotes) {
-	switch {
-	case !c.Peers.IsSelf(c.turn.Leader):
-		c.Peers.SendTo(c.turn.Leader, wire.KindLateVotes, codec.Encode(&votes))
-	default:
+	switch view := votes[0].Link.View(); {
+	case view.Era() == c.turn.View.Era() && !c.Peers.IsSelf(c.turn.FindLeader(view)):
+	case c.Peers.IsSelf(c.turn.Leader):
 		c.Pipeline.OfferLateVotes(c.turn.Leader, votes)
+	default:
+		c.Peers.SendTo(c.turn.Leader, wire.KindLateVotes, codec.Encode(&votes))
 	}
 }

@@ -96,6 +96,7 @@ func (l *leader) sendProposal() *verified.Proposal {
 	proposal := l.state.sealed
 	l.state.sealed = nil
 	proposal.View, proposal.Leader = l.turn.View, l.turn.Leader
+	proposal.Collectors = l.Peers.ListRemoteSites(protocol.MaxCollectors)
 	proposal.Signature = l.TransportKey.SignMessage(proposal.BuildSignedMessage(l.ctx.GenesisHash))
 	checked, err := l.newVerifier().VerifyProposal(proposal)
 	assert.That(err == nil, "the own proposal is invalid: %v", err)

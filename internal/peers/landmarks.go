@@ -41,10 +41,7 @@ func (t *Table) UpdateLandmark(landmarks []types.NodeID) {
 	if len(landmarks) == 0 {
 		return
 	}
-	unsampled := slices.DeleteFunc(slices.Clone(landmarks), func(node types.NodeID) bool {
-		preferred := t.findPreferred(node)
-		return preferred == nil || preferred.roundTrip > 0 || preferred.isProbed
-	})
+	unsampled := t.listUnmeasured(landmarks)
 	t.Probe(append(unsampled[:min(len(unsampled), maxFirstProbes)], landmarks[t.ctx.Random().IntN(len(landmarks))])...)
 }
 
@@ -54,4 +51,38 @@ func (t *Table) GetLandmark(node types.NodeID) (landmark Landmark, isKnown bool)
 		return preferred.landmark, preferred.roundTrip > 0
 	}
 	return t.landmark, t.IsSelf(node)
+}
+
+// ProbeUnmeasured probes the validators whose distance is not known yet.
+func (t *Table) ProbeUnmeasured() { t.Probe(t.listUnmeasured(t.byStake)...) }
+
+func (t *Table) listUnmeasured(nodes []types.NodeID) []types.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node types.NodeID) bool {
+		preferred := t.findPreferred(node)
+		return preferred == nil || preferred.roundTrip > 0 || preferred.isProbed
+	})
+}
+
+// A site with less than 1/minSiteStakeDivisor of the stake rarely decides a quorum.
+const minSiteStakeDivisor = 8
+
+// ListRemoteSites returns the largest healthy validator of each of up to count large sites
+// besides the own. It is accurate after ProbeValidators.
+func (t *Table) ListRemoteSites(count int) []types.NodeID {
+	var stakes [MaxLandmarks + 1]uint64
+	var largest []types.NodeID
+	for _, node := range t.byStake {
+		landmark, isKnown := t.GetLandmark(node)
+		if !isKnown || landmark == NoLandmark || landmark == t.landmark || t.IsNear(node) || t.GetHealth(node) != Healthy {
+			continue
+		}
+		if stakes[landmark] == 0 {
+			largest = append(largest, node)
+		}
+		stakes[landmark] += t.set.Find(node).Stake
+	}
+	largest = slices.DeleteFunc(largest, func(node types.NodeID) bool {
+		return stakes[t.findPreferred(node).landmark] < t.set.TotalStake()/minSiteStakeDivisor
+	})
+	return largest[:min(len(largest), count)]
 }

@@ -210,13 +210,21 @@ func (t *Table) SendTo(node types.NodeID, kind wire.Kind, payload []byte) {
 func (t *Table) ListByStake() []types.NodeID { return t.byStake }
 
 // Broadcast sends payload to all other validators, by descending stake.
-func (t *Table) Broadcast(kind wire.Kind, payload []byte) { t.Multicast(t.byStake, kind, payload) }
-
-// Multicast sends payload to each of nodes except the own.
-func (t *Table) Multicast(nodes []types.NodeID, kind wire.Kind, payload []byte) {
-	for _, node := range nodes {
+func (t *Table) Broadcast(kind wire.Kind, payload []byte) {
+	for _, node := range t.byStake {
 		if !t.IsSelf(node) {
 			t.SendTo(node, kind, payload)
+		}
+	}
+}
+
+// SendNearFirst sends payload to each of nodes except the own, beginning with the own site.
+func (t *Table) SendNearFirst(nodes []types.NodeID, kind wire.Kind, payload []byte) {
+	for _, isNear := range []bool{true, false} {
+		for _, node := range nodes {
+			if !t.IsSelf(node) && t.IsNear(node) == isNear {
+				t.SendTo(node, kind, payload)
+			}
 		}
 	}
 }
