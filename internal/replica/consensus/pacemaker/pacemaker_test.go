@@ -1,0 +1,172 @@
+package pacemaker
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/replica/consensus/consensustest"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	slot     = 2 * time.Second
+	stepTime = 10 * time.Millisecond
+)
+
+// script is an active validator among ten, with a failure detector that the test sets.
+type script struct {
+	*consensustest.Fixture
+	*Pacemaker
+	t        *testing.T
+	now      time.Duration
+	health   map[types.NodeID]peers.Health
+	skipping types.Bitmap
+}
+
+func newScript(t *testing.T) *script {
+	s := &script{Fixture: consensustest.New(10), t: t, health: map[types.NodeID]peers.Health{}}
+	s.Pacemaker = New(slot, s)
+	s.enterViewOf(0)
+	return s
+}
+
+func (s *script) GetHealth(node types.NodeID) peers.Health { return s.health[node] }
+func (s *script) ListSkipping(types.View) types.Bitmap     { return s.skipping }
+func (s *script) IsSilent(node types.NodeID) bool          { return s.health[node] == peers.Down }
+func (s *script) TypicalRoundTrip() time.Duration          { return 0 }
+func (s *script) ListByStake() []types.NodeID              { return peers.SortByStake(s.Set) }
+
+func (s *script) ListValidators(worst peers.Health) types.Bitmap {
+	return types.NewBitmap(slices.DeleteFunc(s.ListByStake(), func(node types.NodeID) bool { return s.health[node] > worst })...)
+}
+
+// enterViewOf enters leader's next view, whose seal is expected in one slot.
+func (s *script) enterViewOf(leader types.NodeID) {
+	turn := s.NewTurn(s.view.View + 2)
+	for turn.Leader != leader {
+		turn = s.NewTurn(turn.View + 1)
+	}
+	turn.SealAt = s.now + slot
+	s.EnterView(s.now, turn)
+}
+
+// streamFor lets the leader make progress for duration.
+func (s *script) streamFor(duration time.Duration) {
+	s.t.Helper()
+	for end := s.now + duration; s.now < end; {
+		s.now += stepTime
+		if s.RecordProgress(s.now, s.view.View); s.Advance(Input{Now: s.now}).Sign {
+			s.t.Fatalf("timed out at %v: %s", s.now, s.GetTimeoutReason())
+		}
+	}
+}
+
+func (s *script) expectTimeoutAfter(expected time.Duration) {
+	s.t.Helper()
+	startedAt := s.now
+	for actions := s.Advance(Input{Now: s.now}); !actions.Sign; actions = s.Advance(Input{Now: s.now}) {
+		s.now = actions.AdvanceBy
+	}
+	if s.now-startedAt != expected {
+		s.t.Fatalf("timed out after %v, expected %v: %s", s.now-startedAt, expected, s.GetTimeoutReason())
+	}
+}
+
+func TestTimeoutDelays(t *testing.T) {
+	for name, test := range map[string]struct {
+		prepare  func(*script)
+		expected time.Duration
+	}{
+		"silent_leader": {func(*script) {}, slot / 4},
+		"down_leader":   {func(s *script) { s.health[0] = peers.Down }, 0},
+		"leader_behind": {func(s *script) { s.health[0] = peers.Behind }, 0},
+		"slow_leader":   {func(s *script) { s.health[0] = peers.Slow }, 0},
+		"refused_block": {func(s *script) { s.Refuse(s.view.View, "invalid") }, 0},
+		"other_view":    {func(s *script) { s.Refuse(s.view.View+1, "invalid") }, slot / 4},
+		"leader_skips":  {func(s *script) { s.skipping = types.NewBitmap(0) }, 0},
+		"three_skip":    {func(s *script) { s.skipping = types.NewBitmap(1, 2, 3) }, slot / 4},
+		"never_sealed":  {func(s *script) { s.streamFor(slot*3/2 - stepTime) }, stepTime},
+		"three_skip_and_one_is_down": {func(s *script) {
+			s.skipping, s.health[4] = types.NewBitmap(1, 2, 3), peers.Down
+		}, 0},
+		"slow_near_the_seal": {func(s *script) {
+			s.streamFor(slot * 7 / 8)
+			s.health[0] = peers.Slow
+		}, slot / 4},
+		"slow_during_a_stall": {func(s *script) {
+			s.now, s.health[0] = 3*slot, peers.Slow
+			s.enterViewOf(0)
+		}, slot / 4},
+		"silent_after_the_seal": {func(s *script) {
+			s.streamFor(slot)
+			s.RecordProposal(s.now, s.view.View)
+		}, slot / 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			test.prepare(s)
+			s.expectTimeoutAfter(test.expected)
+		})
+	}
+}
+
+func TestLimitsGrowOncePerLateLeaderAndFallWithFinality(t *testing.T) {
+	s := newScript(t)
+	s.now = 3 * slot
+	for index, leader := range []types.NodeID{0, 0, 1, 2} {
+		s.enterViewOf(leader)
+		s.expectTimeoutAfter([]time.Duration{500, 750, 750, 1125}[index] * time.Millisecond)
+	}
+	for range 2 {
+		s.enterViewOf(3)
+		s.RecordFinality(s.now)
+	}
+	s.enterViewOf(3)
+	s.expectTimeoutAfter(slot / 4)
+}
+
+func TestFailedLeaderIsSkippedForALimitedTime(t *testing.T) {
+	s := newScript(t)
+	s.expectTimeoutAfter(slot / 4)
+	for _, expected := range []time.Duration{0, slot / 4, 0, 0, slot / 4} {
+		s.enterViewOf(1)
+		s.now += suspensionSlots * slot * 3 / 4
+		s.RecordFinality(s.now)
+		s.enterViewOf(0)
+		s.expectTimeoutAfter(expected)
+	}
+}
+
+func TestAtMostAThirdOfTheStakeIsSuspended(t *testing.T) {
+	s := newScript(t)
+	for leader := range types.NodeID(10) {
+		s.enterViewOf(leader)
+		s.Refuse(s.view.View, "invalid")
+		if s.expectTimeoutAfter(0); len(s.history.failures) > 3 {
+			t.Fatalf("%d of 10 equal validators are suspended", len(s.history.failures))
+		}
+	}
+}
+
+func TestTimeoutGoesToTheNextLiveLeaderAndThenToEveryone(t *testing.T) {
+	s := newScript(t)
+	leaders := s.listLeaders(s.view.View + 1)
+	s.health[leaders[0]], s.health[leaders[1]] = peers.Down, peers.Down
+	s.Refuse(s.view.View, "invalid")
+	s.expectTimeoutAfter(0)
+	s.HandleSignature(s.view.View, &bls.Share{})
+	var reached types.Bitmap
+	for sendCount := range 5 {
+		actions := s.Advance(Input{Now: s.now})
+		if sendCount == 0 && !slices.Equal(actions.Recipients, leaders[2:3]) {
+			t.Errorf("the first recipients are %v, expected the third of leaders %v", actions.Recipients, leaders)
+		}
+		s.now, reached = actions.AdvanceBy, reached.Union(types.NewBitmap(actions.Recipients...))
+	}
+	if reached.Count() != 10 {
+		t.Errorf("five sends reached %d of 10 validators", reached.Count())
+	}
+}
