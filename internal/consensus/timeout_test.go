@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/internal/peers"
 	"marlowe.example/marrow/internal/sim"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
@@ -64,4 +65,15 @@ func BenchmarkFinalityGaps(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestViewsThatNeedRestartedValidatorsEndAtOnce(t *testing.T) {
+	s := sim.NewScript(t, sim.Config{Stakes: sim.EqualStakes(7)})
+	view := s.Hosts[0].View()
+	restarted := s.ListOthers(s.FindLeader(view), s.FindLeader(view+1))[:3]
+	for _, h := range restarted {
+		h.Kill()
+		h.Start()
+	}
+	s.WaitWithin(sim.Slot/2, "recovery", func() bool { return restarted[0].HasRole(peers.RoleActive) })
 }
