@@ -19,29 +19,53 @@ const (
 	futureViewCount = 3
 )
 
-// Schedule is the immutable order of leaders in one era.
+// absenceBlockCount finalized blocks without its vote make a validator absent. Leaders
+// choose the votes that blocks record, but any two correct ones in a row record all, so
+// a smaller count would give censors the turns of others (journal/leader-schedule.md).
+const absenceBlockCount = 16
+
+// Schedule is the immutable order of leaders after one finalized block.
 type Schedule struct {
 	Set *types.ValidatorSet
 
 	genesisHash     types.Hash
 	registry        *ledger.Registry
 	cumulativeStake []uint64
+	// absent validators hold at most a third of the stake.
+	absent types.Bitmap
 }
 
-// New returns the schedule of the era in which registry.Set votes.
+// New returns the schedule after the finalized block of registry.
 func New(genesisHash types.Hash, registry *ledger.Registry) *Schedule {
 	s := &Schedule{Set: registry.Set, genesisHash: genesisHash, registry: registry}
 	var stake uint64
 	for _, validator := range s.Set.Validators() {
 		stake += validator.Stake
 		s.cumulativeStake = append(s.cumulativeStake, stake)
+		if isAbsent(registry, validator.Index) {
+			s.absent.Add(validator.Index)
+		}
+	}
+	// Only a change of the set can leave so much stake without a recorded vote.
+	if s.Set.ExceedsThird(s.Set.SumStake(s.absent)) {
+		s.absent = nil
 	}
 	return s
 }
 
-// FindLeader draws the leader of view in proportion to stake.
+func isAbsent(registry *ledger.Registry, index types.NodeID) bool {
+	return registry.Height >= absenceBlockCount && registry.Height-registry.Participation[index].LastVoteHeight >= absenceBlockCount
+}
+
+// FindLeader draws validators for view in proportion to stake, and returns the first that
+// is not absent. Nodes with different tips therefore disagree only if they disagree about
+// that validator's absence, and only until they have exchanged their finality proofs.
 func (s *Schedule) FindLeader(view types.View) types.NodeID {
-	return s.DrawByStake(types.HashInDomain("leader", &s.genesisHash, &view))
+	seed := types.HashInDomain("leader", &s.genesisHash, &view)
+	for s.absent.Has(s.DrawByStake(seed)) {
+		seed = types.HashInDomain("leader", &seed)
+	}
+	return s.DrawByStake(seed)
 }
 
 // DrawByStake maps a uniform seed to a validator, in proportion to stake.

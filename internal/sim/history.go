@@ -17,9 +17,9 @@ type history struct {
 	balances [][]uint64
 	accounts []types.Account
 	registry *ledger.Registry
-	// schedules is indexed by era.
-	schedules []*schedule.Schedule
-	sets      map[uint64][]*types.ValidatorSet
+	// turns has the schedule after each block, with that block's view.
+	turns []schedule.Turn
+	sets  map[uint64][]*types.ValidatorSet
 	// outcomeHeights has the height of each ID's outcome.
 	outcomeHeights map[types.IDDigest]uint64
 	// penalties and payouts are in the order of the chain.
@@ -39,7 +39,7 @@ func newHistory(network *testnet.Network) history {
 	balances, registry, err := state.Balances(accounts)
 	return history{
 		hashes: []types.Hash{new(network.Genesis.Header()).Hash()}, balances: [][]uint64{testnet.Must(balances, err)}, accounts: accounts, registry: registry,
-		schedules: []*schedule.Schedule{schedule.New(network.GenesisHash, registry)}, sets: map[uint64][]*types.ValidatorSet{0: {registry.Set}},
+		turns: []schedule.Turn{{Schedule: schedule.New(network.GenesisHash, registry)}}, sets: map[uint64][]*types.ValidatorSet{0: {registry.Set}},
 		outcomeHeights: map[types.IDDigest]uint64{}, correctHashes: map[uint64]types.Hash{},
 	}
 }
@@ -50,10 +50,14 @@ func (c *Cluster) Height() uint64 { return c.history.registry.Height }
 // Registry returns the members and validators at Height.
 func (c *Cluster) Registry() *ledger.Registry { return c.history.registry }
 
-// FindLeader returns the first host of the key that leads view.
+// FindLeader returns the first host of the key that leads view. For a future view, it
+// assumes that no validator becomes absent or returns.
 func (c *Cluster) FindLeader(view types.View) *Host {
-	schedules := c.history.schedules
-	leader := schedules[min(view.Era(), uint64(len(schedules)-1))].FindLeader(view)
+	turns := c.history.turns
+	for len(turns) > 1 && turns[len(turns)-1].View >= view {
+		turns = turns[:len(turns)-1]
+	}
+	leader := turns[len(turns)-1].FindLeader(view)
 	return c.Hosts[slices.IndexFunc(c.Hosts, func(h *Host) bool { return h.Node == leader })]
 }
 
@@ -100,10 +104,10 @@ func (c *Cluster) recordBlock(block *types.Block, registry *ledger.Registry) {
 		return
 	}
 	c.recordEvent("block", block.Header.Height)
-	if set.Era() == uint64(len(h.schedules)) {
+	if set.Era() == h.registry.Set.Era()+1 {
 		c.recordEvent("era", set.Era())
-		h.schedules = append(h.schedules, schedule.New(c.GenesisHash, registry))
 	}
+	h.turns = append(h.turns, schedule.Turn{Schedule: schedule.New(c.GenesisHash, registry), View: block.Header.View})
 	h.hashes, h.registry = append(h.hashes, block.Header.Hash()), registry
 	c.liveness.recordFinality()
 	for item := range block.Items() {

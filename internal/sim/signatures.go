@@ -153,7 +153,10 @@ func (c *Cluster) recordProposal(message *Message) {
 	if slices.ContainsFunc(proposals, func(earlier *protocol.Proposal) bool { return earlier.Signature == proposal.Signature }) {
 		return
 	}
-	if !message.From.isPaired() && c.FindLeader(proposal.View).Node == message.From.Node && c.FindProposal(proposal.View) != nil {
+	isSameTurn := func(earlier *protocol.Proposal) bool {
+		return earlier.View == proposal.View && earlier.Leader == proposal.Leader
+	}
+	if !message.From.isPaired() && proposal.Leader == message.From.Node && slices.ContainsFunc(proposals, isSameTurn) {
 		c.reportViolation(PropertySingleUse, "%v proposed twice in view %d", message.From, proposal.View)
 	}
 	c.signatures.proposals = append(proposals, proposal)
