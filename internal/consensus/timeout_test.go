@@ -77,3 +77,22 @@ func TestViewsThatNeedRestartedValidatorsEndAtOnce(t *testing.T) {
 	}
 	s.WaitWithin(sim.Slot/2, "recovery", func() bool { return restarted[0].HasRole(peers.RoleActive) })
 }
+
+// The returning validator's tip gives another schedule, and the quorum needs it at once.
+func TestAbsentValidatorCostsNoViewChangeAndLeadsAgainAfterItsReturn(t *testing.T) {
+	s := sim.NewScript(t, sim.Config{})
+	absent, witness := s.Hosts[0], s.Hosts[1]
+	heal := s.Isolate(absent)
+	s.WaitForBlocks(20, witness)
+	view := witness.View()
+	if s.WaitForBlocks(20, witness); witness.View() != view+20 {
+		t.Errorf("20 blocks took %d views", witness.View()-view)
+	}
+	heal()
+	s.Hosts[3].Kill()
+	height := s.Height()
+	s.WaitWithin(4*sim.Slot, "finality", func() bool { return s.Height() > height })
+	s.WaitWithin(40*sim.Slot, "block by the returned validator", func() bool {
+		return s.FindProposal(witness.Replica().Chain.Finality().Header.View).Leader == absent.Node
+	})
+}
