@@ -31,3 +31,15 @@ header and compares it. They differ only in which signatures need no second chec
 
 The starting design had a new leader reuse the failed leader's segments. Ingress nodes keep every transaction until it
 is final anyway, so they forward again in each view. That also covers a leader that censors, and needs no second path.
+
+## Consensus as state machines
+
+Closures suit lane jobs, but consensus had also used them for its own control flow. One `Engine` had 24 fields and 106 methods, a vote passed through three
+stored closures and a message to itself, and three flags kept `update` from running inside itself. It could be tested only through the simulator.
+
+The decisions are now in `safety`, `pacemaker`, `recovery` and `collector`, which have no `loop.Context`. Each method takes an event with the few facts that it
+needs from the others, and returns a struct of actions. A list of typed actions, as in Algorand, would need a type and a case for each. A message that waits for
+its proofs is kept as data. Handlers only change state and ask a `loop.Trigger` for one later pass, so nothing is re-entered.
+
+Stored proofs are verified again at the start, so the verified types need no constructor that trusts its caller. That exposed a missing check within 1,200 seeds,
+through a new assertion: the verification of timeouts did not compare eras, and had relied on its callers for that.

@@ -36,6 +36,23 @@ Leaders switched every 16 s during one load:
 CPU per validator did not change. With one validator per machine the gain should be smaller, since only the
 leader's share remains. That was not measured.
 
+## A collector at each site
+
+On three sites with an 80 ms round trip, the proposal and three rounds through the leader cross the wide-area network seven times: 280 ms. A round needs
+only one crossing if each site aggregates for itself. Anyone may aggregate, so safety is unaffected.
+
+| Option | Verdict |
+| --- | --- |
+| Seal before the slot ends | No gain. A transfer waits for the next seal whatever its phase. |
+| Vote for F without its permit | Not built. It is counterexample 2 of [permits-and-recovery.md](permits-and-recovery.md). |
+| The next four leaders also collect | Not built. One block in three would leave some site without a collector, and those blocks decide p99. |
+| The leader names the largest healthy validator of each other site, found from round trips | Chosen. One site has no further collector, and so no further message. |
+
+In the simulator (48 validators, 300 transfers/s, 0.5% loss, three seeds), p99 without a fault fell from 2.347, 2.373 and 2.363 s to 2.267, 2.267 and
+2.265 s. A view now also survives a leader that fails after its proposal. Each validator sends three copies of each reply, and skips the verification of
+the second and third copy of a permit. Collectors form different certificates, so the late votes now include the signers of the leader's own. Otherwise
+a voter could be in neither, and lose its reward.
+
 ## Not done
 
 Signing before the fsync completes would save about 1 ms per round. It would also create signatures that the disk
