@@ -39,11 +39,11 @@ func changeEachValue[T any](t *testing.T, encoded []byte) iter.Seq[*T] {
 // buildSampleReceipts returns receipts for every kind of item and most outcomes.
 // The one at index 1 is a duplicate.
 func buildSampleReceipts(network *testnet.Network) (*types.Header, []*types.Receipt) {
-	block := &types.Block{Header: types.Header{Height: 3, Slot: 5}}
+	block := &types.Block{Header: types.Header{Version: types.MaxProtocolVersion(), Height: 3, Slot: 5}}
 	for _, transaction := range listSampleTransactions(network) {
 		block.Batches = append(block.Batches, network.SignTransaction(network.MemberKeys[0], transaction))
 		for range max(1, len(transaction.Transfers)) {
-			block.Results.Outcomes = append(block.Results.Outcomes, types.Outcome(len(block.Results.Outcomes)))
+			block.Results.Outcomes = append(block.Results.Outcomes, min(types.Outcome(len(block.Results.Outcomes)), types.OutcomeInvalidParameter))
 		}
 	}
 	tree := types.BuildOutcomeTree(block)

@@ -47,7 +47,7 @@ func (r *Registry) concentratesStake(member *Member, addedStake uint64, addsVali
 		return false
 	}
 	pool, rules := r.measureSponsoredPool(), r.Rules()
-	pool.stake += member.getUnapprovedStake(stake+addedStake) - member.getUnapprovedStake(stake)
+	pool.stake += member.getPooledStake(stake+addedStake) - member.getPooledStake(stake)
 	if exceedsShare(pool.stake, r.activeStake+addedStake, rules.MaxSponsoredShare) {
 		return true
 	}
@@ -56,7 +56,8 @@ func (r *Registry) concentratesStake(member *Member, addedStake uint64, addsVali
 		exceedsShare(pool.validatorCount+1, pool.activeCount+1, rules.MaxSponsoredValidatorShare)
 }
 
-// sponsoredPool is what the cooperative's key may control without anyone's approval.
+// sponsoredPool is what the cooperative's key may control: the treasury's stake, and
+// the unapproved stake of the members that it has admitted.
 type sponsoredPool struct {
 	stake uint64
 	// validatorCount counts the active validators of the members with a part of stake,
@@ -64,10 +65,13 @@ type sponsoredPool struct {
 	validatorCount, activeCount uint64
 }
 
-// getUnapprovedStake returns the part of stake that is in the sponsoredPool.
-func (m *Member) getUnapprovedStake(stake uint64) uint64 {
-	if !m.IsSponsored {
+// getPooledStake returns the part of stake that is in the sponsoredPool.
+func (m *Member) getPooledStake(stake uint64) uint64 {
+	switch {
+	case !m.IsSponsored:
 		return 0
+	case m.Name == types.TreasuryMember:
+		return stake
 	}
 	return stake - min(stake, m.ApprovedStake)
 }
@@ -83,7 +87,7 @@ func (r *Registry) measureSponsoredPool() (pool sponsoredPool) {
 			}
 		}
 		pool.activeCount += activeCount
-		if unapproved := member.getUnapprovedStake(stake); unapproved > 0 {
+		if unapproved := member.getPooledStake(stake); unapproved > 0 {
 			pool.stake, pool.validatorCount = pool.stake+unapproved, pool.validatorCount+activeCount
 		}
 	}
@@ -97,30 +101,67 @@ func (r *Registry) isLastStake(validator *Validator, amount uint64) bool {
 	if _, stake := r.sumMemberDeposits(member); validator.Status != StatusActive || amount < stake {
 		return false
 	}
-	approved := amount - member.getUnapprovedStake(amount)
+	approved := amount - member.getPooledStake(amount)
 	return amount == r.activeStake || approved > 0 && approved == r.activeStake-r.measureSponsoredPool().stake
 }
 
-// limitSponsoredPool returns the newest sponsored validators to the status pending
-// if the exits and penalties since parent have raised the pool to a third.
+// limitUnapprovedStake keeps a key from waiting just below a third until others leave.
+// Each of the two reductions raises the share that the other one limits.
+func (r *Registry) limitUnapprovedStake(parent *Registry) {
+	for previousStake := uint64(0); r.activeStake != previousStake; {
+		previousStake = r.activeStake
+		r.limitSponsoredPool(parent)
+		r.limitLargestMember(parent)
+	}
+}
+
+// limitSponsoredPool reduces the pool to Rules.MaxSponsoredShare if the exits and
+// penalties since parent have raised it to a third.
 func (r *Registry) limitSponsoredPool(parent *Registry) {
-	poolStake := r.measureSponsoredPool().stake
-	if poolStake == r.activeStake || !reachesShare(poolStake, r.activeStake, oneThird) ||
-		reachesShare(parent.measureSponsoredPool().stake, parent.activeStake, oneThird) || !parent.Rules().HasGovernance {
+	poolStake, share := r.measureSponsoredPool().stake, r.Rules().MaxSponsoredShare
+	if poolStake < r.activeStake && r.countThirds(poolStake, r.activeStake) > r.countThirds(parent.measureSponsoredPool().stake, parent.activeStake) {
+		allowedStake, _ := multiplyRatio(r.activeStake-poolStake, share.Part, share.Whole-share.Part)
+		r.withdrawUnapprovedStake(poolStake-allowedStake, func(member *Member) bool { return member.IsSponsored })
+	}
+}
+
+// limitLargestMember reduces its unapproved stake if the exits and penalties since
+// parent have given it another third. It stays at least as large as the second
+// member: with very few members, no reduction would leave all below a third.
+func (r *Registry) limitLargestMember(parent *Registry) {
+	largest, stake, secondStake := &r.Members[0], uint64(0), uint64(0)
+	for index := range r.Members {
+		if _, candidate := r.sumMemberDeposits(&r.Members[index]); candidate > stake {
+			largest, stake, secondStake = &r.Members[index], candidate, stake
+		} else {
+			secondStake = max(secondStake, candidate)
+		}
+	}
+	otherStake, minStake := r.activeStake-stake, min(stake, max(largest.ApprovedStake, secondStake))
+	allowedThirds := r.countThirds(minStake, otherStake+minStake)
+	if before := parent.FindMember(largest.Name); before != nil {
+		_, parentStake := parent.sumMemberDeposits(before)
+		allowedThirds = max(allowedThirds, r.countThirds(parentStake, parent.activeStake))
+	}
+	if r.countThirds(stake, r.activeStake) <= allowedThirds {
 		return
 	}
+	// Half of otherStake would be a third, and twice otherStake two thirds.
+	allowedStake := (otherStake - 1) / 2
+	if allowedThirds == 1 {
+		allowedStake = 2*otherStake - 1
+	}
+	r.withdrawUnapprovedStake(stake-allowedStake, func(member *Member) bool { return member.Name == largest.Name })
+}
+
+// withdrawUnapprovedStake unbonds amount from the selected members' newest validators.
+func (r *Registry) withdrawUnapprovedStake(amount uint64, isSelected func(*Member) bool) {
 	for _, validator := range slices.Backward(r.Validators) {
 		member := r.FindMember(validator.Member)
 		_, stake := r.sumMemberDeposits(member)
-		unapproved := member.getUnapprovedStake(stake)
-		// Removing stake that is mostly approved would raise the pool's share.
-		if validator.Status != StatusActive || validator.Bonded == r.activeStake || !reachesShare(unapproved, stake, oneThird) {
-			continue
-		}
-		r.editValidator(validator.Index, func(v *Validator) { v.Status = StatusPending })
-		poolStake -= unapproved - member.getUnapprovedStake(stake-validator.Bonded)
-		if !reachesShare(poolStake, r.activeStake, oneThird) {
-			return
+		if part := min(amount, validator.getStake(), stake-min(stake, member.ApprovedStake)); part > 0 && isSelected(member) {
+			r.startUnbonding(validator.Index, part)
+			amount -= part
 		}
 	}
 }

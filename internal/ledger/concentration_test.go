@@ -27,6 +27,15 @@ func (f *fixture) assertSponsoredDeposit(validator types.NodeID, amount uint64, 
 	f.assertOutcomes(slices.Concat(funding, f.signAs(name, f.DeriveKey("admitted", int(validator)), &deposit)), settled, expected)
 }
 
+func (f *fixture) assertStakes(expected ...uint64) {
+	f.t.Helper()
+	var stakes []uint64
+	for index := range types.NodeID(len(expected)) {
+		stakes = append(stakes, f.Ledger.Registry().Set.SumStake(types.NewBitmap(index)))
+	}
+	assertEqual(f.t, "stakes", stakes, expected)
+}
+
 func TestOneMemberCannotReachAThirdOfTheStake(t *testing.T) {
 	f := newFixture(t, testnet.Config{Stakes: slices.Repeat([]uint64{1000}, 5)})
 	f.assertOperation(0, newDeposit(0, 1000), types.OutcomeStakeConcentration)
@@ -64,6 +73,11 @@ func TestCooperativeKeyAloneGainsAtMostAQuarterOfTheStake(t *testing.T) {
 	f.assertSponsoredDeposit(4, 1333, settled)
 }
 
+func TestTreasuryStakeFromGenesisCountsAsTheCooperativeKeys(t *testing.T) {
+	f := newFixture(t, testnet.Config{Edit: func(g *types.Genesis) { g.Validators[0].Member = types.TreasuryMember }})
+	assertEqual(t, "outcome", f.sponsorValidator(1), types.OutcomeStakeConcentration)
+}
+
 func TestPendingSponsoredValidatorsCannotActivateTogether(t *testing.T) {
 	f := newFixture(t, testnet.Config{})
 	first, second := f.SignSponsoredValidator(1, defaultStake), f.SignSponsoredValidator(1, defaultStake)
@@ -85,19 +99,30 @@ func TestExitsOfOthersDoNotGiveTheCooperativeKeyAThird(t *testing.T) {
 	f := newFixture(t, testnet.Config{Stakes: slices.Repeat([]uint64{1500}, 4)})
 	f.sponsorValidator(1000)
 	f.sponsorValidator(1000)
-	assertStatuses := func(expected ...ledger.ValidatorStatus) {
-		t.Helper()
-		assertEqual(t, "statuses", []ledger.ValidatorStatus{f.getValidator(4).Status, f.getValidator(5).Status}, expected)
-	}
 	f.assertOperation(0, newWithdrawal(0, 0), settled)
-	assertStatuses(ledger.StatusActive, ledger.StatusActive)
+	f.assertStakes(0, 1500, 1500, 1500, 1000, 1000)
 	f.slashValidators(1)
-	assertStatuses(ledger.StatusActive, ledger.StatusPending)
-	f.assertOutcomes(f.signAs("admitted-5", f.TransportKeys[5], types.NewActivation(5, 1)), types.OutcomeStakeConcentration)
+	f.assertStakes(0, 0, 1500, 1500, 1000, 0)
 	f.assertOutcomes(slices.Concat(f.signOperation(2, newWithdrawal(2, 0)), f.signOperation(3, newWithdrawal(3, 0))), settled, types.OutcomeLastValidator)
-	assertStatuses(ledger.StatusPending, ledger.StatusPending)
-	f.assertBalance(types.NewDepositAccount(5), 1000)
+	f.assertStakes(0, 0, 0, 1500, 500, 0)
+	f.advanceTo(f.getValidator(5).PayoutHeight)
+	f.assertBalance(types.Account{Member: "admitted-5"}, 1000)
+}
 
-	f.assertProposal(ledger.ProposalEnacted, types.Proposal{Kind: types.ProposalApproveStake, Member: "admitted-5", Value: 1000}, 3)
-	f.assertOutcomes(f.signAs("admitted-5", f.TransportKeys[5], types.NewActivation(5, 2)), settled)
+func TestMemberCannotWaitJustBelowAThirdUntilOthersLeave(t *testing.T) {
+	f := newFixture(t, testnet.Config{Stakes: slices.Repeat([]uint64{1000}, 5), Edit: func(g *types.Genesis) { g.UnbondingBlocks = 50 }})
+	f.assertOperation(0, newDeposit(0, 999), settled)
+	// The reductions outnumber the partial withdrawals that a validator can have in progress.
+	for index := range 20 {
+		f.assertOperation(1+index%4, newWithdrawal(types.NodeID(1+index%4), 2), settled)
+		assertEqual(t, "stake", f.getValidator(0).Bonded, uint64(1998-index))
+	}
+	restoreCopy(t, f.Network, f.Ledger)
+	f.slashValidators(4)
+	f.assertStakes(1484, 990, 990, 990, 0)
+	// Its deposit in genesis is now a third by itself.
+	f.slashValidators(3)
+	f.assertOperation(0, newDeposit(0, 2475), settled)
+	f.assertOperation(1, newWithdrawal(1, 1), settled)
+	f.assertStakes(3957, 989, 990, 0, 0)
 }

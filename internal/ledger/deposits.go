@@ -164,7 +164,12 @@ func (e *Execution) withdrawDeposit(member *Member, operation *types.Operation) 
 func (r *Registry) startUnbonding(index types.NodeID, amount uint64) {
 	r.editValidator(index, func(v *Validator) {
 		v.PayoutHeight = r.computePayoutHeight(v)
-		v.Unbonding = append(slices.Clip(v.Unbonding), Withdrawal{Amount: amount, PayoutHeight: v.PayoutHeight})
+		withdrawal := Withdrawal{Amount: amount, PayoutHeight: v.PayoutHeight}
+		if last := len(v.Unbonding) - 1; last == r.Rules().MaxPartialWithdrawals {
+			// Only withdrawUnapprovedStake fills the list while a bonded deposit remains.
+			withdrawal.Amount, v.Unbonding = amount+v.Unbonding[last].Amount, v.Unbonding[:last]
+		}
+		v.Unbonding = append(slices.Clip(v.Unbonding), withdrawal)
 		if v.Bonded -= amount; v.Bonded == 0 {
 			v.Status = StatusUnbonding
 		}

@@ -237,8 +237,10 @@ func (e *Execution) finishState() error {
 	if registry.Revision != s.height {
 		return nil
 	}
+	if parent := e.base.registry; parent.Rules().HasGovernance {
+		registry.limitUnapprovedStake(parent)
+	}
 	if e.rules.HasGovernance {
-		registry.limitSponsoredPool(e.base.registry)
 		registry.cancelObsoleteSuccessors()
 		e.endsEra = registry.scheduleUpgrade() || e.endsEra
 	}

@@ -30,14 +30,20 @@ type Script struct {
 // NewScript returns a cluster in which all validators have just finalized the same block.
 func NewScript(t testing.TB, config Config) *Script {
 	t.Helper()
+	s := NewScriptAtGenesis(t, config)
+	s.WaitForRole(peers.RoleActive, s.Hosts...)
+	s.WaitForBlocks(2, s.Hosts...)
+	return s
+}
+
+// NewScriptAtGenesis returns a cluster whose validators have just started.
+func NewScriptAtGenesis(t testing.TB, config Config) *Script {
 	s := &Script{Cluster: NewCluster(config), t: t}
 	t.Cleanup(func() {
 		for _, violation := range s.Violations {
 			t.Error(violation)
 		}
 	})
-	s.WaitForRole(peers.RoleActive, s.Hosts...)
-	s.WaitForBlocks(2, s.Hosts...)
 	return s
 }
 

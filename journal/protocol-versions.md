@@ -1,0 +1,14 @@
+# Protocol versions
+
+Released headers had no version, and their hashes must not change.
+
+| Problem | Rejected | Chosen |
+| --- | --- | --- |
+| A decoder must tell the layouts apart in every file and message that holds a header. | A version in each container: every format would need a migration. | A leading version byte. A version 1 header starts with the high byte of its height, which is zero. |
+| Who selects a block's version? | The leader, within bounds: it could hold the chain at old rules. | The parent state. A streamed block is always executed at that version. Only a whole block with a permit or certificate is replayed as version 1, and only on a version 1 parent. |
+| How do validators signal? | A field of the leader's header: a validator with 0.01% of the stake leads once in 10,000 blocks. A field of votes: they would not aggregate. A proposal: it says nothing about what is running. | An operation that the node signs with its transport key. |
+| How much support? | Two thirds: one restart after the switch would halt the network. | Five sixths, which leaves a sixth of the stake as margin. |
+| What does an outdated node do? | Keep serving: its answers would be stale, and `halted` means a fork. | It exits with the reason. Peers skip a disconnected leader at once, and clients fail over. |
+
+The first run of `TestRollingUpgrade` found that two releases could not connect: the TLS transcript encoded the peer's hello with the
+local version range. Tests with one build cannot see that, so this test builds a second program with `go build -overlay`.
