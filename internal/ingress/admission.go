@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/crypto/ed25519"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/mempool"
@@ -20,13 +20,13 @@ const (
 )
 
 var (
-	errMempoolFull = client.NewProblem(client.CodeOverloaded, "the node's transaction queue for this member is full")
-	errCatchingUp  = client.NewProblem(client.CodeNotReady, "the node is catching up")
+	errMempoolFull = apitypes.NewProblem(apitypes.CodeOverloaded, "the node's transaction queue for this member is full")
+	errCatchingUp  = apitypes.NewProblem(apitypes.CodeNotReady, "the node is catching up")
 )
 
 // Submit admits encoded transactions, and waits at most wait for their final
 // statuses. It retains encoded. After an error, any of them may have been accepted.
-func (in *Ingress) Submit(ctx context.Context, encoded [][]byte, wait time.Duration) (*client.SubmitResponse, error) {
+func (in *Ingress) Submit(ctx context.Context, encoded [][]byte, wait time.Duration) (*apitypes.SubmitResponse, error) {
 	s, err := in.authenticate(ctx, encoded)
 	if err != nil {
 		return nil, err
@@ -59,7 +59,7 @@ func (in *Ingress) authenticate(ctx context.Context, encoded [][]byte) (*submiss
 		batch.Add(transaction.raw.Key, transaction.raw.Signature(), in.signingPrefix, transaction.raw.Body())
 	}
 	for _, index := range batch.FindInvalid() {
-		unverified[index].problem = client.NewProblem(client.CodeInvalidSignature,
+		unverified[index].problem = apitypes.NewProblem(apitypes.CodeInvalidSignature,
 			"the signature is not valid for key %v on the network with genesis hash %v: the transaction was changed, or signed for another network", *unverified[index].raw.Key, in.genesisHash)
 	}
 	return s, nil
@@ -168,9 +168,9 @@ func (in *Ingress) forwardNew(ctx context.Context, s *submission) error {
 }
 
 // checkTransaction checks the expiry window, and the member, key and accounts.
-func (in *Ingress) checkTransaction(raw *types.RawTransaction, at client.AtBlock, now time.Time) *client.Problem {
+func (in *Ingress) checkTransaction(raw *types.RawTransaction, at apitypes.AtBlock, now time.Time) *apitypes.Problem {
 	if raw.Expiry.Sub(now) > types.MaxTransactionLifetime+in.config.Genesis.SlotDuration() {
-		return client.NewProblem(client.CodeExpiryTooFar, "expiry %s is more than %v after the node's time %s",
+		return apitypes.NewProblem(apitypes.CodeExpiryTooFar, "expiry %s is more than %v after the node's time %s",
 			raw.Expiry.Format(time.RFC3339), types.MaxTransactionLifetime, now.UTC().Format(time.RFC3339))
 	}
 	err := in.config.Ledger.CheckTransaction(*raw)
@@ -178,21 +178,21 @@ func (in *Ingress) checkTransaction(raw *types.RawTransaction, at client.AtBlock
 		return nil
 	}
 	if _, isStale := in.GetFinalityAge(at.BlockTime, in.config.Now()); isStale {
-		return client.NewProblem(client.CodeNotReady, "%v at height %d, but the node's finality is stale", err, at.Height)
+		return apitypes.NewProblem(apitypes.CodeNotReady, "%v at height %d, but the node's finality is stale", err, at.Height)
 	}
 	return DescribeLedgerError(err)
 }
 
 // DescribeLedgerError returns the problem for an error of a ledger read or check.
-func DescribeLedgerError(err error) *client.Problem {
-	code := client.CodeInvalidTransaction
+func DescribeLedgerError(err error) *apitypes.Problem {
+	code := apitypes.CodeInvalidTransaction
 	switch {
 	case errors.Is(err, ledger.ErrUnknownMember):
-		code = client.CodeUnknownMember
+		code = apitypes.CodeUnknownMember
 	case errors.Is(err, ledger.ErrUnknownAccount):
-		code = client.CodeUnknownAccount
+		code = apitypes.CodeUnknownAccount
 	case errors.Is(err, ledger.ErrUnauthorizedKey):
-		code = client.CodeUnauthorizedKey
+		code = apitypes.CodeUnauthorizedKey
 	}
-	return client.NewProblem(code, "%v", err)
+	return apitypes.NewProblem(code, "%v", err)
 }

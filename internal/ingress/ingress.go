@@ -15,7 +15,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/crypto/bls"
 	"marlowe.example/marrow/internal/history"
 	"marlowe.example/marrow/internal/ledger"
@@ -111,8 +111,8 @@ func New(config Config) *Ingress {
 	return in
 }
 
-func (in *Ingress) describeBlock(height, slot uint64) client.AtBlock {
-	return client.AtBlock{Height: height, BlockTime: in.config.Genesis.SlotEnd(slot)}
+func (in *Ingress) describeBlock(height, slot uint64) apitypes.AtBlock {
+	return apitypes.AtBlock{Height: height, BlockTime: in.config.Genesis.SlotEnd(slot)}
 }
 
 // HandleFinalized queues a block that history has published. It never blocks.
@@ -157,7 +157,7 @@ func (in *Ingress) CountPending() int { return int(in.pending.count.Load()) }
 // anyway. It lets a server refuse a request before decoding it.
 func (in *Ingress) CheckCapacity() error {
 	if count := in.CountPending(); count >= maxPendingIDs {
-		return client.NewProblem(client.CodeOverloaded, "the node has %d pending transfers, the limit is %d", count, maxPendingIDs)
+		return apitypes.NewProblem(apitypes.CodeOverloaded, "the node has %d pending transfers, the limit is %d", count, maxPendingIDs)
 	}
 	return in.signatureWorkers.CheckQueue()
 }

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/history"
 	"marlowe.example/marrow/types"
 )
@@ -44,7 +44,7 @@ func convertReceipt(receipt *types.Receipt, decimals uint8) (*history.Outcome, e
 }
 
 // Lookup returns the statuses and receipts of a member's IDs.
-func (in *Ingress) Lookup(ctx context.Context, query *client.LookupRequest) ([]client.Lookup, error) {
+func (in *Ingress) Lookup(ctx context.Context, query *apitypes.LookupRequest) ([]apitypes.Lookup, error) {
 	digests, err := hashQuery(query)
 	if err != nil {
 		return nil, err
@@ -63,12 +63,12 @@ func (in *Ingress) Lookup(ctx context.Context, query *client.LookupRequest) ([]c
 	if err != nil {
 		return nil, err
 	}
-	lookups := make([]client.Lookup, len(digests))
+	lookups := make([]apitypes.Lookup, len(digests))
 	for position, index := range result.localIndexes {
 		lookups[index].Receipt = local[position]
 	}
 	for index := range lookups {
-		lookup := client.Lookup{AtBlock: result.at, ID: query.IDs[index], Status: statuses[index], Receipt: cmp.Or(result.peerReceipts[index], lookups[index].Receipt)}
+		lookup := apitypes.Lookup{AtBlock: result.at, ID: query.IDs[index], Status: statuses[index], Receipt: cmp.Or(result.peerReceipts[index], lookups[index].Receipt)}
 		switch {
 		case lookup.Receipt != nil:
 			lookup.Status = lookup.Receipt.Status
@@ -85,14 +85,14 @@ func (in *Ingress) Lookup(ctx context.Context, query *client.LookupRequest) ([]c
 }
 
 // hashQuery validates query and returns the digests of its IDs.
-func hashQuery(query *client.LookupRequest) ([]types.IDDigest, error) {
-	if len(query.IDs) > client.MaxIDsPerLookup {
-		return nil, client.NewProblem(client.CodeTooLarge, "request has %d IDs, the limit is %d", len(query.IDs), client.MaxIDsPerLookup)
+func hashQuery(query *apitypes.LookupRequest) ([]types.IDDigest, error) {
+	if len(query.IDs) > apitypes.MaxIDsPerLookup {
+		return nil, apitypes.NewProblem(apitypes.CodeTooLarge, "request has %d IDs, the limit is %d", len(query.IDs), apitypes.MaxIDsPerLookup)
 	}
 	digests := make([]types.IDDigest, len(query.IDs))
 	for index, id := range query.IDs {
 		if err := cmp.Or(types.ValidateMemberName(query.Member), types.ValidateID(id)); err != nil {
-			return nil, client.NewProblem(client.CodeInvalidRequest, "%v", err)
+			return nil, apitypes.NewProblem(apitypes.CodeInvalidRequest, "%v", err)
 		}
 		digests[index] = types.NewIDDigest(query.Member, id)
 	}
@@ -100,8 +100,8 @@ func hashQuery(query *client.LookupRequest) ([]types.IDDigest, error) {
 }
 
 // BuildLookupResponse moves the finality proofs out of the receipts, so that each appears once.
-func (in *Ingress) BuildLookupResponse(lookups []client.Lookup) (*client.LookupResponse, error) {
-	response, isListed := &client.LookupResponse{Lookups: lookups}, make(map[uint64]bool)
+func (in *Ingress) BuildLookupResponse(lookups []apitypes.Lookup) (*apitypes.LookupResponse, error) {
+	response, isListed := &apitypes.LookupResponse{Lookups: lookups}, make(map[uint64]bool)
 	for _, lookup := range lookups {
 		receipt := lookup.Receipt
 		if receipt == nil {

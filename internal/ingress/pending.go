@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/crypto/merkle"
 	"marlowe.example/marrow/internal/idfilter"
 	"marlowe.example/marrow/internal/ledger"
@@ -48,7 +48,7 @@ type pendingTable struct {
 	count atomic.Int64
 
 	mutex sync.RWMutex
-	at    client.AtBlock
+	at    apitypes.AtBlock
 	ids   map[types.IDDigest]*pendingID
 	// expired holds the current generation and the previous one.
 	expired [2]map[types.IDDigest]struct{}
@@ -56,12 +56,12 @@ type pendingTable struct {
 	blockApplied chan struct{}
 }
 
-func newPendingTable(at client.AtBlock) *pendingTable {
+func newPendingTable(at apitypes.AtBlock) *pendingTable {
 	return &pendingTable{at: at, ids: make(map[types.IDDigest]*pendingID), blockApplied: make(chan struct{})}
 }
 
 // applyBlock resolves the IDs that the block contains or expires.
-func (t *pendingTable) applyBlock(finalized *ledger.Finalized, at client.AtBlock) {
+func (t *pendingTable) applyBlock(finalized *ledger.Finalized, at apitypes.AtBlock) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if at.Height <= t.at.Height {

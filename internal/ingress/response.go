@@ -5,22 +5,22 @@ import (
 	"encoding/json"
 	"slices"
 
-	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/multiproof"
 	"marlowe.example/marrow/types"
 )
 
-var errPartialRepeat = client.NewProblem(client.CodePartialRepeat, "another ID of the transaction has an outcome: sign this transfer again without that one")
+var errPartialRepeat = apitypes.NewProblem(apitypes.CodePartialRepeat, "another ID of the transaction has an outcome: sign this transfer again without that one")
 
 // buildResponse describes the submission's items and proves their outcomes.
-func (in *Ingress) buildResponse(s *submission) (*client.SubmitResponse, error) {
-	outcomes, proven := make([]client.Outcome, len(s.items)), make([]*item, 0, len(s.items))
+func (in *Ingress) buildResponse(s *submission) (*apitypes.SubmitResponse, error) {
+	outcomes, proven := make([]apitypes.Outcome, len(s.items)), make([]*item, 0, len(s.items))
 	for index := range s.items {
 		if outcomes[index] = s.items[index].describe(); outcomes[index].HasReceipt() {
 			proven = append(proven, &s.items[index])
 		}
 	}
-	response := &client.SubmitResponse{AtBlock: s.at, Results: make([]client.Result, len(s.transactions))}
+	response := &apitypes.SubmitResponse{AtBlock: s.at, Results: make([]apitypes.Result, len(s.transactions))}
 	for index := range s.transactions {
 		transaction, result := &s.transactions[index], &response.Results[index]
 		if result.Error = transaction.problem; result.Error == nil {
@@ -47,14 +47,14 @@ func (in *Ingress) buildResponse(s *submission) (*client.SubmitResponse, error) 
 func (b *outcomeBlock) getHeight() uint64 { return b.finality.ProvenHeader().Height }
 
 // describe returns the item's answer. It is unused for a refused transaction.
-func (i *item) describe() client.Outcome {
-	answer := client.Outcome{ID: string(i.id)}
+func (i *item) describe() apitypes.Outcome {
+	answer := apitypes.Outcome{ID: string(i.id)}
 	switch otherKey, isSame := i.matchContent(); {
 	case isSame:
 		answer.Key = otherKey
 		answer.Status, answer.Reason, answer.Height, answer.Index = i.code.Status(), i.code.Reason(), i.block.getHeight(), i.index
 	case i.block != nil:
-		answer.Error = client.NewProblem(client.CodeIDConflict, "ID %q was used with other content at height %d", i.id, i.block.getHeight())
+		answer.Error = apitypes.NewProblem(apitypes.CodeIDConflict, "ID %q was used with other content at height %d", i.id, i.block.getHeight())
 	case i.pending != nil:
 		answer.Status = types.StatusPending
 	case i.isExpired:
@@ -66,7 +66,7 @@ func (i *item) describe() client.Outcome {
 }
 
 // buildBlockProof proves items, which are in one block and sorted by index.
-func (in *Ingress) buildBlockProof(items []*item) (client.BlockProof, error) {
+func (in *Ingress) buildBlockProof(items []*item) (apitypes.BlockProof, error) {
 	indexes := make([]uint32, len(items))
 	for position, item := range items {
 		indexes[position] = item.index
@@ -81,7 +81,7 @@ func (in *Ingress) buildBlockProof(items []*item) (client.BlockProof, error) {
 		return items[position].block.tree.Node(level, index)
 	})
 	encoded, err := in.encodeFinality(finality)
-	return client.BlockProof{Finality: encoded, Nodes: nodes}, err
+	return apitypes.BlockProof{Finality: encoded, Nodes: nodes}, err
 }
 
 // encodeFinality returns the JSON of a finality proof for the same block as proof.

@@ -4,7 +4,6 @@ import (
 	"iter"
 
 	"marlowe.example/marrow/apitypes"
-	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/history"
 	"marlowe.example/marrow/types"
 )
@@ -21,7 +20,7 @@ type submission struct {
 type transaction struct {
 	raw     types.RawTransaction
 	items   []item
-	problem *client.Problem
+	problem *apitypes.Problem
 	// isForwarded means that the mempool took the transaction.
 	isForwarded bool
 	// hasKnownID means that history has an outcome for one of its IDs.
@@ -71,17 +70,17 @@ func (i *item) hasLeafWithKey(key *types.PublicKey) bool {
 
 // parseSubmission fails only if the request exceeds a limit.
 func parseSubmission(encoded [][]byte) (*submission, error) {
-	if len(encoded) > client.MaxTransactionsPerRequest {
-		return nil, client.NewProblem(client.CodeTooLarge, "request has %d transactions, the limit is %d", len(encoded), client.MaxTransactionsPerRequest)
+	if len(encoded) > apitypes.MaxTransactionsPerRequest {
+		return nil, apitypes.NewProblem(apitypes.CodeTooLarge, "request has %d transactions, the limit is %d", len(encoded), apitypes.MaxTransactionsPerRequest)
 	}
 	s, itemCount := &submission{transactions: make([]transaction, len(encoded))}, 0
 	for index := range s.transactions {
 		transaction := &s.transactions[index]
-		transaction.raw, transaction.problem = client.ParseTransaction(encoded[index])
+		transaction.raw, transaction.problem = apitypes.ParseTransaction(encoded[index])
 		itemCount += transaction.raw.ItemCount
 	}
-	if itemCount > client.MaxTransfersPerRequest {
-		return nil, client.NewProblem(client.CodeTooLarge, "request has %d transfers, the limit is %d", itemCount, client.MaxTransfersPerRequest)
+	if itemCount > apitypes.MaxTransfersPerRequest {
+		return nil, apitypes.NewProblem(apitypes.CodeTooLarge, "request has %d transfers, the limit is %d", itemCount, apitypes.MaxTransfersPerRequest)
 	}
 	s.items = make([]item, 0, itemCount)
 	for transaction := range s.listOpen() {

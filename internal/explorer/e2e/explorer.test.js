@@ -141,6 +141,17 @@ test('a member lists its validators, which show rewards and payout times', async
   assert.equal(Math.round((Date.parse(payoutTime) - Date.now()) / 3_600_000), 4);
 });
 
+test('proposals are listed with their approvals', async (context) => {
+  runProgram('marrow', 'proposal', 'create', 'approve-stake', '--member=member3', '--amount=123456.78', '--id=stake', `--key=${devnet.members[2].key}`);
+  const page = await openPage(context, 'proposals', { viewport: PHONE_VIEWPORT });
+  const fields = await Promise.all(['Status', 'Kind', 'Value', 'Approvers'].map((label) => readField(page, label)));
+  assert.deepEqual(fields, ['Open', 'Approve-stake', '123,456.78', 'member2 ']);
+  await checkLayout(page, 'proposals');
+  await submitField(page, 'Search', 'member2 stake');
+  await waitForHeading(page, 'Operation Settled');
+  assert.equal(await readField(page, 'Value'), '123,456.78');
+});
+
 test('a block lists its rejected transfers', async (context) => {
   const { receipt } = await fetchJson('/v1/members/member2/outcome?id=overdraft');
   const page = await openPage(context, `block?height=${receipt.height}`, { viewport: PHONE_VIEWPORT });

@@ -6,7 +6,7 @@ import { formatName, formatNumber, formatPercent } from './format.js';
 export const PAGE_SIZE = 50;
 
 const SEVERITY_BY_STATUS = {
-  active: 'success', settled: 'success',
+  active: 'success', settled: 'success', enacted: 'success', open: 'warning', delayed: 'warning', suspended: 'error', failed: 'error',
   pending: 'warning', unbonding: 'warning', recovering: 'warning', expired: 'warning', not_voting: 'warning',
   slashed: 'error', rejected: 'error', halted: 'error', penalty: 'error', unreachable: 'error', disputed: 'error',
 };

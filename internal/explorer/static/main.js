@@ -10,6 +10,7 @@ import { renderFork } from './pages/fork.js';
 import { renderMember, renderMembers } from './pages/members.js';
 import { renderOverview } from './pages/overview.js';
 import { renderPenalties, renderPenalty } from './pages/penalties.js';
+import { renderProposals } from './pages/proposals.js';
 import { renderSearch } from './pages/search.js';
 import { renderTokenForm } from './pages/token.js';
 import { renderTransfer } from './pages/transfer.js';
@@ -33,6 +34,7 @@ const PAGES = new Map(Object.entries({
   transfer: { renderPage: renderTransfer, section: 'members', isSlow: true },
   penalties: { renderPage: renderPenalties, section: 'penalties' },
   penalty: { renderPage: renderPenalty, section: 'penalties', isSlow: true },
+  proposals: { renderPage: renderProposals, section: 'proposals', isSlow: true },
   fork: { renderPage: renderFork, isSlow: true },
   search: { renderPage: renderSearch, isSlow: true },
 }));

@@ -5,15 +5,23 @@ import { formatMinorUnits, formatName } from './format.js';
 
 const AMOUNT_SUFFIX = '_minor_units';
 
+const isAmount = (name, { kind, parameter }) =>
+  name.endsWith(AMOUNT_SUFFIX) || (name === 'value' && (kind === 'approve-stake' || parameter?.endsWith(AMOUNT_SUFFIX)));
+
 function renderValue(name, value, genesis) {
-  if (name.endsWith(AMOUNT_SUFFIX)) return formatMinorUnits(value, genesis.decimals);
-  if (name === 'kind') return formatName(value);
+  if (name === 'kind' || name === 'parameter') return formatName(value.replace(AMOUNT_SUFFIX, ''));
   if (name === 'member') return renderMemberLink(value);
   if (name === 'validators') return renderValidatorLinks(value);
   if (Array.isArray(value)) return value.map((element) => createElement('div', {}, renderValue(name, element, genesis)));
   return typeof value === 'object' ? renderOperation(value, genesis) : renderCode(value);
 }
 
-export const renderOperation = (operation, genesis) => renderFields(Object.fromEntries(Object.entries(operation)
-  .filter(([name, value]) => name !== 'id' && value !== null)
-  .map(([name, value]) => [formatName(name.replace(AMOUNT_SUFFIX, '')), renderValue(name, value, genesis)])));
+/** Returns the labelled values of the defined fields of `operation`. Only amounts need `genesis`. */
+export const describeOperation = (operation, genesis) => Object.fromEntries(Object.entries(operation)
+  .filter(([name, value]) => name !== 'id' && value !== null && value !== undefined)
+  .map(([name, value]) => [
+    formatName(name.replace(AMOUNT_SUFFIX, '')),
+    isAmount(name, operation) ? formatMinorUnits(value, genesis.decimals) : renderValue(name, value, genesis),
+  ]));
+
+export const renderOperation = (operation, genesis) => renderFields(describeOperation(operation, genesis));

@@ -5,6 +5,7 @@ import {
 } from '../components.js';
 import { createElement } from '../dom.js';
 import { formatNumber } from '../format.js';
+import { renderOperation } from '../operation.js';
 import { renderValidatorStatus } from './validators.js';
 
 export async function renderMembers(parameters) {
@@ -27,7 +28,7 @@ export async function renderMember(parameters) {
   const accounts = Array.from({ length: end - start }, (_, offset) => `${member.name}/${start + offset}`);
   const [{ balances, height }, { validators }] = await Promise.all([fetchDocument(['balances'], {}, { body: { accounts } }), fetchDocument(['validators'])]);
   return [
-    renderTitle(`Member ${member.name}`),
+    renderTitle(`Member ${member.name} `, member.suspended && renderBadge('suspended')),
     renderCard('', renderFields({
       Accounts: formatNumber(member.account_count),
       'At block': renderBlockLink(height),
@@ -35,6 +36,7 @@ export async function renderMember(parameters) {
       'Owner key': renderCode(member.owner_key),
       'Payment keys': member.payment_keys.length > 0 ? member.payment_keys.map((key) => createElement('div', {}, renderCode(key))) : 'None',
     })),
+    member.key_limits?.map((limit) => renderCard('Key limit', renderOperation(limit))),
     renderCard('Validators', renderTable(validators.filter((validator) => validator.member === member.name), [
       ['Validator', (validator) => renderValidatorLink(validator.index)],
       ['Status', renderValidatorStatus],

@@ -99,6 +99,8 @@ export async function renderValidator(parameters) {
     renderCard('', renderFields({
       Member: renderMemberLink(validator.member),
       Penalty: validator.status === 'slashed' && renderLink('penalty', { index }, 'Show the conflicting votes'),
+      Successor: validator.successor && renderValidatorLink(validator.successor),
+      'Supported version': validator.supported_version,
       'Deposit account': renderAccountLink(`deposit/${index}`),
       'Last vote': validator.last_vote_height > 0 ? ['Block ', renderBlockLink(validator.last_vote_height)] : 'None',
       Addresses: validator.addresses?.join(', '),
