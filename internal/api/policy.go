@@ -14,7 +14,7 @@ import (
 // Concurrent requests of each policy. Each has its own limit, so that one kind cannot starve another.
 const (
 	maxStatusRequests   = 256
-	maxSubmissions      = 16384
+	maxSubmissions      = 65536
 	maxEvidenceRequests = 256
 	maxPointReads       = 256
 	maxPageReads        = 32

@@ -41,8 +41,8 @@ type submitRequest struct {
 // checkCapacity refuses a request by the prefix of its body. A bulk request is refused
 // whole if one of its first transactions would be, which makes overload cheap.
 func (s *Server) checkCapacity(prefix []byte) error {
-	if err := s.config.Ingress.CheckCapacity(); err != nil || len(prefix) < minBulkRequestBytes || !s.config.Ingress.IsMempoolFull() {
-		return err
+	if len(prefix) < minBulkRequestBytes || !s.config.Ingress.IsFull() {
+		return nil
 	}
 	// The transactions are the only array of a valid request, and base64 has no comma.
 	_, elements, _ := bytes.Cut(prefix, []byte("["))
@@ -54,7 +54,7 @@ func (s *Server) checkCapacity(prefix []byte) error {
 		}
 		sample = append(sample, next.bytes)
 	}
-	return s.config.Ingress.CheckQuota(sample)
+	return s.config.Ingress.CheckCapacity(sample)
 }
 
 func (s *Server) submitTransactions(_ http.Header, r *http.Request, body []byte) ([]byte, error) {

@@ -27,34 +27,38 @@ var (
 // Submit admits encoded transactions, and waits at most wait for their final
 // statuses. It retains encoded. After an error, any of them may have been accepted.
 func (in *Ingress) Submit(ctx context.Context, encoded [][]byte, wait time.Duration) (*apitypes.SubmitResponse, error) {
-	s, err := in.authenticate(ctx, encoded)
-	if err != nil {
-		return nil, err
+	s, err := in.parseWithinQuota(encoded)
+	if err == nil {
+		err = in.queue.push(s)
 	}
-	if err := in.admit(ctx, s); err != nil {
+	if err == nil {
+		err = <-s.admitted
+	}
+	if err != nil {
 		return nil, err
 	}
 	in.pending.waitForOutcomes(ctx, s, wait)
 	return in.buildResponse(s)
 }
 
-// authenticate parses the transactions and refuses those with invalid signatures.
-func (in *Ingress) authenticate(ctx context.Context, encoded [][]byte) (*submission, error) {
-	if err := in.signatureWorkers.Acquire(ctx); err != nil {
-		return nil, err
-	}
-	defer in.signatureWorkers.Release()
-	s, err := parseSubmission(encoded)
+// SubmitInline is Submit with no queue and no wait, for a caller that does not run Run.
+func (in *Ingress) SubmitInline(ctx context.Context, encoded [][]byte) (*apitypes.SubmitResponse, error) {
+	s, err := in.parseWithinQuota(encoded)
 	if err != nil {
 		return nil, err
 	}
-	if err := in.refuseOverQuota(s); err != nil {
+	in.verifySignatures(group{s})
+	if err := in.admit(ctx, group{s}); err != nil {
 		return nil, err
 	}
+	return in.buildResponse(s)
+}
 
+// verifySignatures refuses the transactions with invalid signatures.
+func (in *Ingress) verifySignatures(submissions group) {
 	batch := ed25519.AcquireBatch()
 	defer batch.Release()
-	unverified := slices.AppendSeq(make([]*transaction, 0, len(encoded)), s.listOpen())
+	unverified := submissions.listOpen()
 	for _, transaction := range unverified {
 		batch.Add(transaction.raw.Key, transaction.raw.Signature(), in.signingPrefix, transaction.raw.Body())
 	}
@@ -62,38 +66,19 @@ func (in *Ingress) authenticate(ctx context.Context, encoded [][]byte) (*submiss
 		unverified[index].problem = apitypes.NewProblem(apitypes.CodeInvalidSignature,
 			"the signature is not valid for key %v on the network with genesis hash %v: the transaction was changed, or signed for another network", *unverified[index].raw.Key, in.genesisHash)
 	}
-	return s, nil
-}
-
-// refuseOverQuota refuses, before their signature checks, the transactions that
-// the mempool would refuse. A repeat passes, so that its sender gets its outcome.
-func (in *Ingress) refuseOverQuota(s *submission) error {
-	if !in.IsMempoolFull() {
-		return nil
-	}
-	transactions, digests := in.pending.listOverQuota(s, in.config.Quota)
-	if len(transactions) == 0 {
-		return nil
-	}
-	positions, _, err := in.config.History.FindOutcomes(digests)
-	for index, position := range positions {
-		if !position.HasOutcome() {
-			transactions[index].problem = errMempoolFull
-		}
-	}
-	return err
 }
 
 // admit checks the IDs, forwards the new transactions and registers them as
 // pending. It starts again if a block is finalized in between, so that every
 // block is seen either by the history check or by the pending table.
-func (in *Ingress) admit(ctx context.Context, s *submission) error {
+func (in *Ingress) admit(ctx context.Context, submissions group) error {
 	for range maxHistoryChecks {
-		if err := in.checkHistory(ctx, s); err != nil {
+		at, err := in.checkHistory(ctx, submissions)
+		if err != nil {
 			return err
 		}
-		err := in.forwardNew(ctx, s)
-		if err == nil && in.pending.register(s) {
+		err = in.forwardNew(ctx, submissions, at)
+		if err == nil && in.pending.register(submissions, at) {
 			return nil
 		}
 		if err != nil && !errors.Is(err, mempool.ErrStaleCheck) {
@@ -103,21 +88,20 @@ func (in *Ingress) admit(ctx context.Context, s *submission) error {
 	return errCatchingUp
 }
 
-// checkHistory sets the outcomes of the items whose IDs have one.
-func (in *Ingress) checkHistory(ctx context.Context, s *submission) error {
-	undecided, digests := make([]*item, 0, len(s.items)), make([]types.IDDigest, 0, len(s.items))
-	for index := range s.items {
-		if item := &s.items[index]; item.isUndecided() {
-			undecided, digests = append(undecided, item), append(digests, item.digest)
-		}
+// checkHistory sets the outcomes of the items whose IDs have one, and returns the last block that it covered.
+func (in *Ingress) checkHistory(ctx context.Context, submissions group) (apitypes.AtBlock, error) {
+	undecided := submissions.listUndecided()
+	digests := make([]types.IDDigest, len(undecided))
+	for index, item := range undecided {
+		digests[index] = item.digest
 	}
 	result, err := in.searchHistory(ctx, digests, func(index int) []byte { return undecided[index].transaction.raw.Member })
 	if err != nil {
-		return err
+		return result.at, err
 	}
 	outcomes, err := in.readOutcomes(&result)
 	if err != nil {
-		return err
+		return result.at, err
 	}
 	for index, height := range result.prunedHeights {
 		undecided[index].transaction.problem = newPrunedProblem(string(undecided[index].id), height)
@@ -127,29 +111,28 @@ func (in *Ingress) checkHistory(ctx context.Context, s *submission) error {
 		item.outcome = outcome{block: &outcomeBlock{finality: stored.Finality}, index: stored.Position.Index, code: stored.Code}
 		item.stored, item.transaction.hasKnownID = stored, true
 	}
-	s.at = result.at
-	return nil
+	return result.at, nil
 }
 
 // forwardNew passes to the mempool the valid transactions that have only new
 // IDs. One with a known ID must not go: execution may have forgotten that ID.
-func (in *Ingress) forwardNew(ctx context.Context, s *submission) error {
-	selected, raws := make([]*transaction, 0, len(s.transactions)), make([]types.RawTransaction, 0, len(s.transactions))
+func (in *Ingress) forwardNew(ctx context.Context, submissions group, at apitypes.AtBlock) error {
+	open := submissions.listOpen()
+	selected, raws := open[:0], make([]types.RawTransaction, 0, len(open))
 	// The block time corrects a local clock that is behind.
-	now := slices.MaxFunc([]time.Time{in.config.Now(), s.at.BlockTime}, time.Time.Compare)
-	for transaction := range s.listOpen() {
-		if transaction.hasKnownID || s.at.BlockTime.After(transaction.raw.Expiry) {
+	now := slices.MaxFunc([]time.Time{in.config.Now(), at.BlockTime}, time.Time.Compare)
+	for _, transaction := range open {
+		if transaction.hasKnownID || at.BlockTime.After(transaction.raw.Expiry) {
 			continue
 		}
-		if transaction.problem = in.checkTransaction(&transaction.raw, s.at, now); transaction.problem == nil {
+		if transaction.problem = in.checkTransaction(&transaction.raw, at, now); transaction.problem == nil {
 			selected, raws = append(selected, transaction), append(raws, transaction.raw)
 		}
 	}
 	if len(raws) == 0 {
 		return nil
 	}
-	// A client that disconnects must not leave a forwarded transaction unregistered.
-	verdicts, err := in.config.Node.AddTransactions(context.WithoutCancel(ctx), raws, s.at.Height)
+	verdicts, err := in.config.Node.AddTransactions(ctx, raws, at.Height)
 	if err != nil {
 		return err
 	}

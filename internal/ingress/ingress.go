@@ -8,7 +8,7 @@ package ingress
 import (
 	"context"
 	"runtime"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +19,6 @@ import (
 	"marlowe.example/marrow/internal/crypto/bls"
 	"marlowe.example/marrow/internal/history"
 	"marlowe.example/marrow/internal/ledger"
-	"marlowe.example/marrow/internal/limiter"
 	"marlowe.example/marrow/types"
 )
 
@@ -28,10 +27,7 @@ const (
 	maxPendingIDs = 1 << 19
 	// maxQueuedBlocks bounds the blocks that wait for Run. The table treats a
 	// dropped block like one that a snapshot sync skipped.
-	maxQueuedBlocks = 8
-	// maxQueuedSubmissions and maxQueueDelay bound the wait for signature checks.
-	maxQueuedSubmissions    = 1024
-	maxQueueDelay           = 500 * time.Millisecond
+	maxQueuedBlocks         = 8
 	maxCachedFinalityProofs = 32
 )
 
@@ -85,11 +81,10 @@ type Ingress struct {
 	config        Config
 	genesisHash   types.Hash
 	signingPrefix []byte
-	// signatureWorkers leaves half of the cores to consensus under any offered load.
-	signatureWorkers *limiter.Limiter
-	pending          *pendingTable
-	finalized        chan *ledger.Finalized
-	tipReceivedAt    atomic.Pointer[time.Time]
+	queue         *admissionQueue
+	pending       *pendingTable
+	finalized     chan *ledger.Finalized
+	tipReceivedAt atomic.Pointer[time.Time]
 	// hasRemoteIDs tells that the last probe of the archive and the peers succeeded.
 	hasRemoteIDs atomic.Bool
 	// finalityProofs maps heights to JSON.
@@ -102,9 +97,9 @@ func New(config Config) *Ingress {
 	finalityProofs, _ := lru.New[uint64, []byte](maxCachedFinalityProofs) // Only a size below 1 fails.
 	in := &Ingress{
 		config: config, genesisHash: genesisHash, signingPrefix: types.BuildSigningPrefix(genesisHash),
-		signatureWorkers: limiter.New("signature checks", max(1, runtime.GOMAXPROCS(0)/2), maxQueuedSubmissions, maxQueueDelay),
-		finalized:        make(chan *ledger.Finalized, maxQueuedBlocks),
-		finalityProofs:   finalityProofs,
+		queue:          newAdmissionQueue(),
+		finalized:      make(chan *ledger.Finalized, maxQueuedBlocks),
+		finalityProofs: finalityProofs,
 	}
 	in.pending = newPendingTable(in.describeBlock(coverage.Height, coverage.Slot))
 	in.tipReceivedAt.Store(new(config.Now()))
@@ -124,8 +119,15 @@ func (in *Ingress) HandleFinalized(finalized *ledger.Finalized) {
 	}
 }
 
-// Run resolves pending IDs until ctx ends.
+// Run admits submissions and resolves pending IDs until ctx ends.
 func (in *Ingress) Run(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer in.queue.close()
+	// Half of the cores remain for consensus under any offered load.
+	for range max(1, runtime.GOMAXPROCS(0)/2) {
+		workers.Go(func() { in.runWorker(ctx) })
+	}
 	var probes errgroup.Group
 	probes.SetLimit(1)
 	for {
@@ -152,28 +154,3 @@ func (in *Ingress) ApplyBlock(finalized *ledger.Finalized) {
 
 // CountPending returns the number of accepted IDs without a final status.
 func (in *Ingress) CountPending() int { return int(in.pending.count.Load()) }
-
-// CheckCapacity returns the problem overloaded if a submission would be refused
-// anyway. It lets a server refuse a request before decoding it.
-func (in *Ingress) CheckCapacity() error {
-	if count := in.CountPending(); count >= maxPendingIDs {
-		return apitypes.NewProblem(apitypes.CodeOverloaded, "the node has %d pending transfers, the limit is %d", count, maxPendingIDs)
-	}
-	return in.signatureWorkers.CheckQueue()
-}
-
-// CheckQuota returns the problem overloaded if any of encoded is a new transaction
-// of a member that has used its share of the mempool.
-func (in *Ingress) CheckQuota(encoded [][]byte) error {
-	s, err := parseSubmission(encoded)
-	if err == nil {
-		err = in.refuseOverQuota(s)
-	}
-	if err == nil && slices.ContainsFunc(s.transactions, func(t transaction) bool { return t.problem == errMempoolFull }) {
-		return errMempoolFull
-	}
-	return err
-}
-
-// IsMempoolFull reports whether CheckQuota may refuse anything.
-func (in *Ingress) IsMempoolFull() bool { return in.config.Quota.IsFull() }

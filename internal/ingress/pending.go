@@ -35,6 +35,7 @@ type outcome struct {
 // pendingID is shared by all submissions of one ID, and guarded by the table's mutex.
 type pendingID struct {
 	outcome
+	member string
 	// expiryMilliseconds is the latest expiry among the ID's accepted transactions.
 	expiryMilliseconds int64
 	isExpired          bool
@@ -47,9 +48,10 @@ type pendingID struct {
 type pendingTable struct {
 	count atomic.Int64
 
-	mutex sync.RWMutex
-	at    apitypes.AtBlock
-	ids   map[types.IDDigest]*pendingID
+	mutex    sync.RWMutex
+	at       apitypes.AtBlock
+	ids      map[types.IDDigest]*pendingID
+	idCounts shareCounter
 	// expired holds the current generation and the previous one.
 	expired [2]map[types.IDDigest]struct{}
 	// blockApplied is closed by the next block.
@@ -57,7 +59,7 @@ type pendingTable struct {
 }
 
 func newPendingTable(at apitypes.AtBlock) *pendingTable {
-	return &pendingTable{at: at, ids: make(map[types.IDDigest]*pendingID), blockApplied: make(chan struct{})}
+	return &pendingTable{at: at, ids: make(map[types.IDDigest]*pendingID), idCounts: newShareCounter(maxPendingIDs), blockApplied: make(chan struct{})}
 }
 
 // applyBlock resolves the IDs that the block contains or expires.
@@ -70,11 +72,14 @@ func (t *pendingTable) applyBlock(finalized *ledger.Finalized, at apitypes.AtBlo
 	if len(t.ids) > 0 {
 		t.resolveIncluded(finalized)
 	}
+	t.idCounts = newShareCounter(maxPendingIDs)
 	for digest, entry := range t.ids {
 		entry.hasMissedBlocks = entry.hasMissedBlocks || at.Height > t.at.Height+1
 		if entry.isExpired = at.BlockTime.UnixMilli() > entry.expiryMilliseconds; entry.isExpired {
 			delete(t.ids, digest)
 			t.addExpired(digest)
+		} else {
+			t.idCounts.addCount(entry.member, 1)
 		}
 	}
 	t.count.Store(int64(len(t.ids)))
@@ -106,30 +111,35 @@ func (t *pendingTable) addExpired(digest types.IDDigest) {
 	t.expired[0][digest] = struct{}{}
 }
 
-// register attaches the submission's undecided items to the table. It does
-// nothing and returns false if the table has applied a block above s.at, which
-// the submission's history check did not cover.
-func (t *pendingTable) register(s *submission) bool {
+// register attaches the undecided items of submissions to the table. It does
+// nothing and returns false if the table has applied a block above checkedAt,
+// which their history check did not cover.
+func (t *pendingTable) register(submissions group, checkedAt apitypes.AtBlock) bool {
+	undecided := submissions.listUndecided()
 	// One allocation serves all new entries.
-	entries := make([]pendingID, len(s.items))
+	entries := make([]pendingID, len(undecided))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.at.Height > s.at.Height {
+	if t.at.Height > checkedAt.Height {
 		return false
 	}
-	for index := range s.items {
-		item := &s.items[index]
-		if !item.isUndecided() {
-			continue
-		}
-		item.isExpired = s.at.BlockTime.After(item.transaction.raw.Expiry)
+	for _, s := range submissions {
+		s.at = checkedAt
+	}
+	var member string
+	for index, item := range undecided {
+		item.isExpired = checkedAt.BlockTime.After(item.transaction.raw.Expiry)
 		// An item that was not forwarded still follows another transaction with its ID.
 		if item.pending = t.ids[item.digest]; !item.transaction.isForwarded {
 			continue
 		}
 		if item.pending == nil {
 			item.pending = &entries[index]
-			t.ids[item.digest] = item.pending
+			if member != string(item.transaction.raw.Member) {
+				member = string(item.transaction.raw.Member)
+			}
+			t.ids[item.digest], item.pending.member = item.pending, member
+			t.idCounts.addCount(member, 1)
 		}
 		item.pending.expiryMilliseconds = max(item.pending.expiryMilliseconds, item.transaction.raw.Expiry.UnixMilli())
 		item.pending.hasMissedBlocks = false
@@ -202,9 +212,9 @@ func (t *pendingTable) readStatuses(digests []types.IDDigest) []types.Status {
 func (t *pendingTable) listOverQuota(s *submission, quota Quota) (transactions []*transaction, digests []types.IDDigest) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	for transaction := range s.listOpen() {
-		digest := transaction.items[0].digest
-		if !quota.HasCapacity(transaction.raw.Member) && t.ids[digest] == nil {
+	for _, transaction := range (group{s}).listOpen() {
+		digest, member := transaction.items[0].digest, transaction.raw.Member
+		if hasCapacity := t.idCounts.hasCapacity(string(member)) && quota.HasCapacity(member); !hasCapacity && t.ids[digest] == nil {
 			transactions, digests = append(transactions, transaction), append(digests, digest)
 		}
 	}

@@ -1,7 +1,8 @@
 package ingress
 
 import (
-	"iter"
+	"slices"
+	"time"
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/history"
@@ -15,7 +16,15 @@ type submission struct {
 	items []item
 	// at is the last block in which the undecided items have no outcome.
 	at apitypes.AtBlock
+	// member, that of the first well-formed transaction, selects the share of the admission queue.
+	member   string
+	queuedAt time.Time
+	// admitted gets the result of the admission. Until then, a worker owns the submission.
+	admitted chan error
 }
+
+// getWeight returns what the submission counts in the admission queue.
+func (s *submission) getWeight() int { return max(len(s.items), len(s.transactions)) }
 
 type transaction struct {
 	raw     types.RawTransaction
@@ -39,8 +48,6 @@ type item struct {
 	// isExpired means that no block up to the transaction's expiry has the ID.
 	isExpired bool
 }
-
-func (i *item) isUndecided() bool { return i.transaction.problem == nil && i.block == nil }
 
 // matchContent reports whether the ID has an outcome for this item's content.
 // otherKey is set if a key other than the transaction's signed that outcome's item.
@@ -83,7 +90,10 @@ func parseSubmission(encoded [][]byte) (*submission, error) {
 		return nil, apitypes.NewProblem(apitypes.CodeTooLarge, "request has %d transfers, the limit is %d", itemCount, apitypes.MaxTransfersPerRequest)
 	}
 	s.items = make([]item, 0, itemCount)
-	for transaction := range s.listOpen() {
+	for _, transaction := range (group{s}).listOpen() {
+		if s.member == "" {
+			s.member = string(transaction.raw.Member)
+		}
 		for _, raw := range transaction.raw.Items() {
 			s.items = append(s.items, item{transaction: transaction, bytes: raw.Bytes, id: raw.ID, digest: raw.Digest()})
 		}
@@ -92,13 +102,53 @@ func parseSubmission(encoded [][]byte) (*submission, error) {
 	return s, nil
 }
 
-// listOpen yields the transactions that are neither refused nor forwarded.
-func (s *submission) listOpen() iter.Seq[*transaction] {
-	return func(yield func(*transaction) bool) {
+// group is the submissions that share one signature batch, ID check and call of the mempool.
+type group []*submission
+
+func (g group) countItems() (count int) {
+	for _, s := range g {
+		count += len(s.items)
+	}
+	return count
+}
+
+// listOpen returns the transactions that are neither refused nor forwarded.
+func (g group) listOpen() (open []*transaction) {
+	for _, s := range g {
+		open = slices.Grow(open, len(s.transactions))
 		for index := range s.transactions {
-			if transaction := &s.transactions[index]; transaction.problem == nil && !transaction.isForwarded && !yield(transaction) {
-				return
+			if transaction := &s.transactions[index]; transaction.problem == nil && !transaction.isForwarded {
+				open = append(open, transaction)
 			}
 		}
 	}
+	return open
+}
+
+// listUndecided returns the items that have neither an outcome nor a refused transaction.
+func (g group) listUndecided() []*item {
+	undecided := make([]*item, 0, g.countItems())
+	for _, s := range g {
+		for index := range s.items {
+			if item := &s.items[index]; item.transaction.problem == nil && item.block == nil {
+				undecided = append(undecided, item)
+			}
+		}
+	}
+	return undecided
+}
+
+// splitByLocalIDs separates the submissions whose ID checks need the archive or peers.
+func (g group) splitByLocalIDs(coverage history.Coverage) (local, remote group) {
+	if coverage.MissingIDHeight == 0 {
+		return g, nil
+	}
+	for _, s := range g {
+		if slices.ContainsFunc(s.transactions, func(t transaction) bool { return !coverage.HasLocalIDs(t.raw.Member) }) {
+			remote = append(remote, s)
+		} else {
+			local = append(local, s)
+		}
+	}
+	return local, remote
 }

@@ -104,7 +104,7 @@ func (h *Host) submitRequest(submitted *request) (hasOutcome bool) {
 		return expectedHeight != 0
 	}
 	prunedHeight := h.Replica().Store.PrunedHeight()
-	response, err := h.process.ingress.Submit(context.Background(), [][]byte{submitted.transaction.Bytes}, 0)
+	response, err := h.process.ingress.SubmitInline(context.Background(), [][]byte{submitted.transaction.Bytes})
 	if err != nil {
 		c.recordEvent("unknown_history", h, err)
 		return false

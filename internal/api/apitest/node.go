@@ -167,7 +167,9 @@ func (n *Node) AddTransactions(_ context.Context, transactions []types.RawTransa
 func (n *Node) IsFull() bool { return n.options.HasCapacity != nil }
 
 // HasCapacity implements ingress.Quota.
-func (n *Node) HasCapacity(member []byte) bool { return n.options.HasCapacity(string(member)) }
+func (n *Node) HasCapacity(member []byte) bool {
+	return !n.IsFull() || n.options.HasCapacity(string(member))
+}
 
 // CallPeers implements ingress.Node.
 func (n *Node) CallPeers(_ context.Context, requests []ingress.PeerRequest) (replies [][]byte, _ error) {

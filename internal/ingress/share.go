@@ -1,0 +1,25 @@
+package ingress
+
+// shareCounter divides a limit among members. Beyond the limit, and up to twice as
+// much, it has capacity only for the members that are below an equal share.
+type shareCounter struct {
+	limit, total   int
+	countsByMember map[string]int
+}
+
+func newShareCounter(limit int) shareCounter {
+	return shareCounter{limit: limit, countsByMember: make(map[string]int)}
+}
+
+func (c *shareCounter) hasCapacity(member string) bool {
+	isBelowShare := c.countsByMember[member] < c.limit/(len(c.countsByMember)+1)
+	return c.total < c.limit || (isBelowShare && c.total < 2*c.limit)
+}
+
+// addCount adds delta, which may be negative, to the count of member.
+func (c *shareCounter) addCount(member string, delta int) {
+	c.total += delta
+	if c.countsByMember[member] += delta; c.countsByMember[member] == 0 {
+		delete(c.countsByMember, member)
+	}
+}
