@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+	"golang.org/x/net/http2"
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/history"
@@ -28,8 +29,10 @@ import (
 )
 
 const (
-	maxConnections          = 16384
-	maxStreamsPerConnection = 4096
+	// Under HTTP/1.1, each waiting submission has its own connection.
+	maxConnections = maxSubmissions
+	// A Go client at this limit dials once for each further request until one handshake completes.
+	maxStreamsPerConnection = maxSubmissions
 	maxHeaderBytes          = 16 << 10
 	readHeaderTimeout       = 10 * time.Second
 	readTimeout             = 30 * time.Second
@@ -114,9 +117,15 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	server, served := s.newHTTPServer(ctx), make(chan error, 1)
+	// The default write scheduler visits every open stream of a connection after each
+	// frame, and nearly all streams are idle while they wait for finality.
+	//nolint:staticcheck // net/http cannot select a scheduler.
+	if err := http2.ConfigureServer(server, &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}); err != nil {
+		return err
+	}
 	go func() {
 		defer cancel()
-		if server.TLSConfig != nil {
+		if s.config.TLS != nil {
 			served <- server.ServeTLS(listener, "", "")
 		} else {
 			served <- server.Serve(listener)
