@@ -149,7 +149,7 @@ func (in *Ingress) Run(ctx context.Context) {
 // ApplyBlock is the synchronous form of HandleFinalized, for a caller that does not run Run.
 func (in *Ingress) ApplyBlock(finalized *ledger.Finalized) {
 	header := &finalized.Block.Header
-	in.pending.applyBlock(finalized, in.describeBlock(header.Height, header.Slot))
+	wakeCohorts(in.pending.applyBlock(finalized, in.describeBlock(header.Height, header.Slot)))
 }
 
 // CountPending returns the number of accepted IDs without a final status.

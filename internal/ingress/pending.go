@@ -44,7 +44,7 @@ type pendingID struct {
 }
 
 // pendingTable holds the accepted IDs that have no final status. It keeps no
-// list of waiters: a block resolves nearly all of them, so it wakes them all.
+// waiters per ID: a block resolves nearly all of them, so it wakes them all.
 type pendingTable struct {
 	count atomic.Int64
 
@@ -54,20 +54,19 @@ type pendingTable struct {
 	idCounts shareCounter
 	// expired holds the current generation and the previous one.
 	expired [2]map[types.IDDigest]struct{}
-	// blockApplied is closed by the next block.
-	blockApplied chan struct{}
+	waiters waiterQueue
 }
 
 func newPendingTable(at apitypes.AtBlock) *pendingTable {
-	return &pendingTable{at: at, ids: make(map[types.IDDigest]*pendingID), idCounts: newShareCounter(maxPendingIDs), blockApplied: make(chan struct{})}
+	return &pendingTable{at: at, ids: make(map[types.IDDigest]*pendingID), idCounts: newShareCounter(maxPendingIDs)}
 }
 
-// applyBlock resolves the IDs that the block contains or expires.
-func (t *pendingTable) applyBlock(finalized *ledger.Finalized, at apitypes.AtBlock) {
+// applyBlock resolves the IDs that the block contains or expires, and returns the waiters to wake.
+func (t *pendingTable) applyBlock(finalized *ledger.Finalized, at apitypes.AtBlock) []chan struct{} {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if at.Height <= t.at.Height {
-		return
+		return nil
 	}
 	if len(t.ids) > 0 {
 		t.resolveIncluded(finalized)
@@ -83,8 +82,8 @@ func (t *pendingTable) applyBlock(finalized *ledger.Finalized, at apitypes.AtBlo
 		}
 	}
 	t.count.Store(int64(len(t.ids)))
-	close(t.blockApplied)
-	t.at, t.blockApplied = at, make(chan struct{})
+	t.at = at
+	return t.waiters.takeCohorts()
 }
 
 // resolveIncluded sets the outcomes of the pending IDs that the block contains.
@@ -150,7 +149,8 @@ func (t *pendingTable) register(submissions group, checkedAt apitypes.AtBlock) b
 
 // collect copies final statuses into the submission. It returns a channel that
 // the next block closes, or nil if waiting cannot resolve anything more.
-func (t *pendingTable) collect(s *submission) (blockApplied <-chan struct{}) {
+func (t *pendingTable) collect(s *submission) <-chan struct{} {
+	isWaiting := false
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	if t.at.Height > s.at.Height {
@@ -166,10 +166,13 @@ func (t *pendingTable) collect(s *submission) (blockApplied <-chan struct{}) {
 			item.isExpired = item.isExpired || item.pending.expiryMilliseconds >= item.transaction.raw.Expiry.UnixMilli()
 			item.pending = nil
 		default:
-			blockApplied = t.blockApplied
+			isWaiting = true
 		}
 	}
-	return blockApplied
+	if !isWaiting {
+		return nil
+	}
+	return t.waiters.addWaiter()
 }
 
 // waitForOutcomes collects statuses until all are final, timeout has passed or ctx ends.
