@@ -23,7 +23,7 @@ type AtBlock struct {
 	Height    uint64    `json:"height"`
 	BlockTime time.Time `json:"block_time"`
 	// IsDisputed means that the answer rests on a block at or above a fork, and may differ on the other branch.
-	IsDisputed bool `json:"disputed,omitempty,omitzero"`
+	IsDisputed bool `json:"disputed,omitzero"`
 }
 
 // GetAnswerHeight returns the height of the highest block that the answer rests on.

@@ -34,7 +34,7 @@ const DisputedHeader = "Marrow-Disputed"
 type SubmitRequest struct {
 	Transactions [][]byte `json:"transactions"`
 	// WaitMilliseconds is how long the node waits for final statuses. 0 does not wait.
-	WaitMilliseconds uint32 `json:"wait_ms,omitempty"`
+	WaitMilliseconds uint32 `json:"wait_ms,omitzero"`
 }
 
 // SubmitResponse has one result per transaction, in order.
@@ -42,7 +42,7 @@ type SubmitResponse struct {
 	AtBlock
 	Results []Result `json:"results"`
 	// Proofs has one element per height of a settled or rejected outcome.
-	Proofs []BlockProof `json:"proofs,omitempty"`
+	Proofs []BlockProof `json:"proofs,omitzero"`
 }
 
 // BlockProof proves all outcomes of one response that are in one block.
@@ -55,23 +55,23 @@ type BlockProof struct {
 
 // Result answers one transaction. Either Error or Outcomes is set.
 type Result struct {
-	Error *Problem `json:"error,omitempty"`
+	Error *Problem `json:"error,omitzero"`
 	// Outcomes has one element per transfer, or one for the operation.
-	Outcomes []Outcome `json:"outcomes,omitempty"`
+	Outcomes []Outcome `json:"outcomes,omitzero"`
 }
 
 // Outcome answers one transfer or operation. Either Error or Status is set. A
 // Client returns a settled or rejected outcome only after verifying it.
 type Outcome struct {
 	ID     string       `json:"id"`
-	Status types.Status `json:"status,omitempty" enum:"unknown,pending,settled,rejected,expired"`
-	Reason string       `json:"reason,omitempty"`
+	Status types.Status `json:"status,omitzero" enum:"unknown,pending,settled,rejected,expired"`
+	Reason string       `json:"reason,omitzero"`
 	// Height and Index locate a settled or rejected outcome in a block's outcome tree.
-	Height uint64 `json:"height,omitempty"`
-	Index  uint32 `json:"index,omitempty"`
+	Height uint64 `json:"height,omitzero"`
+	Index  uint32 `json:"index,omitzero"`
 	// Key is set if the outcome is that of the same item signed with another key.
-	Key   *types.PublicKey `json:"key,omitempty"`
-	Error *Problem         `json:"error,omitempty"`
+	Key   *types.PublicKey `json:"key,omitzero"`
+	Error *Problem         `json:"error,omitzero"`
 
 	// Proof is set by a Client that has verified the outcome.
 	Proof OutcomeProof `json:"-"`
@@ -120,7 +120,7 @@ type LookupRequest struct {
 // finality proofs, which Finality lists once per height.
 type LookupResponse struct {
 	Lookups  []Lookup          `json:"outcomes"`
-	Finality []json.RawMessage `json:"finality,omitempty"`
+	Finality []json.RawMessage `json:"finality,omitzero"`
 }
 
 // Lookup is the status of a member's ID at a finalized block.

@@ -3,16 +3,15 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"net"
 	"slices"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
 
-	"marlowe.example/marrow/internal/fastjson"
 	"marlowe.example/marrow/types"
 )
 
@@ -21,8 +20,6 @@ const (
 	maxChunkBytes        = 1 << 20
 	maxChunkTransactions = 1024
 	maxChunkTransfers    = 4096
-	// maxResponseBrackets allows for IDs that consist of brackets and appear twice.
-	maxResponseBrackets = maxChunkTransfers * 3 * types.MaxIDBytes
 	// maxConcurrentChunks lets 131,072 transfers share one block.
 	maxConcurrentChunks = 32
 	// waitSlots is how long one node may hold a submission before the next is tried.
@@ -174,12 +171,10 @@ func markPartialRepeatsUnknown(outcomes []Outcome) (hasPartialRepeat bool) {
 
 func (c *Client) sendTransactions(ctx context.Context, current *attempt, transactions []*outgoing, wait time.Duration) (*SubmitResponse, error) {
 	submission := SubmitRequest{Transactions: make([][]byte, len(transactions)), WaitMilliseconds: uint32(wait.Milliseconds())}
-	sizeBytes := len(`{"transactions":[],"wait_ms":60000}`)
 	for index, transaction := range transactions {
 		submission.Transactions[index] = transaction.raw.Bytes
-		sizeBytes += base64.StdEncoding.EncodedLen(len(transaction.raw.Bytes)) + len(`"",`)
 	}
-	body, err := fastjson.Append(make([]byte, 0, sizeBytes), &submission)
+	body, err := json.Marshal(&submission)
 	if err != nil {
 		return nil, permanentError{err}
 	}
@@ -187,7 +182,7 @@ func (c *Client) sendTransactions(ctx context.Context, current *attempt, transac
 		return nil, err
 	}
 	response := new(SubmitResponse)
-	if err := fastjson.Decode(body, response, fastjson.Options{MaxOpeningBrackets: maxResponseBrackets}); err != nil {
+	if err := json.Unmarshal(body, response); err != nil {
 		return nil, markInvalid(err)
 	}
 	return response, c.verifyResponse(ctx, current, transactions, response)

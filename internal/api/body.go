@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/go-json-experiment/json"
+
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/base/strictjson"
 )
@@ -24,8 +26,11 @@ var (
 	errBodyTooLarge = apitypes.NewProblem(apitypes.CodeTooLarge, "the request body exceeds the limit of %d bytes", apitypes.MaxRequestBytes)
 	errBodyBudget   = apitypes.NewProblem(apitypes.CodeOverloaded, "the requests in progress exceed the limit of %d bytes", maxBodyBytesPerPolicy)
 
-	bodyReaders = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, maxPreallocatedBytes) }}
+	responseBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+	bodyReaders     = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, maxPreallocatedBytes) }}
 )
+
+func newBodyProblem(err error) error { return newInvalidRequest("read the request body: %v", err) }
 
 // meteredBody charges a body to its policy as it arrives, so a declared length reserves nothing.
 type meteredBody struct {
@@ -44,7 +49,7 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 		return count, errBodyTooLarge
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
-		err = apitypes.NewProblem(apitypes.CodeInvalidRequest, "read the request body: %v", err)
+		err = newBodyProblem(err)
 	}
 	return count, err
 }
@@ -52,6 +57,14 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
 	if declaredBytes > apitypes.MaxRequestBytes {
 		return nil, errBodyTooLarge
+	}
+	if 0 <= declaredBytes && declaredBytes < minBulkRequestBytes {
+		// The limit on concurrent requests bounds small bodies, so large ones cannot displace them.
+		body := make([]byte, declaredBytes)
+		if _, err := io.ReadFull(b.source, body); err != nil {
+			return nil, newBodyProblem(err)
+		}
+		return body, nil
 	}
 	reader := bodyReaders.Get().(*bufio.Reader)
 	reader.Reset(b)
@@ -73,24 +86,41 @@ func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
 	return buffer.Bytes(), err
 }
 
-// postHandler returns the body of the response to a request with body, and may add to its header.
-type postHandler func(header http.Header, request *http.Request, body []byte) ([]byte, error)
+// postHandler returns the response to a request with body.
+type postHandler func(request *http.Request, body []byte) (response any, err error)
 
 func (s *Server) servePost(p *policy, w http.ResponseWriter, r *http.Request, handle postHandler) {
 	body := meteredBody{source: r.Body, policy: p}
 	defer func() { p.bodyBytes.Add(-body.sizeBytes) }()
 	data, err := body.readAll(r.ContentLength)
+	var response any
 	if err == nil {
-		data, err = handle(w.Header(), r, data)
+		response, err = handle(r, data)
+	}
+	if err == nil {
+		err = s.writeJSON(w, response)
 	}
 	if err != nil {
 		s.writeProblem(w, err)
-		return
+	}
+}
+
+// writeJSON fails only before it has written anything.
+func (s *Server) writeJSON(w http.ResponseWriter, response any) error {
+	buffer := responseBuffers.Get().(*bytes.Buffer)
+	defer responseBuffers.Put(buffer)
+	buffer.Reset()
+	if err := json.MarshalWrite(buffer, response); err != nil {
+		return err
+	}
+	if disputed := s.formatDisputedHeader(response); disputed != "" {
+		w.Header().Set(apitypes.DisputedHeader, disputed)
 	}
 	extendWriteDeadline(w)
 	w.Header().Set("Content-Type", mediaTypeJSON)
-	w.Header().Set("Content-Length", strconv.Itoa(len(data)))
-	_, _ = w.Write(data) // A write fails only if the client is gone.
+	w.Header().Set("Content-Length", strconv.Itoa(buffer.Len()))
+	_, _ = w.Write(buffer.Bytes()) // A write fails only if the client is gone.
+	return nil
 }
 
 // decodeBody decodes strictly. maxCommas bounds the number of array elements before any is allocated.

@@ -94,6 +94,9 @@ func (s *Server) checkState(p *policy, r *http.Request) error {
 
 // waitForHeight waits briefly until the block at height is readable.
 func (s *Server) waitForHeight(ctx context.Context, height uint64) error {
+	if height <= s.config.History.PeekCoverage().Height {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, heightWaitTimeout)
 	defer cancel()
 	if s.config.History.WaitForHeight(ctx, height) != nil {

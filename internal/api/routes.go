@@ -127,8 +127,7 @@ func registerStream[Input any](s *Server, r route, produce func(*eventStream, *I
 }
 
 // registerPost adds an operation that decodes its own body: Huma would decode it
-// twice, and with no bound on the number of elements. handle may overwrite the
-// body with its response, and must retain neither.
+// twice, and with no bound on the number of elements.
 func registerPost[Request, Response any](s *Server, r route, handle postHandler) {
 	s.api.OpenAPI().AddOperation(&huma.Operation{
 		OperationID: r.id, Method: http.MethodPost, Path: r.path, Summary: r.summary,
@@ -144,18 +143,11 @@ func registerPost[Request, Response any](s *Server, r route, handle postHandler)
 
 // registerJSONPost is registerPost for a handler of decoded values.
 func registerJSONPost[Request, Response any](s *Server, r route, maxCommas int, handle func(*http.Request, *Request) (*Response, error)) {
-	registerPost[Request, Response](s, r, func(header http.Header, request *http.Request, body []byte) ([]byte, error) {
+	registerPost[Request, Response](s, r, func(request *http.Request, body []byte) (any, error) {
 		input := new(Request)
 		if err := decodeBody(body, maxCommas, input); err != nil {
 			return nil, err
 		}
-		output, err := handle(request, input)
-		if err != nil {
-			return nil, err
-		}
-		if disputed := s.formatDisputedHeader(output); disputed != "" {
-			header.Set(apitypes.DisputedHeader, disputed)
-		}
-		return json.Marshal(output)
+		return handle(request, input)
 	})
 }

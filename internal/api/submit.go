@@ -2,13 +2,11 @@ package api
 
 import (
 	"bytes"
+	"encoding/base64"
 	"net/http"
 	"time"
 
-	"github.com/segmentio/asm/base64"
-
 	"marlowe.example/marrow/apitypes"
-	"marlowe.example/marrow/internal/fastjson"
 )
 
 const (
@@ -57,7 +55,7 @@ func (s *Server) checkCapacity(prefix []byte) error {
 	return s.config.Ingress.CheckCapacity(sample)
 }
 
-func (s *Server) submitTransactions(_ http.Header, r *http.Request, body []byte) ([]byte, error) {
+func (s *Server) submitTransactions(r *http.Request, body []byte) (any, error) {
 	var request submitRequest
 	if err := decodeBody(body, apitypes.MaxTransactionsPerRequest, &request); err != nil {
 		return nil, err
@@ -85,5 +83,5 @@ func (s *Server) submitTransactions(_ http.Header, r *http.Request, body []byte)
 		}
 	}
 	s.metrics.observeSubmission(response, wait > 0, time.Since(start))
-	return fastjson.Append(body[:0], response)
+	return response, nil
 }

@@ -31,6 +31,7 @@ func newBenchAPICommand() *cobra.Command {
 	flags.DurationVar(&config.Duration, "duration", 20*time.Second, "length of the measurement")
 	flags.IntVar(&config.Rate, "rate", 4000, "measured transfers per second, each with its own signature")
 	flags.IntVar(&config.TransfersPerRequest, "transfers-per-request", 1, "measured transfers in one request")
+	flags.IntVar(&config.ClientCount, "clients", 16, "clients that share the measured transfers")
 	flags.BoolVar(&config.UsesHTTP1, "http1", false, "use HTTP/1.1, with one connection per waiting request")
 	flags.IntVar(&config.FloodRate, "flood-rate", 0, "transfers per second that one other member offers, in requests of 1,000")
 	flags.IntVar(&config.FloodTransfersPerTransaction, "flood-transfers-per-transaction", 1000, "flood transfers under one signature")

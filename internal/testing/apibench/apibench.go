@@ -33,7 +33,9 @@ type Config struct {
 	// Rate is the number of measured transfers per second, each with its own signature.
 	Rate                int
 	TransfersPerRequest int
-	UsesHTTP1           bool
+	// ClientCount programs with their own connections send the measured requests in rotation.
+	ClientCount int
+	UsesHTTP1   bool
 	// FloodRate is the number of transfers per second that one other member offers.
 	FloodRate, FloodTransfersPerTransaction int
 	SubscriberCount, ReaderCount            int
@@ -41,8 +43,8 @@ type Config struct {
 
 // Validate reports a value that is out of range.
 func (c *Config) Validate() error {
-	if min(c.Rate, c.TransfersPerRequest, c.FloodTransfersPerTransaction) < 1 || c.Duration < time.Second {
-		return errors.New("the rate and the transfer counts must be positive, and the duration at least 1s")
+	if min(c.Rate, c.ClientCount, c.TransfersPerRequest, c.FloodTransfersPerTransaction) < 1 || c.Duration < time.Second {
+		return errors.New("the rate, the client count and the transfer counts must be positive, and the duration at least 1s")
 	}
 	if min(c.FloodRate, c.SubscriberCount, c.ReaderCount) < 0 || c.Warmup < 0 {
 		return errors.New("the flood rate, the subscriber and reader counts and the warm-up must not be negative")
@@ -92,7 +94,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if err := b.startNetwork(ctx); err != nil {
 		return nil, err
 	}
-	result, sender := new(Result), b.newSender()
+	result, sender := new(Result), b.newSender(ctx)
 	b.start = time.Now()
 	loadCtx, cancel := context.WithTimeout(ctx, b.Warmup+b.Duration+drainTimeout)
 	defer cancel()

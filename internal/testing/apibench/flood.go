@@ -20,7 +20,7 @@ const (
 // sendFlood offers FloodRate transfers per second and never backs off. It sends
 // refused requests again, since signing them all would take many cores.
 func (b *benchmark) sendFlood(ctx context.Context, result *Result) {
-	floodClient, refused := b.newClient(), make(chan [][]byte, maxOpenFloodRequests)
+	floodClient, refused := b.connectClient(ctx), make(chan [][]byte, maxOpenFloodRequests)
 	var offeredCount, acceptedCount atomic.Int64
 	var requests errgroup.Group
 	requests.SetLimit(maxOpenFloodRequests)

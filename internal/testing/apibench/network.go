@@ -92,7 +92,7 @@ func (b *benchmark) startNetwork(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, client.MaxWait)
 	defer cancel()
-	nodeClient := b.newClient()
+	nodeClient := b.connectClient(ctx)
 	defer nodeClient.Close()
 	return devnet.WaitUntil(ctx, func() error {
 		_, err := devnet.CheckReady(ctx, nodeClient)
@@ -129,11 +129,12 @@ func (b *benchmark) newTransport() *http.Transport {
 	}
 }
 
-func (b *benchmark) newClient() *client.Client {
+func (b *benchmark) connectClient(ctx context.Context) *client.Client {
 	config := b.clientConfig
 	if b.UsesHTTP1 {
 		config.Transport = b.newTransport()
 	}
 	nodeClient, _ := client.New(config) // Only a malformed URL fails.
+	_, _ = nodeClient.GetStatus(ctx)    // The next request reports a failure.
 	return nodeClient
 }

@@ -18,7 +18,7 @@ import (
 // sender sends the measured transfers, between skewed accounts of the members that do not flood.
 type sender struct {
 	*benchmark
-	client   *client.Client
+	clients  []*client.Client
 	accounts []types.Account
 
 	mutex                     sync.Mutex
@@ -28,8 +28,11 @@ type sender struct {
 	firstErr, wrongAnswer     error
 }
 
-func (b *benchmark) newSender() *sender {
-	s := &sender{benchmark: b, client: b.newClient(), balanceChanges: map[types.Account]uint64{}}
+func (b *benchmark) newSender(ctx context.Context) *sender {
+	s := &sender{benchmark: b, balanceChanges: map[types.Account]uint64{}}
+	for range b.ClientCount {
+		s.clients = append(s.clients, b.connectClient(ctx))
+	}
 	// Account 0 also receives rewards.
 	for number := uint32(1); number < accountsPerMember; number++ {
 		for _, member := range b.network.Members[:memberCount-1] {
@@ -59,16 +62,17 @@ func (s *sender) sendAll(ctx context.Context) {
 			from, to := s.accounts[zipf.Uint64()], s.accounts[zipf.Uint64()]
 			transfers[index] = types.Transfer{ID: "payment-" + strconv.Itoa(transferCount), From: from, To: to, Amount: 1 + random.Uint64N(maxAmount)}
 		}
-		requests.Go(func() { s.sendTransfers(ctx, scheduled, transfers) })
+		nodeClient := s.clients[transferCount/s.TransfersPerRequest%len(s.clients)]
+		requests.Go(func() { s.sendTransfers(ctx, nodeClient, scheduled, transfers) })
 	})
 }
 
-func (s *sender) sendTransfers(ctx context.Context, scheduled time.Time, transfers []types.Transfer) {
+func (s *sender) sendTransfers(ctx context.Context, nodeClient *client.Client, scheduled time.Time, transfers []types.Transfer) {
 	transactions := make([][]byte, len(transfers))
 	for index, transfer := range transfers {
 		transactions[index] = s.signTransfers(transfer)
 	}
-	results, err := s.client.SubmitAndWait(ctx, transactions...)
+	results, err := nodeClient.SubmitAndWait(ctx, transactions...)
 	wait := time.Since(scheduled)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -107,7 +111,7 @@ func (s *sender) checkAnswers(ctx context.Context) error {
 		return s.wrongAnswer
 	}
 	genesis := s.network.Genesis
-	balances, err := s.client.GetBalances(ctx, client.BalancesRequest{Accounts: s.accounts})
+	balances, err := s.clients[0].GetBalances(ctx, client.BalancesRequest{Accounts: s.accounts})
 	if err != nil {
 		return err
 	}
