@@ -32,12 +32,14 @@ func newBenchAPICommand() *cobra.Command {
 	flags.IntVar(&config.Rate, "rate", 4000, "measured transfers per second, each with its own signature")
 	flags.IntVar(&config.TransfersPerRequest, "transfers-per-request", 1, "measured transfers in one request")
 	flags.IntVar(&config.ClientCount, "clients", 16, "clients that share the measured transfers")
+	flags.BoolVar(&config.UsesStream, "stream", false, "send each transfer through the client's SubmitStream")
 	flags.BoolVar(&config.UsesHTTP1, "http1", false, "use HTTP/1.1, with one connection per waiting request")
 	flags.IntVar(&config.FloodRate, "flood-rate", 0, "transfers per second that one other member offers, in requests of 1,000")
 	flags.IntVar(&config.FloodTransfersPerTransaction, "flood-transfers-per-transaction", 1000, "flood transfers under one signature")
 	flags.IntVar(&config.SubscriberCount, "subscribers", 0, "subscribers to all entries")
 	flags.IntVar(&config.ReaderCount, "readers", 0, "clients that read blocks and statements without pause")
 	command.MarkFlagsMutuallyExclusive("marrow", "cpu-profile")
+	command.MarkFlagsMutuallyExclusive("stream", "transfers-per-request")
 	return command
 }
 

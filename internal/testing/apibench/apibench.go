@@ -34,8 +34,8 @@ type Config struct {
 	Rate                int
 	TransfersPerRequest int
 	// ClientCount programs with their own connections send the measured requests in rotation.
-	ClientCount int
-	UsesHTTP1   bool
+	ClientCount           int
+	UsesHTTP1, UsesStream bool
 	// FloodRate is the number of transfers per second that one other member offers.
 	FloodRate, FloodTransfersPerTransaction int
 	SubscriberCount, ReaderCount            int

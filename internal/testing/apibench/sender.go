@@ -53,6 +53,11 @@ func (s *sender) sendAll(ctx context.Context) {
 	const skew, maxAmount = 1.1, 10_00
 	random := rand.New(rand.NewPCG(1, 1))
 	zipf, transferCount := rand.NewZipf(random, skew, 1, uint64(len(s.accounts)-1)), 0
+	streams := make([]*client.SubmitStream, len(s.clients))
+	for index, nodeClient := range s.clients {
+		streams[index], _ = nodeClient.NewSubmitStream(ctx) // Only a client without a genesis fails.
+		defer streams[index].Wait()
+	}
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	s.scheduleRequests(ctx, float64(s.Rate)/float64(s.TransfersPerRequest), func(scheduled time.Time) {
@@ -62,8 +67,11 @@ func (s *sender) sendAll(ctx context.Context) {
 			from, to := s.accounts[zipf.Uint64()], s.accounts[zipf.Uint64()]
 			transfers[index] = types.Transfer{ID: "payment-" + strconv.Itoa(transferCount), From: from, To: to, Amount: 1 + random.Uint64N(maxAmount)}
 		}
-		nodeClient := s.clients[transferCount/s.TransfersPerRequest%len(s.clients)]
-		requests.Go(func() { s.sendTransfers(ctx, nodeClient, scheduled, transfers) })
+		if index := transferCount / s.TransfersPerRequest % len(s.clients); s.UsesStream {
+			requests.Go(func() { s.streamTransfer(streams[index], scheduled, transfers) })
+		} else {
+			requests.Go(func() { s.sendTransfers(ctx, s.clients[index], scheduled, transfers) })
+		}
 	})
 }
 
@@ -73,6 +81,19 @@ func (s *sender) sendTransfers(ctx context.Context, nodeClient *client.Client, s
 		transactions[index] = s.signTransfers(transfer)
 	}
 	results, err := nodeClient.SubmitAndWait(ctx, transactions...)
+	s.recordResults(scheduled, transfers, results, err)
+}
+
+func (s *sender) streamTransfer(stream *client.SubmitStream, scheduled time.Time, transfers []types.Transfer) {
+	recordResult := func(result client.Result, err error) {
+		s.recordResults(scheduled, transfers, []client.Result{result}, err)
+	}
+	if err := stream.Send(s.signTransfers(transfers...), recordResult); err != nil {
+		recordResult(client.Result{}, err)
+	}
+}
+
+func (s *sender) recordResults(scheduled time.Time, transfers []types.Transfer, results []client.Result, err error) {
 	wait := time.Since(scheduled)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -80,7 +101,7 @@ func (s *sender) sendTransfers(ctx context.Context, nodeClient *client.Client, s
 		s.wrongAnswer = err
 	}
 	for index, result := range results {
-		if result.Error != nil || result.Outcomes[0].Status != types.StatusSettled {
+		if len(result.Outcomes) == 0 || result.Outcomes[0].Status != types.StatusSettled {
 			if s.failedCount++; s.firstErr == nil {
 				s.firstErr = cmp.Or(err, fmt.Errorf("the result is %+v", result))
 			}
