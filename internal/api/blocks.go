@@ -113,6 +113,7 @@ func (s *Server) getRawBlock(ctx context.Context, input *HeightPath) (*output[[]
 	if err := s.checkFinalized(ctx, input.Height); err != nil {
 		return nil, err
 	}
+	s.config.Yield()
 	block, err := s.config.History.ReadBlock(input.Height)
 	if err != nil {
 		return nil, err

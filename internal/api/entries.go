@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -151,48 +150,4 @@ func (s *Server) listBlockEntries(ctx context.Context, input *blockEntriesInput)
 		return nil, err
 	}
 	return s.readEntryPage(&input.EntryPage, input.Height, at)
-}
-
-type entryStreamInput struct {
-	EntryFilter
-	Resumption
-}
-
-func (s *Server) streamEntries(stream *eventStream, input *entryStreamInput) error {
-	selector, selectorErr := s.parseSelector(input.Account)
-	from, cursorErr := s.parseEntryCursor(cmp.Or(input.LastEventID, input.Cursor))
-	if err := cmp.Or(selectorErr, cursorErr); err != nil {
-		return err
-	}
-	for {
-		coverage := s.config.History.Coverage()
-		for entry, err := range s.addBlockTimes(s.config.History.ScanSelected(selector, from, coverage.Height)) {
-			if err == nil {
-				described := s.describeEntry(entry)
-				err = stream.sendEvent(apitypes.EventEntry, described.Cursor, &described)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		// A cursor from a node that is ahead must not move back.
-		if next := (history.Position{Height: coverage.Height + 1}); from.Compare(next) <= 0 {
-			from = next
-			if err := stream.sendEvent(apitypes.EventProgress, strconv.FormatUint(coverage.Height, 10), s.describeBlock(coverage.Height, coverage.Slot)); err != nil {
-				return err
-			}
-		}
-		if err := stream.waitUntil(func(ctx context.Context) error { return s.waitForNextBlock(ctx, from.Height) }); err != nil {
-			return err
-		}
-	}
-}
-
-// waitForNextBlock fails once a fork has halted the node: no block follows, and a
-// subscriber must learn that entries which it has received are disputed.
-func (s *Server) waitForNextBlock(ctx context.Context, height uint64) error {
-	if err := s.checkUndisputed(math.MaxUint64); err != nil && s.config.History.Coverage().Height < height {
-		return err
-	}
-	return s.config.History.WaitForHeight(ctx, height)
 }

@@ -20,7 +20,7 @@ const (
 	maxPageReads        = 32
 	// maxBlockDownloads is low because a block can have 64 MiB.
 	maxBlockDownloads = 2
-	maxStreams        = 256
+	maxStreams        = 512
 
 	maxQueuedReads    = 1024
 	maxReadQueueDelay = 2 * time.Second
@@ -33,13 +33,15 @@ type policy struct {
 	limiter                             *limiter.Limiter
 	isServedInRecovery, isRefusedInHalt bool
 	isStream                            bool
+	// needsWorker is set if a response can take many milliseconds of CPU time.
+	needsWorker bool
 	// checkPrefix, unless nil, can refuse a request by the first minBulkRequestBytes of its body.
 	checkPrefix func(prefix []byte) error
 	// bodyBytes is the size of the bodies of the requests in progress.
 	bodyBytes atomic.Int64
 }
 
-type policies struct{ status, submit, evidence, pointRead, pageRead, download, stream *policy }
+type policies struct{ status, submit, evidence, pointRead, pageRead, entryRead, download, stream *policy }
 
 func (s *Server) newPolicies() policies {
 	newReadPolicy := func(name string, limit int) *policy {
@@ -52,6 +54,7 @@ func (s *Server) newPolicies() policies {
 		stream:    &policy{limiter: limiter.New("streams", maxStreams, 0, 0), isStream: true},
 		pointRead: newReadPolicy("reads", maxPointReads),
 		pageRead:  newReadPolicy("bulk reads", maxPageReads),
+		entryRead: &policy{limiter: newReadPolicy("entry pages", maxPageReads).limiter, needsWorker: true},
 		download:  newReadPolicy("block downloads", maxBlockDownloads),
 	}
 }

@@ -51,9 +51,9 @@ func (s *Server) registerRoutes() {
 	registerGet(s, route{p.pointRead, "get-finality", "/v1/blocks/{height}/finality", "A block's finality proof"}, s.getFinality)
 	registerGet(s, route{p.pointRead, "get-chain-proof", "/v1/blocks/{height}/proof", "The steps from an era to a block"}, s.getChainProof)
 	registerOperation(s, route{p.download, "get-raw-block", "/v1/blocks/{height}/raw", "A whole block in its binary encoding"}, s.describeResponses(mediaTypeBinary), s.getRawBlock)
-	registerGet(s, route{p.pageRead, "list-block-entries", "/v1/blocks/{height}/entries", "A block's entries"}, s.listBlockEntries)
+	registerGet(s, route{p.entryRead, "list-block-entries", "/v1/blocks/{height}/entries", "A block's entries"}, s.listBlockEntries)
 	registerGet(s, route{p.pageRead, "list-rejections", "/v1/blocks/{height}/rejections", "A block's rejected transfers and operations"}, s.listRejections)
-	registerGet(s, route{p.pageRead, "list-entries", "/v1/entries", "Entries in ledger order"}, s.listEntries)
+	registerGet(s, route{p.entryRead, "list-entries", "/v1/entries", "Entries in ledger order"}, s.listEntries)
 
 	registerJSONPost(s, route{p.evidence, "submit-evidence", "/v1/evidence", "Show votes and evidence to the node"}, maxEvidenceCommas, s.submitEvidence)
 	registerGet(s, route{p.pointRead, "export-evidence", "/v1/evidence/{validator}", "The evidence record that a penalty cites"}, s.exportEvidence)
@@ -80,7 +80,11 @@ func registerOperation[Input, Output any](s *Server, r route, responses map[stri
 		requestCount.Inc()
 		s.serveWithPolicy(r.policy, writer, request, func() {
 			extendWriteDeadline(writer)
-			next(ctx)
+			if !r.policy.needsWorker {
+				next(ctx)
+				return
+			}
+			s.serveWithWorker(writer, request, func(w http.ResponseWriter) { next(humago.NewContext(ctx.Operation(), request, w)) })
 		})
 	}
 	operation := huma.Operation{OperationID: r.id, Method: http.MethodGet, Path: r.path, Summary: r.summary, Responses: responses, Middlewares: huma.Middlewares{applyPolicy}}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/net/http2"
 
 	"marlowe.example/marrow/apitypes"
@@ -55,6 +56,8 @@ type Config struct {
 	Logger  *slog.Logger
 	Now     func() time.Time
 	Version string
+	// Yield, unless nil, is called between the steps of bulk reads and may block.
+	Yield func()
 
 	// Token and TLS are optional on a loopback address, and required elsewhere.
 	Token string
@@ -73,8 +76,8 @@ type Server struct {
 	mux         *http.ServeMux
 	policies    policies
 	metrics     *metrics
-	// streamWorkers bounds the cores that all event streams use together.
-	streamWorkers *limiter.Limiter
+	readWorkers *limiter.Limiter
+	feedChunks  *lru.Cache[feedRange, func() (feedChunk, error)]
 	// longProofs bounds the memory and the cores of all responses with many steps.
 	longProofs *limiter.Limiter
 	// activeHandlers is read-locked by each request, so that Serve can wait for them.
@@ -86,12 +89,16 @@ func New(config Config) (*Server, error) {
 	if config.Logger == nil || config.Now == nil {
 		return nil, errors.New("api: Config.Logger and Config.Now are required")
 	}
+	if config.Yield == nil {
+		config.Yield = func() {}
+	}
 	s := &Server{
 		config: config, genesisHash: config.Genesis.Hash(), mux: http.NewServeMux(),
-		streamWorkers: limiter.New("stream encoders", max(1, runtime.GOMAXPROCS(0)/4), maxStreams, writeTimeout),
-		longProofs:    limiter.New("proofs over many eras", maxLongProofs, maxQueuedReads, maxReadQueueDelay),
+		readWorkers: limiter.New("bulk readers", max(1, runtime.GOMAXPROCS(0)/4), maxStreams+maxPageReads, writeTimeout),
+		longProofs:  limiter.New("proofs over many eras", maxLongProofs, maxQueuedReads, maxReadQueueDelay),
 	}
 	s.api, s.metrics, s.policies = newHumaAPI(s.mux), newMetrics(s), s.newPolicies()
+	s.feedChunks, _ = lru.New[feedRange, func() (feedChunk, error)](maxFeedChunks) // Only a size below 1 fails.
 	s.registerRoutes()
 	s.handler = s.buildHandler()
 	return s, nil

@@ -110,6 +110,9 @@ func (s *Server) streamStatement(stream *eventStream, selector types.AccountSele
 		return err
 	}
 	bounds, err := s.findStatementBounds(stream.ctx, input)
+	if err == nil {
+		err = stream.acquireWorker()
+	}
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"marlowe.example/marrow/apitypes"
-	"marlowe.example/marrow/internal/limiter"
 )
 
 const (
@@ -39,28 +38,27 @@ func encodeServerSentEvent(buffer *bytes.Buffer, name, id string, data any) erro
 	return cmp.Or(json.NewEncoder(buffer).Encode(data), buffer.WriteByte('\n'))
 }
 
-// eventStream writes server-sent events. Producers pull from storage at the
-// reader's pace, so nothing queues for a slow reader. A producer runs only while
-// it holds a worker, and never holds one while it writes or waits.
+// eventStream writes events. Producers pull from storage at the reader's pace, so
+// nothing queues for a slow reader. None holds a worker while it writes or waits.
 type eventStream struct {
-	ctx          context.Context
-	writer       http.ResponseWriter
-	format       streamFormat
-	workers      *limiter.Limiter
-	buffer       bytes.Buffer
-	hasWorker    bool
-	hasStarted   bool
-	isClientGone bool
+	ctx    context.Context
+	server *Server
+	writer http.ResponseWriter
+	format streamFormat
+	buffer bytes.Buffer
+	// releaseWorker is nil unless the producer has called acquireWorker.
+	releaseWorker func()
+	hasStarted    bool
+	isClientGone  bool
 }
 
 // serveStream runs produce. Its error is an ordinary problem response if nothing
 // was sent, and the stream's last event otherwise.
 func (s *Server) serveStream(w http.ResponseWriter, r *http.Request, produce func(*eventStream) error) {
-	stream := &eventStream{ctx: r.Context(), writer: w, format: serverSentEventFormat, workers: s.streamWorkers}
-	defer stream.releaseWorker()
-	err := stream.acquireWorker()
-	if err == nil {
-		err = produce(stream)
+	stream := &eventStream{ctx: r.Context(), server: s, writer: w, format: serverSentEventFormat}
+	err := produce(stream)
+	if stream.releaseWorker != nil {
+		stream.releaseWorker()
 	}
 	switch {
 	case err != nil && !stream.hasStarted:
@@ -74,17 +72,10 @@ func (s *Server) serveStream(w http.ResponseWriter, r *http.Request, produce fun
 	}
 }
 
-func (e *eventStream) acquireWorker() error {
-	err := e.workers.Acquire(e.ctx)
-	e.hasWorker = err == nil
+// acquireWorker makes the producer run only while it holds a worker.
+func (e *eventStream) acquireWorker() (err error) {
+	e.releaseWorker, err = e.server.acquireWorker(e.ctx)
 	return cmp.Or(e.ctx.Err(), err)
-}
-
-func (e *eventStream) releaseWorker() {
-	if e.hasWorker {
-		e.hasWorker = false
-		e.workers.Release()
-	}
 }
 
 func (e *eventStream) start() {
@@ -102,15 +93,19 @@ func (e *eventStream) bufferEvent(name, id string, data any) error {
 	return e.format.encodeEvent(&e.buffer, name, id, data)
 }
 
-// flush releases the worker and writes the buffer.
 func (e *eventStream) flush() error {
-	e.releaseWorker()
+	defer e.buffer.Reset()
+	return e.writeEvents(e.buffer.Bytes())
+}
+
+// writeEvents writes encoded events at once. The buffer must hold no earlier ones.
+func (e *eventStream) writeEvents(events []byte) error {
 	e.start()
 	extendWriteDeadline(e.writer)
-	_, err := e.buffer.WriteTo(e.writer)
+	_, err := e.writer.Write(events)
 	err = cmp.Or(err, http.NewResponseController(e.writer).Flush())
 	e.isClientGone = err != nil
-	return err
+	return cmp.Or(err, e.ctx.Err())
 }
 
 // sendEvent adds an event, which is written when the buffer is full or the producer waits.
@@ -118,6 +113,10 @@ func (e *eventStream) sendEvent(name, id string, data any) error {
 	if err := e.bufferEvent(name, id, data); err != nil || e.buffer.Len() < streamBufferBytes {
 		return err
 	}
+	if e.releaseWorker == nil {
+		return e.flush()
+	}
+	e.releaseWorker()
 	if err := e.flush(); err != nil {
 		return err
 	}
@@ -133,9 +132,6 @@ func (e *eventStream) waitUntil(wait func(context.Context) error) error {
 		ctx, cancel := context.WithTimeout(e.ctx, heartbeatInterval)
 		err := wait(ctx)
 		cancel()
-		if err == nil {
-			return e.acquireWorker()
-		}
 		if !errors.Is(err, context.DeadlineExceeded) || e.ctx.Err() != nil {
 			return err
 		}

@@ -165,7 +165,8 @@ func (n *node) serve(index *history.Index) error {
 	}
 	server, err := api.New(api.Config{
 		Genesis: n.home.Genesis, Node: n, Votes: r.Enforcer.Votes(), Ledger: r.Ledger, Store: r.Store, History: index, Ingress: submissions, Prover: r.Prover,
-		Token: token, TLS: tlsConfig, Explorer: explorer.NewHandler(), Version: ReadVersion(), Logger: n.options.Logger, Now: n.options.Now,
+		Token: token, TLS: tlsConfig, Explorer: explorer.NewHandler(), Yield: n.loop.yield,
+		Version: ReadVersion(), Logger: n.options.Logger, Now: n.options.Now,
 	})
 	if err != nil {
 		return err
