@@ -14,8 +14,18 @@ const (
 	maxGCPercent      = 100
 )
 
-func selectGCPercent(liveBytes uint64) int {
-	return int(min(max(100*heapHeadroomBytes/max(liveBytes, 1), minGCPercent), maxGCPercent))
+// Waiting requests are the opposite: stacks and small objects, which are slow to mark.
+// Their stacks therefore add headroom, up to maxRequestGCPercent.
+const (
+	headroomPerStackByte = 12
+	maxRequestGCPercent  = 250
+)
+
+func selectGCPercent(liveBytes, stackBytes uint64) int {
+	liveBytes = max(liveBytes, 1)
+	heapPercent := min(100*heapHeadroomBytes/liveBytes, maxGCPercent)
+	requestPercent := min(100*headroomPerStackByte*stackBytes/liveBytes, maxRequestGCPercent)
+	return int(max(minGCPercent, heapPercent, requestPercent))
 }
 
 // adjustGCPercent does nothing if the operator has set GOGC.
@@ -23,9 +33,9 @@ func adjustGCPercent() {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"}, {Name: "/gc/scan/stack:bytes"}}
 	metrics.Read(samples)
-	if percent := selectGCPercent(samples[0].Value.Uint64()); uint64(percent) != samples[1].Value.Uint64() {
+	if percent := selectGCPercent(samples[0].Value.Uint64(), samples[2].Value.Uint64()); uint64(percent) != samples[1].Value.Uint64() {
 		debug.SetGCPercent(percent)
 	}
 }

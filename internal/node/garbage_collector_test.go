@@ -4,8 +4,16 @@ import "testing"
 
 func TestGCPercentFallsOnlyForLargeHeaps(t *testing.T) {
 	for liveBytes, expected := range map[uint64]int{0: 100, 128 << 20: 100, 256 << 20: 50, 4 << 30: 33} {
-		if percent := selectGCPercent(liveBytes); percent != expected {
+		if percent := selectGCPercent(liveBytes, 0); percent != expected {
 			t.Errorf("percent for %d live bytes is %d, expected %d", liveBytes, percent, expected)
+		}
+	}
+}
+
+func TestGCPercentRisesWithWaitingRequests(t *testing.T) {
+	for stackBytes, expected := range map[uint64]int{2 << 20: 50, 32 << 20: 150, 1 << 30: 250} {
+		if percent := selectGCPercent(256<<20, stackBytes); percent != expected {
+			t.Errorf("percent for %d stack bytes is %d, expected %d", stackBytes, percent, expected)
 		}
 	}
 }
