@@ -1,0 +1,46 @@
+package ingress
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+)
+
+func newQueuedSubmission(member string, itemCount int) *submission {
+	return &submission{member: member, items: make([]item, itemCount)}
+}
+
+func TestFloodingMemberNeitherDisplacesNorDelaysOthers(t *testing.T) {
+	queue := newAdmissionQueue()
+	for queue.push(newQueuedSubmission("flood", maxGroupItems)) == nil {
+	}
+	small := newQueuedSubmission("acme", 1)
+	if err := queue.push(small); err != nil {
+		t.Fatalf("another member's submission got %v", err)
+	}
+	first, _ := queue.popGroup()
+	second, _ := queue.popGroup()
+	if !slices.Contains(append(first, second...), small) {
+		t.Error("another member's submission is not in the next two groups")
+	}
+}
+
+func TestQueuedSubmissionFailsAfterItsDelayOrAtShutdown(t *testing.T) {
+	queue, late, last := newAdmissionQueue(), newQueuedSubmission("acme", 1), newQueuedSubmission("acme", 1)
+	if err := queue.push(late); err != nil {
+		t.Fatal(err)
+	}
+	late.queuedAt = time.Now().Add(-2 * maxQueueDelay)
+	if submissions, _ := queue.popGroup(); len(submissions) > 0 || !errors.Is(<-late.admitted, errQueueFull) {
+		t.Error("a late submission was not refused")
+	}
+	if err := queue.push(last); err != nil {
+		t.Fatal(err)
+	}
+	queue.close()
+	if !errors.Is(<-last.admitted, context.Canceled) || queue.push(last) == nil || queue.itemCounts.total != 0 {
+		t.Errorf("the closed queue holds %d items, or accepts more", queue.itemCounts.total)
+	}
+}
