@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -104,10 +105,10 @@ func TestWildcardCoversEveryAccountOfAMember(t *testing.T) {
 	f.requireOutput(ExitFailure, "balance member-0/* --height 3", "not finalized")
 	f.requireOutput(ExitFailure, "receipt membr0 first", "no such member")
 	f.requireOutput(ExitFailure, "watch membr0/*", "no such member")
-	response := testnet.Must(http.Get(f.node.URL + "/v1/members/member-0/statement?format=csv"))
-	defer response.Body.Close()
-	apitest.AssertEqual(t, "the API's CSV", string(testnet.Must(io.ReadAll(response.Body))), f.runCommand(ExitSuccess, "statement member-0/* --csv"))
-	apitest.AssertEqual(t, "buffering by nginx", response.Header.Get("X-Accel-Buffering"), "no")
+	response := httptest.NewRecorder()
+	f.node.Server.ServeHTTP(response, httptest.NewRequest(http.MethodGet, f.node.URL+"/v1/members/member-0/statement?format=csv", nil))
+	apitest.AssertEqual(t, "the API's CSV", response.Body.String(), f.runCommand(ExitSuccess, "statement member-0/* --csv"))
+	apitest.AssertEqual(t, "buffering by nginx", response.Header().Get("X-Accel-Buffering"), "no")
 	apitest.AssertEqual(t, "watched entries", strings.Count(f.runCommand(ExitSuccess, "watch member-0/* --json --timeout 2s"), "\n"), 4)
 }
 
