@@ -67,6 +67,9 @@ func (t *Table) SetLastSkippedView(view types.View) { t.lastSkippedView = view }
 
 // ListSkipping returns the other validators that say that they cannot approve in view.
 func (t *Table) ListSkipping(view types.View) (skipping types.Bitmap) {
+	if view > t.maxSkippedView {
+		return nil
+	}
 	for _, candidate := range t.connected {
 		if view > candidate.lastSkippedView {
 			continue
@@ -90,6 +93,7 @@ func (t *Table) handlePresence(peer wire.Peer, message *presence) {
 	hasTakenOver := message.role == RoleActive && sender.role != RoleActive
 	sender.role, sender.isSlow, sender.lastSkippedView = message.role, message.isSlow, message.lastSkippedView
 	sender.landmark = min(message.landmark, MaxLandmarks)
+	t.maxSkippedView = max(t.maxSkippedView, message.lastSkippedView)
 	t.SetHeight(peer, message.height)
 	t.sortInstances(peer.Node)
 	if hasTakenOver && t.findPreferred(peer.Node) != sender {

@@ -69,6 +69,8 @@ type Table struct {
 	instances map[types.NodeID][]*instance
 	connected []*instance
 	estimate  networkEstimate
+	// maxSkippedView is the highest lastSkippedView that any peer has stated.
+	maxSkippedView types.View
 }
 
 // NewTable returns an empty table for the process with instanceID.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -31,6 +32,7 @@ func (f *runFlags) addFlags(flags *pflag.FlagSet) {
 	flags.Var((*indexList)(&f.config.CPUs), "cpus", "pins each node to one of these CPUs, in rotation, with taskset")
 	flags.StringVar(&f.config.ProfilePath, "cpu-profile", "", "`FILE` for one validator's CPU profile; its heap profile is FILE"+inject.HeapProfileSuffix)
 	flags.IntVar(&f.config.ProfileNode, "profile-node", 0, "index of the profiled validator")
+	flags.TextVar(&f.config.LogLevel, "log-level", slog.LevelInfo, "the nodes' log `LEVEL`; debug adds each view, timeout and step of a block")
 	flags.BoolVar(&f.keepsHomes, "keep", false, "keep the nodes' keys and data also after a passed run")
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,7 +28,9 @@ import (
 
 // Config is what a run needs besides its plan.
 type Config struct {
-	Name string
+	// LogLevel is that of all nodes.
+	LogLevel slog.Level
+	Name     string
 	// Directory gets the history, and the network in a subdirectory.
 	Directory string
 	// MarrowPath, if empty, is found or built. LabPath is the marrow-lab executable.

@@ -84,6 +84,10 @@ func (r *runner) addNode(nodeIndex int) error {
 	if err != nil {
 		return err
 	}
+	h.Config.LogLevel = r.LogLevel
+	if err := home.WriteConfig(h.Directory, h.Config); err != nil {
+		return err
+	}
 	command := []string{r.MarrowPath, "node"}
 	if r.ProfilePath != "" && r.ProfileNode == nodeIndex || slices.ContainsFunc(r.plan.Steps, func(step *scenario.Step) bool {
 		return step.Action.NeedsLabNode() && slices.Contains(step.TargetNodes, nodeIndex)
