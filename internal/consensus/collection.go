@@ -143,27 +143,46 @@ func (c *collection) announceProof(proof *protocol.Proof) {
 
 func (c *collection) getDeferralDelay() time.Duration { return c.ctx.Slot / 8 }
 
-// announcePermit asks the largest healthy validators, with four fifths of the stake,
-// for their votes at once. The others are most of the messages and are rarely
-// needed for the quorum, so they are asked later, and normally cast late votes.
+// announcePermit asks the largest validators, with four fifths of the stake, for their
+// votes at once. The others are most of the messages and are rarely needed for the quorum,
+// so they are asked later, and normally cast late votes. A failure since the last probes
+// shows in missing approvals, which further validators then make up for.
 func (c *collection) announcePermit(permitted *protocol.Proof) {
 	c.ctx.LogStep("permitted", &permitted.Header)
-	payload, set := codec.Encode(permitted), c.turn.Set
-	var prompt, deferred []types.NodeID
-	var promptStake uint64
-	for rank, node := range c.Peers.ListByStake() {
-		// After the end of an era, nobody votes on its links.
-		if rank >= minPromptVoters && promptStake > set.TotalStake()/5*4 && !permitted.Header.EndsEra {
-			deferred = append(deferred, node)
-			continue
-		}
-		prompt = append(prompt, node)
-		if c.Peers.GetHealth(node) == peers.Healthy && !c.ctx.IsBlocked(node) {
-			promptStake += set.Find(node).Stake
+	link, payload := permitted.Permit.Link, codec.Encode(permitted)
+	set, byStake, askedCount := c.turn.Set, c.Peers.ListByStake(), 0
+	askThrough := func(count int) {
+		if count > askedCount {
+			c.Peers.SendNearFirst(byStake[askedCount:count], wire.KindAnnouncement, payload)
+			askedCount = count
 		}
 	}
-	c.Peers.SendNearFirst(prompt, wire.KindAnnouncement, payload)
-	c.ctx.After(c.getDeferralDelay(), func() { c.Peers.SendNearFirst(deferred, wire.KindAnnouncement, payload) })
+	switch {
+	case permitted.Header.EndsEra:
+		// After the end of an era, nobody votes on its links.
+		askThrough(len(byStake))
+	case link.IsFinalizing():
+		askThrough(countPromptVoters(set, byStake, c.tallies.ListApprovers(link)))
+	default:
+		askThrough(countPromptVoters(set, byStake, c.Peers.ListValidators(peers.Healthy)))
+		c.ctx.After(c.ctx.Slot/50, func() { askThrough(countPromptVoters(set, byStake, c.tallies.ListApprovers(link))) })
+	}
+	c.ctx.After(c.getDeferralDelay(), func() { askThrough(len(byStake)) })
+}
+
+// countPromptVoters returns how many of byStake it takes for those in expected to hold
+// four fifths of the stake.
+func countPromptVoters(set *types.ValidatorSet, byStake []types.NodeID, expected types.Bitmap) int {
+	var stake uint64
+	for rank, node := range byStake {
+		if rank >= minPromptVoters && stake > set.TotalStake()/5*4 {
+			return rank
+		}
+		if expected.Has(node) {
+			stake += set.Find(node).Stake
+		}
+	}
+	return len(byStake)
 }
 
 // sendLateVotes passes all votes of a view that this validator has led to the current

@@ -59,3 +59,15 @@ func TestFinalityReturnsWithinOneSlotAfterAllValidatorsRestart(t *testing.T) {
 	s.RunFor(sim.Slot / 2)
 	s.WaitWithin(sim.Slot, "finality", func() bool { return s.Height() > height })
 }
+
+// The collectors' probes are older than the failure, so they first ask too few validators.
+func TestFailureJustBeforeTheSealDelaysNoRound(t *testing.T) {
+	s := sim.NewScript(t, sim.Config{Stakes: sim.EqualStakes(50)})
+	others := s.ListOthers(s.FindLeader(s.Hosts[0].View()))
+	s.RunFor(s.Genesis.SlotEnd(s.Registry().Slot+1).Sub(s.Genesis.Time) - s.Elapsed())
+	for _, h := range others[:14] {
+		h.Pause()
+	}
+	height := s.Height()
+	s.WaitWithin(sim.Slot/16, "finality", func() bool { return s.Height() > height })
+}

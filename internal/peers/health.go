@@ -30,7 +30,7 @@ func (h Health) String() string { return [...]string{"healthy", "slow", "behind"
 // GetHealth returns the verdict on the preferred instance of node.
 func (t *Table) GetHealth(node types.NodeID) Health {
 	if t.IsSelf(node) {
-		return t.assessInstance(&instance{role: t.role, isSlow: t.isSlow})
+		return t.assessInstance(&instance{role: t.role})
 	}
 	return t.assessInstance(t.findPreferred(node))
 }
@@ -44,7 +44,9 @@ func (t *Table) assessInstance(target *instance) Health {
 	}
 	limit := t.getSlowRoundTrip(target)
 	answersLate := target.wasLate || (target.roundTrip > limit && t.hasRecentSample(target))
-	if target.isSlow || answersLate || t.isUnanswered(target, limit) {
+	// If all disks are slow, as on a shared one, no validator is better than another.
+	hasSlowerDisk := target.isSlow && !t.isSlow
+	if hasSlowerDisk || answersLate || t.isUnanswered(target, limit) {
 		return Slow
 	}
 	return Healthy

@@ -30,13 +30,14 @@ func (t *Table) IsNear(node types.NodeID) bool {
 func (t *Table) IsWideArea() bool { return t.TypicalPropagation() > t.getNearRoundTrip() }
 
 // UpdateLandmark sets the own landmark, and probes those of landmarks that could replace it:
-// a few without a sample, and a random one, whose samples may all have included queueing.
+// a few without a sample, and a random one, whose samples may all have included queueing,
+// or whose route may have changed.
 func (t *Table) UpdateLandmark(landmarks []types.NodeID) {
 	const maxFirstProbes = 8
 	landmarks = landmarks[:min(len(landmarks), MaxLandmarks)]
 	position := slices.IndexFunc(landmarks, t.IsNear)
 	if t.landmark = Landmark(position + 1); position >= 0 {
-		landmarks = landmarks[:position]
+		landmarks = landmarks[:position+1]
 	}
 	if len(landmarks) == 0 {
 		return

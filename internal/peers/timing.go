@@ -10,6 +10,9 @@ import (
 // sampleLifetimeSlots is how long a round trip counts towards the network's estimate.
 const sampleLifetimeSlots = 8
 
+// minSteadyCount repetitions of a round trip replace a lower minimum.
+const minSteadyCount = 2
+
 // timing is what the answers to probes show about one connection.
 type timing struct {
 	// roundTrip is the latest, measured at measuredAt. It is zero without a sample.
@@ -17,6 +20,8 @@ type timing struct {
 	// minRoundTrip estimates the propagation delay, without queueing.
 	minRoundTrip time.Duration
 	clockOffset  time.Duration
+	// steadyCount counts the latest samples that were each close to the one before.
+	steadyCount int
 }
 
 // networkEstimate summarizes the recent timings of all connections.
@@ -33,14 +38,21 @@ func (t *Table) recordRoundTrip(sender *instance, roundTrip time.Duration, remot
 		return
 	}
 	if sender.roundTrip == 0 {
-		// A first sample may include queueing, so more than this is not taken for distance.
-		sender.minRoundTrip = t.ctx.Slot / 10
+		sender.minRoundTrip = t.getMaxPropagation()
 	}
-	sender.timing = timing{
-		roundTrip: roundTrip, measuredAt: t.ctx.Elapsed(), minRoundTrip: min(sender.minRoundTrip, roundTrip),
-		clockOffset: remoteClock.Sub(t.ctx.Now().Add(-roundTrip / 2)),
+	if sender.steadyCount++; (roundTrip - sender.roundTrip).Abs() > roundTrip/8 {
+		sender.steadyCount = 0
 	}
+	// Queueing varies, so a delay that stays the same is a longer route.
+	if sender.steadyCount >= minSteadyCount {
+		sender.minRoundTrip = min(sender.roundTrip, t.getMaxPropagation())
+	}
+	sender.roundTrip, sender.measuredAt, sender.minRoundTrip = roundTrip, t.ctx.Elapsed(), min(sender.minRoundTrip, roundTrip)
+	sender.clockOffset = remoteClock.Sub(t.ctx.Now().Add(-roundTrip / 2))
 }
+
+// getMaxPropagation is the longest round trip that is taken for distance.
+func (t *Table) getMaxPropagation() time.Duration { return t.ctx.Slot / 10 }
 
 func (t *Table) hasRecentSample(target *instance) bool {
 	return target.roundTrip > 0 && t.ctx.Elapsed()-target.measuredAt < sampleLifetimeSlots*t.ctx.Slot

@@ -42,6 +42,15 @@ func (c *Collector) CollectVotes(permitted *protocol.Proof, view types.View, set
 	return jobs
 }
 
+// ListApprovers returns the validators that have answered the proposal in the view of
+// link, whose votes are being collected. It is read-only.
+func (c *Collector) ListApprovers(link types.Link) types.Bitmap {
+	if t := c.findTally(protocol.Subject{Vote: link}); t != nil && t.path.justifyingApprovals != nil {
+		return t.path.justifyingApprovals.contributors
+	}
+	return nil
+}
+
 // IsPermitted reports whether votes for link are collected under a known permit. Only
 // those reach the slasher through Result.
 func (c *Collector) IsPermitted(link types.Link) bool {
