@@ -83,6 +83,8 @@ func (s *Script) WaitForBlocks(count uint64, hosts ...*Host) {
 	s.t.Helper()
 	height := s.Height() + count
 	s.WaitForAll(hosts, "finality", func(h *Host) bool { return h.Height() >= height })
+	// The last host enters the next view in a further event of the same instant.
+	s.RunFor(0)
 }
 
 // WaitForProof runs until the signatures for step of view's proposal exist.
