@@ -15,6 +15,8 @@ import (
 const (
 	// backfillBlocksPerStep bounds the signature checks of one lane job.
 	backfillBlocksPerStep = 16
+	// headerChecksPerStep bounds the reads of one lane job.
+	headerChecksPerStep = 1024
 	// backfillIdleRatio is the pause after a step, as a multiple of its duration.
 	backfillIdleRatio = 2
 	// After maxBackfillFailures requests for a gap, backfill asks for its headers
@@ -54,6 +56,9 @@ type backfill struct {
 	failureCount int
 	isBusy       bool
 
+	// headerHeights are missing heights that are known to lack only their bodies.
+	headerHeights interval.Set
+
 	// The state at the end of the last pass.
 	missingHeights, missingEras []store.Range
 	nextPassTime, passInterval  time.Duration
@@ -86,9 +91,11 @@ func (b *backfill) advanceBackfill() {
 	case b.cursorHeight == 0 || b.isBusy:
 	case b.gap == nil:
 		b.planGap()
-	case b.failureCount >= 2*maxBackfillFailures || b.failureCount >= maxBackfillFailures && b.gap.hasHeader:
+	case b.failureCount >= 2*maxBackfillFailures:
 		b.skipsEras, b.failureCount = b.skipsEras || b.gap.eras != nil, 0
 		b.finishStep(b.ctx.Elapsed(), b.gap.skipHeight, nil)
+	case b.failureCount >= maxBackfillFailures && b.gap.hasHeader:
+		b.skipStoredHeaders(b.gap)
 	default:
 		b.requestGap(b.gap)
 	}
@@ -124,6 +131,35 @@ func (b *backfill) planGap() {
 	}, func(err error) {
 		b.handleStoreError(err)
 		b.finishStep(startTime, cursorHeight, found)
+	})
+}
+
+// skipStoredHeaders moves the cursor down through a gap whose bodies no peer has, to
+// the next height that lacks its header too. An interrupted pass leaves such heights.
+func (b *backfill) skipStoredHeaders(current *gap) {
+	b.isBusy = true
+	startTime, unchecked := b.ctx.Elapsed(), b.headerHeights.ListGaps(interval.New(current.skipHeight+1, b.cursorHeight))
+	if len(unchecked) == 0 {
+		b.failureCount = 0
+		b.finishStep(startTime, current.skipHeight, nil)
+		return
+	}
+	heights := unchecked[len(unchecked)-1]
+	height, cursorHeight := heights.Last, b.cursorHeight
+	b.ctx.RunChecked(loop.LaneSync, func() (err error) {
+		for ; height >= heights.First && heights.Last-height < headerChecksPerStep; height-- {
+			if _, err = b.store.ReadVotes(height); err != nil {
+				current, cursorHeight, err = describeGap(b.store, interval.New(current.skipHeight+1, height))
+				break
+			}
+		}
+		return err
+	}, func(err error) {
+		b.handleStoreError(err)
+		if b.headerHeights = b.headerHeights.Add(interval.New(height+1, heights.Last)); current == nil {
+			b.headerHeights = nil // One of them has been damaged since.
+		}
+		b.finishStep(startTime, cursorHeight, current)
 	})
 }
 

@@ -203,6 +203,24 @@ func TestSyncFromPrunedPeers(t *testing.T) {
 	c.requireHistory(archive, maxPassIntervalSlots+4)
 }
 
+func TestInterruptedBackfillOfHeadersResumes(t *testing.T) {
+	t.Parallel()
+	const lastHeight, prunedHeight = 2500, 1023
+	c := newCluster(t, 1, buildChain(testnet.New(testnet.Config{Slot: time.Minute}), lastHeight, "long"))
+	server := c.startNode(vfs.NewMem(), testDirectory)
+	server.Halt()
+	c.finalizeBlocks(server, c.source, lastHeight)
+	testnet.Must(0, server.store.Prune(prunedHeight))
+	client := c.startNodes(1, 0)[0]
+	c.requireHeight(client, lastHeight, 6)
+	firstFetched := store.HistoryBlock{Block: testnet.Must(server.store.ReadBlockWithoutBody(prunedHeight)), IsPruned: true}
+	testnet.Must(0, client.store.AppendHistory([]store.HistoryBlock{firstFetched}, nil))
+	c.requireWithinSlots(60, "the first header", func() bool {
+		_, err := client.store.ReadVotes(1)
+		return err == nil
+	})
+}
+
 func TestSnapshotHeightsDependOnLoad(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {

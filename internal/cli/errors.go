@@ -44,7 +44,7 @@ var hintsByCode = map[client.Code]string{
 	client.CodeUnauthorizedKey: "Operations need the member's owner key, and 'member admit' the cooperative's key; 'marrow member keys MEMBER' shows the keys.",
 	client.CodeIDConflict:      "The first outcome stands, and 'marrow receipt MEMBER ID' shows it. Only an additional payment needs a new ID.",
 	client.CodeExpiryTooFar:    "Check the clock of the signing machine.",
-	client.CodePruned:          "Select a later range, or pass a node that keeps all history with --node.",
+	client.CodePruned:          "Pass a node that keeps all history or has an archive with --node. An ID named here is used: do not pay it again under another ID.",
 	client.CodeRecovering:      "'marrow status' shows what the node waits for; --node takes further URLs.",
 	client.CodeDisputed:        "Do not act on it until the members have resolved the fork; 'marrow evidence fork-report' exports the report.",
 	client.CodeHalted:          "The node has detected a fork; 'marrow evidence fork-report' exports its report.",

@@ -44,7 +44,10 @@ func (a *archiver) archiveMissingGroup() (hasProgress bool, err error) {
 			if !errors.Is(groupErr, errBlockMissing) {
 				return true, groupErr
 			}
-			err = cmp.Or(err, groupErr)
+			// A header that backfill has yet to fetch is no failure.
+			if !isAbsent(groupErr) {
+				err = cmp.Or(err, groupErr)
+			}
 		}
 	}
 	return false, err

@@ -175,7 +175,7 @@ func (h *Host) lacksAvailableBlock() bool {
 				otherMissing, _ := other.Replica().Store.ListMissing()
 				return other.isCorrect() && height > other.Replica().Store.PrunedHeight() && !interval.Set(otherMissing).Contains(height)
 			})
-			if isStored || height <= h.Replica().Store.PrunedHeight() || height > h.cluster.maxPrunedHeight {
+			if _, err := h.Replica().Store.ReadVotes(height); err != nil || isStored || height <= h.Replica().Store.PrunedHeight() || height > h.cluster.maxPrunedHeight {
 				return true
 			}
 		}
