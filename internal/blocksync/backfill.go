@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/loop"
 	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/internal/wire"

@@ -211,14 +211,18 @@ func TestInterruptedBackfillOfHeadersResumes(t *testing.T) {
 	server.Halt()
 	c.finalizeBlocks(server, c.source, lastHeight)
 	testnet.Must(0, server.store.Prune(prunedHeight))
-	client := c.startNodes(1, 0)[0]
-	c.requireHeight(client, lastHeight, 6)
-	firstFetched := store.HistoryBlock{Block: testnet.Must(server.store.ReadBlockWithoutBody(prunedHeight)), IsPruned: true}
-	testnet.Must(0, client.store.AppendHistory([]store.HistoryBlock{firstFetched}, nil))
-	c.requireWithinSlots(60, "the first header", func() bool {
+	fs := vfs.NewMem()
+	client := c.startNode(fs, testDirectory)
+	hasFirstHeader := func() bool {
 		_, err := client.store.ReadVotes(1)
 		return err == nil
-	})
+	}
+	c.requireWithinSlots(60, "the first header", hasFirstHeader)
+	// An interrupted pass leaves only the highest headers.
+	highest := store.HistoryBlock{Block: testnet.Must(server.store.ReadBlockWithoutBody(prunedHeight)), IsPruned: true}
+	testnet.Must(0, fs.Remove(fs.PathJoin(testDirectory, "blocks", "000000000000.headers")))
+	testnet.Must(0, client.store.AppendHistory([]store.HistoryBlock{highest}, nil))
+	c.requireWithinSlots(60, "the first header after an interruption", hasFirstHeader)
 }
 
 func TestSnapshotHeightsDependOnLoad(t *testing.T) {
