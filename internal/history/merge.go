@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"marlowe.example/marrow/internal/history/table"
+	"marlowe.example/marrow/internal/storage/archive"
 )
 
 // yieldsPerNestedMerge makes a merge look for other due merges after every 16 MiB.
@@ -16,12 +17,12 @@ const yieldsPerNestedMerge = 64
 func (x *Index) newMerger(families ...family) func() (bool, error) {
 	pace, yieldCount := x.newPacedYield(), 0
 	var runStep func() (bool, error)
-	yield := func() (err error) {
+	yield := func() error {
 		yieldCount++
-		for isDue := yieldCount%yieldsPerNestedMerge == 0; isDue && err == nil; {
-			isDue, err = runStep()
+		for isDue := yieldCount%yieldsPerNestedMerge == 0; isDue; {
+			isDue, _ = x.runLoggedStep(task{failureMessage: "cannot merge history index tables", runStep: runStep})
 		}
-		return errors.Join(err, pace())
+		return pace()
 	}
 	runStep = func() (bool, error) {
 		for _, kind := range families {
@@ -70,7 +71,7 @@ func (x *Index) writeMerged(kind family, inputs []*run, yield func() error) (*ru
 	heights, readers := inputs[0].heights, make([]table.Reader, len(inputs))
 	for index, input := range inputs {
 		if heights = heights.Extend(input.heights); input.file == nil {
-			blob := x.options.Archive.NewBlobReader(x.lifetime, input.blob)
+			blob := x.getMergeArchive().NewBlobReader(x.lifetime, input.blob)
 			blob.IsSequential, readers[index].File = true, blob
 			continue
 		}
@@ -96,4 +97,12 @@ func (x *Index) writeMerged(kind family, inputs []*run, yield func() error) (*ru
 		merge.Inputs = append(merge.Inputs, readers[index].NewCursor(input.hashedIDs.Extent))
 	}
 	return x.writeRun(heights, yield, newIDMerge(merge))
+}
+
+// getMergeArchive retries failed requests, unless the index is deterministic and so must not sleep.
+func (x *Index) getMergeArchive() *archive.Archive {
+	if x.options.Random != nil {
+		return x.options.Archive
+	}
+	return x.options.Archive.WithRetries()
 }

@@ -33,7 +33,7 @@ func (x *Index) recoverFiles() error {
 	for _, listed := range slices.Concat(x.manifest.runs[:familyArchived]...) {
 		unlisted = slices.DeleteFunc(unlisted, func(name string) bool { return name == formatTableName(listed.fileID) })
 		// Other errors, such as too many open files, are temporary.
-		if err := x.openRun(listed); errors.Is(err, os.ErrNotExist) || isUnreadable(listed, err) {
+		if err := x.openRun(listed); errors.Is(err, os.ErrNotExist) || x.isUnreadable(listed, err) {
 			x.discardRun(listed, err)
 		} else if err != nil {
 			return err
@@ -91,17 +91,21 @@ func (x *Index) findVerifiedHeight() uint64 {
 	return fallbackHeight
 }
 
-// isUnreadable reports whether err shows that r has damage that parity cannot repair.
-func isUnreadable(r *run, err error) bool {
+// isUnreadable reports whether err shows that r has damage that parity cannot repair. An
+// I/O error can be temporary, so it counts only if the store has the blocks to rebuild r.
+func (x *Index) isUnreadable(r *run, err error) bool {
 	failure, isReadError := errors.AsType[*table.ReadError](err)
-	return isReadError && failure.FileID == r.fileID
+	if !isReadError || failure.FileID != r.fileID {
+		return false
+	}
+	return errors.Is(err, recordlog.ErrDamaged) || r.hashedIDs.RecordCount == 0 || r.heights.First > x.source.PrunedHeight()
 }
 
 // checkDamage returns err, after it has started the repair of those of runs that err concerns.
 func (x *Index) checkDamage(err error, runs ...*run) error {
 	for _, r := range runs {
 		switch {
-		case r.file != nil && isUnreadable(r, err):
+		case r.file != nil && x.isUnreadable(r, err):
 			x.discardRun(r, err)
 		case r.file == nil && errors.Is(err, archive.ErrDamaged):
 			x.setSuspect(r, true)

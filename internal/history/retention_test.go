@@ -337,3 +337,23 @@ func TestInheritedIDsAreUsed(t *testing.T) {
 		t.Fatalf("positions are %v with error %v, expected %v", positions, err, expected)
 	}
 }
+
+func TestTemporaryReadErrorLosesNoPrunedID(t *testing.T) {
+	t.Parallel()
+	n, isFailing := newPrunedNode(t, nil), false
+	n.advanceTo(chainLength)
+	n.disk = errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing && operation.Kind == errorfs.OpFileReadAt {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	n.reopenIndex()
+	isFailing = true
+	_, _, err := n.FindOutcomes(n.store.chain[0].Result.IDs)
+	requireError(t, err, ErrUnavailable)
+	isFailing = false
+	if n.runUntilIdle(); n.Coverage().MissingIDHeight != 0 {
+		t.Fatalf("coverage is %+v, expected all IDs", n.Coverage())
+	}
+}

@@ -148,7 +148,7 @@ func (x *Index) writeRun(heights interval.Range, yield func() error, write conte
 
 // uploadRun is writeRun for an archived run.
 func (x *Index) uploadRun(heights interval.Range, yield func() error, write contentWriter) (_ *run, err error) {
-	r, blob := &run{heights: heights}, x.options.Archive.NewBlobWriter(x.lifetime)
+	r, blob := &run{heights: heights}, x.getMergeArchive().NewBlobWriter(x.lifetime)
 	writer := table.NewWriter(blob, 0, yield)
 	if err = write(writer, r); err == nil {
 		r.pageCount, err = writer.Flush()

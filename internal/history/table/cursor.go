@@ -36,8 +36,10 @@ func (c *Cursor) advancePage() (err error) {
 		c.unverified = c.buffer
 	}
 	c.payload, err = c.reader.verifyPage(c.unverified, c.remaining.FirstPage)
-	if err != nil && c.reader.repair != nil && c.reader.repair(c.unverified[:pageBytes], c.remaining.FirstPage) == nil {
-		c.payload, err = c.reader.verifyPage(c.unverified, c.remaining.FirstPage)
+	if err != nil && c.reader.repair != nil {
+		if err = c.reader.repair(c.unverified[:pageBytes], c.remaining.FirstPage); err == nil {
+			c.payload, err = c.reader.verifyPage(c.unverified, c.remaining.FirstPage)
+		}
 	}
 	c.unverified, c.remaining = c.unverified[pageBytes:], c.remaining.skipPages(1)
 	return err

@@ -153,7 +153,7 @@ func (f *File) repairPage(page []byte, pageNumber uint64) error {
 		}
 		// Each operand is verified: a CRC is linear, so the XOR of wrong pages can have a valid one.
 		if err := f.readPages(operand, operandNumber); err != nil || !f.isIntact(operand, operandNumber) {
-			return cmp.Or(err, recordlog.ErrDamaged)
+			return cmp.Or[error](err, &ReadError{f.FileID, pageNumber, recordlog.ErrDamaged})
 		}
 		subtle.XORBytes(page, page, operand)
 	}

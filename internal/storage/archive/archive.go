@@ -43,9 +43,10 @@ type Bucket interface {
 
 // Archive is one network's objects in a Bucket. It is safe for concurrent use.
 type Archive struct {
-	bucket Bucket
-	prefix string
-	cache  *lru.Cache[objectRange, []byte]
+	bucket     Bucket
+	prefix     string
+	cache      *lru.Cache[objectRange, []byte]
+	retryCount int
 }
 
 type objectRange struct {
@@ -59,15 +60,13 @@ func New(bucket Bucket, genesisHash types.Hash) *Archive {
 	return &Archive{bucket: bucket, prefix: fmt.Sprintf("%x/v%d/", genesisHash[:10], formatVersion), cache: cache}
 }
 
-func withTimeout(ctx context.Context, sizeBytes int) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, baseTimeout+time.Duration(sizeBytes)*time.Second/minBytesPerSecond)
-}
-
 // readOnce returns the bytes of r if isValid accepts them.
 func (a *Archive) readOnce(ctx context.Context, r objectRange, isValid func([]byte) bool) ([]byte, error) {
-	ctx, cancel := withTimeout(ctx, r.length)
-	defer cancel()
-	data, err := a.bucket.GetRange(ctx, a.prefix+r.name, r.offset, r.length)
+	var data []byte
+	err := a.sendRequest(ctx, r.length, func(ctx context.Context) (err error) {
+		data, err = a.bucket.GetRange(ctx, a.prefix+r.name, r.offset, r.length)
+		return err
+	})
 	if errors.Is(err, fs.ErrNotExist) || (err == nil && !isValid(data)) {
 		err = ErrDamaged
 	}
@@ -107,9 +106,8 @@ func (a *Archive) storeObject(ctx context.Context, name string, data []byte) err
 		if !errors.Is(err, ErrDamaged) || writeCount == maxAttempts {
 			return err
 		}
-		writeContext, cancel := withTimeout(ctx, len(data))
-		err = a.bucket.PutObject(writeContext, a.prefix+name, data)
-		if cancel(); err != nil {
+		err = a.sendRequest(ctx, len(data), func(ctx context.Context) error { return a.bucket.PutObject(ctx, a.prefix+name, data) })
+		if err != nil {
 			return fmt.Errorf("write %s to the archive: %w", name, err)
 		}
 	}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math/rand/v2"
 	"net/http"
@@ -9,6 +10,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -97,4 +100,29 @@ func TestS3RequestsUseOnlyTheConfiguredCredentials(t *testing.T) {
 	if err == nil || errors.Is(err, os.ErrNotExist) {
 		t.Fatalf("a refused request has error %v, expected one that is not an absent object", err)
 	}
+}
+
+// slowBucket answers no read before endTime.
+type slowBucket struct {
+	Bucket
+	endTime time.Time
+}
+
+func (b slowBucket) GetRange(ctx context.Context, name string, offset, length int) ([]byte, error) {
+	if time.Now().Before(b.endTime) {
+		<-ctx.Done()
+	}
+	return b.Bucket.GetRange(ctx, name, offset, length)
+}
+
+func TestSlowStoreTimesOutAndRetriesOutlastIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := New(slowBucket{NewDirectoryBucket(vfs.NewMem(), "/"), time.Now().Add(30 * time.Minute)}, types.Hash{})
+		if err := slow.storeObject(t.Context(), "name", []byte("data")); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("error is %v, expected a timeout", err)
+		}
+		if err := slow.WithRetries().storeObject(t.Context(), "name", []byte("data")); err != nil {
+			t.Fatal(err)
+		}
+	})
 }

@@ -1,0 +1,36 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"time"
+)
+
+// maxOutageRetries is the retry count of WithRetries. The delays double from one
+// second, and add up to about an hour.
+const maxOutageRetries = 12
+
+// WithRetries returns a view of a that waits through outages of the store, for work
+// that takes too long to start again.
+func (a *Archive) WithRetries() *Archive {
+	retrying := *a
+	retrying.retryCount = maxOutageRetries
+	return &retrying
+}
+
+// sendRequest calls request with the timeout for sizeBytes, until the store answers.
+func (a *Archive) sendRequest(ctx context.Context, sizeBytes int, request func(context.Context) error) error {
+	for attempt := 0; ; attempt++ {
+		requestContext, cancel := context.WithTimeout(ctx, baseTimeout+time.Duration(sizeBytes)*time.Second/minBytesPerSecond)
+		err := request(requestContext)
+		if cancel(); err == nil || errors.Is(err, fs.ErrNotExist) || attempt == a.retryCount {
+			return err
+		}
+		select {
+		case <-time.After(time.Second << attempt):
+		case <-ctx.Done():
+			return err
+		}
+	}
+}
