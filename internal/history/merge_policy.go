@@ -104,7 +104,8 @@ func countIDs(runs []*run) (idCount uint64) {
 // so the nodes that share an archive write the same objects.
 func selectAlignedInputs(runs []*run, groupSize, fanIn uint64) []*run {
 	for span := groupSize * fanIn; len(runs) > 0 && span <= runs[len(runs)-1].heights.Last+1; span *= fanIn {
-		for start, end := 0, 0; start < len(runs); start = end {
+		var end int
+		for start := 0; start < len(runs); start = end {
 			aligned := alignHeights(runs[start].heights.First, span)
 			for end = start + 1; end < len(runs) && aligned.Contains(runs[end].heights.Last); {
 				end++

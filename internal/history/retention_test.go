@@ -92,8 +92,10 @@ func (n *prunedNode) reopenIndex() {
 
 func (n *prunedNode) runUntilIdle() {
 	// A step can make another task's step due without progress of its own.
-	for n.RunTasks() || n.RunTasks() {
-		continue
+	for idleCount := 0; idleCount <= 2; idleCount++ {
+		if n.RunTasks() {
+			idleCount = 0
+		}
 	}
 }
 
