@@ -35,6 +35,7 @@ func sumPages(runs []*run) (totalPages, maxPages uint64) {
 }
 
 // selectInputs returns the adjacent runs of the most even sizes that canMerge accepts, or nil.
+// Any two of runs must fit into a file.
 func (p *mergePolicy) selectInputs(runs []*run, canMerge func([]*run) bool) (inputs []*run) {
 	totalPages, _ := sumPages(runs)
 	runLimit := p.minRunLimit + int(p.runsPerDoubling*math.Log2(max(1, float64(totalPages)/float64(p.basePages))))
@@ -48,8 +49,12 @@ func (p *mergePolicy) selectInputs(runs []*run, canMerge func([]*run) bool) (inp
 	for end := fanIn; end <= len(runs); end++ {
 		window := runs[end-fanIn : end]
 		windowPages, maxPages := sumPages(window)
+		for windowPages > table.MaxFilePages {
+			window = window[:len(window)-1]
+			windowPages, maxPages = sumPages(window)
+		}
 		growth := float64(windowPages) / float64(maxPages)
-		if growth > newerWindowMargin*bestGrowth && windowPages <= table.MaxFilePages && canMerge(window) {
+		if growth > newerWindowMargin*bestGrowth && canMerge(window) {
 			inputs, bestGrowth = window, growth
 		}
 	}
@@ -69,7 +74,7 @@ func (x *Index) selectMergeInputs(kind family) []*run {
 	runs := slices.DeleteFunc(slices.Clone(x.manifest.runs[kind]), func(r *run) bool {
 		// A run that pruning has reached must not gain newer heights, or it is never dropped.
 		isExpiring := x.isPrunedFamily(kind) && r.heights.First <= x.coverage.PrunedHeight
-		return isExpiring || r.pageCount > table.MaxFilePages/maxFanIn
+		return isExpiring || r.pageCount > table.MaxFilePages/2
 	})
 	if kind != familySegments {
 		small := slices.DeleteFunc(slices.Clone(runs), func(r *run) bool { return r.isMerging || !limits.isSmall(r) })

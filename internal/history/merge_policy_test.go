@@ -42,7 +42,7 @@ func (s *mergeSimulation) addRun(added *run) {
 func TestMergePolicyStaysLogarithmicAt12000TransfersPerSecond(t *testing.T) {
 	t.Parallel()
 	const blocksPerFlush, transfersPerFlush, secondsPerFlush, pagesPerFlush = 19, 19 * 24_000, 38, 19 * 24_000 * 20 / 512
-	for kind, expectedRunCount := range map[family]int{familySegments: 180, familyIDs: 80} {
+	for kind, expectedRunCount := range map[family]int{familySegments: 130, familyIDs: 90} {
 		s := mergeSimulation{Index: &Index{options: Options{limits: defaultLimits}, manifest: new(manifest)}, kind: kind}
 		random, flushCount := rand.New(rand.NewPCG(1, 2)), uint64(*simulatedYears*secondsPerYear/secondsPerFlush)
 		var amplification float64

@@ -192,19 +192,20 @@ func TestPrunedIDIsNeitherAdmittedNorExpiredNorUnknown(t *testing.T) {
 func FuzzPeerLookup(f *testing.F) {
 	network := apitest.NewNetwork(f, testnet.Config{})
 	peer := network.AddNode(apitest.Options{})
-	callPeer := func(request []byte) []byte {
-		f.Add(request)
-		f.Add(peer.Ingress.ServeLookup(request))
-		return peer.Ingress.ServeLookup(request)
-	}
-	node := network.AddNode(apitest.Options{WrapHistory: wrapIncomplete, CallPeer: func(_ types.NodeID, request []byte) []byte { return callPeer(request) }})
+	digest := types.NewIDDigest(payer, "a")
+	request := append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, firstIndexedHeight-1), 1), digest[:]...)
+	// The node's readiness probe also calls its peers, from another goroutine.
+	var reply atomic.Pointer[[]byte]
+	reply.Store(new([]byte))
+	node := network.AddNode(apitest.Options{WrapHistory: wrapIncomplete, CallPeer: func(types.NodeID, []byte) []byte { return *reply.Load() }})
 	network.FinalizeBlock(network.SignWithLifetime(time.Minute, apitest.NewTransfer("a", 1)))
 	network.FinalizeBlock()
+	f.Add(request)
+	f.Add(peer.Ingress.ServeLookup(request))
 	query := &client.LookupRequest{Member: payer, IDs: []string{"a"}}
-	testnet.Must(node.Ingress.Lookup(f.Context(), query))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		peer.Ingress.ServeLookup(message)
-		callPeer = func([]byte) []byte { return message }
+		reply.Store(&message)
 		if lookups, err := node.Ingress.Lookup(t.Context(), query); err == nil && lookups[0].Receipt != nil {
 			apitest.AssertEqual(t, "amount", lookups[0].Receipt.Amount, "0.01")
 			apitest.AssertEqual(t, "status", lookups[0].Status, types.StatusSettled)
