@@ -3,6 +3,7 @@ package history
 import (
 	"encoding/binary"
 	"math/bits"
+	"time"
 
 	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/codec"
@@ -65,4 +66,32 @@ func (x *Index) flushIDs(kind family, ids *table.Memory, heights interval.Range)
 		*idHeights = idHeights.Add(heights)
 	})
 	return nil
+}
+
+// minDiskReadDuration tells a read from the disk from one from the page cache.
+const minDiskReadDuration = 40 * time.Microsecond
+
+// searchIDRuns calls visit for each record of runs that has one of keys. If the first read
+// waits for the disk, it starts all others at once, so their number hardly adds to the wait.
+func (x *Index) searchIDRuns(runs []*run, keys []uint64, visit func(keyIndex int, value uint64)) error {
+	if len(runs) == 0 {
+		return nil
+	}
+	searchRun := func(r *run, start, end int) error {
+		visitFromStart := func(keyIndex int, value uint64) { visit(start+keyIndex, value) }
+		return x.checkDamage(r.file.FindHashed(r.hashedIDs, r.filter, keys[start:end], visitFromStart), r)
+	}
+	startTime := time.Now()
+	err := searchRun(runs[0], 0, 1)
+	if time.Since(startTime) >= minDiskReadDuration {
+		for _, r := range runs {
+			if len(r.filter) == 0 {
+				r.file.PrefetchFilter(r.hashedIDs, keys)
+			}
+		}
+	}
+	for index, start := 0, 1; index < len(runs) && err == nil; index, start = index+1, 0 {
+		err = searchRun(runs[index], start, len(keys))
+	}
+	return err
 }

@@ -101,14 +101,7 @@ func (x *Index) findLocalCandidates(ids []types.IDDigest) (candidates []candidat
 	})
 	x.mutex.RUnlock()
 	defer releaseRuns(local...)
-	err := searchKeys(func(keys []uint64, visit func(int, uint64)) error {
-		for _, r := range local {
-			if err := r.file.FindHashed(r.hashedIDs, r.filter, keys, visit); err != nil {
-				return x.checkDamage(err, r)
-			}
-		}
-		return nil
-	})
+	err := searchKeys(func(keys []uint64, visit func(int, uint64)) error { return x.searchIDRuns(local, keys, visit) })
 	return candidates, coverage, archived, wrapLookupError(err)
 }
 

@@ -103,6 +103,9 @@ func (x *Index) isUnreadable(r *run, err error) bool {
 
 // checkDamage returns err, after it has started the repair of those of runs that err concerns.
 func (x *Index) checkDamage(err error, runs ...*run) error {
+	if err == nil {
+		return nil
+	}
 	for _, r := range runs {
 		switch {
 		case r.file != nil && x.isUnreadable(r, err):

@@ -174,3 +174,11 @@ func (f *File) rewritePage(page []byte, pageNumber uint64) error {
 	_, err = file.WriteAt(page, int64(pageNumber)*pageBytes)
 	return errors.Join(err, file.Close())
 }
+
+// PrefetchFilter starts reading the pages of hashed's filter that keys need.
+func (f *File) PrefetchFilter(hashed Hashed, keys []uint64) {
+	for _, key := range keys {
+		pageNumber, _ := locateStoredWord(key, hashed.Filter)
+		_ = f.descriptor.Prefetch(int64(pageNumber)*pageBytes, pageBytes) // It is only a hint.
+	}
+}
