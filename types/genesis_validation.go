@@ -18,7 +18,7 @@ const (
 	// MaxMembers bounds a network's members, the cooperative included.
 	MaxMembers = 4096
 	// MaxBlockBytesLimit bounds Genesis.MaxBlockBytes.
-	MaxBlockBytesLimit = 64 << 20
+	MaxBlockBytesLimit = 128 << 20
 	// MaxItemsPerBlock bounds Genesis.MaxBlockTransfers.
 	MaxItemsPerBlock = 1 << 21
 	// MaxGenesisAccounts bounds the accounts of all founding members together.

@@ -80,7 +80,7 @@ const (
 	maxProofBytes   = 2 << 20
 	maxSegmentBytes = 4 << 20
 	// MaxBlockMessageBytes holds the largest block with its votes and results.
-	MaxBlockMessageBytes = 70 << 20
+	MaxBlockMessageBytes = 134 << 20
 )
 
 var kinds = [KindCount]struct {
