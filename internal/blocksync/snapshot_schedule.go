@@ -3,6 +3,7 @@ package blocksync
 import (
 	"errors"
 	"io"
+	"slices"
 
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/loop"
@@ -73,6 +74,9 @@ func (s *snapshotSchedule) observeFinalized(event *ledger.Finalized) {
 	})
 }
 
+// SnapshotStepBytes is the most that is written between two calls of Syncer.Yield.
+const SnapshotStepBytes = 256 << 10
+
 // yieldingSnapshot calls yield before each write of state.
 type yieldingSnapshot struct {
 	state  io.WriterTo
@@ -85,7 +89,13 @@ func (s *yieldingSnapshot) WriteTo(output io.Writer) (int64, error) {
 	return s.state.WriteTo(s)
 }
 
-func (s *yieldingSnapshot) Write(data []byte) (int, error) {
-	s.yield()
-	return s.output.Write(data)
+func (s *yieldingSnapshot) Write(data []byte) (writtenBytes int, err error) {
+	for step := range slices.Chunk(data, SnapshotStepBytes) {
+		s.yield()
+		count, err := s.output.Write(step)
+		if writtenBytes += count; err != nil {
+			return writtenBytes, err
+		}
+	}
+	return writtenBytes, nil
 }

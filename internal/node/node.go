@@ -124,7 +124,7 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 	if n.replica, err = replica.Open(env, config); err != nil {
 		return err
 	}
-	n.replica.Syncer.Yield = n.loop.yield
+	n.replica.Syncer.Yield = n.paceSnapshot
 	n.replica.Chain.Subscribe(n.countMissedVote)
 	n.replica.Chain.Subscribe(func(*ledger.Finalized) { adjustGCPercent() })
 	if n.options.OnOpen != nil {
