@@ -18,7 +18,8 @@ var updateVectors = flag.Bool("update-vectors", false, "rewrite the test vectors
 
 // buildVectorChain returns the two blocks that docs/formats.md describes.
 func buildVectorChain() *testchain.Chain {
-	chain := testchain.New(testnet.New(testnet.Config{Stakes: []uint64{1000_00, 3000_00}, UseRealBLS: true}))
+	fixLimits := func(genesis *types.Genesis) { genesis.MaxBlockBytes, genesis.MaxBlockSignatures = 48<<20, 200_000 }
+	chain := testchain.New(testnet.New(testnet.Config{Stakes: []uint64{1000_00, 3000_00}, UseRealBLS: true, Edit: fixLimits}))
 	chain.AppendBlock(chain.SignOperation(0, 0, &types.Operation{ID: "deposit-1", Kind: types.OperationDeposit, FromNumber: 2, Amount: 400_00}))
 	chain.AppendBlock(chain.SignTransaction(chain.MemberKeys[0], newSampleTransaction(chain.Network)), chain.SignTransfer(1, 0, "refund-1", 1, 0))
 	return chain
