@@ -4,12 +4,13 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/url"
 	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"marlowe.example/marrow/types"
 )

@@ -4,10 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"net/http"
 	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"marlowe.example/marrow/apitypes"
 )
@@ -35,7 +36,9 @@ func encodeServerSentEvent(buffer *bytes.Buffer, name, id string, data any) erro
 		buffer.WriteString("id: " + id + "\n")
 	}
 	buffer.WriteString("event: " + name + "\ndata: ")
-	return cmp.Or(json.NewEncoder(buffer).Encode(data), buffer.WriteByte('\n'))
+	err := json.MarshalWrite(buffer, data)
+	buffer.WriteString("\n\n")
+	return err
 }
 
 // eventStream writes events. Producers pull from storage at the reader's pace, so
