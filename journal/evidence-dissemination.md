@@ -53,3 +53,16 @@ memory for its block, whatever its quota says, and a vote in a block is always s
 Signature checks are batched by 16 until one fails, and then run singly until a whole job passes: with half the input invalid, nearly
 every batch fails. A job is charged the lower of its elapsed time and 2 ms per check. Elapsed time alone would charge for the lane's
 yielding around the seal, and the fixed cost alone would overcharge signatures that fail to decode. Neither choice was timed by itself.
+
+## One-core validators
+
+16 validators pinned to one core each took 12,000 transfers/s, with a million accounts. 150 more held a unit of stake each and were stopped.
+6,000 valid records against those and 6,000 forged ones arrived within 4 s, so each running node got 750 instead of the 25 of a full network.
+
+| Budget of a queue | p99 before the flood, ms | p99 during and after it, ms |
+| --- | --- | --- |
+| Burst of 1 s of CPU time, batches of 16 (kept) | 2,072, 2,071, 2,070 | 2,088, 2,104, 2,086 |
+| Burst of 0.25 s, batches of 8 | 2,080, 2,066, 2,078 | 2,082, 2,078, 2,081 |
+
+The guess was that a one-second burst would delay the block's own signature checks on a single core. It cost about 10 ms, because the lane
+pauses around the seal. The smaller burst once split the 150 penalties over two blocks, and so two eras. No block was refused in any run.

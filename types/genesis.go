@@ -65,6 +65,8 @@ type Genesis struct {
 	Members         []GenesisMember `json:"members"`
 	// Validators are active from genesis, with their positions as indexes.
 	Validators []GenesisValidator `json:"validators"`
+	// Predecessor is set for a successor network. It needs Version 2.
+	Predecessor *Predecessor `json:"predecessor,omitempty"`
 }
 
 // GenesisMember is a founding member with accounts 0 to AccountCount-1.
@@ -210,6 +212,10 @@ func (g *genesisExtension) Code(c *codec.Coder) {
 	c.String(&g.Currency, currencyCodeBytes)
 	c.Uint64(&g.ProposalBlocks)
 	c.Uint64(&g.OwnerKeyDelayBlocks)
+	// It has no presence flag, so it must remain the last field.
+	if g.Predecessor != nil {
+		g.Predecessor.Code(c)
+	}
 }
 
 // ProtocolVersion returns the protocol version of block 0.

@@ -2,8 +2,10 @@ package types
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 	"slices"
 	"strings"
@@ -49,6 +51,11 @@ func (g *Genesis) Validate() error {
 	if err != nil {
 		return err
 	}
+	minDeposit, maxDeposit, maxMemberDeposit := g.MinDeposit, g.MaxDeposit, g.MaxMemberDeposit
+	if g.Predecessor != nil {
+		// A deposit can be older than the present bounds.
+		minDeposit, maxDeposit, maxMemberDeposit = 1, math.MaxUint64, math.MaxUint64
+	}
 	validatorKeys := map[bls.PublicKey]bool{}
 	for index := range g.Validators {
 		validator := &g.Validators[index]
@@ -58,11 +65,11 @@ func (g *Genesis) Validate() error {
 			err = fmt.Errorf("member %.64q does not exist", validator.Member)
 		case validatorKeys[validator.Key]:
 			err = fmt.Errorf("key %v is used by another validator", validator.Key)
-		case validator.Deposit > g.MaxMemberDeposit-deposited:
+		case validator.Deposit > maxMemberDeposit-deposited:
 			err = fmt.Errorf("deposits of member %q exceed max_member_deposit_minor_units %d", validator.Member, g.MaxMemberDeposit)
 		default:
 			err = errors.Join(
-				checkRange("deposit_minor_units", validator.Deposit, g.MinDeposit, g.MaxDeposit),
+				checkRange("deposit_minor_units", validator.Deposit, minDeposit, maxDeposit),
 				ValidateAddresses(validator.Addresses),
 				owners.addKeys(fmt.Sprintf("validator %d", index), validator.TransportKey))
 		}
@@ -73,7 +80,7 @@ func (g *Genesis) Validate() error {
 		memberDeposits[validator.Member] += validator.Deposit
 	}
 	_, err = g.SumSupply()
-	return err
+	return cmp.Or(err, g.validatePredecessor(owners, memberDeposits))
 }
 
 func (g *Genesis) validateParameters() error {
@@ -121,9 +128,9 @@ func (g *Genesis) validateMembers(owners keyOwners) (map[string]uint64, error) {
 	if err := owners.addKeys(TreasuryMember, g.CooperativeKey); err != nil {
 		return nil, fmt.Errorf("cooperative_key: %w", err)
 	}
-	names := map[string]uint64{TreasuryMember: 0}
-	remainingAccounts := uint32(MaxGenesisAccounts)
-	for _, member := range g.Members {
+	names := map[string]uint64{}
+	remainingAccounts := uint32(MaxGenesisAccounts + 1) // The treasury's first account does not count.
+	for _, member := range g.ListMembers() {
 		if _, isUsed := names[member.Name]; isUsed || member.Name == DepositMember {
 			return nil, fmt.Errorf("member name %q is reserved or used twice", member.Name)
 		}

@@ -133,6 +133,14 @@ func (g *Genesis) Parameters() Parameters {
 	}
 }
 
+// SetParameters is the inverse of Parameters, for valid parameters.
+func (g *Genesis) SetParameters(p *Parameters) {
+	g.UnbondingBlocks, g.ProposalBlocks, g.OwnerKeyDelayBlocks = p.UnbondingBlocks, p.ProposalBlocks, p.OwnerKeyDelayBlocks
+	g.MaxBlockBytes, g.MaxBlockSignatures, g.MaxBlockTransfers = uint32(p.MaxBlockBytes), uint32(p.MaxBlockSignatures), uint32(p.MaxBlockTransfers)
+	g.MinDeposit, g.MaxDeposit, g.MaxMemberDeposit = p.MinDeposit, p.MaxDeposit, p.MaxMemberDeposit
+	g.BlockReward, g.RewardIntervalBlocks = p.BlockReward, p.RewardIntervalBlocks
+}
+
 // CountSlots returns the number of slots that cover a positive duration.
 func (g *Genesis) CountSlots(duration time.Duration) uint64 {
 	return uint64((duration-1)/max(g.SlotDuration(), time.Millisecond) + 1)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,6 +25,8 @@ type Auditor struct {
 	FS      vfs.FS
 	Genesis *types.Genesis
 	Scheme  bls.Scheme
+	// GenesisFiles is the directory of the genesis file. Only a successor network needs it.
+	GenesisFiles fs.FS
 	// OnProgress, unless nil, is called after each block of CheckDirectory.
 	OnProgress func(height, tipHeight uint64)
 }
@@ -54,7 +57,7 @@ func (a *Auditor) CheckDirectory(ctx context.Context, directory string) (*Summar
 		return nil, err
 	}
 	defer history.Close()
-	state, err := ledger.New(a.Genesis, a.Scheme)
+	state, err := ledger.Open(a.Genesis, a.Scheme, a.GenesisFiles)
 	if err == nil && history.PrunedHeight() > 0 {
 		err = restoreOldestSnapshot(history, state)
 	}
@@ -98,7 +101,7 @@ func (a *Auditor) CompareDirectories(firstDirectory, secondDirectory string) (*t
 // openProver replays history from its newest snapshot if validators have joined,
 // because only the registry has their proofs of possession.
 func (a *Auditor) openProver(history *store.Store) (*prover.Prover, error) {
-	state, err := ledger.New(a.Genesis, a.Scheme)
+	state, err := ledger.Open(a.Genesis, a.Scheme, a.GenesisFiles)
 	if err != nil {
 		return nil, err
 	}

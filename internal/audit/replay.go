@@ -46,25 +46,43 @@ func (a *Auditor) replayHistory(ctx context.Context, history *store.Store, state
 	return &r.summary, nil
 }
 
-// restoreOldestSnapshot checks the snapshot against the next finalized header,
-// and not against the root in its own file.
 func restoreOldestSnapshot(history *store.Store, state *ledger.Ledger) error {
 	heights := history.ListSnapshots()
 	if len(heights) == 0 {
 		return fmt.Errorf("blocks up to height %d are pruned, and there is no snapshot", history.PrunedHeight())
 	}
-	child, err := history.ReadHeader(heights[0] + 1)
+	return restoreSnapshot(history, state, heights[0])
+}
+
+// restoreSnapshot checks the snapshot against the next finalized header, and not
+// against the root in its own file.
+func restoreSnapshot(history *store.Store, state *ledger.Ledger, height uint64) error {
+	child, err := history.ReadHeader(height + 1)
 	if err != nil {
-		return fmt.Errorf("read the state root of snapshot %d: %w", heights[0], err)
+		return fmt.Errorf("read the state root of snapshot %d: %w", height, err)
 	}
-	snapshot, err := history.OpenSnapshot(heights[0])
+	snapshot, err := history.OpenSnapshot(height)
 	if err != nil {
 		return err
 	}
 	return errors.Join(state.Restore(snapshot, child.ParentStateRoot), snapshot.Close())
 }
 
-func (a *Auditor) newReplay(history *store.Store, state *ledger.Ledger) (*replay, error) {
+// StartReplay returns the ledger of the snapshot at height, or of genesis for 0, and a
+// replayer for the blocks after it.
+func (a *Auditor) StartReplay(history *store.Store, height uint64) (*ledger.Ledger, *chain.Replayer, error) {
+	state, err := ledger.Open(a.Genesis, a.Scheme, a.GenesisFiles)
+	if err == nil && height > 0 {
+		err = restoreSnapshot(history, state, height)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	replayer, err := a.newReplayer(history, state)
+	return state, replayer, err
+}
+
+func (a *Auditor) newReplayer(history *store.Store, state *ledger.Ledger) (*chain.Replayer, error) {
 	base, err := history.ReadHeader(state.Registry().Height)
 	if err != nil {
 		return nil, err
@@ -75,12 +93,20 @@ func (a *Auditor) newReplay(history *store.Store, state *ledger.Ledger) (*replay
 	if err != nil {
 		return nil, err
 	}
+	return chain.NewReplayer(a.Genesis, a.Scheme, state, base, set), nil
+}
+
+func (a *Auditor) newReplay(history *store.Store, state *ledger.Ledger) (*replay, error) {
+	replayer, err := a.newReplayer(history, state)
+	if err != nil {
+		return nil, err
+	}
 	balances, err := readBalances(state)
 	genesisHeader := a.Genesis.Header()
 	return &replay{
 		history: history, verifier: verify.NewWithScheme(a.Genesis, a.Scheme), balances: balances,
-		replayer: chain.NewReplayer(a.Genesis, a.Scheme, state, base, set),
-		summary:  Summary{Hash: genesisHeader.Hash(), BaseHeight: base.Height, EntryCounts: map[types.EntryKind]uint64{}},
+		replayer: replayer,
+		summary:  Summary{Hash: genesisHeader.Hash(), BaseHeight: state.Registry().Height, EntryCounts: map[types.EntryKind]uint64{}},
 	}, err
 }
 

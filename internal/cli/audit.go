@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -42,7 +43,7 @@ func (a *app) newAuditCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("an audit needs a node's home with its genesis.json, or --genesis FILE: %w", err)
 		}
-		auditor := &audit.Auditor{FS: vfs.Default, Genesis: genesis, Scheme: bls.NewScheme()}
+		auditor := &audit.Auditor{FS: vfs.Default, Genesis: genesis, GenesisFiles: os.DirFS(homes[0]), Scheme: bls.NewScheme()}
 		report, err := a.compareReceipt(auditor, homes[0], receiptPath)
 		if err == nil && report == nil && len(homes) == 2 {
 			report, err = auditor.CompareDirectories(getStoreDirectory(homes[0]), getStoreDirectory(homes[1]))

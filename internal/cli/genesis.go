@@ -15,8 +15,8 @@ import (
 )
 
 func (a *app) newGenesisCommand() *cobra.Command {
-	return newGroup("genesis", "Found a network in a ceremony that shares no private key",
-		a.newEntryCommand(), a.newCreateGenesisCommand(), a.newCheckGenesisCommand(), a.newInstallGenesisCommand())
+	return newGroup("genesis", "Found a network in a ceremony that shares no private key, or export a successor",
+		a.newEntryCommand(), a.newCreateGenesisCommand(), a.newCheckGenesisCommand(), a.newInstallGenesisCommand(), a.newExportGenesisCommand())
 }
 
 func (a *app) newEntryCommand() *cobra.Command {
@@ -121,7 +121,7 @@ func (a *app) newInstallGenesisCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := writeGenesis(h.ResolvePath(home.GenesisFile), genesis); err != nil {
+		if err := installGenesis(genesis, arguments[0], h.Directory); err != nil {
 			return err
 		}
 		return a.printResult(map[string]any{"hash": genesis.Hash()}, func() {

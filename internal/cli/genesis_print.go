@@ -33,6 +33,9 @@ func (a *app) printGenesis(genesis *types.Genesis) error {
 		a.printTable(view.listParameterRows(supply)...)
 		a.printTable(view.listMemberRows()...)
 		a.printTable(view.listValidatorRows()...)
+		if genesis.Predecessor != nil {
+			a.printTable(view.listPredecessorRows()...)
+		}
 	})
 }
 
@@ -112,6 +115,23 @@ func (g *genesisView) listValidatorRows() []row {
 	rows := []row{{}, {"VALIDATOR", "MEMBER", "DEPOSIT", "ADDRESSES", "TRANSPORT_KEY", "VOTE_KEY"}}
 	for index, v := range g.Validators {
 		rows = append(rows, row{index, v.Member, g.formatAmount(v.Deposit), strings.Join(v.Addresses, ","), v.TransportKey, v.Key})
+	}
+	return rows
+}
+
+func (g *genesisView) listPredecessorRows() []row {
+	predecessor := g.Predecessor
+	rows := []row{
+		{},
+		{"Predecessor:", predecessor.GenesisHash},
+		{"Continues from:", fmt.Sprintf("block %d with hash %v", predecessor.Height, predecessor.BlockHash)},
+		{types.GenesisBalancesFile + ":", "SHA-256 " + predecessor.BalancesHash.String()},
+		{types.GenesisIDsFile + ":", "SHA-256 " + predecessor.IDsHash.String()},
+		{"Treasury accounts:", predecessor.TreasuryAccountCount},
+		{"Treasury details:", g.formatMemberDetails(&g.ListMembers()[0])},
+	}
+	for _, observer := range predecessor.Observers {
+		rows = append(rows, row{"Observer:", fmt.Sprintf("%v of %s %s", observer.TransportKey, observer.Member, strings.Join(observer.Addresses, ","))})
 	}
 	return rows
 }

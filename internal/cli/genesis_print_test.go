@@ -47,6 +47,10 @@ func TestGenesisCheckShowsEveryField(t *testing.T) {
 	member := &genesis.Members[0]
 	member.PaymentKeys = []types.PublicKey{{1}}
 	member.KeyLimits = []types.KeyLimit{{Key: member.PaymentKeys[0], Accounts: []types.AccountRange{{Last: 5}}}}
+	genesis.Predecessor = &types.Predecessor{
+		TreasuryPaymentKeys: []types.PublicKey{{2}}, Observers: []types.GenesisObserver{{Addresses: []string{"observer:1"}}},
+		TreasuryRestrictions: types.Restrictions{KeyLimits: []types.KeyLimit{{Key: types.PublicKey{2}, Accounts: []types.AccountRange{{Last: 5}}}}},
+	}
 	formatWithoutHash := func() string {
 		var output bytes.Buffer
 		testnet.Must(0, (&app{printer: printer{stdout: &output, stderr: io.Discard}}).printGenesis(genesis))

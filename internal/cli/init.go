@@ -46,7 +46,7 @@ func (a *app) newInitCommand() (command *cobra.Command) {
 		if err := spec.completeConfig(); err != nil {
 			return WithExitCode(ExitUsage, err)
 		}
-		if err := spec.createHome(); errors.Is(err, fs.ErrExist) {
+		if err := spec.createHome(a.genesisPath); errors.Is(err, fs.ErrExist) {
 			return fmt.Errorf("%w: a home is never overwritten, so choose another --home", err)
 		} else if err != nil {
 			return err
@@ -83,7 +83,7 @@ func (s *homeSpec) completeConfig() error {
 	return s.Config.Validate()
 }
 
-func (s *homeSpec) createHome() error {
+func (s *homeSpec) createHome(genesisPath string) error {
 	passphrase, err := readNewPassphrase(s.shouldEncrypt)
 	if err == nil {
 		s.TransportKey, err = types.GenerateKey()
@@ -95,7 +95,7 @@ func (s *homeSpec) createHome() error {
 		err = home.Create(&s.Home, passphrase)
 	}
 	if err == nil && s.Genesis != nil {
-		err = writeGenesis(s.ResolvePath(home.GenesisFile), s.Genesis)
+		err = installGenesis(s.Genesis, genesisPath, s.Directory)
 	}
 	if err == nil && s.checkpoint != nil {
 		err = s.LocateCheckpoint(vfs.Default).Write(s.checkpoint)

@@ -12,7 +12,7 @@ func (r *Registry) startGovernance(genesis *types.Genesis) {
 	for index := range r.Members {
 		r.Members[index].IsSponsored = true
 	}
-	for _, founder := range genesis.Members {
+	for _, founder := range genesis.ListMembers() {
 		r.editRestrictions(founder.Name, func(restrictions *types.Restrictions) { *restrictions = founder.Restrictions })
 	}
 	for _, validator := range genesis.Validators {

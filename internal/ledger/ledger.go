@@ -5,6 +5,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 	"sync/atomic"
 
@@ -84,12 +85,22 @@ type Ledger struct {
 	scratch       scratch
 }
 
-// New returns the ledger at height 0. genesis must not change afterwards.
+// New is Open for a genesis without a predecessor.
 func New(genesis *types.Genesis, scheme bls.Scheme) (*Ledger, error) {
+	return Open(genesis, scheme, nil)
+}
+
+// Open returns the ledger at height 0. genesis must not change afterwards. A successor's
+// balances are read from genesisFiles.
+func Open(genesis *types.Genesis, scheme bls.Scheme, genesisFiles fs.FS) (*Ledger, error) {
 	if err := genesis.Validate(); err != nil {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
 	}
-	head, balances := buildGenesisState(genesis)
+	balances, err := loadGenesisBalances(genesis, genesisFiles)
+	if err != nil {
+		return nil, err
+	}
+	head := buildGenesisState(genesis, balances)
 	l := &Ledger{genesis: genesis, genesisHash: head.genesisHash, scheme: scheme, signingPrefix: types.BuildSigningPrefix(head.genesisHash), ids: new(idIndex)}
 	l.publishState(head, balances, nil)
 	return l, nil

@@ -133,21 +133,17 @@ func (s *state) beginChild(version types.ProtocolVersion, slot uint64, genesis *
 }
 
 // buildGenesisState returns the state at height 0 of a valid genesis.
-func buildGenesisState(genesis *types.Genesis) (*state, *balanceTable) {
-	registry, balances := newRegistry(), new(balanceTable)
-	treasury := types.GenesisMember{Name: types.TreasuryMember, OwnerKey: genesis.CooperativeKey, AccountCount: 1, Balance: genesis.TreasuryBalance}
-	for _, member := range append([]types.GenesisMember{treasury}, genesis.Members...) {
-		firstIndex := registry.balanceCount
+func buildGenesisState(genesis *types.Genesis, balances *balanceTable) *state {
+	registry := newRegistry()
+	for _, member := range genesis.ListMembers() {
 		registry.addMember(Member{
 			Name: member.Name, OwnerKey: member.OwnerKey, PaymentKeys: member.PaymentKeys,
-			AccountCount: member.AccountCount, genesisAccounts: member.AccountCount, genesisIndex: firstIndex,
+			AccountCount: member.AccountCount, genesisAccounts: member.AccountCount, genesisIndex: registry.balanceCount,
 		})
 		registry.balanceCount += member.AccountCount
-		balances.grow(registry.balanceCount)
-		balances.addDelta(firstIndex, member.Balance)
-		for index := firstIndex + 1; member.OtherBalance > 0 && index < registry.balanceCount; index++ {
-			balances.addDelta(index, member.OtherBalance)
-		}
+	}
+	for _, observer := range genesis.ListObservers() {
+		registry.addObserver(Observer{Member: observer.Member, Node: Node{TransportKey: observer.TransportKey, Addresses: observer.Addresses}})
 	}
 	for _, validator := range genesis.Validators {
 		registry.addValidator(Validator{
@@ -166,5 +162,5 @@ func buildGenesisState(genesis *types.Genesis) (*state, *balanceTable) {
 		s.stripeHashes[stripe] = balances.hashStripe(stripe, nil)
 		s.deltas[stripe].seal()
 	}
-	return s, balances
+	return s
 }

@@ -4,20 +4,21 @@ import (
 	"path/filepath"
 
 	"marlowe.example/marrow/internal/history"
+	"marlowe.example/marrow/internal/storage/usedids"
 	"marlowe.example/marrow/types"
 )
 
 // HistoryDirectory is the history index's entry in a data directory.
 const HistoryDirectory = "history"
 
-func (n *node) openHistory() (*history.Index, error) {
+func (n *node) openHistory(inheritedIDs *usedids.Set) (*history.Index, error) {
 	remote, err := n.home.OpenArchive(n.options.FS)
 	if err != nil {
 		return nil, err
 	}
 	config := &n.home.Config
 	options := history.Options{
-		Yield: n.yieldToConsensus, Logger: n.options.Logger,
+		Yield: n.yieldToConsensus, Logger: n.options.Logger, InheritedIDs: inheritedIDs,
 		Retention: config.Retention.Duration, Archive: remote, KeepsAllIDs: config.KeepsAllIDs, GetMember: n.findOwnMember,
 	}
 	directory := filepath.Join(n.home.DataDirectory(), HistoryDirectory)

@@ -92,7 +92,12 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	}
 	// After a storage failure, Close only repeats it.
 	defer func() { err = cmp.Or(err, n.replica.Close()) }()
-	index, err := n.openHistory()
+	inheritedIDs, err := n.home.OpenInheritedIDs()
+	if err != nil {
+		return err
+	}
+	defer inheritedIDs.Close()
+	index, err := n.openHistory(inheritedIDs)
 	if err != nil {
 		return fmt.Errorf("open the history index: %w", err)
 	}
@@ -111,7 +116,7 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 	config := replica.Config{
 		Genesis: n.home.Genesis, Scheme: bls.NewScheme(), TransportKey: n.home.TransportKey, InstanceID: instanceID,
 		FS: n.options.FS, Directory: n.home.DataDirectory(), Digest: openDigest(n.home), Logger: n.options.Logger,
-		Checkpoint:     n.options.Checkpoint,
+		Checkpoint: n.options.Checkpoint, GenesisFiles: os.DirFS(n.home.Directory),
 		BlockGroupSize: n.options.BlockGroupSize, OnTurn: n.handleTurn, OnRole: n.publishReport,
 	}
 	if n.home.ValidatorKey != nil {

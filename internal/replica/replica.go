@@ -5,6 +5,7 @@ package replica
 
 import (
 	"errors"
+	"io/fs"
 	"log/slog"
 	"slices"
 
@@ -48,6 +49,8 @@ type Config struct {
 	Genesis      *types.Genesis
 	Scheme       bls.Scheme
 	TransportKey *ed25519.PrivateKey
+	// GenesisFiles is the directory of the genesis file. Only a successor network needs it.
+	GenesisFiles fs.FS
 	// ValidatorKey is nil for an observer.
 	ValidatorKey bls.Signer
 	InstanceID   uint64
@@ -109,7 +112,7 @@ func (r *Replica) openChain() (err error) {
 		return err
 	}
 	r.closers = append(r.closers, r.Store.Close)
-	if r.Ledger, err = ledger.New(r.config.Genesis, r.config.Scheme); err != nil {
+	if r.Ledger, err = ledger.Open(r.config.Genesis, r.config.Scheme, r.config.GenesisFiles); err != nil {
 		return err
 	}
 	r.Prover = prover.New(prover.Config{

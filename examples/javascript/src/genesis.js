@@ -22,8 +22,7 @@ const VERSION_1_MEMBER_FIELDS = {
   other_balance_minor_units: encodeDecimalU64,
 };
 
-const encodeVersion2Member = createLayoutEncoder({
-  ...VERSION_1_MEMBER_FIELDS,
+const RESTRICTION_FIELDS = {
   key_limits: createListEncoder(createLayoutEncoder({
     key: encodeBytes32,
     accounts: createListEncoder(createLayoutEncoder({ first: encodeU32, last: encodeU32 })),
@@ -32,6 +31,24 @@ const encodeVersion2Member = createLayoutEncoder({
   })),
   suspended: (flag) => encodeBoolean(flag ?? false),
   sponsored: (flag) => encodeBoolean(flag ?? false),
+};
+
+const encodeVersion2Member = createLayoutEncoder({ ...VERSION_1_MEMBER_FIELDS, ...RESTRICTION_FIELDS });
+
+const encodePredecessor = createLayoutEncoder({
+  genesis_hash: encodeBytes32,
+  height: encodeU64,
+  block_hash: encodeBytes32,
+  balances_hash: encodeBytes32,
+  ids_hash: encodeBytes32,
+  treasury_account_count: encodeU32,
+  treasury_payment_keys: createListEncoder(encodeBytes32),
+  treasury_restrictions: createLayoutEncoder(RESTRICTION_FIELDS),
+  observers: createListEncoder(createLayoutEncoder({
+    member: encodeText32,
+    transport_key: encodeBytes32,
+    addresses: createListEncoder(encodeText32),
+  })),
 });
 
 const VERSION_1_FIELDS = {
@@ -72,6 +89,7 @@ const GENESIS_ENCODERS = new Map([
     currency: (code) => encodeText32(code ?? ''),
     proposal_blocks: (count) => encodeU64(count ?? 0),
     owner_key_delay_blocks: (count) => encodeU64(count ?? 0),
+    predecessor: (predecessor) => (predecessor === undefined ? new Uint8Array() : encodePredecessor(predecessor)),
   })],
 ]);
 

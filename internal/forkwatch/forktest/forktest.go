@@ -74,15 +74,23 @@ func New(config testnet.Config, scenario Scenario) *Fork {
 	config.Stakes = []uint64{1000_00, 1000_00, 1000_00, 1000_00, 10_00}
 	fork := &Fork{Network: testnet.New(config), FS: vfs.NewMem(), Height: uint64(len(scenario.Common)) + 1}
 	for index, steps := range [][]Step{scenario.First, scenario.Second} {
-		side := &Side{Chain: testchain.New(fork.Network), Directory: fmt.Sprint("/side-", index), voters: []types.NodeID{0, 1, 2}}
+		side := &Side{Chain: testchain.New(fork.Network), Directory: fmt.Sprint("/side-", index)}
 		side.Store = testnet.Must(store.Open(fork.FS, side.Directory, fork.Genesis))
 		side.Prover = prover.New(prover.Config{Genesis: fork.Genesis, Scheme: fork.Scheme, Blocks: side.Store, GetRegistry: side.Ledger.Registry})
-		side.AppendSteps(scenario.Common...)
+		side.AppendCommonSteps(scenario.Common...)
 		side.voters = append([]types.NodeID{types.NodeID(3 * index)}, Offenders...)
 		side.AppendSteps(steps...)
 		fork.Sides[index] = side
 	}
 	return fork
+}
+
+// AppendCommonSteps is AppendSteps for blocks that are the same on both sides.
+func (s *Side) AppendCommonSteps(steps ...Step) {
+	ownVoters := s.voters
+	s.voters = []types.NodeID{0, 1, 2}
+	s.AppendSteps(steps...)
+	s.voters = ownVoters
 }
 
 // AppendSteps appends and stores one block per step. Each also has a transfer by

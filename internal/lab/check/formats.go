@@ -76,6 +76,31 @@ func (l layout) addRestrictions(r types.Restrictions) layout {
 	return l.addBool(r.IsSuspended).addBool(r.IsSponsored)
 }
 
+func (l layout) addKeys(keys []types.PublicKey) layout {
+	l = l.addCount(len(keys))
+	for _, key := range keys {
+		l = l.addBytes(key[:]...)
+	}
+	return l
+}
+
+func (l layout) addAddresses(addresses []string) layout {
+	l = l.addCount(len(addresses))
+	for _, address := range addresses {
+		l = l.addText32(address)
+	}
+	return l
+}
+
+func (l layout) addPredecessor(p *types.Predecessor) layout {
+	l = l.addBytes(p.GenesisHash[:]...).addUint64(p.Height).addBytes(p.BlockHash[:]...).addBytes(p.BalancesHash[:]...).addBytes(p.IDsHash[:]...).
+		addUint32(p.TreasuryAccountCount).addKeys(p.TreasuryPaymentKeys).addRestrictions(p.TreasuryRestrictions).addCount(len(p.Observers))
+	for _, observer := range p.Observers {
+		l = l.addText32(observer.Member).addBytes(observer.TransportKey[:]...).addAddresses(observer.Addresses)
+	}
+	return l
+}
+
 func hashGenesis(g *types.Genesis) types.Hash {
 	l := newLayout("genesis").addUint32(g.Version).addUint64(uint64(g.Time.UnixMilli())).addUint32(g.SlotMilliseconds).addBytes(g.Decimals).
 		addText32(g.TransactionScheme).addText32(g.VoteScheme).addUint64(g.UnbondingBlocks).
@@ -83,10 +108,7 @@ func hashGenesis(g *types.Genesis) types.Hash {
 		addUint64(g.MinDeposit, g.MaxDeposit, g.MaxMemberDeposit, g.BlockReward, g.RewardIntervalBlocks).
 		addBytes(g.CooperativeKey[:]...).addUint64(g.TreasuryBalance).addCount(len(g.Members))
 	for _, member := range g.Members {
-		l = l.addText32(member.Name).addBytes(member.OwnerKey[:]...).addCount(len(member.PaymentKeys))
-		for _, key := range member.PaymentKeys {
-			l = l.addBytes(key[:]...)
-		}
+		l = l.addText32(member.Name).addBytes(member.OwnerKey[:]...).addKeys(member.PaymentKeys)
 		l = l.addUint32(member.AccountCount).addUint64(member.Balance, member.OtherBalance)
 		if g.Version != 1 {
 			l = l.addRestrictions(member.Restrictions)
@@ -94,14 +116,14 @@ func hashGenesis(g *types.Genesis) types.Hash {
 	}
 	l = l.addCount(len(g.Validators))
 	for _, v := range g.Validators {
-		l = l.addText32(v.Member).addBytes(v.Key[:]...).addBytes(v.ProofOfPossession[:]...).addBytes(v.TransportKey[:]...).addCount(len(v.Addresses))
-		for _, address := range v.Addresses {
-			l = l.addText32(address)
-		}
-		l = l.addUint64(v.Deposit)
+		l = l.addText32(v.Member).addBytes(v.Key[:]...).addBytes(v.ProofOfPossession[:]...).addBytes(v.TransportKey[:]...)
+		l = l.addAddresses(v.Addresses).addUint64(v.Deposit)
 	}
 	if g.Version != 1 {
 		l = l.addText32(g.Currency).addUint64(g.ProposalBlocks, g.OwnerKeyDelayBlocks)
+	}
+	if g.Predecessor != nil {
+		l = l.addPredecessor(g.Predecessor)
 	}
 	return l.computeHash()
 }

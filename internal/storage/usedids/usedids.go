@@ -92,5 +92,10 @@ func (s *Set) FindUsed(ids []types.IDDigest) (indexes []int, _ error) {
 	return indexes, cursor.Err()
 }
 
-// Close closes the file.
-func (s *Set) Close() error { return s.file.Close() }
+// Close closes the file. s may be nil.
+func (s *Set) Close() error {
+	if s == nil {
+		return nil
+	}
+	return s.file.Close()
+}

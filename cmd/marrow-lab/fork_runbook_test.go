@@ -1,0 +1,163 @@
+package main
+
+import (
+	"bytes"
+	"encoding/csv"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/internal/cli"
+	"marlowe.example/marrow/internal/devnet"
+	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/process"
+	"marlowe.example/marrow/internal/replica"
+	"marlowe.example/marrow/internal/store"
+	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/types"
+)
+
+// The shell blocks of the runbook's section on a fork.
+const (
+	reportBlock = iota
+	exportBlock
+	installBlock
+	startBlock
+	runbookBlockCount
+)
+
+func readForkRunbook(t *testing.T) (blocks []string) {
+	_, section, _ := strings.Cut(string(testnet.Must(os.ReadFile("../../docs/runbook.md"))), "\n## A fork\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(section, -1) {
+		blocks = append(blocks, strings.TrimSpace(match[1]))
+	}
+	if len(blocks) != runbookBlockCount {
+		t.Fatalf("the runbook's section has %d shell blocks, expected %d", len(blocks), runbookBlockCount)
+	}
+	return blocks
+}
+
+func runShell(t *testing.T, directory, script string) {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), "bash", "-euxo", "pipefail", "-c", script)
+	command.Dir = directory
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+}
+
+func startShell(t *testing.T, directory, commandLine string) *process.Process {
+	child := testnet.Must(process.Start(filepath.Join(t.TempDir(), "log"), nil, "bash", "-c", "cd "+directory+" && exec "+commandLine))
+	t.Cleanup(child.Stop)
+	return child
+}
+
+// writeSettledPayments writes the payment file of member0's transfers in the given blocks,
+// and returns its row count.
+func writeSettledPayments(t *testing.T, path, homeDirectory string, firstHeight, lastHeight uint64) int {
+	genesis := testnet.Must(home.ReadGenesis(filepath.Join(homeDirectory, home.GenesisFile)))
+	blocks := testnet.Must(store.OpenReadOnly(vfs.Default, filepath.Join(homeDirectory, home.DataSubdirectory, replica.BlocksDirectory), genesis))
+	rows := [][]string{{"id", "from", "to", "amount"}}
+	for height := firstHeight; height <= min(lastHeight, blocks.Tip().Header.Height); height++ {
+		for entry := range testnet.Must(blocks.ReadBlock(height)).Entries() {
+			if entry.Kind == types.EntryTransfer && entry.From.Member == "member0" {
+				rows = append(rows, []string{entry.ID, entry.From.String(), entry.To.String(), types.FormatAmount(entry.Amount, genesis.Decimals)})
+			}
+		}
+	}
+	if len(rows) == 1 {
+		t.Fatalf("member0 has no transfer at heights %d to %d", firstHeight, lastHeight)
+	}
+	var content bytes.Buffer
+	requireSuccess(t, csv.NewWriter(&content).WriteAll(rows), os.WriteFile(path, content.Bytes(), 0o600))
+	return len(rows) - 1
+}
+
+// createFirms gives each validator a directory with its home. Validators 4 to 7 are no
+// pairs, and their other-branch is a home on the other side of the partition.
+func createFirms(t *testing.T, network *devnet.Network) (firms []string) {
+	for index := range network.Genesis.Validators {
+		firm, directory := fmt.Sprint("firm", index), network.ResolvePath(network.Nodes[index].Home)
+		config := testnet.Must(home.ReadConfig(directory))
+		config.DialOverrides = nil // They name the scenario's proxies.
+		requireSuccess(t, home.WriteConfig(directory, config), os.Mkdir(firm, 0o700), os.Symlink(directory, firm+"/node"),
+			os.Symlink(network.ResolvePath(network.Nodes[index^2].Home), firm+"/other-branch"))
+		firms = append(firms, firm)
+	}
+	return firms
+}
+
+func TestForkRunbookStartsASuccessorThatPaysNothingAgain(t *testing.T) {
+	blocks, scenarioPath := readForkRunbook(t), testnet.Must(filepath.Abs("../../scenarios/fork.toml"))
+	enterWorkspace(t)
+	t.Setenv("PATH", testnet.Must(os.Getwd())+":"+os.Getenv("PATH"))
+	runProgram(t, 0, "marrow-lab run --keep --marrow ./marrow --output run "+scenarioPath)
+	network := testnet.Must(devnet.Open(testnet.Must(filepath.Abs("run/network"))))
+	firms := createFirms(t, network)
+	for index, firm := range firms[4:] {
+		t.Setenv("MARROW_NODE", network.Nodes[4+index].API)
+		t.Setenv("MARROW_GENESIS", network.ResolvePath(network.GenesisFile))
+		halted := startShell(t, firm, "marrow node --home node")
+		runShell(t, firm, blocks[reportBlock])
+		halted.Stop()
+		runShell(t, firm, blocks[exportBlock])
+		// The hash is always that of the first firm, so the others must export the same.
+		t.Setenv("AGREED_HASH", testnet.Must(home.ReadGenesis("firm4/successor/genesis.json")).Hash().String())
+		runShell(t, firm, blocks[installBlock])
+		startShell(t, firm, blocks[startBlock])
+	}
+	if fields := decodeFields(t, runProgram(t, cli.ExitFailure, "marrow audit --json firm4/node")); fields["disputed"] != true {
+		t.Errorf("audit of a halted home is %v, expected disputed", fields)
+	}
+	t.Setenv("MARROW_GENESIS", "firm4/successor/genesis.json")
+	successor := testnet.Must(home.ReadGenesis("firm4/successor/genesis.json"))
+	checkSuccessorGenesis(t, network.Genesis, successor)
+	// A report need not name every pair, and the successor may need the others for its quorum.
+	for index, firm := range firms[:4] {
+		if slices.Contains(successor.RegisteredKeys(), network.Genesis.Validators[index].Key) {
+			runShell(t, firm, "cp -r ../firm4/successor .\n"+blocks[installBlock])
+			startShell(t, firm, blocks[startBlock])
+		}
+	}
+	runProgram(t, 0, "marrow status --wait active --timeout 1m")
+	checkPaymentFiles(t, successor.Predecessor.Height, " --key "+network.ResolvePath(network.Members[0].Key))
+	runProgram(t, 0, "marrow audit firm4/successor-node")
+}
+
+func checkSuccessorGenesis(t *testing.T, predecessor, successor *types.Genesis) {
+	if supply, expected := testnet.Must(successor.SumSupply()), testnet.Must(predecessor.SumSupply()); supply != expected {
+		t.Errorf("supply is %d, expected %d", supply, expected)
+	}
+	if keys, expected := successor.RegisteredKeys(), predecessor.RegisteredKeys()[4:]; !slices.Equal(keys[len(keys)-len(expected):], expected) || len(keys) > 6 {
+		t.Errorf("the successor has %d validators, expected those without a pair and not a third of the stake", len(keys))
+	}
+}
+
+// checkPaymentFiles pays one file from before the fork, and one from a branch.
+func checkPaymentFiles(t *testing.T, commonHeight uint64, keyFlag string) {
+	const statement = "marrow statement member0/* --csv"
+	writeSettledPayments(t, "before.csv", "firm4/node", 1, commonHeight)
+	if output := runProgram(t, cli.ExitFailure, "marrow pay --json before.csv"+keyFlag); !bytes.Contains(output, []byte("already used")) {
+		t.Errorf("the file from before the fork gives %s, expected that an ID is already used", output)
+	}
+	if count := bytes.Count(runProgram(t, 0, statement), []byte(",transfer,")); count != 0 {
+		t.Errorf("the file from before the fork made %d transfers, expected 0", count)
+	}
+	laterCount := writeSettledPayments(t, "later.csv", "firm4/node", commonHeight+1, commonHeight+1000)
+	listed := testnet.Must(os.ReadFile("firm4/successor/later-transfers.csv"))
+	if count := bytes.Count(listed, []byte("Z,member0,")); count != laterCount || !bytes.Equal(listed, testnet.Must(os.ReadFile("firm6/successor/later-transfers-other.csv"))) {
+		t.Errorf("the export lists %d later transfers of member0, expected %d, and the same list from the other branch", count, laterCount)
+	}
+	runProgram(t, 0, "marrow pay later.csv"+keyFlag)
+	if count := bytes.Count(runProgram(t, 0, statement), []byte(",transfer,")); count < laterCount {
+		t.Errorf("the statement has %d transfers after the branch's file, expected at least %d", count, laterCount)
+	}
+}

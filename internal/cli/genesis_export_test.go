@@ -1,0 +1,169 @@
+package cli
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"marlowe.example/marrow/internal/forkwatch/forktest"
+	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/storage/usedids"
+	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/types"
+	"marlowe.example/marrow/verify"
+)
+
+func runOffline(t *testing.T, newCommand func(*app) *cobra.Command, arguments string) error {
+	command := newCommand(&app{printer: printer{stdout: io.Discard, stderr: io.Discard}})
+	command.SilenceErrors, command.SilenceUsage = true, true
+	command.SetArgs(strings.Fields(arguments))
+	return command.ExecuteContext(t.Context())
+}
+
+func runExport(t *testing.T, flags string) error {
+	return runOffline(t, (*app).newExportGenesisCommand, flags)
+}
+
+// writeForkedHomes writes the homes side0 and side1. They share 3 blocks, which change
+// keys, accounts, nodes and deposits. commonBalances are those at height 3.
+func writeForkedHomes(t *testing.T) (fork *forktest.Fork, commonBalances map[string][]uint64) {
+	t.Chdir(t.TempDir())
+	fork, commonBalances = forktest.New(testnet.Config{UseRealBLS: true}, forktest.Scenario{}), map[string][]uint64{}
+	signTreasury := func(operation *types.Operation) []byte {
+		return fork.SignTransaction(fork.CooperativeKey, types.Transaction{Member: types.TreasuryMember, Expiry: fork.ComputeExpiry(1), Operation: operation})
+	}
+	operations := [][]byte{
+		signTreasury(&types.Operation{ID: "open", Kind: types.OperationOpenAccounts, AccountCount: 2}),
+		fork.SignOperation(0, 1, &types.Operation{ID: "open", Kind: types.OperationOpenAccounts, AccountCount: 700}),
+		fork.SignOperation(0, 1, &types.Operation{ID: "observe", Kind: types.OperationRegisterObserver, TransportKey: fork.DeriveKey("observer", 0).PublicKey()}),
+		fork.SignOperation(1, 1, &types.Operation{ID: "part", Kind: types.OperationWithdraw, Node: 1, Amount: 3}),
+		fork.SignOperation(3, 1, &types.Operation{ID: "part", Kind: types.OperationWithdraw, Node: 3, Amount: 7}),
+		fork.SignOperation(4, 1, fork.NewRegistration("join", 5_00)),
+	}
+	activation := fork.SignTransaction(fork.TransportKeys[5], types.Transaction{
+		Member: testnet.FormatMemberName(4), Expiry: fork.ComputeExpiry(2), Operation: types.NewActivation(5, 0),
+	})
+	transfer := fork.SignTransfers(0, 2, types.Transfer{ID: "opened", From: testnet.NewAccount(0, 0), To: testnet.NewAccount(0, 699), Amount: 11})
+	for index, side := range fork.Sides {
+		side.AppendCommonSteps(forktest.Step{Batches: operations}, forktest.Step{Batches: [][]byte{activation, transfer}}, forktest.Step{})
+		for _, member := range side.Ledger.Registry().Members {
+			commonBalances[member.Name], _, _ = side.Ledger.BalanceRange(member.Name, 0, member.AccountCount)
+		}
+		if snapshot := side.Ledger.Snapshot(); index == 1 {
+			testnet.Must(0, side.Store.WriteSnapshot(snapshot.Height, snapshot.Root, snapshot))
+		}
+		side.AppendSteps(forktest.Step{}, forktest.Step{})
+		directory := fmt.Sprint("side", index)
+		testnet.Must(vfs.Clone(fork.FS, vfs.Default, side.Directory, getStoreDirectory(directory)))
+		testnet.Must(0, writeGenesis(filepath.Join(directory, home.GenesisFile), fork.Genesis))
+	}
+	if runOffline(t, (*app).newAuditCommand, "side0 side1") == nil {
+		t.Fatal("the audit found no fork")
+	}
+	return fork, commonBalances
+}
+
+func TestSuccessorKeepsEveryBalanceKeyAndID(t *testing.T) {
+	fork, expectedBalances := writeForkedHomes(t)
+	testnet.Must(0, runExport(t, "--home side0 --fork-report fork-report.json"))
+	testnet.Must(0, runExport(t, "--home side1 --fork-report fork-report.json --output second"))
+	for _, name := range []string{home.GenesisFile, types.GenesisBalancesFile, types.GenesisIDsFile} {
+		if !bytes.Equal(testnet.Must(os.ReadFile("successor/"+name)), testnet.Must(os.ReadFile("second/"+name))) {
+			t.Errorf("%s differs between the branches, one of which has a snapshot", name)
+		}
+	}
+	genesis := testnet.Must(readVerifiedGenesis("successor/genesis.json"))
+	state := testnet.Must(ledger.Open(genesis, fork.Scheme, os.DirFS("successor")))
+	expectedBalances[types.TreasuryMember][0] += 2000_00
+	expectedBalances[testnet.FormatMemberName(3)][0] += 7
+	for name, expected := range expectedBalances {
+		if balances, _, _ := state.BalanceRange(name, 0, 1<<20); !slices.Equal(balances, expected) {
+			t.Errorf("%s has balances %v, expected %v", name, balances, expected)
+		}
+	}
+	registry, previous := state.Registry(), fork.Sides[0].Ledger.Registry()
+	if expected := slices.Delete(slices.Clone(previous.Keys), 1, 3); !slices.Equal(registry.Keys, expected) || len(registry.Observers) != 1 {
+		t.Errorf("the successor has %d validators and %d observers, expected %d and 1", len(registry.Keys), len(registry.Observers), len(expected))
+	}
+	var ids []types.IDDigest
+	for _, finalized := range fork.Sides[0].Blocks[2:4] {
+		ids = append(ids, finalized.Result.IDs[0])
+	}
+	used := testnet.Must(usedids.Open(vfs.Default, "successor/"+types.GenesisIDsFile, genesis.Predecessor.IDsHash))
+	defer used.Close()
+	if indexes := testnet.Must(used.FindUsed(ids)); !slices.Equal(indexes, []int{0}) {
+		t.Errorf("of one ID from before and one from after the fork, %v are used, expected the first", indexes)
+	}
+}
+
+func TestExportRefusesAnUnclearChoice(t *testing.T) {
+	fork, _ := writeForkedHomes(t)
+	firstHash := fork.Sides[0].Tip.Header.Hash().String()
+	report := testnet.Must(home.ParseFile("fork-report.json", verify.ParseDocument)).ForkReport
+	report.Offenders = []types.NodeID{0, 3}
+	testnet.Must(0, os.WriteFile("forged.json", testnet.Must(json.Marshal(report)), 0o600))
+	for flags, expected := range map[string]string{
+		"--home side0":            "pass --height",
+		"--home side0 --height 6": "lacks block 6",
+		"--home side0 --height 5 --fork-report fork-report.json": "--block-hash " + firstHash,
+		"--home side1 --height 5 --block-hash " + firstHash:      "agreed branch",
+		"--home side0 --fork-report forged.json":                 "does not match",
+		"--home side0 --height 3 --remove-validator 6":           "validator 6",
+		"--home side0 --height 3 --remove-validator 0,1,2,3,4,5": "every validator",
+		"--home side0 --height 3 --output side1":                 "new directory",
+	} {
+		if err := runExport(t, flags); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s: error is %v, expected %q", flags, err, expected)
+		}
+	}
+	// This also shows that the failures left no output directory.
+	testnet.Must(0, runExport(t, "--home side0 --height 5 --fork-report fork-report.json --block-hash "+firstHash))
+}
+
+func TestChangedBalancesFileIsRefused(t *testing.T) {
+	fork, _ := writeForkedHomes(t)
+	testnet.Must(0, runExport(t, "--home side0 --height 3"))
+	genesis, path := testnet.Must(home.ReadGenesis("successor/genesis.json")), "successor/"+types.GenesisBalancesFile
+	original := testnet.Must(os.ReadFile(path))
+	moved, raised := bytes.Replace(original, []byte{0, 0, 11}, []byte{0, 11, 0}, 1), bytes.Replace(original, []byte{0, 0, 11}, []byte{0, 0, 12}, 1)
+	testnet.Must(0, os.WriteFile(path, moved, 0o600))
+	if _, err := ledger.Open(genesis, fork.Scheme, os.DirFS("successor")); err == nil || installGenesis(genesis, "successor/genesis.json", t.TempDir()) == nil {
+		t.Error("a file that moves a balance within a member was opened or installed")
+	}
+	testnet.Must(0, os.WriteFile(path, raised, 0o600))
+	genesis.Predecessor.BalancesHash = sha256.Sum256(raised)
+	if _, err := ledger.Open(genesis, fork.Scheme, os.DirFS("successor")); err == nil {
+		t.Error("a file whose balances exceed a member's total was opened")
+	}
+}
+
+// A quorum invents a sibling of a final block, with no double or surround vote.
+func TestConflictingReceiptGivesAReportThatRemovesItsSigners(t *testing.T) {
+	fork, _ := writeForkedHomes(t)
+	side := fork.Sides[0]
+	receipt := side.BuildReceipt(1, 0)
+	header := side.Blocks[0].Block.Header
+	header.View, header.SourceRound = 1_000_000, 1_999_999
+	receipt.Finality = &types.FinalityProof{Justification: fork.SignFinality(&header, fork.Genesis.ValidatorSet())}
+	testnet.Must(0, os.WriteFile("receipt.json", testnet.Must(json.Marshal(receipt)), 0o600))
+	if err := runOffline(t, (*app).newAuditCommand, "side0 --receipt receipt.json"); err == nil || !strings.Contains(err.Error(), "validators [0 1 2]") {
+		t.Fatalf("error is %v, expected the offenders 0, 1 and 2", err)
+	}
+	testnet.Must(0, runExport(t, "--home side0 --fork-report fork-report.json"))
+	genesis := testnet.Must(home.ReadGenesis("successor/genesis.json"))
+	if !reflect.DeepEqual(genesis.Validators, fork.Genesis.Validators[3:]) || genesis.TreasuryBalance != fork.Genesis.TreasuryBalance {
+		t.Errorf("the successor has %d validators and a treasury of %d, expected 2 and no penalty", len(genesis.Validators), genesis.TreasuryBalance)
+	}
+}

@@ -1,0 +1,125 @@
+package successor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/internal/audit"
+	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/replica"
+	"marlowe.example/marrow/internal/storage/archive"
+	"marlowe.example/marrow/internal/store"
+	"marlowe.example/marrow/types"
+)
+
+// Source is the finalized history of one home. It never writes, and reads no key.
+type Source struct {
+	audit.Auditor
+	home  *home.Home
+	store *store.Store
+	// archive is nil if the home has none.
+	archive *archive.Archive
+}
+
+// OpenSource opens the home of a stopped node.
+func OpenSource(directory string, scheme bls.Scheme) (s *Source, err error) {
+	h := &home.Home{Directory: directory}
+	if h.Genesis, err = home.ReadGenesis(h.ResolvePath(home.GenesisFile)); err != nil {
+		return nil, err
+	}
+	if h.Config, err = home.ReadConfig(directory); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	s = &Source{Auditor: audit.Auditor{FS: vfs.Default, Genesis: h.Genesis, GenesisFiles: os.DirFS(directory), Scheme: scheme}, home: h}
+	if s.archive, err = h.OpenArchive(vfs.Default); err != nil {
+		return nil, err
+	}
+	s.store, err = store.OpenReadOnly(vfs.Default, filepath.Join(h.DataDirectory(), replica.BlocksDirectory), h.Genesis)
+	return s, err
+}
+
+// Close closes the block store.
+func (s *Source) Close() error { return s.store.Close() }
+
+// ReadHash returns the hash of the finalized block at height.
+func (s *Source) ReadHash(height uint64) (types.Hash, error) {
+	header, err := s.store.ReadHeader(height)
+	if err != nil {
+		return types.Hash{}, fmt.Errorf("%s, which has finalized height %d, lacks block %d: %w", s.home.Directory, s.store.Tip().Header.Height, height, err)
+	}
+	return header.Hash(), nil
+}
+
+// CheckReport fails unless a branch of a verified report is, or directly extends, the
+// source's history. Only then do its validator indexes name the source's validators.
+func (s *Source) CheckReport(report *types.ForkReport) error {
+	hasBlock := func(height uint64, expected types.Hash) bool {
+		hash, err := s.ReadHash(height)
+		return err == nil && hash == expected
+	}
+	for _, branch := range report.Branches {
+		header := branch.ProvenHeader()
+		if hasBlock(header.Height, header.Hash()) || !report.LacksCommonParent && hasBlock(header.Height-1, header.ParentHash) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s has neither branch of the fork at height %d", s.home.Directory, report.Height)
+}
+
+// findSnapshotHeight returns the height of the newest snapshot up to maxHeight whose
+// root a finalized header confirms, or 0.
+func (s *Source) findSnapshotHeight(maxHeight uint64) uint64 {
+	for _, height := range slices.Backward(s.store.ListSnapshots()) {
+		if height <= maxHeight && height < s.store.Tip().Header.Height {
+			return height
+		}
+	}
+	return 0
+}
+
+// readBlocks yields consecutive blocks whose bodies and parent hashes are checked. It
+// ends after an error.
+func (s *Source) readBlocks(ctx context.Context, firstHeight, lastHeight uint64) iter.Seq2[*types.Block, error] {
+	return func(yield func(*types.Block, error) bool) {
+		parentHash, parentErr := s.ReadHash(firstHeight - 1)
+		for height := firstHeight; height <= lastHeight; height++ {
+			block, err := s.readBlock(ctx, height)
+			if err == nil && block.Header.ParentHash != parentHash {
+				err = fmt.Errorf("parent_hash is %v, expected %v", block.Header.ParentHash, parentHash)
+			}
+			if err = cmp.Or(ctx.Err(), parentErr, err); err != nil {
+				yield(nil, fmt.Errorf("block %d of %s: %w", height, s.home.Directory, err))
+				return
+			}
+			if s.OnProgress != nil {
+				s.OnProgress(height, lastHeight)
+			}
+			if parentHash = block.Header.Hash(); !yield(block, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Source) readBlock(ctx context.Context, height uint64) (*types.Block, error) {
+	block, err := s.store.ReadBlock(height)
+	if errors.Is(err, store.ErrPruned) && s.archive != nil {
+		var header *types.Header
+		if header, err = s.store.ReadHeader(height); err == nil {
+			block, err = s.archive.ReadBlock(ctx, header)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w; an export needs a home that has every block, or its archive", err)
+	}
+	return block, block.CheckBody()
+}

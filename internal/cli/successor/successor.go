@@ -1,0 +1,121 @@
+// Package successor exports the genesis of a network that continues from a finalized
+// block of another one. Its files depend only on that block and on the Options.
+package successor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/storage/usedids"
+	"marlowe.example/marrow/types"
+)
+
+// Options are what the members agree on.
+type Options struct {
+	Height uint64
+	// Time is the successor's genesis time. The zero value selects the block's time.
+	Time time.Time
+	ledger.Exclusions
+}
+
+// ApplyReport excludes the offenders of a verified report. Only conflicting votes cost a
+// deposit, so the offenders of a report without evidence are removed with theirs.
+func (o *Options) ApplyReport(report *types.ForkReport) {
+	if offenders := types.NewBitmap(report.Offenders...); report.LacksEvidence {
+		o.Removed = o.Removed.Union(offenders)
+	} else {
+		o.Penalized = offenders
+	}
+}
+
+// exporter is the state of one pass over the blocks.
+type exporter struct {
+	source *Source
+	// proofs are the proofs of possession of all registered keys.
+	proofs map[bls.PublicKey]bls.Signature
+	state  *ledger.Ledger
+	header types.Header
+}
+
+// Export writes the balances and the used IDs to outputDirectory, and returns the
+// genesis that commits to them.
+func Export(ctx context.Context, source *Source, options Options, outputDirectory string) (*types.Genesis, error) {
+	e := &exporter{source: source, proofs: map[bls.PublicKey]bls.Signature{}, header: source.Genesis.Header()}
+	for _, founder := range source.Genesis.Validators {
+		e.proofs[founder.Key] = founder.ProofOfPossession
+	}
+	idsHash, err := e.replayAndWriteIDs(ctx, options.Height, filepath.Join(outputDirectory, types.GenesisIDsFile))
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.Create(filepath.Join(outputDirectory, types.GenesisBalancesFile))
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := e.state.ExportGenesis(options.Exclusions, file)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return nil, err
+	}
+	if len(genesis.Validators) == 0 {
+		return nil, fmt.Errorf("every validator that is active at height %d is penalized or removed", options.Height)
+	}
+	genesis.Time = cmp.Or(options.Time, source.Genesis.SlotEnd(e.header.Slot)).UTC()
+	genesis.Predecessor.BlockHash, genesis.Predecessor.IDsHash = e.header.Hash(), idsHash
+	for index := range genesis.Validators {
+		genesis.Validators[index].ProofOfPossession = e.proofs[genesis.Validators[index].Key]
+	}
+	_, err = e.state.SumSupply()
+	return genesis, cmp.Or(err, genesis.Validate())
+}
+
+// replayAndWriteIDs reads each block up to height once. It executes only those above
+// the newest snapshot.
+func (e *exporter) replayAndWriteIDs(ctx context.Context, height uint64, path string) (idsHash types.Hash, err error) {
+	state, replayer, err := e.source.StartReplay(e.source.store, e.source.findSnapshotHeight(height))
+	if err != nil {
+		return idsHash, err
+	}
+	e.state = state
+	inherited, err := e.source.home.OpenInheritedIDs()
+	if err != nil {
+		return idsHash, err
+	}
+	defer inherited.Close()
+	blocks := func(yield func(*types.Block, error) bool) {
+		for block, err := range e.source.readBlocks(ctx, 1, height) {
+			if err == nil && block.Header.Height > state.Registry().Height {
+				err = replayer.ApplyBlock(block)
+			}
+			if err == nil {
+				e.recordBlock(block)
+			}
+			if !yield(block, err) {
+				return
+			}
+		}
+	}
+	return usedids.Export(ctx, vfs.Default, path, blocks, inherited)
+}
+
+// recordBlock collects proofs of possession, which a state of version 1 does not hold.
+func (e *exporter) recordBlock(block *types.Block) {
+	hasNewKeys := block.Header.KeysHash != e.header.KeysHash
+	if e.header = block.Header; !hasNewKeys {
+		return
+	}
+	for item := range block.Items() {
+		if item.IsOperation && item.Outcome == types.OutcomeSettled {
+			operation := item.Operation()
+			e.proofs[operation.ValidatorKey] = cmp.Or(e.proofs[operation.ValidatorKey], operation.ProofOfPossession)
+		}
+	}
+}

@@ -1,0 +1,174 @@
+package ledger
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"marlowe.example/marrow/types"
+)
+
+// balancesFilePrefix names the format and its version. One unsigned LEB128 balance
+// per account follows, in the order of Genesis.ListMembers.
+const balancesFilePrefix = "marrow-genesis-balances 1\n"
+
+// Exclusions are the keys that do not validate on a successor network.
+type Exclusions struct {
+	// Penalized keys lose their deposits to the treasury. Those of Removed keys return
+	// to their members.
+	Penalized, Removed types.Bitmap
+}
+
+// ExportGenesis returns the genesis of a network that continues from the committed
+// state, and writes its balances file to output. The caller sets the time, the block
+// and IDs hashes, and the proofs of possession that the state lacks.
+func (l *Ledger) ExportGenesis(exclusions Exclusions, output io.Writer) (*types.Genesis, error) {
+	registry, genesis := l.Registry(), new(*l.genesis)
+	for index := range exclusions.Removed.All() {
+		if registry.FindValidator(index) == nil {
+			return nil, fmt.Errorf("validator %d cannot be removed: it is not registered at height %d", index, registry.Height)
+		}
+	}
+	genesis.Version, genesis.Members = types.GenesisVersion, nil
+	genesis.SetParameters(&registry.Parameters)
+	var credits map[string]uint64
+	genesis.Validators, credits = registry.exportValidators(exclusions)
+
+	hasher := sha256.New()
+	writer := bufio.NewWriter(io.MultiWriter(output, hasher))
+	_, _ = writer.WriteString(balancesFilePrefix) // Flush returns the first error.
+	for index := range registry.Members {
+		member := &registry.Members[index]
+		balances, _, err := l.BalanceRange(member.Name, 0, member.AccountCount)
+		if err != nil {
+			return nil, err
+		}
+		balances[0] += credits[member.Name]
+		exported := types.GenesisMember{
+			Name: member.Name, OwnerKey: member.OwnerKey, PaymentKeys: member.PaymentKeys,
+			AccountCount: member.AccountCount, Restrictions: member.Restrictions,
+		}
+		for _, balance := range balances {
+			exported.Balance += balance
+			_, _ = writer.Write(binary.AppendUvarint(writer.AvailableBuffer(), balance))
+		}
+		genesis.Members = append(genesis.Members, exported)
+	}
+	if err := writer.Flush(); err != nil {
+		return nil, err
+	}
+	treasury := genesis.Members[0]
+	genesis.CooperativeKey, genesis.TreasuryBalance, genesis.Members = treasury.OwnerKey, treasury.Balance, genesis.Members[1:]
+	genesis.Predecessor = &types.Predecessor{
+		GenesisHash: l.genesis.Hash(), Height: registry.Height, BalancesHash: types.Hash(hasher.Sum(nil)), Observers: registry.exportObservers(),
+		TreasuryAccountCount: treasury.AccountCount, TreasuryPaymentKeys: treasury.PaymentKeys, TreasuryRestrictions: treasury.Restrictions,
+	}
+	return genesis, nil
+}
+
+// exportValidators returns the active validators that remain, and by member the sum of
+// all other deposits.
+func (r *Registry) exportValidators(exclusions Exclusions) (validators []types.GenesisValidator, credits map[string]uint64) {
+	penalized, removed := r.listDepositHolders(exclusions.Penalized), r.listDepositHolders(exclusions.Removed)
+	credits = map[string]uint64{}
+	for index := range r.Validators {
+		switch v := &r.Validators[index]; {
+		case penalized.Has(v.Index):
+			credits[types.TreasuryMember] += v.Deposit()
+		case removed.Has(v.Index) || v.Status != StatusActive:
+			credits[v.Member] += v.Deposit()
+		default:
+			credits[v.Member] += v.Deposit() - v.Bonded
+			validators = append(validators, types.GenesisValidator{
+				Member: v.Member, Key: v.Key, ProofOfPossession: v.ProofOfPossession, TransportKey: v.TransportKey, Addresses: v.Addresses, Deposit: v.Bonded,
+			})
+		}
+	}
+	return validators, credits
+}
+
+// listDepositHolders returns the validators whose deposits answer for keys.
+func (r *Registry) listDepositHolders(keys types.Bitmap) (holders types.Bitmap) {
+	for key := range keys.All() {
+		if r.HasDeposit(key) {
+			holders.Add(r.FindDepositHolder(key).Index)
+		}
+	}
+	return holders
+}
+
+func (r *Registry) exportObservers() (observers []types.GenesisObserver) {
+	for _, observer := range r.Observers {
+		if !observer.IsRemoved {
+			observers = append(observers, types.GenesisObserver{Member: observer.Member, TransportKey: observer.TransportKey, Addresses: observer.Addresses})
+		}
+	}
+	return observers
+}
+
+// loadGenesisBalances returns the balances at height 0, in the order of ListMembers.
+func loadGenesisBalances(genesis *types.Genesis, genesisFiles fs.FS) (*balanceTable, error) {
+	if genesis.Predecessor == nil {
+		return buildFoundingBalances(genesis), nil
+	}
+	if genesisFiles == nil {
+		return nil, fmt.Errorf("a successor genesis needs its %s", types.GenesisBalancesFile)
+	}
+	file, err := genesisFiles.Open(types.GenesisBalancesFile)
+	if err != nil {
+		return nil, fmt.Errorf("a successor genesis needs its balances, which 'marrow genesis install' copies: %w", err)
+	}
+	defer file.Close()
+	balances, err := decodeBalances(genesis, file)
+	if err != nil {
+		return nil, fmt.Errorf("%s does not match the genesis: %w", types.GenesisBalancesFile, err)
+	}
+	return balances, nil
+}
+
+func buildFoundingBalances(genesis *types.Genesis) *balanceTable {
+	balances, endIndex := new(balanceTable), uint32(0)
+	for _, member := range genesis.ListMembers() {
+		firstIndex := endIndex
+		endIndex += member.AccountCount
+		balances.grow(endIndex)
+		balances.addDelta(firstIndex, member.Balance)
+		for index := firstIndex + 1; member.OtherBalance > 0 && index < endIndex; index++ {
+			balances.addDelta(index, member.OtherBalance)
+		}
+	}
+	return balances
+}
+
+// decodeBalances checks each member's total, which is all that the genesis shows.
+func decodeBalances(genesis *types.Genesis, input io.Reader) (*balanceTable, error) {
+	hasher := sha256.New()
+	reader := bufio.NewReader(io.TeeReader(input, hasher))
+	if prefix, _ := reader.ReadSlice('\n'); string(prefix) != balancesFilePrefix {
+		return nil, fmt.Errorf("file starts with %.32q, expected %q", prefix, balancesFilePrefix)
+	}
+	balances, index := new(balanceTable), uint32(0)
+	for _, member := range genesis.ListMembers() {
+		remaining, endIndex := member.Balance+uint64(member.AccountCount-1)*member.OtherBalance, index+member.AccountCount
+		for balances.grow(endIndex); index < endIndex; index++ {
+			balance, err := binary.ReadUvarint(reader)
+			if err != nil || balance > remaining || index+1 == endIndex && balance != remaining {
+				return nil, errors.Join(fmt.Errorf("the balances of member %s do not sum to its total", member.Name), err)
+			}
+			if remaining -= balance; balance > 0 {
+				balances.addDelta(index, balance)
+			}
+		}
+	}
+	if _, err := io.Copy(io.Discard, reader); err != nil {
+		return nil, err
+	}
+	if hash := types.Hash(hasher.Sum(nil)); hash != genesis.Predecessor.BalancesHash {
+		return nil, fmt.Errorf("SHA-256 is %v, expected %v", hash, genesis.Predecessor.BalancesHash)
+	}
+	return balances, nil
+}
