@@ -8,12 +8,14 @@ import (
 	"marlowe.example/marrow/verify"
 )
 
+const stepsPathFormat = "/v1/steps?from_era=%d"
+
 // followSets advances the verifier to the node's current validator set.
 func (c *Client) followSets(ctx context.Context, current *attempt) error {
 	return runExclusively(ctx, c.checkpointSemaphore, func() error {
 		for verifier := c.config.Verifier; ; {
 			era := verifier.LatestEra()
-			page, err := fetchProof[StepList](ctx, c, current, "/v1/steps?from_era=%d", era)
+			page, err := fetchProof[StepList](ctx, c, current, stepsPathFormat, era)
 			if err != nil || page.CurrentEra <= era {
 				return err
 			}

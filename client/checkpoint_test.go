@@ -2,6 +2,9 @@ package client_test
 
 import (
 	"errors"
+	"io"
+	"net/http"
+	"strings"
 	"testing"
 
 	"marlowe.example/marrow/client"
@@ -79,4 +82,20 @@ func TestForgedStepsAreRefused(t *testing.T) {
 	})}})
 	_, err := c.GetOutcome(t.Context(), "member-0", "old")
 	apitest.AssertEqual(t, "error is ErrInvalidResponse", errors.Is(err, client.ErrInvalidResponse), true)
+}
+
+// incompleteTransport answers like a node that has not backfilled the block.
+type incompleteTransport struct{}
+
+func (incompleteTransport) RoundTrip(*http.Request) (*http.Response, error) {
+	return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: io.NopCloser(strings.NewReader(`{"code":"history_incomplete"}`))}, nil
+}
+
+func TestReceiptOfTheCurrentEraNeedsNoBackfill(t *testing.T) {
+	network, node := startNetwork(t)
+	withdrawFounders(network)
+	network.FinalizeBlock(network.SignTransfer(0, 1, "a", 1, 0))
+	c := network.NewClient(client.Config{URLs: []string{node.URL}, MaxAttempts: 1, Transport: routingTransport{"/v1/blocks/4/proof": incompleteTransport{}}})
+	receipt := testnet.Must(c.GetOutcome(t.Context(), "member-0", "a")).Receipt
+	apitest.AssertEqual(t, "error", verify.NewWithScheme(network.Genesis, network.Scheme).VerifyReceipt(receipt), nil)
 }

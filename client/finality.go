@@ -133,6 +133,16 @@ func (c *Client) fetchChainProof(ctx context.Context, current *attempt, verifier
 	return proof, markInvalid(verifier.VerifyBlock(fromEra, &proof.Finality, proof.Steps))
 }
 
+// fetchSetProof returns a proof from the steps to the current set, which a node has
+// before it has backfilled the block. It returns nil unless verifier accepts it.
+func (c *Client) fetchSetProof(ctx context.Context, current *attempt, verifier *verify.Verifier, finality *types.FinalityProof) *ChainProof {
+	page, err := fetchProof[StepList](ctx, c, current, stepsPathFormat, verifier.RootEra())
+	if err != nil || verifier.VerifyBlock(0, finality, page.Steps) != nil {
+		return nil
+	}
+	return &ChainProof{Finality: *finality, Steps: page.Steps}
+}
+
 // chainProofKey includes the newest era, because a later checkpoint needs a later proof.
 type chainProofKey struct {
 	blockHash          types.Hash
@@ -163,6 +173,11 @@ func (c *Client) AttachSteps(ctx context.Context, receipt *types.Receipt, verifi
 	proof, err := computeShared(ctx, c.chainProofs, key, func() (proof *ChainProof, err error) {
 		err = c.retry(ctx, func(current *attempt) (err error) {
 			proof, err = c.fetchChainProof(ctx, current, verifier, key.fromEra, header)
+			if GetCode(err) == CodeHistoryIncomplete {
+				if proof = c.fetchSetProof(ctx, current, verifier, receipt.Finality); proof != nil {
+					return nil
+				}
+			}
 			return err
 		})
 		return proof, err

@@ -118,6 +118,11 @@ func TestVersion1NetworkContinuesUnderTheCurrentRules(t *testing.T) {
 	})
 	w.requireFields(w.runJSON(0, "validator list")["validators"].([]any)[1], jsonObject{"deposit": "999998.00"})
 
+	w.writeFile("checkpoint.json", w.runMarrow(0, "checkpoint").stdout)
+	w.runMarrow(0, "receipt member0 invoice-1 --receipt old.json")
+	w.runMarrow(0, "verify old.json --checkpoint checkpoint.json")
+	w.runMarrow(0, "verify old.json --checkpoint documents/checkpoint-latest.json")
+
 	process.StopAll(nodes[2:3])
 	w.requireNoError(os.RemoveAll(w.resolvePath("network/nodes/2/data")))
 	_, nodes[2] = w.startGoldenNode("network", 2, basePort)
