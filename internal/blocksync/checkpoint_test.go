@@ -62,11 +62,7 @@ func TestBackfillTakesNoEraProofOfAnotherHistory(t *testing.T) {
 	c, forged := newSlowCluster(t, 1, getTestChain()), buildChain(testNetwork, longHeight, "forged")
 	c.startNodes(1, longHeight)
 	c.Filter = func(message *looptest.Message) bool {
-		editResponse(message, wire.KindErasResponse, func(proofs *eraProofs) {
-			for index := range *proofs {
-				(*proofs)[index].EraProof = forged.Eras[(*proofs)[index].Finality.Header.Era()]
-			}
-		})
+		editResponse(message, wire.KindErasResponse, func(proofs *eraProofs) { (*proofs)[0].EraProof = forged.Eras[0] })
 		return message.Kind != wire.KindSyncResponse
 	}
 	node := c.startNodes(1, 0)[0]

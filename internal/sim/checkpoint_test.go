@@ -4,8 +4,12 @@ import (
 	"slices"
 	"testing"
 
+	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/slasher"
+	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/types"
 )
 
 func TestEmptyDiskSyncsAfterAllFoundersHaveLeft(t *testing.T) {
@@ -47,4 +51,35 @@ func TestWithdrawnKeysCannotGetARestoredValidatorSlashed(t *testing.T) {
 	if status := s.Registry().Validators[victim.Node].Status; status != ledger.StatusActive {
 		t.Errorf("restored validator with 100 of 1700 stake has status %s, expected %s", status, ledger.StatusActive)
 	}
+}
+
+func TestFounderThatWasAQuorumSignsNothingFromAnEmptyDisk(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{10_000, 1000, 1000, 1000}})
+	founder := s.Hosts[0]
+	s.SubmitOperation(0, &types.Operation{Kind: types.OperationWithdraw, Amount: 9000})
+	s.WaitWithin(stepTimeout, "era 1", func() bool { return s.Registry().Set.Era() == 1 })
+	s.WaitForBlocks(3, s.Hosts...)
+	heal := s.Isolate(founder)
+	founder.Restore(Backup{})
+	founder.Start()
+	if s.RunFor(20 * Slot); founder.Height() != 0 || !founder.HasRole(peers.RoleSyncing) {
+		t.Fatalf("isolated founder has height %d and role %v, expected no block and no signature", founder.Height(), founder.Replica().Peers.Role())
+	}
+	heal()
+	s.WaitForRole(peers.RoleActive, founder)
+}
+
+func TestWithdrawnKeysCannotHaltARestoredValidator(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{1000, 1000, 1000, 1000, 100}, UnbondingBlocks: 4})
+	victim := s.Hosts[4]
+	backup, sibling := victim.TakeBackup(), victim.Replica().Chain.Finality().Header
+	added := s.replaceFounders(slices.Clone(s.Hosts[:4])...)
+	victim.Restore(backup)
+	victim.Start()
+	sibling.OutcomeRoot = types.Hash{1}
+	forged := &slasher.Branch{Proof: types.FinalityProof{Justification: s.SignFinality(&sibling, s.Genesis.ValidatorSet())}}
+	if err := victim.Replica().Context.Dispatch(added[0].Peer(), wire.KindForkNotice, codec.Encode(forged)); err != nil {
+		t.Fatal(err)
+	}
+	s.WaitForRole(peers.RoleActive, victim)
 }
