@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/api/apitest"
 	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -30,4 +31,19 @@ func TestExpiredNeedsAFinalizedBlockTime(t *testing.T) {
 	if results, err := c.SubmitAndWait(t.Context(), network.SignTransfer(0, 1, "a", 1, 0)); err == nil {
 		t.Errorf("status is %s for a transaction that is valid for 5 more minutes, expected ErrInvalidResponse", results[0].Outcomes[0].Status)
 	}
+}
+
+func TestAnotherNodeExposesAFalseExpiry(t *testing.T) {
+	network, node := startNetwork(t)
+	other, transaction := network.AddNode(apitest.Options{}), network.SignTransfer(0, 1, "a", 1, 0)
+	network.FinalizeBlock(transaction)
+	network.FinalizeBlockAfter(time.Hour, nil)
+	isFirstResponse := true
+	transport := routingTransport{"/v1/transactions": editJSON(func(response *client.SubmitResponse) {
+		if isFirstResponse {
+			isFirstResponse, response.Proofs, response.Results[0].Outcomes[0] = false, nil, client.Outcome{ID: "a", Status: types.StatusExpired}
+		}
+	})}
+	c := network.NewClient(client.Config{URLs: []string{node.URL, other.URL}, Transport: transport})
+	apitest.AssertResults(t, testnet.Must(c.SubmitAndWait(t.Context(), transaction)), "settled")
 }

@@ -90,5 +90,5 @@ func (c *Client) verifyLookups(ctx context.Context, current *attempt, query Look
 			return markInvalid(err)
 		}
 	}
-	return c.verifyExpiredLookups(ctx, current, query.Expiry, response.Lookups)
+	return c.verifyExpiredLookups(ctx, current, query, response.Lookups)
 }

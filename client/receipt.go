@@ -113,7 +113,7 @@ func (c *Client) collectLeaves(blocks map[uint64]*provenBlock, raw *types.RawTra
 func parseCode(o *Outcome) (code types.Outcome, isValid bool) {
 	switch {
 	case o.Error != nil:
-		return 0, o.Status == ""
+		return 0, o.Status == "" && (o.Error.Code == CodeIDConflict || o.Error.Code == CodePartialRepeat)
 	case o.Status == types.StatusRejected:
 		code, err := types.ParseOutcome(o.Reason)
 		return code, err == nil && code > types.OutcomeDuplicate

@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"sync/atomic"
 	"time"
+
+	"marlowe.example/marrow/internal/base/strictjson"
 )
 
 const (
@@ -168,7 +170,14 @@ func fetchJSON[T any](ctx context.Context, c *Client, current *attempt, r reques
 		return nil, err
 	}
 	response := new(T)
-	return response, markInvalid(json.Unmarshal(data, response))
+	return response, decodeResponse(data, response)
+}
+
+func decodeResponse(data []byte, response any) error {
+	if err := strictjson.CheckMemory(data, response); err != nil {
+		return markInvalid(err)
+	}
+	return markInvalid(json.Unmarshal(data, response))
 }
 
 func markInvalid(err error) error {

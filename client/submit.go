@@ -182,8 +182,8 @@ func (c *Client) sendTransactions(ctx context.Context, current *attempt, transac
 		return nil, err
 	}
 	response := new(SubmitResponse)
-	if err := json.Unmarshal(body, response); err != nil {
-		return nil, markInvalid(err)
+	if err := decodeResponse(body, response); err != nil {
+		return nil, err
 	}
 	return response, c.verifyResponse(ctx, current, transactions, response)
 }

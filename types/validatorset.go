@@ -16,7 +16,8 @@ type NodeID uint32
 
 const (
 	// MaxValidators bounds the validator indexes that a network ever assigns.
-	MaxValidators = 1 << 16
+	MaxValidators            = 1 << 16
+	maxDenseIndexesPerMember = 16
 	// FirstObserverID is the NodeID of observer 0.
 	FirstObserverID NodeID = 1_000_000
 )
@@ -43,7 +44,8 @@ func (v *Validator) Code(c *codec.Coder) {
 type ValidatorSet struct {
 	era        uint64
 	validators []Validator
-	// byIndex is dense, so that weighing a signer set needs no search.
+	// byIndex is dense, so that weighing a signer set needs no search. It ends where it
+	// would take memory out of proportion to validators.
 	byIndex    []*Validator
 	totalStake uint64
 	hash       Hash
@@ -57,15 +59,16 @@ func NewValidatorSet(era uint64, validators []Validator) (*ValidatorSet, error) 
 	}
 	set := &ValidatorSet{era: era, validators: validators}
 	for position, validator := range validators {
-		gap := int(validator.Index) - len(set.byIndex)
-		if gap < 0 || validator.Index >= MaxValidators {
+		if position > 0 && validator.Index <= validators[position-1].Index || validator.Index >= MaxValidators {
 			return nil, fmt.Errorf("validator index %d is out of order or not below %d", validator.Index, MaxValidators)
 		}
 		if set.totalStake+validator.Stake <= set.totalStake {
 			return nil, fmt.Errorf("stake %d of validator %d is zero or overflows the total", validator.Stake, validator.Index)
 		}
 		set.totalStake += validator.Stake
-		set.byIndex = append(append(set.byIndex, make([]*Validator, gap)...), &validators[position])
+		if int(validator.Index) < maxDenseIndexesPerMember*len(validators) {
+			set.byIndex = append(append(set.byIndex, make([]*Validator, int(validator.Index)-len(set.byIndex))...), &validators[position])
+		}
 	}
 	set.hash = HashInDomain("validator-set", set)
 	return set, nil
@@ -85,11 +88,20 @@ func (s *ValidatorSet) TotalStake() uint64 { return s.totalStake }
 
 // Find returns the read-only member with index, or nil.
 func (s *ValidatorSet) Find(index NodeID) *Validator {
-	if uint64(index) >= uint64(len(s.byIndex)) {
-		return nil
+	if uint64(index) < uint64(len(s.byIndex)) {
+		return s.byIndex[index]
 	}
-	return s.byIndex[index]
+	return s.searchMember(index)
 }
+
+func (s *ValidatorSet) searchMember(index NodeID) *Validator {
+	if position, exists := slices.BinarySearchFunc(s.validators, Validator{Index: index}, compareIndexes); exists {
+		return &s.validators[position]
+	}
+	return nil
+}
+
+func compareIndexes(left, right Validator) int { return cmp.Compare(left.Index, right.Index) }
 
 // SumStake returns the stake of the members among indexes.
 func (s *ValidatorSet) SumStake(indexes Bitmap) uint64 {
@@ -133,14 +145,17 @@ func (s *ValidatorSet) BuildQuorumCheck(signature *Multisignature, message []byt
 // stake those that left, by ascending index.
 func (s *ValidatorSet) ListChanges(next *ValidatorSet) []Validator {
 	var changes []Validator
-	for index := range NodeID(max(len(s.byIndex), len(next.byIndex))) {
-		before, after := s.Find(index), next.Find(index)
-		if after != nil && (before == nil || *before != *after) {
-			changes = append(changes, *after)
-		} else if after == nil && before != nil {
-			changes = append(changes, Validator{Index: index, Key: before.Key})
+	for _, after := range next.validators {
+		if before := s.Find(after.Index); before == nil || *before != after {
+			changes = append(changes, after)
 		}
 	}
+	for _, before := range s.validators {
+		if next.Find(before.Index) == nil {
+			changes = append(changes, Validator{Index: before.Index, Key: before.Key})
+		}
+	}
+	slices.SortFunc(changes, compareIndexes)
 	return changes
 }
 
@@ -148,7 +163,7 @@ func (s *ValidatorSet) ListChanges(next *ValidatorSet) []Validator {
 // ListChanges returns for that set.
 func (s *ValidatorSet) ApplyChanges(changes []Validator) (*ValidatorSet, error) {
 	validators := slices.Concat(changes, s.validators)
-	slices.SortStableFunc(validators, func(left, right Validator) int { return cmp.Compare(left.Index, right.Index) })
+	slices.SortStableFunc(validators, compareIndexes)
 	validators = slices.CompactFunc(validators, func(left, right Validator) bool { return left.Index == right.Index })
 	validators = slices.DeleteFunc(validators, func(validator Validator) bool { return validator.Stake == 0 })
 	next, err := NewValidatorSet(s.era+1, validators)

@@ -122,7 +122,7 @@ func (s session) verifyBlock(proof *types.FinalityProof, eras []types.EraProof, 
 		return err
 	}
 	header := &proof.Header
-	isCommitted, err := s.checkCommitment(header, steps)
+	isCommitted, err := s.checkCommitment(proof, steps)
 	switch {
 	case err != nil:
 		return err
@@ -152,19 +152,20 @@ func (s session) findVotingSet(proof *types.FinalityProof) (*types.ValidatorSet,
 }
 
 // checkCommitment reports whether the last of the added steps is trusted and
-// commits to header.
-func (s session) checkCommitment(header *types.Header, steps []types.ProofStep) (isCommitted bool, err error) {
+// commits to proof.Header.
+func (s session) checkCommitment(proof *types.FinalityProof, steps []types.ProofStep) (isCommitted bool, err error) {
 	if len(steps) == 0 {
 		return false, nil
 	}
-	last := &steps[len(steps)-1]
+	last, header := &steps[len(steps)-1], &proof.Header
 	if last.Header.Height < header.Height {
 		if !last.HasNextSet() || len(last.HistoryPath) > 0 {
 			err = errors.New("a step below the proven block must have a validator set and no history path")
 		}
 		return false, err
 	}
-	if stepTime := s.genesis.SlotEnd(last.Header.Slot); stepTime.Sub(s.genesis.SlotEnd(header.Slot)) > maxStepLead && time.Until(stepTime) > maxStepLead {
+	stepTime := s.genesis.SlotEnd(last.Header.Slot)
+	if stepTime.Sub(s.genesis.SlotEnd(proof.ProvenHeader().Slot)) > maxStepLead && time.Until(stepTime) > maxStepLead {
 		return false, fmt.Errorf("block %d has time %v, which is more than %v ahead of the local clock", last.Header.Height, stepTime, maxStepLead)
 	}
 	root := s.sets.findEntry(s.rootEra)

@@ -5,8 +5,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
+
+	"marlowe.example/marrow/internal/base/strictjson"
 )
 
 // MaxDocumentBytes bounds a document. It holds about 30,000 era proofs.
@@ -20,7 +21,7 @@ func DecodeStrict(data []byte, document any) error {
 	if err := checkSize(data); err != nil {
 		return err
 	}
-	if err := checkShape(data, reflect.TypeOf(document)); err != nil {
+	if err := strictjson.CheckShape(data, document); err != nil {
 		return fmt.Errorf("decode document: %w", err)
 	}
 	if err := json.Unmarshal(data, document); err != nil {

@@ -119,12 +119,14 @@ func (p *eraProofs) matchesRequest(eras store.Range) bool {
 	return p != nil && len(*p) > 0 && uint64(len(*p)-1) <= eras.Last-eras.First
 }
 
-// stepsRequest asks for the first steps from the set of fromEra to that of toEra.
-type stepsRequest struct{ fromEra, toEra uint64 }
+// stepsRequest asks for the first steps from the set of fromEra to that of toEra, each
+// with a history path to the block at pathHeight if the server has the headers.
+type stepsRequest struct{ fromEra, toEra, pathHeight uint64 }
 
 func (r *stepsRequest) Code(c *codec.Coder) {
 	c.Uint64(&r.fromEra)
 	c.Uint64(&r.toEra)
+	c.Uint64(&r.pathHeight)
 }
 
 type proofSteps []types.ProofStep

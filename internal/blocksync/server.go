@@ -178,6 +178,9 @@ func (s *server) readEras(request *erasRequest) (*eraProofs, error) {
 
 func (s *server) readSteps(request *stepsRequest) (*proofSteps, error) {
 	steps, err := s.prover.ProveSet(request.fromEra, request.toEra, maxErasPerResponse)
+	for index := range steps {
+		steps[index].HistoryPath, _ = s.prover.ReadHistoryPath(steps[index].Header.Height, request.pathHeight)
+	}
 	return (*proofSteps)(&steps), err
 }
 

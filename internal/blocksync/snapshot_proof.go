@@ -15,6 +15,9 @@ type provenStep struct {
 	fromEra uint64
 	step    *types.ProofStep
 	next    types.TrustedSet
+	// isAncestor is set if the offer commits to the step's block. Withdrawn keys can
+	// forge a step that leads to a real set.
+	isAncestor bool
 }
 
 // findNextEra returns the lowest era after that of d.set whose set the download
@@ -36,7 +39,7 @@ func (d *snapshotDownload) findNextEra() uint64 {
 // set: the proof steps up to its root's era, then its two finality proofs.
 func (y *stateSync) proveOffer(d *snapshotDownload) {
 	if era := d.findNextEra(); era > d.set.Era() {
-		y.requestSteps(d, stepsRequest{fromEra: d.set.Era(), toEra: era})
+		y.requestSteps(d, stepsRequest{fromEra: d.set.Era(), toEra: era, pathHeight: d.offer.getHeight() + 1})
 		return
 	}
 	var writer *store.SnapshotWriter
@@ -45,7 +48,9 @@ func (y *stateSync) proveOffer(d *snapshotDownload) {
 		verify: func() error { return y.verifyOffer(d) },
 		write: func() (err error) {
 			for _, proven := range d.steps {
-				y.prover.AddStep(proven.fromEra, proven.step, proven.next)
+				if proven.isAncestor {
+					y.prover.AddStep(proven.fromEra, proven.step, proven.next)
+				}
 			}
 			writer, err = y.store.CreateSnapshot(&d.offer.manifest.Finality, d.offer.manifest.Root)
 			return err
@@ -101,8 +106,9 @@ func (y *stateSync) verifySteps(d *snapshotDownload, steps proofSteps, toEra uin
 		if trusted := d.checkpoint; trusted != nil && next.Era() == trusted.Set.Era() && (next.Hash() != trusted.Set.Hash() || next.Turnover != trusted.Set.Turnover) {
 			return nil, fmt.Errorf("set of era %d is not that of the trusted checkpoint", next.Era())
 		}
+		isAncestor := d.offer.rootProof.ProvenHeader().CheckAncestor(&steps[index].Header, steps[index].HistoryPath) == nil
 		steps[index].HistoryPath = nil
-		proven, set = append(proven, provenStep{fromEra: set.Era(), step: &steps[index], next: next}), next
+		proven, set = append(proven, provenStep{fromEra: set.Era(), step: &steps[index], next: next, isAncestor: isAncestor}), next
 	}
 	return proven, nil
 }

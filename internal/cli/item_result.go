@@ -96,7 +96,7 @@ func checkIncluded(outcome *client.Outcome) error {
 	case outcome.Error != nil:
 		return outcome.Error
 	case outcome.Status == types.StatusExpired:
-		return fmt.Errorf("the transaction with ID %q expired and changed nothing: check the signing machine's clock, and sign it again with the same ID", outcome.ID)
+		return fmt.Errorf("the transaction with ID %q expired, and the node has no outcome for it: check the signing machine's clock, and sign it again with the same ID", outcome.ID)
 	}
 	return nil
 }

@@ -133,7 +133,7 @@ func (r *paymentRun) reportResults(sendErr error) error {
 	case err != nil:
 		return WithExitCode(ExitUnknownOutcome, fmt.Errorf("the run is incomplete: %w\nRun the same file again, which pays nothing twice", err))
 	case summary.ExpiredCount > 0:
-		return fmt.Errorf("%d rows expired unpaid: check this machine's clock and 'marrow status', and run the same file again", summary.ExpiredCount)
+		return fmt.Errorf("%d rows expired without an outcome: check this machine's clock and 'marrow status', and run the same file again", summary.ExpiredCount)
 	case summary.RejectedCount > 0:
 		return fmt.Errorf("%d of %d rows were rejected, and %s has the reasons; a new attempt needs a new id for each", summary.RejectedCount, summary.RowCount, r.results.path)
 	}

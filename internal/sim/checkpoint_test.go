@@ -53,11 +53,12 @@ func TestWithdrawnKeysCannotGetARestoredValidatorSlashed(t *testing.T) {
 	}
 }
 
-func TestFounderThatWasAQuorumSignsNothingFromAnEmptyDisk(t *testing.T) {
-	s := startScript(t, Config{Stakes: []uint64{10_000, 1000, 1000, 1000}})
+func TestOnlyFounderSignsNothingFromAnEmptyDisk(t *testing.T) {
+	s := startScript(t, Config{Stakes: EqualStakes(1)})
 	founder := s.Hosts[0]
-	s.SubmitOperation(0, &types.Operation{Kind: types.OperationWithdraw, Amount: 9000})
-	s.WaitWithin(stepTimeout, "era 1", func() bool { return s.Registry().Set.Era() == 1 })
+	s.AddHost(s.registerValidator(0, 10)).Start()
+	s.SubmitOperation(0, &types.Operation{Kind: types.OperationWithdraw, Amount: 1})
+	s.WaitWithin(stepTimeout, "a new era", func() bool { return s.Registry().Set.Era() > 0 })
 	s.WaitForBlocks(3, s.Hosts...)
 	heal := s.Isolate(founder)
 	founder.Restore(Backup{})

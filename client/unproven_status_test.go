@@ -1,0 +1,55 @@
+package client_test
+
+import (
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/api/apitest"
+	"marlowe.example/marrow/internal/testnet"
+)
+
+func TestErrorOfOneOutcomeNeedsAProof(t *testing.T) {
+	network, node := startNetwork(t)
+	network.StartFinalizing()
+	isFirstResponse := true
+	c := network.NewClient(client.Config{URLs: []string{node.URL}, MaxAttempts: 3, Transport: routingTransport{"/v1/transactions": editJSON(func(response *client.SubmitResponse) {
+		outcome := &response.Results[0].Outcomes[0]
+		if response.Proofs = nil; isFirstResponse {
+			*outcome, isFirstResponse = client.Outcome{ID: outcome.ID, Status: "pending"}, false
+		} else {
+			*outcome = client.Outcome{ID: outcome.ID, Error: client.NewProblem(client.CodeUnknownAccount, "no such account")}
+		}
+	})}})
+	if outcomes, err := c.Pay(t.Context(), network.MemberKeys[0], apitest.NewTransfers("a", 1), nil); err == nil {
+		t.Errorf("a transfer that was pending and has settled has the final error %v, expected ErrInvalidResponse", outcomes[0].Error)
+	}
+}
+
+func TestResponseOfEmptyElementsIsRefusedInLittleMemory(t *testing.T) {
+	network := testnet.New(testnet.Config{Start: time.Now()})
+	for field, call := range map[string]func(*client.Client){
+		"results":  func(c *client.Client) { _, _ = c.Submit(t.Context(), network.SignTransfer(0, 1, "a", 1, 0)) },
+		"outcomes": func(c *client.Client) { _, _ = c.GetOutcome(t.Context(), "member-0", "a") },
+		"eras":     func(c *client.Client) { _, _ = c.ListEras(t.Context(), 0) },
+		"steps":    func(c *client.Client) { _, _ = c.GetForkReport(t.Context()) },
+	} {
+		elements := strings.Repeat("{},", 200_000) + "{}"
+		if nested := map[string]string{"results": "outcomes", "outcomes": "eras"}[field]; nested == "eras" {
+			elements = `{"receipt":{"eras":[` + elements + `]}}`
+		} else if nested != "" {
+			elements = `{"outcomes":[` + elements + `]}`
+		}
+		body := []byte(`{"` + field + `":[` + elements + `]}`)
+		c := testnet.Must(client.New(client.Config{URLs: []string{"http://127.0.0.1:9000"}, Genesis: network.Genesis, Transport: fixedTransport(body)}))
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		call(c)
+		runtime.ReadMemStats(&after)
+		if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > 32*uint64(len(body)) {
+			t.Errorf("%s: allocated %d bytes for a response of %d", field, allocatedBytes, len(body))
+		}
+	}
+}
