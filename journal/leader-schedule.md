@@ -45,6 +45,9 @@ An absent validator's draw is repeated, and all other draws stay as they are, so
 The second row shows no gain at this small load, where a slow validator keeps up with the chain. It rests on arithmetic: at 12,000 transfers/s a
 10 Mbit/s link or a 1.25 MiB/s disk cannot keep up at all.
 
+Suspensions show in small networks, where a faulty leader soon leads again. With 30% of the stake stalling in each of its views, the longest of 5,000 gaps
+between finalized blocks is 1.7 slots for one key and 2.3 for three (`BenchmarkFinalityGaps`). [simulator.md](simulator.md) records 6.7 and 6.9 without them.
+
 The first version doubled the limits for a sealed block. At the largest backoff one view then lasted 4 slots, and a seed missed the 8-slot deadline:
 the quorum needed a restarted validator, which had to skip two such views. The extension is now fixed, not scaled. Validators also announce the last view
 that they skip, so a view that cannot give a permit ends at once. That replaced the broadcast of a recovering leader's timeout.

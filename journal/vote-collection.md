@@ -53,6 +53,15 @@ In the simulator (48 validators, 300 transfers/s, 0.5% loss, three seeds), p99 w
 the second and third copy of a permit. Collectors form different certificates, so the late votes now include the signers of the leader's own. Otherwise
 a voter could be in neither, and lose its reward.
 
+## A failure between the probes and the votes
+
+On 160 real validators, the block in which a site failed was 0.5 s late, for a cut, slow disks and slow links alike. That is twice the deferral: the four
+fifths included the failed site in both vote rounds. Asking the permit's signers too would fix it, but two thirds of the small validators sign every
+permit, so most of the saving would go. A collector now counts only validators whose approval has arrived, 40 ms after permit(J) and at once for permit(F), and asks
+as many more as that takes. A script with 28% of the stake paused at the seal finalizes within 125 ms.
+
+A minimum round trip that never rose hid the sites in a run whose delays began after the nodes had connected. Three samples in a row that agree now replace it.
+
 ## Not done
 
 Signing before the fsync completes would save about 1 ms per round. It would also create signatures that the disk
