@@ -7,6 +7,7 @@ import (
 
 	"marlowe.example/marrow/internal/base/ratelimit"
 	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/slasher"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
@@ -90,8 +91,7 @@ func (e *Enforcer) broadcastUrgentEvidence() {
 	offer := evidenceMessage{isBroadcast: true}
 	urgentHeight := max(e.registry.Height, e.proposedHeight) + urgentBlocks
 	for key := range e.pending.Offenders.All() {
-		held, validator := e.holdings[key], e.registry.FindValidator(key)
-		if !held.isUrgent && validator != nil && len(validator.Unbonding) > 0 && validator.Unbonding[0].PayoutHeight <= urgentHeight {
+		if held := e.holdings[key]; !held.isUrgent && isReleasedBy(e.registry, key, urgentHeight) {
 			held.isUrgent, held.spreadAt = true, e.ctx.Elapsed()
 			offer.offered.Add(key)
 		}
@@ -99,6 +99,16 @@ func (e *Enforcer) broadcastUrgentEvidence() {
 	if len(offer.offered) > 0 {
 		e.peers.Broadcast(wire.KindEvidence, codec.Encode(&offer))
 	}
+}
+
+// isReleasedBy reports whether a block up to height can pay out a part of the deposit
+// behind key, or end that deposit's liability for a replaced key.
+func isReleasedBy(registry *ledger.Registry, key types.NodeID, height uint64) bool {
+	if !registry.HasDeposit(key) {
+		return false
+	}
+	releaseHeight, unbonding := registry.Validators[key].ReleaseHeight, registry.FindDepositHolder(key).Unbonding
+	return releaseHeight != 0 && releaseHeight <= height || len(unbonding) > 0 && unbonding[0].PayoutHeight <= height
 }
 
 // spreadOverdueEvidence runs once per slot. It offers the evidence that leaders

@@ -7,6 +7,7 @@ import (
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/loop/looptest"
 	"marlowe.example/marrow/internal/slasher"
+	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
@@ -100,4 +101,24 @@ func TestForgedStrayVoteIsNotProposed(t *testing.T) {
 	if _, strayVotes := c.nodes[0].SelectForBlock(c.Ledger.Registry()); len(strayVotes) > 0 {
 		t.Errorf("block has stray votes %v, expected none", strayVotes)
 	}
+}
+
+func TestCensorsCannotReleaseAReplacedKey(t *testing.T) {
+	const replaced, successor = 47, 48
+	c := newCluster(t, successor)
+	operation := c.NewRegistration("replace", 0)
+	operation.Kind, operation.Node = types.OperationReplaceVoteKey, replaced
+	c.AppendBlock(c.SignOperation(replaced, 1, operation))
+	finalized := c.AppendBlock(c.SignTransaction(c.TransportKeys[successor], types.Transaction{
+		Member: testnet.FormatMemberName(replaced), Expiry: c.ComputeExpiry(2), Operation: types.NewActivation(successor, 0),
+	}))
+	for c.Tip.Header.Height+2 < c.Ledger.Registry().Validators[replaced].ReleaseHeight {
+		finalized = c.AppendBlock()
+	}
+	c.publishBlock(finalized)
+	c.censors = types.NewBitmap(listRange(1, 6)...)
+	c.requireStatus(StatusConvicted, 0, nil, c.SignDoubleVote(1000, replaced))
+	c.runViews(7)
+	c.requireStatus(StatusNoDeposit, 0, nil, c.SignDoubleVote(1000, replaced), c.SignDoubleVote(1000, successor))
+	c.requirePenalties(successor)
 }

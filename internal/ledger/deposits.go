@@ -197,7 +197,10 @@ func (e *Execution) payWithdrawals() (paidOut types.Bitmap) {
 	isDue := func(v *Validator) bool { return len(v.Unbonding) > 0 && v.Unbonding[0].PayoutHeight <= registry.Height }
 	for index := range types.NodeID(len(registry.Validators)) {
 		if releaseHeight := registry.Validators[index].ReleaseHeight; releaseHeight != 0 && releaseHeight <= registry.Height {
-			paidOut.Add(index)
+			// Validators would refuse the block that has just penalized the key (rule 21).
+			if registry.HasDeposit(index) {
+				paidOut.Add(index)
+			}
 			registry.editValidator(index, func(v *Validator) { v.ReleaseHeight = 0 })
 		}
 		if !isDue(&registry.Validators[index]) {
