@@ -71,8 +71,15 @@ func (a *app) printVerdict(document *verify.Document) error {
 }
 
 func describeFork(report *types.ForkReport) string {
-	return fmt.Sprintf("two blocks are final at height %d; validators %v, with %s of the total stake of %s, signed conflicting votes",
-		report.Height, report.Offenders, report.OffenderStake, report.TotalStake)
+	conflict, offense := "two blocks are final at height", "signed conflicting votes"
+	if report.LacksCommonParent {
+		conflict = "two final blocks are not on one chain, the lower at height"
+	}
+	if report.LacksEvidence {
+		offense = "voted to finalize both"
+	}
+	return fmt.Sprintf("%s %d; validators %v, with %s of the total stake of %s, %s",
+		conflict, report.Height, report.Offenders, report.OffenderStake, report.TotalStake, offense)
 }
 
 // compareWithUserCheckpoint refuses a document that verifies from genesis but conflicts

@@ -7,10 +7,19 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// isUnbonded reports whether era is known to have ended over unbondingBlocks ago.
-func isUnbonded(history slasher.History, era, unbondingBlocks uint64) bool {
-	ending, err := history.ReadEraProof(era)
-	return err == nil && history.Tip().Header.Height > ending.Finality.Header.Height+unbondingBlocks
+// isBonded reports whether era is known to have ended at most unbondingBlocks ago, or
+// not at all. A node that lacks that part of its history does not halt, and decides
+// again when it next sees the proof.
+func isBonded(history slasher.History, era, unbondingBlocks uint64) bool {
+	tip := history.Tip().Header
+	if era >= tip.Era() || tip.Height <= unbondingBlocks {
+		return true
+	}
+	if ending, err := history.ReadEraProof(era); err == nil {
+		return tip.Height <= ending.Finality.Header.Height+unbondingBlocks
+	}
+	oldest, err := history.ReadHeader(tip.Height - unbondingBlocks)
+	return err == nil && oldest.Era() <= era
 }
 
 // isExcluded reports whether header conflicts with the block that history has at its

@@ -31,6 +31,7 @@ const (
 // Chain is the part of the chain that the watcher uses.
 type Chain interface {
 	Finality() *types.Justification
+	Registry() *ledger.Registry
 	Subscribe(callback func(*ledger.Finalized))
 }
 
@@ -111,9 +112,10 @@ func (w *Watcher) ObserveFinality(peer wire.Peer, finality *types.Justification)
 // Investigate searches for the first block at which peer's history differs.
 func (w *Watcher) Investigate(peer wire.Peer) { w.startInvestigation(peer, nil, true) }
 
-// isReported reports whether a complete report has a branch that starts with header.
+// isReported reports whether the node has halted with a complete report that has a
+// branch from header.
 func (w *Watcher) isReported(header *types.Header) bool {
-	return isComplete(w.report) && slices.ContainsFunc(w.report.Branches, func(branch types.FinalityProof) bool {
+	return w.isHalted && isComplete(w.report) && slices.ContainsFunc(w.report.Branches, func(branch types.FinalityProof) bool {
 		return *branch.ProvenHeader() == *header
 	})
 }
