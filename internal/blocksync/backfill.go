@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/interval"
+	"marlowe.example/marrow/internal/chain"
 	"marlowe.example/marrow/internal/loop"
 	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/internal/wire"
@@ -197,7 +198,13 @@ func describeGap(blocks *store.Store, missing store.Range) (*gap, uint64, error)
 	}
 	_, err := blocks.ReadVotes(missing.Last)
 	found.hasHeader = err == nil
-	if tip := blocks.Tip(); tip.Header.Height == missing.Last {
+	tip := blocks.Tip()
+	// The signer needs the headers of a short gap before it votes (rule 1). The next pass
+	// fetches the bodies.
+	if !found.hasHeader && tip.Header.Height < missing.First+types.MaxConflictDistance+chain.MaxUnfinalizedDepth {
+		found.request.omitsBodies = true
+	}
+	if tip.Header.Height == missing.Last {
 		found.lastHash = tip.Header.Hash()
 		return found, missing.Last, nil
 	}

@@ -45,7 +45,7 @@ func (c *Cluster) checkCatchUp() {
 func (c *Cluster) CheckConvergence() {
 	height, deadline := c.Height()+2, c.Elapsed()+convergenceTimeout
 	isBehind := func(h *Host) bool {
-		return h.isCorrect() && h.IsRunning() && c.Registry().FindValidator(h.Node) != nil &&
+		return h.isCorrect() && h.IsRunning() && c.Registry().FindValidator(h.Node) != nil && !h.hasLeft() &&
 			(h.Height() < height || h.lacksAvailableBlock() || !h.hasProperRole())
 	}
 	for !c.history.hasFork && (slices.ContainsFunc(c.Hosts, isBehind) || c.hasPendingRequest() || c.hasPendingPenalty()) {

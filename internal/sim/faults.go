@@ -88,7 +88,9 @@ func (s *scenario) slowHost(h *Host) {
 }
 
 func (s *scenario) addPair(h *Host) {
-	if len(s.Hosts) == maxHostCount || h.isPaired() || !s.canAddFaulty(h.Node) {
+	// A new host has no checkpoint, and so needs a founder to sync from.
+	hasTurnover := s.turnover != nil && len(s.Signers) > len(s.config.Stakes)
+	if len(s.Hosts) >= maxHostCount || hasTurnover || h.isPaired() || !s.canAddFaulty(h.Node) {
 		return
 	}
 	second := s.AddHost(h.Node)
@@ -157,6 +159,9 @@ func (s *scenario) offsetClock(h *Host, offset time.Duration) {
 }
 
 func (s *scenario) changeStake(h *Host) {
+	if s.turnover != nil {
+		return
+	}
 	if byzantine := s.listHosts((*Host).isByzantine); len(byzantine) > 0 && s.drawBool(0.3) {
 		h = drawElement(s.random, byzantine...)
 	}
@@ -189,6 +194,9 @@ func (s *scenario) tryExit(node types.NodeID) bool {
 }
 
 func (s *scenario) registerValidator(h *Host) {
+	if s.turnover != nil {
+		return
+	}
 	node, deposit := len(s.bounds), 1+s.random.Uint64N(s.bounds[h.Node].high)
 	if s.mode == ModeWithin && len(s.Hosts) < maxHostCount && !s.hasRegistration && s.trySetBounds(append(slices.Clip(s.bounds), stakeRange{high: deposit})) {
 		// A second registration could settle first and get this one's index.

@@ -41,3 +41,18 @@ func TestFinalityProofWithAnUnjustifiedSourceYieldsAReport(t *testing.T) {
 		})
 	}
 }
+
+// The signer follows parent hashes across the gap that the snapshot leaves.
+func TestQuorumFinalizesWithAValidatorThatSkippedFewBlocks(t *testing.T) {
+	s := startScript(t, Config{SnapshotIntervalBlocks: 1})
+	h := s.Hosts[0]
+	h.Kill()
+	s.WaitForBlocks(40, s.Hosts[1:]...)
+	s.Hosts[1].Kill()
+	h.Start()
+	height := s.Height()
+	s.WaitWithin(finalityTarget, "finality", func() bool { return s.Height() > height })
+	if s.Counters["snapshot_sync"] == 0 {
+		t.Error("the validator replayed the blocks, expected a snapshot sync")
+	}
+}

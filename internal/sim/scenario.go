@@ -40,6 +40,8 @@ type scenario struct {
 	bounds          stakeBounds
 	backups         map[*Host][]Backup
 	hasRegistration bool
+	// turnover, unless nil, is the only source of new stake.
+	turnover *turnover
 }
 
 // RunSeed runs the random scenario that mode and seed determine, and returns the
@@ -54,7 +56,8 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 	}
 	// With an interval of 4, a snapshot pays only for a gap of 38 blocks or more.
 	config.SnapshotIntervalBlocks = drawElement[uint64](random, 1, 1, 4)
-	if random.IntN(4) == 0 {
+	isLong := random.IntN(4) == 0
+	if isLong {
 		s.faultsEndAt *= 4
 	}
 	for _, stake := range config.Stakes {
@@ -81,6 +84,9 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 	s.Cluster = c
 	s.configureHosts()
 	s.splitPairs(paired)
+	if mode == ModeWithin && isLong && len(s.Hosts) > 1 && 2*len(s.Hosts) <= maxHostCount && s.drawBool(0.5) {
+		s.turnover = s.startTurnover()
+	}
 	s.injectFaults()
 	s.checkOutcome()
 	return c
@@ -172,6 +178,9 @@ func (s *scenario) checkOutcome() {
 	}
 	// A head count can depend on a Byzantine validator that never replies.
 	if s.mode == ModeBeyond || s.canFinalizeUnder(s.Registry().Set, correct, s.liveness.clock) {
+		if s.turnover != nil && !s.RunUntil(turnoverTimeout, func() bool { return s.turnover.isDone }) {
+			s.reportViolation(PropertyConvergence, "the founders were not replaced within %v%v", turnoverTimeout, (*hostSummary)(s.Cluster))
+		}
 		s.CheckConvergence()
 	} else {
 		s.recordEvent("head_count_wait")
