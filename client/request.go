@@ -3,14 +3,14 @@ package client
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strconv"
-	"sync/atomic"
 	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"marlowe.example/marrow/internal/base/strictjson"
 )
@@ -37,42 +37,6 @@ type request struct {
 	wait time.Duration
 }
 
-// watchdog cancels a request that makes no progress or whose node is silent.
-type watchdog struct {
-	body io.Reader
-	// blockedSince is when the current wait for the node began, in Unix
-	// nanoseconds. It is 0 while the caller is not waiting for the node.
-	blockedSince atomic.Int64
-}
-
-func (w *watchdog) Read(buffer []byte) (int, error) {
-	w.blockedSince.Store(time.Now().UnixNano())
-	defer w.blockedSince.Store(0)
-	return w.body.Read(buffer)
-}
-
-// watchRequest runs until ctx ends or it returns the cause for cancelling ctx.
-func (c *Client) watchRequest(ctx context.Context, w *watchdog, current *attempt, timeout time.Duration) error {
-	for ctx.Err() == nil {
-		if since := w.blockedSince.Load(); since != 0 {
-			silence := time.Since(time.Unix(0, since))
-			if silence >= timeout {
-				return errAttemptTimeout
-			}
-			if silence >= probeDelay && len(c.endpoints) > 1 && !current.isProbe {
-				if err := c.checkNode(current.endpoint); err != nil {
-					return err
-				}
-			}
-		}
-		select {
-		case <-time.After(min(timeout, probeInterval)):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
-}
-
 // send makes one request and passes the body of a successful response to consume.
 func (c *Client) send(ctx context.Context, current *attempt, r request, consume func(body io.Reader, sizeBytes int64) error) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -87,9 +51,8 @@ func (c *Client) send(ctx context.Context, current *attempt, r request, consume 
 	if err != nil {
 		return permanentError{err}
 	}
-	timeout, monitor := c.config.AttemptTimeout+r.wait, new(watchdog)
-	monitor.blockedSince.Store(time.Now().UnixNano())
-	defer time.AfterFunc(min(timeout, probeDelay), func() { cancel(c.watchRequest(ctx, monitor, current, timeout)) }).Stop()
+	monitor := c.startWatchdog(current, c.config.AttemptTimeout+r.wait, cancel)
+	defer monitor.stop()
 
 	response, err := c.config.Transport.RoundTrip(httpRequest)
 	if err != nil {

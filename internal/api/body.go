@@ -116,7 +116,6 @@ func (s *Server) writeJSON(w http.ResponseWriter, response any) error {
 	if disputed := s.formatDisputedHeader(response); disputed != "" {
 		w.Header().Set(apitypes.DisputedHeader, disputed)
 	}
-	extendWriteDeadline(w)
 	w.Header().Set("Content-Type", mediaTypeJSON)
 	w.Header().Set("Content-Length", strconv.Itoa(buffer.Len()))
 	_, _ = w.Write(buffer.Bytes()) // A write fails only if the client is gone.

@@ -165,7 +165,7 @@ func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
 		ConnState:         newConnectionLimit(),
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 		MaxHeaderBytes:    maxHeaderBytes,
-		ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: readTimeout, WriteTimeout: apitypes.MaxWait + writeTimeout, IdleTimeout: idleTimeout,
+		ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: readTimeout, WriteTimeout: readTimeout + apitypes.MaxWait + writeTimeout, IdleTimeout: idleTimeout,
 	}
 }
 

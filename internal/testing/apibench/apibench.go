@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -17,6 +18,9 @@ import (
 
 // drainTimeout bounds the wait for receipts after the last scheduled transfer.
 const drainTimeout = 15 * time.Second
+
+// generatorGCPercent makes collections rare, because each delays all clients in this one process.
+const generatorGCPercent = 400
 
 // Config describes one run. All traffic goes to node 0.
 type Config struct {
@@ -89,6 +93,7 @@ type benchmark struct {
 
 // Run starts a network, measures it and stops it. It fails on a wrong answer.
 func Run(ctx context.Context, config Config) (*Result, error) {
+	defer debug.SetGCPercent(debug.SetGCPercent(generatorGCPercent))
 	b := &benchmark{Config: config}
 	defer b.stopNetwork()
 	if err := b.startNetwork(ctx); err != nil {

@@ -1,0 +1,76 @@
+package client
+
+import (
+	"context"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// watchdog cancels a request that makes no progress or whose node is silent.
+type watchdog struct {
+	body io.Reader
+	// blockedSince is when the current wait for the node began, in Unix
+	// nanoseconds. It is 0 while the caller is not waiting for the node.
+	blockedSince atomic.Int64
+
+	mutex sync.Mutex
+	// timer is nil once the watchdog has stopped.
+	timer *time.Timer
+}
+
+func (w *watchdog) Read(buffer []byte) (int, error) {
+	w.blockedSince.Store(time.Now().UnixNano())
+	defer w.blockedSince.Store(0)
+	return w.body.Read(buffer)
+}
+
+// startWatchdog uses only a timer, because thousands of requests can wait for one block.
+func (c *Client) startWatchdog(current *attempt, timeout time.Duration, cancel context.CancelCauseFunc) *watchdog {
+	w, node, isProbed := new(watchdog), current.endpoint, len(c.endpoints) > 1 && !current.isProbe
+	firstDelay := timeout
+	if isProbed {
+		firstDelay = min(timeout, probeDelay)
+	}
+	w.blockedSince.Store(time.Now().UnixNano())
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.timer = time.AfterFunc(firstDelay, func() {
+		switch silence := w.measureSilence(); {
+		case silence >= timeout:
+			cancel(errAttemptTimeout)
+		case silence < firstDelay:
+			w.scheduleCheck(firstDelay - silence)
+		default:
+			if err := c.checkNode(node); err != nil {
+				cancel(err)
+			} else {
+				w.scheduleCheck(probeInterval)
+			}
+		}
+	})
+	return w
+}
+
+func (w *watchdog) measureSilence() time.Duration {
+	if since := w.blockedSince.Load(); since != 0 {
+		return time.Since(time.Unix(0, since))
+	}
+	return 0
+}
+
+func (w *watchdog) scheduleCheck(delay time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.timer != nil {
+		w.timer.Reset(delay)
+	}
+}
+
+func (w *watchdog) stop() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.timer.Stop()
+	w.timer = nil
+}
