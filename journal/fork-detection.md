@@ -46,3 +46,6 @@ old height may be from before the snapshot, and so on another branch.
 The requirement of a common parent, listed above as a fix, was itself a wrong guess: a forged header can name any parent. A node now
 reports at once and replaces the report when the search finds a better one. The test that mutates documents then showed that removing the
 evidence or the ancestors from a report left a valid, weaker one. The flags `lacks_evidence` and `lacks_common_parent` make that explicit.
+
+The window of 65 blocks first relied on the ordinary backfill. A random run with pruned peers then missed the deadline for finality, because
+backfill asked for headers alone only after eight refusals. For a short gap it now asks for them first.

@@ -40,3 +40,8 @@ A leader could justify 16 blocks without finality, and a justified block cannot 
 decided before the deadline was final. A ledger rule that pays only on a finalized parent was considered: it leaves a margin of one block
 and makes payout heights inexact. The limit is now 8, which needs no protocol version because it applies only to new proposals. Byzantine
 leaders could fill the other 4 blocks at once with missed slots, so evidence within 8 blocks of a payout goes to all validators immediately.
+
+## Replaced keys
+
+The urgent broadcast first looked only at the key's own withdrawals, so censors could reach the release of a replaced key. The test for that
+then deadlocked: the ledger listed the key as paid out in the block that penalized it, and every holder of the evidence refused every block.

@@ -23,3 +23,8 @@ The loader checks each member's accounts against the total in the genesis, so th
 - Unbonding deposits of validators that the report does not name are paid out. Votes name their genesis, so no old offense can be shown later.
 - A report without evidence removes its offenders and returns their deposits, since only the two slashing rules cost one.
 - Version 1 states hold no proofs of possession, which a genesis needs. The pass that collects the IDs takes them from the registrations.
+
+## Cost
+
+A chain with 10 million accounts and 9.6 million IDs in 1,200 blocks exported in 25 s and 26 s on one busy core, with 670 MB of memory. The
+genesis has 160 kB, the balances 50 MB and the IDs 159 MB. A faster comparison for sorting the IDs gained nothing measurable.

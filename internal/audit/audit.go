@@ -79,7 +79,7 @@ func (a *Auditor) CompareDirectories(firstDirectory, secondDirectory string) (*t
 		defer history.Close()
 		histories = append(histories, history)
 	}
-	height, err := findForkHeight(histories[0], histories[1])
+	height, err := FindForkHeight(histories[0], histories[1])
 	if height == 0 {
 		return nil, err
 	}
@@ -112,8 +112,8 @@ func (a *Auditor) openProver(history *store.Store) (*prover.Prover, error) {
 	return proofs, err
 }
 
-// findForkHeight returns the first height at which the histories differ, or 0.
-func findForkHeight(first, second *store.Store) (uint64, error) {
+// FindForkHeight returns the first height at which the histories differ, or 0.
+func FindForkHeight(first, second *store.Store) (uint64, error) {
 	search := slasher.ForkSearch{High: min(first.Tip().Header.Height, second.Tip().Header.Height)}
 	firstHeader, firstErr := first.ReadHeader(search.High)
 	secondHeader, secondErr := second.ReadHeader(search.High)

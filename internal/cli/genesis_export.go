@@ -153,8 +153,11 @@ func (e *genesisExport) writeFiles(ctx context.Context, homes []string) (*types.
 	for index, name := range []string{"later-transfers.csv", "later-transfers-other.csv"}[:len(homes)] {
 		file := &files[index]
 		file.Home, file.File = homes[index], filepath.Join(e.outputDirectory, name)
-		err := outputFile{path: file.File}.write(func(output io.Writer) (err error) {
-			file.ItemCounts, err = e.sources[index].WriteLaterItems(ctx, e.options.Height, output)
+		err := outputFile{path: file.File}.write(func(output io.Writer) error {
+			commonHeight, err := e.sources[index].FindCommonHeight(e.sources[0], e.options.Height)
+			if err == nil {
+				file.ItemCounts, err = e.sources[index].WriteLaterItems(ctx, commonHeight, output)
+			}
 			return err
 		})
 		if err != nil {

@@ -16,10 +16,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"marlowe.example/marrow/internal/crypto/bls"
 	"marlowe.example/marrow/internal/forkwatch/forktest"
 	"marlowe.example/marrow/internal/home"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/storage/usedids"
+	"marlowe.example/marrow/internal/testing/golden"
 	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
@@ -129,7 +131,12 @@ func TestExportRefusesAnUnclearChoice(t *testing.T) {
 		}
 	}
 	// This also shows that the failures left no output directory.
-	testnet.Must(0, runExport(t, "--home side0 --height 5 --fork-report fork-report.json --block-hash "+firstHash))
+	testnet.Must(0, runExport(t, "--home side0 --height 5 --fork-report fork-report.json --other-home side1 --block-hash "+firstHash))
+	for name, expectedCount := range map[string]int{"later-transfers.csv": 0, "later-transfers-other.csv": 2} {
+		if count := bytes.Count(testnet.Must(os.ReadFile("successor/"+name)), []byte(",transfer,")); count != expectedCount {
+			t.Errorf("%s has %d transfers, expected %d", name, count, expectedCount)
+		}
+	}
 }
 
 func TestChangedBalancesFileIsRefused(t *testing.T) {
@@ -165,5 +172,16 @@ func TestConflictingReceiptGivesAReportThatRemovesItsSigners(t *testing.T) {
 	genesis := testnet.Must(home.ReadGenesis("successor/genesis.json"))
 	if !reflect.DeepEqual(genesis.Validators, fork.Genesis.Validators[3:]) || genesis.TreasuryBalance != fork.Genesis.TreasuryBalance {
 		t.Errorf("the successor has %d validators and a treasury of %d, expected 2 and no penalty", len(genesis.Validators), genesis.TreasuryBalance)
+	}
+}
+
+func TestForkOfTheFirstReleaseExports(t *testing.T) {
+	t.Chdir(t.TempDir())
+	golden.ExtractVersion1(t, ".")
+	testnet.Must(0, runExport(t, "--home fork/nodes/6 --fork-report fork/nodes/6/data/fork/fork-report.json"))
+	genesis := testnet.Must(readVerifiedGenesis("successor/genesis.json"))
+	supply := testnet.Must(testnet.Must(ledger.Open(genesis, bls.NewScheme(), os.DirFS("successor"))).SumSupply())
+	if expected := testnet.Must(testnet.Must(home.ReadGenesis("fork/nodes/6/genesis.json")).SumSupply()); supply.Amount != expected {
+		t.Errorf("supply is %d, expected %d", supply.Amount, expected)
 	}
 }

@@ -52,6 +52,10 @@ func (l *Ledger) ExportGenesis(exclusions Exclusions, output io.Writer) (*types.
 			Name: member.Name, OwnerKey: member.OwnerKey, PaymentKeys: member.PaymentKeys,
 			AccountCount: member.AccountCount, Restrictions: member.Restrictions,
 		}
+		if !registry.Rules().HasGovernance {
+			// startGovernance has not run yet. The founders follow the treasury.
+			exported.IsSponsored = index == 0 || index > len(l.genesis.Members)
+		}
 		for _, balance := range balances {
 			exported.Balance += balance
 			_, _ = writer.Write(binary.AppendUvarint(writer.AvailableBuffer(), balance))

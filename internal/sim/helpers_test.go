@@ -32,16 +32,6 @@ func (s *Script) addValidator(memberIndex int, deposit uint64) *Host {
 	return h
 }
 
-// settleTransaction signs transaction with key, and waits for its outcome.
-func (s *Script) settleTransaction(key *types.PrivateKey, transaction types.Transaction) {
-	s.t.Helper()
-	s.submitTransaction(func(slot uint64) []byte {
-		transaction.Expiry = s.ComputeExpiry(slot)
-		return s.SignTransaction(key, transaction)
-	})
-	s.WaitWithin(stepTimeout, "outcome", func() bool { return !s.hasPendingRequest() })
-}
-
 // replaceFounders adds four validators, and pays out the founders in leaving.
 func (s *Script) replaceFounders(leaving ...*Host) (added []*Host) {
 	s.t.Helper()

@@ -3,11 +3,15 @@ package sim
 import (
 	"slices"
 
+	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/types"
 )
 
 // turnoverTimeout bounds the replacement of all founders once the faults have ended.
 const turnoverTimeout = 200 * Slot
+
+// activationTimeoutBlocks exceeds the interval between the attempts of a pending validator.
+const activationTimeoutBlocks = 40
 
 // turnover replaces every founder in turn during a random run, and then stops their hosts.
 type turnover struct {
@@ -72,11 +76,19 @@ func (t *turnover) registerAndWithdraw(founder, successor types.NodeID, registra
 			t.SubmitOperation(memberIndex, &types.Operation{Kind: types.OperationApproveProposal, ProposalNumber: uint64(number)})
 		}
 	})
-	t.callWhen(func() bool { return t.Registry().FindMember(proposal.Member).ApprovedStake == proposal.Value }, func() {
-		t.SubmitOperation(int(founder), registration)
-	})
-	t.callWhen(func() bool { return t.Registry().Set.Find(successor) != nil }, func() {
-		t.SubmitOperation(int(founder), &types.Operation{Kind: types.OperationWithdraw, Node: founder})
+	t.callWhen(func() bool {
+		return len(t.Registry().Proposals) == number && t.Registry().Proposals[number-1].Status == ledger.ProposalEnacted
+	}, func() {
+		t.SubmitOperation(int(founder), new(*registration))
+		retryHeight := t.Height() + activationTimeoutBlocks
+		t.callWhen(func() bool { return t.Registry().Set.Find(successor) != nil || t.Height() >= retryHeight }, func() {
+			if t.Registry().Set.Find(successor) == nil {
+				// A penalty since the approval can have raised the member's share above it.
+				t.registerAndWithdraw(founder, successor, registration)
+			} else {
+				t.SubmitOperation(int(founder), &types.Operation{Kind: types.OperationWithdraw, Node: founder})
+			}
+		})
 	})
 }
 

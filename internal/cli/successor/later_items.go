@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"marlowe.example/marrow/internal/audit"
 	"marlowe.example/marrow/internal/safetext"
 	"marlowe.example/marrow/types"
 )
@@ -14,6 +15,16 @@ import (
 type ItemCounts struct {
 	TransferCount  uint64 `json:"transfer_count"`
 	OperationCount uint64 `json:"operation_count"`
+}
+
+// FindCommonHeight returns the highest height, up to maxHeight, below every block in
+// which the sources differ.
+func (s *Source) FindCommonHeight(other *Source, maxHeight uint64) (uint64, error) {
+	forkHeight, err := audit.FindForkHeight(s.store, other.store)
+	if forkHeight == 0 {
+		return maxHeight, err
+	}
+	return min(forkHeight-1, maxHeight), nil
 }
 
 // WriteLaterItems writes, as CSV, the transfers and operations that the source settled
