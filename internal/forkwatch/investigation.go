@@ -75,11 +75,11 @@ func (i *investigation) finishWithError(err error) {
 func (i *investigation) examineBranch(branch *slasher.Branch, done func(isConflicting bool, err error)) {
 	var report *types.ForkReport
 	var isConflicting, mustHalt bool
-	unbondingBlocks := i.chain.Registry().Parameters.UnbondingBlocks
 	i.ctx.RunChecked(loop.LaneUnsolicited, func() (err error) {
 		isConflicting = isExcluded(i.store, &branch.Proof.Header)
 		if report, err = slasher.BuildForkReport(i.ctx.Genesis, i.ctx.Scheme, i.store, branch); err == nil {
-			mustHalt = isBonded(i.store, report.Era, unbondingBlocks)
+			// Keys may have been paid out before a proposal raised the period from its floor in genesis.
+			mustHalt = isBonded(i.store, report.Era, i.ctx.Genesis.UnbondingBlocks)
 		}
 		return err
 	}, func(err error) {

@@ -31,7 +31,6 @@ const (
 // Chain is the part of the chain that the watcher uses.
 type Chain interface {
 	Finality() *types.Justification
-	Registry() *ledger.Registry
 	Subscribe(callback func(*ledger.Finalized))
 }
 

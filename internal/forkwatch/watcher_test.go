@@ -34,8 +34,6 @@ type testNode struct {
 
 func (n *testNode) Finality() *types.Justification { return &n.side.Tip }
 
-func (n *testNode) Registry() *ledger.Registry { return n.side.Ledger.Registry() }
-
 func (n *testNode) Subscribe(func(*ledger.Finalized)) {}
 
 func (n *testNode) Verify(checks ...bls.Check) bool {
