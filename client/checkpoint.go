@@ -10,31 +10,47 @@ import (
 
 const stepsPathFormat = "/v1/steps?from_era=%d"
 
-// followSets advances the verifier to the node's current validator set.
+// followSets advances the client's own verifier.
 func (c *Client) followSets(ctx context.Context, current *attempt) error {
 	return runExclusively(ctx, c.checkpointSemaphore, func() error {
-		for verifier := c.config.Verifier; ; {
-			era := verifier.LatestEra()
-			page, err := fetchProof[StepList](ctx, c, current, stepsPathFormat, era)
-			if err != nil || page.CurrentEra <= era {
-				return err
-			}
-			if err := verifier.AddSteps(era, page.Steps); err != nil {
-				return markInvalid(err)
-			}
-			checkpoint, err := verifier.ExportCheckpoint(verifier.LatestEra())
-			if err != nil || checkpoint.Era == era {
-				return fmt.Errorf("%w: the step from era %d is missing", ErrInvalidResponse, era)
-			}
+		return c.advanceVerifier(ctx, current, c.config.Verifier, func(checkpoint *verify.Checkpoint) {
 			c.raiseVerifiedHeight(checkpoint.Header.Height)
 			if c.config.OnCheckpoint != nil && current.disputedHeight == 0 {
 				c.config.OnCheckpoint(checkpoint)
 			}
-			if checkpoint.Era >= page.CurrentEra {
-				return nil
-			}
-		}
+		})
 	})
+}
+
+// advanceVerifier adds the steps to the node's current validator set.
+func (c *Client) advanceVerifier(ctx context.Context, current *attempt, verifier *verify.Verifier, onAdvance func(*verify.Checkpoint)) error {
+	for {
+		era := verifier.LatestEra()
+		page, err := fetchProof[StepList](ctx, c, current, stepsPathFormat, era)
+		if err != nil || page.CurrentEra <= era {
+			return err
+		}
+		if err := verifier.AddSteps(era, page.Steps); err != nil {
+			return markInvalid(err)
+		}
+		checkpoint, err := verifier.ExportCheckpoint(verifier.LatestEra())
+		if err != nil || checkpoint.Era == era {
+			return fmt.Errorf("%w: the step from era %d is missing", ErrInvalidResponse, era)
+		}
+		if onAdvance(checkpoint); checkpoint.Era >= page.CurrentEra {
+			return nil
+		}
+	}
+}
+
+// PrefetchSteps does ahead of time the work that the next outcome needs, and with a
+// verifier that is not nil that of AttachSteps. Call it while a submission waits. It
+// makes one attempt and reports no error, because those calls repeat what is missing.
+func (c *Client) PrefetchSteps(ctx context.Context, verifier *verify.Verifier) {
+	current := &attempt{endpoint: c.endpoints[c.preferredIndex.Load()]}
+	if c.config.Genesis != nil && c.followSets(ctx, current) == nil && verifier != nil && verifier != c.config.Verifier {
+		_ = c.advanceVerifier(ctx, current, verifier, func(*verify.Checkpoint) {})
+	}
 }
 
 // fetchFinalHeader returns the header that the node proves for height.

@@ -168,3 +168,18 @@ func TestCheckpointRefusesABlockBelowTheStartOfItsEra(t *testing.T) {
 	proof := &types.FinalityProof{Justification: signFinality(chain.Network, header, []types.NodeID{3})}
 	requireError(t, testnet.Must(verify.NewFromCheckpoint(chain.Genesis, checkpoint)).VerifyFinality(proof), "anchor at height 1")
 }
+
+// BenchmarkVerifyFromCheckpoint parses the three files, and decodes the keys of 427 signers.
+func BenchmarkVerifyFromCheckpoint(b *testing.B) {
+	builder := agedchain.NewBuilderInMemory(testnet.Config{Stakes: slices.Repeat([]uint64{1000_00}, 640), UseRealBLS: true})
+	receipt := builder.StoreTransfer("old")
+	builder.RaiseStake(0)
+	builder.StoreBlock()
+	receipt.Finality, receipt.Steps, _ = builder.NewProver().ProveBlock(1, receipt.Finality)
+	genesisFile, checkpointFile, receiptFile := encodeJSON(builder.Genesis), encodeJSON(builder.ExportCheckpoint()), encodeJSON(receipt)
+	for b.Loop() {
+		genesis := testnet.Must(types.ParseGenesis(genesisFile))
+		verifier := testnet.Must(verify.NewFromCheckpoint(genesis, testnet.Must(verify.ParseCheckpoint(genesis, checkpointFile))))
+		testnet.Must(verifier.VerifyDocument(receiptFile))
+	}
+}

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"marlowe.example/marrow/internal/base/strictjson"
 )
 
@@ -30,6 +32,9 @@ func DecodeStrict(data []byte, document any) error {
 	canonical, err := json.Marshal(document)
 	if err != nil {
 		return err
+	}
+	if compact := jsontext.Value(bytes.Clone(data)); compact.Compact() == nil && bytes.Equal(compact, canonical) {
+		return nil
 	}
 	var expected any
 	if err := newNumberDecoder(canonical).Decode(&expected); err != nil {

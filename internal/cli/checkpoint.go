@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -118,6 +119,23 @@ func (a *app) configureTrust(c *connection) (err error) {
 		c.config.Verifier, err = verify.NewFromCheckpoint(genesis, stored)
 	}
 	return err
+}
+
+// startPrefetch verifies the validator sets while a submission waits for its block.
+func (c *connection) startPrefetch(ctx context.Context, writesReceipt bool) (stop func()) {
+	var verifier *verify.Verifier
+	if writesReceipt {
+		verifier = c.documentVerifier
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	if c.status.Finalized.Era > 0 {
+		group.Go(func() { c.PrefetchSteps(ctx, verifier) })
+	}
+	return func() {
+		cancel()
+		group.Wait()
+	}
 }
 
 // installCheckpoint makes the file at path the trusted checkpoint of h, unless h has

@@ -88,6 +88,7 @@ func (a *app) runSubmission(ctx context.Context, s *submission) error {
 		result.ID, result.isIDDerived = "", true
 	}
 	err = a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
+		defer c.startPrefetch(ctx, s.receiptPath != "")()
 		receipt, err := a.settleItem(ctx, c, s, key, result)
 		if err != nil {
 			return err
