@@ -76,6 +76,11 @@ func (s *ProofStep) Code(c *codec.Coder) {
 // HasNextSet reports whether the step proves the set of Header.NextEra().
 func (s *ProofStep) HasNextSet() bool { return len(s.Changes)+len(s.Stakes) > 0 }
 
+// ProvesSet reports whether one of steps proves the set of era.
+func ProvesSet(steps []ProofStep, era uint64) bool {
+	return slices.ContainsFunc(steps, func(step ProofStep) bool { return step.HasNextSet() && step.Header.NextEra() == era })
+}
+
 // Verify checks every field except HistoryPath. It returns the next set if the step
 // has one, and otherwise trusted.
 func (s *ProofStep) Verify(scheme bls.Scheme, genesisHash Hash, trusted TrustedSet) (TrustedSet, error) {

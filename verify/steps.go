@@ -18,6 +18,8 @@ const maxStepLead = 24 * time.Hour
 type session struct {
 	*Verifier
 	rootEra uint64
+	// isSelfContained requires the document to prove every set that it needs after the root.
+	isSelfContained bool
 }
 
 // runSession changes the verifier only if verify succeeds.
@@ -69,6 +71,7 @@ func (s session) addEra(proof *types.EraProof) error {
 // addSteps ignores the steps of the eras below the root. Only the last step may have
 // a history path or lack a set.
 func (s session) addSteps(steps []types.ProofStep) error {
+	era := s.rootEra
 	for index := range steps {
 		step := &steps[index]
 		if index+1 < len(steps) && (!step.HasNextSet() || len(step.HistoryPath) > 0 || step.Header.Height >= steps[index+1].Header.Height) {
@@ -77,25 +80,34 @@ func (s session) addSteps(steps []types.ProofStep) error {
 		if step.Header.Era() < s.rootEra {
 			continue
 		}
-		if err := s.addStep(*step); err != nil {
+		if !s.isSelfContained {
+			era = s.selectBaseEra(step)
+		}
+		if err := s.addStep(era, *step); err != nil {
 			return err
 		}
+		era = step.Header.NextEra()
 	}
 	return nil
 }
 
-func (s session) addStep(step types.ProofStep) error {
+// selectBaseEra returns the latest known era that can verify step. That excludes the
+// era whose set it proves.
+func (s session) selectBaseEra(step *types.ProofStep) uint64 {
+	maxEra := step.Header.Era()
+	if step.HasNextSet() {
+		maxEra = max(step.Header.NextEra(), 1) - 1
+	}
+	return max(s.sets.findLatestEraUpTo(maxEra), s.rootEra)
+}
+
+func (s session) addStep(baseEra uint64, step types.ProofStep) error {
 	step.HistoryPath = nil
-	header, proofHash := &step.Header, types.HashInDomain("proof-step", &step)
+	header, proofHash := &step.Header, types.HashInDomain(fmt.Sprint("step-from-era-", baseEra), &step)
 	if s.sets.isVerified(header.NextEra(), proofHash) {
 		return nil
 	}
-	// A step is not verified under the set that it proves, even if that is known.
-	baseEra := header.Era()
-	if step.HasNextSet() {
-		baseEra = max(header.NextEra(), 1) - 1
-	}
-	trusted, err := s.sets.findSet(max(s.sets.findLatestEraUpTo(baseEra), s.rootEra))
+	trusted, err := s.sets.findSet(baseEra)
 	if err != nil {
 		return err
 	}
@@ -130,6 +142,8 @@ func (s session) verifyBlock(proof *types.FinalityProof, eras []types.EraProof, 
 		return s.sets.checkHeader(header)
 	case header.Era() < s.rootEra:
 		return newPrecedingEraError(header.Era(), s.rootEra)
+	case s.isSelfContained && header.Era() > s.rootEra && !types.ProvesSet(steps, header.Era()):
+		return fmt.Errorf("%w up to era %d", ErrUnknownEra, header.Era())
 	}
 	set, err := s.findVotingSet(proof)
 	if err != nil {

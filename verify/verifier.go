@@ -86,10 +86,13 @@ func (v *Verifier) AddSteps(fromEra uint64, steps []types.ProofStep) error {
 	return v.runSession(fromEra, func(s session) error { return s.addSteps(steps) })
 }
 
-// VerifyBlock checks, under the sets from fromEra on, that steps and proof make
-// proof.ProvenHeader() final.
+// VerifyBlock checks that steps and proof make proof.ProvenHeader() final for a
+// verifier that knows only the set of fromEra, or the root's if that is later.
 func (v *Verifier) VerifyBlock(fromEra uint64, proof *types.FinalityProof, steps []types.ProofStep) error {
-	return describeFinalityError(proof, v.runSession(fromEra, func(s session) error { return s.verifyBlock(proof, nil, steps) }))
+	return describeFinalityError(proof, v.runSession(fromEra, func(s session) error {
+		s.isSelfContained = true
+		return s.verifyBlock(proof, nil, steps)
+	}))
 }
 
 func describeFinalityError(proof *types.FinalityProof, err error) error {

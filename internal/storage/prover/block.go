@@ -3,7 +3,6 @@ package prover
 import (
 	"fmt"
 	"math"
-	"slices"
 
 	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/types"
@@ -26,8 +25,7 @@ func (p *Prover) ProveBlock(fromEra uint64, proof *types.FinalityProof) (*types.
 		last := &steps[len(steps)-1]
 		last.HistoryPath, err = p.ReadHistoryPath(target.Height, last.Header.Height)
 	}
-	provesTargetSet := func(step types.ProofStep) bool { return step.HasNextSet() && step.Header.NextEra() == target.Era() }
-	if fromEra != target.Era() && !slices.ContainsFunc(steps, provesTargetSet) {
+	if fromEra != target.Era() && !types.ProvesSet(steps, target.Era()) {
 		proof = &types.FinalityProof{Ancestors: proof.Ancestors, Justification: types.Justification{Header: *target}}
 	}
 	return proof, steps, err
