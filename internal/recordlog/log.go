@@ -15,6 +15,10 @@ const (
 	// writebackBytes is the least dirty data for which StartWriteback starts I/O.
 	writebackBytes = 256 << 10
 	pageBytes      = 4096
+	// A writer keeps only its last cachedBytes in the page cache, so that it reuses pages. In
+	// a virtual machine, the first use of a page costs several times as much as filling it.
+	cachedBytes   = 128 << 20
+	evictionBytes = 8 << 20
 )
 
 var errReadOnly = errors.New("file is open read-only")
@@ -159,6 +163,9 @@ func (l *Log) StartWriteback(mode WritebackMode) error {
 	end := l.size / pageBytes * pageBytes
 	if l.err != nil || end < l.writebackOffset+writebackBytes {
 		return l.err
+	}
+	if step := end / evictionBytes; step != l.writebackOffset/evictionBytes && end >= cachedBytes+evictionBytes {
+		evictPages(l.file, (step-1)*evictionBytes-cachedBytes, evictionBytes)
 	}
 	l.writebackOffset = end
 	return l.recordError("write back", StartFileWriteback(l.file, end, mode))

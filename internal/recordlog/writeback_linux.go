@@ -22,3 +22,10 @@ func StartFileWriteback(file vfs.File, endOffset uint64, mode WritebackMode) err
 	}
 	return nil
 }
+
+// evictPages advises the kernel to drop the clean cached pages of a range.
+func evictPages(file vfs.File, offset, sizeBytes uint64) {
+	if file.Fd() != vfs.InvalidFd {
+		_ = unix.Fadvise(int(file.Fd()), int64(offset), int64(sizeBytes), unix.FADV_DONTNEED)
+	}
+}
