@@ -83,7 +83,7 @@ func (c *cluster) getDisseminator() *testNode { return c.getIngress(0) }
 
 // getIngress returns a different node than getDisseminator for each offset from 1 to 3.
 func (c *cluster) getIngress(offset int) *testNode {
-	return c.nodes[c.nodes[0].batches.ListDisseminators()[offset]]
+	return c.nodes[c.nodes[0].batches.ListDisseminatorsAt(0)[offset]]
 }
 
 // orderBatches stands in for one segment of the leader.

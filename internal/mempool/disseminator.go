@@ -119,7 +119,7 @@ func (d *Disseminator) addQueuedBytes(sender types.NodeID, deltaBytes int) {
 
 // getTimeUntilDeadline returns how long a batch can wait and still reach the leader before its seal.
 func (d *Disseminator) getTimeUntilDeadline() time.Duration {
-	return getTimeUntilSeal(d.ctx, d.peers, d.turn) - getLatency(d.peers, d.turn.Leader) - d.ctx.Slot/200
+	return getTimeUntilSeal(d.ctx, d.peers, d.turn) - d.peers.EstimateLatency(d.turn.Leader) - d.ctx.Slot/100
 }
 
 // getUrgentDuration is for how long before the deadline the votes will wait for a batch.
@@ -133,8 +133,8 @@ func (d *Disseminator) scheduleRound() {
 	delay := slot / 8
 	if remaining >= 0 {
 		delay = min(delay, max(remaining-d.getUrgentDuration(), slot/40), remaining)
-	} else if remaining > -slot/100 {
-		delay = 0 // The margin may still suffice.
+	} else if remaining > -slot/50 {
+		delay = slot / 400 // The margin may still suffice.
 	}
 	d.timer.RunBy(d.ctx.Elapsed() + delay)
 }

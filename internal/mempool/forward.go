@@ -78,14 +78,14 @@ func (p *Pool) scheduleForwarding() {
 		return
 	}
 	slot, disseminator := p.ctx.Slot, p.selectDisseminator()
-	pathDelay := getLatency(p.peers, disseminator)
+	pathDelay := p.peers.EstimateLatency(disseminator)
 	if disseminator != p.turn.Leader {
-		pathDelay += max(pathDelay, getLatency(p.peers, p.turn.Leader))
+		pathDelay += max(pathDelay, p.peers.EstimateLatency(p.turn.Leader))
 	}
 	delay := slot / 8
-	switch remaining := getTimeUntilSeal(p.ctx, p.peers, p.turn) - pathDelay - slot/100; {
-	case remaining > slot/16:
-		delay = min(delay, remaining-slot/32-time.Duration(p.ctx.Random().Int64N(int64(slot/32))))
+	switch remaining := getTimeUntilSeal(p.ctx, p.peers, p.turn) - pathDelay - slot/64; {
+	case remaining > slot/20:
+		delay = min(delay, remaining-slot/64-time.Duration(p.ctx.Random().Int64N(int64(slot/32))))
 	case remaining >= 0:
 		delay = remaining
 	}

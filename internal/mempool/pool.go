@@ -132,6 +132,7 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 		p.removeFinal(finalized.Result.IDs, hasGap)
 	}
 	p.reviewBundles()
+	p.probeNextTerm()
 	p.Quota.adjustLimit(p.countOverdueBytes(), p.batches.EstimateFullBlockBytes()/len(finalized.Result.Registry.Set.Validators()))
 }
 

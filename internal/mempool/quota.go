@@ -96,6 +96,12 @@ func (q *Quota) getCurrentLimit() int {
 	return q.limitBytes
 }
 
+func (q *Quota) getSizeBytes() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.sizeBytes
+}
+
 func (q *Quota) getDeliveredBytes() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

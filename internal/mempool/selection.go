@@ -26,7 +26,7 @@ type selection struct {
 // Nodes that share a site and a view of the failures spread evenly over the same ones.
 func (p *Pool) selectDisseminator() types.NodeID {
 	if term := schedule.FindTerm(p.tip.Height); term != p.selection.term {
-		p.selection = selection{term: term}
+		p.selection.term, p.selection.failed = term, nil
 	}
 	self, _ := p.peers.Self()
 	usable := p.listUsableDisseminators()
@@ -34,9 +34,8 @@ func (p *Pool) selectDisseminator() types.NodeID {
 	if slices.Contains(usable, self) && p.Quota.getDeliveredBytes() >= bytesPerDisseminator/2 {
 		return self
 	}
-	candidates := preferred
+	candidates := usable[:min(len(usable), p.countCandidates())]
 	if p.peers.IsWideArea() {
-		candidates = usable[:min(len(usable), schedule.MaxDisseminators/2)]
 		if near := slices.DeleteFunc(slices.Clone(candidates), func(node types.NodeID) bool { return !p.peers.IsNear(node) }); len(near) > 0 {
 			preferred = near[:(len(near)*len(preferred)+len(candidates)-1)/len(candidates)]
 		}
@@ -51,8 +50,28 @@ func (p *Pool) selectDisseminator() types.NodeID {
 	return preferred[rand.NewPCG(uint64(self), uint64(p.selection.term)).Uint64()%uint64(len(preferred))]
 }
 
+// countPreferred extrapolates from the own queue too, so that a sudden load spreads at once.
 func (p *Pool) countPreferred() int {
-	return min(1+p.batches.GetPeakBlockBytes()/bytesPerDisseminator, schedule.MaxDisseminators/2)
+	blockBytes := max(p.batches.GetPeakBlockBytes(), p.Quota.getSizeBytes()*len(p.turn.Set.Validators()))
+	return min(1+blockBytes/bytesPerDisseminator, schedule.MaxDisseminators/2)
+}
+
+// probeNextTerm finds the near and the failed disseminators before they are needed.
+func (p *Pool) probeNextTerm() {
+	const spreadBlocks = 4
+	self, _ := p.peers.Self()
+	if height := p.tip.Height + 1 + uint64(self)%spreadBlocks; height%schedule.TermBlocks == 0 && p.Quota.getDeliveredBytes() > 0 {
+		next := p.batches.ListDisseminatorsAt(height)
+		p.peers.Probe(next[:min(len(next), p.countCandidates())]...)
+	}
+}
+
+// countCandidates returns from how many disseminators the node chooses.
+func (p *Pool) countCandidates() int {
+	if p.peers.IsWideArea() {
+		return schedule.MaxDisseminators / 2
+	}
+	return p.countPreferred()
 }
 
 func (p *Pool) probeDisseminators(nodes []types.NodeID) {
@@ -65,7 +84,7 @@ func (p *Pool) probeDisseminators(nodes []types.NodeID) {
 // One that has failed ranks below all others that are reachable.
 func (p *Pool) listUsableDisseminators() []types.NodeID {
 	var byHealth [peers.Down + 1][]types.NodeID
-	for _, node := range p.batches.ListDisseminators() {
+	for _, node := range p.batches.ListDisseminatorsAt(p.tip.Height) {
 		health := p.peers.GetHealth(node)
 		if p.selection.failed.Has(node) {
 			health = peers.Down

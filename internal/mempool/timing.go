@@ -6,17 +6,10 @@ import (
 	"marlowe.example/marrow/internal/loop"
 	"marlowe.example/marrow/internal/peers"
 	"marlowe.example/marrow/internal/schedule"
-	"marlowe.example/marrow/types"
 )
 
 // getTimeUntilSeal returns the time until the leader seals by its own clock.
 func getTimeUntilSeal(ctx *loop.Context, table *peers.Table, turn schedule.Turn) time.Duration {
 	_, clockOffset := table.GetTiming(turn.Leader)
 	return turn.SealAt - ctx.Elapsed() - min(max(clockOffset, -ctx.Slot/4), ctx.Slot/4)
-}
-
-// getLatency returns the one-way delay to node.
-func getLatency(table *peers.Table, node types.NodeID) time.Duration {
-	roundTrip, _ := table.GetTiming(node)
-	return roundTrip / 2
 }

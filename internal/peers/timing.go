@@ -92,6 +92,20 @@ func (t *Table) TypicalRoundTrip() time.Duration {
 // TypicalPropagation is TypicalRoundTrip without the queueing, so overload does not raise it.
 func (t *Table) TypicalPropagation() time.Duration { return t.estimateNetwork().propagation }
 
+// EstimateLatency returns the one-way delay to node, with the network's recent queueing.
+func (t *Table) EstimateLatency(node types.NodeID) time.Duration {
+	if t.IsSelf(node) {
+		return 0
+	}
+	estimate := t.estimateNetwork()
+	propagation := estimate.propagation
+	if preferred := t.findPreferred(node); preferred != nil && preferred.roundTrip > 0 && t.IsWideArea() {
+		propagation = preferred.minRoundTrip
+	}
+	// The median queueing is less than what a message meets in the burst before a seal.
+	return propagation/2 + min(2*estimate.queueing, t.ctx.Slot/20)
+}
+
 // GetTiming returns the last round trip to node, and how far its clock is ahead.
 func (t *Table) GetTiming(node types.NodeID) (roundTrip, clockOffset time.Duration) {
 	if preferred := t.findPreferred(node); preferred != nil {

@@ -26,9 +26,10 @@ type reception struct {
 	batchCount, addedBytes int
 	payloadCount           uint32
 	// sealedCount is zero until the proposal arrives.
-	sealedCount         uint32
-	progressAt          time.Duration
-	isFinishing, isDone bool
+	sealedCount uint32
+	// segmentAt is the arrival of the last segment, and progressAt also that of a batch.
+	startedAt, segmentAt, progressAt time.Duration
+	isFinishing, isDone              bool
 }
 
 func (p *Pipeline) getReception(view types.View) *reception {
@@ -40,7 +41,8 @@ func (p *Pipeline) getReception(view types.View) *reception {
 
 // HandleArrival implements broadcast.Handler.
 func (p *Pipeline) HandleArrival(view types.View) {
-	p.getReception(view).progressAt = p.ctx.Elapsed()
+	r := p.getReception(view)
+	r.segmentAt, r.progressAt = p.ctx.Elapsed(), p.ctx.Elapsed()
 	p.OnProgress(view)
 }
 
@@ -113,7 +115,8 @@ func (p *Pipeline) resume(r *reception) {
 			}
 			return
 		}
-		p.watchOrder(r, p.ctx.Elapsed())
+		r.startedAt = p.ctx.Elapsed()
+		p.watchOrder(r)
 	}
 	if err := p.addParts(r); err != nil {
 		p.endReception(r, err)
@@ -122,7 +125,13 @@ func (p *Pipeline) resume(r *reception) {
 	p.addHeldBatches(r)
 	if r.sealedCount != 0 && r.payloadCount >= r.sealedCount && len(r.waitingKeys) == 0 {
 		r.isFinishing = true
-		p.batches.ConcludeVerification(r.builder.Finish)
+		p.batches.ConcludeVerification(func() {
+			if err := p.checkOrderRate(r); err != nil {
+				p.endReception(r, err)
+			} else {
+				r.builder.Finish()
+			}
+		})
 	}
 }
 

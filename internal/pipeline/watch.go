@@ -13,14 +13,14 @@ const (
 	minPeakBytes = 256 << 10
 	// Below minExpectedBytes, one delayed batch would decide.
 	minExpectedBytes = 16 << 10
-	// maxTipAgeSlots ends the demand, so that it can delay finality only briefly.
-	maxTipAgeSlots = 3
+	// minSealedSlots applies to a leader that took over too late to be judged before its seal.
+	minSealedSlots = 0.25
 )
 
 // watchOrder reminds the leader of the batches that it has not ordered, and reports a
 // leader that orders too few. That happens early in the slot, so that the next leader
 // can still fill the block.
-func (p *Pipeline) watchOrder(r *reception, startedAt time.Duration) {
+func (p *Pipeline) watchOrder(r *reception) {
 	isOpen := func() bool {
 		return p.receptions[r.view] == r && r.view == p.turn.View && r.sealedCount == 0 && !r.isDone
 	}
@@ -30,28 +30,33 @@ func (p *Pipeline) watchOrder(r *reception, startedAt time.Duration) {
 	keys, _ := p.batches.ListUnordered(p.getOrderDelay())
 	p.broadcaster.RemindLeader(keys)
 	// The leader rightly omits forged batches, and only a conclusion reveals them.
-	if p.checkOrderRate(r, startedAt) != nil {
+	if p.checkOrderRate(r) != nil {
 		p.batches.ConcludeVerification(func() {
-			if err := p.checkOrderRate(r, startedAt); err != nil && isOpen() {
+			if err := p.checkOrderRate(r); err != nil && isOpen() {
 				p.OnFailure(r.view, err)
 			}
 		})
 	}
-	p.ctx.After(p.ctx.Slot/8, func() { p.watchOrder(r, startedAt) })
+	p.ctx.After(p.ctx.Slot/8, func() { p.watchOrder(r) })
 }
 
 // getOrderDelay is how long a correct leader takes to order a batch that it holds.
 func (p *Pipeline) getOrderDelay() time.Duration { return p.ctx.Slot/10 + 2*p.peers.TypicalRoundTrip() }
 
-func (p *Pipeline) checkOrderRate(r *reception, startedAt time.Duration) error {
+func (p *Pipeline) checkOrderRate(r *reception) error {
 	tipAge := p.ctx.Now().Sub(p.ctx.Genesis.SlotEnd(p.chain.Finality().Header.Slot))
-	if len(r.waitingKeys) > 0 || tipAge < 0 || tipAge > maxTipAgeSlots*p.ctx.Slot || p.broadcaster.HasGap(r.view) {
+	// The demand ends in a stall, so that it can delay finality only briefly.
+	if len(r.waitingKeys) > 0 || tipAge < 0 || tipAge > p.ctx.Slot*5/2 || p.broadcaster.HasGap(r.view) || r.view != p.turn.View {
 		return nil
 	}
 	// The leader is judged as of its last segment. A silent one is the pacemaker's concern.
-	slotCount := float64(r.progressAt-startedAt-p.ctx.Slot/8) / float64(p.ctx.Slot)
-	_, waitingBytes := p.batches.ListUnordered(p.ctx.Elapsed() - r.progressAt + p.getOrderDelay())
-	expectedBytes := min(waitingBytes, int(slotCount*float64(max(p.batches.GetPeakBlockBytes(), minPeakBytes))))
+	slotCount := float64(r.segmentAt-r.startedAt-p.ctx.Slot/8) / float64(p.ctx.Slot)
+	if r.sealedCount != 0 {
+		slotCount = max(slotCount, minSealedSlots)
+	}
+	peakBytes := min(max(p.batches.GetPeakBlockBytes(), minPeakBytes), p.batches.EstimateFullBlockBytes())
+	_, waitingBytes := p.batches.ListUnordered(p.ctx.Elapsed() - r.segmentAt + p.getOrderDelay())
+	expectedBytes := min(waitingBytes, int(slotCount*float64(peakBytes)))
 	if expectedBytes >= minExpectedBytes && r.addedBytes < expectedBytes/minOrderDivisor {
 		return fmt.Errorf("the leader has ordered %d bytes while %d are waiting", r.addedBytes, waitingBytes)
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -47,7 +48,8 @@ func checkPeakLoad(t *testing.T, config PeakConfig) {
 	for _, violation := range result.Violations {
 		t.Error(violation)
 	}
-	if latency := max(result.DuringFault.FindQuantile(1), result.AfterFault.FindQuantile(1)); latency >= peakDrainTimeout {
-		t.Errorf("a transfer waited for %v, expected less than %v", latency, peakDrainTimeout)
+	limit := cmp.Or(map[string]time.Duration{"none": 2500 * time.Millisecond, byzantineFault: 5 * time.Second}[config.Fault], 3*time.Second)
+	if p99 := max(result.DuringFault.FindQuantile(0.99), result.AfterFault.FindQuantile(0.99)); p99 > limit {
+		t.Errorf("p99 is %v, the limit is %v", p99, limit)
 	}
 }

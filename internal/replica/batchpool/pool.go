@@ -96,10 +96,8 @@ func (p *Pool) HandleTurn(turn schedule.Turn) {
 	p.turn = turn
 }
 
-// ListDisseminators returns the read-only list of the validators that may sign batches now.
-func (p *Pool) ListDisseminators() []types.NodeID { return p.listDisseminatorsAt(p.tip.Height) }
-
-func (p *Pool) listDisseminatorsAt(height uint64) []types.NodeID {
+// ListDisseminatorsAt returns the read-only list of the validators that may sign batches at height.
+func (p *Pool) ListDisseminatorsAt(height uint64) []types.NodeID {
 	term := schedule.FindTerm(height)
 	if p.disseminators[term] == nil {
 		p.disseminators[term] = p.turn.DrawDisseminators(term)
@@ -113,7 +111,7 @@ func (p *Pool) IsCurrent(sender types.NodeID, height uint64) bool {
 	if height > p.tip.Height+maxLeadBlocks || height+lifetimeBlocks < p.tip.Height {
 		return false
 	}
-	return slices.Contains(p.listDisseminatorsAt(height+1), sender) || slices.Contains(p.listDisseminatorsAt(max(height, 2)-2), sender)
+	return slices.Contains(p.ListDisseminatorsAt(height+1), sender) || slices.Contains(p.ListDisseminatorsAt(max(height, 2)-2), sender)
 }
 
 // Height returns the finalized height.
