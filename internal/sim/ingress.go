@@ -173,7 +173,7 @@ func (h *Host) lacksAvailableBlock() bool {
 		for height := heights.First; height <= heights.Last; height++ {
 			isStored := slices.ContainsFunc(h.cluster.listHosts((*Host).IsRunning), func(other *Host) bool {
 				otherMissing, _ := other.Replica().Store.ListMissing()
-				return other.isCorrect() && height > other.Replica().Store.PrunedHeight() && !interval.Set(otherMissing).Contains(height)
+				return other.isCorrect() && !other.hasLeft() && height > other.Replica().Store.PrunedHeight() && !interval.Set(otherMissing).Contains(height)
 			})
 			if _, err := h.Replica().Store.ReadVotes(height); err != nil || isStored || height <= h.Replica().Store.PrunedHeight() || height > h.cluster.maxPrunedHeight {
 				return true
