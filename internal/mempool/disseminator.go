@@ -31,8 +31,9 @@ const (
 	// minQueuedBundleBytes makes those limits bound the number of bundles too.
 	minQueuedBundleBytes = 512
 	// maxSenderLagBlocks is far below the retention of IDs, so that one sender's checked
-	// height cannot void a batch.
-	maxSenderLagBlocks = 16
+	// height cannot void a batch. It also keeps a lagging sender from publishing a settled ID
+	// that was signed again so much later that the bytes outlive the ID's retention.
+	maxSenderLagBlocks = 8
 )
 
 type queuedBundle struct {
