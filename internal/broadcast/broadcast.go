@@ -31,7 +31,7 @@ func (k *Key) Code(c *codec.Coder) { c.Fixed(k[:]) }
 type heldItem struct {
 	kind    wire.Kind
 	encoded []byte
-	// senders have sent a copy, and recipients have requested one.
+	// senders have sent a copy, and recipients have requested one in this view.
 	senders, recipients []types.NodeID
 }
 
@@ -90,6 +90,9 @@ func (b *Broadcaster) HandleTurn(turn schedule.Turn) {
 		}
 		return true
 	})
+	for _, item := range b.held {
+		item.recipients = nil
+	}
 	b.repair.handleTurn(turn)
 }
 

@@ -192,3 +192,24 @@ func TestOnlyTheLeaderCanSignASegment(t *testing.T) {
 		t.Fatalf("validator has accepted the segments %q", victim.payloads)
 	}
 }
+
+func TestRepairResumesAfterEveryPeersCopyWasLost(t *testing.T) {
+	network, leader, others := startValidators()
+	for _, node := range others[3:] {
+		node.Stop()
+	}
+	victim := others[1]
+	network.Filter = func(message *looptest.Message) bool {
+		return message.Kind != wire.KindBatch || message.To != victim.Peer
+	}
+	key := publishBatch(others[0])
+	victim.broadcaster.Expect(testView, key)
+	network.RunFor(5 * time.Minute)
+	network.Filter = nil
+	for _, node := range append(others[:3], leader) {
+		turn := node.broadcaster.turn
+		turn.View++
+		node.broadcaster.HandleTurn(turn)
+	}
+	checkBatchArrives(t, network, key, []*testNode{victim}, time.Second)
+}

@@ -144,7 +144,7 @@ func (b *Broadcaster) retryRepairs() {
 			delete(r.missing, item.key)
 		default:
 			if item.inquiryCount > 0 {
-				r.suppliers = nil
+				r.suppliers, item.offerers, item.requestCount = nil, nil, 0
 			}
 			inquiry, asksLeader = append(inquiry, item.key), asksLeader || item.inquiryCount >= leaderInquiryCount
 			item.retryAt = now + b.getRepairDelay()<<min(item.inquiryCount/2, maxRepairDoublings)
@@ -181,7 +181,8 @@ func (b *Broadcaster) sendInquiry(inquiry keyList, asksLeader bool) {
 	}
 }
 
-// openRequest returns the next offerer. One that does not deliver gets no second request.
+// openRequest returns the next offerer. One that does not deliver gets no second request
+// until all others have failed too.
 func (b *Broadcaster) openRequest(item *missingItem) wire.Peer {
 	item.requestCount, item.isRequested = item.requestCount+1, true
 	item.retryAt = b.ctx.Elapsed() + b.getRepairDelay()<<min(item.requestCount, maxRepairDoublings)

@@ -41,7 +41,7 @@ func (b *Broadcaster) handleInquiry(peer wire.Peer, inquiry *keyList) {
 	}
 }
 
-// handleRequest sends a node each item once.
+// handleRequest sends a node each item once per view.
 func (b *Broadcaster) handleRequest(peer wire.Peer, request *keyList) {
 	b.ctx.SetMessageCost(repairMessageCostBytes)
 	for _, key := range *request {

@@ -8,6 +8,7 @@ import (
 	"marlowe.example/marrow/internal/broadcast"
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/loop/looptest"
 	"marlowe.example/marrow/internal/replica/batchpool"
 	"marlowe.example/marrow/internal/testnet"
 	"marlowe.example/marrow/internal/wire"
@@ -120,4 +121,22 @@ func FuzzForwardedTransactions(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestFinalizedBatchCannotBeReplayed(t *testing.T) {
+	c := newCluster(nil)
+	var encoded []byte
+	c.Filter = func(message *looptest.Message) bool {
+		if message.Kind == wire.KindBatch {
+			encoded = message.Payload
+		}
+		return true
+	}
+	c.getNonLeader(1).publishUnchecked(0, c.signTransfers(0, 1).Bytes)
+	for c.checkItemCounts(t, 1); c.chain.Tip.Header.Height < 8; c.finalizeView() {
+		testnet.Must(0, c.getLeader().Context.Dispatch(c.getNonLeader(1).Peer, wire.KindBatch, encoded))
+		if len(c.orderBatches()) > 0 {
+			t.Fatalf("the batch of block 1 was ordered again at height %d", c.chain.Tip.Header.Height)
+		}
+	}
 }

@@ -86,7 +86,7 @@ func (p *Pool) listUsableDisseminators() []types.NodeID {
 	var byHealth [peers.Down + 1][]types.NodeID
 	for _, node := range p.batches.ListDisseminatorsAt(p.tip.Height) {
 		health := p.peers.GetHealth(node)
-		if p.selection.failed.Has(node) {
+		if p.selection.failed.Has(node) || p.ctx.IsBlocked(node) {
 			health = peers.Down
 		}
 		byHealth[health] = append(byHealth[health], node)

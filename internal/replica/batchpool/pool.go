@@ -39,6 +39,9 @@ const (
 	stateFinal
 )
 
+// usesWindow includes rejected batches, which would otherwise accumulate during a halt.
+func (s batchState) usesWindow() bool { return s == stateUnordered || s == stateRejected }
+
 // Batch is a held batch.
 type Batch struct {
 	broadcast.Batch
@@ -66,6 +69,8 @@ type Pool struct {
 	batchesByKey   map[broadcast.Key]*Batch
 	unorderedBytes map[types.NodeID]int
 	lastArrivals   map[types.NodeID]time.Duration
+	// finalHeights has the heights of finalized batches that a peer could still replay.
+	finalHeights map[broadcast.Key]uint64
 	// tipHashes identify the batches that the finalized tip has consumed.
 	tipHashes     map[types.Hash]bool
 	disseminators map[schedule.Term][]types.NodeID
@@ -79,7 +84,8 @@ func New(ctx *loop.Context, broadcaster *broadcast.Broadcaster, registry *ledger
 	p := &Pool{
 		OnChange: func() {}, OnWindow: func() {}, ctx: ctx, broadcaster: broadcaster, tip: registry,
 		batchesByKey: map[broadcast.Key]*Batch{}, unorderedBytes: map[types.NodeID]int{}, disseminators: map[schedule.Term][]types.NodeID{},
-		lastArrivals: map[types.NodeID]time.Duration{}, verification: verification{verifier: ledger.NewBatchVerifier(ctx.GenesisHash)},
+		lastArrivals: map[types.NodeID]time.Duration{}, finalHeights: map[broadcast.Key]uint64{},
+		verification: verification{verifier: ledger.NewBatchVerifier(ctx.GenesisHash)},
 	}
 	broadcaster.Batches = p
 	return p
@@ -121,8 +127,9 @@ func (p *Pool) Height() uint64 { return p.tip.Height }
 func (p *Pool) Admit(received broadcast.Batch, isOrdered bool) bool {
 	sender := received.Sender
 	isExcess := !p.IsCurrent(sender, received.Height) || p.ctx.IsBlocked(sender) || p.unorderedBytes[sender] >= 2*WindowBytes
+	_, isFinal := p.finalHeights[received.Key]
 	// A validator that has fetched the tip whole can get its batches afterwards.
-	isFinal := received.Height < p.tip.Height && p.tipHashes[received.Hash()]
+	isFinal = isFinal || received.Height < p.tip.Height && p.tipHashes[received.Hash()]
 	if (isExcess || isFinal) && !isOrdered {
 		return false
 	}
@@ -156,10 +163,10 @@ func (p *Pool) addBatch(added broadcast.Batch) *Batch {
 
 func (p *Pool) setState(batch *Batch, state batchState) {
 	chargedBytes := max(len(batch.Bytes), minChargedBytes)
-	if batch.state == stateUnordered {
+	if batch.state.usesWindow() {
 		p.unorderedBytes[batch.Sender] -= chargedBytes
 	}
-	if batch.state = state; state == stateUnordered {
+	if batch.state = state; state.usesWindow() {
 		p.unorderedBytes[batch.Sender] += chargedBytes
 	}
 }
@@ -211,8 +218,10 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	for _, batch := range p.batches {
 		if batch.Height < p.tip.Height && p.tipHashes[batch.Hash()] {
 			p.setState(batch, stateFinal)
+			p.finalHeights[batch.Key] = batch.Height
 		}
 	}
+	maps.DeleteFunc(p.finalHeights, func(_ broadcast.Key, height uint64) bool { return height+lifetimeBlocks < p.tip.Height })
 	maps.DeleteFunc(p.disseminators, func(term schedule.Term, _ []types.NodeID) bool { return term+1 < schedule.FindTerm(p.tip.Height) })
 	p.OnWindow()
 }
