@@ -23,4 +23,4 @@ Backfill accepted era proofs, and ingress accepted peers' receipts, on the signa
 path. The client also reported `id_conflict` on a node's word, after which a user would pay again under a new ID. It now verifies the other receipt.
 
 `expired` proves only that the transaction can no longer be included. Outcome trees are not sorted by ID, so there is no short proof of
-absence. A false `expired` costs nothing if the user repeats the same ID.
+absence. The client asks two more nodes, and a false `expired` costs nothing if the user repeats the same ID.
