@@ -127,7 +127,7 @@ func (k *Keeper) handleFinalized(finalized *ledger.Finalized) {
 			return
 		}
 		k.checkedRevision, k.nextWriteHeight = nil, header.Height+writeRetryBlocks
-		k.ctx.Logger.Warn("cannot update the trusted checkpoint; after a restore, start the node with a recent --checkpoint", "error", err)
+		k.ctx.Logger.Warn("cannot update the trusted checkpoint; after a restore, start the node with a recent --checkpoint", "error", err.Error())
 	})
 }
 
