@@ -2,7 +2,6 @@ package types
 
 import (
 	"crypto"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -157,11 +156,6 @@ func (r *RawTransaction) buildApprovalMessage(genesisHash Hash, deadline time.Ti
 	message = appendShortText(append(message, r.GetMemberKey()[:]...), r.Member)
 	message = binary.BigEndian.AppendUint64(message, uint64(deadline.UnixMilli()))
 	return append(binary.BigEndian.AppendUint16(message, uint16(r.ItemCount)), r.Body()[r.getItemsOffset():]...)
-}
-
-// HashApprovedContent identifies what the holders signed. It requires HasApprovals.
-func (r *RawTransaction) HashApprovedContent(genesisHash Hash) Hash {
-	return sha256.Sum256(r.buildApprovalMessage(genesisHash, r.DecodeApprovals().Deadline))
 }
 
 // VerifyApprovals checks that enough holders of GetMemberKey have approved the

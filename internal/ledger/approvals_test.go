@@ -117,3 +117,28 @@ func TestOneHolderOfAThresholdKeyCanDoNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestPaymentApprovedUnderTwoDeadlinesAppliesOnce(t *testing.T) {
+	f := newThresholdFixture(t)
+	first, second := f.approvePayment(24*time.Hour, 0, 1), f.approvePayment(25*time.Hour)
+	second.Transfers = append(second.Transfers, first.Transfers...)
+	for _, holder := range f.holders {
+		assertError(t, second.Approve(f.GenesisHash, holder), nil)
+	}
+	f.assertOutcomes(f.signApproved(first), settled)
+	f.forgetIDs()
+	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signApproved(second))
+}
+
+// Its approvals would displace those with which the owner key revokes it.
+func TestThresholdKeyCannotPayAsAPaymentKey(t *testing.T) {
+	f := newThresholdFixture(t)
+	addition := f.approvePayment(time.Hour)
+	f.key = testnet.Must(types.NewThresholdKey(1, f.key.Holders...))
+	addition.Transfers, addition.Operation = nil, &types.Operation{ID: "add", Kind: types.OperationChangeKeys, PaymentKeys: []types.PublicKey{f.key.PublicKey()}}
+	for _, holder := range f.holders {
+		assertError(t, addition.Approve(f.GenesisHash, holder), nil)
+	}
+	f.assertOutcomes(f.signApproved(addition), settled)
+	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signApproved(f.approvePayment(types.MaxApprovalLifetime, 0)))
+}

@@ -27,7 +27,7 @@ func TestGovernanceStateKeepsItsEncoding(t *testing.T) {
 			Number:   6, Creator: "birch", ID: "id", Status: ProposalFailed, Failure: 7, CreatedHeight: 8, EndHeight: 9, Approvers: types.NewBitmap(10),
 		}},
 		Members: []Member{{
-			ApprovedStake: 11, approvedThirds: 2, usedApprovals: []usedApproval{{12, types.Hash{13}}},
+			ApprovedStake: 11, approvedThirds: 2, usedApprovals: []usedApproval{{12, types.IDDigest{13}}},
 			Restrictions: types.Restrictions{IsSuspended: true, KeyLimits: []types.KeyLimit{
 				{Key: types.PublicKey{14}, Accounts: []types.AccountRange{{First: 15, Last: 16}}, MaxPerTransfer: 17, MaxPerDay: 18},
 			}},
@@ -39,7 +39,7 @@ func TestGovernanceStateKeepsItsEncoding(t *testing.T) {
 		UnbondingBlocks: 29, MaxBlockBytes: 30, MaxBlockSignatures: 31, MaxBlockTransfers: 32, MinDeposit: 33, MaxDeposit: 34,
 		MaxMemberDeposit: 35, BlockReward: 36, RewardIntervalBlocks: 37, ProposalBlocks: 38, OwnerKeyDelayBlocks: 39,
 	}
-	const expected = "e2ff0ce2473541541dfa2d6676ee1a888aa8ff64b4288575c3352efe9822803c"
+	const expected = "83f98b90b5875df8d962380b6b481b1bebd2db36dd96714a5fa08fafcdd9d3da"
 	if digest := fmt.Sprintf("%x", sha256.Sum256(codec.Encode(sections))); digest != expected {
 		t.Errorf("digest is %s, expected %s", digest, expected)
 	}
