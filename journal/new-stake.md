@@ -25,6 +25,13 @@ transition from `active` to `pending` is gone.
 
 The largest member is never reduced below the second. With three members, each reduction would push another over a third, down to zero.
 
+## Approved and unapproved stake together
+
+One approval of 25% for an admitted member, plus the unapproved quarter, gave the cooperative's key 44%. Holding all sponsored stake below a
+third would stop every admission once the founders fall below two thirds. So an unapproved addition is refused only if it takes the sum
+across a third that the approved amounts alone do not reach. Approved amounts count before they are deposited, or the order would evade the rule.
+Exits can still raise that sum to a third. Withdrawing for it would remove every unapproved small validator as approved stake nears a third.
+
 ## What remains
 
 The ledger cannot see that two founders, or two approved members, have one owner. If penalties take all other stake, the sponsored

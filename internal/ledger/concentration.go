@@ -48,7 +48,7 @@ func (r *Registry) concentratesStake(member *Member, addedStake uint64, addsVali
 	}
 	pool, rules := r.measureSponsoredPool(), r.Rules()
 	pool.stake += member.getPooledStake(stake+addedStake) - member.getPooledStake(stake)
-	if exceedsShare(pool.stake, r.activeStake+addedStake, rules.MaxSponsoredShare) {
+	if exceedsShare(pool.stake, r.activeStake+addedStake, rules.MaxSponsoredShare) || r.addsThirdToApprovals(pool) {
 		return true
 	}
 	// Recovery counts validators too (rule 12), so their number is bounded like their stake.
@@ -60,9 +60,19 @@ func (r *Registry) concentratesStake(member *Member, addedStake uint64, addsVali
 // the unapproved stake of the members that it has admitted.
 type sponsoredPool struct {
 	stake uint64
+	// approvedStake is what the admitted members may hold besides, deposited or not.
+	// independentStake is the stake of the members that are not sponsored.
+	approvedStake, independentStake uint64
 	// validatorCount counts the active validators of the members with a part of stake,
 	// and activeCount all active validators.
 	validatorCount, activeCount uint64
+}
+
+// addsThirdToApprovals reports whether pool.stake gives all sponsored members together
+// a third, or two, that their approvals alone do not. One key may hold them all.
+func (r *Registry) addsThirdToApprovals(pool sponsoredPool) bool {
+	approved := min(pool.approvedStake, math.MaxUint64-pool.independentStake-pool.stake)
+	return r.countThirds(approved+pool.stake, pool.independentStake+approved+pool.stake) > r.countThirds(approved, pool.independentStake+approved)
 }
 
 // getPooledStake returns the part of stake that is in the sponsoredPool.
@@ -87,6 +97,11 @@ func (r *Registry) measureSponsoredPool() (pool sponsoredPool) {
 			}
 		}
 		pool.activeCount += activeCount
+		if !member.IsSponsored {
+			pool.independentStake += stake
+		} else if member.Name != types.TreasuryMember {
+			pool.approvedStake += min(member.ApprovedStake, math.MaxUint64-pool.approvedStake)
+		}
 		if unapproved := member.getPooledStake(stake); unapproved > 0 {
 			pool.stake, pool.validatorCount = pool.stake+unapproved, pool.validatorCount+activeCount
 		}

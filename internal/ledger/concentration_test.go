@@ -67,10 +67,10 @@ func TestCooperativeKeyAloneGainsAtMostAQuarterOfTheStake(t *testing.T) {
 	assertEqual(t, "outcome for one more member", f.sponsorValidator(1), types.OutcomeStakeConcentration)
 	f.assertOutcomes(f.signAs(types.TreasuryMember, f.CooperativeKey, f.NewRegistration("own", 1)), types.OutcomeStakeConcentration)
 
-	// An approval frees only the approved amount: 2,333 of 9,333 is a quarter.
-	f.assertProposal(ledger.ProposalEnacted, types.Proposal{Kind: types.ProposalApproveStake, Member: "admitted-4", Value: 1000}, 0, 1, 2, 3)
-	f.assertSponsoredDeposit(4, 1334, types.OutcomeStakeConcentration)
-	f.assertSponsoredDeposit(4, 1333, settled)
+	// An approval frees only the approved amount: 2,100 of 8,400 is a quarter.
+	f.assertProposal(ledger.ProposalEnacted, types.Proposal{Kind: types.ProposalApproveStake, Member: "admitted-4", Value: 300}, 0, 1, 2, 3)
+	f.assertSponsoredDeposit(4, 401, types.OutcomeStakeConcentration)
+	f.assertSponsoredDeposit(4, 400, settled)
 }
 
 func TestTreasuryStakeFromGenesisCountsAsTheCooperativeKeys(t *testing.T) {
@@ -125,4 +125,21 @@ func TestMemberCannotWaitJustBelowAThirdUntilOthersLeave(t *testing.T) {
 	f.assertOperation(0, newDeposit(0, 2475), settled)
 	f.assertOperation(1, newWithdrawal(1, 1), settled)
 	f.assertStakes(3957, 989, 990, 0, 0)
+}
+
+func TestUnapprovedStakeDoesNotRaiseApprovedSponsoredStakeToAThird(t *testing.T) {
+	for _, isDepositedFirst := range []bool{true, false} {
+		f := newFixture(t, testnet.Config{Stakes: slices.Repeat([]uint64{1500}, 4)})
+		f.sponsorValidator(1)
+		f.assertProposal(ledger.ProposalEnacted, types.Proposal{Kind: types.ProposalApproveStake, Member: "admitted-4", Value: 2000}, 0, 1, 2)
+		if isDepositedFirst {
+			f.assertSponsoredDeposit(4, 1999, settled)
+		}
+		assertEqual(t, "outcome for 2,999 of 8,999", f.sponsorValidator(999), settled)
+		f.assertSponsoredDeposit(5, 1, types.OutcomeStakeConcentration)
+
+		// The approvals now amount to a third by themselves.
+		f.assertProposal(ledger.ProposalEnacted, types.Proposal{Kind: types.ProposalApproveStake, Member: "admitted-5", Value: 1000}, 0, 1, 2, 3)
+		f.assertSponsoredDeposit(5, 500, settled)
+	}
 }
