@@ -76,6 +76,7 @@ type Validator struct {
 	Status string       `json:"status" enum:"pending,active,unbonding,withdrawn,slashed,replaced"`
 	// Successor is the validator that has replaced this one, or is pending to. Its
 	// deposit answers for a replaced key until ReleaseHeight, which is then omitted.
+	// A key that was canceled while pending is withdrawn, and has both fields likewise.
 	Successor     types.NodeID `json:"successor,omitzero"`
 	ReleaseHeight uint64       `json:"release_height,omitzero"`
 	// SupportedVersion is the highest protocol version that the validator has signaled.

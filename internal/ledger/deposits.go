@@ -176,10 +176,15 @@ func (r *Registry) startUnbonding(index types.NodeID, amount uint64) {
 	})
 }
 
-// computePayoutHeight returns the end of an unbonding period that starts now. After a
-// proposal has shortened the period, it still ends no earlier than the running ones.
+// computeUnbondingEnd returns the end of an unbonding period that starts now.
+func (r *Registry) computeUnbondingEnd() uint64 {
+	return r.Height + r.Parameters.UnbondingBlocks + r.Rules().PayoutDelayBlocks
+}
+
+// computePayoutHeight is computeUnbondingEnd, except that after a proposal has
+// shortened the period, it ends no earlier than validator's running ones.
 func (r *Registry) computePayoutHeight(validator *Validator) uint64 {
-	height := max(validator.PayoutHeight, r.Height+r.Parameters.UnbondingBlocks+r.Rules().PayoutDelayBlocks)
+	height := max(validator.PayoutHeight, r.computeUnbondingEnd())
 	for _, index := range r.listLiableKeys(validator) {
 		height = max(height, r.Validators[index].ReleaseHeight)
 	}

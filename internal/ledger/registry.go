@@ -102,9 +102,10 @@ type Validator struct {
 	// Penalty is nil unless the validator is slashed.
 	Penalty *Penalty
 	// Successor is the validator that has replaced this one, or is pending to, or 0.
+	// For a key that was canceled while pending, it is the validator that kept the deposit.
 	Successor types.NodeID
 	// ReleaseHeight is the first height at which the deposit can cease to answer for
-	// a replaced key. It is 0 once it has.
+	// a replaced or canceled key. It is 0 once it has.
 	ReleaseHeight uint64
 	// SignaledVersion is that of the signal at signalHeight, or 0.
 	SignaledVersion types.ProtocolVersion

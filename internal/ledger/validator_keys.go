@@ -17,7 +17,7 @@ func (r *Registry) FindDepositHolder(index types.NodeID) *Validator {
 	if predecessor := r.findPredecessor(validator); predecessor != nil {
 		return predecessor
 	}
-	for validator != nil && validator.Status == StatusReplaced {
+	for validator != nil && (validator.Status == StatusReplaced || validator.ReleaseHeight != 0) {
 		validator = &r.Validators[validator.Successor]
 	}
 	return validator
@@ -63,9 +63,13 @@ func (e *Execution) replaceVoteKey(member *Member, operation *types.Operation) t
 }
 
 // cancelSuccessor ends the pending replacement of the validator with index, if any.
+// The deposit answers for the canceled key for an unbonding period, like for a replaced one.
 func (r *Registry) cancelSuccessor(index types.NodeID) {
-	if validator := &r.Validators[index]; validator.Successor != 0 && validator.Status != StatusReplaced {
-		r.editValidator(validator.Successor, func(v *Validator) { v.Status, v.ExitHeight = StatusWithdrawn, r.Height })
+	if successor := r.Validators[index].Successor; successor != 0 && r.Validators[successor].Status == StatusPending {
+		r.editValidator(successor, func(v *Validator) {
+			v.Status, v.ExitHeight = StatusWithdrawn, r.Height
+			v.Successor, v.ReleaseHeight = index, r.computeUnbondingEnd()
+		})
 		r.editValidator(index, func(v *Validator) { v.Successor = 0 })
 	}
 }

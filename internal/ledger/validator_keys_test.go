@@ -37,7 +37,7 @@ func TestVoteKeyIsReplacedWithoutASecondDeposit(t *testing.T) {
 
 	releaseHeight := f.Tip.Header.Height + f.Genesis.UnbondingBlocks + rules.PayoutDelayBlocks
 	f.advanceTo(f.getValidator(successor).PayoutHeight - 1)
-	assertEqual(t, "PaidOut at the partial payout", f.AppendBlock().Result.PaidOut, types.NewBitmap(0, successor))
+	assertEqual(t, "PaidOut at the partial payout", f.AppendBlock().Result.PaidOut, types.NewBitmap(0, abandoned, successor))
 	f.advanceTo(releaseHeight - 1)
 	assertEqual(t, "liability before the release", f.Ledger.Registry().HasDeposit(0), true)
 	assertEqual(t, "PaidOut at the release", f.AppendBlock().Result.PaidOut, types.NewBitmap(0))
@@ -77,4 +77,20 @@ func TestOnlyTheOwnValidatorsKeysAreReplaced(t *testing.T) {
 	_, isOldKeyListed := result.Registry.FindNodeByKey(f.TransportKeys[1].PublicKey())
 	node, _ := result.Registry.FindNodeByKey(operation.TransportKey)
 	assertEqual(t, "listing of the old key, ID of the new one and EndsEra", []any{isOldKeyListed, node.ID, result.EndsEra}, []any{false, types.NodeID(1), true})
+}
+
+func TestDepositAnswersForACanceledVoteKey(t *testing.T) {
+	for _, isCanceledByWithdrawal := range []bool{false, true} {
+		f := newFixture(t, testnet.Config{})
+		offender := f.registerSuccessor(0, 0)
+		if isCanceledByWithdrawal {
+			f.assertOperation(0, newWithdrawal(0, 0), settled)
+		} else {
+			f.replaceVoteKey(0, 0)
+		}
+		f.advanceTo(f.Tip.Header.Height + f.Genesis.UnbondingBlocks)
+		f.Ledger = restoreCopy(t, f.Network, f.Ledger)
+		assertEqual(t, "liability of the canceled key", f.Ledger.Registry().HasDeposit(offender), true)
+		assertEqual(t, "penalty", f.slashValidators(offender).Results.Penalties[0].Amount, defaultStake)
+	}
 }
