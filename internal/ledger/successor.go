@@ -28,9 +28,10 @@ type Exclusions struct {
 // and IDs hashes, and the proofs of possession that the state lacks.
 func (l *Ledger) ExportGenesis(exclusions Exclusions, output io.Writer) (*types.Genesis, error) {
 	registry, genesis := l.Registry(), new(*l.genesis)
-	for index := range exclusions.Removed.All() {
+	// A later key may have replaced an active one, which would then keep its deposit.
+	for index := range exclusions.Removed.Union(exclusions.Penalized).All() {
 		if registry.FindValidator(index) == nil {
-			return nil, fmt.Errorf("validator %d cannot be removed: it is not registered at height %d", index, registry.Height)
+			return nil, fmt.Errorf("validator %d cannot be removed or penalized: it is not registered at height %d", index, registry.Height)
 		}
 	}
 	genesis.Version, genesis.Members = types.GenesisVersion, nil
