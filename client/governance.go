@@ -47,9 +47,10 @@ func (c *Client) ExecuteApproved(ctx context.Context, transaction *types.Transac
 	for {
 		attempt.Expiry = slices.MinFunc([]time.Time{c.selectExpiry(ctx), deadline}, time.Time.Compare)
 		outcomes, err := c.Execute(ctx, key, &attempt)
-		isExpired := func(outcome Outcome) bool { return outcome.Status == types.StatusExpired }
 		if !attempt.Expiry.Before(deadline) || !slices.ContainsFunc(outcomes, isExpired) {
 			return outcomes, err
 		}
+		// Block time may have passed the local clock, and would expire every attempt at once.
+		c.blockTimeCheck.Store(nil)
 	}
 }
