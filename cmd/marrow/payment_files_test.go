@@ -38,6 +38,8 @@ func TestFileSavedBySpreadsheetPaysNothingAgain(t *testing.T) {
 	c.runMarrow(0, "transfer --id 2027.10 --to member1/4 --amount 2"+payerKey)
 	c.writeFile("saved.csv", "id,to,amount\n123,member1/4,1\n")
 	c.requireSubstrings(c.runMarrow(1, "pay saved.csv"+payerKey).stderr, "row 2", `"000123"`)
+	c.writeFile("signed.json", c.runMarrow(0, "tx sign --file saved.csv"+payerKey).stdout)
+	c.requireSubstrings(c.runMarrow(1, "tx submit signed.json").stderr, `"000123"`)
 	c.writeFile("saved.csv", "id,to,amount\n2027.1,member1/4,2\n")
 	c.requireSubstrings(c.runMarrow(1, "pay saved.csv --text-ids"+payerKey).stderr, "row 2", `"2027.10"`)
 	c.writeFile("other.csv", "id,to,amount\n124,member1/4,4\n")

@@ -48,6 +48,22 @@ func (r *paymentRun) checkOtherSpellings(ctx context.Context) error {
 	return problems.Err()
 }
 
+// checkSignedSpellings is checkOtherSpellings for a transaction that was signed offline.
+// Its errors number the transfers from 1.
+func (a *app) checkSignedSpellings(ctx context.Context, c *connection, signed []byte) error {
+	transaction, err := types.DecodeTransaction(signed)
+	if err != nil {
+		return err
+	}
+	run := &paymentRun{File: new(payfile.File), app: a, connection: c, member: transaction.Member}
+	for index, transfer := range transaction.Transfers {
+		if payfile.IsNumericID(transfer.ID) {
+			run.Transfers, run.RowNumbers = append(run.Transfers, transfer), append(run.RowNumbers, index+1)
+		}
+	}
+	return run.selectRemaining(ctx)
+}
+
 func (r *paymentRun) checkSpelling(transfer *types.Transfer, other *client.Lookup) error {
 	if !mayBePaid(other) {
 		return nil

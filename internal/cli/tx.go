@@ -154,7 +154,7 @@ func (a *app) newSubmitCommand() *cobra.Command {
 			return newUsageError("--receipt holds one receipt, but the transaction has %d transfers: fetch theirs with 'marrow receipt'", count)
 		}
 		return a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
-			outcomes, err := c.submitDocuments(ctx, documents, paths)
+			outcomes, err := a.submitDocuments(ctx, c, documents, paths)
 			if outcomes == nil {
 				return err
 			}
@@ -172,16 +172,20 @@ func (a *app) newSubmitCommand() *cobra.Command {
 }
 
 // submitDocuments returns no outcomes if the transaction is invalid or refused.
-func (c *connection) submitDocuments(ctx context.Context, documents []*transactionDocument, paths []string) ([]client.Outcome, error) {
+func (a *app) submitDocuments(ctx context.Context, c *connection, documents []*transactionDocument, paths []string) ([]client.Outcome, error) {
+	err := documents[0].checkContent(c.config.Genesis)
+	if err == nil {
+		err = a.checkSignedSpellings(ctx, c, documents[0].Signed)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", paths[0], err)
+	}
 	if len(documents) > 1 || documents[0].Approvals != nil {
 		transaction, err := mergeApprovals(c.config.Genesis, documents, paths)
 		if err != nil {
 			return nil, err
 		}
 		return c.ExecuteApproved(ctx, transaction)
-	}
-	if err := documents[0].checkContent(c.config.Genesis); err != nil {
-		return nil, fmt.Errorf("%s: %w", paths[0], err)
 	}
 	results, err := c.SubmitAndWait(ctx, documents[0].Signed)
 	if results[0].Error != nil {
