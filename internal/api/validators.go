@@ -48,8 +48,8 @@ type rewardListInput struct {
 }
 
 func (s *Server) listRewards(ctx context.Context, input *rewardListInput) (*apitypes.RewardList, error) {
-	registry, interval := s.config.Ledger.Registry(), s.config.Genesis.RewardIntervalBlocks
-	validator := registry.FindValidator(types.NodeID(input.Validator))
+	registry := s.config.Ledger.Registry()
+	validator, interval := registry.FindValidator(types.NodeID(input.Validator)), registry.Parameters.RewardIntervalBlocks
 	if validator == nil {
 		return nil, apitypes.NewProblem(apitypes.CodeNotFound, "validator %d is not registered at height %d", input.Validator, registry.Height)
 	}
@@ -59,20 +59,45 @@ func (s *Server) listRewards(ctx context.Context, input *rewardListInput) (*apit
 		NextRewardHeight: (registry.Height/interval + 1) * interval,
 	}
 	// The default cursor, 0, wraps around to the highest height.
-	height := min(registry.Height, input.Cursor-1) / interval * interval
+	height := min(registry.Height, input.Cursor-1)
 	err := s.waitForHeight(ctx, height)
-	for count := 0; err == nil && height > 0 && count < input.Limit; count, height = count+1, height-interval {
-		list.Entries, err = s.appendReward(list.Entries, validator, height)
+	for count := 0; err == nil && height > 0 && count < input.Limit; count++ {
+		var rewardHeight uint64
+		if rewardHeight, err = s.findRewardHeight(height-min(height, interval)+1, height); err == nil {
+			list.Entries, err = s.appendReward(list.Entries, validator, rewardHeight)
+		}
 		if err != nil && count > 0 {
 			// The next page reports the unavailable history.
 			err = nil
 			break
 		}
+		height = rewardHeight - 1
 	}
 	if height > 0 {
 		list.NextCursor = strconv.FormatUint(height+1, 10)
 	}
 	return list, err
+}
+
+// findRewardHeight returns the highest height through lastHeight that paid rewards, but at
+// least firstHeight. It reads history, because a proposal may have changed the interval.
+func (s *Server) findRewardHeight(firstHeight, lastHeight uint64) (uint64, error) {
+	treasury := types.AccountSelector{Member: types.TreasuryMember}
+	for ; lastHeight > firstHeight; lastHeight-- {
+		latest := types.Entry{Height: firstHeight}
+		// Rewards are the last entries of a block, so one entry decides for its block.
+		for entry, err := range s.config.History.ScanEntriesBackward(treasury, history.Position{Height: lastHeight + 1}, firstHeight) {
+			if err != nil {
+				return 0, err
+			}
+			latest = entry
+			break
+		}
+		if lastHeight = latest.Height; latest.Kind == types.EntryReward {
+			return lastHeight, nil
+		}
+	}
+	return firstHeight, nil
 }
 
 // appendReward appends the reward that the block at height paid for validator, if any.
