@@ -142,3 +142,11 @@ func TestThresholdKeyCannotPayAsAPaymentKey(t *testing.T) {
 	f.assertOutcomes(f.signApproved(addition), settled)
 	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signApproved(f.approvePayment(types.MaxApprovalLifetime, 0)))
 }
+
+// A successor network has the same members and keys.
+func TestApprovalsForAnotherNetworkAreRefused(t *testing.T) {
+	f := newThresholdFixture(t)
+	transaction := f.approvePayment(time.Hour, 0)
+	assertError(t, transaction.Approve(types.Hash{1}, f.holders[1]), nil)
+	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signApproved(transaction))
+}
