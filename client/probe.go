@@ -72,12 +72,17 @@ func (c *Client) probeNode(node *endpoint) (validity time.Duration, verdict erro
 	if validity = status.Finalized.BlockTime.Add(3 * slot / 2).Sub(status.Time); validity > 0 {
 		return validity, nil
 	}
-	behind := c.findNodeAhead(node, status.Finalized.Height+1)
+	minHeight := status.Finalized.Height + 1
+	if isCatchingUp := status.PeerHeight >= minHeight; isCatchingUp {
+		// The node is only busy, and copies of its transactions would add to every node's load.
+		minHeight++
+	}
+	behind := c.findNodeAhead(node, minHeight)
 	if isNetworkStalled = behind == nil; isNetworkStalled {
 		return slot / 4, nil
 	}
 	// A late block reaches the nodes at slightly different times.
-	if status, err = c.fetchStatus(ctx, node); err != nil || status.Finalized.Height >= behind.height {
+	if latest, err := c.fetchStatus(ctx, node); err != nil || latest.Finalized.Height > status.Finalized.Height {
 		return 0, nil
 	}
 	return probeDelay, behind

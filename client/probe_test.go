@@ -15,12 +15,14 @@ import (
 )
 
 // startStalledNode reports an overdue block after height, proves nothing, and holds every submission.
-func startStalledNode(t *testing.T, height uint64) (server *httptest.Server, submissionCount *atomic.Int32) {
+func startStalledNode(t *testing.T, height, peerHeight uint64) (server *httptest.Server, submissionCount *atomic.Int32) {
 	submissionCount = new(atomic.Int32)
 	mux := http.NewServeMux()
 	mux.HandleFunc("/v1/status", func(w http.ResponseWriter, _ *http.Request) {
 		finalized := client.FinalizedBlock{Height: height, BlockTime: time.Now().Add(-time.Minute)}
-		testnet.Must(0, json.NewEncoder(w).Encode(client.Status{Finalized: finalized, IsReady: true, Time: time.Now()}))
+		status := client.Status{Finalized: finalized, IsReady: true, Time: time.Now()}
+		status.PeerHeight = peerHeight
+		testnet.Must(0, json.NewEncoder(w).Encode(status))
 	})
 	mux.HandleFunc("/v1/transactions", func(_ http.ResponseWriter, r *http.Request) {
 		submissionCount.Add(1)
@@ -38,18 +40,27 @@ func TestClientLeavesACutOffNodeForOneThatProvesALaterBlock(t *testing.T) {
 	network, healthy := startNetwork(t)
 	network.FinalizeBlock()
 	network.StartFinalizing()
-	first, _ := startStalledNode(t, 0)
-	second, secondSubmissionCount := startStalledNode(t, 0)
+	first, _ := startStalledNode(t, 0, 0)
+	second, secondSubmissionCount := startStalledNode(t, 0, 0)
 	c := network.NewClient(client.Config{URLs: []string{first.URL, second.URL, healthy.URL}, AttemptTimeout: time.Hour, Transport: first.Client().Transport})
 	results := testnet.Must(c.SubmitAndWait(apitest.NewContext(t, apitest.Timeout), network.SignTransfer(0, 1, "a", 1, 0)))
 	apitest.AssertResults(t, results, "settled")
 	apitest.AssertEqual(t, "submissions to the other cut-off node", secondSubmissionCount.Load(), 0)
 }
 
+func TestClientStaysWithABusyNodeThatIsOneBlockBehind(t *testing.T) {
+	network, healthy := startNetwork(t)
+	network.FinalizeBlock()
+	busy, _ := startStalledNode(t, 0, 1)
+	c := network.NewClient(client.Config{URLs: []string{busy.URL, healthy.URL}, Transport: busy.Client().Transport})
+	_, _ = c.SubmitAndWait(apitest.NewContext(t, 3*time.Second), network.SignTransfer(0, 1, "a", 1, 0))
+	apitest.AssertEqual(t, "transactions sent to the other node", network.CountForwarded(), 0)
+}
+
 func TestUnprovenHeightCausesNoFailover(t *testing.T) {
 	network, _ := startNetwork(t)
-	first, firstSubmissionCount := startStalledNode(t, 0)
-	liar, liarSubmissionCount := startStalledNode(t, 1000)
+	first, firstSubmissionCount := startStalledNode(t, 0, 0)
+	liar, liarSubmissionCount := startStalledNode(t, 1000, 0)
 	c := network.NewClient(client.Config{URLs: []string{first.URL, liar.URL}, Transport: first.Client().Transport})
 	_, _ = c.SubmitAndWait(apitest.NewContext(t, 3*time.Second), network.SignTransfer(0, 1, "a", 1, 0))
 	apitest.AssertEqual(t, "submission counts", []int32{firstSubmissionCount.Load(), liarSubmissionCount.Load()}, []int32{1, 0})
