@@ -48,8 +48,9 @@ func (c *Client) advanceVerifier(ctx context.Context, current *attempt, verifier
 // makes one attempt and reports no error, because those calls repeat what is missing.
 func (c *Client) PrefetchSteps(ctx context.Context, verifier *verify.Verifier) {
 	current := &attempt{endpoint: c.endpoints[c.preferredIndex.Load()]}
-	if c.config.Genesis != nil && c.followSets(ctx, current) == nil && verifier != nil && verifier != c.config.Verifier {
-		_ = c.advanceVerifier(ctx, current, verifier, func(*verify.Checkpoint) {})
+	if c.config.Genesis != nil && c.followSets(ctx, current) == nil && verifier != nil && verifier != c.config.Verifier && verifier.RootEra() == 0 {
+		// The copy shares only the cache of signature checks, so false steps cannot bind verifier.
+		_ = c.advanceVerifier(ctx, current, verifier.NewGenesisVerifier(), func(*verify.Checkpoint) {})
 	}
 }
 

@@ -83,6 +83,8 @@ type Client struct {
 	// finalityProofs is keyed by the proofs' JSON.
 	finalityProofs *lru.Cache[string, *sharedResult[types.FinalityProof]]
 	chainProofs    *lru.Cache[chainProofKey, *sharedResult[ChainProof]]
+	// scannedBlocks is keyed by block hash, and holds the longest scan.
+	scannedBlocks *lru.Cache[types.Hash, *sharedResult[scannedBlock]]
 	// getGenesisVerifier returns the verifier that checks receipts for third parties.
 	getGenesisVerifier  func() *verify.Verifier
 	checkpointSemaphore chan struct{}
@@ -111,6 +113,8 @@ func New(config Config) (*Client, error) {
 			c.config.Verifier = verify.New(config.Genesis)
 		}
 		c.getGenesisVerifier = sync.OnceValue(c.config.Verifier.NewGenesisVerifier)
+		maxScannedBlocks := int(2*types.MaxTransactionLifetime/max(config.Genesis.SlotDuration(), time.Millisecond)) + 2
+		c.scannedBlocks, _ = lru.New[types.Hash, *sharedResult[scannedBlock]](maxScannedBlocks) // Only a size below 1 fails.
 	}
 	var finalityErr, chainErr error
 	c.checkpointSemaphore = make(chan struct{}, 1)

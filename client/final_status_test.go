@@ -33,7 +33,7 @@ func TestExpiredNeedsAFinalizedBlockTime(t *testing.T) {
 	}
 }
 
-func TestAnotherNodeExposesAFalseExpiry(t *testing.T) {
+func TestClientFailsOverAfterAFalseExpiry(t *testing.T) {
 	network, node := startNetwork(t)
 	other, transaction := network.AddNode(apitest.Options{}), network.SignTransfer(0, 1, "a", 1, 0)
 	network.FinalizeBlock(transaction)

@@ -122,16 +122,21 @@ func (c *Client) GetBlock(ctx context.Context, height uint64) (*Block, error) {
 }
 
 // GetRawBlock returns a whole block, with its signed transactions and results.
-func (c *Client) GetRawBlock(ctx context.Context, height uint64) (*types.Block, error) {
-	block := new(types.Block)
-	err := c.retry(ctx, func(current *attempt) error {
-		data, err := c.fetchBytes(ctx, current, request{path: fmt.Sprintf("/v1/blocks/%d/raw", height)})
-		if err != nil {
-			return err
-		}
-		return cmp.Or(c.checkDispute(current), markInvalid(codec.Decode(data, block)))
+func (c *Client) GetRawBlock(ctx context.Context, height uint64) (block *types.Block, err error) {
+	err = c.retry(ctx, func(current *attempt) (err error) {
+		block, err = c.fetchRawBlock(ctx, current, height)
+		return err
 	})
+	return block, err
+}
+
+func (c *Client) fetchRawBlock(ctx context.Context, current *attempt, height uint64) (*types.Block, error) {
+	data, err := c.fetchBytes(ctx, current, request{path: fmt.Sprintf("/v1/blocks/%d/raw", height)})
 	if err != nil {
+		return nil, err
+	}
+	block := new(types.Block)
+	if err := cmp.Or(c.checkDispute(current), markInvalid(codec.Decode(data, block))); err != nil {
 		return nil, err
 	}
 	return block, nil

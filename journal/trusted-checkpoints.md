@@ -22,5 +22,9 @@ Nothing here was measured. The choices follow from counterexamples.
 Backfill accepted era proofs, and ingress accepted peers' receipts, on the signatures of old sets alone. Both now need a history
 path. The client also reported `id_conflict` on a node's word, after which a user would pay again under a new ID. It now verifies the other receipt.
 
-`expired` proves only that the transaction can no longer be included. Outcome trees are not sorted by ID, so there is no short proof of
-absence. The client asks two more nodes, and a false `expired` costs nothing if the user repeats the same ID.
+A later block proves only that a transaction can no longer be included, and outcome trees are not sorted by ID, so absence has no short
+proof. The first version (commit b0eb050) asked two more nodes, which does not help a client with one. The client now scans the whole blocks
+of the validity window, about 150 at the default slot, and shares the scan between calls.
+
+Evidence of the first release can aggregate a key whose proof of possession no node has kept. Such a record and a forgery by withdrawn keys have
+the same form, so either both verify from genesis or neither does. A wrong conviction is worse, so they need a checkpoint.

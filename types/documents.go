@@ -51,8 +51,8 @@ type KeysProof struct {
 	// AddedKeys follow the genesis keys. Together they hash to the KeysHash of
 	// the block that Finality finalizes.
 	AddedKeys []bls.PublicKey `json:"added_keys"`
-	// ProofsOfPossession are those of the signers among AddedKeys, if genesis has
-	// Rules.HasHistoryRoot.
+	// ProofsOfPossession are those of the signers among AddedKeys, unless one was
+	// registered without Rules.HasHistoryRoot.
 	ProofsOfPossession []bls.Signature `json:"proofs_of_possession,omitempty"`
 	Finality           Justification   `json:"finality"`
 	// Eras and Steps are as in a Receipt.

@@ -39,7 +39,7 @@ type ForkReport struct {
 	// StepBranch is set if the second branch has only the Header and the Votes of a ProofStep.
 	StepBranch *StepBranch `json:"step_branch,omitzero"`
 	// ProofsOfPossession are those of the validators in ListSigners that were
-	// registered after genesis, if genesis has Rules.HasHistoryRoot.
+	// registered after genesis, as in a KeysProof.
 	ProofsOfPossession []bls.Signature `json:"proofs_of_possession,omitempty"`
 	// Eras, and then Steps, lead from genesis to the set of Era.
 	Eras  []EraProof  `json:"eras,omitempty"`

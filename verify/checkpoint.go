@@ -71,9 +71,11 @@ func NewFromCheckpointWithScheme(genesis *types.Genesis, checkpoint *Checkpoint,
 	if err != nil {
 		return nil, err
 	}
-	return newVerifier(genesis, scheme, &knownSet{
+	v := newVerifier(genesis, scheme, &knownSet{
 		era: trusted.Era(), turnover: trusted.Turnover, header: cloneHeader(checkpoint.Header), set: trusted.ValidatorSet,
-	}), nil
+	})
+	v.hasCheckpoint = true
+	return v, nil
 }
 
 // ExportCheckpoint returns the checkpoint, without peers, of an era whose set is

@@ -52,19 +52,29 @@ func (s session) verifyKeys(record *types.EvidenceRecord) (types.RegisteredKeys,
 	if keys.Hash() != proof.Finality.Header.KeysHash {
 		return nil, fmt.Errorf("added_keys do not match keys_hash of block %d", proof.Finality.Header.Height)
 	}
+	// A sole signer cannot cancel a key, and a checkpoint excludes withdrawn keys.
+	if len(proof.ProofsOfPossession) == 0 && signers.Count() > 1 && !s.hasCheckpoint && !s.requiresPossession() {
+		return nil, errors.New("evidence aggregates a key that has no proof of possession with other signers: " +
+			"verify it from a checkpoint (--checkpoint), or export it from a node again")
+	}
 	return keys, s.verifySignerKeys(signers, keys, proof.ProofsOfPossession)
+}
+
+// requiresPossession reports whether nodes have the proof of possession of every key.
+func (v *Verifier) requiresPossession() bool {
+	return v.genesis.ProtocolVersion().Rules().HasHistoryRoot
 }
 
 // verifySignerKeys checks that no key of signers cancels or replaces another, so that
 // even a history that withdrawn keys have forged accuses no key that did not sign.
-// Documents of a network that started without Rules.HasHistoryRoot have no proofs.
+// Unless requiresPossession, proofs may be empty.
 func (v *Verifier) verifySignerKeys(signers types.Bitmap, keys types.RegisteredKeys, proofs []bls.Signature) error {
 	var added []types.AddedKey
 	for index := range signers.All() {
 		switch isFounder := int(index) < len(v.genesisKeys); {
 		case int(index) >= len(keys), isFounder && keys[index] != v.genesisKeys[index]:
 			return fmt.Errorf("signer %d is not a known validator", index)
-		case !isFounder && v.genesis.ProtocolVersion().Rules().HasHistoryRoot:
+		case !isFounder && (v.requiresPossession() || len(proofs) > 0):
 			added = append(added, types.AddedKey{Index: index, Key: keys[index]})
 		}
 	}

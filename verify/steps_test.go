@@ -183,3 +183,19 @@ func BenchmarkVerifyFromCheckpoint(b *testing.B) {
 		testnet.Must(verifier.VerifyDocument(receiptFile))
 	}
 }
+
+func TestForgedHistoryOfAVersion1NetworkConvictsNoKeyThatSignedNothing(t *testing.T) {
+	network, outsider := testnet.New(testnet.Config{Edit: func(genesis *types.Genesis) { genesis.Version, genesis.Currency = 1, "" }}), blstest.NewSigner(99)
+	const victim, rogueIndex = 3, 4
+	rogueKey, offense := subtractKeys(outsider, network.Signers[victim]), network.SignDoubleVote(7, 0)
+	record := types.NewEvidenceRecord(network.GenesisHash, types.Evidence{
+		First:  signAlone(network, outsider, offense.First.Link, victim, rogueIndex),
+		Second: signAlone(network, outsider, offense.Second.Link, victim, rogueIndex),
+	})
+	header := network.Genesis.Header()
+	header.Height, header.Slot, header.View, header.KeysHash = 1, 1, 2, append(network.Genesis.RegisteredKeys(), rogueKey).Hash()
+	record.Keys = &types.KeysProof{AddedKeys: []bls.PublicKey{rogueKey}, Finality: signFinality(network, header, withdrawnKeys)}
+	if verify.NewWithScheme(network.Genesis, network.Scheme).VerifyEvidence(record) == nil {
+		t.Errorf("evidence against validators %v verifies, but validator %d signed neither vote", record.Offenders, victim)
+	}
+}

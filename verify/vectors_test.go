@@ -27,7 +27,7 @@ func TestPublishedDocumentsVerify(t *testing.T) {
 	}
 	// The documents outside steps are of protocol version 1, and are never rewritten.
 	for directory, names := range map[string][]string{
-		".": {"evidence", "evidence-added-key", "fork-report"}, "steps": {"evidence", "new-receipt", "old-receipt"},
+		".": {"evidence", "fork-report"}, "steps": {"evidence", "new-receipt", "old-receipt"},
 	} {
 		genesis := testnet.Must(types.ParseGenesis(readVector(directory + "/genesis.json")))
 		for _, name := range names {
@@ -35,6 +35,17 @@ func TestPublishedDocumentsVerify(t *testing.T) {
 				t.Errorf("%s/%s: %v", directory, name, err)
 			}
 		}
+	}
+}
+
+func TestVersion1EvidenceWithAnUnprovenCosignerNeedsACheckpoint(t *testing.T) {
+	genesis := testnet.Must(types.ParseGenesis(readVector("genesis.json")))
+	record, verifier := testnet.Must(verify.ParseDocument(readVector("evidence-added-key.json"))).Evidence, verify.New(genesis)
+	requireError(t, verifier.VerifyEvidence(record), "--checkpoint")
+	testnet.Must(0, verifier.AddEras(record.Keys.Eras))
+	checkpoint := testnet.Must(verifier.ExportCheckpoint(verifier.LatestEra()))
+	if err := testnet.Must(verify.NewFromCheckpoint(genesis, checkpoint)).VerifyEvidence(record); err != nil {
+		t.Error(err)
 	}
 }
 

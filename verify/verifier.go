@@ -30,11 +30,12 @@ type proofKey struct {
 // documents that it accepts, and refuses blocks that conflict with theirs. A rejected
 // document does not change it. It is safe for concurrent use.
 type Verifier struct {
-	genesis     *types.Genesis
-	genesisHash types.Hash
-	genesisKeys types.RegisteredKeys
-	scheme      bls.Scheme
-	proofs      *lru.Cache[proofKey, *types.FinalityProof]
+	genesis       *types.Genesis
+	genesisHash   types.Hash
+	genesisKeys   types.RegisteredKeys
+	scheme        bls.Scheme
+	hasCheckpoint bool
+	proofs        *lru.Cache[proofKey, *types.FinalityProof]
 	// proofMutexes let concurrent calls for one block share one verification.
 	proofMutexes [proofMutexCount]sync.Mutex
 

@@ -124,6 +124,9 @@ func (y *stateSync) verifyOffer(d *snapshotDownload) error {
 	baseSet := d.set.ValidatorSet
 	if base.Header.EndsEra && d.previousSet != nil {
 		baseSet = d.previousSet
+		if count := len(d.steps); d.checkpoint != nil && baseSet.Era() < d.checkpoint.Set.Era() && count > 1 && !d.steps[count-2].isAncestor {
+			return fmt.Errorf("set of era %d precedes the trusted checkpoint, and has no history path", baseSet.Era())
+		}
 	}
 	return errors.Join(
 		checkAgainstCheckpoint(d.checkpoint, d.set.Era(), child, offer.historyPath),

@@ -30,7 +30,7 @@ function verifyRegisteredKeys(network, { evidence, keys: proof }) {
   const keys = [...genesisKeys, ...proof.added_keys];
   const header = verifyFinality(network, proof);
   requireCondition(computeHash('registered-keys', encodeKeys(keys)) === header.keys_hash, 'added_keys does not match keys_hash');
-  if (network.genesis.version > 1) {
+  if (network.genesis.version > 1 || signers.size > 1 || proof.proofs_of_possession) {
     addedSigners.forEach((index, position) => verifyKeyPossession(index, keys[index], proof.proofs_of_possession?.[position]));
   }
   return keys;

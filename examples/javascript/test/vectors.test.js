@@ -84,7 +84,8 @@ test('the published evidence records verify, and fail with a field changed', () 
   const evidenceNetwork = createNetwork(readTestDocument('genesis'));
   const verifyRecord = (record) => verifyEvidence(evidenceNetwork, record);
   assertTamperingFails(readTestDocument('evidence'), verifyRecord);
-  assertTamperingFails(readTestDocument('evidence-added-key'), verifyRecord, ['evidence', 'finality', 'eras']);
+  // This record has a cosigner without a proof of possession, so it needs a checkpoint.
+  assert.throws(() => verifyRecord(readTestDocument('evidence-added-key')));
 });
 
 test('documents that skip eras verify, and fail with a field changed', () => {
@@ -94,7 +95,7 @@ test('documents that skip eras verify, and fail with a field changed', () => {
   assertTamperingFails(oldReceipt.steps[0], verifyOldReceipt, ['header']);
   assertTamperingFails(oldReceipt.steps.at(-1).history_path, verifyOldReceipt);
   verifyReceipt(stepsNetwork, readTestDocument('steps/new-receipt'));
-  assertTamperingFails(readTestDocument('steps/evidence'), (record) => verifyEvidence(stepsNetwork, record), ['evidence', 'finality', 'steps', 'added_keys']);
+  assertTamperingFails(readTestDocument('steps/evidence'), (record) => verifyEvidence(stepsNetwork, record), ['evidence', 'finality', 'steps']);
 });
 
 test('only double and surround votes conflict', () => {

@@ -8,15 +8,16 @@ import (
 )
 
 // ListProofsOfPossession returns the ProofsOfPossession of a document with signers.
+// There are none if a signer was registered without Rules.HasHistoryRoot.
 func (p *Prover) ListProofsOfPossession(signers types.Bitmap) (proofs []bls.Signature, err error) {
 	genesis, registry := p.config.Genesis, p.config.GetRegistry()
-	if !genesis.ProtocolVersion().Rules().HasHistoryRoot {
-		return nil, nil
-	}
 	for _, index := range genesis.ListAddedValidators(signers) {
 		validator := registry.FindValidator(index)
 		if validator == nil {
 			return nil, fmt.Errorf("validator %d is not registered at height %d", index, registry.Height)
+		}
+		if validator.ProofOfPossession == (bls.Signature{}) {
+			return nil, nil
 		}
 		proofs = append(proofs, validator.ProofOfPossession)
 	}
