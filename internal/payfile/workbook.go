@@ -211,7 +211,7 @@ func (t *table) applyStoredValues(shown, stored []string) error {
 	if unit := strings.TrimFunc(shownAmount, isNumberCharacter); unit != "" && !t.isCurrencySymbol(unit) {
 		return fmt.Errorf("amount is shown as %.48q, and %.16q is not the network's currency: change its number format", shownAmount, unit)
 	}
-	if getSignificantDigits(shownAmount) != getSignificantDigits(storedAmount) {
+	if normalizeDecimal(shownAmount) != normalizeDecimal(storedAmount) {
 		return fmt.Errorf("amount is shown as %.48q, but stored as %.48s: round it, or change its number format", shownAmount, storedAmount)
 	}
 	if strings.Contains(storedAmount, ".") {
@@ -242,7 +242,9 @@ func roundCellValue(text string) string {
 	return strconv.FormatFloat(value, 'f', -1, 64)
 }
 
-func getSignificantDigits(text string) string {
-	groups := strings.FieldsFunc(text, func(character rune) bool { return character < '0' || character > '9' })
-	return strings.Trim(strings.Join(groups, ""), "0")
+// normalizeDecimal keeps the digits and the point of text, without leading or trailing zeros.
+func normalizeDecimal(text string) string {
+	groups := strings.FieldsFunc(text, func(character rune) bool { return !strings.ContainsRune(digits+".", character) })
+	whole, fraction, _ := strings.Cut(strings.Join(groups, ""), ".")
+	return strings.Trim(whole+"."+fraction, "0")
 }
