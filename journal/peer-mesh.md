@@ -70,3 +70,30 @@ heartbeats arrive together: 2.3 and 2.8 cores in two runs.
 | After a 45 s partition | 1.07 s | 1.09 s |
 
 Pausing one process for 6 s caused no disconnect in any run.
+
+## A firewall that loses its state
+
+The 20 s user timeout that makes a partition cheap to heal made this fault expensive: established connections were dropped silently, new ones
+worked, and finality stopped for 21 s (four validators, 2 s slots).
+
+| Option | Next block after | Cost |
+| --- | --- | --- |
+| Wait for the user timeout (c1218f3) | 21 s | |
+| A 4 s user timeout (not built) | | Every partition over 4 s ends in a handshake per pair: 86,000 when 30% of 640 return. |
+| Dial again while the kernel retransmits, and replace the connection only if it is still stalled 1.25 s after the peer has answered (4164e4a) | 2.7 and 3.1 s | One `TCP_INFO` call per 0.4 s for each connection with data in flight |
+
+One confirmed stall sends a heartbeat on every connection. Otherwise each new leader would discover its own dead connections in its own view.
+
+The first version counted two retransmissions as a stall. With 10 Mbit/s links it replaced connections that were only congested. A stall now also needs
+2.25 s without an acknowledgement (70e4a33). Saturated links with deep queues still meet that: 383 replacements in 25 s among 160 validators, with
+no effect seen on the other sites' p99.
+
+## Other changes
+
+- A name's addresses were tried in one dial with one 2 s deadline, so a silent first address used all of it. Each failed dial now selects the next
+  address, which also covers an address that accepts and then says nothing.
+- The next leaders were put first only when the registry changed, so after the first views the priority was stale. They are now set in every view,
+  and are exempt from pacing (f53456b). Not timed by itself.
+- `TCP_RTO_MIN_US` is 50 ms, not 200. By calculation, a lost last packet at an 80 ms round trip costs 130 ms, not 280. Not timed by itself.
+- The hello has a range of protocol versions. The first version put the local range into the TLS transcript for both hellos, so two different
+  releases never connected. Only the rolling-upgrade test found that (d9d1c6c).
