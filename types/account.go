@@ -51,11 +51,7 @@ func ParseAccount(input string) (Account, error) {
 // ValidateMemberName checks the syntax of a member's name.
 func ValidateMemberName[T text](name T) error {
 	isValid := len(name) > 0 && len(name) <= MaxMemberNameBytes && name[0] != '-' && name[0] != '_'
-	for index := 0; isValid && index < len(name); index++ {
-		character := name[index]
-		isValid = character-'a' < 26 || character-'0' < 10 || character == '-' || character == '_'
-	}
-	if !isValid {
+	if !isValid || intersectClasses(name)&classMemberName == 0 {
 		return fmt.Errorf("member name %.64q must have 1 to %d characters from a-z, 0-9, '-' and '_', and start with a letter or digit", string(name), MaxMemberNameBytes)
 	}
 	return nil

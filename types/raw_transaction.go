@@ -3,7 +3,6 @@ package types
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"iter"
 	"time"
@@ -44,30 +43,38 @@ type RawTransaction struct {
 // ParseRawTransaction validates the syntax of the transaction at the start of
 // data, and returns it with the bytes after it. It does not verify the signature.
 func ParseRawTransaction(data []byte) (raw RawTransaction, rest []byte, err error) {
-	if !raw.parseEnvelope(data) {
-		return RawTransaction{}, nil, errTruncatedTransaction
-	}
-	expiry := int64(binary.BigEndian.Uint64(data[memberOffset+1+len(raw.Member):]))
-	if err := raw.validateEnvelope(data[0]&^formatApprovalsFlag, expiry); err != nil {
+	if rest, err = raw.Parse(data); err != nil {
 		return RawTransaction{}, nil, err
 	}
-	raw.Expiry, rest = time.UnixMilli(expiry).UTC(), data[raw.getItemsOffset():]
-	item := RawItem{IsOperation: raw.IsOperation}
-	for index := range raw.ItemCount {
+	return raw, rest, nil
+}
+
+// Parse is ParseRawTransaction without the copy of the result. After an error, r is unspecified.
+func (r *RawTransaction) Parse(data []byte) (rest []byte, err error) {
+	if !r.parseEnvelope(data) {
+		return nil, errTruncatedTransaction
+	}
+	expiry := int64(binary.BigEndian.Uint64(data[memberOffset+1+len(r.Member):]))
+	if err := r.validateEnvelope(data[0]&^formatApprovalsFlag, expiry); err != nil {
+		return nil, err
+	}
+	r.Expiry, rest = time.UnixMilli(expiry).UTC(), data[r.getItemsOffset():]
+	item := RawItem{IsOperation: r.IsOperation}
+	for index := range r.ItemCount {
 		if !item.parse(rest) {
-			return RawTransaction{}, nil, errTruncatedTransaction
+			return nil, errTruncatedTransaction
 		}
 		if err := item.validate(); err != nil {
-			return RawTransaction{}, nil, fmt.Errorf("item %d: %w", index, err)
+			return nil, fmt.Errorf("item %d: %w", index, err)
 		}
 		rest = rest[len(item.Bytes):]
 	}
 	if len(rest) < len(Signature{}) {
-		return RawTransaction{}, nil, errTruncatedTransaction
+		return nil, errTruncatedTransaction
 	}
 	end := len(data) - len(rest) + len(Signature{})
-	raw.Bytes = data[:end:end]
-	return raw, data[end:], nil
+	r.Bytes = data[:end:end]
+	return data[end:], nil
 }
 
 // parseEnvelope reads the fields before the items, except the expiry, and reports
@@ -101,11 +108,16 @@ func (r *RawTransaction) validateEnvelope(format byte, expiry int64) error {
 			return err
 		}
 	}
-	return errors.Join(
-		checkRange("transaction format", format, formatTransfers, formatOperation),
-		ValidateMemberName(r.Member),
-		validateExpiry(expiry),
-		checkRange("item count", r.ItemCount, 1, maxItems))
+	if err := checkRange("transaction format", format, formatTransfers, formatOperation); err != nil {
+		return err
+	}
+	if err := ValidateMemberName(r.Member); err != nil {
+		return err
+	}
+	if err := validateExpiry(expiry); err != nil {
+		return err
+	}
+	return checkRange("item count", r.ItemCount, 1, maxItems)
 }
 
 func (r *RawTransaction) getItemsOffset() int {

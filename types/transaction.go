@@ -66,11 +66,7 @@ func ValidateID[T text](id T) error {
 	if len(id) == 0 || len(id) > MaxIDBytes {
 		return fmt.Errorf("ID has %d bytes, expected 1 to %d", len(id), MaxIDBytes)
 	}
-	asciiBytes := 0
-	for asciiBytes < len(id) && id[asciiBytes]-' ' <= '~'-' ' {
-		asciiBytes++
-	}
-	if asciiBytes < len(id) && (!utf8.Valid([]byte(id)) || strings.ContainsFunc(string(id), unicode.IsControl)) {
+	if intersectClasses(id)&classPrintableASCII == 0 && (!utf8.Valid([]byte(id)) || strings.ContainsFunc(string(id), unicode.IsControl)) {
 		return fmt.Errorf("ID %q is not UTF-8 text without control characters", string(id))
 	}
 	return nil

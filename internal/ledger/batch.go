@@ -56,9 +56,10 @@ func (v *BatchVerifier) Add(batches ...*Batch) {
 }
 
 func (v *BatchVerifier) addSignatures(batches []*Batch) {
+	var raw types.RawTransaction
 	for _, batch := range batches {
 		for rest := batch.Bytes; len(rest) > 0 && !v.isMalformed; {
-			raw, next, err := types.ParseRawTransaction(rest)
+			next, err := raw.Parse(rest)
 			if rest, v.isMalformed = next, err != nil; err == nil {
 				v.signatures.Add(raw.Key, raw.Signature(), v.signingPrefix, raw.Body())
 			}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"iter"
+	"slices"
 
 	"marlowe.example/marrow/internal/ledger/batchsha"
 	"marlowe.example/marrow/types"
@@ -52,11 +53,13 @@ func (s *scratch) releaseInput() {
 
 func (s *scratch) parseBatch(batch []byte) ([]types.RawTransaction, error) {
 	for len(batch) > 0 {
-		raw, rest, err := types.ParseRawTransaction(batch)
+		index := len(s.transactions)
+		s.transactions = slices.Grow(s.transactions, 1)[:index+1]
+		rest, err := s.transactions[index].Parse(batch)
 		if err != nil {
-			return nil, fmt.Errorf("transaction %d: %w", len(s.transactions), err)
+			return nil, fmt.Errorf("transaction %d: %w", index, err)
 		}
-		s.transactions, batch = append(s.transactions, raw), rest
+		batch = rest
 	}
 	return s.transactions, nil
 }
