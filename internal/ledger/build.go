@@ -94,7 +94,7 @@ func (e *Execution) checkInclusion(transaction preparedTransaction, sender types
 
 func (e *Execution) hasNewID(items []preparedItem) bool {
 	for index := range items {
-		if digest := &items[index].digest; !e.overlay.hasID(digest) && !e.hasEarlierID(digest) {
+		if item := &items[index]; !item.hasEarlierID && !e.overlay.hasID(item) {
 			return true
 		}
 	}

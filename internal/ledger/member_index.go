@@ -40,23 +40,35 @@ func (r *Registry) FindMember(name string) *Member {
 	return r.findHashedMember(encoded, hashMemberName(encoded))
 }
 
-// memberLookup is a name to resolve, with its hashMemberName.
+// memberLookup is a name to resolve. resolveMembers sets the other fields.
 type memberLookup struct {
 	name []byte
 	key  uint32
+	// member is nil if name is unknown.
+	member *Member
 }
 
-// prefetchMembers overlaps the cache misses of lookups: first those in the
+// resolveMembers overlaps the cache misses of lookups: first those in the
 // table, then those in Members. The caller must keep the result.
-func (r *Registry) prefetchMembers(lookups []memberLookup) (sink uint64) {
+func (r *Registry) resolveMembers(lookups []memberLookup) (sink uint64) {
 	table := &r.memberIndexes
 	for index := range lookups {
+		lookups[index].key = hashMemberName(lookups[index].name)
 		sink += table.slots[table.getFirstSlot(lookups[index].key)]
 	}
 	for index := range lookups {
 		memberIndex, _ := table.findValue(lookups[index].key, nil)
-		member := &r.Members[memberIndex]
+		lookups[index].member = &r.Members[memberIndex]
+	}
+	for index := range lookups {
+		member := lookups[index].member
 		sink += uint64(member.packedName.length + member.OwnerKey[0] + member.firstPaymentKey[len(types.PublicKey{})-1])
+	}
+	for index := range lookups {
+		// The first member with the key has another name if name is unknown or two keys collide.
+		if lookup := &lookups[index]; !lookup.member.packedName.equals(lookup.name) {
+			lookup.member = r.findHashedMember(lookup.name, lookup.key)
+		}
 	}
 	return sink
 }

@@ -70,22 +70,26 @@ func (o *overlay) addDelta(index uint32, delta uint64) {
 	}
 }
 
-func (o *overlay) findIDSlot(key uint32, digest *types.IDDigest) *uint64 {
-	return o.idPositions.findSlot(key, func(position uint32) bool { return o.ids[position] == *digest })
+// prefetchIDs loads the slots of the IDs of items. The caller must keep the result.
+func (o *overlay) prefetchIDs(items []preparedItem) (sink uint64) {
+	for index := range items {
+		sink += o.idPositions.prefetchSlots(items[index].idKey)
+	}
+	return sink
 }
 
-func (o *overlay) hasID(digest *types.IDDigest) bool {
-	key, _ := hashID(digest)
-	return *o.findIDSlot(key, digest) != 0
+func (o *overlay) findIDSlot(item *preparedItem) *uint64 {
+	return o.idPositions.findSlot(item.idKey, func(position uint32) bool { return o.ids[position] == item.digest })
 }
 
-// appendID records the next item's digest, and reports whether the block had it.
-func (o *overlay) appendID(digest *types.IDDigest) (isRepeated bool) {
+func (o *overlay) hasID(item *preparedItem) bool { return *o.findIDSlot(item) != 0 }
+
+// appendID records the digest of the block's next item, and reports whether the block had it.
+func (o *overlay) appendID(item *preparedItem) (isRepeated bool) {
 	o.idPositions.reserveSlot()
-	key, _ := hashID(digest)
-	slot := o.findIDSlot(key, digest)
+	slot := o.findIDSlot(item)
 	isRepeated = *slot != 0
-	o.idPositions.setSlot(slot, key, uint32(len(o.ids)))
-	o.ids = append(o.ids, *digest)
+	o.idPositions.setSlot(slot, item.idKey, uint32(len(o.ids)))
+	o.ids = append(o.ids, item.digest)
 	return isRepeated
 }

@@ -20,7 +20,12 @@ type preparedItem struct {
 	amount               uint64
 	fromNumber, toNumber uint32
 	fromIndex, toIndex   uint32
-	hasAccounts          bool
+	// idKey and idShard are the hashID of digest.
+	idKey       uint32
+	idShard     uint8
+	hasAccounts bool
+	// hasEarlierID is set if the block remembers digest from an ancestor.
+	hasEarlierID bool
 }
 
 type preparedTransaction struct {
@@ -51,13 +56,22 @@ func (s *scratch) releaseInput() {
 	s.transactions = s.transactions[:0]
 }
 
+// appendElement extends list by one element with unspecified content. Setting its fields
+// in place avoids a copy whose wide loads would stall on the stores of those fields.
+func appendElement[T any](list *[]T) *T {
+	index := len(*list)
+	if index == cap(*list) {
+		*list = slices.Grow(*list, 1)
+	}
+	*list = (*list)[:index+1]
+	return &(*list)[index]
+}
+
 func (s *scratch) parseBatch(batch []byte) ([]types.RawTransaction, error) {
 	for len(batch) > 0 {
-		index := len(s.transactions)
-		s.transactions = slices.Grow(s.transactions, 1)[:index+1]
-		rest, err := s.transactions[index].Parse(batch)
+		rest, err := appendElement(&s.transactions).Parse(batch)
 		if err != nil {
-			return nil, fmt.Errorf("transaction %d: %w", index, err)
+			return nil, fmt.Errorf("transaction %d: %w", len(s.transactions)-1, err)
 		}
 		batch = rest
 	}
@@ -72,6 +86,7 @@ func (e *Execution) prepareTransactions(transactions []types.RawTransaction) ite
 		defer e.flushLeaves()
 		for remaining := transactions; len(remaining) > 0; remaining = remaining[len(scratch.members):] {
 			e.prepareGroup(remaining)
+			e.findEarlierIDs(scratch.items)
 			e.prefetchState(scratch.items)
 			items := scratch.items
 			for index, member := range scratch.members {
@@ -101,10 +116,12 @@ func (e *Execution) prepareGroup(transactions []types.RawTransaction) {
 	scratch.lookups, scratch.members, scratch.items = scratch.lookups[:0], scratch.members[:0], scratch.items[:0]
 	for index := range transactions {
 		raw := &transactions[index]
-		scratch.lookups, scratch.members = append(scratch.lookups, memberLookup{raw.Member, hashMemberName(raw.Member)}), append(scratch.members, nil)
+		scratch.members = append(scratch.members, nil)
+		appendElement(&scratch.lookups).name = raw.Member
 		for _, item := range raw.Items() {
-			scratch.lookups = append(scratch.lookups, memberLookup{item.ToMember, hashMemberName(item.ToMember)})
-			scratch.items = append(scratch.items, preparedItem{bytes: item.Bytes, amount: item.Amount, fromNumber: item.FromNumber, toNumber: item.ToNumber})
+			appendElement(&scratch.lookups).name = item.ToMember
+			prepared := appendElement(&scratch.items)
+			prepared.bytes, prepared.amount, prepared.fromNumber, prepared.toNumber = item.Bytes, item.Amount, item.FromNumber, item.ToNumber
 			scratch.idHasher.Add(func(buffer []byte) []byte { return types.AppendIDMessage(buffer, item.Member, item.ID) })
 		}
 		if editsRegistry(raw) || len(scratch.items) >= prefetchItems {
@@ -113,38 +130,64 @@ func (e *Execution) prepareGroup(transactions []types.RawTransaction) {
 	}
 	scratch.digests = scratch.idHasher.AppendDigests(scratch.digests[:0])
 	for index := range scratch.items {
-		scratch.items[index].digest = types.IDDigest(scratch.digests[index][:])
+		item := &scratch.items[index]
+		item.digest = types.IDDigest(scratch.digests[index][:])
+		item.idKey, item.idShard = hashID(&item.digest)
 	}
 	scratch.resolveAccounts(e.state.registry, transactions)
 }
 
 // resolveAccounts consumes lookups, which names each transaction's member and then its recipients.
 func (s *scratch) resolveAccounts(registry *Registry, transactions []types.RawTransaction) {
-	s.prefetchSink = registry.prefetchMembers(s.lookups)
+	s.prefetchSink = registry.resolveMembers(s.lookups)
 	lookups, items := s.lookups, s.items
 	for index := range s.members {
-		member, itemCount := registry.findHashedMember(lookups[0].name, lookups[0].key), transactions[index].ItemCount
-		for position, recipient := range lookups[1:][:itemCount] {
+		member, itemCount := lookups[0].member, transactions[index].ItemCount
+		for position := range itemCount {
 			item := &items[position]
 			fromIndex, hasFrom := member.findBalanceIndex(item.fromNumber)
-			toIndex, hasTo := registry.findHashedMember(recipient.name, recipient.key).findBalanceIndex(item.toNumber)
+			toIndex, hasTo := lookups[1+position].member.findBalanceIndex(item.toNumber)
 			item.fromIndex, item.toIndex, item.hasAccounts = fromIndex, toIndex, hasFrom && hasTo
 		}
 		s.members[index], lookups, items = member, lookups[1+itemCount:], items[itemCount:]
 	}
 }
 
+// findEarlierIDs sets hasEarlierID, which does not depend on which ancestors are committed.
+func (e *Execution) findEarlierIDs(items []preparedItem) {
+	var sink uint64
+	ids, forgottenHeight := e.ledger.ids, e.state.ids.forgottenHeight
+	for index := range items {
+		sink += ids.shards[items[index].idShard].prefetchSlots(items[index].idKey)
+	}
+	for index := range items {
+		items[index].hasEarlierID = ids.findHeight(&items[index].digest) > forgottenHeight
+	}
+	for _, layer := range e.layers {
+		if layer.height <= forgottenHeight {
+			continue
+		}
+		sink += layer.prefetchIDs(items)
+		for index := range items {
+			item := &items[index]
+			item.hasEarlierID = item.hasEarlierID || layer.hasID(item)
+		}
+	}
+	e.ledger.scratch.prefetchSink = sink
+}
+
 // prefetchState loads the memory that items will use. The loads are independent,
 // so the processor overlaps their cache misses, which execution would take in turn.
 func (e *Execution) prefetchState(items []preparedItem) {
-	var sink uint64
-	ids, balances, overlay := e.ledger.ids, e.ledger.balances, e.overlay
-	for index := range items {
-		key, shard := hashID(&items[index].digest)
-		sink += ids.shards[shard].prefetchSlots(key) + overlay.idPositions.prefetchSlots(key)
-	}
+	balances, overlay := e.ledger.balances, e.overlay
+	sink := overlay.prefetchIDs(items)
 	for index := range items {
 		sink += balances.getBalance(items[index].fromIndex)
+	}
+	for _, layer := range e.layers {
+		for index := range items {
+			sink += layer.prefetchDelta(items[index].fromIndex)
+		}
 	}
 	for index := range items {
 		sink += overlay.deltaOffsets.prefetchSlots(hashBalanceIndex(items[index].fromIndex)) + overlay.deltaOffsets.prefetchSlots(hashBalanceIndex(items[index].toIndex))

@@ -19,7 +19,7 @@ func (e *Execution) executeTransaction(transaction preparedTransaction) {
 		// A duplicate is recorded again, which restarts its retention. Otherwise the
 		// ID could be forgotten while these signed bytes are still valid.
 		switch item := &items[index]; {
-		case e.overlay.appendID(&item.digest) || e.hasEarlierID(&item.digest):
+		case e.overlay.appendID(item) || item.hasEarlierID:
 			outcome = types.OutcomeDuplicate
 		case raw.IsOperation:
 			outcome = e.executeOperation(transaction.member, decodeOperation(raw))
@@ -76,18 +76,6 @@ func (e *Execution) getBalance(index uint32) uint64 {
 		balance += layer.getDelta(index)
 	}
 	return balance
-}
-
-// hasEarlierID reports whether this block remembers digest from an ancestor. The
-// answer does not depend on which ancestors are committed.
-func (e *Execution) hasEarlierID(digest *types.IDDigest) bool {
-	forgottenHeight := e.state.ids.forgottenHeight
-	for _, layer := range e.layers {
-		if layer.height > forgottenHeight && layer.hasID(digest) {
-			return true
-		}
-	}
-	return e.ledger.ids.findHeight(digest) > forgottenHeight
 }
 
 // creditMember adds amount to a member's account 0 and returns the posting.
