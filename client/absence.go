@@ -70,6 +70,9 @@ func (c *Client) verifyExpiries(ctx context.Context, current *attempt, height ui
 // findFirstHeaderAfter bisects the blocks up to later, whose time is after expiry.
 func (c *Client) findFirstHeaderAfter(ctx context.Context, current *attempt, later *types.Header, expiry time.Time) (*types.Header, error) {
 	genesis := c.config.Genesis
+	if genesis.Time.After(expiry) {
+		return new(genesis.Header()), nil
+	}
 	// A slot has at most one block.
 	maxDistance := uint64(genesis.SlotEnd(later.Slot).Sub(expiry) / genesis.SlotDuration())
 	for low, high := later.Height-min(maxDistance, later.Height), later.Height; low < high; {

@@ -53,7 +53,7 @@ cache the levels from 4 up, 4.5 bytes per block against 72 for all levels, and r
 | 36,500 eras with a full turnover, receipt for genesis | 336 KB in 12 steps; 0.8 to 1.2 s on one core |
 | The same for a current checkpoint | 3.0 KB, or 4.6 KB from era 1 |
 | `transfer --receipt` there, over a new chain, first version | +0.6, +0.8, +1.2 s |
-| The same, with the steps verified while the transfer waits for its block | -0.05, 0.00, 0.00 s, for a transfer that waits 1.4 s |
-| Empty node until `active` | 3.9 to 6.0 s in six runs |
+| The same, with the steps verified while the transfer waits for its block | +0.02, +0.03, +0.03 s, for a transfer that waits 1.4 s |
+| Empty node until `active` | 3.9 to 6.0 s in nine runs |
 
 Decoding a certificate's keys on all cores gave no measurable gain there (30 to 39 ms against 31 ms for a whole verification), so it was dropped.
