@@ -116,8 +116,8 @@ var corruptions = []func(signed *signedMessage){
 // addGroupOrderToS keeps the group equation true, so that only the range check on S can reject the signature.
 func addGroupOrderToS(signed *signedMessage) {
 	var sum scalarSum
-	sum.addProduct([]uint64{1}, signed.signature[32:])
-	sum.addProduct([]uint64{1}, mustSucceed(scalar.BASEPOINT_ORDER.MarshalBinary()))
+	sum.addProduct(&[2]uint64{1}, (*[32]byte)(signed.signature[32:]))
+	sum.addProduct(&[2]uint64{1}, (*[32]byte)(mustSucceed(scalar.BASEPOINT_ORDER.MarshalBinary())))
 	encodeWords(signed.signature[32:], sum[:4])
 }
 

@@ -2,6 +2,7 @@ package ed25519
 
 import (
 	cryptorand "crypto/rand"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -36,13 +37,15 @@ type combinedEquation struct {
 	baseScalar  scalarSum
 	pendingKeys []keyTerm
 	keyIndexes  map[PublicKey]int
+	// indexHints is a direct-mapped cache of keyIndexes. A hint may be stale or belong to another key.
+	indexHints [4 * maxPendingKeys]uint16
 
 	encodings, scalars [termsPerChunk][32]byte
 }
 
 type keyTerm struct {
 	key    PublicKey
-	scalar scalarSum
+	scalar wideScalarSum
 }
 
 var equationPool = sync.Pool{New: func() any { return &combinedEquation{keyIndexes: map[PublicKey]int{}} }}
@@ -75,17 +78,21 @@ func (equation *combinedEquation) addChunk(chunk []entry) bool {
 			return false
 		}
 		// With a 128th bit, the coefficient would need a 17th signed 8-bit digit.
-		coefficient := [4]uint64{equation.random.Uint64(), equation.random.Uint64() >> 1}
-		equation.baseScalar.addProduct(coefficient[:2], e.s[:])
-		equation.getKeyScalar(&e.key).addProduct(coefficient[:2], e.digest[:])
-		equation.encodings[index] = e.r
+		coefficient := [2]uint64{equation.random.Uint64(), equation.random.Uint64() >> 1}
+		equation.baseScalar.addProduct(&coefficient, &e.s)
+		equation.getKeyScalar(&e.key).addProduct(&coefficient, &e.digest)
+		equation.encodings[index], equation.scalars[index] = e.r, [32]byte{}
 		encodeWords(equation.scalars[index][:], coefficient[:])
 	}
 	return equation.sum.addPoints(equation.encodings[:len(chunk)], equation.scalars[:len(chunk)])
 }
 
 // getKeyScalar returns the scalar of the pending term of key, which it creates if there is none.
-func (equation *combinedEquation) getKeyScalar(key *PublicKey) *scalarSum {
+func (equation *combinedEquation) getKeyScalar(key *PublicKey) *wideScalarSum {
+	hint := &equation.indexHints[int(binary.LittleEndian.Uint16(key[:]))%len(equation.indexHints)]
+	if int(*hint) < len(equation.pendingKeys) && equation.pendingKeys[*hint].key == *key {
+		return &equation.pendingKeys[*hint].scalar
+	}
 	index, found := equation.keyIndexes[*key]
 	if !found {
 		index = len(equation.pendingKeys)
@@ -93,6 +100,7 @@ func (equation *combinedEquation) getKeyScalar(key *PublicKey) *scalarSum {
 		equation.pendingKeys = append(equation.pendingKeys, keyTerm{key: *key})
 		equation.sum.prepareKey(*key)
 	}
+	*hint = uint16(index)
 	return &equation.pendingKeys[index].scalar
 }
 
@@ -111,7 +119,7 @@ func (equation *combinedEquation) flushKeys() {
 
 // finish reports whether all entries are valid. The equation must not be used afterwards.
 func (equation *combinedEquation) finish() bool {
-	equation.pendingKeys = append(equation.pendingKeys, keyTerm{negatedBasePoint, equation.baseScalar})
+	equation.pendingKeys = append(equation.pendingKeys, keyTerm{negatedBasePoint, wideScalarSum{low: equation.baseScalar}})
 	equation.flushKeys()
 	// The sum is finished even after a malformed entry, because that returns its memory to the pool.
 	valid := equation.sum.finish() && !equation.malformed

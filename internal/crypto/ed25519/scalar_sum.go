@@ -7,44 +7,53 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
-// scalarSum is an unreduced little-endian integer. It holds 2^64 products of a 127-bit coefficient
-// and a 512-bit digest, so the reduction modulo the group order is paid per key instead of per signature.
-type scalarSum [11]uint64
+// scalarSum is an unreduced little-endian integer. It holds 2^64 products of a 128-bit coefficient
+// and a 256-bit value, so the reduction modulo the group order is paid per key instead of per signature.
+type scalarSum [7]uint64
 
-// foldWordIndex is the first word that reduce folds into the lower words.
-const foldWordIndex = 7
+// addProduct adds coefficient*value. Both are little-endian.
+func (sum *scalarSum) addProduct(coefficient *[2]uint64, value *[32]byte) {
+	for offset, factor := range coefficient {
+		high0, word0 := bits.Mul64(factor, binary.LittleEndian.Uint64(value[0:]))
+		high1, low1 := bits.Mul64(factor, binary.LittleEndian.Uint64(value[8:]))
+		high2, low2 := bits.Mul64(factor, binary.LittleEndian.Uint64(value[16:]))
+		high3, low3 := bits.Mul64(factor, binary.LittleEndian.Uint64(value[24:]))
+		word1, carry := bits.Add64(low1, high0, 0)
+		word2, carry := bits.Add64(low2, high1, carry)
+		word3, carry := bits.Add64(low3, high2, carry)
+		word4, _ := bits.Add64(high3, 0, carry)
 
-// foldMultiplier is 2^(64*foldWordIndex) modulo the group order.
-var foldMultiplier = reduceWide(&[64]byte{8 * foldWordIndex: 1})
-
-// addProduct adds multiplier*value. Both are little-endian, and len(value) is a multiple of 8.
-func (sum *scalarSum) addProduct(multiplier []uint64, value []byte) {
-	wordCount := len(value) / 8
-	for offset, factor := range multiplier {
-		var carry uint64
-		words := sum[offset:][:wordCount]
-		for index, word := range words {
-			high, low := bits.Mul64(factor, binary.LittleEndian.Uint64(value[8*index:8*index+8]))
-			low, overflow := bits.Add64(low, word, 0)
-			high, _ = bits.Add64(high, 0, overflow)
-			words[index], overflow = bits.Add64(low, carry, 0)
-			carry, _ = bits.Add64(high, 0, overflow)
-		}
-		for index := offset + wordCount; index < len(sum); index++ {
-			sum[index], carry = bits.Add64(sum[index], carry, 0)
-		}
+		words := (*[6]uint64)(sum[offset:])
+		words[0], carry = bits.Add64(words[0], word0, 0)
+		words[1], carry = bits.Add64(words[1], word1, carry)
+		words[2], carry = bits.Add64(words[2], word2, carry)
+		words[3], carry = bits.Add64(words[3], word3, carry)
+		words[4], carry = bits.Add64(words[4], word4, carry)
+		words[5], carry = bits.Add64(words[5], 0, carry)
+		sum[6] += carry // At offset 1, words[5] is sum[6] and carry is zero.
 	}
 }
 
+// wideScalarSum is a scalarSum of 512-bit values: low + high*2^256.
+type wideScalarSum struct{ low, high scalarSum }
+
+// highWeight is 2^256 modulo the group order.
+var highWeight = mustSucceed(scalar.NewFromBytesModOrderWide((&[64]byte{32: 1})[:]))
+
+func (sum *wideScalarSum) addProduct(coefficient *[2]uint64, value *[64]byte) {
+	sum.low.addProduct(coefficient, (*[32]byte)(value[:32]))
+	sum.high.addProduct(coefficient, (*[32]byte)(value[32:]))
+}
+
 // reduce returns the canonical encoding of the sum modulo the group order.
-func (sum *scalarSum) reduce() [32]byte {
-	// The folded value is below 2^448 + 2^256 * 2^253, so it fits the library's 512-bit reduction.
-	var folded scalarSum
-	copy(folded[:], sum[:foldWordIndex])
-	folded.addProduct(sum[foldWordIndex:], foldMultiplier[:])
+func (sum *wideScalarSum) reduce() [32]byte {
+	var low, high scalar.Scalar
 	var wide [64]byte
-	encodeWords(wide[:], folded[:8])
-	return reduceWide(&wide)
+	encodeWords(wide[:], sum.low[:])
+	mustSucceed(low.SetBytesModOrderWide(wide[:]))
+	encodeWords(wide[:], sum.high[:])
+	mustSucceed(high.SetBytesModOrderWide(wide[:]))
+	return encodeScalar(low.Add(&low, high.Mul(&high, highWeight)))
 }
 
 func encodeWords(destination []byte, words []uint64) {
@@ -54,9 +63,13 @@ func encodeWords(destination []byte, words []uint64) {
 }
 
 // reduceWide returns the canonical encoding of the little-endian integer wide modulo the group order.
-func reduceWide(wide *[64]byte) (encoding [32]byte) {
+func reduceWide(wide *[64]byte) [32]byte {
 	var reduced scalar.Scalar
-	if err := mustSucceed(reduced.SetBytesModOrderWide(wide[:])).ToBytes(encoding[:]); err != nil {
+	return encodeScalar(mustSucceed(reduced.SetBytesModOrderWide(wide[:])))
+}
+
+func encodeScalar(value *scalar.Scalar) (encoding [32]byte) {
+	if err := value.ToBytes(encoding[:]); err != nil {
 		panic(err)
 	}
 	return encoding

@@ -25,12 +25,14 @@ func TestScalarSumMatchesBigIntegers(t *testing.T) {
 	}
 	word := rapid.OneOf(rapid.Just[uint64](math.MaxUint64), rapid.Uint64())
 	for seed := range 2000 {
-		words := rapid.SliceOfN(word, 21, 21).Example(seed)
-		sum, multiplier, value := scalarSum(words), words[11:13], encode(words[13+seed%2*4:])
-		sum[len(sum)-1] >>= 1
-		expected := new(big.Int).Mul(parseLittleEndian(encode(multiplier)), parseLittleEndian(value))
-		expected.Add(expected, parseLittleEndian(encode(sum[:]))).Mod(expected, order)
-		sum.addProduct(multiplier, value)
+		words := rapid.SliceOfN(word, 24, 24).Example(seed)
+		sum, coefficient, value := wideScalarSum{scalarSum(words), scalarSum(words[7:])}, [2]uint64(words[14:]), [64]byte(encode(words[16:]))
+		sum.low[len(sum.low)-1] >>= 1
+		sum.high[len(sum.high)-1] >>= 1
+		expected := new(big.Int).Mul(parseLittleEndian(encode(coefficient[:])), parseLittleEndian(value[:]))
+		expected.Add(expected, new(big.Int).Lsh(parseLittleEndian(encode(sum.high[:])), 256))
+		expected.Add(expected, parseLittleEndian(encode(sum.low[:]))).Mod(expected, order)
+		sum.addProduct(&coefficient, &value)
 		if reduced := sum.reduce(); parseLittleEndian(reduced[:]).Cmp(expected) != 0 {
 			t.Fatalf("seed %d: reduce = %x, expected %x", seed, parseLittleEndian(reduced[:]), expected)
 		}

@@ -1,6 +1,8 @@
 package simd
 
 import (
+	"encoding/binary"
+	"math/bits"
 	"slices"
 	"sync"
 )
@@ -82,17 +84,20 @@ func (sum *Sum) selectBuckets(selection *bucketSelection, scalar *[32]byte) {
 	if scalar[15] < 0x80 && [16]byte(scalar[16:]) == [16]byte{} {
 		selection.vectorCount /= 2
 	}
-	var digits signedDigits
-	digits.setScalar(scalar, windowBits)
+	// Each byte of biased is a signed digit plus 127, as in signedDigits. One word holds those of one vector.
+	const ones, gatherLowBits = 0x0101010101010101, 0x0102040810204080
+	var biased, carry uint64
 	for vectorIndex := range selection.vectorCount {
-		var mask uint8
+		biased, carry = bits.Add64(binary.LittleEndian.Uint64(scalar[laneCount*vectorIndex:]), 127*ones, carry)
+		isPositive := biased >> 7 & ones
+		isNegated := isPositive ^ ones
+		magnitudes := (biased&(127*ones) ^ 127*isNegated) + isPositive
+		selection.negate[vectorIndex] = uint8(isNegated * gatherLowBits >> 56)
 		rows, buckets := &selection.rows[vectorIndex], &sum.buckets[vectorIndex]
 		for lane := range laneCount {
-			magnitude, negative := digits.getDigit(vectorIndex*laneCount + lane)
-			rows[lane] = &buckets[magnitude][lane]
-			mask |= negative << lane
+			rows[lane] = &buckets[uint8(magnitudes)][lane]
+			magnitudes >>= windowBits
 		}
-		selection.negate[vectorIndex] = mask
 	}
 }
 
