@@ -186,18 +186,26 @@ func findGap(blocks *store.Store, cursorHeight uint64) (*gap, uint64, error) {
 	return nil, 0, nil
 }
 
+// limitToBackfillStep returns the highest backfillBlocksPerStep of heights.
+func limitToBackfillStep(heights store.Range) store.Range {
+	return interval.New(heights.Last-min(heights.Last-heights.First, backfillBlocksPerStep-1), heights.Last)
+}
+
 // describeGap returns a gap and the new cursor. If the block above missing is lost
 // too, the read marks it as missing, and the cursor moves up to it.
 func describeGap(blocks *store.Store, missing store.Range) (*gap, uint64, error) {
-	found := &gap{request: blocksRequest{heights: missing, isBackfill: true}, skipHeight: missing.First - 1}
-	found.request.heights.First = max(missing.First+backfillBlocksPerStep, missing.Last+1) - backfillBlocksPerStep
-	if prunedHeight := blocks.PrunedHeight(); missing.Last <= prunedHeight {
+	found := &gap{request: blocksRequest{heights: limitToBackfillStep(missing), isBackfill: true}, skipHeight: missing.First - 1}
+	prunedHeight := blocks.PrunedHeight()
+	if missing.Last <= prunedHeight {
 		found.request.omitsBodies = true
 	} else {
 		found.request.heights.First = max(found.request.heights.First, prunedHeight+1)
 	}
 	_, err := blocks.ReadVotes(missing.Last)
-	found.hasHeader = err == nil
+	if found.hasHeader = err == nil; found.hasHeader && !found.request.omitsBodies {
+		// The highest bodies may be pruned everywhere, while a peer has lower ones.
+		found.request.heights.First, found.request.skipsMissing = max(missing.First, prunedHeight+1), true
+	}
 	tip := blocks.Tip()
 	// The signer needs the headers of a short gap before it votes (rule 1). The next pass
 	// fetches the bodies.
@@ -243,12 +251,24 @@ func (b *backfill) requestGap(current *gap) {
 		isMatch := fetched != nil && fetched.matchesRequest(&request)
 		if b.shouldStore(current, isMatch) {
 			b.storeHistory(peer, fetched.blocks[0].Header.Height-1, func(history *verifiedHistory) (err error) {
-				history.blocks, err = b.verifier.verifyBlocks(fetched, current.lastHash, current.child, request.omitsBodies)
+				history.blocks, err = b.verifyFetched(fetched, current, request.omitsBodies)
 				return err
 			})
 		}
 		return isMatch
 	})
+}
+
+func (b *backfill) verifyFetched(fetched *blockRange, requested *gap, omitsBodies bool) ([]store.HistoryBlock, error) {
+	lastHeight := fetched.getLastHeader().Height
+	if lastHeight == requested.request.heights.Last {
+		return b.verifier.verifyBlocks(fetched, requested.lastHash, requested.child, omitsBodies)
+	}
+	child, err := b.store.ReadBlockWithoutBody(lastHeight + 1)
+	if err != nil {
+		return nil, errors.Join(errNoHistoryPath, err)
+	}
+	return b.verifier.verifyBlocks(fetched, child.Header.ParentHash, child, omitsBodies)
 }
 
 // shouldStore reports whether a response is usable now, and counts a failed one.

@@ -28,6 +28,8 @@ type blocksRequest struct {
 	heights     store.Range
 	isBackfill  bool
 	omitsBodies bool
+	// skipsMissing lets a backfill response start at the highest body that the server has.
+	skipsMissing bool
 	// pathHeight, unless 0, is the block to which the response needs a history path.
 	pathHeight uint64
 }
@@ -36,6 +38,7 @@ func (r *blocksRequest) Code(c *codec.Coder) {
 	r.heights.Code(c)
 	c.Bool(&r.isBackfill)
 	c.Bool(&r.omitsBodies)
+	c.Bool(&r.skipsMissing)
 	c.Uint64(&r.pathHeight)
 }
 
@@ -72,6 +75,9 @@ func (r *blockRange) matchesRequest(request *blocksRequest) bool {
 	}
 	if request.isBackfill {
 		first = request.heights.Last - count + 1
+	}
+	if request.skipsMissing {
+		first = max(min(first, r.blocks[0].Header.Height), request.heights.First)
 	}
 	for index, block := range r.blocks {
 		if block.Header.Height != first+uint64(index) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/loop"
 	"marlowe.example/marrow/internal/store"
@@ -126,7 +127,19 @@ func (s *server) serveNext() {
 	})
 }
 
+// selectStoredBodies returns the highest part of heights that has bodies, up to one step of backfill.
+func (s *server) selectStoredBodies(heights store.Range) store.Range {
+	missing, _ := s.store.ListMissing()
+	if stored := interval.Set(missing).ListGaps(heights); len(stored) > 0 {
+		heights = stored[len(stored)-1]
+	}
+	return limitToBackfillStep(heights)
+}
+
 func (s *server) readBlocks(request *blocksRequest) (*blockRange, error) {
+	if request.skipsMissing {
+		request.heights = s.selectStoredBodies(request.heights)
+	}
 	read := s.store.ReadBlock
 	if request.omitsBodies {
 		read = s.store.ReadBlockWithoutBody

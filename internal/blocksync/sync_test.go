@@ -203,13 +203,14 @@ func TestSyncFromPrunedPeers(t *testing.T) {
 	c.requireHistory(archive, maxPassIntervalSlots+4)
 }
 
-func TestInterruptedBackfillOfHeadersResumes(t *testing.T) {
+func TestBackfillContinuesBelowBodiesThatNoPeerHas(t *testing.T) {
 	t.Parallel()
 	const lastHeight, prunedHeight = 2500, 1023
 	c := newCluster(t, 1, buildChain(testnet.New(testnet.Config{Slot: time.Minute}), lastHeight, "long"))
 	server := c.startNode(vfs.NewMem(), testDirectory)
 	server.Halt()
 	c.finalizeBlocks(server, c.source, lastHeight)
+	lowerBlock := testnet.Must(server.store.ReadBlock(500))
 	testnet.Must(0, server.store.Prune(prunedHeight))
 	fs := vfs.NewMem()
 	client := c.startNode(fs, testDirectory)
@@ -223,6 +224,14 @@ func TestInterruptedBackfillOfHeadersResumes(t *testing.T) {
 	testnet.Must(0, fs.Remove(fs.PathJoin(testDirectory, "blocks", "000000000000.headers")))
 	testnet.Must(0, client.store.AppendHistory([]store.HistoryBlock{highest}, nil))
 	c.requireWithinSlots(60, "the first header after an interruption", hasFirstHeader)
+
+	// No node has the bodies above this one.
+	other := c.startNode(vfs.NewMem(), testDirectory)
+	testnet.Must(0, client.store.AppendHistory([]store.HistoryBlock{{Block: lowerBlock}}, nil))
+	c.requireWithinSlots(100, "a body below unavailable ones", func() bool {
+		_, err := other.store.ReadBlock(lowerBlock.Header.Height)
+		return err == nil
+	})
 }
 
 func TestSnapshotHeightsDependOnLoad(t *testing.T) {
