@@ -54,3 +54,9 @@ reading one 64 KiB batch 0.12 ms.
     the record from that copy fixed seed 52328.
 - The first guess for those seeds, an unsynced directory entry, fixed none of them but was a real defect: after a kill
   between `mkdir` and the parent's `fsync`, the next `MakeDirectory` of a child never synced that entry.
+
+## Writeback outside ext4
+
+Pebble's `SyncTo` uses `sync_file_range` only on ext4, and a full `fdatasync` elsewhere (`vfs/default_linux.go`). On ext4 it still waited for
+the previous writeback. Both happened under the journal's mutex. The store now calls `sync_file_range` itself, and only background writers
+wait. This was read in the source, not measured.

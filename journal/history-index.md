@@ -24,7 +24,7 @@ The Pebble variant is `internal/history/pebble_test.go` in commit `abf5cdc`. Its
 by height, so only the IDs overlapped and needed merging. It used Pebble's default compaction
 thresholds; no others were tried.
 
-## The chosen design
+## The first design
 
 - **Account postings are never merged.** Every account query names a range of heights, so it visits
   the segments in that range: 2 to 8 ms for an opening balance over 10 million transfers. The cost is
@@ -106,9 +106,69 @@ groups ran at a load average of 23 to 51 and missed the target twice: receipt p9
   every remaining segment.
 - Injected write errors showed that a manifest write that failed after a merge was not retried.
 
-## Short of the targets
+## Making it independent of the chain's age
 
-With 345 million IDs, indexing averages 0.58 µs per transfer, and a miss costs 8.8 µs in bulk and
-13.6 µs alone, against targets of 0.4 and 1 to 2. One cached read costs 1.5 µs in the kernel here, so
-the target allows one read per miss. Fewer runs would cost more merging. One stored filter over all
-large runs would reach one read, but must be rewritten at every merge; it was not built.
+The design above is that of commit `c1218f3`. It kept 1,300 segments a day, and a statement opened each. Page numbers had 32 bits,
+and one damaged byte in a merged ID run discarded every segment of its heights.
+
+| Need | Rejected | Chosen |
+| --- | --- | --- |
+| An opening balance in logarithmic time | Summing an account's postings: linear for a busy account | Each B-tree leaf stores the sum of all earlier values, so any range takes two seeks per segment. |
+| A member's entries | A posting per member and batch: about one more record per transfer | A bitmap per member for 64 batches |
+| Bounded repair | Rebuilding a run's heights: a hashed page has IDs of all heights | XOR parity, 3% of the file |
+| A steady read cost | Eager tiers: the file count swings between 1 and its limit | Merge only above a logarithmic limit |
+
+A reconstructed page first counted as right if its CRC matched. A CRC is linear, so the XOR of 31 valid pages and a zeroed parity page
+can pass. This was found by reasoning; every operand is now verified, and a test has the case.
+
+### The merge policy
+
+`go test ./internal/history -run MergePolicy -v -years 30` applies the real policy at 12,000 transfers/s.
+
+| Age | Segments | Writes per page | ID runs (with a read per lookup) | Writes per page | Largest file |
+| --- | --- | --- | --- | --- | --- |
+| 1 day | 40 | 4.1 | 20 (8) | 9.2 | 0.02 TiB |
+| 1 year | 66 | 7.3 | 33 (21) | 8.5 | 3.2 TiB |
+| 10 years | 78 | 8.5 | 39 (27) | 9.0 | 8 TiB |
+| 30 years | 99 | 8.7 | 55 (43) | 8.9 | 8 TiB |
+
+Two earlier versions, after one year:
+
+- Merging IDs in pairs kept 12 large runs, but wrote each page 28 times. All nodes merge every ID and only one looks it up, so more runs won.
+- Choosing the most even window anywhere wrote each segment page 12 times. Preferring the oldest of similar windows gave 7.3.
+
+A third, which stopped merging at 1 TiB, left 129 large ID runs after 30 years.
+
+### From 20 to 200 million transfers
+
+`marrow-lab build-chain --members 640 --accounts 10000000 --slot 40s`, then `measure-history` alternately three times, at a load average
+of 70 on 32 cores. Each cell has the three runs, in ms.
+
+| Operation | 20 million, warm | 200 million, warm | 20 million, cold | 200 million, cold |
+| --- | --- | --- | --- | --- |
+| New ID | 0.0039, 0.0030, 0.0041 | 0.0053, 0.0052, 0.0056 | 0.32, 0.19, 0.21 | 0.38, 0.27, 0.26 |
+| Receipt | 0.24, 0.23, 0.21 | 0.22, 0.23, 0.20 | 1.9, 1.4, 1.2 | 1.8, 1.6, 1.3 |
+| Statement of the first day | 4.9, 5.9, 4.2 | 4.4, 4.0, 4.4 | 35, 32, 24 | 25, 25, 28 |
+| Empty statement | 3.7, 4.3, 2.7 | 2.8, 2.9, 2.9 | 19, 21, 17 | 19, 16, 17 |
+| Restart | 479, 456, 397 | 461, 390, 377 | 583, 536, 498 | 510, 725, 480 |
+| Repair of one byte | 0.10, 0.07, 0.05 | 0.10, 0.10, 0.13 | 3.6, 2.5, 2.5 | 2.7, 2.6, 3.9 |
+
+RSS was 176 and 177 MB. A cold new ID first doubled, from 0.42 to 0.86 ms, with the filters read one after another. A slow first read now
+starts all the others.
+
+### Against tuned Pebble
+
+`BenchmarkPublish/block=40000` and `BenchmarkPebbleIngest` in commit `13a4070`: 40 million transfers, `-cpu 2`, process CPU time,
+alternating, at a load average of about 60. Pebble ingests sstables from the same memtables, with no WAL, no compression, 32 KiB
+blocks, 64 MiB files, a 1 GiB base level and 16 sublevels. Its postings are never merged, which favors it.
+
+| Index | ns per transfer | µs per miss |
+| --- | --- | --- |
+| `c1218f3` | 394, 354, 344 | 7.4, 5.4, 7.7 |
+| This design | 408, 385, 391 | 9.3, 10.4, 11.3 |
+| Pebble | 1,525, 1,659, 1,555 | 40, 45, 37 |
+| Pebble with 200 sublevels, so that it never compacts (one run) | 600 | 126 |
+
+With 20 million transfers, Pebble took 1,321 ns, with 4 sublevels 2,252, and with columnar blocks 1,764. The purpose-built index stays.
+Merged postings first cost 110 ns more than `c1218f3`. Replacing the ordered hash table of the memtable with 1,024 unsorted buckets,
+together with the final merge policy, recovered most of that, and made a miss slower.

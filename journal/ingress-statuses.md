@@ -10,7 +10,7 @@ true under races, failover, snapshot sync and pruning.
 | Only some IDs of a transaction are known | Forward it. Execution may have forgotten the known IDs, and pays them again. | `partial_repeat`; `Client.Pay` signs the rest again. |
 | A block arrives during admission | Register before forwarding, which needs a rollback after a refusal. | Register last, and repeat the history check if the table is ahead of it. |
 | The table misses blocks | Keep expiring its entries. The outcome may be in a missed block. | Waiters get `pending` at once, and their repeat consults history. |
-| A peer reports no outcome | Trust one peer. Absence has no proof. | Ask two random peers. Two dishonest draws can still admit an old ID that its owner signed again. |
+| A peer reports no outcome | Trust one peer. Absence has no proof. | Ask a third of the stake ([ids-and-archive.md](ids-and-archive.md)). |
 
 Two errors were in the first version. A settled transaction in a pruned block was reported as `expired`; it is now `pruned`.
 And a refusal by a lagging node ended the client's wait for a transaction that another node had accepted.
