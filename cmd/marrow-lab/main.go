@@ -9,6 +9,9 @@ import (
 	"marlowe.example/marrow/internal/process"
 )
 
-func init() { process.RaiseNodeTimerSlack() }
+func init() {
+	process.RaiseNodeTimerSlack()
+	process.AdviseNodeHugePages()
+}
 
 func main() { os.Exit(cli.Execute(command.NewRootCommand())) }

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package process
+
+// AdviseNodeHugePages does nothing, because only Linux has transparent huge pages.
+func AdviseNodeHugePages() {}
