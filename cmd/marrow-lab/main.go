@@ -9,9 +9,6 @@ import (
 	"marlowe.example/marrow/internal/process"
 )
 
-func init() {
-	process.RaiseNodeTimerSlack()
-	process.AdviseNodeHugePages()
-}
+func init() { process.RaiseNodeTimerSlack() }
 
 func main() { os.Exit(cli.Execute(command.NewRootCommand())) }

@@ -19,7 +19,7 @@ const nodeTimerSlack = time.Millisecond
 // Call it from an init function, which runs on the main thread. It returns if the
 // slack is already sufficient or a call fails, which costs only CPU time.
 func RaiseNodeTimerSlack() {
-	if !isNodeCommand() || hasNodeTimerSlack() {
+	if len(os.Args) < 2 || os.Args[1] != "node" || hasNodeTimerSlack() {
 		return
 	}
 	// A real-time thread ignores the request, and must not execute in a loop.
@@ -30,8 +30,6 @@ func RaiseNodeTimerSlack() {
 		_ = unix.Exec(path, os.Args, os.Environ())
 	}
 }
-
-func isNodeCommand() bool { return len(os.Args) > 1 && os.Args[1] == "node" }
 
 func hasNodeTimerSlack() bool {
 	slackNanos, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)

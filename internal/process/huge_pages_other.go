@@ -1,6 +1,0 @@
-//go:build !linux
-
-package process
-
-// AdviseNodeHugePages does nothing, because only Linux has transparent huge pages.
-func AdviseNodeHugePages() {}
