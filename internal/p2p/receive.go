@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,11 @@ const (
 	maxUnreleasedMessages = 128
 	maxUnreleasedBytes    = 2 << 20
 )
+
+type chunkBuffer [maxChunkBytes]byte
+
+// chunkPool holds the buffers of multi-frame messages, which are copied before their delivery.
+var chunkPool = sync.Pool{New: func() any { return new(chunkBuffer) }}
 
 // receiveLane is the receive state of one priority.
 type receiveLane struct {
@@ -91,13 +97,19 @@ func (c *connection) readChunk(reader io.Reader, header frameHeader) error {
 			return context.Cause(c.ctx)
 		}
 	}
-	chunk := make([]byte, min(header.remainingBytes, maxChunkBytes))
+	var chunk []byte
+	isWholeMessage := header.frameType == frameStart && header.remainingBytes <= maxChunkBytes
+	if isWholeMessage {
+		chunk = make([]byte, header.remainingBytes)
+	} else {
+		chunk = chunkPool.Get().(*chunkBuffer)[:min(header.remainingBytes, maxChunkBytes)]
+	}
 	if err := c.readBytes(reader, chunk); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return fmt.Errorf("%w: truncated message of kind %v", errProtocol, header.kind)
 	} else if err != nil {
 		return err
 	}
-	if header.frameType == frameStart && header.remainingBytes == len(chunk) {
+	if isWholeMessage {
 		c.deliverMessage(lane, header.kind, chunk)
 		return nil
 	}
@@ -115,6 +127,9 @@ func (c *connection) appendChunk(lane *receiveLane, header frameHeader, chunk []
 		return err
 	}
 	payload := bytes.Join(lane.chunks, nil)
+	for _, joined := range lane.chunks {
+		chunkPool.Put((*chunkBuffer)(joined[:maxChunkBytes]))
+	}
 	lane.chunks, lane.expected = nil, frameHeader{}
 	c.deliverMessage(lane, header.kind, payload)
 	return nil
