@@ -114,7 +114,6 @@ func (e *Execution) allocateBuffers() {
 	parentDeltas := deltaList(e.base.deltas[e.base.height%stripeCount].data)
 	e.overlay = newOverlay(e.state.height, itemCount, addHeadroom(parentDeltas.countRecords()))
 	e.outcomes = new(merkle.Tree)
-	e.outcomes.Grow(itemCount)
 }
 
 // listLayers appends the overlays between the ledger's tables and e.

@@ -9,7 +9,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/bits"
-	"slices"
 
 	"github.com/prysmaticlabs/gohashtree"
 )
@@ -17,11 +16,37 @@ import (
 // maxNodesPerCall bounds the time spent in assembly, which the Go scheduler cannot preempt.
 const maxNodesPerCall = 4096
 
+const nodesPerPage = 128
+
+// level is a list of nodes in pages, so that growing it copies nothing and wastes little.
+type level struct {
+	pages [][][32]byte
+	count int
+}
+
+// extendPage appends and returns maxCount nodes, or fewer at the end of a page.
+func (l *level) extendPage(maxCount int) [][32]byte {
+	offset := l.count % nodesPerPage
+	if offset == 0 {
+		l.pages = append(l.pages, make([][32]byte, 0, nodesPerPage))
+	}
+	page := &l.pages[len(l.pages)-1]
+	*page = (*page)[:min(offset+maxCount, nodesPerPage)]
+	l.count += len(*page) - offset
+	return (*page)[offset:]
+}
+
+// getNodes returns the nodes from index to the end of its page.
+func (l *level) getNodes(index int) [][32]byte {
+	return l.pages[index/nodesPerPage][index%nodesPerPage:]
+}
+
 // Tree is an append-only Merkle tree. The zero value is empty. From a call of Root
-// until the next Append or Grow, all other methods are safe for concurrent use.
+// until the next Append, all other methods are safe for concurrent use.
 type Tree struct {
-	// levels[h] holds the roots of the complete subtrees of height h.
-	levels [][][32]byte
+	// levels[h] holds the roots of the complete subtrees of height h. Until computeEdge,
+	// it may lack those whose children are in an incomplete page.
+	levels []level
 	// edge[h] is the node after the last one of levels[h]: the root of an incomplete
 	// subtree, or zero padding. Append clears it and computeEdge restores it.
 	edge [][32]byte
@@ -35,39 +60,28 @@ func Build(leaves [][32]byte) *Tree {
 	return tree
 }
 
-// Grow reserves memory, so that appending leafCount more leaves does not allocate.
-func (t *Tree) Grow(leafCount int) {
-	totalCount := t.Len() + leafCount
-	for height := 0; totalCount>>height > 0; height++ {
-		if height == len(t.levels) {
-			t.levels = append(t.levels, nil)
+// Append copies leaves to the end of the tree. It hashes only the pages that they complete.
+func (t *Tree) Append(leaves ...[32]byte) {
+	if t.levels == nil {
+		t.levels = make([]level, 1)
+	}
+	for len(leaves) > 0 {
+		t.edge = nil
+		leaves = leaves[copy(t.levels[0].extendPage(len(leaves)), leaves):]
+		for height := 0; t.levels[height].count%nodesPerPage == 0; height++ {
+			t.hashLevel(height)
 		}
-		t.levels[height] = slices.Grow(t.levels[height], totalCount>>height-len(t.levels[height]))
 	}
 }
 
-// Append copies leaves to the end of the tree and hashes every pair that they complete.
-func (t *Tree) Append(leaves ...[32]byte) {
-	if len(leaves) == 0 {
-		return
+// hashLevel appends the missing parents of the pairs at height, which are all in its last page.
+func (t *Tree) hashLevel(height int) {
+	if height+1 == len(t.levels) {
+		t.levels = append(t.levels, level{})
 	}
-	if t.levels == nil {
-		t.levels = make([][][32]byte, 1)
-	}
-	t.edge = nil
-	t.levels[0] = append(t.levels[0], leaves...)
-	for height := 0; len(t.levels[height]) > 1; height++ {
-		if height+1 == len(t.levels) {
-			t.levels = append(t.levels, nil)
-		}
-		children, parents := t.levels[height], t.levels[height+1]
-		oldCount, newCount := len(parents), len(children)/2
-		if oldCount == newCount {
-			return
-		}
-		parents = slices.Grow(parents, newCount-oldCount)[:newCount]
-		HashPairs(parents[oldCount:], children[2*oldCount:2*newCount])
-		t.levels[height+1] = parents
+	children, parents := &t.levels[height], &t.levels[height+1]
+	if first, pairCount := 2*parents.count, children.count/2-parents.count; pairCount > 0 {
+		HashPairs(parents.extendPage(pairCount), children.getNodes(first)[:2*pairCount])
 	}
 }
 
@@ -76,11 +90,11 @@ func (t *Tree) Len() int {
 	if t.levels == nil {
 		return 0
 	}
-	return len(t.levels[0])
+	return t.levels[0].count
 }
 
 // Leaf returns the leaf at index. It panics if index is out of range.
-func (t *Tree) Leaf(index int) [32]byte { return t.levels[0][index] }
+func (t *Tree) Leaf(index int) [32]byte { return t.levels[0].getNodes(index)[0] }
 
 // Root returns the root. The first call after Append computes O(log n) hashes.
 func (t *Tree) Root() [32]byte { return t.Node(computeDepth(t.Len()), 0) }
@@ -114,7 +128,7 @@ func (t *Tree) Path(index int) [][32]byte {
 func (t *Tree) getNode(height, index int) [32]byte {
 	switch completeCount := t.Len() >> height; {
 	case index < completeCount:
-		return t.levels[height][index]
+		return t.levels[height].getNodes(index)[0]
 	case index == completeCount:
 		return t.edge[height]
 	}
@@ -126,6 +140,9 @@ func (t *Tree) computeEdge() {
 		return
 	}
 	leafCount := t.Len()
+	for height := 0; leafCount>>height > 1; height++ {
+		t.hashLevel(height)
+	}
 	t.edge = make([][32]byte, computeDepth(leafCount)+1)
 	for height := 1; height < len(t.edge); height++ {
 		if index := leafCount >> height; index<<height != leafCount {

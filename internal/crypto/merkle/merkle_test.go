@@ -32,7 +32,6 @@ func TestBuildAndAppendMatchReference(t *testing.T) {
 	leaves := generateLeaves(260)
 	for _, step := range []int{1, 3, 64} {
 		var tree Tree
-		tree.Grow(50 * (step - 1))
 		for leafCount, depth := 0, 0; leafCount+step <= len(leaves); leafCount += step {
 			for 1<<depth < leafCount {
 				depth++
@@ -49,6 +48,25 @@ func TestBuildAndAppendMatchReference(t *testing.T) {
 				}
 			}
 			tree.Append(leaves[leafCount:][:step]...)
+		}
+	}
+}
+
+func TestAppendMatchesReferenceAcrossPagesOfSeveralLevels(t *testing.T) {
+	leaves := generateLeaves(17 * nodesPerPage)
+	for _, step := range []int{nodesPerPage - 1, nodesPerPage, 5*nodesPerPage + 1} {
+		var tree Tree
+		for chunk := range slices.Chunk(leaves, step) {
+			tree.Append(chunk...)
+			appended := leaves[:tree.Len()]
+			if expected := computeReferenceNode(appended, computeDepth(len(appended)), 0); tree.Root() != expected || Build(appended).Root() != expected {
+				t.Fatalf("wrong root for %d leaves, step %d", len(appended), step)
+			}
+		}
+		for index, leaf := range leaves {
+			if tree.Leaf(index) != leaf || !VerifyPath(tree.Root(), leaf, index, len(leaves), tree.Path(index)) {
+				t.Fatalf("wrong leaf or path at index %d, step %d", index, step)
+			}
 		}
 	}
 }
