@@ -103,6 +103,7 @@ func TestBlockWithOneForgedPartIsRefusedOnEveryPath(t *testing.T) {
 				s := sim.NewScript(t, sim.Config{})
 				block := buildValidBlock(s)
 				forge(s, block)
+				block.Header.OutcomeRoot = types.BuildOutcomeTree(block).Root()
 				block.Header.VotesHash = block.Votes.Hash()
 				block.Header.TransactionsHash = types.ExtendTransactionsHash(types.Hash{}, block.Batches[0])
 				if actual, expected := isAccepted(s, block), part == "nothing"; actual != expected {

@@ -108,5 +108,6 @@ func (l Leader) addForgedTransfer(header *types.Header, prologue *chain.Prologue
 		return withInvalidSignature.Bytes, nil
 	}
 	header.TransactionsHash = types.ExtendTransactionsHash(types.Hash{}, withWrongKey)
+	header.OutcomeRoot = types.BuildOutcomeTree(&types.Block{Header: *header, Batches: [][]byte{withWrongKey}, Results: result.Results}).Root()
 	return withWrongKey, nil
 }
