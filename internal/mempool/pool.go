@@ -63,7 +63,10 @@ type Pool struct {
 
 // NewPool returns an empty pool for a chain whose finalized block is tip.
 func NewPool(ctx *loop.Context, table *peers.Table, batches *batchpool.Pool, tip types.Header) *Pool {
-	p := &Pool{Quota: newQuota(ctx), ctx: ctx, peers: table, batches: batches, tip: tip, entriesByID: map[types.IDDigest][]*entry{}}
+	p := &Pool{
+		Quota: newQuota(ctx, batches.GetBusyDuration),
+		ctx:   ctx, peers: table, batches: batches, tip: tip, entriesByID: map[types.IDDigest][]*entry{},
+	}
 	p.sendTimer, p.deliveryTimer = loop.NewTrigger(ctx, p.forward), loop.NewTrigger(ctx, p.checkDelivery)
 	loop.Handle(ctx, wire.KindAcknowledgments, p.handleAcknowledgments)
 	return p

@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -13,8 +12,6 @@ const (
 	// minLimitBytes is the floor of the limit in a small network. In a large one, the
 	// floors of all validators together fill one block.
 	minLimitBytes = 256 << 10
-	// maxPoolBytes also binds the members below their share of the limit.
-	maxPoolBytes = 2 * maxLimitBytes
 	// rateSampleCount blocks make one small block harmless.
 	rateSampleCount = 3
 	// Refusals during a stall of more than stallSlots say nothing about capacity.
@@ -23,34 +20,50 @@ const (
 	saturatedSlots = 4
 )
 
+type rateSample struct {
+	resolvedBytes int
+	interval      time.Duration
+}
+
 // Quota is the load controller. It limits the bytes that are pending at this node:
 //
 //	limit = 1.5 * delivered   while congested
 //	limit = 2 * limit         after each other block
 //
-// delivered is the most that one of the last blocks resolved here, per slot. The node is
+// delivered is what the last blocks resolved here, per slot. The node is
 // congested if a block leaves an eighth of its pending bytes waiting for over half a slot,
-// or while a block is overdue. By Little's law, an admitted transaction then waits for
-// about 1.5 slots, and a backlog shrinks with each block. See journal/overload.md.
+// while a block is overdue, or while signature checks have been behind for an eighth of a
+// slot. By Little's law, an admitted transaction then waits for about 1.5 slots, and a
+// backlog shrinks with each block. See journal/overload.md.
+//
+// A member below its equal share may exceed the limit by what the largest member holds.
 //
 // Its exported methods are safe on any goroutine, so that ingress can refuse a request
 // before it reads it.
 type Quota struct {
 	ctx *loop.Context
+	// getBusyDuration is safe on any goroutine.
+	getBusyDuration func() time.Duration
 
-	mutex                  sync.Mutex
-	memberBytes            map[string]int
-	sizeBytes              int
-	limitBytes, floorBytes int
-	// resolvedBytes were released since finalizedAt. deliveredBytes has the newest sample first.
+	mutex                         sync.Mutex
+	memberBytes                   map[string]int
+	sizeBytes, largestMemberBytes int
+	limitBytes, floorBytes        int
+	// resolvedBytes were released since finalizedAt. samples has the newest block first.
 	resolvedBytes  int
-	deliveredBytes [rateSampleCount]int
+	samples        [rateSampleCount]rateSample
+	deliveredBytes int
 	finalizedAt    time.Duration
 	saturatedUntil time.Duration
+	// wasCongested says that the pool has been full while isBehind, since finalizedAt.
+	wasCongested bool
 }
 
-func newQuota(ctx *loop.Context) *Quota {
-	return &Quota{ctx: ctx, finalizedAt: ctx.Elapsed(), limitBytes: maxLimitBytes, floorBytes: minLimitBytes, memberBytes: map[string]int{}}
+func newQuota(ctx *loop.Context, getBusyDuration func() time.Duration) *Quota {
+	return &Quota{
+		ctx: ctx, getBusyDuration: getBusyDuration, finalizedAt: ctx.Elapsed(),
+		limitBytes: maxLimitBytes, floorBytes: minLimitBytes, memberBytes: map[string]int{},
+	}
 }
 
 // IsFull reports whether the pool admits only the members below their share.
@@ -80,17 +93,22 @@ func (q *Quota) HasCapacity(member []byte) bool {
 		return true
 	}
 	q.saturatedUntil = q.ctx.Elapsed() + saturatedSlots*q.ctx.Slot
-	return q.sizeBytes < maxPoolBytes && q.memberBytes[string(member)] < limitBytes/(len(q.memberBytes)+1)
+	q.wasCongested = q.wasCongested || q.isBehind()
+	return q.sizeBytes-q.largestMemberBytes < limitBytes && q.memberBytes[string(member)] < limitBytes/(len(q.memberBytes)+1)
 }
 
 func (q *Quota) getTipAge() time.Duration { return q.ctx.Elapsed() - q.finalizedAt }
 
 func (q *Quota) getCongestedLimit() int {
-	return min(max(slices.Max(q.deliveredBytes[:])*3/2, q.floorBytes), maxLimitBytes)
+	return min(max(q.deliveredBytes*3/2, q.floorBytes), maxLimitBytes)
+}
+
+func (q *Quota) isBehind() bool {
+	return q.getTipAge() > q.ctx.Slot*5/4 || q.getBusyDuration() > q.ctx.Slot/8
 }
 
 func (q *Quota) getCurrentLimit() int {
-	if q.getTipAge() > q.ctx.Slot*3/2 {
+	if q.isBehind() {
 		return min(q.limitBytes, q.getCongestedLimit())
 	}
 	return q.limitBytes
@@ -105,14 +123,15 @@ func (q *Quota) getSizeBytes() int {
 func (q *Quota) getDeliveredBytes() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return slices.Max(q.deliveredBytes[:])
+	return q.deliveredBytes
 }
 
 func (q *Quota) addBytes(member string, sizeBytes int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.sizeBytes += sizeBytes
-	q.memberBytes[member] += sizeBytes
+	memberBytes := q.memberBytes[member] + sizeBytes
+	q.memberBytes[member], q.largestMemberBytes = memberBytes, max(q.largestMemberBytes, memberBytes)
 }
 
 func (q *Quota) releaseBytes(member string, sizeBytes int) {
@@ -134,13 +153,26 @@ func (q *Quota) adjustLimit(overdueBytes, blockShareBytes int) {
 	if interval > stallSlots*q.ctx.Slot {
 		q.saturatedUntil = 0
 	}
-	copy(q.deliveredBytes[1:], q.deliveredBytes[:])
-	q.deliveredBytes[0] = int(float64(q.resolvedBytes) * float64(q.ctx.Slot) / float64(max(interval, q.ctx.Slot)))
+	q.addSample(rateSample{resolvedBytes: q.resolvedBytes, interval: interval})
 	q.floorBytes = min(max(blockShareBytes, bundleBytes), minLimitBytes)
-	if overdueBytes > max(q.sizeBytes+q.resolvedBytes, q.floorBytes)/8 {
+	if q.wasCongested || overdueBytes > max(q.sizeBytes+q.resolvedBytes, q.floorBytes)/8 {
 		q.limitBytes = q.getCongestedLimit()
 	} else {
 		q.limitBytes = min(2*q.limitBytes, maxLimitBytes)
 	}
 	q.resolvedBytes, q.finalizedAt = 0, q.ctx.Elapsed()
+	q.wasCongested, q.largestMemberBytes = false, 0
+	for _, sizeBytes := range q.memberBytes {
+		q.largestMemberBytes = max(q.largestMemberBytes, sizeBytes)
+	}
+}
+
+func (q *Quota) addSample(newest rateSample) {
+	copy(q.samples[1:], q.samples[:])
+	q.samples[0] = newest
+	var sum rateSample
+	for _, sample := range q.samples {
+		sum.resolvedBytes, sum.interval = sum.resolvedBytes+sample.resolvedBytes, sum.interval+sample.interval
+	}
+	q.deliveredBytes = int(float64(sum.resolvedBytes) * float64(q.ctx.Slot) / float64(max(sum.interval, q.ctx.Slot)))
 }

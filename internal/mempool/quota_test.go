@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"marlowe.example/marrow/internal/loop/looptest"
 	"marlowe.example/marrow/types"
 )
 
@@ -26,4 +27,20 @@ func TestOverloadKeepsBlocksFullAndTheBacklogShort(t *testing.T) {
 	if err := c.addBacklog(n, 0, 4*blockBytes); err != nil || n.pool.Quota.IsSaturated() {
 		t.Fatalf("after the overload, Add returned %v and IsSaturated %t", err, n.pool.Quota.IsSaturated())
 	}
+}
+
+func TestVerificationBacklogClosesThePoolUntilItDrains(t *testing.T) {
+	c := newCluster(nil)
+	n := c.nodes[0]
+	c.JobDuration = c.slot / 2
+	c.nodes[1].publishUnchecked(0, c.buildFlood())
+	if err := c.addBacklog(n, 0, 2*minLimitBytes); err != nil {
+		t.Fatalf("Add returned %v before the backlog", err)
+	}
+	c.Filter = func(*looptest.Message) bool { return false }
+	c.RunFor(c.slot / 4)
+	n.checkAdd(t, c.signTransfers(0, 1), ErrFull)
+	n.checkAdd(t, c.signTransfers(1, 1), nil)
+	c.RunFor(c.slot / 2)
+	n.checkAdd(t, c.signTransfers(0, 1), nil)
 }

@@ -1,6 +1,9 @@
 package batchpool
 
 import (
+	"sync/atomic"
+	"time"
+
 	"marlowe.example/marrow/internal/fairqueue"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/loop"
@@ -30,6 +33,8 @@ type verification struct {
 	unconcludedBytes int
 	waiters          []func()
 	isRunning        bool
+	// busySince is the elapsed time since which jobs have run back to back, or zero.
+	busySince atomic.Int64
 }
 
 func (p *Pool) queueVerification(batch *Batch) {
@@ -43,6 +48,15 @@ func (p *Pool) queueVerification(batch *Batch) {
 func (p *Pool) ConcludeVerification(done func()) {
 	p.verification.waiters = append(p.verification.waiters, done)
 	p.verifyNext()
+}
+
+// GetBusyDuration returns for how long verification has not caught up with the arriving
+// batches. It is safe on any goroutine.
+func (p *Pool) GetBusyDuration() time.Duration {
+	if since := p.verification.busySince.Load(); since != 0 {
+		return p.ctx.Elapsed() - time.Duration(since)
+	}
+	return 0
 }
 
 func (v *verification) takeJob() (job []*Batch) {
@@ -64,9 +78,14 @@ func (v *verification) takeJob() (job []*Batch) {
 
 func (p *Pool) verifyNext() {
 	v := &p.verification
-	if v.isRunning || v.queuedBytes < minJobBytes && len(v.waiters) == 0 {
+	if v.isRunning {
 		return
 	}
+	if v.queuedBytes < minJobBytes && len(v.waiters) == 0 {
+		v.busySince.Store(0)
+		return
+	}
+	v.busySince.CompareAndSwap(0, int64(p.ctx.Elapsed()))
 	contents := ListContents(v.takeJob())
 	var waiters []func()
 	if len(v.urgent) == 0 {
