@@ -12,19 +12,34 @@ import (
 // FindPending yields the index and the value in pending of each of ids that pending
 // contains. The loop body may delete keys from pending, but not add any.
 func FindPending[V any](pending map[types.IDDigest]V, ids []types.IDDigest) iter.Seq2[int, V] {
+	return New(pending).FindAll(ids)
+}
+
+// Filter searches several lists for the keys of one map. Most IDs of a block came through
+// other nodes. One word per 2 to 4 keys fits in the CPU cache, and spares those the map lookup.
+type Filter[V any] struct {
+	pending map[types.IDDigest]V
+	words   []uint64
+}
+
+// New returns the filter of pending, to which no key may be added afterwards.
+func New[V any](pending map[types.IDDigest]V) Filter[V] {
+	filter := Filter[V]{pending: pending, words: make([]uint64, 1<<bits.Len(uint(len(pending)/4)))}
+	for digest := range pending {
+		word, mask := locateBit(filter.words, &digest)
+		*word |= mask
+	}
+	return filter
+}
+
+// FindAll is FindPending for the filter's map.
+func (f Filter[V]) FindAll(ids []types.IDDigest) iter.Seq2[int, V] {
 	return func(yield func(int, V) bool) {
-		// Most of a block came through other nodes. A filter of one word per 2 to 4
-		// pending IDs fits in the CPU cache, and spares those items the map lookup.
-		filter := make([]uint64, 1<<bits.Len(uint(len(pending)/4)))
-		for digest := range pending {
-			word, mask := locateBit(filter, &digest)
-			*word |= mask
-		}
 		for index := range ids {
-			if word, mask := locateBit(filter, &ids[index]); *word&mask == 0 {
+			if word, mask := locateBit(f.words, &ids[index]); *word&mask == 0 {
 				continue
 			}
-			if value, isPending := pending[ids[index]]; isPending && !yield(index, value) {
+			if value, isPending := f.pending[ids[index]]; isPending && !yield(index, value) {
 				return
 			}
 		}

@@ -17,8 +17,9 @@ type Batch struct {
 	// Sender is the node that is responsible for the signatures.
 	Sender types.NodeID
 
-	hash       atomic.Pointer[types.Hash]
-	isVerified atomic.Bool
+	hash         atomic.Pointer[types.Hash]
+	isVerified   atomic.Bool
+	fingerprints atomic.Pointer[[]Fingerprint]
 }
 
 // Hash returns the SHA-256 digest of Bytes, which it computes once.
@@ -27,6 +28,20 @@ func (b *Batch) Hash() types.Hash {
 		b.hash.Store(new(types.Hash(sha256.Sum256(b.Bytes))))
 	}
 	return *b.hash.Load()
+}
+
+// Fingerprint identifies a signed transaction without hashing. Only a valid signature makes it unique.
+type Fingerprint = types.IDDigest
+
+// GetFingerprint returns a part of raw's signature.
+func GetFingerprint(raw *types.RawTransaction) Fingerprint { return Fingerprint(raw.Signature()[:]) }
+
+// ListFingerprints returns those of the transactions, or nil before a BatchVerifier has read them.
+func (b *Batch) ListFingerprints() []Fingerprint {
+	if fingerprints := b.fingerprints.Load(); fingerprints != nil {
+		return *fingerprints
+	}
+	return nil
 }
 
 // IsVerified reports whether this process has found all signatures valid.
@@ -58,12 +73,16 @@ func (v *BatchVerifier) Add(batches ...*Batch) {
 func (v *BatchVerifier) addSignatures(batches []*Batch) {
 	var raw types.RawTransaction
 	for _, batch := range batches {
+		const typicalTransactionBytes = 144
+		fingerprints := make([]Fingerprint, 0, min(len(batch.Bytes)/typicalTransactionBytes, 1024))
 		for rest := batch.Bytes; len(rest) > 0 && !v.isMalformed; {
 			next, err := raw.Parse(rest)
 			if rest, v.isMalformed = next, err != nil; err == nil {
 				v.signatures.Add(raw.Key, raw.Signature(), v.signingPrefix, raw.Body())
+				fingerprints = append(fingerprints, GetFingerprint(&raw))
 			}
 		}
+		batch.fingerprints.Store(&fingerprints)
 	}
 	v.signatures.Flush()
 }

@@ -62,7 +62,7 @@ func (e *Execution) executeAdmissible(batch *Batch, transactions []types.RawTran
 			hasSkipped = true
 			continue
 		case hasSkipped:
-			included = append(included, transaction.raw.Bytes...)
+			included = append(slices.Grow(included, len(batch.Bytes)-len(included)), transaction.raw.Bytes...)
 		default:
 			included = batch.Bytes[:end:end]
 		}

@@ -48,6 +48,9 @@ type forwarding struct {
 	fairCount   int
 	takenCount  int
 
+	// unchecked are the new transactions, until holdCopies has seen them.
+	unchecked []*entry
+
 	// bundles ascend by sequence.
 	bundles      []*bundle
 	lastSequence uint64
@@ -114,6 +117,7 @@ func (p *Pool) takeUnsent() *entry {
 
 // forward sends as much as the window allows.
 func (p *Pool) forward() {
+	p.holdCopies()
 	limitBytes := min(maxForwardedBytes, p.batches.EstimateFullBlockBytes()/4) - p.unacknowledgedBytes
 	for ; p.unsentBytes > limitBytes && p.fairCount < len(p.unsent); p.fairCount++ {
 		p.byMember.Push(p.unsent[p.fairCount].member, p.unsent[p.fairCount])

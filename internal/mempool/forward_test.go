@@ -165,3 +165,20 @@ func TestLateBlockStopsTheGrowthOfThePool(t *testing.T) {
 		t.Fatalf("pool took %d bytes, expected ErrFull at %d", c.nodes[0].pool.Quota.sizeBytes, minLimitBytes)
 	}
 }
+
+func TestRetryAtAnotherNodeCausesNoFurtherCopy(t *testing.T) {
+	c := newCluster(nil)
+	transactions := []types.RawTransaction{c.signTransfers(0, 1000), c.signTransfers(0, 1000)}
+	for _, n := range []*testNode{c.getIngress(1), c.getIngress(2)} {
+		n.pool.Add(transactions, 0)
+		c.RunFor(c.slot / 2)
+		c.Filter = func(message *looptest.Message) bool {
+			if message.Kind == wire.KindTransactions {
+				t.Errorf("node %d forwards what a pending batch has", message.From.Node)
+			}
+			return true
+		}
+	}
+	c.checkItemCounts(t, 2000, 0)
+	checkEmpty(t, c.getIngress(2).pool)
+}

@@ -119,6 +119,7 @@ func (p *Pool) addTransaction(transaction types.RawTransaction) error {
 	p.entries = append(p.entries, added)
 	p.Quota.addBytes(added.member, len(transaction.Bytes))
 	p.queueEntry(added)
+	p.unchecked = append(p.unchecked, added)
 	return nil
 }
 

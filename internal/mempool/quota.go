@@ -151,7 +151,7 @@ func (q *Quota) adjustLimit(overdueBytes, blockShareBytes int) {
 	defer q.mutex.Unlock()
 	interval := q.getTipAge()
 	if interval > stallSlots*q.ctx.Slot {
-		q.saturatedUntil = 0
+		q.saturatedUntil, q.wasCongested = 0, false
 	}
 	q.addSample(rateSample{resolvedBytes: q.resolvedBytes, interval: interval})
 	q.floorBytes = min(max(blockShareBytes, bundleBytes), minLimitBytes)

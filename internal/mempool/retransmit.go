@@ -21,7 +21,10 @@ func (p *Pool) getAcknowledgmentDelay() time.Duration {
 // isUnconfirmed reports whether nothing shows yet that the disseminator of sent works.
 // Only validators receive batches. Any recent one counts, since a relay may have failed.
 func (p *Pool) isUnconfirmed(sent *bundle) bool {
-	return !sent.isAcknowledged || p.peers.Role().CanVote() && p.batches.FindLastArrival(sent.disseminator) < sent.changedAt-p.ctx.Slot
+	if !sent.isAcknowledged {
+		return true
+	}
+	return p.peers.Role().CanVote() && p.batches.Find(sent.key) == nil && p.batches.FindLastArrival(sent.disseminator) < sent.changedAt-p.ctx.Slot
 }
 
 // checkDelivery probes a disseminator that is late, and replaces one that has failed.

@@ -1,10 +1,12 @@
 package batchpool
 
 import (
+	"iter"
 	"time"
 
 	"marlowe.example/marrow/internal/broadcast"
 	"marlowe.example/marrow/internal/fairqueue"
+	"marlowe.example/marrow/internal/idfilter"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/types"
 )
@@ -74,6 +76,25 @@ func (p *Pool) ListUnordered(minAge time.Duration) (keys []broadcast.Key, sizeBy
 		}
 	}
 	return keys, sizeBytes
+}
+
+// FindCopies yields the value of each key of searched that a pending batch has, with that
+// batch, and deletes the key.
+func FindCopies[V any](p *Pool, searched map[ledger.Fingerprint]V) iter.Seq2[V, *Batch] {
+	return func(yield func(V, *Batch) bool) {
+		filter := idfilter.New(searched)
+		for _, batch := range p.batches {
+			if !batch.IsPending() {
+				continue
+			}
+			fingerprints := batch.ListFingerprints()
+			for index, value := range filter.FindAll(fingerprints) {
+				if delete(searched, fingerprints[index]); !yield(value, batch) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // ListContents returns what the ledger executes of batches.
