@@ -50,7 +50,7 @@ type scannedBlock struct {
 // at height is final and later than their expiries, and their validity windows lack them.
 func (c *Client) verifyExpiries(ctx context.Context, current *attempt, height uint64, groups expiryGroups) error {
 	for _, group := range groups {
-		header, err := c.fetchFinalHeader(ctx, current, height)
+		header, err := c.fetchSharedHeader(ctx, current, height)
 		if err != nil {
 			return err
 		}
@@ -67,6 +67,11 @@ func (c *Client) verifyExpiries(ctx context.Context, current *attempt, height ui
 	return nil
 }
 
+// fetchSharedHeader makes one request per height, because after a halt all waiting calls expire together.
+func (c *Client) fetchSharedHeader(ctx context.Context, current *attempt, height uint64) (*types.Header, error) {
+	return computeShared(ctx, c.finalHeaders, height, func() (*types.Header, error) { return c.fetchFinalHeader(ctx, current, height) })
+}
+
 // findFirstHeaderAfter bisects the blocks up to later, whose time is after expiry.
 func (c *Client) findFirstHeaderAfter(ctx context.Context, current *attempt, later *types.Header, expiry time.Time) (*types.Header, error) {
 	genesis := c.config.Genesis
@@ -77,7 +82,7 @@ func (c *Client) findFirstHeaderAfter(ctx context.Context, current *attempt, lat
 	maxDistance := uint64(genesis.SlotEnd(later.Slot).Sub(expiry) / genesis.SlotDuration())
 	for low, high := later.Height-min(maxDistance, later.Height), later.Height; low < high; {
 		middle := low + (high-low)/2
-		header, err := c.fetchFinalHeader(ctx, current, middle)
+		header, err := c.fetchSharedHeader(ctx, current, middle)
 		if err != nil {
 			return nil, err
 		}

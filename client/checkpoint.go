@@ -69,7 +69,11 @@ func (c *Client) fetchFinalHeader(ctx context.Context, current *attempt, height 
 	if err != nil {
 		return nil, err
 	}
-	return proof.ProvenHeader(), nil
+	header := *proof.ProvenHeader()
+	if header.Height != height {
+		return nil, fmt.Errorf("%w: finality proof is for block %d, expected %d", ErrInvalidResponse, header.Height, height)
+	}
+	return &header, nil
 }
 
 // GetCheckpoint returns the verified current validator set, with the latest header

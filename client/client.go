@@ -83,6 +83,8 @@ type Client struct {
 	// finalityProofs is keyed by the proofs' JSON.
 	finalityProofs *lru.Cache[string, *sharedResult[types.FinalityProof]]
 	chainProofs    *lru.Cache[chainProofKey, *sharedResult[ChainProof]]
+	// finalHeaders is keyed by height.
+	finalHeaders *lru.Cache[uint64, *sharedResult[types.Header]]
 	// scannedBlocks is keyed by block hash, and holds the longest scan.
 	scannedBlocks *lru.Cache[types.Hash, *sharedResult[scannedBlock]]
 	// getGenesisVerifier returns the verifier that checks receipts for third parties.
@@ -116,11 +118,12 @@ func New(config Config) (*Client, error) {
 		maxScannedBlocks := int(2*types.MaxTransactionLifetime/max(config.Genesis.SlotDuration(), time.Millisecond)) + 2
 		c.scannedBlocks, _ = lru.New[types.Hash, *sharedResult[scannedBlock]](maxScannedBlocks) // Only a size below 1 fails.
 	}
-	var finalityErr, chainErr error
+	var finalityErr, chainErr, headerErr error
 	c.checkpointSemaphore = make(chan struct{}, 1)
 	c.finalityProofs, finalityErr = lru.New[string, *sharedResult[types.FinalityProof]](maxCachedFinalityProofs)
 	c.chainProofs, chainErr = lru.New[chainProofKey, *sharedResult[ChainProof]](maxCachedChainProofs)
-	return c, errors.Join(finalityErr, chainErr)
+	c.finalHeaders, headerErr = lru.New[uint64, *sharedResult[types.Header]](maxCachedHeaders)
+	return c, errors.Join(finalityErr, chainErr, headerErr)
 }
 
 // Close releases idle connections.

@@ -14,6 +14,7 @@ import (
 
 const (
 	maxCachedFinalityProofs = 128
+	maxCachedHeaders        = 1024
 	maxCachedChainProofs    = 32
 )
 

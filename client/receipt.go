@@ -52,6 +52,9 @@ func (c *Client) verifyResponse(ctx context.Context, current *attempt, sent []*o
 	for index := range response.Results {
 		result := &response.Results[index]
 		if result.Error != nil {
+			if isOutcomeError(result.Error) {
+				return fmt.Errorf("%w: error %s applies to one ID, but is given for a transaction", ErrInvalidResponse, result.Error.Code)
+			}
 			result.Outcomes = nil
 		} else if err := c.collectLeaves(blocks, &sent[index].raw, result.Outcomes); err != nil {
 			return markInvalid(err)
@@ -113,11 +116,15 @@ func (c *Client) collectLeaves(blocks map[uint64]*provenBlock, raw *types.RawTra
 func parseCode(o *Outcome) (code types.Outcome, isValid bool) {
 	switch {
 	case o.Error != nil:
-		return 0, o.Status == "" && (o.Error.Code == CodeIDConflict || o.Error.Code == CodePartialRepeat)
+		return 0, o.Status == "" && isOutcomeError(o.Error)
 	case o.Status == types.StatusRejected:
 		code, err := types.ParseOutcome(o.Reason)
 		return code, err == nil && code > types.OutcomeDuplicate
 	default:
 		return types.OutcomeSettled, o.Reason == "" && (o.Status == types.StatusSettled || o.Status == types.StatusPending || o.Status == types.StatusExpired)
 	}
+}
+
+func isOutcomeError(problem *Problem) bool {
+	return problem.Code == CodeIDConflict || problem.Code == CodePartialRepeat
 }

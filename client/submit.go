@@ -51,6 +51,9 @@ type outgoing struct {
 // The results are valid even with an error: the outcomes that are not known then
 // have the status pending or unknown. Sending the same transactions again is
 // always safe. The results alias transactions, which must not change.
+//
+// A Result.Error is one node's claim, without a proof: that node can still forward
+// the transaction until its expiry. Sign the correction with the same IDs.
 func (c *Client) SubmitAndWait(ctx context.Context, transactions ...[]byte) ([]Result, error) {
 	return c.submit(ctx, transactions, true)
 }

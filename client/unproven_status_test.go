@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"encoding/json"
+	"errors"
 	"runtime"
 	"strings"
 	"testing"
@@ -51,5 +53,14 @@ func TestResponseOfEmptyElementsIsRefusedInLittleMemory(t *testing.T) {
 		if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > 32*uint64(len(body)) {
 			t.Errorf("%s: allocated %d bytes for a response of %d", field, allocatedBytes, len(body))
 		}
+	}
+}
+
+func TestIDConflictOfAWholeTransactionIsNotBelieved(t *testing.T) {
+	network := testnet.New(testnet.Config{Start: time.Now()})
+	response := testnet.Must(json.Marshal(client.SubmitResponse{Results: []client.Result{{Error: client.NewProblem(client.CodeIDConflict, "the ID is used")}}}))
+	c := testnet.Must(client.New(client.Config{URLs: []string{"http://127.0.0.1:0"}, Genesis: network.Genesis, Transport: fixedTransport(response)}))
+	if results, err := c.SubmitAndWait(t.Context(), network.SignTransfer(0, 1, "a", 1, 0)); !errors.Is(err, client.ErrInvalidResponse) {
+		t.Errorf("result is %v with error %v, expected ErrInvalidResponse", results[0].Error, err)
 	}
 }
