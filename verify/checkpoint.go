@@ -74,7 +74,7 @@ func NewFromCheckpointWithScheme(genesis *types.Genesis, checkpoint *Checkpoint,
 	v := newVerifier(genesis, scheme, &knownSet{
 		era: trusted.Era(), turnover: trusted.Turnover, header: cloneHeader(checkpoint.Header), set: trusted.ValidatorSet,
 	})
-	v.hasCheckpoint = true
+	v.trustsKeys = true
 	return v, nil
 }
 

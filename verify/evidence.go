@@ -52,11 +52,6 @@ func (s session) verifyKeys(record *types.EvidenceRecord) (types.RegisteredKeys,
 	if keys.Hash() != proof.Finality.Header.KeysHash {
 		return nil, fmt.Errorf("added_keys do not match keys_hash of block %d", proof.Finality.Header.Height)
 	}
-	// A sole signer cannot cancel a key, and a checkpoint excludes withdrawn keys.
-	if len(proof.ProofsOfPossession) == 0 && signers.Count() > 1 && !s.hasCheckpoint && !s.requiresPossession() {
-		return nil, errors.New("evidence aggregates a key that has no proof of possession with other signers: " +
-			"verify it from a checkpoint (--checkpoint), or export it from a node again")
-	}
 	return keys, s.verifySignerKeys(signers, keys, proof.ProofsOfPossession)
 }
 
@@ -74,9 +69,17 @@ func (v *Verifier) verifySignerKeys(signers types.Bitmap, keys types.RegisteredK
 		switch isFounder := int(index) < len(v.genesisKeys); {
 		case int(index) >= len(keys), isFounder && keys[index] != v.genesisKeys[index]:
 			return fmt.Errorf("signer %d is not a known validator", index)
-		case !isFounder && (v.requiresPossession() || len(proofs) > 0):
+		case !isFounder:
 			added = append(added, types.AddedKey{Index: index, Key: keys[index]})
 		}
+	}
+	if len(added) > 0 && len(proofs) == 0 && !v.requiresPossession() {
+		// A sole signer cannot cancel a key.
+		if signers.Count() > 1 && !v.trustsKeys {
+			return fmt.Errorf("the key of validator %d has no proof of possession, and is aggregated with other keys: "+
+				"verify the document from a checkpoint (--checkpoint)", added[0].Index)
+		}
+		return nil
 	}
 	if len(proofs) != len(added) {
 		return fmt.Errorf("proofs_of_possession has %d elements, expected %d", len(proofs), len(added))

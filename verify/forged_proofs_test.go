@@ -134,3 +134,28 @@ func TestForkReportNamesNoSignerThatAStepAdds(t *testing.T) {
 		t.Errorf("offenders are %v, expected %v", offenders, withdrawnKeys)
 	}
 }
+
+func TestForgedForkReportOfAVersion1NetworkNamesNoKeyThatSignedNothing(t *testing.T) {
+	const victim, rogueIndex = 3, 4
+	network := testnet.New(testnet.Config{Edit: func(genesis *types.Genesis) { genesis.Version, genesis.Currency = 1, "" }})
+	network.Signers = append(network.Signers, blstest.NewSigner(99))
+	rogue := types.Validator{Index: rogueIndex, Key: subtractKeys(network.Signers[rogueIndex], network.Signers[victim]), Stake: 1}
+	report := forgeForkReport(network, rogue, 0, 1, 2, rogueIndex)
+	for _, branch := range report.Branches {
+		for index := range branch.Certificates {
+			branch.Certificates[index].Signers.Add(victim)
+		}
+	}
+	requireError(t, verify.NewWithScheme(network.Genesis, network.Scheme).VerifyForkReport(summarizeReport(network, report)), "--checkpoint")
+}
+
+func TestForkReportWithAVersion1KeyVerifiesFromALedgerOrACheckpoint(t *testing.T) {
+	network := testnet.New(testnet.Config{Edit: func(genesis *types.Genesis) { genesis.Version, genesis.Currency = 1, "" }})
+	network.Signers = append(network.Signers, blstest.NewSigner(99))
+	report := forgeForkReport(network, types.Validator{Index: 4, Key: network.Signers[4].PublicKey(), Stake: 1}, 0, 1, 2, 4)
+	sets := testnet.Must(verify.VerifyOwnForkReport(network.Genesis, network.Scheme, report))
+	checkpoint := &verify.Checkpoint{GenesisHash: network.GenesisHash, Era: 1, Validators: sets[0].Validators()}
+	if err := testnet.Must(verify.NewFromCheckpointWithScheme(network.Genesis, checkpoint, network.Scheme)).VerifyForkReport(report); err != nil {
+		t.Error(err)
+	}
+}

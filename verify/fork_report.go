@@ -18,6 +18,27 @@ func (v *Verifier) VerifyForkReport(report *types.ForkReport) error {
 	return v.runSession(0, func(s session) error { return s.verifyForkReport(report) })
 }
 
+// VerifyOwnForkReport is VerifyForkReport for a caller with a ledger, which has checked
+// the possession of keys of protocol version 1. It returns the sets that report relies
+// on. Unless the caller has built report, it must compare them with its ledger's.
+func VerifyOwnForkReport(genesis *types.Genesis, scheme bls.Scheme, report *types.ForkReport) ([]*types.ValidatorSet, error) {
+	if report == nil {
+		return nil, errors.New("document is not a fork report")
+	}
+	v := NewWithScheme(genesis, scheme)
+	v.trustsKeys = true
+	if err := v.VerifyForkReport(report); err != nil {
+		return nil, err
+	}
+	set, err := v.sets.findSet(report.Era)
+	sets := []*types.ValidatorSet{set.ValidatorSet}
+	if err == nil && report.StepBranch != nil {
+		set, err = v.sets.findSet(report.StepBranch.FromEra)
+		sets = append(sets, set.ValidatorSet)
+	}
+	return sets, err
+}
+
 func (s session) verifyForkReport(report *types.ForkReport) error {
 	set, err := s.verifyForkSet(report)
 	if err != nil {

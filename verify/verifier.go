@@ -30,12 +30,13 @@ type proofKey struct {
 // documents that it accepts, and refuses blocks that conflict with theirs. A rejected
 // document does not change it. It is safe for concurrent use.
 type Verifier struct {
-	genesis       *types.Genesis
-	genesisHash   types.Hash
-	genesisKeys   types.RegisteredKeys
-	scheme        bls.Scheme
-	hasCheckpoint bool
-	proofs        *lru.Cache[proofKey, *types.FinalityProof]
+	genesis     *types.Genesis
+	genesisHash types.Hash
+	genesisKeys types.RegisteredKeys
+	scheme      bls.Scheme
+	// trustsKeys is set if a checkpoint or the caller's ledger excludes a history by withdrawn keys.
+	trustsKeys bool
+	proofs     *lru.Cache[proofKey, *types.FinalityProof]
 	// proofMutexes let concurrent calls for one block share one verification.
 	proofMutexes [proofMutexCount]sync.Mutex
 

@@ -79,7 +79,7 @@ func (a *Auditor) reportStep(history *store.Store, fromEra uint64, step *types.P
 	}
 	report, err := a.buildStepReport(proofs, own, fromEra, step)
 	if err == nil {
-		err = verify.NewWithScheme(a.Genesis, a.Scheme).VerifyForkReport(report)
+		_, err = verify.VerifyOwnForkReport(a.Genesis, a.Scheme, report)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("block %d of the receipt is not the node's, but yields no fork report: %w", step.Header.Height, err)

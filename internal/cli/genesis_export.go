@@ -126,7 +126,7 @@ func (e *genesisExport) applyReport() (disputedHeight uint64, _ error) {
 	if err != nil || e.reportPath == "" {
 		return disputedHeight, err
 	}
-	document, err := home.ParseFile(e.reportPath, verify.New(source.Genesis).VerifyDocument)
+	document, err := home.ParseFile(e.reportPath, verify.ParseDocument)
 	if err != nil {
 		return 0, err
 	}
@@ -134,13 +134,16 @@ func (e *genesisExport) applyReport() (disputedHeight uint64, _ error) {
 	if report == nil {
 		return 0, newUsageError("%s is not a fork report", e.reportPath)
 	}
+	if err := source.VerifyReport(report); err != nil {
+		return 0, fmt.Errorf("%s: %w", e.reportPath, err)
+	}
 	if e.options.ApplyReport(report); !e.hasHeight && !report.LacksCommonParent {
 		e.options.Height, e.hasHeight = report.Height-1, true
 	}
 	if halt == nil || halt.Report == nil || halt.Report.LacksCommonParent {
 		disputedHeight = math.MaxUint64 // The given report is at least as precise.
 	}
-	return min(disputedHeight, report.FindDisputedHeight()), source.CheckReport(report)
+	return min(disputedHeight, report.FindDisputedHeight()), nil
 }
 
 // writeFiles writes the genesis last, so that an interrupted export leaves none.

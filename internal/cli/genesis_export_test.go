@@ -185,3 +185,32 @@ func TestForkOfTheFirstReleaseExports(t *testing.T) {
 		t.Errorf("supply is %d, expected %d", supply.Amount, expected)
 	}
 }
+
+// Keys of era 0 invent an era 1 in which they hold index 5, and a fork above a real block.
+func TestExportRefusesAReportUnderAForgedSet(t *testing.T) {
+	const victim = 5
+	fork, _ := writeForkedHomes(t)
+	fork.Signers[victim] = testnet.Must(bls.ParseSecretKey([32]byte{31: 42}))
+	changes := []types.Validator{{Index: victim, Key: fork.Signers[victim].PublicKey(), Stake: 1_000_000_00}}
+	founders, ending := fork.Genesis.ValidatorSet(), fork.Genesis.Header()
+	forgedSet := testnet.Must(founders.ApplyChanges(changes))
+	ending.Height, ending.Slot, ending.View, ending.EndsEra = 1, 1, 2, true
+	ending.NextSetHash, ending.Turnover = forgedSet.Hash(), types.FullTurnover
+	report := &types.ForkReport{
+		DocumentHeader:     types.DocumentHeader{Type: types.ForkReportType, Version: types.DocumentVersion, GenesisHash: fork.GenesisHash},
+		Eras:               []types.EraProof{{Finality: fork.SignFinality(&ending, founders), Changes: changes}},
+		Evidence:           []types.Evidence{fork.SignDoubleVote(7, victim)},
+		ProofsOfPossession: []bls.Signature{fork.Signers[victim].ProvePossession()},
+	}
+	for index := range types.View(2) {
+		header := ending
+		header.Height, header.Slot, header.AnchorHeight, header.View, header.EndsEra = 4, 4, 1, types.FirstView(1)+1+index, false
+		header.SourceRound, header.ParentHash = types.RoundsPerEra, fork.Sides[0].Blocks[2].Block.Header.Hash()
+		report.Branches = append(report.Branches, types.FinalityProof{Justification: fork.SignFinality(&header, forgedSet)})
+	}
+	testnet.Must(0, report.Summarize(fork.Genesis, forgedSet))
+	testnet.Must(0, os.WriteFile("forged.json", testnet.Must(json.Marshal(report)), 0o600))
+	if err := runExport(t, "--home side0 --fork-report forged.json"); err == nil || !strings.Contains(err.Error(), "validator set of era 1") {
+		t.Errorf("error is %v, expected a refusal of the set under which validator %d is an offender", err, victim)
+	}
+}

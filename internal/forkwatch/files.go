@@ -97,7 +97,10 @@ func (f files) readReport(genesis *types.Genesis, scheme bls.Scheme) (*types.For
 	if err != nil {
 		return nil, err
 	}
-	document, err := verify.NewWithScheme(genesis, scheme).VerifyDocument(data)
+	document, err := verify.ParseDocument(data)
+	if err == nil {
+		_, err = verify.VerifyOwnForkReport(genesis, scheme, document.ForkReport)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -130,7 +130,7 @@ func BuildForkReport(genesis *types.Genesis, scheme bls.Scheme, history ProvenHi
 	if report.ProofsOfPossession, err = history.ListProofsOfPossession(report.ListSigners()); err != nil {
 		return nil, err
 	}
-	if err := verify.NewWithScheme(genesis, scheme).VerifyForkReport(report); err != nil {
+	if _, err := verify.VerifyOwnForkReport(genesis, scheme, report); err != nil {
 		return nil, err
 	}
 	return report, nil

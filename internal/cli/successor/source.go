@@ -19,6 +19,7 @@ import (
 	"marlowe.example/marrow/internal/storage/archive"
 	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/types"
+	"marlowe.example/marrow/verify"
 )
 
 // Source is the finalized history of one home. It never writes, and reads no key.
@@ -59,9 +60,34 @@ func (s *Source) ReadHash(height uint64) (types.Hash, error) {
 	return header.Hash(), nil
 }
 
-// CheckReport fails unless a branch of a verified report is, or directly extends, the
-// source's history. Only then do its validator indexes name the source's validators.
-func (s *Source) CheckReport(report *types.ForkReport) error {
+// checkSet fails unless set is that of its era in the source's history.
+func (s *Source) checkSet(set *types.ValidatorSet) error {
+	header := s.Genesis.Header()
+	if set.Era() > 0 {
+		proof, err := s.store.ReadEraProof(set.Era() - 1)
+		if err != nil {
+			return fmt.Errorf("%s lacks the validator set of era %d: %w", s.home.Directory, set.Era(), err)
+		}
+		header = proof.Finality.Header
+	}
+	if header.NextSetHash != set.Hash() {
+		return fmt.Errorf("%s has another validator set of era %d", s.home.Directory, set.Era())
+	}
+	return nil
+}
+
+// VerifyReport checks report under the source's validator sets, and that one of its
+// branches is, or directly extends, the source's history.
+func (s *Source) VerifyReport(report *types.ForkReport) error {
+	sets, err := verify.VerifyOwnForkReport(s.Genesis, s.Scheme, report)
+	if err != nil {
+		return err
+	}
+	for _, set := range sets {
+		if err := s.checkSet(set); err != nil {
+			return err
+		}
+	}
 	hasBlock := func(height uint64, expected types.Hash) bool {
 		hash, err := s.ReadHash(height)
 		return err == nil && hash == expected
