@@ -59,9 +59,9 @@ func (f *flooder) buildRequests() []message {
 		segmentKeys = append(segmentKeys, broadcast.Key(codec.Encode(fields{&view, uint64(index)})))
 	}
 	return []message{
-		newMessage(wire.KindSyncRequest, requestID, 1+f.Random().Uint64N(max(1, tip.Height)), uint64(math.MaxUint32), false, false, tip.Height),
+		newMessage(wire.KindSyncRequest, requestID, 1+f.Random().Uint64N(max(1, tip.Height)), uint64(math.MaxUint32), false, false, false, tip.Height),
 		newMessage(wire.KindErasRequest, requestID, uint64(0), tip.Era(), tip.Height),
-		newMessage(wire.KindStepsRequest, requestID, uint64(0), tip.Era()),
+		newMessage(wire.KindStepsRequest, requestID, uint64(0), tip.Era(), tip.Height),
 		newMessage(wire.KindSnapshotRequest, requestID, true, uint64(0), uint64(0), tip.Height),
 		newMessage(wire.KindCandidateRequest, requestID, new(tip.Hash())),
 		newMessage(wire.KindForkRequest, requestID, []uint64{1, tip.Height}, tip.Height),
