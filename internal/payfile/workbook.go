@@ -211,7 +211,7 @@ func (t *table) applyStoredValues(shown, stored []string) error {
 	if unit := strings.TrimFunc(shownAmount, isNumberCharacter); unit != "" && !t.isCurrencySymbol(unit) {
 		return fmt.Errorf("amount is shown as %.48q, and %.16q is not the network's currency: change its number format", shownAmount, unit)
 	}
-	if normalizeDecimal(shownAmount) != normalizeDecimal(storedAmount) {
+	if normalizeDecimal(shownAmount) != normalizeDecimal(storedAmount) || hasIrregularGroups(shownAmount) {
 		return fmt.Errorf("amount is shown as %.48q, but stored as %.48s: round it, or change its number format", shownAmount, storedAmount)
 	}
 	if strings.Contains(storedAmount, ".") {
@@ -240,6 +240,14 @@ func roundCellValue(text string) string {
 		return text
 	}
 	return strconv.FormatFloat(value, 'f', -1, 64)
+}
+
+// hasIrregularGroups reports whether a separator before the point of text is not that of
+// a digit group, like the decimal comma of 567,89.
+func hasIrregularGroups(text string) bool {
+	whole, _, _ := strings.Cut(text, ".")
+	groups := strings.FieldsFunc(whole, func(character rune) bool { return !strings.ContainsRune(digits, character) })
+	return len(groups) > 1 && !groupedPattern.MatchString(strings.Join(groups, " "))
 }
 
 // normalizeDecimal keeps the digits and the point of text, without leading or trailing zeros.

@@ -58,6 +58,7 @@ func TestWorkbookErrorsNameRowAndCause(t *testing.T) {
 		`row 6: amount is shown as "01.05"`:  setCell(testSheet, "C6", 46508, "dd.mm"),
 		`row 6: amount is shown as "3"`:      setCell(testSheet, "C6", 3.25, "0"),
 		`row 6: amount is shown as "567.89"`: setCell(testSheet, "C6", 56789, `000"."00`),
+		`row 6: amount is shown as "567,89"`: setCell(testSheet, "C6", 56789, `000","00`),
 		`row 6: amount is shown as "1.5"`:    setCell(testSheet, "C6", 1500, "0.0,"),
 		`row 6: amount is shown as "5%"`:     setCell(testSheet, "C6", 0.05, "0%"),
 		`row 6: amount is shown as "¥300"`:   setCell(testSheet, "C6", 300, `"¥"0`),
