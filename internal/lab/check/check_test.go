@@ -148,6 +148,7 @@ var doctoredHistories = []struct {
 	{"unreported fork", nil, (*fixture).addFork, accountability, "no node serves"},
 	{"report below a third", nil, func(f *fixture) { f.addReportedFork().Offenders = []types.NodeID{0} }, accountability, "at least a third"},
 	{"report without evidence", nil, func(f *fixture) { f.addReportedFork().Offenders[0] = 3 }, accountability, "no valid evidence"},
+	{"report with no evidence section", nil, func(f *fixture) { f.addReportedFork().Evidence = nil }, accountability, "no valid evidence"},
 	{"report with one branch twice", nil, func(f *fixture) { f.addReportedFork().Branches[1] = *f.getTip().Finality }, accountability, "not siblings"},
 	{"halt without a fork", nil, func(f *fixture) { f.statuses[1].Status.State = client.StateHalted }, accountability, "halted, but"},
 

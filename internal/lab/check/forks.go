@@ -60,8 +60,7 @@ func (c *checker) verifyForkReport(report *types.ForkReport) error {
 		return fmt.Errorf("its branches are not siblings at height %d under one set of era %d", report.Height, report.Era)
 	}
 	for _, offender := range report.Offenders {
-		signedBoth := isFinalizingSigner(&report.Branches[0], offender) && isFinalizingSigner(&report.Branches[1], offender)
-		if !c.provesOffense(offender, report.Evidence...) && (len(report.Evidence) > 0 || !signedBoth) {
+		if !c.provesOffense(offender, report.Evidence...) {
 			return fmt.Errorf("it has no valid evidence against validator %d", offender)
 		}
 		if c.isHonestKey(offender) {
@@ -77,8 +76,4 @@ func (c *checker) verifyForkReport(report *types.ForkReport) error {
 	}
 	c.accountability.recordMaximum("max_offender_stake_percent", float64(int(1000*float64(stake)/float64(set.totalStake)))/10)
 	return nil
-}
-
-func isFinalizingSigner(proof *types.FinalityProof, validator types.NodeID) bool {
-	return slices.Contains(listSigners(proof.Certificates[len(proof.Certificates)-1].Signers), validator)
 }

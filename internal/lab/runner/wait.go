@@ -120,6 +120,9 @@ func (r *runner) checkHalted(ctx context.Context, nodeIndex int) error {
 	if status.State != client.StateHalted {
 		return fmt.Errorf("state is %s at height %d, expected halted after a fork", status.State, status.Finalized.Height)
 	}
-	_, err = r.clients[nodeIndex].GetForkReport(ctx)
+	report, err := r.clients[nodeIndex].GetForkReport(ctx)
+	if err == nil && (report.LacksEvidence || report.LacksCommonParent) {
+		return fmt.Errorf("the fork report at height %d lacks evidence or a common parent, expected both", report.Height)
+	}
 	return err
 }
