@@ -111,6 +111,10 @@ func TestEvidenceAtTheDeadlinePrecedesAJustifiedPayout(t *testing.T) {
 		}
 		resumeViews()
 	}
+	next := &chain.Prologue{View: leader.View() + 1, Slot: source.Header.Slot + 1, Parent: source.Justification}
+	if _, err := correct[0].Replica().Chain.Begin(next, func(*types.Header, error) {}); err == nil {
+		t.Errorf("a validator at height %d accepts a block at height %d", s.Height(), source.Header.Height+1)
+	}
 	t.Logf("evidence is shown at finalized height %d, and the payout height is %d", s.Height(), payoutHeight)
 	for _, h := range correct {
 		s.ShowEvidence(h, s.SignDoubleVote(3, 4))
