@@ -130,6 +130,21 @@ func TestPaymentApprovedUnderTwoDeadlinesAppliesOnce(t *testing.T) {
 	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signApproved(second))
 }
 
+// Both files are pending at once, so ingress admits both, and every validator gets their bytes.
+func TestApprovedFileWithOnlyDuplicatesCannotApplyLater(t *testing.T) {
+	f := newThresholdFixture(t)
+	whole, part := f.approvePayment(24*time.Hour), f.approvePayment(24*time.Hour, 0, 1)
+	whole.Transfers = append(whole.Transfers, part.Transfers...)
+	for _, holder := range f.holders {
+		assertError(t, whole.Approve(f.GenesisHash, holder), nil)
+	}
+	execution := testnet.Must(f.Ledger.Begin(nil, f.NextSlot(), nil, true))
+	included, _, err := execution.FilterBatch(&ledger.Batch{Bytes: slices.Concat(bytes.Repeat(f.signApproved(whole), 20), f.signApproved(part))})
+	f.AppendBlock(testnet.Must(included, err))
+	f.forgetIDs()
+	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signApproved(part))
+}
+
 // Its approvals would displace those with which the owner key revokes it.
 func TestThresholdKeyCannotPayAsAPaymentKey(t *testing.T) {
 	f := newThresholdFixture(t)

@@ -130,7 +130,7 @@ func (c *Cluster) checkKeyConflicts(record *signatureRecord) {
 		}
 		detail := fmt.Sprintf("%v signed %s %v after %v (%s)", record.host, record.domain, record.link, earlier.link, conflict)
 		switch isSameDisk := earlier.host == record.host && earlier.restoreCount == record.restoreCount; {
-		case isSameDisk && earlier.instance != record.instance && earlier.domain == domainApproval && earlier.link.IsFinalizing() && conflict == types.SurroundVote:
+		case isSameDisk && earlier.instance != record.instance && earlier.domain == domainApproval && conflict == types.SurroundVote && record.host.hasAbandonedLink(earlier.link):
 			// Rule 13.4 drops an approval of F whose permit conflicts with a finalized block.
 			c.reportViolation(PropertyPermits, "%s", detail)
 		case isSameDisk:
@@ -141,6 +141,17 @@ func (c *Cluster) checkKeyConflicts(record *signatureRecord) {
 			c.reportViolation(PropertySingleUse, "%s", detail)
 		}
 	}
+}
+
+// hasAbandonedLink reports whether link finalizes a block that is neither an ancestor nor a
+// descendant of the host's tip.
+func (h *Host) hasAbandonedLink(link types.Link) bool {
+	for height := range h.Height() {
+		if header, err := h.Replica().Store.ReadHeader(height); err == nil && header.Hash() == link.Target.Hash {
+			return false
+		}
+	}
+	return link.IsFinalizing() && !h.Replica().Chain.IsHeld(link.Target.Hash)
 }
 
 // recordProposal takes each proposal from its first sender, which is its leader.
