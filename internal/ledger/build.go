@@ -79,7 +79,7 @@ var errSkipped = errors.New("transaction has no new ID, or its sender has exceed
 
 func (e *Execution) checkInclusion(transaction preparedTransaction, sender types.NodeID) error {
 	hasApprovals := transaction.raw.HasApprovals()
-	if !e.hasNewID(transaction.items) || hasApprovals && e.skippedApprovalCounts[sender] == maxSkippedApprovals {
+	if e.isRedundant(transaction) || hasApprovals && e.skippedApprovalCounts[sender] == maxSkippedApprovals {
 		return errSkipped
 	}
 	err := e.checkAdmission(transaction.raw, transaction.member)
@@ -90,6 +90,15 @@ func (e *Execution) checkInclusion(transaction preparedTransaction, sender types
 		e.skippedApprovalCounts[sender]++
 	}
 	return err
+}
+
+// isRedundant reports whether transaction would change nothing. Unused approvals of known
+// IDs are recorded, because they would be valid again once those IDs are forgotten.
+func (e *Execution) isRedundant(transaction preparedTransaction) bool {
+	if e.hasNewID(transaction.items) {
+		return false
+	}
+	return !transaction.raw.HasApprovals() || transaction.member == nil || transaction.member.hasApprovedID(transaction.raw)
 }
 
 func (e *Execution) hasNewID(items []preparedItem) bool {
