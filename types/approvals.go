@@ -161,6 +161,11 @@ func (r *RawTransaction) buildApprovalMessage(genesisHash Hash, deadline time.Ti
 // VerifyApprovals checks that enough holders of GetMemberKey have approved the
 // transaction. It requires HasApprovals.
 func (r *RawTransaction) VerifyApprovals(genesisHash Hash) error {
+	return r.CheckApprovals(genesisHash, ed25519.Verify)
+}
+
+// CheckApprovals is VerifyApprovals with the signature check isValid.
+func (r *RawTransaction) CheckApprovals(genesisHash Hash, isValid func(PublicKey, []byte, Signature) bool) error {
 	approvals := r.DecodeApprovals()
 	if approvals.PublicKey() != *r.GetMemberKey() {
 		return fmt.Errorf("key %v has another threshold or other holders", *r.GetMemberKey())
@@ -170,7 +175,7 @@ func (r *RawTransaction) VerifyApprovals(genesisHash Hash) error {
 	}
 	message := r.buildApprovalMessage(genesisHash, approvals.Deadline)
 	for _, signature := range approvals.Signatures {
-		if !ed25519.Verify(signature.Holder, message, signature.Signature) {
+		if !isValid(signature.Holder, message, signature.Signature) {
 			return fmt.Errorf("the approval of holder %v is for other content or another network", signature.Holder)
 		}
 	}

@@ -101,7 +101,12 @@ func (b *Broadcaster) Forget(key Key) { delete(b.held, key) }
 
 func (b *Broadcaster) listHealthy() types.Bitmap {
 	if now := b.ctx.Elapsed(); now >= b.healthyExpiresAt {
-		b.healthy, b.healthyExpiresAt = b.peers.ListValidators(peers.Healthy), now+b.ctx.Slot/100
+		b.healthy, b.healthyExpiresAt = nil, now+b.ctx.Slot/100
+		for node := range b.peers.ListValidators(peers.Healthy).All() {
+			if !b.ctx.IsBlocked(node) {
+				b.healthy.Add(node)
+			}
+		}
 	}
 	return b.healthy
 }

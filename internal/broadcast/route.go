@@ -59,6 +59,14 @@ func (r *route) Code(c *codec.Coder) {
 	codec.Slice(c, (*[]types.Bitmap)(&r.sites), maxSites)
 }
 
+// isOversized allows for the validators of a later era. Held routes count towards no limit.
+func (r *route) isOversized(set *types.ValidatorSet) bool {
+	const marginBytes = 32
+	validators := set.Validators()
+	maxBytes := int(validators[len(validators)-1].Index)/8 + marginBytes
+	return len(r.relays) > maxBytes || slices.ContainsFunc(r.sites, func(site types.Bitmap) bool { return len(site) > maxBytes })
+}
+
 // listChildren returns the validators to which node sends the item with key.
 func (r *route) listChildren(set *types.ValidatorSet, key Key, node types.NodeID) (children []types.NodeID) {
 	// One connection between sites cannot carry all that a disseminator sends, so a distant

@@ -137,7 +137,7 @@ func (b *Broadcaster) isReceivable(view types.View) bool {
 }
 
 func (b *Broadcaster) isNewSegment(received *segment, encoded []byte) bool {
-	if !b.isReceivable(received.view) || received.index >= maxSegmentsPerStream {
+	if !b.isReceivable(received.view) || received.index >= maxSegmentsPerStream || received.isOversized(b.turn.Set) {
 		return false
 	}
 	s := b.getStream(received.view)
@@ -204,4 +204,13 @@ func (b *Broadcaster) expectSegments(s *stream, count int) {
 func (b *Broadcaster) HasGap(view types.View) bool {
 	s := b.streams[view]
 	return s != nil && s.deliveredCount < len(s.payloads)
+}
+
+// GetLeaderRelays returns the validators that the current leader last stated to be healthy
+// and not blocked, or nil.
+func (b *Broadcaster) GetLeaderRelays() types.Bitmap {
+	if s := b.streams[b.turn.View]; s != nil {
+		return s.relays
+	}
+	return nil
 }

@@ -30,7 +30,10 @@ var ErrUnknownAccount = errors.New("unknown account")
 func (l *Ledger) CheckTransaction(raw types.RawTransaction) error {
 	registry := l.Registry()
 	member := registry.FindMember(string(raw.Member))
-	if err := l.checkEnvelope(registry, registry.NextVersion().Rules(), member, &raw); err != nil || raw.IsOperation {
+	if err := l.checkEnvelope(registry, registry.NextVersion().Rules(), member, &raw); err != nil {
+		return err
+	}
+	if err := l.verifyApprovals(&raw); err != nil || raw.IsOperation {
 		return err
 	}
 	for _, item := range raw.Items() {

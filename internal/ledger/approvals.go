@@ -44,7 +44,7 @@ func (m *Member) hasApprovedID(raw *types.RawTransaction) bool {
 	return false
 }
 
-// checkApprovals checks that the approvals of raw are current, unused and sufficient.
+// checkApprovals checks that the approvals of raw are current and unused.
 func (l *Ledger) checkApprovals(rules *types.Rules, member *Member, raw *types.RawTransaction) error {
 	used, deadline := newUsedApproval(raw), raw.DecodeApprovals().Deadline
 	switch {
@@ -62,7 +62,18 @@ func (l *Ledger) checkApprovals(rules *types.Rules, member *Member, raw *types.R
 		return fmt.Errorf("the member has used %d approvals with later deadlines: these must end after %s",
 			rules.MaxUsedApprovals, time.UnixMilli(int64(member.usedApprovals[0].deadlineMilliseconds)).UTC().Format(time.RFC3339Nano))
 	}
-	return raw.VerifyApprovals(l.genesisHash)
+	return nil
+}
+
+// verifyApprovals checks that the approvals of raw, if any, are sufficient and validly signed.
+func (l *Ledger) verifyApprovals(raw *types.RawTransaction) error {
+	if !raw.HasApprovals() {
+		return nil
+	}
+	if err := raw.VerifyApprovals(l.genesisHash); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnauthorizedKey, err)
+	}
+	return nil
 }
 
 // recordApprovals keeps the member's used approvals with the latest deadlines.

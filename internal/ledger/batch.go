@@ -44,7 +44,7 @@ func (b *Batch) ListFingerprints() []Fingerprint {
 	return nil
 }
 
-// IsVerified reports whether this process has found all signatures valid.
+// IsVerified reports whether this process has found all signatures valid, approvals included.
 func (b *Batch) IsVerified() bool { return b.isVerified.Load() }
 
 // MarkVerified is for a batch of transactions that this process has verified before.
@@ -53,6 +53,7 @@ func (b *Batch) MarkVerified() { b.isVerified.Store(true) }
 // BatchVerifier checks the signatures of many batches with one equation. It reads no
 // state, so it can run ahead of execution. It is not safe for concurrent use.
 type BatchVerifier struct {
+	genesisHash   types.Hash
 	signingPrefix []byte
 	signatures    *ed25519.Stream
 	added         []*Batch
@@ -61,7 +62,7 @@ type BatchVerifier struct {
 
 // NewBatchVerifier returns a verifier for the network with genesisHash.
 func NewBatchVerifier(genesisHash types.Hash) *BatchVerifier {
-	return &BatchVerifier{signingPrefix: types.BuildSigningPrefix(genesisHash), signatures: ed25519.NewStream()}
+	return &BatchVerifier{genesisHash: genesisHash, signingPrefix: types.BuildSigningPrefix(genesisHash), signatures: ed25519.NewStream()}
 }
 
 // Add does most of the work for batches. Their verdict comes from Conclude.
@@ -79,12 +80,18 @@ func (v *BatchVerifier) addSignatures(batches []*Batch) {
 			next, err := raw.Parse(rest)
 			if rest, v.isMalformed = next, err != nil; err == nil {
 				v.signatures.Add(raw.Key, raw.Signature(), v.signingPrefix, raw.Body())
+				v.isMalformed = raw.HasApprovals() && raw.CheckApprovals(v.genesisHash, v.addApproval) != nil
 				fingerprints = append(fingerprints, GetFingerprint(&raw))
 			}
 		}
 		batch.fingerprints.Store(&fingerprints)
 	}
 	v.signatures.Flush()
+}
+
+func (v *BatchVerifier) addApproval(holder types.PublicKey, message []byte, signature types.Signature) bool {
+	v.signatures.Add(&holder, &signature, nil, message)
+	return true
 }
 
 // Conclude marks the added batches as verified, except all of a sender with an invalid

@@ -43,7 +43,7 @@ func (e *Execution) FilterBatch(batch *Batch) (included []byte, isFull bool, err
 
 // verifySignatures also checks the filtered batches that no BatchVerifier has accepted by now.
 func (e *Execution) verifySignatures() bool {
-	remainder := BatchVerifier{signingPrefix: e.ledger.signingPrefix, signatures: e.signatures}
+	remainder := BatchVerifier{genesisHash: e.ledger.genesisHash, signingPrefix: e.ledger.signingPrefix, signatures: e.signatures}
 	remainder.addSignatures(slices.DeleteFunc(e.filtered, (*Batch).IsVerified))
 	e.filtered = nil
 	return remainder.concludeEquation(nil)
@@ -54,7 +54,7 @@ func (e *Execution) verifySignatures() bool {
 func (e *Execution) executeAdmissible(batch *Batch, transactions []types.RawTransaction) (included []byte, isFull bool) {
 	hasSkipped := false
 	for transaction := range e.prepareTransactions(transactions) {
-		err := e.checkInclusion(transaction, batch.Sender)
+		err := e.checkInclusion(transaction)
 		switch end := len(included) + len(transaction.raw.Bytes); {
 		case errors.Is(err, ErrBlockFull):
 			return included, true
@@ -71,25 +71,14 @@ func (e *Execution) executeAdmissible(batch *Batch, transactions []types.RawTran
 	return included, false
 }
 
-// maxSkippedApprovals bounds, per block and sender, the skipped transactions whose
-// approvals are checked, because each check verifies several signatures one by one.
-const maxSkippedApprovals = 16
+var errKnownIDs = errors.New("transaction has no new ID")
 
-var errSkipped = errors.New("transaction has no new ID, or its sender has exceeded maxSkippedApprovals")
-
-func (e *Execution) checkInclusion(transaction preparedTransaction, sender types.NodeID) error {
-	hasApprovals := transaction.raw.HasApprovals()
-	if e.isRedundant(transaction) || hasApprovals && e.skippedApprovalCounts[sender] == maxSkippedApprovals {
-		return errSkipped
+// checkInclusion leaves the approvals' signatures to verifySignatures, like the transaction's own.
+func (e *Execution) checkInclusion(transaction preparedTransaction) error {
+	if e.isRedundant(transaction) {
+		return errKnownIDs
 	}
-	err := e.checkAdmission(transaction.raw, transaction.member)
-	if err != nil && hasApprovals {
-		if e.skippedApprovalCounts == nil {
-			e.skippedApprovalCounts = map[types.NodeID]int{}
-		}
-		e.skippedApprovalCounts[sender]++
-	}
-	return err
+	return e.checkAdmission(transaction.raw, transaction.member)
 }
 
 // isRedundant reports whether transaction would change nothing. Unused approvals of known

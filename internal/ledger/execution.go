@@ -40,10 +40,8 @@ type Execution struct {
 	transactionsHash types.Hash
 	batchHashes      []types.Hash
 	filtered         []*Batch
-	// skippedApprovalCounts has, by sender, the skipped transactions with approvals.
-	skippedApprovalCounts map[types.NodeID]int
-	isFinished            bool
-	err                   error
+	isFinished       bool
+	err              error
 }
 
 // Begin starts the block in slot after parent, a finished Execution, or after the
@@ -172,6 +170,9 @@ func (e *Execution) applyTransactions(batch []byte) error {
 	}
 	for transaction := range e.prepareTransactions(transactions) {
 		if err := e.checkAdmission(transaction.raw, transaction.member); err != nil {
+			return err
+		}
+		if err := e.ledger.verifyApprovals(transaction.raw); err != nil {
 			return err
 		}
 		e.executeTransaction(transaction)

@@ -35,7 +35,8 @@ type bundle struct {
 	key            broadcast.Key
 	isAcknowledged bool
 	// changedAt is when the bundle was sent or acknowledged.
-	changedAt time.Duration
+	changedAt        time.Duration
+	missedBlockCount int
 }
 
 type forwarding struct {

@@ -38,13 +38,11 @@ func (p *Pool) checkDelivery() {
 	if !oldest.isAcknowledged && p.bundles[len(p.bundles)-1].disseminator == node {
 		waitingSince = max(waitingSince, p.acknowledgedAt)
 	}
-	// A disseminator whose batches are not being ordered has to wait.
-	isPaused := p.batches.CountUnorderedBytes(node) >= p.batches.GetWindowBytes()/2
 	switch {
 	case now < waitingSince+delay:
 		p.deliveryTimer.RunBy(waitingSince + delay)
 		return
-	case p.peers.GetHealth(node) >= peers.Behind || !isPaused && now >= waitingSince+2*delay<<min(p.failureCount, maxTimeoutDoublings):
+	case p.peers.GetHealth(node) >= peers.Behind || !p.isPaused(node) && now >= waitingSince+2*delay<<min(p.failureCount, maxTimeoutDoublings):
 		p.failureCount++
 		p.selection.failed.Add(node)
 		p.requeueBundles(func(sent *bundle) bool { return sent.disseminator == node && p.isUnconfirmed(sent) })
@@ -65,6 +63,7 @@ func (p *Pool) reviewBundles() {
 			p.failureCount = 0
 			return true
 		}
+		sent.missedBlockCount++
 		isLost := p.isLost(sent)
 		// Blocks limit operations, so only a lost transfer counts against the disseminator.
 		if isLost && slices.ContainsFunc(sent.entries, func(pending *entry) bool { return pending.isUnresolved() && !pending.transaction.IsOperation }) {
@@ -75,18 +74,17 @@ func (p *Pool) reviewBundles() {
 }
 
 func (p *Pool) isLost(sent *bundle) bool {
-	age := p.ctx.Elapsed() - sent.changedAt
-	if !sent.isAcknowledged {
-		// A faulty disseminator can appear paused indefinitely.
-		const maxPausedSlots = 3
-		return age > maxPausedSlots*p.ctx.Slot
+	// A faulty disseminator can appear paused, or give a batch to this node only.
+	const maxMissedBlocks = 3
+	if sent.missedBlockCount > maxMissedBlocks || !sent.isAcknowledged {
+		return sent.missedBlockCount > maxMissedBlocks
 	}
 	if batch := p.batches.Find(sent.key); batch != nil {
 		return !batch.IsPending()
 	}
 	// Without the batch, the node knows only whether the tip's leader had time to order it.
 	sinceSeal := min(max(p.ctx.Now().Sub(p.ctx.Genesis.SlotEnd(p.tip.Slot)), 0), 2*p.ctx.Slot)
-	return age > sinceSeal+p.ctx.Slot/4
+	return p.ctx.Elapsed()-sent.changedAt > sinceSeal+p.ctx.Slot/4
 }
 
 // requeueBundles removes the bundles for which isEnded holds, and puts their unresolved

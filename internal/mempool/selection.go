@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/replica/batchpool"
 	"marlowe.example/marrow/internal/schedule"
 	"marlowe.example/marrow/types"
 )
@@ -80,14 +81,22 @@ func (p *Pool) probeDisseminators(nodes []types.NodeID) {
 	p.peers.Probe(nodes...)
 }
 
+// isPaused reports whether node may be waiting for a leader to order its earlier batches.
+func (p *Pool) isPaused(node types.NodeID) bool {
+	return p.batches.CountUnorderedBytes(node) >= p.batches.GetWindowBytes()/2
+}
+
 // listUsableDisseminators returns those with the best health, in the order of preference.
-// One that has failed ranks below all others that are reachable.
+// One that has failed ranks last. One that the leader distrusts, or that exceeds its window, counts as slow.
 func (p *Pool) listUsableDisseminators() []types.NodeID {
 	var byHealth [peers.Down + 1][]types.NodeID
+	distrusted := p.batches.ListDistrusted()
 	for _, node := range p.batches.ListDisseminatorsAt(p.tip.Height) {
 		health := p.peers.GetHealth(node)
 		if p.selection.failed.Has(node) || p.ctx.IsBlocked(node) {
 			health = peers.Down
+		} else if distrusted.Has(node) || p.batches.CountUnorderedBytes(node) > batchpool.WindowBytes*3/2 {
+			health = max(health, peers.Slow)
 		}
 		byHealth[health] = append(byHealth[health], node)
 	}

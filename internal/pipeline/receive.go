@@ -81,7 +81,7 @@ func (r *reception) addPayload(payload []byte) error {
 // Seal takes the seal of a proposal for a near view.
 func (p *Pipeline) Seal(sender wire.Peer, view types.View, seal broadcast.Seal) {
 	r := p.getReception(view)
-	r.sealedCount, r.progressAt = seal.SegmentCount, p.ctx.Elapsed()
+	r.sealedCount, r.segmentAt, r.progressAt = seal.SegmentCount, p.ctx.Elapsed(), p.ctx.Elapsed()
 	p.broadcaster.HandleSeal(sender, view, seal)
 	p.resume(r)
 }

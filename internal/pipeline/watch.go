@@ -27,7 +27,7 @@ func (p *Pipeline) watchOrder(r *reception) {
 	if !isOpen() {
 		return
 	}
-	keys, _ := p.batches.ListUnordered(p.getOrderDelay())
+	keys, _ := p.batches.ListOverdue(p.getOrderDelay())
 	p.broadcaster.RemindLeader(keys)
 	// The leader rightly omits forged batches, and only a conclusion reveals them.
 	if p.checkOrderRate(r) != nil {
@@ -51,11 +51,13 @@ func (p *Pipeline) checkOrderRate(r *reception) error {
 	}
 	// The leader is judged as of its last segment. A silent one is the pacemaker's concern.
 	slotCount := float64(r.segmentAt-r.startedAt-p.ctx.Slot/8) / float64(p.ctx.Slot)
+	// A batch that was withheld from the leader needs a reminder, a repair and the next segment.
+	minAge := 2*p.getOrderDelay() + p.ctx.Slot/8
 	if r.sealedCount != 0 {
-		slotCount = max(slotCount, minSealedSlots)
+		slotCount, minAge = max(slotCount, minSealedSlots), minAge-p.ctx.Slot/16
 	}
 	peakBytes := min(max(p.batches.GetPeakBlockBytes(), minPeakBytes), p.batches.EstimateFullBlockBytes())
-	_, waitingBytes := p.batches.ListUnordered(p.ctx.Elapsed() - r.segmentAt + p.getOrderDelay())
+	_, waitingBytes := p.batches.ListOverdue(p.ctx.Elapsed() - r.segmentAt + minAge)
 	expectedBytes := min(waitingBytes, int(slotCount*float64(peakBytes)))
 	if expectedBytes >= minExpectedBytes && r.addedBytes < expectedBytes/minOrderDivisor {
 		return fmt.Errorf("the leader has ordered %d bytes while %d are waiting", r.addedBytes, waitingBytes)

@@ -2,12 +2,14 @@ package batchpool
 
 import (
 	"iter"
+	"maps"
 	"time"
 
 	"marlowe.example/marrow/internal/broadcast"
 	"marlowe.example/marrow/internal/fairqueue"
 	"marlowe.example/marrow/internal/idfilter"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/schedule"
 	"marlowe.example/marrow/types"
 )
 
@@ -15,6 +17,7 @@ import (
 // The batches of abandoned blocks become unordered again.
 func (p *Pool) OpenBlock(ancestors []*ledger.Result) {
 	consumed := collectHashes(ancestors...)
+	clear(p.orderedCounts)
 	p.removeBatches(func(batch *Batch) bool { return batch.isExcess && !consumed[batch.Hash()] })
 	for _, batch := range p.batches {
 		switch {
@@ -30,7 +33,7 @@ func (p *Pool) OpenBlock(ancestors []*ledger.Result) {
 // MarkOrdered records that batches are in the open block.
 func (p *Pool) MarkOrdered(batches []*Batch) {
 	for _, batch := range batches {
-		if batch.state == stateUnordered {
+		if p.orderedCounts[batch.Sender]++; batch.state == stateUnordered {
 			p.setState(batch, stateOrdered)
 		}
 		if !batch.isSubmitted {
@@ -51,7 +54,7 @@ func (p *Pool) CountOrderableBytes() (sizeBytes int) {
 }
 
 // OrderVerified marks and returns up to maxCount verified batches, and stops once they
-// have limitBytes. Each sender gets an equal turn.
+// have limitBytes. Each sender gets an equal turn, and no more batches in the block than remain free.
 func (p *Pool) OrderVerified(limitBytes, maxCount int) (ordered []*Batch) {
 	var queue fairqueue.Queue[types.NodeID, *Batch]
 	for _, batch := range p.batches {
@@ -59,19 +62,38 @@ func (p *Pool) OrderVerified(limitBytes, maxCount int) (ordered []*Batch) {
 			queue.Push(batch.Sender, batch)
 		}
 	}
+	counts := maps.Clone(p.orderedCounts)
 	for limitBytes > 0 && len(ordered) < maxCount && queue.Len() > 0 {
-		_, batch := queue.Pop()
-		ordered, limitBytes = append(ordered, batch), limitBytes-len(batch.Bytes)
+		if sender, batch := queue.Pop(); counts[sender] < maxCount-len(ordered) {
+			counts[sender]++
+			ordered, limitBytes = append(ordered, batch), limitBytes-len(batch.Bytes)
+		}
 	}
 	p.MarkOrdered(ordered)
 	return ordered
 }
 
-// ListUnordered returns the batches that have waited for a leader for minAge or longer.
-func (p *Pool) ListUnordered(minAge time.Duration) (keys []broadcast.Key, sizeBytes int) {
+// ListDistrusted returns the disseminators that the leader states to be unhealthy or
+// blocked. It returns none if those are the majority, which would excuse an empty block.
+func (p *Pool) ListDistrusted() types.Bitmap {
+	disseminators := p.ListDisseminatorsAt(p.tip.Height)
+	distrusted := types.NewBitmap(disseminators...).Subtract(p.broadcaster.GetLeaderRelays())
+	if 2*distrusted.Count() > len(disseminators) {
+		return nil
+	}
+	return distrusted
+}
+
+// ListOverdue returns the batches that have waited for minAge or longer, except those that
+// a correct leader can have a reason to omit.
+func (p *Pool) ListOverdue(minAge time.Duration) (keys []broadcast.Key, sizeBytes int) {
+	// OrderVerified grants each sender more batches than this.
+	const guaranteedBatchCount = types.MaxBatchesPerBlock / (4 * schedule.MaxDisseminators)
 	now := p.ctx.Elapsed()
+	trusted := types.NewBitmap(p.ListDisseminatorsAt(p.tip.Height)...).Subtract(p.ListDistrusted())
 	for _, batch := range p.batches {
-		if batch.state == stateUnordered && now-batch.receivedAt >= minAge {
+		isDue := trusted.Has(batch.Sender) && p.orderedCounts[batch.Sender] < guaranteedBatchCount && batch.Height <= p.tip.Height
+		if isDue && batch.state == stateUnordered && now-batch.receivedAt >= minAge {
 			keys, sizeBytes = append(keys, batch.Key), sizeBytes+len(batch.Bytes)
 		}
 	}

@@ -69,6 +69,8 @@ type Pool struct {
 	batchesByKey   map[broadcast.Key]*Batch
 	unorderedBytes map[types.NodeID]int
 	lastArrivals   map[types.NodeID]time.Duration
+	// orderedCounts has each sender's batches in the open block.
+	orderedCounts map[types.NodeID]int
 	// finalHeights has the heights of finalized batches that a peer could still replay.
 	finalHeights map[broadcast.Key]uint64
 	// tipHashes identify the batches that the finalized tip has consumed.
@@ -85,7 +87,7 @@ func New(ctx *loop.Context, broadcaster *broadcast.Broadcaster, registry *ledger
 		OnChange: func() {}, OnWindow: func() {}, ctx: ctx, broadcaster: broadcaster, tip: registry,
 		batchesByKey: map[broadcast.Key]*Batch{}, unorderedBytes: map[types.NodeID]int{}, disseminators: map[schedule.Term][]types.NodeID{},
 		lastArrivals: map[types.NodeID]time.Duration{}, finalHeights: map[broadcast.Key]uint64{},
-		verification: verification{verifier: ledger.NewBatchVerifier(ctx.GenesisHash)},
+		orderedCounts: map[types.NodeID]int{}, verification: verification{verifier: ledger.NewBatchVerifier(ctx.GenesisHash)},
 	}
 	broadcaster.Batches = p
 	return p
@@ -216,7 +218,8 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 		return batch.state == stateFinal || batch.state != stateOrdered && batch.Height+lifetimeBlocks < p.tip.Height
 	})
 	for _, batch := range p.batches {
-		if batch.Height < p.tip.Height && p.tipHashes[batch.Hash()] {
+		// An unordered batch of a later height repeats transactions that the block has skipped.
+		if (batch.state == stateOrdered || batch.Height < p.tip.Height) && p.tipHashes[batch.Hash()] {
 			p.setState(batch, stateFinal)
 			p.finalHeights[batch.Key] = batch.Height
 		}
