@@ -151,6 +151,7 @@ type Block struct {
 func (b *Block) Code(c *codec.Coder) {
 	b.Header.Code(c)
 	b.Votes.Code(c)
+	c.Reserve(b.CountBatchBytes() + len(b.Results.Outcomes))
 	codec.SliceFunc(c, &b.Batches, MaxBatchesPerBlock, func(batch *[]byte) { c.Bytes(batch, MaxBatchBytes) })
 	b.Results.Code(c)
 }

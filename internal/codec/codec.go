@@ -142,11 +142,16 @@ func (c *Coder) Fixed(value []byte) {
 		c.checkRead(c.input.CopyBytes(value))
 		return
 	}
-	if len(value) > cap(c.output)-len(c.output) {
-		// append grows a large slice by a quarter, which would copy a block five times.
-		c.output = slices.Grow(c.output, max(len(value), len(c.output)))
-	}
+	c.Reserve(len(value))
 	c.output = append(c.output, value...)
+}
+
+// Reserve makes room to encode sizeBytes, with a margin for the small fields that follow.
+func (c *Coder) Reserve(sizeBytes int) {
+	if !c.isDecoding && sizeBytes > cap(c.output)-len(c.output) {
+		// append grows a large slice by a quarter, which would copy its content five times.
+		c.output = slices.Grow(c.output, max(sizeBytes+sizeBytes/16, len(c.output)))
+	}
 }
 
 // Rest codes all remaining bytes with no length prefix.
