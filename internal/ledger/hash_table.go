@@ -8,11 +8,7 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// A bucket is one cache line.
-const (
-	bucketSlots   = 8
-	minTableSlots = bucketSlots
-)
+const minTableSlots = 8
 
 // hashSeeds keep a member from choosing IDs or accounts that collide in a table.
 // They affect memory layout only: no result depends on the order of slots.
@@ -32,7 +28,7 @@ func hashBalanceIndex(index uint32) uint32 {
 	return (key ^ key>>15) * 0x9e3779b1
 }
 
-// hashTable maps uniformly distributed nonzero keys to values, by linear probing of buckets.
+// hashTable maps uniformly distributed nonzero keys to values, by linear probing.
 // A key may occur more than once. Unlike a Go map, it needs 8 bytes per slot for
 // any key size, and lets a caller overlap the cache misses of many lookups.
 type hashTable struct {
@@ -42,50 +38,36 @@ type hashTable struct {
 }
 
 func newHashTable(slotCount int) hashTable {
-	slots := make([]uint64, (max(slotCount, minTableSlots)+bucketSlots-1)&^(bucketSlots-1))
+	slots := make([]uint64, max(slotCount, minTableSlots))
 	// A new page that is read before it is written faults twice, and flushes other cores' TLBs.
 	clear(slots)
 	return hashTable{slots: slots}
 }
 
 func (t *hashTable) getFirstSlot(key uint32) int {
-	return int(uint64(key)*uint64(len(t.slots))>>32) &^ (bucketSlots - 1)
+	return int(uint64(key) * uint64(len(t.slots)) >> 32)
 }
 
-// prefetchSlots loads the cache line that a lookup of key is likely to probe. The caller
+// prefetchSlots loads the cache lines that a lookup of key is likely to probe. The caller
 // must keep the result, or the compiler removes the loads.
 func (t *hashTable) prefetchSlots(key uint32) uint64 {
 	if len(t.slots) == 0 {
 		return 0
 	}
-	return t.slots[t.getFirstSlot(key)]
-}
-
-// isCandidate returns 1 if slot is empty or has key, and otherwise 0.
-func isCandidate(slot, key uint64) uint {
-	if slotKey := slot >> 32; slotKey*(slotKey^key) == 0 {
-		return 1
-	}
-	return 0
+	const typicalProbes = 5
+	index := t.getFirstSlot(key)
+	return t.slots[index] + t.slots[min(index+typicalProbes, len(t.slots)-1)]
 }
 
 // findSlot returns the slot with key whose value isMatch accepts, or else the
 // empty slot for key. A nil isMatch accepts any value. The table must have slots.
 func (t *hashTable) findSlot(key uint32, isMatch func(value uint32) bool) *uint64 {
-	for first := t.getFirstSlot(key); ; first += bucketSlots {
-		if first == len(t.slots) {
-			first = 0
+	for index := t.getFirstSlot(key); ; index++ {
+		if index == len(t.slots) {
+			index = 0
 		}
-		// A loop that ends at the first candidate would mispredict its exit.
-		bucket, wideKey := (*[bucketSlots]uint64)(t.slots[first:]), uint64(key)
-		candidates := isCandidate(bucket[0], wideKey) | isCandidate(bucket[1], wideKey)<<1 |
-			isCandidate(bucket[2], wideKey)<<2 | isCandidate(bucket[3], wideKey)<<3 |
-			isCandidate(bucket[4], wideKey)<<4 | isCandidate(bucket[5], wideKey)<<5 |
-			isCandidate(bucket[6], wideKey)<<6 | isCandidate(bucket[7], wideKey)<<7
-		for ; candidates != 0; candidates &= candidates - 1 {
-			if slot := &bucket[bits.TrailingZeros(candidates)%bucketSlots]; *slot == 0 || isMatch == nil || isMatch(uint32(*slot)) {
-				return slot
-			}
+		if slot := t.slots[index]; slot == 0 || uint32(slot>>32) == key && (isMatch == nil || isMatch(uint32(slot))) {
+			return &t.slots[index]
 		}
 	}
 }

@@ -49,6 +49,15 @@ func (o *overlay) getDelta(index uint32) uint64 {
 	return 0
 }
 
+// prefetchDelta loads the difference that the first probed slot refers to, which
+// is usually that of index. Unlike getDelta, it has no unpredictable branch.
+func (o *overlay) prefetchDelta(index uint32) uint64 {
+	if len(o.deltas) == 0 {
+		return 0
+	}
+	return uint64(o.deltas[uint32(o.deltaOffsets.slots[o.deltaOffsets.getFirstSlot(hashBalanceIndex(index))])])
+}
+
 func (o *overlay) addDelta(index uint32, delta uint64) {
 	o.deltaOffsets.reserveSlot()
 	key := hashBalanceIndex(index)

@@ -186,14 +186,14 @@ func (e *Execution) prefetchState(items []preparedItem) {
 	}
 	for _, layer := range e.layers {
 		for index := range items {
-			sink += layer.deltaOffsets.prefetchSlots(hashBalanceIndex(items[index].fromIndex))
+			sink += layer.prefetchDelta(items[index].fromIndex)
 		}
 	}
 	for index := range items {
 		sink += overlay.deltaOffsets.prefetchSlots(hashBalanceIndex(items[index].fromIndex)) + overlay.deltaOffsets.prefetchSlots(hashBalanceIndex(items[index].toIndex))
 	}
 	for index := range items {
-		sink += overlay.getDelta(items[index].fromIndex) + overlay.getDelta(items[index].toIndex)
+		sink += overlay.prefetchDelta(items[index].fromIndex) + overlay.prefetchDelta(items[index].toIndex)
 	}
 	e.ledger.scratch.prefetchSink = sink
 }
