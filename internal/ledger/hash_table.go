@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"math/rand/v2"
 
@@ -90,22 +91,29 @@ func (t *hashTable) setSlot(slot *uint64, key, value uint32) {
 
 func (t *hashTable) isFull() bool { return 4*t.count >= 3*len(t.slots) }
 
-// rebuild moves the values that isLive accepts, or all if it is nil, to new slots.
-func (t *hashTable) rebuild(slotCount int, isLive func(value uint32) bool) {
-	previous := t.slots
-	*t = newHashTable(slotCount)
+// rebuild keeps the valueCount values from firstValue on, modulo 2^32, and moves them
+// to as many new slots as computeSlots returns for their count.
+func (t *hashTable) rebuild(firstValue, valueCount uint32, computeSlots func(liveCount int) int) {
+	previous, liveCount := t.slots, uint64(0)
 	for _, slot := range previous {
-		if key, value := uint32(slot>>32), uint32(slot); slot != 0 && (isLive == nil || isLive(value)) {
-			t.setSlot(t.findSlot(key, matchNothing), key, value)
-		}
+		// Borrows replace branches, which would be unpredictable.
+		_, isUsed := bits.Sub64(0, slot, 0)
+		_, isInRange := bits.Sub64(uint64(uint32(slot)-firstValue), uint64(valueCount), 0)
+		previous[liveCount] = slot
+		liveCount += isUsed & isInRange
 	}
+	*t = newHashTable(computeSlots(int(liveCount)))
+	for _, slot := range previous[:liveCount] {
+		*t.findSlot(uint32(slot>>32), matchNothing) = slot
+	}
+	t.count = int(liveCount)
 }
 
 func matchNothing(uint32) bool { return false }
 
-// reserveSlot doubles the table if it is full.
+// reserveSlot doubles the table if it is full. Values must be below math.MaxUint32.
 func (t *hashTable) reserveSlot() {
 	if t.isFull() {
-		t.rebuild(2*len(t.slots), nil)
+		t.rebuild(0, math.MaxUint32, func(int) int { return 2 * len(t.slots) })
 	}
 }

@@ -177,13 +177,7 @@ func (x *idIndex) insertGroup(shard uint8, block *idBlock, group []idInsertion) 
 }
 
 func (x *idIndex) rebuildShard(shard uint8) {
-	liveCount := 0
-	for _, slot := range x.shards[shard].slots {
-		if slot != 0 && x.window.hasSequence(uint32(slot)) {
-			liveCount++
-		}
-	}
-	x.shards[shard].rebuild(computeShardSlots(shard, liveCount), x.window.hasSequence)
+	x.shards[shard].rebuild(x.window.firstSequence, x.window.countIDs(), func(idCount int) int { return computeShardSlots(shard, idCount) })
 }
 
 // computeShardSlots gives each shard a different headroom, from 1.75 to 2.75 slots
