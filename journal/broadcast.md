@@ -1,5 +1,7 @@
 # Tree or erasure-coded broadcast
 
+These runs had the leader send all transactions. [dissemination.md](dissemination.md) describes what replaced that.
+
 ## Problem
 
 Every validator needs every block before it approves. A tree costs one copy per validator, but a silent relay

@@ -61,6 +61,27 @@ lost up to 4% of the receipts under overload.
 On an idle Zen 3 machine, F itself held 98 to 107% of its best lower rate at 81,000/s, so its miss depended on the machine. Version I reached 21,008, 21,811
 and 23,021/s there, against 17,422, 20,923 and 21,336/s for F.
 
+### One control law
+
+Versions A to J were replaced by one rule, which `mempool.Quota` states: 1.5 times the delivered rate while congested, and doubling otherwise. Four validators on one core,
+90,000/s offered, 30 s, one run each on a busy machine. The same four settled 30,000/s with a p99 of 2.7 s.
+
+| Version | Goodput | Missed slots |
+| --- | --- | --- |
+| J, with the leader's stream | 28,578 | 0 |
+| The rate is the maximum of three blocks; congestion is only what a block leaves, or a late block | 17,901; 15,702 | 1; 2 |
+| The mean of three blocks | 23,270 | 1 |
+| A verification backlog counts too | 27,617 | 0 |
+| A refusal during that backlog prevents the next doubling; small members cannot double the limit (dec355a) | 26,063 | 0 |
+
+The wrong guess was that delay at the blocks is signal enough. As in H, admissions take the CPU before any block shows it. And a maximum, as BBR uses, takes the block that
+catches up after a late one for capacity. The result is 87% of that lower rate, which misses the goal of 90%, and 9% below J. With a flooding fifth validator the two were
+equal: 19,198/s against 18,864/s, side by side.
+
+**Retries.** With [disseminators](dissemination.md), a transfer that a client retries at another node costs every validator, where it used to cost the leader. On 160 validators at 130,000/s,
+90% were retried and goodput was 78,000/s. A node now searches the pending batches for its new transactions' signatures before it forwards them. With 8 validators on 2 cores and a
+6 s burst of 72,000/s, that and the last two rows above lowered p50 from 3.1 to 2.4 s, and the longest gap from 1.7 to 1.3 slots (one run each).
+
 ## A flooding or stalling peer, and slow readers
 
 `scenarios/flood.toml --cpus 20-24`, with the rate raised to 12,000/s, first missed 7 of 19 slots, with a p99 of

@@ -128,3 +128,8 @@ Signing J again was considered for the second. It needs the vote before the last
 Since 286a772, any number of clocks may be ahead, and a tenth of the jumps hit all hosts. Requests then expire, so the simulated client signs
 them again, in runs with a jump only. A correct host that throttles another is a violation. An independent review found these changes at
 least as strict, after it had the re-signing restricted in that way.
+
+## Timing runs
+
+`sim.Hardware` adds sites, TCP's congestion window and loss, link caps and disk speed. Its first version kept the disks in memory. Four runs of 64 validators at 12,000 transfers/s,
+estimated at 6 GB each, took 119 GB and stalled the machine. They now use real files without fsync. A run of 40 validators still takes several GB.
