@@ -42,6 +42,8 @@ type gap struct {
 	// eras, unless nil, are fetched instead of blocks.
 	eras *store.Range
 	task fetchTask
+	// askedPeers are asked again last, since a single peer may have the blocks.
+	askedPeers []wire.Peer
 }
 
 // backfill fetches missing and damaged history. Each pass repairs the era proofs,
@@ -227,10 +229,14 @@ func describeGap(blocks *store.Store, missing store.Range) (*gap, uint64, error)
 
 func (b *backfill) requestGap(current *gap) {
 	// Claimed heights can be stale, and a refusal is cheap, so all peers are eligible.
-	peer, isDue := b.pool.selectPeer(&current.task, true, func(wire.Peer) bool { return true })
+	peer, isDue := b.pool.selectPeer(&current.task, true, func(peer wire.Peer) bool { return !slices.Contains(current.askedPeers, peer) })
+	if !isDue {
+		peer, isDue = b.pool.selectPeer(&current.task, true, func(wire.Peer) bool { return true })
+	}
 	if !isDue {
 		return
 	}
+	current.askedPeers = append(current.askedPeers, peer)
 	if current.eras != nil {
 		tip := b.chain.Finality().Header
 		sendRequest(b.pool, &current.task, peer, wire.KindErasRequest, &erasRequest{eras: *current.eras, pathHeight: tip.Height}, func(proofs *eraProofs) bool {
