@@ -16,6 +16,10 @@ peers. A repeated file paid 1,596 of 2,000 rows again. Yet a validator's disk ca
 An absence has no proof, and a node with an erased disk asked two random peers. It now needs the same answer from a third of the stake,
 so one of them is honest. Trusting no peer would be simpler, but a new node would refuse payments for as long as its backfill takes.
 
+That was not enough. Nobody copied the IDs, so in 2 random runs new and erased disks replaced all that had them, and every node refused
+every payment for good. ID runs have private hashes and cannot be compared. A node without an archive therefore also keeps each pruned
+block's digests, 17 more bytes per ID, and others copy a page of them once a third of the stake names its hash.
+
 The simulator's runs are shorter than execution's 5.5 minutes of memory, so they would never show a second payment. They check the step
 before it: ingress must not pass an ID with an outcome to the mempool. One scripted run is long enough for the payment itself.
 

@@ -40,7 +40,7 @@ func TestVersion3IndexKeepsItsIDsWithoutReadingABlock(t *testing.T) {
 }
 
 func TestManifestAndSegmentHaveGoldenBytes(t *testing.T) {
-	const expectedHash = "ed8598c2319bf42615652fe77ba1fca9295ceb78354f89c0d440604d77e57327"
+	const expectedHash = "8a2010890f40cb1c8ea01677c1ab6e17e6ef5137dd880df1952cdde6ce1cdfee"
 	fs := vfs.NewMem()
 	x := openIndex(t, fs, new(fakeStore), Options{Random: rand.New(rand.NewPCG(1, 2))})
 	m := &memtable{heights: interval.New(1, 1)}

@@ -33,6 +33,8 @@ type Index struct {
 	options   Options
 	published publishedBlocks
 	members   atomic.Pointer[memberTable]
+	// pendingImport belongs to the caller of ImportIDPage.
+	pendingImport idImport
 	// unlistedBlock is the last block that a read has indexed on demand.
 	unlistedBlock atomic.Pointer[blockIndex]
 
@@ -42,8 +44,9 @@ type Index struct {
 	tasks            []task
 	startup, workers sync.WaitGroup
 	// indexingMutex serializes the indexing of published blocks, archivingMutex the archiving
-	// of groups, and commitMutex the writes of the manifest. All are locked before mutex.
-	indexingMutex, archivingMutex, commitMutex sync.Mutex
+	// of groups, listingMutex the writes of ID lists, and commitMutex those of the manifest.
+	// All are locked before mutex.
+	indexingMutex, archivingMutex, listingMutex, commitMutex sync.Mutex
 
 	// mutex guards the remaining fields, and is never held during a read of a file.
 	mutex     sync.RWMutex
@@ -156,6 +159,10 @@ func (x *Index) recomputeCoverage() {
 func (x *Index) explainFailure(height uint64, cause error) error {
 	if prunedHeight := x.source.PrunedHeight(); height <= prunedHeight && x.options.Archive == nil {
 		return fmt.Errorf("read block %d: %w through height %d", height, ErrPruned, prunedHeight)
+	}
+	if listed := x.findIDLists(height); listed != nil {
+		releaseRuns(listed)
+		return fmt.Errorf("read block %d: %w, which has only the block's IDs", height, ErrPruned)
 	}
 	// The cause is not wrapped: the store's "not found" is temporary here.
 	return fmt.Errorf("read block %d: %w: %s", height, ErrUnavailable, cause.Error())

@@ -95,7 +95,7 @@ func (x *Index) dropSegmentsWithoutIDs() {
 // dropHeightsAbove is called within editManifest. ID runs can keep records of higher
 // heights, which lookups compare with the blocks like all others.
 func (x *Index) dropHeightsAbove(height uint64) {
-	for _, kind := range []family{familySegments, familyArchived} {
+	for _, kind := range []family{familySegments, familyIDLists, familyArchived} {
 		x.dropRuns(kind, func(listed *run) bool { return listed.heights.Last > height })
 	}
 	for _, kind := range []family{familyIDs, familyMemberIDs} {

@@ -87,7 +87,7 @@ func (x *Index) writeMerged(kind family, inputs []*run, yield func() error) (*ru
 		readers[index] = file.Reader
 	}
 	switch kind {
-	case familySegments:
+	case familySegments, familyIDLists:
 		return x.writeRun(heights, yield, newSegmentMerge(inputs, readers))
 	case familyArchived:
 		return x.uploadRun(heights, yield, newSegmentMerge(inputs, readers))

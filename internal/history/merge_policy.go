@@ -76,7 +76,7 @@ func (x *Index) selectMergeInputs(kind family) []*run {
 		isExpiring := x.isPrunedFamily(kind) && r.heights.First <= x.coverage.PrunedHeight
 		return isExpiring || r.pageCount > table.MaxFilePages/2
 	})
-	if kind != familySegments {
+	if kind.isHashed() {
 		small := slices.DeleteFunc(slices.Clone(runs), func(r *run) bool { return r.isMerging || !limits.isSmall(r) })
 		if len(small) >= limits.smallRuns || countIDs(small) >= limits.smallRunIDs {
 			return small
@@ -84,12 +84,12 @@ func (x *Index) selectMergeInputs(kind family) []*run {
 		runs = slices.DeleteFunc(runs, limits.isSmall)
 	}
 	return limits.getPolicy(kind).selectInputs(runs, func(window []*run) bool {
-		return !slices.ContainsFunc(window, isMerging) && (kind != familySegments || isContiguous(window))
+		return !slices.ContainsFunc(window, isMerging) && (kind.isHashed() || isContiguous(window))
 	})
 }
 
 func (l *limits) getPolicy(kind family) *mergePolicy {
-	if kind == familySegments {
+	if !kind.isHashed() {
 		return &l.segmentPolicy
 	}
 	return &l.idPolicy

@@ -134,7 +134,7 @@ func (x *Index) discardRun(damaged *run, cause error) {
 // dropRunAndHeights drops a run whose content no other run replaces. It is called within editManifest.
 func (x *Index) dropRunAndHeights(kind family, dropped *run) {
 	x.dropRuns(kind, func(listed *run) bool { return listed == dropped })
-	if kind == familyIDs || kind == familyMemberIDs {
+	if kind.isHashed() {
 		x.forgetIDHeights(kind, dropped.heights)
 	}
 }

@@ -10,7 +10,8 @@ import (
 
 // isPrunedFamily reports whether the runs of a family are dropped with their blocks.
 func (x *Index) isPrunedFamily(kind family) bool {
-	return kind == familySegments || (kind == familyIDs && x.options.Archive != nil && !x.options.KeepsAllIDs)
+	isReplacedByArchive := kind == familyIDLists || (kind == familyIDs && !x.options.KeepsAllIDs)
+	return kind == familySegments || (isReplacedByArchive && x.options.Archive != nil)
 }
 
 // dropPrunedRuns drops the segments of pruned blocks, and those of their ID runs that
@@ -76,11 +77,15 @@ func (a *archiver) secureGroup(group interval.Range, awaitsBackfill bool) (isSec
 		return false, nil
 	}
 	if a.options.Archive == nil {
-		return true, nil
+		err := a.saveIDLists(group)
+		return err == nil, err
 	}
 	err := a.archiveGroup(group)
 	if errors.Is(err, errBlockMissing) {
-		return !awaitsBackfill, nil
+		if awaitsBackfill {
+			return false, nil
+		}
+		err = a.saveIDLists(group)
 	}
 	return err == nil, err
 }

@@ -359,3 +359,23 @@ func TestTemporaryReadErrorLosesNoPrunedID(t *testing.T) {
 		t.Fatalf("coverage is %+v, expected all IDs", n.Coverage())
 	}
 }
+
+func TestPrunedIDsAreCopiedFromAPeerAndRebuiltFromTheOwnLists(t *testing.T) {
+	t.Parallel()
+	peer, n := newPrunedNode(t, nil), newPrunedNode(t, nil)
+	peer.store.chain = generateSizedChain(t, 1, 30, append([]int{5, idsPerPage - 5, 0, idsPerPage + 1}, slices.Repeat([]int{9}, 26)...))
+	peer.advanceTo(30)
+	n.store = peer.store
+	ids := slices.Concat(peer.store.chain[0].Result.IDs, peer.store.chain[3].Result.IDs[idsPerPage-9:], peer.store.chain[14].Result.IDs, make([]types.IDDigest, 1))
+	for _, fetchPage := range []func(IDPageRequest) ([]byte, error){peer.ReadIDPage, nil} {
+		n.reopenIndex()
+		for n.runUntilIdle(); testnet.Must(n.ImportIDPage(fetchPage)); {
+			n.runUntilIdle()
+		}
+		positions, coverage, err := n.FindOutcomes(ids)
+		if firstNew := slices.Index(positions, Position{}); err != nil || coverage.MissingIDHeight != 0 || firstNew != len(ids)-1 {
+			t.Fatalf("ID %d of %d is new with coverage %+v and error %v, expected only the last", firstNew, len(ids), coverage, err)
+		}
+		requireNoError(t, n.disk.Remove(n.joinPath(formatTableName(n.manifest.runs[familyIDs][0].fileID))))
+	}
+}

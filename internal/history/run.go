@@ -25,10 +25,15 @@ const (
 	familyIDs
 	// familyMemberIDs has the own member's IDs in archived blocks.
 	familyMemberIDs
+	// familyIDLists has the idList of each block that is pruned and not archived. Its runs do not overlap.
+	familyIDLists
 	// familyArchived has segments, with sorted IDs, in the archive. Its runs do not overlap.
 	familyArchived
 	familyCount
 )
+
+// isHashed reports whether the family has ID runs rather than segments.
+func (f family) isHashed() bool { return f == familyIDs || f == familyMemberIDs }
 
 // run describes an immutable table.
 type run struct {

@@ -30,7 +30,7 @@ func (x *Index) listTasks() (tasks []task) {
 		tasks = append(tasks, task{failureMessage, runStep, make(chan struct{}, 1)})
 	}
 	addTask("cannot write the history index", x.advanceIndex)
-	addTask("cannot merge history index files", x.newMerger(familyIDs, familySegments, familyMemberIDs))
+	addTask("cannot merge history index files", x.newMerger(familyIDs, familySegments, familyMemberIDs, familyIDLists))
 	if x.options.Retention > 0 {
 		addTask("cannot archive or prune old blocks, so they stay on the disk", (&archiver{Index: x}).pruneNextGroup)
 	}

@@ -7,6 +7,7 @@ package ingress
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -50,6 +51,8 @@ type Quota interface {
 type History interface {
 	Coverage() history.Coverage
 	PeekCoverage() history.Coverage
+	ReadIDPage(request history.IDPageRequest) ([]byte, error)
+	ImportIDPage(fetchPage func(history.IDPageRequest) ([]byte, error)) (hasProgress bool, err error)
 	FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error)
 	FindOutcomesWithArchive(ctx context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error)
 	ReadOutcomes(positions []history.Position) ([]history.Outcome, error)
@@ -137,7 +140,7 @@ func (in *Ingress) Run(ctx context.Context) {
 			if in.hasLocalIDs() {
 				in.hasRemoteIDs.Store(false)
 			} else {
-				probes.TryGo(func() error { return in.probeRemoteIDs(ctx) })
+				probes.TryGo(func() error { return errors.Join(in.probeRemoteIDs(ctx), in.CopyMissingIDs(ctx)) })
 			}
 		case <-ctx.Done():
 			_ = probes.Wait() // CheckHistoryReadiness reports the result of a probe.

@@ -2,6 +2,7 @@ package ingress
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"marlowe.example/marrow/internal/codec"
@@ -17,6 +18,19 @@ const (
 	targetReplyBytes    = 512 << 10
 )
 
+// The first byte of a request to ServeLookup is its kind.
+const (
+	requestOutcomes uint8 = iota
+	requestPage
+)
+
+func codeRequestKind(c *codec.Coder, expected uint8) {
+	kind := expected
+	if c.Uint8(&kind); kind != expected {
+		c.Fail(fmt.Errorf("request has kind %d, expected %d", kind, expected))
+	}
+}
+
 // peerLookup asks for the outcomes at heights up to lastHeight, with history paths to
 // the block at pathHeight.
 type peerLookup struct {
@@ -25,6 +39,7 @@ type peerLookup struct {
 }
 
 func (l *peerLookup) Code(c *codec.Coder) {
+	codeRequestKind(c, requestOutcomes)
 	c.Uint64(&l.lastHeight)
 	c.Uint64(&l.pathHeight)
 	codec.SliceFunc(c, &l.digests, maxIDsPerPeerLookup, func(digest *types.IDDigest) { c.Fixed(digest[:]) })
@@ -56,6 +71,9 @@ func (r *peerReply) Code(c *codec.Coder) {
 // archive. It returns nil if the request is malformed, or unless this node knows every ID
 // up to the requested height.
 func (in *Ingress) ServeLookup(request []byte) []byte {
+	if page := new(pageRequest); codec.Decode(request, page) == nil {
+		return in.servePage(page)
+	}
 	var lookup peerLookup
 	if codec.Decode(request, &lookup) != nil {
 		return nil

@@ -193,7 +193,8 @@ func FuzzPeerLookup(f *testing.F) {
 	network := apitest.NewNetwork(f, testnet.Config{})
 	peer := network.AddNode(apitest.Options{})
 	digest := types.NewIDDigest(payer, "a")
-	request := append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, firstIndexedHeight-1), 1), digest[:]...)
+	height := binary.BigEndian.AppendUint64(nil, firstIndexedHeight-1)
+	request := slices.Concat([]byte{0}, height, height, []byte{3: 1}, digest[:])
 	// The node's readiness probe also calls its peers, from another goroutine.
 	var reply atomic.Pointer[[]byte]
 	reply.Store(new([]byte))
@@ -248,7 +249,8 @@ func TestPeerLookupStopsReadingOnceItsReplyIsFull(t *testing.T) {
 	var outcomeCount atomic.Int64
 	f := newFixture(t, apitest.Options{WrapHistory: func(complete ingress.History) ingress.History { return countingHistory{complete, &outcomeCount} }})
 	digest := f.FinalizeBlock(f.signTransfer("a", 1)).Result.IDs[0]
-	request := binary.BigEndian.AppendUint32(bytes.Repeat(binary.BigEndian.AppendUint64(nil, 1), 2), idCount)
+	heights := bytes.Repeat(binary.BigEndian.AppendUint64(nil, 1), 2)
+	request := binary.BigEndian.AppendUint32(append([]byte{0}, heights...), idCount)
 	reply := f.node.Ingress.ServeLookup(append(request, bytes.Repeat(digest[:], idCount)...))
 	if count := outcomeCount.Load(); reply == nil || count > maxOutcomeCount {
 		t.Fatalf("reply of %d bytes cost %d reads, expected a reply and at most %d", len(reply), count, maxOutcomeCount)

@@ -12,6 +12,20 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+var errTooLittleStake = errors.New("the validators that know these IDs and answered hold less than a third of the stake")
+
+// computeTrustedStake returns the least stake that includes an honest validator.
+func computeTrustedStake(set *types.ValidatorSet) uint64 { return (set.TotalStake()-1)/3 + 1 }
+
+// takeStake removes and returns the first candidates, until they hold stake.
+func takeStake(set *types.ValidatorSet, candidates *[]types.NodeID, stake uint64) (taken []*types.Validator) {
+	for takenStake := uint64(0); len(*candidates) > 0 && takenStake < stake; *candidates = (*candidates)[1:] {
+		validator := set.Find((*candidates)[0])
+		taken, takenStake = append(taken, validator), takenStake+validator.Stake
+	}
+	return taken
+}
+
 // PeerRequest is an argument for one validator's ServeLookup.
 type PeerRequest struct {
 	Validator types.NodeID
@@ -66,16 +80,16 @@ type peerQuery struct {
 // searchPeers asks the largest validators first, and twice the missing stake after each failure.
 func (in *Ingress) searchPeers(ctx context.Context, ids []*remoteID, lastHeight uint64) error {
 	set := in.config.Ledger.Registry().Set
-	search := peerSearch{in, lastHeight, (set.TotalStake()-1)/3 + 1, make(map[string]*types.Receipt)}
+	search := peerSearch{in, lastHeight, computeTrustedStake(set), make(map[string]*types.Receipt)}
 	candidates, undecided := peers.SortByStake(set), slices.Clone(ids)
 	for attempt := 0; len(undecided) > 0; attempt++ {
 		if len(candidates) == 0 {
-			return errors.New("the validators that know these IDs and answered hold less than a third of the stake")
+			return errTooLittleStake
 		}
 		var queries []peerQuery
-		for askedStake := uint64(0); len(candidates) > 0 && askedStake>>attempt < search.getMissingStake(undecided[0]); candidates = candidates[1:] {
-			validator := set.Find(candidates[0])
-			queries, askedStake = append(queries, peerQuery{validator, undecided}), askedStake+validator.Stake
+		missingStake := search.getMissingStake(undecided[0])
+		for _, validator := range takeStake(set, &candidates, max(missingStake, missingStake<<attempt)) {
+			queries = append(queries, peerQuery{validator, undecided})
 		}
 		if err := search.runQueries(ctx, queries); err != nil {
 			return err

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
@@ -78,6 +79,7 @@ func (p *process) openIngress() (err error) {
 		for step := 0; step < indexStepsPerTick && p.index.RunTasks(); {
 			step++
 		}
+		_ = p.ingress.CopyMissingIDs(context.Background()) // The next tick tries again.
 		c.maxPrunedHeight = max(c.maxPrunedHeight, r.Store.PrunedHeight())
 	})
 	return nil
@@ -161,8 +163,16 @@ func (h *Host) serveLookup(request []byte) []byte {
 	if h.isCorrect() || slices.Contains(h.cluster.config.Exempt, PropertyAgreement) {
 		return h.process.ingress.ServeLookup(request)
 	}
+	if isPageRequest := request[0] == 1; isPageRequest {
+		// The page has one block with no IDs.
+		page := []byte{3: 1, 7: 0}
+		if isForHash := request[len(request)-1] == 1; isForHash {
+			return new(sha256.Sum256(page))[:]
+		}
+		return page
+	}
 	// The reply has the request's ID count, and then two empty lists.
-	return binary.BigEndian.AppendUint64(slices.Clone(request[8:12]), 0)
+	return binary.BigEndian.AppendUint64(slices.Clone(request[17:21]), 0)
 }
 
 // lacksAvailableBlock reports whether backfill has work left. It excuses only a body
