@@ -176,14 +176,16 @@ func (h *Host) serveLookup(request []byte) []byte {
 }
 
 // lacksAvailableBlock reports whether backfill has work left. It excuses only a body
-// that a host has pruned and that no correct host stores any more.
+// that a host has pruned and that no correct peer stores any more.
 func (h *Host) lacksAvailableBlock() bool {
 	missing, _ := h.Replica().Store.ListMissing()
 	for _, heights := range missing {
 		for height := heights.First; height <= heights.Last; height++ {
 			isStored := slices.ContainsFunc(h.cluster.listHosts((*Host).IsRunning), func(other *Host) bool {
 				otherMissing, _ := other.Replica().Store.ListMissing()
-				return other.isCorrect() && !other.hasLeft() && height > other.Replica().Store.PrunedHeight() && !interval.Set(otherMissing).Contains(height)
+				// Instances of one key do not connect.
+				isSource := other.isCorrect() && !other.hasLeft() && other.Node != h.Node
+				return isSource && height > other.Replica().Store.PrunedHeight() && !interval.Set(otherMissing).Contains(height)
 			})
 			if _, err := h.Replica().Store.ReadVotes(height); err != nil || isStored || height <= h.Replica().Store.PrunedHeight() || height > h.cluster.maxPrunedHeight {
 				return true
