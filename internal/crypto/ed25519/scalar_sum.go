@@ -37,8 +37,16 @@ func (sum *scalarSum) addProduct(coefficient *[2]uint64, value *[32]byte) {
 // wideScalarSum is a scalarSum of 512-bit values: low + high*2^256.
 type wideScalarSum struct{ low, high scalarSum }
 
-// highWeight is 2^256 modulo the group order.
-var highWeight = mustSucceed(scalar.NewFromBytesModOrderWide((&[64]byte{32: 1})[:]))
+// highWeights[i] is the weight of word 2i of high, modulo the group order.
+var highWeights = func() (weights [4][32]byte) {
+	weights[0] = reduceWide(&[64]byte{32: 1})
+	for index := 1; index < len(weights); index++ {
+		var shifted [64]byte
+		copy(shifted[16:], weights[index-1][:])
+		weights[index] = reduceWide(&shifted)
+	}
+	return weights
+}()
 
 func (sum *wideScalarSum) addProduct(coefficient *[2]uint64, value *[64]byte) {
 	sum.low.addProduct(coefficient, (*[32]byte)(value[:32]))
@@ -47,13 +55,15 @@ func (sum *wideScalarSum) addProduct(coefficient *[2]uint64, value *[64]byte) {
 
 // reduce returns the canonical encoding of the sum modulo the group order.
 func (sum *wideScalarSum) reduce() [32]byte {
-	var low, high scalar.Scalar
+	folded := sum.low
+	for index := range highWeights {
+		var words [2]uint64
+		copy(words[:], sum.high[2*index:])
+		folded.addProduct(&words, &highWeights[index])
+	}
 	var wide [64]byte
-	encodeWords(wide[:], sum.low[:])
-	mustSucceed(low.SetBytesModOrderWide(wide[:]))
-	encodeWords(wide[:], sum.high[:])
-	mustSucceed(high.SetBytesModOrderWide(wide[:]))
-	return encodeScalar(low.Add(&low, high.Mul(&high, highWeight)))
+	encodeWords(wide[:], folded[:])
+	return reduceWide(&wide)
 }
 
 func encodeWords(destination []byte, words []uint64) {
@@ -63,13 +73,9 @@ func encodeWords(destination []byte, words []uint64) {
 }
 
 // reduceWide returns the canonical encoding of the little-endian integer wide modulo the group order.
-func reduceWide(wide *[64]byte) [32]byte {
+func reduceWide(wide *[64]byte) (encoding [32]byte) {
 	var reduced scalar.Scalar
-	return encodeScalar(mustSucceed(reduced.SetBytesModOrderWide(wide[:])))
-}
-
-func encodeScalar(value *scalar.Scalar) (encoding [32]byte) {
-	if err := value.ToBytes(encoding[:]); err != nil {
+	if err := mustSucceed(reduced.SetBytesModOrderWide(wide[:])).ToBytes(encoding[:]); err != nil {
 		panic(err)
 	}
 	return encoding
