@@ -7,6 +7,7 @@ import (
 	"math"
 	"strconv"
 	"sync"
+	"time"
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/history"
@@ -20,6 +21,10 @@ const (
 	maxFeedChunks = 256
 	// Subscribers within sharedFeedBlocks of the tip share their chunks, and wait for no worker.
 	sharedFeedBlocks = 4
+	// feedWritersPerCore keeps a block's receipts from queueing behind hundreds of runnable
+	// subscribers. A write that outlasts feedWriteLease is waiting for the network.
+	feedWritersPerCore = 4
+	feedWriteLease     = 2 * time.Millisecond
 )
 
 // feedRange selects the entries of selector from a position through lastHeight.
@@ -51,13 +56,21 @@ func (s *Server) streamEntries(stream *eventStream, input *entryStreamInput) err
 		if tipHeight := s.config.History.Coverage().Height; from.Height <= tipHeight || (isFirst && from == history.Position{Height: tipHeight + 1}) {
 			var chunk feedChunk
 			if chunk, err = s.readFeedChunk(stream.ctx, feedRange{selector, from, tipHeight, s.config.Node.GetStatus().DisputedHeight}); err == nil {
-				from, err = chunk.next, stream.writeEvents(chunk.events)
+				from, err = chunk.next, s.writeFeedChunk(stream, chunk)
 			}
 		} else {
 			err = stream.waitUntil(func(ctx context.Context) error { return s.waitForNextBlock(ctx, from.Height) })
 		}
 	}
 	return err
+}
+
+func (s *Server) writeFeedChunk(stream *eventStream, chunk feedChunk) error {
+	if err := s.feedWriters.Acquire(stream.ctx, 1); err != nil {
+		return err
+	}
+	defer startLease(func() { s.feedWriters.Release(1) }, feedWriteLease)()
+	return stream.writeEvents(chunk.events)
 }
 
 // waitForNextBlock fails once a fork has halted the node: no block follows, and a

@@ -18,6 +18,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/net/http2"
+	"golang.org/x/sync/semaphore"
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/history"
@@ -77,6 +78,7 @@ type Server struct {
 	policies    policies
 	metrics     *metrics
 	readWorkers *limiter.Limiter
+	feedWriters *semaphore.Weighted
 	feedChunks  *lru.Cache[feedRange, func() (feedChunk, error)]
 	// longProofs bounds the memory and the cores of all responses with many steps.
 	longProofs *limiter.Limiter
@@ -94,6 +96,7 @@ func New(config Config) (*Server, error) {
 	}
 	s := &Server{
 		config: config, genesisHash: config.Genesis.Hash(), mux: http.NewServeMux(),
+		feedWriters: semaphore.NewWeighted(int64(feedWritersPerCore * runtime.GOMAXPROCS(0))),
 		readWorkers: limiter.New("bulk readers", max(1, runtime.GOMAXPROCS(0)/4), maxStreams+maxPageReads, writeTimeout),
 		longProofs:  limiter.New("proofs over many eras", maxLongProofs, maxQueuedReads, maxReadQueueDelay),
 	}

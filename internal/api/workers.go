@@ -18,12 +18,17 @@ func (s *Server) acquireWorker(ctx context.Context) (release func(), err error) 
 		return func() {}, err
 	}
 	s.config.Yield()
-	releasePermit := sync.OnceFunc(s.readWorkers.Release)
-	lease := time.AfterFunc(maxWorkerLease, releasePermit)
+	return startLease(s.readWorkers.Release, maxWorkerLease), nil
+}
+
+// startLease calls releasePermit once: when its result is called, or else after duration.
+func startLease(releasePermit func(), duration time.Duration) (release func()) {
+	releasePermit = sync.OnceFunc(releasePermit)
+	timer := time.AfterFunc(duration, releasePermit)
 	return func() {
-		lease.Stop()
+		timer.Stop()
 		releasePermit()
-	}, nil
+	}
 }
 
 // serveWithWorker holds a worker until serve has encoded its response and starts to write it.

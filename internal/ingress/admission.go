@@ -27,7 +27,7 @@ var (
 // Submit admits encoded transactions, and waits at most wait for their final
 // statuses. It retains encoded. After an error, any of them may have been accepted.
 func (in *Ingress) Submit(ctx context.Context, encoded [][]byte, wait time.Duration) (*apitypes.SubmitResponse, error) {
-	s, err := in.parseWithinQuota(encoded)
+	s, err := parseSubmission(encoded)
 	if err == nil {
 		err = in.queue.push(s)
 	}
@@ -43,19 +43,20 @@ func (in *Ingress) Submit(ctx context.Context, encoded [][]byte, wait time.Durat
 
 // SubmitInline is Submit with no queue and no wait, for a caller that does not run Run.
 func (in *Ingress) SubmitInline(ctx context.Context, encoded [][]byte) (*apitypes.SubmitResponse, error) {
-	s, err := in.parseWithinQuota(encoded)
+	s, err := parseSubmission(encoded)
 	if err != nil {
 		return nil, err
 	}
-	in.verifySignatures(group{s})
+	in.screenTransactions(group{s})
 	if err := in.admit(ctx, group{s}); err != nil {
 		return nil, err
 	}
 	return in.buildResponse(s)
 }
 
-// verifySignatures refuses the transactions with invalid signatures.
-func (in *Ingress) verifySignatures(submissions group) {
+// screenTransactions refuses the transactions that exceed a quota or have invalid signatures.
+func (in *Ingress) screenTransactions(submissions group) {
+	in.refuseOverQuota(submissions)
 	batch := ed25519.AcquireBatch()
 	defer batch.Release()
 	unverified := submissions.listOpen()

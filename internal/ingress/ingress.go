@@ -24,8 +24,6 @@ import (
 )
 
 const (
-	// maxPendingIDs bounds the pending table to about 40 MB.
-	maxPendingIDs = 1 << 19
 	// maxQueuedBlocks bounds the blocks that wait for Run. The table treats a
 	// dropped block like one that a snapshot sync skipped.
 	maxQueuedBlocks         = 8

@@ -16,6 +16,16 @@ import (
 // expiredIDsPerGeneration is the least number of expired IDs that a node remembers.
 const expiredIDsPerGeneration = 1 << 18
 
+const (
+	// A pending transfer weighs 1 for each bytesPerWeight of its transaction's share, and at least 1.
+	bytesPerWeight = 48
+	// maxPendingWeight bounds the pending table to about 50 MB.
+	maxPendingWeight = 1 << 19
+	// maxSharedWeight bounds one member while others use the node too. A larger block would
+	// add more than a tenth of a second to their waits (journal/submit-path.md).
+	maxSharedWeight = 1 << 17
+)
+
 // outcomeBlock is what proves outcomes in one block. tree is nil for outcomes
 // from history, which have their own paths.
 type outcomeBlock struct {
@@ -36,6 +46,7 @@ type outcome struct {
 type pendingID struct {
 	outcome
 	member string
+	weight int
 	// expiryMilliseconds is the latest expiry among the ID's accepted transactions.
 	expiryMilliseconds int64
 	isExpired          bool
@@ -46,19 +57,21 @@ type pendingID struct {
 // pendingTable holds the accepted IDs that have no final status. It keeps no
 // waiters per ID: a block resolves nearly all of them, so it wakes them all.
 type pendingTable struct {
-	count atomic.Int64
+	count, weight atomic.Int64
 
-	mutex    sync.RWMutex
-	at       apitypes.AtBlock
-	ids      map[types.IDDigest]*pendingID
-	idCounts shareCounter
+	mutex   sync.RWMutex
+	at      apitypes.AtBlock
+	ids     map[types.IDDigest]*pendingID
+	weights shareCounter
+	// wasShared means that several members had pending IDs before the last block.
+	wasShared bool
 	// expired holds the current generation and the previous one.
 	expired [2]map[types.IDDigest]struct{}
 	waiters waiterQueue
 }
 
 func newPendingTable(at apitypes.AtBlock) *pendingTable {
-	return &pendingTable{at: at, ids: make(map[types.IDDigest]*pendingID), idCounts: newShareCounter(maxPendingIDs)}
+	return &pendingTable{at: at, ids: make(map[types.IDDigest]*pendingID), weights: newShareCounter(maxPendingWeight)}
 }
 
 // applyBlock resolves the IDs that the block contains or expires, and returns the waiters to wake.
@@ -71,17 +84,17 @@ func (t *pendingTable) applyBlock(finalized *ledger.Finalized, at apitypes.AtBlo
 	if len(t.ids) > 0 {
 		t.resolveIncluded(finalized)
 	}
-	t.idCounts = newShareCounter(maxPendingIDs)
+	t.wasShared, t.weights = len(t.weights.countsByMember) > 1, newShareCounter(maxPendingWeight)
 	for digest, entry := range t.ids {
 		entry.hasMissedBlocks = entry.hasMissedBlocks || at.Height > t.at.Height+1
 		if entry.isExpired = at.BlockTime.UnixMilli() > entry.expiryMilliseconds; entry.isExpired {
 			delete(t.ids, digest)
 			t.addExpired(digest)
 		} else {
-			t.idCounts.addCount(entry.member, 1)
+			t.weights.addCount(entry.member, entry.weight)
 		}
 	}
-	t.count.Store(int64(len(t.ids)))
+	t.publishCounts()
 	t.at = at
 	return t.waiters.takeCohorts()
 }
@@ -138,12 +151,13 @@ func (t *pendingTable) register(submissions group, checkedAt apitypes.AtBlock) b
 				member = string(item.transaction.raw.Member)
 			}
 			t.ids[item.digest], item.pending.member = item.pending, member
-			t.idCounts.addCount(member, 1)
+			item.pending.weight = max(1, len(item.transaction.raw.Bytes)/len(item.transaction.items)/bytesPerWeight)
+			t.weights.addCount(member, item.pending.weight)
 		}
 		item.pending.expiryMilliseconds = max(item.pending.expiryMilliseconds, item.transaction.raw.Expiry.UnixMilli())
 		item.pending.hasMissedBlocks = false
 	}
-	t.count.Store(int64(len(t.ids)))
+	t.publishCounts()
 	return true
 }
 
@@ -210,14 +224,25 @@ func (t *pendingTable) readStatuses(digests []types.IDDigest) []types.Status {
 	return statuses
 }
 
+func (t *pendingTable) publishCounts() {
+	t.count.Store(int64(len(t.ids)))
+	t.weight.Store(int64(t.weights.total))
+}
+
+// hasCapacity requires mutex.
+func (t *pendingTable) hasCapacity(member string) bool {
+	isShared := t.wasShared || len(t.weights.countsByMember) > 1
+	return t.weights.hasCapacity(member) && (!isShared || t.weights.countsByMember[member] < maxSharedWeight)
+}
+
 // listOverQuota returns the transactions of full members whose first IDs are
 // not pending, and the digests of those IDs.
-func (t *pendingTable) listOverQuota(s *submission, quota Quota) (transactions []*transaction, digests []types.IDDigest) {
+func (t *pendingTable) listOverQuota(submissions group, quota Quota) (transactions []*transaction, digests []types.IDDigest) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	for _, transaction := range (group{s}).listOpen() {
+	for _, transaction := range submissions.listOpen() {
 		digest, member := transaction.items[0].digest, transaction.raw.Member
-		if hasCapacity := t.idCounts.hasCapacity(string(member)) && quota.HasCapacity(member); !hasCapacity && t.ids[digest] == nil {
+		if hasCapacity := t.hasCapacity(string(member)) && quota.HasCapacity(member); !hasCapacity && t.ids[digest] == nil {
 			transactions, digests = append(transactions, transaction), append(digests, digest)
 		}
 	}

@@ -130,7 +130,7 @@ func (in *Ingress) runWorker(ctx context.Context) {
 		}
 		start, done := time.Now(), make(chan struct{})
 		submissions, hasMore := in.queue.popGroup()
-		in.verifySignatures(submissions)
+		in.screenTransactions(submissions)
 		admissions.Go(func() {
 			defer close(done)
 			in.admitGroup(ctx, submissions)

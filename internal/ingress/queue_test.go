@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"marlowe.example/marrow/apitypes"
 )
 
 func newQueuedSubmission(member string, itemCount int) *submission {
@@ -42,5 +44,18 @@ func TestQueuedSubmissionFailsAfterItsDelayOrAtShutdown(t *testing.T) {
 	queue.close()
 	if !errors.Is(<-last.admitted, context.Canceled) || queue.push(last) == nil || queue.itemCounts.total != 0 {
 		t.Errorf("the closed queue holds %d items, or accepts more", queue.itemCounts.total)
+	}
+}
+
+func TestMemberMayFillThePendingTableOnlyWhileItIsAlone(t *testing.T) {
+	table := newPendingTable(apitypes.AtBlock{})
+	if table.weights.addCount("flood", maxSharedWeight); !table.hasCapacity("flood") {
+		t.Error("a member that is alone was refused below maxPendingWeight")
+	}
+	if table.weights.addCount("acme", 1); table.hasCapacity("flood") {
+		t.Error("a member was admitted above maxSharedWeight while another has pending transfers")
+	}
+	if table.weights.addCount("flood", 4*maxPendingWeight); !table.hasCapacity("acme") {
+		t.Error("a member below its share was refused")
 	}
 }

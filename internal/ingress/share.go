@@ -1,7 +1,7 @@
 package ingress
 
-// shareCounter divides a limit among members. Beyond the limit, and up to twice as
-// much, it has capacity only for the members that are below an equal share.
+// shareCounter divides a limit among members. Beyond the limit, it has capacity only
+// for the members that are below an equal share, so the total grows logarithmically with them.
 type shareCounter struct {
 	limit, total   int
 	countsByMember map[string]int
@@ -13,7 +13,7 @@ func newShareCounter(limit int) shareCounter {
 
 func (c *shareCounter) hasCapacity(member string) bool {
 	isBelowShare := c.countsByMember[member] < c.limit/(len(c.countsByMember)+1)
-	return c.total < c.limit || (isBelowShare && c.total < 2*c.limit)
+	return c.total < c.limit || isBelowShare
 }
 
 // addCount adds delta, which may be negative, to the count of member.

@@ -1,7 +1,11 @@
 package apibench
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
+	"io"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -9,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/types"
 )
 
@@ -20,22 +25,24 @@ const (
 // sendFlood offers FloodRate transfers per second and never backs off. It sends
 // refused requests again, since signing them all would take many cores.
 func (b *benchmark) sendFlood(ctx context.Context, result *Result) {
-	floodClient, refused := b.connectClient(ctx), make(chan [][]byte, maxOpenFloodRequests)
+	transport, refused := b.newTransport(), make(chan []byte, maxOpenFloodRequests)
+	// The first request opens the connection that all others share.
+	_ = b.callPath(ctx, transport, "/healthz", nil, requireNoRefusal)
 	var offeredCount, acceptedCount atomic.Int64
 	var requests errgroup.Group
 	requests.SetLimit(maxOpenFloodRequests)
 	sendRequest := func() error {
 		firstID := offeredCount.Add(floodTransfersPerRequest)
-		var transactions [][]byte
+		var body []byte
 		select {
-		case transactions = <-refused:
+		case body = <-refused:
 		default:
-			transactions = b.signFloodRequest(firstID)
+			body, _ = json.Marshal(apitypes.SubmitRequest{Transactions: b.signFloodRequest(firstID)}) // Bytes always encode.
 		}
-		if _, err := floodClient.Submit(ctx, transactions...); err == nil {
+		if b.callPath(ctx, transport, "/v1/transactions", body, requireNoRefusal) == nil {
 			acceptedCount.Add(floodTransfersPerRequest)
 		} else {
-			refused <- transactions
+			refused <- body
 		}
 		return nil
 	}
@@ -43,6 +50,14 @@ func (b *benchmark) sendFlood(ctx context.Context, result *Result) {
 	_ = requests.Wait() // Refusals are expected.
 	seconds := (b.Warmup + b.Duration).Seconds()
 	result.FloodOfferedPerSecond, result.FloodAcceptedPerSecond = int64(float64(offeredCount.Load())/seconds), int64(float64(acceptedCount.Load())/seconds)
+}
+
+func requireNoRefusal(response io.Reader) error {
+	data, err := io.ReadAll(response)
+	if bytes.Contains(data, []byte(apitypes.CodeOverloaded)) {
+		return errors.New("a transaction was refused")
+	}
+	return err
 }
 
 func (b *benchmark) signFloodRequest(firstID int64) (transactions [][]byte) {

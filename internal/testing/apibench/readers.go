@@ -16,9 +16,13 @@ import (
 	"marlowe.example/marrow/internal/devnet"
 )
 
-// readPath passes the body of a successful response to consume.
-func (b *benchmark) readPath(ctx context.Context, transport http.RoundTripper, path string, consume func(io.Reader) error) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, b.clientConfig.URLs[0]+path, nil)
+// callPath passes the body of a successful response to consume. A body makes the request a POST.
+func (b *benchmark) callPath(ctx context.Context, transport http.RoundTripper, path string, body []byte, consume func(io.Reader) error) error {
+	method := http.MethodGet
+	if body != nil {
+		method = http.MethodPost
+	}
+	request, err := http.NewRequestWithContext(ctx, method, b.clientConfig.URLs[0]+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -43,7 +47,7 @@ func (b *benchmark) startSubscribers(ctx context.Context) (finish func(expectedC
 	for index := range counts {
 		subscribers.Go(func() {
 			// A stream that fails has a low count.
-			_ = b.readPath(ctx, b.newTransport(), "/v1/stream/entries", func(body io.Reader) error {
+			_ = b.callPath(ctx, b.newTransport(), "/v1/stream/entries", nil, func(body io.Reader) error {
 				counts[index] = countTransfers(body)
 				return nil
 			})
@@ -87,7 +91,7 @@ func (b *benchmark) runReaders(ctx context.Context, result *Result) {
 			for transport := b.newTransport(); ctx.Err() == nil; {
 				block := fmt.Sprint("/v1/blocks/", 1+rand.IntN(max(1, int(time.Since(b.start)/b.Slot)-1)))
 				paths := []string{block + "/raw", block + "/entries?limit=10000", "/v1/accounts/" + b.network.Members[0].Name + "/1/statement"}
-				err := b.readPath(ctx, transport, paths[index%len(paths)], func(body io.Reader) error {
+				err := b.callPath(ctx, transport, paths[index%len(paths)], nil, func(body io.Reader) error {
 					count, err := io.Copy(io.Discard, body)
 					sizeBytes.Add(count)
 					return err
