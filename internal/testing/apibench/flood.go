@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"net/http"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -20,19 +21,24 @@ import (
 const (
 	floodTransfersPerRequest = 1000
 	maxOpenFloodRequests     = 2048
+	floodConnectionCount     = 8
 )
 
 // sendFlood offers FloodRate transfers per second and never backs off. It sends
 // refused requests again, since signing them all would take many cores.
 func (b *benchmark) sendFlood(ctx context.Context, result *Result) {
-	transport, refused := b.newTransport(), make(chan []byte, maxOpenFloodRequests)
-	// The first request opens the connection that all others share.
-	_ = b.callPath(ctx, transport, "/healthz", nil, requireNoRefusal)
+	transports, refused := make([]*http.Transport, floodConnectionCount), make(chan []byte, maxOpenFloodRequests)
+	for index := range transports {
+		transports[index] = b.newTransport()
+		// The first request opens the connection that later ones share.
+		_ = b.callPath(ctx, transports[index], "/healthz", nil, requireNoRefusal)
+	}
 	var offeredCount, acceptedCount atomic.Int64
 	var requests errgroup.Group
 	requests.SetLimit(maxOpenFloodRequests)
 	sendRequest := func() error {
 		firstID := offeredCount.Add(floodTransfersPerRequest)
+		transport := transports[firstID/floodTransfersPerRequest%floodConnectionCount]
 		var body []byte
 		select {
 		case body = <-refused:
