@@ -8,6 +8,8 @@ type KeyLimit struct {
 	Accounts       []types.AccountRange `json:"accounts,omitempty"`
 	MaxPerTransfer string               `json:"max_per_transfer,omitzero"`
 	MaxPerDay      string               `json:"max_per_day,omitzero"`
+	// RemainingPerDay is what is left of MaxPerDay at the response's block.
+	RemainingPerDay string `json:"remaining_per_day,omitzero"`
 }
 
 // DescribeKeyLimits returns limits with their amounts in decimal notation.
@@ -19,7 +21,9 @@ func DescribeKeyLimits(limits []types.KeyLimit, decimals uint8) (described []Key
 		return types.FormatAmount(amount, decimals)
 	}
 	for _, limit := range limits {
-		described = append(described, KeyLimit{limit.Key, limit.Accounts, formatLimit(limit.MaxPerTransfer), formatLimit(limit.MaxPerDay)})
+		described = append(described, KeyLimit{
+			Key: limit.Key, Accounts: limit.Accounts, MaxPerTransfer: formatLimit(limit.MaxPerTransfer), MaxPerDay: formatLimit(limit.MaxPerDay),
+		})
 	}
 	return described
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -40,7 +41,11 @@ func newNodeAfterHalt(transfersPerBlock int) *expiringNode {
 		for index := range transfersPerBlock {
 			transactions = append(transactions, chain.SignTransfer(1, 2, fmt.Sprint(chain.NextSlot(), "-", index), 1, chain.NextSlot()))
 		}
-		chain.AppendBlock(transactions...)
+		var batches [][]byte
+		for chunk := range slices.Chunk(transactions, 200) {
+			batches = append(batches, slices.Concat(chunk...))
+		}
+		chain.AppendBlock(batches...)
 	}
 	for offset := range uint64(blockCountAfterHalt) {
 		chain.AppendBlockAt(2000+offset, nil)

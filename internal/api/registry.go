@@ -8,10 +8,16 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-func (s *Server) describeMember(member *ledger.Member) apitypes.Member {
+func (s *Server) describeMember(registry *ledger.Registry, member *ledger.Member) apitypes.Member {
+	limits := apitypes.DescribeKeyLimits(member.KeyLimits, s.config.Genesis.Decimals)
+	for index := range limits {
+		if limit := &member.KeyLimits[index]; limit.MaxPerDay != 0 {
+			limits[index].RemainingPerDay = s.formatAmount(registry.ComputeDailyRemainder(limit, s.config.Genesis.SlotEnd(registry.Slot)))
+		}
+	}
 	return apitypes.Member{
 		Name: member.Name, OwnerKey: member.OwnerKey, PaymentKeys: append([]types.PublicKey{}, member.PaymentKeys...),
-		AccountCount: member.AccountCount, KeyLimits: apitypes.DescribeKeyLimits(member.KeyLimits, s.config.Genesis.Decimals),
+		AccountCount: member.AccountCount, KeyLimits: limits,
 		IsSuspended: member.IsSuspended, IsSponsored: member.IsSponsored, ApprovedStake: s.formatAmount(member.ApprovedStake),
 	}
 }
@@ -20,7 +26,7 @@ func (s *Server) listMembers(context.Context, *noInput) (*apitypes.MemberList, e
 	registry := s.config.Ledger.Registry()
 	list := &apitypes.MemberList{AtBlock: s.describeBlock(registry.Height, registry.Slot)}
 	for index := range registry.Members {
-		list.Members = append(list.Members, s.describeMember(&registry.Members[index]))
+		list.Members = append(list.Members, s.describeMember(registry, &registry.Members[index]))
 	}
 	return list, nil
 }
@@ -44,7 +50,7 @@ func (s *Server) getMember(_ context.Context, input *MemberPath) (*apitypes.Memb
 	if member == nil {
 		return nil, checkMember(registry, input.Member)
 	}
-	return &apitypes.MemberDetail{AtBlock: s.describeBlock(registry.Height, registry.Slot), Member: s.describeMember(member)}, nil
+	return &apitypes.MemberDetail{AtBlock: s.describeBlock(registry.Height, registry.Slot), Member: s.describeMember(registry, member)}, nil
 }
 
 func (s *Server) listObservers(context.Context, *noInput) (*apitypes.ObserverList, error) {

@@ -11,7 +11,8 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// statusRefused marks an item that no block includes, so its ID is not consumed.
+// statusRefused marks a transfer that was not sent or whose ID has a receipt for other
+// content, or an operation that a node refused.
 const statusRefused types.Status = "refused"
 
 // itemResult is the output for one transfer or operation.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/payfile"
 	"marlowe.example/marrow/types"
@@ -26,8 +27,11 @@ type shortfall struct {
 	Required string        `json:"required"`
 }
 
-// reportPlan prints the remaining rows, and fails if the balances do not cover them.
+// reportPlan prints the remaining rows, and fails if the balances or the key's limits do not cover them.
 func (r *paymentRun) reportPlan(ctx context.Context) error {
+	if err := r.checkRestrictions(ctx); err != nil {
+		return err
+	}
 	shortfalls, err := r.findShortfalls(ctx)
 	if err != nil {
 		return err
@@ -77,4 +81,46 @@ func (r *paymentRun) findShortfalls(ctx context.Context) (shortfalls []shortfall
 		}
 	}
 	return shortfalls, nil
+}
+
+// checkRestrictions fails if a suspension or a limit of the key would reject a remaining row.
+func (r *paymentRun) checkRestrictions(ctx context.Context) error {
+	member, err := r.connection.GetMember(ctx, r.member)
+	if err != nil {
+		return err
+	}
+	if member.IsSuspended && len(r.remaining) > 0 {
+		return fmt.Errorf("%v: member %q cannot pay", types.OutcomeMemberSuspended, r.member)
+	}
+	if limit := findElement(member.KeyLimits, func(limit apitypes.KeyLimit) bool { return limit.Key == r.key.PublicKey() }); limit != nil {
+		return r.checkKeyLimit(limit)
+	}
+	return nil
+}
+
+func (r *paymentRun) checkKeyLimit(described *apitypes.KeyLimit) error {
+	decimals := r.connection.config.Genesis.Decimals
+	parseLimit := func(text string) (uint64, error) {
+		if text == "" {
+			return types.NoAmountLimit, nil
+		}
+		return types.ParseAmount(text, decimals)
+	}
+	maxPerTransfer, transferErr := parseLimit(described.MaxPerTransfer)
+	dailyRemainder, dailyErr := parseLimit(described.RemainingPerDay)
+	if err := errors.Join(transferErr, dailyErr); err != nil {
+		return fmt.Errorf("limits of key %v: %w", described.Key, err)
+	}
+	limit, problems := types.KeyLimit{Accounts: described.Accounts, MaxPerTransfer: maxPerTransfer}, r.NewRowErrors()
+	for position, transfer := range r.remaining {
+		if !limit.AllowsTransfer(transfer.From.Number, transfer.Amount) {
+			problems.Add(r.RowNumbers[r.remainingIndexes[position]], fmt.Errorf("%v: --key may not pay %s from %v; 'marrow member keys %s' shows its limits",
+				types.OutcomeKeyLimitExceeded, types.FormatAmount(transfer.Amount, decimals), transfer.From, r.member))
+		}
+	}
+	if sum := payfile.SumAmounts(r.remaining); described.RemainingPerDay != "" && sum.Exceeds(dailyRemainder) {
+		dailyErr = fmt.Errorf("%v: --key has %s left of its daily limit of %s, but the rows need %s",
+			types.OutcomeKeyLimitExceeded, described.RemainingPerDay, described.MaxPerDay, r.formatSum(sum))
+	}
+	return errors.Join(problems.Err(), dailyErr)
 }

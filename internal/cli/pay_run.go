@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -91,19 +92,9 @@ func (r *paymentRun) lookUpOutcomes(ctx context.Context) error {
 
 // checkRows finds the rows that a node would refuse.
 func (r *paymentRun) checkRows(members []client.Member) error {
-	accountCounts := make(map[string]uint32, len(members))
-	for _, member := range members {
-		accountCounts[member.Name] = member.AccountCount
-	}
-	problems := r.NewRowErrors()
+	counts, problems := countAccounts(members), r.NewRowErrors()
 	for index, transfer := range r.Transfers {
-		problem := r.outcomes[index].Error
-		for _, account := range []types.Account{transfer.From, transfer.To} {
-			if account.Number >= accountCounts[account.Member] {
-				problem = client.NewProblem(client.CodeUnknownAccount, "account %v does not exist", account)
-			}
-		}
-		if problem != nil {
+		if problem := cmp.Or(counts.findUnknownAccount(transfer.From, transfer.To), r.outcomes[index].Error); problem != nil {
 			problems.Add(r.RowNumbers[index], problem)
 		}
 	}

@@ -26,9 +26,11 @@ type reportingFixture struct {
 	node    *apitest.Node
 }
 
-func newReportingFixture(t *testing.T) *reportingFixture {
+func newReportingFixture(t *testing.T) *reportingFixture { return newFixtureWithGenesis(t, nil) }
+
+func newFixtureWithGenesis(t *testing.T, edit func(*types.Genesis)) *reportingFixture {
 	t.Parallel()
-	network := apitest.NewNetwork(t, testnet.Config{UseRealBLS: true, Stakes: []uint64{1000_00, 1000_00}})
+	network := apitest.NewNetwork(t, testnet.Config{UseRealBLS: true, Stakes: []uint64{1000_00, 1000_00}, Edit: edit})
 	return &reportingFixture{t, network, network.AddNode(apitest.Options{})}
 }
 
@@ -48,7 +50,7 @@ func (f *reportingFixture) runCommand(expectedCode int, commandLine string) stri
 	a, root := &app{printer: printer{stdout: &output, stderr: io.Discard}}, &cobra.Command{SilenceErrors: true, SilenceUsage: true}
 	a.addCommonFlags(root.PersistentFlags())
 	root.AddCommand(a.newBalanceCommand(), a.newStatementCommand(), a.newWatchCommand(), a.newReceiptCommand(), a.newBlockCommand(),
-		a.newStatusCommand(), a.newMemberCommand(), a.newValidatorCommand(), a.newEvidenceCommand())
+		a.newStatusCommand(), a.newMemberCommand(), a.newValidatorCommand(), a.newEvidenceCommand(), a.newTransferCommand(), a.newPayCommand(), a.newSubmitCommand())
 	root.SetArgs(append(strings.Fields(commandLine), "--node", f.node.URL))
 	code := ExitSuccess
 	if err := root.ExecuteContext(f.Context()); err != nil {

@@ -123,7 +123,7 @@ func describeNewState(ctx context.Context, c *connection, result *itemResult) er
 
 // settleItem returns the verified receipt of the submission's item.
 func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key *types.PrivateKey, result *itemResult) (*types.Receipt, error) {
-	member, _, err := c.identifyMember(ctx, key.PublicKey())
+	member, members, err := c.identifyMember(ctx, key.PublicKey())
 	if err != nil {
 		return nil, err
 	}
@@ -154,8 +154,19 @@ func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key 
 			return receipt, nil
 		}
 	}
+	for _, transfer := range transaction.Transfers {
+		if problem := countAccounts(members.Members).findUnknownAccount(transfer.From, transfer.To); problem != nil {
+			return nil, problem
+		}
+	}
+	return c.executeItem(ctx, key, transaction, result)
+}
+
+func (c *connection) executeItem(ctx context.Context, key *types.PrivateKey, transaction *types.Transaction, result *itemResult) (*types.Receipt, error) {
 	outcomes, err := c.Execute(ctx, key, transaction)
-	if outcomes == nil {
+	if outcomes == nil && transaction.Operation == nil {
+		return nil, markRefusalUnproven(err)
+	} else if outcomes == nil {
 		return nil, err
 	}
 	result.Status = outcomes[0].Status

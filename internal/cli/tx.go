@@ -177,21 +177,41 @@ func (a *app) submitDocuments(ctx context.Context, c *connection, documents []*t
 	if err == nil {
 		err = a.checkSignedSpellings(ctx, c, documents[0].Signed)
 	}
+	if err == nil {
+		err = c.checkAccounts(ctx, documents[0].Transfers)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", paths[0], err)
 	}
+	var outcomes []client.Outcome
 	if len(documents) > 1 || documents[0].Approvals != nil {
-		transaction, err := mergeApprovals(c.config.Genesis, documents, paths)
-		if err != nil {
-			return nil, err
+		transaction, mergeErr := mergeApprovals(c.config.Genesis, documents, paths)
+		if mergeErr != nil {
+			return nil, mergeErr
 		}
-		return c.ExecuteApproved(ctx, transaction)
+		outcomes, err = c.ExecuteApproved(ctx, transaction)
+	} else {
+		outcomes, err = c.ExecuteSigned(ctx, documents[0].Signed)
 	}
-	results, err := c.SubmitAndWait(ctx, documents[0].Signed)
-	if results[0].Error != nil {
-		return nil, results[0].Error
+	if len(documents[0].Transfers) > 0 {
+		err = markRefusalUnproven(err)
 	}
-	return results[0].Outcomes, err
+	return outcomes, err
+}
+
+// checkAccounts finds an unknown account before a node has the signed transfers.
+func (c *connection) checkAccounts(ctx context.Context, transfers []transferView) error {
+	list, err := c.ListMembers(ctx)
+	if err != nil {
+		return err
+	}
+	counts := countAccounts(list.Members)
+	for _, transfer := range transfers {
+		if problem := counts.findUnknownAccount(transfer.From, transfer.To); problem != nil {
+			return problem
+		}
+	}
+	return nil
 }
 
 // reportOutcomes prints the outcomes of one transaction, and fails unless all are settled.

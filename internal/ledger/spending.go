@@ -31,6 +31,24 @@ func (s *spending) advanceTo(hour uint64) spending {
 	return advanced
 }
 
+// subtractFrom returns what s leaves of limit.
+func (s *spending) subtractFrom(limit uint64) uint64 {
+	for _, amount := range &s.amounts {
+		limit -= min(amount, limit)
+	}
+	return limit
+}
+
+func countHours(blockTime time.Time) uint64 {
+	return uint64(blockTime.Unix()) / uint64(time.Hour/time.Second)
+}
+
+// ComputeDailyRemainder returns what is left of limit.MaxPerDay at blockTime, which
+// must not precede the registry's block.
+func (r *Registry) ComputeDailyRemainder(limit *types.KeyLimit, blockTime time.Time) uint64 {
+	return new(r.spending.keys[limit.Key].advanceTo(countHours(blockTime))).subtractFrom(limit.MaxPerDay)
+}
+
 // spendingTable has the spending of each key that has paid under a daily limit.
 type spendingTable struct {
 	// The values of keys are immutable, so that registries can share them.
@@ -85,10 +103,8 @@ func (e *Execution) findAllowance(member *Member, key *types.PublicKey) *allowan
 		return nil
 	}
 	if a.limit = *limit; limit.MaxPerDay != 0 {
-		a.spending, a.remaining = e.editKeySpending(key), limit.MaxPerDay
-		for _, amount := range &a.spending.amounts {
-			a.remaining -= min(amount, a.remaining)
-		}
+		a.spending = e.editKeySpending(key)
+		a.remaining = a.spending.subtractFrom(limit.MaxPerDay)
 	}
 	return a
 }
@@ -98,7 +114,7 @@ func (e *Execution) editKeySpending(key *types.PublicKey) *spending {
 	keys := e.state.registry.editSpending()
 	record := keys[*key]
 	if record == nil || record == e.base.registry.spending.keys[*key] {
-		record = new(record.advanceTo(uint64(e.blockTime.Unix()) / uint64(time.Hour/time.Second)))
+		record = new(record.advanceTo(countHours(e.blockTime)))
 		keys[*key] = record
 	}
 	return record

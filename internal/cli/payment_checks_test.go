@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/api/apitest"
+	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/types"
+)
+
+func (f *reportingFixture) writeKey(key *types.PrivateKey) (path string) {
+	path = filepath.Join(f.TempDir(), "member.key")
+	return testnet.Must(path, home.WriteSigningKey(path, key, ""))
+}
+
+func (f *reportingFixture) writeFile(content []byte) (path string) {
+	path = filepath.Join(f.TempDir(), "input")
+	return testnet.Must(path, os.WriteFile(path, content, 0o600))
+}
+
+func TestRefusalOfASignedTransferIsNotFinal(t *testing.T) {
+	f := newReportingFixture(t)
+	refusingNode := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/transactions" {
+			f.node.Server.ServeHTTP(w, r)
+			return
+		}
+		refusal := client.Result{Error: client.NewProblem(client.CodeUnknownAccount, "no such account")}
+		testnet.Must(0, json.NewEncoder(w).Encode(client.SubmitResponse{Results: []client.Result{refusal}}))
+	}))
+	defer refusingNode.Close()
+	f.node.URL = refusingNode.URL
+	transfer := "transfer --amount 1 --key " + f.writeKey(f.network.MemberKeys[0])
+	f.requireOutput(ExitUnknownOutcome, transfer+" --to member-1", "Repeat the command with --id")
+	f.requireOutput(ExitUnknownOutcome, transfer+" --to member-1 --json", `"status": "unknown"`)
+	f.requireOutput(ExitFailure, transfer+" --to member-1/4 --json", `"status": "refused"`)
+	payments := f.writeFile([]byte("id,to,amount\nrent,member-1,1.00\n"))
+	f.requireOutput(ExitUnknownOutcome, "pay "+payments+" --json --key "+f.writeKey(f.network.MemberKeys[0]), `"unknown_count": 1`)
+	for accountNumber, expectedCode := range map[uint32]int{0: ExitUnknownOutcome, 4: ExitFailure} {
+		payment := apitest.NewTransfer("offline", 1)
+		payment.To.Number = accountNumber
+		document := testnet.Must(newTransactionDocument(f.network.Genesis, f.network.SignWithLifetime(time.Minute, payment)))
+		f.requireOutput(expectedCode, "submit "+f.writeFile(testnet.Must(json.Marshal(document))), "unknown_account")
+	}
+}
+
+func TestDryRunAppliesTheLimitsOfItsKey(t *testing.T) {
+	var key *types.PrivateKey
+	f := newFixtureWithGenesis(t, func(genesis *types.Genesis) {
+		key = testnet.Must(types.GenerateKey())
+		genesis.Members[0].PaymentKeys = []types.PublicKey{key.PublicKey()}
+		genesis.Members[0].KeyLimits = []types.KeyLimit{{Key: key.PublicKey(), Accounts: []types.AccountRange{{Last: 1}}, MaxPerTransfer: 5_00, MaxPerDay: 10_00}}
+	})
+	f.network.FinalizeBlock(f.network.SignTransaction(key, types.Transaction{
+		Member: "member-0", Expiry: f.network.Now().Add(time.Minute), Transfers: []types.Transfer{apitest.NewTransfer("earlier", 3_00)},
+	}))
+	formatCommand := func(key *types.PrivateKey, rows string) string {
+		return "pay --dry-run --key " + f.writeKey(key) + " " + f.writeFile([]byte("id,from,to,amount\n"+rows))
+	}
+	const overDailyLimit = "a,member-0,member-1,5.00\nb,member-0/1,member-1,2.01\n"
+	for rows, expectedText := range map[string]string{
+		"a,member-0,member-1,5.01\n": "key_limit_exceeded", "a,member-0/2,member-1,1.00\n": "key_limit_exceeded", overDailyLimit: "7.00 left",
+	} {
+		f.requireOutput(ExitFailure, formatCommand(key, rows), expectedText)
+		f.requireOutput(ExitSuccess, formatCommand(f.network.MemberKeys[0], rows), "rows are valid")
+	}
+	f.requireOutput(ExitSuccess, formatCommand(key, "a,member-0,member-1,5.00\nb,member-0/1,member-1,2.00\n"), "rows are valid")
+	f.network.FinalizeBlockAfter(26*time.Hour, nil)
+	f.requireOutput(ExitSuccess, formatCommand(key, overDailyLimit), "rows are valid")
+}
