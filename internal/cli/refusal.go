@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"context"
 	"errors"
+	"slices"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/types"
@@ -35,4 +37,35 @@ func markRefusalUnproven(err error) error {
 		return WithExitCode(ExitUnknownOutcome, err)
 	}
 	return err
+}
+
+// checkSignedTransfers finds an unauthorized key or an unknown account before a node has document.
+func (c *connection) checkSignedTransfers(ctx context.Context, document *transactionDocument) error {
+	raw, _, err := types.ParseRawTransaction(document.Signed)
+	if err != nil || raw.IsOperation {
+		return err
+	}
+	// The key of a repeated file may have been removed since it paid.
+	query := client.LookupRequest{Member: document.Member}
+	for _, transfer := range document.Transfers {
+		query.IDs = append(query.IDs, transfer.ID)
+	}
+	lookups, err := c.LookupOutcomes(ctx, query)
+	if err != nil || slices.ContainsFunc(lookups, func(lookup client.Lookup) bool { return lookup.Status != types.StatusUnknown }) {
+		return err
+	}
+	member, list, err := c.identifyMember(ctx, *raw.GetMemberKey())
+	if err != nil {
+		return err
+	}
+	if member.Name != document.Member {
+		return client.NewProblem(client.CodeUnauthorizedKey, "key %v belongs to member %q, expected %q", *raw.GetMemberKey(), member.Name, document.Member)
+	}
+	counts := countAccounts(list.Members)
+	for _, transfer := range document.Transfers {
+		if problem := counts.findUnknownAccount(transfer.From, transfer.To); problem != nil {
+			return problem
+		}
+	}
+	return nil
 }

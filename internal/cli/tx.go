@@ -178,7 +178,7 @@ func (a *app) submitDocuments(ctx context.Context, c *connection, documents []*t
 		err = a.checkSignedSpellings(ctx, c, documents[0].Signed)
 	}
 	if err == nil {
-		err = c.checkAccounts(ctx, documents[0].Transfers)
+		err = c.checkSignedTransfers(ctx, documents[0])
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", paths[0], err)
@@ -197,21 +197,6 @@ func (a *app) submitDocuments(ctx context.Context, c *connection, documents []*t
 		err = markRefusalUnproven(err)
 	}
 	return outcomes, err
-}
-
-// checkAccounts finds an unknown account before a node has the signed transfers.
-func (c *connection) checkAccounts(ctx context.Context, transfers []transferView) error {
-	list, err := c.ListMembers(ctx)
-	if err != nil {
-		return err
-	}
-	counts := countAccounts(list.Members)
-	for _, transfer := range transfers {
-		if problem := counts.findUnknownAccount(transfer.From, transfer.To); problem != nil {
-			return problem
-		}
-	}
-	return nil
 }
 
 // reportOutcomes prints the outcomes of one transaction, and fails unless all are settled.
