@@ -99,8 +99,8 @@ func TestAddedKeyCannotCancelTheTrustedKeys(t *testing.T) {
 	requireError(t, verifyOwnBlock(network, step), "proof of possession of validator 4")
 }
 
-func TestForgedHistoryConvictsNoKeyThatSignedNothing(t *testing.T) {
-	network, outsider := testnet.New(testnet.Config{}), blstest.NewSigner(99)
+// forgeEvidenceWithRogueKey accuses validator 3, whose key that of validator 4 cancels.
+func forgeEvidenceWithRogueKey(network *testnet.Network, outsider bls.Signer) *types.EvidenceRecord {
 	const victim, rogueIndex = 3, 4
 	rogueKey, offense := subtractKeys(outsider, network.Signers[victim]), network.SignDoubleVote(7, 0)
 	record := types.NewEvidenceRecord(network.GenesisHash, types.Evidence{
@@ -110,6 +110,12 @@ func TestForgedHistoryConvictsNoKeyThatSignedNothing(t *testing.T) {
 	header := network.Genesis.Header()
 	header.Height, header.Slot, header.View, header.KeysHash = 1, 1, 2, append(network.Genesis.RegisteredKeys(), rogueKey).Hash()
 	record.Keys = &types.KeysProof{AddedKeys: []bls.PublicKey{rogueKey}, Finality: signFinality(network, header, withdrawnKeys)}
+	return record
+}
+
+func TestForgedHistoryConvictsNoKeyThatSignedNothing(t *testing.T) {
+	network, outsider := testnet.New(testnet.Config{}), blstest.NewSigner(99)
+	record := forgeEvidenceWithRogueKey(network, outsider)
 	verifier := verify.NewWithScheme(network.Genesis, network.Scheme)
 	requireError(t, verifier.VerifyEvidence(record), "proofs_of_possession has 0 elements")
 	record.Keys.ProofsOfPossession = []bls.Signature{outsider.ProvePossession()}
@@ -186,16 +192,8 @@ func BenchmarkVerifyFromCheckpoint(b *testing.B) {
 
 func TestForgedHistoryOfAVersion1NetworkConvictsNoKeyThatSignedNothing(t *testing.T) {
 	network, outsider := testnet.New(testnet.Config{Edit: func(genesis *types.Genesis) { genesis.Version, genesis.Currency = 1, "" }}), blstest.NewSigner(99)
-	const victim, rogueIndex = 3, 4
-	rogueKey, offense := subtractKeys(outsider, network.Signers[victim]), network.SignDoubleVote(7, 0)
-	record := types.NewEvidenceRecord(network.GenesisHash, types.Evidence{
-		First:  signAlone(network, outsider, offense.First.Link, victim, rogueIndex),
-		Second: signAlone(network, outsider, offense.Second.Link, victim, rogueIndex),
-	})
-	header := network.Genesis.Header()
-	header.Height, header.Slot, header.View, header.KeysHash = 1, 1, 2, append(network.Genesis.RegisteredKeys(), rogueKey).Hash()
-	record.Keys = &types.KeysProof{AddedKeys: []bls.PublicKey{rogueKey}, Finality: signFinality(network, header, withdrawnKeys)}
+	record := forgeEvidenceWithRogueKey(network, outsider)
 	if verify.NewWithScheme(network.Genesis, network.Scheme).VerifyEvidence(record) == nil {
-		t.Errorf("evidence against validators %v verifies, but validator %d signed neither vote", record.Offenders, victim)
+		t.Errorf("evidence against validators %v verifies, but validator 3 signed neither vote", record.Offenders)
 	}
 }

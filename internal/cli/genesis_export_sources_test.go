@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/storage/archive"
+	"marlowe.example/marrow/internal/storage/usedids"
+	"marlowe.example/marrow/internal/store"
+	"marlowe.example/marrow/internal/testing/agedchain"
+	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/testnet/testchain"
+	"marlowe.example/marrow/types"
+)
+
+// homeBuilder stores blocks in memory, and copies them to homes.
+type homeBuilder struct {
+	agedchain.Builder
+	fs vfs.FS
+}
+
+func newHomeBuilder(chain *testchain.Chain) *homeBuilder {
+	fs := vfs.NewMem()
+	return &homeBuilder{agedchain.Builder{Chain: chain, Store: testnet.Must(store.Open(fs, "blocks", chain.Genesis))}, fs}
+}
+
+func (b *homeBuilder) writeHome(directory string) {
+	testnet.Must(0, errors.Join(b.Err, b.Store.WriteCheckpoint()))
+	testnet.Must(vfs.Clone(b.fs, vfs.Default, "blocks", getStoreDirectory(directory)))
+	testnet.Must(0, outputFile{path: filepath.Join(directory, home.GenesisFile)}.writeJSON(b.Genesis))
+}
+
+func TestExportFromAnArchiveEqualsThatOfAFullHome(t *testing.T) {
+	const prunedHeight = 2047
+	t.Chdir(t.TempDir())
+	b, archiveFS := newHomeBuilder(testchain.New(testnet.New(testnet.Config{}))), vfs.NewMem()
+	blocks := archive.New(archive.NewDirectoryBucket(archiveFS, "/"), b.GenesisHash)
+	b.OnStored = func(finalized *ledger.Finalized) { testnet.Must(0, blocks.StoreBlock(t.Context(), finalized.Block)) }
+	for b.StoreTransfer("archived"); b.Tip.Header.Height <= prunedHeight+1; {
+		b.StoreBlock()
+	}
+	b.writeHome("full")
+	testnet.Must(0, b.Store.Prune(prunedHeight))
+	b.writeHome("pruned")
+	const flags = " --height 2049 --output "
+	if err := runExport(t, "--home pruned"+flags+"actual"); err == nil || !strings.Contains(err.Error(), "or its archive") {
+		t.Fatalf("error without an archive is %v, expected one that names the archive", err)
+	}
+	config := home.NewConfig()
+	config.Archive = "archive"
+	testnet.Must(vfs.Clone(archiveFS, vfs.Default, "/", "pruned/archive"))
+	testnet.Must(0, errors.Join(home.WriteConfig("pruned", config), runExport(t, "--home pruned"+flags+"actual"), runExport(t, "--home full"+flags+"expected")))
+	for _, name := range []string{home.GenesisFile, types.GenesisBalancesFile, types.GenesisIDsFile} {
+		if !bytes.Equal(testnet.Must(os.ReadFile("actual/"+name)), testnet.Must(os.ReadFile("expected/"+name))) {
+			t.Errorf("%s differs between the pruned home and the full one", name)
+		}
+	}
+}
+
+func TestExportFromASuccessorKeepsTheIDsOfBothNetworks(t *testing.T) {
+	t.Chdir(t.TempDir())
+	network := testnet.New(testnet.Config{UseRealBLS: true})
+	chain := testchain.New(network)
+	for _, step := range []struct{ home, output string }{{"first", "second"}, {"second", "third"}} {
+		b := newHomeBuilder(chain)
+		b.StoreTransfer(step.home)
+		b.writeHome(step.home)
+		testnet.Must(0, runExport(t, "--height 1 --home "+step.home+" --output "+step.output))
+		network.Genesis = testnet.Must(readVerifiedGenesis(filepath.Join(step.output, home.GenesisFile)))
+		network.GenesisHash = network.Genesis.Hash()
+		state := testnet.Must(ledger.Open(network.Genesis, network.Scheme, os.DirFS(step.output)))
+		chain = &testchain.Chain{Network: network, Ledger: state, Tip: types.Justification{Header: network.Genesis.Header()}}
+	}
+	if balances, _, _ := chain.Ledger.BalanceRange(testnet.FormatMemberName(1), 0, 1); balances[0] != testnet.DefaultBalance+2 {
+		t.Errorf("the recipient has %d, expected %d and two transfers of 1", balances[0], testnet.DefaultBalance)
+	}
+	used := testnet.Must(usedids.Open(vfs.Default, "third/"+types.GenesisIDsFile, network.Genesis.Predecessor.IDsHash))
+	defer used.Close()
+	var ids []types.IDDigest
+	for _, id := range []string{"first", "second", "unused"} {
+		ids = append(ids, types.NewIDDigest(testnet.FormatMemberName(0), id))
+	}
+	if indexes := testnet.Must(used.FindUsed(ids)); !slices.Equal(indexes, []int{0, 1}) {
+		t.Errorf("the IDs at indexes %v are used, expected 0 and 1", indexes)
+	}
+}
