@@ -5,12 +5,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/bits"
 	"slices"
 	"strings"
 	"time"
 
+	"marlowe.example/marrow/internal/base/parallel"
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/crypto/bls"
 	"marlowe.example/marrow/internal/crypto/ed25519"
@@ -80,7 +82,7 @@ func (g *Genesis) Validate() error {
 		memberDeposits[validator.Member] += validator.Deposit
 	}
 	_, err = g.SumSupply()
-	return cmp.Or(err, g.validatePredecessor(owners, memberDeposits))
+	return cmp.Or(err, g.validatePredecessor(owners, memberDeposits), owners.validateKeys())
 }
 
 func (g *Genesis) validateParameters() error {
@@ -160,12 +162,23 @@ func (o keyOwners) addKeys(owner string, keys ...PublicKey) error {
 		} else if isUsed {
 			return fmt.Errorf("key %v is already used by %s", key, previous)
 		}
-		if err := ed25519.ValidateKey(key); err != nil {
-			return fmt.Errorf("key %v: %w", key, err)
-		}
 		o[key] = owner
 	}
 	return nil
+}
+
+// validateKeys checks that all keys are valid points.
+func (o keyOwners) validateKeys() error {
+	const keysPerChunk = 128
+	keys := slices.SortedFunc(maps.Keys(o), func(left, right PublicKey) int { return bytes.Compare(left[:], right[:]) })
+	return parallel.CheckChunks(keys, keysPerChunk, func(chunk []PublicKey) error {
+		for _, key := range chunk {
+			if err := ed25519.ValidateKey(key); err != nil {
+				return fmt.Errorf("key %v of %s: %w", key, o[key], err)
+			}
+		}
+		return nil
+	})
 }
 
 // SumSupply returns the sum of all balances and deposits. Because it fits in 64

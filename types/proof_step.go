@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
+	"marlowe.example/marrow/internal/base/parallel"
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/crypto/bls"
 )
@@ -171,15 +169,16 @@ func (s *ProofStep) verifyKeys(scheme bls.Scheme, trusted, next TrustedSet) erro
 
 // VerifyPossessions checks the proofs of possession of keys, on all cores.
 func VerifyPossessions(scheme bls.Scheme, keys []AddedKey) error {
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, added := range keys {
-		group.Go(func() error {
-			if !scheme.VerifyPossession(added.Key, added.ProofOfPossession) {
-				return fmt.Errorf("proof of possession of validator %d is invalid", added.Index)
-			}
+	const batchSize = 8
+	return parallel.CheckChunks(keys, batchSize, func(batch []AddedKey) error {
+		publicKeys, proofs := make([]bls.PublicKey, len(batch)), make([]bls.Signature, len(batch))
+		for index, added := range batch {
+			publicKeys[index], proofs[index] = added.Key, added.ProofOfPossession
+		}
+		if scheme.VerifyPossessions(publicKeys, proofs) {
 			return nil
-		})
-	}
-	return group.Wait()
+		}
+		index := slices.IndexFunc(batch, func(added AddedKey) bool { return !scheme.VerifyPossession(added.Key, added.ProofOfPossession) })
+		return fmt.Errorf("proof of possession of validator %d is invalid", batch[max(index, 0)].Index)
+	})
 }

@@ -48,12 +48,12 @@ func (b *batch) addCheck(key curve.G1Affine, message []byte, signature curve.G2A
 	b.groups[string(message)] = keyGroup{append(group.keys, key), append(group.coefficients, coefficient)}
 }
 
-func (b *batch) verifyChecks() bool {
+func (b *batch) verifyChecks(hashToCurve func([]byte) curve.G2Affine) bool {
 	var keys []curve.G1Affine
 	var messages []curve.G2Affine
 	for message, group := range b.groups {
 		keys = append(keys, combinePoints(group.keys, group.coefficients))
-		messages = append(messages, hashMessage([]byte(message)))
+		messages = append(messages, hashToCurve([]byte(message)))
 	}
 	return checkPairing(keys, messages, combinePoints(b.signatures, b.coefficients))
 }

@@ -46,6 +46,8 @@ type Scheme interface {
 	Combine(signatures ...Signature) (Signature, error)
 	// VerifyPossession reports whether key is valid and proof is its proof of possession.
 	VerifyPossession(key PublicKey, proof Signature) bool
+	// VerifyPossessions is VerifyPossession for each keys[i] and proofs[i], in one batch.
+	VerifyPossessions(keys []PublicKey, proofs []Signature) bool
 }
 
 // String returns the key in hexadecimal.

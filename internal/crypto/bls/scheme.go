@@ -2,15 +2,20 @@ package bls
 
 import (
 	"crypto/sha256"
+	"errors"
+	"slices"
 	"unsafe"
 
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"marlowe.example/marrow/internal/base/parallel"
 )
 
 const (
 	maxCachedChecks = 8192
 	maxCachedKeys   = 8192
+	keysPerChunk    = 64
 	// firstBatchChecks covers a usual proof in one batch.
 	firstBatchChecks  = 4
 	batchGrowthFactor = 4
@@ -36,7 +41,7 @@ func NewScheme() Scheme {
 func (s *scheme) Verify(checks ...Check) bool {
 	for maxCount := firstBatchChecks; len(checks) > 0; maxCount *= batchGrowthFactor {
 		count := min(maxCount, len(checks))
-		if !s.verifyBatch(checks[:count]) {
+		if !s.verifyBatch(checks[:count], digestCheck, hashMessage) {
 			return false
 		}
 		checks = checks[count:]
@@ -44,12 +49,12 @@ func (s *scheme) Verify(checks ...Check) bool {
 	return true
 }
 
-func (s *scheme) verifyBatch(checks []Check) bool {
+func (s *scheme) verifyBatch(checks []Check, computeDigest func(*Check) checkDigest, hashToCurve func([]byte) curve.G2Affine) bool {
 	var pending batch
 	digests := make(map[checkDigest]bool)
 	for index := range checks {
 		check := &checks[index]
-		digest := digestCheck(check)
+		digest := computeDigest(check)
 		if _, passed := s.passedChecks.Get(digest); passed || digests[digest] {
 			continue
 		}
@@ -64,7 +69,7 @@ func (s *scheme) verifyBatch(checks []Check) bool {
 		pending.addCheck(key, check.Message, signature)
 		digests[digest] = true
 	}
-	if len(digests) > 0 && !pending.verifyChecks() {
+	if len(digests) > 0 && !pending.verifyChecks(hashToCurve) {
 		return false
 	}
 	for digest := range digests {
@@ -74,21 +79,20 @@ func (s *scheme) verifyBatch(checks []Check) bool {
 }
 
 func (s *scheme) VerifyPossession(key PublicKey, proof Signature) bool {
-	// This preimage has 144 bytes and that of a check has 128+48n, so they never collide.
-	digest := checkDigest(sha256.Sum256(append(key[:], proof[:]...)))
-	if _, passed := s.passedChecks.Get(digest); passed {
-		return true
+	return s.VerifyPossessions([]PublicKey{key}, []Signature{proof})
+}
+
+func (s *scheme) VerifyPossessions(keys []PublicKey, proofs []Signature) bool {
+	checks := make([]Check, len(keys))
+	for index := range keys {
+		checks[index] = Check{Keys: keys[index : index+1], Message: keys[index][:], Signature: proofs[index]}
 	}
-	point, valid := s.decodeKey(key)
-	if !valid {
-		return false
-	}
-	signature, valid := decodeSignature(proof)
-	if !valid || !checkPairing([]curve.G1Affine{*point}, []curve.G2Affine{hashToG2(key[:], possessionDomain)}, signature) {
-		return false
-	}
-	s.passedChecks.Add(digest, struct{}{})
-	return true
+	return s.verifyBatch(checks, digestPossession, func(key []byte) curve.G2Affine { return hashToG2(key, possessionDomain) })
+}
+
+// digestPossession hashes 144 bytes and digestCheck 128+48n, so they never collide.
+func digestPossession(check *Check) checkDigest {
+	return sha256.Sum256(slices.Concat(check.Message, check.Signature[:]))
 }
 
 // digestCheck hashes an injective encoding of check: only the last field has a variable length.
@@ -107,6 +111,9 @@ func digestCheck(check *Check) (digest checkDigest) {
 
 // sumKeys fails on an invalid key and on a sum at infinity, which would verify every message.
 func (s *scheme) sumKeys(keys []PublicKey) (total curve.G1Affine, valid bool) {
+	if !s.cacheKeys(keys) {
+		return total, false
+	}
 	var sum curve.G1Jac
 	for _, key := range keys {
 		point, valid := s.decodeKey(key)
@@ -117,6 +124,27 @@ func (s *scheme) sumKeys(keys []PublicKey) (total curve.G1Affine, valid bool) {
 	}
 	total.FromJacobian(&sum)
 	return total, !total.IsInfinity()
+}
+
+// cacheKeys decodes the uncached keys on all cores, which is most of a new process's first check.
+func (s *scheme) cacheKeys(keys []PublicKey) (valid bool) {
+	if len(keys) <= keysPerChunk || len(keys) > maxCachedKeys {
+		return true
+	}
+	var uncached []PublicKey
+	for _, key := range keys {
+		if !s.keyPoints.Contains(key) {
+			uncached = append(uncached, key)
+		}
+	}
+	return parallel.CheckChunks(uncached, keysPerChunk, func(chunk []PublicKey) error {
+		for _, key := range chunk {
+			if _, valid := s.decodeKey(key); !valid {
+				return errors.New("invalid key")
+			}
+		}
+		return nil
+	}) == nil
 }
 
 // decodeKey implements KeyValidate. The returned point is shared and must not be modified.

@@ -109,6 +109,19 @@ func TestPossessionProofIsBoundToKeyAndDomain(t *testing.T) {
 	})
 }
 
+func TestBatchOfPossessionsRefusesExchangedProofs(t *testing.T) {
+	runWithEachImplementation(t, func(t *testing.T, i implementation) {
+		scheme, first, second := i.newScheme(), i.newSigner(1), i.newSigner(2)
+		keys := []bls.PublicKey{first.PublicKey(), second.PublicKey()}
+		if scheme.VerifyPossessions(keys, []bls.Signature{second.ProvePossession(), first.ProvePossession()}) {
+			t.Error("two invalid proofs with a valid sum verify")
+		}
+		if !scheme.VerifyPossessions(keys, []bls.Signature{first.ProvePossession(), second.ProvePossession()}) {
+			t.Error("two valid proofs do not verify")
+		}
+	})
+}
+
 func TestCombineEqualsAggregateOfAllShares(t *testing.T) {
 	runWithEachImplementation(t, func(t *testing.T, i implementation) {
 		first, _ := i.signCheck(t, "vote", 0, 2)

@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"marlowe.example/marrow/internal/crypto/bls"
 )
@@ -116,4 +117,8 @@ func encodeScalar(destination []byte, scalar uint64) {
 
 func decodeScalar(encoded []byte) (scalar uint64, valid bool) {
 	return binary.BigEndian.Uint64(encoded), bytes.HasPrefix(suffix[:], encoded[scalarBytes:])
+}
+
+func (s scheme) VerifyPossessions(keys []bls.PublicKey, proofs []bls.Signature) bool {
+	return slices.EqualFunc(keys, proofs, s.VerifyPossession)
 }
