@@ -55,6 +55,7 @@ func (c *checker) checkChain() {
 	c.verifyConcurrently(c.listCertificates())
 	for _, s := range c.shards {
 		c.addBlocks(s)
+		c.checkHistoryRoots(s)
 	}
 	for _, proof := range c.proofs {
 		origin := fmt.Sprintf("a receipt from node %d", proof.Node)

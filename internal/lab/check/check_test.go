@@ -143,6 +143,7 @@ var doctoredHistories = []struct {
 	{"fork in a status", nil, func(f *fixture) { f.statuses[33].Status.Finalized.Hash[0]++ }, agreement, "fork at height 2"},
 	{"expected fork below a third", nil, func(f *fixture) { f.addFork(); f.ExpectsFork, f.MisbehavingValidators = true, nil }, agreement, "fork at"},
 	{"no final ledger", nil, func(f *fixture) { f.Closing = nil }, agreement, "lacks blocks"},
+	{"wrong history root", nil, func(f *fixture) { f.blocks[3].Header.Version = 2 }, agreement, "its history_root"},
 	{"evidence outside the header", nil, func(f *fixture) { f.blocks[0].Votes = f.blocks[8].Votes }, agreement, "contradict its header"},
 
 	{"unreported fork", nil, (*fixture).addFork, accountability, "no node serves"},

@@ -39,6 +39,7 @@ type shard struct {
 	directory        string
 	genesis          types.Genesis
 	blocks           []client.Block
+	earlierHashes    []types.Hash
 	eras             []types.EraProof
 	operations       []record.Operation
 	exportedEvidence []types.EvidenceRecord
@@ -137,6 +138,7 @@ func (s *shard) readFiles() (err error) {
 	startRead(group, s.directory, record.Submissions, &s.submissions)
 	startRead(group, s.directory, record.ForkReports, &s.forkReports)
 	startRead(group, s.directory, record.Blocks, &s.blocks)
+	startRead(group, s.directory, record.EarlierHashes, &s.earlierHashes)
 	startRead(group, s.directory, record.Eras, &s.eras)
 	startRead(group, s.directory, record.Operations, &s.operations)
 	startRead(group, s.directory, record.ExportedEvidence, &s.exportedEvidence)

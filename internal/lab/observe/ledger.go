@@ -136,7 +136,30 @@ func (o *Observer) ReadChain(ctx context.Context, opening, closing *record.Ledge
 	for _, evidence := range records {
 		record.ExportedEvidence.Append(o.Writer, *evidence)
 	}
+	if err := o.readEarlierHashes(ctx, opening.Height); err != nil {
+		return fmt.Errorf("read the blocks up to height %d: %w", opening.Height, err)
+	}
 	return o.readEras(ctx, closing.Validators.Era)
+}
+
+// readEarlierHashes makes one request per block, so it skips an aged or pruned chain.
+func (o *Observer) readEarlierHashes(ctx context.Context, count uint64) error {
+	const maxCount = 10_000
+	if count > maxCount {
+		return nil
+	}
+	blocks, err := readConcurrently(ctx, o, int(count), func(ctx context.Context, c *client.Client, index int) (*client.Block, error) {
+		return c.GetBlock(ctx, uint64(index)+1)
+	})
+	if client.GetCode(err) == client.CodePruned {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for _, block := range blocks {
+		record.EarlierHashes.Append(o.Writer, block.Header.ParentHash)
+	}
+	return nil
 }
 
 type blockWithEntries struct {

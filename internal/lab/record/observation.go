@@ -21,7 +21,10 @@ const (
 	ClosingBalances Stream[Balances] = "closing-balances"
 	// Blocks has the heights from Opening.Height+1 to Closing.Height, in order.
 	Blocks Stream[client.Block] = "blocks"
-	// Entries has the entries of those blocks, in order, except the transfers
+	// EarlierHashes has the hashes of the blocks below Opening.Height, from 0. It is
+	// empty if the recorder found that too many.
+	EarlierHashes Stream[types.Hash] = "earlier-hashes"
+	// Entries has the entries of the recorded blocks, in order, except the transfers
 	// between two accounts that the shard does not cover.
 	Entries Stream[Entry] = "entries"
 	// Eras has the proofs that end era 0, 1 and so on.
