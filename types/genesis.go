@@ -2,11 +2,12 @@ package types
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"reflect"
 	"strings"
 	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"marlowe.example/marrow/internal/base/strictjson"
 	"marlowe.example/marrow/internal/codec"
@@ -140,8 +141,8 @@ func NewGenesis(start time.Time) *Genesis {
 // parameters are errors.
 func ParseGenesis(data []byte) (*Genesis, error) {
 	genesis := new(Genesis)
-	var fields map[string]*json.RawMessage
-	if err := cmp.Or(strictjson.Decode(data, genesis), json.Unmarshal(data, &fields)); err != nil {
+	var fields map[string]*jsontext.Value
+	if err := cmp.Or(strictjson.Decode(data, genesis), strictjson.Decode(data, &fields)); err != nil {
 		return nil, fmt.Errorf("decode genesis: %w", err)
 	}
 	for field := range reflect.TypeFor[Genesis]().Fields() {

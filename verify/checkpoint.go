@@ -26,11 +26,20 @@ type Peer struct {
 	Addresses    []string        `json:"addresses,omitempty"`
 }
 
-// ParseCheckpoint decodes the JSON of a checkpoint of the network of genesis.
-func ParseCheckpoint(genesis *types.Genesis, data []byte) (*Checkpoint, error) {
+// DecodeCheckpoint decodes the JSON of a checkpoint, which NewFromCheckpoint validates.
+func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 	checkpoint := new(Checkpoint)
 	if err := DecodeStrict(data, checkpoint); err != nil {
 		return nil, fmt.Errorf("not an output of 'marrow checkpoint': %w", err)
+	}
+	return checkpoint, nil
+}
+
+// ParseCheckpoint decodes the JSON of a checkpoint of the network of genesis.
+func ParseCheckpoint(genesis *types.Genesis, data []byte) (*Checkpoint, error) {
+	checkpoint, err := DecodeCheckpoint(data)
+	if err != nil {
+		return nil, err
 	}
 	if _, err := checkpoint.BuildSet(genesis); err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ package main
 import (
 	"os"
 
+	_ "marlowe.example/marrow/internal/base/initialheap"
 	"marlowe.example/marrow/internal/cli"
 	"marlowe.example/marrow/internal/process"
 )

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"marlowe.example/marrow/internal/home"
 	"marlowe.example/marrow/internal/replica/trust"
@@ -35,16 +36,32 @@ func readCheckpoint(genesis *types.Genesis, path string) (*verify.Checkpoint, er
 	return home.ParseFile(path, func(data []byte) (*verify.Checkpoint, error) { return verify.ParseCheckpoint(genesis, data) })
 }
 
-// loadVerifier returns the verifier of --checkpoint, or else of genesis.
 func (a *app) loadVerifier(genesis *types.Genesis) (*verify.Verifier, error) {
+	return a.startLoadingVerifier()(genesis)
+}
+
+// startLoadingVerifier decodes --checkpoint while the caller reads the genesis. The
+// result returns the verifier of that checkpoint, or else of genesis.
+func (a *app) startLoadingVerifier() func(genesis *types.Genesis) (*verify.Verifier, error) {
 	if a.checkpointPath == "" {
-		return verify.New(genesis), nil
+		return func(genesis *types.Genesis) (*verify.Verifier, error) { return verify.New(genesis), nil }
 	}
-	checkpoint, err := readCheckpoint(genesis, a.checkpointPath)
-	if err != nil {
-		return nil, err
+	var group errgroup.Group
+	var checkpoint *verify.Checkpoint
+	group.Go(func() (err error) {
+		checkpoint, err = home.ParseFile(a.checkpointPath, verify.DecodeCheckpoint)
+		return err
+	})
+	return func(genesis *types.Genesis) (*verify.Verifier, error) {
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
+		verifier, err := verify.NewFromCheckpoint(genesis, checkpoint)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", a.checkpointPath, err)
+		}
+		return verifier, nil
 	}
-	return verify.NewFromCheckpoint(genesis, checkpoint)
 }
 
 // locateUserCheckpoint returns the file in which client commands keep the newest

@@ -48,6 +48,10 @@ func TestExportFromAnArchiveEqualsThatOfAFullHome(t *testing.T) {
 	for b.StoreTransfer("archived"); b.Tip.Header.Height <= prunedHeight+1; {
 		b.StoreBlock()
 	}
+	// The export executes no block below a snapshot, so the certificates can be fake.
+	snapshot := b.Ledger.Snapshot()
+	b.StoreBlock()
+	testnet.Must(0, b.Store.WriteSnapshot(snapshot.Height, snapshot.Root, snapshot))
 	b.writeHome("full")
 	testnet.Must(0, b.Store.Prune(prunedHeight))
 	b.writeHome("pruned")

@@ -14,11 +14,12 @@ import (
 
 func (a *app) newVerifyCommand() *cobra.Command {
 	return a.newCommand("verify FILE --genesis FILE", "Check a receipt, an evidence record or a fork report offline", func(_ context.Context, arguments []string) error {
+		getVerifier := a.startLoadingVerifier()
 		genesis, err := a.requireGenesis()
 		if err != nil {
 			return err
 		}
-		verifier, err := a.loadVerifier(genesis)
+		verifier, err := getVerifier(genesis)
 		if err != nil {
 			return err
 		}

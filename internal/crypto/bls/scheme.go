@@ -15,7 +15,7 @@ import (
 const (
 	maxCachedChecks = 8192
 	maxCachedKeys   = 8192
-	keysPerChunk    = 64
+	keysPerChunk    = 32
 	// firstBatchChecks covers a usual proof in one batch.
 	firstBatchChecks  = 4
 	batchGrowthFactor = 4
