@@ -82,7 +82,7 @@ type dialer struct {
 }
 
 func newDialer(m *Mesh) *dialer {
-	return &dialer{mesh: m, spacing: dialSpacing{minQueueDelay: maxQueueDelay}, wakeup: make(chan struct{}, 1), probeLimiter: rate.NewLimiter(maxProbesPerSecond, maxProbeBurst)}
+	return &dialer{mesh: m, spacing: dialSpacing{minQueueDelay: initialQueueDelay}, wakeup: make(chan struct{}, 1), probeLimiter: rate.NewLimiter(maxProbesPerSecond, maxProbeBurst)}
 }
 
 // setTargetsLocked keeps the state of the addresses that remain listed.

@@ -6,12 +6,15 @@ import (
 )
 
 // What a hello takes beyond the network's round trip is time spent waiting for a CPU at either
-// end. Above targetQueueDelay, dials are spaced in proportion to it, up to 104 ms apart, so that
+// end. Above targetQueueDelay, dials are spaced in proportion to it, up to 0.5 s apart, so that
 // the handshakes of a mass restart leave CPU time for consensus.
 const (
 	targetQueueDelay   = 3 * time.Millisecond
-	maxQueueDelay      = 16 * time.Millisecond
+	maxQueueDelay      = 64 * time.Millisecond
 	dialIntervalFactor = 8
+	// initialQueueDelay is assumed without samples. It also bounds the latency that is put down to a
+	// proxy, because a process that starts on a busy host never gets a sample without queueing.
+	initialQueueDelay = 40 * time.Millisecond
 	// queueDelayHalfLife keeps dead addresses, which give no samples, from delaying the others.
 	queueDelayHalfLife = time.Second
 )
@@ -36,12 +39,12 @@ func (s *dialSpacing) getQueueDelay(now time.Time) time.Duration {
 
 func (s *dialSpacing) addSample(now time.Time, delay time.Duration) {
 	delay, average := min(max(delay, 0), maxQueueDelay), s.getQueueDelay(now)
-	s.queueDelay, s.updatedAt, s.minQueueDelay = average+(delay-average)/8, now, min(s.minQueueDelay, delay)
+	s.queueDelay, s.updatedAt, s.minQueueDelay = average+(delay-average)/4, now, min(s.minQueueDelay, delay)
 }
 
 // startSlowly applies when many peers return. All nodes notice that at about the same
 // time, and would dial most of them before the first sample.
-func (s *dialSpacing) startSlowly(now time.Time) { s.queueDelay, s.updatedAt = maxQueueDelay, now }
+func (s *dialSpacing) startSlowly(now time.Time) { s.queueDelay, s.updatedAt = initialQueueDelay, now }
 
 func (s *dialSpacing) getInterval(now time.Time) time.Duration {
 	if !s.isEnabled.Load() {

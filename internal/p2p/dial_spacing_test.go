@@ -6,7 +6,7 @@ import (
 )
 
 func TestDialIntervalFollowsQueueDelay(t *testing.T) {
-	now, spacing := time.Now(), dialSpacing{minQueueDelay: maxQueueDelay}
+	now, spacing := time.Now(), dialSpacing{minQueueDelay: initialQueueDelay}
 	expectSpacing := func(description string, delay time.Duration, sampleCount int, expected bool) {
 		t.Helper()
 		for range sampleCount {
@@ -17,10 +17,11 @@ func TestDialIntervalFollowsQueueDelay(t *testing.T) {
 		}
 	}
 	spacing.isEnabled.Store(true)
+	expectSpacing("after a start on a busy host", time.Second, 30, true)
 	expectSpacing("behind a proxy", 40*time.Millisecond, 30, false)
 	expectSpacing("on idle hosts", 0, 30, false)
 	expectSpacing("on busy hosts", time.Second, 30, true)
-	now = now.Add(3 * queueDelayHalfLife)
+	now = now.Add(5 * queueDelayHalfLife)
 	expectSpacing("without recent samples", 0, 0, false)
 	spacing.startSlowly(now)
 	expectSpacing("after a partition", 0, 0, true)
