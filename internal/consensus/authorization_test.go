@@ -213,6 +213,7 @@ func TestOnlyAQuorumOfAuthenticTimeoutsEndsAView(t *testing.T) {
 		timeout := &protocol.Timeout{Share: v.Signers[signer.Node].Sign(view.TimeoutMessage(v.GenesisHash)), Status: status}
 		v.Deliver(sender, wire.KindTimeout, timeout, v.victim)
 	}
+	deliverTimeout(v.victim, v.victim)
 	deliverTimeout(v.Hosts[2], v.Hosts[2])
 	if deliverTimeout(v.leader, v.Hosts[3]); v.victim.View() != view {
 		t.Fatal("two valid timeouts of four ended the view")

@@ -1,9 +1,12 @@
 package consensus
 
 import (
+	"errors"
+
 	"marlowe.example/marrow/internal/chain"
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/pipeline"
 	"marlowe.example/marrow/internal/replica/consensus/pacemaker"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/signer"
@@ -16,6 +19,11 @@ func (e *Engine) HandleProgress(view types.View) { e.pacemaker.RecordProgress(e.
 
 // HandleStreamFailure reports that the leader of view does not deliver an acceptable block.
 func (e *Engine) HandleStreamFailure(view types.View, err error) {
+	if errors.Is(err, pipeline.ErrSlowLeader) {
+		e.pacemaker.Complain(view, err.Error())
+		e.trigger.RunSoon()
+		return
+	}
 	e.refuseView(view, "the leader's block was not accepted: "+err.Error())
 }
 
@@ -73,8 +81,7 @@ func (e *Engine) sendTimeout(actions *pacemaker.Actions) {
 			e.Peers.SendTo(node, wire.KindTimeout, payload)
 		}
 	}
-	// A leader that answers is only slow, and relays would add to its load.
-	if e.Peers.GetHealth(e.turn.Leader) == peers.Down {
+	if actions.NeedsRelay {
 		e.relay.subscribe(true)
 	}
 }

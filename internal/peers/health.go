@@ -67,10 +67,13 @@ func (t *Table) isUnanswered(target *instance, limit time.Duration) bool {
 	return target.isProbed && t.ctx.Elapsed()-target.probedAt > limit
 }
 
-// IsSilent reports whether node is connected, but its answer to a probe is long overdue.
-func (t *Table) IsSilent(node types.NodeID) bool {
-	preferred := t.findPreferred(node)
-	return preferred != nil && t.isUnanswered(preferred, 2*t.getProbeTimeout())
+// GetSilence returns for how long a connected validator that votes has left a probe
+// unanswered, and zero for any other.
+func (t *Table) GetSilence(node types.NodeID) time.Duration {
+	if preferred := t.findPreferred(node); preferred != nil && preferred.role.CanVote() && preferred.isProbed {
+		return t.ctx.Elapsed() - preferred.probedAt
+	}
+	return 0
 }
 
 // ListValidators returns the validators whose health is worst or better.
@@ -100,4 +103,10 @@ func (t *Table) SampleLive(count int) []wire.Peer {
 	}
 	sample := slices.Concat(byHealth[:]...)
 	return sample[:min(len(sample), count)]
+}
+
+// IsSilent reports whether node is connected, but its answer to a probe is long overdue.
+func (t *Table) IsSilent(node types.NodeID) bool {
+	preferred := t.findPreferred(node)
+	return preferred != nil && t.isUnanswered(preferred, 2*t.getProbeTimeout())
 }

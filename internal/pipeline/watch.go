@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"errors"
 	"fmt"
 	"time"
 )
@@ -16,6 +17,9 @@ const (
 	// minSealedSlots applies to a leader that took over too late to be judged before its seal.
 	minSealedSlots = 0.25
 )
+
+// ErrSlowLeader reports a leader whose unsealed block is valid so far, but omits too many batches.
+var ErrSlowLeader = errors.New("the leader is slow")
 
 // watchOrder reminds the leader of the batches that it has not ordered, and reports a
 // leader that orders too few. That happens early in the slot, so that the next leader
@@ -33,7 +37,7 @@ func (p *Pipeline) watchOrder(r *reception) {
 	if p.checkOrderRate(r) != nil {
 		p.batches.ConcludeVerification(func() {
 			if err := p.checkOrderRate(r); err != nil && isOpen() {
-				p.OnFailure(r.view, err)
+				p.OnFailure(r.view, fmt.Errorf("%w: %w", ErrSlowLeader, err))
 			}
 		})
 	}

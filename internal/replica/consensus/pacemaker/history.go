@@ -18,6 +18,15 @@ const (
 	// view changes that need it.
 	maxScaleWithFinality = 2
 
+	// maxMeasuredScale bounds what one slow view change can cause. From overloadScale on,
+	// the network counts as overloaded.
+	maxMeasuredScale = 4
+	overloadScale    = 2
+
+	// After maxOptionalViewChanges without finality, a view is no longer ended merely to save
+	// time. Wrong verdicts could otherwise change views as fast as the network allows.
+	maxOptionalViewChanges = 8
+
 	// A leader that has failed counts as slow for suspensionSlots, and for twice as
 	// long after each further failure.
 	suspensionSlots        = 32
@@ -28,6 +37,8 @@ const (
 type history struct {
 	// scale multiplies the limits.
 	scale float64
+	// failedViewCount counts the views that were left since the last finalized block.
+	failedViewCount int
 	// failures has the leaders that answered probes, but did not finalize their last view.
 	failures map[types.NodeID]failure
 }
@@ -46,11 +57,19 @@ func (p *Pacemaker) recordOutcome(now time.Duration) {
 	h, view := &p.history, &p.view
 	if view.hasFinality {
 		delete(h.failures, view.Leader)
+		h.failedViewCount = 0
 		h.scale = min(max(h.scale*scaleDecay, view.usage*scaleGrowth, 1), max(h.scale, maxScaleWithFinality))
 		return
 	}
+	h.failedViewCount++
+	// A view change is one round of signatures, like each step of a view. A much longer
+	// one measures a halt instead.
+	if view.timeout != nil && now-view.timeout.startedAt < stallSlots*p.slot {
+		usage := float64(now-view.timeout.startedAt) / float64(p.getIdleLimit())
+		h.scale = max(h.scale, min(usage*scaleGrowth, maxMeasuredScale))
+	}
 	hasFailed := view.timeout != nil && (view.timeout.isLate || view.timeout.isRefusal)
-	if !hasFailed || p.detector.GetHealth(view.Leader) >= peers.Behind {
+	if !hasFailed || p.assessLeader(now, view.Leader) >= peers.Behind {
 		return
 	}
 	previous := h.failures[view.Leader]
@@ -66,10 +85,14 @@ func (p *Pacemaker) recordOutcome(now time.Duration) {
 	}
 }
 
-// assessLeader adds the performance of node as a leader to the detector's verdict.
+// assessLeader adds to the detector's verdict the performance of node as a leader, and
+// the scale, which follows a sudden overload sooner than the detector's round trips do.
 func (p *Pacemaker) assessLeader(now time.Duration, node types.NodeID) peers.Health {
-	if now < p.history.failures[node].suspendedUntil {
-		return max(p.detector.GetHealth(node), peers.Slow)
+	health, silence := p.detector.GetHealth(node), p.detector.GetSilence(node)
+	mayStillAnswer := silence > 0 && silence < p.history.scaleLimit(p.slot/2)-p.slot/4
+	isSuspended := now < p.history.failures[node].suspendedUntil
+	if (health == peers.Down && mayStillAnswer) || (health == peers.Healthy && isSuspended) {
+		return peers.Slow
 	}
-	return p.detector.GetHealth(node)
+	return health
 }

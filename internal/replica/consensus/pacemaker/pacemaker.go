@@ -21,7 +21,7 @@ type Detector interface {
 	GetHealth(node types.NodeID) peers.Health
 	ListValidators(worst peers.Health) types.Bitmap
 	ListSkipping(view types.View) types.Bitmap
-	IsSilent(node types.NodeID) bool
+	GetSilence(node types.NodeID) time.Duration
 	TypicalRoundTrip() time.Duration
 	ListByStake() []types.NodeID
 }
@@ -43,6 +43,9 @@ type Actions struct {
 	// Share, unless nil, is sent to Recipients.
 	Share      *bls.Share
 	Recipients []types.NodeID
+	// NeedsRelay asks peers to pass on the messages of a leader that seems down. For one
+	// that is only slow, relays would add to its load.
+	NeedsRelay bool
 	// AdvanceBy is the time of the next timer.
 	AdvanceBy time.Duration
 }
@@ -67,8 +70,8 @@ type viewState struct {
 	hasProbed bool
 	survey    surveyState
 
-	// refusal is a reason to time out that another state machine has given.
-	refusal string
+	// refusal and complaint are the reasons given to Refuse and Complain.
+	refusal, complaint string
 	// timeout is nil until the validator times out.
 	timeout *timeoutState
 }
@@ -121,6 +124,13 @@ func (p *Pacemaker) RecordProposal(now time.Duration, view types.View) {
 func (p *Pacemaker) Refuse(view types.View, reason string) {
 	if view == p.view.View {
 		p.view.refusal = cmp.Or(p.view.refusal, reason)
+	}
+}
+
+// Complain is like Refuse for a leader that is only too slow. It has no effect under overload.
+func (p *Pacemaker) Complain(view types.View, reason string) {
+	if view == p.view.View {
+		p.view.complaint = cmp.Or(p.view.complaint, reason)
 	}
 }
 
@@ -187,20 +197,28 @@ func (p *Pacemaker) findCause(in Input) cause {
 	view, health := &p.view, p.assessLeader(in.Now, p.view.Leader)
 	idleAt, lateAt := p.getDeadlines()
 	isProgressing := view.hasProgress && in.Now < p.getProbeTime()
-	isCheapToReplace := !view.hasProgress || (!view.hasProposal && in.Now < view.SealAt-p.slot/4)
+	isEarly := !view.hasProgress || (!view.hasProposal && in.Now < view.SealAt-p.slot/4)
+	// Under overload every leader looks slow, and a view change takes as long as a block.
+	isCheapToReplace := p.history.scale < overloadScale
 	switch {
 	case in.MustSkip:
 		return cause{reason: "the view is skipped"}
-	case p.isBlockedByRecovery():
-		return cause{reason: "the view needs validators that skip it"}
 	case view.refusal != "":
 		return cause{reason: view.refusal, isRefusal: true}
 	case in.Now >= idleAt:
 		return cause{reason: "the leader makes no progress", isLate: true}
 	case in.Now >= lateAt:
 		return cause{reason: "the leader has not finalized in time", isLate: true}
-	case health >= peers.Behind && !isProgressing, health == peers.Slow && isCheapToReplace && !p.IsStalled(in.Now):
+	case health >= peers.Behind && !isProgressing:
 		return cause{reason: "the leader is " + health.String()}
+	case p.history.failedViewCount >= maxOptionalViewChanges:
+		return cause{}
+	case p.isBlockedByRecovery():
+		return cause{reason: "the view needs validators that skip it"}
+	case view.complaint != "" && isCheapToReplace:
+		return cause{reason: view.complaint, isRefusal: true}
+	case health == peers.Slow && isEarly && isCheapToReplace && !p.IsStalled(in.Now):
+		return cause{reason: "the leader is slow"}
 	default:
 		return cause{}
 	}

@@ -24,6 +24,7 @@ type script struct {
 	now      time.Duration
 	health   map[types.NodeID]peers.Health
 	skipping types.Bitmap
+	silence  time.Duration
 }
 
 func newScript(t *testing.T) *script {
@@ -35,7 +36,7 @@ func newScript(t *testing.T) *script {
 
 func (s *script) GetHealth(node types.NodeID) peers.Health { return s.health[node] }
 func (s *script) ListSkipping(types.View) types.Bitmap     { return s.skipping }
-func (s *script) IsSilent(node types.NodeID) bool          { return s.health[node] == peers.Down }
+func (s *script) GetSilence(types.NodeID) time.Duration    { return s.silence }
 func (s *script) TypicalRoundTrip() time.Duration          { return 0 }
 func (s *script) ListByStake() []types.NodeID              { return peers.SortByStake(s.Set) }
 
@@ -125,6 +126,26 @@ func TestLimitsGrowOncePerLateLeaderAndFallWithFinality(t *testing.T) {
 		s.RecordFinality(s.now)
 	}
 	s.enterViewOf(3)
+	s.expectTimeoutAfter(slot / 4)
+}
+
+func TestSlowViewChangeRaisesTheLimitsAndStopsOptionalOnes(t *testing.T) {
+	s := newScript(t)
+	s.health[0], s.health[1] = peers.Down, peers.Down
+	s.expectTimeoutAfter(0)
+	s.now, s.silence = slot/2, slot/2
+	s.enterViewOf(1)
+	s.Complain(s.view.View, "too few batches")
+	s.expectTimeoutAfter(3 * slot / 4)
+}
+
+func TestOptionalViewChangesBetweenTwoBlocksAreLimited(t *testing.T) {
+	s := newScript(t)
+	s.health[0], s.skipping = peers.Slow, types.NewBitmap(0)
+	for range maxOptionalViewChanges {
+		s.expectTimeoutAfter(0)
+		s.enterViewOf(0)
+	}
 	s.expectTimeoutAfter(slot / 4)
 }
 

@@ -61,7 +61,8 @@ func (p *Pacemaker) repeatTimeout(in Input) Actions {
 	}
 	if in.Now >= timeout.repeatAt {
 		actions.Share, actions.Recipients = timeout.share, p.listRecipients(in.Now)
-		timeout.repeatAt = in.Now + 2*p.detector.TypicalRoundTrip() + p.slot/16<<min(timeout.sendCount, 2)
+		actions.NeedsRelay = p.assessLeader(in.Now, p.view.Leader) == peers.Down
+		timeout.repeatAt = in.Now + 2*p.detector.TypicalRoundTrip() + min(p.history.scaleLimit(p.slot/16<<min(timeout.sendCount, 2)), p.slot/4)
 		timeout.sendCount++
 	}
 	actions.AdvanceBy = timeout.repeatAt
@@ -105,7 +106,10 @@ func (p *Pacemaker) probeValidatorBatch(in Input) []types.NodeID {
 	if stallDuration < p.slot*2/5 || in.Now < survey.nextBatchAt || !in.IsActive {
 		return nil
 	}
-	if stallDuration < stallSlots*p.slot && !slices.ContainsFunc(p.listLeaders(p.view.View), p.detector.IsSilent) {
+	isSilent := func(node types.NodeID) bool {
+		return p.detector.GetSilence(node) > p.slot/2 && p.assessLeader(in.Now, node) == peers.Down
+	}
+	if stallDuration < stallSlots*p.slot && !slices.ContainsFunc(p.listLeaders(p.view.View), isSilent) {
 		return nil
 	}
 	remaining := p.detector.ListByStake()[survey.probedCount:]
