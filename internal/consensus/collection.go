@@ -44,6 +44,14 @@ func (c *collection) listCollectors(proposal *protocol.Proposal) (collectors []w
 	return collectors
 }
 
+// collectIfNamed starts collecting if another leader's proposal names this validator. The
+// caller has verified its certificates, which the announcements repeat.
+func (c *collection) collectIfNamed(proposal *protocol.Proposal) {
+	if !c.Peers.IsSelf(proposal.Leader) && slices.ContainsFunc(proposal.Collectors, c.Peers.IsSelf) {
+		c.tallies.CollectView(proposal, c.turn.Set)
+	}
+}
+
 // collectVotes asks for the votes for an earlier view's permit(J).
 func (c *collection) collectVotes(permitted *protocol.Proof) {
 	c.runJobs(c.tallies.CollectVotes(permitted, c.turn.View, c.turn.Set))

@@ -100,6 +100,7 @@ func (l *leader) sendProposal() *verified.Proposal {
 	proposal.Signature = l.TransportKey.SignMessage(proposal.BuildSignedMessage(l.ctx.GenesisHash))
 	checked, err := l.newVerifier().VerifyProposal(proposal)
 	assert.That(err == nil, "the own proposal is invalid: %v", err)
+	l.collection.tallies.CollectView(proposal, l.turn.Set)
 	l.ctx.LogStep("proposed", &proposal.Header)
 	l.Peers.Broadcast(wire.KindProposal, codec.Encode(proposal))
 	return checked

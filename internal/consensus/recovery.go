@@ -11,9 +11,11 @@ import (
 func (e *Engine) buildRecoveryInput() recovery.Input {
 	self, isRegistered := e.Peers.Self()
 	validator := e.turn.Set.Find(self)
+	hasKeys := isRegistered && validator != nil && e.Signer.HasKey(validator.Key) &&
+		e.Chain.Registry().Validators[self].TransportKey == e.TransportKey.PublicKey()
 	return recovery.Input{
 		Now: e.ctx.Elapsed(), Role: e.Peers.Role(), Self: self, Turn: e.turn, Status: e.status,
-		IsValidator: isRegistered && validator != nil && e.Signer.HasKey(validator.Key),
+		IsValidator: hasKeys,
 		IsCurrent:   e.storage.isCurrent,
 	}
 }

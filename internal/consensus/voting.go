@@ -63,11 +63,9 @@ func (e *Engine) acceptProposal(sender wire.Peer, proposal *verified.Proposal) {
 		return
 	}
 	e.pacemaker.RecordProposal(e.ctx.Elapsed(), message.View)
-	if self := e.Peers.SelfPeer(); sender == self || slices.Contains(collectors, self) {
-		e.collection.tallies.CollectView(message, e.turn.Set)
-	}
 	if len(message.Certificates) == 0 {
 		e.Pipeline.Seal(sender, message.View, message.Seal)
+		e.collection.collectIfNamed(message)
 		e.relay.forwardProposal(sender, message)
 		return
 	}
@@ -75,11 +73,12 @@ func (e *Engine) acceptProposal(sender wire.Peer, proposal *verified.Proposal) {
 	e.pending.addMessage(&pendingMessage{sender: sender, content: message, isRequest: true}, source)
 }
 
-// finishProposal continues with the proposal of a justified block. It is relayed only
-// now, because a recipient would blame this node for a forged certificate.
+// finishProposal continues with the proposal of a justified block. It is relayed and
+// collected only now, because a recipient would blame this node for a forged certificate.
 func (e *Engine) finishProposal(resolved *pendingMessage, proposal *protocol.Proposal) {
 	if resolved.isAdopted {
 		e.voter.HandleSource(proposal.View, resolved.proof)
+		e.collection.collectIfNamed(proposal)
 		e.relay.forwardProposal(resolved.sender, proposal)
 	}
 }
