@@ -68,15 +68,17 @@ func (y *stateSync) observeHeader(header *types.Header) {
 func (y *stateSync) probeIfUseful(claimedHeight uint64) {
 	tip := y.chain.Finality().Header
 	isFarBehind := claimedHeight > tip.Height+y.SnapshotIntervalBlocks
-	if y.probe != nil || y.download != nil || y.ctx.Elapsed() < y.nextProbeTime || !isFarBehind && !y.replay.isStalled() {
+	if y.download != nil || y.ctx.Elapsed() < y.nextProbeTime || !isFarBehind && !y.replay.isStalled() {
 		return
 	}
 	peers, _ := y.pool.listAvailable(func(peer wire.Peer) bool { return y.getPeerHeight(peer) > tip.Height+1 })
 	if peers = peers[:min(len(peers), maxProbedPeers)]; len(peers) == 0 {
 		return
 	}
-	probe := &snapshotProbe{pendingCount: len(peers), deadline: y.ctx.Elapsed() + y.ctx.Slot/4}
-	y.probe = probe
+	// A probe without an offer asks again, because its requests may have been lost.
+	probe := cmp.Or(y.probe, &snapshotProbe{})
+	probe.pendingCount, probe.deadline = probe.pendingCount+len(peers), y.ctx.Elapsed()+y.ctx.Slot/4
+	y.probe, y.nextProbeTime = probe, y.ctx.Elapsed()+probeIntervalSlots*y.ctx.Slot
 	y.ctx.After(y.ctx.Slot/4, y.pool.onChange)
 	for _, peer := range peers {
 		request := &snapshotRequest{isProbe: true, height: tip.Height, pathHeight: y.getCheckpointHeight()}

@@ -121,3 +121,17 @@ func TestChainAheadOfCorrectedClocksFinalizesAndReturnsToRealTime(t *testing.T) 
 	s.WaitWithin(finalityTarget, "outcome of the transfer", func() bool { return !s.hasPendingRequest() })
 	s.WaitWithin(5*jumpSlots*Slot, "block time at real time", func() bool { return getLead() <= 0 })
 }
+
+func TestSnapshotProbeIsRepeatedIfItsRequestsAreLost(t *testing.T) {
+	s := startScript(t, Config{})
+	lagging := s.Hosts[0]
+	lagging.Kill()
+	s.WaitForBlocks(64, s.Hosts[1:]...)
+	s.DropKinds(wire.KindSyncResponse)
+	undo := s.DropKinds(wire.KindSnapshotRequest)
+	lagging.Start()
+	height := lagging.Height()
+	s.RunFor(2 * Slot)
+	undo()
+	s.WaitWithin(4*Slot, "snapshot sync", func() bool { return lagging.Height() > height })
+}
