@@ -16,20 +16,12 @@ import (
 // longReplayBlocks exceeds the distance from the older snapshot to the tip.
 const longReplayBlocks = 1024
 
-// Open brings state, which is at genesis, to the store's tip: it restores the
+// Open brings state, which is newly opened, to the store's tip: it restores the
 // newest intact snapshot and replays the blocks after it. The tip is lowered
 // below a damaged block, which sync then fetches again. It blocks.
 func Open(ctx *loop.Context, blocks *store.Store, state *ledger.Ledger) (*Chain, error) {
 	c := &Chain{ctx: ctx, store: blocks, ledger: state, fetches: map[types.Hash]fetchState{}, served: map[servedBlock]bool{}}
-	base := newGenesisBase(ctx.Genesis, state)
-	for _, height := range slices.Backward(blocks.ListSnapshots()) {
-		restored, err := c.restoreSnapshot(height)
-		if err == nil {
-			base = restored
-			break
-		}
-		ctx.Logger.Warn("snapshot is not usable", "height", height, "error", err)
-	}
+	base := c.restoreBase()
 	if blockCount := blocks.Tip().Header.Height - base.block.Header.Height; blockCount > longReplayBlocks {
 		ctx.Logger.Warn("no recent snapshot is usable, so the node replays its blocks before it starts", "block_count", blockCount)
 	}
@@ -57,8 +49,17 @@ func newBase(header *types.Header, registry *ledger.Registry, endedSet *types.Va
 	return &candidate{block: &types.Block{Header: *header}, hash: header.Hash(), set: cmp.Or(endedSet, registry.EndedSet, registry.Set), registry: registry}
 }
 
-func newGenesisBase(genesis *types.Genesis, state *ledger.Ledger) *candidate {
-	return newBase(new(genesis.Header()), state.Registry(), nil)
+// restoreBase gives the ledger the newest usable snapshot, or else the genesis state.
+func (c *Chain) restoreBase() *candidate {
+	for _, height := range slices.Backward(c.store.ListSnapshots()) {
+		restored, err := c.restoreSnapshot(height)
+		if err == nil {
+			return restored
+		}
+		c.ctx.Logger.Warn("snapshot is not usable", "height", height, "error", err)
+	}
+	c.ledger.LoadGenesis()
+	return newBase(new(c.ctx.Genesis.Header()), c.ledger.Registry(), nil)
 }
 
 // readEndedSet returns newBase's endedSet. A state without ledger.ProofState holds

@@ -93,17 +93,38 @@ func New(genesis *types.Genesis, scheme bls.Scheme) (*Ledger, error) {
 // Open returns the ledger at height 0. genesis must not change afterwards. A successor's
 // balances are read from genesisFiles.
 func Open(genesis *types.Genesis, scheme bls.Scheme, genesisFiles fs.FS) (*Ledger, error) {
+	l, err := OpenDeferred(genesis, scheme, genesisFiles)
+	if err == nil {
+		l.LoadGenesis()
+	}
+	return l, err
+}
+
+// OpenDeferred is Open without the work per account, which a snapshot makes unnecessary.
+// LoadGenesis or a successful Restore must precede any other use of the ledger.
+func OpenDeferred(genesis *types.Genesis, scheme bls.Scheme, genesisFiles fs.FS) (*Ledger, error) {
 	if err := genesis.Validate(); err != nil {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
 	}
-	balances, err := loadGenesisBalances(genesis, genesisFiles)
-	if err != nil {
-		return nil, err
+	genesisHash := genesis.Hash()
+	l := &Ledger{genesis: genesis, genesisHash: genesisHash, scheme: scheme, signingPrefix: types.BuildSigningPrefix(genesisHash), ids: new(idIndex)}
+	if genesis.Predecessor != nil {
+		// Every start reports damage to the file.
+		balances, err := readSuccessorBalances(genesis, genesisFiles)
+		if err != nil {
+			return nil, err
+		}
+		l.publishState(buildGenesisState(genesis, balances), balances, nil)
 	}
-	head := buildGenesisState(genesis, balances)
-	l := &Ledger{genesis: genesis, genesisHash: head.genesisHash, scheme: scheme, signingPrefix: types.BuildSigningPrefix(head.genesisHash), ids: new(idIndex)}
-	l.publishState(head, balances, nil)
 	return l, nil
+}
+
+// LoadGenesis builds the state at height 0, unless the ledger has a state.
+func (l *Ledger) LoadGenesis() {
+	if l.head == nil {
+		balances := buildFoundingBalances(l.genesis)
+		l.publishState(buildGenesisState(l.genesis, balances), balances, nil)
+	}
 }
 
 // publishState replaces what readers see.

@@ -82,8 +82,8 @@ func (l *Ledger) Restore(source io.Reader, expectedRoot types.Hash) error {
 	if err != nil {
 		return fmt.Errorf("read snapshot: %w", err)
 	}
-	if restored.genesisHash != l.head.genesisHash {
-		return fmt.Errorf("snapshot belongs to network %v, expected %v", restored.genesisHash, l.head.genesisHash)
+	if restored.genesisHash != l.genesisHash {
+		return fmt.Errorf("snapshot belongs to network %v, expected %v", restored.genesisHash, l.genesisHash)
 	}
 	if !restored.version.Rules().HasGovernance {
 		restored.registry.Parameters = l.genesis.Parameters()

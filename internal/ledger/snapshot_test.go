@@ -46,6 +46,20 @@ func TestSnapshotsAndReadsAreIsolatedFromLaterBlocks(t *testing.T) {
 	}
 }
 
+func TestDeferredLedgerTakesASnapshotOrElseTheGenesis(t *testing.T) {
+	chain := testchain.New(testnet.New(testnet.Config{Stakes: []uint64{1, 1}, AccountsPerMember: 1}))
+	appendScatteredTransfers(chain, 3)
+	snapshot := chain.Ledger.Snapshot()
+	encoded := encodeSnapshot(snapshot)
+	for sizeBytes, expectedRoot := range map[int]types.Hash{len(encoded): snapshot.Root, len(encoded) - 1: chain.Blocks[0].Block.Header.ParentStateRoot} {
+		deferred := testnet.Must(ledger.OpenDeferred(chain.Genesis, chain.Scheme, nil))
+		err := deferred.Restore(bytes.NewReader(encoded[:sizeBytes]), snapshot.Root)
+		assertEqual(t, "success of Restore", err == nil, sizeBytes == len(encoded))
+		deferred.LoadGenesis()
+		assertEqual(t, "state root", deferred.Snapshot().Root, expectedRoot)
+	}
+}
+
 func TestRestoreRefusesEveryChangedOrMissingByte(t *testing.T) {
 	chain := testchain.New(testnet.New(testnet.Config{Stakes: []uint64{1, 1}, AccountsPerMember: 1}))
 	appendScatteredTransfers(chain, 19)

@@ -115,11 +115,8 @@ func (r *Registry) exportObservers() (observers []types.GenesisObserver) {
 	return observers
 }
 
-// loadGenesisBalances returns the balances at height 0, in the order of ListMembers.
-func loadGenesisBalances(genesis *types.Genesis, genesisFiles fs.FS) (*balanceTable, error) {
-	if genesis.Predecessor == nil {
-		return buildFoundingBalances(genesis), nil
-	}
+// readSuccessorBalances returns the balances at height 0, in the order of ListMembers.
+func readSuccessorBalances(genesis *types.Genesis, genesisFiles fs.FS) (*balanceTable, error) {
 	if genesisFiles == nil {
 		return nil, fmt.Errorf("a successor genesis needs its %s", types.GenesisBalancesFile)
 	}

@@ -203,12 +203,15 @@ func (l *Log) ReadWithBuffer(location Location, buffer *[]byte) ([]byte, error) 
 }
 
 // ReadAt is like Read for the record that starts at offset.
-func (l *Log) ReadAt(offset uint64) ([]byte, error) {
+func (l *Log) ReadAt(offset uint64) ([]byte, error) { return l.ReadAtWithBuffer(offset, new([]byte)) }
+
+// ReadAtWithBuffer is like ReadWithBuffer for the record that starts at offset.
+func (l *Log) ReadAtWithBuffer(offset uint64, buffer *[]byte) ([]byte, error) {
 	location, err := locateRecord(l.file, offset, l.size)
 	if err != nil {
 		return nil, err
 	}
-	return l.Read(location)
+	return l.ReadWithBuffer(location, buffer)
 }
 
 // Close closes the file without a Sync.

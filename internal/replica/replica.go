@@ -112,7 +112,7 @@ func (r *Replica) openChain() (err error) {
 		return err
 	}
 	r.closers = append(r.closers, r.Store.Close)
-	if r.Ledger, err = ledger.Open(r.config.Genesis, r.config.Scheme, r.config.GenesisFiles); err != nil {
+	if r.Ledger, err = ledger.OpenDeferred(r.config.Genesis, r.config.Scheme, r.config.GenesisFiles); err != nil {
 		return err
 	}
 	r.Prover = prover.New(prover.Config{

@@ -148,7 +148,8 @@ type snapshotReader struct {
 	log       *recordlog.Log
 	manifest  SnapshotManifest
 	nextIndex uint64
-	unread    []byte
+	// buffer holds the last chunk that was read.
+	buffer, unread []byte
 }
 
 func (r *snapshotReader) loadManifest() error {
@@ -170,7 +171,7 @@ func (r *snapshotReader) loadManifest() error {
 }
 
 func (r *snapshotReader) readChunk(index uint64) ([]byte, error) {
-	chunk, err := r.log.ReadAt(recordlog.FirstOffset + index*(recordlog.FrameBytes+SnapshotChunkBytes))
+	chunk, err := r.log.ReadAtWithBuffer(recordlog.FirstOffset+index*(recordlog.FrameBytes+SnapshotChunkBytes), &r.buffer)
 	return chunk, r.store.handleSnapshotError(r.height, err)
 }
 
