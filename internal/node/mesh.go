@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/p2p"
+	"marlowe.example/marrow/internal/peers"
 	"marlowe.example/marrow/internal/schedule"
 	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
@@ -56,6 +57,16 @@ func (n *node) throttlePeer(peer wire.Peer) {
 // getDisconnectDelay bounds the rate of handshakes and log lines that a peer can
 // cause with invalid messages.
 func (n *node) getDisconnectDelay() time.Duration { return n.replica.Context.Slot / 4 }
+
+// updateDialSpacing repeats, more often until the first query has shown whether consensus runs.
+func (n *node) updateDialSpacing() {
+	n.loop.SetDialSpacing(n.replica.Peers.IsMostStakeActive())
+	interval := n.replica.Context.Slot / 2
+	if n.replica.Peers.Role() == peers.RoleSyncing {
+		interval = n.replica.Context.Slot / 40
+	}
+	n.loop.After(interval, n.updateDialSpacing)
+}
 
 func (n *node) prioritizeLeaders(turn schedule.Turn) {
 	leaders := make([]types.NodeID, preferredLeaderCount)

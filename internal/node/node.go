@@ -182,12 +182,9 @@ func (n *node) serve(index *history.Index) error {
 	}
 	n.options.Logger.Info("node started", "api", listener.Addr(), "peer", n.home.Config.PeerListen, "height", r.Chain.Finality().Header.Height)
 
-	n.loop.SetDialSpacing(true)
 	r.Start()
-	r.Context.RunEvery(r.Context.Slot/2, func() {
-		n.publishReport()
-		n.loop.SetDialSpacing(r.Peers.IsMostStakeActive())
-	})
+	n.updateDialSpacing()
+	r.Context.RunEvery(r.Context.Slot/2, n.publishReport)
 	var services sync.WaitGroup
 	services.Go(n.monitorDiskUsage)
 	services.Go(func() { submissions.Run(n.loop.ctx) })
