@@ -52,6 +52,8 @@ type FinalizedBlock struct {
 // ReplicaStatus is the part of Status that consensus and the host report.
 type ReplicaStatus struct {
 	State State `json:"state" enum:"recovering,active,standby,observer,halted"`
+	// HasSynced says that a recovering node holds every block that a quorum knew after its start.
+	HasSynced bool `json:"-"`
 	// WaitingReason says why finality or recovery waits. It is empty if nothing does.
 	WaitingReason string `json:"waiting_reason"`
 	// MissingIndexes are the validators that finality or recovery waits for, by descending stake.

@@ -14,6 +14,12 @@ const (
 	minOverloadBackoff = 250 * time.Millisecond
 	maxBackoff         = time.Second
 	maxStalledRepeats  = 2
+	// Without overload, the backoff is at most a sixteenth of the time that the call has taken, or
+	// minBackoffLimit. It then adds little to a short outage.
+	outageBackoffDivisor = 16
+	minBackoffLimit      = 200 * time.Millisecond
+	// maxAttemptsPerBackoff keeps a long list of nodes from multiplying the attempts in an outage.
+	maxAttemptsPerBackoff = 3
 	// failbackInterval separates the checks of the first node while another one is preferred.
 	failbackInterval = 5 * time.Second
 )
@@ -45,6 +51,7 @@ type permanentError struct{ error }
 // are not ready.
 func (c *Client) retry(ctx context.Context, try func(*attempt) error) error {
 	nodeCount, index := len(c.endpoints), c.selectFirstNode()
+	startedAt := time.Now()
 	var lastErr error
 	var backoff time.Duration
 	for failureCount, refusalCount := 0, 0; ctx.Err() == nil; {
@@ -61,7 +68,7 @@ func (c *Client) retry(ctx context.Context, try func(*attempt) error) error {
 			break
 		}
 		if current.hasProgressed {
-			failureCount, backoff = 0, 0
+			failureCount, backoff, startedAt = 0, 0, time.Now()
 		}
 		failureCount, refusalCount, lastErr = failureCount+1, refusalCount+1, fmt.Errorf("%s: %w", current.baseURL, err)
 		if !isNodeRefusal(err) {
@@ -74,8 +81,9 @@ func (c *Client) retry(ctx context.Context, try func(*attempt) error) error {
 		if refusalCount == nodeCount || failureCount == c.config.MaxAttempts {
 			return lastErr
 		}
-		if isOverloaded := GetCode(err) == CodeOverloaded; isOverloaded || failureCount%nodeCount == 0 {
-			backoff = waitBackoff(ctx, backoff, isOverloaded)
+		if isOverloaded := GetCode(err) == CodeOverloaded; isOverloaded || failureCount%min(nodeCount, maxAttemptsPerBackoff) == 0 {
+			backoff = computeBackoff(backoff, time.Since(startedAt), isOverloaded)
+			waitBackoff(ctx, backoff)
 		}
 	}
 	if lastErr == nil {
@@ -132,15 +140,18 @@ func isHandshakeError(err error) bool {
 	return isUntrusted || isPlaintext
 }
 
-// waitBackoff doubles previous, sleeps for a random part of it and returns it.
-func waitBackoff(ctx context.Context, previous time.Duration, isOverloaded bool) time.Duration {
-	backoff := min(max(2*previous, minBackoff), maxBackoff)
+// computeBackoff doubles previous, within the limits for a call that has failed for elapsed.
+func computeBackoff(previous, elapsed time.Duration, isOverloaded bool) time.Duration {
 	if isOverloaded {
-		backoff = max(backoff, minOverloadBackoff)
+		return min(max(2*previous, minOverloadBackoff), maxBackoff)
 	}
+	return min(max(2*previous, minBackoff), max(elapsed/outageBackoffDivisor, minBackoffLimit), maxBackoff)
+}
+
+// waitBackoff sleeps for a random part of backoff.
+func waitBackoff(ctx context.Context, backoff time.Duration) {
 	select {
 	case <-time.After(backoff/2 + rand.N(backoff/2)):
 	case <-ctx.Done():
 	}
-	return backoff
 }

@@ -82,6 +82,16 @@ func TestOtherAddressRequiresTokenAndTLS(t *testing.T) {
 	}
 }
 
+func TestSyncedNodeAcceptsTransactionsBeforeItsRecoveryEnds(t *testing.T) {
+	network, node := startNode(t, apitest.Options{})
+	node.SetState(client.StateRecovering)
+	node.HasSynced.Store(true)
+	results := testnet.Must(node.Client.Submit(t.Context(), network.SignTransfer(0, 1, "a", 1, 0)))
+	apitest.AssertEqual(t, "status of the transfer", results[0].Outcomes[0].Status, types.StatusPending)
+	assertCode(t, serveRequest(node, "GET", "/readyz", ""), client.CodeRecovering)
+	assertCode(t, serveRequest(node, "GET", "/v1/members", ""), client.CodeRecovering)
+}
+
 func TestStateDecidesWhatIsServed(t *testing.T) {
 	var clockOffset atomic.Int64
 	network, node := startNode(t, apitest.Options{

@@ -33,6 +33,9 @@ type policy struct {
 	limiter                             *limiter.Limiter
 	isServedInRecovery, isRefusedInHalt bool
 	isStream                            bool
+	// isServedAfterSync is set if the route needs only the first recovery query. The rest of
+	// recovery protects the key, and can take several blocks.
+	isServedAfterSync bool
 	// needsWorker is set if a response can take many milliseconds of CPU time.
 	needsWorker bool
 	// checkPrefix, unless nil, can refuse a request by the first minBulkRequestBytes of its body.
@@ -50,7 +53,7 @@ func (s *Server) newPolicies() policies {
 	return policies{
 		status:    &policy{limiter: newReadPolicy("status requests", maxStatusRequests).limiter, isServedInRecovery: true},
 		evidence:  &policy{limiter: limiter.New("evidence requests", maxEvidenceRequests, 0, 0), isServedInRecovery: true},
-		submit:    &policy{limiter: limiter.New("submissions", maxSubmissions, 0, 0), isRefusedInHalt: true, checkPrefix: s.checkCapacity},
+		submit:    &policy{limiter: limiter.New("submissions", maxSubmissions, 0, 0), isServedAfterSync: true, isRefusedInHalt: true, checkPrefix: s.checkCapacity},
 		stream:    &policy{limiter: limiter.New("streams", maxStreams, 0, 0), isStream: true},
 		pointRead: newReadPolicy("reads", maxPointReads),
 		pageRead:  newReadPolicy("bulk reads", maxPageReads),
@@ -78,6 +81,9 @@ func (s *Server) serveWithPolicy(p *policy, w http.ResponseWriter, r *http.Reque
 
 func (s *Server) checkState(p *policy, r *http.Request) error {
 	status := s.config.Node.GetStatus()
+	if status.State == apitypes.StateRecovering && status.HasSynced && p.isServedAfterSync {
+		status.State = apitypes.StateObserver
+	}
 	isRefused := status.State == apitypes.StateRecovering && !p.isServedInRecovery || status.State == apitypes.StateHalted && p.isRefusedInHalt
 	if isRefused || r.Header.Get(apitypes.RequireReadyHeader) == "true" {
 		if err := s.checkReadiness(status.State); err != nil {

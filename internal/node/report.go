@@ -31,7 +31,7 @@ func (n *node) publishReport() {
 	r := n.replica
 	consensus, traffic := r.Consensus.BuildReport(), n.loop.Stats()
 	status := apitypes.ReplicaStatus{
-		State: apitypes.State(consensus.Role.String()), WaitingReason: consensus.WaitingReason,
+		State: apitypes.State(consensus.Role.String()), HasSynced: consensus.Role.CanVote(), WaitingReason: consensus.WaitingReason,
 		View: consensus.View, Leader: consensus.Leader, PeerCount: traffic.PeerCount, PeerHeight: r.Peers.FindMaxHeight(),
 		ConnectedStakeRatio:     float64(n.sumConnectedStake()) / float64(consensus.TotalStake),
 		DuplicatedStakeRatio:    float64(consensus.DuplicatedStake) / float64(consensus.TotalStake),

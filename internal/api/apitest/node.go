@@ -55,6 +55,7 @@ type Node struct {
 	// IsSkippingBlocks hides new blocks from the pending table, as a snapshot sync does.
 	IsSkippingBlocks atomic.Bool
 	ForkReport       atomic.Pointer[types.ForkReport]
+	HasSynced        atomic.Bool
 
 	network        *Network
 	options        Options
@@ -128,7 +129,7 @@ func (n *Node) HaltOnFork(height uint64) {
 
 // GetStatus implements api.Node.
 func (n *Node) GetStatus() client.ReplicaStatus {
-	return client.ReplicaStatus{State: *n.state.Load(), DisputedHeight: n.disputedHeight.Load()}
+	return client.ReplicaStatus{State: *n.state.Load(), HasSynced: n.HasSynced.Load(), DisputedHeight: n.disputedHeight.Load()}
 }
 
 // GetForkReport implements api.Node.
