@@ -29,7 +29,7 @@ func (d *dialer) dialAddress(target *dialTarget, isProbe bool) error {
 			return fmt.Errorf("%w: the peer's directory does not list the local transport key %s", errProtocol, m.identity.Key)
 		}
 		d.recordHello(target, remote.sender, time.Since(connectedAt), roundTrip)
-		m.confirmStall(remote.sender)
+		m.confirmStall(remote.sender, target.hasFailed || connectedAt.Sub(startedAt) >= minStallDuration)
 		// A probe never yields, because the claim of an inbound handshake can be forged.
 		isYielding := !isProbe && m.shouldYield(remote.sender, startedAt)
 		if remote.sender == m.identity || m.isConnected(remote.sender) || isYielding {

@@ -54,12 +54,12 @@ type dialTarget struct {
 	peer           wire.Peer
 	isIdentified   bool
 	isDialing      bool
-	hasFailed      bool
 	hasWarned      bool
 	attemptCount   int
 	nextDialAt     time.Time
 	phaseStartedAt time.Time
-	// failureCount changes only between dials, so a dial reads it without the mutex.
+	// hasFailed and failureCount change only between dials, so a dial reads them without the mutex.
+	hasFailed    bool
 	failureCount int
 }
 

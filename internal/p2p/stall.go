@@ -35,7 +35,9 @@ func (m *Mesh) hasWorkingConnection(peer wire.Peer) bool {
 
 // confirmStall is called when remote has answered a dial. If its connection remains stalled, the
 // idle connections have probably been dropped too, and heartbeats expose them before they are needed.
-func (m *Mesh) confirmStall(remote identity) {
+// That does not follow if remote wasUnreachable: after a partition, packet loss alone keeps one of
+// many connections stalled.
+func (m *Mesh) confirmStall(remote identity, wasUnreachable bool) {
 	peer, isListed := m.findPeer(remote)
 	c := m.findConnection(peer)
 	if !isListed || c == nil || !c.isStalled.Load() || !c.checkStall() || m.hasRecentStateLoss() {
@@ -48,7 +50,7 @@ func (m *Mesh) confirmStall(remote identity) {
 	}
 	if c.socket.measureStall() < minStallDuration+stallConfirmationDelay {
 		c.isStalled.Store(false)
-	} else if !m.hasRecentStateLoss() {
+	} else if !wasUnreachable && !m.hasRecentStateLoss() {
 		m.stateLossAt.Store(new(time.Now()))
 		m.logWarning("replacing a stalled connection to a reachable peer; a firewall may have lost its state", "node", peer.Node)
 		for _, other := range m.listConnections() {
