@@ -150,7 +150,11 @@ type proofKey struct {
 
 // recordProof records a verified proof once, and returns the hash of the proven block.
 func (g *Generator) recordProof(node int, proof *types.FinalityProof) types.Hash {
-	key := proofKey{proof.ProvenHeader().Hash(), proof.Certificates[len(proof.Certificates)-1].Signature}
+	key := proofKey{provenHash: proof.ProvenHeader().Hash()}
+	// A block that a later one commits to needs no certificate.
+	if count := len(proof.Certificates); count > 0 {
+		key.lastSignature = proof.Certificates[count-1].Signature
+	}
 	if _, isRecorded := g.recordedProofs.LoadOrStore(key, proof.ProvenHeader().Height); !isRecorded {
 		record.Proofs.Append(g.Writer, record.Proof{Time: record.Now(), Node: node, Finality: proof})
 	}
