@@ -56,4 +56,19 @@ cache the levels from 4 up, 4.5 bytes per block against 72 for all levels, and r
 | The same, with the steps verified while the transfer waits for its block | +0.02, +0.03, +0.03 s, for a transfer that waits 1.4 s |
 | Empty node until `active` | 3.9 to 6.0 s in nine runs |
 
-Decoding a certificate's keys on all cores gave no measurable gain there (30 to 39 ms against 31 ms for a whole verification), so it was dropped.
+Decoding a certificate's keys on all cores gave no measurable gain there (30 to 39 ms against 31 ms for a whole verification), so it was dropped at first.
+
+## The whole command
+
+The in-process benchmark hid most of the cost of `marrow verify`. With 640 equal validators who all sign, on the same shared machine (medians of 15
+alternating runs from a checkpoint, and of 3 from genesis):
+
+| Receipt | Cores | Before | Keys on all cores, proofs of possession in batches of 8 | Also the changes below |
+| --- | --- | --- | --- | --- |
+| 4 KB, from a checkpoint | 32, 2, 1 | 100, 85, 89 ms | 65, 73, 81 ms | 49, 52, 79 ms |
+| 338 KB, full turnover, from genesis | 32, 2, 1 | 293, 576, 1,023 ms | 244, 483, 838 ms | 218, 396, 722 ms |
+
+The last column postpones the first garbage collection, decodes the checkpoint beside the genesis, and finds the genesis's missing fields with the faster
+JSON decoder. These were not timed separately. A wrong guess: the workbook library's 10 ms of initialization were 2 ms and the first collection.
+
+The 338 KB stay. 219 KB are each new validator's key and proof of possession, once. Without indentation the file has 299 KB, which is not worth an unreadable receipt.

@@ -28,3 +28,13 @@ of the validity window, about 150 at the default slot, and shares the scan betwe
 
 Evidence of the first release can aggregate a key whose proof of possession no node has kept. Such a record and a forgery by withdrawn keys have
 the same form, so either both verify from genesis or neither does. A wrong conviction is worse, so they need a checkpoint.
+
+## Refusals, expiry after a halt, and fork reports
+
+- A node that refuses a signed transfer can keep it. Waiting for a proven expiry would cost every typing error 2.5 minutes, and a second node's refusal proves
+  nothing. Commands therefore check the key and the accounts before they send, and report a later refusal as unknown.
+- 2,000 calls that expired together made 16,075 reads, because they shared the blocks but not the search for the window. Now any number makes 83. With
+  75 blocks of 8,000 transfers, 10,000 calls take 0.8 s on 2 cores, without a network.
+- Fork reports follow the rule of evidence for keys of version 1. Nodes are exempt, because their reports' sets come from their own ledger.
+- An export accepted a report if a branch extended its home's chain. That does not bind the set: withdrawn keys could invent one, with valid proofs of
+  possession, and take any later validator's deposit. The export now compares the sets' hashes.

@@ -85,6 +85,9 @@ func New(config testnet.Config, scenario Scenario) *Fork {
 	return fork
 }
 
+// AddVoter makes validator sign the blocks of later calls of AppendSteps.
+func (s *Side) AddVoter(validator types.NodeID) { s.voters = append(s.voters, validator) }
+
 // AppendCommonSteps is AppendSteps for blocks that are the same on both sides.
 func (s *Side) AppendCommonSteps(steps ...Step) {
 	ownVoters := s.voters
