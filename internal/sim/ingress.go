@@ -184,7 +184,7 @@ func (h *Host) lacksAvailableBlock() bool {
 			isStored := slices.ContainsFunc(h.cluster.listHosts((*Host).IsRunning), func(other *Host) bool {
 				otherMissing, _ := other.Replica().Store.ListMissing()
 				// Instances of one key do not connect.
-				isSource := other.isCorrect() && !other.hasLeft() && other.Node != h.Node
+				isSource := other.isCorrect() && !other.hasLeft() && other.Node != h.Node && height <= other.Height()
 				return isSource && height > other.Replica().Store.PrunedHeight() && !interval.Set(otherMissing).Contains(height)
 			})
 			if _, err := h.Replica().Store.ReadVotes(height); err != nil || isStored || height <= h.Replica().Store.PrunedHeight() || height > h.cluster.maxPrunedHeight {
