@@ -150,7 +150,7 @@ func (p *process) CallPeers(_ context.Context, requests []ingress.PeerRequest) (
 	replies := make([][]byte, len(requests))
 	for index, request := range requests {
 		for _, other := range p.cluster.listHosts((*Host).isResponsive) {
-			if other.Node == request.Validator && p.host.isConnectedTo(other) {
+			if !p.isStopped && other.Node == request.Validator && p.host.isConnectedTo(other) {
 				replies[index] = other.serveLookup(request.Payload)
 			}
 		}
@@ -183,8 +183,7 @@ func (h *Host) lacksAvailableBlock() bool {
 		for height := heights.First; height <= heights.Last; height++ {
 			isStored := slices.ContainsFunc(h.cluster.listHosts((*Host).IsRunning), func(other *Host) bool {
 				otherMissing, _ := other.Replica().Store.ListMissing()
-				// Instances of one key do not connect.
-				isSource := other.isCorrect() && !other.hasLeft() && other.Node != h.Node && height <= other.Height()
+				isSource := other.isCorrect() && !other.hasLeft() && height <= other.Height()
 				return isSource && height > other.Replica().Store.PrunedHeight() && !interval.Set(otherMissing).Contains(height)
 			})
 			if _, err := h.Replica().Store.ReadVotes(height); err != nil || isStored || height <= h.Replica().Store.PrunedHeight() || height > h.cluster.maxPrunedHeight {
