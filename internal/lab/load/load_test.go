@@ -84,3 +84,21 @@ func TestBalanceCheckDetectsLostAndRepeatedTransfers(t *testing.T) {
 		}
 	}
 }
+
+func TestProofWithoutCertificatesIsRecordedOnce(t *testing.T) {
+	directory := t.TempDir()
+	writer, err := record.NewWriter(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	g := &Generator{Config: Config{Writer: writer}}
+	proof := &types.FinalityProof{Justification: types.Justification{Header: types.Header{Height: 7}}}
+	g.recordProof(0, proof)
+	g.recordProof(1, proof)
+	if err := writer.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if proofs, err := record.Proofs.ReadAll(directory); err != nil || len(proofs) != 1 || proofs[0].Finality.Header != proof.Header {
+		t.Errorf("recorded proofs are %+v with error %v, expected one at height 7", proofs, err)
+	}
+}
