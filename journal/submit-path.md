@@ -16,8 +16,8 @@ Paths per transfer were not built or measured.
 
 ## Waking waiters
 
-A history lookup first indexes the new block, so waiters do not use it. One pass over the block resolves the pending table, and one
-closed channel wakes all requests. With 400,000 items, 25,000 of them pending here, a map lookup per item took 27 to 30 ms.
+A history lookup first indexes the new block, so waiters do not use it. One pass over the block resolves the pending table, and then
+all requests wake ([api-load.md](api-load.md)). With 400,000 items, 25,000 of them pending here, a map lookup per item took 27 to 30 ms.
 A bit filter in front of it takes 8 to 11 ms (`BenchmarkApplyBlock`).
 
 ## JSON
@@ -30,8 +30,11 @@ A bit filter in front of it takes 8 to 11 ms (`BenchmarkApplyBlock`).
 | With pooled body buffers, in that series (3112ee1) | 14.1-14.9 | 6.2-6.5 | 2.0-2.2 |
 
 `encoding/json` scans each base64 byte twice, and validates the cached finality proof again in each response. The replacement has no
-nesting limit, so `internal/fastjson` counts brackets first. Allocation was the wrong guess for the rest: the buffer pool
+nesting limit, so a wrapper, `internal/fastjson`, counted brackets first. Allocation was the wrong guess for the rest: the buffer pool
 gained nothing beyond noise and was removed. Signatures add 5 to 8.5 µs, because a request is below the 144 at which batch verification pays.
+
+Requests later moved to JSON v2 for strictness. With it for responses and the client too, the whole process took 41.2-42.9, 17.2-19.5 and 5.9-6.3 µs
+for the three shapes, against 43.0-45.4, 18.7-19.8 and 5.2-5.9 with `fastjson`, which was therefore deleted.
 
 ## HTTP/1.1 or HTTP/2
 

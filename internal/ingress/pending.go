@@ -22,7 +22,7 @@ const (
 	// maxPendingWeight bounds the pending table to about 50 MB.
 	maxPendingWeight = 1 << 19
 	// maxSharedWeight bounds one member while others use the node too. A larger block would
-	// add more than a tenth of a second to their waits (journal/submit-path.md).
+	// add more than a tenth of a second to their waits (journal/api-load.md).
 	maxSharedWeight = 1 << 17
 )
 

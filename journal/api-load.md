@@ -1,0 +1,51 @@
+# One node under many clients
+
+Figures are from `marrow-lab bench-api --duration 10s` on a quiet 32-core EPYC, as the range of three runs that alternate with c1218f3.
+The node has two CPUs. In series A, the clients and the three other validators share six more, and four such runs share the machine.
+
+## One transfer per request
+
+The roofline at 8,000/s is 250 µs per request. c1218f3 spent 290 µs: a lone signature check, a loop event, stack growth and garbage collection.
+
+| 8,000/s from 16 HTTP/2 clients, series A | Failed | p99, s | Node CPU per request, µs |
+| --- | --- | --- | --- |
+| c1218f3 | 28-40% | 2.84-3.43 | 211-224, with the refusals |
+| All changes | 0 | 2.57-2.75 | 169-179 |
+| Without admission in groups | 0-14% | 2.25-3.81 | 210-236 |
+| Without waking the oldest first | 0 | 2.80-2.83 | 165-180 |
+| With Go's default HTTP/2 write scheduler | 0-0.2% | 2.98-3.76 | 183-200 |
+| Without GC headroom for stacks (RSS 507-532 MiB, against 701-874) | 0 | 2.68-2.98 | 182-199 |
+| All changes, one client and one connection | 0 | 3.38-11.4 | 160-180 |
+| One client through `SubmitStream` | 0 | 2.10-2.11 | 36-39 |
+
+Wrong guesses. Batching signatures was expected to be most of the gain. After it, a third of the profile was garbage collection, because the
+node's GC percent assumed a heap without pointers, and 14% was TLS handshakes: a Go client whose connection has reached the stream limit dials once per
+further request. The default write scheduler visits every open stream per frame, so a high limit needs another one. The only way to select
+it is a deprecated field of `x/net/http2`, whose own schedulers are not built with Go 1.27 by default: measure again on that upgrade.
+
+About two thirds of what remains is the HTTP/2 server, system calls and the Go runtime. A transport of our own was not built.
+
+`SubmitStream` combines transactions in the client. A full-duplex endpoint was not built: at 100 requests/s it could save 2% of a core plus the
+base64, default nginx buffers request bodies, and it would need a second failover policy.
+
+## A flooding member
+
+| 200/s beside a flood of 600,000/s in transactions of 1,000, series A | Others refused | Their p99, s | Flood accepted per second |
+| --- | --- | --- | --- |
+| c1218f3 | 35-47% | 2.05-3.16 | 232,000-293,000 |
+| Every queue and limit shared fairly among members | 0 | 2.74-2.84 | 234,000-268,000 |
+| The same with 131,072 pending transfers in all, and a hard cap at twice that | 0-15% | 2.20-2.31 | 103,000-124,000 |
+
+Fair queues end the refusals, but everyone still waits for a block of 500,000 transfers. A lower limit fixes that, but its hard cap refused
+the others again, because requests that had passed the check were still queued. The quota is now checked when a request leaves the
+queue, there is no hard cap, and the lower limit binds one member only while others use the node, so a firm's own node keeps its full rate.
+With one signature per flood transfer, the count alone left p99 at 3.8-4.7 s (c1218f3: 3.0-3.4 s), so the limit also weighs bytes.
+
+## Subscribers and readers
+
+| 4,000/s, series A | c1218f3 | Shared chunks, and one core for bulk reads |
+| --- | --- | --- |
+| 250 subscribers: share of the feed; p99, s; cores | 36-37%; 2.08-2.09; 1.47-1.48 | 100%; 2.11-2.83; 0.83-0.87 |
+| 48 readers: p99, s; MiB/s | 2.29-2.61; 99-100 | 2.09-2.12; 151-174 |
+
+The feed now costs its system calls and encryption. Its 250 writers became runnable together with a block's receipts, so only four per core now write at once.
