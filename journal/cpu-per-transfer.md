@@ -4,7 +4,7 @@
 
 `marrow-lab bench --validators 16 --rate 20000` must cost a validator at most one eighth of `stdlib_verify_us` per
 transfer, and 640 validators must fit on 32 cores with headroom. **The first target is met with AVX-512 IFMA, and missed
-by 9 to 18% without it.**
+by 9 to 18% without it.** [cpu-memory-costs.md](cpu-memory-costs.md) has the later work.
 
 Two 32-vCPU AMD EPYC virtual machines were used. "Zen 3" (family 25, AVX2 only) ran nothing else. "Zen 5" (family 26,
 IFMA) had light other load in the final runs. Both hosts have other tenants: `stdlib_verify_us` varied from 61 to 91 on Zen 3.
