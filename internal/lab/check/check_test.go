@@ -151,6 +151,10 @@ var doctoredHistories = []struct {
 	{"report without evidence", nil, func(f *fixture) { f.addReportedFork().Offenders[0] = 3 }, accountability, "no valid evidence"},
 	{"report with no evidence section", nil, func(f *fixture) { f.addReportedFork().Evidence = nil }, accountability, "no valid evidence"},
 	{"report with one branch twice", nil, func(f *fixture) { f.addReportedFork().Branches[1] = *f.getTip().Finality }, accountability, "not siblings"},
+	{"settlement after a halt", nil, func(f *fixture) {
+		f.addReportedFork()
+		f.statuses[abstainer].Status.State = client.StateHalted
+	}, accountability, "node 4 halted at height 0, but"},
 	{"halt without a fork", nil, func(f *fixture) { f.statuses[1].Status.State = client.StateHalted }, accountability, "halted, but"},
 
 	{"false penalty", func(p *plan) { p.penaltiesByHeight[12] = 3 }, nil, honestKeys, "false penalty: validator 3"},
@@ -222,6 +226,17 @@ var doctoredHistories = []struct {
 	}, expiry, "before a finalized block"},
 
 	{"wrong balance", nil, func(f *fixture) { f.shards[0].closing[0].Amounts[0]++ }, reads, "but the entries give"},
+	{"active on an old disk", nil, func(f *fixture) {
+		f.statuses[len(f.statuses)-1].Status.Finalized = f.statuses[0].Status.Finalized
+	}, reads, "before it had caught up"},
+	{"active after a start without the blocks that it missed", nil, func(f *fixture) {
+		f.processEvents = append(f.processEvents, record.ProcessEvent{Time: f.getTime(12), Node: int(abstainer), State: record.ProcessStarted})
+		for _, sample := range f.statuses {
+			if sample.Node == int(abstainer) {
+				sample.Status.Finalized = f.statuses[0].Status.Finalized
+			}
+		}
+	}, reads, "caught up with height 11"},
 	{"forgotten outcome", nil, func(f *fixture) {
 		f.shards[0].lookups = []record.Lookup{{Member: "member0", ID: "payment-0", AtHeight: 1, Outcome: record.Outcome{Status: types.StatusUnknown}}}
 	}, reads, "whose outcome is at height 1"},
