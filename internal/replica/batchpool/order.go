@@ -87,12 +87,16 @@ func (p *Pool) ListDistrusted() types.Bitmap {
 // ListOverdue returns the batches that have waited for minAge or longer, except those that
 // a correct leader can have a reason to omit.
 func (p *Pool) ListOverdue(minAge time.Duration) (keys []broadcast.Key, sizeBytes int) {
-	// OrderVerified grants each sender more batches than this.
-	const guaranteedBatchCount = types.MaxBatchesPerBlock / (4 * schedule.MaxDisseminators)
+	// OrderVerified grants each sender this many batches, unless fewer remain free.
+	const expectedBatchCount = types.MaxBatchesPerBlock / (4 * schedule.MaxDisseminators)
+	freeCount := types.MaxBatchesPerBlock
+	for _, orderedCount := range p.orderedCounts {
+		freeCount -= orderedCount
+	}
 	now := p.ctx.Elapsed()
 	trusted := types.NewBitmap(p.ListDisseminatorsAt(p.tip.Height)...).Subtract(p.ListDistrusted())
 	for _, batch := range p.batches {
-		isDue := trusted.Has(batch.Sender) && p.orderedCounts[batch.Sender] < guaranteedBatchCount && batch.Height <= p.tip.Height
+		isDue := trusted.Has(batch.Sender) && p.orderedCounts[batch.Sender] < min(expectedBatchCount, freeCount) && batch.Height <= p.tip.Height
 		if isDue && batch.state == stateUnordered && now-batch.receivedAt >= minAge {
 			keys, sizeBytes = append(keys, batch.Key), sizeBytes+len(batch.Bytes)
 		}
