@@ -22,6 +22,8 @@ const (
 	// maxRefusalFailureCount limits the backoff that refusals cause to two slots. A
 	// correct peer refuses many requests at once when its queue is full.
 	maxRefusalFailureCount = 5
+	// minCatchUpFactor is the number of responses per slot that pacing always allows.
+	minCatchUpFactor = 2
 )
 
 // peerState exists for a peer with a failure or an unanswered request.
@@ -40,6 +42,8 @@ type peerPool struct {
 	onChange       func()
 	states         map[wire.Peer]peerState
 	averageLatency time.Duration
+	// window is how many requests may be in flight; see recordLatency.
+	window int
 }
 
 // fetchTask tracks the requests for one piece of data.
@@ -51,7 +55,7 @@ type fetchTask struct {
 }
 
 func newPeerPool(s *Syncer, onChange func()) *peerPool {
-	return &peerPool{ctx: s.ctx, peers: s.peers, onChange: onChange, states: map[wire.Peer]peerState{}}
+	return &peerPool{ctx: s.ctx, peers: s.peers, onChange: onChange, window: minCatchUpFactor, states: map[wire.Peer]peerState{}}
 }
 
 func deleteDisconnected[T any](byPeer map[wire.Peer]T, peers Peers) {
@@ -139,6 +143,19 @@ func (p *peerPool) recordRequest(task *fetchTask, peer wire.Peer) {
 	p.ctx.After(maxDelay, p.onChange)
 }
 
+// recordLatency grows the window by one after a response within a quarter slot, and otherwise
+// halves it, down to what minCatchUpFactor needs. Nodes that return together then leave most of
+// the validators' links to consensus.
+func (p *peerPool) recordLatency(latency time.Duration) {
+	// The cap keeps a slow peer from delaying hedged requests much.
+	p.averageLatency += (min(latency, 2*p.ctx.Slot) - p.averageLatency) / 8
+	if latency <= p.ctx.Slot/4 {
+		p.window = min(p.window+1, maxReplayRanges)
+	} else {
+		p.window = min(max(p.window/2, int(minCatchUpFactor*latency/p.ctx.Slot)+1), maxReplayRanges)
+	}
+}
+
 // sendRequest calls accept exactly once, with nil after a timeout or a refusal.
 // accept reports whether the body is well formed.
 func sendRequest[T any, P codec.Pointer[T]](p *peerPool, task *fetchTask, peer wire.Peer, kind wire.Kind, request codec.Value, accept func(body *T) bool) {
@@ -159,8 +176,7 @@ func sendRequest[T any, P codec.Pointer[T]](p *peerPool, task *fetchTask, peer w
 			p.recordRefusal(peer)
 			accept(nil)
 		case accept(reply.body):
-			// The cap keeps a slow peer from delaying hedged requests much.
-			p.averageLatency += (min(p.ctx.Elapsed()-startTime, 2*p.ctx.Slot) - p.averageLatency) / 8
+			p.recordLatency(p.ctx.Elapsed() - startTime)
 		default:
 			p.recordVerdict(peer, errors.New("response does not match the request"))
 		}

@@ -150,7 +150,7 @@ func (r *replay) planRanges(tipHeight, claimedHeight uint64) {
 }
 
 func (r *replay) requestRanges() {
-	windowSize := maxReplayRanges
+	windowSize := r.pool.window
 	if r.stateSync.download != nil {
 		// Replay continues slowly, so a false snapshot cannot stop it.
 		windowSize = 1

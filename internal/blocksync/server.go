@@ -25,6 +25,10 @@ const (
 	// them together, saturatedRateFactor times the chain's own rate.
 	saturatedRateFactor = 2
 	maxSaturatedSources = 4
+	// A request for blocks that are more than recentBlockCount below the tip is catch-up, which
+	// is spread over the servers if there are minSpreadingValidators.
+	recentBlockCount       = 2
+	minSpreadingValidators = 32
 )
 
 type queuedRequest struct {
@@ -42,7 +46,8 @@ type server struct {
 	// resumeTime is the elapsed time from which the rate limit allows a response.
 	resumeTime time.Duration
 	// refusedUntil limits the rate of each node during saturation.
-	refusedUntil map[types.NodeID]time.Duration
+	refusedUntil  map[types.NodeID]time.Duration
+	nextCatchUpAt time.Duration
 }
 
 // encodedValue lets a lane do the encoding.
@@ -52,7 +57,14 @@ func (v encodedValue) Code(c *codec.Coder) { c.Fixed(v) }
 
 func startServer(syncer *Syncer) {
 	s, ctx := &server{Syncer: syncer, resumeTime: -servedBurstDuration, refusedUntil: map[types.NodeID]time.Duration{}}, syncer.ctx
-	loop.Serve(ctx, wire.KindSyncRequest, newHandler(s, s.readBlocks))
+	handleBlocks := newHandler(s, s.readBlocks)
+	loop.Serve(ctx, wire.KindSyncRequest, func(peer wire.Peer, request *blocksRequest, respond func(codec.Value)) {
+		if s.admitCatchUp(request) {
+			handleBlocks(peer, request, respond)
+		} else {
+			respond(&response[blockRange, *blockRange]{})
+		}
+	})
 	loop.Serve(ctx, wire.KindErasRequest, newHandler(s, s.readEras))
 	loop.Serve(ctx, wire.KindStepsRequest, newHandler(s, s.readSteps))
 	handleProbe, handleChunk := newHandler(s, s.readOffer), newHandler(s, s.readChunk)
@@ -86,6 +98,20 @@ func newHandler[R, T any, P codec.Pointer[T]](s *server, read func(*R) (*T, erro
 			s.serveNext()
 		}
 	}
+}
+
+// admitCatchUp reports whether request may be served. Returning nodes connect first to the next
+// leaders and the largest validators, which would otherwise serve all of them.
+func (s *server) admitCatchUp(request *blocksRequest) bool {
+	isCatchUp := !request.isBackfill && request.heights.First+recentBlockCount < s.getTipHeight()
+	if !isCatchUp || len(s.chain.Registry().Set.Validators()) < minSpreadingValidators {
+		return true
+	}
+	if s.ctx.Elapsed() < s.nextCatchUpAt {
+		return false
+	}
+	s.nextCatchUpAt = s.ctx.Elapsed() + s.ctx.Slot/minCatchUpFactor
+	return true
 }
 
 func (s *server) hasCapacity(peer wire.Peer) bool {
