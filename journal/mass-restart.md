@@ -41,3 +41,57 @@ still fails on one machine, and passes its limit of 4 slots on 40.
 
 `scenarios/640/mass-restore.toml` once needed 4.93 slots from quorum to finality. The same code later needed 2.45, and three later versions 2.99, 2.50
 and 2.65. So no change explains the difference; a busy machine is the unconfirmed guess.
+
+## All validators killed at 12,000 transfers/s
+
+Setting: one core per validator, 10 million accounts, three sites with an 80 ms round trip and 0.5% loss. Every process is killed and started a
+second later. The target is a p99 of 7 s. The machines are VMs whose traffic passes a user-space tunnel, and their speeds differ up to twofold.
+
+| Version | Validators | p99 per kill |
+| --- | --- | --- |
+| Before | 160 | 7.8 s |
+| Before | 640 | 10.2 s |
+| After | 160 | 5.8, 5.2, 5.4 s |
+| After | 640 | 8.7, 6.7, 6.9 s |
+
+The later runs are not fully comparable. Their windows were 16 to 22 s, and their chains had at most 36 blocks, so they lacked most of the
+4 million recent IDs, which cost an estimated 0.35 s per start. The four changes were measured together on the cluster.
+
+| Cause | Change |
+| --- | --- |
+| A node refused transactions until it was `active`. The first block was therefore empty, and used up the free slot. | It accepts them after the first query, which is all that an observer waits for. The first block now has about 60% of the backlog. |
+| Clients slept for up to 1 s, after trying every node of their list without a pause. | The backoff is at most 0.2 s or a sixteenth of the outage, and follows every third failure. |
+| Dial spacing was on for up to 1 s after a start. | It starts only once most connected stake is seen to be `active`. |
+| A start built the genesis balances, and a buffer for each snapshot chunk. | Both removed: 1.64 to 1.45 s, single runs on a busy machine, with unrelated ledger changes in between. |
+
+Wrong guesses:
+
+- A quarter of the validators became `active` 2.5 s after the others, which looked like a query's resend timer or a dial backoff. It is rule 13: a
+  process whose first query ends after the others' two quick timeouts must wait for one or two real blocks. It votes meanwhile, and now also serves clients.
+- The empty first block looked like an old one that was proposed again. In the runs with debug logs it was always new.
+- `GOGC=off` did not shorten a start (1.75 s). Touching new memory costs more than collecting.
+
+What remains at 640, in seconds after the process starts: API open at 0.6 to 1.4; first view change 1.5 s later, spent on 639 handshakes and the
+first query; half of the validators `active` another 1.3 to 1.6 s later; first block final at 4.7 to 5.9; second block 0.9 s later. The second
+query outlasts the leader's quarter slot, so view `w+2` was lost each time, and twice `w+3` too, because its busy leader looked slow. A likely
+cause, not confirmed: the first query ends with a bare quorum, so rule 13.3 repeats the second.
+
+## A site returns while four validators share each core
+
+640 validators on 160 cores, a million accounts, machines 65 to 90% busy. In the first run, a cut of 30% of the stake lost no slot. Its return did: 192 nodes
+reconnect, and each fetches 15 blocks. User time barely rose at first, while kernel and tunnel time filled the machines. One run each, on different machines:
+
+| Version | First gap in finality | p99 around the return | p99 afterwards |
+| --- | --- | --- | --- |
+| Before | 16 s | 37 s | 44 s |
+| Sync window of 1 while responses take over a quarter slot; retried copies are no longer forwarded | 11 s | 12.5 s | 10.7 s |
+| Window for two responses per slot; servers pace catch-up; a partition is not a state loss | 9 s | 15.1 s | 13.7 s |
+
+The target of 6 s is missed, and the gain of the pacing alone is unknown. The second version was dropped because it fetched one block in 1.7 s,
+barely the chain's rate, and would never catch up on a slower link. The load ended 38, 16 and 21 s after the return, which favors the later runs.
+
+- Returning nodes dial the next leaders and the largest validators first, so these are their first sync sources. Leaders at the healthy sites were
+  judged down or slow. Servers now spread catch-up by refusing it.
+- In the second run, 287 warnings at the 448 healthy nodes took the end of the partition for a firewall's state loss, each with a heartbeat to every
+  peer. The third had 26.
+- Unsolved: blocks still take 2 to 4 s during the catch-up, and views time out just before their permit.

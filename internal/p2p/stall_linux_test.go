@@ -1,6 +1,9 @@
 package p2p
 
 import (
+	"context"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +39,25 @@ func TestFirewallStateLossReplacesBusyAndIdleConnections(t *testing.T) {
 	}
 	idle.waitForConnects(2)
 	dialer.assertDelivery(idle)
+}
+
+func TestStallAfterAPartitionReplacesOnlyItsConnection(t *testing.T) {
+	var failsNextDial atomic.Bool
+	dialer, acceptor := startPair(t, func(config *Config, _ *limits) {
+		config.dial = func(ctx context.Context, address string) (net.Conn, error) {
+			if failsNextDial.Swap(false) {
+				return nil, unix.EHOSTUNREACH
+			}
+			return dialTCP(ctx, address)
+		}
+	})
+	failsNextDial.Store(true)
+	setPacketDropping(t, acceptor.findConnection(dialer.peer), true)
+	dialer.findConnection(acceptor.peer).sendHeartbeat()
+	dialer.waitForConnects(2)
+	if dialer.hasRecentStateLoss() {
+		t.Fatal("a stall after a failed dial counts as a firewall's state loss")
+	}
 }
 
 func TestConnectionThatResumesIsNotReplaced(t *testing.T) {
