@@ -66,10 +66,11 @@ func decodeRecord(encoded []byte, headers Headers) (decoded record, err error) {
 // replaceApprovalFloor applies rule 13.4. The stored floor and an approval of F are
 // both stored with their permit(J), so floor is lower only if the disk has lost that
 // permit or its block. No peer may have it either, and then no leader could propose a
-// source that is high enough. Rule 13 is safe without any approval watermark.
+// source that is high enough. Rule 13 is safe without any approval watermark. A source
+// below that of the last vote stays forbidden, since the key could not vote for it.
 func (r *record) replaceApprovalFloor(floor uint64) {
 	r.approvalFloor = floor
 	if r.approved.IsFinalizing() {
-		r.approved.Source.Round = min(r.approved.Source.Round, floor)
+		r.approved.Source.Round = min(r.approved.Source.Round, max(floor, r.voted.Source.Round))
 	}
 }

@@ -175,3 +175,16 @@ func TestDigestVouchesOnlyForTheLastActiveRecord(t *testing.T) {
 		})
 	}
 }
+
+func TestEndOfRecoveryAllowsNoApprovalFromBelowTheLastVote(t *testing.T) {
+	s, _ := openSigner(t, vfs.NewMem(), nil)
+	justifying := newLink(40, 44, 0)
+	signRequest(t, s, Request{Vote: justifying, Approval: types.NewFinalizingLink(justifying.Target)})
+	signRequest(t, s, Request{EndsRecovery: true, ApprovalFloor: 37})
+	if link := newLink(37, 56, 0); signRequest(t, s, Request{Approval: link}).Approval != nil {
+		t.Errorf("approved %v, which surrounds %v", link, justifying)
+	}
+	if link := newLink(40, 58, 0); signRequest(t, s, Request{Approval: link}).Approval == nil {
+		t.Errorf("refused %v, expected an approval after the loss of permit(%v)", link, justifying)
+	}
+}
