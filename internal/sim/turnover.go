@@ -53,9 +53,9 @@ func (t *turnover) replaceNext() {
 		} else {
 			registration.Kind, registration.Node, registration.Amount = types.OperationReplaceVoteKey, founder, 0
 			t.SubmitOperation(int(founder), registration)
+			t.awaitReplacement(founder, successor)
 		}
 		t.AddHost(successor).Start()
-		t.awaitReplacement(founder, successor)
 	})
 }
 
@@ -87,6 +87,7 @@ func (t *turnover) registerAndWithdraw(founder, successor types.NodeID, registra
 				t.registerAndWithdraw(founder, successor, registration)
 			} else {
 				t.SubmitOperation(int(founder), &types.Operation{Kind: types.OperationWithdraw, Node: founder})
+				t.awaitReplacement(founder, successor)
 			}
 		})
 	})
