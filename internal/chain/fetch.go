@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"slices"
 	"time"
 
 	"marlowe.example/marrow/internal/codec"
@@ -19,6 +20,8 @@ const (
 type fetchState struct {
 	retryAt, retryDelay time.Duration
 	isExecuting         bool
+	// askedNodes are in the order of their last requests. A new instance keeps its node's index.
+	askedNodes []types.NodeID
 }
 
 type servedBlock struct {
@@ -33,18 +36,23 @@ type candidateResponse struct {
 
 func (r *candidateResponse) Code(c *codec.Coder) { codec.Optional(c, &r.block) }
 
-// Fetch asks peer for the block with hash, for which the caller has verified a
+// Fetch asks a peer for the block with hash, for which the caller has verified a
 // permit or a certificate, and for its missing unfinalized ancestors. It calls
 // requestSync with the height of a missing ancestor that is final. It does
-// nothing while a recent request for hash is unanswered.
-func (c *Chain) Fetch(peer wire.Peer, hash types.Hash, requestSync func(wire.Peer, uint64)) {
+// nothing while a recent request for hash is unanswered. listSources returns at least
+// one peer. The first that was never asked is chosen, or else the least recently asked.
+func (c *Chain) Fetch(listSources func() []wire.Peer, hash types.Hash, requestSync func(wire.Peer, uint64)) {
 	previous := c.fetches[hash]
 	if previous.isExecuting || c.ctx.Elapsed() < previous.retryAt {
 		return
 	}
 	// The delay doubles, so that a large block is not requested many times over.
 	delay := min(max(2*previous.retryDelay, c.ctx.Slot/fetchRetryFraction), 2*c.ctx.Slot)
-	c.fetches[hash] = fetchState{retryAt: c.ctx.Elapsed() + delay, retryDelay: delay}
+	peer := slices.MinFunc(listSources(), func(left, right wire.Peer) int {
+		return slices.Index(previous.askedNodes, left.Node) - slices.Index(previous.askedNodes, right.Node)
+	})
+	otherNodes := slices.DeleteFunc(previous.askedNodes, func(asked types.NodeID) bool { return asked == peer.Node })
+	c.fetches[hash] = fetchState{retryAt: c.ctx.Elapsed() + delay, retryDelay: delay, askedNodes: append(otherNodes, peer.Node)}
 	c.fetchWithAncestors(peer, hash, requestSync, func() {})
 }
 

@@ -65,7 +65,7 @@ var blockPaths = map[string]func(*sim.Script, *types.Block) bool{
 			respond(&optionalBlock{block})
 		})
 		blocks := s.Hosts[0].Replica().Chain
-		blocks.Fetch(s.Hosts[1].Peer(), block.Header.Hash(), func(wire.Peer, uint64) {})
+		blocks.Fetch(func() []wire.Peer { return []wire.Peer{s.Hosts[1].Peer()} }, block.Header.Hash(), func(wire.Peer, uint64) {})
 		s.RunFor(sim.ReactionTime)
 		held, _ := blocks.FindUnfinalized(block.Header.Hash())
 		return held != nil

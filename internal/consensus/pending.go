@@ -273,18 +273,26 @@ func (q *pendingProofs) fetchBlock(p *pendingProof) {
 		q.RequestSync(source, height)
 		return
 	}
-	// Every signer has the block. Asking one first spares the leader's link. Later
-	// choices are random, because all proofs of a block share one retry timer, which
-	// a peer that withholds the block could otherwise always be the one to trigger.
+	p.fetchCount++
+	q.Chain.Fetch(func() []wire.Peer { return q.listBlockSources(p) }, p.hash, q.RequestSync)
+}
+
+// listBlockSources returns the peers that should have the block of p, in order of preference.
+// Asking a signer first spares the leader's link. Later the sender is first half of the
+// time, because most signers by count may be faulty.
+func (q *pendingProofs) listBlockSources(p *pendingProof) (sources []wire.Peer) {
 	quorum := p.proof.Permit
 	if quorum == nil {
 		quorum = &p.proof.Certificates[len(p.proof.Certificates)-1]
 	}
-	if p.fetchCount++; p.fetchCount == 1 || q.ctx.Random().IntN(2) == 0 {
-		signers := slices.Collect(quorum.Signers.All())
-		if signer, isConnected := q.Peers.FindPreferred(signers[q.ctx.Random().IntN(len(signers))]); isConnected {
-			source = signer
+	for node := range quorum.Signers.All() {
+		if signer, isConnected := q.Peers.FindPreferred(node); isConnected {
+			sources = append(sources, signer)
 		}
 	}
-	q.Chain.Fetch(source, p.hash, q.RequestSync)
+	q.ctx.Random().Shuffle(len(sources), func(left, right int) { sources[left], sources[right] = sources[right], sources[left] })
+	if p.fetchCount == 1 || q.ctx.Random().IntN(2) == 0 {
+		return append(sources, p.message.sender)
+	}
+	return slices.Insert(sources, 0, p.message.sender)
 }
