@@ -59,6 +59,20 @@ func (c *collection) collectVotes(permitted *protocol.Proof) {
 	c.pending.addAnnouncement(c.Peers.SelfPeer(), permitted)
 }
 
+// requestMissingVotes sends permitted to the validators that its open tally has no vote from.
+func (c *collection) requestMissingVotes(permitted *protocol.Proof) {
+	subject, payload := protocol.Subject{Vote: permitted.Permit.Link}, codec.Encode(permitted)
+	for _, node := range c.Peers.ListByStake() {
+		switch {
+		case !c.tallies.NeedsShare(subject, node):
+		case c.Peers.IsSelf(node):
+			c.pending.addAnnouncement(c.Peers.SelfPeer(), permitted)
+		default:
+			c.Peers.SendTo(node, wire.KindAnnouncement, payload)
+		}
+	}
+}
+
 // observeVote passes the slasher a vote that no tally will pass it (rule 15).
 func (c *collection) observeVote(sender wire.Peer, shares *protocol.Shares) {
 	if shares.Vote == nil || c.tallies.IsPermitted(shares.Vote.Link) {

@@ -31,6 +31,8 @@ type leaderState struct {
 	hasChosenBlock          bool
 	// sealed is the unsigned proposal, from when its block is complete until it is sent.
 	sealed *protocol.Proposal
+	// repeatInterval is zero until the leader has asked for signatures.
+	repeatAt, repeatInterval time.Duration
 }
 
 func (l *leader) enterView() { l.state = &leaderState{enteredAt: l.ctx.Elapsed()} }
@@ -38,6 +40,7 @@ func (l *leader) enterView() { l.state = &leaderState{enteredAt: l.ctx.Elapsed()
 // advance returns the own proposal when it has just been sent, and otherwise nil.
 func (l *leader) advance(canPropose bool, isProofPending func() bool) *verified.Proposal {
 	state := l.state
+	l.repeatVoteRequest()
 	if !l.Peers.IsSelf(l.turn.Leader) || !canPropose || l.status.GetHighestRound() >= l.turn.View.Round() {
 		return nil
 	}
@@ -54,6 +57,7 @@ func (l *leader) advance(canPropose bool, isProofPending func() bool) *verified.
 		if state.collectedLink != permitted.Permit.Link {
 			state.collectedLink = permitted.Permit.Link
 			l.collection.collectVotes(permitted)
+			l.scheduleRepeat(l.ctx.Slot / 8)
 		}
 	case !state.isViewStored:
 	case isProofPending() && l.ctx.Elapsed()-state.enteredAt <= l.ctx.Slot/8:
@@ -65,6 +69,19 @@ func (l *leader) advance(canPropose bool, isProofPending func() bool) *verified.
 		return nil
 	}
 	return l.sendProposal()
+}
+
+func (l *leader) scheduleRepeat(interval time.Duration) {
+	l.state.repeatAt, l.state.repeatInterval = l.ctx.Elapsed()+interval, interval
+}
+
+// repeatVoteRequest asks again for the votes that the highest permit(J) lacks. A validator
+// may have ignored the first request, and the permit may be another collector's.
+func (l *leader) repeatVoteRequest() {
+	if permitted := l.status.Content().Permitted; permitted != nil && l.state.repeatInterval > 0 && l.ctx.Elapsed() >= l.state.repeatAt {
+		l.scheduleRepeat(2 * l.state.repeatInterval)
+		l.collection.requestMissingVotes(permitted)
+	}
 }
 
 func (l *leader) chooseBlock() {
@@ -103,6 +120,7 @@ func (l *leader) sendProposal() *verified.Proposal {
 	l.collection.tallies.CollectView(proposal, l.turn.Set)
 	l.ctx.LogStep("proposed", &proposal.Header)
 	l.Peers.Broadcast(wire.KindProposal, codec.Encode(proposal))
+	l.scheduleRepeat(l.ctx.Slot / 4)
 	return checked
 }
 

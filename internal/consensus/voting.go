@@ -112,7 +112,19 @@ func (e *Engine) finishPermit(resolved *pendingMessage, permitted *protocol.Proo
 	if actions.Sign != nil && (link.View() == e.turn.View || isFromCollector) {
 		e.pacemaker.RecordProgress(e.ctx.Elapsed(), e.turn.View)
 	}
+	if actions.IsApprovalSkipped && sender.Node != e.turn.Leader {
+		e.ctx.After(e.ctx.Slot/8, func() { e.sendPermitToLeader(link) })
+	}
 	e.performVoterActions(actions)
+}
+
+// sendPermitToLeader acts if the current view's link still has no certificate. A faulty
+// collector may have withheld its permit from the leader, which lacks the own approval.
+func (e *Engine) sendPermitToLeader(link types.Link) {
+	leader, isConnected := e.Peers.FindPreferred(e.turn.Leader)
+	if isConnected && link.View() == e.turn.View && e.status.GetSourceRound() < link.Target.Round {
+		e.sendStatus(leader)
+	}
 }
 
 func (e *Engine) performVoterActions(actions safety.Actions) {

@@ -44,6 +44,8 @@ type Actions struct {
 	Reply *Reply
 	// Refusal, unless empty, is why the current view's proposal gets no approval.
 	Refusal string
+	// IsApprovalSkipped says that Sign has a vote for the current view's J, which was not approved.
+	IsApprovalSkipped bool
 }
 
 // proposalState is about the first proposal that the leader of a view has signed.
@@ -137,9 +139,17 @@ func (v *Voter) HandlePermit(in Input, sender wire.Peer, proof *verified.Proof) 
 	if !in.CanVote || IsSuperseded(link, in.HighestRound) {
 		return Actions{}
 	}
-	ballot := Ballot{Vote: link}
-	if !link.IsFinalizing() && link.View() == in.View && in.CanApprove {
+	ballot, isCurrentJ := Ballot{Vote: link}, !link.IsFinalizing() && link.View() == in.View
+	if isCurrentJ && in.CanApprove {
 		ballot.Approval = types.NewFinalizingLink(link.Target)
 	}
-	return v.requestBallot(in, ballot, sender)
+	actions := v.requestBallot(in, ballot, sender)
+	actions.IsApprovalSkipped = isCurrentJ && actions.Sign != nil && !v.hasApproved(link)
+	return actions
+}
+
+// hasApproved also holds while the signer works on the approval of J.
+func (v *Voter) hasApproved(justifying types.Link) bool {
+	state := v.ballots[Ballot{Approval: justifying}]
+	return state != nil && (state.reply == nil || !state.reply.IsRefused)
 }
