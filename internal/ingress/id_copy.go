@@ -58,7 +58,10 @@ func (in *Ingress) fetchPage(ctx context.Context, request history.IDPageRequest)
 
 // fetchPageHash returns a hash that a third of the stake has named, and those validators.
 func (in *Ingress) fetchPageHash(ctx context.Context, payload []byte) (types.Hash, []types.NodeID, error) {
-	set := in.config.Ledger.Registry().Set
+	set, err := in.getBondedSet()
+	if err != nil {
+		return types.Hash{}, nil, err
+	}
 	stakes, sources := map[types.Hash]uint64{}, map[types.Hash][]types.NodeID{}
 	for candidates := peers.SortByStake(set); len(candidates) > 0; {
 		var requests []PeerRequest

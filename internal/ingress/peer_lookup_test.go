@@ -256,3 +256,31 @@ func TestPeerLookupStopsReadingOnceItsReplyIsFull(t *testing.T) {
 		t.Fatalf("reply of %d bytes cost %d reads, expected a reply and at most %d", len(reply), count, maxOutcomeCount)
 	}
 }
+
+// importingHistory asks for one page of IDs, and discards it.
+type importingHistory struct{ ingress.History }
+
+func (importingHistory) ImportIDPage(fetchPage func(history.IDPageRequest) ([]byte, error)) (bool, error) {
+	_, err := fetchPage(history.IDPageRequest{Start: history.Position{Height: 1}, LastHeight: firstIndexedHeight - 1})
+	return false, err
+}
+
+// A node that replays from an old disk or snapshot has a set whose keys may be paid out.
+func TestSetOlderThanTheUnbondingPeriodIsNotTrustedForIDs(t *testing.T) {
+	peer := newFixture(t, apitest.Options{})
+	var tipAge atomic.Int64
+	f := peer.addNode(apitest.Options{
+		WrapHistory:    func(complete ingress.History) ingress.History { return importingHistory{wrapIncomplete(complete)} },
+		GetIngressTime: func() time.Time { return peer.Now().Add(time.Duration(tipAge.Load())) },
+		CallPeer:       peer.serveLookup,
+	})
+	f.exceedIDRetention()
+	period := time.Duration(f.Genesis.UnbondingBlocks) * f.Genesis.SlotDuration()
+	for age, isTrusted := range map[time.Duration]bool{period: true, period + time.Second: false} {
+		tipAge.Store(int64(age))
+		_, lookupErr := f.node.Client.GetOutcome(t.Context(), payer, "new")
+		if copyErr := f.node.Ingress.CopyMissingIDs(t.Context()); (copyErr == nil) != isTrusted || (lookupErr == nil) != isTrusted {
+			t.Errorf("with a tip of age %v the copy returns %v and the lookup %v, expected success: %t", age, copyErr, lookupErr, isTrusted)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"marlowe.example/marrow/internal/codec"
 	"marlowe.example/marrow/internal/history"
@@ -16,6 +17,16 @@ var errTooLittleStake = errors.New("the validators that know these IDs and answe
 
 // computeTrustedStake returns the least stake that includes an honest validator.
 func computeTrustedStake(set *types.ValidatorSet) uint64 { return (set.TotalStake()-1)/3 + 1 }
+
+// getBondedSet returns the current set, unless the tip is so old that its deposits may be paid out.
+func (in *Ingress) getBondedSet() (*types.ValidatorSet, error) {
+	genesis, registry := in.config.Genesis, in.config.Ledger.Registry()
+	// A slot has at most one block, and no proposal lowers the period below that in genesis.
+	if age := in.config.Now().Sub(genesis.SlotEnd(registry.Slot)); age.Seconds() > float64(genesis.UnbondingBlocks)*genesis.SlotDuration().Seconds() {
+		return nil, fmt.Errorf("the node's last block is %v old, which exceeds the unbonding period of its validators", age.Round(time.Second))
+	}
+	return registry.Set, nil
+}
 
 // takeStake removes and returns the first candidates, until they hold stake.
 func takeStake(set *types.ValidatorSet, candidates *[]types.NodeID, stake uint64) (taken []*types.Validator) {
@@ -79,7 +90,10 @@ type peerQuery struct {
 
 // searchPeers asks the largest validators first, and twice the missing stake after each failure.
 func (in *Ingress) searchPeers(ctx context.Context, ids []*remoteID, lastHeight uint64) error {
-	set := in.config.Ledger.Registry().Set
+	set, err := in.getBondedSet()
+	if err != nil {
+		return err
+	}
 	search := peerSearch{in, lastHeight, computeTrustedStake(set), make(map[string]*types.Receipt)}
 	candidates, undecided := peers.SortByStake(set), slices.Clone(ids)
 	for attempt := 0; len(undecided) > 0; attempt++ {
