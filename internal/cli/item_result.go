@@ -12,7 +12,7 @@ import (
 )
 
 // statusRefused marks a transfer that was not sent or whose ID has a receipt for other
-// content, or an operation that a node refused.
+// content, or a refused operation without an amount.
 const statusRefused types.Status = "refused"
 
 // itemResult is the output for one transfer or operation.

@@ -30,10 +30,23 @@ func (c accountCounts) findUnknownAccount(accounts ...types.Account) *client.Pro
 	return nil
 }
 
-// markRefusalUnproven gives a node's refusal of signed transfers the exit code of an
-// unknown outcome, because that node can forward them until they expire.
-func markRefusalUnproven(err error) error {
-	if errors.Is(err, client.ErrUnprovenRefusal) {
+// checkUnsigned finds an unknown account or an operation without the owner key, before key signs.
+func checkUnsigned(transaction *types.Transaction, key types.PublicKey, member *client.Member, counts accountCounts) error {
+	if transaction.Operation != nil && key != member.OwnerKey {
+		return client.NewProblem(client.CodeUnauthorizedKey, "%v may not sign this transaction for member %q", key, member.Name)
+	}
+	for _, transfer := range transaction.Transfers {
+		if problem := counts.findUnknownAccount(transfer.From, transfer.To); problem != nil {
+			return problem
+		}
+	}
+	return nil
+}
+
+// markRefusalUnproven gives a node's refusal of a signed amount the exit code of an unknown
+// outcome, because that node can forward it until it expires. operation is nil for transfers.
+func markRefusalUnproven(operation *types.Operation, err error) error {
+	if errors.Is(err, client.ErrUnprovenRefusal) && (operation == nil || operation.Amount != 0) {
 		return WithExitCode(ExitUnknownOutcome, err)
 	}
 	return err

@@ -154,20 +154,16 @@ func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key 
 			return receipt, nil
 		}
 	}
-	for _, transfer := range transaction.Transfers {
-		if problem := countAccounts(members.Members).findUnknownAccount(transfer.From, transfer.To); problem != nil {
-			return nil, problem
-		}
+	if err := checkUnsigned(transaction, key.PublicKey(), member, countAccounts(members.Members)); err != nil {
+		return nil, err
 	}
 	return c.executeItem(ctx, key, transaction, result)
 }
 
 func (c *connection) executeItem(ctx context.Context, key *types.PrivateKey, transaction *types.Transaction, result *itemResult) (*types.Receipt, error) {
 	outcomes, err := c.Execute(ctx, key, transaction)
-	if outcomes == nil && transaction.Operation == nil {
-		return nil, markRefusalUnproven(err)
-	} else if outcomes == nil {
-		return nil, err
+	if outcomes == nil {
+		return nil, markRefusalUnproven(transaction.Operation, err)
 	}
 	result.Status = outcomes[0].Status
 	return outcomes[0].Receipt(), cmp.Or(WithExitCode(ExitUnknownOutcome, err), checkIncluded(&outcomes[0]))

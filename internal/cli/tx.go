@@ -193,10 +193,7 @@ func (a *app) submitDocuments(ctx context.Context, c *connection, documents []*t
 	} else {
 		outcomes, err = c.ExecuteSigned(ctx, documents[0].Signed)
 	}
-	if len(documents[0].Transfers) > 0 {
-		err = markRefusalUnproven(err)
-	}
-	return outcomes, err
+	return outcomes, markRefusalUnproven(documents[0].Operation, err)
 }
 
 // reportOutcomes prints the outcomes of one transaction, and fails unless all are settled.
