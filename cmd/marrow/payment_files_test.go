@@ -133,7 +133,11 @@ func TestStatusReportNeverRejectsAPaidPayment(t *testing.T) {
 	listStatuses := func() []string { return c.listElementTexts(c.readFile("rows.results.xml"), "GrpSts|TxSts|Cd") }
 	c.writeFile("rows.xml", formatPain001("a,member1/1,5,rent", "b,nobody/1,1,rent"))
 	c.runMarrow(1, "pay rows.xml"+payerKey)
-	c.requireEqual("the statuses of a refused message", listStatuses(), "[RJCT NARR]")
+	c.requireEqual("the statuses of a message with an unknown account", listStatuses(), "[PDNG NARR]")
+	c.requireValidMessage("rows.results.xml", "pain.002.001.10")
+	c.writeFile("rows.xml", formatPain001("a,member1/1,5,rent", "b,member1/1,1.001,rent"))
+	c.runMarrow(1, "pay rows.xml"+payerKey)
+	c.requireEqual("the statuses of an invalid message", listStatuses(), "[RJCT NARR]")
 	c.writeFile("rows.xml", formatPain001("a,member1/1,5,rent", "b,member1/1,900000000,rent"))
 	c.runMarrow(2, "pay rows.xml --results rows.xml"+payerKey)
 	c.runMarrow(1, "pay rows.xml"+payerKey)

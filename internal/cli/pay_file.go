@@ -73,7 +73,7 @@ func (f *paymentFile) readPayments(genesis *types.Genesis, member string) (*payf
 	options.Decimals, options.Now = genesis.Decimals, time.Now()
 	var currencyErr, sourceErr, totalErr, directoryErr error
 	options.Currency, currencyErr = resolveCurrency(options.Currency, genesis)
-	options.IsSourceStated = f.sourceAccount != ""
+	options.IsSourceStated, options.IsCurrencyFixed = f.sourceAccount != "", genesis.Currency != ""
 	options.Source, sourceErr = parseSourceAccount(f.sourceAccount, member)
 	if f.controlTotal != "" {
 		options.ControlTotal, totalErr = parsePositiveAmount("--control-total", f.controlTotal, genesis)

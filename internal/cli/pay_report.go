@@ -67,8 +67,9 @@ func selectResultsFile(file *payfile.File, inputPath, path string) outputFile {
 	return outputFile{flag: "--results", path: cmp.Or(path, defaultPath), marker: marker}
 }
 
-// answerRefusal writes the rejection of a refused message, unless an earlier run
-// may have paid a part of it: its sender would issue those payments again.
+// answerRefusal writes the status of a refused message, unless the node knows a payment
+// of it. A sender issues rejected payments again, and no lookup proves that no other run
+// has paid them. So the status is pending unless no run can pay the message.
 func (r *paymentRun) answerRefusal(ctx context.Context, cause error) error {
 	var ids []string
 	for _, transfer := range r.Transfers {
@@ -85,16 +86,18 @@ func (r *paymentRun) answerRefusal(ctx context.Context, cause error) error {
 	if err != nil {
 		return fmt.Errorf("no rejection was written to %s: %w", r.results.path, err)
 	}
-	return r.results.write(func(output io.Writer) error { return r.Message.WriteRejection(output, cause.Error()) })
+	result := iso20022.Result{Status: types.StatusPending, Reason: cause.Error()}
+	if r.IsUnpayable {
+		result.Status = types.StatusRejected
+	}
+	return r.results.write(func(output io.Writer) error { return r.Message.WriteGroupStatus(output, result) })
 }
 
 func (r *paymentRun) writeStatusReport(output io.Writer) error {
 	results := make([]iso20022.Result, len(r.outcomes))
 	for index := range results {
+		// An ID conflict is no rejection: a run with another directory may have paid the row.
 		status, reason := getStatus(&r.outcomes[index])
-		if status == statusRefused {
-			status = types.StatusRejected
-		}
 		results[index] = iso20022.Result{Status: status, Reason: reason}
 	}
 	return r.Message.WriteStatusReport(output, results)

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,6 +43,7 @@ func TestRefusalOfASignedTransferIsNotFinal(t *testing.T) {
 	f.requireOutput(ExitUnknownOutcome, transfer+" --to member-1", "Repeat the command with --id")
 	f.requireOutput(ExitUnknownOutcome, transfer+" --to member-1 --json", `"status": "unknown"`)
 	f.requireOutput(ExitFailure, transfer+" --to member-1/4 --json", `"status": "refused"`)
+	f.requireOutput(ExitUnknownOutcome, "validator withdraw 0 --amount 1 --key "+f.writeKey(f.network.MemberKeys[0]), "Repeat the command with --id")
 	payments := f.writeFile([]byte("id,to,amount\nrent,member-1,1.00\n"))
 	f.requireOutput(ExitUnknownOutcome, "pay "+payments+" --json --key "+f.writeKey(f.network.MemberKeys[0]), `"unknown_count": 1`)
 	for accountNumber, expectedCode := range map[uint32]int{0: ExitUnknownOutcome, 4: ExitFailure} {
@@ -75,4 +77,40 @@ func TestDryRunAppliesTheLimitsOfItsKey(t *testing.T) {
 	f.requireOutput(ExitSuccess, formatCommand(key, "a,member-0,member-1,5.00\nb,member-0/1,member-1,2.00\n"), "rows are valid")
 	f.network.FinalizeBlockAfter(26*time.Hour, nil)
 	f.requireOutput(ExitSuccess, formatCommand(key, overDailyLimit), "rows are valid")
+}
+
+const paymentMessage = `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09"><CstmrCdtTrfInitn>
+	<GrpHdr><MsgId>payroll</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr>
+	<PmtInf><PmtInfId>1</PmtInfId><PmtMtd>TRF</PmtMtd><ReqdExctnDt><Dt>2020-01-01</Dt></ReqdExctnDt>
+	<DbtrAcct><Id><Othr><Id>member-0/0</Id></Othr></Id></DbtrAcct>
+	<CdtTrfTxInf><PmtId><EndToEndId>rent</EndToEndId></PmtId><Amt><InstdAmt Ccy="EUR">5</InstdAmt></Amt>
+	<CdtrAcct><Id><Othr><Id>member-1/0</Id></Othr></Id></CdtrAcct></CdtTrfTxInf></PmtInf></CstmrCdtTrfInitn></Document>`
+
+func TestOnlyAMessageThatNoRunCanPayIsRejected(t *testing.T) {
+	f := newFixtureWithGenesis(t, func(genesis *types.Genesis) { genesis.Currency = "EUR" })
+	// This node has no block, like one that lags or that conceals an outcome.
+	lagging := apitest.NewNetwork(t, testnet.Config{UseRealBLS: true, Stakes: []uint64{1000_00, 1000_00}, Edit: func(genesis *types.Genesis) {
+		*genesis = *f.network.Genesis
+	}}).AddNode(apitest.Options{})
+	f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, apitest.NewTransfer("rent", 5_00)))
+	payerKey, otherKey := " --key "+f.writeKey(f.network.MemberKeys[0]), " --key "+f.writeKey(f.network.MemberKeys[1])
+	for name, test := range map[string]struct {
+		node                           *apitest.Node
+		message, flags, expectedStatus string
+	}{
+		"other ID element":     {f.node, paymentMessage, payerKey + " --id-element UETR", "PDNG"},
+		"other member's key":   {f.node, paymentMessage, otherKey, "PDNG"},
+		"lagging node":         {lagging, paymentMessage, payerKey + " --control-total 6", "PDNG"},
+		"wrong payment count":  {lagging, strings.Replace(paymentMessage, "Txs>1", "Txs>2", 1), payerKey, "RJCT"},
+		"other currency":       {lagging, strings.Replace(paymentMessage, "EUR", "JPY", 1), payerKey, "RJCT"},
+		"too many decimals":    {lagging, strings.Replace(paymentMessage, ">5<", ">5.001<", 1), payerKey, "RJCT"},
+		"other payment method": {lagging, strings.Replace(paymentMessage, "TRF", "CHK", 1), payerKey, "RJCT"},
+	} {
+		f.node = test.node
+		path := f.writeFile([]byte(test.message))
+		f.runCommand(ExitFailure, "pay "+path+test.flags)
+		if report := string(testnet.Must(os.ReadFile(path + ".results.xml"))); !strings.Contains(report, "<GrpSts>"+test.expectedStatus) {
+			t.Errorf("%s: expected the status %s in %s", name, test.expectedStatus, report)
+		}
+	}
 }

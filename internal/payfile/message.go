@@ -27,6 +27,7 @@ func (p *parser) readMessage(input io.Reader) (err error) {
 		}
 		p.addTransfer(len(p.file.Transfers)+1, transfer, err)
 	})
+	p.file.IsUnpayable = p.file.IsUnpayable || err != nil
 	return err
 }
 
@@ -44,6 +45,9 @@ func (p *parser) convertPayment(payment *iso20022.Payment) (types.Transfer, erro
 	transfer.To, toErr = p.Directory.resolveParty("creditor", payment.CreditorIdentifiers)
 	if transfer.From, fromErr = p.Directory.resolveParty("debtor", payment.DebtorIdentifiers); fromErr != nil && p.IsSourceStated {
 		transfer.From, fromErr = p.Source, nil
+	}
+	if payment.Err != nil || amountErr != nil || currencyErr != nil && p.IsCurrencyFixed {
+		p.file.IsUnpayable = true
 	}
 	return transfer, cmp.Or(payment.Err, currencyErr, dateErr, idErr, amountErr, toErr, fromErr)
 }

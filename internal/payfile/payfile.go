@@ -43,8 +43,10 @@ type Options struct {
 	IsSourceStated bool
 	Decimals       uint8
 	// Currency is the network's ISO 4217 code, or empty if it has none.
-	Currency  string
-	Directory Directory
+	Currency string
+	// IsCurrencyFixed is set if the genesis names Currency.
+	IsCurrencyFixed bool
+	Directory       Directory
 	// ControlTotal, unless 0, must equal the sum of the amounts.
 	ControlTotal uint64
 
@@ -73,6 +75,8 @@ type File struct {
 	RowNumbers []int
 	// Message is nil unless the file is an ISO 20022 message.
 	Message *iso20022.Message
+	// IsUnpayable is set if Message is refused at any time, and with any options, key and ledger state.
+	IsUnpayable bool
 }
 
 // NewRowErrors returns a collector whose messages refer to f.RowNumbers.

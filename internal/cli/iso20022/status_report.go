@@ -104,9 +104,9 @@ func (m *Message) WriteStatusReport(output io.Writer, results []Result) error {
 	return w.closeDocument()
 }
 
-// WriteRejection writes the status report of a message of which no payment was sent.
-func (m *Message) WriteRejection(output io.Writer, reason string) error {
-	return m.startReport(output, statusRejected, reason).closeDocument()
+// WriteGroupStatus writes a status report with one result for the whole message.
+func (m *Message) WriteGroupStatus(output io.Writer, result Result) error {
+	return m.startReport(output, result.getStatusCode(), result.Reason).closeDocument()
 }
 
 func (m *Message) startReport(output io.Writer, status, reason string) *documentWriter {
