@@ -155,8 +155,8 @@ test('proposals are listed with their approvals', async (context) => {
 test('a block lists its rejected transfers', async (context) => {
   const { receipt } = await fetchJson('/v1/members/member2/outcome?id=overdraft');
   const page = await openPage(context, `block?height=${receipt.height}`, { viewport: PHONE_VIEWPORT });
-  await page.getByRole('link', { name: 'overdraft' }).waitFor();
-  assert.ok((await readColumn(page, 'Reason')).includes('Insufficient funds'));
+  const row = page.locator('tr', { hasText: 'overdraft' }).filter({ hasText: 'member2/0' }).filter({ hasText: 'member3/0' });
+  assert.equal(await row.locator('[data-label="Reason"]').textContent(), 'Insufficient funds');
   await checkLayout(page, 'rejected');
 });
 
