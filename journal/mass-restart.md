@@ -95,3 +95,19 @@ barely the chain's rate, and would never catch up on a slower link. The load end
 - In the second run, 287 warnings at the 448 healthy nodes took the end of the partition for a firewall's state loss, each with a heartbeat to every
   peer. The third had 26.
 - Unsolved: blocks still take 2 to 4 s during the catch-up, and views time out just before their permit.
+
+## False timeouts during the handshakes
+
+With the timeouts' reasons in the logs, each stall of `power-cut` was three to five view changes in a row, of 1 to 3 s each, against leaders that were
+alive. The saturated machine made every leader look slow or down, and skipping one, which is free on an idle network, cost as much as a block.
+
+Dial spacing should have prevented the saturation. It subtracts its lowest sample as a proxy's latency, and both were capped at 16 ms, so a process that
+starts on a busy host computed no interval at all. That was found by reading the code. The cap on samples is now 64 ms, and on the subtraction 40 ms. The
+pacemaker also takes the duration of a view change as a measurement of the load, and replaces no leader for slowness while it is high.
+
+| The first fault of `power-cut`: 200 of 640 reboot, on 32 cores; alternating runs | Longest gap in slots | p99 | Longest recovery in slots |
+| --- | --- | --- | --- |
+| a12b08e | 4.32, 4.20, 5.62 | 11.8, 8.7, 13.8 s | 8.7, 8.3, 9.6 |
+| Both changes (3a4d7d0) | 3.24, 2.89, 2.87 | 6.9, 6.0, 6.7 s | 11.8, 10.9, 12.0 |
+
+The restarted validators pay with three more slots of recovery. The two changes were not measured separately.
