@@ -129,6 +129,23 @@ Since 286a772, any number of clocks may be ahead, and a tenth of the jumps hit a
 them again, in runs with a jump only. A correct host that throttles another is a violation. An independent review found these changes at
 least as strict, after it had the re-signing restricted in that way.
 
+## Sweeps with collectors, pruning and turnover
+
+On fc0c0c9, 12 of 40,000 seeds failed, and on e15aebe two seeds with a third or more faulty. None had conflicting votes. Each fix in
+the product has a test in `collector_stall_test.go` or `signer_test.go`.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 2599, 3637 (a third or more faulty) | A finalized block displaced a conflicting permit. After a restart, rule 13.4 then lowered the approval watermark of an intact disk, and the validator surrounded its own approval. | The watermark stays at or above the source of the last vote. |
+| 12728, 19538 | A validator ignores a collector's first request for a vote that it has already sent. If that collector led the next view, it had discarded the vote, and waited for it until the timeout. | A leader repeats its request for missing votes. |
+| 5182, 19538, 33019 | A Byzantine collector completed permit(J) with its own approval, and showed it to a validator that had not approved yet. That one then never approved, so the leader had no permit. | Such a validator sends the leader its proofs, and the leader's repeated request has the permit. |
+| 5884, 31436 | The source of each block request was drawn anew, and the interval doubles to 4 s. In 31436, seven draws in a row gave the withholding signer. In 5884, no request reached a running host. | Each source is asked once before any is asked again. |
+| 23310 | The scenario started a replacement while the previous one was retrying, and both waited for one proposal number. | Replacements run in sequence. |
+| Five others | The simulator looked up the connections of a crashed process. | d4e34d4 |
+
+For the second row, clearing the validator's record of collectors at each view change was rejected: the next leader's request can arrive before
+the validator has entered the view.
+
 ## Timing runs
 
 `sim.Hardware` adds sites, TCP's congestion window and loss, link caps and disk speed. Its first version kept the disks in memory. Four runs of 64 validators at 12,000 transfers/s,
