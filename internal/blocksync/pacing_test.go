@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/internal/loop"
 	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/wire"
 )
 
 func TestWindowShrinksWithLatencyButOutpacesTheChain(t *testing.T) {
@@ -28,18 +30,33 @@ func TestServerOfALargeNetworkPacesOnlyCatchUp(t *testing.T) {
 	const tipHeight = 6
 	c := newCluster(t, 1, buildChain(testnet.New(testnet.Config{Stakes: slices.Repeat([]uint64{1}, minSpreadingValidators)}), tipHeight, "main"))
 	source := c.startNodes(1, tipHeight)[0]
-	s := &server{Syncer: source.Syncer}
+	s := newServer(source.Syncer)
 	for index, step := range []struct {
 		delay       time.Duration
 		firstHeight uint64
 		expected    bool
 	}{{0, 1, true}, {0, 1, false}, {0, tipHeight - recentBlockCount, true}, {source.ctx.Slot / 2, 1, true}} {
 		c.RunFor(step.delay)
-		if isAdmitted := s.admitCatchUp(&blocksRequest{heights: store.Range{First: step.firstHeight, Last: tipHeight}}); isAdmitted != step.expected {
+		if isAdmitted := s.admitCatchUp(1, &blocksRequest{heights: store.Range{First: step.firstHeight, Last: tipHeight}}); isAdmitted != step.expected {
 			t.Errorf("admission of request %d is %v, expected %v", index, isAdmitted, step.expected)
 		}
 	}
 	for _, client := range c.startNodes(3, 0) {
 		c.requireHeight(client, tipHeight, 3)
 	}
+}
+
+func TestPeerThatUsesEveryPacedResponseDoesNotStopCatchUp(t *testing.T) {
+	t.Parallel()
+	const tipHeight = 6
+	c := newCluster(t, 1, buildChain(testnet.New(testnet.Config{Stakes: slices.Repeat([]uint64{1}, minSpreadingValidators)}), tipHeight, "main"))
+	servers, flooder := c.startNodes(3, tipHeight), c.AddNode(9)
+	flooder.Context.RunEvery(flooder.Context.Slot/20, func() {
+		for _, server := range servers {
+			request := &blocksRequest{heights: store.Range{First: 1, Last: 1}}
+			loop.Call(flooder.Context, server.Peer, wire.KindSyncRequest, request, time.Second, func(*response[blockRange, *blockRange], error) {})
+		}
+	})
+	c.RunFor(flooder.Context.Slot / 7)
+	c.requireHeight(c.startNodes(1, 0)[0], tipHeight, 6)
 }

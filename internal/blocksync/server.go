@@ -29,6 +29,8 @@ const (
 	// is spread over the servers if there are minSpreadingValidators.
 	recentBlockCount       = 2
 	minSpreadingValidators = 32
+	// maxCatchUpDelaySlots bounds for how long the requests of other nodes can exclude a node.
+	maxCatchUpDelaySlots = 3
 )
 
 type queuedRequest struct {
@@ -48,6 +50,8 @@ type server struct {
 	// refusedUntil limits the rate of each node during saturation.
 	refusedUntil  map[types.NodeID]time.Duration
 	nextCatchUpAt time.Duration
+	// catchUpDeadlines has the time from which each refused node is served despite nextCatchUpAt.
+	catchUpDeadlines map[types.NodeID]time.Duration
 }
 
 // encodedValue lets a lane do the encoding.
@@ -55,11 +59,18 @@ type encodedValue []byte
 
 func (v encodedValue) Code(c *codec.Coder) { c.Fixed(v) }
 
+func newServer(syncer *Syncer) *server {
+	return &server{
+		Syncer: syncer, resumeTime: -servedBurstDuration,
+		refusedUntil: map[types.NodeID]time.Duration{}, catchUpDeadlines: map[types.NodeID]time.Duration{},
+	}
+}
+
 func startServer(syncer *Syncer) {
-	s, ctx := &server{Syncer: syncer, resumeTime: -servedBurstDuration, refusedUntil: map[types.NodeID]time.Duration{}}, syncer.ctx
+	s, ctx := newServer(syncer), syncer.ctx
 	handleBlocks := newHandler(s, s.readBlocks)
 	loop.Serve(ctx, wire.KindSyncRequest, func(peer wire.Peer, request *blocksRequest, respond func(codec.Value)) {
-		if s.admitCatchUp(request) {
+		if s.admitCatchUp(peer.Node, request) {
 			handleBlocks(peer, request, respond)
 		} else {
 			respond(&response[blockRange, *blockRange]{})
@@ -102,15 +113,21 @@ func newHandler[R, T any, P codec.Pointer[T]](s *server, read func(*R) (*T, erro
 
 // admitCatchUp reports whether request may be served. Returning nodes connect first to the next
 // leaders and the largest validators, which would otherwise serve all of them.
-func (s *server) admitCatchUp(request *blocksRequest) bool {
+func (s *server) admitCatchUp(node types.NodeID, request *blocksRequest) bool {
 	isCatchUp := !request.isBackfill && request.heights.First+recentBlockCount < s.getTipHeight()
 	if !isCatchUp || len(s.chain.Registry().Set.Validators()) < minSpreadingValidators {
 		return true
 	}
-	if s.ctx.Elapsed() < s.nextCatchUpAt {
+	now, maxDelay := s.ctx.Elapsed(), maxCatchUpDelaySlots*s.ctx.Slot
+	// A deadline that has long passed is from an earlier catch-up.
+	if deadline, exists := s.catchUpDeadlines[node]; !exists || now > deadline+4*maxDelay {
+		s.catchUpDeadlines[node] = now + maxDelay
+	}
+	if now < min(s.nextCatchUpAt, s.catchUpDeadlines[node]) {
 		return false
 	}
-	s.nextCatchUpAt = s.ctx.Elapsed() + s.ctx.Slot/minCatchUpFactor
+	delete(s.catchUpDeadlines, node)
+	s.nextCatchUpAt = now + s.ctx.Slot/minCatchUpFactor
 	return true
 }
 
