@@ -193,3 +193,20 @@ func (h *Host) lacksAvailableBlock() bool {
 	}
 	return false
 }
+
+// lacksAvailableIDs reports whether the host has yet to copy IDs that a third of the stake can serve.
+func (h *Host) lacksAvailableIDs() bool {
+	c, knowsAllIDs := h.cluster, func(host *Host) bool { return host.process.index.Coverage().IsRestArchived }
+	if c.config.SelectStorage == nil || knowsAllIDs(h) {
+		return false
+	}
+	set, sourceStake := c.Registry().Set, uint64(0)
+	for _, validator := range set.Validators() {
+		if slices.ContainsFunc(c.listHosts((*Host).IsRunning), func(other *Host) bool {
+			return other.Node == validator.Index && other.isCorrect() && !c.config.SelectStorage(other.index).HasArchive && knowsAllIDs(other)
+		}) {
+			sourceStake += validator.Stake
+		}
+	}
+	return 3*sourceStake >= set.TotalStake()
+}
