@@ -12,10 +12,10 @@ import (
 type Landmark uint8
 
 // NoLandmark is that of a node near none of the MaxLandmarks validators.
-const (
-	NoLandmark   Landmark = 0
-	MaxLandmarks          = 32
-)
+const NoLandmark Landmark = 0
+
+// MaxLandmarks bounds the shared list.
+const MaxLandmarks = 32
 
 // getNearRoundTrip is the round trip up to which two nodes count as one site.
 func (t *Table) getNearRoundTrip() time.Duration { return t.ctx.Slot / 80 }
