@@ -49,3 +49,18 @@ With one signature per flood transfer, the count alone left p99 at 3.8-4.7 s (c1
 | 48 readers: p99, s; MiB/s | 2.29-2.61; 99-100 | 2.09-2.12; 151-174 |
 
 The feed now costs its system calls and encryption. Its 250 writers became runnable together with a block's receipts, so only four per core now write at once.
+
+## Result
+
+Series B has all changes, and gives the clients and the other validators 14 CPUs.
+
+| Load | c1218f3 | Now |
+| --- | --- | --- |
+| 8,000 single requests/s | 28-38% failed, p99 2.89-3.07 s | None failed, p99 2.60-2.62 s, 163-181 µs |
+| Flood in transactions of 1,000 | See series A | None refused, p99 2.13-2.18 s; the flood gets 69,000/s |
+| Flood with one signature per transfer | 64-66% refused, p99 3.32-3.83 s; the flood gets 76,000-79,000/s | None refused, p99 2.09-2.11 s; the flood gets 24,000/s |
+| 250 subscribers | See series A | The whole feed, p99 2.06-2.07 s |
+
+Single requests miss the goal of 2.4 s. More CPUs for the clients changed little, so they were not the cause. On a busy machine, a collection
+took 0.4 s of every 5 s, which is the likely one. Without waking the oldest first, p99 was 2.79-2.93 s. Without groups it was 2.37, 2.46 and 3.65 s, with
+0, 2 and 3,902 failures and 208-217 µs; why two of those runs beat the grouped ones is not explained.
