@@ -88,6 +88,9 @@ The first version counted two retransmissions as a stall. With 10 Mbit/s links i
 2.25 s without an acknowledgement (70e4a33). Saturated links with deep queues still meet that: 383 replacements in 25 s among 160 validators, with
 no effect seen on the other sites' p99.
 
+That rule first used the age of the last acknowledgement. If only one direction is dropped, the peer's own retransmissions keep that age low, and the
+test failed in 60 of 60 processes on two crowded cores. It now uses the count of acknowledged bytes.
+
 ## Other changes
 
 - A name's addresses were tried in one dial with one 2 s deadline, so a silent first address used all of it. Each failed dial now selects the next

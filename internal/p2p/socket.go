@@ -47,6 +47,10 @@ type socket struct {
 	input *socketBuffer
 	// hasDataInFlight is set by every write, and cleared once the kernel has no unacknowledged data.
 	hasDataInFlight atomic.Bool
+	// progressMutex guards acknowledgedBytes, and progressAt, when measureStall last saw it change.
+	progressMutex     sync.Mutex
+	acknowledgedBytes uint64
+	progressAt        time.Time
 	// isBuffered is set at the end of the handshake.
 	isBuffered bool
 	// flushing belongs to the holder of the writer role, and precedes output in the stream.
@@ -63,7 +67,7 @@ type tcpState struct {
 	hasDataInFlight bool
 	// retransmissionCount counts the timeouts since the last acknowledgement.
 	retransmissionCount int
-	acknowledgementAge  time.Duration
+	acknowledgedBytes   uint64
 }
 
 // getState returns the zero value if the state is unknown.
@@ -74,20 +78,27 @@ func (s *socket) getState() (state tcpState) {
 	return state
 }
 
-// measureStall returns the age of the last acknowledgement while data is being retransmitted,
-// and otherwise zero. It makes no system call for an idle socket.
+// measureStall returns for how long no new data has been acknowledged while the kernel
+// retransmits, and otherwise zero. It makes no system call for an idle socket.
 func (s *socket) measureStall() time.Duration {
-	if !s.hasDataInFlight.Swap(false) {
+	s.progressMutex.Lock()
+	defer s.progressMutex.Unlock()
+	var state tcpState
+	if s.hasDataInFlight.Swap(false) {
+		state = s.getState()
+	}
+	if !state.hasDataInFlight {
+		s.progressAt = time.Time{}
 		return 0
 	}
-	state := s.getState()
-	if state.hasDataInFlight {
-		s.hasDataInFlight.Store(true)
+	s.hasDataInFlight.Store(true)
+	if s.progressAt.IsZero() || state.acknowledgedBytes != s.acknowledgedBytes {
+		s.progressAt, s.acknowledgedBytes = time.Now(), state.acknowledgedBytes
 	}
 	if state.retransmissionCount < minStalledRetransmissions {
 		return 0
 	}
-	return state.acknowledgementAge
+	return time.Since(s.progressAt)
 }
 
 // newSocket takes ownership of conn, and closes it on failure.

@@ -66,9 +66,9 @@ func readTCPState(descriptor int) tcpState {
 		return tcpState{}
 	}
 	return tcpState{
-		roundTrip:          time.Duration(info.Rtt) * time.Microsecond,
-		hasDataInFlight:    info.Unacked > 0 || info.Notsent_bytes > 0,
-		acknowledgementAge: time.Duration(info.Last_ack_recv) * time.Millisecond,
+		roundTrip:         time.Duration(info.Rtt) * time.Microsecond,
+		hasDataInFlight:   info.Unacked > 0 || info.Notsent_bytes > 0,
+		acknowledgedBytes: info.Bytes_acked,
 		// A segment that the local firewall drops is repeated as a window probe.
 		retransmissionCount: int(max(info.Retransmits, info.Probes)),
 	}

@@ -73,3 +73,17 @@ func TestConnectionThatResumesIsNotReplaced(t *testing.T) {
 	}
 	dialer.assertDelivery(acceptor)
 }
+
+func TestConnectionThatStallsInOneDirectionIsReplaced(t *testing.T) {
+	dialer, acceptor := startPair(t)
+	remote := acceptor.findConnection(dialer.peer)
+	setPacketDropping(t, remote, true)
+	startedAt := time.Now()
+	// The acceptor's retransmissions keep arriving, and acknowledge nothing new.
+	remote.sendHeartbeat()
+	dialer.findConnection(acceptor.peer).sendHeartbeat()
+	dialer.waitForConnects(2)
+	if elapsed, limit := time.Since(startedAt), 8*time.Second; elapsed > limit {
+		t.Fatalf("the connection was replaced after %v, expected at most %v", elapsed, limit)
+	}
+}
