@@ -17,11 +17,12 @@ import (
 )
 
 const (
-	bulkBatchBytes = 128 << 10
+	// bulkBatchBytes fit one frame of a peer connection, so no receiver has to reassemble them.
+	bulkBatchBytes = 64 << 10
 	// wideAreaBatchBytes cost an idle TCP connection one further round trip.
 	wideAreaBatchBytes = 3 * bundleBytes
 	// A round verifies and publishes at least minRoundBytes unless its timer is due.
-	minRoundBytes = 2 * bulkBatchBytes
+	minRoundBytes = 4 * bulkBatchBytes
 	maxRoundBytes = 1 << 20
 	// Near the seal, a round of up to maxUrgentRoundBytes is split into batches of
 	// bundleBytes, since the votes wait for them.
