@@ -68,6 +68,18 @@ func (s *hostSummary) String() string {
 			fmt.Fprintf(&summary, ", %v, height %d, view %d, %d blocks to backfill; %s",
 				report.Role, h.Height(), report.View, h.Replica().Syncer.Progress().MissingBlockCount, report.WaitingReason)
 		}
+		if s.config.SelectStorage != nil {
+			summary.WriteString(h.describeStorage())
+		}
 	}
 	return summary.String()
+}
+
+func (h *Host) describeStorage() string {
+	settings := fmt.Sprintf("\n    %+v", h.cluster.config.SelectStorage(h.index))
+	if !h.IsRunning() {
+		return settings
+	}
+	missing, _ := h.Replica().Store.ListMissing()
+	return fmt.Sprintf("%s, pruned height %d, missing heights %v, %+v", settings, h.Replica().Store.PrunedHeight(), missing, h.process.index.Coverage())
 }
