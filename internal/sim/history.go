@@ -22,6 +22,8 @@ type history struct {
 	sets  map[uint64][]*types.ValidatorSet
 	// outcomeHeights has the height of each ID's outcome.
 	outcomeHeights map[types.IDDigest]uint64
+	// usedIDs have an outcome on any branch.
+	usedIDs map[types.IDDigest]bool
 	// penalties and payouts are in the order of the chain.
 	penalties, payouts []types.Entry
 	// correctHashes has the first hash that a correct host finalized at each height.
@@ -40,7 +42,7 @@ func newHistory(network *testnet.Network) history {
 	return history{
 		hashes: []types.Hash{new(network.Genesis.Header()).Hash()}, balances: [][]uint64{testnet.Must(balances, err)}, accounts: accounts, registry: registry,
 		turns: []schedule.Turn{{Schedule: schedule.New(network.GenesisHash, registry)}}, sets: map[uint64][]*types.ValidatorSet{0: {registry.Set}},
-		outcomeHeights: map[types.IDDigest]uint64{}, correctHashes: map[uint64]types.Hash{},
+		outcomeHeights: map[types.IDDigest]uint64{}, usedIDs: map[types.IDDigest]bool{}, correctHashes: map[uint64]types.Hash{},
 	}
 }
 
@@ -99,6 +101,9 @@ func (c *Cluster) recordBlock(block *types.Block, registry *ledger.Registry) {
 	h, set := &c.history, registry.Set
 	if !slices.ContainsFunc(h.sets[set.Era()], func(known *types.ValidatorSet) bool { return known.Hash() == set.Hash() }) {
 		h.sets[set.Era()] = append(h.sets[set.Era()], set)
+	}
+	for item := range block.Items() {
+		h.usedIDs[item.Digest()] = true
 	}
 	if block.Header.ParentHash != h.hashes[len(h.hashes)-1] {
 		return

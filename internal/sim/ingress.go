@@ -116,7 +116,7 @@ func (h *Host) submitRequest(submitted *request) (hasOutcome bool) {
 		if hasOutcome = result.Error.Code == apitypes.CodePruned; hasOutcome {
 			c.recordEvent("pruned_id", h)
 		}
-		if hasOutcome && c.history.outcomeHeights[submitted.id] == 0 {
+		if hasOutcome && !c.history.usedIDs[submitted.id] {
 			c.reportViolation(PropertyExactlyOnce, "%v refused a new ID: %v", h, result.Error)
 		}
 		return hasOutcome
