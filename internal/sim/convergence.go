@@ -76,7 +76,7 @@ func (s *hostSummary) String() string {
 }
 
 func (h *Host) describeStorage() string {
-	settings := fmt.Sprintf("\n    %+v", h.cluster.config.SelectStorage(h.index))
+	settings := fmt.Sprintf("\n    %+v", h.storage)
 	if !h.IsRunning() {
 		return settings
 	}

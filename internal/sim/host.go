@@ -30,6 +30,7 @@ type Host struct {
 	index       int
 	disk, tmpfs *vfs.MemFS
 	devices     devices
+	storage     Storage
 	// home holds the trusted checkpoint. A restore does not change it.
 	home *vfs.MemFS
 	// process is nil while the host is stopped.
@@ -63,6 +64,9 @@ type plannedCrash struct {
 func (c *Cluster) AddHost(node types.NodeID) *Host {
 	h := &Host{Node: node, cluster: c, index: len(c.Hosts), disk: vfs.NewCrashableMem(), tmpfs: vfs.NewMem(), cutCounts: map[*Host]int{}}
 	h.home = vfs.NewCrashableMem()
+	if c.config.SelectStorage != nil {
+		h.storage = c.config.SelectStorage(h.index)
+	}
 	c.Hosts = append(c.Hosts, h)
 	return h
 }

@@ -55,11 +55,8 @@ func (p *process) buildIndexOptions() historyindex.Options {
 		Logger: slog.New(logHandler{p}), Random: rand.New(rand.NewPCG(p.peer.Instance, 0)),
 		GetMember: func() string { return testnet.FormatMemberName(int(h.Node)) },
 	}
-	if c.config.SelectStorage != nil {
-		storage := c.config.SelectStorage(h.index)
-		if options.Retention = storage.Retention; storage.HasArchive {
-			options.Archive = archive.New(archive.NewDirectoryBucket(c.archiveFS, "/"), c.GenesisHash)
-		}
+	if options.Retention = h.storage.Retention; h.storage.HasArchive {
+		options.Archive = archive.New(archive.NewDirectoryBucket(c.archiveFS, "/"), c.GenesisHash)
 	}
 	return options
 }
@@ -203,7 +200,7 @@ func (h *Host) lacksAvailableIDs() bool {
 	set, sourceStake := c.Registry().Set, uint64(0)
 	for _, validator := range set.Validators() {
 		if slices.ContainsFunc(c.listHosts((*Host).IsRunning), func(other *Host) bool {
-			return other.Node == validator.Index && other.isCorrect() && !c.config.SelectStorage(other.index).HasArchive && knowsAllIDs(other)
+			return other.Node == validator.Index && other.isCorrect() && !other.storage.HasArchive && knowsAllIDs(other)
 		}) {
 			sourceStake += validator.Stake
 		}
