@@ -63,7 +63,7 @@ type backfill struct {
 	// headerHeights are missing heights that are known to lack only their bodies.
 	headerHeights interval.Set
 
-	// The state at the end of the last pass.
+	// What was missing at the start of the last pass.
 	missingHeights, missingEras []store.Range
 	nextPassTime, passInterval  time.Duration
 }
@@ -85,6 +85,7 @@ func (b *backfill) handleTick() {
 		}
 		if b.ctx.Elapsed() >= b.nextPassTime {
 			b.cursorHeight, b.skipsEras, b.failureCount = math.MaxUint64, false, 0
+			b.missingHeights, b.missingEras = heights, eras
 		}
 	}
 	b.advanceBackfill()
@@ -111,7 +112,6 @@ func (b *backfill) finishStep(startTime time.Duration, cursorHeight uint64, next
 	now := b.ctx.Elapsed()
 	b.isBusy, b.cursorHeight, b.gap = true, cursorHeight, next
 	if cursorHeight == 0 {
-		b.missingHeights, b.missingEras = b.store.ListMissing()
 		b.passInterval = min(2*b.passInterval, maxPassIntervalSlots*b.ctx.Slot)
 		b.nextPassTime = now + b.passInterval
 	}

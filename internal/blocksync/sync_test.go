@@ -258,3 +258,32 @@ func TestSnapshotHeightsDependOnLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestGapThatOpensDuringAPassIsFetchedWithoutBackoff(t *testing.T) {
+	t.Parallel()
+	const lastHeight, prunedHeight, lostHeight = 2500, 1023, 1500
+	c, _ := startPrunedServer(t, lastHeight, prunedHeight)
+	client := c.startNode(vfs.NewMem(), testDirectory)
+	c.requireWithinSlots(400, "pass at the longest interval", func() bool {
+		return client.backfill.passInterval == maxPassIntervalSlots*time.Minute && client.backfill.cursorHeight == prunedHeight
+	})
+	testnet.Must(0, client.fs.Remove(client.fs.PathJoin(testDirectory, "blocks", "000000000001.history")))
+	hasLostBlock := func() bool {
+		_, err := client.store.ReadBlock(lostHeight)
+		return err == nil
+	}
+	if hasLostBlock() {
+		t.Fatalf("block %d is readable without its file", lostHeight)
+	}
+	c.requireWithinSlots(40, "end of the pass", func() bool { return client.backfill.cursorHeight == 0 })
+	c.requireWithinSlots(8, "lost block", hasLostBlock)
+}
+
+func startPrunedServer(t *testing.T, lastHeight, prunedHeight uint64) (*cluster, *testNode) {
+	c := newCluster(t, 1, buildChain(testnet.New(testnet.Config{Slot: time.Minute}), lastHeight, "long"))
+	server := c.startNode(vfs.NewMem(), testDirectory)
+	server.Halt()
+	c.finalizeBlocks(server, c.source, lastHeight)
+	testnet.Must(0, server.store.Prune(prunedHeight))
+	return c, server
+}
