@@ -1,7 +1,7 @@
 package apitypes
 
 import (
-	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/types"
 )
 

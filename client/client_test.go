@@ -17,10 +17,10 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/api"
-	"marlowe.example/marrow/internal/api/apitest"
-	"marlowe.example/marrow/internal/mempool"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/node/api"
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/replica/mempool"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )

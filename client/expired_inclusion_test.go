@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/testnet"
-	"marlowe.example/marrow/internal/testnet/testchain"
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/internal/testing/testnet/testchain"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )

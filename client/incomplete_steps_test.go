@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/verify"
 )
 

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/api/apitest"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/testnet"
 )
 
 // startStalledNode reports an overdue block after height, proves nothing, and holds every submission.

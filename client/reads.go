@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strconv"
 
-	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/types"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"marlowe.example/marrow/internal/multiproof"
+	"marlowe.example/marrow/internal/base/multiproof"
 	"marlowe.example/marrow/types"
 )
 

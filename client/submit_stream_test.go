@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/api/apitest"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/testnet"
 )
 
 func TestSubmitStreamCombinesRequestsAndAnswersEachTransaction(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"marlowe.example/marrow/internal/api/apitest"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/testnet"
 )
 
 // findInRules returns the first group of each match of pattern in alerts.yml.

@@ -22,7 +22,7 @@ Rejected by reasoning, not built or measured:
 
 A shared 32-core AMD EPYC VM with ext4. Its load average fell from 636 to 56 during these runs, so the tails are noisy.
 
-`go test ./internal/store -bench Seal -benchtime 100x` times the seal of a 3.7 MB block. The variant without early
+`go test ./internal/storage/blockstore -bench Seal -benchtime 100x` times the seal of a 3.7 MB block. The variant without early
 writeback sets `writebackBytes` to 2^50, for batches and snapshots alike. Three alternating runs, in ms:
 
 | Case | p50 | p99 |

@@ -7,7 +7,7 @@ of 640 to 1,000 keys at every node, often on one core. The same proof arrives ag
 
 ## Measurements
 
-`go test -run '^$' -bench . -cpu 1 -count 2 ./internal/crypto/bls`, on one core of a shared AMD EPYC host.
+`go test -run '^$' -bench . -cpu 1 -count 2 ./internal/base/crypto/bls`, on one core of a shared AMD EPYC host.
 
 | Operation | Time |
 | --- | --- |

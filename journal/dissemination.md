@@ -22,7 +22,7 @@ Considered and not built:
 
 ## Faults
 
-`go test ./internal/sim -run PeakLoad -v -peak-validators 40 -peak-rate 12000 -peak-duration 12s -peak-recovery 4s`, seed 0: three sites, an 80 ms
+`go test ./internal/testing/sim -run PeakLoad -v -peak-validators 40 -peak-rate 12000 -peak-duration 12s -peak-recovery 4s`, seed 0: three sites, an 80 ms
 round trip, 0.5% loss. p99 in seconds of virtual time. The model has no CPU cost, and its TCP is loss-based, so it is pessimistic for BBR.
 
 | Fault of one site | Leader, 1,448-byte packets | Disseminators, trees that ignore sites | One tree per site | Distant leader served by its site (3c4ed3e) | With per-site vote collectors and later fixes (ef22c0b) |

@@ -6,7 +6,7 @@ Every transfer needs one ID record and two account postings. The budget is 0.4 Â
 and 150 MB of RSS. Ingress looks up every submitted ID, nearly always in vain, in up to 345 million
 IDs a day. Filters for all of them would take 520 MB, and mapped files count as RSS too.
 
-All figures are process CPU time from `internal/history/benchmark_test.go` with `-cpu 2`, on a 32-core
+All figures are process CPU time from `internal/storage/history/benchmark_test.go` with `-cpu 2`, on a 32-core
 AMD EPYC VM whose load average was mostly between 150 and 900. Accounts follow Zipf's law over 10
 million. Blocks have 40,000 transfers unless stated. `BenchmarkPublish` gives every block new ID
 digests, but reuses its transactions after about 600,000 transfers.
@@ -20,7 +20,7 @@ Both options share the memtable and the sort. 10 million transfers, three runs e
 | Pebble: ingested sstables, Bloom filters, no compression, no WAL, 32 MB cache | 4.08, 4.01, 3.54 | 32, 22, 16 |
 | Purpose-built runs, first version | 0.85, 0.95, 0.60 | 3.6, 4.6, 3.9 |
 
-The Pebble variant is `internal/history/pebble_test.go` in commit `abf5cdc`. Its postings were prefixed
+The Pebble variant is `internal/storage/history/pebble_test.go` in commit `abf5cdc`. Its postings were prefixed
 by height, so only the IDs overlapped and needed merging. It used Pebble's default compaction
 thresholds; no others were tried.
 
@@ -123,7 +123,7 @@ can pass. This was found by reasoning; every operand is now verified, and a test
 
 ### The merge policy
 
-`go test ./internal/history -run MergePolicy -v -years 30` applies the real policy at 12,000 transfers/s.
+`go test ./internal/storage/history -run MergePolicy -v -years 30` applies the real policy at 12,000 transfers/s.
 
 | Age | Segments | Writes per page | ID runs (with a read per lookup) | Writes per page | Largest file |
 | --- | --- | --- | --- | --- | --- |

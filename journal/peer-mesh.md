@@ -10,7 +10,7 @@ Multi-process figures come from an uncommitted driver that ran one `Mesh` per pr
 
 ## Data path
 
-`go test -run '^$' -bench . -cpu 1 ./internal/p2p`: 640 peers, both ends on one core, three alternating runs,
+`go test -run '^$' -bench . -cpu 1 ./internal/node/p2p`: 640 peers, both ends on one core, three alternating runs,
 one change at a time.
 
 | Choice | Metric | Chosen | Alternative |

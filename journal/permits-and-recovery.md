@@ -25,7 +25,7 @@ These were rejected in the design, by argument, and were not built.
 
 ## Simpler rules
 
-Each rule below looks sufficient and is not. `internal/sim` has a script for each, and `TestMutations` compiles the simpler rule into a copy
+Each rule below looks sufficient and is not. `internal/testing/sim` has a script for each, and `TestMutations` compiles the simpler rule into a copy
 of the code and requires that script to fail. The last column is the number of 250 random seeds that also fail under it.
 
 | # | Simpler rule | The script | Rule | Seeds |

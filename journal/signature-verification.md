@@ -11,7 +11,7 @@ batches of 1 to 50 (`Batch`); at 51 µs for a batch of one, a share of 1/16 cost
 
 ## Method
 
-`go test ./internal/crypto/ed25519 -run '^$' -bench . -cpu 1 -benchtime 15ms -count N`, with 1,000 keys, Zipf skew and
+`go test ./internal/base/crypto/ed25519 -run '^$' -bench . -cpu 1 -benchtime 15ms -count N`, with 1,000 keys, Zipf skew and
 messages of 130 to 160 bytes. The machine was heavily oversubscribed (load average 70 to 550 on 32 cores), and one binary
 varied by 50% between runs. The versions in one table therefore ran side by side in many short runs. Cells are
 minimum / median / maximum in µs per signature. Compare within a table only.

@@ -8,7 +8,7 @@ networks without faults.
 
 ## Design
 
-`internal/sim` drives `replica.Replica` through `loop.Env`, on one goroutine and in virtual time.
+`internal/testing/sim` drives `replica.Replica` through `loop.Env`, on one goroutine and in virtual time.
 
 | Part | Model |
 | --- | --- |
@@ -51,7 +51,7 @@ Each has a scripted regression test that failed before its fix. None was a confl
 
 The limits grew by half after each slow leader and fell by 15% per finalized block. With 30% of the stake stalling, growth wins
 (0.3 ln 1.5 > 0.7 ln(1/0.85)), and the limits drift to their maximum. The table counts the gaps between 5,000 finalized blocks that exceed 4 and 8
-slots, and gives the longest in slots (`go test ./internal/consensus -run '^$' -bench FinalityGaps -benchtime 5000x`).
+slots, and gives the longest in slots (`go test ./internal/replica/consensus -run '^$' -bench FinalityGaps -benchtime 5000x`).
 
 | Rule | One key with 30% | Three keys with 10% each |
 | --- | --- | --- |
@@ -95,7 +95,7 @@ The liveness check was changed after seeds had failed, so each change was compar
 | The clock stops for up to 2 slots per view with a Byzantine leader. | Follows from the limit that those deadlines are probabilistic, and is unchanged since the first version. Timeouts that such a leader inflates still count in later views. The simulator does not bound the elapsed time; the table under "Timeouts under stalling leaders" measures it. |
 | The catch-up deadline starts with the process (99ceff1). | Correct: the time before a start is not that process's. |
 | The fork script delays its second side, and the stream script withholds the parent (99ceff1, ef7d083). | Setup only. The assertions on the outcome are unchanged. |
-| `scenarios/` and `internal/lab/check`, up to ffe1f80 | No limit, timing, workload or seed was loosened. Later changes add faults or checks. |
+| `scenarios/` and `internal/testing/lab/check`, up to ffe1f80 | No limit, timing, workload or seed was loosened. Later changes add faults or checks. |
 
 With both narrower exclusions, seeds 0 to 1,999 pass with 60,956 blocks, so they showed no fault that the wider ones had hidden. Finality took
 over 4 slots 5 times, and 7 seeds ended in the head-count wait. Those 7 skip the final convergence check.

@@ -4,7 +4,7 @@ The goal was 5 µs of node CPU per ingressed transfer without its signature, in 
 and 200,000 transfers/s in transactions of 1,000. The second is met. The first is nearly met at 50 and missed at 10.
 
 Unless stated otherwise, figures are µs of CPU per transfer from profiles of
-`go test ./internal/api -run '^$' -bench SubmitAndWait -benchtime 20x -cpu 2`, as the range of three alternating runs.
+`go test ./internal/node/api -run '^$' -bench SubmitAndWait -benchtime 20x -cpu 2`, as the range of three alternating runs.
 The 32-core EPYC was heavily oversubscribed (load average up to 850; the standard library took 72 to 75 µs per Ed25519 verification).
 
 ## Proofs

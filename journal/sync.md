@@ -36,7 +36,7 @@ from 56 to 6. The snapshot had 108 MB.
 | Empty disk | Snapshot installed 1.2 s after the start; `active` after 3.4 s |
 | Wait for receipts, with the snapshots and both faults | p99 2,085 ms, maximum 2,189 ms, no missed slot |
 
-`go test ./internal/blocksync -bench Sync -benchtime 1x -count 3` uses 191 blocks and uniformly random accounts.
+`go test ./internal/replica/blocksync -bench Sync -benchtime 1x -count 3` uses 191 blocks and uniformly random accounts.
 Server and client share one thread. The load average fell from 427 to 40.
 
 | Case | 4,000/s | 12,000/s |

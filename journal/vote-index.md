@@ -7,7 +7,7 @@ indexed in under 10 s and 64 MB, reopens in under 1 s, and a new vote is checked
 memory must also stay nearly flat.
 
 All figures are from one AMD EPYC core of a heavily shared machine (load average 150 to 400 on 32 cores), without signature checks.
-Ranges are over three runs of `go test ./internal/slasher -run xxx -bench NAME -cpu 1`, with `-benchtime 1x` for `History`.
+Ranges are over three runs of `go test ./internal/storage/voteindex -run xxx -bench NAME -cpu 1`, with `-benchtime 1x` for `History`.
 
 ## Options
 
@@ -18,7 +18,7 @@ Ranges are over three runs of `go test ./internal/slasher -run xxx -bench NAME -
 | Ordered links in pages on disk (`History/day`) | 0.60 to 0.69 s, writing 40.7 MB | 0.67 MB | 0.34 to 0.45 µs; 0.29 to 0.52 µs after ten days |
 
 Spans check fastest, but they find only surround votes, hold no evidence, and cannot represent a target round of 2^64-1 or the gap
-of 10^10 rounds between eras. Both alternatives remain in `internal/slasher/alternatives_test.go`.
+of 10^10 rounds between eras. Both alternatives remain in `internal/storage/voteindex/alternatives_test.go`.
 
 The first plan kept each link and its signer bitmap in memory. At about 120 bytes per link that is 3.8 GB a year, and a start would
 scan the whole log. It was dropped on that arithmetic and never built.

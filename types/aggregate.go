@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/crypto/bls"
 )
 
 // Multisignature is the aggregated BLS signature of a set of validators on one

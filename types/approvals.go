@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/crypto/ed25519"
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/crypto/ed25519"
 )
 
 // MaxApprovalLifetime bounds how far Approvals.Deadline is ahead of the time of the

@@ -8,8 +8,8 @@ import (
 	"iter"
 	"math/bits"
 
-	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/hextext"
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/hextext"
 )
 
 // Bitmap is a set of validator indexes: index i is bit i%8 of byte i/8. The

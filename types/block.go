@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 
-	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/base/codec"
 )
 
 // Limits of the block format. Genesis sets lower limits on transactions.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/crypto/bls"
 )
 
 // MaxProofAncestors bounds the blocks that one certificate finalizes at once.

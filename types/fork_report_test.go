@@ -3,7 +3,7 @@ package types_test
 import (
 	"testing"
 
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 

@@ -8,9 +8,9 @@ import (
 	"os"
 	"testing"
 
-	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/testnet"
-	"marlowe.example/marrow/internal/testnet/testchain"
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/internal/testing/testnet/testchain"
 	"marlowe.example/marrow/types"
 )
 

@@ -9,9 +9,9 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/base/strictjson"
-	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/crypto/bls"
 )
 
 // The genesis format and the signature schemes that this release implements.

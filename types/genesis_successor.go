@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/base/codec"
 )
 
 // The files that a node of a successor network needs beside its genesis file.

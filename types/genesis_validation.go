@@ -12,10 +12,10 @@ import (
 	"strings"
 	"time"
 
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/base/crypto/ed25519"
 	"marlowe.example/marrow/internal/base/parallel"
-	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/crypto/bls"
-	"marlowe.example/marrow/internal/crypto/ed25519"
 )
 
 const (

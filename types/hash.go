@@ -6,8 +6,8 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 
-	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/hextext"
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/hextext"
 )
 
 // Hash is a SHA-256 digest. Its text form is hexadecimal.

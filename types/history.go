@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/base/codec"
 )
 
 // MaxHistoryDepth bounds the levels of the history tree, and so the heights.

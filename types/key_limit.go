@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/base/codec"
 )
 
 const (

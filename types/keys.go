@@ -6,7 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 
-	"marlowe.example/marrow/internal/crypto/ed25519"
+	"marlowe.example/marrow/internal/base/crypto/ed25519"
 )
 
 type (

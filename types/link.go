@@ -3,7 +3,7 @@ package types
 import (
 	"fmt"
 
-	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/base/codec"
 )
 
 // RoundsPerEra is the distance between the anchors of consecutive eras.

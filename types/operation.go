@@ -11,8 +11,8 @@ import (
 	"strconv"
 	"strings"
 
-	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/crypto/bls"
 )
 
 // Limits of an operation's fields.

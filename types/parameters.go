@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/base/codec"
 )
 
 // The periods that apply if the genesis omits them.

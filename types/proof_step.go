@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/base/parallel"
-	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/crypto/bls"
 )
 
 // TrustedSet is a validator set from which proofs are verified.

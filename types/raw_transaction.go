@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
-	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/crypto/ed25519"
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/crypto/ed25519"
 )
 
 const (

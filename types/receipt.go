@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"marlowe.example/marrow/internal/crypto/merkle"
+	"marlowe.example/marrow/internal/base/crypto/merkle"
 )
 
 // ReceiptType is the value of a receipt's "type" field.

@@ -7,7 +7,7 @@ import (
 	"reflect"
 	"testing"
 
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 

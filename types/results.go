@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/base/codec"
 )
 
 // Outcome is the result of executing one item.

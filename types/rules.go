@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/base/codec"
 )
 
 // ProtocolVersion selects the Rules under which a block is valid.

@@ -6,8 +6,8 @@ import (
 	"strconv"
 	"strings"
 
-	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/crypto/bls"
 )
 
 // Stake is a Validator without its key.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/crypto/ed25519"
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/crypto/ed25519"
 )
 
 // MaxKeyHolders bounds ThresholdKey.Holders.

@@ -11,7 +11,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/base/codec"
 )
 
 // Limits of a transaction.

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/crypto/bls"
 )
 
 // NodeID is a validator's index, or FirstObserverID plus an observer's index.

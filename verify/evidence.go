@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/types"
 )
 

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"marlowe.example/marrow/internal/crypto/bls"
-	"marlowe.example/marrow/internal/crypto/bls/blstest"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/base/crypto/bls/blstest"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )

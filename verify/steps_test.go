@@ -6,10 +6,10 @@ import (
 	"strings"
 	"testing"
 
-	"marlowe.example/marrow/internal/crypto/bls"
-	"marlowe.example/marrow/internal/crypto/bls/blstest"
+	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/base/crypto/bls/blstest"
 	"marlowe.example/marrow/internal/testing/agedchain"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )

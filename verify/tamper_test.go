@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/verify"
 )
 

@@ -9,12 +9,12 @@ import (
 	"sync"
 	"testing"
 
-	"marlowe.example/marrow/internal/crypto/bls"
-	"marlowe.example/marrow/internal/crypto/bls/blstest"
-	"marlowe.example/marrow/internal/forkwatch/forktest"
-	"marlowe.example/marrow/internal/slasher"
-	"marlowe.example/marrow/internal/testnet"
-	"marlowe.example/marrow/internal/testnet/testchain"
+	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/base/crypto/bls/blstest"
+	"marlowe.example/marrow/internal/replica/slashing/forkwatch/forktest"
+	"marlowe.example/marrow/internal/storage/voteindex"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/internal/testing/testnet/testchain"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )
@@ -34,7 +34,7 @@ func newFixture(config testnet.Config) *fixture {
 		Second: []forktest.Step{{IsOnlyJustified: true}, {}},
 	})
 	side, chain := fork.Sides[0], testchain.New(fork.Network)
-	report := testnet.Must(slasher.BuildForkReport(fork.Genesis, fork.Scheme, side.Prover, testnet.Must(slasher.ReadBranch(fork.Sides[1].Store, fork.Height))))
+	report := testnet.Must(voteindex.BuildForkReport(fork.Genesis, fork.Scheme, side.Prover, testnet.Must(voteindex.ReadBranch(fork.Sides[1].Store, fork.Height))))
 	registration := fork.SignOperation(4, 1, fork.NewRegistration("join", 5_00))
 	side.AppendSteps(forktest.Step{Batches: [][]byte{registration}})
 	exportEvidence := func(offenders ...types.NodeID) *types.EvidenceRecord {

@@ -9,10 +9,10 @@ import (
 
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
-	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/ledger"
-	"marlowe.example/marrow/internal/testnet"
-	"marlowe.example/marrow/internal/testnet/testchain"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/internal/testing/testnet/testchain"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )

@@ -14,13 +14,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/cli"
-	"marlowe.example/marrow/internal/devnet"
-	"marlowe.example/marrow/internal/home"
-	"marlowe.example/marrow/internal/process"
+	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/replica"
-	"marlowe.example/marrow/internal/store"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/storage/blockstore"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 
@@ -64,7 +64,7 @@ func startShell(t *testing.T, directory, commandLine string) *process.Process {
 // and returns its row count.
 func writeSettledPayments(t *testing.T, path, homeDirectory string, firstHeight, lastHeight uint64) int {
 	genesis := testnet.Must(home.ReadGenesis(filepath.Join(homeDirectory, home.GenesisFile)))
-	blocks := testnet.Must(store.OpenReadOnly(vfs.Default, filepath.Join(homeDirectory, home.DataSubdirectory, replica.BlocksDirectory), genesis))
+	blocks := testnet.Must(blockstore.OpenReadOnly(vfs.Default, filepath.Join(homeDirectory, home.DataSubdirectory, replica.BlocksDirectory), genesis))
 	rows := [][]string{{"id", "from", "to", "amount"}}
 	for height := firstHeight; height <= min(lastHeight, blocks.Tip().Header.Height); height++ {
 		for entry := range testnet.Must(blocks.ReadBlock(height)).Entries() {

@@ -4,9 +4,9 @@ package main
 import (
 	"os"
 
+	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/cli"
-	"marlowe.example/marrow/internal/lab/command"
-	"marlowe.example/marrow/internal/process"
+	"marlowe.example/marrow/internal/testing/lab/command"
 )
 
 func init() { process.RaiseNodeTimerSlack() }

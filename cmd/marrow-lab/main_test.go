@@ -17,9 +17,9 @@ import (
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/cli"
-	"marlowe.example/marrow/internal/devnet"
-	"marlowe.example/marrow/internal/process"
+	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )

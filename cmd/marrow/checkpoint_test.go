@@ -5,8 +5,8 @@ import (
 	"os"
 	"testing"
 
-	"marlowe.example/marrow/internal/devnet"
-	"marlowe.example/marrow/internal/process"
+	"marlowe.example/marrow/internal/base/process"
+	"marlowe.example/marrow/internal/cli/devnet"
 )
 
 func TestNodesAndCommandsKeepTheirCheckpoints(t *testing.T) {

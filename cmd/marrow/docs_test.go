@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/node/home"
 )
 
 var (

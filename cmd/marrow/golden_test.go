@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"marlowe.example/marrow/internal/home"
-	"marlowe.example/marrow/internal/process"
+	"marlowe.example/marrow/internal/base/process"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/testing/golden"
 	"marlowe.example/marrow/types"
 )

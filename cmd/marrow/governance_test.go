@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"marlowe.example/marrow/internal/crypto/bls"
-	"marlowe.example/marrow/internal/devnet"
-	"marlowe.example/marrow/internal/home"
-	"marlowe.example/marrow/internal/lab/inject"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/testing/lab/inject"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 

@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"marlowe.example/marrow/internal/devnet"
-	"marlowe.example/marrow/internal/process"
+	"marlowe.example/marrow/internal/base/process"
+	"marlowe.example/marrow/internal/cli/devnet"
 )
 
 const (

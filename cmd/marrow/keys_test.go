@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"marlowe.example/marrow/internal/process"
+	"marlowe.example/marrow/internal/base/process"
 )
 
 func TestEncryptedKeyPaysThroughSecuredAPI(t *testing.T) {

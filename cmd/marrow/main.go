@@ -5,8 +5,8 @@ import (
 	"os"
 
 	_ "marlowe.example/marrow/internal/base/initialheap"
+	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/cli"
-	"marlowe.example/marrow/internal/process"
 )
 
 func init() { process.RaiseNodeTimerSlack() }

@@ -13,11 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"marlowe.example/marrow/internal/audit"
-	"marlowe.example/marrow/internal/crypto/bls"
-	"marlowe.example/marrow/internal/forkwatch"
-	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/cli/audit"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/replica"
+	"marlowe.example/marrow/internal/replica/slashing/forkwatch"
 	"marlowe.example/marrow/types"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/safetext"
+	"marlowe.example/marrow/internal/base/safetext"
 	"marlowe.example/marrow/types"
 )
 

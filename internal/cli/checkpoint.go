@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/replica/trust"
 	"marlowe.example/marrow/internal/storage/checkpointfile"
 	"marlowe.example/marrow/types"

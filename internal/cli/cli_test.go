@@ -12,9 +12,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"marlowe.example/marrow/internal/forkwatch/forktest"
-	"marlowe.example/marrow/internal/home"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/replica/slashing/forkwatch/forktest"
+	"marlowe.example/marrow/internal/testing/testnet"
 )
 
 func TestGenesisIsNeverTakenFromRemoteNode(t *testing.T) {

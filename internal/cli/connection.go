@@ -16,7 +16,7 @@ import (
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/verify"
 )
 

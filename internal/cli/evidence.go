@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"marlowe.example/marrow/internal/ceremony"
-	"marlowe.example/marrow/internal/crypto/bls"
-	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/cli/ceremony"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/types"
 )
 

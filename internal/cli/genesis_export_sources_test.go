@@ -11,14 +11,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"marlowe.example/marrow/internal/home"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/storage/archive"
+	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/storage/usedids"
-	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/internal/testing/agedchain"
-	"marlowe.example/marrow/internal/testnet"
-	"marlowe.example/marrow/internal/testnet/testchain"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/internal/testing/testnet/testchain"
 	"marlowe.example/marrow/types"
 )
 
@@ -30,7 +30,7 @@ type homeBuilder struct {
 
 func newHomeBuilder(chain *testchain.Chain) *homeBuilder {
 	fs := vfs.NewMem()
-	return &homeBuilder{agedchain.Builder{Chain: chain, Store: testnet.Must(store.Open(fs, "blocks", chain.Genesis))}, fs}
+	return &homeBuilder{agedchain.Builder{Chain: chain, Store: testnet.Must(blockstore.Open(fs, "blocks", chain.Genesis))}, fs}
 }
 
 func (b *homeBuilder) writeHome(directory string) {

@@ -16,13 +16,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"marlowe.example/marrow/internal/crypto/bls"
-	"marlowe.example/marrow/internal/forkwatch/forktest"
-	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/replica/slashing/forkwatch/forktest"
 	"marlowe.example/marrow/internal/storage/usedids"
 	"marlowe.example/marrow/internal/testing/golden"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )

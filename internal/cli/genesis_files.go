@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/types"
 )
 

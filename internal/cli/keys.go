@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"marlowe.example/marrow/internal/crypto/ed25519"
-	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/base/crypto/ed25519"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/types"
 )
 

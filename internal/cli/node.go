@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/storage/checkpointfile"
 )
 

@@ -5,8 +5,8 @@ package cli
 import (
 	"context"
 
-	"marlowe.example/marrow/internal/home"
 	"marlowe.example/marrow/internal/node"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/storage/checkpointfile"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/storage/checkpointfile"
 )
 

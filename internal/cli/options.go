@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/types"
 )
 

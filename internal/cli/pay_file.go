@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/text/encoding/htmlindex"
 
-	"marlowe.example/marrow/internal/home"
-	"marlowe.example/marrow/internal/payfile"
+	"marlowe.example/marrow/internal/cli/payfile"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/types"
 )
 

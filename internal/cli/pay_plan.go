@@ -7,7 +7,7 @@ import (
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/payfile"
+	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/types"
 )
 

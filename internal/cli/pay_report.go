@@ -11,9 +11,9 @@ import (
 	"strings"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/base/safetext"
 	"marlowe.example/marrow/internal/cli/iso20022"
-	"marlowe.example/marrow/internal/payfile"
-	"marlowe.example/marrow/internal/safetext"
+	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/types"
 )
 

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/payfile"
+	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/types"
 )
 

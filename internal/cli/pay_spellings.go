@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/payfile"
+	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/types"
 )
 

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/api/apitest"
-	"marlowe.example/marrow/internal/home"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/devnet"
-	"marlowe.example/marrow/internal/process"
+	"marlowe.example/marrow/internal/base/process"
+	"marlowe.example/marrow/internal/cli/devnet"
 )
 
 func (a *app) newVersionCommand() *cobra.Command {

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/api/apitest"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 

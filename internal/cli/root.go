@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"marlowe.example/marrow/internal/process"
-	"marlowe.example/marrow/internal/safetext"
+	"marlowe.example/marrow/internal/base/process"
+	"marlowe.example/marrow/internal/base/safetext"
 )
 
 // The exit codes of every command.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/base/safetext"
 	"marlowe.example/marrow/internal/base/statementcsv"
-	"marlowe.example/marrow/internal/safetext"
 	"marlowe.example/marrow/types"
 )
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/types"
 )
 

@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"sync/atomic"
 
-	"marlowe.example/marrow/internal/crypto/ed25519"
+	"marlowe.example/marrow/internal/base/crypto/ed25519"
 	"marlowe.example/marrow/types"
 )
 

@@ -4,9 +4,9 @@ import (
 	"math"
 	"testing"
 
-	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/ledger"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 

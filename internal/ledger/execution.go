@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"marlowe.example/marrow/internal/crypto/ed25519"
-	"marlowe.example/marrow/internal/crypto/merkle"
+	"marlowe.example/marrow/internal/base/crypto/ed25519"
+	"marlowe.example/marrow/internal/base/crypto/merkle"
 	"marlowe.example/marrow/types"
 )
 

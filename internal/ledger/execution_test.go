@@ -7,8 +7,8 @@ import (
 	"weak"
 
 	"marlowe.example/marrow/internal/ledger"
-	"marlowe.example/marrow/internal/testnet"
-	"marlowe.example/marrow/internal/testnet/testchain"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/internal/testing/testnet/testchain"
 	"marlowe.example/marrow/types"
 )
 

@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/types"
 )
 

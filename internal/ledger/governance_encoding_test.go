@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"testing"
 
-	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/types"
 )
 

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/types"
 )
 

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"marlowe.example/marrow/internal/crypto/bls"
-	"marlowe.example/marrow/internal/crypto/merkle"
+	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/base/crypto/merkle"
 	"marlowe.example/marrow/types"
 )
 

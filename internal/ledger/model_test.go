@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 

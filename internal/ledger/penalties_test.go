@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/ledger"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 

@@ -8,7 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"marlowe.example/marrow/internal/ledger"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/types"
 )
 

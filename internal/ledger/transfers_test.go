@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/ledger"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 

@@ -13,10 +13,10 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
-	"marlowe.example/marrow/internal/devnet"
-	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/node/nodetest"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/testing/testnet"
 )
 
 const (

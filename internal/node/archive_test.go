@@ -14,12 +14,12 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/home"
 	"marlowe.example/marrow/internal/node"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/node/nodetest"
 	"marlowe.example/marrow/internal/replica"
-	"marlowe.example/marrow/internal/store"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/storage/blockstore"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 
@@ -33,7 +33,7 @@ var (
 type archivingNetwork struct {
 	*nodetest.Network
 	t      *testing.T
-	stores [2]atomic.Pointer[store.Store]
+	stores [2]atomic.Pointer[blockstore.Store]
 }
 
 func (n *archivingNetwork) startNode(ctx context.Context, index int) (waitForExit func() error) {

@@ -4,12 +4,12 @@ import (
 	"context"
 	"time"
 
-	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/enforcer"
-	"marlowe.example/marrow/internal/fairqueue"
-	"marlowe.example/marrow/internal/ingress"
-	"marlowe.example/marrow/internal/loop"
-	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/fairqueue"
+	"marlowe.example/marrow/internal/node/ingress"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/slashing/enforcer"
+	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
 

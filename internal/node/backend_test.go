@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"marlowe.example/marrow/internal/loop/looptest"
-	"marlowe.example/marrow/internal/testnet"
-	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 

@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"marlowe.example/marrow/internal/loop"
-	"marlowe.example/marrow/internal/p2p"
-	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/internal/node/p2p"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/wire"
 )
 
 // eventsPerCycle weights the priorities. A cycle takes at most this many events

@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"marlowe.example/marrow/internal/loop"
-	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/wire"
 )
 
 // runForAMinute runs a loop in virtual time after setUp, and returns why it stopped.

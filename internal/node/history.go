@@ -3,7 +3,7 @@ package node
 import (
 	"path/filepath"
 
-	"marlowe.example/marrow/internal/history"
+	"marlowe.example/marrow/internal/storage/history"
 	"marlowe.example/marrow/internal/storage/usedids"
 	"marlowe.example/marrow/types"
 )

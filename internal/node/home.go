@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"marlowe.example/marrow/internal/home"
-	"marlowe.example/marrow/internal/signer"
+	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/replica/signer"
 )
 
 // DigestPath returns the file with which the node of h recognizes a restart that

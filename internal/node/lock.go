@@ -10,9 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"marlowe.example/marrow/internal/home"
-	"marlowe.example/marrow/internal/recordlog"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/replica"
+	"marlowe.example/marrow/internal/storage/recordlog"
 )
 
 // directoryLocks holds an exclusive lock on each of its open directories.

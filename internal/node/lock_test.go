@@ -11,7 +11,7 @@ import (
 
 	"marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/node/nodetest"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/testing/testnet"
 )
 
 func TestHomeThatSharesDataWithARunningNodeIsRefused(t *testing.T) {

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"marlowe.example/marrow/internal/p2p"
-	"marlowe.example/marrow/internal/peers"
-	"marlowe.example/marrow/internal/schedule"
-	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/internal/node/p2p"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/schedule"
+	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
 

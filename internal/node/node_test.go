@@ -14,10 +14,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/lab/inject"
 	"marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/node/nodetest"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/testing/lab/inject"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 

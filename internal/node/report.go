@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"marlowe.example/marrow/apitypes"
-	"marlowe.example/marrow/internal/consensus"
+	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/ledger"
-	"marlowe.example/marrow/internal/peers"
-	"marlowe.example/marrow/internal/process"
+	"marlowe.example/marrow/internal/replica/consensus"
+	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/types"
 )
 

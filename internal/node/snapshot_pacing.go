@@ -3,7 +3,7 @@ package node
 import (
 	"time"
 
-	"marlowe.example/marrow/internal/blocksync"
+	"marlowe.example/marrow/internal/replica/blocksync"
 )
 
 // snapshotBytesPerSlot finishes the state of 200,000 transfers/s within its interval.

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/ledger"
-	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/types"
 )
 

@@ -11,27 +11,27 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"marlowe.example/marrow/internal/blocksync"
-	"marlowe.example/marrow/internal/broadcast"
-	"marlowe.example/marrow/internal/chain"
-	"marlowe.example/marrow/internal/consensus"
-	"marlowe.example/marrow/internal/crypto/bls"
-	"marlowe.example/marrow/internal/crypto/ed25519"
-	"marlowe.example/marrow/internal/enforcer"
-	"marlowe.example/marrow/internal/forkwatch"
+	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/base/crypto/ed25519"
 	"marlowe.example/marrow/internal/ledger"
-	"marlowe.example/marrow/internal/loop"
-	"marlowe.example/marrow/internal/mempool"
-	"marlowe.example/marrow/internal/peers"
-	"marlowe.example/marrow/internal/pipeline"
-	"marlowe.example/marrow/internal/replica/batchpool"
+	"marlowe.example/marrow/internal/replica/blockstream/batchpool"
+	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
+	"marlowe.example/marrow/internal/replica/blockstream/pipeline"
+	"marlowe.example/marrow/internal/replica/blocksync"
+	"marlowe.example/marrow/internal/replica/chain"
+	"marlowe.example/marrow/internal/replica/consensus"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/mempool"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/schedule"
+	"marlowe.example/marrow/internal/replica/signer"
+	"marlowe.example/marrow/internal/replica/slashing/enforcer"
+	"marlowe.example/marrow/internal/replica/slashing/forkwatch"
 	"marlowe.example/marrow/internal/replica/trust"
-	"marlowe.example/marrow/internal/schedule"
-	"marlowe.example/marrow/internal/signer"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/storage/checkpointfile"
 	"marlowe.example/marrow/internal/storage/prover"
-	"marlowe.example/marrow/internal/store"
-	"marlowe.example/marrow/internal/wire"
 	"marlowe.example/marrow/types"
 )
 
@@ -71,7 +71,7 @@ type Config struct {
 // driver calls Peers.Add, Peers.Remove and Context.Dispatch.
 type Replica struct {
 	Context   *loop.Context
-	Store     *store.Store
+	Store     *blockstore.Store
 	Ledger    *ledger.Ledger
 	Trust     *trust.Keeper
 	Prover    *prover.Prover
@@ -108,7 +108,7 @@ func Open(env loop.Env, config Config) (*Replica, error) {
 func (r *Replica) joinPath(name string) string { return r.config.FS.PathJoin(r.config.Directory, name) }
 
 func (r *Replica) openChain() (err error) {
-	if r.Store, err = store.OpenWithGroupSize(r.config.FS, r.joinPath(BlocksDirectory), r.config.Genesis, r.config.BlockGroupSize); err != nil {
+	if r.Store, err = blockstore.OpenWithGroupSize(r.config.FS, r.joinPath(BlocksDirectory), r.config.Genesis, r.config.BlockGroupSize); err != nil {
 		return err
 	}
 	r.closers = append(r.closers, r.Store.Close)

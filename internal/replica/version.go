@@ -2,7 +2,7 @@ package replica
 
 import (
 	"marlowe.example/marrow/internal/ledger"
-	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/types"
 )
 

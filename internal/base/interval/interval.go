@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sort"
 
-	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/base/codec"
 )
 
 // Range is the numbers from First through Last. It is empty if First exceeds Last.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/base/codec"
 )
 
 func TestSetMatchesABitmapAtBothEndsOfUint64(t *testing.T) {

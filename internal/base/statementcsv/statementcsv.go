@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/apitypes"
-	"marlowe.example/marrow/internal/safetext"
+	"marlowe.example/marrow/internal/base/safetext"
 )
 
 // TimeLayout is RFC 3339 with milliseconds.

@@ -6,8 +6,8 @@ import (
 	"strconv"
 	"time"
 
-	"marlowe.example/marrow/internal/audit"
-	"marlowe.example/marrow/internal/safetext"
+	"marlowe.example/marrow/internal/base/safetext"
+	"marlowe.example/marrow/internal/cli/audit"
 	"marlowe.example/marrow/types"
 )
 

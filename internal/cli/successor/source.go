@@ -12,12 +12,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"marlowe.example/marrow/internal/audit"
-	"marlowe.example/marrow/internal/crypto/bls"
-	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/cli/audit"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/storage/archive"
-	"marlowe.example/marrow/internal/store"
+	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )
@@ -26,7 +26,7 @@ import (
 type Source struct {
 	audit.Auditor
 	home  *home.Home
-	store *store.Store
+	store *blockstore.Store
 	// archive is nil if the home has none.
 	archive *archive.Archive
 }
@@ -44,7 +44,7 @@ func OpenSource(directory string, scheme bls.Scheme) (s *Source, err error) {
 	if s.archive, err = h.OpenArchive(vfs.Default); err != nil {
 		return nil, err
 	}
-	s.store, err = store.OpenReadOnly(vfs.Default, filepath.Join(h.DataDirectory(), replica.BlocksDirectory), h.Genesis)
+	s.store, err = blockstore.OpenReadOnly(vfs.Default, filepath.Join(h.DataDirectory(), replica.BlocksDirectory), h.Genesis)
 	return s, err
 }
 
@@ -138,7 +138,7 @@ func (s *Source) readBlocks(ctx context.Context, firstHeight, lastHeight uint64)
 
 func (s *Source) readBlock(ctx context.Context, height uint64) (*types.Block, error) {
 	block, err := s.store.ReadBlock(height)
-	if errors.Is(err, store.ErrPruned) && s.archive != nil {
+	if errors.Is(err, blockstore.ErrPruned) && s.archive != nil {
 		var header *types.Header
 		if header, err = s.store.ReadHeader(height); err == nil {
 			block, err = s.archive.ReadBlock(ctx, header)

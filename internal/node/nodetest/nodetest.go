@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/devnet"
-	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/node"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/testing/testnet"
 )
 
 const waitTimeout = 2 * time.Minute

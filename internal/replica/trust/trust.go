@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"marlowe.example/marrow/internal/ledger"
-	"marlowe.example/marrow/internal/loop"
+	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/storage/checkpointfile"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"

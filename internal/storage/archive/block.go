@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/types"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"marlowe.example/marrow/internal/recordlog"
+	"marlowe.example/marrow/internal/storage/recordlog"
 )
 
 type directoryBucket struct {

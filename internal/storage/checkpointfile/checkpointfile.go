@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"marlowe.example/marrow/internal/recordlog"
+	"marlowe.example/marrow/internal/storage/recordlog"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )

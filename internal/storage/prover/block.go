@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 
-	"marlowe.example/marrow/internal/store"
+	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/types"
 )
 
@@ -14,7 +14,7 @@ import (
 func (p *Prover) ProveBlock(fromEra uint64, proof *types.FinalityProof) (*types.FinalityProof, []types.ProofStep, error) {
 	tip, target := p.Tip().Header, &proof.Header
 	if fromEra > tip.NextEra() || fromEra > target.Era() && !tip.Rules().HasHistoryRoot || target.Height > tip.Height {
-		return nil, nil, fmt.Errorf("no block of era %d commits to block %d yet: %w", fromEra, target.Height, store.ErrNotFound)
+		return nil, nil, fmt.Errorf("no block of era %d commits to block %d yet: %w", fromEra, target.Height, blockstore.ErrNotFound)
 	}
 	if !tip.Rules().HasHistoryRoot {
 		steps, err := p.ProveSet(fromEra, target.Era(), math.MaxInt)

@@ -3,7 +3,7 @@ package prover
 import (
 	"fmt"
 
-	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/types"
 )
 

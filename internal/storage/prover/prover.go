@@ -9,9 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/ledger"
-	"marlowe.example/marrow/internal/store"
+	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/types"
 )
 
@@ -79,7 +79,7 @@ func (p *Prover) UpdateCaches() error {
 	var failures error
 	for _, err := range []error{p.sets.extendAnchors(), p.tree.storeNodes(p.config.GetRegistry())} {
 		// Backfill supplies what is not found.
-		if !errors.Is(err, store.ErrNotFound) {
+		if !errors.Is(err, blockstore.ErrNotFound) {
 			failures = errors.Join(failures, err)
 		}
 	}

@@ -11,10 +11,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/storage/prover"
-	"marlowe.example/marrow/internal/store"
 	"marlowe.example/marrow/internal/testing/agedchain"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )
@@ -94,21 +94,21 @@ func TestEverySetIsDerivedInAnyOrder(t *testing.T) {
 			t.Fatalf("set of era %d has hash %v, expected %v", era, set.Hash(), hashes[era])
 		}
 	}
-	if _, err := proofs.ReadSet(math.MaxUint64); !errors.Is(err, store.ErrNotFound) {
-		t.Errorf("ReadSet of a future era returned %v, expected %v", err, store.ErrNotFound)
+	if _, err := proofs.ReadSet(math.MaxUint64); !errors.Is(err, blockstore.ErrNotFound) {
+		t.Errorf("ReadSet of a future era returned %v, expected %v", err, blockstore.ErrNotFound)
 	}
 }
 
 // partialBlocks lacks the headers below firstHeight, and counts the reads.
 type partialBlocks struct {
-	*store.Store
+	*blockstore.Store
 	firstHeight uint64
 	readCount   int
 }
 
 func (p *partialBlocks) ReadHeader(height uint64) (*types.Header, error) {
 	if p.readCount++; height < p.firstHeight {
-		return nil, store.ErrNotFound
+		return nil, blockstore.ErrNotFound
 	}
 	return p.Store.ReadHeader(height)
 }

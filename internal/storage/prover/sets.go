@@ -8,7 +8,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"marlowe.example/marrow/internal/store"
+	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/types"
 )
 
@@ -61,7 +61,7 @@ func (c *setCache) readSet(era uint64) (set types.TrustedSet, err error) {
 		return types.TrustedSet{ValidatorSet: registry.Set, Turnover: registry.Turnover}, nil
 	}
 	if tip := c.config.Blocks.Tip(); era > tip.Header.NextEra() {
-		return set, fmt.Errorf("era %d has not started: %w", era, store.ErrNotFound)
+		return set, fmt.Errorf("era %d has not started: %w", era, blockstore.ErrNotFound)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

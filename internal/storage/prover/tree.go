@@ -12,7 +12,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"marlowe.example/marrow/internal/ledger"
-	"marlowe.example/marrow/internal/store"
+	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/types"
 )
 
@@ -24,7 +24,7 @@ const (
 	maxUpdateHeaderReads = 1 << 14
 )
 
-var errTreeIncomplete = fmt.Errorf("history tree is not rebuilt yet: %w", store.ErrNotFound)
+var errTreeIncomplete = fmt.Errorf("history tree is not rebuilt yet: %w", blockstore.ErrNotFound)
 
 // nodeID names the subtree of the 2^level blocks from height index<<level.
 type nodeID struct {
@@ -149,7 +149,7 @@ func (p *Prover) ReadHistoryPath(height, laterHeight uint64) (path types.History
 		return nil, nil
 	}
 	if tipHeight := p.Tip().Header.Height; laterHeight > tipHeight+1 {
-		return nil, fmt.Errorf("history of block %d at tip height %d: %w", laterHeight, tipHeight, store.ErrNotFound)
+		return nil, fmt.Errorf("history of block %d at tip height %d: %w", laterHeight, tipHeight, blockstore.ErrNotFound)
 	}
 	reader := &treeReader{historyTree: p.tree, remainingHeaderReads: maxPathHeaderReads, usesFrontierHashes: true}
 	proof, err := tlog.ProveRecord(int64(laterHeight), int64(height), reader)

@@ -12,8 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/history/table"
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/storage/history/table"
 	"marlowe.example/marrow/types"
 )
 

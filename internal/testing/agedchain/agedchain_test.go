@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"marlowe.example/marrow/internal/devnet"
+	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/node/nodetest"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/verify"
 )
 

@@ -11,15 +11,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"marlowe.example/marrow/internal/crypto/bls"
-	"marlowe.example/marrow/internal/devnet"
-	"marlowe.example/marrow/internal/history"
-	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/node"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/replica"
-	"marlowe.example/marrow/internal/store"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/storage/blockstore"
+	"marlowe.example/marrow/internal/storage/history"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 
@@ -105,11 +105,11 @@ func (b *devnetBuilder) loadKeys() (keys *testnet.Network, err error) {
 	return keys, err
 }
 
-func openStore(h *home.Home) (*store.Store, error) {
-	return store.Open(vfs.Default, filepath.Join(h.DataDirectory(), replica.BlocksDirectory), h.Genesis)
+func openStore(h *home.Home) (*blockstore.Store, error) {
+	return blockstore.Open(vfs.Default, filepath.Join(h.DataDirectory(), replica.BlocksDirectory), h.Genesis)
 }
 
-func openIndex(fs vfs.FS, h *home.Home, blocks *store.Store, state history.Ledger) (*history.Index, error) {
+func openIndex(fs vfs.FS, h *home.Home, blocks *blockstore.Store, state history.Ledger) (*history.Index, error) {
 	return history.Open(fs, filepath.Join(h.DataDirectory(), node.HistoryDirectory), h.Genesis, blocks, state, history.Options{})
 }
 
@@ -152,7 +152,7 @@ func (b *devnetBuilder) writeSnapshots() error {
 	return b.Store.WriteSnapshot(b.Tip.Header.Height, snapshot.Root, snapshot)
 }
 
-func installSnapshot(blocks *store.Store, finality *types.Justification, snapshot *ledger.Snapshot) error {
+func installSnapshot(blocks *blockstore.Store, finality *types.Justification, snapshot *ledger.Snapshot) error {
 	writer, err := blocks.CreateSnapshot(finality, snapshot.Root)
 	if err != nil {
 		return err

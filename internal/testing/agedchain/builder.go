@@ -8,10 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/storage/prover"
-	"marlowe.example/marrow/internal/store"
-	"marlowe.example/marrow/internal/testnet"
-	"marlowe.example/marrow/internal/testnet/testchain"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/internal/testing/testnet/testchain"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )
@@ -20,7 +20,7 @@ import (
 // and the other votes are late votes, as on a running network.
 type Builder struct {
 	*testchain.Chain
-	Store *store.Store
+	Store *blockstore.Store
 	// Participation is the share of the stake, from 0 to 1, whose votes are recorded.
 	Participation float64
 	// OnStored, unless nil, is called after each block.
@@ -30,7 +30,7 @@ type Builder struct {
 }
 
 // NewBuilder returns a builder with full participation for an empty store.
-func NewBuilder(network *testnet.Network, blocks *store.Store) *Builder {
+func NewBuilder(network *testnet.Network, blocks *blockstore.Store) *Builder {
 	b := &Builder{Chain: testchain.New(network), Store: blocks, Participation: 1}
 	b.SignBlock = b.signBlock
 	return b
@@ -39,7 +39,7 @@ func NewBuilder(network *testnet.Network, blocks *store.Store) *Builder {
 // NewBuilderInMemory returns a builder for the network of config.
 func NewBuilderInMemory(config testnet.Config) *Builder {
 	network := testnet.New(config)
-	return NewBuilder(network, testnet.Must(store.Open(vfs.NewMem(), "blocks", network.Genesis)))
+	return NewBuilder(network, testnet.Must(blockstore.Open(vfs.NewMem(), "blocks", network.Genesis)))
 }
 
 // StoreBlock finalizes and stores a block with batches, all of whose items must settle.

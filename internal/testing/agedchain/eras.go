@@ -11,11 +11,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"marlowe.example/marrow/internal/crypto/bls"
-	"marlowe.example/marrow/internal/devnet"
-	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/storage/checkpointfile"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )

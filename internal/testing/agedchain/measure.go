@@ -14,12 +14,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/procfs"
 
-	"marlowe.example/marrow/internal/crypto/bls"
-	"marlowe.example/marrow/internal/history"
-	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/node"
-	"marlowe.example/marrow/internal/store"
+	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/storage/blockstore"
+	"marlowe.example/marrow/internal/storage/history"
 )
 
 // Timing has the median durations of an operation, with the node's files in the page
@@ -43,7 +43,7 @@ type subject struct {
 	home   *home.Home
 	random *rand.Rand
 	fs     vfs.FS
-	blocks *store.Store
+	blocks *blockstore.Store
 	ledger *ledger.Ledger
 	index  *history.Index
 }

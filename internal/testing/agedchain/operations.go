@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"marlowe.example/marrow/internal/history"
+	"marlowe.example/marrow/internal/storage/history"
 	"marlowe.example/marrow/types"
 )
 

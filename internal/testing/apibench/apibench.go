@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/devnet"
-	"marlowe.example/marrow/internal/process"
+	"marlowe.example/marrow/internal/base/process"
+	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/types"
 )
 

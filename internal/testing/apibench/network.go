@@ -13,10 +13,10 @@ import (
 	"strings"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/devnet"
-	"marlowe.example/marrow/internal/home"
+	"marlowe.example/marrow/internal/base/process"
+	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/node"
-	"marlowe.example/marrow/internal/process"
+	"marlowe.example/marrow/internal/node/home"
 )
 
 const (

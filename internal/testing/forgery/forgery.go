@@ -5,15 +5,15 @@ package forgery
 import (
 	"fmt"
 
-	"marlowe.example/marrow/internal/broadcast"
-	"marlowe.example/marrow/internal/chain"
-	"marlowe.example/marrow/internal/codec"
+	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/ledger"
-	"marlowe.example/marrow/internal/loop"
-	"marlowe.example/marrow/internal/pipeline"
 	"marlowe.example/marrow/internal/replica"
+	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
+	"marlowe.example/marrow/internal/replica/blockstream/pipeline"
+	"marlowe.example/marrow/internal/replica/chain"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
-	"marlowe.example/marrow/internal/schedule"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/schedule"
 	"marlowe.example/marrow/types"
 )
 

@@ -14,7 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"marlowe.example/marrow/internal/tomlfile"
+	"marlowe.example/marrow/internal/base/tomlfile"
 )
 
 // Patch replaces the only occurrence of Original in File, which is relative to the

@@ -7,7 +7,7 @@ import (
 	"cmp"
 	"slices"
 
-	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/types"
 )

@@ -7,7 +7,7 @@ import (
 
 	"marlowe.example/marrow/internal/replica/consensus/consensustest"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 

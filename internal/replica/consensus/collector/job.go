@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/types"
 )
 

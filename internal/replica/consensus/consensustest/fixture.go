@@ -8,8 +8,8 @@ import (
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/consensus/verified"
-	"marlowe.example/marrow/internal/schedule"
-	"marlowe.example/marrow/internal/testnet"
+	"marlowe.example/marrow/internal/replica/schedule"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/types"
 )
 

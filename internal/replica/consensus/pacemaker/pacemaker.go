@@ -7,9 +7,9 @@ import (
 	"cmp"
 	"time"
 
-	"marlowe.example/marrow/internal/crypto/bls"
-	"marlowe.example/marrow/internal/peers"
-	"marlowe.example/marrow/internal/schedule"
+	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/schedule"
 	"marlowe.example/marrow/types"
 )
 

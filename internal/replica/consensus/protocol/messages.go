@@ -5,10 +5,10 @@ package protocol
 import (
 	"errors"
 
-	"marlowe.example/marrow/internal/broadcast"
-	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/crypto/bls"
-	"marlowe.example/marrow/internal/crypto/ed25519"
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/base/crypto/ed25519"
+	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/types"
 )
 

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
-	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
 

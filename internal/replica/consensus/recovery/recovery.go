@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/assert"
-	"marlowe.example/marrow/internal/peers"
 	"marlowe.example/marrow/internal/replica/consensus/verified"
-	"marlowe.example/marrow/internal/schedule"
-	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/schedule"
+	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
 

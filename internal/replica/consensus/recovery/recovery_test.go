@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"marlowe.example/marrow/internal/codec"
-	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/consensus/consensustest"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
-	"marlowe.example/marrow/internal/testnet"
-	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 

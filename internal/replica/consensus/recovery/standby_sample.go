@@ -1,7 +1,7 @@
 package recovery
 
 import (
-	"marlowe.example/marrow/internal/peers"
+	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/types"
 )
 

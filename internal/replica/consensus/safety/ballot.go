@@ -3,9 +3,9 @@ package safety
 import (
 	"slices"
 
-	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
-	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
 

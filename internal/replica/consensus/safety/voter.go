@@ -8,7 +8,7 @@ import (
 
 	"marlowe.example/marrow/internal/base/assert"
 	"marlowe.example/marrow/internal/replica/consensus/verified"
-	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
 

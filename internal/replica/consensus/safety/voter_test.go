@@ -4,10 +4,10 @@ import (
 	"slices"
 	"testing"
 
-	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/replica/consensus/consensustest"
 	"marlowe.example/marrow/internal/replica/consensus/verified"
-	"marlowe.example/marrow/internal/wire"
+	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
 

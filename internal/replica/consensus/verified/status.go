@@ -2,7 +2,7 @@ package verified
 
 import (
 	"marlowe.example/marrow/internal/base/assert"
-	"marlowe.example/marrow/internal/chain"
+	"marlowe.example/marrow/internal/replica/chain"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/types"
 )

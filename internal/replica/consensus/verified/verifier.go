@@ -7,9 +7,9 @@ import (
 	"errors"
 	"fmt"
 
-	"marlowe.example/marrow/internal/crypto/bls"
+	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
-	"marlowe.example/marrow/internal/schedule"
+	"marlowe.example/marrow/internal/replica/schedule"
 	"marlowe.example/marrow/types"
 )
 

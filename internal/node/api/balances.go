@@ -1,0 +1,203 @@
+package api
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"strconv"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/storage/history"
+	"marlowe.example/marrow/types"
+)
+
+// Balances at an earlier height undo the later entries, within these limits.
+const (
+	maxUndoneBlocks  = 1024
+	maxUndoneEntries = 8 << 20
+)
+
+// AccountPath is exported because Huma skips unexported embedded structs.
+type AccountPath struct {
+	Member string `path:"member"`
+	Number uint32 `path:"number"`
+}
+
+// HeightQuery is exported because Huma skips unexported embedded structs.
+type HeightQuery struct {
+	// Height is text, because Huma cannot tell an absent integer from 0.
+	Height string `query:"height" doc:"Reads the state after this block. The default is the latest."`
+}
+
+// selectBlock returns the block that query names, which is at most that of registry.
+func (s *Server) selectBlock(query HeightQuery, registry *ledger.Registry) (apitypes.AtBlock, error) {
+	if query.Height == "" {
+		return s.describeBlock(registry.Height, registry.Slot), nil
+	}
+	height, err := strconv.ParseUint(query.Height, 10, 64)
+	if err != nil {
+		return apitypes.AtBlock{}, newInvalidRequest("height is %.32q, expected a non-negative integer", query.Height)
+	}
+	if height > registry.Height {
+		return apitypes.AtBlock{}, newUnfinalizedProblem(height, registry.Height)
+	}
+	return s.readBlockTime(height)
+}
+
+type balanceInput struct {
+	AccountPath
+	HeightQuery
+}
+
+func (s *Server) getBalance(ctx context.Context, input *balanceInput) (*apitypes.Balance, error) {
+	account := types.Account(input.AccountPath)
+	amounts, registry, err := s.config.Ledger.Balances([]types.Account{account})
+	if err != nil {
+		return nil, err
+	}
+	at, err := s.selectBlock(input.HeightQuery, registry)
+	if err == nil && at.Height < registry.Height {
+		amounts[0], err = s.computeBalance(ctx, types.SelectAccount(account), history.Position{Height: at.Height + 1})
+	}
+	return &apitypes.Balance{AtBlock: at, Account: account, Balance: s.formatAmount(amounts[0])}, err
+}
+
+type memberBalancesInput struct {
+	MemberPath
+	HeightQuery
+	Cursor uint32 `query:"cursor" doc:"The number of the first account"`
+	Limit  uint32 `query:"limit" default:"50000" minimum:"1" maximum:"50000"`
+}
+
+func (s *Server) listMemberBalances(ctx context.Context, input *memberBalancesInput) (*apitypes.MemberBalances, error) {
+	amounts, registry, err := s.config.Ledger.BalanceRange(input.Member, input.Cursor, input.Limit)
+	if err != nil {
+		return nil, err
+	}
+	at, err := s.selectBlock(input.HeightQuery, registry)
+	if err == nil {
+		first := types.Account{Member: input.Member, Number: input.Cursor}
+		err = s.rewindRange(ctx, first, history.Position{Height: at.Height + 1}, registry.Height, amounts)
+	}
+	if err != nil {
+		return nil, err
+	}
+	page := &apitypes.MemberBalances{AtBlock: at, FirstNumber: input.Cursor, Balances: make([]string, len(amounts))}
+	for index, amount := range amounts {
+		page.Balances[index] = s.formatAmount(amount)
+	}
+	if next := input.Cursor + uint32(len(amounts)); next < registry.FindMember(input.Member).AccountCount {
+		page.NextCursor = strconv.FormatUint(uint64(next), 10)
+	}
+	return page, nil
+}
+
+// rewindRange is history's ComputeBalances for an anchor that history may not have yet.
+func (s *Server) rewindRange(ctx context.Context, first types.Account, at history.Position, anchorHeight uint64, amounts []uint64) error {
+	if at.Height > anchorHeight {
+		return nil
+	}
+	if err := s.waitForHeight(ctx, anchorHeight); err != nil {
+		return err
+	}
+	return s.config.History.ComputeBalances(first, at, anchorHeight, amounts)
+}
+
+// computeBalance returns the sum of the balances of selector before the position at.
+func (s *Server) computeBalance(ctx context.Context, selector types.AccountSelector, at history.Position) (total uint64, err error) {
+	if !selector.IsWildcard {
+		current, err := s.config.Ledger.Balance(selector.Account())
+		if err != nil {
+			return 0, err
+		}
+		return s.config.History.ComputeBalance(selector.Account(), at, history.Balance{Height: current.Height, Amount: current.Amount})
+	}
+	amounts, registry, err := s.config.Ledger.BalanceRange(selector.Member, 0, math.MaxUint32)
+	if err == nil {
+		err = s.rewindRange(ctx, selector.Account(), at, registry.Height, amounts)
+	}
+	for _, amount := range amounts {
+		total += amount
+	}
+	return total, err
+}
+
+// checkSelector returns an error if selector names an unknown member or account.
+func (s *Server) checkSelector(selector types.AccountSelector) error {
+	if selector.IsWildcard {
+		return checkMember(s.config.Ledger.Registry(), selector.Member)
+	}
+	_, err := s.config.Ledger.Balance(selector.Account())
+	return err
+}
+
+func hasAccount(registry *ledger.Registry, account types.Account) bool {
+	if account.Member == types.DepositMember {
+		return registry.FindValidator(types.NodeID(account.Number)) != nil
+	}
+	member := registry.FindMember(account.Member)
+	return member != nil && account.Number < member.AccountCount
+}
+
+func (s *Server) getBalances(r *http.Request, query *apitypes.BalancesRequest) (*apitypes.Balances, error) {
+	// Accounts are never closed, so those that exist now also exist at the read.
+	registry := s.config.Ledger.Registry()
+	existing, queryIndexes := make([]types.Account, 0, len(query.Accounts)), make([]int, 0, len(query.Accounts))
+	for index, account := range query.Accounts {
+		if hasAccount(registry, account) {
+			existing, queryIndexes = append(existing, account), append(queryIndexes, index)
+		}
+	}
+	amounts, registry, err := s.config.Ledger.Balances(existing)
+	if err != nil {
+		return nil, err
+	}
+	response := &apitypes.Balances{AtBlock: s.describeBlock(registry.Height, registry.Slot), Balances: make([]string, len(query.Accounts))}
+	if query.Height != nil && *query.Height != registry.Height {
+		if response.AtBlock, err = s.rewindBalances(r.Context(), existing, amounts, registry.Height, *query.Height); err != nil {
+			return nil, err
+		}
+	}
+	for index, amount := range amounts {
+		response.Balances[queryIndexes[index]] = s.formatAmount(amount)
+	}
+	return response, nil
+}
+
+// rewindBalances changes amounts, the balances of accounts at currentHeight, to those at height.
+func (s *Server) rewindBalances(ctx context.Context, accounts []types.Account, amounts []uint64, currentHeight, height uint64) (at apitypes.AtBlock, err error) {
+	if height > currentHeight {
+		return at, newBehindProblem(height)
+	}
+	tooOld := apitypes.NewProblem(apitypes.CodeInvalidRequest, "height %d is more than %d blocks or %d entries before the finalized height %d", height, maxUndoneBlocks, maxUndoneEntries, currentHeight)
+	if currentHeight-height > maxUndoneBlocks {
+		return at, tooOld
+	}
+	if err := s.waitForHeight(ctx, currentHeight); err != nil {
+		return at, err
+	}
+	changes, entryCount := make(map[types.Account]uint64, len(accounts)), 0
+	for _, account := range accounts {
+		changes[account] = 0
+	}
+	addChange := func(account types.Account, amount uint64) {
+		if change, isRequested := changes[account]; isRequested {
+			changes[account] = change + amount
+		}
+	}
+	for entry, err := range s.config.History.ScanSelected(types.AccountSelector{}, history.Position{Height: height + 1}, currentHeight) {
+		if err != nil {
+			return at, err
+		}
+		if entryCount++; entryCount > maxUndoneEntries {
+			return at, tooOld
+		}
+		addChange(entry.From, -entry.Amount)
+		addChange(entry.To, entry.Amount)
+	}
+	for index, account := range accounts {
+		amounts[index] -= changes[account]
+	}
+	return s.readBlockTime(height)
+}

@@ -1,0 +1,153 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+	"strconv"
+	"strings"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/storage/history"
+	"marlowe.example/marrow/types"
+)
+
+// EntryFilter is exported because Huma skips unexported embedded structs.
+type EntryFilter struct {
+	Account string `query:"account" doc:"Selects the entries that debit or credit this account, such as acme/17, or any of acme/*"`
+	Cursor  string `query:"cursor" doc:"Selects the entries after HEIGHT:INDEX, after block HEIGHT, or after the latest block"`
+}
+
+// EntryPage is exported because Huma skips unexported embedded structs.
+type EntryPage struct {
+	EntryFilter
+	TimeRange
+	Limit int    `query:"limit" default:"1000" minimum:"1" maximum:"10000"`
+	Order string `query:"order" default:"ascending" enum:"ascending,descending" doc:"With descending, cursor selects the entries before HEIGHT:INDEX, or through block HEIGHT"`
+}
+
+// parseEntryCursor returns the first position after cursor.
+func (s *Server) parseEntryCursor(cursor string) (history.Position, error) {
+	if cursor == apitypes.CursorLatest {
+		return history.Position{Height: s.config.History.Coverage().Height + 1}, nil
+	}
+	heightText, indexText, hasIndex := strings.Cut(cmp.Or(cursor, "0"), ":")
+	// The bit sizes leave room to add 1.
+	height, heightErr := strconv.ParseUint(heightText, 10, 63)
+	index, indexErr := strconv.ParseUint(indexText, 10, 31)
+	switch {
+	case heightErr != nil || hasIndex && indexErr != nil:
+		return history.Position{}, apitypes.NewProblem(apitypes.CodeInvalidRequest, "cursor is %.64q, expected HEIGHT:INDEX, HEIGHT or %s", cursor, apitypes.CursorLatest)
+	case hasIndex && height > 0:
+		return history.Position{Height: height, Index: uint32(index) + 1}, nil
+	default:
+		return history.Position{Height: height + 1}, nil
+	}
+}
+
+// parseSelector returns the selector of existing accounts, or of all if text is empty.
+func (s *Server) parseSelector(text string) (types.AccountSelector, error) {
+	if text == "" {
+		return types.AccountSelector{}, nil
+	}
+	selector, err := types.ParseAccountSelector(text)
+	if err != nil {
+		return selector, newInvalidRequest("%v", err)
+	}
+	return selector, s.checkSelector(selector)
+}
+
+// timedEntry is an entry with its block's time.
+type timedEntry struct {
+	types.Entry
+	at apitypes.AtBlock
+}
+
+// addBlockTimes yields entries with their blocks' times. It reuses the yielded value.
+func (s *Server) addBlockTimes(entries iter.Seq2[types.Entry, error]) iter.Seq2[*timedEntry, error] {
+	return func(yield func(*timedEntry, error) bool) {
+		var current timedEntry
+		for entry, err := range entries {
+			if current.Entry = entry; err == nil && current.at.Height != entry.Height {
+				current.at, err = s.readBlockTime(entry.Height)
+			}
+			if !yield(&current, err) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Server) describeEntry(entry *timedEntry) apitypes.Entry {
+	described := apitypes.Entry{
+		AtBlock: entry.at, Index: entry.Index, Cursor: strconv.FormatUint(entry.Height, 10) + ":" + strconv.FormatUint(uint64(entry.Index), 10),
+		Kind: entry.Kind, From: entry.From, To: entry.To, Amount: s.formatAmount(entry.Amount), ID: entry.ID, Memo: entry.Memo, Key: entry.Key,
+	}
+	if entry.Kind != types.EntryTransfer {
+		described.Validator = new(entry.Validator)
+	}
+	if entry.Kind == types.EntryPenalty {
+		described.EvidenceIndex = new(entry.EvidenceIndex)
+	}
+	return described
+}
+
+// scanPage yields the entries that page selects from firstHeight through lastHeight.
+func (s *Server) scanPage(page *EntryPage, firstHeight, lastHeight uint64) (iter.Seq2[types.Entry, error], error) {
+	selector, selectorErr := s.parseSelector(page.Account)
+	position, cursorErr := s.parseEntryCursor(page.Cursor)
+	firstInRange, lastHeight, rangeErr := s.findHeights(page.TimeRange, lastHeight)
+	if err := cmp.Or(selectorErr, cursorErr, rangeErr); err != nil {
+		return nil, err
+	}
+	start, end := history.Position{Height: max(firstHeight, firstInRange)}, history.Position{Height: lastHeight + 1}
+	if page.Order == "ascending" {
+		return s.config.History.ScanSelected(selector, slices.MaxFunc([]history.Position{position, start}, history.Position.Compare), lastHeight), nil
+	}
+	if page.Cursor != "" {
+		// An entry's cursor excludes that entry in both directions.
+		position.Index = max(position.Index, 1) - 1
+		end = slices.MinFunc([]history.Position{position, end}, history.Position.Compare)
+	}
+	return s.config.History.ScanEntriesBackward(selector, end, start.Height), nil
+}
+
+// readEntryPage returns a page of the entries from firstHeight through the block last.
+func (s *Server) readEntryPage(page *EntryPage, firstHeight uint64, last apitypes.AtBlock) (*apitypes.EntryList, error) {
+	entries, err := s.scanPage(page, firstHeight, last.Height)
+	if err != nil {
+		return nil, err
+	}
+	list := &apitypes.EntryList{AtBlock: last, Entries: []apitypes.Entry{}}
+	for entry, err := range s.addBlockTimes(entries) {
+		if err != nil && len(list.Entries) == 0 {
+			return nil, err
+		}
+		// After an error, such as for pruned history, the next page reports it.
+		if err != nil || len(list.Entries) == page.Limit {
+			list.NextCursor = list.Entries[len(list.Entries)-1].Cursor
+			break
+		}
+		list.Entries = append(list.Entries, s.describeEntry(entry))
+	}
+	return list, nil
+}
+
+func (s *Server) listEntries(_ context.Context, page *EntryPage) (*apitypes.EntryList, error) {
+	coverage := s.config.History.Coverage()
+	return s.readEntryPage(page, 1, s.describeBlock(coverage.Height, coverage.Slot))
+}
+
+type blockEntriesInput struct {
+	HeightPath
+	EntryPage
+}
+
+func (s *Server) listBlockEntries(ctx context.Context, input *blockEntriesInput) (*apitypes.EntryList, error) {
+	at, err := s.readFinalizedBlockTime(ctx, input.Height)
+	if err != nil {
+		return nil, err
+	}
+	return s.readEntryPage(&input.EntryPage, input.Height, at)
+}

@@ -1,0 +1,115 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/slashing/enforcer"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// maxEvidenceCommas allows for the 12 values of each evidence record.
+	maxEvidenceCommas = 12 * apitypes.MaxDocumentsPerRequest
+	evidenceTimeout   = 30 * time.Second
+)
+
+var problemCodeByVerdict = map[enforcer.Status]apitypes.Code{
+	enforcer.StatusInvalid:       apitypes.CodeInvalidEvidence,
+	enforcer.StatusQuotaExceeded: apitypes.CodeVoteQuotaExceeded,
+	enforcer.StatusNotReady:      apitypes.CodeNotReady,
+	enforcer.StatusBusy:          apitypes.CodeOverloaded,
+}
+
+func (s *Server) submitEvidence(r *http.Request, input *apitypes.EvidenceRequest) (*apitypes.EvidenceResponse, error) {
+	if count := len(input.Votes) + len(input.Evidence); count == 0 || count > apitypes.MaxDocumentsPerRequest {
+		return nil, apitypes.NewProblem(apitypes.CodeInvalidRequest, "request has %d votes and evidence records, expected 1 to %d", count, apitypes.MaxDocumentsPerRequest)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), evidenceTimeout)
+	defer cancel()
+	sender := getHostname(r.RemoteAddr)
+	if apitypes.IsLoopbackHost(sender) {
+		// Local clients share one IP address, so the port tells them apart.
+		sender = r.RemoteAddr
+	}
+	verdicts, err := s.config.Node.SubmitEvidence(ctx, sender, input.Votes, input.Evidence)
+	if err != nil {
+		return nil, err
+	}
+	registry, results := s.config.Ledger.Registry(), make([]apitypes.EvidenceResult, len(verdicts))
+	for index, verdict := range verdicts {
+		result := &results[index]
+		if verdict.Err != nil {
+			result.Error = s.reportProblem(apitypes.NewProblem(cmp.Or(problemCodeByVerdict[verdict.Status], apitypes.CodeInternal), "%v", verdict.Err))
+			continue
+		}
+		result.Status, result.Validators = string(verdict.Status), slices.Collect(verdict.Validators.All())
+		var holders types.Bitmap
+		for _, validator := range result.Validators {
+			if holder := registry.FindDepositHolder(validator); holder != nil && !holders.Has(holder.Index) {
+				holders.Add(holder.Index)
+				result.Penalties = s.appendPenalty(result.Penalties, holder)
+			}
+		}
+	}
+	return &apitypes.EvidenceResponse{Votes: results[:len(input.Votes)], Evidence: results[len(input.Votes):]}, nil
+}
+
+// appendPenalty appends the validator's penalty, if it exists and has one.
+func (s *Server) appendPenalty(penalties []apitypes.Penalty, validator *ledger.Validator) []apitypes.Penalty {
+	if validator == nil || validator.Penalty == nil {
+		return penalties
+	}
+	penalty := validator.Penalty
+	return append(penalties, apitypes.Penalty{
+		AtBlock: s.describeBlock(penalty.Height, penalty.Slot), Validator: validator.Index, Member: validator.Member,
+		Amount: s.formatAmount(penalty.Amount), EvidenceIndex: penalty.EvidenceIndex,
+	})
+}
+
+func (s *Server) listPenalties(context.Context, *noInput) (*apitypes.PenaltyList, error) {
+	registry := s.config.Ledger.Registry()
+	list := &apitypes.PenaltyList{AtBlock: s.describeBlock(registry.Height, registry.Slot), Penalties: []apitypes.Penalty{}}
+	for index := range registry.Validators {
+		list.Penalties = s.appendPenalty(list.Penalties, &registry.Validators[index])
+	}
+	slices.SortStableFunc(list.Penalties, func(left, right apitypes.Penalty) int { return cmp.Compare(left.Height, right.Height) })
+	return list, nil
+}
+
+type validatorInput struct {
+	FromEraQuery
+	Validator uint32 `path:"validator"`
+}
+
+func (s *Server) exportEvidence(ctx context.Context, input *validatorInput) (*types.EvidenceRecord, error) {
+	registry := s.config.Ledger.Registry()
+	validator := registry.FindDepositHolder(types.NodeID(input.Validator))
+	if validator == nil || validator.Penalty == nil {
+		return nil, apitypes.NewProblem(apitypes.CodeNotFound, "validator %d has no penalty at height %d", input.Validator, registry.Height)
+	}
+	votes, err := s.config.Store.ReadVotes(validator.Penalty.Height)
+	if err != nil {
+		return nil, fmt.Errorf("read the evidence of block %d: %w", validator.Penalty.Height, err)
+	}
+	if err := s.reserveProof(ctx, input.FromEra); err != nil {
+		return nil, err
+	}
+	return s.config.Prover.BuildEvidenceRecord(input.FromEra, votes.Evidence[validator.Penalty.EvidenceIndex])
+}
+
+func (s *Server) getForkReport(context.Context, *noInput) (*types.ForkReport, error) {
+	if report := s.config.Node.GetForkReport(); report != nil {
+		return report, nil
+	}
+	if s.config.Node.GetStatus().State == apitypes.StateHalted {
+		return nil, apitypes.NewProblem(apitypes.CodeNotReady, "the node has halted, and is fetching the other branch's certificates for its fork report")
+	}
+	return nil, apitypes.NewProblem(apitypes.CodeNotFound, "the node has seen no conflicting finality")
+}

@@ -1,0 +1,127 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"math"
+	"strconv"
+	"sync"
+	"time"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/storage/history"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// feedChunkBytes leaves room for one more event in a buffer of 128 KiB.
+	feedChunkBytes = 120 << 10
+	// maxFeedChunks bounds the shared chunks to about 32 MiB.
+	maxFeedChunks = 256
+	// Subscribers within sharedFeedBlocks of the tip share their chunks, and wait for no worker.
+	sharedFeedBlocks = 4
+	// feedWritersPerCore keeps a block's receipts from queueing behind hundreds of runnable
+	// subscribers. A write that outlasts feedWriteLease is waiting for the network.
+	feedWritersPerCore = 4
+	feedWriteLease     = 2 * time.Millisecond
+)
+
+// feedRange selects the entries of selector from a position through lastHeight.
+type feedRange struct {
+	selector   types.AccountSelector
+	from       history.Position
+	lastHeight uint64
+	// disputedHeight keeps a chunk that was encoded before a fork from later subscribers.
+	disputedHeight uint64
+}
+
+// feedChunk holds the first events of a feedRange. next is the position after them.
+type feedChunk struct {
+	events []byte
+	next   history.Position
+}
+
+type entryStreamInput struct {
+	EntryFilter
+	Resumption
+}
+
+func (s *Server) streamEntries(stream *eventStream, input *entryStreamInput) error {
+	selector, selectorErr := s.parseSelector(input.Account)
+	from, cursorErr := s.parseEntryCursor(cmp.Or(input.LastEventID, input.Cursor))
+	err := cmp.Or(selectorErr, cursorErr)
+	for isFirst := true; err == nil; isFirst = false {
+		// A cursor from a node that is ahead must not move back. One at the tip gets a progress event.
+		if tipHeight := s.config.History.Coverage().Height; from.Height <= tipHeight || (isFirst && from == history.Position{Height: tipHeight + 1}) {
+			var chunk feedChunk
+			if chunk, err = s.readFeedChunk(stream.ctx, feedRange{selector, from, tipHeight, s.config.Node.GetStatus().DisputedHeight}); err == nil {
+				from, err = chunk.next, s.writeFeedChunk(stream, chunk)
+			}
+		} else {
+			err = stream.waitUntil(func(ctx context.Context) error { return s.waitForNextBlock(ctx, from.Height) })
+		}
+	}
+	return err
+}
+
+func (s *Server) writeFeedChunk(stream *eventStream, chunk feedChunk) error {
+	if err := s.feedWriters.Acquire(stream.ctx, 1); err != nil {
+		return err
+	}
+	defer startLease(func() { s.feedWriters.Release(1) }, feedWriteLease)()
+	return stream.writeEvents(chunk.events)
+}
+
+// waitForNextBlock fails once a fork has halted the node: no block follows, and a
+// subscriber must learn that entries which it has received are disputed.
+func (s *Server) waitForNextBlock(ctx context.Context, height uint64) error {
+	if err := s.checkUndisputed(math.MaxUint64); err != nil && s.config.History.Coverage().Height < height {
+		return err
+	}
+	return s.config.History.WaitForHeight(ctx, height)
+}
+
+// readFeedChunk encodes recent entries once for all subscribers with the same selector.
+func (s *Server) readFeedChunk(ctx context.Context, entries feedRange) (feedChunk, error) {
+	if entries.from.Height+sharedFeedBlocks <= entries.lastHeight {
+		release, err := s.acquireWorker(ctx)
+		if err != nil {
+			return feedChunk{}, err
+		}
+		defer release()
+		return s.encodeFeedChunk(entries)
+	}
+	s.config.Yield()
+	entries.lastHeight = min(entries.lastHeight, entries.from.Height)
+	encode := sync.OnceValues(func() (feedChunk, error) { return s.encodeFeedChunk(entries) })
+	if shared, exists, _ := s.feedChunks.PeekOrAdd(entries, encode); exists {
+		encode = shared
+	}
+	chunk, err := encode()
+	if err != nil {
+		s.feedChunks.Remove(entries)
+	}
+	return chunk, err
+}
+
+func (s *Server) encodeFeedChunk(entries feedRange) (feedChunk, error) {
+	var buffer bytes.Buffer
+	for entry, err := range s.addBlockTimes(s.config.History.ScanSelected(entries.selector, entries.from, entries.lastHeight)) {
+		if err != nil {
+			return feedChunk{}, err
+		}
+		if buffer.Len() >= feedChunkBytes {
+			return feedChunk{buffer.Bytes(), history.Position{Height: entry.Height, Index: entry.Index}}, nil
+		}
+		described := s.describeEntry(entry)
+		if err := encodeServerSentEvent(&buffer, apitypes.EventEntry, described.Cursor, &described); err != nil {
+			return feedChunk{}, err
+		}
+	}
+	at, err := s.readBlockTime(entries.lastHeight)
+	if err == nil {
+		err = encodeServerSentEvent(&buffer, apitypes.EventProgress, strconv.FormatUint(at.Height, 10), at)
+	}
+	return feedChunk{buffer.Bytes(), history.Position{Height: entries.lastHeight + 1}}, err
+}

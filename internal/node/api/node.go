@@ -1,0 +1,27 @@
+package api
+
+import (
+	"context"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/replica/slashing/enforcer"
+	"marlowe.example/marrow/internal/storage/voteindex"
+	"marlowe.example/marrow/types"
+)
+
+// Node is what the API needs from the replica's loop. Its methods are called concurrently.
+type Node interface {
+	// GetStatus returns the latest published status. Every request calls it, so
+	// it must not wait for the loop.
+	GetStatus() apitypes.ReplicaStatus
+	// GetForkReport returns nil if the node has seen no fork.
+	GetForkReport() *types.ForkReport
+	// SubmitEvidence calls enforcer.Submit on the loop and waits for its verdicts.
+	SubmitEvidence(ctx context.Context, sender string, votes []types.Aggregate, evidence []types.Evidence) ([]enforcer.Verdict, error)
+}
+
+// VoteLog is the reading side of slasher.Log.
+type VoteLog interface {
+	ReadVotes(cursor uint64, limit int) (votes []voteindex.LoggedVotes, next uint64, err error)
+	WaitForVotes(ctx context.Context, cursor uint64) error
+}

@@ -1,0 +1,119 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/node/limiter"
+)
+
+// Concurrent requests of each policy. Each has its own limit, so that one kind cannot starve another.
+const (
+	maxStatusRequests   = 256
+	maxSubmissions      = 65536
+	maxEvidenceRequests = 256
+	maxPointReads       = 256
+	maxPageReads        = 32
+	// maxBlockDownloads is low because a block can have 64 MiB.
+	maxBlockDownloads = 2
+	maxStreams        = 512
+
+	maxQueuedReads    = 1024
+	maxReadQueueDelay = 2 * time.Second
+	// heightWaitTimeout covers the delay between two nodes' finalization of one block.
+	heightWaitTimeout = 500 * time.Millisecond
+)
+
+// policy says in which states a node serves a route, and how many requests at once.
+type policy struct {
+	limiter                             *limiter.Limiter
+	isServedInRecovery, isRefusedInHalt bool
+	isStream                            bool
+	// isServedAfterSync is set if the route needs only the first recovery query. The rest of
+	// recovery protects the key, and can take several blocks.
+	isServedAfterSync bool
+	// needsWorker is set if a response can take many milliseconds of CPU time.
+	needsWorker bool
+	// checkPrefix, unless nil, can refuse a request by the first minBulkRequestBytes of its body.
+	checkPrefix func(prefix []byte) error
+	// bodyBytes is the size of the bodies of the requests in progress.
+	bodyBytes atomic.Int64
+}
+
+type policies struct{ status, submit, evidence, pointRead, pageRead, entryRead, download, stream *policy }
+
+func (s *Server) newPolicies() policies {
+	newReadPolicy := func(name string, limit int) *policy {
+		return &policy{limiter: limiter.New(name, limit, maxQueuedReads, maxReadQueueDelay)}
+	}
+	return policies{
+		status:    &policy{limiter: newReadPolicy("status requests", maxStatusRequests).limiter, isServedInRecovery: true},
+		evidence:  &policy{limiter: limiter.New("evidence requests", maxEvidenceRequests, 0, 0), isServedInRecovery: true},
+		submit:    &policy{limiter: limiter.New("submissions", maxSubmissions, 0, 0), isServedAfterSync: true, isRefusedInHalt: true, checkPrefix: s.checkCapacity},
+		stream:    &policy{limiter: limiter.New("streams", maxStreams, 0, 0), isStream: true},
+		pointRead: newReadPolicy("reads", maxPointReads),
+		pageRead:  newReadPolicy("bulk reads", maxPageReads),
+		entryRead: &policy{limiter: newReadPolicy("entry pages", maxPageReads).limiter, needsWorker: true},
+		download:  newReadPolicy("block downloads", maxBlockDownloads),
+	}
+}
+
+// serveWithPolicy calls serve if the node's state and the policy's limit allow it.
+func (s *Server) serveWithPolicy(p *policy, w http.ResponseWriter, r *http.Request, serve func()) {
+	err := checkParameters(p, r)
+	if err == nil {
+		err = s.checkState(p, r)
+	}
+	if err == nil {
+		err = p.limiter.Acquire(r.Context())
+	}
+	if err != nil {
+		s.writeProblem(w, err)
+		return
+	}
+	defer p.limiter.Release()
+	serve()
+}
+
+func (s *Server) checkState(p *policy, r *http.Request) error {
+	status := s.config.Node.GetStatus()
+	if status.State == apitypes.StateRecovering && status.HasSynced && p.isServedAfterSync {
+		status.State = apitypes.StateObserver
+	}
+	isRefused := status.State == apitypes.StateRecovering && !p.isServedInRecovery || status.State == apitypes.StateHalted && p.isRefusedInHalt
+	if isRefused || r.Header.Get(apitypes.RequireReadyHeader) == "true" {
+		if err := s.checkReadiness(status.State); err != nil {
+			return err
+		}
+	}
+	text := r.Header.Get(apitypes.MinHeightHeader)
+	if text == "" || p.isServedInRecovery {
+		return nil
+	}
+	minHeight, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return apitypes.NewProblem(apitypes.CodeInvalidRequest, "header %s is %.32q, expected a height", apitypes.MinHeightHeader, text)
+	}
+	return s.waitForHeight(r.Context(), minHeight)
+}
+
+// waitForHeight waits briefly until the block at height is readable.
+func (s *Server) waitForHeight(ctx context.Context, height uint64) error {
+	if height <= s.config.History.PeekCoverage().Height {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, heightWaitTimeout)
+	defer cancel()
+	if s.config.History.WaitForHeight(ctx, height) != nil {
+		return newBehindProblem(height)
+	}
+	return nil
+}
+
+func newBehindProblem(height uint64) error {
+	return apitypes.NewProblem(apitypes.CodeNotReady, "the node has not finalized height %d yet", height)
+}

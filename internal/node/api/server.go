@@ -1,0 +1,190 @@
+// Package api serves a node's HTTP API, which docs/api.md describes.
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/net/http2"
+	"golang.org/x/sync/semaphore"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/node/ingress"
+	"marlowe.example/marrow/internal/node/limiter"
+	"marlowe.example/marrow/internal/storage/blockstore"
+	"marlowe.example/marrow/internal/storage/history"
+	"marlowe.example/marrow/internal/storage/prover"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// Under HTTP/1.1, each waiting submission has its own connection.
+	maxConnections = maxSubmissions
+	// A Go client at this limit dials once for each further request until one handshake completes.
+	maxStreamsPerConnection = maxSubmissions
+	maxHeaderBytes          = 16 << 10
+	readHeaderTimeout       = 10 * time.Second
+	readTimeout             = 30 * time.Second
+	// writeTimeout bounds one response, or one write of a stream.
+	writeTimeout    = 30 * time.Second
+	idleTimeout     = time.Minute
+	shutdownTimeout = 2 * time.Second
+)
+
+// Config holds a Server's dependencies and access rules.
+type Config struct {
+	Genesis *types.Genesis
+	Node    Node
+	Votes   VoteLog
+	Ledger  *ledger.Ledger
+	Store   *blockstore.Store
+	Prover  *prover.Prover
+	History *history.Index
+	Ingress *ingress.Ingress
+	Logger  *slog.Logger
+	Now     func() time.Time
+	Version string
+	// Yield, unless nil, is called between the steps of bulk reads and may block.
+	Yield func()
+
+	// Token and TLS are optional on a loopback address, and required elsewhere.
+	Token string
+	TLS   *tls.Config
+	// Explorer, if set, serves all paths outside the API. It needs no token,
+	// because a browser cannot send one for a page, so it must serve only static files.
+	Explorer http.Handler
+}
+
+// Server is the API of one node.
+type Server struct {
+	config      Config
+	genesisHash types.Hash
+	handler     http.Handler
+	api         huma.API
+	mux         *http.ServeMux
+	policies    policies
+	metrics     *metrics
+	readWorkers *limiter.Limiter
+	feedWriters *semaphore.Weighted
+	feedChunks  *lru.Cache[feedRange, func() (feedChunk, error)]
+	// longProofs bounds the memory and the cores of all responses with many steps.
+	longProofs *limiter.Limiter
+	// activeHandlers is read-locked by each request, so that Serve can wait for them.
+	activeHandlers sync.RWMutex
+}
+
+// New returns a server. It opens no socket.
+func New(config Config) (*Server, error) {
+	if config.Logger == nil || config.Now == nil {
+		return nil, errors.New("api: Config.Logger and Config.Now are required")
+	}
+	if config.Yield == nil {
+		config.Yield = func() {}
+	}
+	s := &Server{
+		config: config, genesisHash: config.Genesis.Hash(), mux: http.NewServeMux(),
+		feedWriters: semaphore.NewWeighted(int64(feedWritersPerCore * runtime.GOMAXPROCS(0))),
+		readWorkers: limiter.New("bulk readers", max(1, runtime.GOMAXPROCS(0)/4), maxStreams+maxPageReads, writeTimeout),
+		longProofs:  limiter.New("proofs over many eras", maxLongProofs, maxQueuedReads, maxReadQueueDelay),
+	}
+	s.api, s.metrics, s.policies = newHumaAPI(s.mux), newMetrics(s), s.newPolicies()
+	s.feedChunks, _ = lru.New[feedRange, func() (feedChunk, error)](maxFeedChunks) // Only a size below 1 fails.
+	s.registerRoutes()
+	s.handler = s.buildHandler()
+	return s, nil
+}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if !s.activeHandlers.TryRLock() {
+		s.writeProblem(w, context.Canceled)
+		return
+	}
+	defer s.activeHandlers.RUnlock()
+	s.handler.ServeHTTP(w, r)
+}
+
+// Serve serves listener until ctx ends, and closes it. When it returns, no
+// request uses the ledger, the store or history any more. It is called once.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	defer listener.Close()
+	if !isLoopbackAddress(listener.Addr().String()) && (s.config.Token == "" || s.config.TLS == nil) {
+		return fmt.Errorf("API address %v is not a loopback address, so it requires a bearer token and TLS", listener.Addr())
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	server, served := s.newHTTPServer(ctx), make(chan error, 1)
+	// The default write scheduler visits every open stream of a connection after each
+	// frame, and nearly all streams are idle while they wait for finality.
+	//nolint:staticcheck // net/http cannot select a scheduler.
+	if err := http2.ConfigureServer(server, &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}); err != nil {
+		return err
+	}
+	go func() {
+		defer cancel()
+		if s.config.TLS != nil {
+			served <- server.ServeTLS(listener, "", "")
+		} else {
+			served <- server.Serve(listener)
+		}
+	}()
+	<-ctx.Done()
+	// Waiting submissions and streams end with ctx, and get this long to answer.
+	shutdownCtx, cancelShutdown := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancelShutdown()
+	if server.Shutdown(shutdownCtx) != nil {
+		_ = server.Close() // Shutdown has closed the listener, the only source of errors.
+	}
+	s.activeHandlers.Lock()
+	if err := <-served; !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(s.config.TLS == nil)
+	return &http.Server{
+		Handler: s, TLSConfig: s.config.TLS.Clone(), Protocols: protocols,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection, WriteByteTimeout: writeTimeout},
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       limitUnsentBytes,
+		ConnState:         newConnectionLimit(),
+		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: readTimeout, WriteTimeout: readTimeout + apitypes.MaxWait + writeTimeout, IdleTimeout: idleTimeout,
+	}
+}
+
+// newConnectionLimit returns a ConnState hook that closes surplus connections.
+// Clients get at most half of the file descriptors, so they cannot stop the node from voting.
+func newConnectionLimit() func(net.Conn, http.ConnState) {
+	limit := int64(maxConnections)
+	if files := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_NOFILE, files) == nil {
+		limit = int64(min(maxConnections, files.Cur/2))
+	}
+	var openCount atomic.Int64
+	return func(connection net.Conn, state http.ConnState) {
+		if state == http.StateNew && openCount.Add(1) > limit {
+			_ = connection.Close() // The server then reports StateClosed.
+		} else if state == http.StateClosed || state == http.StateHijacked {
+			openCount.Add(-1)
+		}
+	}
+}

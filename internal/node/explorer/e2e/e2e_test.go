@@ -1,0 +1,142 @@
+//go:build e2e
+
+// Package e2e runs the JavaScript client's tests, and the explorer's tests in
+// Chromium, against real devnets. It needs node, npm and chromium on PATH:
+//
+//	go test -tags e2e -count=1 ./internal/node/explorer/e2e
+package e2e
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/base/process"
+	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/node/nodetest"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	commandTimeout = 4 * time.Minute
+	// protectedNodeIndex is the node whose API requires a token.
+	protectedNodeIndex = 3
+)
+
+func runCommand(t *testing.T, directory, program string, arguments ...string) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), commandTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, program, arguments...)
+	command.Dir, command.WaitDelay = directory, time.Second
+	output, err := command.CombinedOutput()
+	t.Logf("%v\n%s", command, output)
+	if err != nil {
+		t.Fatalf("%v: %v", command, err)
+	}
+}
+
+func enableToken(t *testing.T, network *devnet.Network) {
+	nodeHome := network.Nodes[protectedNodeIndex].Home
+	tokenPath, configPath := network.ResolvePath(nodeHome, home.TokenFile), network.ResolvePath(nodeHome, home.ConfigFile)
+	config := fmt.Sprintf("api_token_file = %q\n%s", home.TokenFile, testnet.Must(os.ReadFile(configPath)))
+	for path, content := range map[string]string{tokenPath: home.NewToken(), configPath: config} {
+		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	t.Setenv("MARROW_TOKEN_FILE", tokenPath)
+}
+
+func createDevnet(t *testing.T, spec devnet.Spec) *devnet.Network {
+	spec.Slot = 400 * time.Millisecond
+	spec = testnet.Must(spec.Complete())
+	spec.BasePort = testnet.Must(devnet.FindBasePort(spec.CountPorts()))
+	return testnet.Must(devnet.Create(t.TempDir(), spec))
+}
+
+// startNodes starts the nodes at nodeIndexes, and waits until isReady holds for the status of each.
+func startNodes(t *testing.T, network *devnet.Network, isReady func(*client.Status) bool, nodeIndexes ...int) (nodes []*process.Process) {
+	t.Cleanup(func() { process.StopAll(nodes) })
+	for _, nodeIndex := range nodeIndexes {
+		nodes = append(nodes, testnet.Must(network.StartNode(nodeIndex, "marrow", "node")))
+	}
+	clients := testnet.Must(network.NewClients())
+	for _, nodeIndex := range nodeIndexes {
+		nodetest.WaitUntil(t, func(ctx context.Context) error {
+			status, err := clients[nodeIndex].GetStatus(ctx)
+			if err == nil && !isReady(status) {
+				return fmt.Errorf("node %d has the status %+v", nodeIndex, status)
+			}
+			return err
+		})
+	}
+	return nodes
+}
+
+func isFinalizing(status *client.Status) bool {
+	return status.State == client.StateActive && status.IsReady && status.Finalized.Height > 2
+}
+
+// startDevnet starts six validators. The JavaScript tests get the three small ones slashed.
+func startDevnet(t *testing.T) {
+	network := createDevnet(t, devnet.Spec{Stakes: []string{"10", "1", "10", "10", "1", "1"}})
+	t.Setenv("MARROW_DEVNET", network.Directory)
+	enableToken(t, network)
+	protected := testnet.Must(network.StartNode(protectedNodeIndex, "marrow", "node"))
+	t.Cleanup(func() { process.StopAll([]*process.Process{protected}) })
+	startNodes(t, network, isFinalizing, 0, 1, 2, 4, 5)
+	runCommand(t, ".", "marrow", "status", "--wait", "active", "--node", network.Nodes[protectedNodeIndex].API)
+}
+
+// startStalledDevnet stops validator 2, which has half of the stake.
+func startStalledDevnet(t *testing.T) {
+	network := createDevnet(t, devnet.Spec{Stakes: []string{"1", "1", "2"}})
+	process.StopAll(startNodes(t, network, isFinalizing, 0, 1, 2)[2:])
+	t.Setenv("MARROW_STALLED_NODE", network.Nodes[0].API)
+}
+
+// startForkedDevnet lets the first instances of two failover pairs finalize one
+// branch and the second instances another, and then connects them.
+func startForkedDevnet(t *testing.T) {
+	network := createDevnet(t, devnet.Spec{Stakes: []string{"1", "1"}, Pairs: []types.NodeID{0, 1}})
+	firstInstances := startNodes(t, network, isFinalizing, 0, 1)
+	runCommand(t, network.Directory, "marrow", "transfer", "--node", network.Nodes[0].API, "--key", network.Members[0].Key, "--to=member1", "--amount=1", "--id=forked")
+	process.StopAll(firstInstances)
+	startNodes(t, network, isFinalizing, 2, 3)
+	startNodes(t, network, func(status *client.Status) bool { return status.State == client.StateHalted }, 0)
+	t.Setenv("MARROW_FORKED_NODE", network.Nodes[0].API)
+	t.Setenv("MARROW_FORKED_GENESIS", network.ResolvePath(network.GenesisFile))
+}
+
+func TestJavaScriptAgainstDevnet(t *testing.T) {
+	t.Setenv("CHROMIUM", testnet.Must(exec.LookPath(cmp.Or(os.Getenv("CHROMIUM"), "chromium"))))
+	binaryDirectory := t.TempDir()
+	runCommand(t, "../../../..", "go", "build", "-o", binaryDirectory, "./cmd/...")
+	t.Setenv("PATH", binaryDirectory+string(os.PathListSeparator)+os.Getenv("PATH"))
+	startStalledDevnet(t)
+	startForkedDevnet(t)
+	startDevnet(t)
+	for name, suite := range map[string]struct {
+		directory string
+		scripts   []string
+	}{
+		"client":   {"../../../../examples/javascript", []string{"test:devnet", "test"}},
+		"explorer": {".", []string{"test"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runCommand(t, suite.directory, "npm", "ci", "--no-audit", "--no-fund", "--prefer-offline")
+			for _, script := range suite.scripts {
+				runCommand(t, suite.directory, "npm", "run", script)
+			}
+		})
+	}
+}

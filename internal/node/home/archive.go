@@ -1,0 +1,61 @@
+package home
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/internal/base/tomlfile"
+	"marlowe.example/marrow/internal/storage/archive"
+)
+
+// archiveCredentials is the content of archive_credentials_file.
+type archiveCredentials struct {
+	AccessKeyID     string `toml:"access_key_id"`
+	SecretAccessKey string `toml:"secret_access_key"`
+}
+
+func parseArchiveCredentials(data []byte) (parsed archiveCredentials, _ error) {
+	// The decoder's error is left out, because it can quote the secret.
+	if tomlfile.Decode(data, &parsed) != nil || parsed.AccessKeyID == "" || parsed.SecretAccessKey == "" {
+		return parsed, errors.New(`expected exactly the two TOML lines access_key_id = "..." and secret_access_key = "..."`)
+	}
+	return parsed, nil
+}
+
+func (c *Config) hasArchiveURL() bool { return strings.Contains(c.Archive, "://") }
+
+// OpenArchive returns the configured archive, or nil. It makes no request, so a node
+// starts while its archive is unreachable.
+func (h *Home) OpenArchive(fs vfs.FS) (*archive.Archive, error) {
+	if h.Config.Archive == "" {
+		return nil, nil
+	}
+	bucket, err := h.openBucket(fs)
+	if err != nil {
+		return nil, fmt.Errorf("archive: %w", err)
+	}
+	return archive.New(bucket, h.Genesis.Hash()), nil
+}
+
+func (h *Home) openBucket(fs vfs.FS) (archive.Bucket, error) {
+	if !h.Config.hasArchiveURL() {
+		directory := h.ResolvePath(h.Config.Archive)
+		if relative, err := filepath.Rel(h.DataDirectory(), directory); err == nil && filepath.IsLocal(relative) {
+			return nil, fmt.Errorf("%s is inside the data directory, which a restore erases", directory)
+		}
+		return archive.NewDirectoryBucket(fs, directory), nil
+	}
+	path := h.ResolvePath(h.Config.ArchiveCredentialsFile)
+	credentials, err := ParseFile(path, parseArchiveCredentials)
+	if err = cmp.Or(err, checkPrivate(path)); err != nil {
+		return nil, err
+	}
+	return archive.NewS3Bucket(archive.S3Config{
+		URL: h.Config.Archive, Region: h.Config.ArchiveRegion, AccessKeyID: credentials.AccessKeyID, SecretAccessKey: credentials.SecretAccessKey,
+	})
+}

@@ -1,0 +1,120 @@
+package ingress
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/storage/history"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	maxIDsPerPeerLookup = 8192
+	// A reply ends after maxReceiptsPerReply receipts, or with the receipt that
+	// passes targetReplyBytes.
+	maxReceiptsPerReply = 256
+	targetReplyBytes    = 512 << 10
+)
+
+// The first byte of a request to ServeLookup is its kind.
+const (
+	requestOutcomes uint8 = iota
+	requestPage
+)
+
+func codeRequestKind(c *codec.Coder, expected uint8) {
+	kind := expected
+	if c.Uint8(&kind); kind != expected {
+		c.Fail(fmt.Errorf("request has kind %d, expected %d", kind, expected))
+	}
+}
+
+// peerLookup asks for the outcomes at heights up to lastHeight, with history paths to
+// the block at pathHeight.
+type peerLookup struct {
+	lastHeight, pathHeight uint64
+	digests                []types.IDDigest
+}
+
+func (l *peerLookup) Code(c *codec.Coder) {
+	codeRequestKind(c, requestOutcomes)
+	c.Uint64(&l.lastHeight)
+	c.Uint64(&l.pathHeight)
+	codec.SliceFunc(c, &l.digests, maxIDsPerPeerLookup, func(digest *types.IDDigest) { c.Fixed(digest[:]) })
+}
+
+// peerReply has the outcomes of the first answeredCount IDs of a peerLookup: receipts
+// in JSON, and the IDs whose blocks are pruned.
+type peerReply struct {
+	answeredCount uint32
+	receipts      [][]byte
+	pruned        []prunedID
+}
+
+type prunedID struct {
+	index  uint32
+	height uint64
+}
+
+func (r *peerReply) Code(c *codec.Coder) {
+	c.Uint32(&r.answeredCount)
+	codec.SliceFunc(c, &r.receipts, maxReceiptsPerReply, func(receipt *[]byte) { c.Bytes(receipt, targetReplyBytes) })
+	codec.SliceFunc(c, &r.pruned, maxIDsPerPeerLookup, func(id *prunedID) {
+		c.Uint32(&id.index)
+		c.Uint64(&id.height)
+	})
+}
+
+// ServeLookup answers a peer whose history is incomplete. It reads from the disk and the
+// archive. It returns nil if the request is malformed, or unless this node knows every ID
+// up to the requested height.
+func (in *Ingress) ServeLookup(request []byte) []byte {
+	if page := new(pageRequest); codec.Decode(request, page) == nil {
+		return in.servePage(page)
+	}
+	var lookup peerLookup
+	if codec.Decode(request, &lookup) != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), in.config.Genesis.SlotDuration())
+	defer cancel()
+	var reply peerReply
+	var found []history.Position
+	var foundIndexes []int
+	searchedCount := 0
+	// Each outcome costs a read, so the search ends once the reply is full.
+	for digests := range slices.Chunk(lookup.digests, maxReceiptsPerReply) {
+		positions, coverage, err := in.config.History.FindOutcomesWithArchive(ctx, digests)
+		if err != nil || !coverage.IsRestArchived || coverage.Height < lookup.lastHeight {
+			return nil
+		}
+		for index, position := range positions {
+			switch {
+			case !position.HasOutcome() || position.Height > lookup.lastHeight:
+			case position.IsPruned():
+				reply.pruned = append(reply.pruned, prunedID{uint32(searchedCount + index), position.Height})
+			default:
+				found, foundIndexes = append(found, position), append(foundIndexes, searchedCount+index)
+			}
+		}
+		if searchedCount += len(digests); len(found) >= maxReceiptsPerReply {
+			break
+		}
+	}
+	receipts, err := in.config.History.ReadReceipts(found[:min(len(found), maxReceiptsPerReply)])
+	if err != nil {
+		return nil
+	}
+	paths := make(map[uint64]types.HistoryPath)
+	for sizeBytes := 0; len(reply.receipts) < len(receipts) && sizeBytes < targetReplyBytes; {
+		encoded, err := in.encodePeerReceipt(receipts[len(reply.receipts)], lookup.pathHeight, paths)
+		if err != nil {
+			return nil
+		}
+		reply.receipts, sizeBytes = append(reply.receipts, encoded), sizeBytes+len(encoded)
+	}
+	reply.answeredCount = uint32(append(foundIndexes, searchedCount)[len(reply.receipts)])
+	return codec.Encode(&reply)
+}

@@ -1,0 +1,286 @@
+package ingress_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/node/ingress"
+	"marlowe.example/marrow/internal/storage/history"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+// firstIndexedHeight is where the history of a node that synced from a snapshot starts.
+const firstIndexedHeight = 3
+
+type incompleteHistory struct{ ingress.History }
+
+func wrapIncomplete(complete ingress.History) ingress.History { return incompleteHistory{complete} }
+
+func (h incompleteHistory) PeekCoverage() history.Coverage {
+	_, coverage, _ := h.FindOutcomes(nil)
+	return coverage
+}
+
+func (h incompleteHistory) FindOutcomesWithArchive(_ context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+	return h.FindOutcomes(ids)
+}
+
+// FindOutcomes reports the missing blocks as pruned, like a node that pruned them with their IDs.
+func (h incompleteHistory) FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+	positions, coverage, err := h.History.FindOutcomes(ids)
+	for index := range positions {
+		if positions[index].Height < firstIndexedHeight {
+			positions[index] = history.Position{}
+		}
+	}
+	coverage.FirstHeight, coverage.PrunedHeight = firstIndexedHeight, firstIndexedHeight-1
+	coverage.MissingIDHeight, coverage.IsRestArchived = coverage.PrunedHeight, false
+	return positions, coverage, err
+}
+
+type replyEditor func(validator types.NodeID, reply []byte) []byte
+
+func (f *fixture) serveLookup(_ types.NodeID, request []byte) []byte {
+	return f.node.Ingress.ServeLookup(request)
+}
+
+// newIncompleteFixture returns a node that lacks the outcomes of transfers, which
+// are in era 1. editReply changes its peer's replies.
+func newIncompleteFixture(t *testing.T, transfers []types.Transfer, editReply replyEditor) *fixture {
+	peer := (&fixture{Network: apitest.NewNetwork(t, testnet.Config{Stakes: []uint64{1000, 1000, 1000, 1000, 1000}}), t: t}).addNode(apitest.Options{})
+	f := peer.addNode(apitest.Options{WrapHistory: wrapIncomplete, CallPeer: func(validator types.NodeID, request []byte) []byte {
+		return editReply(validator, peer.serveLookup(validator, request))
+	}})
+	f.FinalizeBlockAfter(0, []types.Evidence{f.SignDoubleVote(9, 3)})
+	f.FinalizeBlock(f.SignWithLifetime(time.Minute, transfers...))
+	f.exceedIDRetention()
+	return f
+}
+
+func TestIncompleteHistoryUsesPeersReceipts(t *testing.T) {
+	old := apitest.NewTransfers("old", 300)
+	f := newIncompleteFixture(t, old, func(validator types.NodeID, reply []byte) []byte {
+		if validator < 2 {
+			return nil
+		}
+		return reply
+	})
+	f.assertSubmit(strings.Repeat("settled ", len(old))+"| id_conflict | pending", f.SignWithLifetime(time.Minute, old...), f.signTransfer("old-7", 2), f.signTransfer("new", 1))
+	f.assertStatus("old-299", time.Time{}, types.StatusSettled)
+	f.FinalizeBlock()
+	apitest.AssertEqual(t, "paid amount", f.GetPaidAmount(), 301)
+}
+
+func TestUnusablePeerReplyAdmitsNothing(t *testing.T) {
+	for name, editReply := range map[string]replyEditor{
+		"forged receipt": func(_ types.NodeID, reply []byte) []byte {
+			return bytes.Replace(reply, []byte(`"0.01"`), []byte(`"0.02"`), 1)
+		},
+		"no reply":    func(types.NodeID, []byte) []byte { return nil },
+		"no progress": func(types.NodeID, []byte) []byte { return make([]byte, 8) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newIncompleteFixture(t, apitest.NewTransfers("old", 1), editReply)
+			_, err := f.node.Client.Submit(t.Context(), f.signTransfer("old-0", 2))
+			apitest.AssertEqual(t, "code", client.GetCode(err), client.CodeHistoryIncomplete)
+			apitest.AssertEqual(t, "forwarded count", f.CountForwarded(), 0)
+		})
+	}
+}
+
+func TestPeerReceiptFromAnotherHistoryIsRefused(t *testing.T) {
+	var forged *fixture
+	f := newFixture(t, apitest.Options{WrapHistory: wrapIncomplete, CallPeer: func(validator types.NodeID, request []byte) []byte {
+		return forged.serveLookup(validator, request)
+	}})
+	sameGenesis := testnet.Config{Edit: func(genesis *types.Genesis) { genesis.Time = f.Genesis.Time }}
+	forged = (&fixture{Network: apitest.NewNetwork(t, sameGenesis), t: t}).addNode(apitest.Options{})
+	forged.FinalizeBlock(forged.signTransfer("a", 1))
+	forged.exceedIDRetention()
+	f.FinalizeBlock()
+	f.exceedIDRetention()
+	_, err := f.node.Ingress.Lookup(t.Context(), &client.LookupRequest{Member: payer, IDs: []string{"a"}})
+	apitest.AssertEqual(t, "code", client.GetCode(err), client.CodeHistoryIncomplete)
+}
+
+func TestLyingPeerBelowAThirdChangesNoAnswer(t *testing.T) {
+	noOutcome, pruned := make([]byte, 8), []byte{7: 1, 19: 1}
+	for _, falseAnswer := range [][]byte{noOutcome, pruned} {
+		f := newIncompleteFixture(t, apitest.NewTransfers("old", 1), func(validator types.NodeID, reply []byte) []byte {
+			if validator == 0 && reply != nil {
+				return append(reply[:4], falseAnswer...)
+			}
+			return reply
+		})
+		f.assertSubmit("settled", f.signTransfer("old-0", 1))
+		f.assertSubmit("pending", f.signTransfer("new", 1))
+	}
+}
+
+func TestAnswersOfLessThanAThirdAdmitNothing(t *testing.T) {
+	var answeringCount atomic.Uint32
+	answeringCount.Store(1)
+	f := newIncompleteFixture(t, apitest.NewTransfers("old", 1), func(validator types.NodeID, reply []byte) []byte {
+		if uint32(validator) < answeringCount.Load() {
+			return reply
+		}
+		return nil
+	})
+	_, err := f.node.Client.Submit(t.Context(), f.signTransfer("new", 1))
+	apitest.AssertEqual(t, "code", client.GetCode(err), client.CodeHistoryIncomplete)
+	answeringCount.Store(2)
+	f.assertSubmit("pending", f.signTransfer("new", 1))
+	apitest.WaitUntil(t, "the node is ready", func() bool {
+		f.FinalizeBlock()
+		return f.node.Ingress.CheckHistoryReadiness() == nil
+	})
+}
+
+func TestNodesThatPrunedIDsRefuseAndAreNotReady(t *testing.T) {
+	var f *fixture
+	f = newFixture(t, apitest.Options{WrapHistory: wrapIncomplete, CallPeer: func(_ types.NodeID, request []byte) []byte { return f.node.Ingress.ServeLookup(request) }})
+	f.FinalizeBlock(f.signTransfer("a", 1))
+	f.exceedIDRetention()
+	_, err := f.node.Client.Submit(t.Context(), f.signTransfer("a", 1))
+	apitest.AssertEqual(t, "code", client.GetCode(err), client.CodeHistoryIncomplete)
+	_, err = f.node.Ingress.Lookup(t.Context(), &client.LookupRequest{Member: payer, IDs: []string{"a"}})
+	apitest.AssertEqual(t, "lookup code", client.GetCode(err), client.CodeHistoryIncomplete)
+	apitest.AssertEqual(t, "readiness", testnet.Must(f.node.Client.GetStatus(t.Context())).IsReady, false)
+}
+
+// prunedHistory has all IDs, but no blocks below firstIndexedHeight.
+type prunedHistory struct{ ingress.History }
+
+func (h prunedHistory) FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+	positions, coverage, err := h.History.FindOutcomes(ids)
+	for index, position := range positions {
+		if position.HasOutcome() && position.Height < firstIndexedHeight {
+			positions[index] = history.NewPrunedPosition(position.Height)
+		}
+	}
+	return positions, coverage, err
+}
+
+func (h prunedHistory) FindOutcomesWithArchive(_ context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+	return h.FindOutcomes(ids)
+}
+
+func TestPrunedIDIsNeitherAdmittedNorExpiredNorUnknown(t *testing.T) {
+	pruned := newFixture(t, apitest.Options{WrapHistory: func(complete ingress.History) ingress.History { return prunedHistory{complete} }})
+	erased := pruned.addNode(apitest.Options{WrapHistory: wrapIncomplete, CallPeer: pruned.serveLookup})
+	settled, expiry := pruned.signTransfer("a", 1), pruned.Now().Add(time.Minute)
+	pruned.FinalizeBlock(settled)
+	pruned.exceedIDRetention()
+	for _, f := range []*fixture{pruned, erased} {
+		transactions := [][]byte{settled, f.signTransfer("a", 1), f.SignWithLifetime(-time.Second, apitest.NewTransfer("b", 1)), f.signTransfer("c", 1)}
+		apitest.AssertResults(t, testnet.Must(f.node.Ingress.Submit(t.Context(), transactions, 0)).Results, "!pruned | !pruned | expired | pending")
+		_, err := f.node.Ingress.Lookup(t.Context(), &client.LookupRequest{Member: payer, IDs: []string{"a"}, Expiry: expiry})
+		apitest.AssertEqual(t, "code", client.GetCode(err), client.CodePruned)
+	}
+}
+
+// FuzzPeerLookup uses its input as a peer's request and as a peer's reply.
+func FuzzPeerLookup(f *testing.F) {
+	network := apitest.NewNetwork(f, testnet.Config{})
+	peer := network.AddNode(apitest.Options{})
+	digest := types.NewIDDigest(payer, "a")
+	height := binary.BigEndian.AppendUint64(nil, firstIndexedHeight-1)
+	request := slices.Concat([]byte{0}, height, height, []byte{3: 1}, digest[:])
+	// The node's readiness probe also calls its peers, from another goroutine.
+	var reply atomic.Pointer[[]byte]
+	reply.Store(new([]byte))
+	node := network.AddNode(apitest.Options{WrapHistory: wrapIncomplete, CallPeer: func(types.NodeID, []byte) []byte { return *reply.Load() }})
+	network.FinalizeBlock(network.SignWithLifetime(time.Minute, apitest.NewTransfer("a", 1)))
+	network.FinalizeBlock()
+	f.Add(request)
+	f.Add(peer.Ingress.ServeLookup(request))
+	query := &client.LookupRequest{Member: payer, IDs: []string{"a"}}
+	f.Fuzz(func(t *testing.T, message []byte) {
+		peer.Ingress.ServeLookup(message)
+		reply.Store(&message)
+		if lookups, err := node.Ingress.Lookup(t.Context(), query); err == nil && lookups[0].Receipt != nil {
+			apitest.AssertEqual(t, "amount", lookups[0].Receipt.Amount, "0.01")
+			apitest.AssertEqual(t, "status", lookups[0].Status, types.StatusSettled)
+		}
+	})
+}
+
+// repeatedHistory has a second outcome of every ID in its newest block.
+type repeatedHistory struct{ ingress.History }
+
+func (h repeatedHistory) FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+	_, coverage, err := wrapIncomplete(h.History).FindOutcomes(ids)
+	return slices.Repeat([]history.Position{{Height: coverage.Height}}, len(ids)), coverage, err
+}
+
+// A faulty leader can include an ID again after execution has forgotten it.
+func TestIncompleteHistoryReturnsTheFirstOfTwoOutcomes(t *testing.T) {
+	peer := newFixture(t, apitest.Options{})
+	f := peer.addNode(apitest.Options{CallPeer: peer.serveLookup, WrapHistory: func(complete ingress.History) ingress.History { return repeatedHistory{complete} }})
+	f.FinalizeBlock(f.signTransfer("old-0", 1))
+	f.exceedIDRetention()
+	f.FinalizeBlock(f.signTransfer("old-0", 2*testnet.DefaultBalance))
+	f.assertStatus("old-0", time.Time{}, types.StatusSettled)
+	f.assertSubmit("settled", f.signTransfer("old-0", 1))
+}
+
+// countingHistory counts the IDs of a search, which reads a batch for each outcome.
+type countingHistory struct {
+	ingress.History
+	outcomeCount *atomic.Int64
+}
+
+func (h countingHistory) FindOutcomesWithArchive(_ context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+	h.outcomeCount.Add(int64(len(ids)))
+	return h.FindOutcomes(ids)
+}
+
+func TestPeerLookupStopsReadingOnceItsReplyIsFull(t *testing.T) {
+	const idCount, maxOutcomeCount = 8192, 512
+	var outcomeCount atomic.Int64
+	f := newFixture(t, apitest.Options{WrapHistory: func(complete ingress.History) ingress.History { return countingHistory{complete, &outcomeCount} }})
+	digest := f.FinalizeBlock(f.signTransfer("a", 1)).Result.IDs[0]
+	heights := bytes.Repeat(binary.BigEndian.AppendUint64(nil, 1), 2)
+	request := binary.BigEndian.AppendUint32(append([]byte{0}, heights...), idCount)
+	reply := f.node.Ingress.ServeLookup(append(request, bytes.Repeat(digest[:], idCount)...))
+	if count := outcomeCount.Load(); reply == nil || count > maxOutcomeCount {
+		t.Fatalf("reply of %d bytes cost %d reads, expected a reply and at most %d", len(reply), count, maxOutcomeCount)
+	}
+}
+
+// importingHistory asks for one page of IDs, and discards it.
+type importingHistory struct{ ingress.History }
+
+func (importingHistory) ImportIDPage(fetchPage func(history.IDPageRequest) ([]byte, error)) (bool, error) {
+	_, err := fetchPage(history.IDPageRequest{Start: history.Position{Height: 1}, LastHeight: firstIndexedHeight - 1})
+	return false, err
+}
+
+// A node that replays from an old disk or snapshot has a set whose keys may be paid out.
+func TestSetOlderThanTheUnbondingPeriodIsNotTrustedForIDs(t *testing.T) {
+	peer := newFixture(t, apitest.Options{})
+	var tipAge atomic.Int64
+	f := peer.addNode(apitest.Options{
+		WrapHistory:    func(complete ingress.History) ingress.History { return importingHistory{wrapIncomplete(complete)} },
+		GetIngressTime: func() time.Time { return peer.Now().Add(time.Duration(tipAge.Load())) },
+		CallPeer:       peer.serveLookup,
+	})
+	f.exceedIDRetention()
+	period := time.Duration(f.Genesis.UnbondingBlocks) * f.Genesis.SlotDuration()
+	for age, isTrusted := range map[time.Duration]bool{period: true, period + time.Second: false} {
+		tipAge.Store(int64(age))
+		_, lookupErr := f.node.Client.GetOutcome(t.Context(), payer, "new")
+		if copyErr := f.node.Ingress.CopyMissingIDs(t.Context()); (copyErr == nil) != isTrusted || (lookupErr == nil) != isTrusted {
+			t.Errorf("with a tip of age %v the copy returns %v and the lookup %v, expected success: %t", age, copyErr, lookupErr, isTrusted)
+		}
+	}
+}

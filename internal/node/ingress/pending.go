@@ -1,0 +1,250 @@
+package ingress
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/base/crypto/merkle"
+	"marlowe.example/marrow/internal/base/idfilter"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/types"
+)
+
+// expiredIDsPerGeneration is the least number of expired IDs that a node remembers.
+const expiredIDsPerGeneration = 1 << 18
+
+const (
+	// A pending transfer weighs 1 for each bytesPerWeight of its transaction's share, and at least 1.
+	bytesPerWeight = 48
+	// maxPendingWeight bounds the pending table to about 50 MB.
+	maxPendingWeight = 1 << 19
+	// maxSharedWeight bounds one member while others use the node too. A larger block would
+	// add more than a tenth of a second to their waits (journal/api-load.md).
+	maxSharedWeight = 1 << 17
+)
+
+// outcomeBlock is what proves outcomes in one block. tree is nil for outcomes
+// from history, which have their own paths.
+type outcomeBlock struct {
+	finality *types.FinalityProof
+	tree     *merkle.Tree
+	// listKeys returns the signing key of each leaf of tree.
+	listKeys func() []*types.PublicKey
+}
+
+// outcome is the first outcome of an ID, or has a nil block.
+type outcome struct {
+	block *outcomeBlock
+	index uint32
+	code  types.Outcome
+}
+
+// pendingID is shared by all submissions of one ID, and guarded by the table's mutex.
+type pendingID struct {
+	outcome
+	member string
+	weight int
+	// expiryMilliseconds is the latest expiry among the ID's accepted transactions.
+	expiryMilliseconds int64
+	isExpired          bool
+	// hasMissedBlocks means that the outcome may be in a block that the table never saw.
+	hasMissedBlocks bool
+}
+
+// pendingTable holds the accepted IDs that have no final status. It keeps no
+// waiters per ID: a block resolves nearly all of them, so it wakes them all.
+type pendingTable struct {
+	count, weight atomic.Int64
+
+	mutex   sync.RWMutex
+	at      apitypes.AtBlock
+	ids     map[types.IDDigest]*pendingID
+	weights shareCounter
+	// wasShared means that several members had pending IDs before the last block.
+	wasShared bool
+	// expired holds the current generation and the previous one.
+	expired [2]map[types.IDDigest]struct{}
+	waiters waiterQueue
+}
+
+func newPendingTable(at apitypes.AtBlock) *pendingTable {
+	return &pendingTable{at: at, ids: make(map[types.IDDigest]*pendingID), weights: newShareCounter(maxPendingWeight)}
+}
+
+// applyBlock resolves the IDs that the block contains or expires, and returns the waiters to wake.
+func (t *pendingTable) applyBlock(finalized *ledger.Finalized, at apitypes.AtBlock) []chan struct{} {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if at.Height <= t.at.Height {
+		return nil
+	}
+	if len(t.ids) > 0 {
+		t.resolveIncluded(finalized)
+	}
+	t.wasShared, t.weights = len(t.weights.countsByMember) > 1, newShareCounter(maxPendingWeight)
+	for digest, entry := range t.ids {
+		entry.hasMissedBlocks = entry.hasMissedBlocks || at.Height > t.at.Height+1
+		if entry.isExpired = at.BlockTime.UnixMilli() > entry.expiryMilliseconds; entry.isExpired {
+			delete(t.ids, digest)
+			t.addExpired(digest)
+		} else {
+			t.weights.addCount(entry.member, entry.weight)
+		}
+	}
+	t.publishCounts()
+	t.at = at
+	return t.waiters.takeCohorts()
+}
+
+// resolveIncluded sets the outcomes of the pending IDs that the block contains.
+func (t *pendingTable) resolveIncluded(finalized *ledger.Finalized) {
+	block := &outcomeBlock{finality: finalized.Proof, tree: finalized.Result.Outcomes}
+	block.listKeys = sync.OnceValue(func() (keys []*types.PublicKey) {
+		for item := range finalized.Block.Items() {
+			keys = append(keys, item.Key)
+		}
+		return keys
+	})
+	for index, entry := range idfilter.FindPending(t.ids, finalized.Result.IDs) {
+		if code := finalized.Block.Results.Outcomes[index]; code != types.OutcomeDuplicate {
+			entry.outcome = outcome{block: block, index: uint32(index), code: code}
+			delete(t.ids, finalized.Result.IDs[index])
+		}
+	}
+}
+
+func (t *pendingTable) addExpired(digest types.IDDigest) {
+	if t.expired[0] == nil || len(t.expired[0]) >= expiredIDsPerGeneration {
+		t.expired[0], t.expired[1] = make(map[types.IDDigest]struct{}), t.expired[0]
+	}
+	t.expired[0][digest] = struct{}{}
+}
+
+// register attaches the undecided items of submissions to the table. It does
+// nothing and returns false if the table has applied a block above checkedAt,
+// which their history check did not cover.
+func (t *pendingTable) register(submissions group, checkedAt apitypes.AtBlock) bool {
+	undecided := submissions.listUndecided()
+	// One allocation serves all new entries.
+	entries := make([]pendingID, len(undecided))
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.at.Height > checkedAt.Height {
+		return false
+	}
+	for _, s := range submissions {
+		s.at = checkedAt
+	}
+	var member string
+	for index, item := range undecided {
+		item.isExpired = checkedAt.BlockTime.After(item.transaction.raw.Expiry)
+		// An item that was not forwarded still follows another transaction with its ID.
+		if item.pending = t.ids[item.digest]; !item.transaction.isForwarded {
+			continue
+		}
+		if item.pending == nil {
+			item.pending = &entries[index]
+			if member != string(item.transaction.raw.Member) {
+				member = string(item.transaction.raw.Member)
+			}
+			t.ids[item.digest], item.pending.member = item.pending, member
+			item.pending.weight = max(1, len(item.transaction.raw.Bytes)/len(item.transaction.items)/bytesPerWeight)
+			t.weights.addCount(member, item.pending.weight)
+		}
+		item.pending.expiryMilliseconds = max(item.pending.expiryMilliseconds, item.transaction.raw.Expiry.UnixMilli())
+		item.pending.hasMissedBlocks = false
+	}
+	t.publishCounts()
+	return true
+}
+
+// collect copies final statuses into the submission. It returns a channel that
+// the next block closes, or nil if waiting cannot resolve anything more.
+func (t *pendingTable) collect(s *submission) <-chan struct{} {
+	isWaiting := false
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if t.at.Height > s.at.Height {
+		s.at = t.at
+	}
+	for index := range s.items {
+		switch item := &s.items[index]; {
+		case item.pending == nil:
+		case item.pending.block != nil:
+			item.outcome, item.pending = item.pending.outcome, nil
+		case item.pending.hasMissedBlocks:
+		case item.pending.isExpired:
+			item.isExpired = item.isExpired || item.pending.expiryMilliseconds >= item.transaction.raw.Expiry.UnixMilli()
+			item.pending = nil
+		default:
+			isWaiting = true
+		}
+	}
+	if !isWaiting {
+		return nil
+	}
+	return t.waiters.addWaiter()
+}
+
+// waitForOutcomes collects statuses until all are final, timeout has passed or ctx ends.
+func (t *pendingTable) waitForOutcomes(ctx context.Context, s *submission, timeout time.Duration) {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	for blockApplied := t.collect(s); blockApplied != nil; blockApplied = t.collect(s) {
+		select {
+		case <-blockApplied:
+		case <-timer.C:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// readStatuses returns the status that each ID has unless a later read of
+// history finds its outcome.
+func (t *pendingTable) readStatuses(digests []types.IDDigest) []types.Status {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	statuses := make([]types.Status, len(digests))
+	for index, digest := range digests {
+		statuses[index] = types.StatusUnknown
+		for _, generation := range t.expired {
+			if _, isExpired := generation[digest]; isExpired {
+				statuses[index] = types.StatusExpired
+			}
+		}
+		if t.ids[digest] != nil {
+			statuses[index] = types.StatusPending
+		}
+	}
+	return statuses
+}
+
+func (t *pendingTable) publishCounts() {
+	t.count.Store(int64(len(t.ids)))
+	t.weight.Store(int64(t.weights.total))
+}
+
+// hasCapacity requires mutex.
+func (t *pendingTable) hasCapacity(member string) bool {
+	isShared := t.wasShared || len(t.weights.countsByMember) > 1
+	return t.weights.hasCapacity(member) && (!isShared || t.weights.countsByMember[member] < maxSharedWeight)
+}
+
+// listOverQuota returns the transactions of full members whose first IDs are
+// not pending, and the digests of those IDs.
+func (t *pendingTable) listOverQuota(submissions group, quota Quota) (transactions []*transaction, digests []types.IDDigest) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for _, transaction := range submissions.listOpen() {
+		digest, member := transaction.items[0].digest, transaction.raw.Member
+		if hasCapacity := t.hasCapacity(string(member)) && quota.HasCapacity(member); !hasCapacity && t.ids[digest] == nil {
+			transactions, digests = append(transactions, transaction), append(digests, digest)
+		}
+	}
+	return transactions, digests
+}

@@ -1,0 +1,169 @@
+package ingress
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/base/fairqueue"
+)
+
+const (
+	// maxQueuedItems bounds the transfers that wait for admission or are being admitted.
+	maxQueuedItems = 1 << 17
+	// After maxQueueDelay a submission is refused, so that its client tries another node.
+	maxQueueDelay = time.Second
+	// maxGroupItems bounds the work that delays a small submission behind large ones.
+	maxGroupItems = 1000
+	// groupInterval separates the starts of a worker's groups unless they are full. At
+	// 8,000 requests/s, 32 then share one signature batch, ID check and loop event.
+	groupInterval = 4 * time.Millisecond
+	// An admission that lasts maxAdmissionWait is waiting for a disk, an archive or
+	// peers, so its worker starts the next group.
+	maxAdmissionWait = 20 * time.Millisecond
+)
+
+var errQueueFull = apitypes.NewProblem(apitypes.CodeOverloaded, "the node's admission queue for this member is full")
+
+// admissionQueue holds the submissions that wait for a worker, and serves their members in turn.
+type admissionQueue struct {
+	mutex       sync.Mutex
+	submissions fairqueue.Queue[string, *submission]
+	itemCounts  shareCounter
+	isClosed    bool
+	// wakeup has an element while submissions may not be empty.
+	wakeup chan struct{}
+}
+
+func newAdmissionQueue() *admissionQueue {
+	return &admissionQueue{itemCounts: newShareCounter(maxQueuedItems), wakeup: make(chan struct{}, 1)}
+}
+
+// sendSignal adds an element to a buffered channel unless it is full.
+func sendSignal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+func (q *admissionQueue) isFull() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.itemCounts.total >= maxQueuedItems
+}
+
+func (q *admissionQueue) hasCapacity(member string) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.itemCounts.hasCapacity(member)
+}
+
+// push queues s. Unless it fails, s.admitted will get an element.
+func (q *admissionQueue) push(s *submission) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isClosed {
+		return context.Canceled
+	}
+	if !q.itemCounts.hasCapacity(s.member) {
+		return errQueueFull
+	}
+	s.queuedAt, s.admitted = time.Now(), make(chan error, 1)
+	q.itemCounts.addCount(s.member, s.getWeight())
+	q.submissions.Push(s.member, s)
+	sendSignal(q.wakeup)
+	return nil
+}
+
+// popGroup returns the next submissions, and whether more are waiting.
+func (q *admissionQueue) popGroup() (submissions group, hasMore bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for itemCount, now := 0, time.Now(); itemCount < maxGroupItems && q.submissions.Len() > 0; {
+		if _, s := q.submissions.Pop(); now.Sub(s.queuedAt) > maxQueueDelay {
+			q.finishLocked(s, errQueueFull)
+		} else {
+			submissions, itemCount = append(submissions, s), itemCount+s.getWeight()
+		}
+	}
+	if hasMore = q.submissions.Len() > 0; hasMore {
+		sendSignal(q.wakeup)
+	}
+	return submissions, hasMore
+}
+
+// finishGroup returns popped submissions to their requests, with the result of their admission.
+func (q *admissionQueue) finishGroup(submissions group, err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, s := range submissions {
+		q.finishLocked(s, err)
+	}
+}
+
+func (q *admissionQueue) finishLocked(s *submission, err error) {
+	q.itemCounts.addCount(s.member, -s.getWeight())
+	s.admitted <- err
+}
+
+// close fails the queued submissions and all later ones.
+func (q *admissionQueue) close() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for q.isClosed = true; q.submissions.Len() > 0; {
+		_, s := q.submissions.Pop()
+		q.finishLocked(s, context.Canceled)
+	}
+}
+
+// runWorker admits one group after another until ctx ends.
+func (in *Ingress) runWorker(ctx context.Context) {
+	var admissions sync.WaitGroup
+	defer admissions.Wait()
+	for {
+		select {
+		case <-in.queue.wakeup:
+		case <-ctx.Done():
+			return
+		}
+		start, done := time.Now(), make(chan struct{})
+		submissions, hasMore := in.queue.popGroup()
+		in.screenTransactions(submissions)
+		admissions.Go(func() {
+			defer close(done)
+			in.admitGroup(ctx, submissions)
+		})
+		select {
+		case <-done:
+		case <-time.After(maxAdmissionWait):
+		}
+		if !hasMore {
+			time.Sleep(groupInterval - time.Since(start))
+		}
+	}
+}
+
+// admitGroup admits submissions together, unless one of them could then fail or delay the others.
+func (in *Ingress) admitGroup(ctx context.Context, submissions group) {
+	var separate sync.WaitGroup
+	defer separate.Wait()
+	admitSeparately := func(part group) {
+		separate.Go(func() { in.queue.finishGroup(part, in.admit(ctx, part)) })
+	}
+	local, remote := submissions.splitByLocalIDs(in.config.History.PeekCoverage())
+	if len(remote) > 0 {
+		admitSeparately(remote)
+	}
+	if len(local) == 0 {
+		return
+	}
+	if err := in.admit(ctx, local); err == nil || len(local) == 1 {
+		in.queue.finishGroup(local, err)
+		return
+	}
+	for _, s := range local {
+		admitSeparately(group{s})
+	}
+}

@@ -1,0 +1,129 @@
+package ingress
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/storage/history"
+	"marlowe.example/marrow/types"
+)
+
+// archiveTimeout bounds one search of the archive.
+const archiveTimeout = 20 * time.Second
+
+// searchResult locates the first outcomes of some IDs in all of history up to a block.
+type searchResult struct {
+	at apitypes.AtBlock
+	// positions are in the own history, and belong to the IDs at localIndexes.
+	positions    []history.Position
+	localIndexes []int
+	// peerReceipts are verified, and keyed by the index of their ID.
+	peerReceipts map[int]*types.Receipt
+	// prunedHeights has, by index, the IDs that are used but whose outcomes cannot be read.
+	prunedHeights map[int]uint64
+}
+
+func newPrunedProblem(id string, height uint64) *apitypes.Problem {
+	if height == 0 {
+		return apitypes.NewProblem(apitypes.CodePruned, "ID %q was already used on this network's predecessor, and cannot be used again", id)
+	}
+	return apitypes.NewProblem(apitypes.CodePruned, "ID %q already has an outcome in block %d, which this node has pruned; the ID cannot be used again", id, height)
+}
+
+// searchHistory fails unless it knows the answer for every height. It asks the archive
+// or peers if the disk lacks some IDs of an ID's member.
+func (in *Ingress) searchHistory(ctx context.Context, digests []types.IDDigest, getMember func(index int) []byte) (result searchResult, _ error) {
+	positions, coverage, err := in.config.History.FindOutcomes(digests)
+	if err != nil {
+		return result, err
+	}
+	var remote []*remoteID
+	for index := 0; index < len(digests) && coverage.MissingIDHeight > 0; index++ {
+		if !coverage.HasLocalIDs(getMember(index)) {
+			remote = append(remote, &remoteID{index: index, digest: digests[index], position: positions[index]})
+		}
+	}
+	if len(remote) > 0 {
+		if err := in.searchRemote(ctx, remote, coverage); err != nil {
+			return result, apitypes.NewProblem(apitypes.CodeHistoryIncomplete, "the node cannot tell whether an ID was used up to height %d: %v", coverage.MissingIDHeight, err)
+		}
+		result.peerReceipts = make(map[int]*types.Receipt)
+	}
+	for _, id := range remote {
+		if positions[id.index] = id.position; id.receipt != nil {
+			result.peerReceipts[id.index], positions[id.index] = id.receipt, history.Position{}
+		}
+	}
+	result.at = in.describeBlock(coverage.Height, coverage.Slot)
+	result.addPositions(positions)
+	return result, nil
+}
+
+func (r *searchResult) addPositions(positions []history.Position) {
+	for index, position := range positions {
+		switch {
+		case position.IsPruned():
+			if r.prunedHeights == nil {
+				r.prunedHeights = make(map[int]uint64)
+			}
+			r.prunedHeights[index] = position.Height
+		case position.HasOutcome():
+			r.positions, r.localIndexes = append(r.positions, position), append(r.localIndexes, index)
+		}
+	}
+}
+
+// searchRemote completes ids from the archive, or else from peers.
+func (in *Ingress) searchRemote(ctx context.Context, ids []*remoteID, coverage history.Coverage) (archiveErr error) {
+	if coverage.IsRestArchived {
+		if archiveErr = in.searchArchive(ctx, ids); archiveErr == nil {
+			return nil
+		}
+	}
+	if err := in.searchPeers(ctx, ids, coverage.MissingIDHeight); err != nil {
+		return cmp.Or(archiveErr, err)
+	}
+	return nil
+}
+
+func (in *Ingress) searchArchive(ctx context.Context, ids []*remoteID) error {
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	positions, coverage, err := in.config.History.FindOutcomesWithArchive(ctx, listDigests(ids))
+	if err != nil {
+		return err
+	}
+	if !coverage.IsRestArchived {
+		return errors.New("the archive's index is incomplete")
+	}
+	for index, id := range ids {
+		id.position = positions[index]
+	}
+	return nil
+}
+
+// hasLocalIDs reports whether the disk has all IDs, or at least those of the node's own member.
+func (in *Ingress) hasLocalIDs() bool {
+	coverage := in.config.History.PeekCoverage()
+	return coverage.HasLocalIDs([]byte(coverage.Member))
+}
+
+// probeRemoteIDs searches for a new ID of no member.
+func (in *Ingress) probeRemoteIDs(ctx context.Context) error {
+	digest := types.NewIDDigest("", in.config.Now().Format(time.RFC3339Nano))
+	_, err := in.searchHistory(ctx, []types.IDDigest{digest}, func(int) []byte { return nil })
+	in.hasRemoteIDs.Store(err == nil)
+	return err
+}
+
+// CheckHistoryReadiness returns a problem if submissions fail because their IDs cannot be checked.
+func (in *Ingress) CheckHistoryReadiness() error {
+	if in.hasLocalIDs() || in.hasRemoteIDs.Load() {
+		return nil
+	}
+	return apitypes.NewProblem(apitypes.CodeHistoryIncomplete,
+		"the node lacks the IDs up to height %d, and neither an archive nor its peers can check them", in.config.History.PeekCoverage().MissingIDHeight)
+}

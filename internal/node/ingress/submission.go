@@ -1,0 +1,154 @@
+package ingress
+
+import (
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/storage/history"
+	"marlowe.example/marrow/types"
+)
+
+// submission is the state of one request.
+type submission struct {
+	transactions []transaction
+	// items holds the items of all well-formed transactions.
+	items []item
+	// at is the last block in which the undecided items have no outcome.
+	at apitypes.AtBlock
+	// member, that of the first well-formed transaction, selects the share of the admission queue.
+	member   string
+	queuedAt time.Time
+	// admitted gets the result of the admission. Until then, a worker owns the submission.
+	admitted chan error
+}
+
+// getWeight returns what the submission counts in the admission queue.
+func (s *submission) getWeight() int { return max(len(s.items), len(s.transactions)) }
+
+type transaction struct {
+	raw     types.RawTransaction
+	items   []item
+	problem *apitypes.Problem
+	// isForwarded means that the mempool took the transaction.
+	isForwarded bool
+	// hasKnownID means that history has an outcome for one of its IDs.
+	hasKnownID bool
+}
+
+// item is a transfer or an operation.
+type item struct {
+	transaction *transaction
+	bytes, id   []byte
+	digest      types.IDDigest
+	outcome
+	// stored is set if the outcome came from history.
+	stored  *history.Outcome
+	pending *pendingID
+	// isExpired means that no block up to the transaction's expiry has the ID.
+	isExpired bool
+}
+
+// matchContent reports whether the ID has an outcome for this item's content.
+// otherKey is set if a key other than the transaction's signed that outcome's item.
+func (i *item) matchContent() (otherKey *types.PublicKey, isSame bool) {
+	if i.block == nil {
+		return nil, false
+	}
+	if i.hasLeafWithKey(i.transaction.raw.Key) {
+		return nil, true
+	}
+	if i.stored != nil {
+		otherKey = i.stored.Item.Key
+	} else {
+		otherKey = i.block.listKeys()[i.index]
+	}
+	return otherKey, i.hasLeafWithKey(otherKey)
+}
+
+func (i *item) hasLeafWithKey(key *types.PublicKey) bool {
+	raw := types.RawItem{Bytes: i.bytes, Member: i.transaction.raw.Member, Key: key, IsOperation: i.transaction.raw.IsOperation}
+	leaf := raw.HashOutcome(i.block.finality.ProvenHeader().Rules(), i.code)
+	if i.stored != nil {
+		return leaf == i.stored.Leaf
+	}
+	return leaf == i.block.tree.Leaf(int(i.index))
+}
+
+// parseSubmission fails only if the request exceeds a limit.
+func parseSubmission(encoded [][]byte) (*submission, error) {
+	if len(encoded) > apitypes.MaxTransactionsPerRequest {
+		return nil, apitypes.NewProblem(apitypes.CodeTooLarge, "request has %d transactions, the limit is %d", len(encoded), apitypes.MaxTransactionsPerRequest)
+	}
+	s, itemCount := &submission{transactions: make([]transaction, len(encoded))}, 0
+	for index := range s.transactions {
+		transaction := &s.transactions[index]
+		transaction.raw, transaction.problem = apitypes.ParseTransaction(encoded[index])
+		itemCount += transaction.raw.ItemCount
+	}
+	if itemCount > apitypes.MaxTransfersPerRequest {
+		return nil, apitypes.NewProblem(apitypes.CodeTooLarge, "request has %d transfers, the limit is %d", itemCount, apitypes.MaxTransfersPerRequest)
+	}
+	s.items = make([]item, 0, itemCount)
+	for _, transaction := range (group{s}).listOpen() {
+		if s.member == "" {
+			s.member = string(transaction.raw.Member)
+		}
+		for _, raw := range transaction.raw.Items() {
+			s.items = append(s.items, item{transaction: transaction, bytes: raw.Bytes, id: raw.ID, digest: raw.Digest()})
+		}
+		transaction.items = s.items[len(s.items)-transaction.raw.ItemCount:]
+	}
+	return s, nil
+}
+
+// group is the submissions that share one signature batch, ID check and call of the mempool.
+type group []*submission
+
+func (g group) countItems() (count int) {
+	for _, s := range g {
+		count += len(s.items)
+	}
+	return count
+}
+
+// listOpen returns the transactions that are neither refused nor forwarded.
+func (g group) listOpen() (open []*transaction) {
+	for _, s := range g {
+		open = slices.Grow(open, len(s.transactions))
+		for index := range s.transactions {
+			if transaction := &s.transactions[index]; transaction.problem == nil && !transaction.isForwarded {
+				open = append(open, transaction)
+			}
+		}
+	}
+	return open
+}
+
+// listUndecided returns the items that have neither an outcome nor a refused transaction.
+func (g group) listUndecided() []*item {
+	undecided := make([]*item, 0, g.countItems())
+	for _, s := range g {
+		for index := range s.items {
+			if item := &s.items[index]; item.transaction.problem == nil && item.block == nil {
+				undecided = append(undecided, item)
+			}
+		}
+	}
+	return undecided
+}
+
+// splitByLocalIDs separates the submissions whose ID checks need the archive or peers.
+func (g group) splitByLocalIDs(coverage history.Coverage) (local, remote group) {
+	if coverage.MissingIDHeight == 0 {
+		return g, nil
+	}
+	for _, s := range g {
+		if slices.ContainsFunc(s.transactions, func(t transaction) bool { return !coverage.HasLocalIDs(t.raw.Member) }) {
+			remote = append(remote, s)
+		} else {
+			local = append(local, s)
+		}
+	}
+	return local, remote
+}

@@ -1,0 +1,133 @@
+package batchpool
+
+import (
+	"iter"
+	"maps"
+	"time"
+
+	"marlowe.example/marrow/internal/base/fairqueue"
+	"marlowe.example/marrow/internal/base/idfilter"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
+	"marlowe.example/marrow/internal/replica/schedule"
+	"marlowe.example/marrow/types"
+)
+
+// OpenBlock starts the current view's block on unfinalized ancestors with these results.
+// The batches of abandoned blocks become unordered again.
+func (p *Pool) OpenBlock(ancestors []*ledger.Result) {
+	consumed := collectHashes(ancestors...)
+	clear(p.orderedCounts)
+	p.removeBatches(func(batch *Batch) bool { return batch.isExcess && !consumed[batch.Hash()] })
+	for _, batch := range p.batches {
+		switch {
+		case !batch.IsPending():
+		case consumed[batch.Hash()]:
+			p.setState(batch, stateOrdered)
+		default:
+			p.setState(batch, stateUnordered)
+		}
+	}
+}
+
+// MarkOrdered records that batches are in the open block.
+func (p *Pool) MarkOrdered(batches []*Batch) {
+	for _, batch := range batches {
+		if p.orderedCounts[batch.Sender]++; batch.state == stateUnordered {
+			p.setState(batch, stateOrdered)
+		}
+		if !batch.isSubmitted {
+			p.verification.urgent = append(p.verification.urgent, batch)
+		}
+	}
+	p.OnWindow()
+}
+
+// CountOrderableBytes returns what OrderVerified could take after ConcludeVerification.
+func (p *Pool) CountOrderableBytes() (sizeBytes int) {
+	for _, batch := range p.batches {
+		if batch.state == stateUnordered && batch.isSubmitted {
+			sizeBytes += len(batch.Bytes)
+		}
+	}
+	return sizeBytes
+}
+
+// OrderVerified marks and returns up to maxCount verified batches, and stops once they
+// have limitBytes. Each sender gets an equal turn, and no more batches in the block than remain free.
+func (p *Pool) OrderVerified(limitBytes, maxCount int) (ordered []*Batch) {
+	var queue fairqueue.Queue[types.NodeID, *Batch]
+	for _, batch := range p.batches {
+		if batch.state == stateUnordered && batch.IsVerified() {
+			queue.Push(batch.Sender, batch)
+		}
+	}
+	counts := maps.Clone(p.orderedCounts)
+	for limitBytes > 0 && len(ordered) < maxCount && queue.Len() > 0 {
+		if sender, batch := queue.Pop(); counts[sender] < maxCount-len(ordered) {
+			counts[sender]++
+			ordered, limitBytes = append(ordered, batch), limitBytes-len(batch.Bytes)
+		}
+	}
+	p.MarkOrdered(ordered)
+	return ordered
+}
+
+// ListDistrusted returns the disseminators that the leader states to be unhealthy or
+// blocked. It returns none if those are the majority, which would excuse an empty block.
+func (p *Pool) ListDistrusted() types.Bitmap {
+	disseminators := p.ListDisseminatorsAt(p.tip.Height)
+	distrusted := types.NewBitmap(disseminators...).Subtract(p.broadcaster.GetLeaderRelays())
+	if 2*distrusted.Count() > len(disseminators) {
+		return nil
+	}
+	return distrusted
+}
+
+// ListOverdue returns the batches that have waited for minAge or longer, except those that
+// a correct leader can have a reason to omit.
+func (p *Pool) ListOverdue(minAge time.Duration) (keys []broadcast.Key, sizeBytes int) {
+	// OrderVerified grants each sender this many batches, unless fewer remain free.
+	const expectedBatchCount = types.MaxBatchesPerBlock / (4 * schedule.MaxDisseminators)
+	freeCount := types.MaxBatchesPerBlock
+	for _, orderedCount := range p.orderedCounts {
+		freeCount -= orderedCount
+	}
+	now := p.ctx.Elapsed()
+	trusted := types.NewBitmap(p.ListDisseminatorsAt(p.tip.Height)...).Subtract(p.ListDistrusted())
+	for _, batch := range p.batches {
+		isDue := trusted.Has(batch.Sender) && p.orderedCounts[batch.Sender] < min(expectedBatchCount, freeCount) && batch.Height <= p.tip.Height
+		if isDue && batch.state == stateUnordered && now-batch.receivedAt >= minAge {
+			keys, sizeBytes = append(keys, batch.Key), sizeBytes+len(batch.Bytes)
+		}
+	}
+	return keys, sizeBytes
+}
+
+// FindCopies yields the value of each key of searched that a pending batch has, with that
+// batch, and deletes the key.
+func FindCopies[V any](p *Pool, searched map[ledger.Fingerprint]V) iter.Seq2[V, *Batch] {
+	return func(yield func(V, *Batch) bool) {
+		filter := idfilter.New(searched)
+		for _, batch := range p.batches {
+			if !batch.IsPending() {
+				continue
+			}
+			fingerprints := batch.ListFingerprints()
+			for index, value := range filter.FindAll(fingerprints) {
+				if delete(searched, fingerprints[index]); !yield(value, batch) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ListContents returns what the ledger executes of batches.
+func ListContents(batches []*Batch) []*ledger.Batch {
+	contents := make([]*ledger.Batch, len(batches))
+	for index, batch := range batches {
+		contents[index] = batch.Batch.Batch
+	}
+	return contents
+}

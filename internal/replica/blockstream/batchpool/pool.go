@@ -1,0 +1,240 @@
+// Package batchpool holds and verifies the batches that disseminators have sent, until
+// a finalized block has ordered them. None of this depends on a view, so a new leader
+// starts with everything that its predecessor had.
+package batchpool
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/schedule"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// WindowBytes is how much of a correct disseminator's batches may be unordered.
+	// Validators accept twice that, since they learn of the order at different times.
+	WindowBytes = 4 << 20
+	// minChargedBytes makes the window bound the number of batches too.
+	minChargedBytes = 4 << 10
+	// lifetimeBlocks is for how many blocks after its height a batch is kept.
+	lifetimeBlocks = 4
+	// maxLeadBlocks lets a validator relay while its disk delays its own finality.
+	maxLeadBlocks = 16
+)
+
+type batchState uint8
+
+const (
+	stateUnordered batchState = iota
+	// stateOrdered batches are in the open block or in an unfinalized ancestor.
+	stateOrdered
+	// stateRejected batches came with a forged one, and no correct leader orders them knowingly.
+	stateRejected
+	// stateFinal batches are kept for one more block, for validators that lag.
+	stateFinal
+)
+
+// usesWindow includes rejected batches, which would otherwise accumulate during a halt.
+func (s batchState) usesWindow() bool { return s == stateUnordered || s == stateRejected }
+
+// Batch is a held batch.
+type Batch struct {
+	broadcast.Batch
+	state      batchState
+	receivedAt time.Duration
+	// isSubmitted says that the verifier has got the batch.
+	isSubmitted bool
+	// isExcess marks a batch that was kept only because a leader had named it.
+	isExcess bool
+}
+
+// Pool is used on the loop only.
+type Pool struct {
+	// OnChange is called after an ordered batch has arrived, or verification has advanced.
+	OnChange func()
+	// OnWindow is called after CountUnorderedBytes may have fallen.
+	OnWindow func()
+
+	ctx         *loop.Context
+	broadcaster *broadcast.Broadcaster
+	turn        schedule.Turn
+	tip         *ledger.Registry
+	// batches is in the order of arrival.
+	batches        []*Batch
+	batchesByKey   map[broadcast.Key]*Batch
+	unorderedBytes map[types.NodeID]int
+	lastArrivals   map[types.NodeID]time.Duration
+	// orderedCounts has each sender's batches in the open block.
+	orderedCounts map[types.NodeID]int
+	// finalHeights has the heights of finalized batches that a peer could still replay.
+	finalHeights map[broadcast.Key]uint64
+	// tipHashes identify the batches that the finalized tip has consumed.
+	tipHashes     map[types.Hash]bool
+	disseminators map[schedule.Term][]types.NodeID
+	verification  verification
+	// recentBlockBytes has the sizes of the last blocks, indexed by height.
+	recentBlockBytes [8]int
+}
+
+// New returns an empty pool for a chain whose finalized tip has registry.
+func New(ctx *loop.Context, broadcaster *broadcast.Broadcaster, registry *ledger.Registry) *Pool {
+	p := &Pool{
+		OnChange: func() {}, OnWindow: func() {}, ctx: ctx, broadcaster: broadcaster, tip: registry,
+		batchesByKey: map[broadcast.Key]*Batch{}, unorderedBytes: map[types.NodeID]int{}, disseminators: map[schedule.Term][]types.NodeID{},
+		lastArrivals: map[types.NodeID]time.Duration{}, finalHeights: map[broadcast.Key]uint64{},
+		orderedCounts: map[types.NodeID]int{}, verification: verification{verifier: ledger.NewBatchVerifier(ctx.GenesisHash)},
+	}
+	broadcaster.Batches = p
+	return p
+}
+
+// HandleTurn must precede all other calls.
+func (p *Pool) HandleTurn(turn schedule.Turn) {
+	if p.turn.Schedule != nil && p.turn.Set != turn.Set {
+		clear(p.disseminators)
+		p.removeBatches(func(batch *Batch) bool {
+			return turn.FindTransportKey(batch.Sender) != p.turn.FindTransportKey(batch.Sender)
+		})
+	}
+	p.turn = turn
+}
+
+// ListDisseminatorsAt returns the read-only list of the validators that may sign batches at height.
+func (p *Pool) ListDisseminatorsAt(height uint64) []types.NodeID {
+	term := schedule.FindTerm(height)
+	if p.disseminators[term] == nil {
+		p.disseminators[term] = p.turn.DrawDisseminators(term)
+	}
+	return p.disseminators[term]
+}
+
+// IsCurrent implements broadcast.BatchHandler. Terms overlap, because nodes finalize a
+// block at different times.
+func (p *Pool) IsCurrent(sender types.NodeID, height uint64) bool {
+	if height > p.tip.Height+maxLeadBlocks || height+lifetimeBlocks < p.tip.Height {
+		return false
+	}
+	return slices.Contains(p.ListDisseminatorsAt(height+1), sender) || slices.Contains(p.ListDisseminatorsAt(max(height, 2)-2), sender)
+}
+
+// Height returns the finalized height.
+func (p *Pool) Height() uint64 { return p.tip.Height }
+
+// Admit implements broadcast.BatchHandler.
+func (p *Pool) Admit(received broadcast.Batch, isOrdered bool) bool {
+	sender := received.Sender
+	isExcess := !p.IsCurrent(sender, received.Height) || p.ctx.IsBlocked(sender) || p.unorderedBytes[sender] >= 2*WindowBytes
+	_, isFinal := p.finalHeights[received.Key]
+	// A validator that has fetched the tip whole can get its batches afterwards.
+	isFinal = isFinal || received.Height < p.tip.Height && p.tipHashes[received.Hash()]
+	if (isExcess || isFinal) && !isOrdered {
+		return false
+	}
+	batch := p.addBatch(received)
+	batch.isExcess = isExcess
+	p.queueVerification(batch)
+	if isOrdered {
+		p.ctx.After(0, p.OnChange)
+	}
+	return true
+}
+
+// Publish disseminates parts, which this process has verified, as one batch.
+func (p *Pool) Publish(parts []*ledger.Batch, shape broadcast.Shape) broadcast.Key {
+	published := p.broadcaster.PublishBatch(p.tip.Height, parts, shape)
+	if p.batchesByKey[published.Key] == nil {
+		published.MarkVerified()
+		p.addBatch(published).isSubmitted = true
+		p.ctx.After(0, p.OnChange)
+	}
+	return published.Key
+}
+
+func (p *Pool) addBatch(added broadcast.Batch) *Batch {
+	batch := &Batch{Batch: added, state: stateFinal, receivedAt: p.ctx.Elapsed()}
+	p.batches, p.batchesByKey[added.Key] = append(p.batches, batch), batch
+	p.lastArrivals[added.Sender] = batch.receivedAt
+	p.setState(batch, stateUnordered)
+	return batch
+}
+
+func (p *Pool) setState(batch *Batch, state batchState) {
+	chargedBytes := max(len(batch.Bytes), minChargedBytes)
+	if batch.state.usesWindow() {
+		p.unorderedBytes[batch.Sender] -= chargedBytes
+	}
+	if batch.state = state; state.usesWindow() {
+		p.unorderedBytes[batch.Sender] += chargedBytes
+	}
+}
+
+func (p *Pool) removeBatches(isRemoved func(*Batch) bool) {
+	p.batches = slices.DeleteFunc(p.batches, func(batch *Batch) bool {
+		if !isRemoved(batch) {
+			return false
+		}
+		p.setState(batch, stateFinal)
+		delete(p.batchesByKey, batch.Key)
+		p.broadcaster.Forget(batch.Key)
+		return true
+	})
+}
+
+// Find returns the batch with key, or nil.
+func (p *Pool) Find(key broadcast.Key) *Batch { return p.batchesByKey[key] }
+
+// IsPending reports whether a later block can still finalize the batch, which may be nil.
+func (b *Batch) IsPending() bool { return b != nil && b.state <= stateOrdered }
+
+// FindLastArrival returns when the last batch of sender arrived, or zero.
+func (p *Pool) FindLastArrival(sender types.NodeID) time.Duration { return p.lastArrivals[sender] }
+
+// CountUnorderedBytes returns how much of its window sender has used.
+func (p *Pool) CountUnorderedBytes(sender types.NodeID) int { return p.unorderedBytes[sender] }
+
+// EstimateFullBlockBytes returns about what the limits allow in a block. Queues after
+// ingress stay below it, because only ingress is fair between members.
+func (p *Pool) EstimateFullBlockBytes() int {
+	const transferBytes = 100
+	return min(int(p.tip.Parameters.MaxBlockBytes), transferBytes*int(p.tip.Parameters.MaxBlockTransfers))
+}
+
+// GetWindowBytes returns how much of the own batches may be unordered.
+func (p *Pool) GetWindowBytes() int { return min(WindowBytes, p.EstimateFullBlockBytes()/2) }
+
+// GetPeakBlockBytes returns the size of the largest recent block's transactions.
+func (p *Pool) GetPeakBlockBytes() int { return slices.Max(p.recentBlockBytes[:]) }
+
+// HandleFinalized releases the batches that the block has consumed or outlived.
+func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
+	p.tip, p.tipHashes = finalized.Result.Registry, collectHashes(finalized.Result)
+	p.recentBlockBytes[p.tip.Height%uint64(len(p.recentBlockBytes))] = finalized.Block.CountBatchBytes()
+	p.removeBatches(func(batch *Batch) bool {
+		return batch.state == stateFinal || batch.state != stateOrdered && batch.Height+lifetimeBlocks < p.tip.Height
+	})
+	for _, batch := range p.batches {
+		// An unordered batch of a later height repeats transactions that the block has skipped.
+		if (batch.state == stateOrdered || batch.Height < p.tip.Height) && p.tipHashes[batch.Hash()] {
+			p.setState(batch, stateFinal)
+			p.finalHeights[batch.Key] = batch.Height
+		}
+	}
+	maps.DeleteFunc(p.finalHeights, func(_ broadcast.Key, height uint64) bool { return height+lifetimeBlocks < p.tip.Height })
+	maps.DeleteFunc(p.disseminators, func(term schedule.Term, _ []types.NodeID) bool { return term+1 < schedule.FindTerm(p.tip.Height) })
+	p.OnWindow()
+}
+
+func collectHashes(results ...*ledger.Result) map[types.Hash]bool {
+	hashes := map[types.Hash]bool{}
+	for _, result := range results {
+		for _, hash := range result.BatchHashes {
+			hashes[hash] = true
+		}
+	}
+	return hashes
+}

@@ -1,0 +1,53 @@
+package batchpool
+
+import (
+	"slices"
+	"testing"
+
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
+	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/schedule"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+const testValidatorCount = 2 * schedule.MaxDisseminators
+
+func newTestPool() *Pool {
+	keys := testnet.New(testnet.Config{Stakes: slices.Repeat([]uint64{1000}, testValidatorCount)})
+	registry := testnet.Must(ledger.New(keys.Genesis, keys.Scheme)).Registry()
+	ctx := looptest.NewNetwork(1, keys.Genesis, keys.Scheme).AddNode(0).Context
+	p := New(ctx, broadcast.New(ctx, peers.NewTable(ctx, 1), keys.TransportKeys[0]), registry)
+	p.HandleTurn(schedule.Turn{Schedule: schedule.New(keys.GenesisHash, registry)})
+	return p
+}
+
+func newTestBatch(sender types.NodeID) broadcast.Batch {
+	return broadcast.Batch{Batch: &ledger.Batch{Bytes: []byte{byte(sender)}, Sender: sender}, Key: broadcast.Key{byte(sender)}}
+}
+
+func TestOnlyDisseminatorsCanSendUnorderedBatches(t *testing.T) {
+	p := newTestPool()
+	for sender := range types.NodeID(testValidatorCount) {
+		if actual, expected := p.Admit(newTestBatch(sender), false), slices.Contains(p.ListDisseminatorsAt(0), sender); actual != expected {
+			t.Errorf("Admit returned %t for validator %d, expected %t", actual, sender, expected)
+		}
+	}
+}
+
+func TestAbandonedBlockReturnsItsBatchesToTheNextLeader(t *testing.T) {
+	p := newTestPool()
+	for sender := range types.NodeID(testValidatorCount) {
+		batch := newTestBatch(sender)
+		batch.MarkVerified()
+		p.Admit(batch, true)
+	}
+	p.OrderVerified(WindowBytes, testValidatorCount)
+	inAncestor := newTestBatch(p.ListDisseminatorsAt(0)[0])
+	p.OpenBlock([]*ledger.Result{{BatchHashes: []types.Hash{inAncestor.Hash()}}})
+	if count := len(p.OrderVerified(WindowBytes, testValidatorCount)); count != schedule.MaxDisseminators-1 {
+		t.Errorf("the next leader ordered %d batches, expected the disseminators' %d outside the ancestor", count, schedule.MaxDisseminators-1)
+	}
+}

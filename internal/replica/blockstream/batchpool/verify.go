@@ -1,0 +1,136 @@
+package batchpool
+
+import (
+	"sync/atomic"
+	"time"
+
+	"marlowe.example/marrow/internal/base/fairqueue"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// A job waits for minJobBytes, because each one refills the processor's caches. One of
+	// maxJobBytes delays a conclusion by a few milliseconds.
+	minJobBytes = 128 << 10
+	maxJobBytes = 512 << 10
+	// maxUnconcludedBytes bounds the work that one invalid signature wastes.
+	maxUnconcludedBytes = 8 << 20
+)
+
+// verification feeds arriving batches to one equation, and concludes it only when a
+// verdict is needed: a conclusion costs as much as a thousand signatures.
+type verification struct {
+	// verifier belongs to LaneSignatures.
+	verifier *ledger.BatchVerifier
+	// urgent batches are in the open block. Both queues may have submitted ones.
+	urgent      []*Batch
+	queue       fairqueue.Queue[types.NodeID, *Batch]
+	queuedBytes int
+
+	unconcluded      []*Batch
+	unconcludedBytes int
+	waiters          []func()
+	isRunning        bool
+	// busySince is the elapsed time since which jobs have run back to back, or zero.
+	busySince atomic.Int64
+}
+
+func (p *Pool) queueVerification(batch *Batch) {
+	p.verification.queue.Push(batch.Sender, batch)
+	p.verification.queuedBytes += len(batch.Bytes)
+	p.verifyNext()
+}
+
+// ConcludeVerification calls done once the batches of the open block have their verdict.
+// So have all others, unless verification is behind.
+func (p *Pool) ConcludeVerification(done func()) {
+	p.verification.waiters = append(p.verification.waiters, done)
+	p.verifyNext()
+}
+
+// GetBusyDuration returns for how long verification has not caught up with the arriving
+// batches. It is safe on any goroutine.
+func (p *Pool) GetBusyDuration() time.Duration {
+	if since := p.verification.busySince.Load(); since != 0 {
+		return p.ctx.Elapsed() - time.Duration(since)
+	}
+	return 0
+}
+
+func (v *verification) takeJob() (job []*Batch) {
+	for sizeBytes := 0; sizeBytes < maxJobBytes && len(v.urgent)+v.queue.Len() > 0; {
+		var batch *Batch
+		if len(v.urgent) > 0 {
+			batch, v.urgent[0], v.urgent = v.urgent[0], nil, v.urgent[1:]
+		} else {
+			_, batch = v.queue.Pop()
+			v.queuedBytes -= len(batch.Bytes)
+		}
+		if !batch.isSubmitted && batch.IsPending() {
+			batch.isSubmitted, job, sizeBytes = true, append(job, batch), sizeBytes+len(batch.Bytes)
+			v.unconcluded, v.unconcludedBytes = append(v.unconcluded, batch), v.unconcludedBytes+len(batch.Bytes)
+		}
+	}
+	return job
+}
+
+func (p *Pool) verifyNext() {
+	v := &p.verification
+	if v.isRunning {
+		return
+	}
+	if v.queuedBytes < minJobBytes && len(v.waiters) == 0 {
+		v.busySince.Store(0)
+		return
+	}
+	v.busySince.CompareAndSwap(0, int64(p.ctx.Elapsed()))
+	contents := ListContents(v.takeJob())
+	var waiters []func()
+	if len(v.urgent) == 0 {
+		waiters, v.waiters = v.waiters, nil
+	}
+	var concluded []*Batch
+	if len(waiters) > 0 || v.unconcludedBytes >= maxUnconcludedBytes {
+		concluded, v.unconcluded, v.unconcludedBytes = v.unconcluded, nil, 0
+	}
+	finishJob := func() {
+		p.rejectForged(concluded)
+		for _, done := range waiters {
+			done()
+		}
+		p.OnChange()
+		v.isRunning = false
+		p.verifyNext()
+	}
+	if v.isRunning = true; len(contents)+len(concluded) == 0 {
+		p.ctx.After(0, finishJob)
+		return
+	}
+	verifier := v.verifier
+	p.ctx.Run(loop.LaneSignatures, func() {
+		if verifier.Add(contents...); len(concluded) > 0 {
+			verifier.Conclude()
+		}
+	}, finishJob)
+}
+
+// rejectForged blocks each sender of an invalid signature. A correct one verifies what it signs.
+func (p *Pool) rejectForged(concluded []*Batch) {
+	var forgers types.Bitmap
+	for _, batch := range concluded {
+		if !batch.IsVerified() {
+			forgers.Add(batch.Sender)
+			p.ctx.BlockNode(batch.Sender, ledger.ErrInvalidSignature)
+		}
+	}
+	if len(forgers) == 0 {
+		return
+	}
+	for _, batch := range p.batches {
+		if forgers.Has(batch.Sender) && !batch.IsVerified() {
+			p.setState(batch, stateRejected)
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package blocksync
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/testing/testnet/testchain"
+	"marlowe.example/marrow/types"
+)
+
+func (c *cluster) applyToAllMessages(applyFault fault) {
+	c.Filter = func(message *looptest.Message) bool {
+		applyFault(message)
+		return true
+	}
+}
+
+func TestCheckpointCoversEveryBlockOfARange(t *testing.T) {
+	t.Parallel()
+	c, forged := newCluster(t, 1, getTestChain()), buildForgedChain(0)
+	c.startNodes(1, replayHeight)
+	c.applyToAllMessages(func(message *looptest.Message) {
+		faults["wrong root"](message)
+		newBlockFault(func(r *blockRange) {
+			for index, block := range r.blocks[:len(r.blocks)-1] {
+				r.blocks[index] = forged.Blocks[block.Header.Height-1].Block
+			}
+		})(message)
+	})
+	node := c.startNodeWithCheckpoint(replayHeight)
+	if c.RunFor(time.Minute); node.Height != 0 {
+		t.Errorf("node has height %d, expected 0", node.Height)
+	}
+}
+
+func TestRangeOfAncestorsNeedsAValidProof(t *testing.T) {
+	t.Parallel()
+	// The first range above startHeight ends with a block that is final only as an ancestor.
+	const startHeight = 4
+	c := newCluster(t, 1, getTestChain())
+	c.startNodes(1, replayHeight)
+	c.applyToAllMessages(func(message *looptest.Message) {
+		faults["wrong root"](message)
+		faults["wrong signature"](message)
+	})
+	node := c.startNodes(1, startHeight)[0]
+	if c.RunFor(time.Minute); node.Height != startHeight {
+		t.Errorf("node has height %d, expected %d", node.Height, startHeight)
+	}
+}
+
+func TestBackfillRefusesAnInvalidRecordedCertificate(t *testing.T) {
+	t.Parallel()
+	source := testchain.New(testNetwork)
+	parent := source.AppendBlock()
+	source.Tip.Certificates[0].Signature[0]++
+	child := source.AppendBlock()
+	node := newCluster(t, 1, source).startNodes(1, 0)[0]
+	fetched := &blockRange{blocks: []*types.Block{parent.Block, child.Block}, proof: *child.Proof}
+	if _, err := node.backfill.verifier.verifyBlocks(fetched, child.Hash, nil, false); !errors.Is(err, types.ErrInvalidSignature) {
+		t.Errorf("error is %v, expected %v", err, types.ErrInvalidSignature)
+	}
+}

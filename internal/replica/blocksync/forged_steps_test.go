@@ -1,0 +1,40 @@
+package blocksync
+
+import (
+	"math"
+	"testing"
+
+	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/verify"
+)
+
+func TestNodeServesNoStepThatWithdrawnKeysForged(t *testing.T) {
+	t.Parallel()
+	for name, slotOffset := range map[string]uint64{"in order": 1, "out of order": 1 << 20} {
+		c := newSlowCluster(t, 1, getTestChain())
+		c.startNodes(1, longHeight)
+		isForged := false
+		c.Filter = func(message *looptest.Message) bool {
+			editResponse(message, wire.KindStepsResponse, func(steps *proofSteps) {
+				if step := &(*steps)[0]; !isForged {
+					isForged = true
+					step.Header.Slot += slotOffset
+					step.Votes = c.source.SignFinality(&step.Header, c.source.Genesis.ValidatorSet()).Certificates[1]
+				}
+			})
+			return message.Kind != wire.KindSyncResponse
+		}
+		node := c.startNodeWithCheckpoint(99)
+		c.RunFor(10 * c.source.Genesis.SlotDuration())
+		c.Filter = nil
+		c.requireHeight(node, longHeight, 80)
+		c.requireHistory(node, 80)
+		steps := testnet.Must(node.prover.ProveSet(0, c.source.Tip.Header.Era(), math.MaxInt))
+		if steps[0].Header != c.source.Blocks[steps[0].Header.Height-1].Block.Header {
+			err := verify.NewWithScheme(c.source.Genesis, c.source.Scheme).AddSteps(0, steps)
+			t.Errorf("%s: node serves a forged block %d after its backfill, and verification gives %v", name, steps[0].Header.Height, err)
+		}
+	}
+}

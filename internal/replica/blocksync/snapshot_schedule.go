@@ -1,0 +1,101 @@
+package blocksync
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/storage/blockstore"
+)
+
+const (
+	defaultSnapshotIntervalBlocks = 32
+	// maxSnapshotIntervals is the longest distance between snapshots, a power of two.
+	maxSnapshotIntervals = 8
+	// snapshotItemCount is the number of items whose replay justifies a snapshot.
+	snapshotItemCount = 400_000
+)
+
+// snapshotSchedule takes snapshots more often the busier the chain is. It depends
+// only on finalized headers, so running nodes choose the same heights.
+type snapshotSchedule struct {
+	*Syncer
+	// startHeight is the tip at process start, before which item counts are unknown.
+	startHeight uint64
+	// itemCounts has one sum per interval since the last multiple of the longest distance.
+	itemCounts       [maxSnapshotIntervals]uint64
+	isDue, isWriting bool
+}
+
+// isSnapshotHeight counts a block. At a multiple of 2^k intervals, a snapshot is due
+// if those intervals hold snapshotItemCount items.
+func (s *snapshotSchedule) isSnapshotHeight(height uint64, itemCount uint32) bool {
+	intervalCount := (height-1)/s.SnapshotIntervalBlocks%maxSnapshotIntervals + 1
+	s.itemCounts[intervalCount-1] += uint64(itemCount)
+	if height%s.SnapshotIntervalBlocks != 0 {
+		return false
+	}
+	if intervalCount == maxSnapshotIntervals {
+		clear(s.itemCounts[:])
+		return true
+	}
+	var totalItemCount uint64
+	// Clearing the lowest set bit gives the start of the aligned window.
+	for _, count := range s.itemCounts[intervalCount&(intervalCount-1) : intervalCount] {
+		totalItemCount += count
+	}
+	isFirstAfterRestart := s.startHeight > 0 && height <= s.startHeight+s.SnapshotIntervalBlocks
+	return totalItemCount >= snapshotItemCount || isFirstAfterRestart
+}
+
+func (s *snapshotSchedule) observeFinalized(event *ledger.Finalized) {
+	if header := &event.Block.Header; s.isSnapshotHeight(header.Height, header.OutcomeCount) {
+		s.isDue = true
+	}
+	if !s.isDue || s.isWriting || len(event.Proof.Ancestors) > 0 {
+		return
+	}
+	s.isDue, s.isWriting = false, true
+	var snapshot *ledger.Snapshot
+	write := func() error {
+		return s.store.WriteSnapshot(snapshot.Height, snapshot.Root, &yieldingSnapshot{state: snapshot, yield: s.Yield})
+	}
+	s.ctx.Run(loop.LaneExecute, func() { snapshot = s.ledger.Snapshot() }, func() {
+		s.ctx.RunChecked(loop.LaneSnapshot, write, func(err error) {
+			s.isWriting = false
+			if errors.Is(err, blockstore.ErrIndirectFinality) {
+				s.isDue = true
+			} else {
+				s.handleStoreError(err)
+			}
+		})
+	})
+}
+
+// SnapshotStepBytes is the most that is written between two calls of Syncer.Yield.
+const SnapshotStepBytes = 256 << 10
+
+// yieldingSnapshot calls yield before each write of state.
+type yieldingSnapshot struct {
+	state  io.WriterTo
+	yield  func()
+	output io.Writer
+}
+
+func (s *yieldingSnapshot) WriteTo(output io.Writer) (int64, error) {
+	s.output = output
+	return s.state.WriteTo(s)
+}
+
+func (s *yieldingSnapshot) Write(data []byte) (writtenBytes int, err error) {
+	for step := range slices.Chunk(data, SnapshotStepBytes) {
+		s.yield()
+		count, err := s.output.Write(step)
+		if writtenBytes += count; err != nil {
+			return writtenBytes, err
+		}
+	}
+	return writtenBytes, nil
+}

@@ -1,0 +1,200 @@
+// Package chain holds the finalized tip and the valid blocks that extend it. A
+// block takes one path here, whether it is streamed, built, fetched or
+// replayed: it is verified, executed and stored, and later finalized.
+package chain
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/storage/blockstore"
+	"marlowe.example/marrow/types"
+)
+
+var (
+	// ErrUnknownParent reports a block whose parent is not held.
+	ErrUnknownParent = errors.New("parent block is not held")
+	// ErrUnavailable reports work that a snapshot sync or a halt has displaced.
+	ErrUnavailable = errors.New("chain is halted or is being replaced by a snapshot")
+)
+
+// candidate is a valid block that has been executed and queued for the disk.
+// It is immutable, so lanes may read it.
+type candidate struct {
+	block *types.Block
+	hash  types.Hash
+	// set votes on this block, and registry.Set on its children.
+	set      *types.ValidatorSet
+	registry *ledger.Registry
+	// result and execution are nil for a block that the ledger was restored to.
+	result    *ledger.Result
+	execution *ledger.Execution
+}
+
+// Chain is used on the loop only.
+type Chain struct {
+	// OnChange is called after a block becomes held or final.
+	OnChange func()
+
+	ctx    *loop.Context
+	store  *blockstore.Store
+	ledger *ledger.Ledger
+
+	// tip is stored, committed and published. head is ahead of it while a
+	// finalization is on its way through the lanes.
+	tip, head  *candidate
+	finality   *types.Justification
+	candidates map[types.Hash]*candidate
+	// importedHash is the last block that Import added. It may wait for a descendant.
+	importedHash types.Hash
+	subscribers  []func(*ledger.Finalized)
+
+	// generation invalidates the builders that a rebase or a halt displaces.
+	generation           uint64
+	isRebasing, isHalted bool
+	fetches              map[types.Hash]fetchState
+	served               map[servedBlock]bool
+}
+
+// Finality returns the read-only proof that finalized the tip. At height 0 it
+// has no certificates.
+func (c *Chain) Finality() *types.Justification { return c.finality }
+
+// Registry returns the members and validators after the tip.
+func (c *Chain) Registry() *ledger.Registry { return c.tip.registry }
+
+// Subscribe adds a callback for each finalized block.
+func (c *Chain) Subscribe(callback func(*ledger.Finalized)) {
+	c.subscribers = append(c.subscribers, callback)
+}
+
+// IsHeld reports whether hash is the tip or a valid descendant of it. The
+// block is durable after the next store.Sync on LaneDisk.
+func (c *Chain) IsHeld(hash types.Hash) bool { return c.candidates[hash] != nil }
+
+// FindUnfinalized returns a held block above the tip with its result, or nil.
+func (c *Chain) FindUnfinalized(hash types.Hash) (*types.Block, *ledger.Result) {
+	if found := c.candidates[hash]; found != nil && found != c.tip {
+		return found.block, found.result
+	}
+	return nil, nil
+}
+
+// ListUnfinalizedResults returns the results of the held block with hash and of its
+// ancestors above the tip.
+func (c *Chain) ListUnfinalizedResults(hash types.Hash) (results []*ledger.Result) {
+	path, _ := c.listPath(c.tip, hash)
+	for _, held := range path {
+		results = append(results, held.result)
+	}
+	return results
+}
+
+// Halt stops accepting and finalizing blocks for good.
+func (c *Chain) Halt() {
+	c.isHalted = true
+	c.generation++
+}
+
+func (c *Chain) isAvailable() bool { return !c.isHalted && !c.isRebasing }
+
+// listPath returns the blocks above ancestor up to hash, and whether hash is
+// ancestor or descends from it.
+func (c *Chain) listPath(ancestor *candidate, hash types.Hash) ([]*candidate, bool) {
+	var path []*candidate
+	for hash != ancestor.hash {
+		next := c.candidates[hash]
+		if next == nil {
+			return nil, false
+		}
+		path, hash = append(path, next), next.block.Header.ParentHash
+	}
+	slices.Reverse(path)
+	return path, true
+}
+
+// Prune drops the blocks proposed before view, except ancestors of later blocks
+// and of those in keep. It bounds memory while views pass without finality.
+func (c *Chain) Prune(view types.View, keep ...types.Hash) {
+	keep = append(keep, c.importedHash)
+	for hash, held := range c.candidates {
+		if held.block.Header.View >= view {
+			keep = append(keep, hash)
+		}
+	}
+	retained := map[types.Hash]bool{c.tip.hash: true}
+	for _, hash := range append(keep, c.head.hash) {
+		path, _ := c.listPath(c.tip, hash)
+		for _, held := range path {
+			retained[held.hash] = true
+		}
+	}
+	maps.DeleteFunc(c.candidates, func(hash types.Hash, _ *candidate) bool { return !retained[hash] })
+}
+
+// Finalize stores, commits and publishes a held block and its ancestors. The
+// caller has verified finality. It reports whether the block is, or will be,
+// the tip.
+func (c *Chain) Finalize(finality *types.Justification) bool {
+	path, isDescendant := c.listPath(c.head, finality.Header.Hash())
+	if !isDescendant || !c.isAvailable() {
+		return false
+	}
+	if len(path) == 0 {
+		return true
+	}
+	last := path[len(path)-1]
+	c.head = last
+	storePath := func() error {
+		var changes []types.Validator
+		if finality.Header.EndsEra {
+			changes = last.set.ListChanges(last.registry.Set)
+		}
+		if err := c.store.Finalize(finality, changes); err != nil {
+			return err
+		}
+		return c.store.Sync()
+	}
+	commitPath := func() error {
+		for _, held := range path {
+			if err := c.ledger.Commit(held.execution); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	c.ctx.RunOrFail(loop.LaneDisk, storePath, func() {
+		c.ctx.RunOrFail(loop.LaneExecute, commitPath, func() { c.publish(path, finality) })
+	})
+	return true
+}
+
+// afterFinalizations calls done once every earlier Finalize has published.
+func (c *Chain) afterFinalizations(done func()) {
+	c.ctx.Run(loop.LaneDisk, func() {}, func() { c.ctx.Run(loop.LaneExecute, func() {}, done) })
+}
+
+func (c *Chain) publish(path []*candidate, finality *types.Justification) {
+	c.tip, c.finality = path[len(path)-1], finality
+	c.ctx.LogStep("finalized", &finality.Header)
+	c.Prune(0)
+	clear(c.fetches)
+	ancestors := make([]types.Header, len(path)-1)
+	for index := range ancestors {
+		ancestors[index] = path[index].block.Header
+	}
+	for index, held := range path {
+		proof := &types.FinalityProof{Justification: *finality}
+		if index < len(ancestors) {
+			proof.Ancestors = ancestors[index:]
+		}
+		event := &ledger.Finalized{Block: held.block, Hash: held.hash, Result: held.result, Proof: proof}
+		for _, callback := range c.subscribers {
+			callback(event)
+		}
+	}
+	c.OnChange()
+}

@@ -1,0 +1,172 @@
+package chain
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/storage/blockstore"
+	"marlowe.example/marrow/types"
+)
+
+// longReplayBlocks exceeds the distance from the older snapshot to the tip.
+const longReplayBlocks = 1024
+
+// Open brings state, which is newly opened, to the store's tip: it restores the
+// newest intact snapshot and replays the blocks after it. The tip is lowered
+// below a damaged block, which sync then fetches again. It blocks.
+func Open(ctx *loop.Context, blocks *blockstore.Store, state *ledger.Ledger) (*Chain, error) {
+	c := &Chain{ctx: ctx, store: blocks, ledger: state, fetches: map[types.Hash]fetchState{}, served: map[servedBlock]bool{}}
+	base := c.restoreBase()
+	if blockCount := blocks.Tip().Header.Height - base.block.Header.Height; blockCount > longReplayBlocks {
+		ctx.Logger.Warn("no recent snapshot is usable, so the node replays its blocks before it starts", "block_count", blockCount)
+	}
+	tip, err := c.replay(base)
+	if err != nil {
+		return nil, err
+	}
+	finality := blocks.Tip()
+	if finality.Header != tip.block.Header {
+		return nil, fmt.Errorf("replay ended at height %d, and the block store at height %d", tip.block.Header.Height, finality.Header.Height)
+	}
+	c.resetTo(tip, &finality)
+	loop.Serve(ctx, wire.KindCandidateRequest, c.serveCandidate)
+	return c, nil
+}
+
+func (c *Chain) resetTo(tip *candidate, finality *types.Justification) {
+	c.tip, c.head, c.finality = tip, tip, finality
+	c.candidates = map[types.Hash]*candidate{tip.hash: tip}
+}
+
+// newBase returns the candidate for the block to which the ledger was restored.
+// endedSet is the set of its era if it ends that era and registry lacks it, and otherwise nil.
+func newBase(header *types.Header, registry *ledger.Registry, endedSet *types.ValidatorSet) *candidate {
+	return &candidate{block: &types.Block{Header: *header}, hash: header.Hash(), set: cmp.Or(endedSet, registry.EndedSet, registry.Set), registry: registry}
+}
+
+// restoreBase gives the ledger the newest usable snapshot, or else the genesis state.
+func (c *Chain) restoreBase() *candidate {
+	for _, height := range slices.Backward(c.store.ListSnapshots()) {
+		restored, err := c.restoreSnapshot(height)
+		if err == nil {
+			return restored
+		}
+		c.ctx.Logger.Warn("snapshot is not usable", "height", height, "error", err)
+	}
+	c.ledger.LoadGenesis()
+	return newBase(new(c.ctx.Genesis.Header()), c.ledger.Registry(), nil)
+}
+
+// readEndedSet returns newBase's endedSet. A state without ledger.ProofState holds
+// only the next set, so this one comes from the stored era proofs.
+func (c *Chain) readEndedSet(header *types.Header) (*types.ValidatorSet, error) {
+	if !header.EndsEra || header.Rules().HasHistoryRoot {
+		return nil, nil
+	}
+	set := c.ctx.Genesis.ValidatorSet()
+	for set.Era() < header.Era() {
+		proof, err := c.store.ReadEraProof(set.Era())
+		if err != nil {
+			return nil, err
+		}
+		if set, err = set.ApplyChanges(proof.Changes); err != nil {
+			return nil, err
+		}
+	}
+	return set, nil
+}
+
+// restoreSnapshot leaves the ledger unchanged when it fails.
+func (c *Chain) restoreSnapshot(height uint64) (*candidate, error) {
+	manifest, manifestErr := c.store.ReadSnapshotManifest(height)
+	root, rootErr := c.store.ReadSnapshotRoot(height)
+	if err := errors.Join(manifestErr, rootErr); err != nil {
+		return nil, err
+	}
+	endedSet, err := c.readEndedSet(&manifest.Finality.Header)
+	if err != nil {
+		return nil, err
+	}
+	reader, err := c.store.OpenSnapshot(height)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	if err := c.ledger.Restore(reader, root); err != nil {
+		return nil, err
+	}
+	return newBase(&manifest.Finality.Header, c.ledger.Registry(), endedSet), nil
+}
+
+// replay applies the stored blocks after tip. It commits only up to a block with
+// its own finality proof, since no other block can be the tip.
+func (c *Chain) replay(tip *candidate) (*candidate, error) {
+	for last := c.store.Tip().Header.Height; tip.block.Header.Height < last; {
+		path, err := c.executeNextFinalized(tip)
+		if errors.Is(err, blockstore.ErrNotFound) || errors.Is(err, blockstore.ErrPruned) {
+			c.ctx.Logger.Warn("stored blocks are missing or damaged, and will be fetched again", "above_height", tip.block.Header.Height)
+			return tip, c.store.RewindTo(tip.block.Header.Height)
+		}
+		for _, tip = range path {
+			err = errors.Join(err, c.ledger.Commit(tip.execution))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("replay the block after height %d: %w", tip.block.Header.Height, err)
+		}
+	}
+	return tip, nil
+}
+
+func (c *Chain) executeNextFinalized(parent *candidate) ([]*candidate, error) {
+	proof, err := c.store.ReadFinalityProof(parent.block.Header.Height + 1)
+	if err != nil {
+		return nil, err
+	}
+	var path []*candidate
+	for height := parent.block.Header.Height + 1; height <= proof.Header.Height; height++ {
+		block, err := c.store.ReadBlock(height)
+		if err != nil {
+			return nil, err
+		}
+		if parent, err = c.newAssembly(parent, trustEverything).applyBlock(block); err != nil {
+			return nil, err
+		}
+		path = append(path, parent)
+	}
+	return path, nil
+}
+
+// LoadStored makes an unfinalized block on the own disk held again, with its
+// ancestors, and reports whether it could. It blocks, so it is for start-up only.
+func (c *Chain) LoadStored(hash types.Hash) bool {
+	if c.IsHeld(hash) {
+		return true
+	}
+	stored, err := c.store.ReadCandidates()
+	var path []*types.Block
+	ancestorHash := hash
+	for _, block := range slices.Backward(stored) {
+		if block.Header.Hash() == ancestorHash && !c.IsHeld(ancestorHash) {
+			path, ancestorHash = append(path, block), block.Header.ParentHash
+		}
+	}
+	for _, block := range slices.Backward(path) {
+		parent := c.candidates[block.Header.ParentHash]
+		if parent == nil {
+			break
+		}
+		var loaded *candidate
+		if loaded, err = c.newAssembly(parent, trustEverything).applyBlock(block); err == nil {
+			c.candidates[loaded.hash] = loaded
+		}
+	}
+	if err != nil {
+		c.ctx.Logger.Warn("stored unfinalized block is not usable", "hash", hash, "error", err)
+	}
+	return c.IsHeld(hash)
+}

@@ -1,0 +1,247 @@
+// Package consensus runs rules 2 to 14 of docs/protocol.md on the loop. The decisions
+// are made by state machines without effects, in the packages safety, pacemaker,
+// recovery and collector. This package gives them their events and performs their actions.
+package consensus
+
+import (
+	"marlowe.example/marrow/internal/base/assert"
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/crypto/ed25519"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/blockstream/pipeline"
+	"marlowe.example/marrow/internal/replica/chain"
+	"marlowe.example/marrow/internal/replica/consensus/pacemaker"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
+	"marlowe.example/marrow/internal/replica/consensus/recovery"
+	"marlowe.example/marrow/internal/replica/consensus/safety"
+	"marlowe.example/marrow/internal/replica/consensus/verified"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/schedule"
+	"marlowe.example/marrow/internal/replica/signer"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+// Enforcer is the slashing side of a replica (rules 15 and 21).
+type Enforcer interface {
+	ObserveVerified(votes types.Aggregate)
+	ObserveUnverified(sender wire.Peer, votes types.Aggregate)
+	SelectForBlock(parent *ledger.Registry) ([]types.Evidence, []types.Aggregate)
+	AllowBlock(block *types.Block, result *ledger.Result, leader types.NodeID) bool
+}
+
+// Dependencies are the other parts of the replica.
+type Dependencies struct {
+	Peers        *peers.Table
+	Chain        *chain.Chain
+	Pipeline     *pipeline.Pipeline
+	Signer       *signer.Signer
+	Enforcer     Enforcer
+	TransportKey *ed25519.PrivateKey
+	// SyncBlocks makes all executed blocks durable. It runs on LaneDisk.
+	SyncBlocks func() error
+	// RequestSync reports that a peer claims to have finalized a height.
+	RequestSync func(wire.Peer, uint64)
+	// ObserveFinality reports a peer's unverified latest finality proof (rule 25).
+	ObserveFinality func(wire.Peer, *types.Justification)
+	// IsBehindCheckpoint reports that the own validator set may have been withdrawn (rule 28).
+	IsBehindCheckpoint func() bool
+	// OnTurn is called on entering each view.
+	OnTurn func(schedule.Turn)
+	// OnRole is called after the own role changes.
+	OnRole func()
+}
+
+// ticksPerSlot is the resolution of retries.
+const ticksPerSlot = 20
+
+// retainedViewCount is for how many views a block with no permit is kept.
+const retainedViewCount = 3
+
+// core is what all parts of the engine share.
+type core struct {
+	Dependencies
+	ctx    *loop.Context
+	status *verified.Status
+	turn   schedule.Turn
+	// trigger runs Engine.advance. Event handlers change state and ask for it, so that
+	// no step depends on the order of events, or runs inside another.
+	trigger *loop.Trigger
+}
+
+func (c *core) newVerifier() verified.Verifier {
+	return verified.Verifier{Scheme: c.ctx.Scheme, GenesisHash: c.ctx.GenesisHash, Schedule: c.turn.Schedule}
+}
+
+func (c *core) blockSender(node types.NodeID, err error) {
+	if !c.Peers.IsSelf(node) {
+		c.ctx.BlockNode(node, err)
+	}
+}
+
+func (c *core) sendStatus(peer wire.Peer) {
+	if peer != c.Peers.SelfPeer() {
+		c.ctx.Send(peer, wire.KindStatus, codec.Encode(c.status.Content()))
+	}
+}
+
+// checkSenderInstance calls accept unless rule 14 prefers another instance of sender's key.
+func (c *core) checkSenderInstance(sender wire.Peer, nonce protocol.Nonce, accept func()) {
+	c.Peers.Admit(sender, accept, func() { c.ctx.Send(sender, wire.KindDuplicate, codec.Encode(&nonce)) })
+}
+
+// Engine is one validator's or observer's consensus.
+type Engine struct {
+	*core
+
+	voter     *safety.Voter
+	pacemaker *pacemaker.Pacemaker
+	recovery  *recovery.Recovery
+
+	collection *collection
+	leader     *leader
+	pending    *pendingProofs
+	relay      *relay
+	slots      *slotClock
+	storage    *storage
+}
+
+// New returns an engine that continues from what the signer had stored. Every start is
+// treated as a start from a stale disk. The caller connects the chain's and the
+// pipeline's events to the Handle methods.
+func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*Engine, error) {
+	shared := &core{Dependencies: dependencies, ctx: ctx, status: verified.NewStatus(dependencies.Chain.Finality())}
+	shared.turn.Schedule = schedule.New(ctx.GenesisHash, shared.Chain.Registry())
+	e := &Engine{
+		core:      shared,
+		voter:     safety.NewVoter(),
+		pacemaker: pacemaker.New(ctx.Slot, shared.Peers),
+		recovery:  recovery.New(ctx.Slot, ctx.Random(), shared.Peers),
+		pending:   newPendingProofs(shared),
+		relay:     &relay{core: shared},
+		slots:     &slotClock{core: shared},
+		storage:   &storage{core: shared, unansweredQueries: map[wire.Peer]protocol.Nonce{}},
+	}
+	e.collection = &collection{core: shared, pending: e.pending}
+	e.leader = &leader{core: shared, collection: e.collection, slots: e.slots, storage: e.storage}
+	e.trigger = loop.NewTrigger(ctx, e.advance)
+	if err := e.storage.restoreStatus(stored); err != nil {
+		return nil, err
+	}
+	ctx.HandlePayload(wire.KindProposal, e.handleProposal)
+	loop.Handle(ctx, wire.KindAnnouncement, e.handleAnnouncement)
+	loop.Handle(ctx, wire.KindShares, e.handleShares)
+	loop.Handle(ctx, wire.KindLateVotes, e.leader.handleLateVotes)
+	loop.Handle(ctx, wire.KindTimeout, e.handleTimeout)
+	loop.Handle(ctx, wire.KindStatus, e.pending.handleStatus)
+	loop.Handle(ctx, wire.KindSubscribe, e.relay.handleSubscription)
+	loop.Handle(ctx, wire.KindQuery, e.handleQuery)
+	loop.Handle(ctx, wire.KindQueryReply, e.handleQueryReply)
+	loop.Handle(ctx, wire.KindDuplicate, e.handleDuplicate)
+	return e, nil
+}
+
+// Start enters the stored view and, unless an earlier process has halted, begins
+// recovery. It must precede any message.
+func (e *Engine) Start(isHalted bool) {
+	e.recordTip()
+	e.enterProvenView()
+	if isHalted {
+		e.Halt()
+	}
+	e.advance()
+	e.ctx.RunEvery(e.ctx.Slot, func() {
+		e.Peers.Probe(e.pacemaker.ListMonitoredLeaders(e.ctx.Elapsed())...)
+		e.relay.exchangeStatus()
+	})
+}
+
+// Halt stops signing and settling for good (rule 25).
+func (e *Engine) Halt() {
+	e.Chain.Halt()
+	e.setRole(peers.RoleHalted)
+}
+
+// HandleChainChange reports that a block has been executed or finalized.
+func (e *Engine) HandleChainChange() { e.trigger.RunSoon() }
+
+// advance takes every step that the current state allows.
+func (e *Engine) advance() {
+	if finality := e.Chain.Finality(); finality.Header.Height != e.status.GetHeight() {
+		e.status.SetFinality(finality, e.Chain.IsHeld)
+		e.recordTip()
+	}
+	e.enterProvenView()
+	if e.Peers.Role() == peers.RoleHalted {
+		return
+	}
+	resolved := e.pending.advance(e.storage.listRecoverableProofs())
+	e.enterProvenView()
+	for _, message := range resolved {
+		e.finishMessage(message)
+	}
+	e.advanceRecovery()
+	if proposal := e.leader.advance(e.canApprove(), e.pending.hasHigherProof); proposal != nil {
+		e.acceptProposal(e.Peers.SelfPeer(), proposal)
+	}
+	e.performVoterActions(e.voter.Advance(e.buildVoterInput(), proposedBlocks{e.slots}))
+	e.advancePacemaker()
+	e.Peers.SetSlow(e.storage.isSlow())
+	e.trigger.RunBy(e.ctx.Elapsed() + e.ctx.Slot/ticksPerSlot)
+}
+
+// finishMessage continues with a message that has waited for its proofs.
+func (e *Engine) finishMessage(resolved *pendingMessage) {
+	switch message := resolved.content.(type) {
+	case *protocol.Proposal:
+		e.finishProposal(resolved, message)
+	case *protocol.Proof:
+		e.finishPermit(resolved, message)
+	case *protocol.Timeout:
+		e.countTimeout(resolved.sender.Node, message)
+	case *protocol.Query:
+		e.storage.answerQuery(resolved.sender, message)
+	case *protocol.QueryReply:
+		e.recovery.FinishReply(resolved.sender, message, resolved.isAdopted)
+	}
+}
+
+func (e *Engine) recordTip() {
+	registry := e.Chain.Registry()
+	if node, isListed := registry.FindNodeByKey(e.TransportKey.PublicKey()); isListed {
+		e.Peers.SetSelf(node.ID)
+	}
+	e.Peers.SetFinalized(e.status.GetHeight(), registry.Set)
+	e.pacemaker.RecordFinality(e.ctx.Elapsed())
+}
+
+// enterProvenView applies rule 6.
+func (e *Engine) enterProvenView() {
+	e.slots.followSource()
+	view, now := e.status.GetView(), e.ctx.Elapsed()
+	if view <= e.turn.View {
+		return
+	}
+	leaders := schedule.New(e.ctx.GenesisHash, e.Chain.Registry())
+	assert.That(view.Era() == leaders.Set.Era(), "view %d is not in the tip's era %d", view, leaders.Set.Era())
+	_, sealDelay := e.slots.planSlot()
+	e.turn = schedule.Turn{
+		Schedule: leaders, View: view, Leader: leaders.FindLeader(view),
+		SealAt: now + min(sealDelay, e.slots.getMaxSealDelay()),
+	}
+	e.ctx.Logger.Debug("entered view", "view", view, "leader", e.turn.Leader, "height", e.status.GetHeight())
+
+	keep := []types.Hash{e.status.GetSource().Header.Hash()}
+	if permitted := e.status.Content().Permitted; permitted != nil {
+		keep = append(keep, permitted.Header.Hash())
+	}
+	e.Chain.Prune(view-min(view, retainedViewCount), keep...)
+	e.pacemaker.EnterView(now, e.turn)
+	e.voter.EnterView(e.buildVoterInput(), e.turn.IsNear)
+	e.collection.enterView()
+	e.leader.enterView()
+	e.relay.enterView()
+	e.Pipeline.HandleTurn(e.turn)
+	e.OnTurn(e.turn)
+}

@@ -1,0 +1,129 @@
+package consensus
+
+import (
+	"time"
+
+	"marlowe.example/marrow/internal/base/assert"
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
+	"marlowe.example/marrow/internal/replica/chain"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
+	"marlowe.example/marrow/internal/replica/consensus/verified"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+// leader applies rule 8 in the views that this validator leads.
+type leader struct {
+	*core
+	collection *collection
+	slots      *slotClock
+	storage    *storage
+	state      *leaderState
+}
+
+// leaderState is the progress in one view.
+type leaderState struct {
+	// collectedLink is the earlier permit whose votes are being collected.
+	collectedLink           types.Link
+	enteredAt               time.Duration
+	isStoring, isViewStored bool
+	hasChosenBlock          bool
+	// sealed is the unsigned proposal, from when its block is complete until it is sent.
+	sealed *protocol.Proposal
+	// repeatInterval is zero until the leader has asked for signatures.
+	repeatAt, repeatInterval time.Duration
+}
+
+func (l *leader) enterView() { l.state = &leaderState{enteredAt: l.ctx.Elapsed()} }
+
+// advance returns the own proposal when it has just been sent, and otherwise nil.
+func (l *leader) advance(canPropose bool, isProofPending func() bool) *verified.Proposal {
+	state := l.state
+	l.repeatVoteRequest()
+	if !l.Peers.IsSelf(l.turn.Leader) || !canPropose || l.status.GetHighestRound() >= l.turn.View.Round() {
+		return nil
+	}
+	if !state.isStoring {
+		state.isStoring = true
+		l.storage.afterStore(func(*protocol.Status) {
+			state.isViewStored = true
+			l.trigger.RunSoon()
+		})
+	}
+	switch permitted := l.status.Content().Permitted; {
+	case state.hasChosenBlock:
+	case permitted != nil:
+		if state.collectedLink != permitted.Permit.Link {
+			state.collectedLink = permitted.Permit.Link
+			l.collection.collectVotes(permitted)
+			l.scheduleRepeat(l.ctx.Slot / 8)
+		}
+	case !state.isViewStored:
+	case isProofPending() && l.ctx.Elapsed()-state.enteredAt <= l.ctx.Slot/8:
+		// Validators would refuse a source below a proof whose block is on its way.
+	default:
+		l.chooseBlock()
+	}
+	if state.sealed == nil {
+		return nil
+	}
+	return l.sendProposal()
+}
+
+func (l *leader) scheduleRepeat(interval time.Duration) {
+	l.state.repeatAt, l.state.repeatInterval = l.ctx.Elapsed()+interval, interval
+}
+
+// repeatVoteRequest asks again for the votes that the highest permit(J) lacks. A validator
+// may have ignored the first request, and the permit may be another collector's.
+func (l *leader) repeatVoteRequest() {
+	if permitted := l.status.Content().Permitted; permitted != nil && l.state.repeatInterval > 0 && l.ctx.Elapsed() >= l.state.repeatAt {
+		l.scheduleRepeat(2 * l.state.repeatInterval)
+		l.collection.requestMissingVotes(permitted)
+	}
+}
+
+func (l *leader) chooseBlock() {
+	state, source, registry := l.state, l.status.GetSource(), l.Chain.Registry()
+	slot, sealDelay := l.slots.planSlot()
+	if _, result := l.Chain.FindUnfinalized(source.Header.Hash()); result != nil {
+		isSlotFree := l.slots.getTimeUntilFreeSlot() <= 0
+		depth := source.Header.Height - l.status.GetHeight()
+		if !isSlotFree || source.Header.EndsEra || depth >= chain.MaxUnfinalizedDepth/2 {
+			state.hasChosenBlock, state.sealed = true, &protocol.Proposal{Justification: *source}
+			return
+		}
+		registry = result.Registry
+	}
+	if sealDelay > l.slots.getMaxSealDelay() {
+		return // The genesis time is still ahead.
+	}
+	state.hasChosenBlock = true
+	prologue := &chain.Prologue{View: l.turn.View, Slot: slot, Parent: *source}
+	prologue.Evidence, prologue.StrayVotes = l.Enforcer.SelectForBlock(registry)
+	l.Pipeline.Produce(prologue, l.ctx.Elapsed()+sealDelay, func(header *types.Header, seal broadcast.Seal) {
+		state.sealed = &protocol.Proposal{Justification: types.Justification{Header: *header}, Seal: seal}
+		l.trigger.RunSoon()
+	})
+}
+
+// sendProposal is step 1.
+func (l *leader) sendProposal() *verified.Proposal {
+	proposal := l.state.sealed
+	l.state.sealed = nil
+	proposal.View, proposal.Leader = l.turn.View, l.turn.Leader
+	proposal.Collectors = l.Peers.ListRemoteSites(protocol.MaxCollectors)
+	proposal.Signature = l.TransportKey.SignMessage(proposal.BuildSignedMessage(l.ctx.GenesisHash))
+	checked, err := l.newVerifier().VerifyProposal(proposal)
+	assert.That(err == nil, "the own proposal is invalid: %v", err)
+	l.collection.tallies.CollectView(proposal, l.turn.Set)
+	l.ctx.LogStep("proposed", &proposal.Header)
+	l.Peers.Broadcast(wire.KindProposal, codec.Encode(proposal))
+	l.scheduleRepeat(l.ctx.Slot / 4)
+	return checked
+}
+
+func (l *leader) handleLateVotes(sender wire.Peer, votes *protocol.LateVotes) {
+	l.Pipeline.OfferLateVotes(sender.Node, *votes)
+}

@@ -1,0 +1,77 @@
+package consensus
+
+import (
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
+	"marlowe.example/marrow/internal/replica/consensus/recovery"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/signer"
+	"marlowe.example/marrow/internal/replica/wire"
+)
+
+func (e *Engine) buildRecoveryInput() recovery.Input {
+	self, isRegistered := e.Peers.Self()
+	validator := e.turn.Set.Find(self)
+	hasKeys := isRegistered && validator != nil && e.Signer.HasKey(validator.Key) &&
+		e.Chain.Registry().Validators[self].TransportKey == e.TransportKey.PublicKey()
+	return recovery.Input{
+		Now: e.ctx.Elapsed(), Role: e.Peers.Role(), Self: self, Turn: e.turn, Status: e.status,
+		IsValidator: hasKeys,
+		IsCurrent:   e.storage.isCurrent,
+	}
+}
+
+func (e *Engine) advanceRecovery() {
+	if e.IsBehindCheckpoint() {
+		return
+	}
+	actions := e.recovery.Advance(e.buildRecoveryInput())
+	e.setRole(actions.Role)
+	for _, peer := range actions.Recipients {
+		e.ctx.Send(peer, wire.KindQuery, actions.Query)
+		e.Peers.CheckPair(peer.Node)
+	}
+}
+
+func (e *Engine) setRole(role peers.Role) {
+	if role == e.Peers.Role() {
+		return
+	}
+	if role.String() != e.Peers.Role().String() {
+		e.ctx.Logger.Info("state changed", "state", role.String(), "height", e.status.GetHeight())
+	}
+	if role == peers.RoleActive {
+		// The digest may vouch only for a record that has the query's proofs.
+		e.storage.storeAndSign(signer.Request{EndsRecovery: true, ApprovalFloor: e.recovery.GetApprovalFloor()}, nil)
+	}
+	if role != peers.RoleRecovering {
+		e.storage.setCurrent(role == peers.RoleActive)
+	}
+	e.Peers.SetLastSkippedView(e.recovery.GetLastSkippedView())
+	e.Peers.SetRole(role)
+	if role == peers.RoleStandby {
+		e.relay.subscribe(false)
+	}
+	e.OnRole()
+	e.trigger.RunSoon()
+}
+
+func (e *Engine) handleQuery(sender wire.Peer, query *protocol.Query) {
+	e.checkSenderInstance(sender, query.Nonce, func() {
+		if !e.storage.answerQuery(sender, query) {
+			e.pending.addStatus(sender, query.Status, query)
+		}
+	})
+}
+
+func (e *Engine) handleQueryReply(sender wire.Peer, reply *protocol.QueryReply) {
+	if e.recovery.HandleReply(sender, reply) {
+		e.pending.addStatus(sender, &reply.Status, reply)
+	} else {
+		e.pending.addStatus(sender, &reply.Status, nil)
+	}
+}
+
+func (e *Engine) handleDuplicate(sender wire.Peer, nonce *protocol.Nonce) {
+	e.recovery.HandleDuplicate(e.buildRecoveryInput(), sender.Node, *nonce)
+	e.trigger.RunSoon()
+}

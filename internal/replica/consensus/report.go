@@ -1,0 +1,76 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+
+	"marlowe.example/marrow/internal/replica/consensus/recovery"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/types"
+)
+
+// maxNamedValidators bounds the indexes listed in a waiting reason.
+const maxNamedValidators = 20
+
+// Report describes the engine for `marrow status` and the metrics.
+type Report struct {
+	Role   peers.Role
+	View   types.View
+	Leader types.NodeID
+	// WaitingReason is empty while the node follows finality.
+	WaitingReason string
+	// MissingReplies are the validators that a recovery query waits for.
+	MissingReplies []types.NodeID
+	// LiveStake is held by the connected validators that can vote.
+	LiveStake       uint64
+	DuplicatedStake uint64
+	TotalStake      uint64
+	// TimeoutCount counts the views that this process timed out.
+	TimeoutCount uint64
+}
+
+// BuildReport returns the engine's present state.
+func (e *Engine) BuildReport() Report {
+	set, live := e.turn.Set, e.Peers.ListValidators(peers.Behind)
+	report := Report{
+		Role: e.Peers.Role(), View: e.turn.View, Leader: e.turn.Leader, TotalStake: set.TotalStake(), TimeoutCount: e.pacemaker.CountTimeouts(),
+		LiveStake:       set.SumStake(live),
+		DuplicatedStake: set.SumStake(e.Peers.ListDuplicated()),
+	}
+	switch q := e.recovery.GetProgress(); {
+	case report.Role == peers.RoleHalted:
+		report.WaitingReason = "conflicting finality was verified; see the fork report"
+	case q != nil && (report.Role == peers.RoleSyncing || report.Role == peers.RoleRecovering):
+		report.MissingReplies = slices.DeleteFunc(peers.SortByStake(q.Set), q.Counted.Has)
+		report.WaitingReason = describeQuery(q, report.MissingReplies)
+	case report.Role == peers.RoleRecovering:
+		report.WaitingReason = fmt.Sprintf("recovery waits for view %d to end, because this key may have signed up to that view", e.recovery.GetLastSkippedView())
+	case !e.pacemaker.IsStalled(e.ctx.Elapsed()):
+	case !set.IsQuorum(report.LiveStake):
+		missing := slices.DeleteFunc(slices.Clone(e.Peers.ListByStake()), live.Has)
+		report.WaitingReason = fmt.Sprintf("finality needs two thirds of the stake, and %s is connected; largest missing: %v",
+			formatShare(report.LiveStake, set), missing[:min(len(missing), maxNamedValidators)])
+	case e.slots.getTimeUntilFreeSlot() > e.slots.getMaxSealDelay():
+		report.WaitingReason = "the next slot has not ended by the local clock"
+	default:
+		report.WaitingReason = fmt.Sprintf("view %d, led by validator %d, has not finalized a block", report.View, report.Leader)
+		if reason := e.pacemaker.GetTimeoutReason(); reason != "" {
+			report.WaitingReason += ": " + reason
+		}
+	}
+	return report
+}
+
+func formatShare(stake uint64, set *types.ValidatorSet) string {
+	return fmt.Sprintf("%.2f%%", 100*float64(stake)/float64(set.TotalStake()))
+}
+
+func describeQuery(q *recovery.Progress, missing []types.NodeID) string {
+	stake := q.Set.SumStake(q.Counted)
+	requirement := "two thirds of the stake"
+	if q.Set.IsQuorum(stake) {
+		requirement = "more than half of the validators, or more than a third of the stake with current state"
+	}
+	return fmt.Sprintf("recovery needs replies from %s; %d of %d validators with %s of the stake count, and %d more wait for blocks to sync; largest missing: %v",
+		requirement, q.Counted.Count(), len(q.Set.Validators()), formatShare(stake, q.Set), q.Pending.Count(), missing[:min(len(missing), maxNamedValidators)])
+}

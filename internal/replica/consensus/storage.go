@@ -1,0 +1,174 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/signer"
+	"marlowe.example/marrow/internal/replica/wire"
+)
+
+// maxLostProofs covers the proofs of two starts from damaged disks.
+const maxLostProofs = 6
+
+// storedProofs is what the signer keeps with its watermarks.
+type storedProofs struct {
+	protocol.Status
+	lost []*protocol.Proof
+}
+
+// Code omits an empty list of lost proofs.
+func (s *storedProofs) Code(c *codec.Coder) {
+	s.Status.Code(c)
+	if len(s.lost) > 0 || c.HasInput() {
+		codec.SliceFunc(c, &s.lost, maxLostProofs, func(proof **protocol.Proof) { codec.Optional(c, proof) })
+	}
+}
+
+// storage makes the status durable before a signature or a query's reply rests on it.
+type storage struct {
+	*core
+	// lostProofs were in the stored status, but a damaged disk has lost their blocks.
+	lostProofs []*protocol.Proof
+	// isCurrent says that the stored state is known to be current (rule 12).
+	isCurrent bool
+
+	// waiting groups the callers of afterStore into one fsync.
+	waiting   []func(stored *protocol.Status)
+	isStoring bool
+	// unansweredQueries has the latest query of each peer whose reply waits for the disk.
+	unansweredQueries map[wire.Peer]protocol.Nonce
+
+	// requestTimes has the start of each unfinished request, oldest first.
+	requestTimes []time.Duration
+	lastDuration time.Duration
+}
+
+// restoreStatus loads the stored proofs with their blocks.
+func (s *storage) restoreStatus(record signer.Stored) error {
+	if len(record.Proofs) == 0 {
+		return nil
+	}
+	var stored storedProofs
+	if err := codec.Decode(record.Proofs, &stored); err != nil {
+		return fmt.Errorf("decode the stored proofs: %w", err)
+	}
+	s.isCurrent = record.IsCurrent && stored.Finality.Header.Height <= s.status.GetHeight()
+	for _, proof := range append(stored.lost, &stored.Finality, stored.Certified, stored.Permitted) {
+		if proof == nil || !s.status.IsHigher(proof) {
+			continue
+		}
+		// Finality above the tip, or a proof of a later era, means that blocks were lost.
+		checked, err := s.newVerifier().VerifyProof(proof)
+		if err != nil || s.status.IsNewFinality(proof) || !s.Chain.LoadStored(proof.Header.Hash()) {
+			s.isCurrent, s.lostProofs = false, append(s.lostProofs, proof)
+			continue
+		}
+		s.status.AddProof(checked)
+	}
+	s.lostProofs = s.lostProofs[max(len(s.lostProofs)-maxLostProofs, 0):]
+	if stored.TimedOut != nil {
+		if checked, err := s.newVerifier().VerifyTimeouts(stored.TimedOut); err == nil {
+			s.status.AddTimeouts(checked)
+		}
+	}
+	return nil
+}
+
+// listRecoverableProofs returns the lost proofs whose blocks are back. Each may be the only
+// reachable copy, and the vote watermark can forbid the votes that would rebuild it.
+func (s *storage) listRecoverableProofs() []*protocol.Proof {
+	s.lostProofs = slices.DeleteFunc(s.lostProofs, func(proof *protocol.Proof) bool { return !s.status.IsHigher(proof) })
+	return slices.DeleteFunc(slices.Clone(s.lostProofs), func(proof *protocol.Proof) bool { return !s.Chain.IsHeld(proof.Header.Hash()) })
+}
+
+func (s *storage) setCurrent(isCurrent bool) {
+	s.isCurrent = isCurrent
+	s.ctx.RunOrFail(loop.LaneDisk, func() error { return s.Signer.SetActive(isCurrent) }, nil)
+}
+
+// isSlow reports whether the disk keeps the validator from voting in time.
+func (s *storage) isSlow() bool {
+	limit := s.ctx.Slot / 4
+	return s.lastDuration > limit || (len(s.requestTimes) > 0 && s.ctx.Elapsed()-s.requestTimes[0] > limit)
+}
+
+// storeAndSign fsyncs the executed blocks, then the proofs and watermarks, and only then
+// signs (rule 1). done, unless nil, gets the proofs that were stored. LaneDisk is FIFO,
+// so signatures and query replies leave in the order in which they were decided.
+func (s *storage) storeAndSign(request signer.Request, done func(response signer.Response, stored *protocol.Status)) {
+	stored := &storedProofs{Status: *s.status.Content(), lost: slices.Clone(s.lostProofs)}
+	s.requestTimes = append(s.requestTimes, s.ctx.Elapsed())
+	var response signer.Response
+	s.ctx.RunOrFail(loop.LaneDisk, func() (err error) {
+		if err := s.SyncBlocks(); err != nil {
+			return err
+		}
+		request.Proofs = codec.Encode(stored)
+		response, err = s.Signer.Sign(request)
+		return err
+	}, func() {
+		s.lastDuration, s.requestTimes = s.ctx.Elapsed()-s.requestTimes[0], s.requestTimes[1:]
+		if done != nil && s.Peers.Role() != peers.RoleHalted {
+			done(response, &stored.Status)
+		}
+	})
+}
+
+// afterStore calls done with proofs that are durable and at least as high as
+// the present ones.
+func (s *storage) afterStore(done func(stored *protocol.Status)) {
+	s.waiting = append(s.waiting, done)
+	s.storeForWaiting()
+}
+
+func (s *storage) storeForWaiting() {
+	waiting := s.waiting
+	if s.isStoring || len(waiting) == 0 {
+		return
+	}
+	s.waiting, s.isStoring = nil, true
+	s.storeAndSign(signer.Request{}, func(_ signer.Response, stored *protocol.Status) {
+		s.isStoring = false
+		for _, done := range waiting {
+			done(stored)
+		}
+		s.storeForWaiting()
+	})
+}
+
+// answerQuery replies unless the query proves a later view than the own status (rule
+// 13.3), and reports whether it does.
+func (s *storage) answerQuery(sender wire.Peer, query *protocol.Query) bool {
+	if query.Status != nil && query.Status.GetView() > s.status.GetView() {
+		return false
+	}
+	s.sendQueryReply(sender, query.Nonce)
+	return true
+}
+
+// sendQueryReply answers with proofs that were read after the query arrived. One reply per
+// instance waits for the disk, and a query that comes meanwhile is answered next.
+func (s *storage) sendQueryReply(sender wire.Peer, nonce protocol.Nonce) {
+	_, isWaiting := s.unansweredQueries[sender]
+	if s.unansweredQueries[sender] = nonce; isWaiting {
+		return
+	}
+	// The flags must hold for the stored proofs, so they are read before them too.
+	wasActive, wasCurrent := s.Peers.Role() == peers.RoleActive, s.isCurrent
+	s.afterStore(func(stored *protocol.Status) {
+		s.ctx.Send(sender, wire.KindQueryReply, codec.Encode(&protocol.QueryReply{
+			Nonce: nonce, Status: *stored,
+			IsActive: wasActive && s.Peers.Role() == peers.RoleActive, IsCurrent: wasCurrent && s.isCurrent,
+		}))
+		latest := s.unansweredQueries[sender]
+		if delete(s.unansweredQueries, sender); latest != nonce {
+			s.sendQueryReply(sender, latest)
+		}
+	})
+}

@@ -1,0 +1,109 @@
+package consensus
+
+import (
+	"errors"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/blockstream/pipeline"
+	"marlowe.example/marrow/internal/replica/chain"
+	"marlowe.example/marrow/internal/replica/consensus/pacemaker"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/signer"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+// HandleProgress reports a new part of the block of view.
+func (e *Engine) HandleProgress(view types.View) { e.pacemaker.RecordProgress(e.ctx.Elapsed(), view) }
+
+// HandleStreamFailure reports that the leader of view does not deliver an acceptable block.
+func (e *Engine) HandleStreamFailure(view types.View, err error) {
+	if errors.Is(err, pipeline.ErrSlowLeader) {
+		e.pacemaker.Complain(view, err.Error())
+		e.trigger.RunSoon()
+		return
+	}
+	e.refuseView(view, "the leader's block was not accepted: "+err.Error())
+}
+
+// HandlePrologue reports the unverified start of a leader's block.
+func (e *Engine) HandlePrologue(sender wire.Peer, prologue *chain.Prologue) {
+	// The leader signed the prologue, so it answers for the proof, not the relay.
+	leader := e.turn.FindLeader(prologue.View)
+	origin, isConnected := e.Peers.FindPreferred(leader)
+	if sender.Node == leader {
+		origin = sender
+	} else if !isConnected {
+		return
+	}
+	e.pending.addAnnouncement(origin, &protocol.Proof{Justification: prologue.Parent})
+	lastNearSlot := e.ctx.Genesis.LastEndedSlot(e.ctx.Now().Add(2 * e.ctx.Slot))
+	if prologue.Slot > max(prologue.Parent.Header.Slot+1, lastNearSlot) {
+		e.refuseView(prologue.View, "the leader's slot is far ahead of the local clock")
+	}
+}
+
+func (e *Engine) refuseView(view types.View, reason string) {
+	e.pacemaker.Refuse(view, reason)
+	e.trigger.RunSoon()
+}
+
+func (e *Engine) advancePacemaker() {
+	role, view := e.Peers.Role(), e.turn.View
+	if !role.CanVote() {
+		return
+	}
+	actions := e.pacemaker.Advance(pacemaker.Input{
+		Now: e.ctx.Elapsed(), IsActive: role == peers.RoleActive, MustSkip: e.recovery.MustSkip(view),
+	})
+	e.trigger.RunBy(actions.AdvanceBy)
+	e.Peers.Probe(actions.Probes...)
+	if actions.Sign {
+		e.ctx.Logger.Debug("timed out", "view", view, "leader", e.turn.Leader, "reason", e.pacemaker.GetTimeoutReason())
+		e.storage.storeAndSign(signer.Request{Timeout: view}, func(response signer.Response, _ *protocol.Status) {
+			e.pacemaker.HandleSignature(view, response.Timeout)
+			e.trigger.RunSoon()
+		})
+	}
+	if actions.Share != nil {
+		e.sendTimeout(&actions)
+	}
+}
+
+func (e *Engine) sendTimeout(actions *pacemaker.Actions) {
+	timeout := &protocol.Timeout{Share: *actions.Share, Status: *e.status.Content()}
+	payload := codec.Encode(timeout)
+	for _, node := range actions.Recipients {
+		if e.Peers.IsSelf(node) {
+			e.countTimeout(node, timeout)
+		} else {
+			e.Peers.SendTo(node, wire.KindTimeout, payload)
+		}
+	}
+	if actions.NeedsRelay {
+		e.relay.subscribe(true)
+	}
+}
+
+func (e *Engine) handleTimeout(sender wire.Peer, timeout *protocol.Timeout) {
+	e.checkSenderInstance(sender, 0, func() {
+		view := timeout.Status.GetView()
+		if view > e.turn.View {
+			e.pending.addStatus(sender, &timeout.Status, timeout)
+			return
+		}
+		e.pending.addStatus(sender, &timeout.Status, nil)
+		if e.countTimeout(sender.Node, timeout); view < e.turn.View {
+			e.sendStatus(sender)
+		}
+	})
+}
+
+func (e *Engine) countTimeout(node types.NodeID, timeout *protocol.Timeout) {
+	view := timeout.Status.GetView()
+	if view != e.turn.View || !e.Peers.Role().CanVote() || e.ctx.IsBlocked(node) {
+		return
+	}
+	e.collection.addTimeout(node, &timeout.Share)
+}

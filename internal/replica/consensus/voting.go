@@ -1,0 +1,204 @@
+package consensus
+
+import (
+	"slices"
+
+	"marlowe.example/marrow/internal/base/assert"
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
+	"marlowe.example/marrow/internal/replica/consensus/safety"
+	"marlowe.example/marrow/internal/replica/consensus/verified"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/signer"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+// canApprove reports whether the validator may propose and approve in the
+// current view (rules 10 and 13).
+func (e *Engine) canApprove() bool {
+	return e.Peers.Role() == peers.RoleActive && !e.recovery.MustSkip(e.turn.View)
+}
+
+func (e *Engine) buildVoterInput() safety.Input {
+	return safety.Input{
+		View: e.turn.View, Leader: e.turn.Leader, HighestRound: e.status.GetHighestRound(),
+		CanVote: e.Peers.Role().CanVote(), CanApprove: e.canApprove(),
+	}
+}
+
+// proposedBlocks implements safety.Blocks.
+type proposedBlocks struct{ *slotClock }
+
+func (b proposedBlocks) HasExecutedBlock(hash types.Hash) bool { return b.Chain.IsHeld(hash) }
+
+func (b proposedBlocks) HasDueEvidence(hash types.Hash) bool {
+	block, result := b.Chain.FindUnfinalized(hash)
+	return block == nil || b.Enforcer.AllowBlock(block, result, b.turn.Leader)
+}
+
+func (e *Engine) handleProposal(sender wire.Peer, payload []byte) error {
+	message := new(protocol.Proposal)
+	if err := codec.Decode(payload, message); err != nil {
+		return err
+	}
+	if !e.turn.IsExpected(message.View, message.Leader) {
+		return nil
+	}
+	proposal, err := e.newVerifier().VerifyProposal(message)
+	if err == nil {
+		e.checkSenderInstance(sender, 0, func() { e.acceptProposal(sender, proposal) })
+	}
+	return err
+}
+
+func (e *Engine) acceptProposal(sender wire.Peer, proposal *verified.Proposal) {
+	message := proposal.Content()
+	if !e.turn.IsExpected(message.View, message.Leader) {
+		return
+	}
+	collectors := e.collection.listCollectors(message)
+	e.trigger.RunSoon()
+	if isFirst := e.voter.HandleProposal(e.buildVoterInput(), sender, proposal, collectors); !isFirst {
+		return
+	}
+	e.pacemaker.RecordProposal(e.ctx.Elapsed(), message.View)
+	if len(message.Certificates) == 0 {
+		e.Pipeline.Seal(sender, message.View, message.Seal)
+		e.collection.collectIfNamed(message)
+		e.relay.forwardProposal(sender, message)
+		return
+	}
+	source := &pendingProof{proof: &protocol.Proof{Justification: message.Justification}}
+	e.pending.addMessage(&pendingMessage{sender: sender, content: message, isRequest: true}, source)
+}
+
+// finishProposal continues with the proposal of a justified block. It is relayed and
+// collected only now, because a recipient would blame this node for a forged certificate.
+func (e *Engine) finishProposal(resolved *pendingMessage, proposal *protocol.Proposal) {
+	if resolved.isAdopted {
+		e.voter.HandleSource(proposal.View, resolved.proof)
+		e.collection.collectIfNamed(proposal)
+		e.relay.forwardProposal(resolved.sender, proposal)
+	}
+}
+
+func (e *Engine) handleAnnouncement(sender wire.Peer, proof *protocol.Proof) {
+	if proof.Permit != nil && e.voter.DropAnsweredRequest(sender, proof.Permit.Link) {
+		proof.Permit = nil
+	}
+	e.pending.addAnnouncement(sender, proof)
+}
+
+// finishPermit answers a request for a vote.
+func (e *Engine) finishPermit(resolved *pendingMessage, permitted *protocol.Proof) {
+	sender, link := resolved.sender, permitted.Permit.Link
+	if !resolved.isRequest || safety.IsSuperseded(link, e.status.GetHighestRound()) {
+		e.sendStatus(sender)
+		return
+	}
+	if !resolved.isAdopted {
+		return
+	}
+	isFromCollector := sender.Node == e.turn.Leader
+	if proposal := e.voter.FindProposal(e.turn.View); proposal != nil && link.View() == e.turn.View {
+		isFromCollector = isFromCollector || slices.Contains(proposal.Content().Collectors, sender.Node)
+	}
+	if isFromCollector {
+		e.relay.forwardMessage(relayedMessage{kind: wire.KindAnnouncement, link: link, content: permitted})
+	}
+	actions := e.voter.HandlePermit(e.buildVoterInput(), sender, resolved.proof)
+	// Any peer can reveal an earlier view's permit, which must not extend this view.
+	if actions.Sign != nil && (link.View() == e.turn.View || isFromCollector) {
+		e.pacemaker.RecordProgress(e.ctx.Elapsed(), e.turn.View)
+	}
+	if actions.IsApprovalSkipped && sender.Node != e.turn.Leader {
+		e.ctx.After(e.ctx.Slot/8, func() { e.sendPermitToLeader(link) })
+	}
+	e.performVoterActions(actions)
+}
+
+// sendPermitToLeader acts if the current view's link still has no certificate. A faulty
+// collector may have withheld its permit from the leader, which lacks the own approval.
+func (e *Engine) sendPermitToLeader(link types.Link) {
+	leader, isConnected := e.Peers.FindPreferred(e.turn.Leader)
+	if isConnected && link.View() == e.turn.View && e.status.GetSourceRound() < link.Target.Round {
+		e.sendStatus(leader)
+	}
+}
+
+func (e *Engine) performVoterActions(actions safety.Actions) {
+	if actions.Sign != nil {
+		e.signBallot(*actions.Sign)
+	}
+	if actions.Reply != nil {
+		e.sendReply(actions.Reply)
+	}
+	if actions.Refusal != "" {
+		e.refuseView(e.turn.View, actions.Refusal)
+	}
+}
+
+// assertSignable checks again what claim 1 rests on, independently of the voter.
+func (e *Engine) assertSignable(ballot safety.Ballot) {
+	highestRound := e.status.GetHighestRound()
+	if link := ballot.Vote; link != (types.Link{}) {
+		assert.That(e.Peers.Role().CanVote(), "vote for %v in role %d", link, e.Peers.Role())
+		assert.That(highestRound >= link.View().Round(), "vote for %v, whose permit would not be stored", link)
+		assert.That(!link.IsFinalizing() || e.status.GetSourceRound() >= link.Source.Round, "vote for %v from an unjustified source", link)
+	}
+	if link := ballot.Approval; link != (types.Link{}) {
+		assert.That(e.canApprove() && link.View() == e.turn.View, "approval of %v in view %d", link, e.turn.View)
+		assert.That(e.Chain.IsHeld(link.Target.Hash), "approval of %v without its block", link)
+		assert.That(!link.IsFinalizing() || highestRound >= link.Source.Round, "approval of %v without permit(J)", link)
+	}
+}
+
+func (e *Engine) signBallot(ballot safety.Ballot) {
+	e.assertSignable(ballot)
+	request := signer.Request{Vote: ballot.Vote, Approval: ballot.Approval, ApprovalFloor: e.recovery.GetApprovalFloor()}
+	e.storage.storeAndSign(request, func(response signer.Response, _ *protocol.Status) {
+		e.performVoterActions(e.voter.HandleSignatures(e.buildVoterInput(), ballot, response.Vote, response.Approval))
+		if response.Vote == nil {
+			return
+		}
+		shares := protocol.Shares{Validator: e.Peers.SelfPeer().Node, Vote: &protocol.SignedLink{Link: ballot.Vote, Share: *response.Vote}}
+		if vote, isValid := shares.CompressVote(e.ctx.Scheme); isValid {
+			e.Enforcer.ObserveVerified(vote)
+		}
+	})
+}
+
+func (e *Engine) sendReply(reply *safety.Reply) {
+	self := e.Peers.SelfPeer()
+	shares := &protocol.Shares{Validator: self.Node, Vote: reply.Vote, Approval: reply.Approval}
+	payload := codec.Encode(shares)
+	for _, recipient := range reply.Recipients {
+		if recipient == self {
+			e.collection.addShares(shares)
+		} else if shares.Vote != nil || shares.Approval != nil {
+			e.ctx.Send(recipient, wire.KindShares, payload)
+		}
+		if reply.IsRefused {
+			e.sendStatus(recipient)
+		}
+	}
+}
+
+func (e *Engine) handleShares(sender wire.Peer, shares *protocol.Shares) {
+	if e.ctx.IsBlocked(sender.Node) {
+		return
+	}
+	e.collection.observeVote(sender, shares)
+	isDirect, isCollected := sender.Node == shares.Validator, e.collection.isCollecting(shares)
+	e.checkSenderInstance(sender, 0, func() {
+		switch {
+		case isDirect && isCollected:
+			e.collection.addShares(shares)
+		case isDirect:
+			e.relay.forwardShares(sender, shares)
+		case e.collection.needsShares(shares):
+			e.relay.verifyShares(sender, shares, func() { e.collection.addShares(shares) })
+		}
+	})
+}

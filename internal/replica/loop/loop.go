@@ -1,0 +1,120 @@
+// Package loop is the boundary between the deterministic replica and whatever
+// drives it. Replica code runs on one event loop and has no goroutine, clock or
+// socket: it asks its Env for effects, and their results come back as events.
+package loop
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+// Lane is a FIFO queue of jobs. A lane runs one job at a time, and different
+// lanes run concurrently.
+type Lane uint8
+
+// The lanes. Those from LaneSlasher on yield between seal and finality.
+const (
+	// LaneProofs aggregates and verifies the signatures of consensus.
+	LaneProofs Lane = iota
+	// LaneDisk writes blocks and watermarks, and signs after the fsync.
+	LaneDisk
+	// LaneExecute is the only user of the ledger's executions.
+	LaneExecute
+	// LaneSignatures verifies transactions ahead of their execution.
+	LaneSignatures
+	// LaneSlasher owns the vote index.
+	LaneSlasher
+	// LaneUnsolicited verifies votes and evidence under a CPU budget.
+	LaneUnsolicited
+	// LaneServe reads stored data for peers.
+	LaneServe
+	// LaneLookup answers the ID lookups of peers, which can wait for the archive.
+	LaneLookup
+	// LaneSync checks and writes fetched history and snapshots.
+	LaneSync
+	// LaneSnapshot writes state snapshots.
+	LaneSnapshot
+	LaneCount
+)
+
+// Env performs a replica's effects. Only code on the loop may call it, and no
+// method calls back before it returns.
+type Env interface {
+	// Now returns the wall clock, which can jump.
+	Now() time.Time
+	// Elapsed returns the monotonic time since the process started. Unlike the other
+	// methods, it is safe on any goroutine.
+	Elapsed() time.Duration
+	// Random returns the process's random source.
+	Random() *rand.Rand
+	// After runs callback on the loop once delay has elapsed.
+	After(delay time.Duration, callback func())
+	// Run queues work on lane, then runs done, unless nil, on the loop. A lane's
+	// done callbacks keep the order of its jobs. work must not touch loop state.
+	Run(lane Lane, work, done func())
+	// Send queues payload, which is immutable from then on, or drops it.
+	Send(peer wire.Peer, kind wire.Kind, payload []byte)
+	// Disconnect closes the connection to peer.
+	Disconnect(peer wire.Peer)
+	// Fail stops the process. No later effect is performed.
+	Fail(err error)
+}
+
+// Context is what every component of one replica shares.
+type Context struct {
+	Env
+	Genesis     *types.Genesis
+	GenesisHash types.Hash
+	// Slot is the duration of one slot.
+	Slot   time.Duration
+	Scheme bls.Scheme
+	Logger *slog.Logger
+	// IgnoresKind, unless nil, selects the messages that Dispatch drops.
+	IgnoresKind func(wire.Kind) bool
+	// LastBlockBytes is the size of the last finalized block's transactions.
+	LastBlockBytes int
+
+	handlers          [wire.KindCount]func(wire.Peer, []byte) error
+	requests          map[requestID]pendingRequest
+	lastRequestID     requestID
+	reputations       map[types.NodeID]reputation
+	dispatchCostBytes int
+}
+
+// LogStep logs, at debug level, how long after its slot's end a block reached step.
+func (c *Context) LogStep(step string, header *types.Header) {
+	c.Logger.Debug("block progress", "step", step, "height", header.Height, "delay_ms", c.Now().Sub(c.Genesis.SlotEnd(header.Slot)).Milliseconds())
+}
+
+// RunChecked runs work on lane and passes its error to done.
+func (c *Context) RunChecked(lane Lane, work func() error, done func(error)) {
+	var err error
+	c.Run(lane, func() { err = work() }, func() { done(err) })
+}
+
+// RunOrFail runs work on lane, then done unless nil. An error stops the process.
+func (c *Context) RunOrFail(lane Lane, work func() error, done func()) {
+	c.RunChecked(lane, work, func(err error) {
+		if err != nil {
+			c.Fail(err)
+		} else if done != nil {
+			done()
+		}
+	})
+}
+
+// RunEvery runs callback once per interval. The phase is random, so that the
+// validators' periodic traffic does not coincide.
+func (c *Context) RunEvery(interval time.Duration, callback func()) {
+	var tick func()
+	tick = func() {
+		callback()
+		c.After(interval, tick)
+	}
+	c.After(time.Duration(c.Random().Int64N(int64(interval))), tick)
+}

@@ -1,0 +1,220 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/fairqueue"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/blockstream/batchpool"
+	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/schedule"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// bulkBatchBytes fit one frame of a peer connection, so no receiver has to reassemble them.
+	bulkBatchBytes = 64 << 10
+	// wideAreaBatchBytes cost an idle TCP connection one further round trip.
+	wideAreaBatchBytes = 3 * bundleBytes
+	// A round verifies and publishes at least minRoundBytes unless its timer is due.
+	minRoundBytes = 4 * bulkBatchBytes
+	maxRoundBytes = 1 << 20
+	// Near the seal, a round of up to maxUrgentRoundBytes is split into batches of
+	// bundleBytes, since the votes wait for them.
+	maxUrgentRoundBytes = 128 << 10
+	// Above maxQueuedBytes, a sender is accepted only up to its share of it.
+	maxQueuedBytes = 24 << 20
+	// minQueuedBundleBytes makes those limits bound the number of bundles too.
+	minQueuedBundleBytes = 512
+	// maxSenderLagBlocks is far below the retention of IDs, so that one sender's checked
+	// height cannot void a batch. It also keeps a lagging sender from publishing a settled ID
+	// that was signed again so much later that the bytes outlive the ID's retention.
+	maxSenderLagBlocks = 8
+)
+
+type queuedBundle struct {
+	*ledger.Batch
+	sender   wire.Peer
+	sequence uint64
+}
+
+func (b *queuedBundle) getQueuedBytes() int { return max(len(b.Bytes), minQueuedBundleBytes) }
+
+// Disseminator verifies the bundles that ingress nodes forward, and sends them to all
+// validators in batches. It is fair between senders, and stops while leaders have not
+// ordered its earlier batches.
+type Disseminator struct {
+	ctx     *loop.Context
+	peers   *peers.Table
+	batches *batchpool.Pool
+	turn    schedule.Turn
+	// verifier belongs to LaneSignatures.
+	verifier *ledger.BatchVerifier
+
+	queue       fairqueue.Queue[types.NodeID, queuedBundle]
+	sizeBytes   int
+	senderBytes map[types.NodeID]int
+
+	timer              *loop.Trigger
+	isDue, isVerifying bool
+}
+
+// NewDisseminator returns a disseminator that publishes into batches.
+func NewDisseminator(ctx *loop.Context, table *peers.Table, batches *batchpool.Pool) *Disseminator {
+	d := &Disseminator{ctx: ctx, peers: table, batches: batches, verifier: ledger.NewBatchVerifier(ctx.GenesisHash), senderBytes: map[types.NodeID]int{}}
+	d.timer = loop.NewTrigger(ctx, func() {
+		d.isDue = d.queue.Len() > 0
+		d.startRound()
+	})
+	batches.OnWindow = d.startRound
+	loop.Handle(ctx, wire.KindTransactions, d.handleForwarded)
+	return d
+}
+
+// HandleTurn times the next round for the new seal.
+func (d *Disseminator) HandleTurn(turn schedule.Turn) {
+	if d.turn = turn; d.queue.Len() > 0 {
+		d.scheduleRound()
+	}
+}
+
+func (d *Disseminator) isEligible() bool {
+	self, _ := d.peers.Self()
+	return d.peers.Role().CanVote() && d.batches.IsCurrent(self, d.batches.Height())
+}
+
+func (d *Disseminator) handleForwarded(sender wire.Peer, message *forwarded) {
+	if d.ctx.IsBlocked(sender.Node) || !d.isEligible() || message.checkedHeight < max(d.batches.Height(), maxSenderLagBlocks)-maxSenderLagBlocks {
+		return
+	}
+	shareBytes, previousCount, droppedBytes := maxQueuedBytes/len(d.turn.Set.Validators()), d.queue.Len(), 0
+	for _, received := range message.bundles {
+		usedBytes := d.senderBytes[sender.Node]
+		if len(received.transactions) == 0 || usedBytes >= 2*maxForwardedBytes || d.sizeBytes >= maxQueuedBytes && usedBytes >= shareBytes {
+			droppedBytes += len(received.transactions)
+			continue
+		}
+		content := &ledger.Batch{Bytes: received.transactions, CheckedHeight: message.checkedHeight, Sender: sender.Node}
+		if d.peers.IsOwnInstance(sender) {
+			content.MarkVerified() // Ingress has verified it.
+		}
+		bundle := queuedBundle{Batch: content, sender: sender, sequence: received.sequence}
+		d.queue.Push(sender.Node, bundle)
+		d.addQueuedBytes(sender.Node, bundle.getQueuedBytes())
+	}
+	if d.queue.Len() > previousCount {
+		d.ctx.SetMessageCost(droppedBytes)
+		d.scheduleRound()
+		d.startRound()
+	}
+}
+
+func (d *Disseminator) addQueuedBytes(sender types.NodeID, deltaBytes int) {
+	d.sizeBytes += deltaBytes
+	d.senderBytes[sender] += deltaBytes
+}
+
+// getTimeUntilDeadline returns how long a batch can wait and still reach the leader before its seal.
+func (d *Disseminator) getTimeUntilDeadline() time.Duration {
+	return getTimeUntilSeal(d.ctx, d.peers, d.turn) - d.peers.EstimateLatency(d.turn.Leader) - d.ctx.Slot/100
+}
+
+// getUrgentDuration is for how long before the deadline the votes will wait for a batch.
+func (d *Disseminator) getUrgentDuration() time.Duration {
+	const bulkRoundTrips = 4
+	return d.ctx.Slot/40 + bulkRoundTrips*d.peers.TypicalPropagation()
+}
+
+func (d *Disseminator) scheduleRound() {
+	slot, remaining := d.ctx.Slot, d.getTimeUntilDeadline()
+	delay := slot / 8
+	if remaining >= 0 {
+		delay = min(delay, max(remaining-d.getUrgentDuration(), slot/40), remaining)
+	} else if remaining > -slot/50 {
+		delay = slot / 400 // The margin may still suffice.
+	}
+	d.timer.RunBy(d.ctx.Elapsed() + delay)
+}
+
+func (d *Disseminator) startRound() {
+	if d.isVerifying || d.queue.Len() == 0 || !d.isDue && d.sizeBytes < minRoundBytes {
+		return
+	}
+	self, _ := d.peers.Self()
+	limitBytes := min(maxRoundBytes, d.batches.GetWindowBytes()-d.batches.CountUnorderedBytes(self))
+	var bundles []queuedBundle
+	var unverified []*ledger.Batch
+	for limitBytes > 0 && d.queue.Len() > 0 && len(bundles) < maxBundlesPerMessage {
+		sender, bundle := d.queue.Pop()
+		if d.addQueuedBytes(sender, -bundle.getQueuedBytes()); d.ctx.IsBlocked(sender) {
+			continue
+		}
+		if bundles, limitBytes = append(bundles, bundle), limitBytes-len(bundle.Bytes); !bundle.IsVerified() {
+			unverified = append(unverified, bundle.Batch)
+		}
+	}
+	if len(bundles) == 0 {
+		return
+	}
+	d.isDue, d.isVerifying = d.isDue && d.queue.Len() > 0, true
+	verifier := d.verifier
+	d.ctx.Run(loop.LaneSignatures, func() {
+		verifier.Add(unverified...)
+		verifier.Conclude()
+	}, func() {
+		d.publishRound(bundles)
+		d.isVerifying = false
+		d.startRound()
+	})
+}
+
+// planBatches returns the size and the trees for the batches of a round of roundBytes.
+func (d *Disseminator) planBatches(roundBytes int) (batchBytes int, shape broadcast.Shape) {
+	remaining := d.getTimeUntilDeadline()
+	isUrgent := remaining < d.getUrgentDuration() && remaining > -d.ctx.Slot/20
+	switch isWideArea := d.peers.IsWideArea(); {
+	case roundBytes <= bundleBytes, isWideArea && isUrgent && roundBytes <= maxUrgentRoundBytes:
+		return bundleBytes, broadcast.ShapeShallow
+	case isWideArea:
+		return wideAreaBatchBytes, broadcast.ShapeBulk
+	}
+	return bulkBatchBytes, broadcast.ShapeBulk
+}
+
+func (d *Disseminator) publishRound(bundles []queuedBundle) {
+	roundBytes := 0
+	bundles = slices.DeleteFunc(bundles, func(bundle queuedBundle) bool {
+		if roundBytes += len(bundle.Bytes); !bundle.IsVerified() {
+			d.ctx.BlockNode(bundle.Sender, ledger.ErrInvalidSignature)
+			return true
+		}
+		return false
+	})
+	batchBytes, shape := d.planBatches(roundBytes)
+	var senders []wire.Peer
+	replies := map[wire.Peer]acknowledgments{}
+	for len(bundles) > 0 && d.isEligible() {
+		parts := []*ledger.Batch{bundles[0].Batch}
+		for sizeBytes := len(parts[0].Bytes); len(parts) < len(bundles); parts = append(parts, bundles[len(parts)].Batch) {
+			if sizeBytes += len(bundles[len(parts)].Bytes); sizeBytes > batchBytes {
+				break
+			}
+		}
+		key := d.batches.Publish(parts, shape)
+		for _, bundle := range bundles[:len(parts)] {
+			if replies[bundle.sender] == nil {
+				senders = append(senders, bundle.sender)
+			}
+			replies[bundle.sender] = append(replies[bundle.sender], acknowledgment{sequence: bundle.sequence, key: key})
+		}
+		bundles = bundles[len(parts):]
+	}
+	for _, sender := range senders {
+		d.peers.Send(sender, wire.KindAcknowledgments, codec.Encode(new(replies[sender])))
+	}
+}

@@ -1,0 +1,142 @@
+package mempool
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/blockstream/batchpool"
+	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
+	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+func encodeBundle(transactions []byte) []byte {
+	return codec.Encode(&forwarded{bundles: []forwardedBundle{{transactions: transactions}}})
+}
+
+func (c *cluster) deliverBundle(sender *testNode, transactions []byte) {
+	testnet.Must(0, c.getDisseminator().Context.Dispatch(sender.Peer, wire.KindTransactions, encodeBundle(transactions)))
+}
+
+func (n *testNode) publishUnchecked(height uint64, transactions []byte) broadcast.Key {
+	return n.broadcaster.PublishBatch(height, []*ledger.Batch{{Bytes: transactions}}, broadcast.ShapeDirect).Key
+}
+
+func (c *cluster) getNonLeader(offset int) *testNode {
+	return c.nodes[(int(c.turn.Leader)+offset)%len(c.nodes)]
+}
+
+func (c *cluster) forgeTransfer() []byte {
+	forged := c.signTransfers(0, 1).Bytes
+	forged[len(forged)-8]++
+	return forged
+}
+
+func (c *cluster) buildFlood() []byte {
+	repeated := c.signTransfers(0, 1000).Bytes
+	return bytes.Repeat(repeated, types.MaxBatchBytes/len(repeated))
+}
+
+func (c *cluster) checkOnlyID(t *testing.T, expected types.RawTransaction) {
+	t.Helper()
+	if ids := c.finalizeView().Result.IDs; !slices.Equal(ids, []types.IDDigest{getFirstID(expected)}) {
+		t.Fatalf("block has the IDs %x, expected only that of the correct sender", ids)
+	}
+}
+
+func TestFloodingSenderIsBoundedAndDisplacesNobody(t *testing.T) {
+	c := newCluster(nil)
+	for range 32 {
+		c.deliverBundle(c.getIngress(1), c.buildFlood())
+	}
+	if sizeBytes := c.getDisseminator().disseminator.sizeBytes; sizeBytes > 3*maxForwardedBytes {
+		t.Fatalf("disseminator has queued %d bytes of one sender, the limit is %d", sizeBytes, 3*maxForwardedBytes)
+	}
+	transaction := c.signTransfers(1, 1)
+	c.deliverBundle(c.getIngress(2), transaction.Bytes)
+	if ids := c.finalizeView().Result.IDs; !slices.Contains(ids[:len(ids)-1], getFirstID(transaction)) {
+		t.Fatal("the other sender's transaction waits behind the flood")
+	}
+}
+
+func TestFloodingDisseminatorIsBoundedAndDisplacesNobody(t *testing.T) {
+	c := newCluster(nil)
+	flooder, leader := c.getNonLeader(1), c.getLeader().batches
+	for range 16 {
+		flooder.publishUnchecked(0, c.buildFlood())
+	}
+	transaction := c.signTransfers(1, 1)
+	c.getNonLeader(2).publishUnchecked(0, transaction.Bytes)
+	c.RunFor(c.slot / 8)
+	if sizeBytes, limit := leader.CountUnorderedBytes(flooder.Peer.Node), 2*batchpool.WindowBytes+types.MaxBatchBytes; sizeBytes > limit {
+		t.Fatalf("leader holds %d bytes of one disseminator, the limit is %d", sizeBytes, limit)
+	}
+	if second := c.orderBatches()[1]; !bytes.Equal(second.Bytes, transaction.Bytes) {
+		t.Fatal("the other disseminator's batch waits behind the flood")
+	}
+}
+
+func TestBatchOfADistantHeightIsDropped(t *testing.T) {
+	c := newCluster(nil)
+	key := c.getNonLeader(1).publishUnchecked(1000, c.signTransfers(0, 1).Bytes)
+	if c.RunFor(c.slot / 8); c.getLeader().batches.Find(key) != nil {
+		t.Fatal("leader holds a batch of height 1000 at height 0")
+	}
+}
+
+func TestOnlyTheSenderOfAForgedTransactionIsIgnored(t *testing.T) {
+	c := newCluster(nil)
+	valid := c.signTransfers(1, 1)
+	c.deliverBundle(c.getIngress(1), c.forgeTransfer())
+	c.deliverBundle(c.getIngress(2), valid.Bytes)
+	c.Schedule(c.slot/2, func() { c.deliverBundle(c.getIngress(1), c.signTransfers(0, 1).Bytes) })
+	c.checkOnlyID(t, valid)
+}
+
+func TestForgedBatchIsNotOrderedAndBlocksOnlyItsSender(t *testing.T) {
+	c := newCluster(nil)
+	forger, valid := c.getNonLeader(1), c.signTransfers(1, 1)
+	forger.publishUnchecked(0, slices.Concat(c.signTransfers(0, 1).Bytes, c.forgeTransfer()))
+	c.getNonLeader(2).publishUnchecked(0, valid.Bytes)
+	c.Schedule(c.slot/2, func() { forger.publishUnchecked(0, c.signTransfers(0, 1).Bytes) })
+	c.checkOnlyID(t, valid)
+}
+
+func FuzzForwardedTransactions(f *testing.F) {
+	c := newCluster(nil)
+	valid := encodeBundle(slices.Concat(c.signTransfers(0, 2).Bytes, c.signOperation(1, 0).Bytes))
+	f.Add(valid)
+	f.Add(valid[:len(valid)-1])
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		c := newCluster(nil)
+		_ = c.getDisseminator().Context.Dispatch(c.getIngress(1).Peer, wire.KindTransactions, payload)
+		for _, batch := range c.finalizeView().Block.Batches {
+			if transaction := parseTransaction(batch); !transaction.VerifySignature(c.chain.GenesisHash) {
+				t.Fatalf("block has the forged transaction %x", transaction.Bytes)
+			}
+		}
+	})
+}
+
+func TestFinalizedBatchCannotBeReplayed(t *testing.T) {
+	c := newCluster(nil)
+	var encoded []byte
+	c.Filter = func(message *looptest.Message) bool {
+		if message.Kind == wire.KindBatch {
+			encoded = message.Payload
+		}
+		return true
+	}
+	c.getNonLeader(1).publishUnchecked(0, c.signTransfers(0, 1).Bytes)
+	for c.checkItemCounts(t, 1); c.chain.Tip.Header.Height < 8; c.finalizeView() {
+		testnet.Must(0, c.getLeader().Context.Dispatch(c.getNonLeader(1).Peer, wire.KindBatch, encoded))
+		if len(c.orderBatches()) > 0 {
+			t.Fatalf("the batch of block 1 was ordered again at height %d", c.chain.Tip.Header.Height)
+		}
+	}
+}

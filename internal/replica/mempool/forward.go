@@ -1,0 +1,175 @@
+package mempool
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/fairqueue"
+	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/schedule"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// bundleBytes fits TCP's initial window, so an idle connection needs no further round trip.
+	bundleBytes = 12 << 10
+	// maxForwardedBytes is how much may be unacknowledged.
+	maxForwardedBytes = 1 << 20
+	// In a backlog, one of every fairTurnInterval forwarded transactions is the next
+	// member's, so that it delays no other member. The rest are the oldest, so that the
+	// busiest member's transactions are final before its clients time out.
+	fairTurnInterval = 4
+)
+
+// bundle is forwarded transactions, until a block resolves them or they are lost.
+type bundle struct {
+	sequence     uint64
+	entries      []*entry
+	sizeBytes    int
+	disseminator types.NodeID
+	// key is that of the batch, if isAcknowledged.
+	key            broadcast.Key
+	isAcknowledged bool
+	// changedAt is when the bundle was sent or acknowledged.
+	changedAt        time.Duration
+	missedBlockCount int
+}
+
+type forwarding struct {
+	turn schedule.Turn
+	// unsent is oldest first. A backlog also puts unsent[:fairCount] into byMember, and then
+	// both may have entries that were sent.
+	unsent      []*entry
+	unsentBytes int
+	byMember    fairqueue.Queue[string, *entry]
+	fairCount   int
+	takenCount  int
+
+	// unchecked are the new transactions, until holdCopies has seen them.
+	unchecked []*entry
+
+	// bundles ascend by sequence.
+	bundles      []*bundle
+	lastSequence uint64
+	// probedSequence is the last bundle whose delay has caused probes.
+	probedSequence      uint64
+	unacknowledgedBytes int
+	acknowledgedAt      time.Duration
+	// failureCount counts the timeouts since a block last resolved an own transaction.
+	failureCount             int
+	sendTimer, deliveryTimer *loop.Trigger
+}
+
+// HandleTurn times the next message for the new seal.
+func (p *Pool) HandleTurn(turn schedule.Turn) {
+	p.turn = turn
+	p.scheduleForwarding()
+}
+
+func (p *Pool) queueEntry(pending *entry) {
+	p.unsent, p.unsentBytes = append(p.unsent, pending), p.unsentBytes+len(pending.transaction.Bytes)
+}
+
+// scheduleForwarding lets transactions collect, so that a disseminator gets a few messages
+// per node and slot. The last is timed so that its batch reaches the leader just before
+// the seal. The one before keeps the last batches, which the votes wait for, small.
+func (p *Pool) scheduleForwarding() {
+	if len(p.unsent) == 0 || p.turn.Schedule == nil {
+		return
+	}
+	slot, disseminator := p.ctx.Slot, p.selectDisseminator()
+	pathDelay := p.peers.EstimateLatency(disseminator)
+	if disseminator != p.turn.Leader {
+		pathDelay += max(pathDelay, p.peers.EstimateLatency(p.turn.Leader))
+	}
+	delay := slot / 8
+	switch remaining := getTimeUntilSeal(p.ctx, p.peers, p.turn) - pathDelay - slot/64; {
+	case remaining > slot/20:
+		delay = min(delay, remaining-slot/64-time.Duration(p.ctx.Random().Int64N(int64(slot/32))))
+	case remaining >= 0:
+		delay = remaining
+	}
+	p.sendTimer.RunBy(p.ctx.Elapsed() + delay)
+}
+
+// takeUnsent returns the next transaction to forward, or nil.
+func (p *Pool) takeUnsent() *entry {
+	for len(p.unsent) > 0 {
+		var next *entry
+		if p.takenCount%fairTurnInterval == 0 && p.byMember.Len() > 0 {
+			_, next = p.byMember.Pop()
+		} else {
+			next, p.unsent, p.fairCount = p.unsent[0], p.unsent[1:], max(p.fairCount-1, 0)
+			p.unsentBytes -= len(next.transaction.Bytes)
+		}
+		if next.isUnresolved() && !next.isSent {
+			next.isSent = true
+			p.takenCount++
+			return next
+		}
+	}
+	p.unsent, p.byMember = nil, fairqueue.Queue[string, *entry]{}
+	return nil
+}
+
+// forward sends as much as the window allows.
+func (p *Pool) forward() {
+	p.holdCopies()
+	limitBytes := min(maxForwardedBytes, p.batches.EstimateFullBlockBytes()/4) - p.unacknowledgedBytes
+	for ; p.unsentBytes > limitBytes && p.fairCount < len(p.unsent); p.fairCount++ {
+		p.byMember.Push(p.unsent[p.fairCount].member, p.unsent[p.fairCount])
+	}
+	var added []*bundle
+	for limitBytes > 0 {
+		next := p.takeUnsent()
+		if next == nil {
+			break
+		}
+		sizeBytes := len(next.transaction.Bytes)
+		if len(added) == 0 || added[len(added)-1].sizeBytes+sizeBytes > bundleBytes {
+			added = append(added, &bundle{})
+		}
+		last := added[len(added)-1]
+		last.entries, last.sizeBytes, limitBytes = append(last.entries, next), last.sizeBytes+sizeBytes, limitBytes-sizeBytes
+	}
+	if len(added) > 0 {
+		p.sendBundles(added)
+	}
+}
+
+func (p *Pool) sendBundles(bundles []*bundle) {
+	disseminator, message := p.selectDisseminator(), &forwarded{checkedHeight: p.tip.Height}
+	for _, sent := range bundles {
+		p.lastSequence++
+		sent.sequence, sent.disseminator, sent.changedAt = p.lastSequence, disseminator, p.ctx.Elapsed()
+		transactions := make([]byte, 0, sent.sizeBytes)
+		for _, pending := range sent.entries {
+			transactions = append(transactions, pending.transaction.Bytes...)
+		}
+		message.bundles = append(message.bundles, forwardedBundle{sequence: sent.sequence, transactions: transactions})
+		p.unacknowledgedBytes += sent.sizeBytes
+	}
+	p.bundles = append(p.bundles, bundles...)
+	p.peers.SendTo(disseminator, wire.KindTransactions, codec.Encode(message))
+	p.deliveryTimer.RunBy(p.ctx.Elapsed() + p.getAcknowledgmentDelay())
+}
+
+func (p *Pool) handleAcknowledgments(sender wire.Peer, received *acknowledgments) {
+	for _, next := range *received {
+		index, isFound := slices.BinarySearchFunc(p.bundles, next.sequence, func(sent *bundle, sequence uint64) int { return cmp.Compare(sent.sequence, sequence) })
+		if !isFound || p.bundles[index].isAcknowledged || p.bundles[index].disseminator != sender.Node {
+			continue
+		}
+		sent := p.bundles[index]
+		p.acknowledgedAt, p.unacknowledgedBytes = p.ctx.Elapsed(), p.unacknowledgedBytes-sent.sizeBytes
+		sent.key, sent.isAcknowledged, sent.changedAt = next.key, true, p.acknowledgedAt
+		p.ctx.ExemptMessage()
+	}
+	if p.fairCount > 0 {
+		p.forward()
+	}
+}

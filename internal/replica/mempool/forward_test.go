@@ -1,0 +1,184 @@
+package mempool
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+const smallBlockTransfers = 2000
+
+func limitBlockTransfers(genesis *types.Genesis) { genesis.MaxBlockTransfers = smallBlockTransfers }
+
+// checkItemCounts finalizes one view per element of expectedCounts.
+func (c *cluster) checkItemCounts(t *testing.T, expectedCounts ...int) {
+	t.Helper()
+	for index, expectedCount := range expectedCounts {
+		if itemCount := len(c.finalizeView().Result.IDs); itemCount != expectedCount {
+			t.Fatalf("block %d has %d items, expected %d", index, itemCount, expectedCount)
+		}
+	}
+}
+
+func (c *cluster) signOperation(memberIndex, index int) types.RawTransaction {
+	operation := &types.Operation{ID: fmt.Sprint("open-", index), Kind: types.OperationOpenAccounts, AccountCount: 1}
+	return parseTransaction(c.chain.SignOperation(memberIndex, 1, operation))
+}
+
+func TestTransactionAddedJustBeforeTheSealIsInThatBlock(t *testing.T) {
+	c := newCluster(nil)
+	for _, n := range c.nodes {
+		c.Schedule(c.slot-c.slot/32, func() { n.checkAdd(t, c.signTransfers(0, 1), nil) })
+	}
+	c.checkItemCounts(t, len(c.nodes), 0)
+}
+
+func TestFailedDisseminatorIsReplacedWithinTheSlot(t *testing.T) {
+	for name, isLost := range map[string]func(message *looptest.Message, failed wire.Peer) bool{
+		"cut off": func(m *looptest.Message, failed wire.Peer) bool { return m.To == failed || m.From == failed },
+		"drops bundles": func(m *looptest.Message, failed wire.Peer) bool {
+			return m.To == failed && m.Kind == wire.KindTransactions
+		},
+		"sends no batch": func(m *looptest.Message, failed wire.Peer) bool { return m.From == failed && m.Kind == wire.KindBatch },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(nil)
+			for c.finalizeView(); c.getLeader() == c.getDisseminator(); {
+				c.finalizeView()
+			}
+			failed := c.getDisseminator().Peer
+			c.Filter = func(message *looptest.Message) bool { return !isLost(message, failed) }
+			c.getIngress(2).checkAdd(t, c.signTransfers(0, 1), nil)
+			c.checkItemCounts(t, 1, 0)
+		})
+	}
+}
+
+func TestViewChangesCauseNoFurtherCopy(t *testing.T) {
+	c := newCluster(nil)
+	counts := map[wire.Kind]int{}
+	c.Filter = func(message *looptest.Message) bool {
+		counts[message.Kind]++
+		return true
+	}
+	c.getIngress(1).checkAdd(t, c.signTransfers(0, 1), nil)
+	for range 10 {
+		c.RunFor(c.slot)
+		c.enterNextView()
+	}
+	c.checkItemCounts(t, 1, 0)
+	if counts[wire.KindTransactions] != 1 || counts[wire.KindBatch] != len(c.nodes)-1 {
+		t.Fatalf("message counts are %v, expected one bundle and one batch per other validator", counts)
+	}
+}
+
+func TestRateLimitedOperationsAreForwardedAgain(t *testing.T) {
+	limit := types.MaxProtocolVersion().Rules().MaxMemberOperationsPerBlock
+	c := newCluster(nil)
+	n := c.getIngress(1)
+	for index := range 2*limit + 1 {
+		n.checkAdd(t, c.signOperation(0, index), nil)
+	}
+	n.checkAdd(t, c.signTransfers(0, 1), nil)
+	c.checkItemCounts(t, limit+1, limit, 1)
+	checkEmpty(t, n.pool)
+}
+
+func TestOperationThatMissesAFullBlockIsForwardedAgain(t *testing.T) {
+	c := newCluster(limitBlockTransfers)
+	n := c.getIngress(1)
+	for range 4 {
+		n.checkAdd(t, c.signTransfers(0, smallBlockTransfers/2), nil)
+	}
+	n.checkAdd(t, c.signOperation(0, 0), nil)
+	c.checkItemCounts(t, smallBlockTransfers, smallBlockTransfers, 1)
+	checkEmpty(t, n.pool)
+}
+
+func TestBacklogOfOneMemberDelaysNoOther(t *testing.T) {
+	c := newCluster(limitBlockTransfers)
+	busy := c.nodes[0]
+	if err := c.addBacklog(busy, 0, 2*maxForwardedBytes); err != nil {
+		t.Fatal(err)
+	}
+	for range 6 {
+		// Member 1 shares the node with the backlog, and member 2 does not.
+		transactions := []types.RawTransaction{c.signTransfers(1, 1), c.signTransfers(2, 1)}
+		for index, transaction := range transactions {
+			c.nodes[index].checkAdd(t, transaction, nil)
+		}
+		// The backlog may have filled the current block already.
+		ids := slices.Concat(c.finalizeView().Result.IDs, c.finalizeView().Result.IDs)
+		for _, transaction := range transactions {
+			if !slices.Contains(ids, getFirstID(transaction)) {
+				t.Fatalf("the transfer of %s is not in the two blocks before view %d", transaction.Member, c.turn.View)
+			}
+		}
+	}
+	if busy.pool.Len() == 0 {
+		t.Fatal("the backlog ended before the test")
+	}
+}
+
+func TestLimitFollowsTheThroughputOfSaturatedLeaders(t *testing.T) {
+	c := newCluster(limitBlockTransfers)
+	n := c.nodes[0]
+	if err := c.addBacklog(n, 0, 2*maxForwardedBytes); err != nil {
+		t.Fatal(err)
+	}
+	c.checkItemCounts(t, smallBlockTransfers, smallBlockTransfers, smallBlockTransfers)
+	n.checkAdd(t, c.signTransfers(0, 1), ErrFull)
+	n.checkAdd(t, c.signTransfers(1, 1), nil)
+	for range 30 {
+		c.finalizeView()
+	}
+	checkEmpty(t, n.pool)
+	if err := c.addBacklog(n, 0, 2*maxForwardedBytes); err != nil {
+		t.Fatalf("Add returned %v after the overload ended", err)
+	}
+}
+
+func TestOldestTransactionsGetMostOfAFullBlock(t *testing.T) {
+	const transfersPerTransaction = 50
+	c := newCluster(limitBlockTransfers)
+	n := c.nodes[0]
+	for memberIndex := range testMemberCount {
+		for range smallBlockTransfers / transfersPerTransaction / 2 {
+			n.checkAdd(t, c.signTransfers(memberIndex, transfersPerTransaction), nil)
+		}
+	}
+	oldestMember := n.pool.entries[0].member
+	c.enterNextView()
+	if c.finalizeView(); n.pool.Quota.memberBytes[oldestMember] > 0 {
+		t.Fatalf("%d bytes of the oldest transactions remain", n.pool.Quota.memberBytes[oldestMember])
+	}
+}
+
+func TestLateBlockStopsTheGrowthOfThePool(t *testing.T) {
+	c := newCluster(nil)
+	c.RunFor(2 * c.slot)
+	if c.addBacklog(c.nodes[0], 0, 2*minLimitBytes) == nil {
+		t.Fatalf("pool took %d bytes, expected ErrFull at %d", c.nodes[0].pool.Quota.sizeBytes, minLimitBytes)
+	}
+}
+
+func TestRetryAtAnotherNodeCausesNoFurtherCopy(t *testing.T) {
+	c := newCluster(nil)
+	transactions := []types.RawTransaction{c.signTransfers(0, 1000), c.signTransfers(0, 1000)}
+	for _, n := range []*testNode{c.getIngress(1), c.getIngress(2)} {
+		n.pool.Add(transactions, 0)
+		c.RunFor(c.slot / 2)
+		c.Filter = func(message *looptest.Message) bool {
+			if message.Kind == wire.KindTransactions {
+				t.Errorf("node %d forwards what a pending batch has", message.From.Node)
+			}
+			return true
+		}
+	}
+	c.checkItemCounts(t, 2000, 0)
+	checkEmpty(t, c.getIngress(2).pool)
+}

@@ -1,0 +1,50 @@
+package mempool
+
+import (
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
+	"marlowe.example/marrow/types"
+)
+
+// maxBundlesPerMessage exceeds what fits in a forwarding window.
+const maxBundlesPerMessage = 512
+
+// forwardedBundle is transactions that stay together in one batch.
+type forwardedBundle struct {
+	sequence     uint64
+	transactions []byte
+}
+
+func (b *forwardedBundle) Code(c *codec.Coder) {
+	c.Uint64(&b.sequence)
+	c.Bytes(&b.transactions, types.MaxBatchBytes)
+}
+
+// forwarded carries transactions from their ingress node to a disseminator.
+type forwarded struct {
+	// checkedHeight is the height up to which history has none of the IDs.
+	checkedHeight uint64
+	bundles       []forwardedBundle
+}
+
+func (f *forwarded) Code(c *codec.Coder) {
+	c.Uint64(&f.checkedHeight)
+	codec.Slice(c, &f.bundles, maxBundlesPerMessage)
+}
+
+// acknowledgment names the batch in which a disseminator has sent a bundle.
+type acknowledgment struct {
+	sequence uint64
+	key      broadcast.Key
+}
+
+func (a *acknowledgment) Code(c *codec.Coder) {
+	c.Uint64(&a.sequence)
+	a.key.Code(c)
+}
+
+type acknowledgments []acknowledgment
+
+func (a *acknowledgments) Code(c *codec.Coder) {
+	codec.Slice(c, (*[]acknowledgment)(a), maxBundlesPerMessage)
+}

@@ -1,0 +1,184 @@
+// Package mempool takes transactions from their ingress node to a disseminator, which
+// sends them to all validators in batches. The ingress node keeps each transaction until
+// it has a final outcome, and forwards it again only if it was lost.
+package mempool
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/base/idfilter"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/blockstream/batchpool"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+// The reasons for which Add refuses a transaction.
+var (
+	ErrFull       = errors.New("the node has too many pending transactions")
+	ErrExpired    = errors.New("a finalized block's time has passed the transaction's expiry")
+	ErrStaleCheck = errors.New("a block was finalized after the IDs were checked")
+)
+
+// maxTransactionsPerID bounds how often one pending ID is signed again.
+const maxTransactionsPerID = 16
+
+type entry struct {
+	transaction types.RawTransaction
+	member      string
+	ids         []types.IDDigest
+	// unresolvedCount is the number of ids with no outcome. At zero the entry is dead.
+	unresolvedCount int
+	addedAt         time.Duration
+	// isSent tells that the transaction is in a bundle.
+	isSent bool
+	// exceedsIDRetention means that the transaction is still valid when execution
+	// forgets one of its resolved IDs, so forwarding it could pay that ID twice.
+	exceedsIDRetention bool
+}
+
+func (e *entry) isUnresolved() bool { return e.unresolvedCount > 0 }
+
+// Pool holds the transactions that this node's clients submitted.
+type Pool struct {
+	Quota *Quota
+
+	ctx   *loop.Context
+	peers *peers.Table
+	// tip is the last block whose IDs were removed from the pool.
+	tip types.Header
+
+	entries     []*entry
+	entriesByID map[types.IDDigest][]*entry
+
+	batches   *batchpool.Pool
+	selection selection
+	forwarding
+}
+
+// NewPool returns an empty pool for a chain whose finalized block is tip.
+func NewPool(ctx *loop.Context, table *peers.Table, batches *batchpool.Pool, tip types.Header) *Pool {
+	p := &Pool{
+		Quota: newQuota(ctx, batches.GetBusyDuration),
+		ctx:   ctx, peers: table, batches: batches, tip: tip, entriesByID: map[types.IDDigest][]*entry{},
+	}
+	p.sendTimer, p.deliveryTimer = loop.NewTrigger(ctx, p.forward), loop.NewTrigger(ctx, p.checkDelivery)
+	loop.Handle(ctx, wire.KindAcknowledgments, p.handleAcknowledgments)
+	return p
+}
+
+// Len returns the number of pending transactions.
+func (p *Pool) Len() int { return len(p.entries) }
+
+// Add takes verified transactions, whose IDs had no outcome up to
+// checkedHeight, and returns nil or a refusal for each.
+func (p *Pool) Add(transactions []types.RawTransaction, checkedHeight uint64) []error {
+	isScheduled := len(p.unsent) > 0
+	refusals := make([]error, len(transactions))
+	for index := range transactions {
+		if checkedHeight < p.tip.Height {
+			refusals[index] = ErrStaleCheck
+		} else {
+			refusals[index] = p.addTransaction(transactions[index])
+		}
+	}
+	if !isScheduled {
+		p.scheduleForwarding()
+	}
+	return refusals
+}
+
+func (p *Pool) addTransaction(transaction types.RawTransaction) error {
+	if p.isExpired(&transaction) {
+		return ErrExpired
+	}
+	added := &entry{transaction: transaction, member: string(transaction.Member), addedAt: p.ctx.Elapsed()}
+	for _, item := range transaction.Items() {
+		id := item.Digest()
+		others := p.entriesByID[id]
+		if slices.ContainsFunc(others, func(other *entry) bool { return bytes.Equal(other.transaction.Bytes, transaction.Bytes) }) {
+			return nil
+		}
+		if len(others) >= maxTransactionsPerID {
+			return ErrFull
+		}
+		added.ids = append(added.ids, id)
+	}
+	if !p.Quota.HasCapacity(transaction.Member) {
+		return ErrFull
+	}
+	added.unresolvedCount = len(added.ids)
+	for _, id := range added.ids {
+		p.entriesByID[id] = append(p.entriesByID[id], added)
+	}
+	p.entries = append(p.entries, added)
+	p.Quota.addBytes(added.member, len(transaction.Bytes))
+	p.queueEntry(added)
+	p.unchecked = append(p.unchecked, added)
+	return nil
+}
+
+func (p *Pool) isExpired(transaction *types.RawTransaction) bool {
+	return transaction.Expiry.Before(p.ctx.Genesis.SlotEnd(p.tip.Slot))
+}
+
+// HandleFinalized removes the transactions that the block resolves or expires.
+func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
+	// After a snapshot sync the skipped blocks may hold any of the IDs.
+	hasGap := finalized.Block.Header.Height != p.tip.Height+1
+	p.tip = finalized.Block.Header
+	if len(p.entries) > 0 {
+		p.removeFinal(finalized.Result.IDs, hasGap)
+	}
+	p.reviewBundles()
+	p.probeNextTerm()
+	p.Quota.adjustLimit(p.countOverdueBytes(), p.batches.EstimateFullBlockBytes()/len(finalized.Result.Registry.Set.Validators()))
+}
+
+func (p *Pool) countOverdueBytes() (sizeBytes int) {
+	deadline := p.ctx.Elapsed() - p.ctx.Slot/2
+	for _, pending := range p.entries {
+		if pending.addedAt > deadline {
+			break
+		}
+		sizeBytes += len(pending.transaction.Bytes)
+	}
+	return sizeBytes
+}
+
+func (p *Pool) removeFinal(resolvedIDs []types.IDDigest, hasGap bool) {
+	retentionEnd := p.ctx.Genesis.SlotEnd(p.tip.Slot).Add(p.tip.Rules().IDRetention)
+	for index, resolved := range idfilter.FindPending(p.entriesByID, resolvedIDs) {
+		for _, pending := range resolved {
+			pending.unresolvedCount--
+			if pending.transaction.Expiry.After(retentionEnd) {
+				pending.exceedsIDRetention = true
+			}
+		}
+		delete(p.entriesByID, resolvedIDs[index])
+	}
+	p.entries = slices.DeleteFunc(p.entries, func(pending *entry) bool {
+		isFinal := pending.unresolvedCount == 0 || pending.exceedsIDRetention || hasGap || p.isExpired(&pending.transaction)
+		if isFinal {
+			p.release(pending)
+		}
+		return isFinal
+	})
+}
+
+func (p *Pool) release(released *entry) {
+	if released.unresolvedCount > 0 {
+		released.unresolvedCount = 0
+		for _, id := range released.ids {
+			if p.entriesByID[id] = slices.DeleteFunc(p.entriesByID[id], func(other *entry) bool { return other == released }); len(p.entriesByID[id]) == 0 {
+				delete(p.entriesByID, id)
+			}
+		}
+	}
+	p.Quota.releaseBytes(released.member, len(released.transaction.Bytes))
+}

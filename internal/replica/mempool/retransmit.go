@@ -1,0 +1,117 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/base/fairqueue"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/schedule"
+)
+
+// A transaction is forwarded once, unless it is lost. Every validator receives and
+// verifies each copy, so the timeout doubles up to maxTimeoutDoublings times.
+const maxTimeoutDoublings = 2
+
+// getAcknowledgmentDelay is the longest that a healthy disseminator takes.
+func (p *Pool) getAcknowledgmentDelay() time.Duration {
+	return p.ctx.Slot/8 + p.ctx.Slot/40 + 2*p.peers.TypicalRoundTrip()
+}
+
+// isUnconfirmed reports whether nothing shows yet that the disseminator of sent works.
+// Only validators receive batches. Any recent one counts, since a relay may have failed.
+func (p *Pool) isUnconfirmed(sent *bundle) bool {
+	if !sent.isAcknowledged {
+		return true
+	}
+	return p.peers.Role().CanVote() && p.batches.Find(sent.key) == nil && p.batches.FindLastArrival(sent.disseminator) < sent.changedAt-p.ctx.Slot
+}
+
+// checkDelivery probes a disseminator that is late, and replaces one that has failed.
+func (p *Pool) checkDelivery() {
+	index := slices.IndexFunc(p.bundles, p.isUnconfirmed)
+	if index < 0 {
+		return
+	}
+	oldest, now, delay := p.bundles[index], p.ctx.Elapsed(), p.getAcknowledgmentDelay()
+	node, waitingSince := oldest.disseminator, oldest.changedAt
+	if !oldest.isAcknowledged && p.bundles[len(p.bundles)-1].disseminator == node {
+		waitingSince = max(waitingSince, p.acknowledgedAt)
+	}
+	switch {
+	case now < waitingSince+delay:
+		p.deliveryTimer.RunBy(waitingSince + delay)
+		return
+	case p.peers.GetHealth(node) >= peers.Behind || !p.isPaused(node) && now >= waitingSince+2*delay<<min(p.failureCount, maxTimeoutDoublings):
+		p.failureCount++
+		p.selection.failed.Add(node)
+		p.requeueBundles(func(sent *bundle) bool { return sent.disseminator == node && p.isUnconfirmed(sent) })
+	case p.probedSequence != oldest.sequence:
+		// Its replacements may have failed with it.
+		p.probedSequence = oldest.sequence
+		usable := p.listUsableDisseminators()
+		p.probeDisseminators(append(usable[:min(len(usable), 2*p.countPreferred(), schedule.MaxDisseminators/2)], node))
+	}
+	p.deliveryTimer.RunBy(now + delay/4)
+}
+
+// reviewBundles runs after each block. It ends the bundles that are resolved, and forwards
+// again those whose batch no block can still take.
+func (p *Pool) reviewBundles() {
+	p.requeueBundles(func(sent *bundle) bool {
+		if !slices.ContainsFunc(sent.entries, (*entry).isUnresolved) {
+			p.failureCount = 0
+			return true
+		}
+		sent.missedBlockCount++
+		isLost := p.isLost(sent)
+		// Blocks limit operations, so only a lost transfer counts against the disseminator.
+		if isLost && slices.ContainsFunc(sent.entries, func(pending *entry) bool { return pending.isUnresolved() && !pending.transaction.IsOperation }) {
+			p.selection.failed.Add(sent.disseminator)
+		}
+		return isLost
+	})
+}
+
+func (p *Pool) isLost(sent *bundle) bool {
+	// A faulty disseminator can appear paused, or give a batch to this node only.
+	const maxMissedBlocks = 3
+	if sent.missedBlockCount > maxMissedBlocks || !sent.isAcknowledged {
+		return sent.missedBlockCount > maxMissedBlocks
+	}
+	if batch := p.batches.Find(sent.key); batch != nil {
+		return !batch.IsPending()
+	}
+	// Without the batch, the node knows only whether the tip's leader had time to order it.
+	sinceSeal := min(max(p.ctx.Now().Sub(p.ctx.Genesis.SlotEnd(p.tip.Slot)), 0), 2*p.ctx.Slot)
+	return p.ctx.Elapsed()-sent.changedAt > sinceSeal+p.ctx.Slot/4
+}
+
+// requeueBundles removes the bundles for which isEnded holds, and puts their unresolved
+// transactions before the unsent ones.
+func (p *Pool) requeueBundles(isEnded func(*bundle) bool) {
+	hasRequeued := false
+	p.bundles = slices.DeleteFunc(p.bundles, func(sent *bundle) bool {
+		if !isEnded(sent) {
+			return false
+		}
+		if !sent.isAcknowledged {
+			p.unacknowledgedBytes -= sent.sizeBytes
+		}
+		for _, pending := range sent.entries {
+			pending.isSent, hasRequeued = false, hasRequeued || pending.unresolvedCount > 0
+		}
+		return true
+	})
+	if hasRequeued {
+		p.unsent, p.unsentBytes, p.byMember, p.fairCount = nil, 0, fairqueue.Queue[string, *entry]{}, 0
+		for _, pending := range p.entries {
+			if !pending.isSent {
+				p.queueEntry(pending)
+			}
+		}
+	}
+	if len(p.unsent) > 0 && (hasRequeued || p.fairCount > 0) {
+		p.sendTimer.RunSoon()
+	}
+}

@@ -1,0 +1,109 @@
+package mempool
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/replica/blockstream/batchpool"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/schedule"
+	"marlowe.example/marrow/types"
+)
+
+// bytesPerDisseminator of each block take one more disseminator into use. Each one costs
+// every validator about ten messages per slot, however little it sends.
+const bytesPerDisseminator = 512 << 10
+
+// selection is what an ingress node has learned about the disseminators of one term.
+type selection struct {
+	term schedule.Term
+	// failed have lost a bundle.
+	failed      types.Bitmap
+	nextProbeAt time.Duration
+}
+
+// selectDisseminator returns one of the first healthy disseminators, at the own site if possible.
+// Nodes that share a site and a view of the failures spread evenly over the same ones.
+func (p *Pool) selectDisseminator() types.NodeID {
+	if term := schedule.FindTerm(p.tip.Height); term != p.selection.term {
+		p.selection.term, p.selection.failed = term, nil
+	}
+	self, _ := p.peers.Self()
+	usable := p.listUsableDisseminators()
+	preferred := usable[:min(len(usable), p.countPreferred())]
+	if slices.Contains(usable, self) && p.Quota.getDeliveredBytes() >= bytesPerDisseminator/2 {
+		return self
+	}
+	candidates := usable[:min(len(usable), p.countCandidates())]
+	if p.peers.IsWideArea() {
+		if near := slices.DeleteFunc(slices.Clone(candidates), func(node types.NodeID) bool { return !p.peers.IsNear(node) }); len(near) > 0 {
+			preferred = near[:(len(near)*len(preferred)+len(candidates)-1)/len(candidates)]
+		}
+	}
+	if p.ctx.Elapsed() >= p.selection.nextProbeAt {
+		p.probeDisseminators(candidates)
+	}
+	if slices.Contains(preferred, self) {
+		return self
+	}
+	// Indexes can follow the sites, so their remainders would not spread evenly.
+	return preferred[rand.NewPCG(uint64(self), uint64(p.selection.term)).Uint64()%uint64(len(preferred))]
+}
+
+// countPreferred extrapolates from the own queue too, so that a sudden load spreads at once.
+func (p *Pool) countPreferred() int {
+	blockBytes := max(p.batches.GetPeakBlockBytes(), p.Quota.getSizeBytes()*len(p.turn.Set.Validators()))
+	return min(1+blockBytes/bytesPerDisseminator, schedule.MaxDisseminators/2)
+}
+
+// probeNextTerm finds the near and the failed disseminators before they are needed.
+func (p *Pool) probeNextTerm() {
+	const spreadBlocks = 4
+	self, _ := p.peers.Self()
+	if height := p.tip.Height + 1 + uint64(self)%spreadBlocks; height%schedule.TermBlocks == 0 && p.Quota.getDeliveredBytes() > 0 {
+		next := p.batches.ListDisseminatorsAt(height)
+		p.peers.Probe(next[:min(len(next), p.countCandidates())]...)
+	}
+}
+
+// countCandidates returns from how many disseminators the node chooses.
+func (p *Pool) countCandidates() int {
+	if p.peers.IsWideArea() {
+		return schedule.MaxDisseminators / 2
+	}
+	return p.countPreferred()
+}
+
+func (p *Pool) probeDisseminators(nodes []types.NodeID) {
+	const probeIntervalSlots = 8
+	p.selection.nextProbeAt = p.ctx.Elapsed() + p.ctx.Slot + time.Duration(p.ctx.Random().Int64N(int64(2*probeIntervalSlots*p.ctx.Slot)))
+	p.peers.Probe(nodes...)
+}
+
+// isPaused reports whether node may be waiting for a leader to order its earlier batches.
+func (p *Pool) isPaused(node types.NodeID) bool {
+	return p.batches.CountUnorderedBytes(node) >= p.batches.GetWindowBytes()/2
+}
+
+// listUsableDisseminators returns those with the best health, in the order of preference.
+// One that has failed ranks last. One that the leader distrusts, or that exceeds its window, counts as slow.
+func (p *Pool) listUsableDisseminators() []types.NodeID {
+	var byHealth [peers.Down + 1][]types.NodeID
+	distrusted := p.batches.ListDistrusted()
+	for _, node := range p.batches.ListDisseminatorsAt(p.tip.Height) {
+		health := p.peers.GetHealth(node)
+		if p.selection.failed.Has(node) || p.ctx.IsBlocked(node) {
+			health = peers.Down
+		} else if distrusted.Has(node) || p.batches.CountUnorderedBytes(node) > batchpool.WindowBytes*3/2 {
+			health = max(health, peers.Slow)
+		}
+		byHealth[health] = append(byHealth[health], node)
+	}
+	best := slices.IndexFunc(byHealth[:], func(nodes []types.NodeID) bool { return len(nodes) > 0 })
+	if peers.Health(best) == peers.Down && p.selection.failed != nil {
+		p.selection.failed = nil
+		return p.listUsableDisseminators()
+	}
+	return byHealth[best]
+}

@@ -1,0 +1,106 @@
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+// challenge is a message from an instance that is not preferred. It waits while
+// the preferred instance is probed.
+type challenge struct {
+	startedAt      time.Duration
+	accept, refuse func()
+}
+
+// sortInstances applies rule 14: an active instance first, then the lowest ID.
+func (t *Table) sortInstances(node types.NodeID) {
+	getRank := func(candidate *instance) int {
+		if candidate.role == RoleActive {
+			return 0
+		}
+		return 1
+	}
+	slices.SortFunc(t.instances[node], func(left, right *instance) int {
+		return cmp.Or(cmp.Compare(getRank(left), getRank(right)), cmp.Compare(left.peer.Instance, right.peer.Instance))
+	})
+}
+
+// Admit calls accept if peer is the instance of its key to deal with. If
+// another is preferred, it calls refuse once that one answers a fresh probe, or
+// closes the silent connection and tries again. Only the latest message of an
+// instance waits for the probe.
+func (t *Table) Admit(peer wire.Peer, accept, refuse func()) {
+	preferred, challenger := t.findPreferred(peer.Node), t.find(peer)
+	switch {
+	case peer == t.self || t.set.Find(peer.Node) == nil:
+		accept()
+	case challenger == nil || t.IsSelf(peer.Node):
+	case challenger == preferred:
+		accept()
+	case challenger.challenge != nil:
+		challenger.challenge.accept, challenger.challenge.refuse = accept, refuse
+	default:
+		started := &challenge{startedAt: t.ctx.Elapsed(), accept: accept, refuse: refuse}
+		challenger.challenge = started
+		t.checkPreferred(peer.Node, func() {
+			if challenger.challenge == started {
+				challenger.challenge = nil
+				t.Admit(peer, started.accept, started.refuse)
+			}
+		})
+	}
+}
+
+// checkPreferred probes the preferred instance of node, closes its connection
+// unless it answers in time, and then calls done.
+func (t *Table) checkPreferred(node types.NodeID, done func()) {
+	preferred, probedAt := t.findPreferred(node), t.ctx.Elapsed()
+	t.Probe(node)
+	t.ctx.After(t.getProbeTimeout(), func() {
+		if t.find(preferred.peer) == preferred && preferred.isProbed && preferred.probedAt <= probedAt {
+			t.Remove(preferred.peer)
+			t.ctx.Disconnect(preferred.peer)
+		}
+		done()
+	})
+}
+
+func (t *Table) hasPairs() bool { return len(t.connected) > len(t.instances) }
+
+// CheckPair keeps a silent instance of node from hiding another. Standbys that query
+// only each other's silent partners would otherwise never hear from each other.
+func (t *Table) CheckPair(node types.NodeID) {
+	if len(t.instances[node]) > 1 {
+		t.checkPreferred(node, func() {})
+	}
+}
+
+// refuseChallengers ends the challenges that began no later than the probe that
+// answerer has just answered.
+func (t *Table) refuseChallengers(answerer *instance, probedAt time.Duration) {
+	for _, other := range t.instances[answerer.peer.Node] {
+		if waiting := other.challenge; other != answerer && waiting != nil && waiting.startedAt <= probedAt {
+			other.challenge = nil
+			waiting.refuse()
+		}
+	}
+}
+
+// ListDuplicated returns the validators that run more than one instance.
+func (t *Table) ListDuplicated() types.Bitmap {
+	var duplicated types.Bitmap
+	isSelfDuplicated := t.role == RoleStandby || t.isRegistered && len(t.instances[t.self.Node]) > 0
+	if !t.hasPairs() && !isSelfDuplicated {
+		return duplicated
+	}
+	for _, node := range t.byStake {
+		if len(t.instances[node]) > 1 || t.IsSelf(node) && isSelfDuplicated {
+			duplicated.Add(node)
+		}
+	}
+	return duplicated
+}

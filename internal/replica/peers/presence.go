@@ -1,0 +1,153 @@
+package peers
+
+import (
+	"fmt"
+	"time"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+// presence announces an instance's state. It doubles as a probe and its answer.
+type presence struct {
+	role   Role
+	height uint64
+	// isSlow is the sender's own diagnosis.
+	isSlow   bool
+	landmark Landmark
+	// lastSkippedView is the last view in which the sender cannot approve (rule 13.2).
+	lastSkippedView types.View
+	// probe is the sender's elapsed nanoseconds plus one if it expects an answer.
+	probe uint64
+	// echo is the probe that the message answers, or zero.
+	echo       uint64
+	clockNanos uint64
+}
+
+func (p *presence) Code(c *codec.Coder) {
+	c.Uint8((*uint8)(&p.role))
+	c.Uint64(&p.height)
+	c.Bool(&p.isSlow)
+	c.Uint8((*uint8)(&p.landmark))
+	p.lastSkippedView.Code(c)
+	c.Uint64(&p.probe)
+	c.Uint64(&p.echo)
+	c.Uint64(&p.clockNanos)
+	if p.role > RoleHalted {
+		c.Fail(fmt.Errorf("role %d is unknown", uint8(p.role)))
+	}
+}
+
+func (t *Table) encodePresence(probe, echo uint64) []byte {
+	return codec.Encode(&presence{
+		role: t.role, height: t.height, isSlow: t.isSlow, landmark: t.landmark, lastSkippedView: t.lastSkippedView,
+		probe: probe, echo: echo, clockNanos: uint64(t.ctx.Now().UnixNano()),
+	})
+}
+
+// Role returns the process's own role.
+func (t *Table) Role() Role { return t.role }
+
+// SetRole changes the process's own role and tells all peers.
+func (t *Table) SetRole(role Role) {
+	if role == t.role {
+		return
+	}
+	t.role = role
+	payload := t.encodePresence(0, 0)
+	for _, recipient := range t.connected {
+		t.ctx.Send(recipient.peer, wire.KindPresence, payload)
+	}
+}
+
+// SetLastSkippedView records the last view in which the process cannot approve. Peers
+// learn it with the next role.
+func (t *Table) SetLastSkippedView(view types.View) { t.lastSkippedView = view }
+
+// ListSkipping returns the other validators that say that they cannot approve in view.
+func (t *Table) ListSkipping(view types.View) (skipping types.Bitmap) {
+	if view > t.maxSkippedView {
+		return nil
+	}
+	for _, candidate := range t.connected {
+		if view > candidate.lastSkippedView {
+			continue
+		}
+		if node := candidate.peer.Node; t.set.Find(node) != nil && t.findPreferred(node) == candidate && !t.IsSelf(node) {
+			skipping.Add(node)
+		}
+	}
+	return skipping
+}
+
+// SetSlow records whether the process cannot keep up with the network. Peers learn
+// it from their next probe.
+func (t *Table) SetSlow(isSlow bool) { t.isSlow = isSlow }
+
+func (t *Table) handlePresence(peer wire.Peer, message *presence) {
+	sender := t.find(peer)
+	if sender == nil {
+		return
+	}
+	hasTakenOver := message.role == RoleActive && sender.role != RoleActive
+	sender.role, sender.isSlow, sender.lastSkippedView = message.role, message.isSlow, message.lastSkippedView
+	sender.landmark = min(message.landmark, MaxLandmarks)
+	t.maxSkippedView = max(t.maxSkippedView, message.lastSkippedView)
+	t.SetHeight(peer, message.height)
+	t.sortInstances(peer.Node)
+	if hasTakenOver && t.findPreferred(peer.Node) != sender {
+		t.CheckPair(peer.Node)
+	}
+	if message.probe != 0 {
+		t.ctx.Send(peer, wire.KindPresence, t.encodePresence(0, message.probe))
+	}
+	sentAt := time.Duration(message.echo - 1)
+	if sentAt < 0 || sentAt > t.ctx.Elapsed() {
+		return
+	}
+	sender.isProbed = false
+	t.recordRoundTrip(sender, t.ctx.Elapsed()-sentAt, time.Unix(0, int64(message.clockNanos)))
+	t.refuseChallengers(sender, sentAt)
+}
+
+// Probe asks the preferred instance of each of nodes for an answer.
+func (t *Table) Probe(nodes ...types.NodeID) {
+	if len(nodes) == 0 {
+		return
+	}
+	now := t.ctx.Elapsed()
+	payload := t.encodePresence(uint64(now)+1, 0)
+	for _, node := range nodes {
+		if target := t.findPreferred(node); target != nil {
+			if !target.isProbed {
+				target.isProbed, target.probedAt = true, now
+			}
+			t.ctx.Send(target.peer, wire.KindPresence, payload)
+		}
+	}
+}
+
+// ProbeValidators probes every validator.
+func (t *Table) ProbeValidators() { t.Probe(t.byStake...) }
+
+// IsActive reports whether the preferred instance of node says that it is active.
+func (t *Table) IsActive(node types.NodeID) bool {
+	preferred := t.findPreferred(node)
+	return preferred != nil && preferred.role == RoleActive
+}
+
+// IsMostStakeActive reports whether active validators hold most of the stake that is
+// connected, the own included.
+func (t *Table) IsMostStakeActive() bool {
+	var activeStake, otherStake uint64
+	for _, validator := range t.set.Validators() {
+		isSelf := t.IsSelf(validator.Index)
+		if t.IsActive(validator.Index) || (isSelf && t.role == RoleActive) {
+			activeStake += validator.Stake
+		} else if isSelf || t.findPreferred(validator.Index) != nil {
+			otherStake += validator.Stake
+		}
+	}
+	return activeStake > otherStake
+}

@@ -1,0 +1,241 @@
+// Package peers tracks the connected instances of each node: which one a
+// validator deals with (rule 14), and how healthy it is.
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+// Role is what an instance does for its key.
+type Role uint8
+
+// The roles. The values are part of the peer protocol.
+const (
+	// RoleSyncing has not completed the first recovery query, and signs nothing.
+	RoleSyncing Role = iota
+	// RoleRecovering votes and times out, but neither proposes nor approves.
+	RoleRecovering
+	RoleActive
+	RoleStandby
+	RoleObserver
+	RoleHalted
+)
+
+// CanVote reports whether an instance in the role signs votes and timeouts.
+func (r Role) CanVote() bool { return r == RoleRecovering || r == RoleActive }
+
+// String returns the state that `marrow status` shows.
+func (r Role) String() string {
+	return [...]string{"recovering", "recovering", "active", "standby", "observer", "halted"}[r]
+}
+
+type instance struct {
+	landmark Landmark
+	peer     wire.Peer
+	role     Role
+	height   uint64
+	// isBehind says that height was more than one below the own when it was claimed.
+	isBehind bool
+	// probedAt is when the oldest unanswered probe was sent, if isProbed.
+	isProbed bool
+	probedAt time.Duration
+	// isSlow is the instance's own diagnosis. wasLate says that its last answer came too
+	// late to be a sample.
+	isSlow, wasLate bool
+	lastSkippedView types.View
+	timing
+	challenge *challenge
+}
+
+// Table is the set of connected instances.
+type Table struct {
+	ctx             *loop.Context
+	self            wire.Peer
+	isRegistered    bool
+	landmark        Landmark
+	role            Role
+	isSlow          bool
+	lastSkippedView types.View
+	height          uint64
+	set             *types.ValidatorSet
+	byStake         []types.NodeID
+	// instances lists each node's preferred instance first.
+	instances map[types.NodeID][]*instance
+	connected []*instance
+	estimate  networkEstimate
+	// maxSkippedView is the highest lastSkippedView that any peer has stated.
+	maxSkippedView types.View
+}
+
+// NewTable returns an empty table for the process with instanceID.
+func NewTable(ctx *loop.Context, instanceID uint64) *Table {
+	t := &Table{ctx: ctx, self: wire.Peer{Instance: instanceID}, instances: map[types.NodeID][]*instance{}}
+	loop.Handle(ctx, wire.KindPresence, t.handlePresence)
+	return t
+}
+
+// SetSelf records the node's own ID, once the ledger lists its transport key.
+func (t *Table) SetSelf(node types.NodeID) { t.self.Node, t.isRegistered = node, true }
+
+// Self returns the node's own ID, if it is known.
+func (t *Table) Self() (types.NodeID, bool) { return t.self.Node, t.isRegistered }
+
+// SelfPeer returns the identity of this process.
+func (t *Table) SelfPeer() wire.Peer { return t.self }
+
+// IsSelf reports whether node is the node's own ID.
+func (t *Table) IsSelf(node types.NodeID) bool { return t.isRegistered && node == t.self.Node }
+
+// IsOwnInstance reports whether peer is this process.
+func (t *Table) IsOwnInstance(peer wire.Peer) bool { return peer == t.self }
+
+// SetFinalized records the finalized height and the set that votes after it.
+func (t *Table) SetFinalized(height uint64, set *types.ValidatorSet) {
+	t.height = height
+	if t.set != set {
+		t.set, t.byStake = set, SortByStake(set)
+	}
+}
+
+// SortByStake returns the indexes of set by descending stake.
+func SortByStake(set *types.ValidatorSet) []types.NodeID {
+	indexes := make([]types.NodeID, 0, len(set.Validators()))
+	for _, validator := range set.Validators() {
+		indexes = append(indexes, validator.Index)
+	}
+	slices.SortStableFunc(indexes, func(left, right types.NodeID) int {
+		return cmp.Compare(set.Find(right).Stake, set.Find(left).Stake)
+	})
+	return indexes
+}
+
+// Add records a new connection.
+func (t *Table) Add(peer wire.Peer) {
+	t.Remove(peer)
+	added := &instance{peer: peer}
+	t.connected = append(t.connected, added)
+	t.instances[peer.Node] = append(t.instances[peer.Node], added)
+	t.sortInstances(peer.Node)
+	t.ctx.Send(peer, wire.KindPresence, t.encodePresence(0, 0))
+}
+
+// Remove forgets a closed connection.
+func (t *Table) Remove(peer wire.Peer) {
+	removed := t.find(peer)
+	if removed == nil {
+		return
+	}
+	isRemoved := func(candidate *instance) bool { return candidate == removed }
+	t.connected = slices.DeleteFunc(t.connected, isRemoved)
+	if t.instances[peer.Node] = slices.DeleteFunc(t.instances[peer.Node], isRemoved); len(t.instances[peer.Node]) == 0 {
+		delete(t.instances, peer.Node)
+	}
+}
+
+func (t *Table) find(peer wire.Peer) *instance {
+	for _, candidate := range t.instances[peer.Node] {
+		if candidate.peer == peer {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (t *Table) findPreferred(node types.NodeID) *instance {
+	if instances := t.instances[node]; len(instances) > 0 {
+		return instances[0]
+	}
+	return nil
+}
+
+// FindPreferred returns the connected instance of node that gets its messages.
+func (t *Table) FindPreferred(node types.NodeID) (wire.Peer, bool) {
+	if preferred := t.findPreferred(node); preferred != nil {
+		return preferred.peer, true
+	}
+	return wire.Peer{}, false
+}
+
+// ListConnected returns every connected instance, oldest connection first.
+func (t *Table) ListConnected() []wire.Peer {
+	connected := make([]wire.Peer, len(t.connected))
+	for index, candidate := range t.connected {
+		connected[index] = candidate.peer
+	}
+	return connected
+}
+
+// GetHeight returns the finalized height that peer last claimed.
+func (t *Table) GetHeight(peer wire.Peer) uint64 {
+	if found := t.find(peer); found != nil {
+		return found.height
+	}
+	return 0
+}
+
+// SetHeight records the finalized height that peer claims.
+func (t *Table) SetHeight(peer wire.Peer, height uint64) {
+	if found := t.find(peer); found != nil {
+		found.height, found.isBehind = height, height < max(t.height, 1)-1
+	}
+}
+
+// Send sends payload to peer, which may be this process.
+func (t *Table) Send(peer wire.Peer, kind wire.Kind, payload []byte) {
+	if peer != t.self {
+		t.ctx.Send(peer, kind, payload)
+		return
+	}
+	t.ctx.After(0, func() {
+		if err := t.ctx.Dispatch(t.self, kind, payload); err != nil {
+			t.ctx.Fail(err)
+		}
+	})
+}
+
+// SendTo sends payload to the preferred instance of node, if one is connected.
+func (t *Table) SendTo(node types.NodeID, kind wire.Kind, payload []byte) {
+	if t.IsSelf(node) {
+		t.Send(t.self, kind, payload)
+	} else if preferred := t.findPreferred(node); preferred != nil {
+		t.ctx.Send(preferred.peer, kind, payload)
+	}
+}
+
+// ListByStake returns the validators by descending stake. It is read-only.
+func (t *Table) ListByStake() []types.NodeID { return t.byStake }
+
+// Broadcast sends payload to all other validators, by descending stake.
+func (t *Table) Broadcast(kind wire.Kind, payload []byte) {
+	for _, node := range t.byStake {
+		if !t.IsSelf(node) {
+			t.SendTo(node, kind, payload)
+		}
+	}
+}
+
+// SendNearFirst sends payload to each of nodes except the own, beginning with the own site.
+func (t *Table) SendNearFirst(nodes []types.NodeID, kind wire.Kind, payload []byte) {
+	for _, isNear := range []bool{true, false} {
+		for _, node := range nodes {
+			if !t.IsSelf(node) && t.IsNear(node) == isNear {
+				t.SendTo(node, kind, payload)
+			}
+		}
+	}
+}
+
+// FindMaxHeight returns the highest finalized height that any peer claims.
+func (t *Table) FindMaxHeight() uint64 {
+	var height uint64
+	for _, candidate := range t.connected {
+		height = max(height, candidate.height)
+	}
+	return height
+}

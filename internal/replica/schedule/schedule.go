@@ -1,0 +1,115 @@
+// Package schedule says who leads each view (rule 5) and when its block seals.
+package schedule
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/base/crypto/ed25519"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/types"
+)
+
+// Messages can overtake the proof of their view, and a slow validator still
+// needs the previous view's block, so a few views around the current one count.
+const (
+	pastViewCount   = 1
+	futureViewCount = 3
+)
+
+// absenceBlockCount finalized blocks without its vote make a validator absent. Leaders
+// choose the votes that blocks record, but any two correct ones in a row record all, so
+// a smaller count would give censors the turns of others (journal/leader-schedule.md).
+const absenceBlockCount = 16
+
+// Schedule is the immutable order of leaders after one finalized block.
+type Schedule struct {
+	Set *types.ValidatorSet
+
+	genesisHash     types.Hash
+	registry        *ledger.Registry
+	cumulativeStake []uint64
+	// absent validators hold at most a third of the stake.
+	absent types.Bitmap
+}
+
+// New returns the schedule after the finalized block of registry.
+func New(genesisHash types.Hash, registry *ledger.Registry) *Schedule {
+	s := &Schedule{Set: registry.Set, genesisHash: genesisHash, registry: registry}
+	var stake uint64
+	for _, validator := range s.Set.Validators() {
+		stake += validator.Stake
+		s.cumulativeStake = append(s.cumulativeStake, stake)
+		if isAbsent(registry, validator.Index) {
+			s.absent.Add(validator.Index)
+		}
+	}
+	// Only a change of the set can leave so much stake without a recorded vote.
+	if s.Set.ExceedsThird(s.Set.SumStake(s.absent)) {
+		s.absent = nil
+	}
+	return s
+}
+
+func isAbsent(registry *ledger.Registry, index types.NodeID) bool {
+	return registry.Height >= absenceBlockCount && registry.Height-registry.Participation[index].LastVoteHeight >= absenceBlockCount
+}
+
+// FindLeader draws validators for view in proportion to stake, and returns the first that
+// is not absent. Nodes with different tips therefore disagree only if they disagree about
+// that validator's absence, and only until they have exchanged their finality proofs.
+func (s *Schedule) FindLeader(view types.View) types.NodeID {
+	seed := types.HashInDomain("leader", &s.genesisHash, &view)
+	for s.absent.Has(s.DrawByStake(seed)) {
+		seed = types.HashInDomain("leader", &seed)
+	}
+	return s.DrawByStake(seed)
+}
+
+// DrawByStake maps a uniform seed to a validator, in proportion to stake.
+func (s *Schedule) DrawByStake(seed types.Hash) types.NodeID {
+	draw := bits.Rem64(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]), s.Set.TotalStake())
+	position, _ := slices.BinarySearch(s.cumulativeStake, draw+1)
+	return s.Set.Validators()[position].Index
+}
+
+// VerifyLeaderSignature reports whether the transport key of view's leader
+// signed message.
+func (s *Schedule) VerifyLeaderSignature(view types.View, message []byte, signature ed25519.Signature) bool {
+	return s.VerifySignature(s.FindLeader(view), message, signature)
+}
+
+// VerifySignature reports whether signer is in Set, and its transport key signed message.
+func (s *Schedule) VerifySignature(signer types.NodeID, message []byte, signature ed25519.Signature) bool {
+	return s.Set.Find(signer) != nil && ed25519.VerifyCached(s.FindTransportKey(signer), message, signature)
+}
+
+// FindTransportKey returns the zero key unless node is in Set.
+func (s *Schedule) FindTransportKey(node types.NodeID) (key types.PublicKey) {
+	if s.Set.Find(node) != nil {
+		key = s.registry.Validators[node].TransportKey
+	}
+	return key
+}
+
+// Turn describes the current view.
+type Turn struct {
+	*Schedule
+	View   types.View
+	Leader types.NodeID
+	// SealAt is the elapsed time at which the leader is expected to seal.
+	SealAt time.Duration
+}
+
+// IsNear reports whether messages of view are kept during this turn.
+func (t Turn) IsNear(view types.View) bool {
+	return view.Era() == t.View.Era() && view+pastViewCount >= t.View && view <= t.View+futureViewCount
+}
+
+// IsExpected reports whether view is near, and led by leader. A correct validator with
+// another tip can disagree, so a message that is not expected is dropped without blame.
+func (t Turn) IsExpected(view types.View, leader types.NodeID) bool {
+	return t.IsNear(view) && leader == t.FindLeader(view)
+}

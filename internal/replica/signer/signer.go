@@ -1,0 +1,183 @@
+// Package signer holds the BLS key and its watermarks (rule 1). A signature
+// exists only after the record that accounts for it has been fsynced.
+package signer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/storage/blockstore"
+	"marlowe.example/marrow/types"
+)
+
+// Config names a signer's key and files.
+type Config struct {
+	GenesisHash types.Hash
+	// Key is nil for an observer, which only stores proofs.
+	Key    bls.Signer
+	FS     vfs.FS
+	Path   string
+	Digest Digest
+	// Headers has each block before its finalizing vote is requested.
+	Headers Headers
+}
+
+// Stored is what a signer found on its disk.
+type Stored struct {
+	// Proofs are those of the last Request.
+	Proofs []byte
+	// IsCurrent reports that the record matches the digest (rule 12).
+	IsCurrent bool
+	// IsDamaged reports that a record existed and could not be read.
+	IsDamaged bool
+}
+
+// Signer is safe for concurrent use. After a storage error it signs nothing.
+type Signer struct {
+	config    Config
+	file      *blockstore.StateFile
+	publicKey bls.PublicKey
+
+	mutex     sync.Mutex
+	record    record
+	saved     []byte
+	isActive  bool
+	hasDigest bool
+	err       error
+}
+
+// Open reads the watermarks, and deletes a digest that does not match them.
+func Open(config Config) (*Signer, Stored, error) {
+	file, saved, err := blockstore.OpenStateFile(config.FS, config.Path)
+	stored := Stored{IsDamaged: errors.Is(err, blockstore.ErrDamaged)}
+	if err != nil && !stored.IsDamaged {
+		return nil, stored, err
+	}
+	s := &Signer{config: config, file: file, saved: saved, hasDigest: true}
+	if config.Key != nil {
+		s.publicKey = config.Key.PublicKey()
+	}
+	if saved != nil {
+		if s.record, err = decodeRecord(saved, config.Headers); err != nil {
+			return nil, stored, errors.Join(fmt.Errorf("decode %s: %w", config.Path, err), file.Close())
+		}
+		stored.Proofs, stored.IsCurrent = s.record.proofs, config.Digest.matches(saved)
+	}
+	if !stored.IsCurrent {
+		if err := s.SetActive(false); err != nil {
+			return nil, stored, errors.Join(err, file.Close())
+		}
+	}
+	return s, stored, nil
+}
+
+// Close releases the watermark file.
+func (s *Signer) Close() error { return s.file.Close() }
+
+// Request asks for any of three signatures. A zero link or view asks for none.
+type Request struct {
+	// Proofs are stored with the watermarks.
+	Proofs        []byte
+	ApprovalFloor uint64
+	Vote          types.Link
+	Approval      types.Link
+	Timeout       types.View
+	// EndsRecovery means that ApprovalFloor is the result of rule 13, and replaces
+	// the stored floor even if it is lower.
+	EndsRecovery bool
+}
+
+// Response has nil for each signature that was not requested, or that a
+// watermark forbids.
+type Response struct {
+	Vote, Approval, Timeout *bls.Share
+}
+
+// Sign stores the request's effect on the watermarks, and then signs.
+func (s *Signer) Sign(request Request) (Response, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.record.proofs = request.Proofs
+	if request.EndsRecovery {
+		s.record.replaceApprovalFloor(request.ApprovalFloor)
+	}
+	s.record.approvalFloor = max(s.record.approvalFloor, request.ApprovalFloor)
+	canVote := s.record.advanceVote(s.config.Headers, request.Vote)
+	canApprove := request.Approval.Source.Round >= s.record.approvalFloor && advanceWatermark(&s.record.approved, request.Approval)
+	if s.err == nil {
+		s.err = s.saveRecord()
+	}
+	if s.err != nil {
+		return Response{}, fmt.Errorf("store watermarks: %w", s.err)
+	}
+	signIf := func(isAllowed bool, buildMessage func(types.Hash) []byte) *bls.Share {
+		if !isAllowed {
+			return nil
+		}
+		return new(s.config.Key.Sign(buildMessage(s.config.GenesisHash)))
+	}
+	return Response{
+		Vote:     signIf(canVote, request.Vote.VoteMessage),
+		Approval: signIf(canApprove, request.Approval.ApprovalMessage),
+		Timeout:  signIf(request.Timeout != 0, request.Timeout.TimeoutMessage),
+	}, nil
+}
+
+// advanceWatermark applies rule 1, and reports whether link may be signed.
+func advanceWatermark(watermark *types.Link, link types.Link) bool {
+	if link.Validate() != nil {
+		return false
+	}
+	if link.Target.Round > watermark.Target.Round && link.Source.Round >= watermark.Source.Round {
+		*watermark = link
+	}
+	return link == *watermark
+}
+
+func (s *Signer) saveRecord() error {
+	encoded := codec.Encode(&s.record)
+	if bytes.Equal(encoded, s.saved) {
+		return nil
+	}
+	if err := s.file.Save(encoded); err != nil {
+		return err
+	}
+	s.saved = encoded
+	return s.updateDigest()
+}
+
+// SetActive starts or stops vouching for the stored record with the digest.
+func (s *Signer) SetActive(isActive bool) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isActive = isActive
+	if s.err == nil {
+		s.err = s.updateDigest()
+	}
+	return s.err
+}
+
+// updateDigest leaves no digest of an older record, which a restored disk could
+// match. Having none is always safe, so only a failed removal is an error.
+func (s *Signer) updateDigest() error {
+	if s.isActive {
+		s.hasDigest = true
+		if s.config.Digest.write(s.saved) {
+			return nil
+		}
+	}
+	if !s.hasDigest {
+		return nil
+	}
+	s.hasDigest = false
+	return s.config.Digest.remove()
+}
+
+// HasKey reports whether the signer signs for key.
+func (s *Signer) HasKey(key bls.PublicKey) bool { return s.config.Key != nil && s.publicKey == key }

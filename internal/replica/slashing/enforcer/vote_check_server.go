@@ -1,0 +1,71 @@
+package enforcer
+
+import (
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/ratelimit"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/storage/voteindex"
+	"marlowe.example/marrow/types"
+)
+
+// maxLookupsPerJob keeps a job of LaneSlasher short. Each signer of a vote is one lookup.
+const maxLookupsPerJob = 1024
+
+type receivedVoteCheck struct {
+	node    types.NodeID
+	votes   []types.Aggregate
+	respond func(codec.Value)
+}
+
+// voteCheckServer serves one request per node at a time, in round-robin order.
+type voteCheckServer struct {
+	// queue starts with the request in progress.
+	queue  []*receivedVoteCheck
+	budget ratelimit.Budget
+}
+
+// serveVoteCheck verifies only the signatures of votes that conflict with the index.
+func (e *Enforcer) serveVoteCheck(peer wire.Peer, request *voteCheckRequest, respond func(codec.Value)) {
+	server := &e.voteCheckServer
+	if e.isBlocked(sender{node: peer.Node}) || slices.ContainsFunc(server.queue, func(queued *receivedVoteCheck) bool { return queued.node == peer.Node }) {
+		return
+	}
+	votes := slices.DeleteFunc(*request, func(votes types.Aggregate) bool { return e.checkVotes(&votes) != nil })
+	if server.queue = append(server.queue, &receivedVoteCheck{peer.Node, votes, respond}); len(server.queue) == 1 {
+		e.runVoteCheck()
+	}
+}
+
+func (e *Enforcer) runVoteCheck() {
+	server := &e.voteCheckServer
+	if delay := server.budget.GetDelay(e.ctx.Elapsed(), cpuBurst); delay > 0 {
+		e.ctx.After(delay, e.runVoteCheck)
+		return
+	}
+	check, voteCount := server.queue[0], 0
+	for lookupCount := 0; voteCount < len(check.votes) && lookupCount < maxLookupsPerJob; voteCount++ {
+		lookupCount += check.votes[voteCount].Signers.Count()
+	}
+	var evidence []types.Evidence
+	var duration time.Duration
+	e.runSlasher(func(s *voteindex.Slasher) (err error) {
+		startedAt := e.ctx.Elapsed()
+		evidence, err = s.FindEvidence(check.votes[:voteCount], maxLookupsPerJob)
+		duration = e.ctx.Elapsed() - startedAt
+		return err
+	}, func() {
+		server.budget.Charge(e.ctx.Elapsed(), peerVoteCPUDivisor*duration)
+		e.enqueueSubmissions(&e.peerEvidence, sender{node: check.node}, newSubmissions(nil, evidence))
+		if server.queue, check.votes = server.queue[1:], check.votes[voteCount:]; len(check.votes) > 0 {
+			server.queue = append(server.queue, check)
+		} else {
+			check.respond(new(voteCheckResponse))
+		}
+		if len(server.queue) > 0 {
+			e.runVoteCheck()
+		}
+	})
+}

@@ -1,0 +1,126 @@
+package enforcer
+
+import (
+	"maps"
+	"slices"
+	"sort"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/fairqueue"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+// A key can sign stray votes faster than blocks record them. A node therefore asks
+// every peer to compare each overdue stray vote with its own index (rule 17). Both
+// halves of an offense are stored before they are sent, so the later one finds the
+// other. See journal/stray-vote-floods.md.
+const (
+	// overdueBlocks are finalized after a stray vote's own view before it is overdue.
+	overdueBlocks = 2
+	// maxSentVotesPerBlock is the traffic to all peers together, about 8 MB.
+	maxSentVotesPerBlock  = 32 << 10
+	maxVotesPerCheck      = 256
+	voteCheckTimeoutSlots = 4
+)
+
+type voteCheckRequest []types.Aggregate
+
+func (r *voteCheckRequest) Code(c *codec.Coder) {
+	codec.Slice(c, (*[]types.Aggregate)(r), maxVotesPerCheck)
+}
+
+// voteCheckResponse is an acknowledgement. The peer pools any evidence itself.
+type voteCheckResponse struct{}
+
+func (*voteCheckResponse) Code(*codec.Coder) {}
+
+type waitingVotes struct {
+	types.Aggregate
+	overdueHeight uint64
+}
+
+type overdueVotes struct {
+	types.Aggregate
+	sequence uint64
+}
+
+// checkCursor is one instance's progress through the overdue votes.
+type checkCursor struct {
+	acknowledgedSequence uint64
+	isWaiting            bool
+}
+
+// voteChecks holds the node's stray votes until a block records them.
+type voteChecks struct {
+	// recent votes are not overdue yet, and unsent ones wait for their sender's turn.
+	recent       map[sender][]waitingVotes
+	unsent       fairqueue.Queue[sender, types.Aggregate]
+	overdue      []overdueVotes
+	lastSequence uint64
+	cursors      map[wire.Peer]*checkCursor
+}
+
+// scheduleVoteCheck takes a stored stray vote that from has shown.
+func (e *Enforcer) scheduleVoteCheck(from sender, votes *types.Aggregate) {
+	c := &e.voteChecks
+	c.recent[from] = append(c.recent[from], waitingVotes{*votes, e.registry.Height + 1 + overdueBlocks})
+}
+
+// advanceVoteChecks runs after each finalized block. A stall starts no check, because
+// no payout comes closer, and the traffic would only add to an overload.
+func (e *Enforcer) advanceVoteChecks() {
+	c := &e.voteChecks
+	for _, from := range slices.SortedFunc(maps.Keys(c.recent), compareSenders) {
+		waiting := c.recent[from]
+		for ; len(waiting) > 0 && waiting[0].overdueHeight <= e.registry.Height; waiting = waiting[1:] {
+			c.unsent.Push(from, waiting[0].Aggregate)
+		}
+		if c.recent[from] = waiting; len(waiting) == 0 {
+			delete(c.recent, from)
+		}
+	}
+	if len(e.pending.StrayVotes) == 0 {
+		c.unsent, c.overdue = fairqueue.Queue[sender, types.Aggregate]{}, nil
+		return
+	}
+	c.overdue = slices.DeleteFunc(c.overdue, func(votes overdueVotes) bool { return !e.needsRecording(e.registry, &votes.Aggregate) })
+	connected := e.peers.ListConnected()
+	for remainingCount := maxSentVotesPerBlock / max(len(connected), 1); remainingCount > 0 && c.unsent.Len() > 0; {
+		if _, votes := c.unsent.Pop(); e.needsRecording(e.registry, &votes) {
+			c.lastSequence++
+			c.overdue = append(c.overdue, overdueVotes{votes, c.lastSequence})
+			remainingCount--
+		}
+	}
+	previous := c.cursors
+	c.cursors = make(map[wire.Peer]*checkCursor, len(connected))
+	for _, peer := range connected {
+		if c.cursors[peer] = previous[peer]; previous[peer] == nil {
+			c.cursors[peer] = new(checkCursor)
+		}
+		e.sendVoteCheck(peer, c.cursors[peer])
+	}
+}
+
+// sendVoteCheck sends the next overdue votes that peer has not acknowledged.
+func (e *Enforcer) sendVoteCheck(peer wire.Peer, cursor *checkCursor) {
+	overdue := e.voteChecks.overdue
+	overdue = overdue[sort.Search(len(overdue), func(index int) bool { return overdue[index].sequence > cursor.acknowledgedSequence }):]
+	if cursor.isWaiting || len(overdue) == 0 {
+		return
+	}
+	request := make(voteCheckRequest, min(len(overdue), maxVotesPerCheck))
+	for index := range request {
+		request[index] = overdue[index].Aggregate
+	}
+	lastSequence := overdue[len(request)-1].sequence
+	cursor.isWaiting = true
+	loop.Call(e.ctx, peer, wire.KindVoteCheckRequest, &request, voteCheckTimeoutSlots*e.ctx.Slot, func(_ *voteCheckResponse, err error) {
+		if cursor.isWaiting = false; err == nil {
+			cursor.acknowledgedSequence = lastSequence
+			e.sendVoteCheck(peer, cursor)
+		}
+	})
+}

@@ -1,0 +1,56 @@
+package forkwatch
+
+import (
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/storage/voteindex"
+	"marlowe.example/marrow/types"
+)
+
+// maxRequestsPerSlot lets both instances of a failover pair finish a search.
+const maxRequestsPerSlot = 24
+
+// request asks for the block hashes at heights, and for the branch from
+// branchHeight unless that is 0.
+type request struct {
+	heights      []uint64
+	branchHeight uint64
+}
+
+func (r *request) Code(c *codec.Coder) {
+	codec.SliceFunc(c, &r.heights, voteindex.MaxSearchHeights, c.Uint64)
+	c.Uint64(&r.branchHeight)
+}
+
+type response struct {
+	tipHeight uint64
+	hashes    []types.Hash
+	branch    *voteindex.Branch
+}
+
+func (r *response) Code(c *codec.Coder) {
+	c.Uint64(&r.tipHeight)
+	codec.Slice(c, &r.hashes, voteindex.MaxSearchHeights)
+	codec.Optional(c, &r.branch)
+}
+
+// serveRequest also runs on a halted node: the other side needs its certificates.
+func (w *Watcher) serveRequest(peer wire.Peer, query *request, respond func(codec.Value)) {
+	if !w.requestLimiter.Allow(peer.Node, w.ctx.Elapsed(), maxRequestsPerSlot, w.ctx.Slot) {
+		return
+	}
+	answer := &response{tipHeight: w.chain.Finality().Header.Height}
+	w.ctx.RunChecked(loop.LaneServe, func() (err error) {
+		answer.hashes = voteindex.ReadHashes(w.store, query.heights)
+		if query.branchHeight > 0 {
+			answer.branch, err = voteindex.ReadBranch(w.store, query.branchHeight)
+		}
+		return err
+	}, func(err error) {
+		if err != nil {
+			w.ctx.Logger.Debug("cannot serve a branch", "peer", peer, "error", err)
+		}
+		respond(answer)
+	})
+}

@@ -1,0 +1,180 @@
+// Package forkwatch implements rule 25: it detects finality that conflicts with
+// the node's own history, halts the node, and writes the fork report.
+package forkwatch
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/ratelimit"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/storage/recordlog"
+	"marlowe.example/marrow/internal/storage/voteindex"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// recentHeaderCount covers the peers that are a little behind, without a read.
+	recentHeaderCount = 8
+	noticeFanOut      = 8
+	// maxNoticeBytes bounds a branch that is passed on with its certificates. The
+	// receivers of a proof alone fetch them from the other side.
+	maxNoticeBytes = 64 << 10
+	// retryFanOut is the peers asked per slot while a halted node has no complete report.
+	retryFanOut = 2
+)
+
+// Chain is the part of the chain that the watcher uses.
+type Chain interface {
+	Finality() *types.Justification
+	Subscribe(callback func(*ledger.Finalized))
+}
+
+// Peers is the part of the peer table that the watcher uses.
+type Peers interface {
+	ListConnected() []wire.Peer
+}
+
+// Watcher is used on the loop only.
+type Watcher struct {
+	ctx    *loop.Context
+	chain  Chain
+	peers  Peers
+	store  voteindex.ProvenHistory
+	files  files
+	onHalt func()
+
+	recentHeaders  [recentHeaderCount]types.Header
+	states         map[types.NodeID]*peerState
+	requestLimiter ratelimit.PerKey[types.NodeID]
+
+	isHalted bool
+	// conflict is the other branch. It has yielded report.
+	conflict *voteindex.Branch
+	report   *types.ForkReport
+}
+
+// Open loads a fork recorded in directory and registers the watcher's handlers.
+// onHalt is called once, when a new fork halts the node. After a restart
+// IsHalted reports the halt instead.
+func Open(ctx *loop.Context, fs vfs.FS, directory string, chain Chain, peers Peers, store voteindex.ProvenHistory, onHalt func()) (*Watcher, error) {
+	w := &Watcher{ctx: ctx, chain: chain, peers: peers, store: store, files: files{fs, directory}, onHalt: onHalt, states: map[types.NodeID]*peerState{}}
+	stored, err := w.files.readFork()
+	if err != nil {
+		return nil, err
+	}
+	if stored != nil {
+		// The process that wrote the file may have been killed before it synced the entry.
+		if err := recordlog.SyncDirectory(fs, directory); err != nil {
+			return nil, err
+		}
+		w.isHalted, w.conflict = stored.isHalted, stored.conflict
+	}
+	if stored != nil && stored.hasReport {
+		if w.report, err = w.files.readReport(ctx.Genesis, ctx.Scheme); err != nil {
+			ctx.Logger.Warn("stored fork report is unusable", "error", err)
+		}
+	}
+	chain.Subscribe(func(finalized *ledger.Finalized) {
+		w.recentHeaders[finalized.Block.Header.Height%recentHeaderCount] = finalized.Block.Header
+	})
+	loop.Serve(ctx, wire.KindForkRequest, w.serveRequest)
+	loop.Handle(ctx, wire.KindForkNotice, func(peer wire.Peer, branch *voteindex.Branch) { w.startInvestigation(peer, branch, true) })
+	ctx.RunEvery(ctx.Slot, w.continueHalt)
+	return w, nil
+}
+
+// IsHalted reports whether the node must neither sign nor settle.
+func (w *Watcher) IsHalted() bool { return w.isHalted }
+
+// Report returns the immutable fork report, or nil.
+func (w *Watcher) Report() *types.ForkReport { return w.report }
+
+// ObserveFinality compares a peer's unverified finality proof with the node's
+// history. One that may extend the tip is left to block sync.
+func (w *Watcher) ObserveFinality(peer wire.Peer, finality *types.Justification) {
+	header, tip := &finality.Header, w.chain.Finality()
+	if *header == tip.Header || *header == w.recentHeaders[header.Height%recentHeaderCount] || !finality.IsFinal() {
+		return
+	}
+	isAhead := header.Height > tip.Header.Height
+	if isAhead && header.View > tip.Header.View && !header.ConflictsWith(&tip.Header) {
+		return
+	}
+	w.startInvestigation(peer, &voteindex.Branch{Proof: types.FinalityProof{Justification: *finality}}, isAhead)
+}
+
+// Investigate searches for the first block at which peer's history differs.
+func (w *Watcher) Investigate(peer wire.Peer) { w.startInvestigation(peer, nil, true) }
+
+// isReported reports whether the node has halted with a complete report that has a
+// branch from header.
+func (w *Watcher) isReported(header *types.Header) bool {
+	return w.isHalted && isComplete(w.report) && slices.ContainsFunc(w.report.Branches, func(branch types.FinalityProof) bool {
+		return *branch.ProvenHeader() == *header
+	})
+}
+
+// recordReport adopts a verified report unless the present one is as good, and reports
+// whether it did. A fork that halts the node supersedes one that does not.
+func (w *Watcher) recordReport(branch *voteindex.Branch, report *types.ForkReport, mustHalt bool) bool {
+	startsHalt := mustHalt && !w.isHalted
+	if !startsHalt && (mustHalt != w.isHalted || w.report != nil && !isBetter(report, w.report)) {
+		return false
+	}
+	w.ctx.Logger.Error("verified conflicting finality and built the fork report",
+		"height", report.Height, "halted", mustHalt, "offender_stake", report.OffenderStake, "total_stake", report.TotalStake)
+	w.isHalted, w.conflict, w.report = mustHalt, branch, report
+	if len(codec.Encode(branch)) > maxNoticeBytes {
+		w.conflict = &voteindex.Branch{Proof: branch.Proof}
+	}
+	w.publishFork()
+	if startsHalt {
+		w.onHalt()
+	}
+	return true
+}
+
+// publishFork stores the fork and passes it on. It uses LaneDisk, which does not yield.
+func (w *Watcher) publishFork() {
+	stored, report := &storedFork{isHalted: w.isHalted, hasReport: w.report != nil, conflict: w.conflict}, w.report
+	w.ctx.RunOrFail(loop.LaneDisk, func() error { return w.files.writeFork(stored, report) }, nil)
+	w.sendNotices()
+}
+
+// continueHalt runs once per slot, so that peers that were cut off halt too, and
+// the report is completed.
+func (w *Watcher) continueHalt() {
+	if !w.isHalted {
+		return
+	}
+	w.sendNotices()
+	if !isComplete(w.report) {
+		for _, peer := range w.samplePeers(retryFanOut) {
+			w.startInvestigation(peer, w.conflict, true)
+		}
+	}
+}
+
+func (w *Watcher) sendNotices() {
+	if w.conflict == nil {
+		return
+	}
+	payload := codec.Encode(w.conflict)
+	for _, peer := range w.samplePeers(noticeFanOut) {
+		w.ctx.Send(peer, wire.KindForkNotice, payload)
+	}
+}
+
+// samplePeers includes observers, standbys and halted nodes.
+func (w *Watcher) samplePeers(count int) (sample []wire.Peer) {
+	connected := w.peers.ListConnected()
+	for _, index := range w.ctx.Random().Perm(len(connected))[:min(count, len(connected))] {
+		sample = append(sample, connected[index])
+	}
+	return sample
+}

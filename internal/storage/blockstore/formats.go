@@ -1,0 +1,29 @@
+package blockstore
+
+import (
+	"fmt"
+
+	"marlowe.example/marrow/internal/storage/recordlog"
+)
+
+// Each format has its own version. A change of its bytes raises that version and
+// adds an entry to its Migrations.
+var (
+	checkpointFormat = recordlog.Format{Name: "marrow-checkpoint", Version: 1}
+	snapshotFormat   = recordlog.Format{Name: "marrow-snapshot", Version: 1}
+	stateFormat      = recordlog.Format{Name: "marrow-state", Version: 1}
+	// Other files hold the locations of a block log's records, so its migrations must
+	// be nil: a new version adds record types.
+	blockLogFormat = recordlog.Format{Name: "network", Version: 1}
+)
+
+// indexEntryVersion is stored in each entry, because entries are overwritten singly.
+const indexEntryVersion = 1
+
+// getLogFormat includes a prefix of the genesis hash, so that another network's
+// files are refused even if the checkpoint is lost.
+func (l *layout) getLogFormat() recordlog.Format {
+	format := blockLogFormat
+	format.Name = fmt.Sprintf("%s-%x", format.Name, l.genesisHash[:10])
+	return format
+}

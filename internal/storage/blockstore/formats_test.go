@@ -1,0 +1,35 @@
+package blockstore
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"testing"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/storage/recordlog"
+	"marlowe.example/marrow/types"
+)
+
+// The embedded headers and votes are zero here: package types pins their bytes.
+func TestStoredValuesHaveGoldenBytes(t *testing.T) {
+	newRef := func(seed uint32) recordRef {
+		return recordRef{fileID{fileHistory, uint64(seed)}, recordlog.Location{Offset: uint64(seed + 1), Length: seed + 2, Checksum: seed + 3}}
+	}
+	for name, test := range map[string]struct {
+		encoded      []byte
+		expectedHash string
+	}{
+		"index entry":       {encodeIndexEntry(indexEntry{key: newHeightKey(1), block: newRef(10), finality: newRef(20)}), "ff23adc135391927"},
+		"block record":      {codec.Encode(&blockRecord{batches: []BatchRef{{newRef(10)}}, results: newRef(20)}), "31c3dccf35fd9d97"},
+		"snapshot manifest": {codec.Encode(&SnapshotManifest{Root: types.Hash{1}, ChunkHashes: []types.Hash{{2}}}), "35e03f8acab0ec76"},
+		"checkpoint": {codec.Encode(&checkpoint{
+			genesisHash: types.Hash{1}, journalGroup: 2, journalOffset: 3, prunedHeight: 4, firstUnprunedGroup: 5,
+			candidates:     []candidate{{height: 6, hash: types.Hash{7}, parentHash: types.Hash{8}, block: newRef(10)}},
+			missingHeights: rangeSet{}.addRange(20, 21), missingEras: rangeSet{}.addRange(22, 23),
+		}), "2a5756f7bf3f5318"},
+	} {
+		if hash := sha256.Sum256(test.encoded); hex.EncodeToString(hash[:8]) != test.expectedHash {
+			t.Errorf("%s has hash %x, expected %s: raise its version and add a migration", name, hash[:8], test.expectedHash)
+		}
+	}
+}

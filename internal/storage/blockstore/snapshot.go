@@ -1,0 +1,193 @@
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/storage/recordlog"
+	"marlowe.example/marrow/types"
+)
+
+// A snapshot file has one record per chunk, then the manifest, then a trailer
+// with the manifest's location.
+const (
+	// SnapshotChunkBytes is the size of every chunk of a snapshot but the last.
+	SnapshotChunkBytes = 1 << 20
+	// MaxSnapshotChunks bounds a snapshot to 32 GiB.
+	MaxSnapshotChunks = 1 << 15
+
+	retainedSnapshotCount = 2
+	snapshotExtension     = "snapshot"
+	snapshotTrailerBytes  = recordlog.FrameBytes + 16
+)
+
+// SnapshotManifest describes the snapshot of the state after one block.
+type SnapshotManifest struct {
+	// Finality finalizes that block directly.
+	Finality types.Justification
+	// Root is the ParentStateRoot of the next block.
+	Root types.Hash
+	// ChunkHashes are the SHA-256 digests of the chunks.
+	ChunkHashes []types.Hash
+}
+
+// Code defines the binary layout.
+func (m *SnapshotManifest) Code(c *codec.Coder) {
+	m.Finality.Code(c)
+	m.Root.Code(c)
+	codec.Slice(c, &m.ChunkHashes, MaxSnapshotChunks)
+}
+
+func (l *layout) getSnapshotPath(height uint64) string {
+	return l.joinPath(snapshotsDirectory, formatFileName(height, snapshotExtension))
+}
+
+func (l *layout) removeTemporarySnapshots() error {
+	names, err := l.fs.List(l.joinPath(snapshotsDirectory))
+	slices.Sort(names)
+	for _, name := range names {
+		if strings.HasSuffix(name, recordlog.TemporarySuffix) {
+			err = errors.Join(err, l.fs.Remove(l.joinPath(snapshotsDirectory, name)))
+		}
+	}
+	return err
+}
+
+// ListSnapshots returns the ascending heights of the snapshots up to the tip.
+func (s *Store) ListSnapshots() []uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	count, _ := slices.BinarySearch(s.snapshotHeights, s.state.tip.Header.Height+1)
+	return slices.Clone(s.snapshotHeights[:count])
+}
+
+// DeleteSnapshot removes the snapshot at height, if there is one.
+func (s *Store) DeleteSnapshot(height uint64) error {
+	s.runLocked(func() {
+		s.snapshotHeights = slices.DeleteFunc(s.snapshotHeights, func(other uint64) bool { return other == height })
+	})
+	if err := s.Err(); err != nil {
+		return err
+	}
+	return s.removeIfExists(s.getSnapshotPath(height))
+}
+
+// handleSnapshotError deletes the snapshot at height if err shows that it is
+// absent or damaged, and then returns an error that matches ErrNotFound.
+func (s *Store) handleSnapshotError(height uint64, err error) error {
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrDamaged) {
+		return errors.Join(fmt.Errorf("snapshot %d: %w", height, wrapNotFound(err)), s.DeleteSnapshot(height))
+	}
+	return err
+}
+
+func (s *Store) openSnapshot(height uint64) (*snapshotReader, error) {
+	if !slices.Contains(s.ListSnapshots(), height) {
+		return nil, fmt.Errorf("snapshot %d: %w", height, ErrNotFound)
+	}
+	log, err := recordlog.OpenReadOnly(s.fs, s.getSnapshotPath(height), snapshotFormat)
+	if err != nil {
+		return nil, s.handleSnapshotError(height, err)
+	}
+	reader := &snapshotReader{store: s, height: height, log: log}
+	if err := reader.loadManifest(); err != nil {
+		return nil, s.handleSnapshotError(height, errors.Join(err, log.Close()))
+	}
+	return reader, nil
+}
+
+// OpenSnapshot returns the bytes of the snapshot at height. A read that meets
+// damage fails and deletes the snapshot.
+func (s *Store) OpenSnapshot(height uint64) (io.ReadCloser, error) {
+	reader, err := s.openSnapshot(height)
+	if err != nil {
+		return nil, err
+	}
+	return reader, nil
+}
+
+// ReadSnapshotManifest returns the manifest of the snapshot at height.
+func (s *Store) ReadSnapshotManifest(height uint64) (*SnapshotManifest, error) {
+	reader, err := s.openSnapshot(height)
+	if err != nil {
+		return nil, err
+	}
+	return &reader.manifest, reader.Close()
+}
+
+// ReadSnapshotRoot returns the state root that the snapshot at height must have.
+func (s *Store) ReadSnapshotRoot(height uint64) (types.Hash, error) {
+	manifest, err := s.ReadSnapshotManifest(height)
+	if err != nil {
+		return types.Hash{}, err
+	}
+	return manifest.Root, nil
+}
+
+// ReadSnapshotChunk returns one chunk of the snapshot at height.
+func (s *Store) ReadSnapshotChunk(height, index uint64) ([]byte, error) {
+	reader, err := s.openSnapshot(height)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	if index >= uint64(len(reader.manifest.ChunkHashes)) {
+		return nil, fmt.Errorf("chunk %d of snapshot %d: %w", index, height, ErrNotFound)
+	}
+	return reader.readChunk(index)
+}
+
+type snapshotReader struct {
+	store     *Store
+	height    uint64
+	log       *recordlog.Log
+	manifest  SnapshotManifest
+	nextIndex uint64
+	// buffer holds the last chunk that was read.
+	buffer, unread []byte
+}
+
+func (r *snapshotReader) loadManifest() error {
+	var location recordlog.Location
+	payload, err := r.log.ReadAt(r.log.Size() - snapshotTrailerBytes)
+	if err == nil {
+		err = decodeStored(payload, &location)
+	}
+	if err == nil {
+		payload, err = r.log.Read(location)
+	}
+	if err == nil {
+		err = decodeStored(payload, &r.manifest)
+	}
+	if height := r.manifest.Finality.Header.Height; err == nil && height != r.height {
+		return fmt.Errorf("manifest has height %d: %w", height, ErrDamaged)
+	}
+	return err
+}
+
+func (r *snapshotReader) readChunk(index uint64) ([]byte, error) {
+	chunk, err := r.log.ReadAtWithBuffer(recordlog.FirstOffset+index*(recordlog.FrameBytes+SnapshotChunkBytes), &r.buffer)
+	return chunk, r.store.handleSnapshotError(r.height, err)
+}
+
+func (r *snapshotReader) Read(buffer []byte) (count int, err error) {
+	if len(r.unread) == 0 {
+		if r.nextIndex == uint64(len(r.manifest.ChunkHashes)) {
+			return 0, io.EOF
+		}
+		if r.unread, err = r.readChunk(r.nextIndex); err != nil {
+			return 0, err
+		}
+		r.nextIndex++
+	}
+	count = copy(buffer, r.unread)
+	r.unread = r.unread[count:]
+	return count, nil
+}
+
+func (r *snapshotReader) Close() error { return r.log.Close() }

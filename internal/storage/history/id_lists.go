@@ -1,0 +1,220 @@
+package history
+
+import (
+	"errors"
+	"slices"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/interval"
+	"marlowe.example/marrow/internal/storage/history/table"
+	"marlowe.example/marrow/types"
+)
+
+// ID runs have private hashes, so nodes cannot compare them. A node that prunes without an
+// archive therefore also keeps each block's idList. Nodes that lack the block copy that
+// list, and a lost ID run is rebuilt from it.
+const (
+	// idsPerPage and blocksPerPage bound the result of ReadIDPage to about 512 KiB.
+	idsPerPage    = 1 << 15
+	blocksPerPage = 256
+)
+
+// idList has the digests of a block's items, or of a part of them.
+type idList []types.IDDigest
+
+func (l *idList) Code(c *codec.Coder) {
+	codec.SliceFunc(c, (*[]types.IDDigest)(l), types.MaxItemsPerBlock, func(id *types.IDDigest) { c.Fixed(id[:]) })
+}
+
+func listIDs(block *types.Block) (ids idList) {
+	for item := range block.Items() {
+		ids = append(ids, item.Digest())
+	}
+	return ids
+}
+
+// idLists has the lists of consecutive blocks.
+type idLists []idList
+
+func (l *idLists) Code(c *codec.Coder) { codec.Slice(c, (*[]idList)(l), blocksPerPage) }
+
+func (l idLists) countIDs() (idCount int) {
+	for _, list := range l {
+		idCount += len(list)
+	}
+	return idCount
+}
+
+// writeIDLists stores the lists of the heights from firstHeight on, except those that
+// are stored. Their runs are segments that have only a layouts tree.
+func (x *Index) writeIDLists(firstHeight uint64, lists idLists) error {
+	x.listingMutex.Lock()
+	defer x.listingMutex.Unlock()
+	x.mutex.RLock()
+	gaps := listHeights(x.manifest.runs[familyIDLists]).ListGaps(interval.New(firstHeight, firstHeight+uint64(len(lists))-1))
+	x.mutex.RUnlock()
+	for _, gap := range gaps {
+		written, err := x.writeRun(gap, x.yield, func(writer *table.Writer, segment *run) error {
+			tree := writer.NewTreeWriter()
+			for height := gap.First; height <= gap.Last; height++ {
+				tree.Append(table.Row{Key: height, Value: writer.WriteBytes(codec.Encode(&lists[height-firstHeight])).Pack()})
+			}
+			segment.layouts = tree.Finish()
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		x.editManifest(func() { x.insertRun(familyIDLists, written) })
+	}
+	return nil
+}
+
+// saveIDLists stores the lists of the blocks of group that are in the store.
+func (x *Index) saveIDLists(group interval.Range) error {
+	var lists idLists
+	firstHeight, yield := group.First, x.newPacedYield()
+	return visitNumbers(group, table.Forward, func(height uint64) error {
+		block, err := x.source.ReadBlock(height)
+		if err == nil {
+			lists = append(lists, listIDs(block))
+		} else if !isAbsent(err) {
+			return err
+		}
+		if err == nil && height < group.Last && lists.countIDs() < x.options.limits.segmentItems {
+			return yield()
+		}
+		err = x.writeIDLists(firstHeight, lists)
+		firstHeight, lists = height+1, nil
+		return err
+	})
+}
+
+// findIDLists returns the retained run with the list of height, or nil.
+func (x *Index) findIDLists(height uint64) *run {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	for _, listed := range x.manifest.runs[familyIDLists] {
+		if listed.heights.Contains(height) {
+			return listed.retain()
+		}
+	}
+	return nil
+}
+
+func (x *Index) readIDList(height uint64) (ids idList, _ error) {
+	if stored := x.findIDLists(height); stored != nil {
+		defer releaseRuns(stored)
+		err := segmentPartition{stored, stored.file.Reader}.readValue(height, layoutPosition, &ids)
+		return ids, x.checkDamage(err, stored)
+	}
+	block, err := x.source.ReadBlock(height)
+	if err != nil {
+		return nil, err
+	}
+	return listIDs(block), nil
+}
+
+// IDPageRequest names the IDs from the item at Start through the block at LastHeight.
+type IDPageRequest struct {
+	Start      Position
+	LastHeight uint64
+}
+
+// Code defines the binary layout.
+func (r *IDPageRequest) Code(c *codec.Coder) {
+	c.Uint64(&r.Start.Height)
+	c.Uint32(&r.Start.Index)
+	c.Uint64(&r.LastHeight)
+}
+
+// ReadIDPage returns the first part of the requested IDs. Every node that has them returns the same bytes.
+func (x *Index) ReadIDPage(request IDPageRequest) ([]byte, error) {
+	var page idLists
+	for next, room := request.Start, idsPerPage; next.Height <= request.LastHeight && room > 0 && len(page) < blocksPerPage; {
+		ids, err := x.readIDList(next.Height)
+		if err != nil {
+			return nil, err
+		}
+		ids = ids[min(int(next.Index), len(ids)):]
+		ids = ids[:min(room, len(ids))]
+		page, next, room = append(page, ids), Position{Height: next.Height + 1}, room-len(ids)
+	}
+	return codec.Encode(&page), nil
+}
+
+// idImport has the fetched lists from firstHeight on that are not flushed yet.
+type idImport struct {
+	firstHeight uint64
+	complete    idLists
+	partial     idList
+}
+
+// selectImportHeights returns the lowest heights whose IDs are unknown, up to the end of their
+// group, if the store will not get their bodies. Otherwise it returns false.
+func (x *Index) selectImportHeights() (interval.Range, bool) {
+	x.mutex.RLock()
+	gaps := x.manifest.idHeights.Add(x.archived...).ListGaps(interval.New(1, x.coverage.MissingIDHeight))
+	x.mutex.RUnlock()
+	if len(gaps) == 0 {
+		return interval.Range{}, false
+	}
+	// Backfill stores a header alone only if no peer has sent the body.
+	_, headerErr := x.source.ReadHeader(gaps[0].First)
+	lacksBody := gaps[0].First <= x.source.PrunedHeight() || (headerErr == nil && !x.isStored(gaps[0].First))
+	return gaps[0].Intersect(alignHeights(gaps[0].First, x.source.GroupSize())), lacksBody
+}
+
+// ImportIDPage adds one page of the IDs of unavailable blocks, from the own lists or else from
+// fetchPage, which must return a trusted result of ReadIDPage. Calls must not be concurrent.
+func (x *Index) ImportIDPage(fetchPage func(IDPageRequest) ([]byte, error)) (hasProgress bool, _ error) {
+	heights, isDue := x.selectImportHeights()
+	state := &x.pendingImport
+	if !isDue || state.firstHeight != heights.First || !heights.Contains(state.firstHeight+uint64(len(state.complete))) {
+		if *state = (idImport{firstHeight: heights.First}); !isDue {
+			return false, nil
+		}
+	}
+	request := IDPageRequest{Position{heights.First + uint64(len(state.complete)), uint32(len(state.partial))}, heights.Last}
+	encoded, err := x.ReadIDPage(request)
+	if err != nil {
+		encoded, err = fetchPage(request)
+	}
+	if err == nil {
+		err = state.addPage(encoded)
+	}
+	isComplete := !heights.Contains(heights.First + uint64(len(state.complete)))
+	if err == nil && (isComplete || state.complete.countIDs() >= x.options.limits.segmentItems) {
+		err = x.flushImport(state)
+		*state = idImport{}
+	}
+	return err == nil, err
+}
+
+func (s *idImport) addPage(encoded []byte) error {
+	var page idLists
+	if err := codec.Decode(encoded, &page); err != nil || len(page) == 0 {
+		return errors.Join(errors.New("page of IDs is malformed"), err)
+	}
+	isFull := page.countIDs() == idsPerPage
+	page[0], s.partial = slices.Concat(s.partial, page[0]), nil
+	if isFull {
+		page, s.partial = page[:len(page)-1], page[len(page)-1]
+	}
+	s.complete = append(s.complete, page...)
+	return nil
+}
+
+func (x *Index) flushImport(state *idImport) error {
+	var ids table.Memory
+	for offset, list := range state.complete {
+		for index := range list {
+			position := Position{state.firstHeight + uint64(offset), uint32(index)}
+			ids.Insert([]table.Record{{Key: x.manifest.hasher.hashID(&list[index]), Value: position.pack()}})
+		}
+	}
+	if err := x.writeIDLists(state.firstHeight, state.complete); err != nil {
+		return err
+	}
+	return x.flushIDs(familyIDs, &ids, interval.New(state.firstHeight, state.firstHeight+uint64(len(state.complete))-1))
+}

@@ -1,0 +1,108 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"marlowe.example/marrow/internal/base/crypto/merkle"
+	"marlowe.example/marrow/internal/base/interval"
+	"marlowe.example/marrow/types"
+)
+
+// itemsPerHashingStep bounds the hashing between two yields to about 1 ms.
+const itemsPerHashingStep = 2048
+
+// advanceIndex indexes the published blocks and one missing block, and flushes what is due.
+func (x *Index) advanceIndex() (hasProgress bool, _ error) {
+	x.indexPublished()
+	x.dropPrunedRuns()
+	if err := errors.Join(x.flushMemtables(), x.commitManifest()); err != nil {
+		return false, err
+	}
+	return x.indexMissingBlock(x.yield), nil
+}
+
+func (x *Index) flushMemtables() error {
+	for m := x.sealNextMemtable(); m != nil; m = x.sealNextMemtable() {
+		if err := x.flushMemtable(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// flushMemtable replaces a sealed memtable with a segment and, if it has new IDs, an ID run.
+func (x *Index) flushMemtable(m *memtable) error {
+	x.mutex.RLock()
+	hasNewIDs := !x.manifest.idHeights.Covers(m.heights)
+	x.mutex.RUnlock()
+	if hasNewIDs {
+		if err := x.flushIDs(familyIDs, &m.ids, m.heights); err != nil {
+			return err
+		}
+	}
+	segment, err := x.writeRun(m.heights, x.yield, m.writeSegment)
+	if err != nil {
+		return err
+	}
+	x.editManifest(func() {
+		x.insertRun(familySegments, segment)
+		x.memtables = slices.DeleteFunc(x.memtables, func(other *memtable) bool { return other == m })
+		// An ID run can be discarded during the flush.
+		x.dropSegmentsWithoutIDs()
+	})
+	return nil
+}
+
+// indexMissingBlock indexes one stored block at an end of a gap, the newest if
+// possible, and reports whether it did.
+func (x *Index) indexMissingBlock(yield func() error) bool {
+	x.mutex.RLock()
+	gaps, hasRoom := x.indexed.ListGaps(interval.New(x.coverage.PrunedHeight+1, x.coverage.Height)), x.hasMemtableRoom()
+	x.mutex.RUnlock()
+	if len(gaps) == 0 || !hasRoom || yield() != nil {
+		return false
+	}
+	for _, gap := range slices.Backward(gaps) {
+		for _, height := range slices.Compact([]uint64{gap.Last, gap.First}) {
+			// The store refetches a block that it cannot read.
+			block, err := x.source.ReadBlock(height)
+			if err != nil {
+				continue
+			}
+			indexed, ids, err := x.indexStoredBlock(block, yield)
+			if err == nil {
+				x.insertBlock(indexed, ids)
+				return true
+			}
+			if x.lifetime.Err() == nil {
+				x.options.Logger.Error("cannot index a stored block", "error", err)
+			}
+		}
+	}
+	return false
+}
+
+// indexStoredBlock returns the index of block and the digests of its IDs.
+func (x *Index) indexStoredBlock(block *types.Block, yield func() error) (*blockIndex, []types.IDDigest, error) {
+	ids := make([]types.IDDigest, 0, len(block.Results.Outcomes))
+	var outcomes merkle.Tree
+	var leaves [][32]byte
+	for item := range block.Items() {
+		ids, leaves = append(ids, item.Digest()), append(leaves, item.HashOutcome(block.Header.Rules(), item.Outcome))
+		if len(leaves) == itemsPerHashingStep {
+			outcomes.Append(leaves...)
+			leaves = leaves[:0]
+			if err := yield(); err != nil {
+				return nil, nil, err
+			}
+		}
+	}
+	outcomes.Append(leaves...)
+	if len(ids) != len(block.Results.Outcomes) || outcomes.Root() != block.Header.OutcomeRoot {
+		return nil, nil, fmt.Errorf("items of block %d do not match its outcome root", block.Header.Height)
+	}
+	indexed, err := buildBlockIndex(block, &outcomes, x.getMembers(), yield)
+	return indexed, ids, err
+}

@@ -1,0 +1,122 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/crypto/merkle"
+	"marlowe.example/marrow/types"
+)
+
+// The index stores two levels of a block's outcome tree. A receipt from the store
+// costs the leaves of one subtree, the subtree roots of one group, and the group roots.
+const (
+	subtreeHeight = 7
+	subtreeLeaves = 1 << subtreeHeight
+	groupHeight   = 12
+	groupItems    = 1 << groupHeight
+)
+
+// itemGroup describes up to groupItems consecutive items. Groups are stored apart
+// from the layout, so that a lookup reads only one of them.
+type itemGroup struct {
+	// outcomes has one types.Outcome per item.
+	outcomes     []byte
+	subtreeRoots [][32]byte
+}
+
+// Code defines the binary layout.
+func (g *itemGroup) Code(c *codec.Coder) {
+	c.Bytes(&g.outcomes, groupItems)
+	codeRoots(c, &g.subtreeRoots, countNodes(len(g.outcomes), subtreeHeight))
+}
+
+func codeRoots(c *codec.Coder, roots *[][32]byte, expectedCount int) {
+	codec.SliceFunc(c, roots, expectedCount, func(root *[32]byte) { c.Fixed(root[:]) })
+	if len(*roots) != expectedCount {
+		c.Fail(fmt.Errorf("tree level has %d roots, expected %d", len(*roots), expectedCount))
+	}
+}
+
+// countNodes returns the number of nodes at treeHeight above leafCount leaves.
+func countNodes(leafCount, treeHeight int) int { return (leafCount + 1<<treeHeight - 1) >> treeHeight }
+
+// buildGroups returns the groups of a block and their roots in its outcome tree.
+func buildGroups(outcomes []types.Outcome, tree *merkle.Tree) (groups []itemGroup, roots [][32]byte) {
+	for codes := range slices.Chunk(outcomes, groupItems) {
+		group := itemGroup{make([]byte, len(codes)), make([][32]byte, countNodes(len(codes), subtreeHeight))}
+		for index, code := range codes {
+			group.outcomes[index] = byte(code)
+		}
+		for index := range group.subtreeRoots {
+			group.subtreeRoots[index] = tree.Node(subtreeHeight, len(groups)*groupItems/subtreeLeaves+index)
+		}
+		groups, roots = append(groups, group), append(roots, tree.Node(groupHeight, len(roots)))
+	}
+	return groups, roots
+}
+
+// blockLayout is what is needed to use one batch of a block without the others.
+//
+// A block's entries are divided into chunks: chunk 0 has the penalties, chunk n+1
+// the items of batch n, and the last chunk the payouts and rewards.
+type blockLayout struct {
+	header types.Header
+	// results has no Outcomes: those are in the block's groups.
+	results types.Results
+	// batchEnds[n] is the number of items in batches 0 through n.
+	batchEnds  []uint32
+	groupRoots [][32]byte
+
+	transactionCount, operationCount, transactionBytes, entryCount, settledCount, duplicateCount uint32
+}
+
+// Code defines the binary layout.
+func (l *blockLayout) Code(c *codec.Coder) {
+	l.header.Code(c)
+	l.results.Code(c)
+	codec.SliceFunc(c, &l.batchEnds, types.MaxBatchesPerBlock, c.Uint32)
+	codeRoots(c, &l.groupRoots, countNodes(l.countItems(), groupHeight))
+	for _, count := range []*uint32{&l.transactionCount, &l.operationCount, &l.transactionBytes, &l.entryCount, &l.settledCount, &l.duplicateCount} {
+		c.Uint32(count)
+	}
+	if !slices.IsSorted(l.batchEnds) {
+		c.Fail(errors.New("batch ends do not ascend"))
+	}
+}
+
+func (l *blockLayout) countItems() int { return l.getFirstItem(len(l.batchEnds)) }
+
+func (l *blockLayout) checkItemIndex(index int) error {
+	if index >= l.countItems() {
+		return fmt.Errorf("block %d has %d items, none at index %d: %w", l.header.Height, l.countItems(), index, ErrNotFound)
+	}
+	return nil
+}
+
+func (l *blockLayout) countChunks() int { return len(l.batchEnds) + 2 }
+
+// getFirstItem returns the number of items before the batch at batchIndex.
+func (l *blockLayout) getFirstItem(batchIndex int) int {
+	if batchIndex == 0 {
+		return 0
+	}
+	return int(l.batchEnds[batchIndex-1])
+}
+
+// findBatch returns the batch that holds the item at itemIndex, or the batch count.
+func (l *blockLayout) findBatch(itemIndex int) int {
+	return sort.Search(len(l.batchEnds), func(batchIndex int) bool { return int(l.batchEnds[batchIndex]) > itemIndex })
+}
+
+// findChunk returns the chunk that entryIndex falls into.
+func (l *blockLayout) findChunk(entryIndex uint32) int {
+	firstItemEntry := l.results.GetEntryIndex(0)
+	if entryIndex < firstItemEntry {
+		return 0
+	}
+	return l.findBatch(int(entryIndex-firstItemEntry)) + 1
+}

@@ -1,0 +1,191 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"marlowe.example/marrow/internal/storage/history/table"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// idsPerLookupStep is the number of keys whose cache misses overlap.
+	idsPerLookupStep = 128
+	// maxArchiveSearches bounds the concurrent requests of one search of the archive.
+	maxArchiveSearches = 32
+	// prunedIndex marks a Position whose block is not available.
+	prunedIndex = math.MaxUint32
+)
+
+// NewPrunedPosition returns the position at height for which IsPruned holds.
+func NewPrunedPosition(height uint64) Position { return Position{height, prunedIndex} }
+
+// HasOutcome reports whether a result of FindOutcomes is that of a used ID.
+func (p Position) HasOutcome() bool { return p != Position{} }
+
+// IsPruned reports whether a result of FindOutcomes is that of a used ID whose outcome
+// cannot be read. Its Height is that of a pruned block, or 0 for an inherited ID.
+func (p Position) IsPruned() bool { return p.Index == prunedIndex }
+
+// candidate is a position whose ID has the same 64-bit key as a requested one.
+type candidate struct {
+	idIndex  int
+	position Position
+}
+
+// FindOutcomes returns the item position of each ID's first outcome among the IDs on
+// the local disk, or the zero Position. Only if coverage.HasLocalIDs holds for an ID's
+// member is that the answer for all heights through coverage.Height.
+func (x *Index) FindOutcomes(ids []types.IDDigest) (positions []Position, coverage Coverage, err error) {
+	candidates, coverage, _, err := x.findLocalCandidates(ids)
+	if err == nil {
+		positions, err = x.verifyCandidates(ids, candidates)
+	}
+	return positions, coverage, err
+}
+
+// FindOutcomesWithArchive is FindOutcomes with the archived IDs too. It answers for all
+// heights through coverage.Height if coverage.IsRestArchived is set.
+func (x *Index) FindOutcomesWithArchive(ctx context.Context, ids []types.IDDigest) (positions []Position, coverage Coverage, err error) {
+	candidates, coverage, archived, err := x.findLocalCandidates(ids)
+	if err != nil {
+		return nil, coverage, err
+	}
+	archivedCandidates, err := x.findArchivedCandidates(ctx, archived, ids)
+	if err == nil {
+		positions, err = x.verifyCandidates(ids, append(candidates, archivedCandidates...))
+	}
+	return positions, coverage, err
+}
+
+func wrapLookupError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("look up IDs: %w: %w", ErrUnavailable, err)
+}
+
+// findLocalCandidates also returns the archived segments that have further IDs.
+func (x *Index) findLocalCandidates(ids []types.IDDigest) (candidates []candidate, coverage Coverage, archived []*run, _ error) {
+	keys := make([]uint64, len(ids))
+	for index := range ids {
+		keys[index] = x.manifest.hasher.hashID(&ids[index])
+	}
+	searchKeys := func(search func(keys []uint64, visit func(keyIndex int, value uint64)) error) (err error) {
+		first := 0
+		visit := func(keyIndex int, value uint64) {
+			candidates = append(candidates, candidate{first + keyIndex, unpackPosition(value)})
+		}
+		for ; first < len(keys) && err == nil; first += idsPerLookupStep {
+			err = search(keys[first:min(first+idsPerLookupStep, len(keys))], visit)
+		}
+		return err
+	}
+
+	x.startup.Wait()
+	x.indexPublished()
+	x.mutex.RLock()
+	coverage = x.coverage
+	local, archived := x.retainIDRuns()
+	_ = searchKeys(func(keys []uint64, visit func(int, uint64)) error {
+		for _, memtable := range x.memtables {
+			memtable.ids.Find(keys, visit)
+		}
+		return nil
+	})
+	x.mutex.RUnlock()
+	defer releaseRuns(local...)
+	err := searchKeys(func(keys []uint64, visit func(int, uint64)) error { return x.searchIDRuns(local, keys, visit) })
+	return candidates, coverage, archived, wrapLookupError(err)
+}
+
+// retainIDRuns returns the retained local ID runs, and the archived segments of other
+// heights. It requires mutex.
+func (x *Index) retainIDRuns() (local, archived []*run) {
+	runs := &x.manifest.runs
+	if local = slices.Clone(runs[familyIDs]); x.coverage.MissingIDHeight > 0 {
+		local = append(local, runs[familyMemberIDs]...)
+		archived = slices.DeleteFunc(slices.Clone(runs[familyArchived]), func(segment *run) bool {
+			return !x.archived.Covers(segment.heights) || x.manifest.idHeights.Covers(segment.heights)
+		})
+	}
+	for _, r := range local {
+		r.retain()
+	}
+	return local, archived
+}
+
+func (x *Index) findArchivedCandidates(ctx context.Context, segments []*run, ids []types.IDDigest) (candidates []candidate, _ error) {
+	// In key order, neighboring IDs share the nodes of a tree.
+	keys := make([]table.Record, len(ids))
+	for index := range ids {
+		keys[index] = table.Record{Key: truncateID(&ids[index]), Value: uint64(index)}
+	}
+	keys = new(table.Sorter).SortStable(keys, 0)
+	var mutex sync.Mutex
+	searches, ctx := errgroup.WithContext(ctx)
+	searches.SetLimit(maxArchiveSearches)
+	for part := range slices.Chunk(keys, idsPerLookupStep) {
+		for _, segment := range segments {
+			searches.Go(func() error {
+				found, err := x.searchArchivedSegment(ctx, segment, part)
+				mutex.Lock()
+				defer mutex.Unlock()
+				candidates = append(candidates, found...)
+				return err
+			})
+		}
+	}
+	err := searches.Wait()
+	return candidates, wrapLookupError(err)
+}
+
+// searchArchivedSegment takes keys whose values are the indexes of their IDs.
+func (x *Index) searchArchivedSegment(ctx context.Context, segment *run, keys []table.Record) (candidates []candidate, _ error) {
+	cursor := x.newReader(ctx, segment).NewTreeCursor(segment.sortedIDs)
+	for _, key := range keys {
+		for hasRow := cursor.Seek(key.Key, 0); hasRow && cursor.Row().Key == key.Key; hasRow = cursor.Step(table.Forward) {
+			candidates = append(candidates, candidate{int(key.Value), unpackPosition(cursor.Row().Position)})
+		}
+	}
+	return candidates, x.checkDamage(cursor.Err(), segment)
+}
+
+// verifyCandidates compares the candidates with the items in the blocks, so that
+// neither a hash collision nor a stale record gives a wrong outcome. A candidate in a
+// pruned block counts as a use of the ID.
+func (x *Index) verifyCandidates(ids []types.IDDigest, candidates []candidate) ([]Position, error) {
+	positions, reader := make([]Position, len(ids)), blockReader{index: x}
+	if inherited := x.options.InheritedIDs; inherited != nil {
+		indexes, err := inherited.FindUsed(ids)
+		if err != nil {
+			return nil, wrapLookupError(err)
+		}
+		for _, index := range indexes {
+			positions[index] = NewPrunedPosition(0)
+		}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return a.position.Compare(b.position) })
+	for _, next := range candidates {
+		if positions[next.idIndex].HasOutcome() {
+			continue
+		}
+		item, err := reader.readItem(next.position)
+		switch {
+		case errors.Is(err, ErrPruned):
+			positions[next.idIndex] = NewPrunedPosition(next.position.Height)
+		case errors.Is(err, ErrNotFound):
+		case err != nil:
+			return nil, err
+		case item.Outcome != types.OutcomeDuplicate && item.Digest() == ids[next.idIndex]:
+			positions[next.idIndex] = next.position
+		}
+	}
+	return positions, nil
+}

@@ -1,0 +1,108 @@
+package history
+
+import (
+	"errors"
+	"os"
+	"slices"
+
+	"marlowe.example/marrow/internal/storage/archive"
+	"marlowe.example/marrow/internal/storage/history/table"
+)
+
+// yieldsPerNestedMerge makes a merge look for other due merges after every 16 MiB.
+const yieldsPerNestedMerge = 64
+
+// newMerger returns a task step that performs one due merge in families. A merge can
+// take days, so it runs the merges that become due meanwhile from its yield function.
+func (x *Index) newMerger(families ...family) func() (bool, error) {
+	pace, yieldCount := x.newPacedYield(), 0
+	var runStep func() (bool, error)
+	yield := func() error {
+		yieldCount++
+		for isDue := yieldCount%yieldsPerNestedMerge == 0; isDue; {
+			isDue, _ = x.runLoggedStep(task{failureMessage: "cannot merge history index tables", runStep: runStep})
+		}
+		return pace()
+	}
+	runStep = func() (bool, error) {
+		for _, kind := range families {
+			if inputs := x.reserveMergeInputs(kind); inputs != nil {
+				return true, errors.Join(x.mergeRuns(kind, inputs, yield), x.commitManifest())
+			}
+		}
+		return false, nil
+	}
+	return runStep
+}
+
+func (x *Index) reserveMergeInputs(kind family) []*run {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	inputs := x.selectMergeInputs(kind)
+	for _, input := range inputs {
+		input.isMerging = true
+	}
+	return inputs
+}
+
+// mergeRuns replaces the reserved inputs with one run.
+func (x *Index) mergeRuns(kind family, inputs []*run, yield func() error) error {
+	merged, err := x.writeMerged(kind, inputs, yield)
+	isListed := false
+	x.editManifest(func() {
+		isListed = err == nil
+		for _, input := range inputs {
+			// An input can be pruned or discarded during the merge.
+			input.isMerging, isListed = false, isListed && slices.Contains(x.manifest.runs[kind], input)
+		}
+		if isListed {
+			x.dropRuns(kind, func(listed *run) bool { return slices.Contains(inputs, listed) })
+			x.insertRun(kind, merged)
+		}
+	})
+	if err == nil && !isListed {
+		x.removeUnlisted(merged)
+	}
+	return x.checkDamage(err, inputs...)
+}
+
+// writeMerged returns a new run of the family kind with the content of inputs.
+func (x *Index) writeMerged(kind family, inputs []*run, yield func() error) (*run, error) {
+	heights, readers := inputs[0].heights, make([]table.Reader, len(inputs))
+	for index, input := range inputs {
+		if heights = heights.Extend(input.heights); input.file == nil {
+			blob := x.getMergeArchive().NewBlobReader(x.lifetime, input.blob)
+			blob.IsSequential, readers[index].File = true, blob
+			continue
+		}
+		// The run's own descriptor has no readahead.
+		file, err := x.openFile(input, true)
+		if errors.Is(err, os.ErrNotExist) {
+			x.discardRun(input, err)
+		}
+		if err != nil {
+			return nil, err
+		}
+		defer file.Release()
+		readers[index] = file.Reader
+	}
+	switch kind {
+	case familySegments, familyIDLists:
+		return x.writeRun(heights, yield, newSegmentMerge(inputs, readers))
+	case familyArchived:
+		return x.uploadRun(heights, yield, newSegmentMerge(inputs, readers))
+	}
+	merge := table.Merge{RecordCount: countIDs(inputs)}
+	for index, input := range inputs {
+		merge.Inputs = append(merge.Inputs, readers[index].NewCursor(input.hashedIDs.Extent))
+	}
+	return x.writeRun(heights, yield, newIDMerge(merge))
+}
+
+// getMergeArchive retries failed requests, unless the index is deterministic and so must not sleep.
+func (x *Index) getMergeArchive() *archive.Archive {
+	if x.options.Random != nil {
+		return x.options.Archive
+	}
+	return x.options.Archive.WithRetries()
+}

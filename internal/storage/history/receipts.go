@@ -1,0 +1,155 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+
+	"marlowe.example/marrow/internal/base/crypto/merkle"
+	"marlowe.example/marrow/types"
+)
+
+// Outcome is an item with the proof of its outcome. Item and Finality alias
+// shared memory and must not be modified.
+type Outcome struct {
+	Position Position
+	Slot     uint64
+	Item     types.RawItem
+	Code     types.Outcome
+	Leaf     types.Hash
+	Path     [][32]byte
+	Finality *types.FinalityProof
+}
+
+// ReadOutcomes returns the outcomes at item positions that FindOutcomes gave.
+// Outcomes of one block share their Finality pointer.
+func (x *Index) ReadOutcomes(positions []Position) ([]Outcome, error) {
+	order := make([]int, len(positions))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortFunc(order, func(a, b int) int { return positions[a].Compare(positions[b]) })
+	outcomes, reader := make([]Outcome, len(positions)), outcomeReader{blockReader: blockReader{index: x}}
+	for _, index := range order {
+		var err error
+		if outcomes[index], err = reader.readOutcome(positions[index]); err != nil {
+			return nil, err
+		}
+	}
+	return outcomes, nil
+}
+
+// ReadReceipts is ReadOutcomes in the form of receipts, with Finality but no Eras.
+func (x *Index) ReadReceipts(positions []Position) ([]*types.Receipt, error) {
+	outcomes, err := x.ReadOutcomes(positions)
+	if err != nil {
+		return nil, err
+	}
+	receipts := make([]*types.Receipt, len(outcomes))
+	for index, outcome := range outcomes {
+		item := types.BlockItem{RawItem: outcome.Item, Index: int(outcome.Position.Index), Outcome: outcome.Code}
+		receipts[index] = types.NewReceipt(x.genesis, outcome.Finality.ProvenHeader(), &item, outcome.Path)
+		receipts[index].Finality = outcome.Finality
+	}
+	return receipts, nil
+}
+
+// outcomeReader caches what the proofs of neighboring items share.
+type outcomeReader struct {
+	blockReader
+	finality *types.FinalityProof
+	// For a block that is not in memory, upperTree has the group roots as leaves.
+	// subtree has subtreeItems as leaves, and upperPath continues its paths.
+	upperTree, subtree *merkle.Tree
+	subtreeItems       []types.BlockItem
+	upperPath          [][32]byte
+}
+
+func (r *outcomeReader) readOutcome(position Position) (Outcome, error) {
+	if err := r.seekProof(position.Height); err != nil {
+		return Outcome{}, err
+	}
+	outcome := Outcome{Position: position, Slot: r.layout.header.Slot, Finality: r.finality}
+	item, err := r.proveItem(&outcome)
+	if err != nil {
+		return Outcome{}, err
+	}
+	if item.Outcome == types.OutcomeDuplicate {
+		return Outcome{}, fmt.Errorf("block %d has no outcome at item index %d: %w", position.Height, position.Index, ErrNotFound)
+	}
+	outcome.Item, outcome.Code = item.RawItem, item.Outcome
+	return outcome, nil
+}
+
+func (r *outcomeReader) seekProof(height uint64) (err error) {
+	if r.finality != nil && r.layout.header.Height == height {
+		return nil
+	}
+	if err := r.seekBlock(height); err != nil {
+		return err
+	}
+	if r.recent != nil {
+		r.finality = r.recent.Proof
+		return nil
+	}
+	if r.finality, err = r.index.source.ReadFinalityProof(height); err != nil {
+		return r.index.explainFailure(height, err)
+	}
+	r.upperTree, r.subtree = merkle.Build(r.layout.groupRoots), nil
+	return nil
+}
+
+// proveItem returns the item at outcome.Position, and sets the leaf and the path.
+func (r *outcomeReader) proveItem(outcome *Outcome) (types.BlockItem, error) {
+	index := int(outcome.Position.Index)
+	if err := r.layout.checkItemIndex(index); err != nil {
+		return types.BlockItem{}, err
+	}
+	if r.recent != nil {
+		tree := r.recent.Result.Outcomes
+		outcome.Leaf, outcome.Path = tree.Leaf(index), tree.Path(index)
+		return r.readItem(outcome.Position)
+	}
+	leafIndex := index % subtreeLeaves
+	if err := r.loadSubtree(index - leafIndex); err != nil {
+		return types.BlockItem{}, err
+	}
+	outcome.Leaf, outcome.Path = r.subtree.Leaf(leafIndex), r.buildPath(leafIndex)
+	return r.subtreeItems[leafIndex], nil
+}
+
+func (r *outcomeReader) buildPath(leafIndex int) [][32]byte {
+	return joinPaths(r.subtree.Path(leafIndex), subtreeHeight, r.upperPath)
+}
+
+// joinPaths continues lower with upper, which starts lowerHeight levels above it.
+// The last subtree of a level can be shallower, and is then paired with zeros.
+func joinPaths(lower [][32]byte, lowerHeight int, upper [][32]byte) [][32]byte {
+	if len(upper) == 0 {
+		return lower
+	}
+	return slices.Concat(lower, make([][32]byte, lowerHeight-len(lower)), upper)
+}
+
+// loadSubtree rebuilds the subtree that starts at firstItem from the stored batches,
+// and verifies it against the finalized header.
+func (r *outcomeReader) loadSubtree(firstItem int) error {
+	if r.subtree != nil && r.subtreeItems[0].Index == firstItem {
+		return nil
+	}
+	height, itemCount := r.layout.header.Height, r.layout.countItems()
+	leaves := make([][32]byte, min(subtreeLeaves, itemCount-firstItem))
+	r.subtree, r.subtreeItems = nil, slices.Grow(r.subtreeItems[:0], len(leaves))
+	for index := range leaves {
+		item, err := r.readItem(Position{height, uint32(firstItem + index)})
+		if err != nil {
+			return err
+		}
+		leaves[index], r.subtreeItems = item.HashOutcome(r.finality.ProvenHeader().Rules(), item.Outcome), append(r.subtreeItems, item)
+	}
+	groupPath := merkle.Build(r.group.subtreeRoots).Path(firstItem % groupItems / subtreeLeaves)
+	r.subtree, r.upperPath = merkle.Build(leaves), joinPaths(groupPath, groupHeight-subtreeHeight, r.upperTree.Path(r.groupIndex))
+	if !merkle.VerifyPath(r.finality.ProvenHeader().OutcomeRoot, leaves[0], firstItem, itemCount, r.buildPath(0)) {
+		return r.index.explainFailure(height, fmt.Errorf("items from index %d do not match the outcome root", firstItem))
+	}
+	return nil
+}

@@ -1,0 +1,169 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/storage/archive"
+	"marlowe.example/marrow/internal/storage/history/table"
+	"marlowe.example/marrow/internal/storage/recordlog"
+)
+
+// recoverFiles loads the manifest and reconciles it with the directory and the store.
+func (x *Index) recoverFiles() error {
+	if err := recordlog.MakeDirectory(x.fs, x.directory); err != nil {
+		return err
+	}
+	unlisted, err := x.fs.List(x.directory)
+	if err == nil {
+		x.manifest, err = x.loadManifest()
+	}
+	if err != nil {
+		return err
+	}
+	verifiedHeight := x.findVerifiedHeight()
+	x.editManifest(func() {
+		x.dropHeightsAbove(verifiedHeight)
+		x.dropSegmentsWithoutIDs()
+	})
+	for _, listed := range slices.Concat(x.manifest.runs[:familyArchived]...) {
+		unlisted = slices.DeleteFunc(unlisted, func(name string) bool { return name == formatTableName(listed.fileID) })
+		// Other errors, such as too many open files, are temporary.
+		if err := x.openRun(listed); errors.Is(err, os.ErrNotExist) || x.isUnreadable(listed, err) {
+			x.discardRun(listed, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	slices.Sort(unlisted)
+	for _, name := range unlisted {
+		if strings.HasSuffix(name, tableSuffix) {
+			x.removeFile(name)
+		}
+	}
+	return nil
+}
+
+// loadManifest returns the first intact copy of the manifest, or else an empty one.
+// It refuses a newer version, whose IDs of pruned blocks may be irreplaceable.
+func (x *Index) loadManifest() (*manifest, error) {
+	genesisHash := x.genesis.Hash()
+	for _, name := range manifestNames {
+		encoded, err := recordlog.ReadFile(x.fs, x.joinPath(name), manifestFormat)
+		stored := new(manifest)
+		switch {
+		case errors.Is(err, os.ErrNotExist):
+			continue
+		case err == nil:
+			err = codec.Decode(encoded, stored)
+		case !errors.Is(err, recordlog.ErrDamaged):
+			return nil, err
+		}
+		if err == nil && stored.genesisHash != genesisHash {
+			err = fmt.Errorf("manifest has genesis hash %v, expected %v", stored.genesisHash, genesisHash)
+		}
+		if err == nil {
+			return stored, nil
+		}
+		x.options.Logger.Warn("a manifest of the history index is unusable", "name", name, "error", err)
+	}
+	return &manifest{genesisHash: genesisHash, hasher: idHasher{x.drawRandom(), x.drawRandom()}}, nil
+}
+
+// findVerifiedHeight returns the height up to which the index describes the store's
+// blocks. The hash chain vouches for everything below a segment whose last block matches.
+func (x *Index) findVerifiedHeight() uint64 {
+	// A migrated manifest has no segments to compare.
+	fallbackHeight := x.coverage.Height
+	for _, segment := range slices.Backward(x.manifest.runs[familySegments]) {
+		// Blocks are pruned only after their IDs were indexed from the same store.
+		fallbackHeight = min(fallbackHeight, x.coverage.PrunedHeight)
+		if header, err := x.source.ReadHeader(segment.heights.Last); err == nil && header.Hash() == segment.lastHash {
+			return max(segment.heights.Last, fallbackHeight)
+		} else if err == nil {
+			fallbackHeight = 0
+		}
+	}
+	return fallbackHeight
+}
+
+// isUnreadable reports whether err shows that r has damage that parity cannot repair. An
+// I/O error can be temporary, so it counts only if the store has the blocks to rebuild r.
+func (x *Index) isUnreadable(r *run, err error) bool {
+	failure, isReadError := errors.AsType[*table.ReadError](err)
+	if !isReadError || failure.FileID != r.fileID {
+		return false
+	}
+	return errors.Is(err, recordlog.ErrDamaged) || r.hashedIDs.RecordCount == 0 || r.heights.First > x.source.PrunedHeight()
+}
+
+// checkDamage returns err, after it has started the repair of those of runs that err concerns.
+func (x *Index) checkDamage(err error, runs ...*run) error {
+	if err == nil {
+		return nil
+	}
+	for _, r := range runs {
+		switch {
+		case r.file != nil && x.isUnreadable(r, err):
+			x.discardRun(r, err)
+		case r.file == nil && errors.Is(err, archive.ErrDamaged):
+			x.setSuspect(r, true)
+		}
+	}
+	return err
+}
+
+// discardRun drops a damaged run, so that its heights are indexed again.
+func (x *Index) discardRun(damaged *run, cause error) {
+	x.options.Logger.Warn("a history index file is unreadable; rebuilding it from the blocks",
+		"first_height", damaged.heights.First, "last_height", damaged.heights.Last, "error", cause)
+	x.editManifest(func() {
+		for kind := range familyCount {
+			if slices.Contains(x.manifest.runs[kind], damaged) {
+				x.dropRunAndHeights(kind, damaged)
+			}
+		}
+		x.dropSegmentsWithoutIDs()
+	})
+}
+
+// dropRunAndHeights drops a run whose content no other run replaces. It is called within editManifest.
+func (x *Index) dropRunAndHeights(kind family, dropped *run) {
+	x.dropRuns(kind, func(listed *run) bool { return listed == dropped })
+	if kind.isHashed() {
+		x.forgetIDHeights(kind, dropped.heights)
+	}
+}
+
+func (x *Index) setSuspect(segment *run, isSuspect bool) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	segment.isSuspect = isSuspect
+	x.wakeTasks()
+}
+
+// checkSuspectSegment discards an archived segment if it is still damaged while the
+// archive serves intact blocks, from which it is then rebuilt.
+func (x *Index) checkSuspectSegment() (hasProgress bool, _ error) {
+	x.mutex.RLock()
+	suspects := slices.DeleteFunc(slices.Clone(x.manifest.runs[familyArchived]), func(segment *run) bool { return !segment.isSuspect })
+	x.mutex.RUnlock()
+	if len(suspects) == 0 {
+		return false, nil
+	}
+	segment := suspects[0]
+	damage := x.options.Archive.CheckBlob(x.lifetime, segment.blob)
+	if !errors.Is(damage, archive.ErrDamaged) {
+		x.setSuspect(segment, damage != nil)
+		return true, damage
+	}
+	if _, err := x.readArchivedBlock(segment.heights.Last); err != nil {
+		return false, err
+	}
+	x.discardRun(segment, damage)
+	return true, nil
+}

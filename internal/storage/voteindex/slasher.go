@@ -1,0 +1,201 @@
+// Package voteindex detects and proves conflicting votes (rules 15 to 20), and
+// analyzes forks (claim 3). It indexes only votes that its caller has verified.
+package voteindex
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/storage/recordlog"
+	"marlowe.example/marrow/types"
+)
+
+// The files of a slasher. The manifest and the pages are derived from the votes.
+const (
+	votesName    = "votes"
+	pendingName  = "pending"
+	manifestName = "index-manifest"
+	pagesName    = "index-pages"
+
+	votesVersion   = 1
+	pendingVersion = 1
+	indexVersion   = 2
+)
+
+// Origin tells what is known about the link of an aggregate.
+type Origin uint8
+
+const (
+	// Unsolicited votes are stray votes, unless the index knows their link's permit.
+	Unsolicited Origin = iota
+	// Permitted votes are for a link that has a permit or a certificate.
+	Permitted
+	// Recorded votes are in a block or in evidence, so they need no forwarding
+	// and no quota.
+	Recorded
+)
+
+// Slasher is one node's vote log, vote index, evidence pool and stray votes. It
+// is not safe for concurrent use.
+type Slasher struct {
+	fs        vfs.FS
+	directory string
+	logger    *slog.Logger
+
+	votes  *Log
+	index  *voteIndex
+	blocks blockCoverage
+
+	manifest                                *recordlog.Log
+	checkpointCount                         uint64
+	uncheckpointedCount, checkpointInterval int
+
+	pendingLog *recordlog.Log
+	pool       evidencePool
+	strays     strayVotes
+	// pending is the result of CommitPending, or nil after a change.
+	pending            *Pending
+	hasUnsyncedPending bool
+}
+
+// Open opens or creates the slasher in directory. It skips damaged records and
+// rebuilds an index that is damaged or has another version. hasDeposit is as for
+// SetDeposits.
+func Open(fs vfs.FS, directory string, scheme bls.Scheme, logger *slog.Logger, hasDeposit func(types.NodeID) bool) (*Slasher, error) {
+	s := &Slasher{
+		fs: fs, directory: directory, logger: logger, votes: new(Log), checkpointInterval: defaultCheckpointInterval,
+		pool: evidencePool{scheme: scheme, hasDeposit: hasDeposit}, strays: newStrayVotes(),
+	}
+	if err := s.openFiles(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open slasher in %s: %w", directory, err), s.Close())
+	}
+	return s, nil
+}
+
+func (s *Slasher) openFiles() (err error) {
+	if err = recordlog.MakeDirectory(s.fs, s.directory); err != nil {
+		return err
+	}
+	if s.votes.file, err = s.openFile(votesName, votesVersion); err != nil {
+		return err
+	}
+	if err = s.openPending(); err != nil {
+		return err
+	}
+	if err = s.openIndex(); errors.Is(err, recordlog.ErrDamaged) || errors.Is(err, recordlog.ErrFormatMismatch) {
+		return s.rebuildIndex(err)
+	}
+	return err
+}
+
+func (s *Slasher) getPath(name string) string { return s.fs.PathJoin(s.directory, name+".log") }
+
+func (s *Slasher) openFile(name string, version uint32) (*recordlog.Log, error) {
+	return recordlog.Open(s.fs, s.getPath(name), recordlog.Format{Name: "slasher-" + name, Version: version}, nil)
+}
+
+// Votes returns the vote log.
+func (s *Slasher) Votes() *Log { return s.votes }
+
+// AddVotes checks and stores verified votes, and pools the evidence of any
+// offense. An error other than ErrQuotaExceeded is a storage failure.
+func (s *Slasher) AddVotes(votes types.Aggregate, origin Origin) error {
+	return s.retryAfterRebuild(func() error { return s.addVotesOnce(&votes, origin, "") })
+}
+
+// AddClientVotes is AddVotes for Unsolicited votes, under the quotas of client.
+func (s *Slasher) AddClientVotes(votes types.Aggregate, client string) error {
+	return s.retryAfterRebuild(func() error { return s.addVotesOnce(&votes, Unsolicited, client) })
+}
+
+// retryAfterRebuild calls useIndex again after a rebuild if it finds the index damaged.
+func (s *Slasher) retryAfterRebuild(useIndex func() error) error {
+	err := useIndex()
+	if errors.Is(err, recordlog.ErrDamaged) {
+		if err = s.rebuildIndex(err); err == nil {
+			err = useIndex()
+		}
+	}
+	return err
+}
+
+func (s *Slasher) addVotesOnce(votes *types.Aggregate, origin Origin, client string) error {
+	found, err := s.index.inspectVotes(votes)
+	if err != nil {
+		return err
+	}
+	if err := s.retireStrayVotes(votes, origin); err != nil {
+		return err
+	}
+	if len(found.newSigners) == 0 && (origin != Permitted || found.isRoundCertified) {
+		return nil
+	}
+	if origin == Unsolicited && !found.isLinkCertified {
+		if isAdmitted, err := s.admitStrayVotes(found, client); !isAdmitted {
+			return err
+		}
+	}
+	location, err := s.votes.appendRecord(&voteRecord{hasPermit: origin == Permitted, votes: *votes})
+	if err != nil {
+		return err
+	}
+	return s.indexVotes(found, origin == Permitted, location)
+}
+
+// indexVotes applies one record of the vote log, new or replayed.
+func (s *Slasher) indexVotes(found *finding, hasPermit bool, location recordlog.Location) error {
+	for _, evidence := range found.evidence {
+		if err := s.poolEvidence(evidence); err != nil {
+			return err
+		}
+	}
+	if err := s.index.insertVotes(found, hasPermit, location); err != nil {
+		return err
+	}
+	if s.uncheckpointedCount++; s.uncheckpointedCount >= s.checkpointInterval {
+		return s.writeCheckpoint(location.End())
+	}
+	return nil
+}
+
+// AddEvidence pools a verified record, if it names a new offender, and indexes
+// its halves.
+func (s *Slasher) AddEvidence(evidence types.Evidence) error {
+	if len(s.pool.filterUnconvicted(evidence.Offenders())) == 0 {
+		return nil
+	}
+	if err := s.poolEvidence(evidence); err != nil {
+		return err
+	}
+	if err := s.AddVotes(evidence.First, Recorded); err != nil {
+		return err
+	}
+	return s.AddVotes(evidence.Second, Recorded)
+}
+
+// Sync makes everything that was added durable.
+func (s *Slasher) Sync() error { return errors.Join(s.votes.syncFile(), s.pendingLog.Sync()) }
+
+// Close closes the files without a Sync.
+func (s *Slasher) Close() error {
+	s.votes.mutex.Lock()
+	defer s.votes.mutex.Unlock()
+	files := []*recordlog.Log{s.votes.file, s.pendingLog, s.manifest}
+	if s.index != nil {
+		files = append(files, s.index.pages.log)
+	}
+	return closeFiles(files...)
+}
+
+func closeFiles(files ...*recordlog.Log) (err error) {
+	for _, file := range files {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	return err
+}

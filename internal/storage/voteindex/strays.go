@@ -1,0 +1,116 @@
+package voteindex
+
+import (
+	"slices"
+
+	"marlowe.example/marrow/types"
+)
+
+// queuedVotes count against QueuedVoteQuota of their first signer.
+type queuedVotes struct {
+	types.Aggregate
+	charge
+}
+
+// strayVotes is the state of rule 17.
+type strayVotes struct {
+	// queues hold the votes that no block records yet, by first signer.
+	queues map[types.NodeID][]queuedVotes
+	// queuesByLink names the queues that may hold votes for a link.
+	queuesByLink map[types.Link]types.Bitmap
+	// charges count against each key's StrayVoteQuota.
+	charges map[types.NodeID][]charge
+}
+
+func newStrayVotes() strayVotes {
+	return strayVotes{map[types.NodeID][]queuedVotes{}, map[types.Link]types.Bitmap{}, map[types.NodeID][]charge{}}
+}
+
+func (v *strayVotes) enqueueVotes(votes *types.Aggregate, chargedKeys types.Bitmap, client string) {
+	owner, charged := GetFirstSigner(votes), charge{votes.Link.Target.Round, client}
+	v.queues[owner] = append(v.queues[owner], queuedVotes{*votes, charged})
+	v.queuesByLink[votes.Link] = addSigners(v.queuesByLink[votes.Link], types.NewBitmap(owner))
+	for key := range chargedKeys.All() {
+		v.charges[key] = append(v.charges[key], charged)
+	}
+}
+
+// ListStrayVotes returns up to limit of the votes that wait for a block: the oldest of
+// each validator, in round-robin order.
+func (s *Slasher) ListStrayVotes(limit int) (votes []types.Aggregate) {
+	for _, queued := range TakeRoundRobin(s.strays.queues, s.blocks.tip*MaxForwardedVotes, limit) {
+		votes = append(votes, queued.Aggregate)
+	}
+	return votes
+}
+
+// HasStrayVotes reports whether a vote for link waits for a block.
+func (s *Slasher) HasStrayVotes(link types.Link) bool { return len(s.strays.queuesByLink[link]) > 0 }
+
+// CountStrayVotes returns the number of waiting votes whose first signer is key.
+func (s *Slasher) CountStrayVotes(key types.NodeID) int { return len(s.strays.queues[key]) }
+
+// removeVotes dequeues the votes of owner that pass isObsolete.
+func (v *strayVotes) removeVotes(owner types.NodeID, isObsolete func(*types.Aggregate) bool) {
+	removedLinks := map[types.Link]bool{}
+	v.queues[owner] = slices.DeleteFunc(v.queues[owner], func(queued queuedVotes) bool {
+		if !isObsolete(&queued.Aggregate) {
+			return false
+		}
+		removedLinks[queued.Link] = true
+		return true
+	})
+	for index := range v.queues[owner] {
+		delete(removedLinks, v.queues[owner][index].Link)
+	}
+	for link := range removedLinks {
+		if v.queuesByLink[link] = v.queuesByLink[link].Subtract(types.NewBitmap(owner)); len(v.queuesByLink[link]) == 0 {
+			delete(v.queuesByLink, link)
+		}
+	}
+	if len(v.queues[owner]) == 0 {
+		delete(v.queues, owner)
+	}
+}
+
+// admitStrayVotes applies the quota, after the conflict check, and queues the
+// votes for forwarding. It reports whether they are to be stored.
+func (s *Slasher) admitStrayVotes(found *finding, client string) (bool, error) {
+	unconvicted := s.pool.filterUnconvicted(found.newSigners)
+	isOffense := HasOverlap(unconvicted, found.offenders)
+	innocent := unconvicted.Subtract(found.offenders)
+	if len(innocent) == 0 {
+		return isOffense, nil
+	}
+	record := pendingRecord{kind: strayQueued, votes: *found.votes, client: client}
+	hasRoom := found.isRoundCertified && isBelowQuota(s.strays.queues[GetFirstSigner(found.votes)], client, QueuedVoteQuota)
+	if !found.isRoundCertified {
+		for key := range innocent.All() {
+			hasQuota, err := s.checkQuota(key, client)
+			if err != nil {
+				return false, err
+			}
+			if hasQuota {
+				record.chargedKeys.Add(key)
+			}
+		}
+	}
+	if !hasRoom && len(record.chargedKeys) == 0 && !isOffense {
+		return false, ErrQuotaExceeded
+	}
+	err := s.appendPending(&record)
+	return err == nil, err
+}
+
+// retireStrayVotes ends the forwarding of votes that are now recorded, or whose
+// link turned out to have a permit.
+func (s *Slasher) retireStrayVotes(votes *types.Aggregate, origin Origin) error {
+	switch {
+	case origin == Unsolicited || len(s.strays.queuesByLink[votes.Link]) == 0:
+		return nil
+	case origin == Permitted:
+		return s.appendPending(&pendingRecord{kind: strayPermitted, votes: *votes})
+	default:
+		return s.appendPending(&pendingRecord{kind: strayRecorded, votes: *votes})
+	}
+}

@@ -1,0 +1,214 @@
+package check
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/testing/lab/record"
+)
+
+const (
+	ticksPerSlot = 20
+	// quorumRatio is two thirds, less the rounding error of a float.
+	quorumRatio = 2.0/3 - 1e-9
+	// A link with more loss, or with a delay above a slot divided by maxDelayDivisor, counts as blocked.
+	maxLossRatio    = 0.1
+	maxDelayDivisor = 10
+	// maxDialDuration after its start, a node counts as connected whatever it reports,
+	// so that a wrong status or a failure to dial cannot excuse a stall.
+	maxDialDuration = 20 * time.Second
+	// disconnected is the component of a node that is down or has no path to a quorum.
+	disconnected = -1
+)
+
+// period is a time range of constant connectivity.
+type period struct {
+	begin, end record.Time
+	// components identifies, by node, a connected group whose keys hold two thirds of the stake.
+	components []int32
+	// states are the nodes' last reported states.
+	states []client.State
+	// hasQuorum is true if some component meets the precondition of promise 5.
+	hasQuorum bool
+}
+
+// nodeLog is one node's samples and process events, in time order.
+type nodeLog struct {
+	samples []record.StatusSample
+	events  []record.ProcessEvent
+}
+
+func (h *history) buildNodeLogs() []nodeLog {
+	logs := make([]nodeLog, len(h.nodes))
+	for _, sample := range h.statuses {
+		logs[sample.Node].samples = append(logs[sample.Node].samples, sample)
+	}
+	for _, event := range h.processEvents {
+		logs[event.Node].events = append(logs[event.Node].events, event)
+	}
+	return logs
+}
+
+func stopsProcess(event record.ProcessEvent) bool {
+	return event.State != record.ProcessStarted && event.State != record.ProcessResumed
+}
+
+// isStoppedThroughout reports whether the process was dead or paused from begin to end.
+func (l *nodeLog) isStoppedThroughout(begin, end record.Time) bool {
+	next := sort.Search(len(l.events), func(index int) bool { return l.events[index].Time > begin })
+	return next > 0 && stopsProcess(l.events[next-1]) && (next == len(l.events) || l.events[next].Time > end)
+}
+
+// nodeCursor consumes a nodeLog as time advances.
+type nodeCursor struct {
+	nodeLog
+	lastSample record.StatusSample
+	state      client.State
+	isStopped  bool
+	// isDialing is true from a process start until the node reports connections to a quorum.
+	isDialing bool
+	startedAt record.Time
+}
+
+func reportsQuorum(sample record.StatusSample) bool {
+	return sample.Status != nil && sample.Status.ConnectedStakeRatio >= quorumRatio
+}
+
+func (n *nodeCursor) advanceTo(instant record.Time) {
+	for ; len(n.samples) > 0 && n.samples[0].Answered <= instant; n.samples = n.samples[1:] {
+		if n.lastSample = n.samples[0]; n.lastSample.Status != nil {
+			n.state, n.isDialing = n.lastSample.Status.State, n.isDialing && !reportsQuorum(n.lastSample)
+		}
+	}
+	for ; len(n.events) > 0 && n.events[0].Time <= instant; n.events = n.events[1:] {
+		if n.isStopped = stopsProcess(n.events[0]); n.events[0].State == record.ProcessStarted {
+			n.state, n.isDialing, n.startedAt = client.StateRecovering, true, n.events[0].Time
+		}
+	}
+}
+
+// isNodeUp trusts the fault timeline if there is one. Otherwise the samples before
+// and after the cursor must both report a quorum, and be close enough to exclude a pause.
+func (h *history) isNodeUp(n *nodeCursor, instant record.Time) bool {
+	if n.state == client.StateHalted {
+		return false
+	}
+	if h.hasFaultTimeline {
+		return !n.isStopped && (!n.isDialing || instant.Sub(n.startedAt) > maxDialDuration)
+	}
+	return len(n.samples) > 0 && reportsQuorum(n.lastSample) && reportsQuorum(n.samples[0]) && n.samples[0].Answered.Sub(n.lastSample.Answered) <= 3*h.slot/2
+}
+
+// buildConnectivity samples the network ticksPerSlot times per slot, and merges equal ticks.
+func (c *checker) buildConnectivity() (periods []period) {
+	cursors, isObserved := make([]nodeCursor, len(c.nodes)), make([]bool, len(c.nodes))
+	for node, log := range c.buildNodeLogs() {
+		cursors[node], isObserved[node] = nodeCursor{nodeLog: log}, c.hasFaultTimeline || len(log.samples) > 0
+	}
+	var table *stakeTable
+	for instant, tick := c.start, c.slot/ticksPerSlot; instant < c.finish; instant = instant.Add(tick) {
+		next := period{begin: instant, end: min(instant.Add(tick), c.finish), states: make([]client.State, len(c.nodes))}
+		isUp := make([]bool, len(c.nodes))
+		for node := range cursors {
+			cursors[node].advanceTo(instant)
+			next.states[node], isUp[node] = cursors[node].state, c.isNodeUp(&cursors[node], instant)
+		}
+		blockingFaults := c.applyFaults(instant, isUp)
+		next.components = findComponents(isUp, blockingFaults)
+		if set := c.findVotingSet(c.findTip(instant)); table == nil || table.set != set {
+			table = c.newStakeTable(set, isObserved)
+			c.liveness.recordMaximum("observed_stake_percent", float64(int(100*float64(table.totalStake)/float64(set.totalStake))))
+		}
+		table.evaluatePeriod(&next)
+		if last := len(periods) - 1; last >= 0 && periods[last].hasQuorum == next.hasQuorum &&
+			slices.Equal(periods[last].components, next.components) && slices.Equal(periods[last].states, next.states) {
+			periods[last].end = next.end
+		} else {
+			periods = append(periods, next)
+		}
+	}
+	return periods
+}
+
+// applyFaults clears isUp for the nodes that cannot vote at instant, and returns the faults that block links.
+func (h *history) applyFaults(instant record.Time, isUp []bool) (blockingFaults []record.Fault) {
+	for _, fault := range h.faults {
+		isSevere := fault.LossRatio > maxLossRatio || time.Duration(fault.DelayMilliseconds)*time.Millisecond > h.slot/maxDelayDivisor
+		clockOffset := time.Duration(fault.ClockOffsetMilliseconds) * time.Millisecond
+		switch {
+		case instant < fault.Begin || instant >= fault.End:
+		case fault.Action == record.ActionPartition || isSevere:
+			blockingFaults = append(blockingFaults, fault)
+		case fault.Action.IsAnyOf(record.ActionFillDisk, record.ActionMisbehave) || clockOffset.Abs() > h.slot/4:
+			for _, node := range fault.Nodes {
+				isUp[node] = false
+			}
+		}
+	}
+	return blockingFaults
+}
+
+// findComponents labels the connected components of the nodes that are up, over
+// the links that no fault blocks in either direction.
+func findComponents(isUp []bool, blockingFaults []record.Fault) []int32 {
+	const targetSide, peerSide = 1, 2
+	sides := make([]byte, len(isUp)*len(blockingFaults))
+	getSides := func(node int) []byte { return sides[node*len(blockingFaults):][:len(blockingFaults)] }
+	for index, fault := range blockingFaults {
+		for _, node := range fault.Nodes {
+			getSides(node)[index] |= targetSide
+		}
+		for _, node := range fault.Peers {
+			getSides(node)[index] |= peerSide
+		}
+	}
+	isLinked := func(a, b int) bool {
+		for index, side := range getSides(a) {
+			if other := getSides(b)[index]; side != 0 && other != 0 && side|other == targetSide|peerSide {
+				return false
+			}
+		}
+		return true
+	}
+	components, unvisited := make([]int32, len(isUp)), make([]int, 0, len(isUp))
+	for node := range isUp {
+		if components[node] = disconnected; isUp[node] {
+			unvisited = append(unvisited, node)
+		}
+	}
+	for label := int32(0); len(unvisited) > 0; label++ {
+		queue := []int{unvisited[0]}
+		for unvisited = unvisited[1:]; len(queue) > 0; queue = queue[1:] {
+			components[queue[0]] = label
+			remaining := unvisited[:0]
+			for _, node := range unvisited {
+				if isLinked(queue[0], node) {
+					queue = append(queue, node)
+				} else {
+					remaining = append(remaining, node)
+				}
+			}
+			unvisited = remaining
+		}
+	}
+	return components
+}
+
+// timeRange is half-open.
+type timeRange struct{ begin, end record.Time }
+
+// findRanges returns the maximal time ranges of the selected periods.
+func findRanges(periods []period, isSelected func(*period) bool) (ranges []timeRange) {
+	for index := range periods {
+		switch p := &periods[index]; {
+		case !isSelected(p):
+		case len(ranges) > 0 && ranges[len(ranges)-1].end == p.begin:
+			ranges[len(ranges)-1].end = p.end
+		default:
+			ranges = append(ranges, timeRange{p.begin, p.end})
+		}
+	}
+	return ranges
+}

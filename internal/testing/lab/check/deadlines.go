@@ -1,0 +1,200 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/testing/lab/record"
+	"marlowe.example/marrow/types"
+)
+
+// The deadlines in slots are half of the promised ones.
+const (
+	finalityDeadlineSlots = 4
+	penaltyDeadlineSlots  = 6
+	takeoverDeadline      = 10 * time.Second
+	// injectionMargin bounds the time between a fault's recorded and actual beginning or end.
+	injectionMargin = 500 * time.Millisecond
+)
+
+// checkLiveness checks the deadline of promise 5.
+func (c *checker) checkLiveness(periods []period) {
+	v := c.liveness
+	var quorumDuration time.Duration
+	for _, connected := range findRanges(periods, func(p *period) bool { return p.hasQuorum }) {
+		quorumDuration += connected.end.Sub(connected.begin)
+		gaps := c.listFinalityGaps(connected)
+		v.markExercised(len(gaps) > 1)
+		if len(gaps) > 1 && connected.begin.Sub(c.start) > c.slot {
+			v.addCount("quorum_return_count", 1)
+			v.recordMaximum("max_quorum_to_finality_slots", c.convertToSlots(gaps[0].end.Sub(gaps[0].begin)))
+		}
+		for _, gap := range gaps {
+			slots := c.convertToSlots(gap.end.Sub(gap.begin))
+			v.recordMaximum("max_gap_with_quorum_slots", slots)
+			if slots > finalityDeadlineSlots {
+				v.addViolation("stall: finality stayed at height %d from %s to %s with a connected quorum: %v slots, expected at most %d",
+					c.findTip(gap.begin).height, c.formatTime(gap.begin), c.formatTime(gap.end), slots, finalityDeadlineSlots)
+			}
+		}
+	}
+	for _, gap := range c.listFinalityGaps(timeRange{c.start, c.finish}) {
+		v.recordMaximum("max_gap_slots", c.convertToSlots(gap.end.Sub(gap.begin)))
+	}
+	v.recordMaximum("without_quorum_slots", c.convertToSlots(c.finish.Sub(c.start)-quorumDuration))
+	c.measureRecovery()
+	if c.hasFaultTimeline {
+		c.checkFinalityHadQuorum()
+	}
+}
+
+// listFinalityGaps splits whole at each advance of finality.
+func (c *chain) listFinalityGaps(whole timeRange) (gaps []timeRange) {
+	for _, next := range c.advances {
+		if next.time > whole.begin && next.time < whole.end {
+			gaps, whole.begin = append(gaps, timeRange{whole.begin, next.time}), next.time
+		}
+	}
+	return append(gaps, whole)
+}
+
+// checkFinalityHadQuorum finds blocks whose votes fall entirely within faults that leave no quorum.
+func (c *checker) checkFinalityHadQuorum() {
+	logs, isUp := c.buildNodeLogs(), make([]bool, len(c.nodes))
+	for index, block := range c.advances[1:] {
+		begin, end := c.getBlockTime(block.slot).Add(-c.slot/4-injectionMargin), block.time.Add(injectionMargin)
+		for node := range logs {
+			isUp[node] = !logs[node].isStoppedThroughout(begin, end)
+		}
+		partitions := slices.DeleteFunc(slices.Clone(c.faults), func(fault record.Fault) bool {
+			return fault.Action != record.ActionPartition || fault.IsOneWay || fault.Begin > begin || fault.End < end
+		})
+		table := c.newStakeTable(c.findVotingSet(c.advances[index]), slices.Repeat([]bool{true}, len(c.nodes)))
+		if len(table.listQuorums(findComponents(isUp, partitions))) == 0 {
+			c.liveness.addViolation("height %d was finalized at %s, while the faults left no quorum", block.height, c.formatTime(block.time))
+		}
+	}
+}
+
+// checkTakeovers measures how long a standby reaches a quorum that has no active instance of its key.
+func (c *checker) checkTakeovers(periods []period) {
+	for node, description := range c.nodes {
+		isStandby := false
+		isWaiting := func(p *period) bool {
+			// A standby takes over by recovering.
+			isStandby = p.states[node] == client.StateStandby || isStandby && p.states[node] == client.StateRecovering
+			isActive := func(other int) bool {
+				return p.states[other] == "" || p.components[other] == p.components[node] && p.states[other] == client.StateActive
+			}
+			return isStandby && p.components[node] != disconnected && !slices.ContainsFunc(c.nodesByValidator[description.Validator], isActive)
+		}
+		if !c.isPair(description.Validator) || !c.isHonestNode(node) {
+			continue
+		}
+		for _, waiting := range findRanges(periods, isWaiting) {
+			duration := waiting.end.Sub(waiting.begin)
+			c.takeover.markExercised(waiting.end < c.finish)
+			c.takeover.addCount("takeover_count", 1)
+			c.takeover.recordMaximum("max_takeover_ms", float64(duration.Milliseconds()))
+			if duration > takeoverDeadline {
+				c.takeover.addViolation("standby node %d did not take over from %s to %s, expected at most %v", node, c.formatTime(waiting.begin), c.formatTime(waiting.end), takeoverDeadline)
+			}
+		}
+	}
+}
+
+// checkPenaltyDeadlines checks that promise 4 held for each offense. The replay has checked the penalties themselves.
+func (c *checker) checkPenaltyDeadlines(offenses []offense, periods []period, declaredOffenders []int) {
+	getHeight := func(s *shard) uint64 { return cmp.Or(s.Closing, new(record.LedgerState)).Height }
+	latest := slices.MaxFunc(c.shards, func(a, b *shard) int { return cmp.Compare(getHeight(a), getHeight(b)) })
+	c.penalties.addCount("offender_count", len(offenses))
+	if latest.Closing == nil || c.isForkExcused() {
+		return
+	}
+	isOffender := map[types.NodeID]bool{}
+	for _, o := range offenses {
+		if isOffender[o.validator] = true; o.second.time != neverShown {
+			c.checkPenaltyDeadline(o, latest, periods)
+		}
+	}
+	for _, penalty := range latest.Closing.Penalties.Penalties {
+		isOffender[penalty.Validator] = true
+	}
+	for _, validator := range declaredOffenders {
+		if !isOffender[types.NodeID(validator)] {
+			c.penalties.addViolation("missed penalty: validator %d is declared as misbehaving, but has no penalty, and no observed node has its conflicting votes", validator)
+		}
+	}
+}
+
+func (c *checker) checkPenaltyDeadline(o offense, s *shard, periods []period) {
+	v, shown, end := c.penalties, o.second.time, s.Finish
+	hasStatus := func(state *record.LedgerState, statuses ...string) bool {
+		return slices.ContainsFunc(state.Validators.Validators, func(validator client.Validator) bool {
+			return validator.Index == o.validator && slices.Contains(statuses, validator.Status)
+		})
+	}
+	if hasStatus(s.Opening, "slashed", "withdrawn") {
+		return
+	}
+	for _, payout := range s.payoutEntries {
+		if payout.From.Number != uint32(o.validator) {
+			continue
+		}
+		if height := max(c.findTip(shown).height, s.Opening.Height); height+payoutDelayBlocks <= payout.Height {
+			v.addViolation("validator %d was paid out at height %d, although its offense was shown at height %d", o.validator, payout.Height, height)
+		}
+		if hasStatus(s.Closing, "withdrawn") {
+			end = c.findFinalityTime(payout.Height)
+		}
+	}
+	penalties := s.Closing.Penalties.Penalties
+	penaltyIndex := slices.IndexFunc(penalties, func(penalty client.Penalty) bool { return penalty.Validator == o.validator })
+	failure := "missed penalty"
+	if penaltyIndex >= 0 {
+		failure, end = "late penalty", c.findFinalityTime(penalties[penaltyIndex].Height)
+		v.markExercised(true)
+		v.addCount("penalty_count", 1)
+		v.recordMaximum("max_penalty_slots", c.convertToSlots(end.Sub(shown)))
+	}
+	isDeadlineRunning := func(p *period) bool {
+		isConnected := func(node int) bool { return node == everyNode || p.components[node] != disconnected }
+		return p.hasQuorum && isConnected(o.first.node) && isConnected(o.second.node)
+	}
+	var slots float64
+	for _, running := range findRanges(periods, isDeadlineRunning) {
+		slots = max(slots, c.convertToSlots(min(running.end, end).Sub(max(running.begin, shown))))
+	}
+	v.recordMaximum("max_penalty_with_quorum_slots", slots)
+	if slots > penaltyDeadlineSlots {
+		v.addViolation("%s: the offense of validator %d was shown at %s, and stayed unpenalized for %v slots with a connected quorum, expected at most %d",
+			failure, o.validator, c.formatTime(shown), slots, penaltyDeadlineSlots)
+	}
+}
+
+// measureRecovery reports how long honest nodes stayed recovering, and how many were not back at the end.
+func (c *checker) measureRecovery() {
+	unavailableCount := 0
+	for node, log := range c.buildNodeLogs() {
+		if len(log.samples) == 0 || !c.isHonestNode(node) {
+			continue
+		}
+		var recoveringSince record.Time
+		for _, sample := range log.samples {
+			if sample.Status != nil && recoveringSince != 0 {
+				c.liveness.recordMaximum("max_recovering_slots", c.convertToSlots(sample.Answered.Sub(recoveringSince)))
+			}
+			if sample.Status == nil || sample.Status.State != client.StateRecovering {
+				recoveringSince = 0
+			} else if recoveringSince == 0 {
+				recoveringSince = sample.Answered
+			}
+		}
+		if recoveringSince != 0 || log.samples[len(log.samples)-1].Status == nil {
+			unavailableCount++
+		}
+	}
+	c.liveness.addCount("unavailable_at_end_count", unavailableCount)
+}

@@ -1,0 +1,185 @@
+package check
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/testing/lab/record"
+	"marlowe.example/marrow/types"
+)
+
+var treasuryAccount = types.Account{Member: types.TreasuryMember}
+
+// replay applies a shard's entries to its opening balances.
+type replay struct {
+	*shardChecker
+	// balances has each member's ranges of covered accounts.
+	balances map[string][]record.Balances
+	deposits map[types.NodeID]*deposit
+	// rejections has the unchecked insufficient_funds receipts, in ledger order.
+	rejections []*idState
+}
+
+func (k *shardChecker) replayLedger(opening []record.Balances, entries []*record.Entry, closing []record.Balances) {
+	r := &replay{shardChecker: k, balances: map[string][]record.Balances{}}
+	for _, balances := range opening {
+		r.balances[balances.Member] = append(r.balances[balances.Member], balances)
+	}
+	r.openDeposits()
+	r.collectRejections()
+	if len(closing) != len(opening) {
+		r.reads.addViolation("the history has %d ranges of closing balances, expected %d", len(closing), len(opening))
+	}
+	slices.SortFunc(closing, func(a, b record.Balances) int { return cmp.Compare(a.Height, b.Height) })
+	for index := range k.shard.blocks {
+		height := k.shard.Opening.Height + 1 + uint64(index)
+		closing = r.compareBalances(closing, height-1)
+		count := 0
+		for count < len(entries) && entries[count].Height == height {
+			count++
+		}
+		r.applyBlock(&k.shard.blocks[index], entries[:count])
+		entries = entries[count:]
+	}
+	if len(entries) > 0 {
+		r.reads.addViolation("an entry at height %d is out of order or in no block", entries[0].Height)
+	}
+	r.compareBalances(closing, math.MaxUint64)
+	r.compareDeposits()
+}
+
+func comparePositions(a, b position) int {
+	return cmp.Or(cmp.Compare(a.height, b.height), cmp.Compare(a.index, b.index))
+}
+
+// collectRejections omits all-or-nothing transactions, whose earlier transfers leave no entries.
+func (r *replay) collectRejections() {
+	for _, state := range r.orderedIDs {
+		if state.code == codeInsufficientFunds && !state.proven.transaction.isAtomic {
+			r.rejections = append(r.rejections, state)
+		}
+	}
+	slices.SortFunc(r.rejections, func(a, b *idState) int { return comparePositions(a.receipt, b.receipt) })
+	r.receipts.addCount("replayed_rejection_count", len(r.rejections))
+}
+
+func (r *replay) checkRejectionsBefore(at position) {
+	for ; len(r.rejections) > 0 && comparePositions(r.rejections[0].receipt, at) < 0; r.rejections = r.rejections[1:] {
+		transfer := &r.rejections[0].proven.Transfer
+		if balance := r.findBalance(transfer.From); balance != nil && *balance >= transfer.Amount {
+			r.receipts.addViolation("%s was rejected as insufficient_funds, but balance %d covers amount %d", formatID(transfer), *balance, transfer.Amount)
+		}
+	}
+}
+
+// findBalance returns nil for an account that the shard does not cover.
+func (r *replay) findBalance(account types.Account) *uint64 {
+	if account.Member == types.DepositMember {
+		return &r.getDeposit(types.NodeID(account.Number)).balance
+	}
+	for _, balances := range r.balances[account.Member] {
+		if offset := account.Number - balances.FirstAccount; uint64(offset) < uint64(len(balances.Amounts)) {
+			return &balances.Amounts[offset]
+		}
+	}
+	return nil
+}
+
+func (r *replay) applyBlock(block *client.Block, entries []*record.Entry) {
+	var penaltyCount uint32
+	added, paid := map[types.NodeID]uint64{}, map[types.NodeID]uint64{}
+	for index, entry := range entries {
+		if index > 0 && entry.Index <= entries[index-1].Index || !r.hasValidAccounts(entry) {
+			r.reads.addViolation("the %s entry %d of block %d, from %v to %v, is out of order or has the wrong accounts", entry.Kind, entry.Index, entry.Height, entry.From, entry.To)
+		}
+		at := position{entry.Height, entry.Index - penaltyCount}
+		r.checkRejectionsBefore(at)
+		switch entry.Kind {
+		case types.EntryTransfer:
+			r.matchTransfer(entry, at)
+		case types.EntryPenalty:
+			penaltyCount++
+			r.checkPenalty(block, entry)
+		case types.EntryDeposit:
+			added[types.NodeID(entry.To.Number)] += entry.Amount
+		case types.EntryPayout:
+			paid[types.NodeID(entry.From.Number)] += entry.Amount
+			r.shard.payoutEntries = append(r.shard.payoutEntries, *entry)
+		}
+		r.moveAmount(entry)
+	}
+	r.checkRejectionsBefore(position{height: block.Height + 1})
+	r.checkPayouts(block, paid)
+	if block.Header.EndsEra {
+		r.applySetChange(&block.Header, added)
+	}
+}
+
+func (r *replay) hasValidAccounts(entry *record.Entry) bool {
+	isFromDeposit, isToDeposit := entry.From.Member == types.DepositMember, entry.To.Member == types.DepositMember
+	switch entry.Kind {
+	case types.EntryTransfer:
+		return !isFromDeposit && !isToDeposit
+	case types.EntryDeposit:
+		return isToDeposit && entry.From.Member == r.getDeposit(types.NodeID(entry.To.Number)).member
+	case types.EntryPayout:
+		return isFromDeposit && entry.To == types.Account{Member: r.getDeposit(types.NodeID(entry.From.Number)).member}
+	case types.EntryPenalty:
+		return isFromDeposit && entry.To == treasuryAccount
+	case types.EntryReward:
+		return entry.From == treasuryAccount && !isToDeposit && entry.To.Number == 0
+	}
+	return false
+}
+
+func (r *replay) moveAmount(entry *record.Entry) {
+	if balance := r.findBalance(entry.From); balance != nil {
+		if *balance < entry.Amount {
+			r.receipts.addViolation("overdraft: entry %d of block %d takes %d from %v, which has %d", entry.Index, entry.Height, entry.Amount, entry.From, *balance)
+		}
+		*balance -= entry.Amount
+	}
+	if balance := r.findBalance(entry.To); balance != nil {
+		*balance += entry.Amount
+	}
+}
+
+// matchTransfer finds the sent transfer of entry. Other clients may pay from accounts that are not the shard's own.
+func (r *replay) matchTransfer(entry *record.Entry, at position) {
+	state := r.ids[memberID{entry.From.Member, entry.ID}]
+	switch {
+	case state == nil && (entry.From.Number == 0 || !r.shard.Shard.CoversAccount(entry.From)):
+		return
+	case state != nil && state.paid != nil:
+		r.exactlyOnce.addViolation("double payment: %s moved money at %v and at %v", formatID(&entry.Transfer), state.entry, at)
+		return
+	case state != nil:
+		for version := range state.listVersions() {
+			if version.Transfer == entry.Transfer {
+				state.paid, state.entry = version, at
+				return
+			}
+		}
+	}
+	r.exactlyOnce.addViolation("the entry for %s at %v matches no sent transfer", formatID(&entry.Transfer), at)
+}
+
+// compareBalances checks the leading ranges that were read at or below height, and returns the others.
+func (r *replay) compareBalances(closing []record.Balances, height uint64) []record.Balances {
+	for ; len(closing) > 0 && closing[0].Height <= height; closing = closing[1:] {
+		balances := &closing[0]
+		for offset, actual := range balances.Amounts {
+			account := types.Account{Member: balances.Member, Number: balances.FirstAccount + uint32(offset)}
+			if expected := r.findBalance(account); expected == nil {
+				r.reads.addViolation("%v has a closing balance, but no opening balance", account)
+			} else if actual != *expected {
+				r.reads.addViolation("%v has balance %d at height %d, but the entries give %d", account, actual, balances.Height, *expected)
+			}
+		}
+		r.reads.markExercised(true)
+		r.reads.addCount("balance_count", len(balances.Amounts))
+	}
+	return closing
+}

@@ -1,0 +1,38 @@
+package command
+
+import (
+	"github.com/spf13/cobra"
+
+	"marlowe.example/marrow/internal/testing/lab/check"
+	"marlowe.example/marrow/internal/testing/lab/record"
+	"marlowe.example/marrow/internal/testing/lab/report"
+)
+
+func newCheckCommand() *cobra.Command {
+	var options check.Options
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "check HISTORY...",
+		Short: "Check a history, or several shards of one load, against each promise",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, directories []string) error {
+			verdicts, err := check.RunShards(directories, options)
+			if err != nil {
+				return markUsageError(err)
+			}
+			result := report.Report{Verdicts: verdicts}
+			for _, directory := range directories {
+				manifest, err := record.ReadManifest(directory)
+				if err != nil {
+					return err
+				}
+				result.Problems = append(result.Problems, manifest.Problems...)
+			}
+			return result.Print(command.OutOrStdout(), isJSON)
+		},
+	}
+	flags := command.Flags()
+	flags.Var((*indexList)(&options.MisbehavingValidators), "misbehaving", "validators that were made to sign conflicting votes, also before the run, such as 490-639")
+	addJSONFlag(flags, &isJSON)
+	return command
+}

@@ -1,0 +1,92 @@
+// Package command implements the marrow-lab command.
+package command
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"marlowe.example/marrow/internal/cli"
+	"marlowe.example/marrow/internal/testing/lab/load"
+)
+
+const defaultOutputParent = "lab-output"
+
+// NewRootCommand returns the marrow-lab command.
+func NewRootCommand() *cobra.Command {
+	root := &cobra.Command{Use: "marrow-lab", Short: "Load, faults and checks for Marrow test networks"}
+	root.AddCommand(
+		newRunCommand(), newBenchCommand(), newBenchAPICommand(), newLoadCommand(), newCheckCommand(), newSummarizeCommand(),
+		newSignVoteCommand(), newShowEvidenceCommand(), newNodeCommand(), newProxyCommand(),
+		newBuildChainCommand(), newMeasureHistoryCommand())
+	return root
+}
+
+func markUsageError(err error) error { return cli.WithExitCode(cli.ExitUsage, err) }
+
+// outputFlags are the flags of the commands that record a history.
+type outputFlags struct {
+	directory string
+	isJSON    bool
+}
+
+func (o *outputFlags) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.directory, "output", "", "new or empty directory for the history and the report (default under "+defaultOutputParent+"/)")
+	addJSONFlag(flags, &o.isJSON)
+}
+
+func addJSONFlag(flags *pflag.FlagSet, isJSON *bool) {
+	flags.BoolVar(isJSON, "json", false, "print JSON")
+}
+
+func addTimeFlag(flags *pflag.FlagSet, value *time.Time, name, usage string) {
+	flags.Func(name, usage+", in Unix seconds or RFC 3339 (default now)", func(text string) (err error) {
+		if seconds, parseErr := strconv.ParseInt(text, 10, 64); parseErr == nil {
+			*value = time.Unix(seconds, 0)
+		} else {
+			*value, err = time.Parse(time.RFC3339, text)
+		}
+		return err
+	})
+}
+
+// createDirectory returns an empty output directory for a run called name.
+func (o *outputFlags) createDirectory(name string) (string, error) {
+	if o.directory == "" {
+		if err := os.MkdirAll(defaultOutputParent, 0o755); err != nil {
+			return "", err
+		}
+		return os.MkdirTemp(defaultOutputParent, name+time.Now().Format("-20060102-150405-"))
+	}
+	if entries, _ := os.ReadDir(o.directory); len(entries) > 0 {
+		return "", markUsageError(fmt.Errorf("--output %s is not empty", o.directory))
+	}
+	return filepath.Clean(o.directory), os.MkdirAll(o.directory, 0o755)
+}
+
+// addLoadFlags defines a flag for each key of a scenario's [load] table, and for its duration and seed.
+func addLoadFlags(flags *pflag.FlagSet, p *load.Profile, duration *time.Duration, seed *uint64) {
+	flags.DurationVar(duration, "duration", 30*time.Second, "how long transfers are scheduled")
+	flags.Uint64Var(seed, "seed", 1, "seed of the accounts and amounts")
+	flags.Float64Var(&p.Rate, "rate", p.Rate, "transfers per second, over all shards")
+	flags.IntVar(&p.TransfersPerTransaction, "transfers-per-transaction", p.TransfersPerTransaction, "transfers under one signature")
+	flags.Float64Var(&p.Skew, "skew", p.Skew, "Zipf exponent of senders and receivers")
+	flags.Float64Var(&p.HotRatio, "hot-ratio", p.HotRatio, "additional share of senders and receivers that are the busiest account")
+	flags.Float64Var(&p.BurstFactor, "burst-factor", p.BurstFactor, "multiplier of the rate during a burst")
+	flags.DurationVar(&p.BurstInterval.Duration, "burst-interval", p.BurstInterval.Duration, "period of the bursts")
+	flags.DurationVar(&p.BurstDuration.Duration, "burst-duration", p.BurstDuration.Duration, "length of a burst")
+	flags.Float64Var(&p.BatchRatio, "batch-ratio", p.BatchRatio, "share of transactions that are payment batches")
+	flags.IntVar(&p.BatchSize, "batch-size", p.BatchSize, "transfers in a payment batch")
+	flags.Float64Var(&p.DuplicateRatio, "duplicate-ratio", p.DuplicateRatio, "repeated or conflicting IDs per transaction")
+	flags.Float64Var(&p.InvalidRatio, "invalid-ratio", p.InvalidRatio, "invalid transactions per transaction")
+	flags.Float64Var(&p.OverdraftRatio, "overdraft-ratio", p.OverdraftRatio, "overdraft races per transaction")
+	flags.Float64Var(&p.PollRate, "poll-rate", p.PollRate, "status lookups per second, over all shards")
+	flags.IntVar(&p.SlowReaderCount, "slow-readers", p.SlowReaderCount, "streams that are read at one event per second, over all shards")
+	flags.IntVar(&p.MaxAttempts, "max-attempts", p.MaxAttempts, "requests per transaction (default unlimited)")
+	flags.DurationVar(&p.DrainTimeout.Duration, "drain-timeout", p.DrainTimeout.Duration, "wait for receipts after the last scheduled send")
+}

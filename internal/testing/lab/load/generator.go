@@ -1,0 +1,145 @@
+// Package load sends open-loop traffic to a network, verifies every receipt and
+// records every request and answer.
+package load
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/testing/lab/record"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// tickInterval separates scheduled send times. One tick's payments share a request.
+	tickInterval = 5 * time.Millisecond
+	// maxOpenRequests keeps a process below its descriptor limit, and bounds its
+	// memory during a halt. Further transactions are recorded as not sent.
+	maxOpenRequests = 8192
+	maxOpenLookups  = 1024
+	// maxPolledIDs is the size of the sample of sent IDs that lookups draw from.
+	maxPolledIDs = 1024
+)
+
+// Config is what a Generator needs.
+type Config struct {
+	Profile Profile
+	Seed    uint64
+	Genesis *types.Genesis
+	// MemberKeys are by genesis member index, and Clients by node index.
+	MemberKeys []*types.PrivateKey
+	Clients    []*client.Client
+	// Submitters are in the order of Shard.LoadNodes.
+	Submitters []Submitter
+	Shard      record.Shard
+	Writer     *record.Writer
+	// ReportProblem gets each answer that no correct node gives. It is called concurrently.
+	ReportProblem func(error)
+}
+
+// Generator sends one shard's traffic.
+type Generator struct {
+	Config
+	genesisHash      types.Hash
+	accounts         *accountTable
+	openRequestCount atomic.Int64
+	// recordedProofs maps each proofKey to the proven height.
+	recordedProofs sync.Map
+
+	// The remaining fields belong to the goroutine of Run.
+	senders       sync.WaitGroup
+	lookups       errgroup.Group
+	sequenceCount uint64
+	requestCount  int
+	polledIDs     []types.Transfer
+}
+
+// NewGenerator returns a generator for a valid config.Profile.
+func NewGenerator(config Config) *Generator {
+	g := &Generator{Config: config, genesisHash: config.Genesis.Hash(), accounts: newAccountTable(config.Genesis, config.Shard)}
+	g.lookups.SetLimit(maxOpenLookups)
+	return g
+}
+
+// Run sends from start for duration, never waiting for an answer. It returns
+// when every transaction has a final answer, or after the drain timeout.
+func (g *Generator) Run(ctx context.Context, start time.Time, duration time.Duration) {
+	ctx, cancel := context.WithDeadline(ctx, start.Add(duration+g.Profile.DrainTimeout.Duration))
+	defer cancel()
+	defer g.startSlowReaders(ctx)()
+	w := newWorkload(&g.Profile, g.accounts, g.Seed, start)
+	tickShare := tickInterval.Seconds() / float64(g.Shard.Count)
+	var dueTransfers, dueLookups float64
+	// The shards' ticks interleave.
+	for elapsed := tickInterval * time.Duration(g.Shard.Index) / time.Duration(g.Shard.Count); elapsed < duration; elapsed += tickInterval {
+		scheduled := start.Add(elapsed)
+		dueTransfers += g.Profile.getRateAt(elapsed) * tickShare
+		payments, extras, drawnCount := w.drawTick(scheduled, int(math.Round(dueTransfers)))
+		dueTransfers -= float64(drawnCount)
+		if !devnet.SleepFor(ctx, time.Until(scheduled)) {
+			break
+		}
+		g.startRequests(ctx, scheduled, payments, extras)
+		for dueLookups += g.Profile.PollRate * tickShare; dueLookups >= 1; dueLookups-- {
+			g.startLookup(ctx)
+		}
+	}
+	g.senders.Wait()
+	_ = g.lookups.Wait() // Lookups record their errors.
+}
+
+// startRequests sends the payments to one node, and consecutive extras to different other nodes.
+func (g *Generator) startRequests(ctx context.Context, scheduled time.Time, payments, extras []*transaction) {
+	requests := [1 + overdraftWidth][]*transaction{payments}
+	for index, extra := range extras {
+		requests[1+index%overdraftWidth] = append(requests[1+index%overdraftWidth], extra)
+	}
+	for _, transactions := range requests {
+		if len(transactions) == 0 {
+			continue
+		}
+		for _, t := range transactions {
+			t.sequence = g.sequenceCount
+			g.sequenceCount++
+		}
+		// Random replacement keeps both recent and old IDs in the sample.
+		if len(g.polledIDs) < maxPolledIDs {
+			g.polledIDs = append(g.polledIDs, transactions[0].Transfers[0])
+		} else {
+			g.polledIDs[rand.IntN(maxPolledIDs)] = transactions[0].Transfers[0]
+		}
+		nodePosition := g.requestCount % len(g.Shard.LoadNodes)
+		g.requestCount++
+		g.senders.Go(func() { g.sendUntilFinal(ctx, record.NewTime(scheduled), nodePosition, transactions) })
+	}
+}
+
+// startLookup skips the lookup while maxOpenLookups are unanswered.
+func (g *Generator) startLookup(ctx context.Context) {
+	if len(g.polledIDs) == 0 {
+		return
+	}
+	transfer, node := g.polledIDs[rand.IntN(len(g.polledIDs))], g.Shard.LoadNodes[rand.IntN(len(g.Shard.LoadNodes))]
+	g.lookups.TryGo(func() error {
+		sent := record.Now()
+		answers, err := g.Clients[node].LookupOutcomes(ctx, client.LookupRequest{Member: transfer.From.Member, IDs: []string{transfer.ID}})
+		lookup := record.Lookup{Exchange: g.finishExchange(node, sent, err), Member: transfer.From.Member, ID: transfer.ID}
+		if err == nil {
+			lookup.AtHeight, lookup.Outcome.Status = answers[0].Height, answers[0].Status
+			if receipt := answers[0].Receipt; receipt != nil {
+				lookup.Outcome.Reason, lookup.Outcome.Height, lookup.Outcome.Index = receipt.Reason, receipt.Height, receipt.Index
+				g.recordProof(node, receipt.Finality)
+			}
+		}
+		record.Lookups.Append(g.Writer, lookup)
+		return nil
+	})
+}

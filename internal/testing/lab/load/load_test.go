@@ -1,0 +1,104 @@
+package load
+
+import (
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/internal/testing/lab/record"
+	"marlowe.example/marrow/types"
+)
+
+func newTestGenesis(memberCount int, accountCount uint32) *types.Genesis {
+	genesis := types.NewGenesis(time.Unix(0, 0))
+	for index := range memberCount {
+		genesis.Members = append(genesis.Members, types.GenesisMember{Name: fmt.Sprint("member", index), AccountCount: accountCount, OtherBalance: 1000})
+	}
+	return genesis
+}
+
+func drawTestTransactions(profile Profile, shard record.Shard) []*transaction {
+	start := time.Unix(100, 0)
+	payments, extras, _ := newWorkload(&profile, newAccountTable(newTestGenesis(640, 100), shard), 1, start).drawTick(start, 20_000)
+	return append(payments, extras...)
+}
+
+func TestShardsShareNoAccountIDOrNode(t *testing.T) {
+	profile := NewProfile()
+	profile.BatchRatio, profile.DuplicateRatio, profile.OverdraftRatio = 0.01, 0.1, 0.1
+	owners := map[any]int{}
+	for shardIndex := range 3 {
+		shard, err := NewShard(newTestGenesis(640, 100), []int{0, 1, 2, 3}, shardIndex, 3)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var resources []any
+		for _, node := range shard.Nodes {
+			resources = append(resources, node)
+		}
+		for _, drawn := range drawTestTransactions(profile, shard) {
+			if err := drawn.Validate(); err != nil {
+				t.Fatal(err)
+			}
+			for _, transfer := range drawn.Transfers {
+				resources = append(resources, transfer.ID, transfer.From.Number, transfer.To.Number)
+			}
+		}
+		for _, resource := range resources {
+			if owner, isOwned := owners[resource]; isOwned && owner != shardIndex || resource == uint32(0) {
+				t.Fatalf("shard %d uses %T %v, which is not its own", shardIndex, resource, resource)
+			}
+			owners[resource] = shardIndex
+		}
+	}
+}
+
+func TestWorkloadIsSeededAndSkewedOverAllMembers(t *testing.T) {
+	shard := record.Shard{Count: 1, FirstAccount: 1, AccountCount: 99}
+	transactions := drawTestTransactions(NewProfile(), shard)
+	if !reflect.DeepEqual(transactions, drawTestTransactions(NewProfile(), shard)) {
+		t.Error("one seed gave two workloads")
+	}
+	members, senders := map[string]bool{}, map[types.Account]int{}
+	for _, drawn := range transactions {
+		members[drawn.Member] = true
+		senders[drawn.Transfers[0].From]++
+	}
+	if busiestCount := slices.Max(slices.Collect(maps.Values(senders))); len(members) < 630 || len(senders) < 4000 || busiestCount < len(transactions)/20 {
+		t.Errorf("%d members and %d accounts send, the busiest %d of %d transfers", len(members), len(senders), busiestCount, len(transactions))
+	}
+}
+
+func TestBalanceCheckDetectsLostAndRepeatedTransfers(t *testing.T) {
+	g := NewGenerator(Config{Genesis: newTestGenesis(2, 2), Shard: record.Shard{FirstAccount: 1, AccountCount: 1}})
+	g.accounts.applyTransfer(&types.Transfer{From: g.accounts.getAccount(0), To: g.accounts.getAccount(1), Amount: 10})
+	buildBalances := func(moved uint64) []record.Balances {
+		return []record.Balances{{Amounts: []uint64{100 - moved}}, {Amounts: []uint64{100 + moved}}}
+	}
+	for _, moved := range []uint64{0, 10, 20} {
+		if err := g.CheckBalances(buildBalances(0), buildBalances(moved)); (err == nil) != (moved == 10) {
+			t.Errorf("the ledger moved %d of 10 minor units, and the error is %v", moved, err)
+		}
+	}
+}
+
+func TestProofWithoutCertificatesIsRecordedOnce(t *testing.T) {
+	directory := t.TempDir()
+	writer, err := record.NewWriter(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	g := &Generator{Config: Config{Writer: writer}}
+	proof := &types.FinalityProof{Justification: types.Justification{Header: types.Header{Height: 7}}}
+	g.recordProof(0, proof)
+	g.recordProof(1, proof)
+	if err := writer.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if proofs, err := record.Proofs.ReadAll(directory); err != nil || len(proofs) != 1 || proofs[0].Finality.Header != proof.Header {
+		t.Errorf("recorded proofs are %+v with error %v, expected one at height 7", proofs, err)
+	}
+}

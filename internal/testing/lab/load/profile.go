@@ -1,0 +1,91 @@
+package load
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"marlowe.example/marrow/internal/base/tomlfile"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	maxRate        = 10_000_000
+	maxPollRate    = 100_000
+	maxBurstFactor = 100
+	maxSlowReaders = 100_000
+)
+
+// Profile describes the traffic. Ratios are probabilities per payment transaction.
+type Profile struct {
+	// Rate is in transfers per second, outside bursts and over all shards.
+	Rate                    float64 `toml:"rate"`
+	TransfersPerTransaction int     `toml:"transfers_per_transaction"`
+	// Skew is the exponent of the Zipf distribution of senders and receivers.
+	Skew float64 `toml:"skew"`
+	// HotRatio is the additional share of senders and receivers that are the busiest account.
+	HotRatio float64 `toml:"hot_ratio"`
+
+	// The rate is BurstFactor times as high in the last BurstDuration of each BurstInterval.
+	BurstFactor   float64           `toml:"burst_factor"`
+	BurstInterval tomlfile.Duration `toml:"burst_interval"`
+	BurstDuration tomlfile.Duration `toml:"burst_duration"`
+
+	// BatchRatio of the payments have BatchSize transfers. Half of these are atomic.
+	BatchRatio     float64 `toml:"batch_ratio"`
+	BatchSize      int     `toml:"batch_size"`
+	DuplicateRatio float64 `toml:"duplicate_ratio"`
+	InvalidRatio   float64 `toml:"invalid_ratio"`
+	OverdraftRatio float64 `toml:"overdraft_ratio"`
+	// PollRate is in status lookups per second, over all shards.
+	PollRate float64 `toml:"poll_rate"`
+	// SlowReaderCount streams, over all shards, are read at one event per second.
+	SlowReaderCount int `toml:"slow_readers"`
+
+	// MaxAttempts bounds the nodes that one transaction is sent to. With 0, only DrainTimeout does.
+	MaxAttempts int `toml:"max_attempts"`
+	// DrainTimeout is how long after the last scheduled send a transfer counts as unfinished.
+	DrainTimeout tomlfile.Duration `toml:"drain_timeout"`
+}
+
+// NewProfile returns the default: skewed, individually signed, valid transfers.
+func NewProfile() Profile {
+	p := Profile{Rate: 500, TransfersPerTransaction: 1, Skew: 1.01, BurstFactor: 1, BatchSize: 100}
+	p.BurstInterval.Duration, p.BurstDuration.Duration, p.DrainTimeout.Duration = 10*time.Second, time.Second, 30*time.Second
+	return p
+}
+
+// Validate reports every value that is out of range.
+func (p *Profile) Validate() error {
+	return errors.Join(
+		checkRange("rate", p.Rate, 0, maxRate),
+		checkRange("transfers_per_transaction", p.TransfersPerTransaction, 1, types.MaxTransfersPerTransaction),
+		checkRange("skew", p.Skew, 1.001, 10),
+		checkRange("hot_ratio", p.HotRatio, 0, 1),
+		checkRange("burst_factor", p.BurstFactor, 1, maxBurstFactor),
+		checkRange("burst_interval", p.BurstInterval.Duration, tickInterval, 24*time.Hour),
+		checkRange("burst_duration", p.BurstDuration.Duration, 0, p.BurstInterval.Duration),
+		checkRange("batch_ratio", p.BatchRatio, 0, 1),
+		checkRange("batch_size", p.BatchSize, 1, types.MaxTransfersPerTransaction),
+		checkRange("duplicate_ratio", p.DuplicateRatio, 0, 1),
+		checkRange("invalid_ratio", p.InvalidRatio, 0, 1),
+		checkRange("overdraft_ratio", p.OverdraftRatio, 0, 1),
+		checkRange("poll_rate", p.PollRate, 0, maxPollRate),
+		checkRange("slow_readers", p.SlowReaderCount, 0, maxSlowReaders),
+		checkRange("max_attempts", p.MaxAttempts, 0, 1_000_000),
+		checkRange("drain_timeout", p.DrainTimeout.Duration, 0, 24*time.Hour))
+}
+
+func checkRange[T int | float64 | time.Duration](key string, value, minimum, maximum T) error {
+	if value >= minimum && value <= maximum { // False for NaN.
+		return nil
+	}
+	return fmt.Errorf("%s is %v, expected %v to %v", key, value, minimum, maximum)
+}
+
+func (p *Profile) getRateAt(elapsed time.Duration) float64 {
+	if elapsed%p.BurstInterval.Duration >= p.BurstInterval.Duration-p.BurstDuration.Duration {
+		return p.Rate * p.BurstFactor
+	}
+	return p.Rate
+}

@@ -1,0 +1,170 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/testing/lab/record"
+	"marlowe.example/marrow/types"
+)
+
+var errNotSent = fmt.Errorf("not sent: %d requests are open", maxOpenRequests)
+
+// sendUntilFinal signs transactions, passes them to Submitters[nodePosition] and records each of its requests.
+func (g *Generator) sendUntilFinal(ctx context.Context, scheduled record.Time, nodePosition int, transactions []*transaction) {
+	submitter := &g.Submitters[nodePosition]
+	request := record.Request{Scheduled: scheduled, FirstNode: submitter.nodes[0]}
+	defer g.openRequestCount.Add(-1)
+	isOverLimit := g.openRequestCount.Add(1) > maxOpenRequests
+	// Recording on another goroutine delays neither this send nor the verification of a block's receipts.
+	g.senders.Go(func() { g.recordTransactions(transactions) })
+	if isOverLimit {
+		request.Exchange = record.NewExchange(request.FirstNode, record.Now(), errNotSent)
+		g.recordRequest(request, transactions, make([]client.Result, len(transactions)))
+		return
+	}
+	encoded := make([][]byte, len(transactions))
+	for index, t := range transactions {
+		g.signTransaction(t)
+		encoded[index] = t.encoded
+	}
+	var hasSent atomic.Bool
+	ctx = client.WithSubmitTrace(ctx, func(attempt *client.SubmitAttempt) {
+		hasSent.Store(true)
+		g.recordAttempt(request, submitter.nodes[attempt.NodeIndex], attempt, transactions)
+	})
+	if results, err := submitter.client.SubmitAndWait(ctx, encoded...); !hasSent.Load() {
+		request.Exchange = record.NewExchange(request.FirstNode, record.Now(), err)
+		g.recordRequest(request, transactions, results)
+	}
+	for _, t := range transactions {
+		if !t.isFinished && !t.isInvalid() {
+			g.accounts.markUncertain(t.Transfers)
+		}
+	}
+}
+
+func (g *Generator) signTransaction(t *transaction) {
+	genesisHash, keyIndex := g.genesisHash, g.accounts.memberIndexes[t.Member]
+	switch t.kind {
+	case record.KindWrongNetwork:
+		genesisHash[0]++
+	case record.KindWrongKey:
+		keyIndex = (keyIndex + 1) % len(g.MemberKeys)
+	}
+	var err error
+	if t.encoded, err = t.Sign(genesisHash, g.MemberKeys[keyIndex]); err != nil {
+		g.ReportProblem(fmt.Errorf("sign transaction %d: %w", t.sequence, err))
+	} else if t.kind == record.KindBadSignature {
+		t.encoded[len(t.encoded)-1-int(t.sequence)%len(t.Signature)] ^= 1
+	}
+}
+
+func (g *Generator) recordAttempt(request record.Request, node int, attempt *client.SubmitAttempt, transactions []*transaction) {
+	sent := make([]*transaction, len(attempt.TransactionIndexes))
+	for position, index := range attempt.TransactionIndexes {
+		sent[position] = transactions[index]
+	}
+	request.Attempt, request.Exchange = attempt.RetryCount, g.finishExchange(node, record.NewTime(attempt.SentAt), attempt.Err)
+	for position, answer := range g.recordRequest(request, sent, attempt.Results) {
+		if sent[position].isFinished = answer.IsFinal(); answer.IsFinal() {
+			g.applyResult(&request, sent[position], &attempt.Results[position])
+		}
+	}
+}
+
+func (g *Generator) finishExchange(node int, sent record.Time, err error) record.Exchange {
+	if errors.Is(err, client.ErrInvalidResponse) {
+		g.ReportProblem(fmt.Errorf("node %d: %w", node, err))
+	}
+	return record.NewExchange(node, sent, err)
+}
+
+// applyResult adds a final result to the expected balances.
+func (g *Generator) applyResult(request *record.Request, t *transaction, result *client.Result) {
+	isSettled := slices.ContainsFunc(result.Outcomes, func(outcome client.Outcome) bool { return outcome.Status == types.StatusSettled })
+	refusal := result.Error
+	if refusal == nil {
+		refusal = result.Outcomes[0].Error
+	}
+	switch {
+	case t.isInvalid():
+		if isSettled {
+			g.ReportProblem(fmt.Errorf("node %d settled transaction %d of kind %s", request.Node, t.sequence, t.kind))
+		}
+	case refusal != nil && t.kind != record.KindConflict:
+		g.ReportProblem(fmt.Errorf("node %d refused the valid transaction %d: %w", request.Node, t.sequence, refusal))
+	case refusal != nil && request.Attempt > 0:
+		// The node of an earlier attempt may have accepted it.
+		g.accounts.markUncertain(t.Transfers)
+	case isSettled && t.isApplied.CompareAndSwap(false, true):
+		for index := range result.Outcomes {
+			if result.Outcomes[index].Status == types.StatusSettled {
+				g.accounts.applyTransfer(&t.Transfers[index])
+			}
+		}
+	}
+}
+
+func (g *Generator) recordTransactions(transactions []*transaction) {
+	lines := make([]record.Transaction, len(transactions))
+	for index, t := range transactions {
+		transfers := make([]record.Transfer, len(t.Transfers))
+		for transferIndex, transfer := range t.Transfers {
+			transfers[transferIndex] = record.Transfer(transfer)
+		}
+		lines[index] = record.Transaction{Sequence: t.sequence, Kind: t.kind, Expiry: record.NewTime(t.Expiry), IsAtomic: t.IsAtomic, Transfers: transfers}
+	}
+	record.Transactions.Append(g.Writer, lines...)
+}
+
+func (g *Generator) recordRequest(request record.Request, transactions []*transaction, results []client.Result) []record.Answer {
+	request.Answers, request.BlockHashes = make([]record.Answer, len(transactions)), map[uint64]types.Hash{}
+	for index, t := range transactions {
+		answer, result := &request.Answers[index], &results[index]
+		answer.Sequence, answer.Kind, answer.TransferCount = t.sequence, t.kind, len(t.Transfers)
+		if result.Error != nil {
+			answer.Refusal = result.Error.Code
+		}
+		for outcomeIndex := range result.Outcomes {
+			outcome := &result.Outcomes[outcomeIndex]
+			answer.AddOutcome(record.NewOutcome(outcome))
+			if _, isKnown := request.BlockHashes[outcome.Height]; !isKnown && outcome.HasReceipt() {
+				request.BlockHashes[outcome.Height] = g.recordProof(request.Node, outcome.Receipt().Finality)
+			}
+		}
+	}
+	record.Requests.Append(g.Writer, request)
+	return request.Answers
+}
+
+type proofKey struct {
+	provenHash    types.Hash
+	lastSignature bls.Signature
+}
+
+// recordProof records a verified proof once, and returns the hash of the proven block.
+func (g *Generator) recordProof(node int, proof *types.FinalityProof) types.Hash {
+	key := proofKey{provenHash: proof.ProvenHeader().Hash()}
+	// A block that a later one commits to needs no certificate.
+	if count := len(proof.Certificates); count > 0 {
+		key.lastSignature = proof.Certificates[count-1].Signature
+	}
+	if _, isRecorded := g.recordedProofs.LoadOrStore(key, proof.ProvenHeader().Height); !isRecorded {
+		record.Proofs.Append(g.Writer, record.Proof{Time: record.Now(), Node: node, Finality: proof})
+	}
+	return key.provenHash
+}
+
+// FindHighestReceiptHeight returns the highest height of a receipt so far, or 0.
+func (g *Generator) FindHighestReceiptHeight() (height uint64) {
+	for _, provenHeight := range g.recordedProofs.Range {
+		height = max(height, provenHeight.(uint64))
+	}
+	return height
+}

@@ -1,0 +1,44 @@
+package load
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/testing/lab/record"
+)
+
+// Submitter is one firm's client, with the client package's own retry and failover policy.
+type Submitter struct {
+	client *client.Client
+	// nodes are the node indexes of the client's URLs.
+	nodes []int
+}
+
+// NewSubmitters returns one submitter for each of shard.LoadNodes. It lists that node, and then
+// one of shard.FallbackNodes or, without those, the other load nodes in a random order.
+func NewSubmitters(network *devnet.Network, shard record.Shard, maxAttempts int) ([]Submitter, error) {
+	config, err := network.BuildClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	submitters := make([]Submitter, len(shard.LoadNodes))
+	for position, firstNode := range shard.LoadNodes {
+		others := slices.Delete(slices.Clone(shard.LoadNodes), position, position+1)
+		if len(shard.FallbackNodes) > 0 {
+			others = []int{shard.FallbackNodes[rand.IntN(len(shard.FallbackNodes))]}
+		}
+		rand.Shuffle(len(others), func(left, right int) { others[left], others[right] = others[right], others[left] })
+		submitter := &submitters[position]
+		submitter.nodes = append([]int{firstNode}, others...)
+		config.URLs, config.MaxAttempts = nil, maxAttempts
+		for _, node := range submitter.nodes {
+			config.URLs = append(config.URLs, network.Nodes[node].API)
+		}
+		if submitter.client, err = client.New(config); err != nil {
+			return nil, err
+		}
+	}
+	return submitters, nil
+}

@@ -1,0 +1,173 @@
+package load
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/testing/lab/record"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	maxPaymentAmount = 10_00
+	// rankMultiplier is a prime above types.MaxGenesisAccounts. It scatters the
+	// busy accounts over the members and over the nodes' memory.
+	rankMultiplier = 2_654_435_761
+	// overdraftWidth transfers of overdraftPercent of the initial balance race for one account.
+	overdraftWidth   = 3
+	overdraftPercent = 60
+)
+
+// transaction is a transaction from its scheduling to its final answer.
+type transaction struct {
+	types.Transaction
+	kind       record.Kind
+	sequence   uint64
+	encoded    []byte
+	isFinished bool
+	// isApplied is shared by the transactions with the same IDs, which move money once.
+	isApplied *atomic.Bool
+}
+
+func (t *transaction) isInvalid() bool {
+	return t.kind != record.KindPayment && slices.Contains(record.InvalidKinds, t.kind)
+}
+
+// workload draws unsigned transactions. Apart from idPrefix and the expiries,
+// they depend only on the seed.
+type workload struct {
+	profile  *Profile
+	accounts *accountTable
+	random   *rand.Rand
+	zipf     *rand.Zipf
+	idPrefix string
+	idCount  uint64
+	expiry   time.Time
+}
+
+func newWorkload(profile *Profile, accounts *accountTable, seed uint64, start time.Time) *workload {
+	random := rand.New(rand.NewPCG(seed, uint64(accounts.shard.Index)))
+	return &workload{
+		profile: profile, accounts: accounts, random: random,
+		zipf: rand.NewZipf(random, profile.Skew, 1, uint64(len(accounts.changes)-1)),
+		// The start time keeps the IDs of consecutive runs on one network apart.
+		idPrefix: strconv.FormatInt(start.UnixMilli(), 36) + "-" + strconv.Itoa(accounts.shard.Index) + "-",
+	}
+}
+
+// drawTick returns payments with at least transferCount transfers in all, and
+// the further transactions that the profile adds to them.
+func (w *workload) drawTick(scheduled time.Time, transferCount int) (payments, extras []*transaction, drawnCount int) {
+	w.expiry = scheduled.Add(client.DefaultLifetime).Truncate(time.Millisecond)
+	for drawnCount < transferCount {
+		var payment *transaction
+		if w.drawChance(w.profile.BatchRatio) {
+			payment = w.drawTransaction(record.KindPayment, w.profile.BatchSize)
+			payment.IsAtomic = w.drawChance(0.5)
+		} else {
+			payment = w.drawTransaction(record.KindPayment, w.profile.TransfersPerTransaction)
+		}
+		payments, drawnCount = append(payments, payment), drawnCount+len(payment.Transfers)
+		if w.drawChance(w.profile.DuplicateRatio) {
+			extras = append(extras, w.drawDuplicates(payment)...)
+		}
+		if w.drawChance(w.profile.InvalidRatio) {
+			extras = append(extras, w.drawInvalid())
+		}
+		if w.drawChance(w.profile.OverdraftRatio) {
+			extras = append(extras, w.drawOverdrafts()...)
+		}
+	}
+	return payments, extras, drawnCount
+}
+
+func (w *workload) drawChance(probability float64) bool {
+	return probability > 0 && w.random.Float64() < probability
+}
+
+func (w *workload) drawAccountIndex() uint32 {
+	var rank uint64
+	if !w.drawChance(w.profile.HotRatio) {
+		rank = w.zipf.Uint64()
+	}
+	return uint32(rank * rankMultiplier % uint64(len(w.accounts.changes)))
+}
+
+func (w *workload) drawTransfer(from types.Account) types.Transfer {
+	toIndex := w.drawAccountIndex()
+	to := w.accounts.getAccount(toIndex)
+	if to == from {
+		to = w.accounts.getAccount((toIndex + 1) % uint32(len(w.accounts.changes)))
+	}
+	w.idCount++
+	return types.Transfer{ID: w.idPrefix + strconv.FormatUint(w.idCount, 36), From: from, To: to, Amount: 1 + w.random.Uint64N(maxPaymentAmount)}
+}
+
+func (w *workload) newTransaction(kind record.Kind, transfers ...types.Transfer) *transaction {
+	return &transaction{
+		Transaction: types.Transaction{Member: transfers[0].From.Member, Expiry: w.expiry, Transfers: transfers},
+		kind:        kind, isApplied: new(atomic.Bool),
+	}
+}
+
+// drawTransaction draws a sender, and for further transfers other accounts of its member.
+func (w *workload) drawTransaction(kind record.Kind, transferCount int) *transaction {
+	transfers := make([]types.Transfer, transferCount)
+	for index := range transfers {
+		from := w.accounts.getAccount(w.drawAccountIndex())
+		if index > 0 {
+			from.Member = transfers[0].From.Member
+		}
+		transfers[index] = w.drawTransfer(from)
+	}
+	return w.newTransaction(kind, transfers...)
+}
+
+func (w *workload) drawDuplicates(payment *transaction) []*transaction {
+	duplicate := *payment
+	switch w.random.IntN(3) {
+	case 0:
+		duplicate.kind = record.KindDuplicate
+	case 1:
+		duplicate.kind, duplicate.Expiry = record.KindResigned, payment.Expiry.Add(time.Second)
+	default:
+		original := w.drawTransaction(record.KindConflict, 1)
+		duplicate = *original
+		duplicate.Transfers = slices.Clone(original.Transfers)
+		duplicate.Transfers[0].Amount++
+		return []*transaction{original, &duplicate}
+	}
+	return []*transaction{&duplicate}
+}
+
+// drawInvalid leaves the kinds that concern the signature to signTransaction.
+func (w *workload) drawInvalid() *transaction {
+	invalid := w.drawTransaction(record.InvalidKinds[w.random.IntN(len(record.InvalidKinds))], 1)
+	switch invalid.kind {
+	case record.KindUnknownAccount:
+		invalid.Transfers[0].To.Number = math.MaxUint32
+	case record.KindExpired:
+		invalid.Expiry = time.UnixMilli(1)
+	case record.KindExpiryTooFar:
+		invalid.Expiry = invalid.Expiry.AddDate(1, 0, 0)
+	case record.KindOverflow:
+		invalid.Transfers[0].Amount = math.MaxUint64
+	}
+	return invalid
+}
+
+func (w *workload) drawOverdrafts() []*transaction {
+	from := w.accounts.getAccount(w.random.Uint32N(uint32(len(w.accounts.changes))))
+	overdrafts := make([]*transaction, overdraftWidth)
+	for index := range overdrafts {
+		transfer := w.drawTransfer(from)
+		transfer.Amount = max(1, w.accounts.members[0].OtherBalance/100*overdraftPercent)
+		overdrafts[index] = w.newTransaction(record.KindOverdraft, transfer)
+	}
+	return overdrafts
+}

@@ -1,0 +1,211 @@
+package observe
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/testing/lab/record"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	maxConcurrentReads = 8
+	// readTimeout bounds the attempts of one read.
+	readTimeout = 30 * time.Second
+)
+
+// readFromAnyNode calls read on random nodes until it succeeds.
+func readFromAnyNode[T any](ctx context.Context, o *Observer, read func(*client.Client, context.Context) (T, error)) (value T, err error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	err = devnet.WaitUntil(ctx, func() (err error) {
+		value, err = read(o.Clients[o.Shard.LoadNodes[rand.IntN(len(o.Shard.LoadNodes))]], ctx)
+		return err
+	})
+	return value, err
+}
+
+// readConcurrently returns the results of read for the indexes below count.
+func readConcurrently[T any](ctx context.Context, o *Observer, count int, read func(context.Context, *client.Client, int) (T, error)) ([]T, error) {
+	values := make([]T, count)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentReads)
+	for index := range values {
+		group.Go(func() (err error) {
+			values[index], err = readFromAnyNode(ctx, o, func(c *client.Client, ctx context.Context) (T, error) { return read(ctx, c, index) })
+			return err
+		})
+	}
+	return values, group.Wait()
+}
+
+// ReadState records the covered balances in stream. It also returns those of the shard's own accounts, by member.
+func (o *Observer) ReadState(ctx context.Context, stream record.Stream[record.Balances], minHeight uint64) (*record.LedgerState, []record.Balances, error) {
+	shardBalances, err := readConcurrently(ctx, o, len(o.Genesis.Members), func(ctx context.Context, c *client.Client, memberIndex int) (record.Balances, error) {
+		accounts := make([]types.Account, o.Shard.AccountCount)
+		for offset := range accounts {
+			accounts[offset] = types.Account{Member: o.Genesis.Members[memberIndex].Name, Number: o.Shard.FirstAccount + uint32(offset)}
+		}
+		return o.readBalances(ctx, c, accounts, minHeight)
+	})
+	if err != nil {
+		return nil, nil, fmt.Errorf("read balances: %w", err)
+	}
+	for _, balances := range shardBalances {
+		stream.Append(o.Writer, balances)
+		minHeight = max(minHeight, balances.Height)
+	}
+	state, err := readFromAnyNode(ctx, o, func(c *client.Client, ctx context.Context) (*record.LedgerState, error) {
+		return o.readSharedState(ctx, c, stream, minHeight)
+	})
+	return state, shardBalances, err
+}
+
+// readSharedState reads what rewards, penalties and payouts change, all at one height.
+func (o *Observer) readSharedState(ctx context.Context, c *client.Client, stream record.Stream[record.Balances], minHeight uint64) (*record.LedgerState, error) {
+	accounts := []types.Account{{Member: types.TreasuryMember}}
+	for _, member := range o.Genesis.Members {
+		accounts = append(accounts, types.Account{Member: member.Name})
+	}
+	balances, err := o.readBalances(ctx, c, accounts, minHeight)
+	if err != nil {
+		return nil, err
+	}
+	state := &record.LedgerState{Height: balances.Height}
+	if state.Validators, err = c.ListValidators(ctx); err != nil {
+		return nil, err
+	}
+	if state.Penalties, err = c.ListPenalties(ctx); err != nil {
+		return nil, err
+	}
+	if state.Validators.Height != state.Height || state.Penalties.Height != state.Height {
+		return nil, fmt.Errorf("balances, validators and penalties are at the different heights %d, %d and %d", state.Height, state.Validators.Height, state.Penalties.Height)
+	}
+	for index, account := range accounts {
+		stream.Append(o.Writer, record.Balances{Height: state.Height, Member: account.Member, Amounts: balances.Amounts[index : index+1]})
+	}
+	return state, nil
+}
+
+func (o *Observer) readBalances(ctx context.Context, c *client.Client, accounts []types.Account, minHeight uint64) (record.Balances, error) {
+	response, err := c.GetBalances(ctx, client.BalancesRequest{Accounts: accounts})
+	if err != nil {
+		return record.Balances{}, err
+	}
+	if response.Height < minHeight {
+		return record.Balances{}, fmt.Errorf("node is at height %d, expected at least %d", response.Height, minHeight)
+	}
+	balances := record.Balances{Height: response.Height, Member: accounts[0].Member, FirstAccount: accounts[0].Number, Amounts: make([]uint64, len(accounts))}
+	for index := 0; index < len(accounts) && err == nil; index++ {
+		balances.Amounts[index], err = types.ParseAmount(response.Balances[index], o.Genesis.Decimals)
+	}
+	return balances, err
+}
+
+// ReadChain records the blocks, entries, eras and evidence between two states.
+func (o *Observer) ReadChain(ctx context.Context, opening, closing *record.LedgerState) error {
+	for firstHeight := opening.Height + 1; firstHeight <= closing.Height; firstHeight += maxConcurrentReads {
+		count := int(min(maxConcurrentReads, closing.Height+1-firstHeight))
+		blocks, err := readConcurrently(ctx, o, count, func(ctx context.Context, c *client.Client, offset int) (*blockWithEntries, error) {
+			return o.readBlock(ctx, c, firstHeight+uint64(offset))
+		})
+		if err != nil {
+			return fmt.Errorf("read blocks from height %d: %w", firstHeight, err)
+		}
+		for _, block := range blocks {
+			record.Blocks.Append(o.Writer, *block.Block)
+			for entries := range slices.Chunk(block.entries, types.MaxTransfersPerTransaction) {
+				record.Entries.Append(o.Writer, entries...)
+			}
+		}
+	}
+	penalties := closing.Penalties.Penalties
+	records, err := readConcurrently(ctx, o, len(penalties), func(ctx context.Context, c *client.Client, index int) (*types.EvidenceRecord, error) {
+		return c.ExportEvidence(ctx, penalties[index].Validator)
+	})
+	if err != nil {
+		return fmt.Errorf("export evidence: %w", err)
+	}
+	for _, evidence := range records {
+		record.ExportedEvidence.Append(o.Writer, *evidence)
+	}
+	if err := o.readEarlierHashes(ctx, opening.Height); err != nil {
+		return fmt.Errorf("read the blocks up to height %d: %w", opening.Height, err)
+	}
+	return o.readEras(ctx, closing.Validators.Era)
+}
+
+// readEarlierHashes makes one request per block, so it skips an aged or pruned chain.
+func (o *Observer) readEarlierHashes(ctx context.Context, count uint64) error {
+	const maxCount = 10_000
+	if count > maxCount {
+		return nil
+	}
+	blocks, err := readConcurrently(ctx, o, int(count), func(ctx context.Context, c *client.Client, index int) (*client.Block, error) {
+		return c.GetBlock(ctx, uint64(index)+1)
+	})
+	if client.GetCode(err) == client.CodePruned {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for _, block := range blocks {
+		record.EarlierHashes.Append(o.Writer, block.Header.ParentHash)
+	}
+	return nil
+}
+
+type blockWithEntries struct {
+	*client.Block
+	entries []record.Entry
+}
+
+// readBlock takes the entries from the binary block, which unlike the JSON
+// pages can be checked against the header.
+func (o *Observer) readBlock(ctx context.Context, c *client.Client, height uint64) (*blockWithEntries, error) {
+	summary, err := c.GetBlock(ctx, height)
+	if err != nil {
+		return nil, err
+	}
+	raw, err := c.GetRawBlock(ctx, height)
+	if err != nil {
+		return nil, err
+	}
+	raw.Header = summary.Header
+	if err := raw.CheckBody(); err != nil {
+		return nil, err
+	}
+	block := &blockWithEntries{Block: summary}
+	for entry := range raw.Entries() {
+		if entry.Kind != types.EntryTransfer || o.Shard.CoversAccount(entry.From) || o.Shard.CoversAccount(entry.To) {
+			transfer := record.Transfer{ID: entry.ID, From: entry.From, To: entry.To, Amount: entry.Amount, Memo: entry.Memo}
+			block.entries = append(block.entries, record.Entry{Height: height, Index: entry.Index, Kind: entry.Kind, Transfer: transfer})
+		}
+	}
+	return block, nil
+}
+
+func (o *Observer) readEras(ctx context.Context, currentEra uint64) error {
+	for era := uint64(0); era < currentEra; {
+		page, err := readFromAnyNode(ctx, o, func(c *client.Client, ctx context.Context) (*client.EraList, error) {
+			page, err := c.ListEras(ctx, era)
+			if err == nil && len(page.Eras) == 0 {
+				return nil, fmt.Errorf("node is in era %d", page.CurrentEra)
+			}
+			return page, err
+		})
+		if err != nil {
+			return fmt.Errorf("read the proof of era %d: %w", era, err)
+		}
+		record.Eras.Append(o.Writer, page.Eras...)
+		era += uint64(len(page.Eras))
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+// Package observe records what a network shows through its API: the nodes'
+// statuses and votes during a run, and the ledger before and after it.
+package observe
+
+import (
+	"context"
+	"crypto/sha256"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/testing/lab/record"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	samplesPerSlot = 2
+	reconnectDelay = 250 * time.Millisecond
+)
+
+// Observer records one shard's view of a network.
+type Observer struct {
+	Genesis *types.Genesis
+	// Clients are by node index.
+	Clients []*client.Client
+	Shard   record.Shard
+	Writer  *record.Writer
+	// recordedVotes is the set of the SHA-256 hashes of the recorded aggregates.
+	recordedVotes sync.Map
+}
+
+// WatchNodes records statuses and votes until ctx ends, then each node's last status and its fork report.
+func (o *Observer) WatchNodes(ctx context.Context) {
+	var group sync.WaitGroup
+	for _, node := range o.Shard.Nodes {
+		group.Go(func() { o.followVotes(ctx, node) })
+		group.Go(func() {
+			// The client's attempt timeout bounds these requests.
+			requestCtx, interval := context.WithoutCancel(ctx), o.Genesis.SlotDuration()/samplesPerSlot
+			for delay := rand.N(interval); devnet.SleepFor(ctx, delay); delay = interval {
+				o.sampleStatus(requestCtx, node)
+			}
+			o.sampleStatus(requestCtx, node)
+			if report, err := o.Clients[node].GetForkReport(requestCtx); err == nil {
+				record.ForkReports.Append(o.Writer, record.ForkReport{Node: node, Report: report})
+			}
+		})
+	}
+	group.Wait()
+}
+
+func (o *Observer) sampleStatus(ctx context.Context, node int) {
+	sent := record.Now()
+	status, err := o.Clients[node].GetStatus(ctx)
+	record.Statuses.Append(o.Writer, record.StatusSample{Exchange: record.NewExchange(node, sent, err), Status: status})
+}
+
+func (o *Observer) followVotes(ctx context.Context, node int) {
+	var cursor string
+	for ctx.Err() == nil {
+		// The status samples record that a node is unreachable.
+		_ = o.Clients[node].WatchVotes(ctx, cursor, func(event *client.VoteEvent) error {
+			cursor = event.Cursor
+			if _, isRecorded := o.recordedVotes.LoadOrStore(sha256.Sum256(codec.Encode(&event.Aggregate)), nil); !isRecorded {
+				record.Votes.Append(o.Writer, record.Vote{Time: record.Now(), Node: node, Aggregate: event.Aggregate})
+			}
+			return nil
+		})
+		devnet.SleepFor(ctx, reconnectDelay)
+	}
+}

@@ -1,0 +1,114 @@
+package report
+
+import (
+	"errors"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/testing/lab/record"
+	"marlowe.example/marrow/types"
+)
+
+const testStart = record.Time(1_000_000_000)
+
+// newRequest returns a first attempt of transferCount payments with one status.
+func newRequest(node int, scheduled, latency time.Duration, status types.Status, transferCount int) record.Request {
+	run := record.OutcomeRun{Outcome: record.Outcome{Status: status}, RepeatCount: uint32(transferCount - 1)}
+	return record.Request{
+		Exchange:  record.Exchange{Node: node, Sent: testStart.Add(scheduled + 7*time.Millisecond), Answered: testStart.Add(scheduled + latency)},
+		Scheduled: testStart.Add(scheduled), FirstNode: node, BlockHashes: map[uint64]types.Hash{1: {byte(node)}},
+		Answers: []record.Answer{{TransferCount: transferCount, Outcomes: []record.OutcomeRun{run}}, {Kind: record.KindDuplicate, TransferCount: 1}},
+	}
+}
+
+// summarizeRequests records requests as one of two shards of a 10 s run.
+func summarizeRequests(t *testing.T, shardIndex int, filter Filter, requests ...record.Request) *Summary {
+	t.Helper()
+	directory := t.TempDir()
+	writer, openErr := record.NewWriter(directory)
+	record.Requests.Append(writer, requests...)
+	manifest := record.Manifest{Version: record.Version, Start: testStart, End: testStart.Add(10 * time.Second), Shard: record.Shard{Index: shardIndex, Count: 2}}
+	writeErr := errors.Join(openErr, writer.Close(), devnet.WriteJSON(filepath.Join(directory, record.ManifestFile), manifest))
+	summary, _, err := Summarize(directory, filter)
+	if err := errors.Join(writeErr, err); err != nil {
+		t.Fatal(err)
+	}
+	return summary
+}
+
+func TestLatencyRunsFromTheScheduleAndUnfinishedIsInfinite(t *testing.T) {
+	retry := newRequest(1, 0, 3*time.Second, types.StatusSettled, 58)
+	retry.Attempt = 1
+	summary := summarizeRequests(t, 0, Filter{},
+		newRequest(0, 0, time.Second, types.StatusSettled, 40),
+		newRequest(0, 0, time.Second, types.StatusPending, 60), retry)
+	expected := Figures{
+		SettledPerSecond: 9.8, P50: 3000, P99: Milliseconds(math.Inf(1)), Max: Milliseconds(math.Inf(1)), LagP99: 7, LagMax: 7,
+		Counts: Counts{ScheduledCount: 100, SettledCount: 98, RetriedCount: 58}, UnfinishedCount: 2,
+	}
+	if actual := summary.ComputeFigures(); actual != expected {
+		t.Errorf("figures are %+v, expected %+v", actual, expected)
+	}
+	var output strings.Builder
+	if err := NewReport(summary, false).Print(&output, true); !errors.Is(err, ErrFailed) || !strings.Contains(output.String(), `"p99_ms": "Infinity"`) {
+		t.Errorf("error is %v with output %s, expected a failure and an infinite p99", err, output.String())
+	}
+}
+
+func TestBacklogLowersTheSettledRate(t *testing.T) {
+	summary := summarizeRequests(t, 0, Filter{},
+		newRequest(0, 0, time.Second, types.StatusSettled, 100), newRequest(0, 9*time.Second, 12*time.Second, types.StatusSettled, 100))
+	if rate := summary.ComputeFigures().SettledPerSecond; rate != 10 {
+		t.Errorf("rate is %v, expected 200 transfers in 20 s", rate)
+	}
+}
+
+func TestFilterSelectsByWindowAndFirstNode(t *testing.T) {
+	for expectedCount, filter := range map[uint64]Filter{
+		6: {From: 2 * time.Second}, 3: {Until: 4 * time.Second}, 2: {Nodes: []int{1}}, 5: {ExceptNodes: []int{1}},
+	} {
+		summary := summarizeRequests(t, 0, filter,
+			newRequest(0, 0, 0, types.StatusSettled, 1), newRequest(1, 2*time.Second, 0, types.StatusSettled, 2), newRequest(2, 4*time.Second, 0, types.StatusSettled, 4))
+		if summary.SettledCount != expectedCount {
+			t.Errorf("%+v selects %d transfers, expected %d", filter, summary.SettledCount, expectedCount)
+		}
+	}
+}
+
+func TestMergeAddsShardsOnceAndComparesTheirBlocks(t *testing.T) {
+	total := summarizeRequests(t, 0, Filter{}, newRequest(0, 0, time.Second, types.StatusSettled, 98))
+	other := summarizeRequests(t, 1, Filter{}, newRequest(1, 0, 2*time.Second, types.StatusSettled, 2))
+	err := total.Merge(other)
+	if figures := total.ComputeFigures(); err != nil || figures.P50 != 1000 || figures.P99 != 2000 || len(total.Problems) != 1 {
+		t.Errorf("figures are %+v with problems %v and error %v", figures, total.Problems, err)
+	}
+	if total.Merge(other) == nil {
+		t.Error("one shard was merged twice")
+	}
+}
+
+func TestPageEscapesText(t *testing.T) {
+	h := History{
+		Report:   &Report{Name: "<script>", Problems: []string{"</pre><script>"}, Directory: t.TempDir()},
+		manifest: &record.Manifest{Opening: &record.LedgerState{}}, timeline: map[int]Figures{0: {P99: Milliseconds(math.Inf(1))}},
+	}
+	writeErr := h.WriteFiles()
+	page, err := os.ReadFile(filepath.Join(h.Directory, "report.html"))
+	if err := errors.Join(writeErr, err); err != nil || strings.Contains(string(page), "<script>") || strings.Contains(string(page), "Inf") {
+		t.Errorf("page is %s with error %v", page, err)
+	}
+}
+
+func FuzzParseSummary(f *testing.F) {
+	f.Add([]byte(`{"version": 1, "end_us": 5, "scheduled_count": 2, "latency_ms": {"3": 2}, "lag_ms": {}, "block_hashes": {}}`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if summary, err := ParseSummary(data); err == nil && math.IsNaN(summary.ComputeFigures().SettledPerSecond) {
+			t.Error("rate is NaN")
+		}
+	})
+}

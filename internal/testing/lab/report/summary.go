@@ -1,0 +1,198 @@
+// Package report derives throughput, latency and a chart from recorded histories.
+package report
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/base/strictjson"
+	"marlowe.example/marrow/internal/testing/lab/record"
+	"marlowe.example/marrow/types"
+)
+
+const summaryVersion = 1
+
+// Filter selects payments. The zero value selects all.
+type Filter struct {
+	// From and Until bound the scheduled send time, relative to the start.
+	From, Until time.Duration
+	// Nodes and ExceptNodes select by the node of the first attempt.
+	Nodes, ExceptNodes []int
+}
+
+// Summary is the mergeable digest of the payments in one or more shards.
+type Summary struct {
+	Version int `json:"version"`
+	// Start and End bound the scheduled send times.
+	Start        record.Time `json:"start_us"`
+	End          record.Time `json:"end_us"`
+	ShardIndexes []int       `json:"shard_indexes"`
+	ShardCount   int         `json:"shard_count"`
+	Counts
+	FirstReceipt record.Time `json:"first_receipt_us"`
+	LastReceipt  record.Time `json:"last_receipt_us"`
+	// Latency runs from the scheduled send time to the verified receipt, and Lag to the actual send.
+	Latency Histogram `json:"latency_ms"`
+	Lag     Histogram `json:"lag_ms"`
+	// BlockHashes let a merge detect shards that saw different blocks at one height.
+	BlockHashes map[uint64]types.Hash `json:"block_hashes"`
+	Problems    []string              `json:"problems"`
+}
+
+// Counts are numbers of transfers.
+type Counts struct {
+	ScheduledCount uint64 `json:"scheduled_count"`
+	SettledCount   uint64 `json:"settled_count"`
+	RejectedCount  uint64 `json:"rejected_count"`
+	// RetriedCount transfers needed more than one request.
+	RetriedCount uint64 `json:"retried_count"`
+}
+
+// Figures are the results of a load run.
+type Figures struct {
+	SettledPerSecond float64      `json:"settled_per_second"`
+	P50              Milliseconds `json:"p50_ms"`
+	P99              Milliseconds `json:"p99_ms"`
+	Max              Milliseconds `json:"max_ms"`
+	LagP99           Milliseconds `json:"lag_p99_ms"`
+	LagMax           Milliseconds `json:"lag_max_ms"`
+	Counts
+	UnfinishedCount uint64 `json:"unfinished_count"`
+}
+
+func newSummary() *Summary {
+	return &Summary{Version: summaryVersion, Latency: Histogram{}, Lag: Histogram{}, BlockHashes: map[uint64]types.Hash{}}
+}
+
+// ParseSummary decodes the JSON form of a summary.
+func ParseSummary(data []byte) (*Summary, error) {
+	s := new(Summary)
+	if err := strictjson.Decode(data, s); err != nil {
+		return nil, err
+	}
+	if s.Version != summaryVersion || s.Latency == nil || s.Lag == nil || s.BlockHashes == nil || s.End <= s.Start {
+		return nil, fmt.Errorf("not a complete load summary of version %d", summaryVersion)
+	}
+	return s, nil
+}
+
+// Summarize digests the history in directory. It also returns the figures for
+// each second of scheduled send times, keyed by the seconds since the start.
+func Summarize(directory string, filter Filter) (*Summary, map[int]Figures, error) {
+	manifest, err := record.ReadManifest(directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	total, bySecond := newSummary(), map[int]*Summary{}
+	total.ShardIndexes, total.ShardCount, total.Problems = []int{manifest.Shard.Index}, manifest.Shard.Count, manifest.Problems
+	duration := manifest.End.Sub(manifest.Start)
+	total.Start, total.End = manifest.Start.Add(filter.From), manifest.Start.Add(min(duration, cmp.Or(filter.Until, duration)))
+	if filter.From < 0 || total.End <= total.Start {
+		return nil, nil, fmt.Errorf("the window from %v until %v is empty in a run of %v", filter.From, filter.Until, duration)
+	}
+	for request, err := range record.Requests.Read(directory) {
+		if err != nil {
+			return nil, nil, err
+		}
+		isSelected := (len(filter.Nodes) == 0 || slices.Contains(filter.Nodes, request.FirstNode)) && !slices.Contains(filter.ExceptNodes, request.FirstNode)
+		if !isSelected || request.Scheduled < total.Start || request.Scheduled >= total.End {
+			continue
+		}
+		second := int(request.Scheduled.Sub(manifest.Start) / time.Second)
+		if bySecond[second] == nil {
+			bySecond[second] = newSummary()
+		}
+		total.addRequest(request)
+		bySecond[second].addRequest(request)
+	}
+	timeline := map[int]Figures{}
+	for second, summary := range bySecond {
+		timeline[second] = summary.ComputeFigures()
+	}
+	return total, timeline, nil
+}
+
+func (s *Summary) addRequest(request *record.Request) {
+	var transferCount, receiptCount uint64
+	for _, answer := range request.Answers {
+		if answer.Kind != record.KindPayment {
+			continue
+		}
+		transferCount += uint64(answer.TransferCount)
+		if !answer.IsFinal() {
+			continue
+		}
+		for _, run := range answer.Outcomes {
+			switch count := uint64(run.RepeatCount) + 1; run.Status {
+			case types.StatusSettled:
+				s.SettledCount, receiptCount = s.SettledCount+count, receiptCount+count
+			case types.StatusRejected:
+				s.RejectedCount, receiptCount = s.RejectedCount+count, receiptCount+count
+			}
+		}
+	}
+	switch request.Attempt {
+	case 0:
+		s.ScheduledCount += transferCount
+		s.Lag.addSamples(request.Sent.Sub(request.Scheduled), transferCount)
+	case 1:
+		s.RetriedCount += transferCount
+	}
+	if receiptCount > 0 {
+		s.Latency.addSamples(request.Answered.Sub(request.Scheduled), receiptCount)
+		s.extendReceiptSpan(request.Answered, request.Answered)
+	}
+	for height, hash := range request.BlockHashes {
+		s.BlockHashes[height] = hash
+	}
+}
+
+func (s *Summary) extendReceiptSpan(first, last record.Time) {
+	s.FirstReceipt, s.LastReceipt = min(cmp.Or(s.FirstReceipt, first), cmp.Or(first, s.FirstReceipt)), max(s.LastReceipt, last)
+}
+
+// Merge adds other shards of the same run and window to s.
+func (s *Summary) Merge(other *Summary) error {
+	if s.Start != other.Start || s.End != other.End || s.ShardCount != other.ShardCount {
+		return errors.New("summaries differ in their start, window or shard count")
+	}
+	for _, index := range other.ShardIndexes {
+		if slices.Contains(s.ShardIndexes, index) {
+			return fmt.Errorf("shard %d occurs twice", index)
+		}
+	}
+	s.ShardIndexes, s.Problems = append(s.ShardIndexes, other.ShardIndexes...), append(s.Problems, other.Problems...)
+	s.ScheduledCount += other.ScheduledCount
+	s.SettledCount += other.SettledCount
+	s.RejectedCount += other.RejectedCount
+	s.RetriedCount += other.RetriedCount
+	s.Latency.addHistogram(other.Latency)
+	s.Lag.addHistogram(other.Lag)
+	s.extendReceiptSpan(other.FirstReceipt, other.LastReceipt)
+	for height, hash := range other.BlockHashes {
+		if known, isKnown := s.BlockHashes[height]; isKnown && known != hash {
+			s.Problems = append(s.Problems, fmt.Sprintf("receipts prove the different blocks %v and %v at height %d", known, hash, height))
+		}
+		s.BlockHashes[height] = hash
+	}
+	return nil
+}
+
+// ComputeFigures counts a transfer without a receipt as infinitely late.
+func (s *Summary) ComputeFigures() Figures {
+	// A network that falls behind delivers its receipts over a longer period than the load lasts.
+	period := max(time.Millisecond, s.End.Sub(s.Start), s.LastReceipt.Sub(s.FirstReceipt))
+	return Figures{
+		SettledPerSecond: float64(s.SettledCount) / period.Seconds(),
+		P50:              s.Latency.findQuantile(500, s.ScheduledCount),
+		P99:              s.Latency.findQuantile(990, s.ScheduledCount),
+		Max:              s.Latency.findQuantile(1000, s.ScheduledCount),
+		LagP99:           s.Lag.findQuantile(990, s.ScheduledCount),
+		LagMax:           s.Lag.findQuantile(1000, s.ScheduledCount),
+		Counts:           s.Counts,
+		UnfinishedCount:  s.ScheduledCount - s.SettledCount - s.RejectedCount,
+	}
+}

@@ -1,0 +1,138 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"marlowe.example/marrow/internal/base/process"
+	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/testing/lab/scenario"
+)
+
+const (
+	networkDirectory = "network"
+	conditionsFile   = "conditions.json"
+	loadProfileFile  = "load.prof"
+	marrowPackage    = "marlowe.example/marrow/cmd/marrow"
+)
+
+func (r *runner) createNetwork(ctx context.Context) (err error) {
+	spec := r.plan.Spec
+	// The proxies' ports follow the nodes' ports, and are as many.
+	if spec.BasePort = r.BasePort; spec.BasePort == 0 {
+		spec.BasePort, err = devnet.FindBasePort(2 * spec.CountPorts())
+	} else {
+		err = devnet.ProbePorts(spec.BasePort, 2*spec.CountPorts())
+	}
+	directory, pathErr := filepath.Abs(filepath.Join(r.Directory, networkDirectory))
+	if err := errors.Join(err, pathErr); err != nil {
+		return err
+	}
+	if r.network, err = devnet.Create(directory, spec); err != nil {
+		return err
+	}
+	if r.MarrowPath == "" {
+		if r.MarrowPath, err = r.findMarrow(ctx); err != nil {
+			return err
+		}
+	}
+	for nodeIndex := range r.network.Nodes {
+		if err := r.addNode(nodeIndex); err != nil {
+			return err
+		}
+	}
+	r.clients, err = r.network.NewClients()
+	return err
+}
+
+// findMarrow prefers the executables that are most likely of this version: the
+// one beside marrow-lab, then a build of the current checkout, then PATH.
+func (r *runner) findMarrow(ctx context.Context) (string, error) {
+	if path, err := exec.LookPath(filepath.Join(filepath.Dir(r.LabPath), "marrow")); err == nil {
+		return path, nil
+	}
+	builtPath := r.network.ResolvePath("marrow")
+	if exec.CommandContext(ctx, "go", "list", "-find", marrowPackage).Run() == nil {
+		r.Progress.Print("building marrow")
+		if output, err := exec.CommandContext(ctx, "go", "build", "-o", builtPath, marrowPackage).CombinedOutput(); err != nil {
+			return "", fmt.Errorf("build %s: %w\n%s", marrowPackage, err, output)
+		}
+		return builtPath, nil
+	}
+	path, err := exec.LookPath("marrow")
+	if err != nil {
+		return "", fmt.Errorf("marrow is not beside marrow-lab, and the working directory is not in its source tree: pass --marrow: %w", err)
+	}
+	return path, nil
+}
+
+// loadHome avoids home.Load, which would parse the genesis file once per node.
+func (r *runner) loadHome(nodeIndex int) (*home.Home, error) {
+	h := &home.Home{Directory: r.network.ResolvePath(r.network.Nodes[nodeIndex].Home), Genesis: r.network.Genesis}
+	return h, h.LoadConfigAndKeys()
+}
+
+func (r *runner) addNode(nodeIndex int) error {
+	h, err := r.loadHome(nodeIndex)
+	if err != nil {
+		return err
+	}
+	h.Config.LogLevel = r.LogLevel
+	if err := home.WriteConfig(h.Directory, h.Config); err != nil {
+		return err
+	}
+	command := []string{r.MarrowPath, "node"}
+	if r.ProfilePath != "" && r.ProfileNode == nodeIndex || slices.ContainsFunc(r.plan.Steps, func(step *scenario.Step) bool {
+		return step.Action.NeedsLabNode() && slices.Contains(step.TargetNodes, nodeIndex)
+	}) {
+		command = []string{r.LabPath, "node", "--conditions", r.network.ResolvePath(conditionsFile), "--index", strconv.Itoa(nodeIndex)}
+	}
+	if len(r.CPUs) > 0 {
+		// Without GOMAXPROCS, the runtime sizes itself as on a machine with one CPU.
+		command = append([]string{"env", "-u", "GOMAXPROCS", "taskset", "--cpu-list", strconv.Itoa(r.CPUs[nodeIndex%len(r.CPUs)])}, command...)
+	}
+	r.nodes = append(r.nodes, &managedNode{index: nodeIndex, home: h, startProcess: func() (*process.Process, error) {
+		child, err := r.network.StartNode(nodeIndex, command...)
+		// A few proxies carry the traffic of all nodes. At equal priority they
+		// starve on a saturated machine, and the nodes' redials keep it saturated.
+		if err == nil && len(r.proxies) > 1 {
+			child.LowerPriority()
+		}
+		return child, err
+	}})
+	return nil
+}
+
+func (r *runner) startProcesses(ctx context.Context) error {
+	if err := errors.Join(r.writeConditions(), r.startProxies()); err != nil {
+		return err
+	}
+	for _, node := range r.nodes {
+		if err := node.setState(nodeState{isUp: true}); err != nil {
+			return err
+		}
+	}
+	return r.waitForMesh(ctx)
+}
+
+func (r *runner) stopProcesses() (err error) {
+	children := r.proxies
+	for _, node := range r.nodes {
+		children = append(children, node.releaseProcess())
+	}
+	process.StopAll(children)
+	for _, node := range r.nodes {
+		err = errors.Join(err, node.deleteDigest())
+	}
+	if r.network != nil {
+		err = errors.Join(err, os.RemoveAll(r.network.ResolvePath("marrow")))
+	}
+	return err
+}

@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"bytes"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+// Behavior is a set of deviations from the protocol.
+type Behavior uint
+
+// The deviations.
+const (
+	// Equivocate proposes two blocks in one view, each to its own audience.
+	Equivocate Behavior = 1 << iota
+	// ProposeOldSource ignores the highest certificates when it leads.
+	ProposeOldSource
+	// CensorEvidence proposes blocks without evidence, and ignores evidence messages.
+	CensorEvidence
+	// ForgePermits sends permits and certificates that no quorum has signed.
+	ForgePermits
+	// DelayProofs shows the proofs of its own views to few validators, or late.
+	DelayProofs
+	// CompleteProofs aggregates the signatures of other leaders' views, and timeouts.
+	CompleteProofs
+	// SignEverything answers each proposal and announcement with all its signatures.
+	SignEverything
+	// SendBadShares signs the wrong message in votes, approvals and timeouts.
+	SendBadShares
+	// LieInRecovery answers queries as an active validator at genesis.
+	LieInRecovery
+	// ClaimDuplicate answers queries, and other messages, with `duplicate`.
+	ClaimDuplicate
+	// Withhold drops some kinds of message, and all messages to some validators.
+	Withhold
+	// CorruptMessages changes a byte in some messages.
+	CorruptMessages
+	// ReplayMessages sends received messages to other validators, much later.
+	ReplayMessages
+	// ForgeTransfers proposes blocks with an invalid signature or an unauthorized key.
+	ForgeTransfers
+	// RelayNothing votes and answers probes, but passes on no block data, and proposes empty blocks.
+	RelayNothing
+
+	behaviorCount = iota
+	// leaderBehaviors replace the proposals of the host's replica.
+	leaderBehaviors = Equivocate | ProposeOldSource | CensorEvidence | ForgePermits | DelayProofs | ForgeTransfers
+)
+
+// adversary is the Byzantine part of a process. An ordinary replica follows the
+// chain for it, and the adversary edits that replica's messages and adds its own.
+// It knows every signature that exists, and holds all Byzantine keys.
+type adversary struct {
+	*process
+	withheldKinds uint64
+	withheldFrom  types.Bitmap
+	// streamAudience is set while the adversary publishes its own segment.
+	streamAudience *types.Bitmap
+	// handledView is the last view for which handleTurn has run.
+	handledView types.View
+}
+
+func newAdversary(p *process) *adversary {
+	first, second := p.random.Uint64(), p.random.Uint64()
+	return &adversary{process: p, withheldKinds: first & second, withheldFrom: p.cluster.drawNodes(0.3)}
+}
+
+func (a *adversary) hasBehavior(behavior Behavior) bool { return a.host.Behavior&behavior != 0 }
+
+func (p *process) sendToNodes(recipients types.Bitmap, kind wire.Kind, payload []byte) {
+	for _, local := range p.endpoints {
+		if recipients.Has(local.remote.owner.peer.Node) {
+			local.sendMessage(kind, payload)
+		}
+	}
+}
+
+func (a *adversary) interceptSend(peer wire.Peer, kind wire.Kind, payload []byte) {
+	local := a.findEndpoint(peer)
+	isLeaderMessage := a.turn.Leader == a.peer.Node && isLeaderKind(kind)
+	switch {
+	case local == nil:
+	case a.streamAudience != nil:
+		if a.streamAudience.Has(peer.Node) {
+			local.sendMessage(kind, payload)
+		}
+	case a.hasBehavior(leaderBehaviors) && isLeaderMessage:
+	case a.hasBehavior(RelayNothing) && !isLeaderMessage && (kind == wire.KindSegment || kind == wire.KindBatch || kind == wire.KindCandidateResponse):
+	case a.hasBehavior(Withhold) && (a.withheldKinds>>kind&1 == 1 || a.withheldFrom.Has(peer.Node)):
+	default:
+		local.sendMessage(kind, a.editPayload(kind, payload))
+	}
+}
+
+func (a *adversary) editPayload(kind wire.Kind, payload []byte) []byte {
+	var shares protocol.Shares
+	var timeout protocol.Timeout
+	switch key := a.cluster.Signers[a.peer.Node]; {
+	case a.hasBehavior(CorruptMessages) && len(payload) > 0 && a.cluster.drawBool(0.1):
+		payload = bytes.Clone(payload)
+		payload[a.random.IntN(len(payload))] ^= 1 << a.random.IntN(8)
+	case !a.hasBehavior(SendBadShares):
+	case kind == wire.KindShares && codec.Decode(payload, &shares) == nil:
+		if signed := drawElement(a.random, shares.Vote, shares.Approval); signed != nil {
+			signed.Share = key.Sign(payload)
+		}
+		return codec.Encode(&shares)
+	case kind == wire.KindTimeout && codec.Decode(payload, &timeout) == nil:
+		timeout.Share = key.Sign(payload)
+		return codec.Encode(&timeout)
+	}
+	return payload
+}
+
+// interceptReceive reports whether the replica gets the message.
+func (a *adversary) interceptReceive(local *endpoint, message *Message) bool {
+	c := a.cluster
+	if message.From.isByzantine() {
+		return true
+	}
+	if a.hasBehavior(ReplayMessages) && c.drawBool(0.1) {
+		a.After(c.drawDuration(drawElement(a.random, Slot/8, 8*Slot)), func() { a.sendToNodes(c.drawNodes(0.5), message.Kind, message.Payload) })
+	}
+	if a.hasBehavior(SignEverything) {
+		a.signRequest(local, message)
+	}
+	var query protocol.Query
+	isQuery := message.Kind == wire.KindQuery && codec.Decode(message.Payload, &query) == nil
+	if a.hasBehavior(ClaimDuplicate) && (isQuery || message.Kind == wire.KindStatus) {
+		local.sendMessage(wire.KindDuplicate, codec.Encode(&query.Nonce))
+	}
+	if a.hasBehavior(LieInRecovery) && isQuery {
+		reply := &protocol.QueryReply{Nonce: query.Nonce, IsActive: true, IsCurrent: true}
+		reply.Status.Finality.Header = c.Genesis.Header()
+		local.sendMessage(wire.KindQueryReply, codec.Encode(reply))
+		return false
+	}
+	return !a.hasBehavior(CensorEvidence) || message.Kind != wire.KindEvidence && message.Kind != wire.KindStrayVotes
+}
+
+// signRequest signs what a proposal or an announcement asks for, with no check.
+func (a *adversary) signRequest(local *endpoint, message *Message) {
+	sign := func(kind domain, link types.Link) *protocol.SignedLink {
+		return &protocol.SignedLink{Link: link, Share: a.cluster.Signers[a.peer.Node].Sign(newSubject(kind, link).buildMessage(a.cluster.GenesisHash))}
+	}
+	var proposal protocol.Proposal
+	var proof protocol.Proof
+	shares := &protocol.Shares{Validator: a.peer.Node}
+	switch {
+	case message.Kind == wire.KindProposal && codec.Decode(message.Payload, &proposal) == nil:
+		shares.Approval = sign(domainApproval, proposal.NextLink(proposal.View))
+	case message.Kind == wire.KindAnnouncement && codec.Decode(message.Payload, &proof) == nil && proof.Permit != nil:
+		shares.Vote, shares.Approval = sign(domainVote, proof.Permit.Link), sign(domainApproval, types.NewFinalizingLink(proof.Permit.Link.Target))
+	default:
+		return
+	}
+	local.sendMessage(wire.KindShares, codec.Encode(shares))
+}

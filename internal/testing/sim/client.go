@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+// request is a transaction of one item that has no outcome yet.
+type request struct {
+	transaction types.RawTransaction
+	id          types.IDDigest
+	// sign returns the transaction with an expiry that follows from slot.
+	sign func(slot uint64) []byte
+}
+
+// SubmitTransfer sends a random transfer, which may overdraw its account, to random
+// hosts until it has an outcome.
+func (c *Cluster) SubmitTransfer() {
+	from, to := c.random.IntN(len(c.MemberKeys)), c.random.IntN(len(c.MemberKeys))
+	transfer := types.Transfer{
+		ID: c.generateID(), From: testnet.NewAccount(from, 1), To: testnet.NewAccount(to, 0), Amount: 1 + c.random.Uint64N(testnet.DefaultBalance/3),
+	}
+	c.submitTransaction(func(slot uint64) []byte { return c.SignTransfers(from, slot, transfer) })
+}
+
+// SubmitOperation is like SubmitTransfer for an operation of the member at
+// memberIndex. It assigns the ID.
+func (c *Cluster) SubmitOperation(memberIndex int, operation *types.Operation) {
+	operation.ID = c.generateID()
+	c.recordEvent("operation_"+string(operation.Kind), operation.Node, operation.Amount)
+	c.submitTransaction(func(slot uint64) []byte { return c.SignOperation(memberIndex, slot, operation) })
+}
+
+func (c *Cluster) generateID() string {
+	c.Counters["request"]++
+	return fmt.Sprint("request-", c.Counters["request"])
+}
+
+func parseRequest(signed []byte) *request {
+	transaction, _, err := types.ParseRawTransaction(signed)
+	parsed := &request{transaction: testnet.Must(transaction, err)}
+	for _, item := range transaction.Items() {
+		parsed.id = item.Digest()
+	}
+	return parsed
+}
+
+// addTransaction bypasses ingress, and ignores a refusal.
+func (h *Host) addTransaction(submitted *request) {
+	h.Replica().Pool.Add([]types.RawTransaction{submitted.transaction}, h.Height())
+}
+
+func (c *Cluster) submitTransaction(sign func(slot uint64) []byte) {
+	submitted := parseRequest(sign(c.Registry().Slot))
+	submitted.sign = sign
+	c.requests = append(c.requests, submitted)
+	c.sendRequest(submitted)
+}
+
+// sendRequest submits to the ingress of a random host, and reports whether that host
+// knows the outcome. One that lags accepts a settled transaction again.
+func (c *Cluster) sendRequest(submitted *request) (hasOutcome bool) {
+	h := drawElement(c.random, c.Hosts...)
+	if !h.isResponsive() {
+		return false
+	}
+	// A jump of block time expires the transaction, and the client signs its ID again.
+	if slot := c.Registry().Slot; c.Counters["clock_jump"] > 0 && c.history.outcomeHeights[submitted.id] == 0 && c.Genesis.SlotEnd(slot).After(submitted.transaction.Expiry) {
+		c.recordEvent("expired_request")
+		submitted.transaction = parseRequest(submitted.sign(slot)).transaction
+	}
+	if hasOutcome = h.submitRequest(submitted); hasOutcome {
+		c.decidedRequests = append(c.decidedRequests, submitted)
+	}
+	return hasOutcome
+}
+
+// repeatDecidedRequest signs an ID that has an outcome again, and submits it to every host.
+func (c *Cluster) repeatDecidedRequest() {
+	if len(c.decidedRequests) == 0 {
+		return
+	}
+	c.Counters["repeated_id"]++
+	repeated := parseRequest(c.decidedRequests[c.Counters["repeated_id"]%len(c.decidedRequests)].sign(c.Registry().Slot))
+	for _, h := range c.listHosts((*Host).isResponsive) {
+		h.submitRequest(repeated)
+	}
+}
+
+func (c *Cluster) retryRequests() { c.requests = slices.DeleteFunc(c.requests, c.sendRequest) }
+
+func (c *Cluster) hasPendingRequest() bool {
+	return slices.ContainsFunc(c.requests, func(submitted *request) bool { return c.history.outcomeHeights[submitted.id] == 0 })
+}

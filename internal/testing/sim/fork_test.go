@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+var forkConfig = Config{Exempt: BeyondExemptions}
+
+// splitPairs runs validators 0 and 1 on both sides of a partition, with validator 2 on
+// the first side and validator 3 on the second. All hosts run unmodified code.
+func (s *Script) splitPairs() (first, second []*Host, heal func()) {
+	first, second = s.Hosts[:3], []*Host{s.AddHost(0), s.AddHost(1), s.Hosts[3]}
+	heal = s.Cut(first, second)
+	second[0].Start()
+	second[1].Start()
+	return first, second, heal
+}
+
+// expectForkReport checks promise 2, and that the halt survives a restart.
+func (s *Script) expectForkReport() *types.ForkReport {
+	s.t.Helper()
+	s.CheckForkReports(finalityDeadline)
+	witness := s.Hosts[2]
+	s.RunFor(ReactionTime)
+	witness.CutPower()
+	witness.Start()
+	height := witness.Height()
+	s.RunFor(2 * Slot)
+	report := witness.Replica().Forks.Report()
+	if report == nil || !slices.Equal(report.Offenders, []types.NodeID{0, 1}) || !witness.HasRole(peers.RoleHalted) || witness.Height() != height {
+		s.t.Fatalf("report after a restart is %+v, expected a halt with offenders 0 and 1%v", report, (*hostSummary)(s.Cluster))
+	}
+	return report
+}
+
+func TestForkIsProvenByEachSlashingRule(t *testing.T) {
+	for expected, viewGap := range map[types.Conflict]types.View{types.DoubleVote: 0, types.SurroundVote: 1} {
+		t.Run(string(expected), func(t *testing.T) {
+			s := startScript(t, forkConfig)
+			// Each side finalizes one block, in its one view with leader messages.
+			firstView := s.FindViewLedBy(s.Hosts[0], s.Hosts[0].View()+4)
+			secondView := s.FindViewLedBy(s.Hosts[0], firstView+viewGap)
+			first, second, heal := s.splitPairs()
+			s.Drop(func(m *Message) bool {
+				return m.IsFromLeader() && m.From.View() != map[bool]types.View{true: firstView, false: secondView}[slices.Contains(first, m.From)]
+			})
+			// The second side waits, so that its block has another slot.
+			undo := s.Drop(func(m *Message) bool { return slices.Contains(second, m.From) && m.Kind == wire.KindTimeout })
+			s.WaitForBlocks(1, first...)
+			s.RunFor(3 * Slot)
+			undo()
+			s.WaitForBlocks(0, second...)
+			heal()
+			for _, evidence := range s.expectForkReport().Evidence {
+				if conflict := types.FindConflict(evidence.First.Link, evidence.Second.Link); conflict != expected {
+					t.Errorf("evidence is a %s, expected a %s", conflict, expected)
+				}
+			}
+		})
+	}
+}
+
+func TestForkIsProvenAcrossChangesOfTheValidatorSet(t *testing.T) {
+	s := startScript(t, forkConfig)
+	s.waitForEraEndingProposal(1)
+	s.CheckConvergence()
+	first, second, heal := s.splitPairs()
+	// Each side changes the set twice, in its own way.
+	for index, side := range [][]*Host{first, second, first, second} {
+		h := side[2]
+		s.WaitForRole(peers.RoleActive, side...)
+		operation := &types.Operation{ID: s.generateID(), Kind: types.OperationDeposit, Node: h.Node, Amount: 200}
+		h.addTransaction(parseRequest(s.SignOperation(int(h.Node), h.Replica().Chain.Registry().Slot, operation)))
+		s.WaitForView(types.FirstView(uint64(2+index/2)), side...)
+	}
+	heal()
+	if report := s.expectForkReport(); report.Era != 1 {
+		t.Errorf("the report names era %d, expected era 1", report.Era)
+	}
+}

@@ -1,0 +1,209 @@
+package sim
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/base/interval"
+	"marlowe.example/marrow/internal/node/ingress"
+	"marlowe.example/marrow/internal/storage/archive"
+	historyindex "marlowe.example/marrow/internal/storage/history"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// prunedGroupSize is the block store's group size in a cluster that prunes.
+	prunedGroupSize = 4
+	// indexStepsPerTick is low enough that a rebuild takes several slots.
+	indexStepsPerTick = 4
+)
+
+// Storage is a host's settings for old blocks. The zero value keeps all of them.
+type Storage struct {
+	Retention  time.Duration
+	HasArchive bool
+}
+
+// newStorageSelector returns nil for two of three seeds, and else a random mix of settings.
+func newStorageSelector(seed uint64) func(int) Storage {
+	if seed%3 != 0 {
+		return nil
+	}
+	return func(hostIndex int) Storage {
+		random := rand.New(rand.NewPCG(seed, uint64(2+hostIndex)))
+		return Storage{Retention: drawElement(random, 0, 4*Slot, 12*Slot), HasArchive: random.IntN(2) == 0}
+	}
+}
+
+func (h *Host) getBlockGroupSize() uint64 {
+	if h.cluster.config.SelectStorage == nil {
+		return 0
+	}
+	return prunedGroupSize
+}
+
+func (p *process) buildIndexOptions() historyindex.Options {
+	c, h := p.cluster, p.host
+	options := historyindex.Options{
+		Logger: slog.New(logHandler{p}), Random: rand.New(rand.NewPCG(p.peer.Instance, 0)),
+		GetMember: func() string { return testnet.FormatMemberName(int(h.Node)) },
+	}
+	if options.Retention = h.storage.Retention; h.storage.HasArchive {
+		options.Archive = archive.New(archive.NewDirectoryBucket(c.archiveFS, "/"), c.GenesisHash)
+	}
+	return options
+}
+
+// openIngress starts the node's own history index and ingress on the replica.
+func (p *process) openIngress() (err error) {
+	c, r := p.cluster, p.replica
+	if p.index, err = historyindex.Open(p.wrapFS(p.host.disk), dataDirectory+"/history", c.Genesis, r.Store, r.Ledger, p.buildIndexOptions()); err != nil {
+		return err
+	}
+	p.ingress = ingress.New(ingress.Config{
+		Genesis: c.Genesis, Scheme: c.Scheme, Ledger: r.Ledger, History: p.index, Store: r.Prover, Node: p, Quota: r.Pool.Quota, Now: p.Now,
+	})
+	r.Chain.Subscribe(p.index.Publish)
+	r.Chain.Subscribe(p.ingress.ApplyBlock)
+	r.Context.RunEvery(Slot/2, func() {
+		for step := 0; step < indexStepsPerTick && p.index.RunTasks(); {
+			step++
+		}
+		_ = p.ingress.CopyMissingIDs(context.Background()) // The next tick tries again.
+		c.maxPrunedHeight = max(c.maxPrunedHeight, r.Store.PrunedHeight())
+	})
+	return nil
+}
+
+// findOutcomeHeight returns the height of id's first outcome if that is at most
+// lastHeight and on the host's own branch, or else 0.
+func (h *Host) findOutcomeHeight(id types.IDDigest, lastHeight uint64) uint64 {
+	c, tip := h.cluster, &h.Replica().Chain.Finality().Header
+	if height := c.history.outcomeHeights[id]; height <= lastHeight && tip.Height <= c.Height() && c.history.hashes[tip.Height] == tip.Hash() {
+		return height
+	}
+	return 0
+}
+
+// submitRequest checks the answer of the host's ingress, and reports whether that
+// knows the ID as used. A cluster with Hardware has no ingress.
+func (h *Host) submitRequest(submitted *request) (hasOutcome bool) {
+	c, expectedHeight := h.cluster, h.findOutcomeHeight(submitted.id, h.Height())
+	if h.process.ingress == nil {
+		if expectedHeight == 0 {
+			h.addTransaction(submitted)
+		}
+		return expectedHeight != 0
+	}
+	prunedHeight := h.Replica().Store.PrunedHeight()
+	response, err := h.process.ingress.SubmitInline(context.Background(), [][]byte{submitted.transaction.Bytes})
+	if err != nil {
+		c.recordEvent("unknown_history", h, err)
+		return false
+	}
+	result := response.Results[0]
+	if result.Error != nil {
+		if hasOutcome = result.Error.Code == apitypes.CodePruned; hasOutcome {
+			c.recordEvent("pruned_id", h)
+		}
+		if hasOutcome && !c.history.usedIDs[submitted.id] {
+			c.reportViolation(PropertyExactlyOnce, "%v refused a new ID: %v", h, result.Error)
+		}
+		return hasOutcome
+	}
+	outcome := result.Outcomes[0]
+	if expectedHeight != 0 && expectedHeight <= response.Height && outcome.Height != expectedHeight {
+		c.reportViolation(PropertyExactlyOnce, "%v answered %+v, and the first outcome is at height %d", h, outcome, expectedHeight)
+	}
+	if outcome.HasReceipt() && outcome.Height <= prunedHeight {
+		c.recordEvent("archived_receipt", h)
+	}
+	return outcome.HasReceipt() && c.history.outcomeHeights[submitted.id] != 0
+}
+
+// AddTransactions implements ingress.Node. Runs are shorter than execution's memory of
+// IDs, so it is here that an ID that would apply twice shows.
+func (p *process) AddTransactions(_ context.Context, transactions []types.RawTransaction, checkedHeight uint64) ([]error, error) {
+	for _, transaction := range transactions {
+		for _, item := range transaction.Items() {
+			if height := p.host.findOutcomeHeight(item.Digest(), checkedHeight); height != 0 {
+				p.cluster.reportViolation(PropertyExactlyOnce, "%v admitted ID %q, which has an outcome at height %d", p.host, item.ID, height)
+			}
+		}
+	}
+	return p.replica.Pool.Add(transactions, checkedHeight), nil
+}
+
+// CallPeers implements ingress.Node. Ingress blocks, so connected hosts answer with no delay.
+func (p *process) CallPeers(_ context.Context, requests []ingress.PeerRequest) ([][]byte, error) {
+	p.cluster.Counters["peer_lookup"]++
+	replies := make([][]byte, len(requests))
+	for index, request := range requests {
+		for _, other := range p.cluster.listHosts((*Host).isResponsive) {
+			if !p.isStopped && other.Node == request.Validator && p.host.isConnectedTo(other) {
+				replies[index] = other.serveLookup(request.Payload)
+			}
+		}
+	}
+	return replies, nil
+}
+
+// serveLookup lets a Byzantine host deny every outcome, while faulty stake is below a third.
+func (h *Host) serveLookup(request []byte) []byte {
+	if h.isCorrect() || slices.Contains(h.cluster.config.Exempt, PropertyAgreement) {
+		return h.process.ingress.ServeLookup(request)
+	}
+	if isPageRequest := request[0] == 1; isPageRequest {
+		// The page has one block with no IDs.
+		page := []byte{3: 1, 7: 0}
+		if isForHash := request[len(request)-1] == 1; isForHash {
+			return new(sha256.Sum256(page))[:]
+		}
+		return page
+	}
+	// The reply has the request's ID count, and then two empty lists.
+	return binary.BigEndian.AppendUint64(slices.Clone(request[17:21]), 0)
+}
+
+// lacksAvailableBlock reports whether backfill has work left. It excuses only a body
+// that a host has pruned and that no correct peer stores any more.
+func (h *Host) lacksAvailableBlock() bool {
+	missing, _ := h.Replica().Store.ListMissing()
+	for _, heights := range missing {
+		for height := heights.First; height <= heights.Last; height++ {
+			isStored := slices.ContainsFunc(h.cluster.listHosts((*Host).IsRunning), func(other *Host) bool {
+				otherMissing, _ := other.Replica().Store.ListMissing()
+				isSource := other.isCorrect() && !other.hasLeft() && height <= other.Height()
+				return isSource && height > other.Replica().Store.PrunedHeight() && !interval.Set(otherMissing).Contains(height)
+			})
+			if _, err := h.Replica().Store.ReadVotes(height); err != nil || isStored || height <= h.Replica().Store.PrunedHeight() || height > h.cluster.maxPrunedHeight {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// lacksAvailableIDs reports whether the host has yet to copy IDs that a third of the stake can serve.
+func (h *Host) lacksAvailableIDs() bool {
+	c, knowsAllIDs := h.cluster, func(host *Host) bool { return host.process.index.Coverage().IsRestArchived }
+	if c.config.SelectStorage == nil || knowsAllIDs(h) {
+		return false
+	}
+	set, sourceStake := c.Registry().Set, uint64(0)
+	for _, validator := range set.Validators() {
+		if slices.ContainsFunc(c.listHosts((*Host).IsRunning), func(other *Host) bool {
+			return other.Node == validator.Index && other.isCorrect() && !other.storage.HasArchive && knowsAllIDs(other)
+		}) {
+			sourceStake += validator.Stake
+		}
+	}
+	return 3*sourceStake >= set.TotalStake()
+}

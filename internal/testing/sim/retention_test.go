@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"testing"
+
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/types"
+)
+
+// This run outlasts execution's memory of IDs, so only ingress stands against a second payment.
+func TestErasedNodeAmongPrunedPeersAppliesNoIDTwice(t *testing.T) {
+	t.Parallel()
+	for _, hasArchive := range []bool{false, true} {
+		s := NewScript(t, Config{SelectStorage: func(hostIndex int) Storage {
+			if hostIndex == 0 {
+				return Storage{}
+			}
+			return Storage{Retention: 8 * Slot, HasArchive: hasArchive}
+		}})
+		for range 8 {
+			s.SubmitTransfer()
+		}
+		s.RunFor(types.MaxProtocolVersion().Rules().IDRetention + 10*Slot)
+		erased := s.Hosts[0]
+		erased.Restore(Backup{})
+		erased.Start()
+		s.WaitForRole(peers.RoleActive, erased)
+		if coverage := erased.process.index.Coverage(); len(s.decidedRequests) != 8 || coverage.MissingIDHeight < 100 {
+			t.Errorf("%d requests were decided and the erased node has coverage %+v, expected 8 and no old IDs", len(s.decidedRequests), coverage)
+		}
+		for _, decided := range s.decidedRequests {
+			for _, h := range s.Hosts {
+				if !h.submitRequest(parseRequest(decided.sign(s.Registry().Slot))) {
+					t.Errorf("%v does not report a repeated ID as used (archive: %v)", h, hasArchive)
+				}
+			}
+		}
+		added := parseRequest(s.SignTransfer(1, 2, "new", 1, s.Registry().Slot))
+		s.WaitWithin(4*Slot, "a new ID settles through the erased node", func() bool { return erased.submitRequest(added) })
+		if !hasArchive {
+			s.WaitWithin(20*Slot, "the erased node has copied all IDs", func() bool { return erased.process.index.Coverage().MissingIDHeight == 0 })
+			s.RunFor(8 * Slot)
+		}
+	}
+}
+
+func TestCopiedIDsOutlastEveryDiskAndAFalsePeer(t *testing.T) {
+	t.Parallel()
+	s := NewScript(t, Config{Stakes: EqualStakes(7), Byzantine: types.NewBitmap(0), SelectStorage: func(int) Storage { return Storage{Retention: 4 * Slot} }})
+	s.SubmitTransfer()
+	s.RunFor(80 * Slot)
+	for _, h := range s.Hosts[1:] {
+		h.Restore(Backup{})
+		h.Start()
+		s.WaitForRole(peers.RoleActive, h)
+		s.WaitWithin(20*Slot, "the erased node has copied all IDs", func() bool { return h.process.index.Coverage().MissingIDHeight == 0 })
+	}
+	s.SubmitTransfer()
+	s.WaitWithin(8*Slot, "a new ID settles", func() bool { return !s.hasPendingRequest() })
+}

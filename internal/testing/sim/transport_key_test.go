@@ -1,0 +1,17 @@
+package sim
+
+import (
+	"testing"
+
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/types"
+)
+
+func TestValidatorWithAReplacedTransportKeyBecomesAnObserver(t *testing.T) {
+	s := startScript(t, Config{Stakes: EqualStakes(1), Exempt: []Property{PropertyLiveness, PropertyConvergence}})
+	s.SubmitOperation(0, &types.Operation{Kind: types.OperationReplaceTransportKey, TransportKey: s.DeriveKey("replacement", 0).PublicKey()})
+	s.WaitWithin(stepTimeout, "the next era", func() bool { return s.Registry().Set.Era() == 1 })
+	if s.RunFor(4 * Slot); !s.Hosts[0].HasRole(peers.RoleObserver) {
+		t.Error("the process with the replaced key is not an observer")
+	}
+}
