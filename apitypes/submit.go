@@ -96,7 +96,7 @@ func (o *Outcome) Receipt() *types.Receipt {
 
 // NeedsNewTransaction reports whether nodes forward the transfer only without its transaction's other IDs.
 func (o *Outcome) NeedsNewTransaction() bool {
-	return o.IsPartialRepeat || o.Error != nil && o.Error.Code == CodePartialRepeat
+	return o.IsPartialRepeat || (o.Error != nil && o.Error.Code == CodePartialRepeat)
 }
 
 // HasReceipt reports whether the outcome is settled or rejected.

@@ -115,7 +115,7 @@ func (c *Client) verifyAbsence(ctx context.Context, current *attempt, child *typ
 
 func (c *Client) scanParent(ctx context.Context, current *attempt, child *types.Header) (*scannedBlock, error) {
 	block, err := c.fetchRawBlock(ctx, current, child.Height-1)
-	if GetCode(err) == CodeNotFound || err == nil && (block.Header.Hash() != child.ParentHash || block.CheckBody() != nil) {
+	if GetCode(err) == CodeNotFound || (err == nil && (block.Header.Hash() != child.ParentHash || block.CheckBody() != nil)) {
 		return nil, fmt.Errorf("%w: the parent of block %d is missing or does not match its hash", ErrInvalidResponse, child.Height)
 	} else if err != nil {
 		return nil, err

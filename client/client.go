@@ -131,7 +131,7 @@ func (c *Client) Close() { (&http.Client{Transport: c.config.Transport}).CloseId
 
 func parseBaseURL(text string, hasToken bool) (string, error) {
 	parsed, err := url.Parse(strings.TrimSpace(text))
-	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || parsed.RawQuery != "" || parsed.Fragment != "" || parsed.User != nil {
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" || parsed.RawQuery != "" || parsed.Fragment != "" || parsed.User != nil {
 		return "", fmt.Errorf("node URL %q must have the form http://HOST:PORT or https://HOST:PORT", text)
 	}
 	if hasToken && parsed.Scheme == "http" && !IsLoopbackHost(parsed.Hostname()) {

@@ -61,7 +61,7 @@ func (c *Client) retry(ctx context.Context, try func(*attempt) error) error {
 			return permanent.error
 		}
 		problem, isProblem := errors.AsType[*Problem](err)
-		if err == nil || isProblem && !problem.IsRetryable() && !isNodeRefusal(err) {
+		if err == nil || (isProblem && !problem.IsRetryable() && !isNodeRefusal(err)) {
 			return err
 		}
 		if ctx.Err() != nil {

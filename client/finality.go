@@ -126,7 +126,7 @@ func fetchProof[T any](ctx context.Context, c *Client, current *attempt, pathFor
 // fetchChainProof returns a proof of header that verifier has accepted from fromEra.
 func (c *Client) fetchChainProof(ctx context.Context, current *attempt, verifier *verify.Verifier, fromEra uint64, header *types.Header) (*ChainProof, error) {
 	proof, err := fetchProof[ChainProof](ctx, c, current, "/v1/blocks/%d/proof?from_era=%d", header.Height, fromEra)
-	if GetCode(err) == CodeNotFound || err == nil && *proof.Finality.ProvenHeader() != *header {
+	if GetCode(err) == CodeNotFound || (err == nil && *proof.Finality.ProvenHeader() != *header) {
 		return nil, fmt.Errorf("%w: block %v is not the node's block %d", ErrInvalidResponse, header.Hash(), header.Height)
 	} else if err != nil {
 		return nil, err

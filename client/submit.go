@@ -157,7 +157,7 @@ func (o *outgoing) describeResult() Result {
 // transaction. A node can return not_ready or overloaded after it has forwarded some.
 func isBeforeAdmission(err error) bool {
 	networkError, isNetworkError := errors.AsType[*net.OpError](err)
-	return isNetworkError && networkError.Op == "dial" || isHandshakeError(err) ||
+	return (isNetworkError && networkError.Op == "dial") || isHandshakeError(err) ||
 		slices.Contains([]Code{CodeUnauthorized, CodeForbiddenOrigin, CodeRecovering, CodeHalted}, GetCode(err))
 }
 

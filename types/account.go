@@ -42,7 +42,7 @@ func ParseAccount(input string) (Account, error) {
 		return Account{Member: member}, nil
 	}
 	number, err := strconv.ParseUint(digits, 10, 32)
-	if err != nil || len(digits) > 1 && digits[0] == '0' {
+	if err != nil || (len(digits) > 1 && digits[0] == '0') {
 		return Account{}, fmt.Errorf("account number %.32q is not an integer from 0 to 4294967295 without leading zeros", digits)
 	}
 	return Account{Member: member, Number: uint32(number)}, nil

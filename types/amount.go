@@ -18,7 +18,7 @@ func ParseAmount(input string, decimals uint8) (uint64, error) {
 	padding := strings.Repeat("0", max(0, int(decimals)-len(fraction)))
 	amount, err := strconv.ParseUint(whole+fraction+padding, 10, 64)
 	switch {
-	case whole == "" || hasPoint && fraction == "" || errors.Is(err, strconv.ErrSyntax):
+	case whole == "" || (hasPoint && fraction == "") || errors.Is(err, strconv.ErrSyntax):
 		return 0, fmt.Errorf("amount %.48q is not an unsigned decimal number such as %s", input, FormatAmount(1250, decimals))
 	case len(fraction) > int(decimals):
 		return 0, fmt.Errorf("amount %.48q has more than %d decimals", input, decimals)

@@ -61,7 +61,7 @@ func (j *Justification) CheckNextLink(link Link) error {
 	if len(j.Certificates) == 0 {
 		isContinuation = link == j.NextLink(j.Header.View)
 	} else {
-		isContinuation = link == j.NextLink(link.View()) || link.IsFinalizing() && link.Source == j.LastLink().Target
+		isContinuation = link == j.NextLink(link.View()) || (link.IsFinalizing() && link.Source == j.LastLink().Target)
 	}
 	era := j.Header.Era()
 	if !isContinuation || j.IsFinal() || link.View().Era() != era || link.Source.Round/RoundsPerEra != era {

@@ -91,7 +91,7 @@ func (h *Header) ConflictsWith(other *Header) bool {
 func (p *FinalityProof) ConflictsWith(other *FinalityProof) bool {
 	first, second := p.ProvenHeader(), other.ProvenHeader()
 	areAdjacent := max(first.Height, second.Height)-min(first.Height, second.Height) <= 1
-	return areAdjacent && first.ConflictsWith(second) || p.Header.ConflictsWith(&other.Header)
+	return (areAdjacent && first.ConflictsWith(second)) || p.Header.ConflictsWith(&other.Header)
 }
 
 // FindDisputedHeight returns the lowest height at which the branches may differ.

@@ -59,7 +59,7 @@ func NewValidatorSet(era uint64, validators []Validator) (*ValidatorSet, error) 
 	}
 	set := &ValidatorSet{era: era, validators: validators}
 	for position, validator := range validators {
-		if position > 0 && validator.Index <= validators[position-1].Index || validator.Index >= MaxValidators {
+		if (position > 0 && validator.Index <= validators[position-1].Index) || validator.Index >= MaxValidators {
 			return nil, fmt.Errorf("validator index %d is out of order or not below %d", validator.Index, MaxValidators)
 		}
 		if set.totalStake+validator.Stake <= set.totalStake {

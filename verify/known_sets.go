@@ -80,7 +80,7 @@ func newPrecedingEraError(era, trustedEra uint64) error {
 
 func (k *knownSets) deriveSet(index int) (*types.ValidatorSet, error) {
 	entry := k.entries[index]
-	if entry.set != nil || k.derived != nil && k.derived.Era() == entry.era {
+	if entry.set != nil || (k.derived != nil && k.derived.Era() == entry.era) {
 		return cmp.Or(entry.set, k.derived), nil
 	}
 	previous, err := k.deriveSet(index - 1)

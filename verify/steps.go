@@ -183,6 +183,6 @@ func (s session) checkCommitment(proof *types.FinalityProof, steps []types.Proof
 		return false, fmt.Errorf("block %d has time %v, which is more than %v ahead of the local clock", last.Header.Height, stepTime, maxStepLead)
 	}
 	root := s.sets.findEntry(s.rootEra)
-	isTrusted := last.Header.Era() >= s.rootEra || root != nil && root.header != nil && *root.header == last.Header
+	isTrusted := last.Header.Era() >= s.rootEra || (root != nil && root.header != nil && *root.header == last.Header)
 	return isTrusted, last.Header.CheckAncestor(header, last.HistoryPath)
 }

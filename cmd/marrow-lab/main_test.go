@@ -31,7 +31,7 @@ const nodeProgramVariable = "TEST_NODE_PROGRAM"
 // TestMain lets the test binary act as either program, through a link with its name.
 func TestMain(m *testing.M) {
 	switch {
-	case filepath.Base(os.Args[0]) == "marrow" || os.Getenv(nodeProgramVariable) == "marrow" && os.Args[1] == "node":
+	case filepath.Base(os.Args[0]) == "marrow" || (os.Getenv(nodeProgramVariable) == "marrow" && os.Args[1] == "node"):
 		os.Exit(cli.Execute(cli.NewRootCommand()))
 	case len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-"):
 		main()

@@ -130,7 +130,7 @@ func findHalt(auditor *audit.Auditor, homes []string) (lowest *forkwatch.Halt, e
 		if err != nil {
 			return nil, fmt.Errorf("read the fork files of %s: %w", directory, err)
 		}
-		if lowest == nil || halt != nil && halt.DisputedHeight < lowest.DisputedHeight {
+		if lowest == nil || (halt != nil && halt.DisputedHeight < lowest.DisputedHeight) {
 			lowest = halt
 		}
 	}

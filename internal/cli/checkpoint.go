@@ -106,7 +106,7 @@ func saveUserCheckpoint(genesis *types.Genesis, checkpoint *verify.Checkpoint) e
 		return nil
 	}
 	defer lock.Close()
-	if stored, err := file.Read(genesis); err != nil || stored != nil && stored.Era >= checkpoint.Era {
+	if stored, err := file.Read(genesis); err != nil || (stored != nil && stored.Era >= checkpoint.Era) {
 		return err
 	}
 	return file.Write(checkpoint)

@@ -118,7 +118,7 @@ func describeProposal(ctx context.Context, c *connection, result *itemResult) er
 		return err
 	}
 	result.ProposalState = findElement(list.Proposals, func(proposal client.Proposal) bool {
-		return proposal.Number == result.Operation.ProposalNumber || proposal.Creator == result.Member && proposal.ID == result.ID
+		return proposal.Number == result.Operation.ProposalNumber || (proposal.Creator == result.Member && proposal.ID == result.ID)
 	})
 	if result.ProposalState != nil {
 		result.Proposal = result.ProposalState.Number

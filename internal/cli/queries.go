@@ -112,7 +112,7 @@ func (c *connection) verifyBlock(ctx context.Context, block *client.Block, heigh
 		proven = *block.Finality.ProvenHeader()
 	}
 	if block.Header != proven || proven.Height != height || block.Height != height || block.Hash != proven.Hash() || block.Era != proven.Era() ||
-		!block.BlockTime.Equal(genesis.SlotEnd(proven.Slot)) || height > 0 && block.Votes.Hash() != proven.VotesHash {
+		!block.BlockTime.Equal(genesis.SlotEnd(proven.Slot)) || (height > 0 && block.Votes.Hash() != proven.VotesHash) {
 		return fmt.Errorf("%w: block %d does not match its finality proof", client.ErrInvalidResponse, height)
 	}
 	return nil

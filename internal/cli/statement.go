@@ -81,7 +81,7 @@ func (a *app) newStatementCommand() *cobra.Command {
 
 func (a *app) selectStatementFormat(name string, selector types.AccountSelector) (statementFormat, error) {
 	switch {
-	case name == "json" || name == "" && a.isJSON:
+	case name == "json" || (name == "" && a.isJSON):
 		return new(jsonStatement), nil
 	case a.isJSON:
 		return nil, newUsageError("--json contradicts the format %s", name)

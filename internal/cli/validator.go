@@ -108,7 +108,7 @@ func addAddressFlag(command *cobra.Command, addresses *[]string) {
 func describeNode(ctx context.Context, c *connection, result *itemResult) error {
 	operation := result.Operation
 	isNamed := func(id types.NodeID, transportKey types.PublicKey) bool {
-		return transportKey == operation.TransportKey || operation.TransportKey == types.PublicKey{} && id == operation.Node
+		return transportKey == operation.TransportKey || (operation.TransportKey == types.PublicKey{} && id == operation.Node)
 	}
 	if operation.Kind == types.OperationRegisterObserver || operation.Node >= types.FirstObserverID {
 		list, err := c.ListObservers(ctx)

@@ -117,7 +117,7 @@ func (r *Registry) isLastStake(validator *Validator, amount uint64) bool {
 		return false
 	}
 	approved := amount - member.getPooledStake(amount)
-	return amount == r.activeStake || approved > 0 && approved == r.activeStake-r.measureSponsoredPool().stake
+	return amount == r.activeStake || (approved > 0 && approved == r.activeStake-r.measureSponsoredPool().stake)
 }
 
 // limitUnapprovedStake keeps a key from waiting just below a third until others leave.

@@ -67,7 +67,7 @@ func (t *hashTable) findSlot(key uint32, isMatch func(value uint32) bool) *uint6
 		if index == len(t.slots) {
 			index = 0
 		}
-		if slot := t.slots[index]; slot == 0 || uint32(slot>>32) == key && (isMatch == nil || isMatch(uint32(slot))) {
+		if slot := t.slots[index]; slot == 0 || (uint32(slot>>32) == key && (isMatch == nil || isMatch(uint32(slot)))) {
 			return &t.slots[index]
 		}
 	}

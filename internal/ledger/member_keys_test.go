@@ -116,7 +116,7 @@ func TestDailyLimitHoldsInAny24Hours(t *testing.T) {
 				return sum
 			}
 			outcome := f.AppendBlockAt(slot, nil, f.SignTransaction(key, f.newPayments(slot, amount))).Result.Results.Outcomes[0]
-			if outcome == settled && sumPayments(24*60)+amount > limit || outcome != settled && sumPayments(25*60)+amount <= limit {
+			if (outcome == settled && sumPayments(24*60)+amount > limit) || (outcome != settled && sumPayments(25*60)+amount <= limit) {
 				r.Fatalf("%d in slot %d is %v after the payments %v", amount, slot, outcome, paidBySlot)
 			}
 			if outcome == settled {

@@ -20,7 +20,7 @@ func (e *Execution) applyEvidence(evidence []types.Evidence) error {
 	for evidenceIndex := range evidence {
 		hasNewOffender := false
 		for offender := range evidence[evidenceIndex].Offenders().All() {
-			hasNewOffender = hasNewOffender || e.base.registry.HasDeposit(offender) && !convicted.Has(offender)
+			hasNewOffender = hasNewOffender || (e.base.registry.HasDeposit(offender) && !convicted.Has(offender))
 			convicted.Add(offender)
 			if e.state.registry.HasDeposit(offender) {
 				e.applyPenalty(e.state.registry.FindDepositHolder(offender).Index, uint32(evidenceIndex))

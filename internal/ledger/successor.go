@@ -158,7 +158,7 @@ func decodeBalances(genesis *types.Genesis, input io.Reader) (*balanceTable, err
 		remaining, endIndex := member.Balance+uint64(member.AccountCount-1)*member.OtherBalance, index+member.AccountCount
 		for balances.grow(endIndex); index < endIndex; index++ {
 			balance, err := binary.ReadUvarint(reader)
-			if err != nil || balance > remaining || index+1 == endIndex && balance != remaining {
+			if err != nil || balance > remaining || (index+1 == endIndex && balance != remaining) {
 				return nil, errors.Join(fmt.Errorf("the balances of member %s do not sum to its total", member.Name), err)
 			}
 			if remaining -= balance; balance > 0 {

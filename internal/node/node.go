@@ -19,6 +19,7 @@ import (
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/node/api"
 	"marlowe.example/marrow/internal/node/explorer"
@@ -171,7 +172,7 @@ func (n *node) serve(index *history.Index) error {
 	server, err := api.New(api.Config{
 		Genesis: n.home.Genesis, Node: n, Votes: r.Enforcer.Votes(), Ledger: r.Ledger, Store: r.Store, History: index, Ingress: submissions, Prover: r.Prover,
 		Token: token, TLS: tlsConfig, Explorer: explorer.NewHandler(), Yield: n.loop.yield,
-		Version: ReadVersion(), Logger: n.options.Logger, Now: n.options.Now,
+		Version: process.ReadVersion(), Logger: n.options.Logger, Now: n.options.Now,
 	})
 	if err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"marlowe.example/marrow/apitypes"
-	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/consensus"
 	"marlowe.example/marrow/internal/replica/peers"
@@ -17,9 +16,6 @@ type report struct {
 	status apitypes.ReplicaStatus
 	fork   *types.ForkReport
 }
-
-// ReadVersion returns the module version that the binary was built from.
-func ReadVersion() string { return process.ReadVersion() }
 
 // GetStatus implements api.Node.
 func (n *node) GetStatus() apitypes.ReplicaStatus { return n.report.Load().status }

@@ -58,7 +58,7 @@ func Verify(root [32]byte, leafCount uint32, leaves []Leaf, proof []byte) (*Part
 	leaves = slices.Compact(leaves)
 	indexes, nodes := make([]uint32, len(leaves)), make([][32]byte, len(leaves))
 	for position, leaf := range leaves {
-		if leaf.Index >= leafCount || position > 0 && leaf.Index == indexes[position-1] {
+		if leaf.Index >= leafCount || (position > 0 && leaf.Index == indexes[position-1]) {
 			return nil, ErrInvalid
 		}
 		indexes[position], nodes[position] = leaf.Index, leaf.Hash

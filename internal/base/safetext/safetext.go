@@ -31,7 +31,7 @@ func EscapeTerminal(text string) string {
 }
 
 func isTerminalControl(character rune) bool {
-	return unicode.IsControl(character) || character > unicode.MaxLatin1 && unicode.In(character, unicode.Bidi_Control, unicode.Zl, unicode.Zp)
+	return unicode.IsControl(character) || (character > unicode.MaxLatin1 && unicode.In(character, unicode.Bidi_Control, unicode.Zl, unicode.Zp))
 }
 
 // EscapeCell prefixes an apostrophe to text that a spreadsheet could evaluate as a formula.

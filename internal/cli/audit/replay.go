@@ -119,8 +119,11 @@ func (r *replay) checkBlock(height uint64) error {
 	if err != nil {
 		return fmt.Errorf("it is damaged or not yet backfilled: %w", err)
 	}
-	if block.Header.ParentHash != r.summary.Hash || block.Header.VotesHash != block.Votes.Hash() {
-		return errors.New("header does not match the previous block or the stored votes")
+	if block.Header.ParentHash != r.summary.Hash {
+		return fmt.Errorf("header %d has parent_hash %v, but the previous block has the hash %v", height, block.Header.ParentHash, r.summary.Hash)
+	}
+	if votesHash := block.Votes.Hash(); block.Header.VotesHash != votesHash {
+		return fmt.Errorf("header %d has votes_hash %v, but the stored votes have the hash %v", height, block.Header.VotesHash, votesHash)
 	}
 	r.summary.Height, r.summary.Hash = height, block.Header.Hash()
 	if err := r.checkProofs(&block.Header); err != nil || !isReplayed {

@@ -73,7 +73,7 @@ func FuzzOnlySignedEntryParses(f *testing.F) {
 	f.Add(bytes.Replace(signed, []byte(`"500.5"`), []byte(`"900.5"`), 1))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		entry, err := ParseEntry(data)
-		if err != nil && bytes.Equal(data, signed) || err == nil && !bytes.Equal(requireValue(json.Marshal(entry)), signed) {
+		if (err != nil && bytes.Equal(data, signed)) || (err == nil && !bytes.Equal(requireValue(json.Marshal(entry)), signed)) {
 			t.Fatalf("ParseEntry(%s) returned error %v", data, err)
 		}
 	})

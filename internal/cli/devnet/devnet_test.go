@@ -39,7 +39,7 @@ func TestDefaultStakesSpan100xAndSurviveOneLoss(t *testing.T) {
 		for _, deposit := range deposits {
 			total += deposit
 		}
-		if largest := slices.Max(deposits); largest != 100*slices.Min(deposits) || count >= 4 && 3*largest >= total {
+		if largest := slices.Max(deposits); largest != 100*slices.Min(deposits) || (count >= 4 && 3*largest >= total) {
 			t.Errorf("%d validators: deposits range from %d to %d of %d", count, slices.Min(deposits), largest, total)
 		}
 	}

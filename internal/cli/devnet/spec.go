@@ -152,7 +152,7 @@ func ComputeDeposits(weights []string) ([]uint64, error) {
 	ten, limit := big.NewRat(10, 1), big.NewRat(maxTotalDeposit/10, 1)
 	isFraction := func(value *big.Rat) bool { return !value.IsInt() }
 	smallest := slices.MinFunc(values, (*big.Rat).Cmp)
-	for slices.ContainsFunc(values, isFraction) || smallest.Cmp(big.NewRat(minDeposit, 1)) < 0 && total.Cmp(limit) <= 0 {
+	for slices.ContainsFunc(values, isFraction) || (smallest.Cmp(big.NewRat(minDeposit, 1)) < 0 && total.Cmp(limit) <= 0) {
 		for _, value := range values {
 			value.Mul(value, ten)
 		}

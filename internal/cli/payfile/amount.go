@@ -64,7 +64,7 @@ func parseAmount(text, decimalSeparator string, decimals uint8) (uint64, error) 
 		return 0, fmt.Errorf("amount %q is in scientific notation, which drops digits: format the column as a number", text)
 	case withPoint == "" && withComma == "":
 		return 0, fmt.Errorf("amount %.48q is not a positive number without a sign or currency, such as %s", text, types.FormatAmount(123450, decimals))
-	case decimalSeparator == "," || decimalSeparator == "" && withPoint == "":
+	case decimalSeparator == "," || (decimalSeparator == "" && withPoint == ""):
 		canonical = withComma
 	case decimalSeparator == "" && withComma != "" && withComma != withPoint:
 		return 0, fmt.Errorf("amount %.48q is ambiguous: it is %s if the decimal separator is '.' and %s if it is ',': pass --decimal-separator", text, withPoint, withComma)
@@ -88,7 +88,7 @@ func normalizeNumber(text, decimalSeparator, groupSeparator string) string {
 		whole = "0"
 	}
 	switch {
-	case !isDigits(whole) || hasFraction && !isDigits(fraction):
+	case !isDigits(whole) || (hasFraction && !isDigits(fraction)):
 		return ""
 	case hasFraction:
 		return whole + "." + fraction

@@ -46,7 +46,7 @@ func (p *parser) convertPayment(payment *iso20022.Payment) (types.Transfer, erro
 	if transfer.From, fromErr = p.Directory.resolveParty("debtor", payment.DebtorIdentifiers); fromErr != nil && p.IsSourceStated {
 		transfer.From, fromErr = p.Source, nil
 	}
-	if payment.Err != nil || amountErr != nil || currencyErr != nil && p.IsCurrencyFixed {
+	if payment.Err != nil || amountErr != nil || (currencyErr != nil && p.IsCurrencyFixed) {
 		p.file.IsUnpayable = true
 	}
 	return transfer, cmp.Or(payment.Err, currencyErr, dateErr, idErr, amountErr, toErr, fromErr)

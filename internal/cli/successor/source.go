@@ -94,7 +94,7 @@ func (s *Source) VerifyReport(report *types.ForkReport) error {
 	}
 	for _, branch := range report.Branches {
 		header := branch.ProvenHeader()
-		if hasBlock(header.Height, header.Hash()) || !report.LacksCommonParent && hasBlock(header.Height-1, header.ParentHash) {
+		if hasBlock(header.Height, header.Hash()) || (!report.LacksCommonParent && hasBlock(header.Height-1, header.ParentHash)) {
 			return nil
 		}
 	}

@@ -37,7 +37,7 @@ func (s *Server) parseEntryCursor(cursor string) (history.Position, error) {
 	height, heightErr := strconv.ParseUint(heightText, 10, 63)
 	index, indexErr := strconv.ParseUint(indexText, 10, 31)
 	switch {
-	case heightErr != nil || hasIndex && indexErr != nil:
+	case heightErr != nil || (hasIndex && indexErr != nil):
 		return history.Position{}, apitypes.NewProblem(apitypes.CodeInvalidRequest, "cursor is %.64q, expected HEIGHT:INDEX, HEIGHT or %s", cursor, apitypes.CursorLatest)
 	case hasIndex && height > 0:
 		return history.Position{Height: height, Index: uint32(index) + 1}, nil

@@ -84,7 +84,7 @@ func (s *Server) checkState(p *policy, r *http.Request) error {
 	if status.State == apitypes.StateRecovering && status.HasSynced && p.isServedAfterSync {
 		status.State = apitypes.StateObserver
 	}
-	isRefused := status.State == apitypes.StateRecovering && !p.isServedInRecovery || status.State == apitypes.StateHalted && p.isRefusedInHalt
+	isRefused := (status.State == apitypes.StateRecovering && !p.isServedInRecovery) || (status.State == apitypes.StateHalted && p.isRefusedInHalt)
 	if isRefused || r.Header.Get(apitypes.RequireReadyHeader) == "true" {
 		if err := s.checkReadiness(status.State); err != nil {
 			return err

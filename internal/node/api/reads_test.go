@@ -18,7 +18,7 @@ import (
 
 func TestOutcomeHasSelfContainedReceipt(t *testing.T) {
 	network, node := startNode(t, apitest.Options{})
-	const id = "../../a b/é,?&#+%"
+	const id = "../a b/é,?&#+%"
 	network.FinalizeBlockAfter(0, []types.Evidence{network.SignDoubleVote(9, 3)})
 	finalizeTransfers(network, apitest.NewTransfer(id, 5))
 	path := "/v1/members/" + testnet.FormatMemberName(0) + "/outcome?id=" + url.QueryEscape(id)

@@ -81,7 +81,7 @@ func (c *Config) Validate() error {
 	require(c.hasArchiveURL() == (c.ArchiveCredentialsFile != ""), "archive_credentials_file must be set if, and only if, archive is a URL")
 	require(c.hasArchiveURL() || c.ArchiveRegion == "", "archive_region is set, but archive is not a URL")
 	require((c.TLSCertificateFile == "") == (c.TLSKeyFile == ""), "tls_certificate_file and tls_key_file must be set together")
-	require(IsLoopback(c.APIListen) || c.APITokenFile != "" && c.TLSCertificateFile != "",
+	require(IsLoopback(c.APIListen) || (c.APITokenFile != "" && c.TLSCertificateFile != ""),
 		"api_listen %q is not a loopback address, so it needs api_token_file, tls_certificate_file and tls_key_file", c.APIListen)
 	for node, addresses := range c.DialOverrides {
 		require(len(addresses) > 0, "dial_overrides.%d has no address", node)

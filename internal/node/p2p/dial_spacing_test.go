@@ -12,7 +12,7 @@ func TestDialIntervalFollowsQueueDelay(t *testing.T) {
 		for range sampleCount {
 			spacing.addSample(now, delay)
 		}
-		if interval := spacing.getInterval(now); expected && interval < 90*time.Millisecond || !expected && interval != 0 {
+		if interval := spacing.getInterval(now); (expected && interval < 90*time.Millisecond) || (!expected && interval != 0) {
 			t.Errorf("interval %s is %v", description, interval)
 		}
 	}

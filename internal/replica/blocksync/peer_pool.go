@@ -121,12 +121,12 @@ func (p *peerPool) listAvailable(isEligible func(wire.Peer) bool) (available []w
 // selectPeer returns the peer for task's next request, if one is due. A task
 // with a pending request gets another only if mayHedge.
 func (p *peerPool) selectPeer(task *fetchTask, mayHedge bool, isEligible func(wire.Peer) bool) (wire.Peer, bool) {
-	isDue := task.pendingCount == 0 || mayHedge && p.ctx.Elapsed() >= task.hedgeTime
+	isDue := task.pendingCount == 0 || (mayHedge && p.ctx.Elapsed() >= task.hedgeTime)
 	if !isDue && (!mayHedge || task.hasPreferredPeer) {
 		return wire.Peer{}, false
 	}
 	available, preferredCount := p.listAvailable(isEligible)
-	if len(available) == 0 || !isDue && preferredCount == 0 {
+	if len(available) == 0 || (!isDue && preferredCount == 0) {
 		return wire.Peer{}, false
 	}
 	task.hasPreferredPeer = preferredCount > 0

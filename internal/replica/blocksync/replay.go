@@ -160,7 +160,7 @@ func (r *replay) requestRanges() {
 		bufferedBytes += planned.sizeBytes
 	}
 	for index, planned := range r.ranges[:min(windowSize, len(r.ranges))] {
-		if planned.fetched != nil || index > 0 && bufferedBytes >= maxBufferedBytes {
+		if planned.fetched != nil || (index > 0 && bufferedBytes >= maxBufferedBytes) {
 			continue
 		}
 		isEligible := func(peer wire.Peer) bool { return r.getPeerHeight(peer) >= planned.First }

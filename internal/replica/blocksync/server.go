@@ -201,7 +201,7 @@ func (s *server) readBlocks(request *blocksRequest) (*blockRange, error) {
 			break
 		}
 		result.blocks = append(result.blocks, block)
-		if sizeBytes += estimateBlockBytes(block); sizeBytes >= targetResponseBytes || block.Header.EndsEra && !request.isBackfill {
+		if sizeBytes += estimateBlockBytes(block); sizeBytes >= targetResponseBytes || (block.Header.EndsEra && !request.isBackfill) {
 			break
 		}
 	}

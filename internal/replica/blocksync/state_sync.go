@@ -68,7 +68,7 @@ func (y *stateSync) observeHeader(header *types.Header) {
 func (y *stateSync) probeIfUseful(claimedHeight uint64) {
 	tip := y.chain.Finality().Header
 	isFarBehind := claimedHeight > tip.Height+y.SnapshotIntervalBlocks
-	if y.download != nil || y.ctx.Elapsed() < y.nextProbeTime || !isFarBehind && !y.replay.isStalled() {
+	if y.download != nil || y.ctx.Elapsed() < y.nextProbeTime || (!isFarBehind && !y.replay.isStalled()) {
 		return
 	}
 	peers, _ := y.pool.listAvailable(func(peer wire.Peer) bool { return y.getPeerHeight(peer) > tip.Height+1 })
@@ -121,7 +121,7 @@ func (y *stateSync) groupOffers(offers []receivedOffer) (groups []*offerGroup) {
 
 func (y *stateSync) finishProbeIfDue() {
 	probe, now := y.probe, y.ctx.Elapsed()
-	if probe == nil || probe.pendingCount > 0 && (now < probe.deadline || len(probe.offers) == 0) {
+	if probe == nil || (probe.pendingCount > 0 && (now < probe.deadline || len(probe.offers) == 0)) {
 		return
 	}
 	y.probe, y.nextProbeTime = nil, now+probeIntervalSlots*y.ctx.Slot
@@ -138,7 +138,7 @@ func (y *stateSync) selectOffer(groups []*offerGroup) *offerGroup {
 		maxSourceCount = max(maxSourceCount, len(group.sources))
 	}
 	groups = slices.DeleteFunc(groups, func(group *offerGroup) bool {
-		return 3*len(group.sources) <= 2*maxSourceCount || y.estimateSavedMicroseconds(group.offer) <= 0 && !y.replay.isStalled()
+		return 3*len(group.sources) <= 2*maxSourceCount || (y.estimateSavedMicroseconds(group.offer) <= 0 && !y.replay.isStalled())
 	})
 	if len(groups) == 0 {
 		return nil

@@ -1,9 +1,10 @@
 package chain
 
 import (
-	"errors"
 	"fmt"
+	"reflect"
 	"slices"
+	"strings"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/crypto/bls"
@@ -210,7 +211,18 @@ func (a *assembly) applyBlock(block *types.Block) (*candidate, error) {
 	}
 	applied, err := a.finish()
 	if err == nil && applied.block.Header != block.Header {
-		return nil, errors.New("header does not match the result of executing the block")
+		return nil, describeMismatch(block.Header, applied.block.Header)
 	}
 	return applied, err
+}
+
+// describeMismatch names each field in which two headers differ.
+func describeMismatch(claimed, derived types.Header) error {
+	var differences []string
+	for field, claimedValue := range reflect.ValueOf(claimed).Fields() {
+		if derivedValue := reflect.ValueOf(derived).FieldByIndex(field.Index); !claimedValue.Equal(derivedValue) {
+			differences = append(differences, fmt.Sprintf("%s is %v, but execution gives %v", field.Name, claimedValue, derivedValue))
+		}
+	}
+	return fmt.Errorf("header %d: %s", claimed.Height, strings.Join(differences, "; "))
 }

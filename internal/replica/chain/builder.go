@@ -30,7 +30,7 @@ type Builder struct {
 // Begin starts a child of a held block. done is called once, when the block is
 // held or has failed.
 func (c *Chain) Begin(prologue *Prologue, done func(*types.Header, error)) (*Builder, error) {
-	if height := prologue.Parent.Header.Height; height >= c.head.block.Header.Height+MaxUnfinalizedDepth {
+	if height := prologue.Parent.Header.Height; height >= c.finalizingTip.block.Header.Height+MaxUnfinalizedDepth {
 		return nil, fmt.Errorf("parent at height %d is %d or more blocks above the finalized tip", height, MaxUnfinalizedDepth)
 	}
 	b, err := c.newBuilder(prologue.Parent.Header.Hash(), trustNothing, done)
@@ -44,7 +44,7 @@ func (c *Chain) newBuilder(parentHash types.Hash, trust trustLevel, done func(*t
 	if !c.isAvailable() {
 		return nil, ErrUnavailable
 	}
-	if _, isDescendant := c.listPath(c.head, parentHash); !isDescendant {
+	if _, isDescendant := c.listPath(c.finalizingTip, parentHash); !isDescendant {
 		return nil, ErrUnknownParent
 	}
 	return &Builder{chain: c, generation: c.generation, done: done, assembly: c.newAssembly(c.candidates[parentHash], trust)}, nil
@@ -54,13 +54,13 @@ func (c *Chain) newBuilder(parentHash types.Hash, trust trustLevel, done func(*t
 func (c *Chain) addBlock(block *types.Block, trust trustLevel, done func(error)) {
 	hash := block.Header.Hash()
 	finish := func(_ *types.Header, err error) {
-		if c.IsHeld(hash) {
+		if c.HasExecutedBlock(hash) {
 			err = nil
 		}
 		done(err)
 	}
 	b, err := c.newBuilder(block.Header.ParentHash, trust, finish)
-	if err != nil || c.IsHeld(hash) {
+	if err != nil || c.HasExecutedBlock(hash) {
 		finish(nil, err)
 		return
 	}
@@ -151,8 +151,8 @@ func (b *Builder) finish(lastStep func() (*candidate, error)) {
 		return err
 	}, func() {
 		c := b.chain
-		if !c.IsHeld(finished.hash) {
-			if _, isDescendant := c.listPath(c.head, finished.block.Header.ParentHash); !isDescendant {
+		if !c.HasExecutedBlock(finished.hash) {
+			if _, isDescendant := c.listPath(c.finalizingTip, finished.block.Header.ParentHash); !isDescendant {
 				b.end(nil, ErrUnknownParent)
 				return
 			}

@@ -43,11 +43,11 @@ type Chain struct {
 	store  *blockstore.Store
 	ledger *ledger.Ledger
 
-	// tip is stored, committed and published. head is ahead of it while a
+	// publishedTip is stored and committed. finalizingTip is ahead of it while a
 	// finalization is on its way through the lanes.
-	tip, head  *candidate
-	finality   *types.Justification
-	candidates map[types.Hash]*candidate
+	publishedTip, finalizingTip *candidate
+	finality                    *types.Justification
+	candidates                  map[types.Hash]*candidate
 	// importedHash is the last block that Import added. It may wait for a descendant.
 	importedHash types.Hash
 	subscribers  []func(*ledger.Finalized)
@@ -64,20 +64,20 @@ type Chain struct {
 func (c *Chain) Finality() *types.Justification { return c.finality }
 
 // Registry returns the members and validators after the tip.
-func (c *Chain) Registry() *ledger.Registry { return c.tip.registry }
+func (c *Chain) Registry() *ledger.Registry { return c.publishedTip.registry }
 
 // Subscribe adds a callback for each finalized block.
 func (c *Chain) Subscribe(callback func(*ledger.Finalized)) {
 	c.subscribers = append(c.subscribers, callback)
 }
 
-// IsHeld reports whether hash is the tip or a valid descendant of it. The
+// HasExecutedBlock reports whether hash is the tip or a valid descendant of it. The
 // block is durable after the next store.Sync on LaneDisk.
-func (c *Chain) IsHeld(hash types.Hash) bool { return c.candidates[hash] != nil }
+func (c *Chain) HasExecutedBlock(hash types.Hash) bool { return c.candidates[hash] != nil }
 
 // FindUnfinalized returns a held block above the tip with its result, or nil.
 func (c *Chain) FindUnfinalized(hash types.Hash) (*types.Block, *ledger.Result) {
-	if found := c.candidates[hash]; found != nil && found != c.tip {
+	if found := c.candidates[hash]; found != nil && found != c.publishedTip {
 		return found.block, found.result
 	}
 	return nil, nil
@@ -86,7 +86,7 @@ func (c *Chain) FindUnfinalized(hash types.Hash) (*types.Block, *ledger.Result) 
 // ListUnfinalizedResults returns the results of the held block with hash and of its
 // ancestors above the tip.
 func (c *Chain) ListUnfinalizedResults(hash types.Hash) (results []*ledger.Result) {
-	path, _ := c.listPath(c.tip, hash)
+	path, _ := c.listPath(c.publishedTip, hash)
 	for _, held := range path {
 		results = append(results, held.result)
 	}
@@ -125,9 +125,9 @@ func (c *Chain) Prune(view types.View, keep ...types.Hash) {
 			keep = append(keep, hash)
 		}
 	}
-	retained := map[types.Hash]bool{c.tip.hash: true}
-	for _, hash := range append(keep, c.head.hash) {
-		path, _ := c.listPath(c.tip, hash)
+	retained := map[types.Hash]bool{c.publishedTip.hash: true}
+	for _, hash := range append(keep, c.finalizingTip.hash) {
+		path, _ := c.listPath(c.publishedTip, hash)
 		for _, held := range path {
 			retained[held.hash] = true
 		}
@@ -139,7 +139,7 @@ func (c *Chain) Prune(view types.View, keep ...types.Hash) {
 // caller has verified finality. It reports whether the block is, or will be,
 // the tip.
 func (c *Chain) Finalize(finality *types.Justification) bool {
-	path, isDescendant := c.listPath(c.head, finality.Header.Hash())
+	path, isDescendant := c.listPath(c.finalizingTip, finality.Header.Hash())
 	if !isDescendant || !c.isAvailable() {
 		return false
 	}
@@ -147,7 +147,7 @@ func (c *Chain) Finalize(finality *types.Justification) bool {
 		return true
 	}
 	last := path[len(path)-1]
-	c.head = last
+	c.finalizingTip = last
 	storePath := func() error {
 		var changes []types.Validator
 		if finality.Header.EndsEra {
@@ -178,7 +178,7 @@ func (c *Chain) afterFinalizations(done func()) {
 }
 
 func (c *Chain) publish(path []*candidate, finality *types.Justification) {
-	c.tip, c.finality = path[len(path)-1], finality
+	c.publishedTip, c.finality = path[len(path)-1], finality
 	c.ctx.LogStep("finalized", &finality.Header)
 	c.Prune(0)
 	clear(c.fetches)

@@ -76,9 +76,9 @@ func (c *Chain) fetchWithAncestors(peer wire.Peer, hash types.Hash, requestSync 
 		}
 		parent := types.Justification{Certificates: block.Votes.Certificates}
 		switch {
-		case c.IsHeld(block.Header.ParentHash):
+		case c.HasExecutedBlock(block.Header.ParentHash):
 			add()
-		case block.Header.Height <= c.head.block.Header.Height+1:
+		case block.Header.Height <= c.finalizingTip.block.Header.Height+1:
 		case parent.IsFinal():
 			requestSync(peer, block.Header.Height-1)
 		default:

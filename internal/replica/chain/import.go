@@ -11,17 +11,17 @@ import (
 // certificates finalize. It skips the blocks that are final already.
 func (c *Chain) Import(blocks []*types.Block, certificates []types.Aggregate, done func(error)) {
 	c.afterFinalizations(func() {
-		for len(blocks) > 0 && blocks[0].Header.Height <= c.head.block.Header.Height {
+		for len(blocks) > 0 && blocks[0].Header.Height <= c.finalizingTip.block.Header.Height {
 			blocks = blocks[1:]
 		}
 		if len(blocks) == 0 {
 			c.afterFinalizations(func() { done(nil) })
 			return
 		}
-		startHead := c.head
+		startHead := c.finalizingTip
 		c.importFirstFinalized(blocks, certificates, func(err error) {
 			// Consensus may have finalized the same blocks in the meantime.
-			if err != nil && c.head == startHead {
+			if err != nil && c.finalizingTip == startHead {
 				done(err)
 			} else {
 				c.Import(blocks, certificates, done)
@@ -63,7 +63,7 @@ func (c *Chain) importFirstFinalized(blocks []*types.Block, lastCertificates []t
 			done(ErrUnavailable)
 		}
 	}
-	set := c.head.registry.Set
+	set := c.finalizingTip.registry.Set
 	c.ctx.RunChecked(loop.LaneExecute, func() error { return proof.Verify(c.ctx.Scheme, c.ctx.GenesisHash, set) }, addNext)
 }
 
@@ -82,7 +82,7 @@ func (c *Chain) Rebase(restore func() error, finality *types.Justification, done
 	c.isRebasing = true
 	c.generation++
 	// A held block may have descendants with permits, which must not be forgotten.
-	isPassed := c.head.block.Header.Height >= finality.Header.Height || c.IsHeld(finality.Header.Hash())
+	isPassed := c.finalizingTip.block.Header.Height >= finality.Header.Height || c.HasExecutedBlock(finality.Header.Hash())
 	var endedSet *types.ValidatorSet
 	c.afterFinalizations(func() {
 		c.ctx.RunChecked(loop.LaneExecute, func() (err error) {

@@ -39,7 +39,7 @@ func Open(ctx *loop.Context, blocks *blockstore.Store, state *ledger.Ledger) (*C
 }
 
 func (c *Chain) resetTo(tip *candidate, finality *types.Justification) {
-	c.tip, c.head, c.finality = tip, tip, finality
+	c.publishedTip, c.finalizingTip, c.finality = tip, tip, finality
 	c.candidates = map[types.Hash]*candidate{tip.hash: tip}
 }
 
@@ -144,14 +144,14 @@ func (c *Chain) executeNextFinalized(parent *candidate) ([]*candidate, error) {
 // LoadStored makes an unfinalized block on the own disk held again, with its
 // ancestors, and reports whether it could. It blocks, so it is for start-up only.
 func (c *Chain) LoadStored(hash types.Hash) bool {
-	if c.IsHeld(hash) {
+	if c.HasExecutedBlock(hash) {
 		return true
 	}
 	stored, err := c.store.ReadCandidates()
 	var path []*types.Block
 	ancestorHash := hash
 	for _, block := range slices.Backward(stored) {
-		if block.Header.Hash() == ancestorHash && !c.IsHeld(ancestorHash) {
+		if block.Header.Hash() == ancestorHash && !c.HasExecutedBlock(ancestorHash) {
 			path, ancestorHash = append(path, block), block.Header.ParentHash
 		}
 	}
@@ -168,5 +168,5 @@ func (c *Chain) LoadStored(hash types.Hash) bool {
 	if err != nil {
 		c.ctx.Logger.Warn("stored unfinalized block is not usable", "hash", hash, "error", err)
 	}
-	return c.IsHeld(hash)
+	return c.HasExecutedBlock(hash)
 }

@@ -15,18 +15,18 @@ type Replayer struct{ chain Chain }
 // header, on which set voted.
 func NewReplayer(genesis *types.Genesis, scheme bls.Scheme, state *ledger.Ledger, header *types.Header, set *types.ValidatorSet) *Replayer {
 	return &Replayer{Chain{
-		ctx:    &loop.Context{Genesis: genesis, GenesisHash: genesis.Hash(), Scheme: scheme},
-		ledger: state,
-		tip:    newBase(header, state.Registry(), set),
+		ctx:          &loop.Context{Genesis: genesis, GenesisHash: genesis.Hash(), Scheme: scheme},
+		ledger:       state,
+		publishedTip: newBase(header, state.Registry(), set),
 	}}
 }
 
 // ApplyBlock validates, executes and commits the next block.
 func (r *Replayer) ApplyBlock(block *types.Block) error {
-	applied, err := r.chain.newAssembly(r.chain.tip, trustNothing).applyBlock(block)
+	applied, err := r.chain.newAssembly(r.chain.publishedTip, trustNothing).applyBlock(block)
 	if err != nil {
 		return err
 	}
-	r.chain.tip = applied
+	r.chain.publishedTip = applied
 	return r.chain.ledger.Commit(applied.execution)
 }

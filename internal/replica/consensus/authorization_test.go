@@ -158,7 +158,7 @@ func TestProposalMustContinueAJustifiedCheckpointInItsView(t *testing.T) {
 			s.WaitForView(view, leader, victim)
 			header := s.ProposeChild(leader, 0, victim).Header
 			s.WaitForView(view+1, leader, victim)
-			if !victim.Replica().Chain.IsHeld(header.Hash()) {
+			if !victim.Replica().Chain.HasExecutedBlock(header.Hash()) {
 				t.Fatal("the victim does not hold the block")
 			}
 			replyCount := countMessages(s, victim, wire.KindShares)

@@ -151,7 +151,7 @@ func (c *collection) announceProof(proof *protocol.Proof) {
 			c.Peers.ProbeUnmeasured()
 		})
 	}
-	if !c.Chain.IsHeld(proof.Header.Hash()) || proof.Header.Era() != c.turn.View.Era() {
+	if !c.Chain.HasExecutedBlock(proof.Header.Hash()) || proof.Header.Era() != c.turn.View.Era() {
 		return
 	}
 	c.pending.addAnnouncement(c.Peers.SelfPeer(), proof)

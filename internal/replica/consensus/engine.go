@@ -169,7 +169,7 @@ func (e *Engine) HandleChainChange() { e.trigger.RunSoon() }
 // advance takes every step that the current state allows.
 func (e *Engine) advance() {
 	if finality := e.Chain.Finality(); finality.Header.Height != e.status.GetHeight() {
-		e.status.SetFinality(finality, e.Chain.IsHeld)
+		e.status.SetFinality(finality, e.Chain.HasExecutedBlock)
 		e.recordTip()
 	}
 	e.enterProvenView()

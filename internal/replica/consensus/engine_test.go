@@ -22,5 +22,5 @@ func TestStreamContinuesWhenItsParentArrivesAfterTheSeal(t *testing.T) {
 	proposal := s.ProposeChild(leader, 0, late)
 	undo()
 	s.WaitForBlocks(0, late)
-	s.WaitWithin(sim.ReactionTime, "executed child", func() bool { return late.Replica().Chain.IsHeld(proposal.Header.Hash()) })
+	s.WaitWithin(sim.ReactionTime, "executed child", func() bool { return late.Replica().Chain.HasExecutedBlock(proposal.Header.Hash()) })
 }

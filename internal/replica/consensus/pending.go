@@ -181,7 +181,7 @@ func (q *pendingProofs) advanceProof(p *pendingProof) bool {
 		return false
 	case p.timedOut != nil:
 		q.status.AddTimeouts(p.verifiedTimeouts)
-	case !q.Chain.IsHeld(p.hash):
+	case !q.Chain.HasExecutedBlock(p.hash):
 		p.isInvalid = p.proof.Header.Height <= q.status.GetHeight()
 		if !p.isInvalid && !q.Pipeline.IsReceiving(p.proof.Header.View) && q.isRetryDue(p) {
 			q.fetchBlock(p)

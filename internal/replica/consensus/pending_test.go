@@ -19,11 +19,11 @@ func TestCertifiedBlockIsFetchedFromASignerIfTheSenderWithholdsIt(t *testing.T) 
 	victim, withholder := others[0], others[1]
 	s.DropFinalizingVotes()
 	s.Drop(func(m *sim.Message) bool {
-		return m.To == withholder || m.To == victim && m.Kind != wire.KindCandidateResponse
+		return m.To == withholder || (m.To == victim && m.Kind != wire.KindCandidateResponse)
 	})
 	certified := s.WaitForProof(view, sim.StepCertificateJ)
 	s.Deliver(withholder, wire.KindAnnouncement, certified, victim)
-	if !victim.Replica().Chain.IsHeld(certified.Header.Hash()) {
+	if !victim.Replica().Chain.HasExecutedBlock(certified.Header.Hash()) {
 		t.Error("the certified block is not held")
 	}
 }

@@ -84,7 +84,7 @@ func (s *storage) restoreStatus(record signer.Stored) error {
 // reachable copy, and the vote watermark can forbid the votes that would rebuild it.
 func (s *storage) listRecoverableProofs() []*protocol.Proof {
 	s.lostProofs = slices.DeleteFunc(s.lostProofs, func(proof *protocol.Proof) bool { return !s.status.IsHigher(proof) })
-	return slices.DeleteFunc(slices.Clone(s.lostProofs), func(proof *protocol.Proof) bool { return !s.Chain.IsHeld(proof.Header.Hash()) })
+	return slices.DeleteFunc(slices.Clone(s.lostProofs), func(proof *protocol.Proof) bool { return !s.Chain.HasExecutedBlock(proof.Header.Hash()) })
 }
 
 func (s *storage) setCurrent(isCurrent bool) {

@@ -30,7 +30,7 @@ func (e *Engine) buildVoterInput() safety.Input {
 // proposedBlocks implements safety.Blocks.
 type proposedBlocks struct{ *slotClock }
 
-func (b proposedBlocks) HasExecutedBlock(hash types.Hash) bool { return b.Chain.IsHeld(hash) }
+func (b proposedBlocks) HasExecutedBlock(hash types.Hash) bool { return b.Chain.HasExecutedBlock(hash) }
 
 func (b proposedBlocks) HasDueEvidence(hash types.Hash) bool {
 	block, result := b.Chain.FindUnfinalized(hash)
@@ -149,7 +149,7 @@ func (e *Engine) assertSignable(ballot safety.Ballot) {
 	}
 	if link := ballot.Approval; link != (types.Link{}) {
 		assert.That(e.canApprove() && link.View() == e.turn.View, "approval of %v in view %d", link, e.turn.View)
-		assert.That(e.Chain.IsHeld(link.Target.Hash), "approval of %v without its block", link)
+		assert.That(e.Chain.HasExecutedBlock(link.Target.Hash), "approval of %v without its block", link)
 		assert.That(!link.IsFinalizing() || highestRound >= link.Source.Round, "approval of %v without permit(J)", link)
 	}
 }

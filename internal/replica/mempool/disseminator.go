@@ -95,7 +95,7 @@ func (d *Disseminator) handleForwarded(sender wire.Peer, message *forwarded) {
 	shareBytes, previousCount, droppedBytes := maxQueuedBytes/len(d.turn.Set.Validators()), d.queue.Len(), 0
 	for _, received := range message.bundles {
 		usedBytes := d.senderBytes[sender.Node]
-		if len(received.transactions) == 0 || usedBytes >= 2*maxForwardedBytes || d.sizeBytes >= maxQueuedBytes && usedBytes >= shareBytes {
+		if len(received.transactions) == 0 || usedBytes >= 2*maxForwardedBytes || (d.sizeBytes >= maxQueuedBytes && usedBytes >= shareBytes) {
 			droppedBytes += len(received.transactions)
 			continue
 		}
@@ -142,7 +142,7 @@ func (d *Disseminator) scheduleRound() {
 }
 
 func (d *Disseminator) startRound() {
-	if d.isVerifying || d.queue.Len() == 0 || !d.isDue && d.sizeBytes < minRoundBytes {
+	if d.isVerifying || d.queue.Len() == 0 || (!d.isDue && d.sizeBytes < minRoundBytes) {
 		return
 	}
 	self, _ := d.peers.Self()

@@ -42,7 +42,7 @@ func (p *Pool) checkDelivery() {
 	case now < waitingSince+delay:
 		p.deliveryTimer.RunBy(waitingSince + delay)
 		return
-	case p.peers.GetHealth(node) >= peers.Behind || !p.isPaused(node) && now >= waitingSince+2*delay<<min(p.failureCount, maxTimeoutDoublings):
+	case p.peers.GetHealth(node) >= peers.Behind || (!p.isPaused(node) && now >= waitingSince+2*delay<<min(p.failureCount, maxTimeoutDoublings)):
 		p.failureCount++
 		p.selection.failed.Add(node)
 		p.requeueBundles(func(sent *bundle) bool { return sent.disseminator == node && p.isUnconfirmed(sent) })

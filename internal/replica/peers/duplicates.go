@@ -93,12 +93,12 @@ func (t *Table) refuseChallengers(answerer *instance, probedAt time.Duration) {
 // ListDuplicated returns the validators that run more than one instance.
 func (t *Table) ListDuplicated() types.Bitmap {
 	var duplicated types.Bitmap
-	isSelfDuplicated := t.role == RoleStandby || t.isRegistered && len(t.instances[t.self.Node]) > 0
+	isSelfDuplicated := t.role == RoleStandby || (t.isRegistered && len(t.instances[t.self.Node]) > 0)
 	if !t.hasPairs() && !isSelfDuplicated {
 		return duplicated
 	}
 	for _, node := range t.byStake {
-		if len(t.instances[node]) > 1 || t.IsSelf(node) && isSelfDuplicated {
+		if len(t.instances[node]) > 1 || (t.IsSelf(node) && isSelfDuplicated) {
 			duplicated.Add(node)
 		}
 	}

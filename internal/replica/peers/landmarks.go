@@ -23,7 +23,7 @@ func (t *Table) getNearRoundTrip() time.Duration { return t.ctx.Slot / 80 }
 // IsNear reports whether node is this one, or has answered a probe from the same site.
 func (t *Table) IsNear(node types.NodeID) bool {
 	preferred := t.findPreferred(node)
-	return t.IsSelf(node) || preferred != nil && preferred.roundTrip > 0 && preferred.minRoundTrip <= t.getNearRoundTrip()
+	return t.IsSelf(node) || (preferred != nil && preferred.roundTrip > 0 && preferred.minRoundTrip <= t.getNearRoundTrip())
 }
 
 // IsWideArea reports whether the typical peer is at another site.

@@ -16,7 +16,7 @@ func (r *record) advanceVote(headers Headers, link types.Link) bool {
 	finalized := r.finalized
 	if link.IsFinalizing() {
 		header, err := headers.ReadHeldHeader(link.Target.Hash)
-		if err != nil || header.Hash() != link.Target.Hash || finalized != nil && !continuesChain(headers, finalized, header) {
+		if err != nil || header.Hash() != link.Target.Hash || (finalized != nil && !continuesChain(headers, finalized, header)) {
 			return false
 		}
 		finalized = header

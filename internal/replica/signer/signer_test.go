@@ -57,7 +57,7 @@ func TestNoConflictAcrossPowerLoss(t *testing.T) {
 			}
 			link := newLink(rapid.Uint64Range(0, 20).Draw(t, "source"), rapid.Uint64Range(0, 20).Draw(t, "target"), rapid.ByteMax(1).Draw(t, "variant"))
 			response := signRequest(t, s, Request{Vote: link, Approval: link})
-			if (response.Vote == nil) != (response.Approval == nil) || len(signed) == 0 && link.Validate() == nil && response.Vote == nil {
+			if (response.Vote == nil) != (response.Approval == nil) || (len(signed) == 0 && link.Validate() == nil && response.Vote == nil) {
 				t.Fatalf("link %v got vote %v and approval %v", link, response.Vote != nil, response.Approval != nil)
 			}
 			if response.Vote == nil {

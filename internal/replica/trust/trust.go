@@ -110,7 +110,7 @@ func (k *Keeper) ListNodes() (nodes []ledger.Node, revision uint64) {
 
 func (k *Keeper) handleFinalized(finalized *ledger.Finalized) {
 	header, registry := finalized.Block.Header, finalized.Result.Registry
-	if k.isWriting || header.Height < k.nextWriteHeight || k.checkedRevision != nil && *k.checkedRevision == registry.Revision || !isSuitable(finalized.Block) {
+	if k.isWriting || header.Height < k.nextWriteHeight || (k.checkedRevision != nil && *k.checkedRevision == registry.Revision) || !isSuitable(finalized.Block) {
 		return
 	}
 	if k.stored != nil && header.Height <= k.stored.Header.Height {

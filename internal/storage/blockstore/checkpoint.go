@@ -54,7 +54,7 @@ func (s *Store) IsCheckpointDue() bool {
 	defer s.mutex.Unlock()
 	return s.state.journalOffset >= s.checkpointOffset+checkpointIntervalBytes ||
 		len(s.pendingEntries) >= checkpointIntervalEntries ||
-		s.hasPendingRepairs && len(s.state.missingHeights) == 0
+		(s.hasPendingRepairs && len(s.state.missingHeights) == 0)
 }
 
 // WriteCheckpoint makes the index durable, which bounds the part of the journal

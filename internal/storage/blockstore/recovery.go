@@ -99,7 +99,7 @@ func (r *recovery) applyRecord(ref recordRef, payload []byte) {
 			r.state.addCandidate(&block.header, hash, ref)
 		}
 	case decodeRecord(payload, recordFinality, &proof) == nil:
-		if branch, extendsTip := r.state.findBranch(proof.Finality.Header.Hash()); extendsTip || r.hasNoCheckpoint && len(branch) > 0 {
+		if branch, extendsTip := r.state.findBranch(proof.Finality.Header.Hash()); extendsTip || (r.hasNoCheckpoint && len(branch) > 0) {
 			r.applyFinality(&proof.Finality, ref, branch)
 		}
 	default:
@@ -112,7 +112,7 @@ func (r *recovery) applyRecord(ref recordRef, payload []byte) {
 func (r *recovery) hasBody(block *blockRecord) bool {
 	for _, ref := range append(block.batches, BatchRef{block.results}) {
 		precedesScan := ref.file.group < r.state.journalGroup ||
-			ref.file.group == r.state.journalGroup && ref.location.Offset < r.state.journalOffset
+			(ref.file.group == r.state.journalGroup && ref.location.Offset < r.state.journalOffset)
 		if !precedesScan && !r.isIntact[ref.recordRef] {
 			return false
 		}

@@ -114,7 +114,7 @@ func (x *Index) sealNextMemtable() *memtable {
 	defer x.mutex.Unlock()
 	for _, m := range x.memtables {
 		below := m.heights.First - 1
-		canGrow := !x.indexed.Contains(m.heights.Last+1) || below > x.coverage.PrunedHeight && !x.indexed.Contains(below)
+		canGrow := !x.indexed.Contains(m.heights.Last+1) || (below > x.coverage.PrunedHeight && !x.indexed.Contains(below))
 		if m.isSealed || !canGrow || len(x.memtables) > maxOpenMemtables {
 			m.isSealed = true
 			return m

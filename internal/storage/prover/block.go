@@ -13,7 +13,7 @@ import (
 // certificates if the steps skip the set that signed them.
 func (p *Prover) ProveBlock(fromEra uint64, proof *types.FinalityProof) (*types.FinalityProof, []types.ProofStep, error) {
 	tip, target := p.Tip().Header, &proof.Header
-	if fromEra > tip.NextEra() || fromEra > target.Era() && !tip.Rules().HasHistoryRoot || target.Height > tip.Height {
+	if fromEra > tip.NextEra() || (fromEra > target.Era() && !tip.Rules().HasHistoryRoot) || target.Height > tip.Height {
 		return nil, nil, fmt.Errorf("no block of era %d commits to block %d yet: %w", fromEra, target.Height, blockstore.ErrNotFound)
 	}
 	if !tip.Rules().HasHistoryRoot {

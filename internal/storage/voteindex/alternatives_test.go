@@ -34,7 +34,7 @@ func BenchmarkPairwise(b *testing.B) {
 type spanArrays struct{ minTargets, maxTargets []uint32 }
 
 func (s *spanArrays) isSurround(source, target uint32) bool {
-	return s.minTargets[source] != 0 && s.minTargets[source] < target || s.maxTargets[source] > target
+	return (s.minTargets[source] != 0 && s.minTargets[source] < target) || s.maxTargets[source] > target
 }
 
 func (s *spanArrays) addVote(source, target uint32) {

@@ -138,7 +138,7 @@ func (a *adversary) interceptReceive(local *endpoint, message *Message) bool {
 		local.sendMessage(wire.KindQueryReply, codec.Encode(reply))
 		return false
 	}
-	return !a.hasBehavior(CensorEvidence) || message.Kind != wire.KindEvidence && message.Kind != wire.KindStrayVotes
+	return !a.hasBehavior(CensorEvidence) || (message.Kind != wire.KindEvidence && message.Kind != wire.KindStrayVotes)
 }
 
 // signRequest signs what a proposal or an announcement asks for, with no check.

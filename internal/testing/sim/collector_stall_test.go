@@ -50,7 +50,7 @@ func TestLeaderFinalizesWithAPermitThatOnlyOneValidatorReceived(t *testing.T) {
 	view := s.FindViewLedBy(leader, leader.View()+2)
 	s.WaitForView(view, s.Hosts...)
 	s.Drop(func(m *Message) bool {
-		return m.From == byzantine && m.Kind == wire.KindShares || m.To == recipient && m.Kind == wire.KindProposal
+		return (m.From == byzantine && m.Kind == wire.KindShares) || (m.To == recipient && m.Kind == wire.KindProposal)
 	})
 	permitted, height := s.WaitForProof(view, StepPermitJ), s.Height()
 	s.Deliver(byzantine, wire.KindAnnouncement, permitted, recipient)

@@ -30,7 +30,7 @@ func TestRestoredValidatorDoesNotSurroundItsForgottenVote(t *testing.T) {
 	s.StopAtViewLedBy(byzantine)
 	sibling := s.ProposeChild(byzantine, 0, victim)
 	s.Deliver(byzantine, wire.KindAnnouncement, s.ForgePermit(sibling), victim)
-	if !victim.Replica().Chain.IsHeld(sibling.Header.Hash()) {
+	if !victim.Replica().Chain.HasExecutedBlock(sibling.Header.Hash()) {
 		t.Error("the victim does not hold the sibling block, so the permit was not what it lacked")
 	}
 }
@@ -129,7 +129,7 @@ func TestRestoredLeaderSkipsTheViewThatOnlyItEntered(t *testing.T) {
 	view := s.Hosts[0].View() + 1
 	leader := s.FindLeader(view)
 	backup := leader.TakeBackup()
-	resumeViews := s.Drop(func(m *Message) bool { return m.IsFromLeader() || m.Kind == wire.KindTimeout && m.To != leader })
+	resumeViews := s.Drop(func(m *Message) bool { return m.IsFromLeader() || (m.Kind == wire.KindTimeout && m.To != leader) })
 	undo := s.Drop(func(m *Message) bool { return m.From == leader && (m.Kind == wire.KindStatus || leader.View() == view) })
 	s.WaitWithin(stepTimeout, "proposal", func() bool { return s.FindProposal(view) != nil })
 	leader.Restore(backup)

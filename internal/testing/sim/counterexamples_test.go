@@ -37,7 +37,7 @@ func TestPermitWithoutItsBlockDoesNotBlockFinality(t *testing.T) {
 	leader := s.FindLeader(view)
 	witness := s.ListOthers(leader)[0]
 	undo := s.Drop(func(m *Message) bool {
-		return m.Kind == wire.KindAnnouncement || m.Kind == wire.KindCandidateResponse || m.IsFromLeader() && (m.To == witness || m.From.View() > view)
+		return m.Kind == wire.KindAnnouncement || m.Kind == wire.KindCandidateResponse || (m.IsFromLeader() && (m.To == witness || m.From.View() > view))
 	})
 	s.Deliver(leader, wire.KindAnnouncement, s.WaitForProof(view, StepPermitJ), witness)
 	for _, h := range append([]*Host{leader}, s.ListOthers(leader, witness)...) {
@@ -55,7 +55,7 @@ func TestTimeoutsReuniteValidatorsInDifferentViews(t *testing.T) {
 	others := s.ListOthers(aggregator)
 	// Only timeouts carry proofs between the halves.
 	undo := s.Drop(func(m *Message) bool {
-		return m.IsFromLeader() || m.Kind == wire.KindStatus && (m.From != aggregator || slices.Contains(others[2:], m.To))
+		return m.IsFromLeader() || (m.Kind == wire.KindStatus && (m.From != aggregator || slices.Contains(others[2:], m.To)))
 	})
 	resumeTimeouts := s.Drop(func(m *Message) bool { return m.Kind == wire.KindTimeout && m.To != aggregator })
 	s.WaitForView(view, others[:2]...)

@@ -14,7 +14,7 @@ func TestLeaderThatOrdersNothingLosesItsSlot(t *testing.T) {
 			s := startScript(t, Config{Byzantine: types.NewBitmap(3)})
 			faulty, ingress := s.Hosts[3], s.Hosts[0]
 			// The next view is the faulty leader's, or else the one after a leader that never proposes.
-			for (s.FindLeader(ingress.View()+1) == faulty) == isLate || isLate && s.FindLeader(ingress.View()+2) != faulty {
+			for (s.FindLeader(ingress.View()+1) == faulty) == isLate || (isLate && s.FindLeader(ingress.View()+2) != faulty) {
 				s.WaitForBlocks(1, s.Hosts...)
 			}
 			faulty.Behavior = RelayNothing

@@ -41,7 +41,7 @@ func TestRestartLoopThatErasesTheDiskCausesNoConflict(t *testing.T) {
 	victim := s.Hosts[0]
 	for range 12 {
 		hasVoted := false
-		s.onVote = func(voter *Host, _ types.Link) { hasVoted = hasVoted || voter == victim && s.drawBool(0.4) }
+		s.onVote = func(voter *Host, _ types.Link) { hasVoted = hasVoted || (voter == victim && s.drawBool(0.4)) }
 		s.WaitWithin(stepTimeout, "vote", func() bool { return hasVoted })
 		victim.Restore(Backup{})
 		victim.Start()

@@ -75,7 +75,7 @@ func (c *Cluster) updateConnectivity() {
 		for _, second := range running[:index+1] {
 			pair := [2]types.NodeID{min(first.Node, second.Node), max(first.Node, second.Node)}
 			if areOthersConnected, hasOthers := isConnected[pair]; !hasOthers || areOthersConnected {
-				isConnected[pair] = first.isHealthy() && second.isHealthy() && (first == second || first.isConnectedTo(second) && second.isConnectedTo(first))
+				isConnected[pair] = first.isHealthy() && second.isHealthy() && (first == second || (first.isConnectedTo(second) && second.isConnectedTo(first)))
 			}
 			if _, wasConnected := m.connectedAt[pair]; !wasConnected {
 				m.connectedAt[pair] = m.clock
@@ -102,7 +102,7 @@ func (c *Cluster) hasConnectedQuorum(since time.Duration, required types.Bitmap)
 			connectedAt, isConnected := c.liveness.connectedAt[[2]types.NodeID{member, next}]
 			return !isConnected || connectedAt >= since
 		})
-		return isClique && search(extended, next+1) || !required.Has(next) && search(clique, next+1)
+		return (isClique && search(extended, next+1)) || (!required.Has(next) && search(clique, next+1))
 	}
 	return search(nil, 0)
 }

@@ -75,7 +75,7 @@ func (e *endpoint) deliverMessage(message *Message) {
 	switch {
 	case len(e.stalled) > 0:
 		e.stalled = append(e.stalled, message)
-	case !message.From.canReach(message.To) || !e.remote.isOpen && !message.To.canReach(message.From):
+	case !message.From.canReach(message.To) || (!e.remote.isOpen && !message.To.canReach(message.From)):
 		e.stalled, e.stalledAt = []*Message{message}, e.owner.cluster.Elapsed()
 	case !e.remote.isOpen:
 		e.closeEndpoint() // The remote host answers with a reset.

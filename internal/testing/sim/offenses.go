@@ -141,7 +141,7 @@ func (c *Cluster) CheckForkReports(timeout time.Duration) {
 			isChecked[report] = true
 			c.checkForkReport(h, report)
 		}
-		return report == nil || c.history.hasFork && (report.LacksEvidence || report.LacksCommonParent)
+		return report == nil || (c.history.hasFork && (report.LacksEvidence || report.LacksCommonParent))
 	}
 	if !c.RunUntil(timeout, func() bool { return !slices.ContainsFunc(correct, lacksReport) }) {
 		c.reportViolation(PropertyForkReport, "%v has not halted with a report within %v%v", correct[slices.IndexFunc(correct, lacksReport)], timeout, (*hostSummary)(c))

@@ -151,7 +151,7 @@ func (h *Host) hasAbandonedLink(link types.Link) bool {
 			return false
 		}
 	}
-	return link.IsFinalizing() && !h.Replica().Chain.IsHeld(link.Target.Hash)
+	return link.IsFinalizing() && !h.Replica().Chain.HasExecutedBlock(link.Target.Hash)
 }
 
 // recordProposal takes each proposal from its first sender, which is its leader.

@@ -60,7 +60,7 @@ func TestCertificateSurvivesTheLossOfItsBlock(t *testing.T) {
 	s.WaitForView(view, s.Hosts...)
 	undo := s.Drop(func(m *Message) bool {
 		var proof protocol.Proof
-		hasCertificate := m.Kind == wire.KindStatus || m.Kind == wire.KindAnnouncement && codec.Decode(m.Payload, &proof) == nil && len(proof.Certificates) > 0
+		hasCertificate := m.Kind == wire.KindStatus || (m.Kind == wire.KindAnnouncement && codec.Decode(m.Payload, &proof) == nil && len(proof.Certificates) > 0)
 		return hasCertificate && m.To != leader && m.To != victim
 	})
 	s.WaitForProof(view, StepCertificateJ)

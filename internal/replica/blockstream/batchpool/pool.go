@@ -131,7 +131,7 @@ func (p *Pool) Admit(received broadcast.Batch, isOrdered bool) bool {
 	isExcess := !p.IsCurrent(sender, received.Height) || p.ctx.IsBlocked(sender) || p.unorderedBytes[sender] >= 2*WindowBytes
 	_, isFinal := p.finalHeights[received.Key]
 	// A validator that has fetched the tip whole can get its batches afterwards.
-	isFinal = isFinal || received.Height < p.tip.Height && p.tipHashes[received.Hash()]
+	isFinal = isFinal || (received.Height < p.tip.Height && p.tipHashes[received.Hash()])
 	if (isExcess || isFinal) && !isOrdered {
 		return false
 	}
@@ -215,7 +215,7 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	p.tip, p.tipHashes = finalized.Result.Registry, collectHashes(finalized.Result)
 	p.recentBlockBytes[p.tip.Height%uint64(len(p.recentBlockBytes))] = finalized.Block.CountBatchBytes()
 	p.removeBatches(func(batch *Batch) bool {
-		return batch.state == stateFinal || batch.state != stateOrdered && batch.Height+lifetimeBlocks < p.tip.Height
+		return batch.state == stateFinal || (batch.state != stateOrdered && batch.Height+lifetimeBlocks < p.tip.Height)
 	})
 	for _, batch := range p.batches {
 		// An unordered batch of a later height repeats transactions that the block has skipped.

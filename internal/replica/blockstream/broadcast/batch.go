@@ -109,7 +109,7 @@ func (b *Broadcaster) handleBatch(sender wire.Peer, encoded []byte) error {
 	}
 	b.ctx.SetMessageCost(len(encoded) + droppedItemCostBytes)
 	isCurrent := b.Batches.IsCurrent(message.signer, message.height)
-	if !isCurrent && len(b.repair.missing) == 0 || message.isOversized(b.turn.Set) {
+	if (!isCurrent && len(b.repair.missing) == 0) || message.isOversized(b.turn.Set) {
 		return nil
 	}
 	batch, signedMessage := message.describeBatch(b.ctx.GenesisHash)

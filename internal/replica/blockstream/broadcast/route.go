@@ -88,7 +88,7 @@ func (r *route) listChildren(set *types.ValidatorSet, key Key, node types.NodeID
 	if position < 0 {
 		return nil
 	}
-	if isLeaderDistant && site == leaderSite && (position == 0 || position == 1 && r.shape != ShapeBulk) {
+	if isLeaderDistant && site == leaderSite && (position == 0 || (position == 1 && r.shape != ShapeBulk)) {
 		children = append(children, r.leader)
 	}
 	// A root also sends to the next one, so that a packet lost between sites delays nobody.

@@ -65,7 +65,7 @@ func (n *Node) Run(lane loop.Lane, work, done func()) {
 // Send implements loop.Env.
 func (n *Node) Send(peer wire.Peer, kind wire.Kind, payload []byte) {
 	message := &Message{From: n.Peer, To: peer, Kind: kind, Payload: payload, Delay: n.network.Latency}
-	if n.isStopped || n.network.Filter != nil && !n.network.Filter(message) {
+	if n.isStopped || (n.network.Filter != nil && !n.network.Filter(message)) {
 		return
 	}
 	if receiver := n.network.nodesByPeer[message.To]; receiver != nil {

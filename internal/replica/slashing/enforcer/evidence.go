@@ -108,7 +108,7 @@ func isReleasedBy(registry *ledger.Registry, key types.NodeID, height uint64) bo
 		return false
 	}
 	releaseHeight, unbonding := registry.Validators[key].ReleaseHeight, registry.FindDepositHolder(key).Unbonding
-	return releaseHeight != 0 && releaseHeight <= height || len(unbonding) > 0 && unbonding[0].PayoutHeight <= height
+	return (releaseHeight != 0 && releaseHeight <= height) || (len(unbonding) > 0 && unbonding[0].PayoutHeight <= height)
 }
 
 // spreadOverdueEvidence runs once per slot. It offers the evidence that leaders

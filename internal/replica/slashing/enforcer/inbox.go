@@ -66,8 +66,8 @@ func newInboxes() inboxes {
 
 func (b *inbox) pushSubmission(submitted *submission) bool {
 	count := b.queue.CountValues(submitted.sender)
-	if count == 0 && b.queue.CountKeys() == maxSenders || count == maxQueuedPerSender ||
-		count >= reservedPerSender && b.queue.Len() >= maxSharedQueued {
+	if (count == 0 && b.queue.CountKeys() == maxSenders) || count == maxQueuedPerSender ||
+		(count >= reservedPerSender && b.queue.Len() >= maxSharedQueued) {
 		return false
 	}
 	b.queue.Push(submitted.sender, submitted)

@@ -51,7 +51,7 @@ func storeSubmission(s *voteindex.Slasher, set *types.ValidatorSet, submitted *s
 	if errors.Is(err, voteindex.ErrQuotaExceeded) {
 		return storageResult{isRefused: true}, nil
 	}
-	return storageResult{needsVoteCheck: s.CountStrayVotes(owner) > previousCount || client != "" && s.HasStrayVotes(votes.Link)}, err
+	return storageResult{needsVoteCheck: s.CountStrayVotes(owner) > previousCount || (client != "" && s.HasStrayVotes(votes.Link))}, err
 }
 
 func (e *Enforcer) finishStoring(submitted *submission, result storageResult) {

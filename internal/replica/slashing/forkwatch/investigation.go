@@ -43,7 +43,7 @@ func (w *Watcher) ensureState(node types.NodeID) *peerState {
 // mustSearch is false.
 func (w *Watcher) startInvestigation(peer wire.Peer, claimed *voteindex.Branch, mustSearch bool) {
 	i := &investigation{Watcher: w, peer: peer, state: w.ensureState(peer.Node)}
-	if i.state.isInvestigated || w.ctx.Elapsed() < i.state.nextStartAt || claimed != nil && w.isReported(claimed.Proof.ProvenHeader()) {
+	if i.state.isInvestigated || w.ctx.Elapsed() < i.state.nextStartAt || (claimed != nil && w.isReported(claimed.Proof.ProvenHeader())) {
 		return
 	}
 	i.state.isInvestigated = true
@@ -52,7 +52,7 @@ func (w *Watcher) startInvestigation(peer wire.Peer, claimed *voteindex.Branch, 
 		return
 	}
 	i.examineBranch(claimed, func(isConflicting bool, err error) {
-		if err == nil || !isConflicting && !mustSearch {
+		if err == nil || (!isConflicting && !mustSearch) {
 			i.finishWithError(nil)
 		} else {
 			i.startSearch()

@@ -123,7 +123,7 @@ func (w *Watcher) isReported(header *types.Header) bool {
 // whether it did. A fork that halts the node supersedes one that does not.
 func (w *Watcher) recordReport(branch *voteindex.Branch, report *types.ForkReport, mustHalt bool) bool {
 	startsHalt := mustHalt && !w.isHalted
-	if !startsHalt && (mustHalt != w.isHalted || w.report != nil && !isBetter(report, w.report)) {
+	if !startsHalt && (mustHalt != w.isHalted || (w.report != nil && !isBetter(report, w.report))) {
 		return false
 	}
 	w.ctx.Logger.Error("verified conflicting finality and built the fork report",

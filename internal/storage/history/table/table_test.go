@@ -149,7 +149,7 @@ func FuzzReader(f *testing.F) {
 		for _, reader := range []Reader{sealed, newReader(data)} {
 			reader.NewTreeCursor(Tree{extent, 2}).Seek(key, 0)
 			records, err := reader.NewCursor(extent).appendRange(nil, key, key)
-			if err != nil && !errors.Is(err, recordlog.ErrDamaged) || slices.ContainsFunc(records, func(r Record) bool { return r.Key != key }) {
+			if (err != nil && !errors.Is(err, recordlog.ErrDamaged)) || slices.ContainsFunc(records, func(r Record) bool { return r.Key != key }) {
 				t.Fatalf("key %d: found %v with error %v", key, records, err)
 			}
 		}

@@ -84,9 +84,9 @@ func (c *checker) checkTakeovers(periods []period) {
 		isStandby := false
 		isWaiting := func(p *period) bool {
 			// A standby takes over by recovering.
-			isStandby = p.states[node] == client.StateStandby || isStandby && p.states[node] == client.StateRecovering
+			isStandby = p.states[node] == client.StateStandby || (isStandby && p.states[node] == client.StateRecovering)
 			isActive := func(other int) bool {
-				return p.states[other] == "" || p.components[other] == p.components[node] && p.states[other] == client.StateActive
+				return p.states[other] == "" || (p.components[other] == p.components[node] && p.states[other] == client.StateActive)
 			}
 			return isStandby && p.components[node] != disconnected && !slices.ContainsFunc(c.nodesByValidator[description.Validator], isActive)
 		}

@@ -136,7 +136,7 @@ func (r *replay) compareDeposits() {
 			r.reads.addViolation("validator %d has deposit %s, but the entries give %d minor units", validator.Index, validator.Deposit, d.balance)
 		}
 		isSlashed, hasStake := d.penaltyHeight != 0, hasActiveValidator && r.parseAmount(validator.Stake) != 0
-		if isSlashed != (validator.Status == "slashed") || isSlashed && (hasStake || listedCounts[validator.Index] != 1) {
+		if isSlashed != (validator.Status == "slashed") || (isSlashed && (hasStake || listedCounts[validator.Index] != 1)) {
 			r.penalties.addViolation("validator %d has status %s, stake %s and %d listed penalties, but its penalty height is %d",
 				validator.Index, validator.Status, validator.Stake, listedCounts[validator.Index], d.penaltyHeight)
 		}

@@ -164,7 +164,7 @@ func (f *fixture) sampleStatuses(slots float64) {
 			Finalized: client.FinalizedBlock{Height: tip.Height, Hash: tip.Hash, Slot: tip.Header.Slot, Era: getEra(&tip.Header)},
 		}}
 		isPaused := node >= 1 && node <= f.validatorCount/2 && slots > float64(f.pauseSlot)+0.2 && slots < float64(f.resumeSlot)
-		if isPaused || node == 0 && slots > f.killSlot {
+		if isPaused || (node == 0 && slots > f.killSlot) {
 			sample.Status, sample.Error = nil, "timeout"
 		} else if node == f.validatorCount && slots < f.takeoverSlot {
 			sample.Status.State = client.StateStandby

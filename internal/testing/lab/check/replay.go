@@ -91,7 +91,7 @@ func (r *replay) applyBlock(block *client.Block, entries []*record.Entry) {
 	var penaltyCount uint32
 	added, paid := map[types.NodeID]uint64{}, map[types.NodeID]uint64{}
 	for index, entry := range entries {
-		if index > 0 && entry.Index <= entries[index-1].Index || !r.hasValidAccounts(entry) {
+		if (index > 0 && entry.Index <= entries[index-1].Index) || !r.hasValidAccounts(entry) {
 			r.reads.addViolation("the %s entry %d of block %d, from %v to %v, is out of order or has the wrong accounts", entry.Kind, entry.Index, entry.Height, entry.From, entry.To)
 		}
 		at := position{entry.Height, entry.Index - penaltyCount}

@@ -62,6 +62,6 @@ func (t *stakeTable) evaluatePeriod(p *period) {
 		stake, validatorCount := t.sumStake(func(node int) bool { return p.components[node] == label && p.states[node] != client.StateStandby })
 		activeStake, _ := t.sumStake(func(node int) bool { return p.components[node] == label && p.states[node] == client.StateActive })
 		canRecover := activeStake > t.totalStake/3 || 2*validatorCount > len(t.validators)
-		p.hasQuorum = p.hasQuorum || isQuorum(stake, t.totalStake) && canRecover
+		p.hasQuorum = p.hasQuorum || (isQuorum(stake, t.totalStake) && canRecover)
 	}
 }

@@ -124,7 +124,7 @@ func (w *Watcher) GetNodeCondition(nodeIndex int) NodeCondition {
 func (w *Watcher) reloadFile() error {
 	data, err := os.ReadFile(w.path)
 	previous := w.current.Load()
-	if err != nil || previous != nil && bytes.Equal(data, previous.data) {
+	if err != nil || (previous != nil && bytes.Equal(data, previous.data)) {
 		return err
 	}
 	next := &revision{data: data, replaced: make(chan struct{})}

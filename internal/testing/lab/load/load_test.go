@@ -48,7 +48,7 @@ func TestShardsShareNoAccountIDOrNode(t *testing.T) {
 			}
 		}
 		for _, resource := range resources {
-			if owner, isOwned := owners[resource]; isOwned && owner != shardIndex || resource == uint32(0) {
+			if owner, isOwned := owners[resource]; (isOwned && owner != shardIndex) || resource == uint32(0) {
 				t.Fatalf("shard %d uses %T %v, which is not its own", shardIndex, resource, resource)
 			}
 			owners[resource] = shardIndex

@@ -132,7 +132,7 @@ func (n *faultyNode) isOwnSegment(kind wire.Kind) bool {
 // Send implements loop.Env.
 func (n *faultyNode) Send(peer wire.Peer, kind wire.Kind, payload []byte) {
 	switch {
-	case slices.Contains(dataKinds, kind) && (n.isEnabled(Withhold) || n.isEnabled(SlowLeader) && !n.isOwnSegment(kind)):
+	case slices.Contains(dataKinds, kind) && (n.isEnabled(Withhold) || (n.isEnabled(SlowLeader) && !n.isOwnSegment(kind))):
 	case (kind == wire.KindEvidence || kind == wire.KindStrayVotes) && n.isEnabled(CensorEvidence):
 	case kind == wire.KindProposal && n.secondBlockView == n.turn.View && getsSecondBlock(peer):
 	case n.isForging && (kind == wire.KindSegment || kind == wire.KindProposal):

@@ -148,7 +148,7 @@ func (a *Answer) IsFinal() bool {
 	isOpen := func(run OutcomeRun) bool {
 		return run.Status == types.StatusUnknown || run.Status == types.StatusPending
 	}
-	return a.Refusal != "" || len(a.Outcomes) > 0 && !slices.ContainsFunc(a.Outcomes, isOpen)
+	return a.Refusal != "" || (len(a.Outcomes) > 0 && !slices.ContainsFunc(a.Outcomes, isOpen))
 }
 
 // AllOutcomes yields each transfer's index in the transaction, and its outcome.

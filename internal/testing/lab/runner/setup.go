@@ -89,7 +89,7 @@ func (r *runner) addNode(nodeIndex int) error {
 		return err
 	}
 	command := []string{r.MarrowPath, "node"}
-	if r.ProfilePath != "" && r.ProfileNode == nodeIndex || slices.ContainsFunc(r.plan.Steps, func(step *scenario.Step) bool {
+	if (r.ProfilePath != "" && r.ProfileNode == nodeIndex) || slices.ContainsFunc(r.plan.Steps, func(step *scenario.Step) bool {
 		return step.Action.NeedsLabNode() && slices.Contains(step.TargetNodes, nodeIndex)
 	}) {
 		command = []string{r.LabPath, "node", "--conditions", r.network.ResolvePath(conditionsFile), "--index", strconv.Itoa(nodeIndex)}

@@ -94,7 +94,7 @@ func (r *resolver) selectValidators(selector *Selector, candidates []int) ([]int
 		totalStake += float64(deposit)
 	}
 	for _, index := range candidates {
-		if selector.Count != 0 && len(selected) >= selector.Count || selector.MinStake != 0 && stake >= selector.MinStake*totalStake {
+		if (selector.Count != 0 && len(selected) >= selector.Count) || (selector.MinStake != 0 && stake >= selector.MinStake*totalStake) {
 			break
 		}
 		if next := stake + float64(r.deposits[index]); selector.MaxStake == 0 || next <= selector.MaxStake*totalStake {

@@ -151,7 +151,7 @@ func (p *Plan) drawSteps(r *resolver) error {
 	for index, fault := range p.Random.Faults {
 		if err := fault.Validate(); err != nil {
 			return fmt.Errorf("faults[%d]: %w", index, err)
-		} else if fault.At.Duration != 0 || fault.For.Duration == 0 && fault.Action.IsLasting() {
+		} else if fault.At.Duration != 0 || (fault.For.Duration == 0 && fault.Action.IsLasting()) {
 			return fmt.Errorf("faults[%d]: a random fault has no key at, and a lasting one needs the key for", index)
 		}
 	}

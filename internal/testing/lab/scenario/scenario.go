@@ -140,7 +140,7 @@ func (f *Fault) Validate() error {
 	checkKey("iops", f.DiskIOPS != 0, is(record.ActionSlowDisk), f.DiskIOPS > 0)
 	checkKey("mib_per_second", f.DiskMiBPerSecond != 0, is(record.ActionSlowDisk), f.DiskMiBPerSecond > 0)
 	checkKey("mbit_per_second", f.LinkMbitPerSecond != 0, is(record.ActionCapBandwidth), f.LinkMbitPerSecond > 0)
-	checkKey("delay", f.Delay.Duration != 0, is(record.ActionDegrade), f.Delay.Duration > 0 || f.Delay.Duration == 0 && f.LossRatio > 0)
+	checkKey("delay", f.Delay.Duration != 0, is(record.ActionDegrade), f.Delay.Duration > 0 || (f.Delay.Duration == 0 && f.LossRatio > 0))
 	checkKey("loss", f.LossRatio != 0, is(record.ActionDegrade), f.LossRatio >= 0 && f.LossRatio < 1)
 	checkKey("offset", f.ClockOffset.Duration != 0, is(record.ActionOffsetClock), f.ClockOffset.Duration != 0)
 	checkKey("behavior", f.Behavior != "", is(record.ActionMisbehave), f.Behavior != "")
