@@ -32,7 +32,7 @@ func TestImportRefusesInvalidBlocks(t *testing.T) {
 		"":                     func(*sim.Script, *types.Block) {},
 		"not after the parent": func(_ *sim.Script, block *types.Block) { block.Header.Slot = 1 },
 		"parent block is not":  func(_ *sim.Script, block *types.Block) { block.Header.ParentHash[0]++ },
-		"does not match":       func(_ *sim.Script, block *types.Block) { block.Header.EndsEra = true },
+		"header 3: EndsEra is true, but execution gives false": func(_ *sim.Script, block *types.Block) { block.Header.EndsEra = true },
 		"has 0 certificates":   func(_ *sim.Script, block *types.Block) { block.Votes.Certificates = nil },
 		"signature is invalid": func(_ *sim.Script, block *types.Block) { block.Votes.Certificates[0].Signature[0]++ },
 		"less than two thirds": func(s *sim.Script, block *types.Block) {
