@@ -58,3 +58,29 @@ func TestCopiedIDsOutlastEveryDiskAndAFalsePeer(t *testing.T) {
 	s.SubmitTransfer()
 	s.WaitWithin(8*Slot, "a new ID settles", func() bool { return !s.hasPendingRequest() })
 }
+
+func TestArchiveEndsTheRefusalsOfNodesThatCouldNotCopyItsIDs(t *testing.T) {
+	t.Parallel()
+	s := NewScript(t, Config{SelectStorage: func(int) Storage { return Storage{Retention: 4 * Slot, HasArchive: true} }})
+	s.SubmitTransfer()
+	s.RunFor(80 * Slot)
+	for _, h := range s.Hosts {
+		h.Restore(Backup{})
+		h.storage.HasArchive = false
+		h.Start()
+		s.WaitForRole(peers.RoleActive, h)
+		s.RunFor(8 * Slot)
+	}
+	host, added := s.Hosts[0], parseRequest(s.SignTransfer(1, 2, "new", 1, s.Registry().Slot))
+	host.submitRequest(added)
+	if s.RunFor(4 * Slot); s.history.usedIDs[added.id] {
+		t.Fatal("a node admitted an ID that no node could check")
+	}
+	host.CutPower()
+	host.storage.HasArchive = true
+	host.Start()
+	s.WaitWithin(20*Slot, "the new ID settles", func() bool { return host.submitRequest(added) })
+	if !host.submitRequest(parseRequest(s.decidedRequests[0].sign(s.Registry().Slot))) {
+		t.Error("the node does not know an archived ID")
+	}
+}
