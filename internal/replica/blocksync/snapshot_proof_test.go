@@ -1,0 +1,29 @@
+package blocksync
+
+import (
+	"testing"
+
+	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/replica/wire"
+)
+
+func TestOfferMustHaveTheFinalizedStateRoot(t *testing.T) {
+	t.Parallel()
+	c := newSlowCluster(t, longHeight, getTestChain())
+	c.startNodes(1, longHeight)
+	client := c.startNodes(1, 0)[0]
+	var proven *snapshotDownload
+	c.Filter = func(message *looptest.Message) bool {
+		if download := client.stateSync.download; download != nil && download.writer != nil {
+			proven = download
+		}
+		return proven != nil || message.Kind != wire.KindSyncResponse
+	}
+	c.requireHeight(client, longHeight, 40)
+	if err := client.stateSync.verifyOffer(proven); err != nil {
+		t.Fatalf("the unchanged offer was refused: %v", err)
+	}
+	if proven.offer.manifest.Root[0]++; client.stateSync.verifyOffer(proven) == nil {
+		t.Fatal("an offer with another state root was accepted")
+	}
+}
