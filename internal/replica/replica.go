@@ -58,7 +58,7 @@ type Config struct {
 	Directory    string
 	Digest       signer.Digest
 	Logger       *slog.Logger
-	// BlockGroupSize is zero except in tests; see store.OpenWithGroupSize.
+	// BlockGroupSize is zero except in tests; see blockstore.OpenWithGroupSize.
 	BlockGroupSize uint64
 	// Checkpoint is outside Directory. If its FS is nil, the node keeps no checkpoint.
 	Checkpoint checkpointfile.File

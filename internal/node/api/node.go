@@ -20,7 +20,7 @@ type Node interface {
 	SubmitEvidence(ctx context.Context, sender string, votes []types.Aggregate, evidence []types.Evidence) ([]enforcer.Verdict, error)
 }
 
-// VoteLog is the reading side of slasher.Log.
+// VoteLog is the reading side of voteindex.Log.
 type VoteLog interface {
 	ReadVotes(cursor uint64, limit int) (votes []voteindex.LoggedVotes, next uint64, err error)
 	WaitForVotes(ctx context.Context, cursor uint64) error

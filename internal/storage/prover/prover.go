@@ -16,7 +16,7 @@ import (
 )
 
 // Blocks is the part of the block store that proofs cite. Its errors for absent
-// data match store.ErrNotFound, and so do those of a Prover.
+// data match blockstore.ErrNotFound, and so do those of a Prover.
 type Blocks interface {
 	Tip() types.Justification
 	ReadHeader(height uint64) (*types.Header, error)
