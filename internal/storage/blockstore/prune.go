@@ -17,12 +17,13 @@ func (s *Store) GroupSize() uint64 { return s.groupSize }
 
 // ComputePrunableHeight returns the last height of the last group whose bodies are
 // older than retention, or zero. A retention of zero keeps all. The blocks after the
-// oldest snapshot are always needed, for replay.
+// oldest snapshot are always needed, for replay. Peers need the earlier ones until a block
+// has finalized that snapshot's root.
 func (s *Store) ComputePrunableHeight(retention time.Duration) uint64 {
 	// A slot has at most one block, so this many blocks span at least retention.
 	retainedBlocks := uint64(retention/s.slotDuration) + 1
 	tipHeight, snapshots := s.Tip().Header.Height, s.ListSnapshots()
-	if retention == 0 || tipHeight < retainedBlocks || len(snapshots) == 0 {
+	if retention == 0 || tipHeight < retainedBlocks || len(snapshots) == 0 || snapshots[0] == tipHeight {
 		return 0
 	}
 	return max(min(tipHeight-retainedBlocks, snapshots[0])/s.groupSize*s.groupSize, 1) - 1

@@ -163,7 +163,7 @@ func TestPruningRetainsOneDayAndAllProofs(t *testing.T) {
 	}
 	requireNoError(t, pruneAll(s))
 	requirePrunedHeight(0) // Without a snapshot, replay needs every block.
-	requireNoError(t, s.WriteSnapshot(testHeight, testRoot, bytes.NewReader(buildState(testHeight))))
+	requireNoError(t, s.WriteSnapshot(testHeight-1, testRoot, bytes.NewReader(buildState(testHeight-1))))
 	requireNoError(t, s.Prune(s.ComputePrunableHeight(0)))
 	requirePrunedHeight(0)
 	requireNoError(t, s.Prune(s.ComputePrunableHeight(3*MinRetention)))
