@@ -154,7 +154,7 @@ type idImport struct {
 // group, if the store will not get their bodies. Otherwise it returns false.
 func (x *Index) selectImportHeights() (interval.Range, bool) {
 	x.mutex.RLock()
-	gaps := x.manifest.idHeights.Add(x.archived...).ListGaps(interval.New(1, x.coverage.MissingIDHeight))
+	gaps := x.listIDHeights().Add(x.archived...).ListGaps(interval.New(1, x.coverage.MissingIDHeight))
 	x.mutex.RUnlock()
 	if len(gaps) == 0 {
 		return interval.Range{}, false

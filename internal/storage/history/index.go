@@ -131,13 +131,21 @@ func (x *Index) PeekCoverage() Coverage {
 // not wait for published blocks to be indexed.
 func (x *Index) IsComplete() bool { return x.PeekCoverage().IsComplete() }
 
+// listIDHeights returns the heights whose IDs are in a run or a memtable. It requires mutex.
+func (x *Index) listIDHeights() interval.Set {
+	heights := x.manifest.idHeights
+	for _, memtable := range x.memtables {
+		heights = heights.Add(memtable.heights)
+	}
+	return heights
+}
+
 // recomputeCoverage requires mutex.
 func (x *Index) recomputeCoverage() {
 	c, m := &x.coverage, x.manifest
 	x.indexed = listHeights(m.runs[familySegments])
-	idHeights := m.idHeights
 	for _, memtable := range x.memtables {
-		x.indexed, idHeights = x.indexed.Add(memtable.heights), idHeights.Add(memtable.heights)
+		x.indexed = x.indexed.Add(memtable.heights)
 	}
 	if x.options.Archive != nil {
 		x.archived = listHeights(m.runs[familyArchived])
@@ -147,7 +155,7 @@ func (x *Index) recomputeCoverage() {
 		c.FirstHeight = max(x.indexed[count-1].First, c.PrunedHeight+1)
 	}
 	c.MissingIDHeight, c.Member, c.IsRestArchived = 0, m.member, true
-	for _, gap := range idHeights.ListGaps(interval.New(1, c.Height)) {
+	for _, gap := range x.listIDHeights().ListGaps(interval.New(1, c.Height)) {
 		c.MissingIDHeight, c.IsRestArchived = gap.Last, c.IsRestArchived && x.archived.Covers(gap)
 		if !m.memberIDHeights.Covers(gap) {
 			c.Member = ""

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/types"
@@ -83,4 +84,32 @@ func TestArchiveEndsTheRefusalsOfNodesThatCouldNotCopyItsIDs(t *testing.T) {
 	if !host.submitRequest(parseRequest(s.decidedRequests[0].sign(s.Registry().Slot))) {
 		t.Error("the node does not know an archived ID")
 	}
+}
+
+// The lagging host does not restart, so the IDs below its gap are still in a memtable.
+func TestIDsAboveUnflushedBlocksAreCopied(t *testing.T) {
+	s := startScript(t, Config{SnapshotIntervalBlocks: 1, SelectStorage: func(hostIndex int) Storage {
+		return Storage{Retention: time.Duration(hostIndex) * Slot}
+	}})
+	lagging := s.Hosts[0]
+	heal := s.Isolate(lagging)
+	s.WaitForBlocks(40, s.Hosts[1:]...)
+	heal()
+	if s.WaitForBlocks(1, lagging); lagging.process.index.Coverage().MissingIDHeight == 0 {
+		t.Fatalf("%v has all IDs after its snapshot sync, expected a gap", lagging)
+	}
+	s.WaitWithin(20*Slot, "copy of all IDs", func() bool { return lagging.process.index.Coverage().MissingIDHeight == 0 })
+}
+
+// A snapshot can be served only once the next block has finalized its root.
+func TestBlocksAreNotPrunedBelowASnapshotOfTheTip(t *testing.T) {
+	const snapshotHeight = 32
+	s := startScript(t, Config{Stakes: EqualStakes(3), SelectStorage: func(int) Storage { return Storage{Retention: 4 * Slot} }})
+	lagging, server := s.Hosts[0], s.Hosts[1]
+	heal := s.Isolate(lagging)
+	s.WaitForBlocks(snapshotHeight-s.Height(), s.Hosts[1:]...)
+	s.Hosts[2].Kill()
+	s.RunFor(4 * Slot)
+	heal()
+	s.WaitWithin(finalityTarget, "finality", func() bool { return server.Height() > snapshotHeight })
 }
