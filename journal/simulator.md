@@ -146,6 +146,21 @@ the product has a test in `collector_stall_test.go` or `signer_test.go`.
 For the second row, clearing the validator's record of collectors at each view change was rejected: the next leader's request can arrive before
 the validator has entered the view.
 
+On 0d3dfd0, 2 of 50,000 seeds failed. Both had pruning and a turnover, as about 1 seed in 35 does. A build in which nearly every seed has both then
+failed 10 of 1,500, after convergence had begun to require the copied IDs.
+
+| Cause | Fix |
+| --- | --- |
+| A gap that opened during a backfill pass inherited the backoff of bodies that no peer has. | Gaps are compared with those at the start of the last pass. |
+| The ID copy took the heights of an unflushed memtable for the first gap, and never started. | Memtables count as known IDs. |
+| The indexer never reached stored blocks between two missing ranges, and the ID copy waited for it. | It also starts from the ends of the store's missing ranges. |
+| All peers had pruned below their only snapshot. That was of the tip, so its root was not final, and the quorum needed the lagging validator. | Such a snapshot allows no pruning. |
+| Validators with 73% of the stake kept old IDs only in the archive, and no successor had it. Every node then refused payments. | None in the product: docs/storage.md states this limit. The scenario now gives a successor the archive in that case. |
+| After a fork, the check of refused IDs knew only the first branch. | It counts the IDs of all branches. |
+
+With the finality deadline lowered to 5.5 slots, 3 of 4,500 seeds miss it. In each, a recovering validator that the quorum needs skips two views while
+the limits are at their maximum, which takes 9 s. A hidden permit can cost a third view, so the margin to 8 slots is small.
+
 ## Timing runs
 
 `sim.Hardware` adds sites, TCP's congestion window and loss, link caps and disk speed. Its first version kept the disks in memory. Four runs of 64 validators at 12,000 transfers/s,

@@ -209,6 +209,11 @@ func (s *fakeStore) ReadFinalityProof(height uint64) (*types.FinalityProof, erro
 	return readFake(s, height, func(f *ledger.Finalized) *types.FinalityProof { return f.Proof })
 }
 
+func (s *fakeStore) ListMissing() (heights, eras []interval.Range) {
+	s.update(func() { heights = interval.Set{}.Add(s.missing) })
+	return heights, nil
+}
+
 const testGroupSize = 8
 
 func (s *fakeStore) GroupSize() uint64 { return testGroupSize }

@@ -17,6 +17,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/storage/archive"
 	"marlowe.example/marrow/internal/storage/usedids"
@@ -45,6 +46,8 @@ type Source interface {
 
 	// GroupSize returns the number of heights that are pruned together.
 	GroupSize() uint64
+	// ListMissing returns the heights and eras that backfill has yet to check or fetch.
+	ListMissing() (heights, eras []interval.Range)
 	// ComputePrunableHeight returns the last height of the last group that retention does not need, or 0.
 	ComputePrunableHeight(retention time.Duration) uint64
 	// MayHaveBodies returns false only if no body of height's group is stored.

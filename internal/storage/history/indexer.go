@@ -58,8 +58,11 @@ func (x *Index) flushMemtable(m *memtable) error {
 // indexMissingBlock indexes one stored block at an end of a gap, the newest if
 // possible, and reports whether it did.
 func (x *Index) indexMissingBlock(yield func() error) bool {
+	missing, _ := x.source.ListMissing()
 	x.mutex.RLock()
-	gaps, hasRoom := x.indexed.ListGaps(interval.New(x.coverage.PrunedHeight+1, x.coverage.Height)), x.hasMemtableRoom()
+	heights, hasRoom := interval.New(x.coverage.PrunedHeight+1, x.coverage.Height), x.hasMemtableRoom()
+	// Stored blocks can lie between two ranges that no peer has.
+	gaps := slices.Concat(x.indexed.Add(missing...).ListGaps(heights), x.indexed.ListGaps(heights))
 	x.mutex.RUnlock()
 	if len(gaps) == 0 || !hasRoom || yield() != nil {
 		return false
