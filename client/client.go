@@ -99,7 +99,7 @@ func New(config Config) (*Client, error) {
 	}
 	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
 	if config.Transport == nil {
-		config.Transport = newTransport(config.RootCAs)
+		config.Transport = NewTransport(config.RootCAs)
 	}
 	c := &Client{config: config}
 	for _, text := range config.URLs {
@@ -140,7 +140,8 @@ func parseBaseURL(text string, hasToken bool) (string, error) {
 	return strings.TrimRight(parsed.String(), "/"), nil
 }
 
-func newTransport(rootCAs *x509.CertPool) *http.Transport {
+// NewTransport returns the default transport. Clients that share one also share their connections.
+func NewTransport(rootCAs *x509.CertPool) *http.Transport {
 	return &http.Transport{
 		Proxy:               selectProxy,
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,

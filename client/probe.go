@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,8 +16,9 @@ const (
 	probeDelay    = time.Second
 	probeInterval = 250 * time.Millisecond
 	probeTimeout  = 2 * time.Second
-	// maxComparedNodes bounds the nodes that are asked for a block that the probed one lacks.
-	maxComparedNodes = 8
+	// A probe asks maxComparedNodes of the next maxCandidateNodes for a block that its node lacks.
+	maxCandidateNodes = 8
+	maxComparedNodes  = 3
 )
 
 var errNodeSilent = errors.New("node does not answer liveness probes")
@@ -77,9 +79,14 @@ func (c *Client) probeNode(node *endpoint) (validity time.Duration, verdict erro
 		// The node is only busy, and copies of its transactions would add to every node's load.
 		minHeight++
 	}
-	behind := c.findNodeAhead(node, minHeight)
+	comparedCount, interval := maxComparedNodes, slot/4
+	if isLongStall := -validity > slot/2; isLongStall {
+		// All clients probe during a stall, and must not prolong it.
+		comparedCount, interval = 1, probeDelay
+	}
+	behind := c.findNodeAhead(node, minHeight, comparedCount)
 	if isNetworkStalled = behind == nil; isNetworkStalled {
-		return slot / 4, nil
+		return interval, nil
 	}
 	// A late block reaches the nodes at slightly different times.
 	if latest, err := c.fetchStatus(ctx, node); err != nil || latest.Finalized.Height > status.Finalized.Height {
@@ -92,13 +99,14 @@ func (c *Client) fetchStatus(ctx context.Context, node *endpoint) (*Status, erro
 	return fetchJSON[Status](ctx, c, &attempt{endpoint: node, isProbe: true}, request{path: statusPath})
 }
 
-// findNodeAhead asks the nodes after node for a block at minHeight or above. It verifies
-// the proof, so that no node can attract the client with a false height.
-func (c *Client) findNodeAhead(node *endpoint, minHeight uint64) *behindError {
+// findNodeAhead asks comparedCount nodes after node for a block at minHeight or above.
+// It verifies the proof, so that no node can attract the client with a false height.
+func (c *Client) findNodeAhead(node *endpoint, minHeight uint64, comparedCount int) *behindError {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout/2)
 	defer cancel()
-	results := make(chan *behindError, min(len(c.endpoints)-1, maxComparedNodes))
-	for offset := range cap(results) {
+	offsets := rand.Perm(min(len(c.endpoints)-1, maxCandidateNodes))
+	results := make(chan *behindError, min(len(offsets), comparedCount))
+	for _, offset := range offsets[:cap(results)] {
 		other := c.endpoints[(node.index+1+offset)%len(c.endpoints)]
 		go func() {
 			if c.hasProvenHeight(ctx, other, minHeight) {

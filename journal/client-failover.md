@@ -21,3 +21,6 @@ The client returns to its first node once that is ready. Without this, each faul
   that was ahead. The tests used HTTP/1.1, and only the records of a real run showed it (e34f34e).
 - At 90,000 transfers/s on 160 validators, busy nodes finalized late enough to look cut off, and 0.7% of the transfers were sent twice. At 130,000/s, 90% were
   retried, for this and other reasons, and goodput fell to 78,000/s. A node that already knows of the next block is now left only for a lead of two (c6d838d).
+- During a stall, each client asked eight other nodes twice a second. With the lab's 640 clients, each with its own connections, that was about 10,000
+  requests a second, and `scenarios/640/power-cut.toml` ran out of file descriptors. A probe now asks three nodes, and one a second once the stall has lasted a
+  slot. The lab's clients share one transport.

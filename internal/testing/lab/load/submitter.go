@@ -23,6 +23,7 @@ func NewSubmitters(network *devnet.Network, shard record.Shard, maxAttempts int)
 	if err != nil {
 		return nil, err
 	}
+	config.Transport = client.NewTransport(config.RootCAs)
 	submitters := make([]Submitter, len(shard.LoadNodes))
 	for position, firstNode := range shard.LoadNodes {
 		others := slices.Delete(slices.Clone(shard.LoadNodes), position, position+1)
