@@ -156,6 +156,7 @@ failed 10 of 1,500, after convergence had begun to require the copied IDs.
 | The indexer never reached stored blocks between two missing ranges, and the ID copy waited for it. | It also starts from the ends of the store's missing ranges. |
 | All peers had pruned below their only snapshot. That was of the tip, so its root was not final, and the quorum needed the lagging validator. | Such a snapshot allows no pruning. |
 | Validators with 73% of the stake kept old IDs only in the archive, and no successor had it. Every node then refused payments. | None in the product: docs/storage.md states this limit. The scenario now gives a successor the archive in that case. |
+| The check counted a host with an archiving host's disk as a source of ID pages, which that disk does not keep. | Such a host counts as having used the archive. |
 | After a fork, the check of refused IDs knew only the first branch. | It counts the IDs of all branches. |
 
 With the finality deadline lowered to 5.5 slots, 3 of 4,500 seeds miss it. In each, a recovering validator that the quorum needs skips two views while

@@ -73,7 +73,8 @@ func (c *Cluster) damageBackup(backup Backup) Backup {
 		err = errors.Join(err, disk.Remove(path))
 	}
 	c.recordEvent("damaged_file", path, "offset", offset, "length", len(content), "removed", isRemoved)
-	return Backup{disk: testnet.Must(disk, errors.Join(err, file.Sync(), testnet.Must(disk.OpenDir(disk.PathDir(path))).Sync()))}
+	backup.disk = testnet.Must(disk, errors.Join(err, file.Sync(), testnet.Must(disk.OpenDir(disk.PathDir(path))).Sync()))
+	return backup
 }
 
 // listFiles returns the sorted paths of the regular files under directory.

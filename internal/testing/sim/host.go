@@ -43,6 +43,8 @@ type Host struct {
 	// isRolledBack holds from a restore until the host is active.
 	isRolledBack bool
 	restoreCount int
+	// hasArchiveHostDisk holds after a restore from a host that has an archive.
+	hasArchiveHostDisk bool
 	// durableHeight is the highest height published since the last restore.
 	durableHeight uint64
 }
@@ -136,10 +138,18 @@ func (h *Host) CutPower() {
 }
 
 // Backup is an immutable copy of a disk. The zero value is an empty disk.
-type Backup struct{ disk *vfs.MemFS }
+type Backup struct {
+	disk           *vfs.MemFS
+	hasUsedArchive bool
+}
 
 // TakeBackup copies the disk as a block device snapshot would.
-func (h *Host) TakeBackup() Backup { return Backup{disk: cloneSynced(h.disk)} }
+func (h *Host) TakeBackup() Backup {
+	return Backup{disk: cloneSynced(h.disk), hasUsedArchive: h.hasUsedArchive()}
+}
+
+// hasUsedArchive reports whether the disk may have pruned blocks without keeping their ID lists.
+func (h *Host) hasUsedArchive() bool { return h.storage.HasArchive || h.hasArchiveHostDisk }
 
 // Restore kills the process and replaces the disk. tmpfs is unchanged.
 func (h *Host) Restore(backup Backup) {
@@ -147,6 +157,7 @@ func (h *Host) Restore(backup Backup) {
 	h.cluster.recordEvent("restore", h)
 	h.disk, h.isRolledBack, h.durableHeight = vfs.NewCrashableMem(), true, 0
 	h.restoreCount++
+	h.hasArchiveHostDisk = backup.hasUsedArchive
 	if backup.disk != nil {
 		h.disk = cloneSynced(backup.disk)
 	}

@@ -200,7 +200,7 @@ func (h *Host) lacksAvailableIDs() bool {
 	set, sourceStake := c.Registry().Set, uint64(0)
 	for _, validator := range set.Validators() {
 		if slices.ContainsFunc(c.listHosts((*Host).IsRunning), func(other *Host) bool {
-			return other.Node == validator.Index && other.isCorrect() && !other.storage.HasArchive && knowsAllIDs(other)
+			return other.Node == validator.Index && other.isCorrect() && !other.hasUsedArchive() && knowsAllIDs(other)
 		}) {
 			sourceStake += validator.Stake
 		}
