@@ -38,6 +38,7 @@ func newBuildChainCommand() *cobra.Command {
 	flags.DurationVar(&spec.Network.Slot, "slot", 0, "slot duration (default 2s)")
 	flags.IntVar(&spec.Network.BasePort, "base-port", home.DefaultAPIPort, "first port of the nodes")
 	flags.StringSliceVar(&spec.Network.Stakes, "stakes", nil, "relative stake of each validator (default spans 100x)")
+	flags.StringSliceVar(&spec.Network.Hosts, "hosts", nil, "hosts that get the nodes in rotation (default 127.0.0.1)")
 	flags.IntVar(&spec.EraCount, "eras", 0, "number of stake changes; each raises one validator's stake by 1%")
 	flags.BoolVar(&spec.ReplacesValidators, "replace-validators", false, "spend two of the eras per validator on replacing it")
 	flags.Float64Var(&spec.Participation, "participation", 0.95, "share of the stake whose votes the blocks record")
