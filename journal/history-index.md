@@ -172,3 +172,12 @@ blocks, 64 MiB files, a 1 GiB base level and 16 sublevels. Its postings are neve
 With 20 million transfers, Pebble took 1,321 ns, with 4 sublevels 2,252, and with columnar blocks 1,764. The purpose-built index stays.
 Merged postings first cost 110 ns more than `c1218f3`. Replacing the ordered hash table of the memtable with 1,024 unsorted buckets,
 together with the final merge policy, recovered most of that, and made a miss slower.
+
+The same benchmarks on an otherwise idle 32-core machine, alternating, lead to the same decision. Pebble takes 4.7 times the CPU per
+transfer, and 3.8 times per miss.
+
+| Index | ns per transfer | µs per miss |
+| --- | --- | --- |
+| `c1218f3` | 427, 303, 312 | 4.3, 5.5, 5.0 |
+| This design | 320, 357, 344 | 8.0, 8.3, 10.1 |
+| Pebble | 1,609, 1,528, 1,723 | 36, 31, 30 |

@@ -43,3 +43,17 @@ its proofs is kept as data. Handlers only change state and ask a `loop.Trigger` 
 
 Stored proofs are verified again at the start, so the verified types need no constructor that trusts its caller. That exposed a missing check within 1,200 seeds,
 through a new assertion: the verification of timeouts did not compare eras, and had relied on its callers for that.
+
+## The cost of the restructuring
+
+`marrow-lab bench --validators 16 --rate 20000 --duration 15s`, alternating, on a 32-core VM that ran nothing else. Medians and ranges:
+
+| Series | Commit | CPU µs per transfer | p99 in s |
+| --- | --- | --- | --- |
+| 5 runs each | 3314b55, before | 14.5 (10.5 to 15.8) | 2.43 (2.09 to 3.84) |
+| | 3269ce1, after | 15.6 (10.7 to 16.4) | 2.39 (2.10 to 3.26) |
+| 4 runs each | 3314b55, before | 12.6 (12.4 to 14.2) | 2.21 (2.17 to 2.24) |
+| | 3269ce1, after | 13.2 (12.2 to 13.4) | 2.27 (2.16 to 2.32) |
+
+The new medians are inside the old ranges, except the second p99. The VM waited for its host's CPUs in 15 of the 18 runs, and both figures rose with that wait,
+so a difference of a few percent would not show. The other three runs took 12.3 and 10.5 µs before, and 10.7 after.
