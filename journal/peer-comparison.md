@@ -1,0 +1,151 @@
+# Comparison with CometBFT
+
+The target is four times CometBFT's rate at 16 and 64 validators. An earlier comparison, on another machine and with another harness, gave
+36,360/s against 15,829/s (2.3) and 6,000/s against 1,926/s (3.1). This one repeats it with Marrow `3269ce1`. **The target is missed.**
+
+| Validators | Marrow | p99 of its runs | CometBFT v0.40.1 | p99 of its runs | Ratio | Highest rates that passed at least once |
+| --- | --- | --- | --- | --- | --- | --- |
+| 16 | 31,600/s | 2.9, 2.6, 2.5 s | 24,000/s | 2.8, 5.3, 2.4 s | 1.3 | 48,086/s and 27,600/s: 1.7 |
+| 64 | 5,217/s | 3.4, 4.8, 3.8 s | 3,369/s | 4.9, 3.9, 4.0 s | 1.5 | 7,935/s and 3,874/s: 2.0 |
+
+Other work shared the machine and was not excluded from the measured cores. The load average was 281 to 804 during Marrow's counted runs, and
+55 to 160 during CometBFT's, so the counted ratios probably understate Marrow. The last column and CPU time are less sensitive to this. At the
+rates of that column, Marrow used 4.9 to 5.0 µs per transfer against 9.0 µs, and 8.2 to 8.3 µs against 15.7 to 17.4 µs, in the passing runs.
+Both suggest a ratio near 2. No run was made on an idle machine.
+
+## Method
+
+The machine was a 32-vCPU Zen 5 virtual machine with AVX-512 IFMA. Validators ran on cores 24 to 27 and the load on 28 to 31, one network at a
+time, in its own network namespace. A rate counts if, in three 20 s runs, every transaction commits and p99 is at most 6 s. The search alternated
+between the four combinations of system and size. It went down about 15% after one failure, and up after three passes. CometBFT's search
+finished first, so Marrow's six counted runs alternated only with each other.
+
+    taskset -c 28-31 marrow-lab bench --validators N --rate R --duration 20s --cpus 24,25,26,27 --drain-timeout 10s
+
+Marrow used its defaults: it verified every signature, called fsync, and had its receipts verified by the client.
+
+CometBFT was unmodified, with one process per validator and the application in that process. The harness was written anew and is not kept.
+
+- Transactions had 160 bytes and no signature check. The application changed two balances in memory. Voting power was equal.
+- Open-loop load went evenly to all validators over a binary stream, in 50 ms batches. Latency ran from the scheduled send time to the reply that
+  the receiving validator sent on `Commit`, without a proof.
+- It used the `app` mempool with a 250 ms reap interval, a star topology, 64 KiB packets, 1 GiB/s rate limits and `GOGC=400`, with no indexer, RPC
+  server, peer exchange or stored ABCI responses.
+- Its processes could use any of the four cores, and relaying validators had `GOMAXPROCS=4`. Each Marrow validator was pinned to one core.
+
+| Label in the tables | Setting |
+| --- | --- |
+| memdb | `db_backend = "memdb"` instead of `goleveldb`. The consensus WAL and the signer's state stay on disk. |
+| commit, sleep | `timeout_commit` (default 1 s) and `peer_gossip_sleep_duration` (default 100 ms) |
+| tuned | memdb and commit 500 ms; at 16 validators also sleep 25 ms. The search used this. |
+| no gossip | No mempool broadcast: each validator proposes only the transactions that it received. |
+| fanout 8 | A tree with 8 children per node instead of the star |
+| one core each | Pinned like Marrow |
+
+## Findings
+
+- CometBFT's counted rates are 1.5 and 1.7 times the earlier ones. The machine and the harness both differ, and their effects were not separated.
+  Marrow's rates here must not be divided by CometBFT's earlier ones.
+- Disabling gossip was expected to make CometBFT much cheaper. It saved about a tenth of the CPU time at most, and failed on latency, because a
+  transaction waits until its own validator proposes.
+- Pinned like Marrow, CometBFT passed none of three runs at 24,000/s and two of three at 3,369/s. The load average was 181 to 727, so these runs do not
+  separate the effect of pinning from that of contention.
+- Marrow's client becomes expensive past saturation. The load process used 34 µs per settled transfer at 36,360/s (first run), but 72 µs at 55,300/s
+  and 101 µs at 63,594/s, where it retried over 80% of the transactions. Its four cores may have contributed to those two failures.
+
+## All runs
+
+CPU is one validator's mean time per committed transaction. The load average is the one-minute value before and after the run, and includes the
+measured processes. The search ran from 11:05:51 to 11:23; earlier runs chose the starting rates and CometBFT's settings. Unfinished
+transactions had no result 10 s after the last send.
+
+### 16 validators
+
+| Start | System | Rate per second | p99, s | CPU, µs | Load average | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10:54:50 | Marrow `9dfe9fd` | 36,360 | 2.68 | 5.7 | 18, 21 | pass |
+| 10:55:57 | Marrow `9dfe9fd` | 48,086 | 3.94 | 4.9 | 39, 49 | pass |
+| 10:57:09 | Marrow `9dfe9fd` | 63,594 |  | 8.0 | 53, 23 | **fail**, 422,189 unfinished |
+| 10:58:26 | CometBFT | 18,180 | 3.30 | 10.7 | 22, 18 | pass |
+| 10:58:56 | CometBFT, no gossip, commit 0s, sleep 10ms | 31,800 | 11.26 | 9.6 | 17, 19 | **fail** |
+| 11:00:04 | CometBFT | 31,800 | 16.39 | 10.5 | 31, 25 | **fail** |
+| 11:01:18 | CometBFT, no gossip, commit 0s, sleep 10ms | 55,300 |  | 9.2 | 72, 68 | **fail**, 406,548 unfinished |
+| 11:01:54 | CometBFT, tuned | 24,000 | 5.36 | 10.6 | 68, 52 | pass |
+| 11:02:54 | Marrow `9dfe9fd` | 55,300 |  | 7.3 | 62, 84 | **fail**, 142,861 unfinished |
+| 11:04:15 | CometBFT, memdb, no gossip, commit 0s, sleep 5ms | 24,000 | 6.82 | 9.5 | 84, 71 | **fail** |
+| 11:05:51 | Marrow `3269ce1` | 48,086 | 4.11 | 5.0 | 106, 75 | pass |
+| 11:06:33 | CometBFT, tuned | 24,000 | 2.78 | 9.2 | 75, 59 | pass |
+| 11:08:07 | Marrow `3269ce1` | 48,086 | 15.09 | 6.4 | 60, 96 | **fail** |
+| 11:09:11 | CometBFT, tuned | 24,000 | 5.29 | 10.1 | 96, 125 | pass |
+| 11:10:46 | Marrow `3269ce1` | 41,814 | 10.04 | 6.2 | 150, 81 | **fail** |
+| 11:11:34 | CometBFT, tuned | 24,000 | 2.38 | 9.2 | 81, 62 | pass |
+| 11:13:03 | Marrow `3269ce1` | 36,360 | 2.60 | 5.1 | 55, 42 | pass |
+| 11:13:39 | CometBFT, tuned | 27,600 | 3.39 | 9.0 | 42, 35 | pass |
+| 11:15:12 | Marrow `3269ce1` | 36,360 | 2.84 | 6.0 | 44, 303 | pass |
+| 11:15:50 | CometBFT, tuned | 27,600 | 6.08 | 9.6 | 303, 257 | **fail** |
+| 11:17:26 | Marrow `3269ce1` | 36,360 |  | 8.6 | 513, 576 | **fail**, 2,853 unfinished |
+| 11:19:38 | Marrow `3269ce1` | 31,600 | 2.95 | 6.8 | 776, 804 | pass |
+| 11:20:46 | Marrow `3269ce1` | 31,600 | 2.61 | 6.5 | 690, 389 | pass |
+| 11:21:53 | Marrow `3269ce1` | 31,600 | 2.50 | 5.9 | 281, 506 | pass |
+| 11:25:21 | CometBFT, tuned, one core each | 24,000 | 6.41 | 9.5 | 663, 666 | **fail** |
+| 11:26:23 | CometBFT, tuned, one core each | 24,000 | 9.57 | 11.2 | 727, 617 | **fail** |
+| 11:27:30 | CometBFT, tuned, one core each | 24,000 | 9.67 | 10.6 | 486, 299 | **fail** |
+
+### 64 validators
+
+| Start | System | Rate per second | p99, s | CPU, µs | Load average | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10:55:25 | Marrow `9dfe9fd` | 6,000 | 3.27 | 9.2 | 21, 39 | pass |
+| 10:56:36 | Marrow `9dfe9fd` | 7,935 | 5.84 | 8.2 | 49, 53 | pass |
+| 10:59:32 | CometBFT | 1,926 | 3.63 | 26.1 | 18, 31 | pass |
+| 11:00:42 | CometBFT, fanout 8 | 3,000 | 7.24 | 21.3 | 25, 72 | **fail** |
+| 11:02:22 | CometBFT, tuned | 3,369 | 4.96 | 18.8 | 52, 62 | pass |
+| 11:04:44 | Marrow `9dfe9fd` | 9,125 | 13.31 | 8.7 | 71, 106 | **fail** |
+| 11:07:00 | Marrow `3269ce1` | 7,935 | 4.84 | 8.3 | 59, 63 | pass |
+| 11:07:35 | CometBFT, tuned | 3,369 | 4.87 | 19.1 | 63, 60 | pass |
+| 11:09:39 | Marrow `3269ce1` | 7,935 | 6.35 | 8.4 | 125, 160 | **fail** |
+| 11:10:15 | CometBFT, tuned | 3,369 | 3.90 | 16.6 | 160, 150 | pass |
+| 11:12:01 | Marrow `3269ce1` | 6,900 | 4.95 | 9.1 | 61, 67 | pass |
+| 11:12:33 | CometBFT, tuned | 3,369 | 4.01 | 19.0 | 67, 55 | pass |
+| 11:14:08 | Marrow `3269ce1` | 6,900 | 3.76 | 8.9 | 35, 46 | pass |
+| 11:14:40 | CometBFT, tuned | 3,874 | 4.55 | 17.4 | 46, 44 | pass |
+| 11:16:21 | Marrow `3269ce1` | 6,900 | 10.14 | 9.8 | 257, 381 | **fail** |
+| 11:16:54 | CometBFT, tuned | 3,874 | 3.41 | 15.7 | 381, 521 | pass |
+| 11:18:17 | Marrow `3269ce1` | 6,000 | 9.29 | 11.0 | 548, 521 | **fail** |
+| 11:18:54 | CometBFT, tuned | 3,874 | 24.53 | 15.1 | 521, 776 | **fail** |
+| 11:20:14 | Marrow `3269ce1` | 5,217 | 3.41 | 10.2 | 804, 690 | pass |
+| 11:21:22 | Marrow `3269ce1` | 5,217 | 4.84 | 11.6 | 389, 281 | pass |
+| 11:22:29 | Marrow `3269ce1` | 5,217 | 3.77 | 11.2 | 506, 478 | pass |
+| 11:25:51 | CometBFT, tuned, one core each | 3,369 | 5.49 | 17.1 | 666, 727 | pass |
+| 11:26:56 | CometBFT, tuned, one core each | 3,369 | 5.27 | 17.2 | 617, 486 | pass |
+| 11:28:02 | CometBFT, tuned, one core each | 3,369 | 6.17 | 17.1 | 275, 181 | **fail** |
+
+## CPU per transfer against earlier commits
+
+`marrow-lab bench --validators 16 --rate 20000` ran on cores 0 to 23, concurrently with the runs above, with each commit's own binaries. The target
+for `stdlib_verify_us` over `cpu_us_per_transfer` is 20 with IFMA, and is **missed**. These runs show no difference from the release `c1218f3`
+beyond their noise. `0af2854` is the baseline. The first nine runs had much less contention than the last nine.
+
+| Start | Commit | `stdlib_verify_us` | `cpu_us_per_transfer` | Ratio | p99, s | Load average |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10:55:05 | `9dfe9fd` | 58.1 | 6.96 | 8.3 | 2.10 | 19, 41 |
+| 10:55:49 | `c1218f3` | 59.5 | 6.88 | 8.6 | 2.12 | 41, 56 |
+| 10:56:29 | `0af2854` | 59.7 | 8.86 | 6.7 | 2.14 | 56, 53 |
+| 10:57:08 | `9dfe9fd` | 63.2 | 7.62 | 8.3 | 2.10 | 53, 36 |
+| 10:57:51 | `c1218f3` | 63.0 | 7.36 | 8.6 | 2.11 | 36, 20 |
+| 10:58:34 | `0af2854` | 59.0 | 8.93 | 6.6 | 2.15 | 20, 20 |
+| 10:59:12 | `9dfe9fd` | 64.3 | 7.50 | 8.6 | 2.08 | 20, 26 |
+| 10:59:56 | `c1218f3` | 66.5 | 7.76 | 8.6 | 2.11 | 26, 27 |
+| 11:00:39 | `0af2854` | 65.3 | 9.40 | 7.0 | 2.72 | 27, 71 |
+| 11:16:27 | `3269ce1` | 61.3 | 7.29 | 8.4 | 5.15 | 249, 499 |
+| 11:17:20 | `c1218f3` | 60.1 | 9.02 | 6.7 | 2.66 | 499, 622 |
+| 11:18:08 | `0af2854` | 59.8 | 9.71 | 6.2 | 3.12 | 622, 521 |
+| 11:18:53 | `3269ce1` | 59.5 | 10.27 | 5.8 | 32.85 | 521, 773 |
+| 11:20:33 | `c1218f3` | 60.2 | 7.96 | 7.6 | 2.92 | 773, 458 |
+| 11:21:16 | `0af2854` | 62.0 | 9.62 | 6.4 | 2.18 | 458, 302 |
+| 11:21:57 | `3269ce1` | 59.7 | 7.04 | 8.5 | 2.39 | 302, 487 |
+| 11:23:42 | `c1218f3` | 61.4 | 7.52 | 8.2 | 2.40 | 487, 547 |
+| 11:24:25 | `0af2854` | 58.9 | 9.19 | 6.4 | 2.45 | 547, 656 |
+
+The run at 11:18:53 failed the checker's liveness limit: it missed 7 of 15 slots, and finality paused for 4.87 and 4.35 slots. Every transfer
+settled, and no safety check failed. Contention is the likely cause, but this was not investigated.
