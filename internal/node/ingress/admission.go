@@ -10,6 +10,7 @@ import (
 	"marlowe.example/marrow/internal/base/crypto/ed25519"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/mempool"
+	"marlowe.example/marrow/internal/storage/history"
 	"marlowe.example/marrow/types"
 )
 
@@ -96,7 +97,10 @@ func (in *Ingress) checkHistory(ctx context.Context, submissions group) (apitype
 	for index, item := range undecided {
 		digests[index] = item.digest
 	}
-	result, err := in.searchHistory(ctx, digests, func(index int) []byte { return undecided[index].transaction.raw.Member })
+	result, err := in.searchHistory(ctx, digests, func(coverage history.Coverage, index int) bool {
+		item := undecided[index]
+		return item.unusedHeight >= coverage.MissingIDHeight || coverage.HasLocalIDs(item.transaction.raw.Member)
+	})
 	if err != nil {
 		return result.at, err
 	}
@@ -111,6 +115,11 @@ func (in *Ingress) checkHistory(ctx context.Context, submissions group) (apitype
 		item := undecided[index]
 		item.outcome = outcome{block: &outcomeBlock{finality: stored.Finality}, index: stored.Position.Index, code: stored.Code}
 		item.stored, item.transaction.hasKnownID = stored, true
+	}
+	for index, item := range undecided {
+		if _, isPruned := result.prunedHeights[index]; !isPruned && item.stored == nil {
+			item.unusedHeight = result.at.Height
+		}
 	}
 	return result.at, nil
 }

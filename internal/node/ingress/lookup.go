@@ -51,7 +51,9 @@ func (in *Ingress) Lookup(ctx context.Context, query *apitypes.LookupRequest) ([
 	}
 	// The table comes first: an ID that leaves it afterwards is then in history.
 	statuses := in.pending.readStatuses(digests)
-	result, err := in.searchHistory(ctx, digests, func(int) []byte { return []byte(query.Member) })
+	result, err := in.searchHistory(ctx, digests, func(coverage history.Coverage, _ int) bool {
+		return coverage.HasLocalIDs([]byte(query.Member))
+	})
 	if err != nil {
 		return nil, err
 	}

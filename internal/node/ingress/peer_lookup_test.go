@@ -80,6 +80,21 @@ func TestIncompleteHistoryUsesPeersReceipts(t *testing.T) {
 	apitest.AssertEqual(t, "paid amount", f.GetPaidAmount(), 301)
 }
 
+func TestPeerSearchThatOutlastsABlockStillAdmits(t *testing.T) {
+	var slowPeers atomic.Pointer[fixture]
+	f := newIncompleteFixture(t, apitest.NewTransfers("old", 1), func(_ types.NodeID, reply []byte) []byte {
+		if f := slowPeers.Load(); f != nil {
+			f.FinalizeBlock()
+		}
+		return reply
+	})
+	slowPeers.Store(f)
+	f.assertSubmit("id_conflict | pending", f.signTransfer("old-0", 2), f.SignWithLifetime(4*time.Minute, apitest.NewTransfer("new", 1)))
+	slowPeers.Store(nil)
+	f.FinalizeBlock()
+	apitest.AssertEqual(t, "paid amount", f.GetPaidAmount(), 2)
+}
+
 func TestUnusablePeerReplyAdmitsNothing(t *testing.T) {
 	for name, editReply := range map[string]replyEditor{
 		"forged receipt": func(_ types.NodeID, reply []byte) []byte {

@@ -34,15 +34,15 @@ func newPrunedProblem(id string, height uint64) *apitypes.Problem {
 }
 
 // searchHistory fails unless it knows the answer for every height. It asks the archive
-// or peers if the disk lacks some IDs of an ID's member.
-func (in *Ingress) searchHistory(ctx context.Context, digests []types.IDDigest, getMember func(index int) []byte) (result searchResult, _ error) {
+// or peers for each ID for which isCovered says that the disk is not enough.
+func (in *Ingress) searchHistory(ctx context.Context, digests []types.IDDigest, isCovered func(history.Coverage, int) bool) (result searchResult, _ error) {
 	positions, coverage, err := in.config.History.FindOutcomes(digests)
 	if err != nil {
 		return result, err
 	}
 	var remote []*remoteID
 	for index := 0; index < len(digests) && coverage.MissingIDHeight > 0; index++ {
-		if !coverage.HasLocalIDs(getMember(index)) {
+		if !isCovered(coverage, index) {
 			remote = append(remote, &remoteID{index: index, digest: digests[index], position: positions[index]})
 		}
 	}
@@ -114,7 +114,7 @@ func (in *Ingress) hasLocalIDs() bool {
 // probeRemoteIDs searches for a new ID of no member.
 func (in *Ingress) probeRemoteIDs(ctx context.Context) error {
 	digest := types.NewIDDigest("", in.config.Now().Format(time.RFC3339Nano))
-	_, err := in.searchHistory(ctx, []types.IDDigest{digest}, func(int) []byte { return nil })
+	_, err := in.searchHistory(ctx, []types.IDDigest{digest}, func(coverage history.Coverage, _ int) bool { return coverage.HasLocalIDs(nil) })
 	in.hasRemoteIDs.Store(err == nil)
 	return err
 }

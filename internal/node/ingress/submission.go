@@ -43,8 +43,10 @@ type item struct {
 	digest      types.IDDigest
 	outcome
 	// stored is set if the outcome came from history.
-	stored  *history.Outcome
-	pending *pendingID
+	stored *history.Outcome
+	// unusedHeight is the height up to which the ID has no outcome. A repeated check asks no peers for those blocks.
+	unusedHeight uint64
+	pending      *pendingID
 	// isExpired means that no block up to the transaction's expiry has the ID.
 	isExpired bool
 }
