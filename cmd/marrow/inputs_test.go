@@ -25,7 +25,8 @@ func TestEmptyAndRepeatedFlagsAreUsageErrors(t *testing.T) {
 		w.requireSubstrings(w.runMarrow(2, commandLine).stderr, cause)
 	}
 	w.runMarrow(2, "audit", "")
-	w.runMarrow(0, "devnet --init-only --dir other")
+	w.runMarrow(0, "devnet --init-only --dir other --slot 1s --slot 3s")
+	w.requireSubstrings(w.readFile("other/genesis.json"), `"slot_milliseconds": 3000`)
 	w.requireSubstrings(w.runMarrow(1, "node --home net/nodes/0 --genesis other/genesis.json").stderr, "but the home's genesis.json has")
 }
 

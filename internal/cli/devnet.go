@@ -53,7 +53,7 @@ func (a *app) newDevnetCommand() *cobra.Command {
 	flags.StringSliceVar(&spec.Stakes, "stakes", nil, "relative stake of each validator (default spans 100x)")
 	flags.IntVar(&spec.MemberCount, "members", 0, "number of members (default one per validator, at least 2)")
 	flags.IntVar(&spec.AccountCount, "accounts", 0, "total number of accounts, divided among the members (default 100 each)")
-	flags.DurationVar(&spec.Slot, "slot", 0, "slot duration (default 2s)")
+	flags.DurationVar(&spec.Slot, "slot", 0, "slot duration (default 2s); the last value applies "+repeatableUsage)
 	flags.DurationVar(&spec.Unbonding, "unbonding", 0, "unbonding period (default 4h)")
 	flags.IntVar(&spec.BasePort, "base-port", 0, "node i uses port P+2i for its API and P+2i+1 for peers (default 7600)")
 	flags.StringSliceVar(&spec.Hosts, "hosts", nil, "hosts that get the nodes in rotation (default 127.0.0.1)")
