@@ -72,3 +72,31 @@ The last column postpones the first garbage collection, decodes the checkpoint b
 JSON decoder. These were not timed separately. A wrong guess: the workbook library's 10 ms of initialization were 2 ms and the first collection.
 
 The 338 KB stay. 219 KB are each new validator's key and proof of possession, once. Without indentation the file has 299 KB, which is not worth an unreadable receipt.
+
+## With all 640 validators running
+
+Commit 744ec39 on 20 eight-core VMs in one site, without load, and a client on its own VM. Processor speed varies between such VMs. The aged chain has the default
+stakes, 36,500 eras and a full turnover. Every node started with a copy of node 0's data. The new chain ran afterwards on the same VMs.
+
+| Receipt | Size | `marrow verify` on 8, 2, 1 cores (medians of 15 from a checkpoint, 3 from genesis) |
+| --- | --- | --- |
+| Latest, from a checkpoint | 3.2 KB | 52, 52, 79 ms |
+| Era 1, from a checkpoint | 4.6 KB | 50, 52, 73 ms |
+| New chain, from a checkpoint | 2.7 KB | 51, 54, 80 ms |
+| Latest, from genesis | 362 KB | 325, 552, 889 ms |
+
+The whole command narrowly misses 50 ms, whatever the chain's age.
+
+`marrow transfer` ran on 2 cores, twice at each of ten offsets in the slot. Each cell has the new chain, then the aged one.
+
+| Flags | Mean, s | At an offset of 1.7 s |
+| --- | --- | --- |
+| None | 1.29, 1.28 | 0.39, 0.39 |
+| `--receipt --checkpoint` | 1.30, 1.30 | 0.40, 0.41 |
+| `--receipt` | 1.30, 1.36 | 0.39, 0.69 |
+| `--receipt`, no saved checkpoint | 1.20, 1.34 | 0.41, 0.61 |
+
+At 1.7 s the wait for the block is shorter than the verification from genesis, and `--receipt` exceeds the target of 0.2 s more. At the other offsets the
+aged chain took at most 0.08 s longer, except where one transfer at 1.9 s made the new chain's current block, which explains the 1.20.
+
+Three nodes whose data was deleted, and which kept their checkpoints, were `active` after 5.9, 5.7 and 5.8 s. Their backfill was not timed.
