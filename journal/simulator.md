@@ -162,6 +162,15 @@ failed 10 of 1,500, after convergence had begun to require the copied IDs.
 With the finality deadline lowered to 5.5 slots, 3 of 4,500 seeds miss it. In each, a recovering validator that the quorum needs skips two views while
 the limits are at their maximum, which takes 9 s. A hidden permit can cost a third view, so the margin to 8 slots is small.
 
+## The sweep of 744ec39
+
+| Test | Seeds | Failures | Finality over 4 slots | Penalty over 6 slots |
+| --- | --- | --- | --- | --- |
+| `TestRandomFaults` | 1 to 100,000 | 3 | 364 in 3,228,162 blocks | 0 in 31,145 penalties |
+| `TestRandomForks` | 1 to 10,000, with 4,040 forks | 0 | 280 in 227,709 blocks | 9 in 3,803 penalties |
+
+No seed violated safety. Seeds 17013, 39510 and 58782 did not converge. In each, a pruning host without an archive still lacked pruned IDs after 80 s.
+
 ## Timing runs
 
 `sim.Hardware` adds sites, TCP's congestion window and loss, link caps and disk speed. Its first version kept the disks in memory. Four runs of 64 validators at 12,000 transfers/s,
