@@ -9,9 +9,9 @@ The target is four times CometBFT's rate at 16 and 64 validators. An earlier com
 | 64 | 5,217/s | 3.4, 4.8, 3.8 s | 3,369/s | 4.9, 3.9, 4.0 s | 1.5 | 7,935/s and 3,874/s: 2.0 |
 
 Other work shared the machine and was not excluded from the measured cores. The load average was 281 to 804 during Marrow's counted runs, and
-55 to 160 during CometBFT's, so the counted ratios probably understate Marrow. The last column and CPU time are less sensitive to this. At the
+55 to 160 during CometBFT's, so the counted ratios seemed to understate Marrow. The last column and CPU time are less sensitive to this. At the
 rates of that column, Marrow used 4.9 to 5.0 µs per transfer against 9.0 µs, and 8.2 to 8.3 µs against 15.7 to 17.4 µs, in the passing runs.
-Both suggest a ratio near 2. No run was made on an idle machine.
+Both suggested a ratio near 2, but a [repeat with less contention](#repeat-with-less-contention) did not confirm it: it gave 1.2 to 1.3.
 
 ## Method
 
@@ -119,6 +119,77 @@ transactions had no result 10 s after the last send.
 | 11:25:51 | CometBFT, tuned, one core each | 3,369 | 5.49 | 17.1 | 666, 727 | pass |
 | 11:26:56 | CometBFT, tuned, one core each | 3,369 | 5.27 | 17.2 | 617, 486 | pass |
 | 11:28:02 | CometBFT, tuned, one core each | 3,369 | 6.17 | 17.1 | 275, 181 | **fail** |
+
+## Repeat with less contention
+
+The search was repeated from 11:30 to 11:43 with the same Marrow binaries (`3269ce1`), harness and pass criterion, starting from the highest rates
+that had passed once. Two series ran concurrently, each alternating between the systems: 16 validators on cores 16 to 19 with the load on 20 to 23
+(the harness was rebuilt with those core numbers), and 64 validators on 24 to 27 with the load on 28 to 31.
+
+| Validators | Marrow | p99 of its runs | CometBFT v0.40.1 | p99 of its runs | Ratio | Highest rates that passed at least once |
+| --- | --- | --- | --- | --- | --- | --- |
+| 16 | 31,600/s | 2.8, 2.6, 2.6 s | 24,000/s | 4.0, 3.3, 2.8 s | 1.3 | 41,814/s and 27,600/s: 1.5 |
+| 64 | 5,217/s | 3.4, 4.4, 3.1 s | 3,874/s | 4.2, 4.2, 4.7 s | 1.3 | 6,900/s and 4,455/s: 1.5 |
+
+- Until about 11:34:45, other tests ran unpinned. They used 1.7 to 8.6 cores in 5 s samples taken from 11:32. Afterwards, other processes
+  allowed on the measured cores used about 0.1 core, and 0.7 at most. Work pinned to cores 0 to 15 was not sampled.
+- Because that contention may have caused early failures, a second search started at 41,814/s and 27,600/s, and at 6,900/s and 4,455/s. The deadline
+  left it incomplete, except for CometBFT at 64 validators, which passed three runs at 4,455/s. Against that rate, the ratio is 1.2.
+- Over both searches, Marrow passed three of four runs at 36,360/s, none of two at 6,000/s and one of three at 6,900/s. CometBFT passed three of six
+  at 27,600/s and four of five at 4,455/s. When its first search had ended, it repeated its failed rate to keep the alternation.
+- Marrow also failed after 11:34:45, at 36,360/s, 41,814/s, 6,000/s and 6,900/s, so the overload alone does not explain its earlier failures. Every
+  failure of either system was on p99, with all transactions committed. Marrow's `retried_count` was 18% to 40% of the transactions in its failed
+  runs, and at most 7% in its passing runs. Whether the retries cause the latency or follow from it was not investigated.
+
+### Repeat at 16 validators
+
+| Start | Search | System | Rate per second | p99, s | CPU, µs | Load average | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 11:30:57 | 1 | Marrow | 48,086 | 6.57 | 5.4 | 36, 45 | **fail** |
+| 11:31:38 | 1 | CometBFT, tuned | 27,600 | 6.72 | 9.4 | 45, 47 | **fail** |
+| 11:32:07 | 1 | Marrow | 41,814 | 3.88 | 5.5 | 49, 45 | pass |
+| 11:32:47 | 1 | CometBFT, tuned | 24,000 | 3.97 | 10.0 | 45, 47 | pass |
+| 11:33:15 | 1 | Marrow | 41,814 | 6.20 | 6.1 | 47, 61 | **fail** |
+| 11:33:57 | 1 | CometBFT, tuned | 24,000 | 3.27 | 9.7 | 61, 64 | pass |
+| 11:34:24 | 1 | Marrow | 36,360 | 3.66 | 6.4 | 64, 54 | pass |
+| 11:35:02 | 1 | CometBFT, tuned | 24,000 | 2.83 | 9.8 | 54, 63 | pass |
+| 11:35:30 | 1 | Marrow | 36,360 | 7.63 | 5.8 | 63, 55 | **fail** |
+| 11:36:10 | 1 | CometBFT, tuned | 27,600 | 6.40 | 9.7 | 55, 69 | **fail** |
+| 11:36:40 | 1 | Marrow | 31,600 | 2.75 | 6.8 | 69, 42 | pass |
+| 11:37:16 | 1 | CometBFT, tuned | 27,600 | 5.69 | 9.6 | 42, 31 | pass |
+| 11:37:44 | 1 | Marrow | 31,600 | 2.58 | 6.0 | 31, 31 | pass |
+| 11:38:18 | 1 | CometBFT, tuned | 27,600 | 5.45 | 9.3 | 31, 45 | pass |
+| 11:38:48 | 1 | Marrow | 31,600 | 2.60 | 6.1 | 42, 52 | pass |
+| 11:39:23 | 2 | Marrow | 41,814 | 7.01 | 6.1 | 52, 52 | **fail** |
+| 11:40:03 | 2 | CometBFT, tuned | 27,600 | 3.57 | 9.1 | 52, 54 | pass |
+| 11:40:31 | 2 | Marrow | 36,360 | 2.75 | 5.9 | 54, 54 | pass |
+| 11:41:08 | 2 | CometBFT, tuned | 27,600 | 10.34 | 10.9 | 54, 47 | **fail** |
+| 11:41:40 | 2 | Marrow | 36,360 | 3.03 | 5.9 | 47, 44 | pass |
+| 11:42:17 | 2 | CometBFT, tuned | 24,000 | 3.90 | 10.1 | 44, 38 | pass |
+
+### Repeat at 64 validators
+
+| Start | Search | System | Rate per second | p99, s | CPU, µs | Load average | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 11:30:43 | 1 | Marrow | 7,935 | 12.85 | 9.8 | 26, 47 | **fail** |
+| 11:31:21 | 1 | CometBFT, tuned | 3,874 | 4.21 | 16.3 | 47, 44 | pass |
+| 11:31:53 | 1 | Marrow | 6,900 | 7.50 | 9.5 | 44, 49 | **fail** |
+| 11:32:28 | 1 | CometBFT, tuned | 3,874 | 4.17 | 16.1 | 49, 45 | pass |
+| 11:32:59 | 1 | Marrow | 6,000 | 6.59 | 10.5 | 45, 51 | **fail** |
+| 11:33:33 | 1 | CometBFT, tuned | 3,874 | 4.66 | 16.3 | 51, 62 | pass |
+| 11:34:04 | 1 | Marrow | 5,217 | 3.37 | 10.0 | 62, 59 | pass |
+| 11:34:35 | 1 | CometBFT, tuned | 4,455 | 6.45 | 14.8 | 59, 54 | **fail** |
+| 11:35:07 | 1 | Marrow | 5,217 | 4.42 | 10.3 | 51, 59 | pass |
+| 11:35:38 | 1 | CometBFT, tuned | 4,455 | 5.41 | 14.6 | 59, 55 | pass |
+| 11:36:10 | 1 | Marrow | 5,217 | 3.12 | 10.1 | 55, 69 | pass |
+| 11:38:16 | 2 | Marrow | 6,900 | 3.12 | 8.3 | 27, 42 | pass |
+| 11:38:48 | 2 | CometBFT, tuned | 4,455 | 4.52 | 14.3 | 42, 53 | pass |
+| 11:39:18 | 2 | Marrow | 6,900 | 8.28 | 9.6 | 53, 60 | **fail** |
+| 11:39:52 | 2 | CometBFT, tuned | 4,455 | 3.94 | 14.3 | 60, 57 | pass |
+| 11:40:22 | 2 | Marrow | 6,000 | 8.50 | 11.2 | 57, 58 | **fail** |
+| 11:40:56 | 2 | CometBFT, tuned | 4,455 | 5.05 | 14.9 | 58, 51 | pass |
+| 11:41:27 | 2 | Marrow | 5,217 | 3.27 | 10.2 | 51, 44 | pass |
+| 11:41:58 | 2 | CometBFT, tuned | 5,123 | 8.30 | 14.0 | 44, 46 | **fail** |
 
 ## CPU per transfer against earlier commits
 
