@@ -138,7 +138,7 @@ that had passed once. Two series ran concurrently, each alternating between the 
 - Over both searches, Marrow passed three of four runs at 36,360/s, none of two at 6,000/s and one of three at 6,900/s. CometBFT passed three of six
   at 27,600/s and four of five at 4,455/s. When its first search had ended, it repeated its failed rate to keep the alternation.
 - Marrow also failed after 11:34:45, at 36,360/s, 41,814/s, 6,000/s and 6,900/s, so the overload alone does not explain its earlier failures. Every
-  failure of either system was on p99, with all transactions committed. Marrow's `retried_count` was 18% to 40% of the transactions in its failed
+  failure of either system was on p99, with all transactions committed. Marrow's `retried_count` was 18% to 63% of the transactions in its failed
   runs, and at most 7% in its passing runs. Whether the retries cause the latency or follow from it was not investigated.
 
 ### Repeat at 16 validators
