@@ -111,3 +111,12 @@ pacemaker also takes the duration of a view change as a measurement of the load,
 | Both changes (3a4d7d0) | 3.24, 2.89, 2.87 | 6.9, 6.0, 6.7 s | 11.8, 10.9, 12.0 |
 
 The restarted validators pay with three more slots of recovery. The two changes were not measured separately.
+
+## The whole scenario on 24 cores
+
+`scenarios/640/power-cut.toml` ran twice with `taskset -c 0-23`, beside other benchmarks. The longest gap with a quorum was 35.96 slots while the lab's clients
+flooded the nodes with probes ([client-failover.md](client-failover.md)), and 15.47 slots on 2640ae2. Both runs passed their safety checks, and left a third of the
+transfers without a receipt. c1218f3 had 5.9 slots on 32 cores. The two commits were not compared under equal conditions, so a regression is possible.
+
+On 640 real validators, a restored node held its own clients' requests for up to 16 s. Its search for an ID at its peers took a slot, and admission repeated the whole
+search after each new block, eight times. It now asks the peers once (cb1b196).
