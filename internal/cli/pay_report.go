@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -137,6 +138,9 @@ func (r *paymentRun) reportResults(sendErr error) error {
 		return WithExitCode(ExitUnknownOutcome, fmt.Errorf("the run is incomplete: %w\nRun the same file again, which pays nothing twice", err))
 	case summary.ExpiredCount > 0:
 		return fmt.Errorf("%d rows expired without an outcome: check this machine's clock and 'marrow status', and run the same file again", summary.ExpiredCount)
+	case slices.ContainsFunc(r.outcomes, func(outcome client.Outcome) bool { return outcome.Error != nil }):
+		return fmt.Errorf("%d of %d rows were rejected or refused, and %s has the reasons; another run may have paid a row with %s: "+
+			"check it with 'marrow receipt' before you change its id", summary.RejectedCount, summary.RowCount, r.results.path, client.CodeIDConflict)
 	case summary.RejectedCount > 0:
 		return fmt.Errorf("%d of %d rows were rejected, and %s has the reasons; a new attempt needs a new id for each", summary.RejectedCount, summary.RowCount, r.results.path)
 	}

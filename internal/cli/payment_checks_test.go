@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -113,4 +114,22 @@ func TestOnlyAMessageThatNoRunCanPayIsRejected(t *testing.T) {
 			t.Errorf("%s: expected the status %s in %s", name, test.expectedStatus, report)
 		}
 	}
+}
+
+func TestConcurrentIDConflictDoesNotAdviseANewID(t *testing.T) {
+	f := newReportingFixture(t)
+	// Another run settles the ID after this run's lookup, and before its submission.
+	settleOtherRun := sync.OnceFunc(func() {
+		f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, apitest.NewTransfer("rent", 5_00)))
+	})
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/transactions" {
+			settleOtherRun()
+		}
+		f.node.Server.ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	f.node.URL = proxy.URL
+	payments := f.writeFile([]byte("id,to,amount,memo\nrent,member-1,5.00,January\n"))
+	f.requireOutput(ExitFailure, "pay "+payments+" --key "+f.writeKey(f.network.MemberKeys[0]), "another run may have paid")
 }
