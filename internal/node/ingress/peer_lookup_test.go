@@ -299,3 +299,9 @@ func TestSetOlderThanTheUnbondingPeriodIsNotTrustedForIDs(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstBlockAfterAHaltLongerThanUnbondingRestoresAdmission(t *testing.T) {
+	f := newIncompleteFixture(t, apitest.NewTransfers("old", 1), func(_ types.NodeID, reply []byte) []byte { return reply })
+	f.FinalizeBlockAfter(2*time.Duration(f.Genesis.UnbondingBlocks)*f.Genesis.SlotDuration(), nil)
+	f.assertSubmit("id_conflict | pending", f.signTransfer("old-0", 2), f.signTransfer("new", 1))
+}
