@@ -40,6 +40,15 @@ function signVote(validator, { source, target }) {
   return { link, signers, signature };
 }
 
+/** Returns a receipt that rests on its block's own certificates. After a concurrent era change, a later block commits to it instead. */
+async function sendWithinOneEra(id, amount) {
+  for (let attempt = 0; attempt < 10; attempt++) {
+    const receipt = await sendTransfer(network, nodes, payer, createTransfer(`${id}-${attempt}`, amount));
+    if ((receipt.steps ?? []).every((step) => step.header.height < receipt.finality.header.height)) return receipt;
+  }
+  return assert.fail('an era ended during each of 10 transfers');
+}
+
 test('cli.js settles a transfer, and both verifiers accept its receipt', () => {
   const transfer = runCli('transfer', resolvePath(devnet.members[0].key), 'cli & co/1', payer.member, payee.member, '7.25');
   assert.equal(transfer.status, 0, transfer.stderr);
@@ -59,7 +68,7 @@ test('an ID has one outcome', async () => {
 });
 
 test('a rejection has a receipt, which needs a quorum', async () => {
-  const receipt = await sendTransfer(network, nodes, payer, createTransfer('overdraft', '184467440737095516.15'));
+  const receipt = await sendWithinOneEra('overdraft', '184467440737095516.15');
   assert.equal(receipt.reason, 'insufficient_funds');
   receipt.finality.certificates = receipt.finality.certificates.map((certificate) => signVote(1, certificate.link));
   assert.throws(() => verifyReceipt(network, receipt), /below two thirds/);
@@ -68,7 +77,7 @@ test('a rejection has a receipt, which needs a quorum', async () => {
 test('a receipt verifies across an era change', async () => {
   const deposit = signDeposit(network, payee, Date.now() + 60_000, { id: 'deposit', validator: 1, fromNumber: 0, amount: '1.00' });
   assert.equal((await submitTransaction(nodes, deposit)).status, 'settled');
-  const receipt = await sendTransfer(network, nodes, payer, createTransfer('next-era'));
+  const receipt = await sendWithinOneEra('next-era');
   assert.ok(receipt.steps.length >= 1);
   assert.throws(() => verifyReceipt(network, { ...receipt, steps: receipt.steps.slice(0, -1) }), /outside era/);
 });
