@@ -83,16 +83,17 @@ func TestIncompleteHistoryUsesPeersReceipts(t *testing.T) {
 func TestPeerSearchThatOutlastsABlockStillAdmits(t *testing.T) {
 	var slowPeers atomic.Pointer[fixture]
 	f := newIncompleteFixture(t, apitest.NewTransfers("old", 1), func(_ types.NodeID, reply []byte) []byte {
-		if f := slowPeers.Load(); f != nil {
+		// A reply starts with its number of IDs, and a background probe has one.
+		isForSubmission := len(reply) >= 4 && slices.Contains([]uint32{2, 3}, binary.BigEndian.Uint32(reply))
+		if f := slowPeers.Load(); f != nil && isForSubmission {
 			f.FinalizeBlock()
 		}
 		return reply
 	})
 	slowPeers.Store(f)
-	f.assertSubmit("id_conflict | pending", f.signTransfer("old-0", 2), f.SignWithLifetime(4*time.Minute, apitest.NewTransfer("new", 1)))
-	slowPeers.Store(nil)
+	f.assertSubmit("id_conflict | pending pending", f.signTransfer("old-0", 2), f.SignWithLifetime(4*time.Minute, apitest.NewTransfers("new", 2)...))
 	f.FinalizeBlock()
-	apitest.AssertEqual(t, "paid amount", f.GetPaidAmount(), 2)
+	apitest.AssertEqual(t, "paid amount", f.GetPaidAmount(), 3)
 }
 
 func TestUnusablePeerReplyAdmitsNothing(t *testing.T) {
