@@ -55,9 +55,14 @@ type BlockProof struct {
 
 // Result answers one transaction. Either Error or Outcomes is set.
 type Result struct {
+	// Error is the node's refusal. A Client sets it only if it has checked itself that
+	// no block can include the transaction: it is malformed, or its signature is invalid.
 	Error *Problem `json:"error,omitzero"`
 	// Outcomes has one element per transfer, or one for the operation.
 	Outcomes []Outcome `json:"outcomes,omitzero"`
+	// Refusal is set by a Client for any other refusal. The Outcomes then have the status
+	// unknown, because that node can forward the transaction until its expiry.
+	Refusal *Problem `json:"-"`
 }
 
 // Outcome answers one transfer or operation. Either Error or Status is set. A

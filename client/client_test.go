@@ -252,7 +252,7 @@ func TestRefusalAfterLostResponseIsNotFinal(t *testing.T) {
 	apitest.AssertEqual(t, "paid amount, with the 4 refused transfers", network.GetPaidAmount(), 5)
 }
 
-func TestRefusalIsFinalIfTransactionCannotApply(t *testing.T) {
+func TestRefusalEndsTheCallUnlessACopyMayBeAccepted(t *testing.T) {
 	network, node := startNetwork(t)
 	ctx, forged := apitest.NewContext(t, apitest.Timeout), network.SignTransfer(0, 1, "a", 1, 0)
 	forged[len(forged)-1] ^= 1
@@ -263,7 +263,9 @@ func TestRefusalIsFinalIfTransactionCannotApply(t *testing.T) {
 	recovering.SetState(client.StateRecovering)
 	transfer.To.Member = "missing"
 	c = network.NewClient(client.Config{URLs: []string{recovering.URL, node.URL}})
-	apitest.AssertResults(t, testnet.Must(c.Submit(ctx, network.SignTransfers(0, 0, transfer))), "!unknown_account")
+	results, err := c.Submit(ctx, network.SignTransfers(0, 0, transfer))
+	apitest.AssertResults(t, results, "!unknown_account")
+	apitest.AssertEqual(t, "problem code", client.GetCode(err), client.CodeUnknownAccount)
 }
 
 func TestPartialRepeatAfterLostResponseIsNotFinal(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 
 // Execute signs transaction, submits it and waits for its outcomes. A zero Expiry
 // becomes DefaultLifetime from now, or from the latest block time if that is ahead
-// of the local clock. If the transaction is refused, the error wraps that *Problem and
-// ErrUnprovenRefusal, and the outcomes are nil. Otherwise see SubmitAndWait.
+// of the local clock. The outcomes are nil only if nothing was sent, or no block can
+// include the transaction. Otherwise see SubmitAndWait.
 func (c *Client) Execute(ctx context.Context, key crypto.Signer, transaction *types.Transaction) ([]Outcome, error) {
 	if c.config.Genesis == nil {
 		return nil, ErrNoGenesis
@@ -32,19 +32,13 @@ func (c *Client) Execute(ctx context.Context, key crypto.Signer, transaction *ty
 	return c.ExecuteSigned(ctx, encoded)
 }
 
-// ErrUnprovenRefusal accompanies the *Problem with which a node has refused a signed transaction.
-var ErrUnprovenRefusal = errors.New("the node could still forward the refused transaction until it expires, so a new attempt must keep its IDs")
-
 // ExecuteSigned is Execute for a transaction that is already signed.
 func (c *Client) ExecuteSigned(ctx context.Context, transaction []byte) ([]Outcome, error) {
-	if _, problem := ParseTransaction(transaction); problem != nil {
-		return nil, problem
-	}
 	switch results, err := c.SubmitAndWait(ctx, transaction); {
 	case results == nil:
 		return nil, err
 	case results[0].Error != nil:
-		return nil, fmt.Errorf("%w; %w", results[0].Error, ErrUnprovenRefusal)
+		return nil, results[0].Error
 	default:
 		return results[0].Outcomes, err
 	}
@@ -104,7 +98,7 @@ func (c *Client) payChunk(ctx context.Context, key crypto.Signer, transfers []ty
 				outcomes[indexes[position]] = answer
 			}
 		}
-		if err != nil && !errors.Is(err, errUnknownPartialRepeat) {
+		if err != nil && !errors.Is(err, errPartialRepeat) {
 			return err
 		}
 		if len(remaining) == len(indexes) {

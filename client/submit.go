@@ -30,10 +30,14 @@ const (
 // ErrPending reports that a node accepted a transaction that is not final yet.
 var ErrPending = errors.New("transaction is pending")
 
-// ErrOutcomeUnknown reports a refusal of a transaction that an earlier request may have delivered.
-var ErrOutcomeUnknown = errors.New("an earlier request may have been accepted")
+// ErrOutcomeUnknown reports that a node has refused a transaction that can still settle.
+var ErrOutcomeUnknown = errors.New("a node can still forward the transaction until it expires")
 
-var errUnknownPartialRepeat = fmt.Errorf("%w, and only some of its IDs have outcomes: sign the others again with the same IDs", ErrOutcomeUnknown)
+// ErrUnprovenRefusal accompanies the *Problem of a Result.Refusal. It wraps ErrOutcomeUnknown.
+var ErrUnprovenRefusal = fmt.Errorf("%w, so a new attempt must keep its IDs", ErrOutcomeUnknown)
+
+var errPartialRepeat = fmt.Errorf("%w, and only some of its IDs have outcomes: sign the others again with the same IDs",
+	ErrOutcomeUnknown)
 
 // outgoing is a transaction and the destination of its result.
 type outgoing struct {
@@ -52,8 +56,8 @@ type outgoing struct {
 // have the status pending or unknown. Sending the same transactions again is
 // always safe. The results alias transactions, which must not change.
 //
-// A Result.Error is one node's claim, without a proof: that node can still forward
-// the transaction until its expiry. Sign the correction with the same IDs.
+// A node's refusal has no proof, so it gives the status unknown, a Result.Refusal and
+// an error that wraps ErrOutcomeUnknown. Sign the correction with the same IDs.
 func (c *Client) SubmitAndWait(ctx context.Context, transactions ...[]byte) ([]Result, error) {
 	return c.submit(ctx, transactions, true)
 }
@@ -109,7 +113,7 @@ func splitChunks(transactions [][]byte, results []Result) (chunks [][]*outgoing)
 
 // submitChunk sends the unfinished transactions again until none is left.
 func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait time.Duration) error {
-	var partialRepeatErr error
+	var refusalErr error
 	retryCount := 0
 	err := c.retry(ctx, func(current *attempt) (err error) {
 		sent, sentAt := unfinished, time.Now()
@@ -130,8 +134,8 @@ func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait t
 		for index, transaction := range sent {
 			if cause := transaction.recordResult(response.Results[index], c.genesisHash, wait > 0); cause != nil {
 				unfinished, err = append(unfinished, transaction), cmp.Or(err, cause)
-			} else if transaction.mayBeAccepted && markPartialRepeatsUnknown(transaction.result.Outcomes) {
-				partialRepeatErr = errUnknownPartialRepeat
+			} else if refusalErr == nil {
+				refusalErr = describeRefusal(transaction.result)
 			}
 		}
 		return err
@@ -139,7 +143,7 @@ func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait t
 	for _, transaction := range unfinished {
 		*transaction.result = transaction.describeResult()
 	}
-	return cmp.Or(err, partialRepeatErr)
+	return cmp.Or(err, refusalErr)
 }
 
 // describeResult returns the result so far, with the status unknown if no node has answered.
@@ -162,14 +166,25 @@ func isBeforeAdmission(err error) bool {
 }
 
 // markPartialRepeatsUnknown replaces each partial_repeat error by the status unknown,
-// since an accepted copy can still apply that transfer. It reports whether there was one.
-func markPartialRepeatsUnknown(outcomes []Outcome) (hasPartialRepeat bool) {
-	for index, outcome := range outcomes {
-		if outcome.NeedsNewTransaction() {
-			outcomes[index], hasPartialRepeat = Outcome{ID: outcome.ID, Status: types.StatusUnknown, IsPartialRepeat: true}, true
+// since the node may have forwarded that transfer.
+func markPartialRepeatsUnknown(outcomes []Outcome) {
+	for index := range outcomes {
+		if outcome := &outcomes[index]; outcome.NeedsNewTransaction() {
+			*outcome = Outcome{ID: outcome.ID, Status: types.StatusUnknown, IsPartialRepeat: true}
 		}
 	}
-	return hasPartialRepeat
+}
+
+// describeRefusal returns an error if a refusal leaves an outcome of result unknown.
+func describeRefusal(result *Result) error {
+	switch {
+	case result.Refusal != nil:
+		return fmt.Errorf("%w; %w", result.Refusal, ErrUnprovenRefusal)
+	case slices.ContainsFunc(result.Outcomes, func(outcome Outcome) bool { return outcome.IsPartialRepeat }):
+		return errPartialRepeat
+	default:
+		return nil
+	}
 }
 
 func (c *Client) sendTransactions(ctx context.Context, current *attempt, transactions []*outgoing, wait time.Duration) (*SubmitResponse, error) {
@@ -198,10 +213,16 @@ func (o *outgoing) recordResult(result Result, genesisHash types.Hash, shouldWai
 		return result.Error
 	}
 	// A refusal can depend on the node's state, clock or genesis. Only an outcome, the
-	// expiry or an invalid signature rules out that an accepted copy settles.
-	if result.Error != nil && o.mayBeAccepted && o.raw.VerifySignature(genesisHash) {
-		return fmt.Errorf("%w, but its repeat was refused: %s", ErrOutcomeUnknown, result.Error.Detail)
+	// expiry or an invalid signature rules out that the transaction settles.
+	if result.Error != nil && o.raw.VerifySignature(genesisHash) {
+		if o.mayBeAccepted {
+			return fmt.Errorf("%w, but its repeat was refused: %s", ErrOutcomeUnknown, result.Error.Detail)
+		}
+		*o.result = Result{Refusal: result.Error}
+		*o.result = o.describeResult()
+		return nil
 	}
+	markPartialRepeatsUnknown(result.Outcomes)
 	wasAccepted := slices.ContainsFunc(result.Outcomes, func(outcome Outcome) bool { return outcome.Status == types.StatusPending })
 	*o.result, o.mayBeAccepted = result, o.mayBeAccepted || wasAccepted
 	if shouldWait && wasAccepted {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -74,7 +75,7 @@ func (s *SubmitStream) flushAfterDelay() {
 	for index, result := range results {
 		s.unfinishedBytes.Release(getStreamWeight(transactions[index]))
 		if slices.ContainsFunc(result.Outcomes, isUnfinished) {
-			handlers[index](result, err)
+			handlers[index](result, cmp.Or(describeRefusal(&result), err))
 		} else {
 			handlers[index](result, nil)
 		}

@@ -64,3 +64,20 @@ func TestIDConflictOfAWholeTransactionIsNotBelieved(t *testing.T) {
 		t.Errorf("result is %v with error %v, expected ErrInvalidResponse", results[0].Error, err)
 	}
 }
+
+func TestRefusalOfAForwardedTransactionIsUnknown(t *testing.T) {
+	network, node := startNetwork(t)
+	network.StartFinalizing()
+	for id, forged := range map[string]client.Result{
+		"whole":   {Error: client.NewProblem(client.CodeInvalidSignature, "refused")},
+		"partial": {Outcomes: []client.Outcome{{ID: "partial", Error: client.NewProblem(client.CodePartialRepeat, "refused")}}},
+	} {
+		transport := editJSON(func(response *client.SubmitResponse) { response.Results[0], response.Proofs = forged, nil })
+		c := network.NewClient(client.Config{URLs: []string{node.URL}, Transport: transport})
+		results, err := c.SubmitAndWait(t.Context(), network.SignTransfer(0, 1, id, 1, 0))
+		apitest.AssertEqual(t, "Result.Error", results[0].Error, nil)
+		apitest.AssertEqual(t, "status", results[0].Outcomes[0].Status, "unknown")
+		apitest.AssertEqual(t, "error is ErrOutcomeUnknown", errors.Is(err, client.ErrOutcomeUnknown), true)
+	}
+	apitest.AssertEqual(t, "paid amount", network.GetPaidAmount(), 2)
+}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"marlowe.example/marrow/client"
@@ -41,15 +40,6 @@ func checkUnsigned(transaction *types.Transaction, key types.PublicKey, member *
 		}
 	}
 	return nil
-}
-
-// markRefusalUnproven gives a node's refusal of a signed amount the exit code of an unknown
-// outcome, because that node can forward it until it expires. operation is nil for transfers.
-func markRefusalUnproven(operation *types.Operation, err error) error {
-	if errors.Is(err, client.ErrUnprovenRefusal) && (operation == nil || operation.Amount != 0) {
-		return WithExitCode(ExitUnknownOutcome, err)
-	}
-	return err
 }
 
 // checkSignedTransfers finds an unauthorized key or an unknown account before a node has document.

@@ -163,7 +163,7 @@ func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key 
 func (c *connection) executeItem(ctx context.Context, key *types.PrivateKey, transaction *types.Transaction, result *itemResult) (*types.Receipt, error) {
 	outcomes, err := c.Execute(ctx, key, transaction)
 	if outcomes == nil {
-		return nil, markRefusalUnproven(transaction.Operation, err)
+		return nil, err
 	}
 	result.Status = outcomes[0].Status
 	return outcomes[0].Receipt(), cmp.Or(WithExitCode(ExitUnknownOutcome, err), checkIncluded(&outcomes[0]))

@@ -171,7 +171,7 @@ func (a *app) newSubmitCommand() *cobra.Command {
 	return command
 }
 
-// submitDocuments returns no outcomes if the transaction is invalid or refused.
+// submitDocuments returns no outcomes if the transaction was not sent, or no block can include it.
 func (a *app) submitDocuments(ctx context.Context, c *connection, documents []*transactionDocument, paths []string) ([]client.Outcome, error) {
 	err := documents[0].checkContent(c.config.Genesis)
 	if err == nil {
@@ -183,17 +183,14 @@ func (a *app) submitDocuments(ctx context.Context, c *connection, documents []*t
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", paths[0], err)
 	}
-	var outcomes []client.Outcome
-	if len(documents) > 1 || documents[0].Approvals != nil {
-		transaction, mergeErr := mergeApprovals(c.config.Genesis, documents, paths)
-		if mergeErr != nil {
-			return nil, mergeErr
-		}
-		outcomes, err = c.ExecuteApproved(ctx, transaction)
-	} else {
-		outcomes, err = c.ExecuteSigned(ctx, documents[0].Signed)
+	if len(documents) == 1 && documents[0].Approvals == nil {
+		return c.ExecuteSigned(ctx, documents[0].Signed)
 	}
-	return outcomes, markRefusalUnproven(documents[0].Operation, err)
+	transaction, err := mergeApprovals(c.config.Genesis, documents, paths)
+	if err != nil {
+		return nil, err
+	}
+	return c.ExecuteApproved(ctx, transaction)
 }
 
 // reportOutcomes prints the outcomes of one transaction, and fails unless all are settled.

@@ -2,6 +2,7 @@ package ingress_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -43,7 +44,9 @@ func (f *fixture) signTransfer(id string, amount uint64) []byte {
 func (f *fixture) assertSubmit(expected string, transactions ...[]byte) []client.Result {
 	f.t.Helper()
 	results, err := f.node.Client.Submit(f.t.Context(), transactions...)
-	apitest.AssertEqual(f.t, "error", err, nil)
+	if !errors.Is(err, client.ErrOutcomeUnknown) {
+		apitest.AssertEqual(f.t, "error", err, nil)
+	}
 	apitest.AssertResults(f.t, results, expected)
 	return results
 }
@@ -114,7 +117,9 @@ func TestRepeatReturnsFirstOutcomeAfterExecutionForgotTheID(t *testing.T) {
 	f.exceedIDRetention()
 	results := f.assertSubmit("settled | settled | id_conflict | insufficient_funds", original, f.signTransfer("a", 5), f.signTransfer("a", 6), overdraft)
 	apitest.AssertEqual(t, "height", results[1].Outcomes[0].Height, 1)
-	f.assertSubmit("settled partial_repeat", f.SignWithLifetime(time.Minute, apitest.NewTransfer("a", 5), apitest.NewTransfer("new", 1)))
+	partialRepeat := f.SignWithLifetime(time.Minute, apitest.NewTransfer("a", 5), apitest.NewTransfer("new", 1))
+	outcomes := f.assertSubmit("settled unknown", partialRepeat)[0].Outcomes
+	apitest.AssertEqual(t, "IsPartialRepeat", outcomes[1].IsPartialRepeat, true)
 	f.FinalizeBlock()
 	apitest.AssertEqual(t, "paid amount", f.GetPaidAmount(), 5)
 }

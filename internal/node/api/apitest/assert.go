@@ -24,10 +24,11 @@ func AssertResults(tb testing.TB, results []client.Result, expected string) {
 	tb.Helper()
 	summaries := make([]string, len(results))
 	for index, result := range results {
-		var words []string
-		if result.Error != nil {
-			words = append(words, "!"+string(result.Error.Code))
+		if problem := cmp.Or(result.Error, result.Refusal); problem != nil {
+			summaries[index] = "!" + string(problem.Code)
+			continue
 		}
+		var words []string
 		for _, outcome := range result.Outcomes {
 			words = append(words, cmp.Or(string(client.GetCode(outcome.Error)), outcome.Reason, string(outcome.Status)))
 		}

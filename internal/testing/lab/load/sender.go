@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,7 +89,7 @@ func (g *Generator) finishExchange(node int, sent record.Time, err error) record
 // applyResult adds a final result to the expected balances.
 func (g *Generator) applyResult(request *record.Request, t *transaction, result *client.Result) {
 	isSettled := slices.ContainsFunc(result.Outcomes, func(outcome client.Outcome) bool { return outcome.Status == types.StatusSettled })
-	refusal := result.Error
+	refusal := cmp.Or(result.Error, result.Refusal)
 	if refusal == nil {
 		refusal = result.Outcomes[0].Error
 	}
@@ -128,8 +129,9 @@ func (g *Generator) recordRequest(request record.Request, transactions []*transa
 	for index, t := range transactions {
 		answer, result := &request.Answers[index], &results[index]
 		answer.Sequence, answer.Kind, answer.TransferCount = t.sequence, t.kind, len(t.Transfers)
-		if result.Error != nil {
-			answer.Refusal = result.Error.Code
+		if refusal := cmp.Or(result.Error, result.Refusal); refusal != nil {
+			answer.Refusal = refusal.Code
+			continue
 		}
 		for outcomeIndex := range result.Outcomes {
 			outcome := &result.Outcomes[outcomeIndex]
