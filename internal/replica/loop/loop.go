@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/replica/tuning"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
@@ -79,11 +80,21 @@ type Context struct {
 	// LastBlockBytes is the size of the last finalized block's transactions.
 	LastBlockBytes int
 
+	tuning            *tuning.Values
 	handlers          [wire.KindCount]func(wire.Peer, []byte) error
 	requests          map[requestID]pendingRequest
 	lastRequestID     requestID
 	reputations       map[types.NodeID]reputation
 	dispatchCostBytes int
+}
+
+// Tuning returns the tuning values, which are the defaults for Slot unless a test changes them.
+// The first call must precede any job.
+func (c *Context) Tuning() *tuning.Values {
+	if c.tuning == nil {
+		c.tuning = tuning.NewDefaults(c.Slot)
+	}
+	return c.tuning
 }
 
 // LogStep logs, at debug level, how long after its slot's end a block reached step.

@@ -188,6 +188,20 @@ func (p *Pool) removeBatches(isRemoved func(*Batch) bool) {
 // Find returns the batch with key, or nil.
 func (p *Pool) Find(key broadcast.Key) *Batch { return p.batchesByKey[key] }
 
+// FindContents returns the transactions of the held batch with each of hashes, or nil for it.
+// A hash is that of ledger.Batch.Hash.
+func (p *Pool) FindContents(hashes []types.Hash) [][]byte {
+	held := make(map[types.Hash][]byte, len(p.batches))
+	for _, batch := range p.batches {
+		held[batch.Hash()] = batch.Bytes
+	}
+	contents := make([][]byte, len(hashes))
+	for index, hash := range hashes {
+		contents[index] = held[hash]
+	}
+	return contents
+}
+
 // IsPending reports whether a later block can still finalize the batch, which may be nil.
 func (b *Batch) IsPending() bool { return b != nil && b.state <= stateOrdered }
 
