@@ -1,4 +1,4 @@
-// Package golden holds files that the first release (commit c1218f3) wrote. Every later
+// Package golden holds files that the releases c1218f3 and 469af79 wrote. Every later
 // release must open, replay and verify them, so they are never regenerated.
 package golden
 
@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/klauspost/compress/zstd"
 )
 
 // version1Archive has three directories.
@@ -25,10 +27,40 @@ import (
 //go:embed testdata/version1.zip
 var version1Archive []byte
 
-// ExtractVersion1 writes the files to directory, with the mode that key files need.
+// version2Archive is a zip file that is compressed as a whole, because the homes repeat each other.
+//
+//   - network: the keys, and the homes of four validators with equal stakes, killed after height
+//     1,024. Node 0 has archived the first group of blocks in its directory "archive". The owner key
+//     of member4 is board.key, for two of ann, bob and eve. The admitted member elm is suspended, and
+//     its payment key has used 60.00 of a daily 100.00. Proposal 5, to resume elm, has the approvals
+//     of member0 and member1. Proposal 7, for the owner key member5-next.key, is delayed. Proposals
+//     have set proposal_blocks to 32, and unbonding_blocks to 2^32-1 before validator 1 withdrew 2.00.
+//   - documents: receipts, checkpoints, a statement, the proposals, a paid CSV file, a paid pacs.008
+//     with its directory, and a paid transaction of the threshold key.
+//
+//go:embed testdata/version2.zip.zst
+var version2Archive []byte
+
+// ExtractVersion1 writes the files of c1218f3 to directory.
 func ExtractVersion1(t testing.TB, directory string) {
 	t.Helper()
-	archive, err := zip.NewReader(bytes.NewReader(version1Archive), int64(len(version1Archive)))
+	extractArchive(t, version1Archive, directory)
+}
+
+// ExtractVersion2 writes the files of 469af79 to directory.
+func ExtractVersion2(t testing.TB, directory string) {
+	t.Helper()
+	data, err := zstd.DecodeTo(nil, version2Archive)
+	if err != nil {
+		t.Fatalf("decompress the golden files: %v", err)
+	}
+	extractArchive(t, data, directory)
+}
+
+// extractArchive gives every file the mode that key files need.
+func extractArchive(t testing.TB, data []byte, directory string) {
+	t.Helper()
+	archive, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
 	if err == nil {
 		err = os.CopyFS(directory, archive)
 	}
