@@ -16,7 +16,7 @@ import (
 
 // The genesis format and the signature schemes that this release implements.
 const (
-	GenesisVersion    = 2
+	GenesisVersion    = 3
 	TransactionScheme = "ed25519-zip215"
 	VoteScheme        = "bls12-381-pop"
 )

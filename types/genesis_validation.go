@@ -90,7 +90,7 @@ func (g *Genesis) validateParameters() error {
 	case g.Version < firstGenesisVersion || g.Version > GenesisVersion:
 		return fmt.Errorf("version is %d, expected %d to %d", g.Version, firstGenesisVersion, GenesisVersion)
 	case g.Version == firstGenesisVersion && g.hasExtension():
-		return fmt.Errorf("version is %d, but the file has fields of version %d", g.Version, GenesisVersion)
+		return fmt.Errorf("version is %d, but the file has fields of a later version", g.Version)
 	case g.Currency != "" && (len(g.Currency) != currencyCodeBytes || strings.Trim(g.Currency, "ABCDEFGHIJKLMNOPQRSTUVWXYZ") != ""):
 		return fmt.Errorf("currency is %.16q, expected an ISO 4217 code of three capital letters, such as EUR", g.Currency)
 	case g.TransactionScheme != TransactionScheme || g.VoteScheme != VoteScheme:

@@ -16,7 +16,7 @@ const (
 	FirstProtocolVersion ProtocolVersion = 1
 	// MinLiveProtocolVersion is the lowest version of a new block. Blocks of lower
 	// versions are only replayed.
-	MinLiveProtocolVersion ProtocolVersion = 2
+	MinLiveProtocolVersion ProtocolVersion = 3
 )
 
 // Rules are the validity rules of one protocol version. Code reads a field of
@@ -37,6 +37,8 @@ type Rules struct {
 	OperationKinds []OperationKind
 	// UpgradeShare is the stake whose signals start a higher version.
 	UpgradeShare Share
+	// ImpliedVersion is the version that a validator supports without a signal.
+	ImpliedVersion ProtocolVersion
 
 	// ConcentrationIncludesThird is set if a member needs approval to reach exactly a
 	// third of the stake, and not only to exceed it.
@@ -124,6 +126,7 @@ func buildProtocolRules() []Rules {
 		OperationCreateProposal, OperationApproveProposal, OperationObjectToProposal,
 	}, commonKinds...)
 	version2.UpgradeShare = Share{5, 6}
+	version2.ImpliedVersion = 2
 	version2.ConcentrationIncludesThird = true
 	version2.MaxSponsoredShare = Share{1, 4}
 	version2.MaxSponsoredValidatorShare = Share{1, 5}
@@ -134,7 +137,11 @@ func buildProtocolRules() []Rules {
 	version2.MaxClosedProposals = 256
 	version2.MaxUsedApprovals = 128
 
-	return []Rules{version1, version2}
+	version3 := version2
+	version3.Version = 3
+	version3.ImpliedVersion = 3
+
+	return []Rules{version1, version2, version3}
 }
 
 // MaxProtocolVersion returns the highest version that this build implements.

@@ -9,7 +9,7 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-func TestVersion1BlocksAreOnlyReplayedAndNeverFollowVersion2(t *testing.T) {
+func TestEarlierVersionsAreOnlyReplayedAndNeverFollowALaterOne(t *testing.T) {
 	network := testnet.New(testnet.Config{Stakes: []uint64{10, 10, 10, 10, 10}, Edit: func(g *types.Genesis) { g.Version = 1 }})
 	state := testnet.Must(ledger.New(network.Genesis, network.Scheme))
 	// Version 1 allows exactly a third of the stake.
@@ -22,9 +22,19 @@ func TestVersion1BlocksAreOnlyReplayedAndNeverFollowVersion2(t *testing.T) {
 		return execution
 	}
 	replayed := assertResult(testnet.Must(state.BeginReplay(nil, &types.Header{Slot: 1}, nil, true)), 1, settled)
-	assertResult(testnet.Must(state.Begin(replayed, 2, nil, true)), 2, duplicate)
-	upgraded := assertResult(testnet.Must(state.Begin(nil, 1, nil, true)), 2, types.OutcomeStakeConcentration)
-	assertResult(testnet.Must(state.BeginReplay(upgraded, &types.Header{Slot: 2}, nil, true)), 2, duplicate)
+	assertResult(testnet.Must(state.Begin(replayed, 2, nil, true)), 3, duplicate)
+	replay := func(parent *ledger.Execution, slot uint64, version types.ProtocolVersion) *ledger.Execution {
+		header := &types.Header{Slot: slot}
+		header.SetVersion(version)
+		return testnet.Must(state.BeginReplay(parent, header, nil, true))
+	}
+	second := assertResult(replay(replayed, 2, 2), 2, duplicate)
+	assertResult(replay(second, 3, 2), 2, duplicate)
+	assertResult(replay(second, 3, 1), 3, duplicate)
+	assertResult(testnet.Must(state.Begin(second, 3, nil, true)), 3, duplicate)
+	upgraded := assertResult(testnet.Must(state.Begin(nil, 1, nil, true)), 3, types.OutcomeStakeConcentration)
+	assertResult(replay(upgraded, 2, 1), 3, duplicate)
+	assertResult(replay(upgraded, 2, 2), 3, duplicate)
 }
 
 func TestVersionChangesAtAnEraBoundaryWithFiveSixthsOfTheStake(t *testing.T) {

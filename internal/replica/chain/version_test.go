@@ -50,7 +50,7 @@ func TestVersion1BlockWithAPermitFromBeforeTheUpgradeIsFinalized(t *testing.T) {
 	proof.Permit = &types.Aggregate{Link: link, Multisignature: s.SignMessage(link.ApprovalMessage(s.GenesisHash), 0, 1, 2)}
 	s.Deliver(s.Hosts[0], wire.KindAnnouncement, proof, s.Hosts...)
 	resume()
-	assertFirstVersions(t, s, 1, 2, 2)
+	assertFirstVersions(t, s, 1, types.MinLiveProtocolVersion, types.MinLiveProtocolVersion)
 }
 
 func TestLeaderCannotKeepTheChainAtVersion1(t *testing.T) {
@@ -70,5 +70,5 @@ func TestLeaderCannotKeepTheChainAtVersion1(t *testing.T) {
 	leaveView()
 	s.WaitForView(proposal.View+1, s.Hosts...)
 	resume()
-	assertFirstVersions(t, s, 2)
+	assertFirstVersions(t, s, types.MinLiveProtocolVersion)
 }
