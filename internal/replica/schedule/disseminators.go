@@ -1,8 +1,6 @@
 package schedule
 
 import (
-	"slices"
-
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/types"
 )
@@ -12,8 +10,6 @@ const (
 	TermBlocks = 32
 	// MaxDisseminators is twice what the highest load uses, so that failed ones have replacements.
 	MaxDisseminators = 32
-	// maxDisseminatorDraws ends the draw in a set where few validators hold most stake.
-	maxDisseminatorDraws = 8 * MaxDisseminators
 )
 
 // Term numbers the intervals of TermBlocks heights.
@@ -27,19 +23,6 @@ func (t *Term) Code(c *codec.Coder) { c.Uint64((*uint64)(t)) }
 
 // DrawDisseminators returns distinct validators in their order of preference. They are
 // drawn by stake, so that many small faulty validators cannot displace the correct ones.
-func (s *Schedule) DrawDisseminators(term Term) (drawn []types.NodeID) {
-	add := func(node types.NodeID) {
-		if len(drawn) < MaxDisseminators && !slices.Contains(drawn, node) {
-			drawn = append(drawn, node)
-		}
-	}
-	seed := types.HashInDomain("disseminators", &s.genesisHash, &term)
-	for range maxDisseminatorDraws {
-		add(s.DrawByStake(seed))
-		seed = types.HashInDomain("disseminators", &seed)
-	}
-	for _, validator := range s.Set.Validators() {
-		add(validator.Index)
-	}
-	return drawn
+func (s *Schedule) DrawDisseminators(term Term) []types.NodeID {
+	return drawByStake(s.Set, types.HashInDomain("disseminators", &s.genesisHash, &term), MaxDisseminators, nil)
 }

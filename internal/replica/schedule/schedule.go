@@ -2,9 +2,7 @@
 package schedule
 
 import (
-	"encoding/binary"
-	"math/bits"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"marlowe.example/marrow/internal/base/crypto/ed25519"
@@ -28,20 +26,23 @@ const absenceBlockCount = 16
 type Schedule struct {
 	Set *types.ValidatorSet
 
-	genesisHash     types.Hash
-	registry        *ledger.Registry
-	cumulativeStake []uint64
+	genesisHash types.Hash
+	registry    *ledger.Registry
 	// absent validators hold at most a third of the stake.
 	absent types.Bitmap
+	// leaders caches draws by view modulo its length. Lanes share the schedule with the loop.
+	leaders [32]atomic.Pointer[drawnLeader]
+}
+
+type drawnLeader struct {
+	view types.View
+	node types.NodeID
 }
 
 // New returns the schedule after the finalized block of registry.
 func New(genesisHash types.Hash, registry *ledger.Registry) *Schedule {
 	s := &Schedule{Set: registry.Set, genesisHash: genesisHash, registry: registry}
-	var stake uint64
 	for _, validator := range s.Set.Validators() {
-		stake += validator.Stake
-		s.cumulativeStake = append(s.cumulativeStake, stake)
 		if isAbsent(registry, validator.Index) {
 			s.absent.Add(validator.Index)
 		}
@@ -57,22 +58,18 @@ func isAbsent(registry *ledger.Registry, index types.NodeID) bool {
 	return registry.Height >= absenceBlockCount && registry.Height-registry.Participation[index].LastVoteHeight >= absenceBlockCount
 }
 
-// FindLeader draws validators for view in proportion to stake, and returns the first that
-// is not absent. Nodes with different tips therefore disagree only if they disagree about
+// FindLeader draws the leader of view in proportion to stake, from the validators that are
+// not absent. Nodes with different tips therefore disagree only if they disagree about
 // that validator's absence, and only until they have exchanged their finality proofs.
 func (s *Schedule) FindLeader(view types.View) types.NodeID {
-	seed := types.HashInDomain("leader", &s.genesisHash, &view)
-	for s.absent.Has(s.DrawByStake(seed)) {
-		seed = types.HashInDomain("leader", &seed)
+	entry := &s.leaders[view%types.View(len(s.leaders))]
+	leader := entry.Load()
+	if leader == nil || leader.view != view {
+		seed := types.HashInDomain("leader", &s.genesisHash, new(view))
+		leader = &drawnLeader{view: view, node: drawByStake(s.Set, seed, 1, s.absent)[0]}
+		entry.Store(leader)
 	}
-	return s.DrawByStake(seed)
-}
-
-// DrawByStake maps a uniform seed to a validator, in proportion to stake.
-func (s *Schedule) DrawByStake(seed types.Hash) types.NodeID {
-	draw := bits.Rem64(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]), s.Set.TotalStake())
-	position, _ := slices.BinarySearch(s.cumulativeStake, draw+1)
-	return s.Set.Validators()[position].Index
+	return leader.node
 }
 
 // VerifyLeaderSignature reports whether the transport key of view's leader
