@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"slices"
-	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/crypto/bls"
@@ -13,9 +12,6 @@ import (
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
-
-// minPromptVoters is the number of validators below which deferring saves no time.
-const minPromptVoters = 32
 
 // collection runs the collector's jobs, and announces the proofs that they give.
 type collection struct {
@@ -145,7 +141,7 @@ func (c *collection) finishJob(job *collector.Job) {
 // announceProof is steps 2 to 4. A proof is passed on only with its block (rule 6).
 func (c *collection) announceProof(proof *protocol.Proof) {
 	if proof.IsFinal() {
-		c.ctx.After(c.getDeferralDelay()+c.ctx.Slot/4, func() {
+		c.ctx.After(c.ctx.Tuning().Views.DeferralDelay+c.ctx.Tuning().Views.LateVoteWindow, func() {
 			c.runJobs(c.tallies.CloseView(proof.LastLink()))
 			// A collector serves its own site first, because the others have collectors of their own.
 			c.Peers.ProbeUnmeasured()
@@ -162,8 +158,6 @@ func (c *collection) announceProof(proof *protocol.Proof) {
 		c.Peers.SendNearFirst(c.Peers.ListByStake(), wire.KindAnnouncement, codec.Encode(proof))
 	}
 }
-
-func (c *collection) getDeferralDelay() time.Duration { return c.ctx.Slot / 8 }
 
 // announcePermit asks the largest validators, with four fifths of the stake, for their
 // votes at once. The others are most of the messages and are rarely needed for the quorum,
@@ -184,20 +178,22 @@ func (c *collection) announcePermit(permitted *protocol.Proof) {
 		// After the end of an era, nobody votes on its links.
 		askThrough(len(byStake))
 	case link.IsFinalizing():
-		askThrough(countPromptVoters(set, byStake, c.tallies.ListApprovers(link)))
+		askThrough(c.countPromptVoters(set, byStake, c.tallies.ListApprovers(link)))
 	default:
-		askThrough(countPromptVoters(set, byStake, c.Peers.ListValidators(peers.Healthy)))
-		c.ctx.After(c.ctx.Slot/50, func() { askThrough(countPromptVoters(set, byStake, c.tallies.ListApprovers(link))) })
+		askThrough(c.countPromptVoters(set, byStake, c.Peers.ListValidators(peers.Healthy)))
+		c.ctx.After(c.ctx.Tuning().Views.ApprovalGracePeriod, func() {
+			askThrough(c.countPromptVoters(set, byStake, c.tallies.ListApprovers(link)))
+		})
 	}
-	c.ctx.After(c.getDeferralDelay(), func() { askThrough(len(byStake)) })
+	c.ctx.After(c.ctx.Tuning().Views.DeferralDelay, func() { askThrough(len(byStake)) })
 }
 
 // countPromptVoters returns how many of byStake it takes for those in expected to hold
 // four fifths of the stake.
-func countPromptVoters(set *types.ValidatorSet, byStake []types.NodeID, expected types.Bitmap) int {
+func (c *collection) countPromptVoters(set *types.ValidatorSet, byStake []types.NodeID, expected types.Bitmap) int {
 	var stake uint64
 	for rank, node := range byStake {
-		if rank >= minPromptVoters && stake > set.TotalStake()/5*4 {
+		if rank >= c.ctx.Tuning().Views.MinPromptVoters && stake > set.TotalStake()/5*4 {
 			return rank
 		}
 		if expected.Has(node) {

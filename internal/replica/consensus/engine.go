@@ -116,7 +116,7 @@ func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*E
 	e := &Engine{
 		core:      shared,
 		voter:     safety.NewVoter(),
-		pacemaker: pacemaker.New(ctx.Slot, shared.Peers),
+		pacemaker: pacemaker.New(&ctx.Tuning().Views, shared.Peers),
 		recovery:  recovery.New(ctx.Slot, ctx.Random(), shared.Peers),
 		pending:   newPendingProofs(shared),
 		relay:     &relay{core: shared},
@@ -152,7 +152,7 @@ func (e *Engine) Start(isHalted bool) {
 	}
 	e.advance()
 	e.ctx.RunEvery(e.ctx.Slot, func() {
-		e.Peers.Probe(e.pacemaker.ListMonitoredLeaders(e.ctx.Elapsed())...)
+		e.Peers.Probe(e.pacemaker.ListMonitoredLeaders()...)
 		e.relay.exchangeStatus()
 	})
 }

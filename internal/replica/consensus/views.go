@@ -20,7 +20,7 @@ func (e *Engine) HandleProgress(view types.View) { e.pacemaker.RecordProgress(e.
 // HandleStreamFailure reports that the leader of view does not deliver an acceptable block.
 func (e *Engine) HandleStreamFailure(view types.View, err error) {
 	if errors.Is(err, pipeline.ErrSlowLeader) {
-		e.pacemaker.Complain(view, err.Error())
+		e.pacemaker.ReportSlowLeader(view, err.Error())
 		e.trigger.RunSoon()
 		return
 	}

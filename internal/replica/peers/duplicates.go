@@ -59,7 +59,7 @@ func (t *Table) Admit(peer wire.Peer, accept, refuse func()) {
 // unless it answers in time, and then calls done.
 func (t *Table) checkPreferred(node types.NodeID, done func()) {
 	preferred, probedAt := t.findPreferred(node), t.ctx.Elapsed()
-	t.Probe(node)
+	t.sendProbe(preferred)
 	t.ctx.After(t.getProbeTimeout(), func() {
 		if t.find(preferred.peer) == preferred && preferred.isProbed && preferred.probedAt <= probedAt {
 			t.Remove(preferred.peer)

@@ -55,12 +55,11 @@ func (t *Table) assessInstance(target *instance) Health {
 // getSlowRoundTrip does not count the distance of a remote validator against it.
 func (t *Table) getSlowRoundTrip(target *instance) time.Duration {
 	estimate := t.estimateNetwork()
-	return t.ctx.Slot/20 + 2*max(estimate.propagation, target.minRoundTrip) + 3*estimate.queueing
+	return t.tuning.SlowMargin + 2*max(estimate.propagation, target.minRoundTrip) + 3*estimate.queueing
 }
 
 func (t *Table) getProbeTimeout() time.Duration {
-	const roundTripCount = 6
-	return max(t.ctx.Slot/4, roundTripCount*t.TypicalRoundTrip())
+	return max(t.tuning.MinProbeTimeout, time.Duration(t.tuning.ProbeTimeoutRoundTrips)*t.TypicalRoundTrip())
 }
 
 func (t *Table) isUnanswered(target *instance, limit time.Duration) bool {

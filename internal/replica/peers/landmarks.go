@@ -2,7 +2,6 @@ package peers
 
 import (
 	"slices"
-	"time"
 
 	"marlowe.example/marrow/types"
 )
@@ -17,17 +16,15 @@ const NoLandmark Landmark = 0
 // MaxLandmarks bounds the shared list.
 const MaxLandmarks = 32
 
-// getNearRoundTrip is the round trip up to which two nodes count as one site.
-func (t *Table) getNearRoundTrip() time.Duration { return t.ctx.Slot / 80 }
-
 // IsNear reports whether node is this one, or has answered a probe from the same site.
 func (t *Table) IsNear(node types.NodeID) bool {
 	preferred := t.findPreferred(node)
-	return t.IsSelf(node) || (preferred != nil && preferred.roundTrip > 0 && preferred.minRoundTrip <= t.getNearRoundTrip())
+	return t.IsSelf(node) ||
+		(preferred != nil && preferred.roundTrip > 0 && preferred.minRoundTrip <= t.tuning.SiteRoundTrip)
 }
 
-// IsWideArea reports whether the typical peer is at another site.
-func (t *Table) IsWideArea() bool { return t.TypicalPropagation() > t.getNearRoundTrip() }
+// IsWideArea reports whether a quorum needs validators at other sites.
+func (t *Table) IsWideArea() bool { return t.TypicalPropagation() > t.tuning.SiteRoundTrip }
 
 // UpdateLandmark sets the own landmark, and probes those of landmarks that could replace it:
 // a few without a sample, and a random one, whose samples may all have included queueing,

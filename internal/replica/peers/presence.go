@@ -2,7 +2,6 @@ package peers
 
 import (
 	"fmt"
-	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/wire"
@@ -18,7 +17,7 @@ type presence struct {
 	landmark Landmark
 	// lastSkippedView is the last view in which the sender cannot approve (rule 13.2).
 	lastSkippedView types.View
-	// probe is the sender's elapsed nanoseconds plus one if it expects an answer.
+	// probe is a nonce if the sender expects an answer, and otherwise zero.
 	probe uint64
 	// echo is the probe that the message answers, or zero.
 	echo       uint64
@@ -102,34 +101,8 @@ func (t *Table) handlePresence(peer wire.Peer, message *presence) {
 	if message.probe != 0 {
 		t.ctx.Send(peer, wire.KindPresence, t.encodePresence(0, message.probe))
 	}
-	sentAt := time.Duration(message.echo - 1)
-	if sentAt < 0 || sentAt > t.ctx.Elapsed() {
-		return
-	}
-	sender.isProbed = false
-	t.recordRoundTrip(sender, t.ctx.Elapsed()-sentAt, time.Unix(0, int64(message.clockNanos)))
-	t.refuseChallengers(sender, sentAt)
+	t.handleProbeAnswer(sender, message)
 }
-
-// Probe asks the preferred instance of each of nodes for an answer.
-func (t *Table) Probe(nodes ...types.NodeID) {
-	if len(nodes) == 0 {
-		return
-	}
-	now := t.ctx.Elapsed()
-	payload := t.encodePresence(uint64(now)+1, 0)
-	for _, node := range nodes {
-		if target := t.findPreferred(node); target != nil {
-			if !target.isProbed {
-				target.isProbed, target.probedAt = true, now
-			}
-			t.ctx.Send(target.peer, wire.KindPresence, payload)
-		}
-	}
-}
-
-// ProbeValidators probes every validator.
-func (t *Table) ProbeValidators() { t.Probe(t.byStake...) }
 
 // IsActive reports whether the preferred instance of node says that it is active.
 func (t *Table) IsActive(node types.NodeID) bool {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/tuning"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
@@ -43,8 +44,9 @@ type instance struct {
 	// isBehind says that height was more than one below the own when it was claimed.
 	isBehind bool
 	// probedAt is when the oldest unanswered probe was sent, if isProbed.
-	isProbed bool
-	probedAt time.Duration
+	isProbed   bool
+	probedAt   time.Duration
+	openProbes []openProbe
 	// isSlow is the instance's own diagnosis. wasLate says that its last answer came too
 	// late to be a sample.
 	isSlow, wasLate bool
@@ -56,6 +58,7 @@ type instance struct {
 // Table is the set of connected instances.
 type Table struct {
 	ctx             *loop.Context
+	tuning          *tuning.Peers
 	self            wire.Peer
 	isRegistered    bool
 	landmark        Landmark
@@ -71,11 +74,18 @@ type Table struct {
 	estimate  networkEstimate
 	// maxSkippedView is the highest lastSkippedView that any peer has stated.
 	maxSkippedView types.View
+	failures       [dutyCount]map[types.NodeID]failureRecord
 }
 
 // NewTable returns an empty table for the process with instanceID.
 func NewTable(ctx *loop.Context, instanceID uint64) *Table {
-	t := &Table{ctx: ctx, self: wire.Peer{Instance: instanceID}, instances: map[types.NodeID][]*instance{}}
+	t := &Table{
+		ctx: ctx, tuning: &ctx.Tuning().Peers, self: wire.Peer{Instance: instanceID},
+		instances: map[types.NodeID][]*instance{},
+	}
+	for duty := range t.failures {
+		t.failures[duty] = map[types.NodeID]failureRecord{}
+	}
 	loop.Handle(ctx, wire.KindPresence, t.handlePresence)
 	return t
 }
@@ -101,6 +111,14 @@ func (t *Table) SetFinalized(height uint64, set *types.ValidatorSet) {
 	if t.set != set {
 		t.set, t.byStake = set, SortByStake(set)
 	}
+}
+
+// getStake returns zero for a node that is no validator, and before SetFinalized.
+func (t *Table) getStake(node types.NodeID) uint64 {
+	if t.set == nil || t.set.Find(node) == nil {
+		return 0
+	}
+	return t.set.Find(node).Stake
 }
 
 // SortByStake returns the indexes of set by descending stake.

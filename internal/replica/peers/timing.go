@@ -1,14 +1,12 @@
 package peers
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"marlowe.example/marrow/types"
 )
-
-// sampleLifetimeSlots is how long a round trip counts towards the network's estimate.
-const sampleLifetimeSlots = 8
 
 // minSteadyCount repetitions of a round trip replace a lower minimum.
 const minSteadyCount = 2
@@ -24,10 +22,11 @@ type timing struct {
 	steadyCount int
 }
 
-// networkEstimate summarizes the recent timings of all connections.
+// networkEstimate summarizes the validators' timings, weighted by stake.
 type networkEstimate struct {
-	// propagation is the mean of minRoundTrip. queueing is the median excess over it,
-	// so that a minority of slow peers does not change it, and general overload does.
+	// propagation is the minRoundTrip within which two thirds of the measured stake are. The
+	// median would hide the other sites from a site with half of it. queueing is the median
+	// excess over minRoundTrip. A slow minority changes neither, and overload changes queueing.
 	propagation, queueing time.Duration
 	expiresAt             time.Duration
 }
@@ -38,52 +37,74 @@ func (t *Table) recordRoundTrip(sender *instance, roundTrip time.Duration, remot
 		return
 	}
 	if sender.roundTrip == 0 {
-		sender.minRoundTrip = t.getMaxPropagation()
+		sender.minRoundTrip = t.tuning.MaxPropagation
 	}
 	if sender.steadyCount++; (roundTrip - sender.roundTrip).Abs() > roundTrip/8 {
 		sender.steadyCount = 0
 	}
 	// Queueing varies, so a delay that stays the same is a longer route.
 	if sender.steadyCount >= minSteadyCount {
-		sender.minRoundTrip = min(sender.roundTrip, t.getMaxPropagation())
+		sender.minRoundTrip = min(sender.roundTrip, t.tuning.MaxPropagation)
 	}
 	sender.roundTrip, sender.measuredAt, sender.minRoundTrip = roundTrip, t.ctx.Elapsed(), min(sender.minRoundTrip, roundTrip)
 	sender.clockOffset = remoteClock.Sub(t.ctx.Now().Add(-roundTrip / 2))
 }
 
-// getMaxPropagation is the longest round trip that is taken for distance.
-func (t *Table) getMaxPropagation() time.Duration { return t.ctx.Slot / 10 }
-
 func (t *Table) hasRecentSample(target *instance) bool {
-	return target.roundTrip > 0 && t.ctx.Elapsed()-target.measuredAt < sampleLifetimeSlots*t.ctx.Slot
+	return target.roundTrip > 0 && t.ctx.Elapsed()-target.measuredAt < t.tuning.SampleLifetime
 }
 
 func (t *Table) estimateNetwork() *networkEstimate {
 	if t.ctx.Elapsed() < t.estimate.expiresAt {
 		return &t.estimate
 	}
-	t.estimate.expiresAt = t.ctx.Elapsed() + t.ctx.Slot/8
-	var propagationSum time.Duration
-	var excesses []time.Duration
-	for _, candidate := range t.connected {
-		if t.hasRecentSample(candidate) {
-			propagationSum += candidate.minRoundTrip
-			excesses = append(excesses, candidate.roundTrip-candidate.minRoundTrip)
-		}
-	}
+	t.estimate.expiresAt = t.ctx.Elapsed() + t.tuning.EstimateLifetime
+	distances := t.listSamples(func(source *instance) (time.Duration, bool) { return source.minRoundTrip, true })
+	t.estimate.propagation = findQuantile(distances, 2, 3)
+	excesses := t.listSamples(func(source *instance) (time.Duration, bool) {
+		return source.roundTrip - source.minRoundTrip, t.hasRecentSample(source)
+	})
 	if len(excesses) > 0 {
-		t.estimate.propagation, t.estimate.queueing = propagationSum/time.Duration(len(excesses)), findMedian(excesses)
+		t.estimate.queueing = min(findQuantile(excesses, 1, 2), t.tuning.MaxQueueing)
 	}
 	return &t.estimate
 }
 
-// findMedian sorts durations, which must not be empty.
-func findMedian(durations []time.Duration) time.Duration {
-	slices.Sort(durations)
-	return durations[len(durations)/2]
+type sample struct {
+	value time.Duration
+	stake uint64
 }
 
-// TypicalRoundTrip returns the recent round trip to an average peer.
+// listSamples returns at most one sample for each validator that has answered a probe, however
+// many instances it runs. getValue reports whether the instance has a value.
+func (t *Table) listSamples(getValue func(*instance) (time.Duration, bool)) (samples []sample) {
+	for _, source := range t.connected {
+		if node := source.peer.Node; source.roundTrip > 0 && t.getStake(node) > 0 {
+			if value, hasValue := getValue(source); hasValue && (!t.hasPairs() || t.findPreferred(node) == source) {
+				samples = append(samples, sample{value: value, stake: t.getStake(node)})
+			}
+		}
+	}
+	return samples
+}
+
+// findQuantile sorts samples, and returns the lowest value that numerator/denominator of their
+// stake does not exceed. It returns zero without samples.
+func findQuantile(samples []sample, numerator, denominator float64) time.Duration {
+	slices.SortFunc(samples, func(left, right sample) int { return cmp.Compare(left.value, right.value) })
+	var totalStake, stake uint64
+	for _, next := range samples {
+		totalStake += next.stake
+	}
+	for _, next := range samples {
+		if stake += next.stake; float64(stake)*denominator >= float64(totalStake)*numerator {
+			return next.value
+		}
+	}
+	return 0
+}
+
+// TypicalRoundTrip returns the time within which a quorum has recently answered. It is capped.
 func (t *Table) TypicalRoundTrip() time.Duration {
 	estimate := t.estimateNetwork()
 	return estimate.propagation + estimate.queueing
@@ -103,7 +124,7 @@ func (t *Table) EstimateLatency(node types.NodeID) time.Duration {
 		propagation = preferred.minRoundTrip
 	}
 	// The median queueing is less than what a message meets in the burst before a seal.
-	return propagation/2 + min(2*estimate.queueing, t.ctx.Slot/20)
+	return propagation/2 + min(2*estimate.queueing, t.tuning.MaxBurstQueueing)
 }
 
 // GetTiming returns the last round trip to node, and how far its clock is ahead.
@@ -114,17 +135,9 @@ func (t *Table) GetTiming(node types.NodeID) (roundTrip, clockOffset time.Durati
 	return 0, 0
 }
 
-// EstimateClockOffset returns how far the local clock is ahead of the median
-// clock of the peers that have answered a probe.
+// EstimateClockOffset returns how far the local clock is ahead of the median, by stake, of
+// the validators that have answered a probe.
 func (t *Table) EstimateClockOffset() time.Duration {
-	var offsets []time.Duration
-	for _, candidate := range t.connected {
-		if candidate.roundTrip > 0 {
-			offsets = append(offsets, -candidate.clockOffset)
-		}
-	}
-	if len(offsets) == 0 {
-		return 0
-	}
-	return findMedian(offsets)
+	offsets := t.listSamples(func(source *instance) (time.Duration, bool) { return -source.clockOffset, true })
+	return findQuantile(offsets, 1, 2)
 }

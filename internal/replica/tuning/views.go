@@ -3,6 +3,81 @@ package tuning
 import "time"
 
 // Views tunes leaders, vote collection and view changes.
-type Views struct{}
+type Views struct {
+	// IdleLimit is how long a leader may send nothing, and LateLimit how long after the
+	// expected seal its block may lack finality. A scale of at least 1 multiplies both.
+	IdleLimit, LateLimit time.Duration
+	// LeaderProbeDelay is the leader's silence after which the next leaders are probed.
+	LeaderProbeDelay time.Duration
+	// StallDuration without finality is a stall, in which a slow leader is better than none.
+	StallDuration time.Duration
 
-func newViews(time.Duration) Views { return Views{} }
+	// ScaleGrowth multiplies the scale when a leader is late for the first time. It is also the
+	// margin that the limits keep over a finalized view's usage. ScaleDecay applies per block.
+	ScaleGrowth, ScaleDecay float64
+	// MaxScale caps the scale. MaxMeasuredScale caps what one slow view change causes, and
+	// MaxScaleWithFinality what a finalized view does, which a wrong clock makes seem late.
+	MaxScale, MaxMeasuredScale, MaxScaleWithFinality float64
+	// From OverloadScale on, no leader is replaced merely for being slow.
+	OverloadScale float64
+	// After MaxOptionalViewChanges without finality, a view is no longer ended merely to save
+	// time. Wrong verdicts could otherwise change views as fast as the network allows.
+	MaxOptionalViewChanges int
+
+	// LookaheadViewCount views have leaders that may be probed or sent a timeout.
+	LookaheadViewCount int
+	// MonitoredLeaderCount healthy leaders among those are probed once per slot.
+	MonitoredLeaderCount int
+	// MaxTimeoutRecipients bounds each group of a timeout's recipients.
+	MaxTimeoutRecipients int
+	// A timeout is repeated after two round trips and a delay that doubles from
+	// MinTimeoutRepeatDelay to MaxTimeoutRepeatDelay.
+	MinTimeoutRepeatDelay, MaxTimeoutRepeatDelay time.Duration
+
+	// A probe round asks all validators, ProbeRoundDelay after a timeout that has not ended the
+	// view: ProbeBatchSize per ProbeBatchInterval, and again after ProbeRoundInterval.
+	ProbeRoundDelay, ProbeRoundInterval, ProbeBatchInterval time.Duration
+	ProbeBatchSize                                          int
+
+	// MinPromptVoters is the number of validators below which deferring requests saves no time.
+	MinPromptVoters int
+	// ApprovalGracePeriod is how long after a permit a missing approval counts as a failure.
+	ApprovalGracePeriod time.Duration
+	// DeferralDelay is when a collector asks the validators that the quorum should not need.
+	DeferralDelay time.Duration
+	// LateVoteWindow is how long it then waits for their votes.
+	LateVoteWindow time.Duration
+}
+
+func newViews(slot time.Duration) Views {
+	return Views{
+		IdleLimit:        slot / 4,
+		LateLimit:        slot / 2,
+		LeaderProbeDelay: slot * 3 / 20,
+		StallDuration:    2 * slot,
+
+		ScaleGrowth:            1.5,
+		ScaleDecay:             0.5,
+		MaxScale:               8,
+		MaxMeasuredScale:       4,
+		MaxScaleWithFinality:   2,
+		OverloadScale:          2,
+		MaxOptionalViewChanges: 8,
+
+		LookaheadViewCount:    16,
+		MonitoredLeaderCount:  3,
+		MaxTimeoutRecipients:  4,
+		MinTimeoutRepeatDelay: slot / 16,
+		MaxTimeoutRepeatDelay: slot / 4,
+
+		ProbeRoundDelay:    slot * 2 / 5,
+		ProbeRoundInterval: 16 * slot,
+		ProbeBatchInterval: slot / 2,
+		ProbeBatchSize:     96,
+
+		MinPromptVoters:     32,
+		ApprovalGracePeriod: slot / 50,
+		DeferralDelay:       slot / 8,
+		LateVoteWindow:      slot / 4,
+	}
+}

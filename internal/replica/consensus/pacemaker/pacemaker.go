@@ -10,15 +10,16 @@ import (
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/schedule"
+	"marlowe.example/marrow/internal/replica/tuning"
 	"marlowe.example/marrow/types"
 )
 
-// stallSlots without finality are a stall, in which a slow leader is better than none.
-const stallSlots = 2
-
 // Detector is the failure detector.
 type Detector interface {
-	GetHealth(node types.NodeID) peers.Health
+	GetDutyHealth(node types.NodeID, duty peers.Duty) peers.Health
+	CountFailures(node types.NodeID, duty peers.Duty) int
+	RecordFailure(node types.NodeID, duty peers.Duty)
+	RecordSuccess(node types.NodeID, duty peers.Duty)
 	ListValidators(worst peers.Health) types.Bitmap
 	ListSkipping(view types.View) types.Bitmap
 	GetSilence(node types.NodeID) time.Duration
@@ -52,7 +53,7 @@ type Actions struct {
 
 // Pacemaker holds the timers of the current view, and what earlier views have shown.
 type Pacemaker struct {
-	slot     time.Duration
+	tuning   *tuning.Views
 	detector Detector
 	view     viewState
 	history  history
@@ -66,11 +67,11 @@ type viewState struct {
 	progressAt                            time.Duration
 	hasProgress, hasProposal, hasFinality bool
 	// usage is the largest share of an unscaled limit that the view has needed.
-	usage     float64
-	hasProbed bool
-	survey    surveyState
+	usage      float64
+	hasProbed  bool
+	probeRound probeRoundState
 
-	// refusal and complaint are the reasons given to Refuse and Complain.
+	// refusal and complaint are the reasons given to Refuse and ReportSlowLeader.
 	refusal, complaint string
 	// timeout is nil until the validator times out.
 	timeout *timeoutState
@@ -91,8 +92,8 @@ type cause struct {
 }
 
 // New returns a pacemaker. EnterView must precede other calls.
-func New(slot time.Duration, detector Detector) *Pacemaker {
-	return &Pacemaker{slot: slot, detector: detector, history: history{scale: 1, failures: map[types.NodeID]failure{}}}
+func New(values *tuning.Views, detector Detector) *Pacemaker {
+	return &Pacemaker{tuning: values, detector: detector, history: history{scale: 1}}
 }
 
 // EnterView leaves the current view and starts the timers of turn.
@@ -127,8 +128,8 @@ func (p *Pacemaker) Refuse(view types.View, reason string) {
 	}
 }
 
-// Complain is like Refuse for a leader that is only too slow. It has no effect under overload.
-func (p *Pacemaker) Complain(view types.View, reason string) {
+// ReportSlowLeader is like Refuse for a leader that is only too slow. It has no effect under overload.
+func (p *Pacemaker) ReportSlowLeader(view types.View, reason string) {
 	if view == p.view.View {
 		p.view.complaint = cmp.Or(p.view.complaint, reason)
 	}
@@ -158,7 +159,7 @@ func (p *Pacemaker) Advance(in Input) Actions {
 	if found := p.findCause(in); found.reason != "" {
 		p.view.timeout = &timeoutState{cause: found, startedAt: in.Now}
 		p.timeoutCount++
-		actions.Sign, actions.AdvanceBy = true, in.Now+p.slot
+		actions.Sign, actions.AdvanceBy = true, in.Now+p.tuning.StallDuration
 	}
 	return actions
 }
@@ -168,38 +169,34 @@ func (p *Pacemaker) Advance(in Input) Actions {
 // then, and a view change would discard more.
 func (p *Pacemaker) getTimerStarts() (idleFrom, lateFrom time.Duration) {
 	if p.view.hasProposal {
-		return p.view.progressAt + p.getIdleLimit(), p.view.SealAt + p.getLateLimit()
+		return p.view.progressAt + p.tuning.IdleLimit, p.view.SealAt + p.tuning.LateLimit
 	}
 	return p.view.progressAt, p.view.SealAt
 }
 
-func (p *Pacemaker) getIdleLimit() time.Duration { return p.slot / 4 }
-
-func (p *Pacemaker) getLateLimit() time.Duration { return p.slot / 2 }
-
 func (p *Pacemaker) getDeadlines() (idleAt, lateAt time.Duration) {
 	idleFrom, lateFrom := p.getTimerStarts()
-	return idleFrom + p.history.scaleLimit(p.getIdleLimit()), lateFrom + p.history.scaleLimit(p.getLateLimit())
+	return idleFrom + p.history.scaleLimit(p.tuning.IdleLimit), lateFrom + p.history.scaleLimit(p.tuning.LateLimit)
 }
 
 func (p *Pacemaker) getProbeTime() time.Duration {
 	idleFrom, _ := p.getTimerStarts()
-	return idleFrom + p.history.scaleLimit(p.getIdleLimit()*3/5)
+	return idleFrom + p.history.scaleLimit(p.tuning.LeaderProbeDelay)
 }
 
 func (p *Pacemaker) measureUsage(now time.Duration) {
 	idleFrom, lateFrom := p.getTimerStarts()
-	idleUsage, lateUsage := float64(now-idleFrom)/float64(p.getIdleLimit()), float64(now-lateFrom)/float64(p.getLateLimit())
+	idleUsage, lateUsage := float64(now-idleFrom)/float64(p.tuning.IdleLimit), float64(now-lateFrom)/float64(p.tuning.LateLimit)
 	p.view.usage = max(p.view.usage, idleUsage, lateUsage)
 }
 
 func (p *Pacemaker) findCause(in Input) cause {
-	view, health := &p.view, p.assessLeader(in.Now, p.view.Leader)
+	view, health := &p.view, p.assessLeader(p.view.Leader)
 	idleAt, lateAt := p.getDeadlines()
 	isProgressing := view.hasProgress && in.Now < p.getProbeTime()
-	isEarly := !view.hasProgress || (!view.hasProposal && in.Now < view.SealAt-p.slot/4)
+	isEarly := !view.hasProgress || (!view.hasProposal && in.Now < view.SealAt-p.tuning.IdleLimit)
 	// Under overload every leader looks slow, and a view change takes as long as a block.
-	isCheapToReplace := p.history.scale < overloadScale
+	isCheapToReplace := p.history.scale < p.tuning.OverloadScale
 	switch {
 	case in.MustSkip:
 		return cause{reason: "the view is skipped"}
@@ -211,7 +208,7 @@ func (p *Pacemaker) findCause(in Input) cause {
 		return cause{reason: "the leader has not finalized in time", isLate: true}
 	case health >= peers.Behind && !isProgressing:
 		return cause{reason: "the leader is " + health.String()}
-	case p.history.failedViewCount >= maxOptionalViewChanges:
+	case p.history.failedViewCount >= p.tuning.MaxOptionalViewChanges:
 		return cause{}
 	case p.isBlockedByRecovery():
 		return cause{reason: "the view needs validators that skip it"}
@@ -236,7 +233,9 @@ func (p *Pacemaker) isBlockedByRecovery() bool {
 }
 
 // IsStalled reports whether finality is overdue.
-func (p *Pacemaker) IsStalled(now time.Duration) bool { return now-p.finalizedAt > stallSlots*p.slot }
+func (p *Pacemaker) IsStalled(now time.Duration) bool {
+	return now-p.finalizedAt > p.tuning.StallDuration
+}
 
 // GetTimeoutReason returns why the validator has timed out the current view, or "".
 func (p *Pacemaker) GetTimeoutReason() string {

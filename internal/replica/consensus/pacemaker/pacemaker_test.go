@@ -8,6 +8,7 @@ import (
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/replica/consensus/consensustest"
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/tuning"
 	"marlowe.example/marrow/types"
 )
 
@@ -20,25 +21,36 @@ const (
 type script struct {
 	*consensustest.Fixture
 	*Pacemaker
-	t        *testing.T
-	now      time.Duration
-	health   map[types.NodeID]peers.Health
-	skipping types.Bitmap
-	silence  time.Duration
+	t             *testing.T
+	now           time.Duration
+	health        map[types.NodeID]peers.Health
+	failureCounts map[types.NodeID]int
+	skipping      types.Bitmap
+	silence       time.Duration
 }
 
 func newScript(t *testing.T) *script {
 	s := &script{Fixture: consensustest.New(10), t: t, health: map[types.NodeID]peers.Health{}}
-	s.Pacemaker = New(slot, s)
+	s.Pacemaker, s.failureCounts = New(&tuning.NewDefaults(slot).Views, s), map[types.NodeID]int{}
 	s.enterViewOf(0)
 	return s
 }
 
-func (s *script) GetHealth(node types.NodeID) peers.Health { return s.health[node] }
-func (s *script) ListSkipping(types.View) types.Bitmap     { return s.skipping }
-func (s *script) GetSilence(types.NodeID) time.Duration    { return s.silence }
-func (s *script) TypicalRoundTrip() time.Duration          { return 0 }
-func (s *script) ListByStake() []types.NodeID              { return peers.SortByStake(s.Set) }
+func (s *script) GetDutyHealth(node types.NodeID, _ peers.Duty) peers.Health {
+	if s.failureCounts[node] > 0 {
+		return max(s.health[node], peers.Slow)
+	}
+	return s.health[node]
+}
+
+func (s *script) CountFailures(node types.NodeID, _ peers.Duty) int { return s.failureCounts[node] }
+func (s *script) RecordFailure(node types.NodeID, _ peers.Duty)     { s.failureCounts[node]++ }
+func (s *script) RecordSuccess(node types.NodeID, _ peers.Duty)     { delete(s.failureCounts, node) }
+
+func (s *script) ListSkipping(types.View) types.Bitmap  { return s.skipping }
+func (s *script) GetSilence(types.NodeID) time.Duration { return s.silence }
+func (s *script) TypicalRoundTrip() time.Duration       { return 0 }
+func (s *script) ListByStake() []types.NodeID           { return peers.SortByStake(s.Set) }
 
 func (s *script) ListValidators(worst peers.Health) types.Bitmap {
 	return types.NewBitmap(slices.DeleteFunc(s.ListByStake(), func(node types.NodeID) bool { return s.health[node] > worst })...)
@@ -135,40 +147,34 @@ func TestSlowViewChangeRaisesTheLimitsAndStopsOptionalOnes(t *testing.T) {
 	s.expectTimeoutAfter(0)
 	s.now, s.silence = slot/2, slot/2
 	s.enterViewOf(1)
-	s.Complain(s.view.View, "too few batches")
+	s.ReportSlowLeader(s.view.View, "too few batches")
 	s.expectTimeoutAfter(3 * slot / 4)
 }
 
 func TestOptionalViewChangesBetweenTwoBlocksAreLimited(t *testing.T) {
 	s := newScript(t)
 	s.health[0], s.skipping = peers.Slow, types.NewBitmap(0)
-	for range maxOptionalViewChanges {
+	for range s.tuning.MaxOptionalViewChanges {
 		s.expectTimeoutAfter(0)
 		s.enterViewOf(0)
 	}
 	s.expectTimeoutAfter(slot / 4)
 }
 
-func TestFailedLeaderIsSkippedForALimitedTime(t *testing.T) {
+func TestOnlyALeaderThatAnswersProbesIsBlamedForItsView(t *testing.T) {
 	s := newScript(t)
 	s.expectTimeoutAfter(slot / 4)
-	for _, expected := range []time.Duration{0, slot / 4, 0, 0, slot / 4} {
-		s.enterViewOf(1)
-		s.now += suspensionSlots * slot * 3 / 4
-		s.RecordFinality(s.now)
-		s.enterViewOf(0)
-		s.expectTimeoutAfter(expected)
+	s.enterViewOf(1)
+	s.health[1] = peers.Down
+	s.Refuse(s.view.View, "invalid")
+	s.expectTimeoutAfter(0)
+	s.enterViewOf(0)
+	if s.expectTimeoutAfter(0); s.failureCounts[0] != 1 || s.failureCounts[1] != 0 {
+		t.Errorf("failure counts are %v, expected one of validator 0", s.failureCounts)
 	}
-}
-
-func TestAtMostAThirdOfTheStakeIsSuspended(t *testing.T) {
-	s := newScript(t)
-	for leader := range types.NodeID(10) {
-		s.enterViewOf(leader)
-		s.Refuse(s.view.View, "invalid")
-		if s.expectTimeoutAfter(0); len(s.history.failures) > 3 {
-			t.Fatalf("%d of 10 equal validators are suspended", len(s.history.failures))
-		}
+	s.RecordFinality(s.now)
+	if s.enterViewOf(2); len(s.failureCounts) > 0 {
+		t.Errorf("failure counts after the leader's block are %v, expected none", s.failureCounts)
 	}
 }
 

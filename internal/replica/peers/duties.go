@@ -1,0 +1,76 @@
+package peers
+
+import (
+	"time"
+
+	"marlowe.example/marrow/internal/replica/tuning"
+	"marlowe.example/marrow/types"
+)
+
+// Duty is something that a node does for others. A failure in one duty does not count in another.
+type Duty uint8
+
+// The duties.
+const (
+	DutyLead Duty = iota
+	DutyDisseminate
+	DutyServe
+	dutyCount
+)
+
+// failureRecord has a node's failures in one duty since its last success.
+type failureRecord struct {
+	count                    int
+	duration, suspendedUntil time.Duration
+}
+
+func (t *Table) getSuspension(duty Duty) tuning.Suspension {
+	return [dutyCount]tuning.Suspension{
+		DutyLead:        t.tuning.LeadSuspension,
+		DutyDisseminate: t.tuning.DisseminateSuspension,
+		DutyServe:       t.tuning.ServeSuspension,
+	}[duty]
+}
+
+// RecordFailure suspends node from duty, for longer after each failure. A node leads one view
+// at a time. In the other duties, one fault fails all concurrent requests, so a failure during
+// the suspension does not count.
+func (t *Table) RecordFailure(node types.NodeID, duty Duty) {
+	if duty != DutyLead && t.IsSuspended(node, duty) {
+		return
+	}
+	records, limits := t.failures[duty], t.getSuspension(duty)
+	record := records[node]
+	record.count++
+	record.duration = min(max(2*record.duration, limits.Initial), limits.Max)
+	record.suspendedUntil = t.ctx.Elapsed() + record.duration
+	records[node] = record
+
+	var failedStake uint64
+	for failed := range records {
+		failedStake += t.getStake(failed)
+	}
+	// Not all of so many validators can be faulty, so the network is the cause.
+	if failedStake > 0 && t.set.ExceedsThird(failedStake) {
+		clear(records)
+	}
+}
+
+// RecordSuccess forgets the failures of node in duty.
+func (t *Table) RecordSuccess(node types.NodeID, duty Duty) { delete(t.failures[duty], node) }
+
+// CountFailures returns the number of node's failures in duty since its last success.
+func (t *Table) CountFailures(node types.NodeID, duty Duty) int { return t.failures[duty][node].count }
+
+// IsSuspended reports whether node has recently failed in duty.
+func (t *Table) IsSuspended(node types.NodeID, duty Duty) bool {
+	return t.ctx.Elapsed() < t.failures[duty][node].suspendedUntil
+}
+
+// GetDutyHealth is GetHealth, but at best Slow while node is suspended from duty.
+func (t *Table) GetDutyHealth(node types.NodeID, duty Duty) Health {
+	if t.IsSuspended(node, duty) {
+		return max(t.GetHealth(node), Slow)
+	}
+	return t.GetHealth(node)
+}
