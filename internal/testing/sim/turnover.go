@@ -55,23 +55,8 @@ func (t *turnover) replaceNext() {
 			t.SubmitOperation(int(founder), registration)
 			t.awaitReplacement(founder, successor)
 		}
-		added := t.AddHost(successor)
-		added.storage.HasArchive = added.storage.HasArchive || t.isArchiveRequired()
-		added.Start()
+		t.AddHost(successor).Start()
 	})
-}
-
-// isArchiveRequired applies docs/storage.md to the settings: a new node needs the archive unless
-// correct validators with a third of the stake keep old IDs on their own disks.
-func (t *turnover) isArchiveRequired() bool {
-	var sources types.Bitmap
-	for _, h := range t.listHosts((*Host).isCorrect) {
-		if h.storage.Retention == 0 || !h.storage.HasArchive {
-			sources.Add(h.Node)
-		}
-	}
-	set := t.Registry().Set
-	return 3*set.SumStake(sources) < set.TotalStake()
 }
 
 // tryReserveBudget reports whether the fault budget allows the replacement of founder now.
