@@ -18,7 +18,7 @@ func (n *node) openHistory(inheritedIDs *usedids.Set) (*history.Index, error) {
 	}
 	config := &n.home.Config
 	options := history.Options{
-		Yield: n.yieldToConsensus, Logger: n.options.Logger, InheritedIDs: inheritedIDs,
+		Yield: n.yieldToConsensus, Logger: n.options.Logger, InheritedIDs: inheritedIDs, FetchBlock: n.newBlockFetch(),
 		Retention: config.Retention.Duration, Archive: remote, KeepsAllIDs: config.KeepsAllIDs, GetMember: n.findOwnMember,
 	}
 	directory := filepath.Join(n.home.DataDirectory(), HistoryDirectory)

@@ -163,6 +163,7 @@ func (n *node) serve(index *history.Index) error {
 	r.Chain.Subscribe(index.Publish)
 	r.Chain.Subscribe(submissions.HandleFinalized)
 	serveLookups(r.Context, r.Pool.Quota.IsSaturated, submissions.ServeLookup)
+	serveArchivedBlocks(r.Context, r.Pool.Quota.IsSaturated, index.ReadBlock)
 
 	token, tokenErr := n.home.ReadAPIToken()
 	tlsConfig, tlsErr := n.home.LoadAPITLS()

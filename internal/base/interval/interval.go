@@ -29,6 +29,14 @@ func (r *Range) Code(c *codec.Coder) {
 // IsEmpty reports whether r has no numbers.
 func (r Range) IsEmpty() bool { return r.First > r.Last }
 
+// Count returns the number of numbers in r.
+func (r Range) Count() uint64 {
+	if r.IsEmpty() {
+		return 0
+	}
+	return r.Last - r.First + 1
+}
+
 // Contains reports whether number is in r.
 func (r Range) Contains(number uint64) bool { return r.First <= number && number <= r.Last }
 
@@ -93,6 +101,14 @@ func (s Set) Remove(removed Range) Set {
 		}
 	}
 	return remaining
+}
+
+// Count returns the number of numbers in s.
+func (s Set) Count() (count uint64) {
+	for _, current := range s {
+		count += current.Count()
+	}
+	return count
 }
 
 // Contains reports whether number is in s.

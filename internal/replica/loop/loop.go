@@ -36,6 +36,8 @@ const (
 	LaneServe
 	// LaneLookup answers the ID lookups of peers, which can wait for the archive.
 	LaneLookup
+	// LaneArchive reads old blocks for the archives of peers.
+	LaneArchive
 	// LaneSync checks and writes fetched history and snapshots.
 	LaneSync
 	// LaneSnapshot writes state snapshots.

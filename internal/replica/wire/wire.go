@@ -66,6 +66,10 @@ const (
 	KindForkResponse
 	KindLookupRequest
 	KindLookupResponse
+	KindArchiveRequest
+	KindArchiveResponse
+	KindFrontierRequest
+	KindFrontierResponse
 	KindRepairInquiry
 	KindRepairOffer
 	KindVoteCheckRequest
@@ -126,6 +130,10 @@ var kinds = [KindCount]struct {
 	KindForkResponse:      {"fork_response", PriorityBackground, 2 * maxSegmentBytes},
 	KindLookupRequest:     {"lookup_request", PriorityBlock, maxProofBytes},
 	KindLookupResponse:    {"lookup_response", PriorityBlock, 2 * maxSegmentBytes},
+	KindArchiveRequest:    {"archive_request", PriorityBackground, maxControlBytes},
+	KindArchiveResponse:   {"archive_response", PriorityBackground, MaxBlockMessageBytes},
+	KindFrontierRequest:   {"frontier_request", PriorityBlock, maxControlBytes},
+	KindFrontierResponse:  {"frontier_response", PriorityBlock, maxProofBytes},
 }
 
 // IsValid reports whether the protocol defines the kind.

@@ -34,7 +34,8 @@ var ErrDamaged = errors.New("object is missing or damaged")
 
 // Bucket stores named objects. It is safe for concurrent use.
 type Bucket interface {
-	// PutObject atomically and durably creates or replaces an object.
+	// PutObject atomically and durably creates or replaces an object. It can still read
+	// data after it has returned an error.
 	PutObject(ctx context.Context, name string, data []byte) error
 	// GetRange returns length bytes from offset on, or fewer at the object's end.
 	// For an absent object its error matches fs.ErrNotExist.
@@ -111,4 +112,9 @@ func (a *Archive) storeObject(ctx context.Context, name string, data []byte) err
 			return fmt.Errorf("write %s to the archive: %w", name, err)
 		}
 	}
+}
+
+// Probe returns nil if the store serves a small object intact. It writes that object if it is absent.
+func (a *Archive) Probe(ctx context.Context) error {
+	return a.storeObject(ctx, "probe", []byte("marrow archive\n"))
 }

@@ -36,6 +36,9 @@ func (b *Blob) Code(c *codec.Coder) {
 	b.Root.Code(c)
 }
 
+// CountParts returns the number of objects that hold the blob's content.
+func (b *Blob) CountParts() uint64 { return (b.SizeBytes + partBytes - 1) / partBytes }
+
 func formatPartName(hash types.Hash) string { return fmt.Sprintf("index/%x/%x", hash[:1], hash[:]) }
 
 func hashChunks(data []byte) (hashes []byte) {
@@ -102,9 +105,10 @@ type BlobReader struct {
 	// IsSequential makes the reader request large ranges and bypass the cache.
 	IsSequential bool
 
-	archive *Archive
-	ctx     context.Context
-	blob    Blob
+	skipsCache bool
+	archive    *Archive
+	ctx        context.Context
+	blob       Blob
 	// window holds the bytes from windowOffset on.
 	window       []byte
 	windowOffset uint64
@@ -134,11 +138,13 @@ func (r *BlobReader) ReadAt(buffer []byte, offset int64) (count int, err error) 
 }
 
 func (r *BlobReader) readPartHash(partIndex uint64) (hash types.Hash, err error) {
-	partCount := (r.blob.SizeBytes + partBytes - 1) / partBytes
+	partCount := r.blob.CountParts()
 	if partCount == 1 {
 		return r.blob.Root, nil
 	}
-	_, err = r.archive.NewBlobReader(r.ctx, Blob{partCount * hashBytes, r.blob.Root}).ReadAt(hash[:], int64(partIndex*hashBytes))
+	listReader := r.archive.NewBlobReader(r.ctx, Blob{partCount * hashBytes, r.blob.Root})
+	listReader.skipsCache = r.skipsCache
+	_, err = listReader.ReadAt(hash[:], int64(partIndex*hashBytes))
 	return hash, err
 }
 
@@ -153,6 +159,8 @@ func (r *BlobReader) readChunks(offset uint64) ([]byte, error) {
 	read, length := r.archive.readCached, chunkBytes
 	if r.IsSequential {
 		read, length = r.archive.readVerified, readaheadChunks*chunkBytes
+	} else if r.skipsCache {
+		read = r.archive.readVerified
 	}
 	chunkHashes, err := read(r.ctx, objectRange{name, 0, listBytes}, func(data []byte) bool { return sha256.Sum256(data) == partHash })
 	if err != nil {
@@ -167,7 +175,15 @@ func (r *BlobReader) readChunks(offset uint64) ([]byte, error) {
 // CheckBlob reads all of blob from the bucket, and returns the first error.
 func (a *Archive) CheckBlob(ctx context.Context, blob Blob) error {
 	reader := a.NewBlobReader(ctx, blob)
-	reader.IsSequential = true
+	reader.IsSequential, reader.skipsCache = true, true
 	_, err := io.Copy(io.Discard, io.NewSectionReader(reader, 0, int64(blob.SizeBytes)))
+	return err
+}
+
+// CheckBlobPart reads one chunk of the part at partIndex from the bucket. Any sample selects a chunk.
+func (a *Archive) CheckBlobPart(ctx context.Context, blob Blob, partIndex, sample uint64) error {
+	reader, start := a.NewBlobReader(ctx, blob), partIndex*partBytes
+	reader.skipsCache = true
+	_, err := reader.ReadAt(make([]byte, 1), int64(start+sample%min(partBytes, blob.SizeBytes-start)))
 	return err
 }

@@ -80,7 +80,7 @@ func encodeBlock(block *types.Block) []byte {
 func decodeBlock(data []byte, header *types.Header) *types.Block {
 	var prefix blockPrefix
 	var rest remainder
-	if codec.Decode(data, &prefix, &rest) != nil {
+	if codec.Decode(data, &prefix, &rest) != nil || !prefix.matchesHeader(header) {
 		return nil
 	}
 	var batches [][]byte
@@ -110,16 +110,30 @@ func (a *Archive) StoreBlock(ctx context.Context, block *types.Block) error {
 	return a.storeObject(ctx, formatBlockName(&block.Header), encoded)
 }
 
-// ReadBlock returns the block of a finalized header.
-func (a *Archive) ReadBlock(ctx context.Context, header *types.Header) (block *types.Block, err error) {
-	name := formatBlockName(header)
+func (a *Archive) readObjectSize(ctx context.Context, name string) (int, error) {
 	size, err := a.readVerified(ctx, objectRange{name, 0, sizeFieldBytes}, func(data []byte) bool {
 		return len(data) == sizeFieldBytes && binary.BigEndian.Uint32(data)-1 < maxBlockObjectBytes
 	})
 	if err != nil {
+		return 0, err
+	}
+	return int(binary.BigEndian.Uint32(size)), nil
+}
+
+// CheckBlockExists reads only the first bytes of the block of header.
+func (a *Archive) CheckBlockExists(ctx context.Context, header *types.Header) error {
+	_, err := a.readObjectSize(ctx, formatBlockName(header))
+	return err
+}
+
+// ReadBlock returns the block of a finalized header.
+func (a *Archive) ReadBlock(ctx context.Context, header *types.Header) (block *types.Block, err error) {
+	name := formatBlockName(header)
+	sizeBytes, err := a.readObjectSize(ctx, name)
+	if err != nil {
 		return nil, err
 	}
-	_, err = a.readVerified(ctx, objectRange{name, 0, int(binary.BigEndian.Uint32(size))}, func(data []byte) bool {
+	_, err = a.readVerified(ctx, objectRange{name, 0, sizeBytes}, func(data []byte) bool {
 		block = decodeBlock(data, header)
 		return block != nil
 	})

@@ -14,14 +14,56 @@ import (
 	"marlowe.example/marrow/internal/storage/recordlog"
 )
 
+// maxDirectoryCalls bounds the threads that a hung file system can block.
+const maxDirectoryCalls = 32
+
 type directoryBucket struct {
 	fs   vfs.FS
 	root string
+	// calls has one element per running call of the file system.
+	calls chan struct{}
 }
 
 // NewDirectoryBucket returns a bucket with one file per object. It never creates
 // root, so that it writes nothing while root's file system is not mounted.
-func NewDirectoryBucket(fs vfs.FS, root string) Bucket { return directoryBucket{fs, root} }
+func NewDirectoryBucket(fs vfs.FS, root string) Bucket {
+	return directoryBucket{fs, root, make(chan struct{}, maxDirectoryCalls)}
+}
+
+// runCall returns the result of call, or an error when ctx ends. A system call cannot be
+// canceled, so call then continues and keeps its element of b.calls.
+func (b directoryBucket) runCall(ctx context.Context, call func() ([]byte, error)) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	var data []byte
+	var err error
+	done := make(chan struct{})
+	select {
+	case b.calls <- struct{}{}:
+		go func() {
+			data, err = call()
+			<-b.calls
+			close(done)
+		}()
+	case <-ctx.Done():
+	}
+	select {
+	case <-done:
+		return data, err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("archive directory %s does not respond: %w", b.root, ctx.Err())
+	}
+}
+
+func (b directoryBucket) PutObject(ctx context.Context, name string, data []byte) error {
+	_, err := b.runCall(ctx, func() ([]byte, error) { return nil, b.writeFile(name, data) })
+	return err
+}
+
+func (b directoryBucket) GetRange(ctx context.Context, name string, offset, length int) ([]byte, error) {
+	return b.runCall(ctx, func() ([]byte, error) { return b.readFile(name, offset, length) })
+}
 
 func (b directoryBucket) checkRoot() error {
 	if _, err := b.fs.Stat(b.root); err != nil {
@@ -31,9 +73,9 @@ func (b directoryBucket) checkRoot() error {
 	return nil
 }
 
-func (b directoryBucket) PutObject(ctx context.Context, name string, data []byte) error {
+func (b directoryBucket) writeFile(name string, data []byte) error {
 	path := b.fs.PathJoin(b.root, name)
-	if err := errors.Join(ctx.Err(), b.checkRoot()); err != nil {
+	if err := b.checkRoot(); err != nil {
 		return err
 	}
 	if err := recordlog.MakeDirectory(b.fs, b.fs.PathDir(path)); err != nil {
@@ -55,10 +97,7 @@ func (b directoryBucket) PutObject(ctx context.Context, name string, data []byte
 	return recordlog.SyncDirectory(b.fs, b.fs.PathDir(path))
 }
 
-func (b directoryBucket) GetRange(ctx context.Context, name string, offset, length int) ([]byte, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
+func (b directoryBucket) readFile(name string, offset, length int) ([]byte, error) {
 	file, err := b.fs.Open(b.fs.PathJoin(b.root, name))
 	if err != nil {
 		return nil, cmp.Or(b.checkRoot(), err)

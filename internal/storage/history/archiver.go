@@ -12,7 +12,10 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-var errBlockMissing = errors.New("neither the disk nor the archive has the block")
+// randomProbesPerStep is the number of heights inside the archive's gaps that one step tries.
+const randomProbesPerStep = 16
+
+var errBlockMissing = errors.New("it is not in the archive, on the disk or at the peers that were asked")
 
 // archiver is the state of a task that archives groups of blocks.
 type archiver struct {
@@ -20,37 +23,119 @@ type archiver struct {
 	// copied are the heights that this attempt to archive a group has verified in the
 	// archive. A retry continues after them, so a store that often fails still fills.
 	copied interval.Set
-	// missingHeights are tried first, so that a retry does not read a whole group in vain.
+	// copiedExpiryHeight is the finalized height after which pruning verifies them again.
+	copiedExpiryHeight uint64
+	// missingHeights have stopped the indexing of their groups. They are tried first, so
+	// that a retry does not read a whole group in vain.
 	missingHeights interval.Set
 }
 
-// archiveMissingGroup archives a group at an end of a gap, the newest if possible. With
-// a retention those are pruned groups, which it indexes from the archive's blocks.
-func (a *archiver) archiveMissingGroup() (hasProgress bool, err error) {
-	groupSize, lastHeight := a.source.GroupSize(), a.source.PrunedHeight()
-	if a.options.Retention == 0 {
-		lastHeight = alignHeights(a.PeekCoverage().Height+1, groupSize).First - 1
+// selectArchiveHeights returns the heights that the archive must have now.
+func (x *Index) selectArchiveHeights() interval.Range {
+	if x.options.Retention > 0 {
+		return interval.New(1, x.source.PrunedHeight())
 	}
+	return interval.New(1, alignHeights(x.PeekCoverage().Height+1, x.source.GroupSize()).First-1)
+}
+
+// listUnarchived returns those of heights for which isArchived is false. It requires mutex.
+func (x *Index) listUnarchived(heights interval.Range) interval.Set {
+	return x.archived.ListGaps(heights).Add(x.manifest.memberIDHeights.ListGaps(heights)...)
+}
+
+// completeArchive archives one block that the archive lacks for any reason. It tries the ends
+// of the gaps, newest first, and then random heights, so that no lost block hides others.
+func (a *archiver) completeArchive() (hasProgress bool, err error) {
+	heights := a.selectArchiveHeights()
 	a.archivingMutex.Lock()
 	a.followMember()
 	a.archivingMutex.Unlock()
 	a.mutex.RLock()
-	heights := interval.New(1, lastHeight)
-	gaps := a.archived.ListGaps(heights).Add(a.manifest.memberIDHeights.ListGaps(heights)...)
+	unarchived := a.listUnarchived(heights)
 	a.mutex.RUnlock()
-	for _, gap := range slices.Backward(gaps) {
-		for _, group := range slices.Compact([]interval.Range{alignHeights(gap.Last, groupSize), alignHeights(gap.First, groupSize)}) {
-			groupErr := a.archiveGroup(group)
-			if !errors.Is(groupErr, errBlockMissing) {
-				return true, groupErr
-			}
-			// A header that backfill has yet to fetch is no failure.
-			if !isAbsent(groupErr) {
-				err = cmp.Or(err, groupErr)
-			}
+	gaps := unarchived
+	for _, copied := range a.copied {
+		gaps = gaps.Remove(copied)
+	}
+	for _, height := range a.selectProbeHeights(gaps.Add(a.damaged.list()...)) {
+		heightErr := a.archiveHeight(height, unarchived.Contains(height))
+		if !errors.Is(heightErr, errBlockMissing) {
+			return true, heightErr
+		}
+		// A header that backfill has yet to fetch is no failure.
+		if !isAbsent(heightErr) {
+			err = cmp.Or(err, heightErr)
 		}
 	}
 	return false, err
+}
+
+func (x *Index) selectProbeHeights(gaps interval.Set) (heights []uint64) {
+	var interior interval.Set
+	for _, gap := range slices.Backward(gaps) {
+		heights, interior = append(heights, gap.Last, gap.First), interior.Add(interval.New(gap.First+1, gap.Last-1))
+	}
+	for probeCount := 0; probeCount < randomProbesPerStep && len(interior) > 0; probeCount++ {
+		gap := interior[x.drawRandom()%uint64(len(interior))]
+		height := gap.First + x.drawRandom()%gap.Count()
+		heights, interior = append(heights, height), interior.Remove(interval.New(height, height))
+	}
+	return slices.Compact(heights)
+}
+
+// archiveHeight archives one block. With needsIndex it continues with the block's group,
+// unless another block of that group is known to be missing.
+func (a *archiver) archiveHeight(height uint64, needsIndex bool) error {
+	single, group := interval.New(height, height), alignHeights(height, a.source.GroupSize())
+	a.copied = a.copied.Remove(single)
+	if _, err := a.archiveBlock(height); err != nil || !needsIndex {
+		return cmp.Or(err, a.yield())
+	}
+	if a.missingHeights = a.missingHeights.Remove(single); !slices.ContainsFunc(a.missingHeights, group.Overlaps) {
+		if err := a.archiveGroup(group); !errors.Is(err, errBlockMissing) {
+			// After a failure, height must remain in a gap, or the group is not retried.
+			a.copied = a.copied.Remove(single)
+			return err
+		}
+	}
+	if !a.missingHeights.Contains(height) {
+		a.copied = a.copied.Add(single)
+	}
+	return a.yield()
+}
+
+// archiveBlock returns the block at height once it has read it from the archive. If the
+// archive lacks it, it first writes the copy of the store, or else of a peer.
+func (x *Index) archiveBlock(height uint64) (*types.Block, error) {
+	header, err := x.source.ReadHeader(height)
+	if isAbsent(err) {
+		return nil, fmt.Errorf("block %d: %w: %w", height, errBlockMissing, err)
+	} else if err != nil {
+		return nil, err
+	}
+	block, err := x.options.Archive.ReadBlock(x.lifetime, header)
+	if errors.Is(err, archive.ErrDamaged) {
+		if block, err = x.findBlockCopy(header); err == nil {
+			err = x.options.Archive.StoreBlock(x.lifetime, block)
+		}
+	}
+	if err == nil {
+		x.damaged.remove(height)
+	}
+	return block, err
+}
+
+func (x *Index) findBlockCopy(header *types.Header) (*types.Block, error) {
+	block, err := x.source.ReadBlock(header.Height)
+	if !isAbsent(err) {
+		return block, err
+	}
+	if x.options.FetchBlock != nil {
+		if block = x.options.FetchBlock(x.lifetime, header); block != nil {
+			return block, nil
+		}
+	}
+	return nil, fmt.Errorf("block %d: %w", header.Height, errBlockMissing)
 }
 
 // followMember returns the own member, and drops the IDs that were kept for another.
@@ -112,12 +197,15 @@ func (a *archiver) copyBlocks(group interval.Range) error {
 // readCopiedBlock returns a block that is verified to be in the archive.
 func (a *archiver) readCopiedBlock(height uint64) (*types.Block, error) {
 	if a.copied.Contains(height) {
-		return a.ReadBlock(height)
+		if block, err := a.source.ReadBlock(height); err == nil {
+			return block, nil
+		}
 	}
-	block, err := a.readArchivedBlock(height)
-	if isAbsent(err) || errors.Is(err, archive.ErrDamaged) {
-		a.missingHeights = a.missingHeights.Add(interval.New(height, height))
-		return nil, fmt.Errorf("block %d: %w: %w", height, errBlockMissing, err)
+	block, err := a.archiveBlock(height)
+	if single := interval.New(height, height); err == nil {
+		a.copied, a.missingHeights = a.copied.Add(single), a.missingHeights.Remove(single)
+	} else if errors.Is(err, errBlockMissing) {
+		a.copied, a.missingHeights = a.copied.Remove(single), a.missingHeights.Add(single)
 	}
 	return block, err
 }
@@ -156,66 +244,6 @@ func (a *archiver) indexGroup(group interval.Range) error {
 	segment, err := a.writeMerged(familyArchived, indexer.segments, indexer.pace)
 	if err == nil {
 		a.editManifest(func() { a.insertRun(familyArchived, segment) })
-	}
-	return err
-}
-
-// groupIndexer indexes ascending blocks into temporary local segments, so that its
-// memory does not depend on the size of a group.
-type groupIndexer struct {
-	*Index
-	member       string
-	hasMemberIDs func(interval.Range) bool
-	pace         func() error
-	// blocks holds only member's IDs, and allIDs those of every member.
-	blocks   *memtable
-	allIDs   []table.Record
-	segments []*run
-}
-
-func (g *groupIndexer) addBlock(block *types.Block) error {
-	indexed, ids, err := g.indexStoredBlock(block, g.pace)
-	if err == nil && g.blocks != nil && !g.blocks.canInsert(indexed) {
-		err = g.flushBlocks()
-	}
-	if err != nil {
-		return err
-	}
-	height := block.Header.Height
-	if g.blocks == nil {
-		g.blocks = &memtable{heights: interval.New(height, height)}
-	}
-	g.blocks.insertBlock(indexed, &g.options.limits)
-	var memberIDs []table.Record
-	for item := range block.Items() {
-		if item.Outcome == types.OutcomeDuplicate {
-			continue
-		}
-		id, position := &ids[item.Index], Position{height, uint32(item.Index)}.pack()
-		if g.allIDs = append(g.allIDs, table.Record{Key: truncateID(id), Value: position}); string(item.Member) == g.member {
-			memberIDs = append(memberIDs, table.Record{Key: g.manifest.hasher.hashID(id), Value: position})
-		}
-	}
-	g.blocks.ids.Insert(memberIDs)
-	return nil
-}
-
-func (g *groupIndexer) flushBlocks() error {
-	if !g.hasMemberIDs(g.blocks.heights) {
-		if err := g.flushIDs(familyMemberIDs, &g.blocks.ids, g.blocks.heights); err != nil {
-			return err
-		}
-	}
-	segment, err := g.writeRun(g.blocks.heights, g.pace, func(writer *table.Writer, segment *run) error {
-		sortedIDs := writer.NewTreeWriter()
-		for _, record := range new(table.Sorter).SortStable(g.allIDs, 0) {
-			sortedIDs.Append(table.Row{Key: record.Key, Position: record.Value})
-		}
-		segment.sortedIDs = sortedIDs.Finish()
-		return g.blocks.writeSegment(writer, segment)
-	})
-	if err == nil {
-		g.segments, g.blocks, g.allIDs = append(g.segments, segment), nil, g.allIDs[:0]
 	}
 	return err
 }

@@ -41,6 +41,7 @@ func (r *blockReader) readBatch(batchIndex int) ([]byte, error) {
 	batch, err := r.index.source.ReadBatch(r.layout.header.Height, batchIndex)
 	if remote := r.index.options.Archive; err != nil && remote != nil {
 		batch, err = remote.ReadBatch(r.index.lifetime, &r.layout.header, len(r.layout.batchEnds), batchIndex)
+		r.index.checkBlockDamage(r.layout.header.Height, err)
 	}
 	if err != nil {
 		return nil, r.index.explainFailure(r.layout.header.Height, err)
@@ -144,5 +145,7 @@ func (x *Index) readArchivedBlock(height uint64) (*types.Block, error) {
 	if err != nil {
 		return nil, err
 	}
-	return x.options.Archive.ReadBlock(x.lifetime, header)
+	block, err := x.options.Archive.ReadBlock(x.lifetime, header)
+	x.checkBlockDamage(height, err)
+	return block, err
 }

@@ -12,6 +12,7 @@ package history
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -72,6 +73,9 @@ type Options struct {
 	Retention time.Duration
 	// Archive, unless nil, receives blocks before they are pruned, and then serves them.
 	Archive *archive.Archive
+	// FetchBlock, unless nil, returns the verified block of header from a peer, or nil. The
+	// index calls it for the blocks that both the archive and the store lack.
+	FetchBlock func(ctx context.Context, header *types.Header) *types.Block
 	// KeepsAllIDs keeps the IDs of archived blocks on the local disk too.
 	KeepsAllIDs bool
 	// GetMember, unless nil, returns the node's own member or "". Its IDs always stay on the local disk.

@@ -1,11 +1,16 @@
 package history
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/interval"
+	"marlowe.example/marrow/internal/storage/archive"
 	"marlowe.example/marrow/internal/storage/history/table"
 	"marlowe.example/marrow/types"
 )
@@ -15,8 +20,9 @@ import (
 // list, and a lost ID run is rebuilt from it.
 const (
 	// idsPerPage and blocksPerPage bound the result of ReadIDPage to about 512 KiB.
-	idsPerPage    = 1 << 15
-	blocksPerPage = 256
+	idsPerPage     = 1 << 15
+	blocksPerPage  = 256
+	maxCachedPages = 4
 )
 
 // idList has the digests of a block's items, or of a part of them.
@@ -128,19 +134,77 @@ func (r *IDPageRequest) Code(c *codec.Coder) {
 	c.Uint64(&r.LastHeight)
 }
 
-// ReadIDPage returns the first part of the requested IDs. Every node that has them returns the same bytes.
+// ReadIDPage returns the first part of the requested IDs, from the disk or the archive. Every
+// node that has them returns the same bytes. The result is read-only.
 func (x *Index) ReadIDPage(request IDPageRequest) ([]byte, error) {
-	var page idLists
-	for next, room := request.Start, idsPerPage; next.Height <= request.LastHeight && room > 0 && len(page) < blocksPerPage; {
-		ids, err := x.readIDList(next.Height)
+	if encoded, isCached := x.archivedPages.Get(request); isCached {
+		return encoded, nil
+	}
+	var page, buffered idLists
+	next, remainingCount, usesArchive := request.Start, idsPerPage, false
+	for next.Height <= request.LastHeight && remainingCount > 0 && len(page) < blocksPerPage {
+		if len(buffered) == 0 {
+			ids, err := x.readIDList(next.Height)
+			// A request to an archive that does not answer would delay the lookups of other peers.
+			if buffered = (idLists{ids}); err != nil && x.options.Archive != nil && x.probeFailure.get() == nil {
+				lastHeight := next.Height + min(request.LastHeight-next.Height, uint64(blocksPerPage-len(page)-1))
+				usesArchive = true
+				buffered, err = x.readArchivedIDLists(next.Height, lastHeight, int(next.Index)+remainingCount)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		ids := buffered[0][min(int(next.Index), len(buffered[0])):]
+		ids = ids[:min(remainingCount, len(ids))]
+		page, buffered = append(page, ids), buffered[1:]
+		next, remainingCount = Position{Height: next.Height + 1}, remainingCount-len(ids)
+	}
+	encoded := codec.Encode(&page)
+	if usesArchive {
+		x.archivedPages.Add(request, encoded)
+	}
+	return encoded, nil
+}
+
+// readArchivedIDLists returns the lists from firstHeight on, until lastHeight or until they
+// have idCount IDs. Those after the first list have at most one page of IDs, plus one block's.
+func (x *Index) readArchivedIDLists(firstHeight, lastHeight uint64, idCount int) (idLists, error) {
+	var headers []*types.Header
+	for height := firstHeight; height <= lastHeight && idCount > 0; height++ {
+		header, err := x.source.ReadHeader(height)
 		if err != nil {
 			return nil, err
 		}
-		ids = ids[min(int(next.Index), len(ids)):]
-		ids = ids[:min(room, len(ids))]
-		page, next, room = append(page, ids), Position{Height: next.Height + 1}, room-len(ids)
+		headers, idCount = append(headers, header), min(idCount-int(header.OutcomeCount), idsPerPage)
 	}
-	return codec.Encode(&page), nil
+	lists := make(idLists, len(headers))
+	reads, ctx := errgroup.WithContext(x.lifetime)
+	reads.SetLimit(maxArchiveSearches)
+	for index, header := range headers {
+		if header.OutcomeCount == 0 {
+			continue
+		}
+		reads.Go(func() error {
+			block, err := x.options.Archive.ReadBlock(ctx, header)
+			if x.checkBlockDamage(header.Height, err); err == nil {
+				lists[index] = listIDs(block)
+			} else if index > 0 && errors.Is(err, archive.ErrDamaged) {
+				return nil // The disk may have this block or its list.
+			}
+			return err
+		})
+	}
+	err := reads.Wait()
+	for index, header := range headers {
+		if len(lists[index]) != int(header.OutcomeCount) {
+			if index == 0 {
+				err = cmp.Or(err, fmt.Errorf("block %d does not have %d items", header.Height, header.OutcomeCount))
+			}
+			return lists[:index], err
+		}
+	}
+	return lists, err
 }
 
 // idImport has the fetched lists from firstHeight on that are not flushed yet.
@@ -153,8 +217,13 @@ type idImport struct {
 // selectImportHeights returns the lowest heights whose IDs are unknown, up to the end of their
 // group, if the store will not get their bodies. Otherwise it returns false.
 func (x *Index) selectImportHeights() (interval.Range, bool) {
+	// A working archive supplies its own heights, without a copy of their IDs on the disk.
+	firstHeight := uint64(1)
+	if x.options.Archive != nil && x.getArchiveFailure() == nil {
+		firstHeight = x.selectArchiveHeights().Last + 1
+	}
 	x.mutex.RLock()
-	gaps := x.listIDHeights().Add(x.archived...).ListGaps(interval.New(1, x.coverage.MissingIDHeight))
+	gaps := x.listIDHeights().Add(x.archived...).ListGaps(interval.New(firstHeight, x.coverage.MissingIDHeight))
 	x.mutex.RUnlock()
 	if len(gaps) == 0 {
 		return interval.Range{}, false
@@ -167,7 +236,8 @@ func (x *Index) selectImportHeights() (interval.Range, bool) {
 
 // ImportIDPage adds one page of the IDs of unavailable blocks, from the own lists or else from
 // fetchPage, which must return a trusted result of ReadIDPage. Calls must not be concurrent.
-func (x *Index) ImportIDPage(fetchPage func(IDPageRequest) ([]byte, error)) (hasProgress bool, _ error) {
+func (x *Index) ImportIDPage(fetchPage func(IDPageRequest) ([]byte, error)) (hasProgress bool, err error) {
+	defer func() { x.importFailure.set(err) }()
 	heights, isDue := x.selectImportHeights()
 	state := &x.pendingImport
 	if !isDue || state.firstHeight != heights.First || !heights.Contains(state.firstHeight+uint64(len(state.complete))) {

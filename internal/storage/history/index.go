@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/types"
@@ -35,13 +36,20 @@ type Index struct {
 	members   atomic.Pointer[memberTable]
 	// pendingImport belongs to the caller of ImportIDPage.
 	pendingImport idImport
+	importFailure lastFailure
+	// archivedPages caches the results of ReadIDPage that needed the archive, so that a
+	// peer's retry succeeds even if the archive is slower than the peer's timeout.
+	archivedPages *lru.Cache[IDPageRequest, []byte]
+	damaged       damagedBlocks
 	// unlistedBlock is the last block that a read has indexed on demand.
 	unlistedBlock atomic.Pointer[blockIndex]
 
 	// lifetime ends at Close.
-	lifetime         context.Context
-	cancel           context.CancelCauseFunc
-	tasks            []task
+	lifetime context.Context
+	cancel   context.CancelCauseFunc
+	tasks    []task
+	// probeFailure is set while the archive does not answer.
+	probeFailure     lastFailure
 	startup, workers sync.WaitGroup
 	// indexingMutex serializes the indexing of published blocks, archivingMutex the archiving
 	// of groups, listingMutex the writes of ID lists, and commitMutex those of the manifest.
@@ -78,8 +86,9 @@ func Open(fs vfs.FS, directory string, genesis *types.Genesis, source Source, st
 		coverage:  Coverage{Height: tip.Height, Slot: tip.Slot, PrunedHeight: source.PrunedHeight()},
 	}
 	x.lifetime, x.cancel = context.WithCancelCause(context.Background())
+	x.archivedPages, _ = lru.New[IDPageRequest, []byte](maxCachedPages) // Only a size below 1 fails.
 	x.tasks = x.listTasks()
-	if err := x.recoverFiles(); err != nil {
+	if err := cmp.Or(x.recoverFiles(), x.loadDamagedBlocks()); err != nil {
 		return nil, errors.Join(fmt.Errorf("open history index in %s: %w", directory, err), x.Close())
 	}
 	if options.Random != nil {

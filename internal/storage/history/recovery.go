@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -146,24 +147,33 @@ func (x *Index) setSuspect(segment *run, isSuspect bool) {
 	x.wakeTasks()
 }
 
+// listSuspectSegments requires mutex.
+func (x *Index) listSuspectSegments() []*run {
+	segments := slices.Clone(x.manifest.runs[familyArchived])
+	return slices.DeleteFunc(segments, func(segment *run) bool { return !segment.isSuspect })
+}
+
+func (x *Index) checkSuspectSegments() (hasProgress bool, err error) {
+	x.mutex.RLock()
+	suspects := x.listSuspectSegments()
+	x.mutex.RUnlock()
+	for _, segment := range suspects {
+		err = cmp.Or(err, x.checkSuspectSegment(segment))
+	}
+	return len(suspects) > 0, err
+}
+
 // checkSuspectSegment discards an archived segment if it is still damaged while the
 // archive serves intact blocks, from which it is then rebuilt.
-func (x *Index) checkSuspectSegment() (hasProgress bool, _ error) {
-	x.mutex.RLock()
-	suspects := slices.DeleteFunc(slices.Clone(x.manifest.runs[familyArchived]), func(segment *run) bool { return !segment.isSuspect })
-	x.mutex.RUnlock()
-	if len(suspects) == 0 {
-		return false, nil
-	}
-	segment := suspects[0]
+func (x *Index) checkSuspectSegment(segment *run) error {
 	damage := x.options.Archive.CheckBlob(x.lifetime, segment.blob)
 	if !errors.Is(damage, archive.ErrDamaged) {
 		x.setSuspect(segment, damage != nil)
-		return true, damage
+		return damage
 	}
-	if _, err := x.readArchivedBlock(segment.heights.Last); err != nil {
-		return false, err
+	if _, err := x.readArchivedBlock(segment.heights.First + x.drawRandom()%segment.heights.Count()); err != nil {
+		return err
 	}
 	x.discardRun(segment, damage)
-	return true, nil
+	return nil
 }

@@ -71,7 +71,8 @@ func (a *archiver) pruneNextGroup() (hasProgress bool, _ error) {
 
 // secureGroup indexes and archives the stored blocks of group, and reports whether it
 // is done. With awaitsBackfill it also waits for the blocks that the store lacks.
-// Otherwise it does without them, since no peer may have them any more.
+// Otherwise it does without them, since no peer may have them any more, and
+// completeArchive keeps asking for them.
 func (a *archiver) secureGroup(group interval.Range, awaitsBackfill bool) (isSecured bool, _ error) {
 	if !a.hasFlushedIDs(group, awaitsBackfill) {
 		return false, nil
@@ -80,14 +81,26 @@ func (a *archiver) secureGroup(group interval.Range, awaitsBackfill bool) (isSec
 		err := a.saveIDLists(group)
 		return err == nil, err
 	}
+	// A store that needs longer than this for a group cannot follow the chain anyway.
+	if height := a.PeekCoverage().Height; height > a.copiedExpiryHeight || len(a.copied) == 0 {
+		a.copied, a.copiedExpiryHeight = nil, height+a.source.GroupSize()
+	}
 	err := a.archiveGroup(group)
 	if errors.Is(err, errBlockMissing) {
-		if awaitsBackfill {
+		if awaitsBackfill || (isAbsent(err) && a.isBackfillShort()) {
 			return false, nil
 		}
+		a.copied, a.missingHeights = nil, nil
 		err = a.saveIDLists(group)
 	}
 	return err == nil, err
+}
+
+// isBackfillShort reports whether backfill has at most one group left. Pruning does not wait
+// for a longer one, which would fill the disk with bodies that are older than the retention.
+func (x *Index) isBackfillShort() bool {
+	missing, _ := x.source.ListMissing()
+	return interval.Set(missing).Count() <= x.source.GroupSize()
 }
 
 // hasFlushedIDs reports whether the ID runs cover group, or at least its stored blocks

@@ -1,8 +1,10 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,21 +25,38 @@ type task struct {
 	failureMessage string
 	runStep        func() (hasProgress bool, err error)
 	signal         chan struct{}
+	// archiveFailure is nil for a task that does not use the archive.
+	archiveFailure *lastFailure
 }
 
+// lastFailure holds the result of the last attempt. It is safe for concurrent use.
+type lastFailure struct{ result atomic.Pointer[error] }
+
+func (f *lastFailure) set(err error) { f.result.Store(&err) }
+
+func (f *lastFailure) get() error { return *cmp.Or(f.result.Load(), new(error)) }
+
 func (x *Index) listTasks() (tasks []task) {
-	addTask := func(failureMessage string, runStep func() (bool, error)) {
-		tasks = append(tasks, task{failureMessage, runStep, make(chan struct{}, 1)})
+	addTask := func(failureMessage string, usesArchive bool, runStep func() (bool, error)) {
+		added := task{failureMessage: failureMessage, runStep: runStep, signal: make(chan struct{}, 1)}
+		if usesArchive {
+			added.archiveFailure = new(lastFailure)
+		}
+		tasks = append(tasks, added)
 	}
-	addTask("cannot write the history index", x.advanceIndex)
-	addTask("cannot merge history index files", x.newMerger(familyIDs, familySegments, familyMemberIDs, familyIDLists))
+	hasArchive := x.options.Archive != nil
+	addTask("cannot write the history index", false, x.advanceIndex)
+	mergeFiles := x.newMerger(familyIDs, familySegments, familyMemberIDs, familyIDLists)
+	addTask("cannot merge history index files", false, mergeFiles)
 	if x.options.Retention > 0 {
-		addTask("cannot archive or prune old blocks, so they stay on the disk", (&archiver{Index: x}).pruneNextGroup)
+		pruneNextGroup := (&archiver{Index: x}).pruneNextGroup
+		addTask("cannot archive or prune old blocks, so they stay on the disk", hasArchive, pruneNextGroup)
 	}
-	if x.options.Archive != nil {
-		addTask("cannot complete the archive", (&archiver{Index: x}).archiveMissingGroup)
-		addTask("cannot merge the archive's index", x.newMerger(familyArchived))
-		addTask("cannot check the archive's index", x.checkSuspectSegment)
+	if hasArchive {
+		addTask("cannot scrub the archive", true, newScrubber(x).runStep)
+		addTask("cannot complete the archive", true, (&archiver{Index: x}).completeArchive)
+		addTask("cannot merge the archive's index", true, x.newMerger(familyArchived))
+		addTask("cannot check the archive's index", true, x.checkSuspectSegments)
 	}
 	return tasks
 }
@@ -77,6 +96,9 @@ func (x *Index) runTask(background task) {
 func (x *Index) runLoggedStep(background task) (hasProgress bool, err error) {
 	if hasProgress, err = background.runStep(); err != nil && x.lifetime.Err() == nil {
 		x.options.Logger.Error(background.failureMessage, "error", err)
+	}
+	if background.archiveFailure != nil {
+		background.archiveFailure.set(err)
 	}
 	return hasProgress && err == nil, err
 }

@@ -57,8 +57,23 @@ func (p *process) buildIndexOptions() historyindex.Options {
 	}
 	if options.Retention = h.storage.Retention; h.storage.HasArchive {
 		options.Archive = archive.New(archive.NewDirectoryBucket(c.archiveFS, "/"), c.GenesisHash)
+		options.FetchBlock = p.fetchArchivedBlock
 	}
 	return options
+}
+
+// fetchArchivedBlock is history.Options.FetchBlock. It blocks, so connected hosts answer with no delay.
+func (p *process) fetchArchivedBlock(_ context.Context, header *types.Header) *types.Block {
+	for _, other := range p.cluster.listHosts((*Host).isResponsive) {
+		if p.isStopped || other == p.host || !other.isCorrect() || !p.host.isConnectedTo(other) {
+			continue
+		}
+		if block, err := other.process.index.ReadBlock(header.Height); err == nil && block.Header == *header {
+			p.cluster.Counters["archive_repair"]++
+			return block
+		}
+	}
+	return nil
 }
 
 // openIngress starts the node's own history index and ingress on the replica.
@@ -200,10 +215,31 @@ func (h *Host) lacksAvailableIDs() bool {
 	set, sourceStake := c.Registry().Set, uint64(0)
 	for _, validator := range set.Validators() {
 		if slices.ContainsFunc(c.listHosts((*Host).IsRunning), func(other *Host) bool {
-			return other.Node == validator.Index && other.isCorrect() && !other.hasUsedArchive() && knowsAllIDs(other)
+			return other.Node == validator.Index && other.isCorrect() && other.canServeIDs() && knowsAllIDs(other)
 		}) {
 			sourceStake += validator.Stake
 		}
 	}
 	return 3*sourceStake >= set.TotalStake()
+}
+
+// canServeIDs is false for a disk that has pruned blocks into an archive that its host lacks.
+func (h *Host) canServeIDs() bool { return h.storage.HasArchive || !h.hasUsedArchive() }
+
+// lacksArchivableBlock reports whether the archive lacks a block that the host has pruned, and
+// that a correct peer can still read.
+func (h *Host) lacksArchivableBlock() bool {
+	if !h.storage.HasArchive || h.process.index.GetStatus().IsComplete {
+		return false
+	}
+	for height := h.Replica().Store.PrunedHeight(); height > 0; height-- {
+		canRead := func(other *Host) bool {
+			_, err := other.process.index.ReadBlock(height)
+			return err == nil && other.isCorrect() && !other.hasLeft()
+		}
+		if !canRead(h) && slices.ContainsFunc(h.cluster.listHosts((*Host).IsRunning), canRead) {
+			return true
+		}
+	}
+	return false
 }

@@ -60,7 +60,7 @@ func TestCopiedIDsOutlastEveryDiskAndAFalsePeer(t *testing.T) {
 	s.WaitWithin(8*Slot, "a new ID settles", func() bool { return !s.hasPendingRequest() })
 }
 
-func TestArchiveEndsTheRefusalsOfNodesThatCouldNotCopyItsIDs(t *testing.T) {
+func TestNodesWithoutAnArchiveCopyTheIDsFromArchivingPeers(t *testing.T) {
 	t.Parallel()
 	s := NewScript(t, Config{SelectStorage: func(int) Storage { return Storage{Retention: 4 * Slot, HasArchive: true} }})
 	s.SubmitTransfer()
@@ -68,6 +68,32 @@ func TestArchiveEndsTheRefusalsOfNodesThatCouldNotCopyItsIDs(t *testing.T) {
 	for _, h := range s.Hosts {
 		h.Restore(Backup{})
 		h.storage.HasArchive = false
+		h.Start()
+		s.WaitForRole(peers.RoleActive, h)
+		s.WaitWithin(20*Slot, "copy of all IDs", func() bool { return h.process.index.Coverage().MissingIDHeight == 0 })
+	}
+	for _, h := range s.Hosts {
+		if !h.submitRequest(parseRequest(s.decidedRequests[0].sign(s.Registry().Slot))) {
+			t.Errorf("%v does not know an archived ID", h)
+		}
+	}
+	s.SubmitTransfer()
+	s.WaitWithin(8*Slot, "a new ID settles", func() bool { return !s.hasPendingRequest() })
+}
+
+func TestArchiveEndsTheRefusalsOfNodesThatCouldNotCopyItsIDs(t *testing.T) {
+	t.Parallel()
+	s := NewScript(t, Config{SelectStorage: func(int) Storage { return Storage{Retention: 4 * Slot, HasArchive: true} }})
+	s.SubmitTransfer()
+	s.RunFor(80 * Slot)
+	for _, h := range s.Hosts {
+		h.Kill()
+		h.storage.HasArchive = false
+		h.Start()
+	}
+	for _, h := range s.Hosts {
+		s.WaitForRole(peers.RoleActive, s.Hosts...)
+		h.Restore(Backup{})
 		h.Start()
 		s.WaitForRole(peers.RoleActive, h)
 		s.RunFor(8 * Slot)

@@ -1,0 +1,83 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+
+	"marlowe.example/marrow/internal/base/interval"
+)
+
+// Status tells what the node's history lacks, and why.
+type Status struct {
+	// IsComplete tells that every retained block is indexed, that the disk or the archive has
+	// every ID, and that the archive is not known to lack a block that it must have.
+	IsComplete bool
+	// MissingIDBlockCount counts the blocks whose IDs neither the disk nor the archive's index
+	// has. MissingIDCause is nil if there are none.
+	MissingIDBlockCount uint64
+	MissingIDCause      error
+	// Archive is nil if the node has none.
+	Archive *ArchiveStatus
+}
+
+// ArchiveStatus describes the node's archive.
+type ArchiveStatus struct {
+	// BlockCount counts the blocks that are archived and indexed. MissingBlockCount counts
+	// those that are due and are not, or whose object or index was found damaged.
+	BlockCount, MissingBlockCount uint64
+	// Failure is nil unless the last attempt of a background task has failed.
+	Failure error
+}
+
+// GetStatus does no I/O, and does not wait for published blocks to be indexed.
+func (x *Index) GetStatus() Status {
+	x.mutex.RLock()
+	coverage := x.coverage
+	missingIDs := x.listIDHeights().Add(x.archived...).ListGaps(interval.New(1, coverage.MissingIDHeight))
+	x.mutex.RUnlock()
+	status := Status{IsComplete: coverage.IsComplete() && len(missingIDs) == 0, MissingIDBlockCount: missingIDs.Count()}
+	if len(missingIDs) > 0 {
+		status.MissingIDCause = x.explainMissingIDs(missingIDs[0].First)
+	}
+	if x.options.Archive != nil {
+		var hasGap bool
+		status.Archive, hasGap = x.getArchiveStatus()
+		status.IsComplete = status.IsComplete && !hasGap
+	}
+	return status
+}
+
+// getArchiveStatus does not count a block that still waits on the disk for its first upload as a gap.
+func (x *Index) getArchiveStatus() (_ *ArchiveStatus, hasGap bool) {
+	lastHeight := max(x.selectArchiveHeights().Last, x.source.ComputePrunableHeight(x.options.Retention))
+	damaged, pruned := x.damaged.list(), interval.New(1, x.source.PrunedHeight())
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	for _, segment := range x.listSuspectSegments() {
+		damaged = damaged.Add(segment.heights)
+	}
+	missing := damaged.Add(x.listUnarchived(interval.New(1, lastHeight))...)
+	status := &ArchiveStatus{MissingBlockCount: missing.Count(), Failure: x.getArchiveFailure()}
+	status.BlockCount = missing.Add(x.archived...).Count() - status.MissingBlockCount
+	return status, len(damaged) > 0 || !x.archived.Covers(pruned)
+}
+
+func (x *Index) getArchiveFailure() (failure error) {
+	for _, background := range x.tasks {
+		if background.archiveFailure != nil {
+			failure = cmp.Or(failure, background.archiveFailure.get())
+		}
+	}
+	return failure
+}
+
+func (x *Index) explainMissingIDs(height uint64) error {
+	switch {
+	case x.options.Archive != nil && x.selectArchiveHeights().Contains(height):
+		return cmp.Or(x.getArchiveFailure(), errors.New("the node is reading them from its archive"))
+	case height <= x.source.PrunedHeight():
+		return cmp.Or(x.importFailure.get(), errors.New("the node is copying them from its peers"))
+	default:
+		return cmp.Or(x.importFailure.get(), errors.New("the node is fetching and indexing their blocks"))
+	}
+}
