@@ -23,6 +23,7 @@ import (
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/mempool"
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/schedule"
 	"marlowe.example/marrow/internal/replica/signer"
 	"marlowe.example/marrow/internal/replica/slashing/enforcer"
@@ -76,6 +77,7 @@ type Replica struct {
 	Trust     *trust.Keeper
 	Prover    *prover.Prover
 	Peers     *peers.Table
+	Resolver  *resolver.Resolver
 	Chain     *chain.Chain
 	Pool      *mempool.Pool
 	Pipeline  *pipeline.Pipeline
@@ -124,6 +126,7 @@ func (r *Replica) openChain() (err error) {
 		return err
 	}
 	r.Peers = peers.NewTable(r.Context, r.config.InstanceID)
+	r.Resolver = resolver.New(r.Context, r.Peers, func() bool { return r.Pool.Quota.IsSaturated() })
 	broadcaster := broadcast.New(r.Context, r.Peers, r.config.TransportKey)
 	batches := batchpool.New(r.Context, broadcaster, r.Chain.Registry())
 	r.Pipeline = pipeline.New(r.Context, r.Peers, r.Chain, broadcaster, batches)

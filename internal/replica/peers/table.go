@@ -53,6 +53,7 @@ type instance struct {
 	lastSkippedView types.View
 	timing
 	challenge *challenge
+	delivery  Delivery
 }
 
 // Table is the set of connected instances.

@@ -1,0 +1,161 @@
+package resolver
+
+import (
+	"errors"
+	"time"
+
+	"marlowe.example/marrow/internal/replica/loop"
+)
+
+// attempt is one request of a task.
+type attempt struct {
+	source
+	// class and origin were the task's when it sent the request.
+	class  Class
+	origin *originQueue
+	// requestCount counts the task's requests to this node. The next is not sent before repeatAt.
+	requestCount int
+	repeatAt     time.Duration
+	// expectedAt is when the response arrives if neither a link nor the server delays it.
+	expectedAt time.Duration
+	// isAwaited is set while the request occupies the window.
+	isAwaited, isOverdue bool
+	body                 []byte
+}
+
+// sendRequest asks the best source, or waits for one.
+func (t *Task) sendRequest() {
+	r, selected := t.resolver, t.selectSource()
+	if selected == nil {
+		if t.onFailure != nil && t.pendingCount == 0 {
+			t.failTask()
+		} else {
+			t.waitForSource()
+		}
+		return
+	}
+	if t.pendingCount > 0 {
+		r.chargeRetry(t.class, t.sizeBytes)
+	} else if t.attemptCount > 0 {
+		r.chargeRetry(t.class, r.tuning.MinChargedBytes) // No other copy is on its way.
+	}
+	a := t.addAttempt(*selected)
+	now, roundTrip := r.ctx.Elapsed(), r.peers.EstimatePropagation(a.peer)
+	transferTime := roundTrip + roundTrip*time.Duration(a.delivery.PendingBytes)/time.Duration(r.tuning.BytesPerRoundTrip)
+	hedgeDelay := r.tuning.HedgeDelay
+	if t.class == Background {
+		hedgeDelay = r.tuning.BackgroundHedgeDelay
+	}
+	hedgeDelay = r.computeBackoff(hedgeDelay+transferTime*3/2+2*r.window.queueing, (t.pendingCount+1)/2)
+	a.expectedAt, a.repeatAt = now+transferTime, now+max(hedgeDelay, r.tuning.MaxBackoff)
+	r.ctx.After(hedgeDelay, func() { t.handleOverdue(a) })
+	loop.Call(r.ctx, a.peer, t.kind, t.message, r.tuning.ResponseTimeout, func(response *Envelope, err error) {
+		t.handleResponse(a, response, err)
+	})
+}
+
+func (t *Task) addAttempt(selected source) *attempt {
+	a := &attempt{source: selected, class: t.class, origin: t.origin, requestCount: 1, isAwaited: true}
+	if last := t.attempts[a.peer.Node]; last != nil {
+		a.requestCount += last.requestCount
+	}
+	t.attempts[a.peer.Node], t.awaited = a, a
+	t.attemptCount++
+	t.pendingCount++
+	a.delivery.PendingBytes += t.sizeBytes
+	a.origin.awaitedBytes += t.sizeBytes
+	t.resolver.classes[a.class].awaitedBytes += t.sizeBytes
+	return a
+}
+
+// releaseWindow frees the part of the window that a occupies. Cancel does not, because the
+// response uses the link all the same.
+func (t *Task) releaseWindow(a *attempt) {
+	if !a.isAwaited {
+		return
+	}
+	if a.isAwaited = false; t.awaited == a {
+		t.awaited = nil
+	}
+	a.origin.awaitedBytes -= t.sizeBytes
+	t.resolver.classes[a.class].awaitedBytes -= t.sizeBytes
+	t.resolver.dispatcher.RunSoon()
+}
+
+// handleOverdue asks another source, and leaves the request open.
+func (t *Task) handleOverdue(a *attempt) {
+	if r := t.resolver; a.isAwaited {
+		a.isOverdue = true
+		a.delivery.FailureCount++
+		a.delivery.AvoidedUntil = r.ctx.Elapsed() + r.tuning.StalledPeerPenalty
+		r.window.addBytes(-t.sizeBytes / 2)
+		t.releaseWindow(a)
+		t.continueTask()
+	}
+}
+
+func (t *Task) continueTask() {
+	if t.awaited == nil {
+		t.enqueueTask()
+	}
+}
+
+func (t *Task) handleResponse(a *attempt, response *Envelope, err error) {
+	r, awaitedBytes := t.resolver, t.resolver.countAwaitedBytes()
+	t.pendingCount--
+	a.delivery.PendingBytes -= t.sizeBytes
+	t.releaseWindow(a)
+	switch {
+	case errors.Is(err, loop.ErrTimeout):
+	case err != nil:
+		r.recordVerdict(a, err)
+	case response.IsRefused:
+		r.recordVerdict(a, ErrUnusable)
+	default:
+		serverWait := time.Duration(response.WaitMicroseconds) * time.Microsecond
+		r.window.recordResponse(t.sizeBytes, awaitedBytes, r.ctx.Elapsed()-a.expectedAt-serverWait)
+		if t.hasEnded {
+			return
+		}
+		t.dequeueTask()
+		if a.body, t.responses = response.Body, append(t.responses, a); len(t.responses) == 1 {
+			t.validateResponse()
+		}
+	}
+	t.continueTask()
+}
+
+// validateResponse passes the first waiting response to the caller.
+func (t *Task) validateResponse() {
+	r, a := t.resolver, t.responses[0]
+	body := a.body
+	a.body = nil
+	t.validate(a.peer, body, func(err error) {
+		r.recordVerdict(a, err)
+		if err == nil {
+			r.chargeRetry(t.class, -t.sizeBytes/r.tuning.RetryDivisor)
+			t.Cancel()
+		}
+		if t.hasEnded {
+			return
+		}
+		if t.responses = t.responses[1:]; len(t.responses) > 0 {
+			t.validateResponse()
+		}
+		t.continueTask()
+	})
+}
+
+// recordVerdict updates the record of the source of a, whose response had the error err.
+func (r *Resolver) recordVerdict(a *attempt, err error) {
+	switch now := r.ctx.Elapsed(); {
+	case errors.Is(err, ErrUnusable):
+		a.delivery.FailureCount++
+		a.delivery.AvoidedUntil = now + r.computeBackoff(r.tuning.HedgeDelay, a.delivery.FailureCount)
+		a.repeatAt = now + r.computeBackoff(r.tuning.HedgeDelay, a.requestCount)
+	case err != nil:
+		r.ctx.BlockNode(a.peer.Node, err)
+	case !a.isOverdue:
+		a.delivery.FailureCount, a.delivery.AvoidedUntil = 0, 0
+	}
+}

@@ -1,0 +1,123 @@
+package resolver
+
+import (
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/base/ratelimit"
+	"marlowe.example/marrow/types"
+)
+
+// originQueue has the tasks of one origin in one class.
+type originQueue struct {
+	node types.NodeID
+	// taskCount includes the tasks that are not queued.
+	taskCount    int
+	awaitedBytes int
+	// retries precede firstAttempts while the class's retry budget lasts.
+	retries, firstAttempts []*Task
+}
+
+// classQueue serves its origins in round-robin order.
+type classQueue struct {
+	// origins have running tasks. The least recently served is first.
+	origins      []*originQueue
+	awaitedBytes int
+	retryBudget  ratelimit.Budget
+}
+
+func (q *classQueue) ensureOrigin(node types.NodeID) *originQueue {
+	index := slices.IndexFunc(q.origins, func(origin *originQueue) bool { return origin.node == node })
+	if index < 0 {
+		index, q.origins = len(q.origins), append(q.origins, &originQueue{node: node})
+	}
+	return q.origins[index]
+}
+
+func (t *Task) getQueue() *[]*Task {
+	if t.attemptCount > 0 {
+		return &t.origin.retries
+	}
+	return &t.origin.firstAttempts
+}
+
+// enqueueTask makes the task's next request due, unless a response is being validated.
+func (t *Task) enqueueTask() {
+	if t.timerID++; t.hasEnded || t.isQueued || len(t.responses) > 0 {
+		return
+	}
+	queue := t.getQueue()
+	t.isQueued, *queue = true, append(*queue, t)
+	t.resolver.dispatcher.RunSoon()
+}
+
+func (t *Task) dequeueTask() {
+	if queue := t.getQueue(); t.isQueued {
+		index := slices.Index(*queue, t)
+		t.isQueued, *queue = false, slices.Delete(*queue, index, index+1)
+	}
+}
+
+func (t *Task) leaveOrigin() {
+	t.dequeueTask()
+	if t.origin.taskCount--; t.origin.taskCount == 0 {
+		queue := &t.resolver.classes[t.class]
+		queue.origins = slices.DeleteFunc(queue.origins, func(origin *originQueue) bool { return origin == t.origin })
+	}
+}
+
+// dispatchTasks sends every request that the window and the retry budgets allow.
+func (r *Resolver) dispatchTasks() {
+	for class := range classCount {
+		for task := r.selectTask(class); task != nil; task = r.selectTask(class) {
+			task.dequeueTask()
+			task.sendRequest()
+		}
+	}
+}
+
+// selectTask returns the next task of class that may send, or nil, and moves its origin to the end.
+func (r *Resolver) selectTask(class Class) *Task {
+	queue, now := &r.classes[class], r.ctx.Elapsed()
+	retryDelay := queue.retryBudget.GetDelay(now, r.ctx.Slot)
+	for index, origin := range queue.origins {
+		tasks := origin.firstAttempts
+		if len(origin.retries) > 0 && retryDelay == 0 {
+			tasks = origin.retries
+		} else if len(origin.retries) > 0 {
+			r.dispatcher.RunBy(now + retryDelay)
+		}
+		if len(tasks) > 0 && r.hasCapacity(tasks[0]) {
+			queue.origins = append(slices.Delete(queue.origins, index, index+1), origin)
+			return tasks[0]
+		}
+	}
+	return nil
+}
+
+// hasCapacity reports whether the window admits a request of t. Less urgent classes do not count.
+// An origin within its equal share may exceed the window, so another's stalled sources do not delay it.
+func (r *Resolver) hasCapacity(t *Task) bool {
+	queue, availableBytes := &r.classes[t.class], r.window.getBytes()
+	for class := range t.class {
+		availableBytes -= r.classes[class].awaitedBytes
+	}
+	if t.class == Background {
+		availableBytes = max(availableBytes, r.window.getBytes()/r.tuning.BackgroundDivisor)
+	}
+	isWithinShare := (t.origin.awaitedBytes+t.sizeBytes)*len(queue.origins) <= availableBytes
+	return queue.awaitedBytes < availableBytes || (isWithinShare && queue.awaitedBytes < 2*availableBytes)
+}
+
+func (r *Resolver) countAwaitedBytes() (awaitedBytes int) {
+	for class := range classCount {
+		awaitedBytes += r.classes[class].awaitedBytes
+	}
+	return awaitedBytes
+}
+
+// chargeRetry takes sizeBytes from the retry budget of class, or refunds a negative amount.
+func (r *Resolver) chargeRetry(class Class, sizeBytes int) {
+	cost := float64(r.ctx.Slot) * float64(sizeBytes) / float64(r.tuning.RetryBytesPerSlot)
+	r.classes[class].retryBudget.Charge(r.ctx.Elapsed(), time.Duration(cost))
+}

@@ -1,0 +1,89 @@
+package resolver
+
+import (
+	"math"
+	"time"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/fairqueue"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+// Service answers the requests of one kind, which are of type T.
+type Service[T any] struct {
+	Kind wire.Kind
+	// Class selects the budget that paces the responses. All services of a class share it.
+	Class Class
+	// MaxQueuedPerNode bounds the requests of one node that wait. The others are refused.
+	MaxQueuedPerNode int
+	// Handle gets one request at a time, from the nodes in round-robin order. It calls respond
+	// once, at once or from a later event, with nil if the node lacks the data.
+	Handle func(peer wire.Peer, request *T, respond func(codec.Value))
+}
+
+type queuedRequest[T any] struct {
+	peer       wire.Peer
+	request    *T
+	receivedAt time.Duration
+	respond    func(codec.Value)
+}
+
+type server[T any] struct {
+	Service[T]
+	resolver *Resolver
+	queue    fairqueue.Queue[types.NodeID, queuedRequest[T]]
+	trigger  *loop.Trigger
+	isBusy   bool
+	// lastWait is for how long the last request was queued.
+	lastWait time.Duration
+}
+
+// Serve registers service.
+func Serve[T any, P codec.Pointer[T]](r *Resolver, service Service[T]) {
+	s := &server[T]{Service: service, resolver: r}
+	s.trigger = loop.NewTrigger(r.ctx, s.serveRequests)
+	loop.Serve[T, P](r.ctx, service.Kind, s.enqueueRequest)
+}
+
+// enqueueRequest refuses at once what would wait long, so that the peer asks another node. Every
+// node can queue one request, so others cannot exclude it.
+func (s *server[T]) enqueueRequest(peer wire.Peer, request *T, respond func(codec.Value)) {
+	ctx, queuedCount := s.resolver.ctx, s.queue.CountValues(peer.Node)
+	isBacklogged := max(s.lastWait, s.resolver.uplink.getDelay(s.Class)) > s.resolver.tuning.MaxServerWait
+	if queuedCount >= s.MaxQueuedPerNode || (queuedCount > 0 && isBacklogged) {
+		ctx.SetMessageCost(s.resolver.tuning.MinChargedBytes)
+		respond(&Envelope{IsRefused: true})
+		return
+	}
+	ctx.ExemptMessage()
+	s.queue.Push(peer.Node, queuedRequest[T]{peer: peer, request: request, receivedAt: ctx.Elapsed(), respond: respond})
+	s.serveRequests()
+}
+
+func (s *server[T]) serveRequests() {
+	ctx, uplink := s.resolver.ctx, &s.resolver.uplink
+	for !s.isBusy && s.queue.Len() > 0 {
+		if delay := uplink.getDelay(s.Class); delay > 0 {
+			s.trigger.RunBy(ctx.Elapsed() + delay)
+			return
+		}
+		_, next := s.queue.Pop()
+		s.isBusy, s.lastWait = true, ctx.Elapsed()-next.receivedAt
+		s.Handle(next.peer, next.request, func(body codec.Value) {
+			wait := min((ctx.Elapsed() - next.receivedAt).Microseconds(), math.MaxUint32)
+			response := &Envelope{WaitMicroseconds: uint32(wait), IsRefused: body == nil}
+			if encoded, isEncoded := body.(*Encoded); isEncoded {
+				response.Body = *encoded
+			} else if body != nil {
+				response.Body = codec.Encode(body)
+			}
+			next.respond(response)
+			uplink.chargeResponse(s.Class, len(response.Body))
+			if s.isBusy = false; s.queue.Len() > 0 {
+				s.trigger.RunSoon()
+			}
+		})
+	}
+}

@@ -1,0 +1,51 @@
+package resolver_test
+
+import (
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/resolver"
+)
+
+func TestPeersShareOneServingRateThatGrowsOnlyWithSpareCapacity(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		linkQueueing       time.Duration
+		isSaturated        bool
+		minRatio, maxRatio float64
+	}{
+		"full link": {2 * defaults.MaxLinkQueueing, false, 0.9, 1.1},
+		"full core": {0, true, 0.9, 1.1},
+		"idle":      {0, false, 8, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const durationSeconds = 4
+			c := newCluster(t, 1, resolver.Background)
+			c.servers[0].LinkQueueing, c.servers[0].IsSaturated = test.linkQueueing, test.isSaturated
+			var groups []*fetchGroup
+			for index := range 5 {
+				groups = append(groups, c.addNode(10+index).startFetches(400, resolver.Background, 0, c.servers...))
+			}
+			c.RunFor(durationSeconds * time.Second)
+			for index, group := range groups {
+				rate := group.completedCount * itemBytes * len(groups) / durationSeconds
+				if ratio := float64(rate) / float64(defaults.MinServedBytesPerSecond); ratio < test.minRatio || ratio > test.maxRatio {
+					t.Errorf("peer %d got %.2f times its share of the minimum rate, expected %+v", index, ratio, test)
+				}
+			}
+		})
+	}
+}
+
+func TestFloodingPeerDelaysAnotherByOneResponse(t *testing.T) {
+	c := newCluster(t, 1, resolver.Background)
+	server, flooder := c.servers[0], c.addNode(9).Context
+	server.IsSaturated = true
+	flooder.RunEvery(time.Millisecond, func() {
+		loop.Call(flooder, server.Peer, testKind, new(resolver.Encoded), slot, func(*resolver.Envelope, error) {})
+	})
+	c.RunFor(slot)
+	responseInterval := itemBytes * time.Second / time.Duration(defaults.MinServedBytesPerSecond)
+	c.requireComplete(c.client.startFetches(1, resolver.Background, 0, server), 2*responseInterval+roundTrip)
+}

@@ -1,0 +1,65 @@
+package resolver
+
+import (
+	"time"
+
+	"marlowe.example/marrow/internal/base/ratelimit"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/tuning"
+)
+
+// uplink paces the responses to all peers. The link's capacity is unknown, so the rate starts at
+// a floor, and grows only while responses wait for it and probes find no queue on the link.
+type uplink struct {
+	ctx         *loop.Context
+	peers       Peers
+	tuning      *tuning.Fetch
+	isSaturated func() bool
+
+	// bytesPerSecond is the rate that was found at measuredAt.
+	bytesPerSecond float64
+	measuredAt     time.Duration
+	isMeasuring    bool
+	budgets        [classCount]ratelimit.Budget
+}
+
+// getRate returns the bytes per second of background responses.
+func (u *uplink) getRate() float64 {
+	chainRate := float64(u.ctx.LastBlockBytes) / u.ctx.Slot.Seconds()
+	catchUpRate := chainRate * float64(u.tuning.CatchUpFactor) / float64(max(len(u.peers.ListConnected()), 1))
+	return max(u.bytesPerSecond, catchUpRate, float64(u.tuning.MinServedBytesPerSecond))
+}
+
+// getDelay returns the time until a response of class may be produced.
+func (u *uplink) getDelay(class Class) time.Duration {
+	burst := u.ctx.Slot / 2
+	if class == Background {
+		burst = u.tuning.MaxLinkQueueing
+	}
+	return u.budgets[class].GetDelay(u.ctx.Elapsed(), burst)
+}
+
+func (u *uplink) chargeResponse(class Class, sizeBytes int) {
+	now := u.ctx.Elapsed()
+	if now > u.measuredAt+u.tuning.ResponseTimeout {
+		u.bytesPerSecond = 0 // The other load on the link may have changed.
+	}
+	rate := u.getRate()
+	if class != Background {
+		rate *= float64(u.tuning.UrgentRateFactor)
+	}
+	u.budgets[class].Charge(now, time.Duration(float64(max(sizeBytes, u.tuning.MinChargedBytes))/rate*float64(time.Second)))
+	if u.getDelay(class) > 0 && !u.isMeasuring {
+		u.isMeasuring = true
+		u.peers.MeasureLinkQueueing(u.tuning.RateInterval, u.adjustRate)
+	}
+}
+
+func (u *uplink) adjustRate(queueing time.Duration) {
+	factor := 1.5
+	if queueing > u.tuning.MaxLinkQueueing || u.isSaturated() {
+		factor = 0.5
+	}
+	u.bytesPerSecond = min(factor*u.getRate(), float64(u.tuning.MaxServedBytesPerSecond))
+	u.isMeasuring, u.measuredAt = false, u.ctx.Elapsed()
+}
