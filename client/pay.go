@@ -5,7 +5,6 @@ import (
 	"crypto"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -51,7 +50,7 @@ func (c *Client) ExecuteSigned(ctx context.Context, transaction []byte) ([]Outco
 // SubmitAndWait. onProgress, unless nil, gets the count of finished transfers,
 // one call at a time. key must be safe for concurrent use.
 func (c *Client) Pay(ctx context.Context, key crypto.Signer, transfers []types.Transfer, onProgress func(finishedCount int)) ([]Outcome, error) {
-	outcomes, indexes := make([]Outcome, len(transfers)), make([]int, len(transfers))
+	outcomes := make([]Outcome, len(transfers))
 	for index := range transfers {
 		transfer := &transfers[index]
 		if err := transfer.Validate(); err != nil {
@@ -60,13 +59,17 @@ func (c *Client) Pay(ctx context.Context, key crypto.Signer, transfers []types.T
 		if member := transfers[0].From.Member; transfer.From.Member != member {
 			return nil, fmt.Errorf("transfer %d: account %v does not belong to member %q", index, transfer.From, member)
 		}
-		outcomes[index], indexes[index] = Outcome{ID: transfer.ID, Status: types.StatusUnknown}, index
+		outcomes[index] = Outcome{ID: transfer.ID, Status: types.StatusUnknown}
+	}
+	chunks, err := c.splitTransfers(ctx, transfers)
+	if err != nil {
+		return outcomes, err
 	}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentChunks * maxChunkTransfers / types.MaxTransfersPerTransaction)
 	var progressMutex sync.Mutex
 	finishedCount := 0
-	for chunk := range slices.Chunk(indexes, types.MaxTransfersPerTransaction) {
+	for _, chunk := range chunks {
 		group.Go(func() error {
 			err := c.payChunk(ctx, key, transfers, outcomes, chunk)
 			if err == nil && onProgress != nil {

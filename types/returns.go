@@ -21,7 +21,8 @@ func NewReturn(original Transfer, attemptNumber int) Transfer {
 	return Transfer{ID: formatReturnIDPrefix(memo) + strconv.Itoa(attemptNumber), From: original.To, To: original.From, Amount: original.Amount, Memo: memo}
 }
 
-// ParseReturn returns the ID of the payment that t says it returns, if t has the form of NewReturn's result.
+// ParseReturn returns the ID of the payment that t claims to return, if its ID and memo have the form of
+// NewReturn's result. Anybody can send that form: compare t with NewReturn of the original before you trust it.
 func (t *Transfer) ParseReturn() (originalID string, isReturn bool) {
 	originalID, isReturn = strings.CutPrefix(t.Memo, returnMemoPrefix+t.To.Member+" ")
 	return originalID, isReturn && strings.HasPrefix(t.ID, formatReturnIDPrefix(t.Memo))

@@ -52,7 +52,7 @@ func TestCamtStatementReconcilesEachAccount(t *testing.T) {
 	c.requireEqual("the texts", c.listElementTexts(message, "AddtlTxInf|Ustrd"), []string{strings.Repeat("i", 64), "<b>&\ufffd"})
 	c.waitUntil("a reward is paid", func() bool { return strings.Contains(c.runMarrow(0, "statement treasury").stdout, "reward") })
 	for arguments, expected := range map[string]string{
-		"member1/*": "CLBD", "treasury": "reward", "member1/1 --to 9000-01-01": "ITBD", "member1/1 --from 2020-01-01 --to 2020-01-02": "<Dt>2020-01-01",
+		"member1/*": "ITBD", "member1/* --day 2020-01-01": "CLBD", "treasury": "reward", "member1/1 --to 9000-01-01": "ITBD", "member1/1 --from 2020-01-01 --to 2020-01-02": "<Dt>2020-01-01",
 	} {
 		c.writeFile("statement.xml", c.runMarrow(0, "statement --format camt.053 "+arguments).stdout)
 		c.requireSubstrings(c.readFile("statement.xml"), expected)

@@ -47,6 +47,26 @@ func TestFileSavedBySpreadsheetPaysNothingAgain(t *testing.T) {
 	c.requireFields(c.runJSON(0, "balance member1/4"), jsonObject{"balance": "100000007.00"})
 }
 
+func TestPayFinishesUnderLoweredBlockLimits(t *testing.T) {
+	c := startCluster(t, 1)
+	c.runMarrow(0, "proposal create set-parameter --name max_block_transfers --value 600"+payerKey)
+	c.runMarrow(0, "proposal create set-parameter --name max_block_bytes --value 65536"+payerKey)
+	rows := []byte("id,to,amount,memo\n")
+	for index := range 2000 {
+		rows = fmt.Appendf(rows, "row-%d,member1,0.01,%s\n", index, strings.Repeat("m", index/1000*140))
+	}
+	c.writeFile("rows.csv", string(rows))
+	c.requireFields(c.runJSON(0, "pay rows.csv"+payerKey), jsonObject{"settled_count": 2000})
+}
+
+func TestOfflineSignaturePaysNothingAgainWithAnotherEncoding(t *testing.T) {
+	c := startCluster(t, 1)
+	c.writeFile("rows.csv", "id,to,amount\npe\xf1a,member1,1\n")
+	c.runMarrow(0, "pay rows.csv --encoding windows-1252"+payerKey)
+	c.writeFile("signed.json", c.runMarrow(0, "tx sign --file rows.csv --encoding iso-8859-2"+payerKey).stdout)
+	c.requireSubstrings(c.runMarrow(1, "tx submit signed.json").stderr, `"peña" with another --encoding`)
+}
+
 // findISOVectors returns the directory of the public schemas and samples, or skips the test.
 func findISOVectors(t *testing.T) string {
 	directory := os.Getenv("MARROW_VECTORS_DIR")
@@ -91,8 +111,16 @@ func TestPublicSamplesPayOnceOrNameTheirCause(t *testing.T) {
 			c := startCluster(t, 1)
 			data, err := os.ReadFile(filepath.Join(directory, "samples", name+".xml"))
 			c.requireNoError(err)
-			identifiers := c.listElementTexts(string(data), "IBAN|Id")
-			c.writeFile("directory.csv", "identifier,account\n"+strings.Join(identifiers, ",member0/1\n")+",member0/1\n")
+			directory := "identifier,account,bank\n"
+			for _, iban := range c.listElementTexts(string(data), "IBAN") {
+				directory += iban + ",member0/1,\n"
+			}
+			for prefix, element := range map[string]string{"": "BIC|BICFI", "USABA:": "MmbId"} {
+				for _, bank := range c.listElementTexts(string(data), element) {
+					directory += "*,member0/1," + prefix + bank + "\n"
+				}
+			}
+			c.writeFile("directory.csv", directory)
 			const pay = "pay sample.xml --directory directory.csv" + payerKey
 			if c.writeFile("sample.xml", string(data)); test.currency != "EUR" {
 				c.runMarrow(1, pay)

@@ -28,7 +28,7 @@ type paymentFile struct {
 func (f *paymentFile) addFlags(command *cobra.Command) *pflag.FlagSet {
 	group, options := new(cobra.Command), &f.options
 	flags := group.Flags()
-	flags.StringVar(&f.directoryPath, "directory", "", "CSV `FILE` of identifier,account that maps an IBAN or a BIC to an account")
+	flags.StringVar(&f.directoryPath, "directory", "", "CSV `FILE` of identifier,account,bank that maps accounts and banks")
 	flags.StringVar(&f.controlTotal, "control-total", "", "refuse the file unless its amounts add up to `AMOUNT`")
 	addCurrencyFlag(group, &options.Currency)
 	flags.StringSliceVar(&options.IgnoredColumns, "ignore-column", nil, "`NAME` of a column that does not affect the payments "+repeatableUsage)
@@ -42,7 +42,8 @@ func (f *paymentFile) addFlags(command *cobra.Command) *pflag.FlagSet {
 	})
 	addChoiceFlag(group, &options.DecimalSeparator, "decimal-separator", "`CHARACTER` that resolves amounts such as 1,234", ".", ",")
 	addChoiceFlag(group, &options.AmountUnit, "amount-unit", "`UNIT` of amounts such as 0000056789", payfile.UnitMajor, payfile.UnitMinor)
-	addChoiceFlag(group, &options.IDElement, "id-element", "`ELEMENT` with the ID of an ISO 20022 payment (default EndToEndId)", payfile.IDElements...)
+	addChoiceFlag(group, &options.IDElement, "id-element",
+		"`ELEMENT` under which an earlier release or another file has paid this ISO 20022 message", payfile.IDElements...)
 	command.Flags().AddFlagSet(flags)
 	return flags
 }

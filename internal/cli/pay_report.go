@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -20,10 +19,12 @@ import (
 
 var resultColumns = []string{"row", "id", "from", "to", "amount", "memo", "status", "reason", "height"}
 
-// paymentSummary is the JSON output of "marrow pay". The first four counts add up to RowCount.
+// paymentSummary is the JSON output of "marrow pay". The first five counts add up to RowCount.
 type paymentSummary struct {
 	SettledCount  int `json:"settled_count"`
 	RejectedCount int `json:"rejected_count"`
+	// ConflictCount counts the rows whose ID has a receipt for other content. Another run may have paid them.
+	ConflictCount int `json:"conflict_count"`
 	ExpiredCount  int `json:"expired_count"`
 	UnknownCount  int `json:"unknown_count"`
 	RowCount      int `json:"row_count"`
@@ -46,7 +47,9 @@ func (r *paymentRun) summarizeOutcomes() paymentSummary {
 		case types.StatusSettled:
 			summary.SettledCount++
 			settled.AddAmount(r.Transfers[index].Amount)
-		case types.StatusRejected, statusRefused:
+		case statusRefused:
+			summary.ConflictCount++
+		case types.StatusRejected:
 			summary.RejectedCount++
 		case types.StatusExpired:
 			summary.ExpiredCount++
@@ -73,13 +76,16 @@ func selectResultsFile(file *payfile.File, inputPath, path string) outputFile {
 // has paid them. So the status is pending unless no run can pay the message.
 func (r *paymentRun) answerRefusal(ctx context.Context, cause error) error {
 	var ids []string
-	for _, transfer := range r.Transfers {
+	for index, transfer := range r.Transfers {
 		if types.ValidateID(transfer.ID) == nil {
 			ids = append(ids, transfer.ID)
 		}
+		for _, alias := range r.ListAliases(index) {
+			ids = append(ids, alias.ID)
+		}
 	}
 	err := r.lookUpIDs(ctx, ids, func(_ int, lookup *client.Lookup) error {
-		if mayBePaid(lookup) {
+		if isIDUsed(lookup) {
 			return fmt.Errorf("ID %q is %s", lookup.ID, lookup.Status)
 		}
 		return nil
@@ -130,7 +136,8 @@ func (r *paymentRun) reportResults(sendErr error) error {
 	err := errors.Join(sendErr, r.results.write(r.writeResults), r.app.printResult(summary, func() {
 		r.app.printTable(
 			row{"Settled:", fmt.Sprintf("%d of %d rows, in total %s; receipts verified", summary.SettledCount, summary.RowCount, summary.SettledAmount)},
-			row{"Rejected:", summary.RejectedCount}, row{"Expired:", summary.ExpiredCount}, row{"Unknown:", summary.UnknownCount},
+			row{"Rejected:", summary.RejectedCount}, row{"ID conflicts:", summary.ConflictCount},
+			row{"Expired:", summary.ExpiredCount}, row{"Unknown:", summary.UnknownCount},
 			row{"Final before this run:", summary.RepeatedCount}, row{"Results:", r.results.path})
 	}))
 	switch {
@@ -138,9 +145,9 @@ func (r *paymentRun) reportResults(sendErr error) error {
 		return WithExitCode(ExitUnknownOutcome, fmt.Errorf("the run is incomplete: %w\nRun the same file again, which pays nothing twice", err))
 	case summary.ExpiredCount > 0:
 		return fmt.Errorf("%d rows expired without an outcome: check this machine's clock and 'marrow status', and run the same file again", summary.ExpiredCount)
-	case slices.ContainsFunc(r.outcomes, func(outcome client.Outcome) bool { return outcome.Error != nil }):
-		return fmt.Errorf("%d of %d rows were rejected or refused, and %s has the reasons; another run may have paid a row with %s: "+
-			"check it with 'marrow receipt' before you change its id", summary.RejectedCount, summary.RowCount, r.results.path, client.CodeIDConflict)
+	case summary.ConflictCount > 0:
+		return fmt.Errorf("%d of %d rows have the reason %s in %s; another run may have paid them: check each with "+
+			"'marrow receipt' before you change its id", summary.ConflictCount, summary.RowCount, client.CodeIDConflict, r.results.path)
 	case summary.RejectedCount > 0:
 		return fmt.Errorf("%d of %d rows were rejected, and %s has the reasons; a new attempt needs a new id for each", summary.RejectedCount, summary.RowCount, r.results.path)
 	}

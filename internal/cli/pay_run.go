@@ -39,18 +39,26 @@ func (r *paymentRun) selectRemaining(ctx context.Context) error {
 	if err := r.lookUpOutcomes(ctx); err != nil {
 		return err
 	}
-	for index := range r.outcomes {
-		if !r.outcomes[index].HasReceipt() {
-			r.remainingIndexes = append(r.remainingIndexes, index)
-		}
+	if err := r.checkAliases(ctx); err != nil {
+		return err
 	}
+	r.remainingIndexes = r.listUnpaidIndexes()
 	if r.remaining = r.Transfers; len(r.remainingIndexes) < len(r.Transfers) {
 		r.remaining = make([]types.Transfer, len(r.remainingIndexes))
 		for position, index := range r.remainingIndexes {
 			r.remaining[position] = r.Transfers[index]
 		}
 	}
-	return r.checkOtherSpellings(ctx)
+	return nil
+}
+
+func (r *paymentRun) listUnpaidIndexes() (indexes []int) {
+	for index := range r.outcomes {
+		if !r.outcomes[index].HasReceipt() {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 // lookUpIDs calls visit, concurrently, with the verified status of each of the paying member's ids.
@@ -83,8 +91,11 @@ func (r *paymentRun) lookUpOutcomes(ctx context.Context) error {
 	return r.lookUpIDs(ctx, ids, func(index int, lookup *client.Lookup) error {
 		r.outcomes[index] = client.Outcome{Status: types.StatusUnknown}
 		if receipt := lookup.Receipt; receipt != nil {
-			conflict := findConflict(r.connection.config.Genesis, receipt, &types.Transaction{Transfers: r.Transfers[index:]})
-			r.outcomes[index] = client.Outcome{Status: receipt.Status, Reason: receipt.Reason, Height: receipt.Height, Error: conflict}
+			r.outcomes[index] = newReceiptOutcome(receipt)
+			if err := r.MatchReceipt(index, receipt); err != nil {
+				r.outcomes[index].Error = client.NewProblem(client.CodeIDConflict, "ID %q was used at height %d for %v: %s",
+					receipt.ID, receipt.Height, err, describeContent(receipt))
+			}
 		}
 		return nil
 	})

@@ -99,12 +99,14 @@ func TestOnlyAMessageThatNoRunCanPayIsRejected(t *testing.T) {
 		node                           *apitest.Node
 		message, flags, expectedStatus string
 	}{
-		"other ID element":     {f.node, paymentMessage, payerKey + " --id-element UETR", "PDNG"},
 		"other member's key":   {f.node, paymentMessage, otherKey, "PDNG"},
 		"lagging node":         {lagging, paymentMessage, payerKey + " --control-total 6", "PDNG"},
 		"wrong payment count":  {lagging, strings.Replace(paymentMessage, "Txs>1", "Txs>2", 1), payerKey, "RJCT"},
 		"other currency":       {lagging, strings.Replace(paymentMessage, "EUR", "JPY", 1), payerKey, "RJCT"},
 		"too many decimals":    {lagging, strings.Replace(paymentMessage, ">5<", ">5.001<", 1), payerKey, "RJCT"},
+		"zero amount":          {lagging, strings.Replace(paymentMessage, ">5<", ">0<", 1), payerKey, "RJCT"},
+		"no reference":         {lagging, strings.Replace(paymentMessage, "rent", "NOTPROVIDED", 1), payerKey, "RJCT"},
+		"no creditor":          {lagging, strings.Replace(paymentMessage, "member-1/0", "", 1), payerKey, "RJCT"},
 		"other payment method": {lagging, strings.Replace(paymentMessage, "TRF", "CHK", 1), payerKey, "RJCT"},
 	} {
 		f.node = test.node

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"time"
 
@@ -18,24 +19,32 @@ type camtStatement struct {
 	*iso20022.Statement
 	period            iso20022.Period
 	getMemberBalances func(height uint64) (*client.MemberBalances, error)
+	findReturnedID    func(*client.Entry) (string, error)
 }
 
 // writeCamtStatement fails on a disputed statement, which the format cannot mark.
 func (c *connection) writeCamtStatement(ctx context.Context, query statementQuery, options iso20022.StatementOptions, output io.Writer) (err error) {
-	genesis := c.config.Genesis
-	if genesis == nil {
-		if genesis, err = c.GetGenesis(ctx); err != nil {
+	if c.config.Genesis == nil {
+		// Entries are the node's claim anyway, so its genesis suffices to look up the originals of returns.
+		if c.config.Genesis, err = c.GetGenesis(ctx); err != nil {
 			return err
 		}
+		verifying, err := client.New(c.config)
+		if err != nil {
+			return err
+		}
+		c.Client = verifying
 	}
+	genesis := c.config.Genesis
 	if options.Currency, err = resolveCurrency(options.Currency, genesis); err != nil || options.Currency == "" {
 		return cmp.Or(err, newUsageError("%s needs a currency, but the genesis names none: pass --currency CODE", formatCamt053))
 	}
-	options.Selector, options.Decimals = query.selector, genesis.Decimals
+	options.Selector, options.Decimals, options.GenesisHash = query.selector, genesis.Decimals, genesis.Hash()
 	format := &camtStatement{period: iso20022.Period{From: cmp.Or(query.from, genesis.Time), To: query.to}}
 	format.getMemberBalances = func(height uint64) (*client.MemberBalances, error) {
 		return c.GetMemberBalances(ctx, query.selector.Member, &height)
 	}
+	format.findReturnedID = func(entry *client.Entry) (string, error) { return c.findReturnedID(ctx, entry) }
 	if format.Statement, err = iso20022.NewStatement(options); err != nil {
 		return err
 	}
@@ -65,12 +74,19 @@ func (s *camtStatement) writeOpening(_ io.Writer, opening *client.StatementOpeni
 	return total.checkBalance(opening.OpeningBalance)
 }
 
-func (s *camtStatement) writeEntry(_ io.Writer, entry *client.Entry) error { return s.AddEntry(entry) }
+func (s *camtStatement) writeEntry(_ io.Writer, entry *client.Entry) error {
+	returnedID, err := s.findReturnedID(entry)
+	if err != nil {
+		return fmt.Errorf("the payment that entry %s claims to return: %w", entry.Cursor, err)
+	}
+	return s.AddEntry(entry, returnedID)
+}
 
 func (s *camtStatement) writeClosing(output io.Writer, closing *client.StatementClosing) error {
 	period := s.period
-	period.ClosingHeight, period.IsComplete = closing.ClosingHeight, closing.IsComplete
-	if period.To.IsZero() || !period.IsComplete {
+	// A range without an end stops inside the current day, which has no closing balance yet.
+	period.ClosingHeight, period.IsComplete = closing.ClosingHeight, closing.IsComplete && !period.To.IsZero()
+	if !period.IsComplete {
 		period.To = closing.BlockTime.Add(time.Millisecond)
 	}
 	if period.From.After(period.To) {

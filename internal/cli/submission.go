@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/types"
 )
 
@@ -21,6 +22,8 @@ type submission struct {
 	build func(genesis *types.Genesis, member *client.Member, id string) (*types.Transaction, error)
 	// deriveID, unless nil, replaces --id.
 	deriveID func(ctx context.Context, c *connection, member string) (string, error)
+	// aliases are set by build, for the document of an offline signature.
+	aliases payfile.AliasesByID
 }
 
 func (s *submission) addSigningFlags(command *cobra.Command) {

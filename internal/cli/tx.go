@@ -65,7 +65,8 @@ func (a *app) newSignCommand() *cobra.Command {
 	var offline offlineSigning
 	var payments paymentFile
 	var isAtomic bool
-	s := &submission{build: func(genesis *types.Genesis, member *client.Member, id string) (*types.Transaction, error) {
+	s := new(submission)
+	s.build = func(genesis *types.Genesis, member *client.Member, id string) (*types.Transaction, error) {
 		if payments.path == "" {
 			return transfer.buildTransaction(genesis, member, id)
 		}
@@ -74,8 +75,9 @@ func (a *app) newSignCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
+		s.aliases = file.ExportAliases()
 		return &types.Transaction{Transfers: file.Transfers, IsAtomic: isAtomic}, nil
-	}}
+	}
 	command := a.newCommand("sign --key FILE --genesis FILE {--to ACCOUNT --amount AMOUNT | --file FILE.csv}", "Print a signed transaction without contacting a node",
 		func(context.Context, []string) error { return a.signOffline(s, offline) })
 	transfer.addFlags(command)
@@ -116,7 +118,7 @@ func (a *app) signOffline(s *submission, offline offlineSigning) error {
 	}
 	if transaction.Expiry = expiry; key.threshold != nil {
 		transaction.Approvals = &types.Approvals{ThresholdKey: *key.threshold, Deadline: expiry}
-		return a.printApprovalRequest(genesis, transaction)
+		return a.printApprovalRequest(genesis, transaction, s.aliases)
 	}
 	signed, err := transaction.Sign(genesis.Hash(), key.private)
 	if err != nil {
@@ -126,6 +128,7 @@ func (a *app) signOffline(s *submission, offline offlineSigning) error {
 	if err != nil {
 		return err
 	}
+	document.Aliases = s.aliases
 	a.printNote("Submit it with 'marrow tx submit FILE' before %s.", formatTime(document.Expiry))
 	return a.printJSON(document)
 }
@@ -175,7 +178,7 @@ func (a *app) newSubmitCommand() *cobra.Command {
 func (a *app) submitDocuments(ctx context.Context, c *connection, documents []*transactionDocument, paths []string) ([]client.Outcome, error) {
 	err := documents[0].checkContent(c.config.Genesis)
 	if err == nil {
-		err = a.checkSignedSpellings(ctx, c, documents[0].Signed)
+		err = a.checkSignedAliases(ctx, c, documents[0])
 	}
 	if err == nil {
 		err = c.checkSignedTransfers(ctx, documents[0])

@@ -8,12 +8,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/types"
 )
 
 // printApprovalRequest prints the document that the holders of a threshold key pass on.
-func (a *app) printApprovalRequest(genesis *types.Genesis, transaction *types.Transaction) error {
+func (a *app) printApprovalRequest(
+	genesis *types.Genesis, transaction *types.Transaction, aliases payfile.AliasesByID,
+) error {
 	encoded, err := transaction.Encode()
 	if err != nil {
 		return err
@@ -22,6 +25,7 @@ func (a *app) printApprovalRequest(genesis *types.Genesis, transaction *types.Tr
 	if err != nil {
 		return err
 	}
+	document.Aliases = aliases
 	approvals, nextStep := transaction.Approvals, "Each holder adds one with 'marrow tx approve FILE --key FILE'"
 	if len(approvals.Signatures) >= int(approvals.Threshold) {
 		nextStep = "Submit it with 'marrow tx submit FILE'"
@@ -53,7 +57,7 @@ func (a *app) newApproveCommand() *cobra.Command {
 		if err := transaction.Approve(genesis.Hash(), key); err != nil {
 			return err
 		}
-		return a.printApprovalRequest(genesis, transaction)
+		return a.printApprovalRequest(genesis, transaction, documents[0].Aliases)
 	})
 	command.Flags().StringVar(&keyPath, "key", "", "`FILE` with the holder's own key")
 	requireFlags(command, "key")

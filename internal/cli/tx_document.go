@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )
@@ -24,6 +25,8 @@ type transactionDocument struct {
 	Operation *types.Operation `json:"operation,omitzero"`
 	Approvals *types.Approvals `json:"approvals,omitzero"`
 	Signed    []byte           `json:"signed"`
+	// Aliases are not signed. They can only make "tx submit" refuse the transaction.
+	Aliases payfile.AliasesByID `json:"aliases,omitempty"`
 }
 
 // transferView is the JSON form of a transfer.
@@ -73,6 +76,7 @@ func (d *transactionDocument) checkContent(genesis *types.Genesis) error {
 	if err != nil {
 		return err
 	}
+	expected.Aliases = d.Aliases
 	actualJSON, actualErr := json.Marshal(d)
 	expectedJSON, expectedErr := json.Marshal(expected)
 	if err = errors.Join(actualErr, expectedErr); err == nil && !bytes.Equal(actualJSON, expectedJSON) {

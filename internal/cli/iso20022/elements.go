@@ -12,13 +12,23 @@ const (
 	batchElement   = "PmtInf"
 	paymentElement = "CdtTrfTxInf"
 	maxPathBytes   = 1 << 10
+	// unsupportedKey is the key in fields of the path of the first element without a rule.
+	unsupportedKey = "@unsupported"
 )
 
-var errNoElement = errors.New("the XML is not an ISO 20022 credit transfer")
+var (
+	errNoElement     = errors.New("the XML is not an ISO 20022 credit transfer")
+	errSecondMessage = errors.New("the file has a second message, or a payment outside Document: put each in its own file")
+)
 
-// fields maps the path of each element that usedPaths lists to its text, and
+// fields maps the path of each element that pathRules marks as used to its text, and
 // PATH/@Ccy to its currency. The path omits GrpHdr.
 type fields map[string]string
+
+func (f fields) hasElement(path string) bool {
+	_, isPresent := f[path]
+	return isPresent
+}
 
 func (f fields) checkPresent(paths ...string) error {
 	for _, path := range paths {
@@ -47,6 +57,8 @@ type elementReader struct {
 	lineNumber int
 	// path is that of the current element, with a leading slash.
 	path []byte
+	// isInformational is set inside an informational element.
+	isInformational bool
 }
 
 func (r *elementReader) readToken() (xml.Token, error) {
@@ -58,19 +70,38 @@ func (r *elementReader) readToken() (xml.Token, error) {
 	return scanned.token, scanned.err
 }
 
-// findElement skips to the next element called name, and returns its namespace.
+// findElement skips the envelope up to the next element called name, and returns its namespace.
 func (r *elementReader) findElement(name string) (string, error) {
 	for {
 		token, err := r.readToken()
 		if errors.Is(err, io.EOF) {
 			return "", fmt.Errorf("%w: it has no element %s", errNoElement, name)
-		} else if err != nil {
-			return "", err
 		}
 		if start, ok := token.(xml.StartElement); ok && start.Name.Local == name {
 			return start.Name.Space, nil
+		} else if ok {
+			err = r.checkEnvelopeElement(start.Name.Local)
+		}
+		if err != nil {
+			return "", err
 		}
 	}
+}
+
+// checkEnvelopeElement refuses a payment outside the message, and a header that marks the message as a copy
+// for information. A duplicate (DUPL) has the IDs of its original, so it pays nothing twice.
+func (r *elementReader) checkEnvelopeElement(name string) error {
+	switch name {
+	case paymentElement:
+		return errSecondMessage
+	case "CpyDplct":
+		code, err := r.readContent(func(xml.StartElement) error { return errors.New("the element CpyDplct has a child") })
+		if err == nil && strings.TrimSpace(string(code)) != "DUPL" {
+			return fmt.Errorf("the element CpyDplct is %.8q, so the message is a copy: pay the original", code)
+		}
+		return err
+	}
+	return nil
 }
 
 // readFields reads to the end of the current element. At each child called
@@ -88,7 +119,7 @@ func (r *elementReader) readFields(childName string, readChild func(fields) erro
 		default:
 			err = r.readField(values, start)
 		}
-		if err == nil && hasChild && len(values) > fieldCount {
+		if err == nil && hasChild && len(values) > fieldCount && !values.hasElement(unsupportedKey) {
 			return fmt.Errorf("the element %s follows the payments that it applies to", start.Name.Local)
 		}
 		return err
@@ -98,15 +129,20 @@ func (r *elementReader) readFields(childName string, readChild func(fields) erro
 
 // readField adds the element that start opens, and its descendants, to values.
 func (r *elementReader) readField(values fields, start xml.StartElement) error {
-	parentLength := len(r.path)
+	parentLength, isParentInformational := len(r.path), r.isInformational
 	r.path = append(append(r.path, '/'), start.Name.Local...)
-	defer func() { r.path = r.path[:parentLength] }()
+	defer func() { r.path, r.isInformational = r.path[:parentLength], isParentInformational }()
 	if start.Name.Local == paymentElement || len(r.path) > maxPathBytes {
 		return fmt.Errorf("unexpected element %.100s", r.path[1:])
 	}
+	rule, hasRule := pathRules[string(r.path[1:])]
+	r.isInformational = r.isInformational || rule.isInformational
+	if !hasRule && !r.isInformational && !values.hasElement(unsupportedKey) {
+		values[unsupportedKey] = string(r.path[1:])
+	}
 	text, err := r.readContent(func(child xml.StartElement) error { return r.readField(values, child) })
-	path, isUsed := usedPaths[string(r.path[1:])]
-	if err != nil || !isUsed {
+	path := rule.path
+	if err != nil || path == "" {
 		return err
 	}
 	for _, attribute := range start.Attr {

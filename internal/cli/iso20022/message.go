@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/big"
 	"regexp"
 	"strconv"
@@ -100,20 +101,33 @@ func (r *messageReader) readDocument() error {
 		return err
 	}
 	r.id = header["MsgId"]
-	r.controlErr = cmp.Or(header.checkPresent("MsgId", "NbOfTxs"), r.messageTotals.checkFields("GrpHdr", header), r.controlErr)
-	if _, err = r.findElement(paymentElement); errors.Is(err, errNoElement) {
+	r.controlErr = cmp.Or(header.checkPresent("MsgId", "NbOfTxs"), r.messageTotals.checkFields("GrpHdr", header),
+		r.controlErr, header.checkSupported())
+	if _, err = r.findElement("Document"); errors.Is(err, errNoElement) {
 		return nil
 	}
-	return cmp.Or(err, errors.New("a second message follows the first: put each in its own file"))
+	return cmp.Or(err, errSecondMessage)
 }
 
-func (r *messageReader) readBatch(fields) error {
+func (r *messageReader) readBatch(groupHeader fields) error {
 	start := len(r.references)
 	r.batchTotals = totals{}
-	header, err := r.readFields(paymentElement, r.readPayment)
+	// A batch has its own control values.
+	groupHeader = maps.Clone(groupHeader)
+	delete(groupHeader, "NbOfTxs")
+	delete(groupHeader, "CtrlSum")
+	var inherited fields
+	header, err := r.readFields(paymentElement, func(header fields) error {
+		if inherited == nil {
+			inherited = maps.Clone(header)
+			r.controlErr = cmp.Or(r.controlErr, inherited.inheritFields(groupHeader))
+		}
+		return r.readPayment(inherited)
+	})
 	id := header["PmtInfId"]
 	r.batches = append(r.batches, batch{id: id, start: start, end: len(r.references)})
-	r.controlErr = cmp.Or(r.controlErr, header.checkPresent("PmtInfId"), r.batchTotals.checkFields(fmt.Sprintf("PmtInf %.35q", id), header))
+	r.controlErr = cmp.Or(r.controlErr, header.checkPresent("PmtInfId"),
+		r.batchTotals.checkFields(fmt.Sprintf("PmtInf %.35q", id), header), header.checkSupported())
 	return err
 }
 

@@ -12,38 +12,7 @@ import (
 
 const maxReferenceCharacters = 35
 
-// The paths of the elements that determine a payment.
-var (
-	referencePaths = []string{"PmtId/InstrId", "PmtId/EndToEndId", "PmtId/TxId"}
-	debtorPaths    = listIdentifierPaths("Dbtr")
-	creditorPaths  = listIdentifierPaths("Cdtr")
-	datePaths      = []string{"ReqdExctnDt", "ReqdExctnDt/Dt", "ReqdExctnDt/DtTm", "IntrBkSttlmDt"}
-	// unsupportedPaths ask for a currency conversion, a cheque or a time window.
-	unsupportedPaths = []string{"Amt/EqvtAmt", "ChqInstr", "SttlmTmReq/FrTm", "SttlmTmReq/RjctTm"}
-
-	// usedPaths maps each path to itself, so that a lookup by bytes allocates nothing.
-	usedPaths = indexPaths(referencePaths, debtorPaths, creditorPaths, datePaths, unsupportedPaths, []string{
-		"MsgId", "PmtInfId", "NbOfTxs", "CtrlSum", "TtlIntrBkSttlmAmt", "PmtMtd", "PmtId/UETR",
-		"Amt/InstdAmt", "IntrBkSttlmAmt", "DbtrAcct/Ccy", "CdtrAcct/Ccy",
-		"RmtInf/Ustrd", "RmtInf/Strd/CdtrRefInf/Ref", "RmtInf/Strd/RfrdDocInf/Nb",
-	})
-
-	uetrPattern = regexp.MustCompile(`^[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89ab][a-f0-9]{3}-[a-f0-9]{12}$`)
-)
-
-// listIdentifierPaths returns the paths that identify a party's account, and then its bank.
-func listIdentifierPaths(party string) []string {
-	account, agent := party+"Acct/Id/", party+"Agt/FinInstnId/"
-	return []string{account + "IBAN", account + "Othr/Id", agent + "BIC", agent + "BICFI", agent + "ClrSysMmbId/MmbId"}
-}
-
-func indexPaths(groups ...[]string) map[string]string {
-	index := map[string]string{}
-	for _, path := range slices.Concat(groups...) {
-		index[path] = path
-	}
-	return index
-}
+var uetrPattern = regexp.MustCompile(`^[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89ab][a-f0-9]{3}-[a-f0-9]{12}$`)
 
 // References are the content of a payment's PmtId. The tags are those of a status report.
 type References struct {
@@ -60,10 +29,15 @@ type Payment struct {
 	// Amount is an xs:decimal.
 	Amount string
 	// Currencies are those of the amount and, if stated, of the accounts and the total.
-	Currencies []string
-	// DebtorIdentifiers and CreditorIdentifiers name the account, and then its bank.
-	DebtorIdentifiers, CreditorIdentifiers []string
-	Remittance                             string
+	Currencies       []string
+	Debtor, Creditor Party
+	// IsInterbank is set if the message settles between the parties' banks.
+	IsInterbank bool
+	Remittance  string
+	// IdentityFields are the parties' accounts and names, and the requested dates, as the message spells them.
+	IdentityFields []string
+	// CreationTime is that of the message, or zero.
+	CreationTime time.Time
 	// NotBefore is the requested date. A date without a zone is in the local one.
 	NotBefore time.Time
 	// Err is set if the payment is invalid or asks for something that a transfer cannot do.
@@ -71,25 +45,64 @@ type Payment struct {
 }
 
 func newPayment(d definition, parent, own fields) *Payment {
-	for path, text := range parent {
-		if _, isPresent := own[path]; !isPresent {
-			own[path] = text
-		}
-	}
-	amountPath := "Amt/InstdAmt"
+	inheritanceErr := own.inheritFields(parent)
+	amountPath, otherAmountPath := "Amt/InstdAmt", "IntrBkSttlmAmt"
 	p := &Payment{References: References{InstructionID: own["PmtId/InstrId"], EndToEndID: own["PmtId/EndToEndId"]}}
-	if d.isInterbank {
-		amountPath, p.TransactionID = "IntrBkSttlmAmt", own["PmtId/TxId"]
+	if p.IsInterbank = d.isInterbank; d.isInterbank {
+		amountPath, otherAmountPath, p.TransactionID = otherAmountPath, amountPath, own["PmtId/TxId"]
+	} else {
+		own.markUnsupported("PmtId/TxId")
+	}
+	own.markUnsupported(otherAmountPath)
+	if !own.hasElement("IntrmyAgt1") {
+		own.markUnsupported("IntrmyAgt2", "IntrmyAgt3")
 	}
 	if d.hasUETR {
 		p.UETR = own["PmtId/UETR"]
+	} else {
+		own.markUnsupported("PmtId/UETR")
 	}
 	p.Amount = own[amountPath]
 	p.Currencies = own.listValues(amountPath+"/@Ccy", "DbtrAcct/Ccy", "CdtrAcct/Ccy", "TtlIntrBkSttlmAmt/@Ccy")
-	p.DebtorIdentifiers, p.CreditorIdentifiers = own.listValues(debtorPaths...), own.listValues(creditorPaths...)
+	var debtorErr, creditorErr error
+	p.Debtor, debtorErr = own.parseParty(&debtorPaths)
+	p.Creditor, creditorErr = own.parseParty(&creditorPaths)
+	accounts := []string{p.Debtor.formatAccount(), p.Creditor.formatAccount()}
+	p.IdentityFields = slices.Concat(accounts, own.listValues(namePaths...), own.listValues(datePaths...))
+	p.CreationTime, _ = parseDate(own["CreDtTm"]) // An invalid time is as uninformative as none.
 	p.Remittance = cmp.Or(strings.Join(own.listValues("RmtInf/Strd/CdtrRefInf/Ref", "RmtInf/Ustrd"), " "), own["RmtInf/Strd/RfrdDocInf/Nb"])
-	p.Err = cmp.Or(own.checkSupported(), own.checkPresent(amountPath, amountPath+"/@Ccy"), p.checkSyntax(own), p.parseDates(own))
+	p.Err = cmp.Or(own.checkSupported(), inheritanceErr, own.checkPresent(amountPath, amountPath+"/@Ccy"),
+		p.checkSyntax(own), p.parseDates(own), debtorErr, creditorErr, p.Creditor.checkIdentified())
 	return p
+}
+
+// inheritFields adds the fields of the batch or the group header, and fails if the payment contradicts one.
+func (f fields) inheritFields(parent fields) error {
+	var conflicts []string
+	for _, agent := range []*agentPaths{&debtorPaths.agents[0], &creditorPaths.agents[0]} {
+		if f.hasElement(agent.element) && parent.hasElement(agent.element) &&
+			!slices.Equal(f.listBankIdentifiers(agent), parent.listBankIdentifiers(agent)) {
+			conflicts = append(conflicts, agent.element)
+		}
+	}
+	for path, text := range parent {
+		if own, isPresent := f[path]; !isPresent {
+			f[path] = text
+		} else if own != text && !slices.Contains(namePaths, path) {
+			conflicts = append(conflicts, path)
+		}
+	}
+	if len(conflicts) > 0 {
+		return fmt.Errorf("the element %s differs between the payment and its header", slices.Min(conflicts))
+	}
+	return nil
+}
+
+// markUnsupported makes checkSupported fail if one of paths is present.
+func (f fields) markUnsupported(paths ...string) {
+	if index := slices.IndexFunc(paths, f.hasElement); index >= 0 {
+		f[unsupportedKey] = paths[index]
+	}
 }
 
 func (f fields) listValues(paths ...string) (values []string) {
@@ -102,13 +115,13 @@ func (f fields) listValues(paths ...string) (values []string) {
 }
 
 func (f fields) checkSupported() error {
-	for _, path := range unsupportedPaths {
-		if _, isPresent := f[path]; isPresent {
-			return fmt.Errorf("the element %s is not supported: a transfer settles at once, in the network's currency", path)
-		}
+	if path := f[unsupportedKey]; path != "" {
+		return fmt.Errorf("the element %.100s is not supported, and may change whether, whom or how much to pay", path)
 	}
-	if method := cmp.Or(f["PmtMtd"], "TRF"); method != "TRF" && method != "TRA" {
-		return fmt.Errorf("the payment method PmtMtd is %.8q, expected TRF or TRA", method)
+	for _, supported := range supportedCodes {
+		if code, isPresent := f[supported.path]; isPresent && !slices.Contains(supported.codes, code) {
+			return fmt.Errorf("the element %s is %.8q, expected one of %q", supported.path, code, supported.codes)
+		}
 	}
 	return nil
 }

@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -22,10 +24,11 @@ const spoolBufferBytes = 64 << 10
 // StatementOptions describe a statement.
 type StatementOptions struct {
 	// Selector selects one account, or all accounts of one member.
-	Selector types.AccountSelector
-	Currency string
-	Decimals uint8
-	TimeZone *time.Location
+	Selector    types.AccountSelector
+	GenesisHash types.Hash
+	Currency    string
+	Decimals    uint8
+	TimeZone    *time.Location
 }
 
 // Period is the range of a statement: From <= block time < To, and OpeningHeight < height <= ClosingHeight.
@@ -88,18 +91,19 @@ func (s *Statement) OpenAccount(number uint32, balance uint64) {
 }
 
 // AddEntry books entry in each of its two accounts that is selected.
-func (s *Statement) AddEntry(entry *apitypes.Entry) error {
+// returnedID, unless empty, is the ID of the payment that entry provably returns.
+func (s *Statement) AddEntry(entry *apitypes.Entry, returnedID string) error {
 	value, valueErr := newAmount(s.Currency, entry.Amount)
 	minorUnits, err := types.ParseAmount(entry.Amount, s.Decimals)
 	if err = errors.Join(err, valueErr); err == nil && s.Selector.Matches(entry.From) {
 		account := s.getAccount(entry.From.Number)
 		account.closingBalance -= minorUnits
-		err = s.spoolEntry(account, newStatementEntry(entry, value, indicatorDebit, s.TimeZone))
+		err = s.spoolEntry(account, newStatementEntry(entry, value, indicatorDebit, returnedID, s.TimeZone))
 	}
 	if err == nil && s.Selector.Matches(entry.To) {
 		account := s.getAccount(entry.To.Number)
 		account.closingBalance += minorUnits
-		err = s.spoolEntry(account, newStatementEntry(entry, value, indicatorCredit, s.TimeZone))
+		err = s.spoolEntry(account, newStatementEntry(entry, value, indicatorCredit, returnedID, s.TimeZone))
 	}
 	return err
 }
@@ -148,14 +152,20 @@ type balance struct {
 }
 
 func (s *Statement) writeAccountHeader(w *documentWriter, number uint32, period Period) {
-	w.writeElement("Id", fmt.Sprintf("%d-%d-%d", number, period.OpeningHeight, period.ClosingHeight))
+	const idBytes = maxReferenceCharacters / 2
+	account := types.Account{Member: s.Selector.Member, Number: number}
+	// Importers drop a statement whose Id they know, so only the same statement may have the same one.
+	id := sha256.Sum256(fmt.Appendln(nil, s.GenesisHash, account, period.From.UnixMilli(), period.To.UnixMilli(),
+		period.ClosingHeight, period.IsComplete))
+	w.writeElement("Id", hex.EncodeToString(id[:idBytes]))
 	w.openElement("FrToDt")
 	w.writeElement("FrDtTm", period.From)
 	w.writeElement("ToDtTm", period.To)
 	w.closeElement()
-	identity := newCashAccount(types.Account{Member: s.Selector.Member, Number: number})
-	identity.Currency = s.Currency
-	w.writeElement("Acct", identity)
+	w.writeElement("Acct", statementAccount{
+		cashAccount: newCashAccount(account), Currency: s.Currency, OwnerName: account.Member,
+		ServicerName: "Marrow", ServicerID: hex.EncodeToString(s.GenesisHash[:idBytes]),
+	})
 	writeBalance := func(balanceType string, minorUnits uint64, instant time.Time) {
 		value, err := newAmount(s.Currency, types.FormatAmount(minorUnits, s.Decimals))
 		w.err = cmp.Or(w.err, err)

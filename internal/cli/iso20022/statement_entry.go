@@ -38,9 +38,17 @@ func newAmount(currency, value string) (amount, error) {
 }
 
 type cashAccount struct {
-	ID       string `xml:"Id>Othr>Id"`
-	Issuer   string `xml:"Id>Othr>Issr,omitempty"`
-	Currency string `xml:"Ccy,omitempty"`
+	ID     string `xml:"Id>Othr>Id"`
+	Issuer string `xml:"Id>Othr>Issr,omitempty"`
+}
+
+// statementAccount is the account of a Stmt. Its servicer is the network.
+type statementAccount struct {
+	cashAccount
+	Currency     string `xml:"Ccy"`
+	OwnerName    string `xml:"Ownr>Nm"`
+	ServicerName string `xml:"Svcr>FinInstnId>Nm"`
+	ServicerID   string `xml:"Svcr>FinInstnId>Othr>Id"`
 }
 
 // newCashAccount splits an account that is too long for one element into its number and its member.
@@ -63,7 +71,7 @@ type statementEntry struct {
 	Status      string           `xml:"Sts>Cd"`
 	BookingTime time.Time        `xml:"BookgDt>DtTm"`
 	ValueDate   string           `xml:"ValDt>Dt"`
-	Cursor      string           `xml:"AcctSvcrRef"`
+	Reference   string           `xml:"AcctSvcrRef"`
 	Code        *transactionCode `xml:"BkTxCd>Domn"`
 	Kind        string           `xml:"BkTxCd>Prtry>Cd"`
 	Details     entryDetails     `xml:"NtryDtls>TxDtls"`
@@ -72,37 +80,51 @@ type statementEntry struct {
 type entryDetails struct {
 	InstructionID string      `xml:"Refs>InstrId,omitempty"`
 	EndToEndID    string      `xml:"Refs>EndToEndId"`
+	UETR          string      `xml:"Refs>UETR,omitempty"`
+	DebtorName    string      `xml:"RltdPties>Dbtr>Pty>Nm"`
 	Debtor        cashAccount `xml:"RltdPties>DbtrAcct"`
+	CreditorName  string      `xml:"RltdPties>Cdtr>Pty>Nm"`
 	Creditor      cashAccount `xml:"RltdPties>CdtrAcct"`
 	Memo          *string     `xml:"RmtInf>Ustrd"`
 	ReturnReason  *string     `xml:"RtrInf>Rsn>Cd"`
 	LongID        string      `xml:"AddtlTxInf,omitempty"`
 }
 
-// newStatementEntry returns the debit or the credit side of entry.
-func newStatementEntry(entry *apitypes.Entry, value amount, indicator string, zone *time.Location) *statementEntry {
+// newStatementEntry returns the debit or the credit side of entry. returnedID is as in AddEntry.
+func newStatementEntry(
+	entry *apitypes.Entry, value amount, indicator, returnedID string, zone *time.Location,
+) *statementEntry {
 	bookingTime := entry.BlockTime.In(zone)
 	e := &statementEntry{
 		Amount: value, Indicator: indicator, Status: "BOOK", BookingTime: bookingTime, ValueDate: bookingTime.Format(time.DateOnly),
-		Cursor: entry.Cursor, Kind: string(entry.Kind),
-		Details: entryDetails{EndToEndID: entry.ID, Debtor: newCashAccount(entry.From), Creditor: newCashAccount(entry.To)},
+		Reference: entry.Cursor, Kind: string(entry.Kind),
+		Details: entryDetails{
+			EndToEndID: entry.ID, DebtorName: entry.From.Member, Debtor: newCashAccount(entry.From),
+			CreditorName: entry.To.Member, Creditor: newCashAccount(entry.To),
+		},
+	}
+	if indicator == indicatorCredit && entry.From.Member == entry.To.Member {
+		e.Reference += "-C" // The member has the debit too, and importers drop a repeated reference.
 	}
 	if entry.Memo != "" {
 		e.Details.Memo = &entry.Memo
 	}
 	if entry.Kind == types.EntryTransfer {
-		e.describeTransfer(&types.Transfer{ID: entry.ID, To: entry.To, Memo: entry.Memo})
+		e.describeTransfer(entry.ID, returnedID)
 	}
 	if id := e.Details.EndToEndID; id == "" || utf8.RuneCountInString(id) > maxReferenceCharacters {
 		e.Details.EndToEndID, e.Details.LongID = NotProvided, id
+		if uetrPattern.MatchString(id) {
+			e.Details.UETR = id
+		}
 	}
 	return e
 }
 
 // describeTransfer codes e as a received or issued book transfer, or as a return, which cites the original's ID.
-func (e *statementEntry) describeTransfer(transfer *types.Transfer) {
+func (e *statementEntry) describeTransfer(id, returnedID string) {
 	e.Code = &transactionCode{Domain: "PMNT", Family: "RCDT", Subfamily: "BOOK"}
-	originalID, isReturn := transfer.ParseReturn()
+	isReturn := returnedID != ""
 	// A return has the family of its original, which went in the other direction.
 	if (e.Indicator == indicatorDebit) != isReturn {
 		e.Code.Family = "ICDT"
@@ -110,6 +132,6 @@ func (e *statementEntry) describeTransfer(transfer *types.Transfer) {
 	if isReturn {
 		const reasonNotSpecified = "MS02"
 		e.Code.Subfamily, e.Details.ReturnReason = "RRTN", new(reasonNotSpecified)
-		e.Details.InstructionID, e.Details.EndToEndID = formatReference(transfer.ID), originalID
+		e.Details.InstructionID, e.Details.EndToEndID = formatReference(id), returnedID
 	}
 }

@@ -4,85 +4,119 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
+	"slices"
 	"strings"
 
+	"marlowe.example/marrow/internal/cli/iso20022"
 	"marlowe.example/marrow/types"
 )
 
-var directoryColumns = []string{"identifier", "account"}
+const (
+	columnIdentifier = "identifier"
+	columnAccount    = "account"
+	columnBank       = "bank"
+	// anyAccount is the identifier of a row that covers all accounts at its bank.
+	anyAccount = "*"
+)
 
-// Directory maps normalized IBANs, BICs and other identifiers to accounts.
-type Directory map[string]types.Account
+var (
+	requiredDirectoryColumns = []string{columnIdentifier, columnAccount}
+	knownDirectoryColumns    = []string{columnIdentifier, columnAccount, columnBank, "name"}
 
-// ReadDirectory reads CSV with the columns identifier and account. Comma-separated
-// rows in that order need no header.
+	bicPattern  = regexp.MustCompile(`^[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?$`)
+	ibanPattern = regexp.MustCompile(`^[A-Z]{2}\d{2}[A-Z0-9]+$`)
+)
+
+// Directory maps the identifiers of accounts and banks to accounts. The zero value is empty.
+type Directory struct {
+	accounts map[directoryKey]types.Account
+	// rowCounts counts the rows of each account that do not identify a bank, and hasAccountRows has their members.
+	rowCounts      map[types.Account]int
+	hasAccountRows map[string]bool
+}
+
+// directoryKey is normalized. bank is the scope of an account number, and empty for an IBAN or a bank's identifier.
+type directoryKey struct{ bank, identifier string }
+
+// ReadDirectory reads CSV with the columns identifier, account and optionally bank.
+// Comma-separated rows in that order need no header.
 func ReadDirectory(input io.Reader) (Directory, error) {
-	directory, header := Directory{}, directoryColumns
+	directory := Directory{map[directoryKey]types.Account{}, map[types.Account]int{}, map[string]bool{}}
+	header := []string{columnIdentifier, columnAccount, columnBank}
 	var problems RowErrors
-	err := readCSV(decodeText(input, nil), directoryColumns, func(r *row) error {
-		if len(directory) == 0 && len(listMissingColumns(r.cells, directoryColumns)) == 0 {
+	var lastColumn columnShape
+	err := readCSV(decodeText(input, nil), requiredDirectoryColumns, func(r *row) error {
+		if len(directory.accounts) == 0 && len(listMissingColumns(r.cells, requiredDirectoryColumns)) == 0 {
 			// No earlier row was an entry, so they were titles.
-			header, problems = append([]string(nil), r.cells...), RowErrors{}
-		} else {
-			problems.Add(r.number, directory.addRow(header, r.cells))
+			header, problems, lastColumn = slices.Clone(r.cells), RowErrors{}, columnShape{}
+			return nil
+		}
+		problems.Add(r.number, directory.addRow(header, r.cells))
+		if index := len(r.cells) - 1; index == findColumn(header, columnAccount) {
+			if r.mayEndInsideCell() && len(r.cells[index]) < lastColumn.length {
+				problems.Add(r.number, newTruncationError(r))
+			}
+			lastColumn.addCell(len(r.cells[index]), "")
 		}
 		return nil
 	})
-	if err = errors.Join(problems.Err(), err); err == nil && len(directory) == 0 {
+	if err = errors.Join(problems.Err(), err); err == nil && len(directory.accounts) == 0 {
 		err = errors.New("the directory has no entry")
 	}
 	return directory, err
 }
 
 func (d Directory) addRow(header, cells []string) error {
-	identifierIndex, accountIndex := findColumn(header, directoryColumns[0]), findColumn(header, directoryColumns[1])
 	for index, cell := range cells {
-		if cell != "" && index != identifierIndex && index != accountIndex && !strings.EqualFold(getCell(header, index), "name") {
-			return fmt.Errorf("column %d has %.40q: expected only the columns identifier, account and name", index+1, cell)
+		if cell != "" && findColumn(knownDirectoryColumns, getCell(header, index)) < 0 {
+			return fmt.Errorf("column %d has %.40q: expected only the columns %q", index+1, cell, knownDirectoryColumns)
 		}
 	}
-	identifier, accountText := normalizeIdentifier(getCell(cells, identifierIndex)), getCell(cells, accountIndex)
-	if identifier == "" || accountText == "" {
+	getColumn := func(name string) string { return getCell(cells, findColumn(header, name)) }
+	key := newDirectoryKey(getColumn(columnBank), getColumn(columnIdentifier))
+	switch {
+	case key.identifier == "" || getColumn(columnAccount) == "":
 		return errors.New("expected an identifier and an account, under the header identifier,account")
+	case key.identifier == anyAccount && !isBankIdentifier(key.bank),
+		key.bank != "" && key.bank != iso20022.NotProvided && !isBankIdentifier(key.bank):
+		return fmt.Errorf("bank is %.40q, expected a BIC or a clearing member ID such as USABA:021000021", key.bank)
 	}
-	account, err := types.ParseAccount(strings.ToLower(accountText))
+	account, err := types.ParseAccount(strings.ToLower(getColumn(columnAccount)))
 	if err != nil {
 		return err
 	}
-	if previous, isListed := d[identifier]; isListed && previous != account {
-		return fmt.Errorf("identifier %.64q maps to both %v and %v", identifier, previous, account)
+	previous, isListed := d.accounts[key]
+	if isListed && previous != account {
+		return fmt.Errorf("identifier %.64q maps to both %v and %v", key.identifier, previous, account)
 	}
-	d[identifier] = account
+	if d.accounts[key] = account; !isListed && (key.bank != "" || !isBankIdentifier(key.identifier)) {
+		d.rowCounts[account]++
+		d.hasAccountRows[account.Member] = true
+	}
 	return nil
 }
 
-// normalizeIdentifier removes spaces, case, and the branch code XXX of a BIC's head office.
-func normalizeIdentifier(text string) string {
-	const branchBICBytes = 11
-	if text = strings.ToUpper(strings.Join(strings.Fields(text), "")); len(text) == branchBICBytes {
-		return strings.TrimSuffix(text, "XXX")
-	}
-	return text
+func isBankIdentifier(text string) bool {
+	return strings.Contains(text, ":") || bicPattern.MatchString(text)
 }
 
+// newDirectoryKey removes spaces, case, and the branch code XXX of a BIC's head office.
+func newDirectoryKey(bank, identifier string) directoryKey {
+	normalizeText := func(text string, mayBeBIC bool) string {
+		const branchBICBytes = 11
+		if text = strings.ToUpper(strings.Join(strings.Fields(text), "")); mayBeBIC && len(text) == branchBICBytes {
+			return strings.TrimSuffix(text, "XXX")
+		}
+		return text
+	}
+	return directoryKey{normalizeText(bank, true), normalizeText(identifier, bank == "")}
+}
+
+// findAccount looks identifier up in the rows without a bank.
 func (d Directory) findAccount(identifier string) (account types.Account, isListed bool) {
-	if len(d) > 0 {
-		account, isListed = d[normalizeIdentifier(identifier)]
+	if len(d.accounts) > 0 {
+		account, isListed = d.accounts[newDirectoryKey("", identifier)]
 	}
 	return account, isListed
-}
-
-// resolveParty returns the account of the first identifier that is listed or has the form MEMBER/NUMBER.
-func (d Directory) resolveParty(role string, identifiers []string) (types.Account, error) {
-	for _, identifier := range identifiers {
-		if account, isListed := d.findAccount(identifier); isListed {
-			return account, nil
-		}
-		// A domestic account number such as 123456/2010 is not an account of a member.
-		account, err := types.ParseAccount(identifier)
-		if err == nil && strings.Contains(identifier, "/") && strings.Trim(account.Member, digits+"-") != "" {
-			return account, nil
-		}
-	}
-	return types.Account{}, fmt.Errorf("the %s %.64q is not in the directory: map its account or its bank with --directory", role, identifiers)
 }

@@ -8,13 +8,12 @@ import (
 	"strings"
 
 	"marlowe.example/marrow/internal/base/safetext"
+	"marlowe.example/marrow/internal/cli/xlsx"
 	"marlowe.example/marrow/types"
 )
 
 const (
-	// spreadsheetPrecision is the number of significant digits that a spreadsheet keeps.
-	spreadsheetPrecision = 15
-	// maxPaddedDigits and maxPaddedDecimals bound the spellings that ListOtherSpellings returns.
+	// maxPaddedDigits and maxPaddedDecimals bound the spellings that listOtherSpellings returns.
 	maxPaddedDigits   = 20
 	maxPaddedDecimals = 6
 
@@ -53,10 +52,9 @@ func checkID(id string) error {
 
 // checkStableID refuses an ID that a spreadsheet would rewrite, or may have rewritten.
 // It accepts short integers, whose other spellings the caller looks up on the ledger.
-func (t *table) checkStableID(id string) error {
+func (t *table) checkStableID(id string, isTextCell bool) error {
 	unsigned := strings.TrimLeft(id, "+-")
-	isShortInteger := isDigits(unsigned) && len(unsigned) <= spreadsheetPrecision && (unsigned[0] != '0' || id == "0")
-	isTextCell := t.isWorkbook && (!cellNumberPattern.MatchString(id) || roundCellValue(id) != id)
+	isShortInteger := isDigits(unsigned) && len(unsigned) <= xlsx.Precision && (unsigned[0] != '0' || id == "0")
 	if t.HasTextIDs || isShortInteger || isTextCell || !convertedIDPattern.MatchString(id) {
 		return nil
 	}
@@ -64,13 +62,10 @@ func (t *table) checkStableID(id string) error {
 		"pass --text-ids if no spreadsheet has saved this file, and start new ids with a letter", id)
 }
 
-// IsNumericID reports whether id has other spellings.
-func IsNumericID(id string) bool { return numericIDPattern.MatchString(id) }
-
-// ListOtherSpellings returns the IDs that are the same number as id to a
+// listOtherSpellings returns the IDs that are the same number as id to a
 // spreadsheet, such as 000123 for 123, or 2027.1 for 2027.10.
-func ListOtherSpellings(id string) (spellings []string) {
-	if !IsNumericID(id) {
+func listOtherSpellings(id string) (spellings []string) {
+	if !numericIDPattern.MatchString(id) {
 		return nil
 	}
 	unsigned, isNegative := strings.CutPrefix(strings.TrimPrefix(id, "+"), "-")

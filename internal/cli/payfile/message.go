@@ -12,9 +12,6 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// IDElements are the values of Options.IDElement.
-var IDElements = []string{"EndToEndId", "InstrId", "TxId", "UETR"}
-
 func (p *parser) readMessage(input io.Reader) (err error) {
 	if p.Encoding != nil || p.DecimalSeparator == "," || p.AmountUnit == UnitMinor || p.Sheet != "" {
 		return errors.New("the file is XML, to which --encoding, --decimal-separator, --amount-unit and --sheet do not apply")
@@ -32,43 +29,27 @@ func (p *parser) readMessage(input io.Reader) (err error) {
 }
 
 func (p *parser) convertPayment(payment *iso20022.Payment) (types.Transfer, error) {
-	transfer := types.Transfer{Memo: payment.Remittance}
-	var idErr, currencyErr, dateErr, amountErr, fromErr, toErr error
-	transfer.ID, idErr = p.selectID(payment.References)
+	var currencyErr, dateErr error
 	for _, code := range payment.Currencies {
-		currencyErr = cmp.Or(currencyErr, p.checkCurrency(code))
-	}
-	if payment.NotBefore.After(p.Now) {
-		dateErr = fmt.Errorf("the requested date %s is in the future, and a transfer settles at once: run the file then", payment.NotBefore.Format(time.RFC3339))
-	}
-	transfer.Amount, amountErr = parseAmount(strings.TrimSuffix(strings.TrimPrefix(payment.Amount, "+"), "."), ".", p.Decimals)
-	transfer.To, toErr = p.Directory.resolveParty("creditor", payment.CreditorIdentifiers)
-	if transfer.From, fromErr = p.Directory.resolveParty("debtor", payment.DebtorIdentifiers); fromErr != nil && p.IsSourceStated {
-		transfer.From, fromErr = p.Source, nil
-	}
-	if payment.Err != nil || amountErr != nil || (currencyErr != nil && p.IsCurrencyFixed) {
-		p.file.IsUnpayable = true
-	}
-	return transfer, cmp.Or(payment.Err, currencyErr, dateErr, idErr, amountErr, toErr, fromErr)
-}
-
-func (p *parser) selectID(references iso20022.References) (id string, err error) {
-	switch p.IDElement {
-	case "InstrId":
-		id = references.InstructionID
-	case "TxId":
-		id = references.TransactionID
-	case "UETR":
-		id = references.UETR
-	default:
-		if id = references.EndToEndID; strings.EqualFold(id, iso20022.NotProvided) {
-			// An InstrId need not be unique across messages.
-			id = cmp.Or(references.UETR, references.TransactionID)
+		currencyErr, p.firstCurrency = cmp.Or(currencyErr, p.checkCurrency(code)), cmp.Or(p.firstCurrency, code)
+		if (currencyErr != nil && p.IsCurrencyFixed) || !strings.EqualFold(code, p.firstCurrency) {
+			p.file.IsUnpayable = true
 		}
 	}
-	if id == "" || strings.EqualFold(id, iso20022.NotProvided) {
-		return "", fmt.Errorf("%s is missing or %s, and only a unique id prevents a second payment: "+
-			"supply one, or select another element with --id-element", cmp.Or(p.IDElement, IDElements[0]), iso20022.NotProvided)
+	if payment.NotBefore.After(p.Now) {
+		dateErr = fmt.Errorf("the requested date %s is in the future, and a transfer settles at once: run the file then",
+			payment.NotBefore.Format(time.RFC3339))
 	}
-	return id, checkID(id)
+	amount, amountErr := parseAmount(strings.TrimSuffix(strings.TrimPrefix(payment.Amount, "+"), "."), ".", p.Decimals)
+	creditor, toErr := p.Directory.resolveParty(&payment.Creditor, payment.IsInterbank)
+	debtor, fromErr := p.resolveDebtor(payment)
+	identity := newIdentity(payment, creditor.isPooled || debtor.isPooled)
+	p.file.identities = append(p.file.identities, identity)
+	id, idErr := identity.selectID()
+	memo := identity.formatMemo()
+	transfer := types.Transfer{ID: id, From: debtor.Account, To: creditor.Account, Amount: amount, Memo: memo}
+	if cmp.Or(payment.Err, idErr, amountErr, checkDecoded(transfer)) != nil || amount == 0 {
+		p.file.IsUnpayable = true
+	}
+	return transfer, cmp.Or(payment.Err, currencyErr, idErr, amountErr, dateErr, toErr, fromErr)
 }

@@ -1,6 +1,7 @@
 package payfile
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -9,10 +10,11 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
 )
 
 const (
-	testDirectory = "Identifier;Account;Name\nDE07 5121 0800 1245 1261 62;acme;Acme\nDE36210501700024690959;birch/1;\nCEDRDEFF;Cedar;\n"
+	testDirectory = "Identifier;Account;Name;Bank\nDE07 5121 0800 1245 1261 62;acme;Acme\nDE36210501700024690959;birch/1;\n*;Cedar;;CEDRDEFF\n"
 	testMessage   = `<?xml version="1.0" encoding="UTF-8"?>
 <Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09"><CstmrCdtTrfInitn>
 <GrpHdr><MsgId>m</MsgId><NbOfTxs>2</NbOfTxs><CtrlSum>1253.50</CtrlSum></GrpHdr>
@@ -27,11 +29,20 @@ const (
 </PmtInf></CstmrCdtTrfInitn></Document>`
 )
 
+func parseDirectory(text string) Directory {
+	return testnet.Must(ReadDirectory(strings.NewReader(text)))
+}
+
 func readTestMessage(text string) (*File, error) {
 	options := testOptions
-	options.Directory = testnet.Must(ReadDirectory(strings.NewReader(testDirectory)))
+	options.Directory = parseDirectory(testDirectory)
 	options.Now = time.Date(2027, 1, 8, 0, 0, 0, 0, time.Local)
 	return readText(text, options)
+}
+
+func isEqualWithoutTag(actual, expected types.Transfer) bool {
+	actual.Memo = regexp.MustCompile(` ?#\w{8}$`).ReplaceAllString(actual.Memo, "")
+	return actual == expected
 }
 
 func TestMessageFormsGiveTheSameTransfers(t *testing.T) {
@@ -44,7 +55,7 @@ func TestMessageFormsGiveTheSameTransfers(t *testing.T) {
 		"comment":  strings.Replace(testMessage, "1250.500", "12<!-- -->50<![CDATA[.5]]>", 1),
 		"account":  strings.NewReplacer("123456/2010", "cedar/0", "CEDRDEFFXXX", "OTHRDEFF").Replace(testMessage),
 	} {
-		if file, err := readTestMessage(text); err != nil || !slices.Equal(file.Transfers, expectedTransfers) {
+		if file, err := readTestMessage(text); err != nil || !slices.EqualFunc(file.Transfers, expectedTransfers, isEqualWithoutTag) {
 			t.Errorf("%s: got %+v and error %v", name, file, err)
 		}
 	}
@@ -68,11 +79,21 @@ func TestMessageErrorsNameTheCause(t *testing.T) {
 		{"</Amt>", `<InstdAmt Ccy="EUR">1</InstdAmt></Amt>`, "Amt/InstdAmt is repeated"},
 		{"</Amt>", "<EqvtAmt/></Amt>", "Amt/EqvtAmt is not supported"},
 		{">b<", ">a<", `payment 2: duplicate id "a", first used in payment 1`},
-		{">b<", ">NOTPROVIDED<", "--id-element"},
+		{">b<", ">NOTPROVIDED<", "only a unique id"},
 		{">b<", ">" + strings.Repeat("b", 36) + "<", "more than 35 characters"},
-		{"CEDRDEFFXXX", "CEDRDEFF123", `the creditor ["123456/2010" "CEDRDEFF123"] is not in the directory`},
+		{"CEDRDEFFXXX", "CEDRDEFF123", `the creditor "123456/2010" at the bank ["CEDRDEFF123"] is not in the directory`},
 		{"DE07512108001245126162", "DE00", "the debtor"},
 		{"DE07512108001245126162", "DE36210501700024690959", `signs for member "acme"`},
+		{"</Amt>", "</Amt><InstrForDbtrAgt>hold</InstrForDbtrAgt>", "InstrForDbtrAgt is not supported"},
+		{"</Amt>", "</Amt><CdtrAgtAcct/>", "CdtrAgtAcct is not supported"},
+		{"</Amt>", "</Amt><IntrmyAgt2/>", "IntrmyAgt2 is not supported"},
+		{"</Amt>", `</Amt><IntrBkSttlmAmt Ccy="EUR">1</IntrBkSttlmAmt>`, "IntrBkSttlmAmt is not supported"},
+		{"</Amt>", "</Amt><DbtrAcct><Id><IBAN>DE1</IBAN></Id></DbtrAcct>", "IBAN differs between the payment and its header"},
+		{"</GrpHdr>", "<Authstn><Prtry>TEST</Prtry></Authstn></GrpHdr>", "Authstn/Prtry is not supported"},
+		{"</GrpHdr>", "<Authstn><Cd>ILEV</Cd></Authstn></GrpHdr>", `Authstn/Cd is "ILEV"`},
+		{"</GrpHdr>", "<IntrBkSttlmDt>2099-01-01</IntrBkSttlmDt></GrpHdr>", "is in the future"},
+		{"</PmtInf>", "</PmtInf><SplmtryData/>", "SplmtryData is not supported"},
+		{"<Document", "<AppHdr><CpyDplct>COPY</CpyDplct></AppHdr><Document", "the message is a copy"},
 		{"pain.001.001.09", "pain.008.001.02", "unsupported message"},
 		{"</Document>", "", "truncated"},
 		{"</Document>", "</Document>" + testMessage, "a second message"},
@@ -90,7 +111,9 @@ func TestDirectoryErrorsNameRowAndCause(t *testing.T) {
 		"identifier,account\n":                         "no entry",
 		"BANKDEFF,acme\nbankdeffxxx,birch\n":           `row 2: identifier "BANKDEFF" maps to both acme/0 and birch/0`,
 		"identifier,account,status\nDE1,acme,closed\n": `row 2: column 3 has "closed"`,
-		"identifier,account\nDE1,\n":                   "row 2: expected an identifier and an account",
+		"*,acme\n":                   `row 1: bank is ""`,
+		"DE1,acme/41\nDE2,acme/4":    "row 2: the file ends with",
+		"identifier,account\nDE1,\n": "row 2: expected an identifier and an account",
 	} {
 		_, err := ReadDirectory(strings.NewReader(text))
 		requireError(t, err, expected)

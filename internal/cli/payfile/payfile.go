@@ -12,7 +12,6 @@ import (
 	"io/fs"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
@@ -62,7 +61,7 @@ type Options struct {
 	// Sheet selects one of a workbook's sheets.
 	Sheet string
 
-	// IDElement replaces EndToEndId as the ID of an ISO 20022 payment.
+	// IDElement is the element under which an earlier release has paid the message. It changes no ID.
 	IDElement string
 	// Now is the time that a payment's requested date must not exceed.
 	Now time.Time
@@ -77,6 +76,15 @@ type File struct {
 	Message *iso20022.Message
 	// IsUnpayable is set if Message is refused at any time, and with any options, key and ledger state.
 	IsUnpayable bool
+
+	decimals        uint8
+	idElement       string
+	rowNumberByID   map[string]int
+	importedAliases AliasesByID
+	// identities has one element per transfer of Message.
+	identities []identity
+	// encodedIDs has the possible bytes of each ID in CSV that is not ASCII, by the index of its transfer.
+	encodedIDs map[int][]string
 }
 
 // NewRowErrors returns a collector whose messages refer to f.RowNumbers.
@@ -85,16 +93,20 @@ func (f *File) NewRowErrors() *RowErrors { return &RowErrors{isXML: f.Message !=
 // parser makes the checks that all formats share.
 type parser struct {
 	Options
-	file          File
-	problems      RowErrors
-	rowNumberByID map[string]int
+	file     File
+	problems RowErrors
+	// firstCurrency is the first currency code in a message.
+	firstCurrency string
 }
 
 // Read selects the format by the content of input. Its error lists the invalid
 // rows and their causes. With an error, the file is nil unless it is a
 // well-formed ISO 20022 message; then only its Message and its IDs are valid.
 func Read(input io.Reader, options Options) (*File, error) {
-	p := &parser{Options: options, rowNumberByID: map[string]int{}}
+	p := &parser{Options: options, file: File{
+		decimals: options.Decimals, idElement: options.IDElement,
+		rowNumberByID: map[string]int{}, encodedIDs: map[int][]string{},
+	}}
 	err := p.readAnyFormat(input)
 	if err = errors.Join(p.problems.Err(), err); err == nil {
 		err = p.checkTotal()
@@ -159,14 +171,12 @@ func readBounded(input io.Reader) ([]byte, error) {
 
 // addTransfer records a row, with formatErr if its format's reader found it invalid.
 func (p *parser) addTransfer(rowNumber int, transfer types.Transfer, formatErr error) {
-	err := cmp.Or(formatErr, transfer.Validate())
-	if strings.ContainsRune(transfer.ID, utf8.RuneError) || strings.ContainsRune(transfer.Memo, utf8.RuneError) {
-		err = errors.New("id or memo has bytes that are not text: save the file as CSV UTF-8, or pass --encoding, such as windows-1252")
-	}
-	if firstRowNumber, isUsed := p.rowNumberByID[transfer.ID]; isUsed {
+	err := cmp.Or(checkDecoded(transfer), formatErr, transfer.Validate())
+	if firstRowNumber, isUsed := p.file.rowNumberByID[transfer.ID]; isUsed {
 		err = fmt.Errorf("duplicate id %.64q, first used in %s: each payment needs its own", transfer.ID, p.problems.formatRow(firstRowNumber))
+		p.file.IsUnpayable = true
 	} else if checkID(transfer.ID) == nil {
-		p.rowNumberByID[transfer.ID] = rowNumber
+		p.file.rowNumberByID[transfer.ID] = rowNumber
 	}
 	if err == nil && transfer.From.Member != p.Source.Member {
 		err = fmt.Errorf("from is %v, but the key signs for member %q", transfer.From, p.Source.Member)

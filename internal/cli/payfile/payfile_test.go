@@ -109,7 +109,7 @@ func TestOptionsStateTheMeaning(t *testing.T) {
 		"000123,birch,1,":                  {Options{HasTextIDs: true}, "000123 birch/0 100 "},
 		"a,birch,1,Gr\xfc\xdfe":            {Options{Encoding: charmap.Windows1252}, "a birch/0 100 Grüße"},
 		"a,birch,2.50,":                    {Options{ControlTotal: 250}, "a birch/0 250 "},
-		"a,de36 2105 0170 0024 6909 59,1,": {Options{Directory: Directory{"DE36210501700024690959": {Member: "birch", Number: 3}}}, "a birch/3 100 "},
+		"a,de36 2105 0170 0024 6909 59,1,": {Options{Directory: parseDirectory("DE36210501700024690959,birch/3")}, "a birch/3 100 "},
 	} {
 		test.options.Source, test.options.Decimals = testOptions.Source, 2
 		file, err := readText("id,to,amount,memo\n"+row+"\n", test.options)
@@ -144,7 +144,7 @@ func TestIDsThatSpreadsheetsRewriteAreRefused(t *testing.T) {
 
 func TestOtherSpellingsAreSymmetric(t *testing.T) {
 	for _, pair := range [][2]string{{"000123", "123"}, {"2027.10", "2027.1"}, {"+1", "1"}, {"7.0", "7"}, {"-01", "-1"}, {"00", "0"}} {
-		if !slices.Contains(ListOtherSpellings(pair[0]), pair[1]) || !slices.Contains(ListOtherSpellings(pair[1]), pair[0]) {
+		if !slices.Contains(listOtherSpellings(pair[0]), pair[1]) || !slices.Contains(listOtherSpellings(pair[1]), pair[0]) {
 			t.Errorf("%q are not spellings of each other", pair)
 		}
 	}

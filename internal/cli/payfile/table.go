@@ -41,6 +41,7 @@ type table struct {
 	indexByColumn map[string]int
 	// unknownIndexes are the other columns that are not ignored, until they have a value.
 	unknownIndexes []int
+	lastColumn     columnShape
 }
 
 func (t *table) addRow(r *row) error {
@@ -52,11 +53,14 @@ func (t *table) addRow(r *row) error {
 	case t.header == nil:
 		t.titles = append(t.titles, row{number: r.number, cells: slices.Clone(r.cells)})
 		return nil
-	case len(t.rowNumberByID) == MaxRows || t.problems.count >= MaxRows:
+	case len(t.file.rowNumberByID) == MaxRows || t.problems.count >= MaxRows:
 		return fmt.Errorf("the file has more than %d rows: split it", MaxRows)
 	}
-	transfer, err := t.parseTransfer(r.cells)
+	transfer, err := t.parseTransfer(r)
 	t.reportUnknownColumns(r)
+	if !t.isWorkbook {
+		err = cmp.Or(t.recordEncodedID(t.getColumn(r.untrimmedCells, columnID)), err, t.checkLastCell(r, transfer.Amount))
+	}
 	t.addTransfer(r.number, transfer, cmp.Or(r.err, t.checkCellCount(r), t.checkSplitAmount(r), err))
 	return nil
 }
@@ -84,7 +88,10 @@ func (t *table) setHeader(r *row) error {
 	for _, title := range t.titles {
 		// Sorting can move a payment above the header.
 		_, err := t.parseAccount(title.cells, columnTo)
-		if err == nil && t.getColumn(title.cells, columnID) != "" && strings.ContainsAny(t.getColumn(title.cells, columnAmount), digits) {
+		amount := t.getColumn(title.cells, columnAmount)
+		hasPayee := err == nil || t.getColumn(title.cells, columnTo) == unknownValue
+		hasAmount := strings.ContainsAny(amount, digits) || amount == unknownValue
+		if hasPayee && hasAmount && t.getColumn(title.cells, columnID) != "" {
 			t.problems.Add(title.number, errors.New("a payment precedes the header: move the header above it"))
 		}
 	}
@@ -173,20 +180,21 @@ func (t *table) checkSplitAmount(r *row) error {
 	return nil
 }
 
-func (t *table) parseTransfer(cells []string) (types.Transfer, error) {
+func (t *table) parseTransfer(r *row) (types.Transfer, error) {
+	cells := r.cells
 	transfer := types.Transfer{ID: t.getColumn(cells, columnID), From: t.Source, Memo: t.getColumn(cells, columnMemo)}
 	var fromErr, toErr, amountErr, currencyErr error
 	if _, hasFrom := t.indexByColumn[columnFrom]; t.getColumn(cells, columnFrom) != "" {
 		transfer.From, fromErr = t.parseAccount(cells, columnFrom)
 	} else if hasFrom && t.isWorkbook && !t.IsSourceStated {
-		fromErr = errors.New(`column "from" is empty or merged with another cell: fill it in, or pass --from`)
+		fromErr = errors.New(`column "from" is empty: fill it in, or pass --from`)
 	}
 	if _, hasCurrency := t.indexByColumn[columnCurrency]; hasCurrency {
 		currencyErr = t.checkCurrency(t.getColumn(cells, columnCurrency))
 	}
 	transfer.To, toErr = t.parseAccount(cells, columnTo)
 	transfer.Amount, amountErr = t.parseAmountCell(t.getColumn(cells, columnAmount))
-	return transfer, cmp.Or(checkID(transfer.ID), toErr, amountErr, fromErr, currencyErr, t.checkStableID(transfer.ID))
+	return transfer, cmp.Or(checkID(transfer.ID), toErr, amountErr, fromErr, currencyErr, t.checkStableID(transfer.ID, r.hasTextID))
 }
 
 func (t *table) parseAccount(cells []string, column string) (types.Account, error) {

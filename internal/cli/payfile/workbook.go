@@ -1,38 +1,29 @@
 package payfile
 
 import (
-	"archive/zip"
-	"bytes"
 	"cmp"
-	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
-	"iter"
-	"regexp"
-	"strconv"
 	"strings"
 	"unicode"
 
-	"github.com/xuri/excelize/v2"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/text/currency"
 
-	"marlowe.example/marrow/internal/base/prefetch"
+	"marlowe.example/marrow/internal/cli/xlsx"
 )
 
-// These limits bound what a small archive makes excelize allocate.
-const (
-	// maxUnzippedBytes holds a full sheet of 1,048,576 payments.
-	maxUnzippedBytes = 512 << 20
-	maxTokenBytes    = 1 << 20
-	// maxItemElements bounds the elements of a row, of a string, or of a part that has neither.
-	maxItemElements = 1 << 19
-	maxItems        = 1 << 22
-)
+// unknownValue is the text of a cell whose formula has no value.
+const unknownValue = "(uncalculated formula)"
 
-// cellNumberPattern matches a number as a workbook stores it.
-var cellNumberPattern = regexp.MustCompile(`^(0|[1-9]\d*)(\.\d*[1-9])?([eE][+-]?\d{1,3})?$`)
+// sheetReader passes the rows of a sheet to a table, as a spreadsheet shows them.
+type sheetReader struct {
+	*table
+	workbook *xlsx.Workbook
+	sheet    *xlsx.Sheet
+	// columnByName has the columns of indexByColumn.
+	columnByName map[string]*xlsx.Column
+}
 
 func (p *parser) readWorkbook(input io.Reader) error {
 	if p.Encoding != nil || p.DecimalSeparator == "," || p.IDElement != "" {
@@ -42,183 +33,125 @@ func (p *parser) readWorkbook(input io.Reader) error {
 	if err != nil {
 		return err
 	}
-	workbook, err := openWorkbook(data)
+	workbook, err := xlsx.Open(data)
 	if err != nil {
-		return fmt.Errorf("the file is not an intact .xlsx workbook: %w", err)
+		return fmt.Errorf("the file is not an intact .xlsx workbook within the limits: %w", err)
 	}
 	sheet, err := selectSheet(workbook, p.Sheet)
 	if err != nil {
 		return err
+	} else if sheet.IsHidden {
+		return fmt.Errorf("the sheet %.40q is hidden: show it to pay it", sheet.Name)
 	}
-	t := &table{parser: p, isWorkbook: true}
-	if err := t.readSheet(workbook, sheet); err != nil {
+	r := &sheetReader{&table{parser: p, isWorkbook: true}, workbook, sheet, map[string]*xlsx.Column{}}
+	if err := sheet.ScanRows(r.addSheetRow); err != nil {
 		return err
 	}
-	return t.checkHasHeader()
+	return r.checkHasHeader()
 }
 
-// openWorkbook checks every part first, because excelize takes a damaged sheet for a shorter one.
-func openWorkbook(data []byte) (*excelize.File, error) {
-	archive, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
-	if err != nil {
-		return nil, err
-	}
-	var unzippedBytes uint64
-	for _, part := range archive.File {
-		if unzippedBytes += min(part.UncompressedSize64, maxUnzippedBytes+1); unzippedBytes > maxUnzippedBytes {
-			return nil, fmt.Errorf("its content exceeds the limit of %d MiB", maxUnzippedBytes>>20)
-		}
-	}
-	var group errgroup.Group
-	group.SetLimit(2) // The large parts are the sheet and its strings.
-	for _, part := range archive.File {
-		if strings.HasSuffix(part.Name, ".xml") && strings.HasPrefix(part.Name, "xl") {
-			group.Go(func() error { return checkPart(part) })
-		}
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	// Without temporary files, two goroutines can read one sheet, and there is nothing to close.
-	return excelize.OpenReader(bytes.NewReader(data), excelize.Options{UnzipXMLSizeLimit: maxUnzippedBytes})
-}
-
-// checkPart verifies the checksum, the syntax and the limits of an XML part.
-func checkPart(part *zip.File) error {
-	content, err := part.Open()
-	if err != nil {
-		return err
-	}
-	defer content.Close()
-	limited, itemCount, elementCount := &io.LimitedReader{R: content}, 0, 0
-	for decoder := xml.NewDecoder(limited); err == nil; {
-		limited.N = maxTokenBytes
-		var token xml.Token
-		token, err = decoder.Token()
-		if start, isStart := token.(xml.StartElement); start.Name.Local == "row" || start.Name.Local == "si" {
-			itemCount, elementCount = itemCount+1, 0
-		} else if isStart {
-			elementCount++
-		}
-		if itemCount > maxItems || elementCount > maxItemElements {
-			err = fmt.Errorf("it exceeds the limit of %d rows or strings, or of %d other elements", maxItems, maxItemElements)
-		}
-	}
-	if !errors.Is(err, io.EOF) {
-		return fmt.Errorf("%.100s: %w", part.Name, err)
-	}
-	return nil
-}
-
-// selectSheet returns name, or else the only sheet that is not empty.
-func selectSheet(workbook *excelize.File, name string) (string, error) {
+// selectSheet returns the sheet called name, or else the only sheet that is not empty.
+func selectSheet(workbook *xlsx.Workbook, name string) (selected *xlsx.Sheet, err error) {
 	var names []string
-	for _, sheet := range workbook.GetSheetList() {
-		if strings.EqualFold(sheet, name) {
+	for _, sheet := range workbook.Sheets {
+		if name != "" && strings.EqualFold(sheet.Name, name) {
 			return sheet, nil
 		}
-		if !isEmptySheet(workbook, sheet) {
-			names = append(names, sheet)
+		if sheet.HasContent {
+			names, selected = append(names, sheet.Name), sheet
 		}
 	}
 	switch {
 	case len(names) == 0:
-		return "", errors.New("the file has no sheet with content: expected an .xlsx workbook")
+		return nil, errors.New("the file has no sheet with content: expected an .xlsx workbook")
 	case len(names) > 1 || name != "":
-		return "", fmt.Errorf("the workbook has the sheets %q: select one with --sheet", names)
+		return nil, fmt.Errorf("the workbook has the sheets %.40q: select one with --sheet", names)
 	}
-	return names[0], nil
+	return selected, nil
 }
 
-// sheetRow is a row, or the error that ends its sheet.
-type sheetRow struct {
-	cells    []string
-	isHidden bool
-	err      error
-}
-
-// scanSheet yields every row from the first, with its stored values if isRaw is set.
-func scanSheet(workbook *excelize.File, sheet string, isRaw bool) iter.Seq[sheetRow] {
-	return func(yield func(sheetRow) bool) {
-		rows, err := workbook.Rows(sheet)
-		for err == nil && rows.Next() {
-			current := sheetRow{isHidden: rows.GetRowOpts().Hidden}
-			if current.cells, err = rows.Columns(excelize.Options{RawCellValue: isRaw}); err == nil && !yield(current) {
-				return
-			}
-		}
-		if err == nil {
-			err = rows.Close()
-		}
-		if err != nil {
-			yield(sheetRow{err: err})
+func (r *sheetReader) addSheetRow(stored *xlsx.Row) error {
+	current := &row{number: stored.Number, cells: make([]string, len(stored.Cells))}
+	for index, cell := range stored.Cells {
+		if current.cells[index] = trimCell(cell.Value); cell.Err != nil {
+			current.cells[index] = cmp.Or(current.cells[index], unknownValue)
 		}
 	}
-}
-
-// isEmptySheet returns false for a sheet that it cannot read.
-func isEmptySheet(workbook *excelize.File, sheet string) bool {
-	for current := range scanSheet(workbook, sheet, true) {
-		if current.err != nil || !isBlank(current.cells) {
-			return false
-		}
-	}
-	return true
-}
-
-// readSheet reads each row twice: as its stored values, and as the text that a spreadsheet shows.
-func (t *table) readSheet(workbook *excelize.File, sheet string) error {
-	const batchRows = 64
-	nextShown, stop := prefetch.Pull(scanSheet(workbook, sheet, false), batchRows)
-	defer stop()
-	number := 0
-	for storedRow := range scanSheet(workbook, sheet, true) {
-		number++
-		shownRow, _ := nextShown()
-		if err := cmp.Or(storedRow.err, shownRow.err); err != nil {
-			return fmt.Errorf("row %d: %w", number, err)
-		}
-		stored, shown := storedRow.cells, shownRow.cells
-		current := &row{number: number, cells: make([]string, len(stored))}
-		for index := range stored {
-			stored[index] = trimCell(stored[index])
-			current.cells[index] = cmp.Or(trimCell(getCell(shown, index)), stored[index])
-		}
-		if isBlank(current.cells) {
-			continue
-		}
-		if current.err = t.applyStoredValues(current.cells, stored); storedRow.isHidden {
-			current.err = errors.New("the row is hidden or filtered out: show it to pay it, or delete it")
-		}
-		if err := t.addRow(current); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// applyStoredValues replaces the shown amount by the stored one. It fails if a
-// number format makes the ID or the amount look like another.
-func (t *table) applyStoredValues(shown, stored []string) error {
-	if shownID, storedID := t.getColumn(shown, columnID), t.getColumn(stored, columnID); shownID != storedID {
-		return fmt.Errorf("id is shown as %.64q, but stored as the number %.64s: format the column as text, and restore the ids", shownID, storedID)
-	}
-	shownAmount, storedAmount := t.getColumn(shown, columnAmount), t.getColumn(stored, columnAmount)
-	if shownAmount == storedAmount {
+	if isBlank(current.cells) {
 		return nil
 	}
-	storedAmount = roundCellValue(storedAmount)
-	if unit := strings.TrimFunc(shownAmount, isNumberCharacter); unit != "" && !t.isCurrencySymbol(unit) {
-		return fmt.Errorf("amount is shown as %.48q, and %.16q is not the network's currency: change its number format", shownAmount, unit)
+	if r.header == nil {
+		if err := r.addRow(current); err != nil || r.header == nil {
+			return err
+		}
+		for name, index := range r.indexByColumn {
+			r.columnByName[name] = r.sheet.NewColumn(index)
+		}
+		return r.convertKnownCells(stored, current)
 	}
-	if normalizeDecimal(shownAmount) != normalizeDecimal(storedAmount) || hasIrregularGroups(shownAmount) {
-		return fmt.Errorf("amount is shown as %.48q, but stored as %.48s: round it, or change its number format", shownAmount, storedAmount)
+	if current.err = r.convertKnownCells(stored, current); stored.IsHidden {
+		current.err = errors.New("the row is hidden or filtered out: show it to pay it, or delete it")
 	}
-	if strings.Contains(storedAmount, ".") {
-		storedAmount += "000" // The point of a stored 1.234 is not a group separator.
+	return r.addRow(current)
+}
+
+// convertKnownCells sets the cells of current that determine a payment.
+func (r *sheetReader) convertKnownCells(stored *xlsx.Row, current *row) error {
+	for _, name := range knownColumns {
+		index, isPresent := r.indexByColumn[name]
+		if !isPresent {
+			continue
+		}
+		err := r.columnByName[name].CheckVisible(stored.Number)
+		if err == nil && getCell(current.cells, index) != "" {
+			current.cells[index], err = r.convertCell(name, stored.Cells[index])
+			current.hasTextID = current.hasTextID || (name == columnID && !stored.Cells[index].IsNumber)
+		}
+		if err != nil {
+			return fmt.Errorf("cell %s: %w", xlsx.FormatCellName(index, stored.Number), err)
+		}
 	}
-	shown[t.indexByColumn[columnAmount]] = storedAmount
 	return nil
+}
+
+// convertCell fails if a spreadsheet may show cell as another value.
+func (r *sheetReader) convertCell(column string, cell xlsx.Cell) (string, error) {
+	shown, err := r.workbook.FormatCell(cell)
+	if shown, err = trimCell(shown), cmp.Or(cell.Err, err); err != nil || !cell.IsNumber {
+		return shown, err
+	}
+	stored := xlsx.RoundNumber(cell.Value)
+	switch whole, _, _ := strings.Cut(stored, "."); {
+	case shown == "":
+		return "", fmt.Errorf("its number format hides the value %.48s: change the format", stored)
+	case column == columnAmount:
+		return r.convertAmount(shown, stored)
+	case len(whole) > xlsx.Precision || exponentPattern.MatchString(shown):
+		return "", fmt.Errorf("%s is the number %.48s, which a spreadsheet rounds: "+
+			"format the column as text, and restore its values", column, cell.Value)
+	case column == columnID && shown != cell.Value:
+		return "", fmt.Errorf("id is shown as %.64q, but stored as the number %.64s: "+
+			"format the column as text, and restore the ids", shown, cell.Value)
+	}
+	return shown, nil
+}
+
+// convertAmount returns the stored amount, unless its number format makes it look like another.
+func (t *table) convertAmount(shown, stored string) (string, error) {
+	unit := strings.TrimFunc(shown, isNumberCharacter)
+	switch {
+	case !isNumberPart(stored):
+		return stored, nil // parseAmount names the cause.
+	case unit != "" && !t.isCurrencySymbol(unit):
+		return "", fmt.Errorf("amount is shown as %.48q, and %.16q is not the network's currency: "+
+			"change its number format", shown, unit)
+	case normalizeDecimal(shown) != normalizeDecimal(stored) || hasIrregularGroups(shown):
+		return "", fmt.Errorf("amount is shown as %.48q, but stored as %.48s: round it, or change its number format",
+			shown, stored)
+	case strings.Contains(stored, "."):
+		return stored + "000", nil // The point of a stored 1.234 is not a group separator.
+	}
+	return stored, nil
 }
 
 func isNumberCharacter(character rune) bool {
@@ -228,18 +161,6 @@ func isNumberCharacter(character rune) bool {
 func (t *table) isCurrencySymbol(symbol string) bool {
 	unit, err := currency.ParseISO(t.Currency)
 	return strings.EqualFold(symbol, t.Currency) || (err == nil && symbol == fmt.Sprint(currency.NarrowSymbol(unit)))
-}
-
-// roundCellValue removes the binary rounding error from a stored number, such as 0.30000000000000004.
-func roundCellValue(text string) string {
-	value, err := strconv.ParseFloat(text, 64)
-	if err == nil {
-		value, err = strconv.ParseFloat(strconv.FormatFloat(value, 'g', spreadsheetPrecision, 64), 64)
-	}
-	if err != nil {
-		return text
-	}
-	return strconv.FormatFloat(value, 'f', -1, 64)
 }
 
 // hasIrregularGroups reports whether a separator before the point of text is not that of

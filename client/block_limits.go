@@ -1,0 +1,44 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"marlowe.example/marrow/types"
+)
+
+// maxEnvelopeBytes bounds what a transaction with one signature has besides its transfers.
+const maxEnvelopeBytes = 256
+
+// splitTransfers returns the indexes of transfers in chunks that each fit in a transaction and in the next block.
+func (c *Client) splitTransfers(ctx context.Context, transfers []types.Transfer) (chunks [][]int, err error) {
+	maxCount, maxBytes := types.MaxTransfersPerTransaction, types.MaxBlockBytesLimit
+	// One transfer fits in every block.
+	if len(transfers) > 1 {
+		protocol, err := c.GetProtocol(ctx)
+		if err != nil {
+			return nil, err
+		}
+		limits := map[string]*int{"max_block_transfers": &maxCount, "max_block_bytes": &maxBytes}
+		for _, parameter := range protocol.Parameters {
+			if limit := limits[parameter.Name]; limit != nil {
+				value, err := strconv.Atoi(parameter.Value)
+				if err != nil {
+					return nil, fmt.Errorf("%w: parameter %s: %w", ErrInvalidResponse, parameter.Name, err)
+				}
+				*limit = min(*limit, value)
+			}
+		}
+	}
+	var item []byte
+	chunkBytes := 0
+	for index := range transfers {
+		item = transfers[index].AppendItem(item[:0])
+		if index == 0 || len(chunks[len(chunks)-1]) >= maxCount || chunkBytes+len(item) > maxBytes {
+			chunks, chunkBytes = append(chunks, nil), maxEnvelopeBytes
+		}
+		chunks[len(chunks)-1], chunkBytes = append(chunks[len(chunks)-1], index), chunkBytes+len(item)
+	}
+	return chunks, nil
+}

@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/payfile"
+	"marlowe.example/marrow/types"
+)
+
+// aliasBatchRows bounds the rows whose aliases are in memory together.
+const aliasBatchRows = 4096
+
+// checkAliases refuses a row without an outcome that may have been paid under another ID.
+// If the row provably was, it records that outcome.
+func (r *paymentRun) checkAliases(ctx context.Context) error {
+	problems := r.NewRowErrors()
+	for batch := range slices.Chunk(r.listUnpaidIndexes(), aliasBatchRows) {
+		var aliases []payfile.Alias
+		var ids []string
+		var rowIndexes []int
+		for _, rowIndex := range batch {
+			for _, alias := range r.ListAliases(rowIndex) {
+				aliases, ids, rowIndexes = append(aliases, alias), append(ids, alias.ID), append(rowIndexes, rowIndex)
+			}
+		}
+		lookups := make([]*client.Lookup, len(ids))
+		err := r.lookUpIDs(ctx, ids, func(index int, lookup *client.Lookup) error {
+			lookups[index] = lookup
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		causes := map[int]error{}
+		for index, lookup := range lookups {
+			if rowIndex := rowIndexes[index]; isIDUsed(lookup) {
+				isSamePayment, cause := r.MatchAlias(rowIndex, aliases[index], lookup.Receipt)
+				if causes[rowIndex] = cmp.Or(causes[rowIndex], cause); isSamePayment {
+					r.outcomes[rowIndex] = newReceiptOutcome(lookup.Receipt)
+				}
+			}
+		}
+		for _, rowIndex := range batch {
+			if !r.outcomes[rowIndex].HasReceipt() {
+				problems.Add(r.RowNumbers[rowIndex], causes[rowIndex])
+			}
+		}
+	}
+	return problems.Err()
+}
+
+// checkSignedAliases is checkAliases for a transaction that was signed offline. Its errors number the transfers from 1.
+func (a *app) checkSignedAliases(ctx context.Context, c *connection, document *transactionDocument) error {
+	transaction, err := types.DecodeTransaction(document.Signed)
+	if err != nil {
+		return err
+	}
+	file := payfile.NewSignedFile(transaction.Transfers, document.Aliases, c.config.Genesis.Decimals)
+	for index := range file.Transfers {
+		if len(file.ListAliases(index)) > 0 {
+			run := &paymentRun{File: file, app: a, connection: c, member: transaction.Member}
+			return run.selectRemaining(ctx)
+		}
+	}
+	return nil
+}
+
+func isIDUsed(lookup *client.Lookup) bool {
+	return lookup.Receipt != nil || lookup.Status == types.StatusPending
+}
+
+func newReceiptOutcome(receipt *types.Receipt) client.Outcome {
+	return client.Outcome{Status: receipt.Status, Reason: receipt.Reason, Height: receipt.Height}
+}

@@ -1,0 +1,127 @@
+package payfile
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"marlowe.example/marrow/types"
+)
+
+// maxResendDelay bounds how much later a sender dates a payment that it sends again.
+const maxResendDelay = 7 * 24 * time.Hour
+
+// The values of Alias.Kind.
+const (
+	// aliasSpelling is the same number to a spreadsheet.
+	aliasSpelling = "spelling"
+	// aliasDecoding is the same bytes in another encoding.
+	aliasDecoding = "decoding"
+	// aliasReference is another reference of a payment in a message.
+	aliasReference = "reference"
+)
+
+// Alias is another ID under which a row may have been paid.
+type Alias struct {
+	ID   string `json:"id"`
+	Kind string `json:"kind"`
+}
+
+// AliasesByID has the aliases that do not follow from a transfer's ID.
+type AliasesByID map[string][]Alias
+
+// NewSignedFile returns the file of transfers that were signed offline, with the result of ExportAliases.
+func NewSignedFile(transfers []types.Transfer, aliases AliasesByID, decimals uint8) *File {
+	f := &File{Transfers: transfers, importedAliases: aliases, decimals: decimals, rowNumberByID: map[string]int{}}
+	for index, transfer := range transfers {
+		f.RowNumbers, f.rowNumberByID[transfer.ID] = append(f.RowNumbers, index+1), index+1
+	}
+	return f
+}
+
+// ExportAliases returns what NewSignedFile cannot derive from the transfers.
+func (f *File) ExportAliases() AliasesByID {
+	exported := AliasesByID{}
+	for index, transfer := range f.Transfers {
+		for _, alias := range f.ListAliases(index) {
+			if alias.Kind != aliasSpelling {
+				exported[transfer.ID] = append(exported[transfer.ID], alias)
+			}
+		}
+	}
+	return exported
+}
+
+// ListAliases returns the aliases of the transfer at index.
+func (f *File) ListAliases(index int) []Alias {
+	ownID := f.Transfers[index].ID
+	aliases := slices.Clone(f.importedAliases[ownID])
+	addAliases := func(kind string, ids ...string) {
+		for _, id := range ids {
+			// An earlier release may have paid this row under a reference that is now the ID of another row.
+			_, isOtherRow := f.rowNumberByID[id]
+			isExcluded := id == "" || id == ownID || (isOtherRow && kind != aliasReference)
+			if alias := (Alias{id, kind}); !isExcluded && types.ValidateID(id) == nil && !slices.Contains(aliases, alias) {
+				aliases = append(aliases, alias)
+			}
+		}
+	}
+	if f.Message != nil {
+		addAliases(aliasReference, f.identities[index].references[:]...)
+		addAliases(aliasReference, f.identities[index].formatLocalID())
+	}
+	addAliases(aliasDecoding, f.listOtherDecodings(index)...)
+	addAliases(aliasSpelling, listOtherSpellings(ownID)...)
+	return aliases
+}
+
+// MatchAlias compares the row at index with the receipt of its alias, or with nil if the alias is pending.
+// It fails if the two may be one payment, but are not known to be.
+func (f *File) MatchAlias(index int, alias Alias, receipt *types.Receipt) (isSamePayment bool, err error) {
+	transfer, status := &f.Transfers[index], types.StatusPending
+	if receipt != nil {
+		if status = receipt.Status; !f.mayBeSamePayment(index, alias, receipt) {
+			return false, nil
+		}
+	}
+	switch {
+	case alias.Kind == aliasSpelling:
+		return false, fmt.Errorf("id %q may be a spreadsheet's spelling of %q, which is %s: "+
+			"restore that id, or give an additional payment a new id", transfer.ID, alias.ID, status)
+	case alias.Kind == aliasDecoding:
+		return false, fmt.Errorf("id %q is %q with another --encoding, which is %s: "+
+			"use that id or remove the row, or give an additional payment a new id", transfer.ID, alias.ID, status)
+	case receipt == nil || f.Message == nil:
+		return false, fmt.Errorf("id %q may be the payment that is %s under its other reference %q: "+
+			"run 'marrow pay' on its message once that is final", transfer.ID, status, alias.ID)
+	}
+	if err := f.MatchReceipt(index, receipt); err != nil {
+		return false, fmt.Errorf("id %q may repeat the transfer of %s to %v under its other reference %q, which was %s "+
+			"at height %d for %w", transfer.ID, receipt.Amount, receipt.To, alias.ID, status, receipt.Height, err)
+	}
+	return true, nil
+}
+
+func (f *File) mayBeSamePayment(index int, alias Alias, receipt *types.Receipt) bool {
+	transfer := &f.Transfers[index]
+	hasSameAmount := receipt.Amount == types.FormatAmount(transfer.Amount, f.decimals)
+	switch {
+	case alias.Kind == aliasSpelling:
+		return receipt.Status == types.StatusSettled && hasSameAmount && receipt.To == transfer.To
+	case alias.Kind == aliasDecoding || f.isStatedID(index, alias.ID):
+		return true
+	case f.Message == nil:
+		return hasSameAmount
+	}
+	// A tag shows that the receipt belongs to another payment of this message.
+	otherNumber, isOtherRow := f.rowNumberByID[alias.ID]
+	if isOtherRow && strings.HasSuffix(receipt.Memo, f.identities[otherNumber-1].tag) {
+		return false
+	}
+	// The accounts depend on the directory and on --from, so they cannot tell two payments apart.
+	i, resendDeadline := &f.identities[index], receipt.BlockTime.Add(maxResendDelay)
+	isLater := i.requestedTime.After(resendDeadline) && cmp.Or(i.creationTime, i.requestedTime).After(resendDeadline)
+	return hasSameAmount && hasText(receipt.Memo, i.remittance) && !isLater
+}

@@ -1,0 +1,76 @@
+package payfile
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/japanese"
+	"golang.org/x/text/encoding/korean"
+	"golang.org/x/text/encoding/simplifiedchinese"
+	"golang.org/x/text/encoding/traditionalchinese"
+	"golang.org/x/text/encoding/unicode"
+
+	"marlowe.example/marrow/types"
+)
+
+// listEncodings returns the values of Options.Encoding under which an ASCII header is readable.
+var listEncodings = sync.OnceValue(func() []encoding.Encoding {
+	all := slices.Concat(charmap.All, japanese.All, korean.All, simplifiedchinese.All, traditionalchinese.All)
+	return slices.DeleteFunc(append(all, unicode.UTF8, charmap.XUserDefined), func(candidate encoding.Encoding) bool {
+		_, err := htmlindex.Name(candidate)
+		return err != nil
+	})
+})
+
+func isASCII(text string) bool {
+	return !strings.ContainsFunc(text, func(character rune) bool { return character >= utf8.RuneSelf })
+}
+
+func checkDecoded(transfer types.Transfer) error {
+	if strings.ContainsRune(transfer.ID, utf8.RuneError) || strings.ContainsRune(transfer.Memo, utf8.RuneError) {
+		return errors.New("id or memo has bytes that are not text: save the file as CSV UTF-8, " +
+			"or pass --encoding, such as windows-1252, if all rows have that encoding")
+	}
+	return nil
+}
+
+// recordEncodedID keeps the bytes of the next transfer's untrimmed ID cell. It refuses an encoding that
+// changes a UTF-8 ID.
+func (p *parser) recordEncodedID(cell string) error {
+	if isASCII(cell) {
+		return nil
+	}
+	candidates := []string{cell}
+	if p.Encoding != nil {
+		// The encoder fails only if a byte-order mark has overridden p.Encoding.
+		if encoded, err := p.Encoding.NewEncoder().String(cell); err == nil && encoded != cell && !isASCII(encoded) {
+			if utf8.ValidString(encoded) {
+				return fmt.Errorf("id %.64q is UTF-8, and --encoding would change it to %.64q, which is another payment: "+
+					"convert the rows that are not UTF-8, and omit --encoding", encoded, cell)
+			}
+			candidates = append(candidates, encoded)
+		}
+	}
+	p.file.encodedIDs[len(p.file.Transfers)] = candidates
+	return nil
+}
+
+// listOtherDecodings returns the IDs that the transfer at index has under other values of Options.Encoding.
+func (f *File) listOtherDecodings(index int) (ids []string) {
+	for _, encoded := range f.encodedIDs[index] {
+		for _, candidate := range listEncodings() {
+			id, err := candidate.NewDecoder().String(encoded)
+			if err == nil && !strings.ContainsRune(id, utf8.RuneError) {
+				ids = append(ids, trimCell(id))
+			}
+		}
+	}
+	return ids
+}

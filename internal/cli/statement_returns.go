@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"context"
+	"slices"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/types"
+)
+
+// maxReturnAttempts bounds the lookups for one entry.
+const maxReturnAttempts = 100
+
+// findReturnedID returns the ID of the payment that entry returns, or "". Any member can send the ID and the memo
+// of a return, so the entry must reverse a settled payment, and be the first attempt that was not rejected.
+func (c *connection) findReturnedID(ctx context.Context, entry *client.Entry) (string, error) {
+	claimed := types.Transfer{ID: entry.ID, From: entry.From, To: entry.To, Memo: entry.Memo}
+	originalID, isClaimed := claimed.ParseReturn()
+	if !isClaimed || types.ValidateID(originalID) != nil {
+		return "", nil //nolint:nilerr // No payment has an invalid ID.
+	}
+	// streamStatement stops the timer while it writes an entry.
+	c.resetTimeout()
+	lookups, err := c.LookupOutcomes(ctx, client.LookupRequest{Member: entry.To.Member, IDs: []string{originalID}})
+	if err != nil || lookups[0].Status != types.StatusSettled {
+		return "", ignorePruned(err)
+	}
+	receipt := lookups[0].Receipt
+	if receipt.From != entry.To || receipt.To != entry.From || receipt.Amount != entry.Amount || receipt.Height > entry.Height {
+		return "", nil
+	}
+	original, earlier := types.Transfer{ID: originalID, From: entry.To}, client.LookupRequest{Member: entry.From.Member}
+	for len(earlier.IDs) < maxReturnAttempts {
+		if id := types.NewReturn(original, len(earlier.IDs)+1).ID; id != entry.ID {
+			earlier.IDs = append(earlier.IDs, id)
+			continue
+		}
+		lookups, err = c.LookupOutcomes(ctx, earlier)
+		if err == nil && !slices.ContainsFunc(lookups, func(l client.Lookup) bool { return l.Status != types.StatusRejected }) {
+			return originalID, nil
+		}
+		break
+	}
+	return "", ignorePruned(err)
+}
+
+// ignorePruned keeps a sender from making a statement fail by citing a pruned payment.
+func ignorePruned(err error) error {
+	if client.GetCode(err) == client.CodePruned {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,122 @@
+// Package xlsx streams the cells of an .xlsx workbook in bounded time and memory. It reports what makes a
+// spreadsheet show something other than a stored value: formats, formulas, merged ranges and hidden cells.
+package xlsx
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+const (
+	maxSharedStrings = 1 << 22
+	// maxStringBytes holds the 32,767 characters that a spreadsheet allows in a cell.
+	maxStringBytes = 128 << 10
+)
+
+// Workbook is a workbook whose sheets are well-formed.
+type Workbook struct {
+	Sheets []*Sheet
+
+	parts            archive
+	sharedStrings    []string
+	formats          numberFormats
+	calculation      calculation
+	mergedRangeCount int
+}
+
+// Open reads everything in data but the values of the cells.
+func Open(data []byte) (*Workbook, error) {
+	parts, err := openArchive(data)
+	if err != nil {
+		return nil, err
+	}
+	roots, rootErr := parts.readRelationships("/")
+	workbookPart, err := findPart(roots, "officeDocument")
+	if err = cmp.Or(rootErr, err); err != nil || workbookPart == "" {
+		return nil, cmp.Or(err, errors.New("it has no part of the type officeDocument"))
+	}
+	relationships, err := parts.readRelationships(workbookPart)
+	stringsPart, stringsErr := findPart(relationships, "sharedStrings")
+	stylesPart, stylesErr := findPart(relationships, "styles")
+	w := &Workbook{parts: parts, formats: newNumberFormats(), calculation: calculation{minReferencedRow: maxRowNumber}}
+	if err = cmp.Or(err, stringsErr, stylesErr); err == nil {
+		err = w.readSheetList(workbookPart, relationships)
+	}
+	if err == nil && parts[stylesPart] != nil {
+		err = parts.scanPart(stylesPart, maxMetadataBytes, w.formats.addElement)
+	}
+	if err == nil && parts[stringsPart] != nil {
+		err = w.readSharedStrings(stringsPart)
+	}
+	for index := 0; index < len(w.Sheets) && err == nil; index++ {
+		err = parts.scanPart(w.Sheets[index].partName, maxUnzippedBytes, w.Sheets[index].addLayoutElement)
+	}
+	return w, err
+}
+
+func (w *Workbook) readSheetList(partName string, relationships map[string]relationship) error {
+	isListed := map[string]bool{}
+	return w.parts.scanPart(partName, maxMetadataBytes, func(e *element) error {
+		switch e.name {
+		case "sheet":
+			sheet := &Sheet{
+				Name: e.getAttribute("name"), IsHidden: cmp.Or(e.getAttribute("state"), "visible") != "visible",
+				workbook: w, partName: relationships[e.getAttribute("id")].partName,
+			}
+			if isListed[sheet.partName] {
+				return fmt.Errorf("several sheets have the part %.100q", sheet.partName)
+			}
+			w.Sheets, isListed[sheet.partName] = append(w.Sheets, sheet), true
+		case "workbookPr":
+			w.formats.isDate1904 = w.formats.isDate1904 || e.isTrue("date1904")
+		case "calcPr":
+			w.calculation.setProperties(e)
+		case "definedName":
+			w.calculation.addDefinedName(e)
+		}
+		return nil
+	})
+}
+
+func (w *Workbook) readSharedStrings(partName string) error {
+	var text richText
+	return w.parts.scanPart(partName, maxUnzippedBytes, func(e *element) error {
+		if e.name != "si" {
+			return text.addElement(e)
+		} else if len(w.sharedStrings) == maxSharedStrings {
+			return fmt.Errorf("it exceeds the limit of %d shared strings", maxSharedStrings)
+		}
+		w.sharedStrings = append(w.sharedStrings, text.takeString())
+		return nil
+	})
+}
+
+// richText concatenates the runs of a string, without its phonetic guides.
+type richText []byte
+
+var escapePattern = regexp.MustCompile(`_x[0-9a-fA-F]{4}_`)
+
+func (t *richText) addElement(e *element) error {
+	if e.name == "t" && e.parentName != "rPh" {
+		if *t = append(*t, e.text...); len(*t) > maxStringBytes {
+			return fmt.Errorf("a string exceeds the limit of %d bytes", maxStringBytes)
+		}
+	}
+	return nil
+}
+
+// takeString returns the unescaped text, and resets t.
+func (t *richText) takeString() string {
+	text := string(*t)
+	if *t = (*t)[:0]; !strings.Contains(text, "_x") {
+		return text
+	}
+	return escapePattern.ReplaceAllStringFunc(text, func(escape string) string {
+		codePoint, _ := strconv.ParseUint(strings.Trim(escape, "_x"), 16, 16)
+		return string(rune(codePoint))
+	})
+}
