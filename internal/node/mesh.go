@@ -1,19 +1,11 @@
 package node
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"marlowe.example/marrow/internal/node/p2p"
-	"marlowe.example/marrow/internal/replica/peers"
-	"marlowe.example/marrow/internal/replica/schedule"
 	"marlowe.example/marrow/internal/replica/wire"
-	"marlowe.example/marrow/types"
 )
-
-// preferredLeaderCount is how many upcoming leaders are dialed first.
-const preferredLeaderCount = 4
 
 // HandleConnect implements p2p.Handler.
 func (n *node) HandleConnect(peer wire.Peer) {
@@ -58,40 +50,18 @@ func (n *node) throttlePeer(peer wire.Peer) {
 // cause with invalid messages.
 func (n *node) getDisconnectDelay() time.Duration { return n.replica.Context.Slot / 4 }
 
-// updateDialSpacing repeats, more often until the first query has shown whether consensus runs.
-func (n *node) updateDialSpacing() {
-	n.loop.SetDialSpacing(n.replica.Peers.IsMostStakeActive())
-	interval := n.replica.Context.Slot / 2
-	if n.replica.Peers.Role() == peers.RoleSyncing {
-		interval = n.replica.Context.Slot / 40
-	}
-	n.loop.After(interval, n.updateDialSpacing)
-}
+func (n *node) updateDialPlan() { n.loop.SetDialPlan(n.replica.Consensus.BuildDialPlan()) }
 
-func (n *node) prioritizeLeaders(turn schedule.Turn) {
-	leaders := make([]types.NodeID, preferredLeaderCount)
-	for offset := range leaders {
-		leaders[offset] = turn.FindLeader(turn.View + types.View(offset))
-	}
-	n.loop.SetUrgentNodes(leaders)
-}
-
-// updateDirectory gives the mesh the nodes that the ledger lists, with the largest stakes first.
+// updateDirectory gives the mesh the nodes that the ledger lists.
 func (n *node) updateDirectory() {
-	registry := n.replica.Chain.Registry()
 	nodes, revision := n.replica.Trust.ListNodes()
 	if n.directoryRevision != nil && *n.directoryRevision == revision {
 		return
 	}
 	n.directoryRevision = &revision
-	weights := map[types.NodeID]uint64{}
-	for _, validator := range registry.Set.Validators() {
-		weights[validator.Index] = validator.Stake
-	}
 	var entries []p2p.Entry
 	for _, listed := range nodes {
 		entries = append(entries, p2p.Entry{Node: listed.ID, Key: listed.TransportKey, Addresses: listed.Addresses})
 	}
-	slices.SortStableFunc(entries, func(left, right p2p.Entry) int { return cmp.Compare(weights[right.Node], weights[left.Node]) })
 	n.loop.SetDirectory(entries)
 }

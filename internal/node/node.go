@@ -185,8 +185,10 @@ func (n *node) serve(index *history.Index) error {
 	n.options.Logger.Info("node started", "api", listener.Addr(), "peer", n.home.Config.PeerListen, "height", r.Chain.Finality().Header.Height)
 
 	r.Start()
-	n.updateDialSpacing()
-	r.Context.RunEvery(r.Context.Slot/2, n.publishReport)
+	r.Context.RunEvery(r.Context.Slot/2, func() {
+		n.updateDialPlan()
+		n.publishReport()
+	})
 	var services sync.WaitGroup
 	services.Go(n.monitorDiskUsage)
 	services.Go(func() { submissions.Run(n.loop.ctx) })
@@ -217,7 +219,7 @@ func (n *node) handleTurn(turn schedule.Turn) {
 	} else {
 		n.loop.setCriticalWindow(0, 0)
 	}
-	n.prioritizeLeaders(turn)
+	n.updateDialPlan()
 	n.updateDirectory()
 	n.publishReport()
 }

@@ -20,6 +20,8 @@ type inboundHandshake struct {
 	acceptedAt time.Time
 	// claim is the unauthenticated identity in the dialer's hello.
 	claim identity
+	// finished is closed once the handshake has failed or its connection is registered.
+	finished chan struct{}
 }
 
 // inboundHandshakes lists the inbound handshakes in progress, oldest first.
@@ -53,7 +55,7 @@ func (m *Mesh) acceptConnections() {
 			continue
 		}
 		host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
-		pending := &inboundHandshake{socket: socket, host: host, acceptedAt: time.Now()}
+		pending := &inboundHandshake{socket: socket, host: host, acceptedAt: time.Now(), finished: make(chan struct{})}
 		if evicted := m.inbound.addHandshake(pending, m.limits.maxInboundHandshakes); evicted != nil {
 			evicted.socket.Close()
 			m.logWarning("evicted an inbound handshake", "host", evicted.host, "limit", m.limits.maxInboundHandshakes)
@@ -63,6 +65,7 @@ func (m *Mesh) acceptConnections() {
 }
 
 func (m *Mesh) handleInbound(pending *inboundHandshake) {
+	defer close(pending.finished)
 	defer m.inbound.removeHandshake(pending)
 	err := m.runHandshake(pending.socket, func() error { return m.authenticateInbound(pending) })
 	if err == nil {
@@ -122,11 +125,14 @@ func (h *inboundHandshakes) setClaim(pending *inboundHandshake, claim identity) 
 	pending.claim = claim
 }
 
-// hasClaim reports whether a handshake that was accepted before cutoff claims to be from remote.
-func (h *inboundHandshakes) hasClaim(remote identity, cutoff time.Time) bool {
+// findClaim returns the newest handshake that claims to be from remote, or nil.
+func (h *inboundHandshakes) findClaim(remote identity) *inboundHandshake {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return slices.ContainsFunc(h.pending, func(pending *inboundHandshake) bool {
-		return pending.claim == remote && pending.acceptedAt.Before(cutoff)
-	})
+	for _, pending := range slices.Backward(h.pending) {
+		if pending.claim == remote {
+			return pending
+		}
+	}
+	return nil
 }

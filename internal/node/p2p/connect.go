@@ -31,7 +31,7 @@ func (m *Mesh) connectSocket(address string, failureCount int) (*socket, error) 
 }
 
 func dialTCP(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) error {
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) error {
 		// Without SO_REUSEADDR, this socket's ephemeral port could prevent a restarted
 		// process on the same host from listening on that port.
 		return raw.Control(func(descriptor uintptr) {

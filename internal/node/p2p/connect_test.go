@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"testing"
+	"time"
 )
 
 func TestSecondAddressOfANameIsDialedIfTheFirstIsSilent(t *testing.T) {
@@ -15,7 +16,8 @@ func TestSecondAddressOfANameIsDialedIfTheFirstIsSilent(t *testing.T) {
 	requireNoError(t, err)
 	defer silent.Close()
 	routes := map[string]string{"127.0.0.2:7601": silent.Addr().String(), "127.0.0.3:7601": acceptor.entry.Addresses[0]}
-	dialer := startNode(t, 0, func(config *Config, _ *limits) {
+	dialer := startNode(t, 0, func(config *Config, limits *limits) {
+		limits.helloTimeout = time.Second
 		config.lookUpHost = func(context.Context, string, string) ([]netip.Addr, error) {
 			return []netip.Addr{netip.MustParseAddr("127.0.0.2"), netip.MustParseAddr("127.0.0.3")}, nil
 		}

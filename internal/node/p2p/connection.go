@@ -25,10 +25,12 @@ var errReplaced = errors.New("replaced by a newer connection")
 // connection is an established connection. It has one reader goroutine,
 // and a writer goroutine only while data is queued.
 type connection struct {
-	mesh      *Mesh
-	peer      wire.Peer
-	closed    atomic.Bool
+	mesh   *Mesh
+	peer   wire.Peer
+	closed atomic.Bool
+	// isStalled says that the dialer should try to replace the connection.
 	isStalled atomic.Bool
+	progress  progress
 	liveness  liveness
 	key       ed25519.PublicKey
 	sequence  uint64
@@ -83,7 +85,9 @@ func (m *Mesh) registerConnection(s session, sequence uint64) (c, previous *conn
 		sequence = m.lastSequence
 	}
 	c = newConnection(m, s, wire.Peer{Node: node, Instance: s.remote.Instance}, sequence)
+	c.socket.onDataInFlight = func() { m.stalls.watchConnection(c) }
 	m.connections[node] = append(others, c)
+	m.connectionsByPhase[c.getHeartbeatPhase()] = append(m.connectionsByPhase[c.getHeartbeatPhase()], c)
 	return c, previous, nil
 }
 
@@ -93,6 +97,7 @@ func newConnection(m *Mesh, s session, peer wire.Peer, sequence uint64) *connect
 		socket: s.socket, stream: s.stream, finished: make(chan struct{}),
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	m.openCount.Add(1)
 	c.outbox.hasWriter = true
 	c.inbox.released = make(chan struct{}, 1)
 	return c
@@ -113,8 +118,9 @@ func (c *connection) isPreferredTo(s session, sequence uint64) bool {
 func (m *Mesh) unregisterConnection(c *connection) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	node := c.peer.Node
-	m.connections[node] = slices.DeleteFunc(m.connections[node], func(other *connection) bool { return other == c })
+	node, phase, isRemoved := c.peer.Node, c.getHeartbeatPhase(), func(other *connection) bool { return other == c }
+	m.connectionsByPhase[phase] = slices.DeleteFunc(m.connectionsByPhase[phase], isRemoved)
+	m.connections[node] = slices.DeleteFunc(m.connections[node], isRemoved)
 	if len(m.connections[node]) == 0 {
 		delete(m.connections, node)
 	}
@@ -148,6 +154,7 @@ func (c *connection) logClosure() {
 func (c *connection) close(cause error) {
 	c.cancel(cause)
 	if !c.closed.Swap(true) {
+		c.mesh.openCount.Add(-1)
 		c.socket.Close()
 	}
 }

@@ -3,22 +3,32 @@ package p2p
 import (
 	"fmt"
 	"net"
+	"sync"
 	"time"
 )
 
-// dialTimeout limits the TCP connect and the hello exchange separately. Both are cheap
-// to repeat, and a longer connect would wait in the kernel's SYN backoff.
-const dialTimeout = 2 * time.Second
+const (
+	// connectTimeout is short, because a longer TCP connect would wait in the kernel's SYN backoff.
+	connectTimeout = 2 * time.Second
+
+	// maxOutboundHandshakes bounds the memory and the latency of concurrent TLS handshakes.
+	// A handshake counts for at most maxHandshakeSlotTime, so that stalled ones delay no others.
+	maxOutboundHandshakes = 32
+	maxHandshakeSlotTime  = 2 * time.Second
+
+	// maxYieldTime bounds the wait for an inbound handshake, whose claimed identity can be forged.
+	maxYieldTime = 5 * time.Second
+)
 
 // dialAddress returns nil once a connection is registered, or errRedundant if none is needed.
-func (d *dialer) dialAddress(target *dialTarget, isProbe bool) error {
+func (d *dialer) dialAddress(target *dialTarget) error {
 	m, startedAt := d.mesh, time.Now()
 	socket, err := m.connectSocket(target.address, target.failureCount)
 	if err != nil {
 		return err
 	}
+	wasUnreachable := target.hasFailed || time.Since(startedAt) >= minStallDuration
 	return m.runHandshake(socket, func() error {
-		connectedAt, roundTrip := time.Now(), socket.getState().roundTrip
 		remote, err := m.exchangeHellos(socket)
 		switch {
 		case err != nil:
@@ -28,26 +38,39 @@ func (d *dialer) dialAddress(target *dialTarget, isProbe bool) error {
 		case remote.refused:
 			return fmt.Errorf("%w: the peer's directory does not list the local transport key %s", errProtocol, m.identity.Key)
 		}
-		d.recordHello(target, remote.sender, time.Since(connectedAt), roundTrip)
-		m.confirmStall(remote.sender, target.hasFailed || connectedAt.Sub(startedAt) >= minStallDuration)
-		// A probe never yields, because the claim of an inbound handshake can be forged.
-		isYielding := !isProbe && m.shouldYield(remote.sender, startedAt)
-		if remote.sender == m.identity || m.isConnected(remote.sender) || isYielding {
+		d.recordHello(target, remote.sender)
+		m.yieldToInbound(remote.sender)
+		if remote.sender == m.identity || !m.needsConnection(remote.sender, socket, wasUnreachable) {
 			disableLinger(socket.Conn)
 			return errRedundant
 		}
-		d.handshakeCount.Add(1)
-		return m.authenticateOutbound(socket, remote)
+		return d.authenticateInSlot(socket, remote)
 	})
 }
 
-// shouldYield reports whether an inbound handshake from remote takes precedence over a dial.
-// Of two simultaneous dials, the coordinator's continues.
-func (m *Mesh) shouldYield(remote identity, dialStartedAt time.Time) bool {
-	if m.identity.isCoordinatorOf(remote) {
-		return m.inbound.hasClaim(remote, dialStartedAt)
+func (d *dialer) authenticateInSlot(socket *socket, remote hello) error {
+	if err := d.handshakeSlots.Acquire(d.mesh.ctx, 1); err != nil {
+		return err
 	}
-	return m.inbound.hasClaim(remote, time.Now())
+	releaseSlot := sync.OnceFunc(func() { d.handshakeSlots.Release(1) })
+	defer releaseSlot()
+	defer time.AfterFunc(maxHandshakeSlotTime, releaseSlot).Stop()
+	if d.mesh.isConnected(remote.sender) {
+		return errRedundant
+	}
+	d.handshakeCount.Add(1)
+	return d.mesh.authenticateOutbound(socket, remote)
+}
+
+// yieldToInbound waits for the end of an inbound handshake from remote, if remote is the
+// coordinator. Of two simultaneous dials, only the coordinator's then costs a TLS handshake.
+func (m *Mesh) yieldToInbound(remote identity) {
+	if pending := m.inbound.findClaim(remote); pending != nil && remote.isCoordinatorOf(m.identity) {
+		select {
+		case <-pending.finished:
+		case <-time.After(maxYieldTime):
+		}
+	}
 }
 
 // disableLinger makes Close reset conn, so that it does not hold a port in TIME_WAIT.

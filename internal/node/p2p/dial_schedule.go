@@ -1,15 +1,16 @@
 package p2p
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
+	"golang.org/x/sync/semaphore"
 
 	"marlowe.example/marrow/internal/base/crypto/ed25519"
 	"marlowe.example/marrow/internal/replica/wire"
@@ -17,29 +18,23 @@ import (
 )
 
 const (
-	// maxPacedDials limits concurrent dials. A dial counts for dialTick until its hello is answered,
-	// so that silent addresses do not delay the others, and for up to dialTimeout during TLS.
-	maxPacedDials = 32
-	dialTick      = 100 * time.Millisecond
-	// Slow hellos indicate overloaded hosts, and extend both periods in proportion to their latency.
-	helloLatencyFactor     = 4
-	handshakeLatencyFactor = 16
-	helloLatencyMaxAge     = 5 * time.Second
-
 	// The backoff doubles for maxEagerAttempts attempts, up to 0.8 s ± 25%.
 	initialBackoff   = 100 * time.Millisecond
 	maxEagerAttempts = 3
 
-	// Further attempts are probes, which share one rate limit: their cost does not depend on the number
-	// of dead peers. A successful probe indicates a healed partition and lifts the limit for recoveryPeriod.
-	maxProbesPerSecond = 5
-	maxProbeBurst      = 4
-	recoveryPeriod     = 3 * time.Second
+	// Further attempts, and all dials of deferred nodes, are background dials. One starts
+	// per backgroundDialInterval, so their cost does not depend on the size of the network.
+	backgroundDialInterval = 200 * time.Millisecond
+	// recoveryPeriod is how long all attempts are eager after a failed address has answered,
+	// which indicates a healed partition.
+	recoveryPeriod = 3 * time.Second
 
 	// minStableDuration is the lifetime from which a connection resets the backoff when it closes.
 	minStableDuration = 5 * time.Second
 	// selfRecheckInterval applies to an address of the local instance, which a failover can reassign.
 	selfRecheckInterval = 30 * time.Second
+	// minPassInterval combines the events of a mass failure into few passes over the addresses.
+	minPassInterval = 20 * time.Millisecond
 )
 
 type endpoint struct {
@@ -51,38 +46,38 @@ type endpoint struct {
 type dialTarget struct {
 	endpoint
 	// peer.Instance is the instance that answered the last dial, if isIdentified.
-	peer           wire.Peer
-	isIdentified   bool
-	isDialing      bool
-	hasWarned      bool
-	attemptCount   int
-	nextDialAt     time.Time
-	phaseStartedAt time.Time
+	peer         wire.Peer
+	isIdentified bool
+	// isConnected caches the result of hasConnectionLocked until scheduleRedial.
+	isConnected  bool
+	isDialing    bool
+	hasWarned    bool
+	attemptCount int
+	nextDialAt   time.Time
 	// hasFailed and failureCount change only between dials, so a dial reads them without the mutex.
 	hasFailed    bool
 	failureCount int
 }
 
-// dialer dials every address whose instance is unknown or not connected.
+// dialer dials every address whose instance is not connected.
 type dialer struct {
 	mesh                      *Mesh
 	wakeup                    chan struct{}
-	probeLimiter              *rate.Limiter
+	handshakeSlots            *semaphore.Weighted
 	dialCount, handshakeCount atomic.Uint64
-	spacing                   dialSpacing
 
-	mutex         sync.Mutex
-	targets       []*dialTarget
-	urgentNodes   []types.NodeID
-	recoveryUntil time.Time
-	lastDialAt    time.Time
-	// helloLatency is a moving average, last updated at lastHelloAt.
-	helloLatency time.Duration
-	lastHelloAt  time.Time
+	mutex sync.Mutex
+	// targets are in random order, so that nodes that start together dial different peers.
+	targets                         []*dialTarget
+	targetsByNode                   map[types.NodeID][]*dialTarget
+	plan                            wire.DialPlan
+	recoveryUntil, nextBackgroundAt time.Time
+	// prefersDeferred alternates, so that neither kind of background dial starves the other.
+	prefersDeferred bool
 }
 
 func newDialer(m *Mesh) *dialer {
-	return &dialer{mesh: m, spacing: dialSpacing{minQueueDelay: initialQueueDelay}, wakeup: make(chan struct{}, 1), probeLimiter: rate.NewLimiter(maxProbesPerSecond, maxProbeBurst)}
+	return &dialer{mesh: m, wakeup: make(chan struct{}, 1), handshakeSlots: semaphore.NewWeighted(maxOutboundHandshakes)}
 }
 
 // setTargetsLocked keeps the state of the addresses that remain listed.
@@ -91,7 +86,7 @@ func (d *dialer) setTargetsLocked(entries []Entry) {
 	for _, target := range d.targets {
 		existing[target.endpoint] = target
 	}
-	d.targets = make([]*dialTarget, 0, len(entries))
+	d.targets, d.targetsByNode = nil, make(map[types.NodeID][]*dialTarget, len(entries))
 	for _, entry := range entries {
 		addresses, overridden := d.mesh.config.DialOverrides[entry.Node]
 		if !overridden {
@@ -102,28 +97,35 @@ func (d *dialer) setTargetsLocked(entries []Entry) {
 			if target == nil {
 				target = &dialTarget{endpoint: endpoint{entry.Key, address}}
 			}
-			target.peer.Node = entry.Node
+			target.peer.Node, target.isConnected = entry.Node, false
 			d.targets = append(d.targets, target)
+			d.targetsByNode[entry.Node] = append(d.targetsByNode[entry.Node], target)
 		}
 	}
+	rand.Shuffle(len(d.targets), func(left, right int) {
+		d.targets[left], d.targets[right] = d.targets[right], d.targets[left]
+	})
 	notifyChannel(d.wakeup)
 }
 
-// SetUrgentNodes replaces the few nodes that are needed next. Only their own backoff delays their dials.
-func (m *Mesh) SetUrgentNodes(nodes []types.NodeID) {
+// SetDialPlan replaces the priorities of dials. The caller must not modify plan afterwards.
+func (m *Mesh) SetDialPlan(plan wire.DialPlan) {
 	m.dialer.mutex.Lock()
 	defer m.dialer.mutex.Unlock()
-	m.dialer.urgentNodes = nodes
-	notifyChannel(m.dialer.wakeup)
+	if !bytes.Equal(plan.Urgent, m.dialer.plan.Urgent) || !bytes.Equal(plan.Deferred, m.dialer.plan.Deferred) {
+		m.dialer.plan = plan
+		notifyChannel(m.dialer.wakeup)
+	}
 }
 
 // scheduleRedial is called when c has closed or stalled.
 func (d *dialer) scheduleRedial(c *connection) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, target := range d.targets {
-		if target.peer == c.peer && time.Since(c.openedAt) >= minStableDuration {
-			target.attemptCount = 0
+	for _, target := range d.targetsByNode[c.peer.Node] {
+		target.isConnected = false
+		if time.Since(c.openedAt) >= minStableDuration && !target.isDialing {
+			target.attemptCount, target.hasFailed = 0, false
 		}
 	}
 	notifyChannel(d.wakeup)
@@ -134,6 +136,7 @@ func (d *dialer) scheduleDials() {
 	defer timer.Stop()
 	for d.mesh.ctx.Err() == nil {
 		timer.Reset(d.startDueDials(time.Now()))
+		time.Sleep(minPassInterval)
 		select {
 		case <-d.mesh.ctx.Done():
 		case <-d.wakeup:
@@ -142,114 +145,94 @@ func (d *dialer) scheduleDials() {
 	}
 }
 
-// startDueDials starts the dials that the limits allow, and returns the delay until the next pass.
+// startDueDials returns the delay until the next pass.
 func (d *dialer) startDueDials(now time.Time) time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return min(d.startUrgentDialsLocked(now), d.startPacedDialsLocked(now))
-}
-
-func (d *dialer) needsDialLocked(target *dialTarget) bool {
-	return !target.isDialing && (!target.isIdentified || !d.mesh.hasWorkingConnection(target.peer))
-}
-
-func (d *dialer) startUrgentDialsLocked(now time.Time) time.Duration {
 	delay := selfRecheckInterval
+	var oldestFailed, oldestDeferred *dialTarget
 	for _, target := range d.targets {
-		if !slices.Contains(d.urgentNodes, target.peer.Node) || !d.needsDialLocked(target) {
+		if target.isDialing || d.hasConnectionLocked(target) {
 			continue
 		}
-		if !now.Before(target.nextDialAt) {
-			d.startDialLocked(target, now)
-		}
-		delay = min(delay, target.nextDialAt.Sub(now))
-	}
-	return delay
-}
-
-func (d *dialer) startPacedDialsLocked(now time.Time) time.Duration {
-	if now.Sub(d.lastHelloAt) > helloLatencyMaxAge {
-		d.helloLatency = 0
-	}
-	interval := d.spacing.getInterval(now)
-	if remaining := d.lastDialAt.Add(interval).Sub(now); remaining > 0 {
-		return remaining
-	}
-	availableCount := maxPacedDials
-	for _, target := range d.targets {
-		if target.isDialing && now.Sub(target.phaseStartedAt) < d.getPacingPeriodLocked(target) {
-			availableCount--
-		}
-	}
-	delay := selfRecheckInterval
-	var probes []*dialTarget
-	for _, target := range d.targets {
-		if availableCount <= 0 {
-			return dialTick
-		}
-		if !d.needsDialLocked(target) {
-			continue
-		}
-		delay = min(delay, max(target.nextDialAt.Sub(now), dialTick))
-		switch {
-		case now.Before(target.nextDialAt):
-		case target.attemptCount < maxEagerAttempts || now.Before(d.recoveryUntil):
-			if d.startDialLocked(target, now); interval > 0 {
-				return interval
+		isDeferred, backoff := d.plan.Deferred.Has(target.peer.Node), max(target.nextDialAt.Sub(now), 0)
+		hasEagerAttempt := target.attemptCount < maxEagerAttempts || now.Before(d.recoveryUntil)
+		if d.plan.Urgent.Has(target.peer.Node) || (hasEagerAttempt && !isDeferred) {
+			if backoff == 0 {
+				d.startDialLocked(target, now)
+			} else {
+				delay = min(delay, backoff)
 			}
-			availableCount--
-		default:
-			probes = append(probes, target)
+			continue
+		}
+		delay = min(delay, max(backoff, d.getBackgroundDelayLocked(now)))
+		if backoff == 0 && isDeferred {
+			oldestDeferred = selectOlder(oldestDeferred, target)
+		} else if backoff == 0 {
+			oldestFailed = selectOlder(oldestFailed, target)
 		}
 	}
-	for len(probes) > 0 && d.probeLimiter.AllowN(now, 1) {
-		oldest := slices.MinFunc(probes, func(a, b *dialTarget) int { return a.nextDialAt.Compare(b.nextDialAt) })
-		d.startDialLocked(oldest, now)
-		probes = slices.DeleteFunc(probes, func(target *dialTarget) bool { return target == oldest })
+	next := cmp.Or(oldestFailed, oldestDeferred)
+	if d.prefersDeferred {
+		next = cmp.Or(oldestDeferred, oldestFailed)
+	}
+	if next != nil && !now.Before(d.nextBackgroundAt) {
+		d.nextBackgroundAt, d.prefersDeferred = now.Add(backgroundDialInterval), !d.prefersDeferred
+		d.startDialLocked(next, now)
 	}
 	return delay
 }
 
-func (d *dialer) getPacingPeriodLocked(target *dialTarget) time.Duration {
-	if target.isIdentified {
-		return max(dialTimeout, handshakeLatencyFactor*d.helloLatency)
+// getBackgroundDelayLocked returns the delay until the first background dial after this pass.
+func (d *dialer) getBackgroundDelayLocked(now time.Time) time.Duration {
+	if now.Before(d.nextBackgroundAt) {
+		return d.nextBackgroundAt.Sub(now)
 	}
-	return max(dialTick, helloLatencyFactor*d.helloLatency)
+	return backgroundDialInterval
+}
+
+// selectOlder returns the target that has been due for longer. oldest may be nil.
+func selectOlder(oldest, target *dialTarget) *dialTarget {
+	if oldest == nil || target.nextDialAt.Before(oldest.nextDialAt) {
+		return target
+	}
+	return oldest
+}
+
+// hasConnectionLocked also holds if the node has as many connected instances as addresses.
+// Otherwise every inbound connection would cost a dial that only identifies the instance.
+func (d *dialer) hasConnectionLocked(target *dialTarget) bool {
+	target.isConnected = target.isConnected ||
+		(target.isIdentified && d.mesh.hasWorkingConnection(target.peer)) ||
+		d.mesh.countWorkingConnections(target.peer.Node) >= len(d.targetsByNode[target.peer.Node])
+	return target.isConnected
 }
 
 func (d *dialer) startDialLocked(target *dialTarget, now time.Time) {
-	isProbe := target.attemptCount >= maxEagerAttempts
+	isRetry := target.attemptCount >= maxEagerAttempts
 	backoff := initialBackoff << target.attemptCount
 	target.attemptCount = min(target.attemptCount+1, maxEagerAttempts)
 	target.nextDialAt = now.Add(backoff*3/4 + rand.N(backoff/2))
-	target.isDialing, target.isIdentified, target.phaseStartedAt = true, false, now
-	d.lastDialAt = now
+	target.isDialing, target.isIdentified = true, false
 	d.dialCount.Add(1)
-	d.mesh.goroutines.Go(func() { d.finishDial(target, isProbe, d.dialAddress(target, isProbe)) })
+	d.mesh.goroutines.Go(func() { d.finishDial(target, isRetry, d.dialAddress(target)) })
 }
 
-func (d *dialer) recordHello(target *dialTarget, remote identity, latency, roundTrip time.Duration) {
+func (d *dialer) recordHello(target *dialTarget, remote identity) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	target.peer.Instance, target.isIdentified = remote.Instance, true
-	target.phaseStartedAt, d.lastHelloAt = time.Now(), time.Now()
-	d.helloLatency += (min(latency, dialTimeout) - d.helloLatency) / 8
-	if roundTrip > 0 {
-		d.spacing.addSample(d.lastHelloAt, latency-roundTrip)
-	}
 	if remote == d.mesh.identity {
 		target.nextDialAt = time.Now().Add(selfRecheckInterval)
 	}
 }
 
-func (d *dialer) finishDial(target *dialTarget, isProbe bool, err error) {
+// finishDial records the outcome of a dial. isRetry says that it followed the eager attempts.
+func (d *dialer) finishDial(target *dialTarget, isRetry bool, err error) {
 	failed := err != nil && !errors.Is(err, errRedundant)
 	log := d.mesh.config.Logger.Debug
 	d.mutex.Lock()
-	if isProbe && target.hasFailed && !failed {
-		if now := time.Now(); now.After(d.recoveryUntil) {
-			d.spacing.startSlowly(now)
-		}
+	if isRetry && target.hasFailed && !failed && !d.plan.Deferred.Has(target.peer.Node) {
 		d.recoveryUntil = time.Now().Add(recoveryPeriod)
 	}
 	shouldLog := failed && !target.hasFailed

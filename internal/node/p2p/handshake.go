@@ -35,7 +35,7 @@ func (m *Mesh) newHello() hello {
 
 // exchangeHellos runs the dialer's first phase and returns the acceptor's hello.
 func (m *Mesh) exchangeHellos(socket *socket) (hello, error) {
-	if err := socket.SetDeadline(time.Now().Add(dialTimeout)); err != nil {
+	if err := socket.SetDeadline(time.Now().Add(m.limits.helloTimeout)); err != nil {
 		return hello{}, err
 	}
 	if _, err := socket.Write(m.newHello().encode()); err != nil {

@@ -6,16 +6,17 @@ import "time"
 type limits struct {
 	// livenessTick is the unit of the heartbeat interval and of the silence timeout.
 	livenessTick time.Duration
-	// handshakeTimeout is long, so that an overloaded host does not discard half-finished handshakes.
-	handshakeTimeout     time.Duration
-	maxInboundHandshakes int
+	// The timeouts are long, so that an overloaded host does not discard half-finished handshakes.
+	helloTimeout, handshakeTimeout time.Duration
+	maxInboundHandshakes           int
 	// reassemblyBytes must exceed the largest wire.Kind.MaxBytes.
 	reassemblyBytes int
 }
 
 var defaultLimits = limits{
 	livenessTick:         heartbeatInterval / heartbeatTicks,
-	handshakeTimeout:     15 * time.Second,
+	helloTimeout:         5 * time.Second,
+	handshakeTimeout:     30 * time.Second,
 	maxInboundHandshakes: 1024,
 	reassemblyBytes:      256 << 20,
 }

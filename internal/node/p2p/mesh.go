@@ -13,7 +13,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/time/rate"
 
@@ -86,14 +85,16 @@ type Mesh struct {
 	inbound        inboundHandshakes
 	reassembly     *reassemblyBudget
 	counters       [kindCount]kindCounters
-	// stateLossAt is when confirmStall last found a stalled connection to a reachable peer.
-	stateLossAt atomic.Pointer[time.Time]
+	stalls         *stallMonitor
+	// openCount is the number of open connections.
+	openCount atomic.Int64
 
 	mutex      sync.RWMutex
 	nodesByKey map[ed25519.PublicKey]types.NodeID
 	// connections keeps a closed connection until HandleDisconnect has returned or it is replaced.
-	connections  map[types.NodeID][]*connection
-	lastSequence uint64
+	connections        map[types.NodeID][]*connection
+	connectionsByPhase [heartbeatTicks][]*connection
+	lastSequence       uint64
 }
 
 // New starts a mesh with an empty directory. Inbound connections wait in the
@@ -125,6 +126,7 @@ func newMesh(config Config, limits limits) (*Mesh, error) {
 		warningLimiter: rate.NewLimiter(maxWarningsPerSecond, maxWarningBurst),
 		reassembly:     newReassemblyBudget(limits.reassemblyBytes),
 		connections:    make(map[types.NodeID][]*connection),
+		stalls:         newStallMonitor(),
 		lastSequence:   rand.Uint64(),
 	}
 	m.ctx, m.cancel = context.WithCancelCause(context.Background())
@@ -135,7 +137,7 @@ func newMesh(config Config, limits limits) (*Mesh, error) {
 	return m, nil
 }
 
-// SetDirectory replaces the nodes that may connect, given in dial-priority order. It disconnects
+// SetDirectory replaces the nodes that may connect. It disconnects
 // the nodes that are absent or have a new key. If the local key is listed, the other instances
 // of the local node are peers too.
 func (m *Mesh) SetDirectory(entries []Entry) {
@@ -205,6 +207,22 @@ func (m *Mesh) findConnection(peer wire.Peer) *connection {
 		}
 	}
 	return nil
+}
+
+func (m *Mesh) hasWorkingConnection(peer wire.Peer) bool {
+	c := m.findConnection(peer)
+	return c != nil && !c.isStalled.Load()
+}
+
+func (m *Mesh) countWorkingConnections(node types.NodeID) (count int) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	for _, c := range m.connections[node] {
+		if !c.closed.Load() && !c.isStalled.Load() {
+			count++
+		}
+	}
+	return count
 }
 
 // listConnections returns the open connections.

@@ -2,10 +2,7 @@ package p2p
 
 import (
 	"context"
-	"fmt"
 	"net"
-	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -99,24 +96,6 @@ func TestRedialReplacesHalfOpenConnection(t *testing.T) {
 	}
 }
 
-func TestProbeRateDoesNotDependOnDeadPeerCount(t *testing.T) {
-	const deadCount = 200
-	startedAt := time.Now()
-	n := startNode(t, deadCount, func(config *Config, _ *limits) {
-		config.dial = func(context.Context, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED }
-	})
-	var entries []Entry
-	for node := range types.NodeID(deadCount) {
-		entries = append(entries, Entry{node, deriveKey(node).PublicKey(), []string{fmt.Sprint("127.0.0.1:", node)}})
-	}
-	n.SetDirectory(entries)
-	countProbes := func() int { return int(n.Stats().DialCount) - deadCount*maxEagerAttempts }
-	n.waitUntil("probes", func() bool { return countProbes() >= maxProbesPerSecond })
-	if probeCount, limit := countProbes(), maxProbeBurst+int(time.Since(startedAt).Seconds()*maxProbesPerSecond); probeCount > limit {
-		t.Fatalf("started %d probes, expected at most %d", probeCount, limit)
-	}
-}
-
 func TestHeartbeatsKeepIdleConnectionsOpenAndSilenceClosesThem(t *testing.T) {
 	const tick = 400 * time.Millisecond / heartbeatTicks
 	idle, acceptor := startPair(t, func(_ *Config, limits *limits) { limits.livenessTick = tick })
@@ -126,29 +105,4 @@ func TestHeartbeatsKeepIdleConnectionsOpenAndSilenceClosesThem(t *testing.T) {
 	silent.waitUntil("a reconnect", func() bool { return silent.connectCount > 1 })
 	idle.assertDelivery(acceptor)
 	idle.waitForConnects(1)
-}
-
-func TestUrgentNodeIsDialedBeforeOlderProbes(t *testing.T) {
-	const deadCount = 1000
-	acceptor := startNode(t, 1)
-	acceptor.allowNodes(0)
-	var isReachable atomic.Bool
-	dialer := startNode(t, 0, func(config *Config, _ *limits) {
-		config.dial = func(ctx context.Context, address string) (net.Conn, error) {
-			if isReachable.Load() && address == acceptor.entry.Addresses[0] {
-				return dialTCP(ctx, address)
-			}
-			return nil, syscall.ECONNREFUSED
-		}
-	})
-	var entries []Entry
-	for node := types.NodeID(2); node < deadCount; node++ {
-		entries = append(entries, Entry{node, deriveKey(node).PublicKey(), []string{fmt.Sprint("127.0.0.1:", node)}})
-	}
-	entries = append(entries, acceptor.entry)
-	dialer.SetDirectory(entries)
-	dialer.waitUntil("the last eager dial", func() bool { return int(dialer.Stats().DialCount) >= len(entries)*maxEagerAttempts+2*maxProbeBurst })
-	isReachable.Store(true)
-	dialer.SetUrgentNodes([]types.NodeID{1})
-	dialer.waitForPeers(1)
 }

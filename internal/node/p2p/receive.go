@@ -139,7 +139,7 @@ func (c *connection) readBytes(reader io.Reader, destination []byte) error {
 	c.liveness.isReading.Store(true)
 	_, err := io.ReadFull(reader, destination)
 	c.liveness.isReading.Store(false)
-	c.liveness.silentTicks.Store(0)
+	c.liveness.silentHeartbeats.Store(0)
 	return err
 }
 

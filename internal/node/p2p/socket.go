@@ -47,10 +47,8 @@ type socket struct {
 	input *socketBuffer
 	// hasDataInFlight is set by every write, and cleared once the kernel has no unacknowledged data.
 	hasDataInFlight atomic.Bool
-	// progressMutex guards acknowledgedBytes, and progressAt, when measureStall last saw it change.
-	progressMutex     sync.Mutex
-	acknowledgedBytes uint64
-	progressAt        time.Time
+	// onDataInFlight, unless nil, is called when hasDataInFlight becomes true.
+	onDataInFlight func()
 	// isBuffered is set at the end of the handshake.
 	isBuffered bool
 	// flushing belongs to the holder of the writer role, and precedes output in the stream.
@@ -63,8 +61,8 @@ type socket struct {
 
 // tcpState is what the kernel reports about a connection.
 type tcpState struct {
-	roundTrip       time.Duration
-	hasDataInFlight bool
+	roundTrip, minRoundTrip time.Duration
+	hasDataInFlight         bool
 	// retransmissionCount counts the timeouts since the last acknowledgement.
 	retransmissionCount int
 	acknowledgedBytes   uint64
@@ -78,27 +76,20 @@ func (s *socket) getState() (state tcpState) {
 	return state
 }
 
-// measureStall returns for how long no new data has been acknowledged while the kernel
-// retransmits, and otherwise zero. It makes no system call for an idle socket.
-func (s *socket) measureStall() time.Duration {
-	s.progressMutex.Lock()
-	defer s.progressMutex.Unlock()
-	var state tcpState
-	if s.hasDataInFlight.Swap(false) {
-		state = s.getState()
+// pollState is getState, and also updates hasDataInFlight.
+func (s *socket) pollState() tcpState {
+	s.hasDataInFlight.Store(false)
+	state := s.getState()
+	if state.hasDataInFlight {
+		s.markDataInFlight()
 	}
-	if !state.hasDataInFlight {
-		s.progressAt = time.Time{}
-		return 0
+	return state
+}
+
+func (s *socket) markDataInFlight() {
+	if !s.hasDataInFlight.Swap(true) && s.onDataInFlight != nil {
+		s.onDataInFlight()
 	}
-	s.hasDataInFlight.Store(true)
-	if s.progressAt.IsZero() || state.acknowledgedBytes != s.acknowledgedBytes {
-		s.progressAt, s.acknowledgedBytes = time.Now(), state.acknowledgedBytes
-	}
-	if state.retransmissionCount < minStalledRetransmissions {
-		return 0
-	}
-	return time.Since(s.progressAt)
 }
 
 // newSocket takes ownership of conn, and closes it on failure.
@@ -193,7 +184,7 @@ func (s *socket) tryFlush() bool {
 				s.flushing = s.flushing.consumeBytes(byteCount)
 			}
 		})
-		s.hasDataInFlight.Store(true)
+		s.markDataInFlight()
 	}
 	return s.flushing == nil
 }
@@ -202,11 +193,11 @@ func (s *socket) tryFlush() bool {
 func (s *socket) flush() error {
 	for data := s.getUnflushed(); data != nil; data = s.getUnflushed() {
 		// Write can block on a stalled connection, so the flag is set on both sides of it.
-		s.hasDataInFlight.Store(true)
+		s.markDataInFlight()
 		if _, err := s.Conn.Write(data); err != nil {
 			return err
 		}
-		s.hasDataInFlight.Store(true)
+		s.markDataInFlight()
 		s.flushing = s.flushing.consumeBytes(len(data))
 	}
 	return nil

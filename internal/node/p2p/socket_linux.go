@@ -67,6 +67,7 @@ func readTCPState(descriptor int) tcpState {
 	}
 	return tcpState{
 		roundTrip:         time.Duration(info.Rtt) * time.Microsecond,
+		minRoundTrip:      time.Duration(info.Min_rtt) * time.Microsecond,
 		hasDataInFlight:   info.Unacked > 0 || info.Notsent_bytes > 0,
 		acknowledgedBytes: info.Bytes_acked,
 		// A segment that the local firewall drops is repeated as a window probe.

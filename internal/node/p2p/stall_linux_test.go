@@ -55,7 +55,7 @@ func TestStallAfterAPartitionReplacesOnlyItsConnection(t *testing.T) {
 	setPacketDropping(t, acceptor.findConnection(dialer.peer), true)
 	dialer.findConnection(acceptor.peer).sendHeartbeat()
 	dialer.waitForConnects(2)
-	if dialer.hasRecentStateLoss() {
+	if dialer.stalls.hasRecentStateLoss() {
 		t.Fatal("a stall after a failed dial counts as a firewall's state loss")
 	}
 }

@@ -39,7 +39,7 @@ func (t *trafficCounter) countMessage(sizeBytes int) {
 // Stats returns the current counters.
 func (m *Mesh) Stats() Stats {
 	stats := Stats{
-		PeerCount:      len(m.listConnections()),
+		PeerCount:      int(m.openCount.Load()),
 		DialCount:      m.dialer.dialCount.Load(),
 		HandshakeCount: m.dialer.handshakeCount.Load(),
 		Kinds:          make(map[wire.Kind]KindStats),

@@ -14,13 +14,12 @@ import (
 
 // createCertificate wraps key in a minimal self-signed certificate. Peers use only its public key.
 func createCertificate(key *ed25519.PrivateKey) (tls.Certificate, error) {
-	private := key.Standard()
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-	encoded, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("create transport certificate: %w", err)
 	}
-	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: private}, nil
+	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}, nil
 }
 
 // newTLSConfig pins remoteKey. The ALPN protocol name is a digest of both hellos,

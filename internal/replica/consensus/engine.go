@@ -117,7 +117,7 @@ func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*E
 		core:      shared,
 		voter:     safety.NewVoter(),
 		pacemaker: pacemaker.New(&ctx.Tuning().Views, shared.Peers),
-		recovery:  recovery.New(ctx.Slot, ctx.Random(), shared.Peers),
+		recovery:  recovery.New(ctx.Slot, &ctx.Tuning().Recovery, ctx.Random(), shared.Peers),
 		pending:   newPendingProofs(shared),
 		relay:     &relay{core: shared},
 		slots:     &slotClock{core: shared},

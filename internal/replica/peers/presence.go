@@ -13,8 +13,10 @@ type presence struct {
 	role   Role
 	height uint64
 	// isSlow is the sender's own diagnosis.
-	isSlow   bool
-	landmark Landmark
+	isSlow bool
+	// isDialing says that the sender may lack connections to validators that are no hubs.
+	isDialing bool
+	landmark  Landmark
 	// lastSkippedView is the last view in which the sender cannot approve (rule 13.2).
 	lastSkippedView types.View
 	// probe is a nonce if the sender expects an answer, and otherwise zero.
@@ -28,6 +30,7 @@ func (p *presence) Code(c *codec.Coder) {
 	c.Uint8((*uint8)(&p.role))
 	c.Uint64(&p.height)
 	c.Bool(&p.isSlow)
+	c.Bool(&p.isDialing)
 	c.Uint8((*uint8)(&p.landmark))
 	p.lastSkippedView.Code(c)
 	c.Uint64(&p.probe)
@@ -41,7 +44,7 @@ func (p *presence) Code(c *codec.Coder) {
 func (t *Table) encodePresence(probe, echo uint64) []byte {
 	return codec.Encode(&presence{
 		role: t.role, height: t.height, isSlow: t.isSlow, landmark: t.landmark, lastSkippedView: t.lastSkippedView,
-		probe: probe, echo: echo, clockNanos: uint64(t.ctx.Now().UnixNano()),
+		isDialing: t.isDialing, probe: probe, echo: echo, clockNanos: uint64(t.ctx.Now().UnixNano()),
 	})
 }
 
@@ -54,6 +57,10 @@ func (t *Table) SetRole(role Role) {
 		return
 	}
 	t.role = role
+	t.announcePresence()
+}
+
+func (t *Table) announcePresence() {
 	payload := t.encodePresence(0, 0)
 	for _, recipient := range t.connected {
 		t.ctx.Send(recipient.peer, wire.KindPresence, payload)
@@ -91,7 +98,7 @@ func (t *Table) handlePresence(peer wire.Peer, message *presence) {
 	}
 	hasTakenOver := message.role == RoleActive && sender.role != RoleActive
 	sender.role, sender.isSlow, sender.lastSkippedView = message.role, message.isSlow, message.lastSkippedView
-	sender.landmark = min(message.landmark, MaxLandmarks)
+	sender.landmark, sender.isDialing = min(message.landmark, MaxLandmarks), message.isDialing
 	t.maxSkippedView = max(t.maxSkippedView, message.lastSkippedView)
 	t.SetHeight(peer, message.height)
 	t.sortInstances(peer.Node)
@@ -108,19 +115,4 @@ func (t *Table) handlePresence(peer wire.Peer, message *presence) {
 func (t *Table) IsActive(node types.NodeID) bool {
 	preferred := t.findPreferred(node)
 	return preferred != nil && preferred.role == RoleActive
-}
-
-// IsMostStakeActive reports whether active validators hold most of the stake that is
-// connected, the own included.
-func (t *Table) IsMostStakeActive() bool {
-	var activeStake, otherStake uint64
-	for _, validator := range t.set.Validators() {
-		isSelf := t.IsSelf(validator.Index)
-		if t.IsActive(validator.Index) || (isSelf && t.role == RoleActive) {
-			activeStake += validator.Stake
-		} else if isSelf || t.findPreferred(validator.Index) != nil {
-			otherStake += validator.Stake
-		}
-	}
-	return activeStake > otherStake
 }

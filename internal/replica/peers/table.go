@@ -50,6 +50,7 @@ type instance struct {
 	// isSlow is the instance's own diagnosis. wasLate says that its last answer came too
 	// late to be a sample.
 	isSlow, wasLate bool
+	isDialing       bool
 	lastSkippedView types.View
 	timing
 	challenge *challenge
@@ -69,6 +70,7 @@ type Table struct {
 	height          uint64
 	set             *types.ValidatorSet
 	byStake         []types.NodeID
+	hubState
 	// instances lists each node's preferred instance first.
 	instances map[types.NodeID][]*instance
 	connected []*instance
@@ -111,6 +113,7 @@ func (t *Table) SetFinalized(height uint64, set *types.ValidatorSet) {
 	t.height = height
 	if t.set != set {
 		t.set, t.byStake = set, SortByStake(set)
+		t.selectHubs()
 	}
 }
 
@@ -141,6 +144,7 @@ func (t *Table) Add(peer wire.Peer) {
 	t.connected = append(t.connected, added)
 	t.instances[peer.Node] = append(t.instances[peer.Node], added)
 	t.sortInstances(peer.Node)
+	t.recordMeshProgress()
 	t.ctx.Send(peer, wire.KindPresence, t.encodePresence(0, 0))
 }
 

@@ -2,7 +2,43 @@ package tuning
 
 import "time"
 
-// Recovery tunes the queries of rules 11 to 14.
-type Recovery struct{}
+// Recovery tunes the queries of rules 11 to 14, and the connections that they need.
+type Recovery struct {
+	// SendInterval is how often a query goes to the instances that have newly connected or become active.
+	SendInterval time.Duration
+	// ResendInterval is the wait for a reply before a query is sent again, and a standby's wait between queries.
+	ResendInterval time.Duration
+	// RestartDelay is the minimum duration of a query that a new era restarts, and what each
+	// repetition under rule 13.3 adds to the minimum duration of the next.
+	RestartDelay time.Duration
+	// SampleTimeout is a standby's wait for the replies of its sample.
+	SampleTimeout time.Duration
 
-func newRecovery(time.Duration) Recovery { return Recovery{} }
+	// Hubs are the largest validators, at least MinHubCount, that hold HubStakePercent of the stake.
+	// Every node dials them at once.
+	MinHubCount     int
+	HubStakePercent uint64
+	// UrgentViewCount views, from the current one on, have leaders that every node dials at once.
+	UrgentViewCount int
+	// WideningInterval without an answer from a further hub makes a query dial another third of the other
+	// validators, if they can make up for the missing stake. Otherwise the first third follows FallbackDelay.
+	WideningInterval, FallbackDelay time.Duration
+	// SettlingDelay without a connection to a further validator means that a node has dialed all that answer.
+	SettlingDelay time.Duration
+}
+
+func newRecovery(slot time.Duration) Recovery {
+	return Recovery{
+		SendInterval:   slot / 40,
+		ResendInterval: slot,
+		RestartDelay:   slot / 8,
+		SampleTimeout:  slot / 2,
+
+		MinHubCount:      32,
+		HubStakePercent:  70,
+		UrgentViewCount:  8,
+		WideningInterval: slot / 2,
+		FallbackDelay:    4 * slot,
+		SettlingDelay:    3 * slot,
+	}
+}

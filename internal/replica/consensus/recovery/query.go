@@ -12,13 +12,9 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-const (
-	// majorityFallbackDelaySlots is how long after its start a process may complete a
-	// query by counting validators (rule 12).
-	majorityFallbackDelaySlots = 2
-	// sendsPerSlot is how often a query goes to the instances that have newly connected.
-	sendsPerSlot = 40
-)
+// majorityFallbackDelaySlots is how long after its start a process may complete a
+// query by counting validators (rule 12).
+const majorityFallbackDelaySlots = 2
 
 // query is one nonce and its replies (rule 11).
 type query struct {
@@ -36,7 +32,10 @@ type query struct {
 	resendAt map[wire.Peer]time.Duration
 	sendAt   time.Duration
 	// sample, unless nil, has the only validators that get the query.
-	sample []types.NodeID
+	sample   []types.NodeID
+	widening widening
+	// askedWhileActive were active when the query was last sent to them.
+	askedWhileActive types.Bitmap
 
 	// pending repliers wait for their proofs to be adopted. uncounted ones sent a reply
 	// that would count only in a further query (rule 13.3).
@@ -55,7 +54,7 @@ func (r *Recovery) startQuery(in Input) {
 	}
 	r.query = &query{
 		nonce: message.Nonce, payload: codec.Encode(message), isSecond: message.Status != nil,
-		set: in.Turn.Set, startedAt: in.Now, sample: r.drawSample(in),
+		set: in.Turn.Set, startedAt: in.Now, sample: r.drawSample(in), widening: widening{progressAt: in.Now},
 		earlierInstances: maps.Clone(r.answeredInstances), resendAt: map[wire.Peer]time.Duration{},
 	}
 	if in.IsValidator {
@@ -66,22 +65,30 @@ func (r *Recovery) startQuery(in Input) {
 	}
 }
 
-// listRecipients returns the instances that have connected since the last call, and
-// again each slot those whose reply the query still needs.
+// listRecipients returns the instances that have connected or become active since the last
+// call, and again each slot those whose reply the query still needs.
 func (r *Recovery) listRecipients(in Input) (recipients []wire.Peer) {
 	q := r.query
 	if in.Now < q.sendAt {
 		return nil
 	}
-	q.sendAt = in.Now + r.slot/sendsPerSlot
+	q.sendAt = in.Now + r.tuning.SendInterval
 	r.endSampling(in)
+	r.updateWidening(in)
 	for _, validator := range q.set.Validators() {
 		if q.sample != nil && !slices.Contains(q.sample, validator.Index) {
 			continue
 		}
 		peer, isConnected := r.connections.FindPreferred(validator.Index)
-		if isConnected && r.needsReply(peer.Node) && in.Now >= q.resendAt[peer] {
-			q.resendAt[peer] = in.Now + r.slot
+		if !isConnected || !r.needsReply(peer.Node) {
+			continue
+		}
+		isNewlyActive := r.connections.IsActive(peer.Node) && !q.askedWhileActive.Has(peer.Node)
+		if isNewlyActive {
+			q.askedWhileActive.Add(peer.Node)
+		}
+		if isNewlyActive || in.Now >= q.resendAt[peer] {
+			q.resendAt[peer] = in.Now + r.tuning.ResendInterval
 			recipients = append(recipients, peer)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"marlowe.example/marrow/internal/replica/consensus/verified"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/schedule"
+	"marlowe.example/marrow/internal/replica/tuning"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
@@ -20,6 +21,8 @@ import (
 type Connections interface {
 	FindPreferred(node types.NodeID) (wire.Peer, bool)
 	IsActive(node types.NodeID) bool
+	ListHubs() types.Bitmap
+	ListNonHubs() []types.NodeID
 }
 
 // Input is the state of the process when an event occurs.
@@ -49,6 +52,7 @@ type Actions struct {
 // Recovery is the progress of one process through rules 13 and 14.
 type Recovery struct {
 	slot        time.Duration
+	tuning      *tuning.Recovery
 	random      *rand.Rand
 	connections Connections
 
@@ -61,8 +65,11 @@ type Recovery struct {
 }
 
 // New returns the state of a process that has just started.
-func New(slot time.Duration, random *rand.Rand, connections Connections) *Recovery {
-	return &Recovery{slot: slot, random: random, connections: connections, answeredInstances: map[types.NodeID]uint64{}}
+func New(slot time.Duration, values *tuning.Recovery, random *rand.Rand, connections Connections) *Recovery {
+	return &Recovery{
+		slot: slot, tuning: values, random: random, connections: connections,
+		answeredInstances: map[types.NodeID]uint64{},
+	}
 }
 
 // GetLastSkippedView returns the last view in which an earlier process may have signed.
@@ -127,18 +134,18 @@ func (r *Recovery) renewQuery(in Input) {
 	switch age := in.Now - q.startedAt; {
 	case in.Role == peers.RoleActive:
 		// The query only checks a `duplicate`.
-		if age > r.slot {
+		if age > r.tuning.ResendInterval {
 			r.query = nil
 		}
 	case q.set.Era() != in.Turn.Set.Era():
 		// A sync passes many eras, and each restart is a message to every validator.
-		if age > r.slot/8 {
+		if age > r.tuning.RestartDelay {
 			r.startQuery(in)
 		}
-	case in.Role == peers.RoleStandby && len(q.duplicates) > 0 && age >= r.slot:
+	case in.Role == peers.RoleStandby && len(q.duplicates) > 0 && age >= r.tuning.ResendInterval:
 		r.startQuery(in)
 	case len(q.uncounted) > 0 && age >= q.minDuration && r.isQueryComplete(in.Now, q.counted.Union(q.uncounted)):
 		r.startQuery(in)
-		r.query.minDuration = q.minDuration + r.slot/8
+		r.query.minDuration = q.minDuration + r.tuning.RestartDelay
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"marlowe.example/marrow/internal/replica/consensus/consensustest"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/tuning"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -26,13 +27,14 @@ type script struct {
 	t  *testing.T
 	in Input
 	// sent is the last query.
-	sent protocol.Query
+	sent   protocol.Query
+	active types.Bitmap
 }
 
 func newScript(t *testing.T) *script {
 	f := consensustest.New(7)
 	s := &script{Fixture: f, t: t, in: Input{IsValidator: true, Turn: f.NewTurn(startView), Status: f.NewStatus()}}
-	s.Recovery = New(slot, rand.New(rand.NewPCG(1, 2)), s)
+	s.Recovery = New(slot, &tuning.NewDefaults(slot).Recovery, rand.New(rand.NewPCG(1, 2)), s)
 	s.expectRole("the start", peers.RoleSyncing)
 	return s
 }
@@ -40,7 +42,9 @@ func newScript(t *testing.T) *script {
 func (s *script) FindPreferred(node types.NodeID) (wire.Peer, bool) {
 	return wire.Peer{Node: node}, node != 0
 }
-func (s *script) IsActive(types.NodeID) bool { return false }
+func (s *script) IsActive(node types.NodeID) bool { return s.active.Has(node) }
+func (s *script) ListHubs() types.Bitmap          { return types.NewBitmap(1, 2, 3, 4, 5) }
+func (s *script) ListNonHubs() []types.NodeID     { return []types.NodeID{6, 0} }
 
 func (s *script) expectRole(step string, expected peers.Role) {
 	s.t.Helper()

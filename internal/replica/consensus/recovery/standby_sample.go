@@ -38,7 +38,7 @@ func (r *Recovery) endSampling(in Input) {
 			replyCount++
 		}
 	}
-	if replyCount >= sampleSize/2 || (replyCount >= duplicateCount && in.Now-q.startedAt > r.slot/2) {
+	if replyCount >= sampleSize/2 || (replyCount >= duplicateCount && in.Now-q.startedAt > r.tuning.SampleTimeout) {
 		q.sample = nil
 	}
 }
