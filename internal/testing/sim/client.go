@@ -48,9 +48,9 @@ func parseRequest(signed []byte) *request {
 	return parsed
 }
 
-// addTransaction bypasses ingress, and ignores a refusal.
-func (h *Host) addTransaction(submitted *request) {
-	h.Replica().Pool.Add([]types.RawTransaction{submitted.transaction}, h.Height())
+// addTransaction bypasses ingress, and reports whether the pool accepts submitted.
+func (h *Host) addTransaction(submitted *request) bool {
+	return h.Replica().Pool.Add([]types.RawTransaction{submitted.transaction}, h.Height())[0] == nil
 }
 
 func (c *Cluster) submitTransaction(sign func(slot uint64) []byte) {

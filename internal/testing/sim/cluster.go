@@ -41,8 +41,10 @@ type Config struct {
 	Latency, JobDuration time.Duration
 	// CheckDuration is what LaneUnsolicited spends on each BLS check that misses the cache.
 	CheckDuration time.Duration
-	// Hardware is nil for links and disks of unlimited speed.
+	// Hardware is nil for one site and disks of unlimited speed.
 	Hardware *Hardware
+	// Limits are the initial limits of every host.
+	Limits Limits
 	// SelectStorage, unless nil, returns the storage settings of the host at hostIndex.
 	SelectStorage func(hostIndex int) Storage
 	// Byzantine keys count as having signed every message.

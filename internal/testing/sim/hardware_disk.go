@@ -79,25 +79,29 @@ func (f *timedFile) Sync() error {
 
 type laneJob struct{ work, done func() }
 
-// queueTimedJob is Run under Hardware: a job holds its lane while it waits for the disk.
+// queueTimedJob is Run for a job that holds its lane while it waits for the CPU and the disk.
 func (p *process) queueTimedJob(lane loop.Lane, job laneJob) {
 	if p.laneJobs[lane] = append(p.laneJobs[lane], job); len(p.laneJobs[lane]) == 1 {
-		p.runTimedJob(lane)
+		p.startTimedJob(lane)
 	}
 }
 
+func (p *process) startTimedJob(lane loop.Lane) {
+	p.After(p.cluster.drawDelay(p.cluster.config.JobDuration), func() {
+		p.spendCPU(p.takeJobCost(lane), func() { p.runTimedJob(lane) })
+	})
+}
+
 func (p *process) runTimedJob(lane loop.Lane) {
-	c, job := p.cluster, p.laneJobs[lane][0]
-	p.After(c.drawDelay(c.config.JobDuration), func() {
-		p.blockedUntil = 0
-		job.work()
-		p.After(p.blockedUntil-c.Elapsed(), func() {
-			if p.laneJobs[lane] = p.laneJobs[lane][1:]; len(p.laneJobs[lane]) > 0 {
-				p.runTimedJob(lane)
-			}
-			if job.done != nil {
-				job.done()
-			}
-		})
+	job := p.laneJobs[lane][0]
+	p.blockedUntil = 0
+	job.work()
+	p.After(p.blockedUntil-p.cluster.Elapsed(), func() {
+		if p.laneJobs[lane] = p.laneJobs[lane][1:]; len(p.laneJobs[lane]) > 0 {
+			p.startTimedJob(lane)
+		}
+		if job.done != nil {
+			job.done()
+		}
 	})
 }

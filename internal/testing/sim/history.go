@@ -102,6 +102,9 @@ func (c *Cluster) recordBlock(block *types.Block, registry *ledger.Registry) {
 	if !slices.ContainsFunc(h.sets[set.Era()], func(known *types.ValidatorSet) bool { return known.Hash() == set.Hash() }) {
 		h.sets[set.Era()] = append(h.sets[set.Era()], set)
 	}
+	if height := block.Header.Height; height < uint64(len(h.hashes)) && h.hashes[height] == block.Header.Hash() {
+		return
+	}
 	for item := range block.Items() {
 		h.usedIDs[item.Digest()] = true
 	}

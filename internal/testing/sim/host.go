@@ -22,9 +22,9 @@ type Host struct {
 	ExtraDelay time.Duration
 	// Behavior is what a host with a Byzantine key does.
 	Behavior Behavior
-	// Site and Limits apply under Config.Hardware.
-	Site   int
-	Limits Limits
+	Limits   Limits
+	// Site applies under Config.Hardware.
+	Site int
 
 	cluster     *Cluster
 	index       int
@@ -65,7 +65,7 @@ type plannedCrash struct {
 // a failover pair.
 func (c *Cluster) AddHost(node types.NodeID) *Host {
 	h := &Host{Node: node, cluster: c, index: len(c.Hosts), disk: vfs.NewCrashableMem(), tmpfs: vfs.NewMem(), cutCounts: map[*Host]int{}}
-	h.home = vfs.NewCrashableMem()
+	h.home, h.Limits = vfs.NewCrashableMem(), c.config.Limits
 	if c.config.SelectStorage != nil {
 		h.storage = c.config.SelectStorage(h.index)
 	}

@@ -33,7 +33,10 @@ type endpoint struct {
 	// stalled messages have waited since stalledAt for the remote host.
 	stalled   []*Message
 	stalledAt time.Duration
-	tcp       tcpSender
+	// tcp is nil until a message needs it.
+	tcp *tcpStream
+	// inbox has the received messages that wait for the CPU.
+	inbox []*Message
 }
 
 func (p *process) findEndpoint(peer wire.Peer) *endpoint {
@@ -60,15 +63,30 @@ func (e *endpoint) sendMessage(kind wire.Kind, payload []byte) {
 	if c.onSend != nil {
 		c.onSend(message)
 	}
+	message.From.chargeCPU(computeMessageCost(message))
 	switch {
 	case slices.ContainsFunc(c.dropRules, func(isDropped *func(*Message) bool) bool { return (*isDropped)(message) }):
-	case c.config.Hardware != nil:
-		e.queueMessage(message)
+	case e.needsTCP():
+		if e.tcp == nil {
+			e.tcp = newTCPStream(e)
+		}
+		e.tcp.sendMessage(message)
 	default:
-		arrivalAt := &e.arrivalAt[kind.Priority()]
-		*arrivalAt = max(*arrivalAt, c.Elapsed()+c.drawDelay(c.config.Latency+message.From.ExtraDelay+message.To.ExtraDelay))
-		c.Schedule(*arrivalAt-c.Elapsed(), func() { e.deliverMessage(message) })
+		e.scheduleDelivery(message, c.drawDelay(c.config.Latency+message.From.ExtraDelay+message.To.ExtraDelay))
 	}
+}
+
+// needsTCP reports whether the next message is simulated packet by packet.
+func (e *endpoint) needsTCP() bool {
+	return e.owner.cluster.config.Hardware != nil || e.tcp.hasUndeliveredData() ||
+		e.owner.host.Limits.LinkBitsPerSecond > 0 || e.remote.owner.host.Limits.LinkBitsPerSecond > 0
+}
+
+// scheduleDelivery delivers message after delay, and after the earlier messages of its priority.
+func (e *endpoint) scheduleDelivery(message *Message, delay time.Duration) {
+	c, arrivalAt := e.owner.cluster, &e.arrivalAt[message.Kind.Priority()]
+	*arrivalAt = max(*arrivalAt, c.Elapsed()+delay)
+	c.Schedule(*arrivalAt-c.Elapsed(), func() { e.deliverMessage(message) })
 }
 
 func (e *endpoint) deliverMessage(message *Message) {
@@ -80,7 +98,7 @@ func (e *endpoint) deliverMessage(message *Message) {
 	case !e.remote.isOpen:
 		e.closeEndpoint() // The remote host answers with a reset.
 	default:
-		e.remote.owner.runCallback(func() { e.remote.dispatchMessage(message) })
+		e.remote.receiveMessage(message)
 	}
 }
 

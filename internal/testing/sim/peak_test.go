@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
-	"maps"
-	"slices"
 	"testing"
 	"time"
 )
@@ -21,7 +19,7 @@ var (
 )
 
 func TestPeakLoad(t *testing.T) {
-	for _, fault := range slices.Sorted(maps.Keys(PeakFaults)) {
+	for _, fault := range []string{"cut", byzantineFault, "none", "slow_disks", "slow_links"} {
 		for seed := range *peakSeedCount {
 			t.Run(fmt.Sprint(fault, "/", seed), func(t *testing.T) {
 				t.Parallel()
@@ -41,15 +39,17 @@ func checkPeakLoad(t *testing.T, config PeakConfig) {
 		config.Blocks = t.Output()
 	}
 	result := RunPeakLoad(config)
-	t.Logf("%s, seed %d: %v; afterwards %v; %.2f copies", config.Fault, config.Seed, result.DuringFault, result.AfterFault, result.CopyCount)
+	during := result.SummarizeWindow(0, config.FaultDuration)
+	after := result.SummarizeWindow(config.FaultDuration, config.FaultDuration+config.RecoveryDuration)
+	t.Logf("%s, seed %d: %v; afterwards %v", config.Fault, config.Seed, during.Latencies, after.Latencies)
 	if *printsPeakBlocks {
-		t.Log(result.MessageCounts)
+		t.Log("\n" + result.FormatTraffic())
 	}
 	for _, violation := range result.Violations {
 		t.Error(violation)
 	}
 	limit := cmp.Or(map[string]time.Duration{"none": 2500 * time.Millisecond, byzantineFault: 5 * time.Second}[config.Fault], 3*time.Second)
-	if p99 := max(result.DuringFault.FindQuantile(0.99), result.AfterFault.FindQuantile(0.99)); p99 > limit {
+	if p99 := max(during.FindQuantile(0.99), after.FindQuantile(0.99)); p99 > limit {
 		t.Errorf("p99 is %v, the limit is %v", p99, limit)
 	}
 }

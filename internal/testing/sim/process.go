@@ -35,9 +35,12 @@ type process struct {
 	scheme    *meteredScheme
 	// lanes has the times at which each lane's last work and done callbacks run.
 	lanes [loop.LaneCount]struct{ workAt, doneAt time.Duration }
-	// laneJobs replaces lanes under Hardware. The running job waits for the disk until blockedUntil.
+	// laneJobs replaces lanes under Hardware or a limited CPU. The running job waits for the disk until
+	// blockedUntil.
 	laneJobs     [loop.LaneCount][]laneJob
 	blockedUntil time.Duration
+	// unexecutedBytes of bulk data have arrived, and no job has paid for them yet.
+	unexecutedBytes int
 	// On the clock of livenessMonitor: when isCurrent was last set, and when the process
 	// last entered an era and was near the tip in its proper role.
 	currentAt, eraEnteredAt, caughtUpAt time.Duration
@@ -152,7 +155,7 @@ func (p *process) Run(lane loop.Lane, work, done func()) {
 	if lane == loop.LaneUnsolicited && c.config.CheckDuration > 0 {
 		work, done = p.addCheckDuration(work, done)
 	}
-	if c.config.Hardware != nil {
+	if c.config.Hardware != nil || c.config.Limits.CoreCount > 0 {
 		p.queueTimedJob(lane, laneJob{work, done})
 		return
 	}

@@ -1,7 +1,6 @@
 package looptest
 
 import (
-	"cmp"
 	"container/heap"
 	"time"
 )
@@ -13,22 +12,23 @@ type event struct {
 }
 
 // eventHeap orders events by deadline, then by insertion.
-type eventHeap []*event
+type eventHeap []event
 
 func (h eventHeap) Len() int { return len(h) }
 
 func (h eventHeap) Less(left, right int) bool {
-	return cmp.Or(cmp.Compare(h[left].deadline, h[right].deadline), cmp.Compare(h[left].sequence, h[right].sequence)) < 0
+	first, second := &h[left], &h[right]
+	return first.deadline < second.deadline || (first.deadline == second.deadline && first.sequence < second.sequence)
 }
 
 func (h eventHeap) Swap(left, right int) { h[left], h[right] = h[right], h[left] }
 
-func (h *eventHeap) Push(value any) { *h = append(*h, value.(*event)) }
+func (h *eventHeap) Push(value any) { *h = append(*h, value.(event)) }
 
 func (h *eventHeap) Pop() any {
 	lastIndex := len(*h) - 1
 	last := (*h)[lastIndex]
-	(*h)[lastIndex], *h = nil, (*h)[:lastIndex]
+	(*h)[lastIndex], *h = event{}, (*h)[:lastIndex]
 	return last
 }
 
@@ -42,7 +42,7 @@ type Scheduler struct {
 // Schedule runs callback after delay, and after earlier calls with the same deadline.
 func (s *Scheduler) Schedule(delay time.Duration, callback func()) {
 	s.eventCount++
-	heap.Push(&s.events, &event{deadline: s.elapsed + max(delay, 0), sequence: s.eventCount, callback: callback})
+	heap.Push(&s.events, event{deadline: s.elapsed + max(delay, 0), sequence: s.eventCount, callback: callback})
 }
 
 // Elapsed returns the virtual time.
@@ -62,7 +62,7 @@ func (s *Scheduler) RunUntil(timeout time.Duration, condition func() bool) bool 
 			s.elapsed = deadline
 			return condition()
 		}
-		next := heap.Pop(&s.events).(*event)
+		next := heap.Pop(&s.events).(event)
 		s.elapsed = next.deadline
 		next.callback()
 	}

@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"time"
+
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	loadInterval = 5 * time.Millisecond
+	// The backoff of package client after a refusal.
+	minClientBackoff, maxClientBackoff = 250 * time.Millisecond, time.Second
+	// clientTimeout is how long a client retries, and how long the run waits for outcomes after the load.
+	clientTimeout = 8 * Slot
+)
+
+// sample is one transaction of the load.
+type sample struct {
+	// submittedAt is relative to the fault's start. latency ends with finality at the host that
+	// accepted the transaction, with the last refusal, or with the run.
+	submittedAt, latency time.Duration
+	// transferCount is the number of transfers that the transaction stands for.
+	transferCount        float64
+	isSettled, isRefused bool
+}
+
+func (r *peakRun) runLoad(duration time.Duration) {
+	var sentCount float64
+	for elapsed := loadInterval; elapsed <= duration; elapsed += loadInterval {
+		for r.RunFor(loadInterval); sentCount+1 <= elapsed.Seconds()*float64(r.config.TransfersPerSecond); {
+			submitted := parseRequest(r.signLoadTransaction())
+			added := &sample{submittedAt: r.getFaultTime(), transferCount: 1}
+			if r.config.UsesLargeTransactions {
+				added.transferCount = float64(len(submitted.transaction.Bytes)) / typicalTransferBytes
+			}
+			sentCount, r.result.samples = sentCount+added.transferCount, append(r.result.samples, added)
+			r.result.transactionBytes += len(submitted.transaction.Bytes)
+			r.submitWithRetries(submitted, added, minClientBackoff)
+		}
+	}
+}
+
+func (r *peakRun) signLoadTransaction() []byte {
+	from := r.random.IntN(len(r.MemberKeys))
+	drawTransfer := func(memo string) types.Transfer {
+		to := testnet.NewAccount(r.random.IntN(len(r.MemberKeys)), 0)
+		return types.Transfer{ID: r.generateID(), From: testnet.NewAccount(from, 0), To: to, Amount: 1, Memo: memo}
+	}
+	if r.config.UsesLargeTransactions {
+		return r.SignTransfers(from, r.Registry().Slot, drawTransfer(r.drawLargestMemo()), drawTransfer(r.drawLargestMemo()))
+	}
+	return r.SignTransfers(from, r.Registry().Slot, drawTransfer(""))
+}
+
+// drawLargestMemo returns random characters of CJK Extension B, which take four bytes each.
+func (c *Cluster) drawLargestMemo() string {
+	const firstCharacter, characterCount = 0x20000, 0xa000
+	var memo [types.MaxMemoCharacters]rune
+	for index := range memo {
+		memo[index] = firstCharacter + c.random.Int32N(characterCount)
+	}
+	return string(memo[:])
+}
+
+func (r *peakRun) submitWithRetries(submitted *request, tracked *sample, backoff time.Duration) {
+	h, cost := drawElement(r.random, r.clientHosts...), refusalCost
+	switch tracked.latency = r.getFaultTime() - tracked.submittedAt; {
+	case h.addTransaction(submitted):
+		r.pending[h.index][submitted.id], cost = tracked, admissionCost
+	case tracked.latency >= clientTimeout:
+		tracked.isRefused = true
+	default:
+		r.Schedule(backoff/2+r.drawDuration(backoff/2), func() {
+			r.submitWithRetries(submitted, tracked, min(2*backoff, maxClientBackoff))
+		})
+	}
+	h.chargeCPU(time.Duration(tracked.transferCount * float64(cost)))
+}
+
+// updatePending ends the wait of the transactions at h that are final up to height.
+func (r *peakRun) updatePending(h *Host, height uint64) {
+	for id, tracked := range r.pending[h.index] {
+		tracked.latency = r.getFaultTime() - tracked.submittedAt
+		if outcomeHeight, hasOutcome := r.history.outcomeHeights[id]; hasOutcome && outcomeHeight <= height {
+			tracked.isSettled = true
+			delete(r.pending[h.index], id)
+		}
+	}
+}
