@@ -17,12 +17,14 @@ import (
 type archiveCredentials struct {
 	AccessKeyID     string `toml:"access_key_id"`
 	SecretAccessKey string `toml:"secret_access_key"`
+	SessionToken    string `toml:"session_token"`
 }
 
 func parseArchiveCredentials(data []byte) (parsed archiveCredentials, _ error) {
 	// The decoder's error is left out, because it can quote the secret.
 	if tomlfile.Decode(data, &parsed) != nil || parsed.AccessKeyID == "" || parsed.SecretAccessKey == "" {
-		return parsed, errors.New(`expected exactly the two TOML lines access_key_id = "..." and secret_access_key = "..."`)
+		return parsed, errors.New(`expected only the TOML lines access_key_id = "...", secret_access_key = "..." ` +
+			`and, for a temporary key, session_token = "..."`)
 	}
 	return parsed, nil
 }
@@ -50,12 +52,19 @@ func (h *Home) openBucket(fs vfs.FS) (archive.Bucket, error) {
 		}
 		return archive.NewDirectoryBucket(fs, directory), nil
 	}
-	path := h.ResolvePath(h.Config.ArchiveCredentialsFile)
-	credentials, err := ParseFile(path, parseArchiveCredentials)
-	if err = cmp.Or(err, checkPrivate(path)); err != nil {
+	config := archive.S3Config{URL: h.Config.Archive, Region: h.Config.ArchiveRegion, ReadCredentials: h.readS3Credentials}
+	_, err := h.readS3Credentials()
+	if err == nil && h.Config.ArchiveCAFile != "" {
+		config.RootCAs, err = ReadAuthorities(h.ResolvePath(h.Config.ArchiveCAFile))
+	}
+	if err != nil {
 		return nil, err
 	}
-	return archive.NewS3Bucket(archive.S3Config{
-		URL: h.Config.Archive, Region: h.Config.ArchiveRegion, AccessKeyID: credentials.AccessKeyID, SecretAccessKey: credentials.SecretAccessKey,
-	})
+	return archive.NewS3Bucket(config)
+}
+
+func (h *Home) readS3Credentials() (archive.S3Credentials, error) {
+	path := h.ResolvePath(h.Config.ArchiveCredentialsFile)
+	credentials, err := ParseFile(path, parseArchiveCredentials)
+	return archive.S3Credentials(credentials), cmp.Or(err, checkPrivate(path))
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"strconv"
+	"strings"
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/base/tomlfile"
@@ -40,6 +41,7 @@ type Config struct {
 	Archive                string `toml:"archive,omitempty"`
 	ArchiveCredentialsFile string `toml:"archive_credentials_file,omitempty"`
 	ArchiveRegion          string `toml:"archive_region,omitempty"`
+	ArchiveCAFile          string `toml:"archive_ca_file,omitempty"`
 	// KeepsAllIDs keeps the archived IDs of other members on the disk too.
 	KeepsAllIDs bool `toml:"keep_all_ids,omitempty"`
 	// DialOverrides replace the addresses that the ledger lists for a node.
@@ -80,6 +82,8 @@ func (c *Config) Validate() error {
 	require(c.Retention.Duration == 0 || c.Retention.Duration >= blockstore.MinRetention, "retention %v is below the minimum of %v", c.Retention, blockstore.MinRetention)
 	require(c.hasArchiveURL() == (c.ArchiveCredentialsFile != ""), "archive_credentials_file must be set if, and only if, archive is a URL")
 	require(c.hasArchiveURL() || c.ArchiveRegion == "", "archive_region is set, but archive is not a URL")
+	require(strings.HasPrefix(c.Archive, "https://") || c.ArchiveCAFile == "",
+		"archive_ca_file is set, but archive is not an https URL")
 	require((c.TLSCertificateFile == "") == (c.TLSKeyFile == ""), "tls_certificate_file and tls_key_file must be set together")
 	require(IsLoopback(c.APIListen) || (c.APITokenFile != "" && c.TLSCertificateFile != ""),
 		"api_listen %q is not a loopback address, so it needs api_token_file, tls_certificate_file and tls_key_file", c.APIListen)

@@ -9,11 +9,14 @@ import (
 	"net/http/httptest"
 	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -34,7 +37,10 @@ func TestNoChangedByteOfABlockGivesWrongContent(t *testing.T) {
 		if (blockErr == nil && !bytes.Equal(codec.Encode(read), codec.Encode(block))) || (batchErr == nil && !bytes.Equal(batch, block.Batches[1])) {
 			t.Fatalf("a change at offset %d gave wrong content", offset)
 		}
-		return errors.Join(blockErr, batchErr)
+		if batchErr != nil && blockErr == nil {
+			t.Fatalf("a change at offset %d fails only the read of a batch, so no repair finds it", offset)
+		}
+		return blockErr
 	}
 	stored := testnet.Must(fs.UnsafeGetFileDataBuffer(openArchive(fs).prefix + formatBlockName(&block.Header)))
 	for offset := range stored {
@@ -83,6 +89,63 @@ func TestMissingDirectoryIsUnreachableAndIsNotCreated(t *testing.T) {
 	}
 }
 
+func readTestCredentials() (S3Credentials, error) {
+	return S3Credentials{AccessKeyID: "configured", SecretAccessKey: "secret"}, nil
+}
+
+// recordingTransport answers every request itself, and opens no connection.
+type recordingTransport struct{ request *http.Request }
+
+func (r *recordingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	r.request = request
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody, Request: request}, nil
+}
+
+func TestS3RequestsGoToTheConfiguredHost(t *testing.T) {
+	for host, region := range map[string]string{
+		"s3.eu-central-1.amazonaws.com": "eu-central-1", "s3.xx-unlisted-9.amazonaws.com": "xx-unlisted-9",
+		"store.example:9000": defaultRegion,
+	} {
+		transport, url := new(recordingTransport), "https://"+host+"/ledger"
+		bucket := testnet.Must(newS3Bucket(S3Config{URL: url, ReadCredentials: readTestCredentials}, transport))
+		testnet.Must(0, bucket.PutObject(t.Context(), "name", []byte("data")))
+		sent, authorization := transport.request, transport.request.Header.Get("Authorization")
+		if sent.URL.String() != url+"/name" || sent.Host != host || !strings.Contains(authorization, "/"+region+"/s3/") {
+			t.Errorf("request has URL %v, host %s and authorization %q, expected %s", sent.URL, sent.Host, authorization, url)
+		}
+	}
+}
+
+func TestHungDirectoryTimesOutAndBlocksFewThreads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var blockedCount atomic.Int64
+		resumed := make(chan struct{})
+		hung := openArchive(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
+			blockedCount.Add(1)
+			<-resumed
+			return nil
+		})))
+		for range 2 {
+			var requests sync.WaitGroup
+			for range 10 * maxDirectoryCalls {
+				requests.Go(func() {
+					if err := hung.Probe(t.Context()); !errors.Is(err, context.DeadlineExceeded) {
+						t.Errorf("error is %v, expected a timeout", err)
+					}
+				})
+			}
+			requests.Wait()
+		}
+		if count := blockedCount.Load(); count != maxDirectoryCalls {
+			t.Errorf("%d calls are blocked, expected %d", count, maxDirectoryCalls)
+		}
+		close(resumed)
+		if err := hung.Probe(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
 func TestS3RequestsUseOnlyTheConfiguredCredentials(t *testing.T) {
 	t.Setenv("AWS_ACCESS_KEY_ID", "from-environment")
 	requests := make(chan *http.Request, maxAttempts)
@@ -91,7 +154,7 @@ func TestS3RequestsUseOnlyTheConfiguredCredentials(t *testing.T) {
 		w.WriteHeader(http.StatusForbidden)
 	}))
 	defer server.Close()
-	bucket := testnet.Must(NewS3Bucket(S3Config{URL: server.URL + "/ledger/prefix/", AccessKeyID: "configured", SecretAccessKey: "secret"}))
+	bucket := testnet.Must(NewS3Bucket(S3Config{URL: server.URL + "/ledger/prefix/", ReadCredentials: readTestCredentials}))
 	_, err := bucket.GetRange(t.Context(), "name", 0, 1)
 	request := <-requests
 	if authorization := request.Header.Get("Authorization"); request.URL.Path != "/ledger/prefix/name" || !strings.Contains(authorization, "Credential=configured/") {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -24,8 +25,11 @@ type S3Config struct {
 	// URL has the form https://HOST[:PORT]/BUCKET[/PREFIX].
 	URL string
 	// Region defaults to the one in an Amazon host name, or else to us-east-1.
-	Region                       string
-	AccessKeyID, SecretAccessKey string
+	Region string
+	// ReadCredentials is called for each request, so that a temporary key can be replaced.
+	ReadCredentials func() (S3Credentials, error)
+	// RootCAs, unless nil, replace the system's certificate authorities.
+	RootCAs *x509.CertPool
 }
 
 type s3Bucket struct {
@@ -36,6 +40,15 @@ type s3Bucket struct {
 // NewS3Bucket validates config, and makes no request. The bucket uses only config's
 // credentials: never the environment, a profile or an instance metadata service.
 func NewS3Bucket(config S3Config) (Bucket, error) {
+	transport, err := minio.DefaultTransport(true)
+	if err != nil {
+		return nil, err
+	}
+	transport.TLSClientConfig.RootCAs = cmp.Or(config.RootCAs, transport.TLSClientConfig.RootCAs)
+	return newS3Bucket(config, transport)
+}
+
+func newS3Bucket(config S3Config, transport http.RoundTripper) (Bucket, error) {
 	// The URL is left out of the error, because it may hold a password.
 	endpoint, err := url.Parse(config.URL)
 	if err != nil || (endpoint.Scheme != "https" && endpoint.Scheme != "http") || endpoint.User != nil || endpoint.RawQuery+endpoint.Fragment != "" {
@@ -45,11 +58,12 @@ func NewS3Bucket(config S3Config) (Bucket, error) {
 	if err := s3utils.CheckValidBucketName(name); err != nil {
 		return nil, fmt.Errorf("bucket %q in https://HOST/BUCKET[/PREFIX]: %w", name, err)
 	}
+	region := cmp.Or(config.Region, s3utils.GetRegionFromURL(*endpoint), defaultRegion)
+	// The client is anonymous, because s3Transport signs.
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds:      credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, ""),
-		Secure:     endpoint.Scheme == "https",
-		Region:     cmp.Or(config.Region, s3utils.GetRegionFromURL(*endpoint), defaultRegion),
-		MaxRetries: maxAttempts,
+		Creds: credentials.NewStaticV4("", "", ""), Secure: endpoint.Scheme == "https", Region: region,
+		BucketLookup: minio.BucketLookupPath, MaxRetries: maxAttempts,
+		Transport: &s3Transport{transport, endpoint.Host, region, config.ReadCredentials},
 	})
 	if err != nil {
 		return nil, err
