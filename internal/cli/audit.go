@@ -38,10 +38,11 @@ type auditResult struct {
 
 func (a *app) newAuditCommand() *cobra.Command {
 	var reportPath, receiptPath string
+	var skipsArchive bool
 	command := a.newCommand("audit HOME [HOME]", "Replay and check a stopped node's ledger; with two homes that conflict, write the fork report", func(ctx context.Context, homes []string) error {
-		genesis, err := home.ReadGenesis(cmp.Or(a.genesisPath, filepath.Join(homes[0], home.GenesisFile)))
+		genesis, err := a.readHomeGenesis(homes[0])
 		if err != nil {
-			return fmt.Errorf("an audit needs a node's home with its genesis.json, or --genesis FILE: %w", err)
+			return err
 		}
 		auditor := &audit.Auditor{FS: vfs.Default, Genesis: genesis, GenesisFiles: os.DirFS(homes[0]), Scheme: bls.NewScheme()}
 		report, err := a.compareReceipt(auditor, homes[0], receiptPath)
@@ -54,11 +55,37 @@ func (a *app) newAuditCommand() *cobra.Command {
 		if report != nil {
 			return a.reportFork(report, reportPath)
 		}
-		return a.auditHomes(ctx, auditor, homes)
+		var archiveErr error
+		if !skipsArchive {
+			archiveErr = a.auditArchives(ctx, genesis, homes)
+		}
+		return a.auditHomes(ctx, auditor, homes, archiveErr)
 	})
+	command.Flags().BoolVar(&skipsArchive, "skip-archive", false, "do not read the archive that config.toml names")
 	command.Flags().StringVar(&reportPath, "output", "", "`FILE` for the fork report (default "+defaultForkReportPath+", or only standard output with --json)")
 	command.Flags().StringVar(&receiptPath, "receipt", "", "write the fork report if the receipt in `FILE` verifies but is not from the node's history")
 	return command
+}
+
+func (a *app) readHomeGenesis(directory string) (*types.Genesis, error) {
+	genesis, err := home.ReadGenesis(cmp.Or(a.genesisPath, filepath.Join(directory, home.GenesisFile)))
+	if err != nil {
+		return nil, fmt.Errorf("an audit needs a node's home with its genesis.json, or --genesis FILE: %w", err)
+	}
+	return genesis, nil
+}
+
+func (a *app) auditArchives(ctx context.Context, genesis *types.Genesis, homes []string) error {
+	for _, directory := range homes {
+		result, err := a.verifyArchive(ctx, genesis, directory)
+		if result != nil {
+			err = result.checkIntact()
+		}
+		if err != nil {
+			return fmt.Errorf("audit of the archive of %s failed (--skip-archive omits it): %w", directory, err)
+		}
+	}
+	return nil
 }
 
 // compareReceipt returns nil if receiptPath is empty or the receipt agrees with the home.
@@ -84,7 +111,7 @@ func getStoreDirectory(homeDirectory string) string {
 	return filepath.Join(homeDirectory, home.DataSubdirectory, replica.BlocksDirectory)
 }
 
-func (a *app) auditHomes(ctx context.Context, auditor *audit.Auditor, homes []string) error {
+func (a *app) auditHomes(ctx context.Context, auditor *audit.Auditor, homes []string, archiveErr error) error {
 	progress := newThrottle(auditProgressInterval)
 	summaries := make([]*audit.Summary, len(homes))
 	halt, err := findHalt(auditor, homes)
@@ -102,6 +129,9 @@ func (a *app) auditHomes(ctx context.Context, auditor *audit.Auditor, homes []st
 	longest := slices.MaxFunc(summaries, func(left, right *audit.Summary) int { return cmp.Compare(left.Height, right.Height) })
 	result := auditResult{Summary: longest, Offenders: []types.NodeID{}, OffenderStake: types.FormatAmount(0, auditor.Genesis.Decimals)}
 	verdict := "passed the audit"
+	if archiveErr != nil {
+		verdict = "replays correctly, but an archive has failed the audit"
+	}
 	if halt != nil {
 		result.Disputed, result.DisputedHeight = true, halt.DisputedHeight
 		if halt.Report != nil {
@@ -111,7 +141,7 @@ func (a *app) auditHomes(ctx context.Context, auditor *audit.Auditor, homes []st
 		err = fmt.Errorf("a fork has halted the node, and its blocks from height %d are disputed; see %s in its home",
 			halt.DisputedHeight, filepath.Join(home.DataSubdirectory, replica.ForkDirectory, forkwatch.ReportFileName))
 	}
-	return errors.Join(err, a.printResult(result, func() {
+	return errors.Join(err, archiveErr, a.printResult(result, func() {
 		for index, summary := range summaries {
 			a.printLine("%s %s", homes[index], verdict)
 			a.printTable(row{"  Height:", summary.Height}, row{"  Block hash:", summary.Hash}, row{"  Replayed from height:", summary.BaseHeight},

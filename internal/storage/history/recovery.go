@@ -4,14 +4,18 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/storage/archive"
 	"marlowe.example/marrow/internal/storage/history/table"
 	"marlowe.example/marrow/internal/storage/recordlog"
+	"marlowe.example/marrow/types"
 )
 
 // recoverFiles loads the manifest and reconciles it with the directory and the store.
@@ -19,12 +23,16 @@ func (x *Index) recoverFiles() error {
 	if err := recordlog.MakeDirectory(x.fs, x.directory); err != nil {
 		return err
 	}
+	genesisHash := x.genesis.Hash()
 	unlisted, err := x.fs.List(x.directory)
 	if err == nil {
-		x.manifest, err = x.loadManifest()
+		x.manifest, err = readManifest(x.fs, x.directory, genesisHash, x.options.Logger)
 	}
 	if err != nil {
 		return err
+	}
+	if x.manifest == nil {
+		x.manifest = &manifest{genesisHash: genesisHash, hasher: idHasher{x.drawRandom(), x.drawRandom()}}
 	}
 	verifiedHeight := x.findVerifiedHeight()
 	x.editManifest(func() {
@@ -49,12 +57,11 @@ func (x *Index) recoverFiles() error {
 	return nil
 }
 
-// loadManifest returns the first intact copy of the manifest, or else an empty one.
+// readManifest returns the first intact copy of the manifest, or else nil.
 // It refuses a newer version, whose IDs of pruned blocks may be irreplaceable.
-func (x *Index) loadManifest() (*manifest, error) {
-	genesisHash := x.genesis.Hash()
+func readManifest(fs vfs.FS, directory string, genesisHash types.Hash, logger *slog.Logger) (*manifest, error) {
 	for _, name := range manifestNames {
-		encoded, err := recordlog.ReadFile(x.fs, x.joinPath(name), manifestFormat)
+		encoded, err := recordlog.ReadFile(fs, fs.PathJoin(directory, name), manifestFormat)
 		stored := new(manifest)
 		switch {
 		case errors.Is(err, os.ErrNotExist):
@@ -70,9 +77,9 @@ func (x *Index) loadManifest() (*manifest, error) {
 		if err == nil {
 			return stored, nil
 		}
-		x.options.Logger.Warn("a manifest of the history index is unusable", "name", name, "error", err)
+		logger.Warn("a manifest of the history index is unusable", "name", name, "error", err)
 	}
-	return &manifest{genesisHash: genesisHash, hasher: idHasher{x.drawRandom(), x.drawRandom()}}, nil
+	return nil, nil
 }
 
 // findVerifiedHeight returns the height up to which the index describes the store's
