@@ -64,32 +64,9 @@ func (n *node) CallPeers(ctx context.Context, requests []ingress.PeerRequest) ([
 	})
 }
 
+// serveLookups has one job at a time on LaneLookup, so that one peer's backlog
+// does not delay the lookups of other peers.
 func serveLookups(ctx *loop.Context, isSaturated func() bool, serveLookup func(request []byte) []byte) {
-	serveRequests(ctx, requestService{
-		kind: wire.KindLookupRequest, lane: loop.LaneLookup, maxRequestsPerPeer: maxLookupsPerPeer, serve: serveLookup,
-		getPause: func(sizeBytes int) time.Duration {
-			if !isSaturated() {
-				return 0
-			}
-			return time.Duration(sizeBytes) * time.Second / saturatedLookupBytesPerSecond
-		},
-	})
-}
-
-// requestService describes how the requests of one kind are answered.
-type requestService struct {
-	kind               wire.Kind
-	lane               loop.Lane
-	maxRequestsPerPeer int
-	// serve runs on lane.
-	serve func(request []byte) []byte
-	// getPause returns the delay after a request and a response of sizeBytes together.
-	getPause func(sizeBytes int) time.Duration
-}
-
-// serveRequests has one job at a time on the service's lane, so that one peer's backlog
-// does not delay the requests of other peers.
-func serveRequests(ctx *loop.Context, service requestService) {
 	type lookup struct {
 		request []byte
 		respond func(codec.Value)
@@ -103,17 +80,17 @@ func serveRequests(ctx *loop.Context, service requestService) {
 		}
 		_, next := queue.Pop()
 		var response lookupPayload
-		ctx.Run(service.lane, func() { response = service.serve(next.request) }, func() {
+		ctx.Run(loop.LaneLookup, func() { response = serveLookup(next.request) }, func() {
 			next.respond(&response)
-			if pause := service.getPause(len(next.request) + len(response)); pause > 0 {
-				ctx.After(pause, serveNext)
+			if isSaturated() {
+				ctx.After(time.Duration(len(next.request)+len(response))*time.Second/saturatedLookupBytesPerSecond, serveNext)
 			} else {
 				serveNext()
 			}
 		})
 	}
-	loop.Serve(ctx, service.kind, func(peer wire.Peer, request *lookupPayload, respond func(codec.Value)) {
-		if queue.CountValues(peer.Node) == service.maxRequestsPerPeer {
+	loop.Serve(ctx, wire.KindLookupRequest, func(peer wire.Peer, request *lookupPayload, respond func(codec.Value)) {
+		if queue.CountValues(peer.Node) == maxLookupsPerPeer {
 			respond(new(lookupPayload))
 			return
 		}

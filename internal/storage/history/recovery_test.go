@@ -177,7 +177,7 @@ func FuzzDecodeManifestAndLayout(f *testing.F) {
 	requireNoError(f, err)
 	f.Add(codec.Encode(layout))
 	f.Add(codec.Encode(&itemGroup{outcomes: []byte{0, 1}, subtreeRoots: [][32]byte{{1}}}))
-	f.Add(codec.Encode(testnet.Must(x.loadManifest())))
+	f.Add(codec.Encode(testnet.Must(readManifest(x.fs, x.directory, x.genesis.Hash(), x.options.Logger))))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		checkRoundTrip(t, data, new(manifest))
 		checkRoundTrip(t, data, new(blockLayout))
