@@ -3,8 +3,10 @@ package node
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/replica/resolver/resolvertest"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/internal/testing/testnet/testchain"
@@ -16,25 +18,28 @@ func TestBlockFetchFindsTheOnlyCorrectSourceAndKeepsIt(t *testing.T) {
 	chain := testchain.New(testnet.New(testnet.Config{}))
 	expected, other := chain.AppendBlock(chain.SignTransfer(0, 1, "a", 1, 1)).Block, chain.AppendBlock().Block
 	network := looptest.NewNetwork(1, chain.Genesis, chain.Scheme)
-	requester, requestCount := network.AddNode(0), 0
+	newExchange := func(index int) *blockExchange {
+		node := network.AddNode(types.NodeID(index))
+		fetches, _ := resolvertest.New(node)
+		return &blockExchange{ctx: node.Context, resolver: fetches, listPeers: node.ListConnected}
+	}
+	fetcher, requestCount := newExchange(0), 0
 	for index := range peerCount {
 		served := []*types.Block{nil, other, {Header: expected.Header}}[index%3]
 		if index == 0 {
 			served = expected
 		}
-		server := network.AddNode(types.NodeID(1 + index))
-		serveArchivedBlocks(server.Context, func() bool { return false }, func(uint64) (*types.Block, error) {
+		newExchange(1 + index).serveBlocks(func(uint64) (*types.Block, error) {
 			if requestCount++; served == nil {
 				return nil, blockstore.ErrPruned
 			}
 			return served, nil
 		})
 	}
-	fetcher := &blockFetcher{ctx: requester.Context, listPeers: requester.ListConnected}
 	fetchBlock := func() (fetched *types.Block) {
 		isDone := false
 		fetcher.fetchBlock(&expected.Header, func(block *types.Block) { fetched, isDone = block, true })
-		network.RunUntil(peerCount*blockFetchTimeout, func() bool { return isDone })
+		network.RunUntil(time.Minute, func() bool { return isDone })
 		return fetched
 	}
 	var fetched *types.Block
@@ -44,7 +49,9 @@ func TestBlockFetchFindsTheOnlyCorrectSourceAndKeepsIt(t *testing.T) {
 	if fetched == nil || !slices.EqualFunc(fetched.Batches, expected.Batches, slices.Equal) {
 		t.Fatalf("fetched %+v, expected block 1", fetched)
 	}
-	if requestCount = 0; fetchBlock() == nil || requestCount != 1 {
-		t.Fatalf("the next fetch took %d requests, expected success after 1", requestCount)
+	for range 20 {
+		if requestCount = 0; fetchBlock() == nil || requestCount > peersPerBlockFetch+1 {
+			t.Fatalf("a later fetch took %d requests, expected success within %d", requestCount, peersPerBlockFetch+1)
+		}
 	}
 }

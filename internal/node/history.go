@@ -16,9 +16,10 @@ func (n *node) openHistory(inheritedIDs *usedids.Set) (*history.Index, error) {
 	if err != nil {
 		return nil, err
 	}
-	config := &n.home.Config
+	config, r := &n.home.Config, n.replica
+	n.exchange = &blockExchange{ctx: r.Context, resolver: r.Resolver, listPeers: r.Peers.ListConnected}
 	options := history.Options{
-		Yield: n.yieldToConsensus, Logger: n.options.Logger, InheritedIDs: inheritedIDs, FetchBlock: n.newBlockFetch(),
+		Yield: n.yieldToConsensus, Logger: n.options.Logger, InheritedIDs: inheritedIDs, FetchBlock: n.fetchArchivedBlock,
 		Retention: config.Retention.Duration, Archive: remote, KeepsAllIDs: config.KeepsAllIDs, GetMember: n.findOwnMember,
 	}
 	directory := filepath.Join(n.home.DataDirectory(), HistoryDirectory)

@@ -58,6 +58,7 @@ type node struct {
 	diskUsage atomic.Pointer[vfs.DiskUsage]
 
 	// The remaining fields belong to the loop.
+	exchange          *blockExchange
 	directoryRevision *uint64
 	isDisconnecting   map[wire.Peer]bool
 	throttleWarning   rate.Sometimes
@@ -163,7 +164,7 @@ func (n *node) serve(index *history.Index) error {
 	r.Chain.Subscribe(index.Publish)
 	r.Chain.Subscribe(submissions.HandleFinalized)
 	serveLookups(r.Context, r.Pool.Quota.IsSaturated, submissions.ServeLookup)
-	serveArchivedBlocks(r.Context, r.Pool.Quota.IsSaturated, index.ReadBlock)
+	n.exchange.serveBlocks(index.ReadBlock)
 
 	token, tokenErr := n.home.ReadAPIToken()
 	tlsConfig, tlsErr := n.home.LoadAPITLS()
