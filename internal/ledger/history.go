@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/types"
@@ -14,6 +15,9 @@ type ProofState struct {
 	// History holds the blocks below Height. It is empty after a state without it
 	// was restored, until a block needs it.
 	History types.HistoryFrontier
+	// unappendedHashes end with the parent's hash while History is empty. They cover the
+	// ancestors that are not final, which Ledger.ReadHistory cannot supply.
+	unappendedHashes []types.Hash
 	// Turnover is types.Header.NextTurnover.
 	Turnover uint64
 	// AnchorHeight is that of the block's header.
@@ -32,24 +36,30 @@ func (p *ProofState) code(c *codec.Coder) {
 // before Finish.
 func (e *Execution) AppendParent(parentHash types.Hash) error {
 	registry := e.state.registry
-	history, err := e.readParentHistory()
-	if err == nil {
-		registry.History = history.AppendBlock(parentHash)
-	} else if registry.Rules().HasHistoryRoot {
-		return fmt.Errorf("block %d commits to all earlier blocks: %w", registry.Height, err)
+	history, hashes := e.base.registry.History, append(slices.Clip(e.base.registry.unappendedHashes), parentHash)
+	if history.BlockCount != e.base.height {
+		finalCount := min(e.base.height, e.ledger.head.height+1)
+		hashes = hashes[len(hashes)-min(len(hashes), int(registry.Height-finalCount)):]
+		var err error
+		if history, err = e.ledger.readHistory(registry.Height - uint64(len(hashes))); err != nil {
+			if registry.unappendedHashes = hashes; registry.Rules().HasHistoryRoot {
+				return fmt.Errorf("block %d commits to all earlier blocks: %w", registry.Height, err)
+			}
+			return nil
+		}
 	}
+	for _, hash := range hashes {
+		history = history.AppendBlock(hash)
+	}
+	registry.History, registry.unappendedHashes = history, nil
 	return nil
 }
 
-func (e *Execution) readParentHistory() (types.HistoryFrontier, error) {
-	switch history := e.base.registry.History; {
-	case history.BlockCount == e.base.height:
-		return history, nil
-	case e.ledger.ReadHistory == nil:
-		return history, errors.New("the restored state has no history frontier, and Ledger.ReadHistory is nil")
-	default:
-		return e.ledger.ReadHistory(e.base.height)
+func (l *Ledger) readHistory(blockCount uint64) (types.HistoryFrontier, error) {
+	if l.ReadHistory == nil {
+		return types.HistoryFrontier{}, errors.New("the state has no history frontier, and Ledger.ReadHistory is nil")
 	}
+	return l.ReadHistory(blockCount)
 }
 
 // finishProofState derives the fields other than History from the parent's registry.

@@ -49,7 +49,7 @@ type Prover struct {
 	steps *lru.Cache[uint64, *types.ProofStep]
 }
 
-// New returns a prover. It reads nothing.
+// New returns a prover. It reads only the file of StoreFrontier.
 func New(config Config) *Prover {
 	if config.FS == nil {
 		config.FS, config.TreePath = vfs.NewMem(), "tree"
@@ -58,10 +58,12 @@ func New(config Config) *Prover {
 		registry := &ledger.Registry{Set: config.Genesis.ValidatorSet()}
 		config.GetRegistry = func() *ledger.Registry { return registry }
 	}
-	return &Prover{
+	p := &Prover{
 		Blocks: config.Blocks, config: config, tree: newHistoryTree(config), sets: newSetCache(config),
 		steps: newCache[*types.ProofStep](maxCachedSteps),
 	}
+	p.loadFrontier()
+	return p
 }
 
 func newCache[T any](capacity int) *lru.Cache[uint64, T] {

@@ -3,7 +3,6 @@ package prover
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -49,8 +48,8 @@ type historyTree struct {
 	file   nodeFile
 	// storedBlockCount is the number of blocks whose nodes are known to be in the file.
 	storedBlockCount atomic.Uint64
-	// frontierHashes maps a nodeID to its types.Hash from the ledger's state, for the
-	// subtrees that could not be computed, as after a snapshot sync.
+	// frontierHashes maps a nodeID to its types.Hash from the ledger's state or StoreFrontier, for
+	// the subtrees that could not be computed, as after a snapshot sync.
 	frontierHashes sync.Map
 }
 
@@ -126,20 +125,6 @@ func (t *historyTree) storeNodes(registry *ledger.Registry) (err error) {
 		t.storedBlockCount.Store(registry.Height)
 	}
 	return err
-}
-
-// ReadHistory returns the frontier of the first blockCount blocks. It reads every
-// header that the cache does not cover.
-func (p *Prover) ReadHistory(blockCount uint64) (types.HistoryFrontier, error) {
-	frontier, reader := types.HistoryFrontier{BlockCount: blockCount}, treeReader{historyTree: p.tree, remainingHeaderReads: math.MaxInt}
-	for _, id := range listFrontierNodes(blockCount) {
-		root, err := reader.readNode(id)
-		if err != nil {
-			return types.HistoryFrontier{}, err
-		}
-		frontier.Roots = append(frontier.Roots, root)
-	}
-	return frontier, nil
 }
 
 // ReadHistoryPath returns the path from the block at height to the HistoryRoot of

@@ -1,0 +1,119 @@
+// Package frontier gives a node the history frontier that its snapshot lacks. A state without
+// types.Rules.HasHistoryRoot has none, and the first block with that rule needs it. No header
+// commits to it yet, so the node accepts the one that a third of the stake names.
+package frontier
+
+import (
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/resolver"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/storage/prover"
+	"marlowe.example/marrow/types"
+)
+
+// checksPerSlot is how often a chain without a history root is checked for a new snapshot.
+const checksPerSlot = 8
+
+// Chain is the finalized tip.
+type Chain interface {
+	Finality() *types.Justification
+	Registry() *ledger.Registry
+}
+
+// Dependencies are all required.
+type Dependencies struct {
+	Context   *loop.Context
+	Resolver  *resolver.Resolver
+	Chain     Chain
+	Prover    *prover.Prover
+	ListPeers func() []wire.Peer
+}
+
+type request struct{ blockCount uint64 }
+
+func (r *request) Code(c *codec.Coder) { c.Uint64(&r.blockCount) }
+
+type fetcher struct {
+	Dependencies
+	// knownHeight is the last tip height for which the prover had the frontier.
+	knownHeight uint64
+}
+
+// Start serves frontiers, and fetches one whenever the chain needs it.
+func Start(dependencies Dependencies) {
+	f := &fetcher{Dependencies: dependencies}
+	resolver.Serve(f.Resolver, resolver.Service[request]{
+		Kind: wire.KindFrontierRequest, Class: resolver.Live, MaxQueuedPerNode: 1, Handle: f.serveFrontier,
+	})
+	f.scheduleCheck()
+}
+
+func (f *fetcher) serveFrontier(_ wire.Peer, asked *request, respond func(codec.Value)) {
+	var response codec.Value
+	f.Context.Run(loop.LaneServe, func() {
+		if frontier, err := f.Prover.ReadCachedHistory(asked.blockCount); err == nil {
+			response = &frontier
+		}
+	}, func() { respond(response) })
+}
+
+func (f *fetcher) scheduleCheck() {
+	if !f.Chain.Registry().Rules().HasHistoryRoot {
+		f.Context.After(f.Context.Slot/checksPerSlot, f.checkTip)
+	}
+}
+
+func (f *fetcher) checkTip() {
+	tip, registry := f.Chain.Finality().Header, f.Chain.Registry()
+	if registry.History.BlockCount == tip.Height || f.knownHeight == tip.Height {
+		f.scheduleCheck()
+		return
+	}
+	f.Context.RunChecked(loop.LaneSync, func() error {
+		_, err := f.Prover.ReadCachedHistory(tip.Height)
+		return err
+	}, func(err error) {
+		if err != nil {
+			f.fetchFrontier(&tip, registry.Set)
+			return
+		}
+		f.knownHeight = tip.Height
+		f.scheduleCheck()
+	})
+}
+
+// fetchFrontier asks each connected validator once, and checks the tip again after a slot.
+func (f *fetcher) fetchFrontier(tip *types.Header, set *types.ValidatorSet) {
+	sources, isDecided := map[string]types.Bitmap{}, false
+	countResponse := func(source wire.Peer, frontier *types.HistoryFrontier, finish func(error)) {
+		finish(nil)
+		key := string(codec.Encode(frontier))
+		agreeing := sources[key]
+		agreeing.Add(source.Node)
+		if sources[key] = agreeing; !isDecided && set.ReachesThird(set.SumStake(agreeing)) {
+			isDecided = true
+			f.storeFrontier(*frontier, tip)
+		}
+	}
+	for _, peer := range f.ListPeers() {
+		if set.Find(peer.Node) != nil {
+			resolver.Fetch(f.Resolver, resolver.Request[types.HistoryFrontier]{
+				Class: resolver.Live, Origin: resolver.LocalOrigin, Validate: countResponse,
+				Kind: wire.KindFrontierRequest, Message: &request{tip.Height},
+				ListSources: func() []wire.Peer { return []wire.Peer{peer} },
+				Timeout:     f.Context.Tuning().Fetch.ResponseTimeout, OnFailure: func() {},
+			})
+		}
+	}
+	f.Context.After(f.Context.Slot, f.scheduleCheck)
+}
+
+func (f *fetcher) storeFrontier(frontier types.HistoryFrontier, tip *types.Header) {
+	f.Context.RunChecked(loop.LaneSync, func() error { return f.Prover.StoreFrontier(frontier, tip) }, func(err error) {
+		if err != nil {
+			f.Context.Logger.Warn("cannot store the history frontier", "height", tip.Height, "error", err)
+		}
+	})
+}
