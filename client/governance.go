@@ -11,16 +11,23 @@ import (
 
 // The types of the governance API.
 type (
-	KeyLimit     = apitypes.KeyLimit
-	Proposal     = apitypes.Proposal
-	ProposalList = apitypes.ProposalList
-	Parameter    = apitypes.Parameter
-	Protocol     = apitypes.Protocol
+	KeyLimit       = apitypes.KeyLimit
+	Proposal       = apitypes.Proposal
+	ProposalList   = apitypes.ProposalList
+	ProposalDetail = apitypes.ProposalDetail
+	MemberStake    = apitypes.MemberStake
+	Parameter      = apitypes.Parameter
+	Protocol       = apitypes.Protocol
 )
 
 // ListProposals returns every undecided proposal, and the latest decided ones.
 func (c *Client) ListProposals(ctx context.Context) (*ProposalList, error) {
 	return getJSON[ProposalList](ctx, c, "/v1/proposals")
+}
+
+// GetProposal returns one of ListProposals, with the members that have not voted for it.
+func (c *Client) GetProposal(ctx context.Context, number uint64) (*ProposalDetail, error) {
+	return getJSON[ProposalDetail](ctx, c, "/v1/proposals/%d", number)
 }
 
 // GetProtocol returns the protocol version and the parameters of the next block.

@@ -108,6 +108,13 @@ groups:
           summary: A proposal would replace a member's owner key. Object if that key is yours and is not lost.
           runbook: A lost owner key
 
+      - alert: MarrowProposalAffectsMember
+        expr: marrow_own_member_proposals > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A proposal would change the owner key, the payments or the stake of this node's member.
+          runbook: A proposal affects your member
+
       - alert: MarrowReleaseOutdated
         expr: marrow_newer_release_stake_ratio > 1 / 3
         labels: {severity: warning}

@@ -114,11 +114,13 @@ tests:
           - {labels: '{alertname="MarrowPenalty", instance="late"}', value: 1}
       - {expr: *firing, eval_time: 170m, exp_samples: []}
 
-  - name: an owner key proposal and a coming protocol version alert
+  - name: proposals and a coming protocol version alert
     interval: 1m
     input_series:
       - {series: 'marrow_owner_key_proposals{instance="affected"}', values: 1x2}
       - {series: 'marrow_owner_key_proposals{instance="healthy"}', values: 0x2}
+      - {series: 'marrow_own_member_proposals{instance="affected"}', values: 1x2}
+      - {series: 'marrow_own_member_proposals{instance="healthy"}', values: 0x2}
       - {series: 'marrow_newer_release_stake_ratio{instance="affected"}', values: 0.4x2}
       - {series: 'marrow_newer_release_stake_ratio{instance="healthy"}', values: 0.3x2}
     promql_expr_test:
@@ -126,4 +128,5 @@ tests:
         eval_time: 2m
         exp_samples:
           - {labels: '{alertname="MarrowOwnerKeyReplacement", instance="affected"}', value: 1}
+          - {labels: '{alertname="MarrowProposalAffectsMember", instance="affected"}', value: 1}
           - {labels: '{alertname="MarrowReleaseOutdated", instance="affected"}', value: 1}

@@ -16,15 +16,32 @@ import (
 // block that includes the transaction.
 const MaxApprovalLifetime = 7 * 24 * time.Hour
 
-// Approvals authorize a transaction for a ThresholdKey. They cover its member and
+// Approvals authorize a transaction for an owner key. They cover its member and
 // items, but not its Expiry or Key: until Deadline, any key can sign the transaction
 // that carries them. The ledger accepts them once.
 type Approvals struct {
 	ThresholdKey
+	// IsSingleKey is set if the only holder is itself the owner key.
+	IsSingleKey bool `json:"single_key,omitzero"`
 	// Deadline is signed in whole milliseconds.
 	Deadline time.Time `json:"deadline"`
 	// Signatures ascend by holder.
 	Signatures []HolderSignature `json:"signatures,omitempty"`
+}
+
+// NewSingleKeyApprovals returns the unsigned Approvals with which an owner key that is no
+// ThresholdKey signs for longer than MaxTransactionLifetime.
+func NewSingleKeyApprovals(ownerKey PublicKey, deadline time.Time) *Approvals {
+	key := ThresholdKey{Threshold: 1, Holders: []PublicKey{ownerKey}}
+	return &Approvals{ThresholdKey: key, IsSingleKey: true, Deadline: deadline}
+}
+
+// PublicKey returns the owner key for which the holders sign.
+func (a *Approvals) PublicKey() PublicKey {
+	if a.IsSingleKey && len(a.Holders) == 1 {
+		return a.Holders[0]
+	}
+	return a.ThresholdKey.PublicKey()
 }
 
 // HolderSignature is one holder's approval.
@@ -125,7 +142,7 @@ func (t *Transaction) encodeApproved() (*RawTransaction, error) {
 func (r *RawTransaction) HasApprovals() bool { return r.approvals != nil }
 
 // GetMemberKey returns the key on whose authority the transaction acts: Key, or the
-// threshold key of its approvals.
+// owner key of its approvals.
 func (r *RawTransaction) GetMemberKey() *PublicKey {
 	if r.approvals != nil {
 		return (*PublicKey)(r.approvals)
@@ -148,6 +165,7 @@ func decodeApprovals(section []byte) (*Approvals, error) {
 	if err := codec.Decode(section[len(PublicKey{}):], approvals); err != nil {
 		return nil, fmt.Errorf("approvals: %w", err)
 	}
+	approvals.IsSingleKey = slices.Equal(approvals.Holders, []PublicKey{PublicKey(section)})
 	return approvals, approvals.validate()
 }
 

@@ -104,6 +104,7 @@ func (g *Genesis) validateParameters() error {
 		checkRange("decimals", g.Decimals, 0, MaxDecimals),
 		checkRange("max_opened_accounts", g.MaxOpenedAccounts, 1, maxOpenedAccountsLimit),
 		new(g.Parameters()).Validate(),
+		g.validatePeriods(),
 		checkRange("member count", len(g.Members), 0, MaxMembers-1),
 		checkRange("validator count", len(g.Validators), 1, MaxValidators))
 }

@@ -47,9 +47,17 @@ const (
 	OperationReplaceTransportKey OperationKind = "replace_transport_key" // Node, TransportKey
 	OperationSignalVersion       OperationKind = "signal_version"        // Node, Version
 	OperationCreateProposal      OperationKind = "create_proposal"       // Proposal
-	OperationApproveProposal     OperationKind = "approve_proposal"      // ProposalNumber
-	OperationObjectToProposal    OperationKind = "object_to_proposal"    // ProposalNumber
+	OperationApproveProposal     OperationKind = "approve_proposal"      // ProposalNumber, Proposal
+	OperationObjectToProposal    OperationKind = "object_to_proposal"    // ProposalNumber, Proposal
+	OperationOverruleObjection   OperationKind = "overrule_objection"    // ProposalNumber, Proposal
+	OperationWithdrawProposal    OperationKind = "withdraw_proposal"     // ProposalNumber, Proposal
 )
+
+// NamesProposal reports whether an operation of kind k acts on an existing proposal.
+func (k OperationKind) NamesProposal() bool {
+	return k == OperationApproveProposal || k == OperationObjectToProposal ||
+		k == OperationOverruleObjection || k == OperationWithdrawProposal
+}
 
 // Operation changes members, validators or observers. It has an ID, an outcome
 // and a receipt like a transfer. Fields that its kind does not use must be zero.
@@ -139,11 +147,23 @@ func (o *operationBody) Code(c *codec.Coder) {
 		o.Node.Code(c)
 		o.Version.Code(c)
 	case OperationCreateProposal:
-		o.Proposal.Code(c)
-	case OperationApproveProposal, OperationObjectToProposal:
-		c.Uint64(&o.ProposalNumber)
+		o.codeProposal(c)
+	case OperationApproveProposal, OperationObjectToProposal, OperationOverruleObjection, OperationWithdrawProposal:
+		// An operation of protocol version 2 ends with the number.
+		if c.Uint64(&o.ProposalNumber); c.HasInput() || o.Proposal.Kind != "" {
+			o.codeProposal(c)
+		}
 	default:
 		c.Fail(fmt.Errorf("operation kind %q is unknown", o.Kind))
+	}
+}
+
+// codeProposal must be last in the body, because an empty reason has no bytes.
+func (o *operationBody) codeProposal(c *codec.Coder) {
+	if o.Proposal.CodeEffect(c); c.HasInput() || o.Proposal.Reason != "" {
+		if c.String(&o.Proposal.Reason, MaxProposalReasonBytes); o.Proposal.Reason == "" {
+			c.Fail(errors.New("an empty proposal reason must be omitted"))
+		}
 	}
 }
 
@@ -159,6 +179,7 @@ func (o *Operation) Validate() error {
 	if err := errors.Join(
 		ValidateID(o.ID),
 		ValidateAddresses(o.Addresses),
+		checkRange("reason length in bytes", len(o.Proposal.Reason), 0, MaxProposalReasonBytes),
 		checkRange("payment key count", len(o.PaymentKeys), 0, MaxPaymentKeys),
 	); err != nil {
 		return err
@@ -202,7 +223,7 @@ func (o *Operation) validateFields() error {
 		return fmt.Errorf("the ID of a version signal must start with %q", signalIDPrefix)
 	case o.Kind == OperationChangeKeys:
 		return o.validateKeyChanges()
-	case o.Kind == OperationCreateProposal:
+	case o.Proposal.Kind != "":
 		return o.Proposal.validate()
 	}
 	return ValidateAddresses(o.Addresses)

@@ -11,10 +11,12 @@ import (
 	"marlowe.example/marrow/internal/base/codec"
 )
 
+const day = 24 * time.Hour
+
 // The periods that apply if the genesis omits them.
 const (
-	DefaultProposalPeriod = 7 * 24 * time.Hour
-	DefaultOwnerKeyDelay  = 3 * 24 * time.Hour
+	DefaultProposalPeriod = 7 * day
+	DefaultOwnerKeyDelay  = 3 * day
 )
 
 // minProposalBlocks leaves time to approve the proposal that corrects the value.
@@ -60,6 +62,16 @@ func (n ParameterName) selectDecimals(amountDecimals uint8) uint8 {
 
 // TrimUnit returns the name that accompanies a value in decimal notation.
 func (n ParameterName) TrimUnit() string { return strings.TrimSuffix(string(n), amountSuffix) }
+
+// AddParameterUnit is the inverse of TrimUnit. It returns an unknown name unchanged.
+func AddParameterUnit(name string) ParameterName {
+	for _, parameter := range new(Parameters).List() {
+		if parameter.Name.TrimUnit() == name {
+			return parameter.Name
+		}
+	}
+	return ParameterName(name)
+}
 
 // Parameter refers to one field of Parameters.
 type Parameter struct {

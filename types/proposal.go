@@ -1,7 +1,10 @@
 package types
 
 import (
+	"errors"
 	"fmt"
+	"slices"
+	"unicode/utf8"
 
 	"marlowe.example/marrow/internal/base/codec"
 )
@@ -9,6 +12,8 @@ import (
 const (
 	// MaxRemovalsPerProposal bounds Proposal.Validators.
 	MaxRemovalsPerProposal = 256
+	// MaxProposalReasonBytes bounds Proposal.Reason.
+	MaxProposalReasonBytes = 512
 
 	maxParameterNameBytes = 64
 )
@@ -34,10 +39,19 @@ type Proposal struct {
 	OwnerKey   PublicKey     `json:"owner_key,omitzero"`
 	Parameter  ParameterName `json:"parameter,omitzero"`
 	Value      uint64        `json:"value,string,omitzero"`
+	// Reason is the creator's explanation, for every kind.
+	Reason string `json:"reason,omitzero"`
 }
 
-// Code defines the binary layout.
-func (p *Proposal) Code(c *codec.Coder) {
+// Equal reports whether p and other have the same content.
+func (p *Proposal) Equal(other *Proposal) bool {
+	return p.Kind == other.Kind && p.Member == other.Member && slices.Equal(p.Validators, other.Validators) &&
+		p.OwnerKey == other.OwnerKey && p.Parameter == other.Parameter && p.Value == other.Value &&
+		p.Reason == other.Reason
+}
+
+// CodeEffect defines the binary layout of all fields except Reason.
+func (p *Proposal) CodeEffect(c *codec.Coder) {
 	c.String((*string)(&p.Kind), maxOperationKindBytes)
 	switch p.Kind {
 	case ProposalApproveStake:
@@ -59,6 +73,9 @@ func (p *Proposal) Code(c *codec.Coder) {
 }
 
 func (p *Proposal) validate() error {
+	if !utf8.ValidString(p.Reason) {
+		return errors.New("reason is not valid UTF-8")
+	}
 	switch p.Kind {
 	case ProposalRemoveValidator:
 		return checkRange("validator count", len(p.Validators), 1, MaxRemovalsPerProposal)

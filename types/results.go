@@ -36,6 +36,7 @@ const (
 	OutcomeUnknownProposal
 	OutcomeProposalClosed
 	OutcomeInvalidParameter
+	OutcomeProposalMismatch
 )
 
 type outcomeText struct{ name, description string }
@@ -50,7 +51,7 @@ var outcomeTexts = [...]outcomeText{
 	OutcomeInvalidKey:         {"invalid_key", "a public key or its proof of possession is invalid"},
 	OutcomeKeyInUse:           {"key_in_use", "a key is already registered"},
 	OutcomeUnknownNode:        {"unknown_node", "the member has no such validator or observer"},
-	OutcomeWrongStatus:        {"wrong_status", "the validator's status does not allow the operation"},
+	OutcomeWrongStatus:        {"wrong_status", "the validator's or proposal's status does not allow the operation"},
 	OutcomeDepositOutOfBounds: {"deposit_out_of_bounds", "the deposit would be outside the network's bounds"},
 	OutcomeStakeConcentration: {"stake_concentration", "one key could control too much of the stake, so an approve-stake proposal must pass first"},
 	OutcomeLastValidator:      {"last_validator", "the withdrawal would empty the validator set"},
@@ -60,9 +61,10 @@ var outcomeTexts = [...]outcomeText{
 	OutcomeKeyLimitExceeded:   {"key_limit_exceeded", "the payment key's limit on accounts, on one transfer or on 24 hours forbids the transfer"},
 	OutcomeUnknownKey:         {"unknown_key", "a key to remove or limit is not a payment key of the member"},
 	OutcomeUnknownMember:      {"unknown_member", "the proposal names a member that does not exist"},
-	OutcomeUnknownProposal:    {"unknown_proposal", "there is no such proposal, or none to which the member may object"},
+	OutcomeUnknownProposal:    {"unknown_proposal", "there is no such proposal, or none that the member may object to or withdraw"},
 	OutcomeProposalClosed:     {"proposal_closed", "the proposal has already been decided or has expired"},
 	OutcomeInvalidParameter:   {"invalid_parameter", "the parameter is unknown or permanent, or the value is out of its range"},
+	OutcomeProposalMismatch:   {"proposal_mismatch", "the proposal with that number differs from the signed one"},
 }
 
 // ParseOutcome is the inverse of Outcome.String.

@@ -33,6 +33,17 @@ type Rules struct {
 	// HasGovernance is set if the state has parameters, proposals, restrictions of
 	// members, replaced keys and version signals.
 	HasGovernance bool
+	// HasProposalContent is set if every operation on a proposal signs its content, a
+	// proposal can have a reason, and the state keeps the stake at each decision.
+	HasProposalContent bool
+	// HasApprovedIDs is set if the state remembers all IDs of used Approvals and not only
+	// the first, and an owner key with one holder can sign Approvals too.
+	HasApprovedIDs bool
+	// HasStakeInvariant is set if the bound on unapproved stake holds for every member
+	// after every block, and not only for the largest after a change.
+	HasStakeInvariant bool
+	// ParameterBounds is nil if a proposal can set any valid Parameters.
+	ParameterBounds *ParameterBounds
 	// OperationKinds are the kinds that a block may include.
 	OperationKinds []OperationKind
 	// UpgradeShare is the stake whose signals start a higher version.
@@ -82,9 +93,21 @@ type Rules struct {
 	MaxOpenProposals int
 	// MaxClosedProposals is the number of decided proposals that the state keeps.
 	MaxClosedProposals int
+	// OverruleShare is the stake that overrules an objection, and OverruleDelayFactor
+	// multiplies Parameters.OwnerKeyDelayBlocks afterwards. Both are zero if objections are final.
+	OverruleShare       Share
+	OverruleDelayFactor uint64
+	// MaxRemovedKeys is the number of a member's removed keys with spending in the last
+	// day above which it can add no key. If it is 0, a removal discards the spending.
+	MaxRemovedKeys int
+	// MinApprovedIDs is the least number of one member's latest approved IDs that the state keeps.
+	MinApprovedIDs int
 	// MaxUsedApprovals is the number of one member's Approvals that the state keeps.
 	MaxUsedApprovals int
 }
+
+// CanOverrule reports whether the members can overrule an objection to a proposal.
+func (r *Rules) CanOverrule() bool { return r.OverruleDelayFactor > 0 }
 
 // protocolRules[i] are the rules of version i+1.
 var protocolRules = buildProtocolRules()
@@ -139,6 +162,19 @@ func buildProtocolRules() []Rules {
 
 	version3 := version2
 	version3.Version = 3
+	version3.HasProposalContent = true
+	version3.HasApprovedIDs = true
+	version3.HasStakeInvariant = true
+	version3.ParameterBounds = &ParameterBounds{
+		MaxPeriod: 90 * day, MinProposalPeriod: 3 * day, MinRewardCoverage: 365 * day, MaxUncoveredRewardFactor: 2,
+		MinBlockBytes: 64 << 10, MinBlockItems: 256,
+	}
+	version3.OperationKinds = append(
+		[]OperationKind{OperationWithdrawProposal, OperationOverruleObjection}, version2.OperationKinds...)
+	version3.OverruleShare = Share{3, 4}
+	version3.OverruleDelayFactor = 2
+	version3.MaxRemovedKeys = 32
+	version3.MinApprovedIDs = 32 * MaxTransfersPerTransaction
 	version3.ImpliedVersion = 3
 
 	return []Rules{version1, version2, version3}

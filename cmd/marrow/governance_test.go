@@ -23,7 +23,8 @@ func (c *cluster) approveProposal(number int, nodeIndexes ...int) {
 	c.Helper()
 	for _, nodeIndex := range nodeIndexes {
 		c.waitForFinalizedHeight(nodeIndex)
-		c.runRunbookBlock(nodeIndex, c.readRunbookBlocks("A validator has stopped for good")[1], "approve 1", fmt.Sprint("approve ", number))
+		c.runRunbookBlock(nodeIndex, c.readRunbookBlocks("A validator has stopped for good")[1],
+			"show 1", fmt.Sprint("show ", number), "approve 1", fmt.Sprint("approve ", number))
 	}
 	c.waitForFinalizedHeight(0)
 }
@@ -195,7 +196,8 @@ func TestLostOwnerKeyIsReplacedUnlessItObjects(t *testing.T) {
 	c.writeFile("member2.pub", c.runMarrow(0, "keys generate new.key").stdout)
 	c.runRunbookBlock(0, blocks[0], "birch", "member2")
 	c.runRunbookBlock(2, blocks[1])
-	c.requireFields(c.runJSON(1, "proposal approve 1 --key members/member1.key"), jsonObject{"reason": "proposal_closed"})
+	c.approveProposal(1, 1)
+	c.requireFields(c.getProposal(1), jsonObject{"status": "objected", "approving_stake": "0.00"})
 	c.runRunbookBlock(0, blocks[0], "birch", "member2")
 	c.approveProposal(2, 1)
 	c.waitUntil("the proposal is enacted", func() bool { return c.getProposal(2)["status"] == "enacted" })
@@ -206,7 +208,7 @@ func TestLostOwnerKeyIsReplacedUnlessItObjects(t *testing.T) {
 func TestProposalsChangeAParameterAndApproveStake(t *testing.T) {
 	c := startClusterWithStakes(t, time.Hour, "4", "1")
 	c.requireFields(c.runJSON(0, "proposal create set-parameter --name block_reward --value 12.50"+payerKey), jsonObject{"proposal": 1})
-	c.requireSubstrings(strings.Join(strings.Fields(c.runMarrow(0, "protocol").stdout), " "), "protocol version 2", "block_reward 12.50")
+	c.requireSubstrings(strings.Join(strings.Fields(c.runMarrow(0, "protocol").stdout), " "), "protocol version 3", "block_reward 12.50 0.00 20.00")
 	c.runMarrow(2, "proposal create set-parameter --name max_block_bytes --value 4096.5"+payerKey)
 
 	const deposit = "validator deposit 1 --amount 10000 --key members/member1.key"

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -11,8 +10,6 @@ import (
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/types"
 )
-
-var proposalHeader = row{"PROPOSAL", "KIND", "STATUS", "APPROVED", "END_HEIGHT", "CREATOR", "SUBJECT"}
 
 func (a *app) newProposalCommand() *cobra.Command {
 	create := newGroup("create", "Create a proposal, which takes effect once two thirds of the stake approve it",
@@ -25,14 +22,23 @@ func (a *app) newProposalCommand() *cobra.Command {
 			printList(&a.printer, list.AtBlock, proposalHeader, list.Proposals, buildProposalRow)
 		})
 	})
-	return newGroup("proposal", "Create, approve and list the members' decisions", create, list,
-		a.newProposalVoteCommand(types.OperationApproveProposal, "approve", "Approve a proposal with the member's stake; --key is the owner key"),
-		a.newProposalVoteCommand(types.OperationObjectToProposal, "object", "Cancel a proposal that would replace your owner key"))
+	return newGroup("proposal", "Create, approve and list the members' decisions",
+		create, list, a.newShowProposalCommand(),
+		a.newProposalVoteCommand(types.OperationApproveProposal, "approve",
+			"Approve a proposal with the member's stake; --key is the owner key"),
+		a.newProposalVoteCommand(types.OperationWithdrawProposal, "withdraw",
+			"End a proposal that you have created, unless it has passed"),
+		a.newProposalVoteCommand(types.OperationObjectToProposal, "object",
+			"Stop a proposal that would replace your owner key, unless the members overrule you"),
+		a.newProposalVoteCommand(types.OperationOverruleObjection, "overrule",
+			"Vote to replace a stolen owner key despite its objection"))
 }
 
 func (a *app) newCreateProposalCommand(kind types.ProposalKind, flagsUsage, summary string) *operationCommand {
 	o := a.newOperationCommand(types.OperationCreateProposal, fmt.Sprintf("%s %s --key FILE", kind, flagsUsage), summary)
 	o.operation.Proposal.Kind = kind
+	o.Flags().StringVar(&o.operation.Proposal.Reason, "reason", "",
+		fmt.Sprintf("`TEXT` of up to %d bytes that explains the proposal to the members", types.MaxProposalReasonBytes))
 	return o
 }
 
@@ -57,7 +63,7 @@ func (a *app) newStakeProposalCommand() *cobra.Command {
 }
 
 func (a *app) newOwnerKeyProposalCommand() *cobra.Command {
-	o := a.newMemberProposalCommand(types.ProposalReplaceOwnerKey, " --owner-key KEY", "Replace a lost owner key, after a delay in which that key can object")
+	o := a.newMemberProposalCommand(types.ProposalReplaceOwnerKey, " --owner-key KEY", "Replace a lost or stolen owner key, after a delay in which that key can object")
 	addPublicKeyFlag(o.Command, &o.operation.Proposal.OwnerKey, "owner-key", "the member's next owner key")
 	return o.Command
 }
@@ -82,67 +88,21 @@ func (a *app) newParameterProposalCommand() *cobra.Command {
 	o := a.newCreateProposalCommand(types.ProposalSetParameter, "--name NAME --value VALUE", "Change a parameter that 'marrow protocol' lists")
 	var name string
 	var names []string
-	genesisNames := map[string]types.ParameterName{}
 	for _, parameter := range new(types.Parameters).List() {
-		names, genesisNames[parameter.Name.TrimUnit()] = append(names, parameter.Name.TrimUnit()), parameter.Name
+		names = append(names, parameter.Name.TrimUnit())
 	}
 	addChoiceFlag(o.Command, &name, "name", "`NAME` of the parameter", names...)
 	value := o.Flags().String("value", "", "the new `VALUE`: an amount for a deposit or reward, and otherwise an integer")
 	requireFlags(o.Command, "name", "value")
 	o.complete = func(genesis *types.Genesis, _ string) (err error) {
 		proposal := &o.operation.Proposal
-		proposal.Parameter = genesisNames[name]
+		proposal.Parameter = types.AddParameterUnit(name)
 		if proposal.Value, err = proposal.Parameter.ParseValue(*value, genesis.Decimals); err != nil {
 			return newUsageError("--value: %w", err)
 		}
 		return nil
 	}
 	return o.Command
-}
-
-func (a *app) newProposalVoteCommand(kind types.OperationKind, verb, summary string) *cobra.Command {
-	o := a.newOperationCommand(kind, verb+" NUMBER --key FILE", summary)
-	o.parseArguments = func(arguments []string) (err error) {
-		if o.operation.ProposalNumber, err = strconv.ParseUint(arguments[0], 10, 64); err != nil {
-			return newUsageError("NUMBER is %q, expected a number from 'marrow proposal list'", arguments[0])
-		}
-		return nil
-	}
-	return o.Command
-}
-
-// describeProposal adds the proposal that the operation created or names.
-func describeProposal(ctx context.Context, c *connection, result *itemResult) error {
-	list, err := c.ListProposals(ctx)
-	if err != nil {
-		return err
-	}
-	result.ProposalState = findElement(list.Proposals, func(proposal client.Proposal) bool {
-		return proposal.Number == result.Operation.ProposalNumber || (proposal.Creator == result.Member && proposal.ID == result.ID)
-	})
-	if result.ProposalState != nil {
-		result.Proposal = result.ProposalState.Number
-	}
-	return nil
-}
-
-func buildProposalRow(proposal client.Proposal) row {
-	subject := []string{proposal.Member, proposal.Parameter, proposal.Value}
-	for _, index := range proposal.Validators {
-		subject = append(subject, fmt.Sprint(index))
-	}
-	if proposal.OwnerKey != (types.PublicKey{}) {
-		subject = append(subject, proposal.OwnerKey.String())
-	}
-	return row{
-		proposal.Number, proposal.Kind, joinWords(proposal.Status, proposal.Reason), formatPercent(proposal.ApprovingStakeRatio),
-		proposal.EndHeight, proposal.Creator, joinWords(subject...),
-	}
-}
-
-// joinWords joins the words that are not empty.
-func joinWords(words ...string) string {
-	return strings.Join(strings.Fields(strings.Join(words, " ")), " ")
 }
 
 func (a *app) newProtocolCommand() *cobra.Command {
@@ -152,8 +112,9 @@ func (a *app) newProtocolCommand() *cobra.Command {
 			a.printLine("The network uses protocol version %d, and this node supports versions up to %d.", protocol.Version, protocol.NodeVersion)
 			a.printLine("%s of the stake supports a higher version, which starts at %s.",
 				formatPercent(protocol.UpgradeStakeRatio), formatPercent(float64(required.Part)/float64(required.Whole)))
-			printList(&a.printer, protocol.AtBlock, row{"PARAMETER", "VALUE"}, protocol.Parameters, func(parameter client.Parameter) row {
-				return row{parameter.Name, parameter.Value}
+			header := row{"PARAMETER", "VALUE", "MINIMUM", "MAXIMUM"}
+			printList(&a.printer, protocol.AtBlock, header, protocol.Parameters, func(parameter client.Parameter) row {
+				return row{parameter.Name, parameter.Value, parameter.Minimum, parameter.Maximum}
 			})
 		})
 	})

@@ -20,6 +20,8 @@ type submission struct {
 	keyPath, id, receiptPath string
 	// build returns the transaction's content. The caller sets Member.
 	build func(genesis *types.Genesis, member *client.Member, id string) (*types.Transaction, error)
+	// readState, unless nil, precedes build when a node is available.
+	readState func(ctx context.Context, c *connection, member string) error
 	// deriveID, unless nil, replaces --id.
 	deriveID func(ctx context.Context, c *connection, member string) (string, error)
 	// aliases are set by build, for the document of an offline signature.
@@ -117,7 +119,8 @@ func describeNewState(ctx context.Context, c *connection, result *itemResult) er
 	switch result.Operation.Kind {
 	case types.OperationAdmitMember, types.OperationSetKeys, types.OperationChangeKeys, types.OperationOpenAccounts:
 		return describeMember(ctx, c, result)
-	case types.OperationCreateProposal, types.OperationApproveProposal, types.OperationObjectToProposal:
+	case types.OperationCreateProposal, types.OperationApproveProposal, types.OperationObjectToProposal,
+		types.OperationOverruleObjection, types.OperationWithdrawProposal:
 		return describeProposal(ctx, c, result)
 	default:
 		return describeNode(ctx, c, result)
@@ -135,6 +138,11 @@ func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key 
 			return nil, err
 		}
 		result.ID = s.id
+	}
+	if s.readState != nil {
+		if err := s.readState(ctx, c, member.Name); err != nil {
+			return nil, err
+		}
 	}
 	transaction, err := s.buildValidTransaction(c.config.Genesis, member, result.ID)
 	if err != nil {

@@ -55,8 +55,12 @@ func (l *Ledger) checkEnvelope(registry *Registry, rules *types.Rules, member *M
 		return fmt.Errorf("%w: %d bytes and %d items", ErrTooLarge, len(raw.Bytes), raw.ItemCount)
 	case member == nil:
 		return fmt.Errorf("%w: %q", ErrUnknownMember, string(raw.Member))
-	case raw.IsOperation && !slices.Contains(rules.OperationKinds, decodeOperation(raw).Kind):
-		return fmt.Errorf("%w: version %d has no operation %s", ErrUnsupported, rules.Version, decodeOperation(raw).Kind)
+	case raw.IsOperation:
+		if err := checkOperationSupport(rules, decodeOperation(raw)); err != nil {
+			return fmt.Errorf("%w: %w", ErrUnsupported, err)
+		}
+	}
+	switch {
 	case !registry.isAuthorized(member, raw):
 		return fmt.Errorf("%w: %v may not sign this transaction for member %q", ErrUnauthorizedKey, *raw.GetMemberKey(), member.Name)
 	case !raw.HasApprovals():
@@ -64,8 +68,21 @@ func (l *Ledger) checkEnvelope(registry *Registry, rules *types.Rules, member *M
 	case !rules.HasGovernance:
 		return fmt.Errorf("%w: version %d has no threshold keys", ErrUnsupported, rules.Version)
 	}
-	if err := l.checkApprovals(rules, member, raw); err != nil {
+	if err := checkApprovals(rules, member, raw); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnauthorizedKey, err)
+	}
+	return nil
+}
+
+func checkOperationSupport(rules *types.Rules, operation *types.Operation) error {
+	hasContent := operation.Proposal.Kind != ""
+	switch kind := operation.Kind; {
+	case !slices.Contains(rules.OperationKinds, kind):
+		return fmt.Errorf("version %d has no operation %s", rules.Version, kind)
+	case rules.HasProposalContent && kind.NamesProposal() && !hasContent:
+		return fmt.Errorf("in version %d, %s must sign the proposal's content besides its number", rules.Version, kind)
+	case !rules.HasProposalContent && ((kind.NamesProposal() && hasContent) || operation.Proposal.Reason != ""):
+		return fmt.Errorf("%s has fields that version %d lacks", kind, rules.Version)
 	}
 	return nil
 }

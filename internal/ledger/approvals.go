@@ -33,11 +33,12 @@ func newUsedApproval(raw *types.RawTransaction) usedApproval {
 	return used
 }
 
-// hasApprovedID reports whether any ID of raw is the firstID of one of usedApprovals.
+// hasApprovedID reports whether the state remembers used approvals for any ID of raw.
 func (m *Member) hasApprovedID(raw *types.RawTransaction) bool {
 	for _, item := range raw.Items() {
 		digest := item.Digest()
-		if slices.ContainsFunc(m.usedApprovals, func(used usedApproval) bool { return used.firstID == digest }) {
+		isFirstID := func(used usedApproval) bool { return used.firstID == digest }
+		if m.approvedIDs.hasID(digest) || slices.ContainsFunc(m.usedApprovals, isFirstID) {
 			return true
 		}
 	}
@@ -45,18 +46,24 @@ func (m *Member) hasApprovedID(raw *types.RawTransaction) bool {
 }
 
 // checkApprovals checks that the approvals of raw are current and unused.
-func (l *Ledger) checkApprovals(rules *types.Rules, member *Member, raw *types.RawTransaction) error {
-	used, deadline := newUsedApproval(raw), raw.DecodeApprovals().Deadline
+func checkApprovals(rules *types.Rules, member *Member, raw *types.RawTransaction) error {
+	used, approvals := newUsedApproval(raw), raw.DecodeApprovals()
+	deadline, maxUnsafeDeadline := approvals.Deadline, member.approvedIDs.getMaxUnsafeDeadline()
 	switch {
 	case *raw.GetMemberKey() != member.OwnerKey:
-		// A stolen payment key could fill usedApprovals, and so block its own revocation.
-		return errors.New("a threshold key can sign only as the owner key, not as a payment key")
+		// A stolen payment key could fill approvedIDs, and so delay its own revocation.
+		return errors.New("only an owner key can have several holders or sign for over 5 minutes, not a payment key")
+	case approvals.IsSingleKey && !rules.HasApprovedIDs:
+		return fmt.Errorf("version %d has approvals only for threshold keys", rules.Version)
 	case raw.Expiry.After(deadline):
 		return fmt.Errorf("the approvals end at %s, before the transaction's expiry", deadline.Format(time.RFC3339))
 	case deadline.Sub(raw.Expiry) > types.MaxApprovalLifetime:
 		return fmt.Errorf("the approvals end at %s, over %v after the transaction's expiry", deadline.Format(time.RFC3339), types.MaxApprovalLifetime)
 	case member.hasApprovedID(raw):
 		return errors.New("approvals for one of these IDs have been used")
+	case !deadline.After(maxUnsafeDeadline):
+		return fmt.Errorf("the member has had over %d IDs approved within a week: these approvals must end after %s",
+			rules.MinApprovedIDs, maxUnsafeDeadline.Format(time.RFC3339Nano))
 	case len(member.usedApprovals) >= rules.MaxUsedApprovals && used.deadlineMilliseconds <= member.usedApprovals[0].deadlineMilliseconds:
 		// They may be among those that recordApprovals has dropped.
 		return fmt.Errorf("the member has used %d approvals with later deadlines: these must end after %s",
@@ -76,9 +83,13 @@ func (l *Ledger) verifyApprovals(raw *types.RawTransaction) error {
 	return nil
 }
 
-// recordApprovals keeps the member's used approvals with the latest deadlines.
+// recordApprovals makes checkApprovals refuse the IDs of raw from now on.
 func (e *Execution) recordApprovals(name string, raw *types.RawTransaction) {
 	member := e.state.registry.editMember(name)
+	if e.rules.HasApprovedIDs {
+		member.approvedIDs.addIDs(raw, e.maxExpiry.Add(types.MaxApprovalLifetime), e.rules.MinApprovedIDs)
+		return
+	}
 	used := append(slices.Clip(member.usedApprovals), newUsedApproval(raw))
 	slices.SortStableFunc(used, func(left, right usedApproval) int {
 		return cmp.Compare(left.deadlineMilliseconds, right.deadlineMilliseconds)

@@ -165,3 +165,72 @@ func TestApprovalsForAnotherNetworkAreRefused(t *testing.T) {
 	assertError(t, transaction.Approve(types.Hash{1}, f.holders[1]), nil)
 	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signApproved(transaction))
 }
+
+// approveTransfers returns the holders' approval of transfers, which ends after lifetime.
+func (f *thresholdFixture) approveTransfers(lifetime time.Duration, transfers ...types.Transfer) types.Transaction {
+	transaction := f.approvePayment(lifetime)
+	transaction.Transfers = transfers
+	for _, holder := range f.holders {
+		assertError(f.t, transaction.Approve(f.GenesisHash, holder), nil)
+	}
+	return transaction
+}
+
+func TestOverlappingApprovedFilesRepeatNoRow(t *testing.T) {
+	f := newThresholdFixture(t)
+	rows := f.newPayments(0, slices.Repeat([]uint64{1}, 40)...).Transfers
+	for file := range slices.Chunk(rows, 10) {
+		f.AppendBlock(f.signApproved(f.approveTransfers(time.Minute, file...)))
+	}
+	f.forgetIDs()
+	f.Ledger = restoreCopy(t, f.Network, f.Ledger)
+	for _, row := range rows {
+		overlapping := f.approveTransfers(time.Hour, newTransfer("new", 1), row)
+		f.assertInvalid(ledger.ErrUnauthorizedKey, f.signApproved(overlapping))
+	}
+	f.assertOutcomes(f.signApproved(f.approveTransfers(time.Hour, newTransfer("new", 1))), settled)
+}
+
+func TestApprovalsThatMayRepeatADroppedIDAreRefused(t *testing.T) {
+	f := newThresholdFixture(t)
+	withheld := f.approveTransfers(types.MaxApprovalLifetime, newTransfer("common", 1))
+	f.assertOutcomes(f.signApproved(f.approveTransfers(time.Minute, withheld.Transfers...)), settled)
+	for range 2*rules.MinApprovedIDs/types.MaxTransfersPerTransaction + 1 {
+		file := f.newPayments(0, slices.Repeat([]uint64{1}, types.MaxTransfersPerTransaction)...)
+		f.AppendBlock(f.signApproved(f.approveTransfers(time.Minute, file.Transfers...)))
+	}
+	f.forgetIDs()
+	f.Ledger = restoreCopy(t, f.Network, f.Ledger)
+	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signApproved(withheld))
+	f.assertOutcomes(f.signApproved(f.approvePayment(types.MaxApprovalLifetime, 0, 1)), settled)
+}
+
+func TestSingleOwnerKeySignsForHoursAndAppliesOnce(t *testing.T) {
+	f := &thresholdFixture{fixture: newVersion2Fixture(t)}
+	f.holders = []*types.PrivateKey{f.DeriveKey("submitter", 0)}
+	approveWithKey := func(key *types.PrivateKey) types.Transaction {
+		transaction := f.newPayments(0, 5)
+		transaction.Approvals = types.NewSingleKeyApprovals(key.PublicKey(), f.Genesis.Time.Add(8*time.Hour))
+		assertError(t, transaction.Approve(f.GenesisHash, key), nil)
+		return transaction
+	}
+	transaction := approveWithKey(f.MemberKeys[0])
+	replay := testnet.Must(f.Ledger.BeginReplay(nil, &types.Header{Version: 2, Slot: 1}, nil, true))
+	assertError(t, replay.ApplyBatch(f.signApproved(transaction)), ledger.ErrUnauthorizedKey)
+	f.upgradeVersion()
+
+	unsigned, changed := approveWithKey(f.MemberKeys[0]), approveWithKey(f.MemberKeys[0])
+	unsigned.Approvals.Signatures = nil
+	changed.Transfers[0].Amount++
+	paymentKey := f.addPaymentKey(types.KeyLimit{})
+	f.AppendBlockAt(f.Genesis.CountSlots(6*time.Hour), nil)
+	for _, invalid := range []types.Transaction{
+		unsigned, changed, approveWithKey(paymentKey), approveWithKey(f.MemberKeys[1]),
+	} {
+		f.assertInvalid(ledger.ErrUnauthorizedKey, f.signApproved(invalid))
+	}
+	f.assertOutcomes(f.signApproved(transaction), settled)
+	assertEqual(t, "key of the receipt", f.BuildReceipt(f.Tip.Header.Height, 0).Key, f.MemberKeys[0].PublicKey())
+	f.forgetIDs()
+	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signApproved(transaction))
+}

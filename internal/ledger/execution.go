@@ -75,6 +75,11 @@ func (l *Ledger) begin(parent *Execution, replayed *types.Header, slot uint64, e
 	e := &Execution{ledger: l, parent: parent, base: base, state: base.beginChild(version, slot, l.genesis), blockTime: l.genesis.SlotEnd(slot)}
 	e.rules, e.maxExpiry = version.Rules(), e.blockTime.Add(version.Rules().MaxTransactionLifetime)
 	e.allocateBuffers()
+	if e.rules.ParameterBounds != base.version.Rules().ParameterBounds {
+		if err := e.runStep(func() error { e.adoptParameterBounds(); return nil }); err != nil {
+			return nil, err
+		}
+	}
 	if err := e.applyEvidence(evidence); err != nil {
 		return nil, err
 	}
@@ -209,6 +214,7 @@ func (e *Execution) Finish(votes *types.Votes) (result *Result, err error) {
 		if err := e.finishState(); err != nil {
 			return err
 		}
+		e.assertInvariants()
 		e.state.registry.finishProofState(e.base.registry)
 		// Root completes the tree, which makes it safe for concurrent reads.
 		e.outcomes.Root()
@@ -237,7 +243,9 @@ func (e *Execution) finishState() error {
 	if registry.Revision != s.height {
 		return nil
 	}
-	if parent := e.base.registry; parent.Rules().HasGovernance {
+	if parent := e.base.registry; e.rules.HasStakeInvariant {
+		registry.restoreStakeInvariant()
+	} else if parent.Rules().HasGovernance {
 		registry.limitUnapprovedStake(parent)
 	}
 	if e.rules.HasGovernance {

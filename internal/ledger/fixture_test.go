@@ -81,11 +81,42 @@ func (f *fixture) assertOutcomes(batch []byte, expected ...types.Outcome) *ledge
 	return result
 }
 
+// addProposalContent completes an operation that has only the number of a proposal.
+func (f *fixture) addProposalContent(operation *types.Operation) {
+	if !operation.Kind.NamesProposal() || operation.Proposal.Kind != "" || f.Version == 2 {
+		return
+	}
+	operation.Proposal = newValidatorRemoval(0)
+	if record := f.Ledger.Registry().FindProposal(operation.ProposalNumber); record != nil {
+		operation.Proposal = record.Proposal
+	}
+}
+
+// newVersion2Fixture returns a chain that adds blocks of version 2 until its Version is cleared.
+func newVersion2Fixture(t *testing.T, stakes ...uint64) *fixture {
+	f := newFixture(t, testnet.Config{Stakes: stakes, Edit: func(g *types.Genesis) { g.Version = 2 }})
+	f.Version = 2
+	return f
+}
+
+// upgradeVersion adds the first block of the current version. A node that has
+// restored a snapshot of the previous version must reach the same state.
+func (f *fixture) upgradeVersion() {
+	f.t.Helper()
+	restored := restoreCopy(f.t, f.Network, f.Ledger)
+	f.Version = 0
+	block := f.AppendBlock().Block
+	execution, _, err := testchain.ExecuteBlock(restored, nil, block.Header.Slot, block, false)
+	assertError(f.t, restored.Commit(testnet.Must(execution, err)), nil)
+	assertEqual(f.t, "state root of the restored ledger", restored.Snapshot().Root, f.Ledger.Snapshot().Root)
+}
+
 // signOperation gives operation a new ID unless it has one.
 func (f *fixture) signOperation(memberIndex int, operation types.Operation) []byte {
 	if f.idCount++; operation.ID == "" {
 		operation.ID = fmt.Sprintf("operation-%d", f.idCount)
 	}
+	f.addProposalContent(&operation)
 	return f.SignOperation(memberIndex, f.NextSlot(), &operation)
 }
 

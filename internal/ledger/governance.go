@@ -34,13 +34,22 @@ func (r *registryRecord) codeGovernance(c *codec.Coder) {
 	r.Parameters.Code(c)
 	r.upgradeVersion.Code(c)
 	c.Uint64(&r.proposalCount)
-	codec.Slice(c, &r.Proposals, (types.MaxMembers+1)*rules.MaxOpenProposals+rules.MaxClosedProposals)
+	maxProposals := (types.MaxMembers+1)*rules.MaxOpenProposals + rules.MaxClosedProposals
+	codec.SliceFunc(c, &r.Proposals, maxProposals, func(proposal *ProposalRecord) { proposal.code(c, rules) })
 	for index := range r.Members {
 		member := &r.Members[index]
 		member.Code(c)
 		c.Uint64(&member.ApprovedStake)
 		c.Uint8(&member.approvedThirds)
 		codec.Slice(c, &member.usedApprovals, rules.MaxUsedApprovals)
+		if rules.HasApprovedIDs {
+			member.approvedIDs.code(c)
+		}
+		if rules.MaxRemovedKeys > 0 {
+			codec.SliceFunc(c, &member.removedKeys, getMaxSpendingKeys(rules), func(key *types.PublicKey) {
+				c.Fixed(key[:])
+			})
+		}
 	}
 	for index := range r.Validators {
 		validator := &r.Validators[index]

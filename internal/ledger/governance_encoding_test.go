@@ -14,7 +14,7 @@ type governanceSections registryRecord
 
 func (g *governanceSections) Code(c *codec.Coder) {
 	(*registryRecord)(g).codeGovernance(c)
-	g.spending.code(c)
+	g.spending.code(c, g.Version.Rules())
 }
 
 // Every field has another value, so that a change of their order changes the digest.

@@ -36,40 +36,48 @@ func (r *Registry) replaceAllKeys(member *Member, operation *types.Operation) ty
 	return outcome
 }
 
-func (r *Registry) changeKeys(member *Member, operation *types.Operation) types.Outcome {
-	applyChange, outcome := r.planKeyChange(member, operation)
-	if outcome == types.OutcomeSettled {
-		applyChange()
+func (e *Execution) changeKeys(member *Member, operation *types.Operation) types.Outcome {
+	hasNewOwnerKey := cmp.Or(operation.OwnerKey, member.OwnerKey) != member.OwnerKey
+	applyChange, outcome := e.planKeyChange(member, operation)
+	if outcome != types.OutcomeSettled {
+		return outcome
+	}
+	if applyChange(); hasNewOwnerKey {
+		// The proposals would undo this change, and the key that made it is not lost.
+		for _, proposal := range e.state.registry.listOwnerKeyProposals(member.Name) {
+			e.state.registry.objectToProposal(member, proposal)
+		}
 	}
 	return outcome
 }
 
 // planKeyChange touches only the keys and limits that operation names, so that it
 // cannot undo a change that its signer had not seen.
-func (r *Registry) planKeyChange(member *Member, operation *types.Operation) (applyChange func(), outcome types.Outcome) {
+func (e *Execution) planKeyChange(member *Member, operation *types.Operation) (applyChange func(), _ types.Outcome) {
+	r := e.state.registry
 	isPaymentKey := func(key types.PublicKey) bool { return slices.Contains(member.PaymentKeys, key) }
 	isRemoved := func(key types.PublicKey) bool { return slices.Contains(operation.RemovedKeys, key) }
 	ownerKey := cmp.Or(operation.OwnerKey, member.OwnerKey)
 	paymentKeys := slices.Concat(slices.DeleteFunc(slices.Clone(member.PaymentKeys), isRemoved), operation.PaymentKeys)
 	limits := listChangedLimits(member.KeyLimits, operation.KeyLimits, paymentKeys)
+	retainedKeys, discardedKeys := r.listRemovedKeys(member, paymentKeys, e.blockTime)
 	switch {
 	case slices.ContainsFunc(operation.PaymentKeys, isPaymentKey), findKeyLimit(limits, &ownerKey) != nil:
 		return nil, types.OutcomeKeyInUse
 	case slices.ContainsFunc(operation.RemovedKeys, func(key types.PublicKey) bool { return !isPaymentKey(key) }),
 		slices.ContainsFunc(operation.KeyLimits, func(limit types.KeyLimit) bool { return !slices.Contains(paymentKeys, limit.Key) }):
 		return nil, types.OutcomeUnknownKey
-	case len(paymentKeys) > types.MaxPaymentKeys:
+	case len(paymentKeys) > types.MaxPaymentKeys,
+		// Only additions are limited, so that a revocation always succeeds.
+		len(operation.PaymentKeys) > 0 && len(retainedKeys) > e.rules.MaxRemovedKeys:
 		return nil, types.OutcomeLimitExceeded
 	}
-	hasNewOwnerKey := ownerKey != member.OwnerKey
 	return func() {
 		r.setMemberKeys(member.Name, ownerKey, paymentKeys)
 		r.editRestrictions(member.Name, func(restrictions *types.Restrictions) { restrictions.KeyLimits = limits })
-		for _, key := range operation.RemovedKeys {
+		r.editMember(member.Name).removedKeys = retainedKeys
+		for _, key := range discardedKeys {
 			delete(r.editSpending(), key)
-		}
-		if hasNewOwnerKey {
-			r.cancelOwnerKeyProposals(member.Name)
 		}
 	}, r.checkKeys(member, joinKeys(ownerKey, operation.PaymentKeys)...)
 }
@@ -97,13 +105,4 @@ func findKeyLimit(limits []types.KeyLimit, key *types.PublicKey) *types.KeyLimit
 		}
 	}
 	return nil
-}
-
-// cancelOwnerKeyProposals ends the proposals that would undo a change of the owner key.
-func (r *Registry) cancelOwnerKeyProposals(name string) {
-	for index := range r.Proposals {
-		if proposal := &r.Proposals[index]; proposal.IsUndecided() && proposal.Kind == types.ProposalReplaceOwnerKey && proposal.Member == name {
-			r.closeProposal(proposal.Number, ProposalCanceled)
-		}
-	}
 }

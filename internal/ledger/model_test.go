@@ -4,12 +4,13 @@ import (
 	"maps"
 	"slices"
 
+	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 
 // model is a plain reference for the outcomes of transfers, IDs, penalties and
-// payouts. It takes rewards, and whether a new operation settles, from the block.
+// payouts. It takes rewards, forced withdrawals, and whether a new operation settles, from the block.
 type model struct {
 	genesis  *types.Genesis
 	balances balanceMap
@@ -59,6 +60,26 @@ func (m *model) applyBlock(block *types.Block) (outcomes []types.Outcome) {
 		m.moveAmount(treasury, types.Account{Member: m.owners[reward.Validator]}, reward.Amount)
 	}
 	return outcomes
+}
+
+func (m *model) startUnbonding(height uint64, index types.NodeID, amount uint64) {
+	m.bonded[index] -= amount
+	m.payouts[[2]uint64{height + m.genesis.UnbondingBlocks + rules.PayoutDelayBlocks, uint64(index)}] += amount
+}
+
+// applyForcedWithdrawals checks that they leave the member's approved stake.
+func (m *model) applyForcedWithdrawals(t failureReporter, registry *ledger.Registry) {
+	t.Helper()
+	for _, validator := range registry.Validators {
+		bonded, member := m.bonded[validator.Index], registry.FindMember(validator.Member)
+		if validator.Bonded == bonded {
+			continue
+		}
+		if validator.Bonded > bonded || registry.SumVotingStake(member) < member.ApprovedStake {
+			t.Fatalf("validator %d has a bonded deposit of %d, expected %d", validator.Index, validator.Bonded, bonded)
+		}
+		m.startUnbonding(registry.Height, validator.Index, bonded-validator.Bonded)
+	}
 }
 
 // recordID reports whether the ID was already remembered.
@@ -114,8 +135,7 @@ func (m *model) applyOperation(transaction *types.Transaction, header types.Head
 		if amount == 0 {
 			amount = m.bonded[index]
 		}
-		m.bonded[index] -= amount
-		m.payouts[[2]uint64{header.Height + m.genesis.UnbondingBlocks + rules.PayoutDelayBlocks, uint64(index)}] += amount
+		m.startUnbonding(header.Height, index, amount)
 	case types.OperationOpenAccounts:
 		for account, remaining := (types.Account{Member: transaction.Member}), operation.AccountCount; remaining > 0; account.Number++ {
 			if _, exists := m.balances[account]; !exists {

@@ -23,7 +23,7 @@ func (e *Execution) executeOperation(member *Member, operation *types.Operation)
 	case types.OperationSetKeys:
 		return registry.replaceAllKeys(member, operation)
 	case types.OperationChangeKeys:
-		return registry.changeKeys(member, operation)
+		return e.changeKeys(member, operation)
 	case types.OperationOpenAccounts:
 		return registry.openAccounts(member, operation.AccountCount, accountQuota)
 	case types.OperationRegisterObserver:
@@ -49,9 +49,13 @@ func (e *Execution) executeOperation(member *Member, operation *types.Operation)
 	case types.OperationCreateProposal:
 		return e.createProposal(member, operation)
 	case types.OperationApproveProposal:
-		return registry.approveProposal(member, operation.ProposalNumber)
+		return registry.applyToProposal(registry.approveProposal, member, operation)
 	case types.OperationObjectToProposal:
-		return registry.objectToProposal(member, operation.ProposalNumber)
+		return registry.applyToProposal(registry.objectToProposal, member, operation)
+	case types.OperationOverruleObjection:
+		return registry.applyToProposal(registry.overruleObjection, member, operation)
+	case types.OperationWithdrawProposal:
+		return registry.applyToProposal(registry.withdrawProposal, member, operation)
 	default:
 		panic(fmt.Sprintf("ledger: parsed operation kind %q has no handler", operation.Kind))
 	}

@@ -144,6 +144,8 @@ func (p *replicaPair) appendBlock(slotGap uint64, evidence []types.Evidence, can
 	result.FillHeader(&block.Header)
 	block.Results = result.Results
 	assertEqual(p.t, "outcomes", block.Results.Outcomes, p.model.applyBlock(block))
+	p.model.applyForcedWithdrawals(p.t, result.Registry)
+	assertStakeInvariant(p.t, result.Registry)
 	assertEqual(p.t, "outcome root", result.Outcomes.Root(), types.BuildOutcomeTree(block).Root())
 	p.replayed.replayEntries(p.t, block)
 	p.validateBlock(block)

@@ -16,7 +16,7 @@ func (e *Execution) planProposal(proposal *types.Proposal) (applyEffect func(), 
 		return registry.planRemoval(proposal.Validators)
 	case proposal.Kind == types.ProposalSetParameter:
 		changed, err := registry.Parameters.ApplyChange(e.ledger.genesis, proposal.Parameter, proposal.Value)
-		if err != nil {
+		if err != nil || !e.isWithinBounds(&changed) {
 			return nil, types.OutcomeInvalidParameter
 		}
 		return func() { registry.Parameters = changed }, types.OutcomeSettled
@@ -27,13 +27,29 @@ func (e *Execution) planProposal(proposal *types.Proposal) (applyEffect func(), 
 	case proposal.Kind == types.ProposalReplaceOwnerKey && proposal.OwnerKey == types.PublicKey{}:
 		return nil, types.OutcomeInvalidKey
 	case proposal.Kind == types.ProposalReplaceOwnerKey:
-		return registry.planKeyChange(member, &types.Operation{OwnerKey: proposal.OwnerKey})
+		return e.planOwnerKeyReplacement(member, proposal.OwnerKey)
 	default:
 		setSuspension := func(restrictions *types.Restrictions) {
 			restrictions.IsSuspended = proposal.Kind == types.ProposalSuspend
 		}
 		return func() { registry.editRestrictions(member.Name, setSuspension) }, types.OutcomeSettled
 	}
+}
+
+func (e *Execution) planOwnerKeyReplacement(member *Member, key types.PublicKey) (applyEffect func(), _ types.Outcome) {
+	registry, change, isNewKey := e.state.registry, &types.Operation{OwnerKey: key}, key != member.OwnerKey
+	if e.rules.CanOverrule() && slices.Contains(member.PaymentKeys, key) {
+		// An owner key has no limits, so a stolen one could defeat the proposal by limiting key.
+		change.RemovedKeys = []types.PublicKey{key}
+	}
+	applyChange, outcome := e.planKeyChange(member, change)
+	return func() {
+		if applyChange(); isNewKey {
+			for _, other := range registry.listOwnerKeyProposals(member.Name) {
+				registry.closeProposal(other.Number, ProposalCanceled)
+			}
+		}
+	}, outcome
 }
 
 // planRemoval withdraws whole deposits as their members could. It follows replaced

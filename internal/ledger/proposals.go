@@ -4,90 +4,27 @@ import (
 	"cmp"
 	"slices"
 
-	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/types"
 )
-
-// ProposalStatus is a stage of a proposal's life cycle.
-type ProposalStatus string
-
-// The statuses of a proposal. All after ProposalDelayed are final.
-const (
-	ProposalOpen ProposalStatus = "open"
-	// ProposalDelayed is approved, and waits for an objection.
-	ProposalDelayed ProposalStatus = "delayed"
-	ProposalEnacted ProposalStatus = "enacted"
-	ProposalExpired ProposalStatus = "expired"
-	// ProposalCanceled was ended by the owner key that it would have replaced.
-	ProposalCanceled ProposalStatus = "canceled"
-	// ProposalFailed was approved, but the state no longer allowed its effect.
-	ProposalFailed ProposalStatus = "failed"
-)
-
-// ProposalRecord is a proposal with its approvals.
-type ProposalRecord struct {
-	types.Proposal
-	// Number counts from 1.
-	Number uint64
-	// Creator and ID are the member and the ID of the operation that created it.
-	Creator, ID string
-	Status      ProposalStatus
-	// Failure is the cause of ProposalFailed.
-	Failure       types.Outcome
-	CreatedHeight uint64
-	// EndHeight is the last height for an approval while the proposal is open, and for
-	// an objection while it is delayed. Afterwards it is the height of the decision.
-	EndHeight uint64
-	// Approvers has the indexes in Registry.Members of the members that approve.
-	Approvers types.Bitmap
-}
-
-// Code defines the binary layout.
-func (p *ProposalRecord) Code(c *codec.Coder) {
-	p.Proposal.Code(c)
-	codeIntegers(c, &p.Number, &p.CreatedHeight, &p.EndHeight)
-	c.String(&p.Creator, types.MaxMemberNameBytes)
-	c.String(&p.ID, types.MaxIDBytes)
-	c.String((*string)(&p.Status), maxStatusBytes)
-	c.Uint8((*uint8)(&p.Failure))
-	p.Approvers.Code(c)
-}
-
-// IsUndecided reports whether the proposal can still take effect.
-func (p *ProposalRecord) IsUndecided() bool {
-	return p.Status == ProposalOpen || p.Status == ProposalDelayed
-}
-
-// FindProposal returns the proposal with number, or nil if the state does not keep it.
-func (r *Registry) FindProposal(number uint64) *ProposalRecord {
-	index, exists := slices.BinarySearchFunc(r.Proposals, number, func(p ProposalRecord, number uint64) int { return cmp.Compare(p.Number, number) })
-	if !exists {
-		return nil
-	}
-	return &r.Proposals[index]
-}
-
-// SumApprovingStake returns the stake that the approvers of proposal have in set.
-func (r *Registry) SumApprovingStake(proposal *ProposalRecord, set *types.ValidatorSet) (stake uint64) {
-	for memberIndex := range proposal.Approvers.All() {
-		for _, index := range r.Members[memberIndex].validators {
-			if validator := set.Find(index); validator != nil {
-				stake += validator.Stake
-			}
-		}
-	}
-	return stake
-}
 
 func (r *Registry) editProposal(number uint64) *ProposalRecord {
 	r.beginEdit()
 	return r.FindProposal(number)
 }
 
-func (r *Registry) closeProposal(number uint64, status ProposalStatus) *ProposalRecord {
+// setProposalStatus starts a stage that ends after periodBlocks.
+func (r *Registry) setProposalStatus(number uint64, status ProposalStatus, periodBlocks uint64) *ProposalRecord {
 	proposal := r.editProposal(number)
-	proposal.Status, proposal.EndHeight = status, r.Height
+	// Fields that the version does not encode stay zero, as on a node that restores a snapshot.
+	if r.Rules().HasProposalContent {
+		proposal.decision, proposal.StatusSlot = r.TallyProposal(proposal), r.Slot
+	}
+	proposal.Status, proposal.EndHeight = status, r.Height+periodBlocks
 	return proposal
+}
+
+func (r *Registry) closeProposal(number uint64, status ProposalStatus) *ProposalRecord {
+	return r.setProposalStatus(number, status, 0)
 }
 
 func (e *Execution) createProposal(member *Member, operation *types.Operation) types.Outcome {
@@ -110,7 +47,7 @@ func (e *Execution) createProposal(member *Member, operation *types.Operation) t
 		Proposal: operation.Proposal, Number: registry.proposalCount, Creator: member.Name, ID: operation.ID,
 		Status: ProposalOpen, CreatedHeight: registry.Height, EndHeight: registry.Height + registry.Parameters.ProposalBlocks,
 	})
-	return registry.approveProposal(member, registry.proposalCount)
+	return registry.approveProposal(member, registry.FindProposal(registry.proposalCount))
 }
 
 // getProposalQuotaName returns "" for the members without stake. They share one
@@ -122,44 +59,99 @@ func (r *Registry) getProposalQuotaName(name string) string {
 	return name
 }
 
-// approveProposal accepts an approval that arrives after the proposal has passed.
-func (r *Registry) approveProposal(member *Member, number uint64) types.Outcome {
-	switch proposal := r.FindProposal(number); {
+// applyToProposal calls handler if the proposal that operation names has the signed content.
+func (r *Registry) applyToProposal(
+	handler func(*Member, *ProposalRecord) types.Outcome, member *Member, operation *types.Operation,
+) types.Outcome {
+	switch proposal := r.FindProposal(operation.ProposalNumber); {
 	case proposal == nil:
 		return types.OutcomeUnknownProposal
+	case r.Rules().HasProposalContent && !proposal.Equal(&operation.Proposal):
+		return types.OutcomeProposalMismatch
+	default:
+		return handler(member, proposal)
+	}
+}
+
+// addVoter returns a copy of voters with member.
+func (r *Registry) addVoter(voters types.Bitmap, member *Member) types.Bitmap {
+	return voters.Union(types.NewBitmap(types.NodeID(r.keyOwners[member.OwnerKey].index)))
+}
+
+// approveProposal accepts an approval that arrives after the proposal has passed.
+func (r *Registry) approveProposal(member *Member, proposal *ProposalRecord) types.Outcome {
+	if !proposal.IsUndecided() && proposal.Status != ProposalEnacted {
+		return types.OutcomeProposalClosed
+	}
+	r.editProposal(proposal.Number).Approvers = r.addVoter(proposal.Approvers, member)
+	return types.OutcomeSettled
+}
+
+func (r *Registry) objectToProposal(member *Member, proposal *ProposalRecord) types.Outcome {
+	switch {
+	case !proposal.replacesOwnerKeyOf(member.Name):
+		return types.OutcomeUnknownProposal
+	case !proposal.IsUndecided() || proposal.Status == ProposalOverruled:
+		return types.OutcomeProposalClosed
+	case !r.Rules().CanOverrule():
+		r.closeProposal(proposal.Number, ProposalCanceled)
+	case !proposal.HasObjection:
+		r.setProposalStatus(proposal.Number, ProposalObjected, r.Parameters.ProposalBlocks).HasObjection = true
+	}
+	return types.OutcomeSettled
+}
+
+// overruleObjection counts separately from the approvals, whose signers did not know of the objection.
+func (r *Registry) overruleObjection(member *Member, proposal *ProposalRecord) types.Outcome {
+	switch {
 	case !proposal.IsUndecided() && proposal.Status != ProposalEnacted:
 		return types.OutcomeProposalClosed
+	case !proposal.HasObjection:
+		return types.OutcomeWrongStatus
 	}
-	proposal := r.editProposal(number)
-	proposal.Approvers = proposal.Approvers.Union(types.NewBitmap(types.NodeID(r.keyOwners[member.OwnerKey].index)))
+	r.editProposal(proposal.Number).Overrulers = r.addVoter(proposal.Overrulers, member)
 	return types.OutcomeSettled
 }
 
-func (r *Registry) objectToProposal(member *Member, number uint64) types.Outcome {
-	switch proposal := r.FindProposal(number); {
-	case proposal == nil || proposal.Kind != types.ProposalReplaceOwnerKey || proposal.Member != member.Name:
+// withdrawProposal gives the creator no veto of a decision, and no way around the overruling of its objection.
+func (r *Registry) withdrawProposal(member *Member, proposal *ProposalRecord) types.Outcome {
+	switch {
+	case proposal.Creator != member.Name || proposal.replacesOwnerKeyOf(member.Name):
 		return types.OutcomeUnknownProposal
-	case !proposal.IsUndecided():
+	case !proposal.NeedsVotes():
 		return types.OutcomeProposalClosed
 	}
-	r.closeProposal(number, ProposalCanceled)
+	r.closeProposal(proposal.Number, ProposalWithdrawn)
 	return types.OutcomeSettled
 }
 
-// decideProposals runs after the block's transactions. Approvals count with the
-// stake that votes on the block, so stake cannot approve its own arrival.
+// listOwnerKeyProposals returns the undecided proposals that would replace the member's owner key.
+func (r *Registry) listOwnerKeyProposals(name string) (proposals []*ProposalRecord) {
+	for index := range r.Proposals {
+		if proposal := &r.Proposals[index]; proposal.IsUndecided() && proposal.replacesOwnerKeyOf(name) {
+			proposals = append(proposals, proposal)
+		}
+	}
+	return proposals
+}
+
+// decideProposals runs after the block's transactions. Registry.Set is still the one that
+// votes on the block, so stake cannot approve its own arrival.
 func (e *Execution) decideProposals() {
-	registry, set := e.state.registry, e.base.registry.Set
+	registry := e.state.registry
 	for index := range registry.Proposals {
-		proposal := &registry.Proposals[index]
-		hasPassed := proposal.Status == ProposalOpen && set.IsQuorum(registry.SumApprovingStake(proposal, set))
-		switch hasEnded := registry.Height == proposal.EndHeight; {
+		proposal, delayBlocks := &registry.Proposals[index], registry.Parameters.OwnerKeyDelayBlocks
+		hasPassed := proposal.NeedsVotes() && registry.TallyProposal(proposal).GetMissingStake() == 0
+		switch hasEnded := proposal.IsUndecided() && registry.Height == proposal.EndHeight; {
+		case hasPassed && proposal.Status == ProposalObjected:
+			registry.setProposalStatus(proposal.Number, ProposalOverruled, e.rules.OverruleDelayFactor*delayBlocks)
 		case hasPassed && proposal.Kind == types.ProposalReplaceOwnerKey:
-			delayed := registry.editProposal(proposal.Number)
-			delayed.Status, delayed.EndHeight = ProposalDelayed, registry.Height+registry.Parameters.OwnerKeyDelayBlocks
-		case hasPassed, hasEnded && proposal.Status == ProposalDelayed:
+			registry.setProposalStatus(proposal.Number, ProposalDelayed, delayBlocks)
+		case hasPassed, hasEnded && !proposal.NeedsVotes():
 			e.enactProposal(proposal)
-		case hasEnded && proposal.Status == ProposalOpen:
+		case hasEnded && proposal.Status == ProposalObjected:
+			registry.closeProposal(proposal.Number, ProposalCanceled)
+		case hasEnded:
 			registry.closeProposal(proposal.Number, ProposalExpired)
 		}
 	}

@@ -9,6 +9,11 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+var proposalOperationKinds = []types.OperationKind{
+	types.OperationApproveProposal, types.OperationObjectToProposal,
+	types.OperationOverruleObjection, types.OperationWithdrawProposal,
+}
+
 // assertProposal creates proposal with the members' approvals in one block, and returns its number.
 func (f *fixture) assertProposal(expected ledger.ProposalStatus, proposal types.Proposal, memberIndexes ...int) uint64 {
 	f.t.Helper()
@@ -49,7 +54,9 @@ func TestRemovalNeedsExactlyTwoThirdsAndPaysInFull(t *testing.T) {
 	f := newFixture(t, testnet.Config{Stakes: []uint64{1000, 999, 1, 1000}})
 	number := f.assertProposal(ledger.ProposalOpen, newValidatorRemoval(3), 0, 1)
 	f.assertOperation(1, newProposalApproval(number), settled)
-	f.assertOutcomes(f.signAs(types.TreasuryMember, f.CooperativeKey, &types.Operation{ID: "a", Kind: types.OperationApproveProposal, ProposalNumber: number}), settled)
+	approval := newProposalApproval(number)
+	approval.ID, approval.Proposal = "a", newValidatorRemoval(3)
+	f.assertOutcomes(f.signAs(types.TreasuryMember, f.CooperativeKey, &approval), settled)
 	assertEqual(t, "status with one unit less than two thirds", f.getValidator(3).Status, ledger.StatusActive)
 
 	result := f.assertOperation(2, newProposalApproval(number), settled)
@@ -65,7 +72,11 @@ func TestRemovalNeedsExactlyTwoThirdsAndPaysInFull(t *testing.T) {
 func TestOnlyOwnerKeysCreateAndApproveProposals(t *testing.T) {
 	f := newFixture(t, testnet.Config{})
 	paymentKey := f.addPaymentKey(types.KeyLimit{})
-	for _, operation := range []types.Operation{newProposalCreation(newValidatorRemoval(3)), newProposalApproval(1)} {
+	operations := []types.Operation{newProposalCreation(newValidatorRemoval(3))}
+	for _, kind := range proposalOperationKinds {
+		operations = append(operations, types.Operation{Kind: kind, Proposal: newValidatorRemoval(3)})
+	}
+	for _, operation := range operations {
 		operation.ID = "a"
 		for _, key := range []*types.PrivateKey{paymentKey, f.TransportKeys[0], f.CooperativeKey} {
 			f.assertInvalid(ledger.ErrUnauthorizedKey, f.signAs("member-0", key, &operation))
@@ -160,8 +171,9 @@ func TestChangedParametersApplyFromTheNextBlock(t *testing.T) {
 	f.AppendBlock()
 	f.setParameter("reward_interval_blocks", 1000)
 	f.assertBalance(testnet.NewAccount(0, 0), testnet.DefaultBalance+200)
-	f.setParameter("max_block_transfers", 1)
-	f.assertInvalid(ledger.ErrBlockFull, f.SignTransfer(0, 1, "a", 1, 1), f.SignTransfer(0, 1, "b", 1, 1))
+	f.setParameter("max_block_transfers", 256)
+	fullBlock := f.signPayments(f.MemberKeys[0], slices.Repeat([]uint64{1}, 256)...)
+	f.assertInvalid(ledger.ErrBlockFull, fullBlock, f.SignTransfer(0, 1, "b", 1, 1))
 }
 
 func TestNoProposalShortensARunningUnbondingPeriod(t *testing.T) {
@@ -189,12 +201,12 @@ func TestOwnerKeyIsReplacedOnlyAfterADelayWithoutObjection(t *testing.T) {
 	f.assertOperation(1, objection, types.OutcomeUnknownProposal)
 	f.advanceTo(4)
 	f.assertOperation(0, objection, settled)
-	f.assertProposalStatus(objection.ProposalNumber, ledger.ProposalCanceled)
+	f.assertProposalStatus(objection.ProposalNumber, ledger.ProposalObjected)
 
 	// The proposal would undo the member's own later change.
 	number := f.assertProposal(ledger.ProposalDelayed, proposal, 1, 2, 3)
 	f.assertOperation(0, types.Operation{Kind: types.OperationChangeKeys, OwnerKey: f.DeriveKey("lost", 0).PublicKey()}, settled)
-	f.assertProposalStatus(number, ledger.ProposalCanceled)
+	f.assertProposalStatus(number, ledger.ProposalObjected)
 
 	number = f.assertProposal(ledger.ProposalDelayed, proposal, 1, 2, 3)
 	f.assertOperation(1, types.Operation{Kind: types.OperationChangeKeys, PaymentKeys: []types.PublicKey{newKey.PublicKey()}}, types.OutcomeKeyInUse)
@@ -202,6 +214,86 @@ func TestOwnerKeyIsReplacedOnlyAfterADelayWithoutObjection(t *testing.T) {
 	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signAs("member-0", newKey, nil, newTransfer("a", 1)))
 	f.AppendBlock()
 	f.assertProposalStatus(number, ledger.ProposalEnacted)
+	f.assertProposalStatus(objection.ProposalNumber, ledger.ProposalCanceled)
 	f.assertOutcomes(f.signAs("member-0", newKey, nil, newTransfer("a", 1)), settled)
 	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signAs("member-0", f.DeriveKey("lost", 0), nil, newTransfer("b", 1)))
+}
+
+func TestOperationOnAProposalAppliesOnlyToTheSignedContent(t *testing.T) {
+	f := newFixture(t, testnet.Config{})
+	newStake := func(member string, value uint64, reason string) types.Proposal {
+		return types.Proposal{Kind: types.ProposalApproveStake, Member: member, Value: value, Reason: reason}
+	}
+	for _, test := range []struct{ created, signed types.Proposal }{
+		{
+			types.Proposal{Kind: types.ProposalSuspend, Member: "member-0"},
+			types.Proposal{Kind: types.ProposalResume, Member: "member-0"},
+		},
+		{newStake("member-0", 1, "a"), newStake("member-1", 1, "a")},
+		{newStake("member-0", 1, "a"), newStake("member-0", 2, "a")},
+		{newStake("member-0", 1, "a"), newStake("member-0", 1, "")},
+		{newValidatorRemoval(1, 2), newValidatorRemoval(1)},
+		{newParameterChange("max_block_transfers", 999), newParameterChange("max_block_signatures", 999)},
+		{newKeyReplacement(f.DeriveKey("owner", 0)), newKeyReplacement(f.DeriveKey("owner", 1))},
+	} {
+		number := f.assertProposal(ledger.ProposalOpen, test.created, 1, 2)
+		for _, kind := range proposalOperationKinds {
+			numberOnly := &types.Operation{ID: "number-only", Kind: kind, ProposalNumber: number}
+			f.assertInvalid(ledger.ErrUnsupported, f.SignOperation(0, f.NextSlot(), numberOnly))
+			other := types.Operation{Kind: kind, ProposalNumber: number, Proposal: test.signed}
+			f.assertOperation(0, other, types.OutcomeProposalMismatch)
+		}
+		f.assertProposalStatus(number, ledger.ProposalOpen)
+	}
+}
+
+func TestOnlyTheCreatorWithdrawsAProposalBeforeItPasses(t *testing.T) {
+	f := newFixture(t, testnet.Config{})
+	withdrawal := types.Operation{Kind: types.OperationWithdrawProposal}
+	withdrawal.ProposalNumber = f.assertProposal(ledger.ProposalOpen, newValidatorRemoval(3), 0, 1)
+	f.assertOperation(1, withdrawal, types.OutcomeUnknownProposal)
+	f.assertOperation(0, withdrawal, settled)
+	f.assertOperation(2, newProposalApproval(withdrawal.ProposalNumber), types.OutcomeProposalClosed)
+	f.assertProposalStatus(withdrawal.ProposalNumber, ledger.ProposalWithdrawn)
+
+	replacement := newKeyReplacement(f.DeriveKey("owner", 0))
+	withdrawal.ProposalNumber = f.assertProposal(ledger.ProposalDelayed, replacement, 1, 2, 3)
+	f.assertOperation(1, withdrawal, types.OutcomeProposalClosed)
+	withdrawal.ProposalNumber = f.assertProposal(ledger.ProposalOpen, replacement, 0)
+	f.assertOperation(0, withdrawal, types.OutcomeUnknownProposal)
+}
+
+func (f *fixture) assertTally(number, stake, requiredStake, totalStake uint64) {
+	f.t.Helper()
+	registry := restoreCopy(f.t, f.Network, f.Ledger).Registry()
+	expected := ledger.Tally{Stake: stake, RequiredStake: requiredStake, TotalStake: totalStake}
+	assertEqual(f.t, "tally", registry.TallyProposal(registry.FindProposal(number)), expected)
+}
+
+func TestDecidedProposalKeepsTheStakeAtItsDecision(t *testing.T) {
+	f := newFixture(t, testnet.Config{Stakes: []uint64{10, 10, 10, 10}})
+	number := f.assertProposal(ledger.ProposalOpen, newValidatorRemoval(0), 0, 1)
+	f.assertTally(number, 20, 27, 40)
+	f.assertOperation(2, newProposalApproval(number), settled)
+	f.assertOperation(3, newProposalApproval(number), settled)
+	f.assertTally(number, 30, 27, 40)
+}
+
+func TestProposalOfVersion2ContinuesAfterTheUpgrade(t *testing.T) {
+	f := newVersion2Fixture(t)
+	resumption := types.Proposal{Kind: types.ProposalResume, Member: "member-0"}
+	assertEqual(t, "first status", f.submitProposal(resumption, 0, 1, 2), ledger.ProposalEnacted)
+	assertEqual(t, "second status", f.submitProposal(newValidatorRemoval(3), 0, 1), ledger.ProposalOpen)
+	resumption.Reason = "a field of version 3"
+	for _, operation := range []types.Operation{
+		newProposalCreation(resumption),
+		{Kind: types.OperationApproveProposal, ProposalNumber: 2, Proposal: newValidatorRemoval(3)},
+		{Kind: types.OperationWithdrawProposal, ProposalNumber: 2},
+	} {
+		replay := testnet.Must(f.Ledger.BeginReplay(nil, &types.Header{Version: 2, Slot: f.NextSlot()}, nil, true))
+		assertError(t, replay.ApplyBatch(f.signOperation(0, operation)), ledger.ErrUnsupported)
+	}
+	f.upgradeVersion()
+	f.assertOperation(2, newProposalApproval(2), settled)
+	f.assertProposalStatus(2, ledger.ProposalEnacted)
 }

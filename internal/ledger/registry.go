@@ -43,8 +43,11 @@ type Member struct {
 	// allows, and approvedThirds the countThirds of that proposal when it passed.
 	ApprovedStake  uint64
 	approvedThirds uint8
-	// usedApprovals ascend by deadline.
+	// usedApprovals ascend by deadline. Under Rules.HasApprovedIDs, only approvedIDs grow.
 	usedApprovals []usedApproval
+	approvedIDs   approvedIDs
+	// removedKeys are the former payment keys whose spending the registry keeps.
+	removedKeys []types.PublicKey
 	// stakeLimitHeight is the state of the rate limit on stake changes: the
 	// height at which the member's whole burst is available again.
 	stakeLimitHeight uint64
@@ -243,6 +246,17 @@ func (r *Registry) FindNode(id types.NodeID) (Node, bool) {
 		return Node{}, false
 	}
 	return r.nodes[index], true
+}
+
+// FindNodeMember returns the name of the member that has registered the node with id, or "".
+func (r *Registry) FindNodeMember(id types.NodeID) string {
+	if validator := r.FindValidator(id); validator != nil {
+		return validator.Member
+	}
+	if index := id - types.FirstObserverID; uint64(index) < uint64(len(r.Observers)) {
+		return r.Observers[index].Member
+	}
+	return ""
 }
 
 // FindNodeByKey returns the element of Nodes with transportKey.

@@ -77,7 +77,7 @@ func (p *participationRecord) Code(c *codec.Coder) {
 		codeIntegers(c, &record.VoteCount, &record.LastVoteHeight, &record.AccruedReward, &record.accruedFraction)
 	})
 	if p.Version.Rules().HasGovernance {
-		p.spending.code(c)
+		p.spending.code(c, p.Version.Rules())
 	}
 	if p.Version.Rules().HasHistoryRoot {
 		p.code(c)

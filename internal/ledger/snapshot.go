@@ -59,7 +59,7 @@ func (s *Snapshot) WriteTo(destination io.Writer) (int64, error) {
 	}
 	writeBytes(binary.BigEndian.AppendUint32([]byte(magic), uint32(len(manifest))))
 	writeBytes(manifest)
-	for _, section := range s.state.listSections() {
+	for _, section := range append(s.state.listSections(), s.state.registry.listSections()...) {
 		writeBytes(section.data)
 	}
 	zeroMarker, dataMarker := []byte{0}, []byte{1}
@@ -135,20 +135,30 @@ func readState(source io.Reader, expectedRoot types.Hash) (*state, error) {
 	if s.root = s.hashManifest(); s.root != expectedRoot {
 		return nil, fmt.Errorf("%w: its root is %v, expected %v", ErrSnapshotMismatch, s.root, expectedRoot)
 	}
-	for index, section := range s.listSections() {
-		section.data = make([]byte, section.sizeBytes)
-		if _, err := io.ReadFull(source, section.data); err != nil {
-			return nil, err
-		}
-		if sha256.Sum256(section.data) != section.hash {
-			return nil, fmt.Errorf("%w: section %d has another hash", ErrSnapshotMismatch, index)
-		}
+	if err := readSections(source, s.listSections()); err != nil {
+		return nil, err
 	}
 	for _, block := range s.ids.blocks {
 		s.ids.assignSequence(block)
 	}
-	s.registry, err = decodeRegistry(s)
-	return s, err
+	if s.registry, err = decodeRegistry(s); err != nil {
+		return nil, err
+	}
+	return s, readSections(source, s.registry.listSections())
+}
+
+// readSections reads the data of sections, whose sizes and hashes are verified.
+func readSections(source io.Reader, sections []*section) error {
+	for index, section := range sections {
+		section.data = make([]byte, section.sizeBytes)
+		if _, err := io.ReadFull(source, section.data); err != nil {
+			return err
+		}
+		if sha256.Sum256(section.data) != section.hash {
+			return fmt.Errorf("%w: section %d has another hash", ErrSnapshotMismatch, index)
+		}
+	}
+	return nil
 }
 
 func readBalances(source io.Reader, balanceCount uint32) (*balanceTable, error) {

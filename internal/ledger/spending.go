@@ -67,12 +67,32 @@ func (r *Registry) editSpending() map[types.PublicKey]*spending {
 	return r.spending.keys
 }
 
-func (t *spendingTable) code(c *codec.Coder) {
+// listRemovedKeys divides the former payment keys of member, after a change to paymentKeys, into
+// those whose spending still counts at blockTime, and those whose spending can be discarded.
+func (r *Registry) listRemovedKeys(
+	member *Member, paymentKeys []types.PublicKey, blockTime time.Time,
+) (retained, discarded []types.PublicKey) {
+	for _, key := range slices.Concat(member.removedKeys, member.PaymentKeys) {
+		switch record := r.spending.keys[key]; {
+		case record == nil || slices.Contains(paymentKeys, key):
+		case r.Rules().MaxRemovedKeys > 0 && record.advanceTo(countHours(blockTime)).amounts != [spendingHours]uint64{}:
+			retained = append(retained, key)
+		default:
+			discarded = append(discarded, key)
+		}
+	}
+	return retained, discarded
+}
+
+// getMaxSpendingKeys bounds one member's present and removed payment keys together.
+func getMaxSpendingKeys(rules *types.Rules) int { return rules.MaxRemovedKeys + types.MaxPaymentKeys }
+
+func (t *spendingTable) code(c *codec.Coder, rules *types.Rules) {
 	keys := slices.SortedFunc(maps.Keys(t.keys), func(left, right types.PublicKey) int { return bytes.Compare(left[:], right[:]) })
 	if c.IsDecoding() {
 		t.keys = map[types.PublicKey]*spending{}
 	}
-	codec.SliceFunc(c, &keys, types.MaxMembers*types.MaxPaymentKeys, func(key *types.PublicKey) {
+	codec.SliceFunc(c, &keys, types.MaxMembers*getMaxSpendingKeys(rules), func(key *types.PublicKey) {
 		if c.Fixed(key[:]); c.IsDecoding() {
 			t.keys[*key] = new(spending)
 		}

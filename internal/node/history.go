@@ -5,7 +5,6 @@ import (
 
 	"marlowe.example/marrow/internal/storage/history"
 	"marlowe.example/marrow/internal/storage/usedids"
-	"marlowe.example/marrow/types"
 )
 
 // HistoryDirectory is the history index's entry in a data directory.
@@ -33,8 +32,5 @@ func (n *node) findOwnMember() string {
 	if !isListed {
 		return ""
 	}
-	if validator := registry.FindValidator(self.ID); validator != nil {
-		return validator.Member
-	}
-	return registry.Observers[self.ID-types.FirstObserverID].Member
+	return registry.FindNodeMember(self.ID)
 }

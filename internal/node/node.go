@@ -133,6 +133,7 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 	}
 	n.replica.Syncer.Yield = n.paceSnapshot
 	n.replica.Chain.Subscribe(n.countMissedVote)
+	n.replica.Chain.Subscribe(newProposalLogger(n.options.Logger, n.findOwnMember).handleFinalized)
 	n.replica.Chain.Subscribe(func(*ledger.Finalized) { adjustGCPercent() })
 	if n.options.OnOpen != nil {
 		n.options.OnOpen(n.replica)

@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/ledger"
@@ -20,24 +22,67 @@ func (s *Server) listProposals(context.Context, *noInput) (*apitypes.ProposalLis
 	return list, nil
 }
 
+type proposalPath struct {
+	Number uint64 `path:"proposal"`
+}
+
+func (s *Server) getProposal(_ context.Context, input *proposalPath) (*apitypes.ProposalDetail, error) {
+	registry := s.config.Ledger.Registry()
+	record := registry.FindProposal(input.Number)
+	if record == nil {
+		return nil, apitypes.NewProblem(apitypes.CodeNotFound,
+			"at height %d, proposal %d does not exist, or is older than the %d latest decisions",
+			registry.Height, input.Number, registry.NextVersion().Rules().MaxClosedProposals)
+	}
+	stakes := map[string]uint64{}
+	var names []string
+	for index := range registry.Members {
+		member := &registry.Members[index]
+		if stake := registry.SumVotingStake(member); stake > 0 && !record.GetVoters().Has(types.NodeID(index)) {
+			stakes[member.Name], names = stake, append(names, member.Name)
+		}
+	}
+	slices.SortStableFunc(names, func(left, right string) int { return cmp.Compare(stakes[right], stakes[left]) })
+	detail := &apitypes.ProposalDetail{
+		AtBlock: s.describeBlock(registry.Height, registry.Slot), Proposal: s.describeProposal(registry, record),
+		MissingMembers: make([]apitypes.MemberStake, len(names)),
+	}
+	for index, name := range names {
+		detail.MissingMembers[index] = apitypes.MemberStake{Member: name, Stake: s.formatAmount(stakes[name])}
+	}
+	return detail, nil
+}
+
 func (s *Server) describeProposal(registry *ledger.Registry, record *ledger.ProposalRecord) apitypes.Proposal {
-	stake := registry.SumApprovingStake(record, registry.Set)
-	proposal := apitypes.Proposal{
-		Number: record.Number, Kind: record.Kind, Status: string(record.Status), Reason: record.Failure.Reason(),
-		Member: record.Member, Validators: record.Validators, OwnerKey: record.OwnerKey, Parameter: record.Parameter.TrimUnit(),
-		Creator: record.Creator, ID: record.ID, CreatedHeight: record.CreatedHeight, EndHeight: record.EndHeight,
-		ApprovingStake: s.formatAmount(stake), ApprovingStakeRatio: float64(stake) / float64(registry.Set.TotalStake()),
+	p := apitypes.DescribeProposal(&record.Proposal, s.config.Genesis.Decimals)
+	p.Number, p.Status, p.Reason = record.Number, string(record.Status), record.Failure.Reason()
+	p.Creator, p.ID, p.CreatedHeight, p.EndHeight = record.Creator, record.ID, record.CreatedHeight, record.EndHeight
+	p.AffectedMembers, p.HasObjection = registry.ListAffectedMembers(record), record.HasObjection
+	p.Approvers = listMemberNames(registry, record.Approvers)
+	p.Overrulers = listMemberNames(registry, record.Overrulers)
+	if record.IsUndecided() {
+		// A slot has at most one block.
+		p.EndTime = s.config.Genesis.SlotEnd(registry.Slot + record.EndHeight - registry.Height)
+	} else if record.StatusSlot != 0 {
+		p.EndTime = s.config.Genesis.SlotEnd(record.StatusSlot)
 	}
-	switch record.Kind {
-	case types.ProposalApproveStake:
-		proposal.Value = s.formatAmount(record.Value)
-	case types.ProposalSetParameter:
-		proposal.Value = record.Parameter.FormatValue(record.Value, s.config.Genesis.Decimals)
+	tally := registry.TallyProposal(record)
+	if tally.TotalStake == 0 {
+		tally.Stake, tally.TotalStake = registry.SumMemberStakes(record.Approvers), registry.Set.TotalStake()
+	} else {
+		p.TotalStake, p.RequiredStake = s.formatAmount(tally.TotalStake), s.formatAmount(tally.RequiredStake)
+		p.MissingStake = s.formatAmount(tally.GetMissingStake())
 	}
-	for index := range record.Approvers.All() {
-		proposal.Approvers = append(proposal.Approvers, registry.Members[index].Name)
+	p.ApprovingStake = s.formatAmount(tally.Stake)
+	p.ApprovingStakeRatio = float64(tally.Stake) / float64(tally.TotalStake)
+	return p
+}
+
+func listMemberNames(registry *ledger.Registry, memberIndexes types.Bitmap) (names []string) {
+	for index := range memberIndexes.All() {
+		names = append(names, registry.Members[index].Name)
 	}
-	return proposal
+	return names
 }
 
 func (s *Server) getProtocol(context.Context, *noInput) (*apitypes.Protocol, error) {
@@ -46,9 +91,19 @@ func (s *Server) getProtocol(context.Context, *noInput) (*apitypes.Protocol, err
 		AtBlock: s.describeBlock(registry.Height, registry.Slot), Version: registry.NextVersion(), NodeVersion: types.MaxProtocolVersion(),
 		UpgradeStakeRatio: computeSupportingRatio(registry, registry.NextVersion()+1),
 	}
-	for _, parameter := range registry.Parameters.List() {
-		value := parameter.Name.FormatValue(*parameter.Value, s.config.Genesis.Decimals)
-		protocol.Parameters = append(protocol.Parameters, apitypes.Parameter{Name: parameter.Name.TrimUnit(), Value: value})
+	treasury, err := s.config.Ledger.Balance(types.Account{Member: types.TreasuryMember})
+	if err != nil {
+		return nil, err
+	}
+	bounds := protocol.Version.Rules().ParameterBounds
+	ranges := bounds.ComputeRanges(s.config.Genesis, treasury.Amount).RestrictToChange(registry.Parameters)
+	lowest, highest := ranges.Lowest.List(), ranges.Highest.List()
+	formatValue := func(p types.Parameter) string { return p.Name.FormatValue(*p.Value, s.config.Genesis.Decimals) }
+	for index, parameter := range registry.Parameters.List() {
+		protocol.Parameters = append(protocol.Parameters, apitypes.Parameter{
+			Name: parameter.Name.TrimUnit(), Value: formatValue(parameter),
+			Minimum: formatValue(lowest[index]), Maximum: formatValue(highest[index]),
+		})
 	}
 	return protocol, nil
 }
@@ -57,16 +112,22 @@ func computeSupportingRatio(registry *ledger.Registry, version types.ProtocolVer
 	return float64(registry.SumSupportingStake(version)) / float64(registry.Set.TotalStake())
 }
 
-func (s metricSink) sendGovernanceGauges(registry *ledger.Registry) {
-	var undecidedCount, ownerKeyCount float64
+func (s metricSink) sendGovernanceGauges(registry *ledger.Registry, self *types.NodeID) {
+	var ownMember string
+	if self != nil {
+		ownMember = registry.FindNodeMember(*self)
+	}
+	var undecidedCount, ownerKeyCount, ownMemberCount float64
 	for index := range registry.Proposals {
 		if proposal := &registry.Proposals[index]; proposal.IsUndecided() {
 			undecidedCount++
 			ownerKeyCount += convertBool(proposal.Kind == types.ProposalReplaceOwnerKey)
+			ownMemberCount += convertBool(slices.Contains(registry.ListAffectedMembers(proposal), ownMember))
 		}
 	}
 	s.sendGauge("undecided_proposals", "Proposals that are open or delayed.", undecidedCount)
 	s.sendGauge("owner_key_proposals", "Undecided proposals that would replace an owner key.", ownerKeyCount)
+	s.sendGauge("own_member_proposals", "Undecided proposals that affect the member of this node.", ownMemberCount)
 	s.sendGauge("protocol_version", "Protocol version of the next block.", float64(registry.NextVersion()))
 	s.sendGauge("newer_release_stake_ratio", "Share of stake that supports a protocol version which this node lacks.",
 		computeSupportingRatio(registry, types.MaxProtocolVersion()+1))

@@ -98,7 +98,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.sendCounter("peer_received_bytes_total", "Bytes received from peers.", status.PeerBytesReceived)
 	sink.sendCounter("peer_sent_bytes_total", "Bytes sent to peers.", status.PeerBytesSent)
 
-	sink.sendGovernanceGauges(c.server.config.Ledger.Registry())
+	sink.sendGovernanceGauges(c.server.config.Ledger.Registry(), status.NodeID)
 	counts := map[ledger.ValidatorStatus]float64{ledger.StatusPending: 0, ledger.StatusActive: 0, ledger.StatusUnbonding: 0, ledger.StatusWithdrawn: 0, ledger.StatusSlashed: 0, ledger.StatusReplaced: 0}
 	for _, validator := range c.server.config.Ledger.Registry().Validators {
 		counts[validator.Status]++

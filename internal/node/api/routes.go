@@ -44,6 +44,7 @@ func (s *Server) registerRoutes() {
 	registerGet(s, route{p.pageRead, "list-rewards", "/v1/validators/{validator}/rewards", "A validator's accrued and paid rewards"}, s.listRewards)
 	registerGet(s, route{p.pointRead, "list-observers", "/v1/observers", "All observers"}, s.listObservers)
 	registerGet(s, route{p.pageRead, "list-proposals", "/v1/proposals", "The undecided proposals, and the latest decided ones"}, s.listProposals)
+	registerGet(s, route{p.pointRead, "get-proposal", "/v1/proposals/{proposal}", "One proposal"}, s.getProposal)
 	registerGet(s, route{p.pointRead, "get-protocol", "/v1/protocol", "The protocol version and the current parameters"}, s.getProtocol)
 
 	registerGet(s, route{p.pageRead, "list-blocks", "/v1/blocks", "Finalized blocks, newest first"}, s.listBlocks)

@@ -73,7 +73,9 @@ func (t *turnover) registerAndWithdraw(founder, successor types.NodeID, registra
 	t.SubmitOperation(int(t.findCorrectFounder()), &types.Operation{Kind: types.OperationCreateProposal, Proposal: proposal})
 	t.callWhen(func() bool { return len(t.Registry().Proposals) == number }, func() {
 		for memberIndex := range t.MemberKeys {
-			t.SubmitOperation(memberIndex, &types.Operation{Kind: types.OperationApproveProposal, ProposalNumber: uint64(number)})
+			t.SubmitOperation(memberIndex, &types.Operation{
+				Kind: types.OperationApproveProposal, ProposalNumber: uint64(number), Proposal: proposal,
+			})
 		}
 	})
 	t.callWhen(func() bool {

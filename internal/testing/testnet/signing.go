@@ -80,7 +80,7 @@ func (n *Network) SignProposal(slot, number uint64, proposal types.Proposal, mem
 	operation := types.Operation{ID: fmt.Sprint("proposal-", number), Kind: types.OperationCreateProposal, Proposal: proposal}
 	for _, memberIndex := range memberIndexes {
 		transactions = append(transactions, n.SignOperation(memberIndex, slot, &operation))
-		operation = types.Operation{ID: operation.ID, Kind: types.OperationApproveProposal, ProposalNumber: number}
+		operation.Kind, operation.ProposalNumber = types.OperationApproveProposal, number
 	}
 	return transactions
 }

@@ -3,6 +3,7 @@
 package testchain
 
 import (
+	"cmp"
 	"fmt"
 
 	"marlowe.example/marrow/internal/ledger"
@@ -20,6 +21,8 @@ type Chain struct {
 	Eras []types.EraProof
 	// Tip is the finality of the last block, or the genesis header.
 	Tip types.Justification
+	// Version, unless 0, makes new blocks those of the earlier release with that protocol version.
+	Version types.ProtocolVersion
 	// SignBlock, unless nil, replaces SignFinality. The next block records lateVotes.
 	SignBlock func(*types.Header, *types.ValidatorSet) (finality types.Justification, lateVotes []types.Aggregate)
 
@@ -45,7 +48,7 @@ func (c *Chain) AppendBlock(batches ...[]byte) *ledger.Finalized {
 func (c *Chain) AppendBlockAt(slot uint64, evidence []types.Evidence, batches ...[]byte) *ledger.Finalized {
 	set := c.Ledger.Registry().Set
 	block := &types.Block{Votes: types.Votes{Certificates: c.Tip.Certificates, Evidence: evidence, LateVotes: c.lateVotes}, Batches: batches}
-	block.Header.ParentHash = c.Tip.Header.Hash()
+	block.Header.ParentHash, block.Header.Version = c.Tip.Header.Hash(), c.Version
 	execution, result, err := ExecuteBlock(c.Ledger, nil, slot, block, false)
 	if err == nil {
 		err = c.Ledger.Commit(execution)
@@ -76,7 +79,8 @@ func (c *Chain) AppendBlockAt(slot uint64, evidence []types.Evidence, batches ..
 
 // ExecuteBlock executes the votes and batches of block in slot, as a validator does.
 func ExecuteBlock(l *ledger.Ledger, parent *ledger.Execution, slot uint64, block *types.Block, checkSignatures bool) (*ledger.Execution, *ledger.Result, error) {
-	execution, err := l.Begin(parent, slot, block.Votes.Evidence, checkSignatures)
+	header := &types.Header{Slot: slot, Version: cmp.Or(block.Header.Version, types.MinLiveProtocolVersion)}
+	execution, err := l.BeginReplay(parent, header, block.Votes.Evidence, checkSignatures)
 	if err == nil {
 		err = execution.AppendParent(block.Header.ParentHash)
 	}

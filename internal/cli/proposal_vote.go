@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/base/strictjson"
+	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/types"
+)
+
+// adverseKinds take payments, stake or a key from the members that they affect.
+var adverseKinds = []types.ProposalKind{
+	types.ProposalSuspend, types.ProposalRemoveValidator, types.ProposalReplaceOwnerKey,
+}
+
+// newProposalVoteCommand returns a command that signs the number and the content of a proposal.
+func (a *app) newProposalVoteCommand(kind types.OperationKind, verb, summary string) *cobra.Command {
+	o := a.newOperationCommand(kind, verb+" NUMBER --key FILE", summary)
+	path := o.Flags().String("content", "",
+		"sign the proposal in `FILE`, from 'marrow proposal show NUMBER --json' (default: ask the node)")
+	var proposal *client.ProposalDetail
+	o.parseArguments = func(arguments []string) (err error) {
+		if o.operation.ProposalNumber, err = parseProposalNumber(arguments[0]); err == nil && *path != "" {
+			proposal, err = readProposalFile(*path, o.operation.ProposalNumber)
+		}
+		return err
+	}
+	o.readState = func(ctx context.Context, c *connection, member string) (err error) {
+		if proposal != nil {
+			return nil
+		}
+		if proposal, err = c.GetProposal(ctx, o.operation.ProposalNumber); err != nil {
+			return err
+		}
+		isInFavor := kind == types.OperationApproveProposal || kind == types.OperationOverruleObjection
+		isAdverse := slices.Contains(adverseKinds, proposal.Kind) &&
+			(proposal.Member == member || slices.Contains(proposal.AffectedMembers, member))
+		if isInFavor && isAdverse {
+			cause := fmt.Sprintf("this %s proposal is directed at your own member %q", proposal.Kind, member)
+			return newMissingContentError(cause, o.operation.ProposalNumber)
+		}
+		return nil
+	}
+	o.complete = func(genesis *types.Genesis, _ string) (err error) {
+		if proposal == nil {
+			return newMissingContentError("--sign-only cannot ask a node for the proposal", o.operation.ProposalNumber)
+		}
+		if o.operation.Proposal, err = proposal.ParseContent(genesis.Decimals); err != nil {
+			return fmt.Errorf("value of proposal %d: %w", o.operation.ProposalNumber, err)
+		}
+		a.printSignedProposal(genesis, &o.operation)
+		return nil
+	}
+	return o.Command
+}
+
+func newMissingContentError(cause string, number uint64) error {
+	return newUsageError("%s: save the output of 'marrow proposal show %d --json', read it, and pass it as --content FILE",
+		cause, number)
+}
+
+func parseProposalNumber(text string) (uint64, error) {
+	number, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, newUsageError("NUMBER is %q, expected a number from 'marrow proposal list'", text)
+	}
+	return number, nil
+}
+
+func readProposalFile(path string, number uint64) (*client.ProposalDetail, error) {
+	return home.ParseFile(resolveInput(path), func(data []byte) (*client.ProposalDetail, error) {
+		proposal := new(client.ProposalDetail)
+		if err := strictjson.Decode(data, proposal); err != nil {
+			return nil, fmt.Errorf("not an output of 'marrow proposal show --json': %w", err)
+		}
+		if proposal.Number != number {
+			return nil, fmt.Errorf("the file has proposal %d, but NUMBER is %d", proposal.Number, number)
+		}
+		return proposal, nil
+	})
+}
