@@ -39,12 +39,17 @@ func (forgedBlocks) ReadHeader(height uint64) (*types.Header, error) {
 	return &types.Header{Height: height}, nil
 }
 
-func TestNodeWithAVersion1SnapshotExecutesTheNextVersionWithoutBackfill(t *testing.T) {
+func openVersion1Store(t *testing.T) (*types.Genesis, *blockstore.Store) {
 	directory := t.TempDir()
 	golden.ExtractVersion1(t, directory)
 	genesis := testnet.Must(types.ParseGenesis(testnet.Must(os.ReadFile(directory + "/network/genesis.json"))))
 	store := testnet.Must(blockstore.Open(vfs.Default, directory+"/network/nodes/0/data/blocks", genesis))
-	defer store.Close()
+	t.Cleanup(func() { testnet.Must(0, store.Close()) })
+	return genesis, store
+}
+
+func TestNodeWithAVersion1SnapshotExecutesTheNextVersionWithoutBackfill(t *testing.T) {
+	genesis, store := openVersion1Store(t)
 	network := looptest.NewNetwork(1, genesis, bls.NewScheme())
 	// startNode returns a function that executes a new block, and returns its history root.
 	startNode := func(id types.NodeID, blocks prover.Blocks, fs vfs.FS) func() (types.Hash, error) {
@@ -81,5 +86,34 @@ func TestNodeWithAVersion1SnapshotExecutesTheNextVersionWithoutBackfill(t *testi
 	}
 	if root, err := startNode(0, syncedBlocks{store}, disk)(); root != expected {
 		t.Fatalf("history root after a restart is %v with error %v, expected %v", root, err, expected)
+	}
+}
+
+func TestFrontierArrivesAfterUnfinalizedVersion1BlocksWereExecuted(t *testing.T) {
+	genesis, store := openVersion1Store(t)
+	state := testnet.Must(ledger.New(genesis, bls.NewScheme()))
+	snapshot := testnet.Must(store.OpenSnapshot(snapshotHeight))
+	defer snapshot.Close()
+	testnet.Must(0, state.Restore(snapshot, testnet.Must(store.ReadSnapshotRoot(snapshotHeight))))
+	var parent *ledger.Execution
+	var block *types.Block
+	for height := uint64(snapshotHeight + 1); height <= snapshotHeight+3; height++ {
+		block = testnet.Must(store.ReadBlock(height))
+		parent = testnet.Must(state.BeginReplay(parent, &block.Header, block.Votes.Evidence, false))
+		testnet.Must(0, parent.AppendParent(block.Header.ParentHash))
+		testnet.Must(parent.Finish(&block.Votes))
+	}
+	proofs := prover.New(prover.Config{Genesis: genesis, Blocks: store})
+	state.ReadHistory = func(blockCount uint64) (types.HistoryFrontier, error) {
+		if blockCount > snapshotHeight+1 {
+			return types.HistoryFrontier{}, blockstore.ErrNotFound
+		}
+		return proofs.ReadHistory(blockCount)
+	}
+	child := &types.Block{Header: types.Header{ParentHash: block.Header.Hash()}}
+	_, result, err := testchain.ExecuteBlock(state, parent, block.Header.Slot+1, child, false)
+	expected := testnet.Must(proofs.ReadHistory(block.Header.Height + 1))
+	if err != nil || result.Registry.History.ComputeRoot() != expected.ComputeRoot() {
+		t.Fatalf("execution has error %v or a wrong history root, expected %v", err, expected.ComputeRoot())
 	}
 }
