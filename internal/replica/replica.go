@@ -126,6 +126,7 @@ func (r *Replica) openChain() (err error) {
 		return err
 	}
 	r.Peers = peers.NewTable(r.Context, r.config.InstanceID)
+	r.Peers.EnableRelays(peers.Keys{Own: r.config.TransportKey, FindPublicKey: r.findTransportKey})
 	r.Resolver = resolver.New(r.Context, r.Peers, func() bool { return r.Pool.Quota.IsSaturated() })
 	broadcaster := broadcast.New(r.Context, r.Peers, r.config.TransportKey)
 	batches := batchpool.New(r.Context, broadcaster, r.Chain.Registry())
@@ -156,6 +157,10 @@ func (r *Replica) openTrust() (err error) {
 	r.Syncer.FindCheckpointAhead = r.Trust.FindCheckpointAhead
 	r.Context.IgnoresKind = func(kind wire.Kind) bool { return r.isBehindCheckpoint() && !slices.Contains(syncKinds, kind) }
 	return nil
+}
+
+func (r *Replica) findTransportKey(validator types.NodeID) types.PublicKey {
+	return r.Chain.Registry().Validators[validator].TransportKey
 }
 
 func (r *Replica) isBehindCheckpoint() bool { return r.Trust.FindCheckpointAhead() != nil }

@@ -29,11 +29,11 @@ func (c *collection) listCollectors(proposal *protocol.Proposal) (collectors []w
 		return nil
 	}
 	for _, node := range append([]types.NodeID{proposal.Leader}, proposal.Collectors...) {
-		peer, isConnected := c.Peers.FindPreferred(node)
+		peer, isReachable := c.Peers.FindReachable(node)
 		if c.Peers.IsSelf(node) {
-			peer, isConnected = c.Peers.SelfPeer(), true
+			peer, isReachable = c.Peers.SelfPeer(), true
 		}
-		if isConnected && c.turn.Set.Find(node) != nil && !slices.Contains(collectors, peer) {
+		if isReachable && c.turn.Set.Find(node) != nil && !slices.Contains(collectors, peer) {
 			collectors = append(collectors, peer)
 		}
 	}
@@ -79,25 +79,7 @@ func (c *collection) observeVote(sender wire.Peer, shares *protocol.Shares) {
 	}
 }
 
-func (c *collection) isCollecting(shares *protocol.Shares) bool {
-	for subject := range shares.All {
-		if c.tallies.IsCollecting(subject) {
-			return true
-		}
-	}
-	return false
-}
-
-func (c *collection) needsShares(shares *protocol.Shares) bool {
-	for subject := range shares.All {
-		if c.tallies.NeedsShare(subject, shares.Validator) {
-			return true
-		}
-	}
-	return false
-}
-
-// addShares takes shares that came from their validator, or have been verified.
+// addShares takes shares that came from their validator.
 func (c *collection) addShares(shares *protocol.Shares) {
 	for subject, share := range shares.All {
 		c.runJobs(c.tallies.AddShare(subject, shares.Validator, share))

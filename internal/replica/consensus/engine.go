@@ -82,7 +82,7 @@ func (c *core) blockSender(node types.NodeID, err error) {
 
 func (c *core) sendStatus(peer wire.Peer) {
 	if peer != c.Peers.SelfPeer() {
-		c.ctx.Send(peer, wire.KindStatus, codec.Encode(c.status.Content()))
+		c.Peers.Send(peer, wire.KindStatus, codec.Encode(c.status.Content()))
 	}
 }
 
@@ -99,12 +99,12 @@ type Engine struct {
 	pacemaker *pacemaker.Pacemaker
 	recovery  *recovery.Recovery
 
-	collection *collection
-	leader     *leader
-	pending    *pendingProofs
-	relay      *relay
-	slots      *slotClock
-	storage    *storage
+	collection    *collection
+	leader        *leader
+	pending       *pendingProofs
+	subscriptions *subscriptions
+	slots         *slotClock
+	storage       *storage
 }
 
 // New returns an engine that continues from what the signer had stored. Every start is
@@ -114,14 +114,14 @@ func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*E
 	shared := &core{Dependencies: dependencies, ctx: ctx, status: verified.NewStatus(dependencies.Chain.Finality())}
 	shared.turn.Schedule = schedule.New(ctx.GenesisHash, shared.Chain.Registry())
 	e := &Engine{
-		core:      shared,
-		voter:     safety.NewVoter(),
-		pacemaker: pacemaker.New(&ctx.Tuning().Views, shared.Peers),
-		recovery:  recovery.New(ctx.Slot, &ctx.Tuning().Recovery, ctx.Random(), shared.Peers),
-		pending:   newPendingProofs(shared),
-		relay:     &relay{core: shared},
-		slots:     &slotClock{core: shared},
-		storage:   &storage{core: shared, unansweredQueries: map[wire.Peer]protocol.Nonce{}},
+		core:          shared,
+		voter:         safety.NewVoter(),
+		pacemaker:     pacemaker.New(&ctx.Tuning().Views, shared.Peers),
+		recovery:      recovery.New(ctx.Slot, &ctx.Tuning().Recovery, ctx.Random(), shared.Peers),
+		pending:       newPendingProofs(shared),
+		subscriptions: &subscriptions{core: shared},
+		slots:         &slotClock{core: shared},
+		storage:       &storage{core: shared, unansweredQueries: map[wire.Peer]protocol.Nonce{}},
 	}
 	e.collection = &collection{core: shared, pending: e.pending}
 	e.leader = &leader{core: shared, collection: e.collection, slots: e.slots, storage: e.storage}
@@ -135,7 +135,7 @@ func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*E
 	loop.Handle(ctx, wire.KindLateVotes, e.leader.handleLateVotes)
 	loop.Handle(ctx, wire.KindTimeout, e.handleTimeout)
 	loop.Handle(ctx, wire.KindStatus, e.pending.handleStatus)
-	loop.Handle(ctx, wire.KindSubscribe, e.relay.handleSubscription)
+	loop.Handle(ctx, wire.KindSubscribe, e.subscriptions.handleSubscription)
 	loop.Handle(ctx, wire.KindQuery, e.handleQuery)
 	loop.Handle(ctx, wire.KindQueryReply, e.handleQueryReply)
 	loop.Handle(ctx, wire.KindDuplicate, e.handleDuplicate)
@@ -153,7 +153,7 @@ func (e *Engine) Start(isHalted bool) {
 	e.advance()
 	e.ctx.RunEvery(e.ctx.Slot, func() {
 		e.Peers.Probe(e.pacemaker.ListMonitoredLeaders()...)
-		e.relay.exchangeStatus()
+		e.subscriptions.exchangeStatus()
 	})
 }
 
@@ -241,7 +241,7 @@ func (e *Engine) enterProvenView() {
 	e.voter.EnterView(e.buildVoterInput(), e.turn.IsNear)
 	e.collection.enterView()
 	e.leader.enterView()
-	e.relay.enterView()
+	e.subscriptions.enterView()
 	e.Pipeline.HandleTurn(e.turn)
 	e.OnTurn(e.turn)
 }

@@ -49,7 +49,7 @@ func (e *Engine) setRole(role peers.Role) {
 	e.Peers.SetLastSkippedView(e.recovery.GetLastSkippedView())
 	e.Peers.SetRole(role)
 	if role == peers.RoleStandby {
-		e.relay.subscribe(false)
+		e.subscriptions.subscribeToPeers()
 	}
 	e.OnRole()
 	e.trigger.RunSoon()

@@ -31,10 +31,10 @@ func (e *Engine) HandleStreamFailure(view types.View, err error) {
 func (e *Engine) HandlePrologue(sender wire.Peer, prologue *chain.Prologue) {
 	// The leader signed the prologue, so it answers for the proof, not the relay.
 	leader := e.turn.FindLeader(prologue.View)
-	origin, isConnected := e.Peers.FindPreferred(leader)
+	origin, isReachable := e.Peers.FindReachable(leader)
 	if sender.Node == leader {
 		origin = sender
-	} else if !isConnected {
+	} else if !isReachable {
 		return
 	}
 	e.pending.addAnnouncement(origin, &protocol.Proof{Justification: prologue.Parent})
@@ -80,9 +80,6 @@ func (e *Engine) sendTimeout(actions *pacemaker.Actions) {
 		} else {
 			e.Peers.SendTo(node, wire.KindTimeout, payload)
 		}
-	}
-	if actions.NeedsRelay {
-		e.relay.subscribe(true)
 	}
 }
 

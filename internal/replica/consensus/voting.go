@@ -66,20 +66,18 @@ func (e *Engine) acceptProposal(sender wire.Peer, proposal *verified.Proposal) {
 	if len(message.Certificates) == 0 {
 		e.Pipeline.Seal(sender, message.View, message.Seal)
 		e.collection.collectIfNamed(message)
-		e.relay.forwardProposal(sender, message)
 		return
 	}
 	source := &pendingProof{proof: &protocol.Proof{Justification: message.Justification}}
 	e.pending.addMessage(&pendingMessage{sender: sender, content: message, isRequest: true}, source)
 }
 
-// finishProposal continues with the proposal of a justified block. It is relayed and
+// finishProposal continues with the proposal of a justified block. It is
 // collected only now, because a recipient would blame this node for a forged certificate.
 func (e *Engine) finishProposal(resolved *pendingMessage, proposal *protocol.Proposal) {
 	if resolved.isAdopted {
 		e.voter.HandleSource(proposal.View, resolved.proof)
 		e.collection.collectIfNamed(proposal)
-		e.relay.forwardProposal(resolved.sender, proposal)
 	}
 }
 
@@ -104,9 +102,6 @@ func (e *Engine) finishPermit(resolved *pendingMessage, permitted *protocol.Proo
 	if proposal := e.voter.FindProposal(e.turn.View); proposal != nil && link.View() == e.turn.View {
 		isFromCollector = isFromCollector || slices.Contains(proposal.Content().Collectors, sender.Node)
 	}
-	if isFromCollector {
-		e.relay.forwardMessage(relayedMessage{kind: wire.KindAnnouncement, link: link, content: permitted})
-	}
 	actions := e.voter.HandlePermit(e.buildVoterInput(), sender, resolved.proof)
 	// Any peer can reveal an earlier view's permit, which must not extend this view.
 	if actions.Sign != nil && (link.View() == e.turn.View || isFromCollector) {
@@ -121,8 +116,8 @@ func (e *Engine) finishPermit(resolved *pendingMessage, permitted *protocol.Proo
 // sendPermitToLeader acts if the current view's link still has no certificate. A faulty
 // collector may have withheld its permit from the leader, which lacks the own approval.
 func (e *Engine) sendPermitToLeader(link types.Link) {
-	leader, isConnected := e.Peers.FindPreferred(e.turn.Leader)
-	if isConnected && link.View() == e.turn.View && e.status.GetSourceRound() < link.Target.Round {
+	leader, isReachable := e.Peers.FindReachable(e.turn.Leader)
+	if isReachable && link.View() == e.turn.View && e.status.GetSourceRound() < link.Target.Round {
 		e.sendStatus(leader)
 	}
 }
@@ -177,7 +172,7 @@ func (e *Engine) sendReply(reply *safety.Reply) {
 		if recipient == self {
 			e.collection.addShares(shares)
 		} else if shares.Vote != nil || shares.Approval != nil {
-			e.ctx.Send(recipient, wire.KindShares, payload)
+			e.Peers.Send(recipient, wire.KindShares, payload)
 		}
 		if reply.IsRefused {
 			e.sendStatus(recipient)
@@ -190,15 +185,7 @@ func (e *Engine) handleShares(sender wire.Peer, shares *protocol.Shares) {
 		return
 	}
 	e.collection.observeVote(sender, shares)
-	isDirect, isCollected := sender.Node == shares.Validator, e.collection.isCollecting(shares)
-	e.checkSenderInstance(sender, 0, func() {
-		switch {
-		case isDirect && isCollected:
-			e.collection.addShares(shares)
-		case isDirect:
-			e.relay.forwardShares(sender, shares)
-		case e.collection.needsShares(shares):
-			e.relay.verifyShares(sender, shares, func() { e.collection.addShares(shares) })
-		}
-	})
+	if sender.Node == shares.Validator {
+		e.checkSenderInstance(sender, 0, func() { e.collection.addShares(shares) })
+	}
 }

@@ -25,6 +25,11 @@ func (c *Context) ExemptMessage() { c.SetMessageCost(0) }
 // SetMessageCost replaces the charge for the message that is being dispatched.
 func (c *Context) SetMessageCost(costBytes int) { c.dispatchCostBytes = costBytes }
 
+// ChargeMessage charges sender for a payload that was handled without Dispatch.
+func (c *Context) ChargeMessage(sender types.NodeID, payload []byte) {
+	c.chargeMessage(sender, len(payload)+messageCostBytes)
+}
+
 func (c *Context) chargeMessage(sender types.NodeID, costBytes int) {
 	now, updated := c.Elapsed(), c.reputations[sender]
 	budget := &updated.messageBudget

@@ -38,7 +38,12 @@ func (t *Table) Admit(peer wire.Peer, accept, refuse func()) {
 	switch {
 	case peer == t.self || t.set.Find(peer.Node) == nil:
 		accept()
-	case challenger == nil || t.IsSelf(peer.Node):
+	case t.IsSelf(peer.Node):
+	case challenger == nil:
+		// A relayed instance counts only while no other is connected.
+		if reachable, isReachable := t.FindReachable(peer.Node); isReachable && reachable == peer {
+			accept()
+		}
 	case challenger == preferred:
 		accept()
 	case challenger.challenge != nil:

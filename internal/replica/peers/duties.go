@@ -14,7 +14,6 @@ type Duty uint8
 const (
 	DutyLead Duty = iota
 	DutyDisseminate
-	DutyServe
 	dutyCount
 )
 
@@ -28,13 +27,12 @@ func (t *Table) getSuspension(duty Duty) tuning.Suspension {
 	return [dutyCount]tuning.Suspension{
 		DutyLead:        t.tuning.LeadSuspension,
 		DutyDisseminate: t.tuning.DisseminateSuspension,
-		DutyServe:       t.tuning.ServeSuspension,
 	}[duty]
 }
 
 // RecordFailure suspends node from duty, for longer after each failure. A node leads one view
-// at a time. In the other duties, one fault fails all concurrent requests, so a failure during
-// the suspension does not count.
+// at a time. One fault of a disseminator fails all concurrent bundles, so a failure during
+// its suspension does not count.
 func (t *Table) RecordFailure(node types.NodeID, duty Duty) {
 	if duty != DutyLead && t.IsSuspended(node, duty) {
 		return

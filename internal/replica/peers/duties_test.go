@@ -13,20 +13,20 @@ func TestSuspensionDoublesUpToItsMaximumUntilASuccess(t *testing.T) {
 	expectSuspension := func(slotCount time.Duration) {
 		t.Helper()
 		// The second failure is that of a concurrent request.
-		table.RecordFailure(1, DutyServe)
-		table.RecordFailure(1, DutyServe)
-		if network.RunFor(slotCount*slot - 1); !table.IsSuspended(1, DutyServe) {
+		table.RecordFailure(1, DutyDisseminate)
+		table.RecordFailure(1, DutyDisseminate)
+		if network.RunFor(slotCount*slot - 1); !table.IsSuspended(1, DutyDisseminate) {
 			t.Fatalf("the suspension is shorter than %d slots", slotCount)
 		}
-		if network.RunFor(1); table.IsSuspended(1, DutyServe) {
+		if network.RunFor(1); table.IsSuspended(1, DutyDisseminate) {
 			t.Fatalf("the suspension is longer than %d slots", slotCount)
 		}
 	}
-	for _, slotCount := range []time.Duration{1, 2, 4, 8, 16, 32, 32} {
+	for _, slotCount := range []time.Duration{32, 64, 128, 256, 512, 1024, 2048, 2048} {
 		expectSuspension(slotCount)
 	}
-	table.RecordSuccess(1, DutyServe)
-	expectSuspension(1)
+	table.RecordSuccess(1, DutyDisseminate)
+	expectSuspension(32)
 }
 
 func TestFailureCountsOnlyInItsDuty(t *testing.T) {
@@ -49,7 +49,7 @@ func TestAtMostAThirdOfTheStakeIsSuspended(t *testing.T) {
 	table.RecordFailure(1, DutyLead)
 	table.RecordFailure(1, DutyLead)
 	table.RecordFailure(types.FirstObserverID, DutyLead)
-	if table.RecordFailure(2, DutyServe); table.CountFailures(1, DutyLead) != 2 {
+	if table.RecordFailure(2, DutyDisseminate); table.CountFailures(1, DutyLead) != 2 {
 		t.Errorf("validator 1 has %d failures as a leader, expected 2", table.CountFailures(1, DutyLead))
 	}
 	if table.RecordFailure(2, DutyLead); table.IsSuspended(1, DutyLead) || table.IsSuspended(2, DutyLead) {

@@ -27,12 +27,18 @@ const (
 
 func (h Health) String() string { return [...]string{"healthy", "slow", "behind", "down"}[h] }
 
-// GetHealth returns the verdict on the preferred instance of node.
+// GetHealth returns the verdict on the preferred instance of node, by the better of the direct
+// and the relayed path.
 func (t *Table) GetHealth(node types.NodeID) Health {
 	if t.IsSelf(node) {
 		return t.assessInstance(&instance{role: t.role})
 	}
-	return t.assessInstance(t.findPreferred(node))
+	direct := t.findPreferred(node)
+	health := t.assessInstance(direct)
+	if health != Healthy && t.isOverdue(direct) {
+		return min(health, t.relayer.getHealth(node))
+	}
+	return health
 }
 
 func (t *Table) assessInstance(target *instance) Health {

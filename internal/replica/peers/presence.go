@@ -91,16 +91,20 @@ func (t *Table) ListSkipping(view types.View) (skipping types.Bitmap) {
 // it from their next probe.
 func (t *Table) SetSlow(isSlow bool) { t.isSlow = isSlow }
 
+func (t *Table) recordPresence(sender *instance, message *presence) {
+	sender.role, sender.isSlow, sender.lastSkippedView = message.role, message.isSlow, message.lastSkippedView
+	sender.landmark, sender.isDialing = min(message.landmark, MaxLandmarks), message.isDialing
+	t.maxSkippedView = max(t.maxSkippedView, message.lastSkippedView)
+	t.recordHeight(sender, message.height)
+}
+
 func (t *Table) handlePresence(peer wire.Peer, message *presence) {
 	sender := t.find(peer)
 	if sender == nil {
 		return
 	}
 	hasTakenOver := message.role == RoleActive && sender.role != RoleActive
-	sender.role, sender.isSlow, sender.lastSkippedView = message.role, message.isSlow, message.lastSkippedView
-	sender.landmark, sender.isDialing = min(message.landmark, MaxLandmarks), message.isDialing
-	t.maxSkippedView = max(t.maxSkippedView, message.lastSkippedView)
-	t.SetHeight(peer, message.height)
+	t.recordPresence(sender, message)
 	t.sortInstances(peer.Node)
 	if hasTakenOver && t.findPreferred(peer.Node) != sender {
 		t.CheckPair(peer.Node)

@@ -19,9 +19,11 @@ type openProbe struct {
 // is still open: another would only wait behind it.
 func (t *Table) Probe(nodes ...types.NodeID) {
 	for _, node := range nodes {
-		if target := t.findPreferred(node); target != nil && !t.hasRecentOpenProbe(target) {
+		target := t.findPreferred(node)
+		if target != nil && !t.hasRecentOpenProbe(target) {
 			t.sendProbe(target)
 		}
+		t.relayer.accompanyProbe(node, target)
 	}
 }
 
@@ -34,7 +36,16 @@ func (t *Table) hasRecentOpenProbe(target *instance) bool {
 }
 
 func (t *Table) sendProbe(target *instance) {
-	probe := openProbe{nonce: t.ctx.Random().Uint64() | 1, sentAt: t.ctx.Elapsed()}
+	t.ctx.Send(target.peer, wire.KindPresence, t.encodePresence(t.openProbe(target), 0))
+}
+
+func (t *Table) newProbe() openProbe {
+	return openProbe{nonce: t.ctx.Random().Uint64() | 1, sentAt: t.ctx.Elapsed()}
+}
+
+// openProbe records a new probe of target, and returns its nonce.
+func (t *Table) openProbe(target *instance) uint64 {
+	probe := t.newProbe()
 	if !target.isProbed {
 		target.isProbed, target.probedAt = true, probe.sentAt
 	}
@@ -42,17 +53,23 @@ func (t *Table) sendProbe(target *instance) {
 		target.openProbes = slices.Delete(target.openProbes, 0, 1)
 	}
 	target.openProbes = append(target.openProbes, probe)
-	t.ctx.Send(target.peer, wire.KindPresence, t.encodePresence(probe.nonce, 0))
+	return probe.nonce
+}
+
+// closeProbe ends the probe with nonce and all earlier ones, and reports whether it was open.
+func (i *instance) closeProbe(nonce uint64) bool {
+	index := slices.IndexFunc(i.openProbes, func(probe openProbe) bool { return probe.nonce == nonce })
+	if index >= 0 {
+		i.isProbed, i.confirmedAt = false, i.openProbes[index].sentAt
+		i.openProbes = slices.Delete(i.openProbes, 0, index+1)
+	}
+	return index >= 0
 }
 
 // handleProbeAnswer ignores a message that answers no open probe.
 func (t *Table) handleProbeAnswer(sender *instance, answer *presence) {
-	index := slices.IndexFunc(sender.openProbes, func(probe openProbe) bool { return probe.nonce == answer.echo })
-	if index < 0 {
-		return
+	if sender.closeProbe(answer.echo) {
+		t.recordRoundTrip(sender, t.ctx.Elapsed()-sender.confirmedAt, time.Unix(0, int64(answer.clockNanos)))
+		t.refuseChallengers(sender, sender.confirmedAt)
 	}
-	sentAt := sender.openProbes[index].sentAt
-	sender.isProbed, sender.openProbes = false, slices.Delete(sender.openProbes, 0, index+1)
-	t.recordRoundTrip(sender, t.ctx.Elapsed()-sentAt, time.Unix(0, int64(answer.clockNanos)))
-	t.refuseChallengers(sender, sentAt)
 }

@@ -1,5 +1,5 @@
 // Package peers tracks the connected instances of each node: which one a
-// validator deals with (rule 14), and how healthy it is.
+// validator deals with (rule 14), how healthy it is, and which path reaches it.
 package peers
 
 import (
@@ -52,6 +52,8 @@ type instance struct {
 	isSlow, wasLate bool
 	isDialing       bool
 	lastSkippedView types.View
+	// confirmedAt is when the latest answered probe was sent.
+	confirmedAt time.Duration
 	timing
 	challenge *challenge
 	delivery  Delivery
@@ -78,6 +80,7 @@ type Table struct {
 	// maxSkippedView is the highest lastSkippedView that any peer has stated.
 	maxSkippedView types.View
 	failures       [dutyCount]map[types.NodeID]failureRecord
+	relayer        *relayer
 }
 
 // NewTable returns an empty table for the process with instanceID.
@@ -89,6 +92,7 @@ func NewTable(ctx *loop.Context, instanceID uint64) *Table {
 	for duty := range t.failures {
 		t.failures[duty] = map[types.NodeID]failureRecord{}
 	}
+	t.relayer = newRelayer(t)
 	loop.Handle(ctx, wire.KindPresence, t.handlePresence)
 	return t
 }
@@ -154,6 +158,7 @@ func (t *Table) Remove(peer wire.Peer) {
 	if removed == nil {
 		return
 	}
+	t.relayer.handleDisconnection(removed)
 	isRemoved := func(candidate *instance) bool { return candidate == removed }
 	t.connected = slices.DeleteFunc(t.connected, isRemoved)
 	if t.instances[peer.Node] = slices.DeleteFunc(t.instances[peer.Node], isRemoved); len(t.instances[peer.Node]) == 0 {
@@ -205,29 +210,36 @@ func (t *Table) GetHeight(peer wire.Peer) uint64 {
 // SetHeight records the finalized height that peer claims.
 func (t *Table) SetHeight(peer wire.Peer, height uint64) {
 	if found := t.find(peer); found != nil {
-		found.height, found.isBehind = height, height < max(t.height, 1)-1
+		t.recordHeight(found, height)
 	}
 }
 
-// Send sends payload to peer, which may be this process.
+func (t *Table) recordHeight(source *instance, height uint64) {
+	source.height, source.isBehind = height, height < max(t.height, 1)-1
+}
+
+// Send sends payload to peer, which may be this process. It uses relays if the direct path is down.
 func (t *Table) Send(peer wire.Peer, kind wire.Kind, payload []byte) {
-	if peer != t.self {
+	switch {
+	case peer == t.self:
+		t.ctx.After(0, func() {
+			if err := t.ctx.Dispatch(t.self, kind, payload); err != nil {
+				t.ctx.Fail(err)
+			}
+		})
+	case kind.IsRelayable():
+		t.relayer.sendMessage(peer, kind, payload)
+	default:
 		t.ctx.Send(peer, kind, payload)
-		return
 	}
-	t.ctx.After(0, func() {
-		if err := t.ctx.Dispatch(t.self, kind, payload); err != nil {
-			t.ctx.Fail(err)
-		}
-	})
 }
 
-// SendTo sends payload to the preferred instance of node, if one is connected.
+// SendTo sends payload to the preferred instance of node, if one is reachable.
 func (t *Table) SendTo(node types.NodeID, kind wire.Kind, payload []byte) {
 	if t.IsSelf(node) {
 		t.Send(t.self, kind, payload)
-	} else if preferred := t.findPreferred(node); preferred != nil {
-		t.ctx.Send(preferred.peer, kind, payload)
+	} else if peer, isReachable := t.FindReachable(node); isReachable {
+		t.Send(peer, kind, payload)
 	}
 }
 

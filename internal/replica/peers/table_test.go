@@ -19,12 +19,17 @@ type testNode struct {
 
 // connectNodes returns one recovering instance for each of ids, all connected.
 func connectNodes(ids ...types.NodeID) (*looptest.Network, []testNode) {
-	keys := testnet.New(testnet.Config{Slot: slot})
+	return connectInstances(testnet.New(testnet.Config{Slot: slot}), ids...)
+}
+
+func connectInstances(keys *testnet.Network, ids ...types.NodeID) (*looptest.Network, []testNode) {
+	findPublicKey := func(node types.NodeID) types.PublicKey { return keys.TransportKeys[node].PublicKey() }
 	network := looptest.NewNetwork(0, keys.Genesis, keys.Scheme)
 	var nodes []testNode
 	for _, id := range ids {
 		node := network.AddNode(id)
 		table := NewTable(node.Context, node.Peer.Instance)
+		table.EnableRelays(Keys{Own: keys.TransportKeys[id], FindPublicKey: findPublicKey})
 		table.SetSelf(id)
 		table.SetFinalized(0, keys.Genesis.ValidatorSet())
 		table.SetRole(RoleRecovering)

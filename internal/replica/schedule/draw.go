@@ -27,11 +27,11 @@ func compareScores(left, right score) int {
 	return cmp.Or(cmp.Compare(leftLow, rightLow), cmp.Compare(left.node, right.node))
 }
 
-// drawByStake returns up to count distinct validators of set that are not in excluded, each
+// DrawByStake returns up to count distinct validators of set that are not in excluded, each
 // drawn from the rest in proportion to stake. It is weighted rendezvous hashing: seed gives
 // each index an exponential variate, and the lowest variates per stake win. A change of one
 // stake moves only that validator, so the amount of a deposit does not select a new draw.
-func drawByStake(set *types.ValidatorSet, seed types.Hash, count int, excluded types.Bitmap) []types.NodeID {
+func DrawByStake(set *types.ValidatorSet, seed types.Hash, count int, excluded types.Bitmap) []types.NodeID {
 	source, nextIndex := rand.NewChaCha8(seed), types.NodeID(0)
 	validators, lowest := set.Validators(), make([]score, 0, count+1)
 	for position := range validators {

@@ -41,10 +41,10 @@ func TestChangeOfOneStakeKeepsTheOrderOfTheOthers(t *testing.T) {
 		set, seed := newRandomSet(random, validatorCount), types.Hash{byte(iteration)}
 		// A stake of 0 removes the validator.
 		change := types.Validator{Index: types.NodeID(random.IntN(validatorCount)), Stake: random.Uint64N(3) * 1e8}
-		expected := drawByStake(set, seed, validatorCount, types.NewBitmap(change.Index))
+		expected := DrawByStake(set, seed, validatorCount, types.NewBitmap(change.Index))
 		changed := testnet.Must(set.ApplyChanges([]types.Validator{change}))
-		order := drawByStake(changed, seed, validatorCount, nil)
-		if first := drawByStake(changed, seed, 3, nil); !slices.Equal(first, order[:3]) {
+		order := DrawByStake(changed, seed, validatorCount, nil)
+		if first := DrawByStake(changed, seed, 3, nil); !slices.Equal(first, order[:3]) {
 			t.Fatalf("a draw of 3 gives %v, expected the start of %v", first, order)
 		}
 		order = slices.DeleteFunc(order, func(node types.NodeID) bool { return node == change.Index })
@@ -57,6 +57,6 @@ func TestChangeOfOneStakeKeepsTheOrderOfTheOthers(t *testing.T) {
 func BenchmarkDrawLeader(b *testing.B) {
 	set := newRandomSet(rand.New(rand.NewPCG(5, 6)), 1000)
 	for index := 0; b.Loop(); index++ {
-		drawByStake(set, types.Hash{byte(index)}, 1, nil)
+		DrawByStake(set, types.Hash{byte(index)}, 1, nil)
 	}
 }

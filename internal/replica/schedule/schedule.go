@@ -66,7 +66,7 @@ func (s *Schedule) FindLeader(view types.View) types.NodeID {
 	leader := entry.Load()
 	if leader == nil || leader.view != view {
 		seed := types.HashInDomain("leader", &s.genesisHash, new(view))
-		leader = &drawnLeader{view: view, node: drawByStake(s.Set, seed, 1, s.absent)[0]}
+		leader = &drawnLeader{view: view, node: DrawByStake(s.Set, seed, 1, s.absent)[0]}
 		entry.Store(leader)
 	}
 	return leader.node

@@ -27,8 +27,35 @@ type Peers struct {
 	// SiteRoundTrip is the round trip up to which two nodes are at one site.
 	SiteRoundTrip time.Duration
 
-	// The suspensions after a failure to lead, to disseminate and to serve data.
-	LeadSuspension, DisseminateSuspension, ServeSuspension Suspension
+	// The suspensions after a failure to lead and to disseminate.
+	LeadSuspension, DisseminateSuspension Suspension
+
+	Relays Relays
+}
+
+// Relays tunes the paths between two validators through a third.
+type Relays struct {
+	// PathProbeInterval is the age from which a connection's last answer does not vouch for a
+	// batch to another site.
+	PathProbeInterval time.Duration
+	// Overdue probes start one search for relays per SearchInterval, after a burst that is
+	// worth SearchBurst.
+	SearchInterval, SearchBurst time.Duration
+	// WitnessCount silent validators show that their whole site is unreachable.
+	WitnessCount int
+	// MaxRelays are tried by a search, and kept for a route. A consensus message goes through
+	// CopyCount of them, and bulk data through one.
+	MaxRelays, CopyCount int
+	// RouteLifetime is how long relays stay in use without a new sign that they are needed.
+	RouteLifetime time.Duration
+	// ResendWindow is the age up to which direct messages are sent again on a new route.
+	ResendWindow time.Duration
+	// EnvelopeLifetimeBlocks is by how many blocks an envelope's origin may be behind.
+	EnvelopeLifetimeBlocks uint64
+	// A relay forwards ForwardBytesPerSlot and half a block from and to each validator, after
+	// a burst that is worth ForwardBurst. Both are half of the message budget in package loop.
+	ForwardBytesPerSlot int
+	ForwardBurst        time.Duration
 }
 
 // Suspension lasts for Initial after a first failure, and twice as long after each further one, up to Max.
@@ -51,6 +78,19 @@ func newPeers(slot time.Duration) Peers {
 
 		LeadSuspension:        Suspension{Initial: 32 * slot, Max: 2048 * slot},
 		DisseminateSuspension: Suspension{Initial: 32 * slot, Max: 2048 * slot},
-		ServeSuspension:       Suspension{Initial: slot, Max: 32 * slot},
+
+		Relays: Relays{
+			PathProbeInterval:      slot / 4,
+			SearchInterval:         slot / 2,
+			SearchBurst:            2 * slot,
+			WitnessCount:           3,
+			MaxRelays:              4,
+			CopyCount:              2,
+			RouteLifetime:          4 * slot,
+			ResendWindow:           slot / 2,
+			EnvelopeLifetimeBlocks: 16,
+			ForwardBytesPerSlot:    4 << 20,
+			ForwardBurst:           4 * slot,
+		},
 	}
 }

@@ -45,6 +45,8 @@ const (
 	KindQuery
 	KindQueryReply
 	KindDuplicate
+	KindEnvelope
+	KindBulkEnvelope
 	KindSegment
 	KindRepairRequest
 	KindAcknowledgments
@@ -100,6 +102,8 @@ var kinds = [KindCount]struct {
 	KindTimeout:           {"timeout", PriorityConsensus, maxProofBytes},
 	KindStatus:            {"status", PriorityConsensus, maxProofBytes},
 	KindSubscribe:         {"subscribe", PriorityConsensus, maxControlBytes},
+	KindEnvelope:          {"envelope", PriorityConsensus, maxSegmentBytes + maxControlBytes},
+	KindBulkEnvelope:      {"bulk_envelope", PriorityBlock, maxSegmentBytes + maxControlBytes},
 	KindQuery:             {"query", PriorityConsensus, maxProofBytes},
 	KindQueryReply:        {"query_reply", PriorityConsensus, maxProofBytes},
 	KindDuplicate:         {"duplicate", PriorityConsensus, maxControlBytes},
@@ -138,6 +142,12 @@ var kinds = [KindCount]struct {
 
 // IsValid reports whether the protocol defines the kind.
 func (k Kind) IsValid() bool { return k > 0 && k < KindCount }
+
+// IsRelayable reports whether an envelope may carry the kind. Rules 11 to 14 need the
+// connection itself, and neither blocks nor other envelopes fit.
+func (k Kind) IsRelayable() bool {
+	return k.IsValid() && k != KindQuery && k != KindQueryReply && k != KindDuplicate && k.MaxBytes() <= maxSegmentBytes
+}
 
 // MaxBytes returns the payload size limit of a valid kind.
 func (k Kind) MaxBytes() int { return kinds[k].maxBytes }

@@ -19,7 +19,7 @@ var (
 )
 
 func TestPeakLoad(t *testing.T) {
-	for _, fault := range []string{"cut", byzantineFault, "none", "slow_disks", "slow_links"} {
+	for _, fault := range []string{"bridge", "cut", byzantineFault, "none", "slow_disks", "slow_links"} {
 		for seed := range *peakSeedCount {
 			t.Run(fmt.Sprint(fault, "/", seed), func(t *testing.T) {
 				t.Parallel()
@@ -48,7 +48,9 @@ func checkPeakLoad(t *testing.T, config PeakConfig) {
 	for _, violation := range result.Violations {
 		t.Error(violation)
 	}
-	limit := cmp.Or(map[string]time.Duration{"none": 2500 * time.Millisecond, byzantineFault: 5 * time.Second}[config.Fault], 3*time.Second)
+	limit := cmp.Or(map[string]time.Duration{
+		"none": 2500 * time.Millisecond, "bridge": 4 * time.Second, byzantineFault: 5 * time.Second,
+	}[config.Fault], 3*time.Second)
 	if p99 := max(during.FindQuantile(0.99), after.FindQuantile(0.99)); p99 > limit {
 		t.Errorf("p99 is %v, the limit is %v", p99, limit)
 	}

@@ -76,7 +76,7 @@ func (c *Collector) AddTimeout(view types.View, set *types.ValidatorSet, node ty
 	return c.AddShare(subject, node, share)
 }
 
-// AddShare takes a share that came from node itself or has been verified, so that an
+// AddShare takes a share that came from node itself, so that an
 // invalid one is the fault of node. Shares are verified together, once they are a quorum.
 func (c *Collector) AddShare(subject protocol.Subject, node types.NodeID, share *bls.Share) []*Job {
 	t := c.findTally(subject)

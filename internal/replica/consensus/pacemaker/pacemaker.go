@@ -44,9 +44,6 @@ type Actions struct {
 	// Share, unless nil, is sent to Recipients.
 	Share      *bls.Share
 	Recipients []types.NodeID
-	// NeedsRelay asks peers to pass on the messages of a leader that seems down. For one
-	// that is only slow, relays would add to its load.
-	NeedsRelay bool
 	// AdvanceBy is the time of the next timer.
 	AdvanceBy time.Duration
 }

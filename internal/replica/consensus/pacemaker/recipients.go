@@ -47,7 +47,6 @@ func (p *Pacemaker) repeatTimeout(in Input) Actions {
 	}
 	if in.Now >= timeout.repeatAt {
 		actions.Share, actions.Recipients = timeout.share, p.listRecipients()
-		actions.NeedsRelay = p.assessLeader(p.view.Leader) == peers.Down
 		delay := p.history.scaleLimit(p.tuning.MinTimeoutRepeatDelay << min(timeout.sendCount, 2))
 		timeout.repeatAt = in.Now + 2*p.detector.TypicalRoundTrip() + min(delay, p.tuning.MaxTimeoutRepeatDelay)
 		timeout.sendCount++

@@ -203,15 +203,10 @@ func (r *QueryReply) Code(c *codec.Coder) {
 	r.Status.Code(c)
 }
 
-// Subscription asks a peer for its Status at each view change, and with
-// NeedsRelay also for the messages of the leader of View.
+// Subscription asks a peer for its Status whenever it enters a view after View.
 type Subscription struct {
-	View       types.View
-	NeedsRelay bool
+	View types.View
 }
 
 // Code defines the binary layout.
-func (s *Subscription) Code(c *codec.Coder) {
-	s.View.Code(c)
-	c.Bool(&s.NeedsRelay)
-}
+func (s *Subscription) Code(c *codec.Coder) { s.View.Code(c) }

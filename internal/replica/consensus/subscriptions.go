@@ -1,0 +1,66 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/wire"
+)
+
+const (
+	subscriptionPeerCount = 3
+	subscriptionSlots     = 2
+)
+
+// subscriptions serves the peers to which no leader sends: observers and standbys.
+type subscriptions struct {
+	*core
+	subscribers []subscriber
+}
+
+type subscriber struct {
+	protocol.Subscription
+	peer      wire.Peer
+	expiresAt time.Duration
+}
+
+// exchangeStatus runs once per slot. It spreads finality proofs across a healed
+// partition (rule 25), and keeps a node that does not vote subscribed.
+func (s *subscriptions) exchangeStatus() {
+	for _, peer := range s.Peers.SampleLive(1) {
+		s.sendStatus(peer)
+	}
+	if role := s.Peers.Role(); role == peers.RoleObserver || role == peers.RoleStandby {
+		s.subscribeToPeers()
+	}
+}
+
+func (s *subscriptions) subscribeToPeers() {
+	payload := codec.Encode(&protocol.Subscription{View: s.turn.View})
+	for _, peer := range s.Peers.SampleLive(subscriptionPeerCount) {
+		s.ctx.Send(peer, wire.KindSubscribe, payload)
+	}
+}
+
+func (s *subscriptions) handleSubscription(peer wire.Peer, request *protocol.Subscription) {
+	s.subscribers = slices.DeleteFunc(s.subscribers, func(existing subscriber) bool { return existing.peer == peer })
+	expiresAt := s.ctx.Elapsed() + subscriptionSlots*s.ctx.Slot
+	s.subscribers = append(s.subscribers, subscriber{Subscription: *request, peer: peer, expiresAt: expiresAt})
+	if request.View < s.turn.View {
+		s.sendStatus(peer)
+	}
+}
+
+// enterView tells the subscribers.
+func (s *subscriptions) enterView() {
+	now := s.ctx.Elapsed()
+	s.subscribers = slices.DeleteFunc(s.subscribers, func(existing subscriber) bool { return now > existing.expiresAt })
+	for _, next := range s.subscribers {
+		if next.View < s.turn.View {
+			s.sendStatus(next.peer)
+		}
+	}
+}

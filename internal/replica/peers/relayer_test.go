@@ -1,0 +1,271 @@
+package peers
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+const siteCount, siteSize, siteDelay = 3, 5, 40 * time.Millisecond
+
+// threeSites has equal validators that have measured each other. Validator i is at site i mod 3.
+type threeSites struct {
+	*looptest.Network
+	keys  *testnet.Network
+	nodes []testNode
+	// isDropped applies after the delay between sites, and may add to it.
+	isDropped  func(*looptest.Message) bool
+	sentCounts map[wire.Kind]int
+	// received has the shares and batches that handlers got.
+	received []looptest.Message
+}
+
+func newThreeSites() *threeSites {
+	keys := testnet.New(testnet.Config{Slot: slot, Stakes: slices.Repeat([]uint64{1000}, siteCount*siteSize)})
+	ids := SortByStake(keys.Genesis.ValidatorSet())
+	s := &threeSites{keys: keys, sentCounts: map[wire.Kind]int{}, isDropped: cutSites()}
+	s.Network, s.nodes = connectInstances(keys, ids...)
+	s.Filter = func(m *looptest.Message) bool {
+		if s.sentCounts[m.Kind]++; m.From.Node%siteCount != m.To.Node%siteCount {
+			m.Delay += siteDelay
+		}
+		return !s.isDropped(m)
+	}
+	for _, node := range s.nodes {
+		for _, kind := range []wire.Kind{wire.KindShares, wire.KindBatch} {
+			node.Context.HandlePayload(kind, func(sender wire.Peer, payload []byte) error {
+				if len(payload) == 0 {
+					return errors.New("payload is empty")
+				}
+				s.received = append(s.received, looptest.Message{From: sender, To: node.Peer, Payload: payload})
+				return nil
+			})
+		}
+	}
+	for range 2 {
+		for _, node := range s.nodes {
+			node.table.UpdateLandmark(ids)
+			node.table.ProbeValidators()
+		}
+		s.RunFor(slot)
+	}
+	return s
+}
+
+// cutSites drops the messages between site 1 and each of others.
+func cutSites(others ...types.NodeID) func(*looptest.Message) bool {
+	return func(m *looptest.Message) bool {
+		from, to := m.From.Node%siteCount, m.To.Node%siteCount
+		return (from == 1 && slices.Contains(others, to)) || (to == 1 && slices.Contains(others, from))
+	}
+}
+
+// broadcastFor lets validator 0 send a share and a batch to everyone, ten times per slot.
+func (s *threeSites) broadcastFor(slotCount int) {
+	for range 10 * slotCount {
+		s.nodes[0].table.Broadcast(wire.KindShares, []byte("load"))
+		s.nodes[0].table.Broadcast(wire.KindBatch, []byte("load"))
+		s.RunFor(slot / 10)
+	}
+}
+
+// listRecipients returns who has received payload from validator 0.
+func (s *threeSites) listRecipients(payload string) (recipients types.Bitmap) {
+	for _, m := range s.received {
+		if m.From == s.nodes[0].Peer && string(m.Payload) == payload {
+			recipients.Add(m.To.Node)
+		}
+	}
+	return recipients
+}
+
+// signEnvelope returns an envelope from validator 0 to 1.
+func (s *threeSites) signEnvelope(sequence uint64, kind wire.Kind, payload []byte) []byte {
+	header := envelopeHeader{origin: s.nodes[0].Peer, destination: s.nodes[1].Peer, sequence: sequence, kind: kind}
+	message := &envelope{envelopeHeader: header, payload: payload}
+	message.signature = s.keys.TransportKeys[0].SignMessage(message.buildSignedMessage(s.keys.GenesisHash))
+	return codec.Encode(message)
+}
+
+func (s *threeSites) sendEnvelope(from, to int, encoded []byte) {
+	s.nodes[from].Send(s.nodes[to].Peer, wire.KindEnvelope, encoded)
+}
+
+func TestMessagesCrossTheThirdSiteFromTheStartOfACutUntilItsEnd(t *testing.T) {
+	s := newThreeSites()
+	table := s.nodes[0].table
+	expectDelivery := func(step string) {
+		t.Helper()
+		table.Broadcast(wire.KindShares, []byte("shares "+step))
+		table.Broadcast(wire.KindBatch, []byte("batch "+step))
+		s.RunFor(slot / 3)
+		for _, payload := range []string{"shares " + step, "batch " + step} {
+			if count := s.listRecipients(payload).Count(); count != len(s.nodes)-1 {
+				t.Errorf("the %s reached %d validators, expected %d", payload, count, len(s.nodes)-1)
+			}
+		}
+		expectHealth(t, table, step, Healthy)
+	}
+	s.isDropped = cutSites(0)
+	expectDelivery("at the start")
+	for index := 1; index < len(s.nodes); index += siteCount {
+		table.Remove(s.nodes[index].Peer)
+		s.nodes[index].table.Remove(table.self)
+	}
+	s.broadcastFor(10)
+	expectDelivery("after the connections have closed")
+
+	s.isDropped = cutSites()
+	for index := 1; index < len(s.nodes); index += siteCount {
+		table.Add(s.nodes[index].Peer)
+		s.nodes[index].table.Add(table.self)
+	}
+	s.broadcastFor(1)
+	clear(s.sentCounts)
+	if expectDelivery("after the end"); s.sentCounts[wire.KindEnvelope]+s.sentCounts[wire.KindBulkEnvelope] > 0 {
+		t.Errorf("sent %v after the cut, expected no envelope", s.sentCounts)
+	}
+}
+
+func TestStoppedValidatorIsDownOnTheRelayedPath(t *testing.T) {
+	s := newThreeSites()
+	s.isDropped = cutSites(0)
+	s.broadcastFor(2)
+	s.nodes[1].Stop()
+	s.broadcastFor(1)
+	expectHealth(t, s.nodes[0].table, "a stop", Down, Healthy, Healthy, Healthy)
+}
+
+func TestOnlyPacedSearchesAreRelayedIfNoRelayHelps(t *testing.T) {
+	const slotCount = 10
+	for name, isDropped := range map[string]func(*looptest.Message) bool{
+		"isolated site": cutSites(0, 2),
+		"full link": func(m *looptest.Message) bool {
+			if m.From.Node == 0 {
+				m.Delay += slot / 3
+			}
+			return false
+		},
+	} {
+		s := newThreeSites()
+		s.isDropped = isDropped
+		s.broadcastFor(slotCount)
+		limits := s.nodes[0].table.tuning.Relays
+		// A probe and its answer take two hops each.
+		maxCount := 4 * limits.MaxRelays * int(1+(slotCount*slot+limits.SearchBurst)/limits.SearchInterval)
+		if s.sentCounts[wire.KindEnvelope] > maxCount || s.sentCounts[wire.KindBulkEnvelope] > 0 {
+			t.Errorf("%s: sent %v, expected at most %d envelopes and no bulk ones", name, s.sentCounts, maxCount)
+		}
+	}
+}
+
+func TestSmallValidatorCannotPoseAsAnUnreachableSite(t *testing.T) {
+	for _, landmark := range []Landmark{NoLandmark, 2, MaxLandmarks} {
+		s := newThreeSites()
+		s.nodes[1].table.landmark = landmark
+		s.nodes[1].table.Probe(0)
+		s.RunFor(slot)
+		s.isDropped = func(m *looptest.Message) bool { return m.From.Node == 1 && m.To.Node == 0 }
+		if s.broadcastFor(4); s.nodes[0].table.relayer.siteRelays.expiresAt != 0 {
+			t.Errorf("one validator with landmark %d started relaying to its whole site", landmark)
+		}
+	}
+}
+
+func TestRelayThatForwardsOnlyProbesLosesNoConsensusMessage(t *testing.T) {
+	s := newThreeSites()
+	s.isDropped = func(m *looptest.Message) bool {
+		var relayed envelope
+		isRelayed := m.From.Node == 2 && m.Kind == wire.KindEnvelope && codec.Decode(m.Payload, &relayed) == nil
+		return cutSites(0)(m) || (isRelayed && relayed.kind != wire.KindPresence)
+	}
+	s.broadcastFor(1)
+	s.received = nil
+	const messageCount = 50
+	for range messageCount {
+		s.nodes[0].table.SendTo(1, wire.KindShares, []byte("share"))
+		s.RunFor(slot / 5)
+	}
+	if len(s.received) != messageCount {
+		t.Errorf("%d messages arrived, expected %d", len(s.received), messageCount)
+	}
+}
+
+func TestFaultyRelayCanOnlyDropMessages(t *testing.T) {
+	s := newThreeSites()
+	encoded := s.signEnvelope(100, wire.KindShares, []byte("share"))
+	for index := range encoded {
+		changed := bytes.Clone(encoded)
+		changed[index] ^= 4
+		s.sendEnvelope(2, 1, changed)
+		s.sendEnvelope(2, 5, changed)
+	}
+	s.sendEnvelope(2, 4, encoded)
+	if s.RunFor(slot); len(s.received) > 0 {
+		t.Fatalf("a changed or redirected envelope was accepted: %v", s.received[0])
+	}
+	for _, sequence := range []uint64{100, 100, 99, 99, 101, 100, 1} {
+		s.sendEnvelope(2, 1, s.signEnvelope(sequence, wire.KindShares, []byte("share")))
+	}
+	if s.RunFor(slot); len(s.received) != 3 {
+		t.Fatalf("%d envelopes were accepted, expected 3 recent and distinct ones", len(s.received))
+	}
+	for range 10_000 {
+		s.sendEnvelope(2, 1, encoded)
+	}
+	s.RunFor(2 * siteDelay)
+	destination := s.nodes[1]
+	if destination.Context.IsBlocked(0) || destination.Context.GetThrottleDelay(0) > 0 {
+		t.Error("the destination blames the origin")
+	}
+	destination.table.SetFinalized(destination.table.tuning.Relays.EnvelopeLifetimeBlocks+1, destination.table.set)
+	s.sendEnvelope(2, 1, s.signEnvelope(102, wire.KindShares, []byte("share")))
+	if s.RunFor(slot); len(s.received) != 3 {
+		t.Error("an expired envelope was accepted")
+	}
+}
+
+func TestFaultyOriginCannotDiscreditOrExhaustARelay(t *testing.T) {
+	s := newThreeSites()
+	s.sendEnvelope(0, 2, s.signEnvelope(1, wire.KindShares, nil))
+	flood := s.signEnvelope(2, wire.KindBatch, make([]byte, 1<<20))
+	for range 100 {
+		s.sendEnvelope(0, 2, flood)
+	}
+	s.nodes[3].table.relayer.sendEnvelope(s.nodes[1].Peer, wire.KindBatch, make([]byte, 1<<20), s.nodes[2].Peer)
+	s.RunFor(3 * siteDelay)
+	destination := s.nodes[1]
+	if destination.Context.IsBlocked(2) || destination.Context.GetThrottleDelay(2) > 0 || destination.DispatchErrors != nil {
+		t.Errorf("the destination blames the relay; its errors are %v", destination.DispatchErrors)
+	}
+	if len(s.received) != 1 || s.received[0].From != s.nodes[3].Peer {
+		t.Errorf("%d messages arrived, expected only that of the correct origin", len(s.received))
+	}
+}
+
+func TestRecoveryAndFailoverIgnoreRelayedMessages(t *testing.T) {
+	s := newThreeSites()
+	destination := s.nodes[1]
+	refusedKinds := []wire.Kind{wire.KindQuery, wire.KindQueryReply, wire.KindDuplicate, wire.KindEnvelope}
+	for _, kind := range refusedKinds {
+		s.sendEnvelope(2, 1, s.signEnvelope(uint64(kind), kind, nil))
+	}
+	if s.RunFor(slot); len(destination.DispatchErrors) != len(refusedKinds) {
+		t.Errorf("errors are %v, expected one for each of %v", destination.DispatchErrors, refusedKinds)
+	}
+	s.isDropped = cutSites(0)
+	destination.table.Probe(0)
+	destination.table.checkPreferred(0, func() {})
+	if s.RunFor(slot); destination.table.GetHealth(0) != Healthy || len(destination.Disconnected) != 1 {
+		t.Errorf("validator 0 is %v and closed connections are %v, expected healthy and its silent connection",
+			destination.table.GetHealth(0), destination.Disconnected)
+	}
+}

@@ -1,0 +1,137 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/replica/tuning"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+// relaySet has the relays that have most recently delivered an envelope.
+type relaySet struct {
+	// peers has the latest first.
+	peers []wire.Peer
+	// The set has been in use without interruption from startedAt, and is until expiresAt.
+	startedAt, expiresAt time.Duration
+}
+
+func (s *relaySet) isInUse(now time.Duration) bool { return now < s.expiresAt }
+
+func (s *relaySet) addRelay(relay wire.Peer, now time.Duration, limits *tuning.Relays) {
+	if !s.isInUse(now) {
+		*s = relaySet{startedAt: now}
+	}
+	s.peers = slices.DeleteFunc(s.peers, func(other wire.Peer) bool { return other.Node == relay.Node })
+	s.peers = slices.Insert(s.peers[:min(len(s.peers), limits.MaxRelays-1)], 0, relay)
+	s.expiresAt = now + limits.RouteLifetime
+}
+
+type sentMessage struct {
+	destination wire.Peer
+	kind        wire.Kind
+	payload     []byte
+	sentAt      time.Duration
+}
+
+// selectRelays returns the relays for a message to node, or nil if the direct path is to carry it.
+// A node cannot know the site of every validator. So while a site is unreachable, it doubts each
+// remote connection until that has answered a new probe. A single connection that is late may
+// only be congested, so bulk data leaves it only once it is silent.
+func (r *relayer) selectRelays(node types.NodeID, kind wire.Kind) (relays []wire.Peer) {
+	t, now, target := r.table, r.ctx.Elapsed(), r.remotes[node]
+	hasSiteRelays, hasOwnRelays := r.siteRelays.isInUse(now), target != nil && target.relays.isInUse(now)
+	if (!hasSiteRelays && !hasOwnRelays) || t.getStake(node) == 0 || t.IsSelf(node) {
+		return nil
+	}
+	direct := t.findPreferred(node)
+	isOverdue := t.isOverdue(direct)
+	if hasSiteRelays && (isOverdue || (direct.confirmedAt < r.siteRelays.startedAt && !t.IsNear(node))) {
+		relays = slices.Clone(r.siteRelays.peers)
+	} else if hasOwnRelays && (isOverdue || direct.confirmedAt < target.relays.startedAt) &&
+		(!isBulk(kind) || direct == nil || t.IsSilent(node)) {
+		relays = slices.Clone(target.relays.peers)
+	}
+	relays = slices.DeleteFunc(relays, func(relay wire.Peer) bool { return relay.Node == node || t.find(relay) == nil })
+	r.ctx.Random().Shuffle(len(relays), func(left, right int) { relays[left], relays[right] = relays[right], relays[left] })
+	if isBulk(kind) {
+		return relays[:min(len(relays), 1)]
+	}
+	return relays[:min(len(relays), r.tuning.CopyCount)]
+}
+
+// sendMessage uses the direct path, relays, or both while it is not known which works.
+func (r *relayer) sendMessage(destination wire.Peer, kind wire.Kind, payload []byte) {
+	t, now := r.table, r.ctx.Elapsed()
+	direct, relays := t.findPreferred(destination.Node), r.selectRelays(destination.Node, kind)
+	// Nothing answers a batch, so only a probe can show that it is lost.
+	needsProbe := len(relays) > 0 || (kind == wire.KindBatch && !t.IsNear(destination.Node) && t.IsWideArea())
+	if needsProbe && (direct == nil || now-direct.confirmedAt > r.tuning.PathProbeInterval) {
+		t.Probe(destination.Node)
+	}
+	if len(relays) > 0 {
+		r.sendEnvelope(destination, kind, payload, relays...)
+	} else {
+		r.dropOldMessages()
+		r.sentMessages = append(r.sentMessages, sentMessage{destination, kind, payload, now})
+	}
+	if len(relays) == 0 || !t.IsSilent(destination.Node) {
+		r.ctx.Send(destination, kind, payload)
+	}
+}
+
+func (r *relayer) dropOldMessages() {
+	for len(r.sentMessages) > 0 && r.ctx.Elapsed()-r.sentMessages[0].sentAt > r.tuning.ResendWindow {
+		r.sentMessages[0] = sentMessage{}
+		r.sentMessages = r.sentMessages[1:]
+	}
+}
+
+// resendMessages relays what may have been lost before a failure was found.
+func (r *relayer) resendMessages() {
+	r.dropOldMessages()
+	r.sentMessages = slices.DeleteFunc(r.sentMessages, func(sent sentMessage) bool {
+		if direct := r.table.find(sent.destination); direct != nil && direct.confirmedAt >= sent.sentAt {
+			return true
+		}
+		relays := r.selectRelays(sent.destination.Node, sent.kind)
+		if len(relays) > 0 {
+			r.sendEnvelope(sent.destination, sent.kind, sent.payload, relays...)
+		}
+		return len(relays) > 0
+	})
+}
+
+// hasRoute reports whether target may be reachable through relays.
+func (r *relayer) hasRoute(target *remote) bool {
+	now := r.ctx.Elapsed()
+	return target != nil && (r.siteRelays.isInUse(now) || target.relays.isInUse(now))
+}
+
+// getHealth returns the verdict that relayed probes give on node.
+func (r *relayer) getHealth(node types.NodeID) Health {
+	switch target := r.remotes[node]; {
+	case !r.hasRoute(target) || !target.state.role.CanVote():
+		return Down
+	case r.table.isUnanswered(&target.state, r.table.getProbeTimeout()):
+		return Down
+	case target.state.isBehind:
+		return Behind
+	case target.state.isSlow && !r.table.isSlow:
+		return Slow
+	default:
+		return Healthy
+	}
+}
+
+// FindReachable is like FindPreferred, but also returns an instance that only relays reach.
+func (t *Table) FindReachable(node types.NodeID) (wire.Peer, bool) {
+	if peer, isConnected := t.FindPreferred(node); isConnected {
+		return peer, true
+	}
+	if target := t.relayer.remotes[node]; t.relayer.hasRoute(target) && target.peer.Instance != anyInstance {
+		return target.peer, true
+	}
+	return wire.Peer{}, false
+}
