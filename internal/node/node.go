@@ -119,7 +119,7 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 		Genesis: n.home.Genesis, Scheme: bls.NewScheme(), TransportKey: n.home.TransportKey, InstanceID: instanceID,
 		FS: n.options.FS, Directory: n.home.DataDirectory(), Digest: openDigest(n.home), Logger: n.options.Logger,
 		Checkpoint: n.options.Checkpoint, GenesisFiles: os.DirFS(n.home.Directory),
-		BlockGroupSize: n.options.BlockGroupSize, OnTurn: n.handleTurn, OnRole: n.publishReport,
+		BlockGroupSize: n.options.BlockGroupSize, OnTurn: n.handleTurn, OnRole: n.publishReport, Yield: n.paceSnapshot,
 	}
 	if n.home.ValidatorKey != nil {
 		config.ValidatorKey = n.home.ValidatorKey
@@ -131,7 +131,6 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 	if n.replica, err = replica.Open(env, config); err != nil {
 		return err
 	}
-	n.replica.Syncer.Yield = n.paceSnapshot
 	n.replica.Chain.Subscribe(n.countMissedVote)
 	n.replica.Chain.Subscribe(newProposalLogger(n.options.Logger, n.findOwnMember).handleFinalized)
 	n.replica.Chain.Subscribe(func(*ledger.Finalized) { adjustGCPercent() })
@@ -164,7 +163,7 @@ func (n *node) serve(index *history.Index) error {
 	})
 	r.Chain.Subscribe(index.Publish)
 	r.Chain.Subscribe(submissions.HandleFinalized)
-	serveLookups(r.Context, r.Pool.Quota.IsSaturated, submissions.ServeLookup)
+	serveLookups(r.Resolver, submissions.ServeLookup)
 	n.exchange.serveBlocks(index.ReadBlock)
 
 	token, tokenErr := n.home.ReadAPIToken()

@@ -14,6 +14,7 @@ import (
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/base/crypto/ed25519"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/blockbody"
 	"marlowe.example/marrow/internal/replica/blockstream/batchpool"
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/internal/replica/blockstream/pipeline"
@@ -66,6 +67,8 @@ type Config struct {
 	// OnTurn and OnRole, unless nil, are called after the view or the role changes.
 	OnTurn func(schedule.Turn)
 	OnRole func()
+	// Yield, unless nil, is called off the loop between the writes of a snapshot.
+	Yield func()
 }
 
 // Replica is used on the loop only, except where a component says otherwise. Its
@@ -82,10 +85,12 @@ type Replica struct {
 	Pool      *mempool.Pool
 	Pipeline  *pipeline.Pipeline
 	Syncer    *blocksync.Syncer
+	Fetcher   *chain.Fetcher
 	Enforcer  *enforcer.Enforcer
 	Forks     *forkwatch.Watcher
 	Consensus *consensus.Engine
 
+	bodies       *blockbody.Exchange
 	config       Config
 	disseminator *mempool.Disseminator
 	closers      []func() error
@@ -99,7 +104,7 @@ func Open(env loop.Env, config Config) (*Replica, error) {
 		Env: env, Genesis: config.Genesis, GenesisHash: config.Genesis.Hash(), Slot: config.Genesis.SlotDuration(),
 		Scheme: config.Scheme, Logger: config.Logger,
 	}}
-	for _, open := range []func() error{r.openChain, r.openTrust, r.openSlashing, r.openConsensus} {
+	for _, open := range []func() error{r.openChain, r.openTrust, r.openSlashing, r.openSync, r.openConsensus} {
 		if err := open(); err != nil {
 			return nil, errors.Join(err, r.Close())
 		}
@@ -133,12 +138,12 @@ func (r *Replica) openChain() (err error) {
 	r.Pipeline = pipeline.New(r.Context, r.Peers, r.Chain, broadcaster, batches)
 	r.disseminator = mempool.NewDisseminator(r.Context, r.Peers, batches)
 	r.Pool = mempool.NewPool(r.Context, r.Peers, batches, r.Chain.Finality().Header)
-	r.Syncer = blocksync.New(r.Context, r.Chain, r.Peers, r.Store, r.Ledger, r.Prover)
-	r.Syncer.IsSaturated = r.Pool.Quota.IsSaturated
+	r.bodies = blockbody.New(r.Context, blockbody.Dependencies{
+		Resolver: r.Resolver, Peers: r.Peers, Chain: r.Chain, Store: r.Store, FindHeld: batches.FindContents,
+	})
 	r.Chain.Subscribe(func(finalized *ledger.Finalized) { r.Context.LastBlockBytes = finalized.Block.CountBatchBytes() })
 	r.Chain.Subscribe(batches.HandleFinalized)
 	r.Chain.Subscribe(r.Pool.HandleFinalized)
-	r.Chain.Subscribe(r.Syncer.HandleFinalized)
 	r.Chain.Subscribe(r.activateIfPending)
 	r.Chain.Subscribe(r.signalVersion)
 	return nil
@@ -148,13 +153,13 @@ func (r *Replica) openChain() (err error) {
 var syncKinds = []wire.Kind{
 	wire.KindPresence, wire.KindSyncRequest, wire.KindSyncResponse, wire.KindSnapshotRequest, wire.KindSnapshotResponse,
 	wire.KindErasRequest, wire.KindErasResponse, wire.KindStepsRequest, wire.KindStepsResponse,
+	wire.KindPieceRequest, wire.KindPieceResponse,
 }
 
 func (r *Replica) openTrust() (err error) {
 	if r.Trust, err = trust.Open(r.Context, r.config.Checkpoint, r.Chain, r.Store); err != nil {
 		return err
 	}
-	r.Syncer.FindCheckpointAhead = r.Trust.FindCheckpointAhead
 	r.Context.IgnoresKind = func(kind wire.Kind) bool { return r.isBehindCheckpoint() && !slices.Contains(syncKinds, kind) }
 	return nil
 }
@@ -171,10 +176,20 @@ func (r *Replica) openSlashing() (err error) {
 	}
 	r.closers = append(r.closers, r.Enforcer.Close)
 	r.Chain.Subscribe(r.Enforcer.HandleFinalized)
-	if r.Forks, err = forkwatch.Open(r.Context, r.config.FS, r.joinPath(ForkDirectory), r.Chain, r.Peers, r.Prover, r.halt); err != nil {
-		return err
-	}
-	r.Syncer.OnConflict = r.Forks.Investigate
+	r.Forks, err = forkwatch.Open(r.Context, r.config.FS, r.joinPath(ForkDirectory), forkwatch.Dependencies{
+		Chain: r.Chain, Peers: r.Peers, Resolver: r.Resolver, Store: r.Prover, OnHalt: r.halt,
+	})
+	return err
+}
+
+func (r *Replica) openSync() error {
+	r.Syncer = blocksync.New(r.Context, blocksync.Dependencies{
+		Chain: r.Chain, Peers: r.Peers, Store: r.Store, Ledger: r.Ledger, Prover: r.Prover, Resolver: r.Resolver,
+		Bodies: r.bodies, OnConflict: r.Forks.Investigate, FindCheckpointAhead: r.Trust.FindCheckpointAhead,
+		Yield: r.config.Yield,
+	})
+	r.Chain.Subscribe(r.Syncer.HandleFinalized)
+	r.Fetcher = chain.NewFetcher(r.Chain, r.bodies, r.Syncer.Request)
 	return nil
 }
 
@@ -194,7 +209,7 @@ func (r *Replica) openConsensus() error {
 		Peers: r.Peers, Chain: r.Chain, Signer: guardedKey, Enforcer: r.Enforcer, TransportKey: r.config.TransportKey,
 		Pipeline:   r.Pipeline,
 		SyncBlocks: r.Store.Sync, RequestSync: r.Syncer.Request, ObserveFinality: r.Forks.ObserveFinality,
-		IsBehindCheckpoint: r.isBehindCheckpoint, OnTurn: r.handleTurn,
+		IsBehindCheckpoint: r.isBehindCheckpoint, OnTurn: r.handleTurn, FetchBlock: r.Fetcher.Fetch,
 		OnRole: func() {
 			if r.config.OnRole != nil {
 				r.config.OnRole()

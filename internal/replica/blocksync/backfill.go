@@ -9,7 +9,6 @@ import (
 	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/replica/chain"
 	"marlowe.example/marrow/internal/replica/loop"
-	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/types"
 )
@@ -19,12 +18,6 @@ const (
 	backfillBlocksPerStep = 16
 	// headerChecksPerStep bounds the reads of one lane job.
 	headerChecksPerStep = 1024
-	// backfillIdleRatio is the pause after a step, as a multiple of its duration.
-	backfillIdleRatio = 2
-	// After maxBackfillFailures requests for a gap, backfill asks for its headers
-	// only. After as many more, it skips the gap until the next pass.
-	maxBackfillFailures  = 8
-	maxPassIntervalSlots = 32
 )
 
 // gap is the next part of the history to fetch.
@@ -41,24 +34,25 @@ type gap struct {
 	skipHeight uint64
 	// eras, unless nil, are fetched instead of blocks.
 	eras *blockstore.Range
-	task fetchTask
-	// askedPeers are asked again last, since a single peer may have the blocks.
-	askedPeers []wire.Peer
+	// blocksSigner is set if the signer needs the headers before it votes (rule 1).
+	blocksSigner bool
 }
 
 // backfill fetches missing and damaged history. Each pass repairs the era proofs,
 // and then walks from the tip down, so that each block is proven by its child.
 type backfill struct {
 	*Syncer
-	pool     *peerPool
 	verifier historyVerifier
 
 	// cursorHeight is the highest height left in this pass, or zero between passes.
 	cursorHeight uint64
 	skipsEras    bool
 	gap          *gap
-	failureCount int
 	isBusy       bool
+	// omitsBodies is set while no peer has the bodies of the range that the pass is in.
+	omitsBodies bool
+	// incomplete, unless nil, waits for its batches.
+	incomplete *verifiedHistory
 
 	// headerHeights are missing heights that are known to lack only their bodies.
 	headerHeights interval.Set
@@ -69,14 +63,13 @@ type backfill struct {
 }
 
 func newBackfill(s *Syncer) *backfill {
-	b := &backfill{Syncer: s, verifier: historyVerifier{ctx: s.ctx, store: s.store, prover: s.prover}}
-	b.pool = newPeerPool(s, b.advanceBackfill)
-	return b
+	return &backfill{Syncer: s, verifier: historyVerifier{ctx: s.ctx, store: s.store, prover: s.prover}}
 }
 
 // handleTick starts a pass: at once for new gaps, and with a backoff for those that
 // no peer could fill.
 func (b *backfill) handleTick() {
+	b.storeIfComplete()
 	heights, eras := b.store.ListMissing()
 	if b.cursorHeight == 0 && !b.isBusy && len(heights)+len(eras) > 0 {
 		if !slices.Equal(heights, b.missingHeights) || !slices.Equal(eras, b.missingEras) {
@@ -84,7 +77,7 @@ func (b *backfill) handleTick() {
 			b.nextPassTime, b.passInterval = 0, b.ctx.Slot/2
 		}
 		if b.ctx.Elapsed() >= b.nextPassTime {
-			b.cursorHeight, b.skipsEras, b.failureCount = math.MaxUint64, false, 0
+			b.cursorHeight, b.skipsEras, b.omitsBodies = math.MaxUint64, false, false
 			b.missingHeights, b.missingEras = heights, eras
 		}
 	}
@@ -96,11 +89,10 @@ func (b *backfill) advanceBackfill() {
 	case b.cursorHeight == 0 || b.isBusy:
 	case b.gap == nil:
 		b.planGap()
-	case b.failureCount >= 2*maxBackfillFailures:
-		b.skipsEras, b.failureCount = b.skipsEras || b.gap.eras != nil, 0
-		b.finishStep(b.ctx.Elapsed(), b.gap.skipHeight, nil)
-	case b.failureCount >= maxBackfillFailures && b.gap.hasHeader:
+	case b.omitsBodies && b.gap.hasHeader:
 		b.skipStoredHeaders(b.gap)
+	case b.gap.eras == nil && !b.gap.request.omitsBodies && b.replay.isDownloading() && !b.replay.isStalled():
+		// Old bodies would take the link from the blocks that the node needs to vote.
 	default:
 		b.requestGap(b.gap)
 	}
@@ -112,10 +104,10 @@ func (b *backfill) finishStep(startTime time.Duration, cursorHeight uint64, next
 	now := b.ctx.Elapsed()
 	b.isBusy, b.cursorHeight, b.gap = true, cursorHeight, next
 	if cursorHeight == 0 {
-		b.passInterval = min(2*b.passInterval, maxPassIntervalSlots*b.ctx.Slot)
+		b.passInterval = min(2*b.passInterval, b.tuning.MaxPassInterval)
 		b.nextPassTime = now + b.passInterval
 	}
-	b.ctx.After(min(backfillIdleRatio*(now-startTime), b.ctx.Slot/4), func() {
+	b.ctx.After(min(time.Duration(b.tuning.BackfillIdleRatio)*(now-startTime), b.tuning.MaxBackfillPause), func() {
 		b.isBusy = false
 		b.advanceBackfill()
 	})
@@ -144,7 +136,7 @@ func (b *backfill) skipStoredHeaders(current *gap) {
 	b.isBusy = true
 	startTime, unchecked := b.ctx.Elapsed(), b.headerHeights.ListGaps(interval.New(current.skipHeight+1, b.cursorHeight))
 	if len(unchecked) == 0 {
-		b.failureCount = 0
+		b.omitsBodies = false
 		b.finishStep(startTime, current.skipHeight, nil)
 		return
 	}
@@ -212,7 +204,7 @@ func describeGap(blocks *blockstore.Store, missing blockstore.Range) (*gap, uint
 	// The signer needs the headers of a short gap before it votes (rule 1). The next pass
 	// fetches the bodies.
 	if !found.hasHeader && tip.Header.Height < missing.First+types.MaxConflictDistance+chain.MaxUnfinalizedDepth {
-		found.request.omitsBodies = true
+		found.request.omitsBodies, found.blocksSigner = true, true
 	}
 	if tip.Header.Height == missing.Last {
 		found.lastHash = tip.Header.Hash()
@@ -225,107 +217,4 @@ func describeGap(blocks *blockstore.Store, missing blockstore.Range) (*gap, uint
 	}
 	found.lastHash = found.child.Header.ParentHash
 	return found, missing.Last, nil
-}
-
-func (b *backfill) requestGap(current *gap) {
-	// Claimed heights can be stale, and a refusal is cheap, so all peers are eligible.
-	peer, isDue := b.pool.selectPeer(&current.task, true, func(peer wire.Peer) bool { return !slices.Contains(current.askedPeers, peer) })
-	if !isDue {
-		peer, isDue = b.pool.selectPeer(&current.task, true, func(wire.Peer) bool { return true })
-	}
-	if !isDue {
-		return
-	}
-	current.askedPeers = append(current.askedPeers, peer)
-	if current.eras != nil {
-		tip := b.chain.Finality().Header
-		sendRequest(b.pool, &current.task, peer, wire.KindErasRequest, &erasRequest{eras: *current.eras, pathHeight: tip.Height}, func(proofs *eraProofs) bool {
-			isMatch := proofs.matchesRequest(*current.eras)
-			if b.shouldStore(current, isMatch) {
-				b.storeHistory(peer, b.cursorHeight, func(history *verifiedHistory) (err error) {
-					history.eras, err = b.verifier.verifyEras(current.eras.First, *proofs, &tip)
-					return err
-				})
-			}
-			return isMatch
-		})
-		return
-	}
-	request := current.request
-	request.omitsBodies = request.omitsBodies || b.failureCount >= maxBackfillFailures
-	sendRequest(b.pool, &current.task, peer, wire.KindSyncRequest, &request, func(fetched *blockRange) bool {
-		isMatch := fetched != nil && fetched.matchesRequest(&request)
-		if b.shouldStore(current, isMatch) {
-			b.storeHistory(peer, fetched.blocks[0].Header.Height-1, func(history *verifiedHistory) (err error) {
-				history.blocks, err = b.verifyFetched(fetched, current, request.omitsBodies)
-				return err
-			})
-		}
-		return isMatch
-	})
-}
-
-func (b *backfill) verifyFetched(fetched *blockRange, requested *gap, omitsBodies bool) ([]blockstore.HistoryBlock, error) {
-	lastHeight := fetched.getLastHeader().Height
-	if lastHeight == requested.request.heights.Last {
-		return b.verifier.verifyBlocks(fetched, requested.lastHash, requested.child, omitsBodies)
-	}
-	child, err := b.store.ReadBlockWithoutBody(lastHeight + 1)
-	if err != nil {
-		return nil, errors.Join(errNoHistoryPath, err)
-	}
-	return b.verifier.verifyBlocks(fetched, child.Header.ParentHash, child, omitsBodies)
-}
-
-// shouldStore reports whether a response is usable now, and counts a failed one.
-func (b *backfill) shouldStore(requested *gap, isMatch bool) bool {
-	if b.gap == requested && !isMatch {
-		b.failureCount++
-	}
-	return b.gap == requested && isMatch && !b.isBusy
-}
-
-type verifiedHistory struct {
-	blocks []blockstore.HistoryBlock
-	eras   []types.EraProof
-}
-
-func (b *backfill) storeHistory(source wire.Peer, nextHeight uint64, verify func(*verifiedHistory) error) {
-	b.isBusy = true
-	history, startTime := new(verifiedHistory), b.ctx.Elapsed()
-	b.verifyAndWrite(func() error { return verify(history) }, func() error { return b.appendHistory(history) }, func(verifyErr, _ error) {
-		if errors.Is(verifyErr, errUnknownSet) {
-			// The next pass repairs the era proof first.
-			b.finishStep(startTime, 0, nil)
-			return
-		}
-		if errors.Is(verifyErr, errNoHistoryPath) {
-			b.pool.recordRefusal(source)
-		} else {
-			b.pool.recordVerdict(source, verifyErr)
-		}
-		if verifyErr == nil {
-			// A pass that has fallen back to headers continues with headers.
-			b.failureCount = b.failureCount / maxBackfillFailures * maxBackfillFailures
-			if len(history.blocks) == 0 || !history.blocks[0].IsPruned {
-				b.failureCount = 0
-			}
-			b.finishStep(startTime, nextHeight, nil)
-			return
-		}
-		if b.failureCount++; errors.Is(verifyErr, errConflict) {
-			b.reportConflict(source)
-		}
-		b.finishStep(startTime, b.cursorHeight, b.gap)
-	})
-}
-
-func (b *backfill) appendHistory(history *verifiedHistory) error {
-	for _, block := range history.blocks {
-		if block.Header.EndsEra {
-			// The proof may have been lost with its block. A failed read marks it as missing.
-			_, _ = b.store.ReadEraProof(block.Header.Era())
-		}
-	}
-	return b.store.AppendHistory(history.blocks, history.eras)
 }

@@ -17,7 +17,7 @@ func (c *cluster) startNodeWithCheckpoint(height uint64) *testNode {
 	node, trusted := c.startNodes(1, 0)[0], c.source.Blocks[height-1]
 	registry := trusted.Result.Registry
 	checkpoint := &trust.Checkpoint{Header: trusted.Block.Header, Set: types.TrustedSet{ValidatorSet: registry.Set, Turnover: registry.Turnover}}
-	node.FindCheckpointAhead = func() *trust.Checkpoint {
+	node.findCheckpointAhead = func() *trust.Checkpoint {
 		if node.chain.Registry().Set.Era() >= registry.Set.Era() {
 			return nil
 		}

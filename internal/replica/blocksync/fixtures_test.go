@@ -11,8 +11,12 @@ import (
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/blockbody"
 	"marlowe.example/marrow/internal/replica/chain"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/replica/resolver"
+	"marlowe.example/marrow/internal/replica/resolver/resolvertest"
+	"marlowe.example/marrow/internal/replica/trust"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/storage/prover"
@@ -57,10 +61,20 @@ func buildChain(network *testnet.Network, lastHeight uint64, prefix string) *tes
 type testNode struct {
 	*looptest.Node
 	*Syncer
-	fs        vfs.FS
-	conflicts []wire.Peer
+	table *resolvertest.Peers
+	// heldBatches are those that dissemination has delivered, by hash.
+	heldBatches map[types.Hash][]byte
+	fs          vfs.FS
+	conflicts   []wire.Peer
 	// executedCount is the number of blocks that the node finalized by replay.
 	executedCount int
+}
+
+func (n *testNode) findHeldBatches(hashes []types.Hash) (batches [][]byte) {
+	for _, hash := range hashes {
+		batches = append(batches, n.heldBatches[hash])
+	}
+	return batches
 }
 
 type cluster struct {
@@ -85,9 +99,16 @@ func (c *cluster) startNode(fs vfs.FS, directory string) *testNode {
 	tip.OnChange = func() { node.Height = tip.Finality().Header.Height }
 	tip.OnChange()
 	proofs := prover.New(prover.Config{Genesis: c.source.Genesis, Scheme: c.source.Scheme, Blocks: blocks, GetRegistry: state.Registry})
-	node.Syncer = New(node.Context, tip, node.Node, blocks, state, proofs)
+	fetcher, table := resolvertest.New(node.Node)
+	bodies := blockbody.New(node.Context, blockbody.Dependencies{
+		Resolver: fetcher, Peers: table, Chain: tip, Store: blocks, FindHeld: node.findHeldBatches,
+	})
+	node.table, node.Syncer = table, New(node.Context, Dependencies{
+		Chain: tip, Peers: table, Store: blocks, Ledger: state, Prover: proofs, Resolver: fetcher, Bodies: bodies,
+		OnConflict:          func(peer wire.Peer) { node.conflicts = append(node.conflicts, peer) },
+		FindCheckpointAhead: func() *trust.Checkpoint { return nil },
+	})
 	node.SnapshotIntervalBlocks = testSnapshotIntervalBlocks
-	node.OnConflict = func(peer wire.Peer) { node.conflicts = append(node.conflicts, peer) }
 	tip.Subscribe(node.HandleFinalized)
 	tip.Subscribe(func(*ledger.Finalized) { node.executedCount++ })
 	c.nodes = append(c.nodes, node)
@@ -147,7 +168,7 @@ func (c *cluster) requireHistory(node *testNode, slotCount time.Duration) {
 			read = node.store.ReadBlock
 		}
 		proof := testnet.Must(node.store.ReadFinalityProof(height))
-		blockErr := verifyHashChain([]*types.Block{testnet.Must(read(height))}, expected.Hash, hasBody)
+		blockErr := verifyHashChain([]blockbody.Outline{{Block: testnet.Must(read(height))}}, expected.Hash, hasBody)
 		if err := proof.Verify(c.source.Scheme, c.source.GenesisHash, set); err != nil || blockErr != nil || proof.ProvenHeader().Hash() != expected.Hash {
 			c.t.Fatalf("block %d or its proof is wrong: %v, %v", height, blockErr, err)
 		}
@@ -160,11 +181,12 @@ func (c *cluster) requireHistory(node *testNode, slotCount time.Duration) {
 // editResponse applies edit to message if it is a response of kind with a body T.
 func editResponse[T any, P codec.Pointer[T]](message *looptest.Message, kind wire.Kind, edit func(*T)) {
 	const requestIDBytes = 8
-	var decoded response[T, P]
-	payload := append([]byte(nil), message.Payload...)
-	if message.Kind == kind && codec.Decode(payload[requestIDBytes:], &decoded) == nil && decoded.body != nil {
-		edit(decoded.body)
-		message.Payload = append(payload[:requestIDBytes], codec.Encode(&decoded)...)
+	var envelope resolver.Envelope
+	payload, body := append([]byte(nil), message.Payload...), P(new(T))
+	if message.Kind == kind && codec.Decode(payload[requestIDBytes:], &envelope) == nil && codec.Decode(envelope.Body, body) == nil {
+		edit(body)
+		envelope.Body = codec.Encode(body)
+		message.Payload = codec.Append(payload[:requestIDBytes], &envelope)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/internal/replica/blockbody"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/testing/testnet/testchain"
 	"marlowe.example/marrow/types"
@@ -25,7 +26,7 @@ func TestCheckpointCoversEveryBlockOfARange(t *testing.T) {
 		faults["wrong root"](message)
 		newBlockFault(func(r *blockRange) {
 			for index, block := range r.blocks[:len(r.blocks)-1] {
-				r.blocks[index] = forged.Blocks[block.Header.Height-1].Block
+				r.blocks[index].Block = forged.Blocks[block.Header.Height-1].Block
 			}
 		})(message)
 	})
@@ -58,7 +59,7 @@ func TestBackfillRefusesAnInvalidRecordedCertificate(t *testing.T) {
 	source.Tip.Certificates[0].Signature[0]++
 	child := source.AppendBlock()
 	node := newCluster(t, 1, source).startNodes(1, 0)[0]
-	fetched := &blockRange{blocks: []*types.Block{parent.Block, child.Block}, proof: *child.Proof}
+	fetched := &blockRange{blocks: []blockbody.Outline{{Block: parent.Block}, {Block: child.Block}}, proof: *child.Proof}
 	if _, err := node.backfill.verifier.verifyBlocks(fetched, child.Hash, nil, false); !errors.Is(err, types.ErrInvalidSignature) {
 		t.Errorf("error is %v, expected %v", err, types.ErrInvalidSignature)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/storage/prover"
 	"marlowe.example/marrow/types"
@@ -16,7 +17,7 @@ var (
 	// errUnknownSet is a fault of the local store, not of the peer.
 	errUnknownSet = errors.New("validator set cannot be derived from the stored era proofs")
 	// errNoHistoryPath is no fault either: the peer's backfill is incomplete too.
-	errNoHistoryPath = errors.New("era proof has neither a stored header nor a history path")
+	errNoHistoryPath = fmt.Errorf("%w: era proof has neither a stored header nor a history path", resolver.ErrUnusable)
 )
 
 // historyVerifier checks fetched history. Its methods run on LaneSync.
@@ -86,7 +87,7 @@ func (v *historyVerifier) verifyBlocks(fetched *blockRange, lastHash types.Hash,
 		if err != nil {
 			return nil, err
 		}
-		verified[index] = blockstore.HistoryBlock{Block: block, IsPruned: isPruned}
+		verified[index] = blockstore.HistoryBlock{Block: block.Block, IsPruned: isPruned}
 		if fetched.proof.Header == block.Header {
 			if err := fetched.proof.VerifyFinality(v.ctx.Scheme, v.ctx.GenesisHash, set); err != nil {
 				return nil, err
@@ -97,7 +98,7 @@ func (v *historyVerifier) verifyBlocks(fetched *blockRange, lastHash types.Hash,
 		if err != nil {
 			return nil, err
 		}
-		checks, child = append(checks, blockChecks...), block
+		checks, child = append(checks, blockChecks...), block.Block
 	}
 	if len(checks) > 0 && !v.ctx.Scheme.Verify(checks...) {
 		return nil, types.ErrInvalidSignature

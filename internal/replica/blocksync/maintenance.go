@@ -75,17 +75,3 @@ func (s *Syncer) handleStoreError(err error) {
 		s.ctx.Logger.Warn("background storage work failed", "error", err)
 	}
 }
-
-// verifyAndWrite runs verify and, if it succeeds, write on LaneSync. The two errors
-// are separate because only the first is a peer's fault.
-func (s *Syncer) verifyAndWrite(verify, write func() error, done func(verifyErr, writeErr error)) {
-	var verifyErr, writeErr error
-	s.ctx.Run(loop.LaneSync, func() {
-		if verifyErr = verify(); verifyErr == nil {
-			writeErr = write()
-		}
-	}, func() {
-		s.handleStoreError(writeErr)
-		done(verifyErr, writeErr)
-	})
-}

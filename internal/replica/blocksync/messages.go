@@ -1,7 +1,10 @@
 package blocksync
 
 import (
+	"fmt"
+
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/blockbody"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/types"
 )
@@ -9,19 +12,14 @@ import (
 const (
 	maxBlocksPerResponse = 32
 	maxErasPerResponse   = 64
-	// targetResponseBytes is the size after which a server adds nothing more.
+	// targetResponseBytes is the size of the blocks or proofs after which a server adds no more.
 	targetResponseBytes = 2 << 20
+	// snapshotPartBytes is small, so that one response occupies a link only briefly.
+	snapshotPartBytes = 64 << 10
+	partsPerChunk     = blockstore.SnapshotChunkBytes / snapshotPartBytes
 )
 
-// response is the envelope of every reply. body is nil if the server is busy or
-// does not have the data.
-type response[T any, P codec.Pointer[T]] struct {
-	body *T
-}
-
-func (r *response[T, P]) Code(c *codec.Coder) {
-	codec.Optional[T, P](c, &r.body)
-}
+func countChunks(partCount int) int { return (partCount + partsPerChunk - 1) / partsPerChunk }
 
 // blocksRequest asks for a prefix of heights, or a suffix if isBackfill.
 type blocksRequest struct {
@@ -45,7 +43,7 @@ func (r *blocksRequest) Code(c *codec.Coder) {
 // blockRange is consecutive blocks by ascending height. Unless it is for
 // backfill, they are in one era.
 type blockRange struct {
-	blocks []*types.Block
+	blocks []blockbody.Outline
 	// proof and historyPath are for the last block.
 	proof       types.FinalityProof
 	historyPath types.HistoryPath
@@ -54,12 +52,7 @@ type blockRange struct {
 }
 
 func (r *blockRange) Code(c *codec.Coder) {
-	codec.SliceFunc(c, &r.blocks, maxBlocksPerResponse, func(block **types.Block) {
-		if c.IsDecoding() {
-			*block = new(types.Block)
-		}
-		(*block).Code(c)
-	})
+	codec.Slice(c, &r.blocks, maxBlocksPerResponse)
 	r.proof.Code(c)
 	r.historyPath.Code(c)
 	c.Uint64(&r.tipHeight)
@@ -67,11 +60,11 @@ func (r *blockRange) Code(c *codec.Coder) {
 
 func (r *blockRange) getLastHeader() *types.Header { return &r.blocks[len(r.blocks)-1].Header }
 
-// matchesRequest checks the heights and nothing that needs hashing.
-func (r *blockRange) matchesRequest(request *blocksRequest) bool {
+// checkHeights checks that the range answers request, and nothing that needs hashing.
+func (r *blockRange) checkHeights(request *blocksRequest) error {
 	count, first := uint64(len(r.blocks)), request.heights.First
 	if count == 0 || count-1 > request.heights.Last-first {
-		return false
+		return fmt.Errorf("response has %d blocks for the heights %d to %d", count, first, request.heights.Last)
 	}
 	if request.isBackfill {
 		first = request.heights.Last - count + 1
@@ -80,18 +73,31 @@ func (r *blockRange) matchesRequest(request *blocksRequest) bool {
 		first = max(min(first, r.blocks[0].Header.Height), request.heights.First)
 	}
 	for index, block := range r.blocks {
-		if block.Header.Height != first+uint64(index) {
-			return false
+		if expected := first + uint64(index); block.Header.Height != expected {
+			return fmt.Errorf("block has height %d, expected %d", block.Header.Height, expected)
 		}
 	}
-	return *r.proof.ProvenHeader() == *r.getLastHeader()
+	if proven, last := r.proof.ProvenHeader(), r.getLastHeader(); *proven != *last {
+		return fmt.Errorf("finality proof is for block %v, expected %v", proven.Hash(), last.Hash())
+	}
+	return nil
 }
 
-// estimateBlockBytes returns about the encoded size, without encoding.
-func estimateBlockBytes(block *types.Block) int {
-	const headerBytes, aggregateBytes = 300, 400
-	votes := &block.Votes
-	return headerBytes + aggregateBytes*(len(votes.Certificates)+2*len(votes.Evidence)+len(votes.StrayVotes)+len(votes.LateVotes)) + block.CountBatchBytes()
+// extendsBlock reports whether the range has a child of parent.
+func (r *blockRange) extendsBlock(parent *types.Header) bool {
+	index := parent.Height + 1 - r.blocks[0].Header.Height
+	return index < uint64(len(r.blocks)) && r.blocks[index].Header.ParentHash == parent.Hash()
+}
+
+// estimateBlockBytes returns about the size of the complete blocks, or zero if r is nil.
+func (r *blockRange) estimateBlockBytes() (sizeBytes int) {
+	if r == nil {
+		return 0
+	}
+	for _, outline := range r.blocks {
+		sizeBytes += outline.EstimateBytes() + blockbody.EstimateBatchBytes(outline.Header.OutcomeCount)
+	}
+	return sizeBytes
 }
 
 // erasRequest asks for the proofs of a prefix of eras, with history paths to the block
@@ -121,8 +127,11 @@ type eraProofs []servedEra
 
 func (p *eraProofs) Code(c *codec.Coder) { codec.Slice(c, (*[]servedEra)(p), maxErasPerResponse) }
 
-func (p *eraProofs) matchesRequest(eras blockstore.Range) bool {
-	return p != nil && len(*p) > 0 && uint64(len(*p)-1) <= eras.Last-eras.First
+func (p *eraProofs) checkCount(eras blockstore.Range) error {
+	if len(*p) == 0 || uint64(len(*p)-1) > eras.Last-eras.First {
+		return fmt.Errorf("response has %d proofs for the eras %d to %d", len(*p), eras.First, eras.Last)
+	}
+	return nil
 }
 
 // stepsRequest asks for the first steps from the set of fromEra to that of toEra, each
@@ -141,28 +150,30 @@ func (s *proofSteps) Code(c *codec.Coder) {
 	codec.Slice(c, (*[]types.ProofStep)(s), maxErasPerResponse)
 }
 
-// snapshotRequest asks for one chunk of the snapshot at height, or, if isProbe,
-// for an offer to a node whose tip is at height.
+// snapshotRequest asks for one part of the snapshot at snapshotHeight. If isProbe, it asks for an
+// offer above tipHeight, preferably of that snapshot.
 type snapshotRequest struct {
-	isProbe    bool
-	height     uint64
-	chunkIndex uint64
+	isProbe                              bool
+	tipHeight, snapshotHeight, partIndex uint64
 	// pathHeight, unless 0, is the block to which an offer below it needs a history path.
 	pathHeight uint64
 }
 
 func (r *snapshotRequest) Code(c *codec.Coder) {
 	c.Bool(&r.isProbe)
-	c.Uint64(&r.height)
-	c.Uint64(&r.chunkIndex)
+	c.Uint64(&r.tipHeight)
+	c.Uint64(&r.snapshotHeight)
+	c.Uint64(&r.partIndex)
 	c.Uint64(&r.pathHeight)
 }
 
-// snapshotOffer describes a server's newest snapshot.
+// snapshotOffer describes a server's snapshot.
 type snapshotOffer struct {
 	// ancestorHash is the hash of the server's block at the requester's tip height.
 	ancestorHash types.Hash
-	manifest     blockstore.SnapshotManifest
+	// manifest has no ChunkHashes. partHashes replace them.
+	manifest   blockstore.SnapshotManifest
+	partHashes []types.Hash
 	// rootProof finalizes the next block, whose ParentStateRoot is the manifest's Root.
 	rootProof types.FinalityProof
 	// historyPath is for the block of rootProof.
@@ -172,12 +183,13 @@ type snapshotOffer struct {
 func (o *snapshotOffer) Code(c *codec.Coder) {
 	o.ancestorHash.Code(c)
 	o.manifest.Code(c)
+	codec.Slice(c, &o.partHashes, blockstore.MaxSnapshotChunks*partsPerChunk)
 	o.rootProof.Code(c)
 	o.historyPath.Code(c)
 }
 
 func (o *snapshotOffer) getHeight() uint64 { return o.manifest.Finality.Header.Height }
 
-type snapshotChunk []byte
+type snapshotPart []byte
 
-func (s *snapshotChunk) Code(c *codec.Coder) { c.Bytes((*[]byte)(s), blockstore.SnapshotChunkBytes) }
+func (s *snapshotPart) Code(c *codec.Coder) { c.Bytes((*[]byte)(s), snapshotPartBytes) }

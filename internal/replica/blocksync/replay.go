@@ -5,41 +5,47 @@ import (
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/types"
 )
 
-const (
-	maxReplayRanges = 8
-	// maxBufferedBytes stops all requests but those for the first range.
-	maxBufferedBytes = 32 << 20
-	// replayStallSlots without a new block make any newer snapshot worthwhile.
-	replayStallSlots = 2
-)
-
-// replayRange is a range of heights above the tip, and later its blocks.
+// replayRange is a range of heights above the tip. It gets its outlines, then their verification,
+// and then its batches.
 type replayRange struct {
-	blockstore.Range
-	task      fetchTask
-	source    wire.Peer
-	fetched   *blockRange
-	sizeBytes int
+	heights blockstore.Range
+	task    *resolver.Task
+	// fetched is a prefix of heights from source. The task waits for finish, which judges it.
+	fetched     *blockRange
+	source      wire.Peer
+	finish      func(error)
+	isVerifying bool
+	// download is nil until fetched is verified.
+	download rangeDownload
 }
 
-// replay fetches consecutive ranges from several peers at once, and imports them
-// in order.
+func (p *replayRange) getLastHeight() uint64 {
+	if p.fetched != nil {
+		return p.fetched.getLastHeader().Height
+	}
+	return p.heights.Last
+}
+
+// replay fetches consecutive ranges at once, and imports them in order.
 type replay struct {
 	*Syncer
-	pool               *peerPool
-	claimedHeights     map[wire.Peer]uint64
-	isAdvanceScheduled bool
-	isActive           bool
-	targetHeight       uint64
+	trigger        *loop.Trigger
+	claimedHeights map[wire.Peer]uint64
+	isActive       bool
+	targetHeight   uint64
 
+	// ranges are sorted, and may overlap.
 	ranges []*replayRange
-	// rangeBlockCount is the number of blocks that fills about one response.
+	// rangeBlockCount blocks fill about one response, with outlineBytes for each.
 	rangeBlockCount uint64
+	outlineBytes    int
 	// ancestors are verified blocks that wait for the block that finalizes them.
 	ancestors   []*types.Block
 	isImporting bool
@@ -50,29 +56,23 @@ type replay struct {
 
 func newReplay(s *Syncer) *replay {
 	r := &replay{Syncer: s, claimedHeights: map[wire.Peer]uint64{}, rangeBlockCount: 4}
-	r.pool = newPeerPool(s, r.advanceReplay)
+	r.trigger = loop.NewTrigger(s.ctx, r.advanceReplay)
 	return r
 }
 
 func (r *replay) startReplay() {
 	if !r.isActive {
 		r.isActive, r.progressTime = true, r.ctx.Elapsed()
-		r.advanceReplay()
-	} else if !r.isAdvanceScheduled {
-		// Every peer's reply repeats its claim, and each advance visits all peers.
-		r.isAdvanceScheduled = true
-		r.ctx.After(0, func() {
-			r.isAdvanceScheduled = false
-			r.advanceReplay()
-		})
 	}
+	r.trigger.RunSoon()
 }
 
 // handleTick starts sync without a Request if the tip has not moved for a slot.
 func (r *replay) handleTick() {
 	tipHeight := r.getTipHeight()
-	maps.DeleteFunc(r.claimedHeights, func(_ wire.Peer, height uint64) bool { return height <= tipHeight })
-	deleteDisconnected(r.claimedHeights, r.peers)
+	maps.DeleteFunc(r.claimedHeights, func(peer wire.Peer, height uint64) bool {
+		return height <= tipHeight || r.peers.FindDelivery(peer) == nil
+	})
 	if tipHeight == r.tickHeight || r.isActive {
 		r.startReplay()
 	}
@@ -80,28 +80,51 @@ func (r *replay) handleTick() {
 }
 
 func (r *replay) isStalled() bool {
-	return r.isActive && !r.isImporting && r.ctx.Elapsed()-r.progressTime >= replayStallSlots*r.ctx.Slot
+	progressTime := r.progressTime
+	if len(r.ranges) > 0 {
+		progressTime = max(progressTime, r.ranges[0].download.getProgressTime())
+	}
+	return r.isActive && !r.isImporting && r.ctx.Elapsed()-progressTime >= r.tuning.ReplayStallTimeout
+}
+
+// isDownloading reports whether the node is fetching blocks that are proven to be final.
+func (r *replay) isDownloading() bool {
+	return slices.ContainsFunc(r.ranges, func(planned *replayRange) bool { return planned.download != nil })
 }
 
 func (r *replay) advanceReplay() {
-	if !r.isActive || r.isHalted {
+	if !r.isActive {
 		return
 	}
 	tipHeight, claimedHeight := r.getTipHeight(), r.updateTargetHeight()
 	if tipHeight != r.progressHeight {
 		r.progressHeight, r.progressTime = tipHeight, r.ctx.Elapsed()
 	}
-	if !r.isImporting {
-		if claimedHeight <= tipHeight {
-			r.isActive, r.ranges, r.ancestors = false, nil, nil
-			return
-		}
-		r.dropFinalized(tipHeight)
-		r.importFirstRange()
+	if r.isImporting {
+		return
 	}
-	r.planRanges(tipHeight, claimedHeight)
-	r.requestRanges()
+	if claimedHeight <= tipHeight || r.isHalted {
+		r.isActive, r.ancestors = false, nil
+		r.dropRanges(func(*replayRange) bool { return true })
+		return
+	}
+	r.ancestors = dropBlocksBelow(r.ancestors, tipHeight+1)
+	nextHeight := r.getParent().Height + 1
+	r.dropRanges(func(planned *replayRange) bool { return planned.getLastHeight() < nextHeight })
+	for index, planned := range r.planRanges(nextHeight, claimedHeight) {
+		planned.task.RefreshSources()
+		r.verifyRange(planned, index == 0)
+	}
+	r.importFirstRange()
 	r.stateSync.probeIfUseful(claimedHeight)
+}
+
+// getParent returns the block that the first range must extend.
+func (r *replay) getParent() *types.Header {
+	if len(r.ancestors) > 0 {
+		return &r.ancestors[len(r.ancestors)-1].Header
+	}
+	return &r.chain.Finality().Header
 }
 
 // updateTargetHeight returns the highest height that any peer claims.
@@ -110,7 +133,7 @@ func (r *replay) updateTargetHeight() (claimedHeight uint64) {
 	for _, peer := range r.peers.ListConnected() {
 		height := r.getPeerHeight(peer)
 		claimedHeight = max(claimedHeight, height)
-		if r.pool.states[peer].failureCount == 0 {
+		if r.isReliable(peer) {
 			r.targetHeight = max(r.targetHeight, height)
 		}
 	}
@@ -121,75 +144,61 @@ func dropBlocksBelow(blocks []*types.Block, height uint64) []*types.Block {
 	return slices.DeleteFunc(blocks, func(block *types.Block) bool { return block.Header.Height < height })
 }
 
-// dropFinalized makes the first range start after the tip and the ancestors.
-func (r *replay) dropFinalized(tipHeight uint64) {
-	r.ancestors = dropBlocksBelow(r.ancestors, tipHeight+1)
-	nextHeight := tipHeight + 1 + uint64(len(r.ancestors))
-	r.ranges = slices.DeleteFunc(r.ranges, func(planned *replayRange) bool { return planned.Last < nextHeight })
-	if len(r.ranges) == 0 {
-		return
-	}
-	first := r.ranges[0]
-	if first.First > nextHeight {
-		first.fetched = nil
-	} else if first.fetched != nil {
-		first.fetched.blocks = dropBlocksBelow(first.fetched.blocks, nextHeight)
-	}
-	first.First = nextHeight
-}
-
-func (r *replay) planRanges(tipHeight, claimedHeight uint64) {
-	plannedHeight := tipHeight + uint64(len(r.ancestors))
-	if len(r.ranges) > 0 {
-		plannedHeight = r.ranges[len(r.ranges)-1].Last
-	}
-	for len(r.ranges) < maxReplayRanges && plannedHeight < claimedHeight {
-		planned := blockstore.Range{First: plannedHeight + 1, Last: min(plannedHeight+r.rangeBlockCount, claimedHeight)}
-		r.ranges, plannedHeight = append(r.ranges, &replayRange{Range: planned}), planned.Last
-	}
-}
-
-func (r *replay) requestRanges() {
-	windowSize := r.pool.window
-	if r.stateSync.download != nil {
-		// Replay continues slowly, so a false snapshot cannot stop it.
-		windowSize = 1
-	}
-	bufferedBytes, mayHedge := 0, true
-	for _, planned := range r.ranges {
-		bufferedBytes += planned.sizeBytes
-	}
-	for index, planned := range r.ranges[:min(windowSize, len(r.ranges))] {
-		if planned.fetched != nil || (index > 0 && bufferedBytes >= maxBufferedBytes) {
-			continue
-		}
-		isEligible := func(peer wire.Peer) bool { return r.getPeerHeight(peer) >= planned.First }
-		if peer, isDue := r.pool.selectPeer(&planned.task, mayHedge, isEligible); isDue {
-			r.requestRange(planned, peer)
-		}
-		mayHedge = false
-	}
-}
-
-func (r *replay) requestRange(planned *replayRange, peer wire.Peer) {
-	request := &blocksRequest{heights: planned.Range, pathHeight: r.getCheckpointHeight()}
-	sendRequest(r.pool, &planned.task, peer, wire.KindSyncRequest, request, func(fetched *blockRange) bool {
-		if fetched == nil || !fetched.matchesRequest(request) {
+func (r *replay) dropRanges(isDropped func(*replayRange) bool) {
+	r.ranges = slices.DeleteFunc(r.ranges, func(planned *replayRange) bool {
+		if !isDropped(planned) {
 			return false
 		}
-		r.claimedHeights[peer] = max(r.claimedHeights[peer], fetched.tipHeight)
-		index, lastHeight := slices.Index(r.ranges, planned), fetched.getLastHeader().Height
-		if index < 0 || planned.fetched != nil || request.heights.First > planned.First || lastHeight < planned.First || lastHeight > planned.Last {
-			return true
-		}
-		if lastHeight < planned.Last {
-			r.ranges = slices.Insert(r.ranges, index+1, &replayRange{Range: blockstore.Range{First: lastHeight + 1, Last: planned.Last}})
-		}
-		planned.Last, planned.source, planned.fetched, planned.sizeBytes = lastHeight, peer, fetched, 0
-		for _, block := range fetched.blocks {
-			planned.sizeBytes += estimateBlockBytes(block)
-		}
-		r.rangeBlockCount = uint64(min(max(len(fetched.blocks)*targetResponseBytes/planned.sizeBytes, 1), maxBlocksPerResponse))
+		planned.task.Cancel()
+		planned.download.closeDownloads()
 		return true
 	})
+}
+
+// restartReplay plans the ranges again, after a snapshot download has started or ended.
+func (r *replay) restartReplay() {
+	r.dropRanges(func(*replayRange) bool { return true })
+	r.startReplay()
+}
+
+// planRanges fills the gaps from nextHeight on, and returns the first ranges, which the limits allow.
+func (r *replay) planRanges(nextHeight, claimedHeight uint64) []*replayRange {
+	maxCount, index, totalBytes := r.tuning.MaxReplayRanges, 0, 0
+	if r.stateSync.isFetchingParts() {
+		maxCount = 1 // Replay continues slowly, so a false snapshot cannot stop it.
+	}
+	for ; index < maxCount && nextHeight <= claimedHeight && totalBytes < r.tuning.MaxReplayBytes; index++ {
+		if index == len(r.ranges) || r.ranges[index].heights.First > nextHeight {
+			heights := blockstore.Range{First: nextHeight, Last: min(nextHeight+r.rangeBlockCount-1, claimedHeight)}
+			if index < len(r.ranges) {
+				heights.Last = min(heights.Last, r.ranges[index].heights.First-1)
+			}
+			r.ranges = slices.Insert(r.ranges, index, r.fetchRange(heights))
+		}
+		nextHeight = max(nextHeight, r.ranges[index].getLastHeight()+1)
+		totalBytes += r.ranges[index].fetched.estimateBlockBytes()
+	}
+	return r.ranges[:index]
+}
+
+func (r *replay) fetchRange(heights blockstore.Range) *replayRange {
+	planned := &replayRange{heights: heights}
+	request := &blocksRequest{heights: heights, pathHeight: r.getCheckpointHeight()}
+	planned.task = resolver.Fetch(r.resolver, resolver.Request[blockRange]{
+		Class: resolver.Live, Origin: resolver.LocalOrigin, SizeBytes: int(heights.Last-heights.First+1) * r.outlineBytes,
+		ListSources: func() []wire.Peer { return r.listPeersAt(max(heights.First, r.getTipHeight()+1)) },
+		Kind:        wire.KindSyncRequest, Message: request,
+		Validate: func(source wire.Peer, fetched *blockRange, finish func(error)) {
+			if err := fetched.checkHeights(request); err != nil {
+				finish(err)
+				return
+			}
+			planned.fetched, planned.source, planned.finish = fetched, source, finish
+			r.claimedHeights[source] = max(r.claimedHeights[source], fetched.tipHeight)
+			blockCount := len(fetched.blocks) * targetResponseBytes / fetched.estimateBlockBytes()
+			r.rangeBlockCount = uint64(min(max(blockCount, 1), maxBlocksPerResponse))
+			r.trigger.RunSoon()
+		},
+	})
+	return planned
 }

@@ -5,93 +5,110 @@ import (
 	"fmt"
 	"slices"
 
+	"marlowe.example/marrow/internal/replica/blockbody"
 	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/resolver"
+	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
 
-var errConflict = errors.New("peer's history does not extend the finalized tip")
+// errConflict does not block the peer, which is correct if a third of the stake has caused a fork.
+var errConflict = fmt.Errorf("%w: the peer's history does not extend the finalized tip", resolver.ErrUnusable)
 
-// importFirstRange passes the first range to the chain, which verifies it. Blocks
-// that must wait for another peer's range are verified here first, so that every
-// failure has one responsible peer.
+// verifyRange starts the verification of fetched outlines, once the set of their era is known.
+// Their batches are fetched only afterwards, so that a false outline causes no traffic.
+func (r *replay) verifyRange(planned *replayRange, isFirst bool) {
+	fetched, set := planned.fetched, r.chain.Registry().Set
+	switch {
+	case fetched == nil || planned.isVerifying:
+	case isFirst && !fetched.extendsBlock(r.getParent()):
+		r.reportConflict(planned.source)
+		r.rejectRange(planned, errConflict)
+	case planned.download == nil && (isFirst || fetched.proof.Header.Era() == set.Era()):
+		planned.isVerifying = true
+		checkpoint, last := r.findCheckpointAhead(), fetched.getLastHeader()
+		r.ctx.RunChecked(loop.LaneExecute, func() error {
+			return errors.Join(
+				checkAgainstCheckpoint(checkpoint, set.Era(), last, fetched.historyPath),
+				fetched.proof.Verify(r.ctx.Scheme, r.ctx.GenesisHash, set),
+				verifyHashChain(fetched.blocks, last.Hash(), true),
+			)
+		}, func(err error) {
+			switch planned.isVerifying = false; {
+			case !planned.task.IsRunning():
+			case err == nil:
+				r.downloadRange(planned)
+			case isFirst:
+				r.rejectRange(planned, err)
+			default: // The set of a fork's era can differ.
+				r.rejectRange(planned, resolver.ErrUnusable)
+			}
+			r.trigger.RunSoon()
+		})
+	}
+}
+
+// rejectRange makes the task of planned continue with another source.
+func (r *replay) rejectRange(planned *replayRange, err error) {
+	planned.fetched = nil
+	planned.download.closeDownloads()
+	planned.finish(err)
+}
+
+func (r *replay) downloadRange(planned *replayRange) {
+	tipHeight, last := r.getTipHeight(), planned.fetched.blocks[len(planned.fetched.blocks)-1]
+	options := blockbody.Options{
+		Class: resolver.Background, OnComplete: r.trigger.RunSoon,
+		ListSources: func() []wire.Peer { return append(r.listPeersAt(last.Header.Height), planned.source) },
+	}
+	if r.stateSync.isFetchingParts() {
+		options.MaxFetchCount = 1
+	} else if r.targetHeight == tipHeight+1 {
+		options.Class = resolver.Live // The node can vote again after this block.
+	}
+	r.outlineBytes, planned.download = last.EstimateBytes(), r.startRangeDownload(planned.fetched.blocks, options)
+}
+
+// importFirstRange passes the chain the complete blocks up to the last one with a finalizing
+// certificate, and keeps the rest as ancestors.
 func (r *replay) importFirstRange() {
-	if len(r.ranges) == 0 || r.ranges[0].fetched == nil || r.stateSync.isDownloadComplete() {
+	if len(r.ranges) == 0 || r.stateSync.isDownloadComplete() {
 		return
 	}
-	first, parent := r.ranges[0], &r.chain.Finality().Header
-	if len(r.ancestors) > 0 {
-		parent = &r.ancestors[len(r.ancestors)-1].Header
+	first := r.ranges[0]
+	blocks := dropBlocksBelow(first.download.findBlocks(), r.getParent().Height+1)
+	if len(blocks) == 0 || !first.fetched.extendsBlock(r.getParent()) {
+		return
+	}
+	r.ancestors = slices.Concat(r.ancestors, blocks)
+	finalCount, finality := len(r.ancestors), first.fetched.proof.Justification
+	for isFinal := len(first.fetched.proof.Ancestors) == 0; !isFinal && finalCount > 0; isFinal = finality.IsFinal() {
+		finalCount--
+		finality = types.Justification{Certificates: r.ancestors[finalCount].Votes.Certificates}
 	}
 	r.isImporting = true
-	fetched, set := first.fetched, r.chain.Registry().Set
-	switch trustErr := r.checkRangeAgainstCheckpoint(fetched); {
-	case trustErr != nil:
-		r.ctx.After(0, func() { r.finishImport(trustErr) })
-	case fetched.blocks[0].Header.ParentHash != parent.Hash():
-		r.ctx.After(0, func() {
-			r.reportConflict(first.source)
-			r.finishImport(errConflict)
-		})
-	case len(fetched.proof.Ancestors) == 0:
-		r.chain.Import(slices.Concat(r.ancestors, fetched.blocks), fetched.proof.Certificates, r.finishImport)
-	default:
-		r.ctx.RunChecked(loop.LaneSync, func() error {
-			if err := fetched.proof.Verify(r.ctx.Scheme, r.ctx.GenesisHash, set); err != nil {
-				return err
-			}
-			return verifyHashChain(fetched.blocks, fetched.proof.ProvenHeader().Hash(), true)
-		}, r.importVerifiedAncestors)
-	}
+	r.chain.Import(slices.Clone(r.ancestors[:finalCount]), finality.Certificates, func(err error) {
+		r.finishImport(first, err)
+	})
 }
 
-// checkRangeAgainstCheckpoint covers every block, because an import finalizes the
-// first ones before it reads the last.
-func (r *replay) checkRangeAgainstCheckpoint(fetched *blockRange) error {
-	checkpoint, last := r.FindCheckpointAhead(), fetched.getLastHeader()
-	if checkpoint == nil {
-		return nil
-	}
-	return errors.Join(
-		checkAgainstCheckpoint(checkpoint, r.chain.Registry().Set.Era(), last, fetched.historyPath),
-		verifyHashChain(fetched.blocks, last.Hash(), false),
-	)
-}
-
-// importVerifiedAncestors imports up to the last block that its child's votes
-// finalize, and keeps the rest.
-func (r *replay) importVerifiedAncestors(err error) {
-	if err != nil {
-		r.finishImport(err)
-		return
-	}
-	blocks := slices.Concat(r.ancestors, r.ranges[0].fetched.blocks)
-	r.ancestors = slices.Clone(blocks)
-	for index := len(blocks) - 1; index > 0; index-- {
-		if parent := (types.Justification{Certificates: blocks[index].Votes.Certificates}); parent.IsFinal() {
-			r.chain.Import(blocks[:index], parent.Certificates, r.finishImport)
-			return
-		}
-	}
-	if len(blocks) > types.MaxProofAncestors {
-		err = fmt.Errorf("%d consecutive blocks have no finalizing certificate", len(blocks))
-	}
-	r.finishImport(err)
-}
-
-func (r *replay) finishImport(err error) {
-	first := r.ranges[0]
-	r.pool.recordVerdict(first.source, err)
-	if err != nil {
+// finishImport does not blame the source for err, because a quorum has finalized its blocks.
+func (r *replay) finishImport(imported *replayRange, err error) {
+	if r.isImporting = false; err != nil {
+		r.ctx.Logger.Warn("cannot import finalized blocks", "first_height", imported.heights.First, "error", err)
 		r.ancestors = nil
+		r.rejectRange(imported, resolver.ErrUnusable)
+	} else {
+		imported.finish(nil)
+		r.dropRanges(func(planned *replayRange) bool { return planned == imported })
 	}
-	r.isImporting, first.fetched, first.sizeBytes = false, nil, 0
 	r.stateSync.advanceDownload()
 	r.advanceReplay()
 }
 
 // verifyHashChain checks that blocks end with lastHash and that each is the parent
 // of the next. It checks their votes, and their bodies if hasBodies.
-func verifyHashChain(blocks []*types.Block, lastHash types.Hash, hasBodies bool) error {
+func verifyHashChain(blocks []blockbody.Outline, lastHash types.Hash, hasBodies bool) error {
 	for _, block := range slices.Backward(blocks) {
 		if block.Header.Hash() != lastHash || block.Votes.Hash() != block.Header.VotesHash {
 			return fmt.Errorf("header or votes of block %d do not match the finalized hash %v", block.Header.Height, lastHash)

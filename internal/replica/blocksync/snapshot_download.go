@@ -2,35 +2,27 @@ package blocksync
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/trust"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/types"
 )
 
-const (
-	maxBufferedChunks = 16
-	// A download starts with downloadStallSlots until its deadline. Each verified
-	// step adds a slot, up to that distance, so slow sources cannot prolong it.
-	downloadStallSlots = 8
-)
-
-type pendingChunk struct {
-	task   fetchTask
-	source wire.Peer
-	data   *snapshotChunk
+type pendingPart struct {
+	task *resolver.Task
+	// data is nil until it is verified.
+	data snapshotPart
 }
 
-// snapshotDownload is one attempt to fetch and install a snapshot.
+// snapshotDownload fetches and installs one snapshot.
 type snapshotDownload struct {
 	offerGroup
-	proofSource wire.Peer
 	// checkpoint is nil unless it was ahead of the chain when the download started.
 	checkpoint *trust.Checkpoint
 	// set is the last validator set that is proven from the node's own.
@@ -38,147 +30,144 @@ type snapshotDownload struct {
 	previousSet *types.ValidatorSet
 	// steps are the last ones that have led to set.
 	steps     []provenStep
-	stepsTask *fetchTask
+	stepsTask *resolver.Task
 
 	// writer is nil until the offer is proven.
 	writer       *blockstore.SnapshotWriter
 	writtenCount int
-	// chunks follow the written ones.
-	chunks []*pendingChunk
+	// parts follow the written ones.
+	parts []*pendingPart
 
-	deadline time.Duration
+	// slowAt is when the node asks for offers again. Progress postpones it.
+	slowAt time.Duration
 	// isBusy is set while a lane or the chain uses the download.
 	isBusy, hasFailed bool
 }
 
-func (d *snapshotDownload) hasSource(peer wire.Peer) bool { return slices.Contains(d.sources, peer) }
+func (d *snapshotDownload) listSources() []wire.Peer { return d.sources }
 
 func (y *stateSync) startDownload(group offerGroup) {
-	y.ctx.Logger.Info("fetching a state snapshot", "height", group.offer.getHeight(), "chunk_count", len(group.offer.manifest.ChunkHashes), "peer_count", len(group.sources))
+	y.ctx.Logger.Info("fetching a state snapshot", "height", group.offer.getHeight(),
+		"chunk_count", countChunks(len(group.offer.partHashes)), "peer_count", len(group.sources))
 	registry := y.chain.Registry()
 	y.download = &snapshotDownload{
-		offerGroup: group, proofSource: group.sources[0], checkpoint: y.FindCheckpointAhead(),
-		set: types.TrustedSet{ValidatorSet: registry.Set, Turnover: registry.Turnover}, stepsTask: &fetchTask{},
-		deadline: y.ctx.Elapsed() + downloadStallSlots*y.ctx.Slot,
+		offerGroup: group, checkpoint: y.findCheckpointAhead(), slowAt: y.ctx.Elapsed() + y.tuning.DownloadStallTimeout,
+		set: types.TrustedSet{ValidatorSet: registry.Set, Turnover: registry.Turnover},
 	}
 }
 
+func (y *stateSync) isFetchingParts() bool { return y.download != nil && y.download.writer != nil }
+
 func (y *stateSync) isDownloadComplete() bool {
-	d := y.download
-	return d != nil && d.writer != nil && d.writtenCount == len(d.offer.manifest.ChunkHashes)
+	return y.isFetchingParts() && y.download.writtenCount == len(y.download.offer.partHashes)
+}
+
+// isSlow reports whether the sources of d are gone, or deliver less than one part per MaxPartInterval.
+func (y *stateSync) isSlow(d *snapshotDownload) bool {
+	return !y.isDownloadComplete() && (y.ctx.Elapsed() >= d.slowAt || !slices.ContainsFunc(d.sources, y.isUsable))
+}
+
+func (y *stateSync) recordProgress(d *snapshotDownload) {
+	now, limit := y.ctx.Elapsed(), y.tuning.DownloadStallTimeout
+	d.slowAt = min(max(d.slowAt, now-limit)+y.tuning.MaxPartInterval, now+limit)
 }
 
 func (y *stateSync) advanceDownload() {
 	switch d := y.download; {
-	case d == nil:
-	case d.isBusy:
-		y.requestChunks(d)
-	case d.hasFailed || len(d.sources) == 0 || y.isHalted || y.getTipHeight() >= d.offer.getHeight():
-		y.endDownload(nil)
+	case d == nil || d.isBusy:
+	case d.hasFailed || y.isHalted || y.getTipHeight() >= d.offer.getHeight():
+		y.endDownload()
 	case y.isDownloadComplete():
 		if !y.replay.isImporting {
 			y.installSnapshot(d)
 		}
-	case y.ctx.Elapsed() >= d.deadline:
-		y.endDownload(errors.New("snapshot download timed out"))
 	case d.writer == nil:
 		y.proveOffer(d)
 	default:
-		y.requestChunks(d)
-		y.writeFirstChunk(d)
+		for len(d.parts) < min(y.tuning.MaxBufferedParts, len(d.offer.partHashes)-d.writtenCount) {
+			d.parts = append(d.parts, y.fetchPart(d, d.writtenCount+len(d.parts)))
+		}
+		y.writeParts(d)
 	}
 }
 
-// endDownload charges sourceErr, unless nil, to all sources, or only to the one that
-// sent the proofs if those could not be verified.
-func (y *stateSync) endDownload(sourceErr error) {
+func (y *stateSync) endDownload() {
 	d := y.download
-	if sourceErr != nil {
-		if d.writer == nil {
-			d.sources = []wire.Peer{d.proofSource}
-		}
-		for _, peer := range d.sources {
-			y.failedOfferCounts[peer.Node]++
-			y.pool.recordVerdict(peer, sourceErr)
-		}
+	d.stepsTask.Cancel()
+	for _, part := range d.parts {
+		part.task.Cancel()
 	}
 	if d.writer != nil {
 		y.ctx.RunChecked(loop.LaneSync, d.writer.Abort, y.handleStoreError)
 	}
 	y.download = nil
-	y.ctx.After(0, y.replay.startReplay)
+	y.replay.restartReplay()
 }
 
-// downloadStep verifies one peer's data and stores it, both on LaneSync.
-type downloadStep struct {
-	source        wire.Peer
-	verify, write func() error
-	// finish runs on the loop.
-	finish func(isValid bool)
-}
-
-func (y *stateSync) runDownloadStep(d *snapshotDownload, step downloadStep) {
+// runDownloadStep runs verify and, if it succeeds, write on LaneSync, and then finish on the loop.
+func (y *stateSync) runDownloadStep(d *snapshotDownload, verify, write func() error, finish func(verifyErr error)) {
+	var writeErr error
 	d.isBusy = true
-	remainingTime := d.deadline - y.ctx.Elapsed()
-	y.verifyAndWrite(step.verify, step.write, func(verifyErr, writeErr error) {
-		step.finish(verifyErr == nil)
-		y.pool.recordVerdict(step.source, verifyErr)
+	y.ctx.RunChecked(loop.LaneSync, func() error {
+		verifyErr := verify()
 		if verifyErr == nil {
-			remainingTime = min(remainingTime+y.ctx.Slot, downloadStallSlots*y.ctx.Slot)
-		} else {
-			y.failedOfferCounts[step.source.Node]++
-			d.sources = slices.DeleteFunc(d.sources, func(peer wire.Peer) bool { return peer == step.source })
+			writeErr = write()
 		}
-		d.isBusy, d.hasFailed, d.deadline = false, d.hasFailed || writeErr != nil, y.ctx.Elapsed()+remainingTime
+		return verifyErr
+	}, func(verifyErr error) {
+		y.handleStoreError(writeErr)
+		d.isBusy, d.hasFailed = false, d.hasFailed || writeErr != nil
+		finish(verifyErr)
 		y.advanceDownload()
 	})
 }
 
-func (y *stateSync) requestChunks(d *snapshotDownload) {
-	for d.writer != nil && len(d.chunks) < min(maxBufferedChunks, len(d.offer.manifest.ChunkHashes)-d.writtenCount) {
-		d.chunks = append(d.chunks, &pendingChunk{})
-	}
-	mayHedge := true
-	for index, chunk := range d.chunks {
-		if chunk.data != nil {
-			continue
-		}
-		if peer, isDue := y.pool.selectPeer(&chunk.task, mayHedge, d.hasSource); isDue {
-			request := &snapshotRequest{height: d.offer.getHeight(), chunkIndex: uint64(d.writtenCount + index)}
-			sendRequest(y.pool, &chunk.task, peer, wire.KindSnapshotRequest, request, func(data *snapshotChunk) bool {
-				if chunk.data == nil {
-					chunk.source, chunk.data = peer, data
+func skipStep() error { return nil }
+
+func (y *stateSync) fetchPart(d *snapshotDownload, index int) *pendingPart {
+	part := new(pendingPart)
+	part.task = resolver.Fetch(y.resolver, resolver.Request[snapshotPart]{
+		Class: resolver.Background, Origin: resolver.LocalOrigin, SizeBytes: snapshotPartBytes, ListSources: d.listSources,
+		Kind: wire.KindSnapshotRequest, Message: &snapshotRequest{snapshotHeight: d.offer.getHeight(), partIndex: uint64(index)},
+		Validate: func(_ wire.Peer, data *snapshotPart, finish func(error)) {
+			y.ctx.RunChecked(loop.LaneSync, func() error { return d.offer.checkPart(index, *data) }, func(err error) {
+				if finish(err); err == nil {
+					part.data = *data
+					y.recordProgress(d)
+					y.advanceDownload()
 				}
-				return true
 			})
-		}
-		mayHedge = false
-	}
+		},
+	})
+	return part
 }
 
-func (y *stateSync) writeFirstChunk(d *snapshotDownload) {
-	chunk, index := d.chunks[0], d.writtenCount
-	if chunk.data == nil {
+func (o *snapshotOffer) checkPart(index int, data snapshotPart) error {
+	if len(data) == 0 || (len(data) < snapshotPartBytes && index < len(o.partHashes)-1) {
+		return fmt.Errorf("part %d of snapshot %d has only %d bytes", index, o.getHeight(), len(data))
+	}
+	if sha256.Sum256(data) != o.partHashes[index] {
+		return fmt.Errorf("part %d of snapshot %d does not match its hash", index, o.getHeight())
+	}
+	return nil
+}
+
+// writeParts writes the verified parts that follow the written ones.
+func (y *stateSync) writeParts(d *snapshotDownload) {
+	var verified []snapshotPart
+	for len(verified) < len(d.parts) && d.parts[len(verified)].data != nil {
+		verified = append(verified, d.parts[len(verified)].data)
+	}
+	if len(verified) == 0 {
 		return
 	}
-	data := *chunk.data
-	y.runDownloadStep(d, downloadStep{
-		source: chunk.source,
-		verify: func() error {
-			if sha256.Sum256(data) != d.offer.manifest.ChunkHashes[index] {
-				return fmt.Errorf("chunk %d of snapshot %d does not match its hash", index, d.offer.getHeight())
-			}
-			return nil
-		},
-		write: func() error {
-			_, err := d.writer.Write(data)
-			return err
-		},
-		finish: func(isValid bool) {
-			if chunk.data = nil; isValid {
-				d.chunks, d.writtenCount = d.chunks[1:], index+1
-			}
-		},
+	y.runDownloadStep(d, skipStep, func() (err error) {
+		for index := 0; index < len(verified) && err == nil; index++ {
+			_, err = d.writer.Write(verified[index])
+		}
+		return err
+	}, func(error) {
+		d.parts, d.writtenCount = slices.Delete(d.parts, 0, len(verified)), d.writtenCount+len(verified)
 	})
 }
 
@@ -208,6 +197,9 @@ func (y *stateSync) installSnapshot(d *snapshotDownload) {
 		} else {
 			y.ctx.Logger.Warn("cannot install a state snapshot", "height", d.offer.getHeight(), "error", err)
 		}
-		y.endDownload(restoreErr)
+		if restoreErr != nil {
+			y.recordFailedOffer(d.sources)
+		}
+		y.endDownload()
 	})
 }

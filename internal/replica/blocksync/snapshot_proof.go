@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/trust"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/blockstore"
@@ -39,61 +40,56 @@ func (d *snapshotDownload) findNextEra() uint64 {
 // set: the proof steps up to its root's era, then its two finality proofs.
 func (y *stateSync) proveOffer(d *snapshotDownload) {
 	if era := d.findNextEra(); era > d.set.Era() {
-		y.requestSteps(d, stepsRequest{fromEra: d.set.Era(), toEra: era, pathHeight: d.offer.getHeight() + 1})
+		if !d.stepsTask.IsRunning() {
+			y.fetchSteps(d, &stepsRequest{fromEra: d.set.Era(), toEra: era, pathHeight: d.offer.getHeight() + 1})
+		}
 		return
 	}
 	var writer *blockstore.SnapshotWriter
-	y.runDownloadStep(d, downloadStep{
-		source: d.proofSource,
-		verify: func() error { return y.verifyOffer(d) },
-		write: func() (err error) {
-			for _, proven := range d.steps {
-				if proven.isAncestor {
-					y.prover.AddStep(proven.fromEra, proven.step, proven.next)
+	y.runDownloadStep(d, func() error { return y.verifyOffer(d) }, func() (err error) {
+		for _, proven := range d.steps {
+			if proven.isAncestor {
+				y.prover.AddStep(proven.fromEra, proven.step, proven.next)
+			}
+		}
+		writer, err = y.store.CreateSnapshot(&d.offer.manifest.Finality, d.offer.manifest.Root)
+		return err
+	}, func(verifyErr error) {
+		if d.writer = writer; verifyErr != nil {
+			y.ctx.Logger.Warn("rejected a snapshot offer", "peer", d.sources[0], "error", verifyErr)
+			y.recordFailedOffer(d.sources[:1])
+			d.hasFailed = true
+		} else {
+			y.replay.restartReplay()
+		}
+	})
+}
+
+func (y *stateSync) fetchSteps(d *snapshotDownload, request *stepsRequest) {
+	d.stepsTask = resolver.Fetch(y.resolver, resolver.Request[proofSteps]{
+		Class: resolver.Live, Origin: resolver.LocalOrigin, SizeBytes: y.tuning.PieceBytes, ListSources: d.listSources,
+		Kind: wire.KindStepsRequest, Message: request,
+		Validate: func(_ wire.Peer, steps *proofSteps, finish func(error)) {
+			var proven []provenStep
+			y.runDownloadStep(d, func() (err error) {
+				proven, err = y.verifySteps(d, *steps, request.toEra)
+				return err
+			}, skipStep, func(verifyErr error) {
+				for _, step := range proven {
+					d.previousSet, d.set = d.set.ValidatorSet, step.next
+					d.steps = append(d.steps[max(len(d.steps)-maxErasPerResponse, 0):], step)
+					y.recordProgress(d)
 				}
-			}
-			writer, err = y.store.CreateSnapshot(&d.offer.manifest.Finality, d.offer.manifest.Root)
-			return err
-		},
-		finish: func(isValid bool) { d.writer, d.hasFailed = writer, !isValid },
-	})
-}
-
-func (y *stateSync) requestSteps(d *snapshotDownload, request stepsRequest) {
-	peer, isDue := y.pool.selectPeer(d.stepsTask, true, d.hasSource)
-	if !isDue {
-		return
-	}
-	sendRequest(y.pool, d.stepsTask, peer, wire.KindStepsRequest, &request, func(steps *proofSteps) bool {
-		if steps == nil || len(*steps) == 0 {
-			return false
-		}
-		if y.download == d && !d.isBusy && d.set.Era() == request.fromEra {
-			y.applySteps(d, peer, *steps, request.toEra)
-		}
-		return true
-	})
-}
-
-func (y *stateSync) applySteps(d *snapshotDownload, source wire.Peer, steps proofSteps, toEra uint64) {
-	var proven []provenStep
-	y.runDownloadStep(d, downloadStep{
-		source: source,
-		verify: func() (err error) {
-			proven, err = y.verifySteps(d, steps, toEra)
-			return err
-		},
-		write: func() error { return nil },
-		finish: func(bool) {
-			for _, step := range proven {
-				d.previousSet, d.set, d.stepsTask = d.set.ValidatorSet, step.next, &fetchTask{}
-				d.steps = append(d.steps[max(len(d.steps)-maxErasPerResponse, 0):], step)
-			}
+				finish(verifyErr)
+			})
 		},
 	})
 }
 
 func (y *stateSync) verifySteps(d *snapshotDownload, steps proofSteps, toEra uint64) (proven []provenStep, _ error) {
+	if len(steps) == 0 {
+		return nil, resolver.ErrUnusable
+	}
 	set := d.set
 	for index := range steps {
 		next, err := steps[index].Verify(y.ctx.Scheme, y.ctx.GenesisHash, set)

@@ -60,7 +60,7 @@ func (s *snapshotSchedule) observeFinalized(event *ledger.Finalized) {
 	s.isDue, s.isWriting = false, true
 	var snapshot *ledger.Snapshot
 	write := func() error {
-		return s.store.WriteSnapshot(snapshot.Height, snapshot.Root, &yieldingSnapshot{state: snapshot, yield: s.Yield})
+		return s.store.WriteSnapshot(snapshot.Height, snapshot.Root, &yieldingSnapshot{state: snapshot, yield: s.yield})
 	}
 	s.ctx.Run(loop.LaneExecute, func() { snapshot = s.ledger.Snapshot() }, func() {
 		s.ctx.RunChecked(loop.LaneSnapshot, write, func(err error) {
@@ -74,7 +74,7 @@ func (s *snapshotSchedule) observeFinalized(event *ledger.Finalized) {
 	})
 }
 
-// SnapshotStepBytes is the most that is written between two calls of Syncer.Yield.
+// SnapshotStepBytes is the most that is written between two calls of Dependencies.Yield.
 const SnapshotStepBytes = 256 << 10
 
 // yieldingSnapshot calls yield before each write of state.

@@ -6,24 +6,18 @@ import (
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/replica/blockbody"
+	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
 
-const (
-	maxProbedPeers     = 16
-	probeIntervalSlots = 2
-
-	// Estimated costs. Only their ratios matter.
-	replayMicrosecondsPerBlock   = 4000
-	replayMicrosecondsPerItem    = 2.5
-	snapshotMicrosecondsPerChunk = 20_000
-)
+// blockCostBytes is the download that takes as long as the verification and the fsync of one block.
+const blockCostBytes = 200 << 10
 
 // stateSync decides whether a snapshot is cheaper than replay, and which.
 type stateSync struct {
 	*Syncer
-	pool          *peerPool
 	probe         *snapshotProbe
 	download      *snapshotDownload
 	nextProbeTime time.Duration
@@ -33,7 +27,7 @@ type stateSync struct {
 	failedOfferCounts map[types.NodeID]int
 }
 
-// offerGroup is an offer with the peers that sent the same chunk hashes. The
+// offerGroup is an offer with the peers that sent the same part hashes. The
 // proofs in it are those of sources[0].
 type offerGroup struct {
 	offer   *snapshotOffer
@@ -52,12 +46,7 @@ type snapshotProbe struct {
 }
 
 func newStateSync(s *Syncer) *stateSync {
-	y := &stateSync{Syncer: s, failedOfferCounts: map[types.NodeID]int{}}
-	y.pool = newPeerPool(s, func() {
-		y.finishProbeIfDue()
-		y.advanceDownload()
-	})
-	return y
+	return &stateSync{Syncer: s, failedOfferCounts: map[types.NodeID]int{}}
 }
 
 func (y *stateSync) observeHeader(header *types.Header) {
@@ -66,34 +55,70 @@ func (y *stateSync) observeHeader(header *types.Header) {
 
 // probeIfUseful asks a sample of peers for their snapshots, while replay goes on.
 func (y *stateSync) probeIfUseful(claimedHeight uint64) {
-	tip := y.chain.Finality().Header
-	isFarBehind := claimedHeight > tip.Height+y.SnapshotIntervalBlocks
-	if y.download != nil || y.ctx.Elapsed() < y.nextProbeTime || (!isFarBehind && !y.replay.isStalled()) {
+	tip, now := y.chain.Finality().Header, y.ctx.Elapsed()
+	request := &snapshotRequest{isProbe: true, tipHeight: tip.Height, pathHeight: y.getCheckpointHeight()}
+	isUseful := claimedHeight > tip.Height+y.SnapshotIntervalBlocks || y.replay.isStalled()
+	if y.download != nil {
+		isUseful, request.snapshotHeight = y.isSlow(y.download), y.download.offer.getHeight()
+	}
+	if !isUseful || now < y.nextProbeTime {
 		return
 	}
-	peers, _ := y.pool.listAvailable(func(peer wire.Peer) bool { return y.getPeerHeight(peer) > tip.Height+1 })
-	if peers = peers[:min(len(peers), maxProbedPeers)]; len(peers) == 0 {
+	sample := y.samplePeersAt(tip.Height + 2)
+	if len(sample) == 0 {
 		return
 	}
 	// A probe without an offer asks again, because its requests may have been lost.
 	probe := cmp.Or(y.probe, &snapshotProbe{})
-	probe.pendingCount, probe.deadline = probe.pendingCount+len(peers), y.ctx.Elapsed()+y.ctx.Slot/4
-	y.probe, y.nextProbeTime = probe, y.ctx.Elapsed()+probeIntervalSlots*y.ctx.Slot
-	y.ctx.After(y.ctx.Slot/4, y.pool.onChange)
-	for _, peer := range peers {
-		request := &snapshotRequest{isProbe: true, height: tip.Height, pathHeight: y.getCheckpointHeight()}
-		sendRequest(y.pool, &fetchTask{}, peer, wire.KindSnapshotRequest, request, func(offer *snapshotOffer) bool {
-			probe.pendingCount--
-			if offer == nil {
-				return false
-			} else if offer.ancestorHash != tip.Hash() {
-				y.reportConflict(peer)
-				return false
-			}
-			probe.offers = append(probe.offers, receivedOffer{snapshotOffer: offer, source: peer})
-			return true
+	probe.pendingCount, probe.deadline = probe.pendingCount+len(sample), now+y.tuning.OfferWait
+	y.probe, y.nextProbeTime = probe, now+y.tuning.OfferInterval
+	y.ctx.After(y.tuning.OfferWait, y.finishProbeIfDue)
+	finishRequest := func() {
+		probe.pendingCount--
+		y.finishProbeIfDue()
+	}
+	validate := func(source wire.Peer, offer *snapshotOffer, finish func(error)) {
+		finish(nil)
+		probe.offers = slices.DeleteFunc(probe.offers, func(other receivedOffer) bool { return other.source == source })
+		if offer.ancestorHash == tip.Hash() {
+			probe.offers = append(probe.offers, receivedOffer{snapshotOffer: offer, source: source})
+		} else {
+			y.reportConflict(source)
+		}
+		finishRequest()
+	}
+	for _, peer := range sample {
+		resolver.Fetch(y.resolver, resolver.Request[snapshotOffer]{
+			Class: resolver.Live, Origin: peer.Node, ListSources: func() []wire.Peer { return []wire.Peer{peer} },
+			Kind: wire.KindSnapshotRequest, Message: request, Validate: validate,
+			Timeout: y.tuning.ResponseTimeout, OnFailure: finishRequest,
 		})
 	}
+}
+
+// samplePeersAt returns up to MaxOfferCount random peers that claim height, the reliable ones first.
+func (y *stateSync) samplePeersAt(height uint64) []wire.Peer {
+	var reliable, others []wire.Peer
+	eligible := y.listPeersAt(height)
+	for _, index := range y.ctx.Random().Perm(len(eligible)) {
+		if peer := eligible[index]; y.isReliable(peer) {
+			reliable = append(reliable, peer)
+		} else if y.isUsable(peer) {
+			others = append(others, peer)
+		}
+	}
+	sample := slices.Concat(reliable, others)
+	return sample[:min(len(sample), y.tuning.MaxOfferCount)]
+}
+
+func (y *stateSync) recordFailedOffer(sources []wire.Peer) {
+	for _, peer := range sources {
+		y.failedOfferCounts[peer.Node]++
+	}
+}
+
+func (o *snapshotOffer) hasSameContent(other *snapshotOffer) bool {
+	return o.getHeight() == other.getHeight() && slices.Equal(o.partHashes, other.partHashes)
 }
 
 // groupOffers groups the offers above the tip from the peers with the fewest failed
@@ -109,7 +134,7 @@ func (y *stateSync) groupOffers(offers []receivedOffer) (groups []*offerGroup) {
 			minFailedCount, groups = failedCount, nil
 		}
 		index := slices.IndexFunc(groups, func(group *offerGroup) bool {
-			return group.offer.getHeight() == received.getHeight() && slices.Equal(group.offer.manifest.ChunkHashes, received.manifest.ChunkHashes)
+			return group.offer.hasSameContent(received.snapshotOffer)
 		})
 		if index < 0 {
 			index, groups = len(groups), append(groups, &offerGroup{offer: received.snapshotOffer})
@@ -124,13 +149,48 @@ func (y *stateSync) finishProbeIfDue() {
 	if probe == nil || (probe.pendingCount > 0 && (now < probe.deadline || len(probe.offers) == 0)) {
 		return
 	}
-	y.probe, y.nextProbeTime = nil, now+probeIntervalSlots*y.ctx.Slot
+	y.probe, y.nextProbeTime = nil, now+y.tuning.OfferInterval
+	if y.download != nil && !y.reviewDownload(y.download, probe.offers) {
+		return
+	}
 	if group := y.selectOffer(y.groupOffers(probe.offers)); group != nil {
 		y.startDownload(*group)
+		y.advanceDownload()
 	}
 }
 
-// selectOffer returns nil if replay is cheaper. Chunk hashes can be verified only
+// reviewDownload adds the sources that offer the same snapshot. It ends a slow download, and reports
+// that, only if it has no part yet, or if peers with fewer failed offers have another snapshot.
+func (y *stateSync) reviewDownload(d *snapshotDownload, offers []receivedOffer) (hasEnded bool) {
+	if d.isBusy || !y.isSlow(d) {
+		return false
+	}
+	if d.writer == nil {
+		y.recordFailedOffer(d.sources[:1])
+		y.endDownload()
+		return true
+	}
+	sourceCount := len(d.sources)
+	y.recordFailedOffer(d.sources)
+	for _, received := range offers {
+		if received.hasSameContent(d.offer) && !slices.Contains(d.sources, received.source) {
+			d.sources = append(d.sources, received.source)
+		}
+	}
+	for _, part := range d.parts {
+		part.task.RefreshSources()
+	}
+	if best := y.selectOffer(y.groupOffers(offers)); best != nil && !best.offer.hasSameContent(d.offer) {
+		y.endDownload()
+		return true
+	}
+	if len(d.sources) > sourceCount {
+		d.slowAt = y.ctx.Elapsed() + y.tuning.DownloadStallTimeout
+	}
+	return false
+}
+
+// selectOffer returns nil if replay is cheaper. Part hashes can be verified only
 // by a complete download, so it considers only the most widely offered ones.
 func (y *stateSync) selectOffer(groups []*offerGroup) *offerGroup {
 	maxSourceCount := 0
@@ -138,22 +198,23 @@ func (y *stateSync) selectOffer(groups []*offerGroup) *offerGroup {
 		maxSourceCount = max(maxSourceCount, len(group.sources))
 	}
 	groups = slices.DeleteFunc(groups, func(group *offerGroup) bool {
-		return 3*len(group.sources) <= 2*maxSourceCount || (y.estimateSavedMicroseconds(group.offer) <= 0 && !y.replay.isStalled())
+		return 3*len(group.sources) <= 2*maxSourceCount || (y.estimateSavedBytes(group.offer) <= 0 && !y.replay.isStalled())
 	})
 	if len(groups) == 0 {
 		return nil
 	}
 	return slices.MaxFunc(groups, func(left, right *offerGroup) int {
-		return cmp.Compare(y.estimateSavedMicroseconds(left.offer), y.estimateSavedMicroseconds(right.offer))
+		return cmp.Compare(y.estimateSavedBytes(left.offer), y.estimateSavedBytes(right.offer))
 	})
 }
 
-// estimateSavedMicroseconds compares replay up to the offer with its download. A
+// estimateSavedBytes compares replay up to the offer with its download. A
 // snapshot also leaves the history incomplete for a while, which is charged as
 // the replay of one longest snapshot interval of empty blocks.
-func (y *stateSync) estimateSavedMicroseconds(offer *snapshotOffer) float64 {
-	itemCount := max(y.averageItemCount, float64(offer.manifest.Finality.Header.OutcomeCount))
-	replayCost := float64(offer.getHeight()-y.getTipHeight()) * (replayMicrosecondsPerBlock + itemCount*replayMicrosecondsPerItem)
-	fixedCost := float64(maxSnapshotIntervals * y.SnapshotIntervalBlocks * replayMicrosecondsPerBlock)
-	return replayCost - fixedCost - float64(len(offer.manifest.ChunkHashes))*snapshotMicrosecondsPerChunk
+func (y *stateSync) estimateSavedBytes(offer *snapshotOffer) float64 {
+	itemCount := max(uint32(y.averageItemCount), offer.manifest.Finality.Header.OutcomeCount)
+	blockBytes := float64(blockCostBytes + blockbody.EstimateBatchBytes(itemCount))
+	fixedBytes := float64(maxSnapshotIntervals * y.SnapshotIntervalBlocks * blockCostBytes)
+	snapshotBytes := float64(len(offer.partHashes) * snapshotPartBytes)
+	return float64(offer.getHeight()-y.getTipHeight())*blockBytes - fixedBytes - snapshotBytes
 }

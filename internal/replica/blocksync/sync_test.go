@@ -69,7 +69,7 @@ func TestSnapshotIsFetchedFromSeveralPeersAndHistoryIsBackfilled(t *testing.T) {
 	c.startNodes(3, longHeight)
 	client, servers := c.startNodes(1, 2)[0], map[wire.Peer]bool{}
 	c.Filter = func(message *looptest.Message) bool {
-		editResponse(message, wire.KindSnapshotResponse, func(*snapshotChunk) { servers[message.From] = true })
+		editResponse(message, wire.KindSnapshotResponse, func(*snapshotPart) { servers[message.From] = true })
 		return true
 	}
 	c.requireWithinSlots(2, "snapshot progress", func() bool {
@@ -200,7 +200,7 @@ func TestSyncFromPrunedPeers(t *testing.T) {
 		t.Fatalf("%d blocks are missing, expected %d", missingCount, prunedHeight)
 	}
 	startServer()
-	c.requireHistory(archive, maxPassIntervalSlots+4)
+	c.requireHistory(archive, archive.tuning.MaxPassInterval/archive.ctx.Slot+4)
 }
 
 func TestBackfillContinuesBelowBodiesThatNoPeerHas(t *testing.T) {
@@ -265,7 +265,7 @@ func TestGapThatOpensDuringAPassIsFetchedWithoutBackoff(t *testing.T) {
 	c, _ := startPrunedServer(t, lastHeight, prunedHeight)
 	client := c.startNode(vfs.NewMem(), testDirectory)
 	c.requireWithinSlots(400, "pass at the longest interval", func() bool {
-		return client.backfill.passInterval == maxPassIntervalSlots*time.Minute && client.backfill.cursorHeight == prunedHeight
+		return client.backfill.passInterval == client.tuning.MaxPassInterval && client.backfill.cursorHeight == prunedHeight
 	})
 	testnet.Must(0, client.fs.Remove(client.fs.PathJoin(testDirectory, "blocks", "000000000001.history")))
 	hasLostBlock := func() bool {

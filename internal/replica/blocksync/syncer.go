@@ -5,10 +5,15 @@ package blocksync
 
 import (
 	"io"
+	"slices"
 
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/blockbody"
 	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/trust"
+	"marlowe.example/marrow/internal/replica/tuning"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/storage/prover"
@@ -27,6 +32,7 @@ type Chain interface {
 type Peers interface {
 	ListConnected() []wire.Peer
 	GetHeight(peer wire.Peer) uint64
+	FindDelivery(peer wire.Peer) *peers.Delivery
 }
 
 // Ledger is the state that snapshots hold.
@@ -35,26 +41,42 @@ type Ledger interface {
 	Restore(reader io.Reader, expectedRoot types.Hash) error
 }
 
-// Syncer is used on the loop only. Its fields are set before the loop starts.
-type Syncer struct {
+// Dependencies are the other components that sync uses.
+type Dependencies struct {
+	Chain    Chain
+	Peers    Peers
+	Store    *blockstore.Store
+	Ledger   Ledger
+	Prover   *prover.Prover
+	Resolver *resolver.Resolver
+	Bodies   *blockbody.Exchange
 	// OnConflict is called when a peer claims a history that does not extend ours.
 	OnConflict func(wire.Peer)
 	// FindCheckpointAhead returns the trusted checkpoint while its era is ahead of the chain's.
 	FindCheckpointAhead func() *trust.Checkpoint
-	// Yield is called, off the loop, between the writes of a snapshot.
+	// Yield, unless nil, is called, off the loop, between the writes of a snapshot.
 	Yield func()
-	// IsSaturated reports whether the node refuses clients for lack of capacity.
-	IsSaturated func() bool
+}
+
+// Syncer is used on the loop only.
+type Syncer struct {
 	// SnapshotIntervalBlocks is the shortest distance between snapshots. It must be
 	// the same on all nodes, so that their snapshots have common heights.
 	SnapshotIntervalBlocks uint64
 
-	ctx    *loop.Context
-	chain  Chain
-	peers  Peers
-	store  *blockstore.Store
-	ledger Ledger
-	prover *prover.Prover
+	ctx      *loop.Context
+	chain    Chain
+	peers    Peers
+	store    *blockstore.Store
+	ledger   Ledger
+	prover   *prover.Prover
+	resolver *resolver.Resolver
+	bodies   *blockbody.Exchange
+	tuning   *tuning.Fetch
+
+	onConflict          func(wire.Peer)
+	findCheckpointAhead func() *trust.Checkpoint
+	yield               func()
 
 	replay                     *replay
 	stateSync                  *stateSync
@@ -65,14 +87,17 @@ type Syncer struct {
 }
 
 // New registers the request handlers and starts the background work.
-func New(ctx *loop.Context, chain Chain, peers Peers, blocks *blockstore.Store, state Ledger, proofs *prover.Prover) *Syncer {
+func New(ctx *loop.Context, d Dependencies) *Syncer {
 	s := &Syncer{
-		OnConflict: func(wire.Peer) {}, Yield: func() {}, SnapshotIntervalBlocks: defaultSnapshotIntervalBlocks,
-		IsSaturated: func() bool { return false }, FindCheckpointAhead: func() *trust.Checkpoint { return nil },
-		ctx: ctx, chain: chain, peers: peers, store: blocks, ledger: state, prover: proofs,
+		SnapshotIntervalBlocks: defaultSnapshotIntervalBlocks, ctx: ctx, tuning: &ctx.Tuning().Fetch,
+		chain: d.Chain, peers: d.Peers, store: d.Store, ledger: d.Ledger, prover: d.Prover, resolver: d.Resolver,
+		bodies: d.Bodies, onConflict: d.OnConflict, findCheckpointAhead: d.FindCheckpointAhead, yield: d.Yield,
+	}
+	if s.yield == nil {
+		s.yield = func() {}
 	}
 	s.replay, s.stateSync, s.backfill = newReplay(s), newStateSync(s), newBackfill(s)
-	s.snapshots = snapshotSchedule{Syncer: s, startHeight: blocks.Tip().Header.Height}
+	s.snapshots = snapshotSchedule{Syncer: s, startHeight: s.store.Tip().Header.Height}
 	s.maintenance = maintenance{Syncer: s}
 	startServer(s)
 	ctx.RunEvery(ctx.Slot, s.handleTick)
@@ -114,7 +139,8 @@ func (s *Syncer) Progress() Progress {
 	progress := Progress{TargetHeight: max(s.getTipHeight(), s.replay.targetHeight), MissingBlockCount: s.countMissingBlocks()}
 	if download := s.stateSync.download; download != nil {
 		progress.SnapshotHeight = download.offer.getHeight()
-		progress.SnapshotChunkCount, progress.FetchedChunkCount = len(download.offer.manifest.ChunkHashes), download.writtenCount
+		progress.SnapshotChunkCount = countChunks(len(download.offer.partHashes))
+		progress.FetchedChunkCount = countChunks(download.writtenCount)
 	}
 	return progress
 }
@@ -133,10 +159,21 @@ func (s *Syncer) getPeerHeight(peer wire.Peer) uint64 {
 	return max(s.replay.claimedHeights[peer], s.peers.GetHeight(peer))
 }
 
+// listPeersAt returns the peers that claim to have finalized height.
+func (s *Syncer) listPeersAt(height uint64) []wire.Peer {
+	return slices.DeleteFunc(s.peers.ListConnected(), func(peer wire.Peer) bool { return s.getPeerHeight(peer) < height })
+}
+
+func (s *Syncer) isUsable(peer wire.Peer) bool {
+	return s.peers.FindDelivery(peer) != nil && !s.ctx.IsBlocked(peer.Node)
+}
+
+// isReliable reports whether peer has failed no request since its last valid response.
+func (s *Syncer) isReliable(peer wire.Peer) bool {
+	return s.isUsable(peer) && s.peers.FindDelivery(peer).FailureCount == 0
+}
+
 func (s *Syncer) handleTick() {
-	for _, pool := range []*peerPool{s.replay.pool, s.stateSync.pool, s.backfill.pool} {
-		deleteDisconnected(pool.states, s.peers)
-	}
 	s.replay.handleTick()
 	s.stateSync.advanceDownload()
 	s.updateProver()
@@ -145,7 +182,7 @@ func (s *Syncer) handleTick() {
 
 // pollWhileBehindCheckpoint replaces the calls of Request, since consensus is suspended.
 func (s *Syncer) pollWhileBehindCheckpoint() {
-	if s.FindCheckpointAhead() != nil {
+	if s.findCheckpointAhead() != nil {
 		s.replay.startReplay()
 		s.ctx.After(s.ctx.Slot/16, s.pollWhileBehindCheckpoint)
 	}
@@ -153,7 +190,7 @@ func (s *Syncer) pollWhileBehindCheckpoint() {
 
 // getCheckpointHeight returns the height that fetched blocks need a history path to, or 0.
 func (s *Syncer) getCheckpointHeight() uint64 {
-	if checkpoint := s.FindCheckpointAhead(); checkpoint != nil {
+	if checkpoint := s.findCheckpointAhead(); checkpoint != nil {
 		return checkpoint.Header.Height
 	}
 	return 0
@@ -161,8 +198,8 @@ func (s *Syncer) getCheckpointHeight() uint64 {
 
 // reportConflict calls OnConflict, unless the sets that would judge the conflict are not trusted.
 func (s *Syncer) reportConflict(peer wire.Peer) {
-	if s.FindCheckpointAhead() == nil {
-		s.OnConflict(peer)
+	if s.findCheckpointAhead() == nil {
+		s.onConflict(peer)
 	}
 }
 

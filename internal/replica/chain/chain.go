@@ -55,8 +55,6 @@ type Chain struct {
 	// generation invalidates the builders that a rebase or a halt displaces.
 	generation           uint64
 	isRebasing, isHalted bool
-	fetches              map[types.Hash]fetchState
-	served               map[servedBlock]bool
 }
 
 // Finality returns the read-only proof that finalized the tip. At height 0 it
@@ -74,6 +72,14 @@ func (c *Chain) Subscribe(callback func(*ledger.Finalized)) {
 // HasExecutedBlock reports whether hash is the tip or a valid descendant of it. The
 // block is durable after the next store.Sync on LaneDisk.
 func (c *Chain) HasExecutedBlock(hash types.Hash) bool { return c.candidates[hash] != nil }
+
+// FindBlock returns a held block, or nil. A block that the ledger was restored to is not held.
+func (c *Chain) FindBlock(hash types.Hash) *types.Block {
+	if found := c.candidates[hash]; found != nil && found.result != nil {
+		return found.block
+	}
+	return nil
+}
 
 // FindUnfinalized returns a held block above the tip with its result, or nil.
 func (c *Chain) FindUnfinalized(hash types.Hash) (*types.Block, *ledger.Result) {
@@ -181,7 +187,6 @@ func (c *Chain) publish(path []*candidate, finality *types.Justification) {
 	c.publishedTip, c.finality = path[len(path)-1], finality
 	c.ctx.LogStep("finalized", &finality.Header)
 	c.Prune(0)
-	clear(c.fetches)
 	ancestors := make([]types.Header, len(path)-1)
 	for index := range ancestors {
 		ancestors[index] = path[index].block.Header

@@ -1,101 +1,177 @@
 package chain
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/blockbody"
 	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
 
-// fetchTimeoutSlots is long enough for the largest block. Another peer is asked
-// long before it, after fetchRetryFraction of a slot.
-const (
-	fetchTimeoutSlots  = 8
-	fetchRetryFraction = 4
-)
-
-type fetchState struct {
-	retryAt, retryDelay time.Duration
-	isExecuting         bool
-	// askedNodes are in the order of their last requests. A new instance keeps its node's index.
-	askedNodes []types.NodeID
+// Fetcher fetches and serves blocks that are not final. It is used on the loop only.
+type Fetcher struct {
+	ctx         *loop.Context
+	chain       *Chain
+	bodies      *blockbody.Exchange
+	requestSync func(wire.Peer, uint64)
+	fetches     []*candidateFetch
+	// outlines caches those of the held blocks that peers have asked for.
+	outlines map[types.Hash]*blockbody.Outline
 }
 
-type servedBlock struct {
-	peer wire.Peer
-	hash types.Hash
+type candidateFetch struct {
+	hash        types.Hash
+	listSources func() []wire.Peer
+	// expiresAt is when the fetch stops sending requests, unless Fetch renews it.
+	expiresAt time.Duration
+	task      *resolver.Task
+	// outline, its source and download are set when task has completed.
+	outline     blockbody.Outline
+	source      wire.Peer
+	download    *blockbody.Download
+	isExecuting bool
 }
 
-type candidateResponse struct {
-	// block is nil if the peer does not hold it.
-	block *types.Block
+// NewFetcher registers the request handler. The fetcher calls requestSync with the height of a
+// missing ancestor that is final.
+func NewFetcher(c *Chain, bodies *blockbody.Exchange, requestSync func(wire.Peer, uint64)) *Fetcher {
+	f := &Fetcher{
+		ctx: c.ctx, chain: c, bodies: bodies, requestSync: requestSync, outlines: map[types.Hash]*blockbody.Outline{},
+	}
+	resolver.Serve(bodies.Resolver, resolver.Service[types.Hash]{
+		Kind: wire.KindCandidateRequest, Class: resolver.Blocking, MaxQueuedPerNode: 1, Handle: f.serveCandidate,
+	})
+	c.Subscribe(func(*ledger.Finalized) {
+		clear(f.outlines)
+		if len(f.fetches) > 0 {
+			f.ctx.After(0, f.advanceFetches)
+		}
+	})
+	return f
 }
 
-func (r *candidateResponse) Code(c *codec.Coder) { codec.Optional(c, &r.block) }
+// Fetch makes the block with hash held, with its missing unfinalized ancestors. The caller has
+// verified a permit or a certificate for it, and repeats the call for as long as it needs the block.
+func (f *Fetcher) Fetch(hash types.Hash, listSources func() []wire.Peer) {
+	index := slices.IndexFunc(f.fetches, func(fetch *candidateFetch) bool { return fetch.hash == hash })
+	if index < 0 {
+		f.removeObsoleteFetches()
+		index, f.fetches = len(f.fetches), append(f.fetches, f.startFetch(hash))
+	}
+	fetch := f.fetches[index]
+	fetch.listSources, fetch.expiresAt = listSources, f.ctx.Elapsed()+f.ctx.Tuning().Fetch.CandidateLifetime
+	fetch.task.RefreshSources()
+	f.advanceFetch(fetch)
+}
 
-// Fetch asks a peer for the block with hash, for which the caller has verified a
-// permit or a certificate, and for its missing unfinalized ancestors. It calls
-// requestSync with the height of a missing ancestor that is final. It does
-// nothing while a recent request for hash is unanswered. listSources returns at least
-// one peer. The first that was never asked is chosen, or else the least recently asked.
-func (c *Chain) Fetch(listSources func() []wire.Peer, hash types.Hash, requestSync func(wire.Peer, uint64)) {
-	previous := c.fetches[hash]
-	if previous.isExecuting || c.ctx.Elapsed() < previous.retryAt {
+func (f *Fetcher) startFetch(hash types.Hash) *candidateFetch {
+	// An outline has one outcome for each transfer, and one hash for each batch.
+	const outlineDivisor = 100
+	fetch := &candidateFetch{hash: hash}
+	listSources := func() []wire.Peer {
+		if f.isObsolete(fetch) {
+			return nil
+		}
+		return fetch.listSources()
+	}
+	fetch.task = resolver.Fetch(f.bodies.Resolver, resolver.Request[blockbody.Outline]{
+		Class: resolver.Blocking, Origin: resolver.LocalOrigin, SizeBytes: f.ctx.LastBlockBytes / outlineDivisor,
+		ListSources: listSources, Kind: wire.KindCandidateRequest, Message: &hash,
+		Validate: func(source wire.Peer, outline *blockbody.Outline, finish func(error)) {
+			err := checkOutline(outline, hash)
+			if finish(err); err != nil {
+				return
+			}
+			fetch.outline, fetch.source = *outline, source
+			fetch.download = f.bodies.StartDownload(*outline, blockbody.Options{
+				Class: resolver.Blocking, ListSources: listSources, OnComplete: func() { f.advanceFetch(fetch) },
+			})
+			f.advanceFetch(fetch)
+		},
+	})
+	return fetch
+}
+
+func checkOutline(outline *blockbody.Outline, expected types.Hash) error {
+	if actual := outline.Header.Hash(); actual != expected {
+		return fmt.Errorf("block has hash %v, expected %v", actual, expected)
+	}
+	return outline.CheckBody()
+}
+
+func (f *Fetcher) isObsolete(fetch *candidateFetch) bool {
+	isPassed := fetch.download != nil && fetch.outline.Header.Height <= f.chain.finalizingTip.block.Header.Height
+	return isPassed || f.chain.HasExecutedBlock(fetch.hash) || f.ctx.Elapsed() > fetch.expiresAt
+}
+
+func (f *Fetcher) removeObsoleteFetches() {
+	f.fetches = slices.DeleteFunc(f.fetches, func(fetch *candidateFetch) bool {
+		if !f.isObsolete(fetch) {
+			return false
+		}
+		if fetch.task.Cancel(); fetch.download != nil {
+			fetch.download.Close()
+		}
+		return true
+	})
+}
+
+// advanceFetches continues the fetches that have waited for a parent.
+func (f *Fetcher) advanceFetches() {
+	f.removeObsoleteFetches()
+	for _, fetch := range slices.Clone(f.fetches) {
+		f.advanceFetch(fetch)
+	}
+}
+
+func (f *Fetcher) advanceFetch(fetch *candidateFetch) {
+	if fetch.download == nil || fetch.isExecuting || f.isObsolete(fetch) {
 		return
 	}
-	// The delay doubles, so that a large block is not requested many times over.
-	delay := min(max(2*previous.retryDelay, c.ctx.Slot/fetchRetryFraction), 2*c.ctx.Slot)
-	peer := slices.MinFunc(listSources(), func(left, right wire.Peer) int {
-		return slices.Index(previous.askedNodes, left.Node) - slices.Index(previous.askedNodes, right.Node)
-	})
-	otherNodes := slices.DeleteFunc(previous.askedNodes, func(asked types.NodeID) bool { return asked == peer.Node })
-	c.fetches[hash] = fetchState{retryAt: c.ctx.Elapsed() + delay, retryDelay: delay, askedNodes: append(otherNodes, peer.Node)}
-	c.fetchWithAncestors(peer, hash, requestSync, func() {})
+	header, parent := &fetch.outline.Header, types.Justification{Certificates: fetch.outline.Votes.Certificates}
+	switch {
+	case f.chain.HasExecutedBlock(header.ParentHash):
+		f.executeIfComplete(fetch)
+	case header.Height == f.chain.finalizingTip.block.Header.Height+1:
+	case parent.IsFinal():
+		f.requestSync(fetch.source, header.Height-1)
+	default:
+		f.Fetch(header.ParentHash, fetch.listSources)
+	}
 }
 
-func (c *Chain) fetchWithAncestors(peer wire.Peer, hash types.Hash, requestSync func(wire.Peer, uint64), done func()) {
-	loop.Call(c.ctx, peer, wire.KindCandidateRequest, &hash, fetchTimeoutSlots*c.ctx.Slot, func(response *candidateResponse, err error) {
-		block := response.block
-		if err != nil || block == nil || block.Header.Hash() != hash || c.fetches[hash].isExecuting {
+func (f *Fetcher) executeIfComplete(fetch *candidateFetch) {
+	block := fetch.download.FindBlock()
+	if block == nil {
+		return
+	}
+	fetch.isExecuting = true
+	f.chain.addBlock(block, trustNothing, func(err error) {
+		if fetch.isExecuting = false; err != nil {
+			f.ctx.Logger.Debug("fetched block was not added", "height", block.Header.Height, "error", err)
 			return
 		}
-		add := func() {
-			c.fetches[hash] = fetchState{isExecuting: true}
-			c.addBlock(block, trustNothing, func(err error) {
-				delete(c.fetches, hash)
-				if err != nil {
-					c.fetches[hash] = fetchState{retryAt: c.ctx.Elapsed() + c.ctx.Slot/fetchRetryFraction}
-					c.ctx.Logger.Debug("fetched block was not added", "peer", peer, "height", block.Header.Height, "error", err)
-					return
-				}
-				done()
-			})
-		}
-		parent := types.Justification{Certificates: block.Votes.Certificates}
-		switch {
-		case c.HasExecutedBlock(block.Header.ParentHash):
-			add()
-		case block.Header.Height <= c.finalizingTip.block.Header.Height+1:
-		case parent.IsFinal():
-			requestSync(peer, block.Header.Height-1)
-		default:
-			c.fetchWithAncestors(peer, block.Header.ParentHash, requestSync, add)
-		}
+		f.advanceFetches()
 	})
 }
 
-// serveCandidate sends a peer each block at most once per slot, because
-// encoding copies the block on the loop.
-func (c *Chain) serveCandidate(peer wire.Peer, hash *types.Hash, respond func(codec.Value)) {
-	held, key := c.candidates[*hash], servedBlock{peer: peer, hash: *hash}
-	if held == nil || held.result == nil || c.served[key] {
-		respond(&candidateResponse{})
+func (f *Fetcher) serveCandidate(_ wire.Peer, hash *types.Hash, respond func(codec.Value)) {
+	block := f.chain.FindBlock(*hash)
+	if block == nil {
+		respond(nil)
 		return
 	}
-	c.served[key] = true
-	c.ctx.After(c.ctx.Slot, func() { delete(c.served, key) })
-	respond(&candidateResponse{block: held.block})
+	if f.outlines[*hash] == nil {
+		if len(f.outlines) == MaxUnfinalizedDepth {
+			clear(f.outlines)
+		}
+		f.outlines[*hash] = new(blockbody.NewOutline(block, f.ctx.Tuning().Fetch.MaxInlineBytes))
+	}
+	respond(f.outlines[*hash])
 }

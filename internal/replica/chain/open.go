@@ -8,7 +8,6 @@ import (
 
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/loop"
-	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/types"
 )
@@ -20,7 +19,7 @@ const longReplayBlocks = 1024
 // newest intact snapshot and replays the blocks after it. The tip is lowered
 // below a damaged block, which sync then fetches again. It blocks.
 func Open(ctx *loop.Context, blocks *blockstore.Store, state *ledger.Ledger) (*Chain, error) {
-	c := &Chain{ctx: ctx, store: blocks, ledger: state, fetches: map[types.Hash]fetchState{}, served: map[servedBlock]bool{}}
+	c := &Chain{ctx: ctx, store: blocks, ledger: state}
 	base := c.restoreBase()
 	if blockCount := blocks.Tip().Header.Height - base.block.Header.Height; blockCount > longReplayBlocks {
 		ctx.Logger.Warn("no recent snapshot is usable, so the node replays its blocks before it starts", "block_count", blockCount)
@@ -34,7 +33,6 @@ func Open(ctx *loop.Context, blocks *blockstore.Store, state *ledger.Ledger) (*C
 		return nil, fmt.Errorf("replay ended at height %d, and the block store at height %d", tip.block.Header.Height, finality.Header.Height)
 	}
 	c.resetTo(tip, &finality)
-	loop.Serve(ctx, wire.KindCandidateRequest, c.serveCandidate)
 	return c, nil
 }
 

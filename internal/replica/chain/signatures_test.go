@@ -7,8 +7,10 @@ import (
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/blockbody"
 	"marlowe.example/marrow/internal/replica/chain"
 	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/testing/sim"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -49,10 +51,6 @@ func buildValidBlock(s *sim.Script) *types.Block {
 	return testnet.Must(block, codec.Decode(codec.Encode(held), block))
 }
 
-type optionalBlock struct{ block *types.Block }
-
-func (b *optionalBlock) Code(c *codec.Coder) { codec.Optional(c, &b.block) }
-
 // blockPaths are the ways in which a block without a finality proof is validated. Each
 // reports whether the block was accepted.
 var blockPaths = map[string]func(*sim.Script, *types.Block) bool{
@@ -62,10 +60,10 @@ var blockPaths = map[string]func(*sim.Script, *types.Block) bool{
 	},
 	"fetched": func(s *sim.Script, block *types.Block) bool {
 		loop.Serve(s.Hosts[1].Replica().Context, wire.KindCandidateRequest, func(_ wire.Peer, _ *types.Hash, respond func(codec.Value)) {
-			respond(&optionalBlock{block})
+			respond(&resolver.Envelope{Body: codec.Encode(&blockbody.Outline{Block: block})})
 		})
 		blocks := s.Hosts[0].Replica().Chain
-		blocks.Fetch(func() []wire.Peer { return []wire.Peer{s.Hosts[1].Peer()} }, block.Header.Hash(), func(wire.Peer, uint64) {})
+		s.Hosts[0].Replica().Fetcher.Fetch(block.Header.Hash(), func() []wire.Peer { return []wire.Peer{s.Hosts[1].Peer()} })
 		s.RunFor(sim.ReactionTime)
 		held, _ := blocks.FindUnfinalized(block.Header.Hash())
 		return held != nil

@@ -43,6 +43,8 @@ type Dependencies struct {
 	SyncBlocks func() error
 	// RequestSync reports that a peer claims to have finalized a height.
 	RequestSync func(wire.Peer, uint64)
+	// FetchBlock is chain.Fetcher.Fetch.
+	FetchBlock func(hash types.Hash, listSources func() []wire.Peer)
 	// ObserveFinality reports a peer's unverified latest finality proof (rule 25).
 	ObserveFinality func(wire.Peer, *types.Justification)
 	// IsBehindCheckpoint reports that the own validator set may have been withdrawn (rule 28).

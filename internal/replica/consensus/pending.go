@@ -274,12 +274,12 @@ func (q *pendingProofs) fetchBlock(p *pendingProof) {
 		return
 	}
 	p.fetchCount++
-	q.Chain.Fetch(func() []wire.Peer { return q.listBlockSources(p) }, p.hash, q.RequestSync)
+	q.FetchBlock(p.hash, func() []wire.Peer { return q.listBlockSources(p) })
 }
 
-// listBlockSources returns the peers that should have the block of p, in order of preference.
-// Asking a signer first spares the leader's link. Later the sender is first half of the
-// time, because most signers by count may be faulty.
+// listBlockSources returns the peers that should have the block of p. Asking a signer first
+// spares the leader's link. Later the sender is one of only two sources half of the time, because
+// most signers by count may be faulty.
 func (q *pendingProofs) listBlockSources(p *pendingProof) (sources []wire.Peer) {
 	quorum := p.proof.Permit
 	if quorum == nil {
@@ -290,9 +290,11 @@ func (q *pendingProofs) listBlockSources(p *pendingProof) (sources []wire.Peer) 
 			sources = append(sources, signer)
 		}
 	}
-	q.ctx.Random().Shuffle(len(sources), func(left, right int) { sources[left], sources[right] = sources[right], sources[left] })
-	if p.fetchCount == 1 || q.ctx.Random().IntN(2) == 0 {
-		return append(sources, p.message.sender)
+	if len(sources) > 0 && p.fetchCount == 1 {
+		return sources
 	}
-	return slices.Insert(sources, 0, p.message.sender)
+	if random := q.ctx.Random(); len(sources) > 0 && random.IntN(2) == 0 {
+		sources = []wire.Peer{sources[random.IntN(len(sources))]}
+	}
+	return append(sources, p.message.sender)
 }

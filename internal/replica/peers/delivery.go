@@ -32,17 +32,18 @@ func (t *Table) EstimatePropagation(peer wire.Peer) time.Duration {
 	return t.TypicalPropagation()
 }
 
-// MeasureLinkQueueing probes a few peers, and after timeout passes done the least excess of a round
-// trip over its propagation, or timeout if none answers. Only the node's own link and cores
-// delay all the answers.
-func (t *Table) MeasureLinkQueueing(timeout time.Duration, done func(queueing time.Duration)) {
+// MeasureLinkQueueing probes a few peers, and passes done the least excess of a round trip over its
+// propagation, up to maxQueueing. Only the node's own link and cores delay all the answers.
+func (t *Table) MeasureLinkQueueing(maxQueueing time.Duration, done func(queueing time.Duration)) {
 	const sampleCount = 3
 	sample, startedAt := t.SampleLive(sampleCount), t.ctx.Elapsed()
+	var propagation time.Duration
 	for _, peer := range sample {
 		t.Probe(peer.Node)
+		propagation = max(propagation, t.EstimatePropagation(peer))
 	}
-	t.ctx.After(timeout, func() {
-		queueing := timeout
+	t.ctx.After(propagation+maxQueueing, func() {
+		queueing := maxQueueing
 		for _, peer := range sample {
 			if probed := t.findPreferred(peer.Node); probed != nil && probed.measuredAt >= startedAt {
 				queueing = min(queueing, probed.roundTrip-probed.minRoundTrip)

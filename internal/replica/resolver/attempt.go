@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/wire"
 )
 
 // attempt is one request of a task.
@@ -34,16 +35,16 @@ func (t *Task) sendRequest() {
 		}
 		return
 	}
-	if t.pendingCount > 0 {
+	if t.isRetry && t.pendingCount > 0 {
 		r.chargeRetry(t.class, t.sizeBytes)
-	} else if t.attemptCount > 0 {
+	} else if t.isRetry {
 		r.chargeRetry(t.class, r.tuning.MinChargedBytes) // No other copy is on its way.
 	}
 	a := t.addAttempt(*selected)
 	now, roundTrip := r.ctx.Elapsed(), r.peers.EstimatePropagation(a.peer)
 	transferTime := roundTrip + roundTrip*time.Duration(a.delivery.PendingBytes)/time.Duration(r.tuning.BytesPerRoundTrip)
 	hedgeDelay := r.tuning.HedgeDelay
-	if t.class == Background {
+	if (t.kind + 1).Priority() == wire.PriorityBackground {
 		hedgeDelay = r.tuning.BackgroundHedgeDelay
 	}
 	hedgeDelay = r.computeBackoff(hedgeDelay+transferTime*3/2+2*r.window.queueing, (t.pendingCount+1)/2)
@@ -59,8 +60,7 @@ func (t *Task) addAttempt(selected source) *attempt {
 	if last := t.attempts[a.peer.Node]; last != nil {
 		a.requestCount += last.requestCount
 	}
-	t.attempts[a.peer.Node], t.awaited = a, a
-	t.attemptCount++
+	t.attempts[a.peer.Node], t.awaited, t.isRetry = a, a, true
 	t.pendingCount++
 	a.delivery.PendingBytes += t.sizeBytes
 	a.origin.awaitedBytes += t.sizeBytes
@@ -108,9 +108,9 @@ func (t *Task) handleResponse(a *attempt, response *Envelope, err error) {
 	switch {
 	case errors.Is(err, loop.ErrTimeout):
 	case err != nil:
-		r.recordVerdict(a, err)
+		t.recordVerdict(a, err)
 	case response.IsRefused:
-		r.recordVerdict(a, ErrUnusable)
+		t.recordVerdict(a, ErrUnusable)
 	default:
 		serverWait := time.Duration(response.WaitMicroseconds) * time.Microsecond
 		r.window.recordResponse(t.sizeBytes, awaitedBytes, r.ctx.Elapsed()-a.expectedAt-serverWait)
@@ -131,7 +131,7 @@ func (t *Task) validateResponse() {
 	body := a.body
 	a.body = nil
 	t.validate(a.peer, body, func(err error) {
-		r.recordVerdict(a, err)
+		t.recordVerdict(a, err)
 		if err == nil {
 			r.chargeRetry(t.class, -t.sizeBytes/r.tuning.RetryDivisor)
 			t.Cancel()
@@ -147,9 +147,11 @@ func (t *Task) validateResponse() {
 }
 
 // recordVerdict updates the record of the source of a, whose response had the error err.
-func (r *Resolver) recordVerdict(a *attempt, err error) {
+func (t *Task) recordVerdict(a *attempt, err error) {
+	r := t.resolver
 	switch now := r.ctx.Elapsed(); {
 	case errors.Is(err, ErrUnusable):
+		t.wasRefused = true
 		a.delivery.FailureCount++
 		a.delivery.AvoidedUntil = now + r.computeBackoff(r.tuning.HedgeDelay, a.delivery.FailureCount)
 		a.repeatAt = now + r.computeBackoff(r.tuning.HedgeDelay, a.requestCount)

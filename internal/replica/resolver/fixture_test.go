@@ -18,7 +18,7 @@ import (
 const (
 	slot      = 2 * time.Second
 	itemBytes = 12 << 10
-	testKind  = wire.KindSyncRequest
+	testKind  = wire.KindCandidateRequest
 )
 
 var (

@@ -35,7 +35,7 @@ func (q *classQueue) ensureOrigin(node types.NodeID) *originQueue {
 }
 
 func (t *Task) getQueue() *[]*Task {
-	if t.attemptCount > 0 {
+	if t.isRetry {
 		return &t.origin.retries
 	}
 	return &t.origin.firstAttempts

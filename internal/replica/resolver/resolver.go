@@ -29,8 +29,13 @@ const (
 	classCount
 )
 
-// LocalOrigin is the origin of the fetches that no other node's claim has caused.
-const LocalOrigin types.NodeID = math.MaxUint32
+// The origins of the fetches that no other node's claim has caused. Their callers bound them.
+const (
+	// ClientOrigin is for the requests of the node's clients.
+	ClientOrigin types.NodeID = math.MaxUint32 - 1
+	// LocalOrigin is for the node's own needs.
+	LocalOrigin types.NodeID = math.MaxUint32
+)
 
 // Peers is the part of the peer table that the resolver uses.
 type Peers interface {
@@ -40,7 +45,7 @@ type Peers interface {
 	IsSilent(node types.NodeID) bool
 	IsNear(node types.NodeID) bool
 	EstimatePropagation(peer wire.Peer) time.Duration
-	MeasureLinkQueueing(timeout time.Duration, done func(queueing time.Duration))
+	MeasureLinkQueueing(maxQueueing time.Duration, done func(queueing time.Duration))
 }
 
 // Resolver is used on the loop only.

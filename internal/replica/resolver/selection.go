@@ -52,7 +52,7 @@ func (t *Task) selectSource() (best *source) {
 		candidates[index] = candidates[count-1]
 		last := t.attempts[candidate.peer.Node]
 		isTooSoon := last != nil && (now < last.repeatAt || t.onFailure != nil)
-		if candidate.delivery == nil || isTooSoon || r.ctx.IsBlocked(candidate.peer.Node) {
+		if candidate.delivery == nil || isTooSoon || (r.ctx.IsBlocked(candidate.peer.Node) && !t.asksBlocked) {
 			continue
 		}
 		if rank := t.rankSource(candidate, now); best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {

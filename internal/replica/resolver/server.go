@@ -87,3 +87,28 @@ func (s *server[T]) serveRequests() {
 		})
 	}
 }
+
+// RespondFromLane runs produce on lane, and passes respond its result. It limits the share
+// of the lane's time that responses take, because a small response can cost much work.
+func (r *Resolver) RespondFromLane(class Class, lane loop.Lane, respond func(codec.Value), produce func() codec.Value) {
+	if delay := r.uplink.getWorkDelay(lane); delay > 0 {
+		r.ctx.After(delay, func() { r.runResponseJob(class, lane, respond, produce) })
+	} else {
+		r.runResponseJob(class, lane, respond, produce)
+	}
+}
+
+func (r *Resolver) runResponseJob(class Class, lane loop.Lane, respond func(codec.Value), produce func() codec.Value) {
+	var response codec.Value
+	var workTime time.Duration
+	r.ctx.Run(lane, func() {
+		startTime := r.ctx.Elapsed()
+		if body := produce(); body != nil {
+			response = new(Encoded(codec.Encode(body)))
+		}
+		workTime = r.ctx.Elapsed() - startTime
+	}, func() {
+		r.uplink.chargeWork(class, lane, workTime)
+		respond(response)
+	})
+}

@@ -22,7 +22,9 @@ type Request[T any] struct {
 	SizeBytes int
 	// ListSources returns the peers that may have the data, in any order. It may return none.
 	ListSources func() []wire.Peer
-	Kind        wire.Kind
+	// AsksBlockedSources is for evidence, which the nodes on the other side of a fork hold.
+	AsksBlockedSources bool
+	Kind               wire.Kind
 	// Message is encoded again for each request.
 	Message codec.Value
 	// Validate gets one response at a time, and calls finish once, at once or from a later event.
@@ -41,18 +43,21 @@ type Task struct {
 	origin      *originQueue
 	sizeBytes   int
 	listSources func() []wire.Peer
+	asksBlocked bool
 	kind        wire.Kind
 	message     codec.Value
 	validate    func(source wire.Peer, body []byte, finish func(error))
 	// onFailure is nil if the task retries until it is cancelled.
 	onFailure func()
 
-	isQueued, hasEnded bool
+	isQueued, hasEnded, wasRefused bool
+	// isRetry says that the next request is charged to the retry budget.
+	isRetry bool
 	// timerID identifies the one timer that counts.
 	timerID int
 	// attempts has the last request to each node.
-	attempts                   map[types.NodeID]*attempt
-	attemptCount, pendingCount int
+	attempts     map[types.NodeID]*attempt
+	pendingCount int
 	// awaited is the request that occupies the window, or nil.
 	awaited *attempt
 	// responses wait for validation, which has begun for the first.
@@ -62,14 +67,14 @@ type Task struct {
 // Fetch starts a fetch. It returns nil if request.Origin has too many in request.Class.
 func Fetch[T any, P codec.Pointer[T]](r *Resolver, request Request[T]) *Task {
 	origin := r.classes[request.Class].ensureOrigin(request.Origin)
-	if origin.taskCount >= r.tuning.MaxTasksPerOrigin && request.Origin != LocalOrigin {
+	if origin.taskCount >= r.tuning.MaxTasksPerOrigin && request.Origin < ClientOrigin {
 		return nil
 	}
 	origin.taskCount++
 	t := &Task{
 		resolver: r, class: request.Class, origin: origin, sizeBytes: max(request.SizeBytes, r.tuning.MinChargedBytes),
 		listSources: request.ListSources, kind: request.Kind, message: request.Message,
-		attempts: map[types.NodeID]*attempt{},
+		asksBlocked: request.AsksBlockedSources, attempts: map[types.NodeID]*attempt{},
 	}
 	t.validate = func(source wire.Peer, body []byte, finish func(error)) {
 		response := new(T)
@@ -89,6 +94,9 @@ func Fetch[T any, P codec.Pointer[T]](r *Resolver, request Request[T]) *Task {
 
 // IsRunning reports whether the fetch has not completed, failed or been cancelled.
 func (t *Task) IsRunning() bool { return t != nil && !t.hasEnded }
+
+// WasRefused reports whether any source has sent a refusal or an unusable response.
+func (t *Task) WasRefused() bool { return t != nil && t.wasRefused }
 
 // Cancel ends the fetch. No callback of its request starts afterwards.
 func (t *Task) Cancel() {
@@ -115,10 +123,16 @@ func (t *Task) SetClass(class Class) {
 // RefreshSources says that ListSources may return a new peer. That peer is asked without delay,
 // unless a response is expected from a source without recent failures.
 func (t *Task) RefreshSources() {
-	if !t.IsRunning() || t.isQueued || (t.awaited != nil && t.awaited.delivery.FailureCount == 0) {
+	if !t.IsRunning() || len(t.responses) > 0 || (t.isQueued && !t.isRetry) {
 		return
 	}
-	if best := t.selectSource(); best != nil && (t.awaited == nil || best.delivery.FailureCount == 0) {
+	if t.awaited != nil && t.awaited.delivery.FailureCount == 0 {
+		return
+	}
+	best := t.selectSource()
+	if best != nil && t.attempts[best.peer.Node] == nil && (t.awaited == nil || best.delivery.FailureCount == 0) {
+		t.dequeueTask()
+		t.isRetry = t.isRetry && best.delivery.FailureCount > 0
 		t.enqueueTask()
 	}
 }

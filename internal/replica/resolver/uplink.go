@@ -20,7 +20,9 @@ type uplink struct {
 	bytesPerSecond float64
 	measuredAt     time.Duration
 	isMeasuring    bool
-	budgets        [classCount]ratelimit.Budget
+	// budgets pace the bytes, and workBudgets the time on lanes.
+	budgets     [classCount]ratelimit.Budget
+	workBudgets [loop.LaneCount]ratelimit.Budget
 }
 
 // getRate returns the bytes per second of background responses.
@@ -39,6 +41,22 @@ func (u *uplink) getDelay(class Class) time.Duration {
 	return u.budgets[class].GetDelay(u.ctx.Elapsed(), burst)
 }
 
+func (u *uplink) getWorkDelay(lane loop.Lane) time.Duration {
+	return u.workBudgets[lane].GetDelay(u.ctx.Elapsed(), u.ctx.Slot/2)
+}
+
+func (u *uplink) chargeWork(class Class, lane loop.Lane, workTime time.Duration) {
+	now, divisor := u.ctx.Elapsed(), 0
+	if u.isSaturated() {
+		divisor = u.tuning.SaturatedWorkDivisor
+	} else if class == Background {
+		divisor = u.tuning.WorkDivisor
+	}
+	u.workBudgets[lane].Charge(now, workTime*time.Duration(divisor))
+	// A long job has mostly waited, for example for a disk or during a pause of the process.
+	u.workBudgets[lane].LimitDebt(now, u.ctx.Slot)
+}
+
 func (u *uplink) chargeResponse(class Class, sizeBytes int) {
 	now := u.ctx.Elapsed()
 	if now > u.measuredAt+u.tuning.ResponseTimeout {
@@ -51,7 +69,7 @@ func (u *uplink) chargeResponse(class Class, sizeBytes int) {
 	u.budgets[class].Charge(now, time.Duration(float64(max(sizeBytes, u.tuning.MinChargedBytes))/rate*float64(time.Second)))
 	if u.getDelay(class) > 0 && !u.isMeasuring {
 		u.isMeasuring = true
-		u.peers.MeasureLinkQueueing(u.tuning.RateInterval, u.adjustRate)
+		u.peers.MeasureLinkQueueing(2*u.tuning.MaxLinkQueueing, u.adjustRate)
 	}
 }
 

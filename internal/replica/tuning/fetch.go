@@ -18,7 +18,7 @@ type Fetch struct {
 	MaxTasksPerOrigin int
 
 	// HedgeDelay is how late a response is when a second source is asked, and the first backoff.
-	// BackgroundHedgeDelay replaces it for background fetches, whose responses are paced.
+	// BackgroundHedgeDelay replaces it for responses of background priority, which pause during votes.
 	HedgeDelay, BackgroundHedgeDelay time.Duration
 	// MaxBackoff bounds the doubling of the delay between the requests of one fetch.
 	MaxBackoff time.Duration
@@ -37,13 +37,49 @@ type Fetch struct {
 	CatchUpFactor int
 	// UrgentRateFactor is the multiple of the background rate at which the other classes are served.
 	UrgentRateFactor int
-	// RateInterval is the time between adjustments of the serving rate.
-	RateInterval time.Duration
 	// MaxLinkQueueing is the queueing on the node's own link above which the serving rate halves.
 	// It is also the burst of background responses.
 	MaxLinkQueueing time.Duration
+	// Background responses may take 1/WorkDivisor of a lane's time. While the node refuses clients,
+	// all responses may take 1/SaturatedWorkDivisor.
+	WorkDivisor, SaturatedWorkDivisor int
 	// MaxServerWait is the wait in a server's queue above which each node may queue only one request.
 	MaxServerWait time.Duration
+	// MaxQueuedRequests bounds the requests for blocks or snapshots of one kind and node in a server's queue.
+	MaxQueuedRequests int
+
+	// MaxInlineBytes of batches travel with their block's outline, which saves a round trip.
+	MaxInlineBytes int
+	// PieceBytes is the size in which the other batches are fetched.
+	PieceBytes int
+	// CandidateLifetime is for how long an unfinalized block is fetched after consensus last needed it.
+	CandidateLifetime time.Duration
+	// MaxReplayRanges and MaxReplayBytes bound the blocks that are fetched ahead of their execution.
+	MaxReplayRanges, MaxReplayBytes int
+	// ReplayStallTimeout without progress of replay makes any newer snapshot worthwhile.
+	ReplayStallTimeout time.Duration
+
+	// MaxOfferCount peers are asked for their snapshots, at most once per OfferInterval. The node
+	// waits for OfferWait before it chooses among some of the answers.
+	MaxOfferCount            int
+	OfferInterval, OfferWait time.Duration
+	// MaxBufferedParts bounds the parts of a snapshot that are fetched ahead of the written ones.
+	MaxBufferedParts int
+	// A snapshot download looks for other sources when it is DownloadStallTimeout behind a pace of
+	// one part per MaxPartInterval. Backfill asks the peers for one gap for DownloadStallTimeout.
+	DownloadStallTimeout, MaxPartInterval time.Duration
+
+	// MaxBackfillPieces are fetched at once, so that backfill builds no queue on a voting node's link.
+	MaxBackfillPieces int
+	// After a step, backfill pauses for BackfillIdleRatio times its work, up to MaxBackfillPause.
+	BackfillIdleRatio int
+	MaxBackfillPause  time.Duration
+	// MaxPassInterval bounds the backoff between passes over history that no peer has.
+	MaxPassInterval time.Duration
+
+	// ForkTimeout and LookupTimeout bound the wait for one peer's answer in a fork investigation,
+	// and in a lookup of IDs.
+	ForkTimeout, LookupTimeout time.Duration
 }
 
 func newFetch(slot time.Duration) Fetch {
@@ -57,7 +93,7 @@ func newFetch(slot time.Duration) Fetch {
 		MaxTasksPerOrigin: 4096,
 
 		HedgeDelay:           slot / 32,
-		BackgroundHedgeDelay: slot / 4,
+		BackgroundHedgeDelay: slot * 3 / 8,
 		MaxBackoff:           slot,
 		StalledPeerPenalty:   4 * slot,
 		ResponseTimeout:      16 * slot,
@@ -65,12 +101,36 @@ func newFetch(slot time.Duration) Fetch {
 		RetryDivisor:         4,
 		MinChargedBytes:      2 << 10,
 
-		MinServedBytesPerSecond: 512 << 10,
+		MinServedBytesPerSecond: max(512<<10, int(1<<20/slot.Seconds())),
 		MaxServedBytesPerSecond: 128 << 20,
 		CatchUpFactor:           2,
 		UrgentRateFactor:        4,
-		RateInterval:            slot / 8,
 		MaxLinkQueueing:         slot / 100,
+		WorkDivisor:             3,
+		SaturatedWorkDivisor:    16,
 		MaxServerWait:           slot / 8,
+		MaxQueuedRequests:       16,
+
+		MaxInlineBytes:     8 << 10,
+		PieceBytes:         48 << 10,
+		CandidateLifetime:  4 * slot,
+		MaxReplayRanges:    8,
+		MaxReplayBytes:     32 << 20,
+		ReplayStallTimeout: 2 * slot,
+
+		MaxOfferCount:        16,
+		OfferInterval:        2 * slot,
+		OfferWait:            slot / 2,
+		MaxBufferedParts:     256,
+		DownloadStallTimeout: 8 * slot,
+		MaxPartInterval:      slot / 4,
+
+		MaxBackfillPieces: 4,
+		BackfillIdleRatio: 2,
+		MaxBackfillPause:  slot / 4,
+		MaxPassInterval:   32 * slot,
+
+		ForkTimeout:   2 * slot,
+		LookupTimeout: slot / 2,
 	}
 }

@@ -53,6 +53,10 @@ const (
 	KindTransactions
 	KindCandidateRequest
 	KindCandidateResponse
+	KindCandidatePieceRequest
+	KindCandidatePieceResponse
+	KindPieceRequest
+	KindPieceResponse
 	KindSyncRequest
 	KindSyncResponse
 	KindSnapshotRequest
@@ -94,6 +98,11 @@ var kinds = [KindCount]struct {
 	priority Priority
 	maxBytes int
 }{
+	KindCandidatePieceRequest:  {"candidate_piece_request", PriorityConsensus, maxControlBytes},
+	KindCandidatePieceResponse: {"candidate_piece_response", PriorityBlock, maxProofBytes},
+	KindPieceRequest:           {"piece_request", PriorityConsensus, maxControlBytes},
+	KindPieceResponse:          {"piece_response", PriorityBackground, maxProofBytes},
+
 	KindPresence:          {"presence", PriorityConsensus, maxControlBytes},
 	KindProposal:          {"proposal", PriorityConsensus, maxProofBytes},
 	KindAnnouncement:      {"announcement", PriorityConsensus, maxProofBytes},
@@ -120,7 +129,7 @@ var kinds = [KindCount]struct {
 	KindSyncRequest:       {"sync_request", PriorityBlock, maxControlBytes},
 	KindSyncResponse:      {"sync_response", PriorityBackground, MaxBlockMessageBytes},
 	KindSnapshotRequest:   {"snapshot_request", PriorityBlock, maxControlBytes},
-	KindSnapshotResponse:  {"snapshot_response", PriorityBackground, maxSegmentBytes},
+	KindSnapshotResponse:  {"snapshot_response", PriorityBackground, 5 * maxSegmentBytes},
 	KindErasRequest:       {"eras_request", PriorityBlock, maxControlBytes},
 	KindErasResponse:      {"eras_response", PriorityBackground, 2 * maxSegmentBytes},
 	KindStepsRequest:      {"steps_request", PriorityBlock, maxControlBytes},

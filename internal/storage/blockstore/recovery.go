@@ -22,8 +22,9 @@ type recovery struct {
 
 func loadStore(files layout, genesis *types.Genesis) (*Store, error) {
 	s := &Store{
-		layout: files, genesisHeader: genesis.Header(), pendingEntries: map[indexKey]indexEntry{},
-		slotDuration: genesis.SlotDuration(),
+		layout: files, genesisHeader: genesis.Header(), snapshotLeases: map[uint64]uint64{},
+		pendingEntries: map[indexKey]indexEntry{},
+		slotDuration:   genesis.SlotDuration(),
 	}
 	r := recovery{Store: s, isIntact: map[recordRef]bool{}}
 	err := r.loadCheckpoint()

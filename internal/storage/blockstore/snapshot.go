@@ -22,8 +22,15 @@ const (
 	MaxSnapshotChunks = 1 << 15
 
 	retainedSnapshotCount = 2
-	snapshotExtension     = "snapshot"
-	snapshotTrailerBytes  = recordlog.FrameBytes + 16
+	// An older snapshot is kept while a peer has read it within the last leaseBlocks, unless
+	// maxSnapshotCount newer ones are kept.
+	leaseBlocks      = 32
+	maxSnapshotCount = 5
+	// maxLeasedAgeBlocks bounds for how long a peer can delay pruning.
+	maxLeasedAgeBlocks = 2048
+
+	snapshotExtension    = "snapshot"
+	snapshotTrailerBytes = recordlog.FrameBytes + 16
 )
 
 // SnapshotManifest describes the snapshot of the state after one block.
@@ -70,6 +77,7 @@ func (s *Store) ListSnapshots() []uint64 {
 func (s *Store) DeleteSnapshot(height uint64) error {
 	s.runLocked(func() {
 		s.snapshotHeights = slices.DeleteFunc(s.snapshotHeights, func(other uint64) bool { return other == height })
+		delete(s.snapshotLeases, height)
 	})
 	if err := s.Err(); err != nil {
 		return err
@@ -129,7 +137,7 @@ func (s *Store) ReadSnapshotRoot(height uint64) (types.Hash, error) {
 	return manifest.Root, nil
 }
 
-// ReadSnapshotChunk returns one chunk of the snapshot at height.
+// ReadSnapshotChunk returns one chunk of the snapshot at height, and renews its lease.
 func (s *Store) ReadSnapshotChunk(height, index uint64) ([]byte, error) {
 	reader, err := s.openSnapshot(height)
 	if err != nil {
@@ -139,6 +147,9 @@ func (s *Store) ReadSnapshotChunk(height, index uint64) ([]byte, error) {
 	if index >= uint64(len(reader.manifest.ChunkHashes)) {
 		return nil, fmt.Errorf("chunk %d of snapshot %d: %w", index, height, ErrNotFound)
 	}
+	s.runLocked(func() {
+		s.snapshotLeases[height] = min(s.state.tip.Header.Height+leaseBlocks, height+maxLeasedAgeBlocks)
+	})
 	return reader.readChunk(index)
 }
 

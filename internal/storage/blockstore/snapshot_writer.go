@@ -37,7 +37,7 @@ func (s *Store) CreateSnapshot(finality *types.Justification, root types.Hash) (
 }
 
 // WriteSnapshot atomically stores the state after the finalized block at height,
-// and deletes all but the newest two snapshots. It returns ErrIndirectFinality if
+// and deletes all but the newest two and the leased ones. It returns ErrIndirectFinality if
 // that block cannot be a snapshot's base. Its errors are not sticky, because a
 // snapshot can be recomputed.
 func (s *Store) WriteSnapshot(height uint64, root types.Hash, state io.WriterTo) error {
@@ -64,8 +64,15 @@ func (s *Store) WriteSnapshot(height uint64, root types.Hash, state io.WriterTo)
 
 func (s *Store) deleteOldSnapshots() error {
 	var err error
-	for heights := s.ListSnapshots(); len(heights) > retainedSnapshotCount; heights = heights[1:] {
-		err = errors.Join(err, s.DeleteSnapshot(heights[0]))
+	keptCount := 0
+	for _, height := range slices.Backward(s.ListSnapshots()) {
+		var isLeased bool
+		s.runLocked(func() { isLeased = s.snapshotLeases[height] > s.state.tip.Header.Height })
+		if keptCount < retainedSnapshotCount || (isLeased && keptCount < maxSnapshotCount) {
+			keptCount++
+		} else {
+			err = errors.Join(err, s.DeleteSnapshot(height))
+		}
 	}
 	return err
 }

@@ -55,7 +55,9 @@ type Store struct {
 	// hasPendingRepairs is set if a missing item was stored since that checkpoint.
 	hasPendingRepairs bool
 	snapshotHeights   []uint64
-	err               error
+	// snapshotLeases has the tip height at which the lease of each snapshot ends.
+	snapshotLeases map[uint64]uint64
+	err            error
 }
 
 // Open opens or creates the store in directory. It refuses the data of another

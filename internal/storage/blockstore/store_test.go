@@ -153,6 +153,25 @@ func TestSnapshotsKeepNewestTwoAndNeedDirectFinality(t *testing.T) {
 	}
 }
 
+func TestSnapshotThatPeersReadIsKeptUnderABoundedLease(t *testing.T) {
+	s, _ := newExtendedStore(t, testHeight)
+	var written []uint64
+	for height := uint64(1); len(written) <= maxSnapshotCount; height++ {
+		if s.WriteSnapshot(height, testRoot, bytes.NewReader(buildState(height))) == nil {
+			written = append(written, height)
+			testnet.Must(s.ReadSnapshotChunk(height, 0))
+		}
+	}
+	if heights := s.ListSnapshots(); !slices.Equal(heights, written[1:]) {
+		t.Fatalf("snapshot heights are %v, expected %v", heights, written[1:])
+	}
+	s.state.tip.Header.Height += leaseBlocks
+	requireNoError(t, s.deleteOldSnapshots())
+	if heights := s.ListSnapshots(); len(heights) != retainedSnapshotCount {
+		t.Fatalf("snapshot heights are %v after the leases, expected the newest %d", heights, retainedSnapshotCount)
+	}
+}
+
 func TestPruningRetainsOneDayAndAllProofs(t *testing.T) {
 	s, fs := newExtendedStore(t, testHeight)
 	requirePrunedHeight := func(expected uint64) {

@@ -97,6 +97,12 @@ func (n *Node) ListConnected() []wire.Peer {
 	return peers
 }
 
+// IsConnected reports whether ListConnected has peer.
+func (n *Node) IsConnected(peer wire.Peer) bool {
+	other := n.network.nodesByPeer[peer]
+	return other != nil && other != n && !other.isStopped
+}
+
 // SampleLive returns at most count random connected peers.
 func (n *Node) SampleLive(count int) []wire.Peer {
 	peers := n.ListConnected()

@@ -2,7 +2,6 @@
 package resolvertest
 
 import (
-	"slices"
 	"time"
 
 	"marlowe.example/marrow/internal/replica/loop/looptest"
@@ -36,7 +35,7 @@ func New(node *looptest.Node) (*resolver.Resolver, *Peers) {
 
 // FindDelivery implements resolver.Peers.
 func (p *Peers) FindDelivery(peer wire.Peer) *peers.Delivery {
-	if !slices.Contains(p.ListConnected(), peer) {
+	if !p.IsConnected(peer) {
 		return nil
 	}
 	if p.deliveries[peer] == nil {
@@ -60,6 +59,6 @@ func (p *Peers) EstimatePropagation(peer wire.Peer) time.Duration {
 }
 
 // MeasureLinkQueueing implements resolver.Peers.
-func (p *Peers) MeasureLinkQueueing(timeout time.Duration, done func(time.Duration)) {
-	p.After(timeout, func() { done(p.LinkQueueing) })
+func (p *Peers) MeasureLinkQueueing(maxQueueing time.Duration, done func(time.Duration)) {
+	p.After(maxQueueing, func() { done(p.LinkQueueing) })
 }

@@ -5,16 +5,14 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
 )
 
-const (
-	requestTimeoutSlots = 2
-	// maxBackoffShift caps the pause after failed investigations at 16 slots.
-	maxBackoffShift = 5
-)
+// maxBackoffShift caps the pause after failed investigations at 16 slots.
+const maxBackoffShift = 5
 
 // peerState bounds the work that one node can cause.
 type peerState struct {
@@ -91,15 +89,19 @@ func (i *investigation) examineBranch(branch *voteindex.Branch, done func(isConf
 }
 
 func (i *investigation) callPeer(query *request, next func(*response)) {
-	loop.Call(i.ctx, i.peer, wire.KindForkRequest, query, requestTimeoutSlots*i.ctx.Slot, func(answer *response, err error) {
-		if err == nil && (len(answer.hashes) != len(query.heights) || (answer.branch == nil) != (query.branchHeight == 0)) {
-			err = errors.New("response lacks the requested hashes or branch")
-		}
-		if err != nil {
-			i.finishWithError(err)
-			return
-		}
-		next(answer)
+	resolver.Fetch(i.resolver, resolver.Request[response]{
+		Class: resolver.Live, Origin: resolver.LocalOrigin, Kind: wire.KindForkRequest, Message: query,
+		ListSources: func() []wire.Peer { return []wire.Peer{i.peer} }, AsksBlockedSources: true,
+		Validate: func(_ wire.Peer, answer *response, finish func(error)) {
+			if len(answer.hashes) != len(query.heights) || (answer.branch == nil) != (query.branchHeight == 0) {
+				finish(resolver.ErrUnusable)
+				return
+			}
+			finish(nil)
+			next(answer)
+		},
+		Timeout:   i.ctx.Tuning().Fetch.ForkTimeout,
+		OnFailure: func() { i.finishWithError(errors.New("peer did not send the requested hashes or branch")) },
 	})
 }
 

@@ -3,6 +3,7 @@ package forkwatch
 import (
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
@@ -38,19 +39,18 @@ func (r *response) Code(c *codec.Coder) {
 // serveRequest also runs on a halted node: the other side needs its certificates.
 func (w *Watcher) serveRequest(peer wire.Peer, query *request, respond func(codec.Value)) {
 	if !w.requestLimiter.Allow(peer.Node, w.ctx.Elapsed(), maxRequestsPerSlot, w.ctx.Slot) {
+		respond(nil)
 		return
 	}
 	answer := &response{tipHeight: w.chain.Finality().Header.Height}
-	w.ctx.RunChecked(loop.LaneServe, func() (err error) {
-		answer.hashes = voteindex.ReadHashes(w.store, query.heights)
-		if query.branchHeight > 0 {
+	w.resolver.RespondFromLane(resolver.Live, loop.LaneServe, respond, func() codec.Value {
+		var err error
+		if answer.hashes = voteindex.ReadHashes(w.store, query.heights); query.branchHeight > 0 {
 			answer.branch, err = voteindex.ReadBranch(w.store, query.branchHeight)
 		}
-		return err
-	}, func(err error) {
 		if err != nil {
 			w.ctx.Logger.Debug("cannot serve a branch", "peer", peer, "error", err)
 		}
-		respond(answer)
+		return answer
 	})
 }

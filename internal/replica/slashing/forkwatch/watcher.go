@@ -11,6 +11,7 @@ import (
 	"marlowe.example/marrow/internal/base/ratelimit"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/recordlog"
 	"marlowe.example/marrow/internal/storage/voteindex"
@@ -39,14 +40,26 @@ type Peers interface {
 	ListConnected() []wire.Peer
 }
 
+// Dependencies are the other components that the watcher uses.
+type Dependencies struct {
+	Chain    Chain
+	Peers    Peers
+	Resolver *resolver.Resolver
+	Store    voteindex.ProvenHistory
+	// OnHalt is called once, when a new fork halts the node. After a restart
+	// IsHalted reports the halt instead.
+	OnHalt func()
+}
+
 // Watcher is used on the loop only.
 type Watcher struct {
-	ctx    *loop.Context
-	chain  Chain
-	peers  Peers
-	store  voteindex.ProvenHistory
-	files  files
-	onHalt func()
+	ctx      *loop.Context
+	chain    Chain
+	peers    Peers
+	store    voteindex.ProvenHistory
+	resolver *resolver.Resolver
+	files    files
+	onHalt   func()
 
 	recentHeaders  [recentHeaderCount]types.Header
 	states         map[types.NodeID]*peerState
@@ -59,10 +72,11 @@ type Watcher struct {
 }
 
 // Open loads a fork recorded in directory and registers the watcher's handlers.
-// onHalt is called once, when a new fork halts the node. After a restart
-// IsHalted reports the halt instead.
-func Open(ctx *loop.Context, fs vfs.FS, directory string, chain Chain, peers Peers, store voteindex.ProvenHistory, onHalt func()) (*Watcher, error) {
-	w := &Watcher{ctx: ctx, chain: chain, peers: peers, store: store, files: files{fs, directory}, onHalt: onHalt, states: map[types.NodeID]*peerState{}}
+func Open(ctx *loop.Context, fs vfs.FS, directory string, d Dependencies) (*Watcher, error) {
+	w := &Watcher{
+		ctx: ctx, chain: d.Chain, peers: d.Peers, resolver: d.Resolver, store: d.Store, onHalt: d.OnHalt,
+		files: files{fs, directory}, states: map[types.NodeID]*peerState{},
+	}
 	stored, err := w.files.readFork()
 	if err != nil {
 		return nil, err
@@ -79,10 +93,12 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, chain Chain, peers Pee
 			ctx.Logger.Warn("stored fork report is unusable", "error", err)
 		}
 	}
-	chain.Subscribe(func(finalized *ledger.Finalized) {
+	w.chain.Subscribe(func(finalized *ledger.Finalized) {
 		w.recentHeaders[finalized.Block.Header.Height%recentHeaderCount] = finalized.Block.Header
 	})
-	loop.Serve(ctx, wire.KindForkRequest, w.serveRequest)
+	resolver.Serve(w.resolver, resolver.Service[request]{
+		Kind: wire.KindForkRequest, Class: resolver.Live, MaxQueuedPerNode: maxRequestsPerSlot, Handle: w.serveRequest,
+	})
 	loop.Handle(ctx, wire.KindForkNotice, func(peer wire.Peer, branch *voteindex.Branch) { w.startInvestigation(peer, branch, true) })
 	ctx.RunEvery(ctx.Slot, w.continueHalt)
 	return w, nil

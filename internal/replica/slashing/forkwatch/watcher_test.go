@@ -15,6 +15,8 @@ import (
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/replica/resolver"
+	"marlowe.example/marrow/internal/replica/resolver/resolvertest"
 	"marlowe.example/marrow/internal/replica/slashing/forkwatch/forktest"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/voteindex"
@@ -60,7 +62,10 @@ func newCluster(config testnet.Config, scenario forktest.Scenario, nodeCount int
 func (c *cluster) startNode(id types.NodeID, fs *vfs.MemFS) *testNode {
 	n := &testNode{Scheme: c.Scheme, side: c.Sides[id%2], process: c.network.AddNode(id), fs: fs}
 	n.process.Context.Scheme = n
-	n.Watcher = testnet.Must(Open(n.process.Context, fs, "/fork", n, n.process, n.side.Prover, func() { n.haltCount++ }))
+	fetcher, _ := resolvertest.New(n.process)
+	n.Watcher = testnet.Must(Open(n.process.Context, fs, "/fork", Dependencies{
+		Chain: n, Peers: n.process, Resolver: fetcher, Store: n.side.Prover, OnHalt: func() { n.haltCount++ },
+	}))
 	return n
 }
 
@@ -154,7 +159,7 @@ func TestLiarCannotHaltANodeOrUseItsCPU(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(testnet.Config{}, forktest.Scenarios["double votes at height 1"], 1)
-			victim, liar, forged := c.nodes[0], c.network.AddNode(1), new(voteindex.Branch)
+			victim, byzantinePeer, forged := c.nodes[0], c.network.AddNode(1), new(voteindex.Branch)
 			forged.Proof.Header = c.Sides[1].Tip.Header
 			for index := range types.MaxCertificatesPerBlock {
 				link := forged.Proof.NextLink(forged.Proof.Header.View + types.View(index))
@@ -164,15 +169,15 @@ func TestLiarCannotHaltANodeOrUseItsCPU(t *testing.T) {
 				forged.Proof.Certificates = append(forged.Proof.Certificates, c.SignVotes(link, forktest.Offenders...))
 				forgeVotes(&forged.Proof.Certificates[index])
 			}
-			loop.Serve(liar.Context, wire.KindForkRequest, func(_ wire.Peer, query *request, respond func(codec.Value)) {
+			loop.Serve(byzantinePeer.Context, wire.KindForkRequest, func(_ wire.Peer, query *request, respond func(codec.Value)) {
 				answer := &response{tipHeight: 1 << 62, hashes: slices.Repeat([]types.Hash{{1}}, len(query.heights))}
 				if query.branchHeight > 0 {
 					answer.branch = forged
 				}
-				respond(answer)
+				respond(&resolver.Envelope{Body: codec.Encode(answer)})
 			})
 			for range 10 * slotCount {
-				victim.ObserveFinality(liar.Peer, &forged.Proof.Justification)
+				victim.ObserveFinality(byzantinePeer.Peer, &forged.Proof.Justification)
 				c.network.RunFor(c.Genesis.SlotDuration() / 10)
 			}
 			if victim.IsHalted() || victim.states[1].failureCount == 0 || victim.checkCount > slotCount/4 {

@@ -16,6 +16,7 @@ import (
 const (
 	forgedTransactionBytes = 256 << 10
 	forgedRecordCount      = 16
+	pieceBatchCount        = 64
 	lookupIDCount          = 4096
 )
 
@@ -33,6 +34,8 @@ func (f fields) Code(c *codec.Coder) {
 			c.Bytes(&value, len(value))
 		case []broadcast.Key:
 			codec.Slice(c, &value, len(value))
+		case []uint16:
+			codec.SliceFunc(c, &value, len(value), c.Uint16)
 		case []uint64:
 			codec.SliceFunc(c, &value, len(value), c.Uint64)
 		case []types.IDDigest:
@@ -58,12 +61,15 @@ func (f *flooder) buildRequests() []message {
 	for index := range 8 {
 		segmentKeys = append(segmentKeys, broadcast.Key(codec.Encode(fields{&view, uint64(index)})))
 	}
+	batchIndexes, dictionaryID := make([]uint16, pieceBatchCount), new(broadcast.Key)
 	return []message{
 		newMessage(wire.KindSyncRequest, requestID, 1+f.Random().Uint64N(max(1, tip.Height)), uint64(math.MaxUint32), false, false, false, tip.Height),
 		newMessage(wire.KindErasRequest, requestID, uint64(0), tip.Era(), tip.Height),
 		newMessage(wire.KindStepsRequest, requestID, uint64(0), tip.Era(), tip.Height),
-		newMessage(wire.KindSnapshotRequest, requestID, true, uint64(0), uint64(0), tip.Height),
+		newMessage(wire.KindSnapshotRequest, requestID, true, uint64(0), uint64(0), uint64(0), tip.Height),
 		newMessage(wire.KindCandidateRequest, requestID, new(tip.Hash())),
+		newMessage(wire.KindPieceRequest, requestID, new(tip.Hash()), tip.Height, batchIndexes, dictionaryID),
+		newMessage(wire.KindCandidatePieceRequest, requestID, new(tip.Hash()), tip.Height, batchIndexes, dictionaryID),
 		newMessage(wire.KindForkRequest, requestID, []uint64{1, tip.Height}, tip.Height),
 		newMessage(wire.KindLookupRequest, requestID, tip.Height, tip.Height, make([]types.IDDigest, lookupIDCount)),
 		newMessage(wire.KindRepairInquiry, segmentKeys),

@@ -122,7 +122,8 @@ func (n *faultyNode) interceptReceive(peer wire.Peer, kind wire.Kind, payload []
 // dataKinds are the kinds that Withhold never sends.
 var dataKinds = []wire.Kind{
 	wire.KindSegment, wire.KindBatch, wire.KindCandidateResponse, wire.KindSyncResponse, wire.KindSnapshotResponse,
-	wire.KindErasResponse, wire.KindForkResponse, wire.KindLookupResponse,
+	wire.KindErasResponse, wire.KindForkResponse, wire.KindLookupResponse, wire.KindPieceResponse,
+	wire.KindCandidatePieceResponse,
 }
 
 func (n *faultyNode) isOwnSegment(kind wire.Kind) bool {

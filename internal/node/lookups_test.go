@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/replica/resolver/resolvertest"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -15,7 +16,8 @@ func TestLookupBacklogOfOnePeerDoesNotDelayAnother(t *testing.T) {
 	network := looptest.NewNetwork(1, keys.Genesis, keys.Scheme)
 	server := network.AddNode(0)
 	var served []byte
-	serveLookups(server.Context, func() bool { return false }, func(request []byte) []byte {
+	service, _ := resolvertest.New(server)
+	serveLookups(service, func(request []byte) []byte {
 		served = append(served, request...)
 		return nil
 	})

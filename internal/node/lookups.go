@@ -1,0 +1,62 @@
+package node
+
+import (
+	"context"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/node/ingress"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/resolver"
+	"marlowe.example/marrow/internal/replica/wire"
+)
+
+// maxLookupsPerPeer bounds the ID lookups that one peer has queued.
+const maxLookupsPerPeer = 64
+
+// CallPeers implements ingress.Node.
+func (n *node) CallPeers(ctx context.Context, requests []ingress.PeerRequest) ([][]byte, error) {
+	return callOnLoop(ctx, n.loop, wire.PriorityBlock, func(respond func([][]byte)) {
+		replies, pendingCount := make([][]byte, len(requests)), len(requests)
+		if pendingCount == 0 {
+			respond(replies)
+		}
+		for index, request := range requests {
+			n.fetchLookup(request, func(reply []byte) {
+				if replies[index], pendingCount = reply, pendingCount-1; pendingCount == 0 {
+					respond(replies)
+				}
+			})
+		}
+	})
+}
+
+// fetchLookup passes done the validator's reply, or nil. Ingress chooses the validators and
+// validates the replies, because it counts their stake.
+func (n *node) fetchLookup(request ingress.PeerRequest, done func(reply []byte)) {
+	resolver.Fetch(n.replica.Resolver, resolver.Request[resolver.Encoded]{
+		Class: resolver.Live, Origin: resolver.ClientOrigin,
+		Kind: wire.KindLookupRequest, Message: new(resolver.Encoded(request.Payload)),
+		ListSources: func() []wire.Peer {
+			if peer, isConnected := n.replica.Peers.FindPreferred(request.Validator); isConnected {
+				return []wire.Peer{peer}
+			}
+			return nil
+		},
+		Validate: func(_ wire.Peer, reply *resolver.Encoded, finish func(error)) {
+			finish(nil)
+			done(*reply)
+		},
+		Timeout: n.replica.Context.Tuning().Fetch.LookupTimeout, OnFailure: func() { done(nil) },
+	})
+}
+
+func serveLookups(r *resolver.Resolver, serveLookup func(request []byte) []byte) {
+	resolver.Serve(r, resolver.Service[resolver.Encoded]{
+		Kind: wire.KindLookupRequest, Class: resolver.Live, MaxQueuedPerNode: maxLookupsPerPeer,
+		Handle: func(_ wire.Peer, request *resolver.Encoded, respond func(codec.Value)) {
+			r.RespondFromLane(resolver.Live, loop.LaneLookup, respond, func() codec.Value {
+				return new(resolver.Encoded(serveLookup(*request)))
+			})
+		},
+	})
+}

@@ -1,0 +1,69 @@
+package blockbody
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/types"
+)
+
+// Outline is a block as peers send it. Unless BatchHashes is empty, they replace its Batches.
+type Outline struct {
+	*types.Block
+	BatchHashes []types.Hash
+}
+
+// NewOutline returns the outline of block, which keeps batches of up to maxInlineBytes in total.
+func NewOutline(block *types.Block, maxInlineBytes int) Outline {
+	if block.CountBatchBytes() <= maxInlineBytes {
+		return Outline{Block: block}
+	}
+	outline := Outline{Block: &types.Block{Header: block.Header, Votes: block.Votes, Results: block.Results}}
+	for _, batch := range block.Batches {
+		outline.BatchHashes = append(outline.BatchHashes, sha256.Sum256(batch))
+	}
+	return outline
+}
+
+// Code defines the binary layout.
+func (o *Outline) Code(c *codec.Coder) {
+	if c.IsDecoding() {
+		o.Block = new(types.Block)
+	}
+	o.Block.Code(c)
+	codec.Slice(c, &o.BatchHashes, types.MaxBatchesPerBlock)
+}
+
+// CheckBody reports whether the votes, the results and the batches or their hashes match the header.
+func (o *Outline) CheckBody() error {
+	if len(o.BatchHashes) == 0 {
+		return o.Block.CheckBody()
+	}
+	var actual types.Hash
+	for _, hash := range o.BatchHashes {
+		actual = types.ExtendTransactionsHashWithDigest(actual, hash)
+	}
+	if actual != o.Header.TransactionsHash {
+		return fmt.Errorf("batch hashes give the transactions hash %v, expected %v", actual, o.Header.TransactionsHash)
+	}
+	withoutBatches := *o.Block
+	withoutBatches.Header.TransactionsHash = types.Hash{}
+	return withoutBatches.CheckBody()
+}
+
+// EstimateBytes returns about the encoded size, without encoding.
+func (o *Outline) EstimateBytes() int {
+	const headerBytes, aggregateBytes, postingBytes = 300, 400, 32
+	votes := &o.Votes
+	aggregateCount := len(votes.Certificates) + 2*len(votes.Evidence) + len(votes.StrayVotes) + len(votes.LateVotes)
+	resultBytes := len(o.Results.Outcomes) + postingBytes*len(o.Results.Rewards)
+	return headerBytes + aggregateBytes*aggregateCount + resultBytes + sha256.Size*len(o.BatchHashes) + o.CountBatchBytes()
+}
+
+// EstimateBatchBytes returns about the compressed size of the batches of a block with itemCount
+// items. Unlike a size that a peer states, the header proves that count.
+func EstimateBatchBytes(itemCount uint32) int {
+	const compressedTransferBytes = 100
+	return compressedTransferBytes * int(itemCount)
+}

@@ -1,0 +1,31 @@
+package blocksync
+
+import (
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/testing/testnet"
+)
+
+func TestSnapshotDownloadResumesFromAnotherPeer(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, buildChain(testnet.New(testnet.Config{AccountsPerMember: 20_000}), longHeight, "large"))
+	first, client := c.startNodes(1, longHeight)[0], c.startNodes(1, 0)[0]
+	const firstPartCount = 5
+	partCount := 0
+	c.Filter = func(message *looptest.Message) bool {
+		if message.Kind == wire.KindSyncResponse || (message.From == first.Peer && partCount == firstPartCount) {
+			return false
+		}
+		editResponse(message, wire.KindSnapshotResponse, func(*snapshotPart) { partCount++ })
+		return true
+	}
+	c.RunFor(5 * time.Minute)
+	expected := len(client.stateSync.download.offer.partHashes)
+	c.startNodes(1, longHeight)
+	if c.requireHeight(client, snapshotHeight, 6); partCount != expected || expected <= firstPartCount {
+		t.Fatalf("%d parts were delivered, expected each of %d once", partCount, expected)
+	}
+}

@@ -1,0 +1,78 @@
+package blocksync
+
+import (
+	"crypto/sha256"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/storage/blockstore"
+	"marlowe.example/marrow/types"
+)
+
+func (s *server) readSnapshot(request *snapshotRequest) (codec.Value, error) {
+	if request.isProbe {
+		return s.readOffer(request)
+	}
+	chunk, err := s.store.ReadSnapshotChunk(request.snapshotHeight, request.partIndex/partsPerChunk)
+	if err != nil {
+		return nil, err
+	}
+	offset := int(request.partIndex%partsPerChunk) * snapshotPartBytes
+	if offset >= len(chunk) {
+		return nil, blockstore.ErrNotFound
+	}
+	return new(snapshotPart(chunk[offset:min(offset+snapshotPartBytes, len(chunk))])), nil
+}
+
+// readOffer offers the snapshot that the peer is fetching, or else the newest whose root is finalized.
+func (s *server) readOffer(request *snapshotRequest) (*snapshotOffer, error) {
+	ancestor, err := s.store.ReadHeader(request.tipHeight)
+	if err != nil {
+		return nil, err
+	}
+	heights := s.store.ListSnapshots()
+	maps.DeleteFunc(s.partHashes, func(height uint64, _ []types.Hash) bool { return !slices.Contains(heights, height) })
+	if slices.Contains(heights, request.snapshotHeight) {
+		heights = append(heights, request.snapshotHeight)
+	}
+	for _, height := range slices.Backward(heights) {
+		manifest, manifestErr := s.store.ReadSnapshotManifest(height)
+		proof, proofErr := s.store.ReadFinalityProof(height + 1)
+		if height <= request.tipHeight || manifestErr != nil || proofErr != nil || s.hashParts(height) != nil {
+			continue
+		}
+		manifest.Root, manifest.ChunkHashes = proof.ProvenHeader().ParentStateRoot, nil
+		path, err := s.prover.ReadHistoryPath(height+1, request.pathHeight)
+		return &snapshotOffer{
+			ancestorHash: ancestor.Hash(), manifest: *manifest, partHashes: s.partHashes[height],
+			rootProof: *proof, historyPath: path,
+		}, err
+	}
+	return nil, blockstore.ErrNotFound
+}
+
+// hashParts adds the snapshot at height to s.partHashes, unless it is there.
+func (s *server) hashParts(height uint64) error {
+	if s.partHashes[height] != nil {
+		return nil
+	}
+	reader, err := s.store.OpenSnapshot(height)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	var hashes []types.Hash
+	for part, sizeBytes := make([]byte, snapshotPartBytes), 0; err == nil; {
+		if sizeBytes, err = io.ReadFull(reader, part); sizeBytes > 0 {
+			hashes = append(hashes, sha256.Sum256(part[:sizeBytes]))
+		}
+	}
+	if errors.Is(err, blockstore.ErrNotFound) || (!errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF)) {
+		return err
+	}
+	s.partHashes[height] = hashes
+	return nil
+}
