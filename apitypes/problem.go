@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+
+	"marlowe.example/marrow/types"
 )
 
 // Code is the stable, machine-readable cause of a Problem.
@@ -14,6 +16,7 @@ const (
 	CodeInvalidRequest       Code = "invalid_request"
 	CodeUnauthorized         Code = "unauthorized"
 	CodeForbiddenOrigin      Code = "forbidden_origin"
+	CodeClientTooOld         Code = "client_too_old"
 	CodeNotFound             Code = "not_found"
 	CodeMethodNotAllowed     Code = "method_not_allowed"
 	CodePruned               Code = "pruned"
@@ -41,6 +44,7 @@ const (
 // statusByCode omits the codes whose HTTP status is 422.
 var statusByCode = map[Code]int{
 	CodeInvalidRequest:    http.StatusBadRequest,
+	CodeClientTooOld:      http.StatusBadRequest,
 	CodeUnauthorized:      http.StatusUnauthorized,
 	CodeForbiddenOrigin:   http.StatusForbidden,
 	CodeNotFound:          http.StatusNotFound,
@@ -86,6 +90,15 @@ func NewDisputedProblem(disputedHeight uint64) *Problem {
 		return NewProblem(CodeDisputed, detail)
 	}
 	return NewProblem(CodeDisputed, "from height %d on, %s", disputedHeight, detail)
+}
+
+// CheckClientVersion returns the problem client_too_old if version is below minVersion.
+func CheckClientVersion(version, minVersion types.ProtocolVersion) error {
+	if version >= minVersion {
+		return nil
+	}
+	const detail = "the network's proofs need protocol version %d, but this client supports %d: install a newer release"
+	return NewProblem(CodeClientTooOld, detail, minVersion, version)
 }
 
 func (p *Problem) Error() string { return fmt.Sprintf("%s: %s", p.Code, p.Detail) }

@@ -102,6 +102,8 @@ type Status struct {
 	PendingTransferCount int        `json:"pending_transfer_count"`
 	GenesisHash          types.Hash `json:"genesis_hash"`
 	SlotMilliseconds     int64      `json:"slot_ms"`
+	// MinClientVersion is the protocol version that a client needs to verify the next block's outcomes.
+	MinClientVersion types.ProtocolVersion `json:"min_client_version"`
 	// Time is the node's wall clock.
 	Time    time.Time `json:"time"`
 	Version string    `json:"version"`

@@ -25,6 +25,9 @@ const (
 	RequireReadyHeader = "Marrow-Require-Ready"
 	// MinHeightHeader makes a node that stays below that finalized height answer not_ready.
 	MinHeightHeader = "Marrow-Min-Height"
+	// ClientVersionHeader is the highest protocol version that the client supports. Below
+	// Status.MinClientVersion, the node answers client_too_old.
+	ClientVersionHeader = "Marrow-Client-Version"
 )
 
 // DisputedHeader marks a response that rests on a disputed block. Its value is the first disputed height.

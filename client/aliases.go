@@ -58,6 +58,8 @@ type (
 
 // The API's constants, which package apitypes documents.
 const (
+	CodeClientTooOld          = apitypes.CodeClientTooOld
+	ClientVersionHeader       = apitypes.ClientVersionHeader
 	CodeDisputed              = apitypes.CodeDisputed
 	CodeExpiryTooFar          = apitypes.CodeExpiryTooFar
 	CodeForbiddenOrigin       = apitypes.CodeForbiddenOrigin

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/types"
 )
 
@@ -24,18 +25,21 @@ type blockTimeCheck struct {
 }
 
 // selectExpiry returns DefaultLifetime after the local time, or after the latest
-// block time if that is ahead.
-func (c *Client) selectExpiry(ctx context.Context) time.Time {
+// block time if that is ahead. It fails only if the client is too old to sign.
+func (c *Client) selectExpiry(ctx context.Context) (time.Time, error) {
 	check := c.blockTimeCheck.Load()
 	if check == nil || time.Since(check.checkedAt) > maxBlockTimeError {
 		blockTime, err := c.fetchLeadingBlockTime(ctx)
+		if GetCode(err) == CodeClientTooOld {
+			return time.Time{}, err
+		}
 		// After an error the local clock applies, and the submission reports a node that is still unavailable.
 		if check = (&blockTimeCheck{checkedAt: time.Now(), blockTime: blockTime}); err == nil {
 			c.blockTimeCheck.Store(check)
 		}
 	}
 	now := time.Now()
-	return now.Add(max(check.blockTime.Sub(now), 0) + DefaultLifetime)
+	return now.Add(max(check.blockTime.Sub(now), 0) + DefaultLifetime), nil
 }
 
 // fetchLeadingBlockTime returns the latest block time if it is ahead of the local
@@ -44,6 +48,9 @@ func (c *Client) selectExpiry(ctx context.Context) time.Time {
 func (c *Client) fetchLeadingBlockTime(ctx context.Context) (blockTime time.Time, err error) {
 	err = c.retry(ctx, func(current *attempt) error {
 		status, err := fetchJSON[Status](ctx, c, current, request{path: statusPath})
+		if err == nil {
+			err = apitypes.CheckClientVersion(types.MaxProtocolVersion(), status.MinClientVersion)
+		}
 		if err != nil || time.Until(status.Finalized.BlockTime) <= maxBlockTimeError {
 			return err
 		}

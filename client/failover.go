@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -130,8 +131,8 @@ func (c *Client) selectNextNode(failed *endpoint, failureCount int, err error) i
 
 // isNodeRefusal reports an error that this node will repeat but another may not.
 func isNodeRefusal(err error) bool {
-	code := GetCode(err)
-	return isHandshakeError(err) || errors.Is(err, ErrInvalidResponse) || code == CodeUnauthorized || code == CodeForbiddenOrigin || code == CodePruned
+	return isHandshakeError(err) || errors.Is(err, ErrInvalidResponse) ||
+		slices.Contains([]Code{CodeUnauthorized, CodeForbiddenOrigin, CodePruned, CodeClientTooOld}, GetCode(err))
 }
 
 func isHandshakeError(err error) bool {

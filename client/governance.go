@@ -51,13 +51,28 @@ func (c *Client) ExecuteApproved(ctx context.Context, transaction *types.Transac
 		return nil, err
 	}
 	attempt, deadline := *transaction, transaction.Approvals.Deadline
+	var outcomes []Outcome
 	for {
-		attempt.Expiry = slices.MinFunc([]time.Time{c.selectExpiry(ctx), deadline}, time.Time.Compare)
-		outcomes, err := c.Execute(ctx, key, &attempt)
+		expiry, err := c.selectExpiry(ctx)
+		if err != nil {
+			return markExpiredUnknown(outcomes), err
+		}
+		attempt.Expiry = slices.MinFunc([]time.Time{expiry, deadline}, time.Time.Compare)
+		outcomes, err = c.Execute(ctx, key, &attempt)
 		if !attempt.Expiry.Before(deadline) || !slices.ContainsFunc(outcomes, isExpired) {
 			return outcomes, err
 		}
 		// Block time may have passed the local clock, and would expire every attempt at once.
 		c.blockTimeCheck.Store(nil)
 	}
+}
+
+// markExpiredUnknown is for the outcomes of an attempt whose approvals are still valid.
+func markExpiredUnknown(outcomes []Outcome) []Outcome {
+	for index := range outcomes {
+		if isExpired(outcomes[index]) {
+			outcomes[index].Status = types.StatusUnknown
+		}
+	}
+	return outcomes
 }

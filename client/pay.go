@@ -22,7 +22,10 @@ func (c *Client) Execute(ctx context.Context, key crypto.Signer, transaction *ty
 	}
 	signed := *transaction
 	if signed.Expiry.IsZero() {
-		signed.Expiry = c.selectExpiry(ctx)
+		var err error
+		if signed.Expiry, err = c.selectExpiry(ctx); err != nil {
+			return nil, err
+		}
 	}
 	encoded, err := signed.Sign(c.genesisHash, key)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"marlowe.example/marrow/internal/base/strictjson"
+	"marlowe.example/marrow/types"
 )
 
 const (
@@ -87,6 +88,7 @@ func (c *Client) buildRequest(ctx context.Context, current *attempt, r request) 
 	if c.config.Token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+c.config.Token)
 	}
+	httpRequest.Header.Set(ClientVersionHeader, strconv.Itoa(int(types.MaxProtocolVersion())))
 	if current.requiresReady {
 		httpRequest.Header.Set(RequireReadyHeader, "true")
 	}

@@ -213,8 +213,8 @@ func (o *outgoing) recordResult(result Result, genesisHash types.Hash, shouldWai
 		return result.Error
 	}
 	// A refusal can depend on the node's state, clock or genesis. Only an outcome, the
-	// expiry or an invalid signature rules out that the transaction settles.
-	if result.Error != nil && o.raw.VerifySignature(genesisHash) {
+	// expiry or an invalid signature rules out that the transaction settles. Anybody can sign approvals again.
+	if result.Error != nil && (o.raw.HasApprovals() || o.raw.VerifySignature(genesisHash)) {
 		if o.mayBeAccepted {
 			return fmt.Errorf("%w, but its repeat was refused: %s", ErrOutcomeUnknown, result.Error.Detail)
 		}

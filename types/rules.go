@@ -44,6 +44,9 @@ type Rules struct {
 	HasStakeInvariant bool
 	// ParameterBounds is nil if a proposal can set any valid Parameters.
 	ParameterBounds *ParameterBounds
+	// MinClientVersion is the lowest version whose clients can verify the outcomes of their
+	// own transactions. Raise it with any change of a header, a leaf or a reason that they get.
+	MinClientVersion ProtocolVersion
 	// OperationKinds are the kinds that a block may include.
 	OperationKinds []OperationKind
 	// UpgradeShare is the stake whose signals start a higher version.
@@ -144,6 +147,7 @@ func buildProtocolRules() []Rules {
 	version2.HasHistoryRoot = true
 	version2.HasOutcomeKeys = true
 	version2.HasGovernance = true
+	version2.MinClientVersion = 2
 	version2.OperationKinds = append([]OperationKind{
 		OperationChangeKeys, OperationReplaceVoteKey, OperationReplaceTransportKey, OperationSignalVersion,
 		OperationCreateProposal, OperationApproveProposal, OperationObjectToProposal,

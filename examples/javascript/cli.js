@@ -1,6 +1,6 @@
-// Command-line front end. Exit codes: 0 settled or valid, 1 anything else, 2 usage.
+// Command-line front end. Exit codes: 0 settled or valid evidence, 1 rejected or invalid, 2 usage, 3 unknown outcome.
 import { readFileSync } from 'node:fs';
-import { sendTransfer } from './src/api.js';
+import { sendTransfer, UnknownOutcomeError } from './src/api.js';
 import { parseDocument } from './src/encoding.js';
 import { verifyEvidence } from './src/evidence.js';
 import { createNetwork, verifyPossession } from './src/genesis.js';
@@ -24,13 +24,17 @@ function readSecretKey(path) {
   return match[1];
 }
 
+function requireSettled(receipt) {
+  if (receipt.status !== 'settled') throw new Error(`the transfer was rejected: ${receipt.reason}`);
+}
+
 async function runTransfer(network, [keyPath, id, from, to, amount, memo]) {
   const token = MARROW_TOKEN_FILE && readFileSync(MARROW_TOKEN_FILE, 'utf8').trim();
   const nodes = MARROW_NODE.split(',').map((url) => ({ url: new URL(url), token }));
   const signer = { member: parseAccount(from).member, secretKey: readSecretKey(keyPath) };
   const receipt = await sendTransfer(network, nodes, signer, { id, from, to, amount, memo });
   console.log(JSON.stringify(receipt, null, 2));
-  if (receipt.status !== 'settled') throw new Error(`the transfer was rejected: ${receipt.reason}`);
+  requireSettled(receipt);
 }
 
 function runVerify(network, [path]) {
@@ -41,6 +45,7 @@ function runVerify(network, [path]) {
   } else {
     verifyReceipt(network, document);
     console.log(`Valid receipt: ${document.amount} from ${document.from} to ${document.to} ${document.status} at height ${document.height}`);
+    requireSettled(document);
   }
 }
 
@@ -65,5 +70,5 @@ try {
   await command.runCommand(createNetwork(readDocument(MARROW_GENESIS)), commandArguments);
 } catch (error) {
   console.error(`Error: ${error.message}`);
-  process.exitCode = 1;
+  process.exitCode = error instanceof UnknownOutcomeError ? 3 : 1;
 }

@@ -17,6 +17,7 @@ import (
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )
 
@@ -127,6 +128,9 @@ func (a *app) openConnection(ctx context.Context, cancel context.CancelCauseFunc
 		return fmt.Errorf("the node is on another network: its genesis hash is %v, but %s has %v\nCheck --node and --genesis (or %s and %s)",
 			c.status.GenesisHash, a.genesisPath, genesis.Hash(), nodeVariable, genesisVariable)
 	}
+	if c.config.Genesis != nil && c.status.DisputedHeight != 0 {
+		a.fetchForkReport(ctx, c)
+	}
 	return nil
 }
 
@@ -147,7 +151,13 @@ func (a *app) loadClientConfig() (config client.Config, err error) {
 // callWithGenesis is callNodes for commands that sign or verify. Without a
 // genesis file it takes the genesis of a node on this machine. It never does so
 // from a remote node, which could then forge every receipt.
-func (a *app) callWithGenesis(ctx context.Context, call func(context.Context, *connection) error) error {
+func (a *app) callWithGenesis(ctx context.Context, run func(context.Context, *connection) error) error {
+	call := func(ctx context.Context, c *connection) error {
+		if err := c.checkClientVersion(ctx); err != nil {
+			return err
+		}
+		return run(ctx, c)
+	}
 	if a.genesisPath != "" {
 		return a.callNodes(ctx, call)
 	}
@@ -167,6 +177,16 @@ func (a *app) callWithGenesis(ctx context.Context, call func(context.Context, *c
 		}
 		return call(ctx, c)
 	})
+}
+
+// checkClientVersion fails if every node finds this release too old. An earlier run may
+// have sent the same IDs, so the exit code is that of an unknown outcome.
+func (c *connection) checkClientVersion(ctx context.Context) error {
+	if c.status.MinClientVersion <= types.MaxProtocolVersion() {
+		return nil
+	}
+	_, err := c.GetProtocol(ctx)
+	return WithExitCode(ExitUnknownOutcome, err)
 }
 
 // isRemoteURL returns false for a malformed URL, which client.New refuses.

@@ -3,17 +3,19 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )
 
 func (a *app) newVerifyCommand() *cobra.Command {
-	return a.newCommand("verify FILE --genesis FILE", "Check a receipt, an evidence record or a fork report offline", func(_ context.Context, arguments []string) error {
+	return a.newCommand("verify FILE --genesis FILE", "Check a receipt, an evidence record or a fork report offline", func(ctx context.Context, arguments []string) error {
 		getVerifier := a.startLoadingVerifier()
 		genesis, err := a.requireGenesis()
 		if err != nil {
@@ -32,6 +34,12 @@ func (a *app) newVerifyCommand() *cobra.Command {
 				return err
 			}
 		}
+		if document.Receipt != nil {
+			return a.reportVerifiedReceipt(ctx, genesis, document.Receipt)
+		}
+		if document.ForkReport != nil {
+			a.recordForkReport(genesis, document.ForkReport)
+		}
 		return a.printVerdict(document)
 	})
 }
@@ -44,7 +52,7 @@ func resolveInput(path string) string {
 	return path
 }
 
-// printVerdict prints what a verified document proves, without its proofs.
+// printVerdict prints what a verified evidence record or fork report proves, without its proofs.
 func (a *app) printVerdict(document *verify.Document) error {
 	if record := document.Evidence; record != nil {
 		return a.printResult(map[string]any{"valid": true, "type": record.Type, "conflict": record.Conflict, "offenders": record.Offenders}, func() {
@@ -52,23 +60,36 @@ func (a *app) printVerdict(document *verify.Document) error {
 			a.printTable(row{"First vote:", record.Evidence.First.Link}, row{"Second vote:", record.Evidence.Second.Link})
 		})
 	}
-	if report := document.ForkReport; report != nil {
-		return a.printResult(map[string]any{
-			"valid": true, "type": report.Type, "height": report.Height,
-			"offenders": report.Offenders, "offender_stake": report.OffenderStake, "total_stake": report.TotalStake,
-		}, func() { a.printLine("Valid fork report: %s", describeFork(report)) })
+	report := document.ForkReport
+	return a.printResult(map[string]any{
+		"valid": true, "type": report.Type, "height": report.Height,
+		"offenders": report.Offenders, "offender_stake": report.OffenderStake, "total_stake": report.TotalStake,
+	}, func() { a.printLine("Valid fork report: %s", describeFork(report)) })
+}
+
+// reportVerifiedReceipt prints receipt, and fails unless it is settled and no known fork disputes it.
+func (a *app) reportVerifiedReceipt(ctx context.Context, genesis *types.Genesis, receipt *types.Receipt) error {
+	disputedHeight, err := a.findDisputedHeight(ctx, genesis)
+	if err != nil {
+		return WithExitCode(ExitUnknownOutcome, fmt.Errorf("the receipt is valid, but the check for a fork failed: %w", err))
 	}
-	receipt := document.Receipt
 	verdict := struct {
-		IsValid bool   `json:"valid"`
-		Type    string `json:"type"`
+		IsValid    bool   `json:"valid"`
+		IsDisputed bool   `json:"disputed,omitzero"`
+		Type       string `json:"type"`
 		itemResult
-	}{true, receipt.Type, itemResult{ID: receipt.ID}}
+	}{true, disputedHeight != 0 && receipt.Height >= disputedHeight, receipt.Type, itemResult{ID: receipt.ID}}
 	a.recordReceipt(&verdict.itemResult, receipt)
-	return a.printResult(verdict, func() {
-		a.printLine("Valid receipt for ID %q of %s", receipt.ID, receipt.Member)
+	label := "Valid"
+	if verdict.IsDisputed {
+		label, err = "Disputed", WithExitCode(ExitUnknownOutcome, apitypes.NewDisputedProblem(disputedHeight))
+	} else if receipt.Status != types.StatusSettled {
+		err = fmt.Errorf("the receipt proves a rejection as %s", describeReason(receipt.Reason))
+	}
+	return errors.Join(err, a.printResult(verdict, func() {
+		a.printLine("%s receipt for ID %q of %s", label, receipt.ID, receipt.Member)
 		a.printReceipt(receipt)
-	})
+	}))
 }
 
 func describeFork(report *types.ForkReport) string {

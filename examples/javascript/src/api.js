@@ -1,9 +1,10 @@
 // The HTTP API. A node is {url, token}. Nothing that it answers is trusted until its proof is verified.
 import { setTimeout as sleep } from 'node:timers/promises';
-import { parseDocument } from './encoding.js';
+import { parseDocument, requireCondition } from './encoding.js';
 import { verifyReceipt } from './receipt.js';
-import { signTransfers } from './transaction.js';
+import { encodeTransfer, signTransfers } from './transaction.js';
 
+const PROTOCOL_VERSION = 3;
 const EXPIRY_MS = 60_000;
 const SUBMIT_WAIT_MS = 6000;
 const REQUEST_TIMEOUT_MS = 10_000;
@@ -18,11 +19,22 @@ export class ProblemError extends Error {
   }
 }
 
+/** A transfer was sent, and has no verified receipt. It may have settled, or may settle until it expires. */
+export class UnknownOutcomeError extends Error {
+  constructor(cause) {
+    super(`the outcome is unknown; retry with the same ID (${cause.message})`, { cause });
+  }
+}
+
 /** Sends a GET, or a POST if `body` is given, and returns the response's JSON. */
 export async function callNode({ url, token }, path, body) {
   const response = await fetch(new URL(path, url), {
     method: body ? 'POST' : 'GET',
-    headers: { 'Content-Type': 'application/json', ...(token && { Authorization: `Bearer ${token}` }) },
+    headers: {
+      'Content-Type': 'application/json',
+      'Marrow-Client-Version': PROTOCOL_VERSION,
+      ...(token && { Authorization: `Bearer ${token}` }),
+    },
     body: JSON.stringify(body),
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
@@ -38,8 +50,8 @@ async function retryRequest(nodes, sendRequest) {
     try {
       return await sendRequest(nodes[attempt % nodes.length]);
     } catch (error) {
-      if (error instanceof ProblemError && error.status < 500 && error.status !== 429) throw error;
-      if (Date.now() > deadline) throw new Error(`the outcome is not known yet; retry with the same ID (${error.message})`);
+      const isPermanent = error instanceof ProblemError && error.status < 500 && error.status !== 429;
+      if (isPermanent || Date.now() > deadline) throw error;
     }
     await sleep(RETRY_INTERVAL_MS);
   }
@@ -57,18 +69,37 @@ export function submitTransaction(nodes, transaction) {
   });
 }
 
-/**
- * Signs and submits `transfer`, and returns its verified receipt, whose status is "settled" or "rejected".
- * After an error the transfer may still settle: call this again with the same ID, which pays at most once.
- */
-export async function sendTransfer(network, nodes, signer, transfer) {
-  const outcome = await submitTransaction(nodes, signTransfers(network, signer, Date.now() + EXPIRY_MS, [transfer]));
-  if (outcome.status === 'expired') throw new Error('the transaction expired; retry with the same ID');
+/** Submits `transaction`, and returns the verified receipt of its ID, which may be for other content. */
+async function fetchVerifiedReceipt(network, nodes, transaction, member, id) {
+  try {
+    if ((await submitTransaction(nodes, transaction)).status === 'expired') throw new Error('the node reports an expiry');
+  } catch (error) {
+    if (error.code !== 'id_conflict') throw error;
+  }
   const receipt = await retryRequest(nodes, async (node) => {
-    const response = await callNode(node, `/v1/members/${signer.member}/outcome?id=${encodeURIComponent(transfer.id)}`);
+    const response = await callNode(node, `/v1/members/${member}/outcome?id=${encodeURIComponent(id)}`);
     if (!response.receipt) throw new Error(`${node.url} has no receipt yet`);
     return response.receipt;
   });
-  verifyReceipt(network, receipt, transfer);
+  verifyReceipt(network, receipt);
+  requireCondition(receipt.member === member && receipt.id === id, 'the receipt is for another ID');
+  return receipt;
+}
+
+/**
+ * Signs and submits `transfer`, and returns its verified receipt, whose status is "settled" or "rejected".
+ * A refusal or an expiry has no proof, and gives an UnknownOutcomeError: call this again with the same ID,
+ * which pays at most once. After any other error, this call has paid nothing.
+ */
+export async function sendTransfer(network, nodes, signer, transfer) {
+  // This fails with client_too_old if the receipt could not be verified.
+  await retryRequest(nodes, (node) => callNode(node, '/v1/protocol'));
+  const transaction = signTransfers(network, signer, Date.now() + EXPIRY_MS, [transfer]);
+  const receipt = await fetchVerifiedReceipt(network, nodes, transaction, signer.member, transfer.id).catch((error) => {
+    throw new UnknownOutcomeError(error);
+  });
+  if (!encodeTransfer(network, signer.member, receipt).equals(encodeTransfer(network, signer.member, transfer))) {
+    throw new ProblemError({ code: 'id_conflict', status: 409, detail: 'the ID has a receipt for another transfer' });
+  }
   return receipt;
 }

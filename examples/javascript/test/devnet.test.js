@@ -7,7 +7,7 @@ import { join } from 'node:path';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
-import { callNode, sendTransfer, submitTransaction } from '../src/api.js';
+import { callNode, sendTransfer, submitTransaction, UnknownOutcomeError } from '../src/api.js';
 import { parseDocument } from '../src/encoding.js';
 import { verifyEvidence } from '../src/evidence.js';
 import { createNetwork } from '../src/genesis.js';
@@ -67,9 +67,30 @@ test('an ID has one outcome', async () => {
   await assert.rejects(sendTransfer(network, nodes, payer, createTransfer('repeated', '1.00')), { code: 'id_conflict' });
 });
 
+test('a refusal, an expiry or an invalid receipt of a settled transfer is an unknown outcome', async (context) => {
+  const fetchResponse = fetch;
+  const error = { code: 'unknown_account', status: 404, detail: 'forged' };
+  const forgeries = [
+    ['/v1/transactions', () => ({ results: [{ error }] })],
+    ['/v1/transactions', () => ({ results: [{ outcomes: [{ status: 'expired' }] }] })],
+    ['/outcome', ({ receipt }) => ({ receipt: { ...receipt, amount: '1.00' } })],
+  ];
+  for (const [suffix, forgeResponse] of forgeries) {
+    const { mock } = context.mock.method(globalThis, 'fetch', async (url, options) => {
+      const response = await fetchResponse(url, options);
+      return url.pathname.endsWith(suffix) ? Response.json(forgeResponse(await response.json())) : response;
+    });
+    await assert.rejects(sendTransfer(network, nodes, payer, createTransfer('forged')), UnknownOutcomeError);
+    mock.restore();
+  }
+  assert.equal((await sendTransfer(network, nodes, payer, createTransfer('forged'))).status, 'settled');
+});
+
 test('a rejection has a receipt, which needs a quorum', async () => {
   const receipt = await sendWithinOneEra('overdraft', '184467440737095516.15');
   assert.equal(receipt.reason, 'insufficient_funds');
+  writeFileSync(resolvePath('rejection.json'), JSON.stringify(receipt));
+  assert.match(runCli('verify', resolvePath('rejection.json')).stderr, /was rejected/);
   receipt.finality.certificates = receipt.finality.certificates.map((certificate) => signVote(1, certificate.link));
   assert.throws(() => verifyReceipt(network, receipt), /below two thirds/);
 });

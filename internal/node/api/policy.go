@@ -65,6 +65,9 @@ func (s *Server) newPolicies() policies {
 // serveWithPolicy calls serve if the node's state and the policy's limit allow it.
 func (s *Server) serveWithPolicy(p *policy, w http.ResponseWriter, r *http.Request, serve func()) {
 	err := checkParameters(p, r)
+	if err == nil && !p.isServedInRecovery {
+		err = s.checkClientVersion(r)
+	}
 	if err == nil {
 		err = s.checkState(p, r)
 	}

@@ -53,6 +53,7 @@ func (s *Server) buildStatus() *apitypes.Status {
 		PendingTransferCount:  s.config.Ingress.CountPending(),
 		GenesisHash:           s.genesisHash,
 		SlotMilliseconds:      s.config.Genesis.SlotDuration().Milliseconds(),
+		MinClientVersion:      s.getMinClientVersion(),
 		Time:                  s.config.Now().UTC(),
 		Version:               s.config.Version,
 	}

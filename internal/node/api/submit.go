@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"net/http"
 	"time"
@@ -72,7 +73,8 @@ func (s *Server) submitTransactions(r *http.Request, body []byte) (any, error) {
 	start := time.Now()
 	response, err := s.config.Ingress.Submit(r.Context(), transactions, wait)
 	if err == nil {
-		err = s.checkUndisputed(response.Height)
+		// Either can have changed during the wait.
+		err = cmp.Or(s.checkUndisputed(response.Height), s.checkClientVersion(r))
 	}
 	if err != nil {
 		return nil, err

@@ -139,6 +139,8 @@ func NewOutcome(outcome *client.Outcome) Outcome {
 	converted := Outcome{Status: outcome.Status, Reason: outcome.Reason, Height: outcome.Height, Index: outcome.Index}
 	if outcome.Error != nil {
 		converted.Refusal = outcome.Error.Code
+	} else if outcome.IsPartialRepeat {
+		converted.Status, converted.Refusal = "", client.CodePartialRepeat
 	}
 	return converted
 }

@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/types"
+	"marlowe.example/marrow/verify"
+)
+
+// A receipt verifies on either branch of a fork. So commands keep a verified fork report
+// beside the user's checkpoint, and "marrow verify" compares receipts with it.
+
+// forkCheckTimeout bounds how long "marrow verify" waits for a node.
+const forkCheckTimeout = 2 * time.Second
+
+func locateUserForkReport(genesis *types.Genesis) (string, error) {
+	checkpoint, err := locateUserCheckpoint(genesis)
+	return filepath.Join(filepath.Dir(checkpoint.Path), fmt.Sprintf("fork-report-%v.json", genesis.Hash())), err
+}
+
+// readUserDisputedHeight returns the first height that the saved report disputes, or 0 without one.
+func readUserDisputedHeight(genesis *types.Genesis) (uint64, error) {
+	path, err := locateUserForkReport(genesis)
+	if info, _ := os.Stat(path); err == nil && info != nil {
+		return home.ParseFile(path, func(data []byte) (uint64, error) {
+			report := new(types.ForkReport)
+			err := verify.DecodeStrict(data, report)
+			return report.FindDisputedHeight(), err
+		})
+	}
+	return 0, nil
+}
+
+// saveUserForkReport keeps the verified report with the lowest disputed height. Like a
+// node, it ignores a fork whose signers may have withdrawn their deposits since.
+func saveUserForkReport(genesis *types.Genesis, report *types.ForkReport) error {
+	path, pathErr := locateUserForkReport(genesis)
+	savedHeight, heightErr := readUserDisputedHeight(genesis)
+	checkpoint, checkpointErr := readUserCheckpoint(genesis)
+	isObsolete := checkpoint != nil && checkpoint.Header != nil && checkpoint.Era > report.Era &&
+		checkpoint.Header.Height > report.Height+genesis.UnbondingBlocks
+	isKnown := savedHeight != 0 && savedHeight <= report.FindDisputedHeight()
+	if err := errors.Join(pathErr, heightErr, checkpointErr); err != nil || isObsolete || isKnown {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return outputFile{path: path}.writeJSON(report)
+}
+
+// recordForkReport saves a verified report, and notes a failure.
+func (a *app) recordForkReport(genesis *types.Genesis, report *types.ForkReport) {
+	if err := saveUserForkReport(genesis, report); err != nil {
+		a.printNote("Cannot save the fork report; set XDG_STATE_HOME to a writable directory: %v", err)
+	}
+}
+
+// fetchForkReport records the report of a halted node. Without a valid one, the halt is only that node's claim.
+func (a *app) fetchForkReport(ctx context.Context, c *connection) {
+	genesis := c.config.Genesis
+	if savedHeight, _ := readUserDisputedHeight(genesis); savedHeight != 0 && savedHeight <= c.status.DisputedHeight {
+		return
+	}
+	if report, err := c.GetForkReport(ctx); err == nil && verify.New(genesis).VerifyForkReport(report) == nil {
+		a.recordForkReport(genesis, report)
+	}
+}
+
+// findDisputedHeight returns the first height that the saved report or else a configured
+// node disputes, or 0. Only --node requires an answer.
+func (a *app) findDisputedHeight(ctx context.Context, genesis *types.Genesis) (uint64, error) {
+	height, err := readUserDisputedHeight(genesis)
+	isNodeRequired := len(a.nodeURLs) > 0
+	if err != nil || height != 0 || (!isNodeRequired && os.Getenv(nodeVariable) == "") {
+		return height, err
+	}
+	if height, err = a.fetchDisputedHeight(ctx); err != nil && !isNodeRequired {
+		a.printNote("Verified offline, because no node of %s says whether it knows of a fork: %v", nodeVariable, err)
+		return 0, nil
+	}
+	return height, err
+}
+
+// fetchDisputedHeight asks each node separately, because failover skips a halted one. It fails if none answers.
+func (a *app) fetchDisputedHeight(ctx context.Context) (minHeight uint64, _ error) {
+	urls := a.listNodeURLs()
+	heights, failures := make([]uint64, len(urls)), make([]error, len(urls))
+	var group sync.WaitGroup
+	for index, url := range urls {
+		node := &app{
+			printer: printer{stdout: io.Discard, stderr: io.Discard}, nodeURLs: []string{url}, genesisPath: a.genesisPath,
+			tokenPath: a.tokenPath, authorityPath: a.authorityPath, timeout: cmp.Or(a.timeout, forkCheckTimeout),
+		}
+		group.Go(func() {
+			failures[index] = node.callNodes(ctx, func(_ context.Context, c *connection) error {
+				heights[index] = c.status.DisputedHeight
+				return nil
+			})
+		})
+	}
+	if group.Wait(); !slices.Contains(failures, nil) {
+		return 0, failures[0]
+	}
+	for _, height := range heights {
+		minHeight = min(cmp.Or(minHeight, height), cmp.Or(height, minHeight))
+	}
+	return minHeight, nil
+}

@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"encoding/json"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/testnet"
+)
+
+func writeJSONFile(path string, document any) string {
+	testnet.Must(0, os.WriteFile(path, testnet.Must(json.Marshal(document)), 0o600))
+	return path
+}
+
+func assertVerifyExitCode(t *testing.T, a *app, document any, expectedCode int) {
+	t.Helper()
+	a.printer = printer{stdout: io.Discard, stderr: io.Discard}
+	command, code := a.newVerifyCommand(), ExitSuccess
+	command.SetContext(t.Context())
+	err := command.RunE(command, []string{writeJSONFile(filepath.Join(t.TempDir(), "document.json"), document)})
+	if err != nil {
+		code = getExitCode(err)
+	}
+	if code != expectedCode {
+		t.Errorf("exit code is %d with error %v, expected %d", code, err, expectedCode)
+	}
+}
+
+func TestVerifyFailsForARejectionAndForAReceiptThatTheNodeDisputes(t *testing.T) {
+	f := newReportingFixture(t)
+	f.network.FinalizeBlock(f.network.SignTransfers(0, 0,
+		apitest.NewTransfer("before", 1), apitest.NewTransfer("rejected", 2*testnet.DefaultBalance)))
+	f.network.FinalizeBlock(f.network.SignTransfers(0, 0, apitest.NewTransfer("after", 1)))
+	receipts := map[int]any{}
+	for code, id := range map[int]string{ExitSuccess: "before", ExitFailure: "rejected", ExitUnknownOutcome: "after"} {
+		receipts[code] = testnet.Must(f.node.Client.GetOutcome(t.Context(), "member-0", id)).Receipt
+	}
+	f.node.HaltOnFork(2)
+	genesisPath := writeJSONFile(filepath.Join(t.TempDir(), "genesis.json"), f.network.Genesis)
+	for code, receipt := range receipts {
+		assertVerifyExitCode(t, &app{genesisPath: genesisPath, nodeURLs: []string{f.node.URL}}, receipt, code)
+	}
+}
+
+func TestVerifyRemembersAForkReportOffline(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	t.Setenv(nodeVariable, "")
+	fork, _ := writeForkedHomes(t)
+	a := &app{genesisPath: "side0/genesis.json"}
+	before, after := fork.Sides[0].BuildReceipt(3, 0), fork.Sides[0].BuildReceipt(4, 0)
+	assertVerifyExitCode(t, a, after, ExitSuccess)
+	assertVerifyExitCode(t, a, json.RawMessage(testnet.Must(os.ReadFile("fork-report.json"))), ExitSuccess)
+	assertVerifyExitCode(t, a, before, ExitSuccess)
+	assertVerifyExitCode(t, a, after, ExitUnknownOutcome)
+}
