@@ -158,8 +158,8 @@ type EntryQuery struct {
 	Account types.Account
 	// Member, in place of Account, selects the entries of all its accounts.
 	Member string
-	// Cursor selects the entries after it: an Entry.Cursor, a NextCursor, a
-	// height in decimal, or CursorLatest.
+	// Cursor selects the entries after it: an Entry.Cursor, a NextCursor, a height in
+	// decimal, or CursorLatest. On a successor network, a height needs the suffix of its cursors.
 	Cursor string
 	// Limit bounds a page. 0 selects the node's default.
 	Limit int

@@ -30,6 +30,7 @@ const (
 	exportBlock
 	installBlock
 	startBlock
+	repayBlock
 	runbookBlockCount
 )
 
@@ -60,11 +61,16 @@ func startShell(t *testing.T, directory, commandLine string) *process.Process {
 	return child
 }
 
+func openBlocks(homeDirectory string, genesis *types.Genesis) *blockstore.Store {
+	directory := filepath.Join(homeDirectory, home.DataSubdirectory, replica.BlocksDirectory)
+	return testnet.Must(blockstore.OpenReadOnly(vfs.Default, directory, genesis))
+}
+
 // writeSettledPayments writes the payment file of member0's transfers in the given blocks,
 // and returns its row count.
 func writeSettledPayments(t *testing.T, path, homeDirectory string, firstHeight, lastHeight uint64) int {
 	genesis := testnet.Must(home.ReadGenesis(filepath.Join(homeDirectory, home.GenesisFile)))
-	blocks := testnet.Must(blockstore.OpenReadOnly(vfs.Default, filepath.Join(homeDirectory, home.DataSubdirectory, replica.BlocksDirectory), genesis))
+	blocks := openBlocks(homeDirectory, genesis)
 	rows := [][]string{{"id", "from", "to", "amount"}}
 	for height := firstHeight; height <= min(lastHeight, blocks.Tip().Header.Height); height++ {
 		for entry := range testnet.Must(blocks.ReadBlock(height)).Entries() {
@@ -81,15 +87,31 @@ func writeSettledPayments(t *testing.T, path, homeDirectory string, firstHeight,
 	return len(rows) - 1
 }
 
-// createFirms gives each validator a directory with its home. Validators 4 to 7 are no
-// pairs, and their other-branch is a home on the other side of the partition.
+// findLongestHome returns the home with the highest block among those of nodeIndexes.
+func findLongestHome(t *testing.T, network *devnet.Network, nodeIndexes ...int) (longest string) {
+	var maxHeight uint64
+	for _, index := range nodeIndexes {
+		directory := network.ResolvePath(network.Nodes[index].Home)
+		blocks := openBlocks(directory, network.Genesis)
+		if height := blocks.Tip().Header.Height; height > maxHeight {
+			longest, maxHeight = directory, height
+		}
+		requireSuccess(t, blocks.Close())
+	}
+	return longest
+}
+
+// createFirms gives each validator a directory with its home, its owner key and a home of
+// each side of the partition. Validators 4 to 7 are no pairs.
 func createFirms(t *testing.T, network *devnet.Network) (firms []string) {
+	firstBranch, secondBranch := findLongestHome(t, network, 4, 5), findLongestHome(t, network, 6, 7)
 	for index := range network.Genesis.Validators {
 		firm, directory := fmt.Sprint("firm", index), network.ResolvePath(network.Nodes[index].Home)
 		config := testnet.Must(home.ReadConfig(directory))
 		config.DialOverrides = nil // They name the scenario's proxies.
 		requireSuccess(t, home.WriteConfig(directory, config), os.Mkdir(firm, 0o700), os.Symlink(directory, firm+"/node"),
-			os.Symlink(network.ResolvePath(network.Nodes[index^2].Home), firm+"/other-branch"))
+			os.Symlink(firstBranch, firm+"/branch-a"), os.Symlink(secondBranch, firm+"/branch-b"),
+			os.Symlink(network.ResolvePath(network.Members[index].Key), firm+"/owner.key"))
 		firms = append(firms, firm)
 	}
 	return firms
@@ -122,13 +144,21 @@ func TestForkRunbookStartsASuccessorThatPaysNothingAgain(t *testing.T) {
 	checkSuccessorGenesis(t, network.Genesis, successor)
 	// A report need not name every pair, and the successor may need the others for its quorum.
 	for index, firm := range firms[:4] {
+		runShell(t, firm, "cp -r ../firm4/successor .")
 		if slices.Contains(successor.RegisteredKeys(), network.Genesis.Validators[index].Key) {
-			runShell(t, firm, "cp -r ../firm4/successor .\n"+blocks[installBlock])
+			runShell(t, firm, blocks[installBlock])
 			startShell(t, firm, blocks[startBlock])
 		}
 	}
 	runProgram(t, 0, "marrow status --wait active --timeout 1m")
 	checkPaymentFiles(t, successor.Predecessor.Height, " --key "+network.ResolvePath(network.Members[0].Key))
+	t.Setenv("MARROW_GENESIS", "successor/genesis.json")
+	for _, firm := range slices.Concat(firms, firms[:1]) {
+		runShell(t, firm, blocks[repayBlock])
+	}
+	t.Setenv("MARROW_GENESIS", "firm4/successor/genesis.json")
+	checkRepayments(t, network)
+	checkCursors(t)
 	runProgram(t, 0, "marrow audit firm4/successor-node")
 }
 
@@ -153,11 +183,56 @@ func checkPaymentFiles(t *testing.T, commonHeight uint64, keyFlag string) {
 	}
 	laterCount := writeSettledPayments(t, "later.csv", "firm4/node", commonHeight+1, commonHeight+1000)
 	listed := testnet.Must(os.ReadFile("firm4/successor/later-transfers.csv"))
-	if count := bytes.Count(listed, []byte("Z,member0,")); count != laterCount || !bytes.Equal(listed, testnet.Must(os.ReadFile("firm6/successor/later-transfers-other.csv"))) {
-		t.Errorf("the export lists %d later transfers of member0, expected %d, and the same list from the other branch", count, laterCount)
+	if count := bytes.Count(listed, []byte("Z,member0,")); count != laterCount {
+		t.Errorf("the export lists %d later transfers of member0, expected %d", count, laterCount)
+	}
+	if !bytes.HasPrefix(testnet.Must(os.ReadFile("firm6/successor/later-transfers-other.csv")), listed) {
+		t.Error("the list of branch-a from the other branch does not start with that of firm4's home")
 	}
 	runProgram(t, 0, "marrow pay later.csv"+keyFlag)
 	if count := bytes.Count(runProgram(t, 0, statement), []byte(",transfer,")); count < laterCount {
 		t.Errorf("the statement has %d transfers after the branch's file, expected at least %d", count, laterCount)
 	}
+}
+
+// listTransfers returns the ID, accounts and amount of each transfer in CSV content.
+func listTransfers(content []byte) (transfers []string) {
+	rows := testnet.Must(csv.NewReader(bytes.NewReader(content)).ReadAll())
+	for _, row := range rows[1:] {
+		getField := func(name string) string { return row[slices.Index(rows[0], name)] }
+		if getField("kind") == "transfer" {
+			transfers = append(transfers, fmt.Sprintln(getField("from"), getField("id"), getField("to"), getField("amount")))
+		}
+	}
+	return transfers
+}
+
+// checkRepayments requires that the successor has each transfer of the branches exactly once.
+func checkRepayments(t *testing.T, network *devnet.Network) {
+	var expected, actual []string
+	for _, path := range testnet.Must(filepath.Glob("firm4/successor/later-transfers*.csv")) {
+		expected = append(expected, listTransfers(testnet.Must(os.ReadFile(path)))...)
+	}
+	for _, member := range network.Members {
+		transfers := listTransfers(runProgram(t, 0, "marrow statement --csv "+member.Name+"/*"))
+		isIncoming := func(transfer string) bool { return !strings.HasPrefix(transfer, member.Name+"/") }
+		actual = append(actual, slices.DeleteFunc(transfers, isIncoming)...)
+	}
+	conflicts := listTransfers(testnet.Must(os.ReadFile("firm4/successor/conflicting-transfers.csv")))
+	isConflict := func(transfer string) bool { return slices.Contains(conflicts, transfer) }
+	slices.Sort(expected)
+	slices.Sort(actual)
+	expected, actual = slices.DeleteFunc(slices.Compact(expected), isConflict), slices.DeleteFunc(actual, isConflict)
+	if len(expected) == 0 || !slices.Equal(actual, expected) {
+		t.Errorf("the successor has %d transfers, expected the %d of the branches", len(actual), len(expected))
+	}
+}
+
+// checkCursors requires that watch resumes from a cursor of the successor, and from none of the predecessor.
+func checkCursors(t *testing.T) {
+	const watch = "marrow watch member0/* --json --timeout 2s --cursor "
+	cursor := regexp.MustCompile(`"cursor": ?"(.*?)"`).FindSubmatch(runProgram(t, 0, "marrow statement member0/* --json"))[1]
+	runProgram(t, 0, watch+string(cursor))
+	runProgram(t, cli.ExitFailure, watch+"5:0")
+	runProgram(t, cli.ExitFailure, watch+"5")
 }

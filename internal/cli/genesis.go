@@ -16,7 +16,8 @@ import (
 
 func (a *app) newGenesisCommand() *cobra.Command {
 	return newGroup("genesis", "Found a network in a ceremony that shares no private key, or export a successor",
-		a.newEntryCommand(), a.newCreateGenesisCommand(), a.newCheckGenesisCommand(), a.newInstallGenesisCommand(), a.newExportGenesisCommand())
+		a.newEntryCommand(), a.newCreateGenesisCommand(), a.newCheckGenesisCommand(), a.newInstallGenesisCommand(), a.newExportGenesisCommand(),
+		a.newRepayCommand())
 }
 
 func (a *app) newEntryCommand() *cobra.Command {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -22,25 +23,35 @@ import (
 // genesisExport is one run of "marrow genesis export".
 type genesisExport struct {
 	*app
-	options                                      successor.Options
-	hasHeight                                    bool
-	blockHash                                    types.Hash
-	removed                                      []uint
-	home, otherHome, reportPath, outputDirectory string
+	options                           successor.Options
+	hasHeight                         bool
+	blockHash                         types.Hash
+	removed                           []uint
+	home, reportPath, outputDirectory string
+	otherHomes                        []string
 
-	// sources are those of home and of any otherHome.
+	// sources are those of home and of otherHomes.
 	sources []*successor.Source
 }
 
 // laterItemsFile describes the items of one home that the successor lacks.
 type laterItemsFile struct {
-	Home string `json:"home"`
-	File string `json:"file"`
+	Home   string `json:"home"`
+	Height uint64 `json:"height"`
+	File   string `json:"file"`
 	successor.ItemCounts
+}
+
+// reconciliation describes the files that list what the successor discards.
+type reconciliation struct {
+	laterFiles     []laterItemsFile
+	conflicts      successor.ItemCounts
+	repaymentCount uint64
 }
 
 func (a *app) newExportGenesisCommand() (command *cobra.Command) {
 	e := &genesisExport{app: a}
+	e.options.OwnerKeys = map[string]types.PublicKey{}
 	command = a.newCommand("export --home DIRECTORY", "Write the genesis of a successor network from a stopped node's home", func(ctx context.Context, _ []string) error {
 		e.hasHeight = command.Flag("height").Changed
 		return e.run(ctx)
@@ -50,7 +61,10 @@ func (a *app) newExportGenesisCommand() (command *cobra.Command) {
 	flags.StringVar(&e.outputDirectory, "output", "successor", "new `DIRECTORY` for the genesis and its files")
 	flags.Uint64Var(&e.options.Height, "height", 0, "finalized `HEIGHT` to continue from (default with --fork-report: the last common block)")
 	flags.StringVar(&e.reportPath, "fork-report", "", "apply the penalties of the fork report in `FILE`")
-	flags.StringVar(&e.otherHome, "other-home", "", "also list the later transfers of this home `DIRECTORY`, which is on the other branch")
+	flags.StringArrayVar(&e.otherHomes, "other-home", nil,
+		"home `DIRECTORY` with the most blocks of a branch, for its transfers, revocations and offenses (repeatable)")
+	flags.Func("owner-key", "`MEMBER=KEY`, if the branches have replaced an owner key by different keys (repeatable)",
+		e.addOwnerKey)
 	flags.UintSliceVar(&e.removed, "remove-validator", nil, "return the deposits of these validator `INDEXES`, which will not run the successor")
 	flags.Func("block-hash", "fail unless the block at --height has this `HASH`; required for a disputed block", func(text string) error {
 		return e.blockHash.UnmarshalText([]byte(text))
@@ -61,8 +75,17 @@ func (a *app) newExportGenesisCommand() (command *cobra.Command) {
 	return command
 }
 
+func (e *genesisExport) addOwnerKey(text string) (err error) {
+	member, keyText, hasKey := strings.Cut(text, "=")
+	if _, isRepeated := e.options.OwnerKeys[member]; isRepeated || !hasKey {
+		return errors.New("expected MEMBER=KEY, once per member")
+	}
+	e.options.OwnerKeys[member], err = parsePublicKey(keyText)
+	return err
+}
+
 func (e *genesisExport) run(ctx context.Context) error {
-	homes, progress := slices.DeleteFunc([]string{e.home, e.otherHome}, func(path string) bool { return path == "" }), newThrottle(auditProgressInterval)
+	homes, progress := append([]string{e.home}, e.otherHomes...), newThrottle(auditProgressInterval)
 	for _, directory := range homes {
 		source, err := successor.OpenSource(directory, bls.NewScheme())
 		if err != nil {
@@ -123,6 +146,9 @@ func (e *genesisExport) applyReport() (disputedHeight uint64, _ error) {
 	if halt != nil {
 		disputedHeight = halt.DisputedHeight
 	}
+	if halt != nil && halt.Report != nil {
+		e.options.Reports = []*types.ForkReport{halt.Report}
+	}
 	if err != nil || e.reportPath == "" {
 		return disputedHeight, err
 	}
@@ -137,7 +163,10 @@ func (e *genesisExport) applyReport() (disputedHeight uint64, _ error) {
 	if err := source.VerifyReport(report); err != nil {
 		return 0, fmt.Errorf("%s: %w", e.reportPath, err)
 	}
-	if e.options.ApplyReport(report); !e.hasHeight && !report.LacksCommonParent {
+	if !report.LacksEvidence {
+		e.options.Reports = nil // The homes' own reports can differ, and all members must export the same genesis.
+	}
+	if e.options.Reports = append(e.options.Reports, report); !e.hasHeight && !report.LacksCommonParent {
 		e.options.Height, e.hasHeight = report.Height-1, true
 	}
 	if halt == nil || halt.Report == nil || halt.Report.LacksCommonParent {
@@ -147,30 +176,57 @@ func (e *genesisExport) applyReport() (disputedHeight uint64, _ error) {
 }
 
 // writeFiles writes the genesis last, so that an interrupted export leaves none.
-func (e *genesisExport) writeFiles(ctx context.Context, homes []string) (*types.Genesis, []laterItemsFile, error) {
-	genesis, err := successor.Export(ctx, e.sources[0], e.options, e.outputDirectory)
+func (e *genesisExport) writeFiles(ctx context.Context, homes []string) (*types.Genesis, *reconciliation, error) {
+	branches, err := successor.ReadBranches(ctx, e.sources, e.options.Height)
 	if err != nil {
 		return nil, nil, err
 	}
-	files := make([]laterItemsFile, len(homes))
-	for index, name := range []string{"later-transfers.csv", "later-transfers-other.csv"}[:len(homes)] {
-		file := &files[index]
-		file.Home, file.File = homes[index], filepath.Join(e.outputDirectory, name)
-		err := outputFile{path: file.File}.write(func(output io.Writer) error {
-			commonHeight, err := e.sources[index].FindCommonHeight(e.sources[0], e.options.Height)
-			if err == nil {
-				file.ItemCounts, err = e.sources[index].WriteLaterItems(ctx, commonHeight, output)
-			}
-			return err
-		})
-		if err != nil {
-			return nil, nil, err
-		}
+	if slices.ContainsFunc(e.options.Reports, branches.LacksBranch) {
+		e.printNote("Warning: no home has one branch of the fork, so its transfers and key revocations are lost. " +
+			"Unless no member's node has that branch, export again with --other-home.")
 	}
-	return genesis, files, outputFile{path: filepath.Join(e.outputDirectory, home.GenesisFile)}.writeJSON(genesis)
+	genesis, err := successor.Export(ctx, branches, &e.options, e.outputDirectory)
+	if err != nil {
+		return nil, nil, err
+	}
+	files, err := e.writeReconciliation(ctx, branches, homes)
+	if err != nil {
+		return nil, nil, err
+	}
+	return genesis, files, e.locateOutput(home.GenesisFile).writeJSON(genesis)
 }
 
-func (e *genesisExport) printSummary(genesis *types.Genesis, files []laterItemsFile) error {
+func (e *genesisExport) locateOutput(name string) outputFile {
+	return outputFile{path: filepath.Join(e.outputDirectory, name)}
+}
+
+func (e *genesisExport) writeReconciliation(
+	ctx context.Context, branches *successor.Branches, homes []string,
+) (*reconciliation, error) {
+	files := &reconciliation{laterFiles: make([]laterItemsFile, len(homes))}
+	for index, source := range e.sources {
+		suffix := []string{"", "-other", fmt.Sprint("-other-", index)}[min(index, 2)]
+		destination, file := e.locateOutput("later-transfers"+suffix+".csv"), &files.laterFiles[index]
+		file.Home, file.Height, file.File = homes[index], source.GetTipHeight(), destination.path
+		if err := destination.write(func(output io.Writer) (err error) {
+			file.ItemCounts, err = branches.WriteLaterItems(ctx, index, output)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+	}
+	repaymentsErr := e.locateOutput(successor.RepaymentsFile).write(func(output io.Writer) (err error) {
+		files.repaymentCount, err = branches.WriteRepayments(ctx, output)
+		return err
+	})
+	conflictsErr := e.locateOutput(successor.ConflictsFile).write(func(output io.Writer) (err error) {
+		files.conflicts, err = branches.WriteConflicts(ctx, output)
+		return err
+	})
+	return files, errors.Join(conflictsErr, repaymentsErr)
+}
+
+func (e *genesisExport) printSummary(genesis *types.Genesis, files *reconciliation) error {
 	supply, err := genesis.SumSupply()
 	if err != nil {
 		return err
@@ -180,12 +236,16 @@ func (e *genesisExport) printSummary(genesis *types.Genesis, files []laterItemsF
 	removed := slices.AppendSeq([]types.NodeID{}, e.options.Removed.Subtract(e.options.Penalized).All())
 	return e.printResult(map[string]any{
 		"file": path, "hash": genesis.Hash(), "height": e.options.Height, "block_hash": genesis.Predecessor.BlockHash,
-		"supply": formattedSupply, "penalized": penalized, "removed": removed, "later_transfers": files,
+		"supply": formattedSupply, "penalized": penalized, "removed": removed, "later_transfers": files.laterFiles,
+		"repayment_count": files.repaymentCount, "conflicts": files.conflicts,
 	}, func() {
 		e.printTable(row{"Genesis:", path}, row{"Hash:", genesis.Hash()}, row{"From height:", e.options.Height}, row{"Block hash:", genesis.Predecessor.BlockHash},
 			row{"Supply:", formattedSupply}, row{"Validators:", len(genesis.Validators)}, row{"Penalized:", penalized}, row{"Removed:", removed})
-		for _, file := range files {
-			e.printLine("%s lists %d transfers and %d operations of %s that the successor lacks", file.File, file.TransferCount, file.OperationCount, file.Home)
+		for _, file := range files.laterFiles {
+			e.printLine("%s lists %d transfers and %d operations of %s, up to height %d, that the successor lacks",
+				file.File, file.TransferCount, file.OperationCount, file.Home, file.Height)
 		}
+		e.printLine("%s has %d transfers for 'marrow genesis repay', and %s has %d on which the branches differ",
+			successor.RepaymentsFile, files.repaymentCount, successor.ConflictsFile, files.conflicts.TransferCount)
 	})
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -27,10 +28,10 @@ func (a *app) newWatchCommand() *cobra.Command {
 }
 
 func (a *app) watchEntries(ctx context.Context, c *connection, selector types.AccountSelector, cursor string) error {
-	query := client.EntryQuery{Cursor: client.CursorLatest}
+	query := client.EntryQuery{Cursor: cmp.Or(cursor, client.CursorLatest), Limit: 1}
 	query.Account, query.Member = splitSelector(selector)
 	c.printsDisputed = true
-	// A misspelled account must fail before any output, and a node that serves no reads must time out.
+	// A wrong account or cursor must fail before any output, and a node that serves no reads must time out.
 	if _, err := c.ListEntries(ctx, query); err != nil {
 		return err
 	}

@@ -16,11 +16,27 @@ import (
 // per account follows, in the order of Genesis.ListMembers.
 const balancesFilePrefix = "marrow-genesis-balances 1\n"
 
-// Exclusions are the keys that do not validate on a successor network.
+// Exclusions are the keys that have no authority on a successor network.
 type Exclusions struct {
 	// Penalized keys lose their deposits to the treasury. Those of Removed keys return
 	// to their members.
 	Penalized, Removed types.Bitmap
+	// OwnerKeys, by member name, replace owner keys that a discarded block has revoked.
+	OwnerKeys   map[string]types.PublicKey
+	revocations Revocations
+}
+
+// AddRevocations excludes from a successor of registry what revocations has recorded.
+func (e *Exclusions) AddRevocations(registry *Registry, revocations Revocations) {
+	e.revocations = revocations
+	for index := range registry.Validators {
+		v := &registry.Validators[index]
+		if keyHolder, isSlashed := revocations.resolveValidator(v); isSlashed && v.Deposit() > 0 {
+			e.Penalized.Add(v.Index)
+		} else if keyHolder == nil && v.Status == StatusActive {
+			e.Removed.Add(v.Index)
+		}
+	}
 }
 
 // ExportGenesis returns the genesis of a network that continues from the committed
@@ -32,6 +48,11 @@ func (l *Ledger) ExportGenesis(exclusions Exclusions, output io.Writer) (*types.
 	for index := range exclusions.Removed.Union(exclusions.Penalized).All() {
 		if registry.FindValidator(index) == nil {
 			return nil, fmt.Errorf("validator %d cannot be removed or penalized: it is not registered at height %d", index, registry.Height)
+		}
+	}
+	for name := range exclusions.OwnerKeys {
+		if registry.FindMember(name) == nil {
+			return nil, fmt.Errorf("--owner-key names %q, which is no member at height %d", name, registry.Height)
 		}
 	}
 	genesis.Version, genesis.Members = types.GenesisVersion, nil
@@ -53,6 +74,9 @@ func (l *Ledger) ExportGenesis(exclusions Exclusions, output io.Writer) (*types.
 			Name: member.Name, OwnerKey: member.OwnerKey, PaymentKeys: member.PaymentKeys,
 			AccountCount: member.AccountCount, Restrictions: member.Restrictions,
 		}
+		if err := exclusions.revocations.applyToMember(&exported, exclusions.OwnerKeys[member.Name]); err != nil {
+			return nil, err
+		}
 		if !registry.Rules().HasGovernance {
 			// startGovernance has not run yet. The founders follow the treasury.
 			exported.IsSponsored = index == 0 || index > len(l.genesis.Members)
@@ -69,7 +93,8 @@ func (l *Ledger) ExportGenesis(exclusions Exclusions, output io.Writer) (*types.
 	treasury := genesis.Members[0]
 	genesis.CooperativeKey, genesis.TreasuryBalance, genesis.Members = treasury.OwnerKey, treasury.Balance, genesis.Members[1:]
 	genesis.Predecessor = &types.Predecessor{
-		GenesisHash: l.genesis.Hash(), Height: registry.Height, BalancesHash: types.Hash(hasher.Sum(nil)), Observers: registry.exportObservers(),
+		GenesisHash: l.genesis.Hash(), Height: registry.Height, BalancesHash: types.Hash(hasher.Sum(nil)),
+		Observers:            registry.exportObservers(&exclusions.revocations),
 		TreasuryAccountCount: treasury.AccountCount, TreasuryPaymentKeys: treasury.PaymentKeys, TreasuryRestrictions: treasury.Restrictions,
 	}
 	return genesis, nil
@@ -78,7 +103,13 @@ func (l *Ledger) ExportGenesis(exclusions Exclusions, output io.Writer) (*types.
 // exportValidators returns the active validators that remain, and by member the sum of
 // all other deposits.
 func (r *Registry) exportValidators(exclusions Exclusions) (validators []types.GenesisValidator, credits map[string]uint64) {
-	penalized, removed := r.listDepositHolders(exclusions.Penalized), r.listDepositHolders(exclusions.Removed)
+	var penalized, removed types.Bitmap
+	for key := range exclusions.Removed.Union(exclusions.Penalized).All() {
+		holder := r.FindDepositHolder(key).Index
+		if removed.Add(holder); exclusions.Penalized.Has(key) && r.HasDeposit(key) {
+			penalized.Add(holder)
+		}
+	}
 	credits = map[string]uint64{}
 	for index := range r.Validators {
 		switch v := &r.Validators[index]; {
@@ -88,27 +119,19 @@ func (r *Registry) exportValidators(exclusions Exclusions) (validators []types.G
 			credits[v.Member] += v.Deposit()
 		default:
 			credits[v.Member] += v.Deposit() - v.Bonded
+			keyHolder, _ := exclusions.revocations.resolveValidator(v)
 			validators = append(validators, types.GenesisValidator{
-				Member: v.Member, Key: v.Key, ProofOfPossession: v.ProofOfPossession, TransportKey: v.TransportKey, Addresses: v.Addresses, Deposit: v.Bonded,
+				Member: v.Member, Key: keyHolder.Key, ProofOfPossession: keyHolder.ProofOfPossession,
+				TransportKey: keyHolder.TransportKey, Addresses: keyHolder.Addresses, Deposit: v.Bonded,
 			})
 		}
 	}
 	return validators, credits
 }
 
-// listDepositHolders returns the validators whose deposits answer for keys.
-func (r *Registry) listDepositHolders(keys types.Bitmap) (holders types.Bitmap) {
-	for key := range keys.All() {
-		if r.HasDeposit(key) {
-			holders.Add(r.FindDepositHolder(key).Index)
-		}
-	}
-	return holders
-}
-
-func (r *Registry) exportObservers() (observers []types.GenesisObserver) {
+func (r *Registry) exportObservers(revocations *Revocations) (observers []types.GenesisObserver) {
 	for _, observer := range r.Observers {
-		if !observer.IsRemoved {
+		if !observer.IsRemoved && !revocations.isObserverRemoved(observer) {
 			observers = append(observers, types.GenesisObserver{Member: observer.Member, TransportKey: observer.TransportKey, Addresses: observer.Addresses})
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/cli/audit"
+	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/storage/archive"
@@ -29,6 +30,10 @@ type Source struct {
 	store *blockstore.Store
 	// archive is nil if the home has none.
 	archive *archive.Archive
+	// keys are those after the last block. They are nil unless ReadBranches has executed it.
+	keys types.RegisteredKeys
+	// revocations are those of the blocks that ReadBranches has discarded.
+	revocations ledger.Revocations
 }
 
 // OpenSource opens the home of a stopped node.
@@ -51,6 +56,9 @@ func OpenSource(directory string, scheme bls.Scheme) (s *Source, err error) {
 // Close closes the block store.
 func (s *Source) Close() error { return s.store.Close() }
 
+// GetTipHeight returns the height of the last finalized block.
+func (s *Source) GetTipHeight() uint64 { return s.store.Tip().Header.Height }
+
 // ReadHash returns the hash of the finalized block at height.
 func (s *Source) ReadHash(height uint64) (types.Hash, error) {
 	header, err := s.store.ReadHeader(height)
@@ -58,6 +66,11 @@ func (s *Source) ReadHash(height uint64) (types.Hash, error) {
 		return types.Hash{}, fmt.Errorf("%s, which has finalized height %d, lacks block %d: %w", s.home.Directory, s.store.Tip().Header.Height, height, err)
 	}
 	return header.Hash(), nil
+}
+
+func (s *Source) hasBlock(height uint64, expected types.Hash) bool {
+	hash, err := s.ReadHash(height)
+	return err == nil && hash == expected
 }
 
 // checkSet fails unless set is that of its era in the source's history.
@@ -88,13 +101,10 @@ func (s *Source) VerifyReport(report *types.ForkReport) error {
 			return err
 		}
 	}
-	hasBlock := func(height uint64, expected types.Hash) bool {
-		hash, err := s.ReadHash(height)
-		return err == nil && hash == expected
-	}
 	for _, branch := range report.Branches {
 		header := branch.ProvenHeader()
-		if hasBlock(header.Height, header.Hash()) || (!report.LacksCommonParent && hasBlock(header.Height-1, header.ParentHash)) {
+		hasParent := !report.LacksCommonParent && s.hasBlock(header.Height-1, header.ParentHash)
+		if hasParent || s.hasBlock(header.Height, header.Hash()) {
 			return nil
 		}
 	}

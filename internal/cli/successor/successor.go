@@ -1,5 +1,6 @@
 // Package successor exports the genesis of a network that continues from a finalized
-// block of another one. Its files depend only on that block and on the Options.
+// block of another one. Its files depend only on that block, on the blocks that it discards
+// and on the Options.
 package successor
 
 import (
@@ -24,17 +25,9 @@ type Options struct {
 	Height uint64
 	// Time is the successor's genesis time. The zero value selects the block's time.
 	Time time.Time
+	// Reports are verified.
+	Reports []*types.ForkReport
 	ledger.Exclusions
-}
-
-// ApplyReport excludes the offenders of a verified report. Only conflicting votes cost a
-// deposit, so the offenders of a report without evidence are removed with theirs.
-func (o *Options) ApplyReport(report *types.ForkReport) {
-	if offenders := types.NewBitmap(report.Offenders...); report.LacksEvidence {
-		o.Removed = o.Removed.Union(offenders)
-	} else {
-		o.Penalized = offenders
-	}
 }
 
 // exporter is the state of one pass over the blocks.
@@ -47,13 +40,17 @@ type exporter struct {
 }
 
 // Export writes the balances and the used IDs to outputDirectory, and returns the
-// genesis that commits to them.
-func Export(ctx context.Context, source *Source, options Options, outputDirectory string) (*types.Genesis, error) {
+// genesis that commits to them. It adds the offenders and revocations of branches to options.
+func Export(ctx context.Context, branches *Branches, options *Options, outputDirectory string) (*types.Genesis, error) {
+	source, idsPath := branches.sources[0], filepath.Join(outputDirectory, types.GenesisIDsFile)
 	e := &exporter{source: source, proofs: map[bls.PublicKey]bls.Signature{}, header: source.Genesis.Header()}
 	for _, founder := range source.Genesis.Validators {
 		e.proofs[founder.Key] = founder.ProofOfPossession
 	}
-	idsHash, err := e.replayAndWriteIDs(ctx, options.Height, filepath.Join(outputDirectory, types.GenesisIDsFile))
+	idsHash, err := e.replayAndWriteIDs(ctx, options.Height, idsPath, branches.outcomes.listConflictingIDs())
+	if err == nil {
+		err = branches.excludeOffenders(options, e.state.Registry().Keys)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -61,6 +58,7 @@ func Export(ctx context.Context, source *Source, options Options, outputDirector
 	if err != nil {
 		return nil, err
 	}
+	options.AddRevocations(e.state.Registry(), branches.revocations)
 	genesis, err := e.state.ExportGenesis(options.Exclusions, file)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return nil, err
@@ -71,7 +69,8 @@ func Export(ctx context.Context, source *Source, options Options, outputDirector
 	genesis.Time = cmp.Or(options.Time, source.Genesis.SlotEnd(e.header.Slot)).UTC()
 	genesis.Predecessor.BlockHash, genesis.Predecessor.IDsHash = e.header.Hash(), idsHash
 	for index := range genesis.Validators {
-		genesis.Validators[index].ProofOfPossession = e.proofs[genesis.Validators[index].Key]
+		validator := &genesis.Validators[index]
+		validator.ProofOfPossession = cmp.Or(validator.ProofOfPossession, e.proofs[validator.Key])
 	}
 	_, err = e.state.SumSupply()
 	return genesis, cmp.Or(err, genesis.Validate())
@@ -79,7 +78,9 @@ func Export(ctx context.Context, source *Source, options Options, outputDirector
 
 // replayAndWriteIDs reads each block up to height once. It executes only those above
 // the newest snapshot.
-func (e *exporter) replayAndWriteIDs(ctx context.Context, height uint64, path string) (idsHash types.Hash, err error) {
+func (e *exporter) replayAndWriteIDs(
+	ctx context.Context, height uint64, path string, laterIDs []types.IDDigest,
+) (idsHash types.Hash, err error) {
 	state, replayer, err := e.source.StartReplay(e.source.store, e.source.findSnapshotHeight(height))
 	if err != nil {
 		return idsHash, err
@@ -103,7 +104,7 @@ func (e *exporter) replayAndWriteIDs(ctx context.Context, height uint64, path st
 			}
 		}
 	}
-	return usedids.Export(ctx, vfs.Default, path, blocks, inherited)
+	return usedids.Export(ctx, vfs.Default, path, blocks, inherited, laterIDs...)
 }
 
 // recordBlock collects proofs of possession, which a state of version 1 does not hold.

@@ -27,12 +27,31 @@ type EntryPage struct {
 	Order string `query:"order" default:"ascending" enum:"ascending,descending" doc:"With descending, cursor selects the entries before HEIGHT:INDEX, or through block HEIGHT"`
 }
 
+// formatCursorSuffix returns the end of the entry cursors of a network. Heights restart on
+// a successor, where a cursor of its predecessor would skip entries.
+func formatCursorSuffix(genesis *types.Genesis) string {
+	if genesis.Predecessor == nil {
+		return ""
+	}
+	return "-" + genesis.Hash().String()[:8]
+}
+
+// formatBlockCursor returns the cursor after the block at height.
+func (s *Server) formatBlockCursor(height uint64) string {
+	return strconv.FormatUint(height, 10) + s.cursorSuffix
+}
+
 // parseEntryCursor returns the first position after cursor.
 func (s *Server) parseEntryCursor(cursor string) (history.Position, error) {
 	if cursor == apitypes.CursorLatest {
 		return history.Position{Height: s.config.History.Coverage().Height + 1}, nil
 	}
-	heightText, indexText, hasIndex := strings.Cut(cmp.Or(cursor, "0"), ":")
+	position, _, _ := strings.Cut(cursor, "-")
+	if isStart := cursor == "" || cursor == "0"; !isStart && cursor != position+s.cursorSuffix {
+		return history.Position{}, newInvalidRequest("cursor %.64q is not of this network, whose cursors have the form "+
+			"HEIGHT:INDEX%s; heights restart on a successor network, so start there without a cursor", cursor, s.cursorSuffix)
+	}
+	heightText, indexText, hasIndex := strings.Cut(cmp.Or(position, "0"), ":")
 	// The bit sizes leave room to add 1.
 	height, heightErr := strconv.ParseUint(heightText, 10, 63)
 	index, indexErr := strconv.ParseUint(indexText, 10, 31)
@@ -81,8 +100,9 @@ func (s *Server) addBlockTimes(entries iter.Seq2[types.Entry, error]) iter.Seq2[
 
 func (s *Server) describeEntry(entry *timedEntry) apitypes.Entry {
 	described := apitypes.Entry{
-		AtBlock: entry.at, Index: entry.Index, Cursor: strconv.FormatUint(entry.Height, 10) + ":" + strconv.FormatUint(uint64(entry.Index), 10),
-		Kind: entry.Kind, From: entry.From, To: entry.To, Amount: s.formatAmount(entry.Amount), ID: entry.ID, Memo: entry.Memo, Key: entry.Key,
+		AtBlock: entry.at, Index: entry.Index,
+		Cursor: strconv.FormatUint(entry.Height, 10) + ":" + strconv.FormatUint(uint64(entry.Index), 10) + s.cursorSuffix,
+		Kind:   entry.Kind, From: entry.From, To: entry.To, Amount: s.formatAmount(entry.Amount), ID: entry.ID, Memo: entry.Memo, Key: entry.Key,
 	}
 	if entry.Kind != types.EntryTransfer {
 		described.Validator = new(entry.Validator)

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"strconv"
 	"sync"
 	"time"
 
@@ -121,7 +120,7 @@ func (s *Server) encodeFeedChunk(entries feedRange) (feedChunk, error) {
 	}
 	at, err := s.readBlockTime(entries.lastHeight)
 	if err == nil {
-		err = encodeServerSentEvent(&buffer, apitypes.EventProgress, strconv.FormatUint(at.Height, 10), at)
+		err = encodeServerSentEvent(&buffer, apitypes.EventProgress, s.formatBlockCursor(at.Height), at)
 	}
 	return feedChunk{buffer.Bytes(), history.Position{Height: entries.lastHeight + 1}}, err
 }

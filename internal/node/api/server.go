@@ -72,14 +72,16 @@ type Config struct {
 type Server struct {
 	config      Config
 	genesisHash types.Hash
-	handler     http.Handler
-	api         huma.API
-	mux         *http.ServeMux
-	policies    policies
-	metrics     *metrics
-	readWorkers *limiter.Limiter
-	feedWriters *semaphore.Weighted
-	feedChunks  *lru.Cache[feedRange, func() (feedChunk, error)]
+	// cursorSuffix ends every entry cursor.
+	cursorSuffix string
+	handler      http.Handler
+	api          huma.API
+	mux          *http.ServeMux
+	policies     policies
+	metrics      *metrics
+	readWorkers  *limiter.Limiter
+	feedWriters  *semaphore.Weighted
+	feedChunks   *lru.Cache[feedRange, func() (feedChunk, error)]
 	// longProofs bounds the memory and the cores of all responses with many steps.
 	longProofs *limiter.Limiter
 	// activeHandlers is read-locked by each request, so that Serve can wait for them.
@@ -96,9 +98,10 @@ func New(config Config) (*Server, error) {
 	}
 	s := &Server{
 		config: config, genesisHash: config.Genesis.Hash(), mux: http.NewServeMux(),
-		feedWriters: semaphore.NewWeighted(int64(feedWritersPerCore * runtime.GOMAXPROCS(0))),
-		readWorkers: limiter.New("bulk readers", max(1, runtime.GOMAXPROCS(0)/4), maxStreams+maxPageReads, writeTimeout),
-		longProofs:  limiter.New("proofs over many eras", maxLongProofs, maxQueuedReads, maxReadQueueDelay),
+		cursorSuffix: formatCursorSuffix(config.Genesis),
+		feedWriters:  semaphore.NewWeighted(int64(feedWritersPerCore * runtime.GOMAXPROCS(0))),
+		readWorkers:  limiter.New("bulk readers", max(1, runtime.GOMAXPROCS(0)/4), maxStreams+maxPageReads, writeTimeout),
+		longProofs:   limiter.New("proofs over many eras", maxLongProofs, maxQueuedReads, maxReadQueueDelay),
 	}
 	s.api, s.metrics, s.policies = newHumaAPI(s.mux), newMetrics(s), s.newPolicies()
 	s.feedChunks, _ = lru.New[feedRange, func() (feedChunk, error)](maxFeedChunks) // Only a size below 1 fails.

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"strconv"
 	"time"
 
 	"marlowe.example/marrow/apitypes"
@@ -148,5 +147,5 @@ func (s *Server) sendOpening(stream *eventStream, selector types.AccountSelector
 	} else {
 		opening.Account = selector.Account()
 	}
-	return stream.sendEvent(apitypes.EventOpening, strconv.FormatUint(height, 10), opening)
+	return stream.sendEvent(apitypes.EventOpening, s.formatBlockCursor(height), opening)
 }

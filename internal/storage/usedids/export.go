@@ -18,11 +18,14 @@ import (
 // defaultIDsPerRun bounds the memory of an export to about 100 MB.
 const defaultIDsPerRun = 4 << 20
 
-// Export writes to path the IDs of all items of blocks and those of inherited, which
+// Export writes to path otherIDs, the IDs of all items of blocks and those of inherited, which
 // may be nil, and returns the file's SHA-256. It takes 15 bytes of disk per ID, and
 // as much again for a temporary file.
-func Export(ctx context.Context, fs vfs.FS, path string, blocks iter.Seq2[*types.Block, error], inherited *Set) (types.Hash, error) {
-	return exporter{ctx, fs, defaultIDsPerRun}.exportIDs(path, blocks, inherited)
+func Export(
+	ctx context.Context, fs vfs.FS, path string, blocks iter.Seq2[*types.Block, error], inherited *Set,
+	otherIDs ...types.IDDigest,
+) (types.Hash, error) {
+	return exporter{ctx, fs, defaultIDsPerRun}.exportIDs(path, blocks, inherited, otherIDs...)
 }
 
 type exporter struct {
@@ -31,14 +34,16 @@ type exporter struct {
 	idsPerRun int
 }
 
-func (e exporter) exportIDs(path string, blocks iter.Seq2[*types.Block, error], inherited *Set) (_ types.Hash, err error) {
+func (e exporter) exportIDs(
+	path string, blocks iter.Seq2[*types.Block, error], inherited *Set, otherIDs ...types.IDDigest,
+) (_ types.Hash, err error) {
 	runsPath := path + ".runs" + recordlog.TemporarySuffix
 	runsFile, err := e.fs.Create(runsPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return types.Hash{}, err
 	}
 	defer func() { err = errors.Join(err, runsFile.Close(), e.fs.Remove(runsPath)) }()
-	runs, err := e.writeRuns(runsFile, blocks)
+	runs, err := e.writeRuns(runsFile, blocks, otherIDs)
 	if err != nil {
 		return types.Hash{}, err
 	}
@@ -66,8 +71,10 @@ func appendSorted(tree *table.TreeWriter, rows []table.Row) {
 	}
 }
 
-// writeRuns stores the IDs of blocks in file, as sets of at most idsPerRun.
-func (e exporter) writeRuns(file vfs.File, blocks iter.Seq2[*types.Block, error]) (runs []*Set, _ error) {
+// writeRuns stores the IDs of blocks in file, as sets of at most idsPerRun, and otherIDs with the last set.
+func (e exporter) writeRuns(
+	file vfs.File, blocks iter.Seq2[*types.Block, error], otherIDs []types.IDDigest,
+) (runs []*Set, _ error) {
 	writer := table.NewWriter(file, tableID, e.ctx.Err)
 	var rows []table.Row
 	writeRun := func() {
@@ -84,6 +91,9 @@ func (e exporter) writeRuns(file vfs.File, blocks iter.Seq2[*types.Block, error]
 				writeRun()
 			}
 		}
+	}
+	for _, digest := range otherIDs {
+		rows = append(rows, newRow(digest))
 	}
 	writeRun()
 	_, err := writer.Flush()
