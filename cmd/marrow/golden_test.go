@@ -56,7 +56,11 @@ func (w *workspace) startGoldenNode(network string, index, basePort int) (url st
 func TestVersion1DocumentsVerify(t *testing.T) {
 	w := newGoldenWorkspace(t)
 	for _, path := range append(w.listFiles("documents/receipt-*.json", 7), w.listFiles("documents/evidence-*.json", 2)...) {
-		w.requireFields(w.runJSON(0, "verify", path), jsonObject{"valid": true})
+		expectedCode := 0
+		if strings.HasSuffix(path, "rejected.json") {
+			expectedCode = 1
+		}
+		w.requireFields(w.runJSON(expectedCode, "verify", path), jsonObject{"valid": true})
 	}
 	w.runMarrow(0, "verify documents/receipt-late-era.json --checkpoint documents/checkpoint-era-0.json")
 	w.runMarrow(0, "verify documents/receipt-late-era.json --checkpoint documents/checkpoint-latest.json")

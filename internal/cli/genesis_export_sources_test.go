@@ -42,13 +42,17 @@ func (b *homeBuilder) writeHome(directory string) {
 func TestExportFromAnArchiveEqualsThatOfAFullHome(t *testing.T) {
 	const prunedHeight = 2047
 	t.Chdir(t.TempDir())
-	b, archiveFS := newHomeBuilder(testchain.New(testnet.New(testnet.Config{}))), vfs.NewMem()
+	b, archiveFS := newHomeBuilder(testchain.New(testnet.New(testnet.Config{UseRealBLS: true}))), vfs.NewMem()
 	blocks := archive.New(archive.NewDirectoryBucket(archiveFS, "/"), b.GenesisHash)
 	b.OnStored = func(finalized *ledger.Finalized) { testnet.Must(0, blocks.StoreBlock(t.Context(), finalized.Block)) }
-	for b.StoreTransfer("archived"); b.Tip.Header.Height <= prunedHeight+1; {
+	// The export executes no block below a snapshot, so their certificates can be fake.
+	scheme, signers, fake := b.Scheme, b.Signers, testnet.New(testnet.Config{})
+	b.Scheme, b.Signers = fake.Scheme, fake.Signers
+	for b.StoreTransfer("archived"); b.Tip.Header.Height <= prunedHeight; {
 		b.StoreBlock()
 	}
-	// The export executes no block below a snapshot, so the certificates can be fake.
+	b.Scheme, b.Signers = scheme, signers
+	b.StoreBlock()
 	snapshot := b.Ledger.Snapshot()
 	b.StoreBlock()
 	testnet.Must(0, b.Store.WriteSnapshot(snapshot.Height, snapshot.Root, snapshot))

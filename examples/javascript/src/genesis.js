@@ -81,16 +81,17 @@ const VERSION_1_FIELDS = {
   })),
 };
 
+const encodeVersion2Genesis = createLayoutEncoder({
+  ...VERSION_1_FIELDS,
+  members: createListEncoder(encodeVersion2Member),
+  currency: (code) => encodeText32(code ?? ''),
+  proposal_blocks: (count) => encodeU64(count ?? 0),
+  owner_key_delay_blocks: (count) => encodeU64(count ?? 0),
+  predecessor: (predecessor) => (predecessor === undefined ? new Uint8Array() : encodePredecessor(predecessor)),
+});
+
 const GENESIS_ENCODERS = new Map([
-  [1, createLayoutEncoder(VERSION_1_FIELDS)],
-  [2, createLayoutEncoder({
-    ...VERSION_1_FIELDS,
-    members: createListEncoder(encodeVersion2Member),
-    currency: (code) => encodeText32(code ?? ''),
-    proposal_blocks: (count) => encodeU64(count ?? 0),
-    owner_key_delay_blocks: (count) => encodeU64(count ?? 0),
-    predecessor: (predecessor) => (predecessor === undefined ? new Uint8Array() : encodePredecessor(predecessor)),
-  })],
+  [1, createLayoutEncoder(VERSION_1_FIELDS)], [2, encodeVersion2Genesis], [3, encodeVersion2Genesis],
 ]);
 
 /** Returns the network, {genesis, genesisHash}, that the other functions take. */
