@@ -26,6 +26,7 @@ const (
 	CodeRecovering           Code = "recovering"
 	CodeHalted               Code = "halted"
 	CodeDisputed             Code = "disputed"
+	CodeBehind               Code = "behind"
 	CodeNotReady             Code = "not_ready"
 	CodeHistoryIncomplete    Code = "history_incomplete"
 	CodeMalformedTransaction Code = "malformed_transaction"
@@ -60,6 +61,7 @@ var statusByCode = map[Code]int{
 	CodeInternal:          http.StatusInternalServerError,
 	CodeRecovering:        http.StatusServiceUnavailable,
 	CodeHalted:            http.StatusServiceUnavailable,
+	CodeBehind:            http.StatusServiceUnavailable,
 	CodeNotReady:          http.StatusServiceUnavailable,
 	CodeHistoryIncomplete: http.StatusServiceUnavailable,
 }

@@ -25,6 +25,8 @@ const (
 	RequireReadyHeader = "Marrow-Require-Ready"
 	// MinHeightHeader makes a node that stays below that finalized height answer not_ready.
 	MinHeightHeader = "Marrow-Min-Height"
+	// AllowStaleHeader, if "true", makes a node that is behind answer reads of its latest state.
+	AllowStaleHeader = "Marrow-Allow-Stale"
 	// ClientVersionHeader is the highest protocol version that the client supports. Below
 	// Status.MinClientVersion, the node answers client_too_old.
 	ClientVersionHeader = "Marrow-Client-Version"

@@ -58,6 +58,8 @@ type (
 
 // The API's constants, which package apitypes documents.
 const (
+	AllowStaleHeader          = apitypes.AllowStaleHeader
+	CodeBehind                = apitypes.CodeBehind
 	CodeClientTooOld          = apitypes.CodeClientTooOld
 	ClientVersionHeader       = apitypes.ClientVersionHeader
 	CodeDisputed              = apitypes.CodeDisputed

@@ -64,6 +64,8 @@ type Config struct {
 	// marks as disputed. If it returns nil, the read returns that answer. Without it,
 	// the read fails with the problem.
 	OnDisputed func(*Problem) error
+	// AllowsStaleReads accepts the latest state of a node that is behind. Without it, such a read fails over.
+	AllowsStaleReads bool
 	// Transport replaces the default transport, and RootCAs with it.
 	Transport http.RoundTripper
 }

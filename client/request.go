@@ -89,6 +89,9 @@ func (c *Client) buildRequest(ctx context.Context, current *attempt, r request) 
 		httpRequest.Header.Set("Authorization", "Bearer "+c.config.Token)
 	}
 	httpRequest.Header.Set(ClientVersionHeader, strconv.Itoa(int(types.MaxProtocolVersion())))
+	if c.config.AllowsStaleReads {
+		httpRequest.Header.Set(AllowStaleHeader, "true")
+	}
 	if current.requiresReady {
 		httpRequest.Header.Set(RequireReadyHeader, "true")
 	}

@@ -157,7 +157,7 @@ func TestForkRunbookStartsASuccessorThatPaysNothingAgain(t *testing.T) {
 		runShell(t, firm, blocks[repayBlock])
 	}
 	t.Setenv("MARROW_GENESIS", "firm4/successor/genesis.json")
-	checkRepayments(t, network)
+	checkRepayments(t, len(firms))
 	checkCursors(t)
 	runProgram(t, 0, "marrow audit firm4/successor-node")
 }
@@ -207,16 +207,18 @@ func listTransfers(content []byte) (transfers []string) {
 	return transfers
 }
 
-// checkRepayments requires that the successor has each transfer of the branches exactly once.
-func checkRepayments(t *testing.T, network *devnet.Network) {
-	var expected, actual []string
+// checkRepayments requires that the successor has each transfer of the branches by the first memberCount members once.
+func checkRepayments(t *testing.T, memberCount int) {
+	var listed, expected, actual []string
 	for _, path := range testnet.Must(filepath.Glob("firm4/successor/later-transfers*.csv")) {
-		expected = append(expected, listTransfers(testnet.Must(os.ReadFile(path)))...)
+		listed = append(listed, listTransfers(testnet.Must(os.ReadFile(path)))...)
 	}
-	for _, member := range network.Members {
-		transfers := listTransfers(runProgram(t, 0, "marrow statement --csv "+member.Name+"/*"))
-		isIncoming := func(transfer string) bool { return !strings.HasPrefix(transfer, member.Name+"/") }
-		actual = append(actual, slices.DeleteFunc(transfers, isIncoming)...)
+	for index := range memberCount {
+		prefix := fmt.Sprintf("member%d/", index)
+		transfers := listTransfers(runProgram(t, 0, "marrow statement --csv "+prefix+"*"))
+		hasOtherPayer := func(transfer string) bool { return !strings.HasPrefix(transfer, prefix) }
+		actual = append(actual, slices.DeleteFunc(transfers, hasOtherPayer)...)
+		expected = append(expected, slices.DeleteFunc(slices.Clone(listed), hasOtherPayer)...)
 	}
 	conflicts := listTransfers(testnet.Must(os.ReadFile("firm4/successor/conflicting-transfers.csv")))
 	isConflict := func(transfer string) bool { return slices.Contains(conflicts, transfer) }

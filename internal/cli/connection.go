@@ -135,7 +135,7 @@ func (a *app) openConnection(ctx context.Context, cancel context.CancelCauseFunc
 }
 
 func (a *app) loadClientConfig() (config client.Config, err error) {
-	config.URLs = a.listNodeURLs()
+	config.URLs, config.AllowsStaleReads = a.listNodeURLs(), a.allowsStaleReads
 	if a.genesisPath != "" {
 		config.Genesis, err = a.requireGenesis()
 	}

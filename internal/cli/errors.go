@@ -46,6 +46,7 @@ var hintsByCode = map[client.Code]string{
 	client.CodeExpiryTooFar:    "Check the clock of the signing machine.",
 	client.CodePruned:          "Pass a node that keeps all history or has an archive with --node. An ID named here is used: do not pay it again under another ID.",
 	client.CodeRecovering:      "'marrow status' shows what the node waits for; --node takes further URLs.",
+	client.CodeBehind:          "Pass another node with --node, or accept its outdated state with --stale.",
 	client.CodeDisputed:        "Do not act on it until the members have resolved the fork; 'marrow evidence fork-report' exports the report.",
 	client.CodeHalted:          "The node has detected a fork; 'marrow evidence fork-report' exports its report.",
 }

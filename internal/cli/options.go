@@ -32,11 +32,12 @@ var defaultNodeURL = fmt.Sprintf("http://127.0.0.1:%d", home.DefaultAPIPort)
 // app holds the common flags and the output of one invocation.
 type app struct {
 	printer
-	nodeURLs       []string
-	genesisPath    string
-	checkpointPath string
-	tokenPath      string
-	authorityPath  string
+	nodeURLs         []string
+	genesisPath      string
+	checkpointPath   string
+	tokenPath        string
+	authorityPath    string
+	allowsStaleReads bool
 	// timeout is 0 unless --timeout is given.
 	timeout time.Duration
 	// timeZone is nil unless --time-zone is given.
@@ -49,6 +50,7 @@ func (a *app) addCommonFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&a.checkpointPath, "checkpoint", "", "trust only the validator set in `FILE`, from 'marrow checkpoint', and its successors")
 	flags.StringVar(&a.tokenPath, "token-file", os.Getenv(tokenFileVariable), "`FILE` with the API's bearer token (or $"+tokenFileVariable+")")
 	flags.StringVar(&a.authorityPath, "ca", os.Getenv(authorityVariable), "PEM `FILE` with the API's certificate authorities (or $"+authorityVariable+")")
+	flags.BoolVar(&a.allowsStaleReads, "stale", false, "accept balances and lists from a node that is behind the network")
 	flags.BoolVar(&a.isJSON, "json", false, "write only JSON to standard output")
 	flags.Func("timeout", "`DURATION` without progress after which a client command exits with code 3 (default 1m)", a.parseTimeout)
 }

@@ -63,6 +63,9 @@ func (a *app) printStatus(status *client.Status) {
 		row{"History complete:", status.IsHistoryComplete},
 		row{"Genesis hash:", status.GenesisHash},
 		row{"Version:", status.Version})
+	if status.IsBehind {
+		a.printLine("BEHIND: the node may lack later blocks, and refuses reads of its latest state without --stale.")
+	}
 	if status.DisputedHeight != 0 {
 		a.printLine("DISPUTED: the blocks from height %d on conflict with another finalized branch.", status.DisputedHeight)
 	}
@@ -91,7 +94,13 @@ func (a *app) newBlockCommand() *cobra.Command {
 		}
 		return runQuery(ctx, a, func(c *connection, ctx context.Context) (*blockResult, error) {
 			if arguments[0] == latestHeight {
-				height = c.status.Finalized.Height
+				list, err := c.ListBlocks(ctx, "", 1)
+				if err != nil {
+					return nil, err
+				}
+				for _, latest := range list.Blocks {
+					height = latest.Height
+				}
 			}
 			block, err := c.GetBlock(ctx, height)
 			if err != nil || c.config.Genesis == nil {

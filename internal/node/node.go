@@ -62,6 +62,7 @@ type node struct {
 	directoryRevision *uint64
 	isDisconnecting   map[wire.Peer]bool
 	throttleWarning   rate.Sometimes
+	lag               lagMonitor
 	missedVoteCount   uint64
 }
 

@@ -26,10 +26,12 @@ func (n *node) GetForkReport() *types.ForkReport { return n.report.Load().fork }
 func (n *node) publishReport() {
 	r := n.replica
 	consensus, traffic := r.Consensus.BuildReport(), n.loop.Stats()
+	registry := r.Chain.Registry()
+	claims, connectedStake := n.listHeightClaims(registry)
 	status := apitypes.ReplicaStatus{
 		State: apitypes.State(consensus.Role.String()), HasSynced: consensus.Role.CanVote(), WaitingReason: consensus.WaitingReason,
 		View: consensus.View, Leader: consensus.Leader, PeerCount: traffic.PeerCount, PeerHeight: r.Peers.FindMaxHeight(),
-		ConnectedStakeRatio:     float64(n.sumConnectedStake()) / float64(consensus.TotalStake),
+		ConnectedStakeRatio:     float64(connectedStake) / float64(consensus.TotalStake),
 		DuplicatedStakeRatio:    float64(consensus.DuplicatedStake) / float64(consensus.TotalStake),
 		MissingIndexes:          n.listMissingValidators(&consensus),
 		MissedVoteCount:         n.missedVoteCount,
@@ -38,6 +40,8 @@ func (n *node) publishReport() {
 		MempoolTransactionCount: r.Pool.Len(),
 		PendingEvidenceCount:    len(r.Enforcer.Pending().Evidence),
 	}
+	status.IsBehind, status.ConfirmedUntil =
+		n.lag.assessClaims(time.Now(), r.Context.Slot, registry.Height, registry.Set, claims)
 	if r.Forks.IsHalted() {
 		status.DisputedHeight = r.Forks.Report().FindDisputedHeight()
 	}
@@ -67,16 +71,22 @@ func (n *node) monitorDiskUsage() {
 	}
 }
 
-// sumConnectedStake counts the validators that answer, whether or not they may vote yet.
-func (n *node) sumConnectedStake() (stake uint64) {
+// listHeightClaims covers the validators that answer, whether or not they may vote yet.
+func (n *node) listHeightClaims(registry *ledger.Registry) (claims []heightClaim, connectedStake uint64) {
 	table := n.replica.Peers
-	for _, validator := range n.replica.Chain.Registry().Set.Validators() {
-		_, isConnected := table.FindPreferred(validator.Index)
-		if table.IsSelf(validator.Index) || (isConnected && !table.IsSilent(validator.Index)) {
-			stake += validator.Stake
+	for _, validator := range registry.Set.Validators() {
+		peer, isConnected := table.FindPreferred(validator.Index)
+		switch {
+		case table.IsSelf(validator.Index):
+			claims = append(claims, heightClaim{registry.Height, validator.Stake})
+		case isConnected && !table.IsSilent(validator.Index):
+			claims = append(claims, heightClaim{table.GetHeight(peer), validator.Stake})
+		default:
+			continue
 		}
+		connectedStake += validator.Stake
 	}
-	return stake
+	return claims, connectedStake
 }
 
 // listMissingValidators returns, by descending stake, the validators that recovery or finality waits for.

@@ -10,13 +10,16 @@ import (
 // checkParameters refuses the query parameters and headers that the route's parser
 // would drop or replace by a default. Huma refuses unknown parameters of a GET.
 func checkParameters(p *policy, r *http.Request) error {
-	for _, name := range []string{apitypes.MinHeightHeader, apitypes.RequireReadyHeader, apitypes.ClientVersionHeader} {
+	booleanHeaders := []string{apitypes.RequireReadyHeader, apitypes.AllowStaleHeader}
+	for _, name := range append(booleanHeaders, apitypes.MinHeightHeader, apitypes.ClientVersionHeader) {
 		if err := checkSingleValue("header", name, r.Header[name]); err != nil {
 			return err
 		}
 	}
-	if value := r.Header.Get(apitypes.RequireReadyHeader); value != "" && value != "true" && value != "false" {
-		return newInvalidRequest("header %s is %.32q, expected true or false", apitypes.RequireReadyHeader, value)
+	for _, name := range booleanHeaders {
+		if value := r.Header.Get(name); value != "" && value != "true" && value != "false" {
+			return newInvalidRequest("header %s is %.32q, expected true or false", name, value)
+		}
 	}
 	if r.URL.RawQuery == "" {
 		return nil

@@ -36,6 +36,8 @@ type policy struct {
 	// isServedAfterSync is set if the route needs only the first recovery query. The rest of
 	// recovery protects the key, and can take several blocks.
 	isServedAfterSync bool
+	// readsLatestState is set if an answer from a node that is behind would be outdated.
+	readsLatestState bool
 	// needsWorker is set if a response can take many milliseconds of CPU time.
 	needsWorker bool
 	// checkPrefix, unless nil, can refuse a request by the first minBulkRequestBytes of its body.
@@ -44,13 +46,21 @@ type policy struct {
 	bodyBytes atomic.Int64
 }
 
-type policies struct{ status, submit, evidence, pointRead, pageRead, entryRead, download, stream *policy }
+type policies struct {
+	status, submit, evidence, pointRead, pageRead, entryRead, download, stream *policy
+	latestPoint, latestPage, latestEntries, statement                          *policy
+}
+
+// newLatestStatePolicy returns a policy that shares the limit of read.
+func newLatestStatePolicy(read *policy) *policy {
+	return &policy{limiter: read.limiter, isStream: read.isStream, needsWorker: read.needsWorker, readsLatestState: true}
+}
 
 func (s *Server) newPolicies() policies {
 	newReadPolicy := func(name string, limit int) *policy {
 		return &policy{limiter: limiter.New(name, limit, maxQueuedReads, maxReadQueueDelay)}
 	}
-	return policies{
+	p := policies{
 		status:    &policy{limiter: newReadPolicy("status requests", maxStatusRequests).limiter, isServedInRecovery: true},
 		evidence:  &policy{limiter: limiter.New("evidence requests", maxEvidenceRequests, 0, 0), isServedInRecovery: true},
 		submit:    &policy{limiter: limiter.New("submissions", maxSubmissions, 0, 0), isServedAfterSync: true, isRefusedInHalt: true, checkPrefix: s.checkCapacity},
@@ -60,6 +70,9 @@ func (s *Server) newPolicies() policies {
 		entryRead: &policy{limiter: newReadPolicy("entry pages", maxPageReads).limiter, needsWorker: true},
 		download:  newReadPolicy("block downloads", maxBlockDownloads),
 	}
+	p.latestPoint, p.latestPage = newLatestStatePolicy(p.pointRead), newLatestStatePolicy(p.pageRead)
+	p.latestEntries, p.statement = newLatestStatePolicy(p.entryRead), newLatestStatePolicy(p.stream)
+	return p
 }
 
 // serveWithPolicy calls serve if the node's state and the policy's limit allow it.
@@ -89,9 +102,12 @@ func (s *Server) checkState(p *policy, r *http.Request) error {
 	}
 	isRefused := (status.State == apitypes.StateRecovering && !p.isServedInRecovery) || (status.State == apitypes.StateHalted && p.isRefusedInHalt)
 	if isRefused || r.Header.Get(apitypes.RequireReadyHeader) == "true" {
-		if err := s.checkReadiness(status.State); err != nil {
+		if err := s.checkReadiness(&status); err != nil {
 			return err
 		}
+	}
+	if p.readsLatestState && r.Header.Get(apitypes.AllowStaleHeader) != "true" && s.isBehind(&status) {
+		return s.newOutdatedProblem()
 	}
 	text := r.Header.Get(apitypes.MinHeightHeader)
 	if text == "" || p.isServedInRecovery {

@@ -23,16 +23,36 @@ func (s *Server) formatAmount(amount uint64) string {
 	return types.FormatAmount(amount, s.config.Genesis.Decimals)
 }
 
+func (s *Server) getFinalityAge() (age time.Duration, isStale bool) {
+	return s.config.Ingress.GetFinalityAge(s.config.Genesis.SlotEnd(s.config.Ledger.Registry().Slot), s.config.Now())
+}
+
+// isBehind reports whether the network has later blocks, or could have finalized them without this
+// node. In a stall of the whole network, an old block is still the latest.
+func (s *Server) isBehind(status *apitypes.ReplicaStatus) bool {
+	_, isStale := s.getFinalityAge()
+	isUnconfirmed := isStale && !s.config.Now().Before(status.ConfirmedUntil)
+	return status.State != apitypes.StateHalted && (status.IsBehind || isUnconfirmed)
+}
+
+func (s *Server) newOutdatedProblem() error {
+	age, _ := s.getFinalityAge()
+	const detail = "the node is behind the network or cut off from it: its last block, at height %d, is %v old"
+	return apitypes.NewProblem(apitypes.CodeBehind, detail, s.config.Ledger.Registry().Height, age.Round(time.Second))
+}
+
 // checkReadiness returns the reason why clients should prefer another node, or nil.
-func (s *Server) checkReadiness(state apitypes.State) error {
-	age, isStale := s.config.Ingress.GetFinalityAge(s.config.Genesis.SlotEnd(s.config.Ledger.Registry().Slot), s.config.Now())
-	switch {
+func (s *Server) checkReadiness(status *apitypes.ReplicaStatus) error {
+	age, isStale := s.getFinalityAge()
+	switch state := status.State; {
 	case state == apitypes.StateRecovering:
 		return apitypes.NewProblem(apitypes.CodeRecovering, "the node is recovering, and serves only status and evidence submission; retry later or use another node")
 	case state == apitypes.StateHalted:
 		return apitypes.NewProblem(apitypes.CodeHalted, "the node has halted on conflicting finality and settles nothing; see /v1/fork-report")
 	case isStale:
 		return apitypes.NewProblem(apitypes.CodeNotReady, "the node's last finalized block is %v old", age.Round(time.Second))
+	case status.IsBehind:
+		return s.newOutdatedProblem()
 	default:
 		return s.config.Ingress.CheckHistoryReadiness()
 	}
@@ -40,6 +60,7 @@ func (s *Server) checkReadiness(state apitypes.State) error {
 
 func (s *Server) buildStatus() *apitypes.Status {
 	replica, tip := s.config.Node.GetStatus(), s.config.Store.Tip()
+	replica.IsBehind = s.isBehind(&replica)
 	return &apitypes.Status{
 		ReplicaStatus: replica,
 		Finalized: apitypes.FinalizedBlock{
@@ -48,7 +69,7 @@ func (s *Server) buildStatus() *apitypes.Status {
 		},
 		MissingValidators:     s.describeMissing(replica.MissingIndexes),
 		MissingValidatorCount: len(replica.MissingIndexes),
-		IsReady:               s.checkReadiness(replica.State) == nil,
+		IsReady:               s.checkReadiness(&replica) == nil,
 		IsHistoryComplete:     s.config.History.IsComplete(),
 		PendingTransferCount:  s.config.Ingress.CountPending(),
 		GenesisHash:           s.genesisHash,
@@ -74,7 +95,7 @@ func (s *Server) getHealth(context.Context, *noInput) (*probeResult, error) {
 }
 
 func (s *Server) getReadiness(context.Context, *noInput) (*probeResult, error) {
-	return &probeResult{"ok"}, s.checkReadiness(s.config.Node.GetStatus().State)
+	return &probeResult{"ok"}, s.checkReadiness(new(s.config.Node.GetStatus()))
 }
 
 func (s *Server) getGenesis(context.Context, *noInput) (*types.Genesis, error) {

@@ -56,6 +56,8 @@ type Node struct {
 	IsSkippingBlocks atomic.Bool
 	ForkReport       atomic.Pointer[types.ForkReport]
 	HasSynced        atomic.Bool
+	// IsNetworkStalled makes the peers confirm that they have no later block.
+	IsNetworkStalled atomic.Bool
 
 	network        *Network
 	options        Options
@@ -129,7 +131,11 @@ func (n *Node) HaltOnFork(height uint64) {
 
 // GetStatus implements api.Node.
 func (n *Node) GetStatus() client.ReplicaStatus {
-	return client.ReplicaStatus{State: *n.state.Load(), HasSynced: n.HasSynced.Load(), DisputedHeight: n.disputedHeight.Load()}
+	status := client.ReplicaStatus{State: *n.state.Load(), HasSynced: n.HasSynced.Load()}
+	if status.DisputedHeight = n.disputedHeight.Load(); n.IsNetworkStalled.Load() {
+		status.ConfirmedUntil = n.network.Now().AddDate(1, 0, 0)
+	}
+	return status
 }
 
 // GetForkReport implements api.Node.

@@ -26,7 +26,11 @@ export async function fetchResponse(segments, query, { body, timeoutMs = REQUEST
   const token = getToken();
   const response = await fetch(`v1/${segments.map(encodeURIComponent).join('/')}${encodeQuery(query)}`, {
     method: body ? 'POST' : 'GET',
-    headers: { 'Content-Type': 'application/json', ...(token && { Authorization: `Bearer ${token}` }) },
+    headers: {
+      'Content-Type': 'application/json',
+      'Marrow-Allow-Stale': 'true', // Every page has a notice while the node is behind.
+      ...(token && { Authorization: `Bearer ${token}` }),
+    },
     body: JSON.stringify(body),
     cache: 'no-store',
     signal: AbortSignal.timeout(timeoutMs),

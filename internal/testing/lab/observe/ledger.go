@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,8 @@ const (
 	maxConcurrentReads = 8
 	// readTimeout bounds the attempts of one read.
 	readTimeout = 30 * time.Second
+	// statusTimeout bounds the wait for a node that is paused.
+	statusTimeout = 2 * time.Second
 )
 
 // readFromAnyNode calls read on random nodes until it succeeds.
@@ -46,26 +49,46 @@ func readConcurrently[T any](ctx context.Context, o *Observer, count int, read f
 	return values, group.Wait()
 }
 
-// ReadState records the covered balances in stream. It also returns those of the shard's own accounts, by member.
+// FindMaxHeight returns the highest finalized height of the shard's nodes that answer.
+func (o *Observer) FindMaxHeight(ctx context.Context) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	heights := make([]uint64, len(o.Shard.Nodes))
+	var group sync.WaitGroup
+	for index, node := range o.Shard.Nodes {
+		group.Go(func() {
+			if status, err := o.Clients[node].GetStatus(ctx); err == nil {
+				heights[index] = status.Finalized.Height
+			}
+		})
+	}
+	group.Wait()
+	return slices.Max(heights)
+}
+
+// ReadState records the covered balances in stream, all at one height. It also returns those
+// of the shard's own accounts, by member.
 func (o *Observer) ReadState(ctx context.Context, stream record.Stream[record.Balances], minHeight uint64) (*record.LedgerState, []record.Balances, error) {
+	state, err := readFromAnyNode(ctx, o, func(c *client.Client, ctx context.Context) (*record.LedgerState, error) {
+		return o.readSharedState(ctx, c, stream, minHeight)
+	})
+	if err != nil {
+		return nil, nil, err
+	}
 	shardBalances, err := readConcurrently(ctx, o, len(o.Genesis.Members), func(ctx context.Context, c *client.Client, memberIndex int) (record.Balances, error) {
 		accounts := make([]types.Account, o.Shard.AccountCount)
 		for offset := range accounts {
 			accounts[offset] = types.Account{Member: o.Genesis.Members[memberIndex].Name, Number: o.Shard.FirstAccount + uint32(offset)}
 		}
-		return o.readBalances(ctx, c, accounts, minHeight)
+		return o.readBalances(ctx, c, client.BalancesRequest{Accounts: accounts, Height: &state.Height}, state.Height)
 	})
 	if err != nil {
 		return nil, nil, fmt.Errorf("read balances: %w", err)
 	}
 	for _, balances := range shardBalances {
 		stream.Append(o.Writer, balances)
-		minHeight = max(minHeight, balances.Height)
 	}
-	state, err := readFromAnyNode(ctx, o, func(c *client.Client, ctx context.Context) (*record.LedgerState, error) {
-		return o.readSharedState(ctx, c, stream, minHeight)
-	})
-	return state, shardBalances, err
+	return state, shardBalances, nil
 }
 
 // readSharedState reads what rewards, penalties and payouts change, all at one height.
@@ -74,7 +97,7 @@ func (o *Observer) readSharedState(ctx context.Context, c *client.Client, stream
 	for _, member := range o.Genesis.Members {
 		accounts = append(accounts, types.Account{Member: member.Name})
 	}
-	balances, err := o.readBalances(ctx, c, accounts, minHeight)
+	balances, err := o.readBalances(ctx, c, client.BalancesRequest{Accounts: accounts}, minHeight)
 	if err != nil {
 		return nil, err
 	}
@@ -94,8 +117,11 @@ func (o *Observer) readSharedState(ctx context.Context, c *client.Client, stream
 	return state, nil
 }
 
-func (o *Observer) readBalances(ctx context.Context, c *client.Client, accounts []types.Account, minHeight uint64) (record.Balances, error) {
-	response, err := c.GetBalances(ctx, client.BalancesRequest{Accounts: accounts})
+func (o *Observer) readBalances(
+	ctx context.Context, c *client.Client, query client.BalancesRequest, minHeight uint64,
+) (record.Balances, error) {
+	accounts := query.Accounts
+	response, err := c.GetBalances(ctx, query)
 	if err != nil {
 		return record.Balances{}, err
 	}

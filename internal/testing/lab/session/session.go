@@ -53,7 +53,9 @@ func Open(ctx context.Context, directory string, network *devnet.Network, client
 		return nil, err
 	}
 	s.observer = &observe.Observer{Genesis: network.Genesis, Clients: clients, Shard: manifest.Shard, Writer: s.Writer}
-	if s.manifest.Opening, s.openingBalances, err = s.observer.ReadState(ctx, record.OpeningBalances, 0); err == nil {
+	minHeight := s.observer.FindMaxHeight(ctx)
+	s.manifest.Opening, s.openingBalances, err = s.observer.ReadState(ctx, record.OpeningBalances, minHeight)
+	if err == nil {
 		err = devnet.WriteJSON(filepath.Join(directory, record.GenesisFile), network.Genesis)
 	}
 	if err != nil {

@@ -1,0 +1,16 @@
+package main
+
+import "testing"
+
+func TestCutOffNodeRefusesBalancesButAStalledNetworkServesThem(t *testing.T) {
+	c := startCluster(t, 4)
+	nodeFlag := " --node " + c.urls[0]
+	c.nodes[2].Stop()
+	c.nodes[3].Stop()
+	c.waitUntil("finality is stale", func() bool { return c.runJSON(0, "status"+nodeFlag)["ready"] == false })
+	c.runMarrow(0, "balance member0"+nodeFlag)
+	c.nodes[1].Stop()
+	c.waitUntil("the node has no peer", func() bool { return c.runJSON(0, "status"+nodeFlag)["connected_stake_ratio"] == 0.25 })
+	c.requireFields(c.runJSON(3, "balance member0 --timeout 2s"+nodeFlag), jsonObject{"code": "behind"})
+	c.runMarrow(0, "balance member0 --stale"+nodeFlag)
+}
