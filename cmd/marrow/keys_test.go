@@ -37,3 +37,17 @@ func TestEncryptedKeyPaysThroughSecuredAPI(t *testing.T) {
 	w.writeFile("passphrase", "wrong")
 	w.requireSubstrings(w.runMarrow(1, "tx sign --key owner.key --to treasury --amount 1").stderr, "wrong passphrase")
 }
+
+func TestDefaultHomeServesNoLocalUserWithoutItsToken(t *testing.T) {
+	w := newWorkspace(t)
+	port := w.findBasePort(10)
+	w.runMarrow(0, fmt.Sprintf("devnet --init-only --dir network --base-port %d", port+2))
+	const initCommand = "init --observer --home node --genesis network/genesis.json"
+	w.runMarrow(0, fmt.Sprintf("%s --api-listen 127.0.0.1:%d --peer-listen 127.0.0.1:%d", initCommand, port, port+1))
+	node := w.newCommand(marrowPath, "node", "--home", "node")
+	w.requireNoError(node.Start())
+	w.Cleanup(func() { _ = node.Wait() })
+	status := fmt.Sprintf("status --timeout 1m --node http://127.0.0.1:%d", port)
+	w.requireFields(w.runJSON(1, status), jsonObject{"code": "unauthorized"})
+	w.runMarrow(0, status+" --token-file node/api.token")
+}

@@ -23,6 +23,7 @@ import (
 var (
 	nodeURLs    = flag.String("node", "http://127.0.0.1:7600", "comma-separated URLs of nodes")
 	genesisPath = flag.String("genesis", "marrow-devnet/genesis.json", "genesis file, the root of trust")
+	tokenPath   = flag.String("token-file", "", "the node's api.token; a devnet has none")
 	keyPath     = flag.String("key", "marrow-devnet/members/member0.key", "unencrypted key file")
 	id          = flag.String("id", "", "your unique reference; repeating it pays nothing twice")
 	fromText    = flag.String("from", "member0", "account to debit")
@@ -40,14 +41,15 @@ func main() {
 func payAndPrintReceipt() error {
 	genesis, genesisErr := readGenesis(*genesisPath)
 	key, keyErr := readKey(*keyPath)
-	if err := errors.Join(genesisErr, keyErr); err != nil {
+	token, tokenErr := readToken(*tokenPath)
+	if err := errors.Join(genesisErr, keyErr, tokenErr); err != nil {
 		return err
 	}
 	from, fromErr := types.ParseAccount(*fromText)
 	to, toErr := types.ParseAccount(*toText)
 	amount, amountErr := types.ParseAmount(*amountText, genesis.Decimals)
 	// A node on another machine also needs Token and RootCAs.
-	nodes, clientErr := client.New(client.Config{URLs: strings.Split(*nodeURLs, ","), Genesis: genesis})
+	nodes, clientErr := client.New(client.Config{URLs: strings.Split(*nodeURLs, ","), Genesis: genesis, Token: token})
 	if err := errors.Join(fromErr, toErr, amountErr, clientErr); err != nil {
 		return err
 	}
@@ -79,6 +81,14 @@ func readGenesis(path string) (*types.Genesis, error) {
 		return nil, err
 	}
 	return types.ParseGenesis(data)
+}
+
+func readToken(path string) (string, error) {
+	if path == "" {
+		return "", nil
+	}
+	data, err := os.ReadFile(path)
+	return strings.TrimSpace(string(data)), err
 }
 
 // readKey returns a crypto.Signer. That of a hardware module works as well.

@@ -38,7 +38,7 @@ func getExitCode(err error) int {
 }
 
 var hintsByCode = map[client.Code]string{
-	client.CodeUnauthorized:    "Pass the node's api.token with --token-file FILE.",
+	client.CodeUnauthorized:    "Pass api.token from the node's home with --token-file FILE, or set MARROW_TOKEN_FILE.",
 	client.CodeUnknownMember:   "'marrow member list' shows the members.",
 	client.CodeUnknownAccount:  "'marrow member list' shows the members and their account counts; accounts are numbered from 0.",
 	client.CodeUnauthorizedKey: "Operations need the member's owner key, and 'member admit' the cooperative's key; 'marrow member keys MEMBER' shows the keys.",

@@ -56,7 +56,7 @@ func (a *app) newInitCommand() (command *cobra.Command) {
 	addHomeFlag(command, &spec.Directory)
 	flags := command.Flags()
 	flags.StringVar(&spec.Config.PeerListen, "peer-listen", spec.Config.PeerListen, "`ADDRESS` that accepts connections from other nodes")
-	flags.StringVar(&spec.Config.APIListen, "api-listen", spec.Config.APIListen, "`ADDRESS` of the HTTP API; any but loopback gets a token and a TLS certificate")
+	flags.StringVar(&spec.Config.APIListen, "api-listen", spec.Config.APIListen, "`ADDRESS` of the HTTP API; any but loopback gets a TLS certificate")
 	flags.StringSliceVar(&spec.apiHosts, "api-host", nil, "`HOSTS` under which clients reach the API, for its certificate")
 	flags.BoolVar(&spec.isObserver, "observer", false, "create no validator key: the node follows the ledger and never votes")
 	addEncryptFlag(command, &spec.shouldEncrypt)
@@ -70,6 +70,7 @@ func addHomeFlag(command *cobra.Command, directory *string) {
 }
 
 func (s *homeSpec) completeConfig() error {
+	s.Config.APITokenFile = home.TokenFile
 	host, _, err := net.SplitHostPort(s.Config.APIListen)
 	if err == nil && (len(s.apiHosts) > 0 || !home.IsLoopback(s.Config.APIListen)) {
 		if host != "" && !net.ParseIP(host).IsUnspecified() {
@@ -100,8 +101,11 @@ func (s *homeSpec) createHome(genesisPath string) error {
 	if err == nil && s.checkpoint != nil {
 		err = s.LocateCheckpoint(vfs.Default).Write(s.checkpoint)
 	}
-	if err != nil || len(s.apiHosts) == 0 {
+	if err != nil {
 		return err
+	}
+	if len(s.apiHosts) == 0 {
+		return s.WriteAPIToken(home.NewToken())
 	}
 	authority, err := home.NewAuthority()
 	if err != nil {
@@ -112,6 +116,7 @@ func (s *homeSpec) createHome(genesisPath string) error {
 
 func (a *app) printHome(spec *homeSpec) error {
 	result := map[string]any{"home": spec.Directory, "transport_key": spec.TransportKey.PublicKey()}
+	result["token_file"] = spec.ResolvePath(home.TokenFile)
 	if !spec.isObserver {
 		result["validator_key"] = spec.ValidatorKey.PublicKey()
 	}
@@ -119,6 +124,8 @@ func (a *app) printHome(spec *homeSpec) error {
 		a.printLine("Created %s. Back up its .key files.", spec.Directory)
 		if len(spec.apiHosts) > 0 {
 			a.printLine("API clients need https, --token-file %s and --ca %s", spec.ResolvePath(home.TokenFile), spec.ResolvePath(home.AuthorityFile))
+		} else {
+			a.printLine("API clients need --token-file %s, or that path in %s", result["token_file"], tokenFileVariable)
 		}
 		role := "observer"
 		if !spec.isObserver {

@@ -86,10 +86,15 @@ func (h *Home) SecureAPI(authority *Authority, token string, hosts ...string) er
 		return err
 	}
 	return errors.Join(
-		WritePrivateFile(h.ResolvePath(h.Config.APITokenFile), []byte(token+"\n")),
+		h.WriteAPIToken(token),
 		WritePrivateFile(h.ResolvePath(h.Config.TLSKeyFile), encodePEM("PRIVATE KEY", encodedKey)),
 		WritePrivateFile(h.ResolvePath(h.Config.TLSCertificateFile), encodePEM("CERTIFICATE", certificate.Raw)),
 	)
+}
+
+// WriteAPIToken creates the configured token file.
+func (h *Home) WriteAPIToken(token string) error {
+	return WritePrivateFile(h.ResolvePath(h.Config.APITokenFile), []byte(token+"\n"))
 }
 
 // ReadAPIToken returns the configured bearer token, or "" if there is none.
