@@ -128,6 +128,7 @@ func TestForkRunbookStartsASuccessorThatPaysNothingAgain(t *testing.T) {
 		t.Setenv("MARROW_NODE", network.Nodes[4+index].API)
 		t.Setenv("MARROW_GENESIS", network.ResolvePath(network.GenesisFile))
 		halted := startShell(t, firm, "marrow node --home node")
+		runProgram(t, 0, "marrow status --timeout 1m")
 		runShell(t, firm, blocks[reportBlock])
 		halted.Stop()
 		runShell(t, firm, blocks[exportBlock])

@@ -1,9 +1,13 @@
 package main
 
-import "testing"
+import (
+	"testing"
+
+	"marlowe.example/marrow/internal/cli/devnet"
+)
 
 func TestCutOffNodeRefusesBalancesButAStalledNetworkServesThem(t *testing.T) {
-	c := startCluster(t, 4)
+	c := newWorkspace(t).startCluster(devnet.Spec{ValidatorCount: 4, Stakes: []string{"1", "1", "1", "1"}, Slot: testSlot})
 	nodeFlag := " --node " + c.urls[0]
 	c.nodes[2].Stop()
 	c.nodes[3].Stop()

@@ -110,7 +110,7 @@ func TestStateDecidesWhatIsServed(t *testing.T) {
 	}{
 		{state: client.StateActive},
 		{state: client.StateStandby},
-		{client.StateActive, time.Hour, client.CodeNotReady, "", ""},
+		{client.StateActive, time.Hour, client.CodeNotReady, client.CodeBehind, ""},
 		{client.StateRecovering, 0, client.CodeRecovering, client.CodeRecovering, client.CodeRecovering},
 		{client.StateHalted, 0, client.CodeHalted, "", client.CodeHalted},
 	} {
