@@ -22,7 +22,7 @@ func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "marrow-lab", Short: "Load, faults and checks for Marrow test networks"}
 	root.AddCommand(
 		newRunCommand(), newBenchCommand(), newBenchAPICommand(), newLoadCommand(), newCheckCommand(), newSummarizeCommand(),
-		newSignVoteCommand(), newShowEvidenceCommand(), newNodeCommand(), newProxyCommand(),
+		newSignVoteCommand(), newShowEvidenceCommand(), newNodeCommand(), newProxyCommand(), newRouterCommand(),
 		newBuildChainCommand(), newMeasureHistoryCommand())
 	return root
 }

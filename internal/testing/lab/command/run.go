@@ -16,6 +16,7 @@ import (
 	"marlowe.example/marrow/internal/testing/lab/inject"
 	"marlowe.example/marrow/internal/testing/lab/runner"
 	"marlowe.example/marrow/internal/testing/lab/scenario"
+	"marlowe.example/marrow/internal/testing/lab/wan"
 )
 
 // runFlags are the flags that run and bench share.
@@ -91,6 +92,11 @@ func (f *runFlags) runScenario(command *cobra.Command, name string, s *scenario.
 	config := f.config
 	if count, index := plan.Spec.ValidatorCount, config.ProfileNode; index < 0 || index >= count {
 		return markUsageError(fmt.Errorf("--profile-node is %d, expected 0 to %d", index, count-1))
+	}
+	if plan.NeedsRouter() {
+		if err := wan.IsolateProcess(); err != nil {
+			return fmt.Errorf("%s emulates links: %w", name, err)
+		}
 	}
 	config.Name, config.Progress = name, log.New(command.ErrOrStderr(), "", log.Ltime)
 	if config.LabPath, err = os.Executable(); err != nil {

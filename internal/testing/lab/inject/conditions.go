@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"log/slog"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,7 +43,7 @@ type Impairment struct {
 	LossRatio float64       `json:"loss_ratio"`
 }
 
-// Limits cap one node's disk, and each direction of its peer traffic. A zero field is unlimited.
+// Limits cap one node's disk, and each direction of its link. A zero field is unlimited.
 type Limits struct {
 	DiskIOPS          float64 `json:"iops,omitzero" toml:"iops"`
 	DiskMiBPerSecond  float64 `json:"mib_per_second,omitzero" toml:"mib_per_second"`
@@ -61,7 +60,8 @@ type NodeCondition struct {
 	ProfilePath string `json:"profile_path"`
 }
 
-func (c *Conditions) findImpairment(from, to int) (total Impairment) {
+// FindImpairment combines the rules for what node from sends to node to.
+func (c *Conditions) FindImpairment(from, to int) (total Impairment) {
 	for _, rule := range c.Links {
 		if rule.CoversLink(from, to) {
 			total.IsBlocked = total.IsBlocked || rule.IsBlocked
@@ -96,8 +96,6 @@ type revision struct {
 type Watcher struct {
 	path    string
 	current atomic.Pointer[revision]
-	// links maps a linkDirection to its *device.
-	links sync.Map
 }
 
 // WatchConditions reads path, and then follows it until ctx ends.
@@ -115,6 +113,9 @@ func WatchConditions(ctx context.Context, path string) (*Watcher, error) {
 	}()
 	return w, nil
 }
+
+// GetConditions returns the current conditions, which are read-only.
+func (w *Watcher) GetConditions() *Conditions { return &w.current.Load().Conditions }
 
 // GetNodeCondition returns the current condition of the node at nodeIndex.
 func (w *Watcher) GetNodeCondition(nodeIndex int) NodeCondition {

@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -127,24 +126,6 @@ func TestSlowDiskDelaysASyncByItsOperationAndBytes(t *testing.T) {
 		testnet.Must(file, errors.Join(file.SyncData(), file.Sync()))
 		if elapsed, expected := time.Since(start), 700*time.Millisecond; elapsed != expected {
 			t.Errorf("two syncs of 1 MiB in all took %v, expected %v", elapsed, expected)
-		}
-	})
-}
-
-func TestBandwidthCapIsSharedByANodesConnections(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		watcher := new(Watcher)
-		watcher.current.Store(&revision{Conditions: Conditions{Nodes: map[int]NodeCondition{0: {Limits: Limits{LinkMbitPerSecond: 8}}}}})
-		start := time.Now()
-		var readers sync.WaitGroup
-		for peer := range 2 {
-			output, receiver := net.Pipe()
-			go (&pipe{watcher: watcher, toNode: 1 + peer, output: output}).forwardChunk(make([]byte, 50_000))
-			readers.Go(func() { testnet.Must(io.CopyN(io.Discard, receiver, 50_000)) })
-		}
-		readers.Wait()
-		if elapsed, expected := time.Since(start), 100*time.Millisecond; elapsed != expected {
-			t.Errorf("100 kB at 8 Mbit/s took %v, expected %v", elapsed, expected)
 		}
 	})
 }

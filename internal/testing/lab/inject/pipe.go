@@ -71,23 +71,8 @@ func (p *pipe) copyChunk(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-type linkDirection struct {
-	node       int
-	isOutbound bool
-}
-
-// waitForBandwidth delays the reader, so that the sender's socket fills as on a slow link.
-func (p *pipe) waitForBandwidth(direction linkDirection, sizeBytes int) {
-	if mbitPerSecond := p.watcher.GetNodeCondition(direction.node).Limits.LinkMbitPerSecond; mbitPerSecond > 0 {
-		link, _ := p.watcher.links.LoadOrStore(direction, new(device))
-		link.(*device).occupyFor(computeDuration(8*int64(sizeBytes), mbitPerSecond*1e6))
-	}
-}
-
 func (p *pipe) forwardChunk(data []byte) {
-	p.waitForBandwidth(linkDirection{node: p.fromNode, isOutbound: true}, len(data))
-	p.waitForBandwidth(linkDirection{node: p.toNode}, len(data))
-	impairment := p.watcher.current.Load().findImpairment(p.fromNode, p.toNode)
+	impairment := p.watcher.current.Load().FindImpairment(p.fromNode, p.toNode)
 	if p.queue == nil {
 		if impairment == (Impairment{}) {
 			p.deliverChunk(data)
@@ -136,7 +121,7 @@ func (p *pipe) deliverChunk(data []byte) bool {
 func (p *pipe) waitUntilUnblocked(deadline <-chan time.Time) bool {
 	for {
 		current := p.watcher.current.Load()
-		if !current.findImpairment(p.fromNode, p.toNode).IsBlocked {
+		if !current.FindImpairment(p.fromNode, p.toNode).IsBlocked {
 			return true
 		}
 		select {

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// device is a disk or one direction of a link, which serves one request at a time.
+// device is a disk, which serves one request at a time.
 type device struct {
 	mutex     sync.Mutex
 	busyUntil time.Time
@@ -23,8 +23,8 @@ func (d *device) occupyFor(duration time.Duration) {
 	time.Sleep(delay)
 }
 
-// computeDuration returns the time that amount takes at ratePerSecond. A zero rate is unlimited.
-func computeDuration(amount int64, ratePerSecond float64) time.Duration {
+// ComputeDuration returns the time that amount takes at ratePerSecond. A zero rate is unlimited.
+func ComputeDuration(amount int64, ratePerSecond float64) time.Duration {
 	if ratePerSecond == 0 {
 		return 0
 	}

@@ -53,7 +53,12 @@ func (a Action) IsAnyOf(actions ...Action) bool { return slices.Contains(actions
 
 // IsLasting reports whether the action, given no duration, lasts until the end of the run.
 func (a Action) IsLasting() bool {
-	return a.IsAnyOf(ActionKill, ActionPause) || a.ImpairsLinks() || a.NeedsLabNode()
+	return a.IsAnyOf(ActionKill, ActionPause) || a.IsCondition()
+}
+
+// IsCondition reports whether child processes apply the action, which they learn of by polling.
+func (a Action) IsCondition() bool {
+	return a == ActionCapBandwidth || a.ImpairsLinks() || a.NeedsLabNode()
 }
 
 // StopsNode reports whether the target's processes are down while the fault lasts.
@@ -63,7 +68,7 @@ func (a Action) StopsNode() bool {
 
 // ImpairsLinks reports whether the action is a network fault.
 func (a Action) ImpairsLinks() bool {
-	return a.IsAnyOf(ActionPartition, ActionDegrade, ActionCapBandwidth)
+	return a.IsAnyOf(ActionPartition, ActionDegrade)
 }
 
 // NeedsLabNode reports whether the target must run as "marrow-lab node".

@@ -26,6 +26,8 @@ type Report struct {
 	*Figures
 	*Resources
 	*Finality
+	*Recovery
+	Windows   []Window         `json:"windows,omitempty"`
 	Verdicts  []record.Verdict `json:"verdicts,omitempty"`
 	Problems  []string         `json:"problems,omitempty"`
 	Directory string           `json:"directory,omitzero"`
@@ -75,8 +77,12 @@ func (r *Report) Print(output io.Writer, isJSON bool) error {
 // FormatText returns the figures under their JSON names, then the verdicts and problems.
 func (r *Report) FormatText() string {
 	var text strings.Builder
-	for _, part := range []any{r.Figures, r.Resources, r.Finality} {
+	for _, part := range []any{r.Figures, r.Resources, r.Finality, r.Recovery} {
 		writeFields(&text, reflect.ValueOf(part).Elem())
+	}
+	for _, w := range r.Windows {
+		fmt.Fprintf(&text, "%-29s p50_ms %v, p99_ms %v, settled_per_second %.0f, refused_per_second %.0f, unfinished_count %d\n",
+			"window "+w.Name, w.P50, w.P99, w.SettledPerSecond, w.RefusedPerSecond, w.UnfinishedCount)
 	}
 	for _, verdict := range r.Verdicts {
 		title := verdict.Name

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/base/strictjson"
 	"marlowe.example/marrow/internal/testing/lab/record"
 	"marlowe.example/marrow/types"
@@ -49,11 +50,14 @@ type Counts struct {
 	RejectedCount  uint64 `json:"rejected_count"`
 	// RetriedCount transfers needed more than one request.
 	RetriedCount uint64 `json:"retried_count"`
+	// RefusedCount transfers were refused as overload at their first attempt.
+	RefusedCount uint64 `json:"refused_count"`
 }
 
 // Figures are the results of a load run.
 type Figures struct {
 	SettledPerSecond float64      `json:"settled_per_second"`
+	RefusedPerSecond float64      `json:"refused_per_second"`
 	P50              Milliseconds `json:"p50_ms"`
 	P99              Milliseconds `json:"p99_ms"`
 	Max              Milliseconds `json:"max_ms"`
@@ -116,13 +120,14 @@ func Summarize(directory string, filter Filter) (*Summary, map[int]Figures, erro
 }
 
 func (s *Summary) addRequest(request *record.Request) {
-	var transferCount, receiptCount uint64
+	var transferCount, receiptCount, openCount uint64
 	for _, answer := range request.Answers {
 		if answer.Kind != record.KindPayment {
 			continue
 		}
 		transferCount += uint64(answer.TransferCount)
 		if !answer.IsFinal() {
+			openCount += uint64(answer.TransferCount)
 			continue
 		}
 		for _, run := range answer.Outcomes {
@@ -138,6 +143,9 @@ func (s *Summary) addRequest(request *record.Request) {
 	case 0:
 		s.ScheduledCount += transferCount
 		s.Lag.addSamples(request.Sent.Sub(request.Scheduled), transferCount)
+		if request.ErrorCode == client.CodeOverloaded {
+			s.RefusedCount += openCount
+		}
 	case 1:
 		s.RetriedCount += transferCount
 	}
@@ -169,6 +177,7 @@ func (s *Summary) Merge(other *Summary) error {
 	s.SettledCount += other.SettledCount
 	s.RejectedCount += other.RejectedCount
 	s.RetriedCount += other.RetriedCount
+	s.RefusedCount += other.RefusedCount
 	s.Latency.addHistogram(other.Latency)
 	s.Lag.addHistogram(other.Lag)
 	s.extendReceiptSpan(other.FirstReceipt, other.LastReceipt)
@@ -187,6 +196,7 @@ func (s *Summary) ComputeFigures() Figures {
 	period := max(time.Millisecond, s.End.Sub(s.Start), s.LastReceipt.Sub(s.FirstReceipt))
 	return Figures{
 		SettledPerSecond: float64(s.SettledCount) / period.Seconds(),
+		RefusedPerSecond: float64(s.RefusedCount) / max(time.Millisecond, s.End.Sub(s.Start)).Seconds(),
 		P50:              s.Latency.findQuantile(500, s.ScheduledCount),
 		P99:              s.Latency.findQuantile(990, s.ScheduledCount),
 		Max:              s.Latency.findQuantile(1000, s.ScheduledCount),

@@ -54,12 +54,13 @@ func (r *runner) checkLimits(history *report.History) error {
 	if limits == nil || err != nil {
 		return err
 	}
-	var samples []*record.ResourceSample
-	for sample, err := range record.Resources.Read(r.Directory) {
-		if err != nil {
-			return err
-		}
-		samples = append(samples, sample)
+	samples, err := record.Resources.ReadAll(r.Directory)
+	if err != nil {
+		return err
+	}
+	violations, err := r.checkDelays(history)
+	if err != nil {
+		return err
 	}
 	figures := summarizeResources(samples, manifest.Start.Add(limits.GrowthFrom.Duration), manifest.Start.Add(cmp.Or(limits.GrowthUntil, r.plan.Duration).Duration))
 	figures["settled_per_second"] = math.Round(history.SettledPerSecond)
@@ -67,15 +68,39 @@ func (r *runner) checkLimits(history *report.History) error {
 		figures["penalty_count"], figures["missed_slots"] = float64(history.PenaltyCount), float64(history.MissedSlotCount)
 	}
 	history.Verdicts = append(history.Verdicts, record.Verdict{
-		Name: "the scenario's limits", IsExercised: true, Figures: figures, Violations: listViolations(limits, figures),
+		Name: "the scenario's limits", IsExercised: true, Figures: figures,
+		Violations: append(violations, listViolations(limits, figures)...),
 	})
 	return nil
+}
+
+// checkDelays adds the windows and the catch-up time to history, and returns their violations.
+func (r *runner) checkDelays(history *report.History) (violations []string, err error) {
+	checkDelay := func(name string, actual report.Milliseconds, limit time.Duration) {
+		if limit > 0 && actual > report.Milliseconds(limit.Milliseconds()) {
+			violations = append(violations, fmt.Sprintf("%s is %v, expected at most %d", name, actual, limit.Milliseconds()))
+		}
+	}
+	for _, window := range r.plan.Limits.Windows {
+		summary, _, err := report.Summarize(r.Directory, report.Filter{From: window.From.Duration, Until: window.Until.Duration})
+		if err != nil {
+			return nil, err
+		}
+		figures := summary.ComputeFigures()
+		history.Windows = append(history.Windows, report.Window{Name: window.Name, Figures: figures})
+		checkDelay(fmt.Sprintf("p99_ms of window %q", window.Name), figures.P99, r.plan.Limits.MaxP99.Duration)
+	}
+	checkDelay("p99_ms", history.P99, r.plan.Limits.MaxP99.Duration)
+	if history.Recovery, err = report.ReadRecovery(r.Directory, r.honestNodes); history.Recovery != nil {
+		checkDelay("catch_up_ms", history.CatchUp, r.plan.Limits.MaxCatchUp.Duration)
+	}
+	return violations, err
 }
 
 // summarizeResources returns the highest figures of any node. Growth compares the
 // maxima of the first and the last quarter of the window, which hides the cycle
 // of the garbage collector.
-func summarizeResources(samples []*record.ResourceSample, from, until record.Time) map[string]float64 {
+func summarizeResources(samples []record.ResourceSample, from, until record.Time) map[string]float64 {
 	figures := map[string]float64{}
 	raiseFigure := func(name string, sizeBytes, baseBytes uint64) {
 		figures[name] = max(figures[name], math.Round(100*(float64(sizeBytes)-float64(baseBytes))/bytesPerMiB)/100)

@@ -8,8 +8,6 @@ import (
 	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/testing/lab/inject"
-	"marlowe.example/marrow/internal/testing/lab/record"
-	"marlowe.example/marrow/internal/testing/lab/scenario"
 	"marlowe.example/marrow/types"
 )
 
@@ -47,10 +45,6 @@ func (r *runner) startProxies() error {
 		}
 		routes = routes[routeCount:]
 	}
-	capsBandwidth := slices.ContainsFunc(r.plan.Steps, func(step *scenario.Step) bool { return step.Action == record.ActionCapBandwidth })
-	if capsBandwidth && len(r.proxies) > 1 {
-		return fmt.Errorf("%s needs all impaired links in one proxy, which takes about %d: use fewer validators", record.ActionCapBandwidth, maxDialersPerProxy)
-	}
 	return nil
 }
 
@@ -76,7 +70,7 @@ func (r *runner) overrideDials(source *managedNode, rules []inject.LinkRule, rou
 }
 
 func (r *runner) startProxy(routes []inject.Route) error {
-	name := fmt.Sprintf("proxy%d", len(r.proxies))
+	name := fmt.Sprintf("proxy%d", len(r.forwarders))
 	routesPath := r.network.ResolvePath(name + ".json")
 	if err := devnet.WriteJSON(routesPath, routes); err != nil {
 		return err
@@ -84,7 +78,7 @@ func (r *runner) startProxy(routes []inject.Route) error {
 	proxy, err := process.Start(r.network.ResolvePath(devnet.LogDirectory, name+".log"), []string{"GOMAXPROCS=4"},
 		r.LabPath, "proxy", "--conditions", r.network.ResolvePath(conditionsFile), routesPath)
 	if err == nil {
-		r.proxies = append(r.proxies, proxy)
+		r.forwarders = append(r.forwarders, proxy)
 	}
 	return err
 }

@@ -51,8 +51,12 @@ type runner struct {
 	network *devnet.Network
 	clients []*client.Client
 	nodes   []*managedNode
-	proxies []*process.Process
 	session *session.Session
+	// forwarders are the proxies, or the router. Only the router has namespacePaths, one per node.
+	forwarders     []*process.Process
+	namespacePaths []string
+	// honestNodes neither misbehave nor withdraw.
+	honestNodes []int
 	// activeFaults belongs to the goroutine that applies the plan.
 	activeFaults map[*scenario.Step]record.Time
 }
@@ -117,7 +121,7 @@ func (r *runner) recordHistory(ctx context.Context) (*usageMeter, error) {
 	start := time.Now()
 	var faults sync.WaitGroup
 	faults.Go(func() { r.applyPlan(ctx, start, submissions) })
-	faults.Go(func() { r.sampleResources(ctx, start, manifest.Shard.LoadNodes) })
+	faults.Go(func() { r.sampleResources(ctx, start, r.honestNodes) })
 	r.sendLoad(ctx, start)
 	usage = usage.stop()
 	faults.Wait()
@@ -125,7 +129,7 @@ func (r *runner) recordHistory(ctx context.Context) (*usageMeter, error) {
 	r.session.ReportProblem(r.writeConditions())
 
 	r.Progress.Print("waiting for the nodes, and reading the ledger")
-	r.session.ReportProblem(r.waitForFinalState(ctx, manifest.Shard.LoadNodes))
+	r.session.ReportProblem(r.waitForFinalState(ctx, r.honestNodes))
 	for _, node := range r.nodes {
 		node.attachSession(nil)
 	}
@@ -150,16 +154,19 @@ func (r *runner) buildManifest() (record.Manifest, error) {
 			leaving = leaving.Union(validators)
 		}
 	}
-	var allNodes, loadNodes []int
+	var allNodes []int
 	for nodeIndex, node := range r.network.Nodes {
 		allNodes = append(allNodes, nodeIndex)
 		if !misbehaving.Has(node.Index) && !leaving.Has(node.Index) {
-			loadNodes = append(loadNodes, nodeIndex)
+			r.honestNodes = append(r.honestNodes, nodeIndex)
 		}
 	}
+	loadNodes := slices.DeleteFunc(slices.Clone(r.honestNodes), func(nodeIndex int) bool {
+		return !slices.Contains(r.plan.ClientNodes, nodeIndex)
+	})
 	shard, err := load.NewShard(r.network.Genesis, allNodes, 0, 1)
 	if shard.LoadNodes = loadNodes; len(loadNodes) == 0 {
-		err = fmt.Errorf("all %d validators misbehave or withdraw, so no node can take the load", r.plan.Spec.ValidatorCount)
+		err = fmt.Errorf("all %d nodes that clients use misbehave or withdraw", len(r.plan.ClientNodes))
 	}
 	return record.Manifest{
 		Name: r.Name, Seed: r.plan.Seed, Shard: shard, ExpectsFork: r.plan.ExpectsFork, MisbehavingValidators: slices.Collect(misbehaving.All()),

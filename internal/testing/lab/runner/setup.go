@@ -14,6 +14,7 @@ import (
 	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/testing/lab/scenario"
+	"marlowe.example/marrow/internal/testing/lab/wan"
 )
 
 const (
@@ -26,7 +27,12 @@ const (
 func (r *runner) createNetwork(ctx context.Context) (err error) {
 	spec := r.plan.Spec
 	// The proxies' ports follow the nodes' ports, and are as many.
-	if spec.BasePort = r.BasePort; spec.BasePort == 0 {
+	if spec.BasePort = r.BasePort; r.plan.NeedsRouter() {
+		spec.Hosts = make([]string, spec.ValidatorCount+len(spec.Pairs))
+		for nodeIndex := range spec.Hosts {
+			spec.Hosts[nodeIndex] = wan.GetAddress(nodeIndex).String()
+		}
+	} else if spec.BasePort == 0 {
 		spec.BasePort, err = devnet.FindBasePort(2 * spec.CountPorts())
 	} else {
 		err = devnet.ProbePorts(spec.BasePort, 2*spec.CountPorts())
@@ -99,10 +105,14 @@ func (r *runner) addNode(nodeIndex int) error {
 		command = append([]string{"env", "-u", "GOMAXPROCS", "taskset", "--cpu-list", strconv.Itoa(r.CPUs[nodeIndex%len(r.CPUs)])}, command...)
 	}
 	r.nodes = append(r.nodes, &managedNode{index: nodeIndex, home: h, startProcess: func() (*process.Process, error) {
-		child, err := r.network.StartNode(nodeIndex, command...)
+		var prefix []string
+		if r.namespacePaths != nil {
+			prefix = []string{"nsenter", "--net=" + r.namespacePaths[nodeIndex]}
+		}
+		child, err := r.network.StartNode(nodeIndex, slices.Concat(prefix, command)...)
 		// A few proxies carry the traffic of all nodes. At equal priority they
 		// starve on a saturated machine, and the nodes' redials keep it saturated.
-		if err == nil && len(r.proxies) > 1 {
+		if err == nil && len(r.forwarders) > 1 {
 			child.LowerPriority()
 		}
 		return child, err
@@ -111,7 +121,13 @@ func (r *runner) addNode(nodeIndex int) error {
 }
 
 func (r *runner) startProcesses(ctx context.Context) error {
-	if err := errors.Join(r.writeConditions(), r.startProxies()); err != nil {
+	err := r.writeConditions()
+	if r.plan.NeedsRouter() {
+		err = errors.Join(err, r.startRouter(ctx))
+	} else {
+		err = errors.Join(err, r.startProxies())
+	}
+	if err != nil {
 		return err
 	}
 	for _, node := range r.nodes {
@@ -123,7 +139,7 @@ func (r *runner) startProcesses(ctx context.Context) error {
 }
 
 func (r *runner) stopProcesses() (err error) {
-	children := r.proxies
+	children := r.forwarders
 	for _, node := range r.nodes {
 		children = append(children, node.releaseProcess())
 	}

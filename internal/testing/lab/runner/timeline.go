@@ -79,7 +79,7 @@ func (r *runner) endFault(step *scenario.Step) error {
 	delete(r.activeFaults, step)
 	err := r.reconcileTargets(step)
 	end := record.Now()
-	if step.Action.ImpairsLinks() || step.Action.NeedsLabNode() {
+	if step.Action.IsCondition() {
 		end = end.Add(inject.PollInterval)
 	}
 	r.recordFault(step, begin, end)
@@ -120,16 +120,18 @@ func (r *runner) reconcileTargets(step *scenario.Step) error {
 	})
 }
 
-// writeConditions publishes the active faults to the proxies and the lab nodes.
+// writeConditions publishes the active faults to the forwarders and the lab nodes.
 func (r *runner) writeConditions() error {
-	conditions := inject.Conditions{Nodes: map[int]inject.NodeCondition{}}
+	conditions := r.buildBaseConditions()
 	if r.session != nil {
-		conditions.Nodes[r.ProfileNode] = inject.NodeCondition{ProfilePath: r.ProfilePath}
+		profiled := conditions.Nodes[r.ProfileNode]
+		profiled.ProfilePath = r.ProfilePath
+		conditions.Nodes[r.ProfileNode] = profiled
 	}
 	for _, step := range r.plan.Steps {
-		if _, isActive := r.activeFaults[step]; isActive && step.Action.IsAnyOf(record.ActionPartition, record.ActionDegrade) {
+		if _, isActive := r.activeFaults[step]; isActive && step.Action.ImpairsLinks() {
 			conditions.Links = append(conditions.Links, buildLinkRules(step)...)
-		} else if isActive && (step.Action.NeedsLabNode() || step.Action == record.ActionCapBandwidth) {
+		} else if isActive {
 			for _, nodeIndex := range step.TargetNodes {
 				condition := conditions.Nodes[nodeIndex]
 				condition.ClockOffset += step.ClockOffset.Duration

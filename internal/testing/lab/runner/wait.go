@@ -45,9 +45,9 @@ func (r *runner) cancelOnExit(cancel context.CancelCauseFunc) {
 			cancel(err)
 		}
 	}
-	for _, proxy := range r.proxies {
-		if !proxy.IsRunning() {
-			cancel(fmt.Errorf("proxy exited: %s", proxy.DescribeExit()))
+	for _, forwarder := range r.forwarders {
+		if !forwarder.IsRunning() {
+			cancel(fmt.Errorf("a proxy or the router exited: %s", forwarder.DescribeExit()))
 		}
 	}
 }

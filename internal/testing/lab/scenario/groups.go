@@ -124,8 +124,11 @@ func (r *resolver) sortCandidates(candidates []int, order string) ([]int, error)
 }
 
 // resolveNodes returns the ascending node indexes of references such as
-// "banks" (all instances), "banks.first" and "banks.second".
+// "banks" (all instances), "banks.first" and "banks.second". No reference means all nodes.
 func (r *resolver) resolveNodes(references []string) ([]int, error) {
+	if len(references) == 0 {
+		references = []string{allGroup}
+	}
 	var nodes []int
 	for _, reference := range references {
 		name, instance, _ := strings.Cut(reference, ".")

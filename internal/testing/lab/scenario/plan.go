@@ -25,6 +25,8 @@ const (
 type Plan struct {
 	*Scenario
 	Spec devnet.Spec
+	// ClientNodes are the nodes of Network.Clients.
+	ClientNodes []int
 	// Steps are sorted by At, and ties keep the file's order.
 	Steps []*Step
 }
@@ -55,6 +57,9 @@ func (s *Scenario) BuildPlan() (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	if plan.ClientNodes, err = r.resolveNodes(s.Network.Clients); err != nil {
+		return nil, fmt.Errorf("network: clients: %w", err)
+	}
 	for index, fault := range s.Faults {
 		if err := plan.addStep(r, fault); err != nil {
 			return nil, fmt.Errorf("faults[%d]: %w", index, err)
@@ -66,7 +71,7 @@ func (s *Scenario) BuildPlan() (*Plan, error) {
 		}
 	}
 	slices.SortStableFunc(plan.Steps, func(left, right *Step) int { return cmp.Compare(left.At.Duration, right.At.Duration) })
-	return plan, plan.checkRestores()
+	return plan, errors.Join(plan.checkRestores(), plan.checkWindows())
 }
 
 func (p *Plan) resolveNetwork() (*resolver, error) {
@@ -88,6 +93,11 @@ func (p *Plan) resolveNetwork() (*resolver, error) {
 		return nil, err
 	}
 	r := newResolver(p.Groups, deposits, p.Seed)
+	if p.Links != nil {
+		if err := p.Links.defineSites(r); err != nil {
+			return nil, fmt.Errorf("links: %w", err)
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(p.Groups)) {
 		if _, err := r.resolveGroup(name); err != nil {
 			return nil, err
@@ -127,11 +137,7 @@ func (p *Plan) addStep(r *resolver, fault Fault) (err error) {
 }
 
 func (s *Step) resolvePeers(r *resolver) (err error) {
-	references := s.Peers
-	if len(references) == 0 {
-		references = []string{allGroup}
-	}
-	if s.PeerNodes, err = r.resolveNodes(references); err != nil {
+	if s.PeerNodes, err = r.resolveNodes(s.Peers); err != nil {
 		return err
 	}
 	if len(s.Peers) == 0 || s.Action.ImpairsLinks() {
@@ -182,6 +188,16 @@ func (p *Plan) checkRestores() error {
 				return fmt.Errorf("restore at %v: node %d has no earlier snapshot", step.At, node)
 			}
 			hasSnapshot[node] = hasSnapshot[node] || step.Action == record.ActionSnapshot
+		}
+	}
+	return nil
+}
+
+func (p *Plan) checkWindows() error {
+	for index, window := range cmp.Or(p.Limits, new(Limits)).Windows {
+		from, until := window.From.Duration, cmp.Or(window.Until, p.Duration).Duration
+		if from < 0 || until <= from || until > p.Duration.Duration {
+			return fmt.Errorf("limits: windows[%d]: from %v and until %v do not fit in duration %v", index, from, until, p.Duration)
 		}
 	}
 	return nil

@@ -25,6 +25,7 @@ type Scenario struct {
 	Duration    tomlfile.Duration `toml:"duration"`
 	ExpectsFork bool              `toml:"expect_fork"`
 	Network     Network           `toml:"network"`
+	Links       *Links            `toml:"links"`
 	Load        load.Profile      `toml:"load"`
 	Groups      map[string]Group  `toml:"groups"`
 	Faults      []Fault           `toml:"faults"`
@@ -32,7 +33,7 @@ type Scenario struct {
 	Limits      *Limits           `toml:"limits"`
 }
 
-// Limits are what a run must meet besides the promises. A nil field is not checked.
+// Limits are what a run must meet besides the promises. A zero field is not checked.
 type Limits struct {
 	PenaltyCount        *float64 `toml:"penalty_count"`
 	MaxMissedSlots      *float64 `toml:"max_missed_slots"`
@@ -43,6 +44,17 @@ type Limits struct {
 	GrowthUntil      tomlfile.Duration `toml:"growth_until"`
 	MaxRSSGrowthMiB  *float64          `toml:"max_rss_growth_mib"`
 	MaxDataGrowthMiB *float64          `toml:"max_data_growth_mib"`
+	// MaxP99 applies to the whole run and to each of Windows.
+	MaxP99     tomlfile.Duration `toml:"max_p99"`
+	Windows    []Window          `toml:"windows"`
+	MaxCatchUp tomlfile.Duration `toml:"max_catch_up"`
+}
+
+// Window selects payments by their scheduled send time. Until defaults to the end.
+type Window struct {
+	Name  string            `toml:"name"`
+	From  tomlfile.Duration `toml:"from"`
+	Until tomlfile.Duration `toml:"until"`
 }
 
 // Network describes the validators. Zero fields take the devnet's defaults.
@@ -55,6 +67,8 @@ type Network struct {
 	Unbonding      tomlfile.Duration `toml:"unbonding"`
 	// Pairs names the group of validators that run a second instance.
 	Pairs string `toml:"pairs"`
+	// Clients lists the groups that get the load, by default all.
+	Clients []string `toml:"clients"`
 }
 
 // Fault is one action on a set of nodes.

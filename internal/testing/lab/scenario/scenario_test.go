@@ -50,9 +50,12 @@ func TestGroupsSelectByIndexCountAndStake(t *testing.T) {
 		{"max_stake = 0.33, order = 'largest'", "g.first", []int{1, 4}},
 		{"min_stake = 0.34, order = 'smallest'", "g.first", []int{2, 3, 4}},
 		{"except = ['pairs']", "g", []int{0, 2, 4}},
+		{"of = 'site1'", "g", []int{1, 4, 5}},
 		{"of = 'pairs'", "g.second", []int{5, 6}},
 	} {
-		plan, err := buildPlan(fmt.Appendf(nil, "%sgroups.g = { %s }\nfaults = [{ action = 'partition', target = ['%s'] }]", testHeader, test.group, test.reference))
+		plan, err := buildPlan(fmt.Appendf(nil,
+			"%slinks.sites = 3\ngroups.g = { %s }\nfaults = [{ action = 'partition', target = ['%s'] }]",
+			testHeader, test.group, test.reference))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -65,6 +68,12 @@ func TestGroupsSelectByIndexCountAndStake(t *testing.T) {
 func TestInvalidScenariosAreRefused(t *testing.T) {
 	for input, expected := range map[string]string{
 		"load.rat = 1":                                                                       `unknown key "load.rat"`,
+		"links = { loss = 0.1 }":                                                             "at least 2 sites",
+		"links = { sites = 6 }":                                                              "sites is 6",
+		"links = { mbit_per_second = nan }":                                                  "mbit_per_second is NaN",
+		"links.sites = 2\ngroups.site1 = { count = 1 }":                                      "predefined",
+		"links.sites = 2\ngroups.a = { of = 'site2' }":                                       "not defined",
+		"limits.windows = [{ from = '10s' }]":                                                "do not fit",
 		"load.rate = nan":                                                                    "rate is NaN",
 		"groups.a = { of = 'a' }":                                                            "refers to itself",
 		"groups.a = { count = 6 }":                                                           "cannot satisfy",
