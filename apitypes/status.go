@@ -96,6 +96,7 @@ type ReplicaStatus struct {
 // Status is the response of GET /v1/status.
 type Status struct {
 	ReplicaStatus
+	HistoryStatus
 	Finalized FinalizedBlock `json:"finalized"`
 	// MissingValidators describes the largest 20 of the MissingValidatorCount validators that the node waits for.
 	MissingValidators     []MissingValidator `json:"missing_validators,omitempty"`

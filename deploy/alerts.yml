@@ -75,6 +75,30 @@ groups:
           summary: At the rate of the last hour, the disk is full within 4 hours.
           runbook: A full disk
 
+      - alert: MarrowArchiveFailing
+        expr: marrow_archive_failing == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node cannot write, check or repair its archive. Its status has the error.
+          runbook: A failing or incomplete archive
+
+      - alert: MarrowArchiveIncomplete
+        expr: marrow_archive_missing_blocks > 0 and delta(marrow_archive_missing_blocks[1h]) >= 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: The archive lacks {{ $value }} blocks, and is not catching up.
+          runbook: A failing or incomplete archive
+
+      - alert: MarrowIDsMissing
+        expr: marrow_missing_id_blocks > 0 and (marrow_ready == 0 or delta(marrow_missing_id_blocks[30m]) >= 0)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node lacks the IDs of {{ $value }} blocks, and refuses payments or is not catching up.
+          runbook: Missing IDs
+
       - alert: MarrowHalted
         expr: marrow_state{state="halted"} == 1
         labels: {severity: critical}

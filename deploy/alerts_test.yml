@@ -97,6 +97,36 @@ tests:
           - {labels: '{alertname="MarrowHalted", instance="halted"}', value: 1}
           - {labels: '{alertname="MarrowOldForkReported", instance="running"}', value: 1}
 
+  - name: a failing or stalled archive alerts, and a short outage or a repair does not
+    interval: 1m
+    input_series:
+      - {series: 'marrow_archive_failing{instance="failing"}', values: 0x60 1x9}
+      - {series: 'marrow_archive_failing{instance="healthy"}', values: 0x67 1x2}
+      - {series: 'marrow_archive_missing_blocks{instance="stalled"}', values: 1024x70}
+      - {series: 'marrow_archive_missing_blocks{instance="healthy"}', values: 9000-100x70}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 70m
+        exp_samples:
+          - {labels: '{alertname="MarrowArchiveFailing", instance="failing"}', value: 1}
+          - {labels: '{alertname="MarrowArchiveIncomplete", instance="stalled"}', value: 1}
+
+  - name: missing IDs alert unless a ready node is copying them
+    interval: 1m
+    input_series:
+      - {series: 'marrow_missing_id_blocks{instance="refusing"}', values: 9000-100x10}
+      - {series: 'marrow_ready{instance="refusing"}', values: 1x3 0x6}
+      - {series: 'marrow_missing_id_blocks{instance="stalled"}', values: 9000x10}
+      - {series: 'marrow_ready{instance="stalled"}', values: 1x10}
+      - {series: 'marrow_missing_id_blocks{instance="healthy"}', values: 9000-100x10}
+      - {series: 'marrow_ready{instance="healthy"}', values: 1x10}
+    promql_expr_test:
+      - expr: sum by (instance) (ALERTS{alertstate="firing", alertname="MarrowIDsMissing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{instance="refusing"}', value: 1}
+          - {labels: '{instance="stalled"}', value: 1}
+
   - name: a new penalty alerts for an hour, and a restored node's replay does not
     interval: 1m
     input_series:

@@ -66,6 +66,7 @@ func (a *app) printStatus(status *client.Status) {
 	if status.IsBehind {
 		a.printLine("BEHIND: the node may lack later blocks, and refuses reads of its latest state without --stale.")
 	}
+	a.printHistoryStatus(status.HistoryStatus)
 	if status.DisputedHeight != 0 {
 		a.printLine("DISPUTED: the blocks from height %d on conflict with another finalized branch.", status.DisputedHeight)
 	}

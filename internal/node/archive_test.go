@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/node/home"
@@ -32,13 +34,15 @@ var (
 // archivingNetwork has two nodes with a short retention. Member 0, which runs node 0, makes all payments.
 type archivingNetwork struct {
 	*nodetest.Network
-	t      *testing.T
+	t *testing.T
+	// fs is nil for the real file system.
+	fs     vfs.FS
 	stores [2]atomic.Pointer[blockstore.Store]
 }
 
 func (n *archivingNetwork) startNode(ctx context.Context, index int) (waitForExit func() error) {
 	n.Homes[index].Config.Retention.Duration = time.Duration(*windowBlocks) * n.Genesis.SlotDuration()
-	return n.StartNode(ctx, n.t, index, node.Options{BlockGroupSize: *windowBlocks, OnOpen: func(r *replica.Replica) {
+	return n.StartNode(ctx, n.t, index, node.Options{FS: n.fs, BlockGroupSize: *windowBlocks, OnOpen: func(r *replica.Replica) {
 		r.Syncer.SnapshotIntervalBlocks = *windowBlocks / 8
 		n.stores[index].Store(r.Store)
 	}})

@@ -61,6 +61,7 @@ func (s *Server) checkReadiness(status *apitypes.ReplicaStatus) error {
 func (s *Server) buildStatus() *apitypes.Status {
 	replica, tip := s.config.Node.GetStatus(), s.config.Store.Tip()
 	replica.IsBehind = s.isBehind(&replica)
+	history := s.config.History.GetStatus()
 	return &apitypes.Status{
 		ReplicaStatus: replica,
 		Finalized: apitypes.FinalizedBlock{
@@ -70,7 +71,8 @@ func (s *Server) buildStatus() *apitypes.Status {
 		MissingValidators:     s.describeMissing(replica.MissingIndexes),
 		MissingValidatorCount: len(replica.MissingIndexes),
 		IsReady:               s.checkReadiness(&replica) == nil,
-		IsHistoryComplete:     s.config.History.IsComplete(),
+		IsHistoryComplete:     history.IsComplete,
+		HistoryStatus:         describeHistory(history),
 		PendingTransferCount:  s.config.Ingress.CountPending(),
 		GenesisHash:           s.genesisHash,
 		SlotMilliseconds:      s.config.Genesis.SlotDuration().Milliseconds(),

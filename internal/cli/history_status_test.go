@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"marlowe.example/marrow/apitypes"
+)
+
+func TestStatusPrintsTheCauseAndProgressOfMissingHistory(t *testing.T) {
+	var output strings.Builder
+	a := &app{printer: printer{stdout: &output}}
+	a.printStatus(&apitypes.Status{HistoryStatus: apitypes.HistoryStatus{
+		MissingIDs: &apitypes.MissingIDs{BlockCount: 7, Cause: "too little stake"},
+		Archive:    &apitypes.ArchiveStatus{BlockCount: 1023, MissingBlockCount: 5, Error: "wrong secret"},
+	}})
+	for _, expected := range []string{
+		"7 blocks are missing: too little stake", "has 1023 blocks, and lacks 5", "failing: wrong secret",
+	} {
+		if !strings.Contains(output.String(), expected) {
+			t.Errorf("status is %q, expected %q", &output, expected)
+		}
+	}
+}
