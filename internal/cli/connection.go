@@ -153,10 +153,15 @@ func (a *app) loadClientConfig() (config client.Config, err error) {
 // from a remote node, which could then forge every receipt.
 func (a *app) callWithGenesis(ctx context.Context, run func(context.Context, *connection) error) error {
 	call := func(ctx context.Context, c *connection) error {
-		if err := c.checkClientVersion(ctx); err != nil {
-			return err
+		err := c.checkClientVersion(ctx)
+		if err == nil {
+			err = run(ctx, c)
 		}
-		return run(ctx, c)
+		// An earlier run may have paid the same IDs, and exit code 1 would deny that.
+		if errors.Is(err, client.ErrInvalidResponse) || client.GetCode(err) == client.CodeClientTooOld {
+			return WithExitCode(ExitUnknownOutcome, err)
+		}
+		return err
 	}
 	if a.genesisPath != "" {
 		return a.callNodes(ctx, call)
@@ -179,14 +184,13 @@ func (a *app) callWithGenesis(ctx context.Context, run func(context.Context, *co
 	})
 }
 
-// checkClientVersion fails if every node finds this release too old. An earlier run may
-// have sent the same IDs, so the exit code is that of an unknown outcome.
+// checkClientVersion fails if every node finds this release too old.
 func (c *connection) checkClientVersion(ctx context.Context) error {
 	if c.status.MinClientVersion <= types.MaxProtocolVersion() {
 		return nil
 	}
 	_, err := c.GetProtocol(ctx)
-	return WithExitCode(ExitUnknownOutcome, err)
+	return err
 }
 
 // isRemoteURL returns false for a malformed URL, which client.New refuses.

@@ -83,6 +83,8 @@ func (a *app) reportUnsettled(result *itemResult, err error) error {
 			idHint = ""
 		}
 		err = fmt.Errorf("the outcome is not known yet: %w\nRepeat the command%s, which applies nothing twice; 'marrow status' shows why finality waits", err, idHint)
+	case code == client.CodePruned:
+		err = WithExitCode(ExitUnknownOutcome, err)
 	case code != "":
 		result.Status, result.Reason = statusRefused, string(code)
 	case result.Status != types.StatusExpired:

@@ -21,7 +21,9 @@ func (a *app) newReceiptCommand() *cobra.Command {
 		return a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
 			c.printsDisputed = true
 			lookup, err := c.lookUpOutcome(ctx, member, id)
-			if err != nil {
+			if client.GetCode(err) == client.CodePruned {
+				return WithExitCode(ExitUnknownOutcome, err)
+			} else if err != nil {
 				return err
 			}
 			if c.dispute.Load() != nil {

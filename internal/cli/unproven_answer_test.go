@@ -60,3 +60,27 @@ func TestClientThatIsTooOldSendsNothing(t *testing.T) {
 	_, err := c.Pay(t.Context(), f.network.MemberKeys[0], apitest.NewTransfers("a", 1), nil)
 	apitest.AssertEqual(t, "problem code", client.GetCode(err), "client_too_old")
 }
+
+func TestSettledIDWithoutAVerifiableReceiptIsUnknown(t *testing.T) {
+	for name, answer := range map[string]struct {
+		status int
+		body   any
+	}{
+		"invalid": {http.StatusOK, client.LookupResponse{Lookups: []client.Lookup{{ID: "a", Status: "settled"}}}},
+		"pruned":  {http.StatusGone, client.NewProblem(client.CodePruned, "the ID is already used")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newReportingFixture(t)
+			keyFlag := f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+				if r.URL.Path != "/v1/outcomes" {
+					node.ServeHTTP(w, r)
+					return
+				}
+				w.WriteHeader(answer.status)
+				_ = json.NewEncoder(w).Encode(answer.body)
+			})
+			f.requireOutput(ExitUnknownOutcome, "transfer --json --id a --to member-1 --amount 1"+keyFlag, `"status": "unknown"`)
+			f.runCommand(ExitUnknownOutcome, "receipt member-0 a")
+		})
+	}
+}
