@@ -30,7 +30,6 @@ type connection struct {
 	closed atomic.Bool
 	// isStalled says that the dialer should try to replace the connection.
 	isStalled atomic.Bool
-	progress  progress
 	liveness  liveness
 	key       ed25519.PublicKey
 	sequence  uint64
@@ -132,13 +131,14 @@ func (c *connection) serve(previous *connection) {
 	if previous != nil {
 		<-previous.finished
 	}
+	c.mesh.dialer.handleConnectionChange(c)
 	c.mesh.config.Handler.HandleConnect(c.peer)
 	c.close(c.readFrames(c.stream))
 	c.logClosure()
 	c.discardQueues()
 	c.mesh.config.Handler.HandleDisconnect(c.peer)
 	c.mesh.unregisterConnection(c)
-	c.mesh.dialer.scheduleRedial(c)
+	c.mesh.dialer.handleConnectionChange(c)
 }
 
 func (c *connection) logClosure() {

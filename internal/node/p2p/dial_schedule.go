@@ -34,7 +34,7 @@ const (
 	// selfRecheckInterval applies to an address of the local instance, which a failover can reassign.
 	selfRecheckInterval = 30 * time.Second
 	// minPassInterval combines the events of a mass failure into few passes over the addresses.
-	minPassInterval = 20 * time.Millisecond
+	minPassInterval = 50 * time.Millisecond
 )
 
 type endpoint struct {
@@ -48,12 +48,13 @@ type dialTarget struct {
 	// peer.Instance is the instance that answered the last dial, if isIdentified.
 	peer         wire.Peer
 	isIdentified bool
-	// isConnected caches the result of hasConnectionLocked until scheduleRedial.
 	isConnected  bool
 	isDialing    bool
 	hasWarned    bool
 	attemptCount int
 	nextDialAt   time.Time
+	// deferredFrom is when the address was listed, or its connection closed.
+	deferredFrom time.Time
 	// hasFailed and failureCount change only between dials, so a dial reads them without the mutex.
 	hasFailed    bool
 	failureCount int
@@ -95,12 +96,13 @@ func (d *dialer) setTargetsLocked(entries []Entry) {
 		for _, address := range addresses {
 			target := existing[endpoint{entry.Key, address}]
 			if target == nil {
-				target = &dialTarget{endpoint: endpoint{entry.Key, address}}
+				target = &dialTarget{endpoint: endpoint{entry.Key, address}, deferredFrom: time.Now()}
 			}
-			target.peer.Node, target.isConnected = entry.Node, false
+			target.peer.Node = entry.Node
 			d.targets = append(d.targets, target)
 			d.targetsByNode[entry.Node] = append(d.targetsByNode[entry.Node], target)
 		}
+		d.updateConnectedLocked(entry.Node)
 	}
 	rand.Shuffle(len(d.targets), func(left, right int) {
 		d.targets[left], d.targets[right] = d.targets[right], d.targets[left]
@@ -118,17 +120,24 @@ func (m *Mesh) SetDialPlan(plan wire.DialPlan) {
 	}
 }
 
-// scheduleRedial is called when c has closed or stalled.
-func (d *dialer) scheduleRedial(c *connection) {
+// handleConnectionChange is called when c has opened, closed, stalled or resumed.
+func (d *dialer) handleConnectionChange(c *connection) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.updateConnectedLocked(c.peer.Node)
 	for _, target := range d.targetsByNode[c.peer.Node] {
-		target.isConnected = false
+		if target.isConnected {
+			target.deferredFrom = time.Time{}
+			continue
+		}
+		if c.closed.Load() {
+			target.deferredFrom = time.Now()
+		}
 		if time.Since(c.openedAt) >= minStableDuration && !target.isDialing {
 			target.attemptCount, target.hasFailed = 0, false
 		}
+		notifyChannel(d.wakeup)
 	}
-	notifyChannel(d.wakeup)
 }
 
 func (d *dialer) scheduleDials() {
@@ -149,10 +158,10 @@ func (d *dialer) scheduleDials() {
 func (d *dialer) startDueDials(now time.Time) time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	delay := selfRecheckInterval
+	delay, backgroundDelay := selfRecheckInterval, d.getBackgroundDelayLocked(now)
 	var oldestFailed, oldestDeferred *dialTarget
 	for _, target := range d.targets {
-		if target.isDialing || d.hasConnectionLocked(target) {
+		if target.isDialing || target.isConnected {
 			continue
 		}
 		isDeferred, backoff := d.plan.Deferred.Has(target.peer.Node), max(target.nextDialAt.Sub(now), 0)
@@ -165,7 +174,10 @@ func (d *dialer) startDueDials(now time.Time) time.Duration {
 			}
 			continue
 		}
-		delay = min(delay, max(backoff, d.getBackgroundDelayLocked(now)))
+		if isDeferred {
+			backoff = max(backoff, d.plan.DeferralDelay-now.Sub(target.deferredFrom))
+		}
+		delay = min(delay, max(backoff, backgroundDelay))
 		if backoff == 0 && isDeferred {
 			oldestDeferred = selectOlder(oldestDeferred, target)
 		} else if backoff == 0 {
@@ -199,13 +211,14 @@ func selectOlder(oldest, target *dialTarget) *dialTarget {
 	return oldest
 }
 
-// hasConnectionLocked also holds if the node has as many connected instances as addresses.
-// Otherwise every inbound connection would cost a dial that only identifies the instance.
-func (d *dialer) hasConnectionLocked(target *dialTarget) bool {
-	target.isConnected = target.isConnected ||
-		(target.isIdentified && d.mesh.hasWorkingConnection(target.peer)) ||
-		d.mesh.countWorkingConnections(target.peer.Node) >= len(d.targetsByNode[target.peer.Node])
-	return target.isConnected
+// updateConnectedLocked takes all addresses of node as connected if it has as many connected
+// instances. Otherwise every inbound connection would cost a dial that only identifies the instance.
+func (d *dialer) updateConnectedLocked(node types.NodeID) {
+	targets := d.targetsByNode[node]
+	hasAllInstances := d.mesh.countWorkingConnections(node) >= len(targets)
+	for _, target := range targets {
+		target.isConnected = hasAllInstances || (target.isIdentified && d.mesh.hasWorkingConnection(target.peer))
+	}
 }
 
 func (d *dialer) startDialLocked(target *dialTarget, now time.Time) {
@@ -244,9 +257,11 @@ func (d *dialer) finishDial(target *dialTarget, isRetry bool, err error) {
 		log, shouldLog, target.hasWarned = d.mesh.logWarning, true, true
 	}
 	target.isDialing, target.hasFailed, target.hasWarned = false, failed, failed && target.hasWarned
+	if d.updateConnectedLocked(target.peer.Node); !target.isConnected {
+		notifyChannel(d.wakeup)
+	}
 	d.mutex.Unlock()
 	if shouldLog {
 		log("cannot connect to peer", "address", target.address, "error", err)
 	}
-	notifyChannel(d.wakeup)
 }

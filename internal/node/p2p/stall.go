@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,8 @@ const (
 	resumptionPeriod = 10 * time.Second
 	// maxQueueingDelay is the excess over a path's lowest round trip that indicates a full queue.
 	maxQueueingDelay = 100 * time.Millisecond
+	// maxSampledConnections bounds the system calls of a check on a healthy network.
+	maxSampledConnections = 4
 )
 
 // stallMonitor finds the stalled connections among those with data in flight.
@@ -36,8 +39,8 @@ type stallMonitor struct {
 	watched []*connection
 
 	// The remaining fields belong to the caller of checkConnections.
-	retransmitting map[*connection]uint64 // The values are the acknowledged bytes.
-	resumedAt      map[types.NodeID]time.Time
+	waiting   map[*connection]progress
+	resumedAt map[types.NodeID]time.Time
 }
 
 func newStallMonitor() *stallMonitor {
@@ -53,34 +56,54 @@ func (s *stallMonitor) watchConnection(c *connection) {
 // checkConnections has the stalled connections redialed, unless as many have recently resumed by
 // themselves. Packet loss is then the cause, and a new connection would only add to it.
 func (s *stallMonitor) checkConnections() {
-	s.mutex.Lock()
-	watched := s.watched
-	s.watched = nil
-	s.mutex.Unlock()
-
 	var stalled []*connection
-	retransmitting := map[*connection]uint64{}
-	for _, c := range watched {
-		state := c.socket.pollState()
-		if byteCount, found := s.retransmitting[c]; found && state.acknowledgedBytes > byteCount {
+	due, waiting := s.takeDueConnections(), map[*connection]progress{}
+	for _, c := range due {
+		previous, wasWaiting := s.waiting[c]
+		current := progress{tcpState: c.socket.pollState(), changedAt: previous.changedAt}
+		if !wasWaiting || current.acknowledgedBytes != previous.acknowledgedBytes {
+			current.changedAt = time.Now()
+		}
+		if previous.isRetransmitting() && current.acknowledgedBytes > previous.acknowledgedBytes {
 			s.resumedAt[c.peer.Node] = time.Now()
 		}
-		if state.retransmissionCount >= minStalledRetransmissions {
-			retransmitting[c] = state.acknowledgedBytes
+		if current.hasDataInFlight {
+			waiting[c] = current
 		}
-		if c.progress.measureStall(state) >= minStallDuration {
+		if current.hasDataInFlight && current.isRetransmitting() && time.Since(current.changedAt) >= minStallDuration {
 			stalled = append(stalled, c)
 		} else {
-			c.isStalled.Store(false)
+			c.setStalled(false)
 		}
 	}
-	s.retransmitting = retransmitting
+	s.waiting = waiting
 	maps.DeleteFunc(s.resumedAt, func(_ types.NodeID, at time.Time) bool { return time.Since(at) > resumptionPeriod })
-	needsRedials := len(stalled) > len(s.resumedAt)
 	for _, c := range stalled {
-		if wasStalled := c.isStalled.Swap(needsRedials); needsRedials && !wasStalled {
-			c.mesh.dialer.scheduleRedial(c)
+		c.setStalled(len(stalled) > len(s.resumedAt))
+	}
+}
+
+// takeDueConnections removes from watched those that waited for an acknowledgement at their last
+// check, and the oldest few of the others. A state loss affects many, so a sample reveals it.
+func (s *stallMonitor) takeDueConnections() (due []*connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	sampleCount, checksAll := 0, s.hasRecentStateLoss()
+	s.watched = slices.DeleteFunc(s.watched, func(c *connection) bool {
+		if _, isWaiting := s.waiting[c]; !isWaiting {
+			if sampleCount++; sampleCount > maxSampledConnections && !checksAll {
+				return false
+			}
 		}
+		due = append(due, c)
+		return true
+	})
+	return due
+}
+
+func (c *connection) setStalled(isStalled bool) {
+	if c.isStalled.Swap(isStalled) != isStalled {
+		c.mesh.dialer.handleConnectionChange(c)
 	}
 }
 
@@ -89,27 +112,13 @@ func (s *stallMonitor) hasRecentStateLoss() bool {
 	return lossAt != nil && time.Since(*lossAt) < stateLossPeriod
 }
 
-// progress is when the count of a connection's acknowledged bytes was last seen to change.
+// progress is a connection's last state, and when its acknowledgedBytes were last seen to change.
 type progress struct {
-	acknowledgedBytes uint64
-	changedAt         time.Time
+	tcpState
+	changedAt time.Time
 }
 
-// measureStall returns for how long no new data has been acknowledged while the kernel
-// retransmits, and otherwise zero.
-func (p *progress) measureStall(state tcpState) time.Duration {
-	if !state.hasDataInFlight {
-		*p = progress{}
-		return 0
-	}
-	if p.changedAt.IsZero() || state.acknowledgedBytes != p.acknowledgedBytes {
-		*p = progress{state.acknowledgedBytes, time.Now()}
-	}
-	if state.retransmissionCount < minStalledRetransmissions {
-		return 0
-	}
-	return time.Since(p.changedAt)
-}
+func (s tcpState) isRetransmitting() bool { return s.retransmissionCount >= minStalledRetransmissions }
 
 // needsConnection reports whether dialed, on which remote has answered, should become its
 // connection. If it replaces a stalled one, the idle connections have probably been dropped too, and
@@ -139,7 +148,7 @@ func (m *Mesh) needsConnection(remote identity, dialed *socket, wasUnreachable b
 func (c *connection) confirmStall(dialed *socket) bool {
 	before := c.socket.getState()
 	isCongested := dialed.getState().roundTrip > before.minRoundTrip+maxQueueingDelay
-	if !c.isStalled.Load() || before.retransmissionCount < minStalledRetransmissions || isCongested {
+	if !c.isStalled.Load() || !before.isRetransmitting() || isCongested {
 		return false
 	}
 	if c.mesh.stalls.hasRecentStateLoss() {

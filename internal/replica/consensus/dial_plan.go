@@ -8,8 +8,10 @@ import (
 // BuildDialPlan returns how soon each connection is needed. The driver calls it after each view
 // change, and at least twice per slot. A leader is dialed several views before its own, so one
 // that is not connected by then can be taken to be down.
-func (e *Engine) BuildDialPlan() (plan wire.DialPlan) {
-	for offset := range types.View(e.ctx.Tuning().Recovery.UrgentViewCount) {
+func (e *Engine) BuildDialPlan() wire.DialPlan {
+	values := &e.ctx.Tuning().Recovery
+	plan := wire.DialPlan{DeferralDelay: values.DeferralDelay}
+	for offset := range types.View(values.UrgentViewCount) {
 		plan.Urgent.Add(e.turn.FindLeader(e.turn.View + offset))
 	}
 	// Behind the checkpoint, the hubs of the own validator set may no longer exist.

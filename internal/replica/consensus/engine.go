@@ -240,6 +240,7 @@ func (e *Engine) enterProvenView() {
 	}
 	e.Chain.Prune(view-min(view, retainedViewCount), keep...)
 	e.pacemaker.EnterView(now, e.turn)
+	e.allowForSecondQuery()
 	e.voter.EnterView(e.buildVoterInput(), e.turn.IsNear)
 	e.collection.enterView()
 	e.leader.enterView()

@@ -32,6 +32,15 @@ func (e *Engine) advanceRecovery() {
 	}
 }
 
+// allowForSecondQuery runs on entering a view. If the process can first approve in it, then
+// after a common restart so can the leader, which must complete its second query before it proposes.
+func (e *Engine) allowForSecondQuery() {
+	isFirstUsable := e.Peers.Role() == peers.RoleRecovering && e.turn.View == e.recovery.GetLastSkippedView()+1
+	if isFirstUsable && !e.Peers.IsActive(e.turn.Leader) {
+		e.pacemaker.PostponeTimers(e.ctx.Tuning().Recovery.SecondQueryAllowance)
+	}
+}
+
 func (e *Engine) setRole(role peers.Role) {
 	if role == e.Peers.Role() {
 		return

@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"slices"
 	"time"
 
 	"marlowe.example/marrow/types"
@@ -60,26 +61,32 @@ func (t *Table) ListRelays() types.Bitmap {
 func (t *Table) recordMeshProgress() {
 	if !t.isDialing && len(t.nonHubs) > 0 && !t.hubs.Has(t.self.Node) && !t.isQuorumConnected() {
 		t.isDialing, t.peakCount = true, 0
-		t.ctx.After(t.ctx.Tuning().Recovery.SettlingDelay, t.finishDialing)
+		t.ctx.After(t.ctx.Slot, t.finishDialingIfSettled)
 	}
 	if t.isDialing && len(t.connected) > t.peakCount {
 		t.peakCount, t.peakAt = len(t.connected), t.ctx.Elapsed()
 	}
 }
 
-func (t *Table) finishDialing() {
-	if remaining := t.peakAt + t.ctx.Tuning().Recovery.SettlingDelay - t.ctx.Elapsed(); remaining > 0 {
-		t.ctx.After(remaining, t.finishDialing)
+// finishDialingIfSettled repeats once per slot while isDialing.
+func (t *Table) finishDialingIfSettled() {
+	hasAllNodes := !slices.ContainsFunc(t.nonHubs, func(node types.NodeID) bool { return !t.isConnected(node) })
+	if !hasAllNodes && t.ctx.Elapsed()-t.peakAt < t.ctx.Tuning().Recovery.SettlingDelay {
+		t.ctx.After(t.ctx.Slot, t.finishDialingIfSettled)
 		return
 	}
 	t.isDialing = false
 	t.announcePresence()
 }
 
+func (t *Table) isConnected(node types.NodeID) bool {
+	return t.IsSelf(node) || t.findPreferred(node) != nil
+}
+
 func (t *Table) isQuorumConnected() bool {
 	var stake uint64
 	for _, node := range t.byStake {
-		if t.IsSelf(node) || t.findPreferred(node) != nil {
+		if t.isConnected(node) {
 			stake += t.getStake(node)
 		}
 	}

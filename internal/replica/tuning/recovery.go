@@ -13,6 +13,8 @@ type Recovery struct {
 	RestartDelay time.Duration
 	// SampleTimeout is a standby's wait for the replies of its sample.
 	SampleTimeout time.Duration
+	// SecondQueryAllowance is the additional time for a leader that still runs its second query.
+	SecondQueryAllowance time.Duration
 
 	// Hubs are the largest validators, at least MinHubCount, that hold HubStakePercent of the stake.
 	// Every node dials them at once.
@@ -23,22 +25,28 @@ type Recovery struct {
 	// WideningInterval without an answer from a further hub makes a query dial another third of the other
 	// validators, if they can make up for the missing stake. Otherwise the first third follows FallbackDelay.
 	WideningInterval, FallbackDelay time.Duration
-	// SettlingDelay without a connection to a further validator means that a node has dialed all that answer.
+	// DeferralDelay is the time that a restarted network has to recover and to settle its backlog,
+	// before validators that are no hubs dial each other.
+	DeferralDelay time.Duration
+	// SettlingDelay without a further connection means that a node has dialed all validators
+	// that answer. It exceeds DeferralDelay.
 	SettlingDelay time.Duration
 }
 
 func newRecovery(slot time.Duration) Recovery {
 	return Recovery{
-		SendInterval:   slot / 40,
-		ResendInterval: slot,
-		RestartDelay:   slot / 8,
-		SampleTimeout:  slot / 2,
+		SendInterval:         slot / 40,
+		ResendInterval:       slot,
+		RestartDelay:         slot / 8,
+		SampleTimeout:        slot / 2,
+		SecondQueryAllowance: slot,
 
-		MinHubCount:      32,
+		MinHubCount:      64,
 		HubStakePercent:  70,
 		UrgentViewCount:  8,
 		WideningInterval: slot / 2,
 		FallbackDelay:    4 * slot,
-		SettlingDelay:    3 * slot,
+		DeferralDelay:    12 * slot,
+		SettlingDelay:    15 * slot,
 	}
 }

@@ -101,6 +101,12 @@ func (p *Pacemaker) EnterView(now time.Duration, turn schedule.Turn) {
 	p.view = viewState{Turn: turn, progressAt: now}
 }
 
+// PostponeTimers gives the leader of the view that has just been entered delay more time to start.
+func (p *Pacemaker) PostponeTimers(delay time.Duration) {
+	p.view.progressAt += delay
+	p.view.SealAt = max(p.view.SealAt, p.view.progressAt)
+}
+
 // RecordFinality records that a block has become final.
 func (p *Pacemaker) RecordFinality(now time.Duration) { p.finalizedAt, p.view.hasFinality = now, true }
 
