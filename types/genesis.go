@@ -2,8 +2,10 @@ package types
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -160,7 +162,12 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 
 // Hash identifies the network. It encodes the whole genesis on every call, so
 // callers keep the result.
-func (g *Genesis) Hash() Hash { return HashInDomain("genesis", (*genesisEncoder)(g)) }
+func (g *Genesis) Hash() Hash {
+	// Growing the buffer would cost several times as much as hashing it.
+	const typicalEntryBytes = 192
+	prefix := slices.Grow(EncodeInDomain("genesis"), typicalEntryBytes*(len(g.Members)+len(g.Validators)))
+	return sha256.Sum256(codec.Append(prefix, (*genesisEncoder)(g)))
+}
 
 // genesisEncoder is the hashed layout of a genesis. It is never decoded.
 type genesisEncoder Genesis

@@ -93,6 +93,9 @@ func New(genesis *types.Genesis, scheme bls.Scheme) (*Ledger, error) {
 // Open returns the ledger at height 0. genesis must not change afterwards. A successor's
 // balances are read from genesisFiles.
 func Open(genesis *types.Genesis, scheme bls.Scheme, genesisFiles fs.FS) (*Ledger, error) {
+	if err := genesis.Validate(); err != nil {
+		return nil, fmt.Errorf("invalid genesis: %w", err)
+	}
 	l, err := OpenDeferred(genesis, scheme, genesisFiles)
 	if err == nil {
 		l.LoadGenesis()
@@ -101,11 +104,9 @@ func Open(genesis *types.Genesis, scheme bls.Scheme, genesisFiles fs.FS) (*Ledge
 }
 
 // OpenDeferred is Open without the work per account, which a snapshot makes unnecessary.
+// genesis must be valid, as one from types.ParseGenesis is.
 // LoadGenesis or a successful Restore must precede any other use of the ledger.
 func OpenDeferred(genesis *types.Genesis, scheme bls.Scheme, genesisFiles fs.FS) (*Ledger, error) {
-	if err := genesis.Validate(); err != nil {
-		return nil, fmt.Errorf("invalid genesis: %w", err)
-	}
 	genesisHash := genesis.Hash()
 	l := &Ledger{genesis: genesis, genesisHash: genesisHash, scheme: scheme, signingPrefix: types.BuildSigningPrefix(genesisHash), ids: new(idIndex)}
 	if genesis.Predecessor != nil {

@@ -27,6 +27,7 @@ func (t *Table) sortInstances(node types.NodeID) {
 	slices.SortFunc(t.instances[node], func(left, right *instance) int {
 		return cmp.Or(cmp.Compare(getRank(left), getRank(right)), cmp.Compare(left.peer.Instance, right.peer.Instance))
 	})
+	t.updatePreferred(node)
 }
 
 // Admit calls accept if peer is the instance of its key to deal with. If

@@ -75,6 +75,8 @@ type Table struct {
 	hubState
 	// instances lists each node's preferred instance first.
 	instances map[types.NodeID][]*instance
+	// preferred has the first of instances by validator index, for the loops over all validators.
+	preferred []*instance
 	connected []*instance
 	estimate  networkEstimate
 	// maxSkippedView is the highest lastSkippedView that any peer has stated.
@@ -164,6 +166,7 @@ func (t *Table) Remove(peer wire.Peer) {
 	if t.instances[peer.Node] = slices.DeleteFunc(t.instances[peer.Node], isRemoved); len(t.instances[peer.Node]) == 0 {
 		delete(t.instances, peer.Node)
 	}
+	t.updatePreferred(peer.Node)
 }
 
 func (t *Table) find(peer wire.Peer) *instance {
@@ -175,7 +178,21 @@ func (t *Table) find(peer wire.Peer) *instance {
 	return nil
 }
 
+func (t *Table) updatePreferred(node types.NodeID) {
+	if node < types.FirstObserverID {
+		t.preferred = append(t.preferred, make([]*instance, max(int(node)+1-len(t.preferred), 0))...)
+		t.preferred[node] = t.findFirstInstance(node)
+	}
+}
+
 func (t *Table) findPreferred(node types.NodeID) *instance {
+	if int(node) < len(t.preferred) {
+		return t.preferred[node]
+	}
+	return t.findFirstInstance(node)
+}
+
+func (t *Table) findFirstInstance(node types.NodeID) *instance {
 	if instances := t.instances[node]; len(instances) > 0 {
 		return instances[0]
 	}
