@@ -2,34 +2,72 @@ package types_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/storage/blockstore"
+	"marlowe.example/marrow/internal/storage/prover"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/internal/testing/testnet/testchain"
 	"marlowe.example/marrow/types"
+	"marlowe.example/marrow/verify"
 )
 
 var updateVectors = flag.Bool("update-vectors", false, "rewrite the test vectors in docs/formats.md")
 
-// buildVectorChain returns the two blocks that docs/formats.md describes.
+// buildVectorChain returns the blocks that docs/formats.md describes.
 func buildVectorChain() *testchain.Chain {
 	fixLimits := func(genesis *types.Genesis) { genesis.MaxBlockBytes, genesis.MaxBlockSignatures = 48<<20, 200_000 }
 	chain := testchain.New(testnet.New(testnet.Config{Stakes: []uint64{1000_00, 3000_00}, UseRealBLS: true, Edit: fixLimits}))
 	chain.AppendBlock(chain.SignOperation(0, 0, &types.Operation{ID: "deposit-1", Kind: types.OperationDeposit, FromNumber: 2, Amount: 400_00}))
 	chain.AppendBlock(chain.SignTransaction(chain.MemberKeys[0], newSampleTransaction(chain.Network)), chain.SignTransfer(1, 0, "refund-1", 1, 0))
+	withdrawal := &types.Operation{ID: "withdrawal-1", Kind: types.OperationWithdraw, Node: 1, Amount: 100_00}
+	chain.AppendBlock(chain.SignOperation(1, 0, withdrawal))
+	chain.AppendBlock()
+	chain.AppendBlock()
 	return chain
 }
 
-func renderVectors(chain *testchain.Chain, receipt *types.Receipt) []byte {
+// stepVectors are the proofs that a node with all blocks of the chain serves from era 0.
+type stepVectors struct {
+	receipt  *types.Receipt
+	setSteps []types.ProofStep
+}
+
+func buildStepVectors(t *testing.T, chain *testchain.Chain) stepVectors {
+	store := testnet.Must(blockstore.Open(vfs.NewMem(), "blocks", chain.Genesis))
+	set := chain.Genesis.ValidatorSet()
+	for _, finalized := range chain.Blocks {
+		next := finalized.Result.Registry.Set
+		err := store.AppendBlock(finalized.Block, nil)
+		set = testnet.Must(next, cmp.Or(err, store.Finalize(&finalized.Proof.Justification, set.ListChanges(next))))
+	}
+	proofs := prover.New(prover.Config{
+		Genesis: chain.Genesis, Scheme: chain.Scheme, Blocks: store, GetRegistry: chain.Ledger.Registry,
+	})
+	receipt := chain.BuildReceipt(2, 0)
+	finality, steps, err := proofs.ProveBlock(0, receipt.Finality)
+	receipt.Finality, receipt.Steps, receipt.Eras = finality, testnet.Must(steps, err), nil
+	if _, err := verify.New(chain.Genesis).VerifyDocument(formatJSON(receipt)); err != nil {
+		t.Fatal(err)
+	}
+	return stepVectors{receipt, testnet.Must(proofs.ProveSet(0, set.Era(), len(chain.Eras)))}
+}
+
+func formatJSON(value any) []byte { return testnet.Must(json.MarshalIndent(value, "", "  ")) }
+
+func renderVectors(chain *testchain.Chain, receipt *types.Receipt, steps stepVectors) []byte {
 	block, result := chain.Blocks[1].Block, chain.Blocks[1].Result
 	raw, _, _ := types.ParseRawTransaction(block.Batches[0])
-	link, genesisHeader := chain.Tip.LastLink(), chain.Genesis.Header()
-	output := fmt.Appendf(nil, "\n```json\n%s\n```\n\n### Bytes\n\n```text\n", testnet.Must(json.MarshalIndent(chain.Genesis, "", "  ")))
+	link, genesisHeader := chain.Blocks[1].Proof.LastLink(), chain.Genesis.Header()
+	output := fmt.Appendf(nil, "\n```json\n%s\n```\n\n### Bytes\n\n```text\n", formatJSON(chain.Genesis))
 	for _, vector := range []struct {
 		name  string
 		value any
@@ -37,6 +75,7 @@ func renderVectors(chain *testchain.Chain, receipt *types.Receipt) []byte {
 		{"genesis_hash", [32]byte(chain.GenesisHash)},
 		{"era_0_set_hash", [32]byte(genesisHeader.NextSetHash)},
 		{"keys_hash", [32]byte(genesisHeader.KeysHash)},
+		{"block_0_header", codec.Encode(&genesisHeader)},
 		{"block_0_hash", [32]byte(genesisHeader.Hash())},
 		{"member_0_seed", chain.MemberKeys[0].Seed()},
 		{"signing_prefix", types.BuildSigningPrefix(chain.GenesisHash)},
@@ -58,7 +97,10 @@ func renderVectors(chain *testchain.Chain, receipt *types.Receipt) []byte {
 	} {
 		output = fmt.Appendf(output, "%s = %x\n", vector.name, vector.value)
 	}
-	return fmt.Appendf(output, "```\n\n### Receipt of `invoice-1`\n\n```json\n%s\n```\n", testnet.Must(json.MarshalIndent(receipt, "", "  ")))
+	const section = "\n### %s\n\n```json\n%s\n```\n"
+	output = fmt.Appendf(append(output, "```\n"...), section, "Receipt of `invoice-1`", formatJSON(receipt))
+	output = fmt.Appendf(output, section, "The same receipt with `steps` and `history_path`", formatJSON(steps.receipt))
+	return fmt.Appendf(output, section, "Steps from era 0 to the set of era 2", formatJSON(steps.setSteps))
 }
 
 func TestDocumentedVectorsAreCurrent(t *testing.T) {
@@ -70,7 +112,7 @@ func TestDocumentedVectorsAreCurrent(t *testing.T) {
 		t.Fatal(err)
 	}
 	specification, documented, _ := bytes.Cut(testnet.Must(os.ReadFile(path)), []byte(heading))
-	if expected := renderVectors(chain, receipt); *updateVectors {
+	if expected := renderVectors(chain, receipt, buildStepVectors(t, chain)); *updateVectors {
 		if err := os.WriteFile(path, fmt.Appendf(nil, "%s%s%s", specification, heading, expected), 0o644); err != nil {
 			t.Fatal(err)
 		}
