@@ -66,3 +66,35 @@ func TestApprovalCoversTheShownProposalUntilItIsWithdrawn(t *testing.T) {
 		jsonObject{"status": "withdrawn", "approvers": []string{"member0"}})
 	c.runMarrow(0, "verify withdrawal.json")
 }
+
+func TestAnyOwnerKeySignsOfflineForHours(t *testing.T) {
+	c := startCluster(t, 1)
+	const payeeKey = " --key members/member1.key"
+	c.runMarrow(0, "proposal create approve-stake --member member1 --amount 12.50 --reason growth"+payeeKey)
+	c.runRunbookBlock(0, c.readRunbookBlocks("Approving with an offline key")[0], "acme", "member0")
+	c.requireFields(c.getProposal(1), jsonObject{"status": "enacted"})
+
+	c.runMarrow(0, "keys generate ann.key")
+	c.runMarrow(0, "keys combine board.key --threshold 1 --holder ann.key")
+	const boardFlags = " --key board.key --member member0 --sign-only"
+	c.writeFile("request.json", c.runMarrow(0, "proposal approve 1 --content proposal.json"+boardFlags).stdout)
+	c.requireSubstrings(c.runMarrow(0, "tx approve request.json --key ann.key").stderr,
+		"approve-stake member1 12.50", `"growth"`)
+
+	c.runMarrow(0, "member keys --add-payment-key ann.key --max-per-transfer 1"+payeeKey)
+	c.runMarrow(0, "transfer --id fee --to member1/1 --amount 7 --receipt fee.json"+payerKey)
+	const signReturn = "return member0 fee --sign-only --expires-in 8h --member member1 --proof fee.json"
+	c.runMarrow(2, "return member0 fee --sign-only"+payeeKey)
+	c.requireSubstrings(c.runMarrow(1, "return member0 other --sign-only --proof fee.json"+payeeKey).stderr, "is unknown")
+	c.writeFile("forged.json", strings.Replace(c.readFile("fee.json"), `"7.00"`, `"700.00"`, 1))
+	c.runMarrow(1, "return member0 fee --sign-only --proof forged.json"+payeeKey)
+	c.runMarrow(1, "return member0 fee --key ann.key --receipt rejected.json")
+	c.writeFile("first.json", c.runMarrow(0, signReturn+payeeKey).stdout)
+	c.requireFields(c.runJSON(1, "tx submit first.json"), jsonObject{"reason": "key_limit_exceeded"})
+	for range 2 {
+		c.writeFile("second.json", c.runMarrow(0, signReturn+" --proof rejected.json"+payeeKey).stdout)
+		c.runMarrow(0, "tx submit second.json")
+	}
+	c.requireFields(c.runJSON(0, "return member0 fee"+payeeKey), jsonObject{"repeated": true})
+	c.requireFields(c.runJSON(0, "balance member1/1"), jsonObject{"balance": "100000000.00"})
+}

@@ -29,33 +29,22 @@ type operationCommand struct {
 func (a *app) newOperationCommand(kind types.OperationKind, usage, summary string) *operationCommand {
 	o := &operationCommand{operation: types.Operation{Kind: kind}}
 	o.build = o.buildTransaction
-	var offline offlineSigning
-	var isSignOnly bool
 	// A proposal's --member is its subject.
 	memberFlag := "member"
 	if kind == types.OperationCreateProposal {
 		memberFlag = "creator"
 	}
 	o.Command = a.newCommand(usage, summary, func(ctx context.Context, arguments []string) error { return o.run(ctx, arguments) })
+	signOrSubmit := a.addSignOnlyFlags(o.Command, &o.submission, memberFlag)
 	o.run = func(ctx context.Context, arguments []string) error {
 		if o.parseArguments != nil {
 			if err := o.parseArguments(arguments); err != nil {
 				return err
 			}
 		}
-		if isSignOnly {
-			return a.signOffline(&o.submission, offline)
-		}
-		if o.Flag(memberFlag).Changed || o.Flag("expires-in").Changed || o.Flag("block-time").Changed {
-			return newUsageError("--%s, --expires-in and --block-time need --sign-only", memberFlag)
-		}
-		return a.runSubmission(ctx, &o.submission)
+		return signOrSubmit(ctx)
 	}
 	o.addSigningFlags(o.Command)
-	addReceiptFlag(o.Command, &o.receiptPath)
-	offline.addFlags(o.Command, memberFlag)
-	o.Flags().BoolVar(&isSignOnly, "sign-only", false, "contact no node, and print the transaction for 'marrow tx submit', or with a threshold key for 'marrow tx approve'")
-	o.MarkFlagsMutuallyExclusive("sign-only", "receipt")
 	return o
 }
 

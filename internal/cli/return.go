@@ -8,58 +8,117 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/types"
 )
 
+// outcomeSource has verified outcomes: it is a node, or receiptFiles.
+type outcomeSource func(member, id string) (*client.Lookup, error)
+
 func (a *app) newReturnCommand() *cobra.Command {
+	var payer, id string
+	var proofPaths []string
 	var transfer types.Transfer
-	s := &submission{build: func(*types.Genesis, *client.Member, string) (*types.Transaction, error) {
+	s := new(submission)
+	s.deriveID = func(ctx context.Context, c *connection, payee string) (_ string, err error) {
+		getOutcome := func(member, id string) (*client.Lookup, error) { return c.GetOutcome(ctx, member, id) }
+		transfer, err = buildReturn(getOutcome, c.config.Genesis, payer, id, payee)
+		return transfer.ID, err
+	}
+	s.build = func(genesis *types.Genesis, payee *client.Member, _ string) (*types.Transaction, error) {
+		if len(proofPaths) > 0 {
+			receipts, err := a.readReceiptFiles(genesis, proofPaths)
+			if err == nil {
+				transfer, err = buildReturn(receipts.getOutcome, genesis, payer, id, payee.Name)
+			}
+			if err != nil {
+				return nil, fmt.Errorf("--proof: %w", err)
+			}
+		}
 		return &types.Transaction{Transfers: []types.Transfer{transfer}}, nil
-	}}
+	}
+	var signOrSubmit func(context.Context) error
 	const summary = "Pay back the payment that MEMBER made to you under ID, at most once"
 	command := a.newCommand("return MEMBER ID --key FILE", summary, func(ctx context.Context, arguments []string) error {
-		payer, id := arguments[0], arguments[1]
+		payer, id = arguments[0], arguments[1]
 		if err := errors.Join(types.ValidateMemberName(payer), types.ValidateID(id)); err != nil {
 			return WithExitCode(ExitUsage, err)
 		}
-		s.deriveID = func(ctx context.Context, c *connection, payee string) (string, error) {
-			original, err := c.findReceivedPayment(ctx, payer, id, payee)
-			if err == nil {
-				transfer, err = c.selectReturnAttempt(ctx, original)
-			}
-			return transfer.ID, err
-		}
-		return a.runSubmission(ctx, s)
+		return signOrSubmit(ctx)
 	})
 	addKeyFlag(command, &s.keyPath)
-	addReceiptFlag(command, &s.receiptPath)
+	signOrSubmit = a.addSignOnlyFlags(command, s, "member")
+	command.Flags().StringArrayVar(&proofPaths, "proof", nil,
+		"when signing offline, the receipt `FILE` of the payment, and of each rejected return of it (repeatable)")
+	command.MarkFlagsRequiredTogether("sign-only", "proof")
 	return command
 }
 
-// findReceivedPayment returns the verified transfer that payer has settled to payee under id.
-func (c *connection) findReceivedPayment(ctx context.Context, payer, id, payee string) (original types.Transfer, err error) {
-	lookup, err := c.GetOutcome(ctx, payer, id)
-	switch {
-	case err != nil:
-		return original, err
-	case lookup.Status != types.StatusSettled:
-		return original, fmt.Errorf("ID %q of the paying member %q is %s, and only a settled payment can be returned", id, payer, lookup.Status)
-	case lookup.Receipt.Operation != nil:
-		return original, fmt.Errorf("ID %q of member %q is an operation, and only a payment can be returned", id, payer)
-	case lookup.Receipt.To.Member != payee:
-		return original, fmt.Errorf("only the payee can return a payment: it went to %v, but --key signs for member %q", lookup.Receipt.To, payee)
-	}
-	return lookup.Receipt.ParseTransfer(c.config.Genesis.Decimals)
-}
-
-// selectReturnAttempt returns the first attempt without a verified rejection.
+// buildReturn returns the first attempt without a verified rejection.
 // Concurrent commands thus sign the same ID, of which one settles.
-func (c *connection) selectReturnAttempt(ctx context.Context, original types.Transfer) (types.Transfer, error) {
+func buildReturn(getOutcome outcomeSource, genesis *types.Genesis, payer, id, payee string) (types.Transfer, error) {
+	receipt, err := findReceivedPayment(getOutcome, payer, id, payee)
+	if err != nil {
+		return types.Transfer{}, err
+	}
+	original, err := receipt.ParseTransfer(genesis.Decimals)
+	if err != nil {
+		return types.Transfer{}, err
+	}
 	for attemptNumber := 1; ; attemptNumber++ {
 		attempt := types.NewReturn(original, attemptNumber)
-		lookup, err := c.GetOutcome(ctx, attempt.From.Member, attempt.ID)
-		if err != nil || lookup.Status != types.StatusRejected {
+		if lookup, err := getOutcome(payee, attempt.ID); err != nil || lookup.Status != types.StatusRejected {
 			return attempt, err
 		}
 	}
+}
+
+// findReceivedPayment returns the receipt of the transfer that payer has settled to payee under id.
+func findReceivedPayment(getOutcome outcomeSource, payer, id, payee string) (*types.Receipt, error) {
+	switch lookup, err := getOutcome(payer, id); {
+	case err != nil:
+		return nil, err
+	case lookup.Status != types.StatusSettled:
+		return nil, fmt.Errorf("ID %q of the paying member %q is %s, and only a settled payment can be returned",
+			id, payer, lookup.Status)
+	case lookup.Receipt.Operation != nil:
+		return nil, fmt.Errorf("ID %q of member %q is an operation, and only a payment can be returned", id, payer)
+	case lookup.Receipt.To.Member != payee:
+		return nil, fmt.Errorf("only the payee can return a payment: it went to %v, but --key signs for member %q",
+			lookup.Receipt.To, payee)
+	default:
+		return lookup.Receipt, nil
+	}
+}
+
+// receiptFiles are verified receipts, which replace a node when signing offline.
+type receiptFiles []*types.Receipt
+
+func (a *app) readReceiptFiles(genesis *types.Genesis, paths []string) (receipts receiptFiles, err error) {
+	verifier, err := a.startLoadingVerifier()(genesis)
+	if err != nil {
+		return nil, err
+	}
+	for _, path := range paths {
+		document, err := home.ParseFile(path, verifier.VerifyDocument)
+		if err != nil {
+			return nil, err
+		}
+		if document.Receipt == nil {
+			return nil, fmt.Errorf("%s is not a receipt", path)
+		}
+		receipts = append(receipts, document.Receipt)
+	}
+	return receipts, nil
+}
+
+func (r receiptFiles) getOutcome(member, id string) (*client.Lookup, error) {
+	lookup := new(client.Lookup)
+	lookup.Status = types.StatusUnknown
+	for _, receipt := range r {
+		if receipt.Member == member && receipt.ID == id {
+			lookup.Status, lookup.Receipt = receipt.Status, receipt
+		}
+	}
+	return lookup, nil
 }

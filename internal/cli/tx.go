@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -14,47 +12,6 @@ import (
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/types"
 )
-
-const (
-	// defaultOfflineLifetime tolerates a signing machine whose clock is 30 s ahead.
-	defaultOfflineLifetime  = types.MaxTransactionLifetime - 30*time.Second
-	defaultApprovalLifetime = 24 * time.Hour
-)
-
-// offlineSigning holds the flags for signing without a node.
-type offlineSigning struct {
-	// memberFlag is the name of the flag that sets memberName.
-	memberFlag, memberName string
-	// lifetime is 0 unless --expires-in is given.
-	lifetime  time.Duration
-	blockTime time.Time
-}
-
-func (o *offlineSigning) addFlags(command *cobra.Command, memberFlag string) {
-	o.memberFlag = memberFlag
-	command.Flags().StringVar(&o.memberName, memberFlag, "", "when signing offline, the signing member's `NAME`, if the key is not in the genesis")
-	const lifetimeUsage = "when signing offline, the `DURATION` to submit the transaction in: " +
-		"at most 5m (default 4m30s), or for a threshold key 168h (default 24h)"
-	command.Flags().Func("expires-in", lifetimeUsage, func(text string) (err error) {
-		if o.lifetime, err = time.ParseDuration(text); err != nil || o.lifetime <= 0 {
-			return errors.New("expected a positive duration such as 3m or 8h")
-		}
-		return nil
-	})
-	command.Flags().TimeVar(&o.blockTime, "block-time", time.Time{}, []string{time.RFC3339},
-		"when signing offline, the latest block's `TIME` in RFC 3339, if the ledger is ahead of this machine's clock")
-}
-
-func (o *offlineSigning) computeExpiry(key memberKey) (time.Time, error) {
-	lifetime, maxLifetime := cmp.Or(o.lifetime, defaultOfflineLifetime), types.MaxTransactionLifetime
-	if key.threshold != nil {
-		lifetime, maxLifetime = cmp.Or(o.lifetime, defaultApprovalLifetime), types.MaxApprovalLifetime
-	}
-	if lifetime > maxLifetime {
-		return time.Time{}, newUsageError("--expires-in is %v, expected a positive duration of at most %v", lifetime, maxLifetime)
-	}
-	return slices.MaxFunc([]time.Time{time.Now(), o.blockTime}, time.Time.Compare).Add(lifetime), nil
-}
 
 func (a *app) newTxCommand() *cobra.Command {
 	return newGroup("tx", "Sign a transaction offline, and submit it from another machine", a.newSignCommand(), a.newApproveCommand(), a.newSubmitCommand())
@@ -93,56 +50,6 @@ func (a *app) newSignCommand() *cobra.Command {
 		command.MarkFlagsMutuallyExclusive("file", name)
 	}
 	return command
-}
-
-func (a *app) signOffline(s *submission, offline offlineSigning) error {
-	genesis, err := a.requireGenesis()
-	if err != nil {
-		return err
-	}
-	key, err := readMemberKey(s.keyPath)
-	if err != nil {
-		return fmt.Errorf("--key: %w", err)
-	}
-	expiry, err := offline.computeExpiry(key)
-	if err != nil {
-		return err
-	}
-	member := &client.Member{Name: cmp.Or(offline.memberName, findFoundingMember(genesis, key.publicKey))}
-	if member.Name == "" {
-		return newUsageError("key %v is not in the genesis, and offline signing cannot ask a node for its member: pass --%s NAME", key.publicKey, offline.memberFlag)
-	}
-	transaction, err := s.buildValidTransaction(genesis, member, cmp.Or(s.id, generateID()))
-	if err != nil {
-		return err
-	}
-	if transaction.Expiry = expiry; key.threshold != nil {
-		transaction.Approvals = &types.Approvals{ThresholdKey: *key.threshold, Deadline: expiry}
-		return a.printApprovalRequest(genesis, transaction, s.aliases)
-	}
-	signed, err := transaction.Sign(genesis.Hash(), key.private)
-	if err != nil {
-		return err
-	}
-	document, err := newTransactionDocument(genesis, signed)
-	if err != nil {
-		return err
-	}
-	document.Aliases = s.aliases
-	a.printNote("Submit it with 'marrow tx submit FILE' before %s.", formatTime(document.Expiry))
-	return a.printJSON(document)
-}
-
-// findFoundingMember returns the name of the member that has key in genesis, or "".
-func findFoundingMember(genesis *types.Genesis, key types.PublicKey) string {
-	members := []client.Member{{Name: types.TreasuryMember, OwnerKey: genesis.CooperativeKey}}
-	for _, member := range genesis.Members {
-		members = append(members, client.Member{Name: member.Name, OwnerKey: member.OwnerKey, PaymentKeys: member.PaymentKeys})
-	}
-	if member := findMemberByKey(members, key); member != nil {
-		return member.Name
-	}
-	return ""
 }
 
 func (a *app) newSubmitCommand() *cobra.Command {

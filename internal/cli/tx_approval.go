@@ -50,6 +50,7 @@ func (a *app) newApproveCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		a.printSignedProposal(genesis, transaction.Operation)
 		key, err := readSigningKey(keyPath)
 		if err != nil {
 			return err

@@ -19,7 +19,11 @@ type thresholdFixture struct {
 }
 
 func newThresholdFixture(t *testing.T) *thresholdFixture {
-	f := &thresholdFixture{fixture: newFixture(t, testnet.Config{})}
+	return addThresholdKey(newFixture(t, testnet.Config{}))
+}
+
+func addThresholdKey(base *fixture) *thresholdFixture {
+	f := &thresholdFixture{fixture: base}
 	var keys []types.PublicKey
 	for index := range 3 {
 		f.holders = append(f.holders, f.DeriveKey("holder", index))
@@ -68,13 +72,14 @@ func TestApprovalsFromHoursAgoApplyOnce(t *testing.T) {
 }
 
 func TestDroppedApprovalsCannotBeUsedAgain(t *testing.T) {
-	f := newThresholdFixture(t)
+	f := addThresholdKey(newVersion2Fixture(t))
 	var transactions []types.Transaction
 	for len(transactions) <= rules.MaxUsedApprovals {
 		first, second := f.approvePayment(24*time.Hour, 0, 1), f.approvePayment(24*time.Hour, 1, 2)
 		f.assertOutcomes(slices.Concat(f.signApproved(first), f.signApproved(second)), settled, settled)
 		transactions = append(transactions, first, second)
 	}
+	f.upgradeVersion()
 	f.forgetIDs()
 	for _, transaction := range transactions {
 		f.assertInvalid(ledger.ErrUnauthorizedKey, f.signApproved(transaction))
