@@ -29,6 +29,7 @@ func TestInvalidGenesis(t *testing.T) {
 	network := testnet.New(testnet.Config{})
 	encoded := testnet.Must(json.Marshal(network.Genesis))
 	for expected, edit := range map[string]func(*types.Genesis){
+		"unbonding_blocks is 3888001":   func(g *types.Genesis) { g.UnbondingBlocks = 3_888_001 },
 		"version is 99":                 func(g *types.Genesis) { g.Version = 99 },
 		"has fields of a later version": func(g *types.Genesis) { g.Version, g.Currency = 1, "EUR" },
 		"ISO 4217":                      func(g *types.Genesis) { g.Currency = "EuR" },

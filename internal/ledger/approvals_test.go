@@ -203,6 +203,7 @@ func TestApprovalsThatMayRepeatADroppedIDAreRefused(t *testing.T) {
 	for range 2*rules.MinApprovedIDs/types.MaxTransfersPerTransaction + 1 {
 		file := f.newPayments(0, slices.Repeat([]uint64{1}, types.MaxTransfersPerTransaction)...)
 		f.AppendBlock(f.signApproved(f.approveTransfers(time.Minute, file.Transfers...)))
+		f.assertInvalid(ledger.ErrUnauthorizedKey, f.signApproved(withheld))
 	}
 	f.forgetIDs()
 	f.Ledger = restoreCopy(t, f.Network, f.Ledger)
