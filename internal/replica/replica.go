@@ -21,6 +21,7 @@ import (
 	"marlowe.example/marrow/internal/replica/blocksync"
 	"marlowe.example/marrow/internal/replica/chain"
 	"marlowe.example/marrow/internal/replica/consensus"
+	"marlowe.example/marrow/internal/replica/frontier"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/mempool"
 	"marlowe.example/marrow/internal/replica/peers"
@@ -133,9 +134,19 @@ func (r *Replica) openChain() (err error) {
 	r.Peers = peers.NewTable(r.Context, r.config.InstanceID)
 	r.Peers.EnableRelays(peers.Keys{Own: r.config.TransportKey, FindPublicKey: r.findTransportKey})
 	r.Resolver = resolver.New(r.Context, r.Peers, func() bool { return r.Pool.Quota.IsSaturated() })
-	broadcaster := broadcast.New(r.Context, r.Peers, r.config.TransportKey)
-	batches := batchpool.New(r.Context, broadcaster, r.Chain.Registry())
-	r.Pipeline = pipeline.New(r.Context, r.Peers, r.Chain, broadcaster, batches)
+	frontier.Start(frontier.Dependencies{
+		Context: r.Context, Resolver: r.Resolver, Chain: r.Chain, Prover: r.Prover, ListPeers: r.Peers.ListConnected,
+	})
+	repairer := broadcast.NewRepairer(broadcast.New(r.Context, r.Peers, r.config.TransportKey), r.Resolver)
+	batches := batchpool.New(r.Context, repairer, r.Chain.Registry())
+	r.Pipeline = pipeline.New(r.Context, pipeline.Dependencies{
+		Peers: r.Peers, Chain: r.Chain, Repairer: repairer, Batches: batches,
+		Events: pipeline.Events{
+			OnProgress: func(view types.View) { r.Consensus.HandleProgress(view) },
+			OnPrologue: func(sender wire.Peer, prologue *chain.Prologue) { r.Consensus.HandlePrologue(sender, prologue) },
+			OnFailure:  func(view types.View, err error) { r.Consensus.HandleStreamFailure(view, err) },
+		},
+	})
 	r.disseminator = mempool.NewDisseminator(r.Context, r.Peers, batches)
 	r.Pool = mempool.NewPool(r.Context, r.Peers, batches, r.Chain.Finality().Header)
 	r.bodies = blockbody.New(r.Context, blockbody.Dependencies{
@@ -220,7 +231,6 @@ func (r *Replica) openConsensus() error {
 		return err
 	}
 	engine := r.Consensus
-	r.Pipeline.OnProgress, r.Pipeline.OnPrologue, r.Pipeline.OnFailure = engine.HandleProgress, engine.HandlePrologue, engine.HandleStreamFailure
 	r.Chain.OnChange = func() {
 		engine.HandleChainChange()
 		r.Pipeline.ResumeReceptions()

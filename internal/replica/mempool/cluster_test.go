@@ -11,7 +11,9 @@ import (
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/schedule"
+	"marlowe.example/marrow/internal/replica/tuning"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/internal/testing/testnet/testchain"
 	"marlowe.example/marrow/types"
@@ -21,6 +23,8 @@ const (
 	testMemberCount = 8
 	partsPerSlot    = 8
 )
+
+var maxForwardedBytes = tuning.NewDefaults(time.Second).Batches.MaxForwardedBytes
 
 type testNode struct {
 	*looptest.Node
@@ -52,7 +56,8 @@ func newCluster(editGenesis func(*types.Genesis)) *cluster {
 		n.table.SetFinalized(0, c.turn.Set)
 		n.table.SetRole(peers.RoleActive)
 		n.broadcaster = broadcast.New(n.Context, n.table, chain.TransportKeys[validator.Index])
-		n.batches = batchpool.New(n.Context, n.broadcaster, chain.Ledger.Registry())
+		fetches := resolver.New(n.Context, n.table, func() bool { return false })
+		n.batches = batchpool.New(n.Context, broadcast.NewRepairer(n.broadcaster, fetches), chain.Ledger.Registry())
 		n.pool, n.disseminator = NewPool(n.Context, n.table, n.batches, chain.Tip.Header), NewDisseminator(n.Context, n.table, n.batches)
 		for _, other := range c.nodes {
 			n.table.Add(other.Peer)
@@ -91,7 +96,7 @@ func (c *cluster) orderBatches() []*ledger.Batch {
 	leader, isVerified := c.getLeader().batches, false
 	leader.ConcludeVerification(func() { isVerified = true })
 	c.RunUntil(c.slot, func() bool { return isVerified })
-	ordered := leader.OrderVerified(maxLimitBytes, types.MaxBatchesPerBlock)
+	ordered := leader.OrderVerified(types.MaxBatchesPerBlock, func(*batchpool.Batch) bool { return true })
 	for _, n := range c.nodes {
 		for _, batch := range ordered {
 			if held := n.batches.Find(batch.Key); held != nil {

@@ -12,24 +12,16 @@ import (
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/schedule"
+	"marlowe.example/marrow/internal/replica/tuning"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
 
 const (
-	// bulkBatchBytes fit one frame of a peer connection, so no receiver has to reassemble them.
-	bulkBatchBytes = 64 << 10
-	// wideAreaBatchBytes cost an idle TCP connection one further round trip.
-	wideAreaBatchBytes = 3 * bundleBytes
-	// A round verifies and publishes at least minRoundBytes unless its timer is due.
-	minRoundBytes = 4 * bulkBatchBytes
-	maxRoundBytes = 1 << 20
-	// Near the seal, a round of up to maxUrgentRoundBytes is split into batches of
-	// bundleBytes, since the votes wait for them.
-	maxUrgentRoundBytes = 128 << 10
-	// Above maxQueuedBytes, a sender is accepted only up to its share of it.
-	maxQueuedBytes = 24 << 20
-	// minQueuedBundleBytes makes those limits bound the number of bundles too.
+	// Near the seal, a round of up to maxUrgentBundles is split into batches of one
+	// bundle's size, since the votes wait for them.
+	maxUrgentBundles = 12
+	// minQueuedBundleBytes makes the limits of the queue bound the number of bundles too.
 	minQueuedBundleBytes = 512
 	// maxSenderLagBlocks is far below the retention of IDs, so that one sender's checked
 	// height cannot void a batch. It also keeps a lagging sender from publishing a settled ID
@@ -39,8 +31,9 @@ const (
 
 type queuedBundle struct {
 	*ledger.Batch
-	sender   wire.Peer
-	sequence uint64
+	sender    wire.Peer
+	sequence  uint64
+	expiresAt time.Duration
 }
 
 func (b *queuedBundle) getQueuedBytes() int { return max(len(b.Bytes), minQueuedBundleBytes) }
@@ -50,6 +43,7 @@ func (b *queuedBundle) getQueuedBytes() int { return max(len(b.Bytes), minQueued
 // ordered its earlier batches.
 type Disseminator struct {
 	ctx     *loop.Context
+	tuning  *tuning.Batches
 	peers   *peers.Table
 	batches *batchpool.Pool
 	turn    schedule.Turn
@@ -66,12 +60,15 @@ type Disseminator struct {
 
 // NewDisseminator returns a disseminator that publishes into batches.
 func NewDisseminator(ctx *loop.Context, table *peers.Table, batches *batchpool.Pool) *Disseminator {
-	d := &Disseminator{ctx: ctx, peers: table, batches: batches, verifier: ledger.NewBatchVerifier(ctx.GenesisHash), senderBytes: map[types.NodeID]int{}}
+	d := &Disseminator{
+		ctx: ctx, tuning: &ctx.Tuning().Batches, peers: table, batches: batches,
+		verifier: ledger.NewBatchVerifier(ctx.GenesisHash), senderBytes: map[types.NodeID]int{},
+	}
 	d.timer = loop.NewTrigger(ctx, func() {
 		d.isDue = d.queue.Len() > 0
 		d.startRound()
 	})
-	batches.OnWindow = d.startRound
+	batches.Subscribe(d.startRound)
 	loop.Handle(ctx, wire.KindTransactions, d.handleForwarded)
 	return d
 }
@@ -92,10 +89,11 @@ func (d *Disseminator) handleForwarded(sender wire.Peer, message *forwarded) {
 	if d.ctx.IsBlocked(sender.Node) || !d.isEligible() || message.checkedHeight < max(d.batches.Height(), maxSenderLagBlocks)-maxSenderLagBlocks {
 		return
 	}
-	shareBytes, previousCount, droppedBytes := maxQueuedBytes/len(d.turn.Set.Validators()), d.queue.Len(), 0
+	shareBytes, previousCount, droppedBytes := d.tuning.MaxQueuedBytes/len(d.turn.Set.Validators()), d.queue.Len(), 0
+	expiresAt := d.ctx.Elapsed() + time.Duration(message.timeoutMillis)*time.Millisecond
 	for _, received := range message.bundles {
 		usedBytes := d.senderBytes[sender.Node]
-		if len(received.transactions) == 0 || usedBytes >= 2*maxForwardedBytes || (d.sizeBytes >= maxQueuedBytes && usedBytes >= shareBytes) {
+		if len(received.transactions) == 0 || usedBytes >= 2*d.tuning.MaxForwardedBytes || (d.sizeBytes >= d.tuning.MaxQueuedBytes && usedBytes >= shareBytes) {
 			droppedBytes += len(received.transactions)
 			continue
 		}
@@ -103,7 +101,7 @@ func (d *Disseminator) handleForwarded(sender wire.Peer, message *forwarded) {
 		if d.peers.IsOwnInstance(sender) {
 			content.MarkVerified() // Ingress has verified it.
 		}
-		bundle := queuedBundle{Batch: content, sender: sender, sequence: received.sequence}
+		bundle := queuedBundle{Batch: content, sender: sender, sequence: received.sequence, expiresAt: expiresAt}
 		d.queue.Push(sender.Node, bundle)
 		d.addQueuedBytes(sender.Node, bundle.getQueuedBytes())
 	}
@@ -121,37 +119,36 @@ func (d *Disseminator) addQueuedBytes(sender types.NodeID, deltaBytes int) {
 
 // getTimeUntilDeadline returns how long a batch can wait and still reach the leader before its seal.
 func (d *Disseminator) getTimeUntilDeadline() time.Duration {
-	return getTimeUntilSeal(d.ctx, d.peers, d.turn) - d.peers.EstimateLatency(d.turn.Leader) - d.ctx.Slot/100
+	return getTimeUntilSeal(d.ctx, d.peers, d.turn) - d.peers.EstimateLatency(d.turn.Leader) - d.tuning.PublishMargin
 }
 
 // getUrgentDuration is for how long before the deadline the votes will wait for a batch.
 func (d *Disseminator) getUrgentDuration() time.Duration {
-	const bulkRoundTrips = 4
-	return d.ctx.Slot/40 + bulkRoundTrips*d.peers.TypicalPropagation()
+	const bulkRoundTrips = 2
+	return d.tuning.ProcessingDelay + bulkRoundTrips*d.peers.TypicalPropagation()
 }
 
 func (d *Disseminator) scheduleRound() {
-	slot, remaining := d.ctx.Slot, d.getTimeUntilDeadline()
-	delay := slot / 8
+	remaining, delay := d.getTimeUntilDeadline(), d.tuning.CollectionDelay
 	if remaining >= 0 {
-		delay = min(delay, max(remaining-d.getUrgentDuration(), slot/40), remaining)
-	} else if remaining > -slot/50 {
-		delay = slot / 400 // The margin may still suffice.
+		delay = min(delay, max(remaining-d.getUrgentDuration(), d.tuning.ProcessingDelay), remaining)
+	} else if remaining > -2*d.tuning.PublishMargin {
+		delay = d.tuning.PublishMargin / 4 // The margin may still suffice.
 	}
 	d.timer.RunBy(d.ctx.Elapsed() + delay)
 }
 
 func (d *Disseminator) startRound() {
-	if d.isVerifying || d.queue.Len() == 0 || (!d.isDue && d.sizeBytes < minRoundBytes) {
+	if d.isVerifying || d.queue.Len() == 0 || (!d.isDue && d.sizeBytes < d.tuning.MinRoundBytes) {
 		return
 	}
 	self, _ := d.peers.Self()
-	limitBytes := min(maxRoundBytes, d.batches.GetWindowBytes()-d.batches.CountUnorderedBytes(self))
+	limitBytes := min(d.tuning.MaxRoundBytes, d.batches.GetWindowBytes(self)-d.batches.CountUnorderedBytes(self))
 	var bundles []queuedBundle
 	var unverified []*ledger.Batch
 	for limitBytes > 0 && d.queue.Len() > 0 && len(bundles) < maxBundlesPerMessage {
 		sender, bundle := d.queue.Pop()
-		if d.addQueuedBytes(sender, -bundle.getQueuedBytes()); d.ctx.IsBlocked(sender) {
+		if d.addQueuedBytes(sender, -bundle.getQueuedBytes()); d.ctx.IsBlocked(sender) || d.ctx.Elapsed() > bundle.expiresAt {
 			continue
 		}
 		if bundles, limitBytes = append(bundles, bundle), limitBytes-len(bundle.Bytes); !bundle.IsVerified() {
@@ -176,14 +173,14 @@ func (d *Disseminator) startRound() {
 // planBatches returns the size and the trees for the batches of a round of roundBytes.
 func (d *Disseminator) planBatches(roundBytes int) (batchBytes int, shape broadcast.Shape) {
 	remaining := d.getTimeUntilDeadline()
-	isUrgent := remaining < d.getUrgentDuration() && remaining > -d.ctx.Slot/20
+	isUrgent := remaining < d.getUrgentDuration() && remaining > -2*d.tuning.ProcessingDelay
 	switch isWideArea := d.peers.IsWideArea(); {
-	case roundBytes <= bundleBytes, isWideArea && isUrgent && roundBytes <= maxUrgentRoundBytes:
-		return bundleBytes, broadcast.ShapeShallow
+	case roundBytes <= d.tuning.BundleBytes, isWideArea && isUrgent && roundBytes <= maxUrgentBundles*d.tuning.BundleBytes:
+		return d.tuning.BundleBytes, broadcast.ShapeShallow
 	case isWideArea:
-		return wideAreaBatchBytes, broadcast.ShapeBulk
+		return d.tuning.WideAreaBatchBytes, broadcast.ShapeBulk
 	}
-	return bulkBatchBytes, broadcast.ShapeBulk
+	return d.tuning.LocalBatchBytes, broadcast.ShapeBulk
 }
 
 func (d *Disseminator) publishRound(bundles []queuedBundle) {

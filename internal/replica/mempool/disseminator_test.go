@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"testing"
 
@@ -16,7 +17,7 @@ import (
 )
 
 func encodeBundle(transactions []byte) []byte {
-	return codec.Encode(&forwarded{bundles: []forwardedBundle{{transactions: transactions}}})
+	return codec.Encode(&forwarded{timeoutMillis: math.MaxUint32, bundles: []forwardedBundle{{transactions: transactions}}})
 }
 
 func (c *cluster) deliverBundle(sender *testNode, transactions []byte) {

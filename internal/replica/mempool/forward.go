@@ -15,10 +15,6 @@ import (
 )
 
 const (
-	// bundleBytes fits TCP's initial window, so an idle connection needs no further round trip.
-	bundleBytes = 12 << 10
-	// maxForwardedBytes is how much may be unacknowledged.
-	maxForwardedBytes = 1 << 20
 	// In a backlog, one of every fairTurnInterval forwarded transactions is the next
 	// member's, so that it delays no other member. The rest are the oldest, so that the
 	// busiest member's transactions are final before its clients time out.
@@ -35,7 +31,9 @@ type bundle struct {
 	key            broadcast.Key
 	isAcknowledged bool
 	// changedAt is when the bundle was sent or acknowledged.
-	changedAt        time.Duration
+	changedAt time.Duration
+	// timeout is for how long the disseminator keeps the bundle.
+	timeout          time.Duration
 	missedBlockCount int
 }
 
@@ -57,8 +55,8 @@ type forwarding struct {
 	lastSequence uint64
 	// probedSequence is the last bundle whose delay has caused probes.
 	probedSequence      uint64
+	nextProbeAt         time.Duration
 	unacknowledgedBytes int
-	acknowledgedAt      time.Duration
 	// failureCount counts the timeouts since a block last resolved an own transaction.
 	failureCount             int
 	sendTimer, deliveryTimer *loop.Trigger
@@ -81,15 +79,15 @@ func (p *Pool) scheduleForwarding() {
 	if len(p.unsent) == 0 || p.turn.Schedule == nil {
 		return
 	}
-	slot, disseminator := p.ctx.Slot, p.selectDisseminator()
+	margin, disseminator := p.tuning.ForwardMargin, p.selectDisseminator()
 	pathDelay := p.peers.EstimateLatency(disseminator)
 	if disseminator != p.turn.Leader {
 		pathDelay += max(pathDelay, p.peers.EstimateLatency(p.turn.Leader))
 	}
-	delay := slot / 8
-	switch remaining := getTimeUntilSeal(p.ctx, p.peers, p.turn) - pathDelay - slot/64; {
-	case remaining > slot/20:
-		delay = min(delay, remaining-slot/64-time.Duration(p.ctx.Random().Int64N(int64(slot/32))))
+	delay := p.tuning.CollectionDelay
+	switch remaining := getTimeUntilSeal(p.ctx, p.peers, p.turn) - pathDelay - margin; {
+	case remaining > 3*margin:
+		delay = min(delay, remaining-margin-time.Duration(p.ctx.Random().Int64N(int64(2*margin))))
 	case remaining >= 0:
 		delay = remaining
 	}
@@ -119,7 +117,7 @@ func (p *Pool) takeUnsent() *entry {
 // forward sends as much as the window allows.
 func (p *Pool) forward() {
 	p.holdCopies()
-	limitBytes := min(maxForwardedBytes, p.batches.EstimateFullBlockBytes()/4) - p.unacknowledgedBytes
+	limitBytes := min(p.tuning.MaxForwardedBytes, p.batches.EstimateFullBlockBytes()/4) - p.unacknowledgedBytes
 	for ; p.unsentBytes > limitBytes && p.fairCount < len(p.unsent); p.fairCount++ {
 		p.byMember.Push(p.unsent[p.fairCount].member, p.unsent[p.fairCount])
 	}
@@ -130,7 +128,7 @@ func (p *Pool) forward() {
 			break
 		}
 		sizeBytes := len(next.transaction.Bytes)
-		if len(added) == 0 || added[len(added)-1].sizeBytes+sizeBytes > bundleBytes {
+		if len(added) == 0 || added[len(added)-1].sizeBytes+sizeBytes > p.tuning.BundleBytes {
 			added = append(added, &bundle{})
 		}
 		last := added[len(added)-1]
@@ -142,10 +140,11 @@ func (p *Pool) forward() {
 }
 
 func (p *Pool) sendBundles(bundles []*bundle) {
-	disseminator, message := p.selectDisseminator(), &forwarded{checkedHeight: p.tip.Height}
+	disseminator, timeout := p.selectDisseminator(), 2*p.getAcknowledgmentDelay()<<min(p.failureCount, maxTimeoutDoublings)
+	message := &forwarded{checkedHeight: p.tip.Height, timeoutMillis: uint32(timeout.Milliseconds())}
 	for _, sent := range bundles {
 		p.lastSequence++
-		sent.sequence, sent.disseminator, sent.changedAt = p.lastSequence, disseminator, p.ctx.Elapsed()
+		sent.sequence, sent.disseminator, sent.changedAt, sent.timeout = p.lastSequence, disseminator, p.ctx.Elapsed(), timeout
 		transactions := make([]byte, 0, sent.sizeBytes)
 		for _, pending := range sent.entries {
 			transactions = append(transactions, pending.transaction.Bytes...)
@@ -165,8 +164,8 @@ func (p *Pool) handleAcknowledgments(sender wire.Peer, received *acknowledgments
 			continue
 		}
 		sent := p.bundles[index]
-		p.acknowledgedAt, p.unacknowledgedBytes = p.ctx.Elapsed(), p.unacknowledgedBytes-sent.sizeBytes
-		sent.key, sent.isAcknowledged, sent.changedAt = next.key, true, p.acknowledgedAt
+		p.unacknowledgedBytes -= sent.sizeBytes
+		sent.key, sent.isAcknowledged, sent.changedAt = next.key, true, p.ctx.Elapsed()
 		p.ctx.ExemptMessage()
 	}
 	if p.fairCount > 0 {

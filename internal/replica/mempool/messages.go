@@ -24,11 +24,15 @@ func (b *forwardedBundle) Code(c *codec.Coder) {
 type forwarded struct {
 	// checkedHeight is the height up to which history has none of the IDs.
 	checkedHeight uint64
+	// After timeoutMillis the disseminator discards the bundles, and the sender forwards them to
+	// another. A backlog therefore waits at ingress, and causes no second batch.
+	timeoutMillis uint32
 	bundles       []forwardedBundle
 }
 
 func (f *forwarded) Code(c *codec.Coder) {
 	c.Uint64(&f.checkedHeight)
+	c.Uint32(&f.timeoutMillis)
 	codec.Slice(c, &f.bundles, maxBundlesPerMessage)
 }
 

@@ -14,6 +14,7 @@ import (
 	"marlowe.example/marrow/internal/replica/blockstream/batchpool"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/tuning"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
@@ -48,16 +49,16 @@ func (e *entry) isUnresolved() bool { return e.unresolvedCount > 0 }
 type Pool struct {
 	Quota *Quota
 
-	ctx   *loop.Context
-	peers *peers.Table
+	ctx    *loop.Context
+	tuning *tuning.Batches
+	peers  *peers.Table
 	// tip is the last block whose IDs were removed from the pool.
 	tip types.Header
 
 	entries     []*entry
 	entriesByID map[types.IDDigest][]*entry
 
-	batches   *batchpool.Pool
-	selection selection
+	batches *batchpool.Pool
 	forwarding
 }
 
@@ -65,7 +66,8 @@ type Pool struct {
 func NewPool(ctx *loop.Context, table *peers.Table, batches *batchpool.Pool, tip types.Header) *Pool {
 	p := &Pool{
 		Quota: newQuota(ctx, batches.GetBusyDuration),
-		ctx:   ctx, peers: table, batches: batches, tip: tip, entriesByID: map[types.IDDigest][]*entry{},
+		ctx:   ctx, tuning: &ctx.Tuning().Batches, peers: table, batches: batches, tip: tip,
+		entriesByID: map[types.IDDigest][]*entry{},
 	}
 	p.sendTimer, p.deliveryTimer = loop.NewTrigger(ctx, p.forward), loop.NewTrigger(ctx, p.checkDelivery)
 	loop.Handle(ctx, wire.KindAcknowledgments, p.handleAcknowledgments)

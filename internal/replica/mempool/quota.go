@@ -154,7 +154,7 @@ func (q *Quota) adjustLimit(overdueBytes, blockShareBytes int) {
 		q.saturatedUntil, q.wasCongested = 0, false
 	}
 	q.addSample(rateSample{resolvedBytes: q.resolvedBytes, interval: interval})
-	q.floorBytes = min(max(blockShareBytes, bundleBytes), minLimitBytes)
+	q.floorBytes = min(max(blockShareBytes, q.ctx.Tuning().Batches.BundleBytes), minLimitBytes)
 	if q.wasCongested || overdueBytes > max(q.sizeBytes+q.resolvedBytes, q.floorBytes)/8 {
 		q.limitBytes = q.getCongestedLimit()
 	} else {

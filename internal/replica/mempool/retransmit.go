@@ -15,7 +15,7 @@ const maxTimeoutDoublings = 2
 
 // getAcknowledgmentDelay is the longest that a healthy disseminator takes.
 func (p *Pool) getAcknowledgmentDelay() time.Duration {
-	return p.ctx.Slot/8 + p.ctx.Slot/40 + 2*p.peers.TypicalRoundTrip()
+	return p.tuning.CollectionDelay + p.tuning.ProcessingDelay + 2*p.peers.TypicalRoundTrip()
 }
 
 // isUnconfirmed reports whether nothing shows yet that the disseminator of sent works.
@@ -35,16 +35,13 @@ func (p *Pool) checkDelivery() {
 	}
 	oldest, now, delay := p.bundles[index], p.ctx.Elapsed(), p.getAcknowledgmentDelay()
 	node, waitingSince := oldest.disseminator, oldest.changedAt
-	if !oldest.isAcknowledged && p.bundles[len(p.bundles)-1].disseminator == node {
-		waitingSince = max(waitingSince, p.acknowledgedAt)
-	}
 	switch {
 	case now < waitingSince+delay:
 		p.deliveryTimer.RunBy(waitingSince + delay)
 		return
-	case p.peers.GetHealth(node) >= peers.Behind || (!p.isPaused(node) && now >= waitingSince+2*delay<<min(p.failureCount, maxTimeoutDoublings)):
+	case p.peers.GetHealth(node) >= peers.Behind || now >= waitingSince+oldest.timeout+delay-p.tuning.CollectionDelay:
 		p.failureCount++
-		p.selection.failed.Add(node)
+		p.peers.RecordFailure(node, peers.DutyDisseminate)
 		p.requeueBundles(func(sent *bundle) bool { return sent.disseminator == node && p.isUnconfirmed(sent) })
 	case p.probedSequence != oldest.sequence:
 		// Its replacements may have failed with it.
@@ -58,33 +55,36 @@ func (p *Pool) checkDelivery() {
 // reviewBundles runs after each block. It ends the bundles that are resolved, and forwards
 // again those whose batch no block can still take.
 func (p *Pool) reviewBundles() {
+	sinceSeal := min(max(p.ctx.Now().Sub(p.ctx.Genesis.SlotEnd(p.tip.Slot)), 0), 2*p.ctx.Slot)
 	p.requeueBundles(func(sent *bundle) bool {
 		if !slices.ContainsFunc(sent.entries, (*entry).isUnresolved) {
-			p.failureCount = 0
+			if p.failureCount = 0; !p.peers.IsSuspended(sent.disseminator, peers.DutyDisseminate) {
+				p.peers.RecordSuccess(sent.disseminator, peers.DutyDisseminate)
+			}
 			return true
 		}
-		sent.missedBlockCount++
+		// Only a block whose leader had time to order the batch counts.
+		if p.ctx.Elapsed()-sent.changedAt > sinceSeal+2*p.tuning.CollectionDelay {
+			sent.missedBlockCount++
+		}
 		isLost := p.isLost(sent)
 		// Blocks limit operations, so only a lost transfer counts against the disseminator.
 		if isLost && slices.ContainsFunc(sent.entries, func(pending *entry) bool { return pending.isUnresolved() && !pending.transaction.IsOperation }) {
-			p.selection.failed.Add(sent.disseminator)
+			p.peers.RecordFailure(sent.disseminator, peers.DutyDisseminate)
 		}
 		return isLost
 	})
 }
 
 func (p *Pool) isLost(sent *bundle) bool {
-	// A faulty disseminator can appear paused, or give a batch to this node only.
-	const maxMissedBlocks = 3
-	if sent.missedBlockCount > maxMissedBlocks || !sent.isAcknowledged {
-		return sent.missedBlockCount > maxMissedBlocks
+	switch batch := p.batches.Find(sent.key); {
+	case !sent.isAcknowledged:
+		return false // checkDelivery applies its timeout.
+	case batch != nil:
+		// A faulty disseminator can name another batch, or give it to this node only.
+		return !batch.IsPending() || sent.missedBlockCount >= p.tuning.MaxMissedBlocks
 	}
-	if batch := p.batches.Find(sent.key); batch != nil {
-		return !batch.IsPending()
-	}
-	// Without the batch, the node knows only whether the tip's leader had time to order it.
-	sinceSeal := min(max(p.ctx.Now().Sub(p.ctx.Genesis.SlotEnd(p.tip.Slot)), 0), 2*p.ctx.Slot)
-	return p.ctx.Elapsed()-sent.changedAt > sinceSeal+p.ctx.Slot/4
+	return sent.missedBlockCount > 0
 }
 
 // requeueBundles removes the bundles for which isEnded holds, and puts their unresolved

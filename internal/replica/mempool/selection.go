@@ -11,28 +11,13 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// bytesPerDisseminator of each block take one more disseminator into use. Each one costs
-// every validator about ten messages per slot, however little it sends.
-const bytesPerDisseminator = 512 << 10
-
-// selection is what an ingress node has learned about the disseminators of one term.
-type selection struct {
-	term schedule.Term
-	// failed have lost a bundle.
-	failed      types.Bitmap
-	nextProbeAt time.Duration
-}
-
 // selectDisseminator returns one of the first healthy disseminators, at the own site if possible.
 // Nodes that share a site and a view of the failures spread evenly over the same ones.
 func (p *Pool) selectDisseminator() types.NodeID {
-	if term := schedule.FindTerm(p.tip.Height); term != p.selection.term {
-		p.selection.term, p.selection.failed = term, nil
-	}
 	self, _ := p.peers.Self()
 	usable := p.listUsableDisseminators()
 	preferred := usable[:min(len(usable), p.countPreferred())]
-	if slices.Contains(usable, self) && p.Quota.getDeliveredBytes() >= bytesPerDisseminator/2 {
+	if slices.Contains(usable, self) && p.Quota.getDeliveredBytes() >= p.tuning.BytesPerDisseminator {
 		return self
 	}
 	candidates := usable[:min(len(usable), p.countCandidates())]
@@ -41,20 +26,20 @@ func (p *Pool) selectDisseminator() types.NodeID {
 			preferred = near[:(len(near)*len(preferred)+len(candidates)-1)/len(candidates)]
 		}
 	}
-	if p.ctx.Elapsed() >= p.selection.nextProbeAt {
+	if p.ctx.Elapsed() >= p.nextProbeAt {
 		p.probeDisseminators(candidates)
 	}
 	if slices.Contains(preferred, self) {
 		return self
 	}
 	// Indexes can follow the sites, so their remainders would not spread evenly.
-	return preferred[rand.NewPCG(uint64(self), uint64(p.selection.term)).Uint64()%uint64(len(preferred))]
+	return preferred[rand.NewPCG(uint64(self), uint64(schedule.FindTerm(p.tip.Height))).Uint64()%uint64(len(preferred))]
 }
 
 // countPreferred extrapolates from the own queue too, so that a sudden load spreads at once.
 func (p *Pool) countPreferred() int {
 	blockBytes := max(p.batches.GetPeakBlockBytes(), p.Quota.getSizeBytes()*len(p.turn.Set.Validators()))
-	return min(1+blockBytes/bytesPerDisseminator, schedule.MaxDisseminators/2)
+	return min(1+blockBytes/p.tuning.BytesPerDisseminator, schedule.MaxDisseminators/2)
 }
 
 // probeNextTerm finds the near and the failed disseminators before they are needed.
@@ -77,13 +62,8 @@ func (p *Pool) countCandidates() int {
 
 func (p *Pool) probeDisseminators(nodes []types.NodeID) {
 	const probeIntervalSlots = 8
-	p.selection.nextProbeAt = p.ctx.Elapsed() + p.ctx.Slot + time.Duration(p.ctx.Random().Int64N(int64(2*probeIntervalSlots*p.ctx.Slot)))
+	p.nextProbeAt = p.ctx.Elapsed() + p.ctx.Slot + time.Duration(p.ctx.Random().Int64N(int64(2*probeIntervalSlots*p.ctx.Slot)))
 	p.peers.Probe(nodes...)
-}
-
-// isPaused reports whether node may be waiting for a leader to order its earlier batches.
-func (p *Pool) isPaused(node types.NodeID) bool {
-	return p.batches.CountUnorderedBytes(node) >= p.batches.GetWindowBytes()/2
 }
 
 // listUsableDisseminators returns those with the best health, in the order of preference.
@@ -93,17 +73,12 @@ func (p *Pool) listUsableDisseminators() []types.NodeID {
 	distrusted := p.batches.ListDistrusted()
 	for _, node := range p.batches.ListDisseminatorsAt(p.tip.Height) {
 		health := p.peers.GetHealth(node)
-		if p.selection.failed.Has(node) || p.ctx.IsBlocked(node) {
+		if p.peers.IsSuspended(node, peers.DutyDisseminate) || p.ctx.IsBlocked(node) {
 			health = peers.Down
 		} else if distrusted.Has(node) || p.batches.CountUnorderedBytes(node) > batchpool.WindowBytes*3/2 {
 			health = max(health, peers.Slow)
 		}
 		byHealth[health] = append(byHealth[health], node)
 	}
-	best := slices.IndexFunc(byHealth[:], func(nodes []types.NodeID) bool { return len(nodes) > 0 })
-	if peers.Health(best) == peers.Down && p.selection.failed != nil {
-		p.selection.failed = nil
-		return p.listUsableDisseminators()
-	}
-	return byHealth[best]
+	return byHealth[slices.IndexFunc(byHealth[:], func(nodes []types.NodeID) bool { return len(nodes) > 0 })]
 }

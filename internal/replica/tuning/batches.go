@@ -2,7 +2,100 @@ package tuning
 
 import "time"
 
-// Batches tunes the forwarding, dissemination and ordering of transactions.
-type Batches struct{}
+// Batches tunes the forwarding, dissemination and ordering of transactions. Sizes are
+// those of uncompressed transactions.
+type Batches struct {
+	// CollectionDelay is the longest that an ingress node or a disseminator collects
+	// transactions for one message.
+	CollectionDelay time.Duration
+	// ForwardMargin and PublishMargin are how long before the seal, besides the path's
+	// latency, an ingress node and a disseminator send their last message of a slot.
+	ForwardMargin, PublishMargin time.Duration
+	// ProcessingDelay is the time that a healthy node takes to act on a message.
+	ProcessingDelay time.Duration
+	// BundleBytes fit TCP's initial window, so an idle connection needs no further round trip.
+	BundleBytes int
+	// MaxForwardedBytes of one ingress node may be unacknowledged.
+	MaxForwardedBytes int
+	// MaxMissedBlocks that could have taken a bundle make the node forward it to another disseminator.
+	MaxMissedBlocks int
+	// BytesPerDisseminator of each block take one more disseminator into use. Each one costs
+	// every validator about ten messages per slot, however little it sends.
+	BytesPerDisseminator int
+	// Above MaxQueuedBytes, a disseminator accepts from a sender only its share of them.
+	MaxQueuedBytes int
+	// A disseminator verifies and publishes from MinRoundBytes to MaxRoundBytes at a time, and
+	// less once CollectionDelay has passed.
+	MinRoundBytes, MaxRoundBytes int
+	// LocalBatchBytes fit one frame of a peer connection. WideAreaBatchBytes fit TCP's initial
+	// window once they are compressed.
+	LocalBatchBytes, WideAreaBatchBytes int
+	// Below MinCompressedBytes, compression saves no packet.
+	MinCompressedBytes int
 
-func newBatches(time.Duration) Batches { return Batches{} }
+	// A verification job waits for MinVerifiedBytes, because each one refills the processor's
+	// caches. One of MaxVerifiedBytes delays a verdict by a few milliseconds.
+	MinVerifiedBytes, MaxVerifiedBytes int
+	// MaxUnconcludedBytes bounds the work that one invalid signature wastes.
+	MaxUnconcludedBytes int
+
+	// A leader orders once per OrderInterval, and earlier once MinOrderBytes are waiting.
+	OrderInterval time.Duration
+	MinOrderBytes int
+	// HeartbeatInterval is the longest time between a leader's segments.
+	HeartbeatInterval time.Duration
+	// MaxExecutingBytes paces the order by the leader's own execution.
+	MaxExecutingBytes int
+	// MinAllowanceBytes of each disseminator can be ordered before a quorum has reported them.
+	MinAllowanceBytes int
+	// FirstReportTimeout is how long a leader that took over late delays its seal for the
+	// reports on the batches that were waiting.
+	FirstReportTimeout time.Duration
+	// MinPeakBytes stands for the peak block size while the recent blocks were smaller.
+	MinPeakBytes int
+
+	// InquiredPeerCount peers are asked at a time whether they hold a missing item.
+	InquiredPeerCount int
+	// LeaderSampleCount validators, on average, ask the leader too, or remind it of a batch.
+	LeaderSampleCount int
+	// Once repairs have caused MaxDuplicateBytes of second copies, the trees are only slow, and
+	// get CongestedRepairDelay to deliver.
+	MaxDuplicateBytes    int
+	CongestedRepairDelay time.Duration
+}
+
+func newBatches(slot time.Duration) Batches {
+	return Batches{
+		CollectionDelay:      slot / 8,
+		ForwardMargin:        slot / 64,
+		PublishMargin:        slot / 100,
+		ProcessingDelay:      slot / 40,
+		BundleBytes:          9 << 10,
+		MaxForwardedBytes:    1 << 20,
+		MaxMissedBlocks:      2,
+		BytesPerDisseminator: 256 << 10,
+		MaxQueuedBytes:       24 << 20,
+		MinRoundBytes:        256 << 10,
+		MaxRoundBytes:        1 << 20,
+		LocalBatchBytes:      64 << 10,
+		WideAreaBatchBytes:   20 << 10,
+		MinCompressedBytes:   2 << 10,
+
+		MinVerifiedBytes:    128 << 10,
+		MaxVerifiedBytes:    512 << 10,
+		MaxUnconcludedBytes: 8 << 20,
+
+		OrderInterval:      slot / 10,
+		MinOrderBytes:      2 << 20,
+		HeartbeatInterval:  slot / 8,
+		MaxExecutingBytes:  8 << 20,
+		MinAllowanceBytes:  96 << 10,
+		FirstReportTimeout: slot / 4,
+		MinPeakBytes:       256 << 10,
+
+		InquiredPeerCount:    4,
+		LeaderSampleCount:    6,
+		MaxDuplicateBytes:    128 << 10,
+		CongestedRepairDelay: slot / 3,
+	}
+}

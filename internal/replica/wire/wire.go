@@ -49,6 +49,7 @@ const (
 	KindBulkEnvelope
 	KindSegment
 	KindRepairRequest
+	KindRepairResponse
 	KindAcknowledgments
 	KindTransactions
 	KindCandidateRequest
@@ -81,7 +82,9 @@ const (
 	KindVoteCheckRequest
 	KindVoteCheckResponse
 	KindBatch
+	KindCompressedBatch
 	KindBatchReminder
+	KindOrderReport
 	KindCount
 )
 
@@ -122,6 +125,9 @@ var kinds = [KindCount]struct {
 	KindRepairInquiry:     {"repair_inquiry", PriorityConsensus, maxControlBytes},
 	KindRepairOffer:       {"repair_offer", PriorityBlock, maxControlBytes},
 	KindRepairRequest:     {"repair_request", PriorityConsensus, maxControlBytes},
+	KindRepairResponse:    {"repair_response", PriorityBlock, 2 * maxSegmentBytes},
+	KindCompressedBatch:   {"compressed_batch", PriorityBlock, maxProofBytes},
+	KindOrderReport:       {"order_report", PriorityConsensus, maxControlBytes},
 	KindAcknowledgments:   {"acknowledgments", PriorityConsensus, maxControlBytes},
 	KindTransactions:      {"transactions", PriorityBlock, maxSegmentBytes},
 	KindCandidateRequest:  {"candidate_request", PriorityConsensus, maxControlBytes},

@@ -26,7 +26,7 @@ type Leader struct {
 }
 
 // StreamBlock sends the segments of the block with header, and returns its signed
-// proposal, which has not been sent.
+// proposal, which has not been sent. Only a leader that is a disseminator can send batches.
 func (l Leader) StreamBlock(header *types.Header, prologue *chain.Prologue, batches ...[]byte) *protocol.Proposal {
 	// A separate context keeps the broadcaster from replacing the replica's handlers.
 	original := l.Replica.Context
@@ -35,12 +35,9 @@ func (l Leader) StreamBlock(header *types.Header, prologue *chain.Prologue, batc
 	stream.HandleTurn(l.Turn)
 	stream.PublishSegment(codec.Encode(prologue), broadcast.ShapeDirect)
 	for _, batch := range batches {
-		// Unless the leader is a disseminator, only the copy that follows the order is kept.
-		publishBatch := func() broadcast.Key {
-			return stream.PublishBatch(header.Height-1, []*ledger.Batch{{Bytes: batch, CheckedHeight: header.Height - 1}}, broadcast.ShapeDirect).Key
-		}
-		stream.PublishSegment(codec.Encode(&pipeline.Part{Batches: []broadcast.Key{publishBatch()}}), broadcast.ShapeDirect)
-		publishBatch()
+		content := &ledger.Batch{Bytes: batch, CheckedHeight: header.Height - 1}
+		published := stream.PublishBatch(header.Height-1, []*ledger.Batch{content}, broadcast.ShapeDirect)
+		stream.PublishSegment(codec.Encode(&pipeline.Part{Batches: []broadcast.Key{published.Key}}), broadcast.ShapeDirect)
 	}
 	proposal := &protocol.Proposal{View: l.Turn.View, Leader: l.Turn.Leader, Justification: types.Justification{Header: *header}, Seal: stream.BuildSeal()}
 	proposal.Signature = l.TransportKey.SignMessage(proposal.BuildSignedMessage(ctx.GenesisHash))

@@ -17,8 +17,14 @@ import (
 // The batches of abandoned blocks become unordered again.
 func (p *Pool) OpenBlock(ancestors []*ledger.Result) {
 	consumed := collectHashes(ancestors...)
+	if len(p.orderedCounts) > 0 {
+		p.history.abandonedCount++
+	}
 	clear(p.orderedCounts)
-	p.removeBatches(func(batch *Batch) bool { return batch.isExcess && !consumed[batch.Hash()] })
+	p.openView = p.turn.View
+	p.removeBatches(func(batch *Batch) bool {
+		return batch.lastView != 0 && batch.lastView < p.turn.View && !consumed[batch.Hash()]
+	})
 	for _, batch := range p.batches {
 		switch {
 		case !batch.IsPending():
@@ -40,33 +46,37 @@ func (p *Pool) MarkOrdered(batches []*Batch) {
 			p.verification.urgent = append(p.verification.urgent, batch)
 		}
 	}
-	p.OnWindow()
+	p.notifier.RunSoon()
 }
 
-// CountOrderableBytes returns what OrderVerified could take after ConcludeVerification.
+func (p *Pool) isOrderable(batch *Batch) bool {
+	return batch.state == stateUnordered && (batch.lastView == 0 || p.isEligible(batch.Sender, batch.Height))
+}
+
+// CountOrderableBytes returns what OrderVerified would consider after ConcludeVerification.
 func (p *Pool) CountOrderableBytes() (sizeBytes int) {
 	for _, batch := range p.batches {
-		if batch.state == stateUnordered && batch.isSubmitted {
+		if batch.isSubmitted && p.isOrderable(batch) {
 			sizeBytes += len(batch.Bytes)
 		}
 	}
 	return sizeBytes
 }
 
-// OrderVerified marks and returns up to maxCount verified batches, and stops once they
-// have limitBytes. Each sender gets an equal turn, and no more batches in the block than remain free.
-func (p *Pool) OrderVerified(limitBytes, maxCount int) (ordered []*Batch) {
+// OrderVerified marks and returns up to maxCount verified batches for which tryOrder returns true.
+// Each sender gets an equal turn, and no more batches in the block than remain free.
+func (p *Pool) OrderVerified(maxCount int, tryOrder func(*Batch) bool) (ordered []*Batch) {
 	var queue fairqueue.Queue[types.NodeID, *Batch]
 	for _, batch := range p.batches {
-		if batch.state == stateUnordered && batch.IsVerified() {
+		if batch.IsVerified() && p.isOrderable(batch) {
 			queue.Push(batch.Sender, batch)
 		}
 	}
 	counts := maps.Clone(p.orderedCounts)
-	for limitBytes > 0 && len(ordered) < maxCount && queue.Len() > 0 {
-		if sender, batch := queue.Pop(); counts[sender] < maxCount-len(ordered) {
+	for len(ordered) < maxCount && queue.Len() > 0 {
+		if sender, batch := queue.Pop(); counts[sender] < maxCount-len(ordered) && tryOrder(batch) {
 			counts[sender]++
-			ordered, limitBytes = append(ordered, batch), limitBytes-len(batch.Bytes)
+			ordered = append(ordered, batch)
 		}
 	}
 	p.MarkOrdered(ordered)
@@ -77,16 +87,37 @@ func (p *Pool) OrderVerified(limitBytes, maxCount int) (ordered []*Batch) {
 // blocked. It returns none if those are the majority, which would excuse an empty block.
 func (p *Pool) ListDistrusted() types.Bitmap {
 	disseminators := p.ListDisseminatorsAt(p.tip.Height)
-	distrusted := types.NewBitmap(disseminators...).Subtract(p.broadcaster.GetLeaderRelays())
+	distrusted := types.NewBitmap(disseminators...).Subtract(p.receiver.GetLeaderRelays())
 	if 2*distrusted.Count() > len(disseminators) {
 		return nil
 	}
 	return distrusted
 }
 
-// ListOverdue returns the batches that have waited for minAge or longer, except those that
-// a correct leader can have a reason to omit.
-func (p *Pool) ListOverdue(minAge time.Duration) (keys []broadcast.Key, sizeBytes int) {
+// RemindLeader tells the leader of the batches that have waited for minAge or longer.
+func (p *Pool) RemindLeader(minAge time.Duration) {
+	var keys []broadcast.Key
+	for _, batch := range p.listOverdue(minAge) {
+		keys = append(keys, batch.Key)
+	}
+	p.receiver.RemindLeader(keys)
+}
+
+// CountOverdueBytes returns the size of the batches that have waited for minAge or longer, and
+// how much of those the allowances of an empty block would admit.
+func (p *Pool) CountOverdueBytes(minAge time.Duration) (sizeBytes, allowedBytes int) {
+	senderBytes := map[types.NodeID]int{}
+	for _, batch := range p.listOverdue(minAge) {
+		sizeBytes += len(batch.Bytes)
+		if senderBytes[batch.Sender] += batch.GetChargedBytes(); senderBytes[batch.Sender] <= p.GetAllowanceBytes(batch.Sender) {
+			allowedBytes += len(batch.Bytes)
+		}
+	}
+	return sizeBytes, allowedBytes
+}
+
+// listOverdue omits the batches that a correct leader can have a reason to omit.
+func (p *Pool) listOverdue(minAge time.Duration) (overdue []*Batch) {
 	// OrderVerified grants each sender this many batches, unless fewer remain free.
 	const expectedBatchCount = types.MaxBatchesPerBlock / (4 * schedule.MaxDisseminators)
 	freeCount := types.MaxBatchesPerBlock
@@ -98,10 +129,10 @@ func (p *Pool) ListOverdue(minAge time.Duration) (keys []broadcast.Key, sizeByte
 	for _, batch := range p.batches {
 		isDue := trusted.Has(batch.Sender) && p.orderedCounts[batch.Sender] < min(expectedBatchCount, freeCount) && batch.Height <= p.tip.Height
 		if isDue && batch.state == stateUnordered && now-batch.receivedAt >= minAge {
-			keys, sizeBytes = append(keys, batch.Key), sizeBytes+len(batch.Bytes)
+			overdue = append(overdue, batch)
 		}
 	}
-	return keys, sizeBytes
+	return overdue
 }
 
 // FindCopies yields the value of each key of searched that a pending batch has, with that

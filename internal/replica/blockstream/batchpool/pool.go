@@ -12,6 +12,7 @@ import (
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/schedule"
+	"marlowe.example/marrow/internal/replica/tuning"
 	"marlowe.example/marrow/types"
 )
 
@@ -19,12 +20,12 @@ const (
 	// WindowBytes is how much of a correct disseminator's batches may be unordered.
 	// Validators accept twice that, since they learn of the order at different times.
 	WindowBytes = 4 << 20
-	// minChargedBytes makes the window bound the number of batches too.
-	minChargedBytes = 4 << 10
 	// lifetimeBlocks is for how many blocks after its height a batch is kept.
 	lifetimeBlocks = 4
 	// maxLeadBlocks lets a validator relay while its disk delays its own finality.
 	maxLeadBlocks = 16
+	// A batch beyond its sender's window is kept for excessViews, so that it survives a view change.
+	excessViews = 3
 )
 
 type batchState uint8
@@ -49,19 +50,17 @@ type Batch struct {
 	receivedAt time.Duration
 	// isSubmitted says that the verifier has got the batch.
 	isSubmitted bool
-	// isExcess marks a batch that was kept only because a leader had named it.
-	isExcess bool
+	// lastView is zero, unless the batch was kept only because a leader had named it.
+	lastView types.View
 }
 
 // Pool is used on the loop only.
 type Pool struct {
-	// OnChange is called after an ordered batch has arrived, or verification has advanced.
-	OnChange func()
-	// OnWindow is called after CountUnorderedBytes may have fallen.
-	OnWindow func()
-
 	ctx         *loop.Context
-	broadcaster *broadcast.Broadcaster
+	tuning      *tuning.Batches
+	receiver    *broadcast.BatchReceiver
+	subscribers []func()
+	notifier    *loop.Trigger
 	turn        schedule.Turn
 	tip         *ledger.Registry
 	// batches is in the order of arrival.
@@ -69,28 +68,40 @@ type Pool struct {
 	batchesByKey   map[broadcast.Key]*Batch
 	unorderedBytes map[types.NodeID]int
 	lastArrivals   map[types.NodeID]time.Duration
-	// orderedCounts has each sender's batches in the open block.
+	// orderedCounts has each sender's batches in the open block, which is that of openView.
 	orderedCounts map[types.NodeID]int
+	openView      types.View
 	// finalHeights has the heights of finalized batches that a peer could still replay.
 	finalHeights map[broadcast.Key]uint64
 	// tipHashes identify the batches that the finalized tip has consumed.
 	tipHashes     map[types.Hash]bool
 	disseminators map[schedule.Term][]types.NodeID
 	verification  verification
-	// recentBlockBytes has the sizes of the last blocks, indexed by height.
-	recentBlockBytes [8]int
+	history       history
 }
 
 // New returns an empty pool for a chain whose finalized tip has registry.
-func New(ctx *loop.Context, broadcaster *broadcast.Broadcaster, registry *ledger.Registry) *Pool {
+func New(ctx *loop.Context, repairer *broadcast.Repairer, registry *ledger.Registry) *Pool {
 	p := &Pool{
-		OnChange: func() {}, OnWindow: func() {}, ctx: ctx, broadcaster: broadcaster, tip: registry,
-		batchesByKey: map[broadcast.Key]*Batch{}, unorderedBytes: map[types.NodeID]int{}, disseminators: map[schedule.Term][]types.NodeID{},
-		lastArrivals: map[types.NodeID]time.Duration{}, finalHeights: map[broadcast.Key]uint64{},
-		orderedCounts: map[types.NodeID]int{}, verification: verification{verifier: ledger.NewBatchVerifier(ctx.GenesisHash)},
+		ctx: ctx, tuning: &ctx.Tuning().Batches, tip: registry,
+		batchesByKey: map[broadcast.Key]*Batch{}, finalHeights: map[broadcast.Key]uint64{},
+		unorderedBytes: map[types.NodeID]int{}, orderedCounts: map[types.NodeID]int{},
+		lastArrivals: map[types.NodeID]time.Duration{}, disseminators: map[schedule.Term][]types.NodeID{},
+		verification: verification{verifier: ledger.NewBatchVerifier(ctx.GenesisHash)},
 	}
-	broadcaster.Batches = p
+	p.notifier, p.receiver = loop.NewTrigger(ctx, p.notifySubscribers), broadcast.NewBatchReceiver(repairer, p)
+	p.receiver.HandleRegistry(registry)
 	return p
+}
+
+// Subscribe has onChange called after a named batch has arrived, verification has advanced,
+// or CountUnorderedBytes has fallen.
+func (p *Pool) Subscribe(onChange func()) { p.subscribers = append(p.subscribers, onChange) }
+
+func (p *Pool) notifySubscribers() {
+	for _, onChange := range p.subscribers {
+		onChange()
+	}
 }
 
 // HandleTurn must precede all other calls.
@@ -113,8 +124,8 @@ func (p *Pool) ListDisseminatorsAt(height uint64) []types.NodeID {
 	return p.disseminators[term]
 }
 
-// IsCurrent implements broadcast.BatchHandler. Terms overlap, because nodes finalize a
-// block at different times.
+// IsCurrent reports whether sender may sign a batch of height. Terms overlap, because nodes
+// finalize a block at different times.
 func (p *Pool) IsCurrent(sender types.NodeID, height uint64) bool {
 	if height > p.tip.Height+maxLeadBlocks || height+lifetimeBlocks < p.tip.Height {
 		return false
@@ -125,32 +136,42 @@ func (p *Pool) IsCurrent(sender types.NodeID, height uint64) bool {
 // Height returns the finalized height.
 func (p *Pool) Height() uint64 { return p.tip.Height }
 
+func (p *Pool) isEligible(sender types.NodeID, height uint64) bool {
+	return p.IsCurrent(sender, height) && !p.ctx.IsBlocked(sender)
+}
+
+// HasCapacity implements broadcast.BatchHandler.
+func (p *Pool) HasCapacity(sender types.NodeID, height uint64) bool {
+	return p.isEligible(sender, height) && p.unorderedBytes[sender] < 2*WindowBytes
+}
+
 // Admit implements broadcast.BatchHandler.
-func (p *Pool) Admit(received broadcast.Batch, isOrdered bool) bool {
-	sender := received.Sender
-	isExcess := !p.IsCurrent(sender, received.Height) || p.ctx.IsBlocked(sender) || p.unorderedBytes[sender] >= 2*WindowBytes
+func (p *Pool) Admit(received broadcast.Batch, isNamed bool) bool {
+	isExcess := !p.HasCapacity(received.Sender, received.Height)
 	_, isFinal := p.finalHeights[received.Key]
 	// A validator that has fetched the tip whole can get its batches afterwards.
 	isFinal = isFinal || (received.Height < p.tip.Height && p.tipHashes[received.Hash()])
-	if (isExcess || isFinal) && !isOrdered {
+	if (isExcess || isFinal) && !isNamed {
 		return false
 	}
 	batch := p.addBatch(received)
-	batch.isExcess = isExcess
+	if isExcess {
+		batch.lastView = p.turn.View + excessViews
+	}
 	p.queueVerification(batch)
-	if isOrdered {
-		p.ctx.After(0, p.OnChange)
+	if isNamed {
+		p.notifier.RunSoon()
 	}
 	return true
 }
 
 // Publish disseminates parts, which this process has verified, as one batch.
 func (p *Pool) Publish(parts []*ledger.Batch, shape broadcast.Shape) broadcast.Key {
-	published := p.broadcaster.PublishBatch(p.tip.Height, parts, shape)
+	published := p.receiver.PublishBatch(p.tip.Height, parts, shape)
 	if p.batchesByKey[published.Key] == nil {
 		published.MarkVerified()
 		p.addBatch(published).isSubmitted = true
-		p.ctx.After(0, p.OnChange)
+		p.notifier.RunSoon()
 	}
 	return published.Key
 }
@@ -164,7 +185,7 @@ func (p *Pool) addBatch(added broadcast.Batch) *Batch {
 }
 
 func (p *Pool) setState(batch *Batch, state batchState) {
-	chargedBytes := max(len(batch.Bytes), minChargedBytes)
+	chargedBytes := batch.GetChargedBytes()
 	if batch.state.usesWindow() {
 		p.unorderedBytes[batch.Sender] -= chargedBytes
 	}
@@ -180,7 +201,7 @@ func (p *Pool) removeBatches(isRemoved func(*Batch) bool) {
 		}
 		p.setState(batch, stateFinal)
 		delete(p.batchesByKey, batch.Key)
-		p.broadcaster.Forget(batch.Key)
+		p.receiver.Forget(batch.Key)
 		return true
 	})
 }
@@ -211,23 +232,17 @@ func (p *Pool) FindLastArrival(sender types.NodeID) time.Duration { return p.las
 // CountUnorderedBytes returns how much of its window sender has used.
 func (p *Pool) CountUnorderedBytes(sender types.NodeID) int { return p.unorderedBytes[sender] }
 
-// EstimateFullBlockBytes returns about what the limits allow in a block. Queues after
-// ingress stay below it, because only ingress is fair between members.
-func (p *Pool) EstimateFullBlockBytes() int {
-	const transferBytes = 100
-	return min(int(p.tip.Parameters.MaxBlockBytes), transferBytes*int(p.tip.Parameters.MaxBlockTransfers))
-}
-
-// GetWindowBytes returns how much of the own batches may be unordered.
-func (p *Pool) GetWindowBytes() int { return min(WindowBytes, p.EstimateFullBlockBytes()/2) }
-
-// GetPeakBlockBytes returns the size of the largest recent block's transactions.
-func (p *Pool) GetPeakBlockBytes() int { return slices.Max(p.recentBlockBytes[:]) }
-
 // HandleFinalized releases the batches that the block has consumed or outlived.
 func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	p.tip, p.tipHashes = finalized.Result.Registry, collectHashes(finalized.Result)
-	p.recentBlockBytes[p.tip.Height%uint64(len(p.recentBlockBytes))] = finalized.Block.CountBatchBytes()
+	p.receiver.HandleRegistry(p.tip)
+	senderBytes := map[types.NodeID]int{}
+	p.history.blockBytes[p.tip.Height%uint64(len(p.history.blockBytes))] = finalized.Block.CountBatchBytes()
+	p.history.senderBytes[p.tip.Height%uint64(len(p.history.senderBytes))] = senderBytes
+	p.history.abandonedCount = 0
+	if finalized.Block.Header.View >= p.openView {
+		clear(p.orderedCounts)
+	}
 	p.removeBatches(func(batch *Batch) bool {
 		return batch.state == stateFinal || (batch.state != stateOrdered && batch.Height+lifetimeBlocks < p.tip.Height)
 	})
@@ -236,11 +251,12 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 		if (batch.state == stateOrdered || batch.Height < p.tip.Height) && p.tipHashes[batch.Hash()] {
 			p.setState(batch, stateFinal)
 			p.finalHeights[batch.Key] = batch.Height
+			senderBytes[batch.Sender] += len(batch.Bytes)
 		}
 	}
 	maps.DeleteFunc(p.finalHeights, func(_ broadcast.Key, height uint64) bool { return height+lifetimeBlocks < p.tip.Height })
 	maps.DeleteFunc(p.disseminators, func(term schedule.Term, _ []types.NodeID) bool { return term+1 < schedule.FindTerm(p.tip.Height) })
-	p.OnWindow()
+	p.notifier.RunSoon()
 }
 
 func collectHashes(results ...*ledger.Result) map[types.Hash]bool {

@@ -8,6 +8,7 @@ import (
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/schedule"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -19,7 +20,9 @@ func newTestPool() *Pool {
 	keys := testnet.New(testnet.Config{Stakes: slices.Repeat([]uint64{1000}, testValidatorCount)})
 	registry := testnet.Must(ledger.New(keys.Genesis, keys.Scheme)).Registry()
 	ctx := looptest.NewNetwork(1, keys.Genesis, keys.Scheme).AddNode(0).Context
-	p := New(ctx, broadcast.New(ctx, peers.NewTable(ctx, 1), keys.TransportKeys[0]), registry)
+	table := peers.NewTable(ctx, 1)
+	fetches := resolver.New(ctx, table, func() bool { return false })
+	p := New(ctx, broadcast.NewRepairer(broadcast.New(ctx, table, keys.TransportKeys[0]), fetches), registry)
 	p.HandleTurn(schedule.Turn{Schedule: schedule.New(keys.GenesisHash, registry)})
 	return p
 }
@@ -44,10 +47,10 @@ func TestAbandonedBlockReturnsItsBatchesToTheNextLeader(t *testing.T) {
 		batch.MarkVerified()
 		p.Admit(batch, true)
 	}
-	p.OrderVerified(WindowBytes, testValidatorCount)
+	p.OrderVerified(testValidatorCount, func(*Batch) bool { return true })
 	inAncestor := newTestBatch(p.ListDisseminatorsAt(0)[0])
 	p.OpenBlock([]*ledger.Result{{BatchHashes: []types.Hash{inAncestor.Hash()}}})
-	if count := len(p.OrderVerified(WindowBytes, testValidatorCount)); count != schedule.MaxDisseminators-1 {
+	if count := len(p.OrderVerified(testValidatorCount, func(*Batch) bool { return true })); count != schedule.MaxDisseminators-1 {
 		t.Errorf("the next leader ordered %d batches, expected the disseminators' %d outside the ancestor", count, schedule.MaxDisseminators-1)
 	}
 }

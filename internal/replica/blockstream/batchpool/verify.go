@@ -10,15 +10,6 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-const (
-	// A job waits for minJobBytes, because each one refills the processor's caches. One of
-	// maxJobBytes delays a conclusion by a few milliseconds.
-	minJobBytes = 128 << 10
-	maxJobBytes = 512 << 10
-	// maxUnconcludedBytes bounds the work that one invalid signature wastes.
-	maxUnconcludedBytes = 8 << 20
-)
-
 // verification feeds arriving batches to one equation, and concludes it only when a
 // verdict is needed: a conclusion costs as much as a thousand signatures.
 type verification struct {
@@ -59,7 +50,7 @@ func (p *Pool) GetBusyDuration() time.Duration {
 	return 0
 }
 
-func (v *verification) takeJob() (job []*Batch) {
+func (v *verification) takeJob(maxJobBytes int) (job []*Batch) {
 	for sizeBytes := 0; sizeBytes < maxJobBytes && len(v.urgent)+v.queue.Len() > 0; {
 		var batch *Batch
 		if len(v.urgent) > 0 {
@@ -81,18 +72,18 @@ func (p *Pool) verifyNext() {
 	if v.isRunning {
 		return
 	}
-	if v.queuedBytes < minJobBytes && len(v.waiters) == 0 {
+	if v.queuedBytes < p.tuning.MinVerifiedBytes && len(v.waiters) == 0 {
 		v.busySince.Store(0)
 		return
 	}
 	v.busySince.CompareAndSwap(0, int64(p.ctx.Elapsed()))
-	contents := ListContents(v.takeJob())
+	contents := ListContents(v.takeJob(p.tuning.MaxVerifiedBytes))
 	var waiters []func()
 	if len(v.urgent) == 0 {
 		waiters, v.waiters = v.waiters, nil
 	}
 	var concluded []*Batch
-	if len(waiters) > 0 || v.unconcludedBytes >= maxUnconcludedBytes {
+	if len(waiters) > 0 || v.unconcludedBytes >= p.tuning.MaxUnconcludedBytes {
 		concluded, v.unconcluded, v.unconcludedBytes = v.unconcluded, nil, 0
 	}
 	finishJob := func() {
@@ -100,7 +91,7 @@ func (p *Pool) verifyNext() {
 		for _, done := range waiters {
 			done()
 		}
-		p.OnChange()
+		p.notifySubscribers()
 		v.isRunning = false
 		p.verifyNext()
 	}

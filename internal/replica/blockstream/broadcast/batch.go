@@ -1,7 +1,6 @@
 package broadcast
 
 import (
-	"errors"
 	"slices"
 
 	"marlowe.example/marrow/internal/base/codec"
@@ -11,9 +10,8 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// A validly signed batch that BatchHandler refuses costs its sender this fraction of its
-// size, because a faulty disseminator can make correct relays send such batches.
-const refusedBatchCostDivisor = 16
+// minChargedBytes makes each limit on bytes bound the number of batches too.
+const minChargedBytes = 4 << 10
 
 // Batch is a ledger.Batch that its Sender has signed.
 type Batch struct {
@@ -23,14 +21,8 @@ type Batch struct {
 	Height uint64
 }
 
-// BatchHandler decides which batches are kept and relayed.
-type BatchHandler interface {
-	// IsCurrent reports, before any check of content, whether a batch can be of use.
-	IsCurrent(sender types.NodeID, height uint64) bool
-	// Admit reports whether it keeps batch, and then calls Forget once it does not.
-	// isOrdered says that a leader has named the batch.
-	Admit(batch Batch, isOrdered bool) bool
-}
+// GetChargedBytes returns what the batch counts toward its Sender's limits.
+func (b *Batch) GetChargedBytes() int { return max(len(b.Bytes), minChargedBytes) }
 
 type batchHeader struct {
 	route
@@ -44,6 +36,8 @@ func (h *batchHeader) Code(c *codec.Coder) {
 	c.Uint64(&h.checkedHeight)
 }
 
+// batchMessage is the payload of wire.KindBatch and wire.KindCompressedBatch. The key and
+// the signature are those of the uncompressed form.
 type batchMessage struct {
 	signature ed25519.Signature
 	batchHeader
@@ -63,17 +57,26 @@ func (m *batchMessage) describeBatch(genesisHash types.Hash) (batch Batch, signe
 	return Batch{Batch: content, Key: Key(digest[:]), Height: m.height}, types.EncodeInDomain("batch", &genesisHash, &digest)
 }
 
-// listBatchRelays also uses the probes of the current and the previous leader, since
-// only leaders probe every validator.
+// listBatchRelays also uses the probes of the current and the previous leader, since only
+// leaders probe every validator. Busy disseminators need their links for their own batches.
 func (b *Broadcaster) listBatchRelays() types.Bitmap {
 	relays := b.listHealthy()
 	minCount := relays.Count() / 3
-	for _, view := range []types.View{b.turn.View, b.turn.View - 1} {
-		if s := b.streams[view]; s != nil && relays.Intersect(s.relays).Count() > minCount {
-			relays = relays.Intersect(s.relays)
+	for _, stated := range b.leaderRelays {
+		if relays.Intersect(stated).Count() > minCount {
+			relays = relays.Intersect(stated)
 		}
 	}
+	if others := relays.Subtract(b.signers[0].Union(b.signers[1])); 5*others.Count() > 4*relays.Count() {
+		return others
+	}
 	return relays
+}
+
+func (b *Broadcaster) holdBatch(key Key, held *heldItem) {
+	if b.held[key] = held; len(held.batch.transactions) >= b.tuning.BundleBytes {
+		b.signers[0].Add(held.batch.signer)
+	}
 }
 
 // PublishBatch signs and sends the concatenation of parts, which are not empty. height
@@ -82,64 +85,27 @@ func (b *Broadcaster) PublishBatch(height uint64, parts []*ledger.Batch, shape S
 	self, _ := b.peers.Self()
 	path := route{signer: self, leader: b.turn.Leader, shape: shape, relays: b.listBatchRelays(), sites: b.sites}
 	header := batchHeader{route: path, era: b.turn.Set.Era(), height: height, checkedHeight: parts[0].CheckedHeight}
-	message, sizeBytes := &batchMessage{batchHeader: header}, 0
-	for _, part := range parts {
-		message.checkedHeight, sizeBytes = min(message.checkedHeight, part.CheckedHeight), sizeBytes+len(part.Bytes)
+	message, contents := &batchMessage{batchHeader: header}, make([][]byte, len(parts))
+	for index, part := range parts {
+		message.checkedHeight, contents[index] = min(message.checkedHeight, part.CheckedHeight), part.Bytes
 	}
-	encoded := slices.Grow(codec.Encode(message), sizeBytes)
-	for _, part := range parts {
-		encoded = append(encoded, part.Bytes...)
-	}
-	message.transactions = encoded[len(encoded)-sizeBytes:]
+	message.transactions = slices.Concat(contents...)
 	batch, signedMessage := message.describeBatch(b.ctx.GenesisHash)
-	signature := b.key.SignMessage(signedMessage)
-	copy(encoded, signature[:])
-	b.holdItem(batch.Key, &heldItem{kind: wire.KindBatch, encoded: encoded})
-	b.relayItem(batch.Key, &path)
+	message.signature = b.key.SignMessage(signedMessage)
+	published := b.encodeBatch(*message)
+	b.holdBatch(batch.Key, &heldItem{item: published, batch: message})
+	b.relayItem(batch.Key, published, &path)
 	return batch
 }
 
-func (b *Broadcaster) handleBatch(sender wire.Peer, encoded []byte) error {
-	var message batchMessage
-	if err := codec.Decode(encoded, &message); err != nil {
-		return err
-	}
-	if len(message.transactions) > types.MaxBatchBytes {
-		return errors.New("batch exceeds the limit of the block format")
-	}
-	b.ctx.SetMessageCost(len(encoded) + droppedItemCostBytes)
-	isCurrent := b.Batches.IsCurrent(message.signer, message.height)
-	if (!isCurrent && len(b.repair.missing) == 0) || message.isOversized(b.turn.Set) {
-		return nil
-	}
-	batch, signedMessage := message.describeBatch(b.ctx.GenesisHash)
-	if held := b.held[batch.Key]; held != nil {
-		if held.recordCopy(sender.Node) {
-			b.ctx.ExemptMessage()
+// encodeBatch returns the smaller of the two forms.
+func (b *Broadcaster) encodeBatch(message batchMessage) item {
+	kind, sizeBytes := wire.KindBatch, len(message.transactions)
+	if current := b.dictionaries.getCurrent(); current != nil && sizeBytes >= b.tuning.MinCompressedBytes {
+		compressed := current.AppendFrame(append(make([]byte, 0, sizeBytes), current.ID[:]...), message.transactions)
+		if len(compressed) < sizeBytes {
+			kind, message.transactions = wire.KindCompressedBatch, compressed
 		}
-		return nil
 	}
-	missing := b.repair.missing[batch.Key]
-	isOrdered := missing != nil && missing.isOrdered
-	switch {
-	case !isCurrent && !isOrdered:
-		return nil
-	case b.turn.VerifySignature(message.signer, signedMessage, message.signature):
-	case message.era != b.turn.Set.Era():
-		return nil // The signer may have another key there.
-	default:
-		return errors.New("batch has an invalid signature")
-	}
-	wasRequested := b.endRepair(batch.Key, sender)
-	if !b.Batches.Admit(batch, isOrdered) {
-		b.ctx.SetMessageCost(len(encoded)/refusedBatchCostDivisor + droppedItemCostBytes)
-		return nil
-	}
-	b.ctx.ExemptMessage()
-	b.holdItem(batch.Key, &heldItem{kind: wire.KindBatch, encoded: encoded, senders: []types.NodeID{sender.Node}})
-	// The children of a validator that had to pull an ordered batch are pulling it too.
-	if !wasRequested || !isOrdered {
-		b.relayItem(batch.Key, &message.route)
-	}
-	return nil
+	return item{kind, codec.Encode(&message)}
 }

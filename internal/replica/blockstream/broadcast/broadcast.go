@@ -1,6 +1,6 @@
 // Package broadcast delivers signed items to every validator: the batches of the
-// disseminators, and the segments in which a leader orders them. Items travel down
-// pseudo-random trees, and missing ones are pulled from peers.
+// disseminators, and the segments in which a leader orders them. A Broadcaster sends items
+// down pseudo-random trees, the receivers check them, and a Repairer fetches missing ones.
 package broadcast
 
 import (
@@ -10,9 +10,11 @@ import (
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/crypto/ed25519"
+	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/schedule"
+	"marlowe.example/marrow/internal/replica/tuning"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
@@ -27,16 +29,28 @@ type Key [16]byte
 // Code defines the binary layout.
 func (k *Key) Code(c *codec.Coder) { c.Fixed(k[:]) }
 
-// heldItem is an item that peers can request.
-type heldItem struct {
+// item is a batch or a segment as it is sent.
+type item struct {
 	kind    wire.Kind
 	encoded []byte
-	// senders have sent a copy, and recipients have requested one in this view.
-	senders, recipients []types.NodeID
 }
 
-// recordCopy reports whether this is sender's first copy.
-func (i *heldItem) recordCopy(sender types.NodeID) bool { return addIfAbsent(&i.senders, sender) }
+func (i *item) Code(c *codec.Coder) {
+	c.Uint8((*uint8)(&i.kind))
+	c.Rest(&i.encoded)
+}
+
+// heldItem is an item that peers can request.
+type heldItem struct {
+	item
+	// segment is nil for a batch, and batch for a segment. Its transactions are not compressed.
+	segment *segment
+	batch   *batchMessage
+	// senders have sent a copy.
+	senders []types.NodeID
+	// isFetched is set from a repair until the tree's copy arrives.
+	isFetched bool
+}
 
 func addIfAbsent[T comparable](list *[]T, value T) bool {
 	if slices.Contains(*list, value) {
@@ -46,62 +60,57 @@ func addIfAbsent[T comparable](list *[]T, value T) bool {
 	return true
 }
 
-// Broadcaster sends, relays and repairs items. Relaying waits for no lane.
+// Broadcaster signs, holds and relays items. Relaying waits for no lane.
 type Broadcaster struct {
-	// Segments and Batches must be set before the first message.
-	Segments SegmentHandler
-	Batches  BatchHandler
-
-	ctx     *loop.Context
-	peers   *peers.Table
-	key     *ed25519.PrivateKey
-	turn    schedule.Turn
-	held    map[Key]*heldItem
-	streams map[types.View]*stream
-	repair  repairState
-	sites   siteList
+	ctx          *loop.Context
+	tuning       *tuning.Batches
+	peers        *peers.Table
+	key          *ed25519.PrivateKey
+	turn         schedule.Turn
+	held         map[Key]*heldItem
+	dictionaries dictionaries
+	// ownPayloads are those of the segments that this validator has published in the current view.
+	ownPayloads [][]byte
+	// leaderRelays are from the latest segments of the current and the previous view.
+	leaderRelays [2]types.Bitmap
+	sites        siteList
 	// healthy caches the failure detector's verdicts until healthyExpiresAt.
 	healthy          types.Bitmap
 	healthyExpiresAt time.Duration
+	// signers are those of the large batches of the current and the previous view.
+	signers [2]types.Bitmap
 }
 
 // New returns a broadcaster that signs with the transport key.
 func New(ctx *loop.Context, table *peers.Table, key *ed25519.PrivateKey) *Broadcaster {
-	b := &Broadcaster{ctx: ctx, peers: table, key: key, held: map[Key]*heldItem{}, streams: map[types.View]*stream{}, repair: newRepairState()}
-	b.repair.timer = loop.NewTrigger(ctx, b.retryRepairs)
-	ctx.HandlePayload(wire.KindSegment, b.handleSegment)
-	ctx.HandlePayload(wire.KindBatch, b.handleBatch)
-	loop.Handle(ctx, wire.KindRepairInquiry, b.handleInquiry)
-	loop.Handle(ctx, wire.KindRepairOffer, b.handleOffer)
-	loop.Handle(ctx, wire.KindRepairRequest, b.handleRequest)
-	loop.Handle(ctx, wire.KindBatchReminder, b.handleReminder)
-	return b
+	return &Broadcaster{ctx: ctx, tuning: &ctx.Tuning().Batches, peers: table, key: key, held: map[Key]*heldItem{}}
 }
 
-// HandleTurn drops the streams and repairs of views that have passed.
+// HandleTurn drops the segments of views that have passed.
 func (b *Broadcaster) HandleTurn(turn schedule.Turn) {
-	b.turn = turn
-	maps.DeleteFunc(b.streams, func(view types.View, s *stream) bool {
-		if turn.IsNear(view) && turn.FindLeader(view) == s.leader {
-			return false
-		}
-		for index := range s.payloads {
-			b.Forget(newSegmentKey(view, index))
-		}
-		return true
-	})
-	for _, item := range b.held {
-		item.recipients = nil
+	if turn.View != b.turn.View {
+		b.ownPayloads = nil
+		b.leaderRelays, b.signers = [2]types.Bitmap{1: b.leaderRelays[0]}, [2]types.Bitmap{1: b.signers[0]}
 	}
-	b.repair.handleTurn(turn)
+	b.turn = turn
+	maps.DeleteFunc(b.held, func(_ Key, held *heldItem) bool {
+		return held.segment != nil && !turn.IsExpected(held.segment.view, held.segment.signer)
+	})
 }
 
-// Forget releases the item with key.
+// HandleRegistry takes the registry of each finalized tip. Until the first, no batch is compressed.
+func (b *Broadcaster) HandleRegistry(registry *ledger.Registry) { b.dictionaries.addRegistry(registry) }
+
+// Forget releases the batch with key.
 func (b *Broadcaster) Forget(key Key) { delete(b.held, key) }
+
+// GetLeaderRelays returns the validators that the current leader last stated to be healthy
+// and not blocked, or nil.
+func (b *Broadcaster) GetLeaderRelays() types.Bitmap { return b.leaderRelays[0] }
 
 func (b *Broadcaster) listHealthy() types.Bitmap {
 	if now := b.ctx.Elapsed(); now >= b.healthyExpiresAt {
-		b.healthy, b.healthyExpiresAt = nil, now+b.ctx.Slot/100
+		b.healthy, b.healthyExpiresAt = nil, now+b.tuning.PublishMargin
 		for node := range b.peers.ListValidators(peers.Healthy).All() {
 			if !b.ctx.IsBlocked(node) {
 				b.healthy.Add(node)
@@ -111,11 +120,13 @@ func (b *Broadcaster) listHealthy() types.Bitmap {
 	return b.healthy
 }
 
-func (b *Broadcaster) relayItem(key Key, path *route) {
+func (b *Broadcaster) relayItem(key Key, relayed item, path *route) {
 	if self, isRegistered := b.peers.Self(); isRegistered {
-		item := b.held[key]
 		for _, child := range path.listChildren(b.turn.Set, key, self) {
-			b.peers.SendTo(child, item.kind, item.encoded)
+			// What is queued for a silent peer would compete with its catch-up when it returns.
+			if !b.peers.IsSilent(child) {
+				b.peers.SendTo(child, relayed.kind, relayed.encoded)
+			}
 		}
 	}
 }

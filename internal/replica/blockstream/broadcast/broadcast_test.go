@@ -10,6 +10,7 @@ import (
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/schedule"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -24,12 +25,12 @@ const (
 
 type testNode struct {
 	*looptest.Node
-	broadcaster *Broadcaster
+	broadcaster *StreamReceiver
 	payloads    [][]byte
 	batches     []Batch
 }
 
-func (n *testNode) IsCurrent(types.NodeID, uint64) bool { return true }
+func (n *testNode) HasCapacity(types.NodeID, uint64) bool { return true }
 
 func (n *testNode) Admit(batch Batch, _ bool) bool {
 	n.batches = append(n.batches, batch)
@@ -45,7 +46,8 @@ func (n *testNode) HandlePayload(_ wire.Peer, _ types.View, payload []byte) {
 // startValidators returns the leader of testView and the other validators.
 func startValidators() (network *looptest.Network, leader *testNode, others []*testNode) {
 	keys := testnet.New(testnet.Config{Stakes: slices.Repeat([]uint64{1000}, testValidatorCount)})
-	leaders := schedule.New(keys.GenesisHash, testnet.Must(ledger.New(keys.Genesis, keys.Scheme)).Registry())
+	registry := testnet.Must(ledger.New(keys.Genesis, keys.Scheme)).Registry()
+	leaders := schedule.New(keys.GenesisHash, registry)
 	turn := schedule.Turn{Schedule: leaders, View: testView, Leader: leaders.FindLeader(testView)}
 	network = looptest.NewNetwork(1, keys.Genesis, keys.Scheme)
 	for index := range types.NodeID(testValidatorCount) {
@@ -59,8 +61,9 @@ func startValidators() (network *looptest.Network, leader *testNode, others []*t
 		for _, peer := range node.ListConnected() {
 			table.Add(peer)
 		}
-		node.broadcaster = New(node.Context, table, keys.TransportKeys[index])
-		node.broadcaster.Segments, node.broadcaster.Batches = node, node
+		repairer := NewRepairer(New(node.Context, table, keys.TransportKeys[index]), resolver.New(node.Context, table, func() bool { return false }))
+		NewBatchReceiver(repairer, node).HandleRegistry(registry)
+		node.broadcaster = NewStreamReceiver(repairer, node)
 		node.broadcaster.HandleTurn(turn)
 	}
 	network.RunFor(time.Second)
@@ -95,7 +98,7 @@ func TestValidatorsReceiveFewCopies(t *testing.T) {
 			network, leader, others := startValidators()
 			sentCount := 0
 			network.Filter = func(message *looptest.Message) bool {
-				if message.Kind == wire.KindSegment {
+				if message.Kind == wire.KindSegment || message.Kind == wire.KindRepairResponse {
 					message.Delay = test.hopDelay
 					sentCount++
 				}
@@ -140,7 +143,7 @@ func publishBatch(disseminator *testNode) Key {
 func checkBatchArrives(t *testing.T, network *looptest.Network, key Key, receivers []*testNode, timeout time.Duration) {
 	t.Helper()
 	for _, node := range receivers {
-		node.broadcaster.Expect(testView, key)
+		node.broadcaster.Expect(testView, key, NeedOrdered)
 	}
 	network.RunFor(timeout)
 	for _, node := range receivers {
@@ -154,14 +157,14 @@ func TestBatchThatOnlyTheLeaderGotSpreadsWithOneCopyEach(t *testing.T) {
 	network, leader, others := startValidators()
 	sentCounts := map[wire.Peer]int{}
 	network.Filter = func(message *looptest.Message) bool {
-		if message.Kind == wire.KindBatch {
+		if message.Kind == wire.KindBatch || message.Kind == wire.KindRepairResponse {
 			sentCounts[message.From]++
 			sentCounts[wire.Peer{}]++
 		}
 		return message.From != others[0].Peer || message.To == leader.Peer
 	}
 	checkBatchArrives(t, network, publishBatch(others[0]), others[1:], 50*time.Millisecond)
-	if total, byLeader := sentCounts[wire.Peer{}]-sentCounts[others[0].Peer], sentCounts[leader.Peer]; total >= len(others) || byLeader > 3*leaderSampleCount {
+	if total, byLeader := sentCounts[wire.Peer{}]-sentCounts[others[0].Peer], sentCounts[leader.Peer]; total >= len(others) || byLeader > 3*leader.broadcaster.tuning.LeaderSampleCount {
 		t.Fatalf("%d copies were sent, %d of them by the leader", total, byLeader)
 	}
 }
@@ -187,7 +190,7 @@ func TestOnlyTheLeaderCanSignASegment(t *testing.T) {
 	impostor.turn.Leader = others[0].Peer.Node
 	impostor.PublishSegment([]byte("signed by another validator"), ShapeDirect)
 	unsigned := codec.Encode(&segment{view: testView, route: route{signer: leader.Peer.Node}, payload: []byte("unsigned")})
-	victim.broadcaster.HandleSeal(others[0].Peer, testView, Seal{lastSegments: [][]byte{unsigned}})
+	others[0].Context.Send(victim.Peer, wire.KindSegment, unsigned)
 	if network.RunFor(time.Second); len(victim.payloads) > 0 {
 		t.Fatalf("validator has accepted the segments %q", victim.payloads)
 	}
@@ -200,10 +203,10 @@ func TestRepairResumesAfterEveryPeersCopyWasLost(t *testing.T) {
 	}
 	victim := others[1]
 	network.Filter = func(message *looptest.Message) bool {
-		return message.Kind != wire.KindBatch || message.To != victim.Peer
+		return (message.Kind != wire.KindBatch && message.Kind != wire.KindRepairResponse) || message.To != victim.Peer
 	}
 	key := publishBatch(others[0])
-	victim.broadcaster.Expect(testView, key)
+	victim.broadcaster.Expect(testView, key, NeedOrdered)
 	network.RunFor(5 * time.Minute)
 	network.Filter = nil
 	for _, node := range append(others[:3], leader) {

@@ -1,209 +1,278 @@
 package broadcast
 
 import (
-	"maps"
+	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
-	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/loop"
-	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/schedule"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
 
-// A validator asks several peers for its missing items. Each offers an item as soon as
-// it holds it, and the validator requests it from the first. An item is often late
-// because links are congested, and then further copies would make it later still.
+// Need is the reason to fetch an item.
+type Need uint8
+
+// The reasons, from the weakest to the strongest.
 const (
-	inquiredPeerCount = 4
-	// supplierCount of them have delivered before, so they tend to be near and correct.
-	supplierCount      = 3
-	maxRepairDoublings = 3
-	maxOpenRepairs     = 64
-	// leaderSampleCount validators also ask the leader, in case only it holds an item.
-	// All do after leaderInquiryCount inquiries without result.
-	leaderSampleCount  = 8
-	leaderInquiryCount = 3
-	// maxUnorderedInquiries applies to an item that only a reminder has named.
-	maxUnorderedInquiries = 1
+	// needReminded is that of a leader which a validator has told of a batch.
+	needReminded Need = iota
+	// NeedAnnounced is for a batch that the leader orders once a quorum holds it.
+	NeedAnnounced
+	// NeedOrdered is for an item without which the leader's block cannot be executed.
+	NeedOrdered
 )
 
-// keyList is an inquiry, an offer, a request or a reminder.
-type keyList []Key
+// One of every duplicateDivisor bytes that the trees deliver may also be fetched.
+const duplicateDivisor = 32
 
-func (l *keyList) Code(c *codec.Coder) { codec.Slice(c, (*[]Key)(l), maxOpenRepairs) }
-
-type missingItem struct {
-	key Key
-	// view is the last view that needs the item. Its leader has named it if isOrdered.
-	view      types.View
-	isOrdered bool
-	// retryAt is when the tree, the last inquiry or the open request counts as failed.
-	retryAt      time.Duration
-	inquiryCount int
-	// inquired are the peers whose offers count.
-	inquired []wire.Peer
-	// offerers[:requestCount] got a request, of which the last is open if isRequested.
-	offerers     []wire.Peer
-	requestCount int
-	isRequested  bool
+// demand is one node's claim that an item exists.
+type demand struct {
+	// view is the last view that needs the item.
+	view   types.View
+	origin types.NodeID
+	need   Need
 }
 
-type repairState struct {
-	missing map[Key]*missingItem
-	// queue has the missing items, oldest first, and may have some that are no longer.
-	queue []*missingItem
-	// suppliers are the last peers that delivered, most recent first.
-	suppliers []wire.Peer
-	timer     *loop.Trigger
+type missingItem struct {
+	demand
+	key Key
+	// inquireAt is when the tree, or the last inquiry, counts as failed.
+	inquireAt    time.Duration
+	inquiryCount int
+	// Only the offers of inquired peers count, or faulty validators could get every request.
+	inquired, offerers []wire.Peer
+	// task has run since offeredAt.
+	task      *resolver.Task
+	offeredAt time.Duration
+}
+
+// delivery is an item that has arrived.
+type delivery struct {
+	item
+	sender wire.Peer
+	// requested is nil unless the item answers a request for that key.
+	requested *Key
+}
+
+// itemReceiver returns what a delivery costs its sender, or an error if no correct peer sends it.
+type itemReceiver func(delivery) (costBytes int, err error)
+
+// Repairer gets the items that their trees do not deliver. It asks a few peers, each of which
+// offers an item as soon as it holds it, and has the resolver fetch it from those.
+type Repairer struct {
+	*Broadcaster
+	resolver  *resolver.Resolver
+	receivers map[wire.Kind]itemReceiver
+	missing   map[Key]*missingItem
+	// queue has the missing items, oldest first, and may have some that are no longer missing.
+	queue        []*missingItem
+	inquiryTimer *loop.Trigger
+	// duplicateBytes are the recent copies that both a tree and a repair have delivered.
+	duplicateBytes int
 	// inquirers wait for an offer. entryCounts has each node's inquiries and reminders in this view.
 	inquirers   map[Key][]wire.Peer
 	entryCounts map[types.NodeID]int
 }
 
-func newRepairState() repairState {
-	return repairState{missing: map[Key]*missingItem{}, inquirers: map[Key][]wire.Peer{}, entryCounts: map[types.NodeID]int{}}
+// NewRepairer registers the handlers of inquiries, offers and requests.
+func NewRepairer(broadcaster *Broadcaster, fetches *resolver.Resolver) *Repairer {
+	r := &Repairer{
+		Broadcaster: broadcaster, resolver: fetches, receivers: map[wire.Kind]itemReceiver{},
+		missing: map[Key]*missingItem{}, inquirers: map[Key][]wire.Peer{}, entryCounts: map[types.NodeID]int{},
+	}
+	r.inquiryTimer = loop.NewTrigger(r.ctx, r.sendInquiries)
+	loop.Handle(r.ctx, wire.KindRepairInquiry, r.handleInquiry)
+	loop.Handle(r.ctx, wire.KindRepairOffer, r.handleOffer)
+	resolver.Serve(fetches, resolver.Service[itemRequest]{
+		Kind: wire.KindRepairRequest, Class: resolver.Blocking, MaxQueuedPerNode: maxListedKeys, Handle: r.serveItem,
+	})
+	return r
 }
 
-func (r *repairState) handleTurn(turn schedule.Turn) {
-	maps.DeleteFunc(r.missing, func(_ Key, item *missingItem) bool { return !turn.IsNear(item.view) })
+func (r *Repairer) handleItems(receive itemReceiver, kinds ...wire.Kind) {
+	for _, kind := range kinds {
+		r.receivers[kind] = receive
+		r.ctx.HandlePayload(kind, func(sender wire.Peer, encoded []byte) error {
+			costBytes, err := receive(delivery{item: item{kind, encoded}, sender: sender})
+			r.ctx.SetMessageCost(costBytes)
+			return err
+		})
+	}
+}
+
+// HandleTurn passes turn to the Broadcaster, and ends the repairs of views that have passed.
+func (r *Repairer) HandleTurn(turn schedule.Turn) {
+	r.Broadcaster.HandleTurn(turn)
+	r.cancelRepairs(func(missing *missingItem) bool { return !turn.IsNear(missing.view) })
 	clear(r.inquirers)
 	clear(r.entryCounts)
-}
-
-func (r *repairState) removeSupplier(peer wire.Peer) {
-	r.suppliers = slices.DeleteFunc(r.suppliers, func(supplier wire.Peer) bool { return supplier == peer })
-}
-
-// getRepairDelay is the time that an inquiry and its request normally take.
-func (b *Broadcaster) getRepairDelay() time.Duration {
-	return b.ctx.Slot/40 + 2*b.peers.TypicalRoundTrip()
-}
-
-// Expect pulls the item with key, which the leader of view has named, unless its tree
-// delivers it in time. The tree has more time while the seal is distant.
-func (b *Broadcaster) Expect(view types.View, key Key) {
-	if b.held[key] != nil {
-		return
+	for _, missing := range r.queue {
+		// A fetch that has failed for a whole slot starts again without its backoff.
+		if r.ctx.Elapsed()-missing.offeredAt > r.ctx.Slot {
+			missing.task.Cancel()
+		}
+		r.inquiryTimer.RunSoon()
 	}
-	now, delay := b.ctx.Elapsed(), b.getRepairDelay()
-	item := b.addMissing(key, min(max(b.turn.SealAt-2*delay, now+delay/3), now+3*delay))
-	item.view, item.isOrdered = max(item.view, view), true
 }
 
 // Cancel ends the repairs that only view needs.
-func (b *Broadcaster) Cancel(view types.View) {
-	maps.DeleteFunc(b.repair.missing, func(_ Key, item *missingItem) bool { return item.view == view })
+func (r *Repairer) Cancel(view types.View) {
+	r.cancelRepairs(func(missing *missingItem) bool { return missing.view == view })
 }
 
-func (b *Broadcaster) addMissing(key Key, retryAt time.Duration) *missingItem {
-	r := &b.repair
-	if r.missing[key] == nil {
-		r.missing[key] = &missingItem{key: key, retryAt: retryAt}
-		r.queue = append(r.queue, r.missing[key])
-		r.timer.RunBy(retryAt)
-	}
-	return r.missing[key]
-}
-
-// endRepair reports whether the item with key was requested from sender.
-func (b *Broadcaster) endRepair(key Key, sender wire.Peer) bool {
-	r, item := &b.repair, b.repair.missing[key]
-	if item == nil {
-		return false
-	}
-	if delete(r.missing, key); len(r.missing) >= maxOpenRepairs {
-		r.timer.RunBy(b.ctx.Elapsed() + b.ctx.Slot/200)
-	}
-	if !slices.Contains(item.offerers[:item.requestCount], sender) {
-		return false
-	}
-	r.removeSupplier(sender)
-	r.suppliers = slices.Insert(r.suppliers[:min(len(r.suppliers), supplierCount-1)], 0, sender)
-	return true
-}
-
-// retryRepairs takes the next step for the oldest items that are overdue.
-func (b *Broadcaster) retryRepairs() {
-	r, now := &b.repair, b.ctx.Elapsed()
-	r.queue = slices.DeleteFunc(r.queue, func(item *missingItem) bool { return r.missing[item.key] != item })
-	var inquiry keyList
-	asksLeader := b.drawSample()
-	for _, item := range r.queue[:min(len(r.queue), maxOpenRepairs)] {
-		if now >= item.retryAt && item.isRequested {
-			item.isRequested = false
-			r.removeSupplier(item.offerers[item.requestCount-1])
+func (r *Repairer) cancelRepairs(isCanceled func(*missingItem) bool) {
+	r.queue = slices.DeleteFunc(r.queue, func(missing *missingItem) bool {
+		if r.missing[missing.key] == missing && isCanceled(missing) {
+			r.removeMissing(missing.key)
 		}
-		switch {
-		case now < item.retryAt:
-		case item.requestCount < len(item.offerers):
-			b.ctx.Send(b.openRequest(item), wire.KindRepairRequest, codec.Encode(&keyList{item.key}))
-		case !item.isOrdered && item.inquiryCount == maxUnorderedInquiries:
-			delete(r.missing, item.key)
-		default:
-			if item.inquiryCount > 0 {
-				r.suppliers, item.offerers, item.requestCount = nil, nil, 0
-			}
-			inquiry, asksLeader = append(inquiry, item.key), asksLeader || item.inquiryCount >= leaderInquiryCount
-			item.retryAt = now + b.getRepairDelay()<<min(item.inquiryCount/2, maxRepairDoublings)
-			item.inquiryCount++
-		}
-		r.timer.RunBy(item.retryAt)
-	}
-	if len(inquiry) > 0 {
-		b.sendInquiry(inquiry, asksLeader)
-	}
-}
-
-// drawSample is true for leaderSampleCount validators on average.
-func (b *Broadcaster) drawSample() bool {
-	return b.ctx.Random().IntN(len(b.turn.Set.Validators())) < leaderSampleCount
-}
-
-func (b *Broadcaster) sendInquiry(inquiry keyList, asksLeader bool) {
-	recipients := slices.DeleteFunc(slices.Clone(b.repair.suppliers), func(supplier wire.Peer) bool {
-		return b.peers.GetHealth(supplier.Node) != peers.Healthy
+		return r.missing[missing.key] != missing
 	})
-	for _, peer := range b.peers.SampleLive(inquiredPeerCount - len(recipients)) {
-		addIfAbsent(&recipients, peer)
-	}
-	if leader, isConnected := b.peers.FindPreferred(b.turn.Leader); asksLeader && isConnected {
-		addIfAbsent(&recipients, leader)
-	}
-	payload := codec.Encode(&inquiry)
-	for _, peer := range recipients {
-		b.ctx.Send(peer, wire.KindRepairInquiry, payload)
-		for _, key := range inquiry {
-			addIfAbsent(&b.repair.missing[key].inquired, peer)
-		}
+}
+
+// getRepairDelay is the time that an inquiry and its request normally take.
+func (r *Repairer) getRepairDelay() time.Duration {
+	return r.tuning.ProcessingDelay + 2*r.peers.TypicalRoundTrip()
+}
+
+// Expect fetches the item with key, which the leader of view has named, unless its tree
+// delivers it in time.
+func (r *Repairer) Expect(view types.View, key Key, need Need) {
+	if r.held[key] == nil {
+		r.addMissing(key, demand{view: view, origin: r.turn.FindLeader(view), need: need})
 	}
 }
 
-// openRequest returns the next offerer. One that does not deliver gets no second request
-// until all others have failed too.
-func (b *Broadcaster) openRequest(item *missingItem) wire.Peer {
-	item.requestCount, item.isRequested = item.requestCount+1, true
-	item.retryAt = b.ctx.Elapsed() + b.getRepairDelay()<<min(item.requestCount, maxRepairDoublings)
-	return item.offerers[item.requestCount-1]
+// getTreeDeadline returns when the tree of an item that is named now counts as failed. It has
+// more time while the seal is distant.
+func (r *Repairer) getTreeDeadline() time.Duration {
+	now, delay := r.ctx.Elapsed(), r.getRepairDelay()
+	if r.duplicateBytes > r.tuning.MaxDuplicateBytes {
+		return now + max(r.tuning.CongestedRepairDelay, 2*delay)
+	}
+	return min(max(r.turn.SealAt-2*delay, now+delay/3), now+2*delay)
 }
 
-func (b *Broadcaster) handleOffer(peer wire.Peer, offer *keyList) {
-	b.ctx.SetMessageCost(repairMessageCostBytes)
-	var request keyList
-	for _, key := range *offer {
-		item := b.repair.missing[key]
-		// Unsolicited offers would let faulty validators get every request.
-		if item == nil || !slices.Contains(item.inquired, peer) {
-			continue
+func (r *Repairer) addMissing(key Key, added demand) *missingItem {
+	missing := r.missing[key]
+	if missing == nil {
+		missing = &missingItem{demand: added, key: key, inquireAt: r.getTreeDeadline()}
+		r.missing[key], r.queue = missing, append(r.queue, missing)
+	} else if r.isStronger(added, missing.demand) {
+		// The item leaves the queue of an origin that may be faulty.
+		if added.origin != missing.origin || added.view != missing.view {
+			missing.task.Cancel()
+			*missing = missingItem{key: key, inquireAt: min(missing.inquireAt, r.getTreeDeadline())}
 		}
-		if addIfAbsent(&item.offerers, peer) && !item.isRequested {
-			b.openRequest(item)
-			request = append(request, key)
-		}
+		missing.demand = added
+		r.fetchItem(missing)
 	}
-	if len(request) > 0 {
-		b.ctx.Send(peer, wire.KindRepairRequest, codec.Encode(&request))
+	r.inquiryTimer.RunBy(missing.inquireAt)
+	return missing
+}
+
+// isStronger prefers the current leader's demands, and reminders from a node that has sent far fewer.
+func (r *Repairer) isStronger(added, existing demand) bool {
+	switch {
+	case added.need == needReminded:
+		return existing.need == needReminded && 2*r.entryCounts[added.origin] < r.entryCounts[existing.origin]
+	case existing.need == needReminded || added.view == existing.view:
+		return added.need > existing.need
 	}
+	return added.view == r.turn.View
+}
+
+func (r *Repairer) removeMissing(key Key) {
+	if missing := r.missing[key]; missing != nil {
+		missing.task.Cancel()
+		delete(r.missing, key)
+	}
+}
+
+// isNamed reports whether a leader has named the missing item with key.
+func (r *Repairer) isNamed(key Key) bool {
+	missing := r.missing[key]
+	return missing != nil && missing.need != needReminded
+}
+
+func (r *Repairer) addOfferer(missing *missingItem, peer wire.Peer) {
+	if addIfAbsent(&missing.offerers, peer) {
+		r.fetchItem(missing)
+	}
+}
+
+// listSources admits further offerers at doubling intervals. An item is often late because
+// links are congested, and then further copies would make it later still.
+func (r *Repairer) listSources(missing *missingItem) []wire.Peer {
+	sourceCount := bits.Len(1 + uint((r.ctx.Elapsed()-missing.offeredAt)/(2*r.getRepairDelay())))
+	return missing.offerers[:min(len(missing.offerers), sourceCount)]
+}
+
+// fetchItem starts or updates the request for missing.
+func (r *Repairer) fetchItem(missing *missingItem) {
+	class := resolver.Live
+	if missing.need == NeedOrdered {
+		class = resolver.Blocking
+	}
+	if missing.task.IsRunning() || len(missing.offerers) == 0 {
+		missing.task.SetClass(class)
+		missing.task.RefreshSources()
+		return
+	}
+	missing.offeredAt = r.ctx.Elapsed()
+	request := &itemRequest{key: missing.key}
+	if current := r.dictionaries.getCurrent(); current != nil {
+		request.dictionaryID = Key(current.ID)
+	}
+	missing.task = resolver.Fetch(r.resolver, resolver.Request[item]{
+		Class: class, Origin: missing.origin, SizeBytes: r.tuning.BundleBytes,
+		ListSources: func() []wire.Peer { return r.listSources(missing) },
+		Kind:        wire.KindRepairRequest, Message: request,
+		Validate: func(source wire.Peer, response *item, finish func(error)) {
+			finish(r.receiveResponse(missing, delivery{item: *response, sender: source, requested: &missing.key}))
+		},
+	})
+}
+
+func (r *Repairer) receiveResponse(missing *missingItem, received delivery) error {
+	receive := r.receivers[received.kind]
+	if receive == nil {
+		return fmt.Errorf("response has an item of kind %v, expected a batch or a segment", received.kind)
+	}
+	if _, err := receive(received); err != nil {
+		return err
+	}
+	if r.isNamed(missing.key) {
+		return resolver.ErrUnusable
+	}
+	r.removeMissing(missing.key)
+	return nil
+}
+
+// recordArrival offers a new item to the peers that have asked for it, and returns it as it is held.
+func (r *Repairer) recordArrival(key Key, received delivery) *heldItem {
+	if missing := r.missing[key]; received.requested == nil && missing != nil && missing.task.IsRunning() {
+		r.addDuplicateBytes(len(received.encoded))
+	} else {
+		r.addDuplicateBytes(-len(received.encoded) / duplicateDivisor)
+	}
+	r.removeMissing(key)
+	r.offerItem(key)
+	return &heldItem{item: received.item, senders: []types.NodeID{received.sender.Node}, isFetched: received.requested != nil}
+}
+
+// recordCopy reports whether received is its sender's first copy of held.
+func (r *Repairer) recordCopy(held *heldItem, received delivery) bool {
+	if held.isFetched {
+		held.isFetched = false
+		r.addDuplicateBytes(len(held.encoded))
+	}
+	return addIfAbsent(&held.senders, received.sender.Node)
+}
+
+func (r *Repairer) addDuplicateBytes(sizeBytes int) {
+	r.duplicateBytes = min(max(r.duplicateBytes+sizeBytes, 0), 2*r.tuning.MaxDuplicateBytes)
 }

@@ -28,8 +28,10 @@ func (s Shape) countRoots(memberCount int, isSite bool) int {
 	rootCount := memberCount
 	switch {
 	case s == ShapeBulk && isSite:
+		rootCount = 1
+	case s == ShapeShallow && isSite:
 		rootCount = 2
-	case s == ShapeBulk, s == ShapeShallow && isSite:
+	case s == ShapeBulk:
 		rootCount = 4
 	case s == ShapeShallow:
 		rootCount = max(8, computeCeilingRoot(memberCount))

@@ -6,65 +6,68 @@ package pipeline
 import (
 	"maps"
 
-	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/blockstream/batchpool"
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/internal/replica/chain"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/schedule"
+	"marlowe.example/marrow/internal/replica/tuning"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
 
-// maxOrderedBytes bounds the batches of one block, the transactions that it skips included.
-const maxOrderedBytes = types.MaxBlockBytesLimit + types.MaxBlockBytesLimit/4
-
-// Part is the payload of every segment after the prologue. An empty part only
-// shows that the leader is alive.
-type Part struct {
-	LateVotes []types.Aggregate
-	Batches   []broadcast.Key
-}
-
-// Code defines the binary layout.
-func (p *Part) Code(c *codec.Coder) {
-	codec.Slice(c, &p.LateVotes, types.MaxLateVotesPerBlock)
-	codec.Slice(c, &p.Batches, types.MaxBatchesPerBlock)
-}
-
-// Pipeline is used on the loop only.
-type Pipeline struct {
+// Events are the pipeline's calls to consensus.
+type Events struct {
 	// OnProgress is called for each new segment of a view.
 	OnProgress func(types.View)
 	// OnPrologue is called with each stream's prologue, before it is verified.
 	OnPrologue func(wire.Peer, *chain.Prologue)
 	// OnFailure is called when a view's stream does not give an acceptable block.
 	OnFailure func(types.View, error)
+}
+
+// Dependencies are the other parts of the replica.
+type Dependencies struct {
+	Events
+	Peers    *peers.Table
+	Chain    *chain.Chain
+	Repairer *broadcast.Repairer
+	Batches  *batchpool.Pool
+}
+
+// Pipeline is used on the loop only.
+type Pipeline struct {
 	// OrdersNothing makes this a faulty leader, for the simulator and the lab.
 	OrdersNothing bool
 
-	ctx         *loop.Context
-	peers       *peers.Table
-	chain       *chain.Chain
-	batches     *batchpool.Pool
-	broadcaster *broadcast.Broadcaster
-	turn        schedule.Turn
+	ctx     *loop.Context
+	tuning  *tuning.Batches
+	events  Events
+	peers   *peers.Table
+	chain   *chain.Chain
+	batches *batchpool.Pool
+	streams *broadcast.StreamReceiver
+	turn    schedule.Turn
 	// landmarks change only with the validator set.
 	landmarks  []types.NodeID
 	receptions map[types.View]*reception
 	production *production
 }
 
-// New returns a pipeline. It passes each turn on to broadcaster and batches.
-func New(ctx *loop.Context, table *peers.Table, blocks *chain.Chain, broadcaster *broadcast.Broadcaster, batches *batchpool.Pool) *Pipeline {
-	p := &Pipeline{ctx: ctx, peers: table, chain: blocks, broadcaster: broadcaster, batches: batches, receptions: map[types.View]*reception{}}
-	broadcaster.Segments = p
-	ctx.RunEvery(ctx.Slot, func() { table.UpdateLandmark(p.landmarks) })
-	batches.OnChange = func() {
+// New returns a pipeline. It passes each turn on to the repairer and the batches.
+func New(ctx *loop.Context, dependencies Dependencies) *Pipeline {
+	p := &Pipeline{
+		ctx: ctx, tuning: &ctx.Tuning().Batches, events: dependencies.Events, peers: dependencies.Peers,
+		chain: dependencies.Chain, batches: dependencies.Batches, receptions: map[types.View]*reception{},
+	}
+	p.streams = broadcast.NewStreamReceiver(dependencies.Repairer, p)
+	loop.Handle(ctx, wire.KindOrderReport, p.handleReport)
+	ctx.RunEvery(ctx.Slot, func() { p.peers.UpdateLandmark(p.landmarks) })
+	p.batches.Subscribe(func() {
 		p.ResumeReceptions()
 		p.orderIfReady()
-	}
+	})
 	return p
 }
 
@@ -77,7 +80,7 @@ func (p *Pipeline) HandleTurn(turn schedule.Turn) {
 		p.production = nil
 	}
 	p.turn = turn
-	p.broadcaster.HandleTurn(turn)
+	p.streams.HandleTurn(turn)
 	p.batches.HandleTurn(turn)
 	maps.DeleteFunc(p.receptions, func(view types.View, r *reception) bool {
 		return !turn.IsNear(view) || turn.FindLeader(view) != r.leader

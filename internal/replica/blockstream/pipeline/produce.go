@@ -7,15 +7,11 @@ import (
 	"marlowe.example/marrow/internal/replica/blockstream/batchpool"
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/internal/replica/chain"
+	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
 
 const (
-	// A part orders at least minPartBytes unless its timer is due.
-	minPartBytes = batchpool.WindowBytes / 2
-	// maxExecutingBytes paces the order by the leader's own execution, so that a backlog
-	// delays the seal only briefly.
-	maxExecutingBytes = 8 << 20
 	// Up to maxDirectBytes, a copy of the prologue costs less time than a hop.
 	maxDirectBytes = 8 << 10
 	// maxLateVoteOffers bounds the signature checks that peers can ask of a leader.
@@ -29,12 +25,20 @@ type production struct {
 	// parentView is the view of the parent's last certificate.
 	parentView types.View
 
-	segmentCount, batchCount     int
-	orderedBytes, executingBytes int
+	availability *availability
+	// firstReportDeadline is until when the seal waits for the reports on the first part.
+	firstReportDeadline time.Duration
+
+	segmentCount, batchCount int
+	executingBytes           int
+	// waitingBytes were left unordered by the last part.
+	waitingBytes int
 	// isDue asks for a part, however small. isSealDue makes it the last.
-	isDue, isSealDue              bool
-	isVerifying, isFull, isSealed bool
-	isFinished                    bool
+	isDue, isSealDue bool
+	// isUnblocked says that a report or the own execution lets the leader order waiting batches.
+	isUnblocked, isExecutionBehind bool
+	isVerifying, isFull, isSealed  bool
+	isFinished                     bool
 }
 
 // Produce builds and streams a block until sealAt. onSealed is called once the
@@ -44,16 +48,18 @@ func (p *Pipeline) Produce(prologue *chain.Prologue, sealAt time.Duration, onSea
 	var err error
 	current.builder, err = p.beginBlock(prologue, func(header *types.Header, err error) {
 		if current.isFinished = true; err != nil {
-			p.OnFailure(prologue.View, err)
+			p.events.OnFailure(prologue.View, err)
 		} else if p.production == current {
-			onSealed(header, p.broadcaster.BuildSeal())
+			onSealed(header, p.streams.BuildSeal())
 		}
 	})
 	if err != nil {
-		p.OnFailure(prologue.View, err)
+		p.events.OnFailure(prologue.View, err)
 		return
 	}
 	p.production = current
+	current.availability = newAvailability(p.turn.Set, p.turn.Leader, p.batches)
+	current.firstReportDeadline = p.ctx.Elapsed() + p.tuning.FirstReportTimeout
 	if payload := codec.Encode(prologue); len(payload) <= maxDirectBytes {
 		p.publishSegment(payload, broadcast.ShapeDirect)
 	} else {
@@ -74,8 +80,13 @@ func (p *Pipeline) scheduleParts(current *production, sealDelay time.Duration) {
 			}
 		})
 	}
-	for delay := sealDelay - p.ctx.Slot/40 - p.peers.TypicalPropagation(); delay > 0; delay -= p.ctx.Slot / 10 {
+	for delay := sealDelay - p.tuning.ProcessingDelay - p.peers.TypicalPropagation(); delay > 0; delay -= p.tuning.OrderInterval {
 		runAfter(delay, func() { current.isDue = true })
+	}
+	// A leader that took over late announces the waiting batches at once.
+	if sealDelay < p.tuning.FirstReportTimeout {
+		current.isDue = true
+		runAfter(p.tuning.FirstReportTimeout, func() { current.isDue = true })
 	}
 	// The last batches have no time for repairs, so their trees need fresh probes.
 	if delay := sealDelay - p.ctx.Slot/4 - 4*p.peers.TypicalPropagation(); delay > 0 {
@@ -85,13 +96,13 @@ func (p *Pipeline) scheduleParts(current *production, sealDelay time.Duration) {
 }
 
 func (p *Pipeline) publishSegment(payload []byte, shape broadcast.Shape) {
-	p.broadcaster.PublishSegment(payload, shape)
-	p.OnProgress(p.turn.View)
+	p.streams.PublishSegment(payload, shape)
+	p.events.OnProgress(p.turn.View)
 	// An empty segment shows that the leader is alive, also while its lanes are stalled.
 	current := p.production
 	current.segmentCount++
 	segmentCount := current.segmentCount
-	p.ctx.After(p.ctx.Slot/8, func() {
+	p.ctx.After(p.tuning.HeartbeatInterval, func() {
 		if p.production == current && current.segmentCount == segmentCount && !current.isFinished {
 			p.publishPart(Part{})
 		}
@@ -102,53 +113,74 @@ func (p *Pipeline) publishPart(next Part) {
 	p.publishSegment(codec.Encode(&next), broadcast.ShapeShallow)
 }
 
-// getCapacityBytes returns how much the next part may order.
-func (current *production) getCapacityBytes() int {
-	if current.isFull || current.batchCount == types.MaxBatchesPerBlock {
-		return 0
-	}
-	return min(maxExecutingBytes-current.executingBytes, maxOrderedBytes-types.MaxBatchBytes-current.orderedBytes)
-}
-
 // orderIfReady starts the next part. A leader orders only batches that it has verified.
 func (p *Pipeline) orderIfReady() {
 	current := p.production
 	if current == nil || current.isVerifying || current.isSealed || current.isFinished {
 		return
 	}
-	if !current.isDue && min(current.getCapacityBytes(), p.batches.CountOrderableBytes()) < minPartBytes {
+	isRoundDue := current.isDue || (!current.isFull && p.batches.CountOrderableBytes()-current.waitingBytes >= p.tuning.MinOrderBytes)
+	if !isRoundDue {
+		if current.isUnblocked {
+			p.orderBatches(current, false)
+		}
 		return
 	}
-	current.isDue, current.isVerifying, current.isSealed = false, true, current.isSealDue
+	current.isDue, current.isVerifying = false, true
+	isLast := current.isSealDue
 	p.batches.ConcludeVerification(func() {
 		if p.production != current {
 			return
 		}
 		current.isVerifying = false
-		if ordered := p.batches.OrderVerified(current.getCapacityBytes(), types.MaxBatchesPerBlock-current.batchCount); len(ordered) > 0 {
-			p.publishOrder(current, ordered)
-		}
-		if current.isSealed {
+		awaitsReports := current.availability.IsFirstAnnouncementOpen() && p.ctx.Elapsed() < current.firstReportDeadline
+		current.isSealed = isLast && !awaitsReports
+		if p.orderBatches(current, !isLast); current.isSealed {
 			current.builder.Finish()
 		}
 	})
 }
 
-func (p *Pipeline) publishOrder(current *production, ordered []*batchpool.Batch) {
+// orderBatches publishes a part with the verified batches that the limits admit.
+func (p *Pipeline) orderBatches(current *production, mayRequestReports bool) {
 	var next Part
 	sizeBytes := 0
-	for _, batch := range ordered {
+	current.isUnblocked, current.isExecutionBehind = false, false
+	ordered := p.batches.OrderVerified(types.MaxBatchesPerBlock-current.batchCount, func(batch *batchpool.Batch) bool {
+		current.isExecutionBehind = current.executingBytes+sizeBytes >= p.tuning.MaxExecutingBytes
+		if current.isFull || current.isExecutionBehind || !current.availability.TryOrder(&batch.Batch) {
+			return false
+		}
 		next.Batches, sizeBytes = append(next.Batches, batch.Key), sizeBytes+len(batch.Bytes)
-	}
-	current.batchCount += len(ordered)
-	current.orderedBytes += sizeBytes
-	current.executingBytes += sizeBytes
-	current.builder.AddBatches(batchpool.ListContents(ordered), func(isFull bool) {
-		current.executingBytes -= sizeBytes
-		current.isFull = current.isFull || isFull
-		p.orderIfReady()
+		return true
 	})
-	p.publishPart(next)
+	current.waitingBytes = p.batches.CountOrderableBytes()
+	if mayRequestReports {
+		next.Announced, next.NeedsReport = current.availability.BuildRequest()
+	}
+	if len(ordered) > 0 {
+		current.batchCount += len(ordered)
+		current.executingBytes += sizeBytes
+		current.builder.AddBatches(batchpool.ListContents(ordered), func(isFull bool) {
+			current.executingBytes -= sizeBytes
+			current.isFull, current.isUnblocked = current.isFull || isFull, current.isUnblocked || current.isExecutionBehind
+			p.orderIfReady()
+		})
+	}
+	if len(ordered) > 0 || next.NeedsReport {
+		p.publishPart(next)
+	}
+}
+
+func (p *Pipeline) handleReport(sender wire.Peer, received *report) {
+	current := p.production
+	if current == nil || received.view != p.turn.View {
+		return
+	}
+	if current.availability.HandleReport(sender.Node, received) {
+		current.isUnblocked, current.isDue = true, current.isDue || current.isSealDue
+		p.orderIfReady()
+	}
 }
 
 // OfferLateVotes adds a validator's unverified late votes to the own block.

@@ -3,6 +3,7 @@ package pipeline
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
@@ -22,9 +23,16 @@ type reception struct {
 	builder      *chain.Builder
 	waitingParts []Part
 	// waitingKeys are the ordered batches from the first one that has not arrived.
-	waitingKeys            []broadcast.Key
-	batchCount, addedBytes int
-	payloadCount           uint32
+	waitingKeys []broadcast.Key
+	// batchCount batches are ordered, and executedCount of them executed.
+	batchCount, executedCount int
+	// announcedKeys are in the order of the stream, and so are dueReports.
+	announcedKeys []broadcast.Key
+	dueReports    []dueReport
+	requestCount  uint32
+	orderedKeys   map[broadcast.Key]bool
+	chargedBytes  int
+	payloadCount  uint32
 	// sealedCount is zero until the proposal arrives.
 	sealedCount uint32
 	// segmentAt is the arrival of the last segment, and progressAt also that of a batch.
@@ -34,19 +42,19 @@ type reception struct {
 
 func (p *Pipeline) getReception(view types.View) *reception {
 	if p.receptions[view] == nil {
-		p.receptions[view] = &reception{view: view, leader: p.turn.FindLeader(view)}
+		p.receptions[view] = &reception{view: view, leader: p.turn.FindLeader(view), orderedKeys: map[broadcast.Key]bool{}}
 	}
 	return p.receptions[view]
 }
 
-// HandleArrival implements broadcast.Handler.
+// HandleArrival implements broadcast.SegmentHandler.
 func (p *Pipeline) HandleArrival(view types.View) {
 	r := p.getReception(view)
 	r.segmentAt, r.progressAt = p.ctx.Elapsed(), p.ctx.Elapsed()
-	p.OnProgress(view)
+	p.events.OnProgress(view)
 }
 
-// HandlePayload implements broadcast.Handler.
+// HandlePayload implements broadcast.SegmentHandler.
 func (p *Pipeline) HandlePayload(sender wire.Peer, view types.View, payload []byte) {
 	r := p.getReception(view)
 	if r.isFinishing || r.isDone {
@@ -57,7 +65,7 @@ func (p *Pipeline) HandlePayload(sender wire.Peer, view types.View, payload []by
 		return
 	}
 	if r.payloadCount == 1 {
-		p.OnPrologue(sender, r.prologue)
+		p.events.OnPrologue(sender, r.prologue)
 	}
 	p.resume(r)
 }
@@ -82,7 +90,7 @@ func (r *reception) addPayload(payload []byte) error {
 func (p *Pipeline) Seal(sender wire.Peer, view types.View, seal broadcast.Seal) {
 	r := p.getReception(view)
 	r.sealedCount, r.segmentAt, r.progressAt = seal.SegmentCount, p.ctx.Elapsed(), p.ctx.Elapsed()
-	p.broadcaster.HandleSeal(sender, view, seal)
+	p.streams.HandleSeal(sender, view, seal)
 	p.resume(r)
 }
 
@@ -123,6 +131,7 @@ func (p *Pipeline) resume(r *reception) {
 		return
 	}
 	p.addHeldBatches(r)
+	p.sendReport(r)
 	if r.sealedCount != 0 && r.payloadCount >= r.sealedCount && len(r.waitingKeys) == 0 {
 		r.isFinishing = true
 		p.batches.ConcludeVerification(func() {
@@ -139,40 +148,55 @@ func (p *Pipeline) addParts(r *reception) error {
 	parts := r.waitingParts
 	r.waitingParts = nil
 	for _, next := range parts {
-		if r.batchCount += len(next.Batches); r.batchCount > types.MaxBatchesPerBlock {
-			return fmt.Errorf("stream orders more than %d batches", types.MaxBatchesPerBlock)
+		r.batchCount, r.announcedKeys = r.batchCount+len(next.Batches), append(r.announcedKeys, next.Announced...)
+		if count := max(r.batchCount, len(r.announcedKeys)); count > types.MaxBatchesPerBlock {
+			return fmt.Errorf("stream names %d batches, the limit is %d", count, types.MaxBatchesPerBlock)
 		}
 		if len(next.LateVotes) > 0 {
 			r.builder.AddLateVotes(next.LateVotes)
 		}
 		r.waitingKeys = append(r.waitingKeys, next.Batches...)
+		p.expectBatches(r, next.Batches, broadcast.NeedOrdered)
+		p.expectBatches(r, next.Announced, broadcast.NeedAnnounced)
+		if next.NeedsReport {
+			r.requestCount++
+			r.dueReports = append(r.dueReports, dueReport{requestCount: r.requestCount, batchCount: r.batchCount})
+		}
 	}
-	if orderedBytes := p.countOrderedBytes(r); orderedBytes > maxOrderedBytes {
-		return fmt.Errorf("stream orders %d bytes, the limit is %d", orderedBytes, maxOrderedBytes)
+	if namedBytes := p.countNamedBytes(r); namedBytes > batchpool.MaxOrderedBytes {
+		return fmt.Errorf("stream names %d bytes, the limit is %d", namedBytes, batchpool.MaxOrderedBytes)
 	}
 	return nil
 }
 
-// countOrderedBytes omits the batches that have not arrived.
-func (p *Pipeline) countOrderedBytes(r *reception) int {
-	sizeBytes := r.addedBytes
-	for _, key := range r.waitingKeys {
-		if batch := p.batches.Find(key); batch != nil {
-			sizeBytes += len(batch.Bytes)
+func (p *Pipeline) expectBatches(r *reception, keys []broadcast.Key, need broadcast.Need) {
+	for _, key := range keys {
+		r.orderedKeys[key] = need == broadcast.NeedOrdered || r.orderedKeys[key]
+		p.streams.Expect(r.view, key, need)
+	}
+}
+
+// countNamedBytes omits the batches that have not arrived.
+func (p *Pipeline) countNamedBytes(r *reception) int {
+	sizeBytes := r.chargedBytes
+	for index, key := range slices.Concat(r.waitingKeys, r.announcedKeys) {
+		if batch := p.batches.Find(key); batch != nil && (index < len(r.waitingKeys) || !r.orderedKeys[key]) {
+			sizeBytes += batch.GetChargedBytes()
 		}
 	}
 	return sizeBytes
 }
 
-// addHeldBatches executes the ordered batches up to the first missing one, and pulls the missing ones.
+// addHeldBatches executes the ordered batches up to the first missing one.
 func (p *Pipeline) addHeldBatches(r *reception) {
 	var held []*batchpool.Batch
-	for index, key := range r.waitingKeys {
-		if batch := p.batches.Find(key); batch == nil {
-			p.broadcaster.Expect(r.view, key)
-		} else if index == len(held) {
-			held, r.addedBytes = append(held, batch), r.addedBytes+len(batch.Bytes)
+	for _, key := range r.waitingKeys {
+		batch := p.batches.Find(key)
+		if batch == nil {
+			p.streams.Expect(r.view, key, broadcast.NeedOrdered) // The pool may have dropped it since it was named.
+			break
 		}
+		held, r.chargedBytes = append(held, batch), r.chargedBytes+batch.GetChargedBytes()
 	}
 	if len(held) == 0 {
 		return
@@ -181,13 +205,39 @@ func (p *Pipeline) addHeldBatches(r *reception) {
 	if r.view == p.turn.View {
 		p.batches.MarkOrdered(held)
 	}
-	r.builder.AddBatches(batchpool.ListContents(held), func(bool) {})
+	r.builder.AddBatches(batchpool.ListContents(held), func(bool) {
+		r.executedCount += len(held)
+		p.sendReport(r)
+	})
 }
 
 func (p *Pipeline) endReception(r *reception, err error) {
 	r.isDone = true
 	if err != nil {
-		p.broadcaster.Cancel(r.view)
-		p.OnFailure(r.view, err)
+		p.streams.Cancel(r.view)
+		p.events.OnFailure(r.view, err)
 	}
+}
+
+// dueReport is a report that is sent once batchCount batches are executed.
+type dueReport struct {
+	requestCount uint32
+	batchCount   int
+}
+
+// sendReport answers the latest request that execution has reached.
+func (p *Pipeline) sendReport(r *reception) {
+	message := report{view: r.view}
+	for len(r.dueReports) > 0 && r.dueReports[0].batchCount <= r.executedCount {
+		message.requestCount, r.dueReports = r.dueReports[0].requestCount, r.dueReports[1:]
+	}
+	if message.requestCount == 0 || r.view != p.turn.View || r.sealedCount != 0 {
+		return
+	}
+	for position, key := range r.announcedKeys {
+		if p.batches.Find(key) != nil {
+			message.held.Add(types.NodeID(position))
+		}
+	}
+	p.peers.SendTo(r.leader, wire.KindOrderReport, codec.Encode(&message))
 }

@@ -10,8 +10,6 @@ const (
 	// A leader must order 1/minOrderDivisor of the batches that have waited for it, or else
 	// at that fraction of the recent peak rate. Flooding cannot raise the second bound.
 	minOrderDivisor = 4
-	// minPeakBytes stands for the peak while the recent blocks were small.
-	minPeakBytes = 256 << 10
 	// Below minExpectedBytes, one delayed batch would decide.
 	minExpectedBytes = 16 << 10
 	// minSealedSlots applies to a leader that took over too late to be judged before its seal.
@@ -31,40 +29,43 @@ func (p *Pipeline) watchOrder(r *reception) {
 	if !isOpen() {
 		return
 	}
-	keys, _ := p.batches.ListOverdue(p.getOrderDelay())
-	p.broadcaster.RemindLeader(keys)
+	p.batches.RemindLeader(p.getOrderDelay())
 	// The leader rightly omits forged batches, and only a conclusion reveals them.
 	if p.checkOrderRate(r) != nil {
 		p.batches.ConcludeVerification(func() {
 			if err := p.checkOrderRate(r); err != nil && isOpen() {
-				p.OnFailure(r.view, fmt.Errorf("%w: %w", ErrSlowLeader, err))
+				p.events.OnFailure(r.view, fmt.Errorf("%w: %w", ErrSlowLeader, err))
 			}
 		})
 	}
-	p.ctx.After(p.ctx.Slot/8, func() { p.watchOrder(r) })
+	p.ctx.After(p.tuning.HeartbeatInterval, func() { p.watchOrder(r) })
 }
 
 // getOrderDelay is how long a correct leader takes to order a batch that it holds.
-func (p *Pipeline) getOrderDelay() time.Duration { return p.ctx.Slot/10 + 2*p.peers.TypicalRoundTrip() }
+func (p *Pipeline) getOrderDelay() time.Duration {
+	return p.tuning.OrderInterval + 2*p.peers.TypicalRoundTrip()
+}
 
 func (p *Pipeline) checkOrderRate(r *reception) error {
 	tipAge := p.ctx.Now().Sub(p.ctx.Genesis.SlotEnd(p.chain.Finality().Header.Slot))
 	// The demand ends in a stall, so that it can delay finality only briefly.
-	if len(r.waitingKeys) > 0 || tipAge < 0 || tipAge > p.ctx.Slot*5/2 || p.broadcaster.HasGap(r.view) || r.view != p.turn.View {
+	if len(r.waitingKeys) > 0 || tipAge < 0 || tipAge > p.ctx.Slot*5/2 || p.streams.HasGap(r.view) || r.view != p.turn.View {
 		return nil
 	}
 	// The leader is judged as of its last segment. A silent one is the pacemaker's concern.
-	slotCount := float64(r.segmentAt-r.startedAt-p.ctx.Slot/8) / float64(p.ctx.Slot)
+	slotCount := float64(r.segmentAt-r.startedAt-p.tuning.HeartbeatInterval) / float64(p.ctx.Slot)
 	// A batch that was withheld from the leader needs a reminder, a repair and the next segment.
-	minAge := 2*p.getOrderDelay() + p.ctx.Slot/8
+	minAge := 2*p.getOrderDelay() + p.tuning.HeartbeatInterval
 	if r.sealedCount != 0 {
-		slotCount, minAge = max(slotCount, minSealedSlots), minAge-p.ctx.Slot/16
+		slotCount, minAge = max(slotCount, minSealedSlots), minAge-p.tuning.HeartbeatInterval/2
 	}
-	peakBytes := min(max(p.batches.GetPeakBlockBytes(), minPeakBytes), p.batches.EstimateFullBlockBytes())
-	_, waitingBytes := p.batches.ListOverdue(p.ctx.Elapsed() - r.segmentAt + minAge)
+	peakBytes := min(max(p.batches.GetPeakBlockBytes(), p.tuning.MinPeakBytes), p.batches.EstimateFullBlockBytes())
+	waitingBytes, allowedBytes := p.batches.CountOverdueBytes(p.ctx.Elapsed() - r.segmentAt + minAge)
 	expectedBytes := min(waitingBytes, int(slotCount*float64(peakBytes)))
-	if expectedBytes >= minExpectedBytes && r.addedBytes < expectedBytes/minOrderDivisor {
-		return fmt.Errorf("the leader has ordered %d bytes while %d are waiting", r.addedBytes, waitingBytes)
+	// Beyond the allowances, the leader may be waiting for reports.
+	minBytes := expectedBytes / minOrderDivisor
+	if expectedBytes >= minExpectedBytes && (r.chargedBytes < min(minBytes, allowedBytes) || p.countNamedBytes(r) < minBytes) {
+		return fmt.Errorf("the leader has ordered %d bytes while %d are waiting", r.chargedBytes, waitingBytes)
 	}
 	return nil
 }

@@ -28,6 +28,8 @@ func (f fields) Code(c *codec.Coder) {
 		switch value := field.(type) {
 		case bool:
 			c.Bool(&value)
+		case uint32:
+			c.Uint32(&value)
 		case uint64:
 			c.Uint64(&value)
 		case []byte:
@@ -73,7 +75,7 @@ func (f *flooder) buildRequests() []message {
 		newMessage(wire.KindForkRequest, requestID, []uint64{1, tip.Height}, tip.Height),
 		newMessage(wire.KindLookupRequest, requestID, tip.Height, tip.Height, make([]types.IDDigest, lookupIDCount)),
 		newMessage(wire.KindRepairInquiry, segmentKeys),
-		newMessage(wire.KindRepairRequest, segmentKeys),
+		newMessage(wire.KindRepairRequest, requestID, &segmentKeys[0], new(broadcast.Key)),
 		newMessage(wire.KindSubscribe, new(view-1), true),
 		newMessage(wire.KindSubscribe, &view, true),
 		newMessage(wire.KindQuery, &protocol.Query{Nonce: protocol.Nonce(requestID)}),
@@ -87,7 +89,7 @@ func (f *flooder) buildFlood() []message {
 	finality := f.replica.Chain.Finality()
 	messages := append(f.buildRequests(),
 		newMessage(wire.KindDuplicate, uint64(0)),
-		newMessage(wire.KindTransactions, finality.Header.Height, []uint64{f.Random().Uint64()}, f.getForgedTransactions()))
+		newMessage(wire.KindTransactions, finality.Header.Height, uint32(math.MaxUint32), []uint64{f.Random().Uint64()}, f.getForgedTransactions()))
 	for kind, payload := range f.lastReceived {
 		if len(payload) > 0 {
 			messages = append(messages, message{wire.Kind(kind), payload})

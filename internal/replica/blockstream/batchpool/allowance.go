@@ -1,0 +1,60 @@
+package batchpool
+
+import (
+	"slices"
+
+	"marlowe.example/marrow/types"
+)
+
+// MaxOrderedBytes bounds the batches of one block, the transactions that it skips included.
+const MaxOrderedBytes = types.MaxBlockBytesLimit + types.MaxBlockBytesLimit/4
+
+// history is what the recent views show about the network's capacity.
+type history struct {
+	// blockBytes has the sizes of the last blocks, indexed by height.
+	blockBytes [8]int
+	// senderBytes has each disseminator's part of the last blocks, indexed by height.
+	senderBytes [2]map[types.NodeID]int
+	// abandonedCount counts the blocks with batches that were abandoned since the finalized tip.
+	abandonedCount int
+}
+
+// GetPeakBlockBytes returns the size of the largest recent block's transactions.
+func (p *Pool) GetPeakBlockBytes() int { return slices.Max(p.history.blockBytes[:]) }
+
+// GetAllowanceBytes returns how much of sender's batches a leader may have ordered that no
+// quorum has reported. It covers what a steady sender publishes at the end of a slot, and it
+// bounds what validators may have to fetch before they can approve.
+func (p *Pool) GetAllowanceBytes(sender types.NodeID) int {
+	recentBytes := max(p.history.senderBytes[0][sender], p.history.senderBytes[1][sender])
+	return max(recentBytes/2, p.tuning.MinAllowanceBytes) >> (2 * p.history.abandonedCount)
+}
+
+// GetBlockLimitBytes returns how much a leader may order. A third of the stake can report
+// batches that it lacks, so in a stall each abandoned block halves the next.
+func (p *Pool) GetBlockLimitBytes() int {
+	const minAbandonedCount = 2
+	if p.history.abandonedCount < minAbandonedCount {
+		return MaxOrderedBytes
+	}
+	return max(p.GetPeakBlockBytes(), WindowBytes) >> (p.history.abandonedCount - minAbandonedCount)
+}
+
+// EstimateFullBlockBytes returns about what the limits allow in a block. Queues after
+// ingress stay below it, because only ingress is fair between members.
+func (p *Pool) EstimateFullBlockBytes() int {
+	const transferBytes = 100
+	return min(int(p.tip.Parameters.MaxBlockBytes), transferBytes*int(p.tip.Parameters.MaxBlockTransfers))
+}
+
+// GetWindowBytes returns how much of the batches of sender, which is this node, may be unordered.
+// All disseminators together stay below half a block.
+func (p *Pool) GetWindowBytes(sender types.NodeID) int {
+	senderCount := 1
+	for other, sizeBytes := range p.unorderedBytes {
+		if other != sender && sizeBytes > 0 {
+			senderCount++
+		}
+	}
+	return min(WindowBytes, p.EstimateFullBlockBytes()/2/senderCount)
+}

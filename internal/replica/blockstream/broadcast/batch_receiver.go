@@ -1,0 +1,116 @@
+package broadcast
+
+import (
+	"errors"
+	"fmt"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/schedule"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+// A batch that BatchHandler refuses costs its sender this fraction of its size. It is not
+// read, and all disseminators together can then not exhaust the budget of a correct relay.
+const refusedBatchCostDivisor = schedule.MaxDisseminators
+
+// BatchHandler decides which batches are kept and relayed.
+type BatchHandler interface {
+	// HasCapacity reports, before any check of content, whether a batch that no leader has
+	// named can be kept.
+	HasCapacity(signer types.NodeID, height uint64) bool
+	// Admit reports whether it keeps batch, and then calls Forget once it does not.
+	// isNamed says that a leader has ordered or announced the batch.
+	Admit(batch Batch, isNamed bool) bool
+}
+
+// BatchReceiver checks arriving batches, and passes them to its handler and down their trees.
+type BatchReceiver struct {
+	*Repairer
+	handler BatchHandler
+}
+
+// NewBatchReceiver registers the handlers of batches and reminders.
+func NewBatchReceiver(repairer *Repairer, handler BatchHandler) *BatchReceiver {
+	r := &BatchReceiver{Repairer: repairer, handler: handler}
+	r.handleItems(r.receiveBatch, wire.KindBatch, wire.KindCompressedBatch)
+	loop.Handle(r.ctx, wire.KindBatchReminder, r.handleReminder)
+	return r
+}
+
+func (r *BatchReceiver) receiveBatch(received delivery) (costBytes int, err error) {
+	message := new(batchMessage)
+	if err := codec.Decode(received.encoded, message); err != nil {
+		return 0, err
+	}
+	refusalCostBytes := max(len(received.encoded), minChargedBytes) / refusedBatchCostDivisor
+	isRefused := received.requested == nil && !r.handler.HasCapacity(message.signer, message.height)
+	if isRefused || message.isOversized(r.turn.Set) {
+		return refusalCostBytes, nil
+	}
+	if received.kind == wire.KindCompressedBatch {
+		message.transactions, err = r.dictionaries.decompressTransactions(message.transactions)
+	}
+	switch sizeBytes := len(message.transactions); {
+	case errors.Is(err, errUnknownDictionary):
+		return refusalCostBytes, nil
+	case err != nil:
+		return 0, err
+	case sizeBytes > types.MaxBatchBytes:
+		return 0, fmt.Errorf("batch has %d bytes, the limit is %d", sizeBytes, types.MaxBatchBytes)
+	}
+	return r.admitBatch(received, message)
+}
+
+func (r *BatchReceiver) admitBatch(received delivery, message *batchMessage) (costBytes int, err error) {
+	batch, signedMessage := message.describeBatch(r.ctx.GenesisHash)
+	costBytes = len(batch.Bytes) + droppedItemCostBytes
+	switch held := r.held[batch.Key]; {
+	case received.requested != nil && *received.requested != batch.Key:
+		return 0, fmt.Errorf("response has the batch %x, expected %x", batch.Key, *received.requested)
+	case held != nil && r.recordCopy(held, received):
+		return 0, nil
+	case held != nil:
+		return costBytes, nil
+	case r.turn.VerifySignature(message.signer, signedMessage, message.signature):
+	case message.era != r.turn.Set.Era():
+		return costBytes, nil // The signer may have another key there.
+	default:
+		return 0, errors.New("batch has an invalid signature")
+	}
+	isNamed := r.isNamed(batch.Key)
+	if !r.handler.Admit(batch, isNamed) {
+		return costBytes, nil
+	}
+	held := r.recordArrival(batch.Key, received)
+	held.batch = message
+	r.holdBatch(batch.Key, held)
+	// The children of a validator that had to fetch a named batch are fetching it too.
+	if received.requested == nil || !isNamed {
+		r.relayItem(batch.Key, received.item, &message.route)
+	}
+	return 0, nil
+}
+
+// RemindLeader tells the leader, from a sample of the validators, of held batches that
+// it has not ordered. It fetches those that it lacks.
+func (r *BatchReceiver) RemindLeader(keys []Key) {
+	if len(keys) > 0 && !r.peers.IsSelf(r.turn.Leader) && r.drawLeaderSample() {
+		// The leader may hold the oldest ones, and only be behind in ordering them.
+		first := r.ctx.Random().IntN((len(keys)+maxListedKeys-1)/maxListedKeys) * maxListedKeys
+		reminder := keyList(keys[first:min(len(keys), first+maxListedKeys)])
+		r.peers.SendTo(r.turn.Leader, wire.KindBatchReminder, codec.Encode(&reminder))
+	}
+}
+
+func (r *BatchReceiver) handleReminder(peer wire.Peer, reminder *keyList) {
+	if !r.peers.IsSelf(r.turn.Leader) || r.turn.Set.Find(peer.Node) == nil {
+		return
+	}
+	for _, key := range *reminder {
+		if r.held[key] == nil && r.addEntry(peer) {
+			r.addOfferer(r.addMissing(key, demand{view: r.turn.View, origin: peer.Node}), peer)
+		}
+	}
+}

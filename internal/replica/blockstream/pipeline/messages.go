@@ -1,0 +1,43 @@
+package pipeline
+
+import (
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
+	"marlowe.example/marrow/types"
+)
+
+// Part is the payload of every segment after the prologue. An empty part only
+// shows that the leader is alive.
+type Part struct {
+	LateVotes []types.Aggregate
+	// Batches are the next ones of the block.
+	Batches []broadcast.Key
+	// Announced are batches that the leader will order once a quorum holds them.
+	Announced []broadcast.Key
+	// NeedsReport asks each validator for a report once it has executed Batches.
+	NeedsReport bool
+}
+
+// Code defines the binary layout.
+func (p *Part) Code(c *codec.Coder) {
+	codec.Slice(c, &p.LateVotes, types.MaxLateVotesPerBlock)
+	codec.Slice(c, &p.Batches, types.MaxBatchesPerBlock)
+	codec.Slice(c, &p.Announced, types.MaxBatchesPerBlock)
+	c.Bool(&p.NeedsReport)
+}
+
+// report tells the leader of view what a validator has. It is not signed, because a false one
+// can only make the leader order more than the others can execute in time.
+type report struct {
+	view types.View
+	// requestCount counts the executed parts with NeedsReport.
+	requestCount uint32
+	// held has the positions of the announced batches that the validator holds.
+	held types.Bitmap
+}
+
+func (r *report) Code(c *codec.Coder) {
+	r.view.Code(c)
+	c.Uint32(&r.requestCount)
+	r.held.Code(c)
+}
