@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"marlowe.example/marrow/client"
@@ -16,7 +17,7 @@ const aliasBatchRows = 4096
 // checkAliases refuses a row without an outcome that may have been paid under another ID.
 // If the row provably was, it records that outcome.
 func (r *paymentRun) checkAliases(ctx context.Context) error {
-	problems := r.NewRowErrors()
+	problems, isClaimed := r.NewRowErrors(), map[string]bool{}
 	for batch := range slices.Chunk(r.listUnpaidIndexes(), aliasBatchRows) {
 		var aliases []payfile.Alias
 		var ids []string
@@ -38,8 +39,12 @@ func (r *paymentRun) checkAliases(ctx context.Context) error {
 		for index, lookup := range lookups {
 			if rowIndex := rowIndexes[index]; isIDUsed(lookup) {
 				isSamePayment, cause := r.MatchAlias(rowIndex, aliases[index], lookup.Receipt)
+				if isSamePayment && (isClaimed[lookup.ID] || r.HasID(lookup.ID)) {
+					isSamePayment, cause = false, fmt.Errorf("another payment of the message has the reference %q too, and "+
+						"the one transfer under it cannot be both: put each in its own message", lookup.ID)
+				}
 				if causes[rowIndex] = cmp.Or(causes[rowIndex], cause); isSamePayment {
-					r.outcomes[rowIndex] = newReceiptOutcome(lookup.Receipt)
+					r.outcomes[rowIndex], isClaimed[lookup.ID] = newReceiptOutcome(lookup.Receipt), true
 				}
 			}
 		}

@@ -47,6 +47,8 @@ func (f fields) parseParty(paths *partyPaths) (Party, error) {
 		if party.AccountNumber = strings.Join(append(qualifiers, number), ":"); party.IBAN != "" {
 			return party, fmt.Errorf("the %s has both %s and %s", paths.role, paths.iban, paths.number)
 		}
+	} else if proxy := f[paths.proxy]; proxy != "" && party.IBAN == "" {
+		party.AccountNumber = "PRXY:" + proxy
 	}
 	for index := range paths.agents {
 		if agent := &paths.agents[index]; f.hasElement(agent.element) {

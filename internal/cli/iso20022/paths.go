@@ -20,8 +20,8 @@ func newAgentPaths(element string) agentPaths {
 
 // partyPaths are the paths that identify one side of a payment.
 type partyPaths struct {
-	role, element, iban, number, schemeCode, schemeName, issuer string
-	bank                                                        agentPaths
+	role, element, iban, number, schemeCode, schemeName, issuer, proxy string
+	bank                                                               agentPaths
 	// agents may settle for the party. The first that is present does.
 	agents []agentPaths
 }
@@ -30,7 +30,7 @@ func newPartyPaths(role, element string, agents ...agentPaths) partyPaths {
 	prefix := element + "Acct/Id/"
 	return partyPaths{
 		role, element, prefix + "IBAN", prefix + "Othr/Id", prefix + "Othr/SchmeNm/Cd", prefix + "Othr/SchmeNm/Prtry",
-		prefix + "Othr/Issr", newAgentPaths(element + "Agt"), agents,
+		prefix + "Othr/Issr", element + "Acct/Prxy/Id", newAgentPaths(element + "Agt"), agents,
 	}
 }
 
@@ -78,7 +78,7 @@ func buildPathRules() map[string]pathRule {
 		used = append(used, supported.path)
 	}
 	for _, p := range []partyPaths{debtorPaths, creditorPaths} {
-		used = append(used, p.iban, p.number, p.schemeCode, p.schemeName, p.issuer, p.element+"Acct/Ccy")
+		used = append(used, p.iban, p.number, p.schemeCode, p.schemeName, p.issuer, p.proxy, p.element+"Acct/Ccy")
 		addInformational(p.element+"Acct/", "Tp Nm Prxy")
 		for _, a := range append([]agentPaths{p.bank}, p.agents...) {
 			used = append(used, a.element, a.bic, a.bicfi, a.systemCode, a.systemName, a.memberID, a.lei, a.otherID, a.branchID)

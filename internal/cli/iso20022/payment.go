@@ -10,7 +10,11 @@ import (
 	"unicode/utf8"
 )
 
-const maxReferenceCharacters = 35
+const (
+	maxReferenceCharacters = 35
+	// maxInheritedBytes bounds a text that is processed again for each payment.
+	maxInheritedBytes = 1 << 10
+)
 
 var uetrPattern = regexp.MustCompile(`^[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89ab][a-f0-9]{3}-[a-f0-9]{12}$`)
 
@@ -86,7 +90,9 @@ func (f fields) inheritFields(parent fields) error {
 		}
 	}
 	for path, text := range parent {
-		if own, isPresent := f[path]; !isPresent {
+		if own, isPresent := f[path]; len(text) > maxInheritedBytes {
+			return fmt.Errorf("the element %s of a header exceeds the limit of %d bytes", path, maxInheritedBytes)
+		} else if !isPresent {
 			f[path] = text
 		} else if own != text && !slices.Contains(namePaths, path) {
 			conflicts = append(conflicts, path)

@@ -54,6 +54,9 @@ func (f *File) ExportAliases() AliasesByID {
 	return exported
 }
 
+// HasID reports whether a row has id.
+func (f *File) HasID(id string) bool { return f.rowNumberByID[id] > 0 }
+
 // ListAliases returns the aliases of the transfer at index.
 func (f *File) ListAliases(index int) []Alias {
 	ownID := f.Transfers[index].ID
@@ -61,8 +64,7 @@ func (f *File) ListAliases(index int) []Alias {
 	addAliases := func(kind string, ids ...string) {
 		for _, id := range ids {
 			// An earlier release may have paid this row under a reference that is now the ID of another row.
-			_, isOtherRow := f.rowNumberByID[id]
-			isExcluded := id == "" || id == ownID || (isOtherRow && kind != aliasReference)
+			isExcluded := id == "" || id == ownID || (f.HasID(id) && kind != aliasReference)
 			if alias := (Alias{id, kind}); !isExcluded && types.ValidateID(id) == nil && !slices.Contains(aliases, alias) {
 				aliases = append(aliases, alias)
 			}

@@ -88,15 +88,7 @@ func (i *identity) selectID() (string, error) {
 	return id, cmp.Or(checkID(id), types.ValidateID(id))
 }
 
-// formatMemo appends the tag, so that the ledger refuses another payment that reuses the ID.
-// A UETR is globally unique, and needs the tag only to cover a truncated text.
-func (i *identity) formatMemo() string {
-	if i.references[indexUETR] != "" && utf8.RuneCountInString(i.remittance) <= types.MaxMemoCharacters {
-		return i.remittance
-	}
-	return appendTag(i.remittance, i.tag)
-}
-
+// appendTag returns the memo of a payment. With the tag, the ledger refuses another payment that reuses the ID.
 func appendTag(text, tag string) string {
 	if maxLength := types.MaxMemoCharacters - len(" "+tag); utf8.RuneCountInString(text) > maxLength {
 		text = string([]rune(text)[:maxLength-1]) + "…"
@@ -132,6 +124,7 @@ func (f *File) MatchReceipt(index int, receipt *types.Receipt) error {
 		return errors.New("a payment with another party, reference, requested date or remittance text")
 	case receipt.BlockTime.Add(maxClockSkew).Before(i.requestedTime):
 		return errors.New("a payment before the requested date")
+	case paid.ID == i.references[indexUETR]: // A UETR is globally unique.
 	case (i.isPooled || paid.ID != transfer.ID) && !f.isStatedID(index, paid.ID):
 		return fmt.Errorf("a transfer that does not show whether it is this payment (pass --id-element %s if an earlier "+
 			"release or another file has paid this very payment, and otherwise change that reference)",

@@ -46,7 +46,7 @@ func (p *parser) convertPayment(payment *iso20022.Payment) (types.Transfer, erro
 	identity := newIdentity(payment, creditor.isPooled || debtor.isPooled)
 	p.file.identities = append(p.file.identities, identity)
 	id, idErr := identity.selectID()
-	memo := identity.formatMemo()
+	memo := appendTag(identity.remittance, identity.tag)
 	transfer := types.Transfer{ID: id, From: debtor.Account, To: creditor.Account, Amount: amount, Memo: memo}
 	if cmp.Or(payment.Err, idErr, amountErr, checkDecoded(transfer)) != nil || amount == 0 {
 		p.file.IsUnpayable = true

@@ -18,6 +18,8 @@ type route struct {
 	types.Account
 	// isPooled is set if the account serves other parties too.
 	isPooled bool
+	// isBank is set if the row is that of a bank, and not of its customers.
+	isBank bool
 }
 
 func (r route) isListed() bool { return r.Member != "" }
@@ -36,7 +38,7 @@ func (d Directory) findRoute(banks []string, identifier string) (found route, er
 		} else if found.isListed() && found.Account != account {
 			return route{}, fmt.Errorf("the directory maps the bank %.64q to both %v and %v", banks, found, account)
 		}
-		found = route{account, identifier == "" || identifier == anyAccount || d.rowCounts[account] > 1}
+		found = route{account, identifier == "" || identifier == anyAccount || d.rowCounts[account] > 1, identifier == ""}
 	}
 	return found, nil
 }
@@ -64,7 +66,7 @@ func (d Directory) resolveParty(party *iso20022.Party, isInterbank bool) (route,
 	case isOwnBank && ownErr == nil && agent.isListed() && agent.Member != own.Member:
 		return route{}, fmt.Errorf("%s %.64q is member %q, but the %s's account is %v",
 			party.AgentElement, party.Agent, agent.Member, party.Role, own)
-	case isOwnBank || (ownErr == nil && agent.Member == own.Member && !own.isPooled):
+	case isOwnBank || (ownErr == nil && agent.Member == own.Member && !own.isBank):
 		return own, ownErr
 	case !agent.isListed():
 		return route{}, fmt.Errorf("%s %.64q settles for the %s, but is not in the directory: add a row for that bank",
@@ -88,7 +90,7 @@ func (d Directory) resolveAccount(party *iso20022.Party, isInterbank bool) (rout
 			return route{}, fmt.Errorf("the %s's account number %.64q is at the bank %.64q, but its directory row has no "+
 				"bank: fill in the column bank, or write a clearing member ID as SYSTEM:ID", party.Role, identifier, party.Bank)
 		}
-		return route{account, d.rowCounts[account] > 1}, nil
+		return route{Account: account, isPooled: d.rowCounts[account] > 1}, nil
 	}
 	bank, err := d.findBank(party.Bank)
 	if err != nil {
@@ -127,7 +129,7 @@ func (p *parser) resolveDebtor(payment *iso20022.Payment) (route, error) {
 	if p.IsSourceStated && errors.Is(err, errNotListed) {
 		// resolveParty has returned any error of findBank.
 		if bank, _ := p.Directory.findBank(payment.Debtor.Bank); !bank.isListed() || bank.Member == p.Source.Member {
-			return route{p.Source, true}, nil
+			return route{Account: p.Source, isPooled: true}, nil
 		}
 	}
 	return debtor, err

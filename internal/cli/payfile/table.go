@@ -39,9 +39,9 @@ type table struct {
 	header []string
 	// indexByColumn has the known columns that are not ignored.
 	indexByColumn map[string]int
-	// unknownIndexes are the other columns that are not ignored, until they have a value.
-	unknownIndexes []int
-	lastColumn     columnShape
+	// isUnknown has the indexes of the other columns that are not ignored, until they have a value.
+	isUnknown  map[int]bool
+	lastColumn columnShape
 }
 
 func (t *table) addRow(r *row) error {
@@ -79,7 +79,7 @@ func (t *table) checkHasHeader() error {
 }
 
 func (t *table) setHeader(r *row) error {
-	t.header, t.indexByColumn = make([]string, len(r.cells)), map[string]int{}
+	t.header, t.indexByColumn, t.isUnknown = make([]string, len(r.cells)), map[string]int{}, map[int]bool{}
 	for index, cell := range r.cells {
 		if err := t.addColumn(index, strings.ToLower(cell)); err != nil {
 			return fmt.Errorf("the header in row %d: %w", r.number, err)
@@ -112,7 +112,7 @@ func (t *table) addColumn(index int, name string) error {
 	case slices.Contains(knownColumns, name):
 		t.indexByColumn[name] = index
 	default:
-		t.unknownIndexes = append(t.unknownIndexes, index)
+		t.isUnknown[index] = true
 	}
 	return nil
 }
@@ -127,14 +127,14 @@ func (t *table) getColumn(cells []string, name string) string {
 
 // reportUnknownColumns reports each unknown column at its first value, which may cancel, date or redirect the payment.
 func (t *table) reportUnknownColumns(r *row) {
-	t.unknownIndexes = slices.DeleteFunc(t.unknownIndexes, func(index int) bool {
-		name, cell := t.header[index], getCell(r.cells, index)
-		if cell != "" {
+	for index, cell := range r.cells {
+		if cell != "" && t.isUnknown[index] {
+			delete(t.isUnknown, index)
+			name := t.header[index]
 			t.problems.Add(r.number, fmt.Errorf("the unknown column %.40q has %.40q, which may change the payment: "+
 				"rename it to from, memo or currency, or pass --ignore-column %.40q", name, cell, name))
 		}
-		return cell != ""
-	})
+	}
 }
 
 // checkCellCount refuses a row whose cells may not be in the intended columns.

@@ -3,7 +3,9 @@ package payfile
 import (
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"io/fs"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -14,7 +16,10 @@ import (
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
-const testSheet = "Sheet1"
+const (
+	testSheet        = "Sheet1"
+	accountingFormat = `_(* #,##0.00_);_(* \(#,##0.00\);_(* "-"??_);_(@_)`
+)
 
 // buildWorkbook returns expectedTransfers as a workbook, after edit.
 func buildWorkbook(edit func(*excelize.File) error) *bytes.Buffer {
@@ -25,6 +30,8 @@ func buildWorkbook(edit func(*excelize.File) error) *bytes.Buffer {
 	} {
 		testnet.Must(0, workbook.SetSheetRow(testSheet, start, &cells))
 	}
+	const excel365EngineID uint = 191029
+	testnet.Must(0, workbook.SetCalcProps(&excelize.CalcPropsOptions{CalcID: new(excel365EngineID)}))
 	testnet.Must(0, edit(workbook))
 	return testnet.Must(workbook.WriteToBuffer())
 }
@@ -37,12 +44,42 @@ func setCell(sheet, cell string, value any, numberFormat string) func(*excelize.
 }
 
 func TestWorkbookGivesTheSameTransfersAsCSV(t *testing.T) {
-	for _, numberFormat := range []string{"General", "#,##0.00", "0.000", `#,##0.00 "€"`} {
+	for _, numberFormat := range []string{"General", "#,##0.00", "0.000", accountingFormat, `#,##0.00 "€"`} {
 		file, err := Read(buildWorkbook(setCell(testSheet, "C4", 1250.5000000000002, numberFormat)), testOptions)
 		if err != nil || !slices.Equal(file.Transfers, expectedTransfers) || !slices.Equal(file.RowNumbers, []int{4, 6}) {
 			t.Errorf("%s: got %+v and error %v", numberFormat, file, err)
 		}
 	}
+}
+
+func TestOrdinaryFormatsLeaveTextUnchanged(t *testing.T) {
+	for _, numberFormat := range []string{"@", "0.00", "dd.mm.yyyy", "d-mmm;@", "#,##0.00;[Red]-#,##0.00", accountingFormat} {
+		file, err := Read(buildWorkbook(setCell(testSheet, "D4", "Grüße", numberFormat)), testOptions)
+		if err != nil || !slices.Equal(file.Transfers, expectedTransfers) {
+			t.Errorf("%s: got %+v and error %v", numberFormat, file, err)
+		}
+	}
+}
+
+func TestPivotTableThatIsRefreshedOnOpeningIsRefused(t *testing.T) {
+	_, err := Read(buildWorkbook(func(workbook *excelize.File) error {
+		return workbook.AddPivotTable(&excelize.PivotTableOptions{
+			DataRange: testSheet + "!A3:D6", PivotTableRange: testSheet + "!G3:H6", Data: []excelize.PivotTableField{{Data: "Amount"}},
+		})
+	}), testOptions)
+	requireError(t, err, "refreshed on opening")
+}
+
+func FuzzNumberFormat(f *testing.F) {
+	for _, numberFormat := range []string{accountingFormat, "[$-409]d mmm yyyy h:mm AM/PM", "# ??/??", "0.0E+00"} {
+		f.Add(numberFormat, 1250.5)
+	}
+	f.Fuzz(func(t *testing.T, numberFormat string, amount float64) {
+		file, err := Read(buildWorkbook(setCell(testSheet, "C4", amount, cmp.Or(numberFormat, "0"))), testOptions)
+		if err == nil && math.Abs(float64(file.Transfers[0].Amount)/100/amount-1) > 1e-14 {
+			t.Errorf("%v pays %d minor units", amount, file.Transfers[0].Amount)
+		}
+	})
 }
 
 func TestWorkbookKeepsTextIDs(t *testing.T) {
@@ -110,6 +147,8 @@ func TestWorkbookThatShowsOtherValuesIsRefused(t *testing.T) {
 	for expected, pairs := range map[string][]string{
 		"cell C6: its formula has no calculated": {amountCellPattern, `<c r="C6"><f>C4</f><v></v></c>`},
 		"cell C6: its formula may have a stale":  {amountCellPattern, cachedFormulaCell, "<calcPr", `<calcPr fullCalcOnLoad="1"`},
+		"is due for recalculation":               {amountCellPattern, cachedFormulaCell, "191029", "122211"},
+		"recalculated on each opening":           {amountCellPattern, `<c r="C6"><f ca="1">Rate()</f><v>3</v></c>`},
 		"is calculated manually":                 {amountCellPattern, cachedFormulaCell, "<calcPr", `<calcPr calcMode="manual"`},
 		`cell C6: its formula has "RAND("`:       {amountCellPattern, `<c r="C6"><f>RAND()</f><v>3</v></c>`},
 		`cell C6: its formula has "[1]"`:         {amountCellPattern, `<c r="C6"><f>[1]Rates!A1</f><v>3</v></c>`},

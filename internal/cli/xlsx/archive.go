@@ -128,11 +128,16 @@ func (a archive) scanPart(name string, maxBytes uint64, visit func(*element) err
 // relationship is a reference to a part. kind is the last segment of its type, such as worksheet.
 type relationship struct{ kind, partName string }
 
+func formatRelationshipsName(partName string) string {
+	directory, base := path.Split(partName)
+	return directory + "_rels/" + base + ".rels"
+}
+
 // readRelationships returns the relationships of a part, or of the archive for "/", by ID.
 func (a archive) readRelationships(partName string) (map[string]relationship, error) {
-	directory, base := path.Split(partName)
+	directory, _ := path.Split(partName)
 	relationships := map[string]relationship{}
-	return relationships, a.scanPart(directory+"_rels/"+base+".rels", maxMetadataBytes, func(e *element) error {
+	return relationships, a.scanPart(formatRelationshipsName(partName), maxMetadataBytes, func(e *element) error {
 		target := e.getAttribute("Target")
 		if !path.IsAbs(target) {
 			target = directory + target

@@ -18,8 +18,9 @@ var (
 
 // calculation decides whether a spreadsheet keeps the cached value of a formula.
 type calculation struct {
-	// workbookErr is set if the workbook's properties invalidate all cached values.
-	workbookErr error
+	// isStale is set if the properties invalidate all cached values. Every spreadsheet writes properties.
+	hasProperties, isStale bool
+	formulaBytes           int
 	// volatileErr describes the volatile formula with the highest row number, maxVolatileRow.
 	volatileErr    error
 	maxVolatileRow int
@@ -28,26 +29,41 @@ type calculation struct {
 	minReferencedRow int
 }
 
-const recalculationAdvice = "open the workbook in a spreadsheet, recalculate it with automatic calculation, and save it"
+const (
+	maxFormulaBytes = 64 << 20
+	// maxLibraryEngineID is the calcId of Excel 2007. Libraries that evaluate no formula write it or a lower one,
+	// and Excel recalculates the workbook of an older engine on opening.
+	maxLibraryEngineID  = 125725
+	recalculationAdvice = "open the workbook in a spreadsheet, recalculate it with automatic calculation, and save it"
+)
 
-var errNoCachedValue = errors.New("its formula has no calculated value: " + recalculationAdvice)
+var (
+	errNoCachedValue = errors.New("its formula has no calculated value: " + recalculationAdvice)
+	errStaleValue    = errors.New("its formula may have a stale value, because the workbook is due for " +
+		"recalculation or is calculated manually: " + recalculationAdvice)
+	errAlwaysCalculated = errors.New("its formula is recalculated on each opening: replace the formula by its value")
+)
 
+// setProperties takes the calcPr element of the workbook, or the sheetCalcPr element of a sheet.
 func (c *calculation) setProperties(e *element) {
-	isManual := e.getAttribute("calcMode") == "manual"
-	if isManual || e.isTrue("fullCalcOnLoad") || e.isTrue("forceFullCalc") || e.isFalse("calcCompleted") {
-		c.workbookErr = errors.New("its formula may have a stale value, because the workbook is marked for " +
-			"recalculation or is calculated manually: " + recalculationAdvice)
-	}
+	engineID, err := strconv.Atoi(e.getAttribute("calcId"))
+	c.hasProperties = c.hasProperties || e.name == "calcPr"
+	c.isStale = c.isStale || (err == nil && engineID <= maxLibraryEngineID) || e.getAttribute("calcMode") == "manual" ||
+		e.isTrue("fullCalcOnLoad") || e.isTrue("forceFullCalc") || e.isFalse("calcCompleted")
 }
 
-func (c *calculation) addDefinedName(e *element) {
-	// Built-in names are print areas and filter ranges.
-	if name := e.getAttribute("name"); !strings.HasPrefix(name, "_xlnm.") {
-		c.addFormula(e.text, maxRowNumber, func() string { return fmt.Sprintf("the name %.40q", name) })
+func (c *calculation) addDefinedName(e *element) error {
+	name := e.getAttribute("name")
+	if strings.HasPrefix(name, "_xlnm.") {
+		return nil // Built-in names are print areas and filter ranges.
 	}
+	return c.addFormula(e.text, maxRowNumber, func() string { return fmt.Sprintf("the name %.40q", name) })
 }
 
-func (c *calculation) addFormula(formula []byte, rowNumber int, formatLocation func() string) {
+func (c *calculation) addFormula(formula []byte, rowNumber int, formatLocation func() string) error {
+	if c.formulaBytes += len(formula); c.formulaBytes > maxFormulaBytes {
+		return fmt.Errorf("its formulas exceed the limit of %d MiB", maxFormulaBytes>>20)
+	}
 	if match := volatilePattern.Find(formula); match != nil && rowNumber > c.maxVolatileRow {
 		c.maxVolatileRow = rowNumber
 		c.volatileErr = fmt.Errorf("its formula may depend on %.40q in %s, which a spreadsheet recalculates on "+
@@ -57,6 +73,7 @@ func (c *calculation) addFormula(formula []byte, rowNumber int, formatLocation f
 		referencedRow, _ := strconv.Atoi(string(match[1])) // A reference without a row yields 0.
 		c.minReferencedRow = min(c.minReferencedRow, referencedRow)
 	}
+	return nil
 }
 
 // checkFormula fails if a spreadsheet may show something other than the cached value of cell.
@@ -66,8 +83,12 @@ func (c *calculation) checkFormula(cell *cellContent) error {
 		return nil
 	case !cell.hasValue:
 		return errNoCachedValue
-	case c.workbookErr != nil || c.volatileErr == nil:
-		return c.workbookErr
+	case c.isStale || !c.hasProperties:
+		return errStaleValue
+	case cell.isAlwaysCalculated:
+		return errAlwaysCalculated
+	case c.volatileErr == nil:
+		return nil
 	}
 	if match := volatilePattern.Find(cell.formula); match != nil {
 		return fmt.Errorf("its formula has %.40q, which a spreadsheet recalculates on opening: "+

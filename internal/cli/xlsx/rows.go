@@ -35,7 +35,7 @@ type Row struct {
 
 // cellContent is what the children of a cell's element contain.
 type cellContent struct {
-	hasValue, hasFormula bool
+	hasValue, hasFormula, isAlwaysCalculated bool
 	// isRangeFormula is set if the formula fills other cells too. With isArrayFormula, those have no formula element.
 	isRangeFormula, isArrayFormula bool
 	value                          string
@@ -71,6 +71,7 @@ func (s *cellScanner) addElement(e *element, visit func(*cellContent) error) err
 		return content.inlineText.addElement(e)
 	case e.name == "f":
 		content.hasFormula, content.formula = true, append(content.formula[:0], e.text...)
+		content.isAlwaysCalculated = e.isTrue("ca") || e.isTrue("aca")
 		content.isRangeFormula = strings.Contains(e.getAttribute("ref"), ":")
 		content.isArrayFormula = content.isRangeFormula && e.getAttribute("t") != "shared"
 	case e.name == "v" || e.name == "is":
@@ -135,6 +136,9 @@ func (w *Workbook) convertCell(e *element, content *cellContent) (Cell, error) {
 
 // ScanRows calls visit for each row that has a value or an error.
 func (s *Sheet) ScanRows(visit func(*Row) error) error {
+	if err := s.checkRefresh(); err != nil {
+		return err
+	}
 	var scanner cellScanner
 	var row Row
 	w, cellCount, textBytes := s.workbook, 0, 0

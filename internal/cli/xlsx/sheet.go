@@ -62,6 +62,8 @@ func isHidden(e *element, sizeAttribute string) bool {
 func (s *Sheet) addLayoutElement(e *element) error {
 	w, scanner := s.workbook, &s.layoutScanner
 	switch {
+	case e.name == "sheetCalcPr":
+		w.calculation.setProperties(e)
 	case e.name == "mergeCell":
 		if w.mergedRangeCount++; w.mergedRangeCount > maxMergedRanges {
 			return fmt.Errorf("it exceeds the limit of %d merged ranges", maxMergedRanges)
@@ -81,19 +83,35 @@ func (s *Sheet) addLayoutElement(e *element) error {
 		cell, err := w.convertCell(e, content)
 		s.HasContent = s.HasContent || content.hasFormula || len(cell.Value) > maxBlankBytes ||
 			strings.TrimSpace(cell.Value) != ""
-		if content.hasFormula {
+		if content.hasFormula && err == nil {
 			rowNumber := scanner.rowNumber
 			// The other cells of a range depend on its formula without a reference. Without a cell
 			// reference, the row's number is not known yet.
 			if content.isRangeFormula || !scanner.hasCellReference {
 				rowNumber = maxRowNumber
 			}
-			w.calculation.addFormula(content.formula, rowNumber, func() string {
+			return w.calculation.addFormula(content.formula, rowNumber, func() string {
 				return fmt.Sprintf("cell %s of the sheet %.40q", scanner.formatCellName(), s.Name)
 			})
 		}
 		return err
 	})
+}
+
+// checkRefresh fails if opening the workbook may replace the sheet's values with the result of a query.
+func (s *Sheet) checkRefresh() error {
+	parts := s.workbook.parts
+	if !s.workbook.isRefreshedOnLoad || parts[formatRelationshipsName(s.partName)] == nil {
+		return nil
+	}
+	relationships, err := parts.readRelationships(s.partName)
+	for _, related := range relationships {
+		if slices.Contains([]string{"table", "queryTable", "pivotTable"}, related.kind) {
+			return fmt.Errorf("the sheet %.40q has a table, and a query or a pivot table is refreshed on opening: "+
+				"copy the values to a new workbook", s.Name)
+		}
+	}
+	return err
 }
 
 // Column tells which cells of one column a spreadsheet does not show.

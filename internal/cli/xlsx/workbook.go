@@ -21,11 +21,12 @@ const (
 type Workbook struct {
 	Sheets []*Sheet
 
-	parts            archive
-	sharedStrings    []string
-	formats          numberFormats
-	calculation      calculation
-	mergedRangeCount int
+	parts             archive
+	sharedStrings     []string
+	formats           numberFormats
+	calculation       calculation
+	mergedRangeCount  int
+	isRefreshedOnLoad bool
 }
 
 // Open reads everything in data but the values of the cells.
@@ -44,7 +45,7 @@ func Open(data []byte) (*Workbook, error) {
 	stylesPart, stylesErr := findPart(relationships, "styles")
 	w := &Workbook{parts: parts, formats: newNumberFormats(), calculation: calculation{minReferencedRow: maxRowNumber}}
 	if err = cmp.Or(err, stringsErr, stylesErr); err == nil {
-		err = w.readSheetList(workbookPart, relationships)
+		err = cmp.Or(w.readSheetList(workbookPart, relationships), w.readDataSources(relationships))
 	}
 	if err == nil && parts[stylesPart] != nil {
 		err = parts.scanPart(stylesPart, maxMetadataBytes, w.formats.addElement)
@@ -76,10 +77,24 @@ func (w *Workbook) readSheetList(partName string, relationships map[string]relat
 		case "calcPr":
 			w.calculation.setProperties(e)
 		case "definedName":
-			w.calculation.addDefinedName(e)
+			return w.calculation.addDefinedName(e)
 		}
 		return nil
 	})
+}
+
+func (w *Workbook) readDataSources(relationships map[string]relationship) (err error) {
+	isRead := map[string]bool{}
+	for _, related := range relationships {
+		if err == nil && !isRead[related.partName] && (related.kind == "connections" || related.kind == "pivotCacheDefinition") {
+			isRead[related.partName] = true
+			err = w.parts.scanPart(related.partName, maxMetadataBytes, func(e *element) error {
+				w.isRefreshedOnLoad = w.isRefreshedOnLoad || e.isTrue("refreshOnLoad")
+				return nil
+			})
+		}
+	}
+	return err
 }
 
 func (w *Workbook) readSharedStrings(partName string) error {
