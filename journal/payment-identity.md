@@ -26,7 +26,7 @@ payment, and `ACSC` a missing one. `pay` refuses, and `--id-element` now states 
 because the sender has issued them again. Without the 7-day bound, one old `RENT` would block every later month.
 
 Allowing only ASCII IDs with `--encoding` was not built: users would convert old files, and lose the bytes from which the old IDs follow.
-`pay` looks up each non-ASCII ID in every encoding instead. 100,000 such rows take about 6 s, against 1 s. Concurrent runs with two legacy encodings can still both pay.
+`pay` looks up each non-ASCII ID in every encoding instead. 100,000 such rows take 6 to 8 s, against 1 s. Concurrent runs with two legacy encodings can still both pay.
 
 ## Truncated CSV
 

@@ -57,7 +57,8 @@ func TestMessagePaidUnderAnotherReferencePaysNothingAgain(t *testing.T) {
 func TestOneTransferIsNotTheOutcomeOfTwoPayments(t *testing.T) {
 	f, flags := newPayingFixture(t, apitest.NewTransfer("RENT", 900_00))
 	second := regexp.MustCompile(`(?s)<CdtTrfTxInf>.*</CdtTrfTxInf>`).Find(formatInterbankMessage(2))
-	message := strings.Replace(string(formatInterbankMessage(1)), "1</NbOfTxs></GrpHdr>", "2</NbOfTxs></GrpHdr>"+string(second), 1)
+	message := strings.Replace(string(formatInterbankMessage(1)),
+		"1</NbOfTxs></GrpHdr>", "2</NbOfTxs></GrpHdr>"+string(second), 1)
 	f.requireOutput(ExitFailure, "pay --id-element EndToEndId "+f.writeFile([]byte(message))+flags, "cannot be both")
 }
 

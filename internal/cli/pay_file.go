@@ -28,7 +28,8 @@ type paymentFile struct {
 func (f *paymentFile) addFlags(command *cobra.Command) *pflag.FlagSet {
 	group, options := new(cobra.Command), &f.options
 	flags := group.Flags()
-	flags.StringVar(&f.directoryPath, "directory", "", "CSV `FILE` of identifier,account,bank that maps accounts and banks")
+	flags.StringVar(&f.directoryPath, "directory", "",
+		"CSV `FILE` of identifier,account,bank that maps accounts and banks")
 	flags.StringVar(&f.controlTotal, "control-total", "", "refuse the file unless its amounts add up to `AMOUNT`")
 	addCurrencyFlag(group, &options.Currency)
 	flags.StringSliceVar(&options.IgnoredColumns, "ignore-column", nil, "`NAME` of a column that does not affect the payments "+repeatableUsage)

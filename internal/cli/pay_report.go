@@ -147,7 +147,8 @@ func (r *paymentRun) reportResults(sendErr error) error {
 		return fmt.Errorf("%d rows expired without an outcome: check this machine's clock and 'marrow status', and run the same file again", summary.ExpiredCount)
 	case summary.ConflictCount > 0:
 		return fmt.Errorf("%d of %d rows have the reason %s in %s; another run may have paid them: check each with "+
-			"'marrow receipt' before you change its id", summary.ConflictCount, summary.RowCount, client.CodeIDConflict, r.results.path)
+			"'marrow receipt' before you change its id",
+			summary.ConflictCount, summary.RowCount, client.CodeIDConflict, r.results.path)
 	case summary.RejectedCount > 0:
 		return fmt.Errorf("%d of %d rows were rejected, and %s has the reasons; a new attempt needs a new id for each", summary.RejectedCount, summary.RowCount, r.results.path)
 	}

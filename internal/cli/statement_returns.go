@@ -26,7 +26,8 @@ func (c *connection) findReturnedID(ctx context.Context, entry *client.Entry) (s
 		return "", ignorePruned(err)
 	}
 	receipt := lookups[0].Receipt
-	if receipt.From != entry.To || receipt.To != entry.From || receipt.Amount != entry.Amount || receipt.Height > entry.Height {
+	if receipt.From != entry.To || receipt.To != entry.From || receipt.Amount != entry.Amount ||
+		receipt.Height > entry.Height {
 		return "", nil
 	}
 	original, earlier := types.Transfer{ID: originalID, From: entry.To}, client.LookupRequest{Member: entry.From.Member}
@@ -36,7 +37,8 @@ func (c *connection) findReturnedID(ctx context.Context, entry *client.Entry) (s
 			continue
 		}
 		lookups, err = c.LookupOutcomes(ctx, earlier)
-		if err == nil && !slices.ContainsFunc(lookups, func(l client.Lookup) bool { return l.Status != types.StatusRejected }) {
+		maySettle := func(lookup client.Lookup) bool { return lookup.Status != types.StatusRejected }
+		if err == nil && !slices.ContainsFunc(lookups, maySettle) {
 			return originalID, nil
 		}
 		break

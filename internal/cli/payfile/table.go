@@ -194,7 +194,8 @@ func (t *table) parseTransfer(r *row) (types.Transfer, error) {
 	}
 	transfer.To, toErr = t.parseAccount(cells, columnTo)
 	transfer.Amount, amountErr = t.parseAmountCell(t.getColumn(cells, columnAmount))
-	return transfer, cmp.Or(checkID(transfer.ID), toErr, amountErr, fromErr, currencyErr, t.checkStableID(transfer.ID, r.hasTextID))
+	return transfer, cmp.Or(checkID(transfer.ID), toErr, amountErr, fromErr, currencyErr,
+		t.checkStableID(transfer.ID, r.hasTextID))
 }
 
 func (t *table) parseAccount(cells []string, column string) (types.Account, error) {

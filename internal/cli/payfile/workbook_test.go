@@ -64,7 +64,8 @@ func TestOrdinaryFormatsLeaveTextUnchanged(t *testing.T) {
 func TestPivotTableThatIsRefreshedOnOpeningIsRefused(t *testing.T) {
 	_, err := Read(buildWorkbook(func(workbook *excelize.File) error {
 		return workbook.AddPivotTable(&excelize.PivotTableOptions{
-			DataRange: testSheet + "!A3:D6", PivotTableRange: testSheet + "!G3:H6", Data: []excelize.PivotTableField{{Data: "Amount"}},
+			DataRange: testSheet + "!A3:D6", PivotTableRange: testSheet + "!G3:H6",
+			Data: []excelize.PivotTableField{{Data: "Amount"}},
 		})
 	}), testOptions)
 	requireError(t, err, "refreshed on opening")
@@ -171,7 +172,8 @@ func TestWorkbookThatShowsOtherValuesIsRefused(t *testing.T) {
 }
 
 func TestCalculatedFormulasAndMergedTitlesAreAccepted(t *testing.T) {
-	file, err := Read(editWorkbookXML(replacePatterns(amountCellPattern, cachedFormulaCell, titleCellPattern, volatileTitleCell,
+	file, err := Read(editWorkbookXML(replacePatterns(amountCellPattern, cachedFormulaCell,
+		titleCellPattern, volatileTitleCell,
 		"</row></sheetData>", `</row></sheetData><mergeCells><mergeCell ref="A1:D2"/></mergeCells>`)), testOptions)
 	if err != nil || !slices.Equal(file.Transfers, expectedTransfers) {
 		t.Errorf("got %+v and error %v", file, err)

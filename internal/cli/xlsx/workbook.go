@@ -86,7 +86,8 @@ func (w *Workbook) readSheetList(partName string, relationships map[string]relat
 func (w *Workbook) readDataSources(relationships map[string]relationship) (err error) {
 	isRead := map[string]bool{}
 	for _, related := range relationships {
-		if err == nil && !isRead[related.partName] && (related.kind == "connections" || related.kind == "pivotCacheDefinition") {
+		isDataSource := related.kind == "connections" || related.kind == "pivotCacheDefinition"
+		if err == nil && isDataSource && !isRead[related.partName] {
 			isRead[related.partName] = true
 			err = w.parts.scanPart(related.partName, maxMetadataBytes, func(e *element) error {
 				w.isRefreshedOnLoad = w.isRefreshedOnLoad || e.isTrue("refreshOnLoad")
