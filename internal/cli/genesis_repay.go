@@ -20,6 +20,7 @@ import (
 
 // repayment is one run of "marrow genesis repay". The ledger's outcomes say what earlier runs have paid.
 type repayment struct {
+	app        *app
 	connection *connection
 	member     string
 	key        *types.PrivateKey
@@ -49,7 +50,7 @@ func (a *app) newRepayCommand() *cobra.Command {
 			if member.IsSuspended || findElement(member.KeyLimits, isLimit) != nil {
 				return fmt.Errorf("member %s is suspended or --key has a limit, and a rejection would use up its ID", member.Name)
 			}
-			r := &repayment{connection: c, member: member.Name, key: key, failures: []itemResult{}}
+			r := &repayment{app: a, connection: c, member: member.Name, key: key, failures: []itemResult{}}
 			if err := r.readTransfers(filepath.Join(arguments[0], successor.RepaymentsFile)); err != nil {
 				return err
 			}
@@ -101,27 +102,29 @@ func (r *repayment) settleTransfers(ctx context.Context) error {
 }
 
 func (r *repayment) removeFinished(ctx context.Context) error {
-	query := client.LookupRequest{Member: r.member}
-	for _, transfer := range r.remaining {
-		query.IDs = append(query.IDs, transfer.ID)
+	ids, outcomes := make([]string, len(r.remaining)), make([]client.Outcome, len(r.remaining))
+	for index := range ids {
+		ids[index], outcomes[index].Status = r.remaining[index].ID, types.StatusUnknown
 	}
-	lookups, err := r.connection.LookupOutcomes(ctx, query)
-	if err != nil {
+	run := paymentRun{app: r.app, connection: r.connection, member: r.member}
+	if err := run.lookUpIDs(ctx, ids, func(index int, lookup *client.Lookup) error {
+		if receipt := lookup.Receipt; receipt != nil {
+			conflict := findConflict(r.connection.config.Genesis, receipt, &types.Transaction{Transfers: r.remaining[index:]})
+			outcomes[index] = client.Outcome{Status: receipt.Status, Reason: receipt.Reason, Error: conflict}
+		}
+		return nil
+	}); err != nil {
 		return err
 	}
 	var remaining []types.Transfer
-	for index, lookup := range lookups {
-		transaction := &types.Transaction{Transfers: r.remaining[index:]}
-		switch receipt := lookup.Receipt; {
-		case receipt == nil:
-			remaining = append(remaining, r.remaining[index])
-		case findConflict(r.connection.config.Genesis, receipt, transaction) != nil:
-			const reason = string(client.CodeIDConflict)
-			r.failures = append(r.failures, itemResult{ID: lookup.ID, Status: statusRefused, Reason: reason})
-		case receipt.Status == types.StatusSettled:
+	for index, transfer := range r.remaining {
+		switch status, reason := getStatus(&outcomes[index]); status {
+		case types.StatusUnknown:
+			remaining = append(remaining, transfer)
+		case types.StatusSettled:
 			r.settledCount++
 		default:
-			r.failures = append(r.failures, itemResult{ID: lookup.ID, Status: receipt.Status, Reason: receipt.Reason})
+			r.failures = append(r.failures, itemResult{ID: transfer.ID, Status: status, Reason: reason})
 		}
 	}
 	r.remaining = remaining
@@ -163,7 +166,8 @@ func (a *app) reportRepayment(r *repayment, err error) error {
 	if err != nil {
 		err = WithExitCode(ExitUnknownOutcome, fmt.Errorf("%w\nRepeat the command later, which pays nothing twice", err))
 	} else if len(r.failures) > 0 {
-		err = fmt.Errorf("%d transfers cannot settle under their IDs: pay each once under a new ID", len(r.failures))
+		err = fmt.Errorf("%d transfers have another outcome: read each one's 'marrow receipt' before you pay it under a new ID",
+			len(r.failures))
 	}
 	result := map[string]any{"settled_count": r.settledCount, "remaining_count": len(r.remaining), "failures": r.failures}
 	return errors.Join(err, a.printResult(result, func() {

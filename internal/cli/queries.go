@@ -26,6 +26,10 @@ func (a *app) newVersionCommand() *cobra.Command {
 func (a *app) newStatusCommand() *cobra.Command {
 	var expectedState string
 	command := a.newCommand("status", "Show a node's state, and why finality or recovery waits", func(ctx context.Context, _ []string) error {
+		if expectedState != "" {
+			// With a timeout, the command also waits for a node that does not listen yet.
+			a.timeout = cmp.Or(a.timeout, defaultTimeout)
+		}
 		return runQuery(ctx, a, func(c *connection, ctx context.Context) (*client.Status, error) {
 			if expectedState == "" {
 				return c.status, nil
