@@ -18,8 +18,9 @@ func (n *node) openHistory(inheritedIDs *usedids.Set) (*history.Index, error) {
 	config, r := &n.home.Config, n.replica
 	n.exchange = &blockExchange{ctx: r.Context, resolver: r.Resolver, listPeers: r.Peers.ListConnected}
 	options := history.Options{
-		Yield: n.yieldToConsensus, Logger: n.options.Logger, InheritedIDs: inheritedIDs, FetchBlock: n.fetchArchivedBlock,
-		Retention: config.Retention.Duration, Archive: remote, KeepsAllIDs: config.KeepsAllIDs, GetMember: n.findOwnMember,
+		Yield: n.yieldToConsensus, Logger: n.options.Logger, InheritedIDs: inheritedIDs,
+		FetchBlock: n.fetchArchivedBlock,
+		Retention:  config.Retention.Duration, Archive: remote, KeepsAllIDs: config.KeepsAllIDs, GetMember: n.findOwnMember,
 	}
 	directory := filepath.Join(n.home.DataDirectory(), HistoryDirectory)
 	return history.Open(n.options.FS, directory, n.home.Genesis, n.replica.Store, n.replica.Ledger, options)

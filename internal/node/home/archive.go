@@ -52,7 +52,9 @@ func (h *Home) openBucket(fs vfs.FS) (archive.Bucket, error) {
 		}
 		return archive.NewDirectoryBucket(fs, directory), nil
 	}
-	config := archive.S3Config{URL: h.Config.Archive, Region: h.Config.ArchiveRegion, ReadCredentials: h.readS3Credentials}
+	config := archive.S3Config{
+		URL: h.Config.Archive, Region: h.Config.ArchiveRegion, ReadCredentials: h.readS3Credentials,
+	}
 	_, err := h.readS3Credentials()
 	if err == nil && h.Config.ArchiveCAFile != "" {
 		config.RootCAs, err = ReadAuthorities(h.ResolvePath(h.Config.ArchiveCAFile))

@@ -66,7 +66,8 @@ func TestS3ArchiveUsesAPrivateCAAndTheCurrentSessionToken(t *testing.T) {
 	remote := testnet.Must(h.OpenArchive(vfs.Default))
 	expiredErr := remote.Probe(t.Context())
 	writeToken("renewed")
-	results := map[string]error{"certificate": untrustedErr, "Access Denied": expiredErr, "<nil>": remote.Probe(t.Context())}
+	renewedErr := remote.Probe(t.Context())
+	results := map[string]error{"certificate": untrustedErr, "Access Denied": expiredErr, "<nil>": renewedErr}
 	for expected, err := range results {
 		if !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)

@@ -110,8 +110,10 @@ func TestS3RequestsGoToTheConfiguredHost(t *testing.T) {
 		bucket := testnet.Must(newS3Bucket(S3Config{URL: url, ReadCredentials: readTestCredentials}, transport))
 		testnet.Must(0, bucket.PutObject(t.Context(), "name", []byte("data")))
 		sent, authorization := transport.request, transport.request.Header.Get("Authorization")
-		if sent.URL.String() != url+"/name" || sent.Host != host || !strings.Contains(authorization, "/"+region+"/s3/") {
-			t.Errorf("request has URL %v, host %s and authorization %q, expected %s", sent.URL, sent.Host, authorization, url)
+		if sent.URL.String() != url+"/name" || sent.Host != host ||
+			!strings.Contains(authorization, "/"+region+"/s3/") {
+			t.Errorf("request has URL %v, host %s and authorization %q, expected %s",
+				sent.URL, sent.Host, authorization, url)
 		}
 	}
 }
@@ -154,7 +156,8 @@ func TestS3RequestsUseOnlyTheConfiguredCredentials(t *testing.T) {
 		w.WriteHeader(http.StatusForbidden)
 	}))
 	defer server.Close()
-	bucket := testnet.Must(NewS3Bucket(S3Config{URL: server.URL + "/ledger/prefix/", ReadCredentials: readTestCredentials}))
+	config := S3Config{URL: server.URL + "/ledger/prefix/", ReadCredentials: readTestCredentials}
+	bucket := testnet.Must(NewS3Bucket(config))
 	_, err := bucket.GetRange(t.Context(), "name", 0, 1)
 	request := <-requests
 	if authorization := request.Header.Get("Authorization"); request.URL.Path != "/ledger/prefix/name" || !strings.Contains(authorization, "Credential=configured/") {

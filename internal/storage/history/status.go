@@ -34,8 +34,9 @@ func (x *Index) GetStatus() Status {
 	x.mutex.RLock()
 	coverage := x.coverage
 	missingIDs := x.listIDHeights().Add(x.archived...).ListGaps(interval.New(1, coverage.MissingIDHeight))
+	isIndexed := x.indexed.Add(x.archived...).Covers(interval.New(coverage.PrunedHeight+1, coverage.Height))
 	x.mutex.RUnlock()
-	status := Status{IsComplete: coverage.IsComplete() && len(missingIDs) == 0, MissingIDBlockCount: missingIDs.Count()}
+	status := Status{IsComplete: isIndexed && len(missingIDs) == 0, MissingIDBlockCount: missingIDs.Count()}
 	if len(missingIDs) > 0 {
 		status.MissingIDCause = x.explainMissingIDs(missingIDs[0].First)
 	}

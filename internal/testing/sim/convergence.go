@@ -46,7 +46,8 @@ func (c *Cluster) CheckConvergence() {
 	height, deadline := c.Height()+2, c.Elapsed()+convergenceTimeout
 	isBehind := func(h *Host) bool {
 		return h.isCorrect() && h.IsRunning() && c.Registry().FindValidator(h.Node) != nil && !h.hasLeft() &&
-			(h.Height() < height || h.lacksAvailableBlock() || h.lacksAvailableIDs() || h.lacksArchivableBlock() || !h.hasProperRole())
+			(h.Height() < height || h.lacksAvailableBlock() || h.lacksAvailableIDs() ||
+				h.lacksArchivableBlock() || !h.hasProperRole())
 	}
 	for !c.history.hasFork && (slices.ContainsFunc(c.Hosts, isBehind) || c.hasPendingRequest() || c.hasPendingPenalty()) {
 		if c.RunFor(tickInterval); c.Elapsed() > deadline {
