@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/ratelimit"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/tuning"
@@ -66,7 +67,10 @@ func New(ctx *loop.Context, table Peers, isSaturated func() bool) *Resolver {
 	values := &ctx.Tuning().Fetch
 	r := &Resolver{
 		ctx: ctx, peers: table, tuning: values, window: window{tuning: values},
-		uplink: uplink{ctx: ctx, peers: table, tuning: values, isSaturated: isSaturated},
+		uplink: uplink{
+			ctx: ctx, peers: table, tuning: values, isSaturated: isSaturated,
+			nodeBudgets: map[types.NodeID]ratelimit.Budget{},
+		},
 	}
 	r.dispatcher = loop.NewTrigger(ctx, r.dispatchTasks)
 	return r

@@ -50,9 +50,9 @@ func Serve[T any, P codec.Pointer[T]](r *Resolver, service Service[T]) {
 // enqueueRequest refuses at once what would wait long, so that the peer asks another node. Every
 // node can queue one request, so others cannot exclude it.
 func (s *server[T]) enqueueRequest(peer wire.Peer, request *T, respond func(codec.Value)) {
-	ctx, queuedCount := s.resolver.ctx, s.queue.CountValues(peer.Node)
-	isBacklogged := max(s.lastWait, s.resolver.uplink.getDelay(s.Class)) > s.resolver.tuning.MaxServerWait
-	if queuedCount >= s.MaxQueuedPerNode || (queuedCount > 0 && isBacklogged) {
+	ctx, uplink, queuedCount := s.resolver.ctx, &s.resolver.uplink, s.queue.CountValues(peer.Node)
+	isBacklogged := max(s.lastWait, uplink.getDelay(s.Class)) > s.resolver.tuning.MaxServerWait
+	if queuedCount >= s.MaxQueuedPerNode || (queuedCount > 0 && isBacklogged) || uplink.hasExceededShare(peer.Node) {
 		ctx.SetMessageCost(s.resolver.tuning.MinChargedBytes)
 		respond(&Envelope{IsRefused: true})
 		return
@@ -80,7 +80,7 @@ func (s *server[T]) serveRequests() {
 				response.Body = codec.Encode(body)
 			}
 			next.respond(response)
-			uplink.chargeResponse(s.Class, len(response.Body))
+			uplink.chargeResponse(s.Class, next.peer.Node, len(response.Body))
 			if s.isBusy = false; s.queue.Len() > 0 {
 				s.trigger.RunSoon()
 			}

@@ -49,3 +49,15 @@ func TestFloodingPeerDelaysAnotherByOneResponse(t *testing.T) {
 	responseInterval := itemBytes * time.Second / time.Duration(defaults.MinServedBytesPerSecond)
 	c.requireComplete(c.client.startFetches(1, resolver.Background, 0, server), 2*responseInterval+roundTrip)
 }
+
+func TestOnePeerCannotTakeTheWholeUrgentRate(t *testing.T) {
+	const duration = 10 * slot
+	c := newCluster(t, 1, resolver.Blocking)
+	c.servers[0].LinkQueueing = 2 * defaults.MaxLinkQueueing
+	group := c.client.startFetches(4000, resolver.Blocking, 0, c.servers...)
+	c.RunFor(duration)
+	limit := int((duration+slot).Seconds())*defaults.NodeRateFactor*defaults.MinServedBytesPerSecond/itemBytes + 1
+	if group.completedCount > limit || group.completedCount < limit*9/10 {
+		t.Fatalf("%d requests were served, expected almost %d", group.completedCount, limit)
+	}
+}

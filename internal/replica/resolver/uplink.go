@@ -6,6 +6,7 @@ import (
 	"marlowe.example/marrow/internal/base/ratelimit"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/tuning"
+	"marlowe.example/marrow/types"
 )
 
 // uplink paces the responses to all peers. The link's capacity is unknown, so the rate starts at
@@ -23,6 +24,7 @@ type uplink struct {
 	// budgets pace the bytes, and workBudgets the time on lanes.
 	budgets     [classCount]ratelimit.Budget
 	workBudgets [loop.LaneCount]ratelimit.Budget
+	nodeBudgets map[types.NodeID]ratelimit.Budget
 }
 
 // getRate returns the bytes per second of background responses.
@@ -57,17 +59,25 @@ func (u *uplink) chargeWork(class Class, lane loop.Lane, workTime time.Duration)
 	u.workBudgets[lane].LimitDebt(now, u.ctx.Slot)
 }
 
-func (u *uplink) chargeResponse(class Class, sizeBytes int) {
+// hasExceededShare reports whether the requests of node are refused for now.
+func (u *uplink) hasExceededShare(node types.NodeID) bool {
+	return u.nodeBudgets[node].GetDelay(u.ctx.Elapsed(), u.ctx.Slot) > 0
+}
+
+func (u *uplink) chargeResponse(class Class, node types.NodeID, sizeBytes int) {
 	now := u.ctx.Elapsed()
 	if now > u.measuredAt+u.tuning.ResponseTimeout {
 		u.bytesPerSecond = 0 // The other load on the link may have changed.
 	}
-	rate := u.getRate()
-	if class != Background {
-		rate *= float64(u.tuning.UrgentRateFactor)
+	cost := time.Duration(float64(max(sizeBytes, u.tuning.MinChargedBytes)) / u.getRate() * float64(time.Second))
+	nodeBudget := u.nodeBudgets[node]
+	nodeBudget.Charge(now, cost/time.Duration(u.tuning.NodeRateFactor))
+	if u.nodeBudgets[node] = nodeBudget; class != Background {
+		cost /= time.Duration(u.tuning.UrgentRateFactor)
 	}
-	u.budgets[class].Charge(now, time.Duration(float64(max(sizeBytes, u.tuning.MinChargedBytes))/rate*float64(time.Second)))
-	if u.getDelay(class) > 0 && !u.isMeasuring {
+	u.budgets[class].Charge(now, cost)
+	isLimiting := u.getDelay(class) > 0 || nodeBudget.GetDelay(now, u.ctx.Slot/2) > 0
+	if isLimiting && !u.isMeasuring {
 		u.isMeasuring = true
 		u.peers.MeasureLinkQueueing(2*u.tuning.MaxLinkQueueing, u.adjustRate)
 	}

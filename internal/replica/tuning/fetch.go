@@ -37,6 +37,8 @@ type Fetch struct {
 	CatchUpFactor int
 	// UrgentRateFactor is the multiple of the background rate at which the other classes are served.
 	UrgentRateFactor int
+	// NodeRateFactor is the multiple of the background rate that one node gets in all classes together.
+	NodeRateFactor int
 	// MaxLinkQueueing is the queueing on the node's own link above which the serving rate halves.
 	// It is also the burst of background responses.
 	MaxLinkQueueing time.Duration
@@ -105,6 +107,7 @@ func newFetch(slot time.Duration) Fetch {
 		MaxServedBytesPerSecond: 128 << 20,
 		CatchUpFactor:           2,
 		UrgentRateFactor:        4,
+		NodeRateFactor:          2,
 		MaxLinkQueueing:         slot / 100,
 		WorkDivisor:             3,
 		SaturatedWorkDivisor:    16,
