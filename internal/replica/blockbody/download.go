@@ -54,7 +54,7 @@ func (e *Exchange) StartDownload(outline Outline, options Options) *Download {
 		return d
 	}
 	d.hash, d.block = outline.Header.Hash(), new(*outline.Block)
-	d.block.Batches = e.FindHeld(outline.BatchHashes)
+	d.block.Batches = e.findBatches(outline.BatchHashes)
 	for _, batch := range d.block.Batches {
 		d.isMissing = append(d.isMissing, batch == nil)
 	}

@@ -49,6 +49,8 @@ type Exchange struct {
 	Dependencies
 	ctx       *loop.Context
 	downloads []*Download
+	early     earlyBatches
+	expiry    *loop.Trigger
 	// dictionary is nil until it is needed, and is for the registry with revision.
 	dictionary *compression.Dictionary
 	revision   uint64
@@ -57,6 +59,7 @@ type Exchange struct {
 // New registers the request handlers.
 func New(ctx *loop.Context, dependencies Dependencies) *Exchange {
 	e := &Exchange{Dependencies: dependencies, ctx: ctx}
+	e.expiry = loop.NewTrigger(ctx, e.expireEarlyBatches)
 	maxQueuedCount := ctx.Tuning().Fetch.MaxQueuedRequests
 	resolver.Serve(e.Resolver, resolver.Service[pieceRequest]{
 		Kind: wire.KindPieceRequest, Class: resolver.Background, MaxQueuedPerNode: maxQueuedCount,

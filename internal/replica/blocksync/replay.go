@@ -164,7 +164,7 @@ func (r *replay) restartReplay() {
 // planRanges fills the gaps from nextHeight on, and returns the first ranges, which the limits allow.
 func (r *replay) planRanges(nextHeight, claimedHeight uint64) []*replayRange {
 	maxCount, index, totalBytes := r.tuning.MaxReplayRanges, 0, 0
-	if r.stateSync.isFetchingParts() {
+	if r.stateSync.displacesReplay() {
 		maxCount = 1 // Replay continues slowly, so a false snapshot cannot stop it.
 	}
 	for ; index < maxCount && nextHeight <= claimedHeight && totalBytes < r.tuning.MaxReplayBytes; index++ {

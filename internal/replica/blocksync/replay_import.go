@@ -61,7 +61,7 @@ func (r *replay) downloadRange(planned *replayRange) {
 		Class: resolver.Background, OnComplete: r.trigger.RunSoon,
 		ListSources: func() []wire.Peer { return append(r.listPeersAt(last.Header.Height), planned.source) },
 	}
-	if r.stateSync.isFetchingParts() {
+	if r.stateSync.displacesReplay() {
 		options.MaxFetchCount = 1
 	} else if r.targetHeight == tipHeight+1 {
 		options.Class = resolver.Live // The node can vote again after this block.

@@ -23,6 +23,8 @@ type pendingPart struct {
 // snapshotDownload fetches and installs one snapshot.
 type snapshotDownload struct {
 	offerGroup
+	// isCheaper is false if the download has started only because replay had stalled.
+	isCheaper bool
 	// checkpoint is nil unless it was ahead of the chain when the download started.
 	checkpoint *trust.Checkpoint
 	// set is the last validator set that is proven from the node's own.
@@ -52,14 +54,28 @@ func (y *stateSync) startDownload(group offerGroup) {
 	registry := y.chain.Registry()
 	y.download = &snapshotDownload{
 		offerGroup: group, checkpoint: y.findCheckpointAhead(), slowAt: y.ctx.Elapsed() + y.tuning.DownloadStallTimeout,
-		set: types.TrustedSet{ValidatorSet: registry.Set, Turnover: registry.Turnover},
+		set:       types.TrustedSet{ValidatorSet: registry.Set, Turnover: registry.Turnover},
+		isCheaper: y.estimateSavedBytes(group.offer) > 0,
 	}
 }
 
-func (y *stateSync) isFetchingParts() bool { return y.download != nil && y.download.writer != nil }
+// displacesReplay reports whether a proven snapshot is being fetched because it is cheaper than replay.
+func (y *stateSync) displacesReplay() bool {
+	return y.download != nil && y.download.writer != nil && y.download.isCheaper
+}
 
 func (y *stateSync) isDownloadComplete() bool {
-	return y.isFetchingParts() && y.download.writtenCount == len(y.download.offer.partHashes)
+	d := y.download
+	return d != nil && d.writer != nil && d.writtenCount == len(d.offer.partHashes)
+}
+
+// isSuperseded reports whether replay has passed d, or has resumed and is cheaper than the rest of d.
+func (y *stateSync) isSuperseded(d *snapshotDownload) bool {
+	if y.getTipHeight() >= d.offer.getHeight() {
+		return true
+	}
+	savedBytes := y.estimateSavedBytes(d.offer) + float64(d.writtenCount*snapshotPartBytes)
+	return !d.isCheaper && !y.replay.isStalled() && savedBytes <= 0
 }
 
 // isSlow reports whether the sources of d are gone, or deliver less than one part per MaxPartInterval.
@@ -75,7 +91,7 @@ func (y *stateSync) recordProgress(d *snapshotDownload) {
 func (y *stateSync) advanceDownload() {
 	switch d := y.download; {
 	case d == nil || d.isBusy:
-	case d.hasFailed || y.isHalted || y.getTipHeight() >= d.offer.getHeight():
+	case d.hasFailed || y.isHalted || y.isSuperseded(d):
 		y.endDownload()
 	case y.isDownloadComplete():
 		if !y.replay.isImporting {
@@ -93,6 +109,9 @@ func (y *stateSync) advanceDownload() {
 
 func (y *stateSync) endDownload() {
 	d := y.download
+	if y.displacesReplay() {
+		y.replay.restartReplay()
+	}
 	d.stepsTask.Cancel()
 	for _, part := range d.parts {
 		part.task.Cancel()
@@ -101,7 +120,7 @@ func (y *stateSync) endDownload() {
 		y.ctx.RunChecked(loop.LaneSync, d.writer.Abort, y.handleStoreError)
 	}
 	y.download = nil
-	y.replay.restartReplay()
+	y.replay.startReplay()
 }
 
 // runDownloadStep runs verify and, if it succeeds, write on LaneSync, and then finish on the loop.

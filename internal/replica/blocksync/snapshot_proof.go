@@ -59,7 +59,7 @@ func (y *stateSync) proveOffer(d *snapshotDownload) {
 			y.ctx.Logger.Warn("rejected a snapshot offer", "peer", d.sources[0], "error", verifyErr)
 			y.recordFailedOffer(d.sources[:1])
 			d.hasFailed = true
-		} else {
+		} else if y.displacesReplay() {
 			y.replay.restartReplay()
 		}
 	})

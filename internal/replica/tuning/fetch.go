@@ -58,6 +58,9 @@ type Fetch struct {
 	CandidateLifetime time.Duration
 	// MaxReplayRanges and MaxReplayBytes bound the blocks that are fetched ahead of their execution.
 	MaxReplayRanges, MaxReplayBytes int
+	// A node that catches up keeps up to MaxEarlyBatchBytes of live batches, each for EarlyBatchLifetime.
+	MaxEarlyBatchBytes int
+	EarlyBatchLifetime time.Duration
 	// ReplayStallTimeout without progress of replay makes any newer snapshot worthwhile.
 	ReplayStallTimeout time.Duration
 
@@ -119,6 +122,8 @@ func newFetch(slot time.Duration) Fetch {
 		CandidateLifetime:  4 * slot,
 		MaxReplayRanges:    8,
 		MaxReplayBytes:     32 << 20,
+		MaxEarlyBatchBytes: 128 << 20,
+		EarlyBatchLifetime: 48 * slot,
 		ReplayStallTimeout: 2 * slot,
 
 		MaxOfferCount:        16,
