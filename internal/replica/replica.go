@@ -138,7 +138,12 @@ func (r *Replica) openChain() (err error) {
 		Context: r.Context, Resolver: r.Resolver, Chain: r.Chain, Prover: r.Prover, ListPeers: r.Peers.ListConnected,
 	})
 	repairer := broadcast.NewRepairer(broadcast.New(r.Context, r.Peers, r.config.TransportKey), r.Resolver)
-	batches := batchpool.New(r.Context, repairer, r.Chain.Registry())
+	var batches *batchpool.Pool
+	r.bodies = blockbody.New(r.Context, blockbody.Dependencies{
+		Resolver: r.Resolver, Peers: r.Peers, Chain: r.Chain, Store: r.Store,
+		FindHeld: func(hashes []types.Hash) [][]byte { return batches.FindContents(hashes) },
+	})
+	batches = batchpool.New(r.Context, repairer, r.Chain.Registry(), r.bodies)
 	r.Pipeline = pipeline.New(r.Context, pipeline.Dependencies{
 		Peers: r.Peers, Chain: r.Chain, Repairer: repairer, Batches: batches,
 		Events: pipeline.Events{
@@ -149,9 +154,6 @@ func (r *Replica) openChain() (err error) {
 	})
 	r.disseminator = mempool.NewDisseminator(r.Context, r.Peers, batches)
 	r.Pool = mempool.NewPool(r.Context, r.Peers, batches, r.Chain.Finality().Header)
-	r.bodies = blockbody.New(r.Context, blockbody.Dependencies{
-		Resolver: r.Resolver, Peers: r.Peers, Chain: r.Chain, Store: r.Store, FindHeld: batches.FindContents,
-	})
 	r.Chain.Subscribe(func(finalized *ledger.Finalized) { r.Context.LastBlockBytes = finalized.Block.CountBatchBytes() })
 	r.Chain.Subscribe(batches.HandleFinalized)
 	r.Chain.Subscribe(r.Pool.HandleFinalized)

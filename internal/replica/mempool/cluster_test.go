@@ -57,7 +57,7 @@ func newCluster(editGenesis func(*types.Genesis)) *cluster {
 		n.table.SetRole(peers.RoleActive)
 		n.broadcaster = broadcast.New(n.Context, n.table, chain.TransportKeys[validator.Index])
 		fetches := resolver.New(n.Context, n.table, func() bool { return false })
-		n.batches = batchpool.New(n.Context, broadcast.NewRepairer(n.broadcaster, fetches), chain.Ledger.Registry())
+		n.batches = batchpool.New(n.Context, broadcast.NewRepairer(n.broadcaster, fetches), chain.Ledger.Registry(), nil)
 		n.pool, n.disseminator = NewPool(n.Context, n.table, n.batches, chain.Tip.Header), NewDisseminator(n.Context, n.table, n.batches)
 		for _, other := range c.nodes {
 			n.table.Add(other.Peer)

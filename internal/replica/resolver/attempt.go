@@ -17,7 +17,7 @@ type attempt struct {
 	// requestCount counts the task's requests to this node. The next is not sent before repeatAt.
 	requestCount int
 	repeatAt     time.Duration
-	// expectedAt is when the response arrives if neither a link nor the server delays it.
+	// expectedAt is when the response arrives if no link, server or earlier response delays it.
 	expectedAt time.Duration
 	// isAwaited is set while the request occupies the window.
 	isAwaited, isOverdue bool
@@ -42,13 +42,16 @@ func (t *Task) sendRequest() {
 	}
 	a := t.addAttempt(*selected)
 	now, roundTrip := r.ctx.Elapsed(), r.peers.EstimatePropagation(a.peer)
-	transferTime := roundTrip + roundTrip*time.Duration(a.delivery.PendingBytes)/time.Duration(r.tuning.BytesPerRoundTrip)
+	estimateTransfer := func(sizeBytes int) time.Duration {
+		return roundTrip + roundTrip*time.Duration(sizeBytes)/time.Duration(r.tuning.BytesPerRoundTrip)
+	}
 	hedgeDelay := r.tuning.HedgeDelay
 	if (t.kind + 1).Priority() == wire.PriorityBackground {
 		hedgeDelay = r.tuning.BackgroundHedgeDelay
 	}
-	hedgeDelay = r.computeBackoff(hedgeDelay+transferTime*3/2+2*r.window.queueing, (t.pendingCount+1)/2)
-	a.expectedAt, a.repeatAt = now+transferTime, now+max(hedgeDelay, r.tuning.MaxBackoff)
+	hedgeDelay += estimateTransfer(a.delivery.PendingBytes)*3/2 + 2*r.window.queueing
+	hedgeDelay = r.computeBackoff(hedgeDelay, (t.pendingCount+1)/2)
+	a.expectedAt, a.repeatAt = now+estimateTransfer(t.sizeBytes), now+max(hedgeDelay, r.tuning.MaxBackoff)
 	r.ctx.After(hedgeDelay, func() { t.handleOverdue(a) })
 	loop.Call(r.ctx, a.peer, t.kind, t.message, r.tuning.ResponseTimeout, func(response *Envelope, err error) {
 		t.handleResponse(a, response, err)
@@ -134,6 +137,7 @@ func (t *Task) validateResponse() {
 		t.recordVerdict(a, err)
 		if err == nil {
 			r.chargeRetry(t.class, -t.sizeBytes/r.tuning.RetryDivisor)
+			r.uplink.creditReceived(len(body))
 			t.Cancel()
 		}
 		if t.hasEnded {
@@ -149,15 +153,20 @@ func (t *Task) validateResponse() {
 // recordVerdict updates the record of the source of a, whose response had the error err.
 func (t *Task) recordVerdict(a *attempt, err error) {
 	r := t.resolver
-	switch now := r.ctx.Elapsed(); {
-	case errors.Is(err, ErrUnusable):
-		t.wasRefused = true
+	now, isUnusable := r.ctx.Elapsed(), errors.Is(err, ErrUnusable)
+	if isUnusable {
+		t.wasRefused, a.repeatAt = true, now+r.computeBackoff(r.tuning.HedgeDelay, a.requestCount)
+	}
+	switch {
+	case err != nil && !isUnusable:
+		r.ctx.BlockNode(a.peer.Node, err)
+	case a.isOverdue:
+		// The peer is slow, not stalled.
+		a.delivery.AvoidedUntil = min(a.delivery.AvoidedUntil, 2*now-a.expectedAt)
+	case err == nil:
+		a.delivery.FailureCount, a.delivery.AvoidedUntil = 0, 0
+	case now >= a.delivery.AvoidedUntil: // Concurrent refusals count once.
 		a.delivery.FailureCount++
 		a.delivery.AvoidedUntil = now + r.computeBackoff(r.tuning.HedgeDelay, a.delivery.FailureCount)
-		a.repeatAt = now + r.computeBackoff(r.tuning.HedgeDelay, a.requestCount)
-	case err != nil:
-		r.ctx.BlockNode(a.peer.Node, err)
-	case !a.isOverdue:
-		a.delivery.FailureCount, a.delivery.AvoidedUntil = 0, 0
 	}
 }

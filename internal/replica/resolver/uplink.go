@@ -59,6 +59,16 @@ func (u *uplink) chargeWork(class Class, lane loop.Lane, workTime time.Duration)
 	u.workBudgets[lane].LimitDebt(now, u.ctx.Slot)
 }
 
+func (u *uplink) computeCost(sizeBytes int) time.Duration {
+	return time.Duration(float64(sizeBytes) / u.getRate() * float64(time.Second))
+}
+
+// creditReceived lets the node pass on as much as it fetches. Catch-up fills its inbound link, which
+// probes cannot tell from a full uplink, while the other nodes of its site need its pieces.
+func (u *uplink) creditReceived(sizeBytes int) {
+	u.budgets[Background].Charge(u.ctx.Elapsed(), -u.computeCost(sizeBytes))
+}
+
 // hasExceededShare reports whether the requests of node are refused for now.
 func (u *uplink) hasExceededShare(node types.NodeID) bool {
 	return u.nodeBudgets[node].GetDelay(u.ctx.Elapsed(), u.ctx.Slot) > 0
@@ -69,7 +79,7 @@ func (u *uplink) chargeResponse(class Class, node types.NodeID, sizeBytes int) {
 	if now > u.measuredAt+u.tuning.ResponseTimeout {
 		u.bytesPerSecond = 0 // The other load on the link may have changed.
 	}
-	cost := time.Duration(float64(max(sizeBytes, u.tuning.MinChargedBytes)) / u.getRate() * float64(time.Second))
+	cost := u.computeCost(max(sizeBytes, u.tuning.MinChargedBytes))
 	nodeBudget := u.nodeBudgets[node]
 	nodeBudget.Charge(now, cost/time.Duration(u.tuning.NodeRateFactor))
 	if u.nodeBudgets[node] = nodeBudget; class != Background {

@@ -81,7 +81,7 @@ type Pool struct {
 }
 
 // New returns an empty pool for a chain whose finalized tip has registry.
-func New(ctx *loop.Context, repairer *broadcast.Repairer, registry *ledger.Registry) *Pool {
+func New(ctx *loop.Context, repairer *broadcast.Repairer, registry *ledger.Registry, catchUp broadcast.CatchUp) *Pool {
 	p := &Pool{
 		ctx: ctx, tuning: &ctx.Tuning().Batches, tip: registry,
 		batchesByKey: map[broadcast.Key]*Batch{}, finalHeights: map[broadcast.Key]uint64{},
@@ -89,7 +89,7 @@ func New(ctx *loop.Context, repairer *broadcast.Repairer, registry *ledger.Regis
 		lastArrivals: map[types.NodeID]time.Duration{}, disseminators: map[schedule.Term][]types.NodeID{},
 		verification: verification{verifier: ledger.NewBatchVerifier(ctx.GenesisHash)},
 	}
-	p.notifier, p.receiver = loop.NewTrigger(ctx, p.notifySubscribers), broadcast.NewBatchReceiver(repairer, p)
+	p.notifier, p.receiver = loop.NewTrigger(ctx, p.notifySubscribers), broadcast.NewBatchReceiver(repairer, p, catchUp)
 	p.receiver.HandleRegistry(registry)
 	return p
 }

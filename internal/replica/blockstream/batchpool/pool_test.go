@@ -22,7 +22,7 @@ func newTestPool() *Pool {
 	ctx := looptest.NewNetwork(1, keys.Genesis, keys.Scheme).AddNode(0).Context
 	table := peers.NewTable(ctx, 1)
 	fetches := resolver.New(ctx, table, func() bool { return false })
-	p := New(ctx, broadcast.NewRepairer(broadcast.New(ctx, table, keys.TransportKeys[0]), fetches), registry)
+	p := New(ctx, broadcast.NewRepairer(broadcast.New(ctx, table, keys.TransportKeys[0]), fetches), registry, nil)
 	p.HandleTurn(schedule.Turn{Schedule: schedule.New(keys.GenesisHash, registry)})
 	return p
 }

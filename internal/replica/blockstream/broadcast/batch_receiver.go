@@ -11,8 +11,8 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// A batch that BatchHandler refuses costs its sender this fraction of its size. It is not
-// read, and all disseminators together can then not exhaust the budget of a correct relay.
+// A batch that BatchHandler refuses costs its sender this fraction of its size. All
+// disseminators together can then not exhaust the budget of a correct relay.
 const refusedBatchCostDivisor = schedule.MaxDisseminators
 
 // BatchHandler decides which batches are kept and relayed.
@@ -25,15 +25,22 @@ type BatchHandler interface {
 	Admit(batch Batch, isNamed bool) bool
 }
 
+// CatchUp takes the batches that BatchHandler refuses while the node lags. See blockbody.Exchange.
+type CatchUp interface {
+	IsCatchingUp() bool
+	KeepBatch(sender types.NodeID, transactions []byte)
+}
+
 // BatchReceiver checks arriving batches, and passes them to its handler and down their trees.
 type BatchReceiver struct {
 	*Repairer
 	handler BatchHandler
+	catchUp CatchUp
 }
 
-// NewBatchReceiver registers the handlers of batches and reminders.
-func NewBatchReceiver(repairer *Repairer, handler BatchHandler) *BatchReceiver {
-	r := &BatchReceiver{Repairer: repairer, handler: handler}
+// NewBatchReceiver registers the handlers of batches and reminders. catchUp may be nil.
+func NewBatchReceiver(repairer *Repairer, handler BatchHandler, catchUp CatchUp) *BatchReceiver {
+	r := &BatchReceiver{Repairer: repairer, handler: handler, catchUp: catchUp}
 	r.handleItems(r.receiveBatch, wire.KindBatch, wire.KindCompressedBatch)
 	loop.Handle(r.ctx, wire.KindBatchReminder, r.handleReminder)
 	return r
@@ -46,7 +53,8 @@ func (r *BatchReceiver) receiveBatch(received delivery) (costBytes int, err erro
 	}
 	refusalCostBytes := max(len(received.encoded), minChargedBytes) / refusedBatchCostDivisor
 	isRefused := received.requested == nil && !r.handler.HasCapacity(message.signer, message.height)
-	if isRefused || message.isOversized(r.turn.Set) {
+	isCatchingUp := isRefused && r.catchUp != nil && r.catchUp.IsCatchingUp()
+	if (isRefused && !isCatchingUp) || message.isOversized(r.turn.Set) {
 		return refusalCostBytes, nil
 	}
 	if received.kind == wire.KindCompressedBatch {
@@ -59,6 +67,9 @@ func (r *BatchReceiver) receiveBatch(received delivery) (costBytes int, err erro
 		return 0, err
 	case sizeBytes > types.MaxBatchBytes:
 		return 0, fmt.Errorf("batch has %d bytes, the limit is %d", sizeBytes, types.MaxBatchBytes)
+	case isRefused:
+		r.catchUp.KeepBatch(received.sender.Node, message.transactions)
+		return max(refusalCostBytes, sizeBytes/refusedBatchCostDivisor), nil
 	}
 	return r.admitBatch(received, message)
 }

@@ -62,7 +62,7 @@ func startValidators() (network *looptest.Network, leader *testNode, others []*t
 			table.Add(peer)
 		}
 		repairer := NewRepairer(New(node.Context, table, keys.TransportKeys[index]), resolver.New(node.Context, table, func() bool { return false }))
-		NewBatchReceiver(repairer, node).HandleRegistry(registry)
+		NewBatchReceiver(repairer, node, nil).HandleRegistry(registry)
 		node.broadcaster = NewStreamReceiver(repairer, node)
 		node.broadcaster.HandleTurn(turn)
 	}
