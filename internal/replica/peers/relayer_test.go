@@ -106,7 +106,7 @@ func TestMessagesCrossTheThirdSiteFromTheStartOfACutUntilItsEnd(t *testing.T) {
 		t.Helper()
 		table.Broadcast(wire.KindShares, []byte("shares "+step))
 		table.Broadcast(wire.KindBatch, []byte("batch "+step))
-		s.RunFor(slot / 3)
+		s.RunFor(slot / 2)
 		for _, payload := range []string{"shares " + step, "batch " + step} {
 			if count := s.listRecipients(payload).Count(); count != len(s.nodes)-1 {
 				t.Errorf("the %s reached %d validators, expected %d", payload, count, len(s.nodes)-1)

@@ -15,7 +15,7 @@ import (
 // searchState finds relays. When a probe is overdue, a search repeats it through a few
 // validators, and probes a few witnesses at the target's site directly. Only an answer that
 // overtakes the direct one starts any relaying, so a site that is cut off from everyone, or a
-// full link, causes none. If it overtakes those of the witnesses too, the whole site needs relays.
+// full link, causes none. If the witnesses are overdue too, the whole site needs relays.
 type searchState struct {
 	trigger *loop.Trigger
 	// watched has the direct probes that are not due yet, oldest first.
@@ -23,6 +23,8 @@ type searchState struct {
 	budget  ratelimit.Budget
 	// probes are those of the latest searches.
 	probes []searchProbe
+	// verdict is the probe that has last shown a site to be unreachable.
+	verdict searchProbe
 	// witnesses stay the same while they are silent, because unacknowledged data closes a connection.
 	witnesses [MaxLandmarks + 1][]types.NodeID
 }
@@ -44,6 +46,13 @@ type searchProbe struct {
 func (t *Table) isOverdue(direct *instance) bool {
 	return direct == nil || t.isUnanswered(direct, t.getSlowRoundTrip(direct))
 }
+
+// isLost reports whether node is disconnected or silent.
+func (t *Table) isLost(node types.NodeID) bool {
+	return t.findPreferred(node) == nil || t.IsSilent(node)
+}
+
+func (t *Table) getTypicalSlowRoundTrip() time.Duration { return t.getSlowRoundTrip(&instance{}) }
 
 // hasAnswered reports whether node has directly answered a probe from sentAt or later.
 func (t *Table) hasAnswered(node types.NodeID, sentAt time.Duration) bool {
@@ -71,7 +80,7 @@ func (r *relayer) accompanyProbe(node types.NodeID, direct *instance) {
 		r.keys.Own == nil {
 		return
 	}
-	dueAt := now + t.getSlowRoundTrip(&instance{})
+	dueAt := now + t.getTypicalSlowRoundTrip()
 	r.search.watched = append(r.search.watched, watchedProbe{node: node, sentAt: now, dueAt: dueAt})
 	r.search.trigger.RunBy(dueAt)
 
@@ -157,7 +166,8 @@ func (r *relayer) isLargeSite(site Landmark) bool {
 func (r *relayer) probeWitnesses(site Landmark, target types.NodeID) []types.NodeID {
 	t := r.table
 	witnesses := slices.DeleteFunc(slices.Clone(r.search.witnesses[site]), func(node types.NodeID) bool {
-		return !t.IsSilent(node)
+		direct := t.findPreferred(node)
+		return direct == nil || !t.isOverdue(direct)
 	})
 	others := t.listConnectedValidators(func(other *instance) bool {
 		return other.landmark == site && other.peer.Node != target && !slices.Contains(witnesses, other.peer.Node)
@@ -223,20 +233,48 @@ func (r *relayer) handleAnswer(relay, origin wire.Peer, answer *presence) {
 	}
 }
 
+func (r *relayer) hasWitnessAnswered(probe *searchProbe) bool {
+	return slices.ContainsFunc(probe.witnesses, func(node types.NodeID) bool {
+		return r.table.hasAnswered(node, probe.sentAt)
+	})
+}
+
+func (r *relayer) isSiteSilent() bool { return !r.hasWitnessAnswered(&r.search.verdict) }
+
+// showsSilentSite requires a longer silence if there are few witnesses, or if those of the last
+// verdict were only late.
+func (r *relayer) showsSilentSite(probe *searchProbe) bool {
+	wasRefuted := !r.isSiteSilent() && r.ctx.Elapsed()-r.search.verdict.sentAt < r.tuning.RouteLifetime
+	isDoubtful := wasRefuted || len(probe.witnesses) < r.tuning.WitnessCount
+	mayAnswer := func(node types.NodeID) bool { return !r.table.isLost(node) }
+	if isDoubtful && (mayAnswer(probe.target) || slices.ContainsFunc(probe.witnesses, mayAnswer)) {
+		return false
+	}
+	return probe.isSiteLarge && !r.hasWitnessAnswered(probe)
+}
+
 // adoptRelay acts on the answer to probe.
 func (r *relayer) adoptRelay(probe *searchProbe) {
 	t, now := r.table, r.ctx.Elapsed()
-	if !t.isOverdue(t.findPreferred(probe.target)) {
+	if t.isOverdue(t.findPreferred(probe.target)) {
+		r.getRemote(probe.target).relays.addRelay(probe.relay, now, r.tuning)
+		r.resendMessages()
+		r.ctx.After(max(probe.sentAt+t.getTypicalSlowRoundTrip()-now, 0), func() { r.adoptSiteRelay(probe) })
+	}
+}
+
+// adoptSiteRelay runs once the answers of the witnesses of probe are due.
+func (r *relayer) adoptSiteRelay(probe *searchProbe) {
+	t, now := r.table, r.ctx.Elapsed()
+	if !t.isOverdue(t.findPreferred(probe.target)) || !r.showsSilentSite(probe) {
 		return
 	}
-	r.getRemote(probe.target).relays.addRelay(probe.relay, now, r.tuning)
-	hasAnswered := func(node types.NodeID) bool { return t.hasAnswered(node, probe.sentAt) }
-	if probe.isSiteLarge && !slices.ContainsFunc(probe.witnesses, hasAnswered) {
-		isStart := !r.siteRelays.isInUse(now)
-		if r.siteRelays.addRelay(probe.relay, now, r.tuning); isStart {
-			r.ctx.Logger.Info("relaying to a site that does not answer directly", "node", probe.target)
-			t.Probe(t.listConnectedValidators(func(other *instance) bool { return other.isProbed })...)
-		}
+	isStart := !r.siteRelays.isInUse(now) || !r.isSiteSilent()
+	r.search.verdict = *probe
+	if r.siteRelays.addRelay(probe.relay, now, r.tuning); isStart {
+		r.siteRelays.startedAt = now
+		r.ctx.Logger.Info("relaying to a site that does not answer directly", "node", probe.target)
+		t.Probe(t.listConnectedValidators(func(other *instance) bool { return other.isProbed })...)
 	}
 	r.resendMessages()
 }

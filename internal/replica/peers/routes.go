@@ -36,7 +36,7 @@ type sentMessage struct {
 }
 
 // selectRelays returns the relays for a message to node, or nil if the direct path is to carry it.
-// A node cannot know the site of every validator. So while a site is unreachable, it doubts each
+// A node cannot know the site of every validator. So while a site is silent, it doubts each
 // remote connection until that has answered a new probe. A single connection that is late may
 // only be congested, so bulk data leaves it only once it is silent.
 func (r *relayer) selectRelays(node types.NodeID, kind wire.Kind) (relays []wire.Peer) {
@@ -47,10 +47,12 @@ func (r *relayer) selectRelays(node types.NodeID, kind wire.Kind) (relays []wire
 	}
 	direct := t.findPreferred(node)
 	isOverdue := t.isOverdue(direct)
-	if hasSiteRelays && (isOverdue || (direct.confirmedAt < r.siteRelays.startedAt && !t.IsNear(node))) {
+	isDoubted := func(set *relaySet) bool { return isOverdue || direct.confirmedAt < set.startedAt }
+	isLost := t.isLost(node)
+	switch {
+	case hasSiteRelays && (isLost || (isDoubted(&r.siteRelays) && !t.IsNear(node) && r.isSiteSilent())):
 		relays = slices.Clone(r.siteRelays.peers)
-	} else if hasOwnRelays && (isOverdue || direct.confirmedAt < target.relays.startedAt) &&
-		(!isBulk(kind) || direct == nil || t.IsSilent(node)) {
+	case hasOwnRelays && (isLost || (isDoubted(&target.relays) && !isBulk(kind))):
 		relays = slices.Clone(target.relays.peers)
 	}
 	relays = slices.DeleteFunc(relays, func(relay wire.Peer) bool { return relay.Node == node || t.find(relay) == nil })
@@ -65,8 +67,8 @@ func (r *relayer) selectRelays(node types.NodeID, kind wire.Kind) (relays []wire
 func (r *relayer) sendMessage(destination wire.Peer, kind wire.Kind, payload []byte) {
 	t, now := r.table, r.ctx.Elapsed()
 	direct, relays := t.findPreferred(destination.Node), r.selectRelays(destination.Node, kind)
-	// Nothing answers a batch, so only a probe can show that it is lost.
-	needsProbe := len(relays) > 0 || (kind == wire.KindBatch && !t.IsNear(destination.Node) && t.IsWideArea())
+	// Nothing answers bulk data, so only a probe can show that it is lost.
+	needsProbe := len(relays) > 0 || (isBulk(kind) && !t.IsNear(destination.Node) && t.IsWideArea())
 	if needsProbe && (direct == nil || now-direct.confirmedAt > r.tuning.PathProbeInterval) {
 		t.Probe(destination.Node)
 	}
