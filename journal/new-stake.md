@@ -36,3 +36,19 @@ Exits can still raise that sum to a third. Withdrawing for it would remove every
 
 The ledger cannot see that two founders, or two approved members, have one owner. If penalties take all other stake, the sponsored
 validators have everything; that needs offenses by over a third of the stake.
+
+## One invariant (version 3)
+
+Version 2 compared each block with its parent, and reduced only the largest member. With founders of 3000, 10, 1000, 1000 and 1000, the second
+deposited to just below a third, crossed it when another withdrew 2, and then counted as having a third: 11,989 of 17,987, with 10 approved. A random
+test that deposits to just below each threshold finds a violation in 22 of 24 seeds under version 2, and in none of 324 under version 3.
+
+| Option | Why not |
+| --- | --- |
+| Reduce every member that crosses a third in the block | Still a rule about transitions, so each missed transition is permanent. A lowered approval and exits under the sponsored sum were two more. |
+| Whoever has any unapproved stake stays below a third | The shortest rule, but once approved admitted members hold a third, every small validator needs a proposal. |
+| **Unapproved stake gives no third that its holder would not have without it** | Chosen. It depends only on the state. Its cost: a member whose approved stake is already a third can grow to just below two thirds. |
+
+Reducing one holder raises the others. With three members left, each round removes a few units, so minimal reductions take time linear in the stake. A closed form
+needs the fixed point of a function that is not monotone. After 128 rounds the ledger therefore withdraws all unapproved stake of each violating holder.
+The quarter and the validator count remain as margins for new deposits.

@@ -12,3 +12,13 @@ Released headers had no version, and their hashes must not change.
 
 The first run of `TestRollingUpgrade` found that two releases could not connect: the TLS transcript encoded the peer's hello with the
 local version range. Tests with one build cannot see that, so this test builds a second program with `go build -overlay`.
+
+## Version 3
+
+Its peer protocol is incompatible, so all nodes restart together. Waiting for signals would leave the known faults open while a sixth of the stake
+is offline, and every command would need both forms of an approval. New blocks therefore have version 3 at once, as after version 1. Replay must not depend on
+`MinLiveProtocolVersion`, so the version that a validator supports without a signal became a field of the rules.
+
+A field that the old version does not encode must stay zero until the switch. Otherwise a node that replayed and one that restored a snapshot
+compute different roots in the first new block; the test fixture's `upgradeVersion` compares both. 200 random governance chains of 60 version 2 blocks gave the same
+state roots in this code and in 469af79. A test pins eight of them.

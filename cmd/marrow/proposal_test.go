@@ -11,7 +11,8 @@ import (
 )
 
 func (c *cluster) readMetrics(nodeIndex int) string {
-	response := testnet.Must(http.Get(c.urls[nodeIndex] + "/metrics"))
+	response, err := http.Get(c.urls[nodeIndex] + "/metrics")
+	c.requireNoError(err)
 	defer response.Body.Close()
 	return string(testnet.Must(io.ReadAll(response.Body)))
 }

@@ -31,7 +31,8 @@ type offlineSigning struct {
 
 func (o *offlineSigning) addFlags(command *cobra.Command, memberFlag string) {
 	o.memberFlag = memberFlag
-	command.Flags().StringVar(&o.memberName, memberFlag, "", "when signing offline, the signing member's `NAME`, if the key is not in the genesis")
+	command.Flags().StringVar(&o.memberName, memberFlag, "",
+		"when signing offline, the signing member's `NAME`, if the key is not in the genesis")
 	const lifetimeUsage = "when signing offline, the `DURATION` to submit the transaction in: " +
 		"at most 168h, or for a payment key 5m (default 4m30s, or for a threshold key 24h)"
 	command.Flags().Func("expires-in", lifetimeUsage, func(text string) (err error) {
@@ -68,7 +69,8 @@ func (a *app) addSignOnlyFlags(command *cobra.Command, s *submission, memberFlag
 	offline.addFlags(command, memberFlag)
 	addReceiptFlag(command, &s.receiptPath)
 	isSignOnly := command.Flags().Bool("sign-only", false,
-		"contact no node, and print the transaction for 'marrow tx submit', or with a threshold key for 'marrow tx approve'")
+		"contact no node, and print the transaction for 'marrow tx submit', "+
+			"or with a threshold key for 'marrow tx approve'")
 	command.MarkFlagsMutuallyExclusive("sign-only", "receipt")
 	return func(ctx context.Context) error {
 		if *isSignOnly {
@@ -96,7 +98,8 @@ func (a *app) signOffline(s *submission, offline offlineSigning) error {
 	}
 	member := &client.Member{Name: cmp.Or(offline.memberName, findFoundingMember(genesis, key.publicKey))}
 	if member.Name == "" {
-		return newUsageError("key %v is not in the genesis, and offline signing cannot ask a node for its member: pass --%s NAME", key.publicKey, offline.memberFlag)
+		return newUsageError("key %v is not in the genesis, and offline signing cannot ask a node for its member: pass --%s NAME",
+			key.publicKey, offline.memberFlag)
 	}
 	transaction, err := s.buildValidTransaction(genesis, member, cmp.Or(s.id, generateID()))
 	if err != nil {
@@ -129,7 +132,8 @@ func (a *app) signOffline(s *submission, offline offlineSigning) error {
 func findFoundingMember(genesis *types.Genesis, key types.PublicKey) string {
 	members := []client.Member{{Name: types.TreasuryMember, OwnerKey: genesis.CooperativeKey}}
 	for _, member := range genesis.Members {
-		members = append(members, client.Member{Name: member.Name, OwnerKey: member.OwnerKey, PaymentKeys: member.PaymentKeys})
+		members = append(members,
+			client.Member{Name: member.Name, OwnerKey: member.OwnerKey, PaymentKeys: member.PaymentKeys})
 	}
 	if member := findMemberByKey(members, key); member != nil {
 		return member.Name

@@ -63,7 +63,8 @@ func (a *app) newStakeProposalCommand() *cobra.Command {
 }
 
 func (a *app) newOwnerKeyProposalCommand() *cobra.Command {
-	o := a.newMemberProposalCommand(types.ProposalReplaceOwnerKey, " --owner-key KEY", "Replace a lost or stolen owner key, after a delay in which that key can object")
+	o := a.newMemberProposalCommand(types.ProposalReplaceOwnerKey, " --owner-key KEY",
+		"Replace a lost or stolen owner key, after a delay in which that key can object")
 	addPublicKeyFlag(o.Command, &o.operation.Proposal.OwnerKey, "owner-key", "the member's next owner key")
 	return o.Command
 }

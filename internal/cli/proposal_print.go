@@ -48,13 +48,14 @@ func (a *app) printProposal(p *client.ProposalDetail) {
 	} else if p.TotalStake != "" {
 		stakeLabel = "Stake at the decision:"
 	}
+	deadline := fmt.Sprintf("%s (height %d)", formatEndTime(&p.Proposal), p.EndHeight)
 	a.printTable(slices.DeleteFunc([]row{
 		{fmt.Sprintf("Proposal %d:", p.Number), joinWords(string(p.Kind), formatProposalSubject(&p.Proposal))},
 		{"Reason:", p.CreatorReason},
 		{"Affects:", strings.Join(p.AffectedMembers, ", ")},
 		{"Created:", fmt.Sprintf("by %s at height %d", p.Creator, p.CreatedHeight)},
 		{"Status:", joinWords(p.Status, p.Reason)},
-		{cmp.Or(deadlineLabelByStatus[status], "Decided:"), fmt.Sprintf("%s (height %d)", formatEndTime(&p.Proposal), p.EndHeight)},
+		{cmp.Or(deadlineLabelByStatus[status], "Decided:"), deadline},
 		{"Members in favor:", voterCount},
 		{stakeLabel, fmt.Sprintf("%s (%s)", p.ApprovingStake, formatPercent(p.ApprovingStakeRatio))},
 		{"Required stake:", p.RequiredStake},

@@ -56,7 +56,6 @@ func (l *Ledger) ExportGenesis(exclusions Exclusions, output io.Writer) (*types.
 		}
 	}
 	genesis.Version, genesis.Members = types.GenesisVersion, nil
-	genesis.SetParameters(&registry.Parameters)
 	var credits map[string]uint64
 	genesis.Validators, credits = registry.exportValidators(exclusions)
 
@@ -92,6 +91,9 @@ func (l *Ledger) ExportGenesis(exclusions Exclusions, output io.Writer) (*types.
 	}
 	treasury := genesis.Members[0]
 	genesis.CooperativeKey, genesis.TreasuryBalance, genesis.Members = treasury.OwnerKey, treasury.Balance, genesis.Members[1:]
+	// A value in genesis stays allowed, so one from a version without bounds must not be inherited.
+	ranges := genesis.ProtocolVersion().Rules().ParameterBounds.ComputeRanges(l.genesis, treasury.Balance)
+	genesis.SetParameters(new(ranges.ClampParameters(registry.Parameters)))
 	genesis.Predecessor = &types.Predecessor{
 		GenesisHash: l.genesis.Hash(), Height: registry.Height, BalancesHash: types.Hash(hasher.Sum(nil)),
 		Observers:            registry.exportObservers(&exclusions.revocations),
