@@ -139,11 +139,14 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	}
 	p.reviewBundles()
 	p.probeNextTerm()
-	p.Quota.adjustLimit(p.countOverdueBytes(), p.batches.EstimateFullBlockBytes()/len(finalized.Result.Registry.Set.Validators()))
+	p.Quota.adjustLimit(blockLoad{
+		overdueBytes: p.countOverdueBytes(), validatorCount: len(finalized.Result.Registry.Set.Validators()),
+		fullBlockBytes: p.batches.EstimateFullBlockBytes(), peakBlockBytes: p.batches.GetPeakBlockBytes(),
+	})
 }
 
 func (p *Pool) countOverdueBytes() (sizeBytes int) {
-	deadline := p.ctx.Elapsed() - p.ctx.Slot/2
+	deadline := p.ctx.Elapsed() - p.Quota.tuning.OverdueDelay
 	for _, pending := range p.entries {
 		if pending.addedAt > deadline {
 			break

@@ -5,43 +5,46 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/tuning"
 )
 
-const (
-	maxLimitBytes = 32 << 20
-	// minLimitBytes is the floor of the limit in a small network. In a large one, the
-	// floors of all validators together fill one block.
-	minLimitBytes = 256 << 10
-	// rateSampleCount blocks make one small block harmless.
-	rateSampleCount = 3
-	// Refusals during a stall of more than stallSlots say nothing about capacity.
-	stallSlots = 3
-	// saturatedSlots is for how long after a refusal the node counts as saturated.
-	saturatedSlots = 4
-)
+// rateSampleCount blocks make one small block harmless.
+const rateSampleCount = 3
 
 type rateSample struct {
 	resolvedBytes int
 	interval      time.Duration
 }
 
+// blockLoad describes the load after a block has released its transactions.
+type blockLoad struct {
+	// overdueBytes of the remaining transactions have waited for OverdueDelay.
+	overdueBytes int
+	// fullBlockBytes is what the rules allow, and peakBlockBytes what a recent block has carried.
+	fullBlockBytes, peakBlockBytes int
+	validatorCount                 int
+}
+
 // Quota is the load controller. It limits the bytes that are pending at this node:
 //
-//	limit = 1.5 * delivered   while congested
-//	limit = 2 * limit         after each other block
+//	limit = 1.5 * delivered   after a block that leaves a backlog, and while the node is behind
+//	limit = 9/8 * limit       after each other block of an overload
+//	limit = 2 * limit         after each other block with a refusal
+//	limit = MaxPendingBytes   otherwise
 //
-// delivered is what the last blocks resolved here, per slot. The node is
-// congested if a block leaves an eighth of its pending bytes waiting for over half a slot,
-// while a block is overdue, or while signature checks have been behind for an eighth of a
-// slot. By Little's law, an admitted transaction then waits for about 1.5 slots, and a
-// backlog shrinks with each block. See journal/overload.md.
+// delivered is what the last blocks resolved here, per slot. By Little's law, an admitted
+// transaction then waits for about 1.5 slots, whether cores or links are the bottleneck.
+//
+// Two consecutive blocks that leave a backlog start an overload. The floors of all
+// validators' limits then add up to half of a recent block. See journal/overload.md.
 //
 // A member below its equal share may exceed the limit by what the largest member holds.
 //
 // Its exported methods are safe on any goroutine, so that ingress can refuse a request
 // before it reads it.
 type Quota struct {
-	ctx *loop.Context
+	ctx    *loop.Context
+	tuning *tuning.Admission
 	// getBusyDuration is safe on any goroutine.
 	getBusyDuration func() time.Duration
 
@@ -55,14 +58,19 @@ type Quota struct {
 	deliveredBytes int
 	finalizedAt    time.Duration
 	saturatedUntil time.Duration
-	// wasCongested says that the pool has been full while isBehind, since finalizedAt.
-	wasCongested bool
+	// wasFull says that the pool has been full since finalizedAt, and wasCongested that isBehind held then.
+	wasFull, wasCongested bool
+	// hasBacklog describes the last block.
+	hasBacklog bool
+	// overloadBlockCount is the number of blocks until the overload ends, or 0.
+	overloadBlockCount int
 }
 
 func newQuota(ctx *loop.Context, getBusyDuration func() time.Duration) *Quota {
+	values := &ctx.Tuning().Admission
 	return &Quota{
-		ctx: ctx, getBusyDuration: getBusyDuration, finalizedAt: ctx.Elapsed(),
-		limitBytes: maxLimitBytes, floorBytes: minLimitBytes, memberBytes: map[string]int{},
+		ctx: ctx, tuning: values, getBusyDuration: getBusyDuration, finalizedAt: ctx.Elapsed(),
+		limitBytes: values.MaxPendingBytes, floorBytes: values.ReserveBytes, memberBytes: map[string]int{},
 	}
 }
 
@@ -78,7 +86,7 @@ func (q *Quota) IsFull() bool {
 func (q *Quota) IsSaturated() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.ctx.Elapsed() < q.saturatedUntil && q.getTipAge() <= stallSlots*q.ctx.Slot
+	return q.ctx.Elapsed() < q.saturatedUntil && q.getTipAge() <= q.tuning.StallDuration
 }
 
 // HasCapacity reports whether the pool would now take a transaction of member.
@@ -92,19 +100,19 @@ func (q *Quota) HasCapacity(member []byte) bool {
 	if q.sizeBytes < limitBytes {
 		return true
 	}
-	q.saturatedUntil = q.ctx.Elapsed() + saturatedSlots*q.ctx.Slot
-	q.wasCongested = q.wasCongested || q.isBehind()
+	q.saturatedUntil = q.ctx.Elapsed() + q.tuning.SaturatedDuration
+	q.wasFull, q.wasCongested = true, q.wasCongested || q.isBehind()
 	return q.sizeBytes-q.largestMemberBytes < limitBytes && q.memberBytes[string(member)] < limitBytes/(len(q.memberBytes)+1)
 }
 
 func (q *Quota) getTipAge() time.Duration { return q.ctx.Elapsed() - q.finalizedAt }
 
 func (q *Quota) getCongestedLimit() int {
-	return min(max(q.deliveredBytes*3/2, q.floorBytes), maxLimitBytes)
+	return min(max(q.deliveredBytes*3/2, q.floorBytes), q.tuning.MaxPendingBytes)
 }
 
 func (q *Quota) isBehind() bool {
-	return q.getTipAge() > q.ctx.Slot*5/4 || q.getBusyDuration() > q.ctx.Slot/8
+	return q.getTipAge() > q.tuning.MaxTipAge || q.getBusyDuration() > q.tuning.MaxBusyDuration
 }
 
 func (q *Quota) getCurrentLimit() int {
@@ -144,27 +152,54 @@ func (q *Quota) releaseBytes(member string, sizeBytes int) {
 	}
 }
 
-// adjustLimit runs after each block has released its transactions. overdueBytes of the
-// remaining ones have waited for over half a slot. blockShareBytes is a full block per validator.
-func (q *Quota) adjustLimit(overdueBytes, blockShareBytes int) {
+// adjustLimit runs after each block.
+func (q *Quota) adjustLimit(load blockLoad) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	interval := q.getTipAge()
-	if interval > stallSlots*q.ctx.Slot {
+	if interval > q.tuning.StallDuration {
 		q.saturatedUntil, q.wasCongested = 0, false
 	}
 	q.addSample(rateSample{resolvedBytes: q.resolvedBytes, interval: interval})
-	q.floorBytes = min(max(blockShareBytes, q.ctx.Tuning().Batches.BundleBytes), minLimitBytes)
-	if q.wasCongested || overdueBytes > max(q.sizeBytes+q.resolvedBytes, q.floorBytes)/8 {
+	q.trackOverload(load.overdueBytes > max((q.sizeBytes+q.resolvedBytes)/8, q.tuning.MinBacklogBytes))
+	q.floorBytes = q.computeFloor(load)
+	switch {
+	case q.wasCongested || q.hasBacklog:
 		q.limitBytes = q.getCongestedLimit()
-	} else {
-		q.limitBytes = min(2*q.limitBytes, maxLimitBytes)
+	case q.overloadBlockCount > 0:
+		q.limitBytes = min(max(q.limitBytes, q.getCongestedLimit())*9/8, q.tuning.MaxPendingBytes)
+	case q.wasFull:
+		q.limitBytes = min(2*max(q.limitBytes, q.floorBytes), q.tuning.MaxPendingBytes)
+	default:
+		q.limitBytes = q.tuning.MaxPendingBytes
 	}
 	q.resolvedBytes, q.finalizedAt = 0, q.ctx.Elapsed()
-	q.wasCongested, q.largestMemberBytes = false, 0
+	q.wasFull, q.wasCongested, q.largestMemberBytes = false, false, 0
 	for _, sizeBytes := range q.memberBytes {
 		q.largestMemberBytes = max(q.largestMemberBytes, sizeBytes)
 	}
+}
+
+// trackOverload separates an overload from a fault, whose backlog the next block takes whole.
+func (q *Quota) trackOverload(hasBacklog bool) {
+	switch {
+	case hasBacklog && (q.hasBacklog || q.overloadBlockCount > 0):
+		q.overloadBlockCount = q.tuning.OverloadBlocks
+	case q.wasFull:
+		q.overloadBlockCount = max(q.overloadBlockCount-1, 0)
+	default:
+		q.overloadBlockCount /= 2
+	}
+	q.hasBacklog = hasBacklog
+}
+
+// computeFloor returns at least 1, so that an empty pool admits a transaction.
+func (q *Quota) computeFloor(load blockLoad) int {
+	totalBytes := load.fullBlockBytes
+	if q.overloadBlockCount > 0 {
+		totalBytes = max(load.peakBlockBytes, q.ctx.Tuning().Batches.MinPeakBytes) / 2
+	}
+	return min(max(totalBytes/load.validatorCount, 1), q.tuning.ReserveBytes)
 }
 
 func (q *Quota) addSample(newest rateSample) {

@@ -3,9 +3,16 @@ package mempool
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/replica/tuning"
 	"marlowe.example/marrow/types"
+)
+
+var (
+	minLimitBytes = tuning.NewDefaults(time.Second).Admission.ReserveBytes
+	maxLimitBytes = tuning.NewDefaults(time.Second).Admission.MaxPendingBytes
 )
 
 func TestOverloadKeepsBlocksFullAndTheBacklogShort(t *testing.T) {
@@ -21,7 +28,7 @@ func TestOverloadKeepsBlocksFullAndTheBacklogShort(t *testing.T) {
 	}
 	c.finalizeView()
 	checkEmpty(t, n.pool)
-	for range saturatedSlots {
+	for range n.pool.Quota.tuning.SaturatedDuration / c.slot {
 		c.finalizeView()
 	}
 	if err := c.addBacklog(n, 0, 4*blockBytes); err != nil || n.pool.Quota.IsSaturated() {
@@ -43,4 +50,67 @@ func TestVerificationBacklogClosesThePoolUntilItDrains(t *testing.T) {
 	n.checkAdd(t, c.signTransfers(1, 1), nil)
 	c.RunFor(c.slot / 2)
 	n.checkAdd(t, c.signTransfers(0, 1), nil)
+}
+
+// linkModel is one of 64 equally loaded nodes, whose blocks carry a limited amount.
+type linkModel struct {
+	cluster *cluster
+	quota   *Quota
+}
+
+func newLinkModel() *linkModel {
+	c := newCluster(nil)
+	return &linkModel{cluster: c, quota: newQuota(c.nodes[0].pool.ctx, func() time.Duration { return 0 })}
+}
+
+// runSlot offers offeredBytes, and finalizes a block that resolves at most capacityBytes.
+func (m *linkModel) runSlot(offeredBytes, capacityBytes int) (admittedBytes, pendingBytes int) {
+	const validatorCount, transactionBytes, member = 64, 200, "member"
+	for ; admittedBytes < offeredBytes && m.quota.HasCapacity([]byte(member)); admittedBytes += transactionBytes {
+		m.quota.addBytes(member, transactionBytes)
+	}
+	m.cluster.RunFor(m.cluster.slot)
+	pendingBytes = m.quota.getSizeBytes()
+	resolvedBytes := min(pendingBytes, capacityBytes)
+	m.quota.releaseBytes(member, resolvedBytes)
+	m.quota.adjustLimit(blockLoad{
+		overdueBytes: pendingBytes - resolvedBytes, validatorCount: validatorCount,
+		fullBlockBytes: 60 << 20, peakBlockBytes: resolvedBytes * validatorCount,
+	})
+	return admittedBytes, pendingBytes
+}
+
+func TestPendingBytesFollowAFullLink(t *testing.T) {
+	const capacityBytes, fileBytes = 40_000, 10_000_000
+	m := newLinkModel()
+	for slot := range 40 {
+		// An occasional block takes the whole backlog, which must not reopen the pool.
+		blockBytes := capacityBytes
+		if slot%8 == 7 {
+			blockBytes = 3 * capacityBytes / 2
+		}
+		_, pendingBytes := m.runSlot(2*capacityBytes, blockBytes)
+		if slot > 3 && (pendingBytes < capacityBytes || pendingBytes > 2*capacityBytes) {
+			t.Fatalf("%d bytes are pending in slot %d, expected 1 to 2 times %d", pendingBytes, slot, capacityBytes)
+		}
+	}
+	for range 4 {
+		m.runSlot(capacityBytes/4, capacityBytes)
+	}
+	if admittedBytes, _ := m.runSlot(fileBytes, fileBytes); admittedBytes != fileBytes {
+		t.Fatalf("admitted %d of %d bytes after the overload", admittedBytes, fileBytes)
+	}
+}
+
+func TestStepAndOneEmptyBlockCauseNoRefusal(t *testing.T) {
+	const offeredBytes = 100_000
+	m := newLinkModel()
+	for range 10 {
+		m.runSlot(0, 0)
+	}
+	for slot, capacityBytes := range []int{offeredBytes, 0, 2 * offeredBytes, offeredBytes, 0, 2 * offeredBytes} {
+		if admittedBytes, _ := m.runSlot(offeredBytes, capacityBytes); admittedBytes != offeredBytes {
+			t.Fatalf("admitted %d of %d bytes in slot %d", admittedBytes, offeredBytes, slot)
+		}
+	}
 }

@@ -2,7 +2,39 @@ package tuning
 
 import "time"
 
-// Admission tunes the limit on pending transactions.
-type Admission struct{}
+// Admission tunes the limit on the transactions that are pending at their ingress node.
+// mempool.Quota states the control law.
+type Admission struct {
+	// MaxPendingBytes is the limit while nothing shows congestion. It takes a large payment file at once.
+	MaxPendingBytes int
+	// ReserveBytes can be pending in any congestion short of an overload, so that a view change
+	// causes no refusal. In a large network, the reserves of all validators together fill one block.
+	ReserveBytes int
+	// A block leaves a backlog if the transactions that have waited for OverdueDelay
+	// exceed MinBacklogBytes, and an eighth of what was pending.
+	OverdueDelay    time.Duration
+	MinBacklogBytes int
+	// The node is behind once the last block is MaxTipAge old, or signature checks have
+	// been queued for MaxBusyDuration.
+	MaxTipAge, MaxBusyDuration time.Duration
+	// An overload ends after OverloadBlocks without a backlog, and earlier if nothing is refused.
+	OverloadBlocks int
+	// Refusals during a stall of more than StallDuration say nothing about capacity.
+	StallDuration time.Duration
+	// SaturatedDuration is for how long after a refusal the node counts as saturated.
+	SaturatedDuration time.Duration
+}
 
-func newAdmission(time.Duration) Admission { return Admission{} }
+func newAdmission(slot time.Duration) Admission {
+	return Admission{
+		MaxPendingBytes:   32 << 20,
+		ReserveBytes:      256 << 10,
+		OverdueDelay:      slot / 2,
+		MinBacklogBytes:   2 << 10,
+		MaxTipAge:         slot * 5 / 4,
+		MaxBusyDuration:   slot / 8,
+		OverloadBlocks:    7,
+		StallDuration:     3 * slot,
+		SaturatedDuration: 4 * slot,
+	}
+}
