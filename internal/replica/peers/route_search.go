@@ -39,6 +39,7 @@ type searchProbe struct {
 	target      types.NodeID
 	relay       wire.Peer
 	witnesses   []types.NodeID
+	site        Landmark
 	isSiteLarge bool
 }
 
@@ -129,7 +130,7 @@ func (r *relayer) checkWatchedProbes() {
 func (r *relayer) searchRelays(target types.NodeID) {
 	t, now := r.table, r.ctx.Elapsed()
 	site := r.findSite(target)
-	probe := searchProbe{target: target, isSiteLarge: r.isLargeSite(site)}
+	probe := searchProbe{target: target, site: site, isSiteLarge: r.isLargeSite(site)}
 	if probe.isSiteLarge {
 		probe.witnesses = r.probeWitnesses(site, target)
 	}

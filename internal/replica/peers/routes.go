@@ -36,9 +36,9 @@ type sentMessage struct {
 }
 
 // selectRelays returns the relays for a message to node, or nil if the direct path is to carry it.
-// A node cannot know the site of every validator. So while a site is silent, it doubts each
-// remote connection until that has answered a new probe. A single connection that is late may
-// only be congested, so bulk data leaves it only once it is silent.
+// While a site is silent, each connection that may lead there is doubted until it has answered
+// a new probe. A single connection that is late may only be congested, so bulk data leaves it
+// only once it is silent.
 func (r *relayer) selectRelays(node types.NodeID, kind wire.Kind) (relays []wire.Peer) {
 	t, now, target := r.table, r.ctx.Elapsed(), r.remotes[node]
 	hasSiteRelays, hasOwnRelays := r.siteRelays.isInUse(now), target != nil && target.relays.isInUse(now)
@@ -49,8 +49,10 @@ func (r *relayer) selectRelays(node types.NodeID, kind wire.Kind) (relays []wire
 	isOverdue := t.isOverdue(direct)
 	isDoubted := func(set *relaySet) bool { return isOverdue || direct.confirmedAt < set.startedAt }
 	isLost := t.isLost(node)
+	site := r.findSite(node)
+	mayBeAtSilentSite := (site == r.search.verdict.site || site == NoLandmark || isOverdue) && !t.IsNear(node)
 	switch {
-	case hasSiteRelays && (isLost || (isDoubted(&r.siteRelays) && !t.IsNear(node) && r.isSiteSilent())):
+	case hasSiteRelays && (isLost || (mayBeAtSilentSite && isDoubted(&r.siteRelays) && r.isSiteSilent())):
 		relays = slices.Clone(r.siteRelays.peers)
 	case hasOwnRelays && (isLost || (isDoubted(&target.relays) && !isBulk(kind))):
 		relays = slices.Clone(target.relays.peers)
@@ -105,16 +107,16 @@ func (r *relayer) resendMessages() {
 	})
 }
 
-// hasRoute reports whether target may be reachable through relays.
-func (r *relayer) hasRoute(target *remote) bool {
-	now := r.ctx.Elapsed()
-	return target != nil && (r.siteRelays.isInUse(now) || target.relays.isInUse(now))
+// hasRoute reports whether node may be reachable through relays.
+func (r *relayer) hasRoute(node types.NodeID) bool {
+	now, target := r.ctx.Elapsed(), r.remotes[node]
+	return r.siteRelays.isInUse(now) || (target != nil && target.relays.isInUse(now))
 }
 
 // getHealth returns the verdict that relayed probes give on node.
 func (r *relayer) getHealth(node types.NodeID) Health {
 	switch target := r.remotes[node]; {
-	case !r.hasRoute(target) || !target.state.role.CanVote():
+	case target == nil || !r.hasRoute(node) || !target.state.role.CanVote():
 		return Down
 	case r.table.isUnanswered(&target.state, r.table.getProbeTimeout()):
 		return Down
@@ -127,12 +129,17 @@ func (r *relayer) getHealth(node types.NodeID) Health {
 	}
 }
 
+// IsSilentOnAllPaths reports whether node is silent, and no relay is in use for it.
+func (t *Table) IsSilentOnAllPaths(node types.NodeID) bool {
+	return t.IsSilent(node) && !t.relayer.hasRoute(node)
+}
+
 // FindReachable is like FindPreferred, but also returns an instance that only relays reach.
 func (t *Table) FindReachable(node types.NodeID) (wire.Peer, bool) {
 	if peer, isConnected := t.FindPreferred(node); isConnected {
 		return peer, true
 	}
-	if target := t.relayer.remotes[node]; t.relayer.hasRoute(target) && target.peer.Instance != anyInstance {
+	if target := t.relayer.remotes[node]; target != nil && target.peer.Instance != anyInstance && t.relayer.hasRoute(node) {
 		return target.peer, true
 	}
 	return wire.Peer{}, false

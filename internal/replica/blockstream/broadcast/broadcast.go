@@ -124,7 +124,7 @@ func (b *Broadcaster) relayItem(key Key, relayed item, path *route) {
 	if self, isRegistered := b.peers.Self(); isRegistered {
 		for _, child := range path.listChildren(b.turn.Set, key, self) {
 			// What is queued for a silent peer would compete with its catch-up when it returns.
-			if !b.peers.IsSilent(child) {
+			if !b.peers.IsSilentOnAllPaths(child) {
 				b.peers.SendTo(child, relayed.kind, relayed.encoded)
 			}
 		}
