@@ -2,8 +2,11 @@ package sim
 
 import (
 	"bytes"
+	"math/rand/v2"
+	"slices"
 
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/compression"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
@@ -44,28 +47,49 @@ const (
 	ForgeTransfers
 	// RelayNothing votes and answers probes, but passes on no block data, and proposes empty blocks.
 	RelayNothing
+	// VaryMessages replaces some kinds of message with a different variant for each peer.
+	VaryMessages
+	// InjectMessages sends each peer its own variants of those kinds at random times.
+	InjectMessages
 
 	behaviorCount = iota
 	// leaderBehaviors replace the proposals of the host's replica.
 	leaderBehaviors = Equivocate | ProposeOldSource | CensorEvidence | ForgePermits | DelayProofs | ForgeTransfers
 )
 
+var blockDataKinds = []wire.Kind{
+	wire.KindSegment, wire.KindBatch, wire.KindCompressedBatch, wire.KindRepairResponse,
+	wire.KindCandidateResponse, wire.KindCandidatePieceResponse, wire.KindBulkEnvelope,
+}
+
 // adversary is the Byzantine part of a process. An ordinary replica follows the
 // chain for it, and the adversary edits that replica's messages and adds its own.
 // It knows every signature that exists, and holds all Byzantine keys.
 type adversary struct {
 	*process
-	withheldKinds uint64
-	withheldFrom  types.Bitmap
+	withheldKinds, variedKinds kindSet
+	withheldFrom               types.Bitmap
+	// editsFields is false for an adversary that avoids invalid proofs, for which it would be ignored.
+	editsFields bool
 	// streamAudience is set while the adversary publishes its own segment.
 	streamAudience *types.Bitmap
 	// handledView is the last view for which handleTurn has run.
 	handledView types.View
+	// dictionary is cached for dictionaryRevision of the registry.
+	dictionary         *compression.Dictionary
+	dictionaryRevision uint64
+	// largeTransaction is the content of the recent compressed batches.
+	largeTransaction []byte
 }
 
 func newAdversary(p *process) *adversary {
-	first, second := p.random.Uint64(), p.random.Uint64()
-	return &adversary{process: p, withheldKinds: first & second, withheldFrom: p.cluster.drawNodes(0.3)}
+	c, random := p.cluster, rand.New(rand.NewPCG(p.random.Uint64(), p.random.Uint64()))
+	a := &adversary{process: p, withheldKinds: drawKinds(random, 0.25), withheldFrom: c.drawNodes(0.3)}
+	if c.config.HasVariants {
+		a.variedKinds, a.editsFields = drawKinds(random, drawElement(random, 0.05, 0.3, 1)), c.drawBool(0.7)
+		a.After(0, a.injectPeriodically)
+	}
+	return a
 }
 
 func (a *adversary) hasBehavior(behavior Behavior) bool { return a.host.Behavior&behavior != 0 }
@@ -88,8 +112,10 @@ func (a *adversary) interceptSend(peer wire.Peer, kind wire.Kind, payload []byte
 			local.sendMessage(kind, payload)
 		}
 	case a.hasBehavior(leaderBehaviors) && isLeaderMessage:
-	case a.hasBehavior(RelayNothing) && !isLeaderMessage && (kind == wire.KindSegment || kind == wire.KindBatch || kind == wire.KindCandidateResponse):
-	case a.hasBehavior(Withhold) && (a.withheldKinds>>kind&1 == 1 || a.withheldFrom.Has(peer.Node)):
+	case a.hasBehavior(RelayNothing) && !isLeaderMessage && slices.Contains(blockDataKinds, kind):
+	case a.hasBehavior(Withhold) && (a.withheldKinds[kind] || a.withheldFrom.Has(peer.Node)):
+	case a.hasBehavior(VaryMessages) && a.variedKinds[kind] && a.cluster.drawBool(0.5):
+		local.sendVariant(kind, a.drawVariant(kind, payload))
 	default:
 		local.sendMessage(kind, a.editPayload(kind, payload))
 	}
@@ -143,19 +169,19 @@ func (a *adversary) interceptReceive(local *endpoint, message *Message) bool {
 
 // signRequest signs what a proposal or an announcement asks for, with no check.
 func (a *adversary) signRequest(local *endpoint, message *Message) {
-	sign := func(kind domain, link types.Link) *protocol.SignedLink {
-		return &protocol.SignedLink{Link: link, Share: a.cluster.Signers[a.peer.Node].Sign(newSubject(kind, link).buildMessage(a.cluster.GenesisHash))}
-	}
 	var proposal protocol.Proposal
 	var proof protocol.Proof
 	shares := &protocol.Shares{Validator: a.peer.Node}
 	switch {
 	case message.Kind == wire.KindProposal && codec.Decode(message.Payload, &proposal) == nil:
-		shares.Approval = sign(domainApproval, proposal.NextLink(proposal.View))
+		shares.Approval = &protocol.SignedLink{Link: proposal.NextLink(proposal.View)}
 	case message.Kind == wire.KindAnnouncement && codec.Decode(message.Payload, &proof) == nil && proof.Permit != nil:
-		shares.Vote, shares.Approval = sign(domainVote, proof.Permit.Link), sign(domainApproval, types.NewFinalizingLink(proof.Permit.Link.Target))
+		shares.Vote = &protocol.SignedLink{Link: proof.Permit.Link}
+		shares.Approval = &protocol.SignedLink{Link: types.NewFinalizingLink(proof.Permit.Link.Target)}
 	default:
 		return
 	}
+	a.signLink(domainVote, shares.Vote)
+	a.signLink(domainApproval, shares.Approval)
 	local.sendMessage(wire.KindShares, codec.Encode(shares))
 }

@@ -26,6 +26,30 @@ func (c *Cluster) SubmitTransfer() {
 	c.submitTransaction(func(slot uint64) []byte { return c.SignTransfers(from, slot, transfer) })
 }
 
+// signRandomTransfers returns one member's transaction of transferCount transfers of one minor unit.
+func (c *Cluster) signRandomTransfers(transferCount int, hasLargestMemos bool) []byte {
+	from, transfers := c.random.IntN(len(c.MemberKeys)), make([]types.Transfer, transferCount)
+	for index := range transfers {
+		to := testnet.NewAccount(c.random.IntN(len(c.MemberKeys)), 0)
+		transfers[index] = types.Transfer{ID: c.generateID(), From: testnet.NewAccount(from, 0), To: to, Amount: 1}
+		if hasLargestMemos {
+			transfers[index].Memo = c.drawLargestMemo()
+		}
+	}
+	return c.SignTransfers(from, c.Registry().Slot, transfers...)
+}
+
+// drawLargestMemo returns characters of CJK Extension B, which take four bytes each. Only some are
+// random, so that the transaction compresses about as well as ordinary ones.
+func (c *Cluster) drawLargestMemo() string {
+	const firstCharacter, characterCount, randomCount = 0x20000, 0xa000, 90
+	memo := slices.Repeat([]rune{firstCharacter}, types.MaxMemoCharacters)
+	for index := range randomCount {
+		memo[index] += c.random.Int32N(characterCount)
+	}
+	return string(memo)
+}
+
 // SubmitOperation is like SubmitTransfer for an operation of the member at
 // memberIndex. It assigns the ID.
 func (c *Cluster) SubmitOperation(memberIndex int, operation *types.Operation) {

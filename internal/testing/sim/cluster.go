@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -45,10 +46,14 @@ type Config struct {
 	Hardware *Hardware
 	// Limits are the initial limits of every host.
 	Limits Limits
+	// TuningDivisor, if above 1, reduces the sizes and counts among the tuning values.
+	TuningDivisor int64
 	// SelectStorage, unless nil, returns the storage settings of the host at hostIndex.
 	SelectStorage func(hostIndex int) Storage
 	// Byzantine keys count as having signed every message.
 	Byzantine types.Bitmap
+	// HasVariants enables the behaviors VaryMessages and InjectMessages.
+	HasVariants bool
 	// Exempt are the properties whose preconditions the run does not keep.
 	Exempt []Property
 	// Trace, unless nil, receives the faults, the signatures and the replicas' logs.
@@ -74,6 +79,9 @@ type Cluster struct {
 	offenses    []*offense
 	requests    []*request
 	dropRules   []*func(*Message) bool
+	// samples are payloads that replicas have sent, under Config.HasVariants.
+	samples        [wire.KindCount][][]byte
+	timedTransfers []timedTransfer
 	// forgedHashes are the blocks with an unauthorized transfer.
 	forgedHashes []types.Hash
 	// onSend, unless nil, is called for each message.
@@ -113,6 +121,7 @@ func NewCluster(config Config) *Cluster {
 		if config.Hardware == nil {
 			c.checkLiveness()
 			c.checkPenaltyDeadlines()
+			c.checkWaits()
 		}
 	})
 	c.runEvery(Slot, c.retryRequests)
@@ -148,6 +157,7 @@ const (
 	PropertyNoFalseBlame Property = "promise 3, no false penalty"
 	PropertyPenalty      Property = "promise 4, penalty"
 	PropertyLiveness     Property = "promise 5, liveness"
+	PropertyWait         Property = "a transfer's wait"
 	PropertyConvergence  Property = "convergence"
 	PropertyNoFalseBlock Property = "no correct node is ignored or disconnected"
 	PropertyNoFailure    Property = "no failure of a correct process"

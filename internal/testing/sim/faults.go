@@ -21,7 +21,7 @@ var faults = []func(*scenario, *Host){
 	(*scenario).restoreAfterPermit, (*scenario).pauseHost, (*scenario).slowHost, (*scenario).addPair,
 	(*scenario).partitionNetwork, (*scenario).cutLeaderAfterPermit, (*scenario).resetConnections, (*scenario).jumpClock,
 	(*scenario).changeStake, (*scenario).registerValidator, (*scenario).showOffense, (*scenario).restoreInTurn,
-	(*scenario).floodAndExit,
+	(*scenario).floodAndExit, (*scenario).floodMessages, (*scenario).limitHost, (*scenario).submitBurst,
 }
 
 // scheduleRepair calls repair after a random time, and at the latest when the faults end.

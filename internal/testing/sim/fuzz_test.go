@@ -13,7 +13,14 @@ var fuzzConfig = Config{Stakes: []uint64{100, 1000, 1000, 1000, 10}, Byzantine: 
 // exerciseProtocols makes the Byzantine host 0 serve a restored validator, and take
 // part in forwarding, repair, failover and slashing.
 func (s *Script) exerciseProtocols() {
-	byzantine, victim := s.Hosts[0], s.Hosts[4]
+	s.exerciseRecovery()
+	s.ShowVotes(s.Hosts[0], s.Hosts[0], Slot, s.SignDoubleVote(3, s.Hosts[0].Node))
+	s.RunFor(2 * Slot)
+	s.CheckConvergence()
+}
+
+func (s *Script) exerciseRecovery() {
+	victim := s.Hosts[4]
 	for range 8 {
 		s.SubmitTransfer()
 	}
@@ -24,9 +31,6 @@ func (s *Script) exerciseProtocols() {
 	s.RunFor(4 * Slot)
 	heal()
 	s.AddHost(victim.Node).Start()
-	s.ShowVotes(byzantine, byzantine, Slot, s.SignDoubleVote(3, byzantine.Node))
-	s.RunFor(2 * Slot)
-	s.CheckConvergence()
 }
 
 // collectPayloads returns the longest payload of each kind that two scripts send.

@@ -20,6 +20,8 @@ const (
 	typicalTransferBytes = 160
 	// timeSlice is how long a job runs before the loop and the other lanes get the CPU.
 	timeSlice = 10 * time.Millisecond
+	// maxCPUBacklog stands for the timers that a saturated loop would run less often.
+	maxCPUBacklog = Slot / 2
 )
 
 func computeMessageCost(message *Message) time.Duration {
@@ -29,6 +31,7 @@ func computeMessageCost(message *Message) time.Duration {
 // chargeCPU returns the delay until h has done its earlier work and then work of cost.
 func (h *Host) chargeCPU(cost time.Duration) time.Duration {
 	now := h.cluster.Elapsed()
+	h.devices.cpu.busyUntil = min(h.devices.cpu.busyUntil, now+maxCPUBacklog)
 	return h.devices.cpu.reserve(now, int(cost), h.Limits.CoreCount*float64(time.Second)) - now
 }
 

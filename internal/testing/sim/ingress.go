@@ -10,8 +10,11 @@ import (
 	"time"
 
 	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/node/ingress"
+	"marlowe.example/marrow/internal/replica/resolver"
+	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/archive"
 	historyindex "marlowe.example/marrow/internal/storage/history"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -84,6 +87,12 @@ func (p *process) openIngress() (err error) {
 	}
 	p.ingress = ingress.New(ingress.Config{
 		Genesis: c.Genesis, Scheme: c.Scheme, Ledger: r.Ledger, History: p.index, Store: r.Prover, Node: p, Quota: r.Pool.Quota, Now: p.Now,
+	})
+	resolver.Serve(r.Resolver, resolver.Service[resolver.Encoded]{
+		Kind: wire.KindLookupRequest, Class: resolver.Live, MaxQueuedPerNode: 1,
+		Handle: func(_ wire.Peer, request *resolver.Encoded, respond func(codec.Value)) {
+			respond(new(resolver.Encoded(p.ingress.ServeLookup(*request))))
+		},
 	})
 	r.Chain.Subscribe(p.index.Publish)
 	r.Chain.Subscribe(p.ingress.ApplyBlock)
@@ -161,6 +170,7 @@ func (p *process) CallPeers(_ context.Context, requests []ingress.PeerRequest) (
 	p.cluster.Counters["peer_lookup"]++
 	replies := make([][]byte, len(requests))
 	for index, request := range requests {
+		p.cluster.recordSample(wire.KindLookupRequest, encodeFields(uint64(index), request.Payload))
 		for _, other := range p.cluster.listHosts((*Host).isResponsive) {
 			if !p.isStopped && other.Node == request.Validator && p.host.isConnectedTo(other) {
 				replies[index] = other.serveLookup(request.Payload)
@@ -170,10 +180,15 @@ func (p *process) CallPeers(_ context.Context, requests []ingress.PeerRequest) (
 	return replies, nil
 }
 
-// serveLookup lets a Byzantine host deny every outcome, while faulty stake is below a third.
+// serveLookup lets a Byzantine host vary its reply or deny every outcome, while faulty stake is below a third.
 func (h *Host) serveLookup(request []byte) []byte {
 	if h.isCorrect() || slices.Contains(h.cluster.config.Exempt, PropertyAgreement) {
 		return h.process.ingress.ServeLookup(request)
+	}
+	if a := h.process.adversary; a.hasBehavior(VaryMessages) {
+		reply := slices.Clone(h.process.ingress.ServeLookup(request))
+		a.editField(reply)
+		return reply
 	}
 	if isPageRequest := request[0] == 1; isPageRequest {
 		// The page has one block with no IDs.

@@ -35,7 +35,8 @@ type livenessMonitor struct {
 func (m *livenessMonitor) recordFinality() { m.finalizedAt, m.isTargetMissed = m.clock, false }
 
 func (h *Host) isHealthy() bool {
-	return h.isResponsive() && h.isCorrect() && h.ExtraDelay == 0 && h.ClockOffset.Abs() <= maxClockError
+	return h.isResponsive() && h.isCorrect() && h.ExtraDelay == 0 && h.Limits == h.cluster.config.Limits &&
+		h.ClockOffset.Abs() <= maxClockError
 }
 
 func (c *Cluster) checkLiveness() {

@@ -20,6 +20,8 @@ type Message struct {
 	Kind     wire.Kind
 	// Payload is shared with the sender: replace it instead of modifying it.
 	Payload []byte
+	// isVariant marks a message that the adversary has generated, and that may be malformed.
+	isVariant bool
 }
 
 // endpoint is one end of a connection. Like the mesh, a connection delivers the
@@ -51,11 +53,19 @@ func (p *process) findEndpoint(peer wire.Peer) *endpoint {
 func (h *Host) canReach(other *Host) bool { return other.isPowered && h.cutCounts[other] == 0 }
 
 func (e *endpoint) sendMessage(kind wire.Kind, payload []byte) {
-	c := e.owner.cluster
+	e.transmitMessage(&Message{Kind: kind, Payload: payload})
+}
+
+func (e *endpoint) sendVariant(kind wire.Kind, payload []byte) {
+	e.transmitMessage(&Message{Kind: kind, Payload: payload, isVariant: true})
+}
+
+func (e *endpoint) transmitMessage(message *Message) {
+	c, kind, payload := e.owner.cluster, message.Kind, message.Payload
 	if !e.owner.allowEffect(Effect{Kind: kind}) {
 		return
 	}
-	message := &Message{From: e.owner.host, To: e.remote.owner.host, Kind: kind, Payload: payload}
+	message.From, message.To = e.owner.host, e.remote.owner.host
 	c.fingerprint = c.fingerprint*31 + uint64(c.Elapsed()) + uint64(message.To.index) + uint64(crc32.ChecksumIEEE(payload))
 	if kind == wire.KindProposal {
 		c.recordProposal(message)
@@ -110,7 +120,14 @@ func (e *endpoint) dispatchMessage(message *Message) {
 	if p.adversary != nil && !p.adversary.interceptReceive(e, message) {
 		return
 	}
-	if err := p.replica.Context.Dispatch(e.remote.owner.peer, message.Kind, message.Payload); err != nil {
+	err := p.replica.Context.Dispatch(e.remote.owner.peer, message.Kind, message.Payload)
+	if message.isVariant {
+		// The recipient's own decoder selects the valid variants. An adversary would not have sent
+		// the others, so they close no connection.
+		if err == nil && message.To.isCorrect() {
+			p.cluster.Counters["variant_"+message.Kind.String()]++
+		}
+	} else if err != nil {
 		if message.From.isCorrect() {
 			p.cluster.reportViolation(PropertyNoFalseBlock, "%v refused a message from %v: %v", message.To, message.From, err)
 		}

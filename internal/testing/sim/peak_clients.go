@@ -1,11 +1,6 @@
 package sim
 
-import (
-	"time"
-
-	"marlowe.example/marrow/internal/testing/testnet"
-	"marlowe.example/marrow/types"
-)
+import "time"
 
 const (
 	loadInterval = 5 * time.Millisecond
@@ -26,10 +21,13 @@ type sample struct {
 }
 
 func (r *peakRun) runLoad(duration time.Duration) {
-	var sentCount float64
+	sentCount, transferCount := 0.0, 1
+	if r.config.UsesLargeTransactions {
+		transferCount = 2
+	}
 	for elapsed := loadInterval; elapsed <= duration; elapsed += loadInterval {
 		for r.RunFor(loadInterval); sentCount+1 <= elapsed.Seconds()*float64(r.config.TransfersPerSecond); {
-			submitted := parseRequest(r.signLoadTransaction())
+			submitted := parseRequest(r.signRandomTransfers(transferCount, r.config.UsesLargeTransactions))
 			added := &sample{submittedAt: r.getFaultTime(), transferCount: 1}
 			if r.config.UsesLargeTransactions {
 				added.transferCount = float64(len(submitted.transaction.Bytes)) / typicalTransferBytes
@@ -39,28 +37,6 @@ func (r *peakRun) runLoad(duration time.Duration) {
 			r.submitWithRetries(submitted, added, minClientBackoff)
 		}
 	}
-}
-
-func (r *peakRun) signLoadTransaction() []byte {
-	from := r.random.IntN(len(r.MemberKeys))
-	drawTransfer := func(memo string) types.Transfer {
-		to := testnet.NewAccount(r.random.IntN(len(r.MemberKeys)), 0)
-		return types.Transfer{ID: r.generateID(), From: testnet.NewAccount(from, 0), To: to, Amount: 1, Memo: memo}
-	}
-	if r.config.UsesLargeTransactions {
-		return r.SignTransfers(from, r.Registry().Slot, drawTransfer(r.drawLargestMemo()), drawTransfer(r.drawLargestMemo()))
-	}
-	return r.SignTransfers(from, r.Registry().Slot, drawTransfer(""))
-}
-
-// drawLargestMemo returns random characters of CJK Extension B, which take four bytes each.
-func (c *Cluster) drawLargestMemo() string {
-	const firstCharacter, characterCount = 0x20000, 0xa000
-	var memo [types.MaxMemoCharacters]rune
-	for index := range memo {
-		memo[index] = firstCharacter + c.random.Int32N(characterCount)
-	}
-	return string(memo[:])
 }
 
 func (r *peakRun) submitWithRetries(submitted *request, tracked *sample, backoff time.Duration) {

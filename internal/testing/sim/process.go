@@ -3,6 +3,7 @@ package sim
 import (
 	"log/slog"
 	"math/rand/v2"
+	"reflect"
 	"time"
 
 	"marlowe.example/marrow/internal/node/ingress"
@@ -88,6 +89,9 @@ func (p *process) openReplica() {
 	// Open deletes a digest that does not match the disk.
 	_, err = h.tmpfs.Stat(digestPath)
 	p.isCurrent, p.currentAt = err == nil, c.liveness.clock
+	if c.config.TuningDivisor > 1 {
+		reduceTuning(reflect.ValueOf(p.replica.Context.Tuning()).Elem(), c.config.TuningDivisor)
+	}
 	p.observeChain()
 	p.replica.Start()
 }
@@ -168,6 +172,7 @@ func (p *process) Run(lane loop.Lane, work, done func()) {
 }
 
 func (p *process) Send(peer wire.Peer, kind wire.Kind, payload []byte) {
+	p.cluster.recordSample(kind, payload)
 	if p.adversary != nil {
 		p.adversary.interceptSend(peer, kind, payload)
 	} else if local := p.findEndpoint(peer); local != nil {

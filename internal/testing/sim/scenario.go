@@ -29,7 +29,8 @@ const (
 
 // BeyondExemptions are the properties that need faulty stake below a third.
 var BeyondExemptions = []Property{
-	PropertyPermits, PropertyVotes, PropertySingleUse, PropertyAgreement, PropertyPenalty, PropertyLiveness, PropertyConvergence, PropertyNoFalseBlock,
+	PropertyPermits, PropertyVotes, PropertySingleUse, PropertyAgreement, PropertyPenalty, PropertyLiveness,
+	PropertyWait, PropertyConvergence, PropertyNoFalseBlock,
 }
 
 // scenario is a cluster under random faults.
@@ -50,7 +51,7 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 	random := rand.New(rand.NewPCG(seed, 1))
 	s := &scenario{mode: mode, backups: map[*Host][]Backup{}, faultsEndAt: time.Duration(14+random.IntN(20)) * Slot}
 	config := Config{
-		Seed: seed, Trace: trace, Stakes: drawStakes(random),
+		Seed: seed, Trace: trace, Stakes: drawStakes(random), HasVariants: true,
 		Latency:     drawElement(random, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond, 40*time.Millisecond),
 		JobDuration: drawElement(random, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond),
 	}
@@ -67,6 +68,7 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 	var paired types.Bitmap
 	if mode == ModeWithin {
 		config.SelectStorage = newStorageSelector(seed)
+		config.Limits, config.TuningDivisor = drawLimits(random), drawElement[int64](random, 1, 1, 16, 1024)
 		config.UnbondingBlocks = 1 + random.Uint64N(4)
 		config.Byzantine = drawFaulty(random, len(s.bounds), random.IntN(3), s.bounds.isBelowThird)
 	} else {
@@ -114,6 +116,7 @@ func drawFaulty(random *rand.Rand, keyCount, maxCount int, isAllowed func(types.
 
 func (s *scenario) configureHosts() {
 	s.writeTrace("stakes %v, latency %v, job duration %v, faults end at %v", s.config.Stakes, s.config.Latency, s.config.JobDuration, s.faultsEndAt)
+	s.writeTrace("limits %+v, tuning divisor %d", s.config.Limits, s.config.TuningDivisor)
 	for _, h := range s.Hosts {
 		if h.ClockOffset = s.drawDuration(maxClockError) - maxClockError/2; h.isCorrect() {
 			continue
@@ -159,7 +162,9 @@ func (s *scenario) injectFaults() {
 			return
 		}
 		drawElement(s.random, enabled...)(s, drawElement(s.random, s.Hosts...))
-		s.SubmitTransfer()
+		if s.SubmitTransfer(); s.drawBool(0.5) {
+			s.submitTimedTransfer(drawElement(s.random, s.Hosts...), s.signRandomTransfers(1, false), waitDeadline)
+		}
 		if s.Elapsed() >= backupAt {
 			backupAt = s.Elapsed() + backupInterval
 			for _, h := range s.Hosts {
@@ -181,7 +186,9 @@ func (s *scenario) checkOutcome() {
 		if s.turnover != nil && !s.RunUntil(turnoverTimeout, func() bool { return s.turnover.isDone }) {
 			s.reportViolation(PropertyConvergence, "the founders were not replaced within %v%v", turnoverTimeout, (*hostSummary)(s.Cluster))
 		}
-		s.CheckConvergence()
+		if s.CheckConvergence(); s.mode == ModeWithin && len(s.Violations) == 0 {
+			s.checkNormalService()
+		}
 	} else {
 		s.recordEvent("head_count_wait")
 	}

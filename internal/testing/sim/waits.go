@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// waitDeadline bounds a transfer's wait at a host that is connected to a quorum: one stall, and
+	// then a failed disseminator.
+	waitDeadline = finalityDeadline + finalityTarget
+	// normalWait bounds it once the faults have ended: the rest of a slot, the next one, and the votes.
+	// A Byzantine disseminator can still add finalityTarget.
+	normalWait = 5 * Slot / 2
+)
+
+// timedTransfer was accepted by one process, at a time on the clock of livenessMonitor. No client
+// sends it again, so a retry cannot hide its loss.
+type timedTransfer struct {
+	*request
+	process    *process
+	acceptedAt time.Duration
+	deadline   time.Duration
+}
+
+// submitTimedTransfer starts the deadline of signed if h is active, at the tip, and accepts it.
+func (c *Cluster) submitTimedTransfer(h *Host, signed []byte, deadline time.Duration) (isRefused bool) {
+	if !h.isResponsive() || h.isByzantine() || !h.HasRole(peers.RoleActive) || h.Height()+1 < c.Height() {
+		return false
+	}
+	submitted := parseRequest(signed)
+	if !h.addTransaction(submitted) {
+		c.recordEvent("refused_transfer", h)
+		return true
+	}
+	c.recordEvent("timed_transfer", h, len(signed))
+	c.timedTransfers = append(c.timedTransfers, timedTransfer{submitted, h.process, c.liveness.clock, deadline})
+	return false
+}
+
+func (c *Cluster) checkWaits() {
+	c.timedTransfers = slices.DeleteFunc(c.timedTransfers, func(t timedTransfer) bool {
+		isExpired := c.Genesis.SlotEnd(c.Registry().Slot).After(t.transaction.Expiry)
+		if c.history.usedIDs[t.id] || t.process.isStopped || isExpired {
+			return true
+		}
+		h, since := t.process.host, c.liveness.clock-t.deadline
+		if t.acceptedAt < since && c.Registry().Set.Find(h.Node) != nil && c.hasConnectedQuorum(since, types.NewBitmap(h.Node)) {
+			c.reportViolation(PropertyWait, "a transfer of %d bytes has waited at %v for %v, of which %v with a connected quorum%v",
+				len(t.transaction.Bytes), h, c.liveness.clock-t.acceptedAt, t.deadline, (*hostSummary)(c))
+			return true
+		}
+		return false
+	})
+}
+
+// checkNormalService requires that each host of a converged cluster accepts a transfer and settles it in time.
+func (c *Cluster) checkNormalService() {
+	deadline := normalWait
+	if len(c.config.Byzantine) > 0 {
+		deadline += finalityTarget
+	}
+	isIdle := func() bool { return len(c.timedTransfers) == 0 }
+	c.RunUntil(convergenceTimeout, isIdle)
+	for _, h := range c.Hosts {
+		if c.submitTimedTransfer(h, c.signRandomTransfers(1, false), deadline) {
+			c.reportViolation(PropertyWait, "%v refuses a transfer after the faults have ended%v", h, (*hostSummary)(c))
+		}
+	}
+	c.RunUntil(convergenceTimeout, isIdle)
+}
