@@ -96,3 +96,17 @@ func TestForgedHelloOnlyDelaysADial(t *testing.T) {
 	dialer.listNodes(acceptor)
 	dialer.waitForPeers(1)
 }
+
+func TestDeferredNodeIsDialedOnlyAfterTheDelay(t *testing.T) {
+	const delay = 500 * time.Millisecond
+	dialer, acceptor := startNode(t, 0), startNode(t, 1)
+	acceptor.allowNodes(0)
+	dialer.SetDialPlan(wire.DialPlan{Deferred: types.NewBitmap(1), DeferralDelay: delay})
+	for index, step := range []func(){func() { dialer.listNodes(acceptor) }, func() { dialer.Disconnect(acceptor.peer) }} {
+		startedAt := time.Now()
+		step()
+		if dialer.waitForConnects(index + 1); time.Since(startedAt) < delay {
+			t.Errorf("connection %d opened after %v, expected at least %v", index+1, time.Since(startedAt), delay)
+		}
+	}
+}

@@ -22,6 +22,7 @@ func setPacketDropping(t *testing.T, c *connection, isEnabled bool) {
 }
 
 func TestFirewallStateLossReplacesBusyAndIdleConnections(t *testing.T) {
+	t.Parallel()
 	dialer, busy := startPair(t)
 	idle := startNode(t, 2)
 	idle.allowNodes(0)
@@ -42,6 +43,7 @@ func TestFirewallStateLossReplacesBusyAndIdleConnections(t *testing.T) {
 }
 
 func TestStallAfterAPartitionReplacesOnlyItsConnection(t *testing.T) {
+	t.Parallel()
 	var failsNextDial atomic.Bool
 	dialer, acceptor := startPair(t, func(config *Config, _ *limits) {
 		config.dial = func(ctx context.Context, address string) (net.Conn, error) {
@@ -61,6 +63,7 @@ func TestStallAfterAPartitionReplacesOnlyItsConnection(t *testing.T) {
 }
 
 func TestConnectionThatResumesIsNotReplaced(t *testing.T) {
+	t.Parallel()
 	dialer, acceptor := startPair(t)
 	local, remote := dialer.findConnection(acceptor.peer), acceptor.findConnection(dialer.peer)
 	setPacketDropping(t, remote, true)
@@ -75,6 +78,7 @@ func TestConnectionThatResumesIsNotReplaced(t *testing.T) {
 }
 
 func TestConnectionThatStallsInOneDirectionIsReplaced(t *testing.T) {
+	t.Parallel()
 	dialer, acceptor := startPair(t)
 	remote := acceptor.findConnection(dialer.peer)
 	setPacketDropping(t, remote, true)
@@ -85,5 +89,33 @@ func TestConnectionThatStallsInOneDirectionIsReplaced(t *testing.T) {
 	dialer.waitForConnects(2)
 	if elapsed, limit := time.Since(startedAt), 8*time.Second; elapsed > limit {
 		t.Fatalf("the connection was replaced after %v, expected at most %v", elapsed, limit)
+	}
+}
+
+func TestStallIsNotRedialedWhileOtherConnectionsResume(t *testing.T) {
+	t.Parallel()
+	dialer, first := startPair(t)
+	second := startNode(t, 2)
+	second.allowNodes(0)
+	dialer.listNodes(first, second)
+	dialer.waitForPeers(2)
+	second.waitForPeers(1)
+	stallConnection := func(acceptor *testNode) *connection {
+		setPacketDropping(t, acceptor.findConnection(dialer.peer), true)
+		local := dialer.findConnection(acceptor.peer)
+		local.sendHeartbeat()
+		return local
+	}
+	// Without a listener, the first connection cannot be replaced before it resumes.
+	requireNoError(t, first.config.Listener.Close())
+	resuming := stallConnection(first)
+	dialer.waitUntil("a stall", resuming.isStalled.Load)
+	setPacketDropping(t, first.findConnection(dialer.peer), false)
+	dialer.waitUntil("the resumption", func() bool { return !resuming.isStalled.Load() })
+
+	stalled := stallConnection(second)
+	time.Sleep(2*minStallDuration + stallConfirmationDelay)
+	if stalled.isStalled.Load() || stalled.closed.Load() {
+		t.Fatal("a connection on a lossy link was redialed")
 	}
 }

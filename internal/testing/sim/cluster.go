@@ -37,6 +37,8 @@ type Config struct {
 	UnbondingBlocks uint64
 	// SnapshotIntervalBlocks defaults to 4.
 	SnapshotIntervalBlocks uint64
+	// MinHubCount, unless zero, replaces the tuning value, so that a small cluster defers dials too.
+	MinHubCount int
 	// Latency is the mean one-way delay of a message, and JobDuration the mean time
 	// of a lane's job. Both default to 1 ms.
 	Latency, JobDuration time.Duration

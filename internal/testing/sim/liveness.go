@@ -76,7 +76,7 @@ func (c *Cluster) updateConnectivity() {
 		for _, second := range running[:index+1] {
 			pair := [2]types.NodeID{min(first.Node, second.Node), max(first.Node, second.Node)}
 			if areOthersConnected, hasOthers := isConnected[pair]; !hasOthers || areOthersConnected {
-				isConnected[pair] = first.isHealthy() && second.isHealthy() && (first == second || (first.isConnectedTo(second) && second.isConnectedTo(first)))
+				isConnected[pair] = first.isHealthy() && second.isHealthy() && (first == second || first.isLinkedTo(second))
 			}
 			if _, wasConnected := m.connectedAt[pair]; !wasConnected {
 				m.connectedAt[pair] = m.clock

@@ -164,13 +164,7 @@ func (c *Cluster) maintainConnections() {
 			}
 		}
 	}
-	for index, first := range running {
-		for _, second := range running[:index] {
-			if canConnect(first, second) {
-				c.Schedule(c.drawDuration(tickInterval), func() { connectHosts(first, second) })
-			}
-		}
-	}
+	c.dialHosts(running)
 }
 
 func (e *endpoint) retransmitStalled() {

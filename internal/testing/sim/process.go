@@ -33,6 +33,7 @@ type process struct {
 	startedAt time.Duration
 	turn      schedule.Turn
 	endpoints []*endpoint
+	dials     dialState
 	scheme    *meteredScheme
 	// lanes has the times at which each lane's last work and done callbacks run.
 	lanes [loop.LaneCount]struct{ workAt, doneAt time.Duration }
@@ -91,6 +92,9 @@ func (p *process) openReplica() {
 	p.isCurrent, p.currentAt = err == nil, c.liveness.clock
 	if c.config.TuningDivisor > 1 {
 		reduceTuning(reflect.ValueOf(p.replica.Context.Tuning()).Elem(), c.config.TuningDivisor)
+	}
+	if count := c.config.MinHubCount; count > 0 {
+		p.replica.Context.Tuning().Recovery.MinHubCount = count
 	}
 	p.observeChain()
 	p.replica.Start()

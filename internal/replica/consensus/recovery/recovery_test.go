@@ -129,3 +129,36 @@ func TestStandbyFollowsAThirdOfTheStakeAndAsksAgainEachSlot(t *testing.T) {
 	s.sendReplies(true, 0, 1, 2, 3, 4)
 	s.expectRole("the other instance's end", peers.RoleRecovering)
 }
+
+func TestQueryNeedsNonHubsOnceTheHubsStopAnswering(t *testing.T) {
+	values := tuning.NewDefaults(slot).Recovery
+	for name, test := range map[string]struct {
+		repliers []types.NodeID
+		delay    time.Duration
+	}{
+		"non-hubs can complete the quorum": {[]types.NodeID{1, 2, 3}, values.WideningInterval},
+		"no quorum is possible":            {[]types.NodeID{1, 2}, values.FallbackDelay},
+	} {
+		s := newScript(t)
+		s.sendReplies(true, 0, test.repliers...)
+		for _, elapsed := range []time.Duration{0, test.delay - values.SendInterval, test.delay + values.WideningInterval} {
+			s.in.Now = values.SendInterval + elapsed
+			s.expectRole("too few replies", peers.RoleSyncing)
+			if isDeferred := s.ListDeferredNodes().Has(6); isDeferred != (elapsed < test.delay) {
+				t.Errorf("%s: %v after the last reply, the non-hub is deferred: %t", name, elapsed, isDeferred)
+			}
+		}
+	}
+}
+
+func TestQueryIsRepeatedAtOnceToAReplierThatBecomesActive(t *testing.T) {
+	s := newScript(t)
+	s.sendReplies(false, 0, 1, 2, 3, 4)
+	s.active.Add(2)
+	for _, expectedCount := range []int{1, 0} {
+		s.in.Now += slot / 8
+		if recipients := s.Advance(s.in).Recipients; len(recipients) != expectedCount {
+			t.Errorf("at %v the query went to %v, expected %d recipients", s.in.Now, recipients, expectedCount)
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/internal/replica/peers"
+)
+
+const hubCount = 5
+
+// newHubScript returns five hubs with 70% of the stake, which are a minority by count, and ten others.
+func newHubScript(t *testing.T) *Script {
+	t.Parallel()
+	stakes := append(slices.Repeat([]uint64{14_000}, hubCount), slices.Repeat([]uint64{3000}, 10)...)
+	return NewScript(t, Config{Seed: 1, Stakes: stakes, MinHubCount: 1})
+}
+
+func rebootHosts(hosts []*Host) {
+	for _, h := range hosts {
+		h.CutPower()
+	}
+	for _, h := range hosts {
+		h.Start()
+	}
+}
+
+func (s *Script) requireActiveWithin(timeout time.Duration, hosts []*Host) {
+	s.t.Helper()
+	s.WaitWithin(timeout, "recovery", func() bool {
+		return !slices.ContainsFunc(hosts, func(h *Host) bool { return !h.HasRole(peers.RoleActive) })
+	})
+}
+
+func countConnections(hosts []*Host) (count int) {
+	for index, first := range hosts {
+		for _, second := range hosts[:index] {
+			if first.isConnectedTo(second) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func TestRestartedNetworkLosesNoViewBeforeItsMeshIsComplete(t *testing.T) {
+	const nonHubPairCount = 45
+	s := newHubScript(t)
+	rebootHosts(s.Hosts)
+	s.requireActiveWithin(5*Slot, s.Hosts)
+	s.WaitForBlocks(1, s.Hosts...)
+	hub, view := s.Hosts[0], s.Hosts[0].View()
+	if s.WaitForBlocks(5, s.Hosts...); hub.View() != view+5 {
+		t.Errorf("5 blocks took %d views", hub.View()-view)
+	}
+	if count := countConnections(s.Hosts[hubCount:]); count == nonHubPairCount {
+		t.Errorf("all %d pairs of non-hubs are connected, expected only those with a leader", count)
+	}
+	if relays := hub.Replica().Peers.ListRelays(); relays.Count() == len(s.Hosts) {
+		t.Error("validators that lack connections are relays")
+	}
+	s.WaitWithin(16*Slot, "full mesh", func() bool {
+		return countConnections(s.Hosts[hubCount:]) == nonHubPairCount &&
+			hub.Replica().Peers.ListRelays().Count() == len(s.Hosts)
+	})
+}
+
+func TestQueryDialsNonHubsIfTheHubsAreNoQuorum(t *testing.T) {
+	for name, disable := range map[string]func(*Host){"killed": (*Host).Kill, "paused": (*Host).Pause} {
+		t.Run(name, func(t *testing.T) {
+			s := newHubScript(t)
+			s.RunFor(16 * Slot)
+			// The rest have 68% of the stake, so each needs the replies of all.
+			for _, h := range append(slices.Clone(s.Hosts[9:]), s.Hosts[0]) {
+				disable(h)
+			}
+			rebootHosts(s.Hosts[1:9])
+			s.requireActiveWithin(4*Slot, s.Hosts[1:9])
+		})
+	}
+}
