@@ -14,12 +14,14 @@ const (
 	defaultSnapshotIntervalBlocks = 32
 	// maxSnapshotIntervals is the longest distance between snapshots, a power of two.
 	maxSnapshotIntervals = 8
-	// snapshotItemCount is the number of items whose replay justifies a snapshot.
-	snapshotItemCount = 400_000
+	// The replay of one item per accountsPerItem accounts justifies a snapshot, within these bounds.
+	accountsPerItem      = 4
+	minSnapshotItemCount = 16_000
+	maxSnapshotItemCount = 400_000
 )
 
 // snapshotSchedule takes snapshots more often the busier the chain is. It depends
-// only on finalized headers, so running nodes choose the same heights.
+// only on finalized blocks, so running nodes choose the same heights.
 type snapshotSchedule struct {
 	*Syncer
 	// startHeight is the tip at process start, before which item counts are unknown.
@@ -30,8 +32,8 @@ type snapshotSchedule struct {
 }
 
 // isSnapshotHeight counts a block. At a multiple of 2^k intervals, a snapshot is due
-// if those intervals hold snapshotItemCount items.
-func (s *snapshotSchedule) isSnapshotHeight(height uint64, itemCount uint32) bool {
+// if those intervals hold enough items for a state of accountCount accounts.
+func (s *snapshotSchedule) isSnapshotHeight(height uint64, itemCount uint32, accountCount uint64) bool {
 	intervalCount := (height-1)/s.SnapshotIntervalBlocks%maxSnapshotIntervals + 1
 	s.itemCounts[intervalCount-1] += uint64(itemCount)
 	if height%s.SnapshotIntervalBlocks != 0 {
@@ -47,11 +49,16 @@ func (s *snapshotSchedule) isSnapshotHeight(height uint64, itemCount uint32) boo
 		totalItemCount += count
 	}
 	isFirstAfterRestart := s.startHeight > 0 && height <= s.startHeight+s.SnapshotIntervalBlocks
-	return totalItemCount >= snapshotItemCount || isFirstAfterRestart
+	requiredItemCount := min(max(accountCount/accountsPerItem, minSnapshotItemCount), maxSnapshotItemCount)
+	return totalItemCount >= requiredItemCount || isFirstAfterRestart
 }
 
 func (s *snapshotSchedule) observeFinalized(event *ledger.Finalized) {
-	if header := &event.Block.Header; s.isSnapshotHeight(header.Height, header.OutcomeCount) {
+	var accountCount uint64
+	for index := range event.Result.Registry.Members {
+		accountCount += uint64(event.Result.Registry.Members[index].AccountCount)
+	}
+	if header := &event.Block.Header; s.isSnapshotHeight(header.Height, header.OutcomeCount, accountCount) {
 		s.isDue = true
 	}
 	if !s.isDue || s.isWriting || len(event.Proof.Ancestors) > 0 {

@@ -237,19 +237,22 @@ func TestBackfillContinuesBelowBodiesThatNoPeerHas(t *testing.T) {
 func TestSnapshotHeightsDependOnLoad(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
-		startHeight uint64
-		itemCount   uint32
-		expected    []uint64
+		startHeight  uint64
+		itemCount    uint32
+		accountCount uint64
+		expected     []uint64
 	}{
-		{0, 0, []uint64{256}},
-		{0, 8000, []uint64{64, 128, 192, 256, 320}},
-		{200, 24_000, []uint64{224, 256, 288, 320}},
-		{70, 0, []uint64{96, 256}},
+		{0, 0, 1e7, []uint64{256}},
+		{0, 1000, 1e7, []uint64{256}},
+		{200, 1000, 64_000, []uint64{224, 256, 288, 320}},
+		{0, 8000, 1e7, []uint64{64, 128, 192, 256, 320}},
+		{200, 24_000, 1e7, []uint64{224, 256, 288, 320}},
+		{70, 0, 1e7, []uint64{96, 256}},
 	} {
 		schedule := snapshotSchedule{Syncer: &Syncer{SnapshotIntervalBlocks: defaultSnapshotIntervalBlocks}, startHeight: test.startHeight}
 		var actual []uint64
 		for height := test.startHeight + 1; height <= 320; height++ {
-			if schedule.isSnapshotHeight(height, test.itemCount) {
+			if schedule.isSnapshotHeight(height, test.itemCount, test.accountCount) {
 				actual = append(actual, height)
 			}
 		}
