@@ -111,7 +111,7 @@ func (b *Broadcaster) GetLeaderRelays() types.Bitmap { return b.leaderRelays[0] 
 func (b *Broadcaster) listHealthy() types.Bitmap {
 	if now := b.ctx.Elapsed(); now >= b.healthyExpiresAt {
 		b.healthy, b.healthyExpiresAt = nil, now+b.tuning.PublishMargin
-		for node := range b.peers.ListValidators(peers.Healthy).All() {
+		for node := range b.peers.ListRelays().All() {
 			if !b.ctx.IsBlocked(node) {
 				b.healthy.Add(node)
 			}
@@ -122,7 +122,7 @@ func (b *Broadcaster) listHealthy() types.Bitmap {
 
 func (b *Broadcaster) relayItem(key Key, relayed item, path *route) {
 	if self, isRegistered := b.peers.Self(); isRegistered {
-		for _, child := range path.listChildren(b.turn.Set, key, self) {
+		for _, child := range path.listChildren(b.turn.Set, b.peers.ListHubs(), key, self) {
 			// What is queued for a silent peer would compete with its catch-up when it returns.
 			if !b.peers.IsSilentOnAllPaths(child) {
 				b.peers.SendTo(child, relayed.kind, relayed.encoded)

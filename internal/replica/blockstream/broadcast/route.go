@@ -70,7 +70,8 @@ func (r *route) isOversized(set *types.ValidatorSet) bool {
 }
 
 // listChildren returns the validators to which node sends the item with key.
-func (r *route) listChildren(set *types.ValidatorSet, key Key, node types.NodeID) (children []types.NodeID) {
+func (r *route) listChildren(set *types.ValidatorSet, hubs types.Bitmap, key Key, node types.NodeID) []types.NodeID {
+	var children []types.NodeID
 	// One connection between sites cannot carry all that a disseminator sends, so a distant
 	// leader gets the item from a root at its site, or from two if the item is urgent.
 	site, leaderSite, signerSite := r.sites.findSite(node), r.sites.findSite(r.leader), r.sites.findSite(r.signer)
@@ -80,12 +81,12 @@ func (r *route) listChildren(set *types.ValidatorSet, key Key, node types.NodeID
 			children = append(children, r.leader)
 		}
 		for site := noSite; site < len(r.sites); site++ {
-			order, rootCount := r.buildTree(set, key, site)
+			order, rootCount := r.buildTree(set, hubs, key, site)
 			children = append(children, order[:rootCount]...)
 		}
 		return children
 	}
-	order, rootCount := r.buildTree(set, key, site)
+	order, rootCount := r.buildTree(set, hubs, key, site)
 	position := slices.Index(order, node)
 	if position < 0 {
 		return nil
@@ -97,34 +98,64 @@ func (r *route) listChildren(set *types.ValidatorSet, key Key, node types.NodeID
 	if site != signerSite && position < rootCount && rootCount > 1 && r.shape != ShapeDirect {
 		children = append(children, order[(position+1)%rootCount])
 	}
-	fanOut := computeCeilingRoot(len(order)/rootCount) + 1
+	fanOut := computeFanOut(len(order), rootCount)
 	first := min(rootCount+position*fanOut, len(order))
 	return append(children, order[first:min(first+fanOut, len(order))]...)
 }
 
-// buildTree returns the validators of site in breadth-first order. Each item has its own
-// pseudo-random order, which spreads the sending evenly.
-func (r *route) buildTree(set *types.ValidatorSet, key Key, site int) (order []types.NodeID, rootCount int) {
+// buildTree returns the validators of site in breadth-first order, and the number of roots.
+// Each item has its own pseudo-random order, which spreads the sending evenly.
+func (r *route) buildTree(set *types.ValidatorSet, hubs types.Bitmap, key Key, site int) ([]types.NodeID, int) {
 	validators := set.Validators()
-	order = make([]types.NodeID, 0, len(validators))
-	var leaves []types.NodeID
+	order := make([]types.NodeID, 0, len(validators))
+	var hubLeaves, leaves []types.NodeID
 	for position := range validators {
 		switch index := validators[position].Index; {
 		case index == r.signer || index == r.leader || r.sites.findSite(index) != site:
 		case r.relays.Has(index):
 			order = append(order, index)
+		case hubs.Has(index):
+			hubLeaves = append(hubLeaves, index)
 		default:
 			leaves = append(leaves, index)
 		}
 	}
 	// The shuffle is part of the protocol, so it depends on PCG's output alone.
 	source := rand.NewPCG(binary.BigEndian.Uint64(key[:]), binary.BigEndian.Uint64(key[8:]))
-	for _, group := range [][]types.NodeID{order, leaves} {
+	for _, group := range [][]types.NodeID{order, hubLeaves, leaves} {
 		for count := len(group); count > 1; count-- {
 			other := source.Uint64() % uint64(count)
 			group[count-1], group[other] = group[other], group[count-1]
 		}
 	}
-	order = append(order, leaves...)
-	return order, r.shape.countRoots(len(order), site != noSite)
+	relayCount := len(order)
+	order = append(append(order, hubLeaves...), leaves...)
+	rootCount := r.shape.countRoots(len(order), site != noSite)
+	moveHubsAboveLeaves(order, hubs, rootCount, relayCount)
+	return order, rootCount
+}
+
+func computeFanOut(memberCount, rootCount int) int {
+	return computeCeilingRoot(memberCount/rootCount) + 1
+}
+
+// moveHubsAboveLeaves reorders the first relayCount members of order so that, as far as
+// possible, the parents of the others are hubs. Those others may be connected to hubs only.
+func moveHubsAboveLeaves(order []types.NodeID, hubs types.Bitmap, rootCount, relayCount int) {
+	firstLeaf := max(relayCount, rootCount)
+	if firstLeaf == len(order) {
+		return
+	}
+	fanOut := computeFanOut(len(order), rootCount)
+	firstParent, lastParent := (firstLeaf-rootCount)/fanOut, min((len(order)-1-rootCount)/fanOut, relayCount-1)
+	for parent, source := firstParent, relayCount-1; parent <= lastParent && source >= 0; {
+		switch {
+		case hubs.Has(order[parent]):
+			parent++
+		case hubs.Has(order[source]) && (source < firstParent || source > lastParent):
+			order[parent], order[source] = order[source], order[parent]
+		default:
+			source--
+		}
+	}
 }

@@ -21,7 +21,7 @@ func TestItemReachesEveryValidatorAndOnlyItsSignerSendsBetweenSites(t *testing.T
 		reached, copyCount, distantCount := []types.NodeID{path.signer}, 0, 0
 		for position := 0; position < len(reached); position++ {
 			sender := reached[position]
-			for _, child := range path.listChildren(set, Key{byte(index)}, sender) {
+			for _, child := range path.listChildren(set, nil, Key{byte(index)}, sender) {
 				addIfAbsent(&reached, child)
 				if copyCount++; child%siteCount != sender%siteCount {
 					if distantCount++; sender != path.signer {
@@ -32,6 +32,31 @@ func TestItemReachesEveryValidatorAndOnlyItsSignerSendsBetweenSites(t *testing.T
 		}
 		if len(reached) != validatorCount || copyCount > validatorCount+10 || distantCount > 8 {
 			t.Errorf("item %d reaches %d validators with %d copies, %d between sites", index, len(reached), copyCount, distantCount)
+		}
+	}
+}
+
+func TestValidatorsThatAreNoRelaysGetEachItemFromAHub(t *testing.T) {
+	const validatorCount, hubCount = 200, 64
+	set := testnet.New(testnet.Config{Stakes: slices.Repeat([]uint64{1000}, validatorCount)}).Genesis.ValidatorSet()
+	listFirst := func(count types.NodeID) (nodes types.Bitmap) {
+		for node := range count {
+			nodes.Add(node)
+		}
+		return nodes
+	}
+	for relayCount := types.NodeID(hubCount); relayCount <= validatorCount; relayCount += 17 {
+		path, hubs := route{shape: Shape(relayCount % 2), relays: listFirst(relayCount)}, listFirst(hubCount)
+		reached := types.NewBitmap(path.signer)
+		for sender := range types.NodeID(validatorCount) {
+			for _, child := range path.listChildren(set, hubs, Key{byte(relayCount)}, sender) {
+				if hubs.Has(sender) || path.relays.Has(child) {
+					reached.Add(child)
+				}
+			}
+		}
+		if reached.Count() != validatorCount {
+			t.Errorf("with %d relays, the item reaches %d validators", relayCount, reached.Count())
 		}
 	}
 }
