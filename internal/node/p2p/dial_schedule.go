@@ -25,6 +25,8 @@ const (
 	// Further attempts, and all dials of deferred nodes, are background dials. One starts
 	// per backgroundDialInterval, so their cost does not depend on the size of the network.
 	backgroundDialInterval = 200 * time.Millisecond
+	// deferralJitterFactor times the deferral delay bounds a random addition to it after a lost connection.
+	deferralJitterFactor = 4
 	// recoveryPeriod is how long all attempts are eager after a failed address has answered,
 	// which indicates a healed partition.
 	recoveryPeriod = 3 * time.Second
@@ -53,7 +55,7 @@ type dialTarget struct {
 	hasWarned    bool
 	attemptCount int
 	nextDialAt   time.Time
-	// deferredFrom is when the address was listed, or its connection closed.
+	// deferredFrom is the start of the plan's DeferralDelay.
 	deferredFrom time.Time
 	// hasFailed and failureCount change only between dials, so a dial reads them without the mutex.
 	hasFailed    bool
@@ -130,8 +132,9 @@ func (d *dialer) handleConnectionChange(c *connection) {
 			target.deferredFrom = time.Time{}
 			continue
 		}
+		// A restarted node dials by itself, and all its peers have lost it at the same time.
 		if c.closed.Load() {
-			target.deferredFrom = time.Now()
+			target.deferredFrom = time.Now().Add(rand.N(1 + deferralJitterFactor*d.plan.DeferralDelay))
 		}
 		if time.Since(c.openedAt) >= minStableDuration && !target.isDialing {
 			target.attemptCount, target.hasFailed = 0, false

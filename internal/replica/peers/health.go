@@ -47,6 +47,8 @@ func (t *Table) assessInstance(target *instance) Health {
 		return Down
 	case target.isBehind:
 		return Behind
+	case !target.isProbed && !target.wasLate && !target.isSlow && target.roundTrip <= t.tuning.SlowMargin:
+		return Healthy // The common case needs no clock.
 	}
 	limit := t.getSlowRoundTrip(target)
 	answersLate := target.wasLate || (target.roundTrip > limit && t.hasRecentSample(target))
