@@ -51,6 +51,7 @@ type FinalizedBlock struct {
 
 // ReplicaStatus is the part of Status that consensus and the host report.
 type ReplicaStatus struct {
+	Measurements
 	State State `json:"state" enum:"recovering,active,standby,observer,halted"`
 	// HasSynced says that a recovering node holds every block that a quorum knew after its start.
 	HasSynced bool `json:"-"`
@@ -97,6 +98,7 @@ type ReplicaStatus struct {
 type Status struct {
 	ReplicaStatus
 	HistoryStatus
+	Diagnosis
 	Finalized FinalizedBlock `json:"finalized"`
 	// MissingValidators describes the largest 20 of the MissingValidatorCount validators that the node waits for.
 	MissingValidators     []MissingValidator `json:"missing_validators,omitempty"`

@@ -27,6 +27,55 @@ groups:
           summary: The node has been recovering for 5 minutes.
           runbook: A halt of finality
 
+      - alert: MarrowNotReady
+        expr: avg_over_time(marrow_ready[4m]) < 0.5
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: The node is not ready. Its status says what it waits for.
+          runbook: A node is not ready
+
+      - alert: MarrowRefusingPayments
+        expr: marrow_warning{code="refusing_payments"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The node refuses all payments. Its status has the error.
+          runbook: A node refuses all payments
+
+      # The averages keep a condition that comes and goes from resetting its alert.
+      - alert: MarrowSlowPayments
+        expr: avg_over_time(marrow_warning{code="slow_payments"}[4m]) > 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Blocks become final more than half a slot after their slot.
+          runbook: Slow payments
+
+      - alert: MarrowSlowDisk
+        expr: avg_over_time(marrow_warning{code="slow_disk"}[4m]) > 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Each block waits more than a quarter of a slot for this node's disk.
+          runbook: A slow disk
+
+      - alert: MarrowLinkFull
+        expr: avg_over_time(marrow_warning{code="full_link"}[4m]) > 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Messages to most peers queue or are lost.
+          runbook: A full link
+
+      - alert: MarrowLateStake
+        expr: avg_over_time(marrow_warning{code="late_stake"}[4m]) > 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A third of the stake is late, and delays payments. The status names the members.
+          runbook: Late validators
+
       - alert: MarrowMissedVotes
         expr: increase(marrow_missed_votes_total[5m]) / (delta(marrow_finalized_height[5m]) > 0) > 0.1
         for: 5m

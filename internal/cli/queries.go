@@ -25,7 +25,7 @@ func (a *app) newVersionCommand() *cobra.Command {
 
 func (a *app) newStatusCommand() *cobra.Command {
 	var expectedState string
-	command := a.newCommand("status", "Show a node's state, and why finality or recovery waits", func(ctx context.Context, _ []string) error {
+	command := a.newCommand("status", "Show a node's state, what it waits for, and why payments are slow", func(ctx context.Context, _ []string) error {
 		if expectedState != "" {
 			// With a timeout, the command also waits for a node that does not listen yet.
 			a.timeout = cmp.Or(a.timeout, defaultTimeout)
@@ -64,12 +64,14 @@ func (a *app) printStatus(status *client.Status) {
 		row{"Finalized:", fmt.Sprintf("height %d, round %d, era %d (%s)", finalized.Height, finalized.Round, finalized.Era, formatTime(finalized.BlockTime))},
 		row{"Block hash:", finalized.Hash},
 		row{"Peers:", fmt.Sprintf("%d; %s of the stake is connected", status.PeerCount, formatPercent(status.ConnectedStakeRatio))},
+		row{"Link:", formatLink(status.Link)},
 		row{"History complete:", status.IsHistoryComplete},
 		row{"Genesis hash:", status.GenesisHash},
 		row{"Version:", status.Version})
 	if status.IsBehind {
 		a.printLine("BEHIND: the node may lack later blocks, and refuses reads of its latest state without --stale.")
 	}
+	a.printWarnings(status.Diagnosis)
 	a.printHistoryStatus(status.HistoryStatus)
 	if status.DisputedHeight != 0 {
 		a.printLine("DISPUTED: the blocks from height %d on conflict with another finalized branch.", status.DisputedHeight)
@@ -82,6 +84,7 @@ func (a *app) printStatus(status *client.Status) {
 		a.printLine("Missing validators (%d), largest first:", status.MissingValidatorCount)
 		a.printTable(rows...)
 	}
+	a.printBlockTiming(status)
 }
 
 // blockResult is a block, and whether its finality was verified against the genesis file.

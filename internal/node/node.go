@@ -56,6 +56,7 @@ type node struct {
 	replica   *replica.Replica
 	report    atomic.Pointer[report]
 	diskUsage atomic.Pointer[vfs.DiskUsage]
+	link      atomic.Pointer[apitypes.LinkStatus]
 
 	// The remaining fields belong to the loop.
 	exchange          *blockExchange
@@ -133,6 +134,7 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 		return err
 	}
 	n.replica.Chain.Subscribe(n.countMissedVote)
+	n.replica.Chain.Subscribe(n.markAbsentVoters)
 	n.replica.Chain.Subscribe(newProposalLogger(n.options.Logger, n.findOwnMember).handleFinalized)
 	n.replica.Chain.Subscribe(func(*ledger.Finalized) { adjustGCPercent() })
 	if n.options.OnOpen != nil {
@@ -193,6 +195,7 @@ func (n *node) serve(index *history.Index) error {
 	})
 	var services sync.WaitGroup
 	services.Go(n.monitorDiskUsage)
+	services.Go(n.monitorLink)
 	services.Go(func() { submissions.Run(n.loop.ctx) })
 	services.Go(func() { n.loop.Fail(server.Serve(n.loop.ctx, listener)) })
 	n.loop.run()

@@ -44,6 +44,8 @@ func (n *node) publishReport() {
 		n.lag.assessClaims(time.Now(), r.Context.Slot, registry.Height, registry.Set, claims)
 	if r.Forks.IsHalted() {
 		status.DisputedHeight = r.Forks.Report().FindDisputedHeight()
+	} else {
+		status.Measurements = n.collectMeasurements(registry, status.IsBehind || status.State == apitypes.StateRecovering)
 	}
 	if self, isRegistered := r.Peers.Self(); isRegistered {
 		status.NodeID = &self
@@ -56,6 +58,28 @@ func (n *node) publishReport() {
 		status.DiskAvailableBytes, status.DiskTotalBytes = usage.AvailBytes, usage.TotalBytes
 	}
 	n.report.Store(&report{status: status, fork: r.Forks.Report()})
+}
+
+func (n *node) collectMeasurements(registry *ledger.Registry, isCatchingUp bool) apitypes.Measurements {
+	blocks := n.listRecentBlocks(registry.Set)
+	measurements := apitypes.Measurements{
+		BlockTiming:     summarizeBlocks(&n.replica.Context.Timeline, blocks, registry.Set),
+		LatenessByIndex: countLateness(blocks, registry.Set),
+	}
+	if link := n.link.Load(); link != nil {
+		measurements.Link = *link
+	}
+	if !isCatchingUp {
+		return measurements
+	}
+	progress := n.replica.Syncer.Progress()
+	if targetHeight := max(progress.TargetHeight, progress.SnapshotHeight); targetHeight > registry.Height {
+		measurements.Sync = &apitypes.SyncProgress{
+			TargetHeight: targetHeight, SnapshotHeight: progress.SnapshotHeight,
+			SnapshotChunkCount: progress.SnapshotChunkCount, FetchedChunkCount: progress.FetchedChunkCount,
+		}
+	}
+	return measurements
 }
 
 // monitorDiskUsage runs outside the loop, because a busy file system can block the call.

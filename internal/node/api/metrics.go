@@ -79,6 +79,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.sendGauge("ready", "1 if /readyz succeeds.", convertBool(status.IsReady))
 	sink.sendGauge("history_complete", "1 if no ID, index or archived block is missing.", convertBool(status.IsHistoryComplete))
 	sink.sendHistoryGauges(status.HistoryStatus)
+	sink.sendDiagnosisMetrics(status)
 	sink.sendGauge("fork_reported", "1 if the node has a fork report.", convertBool(c.server.config.Node.GetForkReport() != nil))
 	sink.sendGauge("slot_seconds", "Duration of a slot.", c.server.config.Genesis.SlotDuration().Seconds())
 	sink.sendGauge("finalized_height", "Height of the last finalized block.", float64(status.Finalized.Height))

@@ -88,6 +88,9 @@ func (s *Server) serveWithPolicy(p *policy, w http.ResponseWriter, r *http.Reque
 		err = p.limiter.Acquire(r.Context())
 	}
 	if err != nil {
+		if p == s.policies.submit {
+			s.refusals.recordError(s.config.Now(), err)
+		}
 		s.writeProblem(w, err)
 		return
 	}

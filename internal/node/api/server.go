@@ -79,6 +79,7 @@ type Server struct {
 	mux          *http.ServeMux
 	policies     policies
 	metrics      *metrics
+	refusals     refusalMonitor
 	readWorkers  *limiter.Limiter
 	feedWriters  *semaphore.Weighted
 	feedChunks   *lru.Cache[feedRange, func() (feedChunk, error)]

@@ -62,7 +62,7 @@ func (s *Server) buildStatus() *apitypes.Status {
 	replica, tip := s.config.Node.GetStatus(), s.config.Store.Tip()
 	replica.IsBehind = s.isBehind(&replica)
 	history := s.config.History.GetStatus()
-	return &apitypes.Status{
+	status := &apitypes.Status{
 		ReplicaStatus: replica,
 		Finalized: apitypes.FinalizedBlock{
 			Height: tip.Header.Height, Round: tip.LastLink().Source.Round, Hash: tip.Header.Hash(),
@@ -70,7 +70,6 @@ func (s *Server) buildStatus() *apitypes.Status {
 		},
 		MissingValidators:     s.describeMissing(replica.MissingIndexes),
 		MissingValidatorCount: len(replica.MissingIndexes),
-		IsReady:               s.checkReadiness(&replica) == nil,
 		IsHistoryComplete:     history.IsComplete,
 		HistoryStatus:         describeHistory(history),
 		PendingTransferCount:  s.config.Ingress.CountPending(),
@@ -80,6 +79,8 @@ func (s *Server) buildStatus() *apitypes.Status {
 		Time:                  s.config.Now().UTC(),
 		Version:               s.config.Version,
 	}
+	s.addDiagnosis(status)
+	return status
 }
 
 func (s *Server) getStatus(ctx context.Context, _ *noInput) (*apitypes.Status, error) {

@@ -53,7 +53,9 @@ func (s *Server) checkCapacity(prefix []byte) error {
 		}
 		sample = append(sample, next.bytes)
 	}
-	return s.config.Ingress.CheckCapacity(sample)
+	err := s.config.Ingress.CheckCapacity(sample)
+	s.refusals.recordError(s.config.Now(), err)
+	return err
 }
 
 func (s *Server) submitTransactions(r *http.Request, body []byte) (any, error) {
@@ -77,6 +79,7 @@ func (s *Server) submitTransactions(r *http.Request, body []byte) (any, error) {
 		err = cmp.Or(s.checkUndisputed(response.Height), s.checkClientVersion(r))
 	}
 	if err != nil {
+		s.refusals.recordError(s.config.Now(), err)
 		return nil, err
 	}
 	for index, encoded := range request.Encoded {
@@ -84,6 +87,7 @@ func (s *Server) submitTransactions(r *http.Request, body []byte) (any, error) {
 			response.Results[index].Error = apitypes.NewProblem(apitypes.CodeMalformedTransaction, "%v", encoded.err)
 		}
 	}
+	s.refusals.recordResponse(s.config.Now(), response)
 	s.metrics.observeSubmission(response, wait > 0, time.Since(start))
 	return response, nil
 }

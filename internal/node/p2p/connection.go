@@ -44,6 +44,8 @@ type connection struct {
 
 	outbox outbox
 	inbox  inbox
+	// sampledState belongs to Mesh.SampleLink.
+	sampledState tcpState
 }
 
 // registerConnection makes s the connection to its peer, and returns the one that it replaces,

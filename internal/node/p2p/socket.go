@@ -66,6 +66,7 @@ type tcpState struct {
 	// retransmissionCount counts the timeouts since the last acknowledgement.
 	retransmissionCount int
 	acknowledgedBytes   uint64
+	retransmittedBytes  uint64
 }
 
 // getState returns the zero value if the state is unknown.

@@ -66,10 +66,11 @@ func readTCPState(descriptor int) tcpState {
 		return tcpState{}
 	}
 	return tcpState{
-		roundTrip:         time.Duration(info.Rtt) * time.Microsecond,
-		minRoundTrip:      time.Duration(info.Min_rtt) * time.Microsecond,
-		hasDataInFlight:   info.Unacked > 0 || info.Notsent_bytes > 0,
-		acknowledgedBytes: info.Bytes_acked,
+		roundTrip:          time.Duration(info.Rtt) * time.Microsecond,
+		minRoundTrip:       time.Duration(info.Min_rtt) * time.Microsecond,
+		hasDataInFlight:    info.Unacked > 0 || info.Notsent_bytes > 0,
+		acknowledgedBytes:  info.Bytes_acked,
+		retransmittedBytes: info.Bytes_retrans,
 		// A segment that the local firewall drops is repeated as a window probe.
 		retransmissionCount: int(max(info.Retransmits, info.Probes)),
 	}

@@ -157,7 +157,6 @@ func (b *Builder) finish(lastStep func() (*candidate, error)) {
 				return
 			}
 			c.candidates[finished.hash] = finished
-			c.ctx.LogStep("executed", &finished.block.Header)
 			c.ctx.RunOrFail(loop.LaneDisk, func() error { return c.store.AppendBlock(finished.block, b.refs) }, nil)
 		}
 		b.end(&finished.block.Header, nil)

@@ -172,11 +172,14 @@ func (c *Chain) Finalize(finality *types.Justification) bool {
 		}
 		return nil
 	}
-	c.ctx.RunOrFail(loop.LaneDisk, storePath, func() {
+	c.ctx.RunDiskWait(storePath, func() {
 		c.ctx.RunOrFail(loop.LaneExecute, commitPath, func() { c.publish(path, finality) })
 	})
 	return true
 }
+
+// IsFinalizing reports whether a finalized block is being stored or committed.
+func (c *Chain) IsFinalizing() bool { return c.finalizingTip != c.publishedTip }
 
 // afterFinalizations calls done once every earlier Finalize has published.
 func (c *Chain) afterFinalizations(done func()) {
@@ -185,7 +188,8 @@ func (c *Chain) afterFinalizations(done func()) {
 
 func (c *Chain) publish(path []*candidate, finality *types.Justification) {
 	c.publishedTip, c.finality = path[len(path)-1], finality
-	c.ctx.LogStep("finalized", &finality.Header)
+	nextDueDelay := c.ctx.Genesis.SlotEnd(finality.Header.Slot + 1).Sub(c.ctx.Now())
+	c.ctx.Timeline.FinishBlock(c.ctx.Elapsed(), min(max(nextDueDelay, 0), c.ctx.Slot))
 	c.Prune(0)
 	ancestors := make([]types.Header, len(path)-1)
 	for index := range ancestors {

@@ -136,7 +136,6 @@ func (c *collection) announceProof(proof *protocol.Proof) {
 	if proof.Permit != nil {
 		c.announcePermit(proof)
 	} else if proof.IsFinal() {
-		c.ctx.LogStep("certified", &proof.Header)
 		c.Peers.SendNearFirst(c.Peers.ListByStake(), wire.KindAnnouncement, codec.Encode(proof))
 	}
 }
@@ -146,7 +145,6 @@ func (c *collection) announceProof(proof *protocol.Proof) {
 // so they are asked later, and normally cast late votes. A failure since the last probes
 // shows in missing approvals, which further validators then make up for.
 func (c *collection) announcePermit(permitted *protocol.Proof) {
-	c.ctx.LogStep("permitted", &permitted.Header)
 	link, payload := permitted.Permit.Link, codec.Encode(permitted)
 	set, byStake, askedCount := c.turn.Set, c.Peers.ListByStake(), 0
 	askThrough := func(count int) {

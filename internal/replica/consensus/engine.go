@@ -190,6 +190,7 @@ func (e *Engine) advance() {
 	e.performVoterActions(e.voter.Advance(e.buildVoterInput(), proposedBlocks{e.slots}))
 	e.advancePacemaker()
 	e.Peers.SetSlow(e.storage.isSlow())
+	e.recordPhase()
 	e.trigger.RunBy(e.ctx.Elapsed() + e.ctx.Slot/ticksPerSlot)
 }
 

@@ -118,7 +118,6 @@ func (l *leader) sendProposal() *verified.Proposal {
 	checked, err := l.newVerifier().VerifyProposal(proposal)
 	assert.That(err == nil, "the own proposal is invalid: %v", err)
 	l.collection.tallies.CollectView(proposal, l.turn.Set)
-	l.ctx.LogStep("proposed", &proposal.Header)
 	l.Peers.Broadcast(wire.KindProposal, codec.Encode(proposal))
 	l.scheduleRepeat(l.ctx.Slot / 4)
 	return checked

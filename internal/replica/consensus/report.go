@@ -6,6 +6,7 @@ import (
 
 	"marlowe.example/marrow/internal/replica/consensus/recovery"
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/timeline"
 	"marlowe.example/marrow/types"
 )
 
@@ -59,6 +60,29 @@ func (e *Engine) BuildReport() Report {
 		}
 	}
 	return report
+}
+
+func (e *Engine) recordPhase() {
+	if e.Peers.Role() != peers.RoleSyncing {
+		e.ctx.Timeline.SetPhase(e.ctx.Elapsed(), e.turn.View, e.turn.Leader, e.findPhase())
+	}
+}
+
+// findPhase returns what the current view waits for.
+func (e *Engine) findPhase() timeline.Phase {
+	switch round, proposal := e.turn.View.Round(), e.voter.FindProposal(e.turn.View); {
+	case e.Chain.IsFinalizing():
+		return timeline.PhaseCommit
+	case e.status.GetSourceRound() >= round:
+		return timeline.PhaseFinalizingVotes
+	case e.status.GetHighestRound() >= round:
+		return timeline.PhaseJustifyingVotes
+	case proposal != nil && e.Chain.HasExecutedBlock(proposal.Content().Header.Hash()):
+		return timeline.PhaseApprovals
+	case proposal != nil || e.pending.hasHigherProof():
+		return timeline.PhaseData
+	}
+	return timeline.PhaseProposal
 }
 
 func formatShare(stake uint64, set *types.ValidatorSet) string {

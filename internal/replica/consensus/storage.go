@@ -105,7 +105,7 @@ func (s *storage) storeAndSign(request signer.Request, done func(response signer
 	stored := &storedProofs{Status: *s.status.Content(), lost: slices.Clone(s.lostProofs)}
 	s.requestTimes = append(s.requestTimes, s.ctx.Elapsed())
 	var response signer.Response
-	s.ctx.RunOrFail(loop.LaneDisk, func() (err error) {
+	s.ctx.RunDiskWait(func() (err error) {
 		if err := s.SyncBlocks(); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/replica/timeline"
 	"marlowe.example/marrow/internal/replica/tuning"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
@@ -81,6 +82,8 @@ type Context struct {
 	IgnoresKind func(wire.Kind) bool
 	// LastBlockBytes is the size of the last finalized block's transactions.
 	LastBlockBytes int
+	// Timeline records where the time of recent blocks went.
+	Timeline timeline.Recorder
 
 	tuning            *tuning.Values
 	handlers          [wire.KindCount]func(wire.Peer, []byte) error
@@ -99,9 +102,13 @@ func (c *Context) Tuning() *tuning.Values {
 	return c.tuning
 }
 
-// LogStep logs, at debug level, how long after its slot's end a block reached step.
-func (c *Context) LogStep(step string, header *types.Header) {
-	c.Logger.Debug("block progress", "step", step, "height", header.Height, "delay_ms", c.Now().Sub(c.Genesis.SlotEnd(header.Slot)).Milliseconds())
+// RunDiskWait is RunOrFail on LaneDisk, for an fsync that a signature or a commit waits for.
+func (c *Context) RunDiskWait(work func() error, done func()) {
+	c.Timeline.BeginDiskWait(c.Elapsed())
+	c.RunOrFail(LaneDisk, work, func() {
+		c.Timeline.EndDiskWait(c.Elapsed())
+		done()
+	})
 }
 
 // RunChecked runs work on lane and passes its error to done.

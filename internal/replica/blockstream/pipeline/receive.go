@@ -134,6 +134,7 @@ func (p *Pipeline) resume(r *reception) {
 	p.sendReport(r)
 	if r.sealedCount != 0 && r.payloadCount >= r.sealedCount && len(r.waitingKeys) == 0 {
 		r.isFinishing = true
+		p.ctx.Timeline.FinishData(p.ctx.Elapsed(), r.view)
 		p.batches.ConcludeVerification(func() {
 			if err := p.checkOrderRate(r); err != nil {
 				p.endReception(r, err)

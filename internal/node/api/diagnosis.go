@@ -1,0 +1,165 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/replica/timeline"
+	"marlowe.example/marrow/types"
+)
+
+// The thresholds of the warnings. The alert rules read the warnings, so both agree.
+const (
+	// minTimedBlocks keeps the first blocks after a start from causing a warning by themselves.
+	minTimedBlocks        = 8
+	maxBlockDelaySlots    = 0.5
+	maxDiskDelaySlots     = 0.25
+	maxQueueingSeconds    = 0.1
+	maxRetransmittedRatio = 0.05
+	// Below minLoadedBytesPerSecond, retransmissions are not caused by the node's traffic.
+	minLoadedBytesPerSecond = 100_000
+	maxNamedMembers         = 5
+)
+
+// warningChecks has, for each code, the function that returns its detail, or "" if it does not apply.
+var warningChecks = []struct {
+	code     apitypes.WarningCode
+	describe func(*Server, *apitypes.Status) string
+}{
+	{apitypes.WarningRefusingPayments, (*Server).describeRefusals},
+	{apitypes.WarningSlowPayments, (*Server).describeSlowPayments},
+	{apitypes.WarningSlowDisk, (*Server).describeSlowDisk},
+	{apitypes.WarningFullLink, (*Server).describeFullLink},
+	{apitypes.WarningLateStake, (*Server).describeLateStake},
+}
+
+// addDiagnosis derives status.Diagnosis and status.IsReady from the other fields.
+func (s *Server) addDiagnosis(status *apitypes.Status) {
+	err := s.checkReadiness(&status.ReplicaStatus)
+	status.IsReady = err == nil
+	if problem, isProblem := errors.AsType[*apitypes.Problem](err); isProblem {
+		status.NotReadyReason = describeUnreadiness(status, problem)
+	}
+	status.LateValidators = s.describeLateValidators(status.LatenessByIndex)
+	status.LateValidatorCount = len(status.LatenessByIndex)
+	for _, check := range warningChecks {
+		if detail := check.describe(s, status); detail != "" {
+			status.Warnings = append(status.Warnings, apitypes.Warning{Code: check.code, Detail: detail})
+		}
+	}
+}
+
+func describeUnreadiness(status *apitypes.Status, problem *apitypes.Problem) string {
+	switch progress := status.Sync; {
+	case problem.Code == apitypes.CodeHalted:
+		return problem.Detail
+	case problem.Code == apitypes.CodeHistoryIncomplete && status.MissingIDs != nil:
+		return fmt.Sprintf("%s; %d blocks remain", problem.Detail, status.MissingIDs.BlockCount)
+	case progress != nil && progress.SnapshotHeight != 0:
+		return fmt.Sprintf("the node is fetching the snapshot at height %d, and has %d of %d chunks",
+			progress.SnapshotHeight, progress.FetchedChunkCount, progress.SnapshotChunkCount)
+	case progress != nil && progress.TargetHeight > status.Finalized.Height:
+		return fmt.Sprintf("the node is fetching blocks, and is at height %d of %d",
+			status.Finalized.Height, progress.TargetHeight)
+	case problem.Code == apitypes.CodeRecovering:
+		return cmp.Or(status.WaitingReason, problem.Detail)
+	}
+	return problem.Detail
+}
+
+func (s *Server) describeLateValidators(byIndex map[types.NodeID]apitypes.Lateness) (late []apitypes.LateValidator) {
+	registry, indexes := s.config.Ledger.Registry(), slices.Sorted(maps.Keys(byIndex))
+	computeWeight := func(index types.NodeID) float64 {
+		lateness := byIndex[index]
+		return float64(getStake(registry, index)) * float64(lateness.LateBlockCount+lateness.FailedViewCount)
+	}
+	slices.SortStableFunc(indexes, func(left, right types.NodeID) int {
+		return cmp.Compare(computeWeight(right), computeWeight(left))
+	})
+	for _, validator := range s.describeMissing(indexes) {
+		late = append(late, apitypes.LateValidator{MissingValidator: validator, Lateness: byIndex[validator.Index]})
+	}
+	return late
+}
+
+// exceedsSlots reports whether meanSeconds, a mean over the blocks of timing, is above limitSlots.
+func (s *Server) exceedsSlots(timing *apitypes.BlockTiming, meanSeconds, limitSlots float64) bool {
+	limitSeconds := limitSlots * s.config.Genesis.SlotDuration().Seconds()
+	return meanSeconds*float64(timing.BlockCount) > limitSeconds*float64(max(timing.BlockCount, minTimedBlocks))
+}
+
+func (s *Server) describeRefusals(*apitypes.Status) string {
+	return s.refusals.describeRefusals(s.config.Now(), s.config.Genesis.SlotDuration())
+}
+
+func (s *Server) describeSlowPayments(status *apitypes.Status) string {
+	timing := &status.BlockTiming
+	if !s.exceedsSlots(timing, timing.MeanSeconds, maxBlockDelaySlots) {
+		return ""
+	}
+	longest := slices.MaxFunc(timing.Phases, func(left, right apitypes.PhaseTiming) int {
+		return cmp.Compare(left.MeanSeconds, right.MeanSeconds)
+	})
+	return fmt.Sprintf("payments are slow: blocks take %.2f s after their slot, and the longest phase is %s, with %.2f s",
+		timing.MeanSeconds, longest.Phase, longest.MeanSeconds)
+}
+
+func (s *Server) describeSlowDisk(status *apitypes.Status) string {
+	timing := &status.BlockTiming
+	if timing.BlockCount == 0 || !s.exceedsSlots(timing, timing.Phases[timeline.PhaseDisk].MeanSeconds, maxDiskDelaySlots) {
+		return ""
+	}
+	return fmt.Sprintf("this node's disk is slow: a block waits %.2f s for it", timing.Phases[timeline.PhaseDisk].MeanSeconds)
+}
+
+func (*Server) describeFullLink(status *apitypes.Status) string {
+	link := status.Link
+	isLossy := link.RetransmittedRatio > maxRetransmittedRatio && link.SentBytesPerSecond > minLoadedBytesPerSecond
+	if link.QueueingSeconds <= maxQueueingSeconds && !isLossy {
+		return ""
+	}
+	return fmt.Sprintf("the link to the peers is full: messages queue for %.0f ms, and TCP resends %.1f%% at %.1f Mbit/s",
+		1000*link.QueueingSeconds, 100*link.RetransmittedRatio, 8*link.SentBytesPerSecond/1e6)
+}
+
+func (s *Server) describeLateStake(status *apitypes.Status) string {
+	timing := &status.BlockTiming
+	if timing.LateStakeRatio < 1.0/3 || !s.exceedsSlots(timing, timing.MeanSeconds, maxBlockDelaySlots) {
+		return ""
+	}
+	var members []string
+	for _, late := range status.LateValidators {
+		// Validators that were late much less often than the first are not the cause.
+		isFrequent := 2*late.LateBlockCount >= max(status.LateValidators[0].LateBlockCount, 1)
+		if isFrequent && len(members) < maxNamedMembers && !slices.Contains(members, late.Member) {
+			members = append(members, late.Member)
+		}
+	}
+	return fmt.Sprintf("validators with %.0f%% of the stake were late for the slow blocks, among them those of %s",
+		100*timing.LateStakeRatio, strings.Join(members, ", "))
+}
+
+func (s metricSink) sendDiagnosisMetrics(status *apitypes.Status) {
+	for _, check := range warningChecks {
+		isActive := slices.ContainsFunc(status.Warnings, func(w apitypes.Warning) bool { return w.Code == check.code })
+		s.sendMetric(prometheus.GaugeValue, "warning", "1 while the status has this warning.",
+			convertBool(isActive), prometheus.Labels{"code": string(check.code)})
+	}
+	timing, link := &status.BlockTiming, &status.Link
+	for _, phase := range timing.Phases {
+		s.sendMetric(prometheus.CounterValue, "block_phase_seconds_total", "Time that due blocks have waited.",
+			phase.TotalSeconds, prometheus.Labels{"phase": phase.Phase})
+	}
+	s.sendCounter("timed_blocks_total", "Blocks in block_phase_seconds_total.", timing.TotalBlockCount)
+	s.sendGauge("block_delay_seconds", "Mean time from a slot's end to finality, in recent blocks.", timing.MeanSeconds)
+	s.sendGauge("late_stake_ratio", "Share of stake that was late for recent blocks.", timing.LateStakeRatio)
+	s.sendGauge("link_queueing_seconds", "Excess of the round trips to peers over their minimum.", link.QueueingSeconds)
+	s.sendGauge("link_retransmitted_ratio", "Share of the bytes to peers that TCP has resent.", link.RetransmittedRatio)
+}

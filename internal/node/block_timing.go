@@ -1,0 +1,115 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/timeline"
+	"marlowe.example/marrow/types"
+)
+
+// markLateValidators adds the validators of set for which isLate holds to the timeline.
+func (n *node) markLateValidators(set *types.ValidatorSet, isLate func(types.NodeID) bool) {
+	var late types.Bitmap
+	for _, validator := range set.Validators() {
+		if isLate(validator.Index) {
+			late.Add(validator.Index)
+		}
+	}
+	n.replica.Context.Timeline.AddLateValidators(late)
+}
+
+// markAbsentVoters skips the first block, which records no votes, and the last of an era, whose set has not voted yet.
+func (n *node) markAbsentVoters(finalized *ledger.Finalized) {
+	if registry := finalized.Result.Registry; registry.Height > 1 && !finalized.Block.Header.EndsEra {
+		n.markLateValidators(registry.Set, func(index types.NodeID) bool {
+			return registry.Participation[index].LastVoteHeight != registry.Height
+		})
+	}
+}
+
+// listRecentBlocks first marks the validators that an overdue block waits for. The chain does
+// not show those that a quorum needs, because their votes are in the block however late they come.
+func (n *node) listRecentBlocks(set *types.ValidatorSet) []timeline.Block {
+	ctx := n.replica.Context
+	overdueDelay := ctx.Slot / 2
+	if ctx.Timeline.MeasureDelay(ctx.Elapsed()) > overdueDelay {
+		n.markLateValidators(set, func(index types.NodeID) bool {
+			return n.replica.Peers.GetHealth(index) != peers.Healthy
+		})
+	}
+	return ctx.Timeline.ListBlocks(ctx.Elapsed(), overdueDelay)
+}
+
+func summarizeBlocks(
+	recorder *timeline.Recorder, blocks []timeline.Block, set *types.ValidatorSet,
+) apitypes.BlockTiming {
+	timing := apitypes.BlockTiming{
+		BlockCount: len(blocks), TotalBlockCount: recorder.BlockCount,
+		LateStakeRatio: float64(findMedianLateStake(blocks, set)) / float64(set.TotalStake()),
+	}
+	for phase := range timeline.PhaseCount {
+		summary := apitypes.PhaseTiming{Phase: phase.String(), TotalSeconds: recorder.Totals[phase].Seconds()}
+		for index := range blocks {
+			seconds := blocks[index].Durations[phase].Seconds()
+			summary.MeanSeconds += seconds / float64(len(blocks))
+			summary.MaxSeconds = max(summary.MaxSeconds, seconds)
+		}
+		timing.Phases = append(timing.Phases, summary)
+		timing.MeanSeconds += summary.MeanSeconds
+	}
+	for index := range blocks {
+		timing.MaxSeconds = max(timing.MaxSeconds, blocks[index].Durations.Sum().Seconds())
+	}
+	return timing
+}
+
+// findMedianLateStake weights each block by its time, so that the fast blocks between pauses do not hide them.
+func findMedianLateStake(blocks []timeline.Block, set *types.ValidatorSet) uint64 {
+	type sample struct {
+		stake uint64
+		delay time.Duration
+	}
+	var totalDelay, delay time.Duration
+	samples := make([]sample, len(blocks))
+	for index := range blocks {
+		samples[index] = sample{set.SumStake(blocks[index].LateValidators), blocks[index].Durations.Sum()}
+		totalDelay += samples[index].delay
+	}
+	slices.SortFunc(samples, func(left, right sample) int { return cmp.Compare(left.stake, right.stake) })
+	for _, next := range samples {
+		if delay += next.delay; 2*delay > totalDelay {
+			return next.stake
+		}
+	}
+	return 0
+}
+
+func countLateness(blocks []timeline.Block, set *types.ValidatorSet) map[types.NodeID]apitypes.Lateness {
+	var validators types.Bitmap
+	blocks = slices.Clone(blocks)
+	for index := range blocks {
+		if set.ReachesThird(set.SumStake(blocks[index].LateValidators)) {
+			blocks[index].FailedLeaders = nil // Without a quorum, the view of any leader fails.
+		}
+		validators = validators.Union(blocks[index].LateValidators).Union(blocks[index].FailedLeaders)
+	}
+	latenessByIndex := map[types.NodeID]apitypes.Lateness{}
+	for validator := range validators.All() {
+		var lateness apitypes.Lateness
+		for index := range blocks {
+			if blocks[index].LateValidators.Has(validator) {
+				lateness.LateBlockCount++
+			}
+			if blocks[index].FailedLeaders.Has(validator) {
+				lateness.FailedViewCount++
+			}
+		}
+		latenessByIndex[validator] = lateness
+	}
+	return latenessByIndex
+}

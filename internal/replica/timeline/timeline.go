@@ -1,0 +1,158 @@
+// Package timeline records what a replica waits for between the end of a slot and the finality of its block.
+// It performs no effect, and nothing in the protocol depends on it.
+package timeline
+
+import (
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/types"
+)
+
+// windowBlockCount is the number of finalized blocks that a Recorder keeps.
+const windowBlockCount = 32
+
+// Phase is what the next block waits for.
+type Phase uint8
+
+// The phases. PhaseDisk interrupts any other.
+const (
+	PhaseFailedViews Phase = iota
+	PhaseProposal
+	PhaseData
+	PhaseExecution
+	PhaseApprovals
+	PhaseJustifyingVotes
+	PhaseFinalizingVotes
+	PhaseCommit
+	PhaseDisk
+	PhaseCount
+)
+
+func (p Phase) String() string {
+	return [PhaseCount]string{
+		"failed_views", "proposal", "data", "execution", "approvals", "justifying_votes", "finalizing_votes",
+		"commit", "disk",
+	}[p]
+}
+
+// Durations has the time of each phase.
+type Durations [PhaseCount]time.Duration
+
+// Sum returns the time of all phases.
+func (d *Durations) Sum() (sum time.Duration) {
+	for _, duration := range d {
+		sum += duration
+	}
+	return sum
+}
+
+// Block describes the wait for one finalization.
+type Block struct {
+	Durations Durations
+	// FailedLeaders led a view that ended without finality.
+	FailedLeaders  types.Bitmap
+	LateValidators types.Bitmap
+}
+
+// Recorder is ready as the zero value. It starts with the first FinishBlock after a SetPhase.
+// Each parameter now is the monotonic time.
+type Recorder struct {
+	// Totals covers all finished blocks, whose number is BlockCount.
+	Totals     Durations
+	BlockCount uint64
+
+	finished []Block
+	current  Block
+	// chargedUntil is ahead of the clock until the next block is due.
+	chargedUntil time.Duration
+	isStarted    bool
+
+	view          types.View
+	leader        types.NodeID
+	phase         Phase
+	hasFinalized  bool
+	receivedView  types.View
+	diskWaitCount int
+}
+
+func (r *Recorder) chargeTime(now time.Duration) {
+	if !r.isStarted || now <= r.chargedUntil {
+		return
+	}
+	phase := r.phase
+	if r.diskWaitCount > 0 {
+		phase = PhaseDisk
+	} else if phase == PhaseData && r.receivedView == r.view {
+		phase = PhaseExecution
+	}
+	r.current.Durations[phase] += now - r.chargedUntil
+	r.chargedUntil = now
+}
+
+// SetPhase records the state of the current view. If the previous view has ended without
+// finality, its time moves to PhaseFailedViews, except that of the disk.
+func (r *Recorder) SetPhase(now time.Duration, view types.View, leader types.NodeID, phase Phase) {
+	r.chargeTime(now)
+	if view != r.view {
+		if r.isStarted && !r.hasFinalized {
+			durations := &r.current.Durations
+			diskTime := durations[PhaseDisk]
+			*durations = Durations{PhaseFailedViews: durations.Sum() - diskTime, PhaseDisk: diskTime}
+			r.current.FailedLeaders.Add(r.leader)
+		}
+		r.hasFinalized = false
+	}
+	r.view, r.leader, r.phase = view, leader, phase
+}
+
+// FinishData records that all of the block of view has arrived, which turns PhaseData into PhaseExecution.
+func (r *Recorder) FinishData(now time.Duration, view types.View) {
+	r.chargeTime(now)
+	r.receivedView = max(r.receivedView, view)
+}
+
+// BeginDiskWait records that a signature or a commit waits for an fsync. Waits may overlap.
+func (r *Recorder) BeginDiskWait(now time.Duration) {
+	r.chargeTime(now)
+	r.diskWaitCount++
+}
+
+// EndDiskWait ends one BeginDiskWait.
+func (r *Recorder) EndDiskWait(now time.Duration) {
+	r.chargeTime(now)
+	r.diskWaitCount--
+}
+
+// AddLateValidators marks validators as late for the unfinished block.
+func (r *Recorder) AddLateValidators(validators types.Bitmap) {
+	r.current.LateValidators = r.current.LateValidators.Union(validators)
+}
+
+// FinishBlock records a finalization. The next block is due after nextDueDelay.
+func (r *Recorder) FinishBlock(now, nextDueDelay time.Duration) {
+	if r.chargeTime(now); r.isStarted {
+		for phase, duration := range r.current.Durations {
+			r.Totals[phase] += duration
+		}
+		r.BlockCount++
+		r.finished = append(r.finished[max(len(r.finished)+1-windowBlockCount, 0):], r.current)
+	}
+	r.current, r.chargedUntil = Block{}, now+nextDueDelay
+	r.isStarted, r.hasFinalized = r.view != 0, true
+}
+
+// MeasureDelay returns for how long the unfinished block has been due.
+func (r *Recorder) MeasureDelay(now time.Duration) time.Duration {
+	r.chargeTime(now)
+	return r.current.Durations.Sum()
+}
+
+// ListBlocks returns the recent blocks, which are read-only. They include the unfinished one
+// if it has been due for more than minDelay.
+func (r *Recorder) ListBlocks(now, minDelay time.Duration) []Block {
+	if r.MeasureDelay(now) > minDelay {
+		return append(slices.Clip(r.finished), r.current)
+	}
+	return r.finished
+}
