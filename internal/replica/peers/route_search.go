@@ -242,11 +242,11 @@ func (r *relayer) hasWitnessAnswered(probe *searchProbe) bool {
 
 func (r *relayer) isSiteSilent() bool { return !r.hasWitnessAnswered(&r.search.verdict) }
 
-// showsSilentSite requires a longer silence if there are few witnesses, or if those of the last
-// verdict were only late.
+// showsSilentSite requires a longer silence under congestion, if there are few witnesses, or if
+// those of the last verdict were only late.
 func (r *relayer) showsSilentSite(probe *searchProbe) bool {
 	wasRefuted := !r.isSiteSilent() && r.ctx.Elapsed()-r.search.verdict.sentAt < r.tuning.RouteLifetime
-	isDoubtful := wasRefuted || len(probe.witnesses) < r.tuning.WitnessCount
+	isDoubtful := wasRefuted || len(probe.witnesses) < r.tuning.WitnessCount || r.table.IsCongested()
 	mayAnswer := func(node types.NodeID) bool { return !r.table.isLost(node) }
 	if isDoubtful && (mayAnswer(probe.target) || slices.ContainsFunc(probe.witnesses, mayAnswer)) {
 		return false

@@ -38,7 +38,7 @@ type sentMessage struct {
 // selectRelays returns the relays for a message to node, or nil if the direct path is to carry it.
 // While a site is silent, each connection that may lead there is doubted until it has answered
 // a new probe. A single connection that is late may only be congested, so bulk data leaves it
-// only once it is silent.
+// only once it is silent, and not while others are congested too.
 func (r *relayer) selectRelays(node types.NodeID, kind wire.Kind) (relays []wire.Peer) {
 	t, now, target := r.table, r.ctx.Elapsed(), r.remotes[node]
 	hasSiteRelays, hasOwnRelays := r.siteRelays.isInUse(now), target != nil && target.relays.isInUse(now)
@@ -52,6 +52,7 @@ func (r *relayer) selectRelays(node types.NodeID, kind wire.Kind) (relays []wire
 	site := r.findSite(node)
 	mayBeAtSilentSite := (site == r.search.verdict.site || site == NoLandmark || isOverdue) && !t.IsNear(node)
 	switch {
+	case isBulk(kind) && direct != nil && t.IsCongested() && (!hasSiteRelays || !r.isSiteSilent()):
 	case hasSiteRelays && (isLost || (mayBeAtSilentSite && isDoubted(&r.siteRelays) && r.isSiteSilent())):
 		relays = slices.Clone(r.siteRelays.peers)
 	case hasOwnRelays && (isLost || (isDoubted(&target.relays) && !isBulk(kind))):

@@ -113,6 +113,10 @@ func (t *Table) TypicalRoundTrip() time.Duration {
 // TypicalPropagation is TypicalRoundTrip without the queueing, so overload does not raise it.
 func (t *Table) TypicalPropagation() time.Duration { return t.estimateNetwork().propagation }
 
+// IsCongested reports whether the probes of most of the stake wait for a link or a core. A late
+// message then says little about its sender or its path.
+func (t *Table) IsCongested() bool { return t.estimateNetwork().queueing >= t.tuning.CongestedQueueing }
+
 // EstimateLatency returns the one-way delay to node, with the network's recent queueing.
 func (t *Table) EstimateLatency(node types.NodeID) time.Duration {
 	if t.IsSelf(node) {

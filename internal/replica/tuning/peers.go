@@ -22,6 +22,8 @@ type Peers struct {
 	// MaxPropagation and MaxQueueing cap the two parts of the typical round trip, and so
 	// every delay that follows it.
 	MaxPropagation, MaxQueueing time.Duration
+	// From a typical queueing of CongestedQueueing on, links or cores count as full.
+	CongestedQueueing time.Duration
 	// MaxBurstQueueing caps the queueing that a message is expected to meet before a seal.
 	MaxBurstQueueing time.Duration
 	// SiteRoundTrip is the round trip up to which two nodes are at one site.
@@ -69,12 +71,13 @@ func newPeers(slot time.Duration) Peers {
 		MaxOpenProbes:          16,
 		SlowMargin:             slot / 20,
 
-		SampleLifetime:   8 * slot,
-		EstimateLifetime: slot / 8,
-		MaxPropagation:   slot / 10,
-		MaxQueueing:      slot / 2,
-		MaxBurstQueueing: slot / 20,
-		SiteRoundTrip:    slot / 80,
+		SampleLifetime:    8 * slot,
+		EstimateLifetime:  slot / 8,
+		MaxPropagation:    slot / 10,
+		MaxQueueing:       slot / 2,
+		CongestedQueueing: slot / 40,
+		MaxBurstQueueing:  slot / 20,
+		SiteRoundTrip:     slot / 80,
 
 		LeadSuspension:        Suspension{Initial: 32 * slot, Max: 2048 * slot},
 		DisseminateSuspension: Suspension{Initial: 32 * slot, Max: 2048 * slot},

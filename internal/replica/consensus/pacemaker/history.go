@@ -26,7 +26,11 @@ func (p *Pacemaker) recordOutcome(now time.Duration) {
 		p.detector.RecordSuccess(view.Leader, peers.DutyLead)
 		h.failedViewCount = 0
 		neededScale := max(h.scale*p.tuning.ScaleDecay, view.usage*p.tuning.ScaleGrowth, 1)
-		h.scale = min(neededScale, max(h.scale, p.tuning.MaxScaleWithFinality))
+		maxScale := max(h.scale, p.tuning.MaxScaleWithFinality)
+		if view.isCongested {
+			maxScale = p.tuning.MaxScale
+		}
+		h.scale = min(neededScale, maxScale)
 		return
 	}
 	h.failedViewCount++
@@ -41,10 +45,12 @@ func (p *Pacemaker) recordOutcome(now time.Duration) {
 		return
 	}
 	// A leader that fails again may be faulty, which says nothing about the network.
-	if view.timeout.isLate && p.detector.CountFailures(view.Leader, peers.DutyLead) == 0 {
+	if view.timeout.isLate && (view.isCongested || p.detector.CountFailures(view.Leader, peers.DutyLead) == 0) {
 		h.scale = min(h.scale*p.tuning.ScaleGrowth, p.tuning.MaxScale)
 	}
-	p.detector.RecordFailure(view.Leader, peers.DutyLead)
+	if !view.isCongested {
+		p.detector.RecordFailure(view.Leader, peers.DutyLead)
+	}
 }
 
 // assessLeader corrects the detector's verdict by the scale, which follows a sudden overload

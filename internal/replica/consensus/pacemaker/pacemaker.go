@@ -24,6 +24,7 @@ type Detector interface {
 	ListSkipping(view types.View) types.Bitmap
 	GetSilence(node types.NodeID) time.Duration
 	TypicalRoundTrip() time.Duration
+	IsCongested() bool
 	ListByStake() []types.NodeID
 }
 
@@ -64,9 +65,11 @@ type viewState struct {
 	progressAt                            time.Duration
 	hasProgress, hasProposal, hasFinality bool
 	// usage is the largest share of an unscaled limit that the view has needed.
-	usage      float64
-	hasProbed  bool
-	probeRound probeRoundState
+	usage float64
+	// isCongested says that the detector has reported congestion during the view.
+	isCongested bool
+	hasProbed   bool
+	probeRound  probeRoundState
 
 	// refusal and complaint are the reasons given to Refuse and ReportSlowLeader.
 	refusal, complaint string
@@ -147,6 +150,7 @@ func (p *Pacemaker) HandleSignature(view types.View, share *bls.Share) {
 
 // Advance returns the actions that are due.
 func (p *Pacemaker) Advance(in Input) Actions {
+	p.view.isCongested = p.view.isCongested || p.detector.IsCongested()
 	if p.view.timeout != nil {
 		return p.repeatTimeout(in)
 	}
@@ -199,7 +203,7 @@ func (p *Pacemaker) findCause(in Input) cause {
 	isProgressing := view.hasProgress && in.Now < p.getProbeTime()
 	isEarly := !view.hasProgress || (!view.hasProposal && in.Now < view.SealAt-p.tuning.IdleLimit)
 	// Under overload every leader looks slow, and a view change takes as long as a block.
-	isCheapToReplace := p.history.scale < p.tuning.OverloadScale
+	isCheapToReplace := p.history.scale < p.tuning.OverloadScale && !view.isCongested
 	switch {
 	case in.MustSkip:
 		return cause{reason: "the view is skipped"}

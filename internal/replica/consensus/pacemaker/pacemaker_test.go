@@ -26,6 +26,7 @@ type script struct {
 	health        map[types.NodeID]peers.Health
 	failureCounts map[types.NodeID]int
 	skipping      types.Bitmap
+	isCongested   bool
 	silence       time.Duration
 }
 
@@ -50,6 +51,7 @@ func (s *script) RecordSuccess(node types.NodeID, _ peers.Duty)     { delete(s.f
 func (s *script) ListSkipping(types.View) types.Bitmap  { return s.skipping }
 func (s *script) GetSilence(types.NodeID) time.Duration { return s.silence }
 func (s *script) TypicalRoundTrip() time.Duration       { return 0 }
+func (s *script) IsCongested() bool                     { return s.isCongested }
 func (s *script) ListByStake() []types.NodeID           { return peers.SortByStake(s.Set) }
 
 func (s *script) ListValidators(worst peers.Health) types.Bitmap {
@@ -175,6 +177,24 @@ func TestOnlyALeaderThatAnswersProbesIsBlamedForItsView(t *testing.T) {
 	s.RecordFinality(s.now)
 	if s.enterViewOf(2); len(s.failureCounts) > 0 {
 		t.Errorf("failure counts after the leader's block are %v, expected none", s.failureCounts)
+	}
+}
+
+func TestCongestionRaisesTheLimitsAndAddsNoWork(t *testing.T) {
+	s := newScript(t)
+	s.isCongested, s.health[0] = true, peers.Slow
+	for _, limit := range []time.Duration{500, 750, 1125} {
+		s.ReportSlowLeader(s.view.View, "too few batches")
+		s.expectTimeoutAfter(limit * time.Millisecond)
+		s.enterViewOf(0)
+	}
+	if len(s.failureCounts) > 0 {
+		t.Errorf("failure counts are %v, expected none", s.failureCounts)
+	}
+	s.health[0], s.silence = peers.Down, 2*slot
+	s.expectTimeoutAfter(0)
+	if probes := s.Advance(Input{Now: s.now + 4*slot, IsActive: true}).Probes; len(probes) > 0 {
+		t.Errorf("probed %v during a congested view change, expected none", probes)
 	}
 }
 

@@ -88,7 +88,8 @@ type probeRoundState struct {
 // probeValidatorBatch probes all validators if a timeout has not ended the view. A silent
 // partition closes no connection, so the node would otherwise go on reporting a
 // connected quorum. A round is all-to-all traffic that would delay the view change, so
-// it runs in batches until the view ends, and starts early only if a leader is silent.
+// it runs in batches until the view ends. It starts early if a leader is silent, and late
+// under congestion.
 func (p *Pacemaker) probeValidatorBatch(in Input) []types.NodeID {
 	round, stallDuration := &p.view.probeRound, in.Now-p.view.timeout.startedAt
 	if stallDuration < p.tuning.ProbeRoundDelay || in.Now < round.nextBatchAt || !in.IsActive {
@@ -96,6 +97,9 @@ func (p *Pacemaker) probeValidatorBatch(in Input) []types.NodeID {
 	}
 	isSilent := func(node types.NodeID) bool {
 		return p.detector.GetSilence(node) > p.tuning.LateLimit && p.assessLeader(node) == peers.Down
+	}
+	if stallDuration < p.history.scaleLimit(p.tuning.StallDuration) && p.detector.IsCongested() {
+		return nil
 	}
 	if stallDuration < p.tuning.StallDuration && !slices.ContainsFunc(p.listLeaders(p.view.View), isSilent) {
 		return nil
