@@ -96,6 +96,7 @@ func (t *Table) recordPresence(sender *instance, message *presence) {
 	sender.landmark, sender.isDialing = min(message.landmark, MaxLandmarks), message.isDialing
 	t.maxSkippedView = max(t.maxSkippedView, message.lastSkippedView)
 	t.recordHeight(sender, message.height)
+	sender.heardAt = t.ctx.Elapsed()
 }
 
 func (t *Table) handlePresence(peer wire.Peer, message *presence) {

@@ -144,43 +144,6 @@ func (r *relayer) searchRelays(target types.NodeID) {
 	}
 }
 
-// findSite returns the landmark that node last stated on any path.
-func (r *relayer) findSite(node types.NodeID) Landmark {
-	if direct := r.table.findPreferred(node); direct != nil && direct.landmark != NoLandmark {
-		return direct.landmark
-	}
-	if target := r.remotes[node]; target != nil {
-		return target.state.landmark
-	}
-	return NoLandmark
-}
-
-// isLargeSite keeps a few small validators from posing as an unreachable site.
-func (r *relayer) isLargeSite(site Landmark) bool {
-	var stakes [MaxLandmarks + 1]uint64
-	for _, node := range r.table.byStake {
-		stakes[r.findSite(node)] += r.table.getStake(node)
-	}
-	return site != NoLandmark && stakes[site] >= (r.table.set.TotalStake()-stakes[NoLandmark])/minSiteStakeDivisor
-}
-
-func (r *relayer) probeWitnesses(site Landmark, target types.NodeID) []types.NodeID {
-	t := r.table
-	witnesses := slices.DeleteFunc(slices.Clone(r.search.witnesses[site]), func(node types.NodeID) bool {
-		direct := t.findPreferred(node)
-		return direct == nil || !t.isOverdue(direct)
-	})
-	others := t.listConnectedValidators(func(other *instance) bool {
-		return other.landmark == site && other.peer.Node != target && !slices.Contains(witnesses, other.peer.Node)
-	})
-	witnesses = append(witnesses, t.drawByStake(others, r.tuning.WitnessCount-len(witnesses))...)
-	for _, node := range witnesses {
-		t.sendProbe(t.findPreferred(node))
-	}
-	r.search.witnesses[site] = witnesses
-	return witnesses
-}
-
 // drawCandidates prefers relays at a third site. The last one is from anywhere, because
 // validators state their own sites.
 func (r *relayer) drawCandidates(site Landmark, target types.NodeID) []types.NodeID {
@@ -234,26 +197,6 @@ func (r *relayer) handleAnswer(relay, origin wire.Peer, answer *presence) {
 	}
 }
 
-func (r *relayer) hasWitnessAnswered(probe *searchProbe) bool {
-	return slices.ContainsFunc(probe.witnesses, func(node types.NodeID) bool {
-		return r.table.hasAnswered(node, probe.sentAt)
-	})
-}
-
-func (r *relayer) isSiteSilent() bool { return !r.hasWitnessAnswered(&r.search.verdict) }
-
-// showsSilentSite requires a longer silence under congestion, if there are few witnesses, or if
-// those of the last verdict were only late.
-func (r *relayer) showsSilentSite(probe *searchProbe) bool {
-	wasRefuted := !r.isSiteSilent() && r.ctx.Elapsed()-r.search.verdict.sentAt < r.tuning.RouteLifetime
-	isDoubtful := wasRefuted || len(probe.witnesses) < r.tuning.WitnessCount || r.table.IsCongested()
-	mayAnswer := func(node types.NodeID) bool { return !r.table.isLost(node) }
-	if isDoubtful && (mayAnswer(probe.target) || slices.ContainsFunc(probe.witnesses, mayAnswer)) {
-		return false
-	}
-	return probe.isSiteLarge && !r.hasWitnessAnswered(probe)
-}
-
 // adoptRelay acts on the answer to probe.
 func (r *relayer) adoptRelay(probe *searchProbe) {
 	t, now := r.table, r.ctx.Elapsed()
@@ -262,20 +205,4 @@ func (r *relayer) adoptRelay(probe *searchProbe) {
 		r.resendMessages()
 		r.ctx.After(max(probe.sentAt+t.getTypicalSlowRoundTrip()-now, 0), func() { r.adoptSiteRelay(probe) })
 	}
-}
-
-// adoptSiteRelay runs once the answers of the witnesses of probe are due.
-func (r *relayer) adoptSiteRelay(probe *searchProbe) {
-	t, now := r.table, r.ctx.Elapsed()
-	if !t.isOverdue(t.findPreferred(probe.target)) || !r.showsSilentSite(probe) {
-		return
-	}
-	isStart := !r.siteRelays.isInUse(now) || !r.isSiteSilent()
-	r.search.verdict = *probe
-	if r.siteRelays.addRelay(probe.relay, now, r.tuning); isStart {
-		r.siteRelays.startedAt = now
-		r.ctx.Logger.Info("relaying to a site that does not answer directly", "node", probe.target)
-		t.Probe(t.listConnectedValidators(func(other *instance) bool { return other.isProbed })...)
-	}
-	r.resendMessages()
 }

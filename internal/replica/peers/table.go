@@ -52,8 +52,8 @@ type instance struct {
 	isSlow, wasLate bool
 	isDialing       bool
 	lastSkippedView types.View
-	// confirmedAt is when the latest answered probe was sent.
-	confirmedAt time.Duration
+	// confirmedAt is when the latest answered probe was sent, and heardAt when a presence last arrived.
+	confirmedAt, heardAt time.Duration
 	timing
 	challenge *challenge
 	delivery  Delivery

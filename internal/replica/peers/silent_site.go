@@ -1,0 +1,97 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/types"
+)
+
+// findSite returns the landmark that node last stated on any path.
+func (r *relayer) findSite(node types.NodeID) Landmark {
+	if direct := r.table.findPreferred(node); direct != nil && direct.landmark != NoLandmark {
+		return direct.landmark
+	}
+	if target := r.remotes[node]; target != nil {
+		return target.state.landmark
+	}
+	return NoLandmark
+}
+
+// isLargeSite keeps a few small validators from posing as an unreachable site.
+func (r *relayer) isLargeSite(site Landmark) bool {
+	var stakes [MaxLandmarks + 1]uint64
+	for _, node := range r.table.byStake {
+		stakes[r.findSite(node)] += r.table.getStake(node)
+	}
+	return site != NoLandmark && stakes[site] >= (r.table.set.TotalStake()-stakes[NoLandmark])/minSiteStakeDivisor
+}
+
+func (r *relayer) probeWitnesses(site Landmark, target types.NodeID) []types.NodeID {
+	t := r.table
+	witnesses := slices.DeleteFunc(slices.Clone(r.search.witnesses[site]), func(node types.NodeID) bool {
+		return !t.IsSilent(node)
+	})
+	others := t.listConnectedValidators(func(other *instance) bool {
+		return other.landmark == site && other.peer.Node != target && !slices.Contains(witnesses, other.peer.Node)
+	})
+	witnesses = append(witnesses, t.drawByStake(others, r.tuning.WitnessCount-len(witnesses))...)
+	for _, node := range witnesses {
+		t.sendProbe(t.findPreferred(node))
+	}
+	r.search.witnesses[site] = witnesses
+	return witnesses
+}
+
+func (r *relayer) hasWitnessAnswered(probe *searchProbe) bool {
+	return slices.ContainsFunc(probe.witnesses, func(node types.NodeID) bool {
+		return r.table.hasAnswered(node, probe.sentAt)
+	})
+}
+
+func (r *relayer) isSiteSilent() bool { return !r.hasWitnessAnswered(&r.search.verdict) }
+
+// showsSilentSite requires a longer silence under congestion, if there are few witnesses, or if
+// those of the last verdict were only late.
+func (r *relayer) showsSilentSite(probe *searchProbe) bool {
+	wasRefuted := !r.isSiteSilent() && r.ctx.Elapsed()-r.search.verdict.sentAt < r.tuning.RouteLifetime
+	isDoubtful := wasRefuted || len(probe.witnesses) < r.tuning.WitnessCount || r.table.IsCongested()
+	mayAnswer := func(node types.NodeID) bool { return !r.table.isLost(node) }
+	if isDoubtful && (mayAnswer(probe.target) || slices.ContainsFunc(probe.witnesses, mayAnswer)) {
+		return false
+	}
+	return probe.isSiteLarge && !r.hasWitnessAnswered(probe) && !r.hasHeardSite(probe.site, probe.sentAt)
+}
+
+// hasHeardSite reports whether more than a few small validators of site have sent a direct
+// presence after since. Congestion delays messages, but only a cut stops all of them.
+func (r *relayer) hasHeardSite(site Landmark, since time.Duration) bool {
+	const minHeardStakeDivisor = 16
+	var siteStake, heardStake uint64
+	for _, node := range r.table.byStake {
+		if r.findSite(node) != site {
+			continue
+		}
+		siteStake += r.table.getStake(node)
+		if direct := r.table.findPreferred(node); direct != nil && direct.heardAt > since {
+			heardStake += r.table.getStake(node)
+		}
+	}
+	return heardStake > siteStake/minHeardStakeDivisor
+}
+
+// adoptSiteRelay runs once the answers of the witnesses of probe are due.
+func (r *relayer) adoptSiteRelay(probe *searchProbe) {
+	t, now := r.table, r.ctx.Elapsed()
+	if !t.isOverdue(t.findPreferred(probe.target)) || !r.showsSilentSite(probe) {
+		return
+	}
+	isStart := !r.siteRelays.isInUse(now) || !r.isSiteSilent()
+	r.search.verdict = *probe
+	if r.siteRelays.addRelay(probe.relay, now, r.tuning); isStart {
+		r.siteRelays.startedAt = now
+		r.ctx.Logger.Info("relaying to a site that does not answer directly", "node", probe.target)
+		t.Probe(t.listConnectedValidators(func(other *instance) bool { return other.isProbed })...)
+	}
+	r.resendMessages()
+}
