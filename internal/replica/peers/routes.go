@@ -35,29 +35,40 @@ type sentMessage struct {
 	sentAt      time.Duration
 }
 
-// selectRelays returns the relays for a message to node, or nil if the direct path is to carry it.
+// findRelays returns the relays for messages to node, or nil if the direct path is to carry them.
 // While a site is silent, each connection that may lead there is doubted until it has answered
-// a new probe. A single connection that is late may only be congested, so bulk data leaves it
-// only once it is silent, and not while others are congested too.
-func (r *relayer) selectRelays(node types.NodeID, kind wire.Kind) (relays []wire.Peer) {
-	t, now, target := r.table, r.ctx.Elapsed(), r.remotes[node]
-	hasSiteRelays, hasOwnRelays := r.siteRelays.isInUse(now), target != nil && target.relays.isInUse(now)
-	if (!hasSiteRelays && !hasOwnRelays) || t.getStake(node) == 0 || t.IsSelf(node) {
+// a new probe. A single connection that is late may only lead to a full link or core, so bulk
+// data stays on it until it closes.
+func (r *relayer) findRelays(node types.NodeID) (relays *relaySet, carriesBulk bool) {
+	if !r.hasRoute(node) || r.table.getStake(node) == 0 || r.table.IsSelf(node) {
+		return nil, false
+	}
+	t, now, target, site := r.table, r.ctx.Elapsed(), r.remotes[node], r.findSite(node)
+	direct := t.findPreferred(node)
+	isDoubted := func(set *relaySet) bool {
+		return set.isInUse(now) && (t.isOverdue(direct) || direct.confirmedAt < set.startedAt)
+	}
+	mayBeAtSite := (site == r.search.verdict.site || site == NoLandmark) && !t.IsNear(node)
+	switch {
+	case isDoubted(&r.siteRelays) && mayBeAtSite && r.isSiteSilent():
+		return &r.siteRelays, true
+	case isDoubted(&r.siteRelays) && t.isLost(node):
+		// After a cut, each connection waits for its own retransmission timer.
+		return &r.siteRelays, direct == nil || (mayBeAtSite && !t.IsCongested())
+	case target != nil && isDoubted(&target.relays):
+		return &target.relays, direct == nil
+	default:
+		return nil, false
+	}
+}
+
+// selectRelays draws the relays for one message to node.
+func (r *relayer) selectRelays(node types.NodeID, kind wire.Kind) []wire.Peer {
+	found, carriesBulk := r.findRelays(node)
+	if found == nil || (isBulk(kind) && !carriesBulk) {
 		return nil
 	}
-	direct := t.findPreferred(node)
-	isOverdue := t.isOverdue(direct)
-	isDoubted := func(set *relaySet) bool { return isOverdue || direct.confirmedAt < set.startedAt }
-	isLost := t.isLost(node)
-	site := r.findSite(node)
-	mayBeAtSilentSite := (site == r.search.verdict.site || site == NoLandmark || isOverdue) && !t.IsNear(node)
-	switch {
-	case isBulk(kind) && direct != nil && t.IsCongested() && (!hasSiteRelays || !r.isSiteSilent()):
-	case hasSiteRelays && (isLost || (mayBeAtSilentSite && isDoubted(&r.siteRelays) && r.isSiteSilent())):
-		relays = slices.Clone(r.siteRelays.peers)
-	case hasOwnRelays && (isLost || (isDoubted(&target.relays) && !isBulk(kind))):
-		relays = slices.Clone(target.relays.peers)
-	}
+	t, relays := r.table, slices.Clone(found.peers)
 	relays = slices.DeleteFunc(relays, func(relay wire.Peer) bool { return relay.Node == node || t.find(relay) == nil })
 	r.ctx.Random().Shuffle(len(relays), func(left, right int) { relays[left], relays[right] = relays[right], relays[left] })
 	if isBulk(kind) {
@@ -116,23 +127,25 @@ func (r *relayer) hasRoute(node types.NodeID) bool {
 
 // getHealth returns the verdict that relayed probes give on node.
 func (r *relayer) getHealth(node types.NodeID) Health {
+	relays, carriesBulk := r.findRelays(node)
 	switch target := r.remotes[node]; {
-	case target == nil || !r.hasRoute(node) || !target.state.role.CanVote():
+	case relays == nil || target == nil || !target.state.role.CanVote():
 		return Down
 	case r.table.isUnanswered(&target.state, r.table.getProbeTimeout()):
 		return Down
 	case target.state.isBehind:
 		return Behind
-	case target.state.isSlow && !r.table.isSlow:
+	case !carriesBulk || (target.state.isSlow && !r.table.isSlow):
 		return Slow
 	default:
 		return Healthy
 	}
 }
 
-// IsSilentOnAllPaths reports whether node is silent, and no relay is in use for it.
+// IsSilentOnAllPaths reports whether node is silent, and no relay takes bulk data to it.
 func (t *Table) IsSilentOnAllPaths(node types.NodeID) bool {
-	return t.IsSilent(node) && !t.relayer.hasRoute(node)
+	_, carriesBulk := t.relayer.findRelays(node)
+	return t.IsSilent(node) && !carriesBulk
 }
 
 // FindReachable is like FindPreferred, but also returns an instance that only relays reach.
