@@ -20,6 +20,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"marlowe.example/marrow/internal/base/retrybudget"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )
@@ -78,6 +79,8 @@ type Client struct {
 	// preferredIndex is the index of the endpoint that calls try first.
 	preferredIndex    atomic.Int32
 	failbackCheckedAt atomic.Pointer[time.Time]
+	// Reads succeed while submissions are refused, so each has its own retry budget.
+	submitBudget, readBudget *retrybudget.Budget
 	// verifiedHeight is the highest height with a verified finality proof. No
 	// node below it answers this client, so a failover never undoes a transfer.
 	verifiedHeight atomic.Uint64
@@ -103,7 +106,7 @@ func New(config Config) (*Client, error) {
 	if config.Transport == nil {
 		config.Transport = NewTransport(config.RootCAs)
 	}
-	c := &Client{config: config}
+	c := &Client{config: config, submitBudget: newRetryBudget(config.Genesis), readBudget: newRetryBudget(config.Genesis)}
 	for _, text := range config.URLs {
 		baseURL, err := parseBaseURL(text, config.Token != "")
 		if err != nil {

@@ -8,6 +8,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"marlowe.example/marrow/internal/base/retrybudget"
+	"marlowe.example/marrow/types"
 )
 
 const (
@@ -23,6 +26,11 @@ const (
 	maxAttemptsPerBackoff = 3
 	// failbackInterval separates the checks of the first node while another one is preferred.
 	failbackInterval = 5 * time.Second
+
+	// retryBurst covers the concurrent requests of one payment file.
+	retryBurst              = 256
+	minRetriesPerSecond     = 10
+	failedRetriesPerSuccess = 0.5
 )
 
 // endpoint is one node.
@@ -47,22 +55,41 @@ type attempt struct {
 // permanentError ends a call without a retry.
 type permanentError struct{ error }
 
-// retry calls try on one node after another until it succeeds, fails
+// newRetryBudget returns the budget for the retries after the problem overloaded. Other
+// retries are exempt, so that the client returns from an outage at once.
+func newRetryBudget(genesis *types.Genesis) *retrybudget.Budget {
+	config := retrybudget.Config{Burst: retryBurst, FloorPerSecond: minRetriesPerSecond, RecoveryPeriod: minWait}
+	if genesis != nil {
+		config.RecoveryPeriod = max(2*genesis.SlotDuration(), minWait)
+	}
+	return retrybudget.New(config)
+}
+
+// retry is retryWithBudget for a call that is not a submission.
+func (c *Client) retry(ctx context.Context, try func(*attempt) error) error {
+	return c.retryWithBudget(ctx, c.readBudget, try)
+}
+
+// retryWithBudget calls try on one node after another until it succeeds, fails
 // permanently or ctx ends. The first pass over several nodes skips those that
 // are not ready.
-func (c *Client) retry(ctx context.Context, try func(*attempt) error) error {
+func (c *Client) retryWithBudget(ctx context.Context, budget *retrybudget.Budget, try func(*attempt) error) error {
 	nodeCount, index := len(c.endpoints), c.selectFirstNode()
-	startedAt := time.Now()
+	startedAt, credit := time.Now(), failedRetriesPerSuccess
 	var lastErr error
 	var backoff time.Duration
 	for failureCount, refusalCount := 0, 0; ctx.Err() == nil; {
 		current := attempt{endpoint: c.endpoints[index], requiresReady: nodeCount > 1 && failureCount < nodeCount}
 		err := try(&current)
+		if err == nil {
+			budget.RecordSuccess(credit)
+			return nil
+		}
 		if permanent, ok := errors.AsType[permanentError](err); ok {
 			return permanent.error
 		}
 		problem, isProblem := errors.AsType[*Problem](err)
-		if err == nil || (isProblem && !problem.IsRetryable() && !isNodeRefusal(err)) {
+		if isProblem && !problem.IsRetryable() && !isNodeRefusal(err) {
 			return err
 		}
 		if ctx.Err() != nil {
@@ -82,9 +109,15 @@ func (c *Client) retry(ctx context.Context, try func(*attempt) error) error {
 		if refusalCount == nodeCount || failureCount == c.config.MaxAttempts {
 			return lastErr
 		}
-		if isOverloaded := GetCode(err) == CodeOverloaded; isOverloaded || failureCount%min(nodeCount, maxAttemptsPerBackoff) == 0 {
+		isOverloaded := GetCode(err) == CodeOverloaded
+		if isOverloaded || failureCount%min(nodeCount, maxAttemptsPerBackoff) == 0 {
 			backoff = computeBackoff(backoff, time.Since(startedAt), isOverloaded)
 			waitBackoff(ctx, backoff)
+		}
+		if isOverloaded {
+			budget.Wait(ctx, 1)
+			// A retry that succeeds returns its cost, so a backlog drains as fast as the nodes take it.
+			credit = 1 + failedRetriesPerSuccess
 		}
 	}
 	if lastErr == nil {

@@ -115,7 +115,7 @@ func splitChunks(transactions [][]byte, results []Result) (chunks [][]*outgoing)
 func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait time.Duration) error {
 	var refusalErr error
 	retryCount := 0
-	err := c.retry(ctx, func(current *attempt) (err error) {
+	err := c.retryWithBudget(ctx, c.submitBudget, func(current *attempt) (err error) {
 		sent, sentAt := unfinished, time.Now()
 		defer func() {
 			traceAttempt(ctx, SubmitAttempt{NodeIndex: current.index, RetryCount: retryCount, SentAt: sentAt, Err: err}, sent)

@@ -88,5 +88,6 @@ func addLoadFlags(flags *pflag.FlagSet, p *load.Profile, duration *time.Duration
 	flags.Float64Var(&p.PollRate, "poll-rate", p.PollRate, "status lookups per second, over all shards")
 	flags.IntVar(&p.SlowReaderCount, "slow-readers", p.SlowReaderCount, "streams that are read at one event per second, over all shards")
 	flags.IntVar(&p.MaxAttempts, "max-attempts", p.MaxAttempts, "requests per transaction (default unlimited)")
+	flags.DurationVar(&p.RetryInterval.Duration, "retry-interval", 0, "fixed delay of retries, with no backoff or failover")
 	flags.DurationVar(&p.DrainTimeout.Duration, "drain-timeout", p.DrainTimeout.Duration, "wait for receipts after the last scheduled send")
 }

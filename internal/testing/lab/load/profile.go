@@ -44,6 +44,9 @@ type Profile struct {
 
 	// MaxAttempts bounds the nodes that one transaction is sent to. With 0, only DrainTimeout does.
 	MaxAttempts int `toml:"max_attempts"`
+	// RetryInterval, unless 0, replaces the client's retry policy: a failed request is sent
+	// to the same node again after this time, whatever the node has advised.
+	RetryInterval tomlfile.Duration `toml:"retry_interval"`
 	// DrainTimeout is how long after the last scheduled send a transfer counts as unfinished.
 	DrainTimeout tomlfile.Duration `toml:"drain_timeout"`
 }
@@ -73,6 +76,7 @@ func (p *Profile) Validate() error {
 		checkRange("poll_rate", p.PollRate, 0, maxPollRate),
 		checkRange("slow_readers", p.SlowReaderCount, 0, maxSlowReaders),
 		checkRange("max_attempts", p.MaxAttempts, 0, 1_000_000),
+		checkRange("retry_interval", p.RetryInterval.Duration, 0, time.Hour),
 		checkRange("drain_timeout", p.DrainTimeout.Duration, 0, 24*time.Hour))
 }
 

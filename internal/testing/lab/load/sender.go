@@ -10,6 +10,7 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/testing/lab/record"
 	"marlowe.example/marrow/types"
 )
@@ -29,9 +30,27 @@ func (g *Generator) sendUntilFinal(ctx context.Context, scheduled record.Time, n
 		g.recordRequest(request, transactions, make([]client.Result, len(transactions)))
 		return
 	}
+	for _, t := range transactions {
+		g.signTransaction(t)
+	}
+	unfinished := g.submitTransactions(ctx, submitter, request, transactions)
+	for interval := g.Profile.RetryInterval.Duration; interval > 0 && len(unfinished) > 0; {
+		if request.Attempt++; request.Attempt == g.Profile.MaxAttempts || !devnet.SleepFor(ctx, interval) {
+			break
+		}
+		unfinished = g.submitTransactions(ctx, submitter, request, unfinished)
+	}
+	for _, t := range unfinished {
+		g.accounts.markUncertain(t.Transfers)
+	}
+}
+
+// submitTransactions makes one call of the client, and returns the valid transactions without a final answer.
+func (g *Generator) submitTransactions(
+	ctx context.Context, submitter *Submitter, request record.Request, transactions []*transaction,
+) []*transaction {
 	encoded := make([][]byte, len(transactions))
 	for index, t := range transactions {
-		g.signTransaction(t)
 		encoded[index] = t.encoded
 	}
 	var hasSent atomic.Bool
@@ -43,11 +62,7 @@ func (g *Generator) sendUntilFinal(ctx context.Context, scheduled record.Time, n
 		request.Exchange = record.NewExchange(request.FirstNode, record.Now(), err)
 		g.recordRequest(request, transactions, results)
 	}
-	for _, t := range transactions {
-		if !t.isFinished && !t.isInvalid() {
-			g.accounts.markUncertain(t.Transfers)
-		}
-	}
+	return slices.DeleteFunc(slices.Clone(transactions), func(t *transaction) bool { return t.isFinished || t.isInvalid() })
 }
 
 func (g *Generator) signTransaction(t *transaction) {
@@ -71,7 +86,8 @@ func (g *Generator) recordAttempt(request record.Request, node int, attempt *cli
 	for position, index := range attempt.TransactionIndexes {
 		sent[position] = transactions[index]
 	}
-	request.Attempt, request.Exchange = attempt.RetryCount, g.finishExchange(node, record.NewTime(attempt.SentAt), attempt.Err)
+	request.Attempt += attempt.RetryCount
+	request.Exchange = g.finishExchange(node, record.NewTime(attempt.SentAt), attempt.Err)
 	for position, answer := range g.recordRequest(request, sent, attempt.Results) {
 		if sent[position].isFinished = answer.IsFinal(); answer.IsFinal() {
 			g.applyResult(&request, sent[position], &attempt.Results[position])

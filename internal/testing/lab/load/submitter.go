@@ -18,7 +18,7 @@ type Submitter struct {
 
 // NewSubmitters returns one submitter for each of shard.LoadNodes. It lists that node, and then
 // one of shard.FallbackNodes or, without those, the other load nodes in a random order.
-func NewSubmitters(network *devnet.Network, shard record.Shard, maxAttempts int) ([]Submitter, error) {
+func NewSubmitters(network *devnet.Network, shard record.Shard, profile *Profile) ([]Submitter, error) {
 	config, err := network.BuildClientConfig()
 	if err != nil {
 		return nil, err
@@ -33,7 +33,10 @@ func NewSubmitters(network *devnet.Network, shard record.Shard, maxAttempts int)
 		rand.Shuffle(len(others), func(left, right int) { others[left], others[right] = others[right], others[left] })
 		submitter := &submitters[position]
 		submitter.nodes = append([]int{firstNode}, others...)
-		config.URLs, config.MaxAttempts = nil, maxAttempts
+		config.URLs, config.MaxAttempts = nil, profile.MaxAttempts
+		if profile.RetryInterval.Duration > 0 {
+			submitter.nodes, config.MaxAttempts = submitter.nodes[:1], 1
+		}
 		for _, node := range submitter.nodes {
 			config.URLs = append(config.URLs, network.Nodes[node].API)
 		}

@@ -40,7 +40,7 @@ func Open(ctx context.Context, directory string, network *devnet.Network, client
 	if err != nil {
 		return nil, err
 	}
-	submitters, err := load.NewSubmitters(network, manifest.Shard, profile.MaxAttempts)
+	submitters, err := load.NewSubmitters(network, manifest.Shard, &profile)
 	if err != nil {
 		return nil, err
 	}
