@@ -42,7 +42,7 @@ func (c *Cluster) signRandomTransfers(transferCount int, hasLargestMemos bool) [
 // drawLargestMemo returns characters of CJK Extension B, which take four bytes each. Only some are
 // random, so that the transaction compresses about as well as ordinary ones.
 func (c *Cluster) drawLargestMemo() string {
-	const firstCharacter, characterCount, randomCount = 0x20000, 0xa000, 90
+	const firstCharacter, characterCount, randomCount = 0x20000, 0xa000, 79
 	memo := slices.Repeat([]rune{firstCharacter}, types.MaxMemoCharacters)
 	for index := range randomCount {
 		memo[index] += c.random.Int32N(characterCount)
