@@ -178,7 +178,8 @@ func (a *adversary) buildCompressedBatch() []byte {
 		a.largeTransaction = a.cluster.signRandomTransfers(1, true)
 	}
 	signed, dictionary := a.cluster.signBatch(a.drawBatchHeader(), a.largeTransaction), a.getDictionary()
-	return dictionary.AppendFrame(encodeFields(bytes.TrimSuffix(signed, a.largeTransaction), dictionary.ID), a.largeTransaction)
+	prefix := encodeFields(bytes.TrimSuffix(signed, a.largeTransaction), dictionary.ID)
+	return dictionary.AppendFrame(prefix, a.largeTransaction)
 }
 
 // buildEnvelope addresses a variant of any kind to a random host.

@@ -38,7 +38,8 @@ func TestAdversarySendsEveryKind(t *testing.T) {
 			}
 		}
 		if len(accepted) < minDistinctCount {
-			t.Errorf("the adversary has %d valid %v messages, expected at least %d", len(accepted), kind, minDistinctCount)
+			t.Errorf("the adversary has %d valid %v messages, expected at least %d",
+				len(accepted), kind, minDistinctCount)
 		}
 	}
 	s.CheckConvergence()

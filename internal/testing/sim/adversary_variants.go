@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"marlowe.example/marrow/internal/replica/wire"
 )
@@ -37,7 +38,8 @@ func drawKinds(random *rand.Rand, probability float64) (kinds kindSet) {
 // most are recent and some are old.
 func (c *Cluster) recordSample(kind wire.Kind, payload []byte) {
 	switch samples := &c.samples[kind]; {
-	case !c.config.HasVariants || slices.ContainsFunc(*samples, func(known []byte) bool { return bytes.Equal(known, payload) }):
+	case !c.config.HasVariants:
+	case slices.ContainsFunc(*samples, func(known []byte) bool { return bytes.Equal(known, payload) }):
 	case len(*samples) < maxSamplesPerKind:
 		*samples = append(*samples, payload)
 	default:
@@ -137,15 +139,31 @@ func (a *adversary) injectPeriodically() {
 	a.After(a.cluster.drawDuration(maxInjectionInterval), a.injectPeriodically)
 }
 
-// floodMessages makes a Byzantine host send a burst of one kind to one peer, or to all.
+// floodMessages makes a Byzantine host send bursts of one kind to one peer or to all: a large one, or
+// one per slot. Half of the floods are of the kinds that make the recipients hold, relay or fetch data.
 func (s *scenario) floodMessages(*Host) {
-	senders := s.listHosts(func(h *Host) bool { return h.isByzantine() && h.isResponsive() && len(h.process.endpoints) > 0 })
+	const totalMessageCount = 1024
+	senders := s.listHosts(func(h *Host) bool { return h.isByzantine() && h.isResponsive() })
 	if len(senders) == 0 || s.mode == ModeBeyond {
 		return
 	}
 	sender, kind := drawElement(s.random, senders...).process, drawKind(s.random)
-	endpoints := drawElement(s.random, sender.endpoints, []*endpoint{drawElement(s.random, sender.endpoints...)})
-	messageCount := drawElement(s.random, 64, 256, 1024) / len(endpoints)
-	s.recordEvent("message_flood", sender.host, kind, messageCount)
-	sender.adversary.sendVariants(kind, messageCount, endpoints...)
+	if s.drawBool(0.5) {
+		kind = drawElement(s.random, wire.KindBatch, wire.KindSegment, wire.KindBatchReminder, wire.KindTransactions)
+	}
+	burstCount, isForAllPeers := drawElement(s.random, 1, 4, 16), s.drawBool(0.5)
+	s.recordEvent("message_flood", sender.host, kind, burstCount)
+	// Later floods are smaller, which bounds the cost of a run.
+	messageCount := totalMessageCount / burstCount / s.Counters["message_flood"]
+	for delay := time.Duration(0); delay < min(time.Duration(burstCount)*Slot, s.faultsEndAt-s.Elapsed()); delay += Slot {
+		sender.After(delay, func() {
+			switch endpoints := sender.endpoints; {
+			case len(endpoints) == 0:
+			case isForAllPeers:
+				sender.adversary.sendVariants(kind, 1+messageCount/len(endpoints), endpoints...)
+			default:
+				sender.adversary.sendVariants(kind, 1+messageCount, drawElement(s.random, endpoints...))
+			}
+		})
+	}
 }

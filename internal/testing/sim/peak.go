@@ -179,7 +179,8 @@ func (r *peakRun) handleFinalized(h *Host, header *types.Header) {
 	}
 	r.finalizedHeight = header.Height
 	if r.recordFinalityGap(); r.config.Blocks != nil {
-		fmt.Fprintf(r.config.Blocks, "%7.3f s after the fault's start: height %d, view %d, %d items, final %v after its slot\n",
+		fmt.Fprintf(r.config.Blocks,
+			"%7.3f s after the fault's start: height %d, view %d, %d items, final %v after its slot\n",
 			r.getFaultTime().Seconds(), header.Height, header.View, header.OutcomeCount,
 			h.process.Now().Sub(r.Genesis.SlotEnd(header.Slot)).Round(time.Millisecond))
 	}

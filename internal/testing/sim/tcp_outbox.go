@@ -53,7 +53,8 @@ func (o *outbox) writeFrames(segmentBytes int) {
 			last := o.appendBytes(frameHeaderBytes+sizeBytes+(1+sizeBytes/tlsRecordBytes)*tlsOverheadBytes, segmentBytes)
 			queue.sizeBytes -= sizeBytes
 			if queue.writtenBytes += sizeBytes; queue.writtenBytes == len(message.Payload) {
-				last.completed, queue.messages, queue.writtenBytes = append(last.completed, message), queue.messages[1:], 0
+				last.completed = append(last.completed, message)
+				queue.messages, queue.writtenBytes = queue.messages[1:], 0
 			}
 		}
 	}

@@ -41,6 +41,13 @@ func (c *Cluster) submitTimedTransfer(h *Host, signed []byte, deadline time.Dura
 	return false
 }
 
+// cancelTimedTransfers is called after a snapshot sync, which empties the pool: the skipped blocks may
+// have any of its IDs. Ingress tells the clients to submit again.
+func (p *process) cancelTimedTransfers() {
+	c := p.cluster
+	c.timedTransfers = slices.DeleteFunc(c.timedTransfers, func(t timedTransfer) bool { return t.process == p })
+}
+
 func (c *Cluster) checkWaits() {
 	c.timedTransfers = slices.DeleteFunc(c.timedTransfers, func(t timedTransfer) bool {
 		isExpired := c.Genesis.SlotEnd(c.Registry().Slot).After(t.transaction.Expiry)
@@ -48,8 +55,10 @@ func (c *Cluster) checkWaits() {
 			return true
 		}
 		h, since := t.process.host, c.liveness.clock-t.deadline
-		if t.acceptedAt < since && c.Registry().Set.Find(h.Node) != nil && c.hasConnectedQuorum(since, types.NewBitmap(h.Node)) {
-			c.reportViolation(PropertyWait, "a transfer of %d bytes has waited at %v for %v, of which %v with a connected quorum%v",
+		if t.acceptedAt < since && c.Registry().Set.Find(h.Node) != nil &&
+			c.hasConnectedQuorum(since, types.NewBitmap(h.Node)) {
+			c.reportViolation(PropertyWait,
+				"a transfer of %d bytes has waited at %v for %v, of which %v with a connected quorum%v",
 				len(t.transaction.Bytes), h, c.liveness.clock-t.acceptedAt, t.deadline, (*hostSummary)(c))
 			return true
 		}
@@ -65,6 +74,11 @@ func (c *Cluster) checkNormalService() {
 	}
 	isIdle := func() bool { return len(c.timedTransfers) == 0 }
 	c.RunUntil(convergenceTimeout, isIdle)
+	// A host's quota counts the earlier transactions until it has their block.
+	height := c.Height()
+	c.RunUntil(Slot, func() bool {
+		return !slices.ContainsFunc(c.Hosts, func(h *Host) bool { return h.HasRole(peers.RoleActive) && h.Height() < height })
+	})
 	for _, h := range c.Hosts {
 		if c.submitTimedTransfer(h, c.signRandomTransfers(1, false), deadline) {
 			c.reportViolation(PropertyWait, "%v refuses a transfer after the faults have ended%v", h, (*hostSummary)(c))

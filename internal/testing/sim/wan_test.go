@@ -43,7 +43,8 @@ func TestWAN(t *testing.T) {
 		t.Run(row.name, func(t *testing.T) {
 			t.Parallel()
 			config := PeakConfig{
-				Seed: *wanSeed, ValidatorCount: *wanValidatorCount, TransfersPerSecond: 12000, UsesLargeTransactions: true,
+				Seed: *wanSeed, ValidatorCount: *wanValidatorCount,
+				TransfersPerSecond: 12000, UsesLargeTransactions: true,
 				Hardware: Hardware{SiteRoundTrip: 80 * time.Millisecond, LossRatio: 0.005, Directory: t.TempDir()},
 				Limits:   Limits{LinkBitsPerSecond: row.linkBitsPerSecond, CoreCount: *wanCoreCount}, Fault: row.fault,
 				BaselineDuration: 12 * time.Second, FaultDuration: 30 * time.Second, RecoveryDuration: 50 * time.Second,

@@ -64,5 +64,6 @@ func (f *slowFile) SyncData() error {
 
 func (f *slowFile) waitForDevice() {
 	limits := f.disk.getLimits()
-	f.disk.device.occupyFor(ComputeDuration(1, limits.DiskIOPS) + ComputeDuration(f.unsyncedBytes.Swap(0), limits.DiskMiBPerSecond*(1<<20)))
+	f.disk.device.occupyFor(ComputeDuration(1, limits.DiskIOPS) +
+		ComputeDuration(f.unsyncedBytes.Swap(0), limits.DiskMiBPerSecond*(1<<20)))
 }

@@ -35,7 +35,9 @@ func ReadRecovery(directory string, nodeIndexes []int) (*Recovery, error) {
 }
 
 func measureCatchUp(samples []record.StatusSample, since record.Time, laggingNodes []int) Milliseconds {
-	slices.SortFunc(samples, func(left, right record.StatusSample) int { return cmp.Compare(left.Answered, right.Answered) })
+	slices.SortFunc(samples, func(left, right record.StatusSample) int {
+		return cmp.Compare(left.Answered, right.Answered)
+	})
 	var maxHeight uint64
 	for _, sample := range samples {
 		if sample.Status == nil {

@@ -81,7 +81,8 @@ func (r *Report) FormatText() string {
 		writeFields(&text, reflect.ValueOf(part).Elem())
 	}
 	for _, w := range r.Windows {
-		fmt.Fprintf(&text, "%-29s p50_ms %v, p99_ms %v, settled_per_second %.0f, refused_per_second %.0f, unfinished_count %d\n",
+		fmt.Fprintf(&text,
+			"%-29s p50_ms %v, p99_ms %v, settled_per_second %.0f, refused_per_second %.0f, unfinished_count %d\n",
 			"window "+w.Name, w.P50, w.P99, w.SettledPerSecond, w.RefusedPerSecond, w.UnfinishedCount)
 	}
 	for _, verdict := range r.Verdicts {

@@ -78,11 +78,13 @@ func (r *runner) checkLimits(history *report.History) error {
 func (r *runner) checkDelays(history *report.History) (violations []string, err error) {
 	checkDelay := func(name string, actual report.Milliseconds, limit time.Duration) {
 		if limit > 0 && actual > report.Milliseconds(limit.Milliseconds()) {
-			violations = append(violations, fmt.Sprintf("%s is %v, expected at most %d", name, actual, limit.Milliseconds()))
+			violations = append(violations,
+				fmt.Sprintf("%s is %v, expected at most %d", name, actual, limit.Milliseconds()))
 		}
 	}
 	for _, window := range r.plan.Limits.Windows {
-		summary, _, err := report.Summarize(r.Directory, report.Filter{From: window.From.Duration, Until: window.Until.Duration})
+		filter := report.Filter{From: window.From.Duration, Until: window.Until.Duration}
+		summary, _, err := report.Summarize(r.Directory, filter)
 		if err != nil {
 			return nil, err
 		}

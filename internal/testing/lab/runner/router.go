@@ -38,8 +38,9 @@ func (r *runner) buildBaseConditions() inject.Conditions {
 	if links == nil {
 		return conditions
 	}
+	betweenSites := inject.Impairment{Delay: links.RoundTrip.Duration / 2, LossRatio: links.LossRatio}
 	for site := range links.SiteCount {
-		rule := inject.LinkRule{Impairment: inject.Impairment{Delay: links.RoundTrip.Duration / 2, LossRatio: links.LossRatio}}
+		rule := inject.LinkRule{Impairment: betweenSites}
 		for nodeIndex, node := range r.network.Nodes {
 			if links.FindSite(int(node.Index)) == site {
 				rule.From.Add(types.NodeID(nodeIndex))

@@ -197,7 +197,8 @@ func (p *Plan) checkWindows() error {
 	for index, window := range cmp.Or(p.Limits, new(Limits)).Windows {
 		from, until := window.From.Duration, cmp.Or(window.Until, p.Duration).Duration
 		if from < 0 || until <= from || until > p.Duration.Duration {
-			return fmt.Errorf("limits: windows[%d]: from %v and until %v do not fit in duration %v", index, from, until, p.Duration)
+			return fmt.Errorf("limits: windows[%d]: from %v and until %v do not fit in duration %v",
+				index, from, until, p.Duration)
 		}
 	}
 	return nil

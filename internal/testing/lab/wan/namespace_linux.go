@@ -91,7 +91,8 @@ func createDevice(hostIndex int) (*os.File, error) {
 		return nil, fmt.Errorf("create a device with /dev/net/tun: %w", err)
 	}
 	command := exec.Command("ip", "-batch", "-")
-	command.Stdin = strings.NewReader(fmt.Sprintf(deviceScript, deviceName, maxPacketBytes, GetAddress(hostIndex), subnet))
+	script := fmt.Sprintf(deviceScript, deviceName, maxPacketBytes, GetAddress(hostIndex), subnet)
+	command.Stdin = strings.NewReader(script)
 	if output, err := command.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("configure the device of host %d with iproute2: %w: %s", hostIndex, err, output)
 	}

@@ -143,7 +143,8 @@ func (r *router) sendPacket(source, target *host, p packet) {
 
 func (r *router) writePackets(ctx context.Context, target *host) error {
 	for ticks := time.Tick(deliveryInterval); ctx.Err() == nil; <-ticks {
-		for _, p := range target.takeReceived(time.Now(), r.getConditions().Nodes[target.index].Limits.LinkMbitPerSecond) {
+		limits := r.getConditions().Nodes[target.index].Limits
+		for _, p := range target.takeReceived(time.Now(), limits.LinkMbitPerSecond) {
 			if _, err := target.device.Write(p.data); err != nil {
 				return fmt.Errorf("write the device of host %d: %w", target.index, err)
 			}
