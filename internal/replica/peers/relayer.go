@@ -50,6 +50,8 @@ type remote struct {
 	// peer is the instance that was last heard, and state its last relayed answer.
 	peer  wire.Peer
 	state instance
+	// hasTimedOut says that the last connection closed with an overdue probe.
+	hasTimedOut bool
 	// relays reach this validator.
 	relays       relaySet
 	lastSequence uint64

@@ -160,10 +160,25 @@ func TestOnlyPacedSearchesAreRelayedIfNoRelayHelps(t *testing.T) {
 		s.broadcastFor(slotCount)
 		limits := s.nodes[0].table.tuning.Relays
 		// A probe and its answer take two hops each.
-		maxCount := 4 * limits.MaxRelays * int(1+(slotCount*slot+limits.SearchBurst)/limits.SearchInterval)
+		maxCount := 4 * limits.MaxRelays * int(1+(slotCount*slot+limits.SearchBurst)/limits.SiteSearchInterval)
 		if s.sentCounts[wire.KindEnvelope] > maxCount || s.sentCounts[wire.KindBulkEnvelope] > 0 {
 			t.Errorf("%s: sent %v, expected at most %d envelopes and no bulk ones", name, s.sentCounts, maxCount)
 		}
+	}
+}
+
+func TestUnevenDelaysStartNoRelaying(t *testing.T) {
+	s := newThreeSites()
+	s.isDropped = func(m *looptest.Message) bool {
+		m.Delay += time.Duration(s.nodes[0].Random().Int64N(int64(slot / 2)))
+		return false
+	}
+	s.broadcastFor(2)
+	clear(s.sentCounts)
+	// The estimate of the queueing varies, so a rare search is expected.
+	maxCount := 4 * s.nodes[0].table.tuning.Relays.MaxRelays
+	if s.broadcastFor(20); s.sentCounts[wire.KindEnvelope] > maxCount || s.sentCounts[wire.KindBulkEnvelope] > 0 {
+		t.Errorf("sent %v, expected at most the %d envelopes of one search", s.sentCounts, maxCount)
 	}
 }
 

@@ -20,7 +20,8 @@ type searchState struct {
 	trigger *loop.Trigger
 	// watched has the direct probes that are not due yet, oldest first.
 	watched []watchedProbe
-	budget  ratelimit.Budget
+	// siteBudget paces the searches for a suspected site, and nodeBudget those for one validator.
+	siteBudget, nodeBudget ratelimit.Budget
 	// probes are those of the latest searches.
 	probes []searchProbe
 	// verdict is the probe that has last shown a site to be unreachable.
@@ -67,7 +68,7 @@ func (r *relayer) handleDisconnection(removed *instance) {
 		target := r.getRemote(node)
 		target.peer, target.state.landmark = removed.peer, removed.landmark
 		// A connection that was working closes because its process stops.
-		if !r.table.isOverdue(removed) {
+		if target.hasTimedOut = r.table.isOverdue(removed); !target.hasTimedOut {
 			target.state.role = RoleSyncing
 		}
 	}
@@ -94,36 +95,39 @@ func (r *relayer) accompanyProbe(node types.NodeID, direct *instance) {
 	}
 }
 
+// checkWatchedProbes starts at most one search. A suspected site gets it at once, and a single
+// validator only after a long silence.
 func (r *relayer) checkWatchedProbes() {
-	search, now := &r.search, r.ctx.Elapsed()
-	// The best targets are connected, because most others have stopped, and are at a known site.
-	var targets []types.NodeID
-	bestRank := 0
+	t, search, now := r.table, &r.search, r.ctx.Elapsed()
+	var atSuspectedSite, lost []types.NodeID
+	suspicions := map[Landmark]bool{}
 	for ; len(search.watched) > 0 && search.watched[0].dueAt <= now; search.watched = search.watched[1:] {
-		probe, rank := search.watched[0], 0
-		if direct := r.table.findPreferred(probe.node); direct != nil {
-			if rank = 2; !direct.isProbed || direct.probedAt > probe.sentAt {
-				continue
-			}
+		probe := search.watched[0]
+		direct, target := t.findPreferred(probe.node), r.remotes[probe.node]
+		if t.getStake(probe.node) == 0 || (direct != nil && (!direct.isProbed || direct.probedAt > probe.sentAt)) {
+			continue
 		}
-		if r.findSite(probe.node) != NoLandmark {
-			rank++
+		if t.IsSilent(probe.node) || (direct == nil && target != nil && target.hasTimedOut) {
+			lost = append(lost, probe.node)
 		}
-		if rank > bestRank {
-			targets, bestRank = nil, rank
+		site := r.findSite(probe.node)
+		if _, isChecked := suspicions[site]; !isChecked {
+			suspicions[site] = r.isSiteSuspected(site, probe.sentAt)
 		}
-		if rank == bestRank {
-			targets = append(targets, probe.node)
+		if suspicions[site] {
+			atSuspectedSite = append(atSuspectedSite, probe.node)
 		}
 	}
 	if len(search.watched) > 0 {
 		search.trigger.RunBy(search.watched[0].dueAt)
 	}
-	if len(targets) > 0 && search.budget.GetDelay(now, r.tuning.SearchBurst) == 0 {
-		search.budget.Charge(now, r.tuning.SearchInterval)
-		for _, target := range r.table.drawByStake(targets, 1) {
-			r.searchRelays(target)
-		}
+	switch {
+	case len(atSuspectedSite) > 0 && search.siteBudget.GetDelay(now, r.tuning.SearchBurst) == 0:
+		search.siteBudget.Charge(now, r.tuning.SiteSearchInterval)
+		r.searchRelays(t.drawByStake(atSuspectedSite, 1)[0])
+	case len(atSuspectedSite) == 0 && len(lost) > 0 && search.nodeBudget.GetDelay(now, r.tuning.SearchBurst) == 0:
+		search.nodeBudget.Charge(now, r.tuning.NodeSearchInterval)
+		r.searchRelays(t.drawByStake(lost, 1)[0])
 	}
 }
 

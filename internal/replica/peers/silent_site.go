@@ -24,7 +24,15 @@ func (r *relayer) isLargeSite(site Landmark) bool {
 	for _, node := range r.table.byStake {
 		stakes[r.findSite(node)] += r.table.getStake(node)
 	}
-	return site != NoLandmark && stakes[site] >= (r.table.set.TotalStake()-stakes[NoLandmark])/minSiteStakeDivisor
+	totalStake := r.table.set.TotalStake()
+	return site != NoLandmark && stakes[site] >= max(totalStake-stakes[NoLandmark], totalStake/4)/minSiteStakeDivisor
+}
+
+// isSiteSuspected reports whether a cut, and not congestion, may explain an overdue probe from sentAt.
+func (r *relayer) isSiteSuspected(site Landmark, sentAt time.Duration) bool {
+	t := r.table
+	return t.IsWideArea() && !t.IsCongested() && site != t.landmark && r.isLargeSite(site) &&
+		!r.hasHeardSite(site, sentAt+t.TypicalRoundTrip())
 }
 
 func (r *relayer) probeWitnesses(site Landmark, target types.NodeID) []types.NodeID {

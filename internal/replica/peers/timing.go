@@ -59,7 +59,9 @@ func (t *Table) estimateNetwork() *networkEstimate {
 		return &t.estimate
 	}
 	t.estimate.expiresAt = t.ctx.Elapsed() + t.tuning.EstimateLifetime
-	distances := t.listSamples(func(source *instance) (time.Duration, bool) { return source.minRoundTrip, true })
+	distances := t.listSamples(func(source *instance) (time.Duration, bool) {
+		return source.minRoundTrip, t.ctx.Elapsed()-source.measuredAt < t.tuning.DistanceLifetime
+	})
 	t.estimate.propagation = findQuantile(distances, 2, 3)
 	excesses := t.listSamples(func(source *instance) (time.Duration, bool) {
 		return source.roundTrip - source.minRoundTrip, t.hasRecentSample(source)

@@ -15,8 +15,9 @@ type Peers struct {
 	// SlowMargin is the delay that an answer may have beyond what distance and queueing explain.
 	SlowMargin time.Duration
 
-	// SampleLifetime is how long a round trip counts towards the typical queueing.
-	SampleLifetime time.Duration
+	// SampleLifetime is how long a round trip counts towards the typical queueing, and
+	// DistanceLifetime towards the typical propagation, which needs samples of all sites.
+	SampleLifetime, DistanceLifetime time.Duration
 	// EstimateLifetime is how long the typical round trip is cached.
 	EstimateLifetime time.Duration
 	// MaxPropagation and MaxQueueing cap the two parts of the typical round trip, and so
@@ -40,9 +41,9 @@ type Relays struct {
 	// PathProbeInterval is the age from which a connection's last answer does not vouch for a
 	// batch to another site.
 	PathProbeInterval time.Duration
-	// Overdue probes start one search for relays per SearchInterval, after a burst that is
-	// worth SearchBurst.
-	SearchInterval, SearchBurst time.Duration
+	// Overdue probes start one search for relays per SiteSearchInterval if a whole site is
+	// suspected, and otherwise per NodeSearchInterval, after a burst that is worth SearchBurst.
+	SiteSearchInterval, NodeSearchInterval, SearchBurst time.Duration
 	// WitnessCount silent validators show that their whole site is unreachable.
 	WitnessCount int
 	// MaxRelays are tried by a search, and kept for a route. A consensus message goes through
@@ -72,6 +73,7 @@ func newPeers(slot time.Duration) Peers {
 		SlowMargin:             slot / 20,
 
 		SampleLifetime:    8 * slot,
+		DistanceLifetime:  32 * slot,
 		EstimateLifetime:  slot / 8,
 		MaxPropagation:    slot / 10,
 		MaxQueueing:       slot / 2,
@@ -84,12 +86,13 @@ func newPeers(slot time.Duration) Peers {
 
 		Relays: Relays{
 			PathProbeInterval:      slot / 4,
-			SearchInterval:         slot / 2,
+			NodeSearchInterval:     2 * slot,
+			SiteSearchInterval:     slot / 2,
 			SearchBurst:            2 * slot,
 			WitnessCount:           3,
 			MaxRelays:              4,
 			CopyCount:              2,
-			RouteLifetime:          4 * slot,
+			RouteLifetime:          8 * slot,
 			ResendWindow:           slot / 2,
 			EnvelopeLifetimeBlocks: 16,
 			ForwardBytesPerSlot:    4 << 20,

@@ -38,6 +38,12 @@ func (p *Pacemaker) recordOutcome(now time.Duration) {
 	// one measures a halt instead.
 	if view.timeout != nil && now-view.timeout.startedAt < p.tuning.StallDuration {
 		usage := float64(now-view.timeout.startedAt) / float64(p.tuning.IdleLimit)
+		// A quick view change without congestion shows that an earlier overload has ended.
+		isLeaderDown := p.detector.GetDutyHealth(view.Leader, peers.DutyLead) == peers.Down
+		if isLeaderDown && !view.isCongested && usage*p.tuning.ScaleGrowth < 1 && h.scale >= p.tuning.OverloadScale {
+			h.scale = max(h.scale*p.tuning.ScaleDecay, p.tuning.OverloadScale)
+			return
+		}
 		h.scale = max(h.scale, min(usage*p.tuning.ScaleGrowth, p.tuning.MaxMeasuredScale))
 	}
 	hasFailed := view.timeout != nil && (view.timeout.isLate || view.timeout.isRefusal)

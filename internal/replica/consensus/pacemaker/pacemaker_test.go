@@ -198,6 +198,15 @@ func TestCongestionRaisesTheLimitsAndAddsNoWork(t *testing.T) {
 	}
 }
 
+func TestSilentLeadersLowerTheLimitsAfterAnOverload(t *testing.T) {
+	s := newScript(t)
+	s.history.scale, s.health[0], s.silence = s.tuning.MaxScale, peers.Down, slot/2
+	for _, limit := range []time.Duration{2 * slot, slot, slot / 2, slot / 2} {
+		s.expectTimeoutAfter(limit)
+		s.enterViewOf(0)
+	}
+}
+
 func TestTimeoutGoesToTheNextLiveLeaderAndThenToEveryone(t *testing.T) {
 	s := newScript(t)
 	leaders := s.listLeaders(s.view.View + 1)
