@@ -14,7 +14,8 @@ import (
 
 func TestOutlineMustMatchItsHeader(t *testing.T) {
 	source := testchain.New(testnet.New(testnet.Config{}))
-	block := source.AppendBlock(source.SignTransfer(0, 1, "first", 1, 1), source.SignTransfer(0, 1, "second", 1, 1)).Block
+	first, second := source.SignTransfer(0, 1, "first", 1, 1), source.SignTransfer(0, 1, "second", 1, 1)
+	block := source.AppendBlock(first, second).Block
 	for name, edit := range map[string]func(*Outline){
 		"nothing":      func(*Outline) {},
 		"order":        func(o *Outline) { slices.Reverse(o.BatchHashes) },
@@ -48,7 +49,7 @@ func TestPieceMustBeAPrefixOfTheRequestedBatches(t *testing.T) {
 	} {
 		batches, err := test.extractBatches(compression.NewDictionary(nil), hashes)
 		if len(batches) != test.expectedCount || (err == nil) != (test.expectedCount > 0) {
-			t.Errorf("%s: got %d batches and error %v, expected %d batches", name, len(batches), err, test.expectedCount)
+			t.Errorf("%s: %d batches and error %v, expected %d", name, len(batches), err, test.expectedCount)
 		}
 	}
 }
@@ -60,8 +61,10 @@ func TestFloodOfEarlyBatchesDisplacesOnlyItsSenderAndExpires(t *testing.T) {
 		batch := earlyBatch{hash: types.Hash{byte(index)}, transactions: make([]byte, 1000), expiresAt: time.Second}
 		early.addBatch(types.NodeID(min(index/correctCount, 1)), batch, maxBytes)
 	}
-	if early.sizeBytes > maxBytes || early.byHash[types.Hash{0}] == nil || early.byHash[types.Hash{correctCount}] != nil {
-		t.Errorf("%d bytes in %d batches are held, expected the correct and the newest ones", early.sizeBytes, len(early.byHash))
+	if early.sizeBytes > maxBytes || early.byHash[types.Hash{0}] == nil ||
+		early.byHash[types.Hash{correctCount}] != nil {
+		t.Errorf("%d bytes in %d batches are held, expected the correct and the newest ones",
+			early.sizeBytes, len(early.byHash))
 	}
 	if early.removeExpired(time.Second); len(early.byHash) != 0 {
 		t.Errorf("%d batches are held after their expiry", len(early.byHash))

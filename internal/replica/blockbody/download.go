@@ -48,7 +48,8 @@ type plannedPiece struct {
 // StartDownload fetches the batches that the node lacks. The caller has verified outline.
 func (e *Exchange) StartDownload(outline Outline, options Options) *Download {
 	d := &Download{
-		exchange: e, options: options, block: outline.Block, batchHashes: outline.BatchHashes, progressTime: e.ctx.Elapsed(),
+		exchange: e, options: options, block: outline.Block, batchHashes: outline.BatchHashes,
+		progressTime: e.ctx.Elapsed(),
 	}
 	if len(outline.BatchHashes) == 0 {
 		return d
@@ -87,7 +88,8 @@ func (d *Download) Close() {
 // planPieces divides the block in the same way on all nodes, whichever batches they hold.
 func (d *Download) planPieces() {
 	e, batchCount := d.exchange, len(d.batchHashes)
-	site, stride := e.listSite(), min(max(e.ctx.Tuning().Fetch.PieceBytes/d.estimateBatchBytes(), 1), maxBatchesPerPiece)
+	site := e.listSite()
+	stride := min(max(e.ctx.Tuning().Fetch.PieceBytes/d.estimateBatchBytes(), 1), maxBatchesPerPiece)
 	for first := 0; first < batchCount; first += stride {
 		planned := plannedPiece{class: d.options.Class}
 		for index := first; index < min(first+stride, batchCount); index++ {
@@ -114,9 +116,9 @@ func (d *Download) estimateBatchBytes() int {
 }
 
 func (d *Download) startFetches() {
-	for ; len(d.waiting) > 0 && (d.fetchCount < d.options.MaxFetchCount || d.options.MaxFetchCount == 0); d.fetchCount++ {
+	for len(d.waiting) > 0 && (d.fetchCount < d.options.MaxFetchCount || d.options.MaxFetchCount == 0) {
 		d.fetchPiece(d.waiting[0])
-		d.waiting = d.waiting[1:]
+		d.waiting, d.fetchCount = d.waiting[1:], d.fetchCount+1
 	}
 }
 

@@ -88,7 +88,8 @@ func (e *Exchange) IsCatchingUp() bool {
 func (e *Exchange) KeepBatch(sender types.NodeID, transactions []byte) {
 	limits, now := &e.ctx.Tuning().Fetch, e.ctx.Elapsed()
 	e.early.addBatch(sender, earlyBatch{
-		hash: sha256.Sum256(transactions), transactions: slices.Clone(transactions), expiresAt: now + limits.EarlyBatchLifetime,
+		hash: sha256.Sum256(transactions), transactions: slices.Clone(transactions),
+		expiresAt: now + limits.EarlyBatchLifetime,
 	}, limits.MaxEarlyBatchBytes)
 	e.expiry.RunBy(now + e.ctx.Slot)
 }

@@ -58,7 +58,8 @@ func (o *Outline) EstimateBytes() int {
 	votes := &o.Votes
 	aggregateCount := len(votes.Certificates) + 2*len(votes.Evidence) + len(votes.StrayVotes) + len(votes.LateVotes)
 	resultBytes := len(o.Results.Outcomes) + postingBytes*len(o.Results.Rewards)
-	return headerBytes + aggregateBytes*aggregateCount + resultBytes + sha256.Size*len(o.BatchHashes) + o.CountBatchBytes()
+	batchBytes := sha256.Size*len(o.BatchHashes) + o.CountBatchBytes()
+	return headerBytes + aggregateBytes*aggregateCount + resultBytes + batchBytes
 }
 
 // EstimateBatchBytes returns about the compressed size of the batches of a block with itemCount

@@ -41,7 +41,7 @@ func (b *backfill) requestGap(current *gap) {
 	if request.omitsBodies = request.omitsBodies || b.omitsBodies; current.blocksSigner {
 		class = resolver.Blocking
 	}
-	fetchHistory(b, class, wire.KindSyncRequest, &request, func(fetched *blockRange) (history verifiedHistory, err error) {
+	verify := func(fetched *blockRange) (history verifiedHistory, err error) {
 		if err = fetched.checkHeights(&request); err == nil {
 			history.blocks, err = b.verifyFetched(fetched, current, request.omitsBodies)
 		}
@@ -49,7 +49,8 @@ func (b *backfill) requestGap(current *gap) {
 			history.outlines = fetched.blocks
 		}
 		return history, err
-	})
+	}
+	fetchHistory(b, class, wire.KindSyncRequest, &request, verify)
 }
 
 // fetchHistory asks the peers until verify, which runs on LaneSync, accepts a response. Claimed
@@ -105,7 +106,9 @@ func (b *backfill) handleUnavailableGap() {
 	b.finishStep(b.ctx.Elapsed(), b.cursorHeight, b.gap)
 }
 
-func (b *backfill) verifyFetched(fetched *blockRange, requested *gap, isPruned bool) ([]blockstore.HistoryBlock, error) {
+func (b *backfill) verifyFetched(
+	fetched *blockRange, requested *gap, isPruned bool,
+) ([]blockstore.HistoryBlock, error) {
 	lastHeight := fetched.getLastHeader().Height
 	if lastHeight == requested.request.heights.Last {
 		return b.verifier.verifyBlocks(fetched, requested.lastHash, requested.child, isPruned)

@@ -76,7 +76,8 @@ func TestReturningSiteFetchesFewCopiesFromOtherSites(t *testing.T) {
 	servers, site := c.startNodes(siteSize, batchedHeight), c.startNodes(siteSize, 0)
 	c.useSmallPieces()
 	for _, node := range site {
-		node.tuning.MinWindowBytes, node.tuning.MaxWindowBytes = 8*node.tuning.MinChargedBytes, 8*node.tuning.MinChargedBytes
+		windowBytes := 8 * node.tuning.MinChargedBytes
+		node.tuning.MinWindowBytes, node.tuning.MaxWindowBytes = windowBytes, windowBytes
 		for _, server := range servers {
 			node.table.RemoteRoundTrips[server.Peer.Node] = roundTrip
 		}

@@ -36,7 +36,9 @@ func newFalseStateFault(chunkCount int, delay time.Duration) fault {
 	})
 	return func(message *looptest.Message) {
 		editOffer(message)
-		editResponse(message, wire.KindSnapshotResponse, func(data *snapshotPart) { *data, message.Delay = chunk, delay })
+		editResponse(message, wire.KindSnapshotResponse, func(data *snapshotPart) {
+			*data, message.Delay = chunk, delay
+		})
 	}
 }
 
@@ -170,7 +172,8 @@ func TestFloodingPeerDoesNotDisplaceOthers(t *testing.T) {
 	expectedCount := 1 + client.tuning.MaxQueuedRequests
 	client.Request(servers[0].Peer, 2)
 	if c.RunFor(200 * time.Millisecond); client.Height != 2 || servedCount != expectedCount {
-		t.Fatalf("client has height %d and %d flood requests were served, expected 2 and %d", client.Height, servedCount, expectedCount)
+		t.Fatalf("client has height %d and %d flood requests were served, expected 2 and %d",
+			client.Height, servedCount, expectedCount)
 	}
 }
 

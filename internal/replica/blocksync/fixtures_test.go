@@ -183,7 +183,8 @@ func editResponse[T any, P codec.Pointer[T]](message *looptest.Message, kind wir
 	const requestIDBytes = 8
 	var envelope resolver.Envelope
 	payload, body := append([]byte(nil), message.Payload...), P(new(T))
-	if message.Kind == kind && codec.Decode(payload[requestIDBytes:], &envelope) == nil && codec.Decode(envelope.Body, body) == nil {
+	if message.Kind == kind && codec.Decode(payload[requestIDBytes:], &envelope) == nil &&
+		codec.Decode(envelope.Body, body) == nil {
 		edit(body)
 		envelope.Body = codec.Encode(body)
 		message.Payload = codec.Append(payload[:requestIDBytes], &envelope)

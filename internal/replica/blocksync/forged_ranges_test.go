@@ -59,7 +59,8 @@ func TestBackfillRefusesAnInvalidRecordedCertificate(t *testing.T) {
 	source.Tip.Certificates[0].Signature[0]++
 	child := source.AppendBlock()
 	node := newCluster(t, 1, source).startNodes(1, 0)[0]
-	fetched := &blockRange{blocks: []blockbody.Outline{{Block: parent.Block}, {Block: child.Block}}, proof: *child.Proof}
+	outlines := []blockbody.Outline{{Block: parent.Block}, {Block: child.Block}}
+	fetched := &blockRange{blocks: outlines, proof: *child.Proof}
 	if _, err := node.backfill.verifier.verifyBlocks(fetched, child.Hash, nil, false); !errors.Is(err, types.ErrInvalidSignature) {
 		t.Errorf("error is %v, expected %v", err, types.ErrInvalidSignature)
 	}

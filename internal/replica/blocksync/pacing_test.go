@@ -15,12 +15,14 @@ import (
 func TestPeerThatUsesEveryPacedResponseDoesNotStopCatchUp(t *testing.T) {
 	t.Parallel()
 	const tipHeight = 6
-	c := newCluster(t, 1, buildChain(testnet.New(testnet.Config{Stakes: slices.Repeat([]uint64{1}, 32)}), tipHeight, "main"))
+	network := testnet.New(testnet.Config{Stakes: slices.Repeat([]uint64{1}, 32)})
+	c := newCluster(t, 1, buildChain(network, tipHeight, "main"))
 	servers, flooder := c.startNodes(3, tipHeight), c.AddNode(9)
 	flooder.Context.RunEvery(flooder.Context.Slot/20, func() {
 		for _, server := range servers {
 			request := &blocksRequest{heights: blockstore.Range{First: 1, Last: 1}}
-			loop.Call(flooder.Context, server.Peer, wire.KindSyncRequest, request, time.Second, func(*resolver.Envelope, error) {})
+			loop.Call(flooder.Context, server.Peer, wire.KindSyncRequest, request, time.Second,
+				func(*resolver.Envelope, error) {})
 		}
 	})
 	c.RunFor(flooder.Context.Slot / 7)

@@ -185,7 +185,8 @@ func (r *replay) fetchRange(heights blockstore.Range) *replayRange {
 	planned := &replayRange{heights: heights}
 	request := &blocksRequest{heights: heights, pathHeight: r.getCheckpointHeight()}
 	planned.task = resolver.Fetch(r.resolver, resolver.Request[blockRange]{
-		Class: resolver.Live, Origin: resolver.LocalOrigin, SizeBytes: int(heights.Last-heights.First+1) * r.outlineBytes,
+		Class: resolver.Live, Origin: resolver.LocalOrigin,
+		SizeBytes:   int(heights.Last-heights.First+1) * r.outlineBytes,
 		ListSources: func() []wire.Peer { return r.listPeersAt(max(heights.First, r.getTipHeight()+1)) },
 		Kind:        wire.KindSyncRequest, Message: request,
 		Validate: func(source wire.Peer, fetched *blockRange, finish func(error)) {

@@ -78,7 +78,8 @@ func (s *server) readBlocks(request *blocksRequest) (*blockRange, error) {
 			break
 		}
 		outline := blockbody.NewOutline(block, s.tuning.MaxInlineBytes)
-		result.blocks, sizeBytes = append(result.blocks, outline), sizeBytes+outline.EstimateBytes()+block.CountBatchBytes()
+		result.blocks = append(result.blocks, outline)
+		sizeBytes += outline.EstimateBytes() + block.CountBatchBytes()
 		if sizeBytes >= targetResponseBytes || (block.Header.EndsEra && !request.isBackfill) {
 			break
 		}

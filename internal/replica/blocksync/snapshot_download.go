@@ -146,8 +146,9 @@ func skipStep() error { return nil }
 func (y *stateSync) fetchPart(d *snapshotDownload, index int) *pendingPart {
 	part := new(pendingPart)
 	part.task = resolver.Fetch(y.resolver, resolver.Request[snapshotPart]{
-		Class: resolver.Background, Origin: resolver.LocalOrigin, SizeBytes: snapshotPartBytes, ListSources: d.listSources,
-		Kind: wire.KindSnapshotRequest, Message: &snapshotRequest{snapshotHeight: d.offer.getHeight(), partIndex: uint64(index)},
+		Class: resolver.Background, Origin: resolver.LocalOrigin, SizeBytes: snapshotPartBytes,
+		ListSources: d.listSources, Kind: wire.KindSnapshotRequest,
+		Message: &snapshotRequest{snapshotHeight: d.offer.getHeight(), partIndex: uint64(index)},
 		Validate: func(_ wire.Peer, data *snapshotPart, finish func(error)) {
 			y.ctx.RunChecked(loop.LaneSync, func() error { return d.offer.checkPart(index, *data) }, func(err error) {
 				if finish(err); err == nil {

@@ -29,3 +29,22 @@ func TestSnapshotDownloadResumesFromAnotherPeer(t *testing.T) {
 		t.Fatalf("%d parts were delivered, expected each of %d once", partCount, expected)
 	}
 }
+
+func TestResumedReplayEndsTheDownloadOfACostlierSnapshot(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, getTestChain())
+	c.startNodes(1, longHeight)
+	client, isReplayStalled := c.startNodes(1, snapshotHeight-replayHeight)[0], true
+	c.Filter = func(message *looptest.Message) bool {
+		isDelivered := message.Kind != wire.KindSyncResponse || !isReplayStalled
+		editResponse(message, wire.KindSnapshotResponse, func(*snapshotPart) { isDelivered = false })
+		return isDelivered
+	}
+	c.requireWithinSlots(6, "snapshot download", func() bool { return client.Progress().SnapshotHeight > 0 })
+	height := client.Progress().SnapshotHeight
+	isReplayStalled = false
+	c.requireWithinSlots(2, "end of the download", func() bool { return client.Progress().SnapshotHeight == 0 })
+	if client.Height >= height {
+		t.Fatalf("the download ended at height %d, expected a height below %d", client.Height, height)
+	}
+}

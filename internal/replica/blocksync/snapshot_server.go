@@ -65,7 +65,8 @@ func (s *server) hashParts(height uint64) error {
 	}
 	defer reader.Close()
 	var hashes []types.Hash
-	for part, sizeBytes := make([]byte, snapshotPartBytes), 0; err == nil; {
+	for part := make([]byte, snapshotPartBytes); err == nil; {
+		var sizeBytes int
 		if sizeBytes, err = io.ReadFull(reader, part); sizeBytes > 0 {
 			hashes = append(hashes, sha256.Sum256(part[:sizeBytes]))
 		}

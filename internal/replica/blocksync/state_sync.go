@@ -198,7 +198,8 @@ func (y *stateSync) selectOffer(groups []*offerGroup) *offerGroup {
 		maxSourceCount = max(maxSourceCount, len(group.sources))
 	}
 	groups = slices.DeleteFunc(groups, func(group *offerGroup) bool {
-		return 3*len(group.sources) <= 2*maxSourceCount || (y.estimateSavedBytes(group.offer) <= 0 && !y.replay.isStalled())
+		isReplayBetter := y.estimateSavedBytes(group.offer) <= 0 && !y.replay.isStalled()
+		return 3*len(group.sources) <= 2*maxSourceCount || isReplayBetter
 	})
 	if len(groups) == 0 {
 		return nil

@@ -268,7 +268,8 @@ func TestGapThatOpensDuringAPassIsFetchedWithoutBackoff(t *testing.T) {
 	c, _ := startPrunedServer(t, lastHeight, prunedHeight)
 	client := c.startNode(vfs.NewMem(), testDirectory)
 	c.requireWithinSlots(400, "pass at the longest interval", func() bool {
-		return client.backfill.passInterval == client.tuning.MaxPassInterval && client.backfill.cursorHeight == prunedHeight
+		return client.backfill.passInterval == client.tuning.MaxPassInterval &&
+			client.backfill.cursorHeight == prunedHeight
 	})
 	testnet.Must(0, client.fs.Remove(client.fs.PathJoin(testDirectory, "blocks", "000000000001.history")))
 	hasLostBlock := func() bool {

@@ -161,7 +161,9 @@ func (s *Syncer) getPeerHeight(peer wire.Peer) uint64 {
 
 // listPeersAt returns the peers that claim to have finalized height.
 func (s *Syncer) listPeersAt(height uint64) []wire.Peer {
-	return slices.DeleteFunc(s.peers.ListConnected(), func(peer wire.Peer) bool { return s.getPeerHeight(peer) < height })
+	return slices.DeleteFunc(s.peers.ListConnected(), func(peer wire.Peer) bool {
+		return s.getPeerHeight(peer) < height
+	})
 }
 
 func (s *Syncer) isUsable(peer wire.Peer) bool {

@@ -43,8 +43,8 @@ func NewDictionary(members []ledger.Member) *Dictionary {
 		ID: DictionaryID(digest[:]),
 		getEncoder: sync.OnceValue(func() *zstd.Encoder {
 			encoder, err := zstd.NewWriter(nil, zstd.WithEncoderDictRaw(frameDictionaryID, content),
-				zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithNoEntropyCompression(true), zstd.WithEncoderCRC(false),
-				zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowBytes))
+				zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithNoEntropyCompression(true),
+				zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowBytes))
 			assert.That(err == nil, "create the encoder: %v", err)
 			return encoder
 		}),

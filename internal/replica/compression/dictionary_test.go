@@ -24,7 +24,8 @@ func TestFrameOmitsKnownKeysAndHasABoundedSize(t *testing.T) {
 		t.Error("decompressed transactions differ")
 	}
 	for sizeBytes, isValid := range map[int]bool{MaxBytes: true, MaxBytes + 1: false} {
-		if _, err := dictionary.DecompressFrame(dictionary.AppendFrame(nil, make([]byte, sizeBytes))); (err == nil) != isValid {
+		frame = dictionary.AppendFrame(nil, make([]byte, sizeBytes))
+		if _, err := dictionary.DecompressFrame(frame); (err == nil) != isValid {
 			t.Errorf("decompression of %d bytes has error %v", sizeBytes, err)
 		}
 	}

@@ -74,7 +74,8 @@ func (c *cluster) filterMessage(message *looptest.Message) bool {
 	}
 	if c.linkBytesPerSecond > 0 {
 		c.linkQueueing = max(c.linkIdleAt-c.Elapsed(), 0)
-		message.Delay = c.linkQueueing + time.Duration(len(message.Payload))*time.Second/time.Duration(c.linkBytesPerSecond)
+		transferTime := time.Duration(len(message.Payload)) * time.Second / time.Duration(c.linkBytesPerSecond)
+		message.Delay = c.linkQueueing + transferTime
 		c.linkIdleAt = c.Elapsed() + message.Delay
 	}
 	return true
@@ -109,7 +110,9 @@ func (g *fetchGroup) buildRequest(class resolver.Class, origin types.NodeID) res
 	}
 }
 
-func (n *testNode) startFetches(count int, class resolver.Class, origin types.NodeID, sources ...*testNode) *fetchGroup {
+func (n *testNode) startFetches(
+	count int, class resolver.Class, origin types.NodeID, sources ...*testNode,
+) *fetchGroup {
 	group := &fetchGroup{sources: sources}
 	for range count {
 		group.tasks = append(group.tasks, resolver.Fetch(n.resolver, group.buildRequest(class, origin)))

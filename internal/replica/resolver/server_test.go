@@ -30,7 +30,8 @@ func TestPeersShareOneServingRateThatGrowsOnlyWithSpareCapacity(t *testing.T) {
 			c.RunFor(durationSeconds * time.Second)
 			for index, group := range groups {
 				rate := group.completedCount * itemBytes * len(groups) / durationSeconds
-				if ratio := float64(rate) / float64(defaults.MinServedBytesPerSecond); ratio < test.minRatio || ratio > test.maxRatio {
+				ratio := float64(rate) / float64(defaults.MinServedBytesPerSecond)
+				if ratio < test.minRatio || ratio > test.maxRatio {
 					t.Errorf("peer %d got %.2f times its share of the minimum rate, expected %+v", index, ratio, test)
 				}
 			}

@@ -1,0 +1,44 @@
+# One resolver, and catch-up in pieces
+
+## Problem
+
+Replay, snapshots, backfill, candidate blocks, fork investigations and ID lookups each chose peers, retried and limited serving by themselves. None knew how much
+of the link the others used. Replay fetched whole blocks of over 3 MB from one peer. Between sites one connection carries about 250 KB/s at 0.5% loss, so such a response
+was overdue long before it arrived, and was requested again. A snapshot download that fell behind its deadline started again from nothing.
+
+In the simulator (24 validators, 40 Mbit/s, 12,000 transfers/s), a site that was cut off for 30 s had not caught up after 50 s, and p99 rose from 3.2 to 6.3 s.
+
+## Decision
+
+- One window of requested bytes, with three classes, and one adaptive rate for responses.
+- Every large object moves in units of 48 to 64 KiB, each of which can be verified by itself. So a false unit has one responsible sender, and a second request costs little.
+  A block's outline has its batch hashes, which the header already commits to. A snapshot's stored chunks have 1 MiB, which fills a 40 Mbit/s link for 200 ms, so a server
+  hashes smaller parts when it first offers the snapshot. The stored format does not change.
+- Outlines have no batch sizes. The header does not commit to them, and false sizes would cause requests that no correct peer answers. Pieces are sized from the header's item count.
+- Batches are fetched only after the finality proof is verified. Otherwise a false outline would make every correct peer refuse, and lose its rank.
+
+## Steps, with the kernel's TCP
+
+Three sites, an 80 ms round trip, 0.5% loss, 40 Mbit/s, 12,000 transfers/s. One site is cut off for 30 s. Each row is one run, and adds to the row above.
+
+| Change | Validators | All caught up after | Pieces from other sites | Observation |
+| --- | --- | --- | --- | --- |
+| Outlines, compressed pieces, one owner per piece at the site | 24 | Over 60 s | Not recorded | Live batches were not yet compressed, and p99 was 40 s. One node's replay stalled for 4 s. It then spent 39 s on a snapshot. |
+| The new batch path, which compresses live batches | 15 | 18 s | 80% | The window grew to its maximum of 8 MiB. |
+| The four fixes below | 24 | 19 s | 15% | p99 was 2.57, 2.45 and 2.57 s before, during and after. |
+
+The fixes were not measured separately.
+
+1. **The window fed itself.** A response counted as timely if it met a latency that grew with the bytes pending at its source. A larger window therefore made every response timely.
+   Now only the delay before a second request depends on the pending bytes.
+2. **Probes cannot tell the directions apart.** A node that catches up fills its inbound link, took that for a full uplink, and served its site at the minimum rate. Now it may pass on as much as it fetches.
+   Concurrent refusals also counted separately, so an owner that was one block late was avoided for a whole slot.
+3. **Live batches were paid for twice.** A lagging node receives them, its pool has no capacity, and replay fetches them again. It now keeps up to 128 MiB unverified, by hash.
+4. **A stall chose a snapshot for good.** A snapshot that is larger than the missing blocks no longer slows replay, and is dropped when replay resumes.
+
+## Not built
+
+- An owner that holds a request until it has the piece. Held requests occupy the requester's window, so two owners can wait for each other. Owners instead fetch their own pieces in a more urgent class.
+- A window that halves on a late response. One slow or faulty source would keep it closed. Equal steps up and down follow the median response.
+- A class that the requester states. A faulty peer would always state the most urgent one, so the message kind fixes the class in which it is served.
+- Owners for snapshot parts. A site that returns after minutes fetches one snapshot per node from other sites.
