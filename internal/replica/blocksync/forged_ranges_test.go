@@ -2,6 +2,7 @@ package blocksync
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -62,6 +63,18 @@ func TestBackfillRefusesAnInvalidRecordedCertificate(t *testing.T) {
 	outlines := []blockbody.Outline{{Block: parent.Block}, {Block: child.Block}}
 	fetched := &blockRange{blocks: outlines, proof: *child.Proof}
 	if _, err := node.backfill.verifier.verifyBlocks(fetched, child.Hash, nil, false); !errors.Is(err, types.ErrInvalidSignature) {
+		t.Errorf("error is %v, expected %v", err, types.ErrInvalidSignature)
+	}
+}
+
+func TestBackfillRefusesAnEraProofWithAnInvalidSignature(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, getTestChain())
+	node, forged := c.startNodes(1, replayHeight)[0], c.source.Eras[0]
+	forged.Finality.Certificates = slices.Clone(forged.Finality.Certificates)
+	forged.Finality.Certificates[1].Signature[0]++
+	_, err := node.backfill.verifier.verifyEras(0, eraProofs{{EraProof: forged}}, &node.chain.Finality().Header)
+	if !errors.Is(err, types.ErrInvalidSignature) {
 		t.Errorf("error is %v, expected %v", err, types.ErrInvalidSignature)
 	}
 }
