@@ -53,8 +53,9 @@ func (r *relayer) findRelays(node types.NodeID) (relays *relaySet, carriesBulk b
 	case isDoubted(&r.siteRelays) && mayBeAtSite && r.isSiteSilent():
 		return &r.siteRelays, true
 	case isDoubted(&r.siteRelays) && t.isLost(node):
-		// After a cut, each connection waits for its own retransmission timer.
-		return &r.siteRelays, direct == nil || (mayBeAtSite && !t.IsCongested())
+		// A cut can affect further sites, and after it each connection waits for its own retransmission.
+		isAffected := mayBeAtSite || (r.isSiteSilent() && !t.IsNear(node))
+		return &r.siteRelays, direct == nil || (isAffected && !t.IsCongested())
 	case target != nil && isDoubted(&target.relays):
 		return &target.relays, direct == nil
 	default:
