@@ -55,5 +55,5 @@ that they skip, so a view that cannot give a permit ends at once. That replaced 
 ## The failure detector
 
 A moving average over all probes was the old estimate of the round trip. Answers to a probe of everyone arrive in order of their delay, so it always ended at
-the slowest peers. The estimate is now the mean of each peer's minimum, plus the median excess over that minimum. A slow minority moves neither term,
-general overload moves the second, and a distant validator is not called slow.
+the slowest peers. The estimate became the mean of each peer's minimum, plus the median excess over that minimum. A slow minority moves neither term,
+general overload moves the second, and a distant validator is not called slow. [minority-influence.md](minority-influence.md) weights both by stake.

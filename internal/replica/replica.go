@@ -131,8 +131,8 @@ func (r *Replica) openChain() (err error) {
 	if r.Chain, err = chain.Open(r.Context, r.Store, r.Ledger); err != nil {
 		return err
 	}
-	r.Peers = peers.NewTable(r.Context, r.config.InstanceID)
-	r.Peers.EnableRelays(peers.Keys{Own: r.config.TransportKey, FindPublicKey: r.findTransportKey})
+	transportKeys := peers.Keys{Own: r.config.TransportKey, FindPublicKey: r.findTransportKey}
+	r.Peers = peers.NewTable(r.Context, r.config.InstanceID, transportKeys)
 	r.Resolver = resolver.New(r.Context, r.Peers, func() bool { return r.Pool.Quota.IsSaturated() })
 	frontier.Start(frontier.Dependencies{
 		Context: r.Context, Resolver: r.Resolver, Chain: r.Chain, Prover: r.Prover, ListPeers: r.Peers.ListConnected,

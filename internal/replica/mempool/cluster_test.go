@@ -51,7 +51,9 @@ func newCluster(editGenesis func(*types.Genesis)) *cluster {
 	c.turn.Schedule = schedule.New(chain.GenesisHash, chain.Ledger.Registry())
 	for _, validator := range c.turn.Set.Validators() {
 		n := &testNode{Node: c.AddNode(validator.Index)}
-		n.table = peers.NewTable(n.Context, n.Peer.Instance)
+		n.table = peers.NewTable(n.Context, n.Peer.Instance, peers.Keys{
+			Own: chain.TransportKeys[validator.Index], FindPublicKey: chain.FindTransportKey,
+		})
 		n.table.SetSelf(validator.Index)
 		n.table.SetFinalized(0, c.turn.Set)
 		n.table.SetRole(peers.RoleActive)

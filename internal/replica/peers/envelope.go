@@ -57,6 +57,8 @@ func (e *envelope) buildSignedMessage(genesisHash types.Hash) []byte {
 // replayWindow has the sequence numbers that one instance has used, as in RFC 4303.
 type replayWindow struct {
 	instance, highest uint64
+	// height is the highest of the accepted envelopes.
+	height uint64
 	// Bit i of used stands for highest-i.
 	used uint64
 }

@@ -17,8 +17,8 @@ import (
 const (
 	// envelopeCostBytes is charged for an envelope besides its size.
 	envelopeCostBytes = 1 << 10
-	// maxReplayWindows exceeds the instances that a correct key starts in an envelope's lifetime.
-	maxReplayWindows = 16
+	// maxReplayWindows bounds the instances of one key that handlers see, as the mesh does.
+	maxReplayWindows = 4
 )
 
 // Keys authenticate relayed messages.
@@ -30,7 +30,8 @@ type Keys struct {
 }
 
 // relayer passes messages between two validators through a third. This file has the three
-// ends of an envelope's path, routes.go chooses the relays, and route_search.go finds them.
+// ends of an envelope's path, routes.go chooses the relays, and route_search.go and silent_site.go
+// find them.
 type relayer struct {
 	ctx    *loop.Context
 	table  *Table
@@ -60,17 +61,14 @@ type remote struct {
 	forwardedFrom, forwardedTo ratelimit.Budget
 }
 
-func newRelayer(table *Table) *relayer {
-	r := &relayer{ctx: table.ctx, table: table, tuning: &table.tuning.Relays, remotes: map[types.NodeID]*remote{}}
+func newRelayer(table *Table, keys Keys) *relayer {
+	r := &relayer{
+		ctx: table.ctx, table: table, tuning: &table.tuning.Relays, keys: keys, remotes: map[types.NodeID]*remote{},
+	}
 	r.search.trigger = loop.NewTrigger(r.ctx, r.checkWatchedProbes)
+	r.ctx.HandlePayload(wire.KindEnvelope, r.handleEnvelope)
+	r.ctx.HandlePayload(wire.KindBulkEnvelope, r.handleEnvelope)
 	return r
-}
-
-// EnableRelays lets the table send, forward and receive relayed messages.
-func (t *Table) EnableRelays(keys Keys) {
-	t.relayer.keys = keys
-	t.ctx.HandlePayload(wire.KindEnvelope, t.relayer.handleEnvelope)
-	t.ctx.HandlePayload(wire.KindBulkEnvelope, t.relayer.handleEnvelope)
 }
 
 func (r *relayer) getRemote(node types.NodeID) *remote {
@@ -93,7 +91,8 @@ func (r *relayer) sendEnvelope(destination wire.Peer, kind wire.Kind, payload []
 	target := r.getRemote(destination.Node)
 	target.lastSequence++
 	message := &envelope{payload: payload, envelopeHeader: envelopeHeader{
-		origin: r.table.self, destination: destination, sequence: target.lastSequence, height: r.table.height, kind: kind,
+		origin: r.table.self, destination: destination,
+		sequence: target.lastSequence, height: r.table.height, kind: kind,
 	}}
 	message.signature = r.keys.Own.SignMessage(message.buildSignedMessage(r.ctx.GenesisHash))
 	encoded := codec.Encode(message)
@@ -149,15 +148,24 @@ func (r *relayer) forwardEnvelope(message *envelope, encoded []byte) {
 	r.ctx.Send(next.peer, getEnvelopeKind(message.kind), encoded)
 }
 
+func (r *relayer) isExpired(height uint64) bool {
+	return height < r.table.height-min(r.table.height, r.tuning.EnvelopeLifetimeBlocks)
+}
+
 // receiveEnvelope charges the origin for the first valid copy, and relay for any other.
 func (r *relayer) receiveEnvelope(relay wire.Peer, message *envelope, droppedCostBytes int) {
 	origin, instanceID := message.origin, message.destination.Instance
 	source := r.getRemote(origin.Node)
+	source.windows = slices.DeleteFunc(source.windows, func(w replayWindow) bool { return r.isExpired(w.height) })
 	index := slices.IndexFunc(source.windows, func(w replayWindow) bool { return w.instance == origin.Instance })
-	isAddressed := instanceID == r.table.self.Instance || (instanceID == anyInstance && message.kind == wire.KindPresence)
-	isFresh := message.height >= r.table.height-min(r.table.height, r.tuning.EnvelopeLifetimeBlocks) &&
-		(index < 0 || source.windows[index].isFresh(message.sequence))
-	if !isAddressed || !isFresh || r.ctx.IsBlocked(origin.Node) || r.ctx.GetThrottleDelay(origin.Node) > 0 {
+	isAddressed := instanceID == r.table.self.Instance ||
+		(instanceID == anyInstance && message.kind == wire.KindPresence)
+	isFresh := len(source.windows) < maxReplayWindows
+	if index >= 0 {
+		isFresh = source.windows[index].isFresh(message.sequence)
+	}
+	isIgnored := r.ctx.IsBlocked(origin.Node) || r.ctx.GetThrottleDelay(origin.Node) > 0
+	if !isAddressed || !isFresh || r.isExpired(message.height) || isIgnored {
 		r.ctx.SetMessageCost(droppedCostBytes)
 		return
 	}
@@ -166,10 +174,10 @@ func (r *relayer) receiveEnvelope(relay wire.Peer, message *envelope, droppedCos
 		return
 	}
 	if index < 0 {
-		source.windows = source.windows[:min(len(source.windows), maxReplayWindows-1)]
 		index, source.windows = 0, slices.Insert(source.windows, 0, replayWindow{instance: origin.Instance})
 	}
 	source.windows[index].markUsed(message.sequence)
+	source.windows[index].height = max(source.windows[index].height, message.height)
 	if err := r.dispatchEnvelope(relay, source, message); err != nil {
 		r.ctx.BlockNode(origin.Node, err)
 	}

@@ -258,11 +258,24 @@ func TestFaultyOriginCannotDiscreditOrExhaustARelay(t *testing.T) {
 	s.nodes[3].table.relayer.sendEnvelope(s.nodes[1].Peer, wire.KindBatch, make([]byte, 1<<20), s.nodes[2].Peer)
 	s.RunFor(3 * siteDelay)
 	destination := s.nodes[1]
-	if destination.Context.IsBlocked(2) || destination.Context.GetThrottleDelay(2) > 0 || destination.DispatchErrors != nil {
+	if destination.Context.IsBlocked(2) || destination.Context.GetThrottleDelay(2) > 0 ||
+		destination.DispatchErrors != nil {
 		t.Errorf("the destination blames the relay; its errors are %v", destination.DispatchErrors)
 	}
 	if len(s.received) != 1 || s.received[0].From != s.nodes[3].Peer {
 		t.Errorf("%d messages arrived, expected only that of the correct origin", len(s.received))
+	}
+}
+
+func TestFaultyOriginCannotInventManyInstances(t *testing.T) {
+	s := newThreeSites()
+	origin := s.nodes[0].table
+	for range 100 {
+		origin.self.Instance++
+		origin.relayer.sendEnvelope(s.nodes[1].Peer, wire.KindShares, []byte("share"), s.nodes[1].Peer)
+	}
+	if s.RunFor(slot); len(s.received) != maxReplayWindows {
+		t.Errorf("%d instances were heard, expected %d", len(s.received), maxReplayWindows)
 	}
 }
 

@@ -78,8 +78,7 @@ func (r *relayer) handleDisconnection(removed *instance) {
 func (r *relayer) accompanyProbe(node types.NodeID, direct *instance) {
 	t, now := r.table, r.ctx.Elapsed()
 	isKnown := direct != nil || r.remotes[node] != nil || r.siteRelays.isInUse(now)
-	if !isKnown || !t.isRegistered || t.IsSelf(node) || t.getStake(t.self.Node) == 0 || t.getStake(node) == 0 ||
-		r.keys.Own == nil {
+	if !isKnown || !t.isRegistered || t.IsSelf(node) || t.getStake(t.self.Node) == 0 || t.getStake(node) == 0 {
 		return
 	}
 	dueAt := now + t.getTypicalSlowRoundTrip()
@@ -90,7 +89,8 @@ func (r *relayer) accompanyProbe(node types.NodeID, direct *instance) {
 	if len(relays) == 0 {
 		return
 	}
-	if state := &r.getRemote(node).state; state.confirmedAt < now-t.tuning.ProbeRepeatInterval && !t.hasRecentOpenProbe(state) {
+	state := &r.getRemote(node).state
+	if state.confirmedAt < now-t.tuning.ProbeRepeatInterval && !t.hasRecentOpenProbe(state) {
 		r.sendEnvelope(wire.Peer{Node: node}, wire.KindPresence, t.encodePresence(t.openProbe(state), 0), relays...)
 	}
 }

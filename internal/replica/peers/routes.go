@@ -71,7 +71,9 @@ func (r *relayer) selectRelays(node types.NodeID, kind wire.Kind) []wire.Peer {
 	}
 	t, relays := r.table, slices.Clone(found.peers)
 	relays = slices.DeleteFunc(relays, func(relay wire.Peer) bool { return relay.Node == node || t.find(relay) == nil })
-	r.ctx.Random().Shuffle(len(relays), func(left, right int) { relays[left], relays[right] = relays[right], relays[left] })
+	r.ctx.Random().Shuffle(len(relays), func(left, right int) {
+		relays[left], relays[right] = relays[right], relays[left]
+	})
 	if isBulk(kind) {
 		return relays[:min(len(relays), 1)]
 	}
@@ -154,7 +156,8 @@ func (t *Table) FindReachable(node types.NodeID) (wire.Peer, bool) {
 	if peer, isConnected := t.FindPreferred(node); isConnected {
 		return peer, true
 	}
-	if target := t.relayer.remotes[node]; target != nil && target.peer.Instance != anyInstance && t.relayer.hasRoute(node) {
+	target := t.relayer.remotes[node]
+	if target != nil && target.peer.Instance != anyInstance && t.relayer.hasRoute(node) {
 		return target.peer, true
 	}
 	return wire.Peer{}, false

@@ -86,7 +86,7 @@ type Table struct {
 }
 
 // NewTable returns an empty table for the process with instanceID.
-func NewTable(ctx *loop.Context, instanceID uint64) *Table {
+func NewTable(ctx *loop.Context, instanceID uint64, keys Keys) *Table {
 	t := &Table{
 		ctx: ctx, tuning: &ctx.Tuning().Peers, self: wire.Peer{Instance: instanceID},
 		instances: map[types.NodeID][]*instance{},
@@ -94,7 +94,7 @@ func NewTable(ctx *loop.Context, instanceID uint64) *Table {
 	for duty := range t.failures {
 		t.failures[duty] = map[types.NodeID]failureRecord{}
 	}
-	t.relayer = newRelayer(t)
+	t.relayer = newRelayer(t, keys)
 	loop.Handle(ctx, wire.KindPresence, t.handlePresence)
 	return t
 }

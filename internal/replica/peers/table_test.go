@@ -23,13 +23,12 @@ func connectNodes(ids ...types.NodeID) (*looptest.Network, []testNode) {
 }
 
 func connectInstances(keys *testnet.Network, ids ...types.NodeID) (*looptest.Network, []testNode) {
-	findPublicKey := func(node types.NodeID) types.PublicKey { return keys.TransportKeys[node].PublicKey() }
 	network := looptest.NewNetwork(0, keys.Genesis, keys.Scheme)
 	var nodes []testNode
 	for _, id := range ids {
 		node := network.AddNode(id)
-		table := NewTable(node.Context, node.Peer.Instance)
-		table.EnableRelays(Keys{Own: keys.TransportKeys[id], FindPublicKey: findPublicKey})
+		transportKeys := Keys{Own: keys.TransportKeys[id], FindPublicKey: keys.FindTransportKey}
+		table := NewTable(node.Context, node.Peer.Instance, transportKeys)
 		table.SetSelf(id)
 		table.SetFinalized(0, keys.Genesis.ValidatorSet())
 		table.SetRole(RoleRecovering)

@@ -103,3 +103,8 @@ func (n *Network) SignSponsoredValidator(slot, deposit uint64) [][]byte {
 		signOperation(name, n.TransportKeys[node], types.NewActivation(types.NodeID(node), 0)),
 	}
 }
+
+// FindTransportKey returns the public transport key of validator.
+func (n *Network) FindTransportKey(validator types.NodeID) types.PublicKey {
+	return n.TransportKeys[validator].PublicKey()
+}

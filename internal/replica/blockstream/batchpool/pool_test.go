@@ -20,7 +20,7 @@ func newTestPool() *Pool {
 	keys := testnet.New(testnet.Config{Stakes: slices.Repeat([]uint64{1000}, testValidatorCount)})
 	registry := testnet.Must(ledger.New(keys.Genesis, keys.Scheme)).Registry()
 	ctx := looptest.NewNetwork(1, keys.Genesis, keys.Scheme).AddNode(0).Context
-	table := peers.NewTable(ctx, 1)
+	table := peers.NewTable(ctx, 1, peers.Keys{Own: keys.TransportKeys[0], FindPublicKey: keys.FindTransportKey})
 	fetches := resolver.New(ctx, table, func() bool { return false })
 	p := New(ctx, broadcast.NewRepairer(broadcast.New(ctx, table, keys.TransportKeys[0]), fetches), registry, nil)
 	p.HandleTurn(schedule.Turn{Schedule: schedule.New(keys.GenesisHash, registry)})

@@ -54,7 +54,9 @@ func startValidators() (network *looptest.Network, leader *testNode, others []*t
 		others = append(others, &testNode{Node: network.AddNode(index)})
 	}
 	for index, node := range others {
-		table := peers.NewTable(node.Context, node.Peer.Instance)
+		table := peers.NewTable(node.Context, node.Peer.Instance, peers.Keys{
+			Own: keys.TransportKeys[index], FindPublicKey: keys.FindTransportKey,
+		})
 		table.SetSelf(node.Peer.Node)
 		table.SetFinalized(0, leaders.Set)
 		table.SetRole(peers.RoleActive)

@@ -193,7 +193,8 @@ func (p *Pacemaker) getProbeTime() time.Duration {
 
 func (p *Pacemaker) measureUsage(now time.Duration) {
 	idleFrom, lateFrom := p.getTimerStarts()
-	idleUsage, lateUsage := float64(now-idleFrom)/float64(p.tuning.IdleLimit), float64(now-lateFrom)/float64(p.tuning.LateLimit)
+	idleUsage := float64(now-idleFrom) / float64(p.tuning.IdleLimit)
+	lateUsage := float64(now-lateFrom) / float64(p.tuning.LateLimit)
 	p.view.usage = max(p.view.usage, idleUsage, lateUsage)
 }
 

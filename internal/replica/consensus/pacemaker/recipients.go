@@ -109,6 +109,6 @@ func (p *Pacemaker) probeValidatorBatch(in Input) []types.NodeID {
 		*round = probeRoundState{nextBatchAt: in.Now + p.tuning.ProbeRoundInterval}
 		return remaining
 	}
-	*round = probeRoundState{probedCount: round.probedCount + batchSize, nextBatchAt: in.Now + p.tuning.ProbeBatchInterval}
+	round.probedCount, round.nextBatchAt = round.probedCount+batchSize, in.Now+p.tuning.ProbeBatchInterval
 	return remaining[:batchSize]
 }
