@@ -61,6 +61,19 @@ type MemberList struct {
 type MemberDetail struct {
 	AtBlock
 	Member
+	// KeyHandovers let the owner key recover earlier owner keys. They are in ledger order.
+	KeyHandovers []types.Ciphertext `json:"key_handovers,omitempty"`
+}
+
+// RegistryProof is the response of GET /v1/registry. The proven header's ParentStateRoot
+// commits to Manifest, and Manifest to Registry.
+type RegistryProof struct {
+	AtBlock
+	Finality types.FinalityProof `json:"finality"`
+	Manifest []byte              `json:"manifest"`
+	Registry []byte              `json:"registry"`
+	// IsOutdated is set if the block has admitted a member, or changed an owner key or its holders.
+	IsOutdated bool `json:"outdated,omitzero"`
 }
 
 // Withdrawal is a part of a deposit that is unbonding.
@@ -176,6 +189,8 @@ type Entry struct {
 	Amount string          `json:"amount"`
 	ID     string          `json:"id,omitzero"`
 	Memo   string          `json:"memo,omitzero"`
+	// Details are encrypted to payer and payee.
+	Details types.Ciphertext `json:"details,omitzero"`
 	// Key signed the transfer, or the operation that made the deposit.
 	Key types.PublicKey `json:"key,omitzero"`
 	// Validator is set for every kind except transfer.

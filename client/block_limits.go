@@ -11,9 +11,12 @@ import (
 // maxEnvelopeBytes bounds what a transaction with one signature has besides its transfers.
 const maxEnvelopeBytes = 256
 
+// detailsLengthBytes follow every transfer of a transaction in which one has details.
+const detailsLengthBytes = 2
+
 // splitTransfers returns the indexes of transfers in chunks that each fit in a transaction and in the next block.
 func (c *Client) splitTransfers(ctx context.Context, transfers []types.Transfer) (chunks [][]int, err error) {
-	maxCount, maxBytes := types.MaxTransfersPerTransaction, types.MaxBlockBytesLimit
+	maxCount, maxBytes := types.MaxTransfersPerTransaction, types.MaxTransactionBytes
 	// One transfer fits in every block.
 	if len(transfers) > 1 {
 		protocol, err := c.GetProtocol(ctx)
@@ -35,10 +38,11 @@ func (c *Client) splitTransfers(ctx context.Context, transfers []types.Transfer)
 	chunkBytes := 0
 	for index := range transfers {
 		item = transfers[index].AppendItem(item[:0])
-		if index == 0 || len(chunks[len(chunks)-1]) >= maxCount || chunkBytes+len(item) > maxBytes {
+		itemBytes := len(item) + detailsLengthBytes + len(transfers[index].Details)
+		if index == 0 || len(chunks[len(chunks)-1]) >= maxCount || chunkBytes+itemBytes > maxBytes {
 			chunks, chunkBytes = append(chunks, nil), maxEnvelopeBytes
 		}
-		chunks[len(chunks)-1], chunkBytes = append(chunks[len(chunks)-1], index), chunkBytes+len(item)
+		chunks[len(chunks)-1], chunkBytes = append(chunks[len(chunks)-1], index), chunkBytes+itemBytes
 	}
 	return chunks, nil
 }

@@ -19,12 +19,12 @@ func BatchItems(batch []byte) iter.Seq2[int, RawItem] {
 		var envelope RawTransaction
 		for index, rest := 0, batch; envelope.parseEnvelope(rest); rest = rest[min(len(rest), len(Signature{})):] {
 			item := RawItem{Member: envelope.Member, Key: envelope.GetMemberKey(), IsOperation: envelope.IsOperation}
-			rest = rest[envelope.getItemsOffset():]
+			item.hasTrailer, rest = envelope.HasDetails, rest[envelope.getItemsOffset():]
 			for range envelope.ItemCount {
 				if !item.parse(rest) || !yield(index, item) {
 					return
 				}
-				index, rest = index+1, rest[len(item.Bytes):]
+				index, rest = index+1, rest[item.getEncodedLength():]
 			}
 		}
 	}
@@ -69,8 +69,9 @@ type Entry struct {
 	To     Account
 	Amount uint64
 	// ID is that of the transfer, or of the operation that made the deposit.
-	ID   string
-	Memo string
+	ID      string
+	Memo    string
+	Details Ciphertext
 	// Key signed the transfer or operation. It is zero if ID is empty.
 	Key PublicKey
 	// Validator is set for every kind except EntryTransfer.
@@ -104,7 +105,10 @@ func (r *Results) BuildItemEntry(height uint64, item *BlockItem) (Entry, bool) {
 	index := r.GetEntryIndex(item.Index)
 	if !item.IsOperation {
 		t := item.Transfer()
-		return Entry{Height: height, Index: index, Kind: EntryTransfer, From: t.From, To: t.To, Amount: t.Amount, ID: t.ID, Memo: t.Memo, Key: *item.Key}, true
+		return Entry{
+			Height: height, Index: index, Kind: EntryTransfer, From: t.From, To: t.To, Amount: t.Amount,
+			ID: t.ID, Memo: t.Memo, Details: t.Details, Key: *item.Key,
+		}, true
 	}
 	for _, deposit := range r.Deposits {
 		if int(deposit.Reference) == item.Index {

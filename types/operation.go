@@ -34,7 +34,7 @@ type OperationKind string
 const (
 	OperationAdmitMember         OperationKind = "admit_member"          // Name, OwnerKey, PaymentKeys, AccountCount
 	OperationSetKeys             OperationKind = "set_keys"              // OwnerKey, PaymentKeys; only in protocol version 1
-	OperationChangeKeys          OperationKind = "change_keys"           // OwnerKey (zero keeps it), PaymentKeys (added), RemovedKeys, KeyLimits
+	OperationChangeKeys          OperationKind = "change_keys"           // OwnerKey (zero keeps it), PaymentKeys (added), RemovedKeys, KeyLimits, OwnerPolicy, KeyHandover
 	OperationOpenAccounts        OperationKind = "open_accounts"         // AccountCount
 	OperationRegisterValidator   OperationKind = "register_validator"    // ValidatorKey, ProofOfPossession, TransportKey, Addresses, FromNumber, Amount
 	OperationActivate            OperationKind = "activate"              // Node
@@ -70,6 +70,10 @@ type Operation struct {
 	PaymentKeys []PublicKey `json:"payment_keys,omitempty"`
 	RemovedKeys []PublicKey `json:"removed_keys,omitempty"`
 	KeyLimits   []KeyLimit  `json:"key_limits,omitempty"`
+	// OwnerPolicy names the holders of a threshold OwnerKey, to whom payers then encrypt details.
+	OwnerPolicy *ThresholdKey `json:"owner_policy,omitzero"`
+	// KeyHandover is the present owner key, encrypted to OwnerKey so that it can read earlier details.
+	KeyHandover Ciphertext `json:"key_handover,omitzero"`
 	// AccountCount is the number of accounts to add.
 	AccountCount      uint32        `json:"account_count,omitzero"`
 	Node              NodeID        `json:"node,omitzero"`
@@ -137,6 +141,7 @@ func (o *operationBody) Code(c *codec.Coder) {
 		CodeMemberKeys(c, &o.OwnerKey, &o.PaymentKeys)
 		codeKeys(c, &o.RemovedKeys, MaxPaymentKeys)
 		codec.Slice(c, &o.KeyLimits, MaxPaymentKeys)
+		o.codeReaderFields(c)
 	case OperationReplaceVoteKey:
 		o.Node.Code(c)
 		o.codeValidator(c)
@@ -222,7 +227,7 @@ func (o *Operation) validateFields() error {
 	case o.Kind == OperationSignalVersion && !strings.HasPrefix(o.ID, signalIDPrefix):
 		return fmt.Errorf("the ID of a version signal must start with %q", signalIDPrefix)
 	case o.Kind == OperationChangeKeys:
-		return o.validateKeyChanges()
+		return errors.Join(o.validateKeyChanges(), o.validateReaderFields())
 	case o.Proposal.Kind != "":
 		return o.Proposal.validate()
 	}

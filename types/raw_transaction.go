@@ -3,6 +3,7 @@ package types
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"iter"
 	"time"
@@ -36,6 +37,8 @@ type RawTransaction struct {
 	ItemCount   int
 	IsAtomic    bool
 	IsOperation bool
+	// HasDetails is set if at least one transfer has details.
+	HasDetails bool
 	// approvals is nil, or the result of Approvals.encodeSection.
 	approvals []byte
 }
@@ -55,11 +58,11 @@ func (r *RawTransaction) Parse(data []byte) (rest []byte, err error) {
 		return nil, errTruncatedTransaction
 	}
 	expiry := int64(binary.BigEndian.Uint64(data[memberOffset+1+len(r.Member):]))
-	if err := r.validateEnvelope(data[0]&^formatApprovalsFlag, expiry); err != nil {
+	if err := r.validateEnvelope(data[0]&^formatFlags, expiry); err != nil {
 		return nil, err
 	}
 	r.Expiry, rest = time.UnixMilli(expiry).UTC(), data[r.getItemsOffset():]
-	item := RawItem{IsOperation: r.IsOperation}
+	item, maxDetailsBytes := RawItem{IsOperation: r.IsOperation, hasTrailer: r.HasDetails}, 0
 	for index := range r.ItemCount {
 		if !item.parse(rest) {
 			return nil, errTruncatedTransaction
@@ -67,14 +70,25 @@ func (r *RawTransaction) Parse(data []byte) (rest []byte, err error) {
 		if err := item.validate(); err != nil {
 			return nil, fmt.Errorf("item %d: %w", index, err)
 		}
-		rest = rest[len(item.Bytes):]
+		rest, maxDetailsBytes = rest[item.getEncodedLength():], max(maxDetailsBytes, len(item.getDetails()))
 	}
 	if len(rest) < len(Signature{}) {
 		return nil, errTruncatedTransaction
 	}
 	end := len(data) - len(rest) + len(Signature{})
 	r.Bytes = data[:end:end]
-	return data[end:], nil
+	if r.HasDetails {
+		err = r.validateDetails(maxDetailsBytes)
+	}
+	return data[end:], err
+}
+
+// validateDetails leaves each transaction one encoding.
+func (r *RawTransaction) validateDetails(maxDetailsBytes int) error {
+	if maxDetailsBytes == 0 {
+		return errors.New("transaction format has the details flag, but no transfer has details")
+	}
+	return errors.Join(validateDetailsLength(maxDetailsBytes), validateTransactionLength(len(r.Bytes)))
 }
 
 // parseEnvelope reads the fields before the items, except the expiry, and reports
@@ -87,7 +101,8 @@ func (r *RawTransaction) parseEnvelope(data []byte) bool {
 	if len(data) < memberEnd+envelopeTailBytes {
 		return false
 	}
-	format := data[0] &^ formatApprovalsFlag
+	format := data[0] &^ formatFlags
+	r.HasDetails = data[0]&formatDetailsFlag != 0
 	r.IsAtomic, r.IsOperation = format == formatAtomicTransfers, format == formatOperation
 	r.Key, r.Member = (*PublicKey)(data[1:]), data[memberOffset+1:memberEnd]
 	r.ItemCount, r.approvals = int(binary.BigEndian.Uint16(data[memberEnd+8:])), nil
@@ -143,10 +158,10 @@ func (r *RawTransaction) VerifySignature(genesisHash Hash) bool {
 // transaction.
 func (r *RawTransaction) Items() iter.Seq2[int, RawItem] {
 	return func(yield func(int, RawItem) bool) {
-		item := RawItem{Member: r.Member, Key: r.GetMemberKey(), IsOperation: r.IsOperation}
+		item := RawItem{Member: r.Member, Key: r.GetMemberKey(), IsOperation: r.IsOperation, hasTrailer: r.HasDetails}
 		rest := r.Bytes[r.getItemsOffset():]
 		for index := 0; index < r.ItemCount && item.parse(rest) && yield(index, item); index++ {
-			rest = rest[len(item.Bytes):]
+			rest = rest[item.getEncodedLength():]
 		}
 	}
 }
@@ -154,7 +169,7 @@ func (r *RawTransaction) Items() iter.Seq2[int, RawItem] {
 // RawItem is a transfer or an operation in a RawTransaction. Two items of one
 // member have the same content if IsOperation and Bytes are equal.
 type RawItem struct {
-	// Bytes is the item's whole encoding.
+	// Bytes is the item's whole encoding, which excludes a transfer's details.
 	Bytes []byte
 	// Member is the name of the signing member.
 	Member []byte
@@ -163,12 +178,20 @@ type RawItem struct {
 	ID          []byte
 	IsOperation bool
 	// The remaining fields are zero for an operation.
+	hasTrailer bool
 	FromNumber uint32
 	ToNumber   uint32
 	ToMember   []byte
 	Amount     uint64
-	Memo       []byte
+	// trailer has the 16-bit length and the bytes of the details, if hasTrailer is set.
+	trailer []byte
 }
+
+func (i *RawItem) getEncodedLength() int { return len(i.Bytes) + len(i.trailer) }
+
+func (i *RawItem) getDetails() []byte { return i.trailer[min(2, len(i.trailer)):] }
+
+func (i *RawItem) getMemo() []byte { return i.Bytes[1+len(i.ID)+5+len(i.ToMember)+transferTailBytes:] }
 
 // parse reads the item at the start of data, and reports whether it is complete.
 func (i *RawItem) parse(data []byte) bool {
@@ -196,9 +219,17 @@ func (i *RawItem) parse(data []byte) bool {
 		tail := lastField - transferTailBytes
 		i.FromNumber, i.ToMember = binary.BigEndian.Uint32(data[idEnd:]), data[idEnd+5:tail]
 		i.ToNumber, i.Amount = binary.BigEndian.Uint32(data[tail:]), binary.BigEndian.Uint64(data[tail+4:])
-		i.Memo = data[lastField:end]
+		return !i.hasTrailer || i.parseTrailer(data[end:])
 	}
 	return true
+}
+
+func (i *RawItem) parseTrailer(data []byte) bool {
+	var details cryptobyte.String
+	rest := cryptobyte.String(data)
+	isComplete := rest.ReadUint16LengthPrefixed(&details)
+	i.trailer = data[:len(data)-len(rest)]
+	return isComplete
 }
 
 func (i *RawItem) validate() error {
@@ -209,7 +240,7 @@ func (i *RawItem) validate() error {
 		_, err := i.decodeOperation()
 		return err
 	}
-	return validatePayment(i.ToMember, i.Amount, i.Memo)
+	return validatePayment(i.ToMember, i.Amount, i.getMemo())
 }
 
 func (i *RawItem) decodeOperation() (*Operation, error) {
@@ -219,11 +250,12 @@ func (i *RawItem) decodeOperation() (*Operation, error) {
 // Transfer copies the fields of an item that is not an operation.
 func (i *RawItem) Transfer() Transfer {
 	return Transfer{
-		ID:     string(i.ID),
-		From:   Account{Member: string(i.Member), Number: i.FromNumber},
-		To:     Account{Member: string(i.ToMember), Number: i.ToNumber},
-		Amount: i.Amount,
-		Memo:   string(i.Memo),
+		ID:      string(i.ID),
+		From:    Account{Member: string(i.Member), Number: i.FromNumber},
+		To:      Account{Member: string(i.ToMember), Number: i.ToNumber},
+		Amount:  i.Amount,
+		Memo:    string(i.getMemo()),
+		Details: Ciphertext(i.getDetails()),
 	}
 }
 

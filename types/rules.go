@@ -42,6 +42,10 @@ type Rules struct {
 	// HasStakeInvariant is set if the bound on unapproved stake holds for every member
 	// after every block, and not only for the largest after a change.
 	HasStakeInvariant bool
+	// HasDetails is set if a transfer can have Details, and the state has the holders of
+	// each owner key and each member's latest MaxKeyHandovers key handovers.
+	HasDetails      bool
+	MaxKeyHandovers int
 	// ParameterBounds is nil if a proposal can set any valid Parameters.
 	ParameterBounds *ParameterBounds
 	// MinClientVersion is the lowest version whose clients can verify the outcomes of their
@@ -169,6 +173,8 @@ func buildProtocolRules() []Rules {
 	version3.HasProposalContent = true
 	version3.HasApprovedIDs = true
 	version3.HasStakeInvariant = true
+	version3.HasDetails = true
+	version3.MaxKeyHandovers = 64
 	version3.ParameterBounds = &ParameterBounds{
 		MaxPeriod: 90 * day, MinProposalPeriod: 3 * day, MinRewardCoverage: 365 * day, MaxUncoveredRewardFactor: 2,
 		MinBlockBytes: 64 << 10, MinBlockItems: 256,

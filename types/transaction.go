@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -18,6 +19,8 @@ import (
 const (
 	MaxTransfersPerTransaction = 1024
 	MaxIDBytes                 = 64
+	// MaxTransactionBytes is reached only by transfers with details.
+	MaxTransactionBytes = 680 << 10
 	// MaxMemoCharacters counts Unicode code points.
 	MaxMemoCharacters = 140
 	// MaxTransactionLifetime bounds how far an expiry is ahead of the time of
@@ -32,6 +35,9 @@ const (
 	formatOperation       = 3
 	// formatApprovalsFlag is added to a format if approvals precede the items.
 	formatApprovalsFlag = 0x80
+	// formatDetailsFlag is added to a format if details follow each transfer.
+	formatDetailsFlag = 0x40
+	formatFlags       = formatApprovalsFlag | formatDetailsFlag
 )
 
 var errZeroAmount = errors.New("amount must be positive")
@@ -44,11 +50,15 @@ type Transfer struct {
 	To     Account
 	Amount uint64
 	Memo   string
+	// Details are encrypted to payer and payee by package client/details. They are signed, but are not part
+	// of the item or its receipt, so a transfer that is encrypted again is still the same transfer.
+	Details Ciphertext `json:",omitzero"`
 }
 
 // Validate makes the checks that need no ledger state.
 func (t *Transfer) Validate() error {
-	return cmp.Or(ValidateID(t.ID), ValidateMemberName(t.From.Member), validatePayment(t.To.Member, t.Amount, t.Memo))
+	return cmp.Or(ValidateID(t.ID), ValidateMemberName(t.From.Member), validatePayment(t.To.Member, t.Amount, t.Memo),
+		validateDetailsLength(len(t.Details)))
 }
 
 func validatePayment[T text](toMember T, amount uint64, memo T) error {
@@ -149,13 +159,19 @@ func (t *Transaction) Encode() ([]byte, error) {
 		output[0] |= formatApprovalsFlag
 		output = appendLongText(output, t.Approvals.encodeSection())
 	}
+	hasDetails := slices.ContainsFunc(t.Transfers, func(transfer Transfer) bool { return transfer.Details != "" })
+	if hasDetails {
+		output[0] |= formatDetailsFlag
+	}
 	for index := range t.Transfers {
-		output = t.Transfers[index].AppendItem(output)
+		if output = t.Transfers[index].AppendItem(output); hasDetails {
+			output = appendLongText(output, t.Transfers[index].Details)
+		}
 	}
 	if t.Operation != nil {
 		output = t.Operation.AppendItem(output)
 	}
-	return append(output, t.Signature[:]...), nil
+	return append(output, t.Signature[:]...), validateTransactionLength(len(output) + len(t.Signature))
 }
 
 // Validate makes the checks that need no ledger state, clock or signature.

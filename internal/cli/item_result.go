@@ -118,7 +118,7 @@ func findConflict(genesis *types.Genesis, receipt *types.Receipt, transaction *t
 		if receipt.Operation != nil && bytes.Equal(receipt.Operation.AppendItem(nil), operation.AppendItem(nil)) {
 			return nil
 		}
-	} else if transfer, err := receipt.ParseTransfer(genesis.Decimals); err == nil && transfer == transaction.Transfers[0] {
+	} else if transfer, err := receipt.ParseTransfer(genesis.Decimals); err == nil && transfer == transaction.Transfers[0].WithoutDetails() {
 		return nil
 	}
 	return client.NewProblem(client.CodeIDConflict, "ID %q was used at height %d for other content: %s", receipt.ID, receipt.Height, describeContent(receipt))

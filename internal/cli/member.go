@@ -13,7 +13,8 @@ import (
 
 func (a *app) newMemberCommand() *cobra.Command {
 	return newGroup("member", "Admit and list members, and rotate their keys",
-		a.newAdmitCommand(), a.newCommand("list", "List the members", a.listMembers), a.newMemberKeysCommand())
+		a.newAdmitCommand(), a.newCommand("list", "List the members", a.listMembers), a.newMemberKeysCommand(),
+		a.newMemberReadersCommand())
 }
 
 func (a *app) newAdmitCommand() *cobra.Command {

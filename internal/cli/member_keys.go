@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/client/details"
 	"marlowe.example/marrow/types"
 )
 
@@ -78,7 +79,13 @@ func (k *keyChangeCommand) completeOperation(genesis *types.Genesis, member stri
 		if err != nil {
 			return fmt.Errorf("--new-owner-key: %w", err)
 		}
-		k.operation.OwnerKey = key.publicKey
+		k.operation.OwnerKey, k.operation.OwnerPolicy = key.publicKey, key.threshold
+		// A holder must not get the secret of another key, which may be a holder too.
+		if k.signingKey != nil && key.private != nil {
+			if k.operation.KeyHandover, err = details.NewKeyHandover(k.signingKey, key.private); err != nil {
+				return err
+			}
+		}
 	}
 	limit := types.KeyLimit{Accounts: k.accounts}
 	if limit.MaxPerTransfer, err = parseAmountLimit("--max-per-transfer", k.maxPerTransfer, genesis); err != nil {

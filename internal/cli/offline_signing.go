@@ -101,6 +101,7 @@ func (a *app) signOffline(s *submission, offline offlineSigning) error {
 		return newUsageError("key %v is not in the genesis, and offline signing cannot ask a node for its member: pass --%s NAME",
 			key.publicKey, offline.memberFlag)
 	}
+	s.signingKey = key.private
 	transaction, err := s.buildValidTransaction(genesis, member, cmp.Or(s.id, generateID()))
 	if err != nil {
 		return err

@@ -48,6 +48,9 @@ func (a *app) payFile(ctx context.Context, flags *payFlags) error {
 	}
 	return a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
 		run, err := a.preparePayments(ctx, c, flags, key)
+		if err == nil && !flags.isDryRun {
+			err = run.encryptRemaining(ctx)
+		}
 		if err != nil {
 			return fmt.Errorf("this run sent nothing: %w", err)
 		}

@@ -42,7 +42,7 @@ func checkUnsigned(transaction *types.Transaction, key types.PublicKey, member *
 	return nil
 }
 
-// checkSignedTransfers finds an unauthorized key or an unknown account before a node has document.
+// checkSignedTransfers finds an unauthorized key, an unknown account or an outdated reader before a node has document.
 func (c *connection) checkSignedTransfers(ctx context.Context, document *transactionDocument) error {
 	raw, _, err := types.ParseRawTransaction(document.Signed)
 	if err != nil || raw.IsOperation {
@@ -70,5 +70,5 @@ func (c *connection) checkSignedTransfers(ctx context.Context, document *transac
 			return problem
 		}
 	}
-	return nil
+	return c.checkReaders(ctx, &raw)
 }

@@ -42,6 +42,7 @@ func (a *app) newStatementCommand() *cobra.Command {
 	var times timeRangeFlags
 	var formatName, currency string
 	var isCSV bool
+	var keyPaths []string
 	const summary = "Print the opening balance, entries and closing balance of an account, or of all in 'MEMBER/*'"
 	command := a.newCommand("statement ACCOUNT", summary, func(ctx context.Context, arguments []string) (err error) {
 		var query statementQuery
@@ -54,8 +55,12 @@ func (a *app) newStatementCommand() *cobra.Command {
 		if isCSV {
 			formatName = "csv"
 		}
-		if currency != "" && formatName != formatCamt053 {
-			return newUsageError("--currency needs --format %s", formatCamt053)
+		if (currency != "" || keyPaths != nil) && formatName != formatCamt053 {
+			return newUsageError("--currency and --key need --format %s", formatCamt053)
+		}
+		keys, err := readReaderKeys(keyPaths)
+		if err != nil {
+			return err
 		}
 		format, err := a.selectStatementFormat(formatName, query.selector)
 		if err != nil {
@@ -64,7 +69,14 @@ func (a *app) newStatementCommand() *cobra.Command {
 		return a.callNodes(ctx, func(ctx context.Context, c *connection) error {
 			if formatName == formatCamt053 {
 				options := iso20022.StatementOptions{Currency: currency, TimeZone: cmp.Or(a.timeZone, time.UTC)}
-				return writeBuffered(a, func(output io.Writer) error { return c.writeCamtStatement(ctx, query, options, output) })
+				reader, err := c.newDetailsReader(ctx, query.selector.Member, keys)
+				if err != nil {
+					return err
+				}
+				defer reader.printFailures(&a.printer)
+				return writeBuffered(a, func(output io.Writer) error {
+					return c.writeCamtStatement(ctx, query, options, reader, output)
+				})
 			}
 			c.printsDisputed = true
 			return writeBuffered(a, func(output io.Writer) error { return c.streamStatement(ctx, query, format, output) })
@@ -74,6 +86,8 @@ func (a *app) newStatementCommand() *cobra.Command {
 	a.addTimeZoneFlag(command)
 	addChoiceFlag(command, &formatName, "format", "output `FORMAT`", "table", "csv", "json", formatCamt053)
 	addCurrencyFlag(command, &currency)
+	command.Flags().StringSliceVar(&keyPaths, "key", nil,
+		"`FILE` with an owner's or a holder's key, which decrypts the parties and remittance texts "+repeatableUsage)
 	command.Flags().BoolVar(&isCSV, "csv", false, "the same as --format csv")
 	command.MarkFlagsMutuallyExclusive("csv", "format")
 	return command

@@ -20,10 +20,13 @@ type camtStatement struct {
 	period            iso20022.Period
 	getMemberBalances func(height uint64) (*client.MemberBalances, error)
 	findReturnedID    func(*client.Entry) (string, error)
+	details           *detailsReader
 }
 
 // writeCamtStatement fails on a disputed statement, which the format cannot mark.
-func (c *connection) writeCamtStatement(ctx context.Context, query statementQuery, options iso20022.StatementOptions, output io.Writer) (err error) {
+func (c *connection) writeCamtStatement(
+	ctx context.Context, query statementQuery, options iso20022.StatementOptions, reader *detailsReader, output io.Writer,
+) (err error) {
 	if c.config.Genesis == nil {
 		// Entries are the node's claim anyway, so its genesis suffices to look up the originals of returns.
 		if c.config.Genesis, err = c.GetGenesis(ctx); err != nil {
@@ -41,6 +44,7 @@ func (c *connection) writeCamtStatement(ctx context.Context, query statementQuer
 	}
 	options.Selector, options.Decimals, options.GenesisHash = query.selector, genesis.Decimals, genesis.Hash()
 	format := &camtStatement{period: iso20022.Period{From: cmp.Or(query.from, genesis.Time), To: query.to}}
+	format.details = reader
 	format.getMemberBalances = func(height uint64) (*client.MemberBalances, error) {
 		return c.GetMemberBalances(ctx, query.selector.Member, &height)
 	}
@@ -79,7 +83,7 @@ func (s *camtStatement) writeEntry(_ io.Writer, entry *client.Entry) error {
 	if err != nil {
 		return fmt.Errorf("the payment that entry %s claims to return: %w", entry.Cursor, err)
 	}
-	return s.AddEntry(entry, returnedID)
+	return s.AddEntry(entry, s.details.readDetails(entry), returnedID)
 }
 
 func (s *camtStatement) writeClosing(output io.Writer, closing *client.StatementClosing) error {

@@ -24,6 +24,8 @@ type submission struct {
 	readState func(ctx context.Context, c *connection, member string) error
 	// deriveID, unless nil, replaces --id.
 	deriveID func(ctx context.Context, c *connection, member string) (string, error)
+	// signingKey is set before build is called. It is nil for a threshold key.
+	signingKey *types.PrivateKey
 	// aliases are set by build, for the document of an offline signature.
 	aliases payfile.AliasesByID
 }
@@ -144,6 +146,7 @@ func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key 
 			return nil, err
 		}
 	}
+	s.signingKey = key
 	transaction, err := s.buildValidTransaction(c.config.Genesis, member, result.ID)
 	if err != nil {
 		return nil, err

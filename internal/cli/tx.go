@@ -22,6 +22,7 @@ func (a *app) newSignCommand() *cobra.Command {
 	var offline offlineSigning
 	var payments paymentFile
 	var isAtomic bool
+	var readersPath string
 	s := new(submission)
 	s.build = func(genesis *types.Genesis, member *client.Member, id string) (*types.Transaction, error) {
 		if payments.path == "" {
@@ -31,6 +32,15 @@ func (a *app) newSignCommand() *cobra.Command {
 		file, err := payments.readPayments(genesis, member.Name)
 		if err != nil {
 			return nil, err
+		}
+		if file.Message != nil {
+			readers, err := loadReaders(genesis, readersPath)
+			if err != nil {
+				return nil, err
+			}
+			if err := readers.encryptDetails(file, file.Transfers); err != nil {
+				return nil, fmt.Errorf("%w: %s", err, readersRemedy)
+			}
 		}
 		s.aliases = file.ExportAliases()
 		return &types.Transaction{Transfers: file.Transfers, IsAtomic: isAtomic}, nil
@@ -43,6 +53,8 @@ func (a *app) newSignCommand() *cobra.Command {
 	fileFlags := payments.addFlags(command)
 	command.Flags().StringVar(&payments.path, "file", "", "payment `FILE` with up to 1,024 rows")
 	command.Flags().BoolVar(&isAtomic, "atomic", false, "settle all rows of --file or none")
+	command.Flags().StringVar(&readersPath, "readers", "",
+		"`FILE` from 'marrow member readers', to encrypt a message's details (default the keys in the genesis)")
 	fileFlags.VisitAll(func(flag *pflag.Flag) { command.MarkFlagsMutuallyExclusive("to", flag.Name) })
 	command.MarkFlagsOneRequired("to", "file")
 	command.MarkFlagsRequiredTogether("to", "amount")

@@ -36,12 +36,17 @@ type transferView struct {
 	To     types.Account `json:"to"`
 	Amount string        `json:"amount"`
 	Memo   string        `json:"memo,omitzero"`
+	// DetailsBytes is the length of the encrypted details.
+	DetailsBytes int `json:"details_bytes,omitzero"`
 }
 
 func buildTransferViews(transfers []types.Transfer, decimals uint8) []transferView {
 	views := make([]transferView, len(transfers))
 	for index, transfer := range transfers {
-		views[index] = transferView{transfer.ID, transfer.From, transfer.To, types.FormatAmount(transfer.Amount, decimals), transfer.Memo}
+		views[index] = transferView{
+			transfer.ID, transfer.From, transfer.To, types.FormatAmount(transfer.Amount, decimals), transfer.Memo,
+			len(transfer.Details),
+		}
 	}
 	return views
 }

@@ -55,6 +55,8 @@ func (l *Ledger) checkEnvelope(registry *Registry, rules *types.Rules, member *M
 		return fmt.Errorf("%w: %d bytes and %d items", ErrTooLarge, len(raw.Bytes), raw.ItemCount)
 	case member == nil:
 		return fmt.Errorf("%w: %q", ErrUnknownMember, string(raw.Member))
+	case raw.HasDetails && !rules.HasDetails:
+		return fmt.Errorf("%w: version %d has no transfer details", ErrUnsupported, rules.Version)
 	case raw.IsOperation:
 		if err := checkOperationSupport(rules, decodeOperation(raw)); err != nil {
 			return fmt.Errorf("%w: %w", ErrUnsupported, err)
@@ -81,7 +83,8 @@ func checkOperationSupport(rules *types.Rules, operation *types.Operation) error
 		return fmt.Errorf("version %d has no operation %s", rules.Version, kind)
 	case rules.HasProposalContent && kind.NamesProposal() && !hasContent:
 		return fmt.Errorf("in version %d, %s must sign the proposal's content besides its number", rules.Version, kind)
-	case !rules.HasProposalContent && ((kind.NamesProposal() && hasContent) || operation.Proposal.Reason != ""):
+	case !rules.HasProposalContent && ((kind.NamesProposal() && hasContent) || operation.Proposal.Reason != ""),
+		!rules.HasDetails && operation.HasReaderFields():
 		return fmt.Errorf("%s has fields that version %d lacks", kind, rules.Version)
 	}
 	return nil

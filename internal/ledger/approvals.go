@@ -86,6 +86,9 @@ func (l *Ledger) verifyApprovals(raw *types.RawTransaction) error {
 // recordApprovals makes checkApprovals refuse the IDs of raw from now on.
 func (e *Execution) recordApprovals(name string, raw *types.RawTransaction) {
 	member := e.state.registry.editMember(name)
+	if e.rules.HasDetails {
+		member.recordHolders(raw)
+	}
 	if e.rules.HasApprovedIDs {
 		member.approvedIDs.addIDs(raw, e.maxExpiry.Add(types.MaxApprovalLifetime), e.rules.MinApprovedIDs)
 		return

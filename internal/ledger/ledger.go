@@ -78,6 +78,8 @@ type Ledger struct {
 	unflushed *overlay
 	// registry is that of head. Its readers never wait for a flush.
 	registry atomic.Pointer[Registry]
+	// parent is the sealed state before head, or nil.
+	parent atomic.Pointer[state]
 
 	ids *idIndex
 	// headExecution is the Execution that produced head, or nil.
@@ -147,6 +149,7 @@ func (l *Ledger) Commit(e *Execution) error {
 		return fmt.Errorf("block %d is not a finished child of the committed block %d", e.state.height, l.head.height)
 	}
 	l.flush()
+	l.parent.Store(l.head)
 	l.publishState(e.state, l.balances, e.overlay)
 	l.headExecution = e
 	*e = Execution{ledger: l}

@@ -67,6 +67,8 @@ func (e *Execution) planKeyChange(member *Member, operation *types.Operation) (a
 	case slices.ContainsFunc(operation.RemovedKeys, func(key types.PublicKey) bool { return !isPaymentKey(key) }),
 		slices.ContainsFunc(operation.KeyLimits, func(limit types.KeyLimit) bool { return !slices.Contains(paymentKeys, limit.Key) }):
 		return nil, types.OutcomeUnknownKey
+	case !isValidPolicy(operation.OwnerPolicy, ownerKey):
+		return nil, types.OutcomeInvalidKey
 	case len(paymentKeys) > types.MaxPaymentKeys,
 		// Only additions are limited, so that a revocation always succeeds.
 		len(operation.PaymentKeys) > 0 && len(retainedKeys) > e.rules.MaxRemovedKeys:
@@ -76,6 +78,7 @@ func (e *Execution) planKeyChange(member *Member, operation *types.Operation) (a
 		r.setMemberKeys(member.Name, ownerKey, paymentKeys)
 		r.editRestrictions(member.Name, func(restrictions *types.Restrictions) { restrictions.KeyLimits = limits })
 		r.editMember(member.Name).removedKeys = retainedKeys
+		r.editMember(member.Name).recordReaderFields(operation, e.rules)
 		for _, key := range discardedKeys {
 			delete(r.editSpending(), key)
 		}

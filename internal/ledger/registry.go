@@ -46,6 +46,10 @@ type Member struct {
 	// usedApprovals ascend by deadline. Under Rules.HasApprovedIDs, only approvedIDs grow.
 	usedApprovals []usedApproval
 	approvedIDs   approvedIDs
+	// OwnerHolders are those of a threshold OwnerKey, if the member has published them.
+	OwnerHolders []types.PublicKey
+	// KeyHandovers are those of the member's latest key changes, in ledger order.
+	KeyHandovers []types.Ciphertext
 	// removedKeys are the former payment keys whose spending the registry keeps.
 	removedKeys []types.PublicKey
 	// stakeLimitHeight is the state of the rate limit on stake changes: the

@@ -58,6 +58,9 @@ func (r *Registry) setMemberKeys(name string, ownerKey types.PublicKey, paymentK
 	for _, key := range joinKeys(member.OwnerKey, member.PaymentKeys) {
 		delete(r.keyOwners, key)
 	}
+	if ownerKey != member.OwnerKey {
+		member.OwnerHolders = nil
+	}
 	member.OwnerKey, member.PaymentKeys = ownerKey, paymentKeys
 	if member.firstPaymentKey = ownerKey; len(paymentKeys) > 0 {
 		member.firstPaymentKey = paymentKeys[0]

@@ -28,6 +28,9 @@ func (r *registryRecord) Code(c *codec.Coder) {
 			c.Fixed(r.Validators[index].ProofOfPossession[:])
 		}
 	}
+	if r.Version.Rules().HasDetails {
+		r.codeReaders(c)
+	}
 }
 
 func (m *Member) code(c *codec.Coder) {

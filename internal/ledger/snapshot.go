@@ -96,6 +96,7 @@ func (l *Ledger) Restore(source io.Reader, expectedRoot types.Hash) error {
 		return err
 	}
 	l.ids, l.headExecution = buildIDIndex(restored.ids), nil
+	l.parent.Store(nil)
 	l.publishState(restored, balances, nil)
 	return nil
 }

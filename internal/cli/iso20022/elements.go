@@ -1,11 +1,14 @@
 package iso20022
 
 import (
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
+
+	"marlowe.example/marrow/client/details"
 )
 
 const (
@@ -41,9 +44,13 @@ func (f fields) checkPresent(paths ...string) error {
 
 func (f fields) addText(path, text string) error {
 	if previous, isPresent := f[path]; isPresent {
-		if !strings.HasPrefix(path, "RmtInf/") {
+		if !strings.HasPrefix(path, "RmtInf/") && !strings.HasSuffix(path, "/AdrLine") {
 			return fmt.Errorf("the element %s is repeated", path)
 		}
+		if len(previous) > details.MaxPlaintextBytes || strings.TrimSpace(text) == "" {
+			return nil // The payment is already too large, or text adds nothing.
+		}
+		f[path+repeatsSuffix] = cmp.Or(f[path+repeatsSuffix], previous) + repeatSeparator + strings.TrimSpace(text)
 		text = previous + " " + text
 	}
 	f[path] = strings.TrimSpace(text)

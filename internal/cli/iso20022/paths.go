@@ -87,6 +87,7 @@ func buildPathRules() map[string]pathRule {
 			addInformational(a.element+"/BrnchId/", "LEI Nm PstlAdr")
 		}
 	}
+	used = append(used, detailPaths...)
 	rules := map[string]pathRule{}
 	for _, path := range slices.Concat(used, informational) {
 		for index, character := range path {

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"marlowe.example/marrow/client/details"
 )
 
 const (
@@ -38,6 +40,8 @@ type Payment struct {
 	// IsInterbank is set if the message settles between the parties' banks.
 	IsInterbank bool
 	Remittance  string
+	// Details are the encoded parties, references and remittance texts.
+	Details []byte
 	// IdentityFields are the parties' accounts and names, and the requested dates, as the message spells them.
 	IdentityFields []string
 	// CreationTime is that of the message, or zero.
@@ -75,6 +79,7 @@ func newPayment(d definition, parent, own fields) *Payment {
 	p.IdentityFields = slices.Concat(accounts, own.listValues(namePaths...), own.listValues(datePaths...))
 	p.CreationTime, _ = parseDate(own["CreDtTm"]) // An invalid time is as uninformative as none.
 	p.Remittance = cmp.Or(strings.Join(own.listValues("RmtInf/Strd/CdtrRefInf/Ref", "RmtInf/Ustrd"), " "), own["RmtInf/Strd/RfrdDocInf/Nb"])
+	p.Details = own.encodeDetails()
 	p.Err = cmp.Or(own.checkSupported(), inheritanceErr, own.checkPresent(amountPath, amountPath+"/@Ccy"),
 		p.checkSyntax(own), p.parseDates(own), debtorErr, creditorErr, p.Creditor.checkIdentified())
 	return p
@@ -140,6 +145,9 @@ func (p *Payment) checkSyntax(own fields) error {
 	}
 	if p.UETR != "" && !uetrPattern.MatchString(p.UETR) {
 		return fmt.Errorf("UETR %.64q is not a version 4 UUID in lower case", p.UETR)
+	}
+	if len(p.Details) > details.MaxPlaintextBytes {
+		return fmt.Errorf("the parties, references and remittance texts exceed %d bytes", details.MaxPlaintextBytes)
 	}
 	if parseDecimal(p.Amount) == nil {
 		return fmt.Errorf("amount %.48q is not a decimal number such as 1250.50", p.Amount)

@@ -92,18 +92,20 @@ func (s *Statement) OpenAccount(number uint32, balance uint64) {
 
 // AddEntry books entry in each of its two accounts that is selected.
 // returnedID, unless empty, is the ID of the payment that entry provably returns.
-func (s *Statement) AddEntry(entry *apitypes.Entry, returnedID string) error {
+// details are nil if entry has none. AddEntry modifies them.
+func (s *Statement) AddEntry(entry *apitypes.Entry, details Details, returnedID string) error {
 	value, valueErr := newAmount(s.Currency, entry.Amount)
+	described := describeTransaction(entry, details, returnedID)
 	minorUnits, err := types.ParseAmount(entry.Amount, s.Decimals)
 	if err = errors.Join(err, valueErr); err == nil && s.Selector.Matches(entry.From) {
 		account := s.getAccount(entry.From.Number)
 		account.closingBalance -= minorUnits
-		err = s.spoolEntry(account, newStatementEntry(entry, value, indicatorDebit, returnedID, s.TimeZone))
+		err = s.spoolEntry(account, newStatementEntry(entry, value, indicatorDebit, described, s.TimeZone))
 	}
 	if err == nil && s.Selector.Matches(entry.To) {
 		account := s.getAccount(entry.To.Number)
 		account.closingBalance += minorUnits
-		err = s.spoolEntry(account, newStatementEntry(entry, value, indicatorCredit, returnedID, s.TimeZone))
+		err = s.spoolEntry(account, newStatementEntry(entry, value, indicatorCredit, described, s.TimeZone))
 	}
 	return err
 }

@@ -1,7 +1,9 @@
 package iso20022
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -75,63 +77,97 @@ type statementEntry struct {
 	Code        *transactionCode `xml:"BkTxCd>Domn"`
 	Kind        string           `xml:"BkTxCd>Prtry>Cd"`
 	Details     entryDetails     `xml:"NtryDtls>TxDtls"`
+	// LedgerTransfer has the accounts and the ID, if Details are the payer's claim.
+	LedgerTransfer string `xml:"AddtlNtryInf,omitempty"`
 }
 
 type entryDetails struct {
-	InstructionID string      `xml:"Refs>InstrId,omitempty"`
-	EndToEndID    string      `xml:"Refs>EndToEndId"`
-	UETR          string      `xml:"Refs>UETR,omitempty"`
-	DebtorName    string      `xml:"RltdPties>Dbtr>Pty>Nm"`
-	Debtor        cashAccount `xml:"RltdPties>DbtrAcct"`
-	CreditorName  string      `xml:"RltdPties>Cdtr>Pty>Nm"`
-	Creditor      cashAccount `xml:"RltdPties>CdtrAcct"`
-	Memo          *string     `xml:"RmtInf>Ustrd"`
-	ReturnReason  *string     `xml:"RtrInf>Rsn>Cd"`
-	LongID        string      `xml:"AddtlTxInf,omitempty"`
+	// Elements are those from Refs to RmtInf.
+	Elements     []byte  `xml:",innerxml"`
+	ReturnReason *string `xml:"RtrInf>Rsn>Cd"`
+	Notes        string  `xml:"AddtlTxInf,omitempty"`
 }
 
-// newStatementEntry returns the debit or the credit side of entry. returnedID is as in AddEntry.
+// newStatementEntry returns the debit or the credit side of entry.
 func newStatementEntry(
-	entry *apitypes.Entry, value amount, indicator, returnedID string, zone *time.Location,
+	entry *apitypes.Entry, value amount, indicator string, details entryDetails, zone *time.Location,
 ) *statementEntry {
 	bookingTime := entry.BlockTime.In(zone)
 	e := &statementEntry{
 		Amount: value, Indicator: indicator, Status: "BOOK", BookingTime: bookingTime, ValueDate: bookingTime.Format(time.DateOnly),
-		Reference: entry.Cursor, Kind: string(entry.Kind),
-		Details: entryDetails{
-			EndToEndID: entry.ID, DebtorName: entry.From.Member, Debtor: newCashAccount(entry.From),
-			CreditorName: entry.To.Member, Creditor: newCashAccount(entry.To),
-		},
+		Reference: entry.Cursor, Kind: string(entry.Kind), Details: details,
 	}
 	if indicator == indicatorCredit && entry.From.Member == entry.To.Member {
 		e.Reference += "-C" // The member has the debit too, and importers drop a repeated reference.
 	}
-	if entry.Memo != "" {
-		e.Details.Memo = &entry.Memo
-	}
 	if entry.Kind == types.EntryTransfer {
-		e.describeTransfer(entry.ID, returnedID)
+		e.setTransferCode()
 	}
-	if id := e.Details.EndToEndID; id == "" || utf8.RuneCountInString(id) > maxReferenceCharacters {
-		e.Details.EndToEndID, e.Details.LongID = NotProvided, id
-		if uetrPattern.MatchString(id) {
-			e.Details.UETR = id
-		}
+	if entry.Details != "" {
+		e.LedgerTransfer = entry.From.String() + " " + entry.To.String() + " " + entry.ID
 	}
 	return e
 }
 
-// describeTransfer codes e as a received or issued book transfer, or as a return, which cites the original's ID.
-func (e *statementEntry) describeTransfer(id, returnedID string) {
+// setTransferCode codes e as a received or issued book transfer, or as a return.
+func (e *statementEntry) setTransferCode() {
 	e.Code = &transactionCode{Domain: "PMNT", Family: "RCDT", Subfamily: "BOOK"}
-	isReturn := returnedID != ""
+	isReturn := e.Details.ReturnReason != nil
 	// A return has the family of its original, which went in the other direction.
 	if (e.Indicator == indicatorDebit) != isReturn {
 		e.Code.Family = "ICDT"
 	}
 	if isReturn {
-		const reasonNotSpecified = "MS02"
-		e.Code.Subfamily, e.Details.ReturnReason = "RRTN", new(reasonNotSpecified)
-		e.Details.InstructionID, e.Details.EndToEndID = formatReference(id), returnedID
+		e.Code.Subfamily = "RRTN"
 	}
+}
+
+// describeTransaction returns the TxDtls of entry. The ledger's values stand in for those that details lack.
+func describeTransaction(entry *apitypes.Entry, details Details, returnedID string) (described entryDetails) {
+	const typicalFieldCount, typicalBytes = 8, 1024
+	if details == nil {
+		details = make(Details, typicalFieldCount)
+	}
+	w, id := detailsWriter{details: details}, entry.ID
+	if entry.Details == "" || details[causeKey] != "" {
+		details["RmtInf/Ustrd"] = strings.ReplaceAll(entry.Memo, repeatSeparator, string(utf8.RuneError))
+	}
+	details.setDefaultParty(&debtorPaths, "Dbtr/Nm", entry.From)
+	details.setDefaultParty(&creditorPaths, "Cdtr/Nm", entry.To)
+	if returnedID != "" {
+		const reasonNotSpecified = "MS02"
+		described.ReturnReason, id = new(reasonNotSpecified), returnedID
+		details["PmtId/InstrId"], details["PmtId/EndToEndId"] = formatReference(entry.ID), ""
+	}
+	notes := []string{details.setDefaultReference(id), details[causeKey]}
+	w.Grow(typicalBytes)
+	writeTransactionDetails(&w)
+	notes = slices.DeleteFunc(append(notes, w.invalidFields...), func(note string) bool { return note == "" })
+	if described.Elements = w.Bytes(); len(notes) > 0 {
+		described.Notes = splitText(strings.Join(notes, "; "), maxAdditionalCharacters)[0]
+	}
+	return described
+}
+
+// setDefaultParty makes account the party, unless d names or identifies another.
+func (d Details) setDefaultParty(paths *partyPaths, namePath string, account types.Account) {
+	if cmp.Or(d[namePath], d[paths.iban], d[paths.number], d[paths.proxy]) == "" {
+		ledgerAccount := newCashAccount(account)
+		d[namePath], d[paths.number], d[paths.issuer] = account.Member, ledgerAccount.ID, ledgerAccount.Issuer
+	} else if d[namePath] == "" {
+		d[namePath] = NotProvided
+	}
+}
+
+// setDefaultReference makes id the EndToEndId, unless d has one. It returns id if that is too long.
+func (d Details) setDefaultReference(id string) (longID string) {
+	const path = "PmtId/EndToEndId"
+	if d[path] != "" || utf8.RuneCountInString(id) <= maxReferenceCharacters {
+		d[path] = cmp.Or(d[path], id, NotProvided)
+		return ""
+	}
+	if d[path] = NotProvided; uetrPattern.MatchString(id) {
+		d["PmtId/UETR"] = id
+	}
+	return id
 }

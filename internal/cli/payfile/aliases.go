@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"marlowe.example/marrow/types"
@@ -119,11 +118,11 @@ func (f *File) mayBeSamePayment(index int, alias Alias, receipt *types.Receipt) 
 	}
 	// A tag shows that the receipt belongs to another payment of this message.
 	otherNumber, isOtherRow := f.rowNumberByID[alias.ID]
-	if isOtherRow && strings.HasSuffix(receipt.Memo, f.identities[otherNumber-1].tag) {
+	if isOtherRow && receipt.Memo == f.identities[otherNumber-1].tag {
 		return false
 	}
 	// The accounts depend on the directory and on --from, so they cannot tell two payments apart.
 	i, resendDeadline := &f.identities[index], receipt.BlockTime.Add(maxResendDelay)
 	isLater := i.requestedTime.After(resendDeadline) && cmp.Or(i.creationTime, i.requestedTime).After(resendDeadline)
-	return hasSameAmount && hasText(receipt.Memo, i.remittance) && !isLater
+	return hasSameAmount && mayHaveText(receipt.Memo, i.remittance) && !isLater
 }

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"marlowe.example/marrow/internal/cli/iso20022"
 	"marlowe.example/marrow/types"
@@ -30,7 +29,7 @@ const (
 const maxClockSkew = types.MaxTransactionLifetime
 
 var (
-	tagPattern = regexp.MustCompile(`(^| )#[0-9a-f]{8}$`)
+	tagPattern = regexp.MustCompile(`^#[0-9a-f]{8}$`)
 
 	errOtherContent = errors.New("other content")
 )
@@ -41,6 +40,7 @@ type identity struct {
 	// references has the value of each of IDElements, or "".
 	references [indexInstructionID + 1]string
 	remittance string
+	details    []byte
 	// tag is a digest of the references, the parties, the requested date and remittance.
 	tag string
 	// requestedTime and creationTime are zero if the message omits them.
@@ -51,7 +51,7 @@ type identity struct {
 
 func newIdentity(payment *iso20022.Payment, isPooled bool) identity {
 	i := identity{
-		remittance: payment.Remittance, isPooled: isPooled,
+		remittance: payment.Remittance, details: payment.Details, isPooled: isPooled,
 		requestedTime: payment.NotBefore, creationTime: payment.CreationTime,
 	}
 	for index, text := range []string{payment.UETR, payment.TransactionID, payment.EndToEndID, payment.InstructionID} {
@@ -88,22 +88,8 @@ func (i *identity) selectID() (string, error) {
 	return id, cmp.Or(checkID(id), types.ValidateID(id))
 }
 
-// appendTag returns the memo of a payment. With the tag, the ledger refuses another payment that reuses the ID.
-func appendTag(text, tag string) string {
-	if maxLength := types.MaxMemoCharacters - len(" "+tag); utf8.RuneCountInString(text) > maxLength {
-		text = string([]rune(text)[:maxLength-1]) + "…"
-	}
-	return strings.TrimSpace(text + " " + tag)
-}
-
-// hasText reports whether memo is text, with or without any tag.
-func hasText(memo, text string) bool {
-	if memo == text {
-		return true
-	}
-	tag := strings.TrimSpace(tagPattern.FindString(memo))
-	return tag != "" && memo == appendTag(text, tag)
-}
+// mayHaveText reports whether memo is text, or is a tag, whose text is encrypted.
+func mayHaveText(memo, text string) bool { return memo == text || tagPattern.MatchString(memo) }
 
 // MatchReceipt returns nil if receipt, whatever its ID, is for the very payment at index.
 // Otherwise its error completes the sentence "the ID was used for".
@@ -113,7 +99,7 @@ func (f *File) MatchReceipt(index int, receipt *types.Receipt) error {
 	switch {
 	case err != nil || paid.From != transfer.From || paid.To != transfer.To || paid.Amount != transfer.Amount:
 		return errOtherContent
-	case paid == *transfer || (f.Message == nil && hasText(paid.Memo, transfer.Memo)):
+	case paid == *transfer || (f.Message == nil && mayHaveText(paid.Memo, transfer.Memo)):
 		return nil
 	case f.Message == nil:
 		return errOtherContent

@@ -28,6 +28,9 @@ func (p *parser) readMessage(input io.Reader) (err error) {
 	return err
 }
 
+// GetDetails returns the plaintext details of the payment with id in a valid message.
+func (f *File) GetDetails(id string) []byte { return f.identities[f.rowNumberByID[id]-1].details }
+
 func (p *parser) convertPayment(payment *iso20022.Payment) (types.Transfer, error) {
 	var currencyErr, dateErr error
 	for _, code := range payment.Currencies {
@@ -46,10 +49,11 @@ func (p *parser) convertPayment(payment *iso20022.Payment) (types.Transfer, erro
 	identity := newIdentity(payment, creditor.isPooled || debtor.isPooled)
 	p.file.identities = append(p.file.identities, identity)
 	id, idErr := identity.selectID()
-	memo := appendTag(identity.remittance, identity.tag)
-	transfer := types.Transfer{ID: id, From: debtor.Account, To: creditor.Account, Amount: amount, Memo: memo}
-	if cmp.Or(payment.Err, idErr, amountErr, checkDecoded(transfer)) != nil || amount == 0 {
+	// With the tag as the memo, the ledger refuses another payment that reuses the ID.
+	transfer := types.Transfer{ID: id, From: debtor.Account, To: creditor.Account, Amount: amount, Memo: identity.tag}
+	decodingErr := checkDecoded(types.Transfer{ID: id, Memo: identity.remittance})
+	if cmp.Or(payment.Err, idErr, amountErr, decodingErr) != nil || amount == 0 {
 		p.file.IsUnpayable = true
 	}
-	return transfer, cmp.Or(payment.Err, currencyErr, idErr, amountErr, dateErr, toErr, fromErr)
+	return transfer, cmp.Or(decodingErr, payment.Err, currencyErr, idErr, amountErr, dateErr, toErr, fromErr)
 }

@@ -1,7 +1,6 @@
 package payfile
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -41,8 +40,8 @@ func readTestMessage(text string) (*File, error) {
 }
 
 func isEqualWithoutTag(actual, expected types.Transfer) bool {
-	actual.Memo = regexp.MustCompile(` ?#\w{8}$`).ReplaceAllString(actual.Memo, "")
-	return actual == expected
+	expected.Memo = actual.Memo
+	return actual == expected && tagPattern.MatchString(actual.Memo)
 }
 
 func TestMessageFormsGiveTheSameTransfers(t *testing.T) {
@@ -57,6 +56,8 @@ func TestMessageFormsGiveTheSameTransfers(t *testing.T) {
 	} {
 		if file, err := readTestMessage(text); err != nil || !slices.EqualFunc(file.Transfers, expectedTransfers, isEqualWithoutTag) {
 			t.Errorf("%s: got %+v and error %v", name, file, err)
+		} else if details := string(file.GetDetails("a")); !strings.Contains(details, "\x07Grüße\x00") {
+			t.Errorf("%s: the details %q lack the remittance text", name, details)
 		}
 	}
 }

@@ -102,7 +102,8 @@ func (s *Server) describeEntry(entry *timedEntry) apitypes.Entry {
 	described := apitypes.Entry{
 		AtBlock: entry.at, Index: entry.Index,
 		Cursor: strconv.FormatUint(entry.Height, 10) + ":" + strconv.FormatUint(uint64(entry.Index), 10) + s.cursorSuffix,
-		Kind:   entry.Kind, From: entry.From, To: entry.To, Amount: s.formatAmount(entry.Amount), ID: entry.ID, Memo: entry.Memo, Key: entry.Key,
+		Kind:   entry.Kind, From: entry.From, To: entry.To, Amount: s.formatAmount(entry.Amount),
+		ID: entry.ID, Memo: entry.Memo, Details: entry.Details, Key: entry.Key,
 	}
 	if entry.Kind != types.EntryTransfer {
 		described.Validator = new(entry.Validator)

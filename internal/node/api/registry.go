@@ -31,6 +31,21 @@ func (s *Server) listMembers(context.Context, *noInput) (*apitypes.MemberList, e
 	return list, nil
 }
 
+func (s *Server) getRegistry(ctx context.Context, _ *noInput) (*apitypes.RegistryProof, error) {
+	proof := s.config.Ledger.GetRegistryProof()
+	if proof == nil {
+		return nil, apitypes.NewProblem(apitypes.CodeNotReady, "the node can prove the registry after its next block")
+	}
+	finality, err := s.getFinality(ctx, &HeightPath{Height: proof.Height})
+	if err != nil {
+		return nil, err
+	}
+	return &apitypes.RegistryProof{
+		AtBlock: s.describeBlock(proof.Height, finality.ProvenHeader().Slot), Finality: *finality,
+		Manifest: proof.Manifest, Registry: proof.Registry, IsOutdated: proof.IsOutdated,
+	}, nil
+}
+
 // MemberPath is exported because Huma skips unexported embedded structs.
 type MemberPath struct {
 	Member string `path:"member"`
@@ -50,7 +65,10 @@ func (s *Server) getMember(_ context.Context, input *MemberPath) (*apitypes.Memb
 	if member == nil {
 		return nil, checkMember(registry, input.Member)
 	}
-	return &apitypes.MemberDetail{AtBlock: s.describeBlock(registry.Height, registry.Slot), Member: s.describeMember(registry, member)}, nil
+	return &apitypes.MemberDetail{
+		AtBlock: s.describeBlock(registry.Height, registry.Slot), Member: s.describeMember(registry, member),
+		KeyHandovers: member.KeyHandovers,
+	}, nil
 }
 
 func (s *Server) listObservers(context.Context, *noInput) (*apitypes.ObserverList, error) {

@@ -40,6 +40,7 @@ func (s *Server) registerRoutes() {
 	registerGet(s, route{p.latestPage, "list-member-balances", "/v1/members/{member}/balances", "The balances of a member's accounts"}, s.listMemberBalances)
 	registerGet(s, route{p.latestPoint, "list-members", "/v1/members", "All members"}, s.listMembers)
 	registerGet(s, route{p.latestPoint, "get-member", "/v1/members/{member}", "One member"}, s.getMember)
+	registerGet(s, route{p.latestPage, "get-registry", "/v1/registry", "The proof of the members' keys"}, s.getRegistry)
 	registerGet(s, route{p.latestPage, "list-validators", "/v1/validators", "All validators, with deposits and participation"}, s.listValidators)
 	registerGet(s, route{p.latestPage, "list-rewards", "/v1/validators/{validator}/rewards", "A validator's accrued and paid rewards"}, s.listRewards)
 	registerGet(s, route{p.latestPoint, "list-observers", "/v1/observers", "All observers"}, s.listObservers)

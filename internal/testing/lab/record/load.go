@@ -57,11 +57,12 @@ type Transaction struct {
 
 // Transfer is the JSON form of types.Transfer.
 type Transfer struct {
-	ID     string        `json:"id,omitzero"`
-	From   types.Account `json:"from"`
-	To     types.Account `json:"to"`
-	Amount uint64        `json:"amount"`
-	Memo   string        `json:"memo,omitzero"`
+	ID      string           `json:"id,omitzero"`
+	From    types.Account    `json:"from"`
+	To      types.Account    `json:"to"`
+	Amount  uint64           `json:"amount"`
+	Memo    string           `json:"memo,omitzero"`
+	Details types.Ciphertext `json:"details,omitzero"`
 }
 
 // Exchange is one request to one node.

@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"marlowe.example/marrow/client/details"
+	"marlowe.example/marrow/internal/cli/payfile"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/types"
+	"marlowe.example/marrow/verify"
+)
+
+const (
+	readersDocumentType = "readers"
+	readersRemedy       = "sign with --readers FILE, which 'marrow member readers' prints"
+)
+
+// readersByMember has the keys to which the details of each member's transfers are encrypted.
+type readersByMember map[string][]types.PublicKey
+
+// readersDocument carries readers to a machine that signs offline.
+type readersDocument struct {
+	types.DocumentHeader
+	Readers readersByMember `json:"readers"`
+}
+
+func (a *app) newMemberReadersCommand() *cobra.Command {
+	const summary = "Print the proven keys to which payment details are encrypted, for 'marrow tx sign --readers'"
+	return a.newCommand("readers", summary, func(ctx context.Context, _ []string) error {
+		return a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
+			readers, err := c.fetchReaders(ctx)
+			if err != nil {
+				return err
+			}
+			return a.printJSON(readersDocument{Readers: readers, DocumentHeader: types.DocumentHeader{
+				Type: readersDocumentType, Version: types.DocumentVersion, GenesisHash: c.config.Genesis.Hash(),
+			}})
+		})
+	})
+}
+
+// fetchReaders returns readers that a recent state root proves, so a node cannot substitute its own key.
+func (c *connection) fetchReaders(ctx context.Context) (readersByMember, error) {
+	readers := readersByMember{}
+	return readers, c.ReadRegistry(ctx, func(root types.Hash, manifest, registry []byte) error {
+		members, err := ledger.VerifyMembers(root, manifest, registry)
+		for index := range members {
+			readers[members[index].Name] = members[index].ListReaders()
+		}
+		return err
+	})
+}
+
+// loadReaders returns the readers in the file at path, or those of genesis if path is empty.
+func loadReaders(genesis *types.Genesis, path string) (readersByMember, error) {
+	if path != "" {
+		return home.ParseFile(path, func(data []byte) (readersByMember, error) {
+			var document readersDocument
+			if err := verify.DecodeStrict(data, &document); err != nil {
+				return nil, fmt.Errorf("not an output of 'marrow member readers': %w", err)
+			}
+			return document.Readers, document.CheckHeader(readersDocumentType, genesis.Hash())
+		})
+	}
+	readers := readersByMember{}
+	for _, member := range genesis.ListMembers() {
+		readers[member.Name] = []types.PublicKey{member.OwnerKey}
+	}
+	return readers, nil
+}
+
+// listReaders returns the distinct readers of the payee and the payer.
+func (r readersByMember) listReaders(transfer *types.Transfer) (keys []types.PublicKey, err error) {
+	for _, member := range []string{transfer.To.Member, transfer.From.Member} {
+		if len(r[member]) == 0 {
+			return nil, fmt.Errorf("the details of ID %q need the key of member %q, which is unknown", transfer.ID, member)
+		}
+		for _, key := range r[member] {
+			if !slices.Contains(keys, key) {
+				keys = append(keys, key)
+			}
+		}
+	}
+	return keys, nil
+}
+
+// encryptDetails sets the details of transfers, which are payments of the message in file.
+func (r readersByMember) encryptDetails(file *payfile.File, transfers []types.Transfer) error {
+	encryptersByPayee := map[string]*details.Encrypter{}
+	for index := range transfers {
+		transfer := &transfers[index]
+		if encryptersByPayee[transfer.To.Member] == nil {
+			readers, err := r.listReaders(transfer)
+			if err != nil {
+				return err
+			}
+			if encryptersByPayee[transfer.To.Member], err = details.NewEncrypter(readers); err != nil {
+				return err
+			}
+		}
+		encryptersByPayee[transfer.To.Member].EncryptDetails(transfer, file.GetDetails(transfer.ID))
+	}
+	return nil
+}
+
+// encryptRemaining adds their details to the unpaid payments of a message.
+func (r *paymentRun) encryptRemaining(ctx context.Context) error {
+	if r.Message == nil || len(r.remaining) == 0 {
+		return nil
+	}
+	readers, err := r.connection.fetchReaders(ctx)
+	if err != nil {
+		return err
+	}
+	return readers.encryptDetails(r.File, r.remaining)
+}
+
+// checkReaders fails if details that were encrypted offline omit a current reader, or include a replaced one.
+func (c *connection) checkReaders(ctx context.Context, raw *types.RawTransaction) error {
+	if !raw.HasDetails {
+		return nil
+	}
+	readers, err := c.fetchReaders(ctx)
+	if err != nil {
+		return err
+	}
+	for _, item := range raw.Items() {
+		transfer := item.Transfer()
+		expected, err := readers.listReaders(&transfer)
+		if err != nil {
+			return err
+		}
+		if transfer.Details != "" && !details.HasExactReaders(transfer.Details, expected) {
+			return fmt.Errorf("the details of ID %q are not encrypted to the current keys of %s and %s: keep the IDs, and %s",
+				transfer.ID, transfer.From.Member, transfer.To.Member, readersRemedy)
+		}
+	}
+	return nil
+}

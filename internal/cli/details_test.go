@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/client/details"
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+func TestNodeCannotSubstituteItsKeyForThatOfThePayee(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	payeeKey, nodeKey := f.network.MemberKeys[1].PublicKey(), f.network.TransportKeys[0].PublicKey()
+	byzantineNode := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/registry" {
+			f.node.Server.ServeHTTP(w, r)
+			return
+		}
+		var proof apitypes.RegistryProof
+		recorder := httptest.NewRecorder()
+		f.node.Server.ServeHTTP(recorder, r)
+		testnet.Must(0, json.NewDecoder(recorder.Body).Decode(&proof))
+		proof.Registry = bytes.ReplaceAll(proof.Registry, payeeKey[:], nodeKey[:])
+		testnet.Must(0, json.NewEncoder(w).Encode(&proof))
+	}))
+	defer byzantineNode.Close()
+	f.node.URL = byzantineNode.URL
+	f.requireOutput(ExitUnknownOutcome, "pay "+f.writeFile(formatInterbankMessage(1))+flags, "do not match the state root")
+	f.requirePaidAmount(0)
+}
+
+func TestMalformedDetailsDoNotFailAStatement(t *testing.T) {
+	f := newReportingFixture(t)
+	encrypter := testnet.Must(details.NewEncrypter([]types.PublicKey{f.network.MemberKeys[1].PublicKey()}))
+	transfers := apitest.NewTransfers("payment-", 4)
+	encrypter.EncryptDetails(&transfers[0], []byte("\x40Ann Birch\x00"))
+	encrypter.EncryptDetails(&transfers[1], []byte("\x40unterminated"))
+	transfers[2].Details, transfers[3].Details = transfers[0].Details, "\xff"
+	f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, transfers...))
+	message := f.runCommand(ExitSuccess, camtCommand+"member-1/0 --key "+f.writeKey(f.network.MemberKeys[1]))
+	for text, expectedCount := range map[string]int{"<Ntry>": 4, "Ann Birch": 1, "<AddtlTxInf>the details": 3} {
+		if count := strings.Count(message, text); count != expectedCount {
+			t.Errorf("%q occurs %d times, expected %d in %s", text, count, expectedCount, message)
+		}
+	}
+}
