@@ -121,6 +121,9 @@ func (h *Host) Kill() {
 		return
 	}
 	h.cluster.recordEvent("kill", h)
+	if len(h.cluster.listHosts(func(other *Host) bool { return other.Node == h.Node && other.IsRunning() })) == 1 {
+		h.cluster.liveness.recordStop(h.Node)
+	}
 	killed := h.process
 	killed.isStopped, h.process, h.crash = true, nil, nil
 	for _, local := range slices.Clone(killed.endpoints) {

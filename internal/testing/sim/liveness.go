@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -33,6 +34,11 @@ type livenessMonitor struct {
 }
 
 func (m *livenessMonitor) recordFinality() { m.finalizedAt, m.isTargetMissed = m.clock, false }
+
+// recordStop ends the connectivity of node, which may start again before the next tick.
+func (m *livenessMonitor) recordStop(node types.NodeID) {
+	maps.DeleteFunc(m.connectedAt, func(pair [2]types.NodeID, _ time.Duration) bool { return slices.Contains(pair[:], node) })
+}
 
 func (h *Host) isHealthy() bool {
 	return h.isResponsive() && h.isCorrect() && h.ExtraDelay == 0 && h.Limits == h.cluster.config.Limits &&

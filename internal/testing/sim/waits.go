@@ -31,13 +31,13 @@ func (c *Cluster) submitTimedTransfer(h *Host, signed []byte, deadline time.Dura
 	if !h.isResponsive() || h.isByzantine() || !h.HasRole(peers.RoleActive) || h.Height()+1 < c.Height() {
 		return false
 	}
-	submitted := parseRequest(signed)
+	submitted, p := parseRequest(signed), h.process // The process can crash while it adds the transaction.
 	if !h.addTransaction(submitted) {
 		c.recordEvent("refused_transfer", h)
 		return true
 	}
 	c.recordEvent("timed_transfer", h, len(signed))
-	c.timedTransfers = append(c.timedTransfers, timedTransfer{submitted, h.process, c.liveness.clock, deadline})
+	c.timedTransfers = append(c.timedTransfers, timedTransfer{submitted, p, c.liveness.clock, deadline})
 	return false
 }
 
