@@ -55,3 +55,6 @@ one kind. Half of the floods therefore use the four kinds that make recipients h
 
 Two failures of the first sweep were errors of the new checks. A snapshot sync empties the pool, and clients must submit again. A node that lacks the last block
 still counts its transactions against the quota.
+
+The next sweep found a halt in catch-up. Replay planned a range from the old tip while a snapshot was being installed. The range ended above the snapshot, so it was kept, and every peer
+refused it because its first block was pruned. The validator never advanced, and the quorum needed it. Replay now drops a refused range that starts below the tip.

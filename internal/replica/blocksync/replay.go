@@ -33,6 +33,12 @@ func (p *replayRange) getLastHeight() uint64 {
 	return p.heights.Last
 }
 
+// isOutdated also holds for a refused range that starts below nextHeight. After a snapshot sync, all
+// peers may have pruned its first block.
+func (p *replayRange) isOutdated(nextHeight uint64) bool {
+	return p.getLastHeight() < nextHeight || (p.fetched == nil && p.heights.First < nextHeight && p.task.WasRefused())
+}
+
 // replay fetches consecutive ranges at once, and imports them in order.
 type replay struct {
 	*Syncer
@@ -110,7 +116,7 @@ func (r *replay) advanceReplay() {
 	}
 	r.ancestors = dropBlocksBelow(r.ancestors, tipHeight+1)
 	nextHeight := r.getParent().Height + 1
-	r.dropRanges(func(planned *replayRange) bool { return planned.getLastHeight() < nextHeight })
+	r.dropRanges(func(planned *replayRange) bool { return planned.isOutdated(nextHeight) })
 	for index, planned := range r.planRanges(nextHeight, claimedHeight) {
 		planned.task.RefreshSources()
 		r.verifyRange(planned, index == 0)
