@@ -14,132 +14,121 @@ type orderLimits interface {
 	GetBlockLimitBytes() int
 }
 
-// tally is the validators that have reported one thing.
-type tally struct {
-	nodes types.Bitmap
-	stake uint64
+// namedBatch is a batch that the leader has ordered or announced.
+type namedBatch struct {
+	key    broadcast.Key
+	sender types.NodeID
+	// stake has reported the batch. Until that is a quorum, it uses allowanceBytes.
+	stake          uint64
+	allowanceBytes int
 }
 
-type announcement struct {
-	tally
-	key broadcast.Key
-}
-
-// reportRequest is a part with NeedsReport.
-type reportRequest struct {
-	tally
-	// senderBytes were ordered on the allowances since the previous request.
-	senderBytes      map[types.NodeID]int
-	hasAnnouncements bool
-}
-
-// availability decides which batches a leader may order, so that the duration of its view does not
-// depend on the backlog. A batch is ordered at once if it fits its sender's allowance, which a quorum's
-// reports replenish. Any other batch is announced, and ordered once a quorum has reported it. It has no effects.
+// availability decides which batches a leader may order, so that the duration of its view does
+// not depend on the backlog. A batch is ordered at once if it fits its sender's allowance, which
+// it uses until a quorum has reported it. Any other batch is announced, and ordered after those
+// reports. It has no effects.
 type availability struct {
 	set    *types.ValidatorSet
 	leader types.NodeID
 	limits orderLimits
 
-	// unreportedBytes has each sender's use of its allowance, and unrequestedBytes the part of
-	// that since the last request.
-	unreportedBytes, unrequestedBytes map[types.NodeID]int
-	// namedBytes are ordered or announced.
-	namedBytes int
-
-	announcements      []*announcement
-	announcementsByKey map[broadcast.Key]*announcement
-	// publishedCount announcements have been sent, and openCount lack a quorum.
-	publishedCount, openCount int
-
-	requests []*reportRequest
-	// A quorum has answered requests[:answeredCount].
-	answeredCount int
+	// ordered and announced are in the order of the stream, which has publishedCount announcements.
+	ordered, announced []*namedBatch
+	announcedByKey     map[broadcast.Key]*namedBatch
+	publishedCount     int
+	// openCount announced batches lack a quorum.
+	openCount       int
+	namedBytes      int
+	unreportedBytes map[types.NodeID]int
+	// reports has the union of each validator's reports.
+	reports map[types.NodeID]*report
 }
 
 func newAvailability(set *types.ValidatorSet, leader types.NodeID, limits orderLimits) *availability {
 	return &availability{
-		set: set, leader: leader, limits: limits, announcementsByKey: map[broadcast.Key]*announcement{},
-		unreportedBytes: map[types.NodeID]int{}, unrequestedBytes: map[types.NodeID]int{},
+		set: set, leader: leader, limits: limits, announcedByKey: map[broadcast.Key]*namedBatch{},
+		unreportedBytes: map[types.NodeID]int{}, reports: map[types.NodeID]*report{},
 	}
 }
 
-// addReport reports whether node completes a quorum.
-func (a *availability) addReport(t *tally, node types.NodeID) bool {
-	validator := a.set.Find(node)
-	if validator == nil || t.nodes.Has(node) || a.set.IsQuorum(t.stake) {
-		return false
-	}
-	t.nodes.Add(node)
-	t.stake += validator.Stake
-	return a.set.IsQuorum(t.stake)
-}
-
-// TryOrder reports whether the next part orders batch. Otherwise the next request may announce it.
+// TryOrder reports whether batch is the next of the block. Otherwise the next request may announce it.
 func (a *availability) TryOrder(batch *broadcast.Batch) bool {
-	if announced := a.announcementsByKey[batch.Key]; announced != nil {
-		return a.set.IsQuorum(announced.stake)
+	named := a.announcedByKey[batch.Key]
+	if named == nil {
+		named = a.nameBatch(batch)
 	}
+	isOrdered := named != nil && (named.allowanceBytes > 0 || a.set.IsQuorum(named.stake))
+	if isOrdered {
+		a.ordered = append(a.ordered, named)
+	}
+	return isOrdered
+}
+
+// nameBatch returns nil if the block has no room for batch.
+func (a *availability) nameBatch(batch *broadcast.Batch) *namedBatch {
+	named := &namedBatch{key: batch.Key, sender: batch.Sender, stake: a.set.Find(a.leader).Stake}
 	sizeBytes := batch.GetChargedBytes()
 	switch {
 	case a.namedBytes+sizeBytes > a.limits.GetBlockLimitBytes():
+		return nil
+	case a.set.IsQuorum(named.stake):
 	case a.unreportedBytes[batch.Sender]+sizeBytes <= a.limits.GetAllowanceBytes(batch.Sender):
-		a.namedBytes += sizeBytes
+		named.allowanceBytes = sizeBytes
 		a.unreportedBytes[batch.Sender] += sizeBytes
-		a.unrequestedBytes[batch.Sender] += sizeBytes
-		return true
-	case a.addReport(new(tally), a.leader):
-		a.namedBytes += sizeBytes
-		return true
-	case len(a.announcements) < types.MaxBatchesPerBlock:
-		announced := &announcement{key: batch.Key}
-		a.addReport(&announced.tally, a.leader)
-		a.announcements, a.announcementsByKey[batch.Key] = append(a.announcements, announced), announced
-		a.namedBytes += sizeBytes
+	case len(a.announced) < types.MaxBatchesPerBlock:
+		a.announced, a.announcedByKey[batch.Key] = append(a.announced, named), named
 		a.openCount++
+	default:
+		return nil
 	}
-	return false
+	a.namedBytes += sizeBytes
+	return named
 }
 
 // BuildRequest returns the Announced and NeedsReport of the next part. At a low load it asks for nothing.
 func (a *availability) BuildRequest() (announced []broadcast.Key, needsReport bool) {
-	needsReport = a.openCount > 0
-	for sender, sizeBytes := range a.unrequestedBytes {
-		needsReport = needsReport || requestDivisor*sizeBytes >= a.limits.GetAllowanceBytes(sender)
+	for ; a.publishedCount < len(a.announced); a.publishedCount++ {
+		announced = append(announced, a.announced[a.publishedCount].key)
 	}
-	if !needsReport {
-		return nil, false
+	for sender, sizeBytes := range a.unreportedBytes {
+		needsReport = needsReport || requestDivisor*sizeBytes > a.limits.GetAllowanceBytes(sender)
 	}
-	for ; a.publishedCount < len(a.announcements); a.publishedCount++ {
-		announced = append(announced, a.announcements[a.publishedCount].key)
-	}
-	request := &reportRequest{senderBytes: a.unrequestedBytes, hasAnnouncements: len(announced) > 0}
-	a.addReport(&request.tally, a.leader)
-	a.requests, a.unrequestedBytes = append(a.requests, request), map[types.NodeID]int{}
-	return announced, true
+	return announced, needsReport || a.openCount > 0
 }
 
-// HandleReport reports whether a quorum has now answered a request, or holds all announced batches,
-// while batches may be waiting for that.
-func (a *availability) HandleReport(node types.NodeID, received *report) (isUnblocked bool) {
-	wasOpen := a.openCount > 0
-	for position, announced := range a.announcements[:a.publishedCount] {
-		if !a.set.IsQuorum(announced.stake) && received.held.Has(types.NodeID(position)) && a.addReport(&announced.tally, node) {
+// HandleReport reports whether an announced batch has become orderable.
+func (a *availability) HandleReport(node types.NodeID, received *report) bool {
+	validator, openCount := a.set.Find(node), a.openCount
+	if validator == nil || node == a.leader {
+		return false
+	}
+	if a.reports[node] == nil {
+		a.reports[node] = new(report)
+	}
+	a.addStake(validator.Stake, a.ordered, received.ordered, &a.reports[node].ordered)
+	a.addStake(validator.Stake, a.announced[:a.publishedCount], received.announced, &a.reports[node].announced)
+	return a.openCount < openCount
+}
+
+// addStake counts stake for those of batches whose positions are in held, and not yet in counted.
+func (a *availability) addStake(stake uint64, batches []*namedBatch, held types.Bitmap, counted *types.Bitmap) {
+	for position := range held.Subtract(*counted).All() {
+		if int(position) >= len(batches) {
+			return
+		}
+		counted.Add(position)
+		named := batches[position]
+		if a.set.IsQuorum(named.stake) {
+			continue
+		}
+		if named.stake += stake; !a.set.IsQuorum(named.stake) {
+			continue
+		}
+		if a.unreportedBytes[named.sender] -= named.allowanceBytes; named.allowanceBytes == 0 {
 			a.openCount--
 		}
 	}
-	for index := a.answeredCount; index < min(int(received.requestCount), len(a.requests)); index++ {
-		if a.addReport(&a.requests[index].tally, node) {
-			for sender, sizeBytes := range a.requests[index].senderBytes {
-				a.unreportedBytes[sender] -= sizeBytes
-			}
-			a.answeredCount, isUnblocked = index+1, len(a.announcements) > 0
-		}
-	}
-	return isUnblocked || (wasOpen && a.openCount == 0)
 }
 
-// IsFirstAnnouncementOpen reports whether the first request has announced batches, and no quorum has answered it.
-func (a *availability) IsFirstAnnouncementOpen() bool {
-	return len(a.requests) > 0 && a.requests[0].hasAnnouncements && a.answeredCount == 0
-}
+// IsAwaitingReports reports whether over a quarter of the announced batches lack a quorum.
+func (a *availability) IsAwaitingReports() bool { return 4*a.openCount > len(a.announced) }

@@ -14,7 +14,7 @@ type Part struct {
 	Batches []broadcast.Key
 	// Announced are batches that the leader will order once a quorum holds them.
 	Announced []broadcast.Key
-	// NeedsReport asks each validator for a report once it has executed Batches.
+	// NeedsReport asks each validator for a report.
 	NeedsReport bool
 }
 
@@ -30,14 +30,12 @@ func (p *Part) Code(c *codec.Coder) {
 // can only make the leader order more than the others can execute in time.
 type report struct {
 	view types.View
-	// requestCount counts the executed parts with NeedsReport.
-	requestCount uint32
-	// held has the positions of the announced batches that the validator holds.
-	held types.Bitmap
+	// ordered and announced have the positions, in the stream, of the batches that the validator holds.
+	ordered, announced types.Bitmap
 }
 
 func (r *report) Code(c *codec.Coder) {
 	r.view.Code(c)
-	c.Uint32(&r.requestCount)
-	r.held.Code(c)
+	r.ordered.Code(c)
+	r.announced.Code(c)
 }

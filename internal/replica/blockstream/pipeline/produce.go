@@ -7,6 +7,7 @@ import (
 	"marlowe.example/marrow/internal/replica/blockstream/batchpool"
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/internal/replica/chain"
+	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
@@ -26,6 +27,7 @@ type production struct {
 	parentView types.View
 
 	availability *availability
+	reportTimer  *loop.Trigger
 	// firstReportDeadline is until when the seal waits for the reports on the first part.
 	firstReportDeadline time.Duration
 
@@ -59,6 +61,10 @@ func (p *Pipeline) Produce(prologue *chain.Prologue, sealAt time.Duration, onSea
 	}
 	p.production = current
 	current.availability = newAvailability(p.turn.Set, p.turn.Leader, p.batches)
+	current.reportTimer = loop.NewTrigger(p.ctx, func() {
+		current.isUnblocked, current.isDue = true, current.isDue || current.isSealDue
+		p.orderIfReady()
+	})
 	current.firstReportDeadline = p.ctx.Elapsed() + p.tuning.FirstReportTimeout
 	if payload := codec.Encode(prologue); len(payload) <= maxDirectBytes {
 		p.publishSegment(payload, broadcast.ShapeDirect)
@@ -133,7 +139,7 @@ func (p *Pipeline) orderIfReady() {
 			return
 		}
 		current.isVerifying = false
-		awaitsReports := current.availability.IsFirstAnnouncementOpen() && p.ctx.Elapsed() < current.firstReportDeadline
+		awaitsReports := current.availability.IsAwaitingReports() && p.ctx.Elapsed() < current.firstReportDeadline
 		current.isSealed = isLast && !awaitsReports
 		if p.orderBatches(current, !isLast); current.isSealed {
 			current.builder.Finish()
@@ -178,8 +184,8 @@ func (p *Pipeline) handleReport(sender wire.Peer, received *report) {
 		return
 	}
 	if current.availability.HandleReport(sender.Node, received) {
-		current.isUnblocked, current.isDue = true, current.isDue || current.isSealDue
-		p.orderIfReady()
+		// The next reports complete further quorums, and one part takes them all.
+		current.reportTimer.RunBy(p.ctx.Elapsed() + p.tuning.PublishMargin/2)
 	}
 }
 

@@ -22,15 +22,13 @@ type reception struct {
 	// builder is nil, and parts wait, until the view is entered and the parent held.
 	builder      *chain.Builder
 	waitingParts []Part
-	// waitingKeys are the ordered batches from the first one that has not arrived.
-	waitingKeys []broadcast.Key
-	// batchCount batches are ordered, and executedCount of them executed.
-	batchCount, executedCount int
-	// announcedKeys are in the order of the stream, and so are dueReports.
-	announcedKeys []broadcast.Key
-	dueReports    []dueReport
-	requestCount  uint32
-	orderedKeys   map[broadcast.Key]bool
+	// orderedKeys and announcedKeys are in the order of the stream.
+	orderedKeys, announcedKeys []broadcast.Key
+	// The builder has got addedCount of the ordered batches, and has executed executedCount.
+	addedCount, executedCount int
+	// If isReportDue, a report is sent once reportedCount batches are executed.
+	isReportDue   bool
+	reportedCount int
 	chargedBytes  int
 	payloadCount  uint32
 	// sealedCount is zero until the proposal arrives.
@@ -42,7 +40,7 @@ type reception struct {
 
 func (p *Pipeline) getReception(view types.View) *reception {
 	if p.receptions[view] == nil {
-		p.receptions[view] = &reception{view: view, leader: p.turn.FindLeader(view), orderedKeys: map[broadcast.Key]bool{}}
+		p.receptions[view] = &reception{view: view, leader: p.turn.FindLeader(view)}
 	}
 	return p.receptions[view]
 }
@@ -132,7 +130,7 @@ func (p *Pipeline) resume(r *reception) {
 	}
 	p.addHeldBatches(r)
 	p.sendReport(r)
-	if r.sealedCount != 0 && r.payloadCount >= r.sealedCount && len(r.waitingKeys) == 0 {
+	if r.sealedCount != 0 && r.payloadCount >= r.sealedCount && r.addedCount == len(r.orderedKeys) {
 		r.isFinishing = true
 		p.ctx.Timeline.FinishData(p.ctx.Elapsed(), r.view)
 		p.batches.ConcludeVerification(func() {
@@ -149,19 +147,17 @@ func (p *Pipeline) addParts(r *reception) error {
 	parts := r.waitingParts
 	r.waitingParts = nil
 	for _, next := range parts {
-		r.batchCount, r.announcedKeys = r.batchCount+len(next.Batches), append(r.announcedKeys, next.Announced...)
-		if count := max(r.batchCount, len(r.announcedKeys)); count > types.MaxBatchesPerBlock {
+		r.orderedKeys, r.announcedKeys = append(r.orderedKeys, next.Batches...), append(r.announcedKeys, next.Announced...)
+		if count := max(len(r.orderedKeys), len(r.announcedKeys)); count > types.MaxBatchesPerBlock {
 			return fmt.Errorf("stream names %d batches, the limit is %d", count, types.MaxBatchesPerBlock)
 		}
 		if len(next.LateVotes) > 0 {
 			r.builder.AddLateVotes(next.LateVotes)
 		}
-		r.waitingKeys = append(r.waitingKeys, next.Batches...)
 		p.expectBatches(r, next.Batches, broadcast.NeedOrdered)
 		p.expectBatches(r, next.Announced, broadcast.NeedAnnounced)
-		if next.NeedsReport {
-			r.requestCount++
-			r.dueReports = append(r.dueReports, dueReport{requestCount: r.requestCount, batchCount: r.batchCount})
+		if next.NeedsReport && !r.isReportDue {
+			r.isReportDue, r.reportedCount = true, r.addedCount
 		}
 	}
 	if namedBytes := p.countNamedBytes(r); namedBytes > batchpool.MaxOrderedBytes {
@@ -172,16 +168,21 @@ func (p *Pipeline) addParts(r *reception) error {
 
 func (p *Pipeline) expectBatches(r *reception, keys []broadcast.Key, need broadcast.Need) {
 	for _, key := range keys {
-		r.orderedKeys[key] = need == broadcast.NeedOrdered || r.orderedKeys[key]
 		p.streams.Expect(r.view, key, need)
 	}
 }
 
 // countNamedBytes omits the batches that have not arrived.
 func (p *Pipeline) countNamedBytes(r *reception) int {
-	sizeBytes := r.chargedBytes
-	for index, key := range slices.Concat(r.waitingKeys, r.announcedKeys) {
-		if batch := p.batches.Find(key); batch != nil && (index < len(r.waitingKeys) || !r.orderedKeys[key]) {
+	sizeBytes, isOrdered := r.chargedBytes, map[broadcast.Key]bool{}
+	if len(r.announcedKeys) > 0 {
+		for _, key := range r.orderedKeys {
+			isOrdered[key] = true
+		}
+	}
+	waitingKeys := r.orderedKeys[r.addedCount:]
+	for index, key := range slices.Concat(waitingKeys, r.announcedKeys) {
+		if batch := p.batches.Find(key); batch != nil && (index < len(waitingKeys) || !isOrdered[key]) {
 			sizeBytes += batch.GetChargedBytes()
 		}
 	}
@@ -191,7 +192,7 @@ func (p *Pipeline) countNamedBytes(r *reception) int {
 // addHeldBatches executes the ordered batches up to the first missing one.
 func (p *Pipeline) addHeldBatches(r *reception) {
 	var held []*batchpool.Batch
-	for _, key := range r.waitingKeys {
+	for _, key := range r.orderedKeys[r.addedCount:] {
 		batch := p.batches.Find(key)
 		if batch == nil {
 			p.streams.Expect(r.view, key, broadcast.NeedOrdered) // The pool may have dropped it since it was named.
@@ -202,7 +203,7 @@ func (p *Pipeline) addHeldBatches(r *reception) {
 	if len(held) == 0 {
 		return
 	}
-	r.waitingKeys, r.progressAt = r.waitingKeys[len(held):], p.ctx.Elapsed()
+	r.addedCount, r.progressAt = r.addedCount+len(held), p.ctx.Elapsed()
 	if r.view == p.turn.View {
 		p.batches.MarkOrdered(held)
 	}
@@ -220,25 +221,21 @@ func (p *Pipeline) endReception(r *reception, err error) {
 	}
 }
 
-// dueReport is a report that is sent once batchCount batches are executed.
-type dueReport struct {
-	requestCount uint32
-	batchCount   int
-}
-
-// sendReport answers the latest request that execution has reached.
+// sendReport waits for the execution of the earlier parts, so that a busy core slows the order too.
 func (p *Pipeline) sendReport(r *reception) {
-	message := report{view: r.view}
-	for len(r.dueReports) > 0 && r.dueReports[0].batchCount <= r.executedCount {
-		message.requestCount, r.dueReports = r.dueReports[0].requestCount, r.dueReports[1:]
-	}
-	if message.requestCount == 0 || r.view != p.turn.View || r.sealedCount != 0 {
+	if !r.isReportDue || r.executedCount < r.reportedCount || r.view != p.turn.View || r.sealedCount != 0 {
 		return
 	}
-	for position, key := range r.announcedKeys {
+	r.isReportDue = false
+	message := &report{view: r.view, ordered: p.listHeld(r.orderedKeys), announced: p.listHeld(r.announcedKeys)}
+	p.peers.SendTo(r.leader, wire.KindOrderReport, codec.Encode(message))
+}
+
+func (p *Pipeline) listHeld(keys []broadcast.Key) (positions types.Bitmap) {
+	for position, key := range keys {
 		if p.batches.Find(key) != nil {
-			message.held.Add(types.NodeID(position))
+			positions.Add(types.NodeID(position))
 		}
 	}
-	p.peers.SendTo(r.leader, wire.KindOrderReport, codec.Encode(&message))
+	return positions
 }
