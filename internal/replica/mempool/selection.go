@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -23,7 +22,7 @@ func (p *Pool) selectDisseminator() types.NodeID {
 	candidates := usable[:min(len(usable), p.countCandidates())]
 	if p.peers.IsWideArea() {
 		if near := slices.DeleteFunc(slices.Clone(candidates), func(node types.NodeID) bool { return !p.peers.IsNear(node) }); len(near) > 0 {
-			preferred = near[:(len(near)*len(preferred)+len(candidates)-1)/len(candidates)]
+			preferred = near[:min(len(near), (len(preferred)+1)/2)]
 		}
 	}
 	if p.ctx.Elapsed() >= p.nextProbeAt {
@@ -32,8 +31,7 @@ func (p *Pool) selectDisseminator() types.NodeID {
 	if slices.Contains(preferred, self) {
 		return self
 	}
-	// Indexes can follow the sites, so their remainders would not spread evenly.
-	return preferred[rand.NewPCG(uint64(self), uint64(schedule.FindTerm(p.tip.Height))).Uint64()%uint64(len(preferred))]
+	return preferred[p.ctx.Random().IntN(len(preferred))]
 }
 
 // countPreferred extrapolates from the own queue too, so that a sudden load spreads at once.
@@ -55,7 +53,7 @@ func (p *Pool) probeNextTerm() {
 // countCandidates returns from how many disseminators the node chooses.
 func (p *Pool) countCandidates() int {
 	if p.peers.IsWideArea() {
-		return schedule.MaxDisseminators / 2
+		return min(schedule.MaxDisseminators/2+p.countPreferred(), schedule.MaxDisseminators)
 	}
 	return p.countPreferred()
 }

@@ -58,9 +58,7 @@ type Batches struct {
 	InquiredPeerCount int
 	// LeaderSampleCount validators, on average, ask the leader too, or remind it of a batch.
 	LeaderSampleCount int
-	// Once repairs have caused MaxDuplicateBytes of second copies, the trees are only slow, and
-	// get CongestedRepairDelay to deliver.
-	MaxDuplicateBytes    int
+	// CongestedRepairDelay is the time that the trees get while repairs show that they are only slow.
 	CongestedRepairDelay time.Duration
 }
 
@@ -95,7 +93,6 @@ func newBatches(slot time.Duration) Batches {
 
 		InquiredPeerCount:    4,
 		LeaderSampleCount:    6,
-		MaxDuplicateBytes:    128 << 10,
-		CongestedRepairDelay: slot / 3,
+		CongestedRepairDelay: slot / 4,
 	}
 }

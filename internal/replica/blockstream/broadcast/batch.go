@@ -101,7 +101,9 @@ func (b *Broadcaster) PublishBatch(height uint64, parts []*ledger.Batch, shape S
 // encodeBatch returns the smaller of the two forms.
 func (b *Broadcaster) encodeBatch(message batchMessage) item {
 	kind, sizeBytes := wire.KindBatch, len(message.transactions)
-	if current := b.dictionaries.getCurrent(); current != nil && sizeBytes >= b.tuning.MinCompressedBytes {
+	// At one site, small blocks cost more to decompress than to send.
+	isWorthwhile := b.peers.IsWideArea() || b.ctx.LastBlockBytes >= b.tuning.MinPeakBytes
+	if current := b.dictionaries.getCurrent(); current != nil && isWorthwhile && sizeBytes >= b.tuning.MinCompressedBytes {
 		compressed := current.AppendFrame(append(make([]byte, 0, sizeBytes), current.ID[:]...), message.transactions)
 		if len(compressed) < sizeBytes {
 			kind, message.transactions = wire.KindCompressedBatch, compressed

@@ -26,8 +26,14 @@ const (
 	NeedOrdered
 )
 
-// One of every duplicateDivisor bytes that the trees deliver may also be fetched.
-const duplicateDivisor = 32
+// The changes of Repairer.wasteScore. It rises if the trees deliver most fetched items too.
+const (
+	treeDeliveryScore = -1
+	fetchScore        = -16
+	duplicateScore    = 48
+	// wastefulScore is reached after four such items.
+	wastefulScore = 4 * (duplicateScore + fetchScore)
+)
 
 // demand is one node's claim that an item exists.
 type demand struct {
@@ -71,8 +77,7 @@ type Repairer struct {
 	// queue has the missing items, oldest first, and may have some that are no longer missing.
 	queue        []*missingItem
 	inquiryTimer *loop.Trigger
-	// duplicateBytes are the recent copies that both a tree and a repair have delivered.
-	duplicateBytes int
+	wasteScore   int
 	// inquirers wait for an offer. entryCounts has each node's inquiries and reminders in this view.
 	inquirers   map[Key][]wire.Peer
 	entryCounts map[types.NodeID]int
@@ -150,7 +155,7 @@ func (r *Repairer) Expect(view types.View, key Key, need Need) {
 // more time while the seal is distant.
 func (r *Repairer) getTreeDeadline() time.Duration {
 	now, delay := r.ctx.Elapsed(), r.getRepairDelay()
-	if r.duplicateBytes > r.tuning.MaxDuplicateBytes {
+	if r.wasteScore >= wastefulScore {
 		return now + max(r.tuning.CongestedRepairDelay, 2*delay)
 	}
 	return min(max(r.turn.SealAt-2*delay, now+delay/3), now+2*delay)
@@ -254,10 +259,13 @@ func (r *Repairer) receiveResponse(missing *missingItem, received delivery) erro
 
 // recordArrival offers a new item to the peers that have asked for it, and returns it as it is held.
 func (r *Repairer) recordArrival(key Key, received delivery) *heldItem {
-	if missing := r.missing[key]; received.requested == nil && missing != nil && missing.task.IsRunning() {
-		r.addDuplicateBytes(len(received.encoded))
-	} else {
-		r.addDuplicateBytes(-len(received.encoded) / duplicateDivisor)
+	switch missing := r.missing[key]; {
+	case received.requested != nil:
+		r.addWasteScore(fetchScore)
+	case missing != nil && missing.task.IsRunning():
+		r.addWasteScore(fetchScore + duplicateScore)
+	default:
+		r.addWasteScore(treeDeliveryScore)
 	}
 	r.removeMissing(key)
 	r.offerItem(key)
@@ -268,11 +276,11 @@ func (r *Repairer) recordArrival(key Key, received delivery) *heldItem {
 func (r *Repairer) recordCopy(held *heldItem, received delivery) bool {
 	if held.isFetched {
 		held.isFetched = false
-		r.addDuplicateBytes(len(held.encoded))
+		r.addWasteScore(duplicateScore)
 	}
 	return addIfAbsent(&held.senders, received.sender.Node)
 }
 
-func (r *Repairer) addDuplicateBytes(sizeBytes int) {
-	r.duplicateBytes = min(max(r.duplicateBytes+sizeBytes, 0), 2*r.tuning.MaxDuplicateBytes)
+func (r *Repairer) addWasteScore(change int) {
+	r.wasteScore = min(max(r.wasteScore+change, 0), 2*wastefulScore)
 }
