@@ -139,7 +139,11 @@ func (d *Disseminator) scheduleRound() {
 }
 
 func (d *Disseminator) startRound() {
-	if d.isVerifying || d.queue.Len() == 0 || (!d.isDue && d.sizeBytes < d.tuning.MinRoundBytes) {
+	minRoundBytes := d.tuning.MinRoundBytes
+	if d.peers.IsWideArea() {
+		minRoundBytes = d.tuning.WideAreaBatchBytes * 3 / 4 // There, bursts overflow the links' queues.
+	}
+	if d.isVerifying || d.queue.Len() == 0 || (!d.isDue && d.sizeBytes < minRoundBytes) {
 		return
 	}
 	self, _ := d.peers.Self()
