@@ -178,8 +178,9 @@ func (d *Disseminator) startRound() {
 func (d *Disseminator) planBatches(roundBytes int) (batchBytes int, shape broadcast.Shape) {
 	remaining := d.getTimeUntilDeadline()
 	isUrgent := remaining < d.getUrgentDuration() && remaining > -2*d.tuning.ProcessingDelay
+	isSmall := roundBytes <= d.tuning.BundleBytes && (isUrgent || d.ctx.LastBlockBytes < d.tuning.MinPeakBytes)
 	switch isWideArea := d.peers.IsWideArea(); {
-	case roundBytes <= d.tuning.BundleBytes, isWideArea && isUrgent && roundBytes <= maxUrgentBundles*d.tuning.BundleBytes:
+	case isSmall, isWideArea && isUrgent && roundBytes <= maxUrgentBundles*d.tuning.BundleBytes:
 		return d.tuning.BundleBytes, broadcast.ShapeShallow
 	case isWideArea:
 		return d.tuning.WideAreaBatchBytes, broadcast.ShapeBulk

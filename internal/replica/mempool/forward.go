@@ -7,6 +7,7 @@ import (
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/fairqueue"
+	"marlowe.example/marrow/internal/base/ratelimit"
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/schedule"
@@ -59,6 +60,7 @@ type forwarding struct {
 	unacknowledgedBytes int
 	// failureCount counts the timeouts since a block last resolved an own transaction.
 	failureCount             int
+	pace                     ratelimit.Budget
 	sendTimer, deliveryTimer *loop.Trigger
 }
 
@@ -118,6 +120,7 @@ func (p *Pool) takeUnsent() *entry {
 func (p *Pool) forward() {
 	p.holdCopies()
 	limitBytes := min(p.tuning.MaxForwardedBytes, p.batches.EstimateFullBlockBytes()/4) - p.unacknowledgedBytes
+	limitBytes = min(limitBytes, p.getPacedBytes())
 	for ; p.unsentBytes > limitBytes && p.fairCount < len(p.unsent); p.fairCount++ {
 		p.byMember.Push(p.unsent[p.fairCount].member, p.unsent[p.fairCount])
 	}
@@ -137,6 +140,9 @@ func (p *Pool) forward() {
 	if len(added) > 0 {
 		p.sendBundles(added)
 	}
+	if delay := p.pace.GetDelay(p.ctx.Elapsed(), 0); delay > 0 && len(p.unsent) > 0 {
+		p.sendTimer.RunBy(p.ctx.Elapsed() + delay)
+	}
 }
 
 func (p *Pool) sendBundles(bundles []*bundle) {
@@ -151,6 +157,7 @@ func (p *Pool) sendBundles(bundles []*bundle) {
 		}
 		message.bundles = append(message.bundles, forwardedBundle{sequence: sent.sequence, transactions: transactions})
 		p.unacknowledgedBytes += sent.sizeBytes
+		p.chargePace(sent.sizeBytes)
 	}
 	p.bundles = append(p.bundles, bundles...)
 	p.peers.SendTo(disseminator, wire.KindTransactions, codec.Encode(message))

@@ -3,6 +3,7 @@ package batchpool
 import (
 	"slices"
 
+	"marlowe.example/marrow/internal/replica/schedule"
 	"marlowe.example/marrow/types"
 )
 
@@ -48,13 +49,12 @@ func (p *Pool) EstimateFullBlockBytes() int {
 }
 
 // GetWindowBytes returns how much of the batches of sender, which is this node, may be unordered.
-// All disseminators together stay below half a block.
+// All disseminators together stay near half a block, and none can take another's equal share of that.
 func (p *Pool) GetWindowBytes(sender types.NodeID) int {
-	senderCount := 1
-	for other, sizeBytes := range p.unorderedBytes {
-		if other != sender && sizeBytes > 0 {
-			senderCount++
-		}
+	totalBytes := p.EstimateFullBlockBytes() / 2
+	freeBytes := totalBytes + p.unorderedBytes[sender]
+	for _, sizeBytes := range p.unorderedBytes {
+		freeBytes -= sizeBytes
 	}
-	return min(WindowBytes, p.EstimateFullBlockBytes()/2/senderCount)
+	return min(WindowBytes, max(freeBytes, totalBytes/schedule.MaxDisseminators))
 }
