@@ -139,6 +139,9 @@ func TestStoppedValidatorIsDownOnTheRelayedPath(t *testing.T) {
 	s := newThreeSites()
 	s.isDropped = cutSites(0)
 	s.broadcastFor(2)
+	if table := s.nodes[0].table; !table.IsSilent(1) || table.IsSilentOnAllPaths(1) {
+		t.Error("expected validator 1 to be silent on the direct path only")
+	}
 	s.nodes[1].Stop()
 	s.broadcastFor(1)
 	expectHealth(t, s.nodes[0].table, "a stop", Down, Healthy, Healthy, Healthy)
