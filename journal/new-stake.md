@@ -52,3 +52,9 @@ test that deposits to just below each threshold finds a violation in 22 of 24 se
 Reducing one holder raises the others. With three members left, each round removes a few units, so minimal reductions take time linear in the stake. A closed form
 needs the fixed point of a function that is not monotone. After 128 rounds the ledger therefore withdraws all unapproved stake of each violating holder.
 The quarter and the validator count remain as margins for new deposits.
+
+## Stake from before version 3
+
+The first design let the first block of version 3 withdraw what broke the invariant. Version 1 has no approvals: with six admitted members and one
+remaining founder at 1,000 each, that block cut the stake from 7,000 to 1,333. The founder then held 75%, and could decide alone or halt the network by being offline.
+The withdrawal stops no attacker either, because a holder of over a third can refuse to finalize the block. So the block approves that stake, and a proposal can lower the approval.

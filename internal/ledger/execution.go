@@ -80,6 +80,9 @@ func (l *Ledger) begin(parent *Execution, replayed *types.Header, slot uint64, e
 			return nil, err
 		}
 	}
+	if e.rules.HasStakeInvariant && !base.version.Rules().HasStakeInvariant {
+		e.state.registry.adoptStakeInvariant()
+	}
 	if err := e.applyEvidence(evidence); err != nil {
 		return nil, err
 	}

@@ -81,6 +81,28 @@ func (r *Registry) breaksStakeInvariant(member *Member, addedStake uint64) bool 
 	})
 }
 
+// adoptStakeInvariant starts the first block with Rules.HasStakeInvariant. It approves the stake that
+// the invariant would withdraw, because a withdrawal could leave a third to validators that are offline.
+// That gives no new power: a holder of over a third could refuse to finalize this block.
+func (r *Registry) adoptStakeInvariant() {
+	needsApproval := func(holder stakeholder) bool {
+		return holder.unapprovedStake == r.activeStake || r.computeExcessStake(&holder, r.activeStake) > 0
+	}
+	for {
+		holders := r.listStakeholders(nil, 0)
+		index := slices.IndexFunc(holders, needsApproval)
+		if index < 0 {
+			return
+		}
+		for _, member := range r.Members {
+			_, stake := r.sumMemberDeposits(&member)
+			if stake > member.ApprovedStake && holders[index].includesMember(&member) {
+				r.approveStake(member.Name, stake)
+			}
+		}
+	}
+}
+
 // restoreStakeInvariant ends a block. It withdraws unapproved stake until the invariant holds.
 func (r *Registry) restoreStakeInvariant() {
 	isApproved := func(v Validator) bool { return v.getStake() > 0 && r.FindMember(v.Member).ApprovedStake > 0 }
