@@ -12,18 +12,20 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// startBeforeFirstBlock returns a network of version 1 that builds no block until resume is called.
-func startBeforeFirstBlock(t *testing.T, exempt ...sim.Property) (s *sim.Script, resume func()) {
-	s = sim.NewScriptAtGenesis(t, sim.Config{GenesisVersion: 1, Exempt: exempt})
+// startBeforeFirstBlock returns a network of version that builds no block until resume is called.
+func startBeforeFirstBlock(t *testing.T, version uint32, exempt ...sim.Property) (s *sim.Script, resume func()) {
+	s = sim.NewScriptAtGenesis(t, sim.Config{GenesisVersion: version, Exempt: exempt})
 	resume = s.DropLeaderMessages()
 	s.WaitForRole(peers.RoleActive, s.Hosts...)
 	return s, resume
 }
 
-// storeVersion1Block gives h the first block as the previous release builds it in view.
-func storeVersion1Block(t *testing.T, s *sim.Script, h *sim.Host, view types.View) types.Justification {
+// storeReleasedBlock gives h the first block as the release of the genesis builds it in view.
+func storeReleasedBlock(t *testing.T, s *sim.Script, h *sim.Host, view types.View) types.Justification {
 	block := &types.Block{Header: types.Header{Slot: 1, View: view, ParentHash: new(s.Genesis.Header()).Hash()}}
+	block.Header.Version = s.Genesis.Header().Version
 	execution := testnet.Must(testnet.Must(ledger.New(s.Genesis, s.Scheme)).BeginReplay(nil, &block.Header, nil, true))
+	testnet.Must(0, execution.AppendParent(block.Header.ParentHash))
 	testnet.Must(execution.Finish(&block.Votes)).FillHeader(&block.Header)
 	block.Header.VotesHash = block.Votes.Hash()
 	if err := h.Replica().Store.AppendBlock(block, nil); err != nil || !h.Replica().Chain.LoadStored(block.Header.Hash()) {
@@ -41,23 +43,25 @@ func assertFirstVersions(t *testing.T, s *sim.Script, expected ...types.Protocol
 	}
 }
 
-func TestVersion1BlockWithAPermitFromBeforeTheUpgradeIsFinalized(t *testing.T) {
-	// The checker has no record of the approvals from before the upgrade.
-	s, resume := startBeforeFirstBlock(t, sim.PropertyPermitFirst)
-	view := s.Hosts[0].View()
-	proof := &protocol.Proof{Justification: storeVersion1Block(t, s, s.Hosts[0], view)}
-	link := proof.NextLink(view)
-	proof.Permit = &types.Aggregate{Link: link, Multisignature: s.SignMessage(link.ApprovalMessage(s.GenesisHash), 0, 1, 2)}
-	s.Deliver(s.Hosts[0], wire.KindAnnouncement, proof, s.Hosts...)
-	resume()
-	assertFirstVersions(t, s, 1, types.MinLiveProtocolVersion, types.MinLiveProtocolVersion)
+func TestBlockWithAPermitFromBeforeTheUpgradeIsFinalized(t *testing.T) {
+	for version := types.FirstProtocolVersion; version < types.MinLiveProtocolVersion; version++ {
+		// The checker has no record of the approvals from before the upgrade.
+		s, resume := startBeforeFirstBlock(t, uint32(version), sim.PropertyPermitFirst)
+		view := s.Hosts[0].View()
+		proof := &protocol.Proof{Justification: storeReleasedBlock(t, s, s.Hosts[0], view)}
+		link := proof.NextLink(view)
+		proof.Permit = &types.Aggregate{Link: link, Multisignature: s.SignMessage(link.ApprovalMessage(s.GenesisHash), 0, 1, 2)}
+		s.Deliver(s.Hosts[0], wire.KindAnnouncement, proof, s.Hosts...)
+		resume()
+		assertFirstVersions(t, s, version, types.MinLiveProtocolVersion, types.MinLiveProtocolVersion)
+	}
 }
 
 func TestLeaderCannotKeepTheChainAtVersion1(t *testing.T) {
-	s, resume := startBeforeFirstBlock(t)
+	s, resume := startBeforeFirstBlock(t, 1)
 	leader := s.Hosts[0]
 	leaveView := s.StopAtViewLedBy(leader)
-	proposal := &protocol.Proposal{View: leader.View(), Leader: leader.Node, Justification: storeVersion1Block(t, s, leader, leader.View())}
+	proposal := &protocol.Proposal{View: leader.View(), Leader: leader.Node, Justification: storeReleasedBlock(t, s, leader, leader.View())}
 	proposal.Signature = s.TransportKeys[0].SignMessage(proposal.BuildSignedMessage(s.GenesisHash))
 	s.Drop(func(message *sim.Message) bool {
 		if message.Kind == wire.KindShares && message.From != leader && message.From.View() == proposal.View {
