@@ -77,12 +77,12 @@ func (a *app) fetchForkReport(ctx context.Context, c *connection) {
 	}
 }
 
-// findDisputedHeight returns the first height that the saved report or else a configured
-// node disputes, or 0. Only --node requires an answer.
-func (a *app) findDisputedHeight(ctx context.Context, genesis *types.Genesis) (uint64, error) {
+// findDisputedHeight returns the first height that the saved report disputes, or 0. Unless that includes
+// receiptHeight, it asks the configured nodes. Only --node requires an answer.
+func (a *app) findDisputedHeight(ctx context.Context, genesis *types.Genesis, receiptHeight uint64) (uint64, error) {
 	height, err := readUserDisputedHeight(genesis)
-	isNodeRequired := len(a.nodeURLs) > 0
-	if err != nil || height != 0 || (!isNodeRequired && os.Getenv(nodeVariable) == "") {
+	isNodeRequired, isDisputed := len(a.nodeURLs) > 0, height != 0 && height <= receiptHeight
+	if err != nil || isDisputed || (!isNodeRequired && os.Getenv(nodeVariable) == "") {
 		return height, err
 	}
 	if height, err = a.fetchDisputedHeight(ctx); err != nil && !isNodeRequired {

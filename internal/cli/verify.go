@@ -69,7 +69,7 @@ func (a *app) printVerdict(document *verify.Document) error {
 
 // reportVerifiedReceipt prints receipt, and fails unless it is settled and no known fork disputes it.
 func (a *app) reportVerifiedReceipt(ctx context.Context, genesis *types.Genesis, receipt *types.Receipt) error {
-	disputedHeight, err := a.findDisputedHeight(ctx, genesis)
+	disputedHeight, err := a.findDisputedHeight(ctx, genesis, receipt.Height)
 	if err != nil {
 		return WithExitCode(ExitUnknownOutcome, fmt.Errorf("the receipt is valid, but the check for a fork failed: %w", err))
 	}

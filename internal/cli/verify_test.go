@@ -8,7 +8,9 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/verify"
 )
 
 func writeJSONFile(path string, document any) string {
@@ -56,4 +58,18 @@ func TestVerifyRemembersAForkReportOffline(t *testing.T) {
 	assertVerifyExitCode(t, a, json.RawMessage(testnet.Must(os.ReadFile("fork-report.json"))), ExitSuccess)
 	assertVerifyExitCode(t, a, before, ExitSuccess)
 	assertVerifyExitCode(t, a, after, ExitUnknownOutcome)
+}
+
+func TestVerifyAsksTheNodeAboutAReceiptBelowTheSavedFork(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	network := apitest.NewNetwork(t, testnet.Config{UseRealBLS: true})
+	f := &reportingFixture{t, network, network.AddNode(apitest.Options{})}
+	f.network.FinalizeBlock(f.network.SignTransfers(0, 0, apitest.NewTransfer("a", 1)))
+	receipt := testnet.Must(f.node.Client.GetOutcome(t.Context(), "member-0", "a")).Receipt
+	writeForkedHomes(t)
+	laterReport := testnet.Must(home.ParseFile("fork-report.json", verify.ParseDocument)).ForkReport
+	testnet.Must(0, saveUserForkReport(f.network.Genesis, laterReport))
+	f.node.HaltOnFork(receipt.Height)
+	genesisPath := writeJSONFile("genesis.json", f.network.Genesis)
+	assertVerifyExitCode(t, &app{genesisPath: genesisPath, nodeURLs: []string{f.node.URL}}, receipt, ExitUnknownOutcome)
 }
