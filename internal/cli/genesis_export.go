@@ -24,7 +24,7 @@ import (
 type genesisExport struct {
 	*app
 	options                           successor.Options
-	hasHeight                         bool
+	hasHeight, hasLostBranch          bool
 	blockHash                         types.Hash
 	removed                           []uint
 	home, reportPath, outputDirectory string
@@ -63,6 +63,7 @@ func (a *app) newExportGenesisCommand() (command *cobra.Command) {
 	flags.StringVar(&e.reportPath, "fork-report", "", "apply the penalties of the fork report in `FILE`")
 	flags.StringArrayVar(&e.otherHomes, "other-home", nil,
 		"home `DIRECTORY` with the most blocks of a branch, for its transfers, revocations and offenses (repeatable)")
+	flags.BoolVar(&e.hasLostBranch, "lost-branch", false, "export although no member's node has one branch of the fork")
 	flags.Func("owner-key", "`MEMBER=KEY`, if the branches have replaced an owner key by different keys (repeatable)",
 		e.addOwnerKey)
 	flags.UintSliceVar(&e.removed, "remove-validator", nil, "return the deposits of these validator `INDEXES`, which will not run the successor")
@@ -181,9 +182,9 @@ func (e *genesisExport) writeFiles(ctx context.Context, homes []string) (*types.
 	if err != nil {
 		return nil, nil, err
 	}
-	if slices.ContainsFunc(e.options.Reports, branches.LacksBranch) {
-		e.printNote("Warning: no home has one branch of the fork, so its transfers and key revocations are lost. " +
-			"Unless no member's node has that branch, export again with --other-home.")
+	if !e.hasLostBranch && slices.ContainsFunc(e.options.Reports, branches.LacksBranch) {
+		return nil, nil, newUsageError("no given home has one branch of the fork, so the successor would lose its " +
+			"transfers and key revocations: pass that branch's home with --other-home, or --lost-branch if no node has it")
 	}
 	genesis, err := successor.Export(ctx, branches, &e.options, e.outputDirectory)
 	if err != nil {
