@@ -1,8 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/types"
@@ -40,6 +44,29 @@ func checkUnsigned(transaction *types.Transaction, key types.PublicKey, member *
 		}
 	}
 	return nil
+}
+
+// findFormerMember returns the member for which key signed id before its removal, or else refusal.
+// Only the receipt still links the key to its member.
+func (c *connection) findFormerMember(
+	ctx context.Context, members []client.Member, key types.PublicKey, id string, refusal error,
+) (*client.Member, error) {
+	var found atomic.Pointer[client.Member]
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentLookups)
+	for index := 0; index < len(members) && found.Load() == nil; index++ {
+		group.Go(func() error {
+			lookups, err := c.LookupOutcomes(ctx, client.LookupRequest{Member: members[index].Name, IDs: []string{id}})
+			if err == nil && lookups[0].Receipt != nil && lookups[0].Receipt.Key == key {
+				found.Store(&members[index])
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); found.Load() == nil {
+		return nil, cmp.Or(WithExitCode(ExitUnknownOutcome, err), refusal)
+	}
+	return found.Load(), nil
 }
 
 // checkSignedTransfers finds an unauthorized key, an unknown account or an outdated reader before a node has document.

@@ -132,6 +132,9 @@ func describeNewState(ctx context.Context, c *connection, result *itemResult) er
 // settleItem returns the verified receipt of the submission's item.
 func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key *types.PrivateKey, result *itemResult) (*types.Receipt, error) {
 	member, members, err := c.identifyMember(ctx, key.PublicKey())
+	if client.GetCode(err) == client.CodeUnauthorizedKey && members != nil && s.id != "" {
+		member, err = c.findFormerMember(ctx, members.Members, key.PublicKey(), s.id, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -191,7 +194,8 @@ func (c *connection) identifyMember(ctx context.Context, key types.PublicKey) (*
 	}
 	member := findMemberByKey(list.Members, key)
 	if member == nil {
-		return nil, nil, client.NewProblem(client.CodeUnauthorizedKey, "key %v is no member's owner or payment key at height %d", key, list.Height)
+		return nil, list, client.NewProblem(client.CodeUnauthorizedKey,
+			"key %v is no member's owner or payment key at height %d", key, list.Height)
 	}
 	return member, list, nil
 }

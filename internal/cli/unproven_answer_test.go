@@ -84,3 +84,19 @@ func TestSettledIDWithoutAVerifiableReceiptIsUnknown(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatWithARemovedKeyReportsTheOutcome(t *testing.T) {
+	f := newReportingFixture(t)
+	f.network.StartFinalizing()
+	flags, newKey := " --json --key "+f.writeKey(f.network.MemberKeys[0]), f.network.DeriveKey("owner", 0)
+	commands := []string{
+		"transfer --id rent --to member-1 --amount 5", "member keys --id rotation --new-owner-key " + f.writeKey(newKey),
+	}
+	for _, expected := range []string{`"status": "settled"`, `"repeated": true`} {
+		for _, command := range commands {
+			f.requireOutput(ExitSuccess, command+flags, expected)
+		}
+	}
+	f.requireOutput(ExitFailure, "transfer --id fee --to member-1 --amount 5"+flags, "unauthorized_key")
+	f.requirePaidAmount(5_00)
+}
