@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 
 	"marlowe.example/marrow/client/details"
@@ -20,6 +21,8 @@ const (
 )
 
 var (
+	testServicePattern = regexp.MustCompile(`(?i)(^|[^a-z])test`)
+
 	errNoElement     = errors.New("the XML is not an ISO 20022 credit transfer")
 	errSecondMessage = errors.New("the file has a second message, or a payment outside Document: put each in its own file")
 )
@@ -95,18 +98,22 @@ func (r *elementReader) findElement(name string) (string, error) {
 	}
 }
 
-// checkEnvelopeElement refuses a payment outside the message, and a header that marks the message as a copy
-// for information. A duplicate (DUPL) has the IDs of its original, so it pays nothing twice.
+// checkEnvelopeElement refuses a payment outside the message, and a header that marks the message as a test or
+// as a copy for information. A duplicate (DUPL) has the IDs of its original, so it pays nothing twice.
 func (r *elementReader) checkEnvelopeElement(name string) error {
-	switch name {
-	case paymentElement:
+	if name == paymentElement {
 		return errSecondMessage
-	case "CpyDplct":
-		code, err := r.readContent(func(xml.StartElement) error { return errors.New("the element CpyDplct has a child") })
-		if err == nil && strings.TrimSpace(string(code)) != "DUPL" {
-			return fmt.Errorf("the element CpyDplct is %.8q, so the message is a copy: pay the original", code)
-		}
+	} else if name != "CpyDplct" && name != "BizSvc" && name != "TstCode" {
+		return nil
+	}
+	text, err := r.readContent(func(xml.StartElement) error { return fmt.Errorf("the element %s has a child", name) })
+	switch code := strings.TrimSpace(string(text)); {
+	case err != nil:
 		return err
+	case name == "CpyDplct" && code != "DUPL":
+		return fmt.Errorf("the element CpyDplct is %.8q, so the message is a copy: pay the original", code)
+	case name == "BizSvc" && testServicePattern.MatchString(code), name == "TstCode" && code != "P":
+		return fmt.Errorf("the element %s is %.35q, so the message is a test: remove the element to pay it", name, code)
 	}
 	return nil
 }

@@ -66,7 +66,7 @@ func buildPathRules() map[string]pathRule {
 	// In pacs.008, InstdAmt, XchgRate and ChrgsInf only explain how IntrBkSttlmAmt was computed.
 	informational := strings.Fields(`
 		InitgPty FwdgAgt BtchBookg PmtTpInf PoolgAdjstmntDt Dbtr Cdtr UltmtDbtr UltmtCdtr ChrgBr ChrgsAcct ChrgsAcctAgt
-		Purp RgltryRptg Tax RltdRmtInf RmtInf PmtId/ClrSysRef SttlmInf/ClrSys SttlmPrty SttlmTmIndctn AccptncDtTm
+		Purp RgltryRptg Tax RltdRmtInf RmtInf PmtId/ClrSysRef SttlmInf/ClrSys/Prtry SttlmPrty SttlmTmIndctn AccptncDtTm
 		InstdAmt XchgRate ChrgsInf PrvsInstgAgt1 PrvsInstgAgt1Acct PrvsInstgAgt2 PrvsInstgAgt2Acct PrvsInstgAgt3
 		PrvsInstgAgt3Acct IntrmyAgt2 IntrmyAgt2Acct IntrmyAgt3 IntrmyAgt3Acct`)
 	addInformational := func(prefix, suffixes string) {

@@ -94,6 +94,8 @@ func TestMessageErrorsNameTheCause(t *testing.T) {
 		{"</GrpHdr>", "<Authstn><Cd>ILEV</Cd></Authstn></GrpHdr>", `Authstn/Cd is "ILEV"`},
 		{"</GrpHdr>", "<IntrBkSttlmDt>2099-01-01</IntrBkSttlmDt></GrpHdr>", "is in the future"},
 		{"</PmtInf>", "</PmtInf><SplmtryData/>", "SplmtryData is not supported"},
+		{"<Document", "<AppHdr><BizSvc>TEST</BizSvc></AppHdr><Document", `BizSvc is "TEST"`},
+		{"<Document", "<TstCode>T</TstCode><Document", `TstCode is "T"`},
 		{"<Document", "<AppHdr><CpyDplct>COPY</CpyDplct></AppHdr><Document", "the message is a copy"},
 		{"pain.001.001.09", "pain.008.001.02", "unsupported message"},
 		{"</Document>", "", "truncated"},

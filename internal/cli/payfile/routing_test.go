@@ -42,6 +42,8 @@ func TestIdentifiersResolveWithinTheirTypeAndScope(t *testing.T) {
 		{viaBirch, formatAgent("InstdAgt", "USABA:1") + atCedar, "InstdAgt differs"},
 		{formatAgent("InstgAgt", "CEDRDEFF"), atCedar, `from is cedar/0, but the key signs for member "acme"`},
 		{"<SttlmInf><SttlmMtd>COVE</SttlmMtd></SttlmInf>", atCedar, `SttlmMtd is "COVE"`},
+		{"<SttlmInf><ClrSys><Cd>TGT</Cd></ClrSys></SttlmInf>", atCedar, "SttlmInf/ClrSys/Cd is not supported"},
+		{"<SttlmInf><ClrSys><Prtry>MARROW</Prtry></ClrSys></SttlmInf>", atCedar, "pays cedar/0"},
 		{"<SttlmInf><SttlmAcct/></SttlmInf>", atCedar, "SttlmInf/SttlmAcct is not supported"},
 	} {
 		file, err := readText(fmt.Sprintf(`<Document xmlns="pacs.008.001.08"><FIToFICstmrCdtTrf>
