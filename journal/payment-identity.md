@@ -13,7 +13,8 @@ different customers, were one transfer, and both were answered with `ACSC`. `--i
 | Keep `--id-element`, and look up the other references | Not built. Two concurrent runs with different flags would both pay. |
 | `EndToEndId` with `InstrId` | Not built. Exports renumber `InstrId` when a row is removed. |
 | `UETR`, else `TxId` | First version. A `TxId` is unique only for a period, so a sender that counts from 1 was refused for ever. |
-| `UETR`, else `TxId` with a hash of `EndToEndId`, else `EndToEndId` | Chosen. |
+| `UETR`, else `TxId` with a hash of `EndToEndId`, else `EndToEndId` | Second version. An export with a new `UETR` paid again, and so did the 469af79 command on a file that this release had paid. |
+| `EndToEndId`, and the second version's ID once a receipt shows that another payment has it | Chosen. A receipt is final, so all runs agree. The tag has separate hashes of the content and of the `UETR`, and a match of either is refused. Only a payment under the fallback ID is not recognized after a new `UETR`: the ledger has no index by content. |
 
 A reused ID must not be reported as settled, and only the memo can carry the difference. The first version added a tag only
 for pooled accounts without a `UETR`, to keep memos exact. It missed payments that differ only in `InstrId` or date, and a payee could

@@ -9,10 +9,12 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/internal/cli/successor"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/types"
@@ -106,11 +108,16 @@ func (r *repayment) removeFinished(ctx context.Context) error {
 	for index := range ids {
 		ids[index], outcomes[index].Status = r.remaining[index].ID, types.StatusUnknown
 	}
+	// conflictingTags are those of the message payments that 'marrow pay' has settled here under another ID.
+	var conflictingTags sync.Map
 	run := paymentRun{app: r.app, connection: r.connection, member: r.member}
 	if err := run.lookUpIDs(ctx, ids, func(index int, lookup *client.Lookup) error {
 		if receipt := lookup.Receipt; receipt != nil {
 			conflict := findConflict(r.connection.config.Genesis, receipt, &types.Transaction{Transfers: r.remaining[index:]})
 			outcomes[index] = client.Outcome{Status: receipt.Status, Reason: receipt.Reason, Error: conflict}
+			if conflict != nil && payfile.IsUniqueTag(receipt.Memo) {
+				conflictingTags.Store(receipt.Memo, conflict)
+			}
 		}
 		return nil
 	}); err != nil {
@@ -118,6 +125,9 @@ func (r *repayment) removeFinished(ctx context.Context) error {
 	}
 	var remaining []types.Transfer
 	for index, transfer := range r.remaining {
+		if conflict, isPaid := conflictingTags.Load(transfer.Memo); isPaid {
+			outcomes[index].Error = conflict.(*client.Problem)
+		}
 		switch status, reason := getStatus(&outcomes[index]); status {
 		case types.StatusUnknown:
 			remaining = append(remaining, transfer)

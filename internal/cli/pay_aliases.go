@@ -15,7 +15,7 @@ import (
 const aliasBatchRows = 4096
 
 // checkAliases refuses a row without an outcome that may have been paid under another ID.
-// If the row provably was, it records that outcome.
+// If the row provably was, it records that outcome. It defers a row whose prerequisite ID has no receipt.
 func (r *paymentRun) checkAliases(ctx context.Context) error {
 	problems, isClaimed := r.NewRowErrors(), map[string]bool{}
 	for batch := range slices.Chunk(r.listUnpaidIndexes(), aliasBatchRows) {
@@ -37,7 +37,9 @@ func (r *paymentRun) checkAliases(ctx context.Context) error {
 		}
 		causes := map[int]error{}
 		for index, lookup := range lookups {
-			if rowIndex := rowIndexes[index]; isIDUsed(lookup) {
+			if rowIndex := rowIndexes[index]; lookup.Receipt == nil && lookup.ID == r.GetPrerequisiteID(rowIndex) {
+				r.isDeferred[rowIndex] = true
+			} else if isIDUsed(lookup) {
 				isSamePayment, cause := r.MatchAlias(rowIndex, aliases[index], lookup.Receipt)
 				if isSamePayment && (isClaimed[lookup.ID] || r.HasID(lookup.ID)) {
 					isSamePayment, cause = false, fmt.Errorf("another payment of the message has the reference %q too, and "+

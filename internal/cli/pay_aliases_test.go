@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"fmt"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -57,10 +59,8 @@ func TestMessagePaidUnderAnotherReferencePaysNothingAgain(t *testing.T) {
 
 func TestOneTransferIsNotTheOutcomeOfTwoPayments(t *testing.T) {
 	f, flags := newPayingFixture(t, apitest.NewTransfer("RENT", 900_00))
-	second := regexp.MustCompile(`(?s)<CdtTrfTxInf>.*</CdtTrfTxInf>`).Find(formatInterbankMessage(2))
-	message := strings.Replace(string(formatInterbankMessage(1)),
-		"1</NbOfTxs></GrpHdr>", "2</NbOfTxs></GrpHdr>"+string(second), 1)
-	f.requireOutput(ExitFailure, "pay --id-element EndToEndId "+f.writeFile([]byte(message))+flags, "cannot be both")
+	message := joinPayments(formatInterbankMessage(2), formatInterbankMessage(1))
+	f.requireOutput(ExitFailure, "pay --id-element EndToEndId "+f.writeFile(message)+flags, "cannot be both")
 }
 
 // The sender has issued a rejected payment again under a new ID.
@@ -76,17 +76,79 @@ func TestReusedEndToEndIDIsNotReportedAsSettled(t *testing.T) {
 	formatCommand := func(customerNumber int, removedPattern string) string {
 		return "pay " + f.writeFile(removeElements(formatInterbankMessage(customerNumber), removedPattern)) + flags
 	}
+	f.runCommand(ExitSuccess, formatCommand(2, "UETR"))
 	// Later releases must derive the same IDs and memos.
 	f.requireOutput(ExitSuccess, formatCommand(1, "UETR")+" --dry-run --json", `"id": "tx-1#afb1c476"`)
-	f.requireOutput(ExitSuccess, formatCommand(1, "UETR")+" --dry-run --json", `"memo": "#11452a8d"`)
+	f.requireOutput(ExitSuccess, formatCommand(1, "UETR")+" --dry-run --json", `"memo": "#30b6ee76#045ef594"`)
 	for range 2 {
 		f.runCommand(ExitSuccess, formatCommand(1, "UETR"))
 		f.runCommand(ExitSuccess, formatCommand(2, "UETR"))
-		f.runCommand(ExitSuccess, formatCommand(3, "UETR|TxId"))
 	}
-	f.requireOutput(ExitFailure, formatCommand(4, "UETR|TxId"), "a payment with another party")
+	f.requireOutput(ExitFailure, formatCommand(3, "UETR|TxId"), "a payment with another party")
 	f.requireOutput(ExitFailure, formatCommand(1, "InstrId"), "may repeat the transfer")
-	f.requirePaidAmount(3 * 900_00)
+	f.requirePaidAmount(2 * 900_00)
+}
+
+func TestInterbankPaymentThatIsExportedAgainPaysNothingAgain(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	message := formatInterbankMessage(1)
+	f.runCommand(ExitSuccess, "pay "+f.writeFile(message)+flags)
+	// An earlier release looks up only this ID.
+	f.runCommand(ExitSuccess, "receipt member-0 RENT")
+	for _, replacements := range [][]string{
+		{"1</UETR>", "9</UETR>"}, {"1</UETR>", "9</UETR>", "tx-1", "tx-9"}, {"DE021", "DE029"}, {"900.00", "901.00"},
+	} {
+		changed := strings.NewReplacer(replacements...).Replace(string(message))
+		f.requireOutput(ExitFailure, "pay "+f.writeFile([]byte(changed))+flags, "may repeat the transfer")
+	}
+	f.requireOutput(ExitFailure, "pay "+f.writeFile(removeElements(message, "UETR"))+flags, "may repeat the transfer")
+	f.requireOutput(ExitFailure, "pay "+f.writeFile(removeElements(message, "UETR|TxId"))+flags, `"RENT" was used`)
+	f.requirePaidAmount(900_00)
+}
+
+// joinPayments returns one message with the payments of two results of formatInterbankMessage.
+func joinPayments(first, second []byte) []byte {
+	payment := regexp.MustCompile(`(?s)<CdtTrfTxInf>.*</CdtTrfTxInf>`).Find(first)
+	return []byte(strings.Replace(string(second), "1</NbOfTxs></GrpHdr>", "2</NbOfTxs></GrpHdr>"+string(payment), 1))
+}
+
+func TestPaymentsWithOneEndToEndIDSettleOnceInAnyOrder(t *testing.T) {
+	first, second := formatInterbankMessage(1), formatInterbankMessage(2)
+	sameContent := []byte(strings.Replace(string(first), "1</UETR>", "2</UETR>", 1))
+	for name, messages := range map[string][][]byte{
+		"together first": {joinPayments(first, second), joinPayments(second, first), second, first},
+		"alone first":    {second, joinPayments(first, second), first},
+		"same content":   {joinPayments(first, sameContent), joinPayments(sameContent, first), sameContent},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, flags := newPayingFixture(t)
+			for _, message := range messages {
+				f.requireOutput(ExitSuccess, "pay --json "+f.writeFile(message)+flags, `"unknown_count": 0`)
+			}
+			f.requirePaidAmount(2 * 900_00)
+		})
+	}
+}
+
+func TestLaterPaymentTakesTheEndToEndIDOfOnePaidUnderAnotherReference(t *testing.T) {
+	f, flags := newPayingFixture(t, apitest.NewTransfer("tx-1", 900_00))
+	path := f.writeFile(joinPayments(formatInterbankMessage(1), formatInterbankMessage(2)))
+	for range 2 {
+		f.requireOutput(ExitSuccess, "pay --json --id-element TxId "+path+flags, `"settled_count": 2`)
+	}
+	f.requirePaidAmount(2 * 900_00)
+}
+
+func TestConcurrentRunsSettleEachPaymentWithOneEndToEndIDOnce(t *testing.T) {
+	const paymentCount = 3
+	f, flags := newPayingFixture(t)
+	var group sync.WaitGroup
+	for runIndex := range 2 * paymentCount {
+		command := "pay " + f.writeFile(formatInterbankMessage(runIndex%paymentCount)) + flags
+		group.Go(func() { f.runCommand(ExitSuccess, command) })
+	}
+	group.Wait()
+	f.requirePaidAmount(paymentCount * 900_00)
 }
 
 func TestRowPaidWithAnotherEncodingPaysNothingAgain(t *testing.T) {
@@ -96,4 +158,30 @@ func TestRowPaidWithAnotherEncodingPaysNothingAgain(t *testing.T) {
 		f.requireOutput(ExitFailure, "pay "+path+flags+option, "with another --encoding")
 	}
 	f.requirePaidAmount(10_00)
+}
+
+// formatCustomerMessage returns a pain.001 message. Its UETR depends on exportNumber, and nothing else does.
+func formatCustomerMessage(exportNumber int) []byte {
+	return fmt.Appendf(nil, `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09"><CstmrCdtTrfInitn>
+	<GrpHdr><MsgId>message</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr><PmtInf><PmtInfId>batch</PmtInfId>
+	<DbtrAcct><Id><Othr><Id>member-0/0</Id></Othr></Id></DbtrAcct><CdtTrfTxInf>
+	<PmtId><EndToEndId>invoice-7</EndToEndId><UETR>00000000-0000-4000-8000-%012d</UETR></PmtId>
+	<Amt><InstdAmt Ccy="EUR">50.00</InstdAmt></Amt><CdtrAcct><Id><Othr><Id>member-1/0</Id></Othr></Id></CdtrAcct>
+	</CdtTrfTxInf></PmtInf></CstmrCdtTrfInitn></Document>`, exportNumber)
+}
+
+func TestCustomerPaymentWithANewOrOmittedUETRPaysNothingAgain(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	f.runCommand(ExitSuccess, "pay "+f.writeFile(formatCustomerMessage(1))+flags)
+	for _, message := range [][]byte{formatCustomerMessage(2), removeElements(formatCustomerMessage(1), "UETR")} {
+		f.requireOutput(ExitFailure, "pay "+f.writeFile(message)+flags, `ID "invoice-7" was used`)
+	}
+	f.requirePaidAmount(50_00)
+}
+
+func TestCustomerPaymentWithTheUETROfAnInterbankPaymentIsRefused(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	f.runCommand(ExitSuccess, "pay "+f.writeFile(removeElements(formatInterbankMessage(1), "EndToEndId"))+flags)
+	f.requireOutput(ExitFailure, "pay "+f.writeFile(formatCustomerMessage(1))+flags, "may repeat the transfer")
+	f.requirePaidAmount(900_00)
 }

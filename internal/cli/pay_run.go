@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,17 +33,29 @@ type paymentRun struct {
 	// remaining are the transfers that had no outcome at the start, and remainingIndexes their indexes.
 	remaining        []types.Transfer
 	remainingIndexes []int
+	// isDeferred has the indexes of the remaining rows whose prerequisite ID has no receipt yet.
+	isDeferred map[int]bool
 }
 
 // selectRemaining finds the rows that no earlier run has paid.
 func (r *paymentRun) selectRemaining(ctx context.Context) error {
-	if err := r.lookUpOutcomes(ctx); err != nil {
+	r.outcomes, r.isDeferred = make([]client.Outcome, len(r.Transfers)), map[int]bool{}
+	if err := r.lookUpOutcomes(ctx, r.listUnpaidIndexes()); err != nil {
+		return err
+	}
+	displacedIndexes := r.listDisplacedIndexes()
+	for _, index := range displacedIndexes {
+		r.SwitchID(index)
+	}
+	if err := r.lookUpOutcomes(ctx, displacedIndexes); err != nil {
 		return err
 	}
 	if err := r.checkAliases(ctx); err != nil {
 		return err
 	}
-	r.remainingIndexes = r.listUnpaidIndexes()
+	if r.remainingIndexes = r.listUnpaidIndexes(); len(r.isDeferred) > 0 {
+		r.assignUnusedPrerequisiteIDs()
+	}
 	if r.remaining = r.Transfers; len(r.remainingIndexes) < len(r.Transfers) {
 		r.remaining = make([]types.Transfer, len(r.remainingIndexes))
 		for position, index := range r.remainingIndexes {
@@ -59,6 +72,29 @@ func (r *paymentRun) listUnpaidIndexes() (indexes []int) {
 		}
 	}
 	return indexes
+}
+
+// listDisplacedIndexes returns the rows that have a fallback ID, and whose ID is used for other content.
+func (r *paymentRun) listDisplacedIndexes() (indexes []int) {
+	for index := range r.outcomes {
+		if problem := r.outcomes[index].Error; problem != nil && problem.Code == client.CodeIDConflict &&
+			r.HasFallbackID(index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// assignUnusedPrerequisiteIDs gives a deferred row its prerequisite ID if no earlier remaining row has that ID.
+func (r *paymentRun) assignUnusedPrerequisiteIDs() {
+	isAssigned := map[string]bool{}
+	for _, index := range r.remainingIndexes {
+		if r.isDeferred[index] && !isAssigned[r.GetPrerequisiteID(index)] {
+			r.SwitchID(index)
+			delete(r.isDeferred, index)
+		}
+		isAssigned[r.Transfers[index].ID] = true
+	}
 }
 
 // lookUpIDs calls visit, concurrently, with the verified status of each of the paying member's ids.
@@ -82,13 +118,13 @@ func (r *paymentRun) lookUpIDs(ctx context.Context, ids []string, visit func(ind
 }
 
 // lookUpOutcomes records the verified outcomes of earlier runs, so that those rows are not signed again.
-func (r *paymentRun) lookUpOutcomes(ctx context.Context) error {
-	r.outcomes = make([]client.Outcome, len(r.Transfers))
-	ids := make([]string, len(r.Transfers))
-	for index := range ids {
-		ids[index] = r.Transfers[index].ID
+func (r *paymentRun) lookUpOutcomes(ctx context.Context, indexes []int) error {
+	ids := make([]string, len(indexes))
+	for position, index := range indexes {
+		ids[position] = r.Transfers[index].ID
 	}
-	return r.lookUpIDs(ctx, ids, func(index int, lookup *client.Lookup) error {
+	return r.lookUpIDs(ctx, ids, func(position int, lookup *client.Lookup) error {
+		index := indexes[position]
 		r.outcomes[index] = client.Outcome{Status: types.StatusUnknown}
 		if receipt := lookup.Receipt; receipt != nil {
 			r.outcomes[index] = newReceiptOutcome(receipt)
@@ -112,22 +148,55 @@ func (r *paymentRun) checkRows(members []client.Member) error {
 	return problems.Err()
 }
 
+// sendRemaining sends the remaining rows. Those that need their fallback ID follow in a second pass.
 func (r *paymentRun) sendRemaining(ctx context.Context) error {
+	r.app.printNote("%d rows are valid, and %d of them were final before. Sending %d, in total %s.", len(r.Transfers),
+		len(r.Transfers)-len(r.remaining), len(r.remaining), r.formatSum(payfile.SumAmounts(r.remaining)))
+	if err := r.sendUndeferred(ctx); err != nil || len(r.isDeferred)+len(r.listDisplacedIndexes()) == 0 {
+		return err
+	}
+	second := *r
+	if err := second.selectRemaining(ctx); err != nil {
+		return err
+	}
+	if err := second.encryptRemaining(ctx); err != nil {
+		return err
+	}
+	err := second.sendUndeferred(ctx)
+	for index := range r.outcomes {
+		if first := &r.outcomes[index]; first.Error != nil || !first.HasReceipt() {
+			*first = second.outcomes[index]
+		}
+	}
+	if err == nil && len(second.isDeferred) > 0 {
+		return fmt.Errorf("%d payments wait for the outcome of another with the same EndToEndId", len(second.isDeferred))
+	}
+	return err
+}
+
+func (r *paymentRun) sendUndeferred(ctx context.Context) error {
+	transfers, indexes := r.remaining, r.remainingIndexes
+	if len(r.isDeferred) > 0 {
+		transfers, indexes = nil, nil
+		for position, index := range r.remainingIndexes {
+			if !r.isDeferred[index] {
+				transfers, indexes = append(transfers, r.remaining[position]), append(indexes, index)
+			}
+		}
+	}
 	rowCount, repeatedCount := len(r.Transfers), len(r.Transfers)-len(r.remaining)
-	r.app.printNote("%d rows are valid, and %d of them were final before. Sending %d, in total %s.",
-		rowCount, repeatedCount, len(r.remaining), r.formatSum(payfile.SumAmounts(r.remaining)))
 	progress := rate.Sometimes{Interval: payProgressInterval}
-	outcomes, err := r.connection.Pay(ctx, r.key, r.remaining, func(finishedCount int) {
+	outcomes, err := r.connection.Pay(ctx, r.key, transfers, func(finishedCount int) {
 		r.connection.resetTimeout()
 		printProgress := func() { r.app.printNote("%d of %d rows are final", repeatedCount+finishedCount, rowCount) }
-		if finishedCount == len(r.remaining) {
+		if finishedCount == len(transfers) {
 			printProgress()
 		} else {
 			progress.Do(printProgress)
 		}
 	})
 	for position, outcome := range outcomes {
-		r.outcomes[r.remainingIndexes[position]] = outcome
+		r.outcomes[indexes[position]] = outcome
 	}
 	return err
 }

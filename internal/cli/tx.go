@@ -35,7 +35,7 @@ func (a *app) newSignCommand() *cobra.Command {
 		}
 		if file.Message != nil {
 			readers, err := loadReaders(genesis, readersPath)
-			if err != nil {
+			if err = cmp.Or(err, file.CheckSingleTransaction()); err != nil {
 				return nil, err
 			}
 			if err := readers.encryptDetails(file, file.Transfers); err != nil {

@@ -113,16 +113,31 @@ func (f *File) mayBeSamePayment(index int, alias Alias, receipt *types.Receipt) 
 		return receipt.Status == types.StatusSettled && hasSameAmount && receipt.To == transfer.To
 	case alias.Kind == aliasDecoding || f.isStatedID(index, alias.ID):
 		return true
+	case f.Message != nil && alias.ID == f.identities[index].references[indexUETR]:
+		return true
+	case IsUniqueTag(transfer.Memo) && IsUniqueTag(receipt.Memo):
+		content, reference := splitTag(transfer.Memo)
+		paidContent, paidReference := splitTag(receipt.Memo)
+		// A sender issues a rejected payment again with a new reference.
+		mayBeNewExport := content == paidContent && hasSameAmount && receipt.Status == types.StatusSettled
+		return reference == paidReference || (mayBeNewExport && !f.hasMemo(receipt.Memo))
 	case f.Message == nil:
 		return hasSameAmount
-	}
-	// A tag shows that the receipt belongs to another payment of this message.
-	otherNumber, isOtherRow := f.rowNumberByID[alias.ID]
-	if isOtherRow && receipt.Memo == f.identities[otherNumber-1].tag {
-		return false
+	case receipt.Memo != transfer.Memo && f.hasMemo(receipt.Memo):
+		return false // The receipt belongs to another payment of this message.
 	}
 	// The accounts depend on the directory and on --from, so they cannot tell two payments apart.
 	i, resendDeadline := &f.identities[index], receipt.BlockTime.Add(maxResendDelay)
 	isLater := i.requestedTime.After(resendDeadline) && cmp.Or(i.creationTime, i.requestedTime).After(resendDeadline)
 	return hasSameAmount && mayHaveText(receipt.Memo, i.remittance) && !isLater
+}
+
+func (f *File) hasMemo(memo string) bool {
+	if f.memos == nil {
+		f.memos = make(map[string]bool, len(f.Transfers))
+		for index := range f.Transfers {
+			f.memos[f.Transfers[index].Memo] = true
+		}
+	}
+	return f.memos[memo]
 }

@@ -29,7 +29,7 @@ const (
 const maxClockSkew = types.MaxTransactionLifetime
 
 var (
-	tagPattern = regexp.MustCompile(`^#[0-9a-f]{8}$`)
+	tagPattern = regexp.MustCompile(`^(#[0-9a-f]{8})(#[0-9a-f]{8})?$`)
 
 	errOtherContent = errors.New("other content")
 )
@@ -41,8 +41,11 @@ type identity struct {
 	references [indexInstructionID + 1]string
 	remittance string
 	details    []byte
-	// tag is a digest of the references, the parties, the requested date and remittance.
+	// tag is a digest of the references, the parties, the requested date and remittance. A UETR or
+	// else a TxId has a second digest, so that a payment is recognized if only one of the two changes.
 	tag string
+	// fallbackID, unless empty, replaces the EndToEndId as the ID once another payment has used that.
+	fallbackID string
 	// requestedTime and creationTime are zero if the message omits them.
 	requestedTime, creationTime time.Time
 	// isPooled is set if an account of the transfer serves other parties too.
@@ -59,7 +62,17 @@ func newIdentity(payment *iso20022.Payment, isPooled bool) identity {
 			i.references[index] = text
 		}
 	}
-	i.tag = formatTag(slices.Concat(i.references[:], payment.IdentityFields, []string{i.remittance})...)
+	endToEndID, content := i.references[indexEndToEndID], append(slices.Clip(payment.IdentityFields), i.remittance)
+	uniqueReference := cmp.Or(i.references[indexUETR], i.references[indexTransactionID])
+	if uniqueReference == "" {
+		i.tag = formatTag(slices.Concat(i.references[:], content)...)
+		return i
+	}
+	i.tag = formatTag(append(content, endToEndID)...) + formatTag(uniqueReference)
+	// A customer can correct a reused EndToEndId, but a bank must pass it on unchanged.
+	if id := cmp.Or(i.references[indexUETR], i.formatLocalID()); payment.IsInterbank && id != endToEndID {
+		i.fallbackID = id
+	}
 	return i
 }
 
@@ -69,7 +82,7 @@ func formatTag(fields ...string) string {
 	return fmt.Sprintf("#%x", digest[:tagBytes])
 }
 
-// formatLocalID returns the ID that the payment has without a UETR. An EndToEndId is unique
+// formatLocalID returns the fallbackID of a payment without a UETR. An EndToEndId is unique
 // only per customer, and a TxId only for a period, so a payment with both needs both.
 func (i *identity) formatLocalID() string {
 	transactionID, endToEndID := i.references[indexTransactionID], i.references[indexEndToEndID]
@@ -80,12 +93,29 @@ func (i *identity) formatLocalID() string {
 }
 
 func (i *identity) selectID() (string, error) {
-	id := cmp.Or(i.references[indexUETR], i.formatLocalID())
+	id := cmp.Or(i.references[indexEndToEndID], i.references[indexUETR], i.formatLocalID())
+	if !i.hasTwoIDs() {
+		id = cmp.Or(i.fallbackID, id)
+	}
 	if id == "" {
 		return "", fmt.Errorf("each of %q is missing or %s, and only a unique id prevents a second payment: supply one",
 			IDElements, iso20022.NotProvided)
 	}
 	return id, cmp.Or(checkID(id), types.ValidateID(id))
+}
+
+// splitTag returns the two digests in the memo of a payment with a UETR or a TxId, and otherwise empty strings.
+func splitTag(memo string) (contentDigest, referenceDigest string) {
+	if match := tagPattern.FindStringSubmatch(memo); match != nil && match[2] != "" {
+		return match[1], match[2]
+	}
+	return "", ""
+}
+
+// IsUniqueTag reports whether memo identifies a payment of a message, whatever the ID of its transfer.
+func IsUniqueTag(memo string) bool {
+	_, referenceDigest := splitTag(memo)
+	return referenceDigest != ""
 }
 
 // mayHaveText reports whether memo is text, or is a tag, whose text is encrypted.
@@ -99,7 +129,7 @@ func (f *File) MatchReceipt(index int, receipt *types.Receipt) error {
 	switch {
 	case err != nil || paid.From != transfer.From || paid.To != transfer.To || paid.Amount != transfer.Amount:
 		return errOtherContent
-	case paid == *transfer || (f.Message == nil && mayHaveText(paid.Memo, transfer.Memo)):
+	case paid.Memo == transfer.Memo || (f.Message == nil && mayHaveText(paid.Memo, transfer.Memo)):
 		return nil
 	case f.Message == nil:
 		return errOtherContent
@@ -111,7 +141,7 @@ func (f *File) MatchReceipt(index int, receipt *types.Receipt) error {
 	case receipt.BlockTime.Add(maxClockSkew).Before(i.requestedTime):
 		return errors.New("a payment before the requested date")
 	case paid.ID == i.references[indexUETR]: // A UETR is globally unique.
-	case (i.isPooled || paid.ID != transfer.ID) && !f.isStatedID(index, paid.ID):
+	case (i.isPooled || i.hasTwoIDs() || paid.ID != transfer.ID) && !f.isStatedID(index, paid.ID):
 		return fmt.Errorf("a transfer that does not show whether it is this payment (pass --id-element %s if an earlier "+
 			"release or another file has paid this very payment, and otherwise change that reference)",
 			IDElements[max(0, slices.Index(i.references[:], paid.ID))])

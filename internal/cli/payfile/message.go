@@ -16,7 +16,7 @@ func (p *parser) readMessage(input io.Reader) (err error) {
 	if p.Encoding != nil || p.DecimalSeparator == "," || p.AmountUnit == UnitMinor || p.Sheet != "" {
 		return errors.New("the file is XML, to which --encoding, --decimal-separator, --amount-unit and --sheet do not apply")
 	}
-	p.problems.isXML = true
+	p.problems.isXML, p.fallbackIDs = true, map[string]bool{}
 	p.file.Message, err = iso20022.Read(input, func(payment *iso20022.Payment) {
 		transfer, err := p.convertPayment(payment)
 		if err != nil {
@@ -48,7 +48,7 @@ func (p *parser) convertPayment(payment *iso20022.Payment) (types.Transfer, erro
 	debtor, fromErr := p.resolveDebtor(payment)
 	identity := newIdentity(payment, creditor.isPooled || debtor.isPooled)
 	p.file.identities = append(p.file.identities, identity)
-	id, idErr := identity.selectID()
+	id, idErr := p.assignID(&identity)
 	// With the tag as the memo, the ledger refuses another payment that reuses the ID.
 	transfer := types.Transfer{ID: id, From: debtor.Account, To: creditor.Account, Amount: amount, Memo: identity.tag}
 	decodingErr := checkDecoded(types.Transfer{ID: id, Memo: identity.remittance})

@@ -81,6 +81,8 @@ type File struct {
 	idElement       string
 	rowNumberByID   map[string]int
 	importedAliases AliasesByID
+	// memos is built by the first call of hasMemo.
+	memos map[string]bool
 	// identities has one element per transfer of Message.
 	identities []identity
 	// encodedIDs has the possible bytes of each ID in CSV that is not ASCII, by the index of its transfer.
@@ -97,6 +99,7 @@ type parser struct {
 	problems RowErrors
 	// firstCurrency is the first currency code in a message.
 	firstCurrency string
+	fallbackIDs   map[string]bool
 }
 
 // Read selects the format by the content of input. Its error lists the invalid
