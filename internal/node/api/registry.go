@@ -36,6 +36,10 @@ func (s *Server) getRegistry(ctx context.Context, _ *noInput) (*apitypes.Registr
 	if proof == nil {
 		return nil, apitypes.NewProblem(apitypes.CodeNotReady, "the node can prove the registry after its next block")
 	}
+	// The ledger commits a block before the API can read it.
+	if err := s.waitForHeight(ctx, proof.Height); err != nil {
+		return nil, err
+	}
 	finality, err := s.getFinality(ctx, &HeightPath{Height: proof.Height})
 	if err != nil {
 		return nil, err
