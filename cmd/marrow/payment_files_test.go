@@ -122,6 +122,14 @@ func TestPublicSamplesPayOnceOrNameTheirCause(t *testing.T) {
 			}
 			c.writeFile("directory.csv", directory)
 			const pay = "pay sample.xml --directory directory.csv" + payerKey
+			// These elements mark a message as a test, or as one for another clearing system.
+			for _, element := range []string{"BizSvc", "ClrSys"} {
+				pattern := regexp.MustCompile(`<(\w+:)?` + element + `>(TEST|<\w+:Cd>FDW</\w+:Cd>)</[\w:]+>`)
+				if c.writeFile("sample.xml", string(data)); pattern.Match(data) {
+					c.requireSubstrings(c.runMarrow(1, pay).stderr, element)
+					data = pattern.ReplaceAll(data, nil)
+				}
+			}
 			if c.writeFile("sample.xml", string(data)); test.currency != "EUR" {
 				c.runMarrow(1, pay)
 				c.writeFile("sample.xml", strings.ReplaceAll(string(data), test.currency, "EUR"))

@@ -25,7 +25,8 @@ type releasedNetwork struct {
 func newReleasedNetwork(t *testing.T, extractFiles func(testing.TB, string)) *releasedNetwork {
 	n := &releasedNetwork{workspace: newWorkspace(t)}
 	extractFiles(t, n.directory)
-	n.environment = []string{"MARROW_GENESIS=network/genesis.json"}
+	// Other tests continue the same genesis with other blocks, so the saved checkpoint must not be shared.
+	n.environment = []string{"MARROW_GENESIS=network/genesis.json", "XDG_STATE_HOME=" + n.resolvePath("state")}
 	return n
 }
 

@@ -184,7 +184,7 @@ func (e *genesisExport) writeFiles(ctx context.Context, homes []string) (*types.
 	}
 	if !e.hasLostBranch && slices.ContainsFunc(e.options.Reports, branches.LacksBranch) {
 		return nil, nil, newUsageError("no given home has one branch of the fork, so the successor would lose its " +
-			"transfers and key revocations: pass that branch's home with --other-home, or --lost-branch if no node has it")
+			"transfers and key revocations: pass its home with --other-home, or --lost-branch if no node has it")
 	}
 	genesis, err := successor.Export(ctx, branches, &e.options, e.outputDirectory)
 	if err != nil {

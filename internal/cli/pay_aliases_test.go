@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spf13/cobra"
+
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/types"
 )
@@ -184,4 +186,16 @@ func TestCustomerPaymentWithTheUETROfAnInterbankPaymentIsRefused(t *testing.T) {
 	f.runCommand(ExitSuccess, "pay "+f.writeFile(removeElements(formatInterbankMessage(1), "EndToEndId"))+flags)
 	f.requireOutput(ExitFailure, "pay "+f.writeFile(formatCustomerMessage(1))+flags, "may repeat the transfer")
 	f.requirePaidAmount(900_00)
+}
+
+func TestOfflineSignatureNeverUsesAFallbackID(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	path := f.writeFile(joinPayments(formatInterbankMessage(1), formatInterbankMessage(2)))
+	err := runOffline(t, func(a *app) *cobra.Command {
+		a.genesisPath = writeJSONFile(path+".json", f.network.Genesis)
+		return a.newSignCommand()
+	}, "--file "+path+flags)
+	if err == nil || !strings.Contains(err.Error(), "only 'marrow pay' can settle") {
+		t.Errorf("error is %v, expected a refusal of the repeated EndToEndId", err)
+	}
 }

@@ -50,7 +50,8 @@ func TestBlockWithAPermitFromBeforeTheUpgradeIsFinalized(t *testing.T) {
 		view := s.Hosts[0].View()
 		proof := &protocol.Proof{Justification: storeReleasedBlock(t, s, s.Hosts[0], view)}
 		link := proof.NextLink(view)
-		proof.Permit = &types.Aggregate{Link: link, Multisignature: s.SignMessage(link.ApprovalMessage(s.GenesisHash), 0, 1, 2)}
+		approvals := s.SignMessage(link.ApprovalMessage(s.GenesisHash), 0, 1, 2)
+		proof.Permit = &types.Aggregate{Link: link, Multisignature: approvals}
 		s.Deliver(s.Hosts[0], wire.KindAnnouncement, proof, s.Hosts...)
 		resume()
 		assertFirstVersions(t, s, version, types.MinLiveProtocolVersion, types.MinLiveProtocolVersion)
@@ -61,7 +62,8 @@ func TestLeaderCannotKeepTheChainAtVersion1(t *testing.T) {
 	s, resume := startBeforeFirstBlock(t, 1)
 	leader := s.Hosts[0]
 	leaveView := s.StopAtViewLedBy(leader)
-	proposal := &protocol.Proposal{View: leader.View(), Leader: leader.Node, Justification: storeReleasedBlock(t, s, leader, leader.View())}
+	stored := storeReleasedBlock(t, s, leader, leader.View())
+	proposal := &protocol.Proposal{View: leader.View(), Leader: leader.Node, Justification: stored}
 	proposal.Signature = s.TransportKeys[0].SignMessage(proposal.BuildSignedMessage(s.GenesisHash))
 	s.Drop(func(message *sim.Message) bool {
 		if message.Kind == wire.KindShares && message.From != leader && message.From.View() == proposal.View {
