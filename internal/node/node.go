@@ -79,7 +79,9 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 		options.Checkpoint = h.LocateCheckpoint(options.FS)
 	}
 	if options.Logger == nil {
-		options.Logger = h.Config.NewLogger(os.Stderr)
+		var stopLogging func()
+		options.Logger, stopLogging = startLogging(&h.Config)
+		defer stopLogging()
 	}
 	lock, err := LockHome(h)
 	if err != nil {
