@@ -75,6 +75,7 @@ func addLoadFlags(flags *pflag.FlagSet, p *load.Profile, duration *time.Duration
 	flags.Uint64Var(seed, "seed", 1, "seed of the accounts and amounts")
 	flags.Float64Var(&p.Rate, "rate", p.Rate, "transfers per second, over all shards")
 	flags.IntVar(&p.TransfersPerTransaction, "transfers-per-transaction", p.TransfersPerTransaction, "transfers under one signature")
+	flags.IntVar(&p.TransactionsPerRequest, "transactions-per-request", 0, "size of a request (default 5 ms of the load)")
 	flags.Float64Var(&p.Skew, "skew", p.Skew, "Zipf exponent of senders and receivers")
 	flags.Float64Var(&p.HotRatio, "hot-ratio", p.HotRatio, "additional share of senders and receivers that are the busiest account")
 	flags.Float64Var(&p.BurstFactor, "burst-factor", p.BurstFactor, "multiplier of the rate during a burst")

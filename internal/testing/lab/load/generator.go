@@ -87,6 +87,9 @@ func (g *Generator) Run(ctx context.Context, start time.Time, duration time.Dura
 		if !devnet.SleepFor(ctx, time.Until(scheduled)) {
 			break
 		}
+		for size := g.Profile.TransactionsPerRequest; size > 0 && len(payments) > size; payments = payments[size:] {
+			g.startRequests(ctx, scheduled, payments[:size], nil)
+		}
 		g.startRequests(ctx, scheduled, payments, extras)
 		for dueLookups += g.Profile.PollRate * tickShare; dueLookups >= 1; dueLookups-- {
 			g.startLookup(ctx)

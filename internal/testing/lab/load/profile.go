@@ -21,6 +21,8 @@ type Profile struct {
 	// Rate is in transfers per second, outside bursts and over all shards.
 	Rate                    float64 `toml:"rate"`
 	TransfersPerTransaction int     `toml:"transfers_per_transaction"`
+	// TransactionsPerRequest, unless 0, splits the payments of one tick into several requests.
+	TransactionsPerRequest int `toml:"transactions_per_request"`
 	// Skew is the exponent of the Zipf distribution of senders and receivers.
 	Skew float64 `toml:"skew"`
 	// HotRatio is the additional share of senders and receivers that are the busiest account.
@@ -63,6 +65,7 @@ func (p *Profile) Validate() error {
 	return errors.Join(
 		checkRange("rate", p.Rate, 0, maxRate),
 		checkRange("transfers_per_transaction", p.TransfersPerTransaction, 1, types.MaxTransfersPerTransaction),
+		checkRange("transactions_per_request", p.TransactionsPerRequest, 0, 1_000_000),
 		checkRange("skew", p.Skew, 1.001, 10),
 		checkRange("hot_ratio", p.HotRatio, 0, 1),
 		checkRange("burst_factor", p.BurstFactor, 1, maxBurstFactor),
