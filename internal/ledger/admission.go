@@ -140,7 +140,7 @@ func (e *Execution) checkAdmission(raw *types.RawTransaction, member *Member) er
 		usage.signatureCount == int(parameters.MaxBlockSignatures),
 		len(e.results.Outcomes)+raw.ItemCount > int(parameters.MaxBlockTransfers):
 		return ErrBlockFull
-	case editsRegistry(raw) && !hasQuota(usage.operations, member.Name, rules.MaxOperationsPerBlock, rules.MaxMemberOperationsPerBlock),
+	case CountsAsOperation(raw) && !hasQuota(usage.operations, member.Name, rules.MaxOperationsPerBlock, rules.MaxMemberOperationsPerBlock),
 		isRegistration(raw) && !hasQuota(usage.registrations, member.Name, rules.MaxRegistrationsPerBlock, rules.MaxMemberRegistrationsPerBlock):
 		return ErrOperationLimit
 	}
@@ -150,7 +150,7 @@ func (e *Execution) checkAdmission(raw *types.RawTransaction, member *Member) er
 func (u *blockUsage) addTransaction(raw *types.RawTransaction, member *Member) {
 	u.sizeBytes += len(raw.Bytes)
 	u.signatureCount++
-	if editsRegistry(raw) {
+	if CountsAsOperation(raw) {
 		u.operations = append(u.operations, member.Name)
 	}
 	if isRegistration(raw) {
@@ -158,8 +158,8 @@ func (u *blockUsage) addTransaction(raw *types.RawTransaction, member *Member) {
 	}
 }
 
-// editsRegistry reports whether raw counts as an operation in a block's limits.
-func editsRegistry(raw *types.RawTransaction) bool { return raw.IsOperation || raw.HasApprovals() }
+// CountsAsOperation reports whether raw counts as an operation in a block's limits.
+func CountsAsOperation(raw *types.RawTransaction) bool { return raw.IsOperation || raw.HasApprovals() }
 
 func isRegistration(raw *types.RawTransaction) bool {
 	return raw.IsOperation && isRegistrationOperation(raw)

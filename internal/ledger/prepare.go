@@ -124,7 +124,7 @@ func (e *Execution) prepareGroup(transactions []types.RawTransaction) {
 			prepared.bytes, prepared.amount, prepared.fromNumber, prepared.toNumber = item.Bytes, item.Amount, item.FromNumber, item.ToNumber
 			scratch.idHasher.Add(func(buffer []byte) []byte { return types.AppendIDMessage(buffer, item.Member, item.ID) })
 		}
-		if editsRegistry(raw) || len(scratch.items) >= prefetchItems {
+		if CountsAsOperation(raw) || len(scratch.items) >= prefetchItems {
 			break
 		}
 	}

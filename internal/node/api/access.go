@@ -18,7 +18,9 @@ func (s *Server) buildHandler() http.Handler {
 		isProbe := path == "/healthz" || path == "/readyz"
 		isProtected := strings.HasPrefix(path, "/v1/") || strings.HasPrefix(path, "/openapi") || path == "/metrics"
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		switch {
+		switch limitErr := checkConnectionLimit(w, r, isProbe || path == "/metrics"); {
+		case limitErr != nil:
+			s.writeProblem(w, limitErr)
 		// Without a token, a web page could reach the API through DNS rebinding.
 		case s.config.Token == "" && !isLoopbackAddress(r.Host):
 			s.writeProblem(w, apitypes.NewProblem(apitypes.CodeForbiddenOrigin, "Host %.100q is not localhost or a loopback address", r.Host))

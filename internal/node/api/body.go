@@ -54,6 +54,19 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
+func (b *meteredBody) checkPrefix(prefix []byte) error {
+	if b.policy.checkPrefix == nil {
+		return nil
+	}
+	return b.policy.checkPrefix(prefix)
+}
+
+// releaseBytes may be called repeatedly.
+func (b *meteredBody) releaseBytes() {
+	b.policy.bodyBytes.Add(-b.sizeBytes)
+	b.sizeBytes = 0
+}
+
 func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
 	if declaredBytes > apitypes.MaxRequestBytes {
 		return nil, errBodyTooLarge
@@ -64,7 +77,7 @@ func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
 		if _, err := io.ReadFull(b.source, body); err != nil {
 			return nil, newBodyProblem(err)
 		}
-		return body, nil
+		return body, b.checkPrefix(body)
 	}
 	reader := bodyReaders.Get().(*bufio.Reader)
 	reader.Reset(b)
@@ -74,12 +87,11 @@ func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	if b.policy.checkPrefix != nil {
-		if err := b.policy.checkPrefix(prefix); err != nil {
-			// A client that cannot finish its write may never read the refusal.
-			_, _ = reader.Discard(apitypes.MaxRequestBytes)
-			return nil, err
-		}
+	if err := b.checkPrefix(prefix); err != nil {
+		// A client that cannot finish its write may never read the refusal.
+		reader.Reset(b.source)
+		_, _ = reader.Discard(apitypes.MaxRequestBytes)
+		return nil, err
 	}
 	buffer := bytes.NewBuffer(make([]byte, 0, min(declaredBytes, maxPreallocatedBytes)+bytes.MinRead))
 	_, err = buffer.ReadFrom(reader)
@@ -91,11 +103,17 @@ type postHandler func(request *http.Request, body []byte) (response any, err err
 
 func (s *Server) servePost(p *policy, w http.ResponseWriter, r *http.Request, handle postHandler) {
 	body := meteredBody{source: r.Body, policy: p}
-	defer func() { p.bodyBytes.Add(-body.sizeBytes) }()
+	defer body.releaseBytes()
 	data, err := body.readAll(r.ContentLength)
 	var response any
 	if err == nil {
 		response, err = handle(r, data)
+	}
+	if err != nil {
+		body.releaseBytes()
+	}
+	if p.paceAnswer != nil {
+		p.paceAnswer(r.Context(), max(r.ContentLength, 0), response, err)
 	}
 	if err == nil {
 		err = s.writeJSON(w, response)
@@ -115,6 +133,9 @@ func (s *Server) writeJSON(w http.ResponseWriter, response any) error {
 	}
 	if disputed := s.formatDisputedHeader(response); disputed != "" {
 		w.Header().Set(apitypes.DisputedHeader, disputed)
+	}
+	if submitted, isSubmitted := response.(*apitypes.SubmitResponse); isSubmitted && countOverloaded(submitted) > 0 {
+		setRetryAfter(w)
 	}
 	w.Header().Set("Content-Type", mediaTypeJSON)
 	w.Header().Set("Content-Length", strconv.Itoa(buffer.Len()))

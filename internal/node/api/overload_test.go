@@ -3,12 +3,16 @@ package api_test
 import (
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/node/api"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
@@ -29,4 +33,45 @@ func TestBulkRequestIsRefusedWholeOnlyIfNewAndOfAFullMember(t *testing.T) {
 	assertCode(t, submitBulk(0, "new"), client.CodeOverloaded)
 	apitest.AssertEqual(t, "status of a repeat", submitBulk(0, "pending").Code, http.StatusOK)
 	apitest.AssertEqual(t, "status of another member's request", submitBulk(1, "new").Code, http.StatusOK)
+}
+
+func TestRefusalOfASmallRequestSaysWhenToRetry(t *testing.T) {
+	hasCapacity := func(member string) bool { return member != testnet.FormatMemberName(0) }
+	network, node := startNode(t, apitest.Options{HasCapacity: hasCapacity})
+	refused, admitted := network.SignTransfer(0, 3, "refused", 1, 0), network.SignTransfer(1, 3, "admitted", 1, 0)
+	for expectedStatus, transactions := range map[int][][]byte{
+		http.StatusTooManyRequests: {refused}, http.StatusOK: {refused, admitted},
+	} {
+		body := testnet.Must(json.Marshal(client.SubmitRequest{Transactions: transactions}))
+		response := serveRequest(node, http.MethodPost, "/v1/transactions", string(body))
+		apitest.AssertEqual(t, "status", response.Code, expectedStatus)
+		apitest.AssertEqual(t, "Retry-After", response.Header().Get("Retry-After"), "1")
+	}
+}
+
+func TestMonitorsAreServedAtTheConnectionLimit(t *testing.T) {
+	_, node := startNode(t, apitest.Options{EditConfig: func(config *api.Config) { config.MaxConnections = 4 }})
+	transport := &http.Transport{DisableKeepAlives: true}
+	fetchStatus := func(path string) int {
+		request := testnet.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, node.URL+path, nil))
+		response := testnet.Must(transport.RoundTrip(request))
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	// They also exceed the spare connections.
+	idleConnections := make([]net.Conn, 150)
+	for index := range idleConnections {
+		idleConnections[index] = testnet.Must(net.Dial("tcp", strings.TrimPrefix(node.URL, "http://")))
+	}
+	apitest.AssertEqual(t, "status of /healthz", fetchStatus("/healthz"), http.StatusOK)
+	apitest.AssertEqual(t, "status of /metrics", fetchStatus("/metrics"), http.StatusOK)
+	apitest.AssertEqual(t, "status of /v1/members", fetchStatus("/v1/members"), http.StatusTooManyRequests)
+	for _, connection := range idleConnections {
+		apitest.AssertEqual(t, "error of Close", connection.Close(), nil)
+	}
+	for deadline := time.Now().Add(time.Minute); fetchStatus("/v1/members") != http.StatusOK; {
+		if time.Now().After(deadline) {
+			t.Fatal("closed connections still count against the limit")
+		}
+	}
 }

@@ -42,6 +42,8 @@ type policy struct {
 	needsWorker bool
 	// checkPrefix, unless nil, can refuse a request by the first minBulkRequestBytes of its body.
 	checkPrefix func(prefix []byte) error
+	// paceAnswer, unless nil, gets the answer to a body of sizeBytes before it is written, and may block.
+	paceAnswer func(ctx context.Context, sizeBytes int64, response any, err error)
 	// bodyBytes is the size of the bodies of the requests in progress.
 	bodyBytes atomic.Int64
 }
@@ -70,6 +72,7 @@ func (s *Server) newPolicies() policies {
 		entryRead: &policy{limiter: newReadPolicy("entry pages", maxPageReads).limiter, needsWorker: true},
 		download:  newReadPolicy("block downloads", maxBlockDownloads),
 	}
+	p.submit.paceAnswer = newRefusalPacer(s.config.Genesis.SlotDuration()).paceAnswer
 	p.latestPoint, p.latestPage = newLatestStatePolicy(p.pointRead), newLatestStatePolicy(p.pageRead)
 	p.latestEntries, p.statement = newLatestStatePolicy(p.entryRead), newLatestStatePolicy(p.stream)
 	return p

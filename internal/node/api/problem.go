@@ -51,10 +51,12 @@ func (s *Server) reportProblem(err error) *apitypes.Problem {
 	return problem
 }
 
+func setRetryAfter(w http.ResponseWriter) { w.Header().Set("Retry-After", "1") }
+
 func (s *Server) writeProblem(w http.ResponseWriter, err error) {
 	problem := s.reportProblem(err)
 	if problem.IsRetryable() {
-		w.Header().Set("Retry-After", "1")
+		setRetryAfter(w)
 	}
 	w.Header().Set("Content-Type", problem.ContentType(""))
 	w.WriteHeader(problem.Status)

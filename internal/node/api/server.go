@@ -2,6 +2,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,8 +12,6 @@ import (
 	"net/http"
 	"runtime"
 	"sync"
-	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -31,8 +30,6 @@ import (
 )
 
 const (
-	// Under HTTP/1.1, each waiting submission has its own connection.
-	maxConnections = maxSubmissions
 	// A Go client at this limit dials once for each further request until one handshake completes.
 	maxStreamsPerConnection = maxSubmissions
 	maxHeaderBytes          = 16 << 10
@@ -59,6 +56,8 @@ type Config struct {
 	Version string
 	// Yield, unless nil, is called between the steps of bulk reads and may block.
 	Yield func()
+	// MaxConnections, unless 0, replaces the limit that follows from the file descriptors.
+	MaxConnections int
 
 	// Token and TLS are optional on a loopback address, and required elsewhere.
 	Token string
@@ -128,13 +127,12 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if !isLoopbackAddress(listener.Addr().String()) && (s.config.Token == "" || s.config.TLS == nil) {
 		return fmt.Errorf("API address %v is not a loopback address, so it requires a bearer token and TLS", listener.Addr())
 	}
+	listener = newLimitedListener(listener, cmp.Or(s.config.MaxConnections, getConnectionLimit()))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	server, served := s.newHTTPServer(ctx), make(chan error, 1)
-	// The default write scheduler visits every open stream of a connection after each
-	// frame, and nearly all streams are idle while they wait for finality.
 	//nolint:staticcheck // net/http cannot select a scheduler.
-	if err := http2.ConfigureServer(server, &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}); err != nil {
+	if err := http2.ConfigureServer(server, &http2.Server{NewWriteScheduler: newWriteScheduler}); err != nil {
 		return err
 	}
 	go func() {
@@ -168,27 +166,9 @@ func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
 		Handler: s, TLSConfig: s.config.TLS.Clone(), Protocols: protocols,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection, WriteByteTimeout: writeTimeout},
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       limitUnsentBytes,
-		ConnState:         newConnectionLimit(),
+		ConnContext:       markSpareConnection,
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: readTimeout, WriteTimeout: readTimeout + apitypes.MaxWait + writeTimeout, IdleTimeout: idleTimeout,
-	}
-}
-
-// newConnectionLimit returns a ConnState hook that closes surplus connections.
-// Clients get at most half of the file descriptors, so they cannot stop the node from voting.
-func newConnectionLimit() func(net.Conn, http.ConnState) {
-	limit := int64(maxConnections)
-	if files := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_NOFILE, files) == nil {
-		limit = int64(min(maxConnections, files.Cur/2))
-	}
-	var openCount atomic.Int64
-	return func(connection net.Conn, state http.ConnState) {
-		if state == http.StateNew && openCount.Add(1) > limit {
-			_ = connection.Close() // The server then reports StateClosed.
-		} else if state == http.StateClosed || state == http.StateHijacked {
-			openCount.Add(-1)
-		}
 	}
 }

@@ -1,8 +1,6 @@
 package api
 
 import (
-	"context"
-	"crypto/tls"
 	"net"
 
 	"golang.org/x/sys/unix"
@@ -10,12 +8,9 @@ import (
 
 const maxUnsentBytes = 64 << 10
 
-// limitUnsentBytes is a ConnContext hook. Without it, the node encodes megabytes
-// of events into the kernel's buffer for each reader that has stopped reading.
-func limitUnsentBytes(ctx context.Context, connection net.Conn) context.Context {
-	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
-		connection = encrypted.NetConn()
-	}
+// limitUnsentBytes keeps the node from encoding megabytes of events into the
+// kernel's buffer for each reader that has stopped reading.
+func limitUnsentBytes(connection net.Conn) {
 	if socket, isTCP := connection.(*net.TCPConn); isTCP {
 		if raw, err := socket.SyscallConn(); err == nil {
 			// A socket that is closed or lacks the option keeps the kernel's own limit.
@@ -24,5 +19,4 @@ func limitUnsentBytes(ctx context.Context, connection net.Conn) context.Context 
 			})
 		}
 	}
-	return ctx
 }

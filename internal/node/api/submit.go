@@ -37,10 +37,10 @@ type submitRequest struct {
 	WaitMilliseconds uint32               `json:"wait_ms"`
 }
 
-// checkCapacity refuses a request by the prefix of its body. A bulk request is refused
-// whole if one of its first transactions would be, which makes overload cheap.
+// checkCapacity refuses a request by the prefix of its body. A bulk request is refused whole if
+// one of its first transactions would be, and another if all would be, which makes overload cheap.
 func (s *Server) checkCapacity(prefix []byte) error {
-	if len(prefix) < minBulkRequestBytes || !s.config.Ingress.IsFull() {
+	if !s.config.Ingress.IsFull() {
 		return nil
 	}
 	// The transactions are the only array of a valid request, and base64 has no comma.
@@ -53,7 +53,7 @@ func (s *Server) checkCapacity(prefix []byte) error {
 		}
 		sample = append(sample, next.bytes)
 	}
-	err := s.config.Ingress.CheckCapacity(sample)
+	err := s.config.Ingress.CheckCapacity(sample, len(prefix) >= minBulkRequestBytes)
 	s.refusals.recordError(s.config.Now(), err)
 	return err
 }
@@ -82,12 +82,15 @@ func (s *Server) submitTransactions(r *http.Request, body []byte) (any, error) {
 		s.refusals.recordError(s.config.Now(), err)
 		return nil, err
 	}
+	s.refusals.recordResponse(s.config.Now(), response)
+	if countOverloaded(response) == len(response.Results) {
+		return nil, response.Results[0].Error
+	}
 	for index, encoded := range request.Encoded {
 		if encoded.err != nil {
 			response.Results[index].Error = apitypes.NewProblem(apitypes.CodeMalformedTransaction, "%v", encoded.err)
 		}
 	}
-	s.refusals.recordResponse(s.config.Now(), response)
 	s.metrics.observeSubmission(response, wait > 0, time.Since(start))
 	return response, nil
 }

@@ -1,29 +1,42 @@
 package ingress
 
-import (
-	"slices"
-)
+// maxExcessQueuedBytes may wait for admission beyond what the quota has left.
+const maxExcessQueuedBytes = 256 << 10
 
 // IsFull reports whether any queue admits only the members below their share.
 func (in *Ingress) IsFull() bool {
-	return in.pending.weight.Load() >= maxSharedWeight || in.config.Quota.IsFull() || in.queue.isFull()
+	return in.pending.weight.Load() >= maxSharedWeight || in.queue.isFull() || in.countExcessBytes() >= 0
 }
 
-// CheckCapacity returns the problem overloaded if a submission that starts with
-// sample would be refused. It lets a server refuse a request before decoding it.
-func (in *Ingress) CheckCapacity(sample [][]byte) error {
+// countExcessBytes returns by how much the queued submissions exceed what the quota has left.
+func (in *Ingress) countExcessBytes() int {
+	return int(in.queue.sizeBytes.Load()) - in.config.Quota.GetRemainingBytes()
+}
+
+// CheckCapacity lets a server refuse a submission that starts with sample before decoding it.
+// It returns the problem overloaded if all of sample would be refused or, with isBulk, any of it.
+func (in *Ingress) CheckCapacity(sample [][]byte, isBulk bool) error {
 	s, err := parseSubmission(sample)
 	if err != nil {
 		return err
 	}
-	switch in.refuseOverQuota(group{s}); {
-	case !in.queue.hasCapacity(s.member):
+	if !in.queue.hasCapacity(s.member) {
 		return errQueueFull
-	case slices.ContainsFunc(s.transactions, func(t transaction) bool { return t.problem == errMempoolFull }):
-		return errMempoolFull
-	default:
-		return nil
 	}
+	if in.countExcessBytes() > maxExcessQueuedBytes && (isBulk || in.queue.hasEqualShare(s.member)) {
+		return errQueueFull
+	}
+	in.refuseOverQuota(group{s})
+	refusedCount := 0
+	for index := range s.transactions {
+		if s.transactions[index].problem == errMempoolFull {
+			refusedCount++
+		}
+	}
+	if refusedCount > 0 && (isBulk || refusedCount == len(sample)) {
+		return errMempoolFull
+	}
+	return nil
 }
 
 // refuseOverQuota refuses, before their signature checks, the transactions of members

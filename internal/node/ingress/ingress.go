@@ -41,7 +41,7 @@ type Node interface {
 
 // Quota is the part of mempool.Quota that ingress reads.
 type Quota interface {
-	IsFull() bool
+	GetRemainingBytes() int
 	HasCapacity(member []byte) bool
 }
 

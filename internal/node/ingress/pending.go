@@ -67,7 +67,8 @@ type pendingTable struct {
 	wasShared bool
 	// expired holds the current generation and the previous one.
 	expired [2]map[types.IDDigest]struct{}
-	waiters waiterQueue
+	// earlierWaiters have missed a block. It wakes them last, so many newer requests register before they do.
+	earlierWaiters, waiters waiterQueue
 }
 
 func newPendingTable(at apitypes.AtBlock) *pendingTable {
@@ -96,7 +97,7 @@ func (t *pendingTable) applyBlock(finalized *ledger.Finalized, at apitypes.AtBlo
 	}
 	t.publishCounts()
 	t.at = at
-	return t.waiters.takeCohorts()
+	return append(t.earlierWaiters.takeCohorts(), t.waiters.takeCohorts()...)
 }
 
 // resolveIncluded sets the outcomes of the pending IDs that the block contains.
@@ -163,7 +164,7 @@ func (t *pendingTable) register(submissions group, checkedAt apitypes.AtBlock) b
 
 // collect copies final statuses into the submission. It returns a channel that
 // the next block closes, or nil if waiting cannot resolve anything more.
-func (t *pendingTable) collect(s *submission) <-chan struct{} {
+func (t *pendingTable) collect(s *submission, waiters *waiterQueue) <-chan struct{} {
 	isWaiting := false
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
@@ -186,14 +187,14 @@ func (t *pendingTable) collect(s *submission) <-chan struct{} {
 	if !isWaiting {
 		return nil
 	}
-	return t.waiters.addWaiter()
+	return waiters.addWaiter()
 }
 
 // waitForOutcomes collects statuses until all are final, timeout has passed or ctx ends.
 func (t *pendingTable) waitForOutcomes(ctx context.Context, s *submission, timeout time.Duration) {
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
-	for blockApplied := t.collect(s); blockApplied != nil; blockApplied = t.collect(s) {
+	for blockApplied := t.collect(s, &t.waiters); blockApplied != nil; blockApplied = t.collect(s, &t.earlierWaiters) {
 		select {
 		case <-blockApplied:
 		case <-timer.C:
@@ -242,7 +243,8 @@ func (t *pendingTable) listOverQuota(submissions group, quota Quota) (transactio
 	defer t.mutex.RUnlock()
 	for _, transaction := range submissions.listOpen() {
 		digest, member := transaction.items[0].digest, transaction.raw.Member
-		if hasCapacity := t.hasCapacity(string(member)) && quota.HasCapacity(member); !hasCapacity && t.ids[digest] == nil {
+		hasQuota := ledger.CountsAsOperation(&transaction.raw) || quota.HasCapacity(member)
+		if hasCapacity := hasQuota && t.hasCapacity(string(member)); !hasCapacity && t.ids[digest] == nil {
 			transactions, digests = append(transactions, transaction), append(digests, digest)
 		}
 	}

@@ -3,6 +3,8 @@ package ingress
 import (
 	"strconv"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/ledger"
@@ -29,4 +31,29 @@ func BenchmarkApplyBlock(b *testing.B) {
 			b.Fatalf("%d IDs are unresolved", len(table.ids))
 		}
 	}
+}
+
+func TestRequestThatMissedABlockWakesBeforeNewerOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := newPendingTable(client.AtBlock{})
+		startWaiting := func() (*pendingID, chan struct{}) {
+			entry, finished := new(pendingID), make(chan struct{}, 1)
+			go func() {
+				table.waitForOutcomes(t.Context(), &submission{items: []item{{pending: entry}}}, time.Minute)
+				finished <- struct{}{}
+			}()
+			synctest.Wait()
+			return entry, finished
+		}
+		older, olderFinished := startWaiting()
+		missed := table.applyBlock(nil, client.AtBlock{Height: 1})
+		newer, newerFinished := startWaiting()
+		wakeCohorts(missed)
+		synctest.Wait()
+		older.block, newer.block = new(outcomeBlock), new(outcomeBlock)
+		wakeCohorts(table.applyBlock(nil, client.AtBlock{Height: 2})[:1])
+		if synctest.Wait(); len(olderFinished) != 1 || len(newerFinished) != 0 {
+			t.Fatal("the first cohort is not exactly the older request")
+		}
+	})
 }

@@ -3,6 +3,7 @@ package ingress
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"marlowe.example/marrow/apitypes"
@@ -32,6 +33,7 @@ type admissionQueue struct {
 	submissions fairqueue.Queue[string, *submission]
 	itemCounts  shareCounter
 	isClosed    bool
+	sizeBytes   atomic.Int64
 	// wakeup has an element while submissions may not be empty.
 	wakeup chan struct{}
 }
@@ -60,6 +62,13 @@ func (q *admissionQueue) hasCapacity(member string) bool {
 	return q.itemCounts.hasCapacity(member)
 }
 
+// hasEqualShare reports whether member has at least an equal share of what is queued.
+func (q *admissionQueue) hasEqualShare(member string) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return !q.itemCounts.isBelowShare(member, q.itemCounts.total)
+}
+
 // push queues s. Unless it fails, s.admitted will get an element.
 func (q *admissionQueue) push(s *submission) error {
 	q.mutex.Lock()
@@ -72,6 +81,7 @@ func (q *admissionQueue) push(s *submission) error {
 	}
 	s.queuedAt, s.admitted = time.Now(), make(chan error, 1)
 	q.itemCounts.addCount(s.member, s.getWeight())
+	q.sizeBytes.Add(s.sizeBytes)
 	q.submissions.Push(s.member, s)
 	sendSignal(q.wakeup)
 	return nil
@@ -105,6 +115,7 @@ func (q *admissionQueue) finishGroup(submissions group, err error) {
 
 func (q *admissionQueue) finishLocked(s *submission, err error) {
 	q.itemCounts.addCount(s.member, -s.getWeight())
+	q.sizeBytes.Add(-s.sizeBytes)
 	s.admitted <- err
 }
 

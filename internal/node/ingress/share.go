@@ -12,8 +12,11 @@ func newShareCounter(limit int) shareCounter {
 }
 
 func (c *shareCounter) hasCapacity(member string) bool {
-	isBelowShare := c.countsByMember[member] < c.limit/(len(c.countsByMember)+1)
-	return c.total < c.limit || isBelowShare
+	return c.total < c.limit || c.isBelowShare(member, c.limit)
+}
+
+func (c *shareCounter) isBelowShare(member string, total int) bool {
+	return c.countsByMember[member] < total/(len(c.countsByMember)+1)
 }
 
 // addCount adds delta, which may be negative, to the count of member.

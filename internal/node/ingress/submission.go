@@ -17,8 +17,9 @@ type submission struct {
 	// at is the last block in which the undecided items have no outcome.
 	at apitypes.AtBlock
 	// member, that of the first well-formed transaction, selects the share of the admission queue.
-	member   string
-	queuedAt time.Time
+	member    string
+	sizeBytes int64
+	queuedAt  time.Time
 	// admitted gets the result of the admission. Until then, a worker owns the submission.
 	admitted chan error
 }
@@ -87,6 +88,7 @@ func parseSubmission(encoded [][]byte) (*submission, error) {
 		transaction := &s.transactions[index]
 		transaction.raw, transaction.problem = apitypes.ParseTransaction(encoded[index])
 		itemCount += transaction.raw.ItemCount
+		s.sizeBytes += int64(len(encoded[index]))
 	}
 	if itemCount > apitypes.MaxTransfersPerRequest {
 		return nil, apitypes.NewProblem(apitypes.CodeTooLarge, "request has %d transfers, the limit is %d", itemCount, apitypes.MaxTransfersPerRequest)

@@ -57,6 +57,8 @@ type Pool struct {
 
 	entries     []*entry
 	entriesByID map[types.IDDigest][]*entry
+	// operations counts the entries that Quota does not.
+	operations usage
 
 	batches *batchpool.Pool
 	forwarding
@@ -67,7 +69,7 @@ func NewPool(ctx *loop.Context, table *peers.Table, batches *batchpool.Pool, tip
 	p := &Pool{
 		Quota: newQuota(ctx, batches.GetBusyDuration),
 		ctx:   ctx, tuning: &ctx.Tuning().Batches, peers: table, batches: batches, tip: tip,
-		entriesByID: map[types.IDDigest][]*entry{},
+		entriesByID: map[types.IDDigest][]*entry{}, operations: newUsage(),
 	}
 	p.sendTimer, p.deliveryTimer = loop.NewTrigger(ctx, p.forward), loop.NewTrigger(ctx, p.checkDelivery)
 	loop.Handle(ctx, wire.KindAcknowledgments, p.handleAcknowledgments)
@@ -111,7 +113,7 @@ func (p *Pool) addTransaction(transaction types.RawTransaction) error {
 		}
 		added.ids = append(added.ids, id)
 	}
-	if !p.Quota.HasCapacity(transaction.Member) {
+	if !p.reserveBytes(added) {
 		return ErrFull
 	}
 	added.unresolvedCount = len(added.ids)
@@ -119,10 +121,22 @@ func (p *Pool) addTransaction(transaction types.RawTransaction) error {
 		p.entriesByID[id] = append(p.entriesByID[id], added)
 	}
 	p.entries = append(p.entries, added)
-	p.Quota.addBytes(added.member, len(transaction.Bytes))
 	p.queueEntry(added)
 	p.unchecked = append(p.unchecked, added)
 	return nil
+}
+
+// reserveBytes charges added to its limit, and reports whether it fits.
+func (p *Pool) reserveBytes(added *entry) (hasCapacity bool) {
+	transaction := &added.transaction
+	if ledger.CountsAsOperation(transaction) {
+		if hasCapacity = p.operations.isWithinLimit(transaction.Member, p.Quota.tuning.MaxOperationBytes); hasCapacity {
+			p.operations.addSize(added.member, len(transaction.Bytes))
+		}
+	} else if hasCapacity = p.Quota.HasCapacity(transaction.Member); hasCapacity {
+		p.Quota.addBytes(added.member, len(transaction.Bytes))
+	}
+	return hasCapacity
 }
 
 func (p *Pool) isExpired(transaction *types.RawTransaction) bool {
@@ -139,6 +153,7 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	}
 	p.reviewBundles()
 	p.probeNextTerm()
+	p.operations.updateLargestMember()
 	p.Quota.adjustLimit(blockLoad{
 		overdueBytes: p.countOverdueBytes(), validatorCount: len(finalized.Result.Registry.Set.Validators()),
 		fullBlockBytes: p.batches.EstimateFullBlockBytes(), peakBlockBytes: p.batches.GetPeakBlockBytes(),
@@ -151,7 +166,9 @@ func (p *Pool) countOverdueBytes() (sizeBytes int) {
 		if pending.addedAt > deadline {
 			break
 		}
-		sizeBytes += len(pending.transaction.Bytes)
+		if !ledger.CountsAsOperation(&pending.transaction) {
+			sizeBytes += len(pending.transaction.Bytes)
+		}
 	}
 	return sizeBytes
 }
@@ -185,5 +202,9 @@ func (p *Pool) release(released *entry) {
 			}
 		}
 	}
-	p.Quota.releaseBytes(released.member, len(released.transaction.Bytes))
+	if sizeBytes := len(released.transaction.Bytes); ledger.CountsAsOperation(&released.transaction) {
+		p.operations.addSize(released.member, -sizeBytes)
+	} else {
+		p.Quota.releaseBytes(released.member, sizeBytes)
+	}
 }

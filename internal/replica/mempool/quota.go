@@ -38,7 +38,7 @@ type blockLoad struct {
 // Two consecutive blocks that leave a backlog start an overload. The floors of all
 // validators' limits then add up to half of a recent block. See journal/overload.md.
 //
-// A member below its equal share may exceed the limit by what the largest member holds.
+// Operations have a limit of their own, because each block takes only a few of them.
 //
 // Its exported methods are safe on any goroutine, so that ingress can refuse a request
 // before it reads it.
@@ -48,10 +48,9 @@ type Quota struct {
 	// getBusyDuration is safe on any goroutine.
 	getBusyDuration func() time.Duration
 
-	mutex                         sync.Mutex
-	memberBytes                   map[string]int
-	sizeBytes, largestMemberBytes int
-	limitBytes, floorBytes        int
+	mutex sync.Mutex
+	usage
+	limitBytes, floorBytes int
 	// resolvedBytes were released since finalizedAt. samples has the newest block first.
 	resolvedBytes  int
 	samples        [rateSampleCount]rateSample
@@ -70,15 +69,16 @@ func newQuota(ctx *loop.Context, getBusyDuration func() time.Duration) *Quota {
 	values := &ctx.Tuning().Admission
 	return &Quota{
 		ctx: ctx, tuning: values, getBusyDuration: getBusyDuration, finalizedAt: ctx.Elapsed(),
-		limitBytes: values.MaxPendingBytes, floorBytes: values.ReserveBytes, memberBytes: map[string]int{},
+		limitBytes: values.MaxPendingBytes, floorBytes: values.ReserveBytes, usage: newUsage(),
 	}
 }
 
-// IsFull reports whether the pool admits only the members below their share.
-func (q *Quota) IsFull() bool {
+// GetRemainingBytes returns how much the pool admits before it is full. A full pool admits
+// only the members below their share.
+func (q *Quota) GetRemainingBytes() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.sizeBytes >= q.getCurrentLimit()
+	return max(q.getCurrentLimit()-q.sizeBytes, 0)
 }
 
 // IsSaturated reports whether the chain advances, and has recently taken less than
@@ -102,7 +102,7 @@ func (q *Quota) HasCapacity(member []byte) bool {
 	}
 	q.saturatedUntil = q.ctx.Elapsed() + q.tuning.SaturatedDuration
 	q.wasFull, q.wasCongested = true, q.wasCongested || q.isBehind()
-	return q.sizeBytes-q.largestMemberBytes < limitBytes && q.memberBytes[string(member)] < limitBytes/(len(q.memberBytes)+1)
+	return q.isWithinLimit(member, limitBytes)
 }
 
 func (q *Quota) getTipAge() time.Duration { return q.ctx.Elapsed() - q.finalizedAt }
@@ -137,19 +137,14 @@ func (q *Quota) getDeliveredBytes() int {
 func (q *Quota) addBytes(member string, sizeBytes int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.sizeBytes += sizeBytes
-	memberBytes := q.memberBytes[member] + sizeBytes
-	q.memberBytes[member], q.largestMemberBytes = memberBytes, max(q.largestMemberBytes, memberBytes)
+	q.addSize(member, sizeBytes)
 }
 
 func (q *Quota) releaseBytes(member string, sizeBytes int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.sizeBytes -= sizeBytes
+	q.addSize(member, -sizeBytes)
 	q.resolvedBytes += sizeBytes
-	if q.memberBytes[member] -= sizeBytes; q.memberBytes[member] == 0 {
-		delete(q.memberBytes, member)
-	}
 }
 
 // adjustLimit runs after each block.
@@ -174,10 +169,8 @@ func (q *Quota) adjustLimit(load blockLoad) {
 		q.limitBytes = q.tuning.MaxPendingBytes
 	}
 	q.resolvedBytes, q.finalizedAt = 0, q.ctx.Elapsed()
-	q.wasFull, q.wasCongested, q.largestMemberBytes = false, false, 0
-	for _, sizeBytes := range q.memberBytes {
-		q.largestMemberBytes = max(q.largestMemberBytes, sizeBytes)
-	}
+	q.wasFull, q.wasCongested = false, false
+	q.updateLargestMember()
 }
 
 // trackOverload separates an overload from a fault, whose backlog the next block takes whole.

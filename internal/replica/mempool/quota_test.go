@@ -114,3 +114,18 @@ func TestStepAndOneEmptyBlockCauseNoRefusal(t *testing.T) {
 		}
 	}
 }
+
+func TestQueuedOperationsLeaveThePaymentsTheirQuota(t *testing.T) {
+	c := newCluster(nil)
+	n := c.nodes[0]
+	n.pool.Quota.tuning.MaxOperationBytes = 16 << 10
+	operationCount := 0
+	for ; operationCount < 1000 && n.addTransaction(c.signOperation(0, operationCount)) == nil; operationCount++ {
+	}
+	n.checkAdd(t, c.signOperation(0, operationCount), ErrFull)
+	n.checkAdd(t, c.signOperation(1, 0), nil)
+	c.checkItemCounts(t, 17, 16, 16)
+	if err := c.addBacklog(n, 0, 2*minLimitBytes); err != nil {
+		t.Fatalf("Add returned %v for a payment beside %d operations", err, operationCount)
+	}
+}

@@ -10,6 +10,8 @@ type Admission struct {
 	// ReserveBytes can be pending in any congestion short of an overload, so that a view change
 	// causes no refusal. In a large network, the reserves of all validators together fill one block.
 	ReserveBytes int
+	// MaxOperationBytes is the separate limit on pending operations.
+	MaxOperationBytes int
 	// A block leaves a backlog if the transactions that have waited for OverdueDelay
 	// exceed MinBacklogBytes, and an eighth of what was pending.
 	OverdueDelay    time.Duration
@@ -29,6 +31,7 @@ func newAdmission(slot time.Duration) Admission {
 	return Admission{
 		MaxPendingBytes:   32 << 20,
 		ReserveBytes:      256 << 10,
+		MaxOperationBytes: 2 << 20,
 		OverdueDelay:      slot / 2,
 		MinBacklogBytes:   2 << 10,
 		MaxTipAge:         slot * 5 / 4,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -170,12 +171,17 @@ func (n *Node) AddTransactions(_ context.Context, transactions []types.RawTransa
 	return slices.Repeat([]error{verdict}, len(transactions)), nil
 }
 
-// IsFull implements ingress.Quota.
-func (n *Node) IsFull() bool { return n.options.HasCapacity != nil }
+// GetRemainingBytes implements ingress.Quota.
+func (n *Node) GetRemainingBytes() int {
+	if n.options.HasCapacity != nil {
+		return 0
+	}
+	return math.MaxInt32
+}
 
 // HasCapacity implements ingress.Quota.
 func (n *Node) HasCapacity(member []byte) bool {
-	return !n.IsFull() || n.options.HasCapacity(string(member))
+	return n.options.HasCapacity == nil || n.options.HasCapacity(string(member))
 }
 
 // CallPeers implements ingress.Node.
