@@ -74,7 +74,10 @@ func (r *Repairer) sendInquiry(items []*missingItem) {
 	for _, peer := range recipients {
 		r.ctx.Send(peer, wire.KindRepairInquiry, payload)
 		for _, missing := range items {
-			addIfAbsent(&missing.inquired, peer)
+			// Batches that only the leader holds would fill its link, and its block does not need them.
+			if missing.need == NeedOrdered || peer.Node != missing.origin {
+				addIfAbsent(&missing.inquired, peer)
+			}
 		}
 	}
 }

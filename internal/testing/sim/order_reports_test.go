@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+// Each leader alone gets more than its link can send to the others in a view.
+func TestLargePrivateBatchesCostNoViewOnSlowLinks(t *testing.T) {
+	const blockCount, batchCount, batchBytes = 5, 4, 512 << 10
+	s, faulty, correct := startWithSmallFaultyValidator(t, 6, 20*time.Millisecond)
+	for _, h := range correct {
+		h.Limits.LinkBitsPerSecond = 25e6
+	}
+	view := correct[0].View()
+	for range blockCount {
+		var batches []*ledger.Batch
+		for range batchCount {
+			transaction := s.SignTransfer(int(faulty.Node), 1, s.generateID(), 1, s.Registry().Slot)
+			batches = append(batches, &ledger.Batch{Bytes: bytes.Repeat(transaction, batchBytes/len(transaction))})
+		}
+		faulty.publishBatchesTo(types.NewBitmap(s.FindLeader(correct[0].View()).Node), faulty.Height(), batches...)
+		s.WaitForBlocks(1, correct...)
+	}
+	if viewCount := correct[0].View() - view; viewCount > blockCount {
+		t.Errorf("%d blocks took %d views", blockCount, viewCount)
+	}
+}
+
+func TestTransfersSettleWithoutAnyReport(t *testing.T) {
+	const transferCount = 1500
+	s := startScript(t, Config{})
+	s.Drop(func(m *Message) bool { return m.Kind == wire.KindOrderReport })
+	ingress := s.Hosts[0]
+	for range transferCount {
+		transaction := parseRequest(s.SignTransfer(0, 1, s.generateID(), 1, s.Registry().Slot)).transaction
+		ingress.Replica().Pool.Add([]types.RawTransaction{transaction}, ingress.Height())
+	}
+	if gap := s.measureMaxFinalityGap(6 * Slot); gap > 2*Slot || ingress.Replica().Pool.Len() > 0 {
+		t.Errorf("the longest gap is %.1f slots, and %d of %d transfers are pending", countSlots(gap), ingress.Replica().Pool.Len(), transferCount)
+	}
+}
