@@ -1,0 +1,72 @@
+# Batches on full links
+
+## Problem
+
+At 469af79, 64 validators on three sites needed 16.3 Mbit/s each for 12,000 transfers/s, and collapsed on links of 25 Mbit/s. A leader could order any amount
+that the others then had to fetch in its view. One faulty disseminator with 0.014% of the stake caused the same by giving each validator other batches.
+
+## Bytes per transfer
+
+500 generated batches, 640 members with skewed traffic, one run on a busy machine. A transfer has 160 bytes, of which 64 are its signature.
+
+| Encoding, 110 transfers per batch | Bytes | Encode, µs | Decode, µs |
+| --- | --- | --- | --- |
+| Zstandard, fastest, dictionary of keys and names, no entropy coding (kept) | 92.0 | 1.3 | 0.2 to 0.3 |
+| The same with entropy coding | 92.0 | 1.7 | 0.2 |
+| Zstandard, default level | 92.0 | 2.3 | 0.2 |
+| S2 with that dictionary | 95.6 | 1.7 | 0.2 |
+
+A codec with member indexes would give about 88 bytes and decode faster (estimated, not built). It would have to know every transaction format, and
+Zstandard was a dependency already. Signature and key cover the uncompressed form, so a node with another dictionary can always fetch that form. The dictionary
+has a 128-bit ID, because a member could choose a key that collides in the frame's 32 bits, and correct relays would then look like forgers.
+
+With 640 processes on one machine at 500/s, decompression cost as much as all batch signatures, so small blocks at one site are not compressed.
+
+## What a leader may order
+
+| Design | Result |
+| --- | --- |
+| One window over the ordered stream, with cumulative reports | Not built. A private batch of 1 MiB fits any useful window, and takes seconds to leave the leader. |
+| An allowance per disseminator; cumulative reports after execution (e96bf7f) | Passes the faulty-validator tests. One late batch holds back the reports on all later ones. |
+| The same with a bitmap of held batches (kept) | p99 3.35 to 3.7 s against 3.45 s at 25 Mbit/s: no measurable gain. It is shorter, and does not depend on the slowest batch. |
+
+The wrong guess was that the allowance caused the latency. A log of each seal showed nothing waiting at the leader in 11 of 12 blocks.
+
+Validators at first fetched announced batches from the leader too. In the simulator, 2 MiB of private batches per view then filled its 25 Mbit/s link, and 5 blocks took
+7 views. They now fetch those only from each other.
+
+## Steps, on 64 one-core machines
+
+Three sites, 80 ms, 0.5% loss, CUBIC, 1,500-byte packets, 12,000/s. One run each, of 30 to 110 s. Other changes landed between the runs, so only the steps marked
+"alone" compare like with like.
+
+| Link | State | p99, s |
+| --- | --- | --- |
+| 25 Mbit/s | Compression, allowance, one root per site, batches of 20 KiB | 6.6 before a site's cut, 10.8 during, 42 after. Congestion also started relaying. |
+| 25 | Later catch-up and admission changes, no fault | 3.5 |
+| 25 | Bundles spread over more disseminators; repairs back off; relaying ignores congestion | 3.0 to 3.3 throughout the cut and the return |
+| 40 | A batch is sent as soon as it is full | 2.4 to 2.5 |
+
+One site had three of the first 16 disseminators. One of them signed 2.5 of 8.8 Mbit/s, and sent each batch four to eight times. After the change each of 16 signed
+0.45 to 0.6 Mbit/s. A validator received 8.6 to 9.1 Mbit/s, of which 0.1 were repairs.
+
+CUBIC's window on a connection between sites was 4 to 7 packets on congested links, so a batch of 11 KB takes two flights. Larger batches were not tried again.
+
+## Overload
+
+| 12 Mbit/s, 12,000/s offered | Transactions delivered, Mbit/s | Blocks | Seal to finality, median |
+| --- | --- | --- | --- |
+| The quota only | 5.0 | 10 in 25 s | 1.5 s |
+| With paced forwarding (alone) | 5.7, or 7,760 transfers/s | No slot missed | 0.9 s |
+
+Each block freed every node's quota at once, and waiting clients refilled it within milliseconds. The burst delayed segments past the leader's limit, the view failed, and
+the links were then idle until the next block.
+
+A congestion window at the disseminators was considered and not built. Acknowledgments from the trees' leaves let a third of the stake close it. Probe delays
+include CPU waits, and would throttle a busy core's node to the floor. The roofline at 12 Mbit/s is about 10,300/s, so such a window could gain a third at most.
+
+## Refused batches
+
+A relay was charged for batches that the recipient refused, so eight blocked signers could get a correct relay throttled. Remembering each refused key would take
+unbounded memory. The recipient now decides from the header, before it decompresses or verifies anything, and charges a 32nd of the size, which the windows of all
+32 disseminators together cannot exhaust.
