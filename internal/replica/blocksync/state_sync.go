@@ -58,8 +58,11 @@ func (y *stateSync) probeIfUseful(claimedHeight uint64) {
 	tip, now := y.chain.Finality().Header, y.ctx.Elapsed()
 	request := &snapshotRequest{isProbe: true, tipHeight: tip.Height, pathHeight: y.getCheckpointHeight()}
 	isUseful := claimedHeight > tip.Height+y.SnapshotIntervalBlocks || y.replay.isStalled()
-	if y.download != nil {
-		isUseful, request.snapshotHeight = y.isSlow(y.download), y.download.offer.getHeight()
+	if d := y.download; d != nil {
+		// A download can start while a restarted node has only its first connections.
+		request.snapshotHeight = d.offer.getHeight()
+		hasFewSources := 2*len(d.sources) <= min(len(y.listPeersAt(request.snapshotHeight)), y.tuning.MaxOfferCount)
+		isUseful = hasFewSources || y.isSlow(d)
 	}
 	if !isUseful || now < y.nextProbeTime {
 		return
@@ -162,16 +165,7 @@ func (y *stateSync) finishProbeIfDue() {
 // reviewDownload adds the sources that offer the same snapshot. It ends a slow download, and reports
 // that, only if it has no part yet, or if peers with fewer failed offers have another snapshot.
 func (y *stateSync) reviewDownload(d *snapshotDownload, offers []receivedOffer) (hasEnded bool) {
-	if d.isBusy || !y.isSlow(d) {
-		return false
-	}
-	if d.writer == nil {
-		y.recordFailedOffer(d.sources[:1])
-		y.endDownload()
-		return true
-	}
-	sourceCount := len(d.sources)
-	y.recordFailedOffer(d.sources)
+	sourceCount, isSlow := len(d.sources), y.isSlow(d)
 	for _, received := range offers {
 		if received.hasSameContent(d.offer) && !slices.Contains(d.sources, received.source) {
 			d.sources = append(d.sources, received.source)
@@ -180,6 +174,15 @@ func (y *stateSync) reviewDownload(d *snapshotDownload, offers []receivedOffer) 
 	for _, part := range d.parts {
 		part.task.RefreshSources()
 	}
+	if d.isBusy || !isSlow {
+		return false
+	}
+	if d.writer == nil {
+		y.recordFailedOffer(d.sources[:1])
+		y.endDownload()
+		return true
+	}
+	y.recordFailedOffer(d.sources[:sourceCount])
 	if best := y.selectOffer(y.groupOffers(offers)); best != nil && !best.offer.hasSameContent(d.offer) {
 		y.endDownload()
 		return true

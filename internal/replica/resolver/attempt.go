@@ -52,6 +52,10 @@ func (t *Task) sendRequest() {
 	hedgeDelay += estimateTransfer(a.delivery.PendingBytes)*3/2 + 2*r.window.queueing
 	hedgeDelay = r.computeBackoff(hedgeDelay, (t.pendingCount+1)/2)
 	a.expectedAt, a.repeatAt = now+estimateTransfer(t.sizeBytes), now+max(hedgeDelay, r.tuning.MaxBackoff)
+	if a.delivery.PendingBytes-t.sizeBytes >= r.tuning.PeerBacklogBytes {
+		// Every source has a backlog, so a larger window helps only if the connections carry it at once.
+		a.expectedAt = min(a.expectedAt, now+2*roundTrip)
+	}
 	r.ctx.After(hedgeDelay, func() { t.handleOverdue(a) })
 	loop.Call(r.ctx, a.peer, t.kind, t.message, r.tuning.ResponseTimeout, func(response *Envelope, err error) {
 		t.handleResponse(a, response, err)

@@ -66,6 +66,9 @@ type Task struct {
 
 // Fetch starts a fetch. It returns nil if request.Origin has too many in request.Class.
 func Fetch[T any, P codec.Pointer[T]](r *Resolver, request Request[T]) *Task {
+	if request.Class == Background && len(r.classes[Background].origins) == 0 {
+		r.peers.ProbeUnmeasured() // A restarted node does not know yet which peers are at its site.
+	}
 	origin := r.classes[request.Class].ensureOrigin(request.Origin)
 	if origin.taskCount >= r.tuning.MaxTasksPerOrigin && request.Origin < ClientOrigin {
 		return nil

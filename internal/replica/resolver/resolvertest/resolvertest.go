@@ -53,6 +53,9 @@ func (p *Peers) IsSilent(node types.NodeID) bool { return p.Healths[node] == pee
 // IsNear implements resolver.Peers.
 func (p *Peers) IsNear(node types.NodeID) bool { return p.RemoteRoundTrips[node] == 0 }
 
+// ProbeUnmeasured implements resolver.Peers. All distances are known.
+func (p *Peers) ProbeUnmeasured() {}
+
 // EstimatePropagation implements resolver.Peers.
 func (p *Peers) EstimatePropagation(peer wire.Peer) time.Duration {
 	return p.RemoteRoundTrips[peer.Node]
