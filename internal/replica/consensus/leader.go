@@ -57,10 +57,10 @@ func (l *leader) advance(canPropose bool, isProofPending func() bool) *verified.
 		if state.collectedLink != permitted.Permit.Link {
 			state.collectedLink = permitted.Permit.Link
 			l.collection.collectVotes(permitted)
-			l.scheduleRepeat(l.ctx.Slot / 8)
+			l.scheduleRepeat(l.ctx.Tuning().Views.RoundDelay)
 		}
 	case !state.isViewStored:
-	case isProofPending() && l.ctx.Elapsed()-state.enteredAt <= l.ctx.Slot/8:
+	case isProofPending() && l.ctx.Elapsed()-state.enteredAt <= l.ctx.Tuning().Views.RoundDelay:
 		// Validators would refuse a source below a proof whose block is on its way.
 	default:
 		l.chooseBlock()
@@ -119,7 +119,7 @@ func (l *leader) sendProposal() *verified.Proposal {
 	assert.That(err == nil, "the own proposal is invalid: %v", err)
 	l.collection.tallies.CollectView(proposal, l.turn.Set)
 	l.Peers.Broadcast(wire.KindProposal, codec.Encode(proposal))
-	l.scheduleRepeat(l.ctx.Slot / 4)
+	l.scheduleRepeat(2 * l.ctx.Tuning().Views.RoundDelay)
 	return checked
 }
 

@@ -17,7 +17,6 @@ import (
 
 const (
 	maxPendingProofsPerPeer = 24
-	pendingTimeoutSlots     = 3
 	// maxVerificationsPerNode covers one Status. It bounds the forged proofs that
 	// are queued on LaneProofs when the first one blocks their sender.
 	maxVerificationsPerNode = 4
@@ -113,7 +112,7 @@ func (q *pendingProofs) addMessage(message *pendingMessage, parts ...*pendingPro
 			if part.proof != nil {
 				part.hash = part.proof.Header.Hash()
 			}
-			part.deadline = q.ctx.Elapsed() + pendingTimeoutSlots*q.ctx.Slot
+			part.deadline = q.ctx.Elapsed() + q.ctx.Tuning().Views.ProofTimeout
 			q.proofCounts[message.sender]++
 			q.proofs = append(q.proofs, part)
 			q.advanceVerification(part)
@@ -262,7 +261,7 @@ func (q *pendingProofs) isRetryDue(p *pendingProof) bool {
 	if q.ctx.Elapsed() < p.retryAt {
 		return false
 	}
-	p.retryAt = q.ctx.Elapsed() + q.ctx.Slot/4
+	p.retryAt = q.ctx.Elapsed() + q.ctx.Tuning().Views.ProofRetryDelay
 	return true
 }
 

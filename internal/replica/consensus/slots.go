@@ -25,8 +25,6 @@ func (c *slotClock) followSource() {
 
 func (c *slotClock) getClockTolerance() time.Duration { return c.ctx.Slot / 4 }
 
-func (c *slotClock) getCollectionDelay() time.Duration { return c.ctx.Slot * 3 / 40 }
-
 // getMaxSealDelay is the duration of the slot timer. It includes the tolerance, so
 // that no leader can make the chain advance faster than real time.
 func (c *slotClock) getMaxSealDelay() time.Duration { return c.ctx.Slot + c.getClockTolerance() }
@@ -55,5 +53,5 @@ func (c *slotClock) HasSlotEnded(header *types.Header) bool {
 // until its seal. A slot that has ended and is free is sealed after a short
 // collection, and missed slots before it are not backfilled.
 func (c *slotClock) planSlot() (uint64, time.Duration) {
-	return max(c.status.GetSource().Header.Slot+1, c.ctx.Genesis.LastEndedSlot(c.ctx.Now())), max(c.getTimeUntilFreeSlot(), c.getCollectionDelay())
+	return max(c.status.GetSource().Header.Slot+1, c.ctx.Genesis.LastEndedSlot(c.ctx.Now())), max(c.getTimeUntilFreeSlot(), c.ctx.Tuning().Views.MinSealDelay)
 }

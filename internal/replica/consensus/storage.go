@@ -94,7 +94,7 @@ func (s *storage) setCurrent(isCurrent bool) {
 
 // isSlow reports whether the disk keeps the validator from voting in time.
 func (s *storage) isSlow() bool {
-	limit := s.ctx.Slot / 4
+	limit := s.ctx.Tuning().Views.SlowDiskDelay
 	return s.lastDuration > limit || (len(s.requestTimes) > 0 && s.ctx.Elapsed()-s.requestTimes[0] > limit)
 }
 

@@ -108,7 +108,7 @@ func (e *Engine) finishPermit(resolved *pendingMessage, permitted *protocol.Proo
 		e.pacemaker.RecordProgress(e.ctx.Elapsed(), e.turn.View)
 	}
 	if actions.IsApprovalSkipped && sender.Node != e.turn.Leader {
-		e.ctx.After(e.ctx.Slot/8, func() { e.sendPermitToLeader(link) })
+		e.ctx.After(e.ctx.Tuning().Views.RoundDelay, func() { e.sendPermitToLeader(link) })
 	}
 	e.performVoterActions(actions)
 }

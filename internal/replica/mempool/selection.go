@@ -59,8 +59,7 @@ func (p *Pool) countCandidates() int {
 }
 
 func (p *Pool) probeDisseminators(nodes []types.NodeID) {
-	const probeIntervalSlots = 8
-	p.nextProbeAt = p.ctx.Elapsed() + p.ctx.Slot + time.Duration(p.ctx.Random().Int64N(int64(2*probeIntervalSlots*p.ctx.Slot)))
+	p.nextProbeAt = p.ctx.Elapsed() + p.ctx.Slot + time.Duration(p.ctx.Random().Int64N(int64(2*p.tuning.DisseminatorProbeInterval)))
 	p.peers.Probe(nodes...)
 }
 

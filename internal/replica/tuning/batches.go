@@ -22,6 +22,8 @@ type Batches struct {
 	// BytesPerDisseminator of each block take one more disseminator into use. Each one costs
 	// every validator about ten messages per slot, however little it sends.
 	BytesPerDisseminator int
+	// DisseminatorProbeInterval is the mean time between an ingress node's probes of the disseminators.
+	DisseminatorProbeInterval time.Duration
 	// Above MaxQueuedBytes, a disseminator accepts from a sender only its share of them.
 	MaxQueuedBytes int
 	// A disseminator verifies and publishes from MinRoundBytes to MaxRoundBytes at a time, and
@@ -51,6 +53,10 @@ type Batches struct {
 	// FirstReportTimeout is how long a leader that took over late delays its seal for the
 	// reports on the batches that were waiting.
 	FirstReportTimeout time.Duration
+	// SealProbeMargin is how long before its seal a leader probes the relays of the last batches.
+	SealProbeMargin time.Duration
+	// Once the finalized tip is MaxDemandAge old, no leader is replaced for ordering too little.
+	MaxDemandAge time.Duration
 	// MinPeakBytes stands for the peak block size while the recent blocks were smaller.
 	MinPeakBytes int
 
@@ -64,20 +70,21 @@ type Batches struct {
 
 func newBatches(slot time.Duration) Batches {
 	return Batches{
-		CollectionDelay:      slot / 8,
-		ForwardMargin:        slot / 64,
-		PublishMargin:        slot / 100,
-		ProcessingDelay:      slot / 40,
-		BundleBytes:          9 << 10,
-		MaxForwardedBytes:    1 << 20,
-		MaxMissedBlocks:      2,
-		BytesPerDisseminator: 256 << 10,
-		MaxQueuedBytes:       24 << 20,
-		MinRoundBytes:        256 << 10,
-		MaxRoundBytes:        1 << 20,
-		LocalBatchBytes:      64 << 10,
-		WideAreaBatchBytes:   20 << 10,
-		MinCompressedBytes:   2 << 10,
+		CollectionDelay:           slot / 8,
+		ForwardMargin:             slot / 64,
+		PublishMargin:             slot / 100,
+		ProcessingDelay:           slot / 40,
+		BundleBytes:               9 << 10,
+		MaxForwardedBytes:         1 << 20,
+		MaxMissedBlocks:           2,
+		BytesPerDisseminator:      256 << 10,
+		DisseminatorProbeInterval: 8 * slot,
+		MaxQueuedBytes:            24 << 20,
+		MinRoundBytes:             256 << 10,
+		MaxRoundBytes:             1 << 20,
+		LocalBatchBytes:           64 << 10,
+		WideAreaBatchBytes:        20 << 10,
+		MinCompressedBytes:        2 << 10,
 
 		MinVerifiedBytes:    128 << 10,
 		MaxVerifiedBytes:    512 << 10,
@@ -89,6 +96,8 @@ func newBatches(slot time.Duration) Batches {
 		MaxExecutingBytes:  8 << 20,
 		MinAllowanceBytes:  96 << 10,
 		FirstReportTimeout: slot / 4,
+		SealProbeMargin:    slot / 4,
+		MaxDemandAge:       slot * 5 / 2,
 		MinPeakBytes:       256 << 10,
 
 		InquiredPeerCount:    4,

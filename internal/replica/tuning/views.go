@@ -47,6 +47,15 @@ type Views struct {
 	DeferralDelay time.Duration
 	// LateVoteWindow is how long it then waits for their votes.
 	LateVoteWindow time.Duration
+
+	// RoundDelay is when one round of signatures counts as late, and is asked for again.
+	RoundDelay time.Duration
+	// MinSealDelay is for how long a leader collects batches if its slot has ended already.
+	MinSealDelay time.Duration
+	// A validator whose disk takes SlowDiskDelay for a signature reports that it is slow.
+	SlowDiskDelay time.Duration
+	// A proof waits for its block until ProofTimeout, and asks for it once per ProofRetryDelay.
+	ProofTimeout, ProofRetryDelay time.Duration
 }
 
 func newViews(slot time.Duration) Views {
@@ -79,5 +88,11 @@ func newViews(slot time.Duration) Views {
 		ApprovalGracePeriod: slot / 50,
 		DeferralDelay:       slot / 8,
 		LateVoteWindow:      slot / 4,
+
+		RoundDelay:      slot / 8,
+		MinSealDelay:    slot * 3 / 40,
+		SlowDiskDelay:   slot / 4,
+		ProofTimeout:    3 * slot,
+		ProofRetryDelay: slot / 4,
 	}
 }

@@ -95,7 +95,7 @@ func (p *Pipeline) scheduleParts(current *production, sealDelay time.Duration) {
 		runAfter(p.tuning.FirstReportTimeout, func() { current.isDue = true })
 	}
 	// The last batches have no time for repairs, so their trees need fresh probes.
-	if delay := sealDelay - p.ctx.Slot/4 - 4*p.peers.TypicalPropagation(); delay > 0 {
+	if delay := sealDelay - p.tuning.SealProbeMargin - 4*p.peers.TypicalPropagation(); delay > 0 {
 		runAfter(delay, p.peers.ProbeValidators)
 	}
 	runAfter(sealDelay, func() { current.isDue, current.isSealDue = true, true })

@@ -96,7 +96,7 @@ func (p *Pipeline) Seal(sender wire.Peer, view types.View, seal broadcast.Seal) 
 // which is cheaper than fetching the block whole.
 func (p *Pipeline) IsReceiving(view types.View) bool {
 	r := p.receptions[view]
-	return r != nil && !r.isDone && (r.isFinishing || p.ctx.Elapsed()-r.progressAt < p.ctx.Slot/4)
+	return r != nil && !r.isDone && (r.isFinishing || p.ctx.Elapsed()-r.progressAt < 2*p.tuning.HeartbeatInterval)
 }
 
 // ResumeReceptions continues the streams that waited for a parent or a view.

@@ -49,7 +49,7 @@ func (p *Pipeline) getOrderDelay() time.Duration {
 func (p *Pipeline) checkOrderRate(r *reception) error {
 	tipAge := p.ctx.Now().Sub(p.ctx.Genesis.SlotEnd(p.chain.Finality().Header.Slot))
 	// The demand ends in a stall, so that it can delay finality only briefly.
-	if r.addedCount < len(r.orderedKeys) || tipAge < 0 || tipAge > p.ctx.Slot*5/2 || p.streams.HasGap(r.view) || r.view != p.turn.View {
+	if r.addedCount < len(r.orderedKeys) || tipAge < 0 || tipAge > p.tuning.MaxDemandAge || p.streams.HasGap(r.view) || r.view != p.turn.View {
 		return nil
 	}
 	// The leader is judged as of its last segment. A silent one is the pacemaker's concern.
