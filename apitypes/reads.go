@@ -236,6 +236,8 @@ type RewardList struct {
 	// AccruedReward is due in the block at NextRewardHeight.
 	AccruedReward    string `json:"accrued_reward"`
 	NextRewardHeight uint64 `json:"next_reward_height"`
+	// HasEnded says that the validator has left, and gets no further reward.
+	HasEnded bool `json:"ended,omitzero"`
 }
 
 // RejectionList is a page of the transfers and operations that one block rejected.

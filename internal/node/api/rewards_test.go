@@ -33,3 +33,26 @@ func TestRewardsAreListedAcrossAChangeOfTheInterval(t *testing.T) {
 	}
 	apitest.AssertEqual(t, "heights of the rewards", heights, []uint64{12, 9, 6, 5, 4})
 }
+
+func TestFormerValidatorListsItsLastRewardsAndExpectsNoMore(t *testing.T) {
+	t.Parallel()
+	network := apitest.NewNetwork(t, testnet.Config{Edit: func(genesis *types.Genesis) {
+		genesis.BlockReward, genesis.RewardIntervalBlocks = 100, 4
+	}})
+	node := network.AddNode(apitest.Options{})
+	deposit := network.Genesis.Validators[2].Deposit
+	withdrawal := &types.Operation{ID: "exit", Kind: types.OperationWithdraw, Node: 2, Amount: deposit}
+	transactionsByHeight := map[int][][]byte{6: {network.SignOperation(2, 6, withdrawal)}}
+	for height := 1; height <= 30; height++ {
+		network.FinalizeBlock(transactionsByHeight[height]...)
+	}
+	var list apitypes.RewardList
+	response := serveRequest(node, http.MethodGet, "/v1/validators/2/rewards?limit=2", "")
+	apitest.AssertEqual(t, "decoding error", json.Unmarshal(response.Body.Bytes(), &list), nil)
+	var heights []uint64
+	for _, entry := range list.Entries {
+		heights = append(heights, entry.Height)
+	}
+	apitest.AssertEqual(t, "heights of the rewards", heights, []uint64{8, 4})
+	apitest.AssertEqual(t, "ended", list.HasEnded, true)
+}

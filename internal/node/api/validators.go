@@ -3,11 +3,9 @@ package api
 import (
 	"context"
 	"slices"
-	"strconv"
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/ledger"
-	"marlowe.example/marrow/internal/storage/history"
 	"marlowe.example/marrow/types"
 )
 
@@ -39,83 +37,6 @@ func (s *Server) describeMissing(indexes []types.NodeID) (missing []apitypes.Mis
 		}
 	}
 	return missing
-}
-
-type rewardListInput struct {
-	Validator uint32 `path:"validator"`
-	Cursor    uint64 `query:"cursor" minimum:"1" doc:"Lists the payments below this height. The default starts at the latest block."`
-	Limit     int    `query:"limit" default:"10" minimum:"1" maximum:"64" doc:"The number of reward intervals"`
-}
-
-func (s *Server) listRewards(ctx context.Context, input *rewardListInput) (*apitypes.RewardList, error) {
-	registry := s.config.Ledger.Registry()
-	validator, interval := registry.FindValidator(types.NodeID(input.Validator)), registry.Parameters.RewardIntervalBlocks
-	if validator == nil {
-		return nil, apitypes.NewProblem(apitypes.CodeNotFound, "validator %d is not registered at height %d", input.Validator, registry.Height)
-	}
-	list := &apitypes.RewardList{
-		EntryList:        apitypes.EntryList{AtBlock: s.describeBlock(registry.Height, registry.Slot), Entries: []apitypes.Entry{}},
-		AccruedReward:    s.formatAmount(registry.Participation[validator.Index].AccruedReward),
-		NextRewardHeight: (registry.Height/interval + 1) * interval,
-	}
-	// The default cursor, 0, wraps around to the highest height.
-	height := min(registry.Height, input.Cursor-1)
-	err := s.waitForHeight(ctx, height)
-	for count := 0; err == nil && height > 0 && count < input.Limit; count++ {
-		var rewardHeight uint64
-		if rewardHeight, err = s.findRewardHeight(height-min(height, interval)+1, height); err == nil {
-			list.Entries, err = s.appendReward(list.Entries, validator, rewardHeight)
-		}
-		if err != nil && count > 0 {
-			// The next page reports the unavailable history.
-			err = nil
-			break
-		}
-		height = rewardHeight - 1
-	}
-	if height > 0 {
-		list.NextCursor = strconv.FormatUint(height+1, 10)
-	}
-	return list, err
-}
-
-// findRewardHeight returns the highest height through lastHeight that paid rewards, but at
-// least firstHeight. It reads history, because a proposal may have changed the interval.
-func (s *Server) findRewardHeight(firstHeight, lastHeight uint64) (uint64, error) {
-	treasury := types.AccountSelector{Member: types.TreasuryMember}
-	for ; lastHeight > firstHeight; lastHeight-- {
-		latest := types.Entry{Height: firstHeight}
-		// Rewards are the last entries of a block, so one entry decides for its block.
-		for entry, err := range s.config.History.ScanEntriesBackward(treasury, history.Position{Height: lastHeight + 1}, firstHeight) {
-			if err != nil {
-				return 0, err
-			}
-			latest = entry
-			break
-		}
-		if lastHeight = latest.Height; latest.Kind == types.EntryReward {
-			return lastHeight, nil
-		}
-	}
-	return firstHeight, nil
-}
-
-// appendReward appends the reward that the block at height paid for validator, if any.
-func (s *Server) appendReward(entries []apitypes.Entry, validator *ledger.Validator, height uint64) ([]apitypes.Entry, error) {
-	summary, err := s.config.History.ReadSummary(height)
-	if err != nil {
-		return entries, err
-	}
-	afterItems := history.Position{Height: height, Index: uint32(summary.PenaltyCount + summary.TransferCount + summary.OperationCount)}
-	for entry, err := range s.addBlockTimes(s.config.History.ScanSelected(types.AccountSelector{Member: validator.Member}, afterItems, height)) {
-		if err != nil {
-			return entries, err
-		}
-		if entry.Kind == types.EntryReward && entry.Validator == validator.Index {
-			entries = append(entries, s.describeEntry(entry))
-		}
-	}
-	return entries, nil
 }
 
 func (s *Server) listValidators(context.Context, *noInput) (*apitypes.ValidatorList, error) {

@@ -103,6 +103,20 @@ func startStalledDevnet(t *testing.T) {
 	t.Setenv("MARROW_STALLED_NODE", network.Nodes[0].API)
 }
 
+// startGovernanceDevnet leaves the ports of validator 2 to the node that replaces its key.
+func startGovernanceDevnet(t *testing.T) {
+	network := createDevnet(t, devnet.Spec{Stakes: []string{"10", "10", "1"}, MemberCount: 4})
+	startNodes(t, network, isFinalizing, 0, 1)
+	t.Setenv("MARROW_GOVERNANCE_DEVNET", network.Directory)
+}
+
+// startRecoveringNode starts one of two validators, whose recovery waits for the other.
+func startRecoveringNode(t *testing.T) {
+	network := createDevnet(t, devnet.Spec{Stakes: []string{"1", "1"}})
+	startNodes(t, network, func(status *client.Status) bool { return status.State == client.StateRecovering }, 0)
+	t.Setenv("MARROW_RECOVERING_NODE", network.Nodes[0].API)
+}
+
 // startForkedDevnet lets the first instances of two failover pairs finalize one
 // branch and the second instances another, and then connects them.
 func startForkedDevnet(t *testing.T) {
@@ -124,6 +138,8 @@ func TestJavaScriptAgainstDevnet(t *testing.T) {
 	startStalledDevnet(t)
 	startForkedDevnet(t)
 	startDevnet(t)
+	startRecoveringNode(t)
+	startGovernanceDevnet(t)
 	for name, suite := range map[string]struct {
 		directory string
 		scripts   []string

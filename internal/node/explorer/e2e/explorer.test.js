@@ -1,7 +1,6 @@
 // Set MARROW_SCREENSHOTS to a directory to keep a screenshot of every page.
 import assert from 'node:assert/strict';
 import { readFileSync, writeFileSync } from 'node:fs';
-import { join } from 'node:path';
 import { before, test } from 'node:test';
 import {
   checkLayout, devnet, downloadFile, followLink, openPage, readColumn, readField, resolvePath, runProgram, submitField, verifyDownload, waitForHeading,
@@ -45,7 +44,7 @@ test('the overview follows finality and shows throughput', async (context) => {
   const page = await openPage(context, '');
   const height = Number(await readField(page, 'Finalized height'));
   assert.equal(await readField(page, 'State'), 'Active');
-  assert.ok(Number(await readField(page, 'Settled per second')) > 0);
+  await page.getByText(/Mean: (?!0\.00)/).waitFor();
   await page.locator('td[data-label="Height"]').getByText(`${height + 2}`, { exact: true }).waitFor();
   assert.ok(Number(await readField(page, 'Finalized height')) > height);
 });
@@ -89,6 +88,51 @@ test('an account shows times, takes a date range and downloads it', async (conte
   assert.equal(await readField(page, 'Closing balance so far'), balance);
   const expected = runProgram('marrow', 'statement', 'member3/7', '--csv', '--from', addDays(-3), '--to', addDays(2));
   assert.equal(readFileSync(await downloadFile(page, 'Download CSV'), 'utf8'), expected);
+});
+
+test('refreshes do not disturb a date that is typed key by key', async (context) => {
+  const page = await openPage(context, 'account?account=member3/7', { locale: 'en-US' });
+  await page.getByLabel('First day').focus();
+  for (const keys of ['031', '520', '24']) {
+    await page.keyboard.type(keys);
+    const height = await readField(page, 'At block');
+    await page.locator('[data-key="At block"] dd', { hasNotText: new RegExp(`^${height}$`) }).waitFor();
+  }
+  assert.equal(await page.getByLabel('First day').inputValue(), '2024-03-15');
+});
+
+test('a failed refresh keeps the page and its form', async (context) => {
+  const page = await openPage(context, 'account?account=member3/7');
+  await page.getByLabel('First day').fill('2024-03-15');
+  await page.route('/v1/entries*', (request) => request.abort());
+  await page.getByText('This page is out of date').waitFor();
+  assert.equal((await readColumn(page, 'Reference')).at(-1), MARKUP_ID);
+  await checkLayout(page, 'failed-refresh');
+  await page.unrouteAll();
+  await page.getByText('This page is out of date').waitFor({ state: 'detached' });
+  assert.equal(await page.locator(':focus').inputValue(), '2024-03-15');
+});
+
+test('the download uses the typed dates, and invalid dates keep the form', async (context) => {
+  const page = await openPage(context, 'account?account=member3/7&from=2020-02-30');
+  await page.getByText('"2020-02-30" is not a date').waitFor();
+  await page.getByLabel('First day').fill('2020-01-05');
+  await submitField(page, 'Last day (UTC)', '2020-01-04');
+  await page.getByText('The first day, 2020-01-05, is after the last day, 2020-01-04.').waitFor();
+  await checkLayout(page, 'swapped-dates');
+  await page.getByLabel('Last day').fill('2020-01-06');
+  const expected = runProgram('marrow', 'statement', 'member3/7', '--csv', '--from=2020-01-05', '--to=2020-01-07');
+  assert.equal(readFileSync(await downloadFile(page, 'Download CSV'), 'utf8'), expected);
+});
+
+test('paging keeps the scroll position', async (context) => {
+  const page = await openPage(context, 'account?account=member3/7');
+  await followLink(page, 'Older');
+  await page.getByRole('link', { name: 'Older' }).scrollIntoViewIfNeeded();
+  const expectedY = await page.evaluate(() => scrollY);
+  await followLink(page, 'Older');
+  assert.ok(expectedY > 0);
+  assert.equal(await page.evaluate(() => scrollY), expectedY);
 });
 
 test('open pages follow new blocks and keep the focus', async (context) => {
@@ -144,8 +188,10 @@ test('a member lists its validators, which show rewards and payout times', async
 test('proposals are listed with their approvals', async (context) => {
   runProgram('marrow', 'proposal', 'create', 'approve-stake', '--member=member3', '--amount=123456.78', '--id=stake', `--key=${devnet.members[2].key}`);
   const page = await openPage(context, 'proposals', { viewport: PHONE_VIEWPORT });
-  const fields = await Promise.all(['Status', 'Kind', 'Value', 'Approvers'].map((label) => readField(page, label)));
-  assert.deepEqual(fields, ['Open', 'Approve-stake', '123,456.78', 'member2 ']);
+  await page.getByRole('link', { name: '1: Approve-stake member3' }).click();
+  await waitForHeading(page, 'Proposal 1 Open');
+  assert.equal(await readField(page, 'Value'), '123,456.78');
+  assert.deepEqual(await page.locator('.names a').allTextContents(), ['member2']);
   await checkLayout(page, 'proposals');
   await submitField(page, 'Search', 'member2 stake');
   await waitForHeading(page, 'Operation Settled');
@@ -173,7 +219,7 @@ test('a stall is shown after a request has timed out', async (context) => {
   const page = await openPage(context, '');
   await waitForHeading(page, 'Overview');
   await page.route('/v1/blocks*', () => {});
-  await waitForHeading(page, 'Request failed');
+  await page.getByText('Its refresh has failed').waitFor();
   await page.unrouteAll();
   const stalledStatus = await (await fetch(`${process.env.MARROW_STALLED_NODE}/v1/status`)).json();
   await page.route('/v1/status', (request) => request.fulfill({ json: stalledStatus }));
@@ -215,6 +261,7 @@ test('search finds each kind of object, and explains a miss', async (context) =>
     ['0', 'Block 0'], ['999999999', 'Not found'], ['#2', 'Validator #2'], ['#77', 'Unknown validator'],
     ['Member3', 'Member member3'], ['mem', 'Accounts by member'], ['deposit/0', 'Account deposit/0'], ['nobody/0', 'Unknown account'],
     ['membr0 invoice-1', 'Unknown member'], ['member3/*', 'All accounts of member3'],
+    ['Block  5', 'Block 5'], [' member2 \u00a0 withdrawal ', 'Operation Settled'], ['validator 1', 'Validator #1'],
     ['<i>', 'No result'], ['member2 missing', 'Transfer Unknown'], ['member2 overdraft', 'Transfer Rejected'],
   ]) {
     await submitField(page, 'Search', query);
@@ -278,7 +325,7 @@ test('the page reports a recovering or unreachable node, and resumes by itself',
   await page.getByText('The node does not answer').waitFor();
   await page.unrouteAll();
   await page.getByText('Latest blocks').waitFor();
-  await page.locator('.notice').waitFor({ state: 'detached' });
+  await page.locator('#notices .notice, #refresh-error .notice').first().waitFor({ state: 'detached' });
 });
 
 test('a protected node asks for its token', async (context) => {

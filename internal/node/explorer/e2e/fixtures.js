@@ -8,17 +8,21 @@ import { chromium } from 'playwright-core';
 
 const ACTION_TIMEOUT_MS = 20_000;
 
-export const resolvePath = (path) => join(process.env.MARROW_DEVNET, path);
+/** Returns the manifest of the devnet in `directory`, and the functions that work there. */
+export function loadDevnet(directory) {
+  const resolvePath = (path) => join(directory, path);
+  const devnet = JSON.parse(readFileSync(resolvePath('devnet.json')));
+  // Returns the program's output, and throws on a nonzero exit code.
+  const runProgram = (program, ...programArguments) => execFileSync(program, programArguments, {
+    cwd: directory,
+    env: { ...process.env, MARROW_NODE: devnet.nodes[0].api, MARROW_GENESIS: devnet.genesis },
+    encoding: 'utf8',
+    stdio: 'pipe',
+  });
+  return { devnet, resolvePath, runProgram };
+}
 
-export const devnet = JSON.parse(readFileSync(resolvePath('devnet.json')));
-
-/** Runs a program in the devnet's directory and returns its output. It throws on a nonzero exit code. */
-export const runProgram = (program, ...programArguments) => execFileSync(program, programArguments, {
-  cwd: resolvePath('.'),
-  env: { ...process.env, MARROW_NODE: devnet.nodes[0].api, MARROW_GENESIS: devnet.genesis },
-  encoding: 'utf8',
-  stdio: 'pipe',
-});
+export const { devnet, resolvePath, runProgram } = loadDevnet(process.env.MARROW_DEVNET);
 
 const browser = await chromium.launch({ executablePath: process.env.CHROMIUM, args: ['--disable-gpu', '--disable-quic'] });
 after(() => browser.close());
@@ -68,11 +72,12 @@ export async function followLink(page, name) {
   await firstRow.waitForElementState('hidden');
 }
 
-/** Requires that nothing scrolls horizontally. With MARROW_SCREENSHOTS, it also saves a screenshot as `name`. */
+/** Fails on horizontal scrolling or a missing value. With MARROW_SCREENSHOTS, it saves a screenshot as `name`. */
 export async function checkLayout(page, name) {
   const directory = process.env.MARROW_SCREENSHOTS;
   if (directory) await page.screenshot({ path: join(directory, `${name.replace(/\W/g, '-')}.png`), fullPage: true });
   const overflowCount = await page.locator('html, nav, .table-container')
     .evaluateAll((elements) => elements.filter((element) => element.scrollWidth > element.clientWidth).length);
   assert.equal(overflowCount, 0, `${name} scrolls horizontally`);
+  assert.doesNotMatch(await page.locator('body').innerText(), /undefined|null|NaN|Infinity|\[object/);
 }

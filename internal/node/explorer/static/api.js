@@ -16,6 +16,13 @@ export function encodeQuery(parameters = {}) {
 /** Returns the code of the API's problem document, or undefined for another error, such as a timeout. */
 export const getProblemCode = (error) => error.problem?.code;
 
+/** A request that has failed, as opposed to a defect of the explorer. */
+export class RequestError extends Error {}
+
+function throwRequestError(cause) {
+  throw new RequestError(cause.message, { cause });
+}
+
 let disputedResponseCount = 0;
 
 /** Returns how many responses so far rested on a block at or above a fork. */
@@ -34,16 +41,17 @@ export async function fetchResponse(segments, query, { body, timeoutMs = REQUEST
     body: JSON.stringify(body),
     cache: 'no-store',
     signal: AbortSignal.timeout(timeoutMs),
-  });
+  }).catch(throwRequestError);
   if (!response.ok) {
     const problem = await response.json().catch(() => ({ detail: `The response has HTTP status ${response.status}.` }));
-    throw Object.assign(new Error(problem.detail), { problem });
+    throw Object.assign(new RequestError(problem.detail), { problem });
   }
   if (response.headers.has('Marrow-Disputed')) disputedResponseCount++;
   return response;
 }
 
-export const fetchDocument = async (segments, query, options) => (await fetchResponse(segments, query, options)).json();
+export const fetchDocument = async (segments, query, options) =>
+  (await fetchResponse(segments, query, options)).json().catch(throwRequestError);
 
 let genesis;
 

@@ -8,6 +8,7 @@ export const PAGE_SIZE = 50;
 const SEVERITY_BY_STATUS = {
   active: 'success', settled: 'success', enacted: 'success', open: 'warning', delayed: 'warning', suspended: 'error', failed: 'error',
   pending: 'warning', unbonding: 'warning', recovering: 'warning', expired: 'warning', not_voting: 'warning',
+  objected: 'warning', overruled: 'warning',
   slashed: 'error', rejected: 'error', halted: 'error', penalty: 'error', unreachable: 'error', disputed: 'error',
 };
 
@@ -109,18 +110,24 @@ export function renderRouteForm(page, parameters, ...controls) {
   return createElement('form', { class: 'filter', submit }, controls);
 }
 
-/** Renders a form that opens `page` with the parameter `filter` and those of `controls`. */
-export const renderFilterForm = (page, filter, placeholder, ...controls) => renderRouteForm(page, {},
+export const renderFilterControls = (filter, placeholder, ...controls) => [
   createElement('input', { name: 'filter', type: 'search', value: filter, placeholder, 'aria-label': placeholder }),
-  controls, createElement('button', {}, 'Filter'));
+  controls, createElement('button', {}, 'Filter'),
+];
 
-/** Renders a button that saves the Blob that `loadFile` resolves to. */
-export function renderFileButton(label, fileName, loadFile) {
-  async function downloadFile() {
+/** Renders a form that opens `page` with the parameter `filter` and those of `controls`. */
+export const renderFilterForm = (page, filter, placeholder, ...controls) =>
+  renderRouteForm(page, {}, renderFilterControls(filter, placeholder, ...controls));
+
+/** Renders a button that saves the File that `loadFile`, given the button's form, resolves to. */
+export function renderFileButton(label, loadFile) {
+  async function downloadFile({ currentTarget: { form } }) {
+    if (form && !form.reportValidity()) return;
     document.body.classList.add('downloading');
     try {
-      const url = URL.createObjectURL(await loadFile());
-      createElement('a', { href: url, download: fileName }).click();
+      const file = await loadFile(form);
+      const url = URL.createObjectURL(file);
+      createElement('a', { href: url, download: file.name }).click();
       URL.revokeObjectURL(url);
     } catch (error) {
       alert(`The download failed: ${error.message}`);
@@ -131,4 +138,4 @@ export function renderFileButton(label, fileName, loadFile) {
 }
 
 export const renderDownloadButton = (label, fileName, content) =>
-  renderFileButton(label, fileName, () => new Blob([JSON.stringify(content, null, 2), '\n'], { type: 'application/json' }));
+  renderFileButton(label, () => new File([JSON.stringify(content, null, 2), '\n'], fileName, { type: 'application/json' }));

@@ -55,6 +55,8 @@ export function patchChildren(parent, content) {
   const focusPath = [];
   for (let element = document.activeElement; parent.contains(element); element = element.parentElement) focusPath.push(element);
   patchChildNodes(parent, [...createElement('div', {}, content).childNodes]);
+  // Focusing a date input again would move the cursor to its first part.
+  if (document.activeElement === focusPath[0]) return;
   const remaining = focusPath.find((element) => element.isConnected);
   (remaining === focusPath[0] ? remaining : remaining.querySelector('a'))?.focus({ preventScroll: true });
 }

@@ -4,7 +4,9 @@ import { createElement } from './dom.js';
 import { formatNumber, formatTime } from './format.js';
 
 function renderReference({ id, from, kind, validator }) {
-  if (id) return renderLink('transfer', { member: from.split('/')[0], id }, renderUserText(id));
+  const [member] = from.split('/');
+  // A key replacement moves a deposit, so neither account names the member that signed it.
+  if (id) return renderLink('transfer', member === 'deposit' ? { validator, id } : { member, id }, renderUserText(id));
   return renderLink(kind === 'penalty' ? 'penalty' : 'validator', { index: validator }, `Validator #${validator}`);
 }
 

@@ -13,6 +13,8 @@ export const formatPercent = (ratio) => ratio.toLocaleString('en-US', { style: '
 
 export const formatTime = (time) => `${new Date(time).toISOString().slice(0, 19).replace('T', ' ')} UTC`;
 
+export const formatMilliseconds = (seconds) => `${formatNumber(Math.round(1000 * seconds))} ms`;
+
 export function formatDuration(milliseconds) {
   const seconds = Math.max(0, milliseconds / 1000);
   if (seconds < 120) return `${seconds.toFixed(1)} s`;
@@ -21,5 +23,7 @@ export function formatDuration(milliseconds) {
 
 /** Turns "insufficient_funds" into "Insufficient funds". */
 export const formatName = (name) => name[0].toUpperCase() + name.slice(1).replaceAll('_', ' ');
+
+export const formatSentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
 
 export const abbreviateHash = (hash) => `${hash.slice(0, 4)}…${hash.slice(-4)}`;

@@ -1,6 +1,6 @@
 // Routing and polling. A route is #/PAGE?PARAMETERS, and a page is an async function from its
 // parameters to its content.
-import { countDisputedResponses, getProblemCode } from './api.js';
+import { countDisputedResponses, getProblemCode, RequestError } from './api.js';
 import { buildRoute, createSubmitListener, renderCard, renderNotice, renderTitle } from './components.js';
 import { patchChildren } from './dom.js';
 import { formatName } from './format.js';
@@ -10,7 +10,7 @@ import { renderFork } from './pages/fork.js';
 import { renderMember, renderMembers } from './pages/members.js';
 import { renderOverview } from './pages/overview.js';
 import { renderPenalties, renderPenalty } from './pages/penalties.js';
-import { renderProposals } from './pages/proposals.js';
+import { renderProposal, renderProposals } from './pages/proposals.js';
 import { renderSearch } from './pages/search.js';
 import { renderTokenForm } from './pages/token.js';
 import { renderTransfer } from './pages/transfer.js';
@@ -35,6 +35,7 @@ const PAGES = new Map(Object.entries({
   penalties: { renderPage: renderPenalties, section: 'penalties' },
   penalty: { renderPage: renderPenalty, section: 'penalties', isSlow: true },
   proposals: { renderPage: renderProposals, section: 'proposals', isSlow: true },
+  proposal: { renderPage: renderProposal, section: 'proposals', isSlow: true },
   fork: { renderPage: renderFork, isSlow: true },
   search: { renderPage: renderSearch, isSlow: true },
 }));
@@ -43,6 +44,7 @@ const UNKNOWN_PAGE = { renderPage: () => renderTitle('Page not found') };
 const main = document.querySelector('main');
 let latestRequestId = 0;
 let refreshTimer;
+let pagerLinkHash;
 
 async function loadPage(name, { renderPage }, parameters) {
   const disputedCount = countDisputedResponses();
@@ -51,21 +53,24 @@ async function loadPage(name, { renderPage }, parameters) {
     const isDisputed = countDisputedResponses() > disputedCount;
     return { content: [isDisputed && renderNotice('error', 'This page is disputed', 'It shows only this node’s branch of the fork.'), content], view: name };
   } catch (error) {
+    if (!(error instanceof RequestError)) reportError(error);
     const code = getProblemCode(error);
     if (code === 'unauthorized') return { content: renderTokenForm(), view: 'token' };
-    return { content: [renderTitle(formatName(code ?? 'request_failed')), renderCard('', error.message)], view: 'error' };
+    return { content: [renderTitle(formatName(code ?? 'request_failed')), renderCard('', error.message)], view: 'error', error };
   }
 }
 
-/** Shows the content of a new route. Within one view, as after sorting, the focused control stays. */
+/** Shows the content of a new route. Within one view, as after sorting or paging, the focus and the scroll position stay. */
 function navigateTo(content, view) {
-  const isFormSubmission = view === main.dataset.view && document.activeElement.matches('main form *');
+  const isFromControl = location.hash === pagerLinkHash || document.activeElement.matches('main form *');
+  const defaultY = view === main.dataset.view && isFromControl ? scrollY : 0;
+  pagerLinkHash = undefined;
   saveScrollPosition();
   if (view !== main.dataset.view) main.replaceChildren();
   patchChildren(main, content);
   for (const form of main.querySelectorAll('form')) form.reset();
   if (document.activeElement === document.body && main.dataset.view) main.focus({ preventScroll: true });
-  restoreScrollPosition(isFormSubmission ? scrollY : 0);
+  restoreScrollPosition(defaultY);
 }
 
 async function showPage({ isRefresh = false } = {}) {
@@ -75,9 +80,16 @@ async function showPage({ isRefresh = false } = {}) {
   const requestId = ++latestRequestId;
   clearTimeout(refreshTimer);
   main.setAttribute('aria-busy', !isRefresh);
-  const { content, view } = await loadPage(name, page, Object.fromEntries(new URLSearchParams(query)));
+  const { content, view, error } = await loadPage(name, page, Object.fromEntries(new URLSearchParams(query)));
   if (requestId !== latestRequestId) return;
 
+  const keepsContent = isRefresh && view === 'error' && main.dataset.view !== 'error';
+  patchChildren(document.getElementById('refresh-error'),
+    keepsContent && renderNotice('warning', 'This page is out of date', `Its refresh has failed: ${error.message}`));
+  if (keepsContent) {
+    scheduleRefresh(POLL_INTERVAL_MS);
+    return;
+  }
   if (isRefresh) patchChildren(main, content);
   else navigateTo(content, view);
   main.dataset.view = view;
@@ -101,6 +113,7 @@ async function pollStatus() {
 }
 
 document.getElementById('search').addEventListener('submit', createSubmitListener((values) => location.assign(buildRoute('search', values))));
+main.addEventListener('click', ({ target }) => { pagerLinkHash = target.closest('.pager a')?.hash; });
 addEventListener('hashchange', () => showPage());
 showPage();
 pollStatus();

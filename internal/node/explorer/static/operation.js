@@ -1,5 +1,5 @@
 // The fields of an operation or a proposal, whatever its kind.
-import { renderCode, renderFields, renderMemberLink, renderValidatorLinks } from './components.js';
+import { renderCode, renderFields, renderLink, renderMemberLink, renderUserText, renderValidatorLinks } from './components.js';
 import { createElement } from './dom.js';
 import { formatMinorUnits, formatName } from './format.js';
 
@@ -11,6 +11,8 @@ const isAmount = (name, { kind, parameter }) =>
 function renderValue(name, value, genesis) {
   if (name === 'kind' || name === 'parameter') return formatName(value.replace(AMOUNT_SUFFIX, ''));
   if (name === 'member') return renderMemberLink(value);
+  if (name === 'reason') return renderUserText(value);
+  if (name === 'proposal_number') return renderLink('proposal', { number: value }, value);
   if (name === 'validators') return renderValidatorLinks(value);
   if (Array.isArray(value)) return value.map((element) => createElement('div', {}, renderValue(name, element, genesis)));
   return typeof value === 'object' ? renderOperation(value, genesis) : renderCode(value);

@@ -2,7 +2,7 @@
 import { fetchDocument, getProblemCode, ignoreProblems } from './api.js';
 import { renderBadge, renderBlockLink, renderLink, renderMemberLink, renderNotice, renderValidatorLink } from './components.js';
 import { createElement, patchChildren } from './dom.js';
-import { formatNumber, formatPercent, formatTime } from './format.js';
+import { formatNumber, formatPercent, formatSentence } from './format.js';
 
 // A node reports an old fork without halting, so its state does not reveal every report.
 const FORK_POLL_INTERVAL_MS = 30_000;
@@ -26,13 +26,17 @@ function renderMissingValidators({ missing_validators: validators = [], missing_
   ];
 }
 
+function getNoticeTitle({ state, ready, waiting_reason: reason }) {
+  if (state === 'recovering') return 'This node is recovering';
+  if (ready) return 'This node is waiting';
+  return reason ? 'Finality has stalled' : 'This node is not ready';
+}
+
 function renderStateNotice(status) {
-  const { state, ready, waiting_reason: reason, disputed_height: disputedHeight = 1, finalized } = status;
+  const { state, waiting_reason: reason, disputed_height: disputedHeight = 1 } = status;
   if (state === 'halted') return renderNotice('error', 'This node has halted', `Block ${formatNumber(disputedHeight)} and all later blocks are disputed.`);
-  if (state === 'recovering') return renderNotice('warning', 'This node is recovering', reason, renderMissingValidators(status));
-  if (ready && !reason) return undefined;
-  return renderNotice('warning', ready ? 'This node is waiting' : 'Finality has stalled',
-    reason || `The last block is from ${formatTime(finalized.block_time)}.`, renderMissingValidators(status));
+  const reasons = [...new Set([status.not_ready_reason, reason])].filter(Boolean).map(formatSentence).join(' ');
+  return reasons !== '' && renderNotice('warning', getNoticeTitle(status), reasons, renderMissingValidators(status));
 }
 
 function showStatus(summary, notices) {

@@ -1,6 +1,7 @@
 import { fetchDocument, fetchResponse, ignoreProblems } from '../api.js';
 import {
-  PAGE_SIZE, renderBlockLink, renderCard, renderFileButton, renderMemberLink, renderNote, renderPager, renderRouteForm, renderTiles, renderTitle,
+  PAGE_SIZE, renderBlockLink, renderCard, renderFileButton, renderMemberLink, renderNote, renderNotice, renderPager,
+  renderRouteForm, renderTiles, renderTitle,
 } from '../components.js';
 import { createElement } from '../dom.js';
 import { renderEntries } from '../entries.js';
@@ -9,8 +10,19 @@ import { formatNumber } from '../format.js';
 const DAY_MS = 86_400_000;
 const DOWNLOAD_TIMEOUT_MS = 600_000;
 const FIRST_CURSOR = '0';
+// The day after it must have a year of four digits too.
+const MAX_DATE = '9999-12-30';
 
 const ignoreMissingHistory = ignoreProblems('pruned', 'history_incomplete');
+
+const isValidDate = (text) => /^\d{4}-/.test(text) && text <= MAX_DATE && new Date(text).toJSON()?.slice(0, 10) === text;
+
+/** Returns why the optional dates `from` and `to` are no range, or undefined. */
+function checkDates({ from, to }) {
+  const invalid = [from, to].find((date) => date && !isValidDate(date));
+  if (invalid) return `"${invalid}" is not a date of the form YYYY-MM-DD.`;
+  return from && to && from > to ? `The first day, ${from}, is after the last day, ${to}.` : undefined;
+}
 
 /** Converts the inclusive UTC dates `from` and `to` to the API's half-open range. */
 const convertDates = ({ from, to }) => ({
@@ -42,22 +54,48 @@ const renderEntryPager = (selection, { entries, hasOlder, hasNewer }) => renderP
   Latest: hasNewer && selection,
 });
 
-const renderDateInput = (label, name, value = '') => createElement('label', {}, label, createElement('input', { type: 'date', name, value }));
+const renderDateInput = (label, name, value = '') =>
+  createElement('label', {}, label, createElement('input', { type: 'date', name, value, max: MAX_DATE }));
+
+/** Returns the selected page of entries, and the balances at both ends of the date range. */
+function fetchRange(account, statementPath, parameters) {
+  const times = convertDates(parameters);
+  return Promise.all([
+    fetchPage(account, times, parameters),
+    ...[times.from, times.to].map((time) => (time ? fetchBalanceAt(statementPath, time) : undefined)),
+  ].map((request) => request?.catch(ignoreMissingHistory)));
+}
+
+/** Returns the CSV statement for the dates that `form` shows, which need not have been submitted. */
+async function fetchStatement(account, statementPath, form) {
+  const dates = Object.fromEntries(new FormData(form));
+  const dateError = checkDates(dates);
+  if (dateError) throw new Error(dateError);
+  const query = { ...convertDates(dates), format: 'csv' };
+  const content = await (await fetchResponse(statementPath, query, { timeoutMs: DOWNLOAD_TIMEOUT_MS })).blob();
+  const nameParts = ['statement', ...account.replace('*', 'all').split('/'), dates.from, dates.to];
+  return new File([content], `${nameParts.filter(Boolean).join('-')}.csv`, { type: content.type });
+}
+
+function renderEntryPage(selection, page) {
+  const { account } = selection;
+  if (page) return [renderEntries(page.entries, account), renderEntryPager(selection, page)];
+  return [
+    renderNote('This node has pruned that history, or is still fetching it.'),
+    renderPager('account', { Latest: { account } }),
+  ];
+}
 
 export async function renderAccount(parameters) {
   const [member, number = '0'] = (parameters.account ?? '').split('/');
   const isWildcard = number === '*';
   const { from, to } = parameters;
-  const [account, times] = [`${member}/${number}`, convertDates(parameters)];
-  const statementPath = isWildcard ? ['members', member, 'statement'] : ['accounts', member, number, 'statement'];
-  const current = await fetchDocument(isWildcard ? ['members', member] : ['accounts', member, number]);
-  const [page, opening, closing] = await Promise.all([
-    fetchPage(account, times, parameters).catch(ignoreMissingHistory),
-    ...[times.from, times.to].map((time) => (time ? fetchBalanceAt(statementPath, time).catch(ignoreMissingHistory) : undefined)),
-  ]);
-  const hasRangeEnded = Date.parse(current.block_time) >= Date.parse(times.to);
-  const fileName = `${['statement', member, isWildcard ? 'all' : number, from, to].filter(Boolean).join('-')}.csv`;
-  const fetchStatement = async () => (await fetchResponse(statementPath, { ...times, format: 'csv' }, { timeoutMs: DOWNLOAD_TIMEOUT_MS })).blob();
+  const [account, dateError] = [`${member}/${number}`, checkDates(parameters)];
+  const ownerPath = isWildcard ? ['members', member] : ['accounts', member, number];
+  const statementPath = [...ownerPath, 'statement'];
+  const current = await fetchDocument(ownerPath);
+  const [page, opening, closing] = dateError ? [] : await fetchRange(account, statementPath, parameters);
+  const hasRangeEnded = Date.parse(current.block_time) >= Date.parse(to) + DAY_MS;
   return [
     renderTitle(isWildcard ? `All accounts of ${member}` : `Account ${account}`),
     renderTiles({
@@ -70,8 +108,8 @@ export async function renderAccount(parameters) {
     renderCard('Entries, in ledger order',
       renderRouteForm('account', { account },
         renderDateInput('First day (UTC)', 'from', from), renderDateInput('Last day (UTC)', 'to', to),
-        createElement('button', {}, 'Show'), renderFileButton('Download CSV', fileName, fetchStatement)),
-      page ? renderEntries(page.entries, account) : renderNote('This node has pruned that history, or is still fetching it.'),
-      page ? renderEntryPager({ account, from, to }, page) : renderPager('account', { Latest: { account } })),
+        createElement('button', {}, 'Show'),
+        renderFileButton('Download CSV', (form) => fetchStatement(account, statementPath, form))),
+      dateError ? renderNotice('error', 'Invalid dates', dateError) : renderEntryPage({ account, from, to }, page)),
   ];
 }

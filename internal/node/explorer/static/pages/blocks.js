@@ -11,7 +11,7 @@ const formatCount = (block, name) => (block.counts ? formatNumber(block.counts[n
 
 export const renderBlockTable = (blocks, ...extraColumns) => renderTable(blocks, [
   ['Height', (block) => [renderBlockLink(block.height), block.disputed && [' ', renderBadge('disputed')]], 'wrapping'],
-  ['Time', (block) => formatTime(block.block_time)],
+  ['Time', (block) => formatTime(block.block_time), 'wrapping'],
   ['Settled', (block) => formatCount(block, 'settled_count'), 'number'],
   ['Rejected', (block) => formatCount(block, 'rejected_count'), 'number wide-only'],
   ...extraColumns,

@@ -1,7 +1,7 @@
 import { fetchDocument } from '../api.js';
 import {
-  renderAccountLink, renderBlockLink, renderCard, renderCode, renderFields, renderFilterForm, renderMemberLink,
-  renderTable, renderTitle, renderValidatorLink, selectPage,
+  renderAccountLink, renderBadge, renderBlockLink, renderCard, renderCode, renderFields, renderFilterForm,
+  renderMemberLink, renderTable, renderTitle, renderValidatorLink, selectPage,
 } from '../components.js';
 import { createElement } from '../dom.js';
 import { formatNumber } from '../format.js';

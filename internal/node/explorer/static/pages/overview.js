@@ -2,14 +2,17 @@ import { fetchDocument, ignoreProblems } from '../api.js';
 import {
   renderBadge, renderBlockLink, renderCard, renderCode, renderColumns, renderFields, renderPager, renderTiles, renderTitle, renderValidatorLink,
 } from '../components.js';
+import { formatLink, renderBlockTiming, renderWarnings } from '../diagnosis.js';
 import { createElement, createSvgElement } from '../dom.js';
-import { formatDuration, formatNumber, formatPercent } from '../format.js';
+import { formatDuration, formatMilliseconds, formatNumber, formatPercent } from '../format.js';
 import { renderBlockTable } from './blocks.js';
 
 const CHART_SLOT_COUNT = 60;
 const CHART_HEIGHT = 100;
 const MIN_BAR_HEIGHT = 2;
 const LATEST_BLOCK_COUNT = 10;
+// The rate reaches 0 before the node reports a stall, after 5 slots.
+const RATE_SLOT_COUNT = 4;
 
 const getFinalityAgeMs = (status) => Date.parse(status.time) - Date.parse(status.finalized.block_time);
 
@@ -23,6 +26,11 @@ function listRecentSlots(status, blocks) {
     .map((slot) => ({ slot, block: blocksBySlot.get(slot), settledCount: blocksBySlot.get(slot)?.counts?.settled_count ?? 0 }));
 }
 
+function formatRate(slots, slotMs) {
+  const rate = slots.reduce((sum, slot) => sum + slot.settledCount, 0) / (slots.length * slotMs / 1000);
+  return slots.length > 0 ? formatNumber(rate.toFixed(rate < 10 ? 2 : 0)) : '–';
+}
+
 function renderChart(slots, slotMs) {
   const maxCount = Math.max(0, ...slots.map((slot) => slot.settledCount));
   const bars = slots.map(({ slot, block, settledCount }, age) => {
@@ -31,7 +39,8 @@ function renderChart(slots, slotMs) {
     const label = block ? `Block ${formatNumber(block.height)}: ${formatNumber(settledCount)} settled` : `Slot ${formatNumber(slot)}: no block`;
     return createSvgElement('rect', attributes, createSvgElement('title', {}, label));
   });
-  const summary = `Peak: ${formatNumber(maxCount)} · Missed slots: ${slots.filter((slot) => !slot.block).length}`;
+  const missedCount = slots.filter((slot) => !slot.block).length;
+  const summary = `Mean: ${formatRate(slots, slotMs)}/s · Peak: ${formatNumber(maxCount)} · Missed slots: ${missedCount}`;
   const viewBox = `0 0 ${CHART_SLOT_COUNT} ${CHART_HEIGHT}`;
   const axisLabels = [`${formatDuration(CHART_SLOT_COUNT * slotMs)} ago`, summary, 'Now'];
   return renderCard('Settled per slot',
@@ -45,10 +54,11 @@ const renderNode = (status) => renderCard('This node', renderFields({
   Era: status.finalized.era,
   Leader: renderValidatorLink(status.leader),
   Peers: formatNumber(status.peer_count),
+  Link: formatLink(status.link),
   'Pending transfers': formatNumber(status.pending_transfer_count),
   'Missed votes': formatNumber(status.missed_vote_count),
   'Duplicated stake': formatPercent(status.duplicated_stake_ratio),
-  'Clock offset': `${Math.round(1000 * status.clock_offset_seconds)} ms`,
+  'Clock offset': formatMilliseconds(status.clock_offset_seconds),
   'Disk available': `${formatNumber((status.disk_available_bytes / 2 ** 30).toFixed(1))} GiB`,
   History: status.history_complete ? 'Complete' : 'Incomplete',
   Version: status.version,
@@ -60,16 +70,18 @@ export async function renderOverview() {
   // One more block than slots, because a block can become final between the two requests.
   const list = await fetchDocument(['blocks'], { limit: CHART_SLOT_COUNT + 1 }).catch(ignoreProblems('recovering', 'history_incomplete'));
   const slots = list ? listRecentSlots(status, list.blocks) : [];
-  const rate = slots.reduce((sum, slot) => sum + slot.settledCount, 0) / (slots.length * status.slot_ms / 1000);
+  const rateLabel = `Settled per second, last ${RATE_SLOT_COUNT * status.slot_ms / 1000} s`;
   return [
     renderTitle('Overview'),
+    renderWarnings(status),
     renderTiles({
       'Finalized height': renderBlockLink(status.finalized.height),
       'Last block': `${formatDuration(getFinalityAgeMs(status))} ago`,
-      'Settled per second': slots.length > 0 ? formatNumber(rate.toFixed(rate < 10 ? 2 : 0)) : '–',
+      [rateLabel]: formatRate(slots.slice(0, RATE_SLOT_COUNT), status.slot_ms),
       'Connected stake': formatPercent(status.connected_stake_ratio),
     }),
     list && renderChart(slots, status.slot_ms),
+    renderBlockTiming(status),
     renderColumns(
       list && renderCard('Latest blocks', renderBlockTable(list.blocks.slice(0, LATEST_BLOCK_COUNT)), renderPager('blocks', { 'All blocks': {} })),
       renderNode(status)),

@@ -1,30 +1,54 @@
 import { fetchDocument } from '../api.js';
-import { buildRoute, renderCard, renderCode, renderFields, renderTitle } from '../components.js';
+import { buildRoute, renderCard, renderCode, renderFields, renderLink, renderTitle } from '../components.js';
+import { createElement } from '../dom.js';
+import { formatName } from '../format.js';
 
-async function findRoute(query) {
-  if (/^\d[\d,]*$/.test(query)) return buildRoute('block', { height: query.replaceAll(',', '') });
-  if (/^#\d+$/.test(query)) return buildRoute('validator', { index: Number(query.slice(1)) });
+const NUMBERED_PAGES = [
+  { page: 'block', parameter: 'height', pattern: /^(?:(?:block|height)\s+#?)?(\d[\d,]*)$/ },
+  { page: 'validator', parameter: 'index', pattern: /^(?:validator\s+#?|#\s*)(\d+)$/ },
+  { page: 'proposal', parameter: 'number', pattern: /^proposal\s+#?(\d+)$/ },
+];
+
+/** Returns every [page, parameters, label] that `query` can mean. A member can be named "42" or "block". */
+function listMatches(query, memberNames) {
   const lowercaseQuery = query.toLowerCase();
-  if (/^[\w-]+\/(\d+|\*)$/.test(query)) return buildRoute('account', { account: lowercaseQuery });
-  const [, member, id] = query.match(/^([\w-]+) (.+)$/) ?? [];
-  if (id) return buildRoute('transfer', { member: member.toLowerCase(), id });
-
-  const names = (await fetchDocument(['members'])).members.map(({ name }) => name);
-  if (names.includes(lowercaseQuery)) return buildRoute('member', { name: lowercaseQuery });
-  return names.some((name) => name.includes(lowercaseQuery)) && buildRoute('members', { filter: lowercaseQuery });
+  const matches = NUMBERED_PAGES.flatMap(({ page, parameter, pattern }) => {
+    const digits = lowercaseQuery.match(pattern)?.[1];
+    const number = digits && String(BigInt(digits.replaceAll(',', '')));
+    return number ? [[page, { [parameter]: number }, `${formatName(page)} ${number}`]] : [];
+  });
+  const [, account] = lowercaseQuery.match(/^(?:account\s+)?([^\s/]+\/(?:\d+|\*))$/) ?? [];
+  if (account) matches.push(['account', { account }, `Account ${account}`]);
+  const name = lowercaseQuery.replace(/^member\s+/, '');
+  if (memberNames.includes(name)) matches.push(['member', { name }, `Member ${name}`]);
+  const [, payer, id] = query.match(/^([\w.-]+)\s+(.+)$/) ?? [];
+  const member = payer?.toLowerCase();
+  if (id && (matches.length === 0 || memberNames.includes(member))) {
+    matches.push(['transfer', { member, id }, `Transfer ${id} of member ${member}`]);
+  }
+  if (matches.length === 0 && memberNames.some((candidate) => candidate.includes(name))) {
+    matches.push(['members', { filter: name }]);
+  }
+  return matches;
 }
 
 export async function renderSearch({ query = '' }) {
-  const route = await findRoute(query.trim());
-  if (route) {
-    location.replace(route);
+  const { members } = await fetchDocument(['members']);
+  const matches = listMatches(query.trim(), members.map(({ name }) => name));
+  if (matches.length === 1) {
+    location.replace(buildRoute(...matches[0]));
     return renderTitle('Searching');
+  }
+  if (matches.length > 1) {
+    const links = matches.map((match) => createElement('p', {}, renderLink(...match)));
+    return [renderTitle('Several results'), renderCard('', links)];
   }
   return [
     renderTitle('No result'),
     renderCard('What you can search for', renderFields({
-      Block: ['Its height: ', renderCode('42')],
-      Validator: ['Its index: ', renderCode('#3')],
+      Block: ['Its height: ', renderCode('42'), ' or ', renderCode('block 42')],
+      Validator: ['Its index: ', renderCode('#3'), ' or ', renderCode('validator 3')],
+      Proposal: ['Its number: ', renderCode('proposal 7')],
       Member: ['Its name, or a part of it: ', renderCode('acme')],
       Account: ['Its member and number: ', renderCode('acme/17'), ', or ', renderCode('acme/*'), ' for all'],
       Transfer: ['The paying member, a space and the ID: ', renderCode('acme invoice-1')],

@@ -12,7 +12,11 @@ const EXPLANATION_BY_STATUS = {
   expired: 'The transaction expired without an outcome. The member can sign the same ID again.',
 };
 
-export async function renderTransfer({ member, id }) {
+const fetchValidatorMember = async (index) => (await fetchDocument(['validators'])).validators[index]?.member;
+
+export async function renderTransfer(parameters) {
+  const { id, validator } = parameters;
+  const member = parameters.member ?? await fetchValidatorMember(validator);
   const { status, receipt, disputed } = await fetchDocument(['members', member, 'outcome'], { id });
   const title = renderTitle(receipt?.operation ? 'Operation ' : 'Transfer ', renderBadge(disputed ? 'disputed' : status));
   const identity = { ID: renderUserText(id), Member: renderMemberLink(member), 'On this branch': disputed && formatName(status) };

@@ -74,7 +74,10 @@ function estimateTime(height, { finalized, time, slot_ms: slotMs }) {
 }
 
 const renderRewards = ({ index, cursor }, rewards, status) => renderCard('Rewards',
-  renderFields({ Accrued: formatNumber(rewards.accrued_reward), 'Next payment': estimateTime(rewards.next_reward_height, status) }),
+  renderFields({
+    Accrued: formatNumber(rewards.accrued_reward),
+    'Next payment': rewards.ended ? 'None' : estimateTime(rewards.next_reward_height, status),
+  }),
   renderTable(rewards.entries, [
     ['Paid at', (entry) => formatTime(entry.block_time)],
     ['Block', (entry) => renderBlockLink(entry.height)],
