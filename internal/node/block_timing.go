@@ -12,23 +12,21 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// markLateValidators adds the validators of set for which isLate holds to the timeline.
-func (n *node) markLateValidators(set *types.ValidatorSet, isLate func(types.NodeID) bool) {
-	var late types.Bitmap
+func listLateValidators(set *types.ValidatorSet, isLate func(types.NodeID) bool) (late types.Bitmap) {
 	for _, validator := range set.Validators() {
 		if isLate(validator.Index) {
 			late.Add(validator.Index)
 		}
 	}
-	n.replica.Context.Timeline.AddLateValidators(late)
+	return late
 }
 
 // markAbsentVoters skips the first block, which records no votes, and the last of an era, whose set has not voted yet.
 func (n *node) markAbsentVoters(finalized *ledger.Finalized) {
 	if registry := finalized.Result.Registry; registry.Height > 1 && !finalized.Block.Header.EndsEra {
-		n.markLateValidators(registry.Set, func(index types.NodeID) bool {
+		n.replica.Context.Timeline.AddLateValidators(listLateValidators(registry.Set, func(index types.NodeID) bool {
 			return registry.Participation[index].LastVoteHeight != registry.Height
-		})
+		}))
 	}
 }
 
@@ -38,9 +36,9 @@ func (n *node) listRecentBlocks(set *types.ValidatorSet) []timeline.Block {
 	ctx := n.replica.Context
 	overdueDelay := ctx.Slot / 2
 	if ctx.Timeline.MeasureDelay(ctx.Elapsed()) > overdueDelay {
-		n.markLateValidators(set, func(index types.NodeID) bool {
+		ctx.Timeline.SampleLateValidators(listLateValidators(set, func(index types.NodeID) bool {
 			return n.replica.Peers.GetHealth(index) != peers.Healthy
-		})
+		}))
 	}
 	return ctx.Timeline.ListBlocks(ctx.Elapsed(), overdueDelay)
 }

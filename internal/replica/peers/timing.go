@@ -63,9 +63,7 @@ func (t *Table) estimateNetwork() *networkEstimate {
 		return source.minRoundTrip, t.ctx.Elapsed()-source.measuredAt < t.tuning.DistanceLifetime
 	})
 	t.estimate.propagation = findQuantile(distances, 2, 3)
-	excesses := t.listSamples(func(source *instance) (time.Duration, bool) {
-		return source.roundTrip - source.minRoundTrip, t.hasRecentSample(source)
-	})
+	excesses := t.listExcesses()
 	if len(excesses) > 0 {
 		t.estimate.queueing = min(findQuantile(excesses, 1, 2), t.tuning.MaxQueueing)
 	}

@@ -67,6 +67,9 @@ type Recorder struct {
 	// chargedUntil is ahead of the clock until the next block is due.
 	chargedUntil time.Duration
 	isStarted    bool
+	// lateSampleCounts has, for each validator, in how many of the block's sampleCount samples it was late.
+	lateSampleCounts map[types.NodeID]int
+	sampleCount      int
 
 	view          types.View
 	leader        types.NodeID
@@ -129,6 +132,28 @@ func (r *Recorder) AddLateValidators(validators types.Bitmap) {
 	r.current.LateValidators = r.current.LateValidators.Union(validators)
 }
 
+// SampleLateValidators records who answers late at this instant. A validator is late for the block if it
+// is in a quarter of the samples, so that a long stall does not accumulate every single slow answer.
+func (r *Recorder) SampleLateValidators(validators types.Bitmap) {
+	if r.sampleCount++; r.lateSampleCounts == nil {
+		r.lateSampleCounts = map[types.NodeID]int{}
+	}
+	for validator := range validators.All() {
+		r.lateSampleCounts[validator]++
+	}
+}
+
+func (r *Recorder) buildCurrentBlock() Block {
+	block := r.current
+	block.LateValidators = slices.Clone(block.LateValidators)
+	for validator, count := range r.lateSampleCounts {
+		if 4*count >= r.sampleCount {
+			block.LateValidators.Add(validator)
+		}
+	}
+	return block
+}
+
 // FinishBlock records a finalization. The next block is due after nextDueDelay.
 func (r *Recorder) FinishBlock(now, nextDueDelay time.Duration) {
 	if r.chargeTime(now); r.isStarted {
@@ -136,9 +161,10 @@ func (r *Recorder) FinishBlock(now, nextDueDelay time.Duration) {
 			r.Totals[phase] += duration
 		}
 		r.BlockCount++
-		r.finished = append(r.finished[max(len(r.finished)+1-windowBlockCount, 0):], r.current)
+		r.finished = append(r.finished[max(len(r.finished)+1-windowBlockCount, 0):], r.buildCurrentBlock())
 	}
 	r.current, r.chargedUntil = Block{}, now+nextDueDelay
+	r.lateSampleCounts, r.sampleCount = nil, 0
 	r.isStarted, r.hasFinalized = r.view != 0, true
 }
 
@@ -152,7 +178,7 @@ func (r *Recorder) MeasureDelay(now time.Duration) time.Duration {
 // if it has been due for more than minDelay.
 func (r *Recorder) ListBlocks(now, minDelay time.Duration) []Block {
 	if r.MeasureDelay(now) > minDelay {
-		return append(slices.Clip(r.finished), r.current)
+		return append(slices.Clip(r.finished), r.buildCurrentBlock())
 	}
 	return r.finished
 }
