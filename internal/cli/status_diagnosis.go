@@ -9,7 +9,7 @@ import (
 func formatMilliseconds(seconds float64) string { return fmt.Sprintf("%.0f ms", 1000*seconds) }
 
 func formatLink(link apitypes.LinkStatus) string {
-	return fmt.Sprintf("%.1f Mbit/s sent, %s resent, %s of queueing",
+	return fmt.Sprintf("%.2f Mbit/s sent, %s resent, %s of queueing",
 		8*link.SentBytesPerSecond/1e6, formatPercent(link.RetransmittedRatio), formatMilliseconds(link.QueueingSeconds))
 }
 

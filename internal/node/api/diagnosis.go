@@ -18,11 +18,13 @@ import (
 // The thresholds of the warnings. The alert rules read the warnings, so both agree.
 const (
 	// minTimedBlocks keeps the first blocks after a start from causing a warning by themselves.
-	minTimedBlocks        = 8
-	maxBlockDelaySlots    = 0.5
-	maxDiskDelaySlots     = 0.25
-	maxQueueingSeconds    = 0.1
-	maxRetransmittedRatio = 0.05
+	minTimedBlocks     = 8
+	maxBlockDelaySlots = 0.5
+	maxDiskDelaySlots  = 0.25
+	// maxLateStakeDelaySlots applies to the blocks' delay while a third of the stake is late.
+	maxLateStakeDelaySlots = 0.25
+	maxQueueingSeconds     = 0.1
+	maxRetransmittedRatio  = 0.05
 	// Below minLoadedBytesPerSecond, retransmissions are not caused by the node's traffic.
 	minLoadedBytesPerSecond = 100_000
 	maxNamedMembers         = 5
@@ -113,10 +115,12 @@ func (s *Server) describeSlowPayments(status *apitypes.Status) string {
 
 func (s *Server) describeSlowDisk(status *apitypes.Status) string {
 	timing := &status.BlockTiming
-	if timing.BlockCount == 0 || !s.exceedsSlots(timing, timing.Phases[timeline.PhaseDisk].MeanSeconds, maxDiskDelaySlots) {
-		return ""
+	for _, phase := range timing.Phases {
+		if phase.Phase == timeline.PhaseDisk.String() && s.exceedsSlots(timing, phase.MeanSeconds, maxDiskDelaySlots) {
+			return fmt.Sprintf("this node's disk is slow: a block waits %.2f s for it", phase.MeanSeconds)
+		}
 	}
-	return fmt.Sprintf("this node's disk is slow: a block waits %.2f s for it", timing.Phases[timeline.PhaseDisk].MeanSeconds)
+	return ""
 }
 
 func (*Server) describeFullLink(status *apitypes.Status) string {
@@ -125,13 +129,13 @@ func (*Server) describeFullLink(status *apitypes.Status) string {
 	if link.QueueingSeconds <= maxQueueingSeconds && !isLossy {
 		return ""
 	}
-	return fmt.Sprintf("the link to the peers is full: messages queue for %.0f ms, and TCP resends %.1f%% at %.1f Mbit/s",
+	return fmt.Sprintf("the link to the peers is full: messages queue for %.0f ms, and TCP resends %.1f%% at %.2f Mbit/s",
 		1000*link.QueueingSeconds, 100*link.RetransmittedRatio, 8*link.SentBytesPerSecond/1e6)
 }
 
 func (s *Server) describeLateStake(status *apitypes.Status) string {
 	timing := &status.BlockTiming
-	if timing.LateStakeRatio < 1.0/3 || !s.exceedsSlots(timing, timing.MeanSeconds, maxBlockDelaySlots) {
+	if timing.LateStakeRatio < 1.0/3 || !s.exceedsSlots(timing, timing.MeanSeconds, maxLateStakeDelaySlots) {
 		return ""
 	}
 	var members []string

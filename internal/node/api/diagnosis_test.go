@@ -48,7 +48,7 @@ func TestEachMeasurementCausesOnlyItsWarnings(t *testing.T) {
 	}{
 		"no block":         {},
 		"late minority":    {blockCount: 32, seconds: 0.9, diskSeconds: 0.4, lateRatio: 0.3},
-		"slow first block": {blockCount: 1, seconds: 4, diskSeconds: 2, lateRatio: 1},
+		"slow first block": {blockCount: 1, seconds: 3, diskSeconds: 2, lateRatio: 1},
 		"late third":       {blockCount: 32, seconds: 1.1, lateRatio: 1.0 / 3, expected: "slow_payments late_stake"},
 		"slow disk":        {blockCount: 32, seconds: 0.9, diskSeconds: 0.6, expected: "slow_disk"},
 		"loss while idle":  {link: apitypes.LinkStatus{RetransmittedRatio: 0.2, SentBytesPerSecond: 1e3}},

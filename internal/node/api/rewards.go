@@ -113,4 +113,3 @@ func (s *Server) appendReward(entries []apitypes.Entry, validator *ledger.Valida
 	}
 	return entries, nil
 }
-

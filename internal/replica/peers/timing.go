@@ -15,6 +15,8 @@ const minSteadyCount = 2
 type timing struct {
 	// roundTrip is the latest, measured at measuredAt. It is zero without a sample.
 	roundTrip, measuredAt time.Duration
+	// answerDelay and answeredAt are like roundTrip and measuredAt, but include late answers.
+	answerDelay, answeredAt time.Duration
 	// minRoundTrip estimates the propagation delay, without queueing.
 	minRoundTrip time.Duration
 	clockOffset  time.Duration
@@ -32,6 +34,7 @@ type networkEstimate struct {
 }
 
 func (t *Table) recordRoundTrip(sender *instance, roundTrip time.Duration, remoteClock time.Time) {
+	sender.answerDelay, sender.answeredAt = roundTrip, t.ctx.Elapsed()
 	// A later answer measures a pause or a partition, not the network.
 	if sender.wasLate = roundTrip > 2*t.getProbeTimeout(); sender.wasLate {
 		return
@@ -63,7 +66,9 @@ func (t *Table) estimateNetwork() *networkEstimate {
 		return source.minRoundTrip, t.ctx.Elapsed()-source.measuredAt < t.tuning.DistanceLifetime
 	})
 	t.estimate.propagation = findQuantile(distances, 2, 3)
-	excesses := t.listExcesses()
+	excesses := t.listSamples(func(source *instance) (time.Duration, bool) {
+		return source.roundTrip - source.minRoundTrip, t.hasRecentSample(source)
+	})
 	if len(excesses) > 0 {
 		t.estimate.queueing = min(findQuantile(excesses, 1, 2), t.tuning.MaxQueueing)
 	}

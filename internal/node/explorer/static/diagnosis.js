@@ -8,7 +8,7 @@ export const renderWarnings = ({ warnings = [] }) =>
   warnings.map(({ code, detail }) => renderNotice('warning', formatName(code), formatSentence(detail)));
 
 export const formatLink = (link) => [
-  `${(8 * link.sent_bytes_per_second / 1e6).toFixed(1)} Mbit/s sent`,
+  `${(8 * link.sent_bytes_per_second / 1e6).toFixed(2)} Mbit/s sent`,
   `${(100 * link.retransmitted_ratio).toFixed(1)}% resent`,
   `${formatMilliseconds(link.queueing_seconds)} of queueing`,
 ].join(', ');
