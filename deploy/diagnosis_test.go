@@ -84,10 +84,11 @@ func startPruningNode(
 ) (waitForExit func() error) {
 	const retainedBlockCount = 8
 	network.Homes[0].Config.Retention.Duration = retainedBlockCount * network.Genesis.SlotDuration()
-	return network.StartNode(ctx, t, 0, node.Options{BlockGroupSize: retainedBlockCount, OnOpen: func(r *replica.Replica) {
+	options := node.Options{BlockGroupSize: retainedBlockCount, OnOpen: func(r *replica.Replica) {
 		r.Syncer.SnapshotIntervalBlocks = 1
 		r.Context.RunEvery(r.Context.Slot, func() { prunedHeight.Store(r.Store.PrunedHeight()) })
-	}})
+	}}
+	return network.StartNode(ctx, t, 0, options)
 }
 
 func TestMissingIDsAreDiagnosed(t *testing.T) {
@@ -108,7 +109,8 @@ func TestMissingIDsAreDiagnosed(t *testing.T) {
 	testnet.Must(0, os.RemoveAll(filepath.Join(network.Homes[0].DataDirectory(), node.HistoryDirectory)))
 	startPruningNode(t.Context(), t, network, &prunedHeight)
 	checkDiagnosis(t, network, []string{"MarrowIDsMissing", "MarrowNotReady", "MarrowRefusingPayments"},
-		`NOT READY: the node lacks the IDs .* \d+ blocks remain`, `The IDs of \d+ blocks are missing: .*third of the stake`,
+		`NOT READY: the node lacks the IDs .* \d+ blocks remain`,
+		`The IDs of \d+ blocks are missing: .*third of the stake`,
 		`WARNING: the node has refused all \d+ submissions .* history_incomplete`)
 }
 

@@ -25,7 +25,8 @@ func (a *app) newVersionCommand() *cobra.Command {
 
 func (a *app) newStatusCommand() *cobra.Command {
 	var expectedState string
-	command := a.newCommand("status", "Show a node's state, what it waits for, and why payments are slow", func(ctx context.Context, _ []string) error {
+	const summary = "Show a node's state, what it waits for, and why payments are slow"
+	command := a.newCommand("status", summary, func(ctx context.Context, _ []string) error {
 		if expectedState != "" {
 			// With a timeout, the command also waits for a node that does not listen yet.
 			a.timeout = cmp.Or(a.timeout, defaultTimeout)

@@ -29,7 +29,8 @@ func (a *app) printBlockTiming(status *apitypes.Status) {
 	}
 	rows := []row{{"PHASE", "MEAN", "MAX"}}
 	for _, phase := range timing.Phases {
-		rows = append(rows, row{phase.Phase, formatMilliseconds(phase.MeanSeconds), formatMilliseconds(phase.MaxSeconds)})
+		mean, maximum := formatMilliseconds(phase.MeanSeconds), formatMilliseconds(phase.MaxSeconds)
+		rows = append(rows, row{phase.Phase, mean, maximum})
 	}
 	rows = append(rows, row{"total", formatMilliseconds(timing.MeanSeconds), formatMilliseconds(timing.MaxSeconds)})
 	a.printLine("")

@@ -45,7 +45,8 @@ func (n *node) publishReport() {
 	if r.Forks.IsHalted() {
 		status.DisputedHeight = r.Forks.Report().FindDisputedHeight()
 	} else {
-		status.Measurements = n.collectMeasurements(registry, status.IsBehind || status.State == apitypes.StateRecovering)
+		isCatchingUp := status.IsBehind || status.State == apitypes.StateRecovering
+		status.Measurements = n.collectMeasurements(registry, isCatchingUp)
 	}
 	if self, isRegistered := r.Peers.Self(); isRegistered {
 		status.NodeID = &self

@@ -109,7 +109,8 @@ func (s *Server) describeSlowPayments(status *apitypes.Status) string {
 	longest := slices.MaxFunc(timing.Phases, func(left, right apitypes.PhaseTiming) int {
 		return cmp.Compare(left.MeanSeconds, right.MeanSeconds)
 	})
-	return fmt.Sprintf("payments are slow: blocks take %.2f s after their slot, and the longest phase is %s, with %.2f s",
+	return fmt.Sprintf(
+		"payments are slow: blocks take %.2f s after their slot, and the longest phase is %s, with %.2f s",
 		timing.MeanSeconds, longest.Phase, longest.MeanSeconds)
 }
 
@@ -129,7 +130,8 @@ func (*Server) describeFullLink(status *apitypes.Status) string {
 	if link.QueueingSeconds <= maxQueueingSeconds && !isLossy {
 		return ""
 	}
-	return fmt.Sprintf("the link to the peers is full: messages queue for %.0f ms, and TCP resends %.1f%% at %.2f Mbit/s",
+	return fmt.Sprintf(
+		"the link to the peers is full: messages queue for %.0f ms, and TCP resends %.1f%% at %.2f Mbit/s",
 		1000*link.QueueingSeconds, 100*link.RetransmittedRatio, 8*link.SentBytesPerSecond/1e6)
 }
 

@@ -12,7 +12,8 @@ import (
 )
 
 func TestOnlyUninterruptedRefusalsByTheNodeCauseAWarning(t *testing.T) {
-	overloaded, invalid := apitypes.NewProblem(apitypes.CodeOverloaded, ""), apitypes.NewProblem(apitypes.CodeInvalidRequest, "")
+	overloaded := apitypes.NewProblem(apitypes.CodeOverloaded, "")
+	invalid := apitypes.NewProblem(apitypes.CodeInvalidRequest, "")
 	for name, test := range map[string]struct {
 		// errs are 3 slots apart, and nil is an accepted submission.
 		errs       []error
@@ -52,12 +53,14 @@ func TestEachMeasurementCausesOnlyItsWarnings(t *testing.T) {
 		"late third":       {blockCount: 32, seconds: 1.1, lateRatio: 1.0 / 3, expected: "slow_payments late_stake"},
 		"slow disk":        {blockCount: 32, seconds: 0.9, diskSeconds: 0.6, expected: "slow_disk"},
 		"loss while idle":  {link: apitypes.LinkStatus{RetransmittedRatio: 0.2, SentBytesPerSecond: 1e3}},
-		"loss under load":  {link: apitypes.LinkStatus{RetransmittedRatio: 0.2, SentBytesPerSecond: 1e6}, expected: "full_link"},
+		"loss under load": {
+			link: apitypes.LinkStatus{RetransmittedRatio: 0.2, SentBytesPerSecond: 1e6}, expected: "full_link",
+		},
 	} {
 		status := new(apitypes.Status)
 		status.Link, status.BlockTiming = test.link, apitypes.BlockTiming{
 			BlockCount: test.blockCount, MeanSeconds: test.seconds, LateStakeRatio: test.lateRatio,
-			Phases: []apitypes.PhaseTiming{timeline.PhaseDisk: {MeanSeconds: test.diskSeconds}},
+			Phases: []apitypes.PhaseTiming{{Phase: timeline.PhaseDisk.String(), MeanSeconds: test.diskSeconds}},
 		}
 		var codes []string
 		for _, check := range warningChecks {

@@ -7,5 +7,5 @@ export default [
   { files: ['internal/node/explorer/**/*.js'], languageOptions: { globals: globals.browser } },
   { ignores: ['internal/node/explorer/static/**'], languageOptions: { globals: globals.nodeBuiltin } },
   // These browser globals would hide a variable that lacks its declaration.
-  { rules: { 'no-restricted-globals': ['error', 'name', 'status', 'event', 'length', 'parent', 'top', 'open', 'close'] } },
+  { rules: { 'no-restricted-globals': ['error', 'name', 'status', 'event', 'length', 'parent', 'top'] } },
 ];

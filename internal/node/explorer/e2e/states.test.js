@@ -20,7 +20,9 @@ const baseURL = devnet.nodes[0].api;
 const fetchJson = async (path) => (await fetch(baseURL + path)).json();
 const runAsMember = (index, ...words) => runProgram('marrow', ...words, `--key=${devnet.members[index].key}`);
 const { schemas } = (await fetchJson('/openapi.json')).components;
-const unreadyStatus = { ...await fetchJson('/v1/status'), ready: false, behind: true, not_ready_reason: 'at height 5 of 9' };
+const unreadyStatus = {
+  ...await fetchJson('/v1/status'), ready: false, behind: true, not_ready_reason: 'at height 5 of 9',
+};
 
 let successorNode;
 

@@ -15,7 +15,8 @@ const MAX_DATE = '9999-12-30';
 
 const ignoreMissingHistory = ignoreProblems('pruned', 'history_incomplete');
 
-const isValidDate = (text) => /^\d{4}-/.test(text) && text <= MAX_DATE && new Date(text).toJSON()?.slice(0, 10) === text;
+const isValidDate = (text) =>
+  /^\d{4}-/.test(text) && text <= MAX_DATE && new Date(text).toJSON()?.slice(0, 10) === text;
 
 /** Returns why the optional dates `from` and `to` are no range, or undefined. */
 function checkDates({ from, to }) {

@@ -40,7 +40,8 @@ function renderChart(slots, slotMs) {
     return createSvgElement('rect', attributes, createSvgElement('title', {}, label));
   });
   const missedCount = slots.filter((slot) => !slot.block).length;
-  const summary = `Mean: ${formatRate(slots, slotMs)}/s · Peak: ${formatNumber(maxCount)} · Missed slots: ${missedCount}`;
+  const summary =
+    `Mean: ${formatRate(slots, slotMs)}/s · Peak: ${formatNumber(maxCount)} · Missed slots: ${missedCount}`;
   const viewBox = `0 0 ${CHART_SLOT_COUNT} ${CHART_HEIGHT}`;
   const axisLabels = [`${formatDuration(CHART_SLOT_COUNT * slotMs)} ago`, summary, 'Now'];
   return renderCard('Settled per slot',

@@ -26,6 +26,9 @@ function formatEnd(proposal) {
 const formatSubject = ({ kind, member, parameter, validators = [] }) =>
   [formatName(kind), member, parameter, ...validators.map((index) => `#${index}`)].filter(Boolean).join(' ');
 
+const renderProposalLink = (proposal) =>
+  renderLink('proposal', { number: proposal.proposal }, `${proposal.proposal}: ${formatSubject(proposal)}`);
+
 const renderMemberLinks = (names) => names.map((name) => [renderMemberLink(name), ' ']);
 
 const renderNameList = (names) => createElement('div', { class: 'names' }, names.map(renderMemberLink));
@@ -43,7 +46,7 @@ export async function renderProposals(parameters) {
       'Stake ready to upgrade': formatPercent(protocol.upgrade_stake_ratio),
     }),
     renderCard('', renderStackedTable(proposals.slice(start, end), [
-      ['Proposal', (row) => renderLink('proposal', { number: row.proposal }, `${row.proposal}: ${formatSubject(row)}`), 'text'],
+      ['Proposal', renderProposalLink, 'text'],
       ['Status', (row) => renderBadge(row.status)],
       ['In favor', (row) => formatPercent(row.approving_stake_ratio), 'number'],
       ['Still needed', (row) => needsStake(row) && formatNumber(row.missing_stake), 'number'],
@@ -91,7 +94,8 @@ function renderVoters(proposal, parameters) {
 export async function renderProposal(parameters) {
   const proposal = await fetchDocument(['proposals', parameters.number]);
   // A vote that ended in protocol version 2 has no recorded stakes.
-  const stakeLabel = proposal.total_stake && !needsStake(proposal) ? 'In favor at the decision' : 'Current stake in favor';
+  const hasRecordedStakes = proposal.total_stake && !needsStake(proposal);
+  const stakeLabel = hasRecordedStakes ? 'In favor at the decision' : 'Current stake in favor';
   return [
     renderTitle(`Proposal ${proposal.proposal} `, renderBadge(proposal.status)),
     renderTiles({
