@@ -64,7 +64,8 @@ func (s *Server) listRewards(ctx context.Context, input *rewardListInput) (*apit
 // does not show one through maxHeight, it returns maxHeight.
 func (s *Server) findLastRewardHeight(lastVoteHeight, maxHeight uint64) uint64 {
 	treasury, entryCount := types.AccountSelector{Member: types.TreasuryMember}, 0
-	for entry, err := range s.config.History.ScanSelected(treasury, history.Position{Height: lastVoteHeight}, maxHeight) {
+	start := history.Position{Height: lastVoteHeight}
+	for entry, err := range s.config.History.ScanSelected(treasury, start, maxHeight) {
 		if entryCount++; err != nil || entryCount > maxRewardSearchEntries {
 			break
 		}

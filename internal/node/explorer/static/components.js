@@ -138,4 +138,5 @@ export function renderFileButton(label, loadFile) {
 }
 
 export const renderDownloadButton = (label, fileName, content) =>
-  renderFileButton(label, () => new File([JSON.stringify(content, null, 2), '\n'], fileName, { type: 'application/json' }));
+  renderFileButton(label, () =>
+    new File([JSON.stringify(content, null, 2), '\n'], fileName, { type: 'application/json' }));

@@ -56,11 +56,12 @@ async function loadPage(name, { renderPage }, parameters) {
     if (!(error instanceof RequestError)) reportError(error);
     const code = getProblemCode(error);
     if (code === 'unauthorized') return { content: renderTokenForm(), view: 'token' };
-    return { content: [renderTitle(formatName(code ?? 'request_failed')), renderCard('', error.message)], view: 'error', error };
+    const content = [renderTitle(formatName(code ?? 'request_failed')), renderCard('', error.message)];
+    return { content, view: 'error', error };
   }
 }
 
-/** Shows the content of a new route. Within one view, as after sorting or paging, the focus and the scroll position stay. */
+/** Shows the content of a new route. After sorting or paging, the focus and the scroll position stay. */
 function navigateTo(content, view) {
   const isFromControl = location.hash === pagerLinkHash || document.activeElement.matches('main form *');
   const defaultY = view === main.dataset.view && isFromControl ? scrollY : 0;

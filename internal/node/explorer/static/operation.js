@@ -1,5 +1,7 @@
 // The fields of an operation or a proposal, whatever its kind.
-import { renderCode, renderFields, renderLink, renderMemberLink, renderUserText, renderValidatorLinks } from './components.js';
+import {
+  renderCode, renderFields, renderLink, renderMemberLink, renderUserText, renderValidatorLinks,
+} from './components.js';
 import { createElement } from './dom.js';
 import { formatMinorUnits, formatName } from './format.js';
 
