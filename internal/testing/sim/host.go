@@ -110,6 +110,7 @@ func (h *Host) View() types.View { return h.process.turn.View }
 func (h *Host) Start() {
 	if !h.IsRunning() {
 		h.cluster.recordEvent("start", h)
+		h.cluster.liveness.recordStart(h.Node)
 		h.isPowered, h.process = true, newProcess(h)
 		h.process.openReplica()
 	}
@@ -121,9 +122,6 @@ func (h *Host) Kill() {
 		return
 	}
 	h.cluster.recordEvent("kill", h)
-	if len(h.cluster.listHosts(func(other *Host) bool { return other.Node == h.Node && other.IsRunning() })) == 1 {
-		h.cluster.liveness.recordStop(h.Node)
-	}
 	killed := h.process
 	killed.isStopped, h.process, h.crash = true, nil, nil
 	for _, local := range slices.Clone(killed.endpoints) {

@@ -35,9 +35,12 @@ type livenessMonitor struct {
 
 func (m *livenessMonitor) recordFinality() { m.finalizedAt, m.isTargetMissed = m.clock, false }
 
-// recordStop ends the connectivity of node, which may start again before the next tick.
-func (m *livenessMonitor) recordStop(node types.NodeID) {
-	maps.DeleteFunc(m.connectedAt, func(pair [2]types.NodeID, _ time.Duration) bool { return slices.Contains(pair[:], node) })
+// recordStart resets the connectivity of node. A new process has no connections, also if it
+// has replaced another between two ticks.
+func (m *livenessMonitor) recordStart(node types.NodeID) {
+	maps.DeleteFunc(m.connectedAt, func(pair [2]types.NodeID, _ time.Duration) bool {
+		return slices.Contains(pair[:], node)
+	})
 }
 
 func (h *Host) isHealthy() bool {
