@@ -106,7 +106,8 @@ func New(config Config) (*Client, error) {
 	if config.Transport == nil {
 		config.Transport = NewTransport(config.RootCAs)
 	}
-	c := &Client{config: config, submitBudget: newRetryBudget(config.Genesis), readBudget: newRetryBudget(config.Genesis)}
+	c := &Client{config: config}
+	c.submitBudget, c.readBudget = newRetryBudget(config.Genesis), newRetryBudget(config.Genesis)
 	for _, text := range config.URLs {
 		baseURL, err := parseBaseURL(text, config.Token != "")
 		if err != nil {

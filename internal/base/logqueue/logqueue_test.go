@@ -11,7 +11,8 @@ import (
 func TestBlockedOutputDropsAndCountsRecords(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reader, writer := io.Pipe()
-		logger, stop := StartLogger(writer, func(w io.Writer) *slog.Logger { return slog.New(slog.NewTextHandler(w, nil)) })
+		newLogger := func(w io.Writer) *slog.Logger { return slog.New(slog.NewTextHandler(w, nil)) }
+		logger, stop := StartLogger(writer, newLogger)
 		logger.Info("record")
 		synctest.Wait()
 		for range maxQueuedRecords + 7 {

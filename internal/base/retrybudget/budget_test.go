@@ -15,7 +15,8 @@ type fixture struct {
 
 // newFixture has 100 waiters, of which the burst has released 10.
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, Budget: New(Config{Burst: 10, FloorPerSecond: 1, RecoveryPeriod: 4 * time.Second, MaxWaiters: 90})}
+	config := Config{Burst: 10, FloorPerSecond: 1, RecoveryPeriod: 4 * time.Second, MaxWaiters: 90}
+	f := &fixture{t: t, Budget: New(config)}
 	f.startWaiters(100)
 	f.checkPassedCount(10)
 	return f

@@ -54,7 +54,10 @@ func TestMonitorsAreServedAtTheConnectionLimit(t *testing.T) {
 	transport := &http.Transport{DisableKeepAlives: true}
 	fetchStatus := func(path string) int {
 		request := testnet.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, node.URL+path, nil))
-		response := testnet.Must(transport.RoundTrip(request))
+		response, err := transport.RoundTrip(request)
+		if err != nil {
+			t.Fatal(err)
+		}
 		defer response.Body.Close()
 		return response.StatusCode
 	}

@@ -25,7 +25,8 @@ type refusalPacer struct{ budget *retrybudget.Budget }
 
 func newRefusalPacer(slot time.Duration) refusalPacer {
 	return refusalPacer{retrybudget.New(retrybudget.Config{
-		Burst: refusalBurst, FloorPerSecond: minRefusalsPerSecond, RecoveryPeriod: 2 * slot, MaxWaiters: maxDelayedRefusals,
+		Burst: refusalBurst, FloorPerSecond: minRefusalsPerSecond,
+		RecoveryPeriod: 2 * slot, MaxWaiters: maxDelayedRefusals,
 	})}
 }
 

@@ -75,7 +75,7 @@ func addLoadFlags(flags *pflag.FlagSet, p *load.Profile, duration *time.Duration
 	flags.Uint64Var(seed, "seed", 1, "seed of the accounts and amounts")
 	flags.Float64Var(&p.Rate, "rate", p.Rate, "transfers per second, over all shards")
 	flags.IntVar(&p.TransfersPerTransaction, "transfers-per-transaction", p.TransfersPerTransaction, "transfers under one signature")
-	flags.IntVar(&p.TransactionsPerRequest, "transactions-per-request", 0, "size of a request (default 5 ms of the load)")
+	flags.IntVar(&p.TransactionsPerRequest, "transactions-per-request", 0, "request size (default 5 ms of load)")
 	flags.Float64Var(&p.Skew, "skew", p.Skew, "Zipf exponent of senders and receivers")
 	flags.Float64Var(&p.HotRatio, "hot-ratio", p.HotRatio, "additional share of senders and receivers that are the busiest account")
 	flags.Float64Var(&p.BurstFactor, "burst-factor", p.BurstFactor, "multiplier of the rate during a burst")
@@ -89,6 +89,6 @@ func addLoadFlags(flags *pflag.FlagSet, p *load.Profile, duration *time.Duration
 	flags.Float64Var(&p.PollRate, "poll-rate", p.PollRate, "status lookups per second, over all shards")
 	flags.IntVar(&p.SlowReaderCount, "slow-readers", p.SlowReaderCount, "streams that are read at one event per second, over all shards")
 	flags.IntVar(&p.MaxAttempts, "max-attempts", p.MaxAttempts, "requests per transaction (default unlimited)")
-	flags.DurationVar(&p.RetryInterval.Duration, "retry-interval", 0, "fixed delay of retries, with no backoff or failover")
+	flags.DurationVar(&p.RetryInterval.Duration, "retry-interval", 0, "fixed retry delay, without failover")
 	flags.DurationVar(&p.DrainTimeout.Duration, "drain-timeout", p.DrainTimeout.Duration, "wait for receipts after the last scheduled send")
 }

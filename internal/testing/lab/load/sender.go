@@ -62,7 +62,8 @@ func (g *Generator) submitTransactions(
 		request.Exchange = record.NewExchange(request.FirstNode, record.Now(), err)
 		g.recordRequest(request, transactions, results)
 	}
-	return slices.DeleteFunc(slices.Clone(transactions), func(t *transaction) bool { return t.isFinished || t.isInvalid() })
+	needsNoRetry := func(t *transaction) bool { return t.isFinished || t.isInvalid() }
+	return slices.DeleteFunc(slices.Clone(transactions), needsNoRetry)
 }
 
 func (g *Generator) signTransaction(t *transaction) {
