@@ -22,6 +22,8 @@ const (
 	maxManifestBytes         = 4 << 20
 	maxSnapshotIOBytes       = 256 << 10
 	manifestLengthBytes      = 4
+	// Below minSharedSectionBytes, a block's IDs cost less to write again than to refer to.
+	minSharedSectionBytes = 1 << 10
 )
 
 // ErrSnapshotMismatch reports a snapshot that does not have the expected root.
@@ -44,7 +46,16 @@ func (l *Ledger) Snapshot() *Snapshot {
 	return &Snapshot{Height: l.head.height, Root: l.head.root, state: l.head, pages: l.balances.sharePages()}
 }
 
-// WriteTo writes the same bytes on every node. It is safe on any goroutine.
+// SectionWriter is a destination that can refer to the sections of earlier snapshots.
+type SectionWriter interface {
+	io.Writer
+	// BeginSection announces that the next sizeBytes, which are not zero, have the SHA-256
+	// digest hash. The caller omits them if isStored.
+	BeginSection(hash types.Hash, sizeBytes int) (isStored bool, err error)
+}
+
+// WriteTo writes the same bytes on every node, except for the IDs that destination has
+// stored if it is a SectionWriter. It is safe on any goroutine.
 func (s *Snapshot) WriteTo(destination io.Writer) (int64, error) {
 	writer := bufio.NewWriterSize(destination, min(maxSnapshotIOBytes, len(s.pages)*len(zeroPage)))
 	var acceptedBytes int64
@@ -59,7 +70,23 @@ func (s *Snapshot) WriteTo(destination io.Writer) (int64, error) {
 	}
 	writeBytes(binary.BigEndian.AppendUint32([]byte(magic), uint32(len(manifest))))
 	writeBytes(manifest)
-	for _, section := range append(s.state.listSections(), s.state.registry.listSections()...) {
+	for _, section := range s.state.listFixedSections() {
+		writeBytes(section.data)
+	}
+	sections, hasSections := destination.(SectionWriter)
+	for _, block := range s.state.ids.blocks {
+		isStored := false
+		if sizeBytes := len(block.digests.data); hasSections && sizeBytes >= minSharedSectionBytes && writer.Flush() == nil {
+			var err error
+			if isStored, err = sections.BeginSection(block.digests.hash, sizeBytes); err != nil {
+				return acceptedBytes, err
+			}
+		}
+		if !isStored {
+			writeBytes(block.digests.data)
+		}
+	}
+	for _, section := range s.state.registry.listSections() {
 		writeBytes(section.data)
 	}
 	zeroMarker, dataMarker := []byte{0}, []byte{1}

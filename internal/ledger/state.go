@@ -78,12 +78,17 @@ func (s *state) Code(c *codec.Coder) {
 
 func (s *state) hashManifest() types.Hash { return types.HashInDomain("state", s) }
 
-// listSections returns the sections in the order in which a snapshot has them.
-func (s *state) listSections() []*section {
+func (s *state) listFixedSections() []*section {
 	sections := []*section{&s.registrySection, &s.participationSection}
 	for stripe := range s.deltas {
 		sections = append(sections, &s.deltas[stripe])
 	}
+	return sections
+}
+
+// listSections returns the sections in the order in which a snapshot has them.
+func (s *state) listSections() []*section {
+	sections := s.listFixedSections()
 	for _, block := range s.ids.blocks {
 		sections = append(sections, &block.digests)
 	}

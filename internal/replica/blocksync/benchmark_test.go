@@ -82,7 +82,6 @@ func runSyncBenchmarks(b *testing.B, source *testchain.Chain) {
 		for b.Loop() {
 			snapshot := server.ledger.Snapshot()
 			testnet.Must(0, server.store.WriteSnapshot(snapshot.Height, snapshot.Root, snapshot))
-			b.ReportMetric(float64(len(testnet.Must(server.store.ReadSnapshotManifest(snapshot.Height)).ChunkHashes)), "MiB")
 		}
 	})
 }

@@ -171,9 +171,8 @@ func (r *snapshotRequest) Code(c *codec.Coder) {
 type snapshotOffer struct {
 	// ancestorHash is the hash of the server's block at the requester's tip height.
 	ancestorHash types.Hash
-	// manifest has no ChunkHashes. partHashes replace them.
-	manifest   blockstore.SnapshotManifest
-	partHashes []types.Hash
+	manifest     blockstore.SnapshotManifest
+	partHashes   []types.Hash
 	// rootProof finalizes the next block, whose ParentStateRoot is the manifest's Root.
 	rootProof types.FinalityProof
 	// historyPath is for the block of rootProof.

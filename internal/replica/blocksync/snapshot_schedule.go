@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 
+	"marlowe.example/marrow/internal/base/assert"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/storage/blockstore"
@@ -86,20 +87,22 @@ const SnapshotStepBytes = 256 << 10
 
 // yieldingSnapshot calls yield before each write of state.
 type yieldingSnapshot struct {
-	state  io.WriterTo
-	yield  func()
-	output io.Writer
+	state io.WriterTo
+	yield func()
+	ledger.SectionWriter
 }
 
 func (s *yieldingSnapshot) WriteTo(output io.Writer) (int64, error) {
-	s.output = output
+	sections, hasSections := output.(ledger.SectionWriter)
+	assert.That(hasSections, "output of type %T is no ledger.SectionWriter", output)
+	s.SectionWriter = sections
 	return s.state.WriteTo(s)
 }
 
 func (s *yieldingSnapshot) Write(data []byte) (writtenBytes int, err error) {
 	for step := range slices.Chunk(data, SnapshotStepBytes) {
 		s.yield()
-		count, err := s.output.Write(step)
+		count, err := s.SectionWriter.Write(step)
 		if writtenBytes += count; err != nil {
 			return writtenBytes, err
 		}

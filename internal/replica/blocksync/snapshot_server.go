@@ -44,7 +44,7 @@ func (s *server) readOffer(request *snapshotRequest) (*snapshotOffer, error) {
 		if height <= request.tipHeight || manifestErr != nil || proofErr != nil || s.hashParts(height) != nil {
 			continue
 		}
-		manifest.Root, manifest.ChunkHashes = proof.ProvenHeader().ParentStateRoot, nil
+		manifest.Root = proof.ProvenHeader().ParentStateRoot
 		path, err := s.prover.ReadHistoryPath(height+1, request.pathHeight)
 		return &snapshotOffer{
 			ancestorHash: ancestor.Hash(), manifest: *manifest, partHashes: s.partHashes[height],

@@ -10,8 +10,11 @@ import (
 // adds an entry to its Migrations.
 var (
 	checkpointFormat = recordlog.Format{Name: "marrow-checkpoint", Version: 1}
-	snapshotFormat   = recordlog.Format{Name: "marrow-snapshot", Version: 1}
-	stateFormat      = recordlog.Format{Name: "marrow-state", Version: 1}
+	snapshotFormat   = recordlog.Format{
+		Name: "marrow-snapshot", Version: 2, Migrations: map[uint32]recordlog.Migration{1: nil},
+	}
+	packFormat  = recordlog.Format{Name: "marrow-snapshot-pack", Version: 1}
+	stateFormat = recordlog.Format{Name: "marrow-state", Version: 1}
 	// Other files hold the locations of a block log's records, so its migrations must
 	// be nil: a new version adds record types.
 	blockLogFormat = recordlog.Format{Name: "network", Version: 1}

@@ -21,7 +21,8 @@ func TestStoredValuesHaveGoldenBytes(t *testing.T) {
 	}{
 		"index entry":       {encodeIndexEntry(indexEntry{key: newHeightKey(1), block: newRef(10), finality: newRef(20)}), "ff23adc135391927"},
 		"block record":      {codec.Encode(&blockRecord{batches: []BatchRef{{newRef(10)}}, results: newRef(20)}), "31c3dccf35fd9d97"},
-		"snapshot manifest": {codec.Encode(&SnapshotManifest{Root: types.Hash{1}, ChunkHashes: []types.Hash{{2}}}), "35e03f8acab0ec76"},
+		"snapshot manifest": {codec.Encode(&storedManifest{SnapshotManifest{Root: types.Hash{1}}, []types.Hash{{2}}}), "35e03f8acab0ec76"},
+		"extent list":       {codec.Encode(&extentList{{1, 2, 3, types.Hash{4}}}), "ef4bd028cf8258a7"},
 		"checkpoint": {codec.Encode(&checkpoint{
 			genesisHash: types.Hash{1}, journalGroup: 2, journalOffset: 3, prunedHeight: 4, firstUnprunedGroup: 5,
 			candidates:     []candidate{{height: 6, hash: types.Hash{7}, parentHash: types.Hash{8}, block: newRef(10)}},

@@ -13,8 +13,8 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// A snapshot file has one record per chunk, then the manifest, then a trailer
-// with the manifest's location.
+// A snapshot file has the records of its own extents, then the storedManifest, the
+// extentList, and a trailer with the manifest's location.
 const (
 	// SnapshotChunkBytes is the size of every chunk of a snapshot but the last.
 	SnapshotChunkBytes = 1 << 20
@@ -39,15 +39,12 @@ type SnapshotManifest struct {
 	Finality types.Justification
 	// Root is the ParentStateRoot of the next block.
 	Root types.Hash
-	// ChunkHashes are the SHA-256 digests of the chunks.
-	ChunkHashes []types.Hash
 }
 
 // Code defines the binary layout.
 func (m *SnapshotManifest) Code(c *codec.Coder) {
 	m.Finality.Code(c)
 	m.Root.Code(c)
-	codec.Slice(c, &m.ChunkHashes, MaxSnapshotChunks)
 }
 
 func (l *layout) getSnapshotPath(height uint64) string {
@@ -102,7 +99,7 @@ func (s *Store) openSnapshot(height uint64) (*snapshotReader, error) {
 	if err != nil {
 		return nil, s.handleSnapshotError(height, err)
 	}
-	reader := &snapshotReader{store: s, height: height, log: log}
+	reader := &snapshotReader{store: s, height: height, logs: map[uint64]*recordlog.Log{0: log}}
 	if err := reader.loadManifest(); err != nil {
 		return nil, s.handleSnapshotError(height, errors.Join(err, log.Close()))
 	}
@@ -125,7 +122,7 @@ func (s *Store) ReadSnapshotManifest(height uint64) (*SnapshotManifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &reader.manifest, reader.Close()
+	return &reader.manifest.SnapshotManifest, reader.Close()
 }
 
 // ReadSnapshotRoot returns the state root that the snapshot at height must have.
@@ -144,61 +141,20 @@ func (s *Store) ReadSnapshotChunk(height, index uint64) ([]byte, error) {
 		return nil, err
 	}
 	defer reader.Close()
-	if index >= uint64(len(reader.manifest.ChunkHashes)) {
+	reader.position = min(index, MaxSnapshotChunks) * SnapshotChunkBytes
+	chunk := make([]byte, SnapshotChunkBytes)
+	sizeBytes := 0
+	for count := 0; sizeBytes < len(chunk) && err == nil; sizeBytes += count {
+		count, err = reader.Read(chunk[sizeBytes:])
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	if sizeBytes == 0 {
 		return nil, fmt.Errorf("chunk %d of snapshot %d: %w", index, height, ErrNotFound)
 	}
 	s.runLocked(func() {
 		s.snapshotLeases[height] = min(s.state.tip.Header.Height+leaseBlocks, height+maxLeasedAgeBlocks)
 	})
-	return reader.readChunk(index)
+	return chunk[:sizeBytes], nil
 }
-
-type snapshotReader struct {
-	store     *Store
-	height    uint64
-	log       *recordlog.Log
-	manifest  SnapshotManifest
-	nextIndex uint64
-	// buffer holds the last chunk that was read.
-	buffer, unread []byte
-}
-
-func (r *snapshotReader) loadManifest() error {
-	var location recordlog.Location
-	payload, err := r.log.ReadAt(r.log.Size() - snapshotTrailerBytes)
-	if err == nil {
-		err = decodeStored(payload, &location)
-	}
-	if err == nil {
-		payload, err = r.log.Read(location)
-	}
-	if err == nil {
-		err = decodeStored(payload, &r.manifest)
-	}
-	if height := r.manifest.Finality.Header.Height; err == nil && height != r.height {
-		return fmt.Errorf("manifest has height %d: %w", height, ErrDamaged)
-	}
-	return err
-}
-
-func (r *snapshotReader) readChunk(index uint64) ([]byte, error) {
-	chunk, err := r.log.ReadAtWithBuffer(recordlog.FirstOffset+index*(recordlog.FrameBytes+SnapshotChunkBytes), &r.buffer)
-	return chunk, r.store.handleSnapshotError(r.height, err)
-}
-
-func (r *snapshotReader) Read(buffer []byte) (count int, err error) {
-	if len(r.unread) == 0 {
-		if r.nextIndex == uint64(len(r.manifest.ChunkHashes)) {
-			return 0, io.EOF
-		}
-		if r.unread, err = r.readChunk(r.nextIndex); err != nil {
-			return 0, err
-		}
-		r.nextIndex++
-	}
-	count = copy(buffer, r.unread)
-	r.unread = r.unread[count:]
-	return count, nil
-}
-
-func (r *snapshotReader) Close() error { return r.log.Close() }

@@ -2,7 +2,6 @@ package blockstore
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -19,7 +18,14 @@ type SnapshotWriter struct {
 	store    *Store
 	file     *recordlog.Replacement
 	manifest SnapshotManifest
-	chunk    []byte
+	// extents have flushedBytes, and chunk follows them.
+	extents      extentList
+	flushedBytes uint64
+	chunk        []byte
+	// pack is nil until a section is written. The next sectionBytes, chunk included, go there.
+	pack         *recordlog.Replacement
+	packNumber   uint64
+	sectionBytes int
 }
 
 // CreateSnapshot starts the snapshot of the state after the block that finality
@@ -39,7 +45,8 @@ func (s *Store) CreateSnapshot(finality *types.Justification, root types.Hash) (
 // WriteSnapshot atomically stores the state after the finalized block at height,
 // and deletes all but the newest two and the leased ones. It returns ErrIndirectFinality if
 // that block cannot be a snapshot's base. Its errors are not sticky, because a
-// snapshot can be recomputed.
+// snapshot can be recomputed. Calls must not overlap. The argument of state.WriteTo
+// implements ledger.SectionWriter.
 func (s *Store) WriteSnapshot(height uint64, root types.Hash, state io.WriterTo) error {
 	finality, err := s.readDirectFinality(height)
 	if err != nil {
@@ -49,17 +56,17 @@ func (s *Store) WriteSnapshot(height uint64, root types.Hash, state io.WriterTo)
 	if err != nil {
 		return err
 	}
-	if _, err = state.WriteTo(writer); err == nil {
+	if _, err = state.WriteTo(&packWriter{SnapshotWriter: writer}); err == nil {
 		// The tip must not fall below the snapshot once older ones are deleted.
 		err = s.WriteCheckpoint()
 	}
 	if err != nil {
 		return errors.Join(err, writer.Abort())
 	}
-	if err := writer.commitFile(); err != nil {
-		return err
+	if err = writer.commitFile(); err == nil {
+		err = s.deleteOldSnapshots()
 	}
-	return s.deleteOldSnapshots()
+	return errors.Join(err, s.deleteUnusedPacks())
 }
 
 func (s *Store) deleteOldSnapshots() error {
@@ -81,10 +88,14 @@ func (s *Store) deleteOldSnapshots() error {
 // one, so an fsync on the voting path never queues behind much snapshot data.
 func (w *SnapshotWriter) Write(data []byte) (int, error) {
 	for offset := 0; offset < len(data); {
-		count := min(len(data)-offset, SnapshotChunkBytes-len(w.chunk))
+		chunkBytes := SnapshotChunkBytes
+		if w.sectionBytes > 0 {
+			chunkBytes = min(chunkBytes, w.sectionBytes)
+		}
+		count := min(len(data)-offset, chunkBytes-len(w.chunk))
 		w.chunk = append(w.chunk, data[offset:offset+count]...)
 		offset += count
-		if len(w.chunk) == SnapshotChunkBytes {
+		if len(w.chunk) == chunkBytes {
 			if err := w.flushChunk(); err != nil {
 				return offset, err
 			}
@@ -97,32 +108,49 @@ func (w *SnapshotWriter) flushChunk() error {
 	if len(w.chunk) == 0 {
 		return nil
 	}
-	if len(w.manifest.ChunkHashes) == MaxSnapshotChunks {
+	if w.flushedBytes += uint64(len(w.chunk)); w.flushedBytes > MaxSnapshotChunks*SnapshotChunkBytes {
 		return fmt.Errorf("snapshot exceeds %d chunks", MaxSnapshotChunks)
 	}
-	if _, err := w.file.Append(w.chunk); err != nil {
+	file := w.file
+	if w.sectionBytes > 0 {
+		file, w.sectionBytes = w.pack, w.sectionBytes-len(w.chunk)
+	} else if len(w.extents) == 0 || w.extents[len(w.extents)-1].pack != 0 {
+		w.extents = append(w.extents, extent{offset: file.Size()})
+	}
+	if _, err := file.Append(w.chunk); err != nil {
 		return err
 	}
-	w.manifest.ChunkHashes = append(w.manifest.ChunkHashes, sha256.Sum256(w.chunk))
+	w.extents[len(w.extents)-1].sizeBytes += uint64(len(w.chunk))
 	w.chunk = w.chunk[:0]
-	return w.file.StartWriteback(recordlog.WritebackPaced)
+	return file.StartWriteback(recordlog.WritebackPaced)
 }
 
 // NewReader returns the bytes written so far. It is valid until the next call of
 // another method.
 func (w *SnapshotWriter) NewReader() io.Reader {
-	flushed := &snapshotReader{store: w.store, log: w.file.Log, manifest: w.manifest}
+	flushed := &snapshotReader{store: w.store, logs: map[uint64]*recordlog.Log{0: w.file.Log}, extents: w.extents}
 	return io.MultiReader(flushed, bytes.NewReader(w.chunk))
 }
 
-// Abort removes the temporary file.
-func (w *SnapshotWriter) Abort() error { return w.file.Abort() }
+// Abort removes the temporary files.
+func (w *SnapshotWriter) Abort() error {
+	if w.pack != nil {
+		return errors.Join(w.pack.Abort(), w.file.Abort())
+	}
+	return w.file.Abort()
+}
 
 func (w *SnapshotWriter) commitFile() error {
 	var location recordlog.Location
 	err := w.flushChunk()
+	if err == nil && w.pack != nil {
+		err, w.pack = w.pack.Commit(w.store.getPackPath(w.packNumber)), nil
+	}
 	if err == nil {
-		location, err = w.file.Append(codec.Encode(&w.manifest))
+		location, err = w.file.Append(codec.Encode(&storedManifest{SnapshotManifest: w.manifest}))
+	}
+	if err == nil {
+		_, err = w.file.Append(codec.Encode(&w.extents))
 	}
 	if err == nil {
 		_, err = w.file.Append(codec.Encode(&location))

@@ -19,7 +19,7 @@ import (
 )
 
 func newExtendedStore(t testing.TB, lastHeight uint64) (*Store, *vfs.MemFS) {
-	fs := vfs.NewMem()
+	fs := vfs.NewCrashableMem()
 	s := mustOpenStore(t, fs)
 	extendStore(t, s, lastHeight)
 	return s, fs
@@ -261,9 +261,9 @@ func FuzzDecodeStoredRecords(f *testing.F) {
 	f.Add(codec.Encode(&s.state))
 	f.Add(codec.Encode(new(s.pendingEntries[newHeightKey(7)])))
 	f.Add(codec.Encode(&blockRecord{votes: testBlocks[2].Votes, batches: make([]BatchRef, 2)}))
-	f.Add(codec.Encode(&SnapshotManifest{Finality: s.Tip(), ChunkHashes: make([]types.Hash, 2)}))
+	f.Add(codec.Encode(&storedManifest{SnapshotManifest{Finality: s.Tip()}, make([]types.Hash, 2)}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		for _, value := range []codec.Value{new(checkpoint), new(indexEntry), new(blockRecord), new(SnapshotManifest)} {
+		for _, value := range []codec.Value{new(checkpoint), new(indexEntry), new(blockRecord), new(storedManifest), new(extentList)} {
 			if decodeStored(payload, value) == nil && !bytes.Equal(codec.Encode(value), payload) {
 				t.Errorf("%T does not encode to its input", value)
 			}
