@@ -95,3 +95,39 @@ func FuzzRestore(f *testing.F) {
 		assertEqual(t, "acceptance", err == nil, bytes.Equal(data, expected))
 	})
 }
+
+// sectionBuffer supplies the sections of an earlier snapshot itself.
+type sectionBuffer struct {
+	bytes.Buffer
+	offsets     map[types.Hash]int
+	reusedCount int
+}
+
+func (b *sectionBuffer) BeginSection(hash types.Hash, sizeBytes int) (bool, error) {
+	offset, isStored := b.offsets[hash]
+	if b.offsets[hash] = b.Len(); isStored {
+		b.Write(b.Bytes()[offset:][:sizeBytes])
+		b.reusedCount++
+	}
+	return isStored, nil
+}
+
+func TestSnapshotOmitsTheIDsThatItsDestinationHasStored(t *testing.T) {
+	chain := testchain.New(testnet.New(testnet.Config{Stakes: []uint64{1, 1}, AccountsPerMember: 1}))
+	output := &sectionBuffer{offsets: map[types.Hash]int{}}
+	var expected []byte
+	for range 3 {
+		transfers := make([]types.Transfer, 100)
+		for index := range transfers {
+			transfers[index] = types.Transfer{
+				ID: fmt.Sprint(chain.NextSlot(), index), From: testnet.NewAccount(0, 0), To: testnet.NewAccount(1, 0), Amount: 1,
+			}
+		}
+		chain.AppendBlock(chain.SignTransfers(0, chain.NextSlot(), transfers...))
+		snapshot := chain.Ledger.Snapshot()
+		testnet.Must(snapshot.WriteTo(output))
+		expected = append(expected, encodeSnapshot(snapshot)...)
+	}
+	assertEqual(t, "reused sections", output.reusedCount, 1+2)
+	assertEqual(t, "equality of the encodings", bytes.Equal(output.Bytes(), expected), true)
+}
