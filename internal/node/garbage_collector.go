@@ -9,9 +9,11 @@ import (
 // Most of a large heap is balances and recent IDs, which have no pointers and add
 // nothing to the cost of a collection. The default of 100% would double them.
 const (
-	heapHeadroomBytes = 128 << 20
-	minGCPercent      = 33
-	maxGCPercent      = 100
+	heapHeadroomBytes    = 128 << 20
+	maxHeapHeadroomBytes = 384 << 20
+	largeHeapGCPercent   = 33
+	minGCPercent         = 10
+	maxGCPercent         = 100
 )
 
 // Waiting requests are the opposite: stacks and small objects, which are slow to mark.
@@ -24,8 +26,9 @@ const (
 func selectGCPercent(liveBytes, stackBytes uint64) int {
 	liveBytes = max(liveBytes, 1)
 	heapPercent := min(100*heapHeadroomBytes/liveBytes, maxGCPercent)
+	largeHeapPercent := min(100*maxHeapHeadroomBytes/liveBytes, largeHeapGCPercent)
 	requestPercent := min(100*headroomPerStackByte*stackBytes/liveBytes, maxRequestGCPercent)
-	return int(max(minGCPercent, heapPercent, requestPercent))
+	return int(max(minGCPercent, heapPercent, largeHeapPercent, requestPercent))
 }
 
 // adjustGCPercent does nothing if the operator has set GOGC.

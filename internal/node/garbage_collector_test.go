@@ -3,7 +3,8 @@ package node
 import "testing"
 
 func TestGCPercentFallsOnlyForLargeHeaps(t *testing.T) {
-	for liveBytes, expected := range map[uint64]int{0: 100, 128 << 20: 100, 256 << 20: 50, 4 << 30: 33} {
+	expectedByLiveBytes := map[uint64]int{0: 100, 128 << 20: 100, 256 << 20: 50, 1 << 30: 33, 2 << 30: 18, 8 << 30: 10}
+	for liveBytes, expected := range expectedByLiveBytes {
 		if percent := selectGCPercent(liveBytes, 0); percent != expected {
 			t.Errorf("percent for %d live bytes is %d, expected %d", liveBytes, percent, expected)
 		}
