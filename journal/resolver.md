@@ -36,6 +36,18 @@ The fixes were not measured separately.
 3. **Live batches were paid for twice.** A lagging node receives them, its pool has no capacity, and replay fetches them again. It now keeps up to 128 MiB unverified, by hash.
 4. **A stall chose a snapshot for good.** A snapshot that is larger than the missing blocks no longer slows replay, and is dropped when replay resumes.
 
+Two more runs with other seeds caught up after 15 and 16 s. The highest p99 was 2.74 s before, 2.49 s during and 2.62 s after the fault.
+
+## A node that returns after five minutes
+
+Nine validators, on the same links and under the same load, which takes 8.5 Mbit/s. Replay alone would need `300 * 8.5 / (32 - 8.5)`, or 108 s. The snapshot of 58 MB and the 32 blocks
+after it need 42 s at that rate.
+
+| Change | `active` after | Observation |
+| --- | --- | --- |
+| The steps above | 46 s | The node had probed no peer, so it took all for remote ones. Slow connections had queues of 7 s. |
+| It probes unmeasured peers first, looks for more snapshot sources, and stops growing the window when all sources have a backlog | 47 s | 96% of the snapshot came from the own site. The link is the limit in both runs, so the time did not improve. The others' p99 was 3.17 s before and 3.22 s during the catch-up. |
+
 ## Not built
 
 - An owner that holds a request until it has the piece. Held requests occupy the requester's window, so two owners can wait for each other. Owners instead fetch their own pieces in a more urgent class.
