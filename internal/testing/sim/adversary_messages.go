@@ -52,7 +52,7 @@ func (a *adversary) buildPayload(kind wire.Kind) []byte {
 	case wire.KindCompressedBatch:
 		return a.buildCompressedBatch()
 	case wire.KindOrderReport:
-		return encodeFields(a.turn.View, a.random.Uint32N(8), new(c.drawNodes(0.5)))
+		return encodeFields(a.turn.View, new(c.drawNodes(0.5)), new(c.drawNodes(0.5)))
 	case wire.KindEnvelope, wire.KindBulkEnvelope:
 		return a.buildEnvelope(kind)
 	case wire.KindBatchReminder, wire.KindRepairInquiry, wire.KindRepairOffer:

@@ -76,8 +76,8 @@ func (f *flooder) buildRequests() []message {
 		newMessage(wire.KindLookupRequest, requestID, tip.Height, tip.Height, make([]types.IDDigest, lookupIDCount)),
 		newMessage(wire.KindRepairInquiry, segmentKeys),
 		newMessage(wire.KindRepairRequest, requestID, &segmentKeys[0], new(broadcast.Key)),
-		newMessage(wire.KindSubscribe, new(view-1), true),
-		newMessage(wire.KindSubscribe, &view, true),
+		newMessage(wire.KindSubscribe, new(view-1)),
+		newMessage(wire.KindSubscribe, &view),
 		newMessage(wire.KindQuery, &protocol.Query{Nonce: protocol.Nonce(requestID)}),
 		newMessage(wire.KindBatchReminder, segmentKeys),
 	}
