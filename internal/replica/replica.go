@@ -31,6 +31,7 @@ import (
 	"marlowe.example/marrow/internal/replica/slashing/enforcer"
 	"marlowe.example/marrow/internal/replica/slashing/forkwatch"
 	"marlowe.example/marrow/internal/replica/trust"
+	"marlowe.example/marrow/internal/replica/tuning"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/storage/checkpointfile"
@@ -61,6 +62,8 @@ type Config struct {
 	Directory    string
 	Digest       signer.Digest
 	Logger       *slog.Logger
+	// Tuning is nil except in tests, which replace the defaults with it.
+	Tuning *tuning.Values
 	// BlockGroupSize is zero except in tests; see blockstore.OpenWithGroupSize.
 	BlockGroupSize uint64
 	// Checkpoint is outside Directory. If its FS is nil, the node keeps no checkpoint.
@@ -105,6 +108,9 @@ func Open(env loop.Env, config Config) (*Replica, error) {
 		Env: env, Genesis: config.Genesis, GenesisHash: config.Genesis.Hash(), Slot: config.Genesis.SlotDuration(),
 		Scheme: config.Scheme, Logger: config.Logger,
 	}}
+	if config.Tuning != nil {
+		*r.Context.Tuning() = *config.Tuning
+	}
 	for _, open := range []func() error{r.openChain, r.openTrust, r.openSlashing, r.openSync, r.openConsensus} {
 		if err := open(); err != nil {
 			return nil, errors.Join(err, r.Close())

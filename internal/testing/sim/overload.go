@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"reflect"
 	"regexp"
 	"strings"
+
+	"marlowe.example/marrow/internal/replica/tuning"
 )
 
 // drawLimits caps the links or the cores of some runs, so that a burst or a flood fills them for about a slot.
@@ -38,6 +41,15 @@ func (s *scenario) submitBurst(h *Host) {
 }
 
 var boundPattern = regexp.MustCompile("^(Min|Max)")
+
+func (c *Cluster) buildTuning() *tuning.Values {
+	values := tuning.NewDefaults(Slot)
+	if c.config.TuningDivisor > 1 {
+		reduceTuning(reflect.ValueOf(values).Elem(), c.config.TuningDivisor)
+	}
+	values.Recovery.MinHubCount = cmp.Or(c.config.MinHubCount, values.Recovery.MinHubCount)
+	return values
+}
 
 // reduceTuning divides the sizes and the bounds on counts in a struct of tuning values. One divisor for
 // all keeps each minimum below its maximum. Delays, rates and ratios are unchanged.

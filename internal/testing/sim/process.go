@@ -3,7 +3,6 @@ package sim
 import (
 	"log/slog"
 	"math/rand/v2"
-	"reflect"
 	"time"
 
 	"marlowe.example/marrow/internal/node/ingress"
@@ -77,7 +76,7 @@ func (p *process) openReplica() {
 		TransportKey: c.TransportKeys[h.Node], ValidatorKey: recordingSigner{Signer: c.Signers[h.Node], process: p},
 		FS: p.wrapFS(disk), Directory: directory, Digest: signer.Digest{FS: p.wrapFS(h.tmpfs), Path: digestPath},
 		Checkpoint:     checkpointfile.File{FS: p.wrapFS(h.home), Path: checkpointPath},
-		BlockGroupSize: h.getBlockGroupSize(), OnTurn: p.handleTurn, OnRole: p.handleRole,
+		BlockGroupSize: h.getBlockGroupSize(), OnTurn: p.handleTurn, OnRole: p.handleRole, Tuning: c.buildTuning(),
 	})
 	if err == nil && c.config.Hardware == nil {
 		err = p.openIngress()
@@ -90,12 +89,6 @@ func (p *process) openReplica() {
 	// Open deletes a digest that does not match the disk.
 	_, err = h.tmpfs.Stat(digestPath)
 	p.isCurrent, p.currentAt = err == nil, c.liveness.clock
-	if c.config.TuningDivisor > 1 {
-		reduceTuning(reflect.ValueOf(p.replica.Context.Tuning()).Elem(), c.config.TuningDivisor)
-	}
-	if count := c.config.MinHubCount; count > 0 {
-		p.replica.Context.Tuning().Recovery.MinHubCount = count
-	}
 	p.observeChain()
 	p.replica.Start()
 }
