@@ -136,7 +136,8 @@ func (c *connection) checkReaders(ctx context.Context, raw *types.RawTransaction
 			return err
 		}
 		if transfer.Details != "" && !details.HasExactReaders(transfer.Details, expected) {
-			return fmt.Errorf("the details of ID %q are not encrypted to the current keys of %s and %s: keep the IDs, and %s",
+			return fmt.Errorf(
+				"the details of ID %q are not encrypted to the current keys of %s and %s: keep the IDs, and %s",
 				transfer.ID, transfer.From.Member, transfer.To.Member, readersRemedy)
 		}
 	}

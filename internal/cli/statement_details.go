@@ -32,7 +32,9 @@ func readReaderKeys(paths []string) (keys []*types.PrivateKey, err error) {
 	return keys, nil
 }
 
-func (c *connection) newDetailsReader(ctx context.Context, name string, keys []*types.PrivateKey) (*detailsReader, error) {
+func (c *connection) newDetailsReader(
+	ctx context.Context, name string, keys []*types.PrivateKey,
+) (*detailsReader, error) {
 	member, err := c.GetMember(ctx, name)
 	if err != nil {
 		return nil, err

@@ -21,7 +21,8 @@ func TestStatementIsValidForAnyDetails(t *testing.T) {
 		t.Skip("MARROW_VECTORS_DIR is not set")
 	}
 	texts := []string{
-		"", " ", "DE", "DE36210501700024690959", "BIRCDEFF", "529900T8BM49AURSDO55", "</Nm>&]]>", "\xff\x01\ufffe", "a\r\n",
+		"", " ", "DE", "DE36210501700024690959", "BIRCDEFF", "529900T8BM49AURSDO55",
+		"</Nm>&]]>", "\xff\x01\ufffe", "a\r\n",
 		"00000000-0000-4000-8000-000000000001", "\x1f", strings.Repeat("a\x1f", 9), strings.Repeat("𐍈", 141),
 	}
 	entry := apitypes.Entry{
@@ -34,7 +35,8 @@ func TestStatementIsValidForAnyDetails(t *testing.T) {
 	for range 1000 {
 		var plaintext []byte
 		for range random.IntN(100) {
-			plaintext = append(append(plaintext, byte(1+random.IntN(90))), texts[random.IntN(len(texts))]+fieldTerminator...)
+			plaintext = append(plaintext, byte(1+random.IntN(90)))
+			plaintext = append(plaintext, texts[random.IntN(len(texts))]+fieldTerminator...)
 		}
 		testnet.Must(0, statement.AddEntry(&entry, testnet.Must(DecodeDetails(plaintext)), ""))
 	}
