@@ -32,9 +32,12 @@ import (
 const (
 	// A Go client at this limit dials once for each further request until one handshake completes.
 	maxStreamsPerConnection = maxSubmissions
-	maxHeaderBytes          = 16 << 10
-	readHeaderTimeout       = 10 * time.Second
-	readTimeout             = 30 * time.Second
+	// connectionWindowBytes holds seconds of single transfers. In a Go client that has used up the
+	// window, each update and each response wakes all waiting requests, and it may never catch up.
+	connectionWindowBytes = 16 << 20
+	maxHeaderBytes        = 16 << 10
+	readHeaderTimeout     = 10 * time.Second
+	readTimeout           = 30 * time.Second
 	// writeTimeout bounds one response, or one write of a stream.
 	writeTimeout    = 30 * time.Second
 	idleTimeout     = time.Minute
@@ -132,7 +135,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	server, served := s.newHTTPServer(ctx), make(chan error, 1)
 	//nolint:staticcheck // net/http cannot select a scheduler.
-	if err := http2.ConfigureServer(server, &http2.Server{NewWriteScheduler: newWriteScheduler}); err != nil {
+	if err := http2.ConfigureServer(server, &http2.Server{
+		NewWriteScheduler: newWriteScheduler, MaxUploadBufferPerConnection: connectionWindowBytes,
+	}); err != nil {
 		return err
 	}
 	go func() {
