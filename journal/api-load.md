@@ -64,3 +64,22 @@ Series B has all changes, and gives the clients and the other validators 14 CPUs
 Single requests miss the goal of 2.4 s. More CPUs for the clients changed little, so they were not the cause. On a busy machine, a collection
 took 0.4 s of every 5 s, which is the likely one. Without waking the oldest first, p99 was 2.79-2.93 s. Without groups it was 2.37, 2.46 and 3.65 s, with
 0, 2 and 3,902 failures and 208-217 µs; why two of those runs beat the grouped ones is not explained.
+
+## The order of responses
+
+A block's 16,000 responses take about a second, so p99 depends on answering the oldest first. Two things broke that order. The random write scheduler
+shuffled one connection's responses. And the 2.5% of requests that arrive between a seal and its finality were woken last by the block that they missed, so they
+registered again behind a second of newer ones. p99 at 8,000/s on Zen 4, whose speed varied with the work on other cores:
+
+| Version | 16 clients, s | One connection, s |
+| --- | --- | --- |
+| Before, 166-170 µs per request | 2.78 | 6.00 |
+| Lowest stream ID first, 166-173 µs | 2.57 | 2.57 |
+| And earlier waiters first, 132-144 µs | 2.22, 2.31 | 2.30, 2.40, 2.43, 2.44, 2.46 |
+| The same on the busy machine, 171-194 µs | 2.47, 2.57, 2.65, 2.70 | 2.78, and one collapse |
+
+At equal cost per request, the second change has no measurable gain. The goal of 2.4 s is met only by 16 clients on the quiet machine.
+
+In the collapse, 82% of the requests timed out while the node was mostly idle. Once a Go client has used up the connection's window of 1 MiB, every
+update and response wakes all of its waiting requests. Pausing the node for a second reproduced it: 56% failed, with a p99 of 20 s. With a window
+of 16 MiB, 5% failed, and p99 was 3.7 s.

@@ -82,6 +82,15 @@ equal: 19,198/s against 18,864/s, side by side.
 90% were retried and goodput was 78,000/s. A node now searches the pending batches for its new transactions' signatures before it forwards them. With 8 validators on 2 cores and a
 6 s burst of 72,000/s, that and the last two rows above lowered p50 from 3.1 to 2.4 s, and the longest gap from 1.7 to 1.3 slots (one run each).
 
+### Full links
+
+The limit's floor was up to 256 KiB per node, which is 11 MB for 43 loaded nodes, or 7 s of a 12 Mbit/s link. One block without a backlog also doubled the limit.
+A lower floor alone would refuse transfers at each view change, and a limit that starts low would slow a payment file. So the controller separates two cases.
+After a fault, the next block takes the whole backlog. In an overload, two consecutive blocks leave one. Only then do the floors fall to half of a
+recent block in total, and the limit grows by an eighth per block. The price is that a step beyond the links' capacity is admitted whole for its first 1.25 slots.
+
+[retry-storms.md](retry-storms.md) covers clients that retry.
+
 ## A flooding or stalling peer, and slow readers
 
 `scenarios/flood.toml --cpus 20-24`, with the rate raised to 12,000/s, first missed 7 of 19 slots, with a p99 of
