@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/node/p2p"
-	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
 )
 
@@ -52,14 +51,6 @@ func (n *node) throttlePeer(peer wire.Peer) {
 func (n *node) getDisconnectDelay() time.Duration { return n.replica.Context.Slot / 4 }
 
 func (n *node) updateDialPlan() { n.loop.SetDialPlan(n.replica.Consensus.BuildDialPlan()) }
-
-// pollDialPlan repeats until the first query is complete, during which the plan changes quickly.
-func (n *node) pollDialPlan() {
-	const pollsPerSlot = 16
-	if n.updateDialPlan(); n.replica.Peers.Role() == peers.RoleSyncing {
-		n.loop.After(n.replica.Context.Slot/pollsPerSlot, n.pollDialPlan)
-	}
-}
 
 // updateDirectory gives the mesh the nodes that the ledger lists.
 func (n *node) updateDirectory() {

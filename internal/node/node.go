@@ -191,7 +191,6 @@ func (n *node) serve(index *history.Index) error {
 	n.options.Logger.Info("node started", "api", listener.Addr(), "peer", n.home.Config.PeerListen, "height", r.Chain.Finality().Header.Height)
 
 	r.Start()
-	n.pollDialPlan()
 	r.Context.RunEvery(r.Context.Slot/2, func() {
 		n.updateDialPlan()
 		n.publishReport()

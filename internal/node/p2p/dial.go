@@ -16,11 +16,6 @@ const (
 	maxOutboundHandshakes = 32
 	maxHandshakeSlotTime  = 2 * time.Second
 
-	// handshakeRoundTrips are those of TLS and the confirmation.
-	handshakeRoundTrips = 2
-	// maxHandshakeSpacing lets a node reach the hubs of 640 validators in about 8 s on any host.
-	maxHandshakeSpacing = 50 * time.Millisecond
-
 	// maxYieldTime bounds the wait for an inbound handshake, whose claimed identity can be forged.
 	maxYieldTime = 5 * time.Second
 )
@@ -49,7 +44,6 @@ func (d *dialer) dialAddress(target *dialTarget) error {
 			disableLinger(socket.Conn)
 			return errRedundant
 		}
-		d.waitForSpacing(target)
 		return d.authenticateInSlot(socket, remote)
 	})
 }
@@ -65,28 +59,7 @@ func (d *dialer) authenticateInSlot(socket *socket, remote hello) error {
 		return errRedundant
 	}
 	d.handshakeCount.Add(1)
-	startedAt, networkDelay := time.Now(), handshakeRoundTrips*socket.getState().minRoundTrip
-	err := d.mesh.authenticateOutbound(socket, remote)
-	d.handshakeDelayNanos.Store(int64(time.Since(startedAt) - networkDelay))
-	return err
-}
-
-// waitForSpacing separates the starts of handshakes by the time that the last one spent on or
-// waiting for a CPU, if the plan asks for it.
-func (d *dialer) waitForSpacing(target *dialTarget) {
-	isSpaced := func() bool {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		return d.plan.IsSpaced && !d.plan.Urgent.Has(target.peer.Node) && d.mesh.ctx.Err() == nil
-	}
-	if !isSpaced() {
-		return
-	}
-	d.spacingMutex.Lock()
-	defer d.spacingMutex.Unlock()
-	if isSpaced() {
-		time.Sleep(min(time.Duration(d.handshakeDelayNanos.Load()), maxHandshakeSpacing))
-	}
+	return d.mesh.authenticateOutbound(socket, remote)
 }
 
 // yieldToInbound waits for the end of an inbound handshake from remote, if remote is the

@@ -68,9 +68,6 @@ type dialer struct {
 	wakeup                    chan struct{}
 	handshakeSlots            *semaphore.Weighted
 	dialCount, handshakeCount atomic.Uint64
-	// handshakeDelayNanos is what the last handshake took beyond the network's round trips.
-	handshakeDelayNanos atomic.Int64
-	spacingMutex        sync.Mutex
 
 	mutex sync.Mutex
 	// targets are in random order, so that nodes that start together dial different peers.
@@ -120,9 +117,9 @@ func (m *Mesh) SetDialPlan(plan wire.DialPlan) {
 	m.dialer.mutex.Lock()
 	defer m.dialer.mutex.Unlock()
 	if !bytes.Equal(plan.Urgent, m.dialer.plan.Urgent) || !bytes.Equal(plan.Deferred, m.dialer.plan.Deferred) {
+		m.dialer.plan = plan
 		notifyChannel(m.dialer.wakeup)
 	}
-	m.dialer.plan = plan
 }
 
 // handleConnectionChange is called when c has opened, closed, stalled or resumed.

@@ -18,7 +18,5 @@ func (e *Engine) BuildDialPlan() wire.DialPlan {
 	if !e.IsBehindCheckpoint() {
 		plan.Deferred = e.recovery.ListDeferredNodes().Subtract(types.NewBitmap(e.Peers.SelfPeer().Node))
 	}
-	// A query that needs more than the hubs indicates that the quorum may need this validator.
-	plan.IsSpaced = !e.recovery.IsWidened() && e.Peers.CanHubsRunAlone()
 	return plan
 }

@@ -45,23 +45,6 @@ func (t *Table) ListHubs() types.Bitmap { return t.hubs }
 // ListNonHubs returns the other validators, by descending stake. It is read-only.
 func (t *Table) ListNonHubs() []types.NodeID { return t.nonHubs }
 
-// CanHubsRunAlone reports whether the process is no hub, and most connected hubs, if any, are active.
-func (t *Table) CanHubsRunAlone() bool {
-	if len(t.nonHubs) == 0 || t.hubs.Has(t.self.Node) {
-		return false
-	}
-	var connectedCount, activeCount int
-	for node := range t.hubs.All() {
-		if t.isConnected(node) {
-			connectedCount++
-		}
-		if t.IsActive(node) {
-			activeCount++
-		}
-	}
-	return 2*activeCount >= connectedCount
-}
-
 // ListRelays returns the healthy validators that are connected to each other.
 func (t *Table) ListRelays() types.Bitmap {
 	var dialing types.Bitmap

@@ -15,6 +15,4 @@ type DialPlan struct {
 	Deferred types.Bitmap
 	// DeferralDelay precedes the first dial of a deferred node after a start or a lost connection.
 	DeferralDelay time.Duration
-	// IsSpaced makes handshakes leave CPU time to a consensus that runs without this node.
-	IsSpaced bool
 }

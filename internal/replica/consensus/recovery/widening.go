@@ -27,9 +27,6 @@ func (r *Recovery) ListDeferredNodes() types.Bitmap {
 	return types.NewBitmap(nonHubs...)
 }
 
-// IsWidened reports whether the running query needs connections to validators that are no hubs.
-func (r *Recovery) IsWidened() bool { return r.query != nil && r.query.widening.stepCount > 0 }
-
 // updateWidening asks for more connections once the hubs have stopped answering. It waits longer
 // if more replies would not give a quorum, or if the hubs' replies are one and lack only current
 // state. Both are the case after a power cut, until the hubs have started and recovered.
