@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/blockstream/batchpool"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
@@ -43,5 +44,26 @@ func TestTransfersSettleWithoutAnyReport(t *testing.T) {
 	}
 	if gap := s.measureMaxFinalityGap(6 * Slot); gap > 2*Slot || ingress.Replica().Pool.Len() > 0 {
 		t.Errorf("the longest gap is %.1f slots, and %d of %d transfers are pending", countSlots(gap), ingress.Replica().Pool.Len(), transferCount)
+	}
+}
+
+// The private batches fill the signer's window at the leader and get no quorum. The leader therefore
+// refuses the batch for which the other validators are waiting.
+func TestPrivateBatchesDoNotMakeACorrectLeaderAppearSlow(t *testing.T) {
+	s, faulty, correct := startWithSmallFaultyValidator(t, 4, time.Millisecond)
+	buildBatch := func(sizeBytes int) *ledger.Batch {
+		transaction := s.SignTransfer(int(faulty.Node), 1, s.generateID(), 1, s.Registry().Slot)
+		return &ledger.Batch{Bytes: bytes.Repeat(transaction, sizeBytes/len(transaction))}
+	}
+	s.WaitForBlocks(1, s.Hosts...)
+	view := correct[0].View()
+	leader := types.NewBitmap(s.FindLeader(view).Node)
+	for range 2*batchpool.WindowBytes/types.MaxBatchBytes + 1 {
+		faulty.publishBatchesTo(leader, faulty.Height(), buildBatch(types.MaxBatchBytes))
+	}
+	faulty.publishBatchesTo(types.NewBitmap(0, 1, 2, 3).Subtract(leader), faulty.Height(), buildBatch(64<<10))
+	s.WaitForBlocks(1, correct...)
+	if actual := correct[0].Replica().Chain.Finality().Header.View; actual != view {
+		t.Errorf("the next block is from view %d, expected %d", actual, view)
 	}
 }

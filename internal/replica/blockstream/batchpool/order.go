@@ -103,17 +103,12 @@ func (p *Pool) RemindLeader(minAge time.Duration) {
 	p.receiver.RemindLeader(keys)
 }
 
-// CountOverdueBytes returns the size of the batches that have waited for minAge or longer, and
-// how much of those the allowances of an empty block would admit.
-func (p *Pool) CountOverdueBytes(minAge time.Duration) (sizeBytes, allowedBytes int) {
-	senderBytes := map[types.NodeID]int{}
+// CountOverdueBytes returns the size of the batches that have waited for minAge or longer.
+func (p *Pool) CountOverdueBytes(minAge time.Duration) (sizeBytes int) {
 	for _, batch := range p.listOverdue(minAge) {
 		sizeBytes += len(batch.Bytes)
-		if senderBytes[batch.Sender] += batch.GetChargedBytes(); senderBytes[batch.Sender] <= p.GetAllowanceBytes(batch.Sender) {
-			allowedBytes += len(batch.Bytes)
-		}
 	}
-	return sizeBytes, allowedBytes
+	return sizeBytes
 }
 
 // listOverdue omits the batches that a correct leader can have a reason to omit.

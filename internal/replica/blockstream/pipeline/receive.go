@@ -160,7 +160,7 @@ func (p *Pipeline) addParts(r *reception) error {
 			r.isReportDue, r.reportedCount = true, r.addedCount
 		}
 	}
-	if namedBytes := p.countNamedBytes(r); namedBytes > batchpool.MaxOrderedBytes {
+	if namedBytes, _ := p.countNamedBytes(r); namedBytes > batchpool.MaxOrderedBytes {
 		return fmt.Errorf("stream names %d bytes, the limit is %d", namedBytes, batchpool.MaxOrderedBytes)
 	}
 	return nil
@@ -172,9 +172,9 @@ func (p *Pipeline) expectBatches(r *reception, keys []broadcast.Key, need broadc
 	}
 }
 
-// countNamedBytes omits the batches that have not arrived.
-func (p *Pipeline) countNamedBytes(r *reception) int {
-	sizeBytes, isOrdered := r.chargedBytes, map[broadcast.Key]bool{}
+// countNamedBytes returns the size of the stream's batches that have arrived, and the number of the others.
+func (p *Pipeline) countNamedBytes(r *reception) (heldBytes, missingCount int) {
+	heldBytes, isOrdered := r.chargedBytes, map[broadcast.Key]bool{}
 	if len(r.announcedKeys) > 0 {
 		for _, key := range r.orderedKeys {
 			isOrdered[key] = true
@@ -182,11 +182,15 @@ func (p *Pipeline) countNamedBytes(r *reception) int {
 	}
 	waitingKeys := r.orderedKeys[r.addedCount:]
 	for index, key := range slices.Concat(waitingKeys, r.announcedKeys) {
-		if batch := p.batches.Find(key); batch != nil && (index < len(waitingKeys) || !isOrdered[key]) {
-			sizeBytes += batch.GetChargedBytes()
+		switch batch := p.batches.Find(key); {
+		case index >= len(waitingKeys) && isOrdered[key]:
+		case batch == nil:
+			missingCount++
+		default:
+			heldBytes += batch.GetChargedBytes()
 		}
 	}
-	return sizeBytes
+	return heldBytes, missingCount
 }
 
 // addHeldBatches executes the ordered batches up to the first missing one.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"marlowe.example/marrow/types"
 )
 
 const (
@@ -60,11 +62,15 @@ func (p *Pipeline) checkOrderRate(r *reception) error {
 		slotCount, minAge = max(slotCount, minSealedSlots), minAge-p.tuning.HeartbeatInterval/2
 	}
 	peakBytes := min(max(p.batches.GetPeakBlockBytes(), p.tuning.MinPeakBytes), p.batches.EstimateFullBlockBytes())
-	waitingBytes, allowedBytes := p.batches.CountOverdueBytes(p.ctx.Elapsed() - r.segmentAt + minAge)
+	waitingBytes := p.batches.CountOverdueBytes(p.ctx.Elapsed() - r.segmentAt + minAge)
 	expectedBytes := min(waitingBytes, int(slotCount*float64(peakBytes)))
-	// Beyond the allowances, the leader may be waiting for reports.
-	minBytes := expectedBytes / minOrderDivisor
-	if expectedBytes >= minExpectedBytes && (r.chargedBytes < min(minBytes, allowedBytes) || p.countNamedBytes(r) < minBytes) {
+	if expectedBytes < minExpectedBytes {
+		return nil
+	}
+	// An announced batch counts, because the leader may be waiting for reports. One that is missing
+	// here may fill its signer's window at the leader, which then refuses the waiting batches.
+	heldBytes, missingCount := p.countNamedBytes(r)
+	if heldBytes+missingCount*types.MaxBatchBytes < expectedBytes/minOrderDivisor {
 		return fmt.Errorf("the leader has ordered %d bytes while %d are waiting", r.chargedBytes, waitingBytes)
 	}
 	return nil
