@@ -18,6 +18,8 @@ type history struct {
 	senderBytes [2]map[types.NodeID]int
 	// abandonedCount counts the blocks with batches that were abandoned since the finalized tip.
 	abandonedCount int
+	// hasOpenOrder says that the open block has a batch, which this node may lack.
+	hasOpenOrder bool
 }
 
 // GetPeakBlockBytes returns the size of the largest recent block's transactions.

@@ -17,10 +17,10 @@ import (
 // The batches of abandoned blocks become unordered again.
 func (p *Pool) OpenBlock(ancestors []*ledger.Result) {
 	consumed := collectHashes(ancestors...)
-	if len(p.orderedCounts) > 0 {
+	if p.history.hasOpenOrder {
 		p.history.abandonedCount++
 	}
-	clear(p.orderedCounts)
+	p.clearOrder()
 	p.openView = p.turn.View
 	p.removeBatches(func(batch *Batch) bool {
 		return batch.lastView != 0 && batch.lastView < p.turn.View && !consumed[batch.Hash()]
@@ -36,9 +36,18 @@ func (p *Pool) OpenBlock(ancestors []*ledger.Result) {
 	}
 }
 
+func (p *Pool) clearOrder() {
+	clear(p.orderedCounts)
+	p.history.hasOpenOrder = false
+}
+
+// RecordMissingBatch records that the open block has a batch that is not held.
+func (p *Pool) RecordMissingBatch() { p.history.hasOpenOrder = true }
+
 // MarkOrdered records that batches are in the open block.
 func (p *Pool) MarkOrdered(batches []*Batch) {
 	for _, batch := range batches {
+		p.history.hasOpenOrder = true
 		if p.orderedCounts[batch.Sender]++; batch.state == stateUnordered {
 			p.setState(batch, stateOrdered)
 		}

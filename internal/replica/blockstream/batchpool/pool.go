@@ -241,7 +241,7 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	p.history.senderBytes[p.tip.Height%uint64(len(p.history.senderBytes))] = senderBytes
 	p.history.abandonedCount = 0
 	if finalized.Block.Header.View >= p.openView {
-		clear(p.orderedCounts)
+		p.clearOrder()
 	}
 	p.removeBatches(func(batch *Batch) bool {
 		return batch.state == stateFinal || (batch.state != stateOrdered && batch.Height+lifetimeBlocks < p.tip.Height)

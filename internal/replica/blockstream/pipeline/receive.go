@@ -200,6 +200,9 @@ func (p *Pipeline) addHeldBatches(r *reception) {
 		batch := p.batches.Find(key)
 		if batch == nil {
 			p.streams.Expect(r.view, key, broadcast.NeedOrdered) // The pool may have dropped it since it was named.
+			if r.view == p.turn.View {
+				p.batches.RecordMissingBatch()
+			}
 			break
 		}
 		held, r.chargedBytes = append(held, batch), r.chargedBytes+batch.GetChargedBytes()
