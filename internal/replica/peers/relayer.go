@@ -59,6 +59,8 @@ type remote struct {
 	windows      []replayWindow
 	// forwardedFrom and forwardedTo pace what this node forwards as a relay.
 	forwardedFrom, forwardedTo ratelimit.Budget
+	// sentThrough and sentTo pace this node's own envelopes, for each of which the relay charges it.
+	sentThrough, sentTo ratelimit.Budget
 }
 
 func newRelayer(table *Table, keys Keys) *relayer {
@@ -89,6 +91,12 @@ func getEnvelopeKind(kind wire.Kind) wire.Kind {
 
 func (r *relayer) sendEnvelope(destination wire.Peer, kind wire.Kind, payload []byte, relays ...wire.Peer) {
 	target := r.getRemote(destination.Node)
+	relays = slices.DeleteFunc(slices.Clone(relays), func(relay wire.Peer) bool {
+		return !r.tryChargeBudgets(&r.getRemote(relay.Node).sentThrough, &target.sentTo, len(payload))
+	})
+	if len(relays) == 0 {
+		return
+	}
 	target.lastSequence++
 	message := &envelope{payload: payload, envelopeHeader: envelopeHeader{
 		origin: r.table.self, destination: destination,
@@ -126,26 +134,33 @@ func (r *relayer) verifyEnvelope(message *envelope) bool {
 }
 
 // forwardEnvelope passes on only valid envelopes, and less than the destination's budget for this
-// node allows, so that no origin can get a correct relay throttled. An origin's own debt counts
-// towards the limit too, so one that floods leaves capacity for the others.
+// node allows, so that no origin can get a correct relay throttled.
 func (r *relayer) forwardEnvelope(message *envelope, encoded []byte) {
 	if !r.verifyEnvelope(message) {
 		return
 	}
-	costBytes, now := len(encoded)+envelopeCostBytes, r.ctx.Elapsed()
-	r.ctx.SetMessageCost(costBytes)
+	r.ctx.SetMessageCost(len(encoded) + envelopeCostBytes)
 	next := r.table.find(message.destination)
 	if message.destination.Instance == anyInstance {
 		next = r.table.findPreferred(message.destination.Node)
 	}
 	from, to := &r.getRemote(message.origin.Node).forwardedFrom, &r.getRemote(message.destination.Node).forwardedTo
-	cost := r.ctx.Slot * time.Duration(costBytes) / time.Duration(r.tuning.ForwardBytesPerSlot+r.ctx.LastBlockBytes/2)
-	if next == nil || from.GetDelay(now, 0)+to.GetDelay(now, 0)+cost > r.tuning.ForwardBurst {
-		return
+	if next != nil && r.tryChargeBudgets(from, to, len(encoded)) {
+		r.ctx.Send(next.peer, getEnvelopeKind(message.kind), encoded)
 	}
-	from.Charge(now, cost)
-	to.Charge(now, cost)
-	r.ctx.Send(next.peer, getEnvelopeKind(message.kind), encoded)
+}
+
+// tryChargeBudgets charges both budgets for an envelope of sizeBytes, and reports whether it is within
+// the limit. The limit applies to the sum of the debts, so a node that floods leaves capacity for the others.
+func (r *relayer) tryChargeBudgets(first, second *ratelimit.Budget, sizeBytes int) bool {
+	now, bytesPerSlot := r.ctx.Elapsed(), r.tuning.ForwardBytesPerSlot+r.ctx.LastBlockBytes/2
+	cost := r.ctx.Slot * time.Duration(sizeBytes+envelopeCostBytes) / time.Duration(bytesPerSlot)
+	if first.GetDelay(now, 0)+second.GetDelay(now, 0)+cost > r.tuning.ForwardBurst {
+		return false
+	}
+	first.Charge(now, cost)
+	second.Charge(now, cost)
+	return true
 }
 
 func (r *relayer) isExpired(height uint64) bool {

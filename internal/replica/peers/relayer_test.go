@@ -270,6 +270,27 @@ func TestFaultyOriginCannotDiscreditOrExhaustARelay(t *testing.T) {
 	}
 }
 
+// Validator 1 closes its connection and names the relay. As a disseminator it chooses what 0 sends it.
+func TestFaultyDestinationCannotGetAnOriginThrottledByItsRelay(t *testing.T) {
+	s := newThreeSites()
+	origin, faulty, relay := s.nodes[0], s.nodes[1], s.nodes[2]
+	origin.table.Remove(faulty.Peer)
+	faulty.table.relayer.sendEnvelope(origin.Peer, wire.KindShares, []byte("share"), relay.Peer)
+	s.RunFor(3 * siteDelay)
+	batch := make([]byte, 1<<20)
+	for range 80 {
+		origin.table.SendTo(faulty.Peer.Node, wire.KindBatch, batch)
+	}
+	origin.table.relayer.sendEnvelope(s.nodes[4].Peer, wire.KindShares, []byte("share"), relay.Peer)
+	s.RunFor(3 * siteDelay)
+	if delay := relay.Context.GetThrottleDelay(origin.Peer.Node); delay > 0 {
+		t.Errorf("the relay throttles the correct origin for %v", delay)
+	}
+	if !s.listRecipients("share").Has(4) {
+		t.Error("the message to a correct destination did not arrive")
+	}
+}
+
 func TestFaultyOriginCannotInventManyInstances(t *testing.T) {
 	s := newThreeSites()
 	origin := s.nodes[0].table
