@@ -109,6 +109,10 @@ func (p *Pipeline) ResumeReceptions() {
 }
 
 func (p *Pipeline) resume(r *reception) {
+	// Announced batches are still fetched after the seal, for the next leader's block.
+	if (r.isFinishing || r.isDone) && p.checkNamedBytes(r) != nil {
+		p.streams.Cancel(r.view)
+	}
 	if r.prologue == nil || r.isFinishing || r.isDone || r.view > p.turn.View {
 		return
 	}
@@ -160,6 +164,10 @@ func (p *Pipeline) addParts(r *reception) error {
 			r.isReportDue, r.reportedCount = true, r.addedCount
 		}
 	}
+	return p.checkNamedBytes(r)
+}
+
+func (p *Pipeline) checkNamedBytes(r *reception) error {
 	if namedBytes, _ := p.countNamedBytes(r); namedBytes > batchpool.MaxOrderedBytes {
 		return fmt.Errorf("stream names %d bytes, the limit is %d", namedBytes, batchpool.MaxOrderedBytes)
 	}
