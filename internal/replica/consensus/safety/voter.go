@@ -119,6 +119,11 @@ func (v *Voter) Advance(in Input, blocks Blocks) Actions {
 	if !blocks.HasExecutedBlock(link.Target.Hash) || (isNewBlock && !blocks.HasSlotEnded(&state.Content().Header)) {
 		return Actions{}
 	}
+	// The approval excludes all lower sources. If only the leader held the source's certificate(F),
+	// no correct leader could propose a source that this validator may still approve.
+	if isSourceFinalizing := link.Source.Round%2 == 1; isSourceFinalizing && in.HighestRound < link.Source.Round {
+		return Actions{}
+	}
 	requesters := state.requesters
 	state.requesters = nil
 	switch {
