@@ -58,3 +58,13 @@ still counts its transactions against the quota.
 
 The next sweep found a halt in catch-up. Replay planned a range from the old tip while a snapshot was being installed. The range ended above the snapshot, so it was kept, and every peer
 refused it because its first block was pruned. The validator never advanced, and the quorum needed it. Replay now drops a refused range that starts below the tip.
+
+## The sweep of 2698446
+
+| Seeds | Cause | Change |
+| --- | --- | --- |
+| 26992, 36442 | A faulty leader alone held a certificate(F), and built on it. A validator that ignored this leader's proofs did not adopt the certificate, but executed and approved the block. Its watermark then excluded every source that a correct leader knew. | The approval waits until the validator's own proofs have reached such a source. |
+| 33705, 64747 | A lagging node's blocking fetches were retried without end, and filled the window. Replay, a live fetch, had no share of it. | Live fetches get a fixed share too. |
+| 60075 | Retries of pruned ranges always preceded the first request for a snapshot's proof. | Retries and first attempts alternate. |
+| 56508 | The check took connections that a fault had just reset for deferred dials. | A reset ends the connectivity, as it does without deferred dials. |
+| 7192 of `TestRandomForks` | With half of the stake faulty, a permit targeted an ancestor of the finalized tip. After a restart, rule 13.4 dropped the approval that rested on it. The check of claim 2 excuses that only for a block on another branch. | None. The votes did not conflict. |

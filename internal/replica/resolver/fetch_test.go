@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/resolver"
 )
@@ -144,5 +145,23 @@ func TestClassesShareAFullLink(t *testing.T) {
 	last.SetClass(resolver.Blocking)
 	if c.RunFor(2 * defaults.TargetQueueing); last.IsRunning() {
 		t.Fatal("the blocking fetch waited for more than the link's queue")
+	}
+}
+
+func TestFetchesThatCannotSucceedDoNotStarveALiveFetch(t *testing.T) {
+	for name, class := range map[string]resolver.Class{"blocking": resolver.Blocking, "live": resolver.Live} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 2, resolver.Blocking)
+			limits := &c.client.Context.Tuning().Fetch
+			limits.MinWindowBytes, limits.MaxWindowBytes = itemBytes, itemBytes
+			silent := c.servers[0]
+			c.Filter = func(message *looptest.Message) bool { return message.To != silent.Peer }
+			c.client.startFetches(64, class, 0, silent)
+			c.RunFor(time.Minute)
+			live := c.client.startFetches(1, resolver.Live, 0, c.servers[1])
+			if c.RunFor(2 * defaults.MaxBackoff); live.completedCount != 1 {
+				t.Error("the live fetch waits behind the retries")
+			}
+		})
 	}
 }

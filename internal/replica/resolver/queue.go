@@ -14,8 +14,10 @@ type originQueue struct {
 	// taskCount includes the tasks that are not queued.
 	taskCount    int
 	awaitedBytes int
-	// retries precede firstAttempts while the class's retry budget lasts.
+	// retries alternate with firstAttempts while the class's retry budget lasts, so that fetches
+	// which cannot succeed do not starve the others.
 	retries, firstAttempts []*Task
+	wasLastRequestRetry    bool
 }
 
 // classQueue serves its origins in round-robin order.
@@ -82,13 +84,16 @@ func (r *Resolver) selectTask(class Class) *Task {
 	retryDelay := queue.retryBudget.GetDelay(now, r.ctx.Slot)
 	for index, origin := range queue.origins {
 		tasks := origin.firstAttempts
-		if len(origin.retries) > 0 && retryDelay == 0 {
-			tasks = origin.retries
-		} else if len(origin.retries) > 0 {
+		switch {
+		case len(origin.retries) == 0:
+		case retryDelay > 0:
 			r.dispatcher.RunBy(now + retryDelay)
+		case len(tasks) == 0 || !origin.wasLastRequestRetry:
+			tasks = origin.retries
 		}
 		if len(tasks) > 0 && r.hasCapacity(tasks[0]) {
 			queue.origins = append(slices.Delete(queue.origins, index, index+1), origin)
+			origin.wasLastRequestRetry = tasks[0].isRetry
 			return tasks[0]
 		}
 	}
@@ -102,9 +107,8 @@ func (r *Resolver) hasCapacity(t *Task) bool {
 	for class := range t.class {
 		availableBytes -= r.classes[class].awaitedBytes
 	}
-	if t.class == Background {
-		availableBytes = max(availableBytes, r.window.getBytes()/r.tuning.BackgroundDivisor)
-	}
+	// A lagging node's blocking fetches can fail until catch-up ends them, so every class keeps a share.
+	availableBytes = max(availableBytes, r.window.getBytes()/r.tuning.BackgroundDivisor)
 	isWithinShare := (t.origin.awaitedBytes+t.sizeBytes)*len(queue.origins) <= availableBytes
 	return queue.awaitedBytes < availableBytes || (isWithinShare && queue.awaitedBytes < 2*availableBytes)
 }

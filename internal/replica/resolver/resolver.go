@@ -23,7 +23,7 @@ type Class uint8
 const (
 	// Blocking data delays a signature. Fetches of other classes never make it wait.
 	Blocking Class = iota
-	// Live data will be needed soon.
+	// Live data will be needed soon. It gets at least a fixed share of the window.
 	Live
 	// Background data gets the rest of the window, and at least a fixed share.
 	Background

@@ -6,7 +6,7 @@ import "time"
 type Fetch struct {
 	// MinWindowBytes and MaxWindowBytes bound the window of requested bytes that have not arrived.
 	MinWindowBytes, MaxWindowBytes int
-	// BackgroundDivisor guarantees background fetches 1/BackgroundDivisor of the window.
+	// BackgroundDivisor guarantees live and background fetches each 1/BackgroundDivisor of the window.
 	BackgroundDivisor int
 	// TargetQueueing is the delay, beyond what distance explains, above which a response shrinks the window.
 	TargetQueueing time.Duration

@@ -128,6 +128,7 @@ func (s *scenario) resetConnections(*Host) {
 	for _, h := range s.drawHosts(0.5) {
 		if h.IsRunning() {
 			s.recordEvent("reset_connections", h)
+			s.liveness.resetConnectivity(h.Node)
 			for _, local := range h.process.endpoints {
 				local.closeEndpoint()
 			}

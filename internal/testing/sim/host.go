@@ -110,7 +110,7 @@ func (h *Host) View() types.View { return h.process.turn.View }
 func (h *Host) Start() {
 	if !h.IsRunning() {
 		h.cluster.recordEvent("start", h)
-		h.cluster.liveness.recordStart(h.Node)
+		h.cluster.liveness.resetConnectivity(h.Node)
 		h.isPowered, h.process = true, newProcess(h)
 		h.process.openReplica()
 	}

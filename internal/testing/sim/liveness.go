@@ -35,9 +35,9 @@ type livenessMonitor struct {
 
 func (m *livenessMonitor) recordFinality() { m.finalizedAt, m.isTargetMissed = m.clock, false }
 
-// recordStart resets the connectivity of node. A new process has no connections, also if it
-// has replaced another between two ticks.
-func (m *livenessMonitor) recordStart(node types.NodeID) {
+// resetConnectivity records that a start or a fault has left node without connections. A tick
+// cannot tell that from deferred dials.
+func (m *livenessMonitor) resetConnectivity(node types.NodeID) {
 	maps.DeleteFunc(m.connectedAt, func(pair [2]types.NodeID, _ time.Duration) bool {
 		return slices.Contains(pair[:], node)
 	})
