@@ -102,7 +102,8 @@ func TestDeferredNodeIsDialedOnlyAfterTheDelay(t *testing.T) {
 	dialer, acceptor := startNode(t, 0), startNode(t, 1)
 	acceptor.allowNodes(0)
 	dialer.SetDialPlan(wire.DialPlan{Deferred: types.NewBitmap(1), DeferralDelay: delay})
-	for index, step := range []func(){func() { dialer.listNodes(acceptor) }, func() { dialer.Disconnect(acceptor.peer) }} {
+	steps := []func(){func() { dialer.listNodes(acceptor) }, func() { dialer.Disconnect(acceptor.peer) }}
+	for index, step := range steps {
 		startedAt := time.Now()
 		step()
 		if dialer.waitForConnects(index + 1); time.Since(startedAt) < delay {

@@ -57,7 +57,8 @@ func (m *Mesh) sendHeartbeats(phase uint64) {
 	m.mutex.RUnlock()
 	for _, c := range due {
 		if c.liveness.isReading.Load() && c.liveness.silentHeartbeats.Add(1) > maxSilentHeartbeats {
-			c.close(fmt.Errorf("%w: no frame for %v", errSilent, maxSilentHeartbeats*heartbeatTicks*m.limits.livenessTick))
+			timeout := maxSilentHeartbeats * heartbeatTicks * m.limits.livenessTick
+			c.close(fmt.Errorf("%w: no frame for %v", errSilent, timeout))
 		} else {
 			c.sendHeartbeat()
 		}

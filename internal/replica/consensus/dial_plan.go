@@ -15,7 +15,7 @@ func (e *Engine) BuildDialPlan() wire.DialPlan {
 		plan.Urgent.Add(e.turn.FindLeader(e.turn.View + offset))
 	}
 	// Behind the checkpoint, the hubs of the own validator set may no longer exist.
-	if !e.IsBehindCheckpoint() {
+	if !e.IsBehindCheckpoint() && e.Peers.DefersDials() {
 		plan.Deferred = e.recovery.ListDeferredNodes().Subtract(types.NewBitmap(e.Peers.SelfPeer().Node))
 	}
 	return plan

@@ -23,6 +23,8 @@ type hubState struct {
 	// peakCount is the highest count of connections while isDialing, reached at peakAt.
 	peakCount int
 	peakAt    time.Duration
+	// No dial is deferred before eagerUntil.
+	eagerUntil time.Duration
 }
 
 func (t *Table) selectHubs() {
@@ -30,7 +32,8 @@ func (t *Table) selectHubs() {
 	t.hubs, t.nonHubs = nil, nil
 	var stake uint64
 	for rank, node := range t.byStake {
-		if rank >= limits.MinHubCount && t.set.IsQuorum(stake) && stake >= t.set.TotalStake()/100*limits.HubStakePercent {
+		hasEnoughStake := t.set.IsQuorum(stake) && stake >= t.set.TotalStake()/100*limits.HubStakePercent
+		if rank >= limits.MinHubCount && hasEnoughStake {
 			t.nonHubs = t.byStake[rank:]
 			return
 		}
@@ -49,7 +52,8 @@ func (t *Table) ListNonHubs() []types.NodeID { return t.nonHubs }
 func (t *Table) ListRelays() types.Bitmap {
 	var dialing types.Bitmap
 	for _, node := range t.nonHubs {
-		if preferred := t.findPreferred(node); (preferred != nil && preferred.isDialing) || (t.IsSelf(node) && t.isDialing) {
+		preferred := t.findPreferred(node)
+		if (preferred != nil && preferred.isDialing) || (t.IsSelf(node) && t.isDialing) {
 			dialing.Add(node)
 		}
 	}
@@ -66,10 +70,32 @@ func (t *Table) recordMeshProgress() {
 	if t.isDialing && len(t.connected) > t.peakCount {
 		t.peakCount, t.peakAt = len(t.connected), t.ctx.Elapsed()
 	}
+	// After a restart of the whole network, hubs alone would have to relay its backlog. A host
+	// that has reached them this soon can afford the other handshakes too. Peers learn that with the next role.
+	values := &t.ctx.Tuning().Recovery
+	if t.isDialing && t.ctx.Elapsed() < values.EagerMeshDeadline && t.isQuorumConnected() && !t.areMostHubsActive() {
+		t.isDialing, t.eagerUntil = false, t.ctx.Elapsed()+values.DeferralDelay
+	}
+}
+
+// DefersDials reports whether connections to validators that are no hubs can wait.
+func (t *Table) DefersDials() bool { return t.ctx.Elapsed() >= t.eagerUntil }
+
+func (t *Table) areMostHubsActive() bool {
+	activeCount := 0
+	for node := range t.hubs.All() {
+		if t.IsActive(node) {
+			activeCount++
+		}
+	}
+	return 2*activeCount > t.hubs.Count()
 }
 
 // finishDialingIfSettled repeats once per slot while isDialing.
 func (t *Table) finishDialingIfSettled() {
+	if !t.isDialing {
+		return
+	}
 	hasAllNodes := !slices.ContainsFunc(t.nonHubs, func(node types.NodeID) bool { return !t.isConnected(node) })
 	if !hasAllNodes && t.ctx.Elapsed()-t.peakAt < t.ctx.Tuning().Recovery.SettlingDelay {
 		t.ctx.After(t.ctx.Slot, t.finishDialingIfSettled)

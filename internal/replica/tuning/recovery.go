@@ -28,6 +28,9 @@ type Recovery struct {
 	// DeferralDelay is the time that a restarted network has to recover and to settle its backlog,
 	// before validators that are no hubs dial each other.
 	DeferralDelay time.Duration
+	// EagerMeshDeadline is the time from its start within which a node must connect to a restarted
+	// quorum in order to defer no dial.
+	EagerMeshDeadline time.Duration
 	// SettlingDelay without a further connection means that a node has dialed all validators
 	// that answer. It exceeds DeferralDelay.
 	SettlingDelay time.Duration
@@ -41,12 +44,13 @@ func newRecovery(slot time.Duration) Recovery {
 		SampleTimeout:        slot / 2,
 		SecondQueryAllowance: slot,
 
-		MinHubCount:      64,
-		HubStakePercent:  70,
-		UrgentViewCount:  8,
-		WideningInterval: slot / 2,
-		FallbackDelay:    4 * slot,
-		DeferralDelay:    12 * slot,
-		SettlingDelay:    15 * slot,
+		MinHubCount:       64,
+		HubStakePercent:   70,
+		UrgentViewCount:   8,
+		WideningInterval:  slot / 2,
+		FallbackDelay:     4 * slot,
+		DeferralDelay:     12 * slot,
+		EagerMeshDeadline: 3 * slot / 2,
+		SettlingDelay:     15 * slot,
 	}
 }

@@ -37,8 +37,10 @@ type Config struct {
 	UnbondingBlocks uint64
 	// SnapshotIntervalBlocks defaults to 4.
 	SnapshotIntervalBlocks uint64
-	// MinHubCount, unless zero, replaces the tuning value, so that a small cluster defers dials too.
-	MinHubCount int
+	// MinHubCount, unless zero, and with it EagerMeshDeadline replace the tuning values, so that a
+	// small cluster defers dials too.
+	MinHubCount       int
+	EagerMeshDeadline time.Duration
 	// Latency is the mean one-way delay of a message, and JobDuration the mean time
 	// of a lane's job. Both default to 1 ms.
 	Latency, JobDuration time.Duration

@@ -44,7 +44,8 @@ func (c *Cluster) dialHosts(running []*Host) {
 	}
 	for index, first := range running {
 		for _, second := range running[:index] {
-			if canConnect(first, second) && (first.process.isDialDue(second.process) || second.process.isDialDue(first.process)) {
+			if canConnect(first, second) &&
+				(first.process.isDialDue(second.process) || second.process.isDialDue(first.process)) {
 				c.Schedule(c.drawDuration(tickInterval), func() { connectHosts(first, second) })
 			}
 		}

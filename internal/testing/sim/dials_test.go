@@ -8,13 +8,13 @@ import (
 	"marlowe.example/marrow/internal/replica/peers"
 )
 
-const hubCount = 5
+const hubCount, nonHubPairCount = 5, 45
 
 // newHubScript returns five hubs with 70% of the stake, which are a minority by count, and ten others.
-func newHubScript(t *testing.T) *Script {
+func newHubScript(t *testing.T, eagerMeshDeadline time.Duration) *Script {
 	t.Parallel()
 	stakes := append(slices.Repeat([]uint64{14_000}, hubCount), slices.Repeat([]uint64{3000}, 10)...)
-	return NewScript(t, Config{Seed: 1, Stakes: stakes, MinHubCount: 1})
+	return NewScript(t, Config{Seed: 1, Stakes: stakes, MinHubCount: 1, EagerMeshDeadline: eagerMeshDeadline})
 }
 
 func rebootHosts(hosts []*Host) {
@@ -45,8 +45,7 @@ func countConnections(hosts []*Host) (count int) {
 }
 
 func TestRestartedNetworkLosesNoViewBeforeItsMeshIsComplete(t *testing.T) {
-	const nonHubPairCount = 45
-	s := newHubScript(t)
+	s := newHubScript(t, 0)
 	rebootHosts(s.Hosts)
 	s.requireActiveWithin(5*Slot, s.Hosts)
 	s.WaitForBlocks(1, s.Hosts...)
@@ -69,7 +68,7 @@ func TestRestartedNetworkLosesNoViewBeforeItsMeshIsComplete(t *testing.T) {
 func TestQueryDialsNonHubsIfTheHubsAreNoQuorum(t *testing.T) {
 	for name, disable := range map[string]func(*Host){"killed": (*Host).Kill, "paused": (*Host).Pause} {
 		t.Run(name, func(t *testing.T) {
-			s := newHubScript(t)
+			s := newHubScript(t, 0)
 			s.RunFor(16 * Slot)
 			// The rest have 68% of the stake, so each needs the replies of all.
 			for _, h := range append(slices.Clone(s.Hosts[9:]), s.Hosts[0]) {
@@ -79,4 +78,10 @@ func TestQueryDialsNonHubsIfTheHubsAreNoQuorum(t *testing.T) {
 			s.requireActiveWithin(4*Slot, s.Hosts[1:9])
 		})
 	}
+}
+
+func TestFastHostsCompleteTheMeshAtOnceAfterACommonRestart(t *testing.T) {
+	s := newHubScript(t, Slot)
+	rebootHosts(s.Hosts)
+	s.WaitWithin(Slot, "full mesh", func() bool { return countConnections(s.Hosts[hubCount:]) == nonHubPairCount })
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"reflect"
 	"regexp"
@@ -47,7 +46,10 @@ func (c *Cluster) buildTuning() *tuning.Values {
 	if c.config.TuningDivisor > 1 {
 		reduceTuning(reflect.ValueOf(values).Elem(), c.config.TuningDivisor)
 	}
-	values.Recovery.MinHubCount = cmp.Or(c.config.MinHubCount, values.Recovery.MinHubCount)
+	if c.config.MinHubCount > 0 {
+		values.Recovery.MinHubCount = c.config.MinHubCount
+		values.Recovery.EagerMeshDeadline = c.config.EagerMeshDeadline
+	}
 	return values
 }
 

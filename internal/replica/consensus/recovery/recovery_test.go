@@ -141,7 +141,7 @@ func TestQueryNeedsNonHubsOnceTheHubsStopAnswering(t *testing.T) {
 	} {
 		s := newScript(t)
 		s.sendReplies(true, 0, test.repliers...)
-		for _, elapsed := range []time.Duration{0, test.delay - values.SendInterval, test.delay + values.WideningInterval} {
+		for _, elapsed := range []time.Duration{0, test.delay - values.SendInterval, test.delay + slot} {
 			s.in.Now = values.SendInterval + elapsed
 			s.expectRole("too few replies", peers.RoleSyncing)
 			if isDeferred := s.ListDeferredNodes().Has(6); isDeferred != (elapsed < test.delay) {

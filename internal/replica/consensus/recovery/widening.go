@@ -41,7 +41,8 @@ func (r *Recovery) updateWidening(in Input) {
 	if silence < delay || in.Role == peers.RoleActive {
 		return
 	}
-	if q.set.IsQuorum(q.set.SumStake(answerers.Intersect(hubs))) || q.set.ExceedsThird(q.set.SumStake(hubs.Subtract(answerers))) {
+	answeredStake, silentStake := q.set.SumStake(hubs.Intersect(answerers)), q.set.SumStake(hubs.Subtract(answerers))
+	if q.set.IsQuorum(answeredStake) || q.set.ExceedsThird(silentStake) {
 		delay = r.tuning.FallbackDelay
 	}
 	if silence >= delay {
