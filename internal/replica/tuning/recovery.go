@@ -49,8 +49,8 @@ func newRecovery(slot time.Duration) Recovery {
 		UrgentViewCount:   8,
 		WideningInterval:  slot / 2,
 		FallbackDelay:     4 * slot,
-		DeferralDelay:     12 * slot,
+		DeferralDelay:     20 * slot,
 		EagerMeshDeadline: 3 * slot / 2,
-		SettlingDelay:     15 * slot,
+		SettlingDelay:     23 * slot,
 	}
 }

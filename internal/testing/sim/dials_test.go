@@ -59,7 +59,7 @@ func TestRestartedNetworkLosesNoViewBeforeItsMeshIsComplete(t *testing.T) {
 	if relays := hub.Replica().Peers.ListRelays(); relays.Count() == len(s.Hosts) {
 		t.Error("validators that lack connections are relays")
 	}
-	s.WaitWithin(16*Slot, "full mesh", func() bool {
+	s.WaitWithin(24*Slot, "full mesh", func() bool {
 		return countConnections(s.Hosts[hubCount:]) == nonHubPairCount &&
 			hub.Replica().Peers.ListRelays().Count() == len(s.Hosts)
 	})
@@ -69,7 +69,7 @@ func TestQueryDialsNonHubsIfTheHubsAreNoQuorum(t *testing.T) {
 	for name, disable := range map[string]func(*Host){"killed": (*Host).Kill, "paused": (*Host).Pause} {
 		t.Run(name, func(t *testing.T) {
 			s := newHubScript(t, 0)
-			s.RunFor(16 * Slot)
+			s.RunFor(24 * Slot)
 			// The rest have 68% of the stake, so each needs the replies of all.
 			for _, h := range append(slices.Clone(s.Hosts[9:]), s.Hosts[0]) {
 				disable(h)
