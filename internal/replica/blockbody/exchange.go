@@ -47,13 +47,11 @@ type Dependencies struct {
 // Exchange fetches and serves pieces. It is used on the loop only.
 type Exchange struct {
 	Dependencies
-	ctx       *loop.Context
-	downloads []*Download
-	early     earlyBatches
-	expiry    *loop.Trigger
-	// dictionary is nil until it is needed, and is for the registry with revision.
-	dictionary *compression.Dictionary
-	revision   uint64
+	ctx             *loop.Context
+	downloads       []*Download
+	early           earlyBatches
+	expiry          *loop.Trigger
+	dictionaryCache compression.Cache
 }
 
 // New registers the request handlers.
@@ -73,13 +71,7 @@ func New(ctx *loop.Context, dependencies Dependencies) *Exchange {
 }
 
 func (e *Exchange) getDictionary() *compression.Dictionary {
-	if registry := e.Chain.Registry(); e.dictionary == nil || registry.Revision != e.revision {
-		if built := compression.NewDictionary(registry.Members); e.dictionary == nil || built.ID != e.dictionary.ID {
-			e.dictionary = built
-		}
-		e.revision = registry.Revision
-	}
-	return e.dictionary
+	return e.dictionaryCache.GetDictionary(e.Chain.Registry())
 }
 
 // getMaxPieceBytes allows for batches that are larger than the requester has estimated.

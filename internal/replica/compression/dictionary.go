@@ -57,6 +57,24 @@ func NewDictionary(members []ledger.Member) *Dictionary {
 	}
 }
 
+// Cache rebuilds a dictionary only when the registry changes. The zero value is empty.
+type Cache struct {
+	dictionary *Dictionary
+	revision   uint64
+}
+
+// GetDictionary returns the dictionary of registry's members. It keeps the previous one, with its
+// encoder and decoder, if the content is the same.
+func (c *Cache) GetDictionary(registry *ledger.Registry) *Dictionary {
+	if c.dictionary == nil || registry.Revision != c.revision {
+		if built := NewDictionary(registry.Members); c.dictionary == nil || built.ID != c.dictionary.ID {
+			c.dictionary = built
+		}
+		c.revision = registry.Revision
+	}
+	return c.dictionary
+}
+
 func buildContent(members []ledger.Member) (content []byte) {
 	const transferFormat = 1
 	// Each member's first keys are included before any member's later ones.

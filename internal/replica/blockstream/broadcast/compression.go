@@ -17,19 +17,14 @@ var errUnknownDictionary = errors.New("batch is compressed with an unknown dicti
 // dictionaries has those of the last finalized blocks, newest first. Nodes finalize a block at
 // different times, so they compress with the second, and accept all.
 type dictionaries struct {
-	recent   [4]*compression.Dictionary
-	revision uint64
+	recent [4]*compression.Dictionary
+	cache  compression.Cache
 }
 
 func (d *dictionaries) addRegistry(registry *ledger.Registry) {
-	newest := d.recent[0]
-	if newest == nil || registry.Revision != d.revision {
-		if built := compression.NewDictionary(registry.Members); newest == nil || built.ID != newest.ID {
-			newest = built
-		}
-	}
+	newest := d.cache.GetDictionary(registry)
 	copy(d.recent[1:], d.recent[:])
-	d.recent[0], d.revision = newest, registry.Revision
+	d.recent[0] = newest
 	if d.recent[1] == nil {
 		d.recent[1] = newest
 	}
