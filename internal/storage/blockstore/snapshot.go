@@ -144,8 +144,11 @@ func (s *Store) ReadSnapshotChunk(height, index uint64) ([]byte, error) {
 	reader.position = min(index, MaxSnapshotChunks) * SnapshotChunkBytes
 	chunk := make([]byte, SnapshotChunkBytes)
 	sizeBytes := 0
-	for count := 0; sizeBytes < len(chunk) && err == nil; sizeBytes += count {
+	// io.ReadFull would report a short last chunk and a truncated file with the same error.
+	for sizeBytes < len(chunk) && err == nil {
+		var count int
 		count, err = reader.Read(chunk[sizeBytes:])
+		sizeBytes += count
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
