@@ -60,10 +60,12 @@ func TestClientStaysWithABusyNodeThatIsOneBlockBehind(t *testing.T) {
 func TestUnprovenHeightCausesNoFailover(t *testing.T) {
 	network, _ := startNetwork(t)
 	first, firstSubmissionCount := startStalledNode(t, 0, 0)
-	liar, liarSubmissionCount := startStalledNode(t, 1000, 0)
-	c := network.NewClient(client.Config{URLs: []string{first.URL, liar.URL}, Transport: first.Client().Transport})
+	byzantineNode, byzantineSubmissionCount := startStalledNode(t, 1000, 0)
+	urls := []string{first.URL, byzantineNode.URL}
+	c := network.NewClient(client.Config{URLs: urls, Transport: first.Client().Transport})
 	_, _ = c.SubmitAndWait(apitest.NewContext(t, 3*time.Second), network.SignTransfer(0, 1, "a", 1, 0))
-	apitest.AssertEqual(t, "submission counts", []int32{firstSubmissionCount.Load(), liarSubmissionCount.Load()}, []int32{1, 0})
+	apitest.AssertEqual(t, "submission counts",
+		[]int32{firstSubmissionCount.Load(), byzantineSubmissionCount.Load()}, []int32{1, 0})
 }
 
 func TestClientReturnsToItsFirstNode(t *testing.T) {

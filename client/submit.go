@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxChunkBytes leaves room for base64 and for one largest transaction below MaxRequestBytes.
+	// maxChunkBytes leaves capacity for base64 and for one largest transaction below MaxRequestBytes.
 	maxChunkBytes        = 1 << 20
 	maxChunkTransactions = 1024
 	maxChunkTransfers    = 4096

@@ -10,7 +10,7 @@ a target of 6. The lab hid this behind its own policy of random retries, which t
 | Option | Result |
 | --- | --- |
 | Wait 1.5 slots, not 3 | Not built. In a stall of the whole network every client would send everything twice, which is how a backlog outlasts its cause. |
-| Believe another node's higher `finalized.height` | Not built. A liar would attract the client again after each failover. |
+| Believe another node's higher `finalized.height` | Not built. A faulty node would attract the client again after each failover. |
 | Leave when the node's block is half a slot overdue and another node proves a later one (f8d3aaf) | p99 for the cut-off site's clients, one run each: 2.85 s with 40 validators, 2.94 s with 160, 4.06 s with 640 |
 
 The client returns to its first node once that is ready. Without this, each fault would move a site's clients to other firms' nodes for good.

@@ -3,7 +3,7 @@
 ## Problem
 
 Rule 25 has a node fetch a peer's era proofs and verify the peer's latest finality under that branch's validator sets. That work grows
-with the number of eras that the peer claims, so a liar chooses its size. It also does not yield the certificates that claim 3 needs.
+with the number of eras that the peer claims, so a faulty peer chooses its size. It also does not yield the certificates that claim 3 needs.
 
 ## Design
 
@@ -15,7 +15,7 @@ validator set is ever built. The same search and analysis serve `marrow audit`.
 A proof that a peer shows for a height which the node has finalized is also checked directly, so the node halts even if that peer
 never answers. The last certificate is verified first and alone, so a forged proof with 1,024 certificates costs one pairing. Each
 peer has its own investigation, with a pause after failures that doubles up to 16 slots. A shared limit on concurrent
-investigations was rejected, because stalling liars would occupy it.
+investigations was rejected, because stalling faulty peers would occupy it.
 
 In one run of `scenarios/fork.toml` (12 processes, 1 s slots), all 12 nodes had their report 0.16 s after the first one verified the
 conflict.

@@ -44,7 +44,7 @@ of the code and requires that script to fail. The last column is the number of 2
 | 12 | Any certificate justifies its target | A Byzantine quorum finalizes a block, links it to its sibling and finalizes that too, with no conflicting votes. | Terms | 0 |
 | 13 | No head count | The two largest validators, a quorum, are restored behind a partition and recover from each other. | 12 | 0 |
 | 14 | Refuse every block that omits overdue evidence | A justified block that ends its era is the only one allowed, and all refuse it. | 21 | 0 |
-| 17 | Stand by after one `duplicate` | One liar stops every validator. | 14 | 34 |
+| 17 | Stand by after one `duplicate` | One faulty peer stops every validator. | 14 | 34 |
 | 18 | Take the floor from the highest permit alone | Two small validators forget approving a link from `2p+1`, and then approve one from `2p` around it. | 13.4 | 0 |
 
 Numbers 15 and 16 concern payouts with a full evidence section and the quota of stray votes (rules 21 and 17).

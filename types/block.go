@@ -15,7 +15,7 @@ const (
 	// MaxCertificatesPerBlock bounds how often one block is justified again.
 	MaxCertificatesPerBlock = 1024
 	MaxBatchesPerBlock      = 4096
-	// MaxBatchBytes leaves room for the largest single transaction.
+	// MaxBatchBytes leaves capacity for the largest single transaction.
 	MaxBatchBytes = 1 << 20
 )
 

@@ -87,7 +87,7 @@ type Rules struct {
 	SignalIntervalBlocks uint64
 
 	// Operations cost far more than transfers, and a registration costs a pairing
-	// check. The limits per member leave room for the other members.
+	// check. The limits per member leave capacity for the other members.
 	MaxOperationsPerBlock, MaxMemberOperationsPerBlock       int
 	MaxRegistrationsPerBlock, MaxMemberRegistrationsPerBlock int
 	// MaxValidatorRegistrations and MaxObserverRegistrations bound the indexes that

@@ -55,7 +55,7 @@ type balanceTable struct {
 	prefetchSink uint64
 }
 
-// grow makes room for the indexes below balanceCount.
+// grow allocates capacity for the indexes below balanceCount.
 func (t *balanceTable) grow(balanceCount uint32) {
 	for uint64(len(t.pages))*balancesPerPage < uint64(balanceCount) {
 		t.pages, t.flags, t.hashes = append(t.pages, &zeroPage), append(t.flags, pageFlags{}), append(t.hashes, types.Hash{})

@@ -110,7 +110,7 @@ func (l *Ledger) sealState(e *Execution) (*state, error) {
 	return e.state, nil
 }
 
-// allocateBuffers makes room for a block slightly larger than the parent.
+// allocateBuffers allocates capacity for a block slightly larger than the parent.
 func (e *Execution) allocateBuffers() {
 	addHeadroom := func(count int) int { return count + count/8 }
 	itemCount := 0

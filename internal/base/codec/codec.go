@@ -146,7 +146,7 @@ func (c *Coder) Fixed(value []byte) {
 	c.output = append(c.output, value...)
 }
 
-// Reserve makes room to encode sizeBytes, with a margin for the small fields that follow.
+// Reserve allocates capacity for sizeBytes, with a margin for the small fields that follow.
 func (c *Coder) Reserve(sizeBytes int) {
 	if !c.isDecoding && sizeBytes > cap(c.output)-len(c.output) {
 		// append grows a large slice by a quarter, which would copy its content five times.

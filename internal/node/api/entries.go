@@ -52,7 +52,7 @@ func (s *Server) parseEntryCursor(cursor string) (history.Position, error) {
 			"HEIGHT:INDEX%s; heights restart on a successor network, so start there without a cursor", cursor, s.cursorSuffix)
 	}
 	heightText, indexText, hasIndex := strings.Cut(cmp.Or(position, "0"), ":")
-	// The bit sizes leave room to add 1.
+	// The bit sizes keep an addition of 1 from overflowing.
 	height, heightErr := strconv.ParseUint(heightText, 10, 63)
 	index, indexErr := strconv.ParseUint(indexText, 10, 31)
 	switch {

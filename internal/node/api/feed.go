@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// feedChunkBytes leaves room for one more event in a buffer of 128 KiB.
+	// feedChunkBytes leaves capacity for one more event in a buffer of 128 KiB.
 	feedChunkBytes = 120 << 10
 	// maxFeedChunks bounds the shared chunks to about 32 MiB.
 	maxFeedChunks = 256

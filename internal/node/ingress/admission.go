@@ -49,7 +49,7 @@ func (in *Ingress) SubmitInline(ctx context.Context, encoded [][]byte) (*apitype
 		return nil, err
 	}
 	in.screenTransactions(group{s})
-	if err := in.admit(ctx, group{s}); err != nil {
+	if err := in.admitSubmissions(ctx, group{s}); err != nil {
 		return nil, err
 	}
 	return in.buildResponse(s)
@@ -70,10 +70,10 @@ func (in *Ingress) screenTransactions(submissions group) {
 	}
 }
 
-// admit checks the IDs, forwards the new transactions and registers them as
+// admitSubmissions checks the IDs, forwards the new transactions and registers them as
 // pending. It starts again if a block is finalized in between, so that every
 // block is seen either by the history check or by the pending table.
-func (in *Ingress) admit(ctx context.Context, submissions group) error {
+func (in *Ingress) admitSubmissions(ctx context.Context, submissions group) error {
 	for range maxHistoryChecks {
 		at, err := in.checkHistory(ctx, submissions)
 		if err != nil {

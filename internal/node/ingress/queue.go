@@ -161,7 +161,7 @@ func (in *Ingress) admitGroup(ctx context.Context, submissions group) {
 	var separate sync.WaitGroup
 	defer separate.Wait()
 	admitSeparately := func(part group) {
-		separate.Go(func() { in.queue.finishGroup(part, in.admit(ctx, part)) })
+		separate.Go(func() { in.queue.finishGroup(part, in.admitSubmissions(ctx, part)) })
 	}
 	local, remote := submissions.splitByLocalIDs(in.config.History.PeekCoverage())
 	if len(remote) > 0 {
@@ -170,7 +170,7 @@ func (in *Ingress) admitGroup(ctx context.Context, submissions group) {
 	if len(local) == 0 {
 		return
 	}
-	if err := in.admit(ctx, local); err == nil || len(local) == 1 {
+	if err := in.admitSubmissions(ctx, local); err == nil || len(local) == 1 {
 		in.queue.finishGroup(local, err)
 		return
 	}

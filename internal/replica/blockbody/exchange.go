@@ -18,7 +18,7 @@ import (
 type Peers interface {
 	Self() (types.NodeID, bool)
 	ListConnected() []wire.Peer
-	IsNear(node types.NodeID) bool
+	IsSameSite(node types.NodeID) bool
 	IsSilent(node types.NodeID) bool
 }
 

@@ -18,7 +18,7 @@ import (
 func (e *Exchange) listSite() []wire.Peer {
 	self, _ := e.Peers.Self()
 	return append(slices.DeleteFunc(e.Peers.ListConnected(), func(peer wire.Peer) bool {
-		return peer.Node == self || !e.Peers.IsNear(peer.Node) || e.Peers.IsSilent(peer.Node)
+		return peer.Node == self || !e.Peers.IsSameSite(peer.Node) || e.Peers.IsSilent(peer.Node)
 	}), wire.Peer{Node: self})
 }
 

@@ -173,7 +173,7 @@ func (c *Chain) Finalize(finality *types.Justification) bool {
 		return nil
 	}
 	c.ctx.RunDiskWait(storePath, func() {
-		c.ctx.RunOrFail(loop.LaneExecute, commitPath, func() { c.publish(path, finality) })
+		c.ctx.RunOrFail(loop.LaneExecute, commitPath, func() { c.publishFinalizedBlocks(path, finality) })
 	})
 	return true
 }
@@ -186,7 +186,7 @@ func (c *Chain) afterFinalizations(done func()) {
 	c.ctx.Run(loop.LaneDisk, func() {}, func() { c.ctx.Run(loop.LaneExecute, func() {}, done) })
 }
 
-func (c *Chain) publish(path []*candidate, finality *types.Justification) {
+func (c *Chain) publishFinalizedBlocks(path []*candidate, finality *types.Justification) {
 	c.publishedTip, c.finality = path[len(path)-1], finality
 	nextDueDelay := c.ctx.Genesis.SlotEnd(finality.Header.Slot + 1).Sub(c.ctx.Now())
 	c.ctx.Timeline.FinishBlock(c.ctx.Elapsed(), min(max(nextDueDelay, 0), c.ctx.Slot))

@@ -20,7 +20,7 @@ type collection struct {
 	pending *pendingProofs
 }
 
-func (c *collection) enterView() { c.runJobs(c.tallies.DropViews(c.turn.IsNear)) }
+func (c *collection) enterView() { c.runJobs(c.tallies.DropViews(c.turn.IsInViewWindow)) }
 
 // listCollectors returns the instances that get the signatures of proposal's view without
 // asking. A leader that is the only collector asks for each.

@@ -90,7 +90,7 @@ func (c *core) sendStatus(peer wire.Peer) {
 
 // checkSenderInstance calls accept unless rule 14 prefers another instance of sender's key.
 func (c *core) checkSenderInstance(sender wire.Peer, nonce protocol.Nonce, accept func()) {
-	c.Peers.Admit(sender, accept, func() { c.ctx.Send(sender, wire.KindDuplicate, codec.Encode(&nonce)) })
+	c.Peers.CheckInstance(sender, accept, func() { c.ctx.Send(sender, wire.KindDuplicate, codec.Encode(&nonce)) })
 }
 
 // Engine is one validator's or observer's consensus.
@@ -242,7 +242,7 @@ func (e *Engine) enterProvenView() {
 	e.Chain.Prune(view-min(view, retainedViewCount), keep...)
 	e.pacemaker.EnterView(now, e.turn)
 	e.allowForSecondQuery()
-	e.voter.EnterView(e.buildVoterInput(), e.turn.IsNear)
+	e.voter.EnterView(e.buildVoterInput(), e.turn.IsInViewWindow)
 	e.collection.enterView()
 	e.leader.enterView()
 	e.subscriptions.enterView()

@@ -52,14 +52,14 @@ func TestQueryIsRepeatedToAReplierThatBecomesActive(t *testing.T) {
 // must not restart the second query forever, before a slower validator can reply.
 func TestUncountedReplierCannotStarveTheSecondQuery(t *testing.T) {
 	s := sim.NewScript(t, sim.Config{Byzantine: types.NewBitmap(1)})
-	victim, liar := s.Hosts[0], s.Hosts[1]
+	victim, byzantinePeer := s.Hosts[0], s.Hosts[1]
 	s.Hosts[2].ExtraDelay = sim.Slot / 40
 	s.Drop(func(m *sim.Message) bool {
 		var query protocol.Query
-		if m.To != liar || m.Kind != wire.KindQuery || codec.Decode(m.Payload, &query) != nil {
+		if m.To != byzantinePeer || m.Kind != wire.KindQuery || codec.Decode(m.Payload, &query) != nil {
 			return false
 		}
-		sender := wire.Peer{Node: liar.Node, Instance: uint64(query.Nonce)}
+		sender := wire.Peer{Node: byzantinePeer.Node, Instance: uint64(query.Nonce)}
 		s.Schedule(0, func() {
 			if err := victim.Replica().Context.Dispatch(sender, wire.KindQueryReply, codec.Encode(&protocol.QueryReply{Nonce: query.Nonce})); err != nil {
 				t.Error(err)

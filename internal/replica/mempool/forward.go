@@ -116,8 +116,8 @@ func (p *Pool) takeUnsent() *entry {
 	return nil
 }
 
-// forward sends as much as the window allows.
-func (p *Pool) forward() {
+// forwardTransactions sends as much as the window allows.
+func (p *Pool) forwardTransactions() {
 	p.holdCopies()
 	limitBytes := min(p.tuning.MaxForwardedBytes, p.batches.EstimateFullBlockBytes()/4) - p.unacknowledgedBytes
 	limitBytes = min(limitBytes, p.getPacedBytes())
@@ -176,6 +176,6 @@ func (p *Pool) handleAcknowledgments(sender wire.Peer, received *acknowledgments
 		p.ctx.ExemptMessage()
 	}
 	if p.fairCount > 0 {
-		p.forward()
+		p.forwardTransactions()
 	}
 }

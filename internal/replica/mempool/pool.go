@@ -71,7 +71,7 @@ func NewPool(ctx *loop.Context, table *peers.Table, batches *batchpool.Pool, tip
 		ctx:   ctx, tuning: &ctx.Tuning().Batches, peers: table, batches: batches, tip: tip,
 		entriesByID: map[types.IDDigest][]*entry{}, operations: newUsage(),
 	}
-	p.sendTimer, p.deliveryTimer = loop.NewTrigger(ctx, p.forward), loop.NewTrigger(ctx, p.checkDelivery)
+	p.sendTimer, p.deliveryTimer = loop.NewTrigger(ctx, p.forwardTransactions), loop.NewTrigger(ctx, p.checkDelivery)
 	loop.Handle(ctx, wire.KindAcknowledgments, p.handleAcknowledgments)
 	return p
 }

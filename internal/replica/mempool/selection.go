@@ -21,7 +21,8 @@ func (p *Pool) selectDisseminator() types.NodeID {
 	}
 	candidates := usable[:min(len(usable), p.countCandidates())]
 	if p.peers.IsWideArea() {
-		if near := slices.DeleteFunc(slices.Clone(candidates), func(node types.NodeID) bool { return !p.peers.IsNear(node) }); len(near) > 0 {
+		isRemote := func(node types.NodeID) bool { return !p.peers.IsSameSite(node) }
+		if near := slices.DeleteFunc(slices.Clone(candidates), isRemote); len(near) > 0 {
 			preferred = near[:min(len(near), (len(preferred)+1)/2)]
 		}
 	}

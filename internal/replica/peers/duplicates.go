@@ -30,11 +30,11 @@ func (t *Table) sortInstances(node types.NodeID) {
 	t.updatePreferred(node)
 }
 
-// Admit calls accept if peer is the instance of its key to deal with. If
+// CheckInstance calls accept if peer is the instance of its key to deal with. If
 // another is preferred, it calls refuse once that one answers a fresh probe, or
 // closes the silent connection and tries again. Only the latest message of an
 // instance waits for the probe.
-func (t *Table) Admit(peer wire.Peer, accept, refuse func()) {
+func (t *Table) CheckInstance(peer wire.Peer, accept, refuse func()) {
 	preferred, challenger := t.findPreferred(peer.Node), t.find(peer)
 	switch {
 	case peer == t.self || t.set.Find(peer.Node) == nil:
@@ -55,7 +55,7 @@ func (t *Table) Admit(peer wire.Peer, accept, refuse func()) {
 		t.checkPreferred(peer.Node, func() {
 			if challenger.challenge == started {
 				challenger.challenge = nil
-				t.Admit(peer, started.accept, started.refuse)
+				t.CheckInstance(peer, started.accept, started.refuse)
 			}
 		})
 	}

@@ -54,12 +54,12 @@ func TestLongerRouteBecomesDistance(t *testing.T) {
 	table := nodes[0].table
 	probeWithDelays(network, table, nil)
 	for range minSteadyCount + 1 {
-		if !table.IsNear(1) {
+		if !table.IsSameSite(1) {
 			t.Fatal("a few late answers moved the validator to another site")
 		}
 		probeWithDelays(network, table, map[types.NodeID]time.Duration{1: slot / 12})
 	}
-	if expectHealth(t, table, "a steady delay", Healthy); table.IsNear(1) {
+	if expectHealth(t, table, "a steady delay", Healthy); table.IsSameSite(1) {
 		t.Error("the validator is still near")
 	}
 }

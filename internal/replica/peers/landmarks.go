@@ -16,8 +16,8 @@ const NoLandmark Landmark = 0
 // MaxLandmarks bounds the shared list.
 const MaxLandmarks = 32
 
-// IsNear reports whether node is this one, or has answered a probe from the same site.
-func (t *Table) IsNear(node types.NodeID) bool {
+// IsSameSite reports whether node is this one, or has answered a probe from the same site.
+func (t *Table) IsSameSite(node types.NodeID) bool {
 	preferred := t.findPreferred(node)
 	return t.IsSelf(node) ||
 		(preferred != nil && preferred.roundTrip > 0 && preferred.minRoundTrip <= t.tuning.SiteRoundTrip)
@@ -32,7 +32,7 @@ func (t *Table) IsWideArea() bool { return t.TypicalPropagation() > t.tuning.Sit
 func (t *Table) UpdateLandmark(landmarks []types.NodeID) {
 	const maxFirstProbes = 8
 	landmarks = landmarks[:min(len(landmarks), MaxLandmarks)]
-	position := slices.IndexFunc(landmarks, t.IsNear)
+	position := slices.IndexFunc(landmarks, t.IsSameSite)
 	if t.landmark = Landmark(position + 1); position >= 0 {
 		landmarks = landmarks[:position+1]
 	}
@@ -71,7 +71,8 @@ func (t *Table) ListRemoteSites(count int) []types.NodeID {
 	var largest []types.NodeID
 	for _, node := range t.byStake {
 		landmark, isKnown := t.GetLandmark(node)
-		if !isKnown || landmark == NoLandmark || landmark == t.landmark || t.IsNear(node) || t.GetHealth(node) != Healthy {
+		if !isKnown || landmark == NoLandmark || landmark == t.landmark ||
+			t.IsSameSite(node) || t.GetHealth(node) != Healthy {
 			continue
 		}
 		if stakes[landmark] == 0 {

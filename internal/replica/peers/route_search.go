@@ -157,7 +157,7 @@ func (r *relayer) drawCandidates(site Landmark, target types.NodeID) []types.Nod
 	})
 	atThirdSite := slices.DeleteFunc(slices.Clone(candidates), func(node types.NodeID) bool {
 		landmark := t.findPreferred(node).landmark
-		return t.IsNear(node) || landmark == site || landmark == t.landmark || landmark == NoLandmark
+		return t.IsSameSite(node) || landmark == site || landmark == t.landmark || landmark == NoLandmark
 	})
 	drawn := t.drawByStake(atThirdSite, r.tuning.MaxRelays-1)
 	candidates = slices.DeleteFunc(candidates, func(node types.NodeID) bool { return slices.Contains(drawn, node) })

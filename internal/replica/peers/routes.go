@@ -48,13 +48,13 @@ func (r *relayer) findRelays(node types.NodeID) (relays *relaySet, carriesBulk b
 	isDoubted := func(set *relaySet) bool {
 		return set.isInUse(now) && (t.isOverdue(direct) || direct.confirmedAt < set.startedAt)
 	}
-	mayBeAtSite := (site == r.search.verdict.site || site == NoLandmark) && !t.IsNear(node)
+	mayBeAtSite := (site == r.search.verdict.site || site == NoLandmark) && !t.IsSameSite(node)
 	switch {
 	case isDoubted(&r.siteRelays) && mayBeAtSite && r.isSiteSilent():
 		return &r.siteRelays, true
 	case isDoubted(&r.siteRelays) && t.isLost(node):
 		// A cut can affect further sites, and after it each connection waits for its own retransmission.
-		isAffected := mayBeAtSite || (r.isSiteSilent() && !t.IsNear(node))
+		isAffected := mayBeAtSite || (r.isSiteSilent() && !t.IsSameSite(node))
 		return &r.siteRelays, direct == nil || (isAffected && !t.IsCongested())
 	case target != nil && isDoubted(&target.relays):
 		return &target.relays, direct == nil
@@ -85,7 +85,7 @@ func (r *relayer) sendMessage(destination wire.Peer, kind wire.Kind, payload []b
 	t, now := r.table, r.ctx.Elapsed()
 	direct, relays := t.findPreferred(destination.Node), r.selectRelays(destination.Node, kind)
 	// Nothing answers bulk data, so only a probe can show that it is lost.
-	needsProbe := len(relays) > 0 || (isBulk(kind) && !t.IsNear(destination.Node) && t.IsWideArea())
+	needsProbe := len(relays) > 0 || (isBulk(kind) && !t.IsSameSite(destination.Node) && t.IsWideArea())
 	if needsProbe && (direct == nil || now-direct.confirmedAt > r.tuning.PathProbeInterval) {
 		t.Probe(destination.Node)
 	}

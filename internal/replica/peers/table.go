@@ -274,9 +274,9 @@ func (t *Table) Broadcast(kind wire.Kind, payload []byte) {
 
 // SendNearFirst sends payload to each of nodes except the own, beginning with the own site.
 func (t *Table) SendNearFirst(nodes []types.NodeID, kind wire.Kind, payload []byte) {
-	for _, isNear := range []bool{true, false} {
+	for _, isSameSite := range []bool{true, false} {
 		for _, node := range nodes {
-			if !t.IsSelf(node) && t.IsNear(node) == isNear {
+			if !t.IsSelf(node) && t.IsSameSite(node) == isSameSite {
 				t.SendTo(node, kind, payload)
 			}
 		}

@@ -55,7 +55,7 @@ func connectPair() (network *looptest.Network, validator, lower, higher testNode
 func expectAdmission(t *testing.T, network *looptest.Network, validator, sender testNode, expected string) {
 	t.Helper()
 	var verdict string
-	validator.table.Admit(sender.Peer, func() { verdict += "accepted" }, func() { verdict += "refused" })
+	validator.table.CheckInstance(sender.Peer, func() { verdict += "accepted" }, func() { verdict += "refused" })
 	if network.RunFor(slot / 2); verdict != expected {
 		t.Errorf("the message of %v was %q, expected %q", sender.Peer, verdict, expected)
 	}

@@ -44,7 +44,7 @@ type Peers interface {
 	FindDelivery(peer wire.Peer) *peers.Delivery
 	GetHealth(node types.NodeID) peers.Health
 	IsSilent(node types.NodeID) bool
-	IsNear(node types.NodeID) bool
+	IsSameSite(node types.NodeID) bool
 	ProbeUnmeasured()
 	EstimatePropagation(peer wire.Peer) time.Duration
 	MeasureLinkQueueing(maxQueueing time.Duration, done func(queueing time.Duration))

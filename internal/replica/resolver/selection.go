@@ -34,7 +34,7 @@ func (t *Task) rankSource(candidate source, now time.Duration) sourceRank {
 		requestCount,
 		convertToInt(now < delivery.AvoidedUntil || r.peers.IsSilent(node)),
 		convertToInt(delivery.PendingBytes >= r.tuning.PeerBacklogBytes),
-		convertToInt(!r.peers.IsNear(node)),
+		convertToInt(!r.peers.IsSameSite(node)),
 		convertToInt(delivery.FailureCount > 0),
 		delivery.PendingBytes,
 		int(r.peers.GetHealth(node)),

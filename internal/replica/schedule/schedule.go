@@ -100,13 +100,13 @@ type Turn struct {
 	SealAt time.Duration
 }
 
-// IsNear reports whether messages of view are kept during this turn.
-func (t Turn) IsNear(view types.View) bool {
+// IsInViewWindow reports whether messages of view are kept during this turn.
+func (t Turn) IsInViewWindow(view types.View) bool {
 	return view.Era() == t.View.Era() && view+pastViewCount >= t.View && view <= t.View+futureViewCount
 }
 
 // IsExpected reports whether view is near, and led by leader. A correct validator with
 // another tip can disagree, so a message that is not expected is dropped without blame.
 func (t Turn) IsExpected(view types.View, leader types.NodeID) bool {
-	return t.IsNear(view) && leader == t.FindLeader(view)
+	return t.IsInViewWindow(view) && leader == t.FindLeader(view)
 }

@@ -60,11 +60,11 @@ func (x *Index) flushMemtable(m *memtable) error {
 func (x *Index) indexMissingBlock(yield func() error) bool {
 	missing, _ := x.source.ListMissing()
 	x.mutex.RLock()
-	heights, hasRoom := interval.New(x.coverage.PrunedHeight+1, x.coverage.Height), x.hasMemtableRoom()
+	heights, hasCapacity := interval.New(x.coverage.PrunedHeight+1, x.coverage.Height), x.hasMemtableCapacity()
 	// Stored blocks can lie between two ranges that no peer has.
 	gaps := slices.Concat(x.indexed.Add(missing...).ListGaps(heights), x.indexed.ListGaps(heights))
 	x.mutex.RUnlock()
-	if len(gaps) == 0 || !hasRoom || yield() != nil {
+	if len(gaps) == 0 || !hasCapacity || yield() != nil {
 		return false
 	}
 	for _, gap := range slices.Backward(gaps) {

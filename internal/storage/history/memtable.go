@@ -12,7 +12,7 @@ const (
 	// maxOpenMemtables bounds the separate ranges of heights that grow at once.
 	maxOpenMemtables = 4
 	// maxMemtables and maxMemtableItems bound memory while flushes fail or lag.
-	// Further blocks stay unindexed until there is room.
+	// Further blocks stay unindexed until there is capacity.
 	maxMemtables     = 32
 	maxMemtableItems = 3 << 19
 
@@ -69,7 +69,7 @@ func (m *memtable) insertIDs(block *blockIndex, ids []types.IDDigest, hasher idH
 }
 
 // insertBlock advances the finalized height to block, and adds block to a
-// memtable if it is missing and there is room.
+// memtable if it is missing and there is capacity.
 func (x *Index) insertBlock(block *blockIndex, ids []types.IDDigest) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -77,7 +77,7 @@ func (x *Index) insertBlock(block *blockIndex, ids []types.IDDigest) {
 	if height > x.coverage.Height {
 		x.coverage.Height, x.coverage.Slot = height, block.header.Slot
 	}
-	if !x.indexed.Contains(height) && x.hasMemtableRoom() {
+	if !x.indexed.Contains(height) && x.hasMemtableCapacity() {
 		m := x.selectMemtable(block)
 		m.insertBlock(block, &x.options.limits)
 		if m.insertIDs(block, ids, x.manifest.hasher); m.isSealed {
@@ -99,8 +99,8 @@ func (x *Index) selectMemtable(block *blockIndex) *memtable {
 	return m
 }
 
-// hasMemtableRoom requires mutex. A closed index has no room.
-func (x *Index) hasMemtableRoom() bool {
+// hasMemtableCapacity requires mutex. A closed index has no capacity.
+func (x *Index) hasMemtableCapacity() bool {
 	itemCount := 0
 	for _, memtable := range x.memtables {
 		itemCount += memtable.itemCount

@@ -78,14 +78,14 @@ func (v *strayVotes) removeVotes(owner types.NodeID, isObsolete func(*types.Aggr
 func (s *Slasher) admitStrayVotes(found *finding, client string) (bool, error) {
 	unconvicted := s.pool.filterUnconvicted(found.newSigners)
 	isOffense := HasOverlap(unconvicted, found.offenders)
-	innocent := unconvicted.Subtract(found.offenders)
-	if len(innocent) == 0 {
+	nonOffenders := unconvicted.Subtract(found.offenders)
+	if len(nonOffenders) == 0 {
 		return isOffense, nil
 	}
 	record := pendingRecord{kind: strayQueued, votes: *found.votes, client: client}
-	hasRoom := found.isRoundCertified && isBelowQuota(s.strays.queues[GetFirstSigner(found.votes)], client, QueuedVoteQuota)
+	hasCapacity := found.isRoundCertified && isBelowQuota(s.strays.queues[GetFirstSigner(found.votes)], client, QueuedVoteQuota)
 	if !found.isRoundCertified {
-		for key := range innocent.All() {
+		for key := range nonOffenders.All() {
 			hasQuota, err := s.checkQuota(key, client)
 			if err != nil {
 				return false, err
@@ -95,7 +95,7 @@ func (s *Slasher) admitStrayVotes(found *finding, client string) (bool, error) {
 			}
 		}
 	}
-	if !hasRoom && len(record.chargedKeys) == 0 && !isOffense {
+	if !hasCapacity && len(record.chargedKeys) == 0 && !isOffense {
 		return false, ErrQuotaExceeded
 	}
 	err := s.appendPending(&record)

@@ -23,7 +23,7 @@ func TestAbandonedBlocksShrinkTheOrderUntilOneIsFinal(t *testing.T) {
 
 	batch := newTestBatch(sender)
 	batch.Bytes = make([]byte, 10*minBytes)
-	p.Admit(batch, false)
+	p.AdmitBatch(batch, false)
 	for index, blockBytes := range []int{MaxOrderedBytes, WindowBytes, WindowBytes / 2, WindowBytes / 4} {
 		p.MarkOrdered(p.batches)
 		p.OpenBlock(nil)

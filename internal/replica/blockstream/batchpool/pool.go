@@ -145,8 +145,8 @@ func (p *Pool) HasCapacity(sender types.NodeID, height uint64) bool {
 	return p.isEligible(sender, height) && p.unorderedBytes[sender] < 2*WindowBytes
 }
 
-// Admit implements broadcast.BatchHandler.
-func (p *Pool) Admit(received broadcast.Batch, isNamed bool) bool {
+// AdmitBatch implements broadcast.BatchHandler.
+func (p *Pool) AdmitBatch(received broadcast.Batch, isNamed bool) bool {
 	isExcess := !p.HasCapacity(received.Sender, received.Height)
 	_, isFinal := p.finalHeights[received.Key]
 	// A validator that has fetched the tip whole can get its batches afterwards.

@@ -34,8 +34,8 @@ func newTestBatch(sender types.NodeID) broadcast.Batch {
 func TestOnlyDisseminatorsCanSendUnorderedBatches(t *testing.T) {
 	p := newTestPool()
 	for sender := range types.NodeID(testValidatorCount) {
-		if actual, expected := p.Admit(newTestBatch(sender), false), slices.Contains(p.ListDisseminatorsAt(0), sender); actual != expected {
-			t.Errorf("Admit returned %t for validator %d, expected %t", actual, sender, expected)
+		if actual, expected := p.AdmitBatch(newTestBatch(sender), false), slices.Contains(p.ListDisseminatorsAt(0), sender); actual != expected {
+			t.Errorf("AdmitBatch returned %t for validator %d, expected %t", actual, sender, expected)
 		}
 	}
 }
@@ -45,7 +45,7 @@ func TestAbandonedBlockReturnsItsBatchesToTheNextLeader(t *testing.T) {
 	for sender := range types.NodeID(testValidatorCount) {
 		batch := newTestBatch(sender)
 		batch.MarkVerified()
-		p.Admit(batch, true)
+		p.AdmitBatch(batch, true)
 	}
 	p.OrderVerified(testValidatorCount, func(*Batch) bool { return true })
 	inAncestor := newTestBatch(p.ListDisseminatorsAt(0)[0])

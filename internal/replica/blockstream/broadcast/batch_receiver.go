@@ -20,9 +20,9 @@ type BatchHandler interface {
 	// HasCapacity reports, before any check of content, whether a batch that no leader has
 	// named can be kept.
 	HasCapacity(signer types.NodeID, height uint64) bool
-	// Admit reports whether it keeps batch, and then calls Forget once it does not.
+	// AdmitBatch reports whether it keeps batch, and then calls Forget once it does not.
 	// isNamed says that a leader has ordered or announced the batch.
-	Admit(batch Batch, isNamed bool) bool
+	AdmitBatch(batch Batch, isNamed bool) bool
 }
 
 // CatchUp takes the batches that BatchHandler refuses while the node lags. See blockbody.Exchange.
@@ -91,7 +91,7 @@ func (r *BatchReceiver) admitBatch(received delivery, message *batchMessage) (co
 		return 0, errors.New("batch has an invalid signature")
 	}
 	isNamed := r.isNamed(batch.Key)
-	if !r.handler.Admit(batch, isNamed) {
+	if !r.handler.AdmitBatch(batch, isNamed) {
 		return costBytes, nil
 	}
 	held := r.recordArrival(batch.Key, received)

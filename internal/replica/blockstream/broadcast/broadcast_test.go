@@ -32,7 +32,7 @@ type testNode struct {
 
 func (n *testNode) HasCapacity(types.NodeID, uint64) bool { return true }
 
-func (n *testNode) Admit(batch Batch, _ bool) bool {
+func (n *testNode) AdmitBatch(batch Batch, _ bool) bool {
 	n.batches = append(n.batches, batch)
 	return true
 }

@@ -112,7 +112,7 @@ func (r *Repairer) handleItems(receive itemReceiver, kinds ...wire.Kind) {
 // HandleTurn passes turn to the Broadcaster, and ends the repairs of views that have passed.
 func (r *Repairer) HandleTurn(turn schedule.Turn) {
 	r.Broadcaster.HandleTurn(turn)
-	r.cancelRepairs(func(missing *missingItem) bool { return !turn.IsNear(missing.view) })
+	r.cancelRepairs(func(missing *missingItem) bool { return !turn.IsInViewWindow(missing.view) })
 	clear(r.inquirers)
 	clear(r.entryCounts)
 	for _, missing := range r.queue {

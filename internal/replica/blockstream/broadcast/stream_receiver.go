@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxSegmentsPerStream leaves room for votes and empty segments.
+	// maxSegmentsPerStream leaves capacity for votes and empty segments.
 	maxSegmentsPerStream = types.MaxBatchesPerBlock + 256
 	// maxStreamBytes holds the largest prologue and that many other segments.
 	maxStreamBytes = 8 << 20
@@ -92,7 +92,7 @@ func (r *StreamReceiver) HandleSeal(sender wire.Peer, view types.View, seal Seal
 // isReceivable excludes the own views, whose segments can only come from the
 // other instance of a failover pair.
 func (r *StreamReceiver) isReceivable(view types.View) bool {
-	return r.turn.IsNear(view) && !r.peers.IsSelf(r.turn.FindLeader(view))
+	return r.turn.IsInViewWindow(view) && !r.peers.IsSelf(r.turn.FindLeader(view))
 }
 
 func (r *StreamReceiver) hasCapacity(message *segment, sizeBytes int) bool {

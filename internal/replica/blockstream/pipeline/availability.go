@@ -64,7 +64,7 @@ func (a *availability) TryOrder(batch *broadcast.Batch) bool {
 	return isOrdered
 }
 
-// nameBatch returns nil if the block has no room for batch.
+// nameBatch returns nil if the block has no capacity for batch.
 func (a *availability) nameBatch(batch *broadcast.Batch) *namedBatch {
 	named := &namedBatch{key: batch.Key, sender: batch.Sender, stake: a.set.Find(a.leader).Stake}
 	sizeBytes := batch.GetChargedBytes()

@@ -83,7 +83,7 @@ func (p *Pipeline) HandleTurn(turn schedule.Turn) {
 	p.streams.HandleTurn(turn)
 	p.batches.HandleTurn(turn)
 	maps.DeleteFunc(p.receptions, func(view types.View, r *reception) bool {
-		return !turn.IsNear(view) || turn.FindLeader(view) != r.leader
+		return !turn.IsInViewWindow(view) || turn.FindLeader(view) != r.leader
 	})
 	p.ResumeReceptions()
 }

@@ -101,7 +101,7 @@ func (p *Pipeline) IsReceiving(view types.View) bool {
 
 // ResumeReceptions continues the streams that waited for a parent or a view.
 func (p *Pipeline) ResumeReceptions() {
-	for view := p.turn.View; p.turn.IsNear(view); view-- {
+	for view := p.turn.View; p.turn.IsInViewWindow(view); view-- {
 		if r := p.receptions[view]; r != nil {
 			p.resume(r)
 		}

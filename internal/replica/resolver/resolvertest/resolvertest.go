@@ -50,8 +50,8 @@ func (p *Peers) GetHealth(node types.NodeID) peers.Health { return p.Healths[nod
 // IsSilent implements resolver.Peers.
 func (p *Peers) IsSilent(node types.NodeID) bool { return p.Healths[node] == peers.Down }
 
-// IsNear implements resolver.Peers.
-func (p *Peers) IsNear(node types.NodeID) bool { return p.RemoteRoundTrips[node] == 0 }
+// IsSameSite implements resolver.Peers.
+func (p *Peers) IsSameSite(node types.NodeID) bool { return p.RemoteRoundTrips[node] == 0 }
 
 // ProbeUnmeasured implements resolver.Peers. All distances are known.
 func (p *Peers) ProbeUnmeasured() {}

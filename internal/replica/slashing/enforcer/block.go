@@ -33,15 +33,15 @@ func (e *Enforcer) AllowBlock(block *types.Block, result *ledger.Result, leader 
 	if len(e.pending.Offenders) == 0 || block.Header.View < e.view {
 		return true
 	}
-	now, hasRoom := e.ctx.Elapsed(), len(block.Votes.Evidence) < types.MaxEvidencePerBlock
+	now, hasCapacity := e.ctx.Elapsed(), len(block.Votes.Evidence) < types.MaxEvidencePerBlock
 	_, unpenalized := e.selectEvidence(result.Registry, len(e.pending.Evidence))
 	var omitted types.Bitmap
 	for key := range e.pending.Offenders.All() {
 		switch held := e.holdings[key]; {
-		case result.PaidOut.Has(key), hasRoom && unpenalized.Has(key) && now-held.heldSince >= overdueSlots*e.ctx.Slot:
+		case result.PaidOut.Has(key), hasCapacity && unpenalized.Has(key) && now-held.heldSince >= overdueSlots*e.ctx.Slot:
 			omitted.Add(key)
 			held.spreadAt = now
-		case !hasRoom || !unpenalized.Has(key):
+		case !hasCapacity || !unpenalized.Has(key):
 			// The leader did all that it could, so the other validators need no copy yet.
 			held.spreadAt = max(held.spreadAt, now+overdueSlots*e.ctx.Slot)
 		}

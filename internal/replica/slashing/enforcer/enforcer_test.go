@@ -222,8 +222,8 @@ func TestBadReleaseIsPenalizedWithoutAllToAllTraffic(t *testing.T) {
 			c.runView(func() {
 				for index := range 6000 {
 					valid := c.SignDoubleVote(uint64(1000+index%scenario.roundCount), offenders[index%len(offenders)])
-					invalid, innocent := valid, types.NewBitmap(types.NodeID(index%490))
-					invalid.First.Signers, invalid.Second.Signers = innocent, innocent
+					invalid, nonOffenders := valid, types.NewBitmap(types.NodeID(index%490))
+					invalid.First.Signers, invalid.Second.Signers = nonOffenders, nonOffenders
 					c.nodes[index%scenario.receiverCount*640/scenario.receiverCount].Submit("test", nil, []types.Evidence{invalid, valid}, func([]Verdict) {})
 				}
 			})
