@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/node"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/node/nodetest"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/testing/lab/inject"
@@ -106,7 +107,7 @@ func TestMissingIDsAreDiagnosed(t *testing.T) {
 	})
 	stop()
 	testnet.Must(0, waitForExit())
-	testnet.Must(0, os.RemoveAll(filepath.Join(network.Homes[0].DataDirectory(), node.HistoryDirectory)))
+	testnet.Must(0, os.RemoveAll(filepath.Join(network.Homes[0].DataDirectory(), home.HistoryDirectory)))
 	startPruningNode(t.Context(), t, network, &prunedHeight)
 	checkDiagnosis(t, network, []string{"MarrowIDsMissing", "MarrowNotReady", "MarrowRefusingPayments"},
 		`NOT READY: the node lacks the IDs .* \d+ blocks remain`,

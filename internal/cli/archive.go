@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/internal/base/interval"
-	"marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/storage/history"
@@ -109,7 +108,7 @@ func (a *app) verifyArchive(ctx context.Context, genesis *types.Genesis, directo
 	defer store.Close()
 	progress := newThrottle(auditProgressInterval)
 	verifier := history.ArchiveVerifier{
-		FS: vfs.Default, Directory: filepath.Join(h.DataDirectory(), node.HistoryDirectory), Genesis: genesis,
+		FS: vfs.Default, Directory: filepath.Join(h.DataDirectory(), home.HistoryDirectory), Genesis: genesis,
 		Source: store, Archive: remote, HasRetention: config.Retention.Duration > 0,
 		OnProgress: func(height, lastHeight uint64) {
 			progress.Do(func() { a.printNote("%s: reading archived block %d of %d", directory, height, lastHeight) })

@@ -3,12 +3,10 @@ package node
 import (
 	"path/filepath"
 
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/storage/history"
 	"marlowe.example/marrow/internal/storage/usedids"
 )
-
-// HistoryDirectory is the history index's entry in a data directory.
-const HistoryDirectory = "history"
 
 func (n *node) openHistory(inheritedIDs *usedids.Set) (*history.Index, error) {
 	remote, err := n.home.OpenArchive(n.options.FS)
@@ -22,7 +20,7 @@ func (n *node) openHistory(inheritedIDs *usedids.Set) (*history.Index, error) {
 		FetchBlock: n.fetchArchivedBlock,
 		Retention:  config.Retention.Duration, Archive: remote, KeepsAllIDs: config.KeepsAllIDs, GetMember: n.findOwnMember,
 	}
-	directory := filepath.Join(n.home.DataDirectory(), HistoryDirectory)
+	directory := filepath.Join(n.home.DataDirectory(), home.HistoryDirectory)
 	return history.Open(n.options.FS, directory, n.home.Genesis, n.replica.Store, n.replica.Ledger, options)
 }
 

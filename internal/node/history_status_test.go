@@ -16,7 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"marlowe.example/marrow/internal/node"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/node/nodetest"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -77,7 +77,7 @@ func TestIDsThatNoPeerHasAreReported(t *testing.T) {
 	n.waitForStoreHeight(0, (*blockstore.Store).PrunedHeight, slices.Max(n.payFile(0, 0)))
 	stop()
 	testnet.Must(0, waitForExit())
-	testnet.Must(0, os.RemoveAll(filepath.Join(n.Homes[0].DataDirectory(), node.HistoryDirectory)))
+	testnet.Must(0, os.RemoveAll(filepath.Join(n.Homes[0].DataDirectory(), home.HistoryDirectory)))
 	n.startNode(t.Context(), 0)
 	n.waitForDiagnosis("less than a third of the stake", "marrow_missing_id_blocks")
 }

@@ -24,7 +24,7 @@ type directoryLocks []*os.File
 func LockHome(h *home.Home) (io.Closer, error) {
 	locks := new(directoryLocks)
 	err := locks.lockDirectory(h.Directory, "another marrow process is running in this home")
-	for _, name := range []string{"", replica.BlocksDirectory, replica.SlasherDirectory, HistoryDirectory} {
+	for _, name := range []string{"", replica.BlocksDirectory, replica.SlasherDirectory, home.HistoryDirectory} {
 		path := filepath.Join(h.DataDirectory(), name)
 		if err == nil {
 			err = recordlog.MakeDirectory(vfs.Default, path)

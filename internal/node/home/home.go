@@ -105,6 +105,9 @@ func Create(h *Home, passphrase string) error {
 	return WritePrivateFile(h.ResolvePath(ConfigFile), config)
 }
 
+// HistoryDirectory is the history index's entry in a data directory.
+const HistoryDirectory = "history"
+
 // DataDirectory returns the directory of everything that the node writes.
 func (h *Home) DataDirectory() string { return h.ResolvePath(DataSubdirectory) }
 

@@ -14,7 +14,6 @@ import (
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/ledger"
-	"marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/storage/blockstore"
@@ -110,7 +109,7 @@ func openStore(h *home.Home) (*blockstore.Store, error) {
 }
 
 func openIndex(fs vfs.FS, h *home.Home, blocks *blockstore.Store, state history.Ledger) (*history.Index, error) {
-	return history.Open(fs, filepath.Join(h.DataDirectory(), node.HistoryDirectory), h.Genesis, blocks, state, history.Options{})
+	return history.Open(fs, filepath.Join(h.DataDirectory(), home.HistoryDirectory), h.Genesis, blocks, state, history.Options{})
 }
 
 func (b *devnetBuilder) buildChain(ctx context.Context) (err error) {

@@ -81,7 +81,7 @@ func Measure(ctx context.Context, h *home.Home) (_ *Measurement, err error) {
 	debug.FreeOSMemory()
 	process, processErr := procfs.Self()
 	status, statusErr := process.Stat()
-	names, listErr := s.fs.List(filepath.Join(h.DataDirectory(), node.HistoryDirectory))
+	names, listErr := s.fs.List(filepath.Join(h.DataDirectory(), home.HistoryDirectory))
 	result.ResidentBytes, result.IndexFileCount = status.ResidentMemory(), len(names)
 	return result, errors.Join(processErr, statusErr, listErr)
 }
