@@ -314,7 +314,7 @@ func TestPayAgainPaysEachTransferOnce(t *testing.T) {
 	apitest.AssertEqual(t, "finished count", finishedCount, 2500)
 }
 
-// Incident 18: streams resume without a gap.
+// Streams resume without a gap.
 func TestStreamsResumeAfterConnectionsBreakInsideEvents(t *testing.T) {
 	network, node := startNetwork(t)
 	truncate := editingTransport(func(body io.Reader) io.Reader { return io.LimitReader(body, 2000) })

@@ -81,7 +81,7 @@ func TestPaySendsNothingUnlessEveryRowIsValid(t *testing.T) {
 	c.requireSubstrings(c.readFile("rows.results.csv"), "rejected,insufficient_funds")
 }
 
-// Incident 18: concurrent clients share a key, every accepted transfer reaches a
+// Concurrent clients share a key, every accepted transfer reaches a
 // final status, and streams resume without a gap.
 func TestSharedKeyAndStreamsSurviveNodeFailure(t *testing.T) {
 	const clientCount, transfersPerClient = 8, 4

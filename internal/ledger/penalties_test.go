@@ -15,7 +15,7 @@ func (f *fixture) assertNoNewOffender(evidence ...types.Evidence) {
 	assertError(f.t, err, ledger.ErrNoNewOffender)
 }
 
-// Incident 15: swapping the two votes must not make a second valid record.
+// Swapping the two votes must not make a second valid record.
 func TestOnePenaltyHoweverItIsReported(t *testing.T) {
 	f := newFixture(t, testnet.Config{})
 	evidence := f.SignDoubleVote(2, 1)
@@ -32,7 +32,7 @@ func TestOnePenaltyHoweverItIsReported(t *testing.T) {
 	f.assertNoNewOffender(f.SignDoubleVote(6, 1))
 }
 
-// Incident 16: a penalty and a withdrawal of one key must not invalidate a block.
+// A penalty and a withdrawal of one key must not invalidate a block.
 func TestEvidenceAndWithdrawalInOneBlock(t *testing.T) {
 	f := newFixture(t, testnet.Config{})
 	result := f.AppendBlockAt(1, []types.Evidence{f.SignDoubleVote(2, 1)}, f.signOperation(1, newWithdrawal(1, 0))).Result
@@ -42,7 +42,7 @@ func TestEvidenceAndWithdrawalInOneBlock(t *testing.T) {
 	f.assertBalance(treasury, f.Genesis.TreasuryBalance+defaultStake)
 }
 
-// Incident 17: moving stake must not evade a penalty, even in the payout's own block.
+// Moving stake must not evade a penalty, even in the payout's own block.
 func TestPartialWithdrawalIsSlashedWithTheRest(t *testing.T) {
 	f := newFixture(t, testnet.Config{})
 	f.assertOperation(1, newWithdrawal(1, defaultStake-1), settled)
@@ -53,7 +53,7 @@ func TestPartialWithdrawalIsSlashedWithTheRest(t *testing.T) {
 	f.assertBalance(testnet.NewAccount(1, 0), testnet.DefaultBalance)
 }
 
-// Counterexample 15 and incident 16: 150 offenders are due together, and 128 records fit.
+// Counterexample 15: 150 offenders are due together, and 128 records fit.
 func TestFullEvidenceSectionDefersPayouts(t *testing.T) {
 	const offenderCount, honestIndex = 150, 150
 	f := newFixture(t, testnet.Config{Stakes: slices.Repeat([]uint64{10}, offenderCount+2)})

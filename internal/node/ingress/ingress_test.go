@@ -280,7 +280,7 @@ func TestRequestAboveTransferLimitIsRefused(t *testing.T) {
 	apitest.AssertEqual(t, "forwarded count", f.CountForwarded(), 0)
 }
 
-// Incident 18: concurrent clients share a key, and every accepted transfer reaches a final status.
+// Concurrent clients share a key, and every accepted transfer reaches a final status.
 func TestConcurrentClientsWithOneKeyAllGetFinalStatuses(t *testing.T) {
 	const clientCount, roundCount = 8, 25
 	f := newFixture(t, apitest.Options{})

@@ -73,7 +73,6 @@ func TestNoConflictAcrossPowerLoss(t *testing.T) {
 	})
 }
 
-// Incident 7.
 func TestConcurrentConflictingRequestsGetOneSignature(t *testing.T) {
 	s, _ := openSigner(t, vfs.NewMem(), nil)
 	var signedCount atomic.Int32
@@ -91,7 +90,6 @@ func TestConcurrentConflictingRequestsGetOneSignature(t *testing.T) {
 	}
 }
 
-// Incident 3.
 func TestStorageErrorReleasesNoSignature(t *testing.T) {
 	for _, failure := range []error{syscall.EMFILE, syscall.ENOSPC, syscall.EIO} {
 		var injected error
@@ -111,7 +109,6 @@ func TestStorageErrorReleasesNoSignature(t *testing.T) {
 	}
 }
 
-// Incident 4.
 func TestEmptyFileIsDamagedAndNotCurrent(t *testing.T) {
 	disk, tmpfs := vfs.NewMem(), vfs.NewMem()
 	s, _ := openSigner(t, disk, tmpfs)

@@ -110,7 +110,7 @@ func TestOpenMakesRecoveredRecordsDurable(t *testing.T) {
 	requireCompleteHistory(t, s)
 }
 
-// Incident 3 (Kusama): nodes voted although their state could not be written.
+// Kusama: nodes voted although their state could not be written.
 func TestErrorAtEveryOperationLosesNothingAcknowledged(t *testing.T) {
 	t.Parallel()
 	for failingIndex := 0; ; failingIndex++ {

@@ -63,7 +63,7 @@ func TestSaveCostsOneWriteAndOneSync(t *testing.T) {
 	}
 }
 
-// Incident 3 (Kusama): nodes voted although their state could not be written.
+// Kusama: nodes voted although their state could not be written.
 func TestStateFileErrorIsSticky(t *testing.T) {
 	for kind, injected := range map[errorfs.OpKind]error{errorfs.OpOpen: syscall.EMFILE, errorfs.OpFileWriteAt: syscall.ENOSPC, errorfs.OpFileSyncData: syscall.EIO} {
 		pendingErr := injected
@@ -78,7 +78,7 @@ func TestStateFileErrorIsSticky(t *testing.T) {
 	}
 }
 
-// Incident 4 (tmkms, Teku): a torn or empty record must not read as "never signed".
+// tmkms, Teku: a torn or empty record must not read as "never signed".
 func FuzzDamagedStateFileIsNeverNew(f *testing.F) {
 	fs := vfs.NewMem()
 	requireNoError(f, mustOpenStateFile(f, fs, nil).Save([]byte("record")))

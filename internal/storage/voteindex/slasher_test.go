@@ -74,7 +74,7 @@ func TestAgreesWithPairwiseReference(t *testing.T) {
 	})
 }
 
-// Incidents 12 and 13: no round is too old, too far ahead or too large, and
+// No round is too old, too far ahead or too large, and
 // neither the order of the halves nor a restart between them matters.
 func TestDetectsHalvesInEitherOrderAcrossRestart(t *testing.T) {
 	const large = 1 << 40
@@ -155,7 +155,7 @@ func TestStrayVotesArePendingUntilRecorded(t *testing.T) {
 	}
 }
 
-// Incident 15: swapped and repeated records give one record, and none once the
+// Swapped and repeated records give one record, and none once the
 // deposit is gone.
 func TestPoolHoldsOneRecordPerOffender(t *testing.T) {
 	f := newFixture(t, 50)

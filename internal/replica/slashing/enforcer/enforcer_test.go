@@ -12,7 +12,7 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// Incident 11: every input path feeds the slasher, also with unknown hashes. The
+// Every input path feeds the slasher, also with unknown hashes. The
 // other half exists only inside a certificate that a block records.
 func TestEveryInputPathLeadsToAPenalty(t *testing.T) {
 	c := newCluster(t, 16)
@@ -76,7 +76,7 @@ func TestRecordedStrayVoteIsNoLongerForwarded(t *testing.T) {
 	c.requirePenalties()
 }
 
-// Incident 14 is the signer index that no validator has.
+// The inputs include a signer index that no validator has.
 func TestInvalidInputConvictsNobody(t *testing.T) {
 	c := newCluster(t, 4)
 	offense := c.SignDoubleVote(1000, 1)
@@ -97,7 +97,6 @@ func TestInvalidInputConvictsNobody(t *testing.T) {
 	c.requirePenalties()
 }
 
-// Incident 15.
 func TestRepeatedEvidenceNeedsNoSignatureCheck(t *testing.T) {
 	c := newCluster(t, 8)
 	offense := c.SignDoubleVote(1000, 7)
@@ -130,7 +129,6 @@ func TestStallCausesNoBroadcast(t *testing.T) {
 	}
 }
 
-// Incident 10.
 func TestFloodIsRateLimitedAndDelaysNoOtherSender(t *testing.T) {
 	c := newCluster(t, 4)
 	c.network.JobDuration = 2 * maxBatchSubmissions * maxCheckCost
@@ -161,7 +159,7 @@ func TestCensoringLeadersCannotPayOutAnOffender(t *testing.T) {
 	}
 }
 
-// Incident 9: evidence shown during a halt outlives the node that took it.
+// Evidence shown during a halt outlives the node that took it.
 func TestEvidenceShownDuringAHaltLandsFirst(t *testing.T) {
 	c := newCluster(t, 16)
 	c.withdrawDeposits(0, 15)
@@ -194,7 +192,7 @@ func TestPayoutOfAnOffenderIsRefusedAtOnce(t *testing.T) {
 	c.requirePenalties(3)
 }
 
-// Counterexample 15 and incident 16: 150 offenders are due together, and their
+// Counterexample 15: 150 offenders are due together, and their
 // records do not merge.
 func TestOverfullPoolNeitherDeadlocksNorPaysOut(t *testing.T) {
 	c, offenders := newCluster(t, 160), listRange(10, 160)
