@@ -27,6 +27,7 @@ type loadFlags struct {
 	nodes, fallbackNodes   indexList
 	shardIndex, shardCount int
 	start                  time.Time
+	expectsFork            bool
 }
 
 func newLoadCommand() *cobra.Command {
@@ -56,6 +57,7 @@ func newLoadCommand() *cobra.Command {
 	flags.Var(&f.fallbackNodes, "fallback-nodes", "each client lists its own node and one of these (default its shard's other nodes)")
 	flags.IntVar(&f.shardIndex, "shard-index", 0, "index of this process among the shards")
 	flags.IntVar(&f.shardCount, "shard-count", 1, "number of processes that share the rate, the accounts and the nodes")
+	flags.BoolVar(&f.expectsFork, "expect-fork", false, "the network will fork and halt, so read no final ledger")
 	addTimeFlag(flags, &f.start, "start", "common start `TIME` of the shards")
 	return command
 }
@@ -92,7 +94,8 @@ func (f *loadFlags) recordHistory(ctx context.Context) (directory string, err er
 	if directory, err = f.createDirectory("load"); err != nil {
 		return "", err
 	}
-	s, err := session.Open(ctx, directory, network, clients, f.profile, record.Manifest{Name: "load", Seed: f.seed, Shard: shard})
+	manifest := record.Manifest{Name: "load", Seed: f.seed, Shard: shard, ExpectsFork: f.expectsFork}
+	s, err := session.Open(ctx, directory, network, clients, f.profile, manifest)
 	if err != nil {
 		return "", err
 	}

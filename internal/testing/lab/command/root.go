@@ -89,6 +89,7 @@ func addLoadFlags(flags *pflag.FlagSet, p *load.Profile, duration *time.Duration
 	flags.Float64Var(&p.PollRate, "poll-rate", p.PollRate, "status lookups per second, over all shards")
 	flags.IntVar(&p.SlowReaderCount, "slow-readers", p.SlowReaderCount, "streams that are read at one event per second, over all shards")
 	flags.IntVar(&p.MaxAttempts, "max-attempts", p.MaxAttempts, "requests per transaction (default unlimited)")
+	flags.BoolVar(&p.ExpectsOverload, "expect-overload", false, "refused and unsent transfers need no receipt")
 	flags.DurationVar(&p.RetryInterval.Duration, "retry-interval", 0, "fixed retry delay, without failover")
 	flags.DurationVar(&p.DrainTimeout.Duration, "drain-timeout", p.DrainTimeout.Duration, "wait for receipts after the last scheduled send")
 }

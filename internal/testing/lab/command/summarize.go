@@ -31,7 +31,7 @@ func newSummarizeCommand() *cobra.Command {
 			if len(total.ShardIndexes) < total.ShardCount {
 				command.PrintErrf("These figures cover %d of %d shards.\n", len(total.ShardIndexes), total.ShardCount)
 			}
-			return report.NewReport(total, false).Print(command.OutOrStdout(), isJSON)
+			return report.NewReport(total).Print(command.OutOrStdout(), isJSON)
 		},
 	}
 	flags := command.Flags()

@@ -97,6 +97,10 @@ func (g *Generator) Run(ctx context.Context, start time.Time, duration time.Dura
 	}
 	g.senders.Wait()
 	_ = g.lookups.Wait() // Lookups record their errors.
+	// Reading the final ledger needs the file descriptors of these connections and pending dials.
+	for _, submitter := range g.Submitters {
+		submitter.transport.CloseIdleConnections()
+	}
 }
 
 // startRequests sends the payments to one node, and consecutive extras to different other nodes.

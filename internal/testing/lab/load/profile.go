@@ -46,6 +46,8 @@ type Profile struct {
 
 	// MaxAttempts bounds the nodes that one transaction is sent to. With 0, only DrainTimeout does.
 	MaxAttempts int `toml:"max_attempts"`
+	// ExpectsOverload lets refused and unsent transfers end without a receipt.
+	ExpectsOverload bool `toml:"expect_overload"`
 	// RetryInterval, unless 0, replaces the client's retry policy: a failed request is sent
 	// to the same node again after this time, whatever the node has advised.
 	RetryInterval tomlfile.Duration `toml:"retry_interval"`

@@ -22,10 +22,10 @@ func (g *Generator) sendUntilFinal(ctx context.Context, scheduled record.Time, n
 	submitter := &g.Submitters[nodePosition]
 	request := record.Request{Scheduled: scheduled, FirstNode: submitter.nodes[0]}
 	defer g.openRequestCount.Add(-1)
-	isOverLimit := g.openRequestCount.Add(1) > maxOpenRequests
+	request.IsUnsent = g.openRequestCount.Add(1) > maxOpenRequests
 	// Recording on another goroutine delays neither this send nor the verification of a block's receipts.
 	g.senders.Go(func() { g.recordTransactions(transactions) })
-	if isOverLimit {
+	if request.IsUnsent {
 		request.Exchange = record.NewExchange(request.FirstNode, record.Now(), errNotSent)
 		g.recordRequest(request, transactions, make([]client.Result, len(transactions)))
 		return

@@ -2,6 +2,7 @@ package load
 
 import (
 	"math/rand/v2"
+	"net/http"
 	"slices"
 
 	"marlowe.example/marrow/client"
@@ -11,7 +12,8 @@ import (
 
 // Submitter is one firm's client, with the client package's own retry and failover policy.
 type Submitter struct {
-	client *client.Client
+	client    *client.Client
+	transport *http.Transport
 	// nodes are the node indexes of the client's URLs.
 	nodes []int
 }
@@ -23,7 +25,8 @@ func NewSubmitters(network *devnet.Network, shard record.Shard, profile *Profile
 	if err != nil {
 		return nil, err
 	}
-	config.Transport = client.NewTransport(config.RootCAs)
+	transport := client.NewTransport(config.RootCAs)
+	config.Transport = transport
 	submitters := make([]Submitter, len(shard.LoadNodes))
 	for position, firstNode := range shard.LoadNodes {
 		others := slices.Delete(slices.Clone(shard.LoadNodes), position, position+1)
@@ -32,7 +35,7 @@ func NewSubmitters(network *devnet.Network, shard record.Shard, profile *Profile
 		}
 		rand.Shuffle(len(others), func(left, right int) { others[left], others[right] = others[right], others[left] })
 		submitter := &submitters[position]
-		submitter.nodes = append([]int{firstNode}, others...)
+		submitter.nodes, submitter.transport = append([]int{firstNode}, others...), transport
 		config.URLs, config.MaxAttempts = nil, profile.MaxAttempts
 		if profile.RetryInterval.Duration > 0 {
 			submitter.nodes, config.MaxAttempts = submitter.nodes[:1], 1

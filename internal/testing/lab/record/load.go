@@ -93,6 +93,8 @@ type Request struct {
 	Scheduled Time `json:"scheduled_us"`
 	FirstNode int  `json:"first_node"`
 	Attempt   int  `json:"attempt"`
+	// IsUnsent is true if the generator was at its limit of open requests.
+	IsUnsent bool `json:"unsent,omitzero"`
 	// BlockHashes maps the heights of the outcomes to the blocks that proved them.
 	BlockHashes map[uint64]types.Hash `json:"block_hashes,omitempty"`
 	Answers     []Answer              `json:"answers"`

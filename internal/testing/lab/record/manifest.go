@@ -52,6 +52,8 @@ type Manifest struct {
 	// some time. Failover pairs are not listed: they are Nodes with one validator.
 	MisbehavingValidators []types.NodeID `json:"misbehaving_validators"`
 	ExpectsFork           bool           `json:"expect_fork"`
+	// ExpectsOverload lets refused and unsent transfers end without a receipt.
+	ExpectsOverload bool `json:"expect_overload,omitzero"`
 	// MaxAttempts, unless 0, bounds the requests per transaction, so a refused one may stay unfinished.
 	MaxAttempts int `json:"max_attempts,omitzero"`
 	// HasFaultTimeline is true if Faults and ProcessEvents list every fault of the run.

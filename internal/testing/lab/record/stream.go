@@ -108,6 +108,20 @@ type streamFile struct {
 	err        error
 }
 
+// streams lists every stream.
+var streams = []interface{ getFileName() string }{
+	Transactions, Requests, Lookups, Proofs, Statuses, Votes, Resources, OpeningBalances, ClosingBalances, Blocks,
+	EarlierHashes, Entries, Eras, ExportedEvidence, ForkReports, Faults, ProcessEvents, Submissions, Operations,
+}
+
+// OpenStreams creates all files now, instead of at their first line. During a load,
+// connections to nodes that do not answer may hold every free file descriptor.
+func (w *Writer) OpenStreams() {
+	for _, stream := range streams {
+		w.openFile(stream.getFileName())
+	}
+}
+
 // NewWriter creates directory, which must not hold a history yet.
 func NewWriter(directory string) (*Writer, error) {
 	for _, name := range []string{ManifestFile, GenesisFile} {

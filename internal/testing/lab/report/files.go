@@ -25,7 +25,7 @@ func ReadHistory(directory string) (h *History, err error) {
 	if h.summary, h.timeline, err = Summarize(directory, Filter{}); err != nil {
 		return nil, err
 	}
-	h.Report = NewReport(h.summary, h.manifest.ExpectsFork || h.manifest.MaxAttempts > 0)
+	h.Report = NewReport(h.summary)
 	h.Name, h.Directory = h.manifest.Name, directory
 	h.Finality, err = readFinality(directory, h.manifest)
 	return h, err

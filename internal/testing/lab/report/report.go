@@ -44,10 +44,10 @@ type Resources struct {
 }
 
 // NewReport returns the report of a load's summary.
-func NewReport(summary *Summary, allowsUnfinished bool) *Report {
+func NewReport(summary *Summary) *Report {
 	figures := summary.ComputeFigures()
 	r := &Report{Figures: &figures, Problems: slices.Clone(summary.Problems)}
-	if figures.UnfinishedCount > 0 && !allowsUnfinished {
+	if figures.UnfinishedCount > summary.MaxUnfinishedCount {
 		r.Problems = append(r.Problems, fmt.Sprintf("%d of %d transfers got no receipt", figures.UnfinishedCount, figures.ScheduledCount))
 	}
 	return r

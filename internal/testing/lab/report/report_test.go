@@ -55,7 +55,7 @@ func TestLatencyRunsFromTheScheduleAndUnfinishedIsInfinite(t *testing.T) {
 		t.Errorf("figures are %+v, expected %+v", actual, expected)
 	}
 	var output strings.Builder
-	if err := NewReport(summary, false).Print(&output, true); !errors.Is(err, ErrFailed) || !strings.Contains(output.String(), `"p99_ms": "Infinity"`) {
+	if err := NewReport(summary).Print(&output, true); !errors.Is(err, ErrFailed) || !strings.Contains(output.String(), `"p99_ms": "Infinity"`) {
 		t.Errorf("error is %v with output %s, expected a failure and an infinite p99", err, output.String())
 	}
 }

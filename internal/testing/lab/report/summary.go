@@ -33,8 +33,10 @@ type Summary struct {
 	ShardIndexes []int       `json:"shard_indexes"`
 	ShardCount   int         `json:"shard_count"`
 	Counts
-	FirstReceipt record.Time `json:"first_receipt_us"`
-	LastReceipt  record.Time `json:"last_receipt_us"`
+	// MaxUnfinishedCount transfers may end without a receipt.
+	MaxUnfinishedCount uint64      `json:"max_unfinished_count,omitzero"`
+	FirstReceipt       record.Time `json:"first_receipt_us"`
+	LastReceipt        record.Time `json:"last_receipt_us"`
 	// Latency runs from the scheduled send time to the verified receipt, and Lag to the actual send.
 	Latency Histogram `json:"latency_ms"`
 	Lag     Histogram `json:"lag_ms"`
@@ -52,6 +54,8 @@ type Counts struct {
 	RetriedCount uint64 `json:"retried_count"`
 	// RefusedCount transfers were refused as overload at their first attempt.
 	RefusedCount uint64 `json:"refused_count"`
+	// UnsentCount transfers were due while the generator was at its limit of open requests.
+	UnsentCount uint64 `json:"unsent_count"`
 }
 
 // Figures are the results of a load run.
@@ -112,6 +116,12 @@ func Summarize(directory string, filter Filter) (*Summary, map[int]Figures, erro
 		total.addRequest(request)
 		bySecond[second].addRequest(request)
 	}
+	switch {
+	case manifest.ExpectsFork || manifest.MaxAttempts > 0:
+		total.MaxUnfinishedCount = total.ScheduledCount
+	case manifest.ExpectsOverload:
+		total.MaxUnfinishedCount = total.RefusedCount + total.UnsentCount
+	}
 	timeline := map[int]Figures{}
 	for second, summary := range bySecond {
 		timeline[second] = summary.ComputeFigures()
@@ -145,6 +155,8 @@ func (s *Summary) addRequest(request *record.Request) {
 		s.Lag.addSamples(request.Sent.Sub(request.Scheduled), transferCount)
 		if request.ErrorCode == client.CodeOverloaded {
 			s.RefusedCount += openCount
+		} else if request.IsUnsent {
+			s.UnsentCount += openCount
 		}
 	case 1:
 		s.RetriedCount += transferCount
@@ -178,6 +190,8 @@ func (s *Summary) Merge(other *Summary) error {
 	s.RejectedCount += other.RejectedCount
 	s.RetriedCount += other.RetriedCount
 	s.RefusedCount += other.RefusedCount
+	s.UnsentCount += other.UnsentCount
+	s.MaxUnfinishedCount += other.MaxUnfinishedCount
 	s.Latency.addHistogram(other.Latency)
 	s.Lag.addHistogram(other.Lag)
 	s.extendReceiptSpan(other.FirstReceipt, other.LastReceipt)

@@ -45,6 +45,7 @@ func Open(ctx context.Context, directory string, network *devnet.Network, client
 		return nil, err
 	}
 	manifest.Version, manifest.MaxAttempts = record.Version, profile.MaxAttempts
+	manifest.ExpectsOverload = profile.ExpectsOverload
 	for _, node := range network.Nodes {
 		manifest.Nodes = append(manifest.Nodes, record.Node{Validator: node.Index, URL: node.API})
 	}
@@ -52,6 +53,7 @@ func Open(ctx context.Context, directory string, network *devnet.Network, client
 	if s.Writer, err = record.NewWriter(directory); err != nil {
 		return nil, err
 	}
+	s.Writer.OpenStreams()
 	s.observer = &observe.Observer{Genesis: network.Genesis, Clients: clients, Shard: manifest.Shard, Writer: s.Writer}
 	minHeight := s.observer.FindMaxHeight(ctx)
 	s.manifest.Opening, s.openingBalances, err = s.observer.ReadState(ctx, record.OpeningBalances, minHeight)
