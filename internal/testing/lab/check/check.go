@@ -71,6 +71,7 @@ type checker struct {
 type verdicts struct {
 	agreement, accountability, honestKeys, penalties, liveness *verdict
 	exactlyOnce, receipts, expiry, reads, payouts, takeover    *verdict
+	proposals                                                  *verdict
 	all                                                        []*verdict
 }
 
@@ -92,6 +93,7 @@ func newVerdicts() *verdicts {
 	v.reads = addVerdict(0, "reads answer from finalized state", "no closing balances were read")
 	v.payouts = addVerdict(0, "a withdrawal is paid once, in full, never early", "no payout was due")
 	v.takeover = addVerdict(0, "a standby takes over within 10 s", "no standby had to take over")
+	v.proposals = addVerdict(0, "a proposal takes effect with two thirds of the stake", "no proposal was submitted")
 	return v
 }
 

@@ -25,6 +25,7 @@ const (
 	reads
 	payouts
 	takeover
+	proposals
 )
 
 func runChecker(t testing.TB, options Options, directories ...string) []record.Verdict {
@@ -84,7 +85,7 @@ func TestShardsPassAloneAndTogetherWithoutTimeline(t *testing.T) {
 func TestReportedForkPassesPromise2(t *testing.T) {
 	f := buildFixture(newPlan())
 	f.addReportedFork()
-	requirePass(t, runChecker(t, Options{}, f.writeShards(t)...), agreement, penalties, exactlyOnce, receipts, expiry, reads, payouts, takeover)
+	requirePass(t, runChecker(t, Options{}, f.writeShards(t)...), agreement, penalties, exactlyOnce, receipts, expiry, reads, payouts, takeover, proposals)
 }
 
 func TestForgedAndRefusedVotesNeedNoPenalty(t *testing.T) {
@@ -209,6 +210,7 @@ var doctoredHistories = []struct {
 		f.shards[0].transactions[0].Kind = record.KindConflict
 		f.addAnswer(1, record.Outcome{Refusal: client.CodeIDConflict})
 	}, exactlyOnce, "as id_conflict"},
+	{"altered details", nil, func(f *fixture) { f.shards[0].entries[0].Details = "x" }, exactlyOnce, "matches no sent"},
 	{"altered entry", nil, func(f *fixture) { f.shards[0].entries[0].Amount++ }, exactlyOnce, "matches no sent transfer"},
 
 	{"receipt outside the root", nil, func(f *fixture) { f.shards[0].transactions[0].Transfers[0].Memo = "x" }, receipts, "outcome_root"},

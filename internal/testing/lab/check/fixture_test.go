@@ -142,6 +142,7 @@ func buildFixture(p *plan) *fixture {
 		f.sampleStatuses(float64(slot) + 0.6)
 	}
 	f.Closing = f.readState(func(s *shardFixture) *[]record.Balances { return &s.closing })
+	f.addParameterChange()
 	evidence := f.signEvidence(offender)
 	f.showVotes(p.evidenceSlot+0.2, evidence.First, evidence.Second)
 	f.processEvents = []record.ProcessEvent{{Time: f.getTime(p.killSlot), State: record.ProcessKilled}}
@@ -317,6 +318,7 @@ func (f *fixture) writeShards(t testing.TB) (directories []string) {
 		record.Submissions.Append(w, f.submissions...)
 		record.ForkReports.Append(w, f.forkReports...)
 		record.Blocks.Append(w, f.blocks...)
+		record.Operations.Append(w, f.operations...)
 		record.Eras.Append(w, f.eras...)
 		record.ExportedEvidence.Append(w, f.exportedEvidence...)
 		if err := errors.Join(w.Close(), devnet.WriteJSON(filepath.Join(directory, record.GenesisFile), &f.genesis), devnet.WriteJSON(filepath.Join(directory, record.ManifestFile), f.Manifest)); err != nil {

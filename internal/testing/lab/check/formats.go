@@ -156,6 +156,7 @@ const (
 	codeInsufficientFunds = 2
 	codeUnknownAccount    = 3
 	codeAtomicFailure     = 4
+	codeMemberSuspended   = 15
 	codeInvalid           = 255
 )
 
@@ -171,6 +172,8 @@ func getOutcomeCode(outcome *record.Outcome) byte {
 		return codeUnknownAccount
 	case outcome.Reason == "atomic_failure":
 		return codeAtomicFailure
+	case outcome.Reason == "member_suspended":
+		return codeMemberSuspended
 	}
 	return codeInvalid
 }

@@ -43,6 +43,8 @@ type shard struct {
 	eras             []types.EraProof
 	operations       []record.Operation
 	exportedEvidence []types.EvidenceRecord
+	// enactments is the result of listEnactments.
+	enactments []client.Proposal
 	// payoutEntries is set by the replay.
 	payoutEntries []record.Entry
 }

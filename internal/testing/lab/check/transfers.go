@@ -108,6 +108,8 @@ func (c *checker) checkShard(s *shard) error {
 		c.agreement.addViolation("%s lacks blocks of the final ledger, so its receipts cannot be confirmed", s.directory)
 		return nil
 	}
+	s.enactments = s.listEnactments()
+	c.checkProposals(s)
 	k.replayLedger(opening, entries, closing)
 	k.compareReceiptsWithEntries()
 	for index := range deferred {
@@ -191,6 +193,8 @@ func (k *shardChecker) checkInclusion(version *sentTransfer, at position, code b
 	switch code {
 	case codeInsufficientFunds:
 		isAllowed = isAllowed || kind == record.KindOverflow
+	case codeMemberSuspended:
+		isAllowed = isAllowed || kind == record.KindOverflow || kind == record.KindUnknownAccount
 	case codeUnknownAccount:
 		isAllowed = kind == record.KindUnknownAccount
 	case codeAtomicFailure:
@@ -205,6 +209,7 @@ func (k *shardChecker) checkInclusion(version *sentTransfer, at position, code b
 		k.receipts.addViolation("%s has an outcome at %v, which was final before it was sent", formatID(&version.Transfer), at)
 		return
 	}
+	k.checkSuspension(version, at, code)
 	blockTime := k.getBlockTime(k.getHeader(at.height).Slot)
 	for other := range version.id.listVersions() {
 		if remaining := other.transaction.expiry.Sub(blockTime); other.Transfer == version.Transfer && remaining >= 0 && remaining <= maxLifetime {

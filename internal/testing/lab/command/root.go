@@ -86,6 +86,8 @@ func addLoadFlags(flags *pflag.FlagSet, p *load.Profile, duration *time.Duration
 	flags.Float64Var(&p.DuplicateRatio, "duplicate-ratio", p.DuplicateRatio, "repeated or conflicting IDs per transaction")
 	flags.Float64Var(&p.InvalidRatio, "invalid-ratio", p.InvalidRatio, "invalid transactions per transaction")
 	flags.Float64Var(&p.OverdraftRatio, "overdraft-ratio", p.OverdraftRatio, "overdraft races per transaction")
+	flags.Float64Var(&p.DetailsRatio, "details-ratio", 0, "share of transactions with encrypted details")
+	flags.BoolVar(&p.HasProposals, "proposals", false, "create, approve, withdraw and object to proposals")
 	flags.Float64Var(&p.PollRate, "poll-rate", p.PollRate, "status lookups per second, over all shards")
 	flags.IntVar(&p.SlowReaderCount, "slow-readers", p.SlowReaderCount, "streams that are read at one event per second, over all shards")
 	flags.IntVar(&p.MaxAttempts, "max-attempts", p.MaxAttempts, "requests per transaction (default unlimited)")

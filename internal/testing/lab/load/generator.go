@@ -41,7 +41,7 @@ type Config struct {
 	Submitters []Submitter
 	Shard      record.Shard
 	Writer     *record.Writer
-	// ReportProblem gets each answer that no correct node gives. It is called concurrently.
+	// ReportProblem gets each answer that no correct node gives. It is called concurrently, and ignores nil.
 	ReportProblem func(error)
 }
 
@@ -76,6 +76,12 @@ func (g *Generator) Run(ctx context.Context, start time.Time, duration time.Dura
 	defer cancel()
 	defer g.startSlowReaders(ctx)()
 	w := newWorkload(&g.Profile, g.accounts, g.Seed, start)
+	if g.Profile.HasProposals && g.Shard.Index == 0 {
+		g.senders.Go(func() {
+			devnet.SleepFor(ctx, time.Until(start))
+			g.ReportProblem(proposer{g, w.idPrefix}.submitProposals(ctx))
+		})
+	}
 	tickShare := tickInterval.Seconds() / float64(g.Shard.Count)
 	var dueTransfers, dueLookups float64
 	// The shards' ticks interleave.

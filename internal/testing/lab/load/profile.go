@@ -39,6 +39,10 @@ type Profile struct {
 	DuplicateRatio float64 `toml:"duplicate_ratio"`
 	InvalidRatio   float64 `toml:"invalid_ratio"`
 	OverdraftRatio float64 `toml:"overdraft_ratio"`
+	// DetailsRatio of the payments have encrypted details on their first transfer.
+	DetailsRatio float64 `toml:"details_ratio"`
+	// HasProposals makes shard 0 submit proposals and votes.
+	HasProposals bool `toml:"proposals"`
 	// PollRate is in status lookups per second, over all shards.
 	PollRate float64 `toml:"poll_rate"`
 	// SlowReaderCount streams, over all shards, are read at one event per second.
@@ -78,6 +82,7 @@ func (p *Profile) Validate() error {
 		checkRange("duplicate_ratio", p.DuplicateRatio, 0, 1),
 		checkRange("invalid_ratio", p.InvalidRatio, 0, 1),
 		checkRange("overdraft_ratio", p.OverdraftRatio, 0, 1),
+		checkRange("details_ratio", p.DetailsRatio, 0, 1),
 		checkRange("poll_rate", p.PollRate, 0, maxPollRate),
 		checkRange("slow_readers", p.SlowReaderCount, 0, maxSlowReaders),
 		checkRange("max_attempts", p.MaxAttempts, 0, 1_000_000),

@@ -72,6 +72,9 @@ func (w *workload) drawTick(scheduled time.Time, transferCount int) (payments, e
 		} else {
 			payment = w.drawTransaction(record.KindPayment, w.profile.TransfersPerTransaction)
 		}
+		if w.drawChance(w.profile.DetailsRatio) {
+			w.accounts.addDetails(&payment.Transfers[0])
+		}
 		payments, drawnCount = append(payments, payment), drawnCount+len(payment.Transfers)
 		if w.drawChance(w.profile.DuplicateRatio) {
 			extras = append(extras, w.drawDuplicates(payment)...)

@@ -111,6 +111,9 @@ func (o *Observer) readSharedState(ctx context.Context, c *client.Client, stream
 	if state.Validators.Height != state.Height || state.Penalties.Height != state.Height {
 		return nil, fmt.Errorf("balances, validators and penalties are at the different heights %d, %d and %d", state.Height, state.Validators.Height, state.Penalties.Height)
 	}
+	if state.Governance, err = readGovernance(ctx, c, state.Height); err != nil {
+		return nil, err
+	}
 	for index, account := range accounts {
 		stream.Append(o.Writer, record.Balances{Height: state.Height, Member: account.Member, Amounts: balances.Amounts[index : index+1]})
 	}
@@ -212,6 +215,7 @@ func (o *Observer) readBlock(ctx context.Context, c *client.Client, height uint6
 	for entry := range raw.Entries() {
 		if entry.Kind != types.EntryTransfer || o.Shard.CoversAccount(entry.From) || o.Shard.CoversAccount(entry.To) {
 			transfer := record.Transfer{ID: entry.ID, From: entry.From, To: entry.To, Amount: entry.Amount, Memo: entry.Memo}
+			transfer.Details = entry.Details
 			block.entries = append(block.entries, record.Entry{Height: height, Index: entry.Index, Kind: entry.Kind, Transfer: transfer})
 		}
 	}

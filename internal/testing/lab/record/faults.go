@@ -131,12 +131,21 @@ type Submission struct {
 	Response *client.EvidenceResponse `json:"response,omitzero"`
 }
 
-// Operation is one attempt to submit a deposit or a withdrawal.
+// Operation is one attempt to submit a deposit, a withdrawal, a proposal or a vote on one.
 type Operation struct {
 	Exchange
 	Member    string          `json:"member"`
 	Operation types.Operation `json:"operation"`
 	Outcome   Outcome         `json:"outcome,omitzero"`
+}
+
+// NewOperation describes the submission of transaction, which has an operation.
+func NewOperation(exchange Exchange, transaction *types.Transaction, outcomes []client.Outcome) Operation {
+	attempt := Operation{Exchange: exchange, Member: transaction.Member, Operation: *transaction.Operation}
+	if len(outcomes) > 0 {
+		attempt.Outcome = NewOutcome(&outcomes[0])
+	}
+	return attempt
 }
 
 // NewOutcome converts the client's form of an outcome.

@@ -103,6 +103,14 @@ type LedgerState struct {
 	Height     uint64                `json:"height"`
 	Validators *client.ValidatorList `json:"validators"`
 	Penalties  *client.PenaltyList   `json:"penalties"`
+	Governance
+}
+
+// Governance is the proposals and what they change.
+type Governance struct {
+	Proposals        []client.Proposal `json:"proposals,omitempty"`
+	Parameters       map[string]string `json:"parameters,omitempty"`
+	SuspendedMembers []string          `json:"suspended_members,omitempty"`
 }
 
 // ReadManifest reads the run.json in directory.

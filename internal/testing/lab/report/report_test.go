@@ -29,10 +29,15 @@ func newRequest(node int, scheduled, latency time.Duration, status types.Status,
 // summarizeRequests records requests as one of two shards of a 10 s run.
 func summarizeRequests(t *testing.T, shardIndex int, filter Filter, requests ...record.Request) *Summary {
 	t.Helper()
+	return summarizeRun(t, record.Manifest{Shard: record.Shard{Index: shardIndex, Count: 2}}, filter, requests...)
+}
+
+func summarizeRun(t *testing.T, manifest record.Manifest, filter Filter, requests ...record.Request) *Summary {
+	t.Helper()
 	directory := t.TempDir()
 	writer, openErr := record.NewWriter(directory)
 	record.Requests.Append(writer, requests...)
-	manifest := record.Manifest{Version: record.Version, Start: testStart, End: testStart.Add(10 * time.Second), Shard: record.Shard{Index: shardIndex, Count: 2}}
+	manifest.Version, manifest.Start, manifest.End = record.Version, testStart, testStart.Add(10*time.Second)
 	writeErr := errors.Join(openErr, writer.Close(), devnet.WriteJSON(filepath.Join(directory, record.ManifestFile), manifest))
 	summary, _, err := Summarize(directory, filter)
 	if err := errors.Join(writeErr, err); err != nil {
@@ -57,6 +62,26 @@ func TestLatencyRunsFromTheScheduleAndUnfinishedIsInfinite(t *testing.T) {
 	var output strings.Builder
 	if err := NewReport(summary).Print(&output, true); !errors.Is(err, ErrFailed) || !strings.Contains(output.String(), `"p99_ms": "Infinity"`) {
 		t.Errorf("error is %v with output %s, expected a failure and an infinite p99", err, output.String())
+	}
+}
+
+func TestExpectedOverloadExcusesOnlyRefusedTransfers(t *testing.T) {
+	pending := newRequest(0, 0, time.Second, types.StatusPending, 5)
+	refused := pending
+	refused.ErrorCode = "overloaded"
+	for index, test := range []struct {
+		manifest record.Manifest
+		request  record.Request
+		expected error
+	}{
+		{record.Manifest{}, refused, ErrFailed},
+		{record.Manifest{ExpectsOverload: true}, refused, nil},
+		{record.Manifest{ExpectsOverload: true}, pending, ErrFailed},
+		{record.Manifest{MaxAttempts: 1}, pending, nil},
+	} {
+		if err := NewReport(summarizeRun(t, test.manifest, Filter{}, test.request)).Evaluate(); !errors.Is(err, test.expected) {
+			t.Errorf("case %d: error is %v, expected %v", index, err, test.expected)
+		}
 	}
 }
 

@@ -95,10 +95,7 @@ func (r *runner) submitOperation(ctx context.Context, step *scenario.Step, valid
 	return tryPeers(ctx, step, int(validator), func(nodeIndex int) error {
 		sent := record.Now()
 		outcomes, err := r.clients[nodeIndex].Execute(ctx, r.session.Generator.MemberKeys[validator], &transaction)
-		attempt := record.Operation{Exchange: record.NewExchange(nodeIndex, sent, err), Member: transaction.Member, Operation: operation}
-		if len(outcomes) > 0 {
-			attempt.Outcome = record.NewOutcome(&outcomes[0])
-		}
+		attempt := record.NewOperation(record.NewExchange(nodeIndex, sent, err), &transaction, outcomes)
 		record.Operations.Append(r.session.Writer, attempt)
 		if err == nil && attempt.Outcome.Status != types.StatusSettled {
 			r.Progress.Printf("%s of validator %d did not settle: %+v", step.Action, validator, attempt.Outcome)
