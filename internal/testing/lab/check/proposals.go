@@ -72,10 +72,8 @@ func (p *proposal) applyVote(o *record.Operation) string {
 	switch kind := o.Operation.Kind; {
 	case p == nil:
 		return "unknown_proposal"
-	case kind == types.OperationApproveProposal && p.status == "open":
+	case kind == types.OperationApproveProposal && p.status != "withdrawn":
 		p.approvers = append(p.approvers, o.Member)
-	case kind == types.OperationApproveProposal && (p.status == "enacted" || p.status == "delayed"):
-		// The approval of a passed proposal settles without an effect.
 	case kind == types.OperationWithdrawProposal && p.status == "open" && o.Member == p.creation.Member:
 		p.status, p.decisionHeight = "withdrawn", o.Outcome.Height
 	case kind == types.OperationObjectToProposal && p.status == "delayed" && o.Member == o.Operation.Proposal.Member:
