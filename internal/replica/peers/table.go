@@ -125,10 +125,12 @@ func (t *Table) SetFinalized(height uint64, set *types.ValidatorSet) {
 
 // getStake returns zero for a node that is no validator, and before SetFinalized.
 func (t *Table) getStake(node types.NodeID) uint64 {
-	if t.set == nil || t.set.Find(node) == nil {
-		return 0
+	if t.set != nil {
+		if validator := t.set.Find(node); validator != nil {
+			return validator.Stake
+		}
 	}
-	return t.set.Find(node).Stake
+	return 0
 }
 
 // SortByStake returns the indexes of set by descending stake.
