@@ -57,6 +57,9 @@ type Recovery struct {
 	connections Connections
 
 	query *query
+	// nextStandbyQueryAt limits the restarts of rule 13 to one per ResendInterval. Each skips two
+	// views without delay, and the second query can make the process a standby again.
+	nextStandbyQueryAt time.Duration
 	// lastSkippedView is w+1, the last view in which the key may have signed.
 	lastSkippedView types.View
 	approvalFloor   uint64
@@ -125,8 +128,11 @@ func (r *Recovery) chooseRole(in Input) peers.Role {
 func (r *Recovery) renewQuery(in Input) {
 	q, isRecovering := r.query, in.Role == peers.RoleRecovering
 	if q == nil {
-		isFirstDue := in.Role == peers.RoleSyncing || in.Role == peers.RoleStandby
-		if isFirstDue || (isRecovering && in.Turn.View > r.lastSkippedView) {
+		isStandbyDue := in.Role == peers.RoleStandby && in.Now >= r.nextStandbyQueryAt
+		if isStandbyDue {
+			r.nextStandbyQueryAt = in.Now + r.tuning.ResendInterval
+		}
+		if in.Role == peers.RoleSyncing || isStandbyDue || (isRecovering && in.Turn.View > r.lastSkippedView) {
 			r.startQuery(in)
 		}
 		return
