@@ -36,10 +36,10 @@ type livenessMonitor struct {
 func (m *livenessMonitor) recordFinality() { m.finalizedAt, m.isTargetMissed = m.clock, false }
 
 // resetConnectivity records that a start or a fault has left node without connections. A tick
-// cannot tell that from deferred dials.
+// cannot tell that from deferred dials. A node that is a quorum alone needs none, so its deadlines keep running.
 func (m *livenessMonitor) resetConnectivity(node types.NodeID) {
 	maps.DeleteFunc(m.connectedAt, func(pair [2]types.NodeID, _ time.Duration) bool {
-		return slices.Contains(pair[:], node)
+		return pair[0] != pair[1] && slices.Contains(pair[:], node)
 	})
 }
 

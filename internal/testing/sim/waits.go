@@ -84,5 +84,9 @@ func (c *Cluster) checkNormalService() {
 			c.reportViolation(PropertyWait, "%v refuses a transfer after the faults have ended%v", h, (*hostSummary)(c))
 		}
 	}
-	c.RunUntil(convergenceTimeout, isIdle)
+	// checkWaits has no deadline for a host that never connects to a quorum again.
+	if !c.RunUntil(convergenceTimeout, isIdle) {
+		c.reportViolation(PropertyWait, "a transfer still waits at %v after %v without faults%v",
+			c.timedTransfers[0].process.host, convergenceTimeout, (*hostSummary)(c))
+	}
 }
