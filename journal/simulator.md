@@ -171,6 +171,19 @@ the limits are at their maximum, which takes 9 s. A hidden permit can cost a thi
 
 No seed violated safety. Seeds 17013, 39510 and 58782 did not converge. In each, a pruning host without an archive still lacked pruned IDs after 80 s.
 
+## Two fork seeds of commit 2698446
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 7097 | Validators with 36% of the stake sent both `duplicate` and a reply. A standby's first query completed, its second made it a standby, and it started again at once: 1,369 times and 3,161 views in 42 s. | One restart per slot, as rule 14 says. The seed then has 55 restarts and 322 views in 108 s. |
+| 7192 | Half of the stake obtained the permit `16 -> 20` for block 5, around block 6's `18 -> 19`. Block 6's finality displaced it, and after a restart rule 13.4 allowed the approval `19 -> 62` after `20 -> 21`. No votes conflicted. The checker attributed this to claim 1 only for a block on another branch, not for an ancestor. | The checker derives the conflict from the recorded signatures. |
+
+The earlier check was also too weak: it excused any approval whose block the host no longer held, and so missed a mutant that loses its permit in a restart.
+Keeping the bound on an intact disk was the alternative. It protects no deposit, and the validator could approve nothing until others justify a higher source.
+
+Random runs do not replace the scripts for resource limits. 300 seeds each of `TestRandomFaults` passed with an unlimited allowance and block limit, and with
+refused batches charged in full to the relay. The scripts fail for both. They send over 14,000 batches, and a random flood has about 1,024 messages at most.
+
 ## Timing runs
 
 `sim.Hardware` adds sites, TCP's congestion window and loss, link caps and disk speed. Its first version kept the disks in memory. Four runs of 64 validators at 12,000 transfers/s,

@@ -65,7 +65,8 @@ func decodeRecord(encoded []byte, headers Headers) (decoded record, err error) {
 
 // replaceApprovalFloor applies rule 13.4. The stored floor and an approval of F are
 // both stored with their permit(J), so floor is lower only if the disk has lost that
-// permit or its block. No peer may have it either, and then no leader could propose a
+// permit or its block, or if a conflicting finalized block has displaced it.
+// No peer may have it either, and then no leader could propose a
 // source that is high enough. Rule 13 is safe without any approval watermark. A source
 // below that of the last vote stays forbidden, since the key could not vote for it.
 func (r *record) replaceApprovalFloor(floor uint64) {

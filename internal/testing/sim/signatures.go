@@ -130,8 +130,7 @@ func (c *Cluster) checkKeyConflicts(record *signatureRecord) {
 		}
 		detail := fmt.Sprintf("%v signed %s %v after %v (%s)", record.host, record.domain, record.link, earlier.link, conflict)
 		switch isSameDisk := earlier.host == record.host && earlier.restoreCount == record.restoreCount; {
-		case isSameDisk && earlier.instance != record.instance && earlier.domain == domainApproval && conflict == types.SurroundVote && record.host.hasAbandonedLink(earlier.link):
-			// Rule 13.4 drops an approval of F whose permit conflicts with a finalized block.
+		case isSameDisk && conflict == types.SurroundVote && c.isDisplacedApproval(earlier, record):
 			c.reportViolation(PropertyPermits, "%s", detail)
 		case isSameDisk:
 			c.reportViolation(PropertyWatermarks, "%s", detail)
@@ -143,15 +142,44 @@ func (c *Cluster) checkKeyConflicts(record *signatureRecord) {
 	}
 }
 
-// hasAbandonedLink reports whether link finalizes a block that is neither an ancestor nor a
-// descendant of the host's tip.
-func (h *Host) hasAbandonedLink(link types.Link) bool {
-	for height := range h.Height() {
-		if header, err := h.Replica().Store.ReadHeader(height); err == nil && header.Hash() == link.Target.Hash {
-			return false
+// isDisplacedApproval reports whether rule 13.4 lets later surround earlier, which is from the same disk.
+// That takes an approval of F, a restart, and a block that the host has finalized in conflict with the
+// permits that earlier rests on. The source of later is not below that finality, or below a vote's source.
+func (c *Cluster) isDisplacedApproval(earlier, later *signatureRecord) bool {
+	h, log, sourceRound := later.host, &c.signatures, later.link.Source.Round
+	if earlier.domain != domainApproval || !earlier.link.IsFinalizing() || earlier.instance == later.instance ||
+		sourceRound >= earlier.link.Source.Round || h.Replica().Chain.HasExecutedBlock(earlier.link.Target.Hash) {
+		return false
+	}
+	hasHigherVote := slices.ContainsFunc(log.byKey[h.Node], func(other signatureRecord) bool {
+		return other.domain == domainVote && other.host == h && other.restoreCount == later.restoreCount &&
+			other.link.Source.Round > sourceRound
+	})
+	return !hasHigherVote && slices.ContainsFunc(log.permitted, func(link types.Link) bool {
+		_, isCertified := c.listSigners(newSubject(domainVote, link))
+		return isCertified && link.IsFinalizing() && link.Target.Round <= sourceRound &&
+			log.bypassesCheckpoint(earlier.link.Source, link.Source) && h.hasFinalizedBlock(link.Target.Hash)
+	})
+}
+
+// bypassesCheckpoint reports whether a chain of permitted links to target omits finalized. One of its
+// links then conflicts with the J or the F of finalized.
+func (l *signatureLog) bypassesCheckpoint(target, finalized types.Checkpoint) bool {
+	if target.Round <= finalized.Round {
+		return target != finalized
+	}
+	return slices.ContainsFunc(l.permitted, func(link types.Link) bool {
+		return link.Target == target && l.bypassesCheckpoint(link.Source, finalized)
+	})
+}
+
+func (h *Host) hasFinalizedBlock(hash types.Hash) bool {
+	for height := range h.Height() + 1 {
+		if header, err := h.Replica().Store.ReadHeader(height); err == nil && header.Hash() == hash {
+			return true
 		}
 	}
-	return link.IsFinalizing() && !h.Replica().Chain.HasExecutedBlock(link.Target.Hash)
+	return false
 }
 
 // recordProposal takes each proposal from its first sender, which is its leader.
