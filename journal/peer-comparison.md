@@ -220,3 +220,68 @@ beyond their noise. `0af2854` is the baseline. The first nine runs had much less
 
 The run at 11:18:53 failed the checker's liveness limit: it missed 7 of 15 slots, and finality paused for 4.87 and 4.35 slots. Every transfer
 settled, and no safety check failed. Contention is the likely cause, but this was not investigated.
+
+## A peer that verifies signatures and stores its blocks
+
+The target is a ratio of 2 against CometBFT as configured above, and 4 against the form that users would run. The runs below are not a search, and give no ratio.
+
+### The two forms of CometBFT
+
+CometBFT v0.40.1 was unmodified, with one process per validator. The harness was written anew and is not kept. Load, topology and limits were as in
+[Method](#method). In addition, `timeout_propose` was 10 s so that no round fails at saturation, blocks could have 64 MiB, and the mempool's seen cache had
+100 entries, because the application rejects repeated IDs itself. There were 640 keys and 64,000 accounts with Zipf skew 1.01, as in Marrow's load.
+
+| | Unsigned | Signed and durable |
+| --- | --- | --- |
+| Signatures | None checked | curve25519-voi (AVX2) with cached keys, in batches of what arrived in one reap interval, up to 2,048. `ProcessProposal` verifies only what the pool lacks. |
+| Blocks and consensus state | memdb | goleveldb without compression, with a 32 MiB write buffer for blocks |
+| Balances and IDs | In memory | In memory. `Commit` appends the changed balances and new IDs to a log, and calls fdatasync before it replies. |
+
+A counter on one validator showed one verification per committed transfer. Of 1,000 transfers, five had invalid signatures, and five did not commit.
+The signed form still does less than Marrow: it has no state tree, history index, snapshot, receipt proof or HTTP, and its log is never read back. Its star has a
+single point of failure. Not tried: several transfers in one CometBFT transaction, Pebble, the libp2p transport, and Marrow's IFMA verifier in the peer.
+
+Single 10 s runs on the shared Zen 5 machine, on exclusive cores, chose the settings. They started from "tuned" above.
+
+| Validators | Form | Rate per second | Change | p99, s | CPU, µs |
+| --- | --- | --- | --- | --- | --- |
+| 16 | Unsigned | 30,000 | | 2.44 | 7.5 |
+| 16 | Unsigned | 30,000 | commit 0 s, `GOMAXPROCS=2` for leaves | 1.92 | 8.2 |
+| 16 | Signed | 9,000 | (one validator profiled) | 2.36 | 24.7 |
+| 16 | Signed | 9,000 | reap 500 ms, commit 100 ms | 2.44 | 25.3 |
+| 64 | Unsigned | 4,500 | | 4.55 | 16.8 |
+| 64 | Signed | 1,600 | | 4.77 | 43.7 |
+| 64 | Signed | 1,600 | reap 500 ms, commit 1 s | 4.00 | 40.9 |
+| 64 | Signed | 1,600 | sleep 50 ms, `flush_throttle_timeout` 40 ms | 3.41 | 44.2 |
+
+The profiled validator spent 58% of its time on transfers' signatures.
+
+### Marrow's profile with many validators per core
+
+`perf record -g` sampled the four validator cores of Zen 5 for 6 s, with `a0e2cd1` and debug logs. Both 16 s runs were past saturation: p99 was 9.1 and
+10.7 s, at 6.8 and 11.8 µs per transfer. System calls count toward their callers.
+
+| Share of the cores, % | 16 validators, 42,000/s | 64 validators, 7,000/s |
+| --- | --- | --- |
+| Transfers' signatures: arriving batches; at ingress; at the disseminator | 31.3; 5.5; 2.3 | 22.6; 2.8; 1.7 |
+| Parsing, hashing and execution | 19.9 | 15.2 |
+| Ingress and HTTP | 10.3 | 8.5 |
+| BLS | 2.8 | 10.8 |
+| Peer connections | 4.1 | 8.5 |
+| Storage | 4.5 | 5.8 |
+| Compression | 4.4 | 4.5 |
+| Broadcast, with the signatures of batches and segments | 2.6 | 5.3 |
+| Garbage collection and scheduling | 2.0 | 4.9 |
+| Other; idle | 3.8; 6.6 | 4.3; 5.0 |
+
+Costs per message and per block were expected to dominate at 64 validators. They do not: BLS, connections, broadcast and the runtime are 30% together, so
+removing all four would gain a factor of 1.4.
+
+Fewer disseminators made no measurable difference, and the change was not kept. Three alternating pairs of 20 s runs, `761bf6f`, 64 validators, 6,000/s:
+
+| `BytesPerDisseminator` | p99, s | CPU, µs | Retried of 120,000 |
+| --- | --- | --- | --- |
+| 256 KiB (default) | 2.86, 5.89, 5.99 | 8.9, 11.1, 10.7 | 0; 25,790; 19,647 |
+| 1 MiB | 2.93, 5.35, 2.90 | 8.8, 11.5, 9.0 | 0; 11,043; 0 |
+
+The runs form two groups: those with retries cost 20% to 30% more per transfer. Whether retries add that cost, or slower cores cause the retries, was not separated.
