@@ -285,3 +285,39 @@ Fewer disseminators made no measurable difference, and the change was not kept. 
 | 1 MiB | 2.93, 5.35, 2.90 | 8.8, 11.5, 9.0 | 0; 11,043; 0 |
 
 The runs form two groups: those with retries cost 20% to 30% more per transfer. Whether retries add that cost, or slower cores cause the retries, was not separated.
+
+### The search at 761bf6f
+
+Each row ran on its own idle eight-core virtual machine, with the three systems alternating, in steps of 7%. The variants are the peer's settings: 0 reaps every 250 ms with a
+commit timeout of 500 ms; 1 reaps every 500 ms with 100 ms (1 s at 64 validators); 2 has no commit timeout and two threads per leaf. Two searches ran out of time before
+their third run. The unsigned peer reached 30,000/s in a 10 s run on Zen 5, where Marrow failed at 42,000/s, so the ratio depends on the machine.
+
+| Validators | Peer variant | Marrow | Unsigned | Signed and durable | Ratio (target 2) | Ratio (target 4) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 16 | 0 | 29,390/s | 15,230/s | 8,390/s | 1.9 | 3.5 |
+| 16 | 1 | 31,440/s | 17,440/s | 9,610/s | 1.8 | 3.3 |
+| 16 | 2 | 33,640/s | 17,440/s | 7,840/s | 1.9 | 4.3 |
+| 64 | 0 | 3,490/s (unconfirmed, 1 of 3 runs) | 2,140/s | 480/s | 1.6 | 7.3 |
+| 64 | 1 | 3,740/s (unconfirmed, 2 of 3 runs) | 2,000/s (unconfirmed, 1 of 3 runs) | 550/s | 1.9 | 6.8 |
+| 64 | 2 | 4,280/s | 2,290/s | 590/s | 1.9 | 7.3 |
+
+| Validators | Peer variant | System | Rate: p99 in ms, in order; failures are bold |
+| --- | --- | --- | --- |
+| 16 | 0 | Marrow | **36,000: unfinished**; 27,460: 3135; 31,440: 4776; **33,640: 6404**; **31,440: 6499**; 29,390: 2518; 29,390: 2634; 29,390: 2466 |
+| 16 | 0 | Signed and durable | **11,000: 13551**; 8,390: 4547; **9,610: 8735**; **8,980: 6313**; 8,390: 4749; 8,390: 5542 |
+| 16 | 0 | Unsigned | **28,000: unfinished**; **21,360: unfinished**; 16,300: 3997; 18,660: 5177; **19,960: 12147**; **18,660: 8115**; **17,440: 6363**; **16,300: 8343**; 15,230: 2628; 15,230: 4894; 15,230: 2843 |
+| 16 | 1 | Marrow | **36,000: 19009**; 27,460: 3530; 31,440: 3195; 33,640: 2568; 33,640: 4686; **33,640: 9466**; 31,440: 3104; 31,440: 3326 |
+| 16 | 1 | Signed and durable | **11,000: 8780**; 8,390: 4434; 9,610: 5823; **10,280: 8506**; 9,610: 4559; 9,610: 3003 |
+| 16 | 1 | Unsigned | **28,000: unfinished**; **21,360: 11219**; 16,300: 2428; 18,660: 5997; **19,960: 8731**; **18,660: 8893**; 17,440: 2771; 17,440: 5093; 17,440: 4365 |
+| 16 | 2 | Marrow | **36,000: unfinished**; 27,460: 2990; 31,440: 3160; 33,640: 3433; 33,640: 4138; 33,640: 3519 |
+| 16 | 2 | Signed and durable | **11,000: 14044**; **8,390: 10710**; 6,400: 2844; 7,330: 3440; 7,840: 3026; 7,840: 4016; 7,840: 3697 |
+| 16 | 2 | Unsigned | **28,000: unfinished**; **21,360: 13929**; 16,300: 5584; **18,660: 9877**; 17,440: 2626; 17,440: 4514; 17,440: 3262 |
+| 64 | 0 | Marrow | **6,000: 12457**; 4,580: 3032; 5,240: 5696; **5,610: unfinished**; **5,240: unfinished**; **4,900: unfinished**; **4,580: unfinished**; **4,280: unfinished**; 3,260: 2534; **3,740: 7244**; 3,490: 3614 |
+| 64 | 0 | Signed and durable | **2,000: 17790**; **1,530: 17261**; **1,160: 13013**; **890: 9849**; **680: 8138**; **520: 6266**; 390: 4388; 450: 4199; 480: 4515; 480: 5263; 480: 5293 |
+| 64 | 0 | Unsigned | **4,500: 15422**; **3,430: 17228**; **2,620: 10051**; 2,000: 4005; **2,290: 7582**; 2,140: 5152; 2,140: 4670; 2,140: 4136 |
+| 64 | 1 | Marrow | **6,000: unfinished**; 4,580: 2949; **5,240: 8941**; **4,900: unfinished**; **4,580: unfinished**; **4,280: 9475**; 3,260: 3826; 3,740: 5028; **4,000: 7654**; 3,740: 4522 |
+| 64 | 1 | Signed and durable | **2,000: 15437**; **1,530: unfinished**; **1,160: 14980**; **890: 8813**; **680: 6653**; 520: 4426; **590: 6652**; 550: 4308; 550: 5414; 550: 5557 |
+| 64 | 1 | Unsigned | **4,500: unfinished**; **3,430: 8965**; **2,620: 8341**; 2,000: 4480; 2,290: 5456; 2,450: 5518; 2,450: 5232; **2,450: 7433**; 2,290: 5017; **2,290: 8808** |
+| 64 | 2 | Marrow | **6,000: unfinished**; 4,580: 3853; **5,240: 8331**; **4,900: 6589**; **4,580: unfinished**; 4,280: 3595; 4,280: 2787; 4,280: 2929 |
+| 64 | 2 | Signed and durable | **2,000: unfinished**; **1,530: unfinished**; **1,160: 15775**; **890: 12007**; **680: 6374**; 520: 4298; 590: 5750; **630: 6209**; 590: 5672; 590: 4883 |
+| 64 | 2 | Unsigned | **4,500: unfinished**; **3,430: unfinished**; **2,620: 7194**; 2,000: 4477; 2,290: 4138; 2,450: 4059; **2,450: 6031**; 2,290: 4690; 2,290: 5711 |
