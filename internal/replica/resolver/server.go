@@ -33,16 +33,20 @@ type queuedRequest[T any] struct {
 type server[T any] struct {
 	Service[T]
 	resolver *Resolver
-	queue    fairqueue.Queue[types.NodeID, queuedRequest[T]]
-	trigger  *loop.Trigger
-	isBusy   bool
+	// queues are served in turn. The second has the requests of the nodes that got a large response
+	// before largeUntil, so that all of those together delay another node by one response per turn.
+	queues     [2]fairqueue.Queue[types.NodeID, queuedRequest[T]]
+	queueIndex int
+	largeUntil map[types.NodeID]time.Duration
+	trigger    *loop.Trigger
+	isBusy     bool
 	// lastWait is for how long the last request was queued.
 	lastWait time.Duration
 }
 
 // Serve registers service.
 func Serve[T any, P codec.Pointer[T]](r *Resolver, service Service[T]) {
-	s := &server[T]{Service: service, resolver: r}
+	s := &server[T]{Service: service, resolver: r, largeUntil: map[types.NodeID]time.Duration{}}
 	s.trigger = loop.NewTrigger(r.ctx, s.serveRequests)
 	loop.Serve[T, P](r.ctx, service.Kind, s.enqueueRequest)
 }
@@ -50,7 +54,8 @@ func Serve[T any, P codec.Pointer[T]](r *Resolver, service Service[T]) {
 // enqueueRequest refuses at once what would wait long, so that the peer asks another node. Every
 // node can queue one request, so others cannot exclude it.
 func (s *server[T]) enqueueRequest(peer wire.Peer, request *T, respond func(codec.Value)) {
-	ctx, uplink, queuedCount := s.resolver.ctx, &s.resolver.uplink, s.queue.CountValues(peer.Node)
+	ctx, uplink := s.resolver.ctx, &s.resolver.uplink
+	queuedCount := s.queues[0].CountValues(peer.Node) + s.queues[1].CountValues(peer.Node)
 	isBacklogged := max(s.lastWait, uplink.getDelay(s.Class)) > s.resolver.tuning.MaxServerWait
 	if queuedCount >= s.MaxQueuedPerNode || (queuedCount > 0 && isBacklogged) || uplink.hasExceededShare(peer.Node) {
 		ctx.SetMessageCost(s.resolver.tuning.MinChargedBytes)
@@ -58,18 +63,24 @@ func (s *server[T]) enqueueRequest(peer wire.Peer, request *T, respond func(code
 		return
 	}
 	ctx.ExemptMessage()
-	s.queue.Push(peer.Node, queuedRequest[T]{peer: peer, request: request, receivedAt: ctx.Elapsed(), respond: respond})
+	queue := &s.queues[convertToInt(ctx.Elapsed() < s.largeUntil[peer.Node])]
+	queue.Push(peer.Node, queuedRequest[T]{peer: peer, request: request, receivedAt: ctx.Elapsed(), respond: respond})
 	s.serveRequests()
 }
 
+func (s *server[T]) countQueued() int { return s.queues[0].Len() + s.queues[1].Len() }
+
 func (s *server[T]) serveRequests() {
 	ctx, uplink := s.resolver.ctx, &s.resolver.uplink
-	for !s.isBusy && s.queue.Len() > 0 {
+	for !s.isBusy && s.countQueued() > 0 {
 		if delay := uplink.getDelay(s.Class); delay > 0 {
 			s.trigger.RunBy(ctx.Elapsed() + delay)
 			return
 		}
-		_, next := s.queue.Pop()
+		if s.queues[1-s.queueIndex].Len() > 0 {
+			s.queueIndex = 1 - s.queueIndex
+		}
+		_, next := s.queues[s.queueIndex].Pop()
 		s.isBusy, s.lastWait = true, ctx.Elapsed()-next.receivedAt
 		s.Handle(next.peer, next.request, func(body codec.Value) {
 			wait := min((ctx.Elapsed() - next.receivedAt).Microseconds(), math.MaxUint32)
@@ -80,8 +91,11 @@ func (s *server[T]) serveRequests() {
 				response.Body = codec.Encode(body)
 			}
 			next.respond(response)
+			if len(response.Body) > s.resolver.tuning.PeerBacklogBytes/2 {
+				s.largeUntil[next.peer.Node] = ctx.Elapsed() + s.resolver.tuning.ResponseTimeout
+			}
 			uplink.chargeResponse(s.Class, next.peer.Node, len(response.Body))
-			if s.isBusy = false; s.queue.Len() > 0 {
+			if s.isBusy = false; s.countQueued() > 0 {
 				s.trigger.RunSoon()
 			}
 		})

@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/resolver"
+	"marlowe.example/marrow/internal/replica/wire"
 )
 
 func TestPeersShareOneServingRateThatGrowsOnlyWithSpareCapacity(t *testing.T) {
@@ -60,5 +62,29 @@ func TestOnePeerCannotTakeTheWholeUrgentRate(t *testing.T) {
 	limit := int((duration+slot).Seconds())*defaults.NodeRateFactor*defaults.MinServedBytesPerSecond/itemBytes + 1
 	if group.completedCount > limit || group.completedCount < limit*9/10 {
 		t.Fatalf("%d requests were served, expected almost %d", group.completedCount, limit)
+	}
+}
+
+func TestManyPeersWithLargeResponsesDelayAnotherByOneResponse(t *testing.T) {
+	const flooderCount, largeBytes = 8, 1 << 20
+	c := newCluster(t, 1, resolver.Blocking)
+	server, largeItem := c.servers[0], new(make(resolver.Encoded, largeBytes))
+	server.IsSaturated = true
+	resolver.Serve(server.resolver, resolver.Service[resolver.Encoded]{
+		Kind: testKind, Class: resolver.Blocking, MaxQueuedPerNode: 1,
+		Handle: func(_ wire.Peer, request *resolver.Encoded, respond func(codec.Value)) {
+			respond([]codec.Value{validItem, largeItem}[len(*request)])
+		},
+	})
+	for index := range flooderCount {
+		flooder := c.addNode(10 + index).Context
+		flooder.RunEvery(slot/20, func() {
+			loop.Call(flooder, server.Peer, testKind, &resolver.Encoded{1}, slot, func(*resolver.Envelope, error) {})
+		})
+	}
+	c.RunFor(4 * slot)
+	interval := largeBytes * time.Second / time.Duration(defaults.UrgentRateFactor*defaults.MinServedBytesPerSecond)
+	for range flooderCount {
+		c.requireComplete(c.client.startFetches(1, resolver.Blocking, 0, server), 2*interval)
 	}
 }
