@@ -62,9 +62,11 @@ func TestPayFinishesUnderLoweredBlockLimits(t *testing.T) {
 func TestOfflineSignaturePaysNothingAgainWithAnotherEncoding(t *testing.T) {
 	c := startCluster(t, 1)
 	c.writeFile("rows.csv", "id,to,amount\npe\xf1a,member1,1\n")
-	c.runMarrow(0, "pay rows.csv --encoding windows-1252"+payerKey)
-	c.writeFile("signed.json", c.runMarrow(0, "tx sign --file rows.csv --encoding iso-8859-2"+payerKey).stdout)
-	c.requireSubstrings(c.runMarrow(1, "tx submit signed.json").stderr, `"peña" with another --encoding`)
+	c.requireSubstrings(c.runMarrow(1, "tx sign --file rows.csv --encoding iso-8859-2"+payerKey).stderr, "CSV UTF-8")
+	c.writeFile("converted.csv", "id,to,amount\npeńa,member1,1\n")
+	c.runMarrow(0, "pay converted.csv"+payerKey)
+	c.writeFile("signed.json", c.runMarrow(0, "tx sign --file rows.csv --encoding windows-1252"+payerKey).stdout)
+	c.requireSubstrings(c.runMarrow(1, "tx submit signed.json").stderr, `"peńa" with another --encoding`)
 }
 
 // findISOVectors returns the directory of the public schemas and samples, or skips the test.

@@ -52,7 +52,7 @@ func (r *paymentRun) checkAliases(ctx context.Context) error {
 		}
 		for _, rowIndex := range batch {
 			if !r.outcomes[rowIndex].HasReceipt() {
-				problems.Add(r.RowNumbers[rowIndex], causes[rowIndex])
+				problems.Add(r.RowNumbers[rowIndex], cmp.Or(causes[rowIndex], r.CheckNewID(rowIndex)))
 			}
 		}
 	}

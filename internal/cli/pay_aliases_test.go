@@ -162,6 +162,18 @@ func TestRowPaidWithAnotherEncodingPaysNothingAgain(t *testing.T) {
 	f.requirePaidAmount(10_00)
 }
 
+func TestOnlyOneEncodingPaysANewID(t *testing.T) {
+	f, flags := newPayingFixture(t, apitest.NewTransfer("pańska", 5_00))
+	formatCommand := func(id, encoding string) string {
+		return "pay " + f.writeFile([]byte("id,to,amount\n"+id+",member-1,5.00\n")) + flags + " --encoding " + encoding
+	}
+	f.requireOutput(ExitFailure, formatCommand("pe\xf1a", "iso-8859-2"), "save the file as CSV UTF-8")
+	f.runCommand(ExitSuccess, formatCommand("pa\xf1ska", "iso-8859-2"))
+	f.requirePaidAmount(5_00)
+	f.runCommand(ExitSuccess, formatCommand("pe\xf1a", "windows-1252"))
+	f.requirePaidAmount(10_00)
+}
+
 // formatCustomerMessage returns a pain.001 message. Its UETR depends on exportNumber, and nothing else does.
 func formatCustomerMessage(exportNumber int) []byte {
 	return fmt.Appendf(nil, `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09"><CstmrCdtTrfInitn>

@@ -42,8 +42,12 @@ func (a *app) newSignCommand() *cobra.Command {
 				return nil, fmt.Errorf("%w: %s", err, readersRemedy)
 			}
 		}
+		problems := file.NewRowErrors()
+		for index := range file.Transfers {
+			problems.Add(file.RowNumbers[index], file.CheckNewID(index))
+		}
 		s.aliases = file.ExportAliases()
-		return &types.Transaction{Transfers: file.Transfers, IsAtomic: isAtomic}, nil
+		return &types.Transaction{Transfers: file.Transfers, IsAtomic: isAtomic}, problems.Err()
 	}
 	command := a.newCommand("sign --key FILE --genesis FILE {--to ACCOUNT --amount AMOUNT | --file FILE.csv}", "Print a signed transaction without contacting a node",
 		func(context.Context, []string) error { return a.signOffline(s, offline) })

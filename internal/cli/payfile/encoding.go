@@ -62,6 +62,20 @@ func (p *parser) recordEncodedID(cell string) error {
 	return nil
 }
 
+// CheckNewID returns an error if the transfer at index must not be signed, because its ID depends on
+// Options.Encoding. Only one reading of any bytes is payable, so concurrent runs cannot pay a row under two IDs.
+func (f *File) CheckNewID(index int) error {
+	candidates := f.encodedIDs[index]
+	if len(candidates) < 2 {
+		return nil
+	}
+	if id, err := charmap.Windows1252.NewDecoder().String(candidates[1]); err == nil && id == candidates[0] {
+		return nil
+	}
+	return fmt.Errorf("id %.64q is another payment under --encoding windows-1252: "+
+		"save the file as CSV UTF-8, and omit --encoding", candidates[0])
+}
+
 // listOtherDecodings returns the IDs that the transfer at index has under other values of Options.Encoding.
 func (f *File) listOtherDecodings(index int) (ids []string) {
 	for _, encoded := range f.encodedIDs[index] {
