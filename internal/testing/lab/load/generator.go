@@ -24,7 +24,10 @@ const (
 	// maxOpenRequests keeps a process below its descriptor limit, and bounds its
 	// memory during a halt. Further transactions are recorded as not sent.
 	maxOpenRequests = 8192
-	maxOpenLookups  = 1024
+	// maxSenders also counts the goroutines that only record. At this limit the schedule
+	// waits for the history's writer, which shows as lag, instead of queueing transactions.
+	maxSenders     = 2 * maxOpenRequests
+	maxOpenLookups = 1024
 	// maxPolledIDs is the size of the sample of sent IDs that lookups draw from.
 	maxPolledIDs = 1024
 )
@@ -55,7 +58,7 @@ type Generator struct {
 	recordedProofs sync.Map
 
 	// The remaining fields belong to the goroutine of Run.
-	senders       sync.WaitGroup
+	senders       errgroup.Group
 	lookups       errgroup.Group
 	sequenceCount uint64
 	requestCount  int
@@ -65,6 +68,7 @@ type Generator struct {
 // NewGenerator returns a generator for a valid config.Profile.
 func NewGenerator(config Config) *Generator {
 	g := &Generator{Config: config, genesisHash: config.Genesis.Hash(), accounts: newAccountTable(config.Genesis, config.Shard)}
+	g.senders.SetLimit(maxSenders)
 	g.lookups.SetLimit(maxOpenLookups)
 	return g
 }
@@ -77,9 +81,10 @@ func (g *Generator) Run(ctx context.Context, start time.Time, duration time.Dura
 	defer g.startSlowReaders(ctx)()
 	w := newWorkload(&g.Profile, g.accounts, g.Seed, start)
 	if g.Profile.HasProposals && g.Shard.Index == 0 {
-		g.senders.Go(func() {
+		g.senders.Go(func() error {
 			devnet.SleepFor(ctx, time.Until(start))
 			g.ReportProblem(proposer{g, w.idPrefix}.submitProposals(ctx))
+			return nil
 		})
 	}
 	tickShare := tickInterval.Seconds() / float64(g.Shard.Count)
@@ -101,7 +106,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time, duration time.Dura
 			g.startLookup(ctx)
 		}
 	}
-	g.senders.Wait()
+	_ = g.senders.Wait() // Senders record their errors.
 	_ = g.lookups.Wait() // Lookups record their errors.
 	// Reading the final ledger needs the file descriptors of these connections and pending dials.
 	for _, submitter := range g.Submitters {
@@ -131,7 +136,10 @@ func (g *Generator) startRequests(ctx context.Context, scheduled time.Time, paym
 		}
 		nodePosition := g.requestCount % len(g.Shard.LoadNodes)
 		g.requestCount++
-		g.senders.Go(func() { g.sendUntilFinal(ctx, record.NewTime(scheduled), nodePosition, transactions) })
+		g.senders.Go(func() error {
+			g.sendUntilFinal(ctx, record.NewTime(scheduled), nodePosition, transactions)
+			return nil
+		})
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"marlowe.example/marrow/client"
@@ -21,10 +22,12 @@ var errNotSent = fmt.Errorf("not sent: %d requests are open", maxOpenRequests)
 func (g *Generator) sendUntilFinal(ctx context.Context, scheduled record.Time, nodePosition int, transactions []*transaction) {
 	submitter := &g.Submitters[nodePosition]
 	request := record.Request{Scheduled: scheduled, FirstNode: submitter.nodes[0]}
+	var recorder sync.WaitGroup
+	defer recorder.Wait()
 	defer g.openRequestCount.Add(-1)
 	request.IsUnsent = g.openRequestCount.Add(1) > maxOpenRequests
 	// Recording on another goroutine delays neither this send nor the verification of a block's receipts.
-	g.senders.Go(func() { g.recordTransactions(transactions) })
+	recorder.Go(func() { g.recordTransactions(transactions) })
 	if request.IsUnsent {
 		request.Exchange = record.NewExchange(request.FirstNode, record.Now(), errNotSent)
 		g.recordRequest(request, transactions, make([]client.Result, len(transactions)))
