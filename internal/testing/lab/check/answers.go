@@ -1,7 +1,8 @@
 package check
 
 import (
-	"fmt"
+	"cmp"
+	"slices"
 	"time"
 
 	"marlowe.example/marrow/client"
@@ -11,11 +12,10 @@ import (
 
 const maxLifetime = 5 * time.Minute
 
-// deferredAnswer is an expiry or a refusal, which is checked once all outcomes are known.
-type deferredAnswer struct {
-	request *record.Request
+// versionAnswer is an answer with the version that it answers.
+type versionAnswer struct {
+	*transferAnswer
 	version *sentTransfer
-	outcome record.Outcome
 }
 
 func hasReceipt(outcome *record.Outcome) bool {
@@ -30,42 +30,43 @@ func (s *idState) getOutcome() (version *sentTransfer, at position, code byte) {
 	return s.paid, s.entry, codeSettled
 }
 
-func (k *shardChecker) addAnswers(requests []record.Request) (deferred []deferredAnswer, err error) {
-	retriedCount := 0
-	for requestIndex := range requests {
-		request := &requests[requestIndex]
-		for _, answer := range request.Answers {
-			transaction := k.transactions[answer.Sequence]
-			if transaction == nil || len(transaction.transfers) == 0 {
-				return nil, fmt.Errorf("transaction %d has an answer, but no recorded transfers", answer.Sequence)
-			}
-			if request.Attempt == 1 {
-				retriedCount++
-			}
-			if answer.Refusal != "" {
-				deferred = append(deferred, deferredAnswer{request, &transaction.transfers[0], record.Outcome{Refusal: answer.Refusal}})
-			}
-			for index, outcome := range answer.AllOutcomes() {
-				switch {
-				case index >= len(transaction.transfers):
-					return nil, fmt.Errorf("transaction %d has more outcomes than its %d transfers", answer.Sequence, index)
-				case hasReceipt(&outcome):
-					k.addReceipt(request, &transaction.transfers[index], &outcome)
-				case outcome.Status == types.StatusExpired || outcome.Refusal != "":
-					deferred = append(deferred, deferredAnswer{request, &transaction.transfers[index], outcome})
+// checkProvingBlocks requires that finalized blocks proved the receipts in answer.
+func (k *shardChecker) checkProvingBlocks(request *record.Request, answer *record.Answer) {
+	for _, outcome := range answer.AllOutcomes() {
+		finalized, exists := k.claims[outcome.Height]
+		if hasReceipt(&outcome) && (!exists || finalized.hash != request.BlockHashes[outcome.Height]) {
+			k.agreement.addViolation(
+				"lost receipt: node %d proved outcomes with a block at height %d that is not in the finalized chain",
+				request.Node, outcome.Height)
+		}
+	}
+}
+
+// addAnswers adds each ID's receipts in recorded order. It returns the expiries
+// and refusals, which are checked once all outcomes are known.
+func (k *idChecker) addAnswers() (deferred []versionAnswer) {
+	var receipts []versionAnswer
+	for _, state := range k.orderedIDs {
+		receipts = receipts[:0]
+		for _, version := range state.versions {
+			for index := range version.answers {
+				if answer := &version.answers[index]; hasReceipt(&answer.outcome) {
+					receipts = append(receipts, versionAnswer{answer, version})
+				} else {
+					deferred = append(deferred, versionAnswer{answer, version})
 				}
 			}
 		}
+		slices.SortFunc(receipts, func(a, b versionAnswer) int { return cmp.Compare(a.answerIndex, b.answerIndex) })
+		for _, receipt := range receipts {
+			k.addReceipt(receipt.version, &receipt.outcome)
+		}
 	}
-	k.exactlyOnce.addCount("retried_transaction_count", retriedCount)
-	return deferred, nil
+	return deferred
 }
 
-func (k *shardChecker) addReceipt(request *record.Request, version *sentTransfer, outcome *record.Outcome) {
+func (k *shardChecker) addReceipt(version *sentTransfer, outcome *record.Outcome) {
 	state, at, code := version.id, position{outcome.Height, outcome.Index}, getOutcomeCode(outcome)
-	if finalized, exists := k.claims[at.height]; !exists || finalized.hash != request.BlockHashes[at.height] {
-		k.agreement.addViolation("lost receipt: node %d proved outcomes with a block at height %d that is not in the finalized chain", request.Node, at.height)
-	}
 	switch {
 	case state.proven == nil:
 		state.proven, state.receipt, state.code = version, at, code
@@ -76,10 +77,10 @@ func (k *shardChecker) addReceipt(request *record.Request, version *sentTransfer
 	}
 }
 
-func (k *shardChecker) checkAnswerWithoutReceipt(answer *deferredAnswer) {
-	version, refusal, node := answer.version, answer.outcome.Refusal, answer.request.Node
+func (k *shardChecker) checkAnswerWithoutReceipt(answer versionAnswer) {
+	version, refusal, node := answer.version, answer.outcome.Refusal, answer.node
 	if refusal == "" {
-		k.checkExpired(version, &answer.request.Exchange)
+		k.checkExpired(version, node, answer.time)
 		return
 	}
 	k.receipts.addCount("refusal_count", 1)
@@ -96,22 +97,22 @@ func (k *shardChecker) checkAnswerWithoutReceipt(answer *deferredAnswer) {
 }
 
 // checkExpired allows the observer one slot to learn of the block that passed the expiry.
-func (k *shardChecker) checkExpired(version *sentTransfer, exchange *record.Exchange) {
+func (k *shardChecker) checkExpired(version *sentTransfer, node int, answered record.Time) {
 	expiry := version.transaction.expiry
 	k.expiry.markExercised(true)
 	k.expiry.addCount("expired_answer_count", 1)
-	if k.getBlockTime(k.findTip(exchange.Answered.Add(k.slot)).slot) <= expiry {
-		k.expiry.addViolation("node %d answered expired for %s at %s, before a finalized block passed its expiry", exchange.Node, formatID(&version.Transfer), k.formatTime(exchange.Answered))
+	if k.getBlockTime(k.findTip(answered.Add(k.slot)).slot) <= expiry {
+		k.expiry.addViolation("node %d answered expired for %s at %s, before a finalized block passed its expiry", node, formatID(&version.Transfer), k.formatTime(answered))
 	}
 	if included, at, _ := version.id.getOutcome(); included != nil && k.getBlockTime(k.headers[at.height].Slot) <= expiry {
-		k.expiry.addViolation("node %d answered expired for %s, which has an outcome at %v", exchange.Node, formatID(&version.Transfer), at)
+		k.expiry.addViolation("node %d answered expired for %s, which has an outcome at %v", node, formatID(&version.Transfer), at)
 	}
 }
 
 // checkLookup requires the answer that is right at the height which the lookup names.
-func (k *shardChecker) checkLookup(lookup *record.Lookup) {
+func (k *idChecker) checkLookup(lookup *spilledLookup) {
 	state := k.ids[memberID{lookup.Member, lookup.ID}]
-	if lookup.Error != "" || state == nil {
+	if state == nil {
 		return
 	}
 	k.reads.addCount("lookup_count", 1)
@@ -127,15 +128,15 @@ func (k *shardChecker) checkLookup(lookup *record.Lookup) {
 		isRight = included == nil || lookup.AtHeight < at.height
 	}
 	if !isRight {
-		k.reads.addViolation("at height %d, node %d answered %+v for %s, whose outcome is at %v", lookup.AtHeight, lookup.Node, *answer, formatID(&state.firstVersion.Transfer), at)
+		k.reads.addViolation("at height %d, node %d answered %+v for %s, whose outcome is at %v", lookup.AtHeight, lookup.Node, *answer, formatID(&state.versions[0].Transfer), at)
 	}
 	if answer.Status == types.StatusExpired {
-		earliest := state.firstVersion
-		for version := range state.listVersions() {
+		earliest := state.versions[0]
+		for _, version := range state.versions {
 			if version.transaction.expiry < earliest.transaction.expiry {
 				earliest = version
 			}
 		}
-		k.checkExpired(earliest, &lookup.Exchange)
+		k.checkExpired(earliest, lookup.Node, lookup.Answered)
 	}
 }

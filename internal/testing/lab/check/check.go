@@ -5,7 +5,9 @@
 package check
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 
@@ -16,7 +18,7 @@ import (
 
 const (
 	maxViolations = 200
-	// maxConcurrentShards bounds the memory for transfers. Each shard uses about three cores.
+	// maxConcurrentShards bounds the memory for transfers. Each shard uses up to four cores.
 	maxConcurrentShards = 3
 )
 
@@ -27,23 +29,34 @@ type Options struct {
 	MisbehavingValidators []int
 }
 
-// Run checks the history in directory. Its error means that the history is unreadable.
+// Run checks the history in directory. Its error means that the history is unreadable,
+// or that a temporary file failed.
 func Run(directory string) ([]record.Verdict, error) {
 	return RunShards([]string{directory}, Options{})
 }
 
 // RunShards checks some or all shards of one load together.
 func RunShards(directories []string, options Options) ([]record.Verdict, error) {
+	return runWithLimits(directories, options, defaultSpillLimits)
+}
+
+func runWithLimits(directories []string, options Options, limits spillLimits) (_ []record.Verdict, err error) {
 	h, err := readHistory(directories, options)
 	if err != nil {
 		return nil, err
 	}
-	c := &checker{history: h, verifier: newVerifier(h.genesis), verdicts: newVerdicts()}
+	config := spillConfig{spillLimits: limits}
+	if config.directory, err = os.MkdirTemp("", "marrow-lab-check-"); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(config.directory)) }()
+	leaves := newSpill[indexedLeaf](config, "leaves")
+	c := &checker{history: h, verifier: newVerifier(h.genesis), verdicts: newVerdicts(), leaves: leaves}
 	c.checkChain()
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentShards)
 	for _, s := range h.shards {
-		group.Go(func() error { return c.checkShard(s) })
+		group.Go(func() error { return c.checkShard(s, config) })
 	}
 	connectivity := c.buildConnectivity()
 	offenses := c.findOffenses()
@@ -55,7 +68,9 @@ func RunShards(directories []string, options Options) ([]record.Verdict, error) 
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	c.checkOutcomeRoots()
+	if err := c.checkOutcomeRoots(); err != nil {
+		return nil, err
+	}
 	c.checkPenaltyDeadlines(offenses, connectivity, options.MisbehavingValidators)
 	return c.exportVerdicts(), nil
 }
@@ -65,7 +80,8 @@ type checker struct {
 	*verifier
 	*verdicts
 	chain
-	leaves outcomeLeaves
+	// leaves has those of the outcomes that the shards know, partitioned by height.
+	leaves *spill[indexedLeaf, *indexedLeaf]
 }
 
 type verdicts struct {

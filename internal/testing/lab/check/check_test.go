@@ -9,6 +9,7 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/testing/lab/record"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 
@@ -28,12 +29,18 @@ const (
 	proposals
 )
 
+// runChecker also requires the same verdicts with several partitions in files as with one in memory.
 func runChecker(t testing.TB, options Options, directories ...string) []record.Verdict {
 	t.Helper()
 	results, err := RunShards(directories, options)
 	if err != nil {
 		t.Fatal(err)
 	}
+	partitioned, err := runWithLimits(directories, options, smallSpillLimits)
+	if err != nil {
+		t.Fatal(err)
+	}
+	requireEqualVerdicts(t, partitioned, results)
 	return results
 }
 
@@ -206,6 +213,7 @@ var doctoredHistories = []struct {
 		f.shards[0].entries = append(f.shards[0].entries, entry)
 	}, exactlyOnce, "double payment"},
 	{"second outcome", nil, func(f *fixture) { f.addAnswer(3, record.Outcome{Status: types.StatusSettled, Height: 2}) }, exactlyOnce, "two outcomes"},
+	{"second outcome in another transaction", nil, (*fixture).settleResentTransfer, exactlyOnce, "two outcomes"},
 	{"settled after id_conflict", nil, func(f *fixture) {
 		f.shards[0].transactions[0].Kind = record.KindConflict
 		f.addAnswer(1, record.Outcome{Refusal: client.CodeIDConflict})
@@ -215,6 +223,7 @@ var doctoredHistories = []struct {
 
 	{"receipt outside the root", nil, func(f *fixture) { f.shards[0].transactions[0].Transfers[0].Memo = "x" }, receipts, "outcome_root"},
 	{"settled bad signature", nil, func(f *fixture) { f.shards[0].transactions[0].Kind = record.KindBadSignature }, receipts, "cannot have outcome"},
+	{"partial atomic transaction", nil, (*fixture).addPartialAtomicTransaction, receipts, "applied in part"},
 	{"overdraft", nil, func(f *fixture) { f.shards[0].opening[2].Amounts[0] = 4 }, receipts, "overdraft"},
 	{"wrong rejection", nil, func(f *fixture) {
 		f.shards[0].requests[0].Answers[0].Outcomes[0].Outcome = record.Outcome{Status: types.StatusRejected, Reason: "insufficient_funds", Height: 1}
@@ -227,6 +236,7 @@ var doctoredHistories = []struct {
 		f.addAnswer(22, record.Outcome{Status: types.StatusExpired})
 	}, expiry, "before a finalized block"},
 
+	{"entry out of order", nil, func(f *fixture) { f.shards[0].entries[9].Height = 1 }, reads, "in no block"},
 	{"wrong balance", nil, func(f *fixture) { f.shards[0].closing[0].Amounts[0]++ }, reads, "but the entries give"},
 	{"active on an old disk", nil, func(f *fixture) {
 		f.statuses[len(f.statuses)-1].Status.Finalized = f.statuses[0].Status.Finalized
@@ -302,7 +312,7 @@ func BenchmarkCheck(b *testing.B) {
 			p.transfersPerRequest = (2*size.rate + p.requestsPerBlock - 1) / p.requestsPerBlock
 			directories := buildFixture(p).writeShards(b)[:size.givenCount]
 			for b.Loop() {
-				if result := runChecker(b, Options{}, directories...)[agreement]; len(result.Violations) > 0 {
+				if result := testnet.Must(RunShards(directories, Options{}))[agreement]; len(result.Violations) > 0 {
 					b.Fatal(result)
 				}
 			}

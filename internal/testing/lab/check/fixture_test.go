@@ -39,6 +39,8 @@ type plan struct {
 	evidenceSlot                   float64
 	penaltiesByHeight              map[uint64]types.NodeID
 	withdrawalHeight, payoutHeight uint64
+	// afterBlock, unless nil, is called after each block, and may remove the transfers from the fixture.
+	afterBlock func(*fixture)
 }
 
 // newPlan returns a run that meets each deadline with less than a slot to spare.
@@ -52,6 +54,7 @@ func newPlan() *plan {
 
 // shardFixture has the streams that differ between shards.
 type shardFixture struct {
+	sequenceCount    int
 	transactions     []record.Transaction
 	requests         []record.Request
 	lookups          []record.Lookup
@@ -123,7 +126,7 @@ func buildFixture(p *plan) *fixture {
 	f.genesis = types.Genesis{Time: time.Unix(1_800_000_000, 0), SlotMilliseconds: 2000, UnbondingBlocks: 2, MaxBlockTransfers: 600_000}
 	f.Manifest = &record.Manifest{
 		Version: record.Version, Start: f.getTime(0), Finish: f.getTime(float64(p.slotCount) + 0.5),
-		MisbehavingValidators: []types.NodeID{offender}, HasFaultTimeline: true,
+		End: f.getTime(float64(p.slotCount) + 0.5), MisbehavingValidators: []types.NodeID{offender}, HasFaultTimeline: true,
 	}
 	for validator := range types.NodeID(p.validatorCount) {
 		key := new(curve.G1Affine).ScalarMultiplicationBase(big.NewInt(int64(validator) + 1)).Bytes()
@@ -137,6 +140,9 @@ func buildFixture(p *plan) *fixture {
 	for slot := range p.slotCount + 1 {
 		if slot > 0 && (slot <= p.pauseSlot || slot >= p.nextBlockSlot) {
 			f.appendBlock(slot)
+			if p.afterBlock != nil {
+				p.afterBlock(f)
+			}
 		}
 		f.sampleStatuses(float64(slot) + 0.1)
 		f.sampleStatuses(float64(slot) + 0.6)
@@ -250,8 +256,11 @@ func (f *fixture) appendTransfers(header *types.Header, penaltyCount int) (leave
 			return types.Account{Member: f.genesis.Validators[seed%f.validatorCount].Member, Number: uint32(1 + shardIndex*f.accountsPerShard + seed/f.validatorCount%f.accountsPerShard)}
 		}
 		s, request := &f.shards[shardIndex], record.Request{Exchange: f.newExchange(0, float64(header.Slot)+0.1), BlockHashes: blockHashes}
+		// The latencies within a second differ, as in a real run.
+		request.Scheduled = f.getTime(float64(header.Slot-1) + float64(requestIndex)/float64(f.requestsPerBlock))
 		for range f.transfersPerRequest {
-			sequence := len(s.transactions)
+			sequence := s.sequenceCount
+			s.sequenceCount++
 			transfer := record.Transfer{ID: "payment-" + strconv.Itoa(sequence*f.shardCount+shardIndex), From: getAccount(7919 * sequence), To: getAccount(104729*sequence + 1), Amount: 5}
 			answer := record.Answer{Sequence: uint64(sequence), TransferCount: 1}
 			answer.AddOutcome(record.Outcome{Status: types.StatusSettled, Height: header.Height, Index: uint32(len(leaves))})

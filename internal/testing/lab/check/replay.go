@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 
@@ -18,56 +19,67 @@ type replay struct {
 	// balances has each member's ranges of covered accounts.
 	balances map[string][]record.Balances
 	deposits map[types.NodeID]*deposit
-	// rejections has the unchecked insufficient_funds receipts, in ledger order.
-	rejections []*idState
+	// blockRejections has the current block's unchecked insufficient_funds receipts, in ledger order.
+	blockRejections []*includedTransfer
 }
 
-func (k *shardChecker) replayLedger(opening []record.Balances, entries []*record.Entry, closing []record.Balances) {
+// replayLedger holds one block's entries at a time, and partitions the transfers among them by ID.
+func (k *shardChecker) replayLedger() error {
+	opening, openingErr := record.OpeningBalances.ReadAll(k.shard.directory)
+	closing, closingErr := record.ClosingBalances.ReadAll(k.shard.directory)
+	if err := cmp.Or(openingErr, closingErr); err != nil {
+		return err
+	}
 	r := &replay{shardChecker: k, balances: map[string][]record.Balances{}}
 	for _, balances := range opening {
 		r.balances[balances.Member] = append(r.balances[balances.Member], balances)
 	}
 	r.openDeposits()
-	r.collectRejections()
 	if len(closing) != len(opening) {
 		r.reads.addViolation("the history has %d ranges of closing balances, expected %d", len(closing), len(opening))
 	}
 	slices.SortFunc(closing, func(a, b record.Balances) int { return cmp.Compare(a.Height, b.Height) })
+	readEntry, stopReading := iter.Pull2(record.Entries.Read(k.shard.directory))
+	defer stopReading()
+	entry, readErr, _ := readEntry()
 	for index := range k.shard.blocks {
 		height := k.shard.Opening.Height + 1 + uint64(index)
 		closing = r.compareBalances(closing, height-1)
-		count := 0
-		for count < len(entries) && entries[count].Height == height {
-			count++
+		var entries []*record.Entry
+		for ; entry != nil && entry.Height == height; entry, readErr, _ = readEntry() {
+			entries = append(entries, entry)
 		}
-		r.applyBlock(&k.shard.blocks[index], entries[:count])
-		entries = entries[count:]
+		if err := cmp.Or(readErr, r.loadRejections(height)); err != nil {
+			return err
+		}
+		r.applyBlock(&k.shard.blocks[index], entries)
 	}
-	if len(entries) > 0 {
-		r.reads.addViolation("an entry at height %d is out of order or in no block", entries[0].Height)
+	if entry != nil {
+		r.reads.addViolation("an entry at height %d is out of order or in no block", entry.Height)
+	}
+	for entry != nil {
+		entry, readErr, _ = readEntry()
 	}
 	r.compareBalances(closing, math.MaxUint64)
 	r.compareDeposits()
+	return readErr
 }
 
 func comparePositions(a, b position) int {
 	return cmp.Or(cmp.Compare(a.height, b.height), cmp.Compare(a.index, b.index))
 }
 
-// collectRejections omits all-or-nothing transactions, whose earlier transfers leave no entries.
-func (r *replay) collectRejections() {
-	for _, state := range r.orderedIDs {
-		if state.code == codeInsufficientFunds && !state.proven.transaction.isAtomic {
-			r.rejections = append(r.rejections, state)
-		}
-	}
-	slices.SortFunc(r.rejections, func(a, b *idState) int { return comparePositions(a.receipt, b.receipt) })
-	r.receipts.addCount("replayed_rejection_count", len(r.rejections))
+// loadRejections is called for the shard's blocks. compareReceiptsWithEntries reports a receipt at another height.
+func (r *replay) loadRejections(height uint64) (err error) {
+	r.blockRejections, err = r.rejections.takePartition(height)
+	slices.SortFunc(r.blockRejections, func(a, b *includedTransfer) int { return comparePositions(a.at, b.at) })
+	return err
 }
 
 func (r *replay) checkRejectionsBefore(at position) {
-	for ; len(r.rejections) > 0 && comparePositions(r.rejections[0].receipt, at) < 0; r.rejections = r.rejections[1:] {
-		transfer := &r.rejections[0].proven.Transfer
+	for len(r.blockRejections) > 0 && comparePositions(r.blockRejections[0].at, at) < 0 {
+		transfer := &r.blockRejections[0].Transfer
+		r.blockRejections = r.blockRejections[1:]
 		if balance := r.findBalance(transfer.From); balance != nil && *balance >= transfer.Amount {
 			r.receipts.addViolation("%s was rejected as insufficient_funds, but balance %d covers amount %d", formatID(transfer), *balance, transfer.Amount)
 		}
@@ -98,7 +110,7 @@ func (r *replay) applyBlock(block *client.Block, entries []*record.Entry) {
 		r.checkRejectionsBefore(at)
 		switch entry.Kind {
 		case types.EntryTransfer:
-			r.matchTransfer(entry, at)
+			r.entries.addValue(r.findIDPartition(getMemberID(&entry.Transfer)), &includedTransfer{entry.Transfer, at})
 		case types.EntryPenalty:
 			penaltyCount++
 			r.checkPenalty(block, entry)
@@ -144,26 +156,6 @@ func (r *replay) moveAmount(entry *record.Entry) {
 	if balance := r.findBalance(entry.To); balance != nil {
 		*balance += entry.Amount
 	}
-}
-
-// matchTransfer finds the sent transfer of entry. Other clients may pay from accounts that are not the shard's own.
-func (r *replay) matchTransfer(entry *record.Entry, at position) {
-	state := r.ids[memberID{entry.From.Member, entry.ID}]
-	switch {
-	case state == nil && (entry.From.Number == 0 || !r.shard.Shard.CoversAccount(entry.From)):
-		return
-	case state != nil && state.paid != nil:
-		r.exactlyOnce.addViolation("double payment: %s moved money at %v and at %v", formatID(&entry.Transfer), state.entry, at)
-		return
-	case state != nil:
-		for version := range state.listVersions() {
-			if version.Transfer == entry.Transfer {
-				state.paid, state.entry = version, at
-				return
-			}
-		}
-	}
-	r.exactlyOnce.addViolation("the entry for %s at %v matches no sent transfer", formatID(&entry.Transfer), at)
 }
 
 // compareBalances checks the leading ranges that were read at or below height, and returns the others.

@@ -1,56 +1,30 @@
 package check
 
-import (
-	"maps"
-	"slices"
-	"sync"
+import "marlowe.example/marrow/types"
 
-	"marlowe.example/marrow/types"
-)
-
-// outcomeLeaves collects, by height, the leaves of the outcomes that the shards know.
-type outcomeLeaves struct {
-	mutex    sync.Mutex
-	byHeight map[uint64][]indexedLeaf
-}
-
-type indexedLeaf struct {
-	index uint32
-	hash  types.Hash
-}
-
-func (k *shardChecker) addLeaves() {
-	k.leaves.mutex.Lock()
-	defer k.leaves.mutex.Unlock()
-	if k.leaves.byHeight == nil {
-		k.leaves.byHeight = map[uint64][]indexedLeaf{}
-	}
-	// The load generator signs with the founders' owner keys.
-	keys := map[string]types.PublicKey{}
-	for _, member := range k.genesis.Members {
-		keys[member.Name] = member.OwnerKey
-	}
+func (k *idChecker) addLeaves() {
 	for _, state := range k.orderedIDs {
 		if version, at, code := state.getOutcome(); version != nil {
-			leaf := hashLeaf(&version.Transfer, keys[version.From.Member], code)
-			k.leaves.byHeight[at.height] = append(k.leaves.byHeight[at.height], indexedLeaf{at.index, leaf})
+			leaf := hashLeaf(&version.Transfer, k.ownerKeys[version.From.Member], code)
+			k.leaves.addValue(at.height, &indexedLeaf{at.index, leaf})
 		}
 	}
 }
 
 // checkOutcomeRoots recomputes the root of each block whose outcomes are all known.
 // That proves those receipts without their Merkle paths, which a history omits.
-func (c *checker) checkOutcomeRoots() {
-	c.receipts.addCount("block_with_outcomes_count", len(c.leaves.byHeight))
+func (c *checker) checkOutcomeRoots() error {
+	c.receipts.addCount("block_with_outcomes_count", 0)
 	c.receipts.addCount("recomputed_root_count", 0)
-	for _, height := range slices.Sorted(maps.Keys(c.leaves.byHeight)) {
+	return c.leaves.drainPartitions(func(height uint64, leaves []*indexedLeaf) {
+		c.receipts.addCount("block_with_outcomes_count", 1)
 		if header, exists := c.headers[height]; exists {
-			c.checkOutcomeRoot(&header, c.leaves.byHeight[height])
+			c.checkOutcomeRoot(&header, leaves)
 		}
-	}
+	})
 }
 
-func (c *checker) checkOutcomeRoot(header *types.Header, leaves []indexedLeaf) {
+func (c *checker) checkOutcomeRoot(header *types.Header, leaves []*indexedLeaf) {
 	if header.OutcomeCount > min(c.genesis.MaxBlockTransfers, types.MaxItemsPerBlock) {
 		c.receipts.addViolation("block %d has %d outcomes, more than genesis allows", header.Height, header.OutcomeCount)
 		return

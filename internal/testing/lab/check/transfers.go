@@ -1,11 +1,9 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
-	"iter"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"marlowe.example/marrow/internal/testing/lab/record"
 	"marlowe.example/marrow/types"
@@ -19,25 +17,10 @@ type position struct {
 
 func (p position) String() string { return fmt.Sprintf("height %d index %d", p.height, p.index) }
 
-type sentTransaction struct {
-	kind      record.Kind
-	expiry    record.Time
-	isAtomic  bool
-	transfers []sentTransfer
-}
-
-// sentTransfer is one signed version of an ID.
-type sentTransfer struct {
-	record.Transfer
-	transaction *sentTransaction
-	id          *idState
-	// next is another version with the same ID.
-	next *sentTransfer
-}
-
 // idState is what is known about one member's ID.
 type idState struct {
-	firstVersion *sentTransfer
+	// versions are in the reverse order of the Transactions stream.
+	versions []*sentTransfer
 	// proven is the version that the first receipt answered, with that receipt's position and code.
 	proven  *sentTransfer
 	receipt position
@@ -47,15 +30,11 @@ type idState struct {
 	entry position
 }
 
-func (s *idState) listVersions() iter.Seq[*sentTransfer] {
-	return func(yield func(*sentTransfer) bool) {
-		for version := s.firstVersion; version != nil && yield(version); {
-			version = version.next
-		}
-	}
-}
-
 type memberID struct{ member, id string }
+
+func getMemberID(transfer *record.Transfer) memberID {
+	return memberID{transfer.From.Member, transfer.ID}
+}
 
 func formatID(transfer *record.Transfer) string {
 	return fmt.Sprintf("ID %q of %s", transfer.ID, transfer.From.Member)
@@ -64,94 +43,132 @@ func formatID(transfer *record.Transfer) string {
 // shardChecker checks one shard's transfers, balances and deposits.
 type shardChecker struct {
 	*checker
-	shard        *shard
-	transactions map[uint64]*sentTransaction
-	ids          map[memberID]*idState
-	// orderedIDs has the values of ids in file order.
+	*partitions
+	shard *shard
+	// ownerKeys has the founders' keys by member. The load generator signs with them.
+	ownerKeys map[string]types.PublicKey
+}
+
+// idChecker checks the IDs of one partition, which has every version, answer, entry and lookup of each.
+type idChecker struct {
+	*shardChecker
+	ids map[memberID]*idState
+	// orderedIDs has the values of ids.
 	orderedIDs []*idState
 }
 
-func (c *checker) checkShard(s *shard) error {
+func (c *checker) checkShard(s *shard, config spillConfig) (err error) {
 	if c.isForkExcused() {
 		return nil
 	}
-	k := &shardChecker{checker: c, shard: s, transactions: map[uint64]*sentTransaction{}, ids: map[memberID]*idState{}}
-	var requests []record.Request
-	var lookups []record.Lookup
-	var entries []*record.Entry
-	var opening, closing []record.Balances
-	group := new(errgroup.Group)
-	group.Go(func() error { return visitStream(s.directory, record.Transactions, k.addTransaction) })
-	group.Go(func() error {
-		return visitStream(s.directory, record.Entries, func(entry *record.Entry) { entries = append(entries, entry) })
-	})
-	group.Go(func() error {
-		return visitStream(s.directory, record.Requests, func(request *record.Request) {
-			// The decoder gives each slice a capacity of at least 10, and most answers have one outcome.
-			for index := range request.Answers {
-				request.Answers[index].Outcomes = slices.Clone(request.Answers[index].Outcomes)
-			}
-			requests = append(requests, *request)
-		})
-	})
-	startRead(group, s.directory, record.Lookups, &lookups)
-	startRead(group, s.directory, record.OpeningBalances, &opening)
-	startRead(group, s.directory, record.ClosingBalances, &closing)
-	if err := group.Wait(); err != nil {
+	k := &shardChecker{checker: c, shard: s, ownerKeys: map[string]types.PublicKey{}}
+	for _, member := range c.genesis.Members {
+		k.ownerKeys[member.Name] = member.OwnerKey
+	}
+	if k.partitions, err = newPartitions(config, s); err != nil {
 		return err
 	}
-	deferred, err := k.addAnswers(requests)
-	if err != nil {
-		return fmt.Errorf("%s: %w", s.directory, err)
+	if err := k.partitionLoad(); err != nil {
+		return err
 	}
-	if s.Closing == nil || s.Opening.Height+uint64(len(s.blocks)) != s.Closing.Height {
-		c.agreement.addViolation("%s lacks blocks of the final ledger, so its receipts cannot be confirmed", s.directory)
-		return nil
+	if err := k.checkLedger(); err != nil {
+		return err
+	}
+	if err := visitPartitions(k.partitionCount, k.checkIDs); err != nil {
+		return err
+	}
+	return k.atomicParts.drainPartitions(k.checkAtomicity)
+}
+
+func (s *shard) hasFinalLedger() bool {
+	return s.Closing != nil && s.Opening.Height+uint64(len(s.blocks)) == s.Closing.Height
+}
+
+func (k *shardChecker) checkLedger() error {
+	s := k.shard
+	if !s.hasFinalLedger() {
+		k.agreement.addViolation("%s lacks blocks of the final ledger, so its receipts cannot be confirmed", s.directory)
+		// An unreadable stream is still an error.
+		return visitStream(s.directory, record.Entries, func(*record.Entry) {})
 	}
 	s.enactments = s.listEnactments()
-	c.checkProposals(s)
-	k.replayLedger(opening, entries, closing)
-	k.compareReceiptsWithEntries()
-	for index := range deferred {
-		k.checkAnswerWithoutReceipt(&deferred[index])
+	k.checkProposals(s)
+	return k.replayLedger()
+}
+
+func (k *shardChecker) checkIDs(partition uint64) error {
+	versions, versionsErr := k.versions.takePartition(partition)
+	entries, entriesErr := k.entries.takePartition(partition)
+	lookups, lookupsErr := k.lookups.takePartition(partition)
+	if err := cmp.Or(versionsErr, entriesErr, lookupsErr); err != nil {
+		return err
 	}
-	for index := range lookups {
-		k.checkLookup(&lookups[index])
+	c := newIDChecker(k, versions)
+	deferred := c.addAnswers()
+	if !k.shard.hasFinalLedger() {
+		return nil
 	}
-	k.addLeaves()
+	for _, entry := range entries {
+		c.matchTransfer(entry)
+	}
+	c.compareReceiptsWithEntries()
+	for _, answer := range deferred {
+		c.checkAnswerWithoutReceipt(answer)
+	}
+	for _, lookup := range lookups {
+		c.checkLookup(lookup)
+	}
+	c.addAtomicParts()
+	c.addLeaves()
 	return nil
 }
 
-func visitStream[T any](directory string, stream record.Stream[T], visit func(*T)) error {
-	for value, err := range stream.Read(directory) {
-		if err != nil {
-			return err
-		}
-		visit(value)
-	}
-	return nil
-}
-
-func (k *shardChecker) addTransaction(line *record.Transaction) {
-	transaction := &sentTransaction{line.Kind, line.Expiry, line.IsAtomic, make([]sentTransfer, len(line.Transfers))}
-	k.transactions[line.Sequence] = transaction
-	for index, transfer := range line.Transfers {
-		key := memberID{transfer.From.Member, transfer.ID}
+func newIDChecker(parent *shardChecker, versions []*sentTransfer) *idChecker {
+	k := &idChecker{shardChecker: parent, ids: make(map[memberID]*idState, len(versions))}
+	for _, version := range versions {
+		key := getMemberID(&version.Transfer)
 		state := k.ids[key]
 		if state == nil {
 			state = new(idState)
 			k.ids[key], k.orderedIDs = state, append(k.orderedIDs, state)
 		}
-		transaction.transfers[index] = sentTransfer{transfer, transaction, state, state.firstVersion}
-		state.firstVersion = &transaction.transfers[index]
+		version.id, state.versions = state, append(state.versions, version)
 	}
+	for _, state := range k.orderedIDs {
+		slices.SortStableFunc(state.versions, func(a, b *sentTransfer) int {
+			return cmp.Compare(a.transaction.lineIndex, b.transaction.lineIndex)
+		})
+		slices.Reverse(state.versions)
+	}
+	return k
+}
+
+// matchTransfer finds the sent transfer of entry. Other clients may pay from accounts that are not the shard's own.
+func (k *idChecker) matchTransfer(entry *includedTransfer) {
+	transfer, at := &entry.Transfer, entry.at
+	state := k.ids[getMemberID(transfer)]
+	switch {
+	case state == nil && (entry.From.Number == 0 || !k.shard.Shard.CoversAccount(entry.From)):
+		return
+	case state != nil && state.paid != nil:
+		k.exactlyOnce.addViolation("double payment: %s moved money at %v and at %v", formatID(transfer), state.entry, at)
+		return
+	case state != nil:
+		for _, version := range state.versions {
+			if version.Transfer == *transfer {
+				state.paid, state.entry = version, at
+				return
+			}
+		}
+	}
+	k.exactlyOnce.addViolation("the entry for %s at %v matches no sent transfer", formatID(transfer), at)
 }
 
 // compareReceiptsWithEntries requires that exactly the settled receipts are in the final ledger.
-func (k *shardChecker) compareReceiptsWithEntries() {
-	var receiptCount, entryCount, repeatedCount int
+func (k *idChecker) compareReceiptsWithEntries() {
+	var receiptCount, entryCount, repeatedCount, rejectionCount int
 	for _, state := range k.orderedIDs {
-		if state.firstVersion.next != nil {
+		if len(state.versions) > 1 {
 			repeatedCount++
 		}
 		if state.paid != nil {
@@ -162,6 +179,9 @@ func (k *shardChecker) compareReceiptsWithEntries() {
 			continue
 		}
 		receiptCount++
+		if state.code == codeInsufficientFunds && !state.proven.transaction.isAtomic {
+			rejectionCount++
+		}
 		switch transfer := &state.proven.Transfer; {
 		case state.code != codeSettled && state.paid != nil:
 			k.exactlyOnce.addViolation("%s was rejected at %v, and moved money at %v", formatID(transfer), state.receipt, state.entry)
@@ -172,18 +192,33 @@ func (k *shardChecker) compareReceiptsWithEntries() {
 			k.checkInclusion(state.proven, state.receipt, state.code)
 		}
 	}
-	for sequence, transaction := range k.transactions {
-		if transaction.isAtomic && slices.ContainsFunc(transaction.transfers, func(t sentTransfer) bool {
-			return (t.id.paid == nil) != (transaction.transfers[0].id.paid == nil)
-		}) {
-			k.receipts.addViolation("the all-or-nothing transaction %d was applied in part", sequence)
-		}
-	}
 	k.agreement.addCount("receipt_count", receiptCount)
+	k.receipts.addCount("replayed_rejection_count", rejectionCount)
 	k.receipts.markExercised(receiptCount > 0)
 	k.exactlyOnce.markExercised(entryCount > 0)
 	k.exactlyOnce.addCount("transfer_entry_count", entryCount)
 	k.exactlyOnce.addCount("repeated_id_count", repeatedCount)
+}
+
+func (k *idChecker) addAtomicParts() {
+	for _, state := range k.orderedIDs {
+		for _, version := range state.versions {
+			if sequence := version.transaction.sequence; version.transaction.isAtomic {
+				k.atomicParts.addValue(k.findSequencePartition(sequence), &atomicPart{sequence, state.paid != nil})
+			}
+		}
+	}
+}
+
+// checkAtomicity takes all parts of the transactions of one sequence partition.
+func (k *shardChecker) checkAtomicity(_ uint64, parts []*atomicPart) {
+	hasPart := map[atomicPart]bool{}
+	for _, part := range parts {
+		if !hasPart[*part] && hasPart[atomicPart{part.sequence, !part.isPaid}] {
+			k.receipts.addViolation("the all-or-nothing transaction %d was applied in part", part.sequence)
+		}
+		hasPart[*part] = true
+	}
 }
 
 // checkInclusion requires that a block may have included version with this outcome.
@@ -211,7 +246,7 @@ func (k *shardChecker) checkInclusion(version *sentTransfer, at position, code b
 	}
 	k.checkSuspension(version, at, code)
 	blockTime := k.getBlockTime(k.getHeader(at.height).Slot)
-	for other := range version.id.listVersions() {
+	for _, other := range version.id.versions {
 		if remaining := other.transaction.expiry.Sub(blockTime); other.Transfer == version.Transfer && remaining >= 0 && remaining <= maxLifetime {
 			return
 		}

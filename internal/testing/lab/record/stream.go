@@ -77,6 +77,18 @@ func (s Stream[T]) ReadAll(directory string) ([]T, error) {
 	return values, nil
 }
 
+// SumTransferStreamBytes returns the compressed size of the streams in directory that grow with the load.
+func SumTransferStreamBytes(directory string) (totalBytes int64, err error) {
+	for _, stream := range []namedStream{Transactions, Requests, Lookups, Entries} {
+		if info, err := os.Stat(filepath.Join(directory, stream.getFileName())); err == nil {
+			totalBytes += info.Size()
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return 0, err
+		}
+	}
+	return totalBytes, nil
+}
+
 // Append writes values as consecutive lines. Writer.Close reports any error.
 func (s Stream[T]) Append(w *Writer, values ...T) {
 	var lines bytes.Buffer
@@ -108,8 +120,11 @@ type streamFile struct {
 	err        error
 }
 
+// namedStream is a Stream of any type.
+type namedStream interface{ getFileName() string }
+
 // streams lists every stream.
-var streams = []interface{ getFileName() string }{
+var streams = []namedStream{
 	Transactions, Requests, Lookups, Proofs, Statuses, Votes, Resources, OpeningBalances, ClosingBalances, Blocks,
 	EarlierHashes, Entries, Eras, ExportedEvidence, ForkReports, Faults, ProcessEvents, Submissions, Operations,
 }

@@ -1,0 +1,157 @@
+package check
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/klauspost/compress/s2"
+	"golang.org/x/sync/errgroup"
+
+	"marlowe.example/marrow/internal/base/codec"
+)
+
+const (
+	maxConcurrentPartitions = 4
+	compressionBlockBytes   = 64 << 10
+)
+
+// spillLimits bound the memory for transfers. They do not affect a verdict.
+type spillLimits struct {
+	// partitionBytes is the size of a shard's compressed transfer streams per partition.
+	partitionBytes int64
+	// bufferBytes is the size at which a spill writes its buffers.
+	bufferBytes int
+}
+
+var defaultSpillLimits = spillLimits{partitionBytes: 1 << 20, bufferBytes: 16 << 20}
+
+// spillConfig is shared by the spills of one check, which removes directory at its end.
+type spillConfig struct {
+	spillLimits
+	directory string
+}
+
+// spill groups values by partition number, in one temporary file each. It is safe for concurrent use.
+type spill[T any, P codec.Pointer[T]] struct {
+	pathPrefix     string
+	maxBufferBytes int
+
+	mutex       sync.Mutex
+	buffers     map[uint64][]byte
+	bufferBytes int
+	hasFile     map[uint64]bool
+	compressor  *s2.Writer
+	writeErr    error
+}
+
+func newSpill[T any, P codec.Pointer[T]](config spillConfig, name string) *spill[T, P] {
+	return &spill[T, P]{
+		pathPrefix: filepath.Join(config.directory, name+"-"), maxBufferBytes: config.bufferBytes,
+		buffers: map[uint64][]byte{}, hasFile: map[uint64]bool{},
+		compressor: s2.NewWriter(nil, s2.WriterConcurrency(1), s2.WriterBlockSize(compressionBlockBytes)),
+	}
+}
+
+func (s *spill[T, P]) getPath(partition uint64) string {
+	return s.pathPrefix + strconv.FormatUint(partition, 10)
+}
+
+// addValue appends value to partition. After a write error, every takePartition fails.
+func (s *spill[T, P]) addValue(partition uint64, value P) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	buffer := s.buffers[partition]
+	extended := codec.Append(buffer, value)
+	s.buffers[partition] = extended
+	if s.bufferBytes += len(extended) - len(buffer); s.bufferBytes < s.maxBufferBytes {
+		return
+	}
+	for partition, buffer := range s.buffers {
+		if s.hasFile[partition] = true; s.writeErr == nil {
+			s.writeErr = s.appendToFile(partition, buffer)
+		}
+	}
+	clear(s.buffers)
+	s.bufferBytes = 0
+}
+
+func (s *spill[T, P]) appendToFile(partition uint64, data []byte) error {
+	file, err := os.OpenFile(s.getPath(partition), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	s.compressor.Reset(file)
+	return errors.Join(s.compressor.EncodeBuffer(data), s.compressor.Close(), file.Close())
+}
+
+// takePartition removes partition, and returns its values in the order of their addition.
+func (s *spill[T, P]) takePartition(partition uint64) ([]*T, error) {
+	s.mutex.Lock()
+	buffer, hasFile, err := s.buffers[partition], s.hasFile[partition], s.writeErr
+	delete(s.buffers, partition)
+	delete(s.hasFile, partition)
+	s.bufferBytes -= len(buffer)
+	s.mutex.Unlock()
+	var data bytes.Buffer
+	if hasFile && err == nil {
+		err = s.takeFile(partition, &data)
+	}
+	var decoder listDecoder[T, P]
+	if err := errors.Join(err, codec.Decode(data.Bytes(), &decoder), codec.Decode(buffer, &decoder)); err != nil {
+		return nil, fmt.Errorf("temporary file in TMPDIR: %w", err)
+	}
+	return decoder.values, nil
+}
+
+func (s *spill[T, P]) takeFile(partition uint64, output *bytes.Buffer) error {
+	file, err := os.Open(s.getPath(partition))
+	if err != nil {
+		return err
+	}
+	_, err = output.ReadFrom(s2.NewReader(file, s2.ReaderMaxBlockSize(compressionBlockBytes)))
+	return errors.Join(err, file.Close(), os.Remove(file.Name()))
+}
+
+// drainPartitions takes each partition that has values, and calls visit concurrently.
+func (s *spill[T, P]) drainPartitions(visit func(partition uint64, values []*T)) error {
+	s.mutex.Lock()
+	partitions := slices.AppendSeq(slices.Collect(maps.Keys(s.hasFile)), maps.Keys(s.buffers))
+	s.mutex.Unlock()
+	slices.Sort(partitions)
+	partitions = slices.Compact(partitions)
+	return visitPartitions(uint64(len(partitions)), func(index uint64) error {
+		values, err := s.takePartition(partitions[index])
+		if err == nil {
+			visit(partitions[index], values)
+		}
+		return err
+	})
+}
+
+// visitPartitions calls visit concurrently for the numbers below partitionCount, and returns the first error.
+func visitPartitions(partitionCount uint64, visit func(partition uint64) error) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentPartitions)
+	for partition := range partitionCount {
+		group.Go(func() error { return visit(partition) })
+	}
+	return group.Wait()
+}
+
+// listDecoder appends to values until the input ends.
+type listDecoder[T any, P codec.Pointer[T]] struct{ values []*T }
+
+func (d *listDecoder[T, P]) Code(c *codec.Coder) {
+	for c.HasInput() {
+		value := new(T)
+		P(value).Code(c)
+		d.values = append(d.values, value)
+	}
+}
