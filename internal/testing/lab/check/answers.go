@@ -102,10 +102,12 @@ func (k *shardChecker) checkExpired(version *sentTransfer, node int, answered re
 	k.expiry.markExercised(true)
 	k.expiry.addCount("expired_answer_count", 1)
 	if k.getBlockTime(k.findTip(answered.Add(k.slot)).slot) <= expiry {
-		k.expiry.addViolation("node %d answered expired for %s at %s, before a finalized block passed its expiry", node, formatID(&version.Transfer), k.formatTime(answered))
+		k.expiry.addViolation("node %d answered expired for %s at %s, before a finalized block passed its expiry",
+			node, formatID(&version.Transfer), k.formatTime(answered))
 	}
 	if included, at, _ := version.id.getOutcome(); included != nil && k.getBlockTime(k.headers[at.height].Slot) <= expiry {
-		k.expiry.addViolation("node %d answered expired for %s, which has an outcome at %v", node, formatID(&version.Transfer), at)
+		k.expiry.addViolation("node %d answered expired for %s, which has an outcome at %v",
+			node, formatID(&version.Transfer), at)
 	}
 }
 
@@ -128,7 +130,8 @@ func (k *idChecker) checkLookup(lookup *spilledLookup) {
 		isRight = included == nil || lookup.AtHeight < at.height
 	}
 	if !isRight {
-		k.reads.addViolation("at height %d, node %d answered %+v for %s, whose outcome is at %v", lookup.AtHeight, lookup.Node, *answer, formatID(&state.versions[0].Transfer), at)
+		k.reads.addViolation("at height %d, node %d answered %+v for %s, whose outcome is at %v",
+			lookup.AtHeight, lookup.Node, *answer, formatID(&state.versions[0].Transfer), at)
 	}
 	if answer.Status == types.StatusExpired {
 		earliest := state.versions[0]

@@ -126,7 +126,8 @@ func buildFixture(p *plan) *fixture {
 	f.genesis = types.Genesis{Time: time.Unix(1_800_000_000, 0), SlotMilliseconds: 2000, UnbondingBlocks: 2, MaxBlockTransfers: 600_000}
 	f.Manifest = &record.Manifest{
 		Version: record.Version, Start: f.getTime(0), Finish: f.getTime(float64(p.slotCount) + 0.5),
-		End: f.getTime(float64(p.slotCount) + 0.5), MisbehavingValidators: []types.NodeID{offender}, HasFaultTimeline: true,
+		End:                   f.getTime(float64(p.slotCount) + 0.5),
+		MisbehavingValidators: []types.NodeID{offender}, HasFaultTimeline: true,
 	}
 	for validator := range types.NodeID(p.validatorCount) {
 		key := new(curve.G1Affine).ScalarMultiplicationBase(big.NewInt(int64(validator) + 1)).Bytes()
