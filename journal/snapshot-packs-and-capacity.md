@@ -34,7 +34,7 @@ At 120,000/s the machines were 0 to 24% idle, with 24 to 34% in the kernel. A va
 For the disk space, eight minutes at 120,000/s were tried on 160 one-core machines. That failed from its first step of 80,000/s (p99 above 6 s), and never
 recovered. The growth of the disks suggests 50,000 to 60,000/s settled. The median machine was 35% idle, the busiest 0%, with up to 23% steal time. All nodes stayed
 active and logged no warning, with at most 1.7 GB of memory. **The cause is unknown.** Saturated relays, the leader's wait for reports and admission control are
-candidates. 469af79 was not run on these machines, so a regression is not excluded.
+candidates. 469af79 was not run on these machines, so a regression is not excluded. Finality held: one validator finalized 679 blocks in about 690 slots, and refused 139,000 transfers.
 
 ## Profile and roofline
 
