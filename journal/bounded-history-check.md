@@ -51,3 +51,16 @@ was overloaded by other work, so CPU time is more reliable than wall time. The 6
 | Partitioned | 43.2 million | 343 | 940 | 556 |
 
 Partitioning costs about a tenth more CPU. The hour's history has 1.8 GB, and its temporary files peak at 4.0 GB.
+With the first entry repeated in block 1,800, the hour fails with "double payment", in 317 MiB and 337 s.
+
+`summarize` already streamed into millisecond histograms, and is unchanged: 46 MiB and 5 s for 6 minutes, 104 MiB and
+33 s for the hour. It keeps one histogram for each second of the chart.
+
+The recorder also streamed, but transactions past the limit of open requests waited for the writer in an unlimited
+number of goroutines. The limit is now 16,384 requests, at which the schedule waits. It was not measured under overload.
+Against one validator at 12,000 transfers/s, `load` takes 228 MiB for 24 s and 253 MiB for 240 s.
+
+## Remaining growth
+
+`check` still holds all status samples and votes, which grow with validators times duration. An hour with 640
+validators has about 2.3 million of each, which probably take several GB. That was not measured.
