@@ -49,7 +49,21 @@ In the first run of 841bbfc, the host withheld 13% of the CPU time. The changes 
 | Queries to a subset, or replies without known proofs | An estimated 10 and 16 core-seconds, for a change to rule 11. Not built. |
 | No subgroup check of registered BLS keys | Up to 24 core-seconds. Not built. |
 
-The remaining gaps have two causes. The starts of 200 processes cost a view, and the next block takes over 4 s. After an outage, every validator verifies the backlog at once.
+## Result
+
+The unchanged `scenarios/640/power-cut.toml` still fails its limit of 4 slots on 32 cores with AVX2. Every transfer got its receipt. Alternating runs:
+
+| Deferral | Longest gap with a quorum, slots | From quorum to finality, slots | p99, s |
+| --- | --- | --- | --- |
+| 12 slots (4eecccf) | 5.84, 4.61, 4.85 | 3.71, 2.99, 3.58 | 43, 39, 46 |
+| 20 slots (fe5464a) | 4.79, 4.65, 5.46 | 3.30, 3.38, 3.36 | 41, 43, 38 |
+
+The longer deferral shows no gain. Its failing gaps all follow the first block after an outage. That phase was not profiled at this commit. Clients are then admitted,
+so every validator verifies the backlog at once, while the small ones run their second queries and rebuild their history indexes. In other runs, the starts of the 200 small
+validators cost a view, and the next block took over 4 s.
+
+`scenarios/256/power-cut.toml` passed on 14 cores with IFMA, with a gap of 1.75 slots. A shortened `random-faults` saturated 32 cores and had gaps of up to 10.8 slots, while
+CPU delay still caused relaying and repairs. It was not repeated after those were fixed.
 
 ## Smaller changes
 
