@@ -65,9 +65,10 @@ func (y *stateSync) proveOffer(d *snapshotDownload) {
 	})
 }
 
+// fetchSteps asks all peers, because the sources of a snapshot may still lack the era proofs.
 func (y *stateSync) fetchSteps(d *snapshotDownload, request *stepsRequest) {
 	d.stepsTask = resolver.Fetch(y.resolver, resolver.Request[proofSteps]{
-		Class: resolver.Live, Origin: resolver.LocalOrigin, SizeBytes: y.tuning.PieceBytes, ListSources: d.listSources,
+		Class: resolver.Live, Origin: resolver.LocalOrigin, SizeBytes: y.tuning.PieceBytes, ListSources: y.peers.ListConnected,
 		Kind: wire.KindStepsRequest, Message: request,
 		Validate: func(_ wire.Peer, steps *proofSteps, finish func(error)) {
 			var proven []provenStep

@@ -1,6 +1,7 @@
 package blocksync
 
 import (
+	"slices"
 	"testing"
 
 	"marlowe.example/marrow/internal/replica/loop/looptest"
@@ -26,4 +27,17 @@ func TestOfferMustHaveTheFinalizedStateRoot(t *testing.T) {
 	if proven.offer.manifest.Root[0]++; client.stateSync.verifyOffer(proven) == nil {
 		t.Fatal("an offer with another state root was accepted")
 	}
+}
+
+func TestStepsComeFromPeerThatOffersNoSnapshot(t *testing.T) {
+	t.Parallel()
+	c := newSlowCluster(t, 1, getTestChain())
+	stepsSource := c.startNodes(4, longHeight)[0]
+	c.Filter = func(message *looptest.Message) bool {
+		if message.From == stepsSource.Peer {
+			return message.Kind == wire.KindStepsResponse
+		}
+		return message.Kind != wire.KindStepsResponse && message.Kind != wire.KindSyncResponse
+	}
+	c.requireHeight(c.startNodeWithCheckpoint(99), slices.Max(stepsSource.store.ListSnapshots()), 20)
 }
