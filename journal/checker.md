@@ -67,3 +67,20 @@ The five misses were within the promised deadlines and beyond the tested ones. S
 | `failover-pairs.toml` | Gap of 5.11 slots | In the non-transitive partition, two views timed out whose leaders reached 85% of the stake. |
 | `random-faults.toml` | Gap of 4.06 slots | A killed leader was followed by a partitioned one. |
 | `offenders.toml` | Gap of 4.6 slots | An honest leader timed out twice with every node connected. |
+
+## The check at d1ab73e
+
+640 validators, 12,000 transfers/s, 1,500-byte packets, one run each.
+
+| Run | Verdict |
+| --- | --- |
+| Cuts, flapping links, loss and a pause | Passed. |
+| A cut, slow disks, slow links, and 150 offenders | **Failed promise 3**: 385 other validators were penalized too. p99 was 7.56 s in that window. |
+| Restarts, slow leaders and a power loss | **Failed promise 5**: 5.36 slots with a quorum. |
+| Proposals and irregular transfers | Passed. |
+| 150 offenders again | Passed, with 150 penalties within 2.04 slots. |
+
+The script erased all disks between runs and reused the genesis and the keys. Each machine started its new nodes without waiting for the others to stop their
+old ones. The first run's last finalized view was 131. The second run's 385 penalties are all for view 131, and each record has one certificate for blocks that are
+not in the second chain. So those keys did sign that view twice, once per run, which is outside promise 3's precondition. The first run's recording ends at view 126,
+so the hashes could not be compared. The last run began after all processes had stopped.

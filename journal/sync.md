@@ -49,3 +49,8 @@ Server and client share one thread. The load average fell from 427 to 40.
 At 12,000/s the benchmark's empty disk is slower than pure replay. Its virtual clock charges a block's execution
 like one chunk, so the concurrent replay got through 131 blocks before the snapshot arrived, against 9 on real
 processes. The row is an upper bound. It also shows what concurrent replay can cost a node with one core and a slow link.
+
+## Sources of proof steps
+
+On a chain of 4,224 eras where 62 of 64 validators were still backfilling, an empty node was not `active` after 80 s in two of three runs. It asked only the snapshot's
+sources for the steps, and they lacked the era proofs. With all peers as sources, ten runs took 3.4 to 5.6 s.
