@@ -112,6 +112,8 @@ func (r *replay) advanceReplay() {
 	if claimedHeight <= tipHeight || r.isHalted {
 		r.isActive, r.ancestors = false, nil
 		r.dropRanges(func(*replayRange) bool { return true })
+		// An observer replays once per slot, which can coincide with every tick of backfill.
+		r.backfill.advanceBackfill()
 		return
 	}
 	r.ancestors = dropBlocksBelow(r.ancestors, tipHeight+1)

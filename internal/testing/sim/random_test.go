@@ -104,6 +104,12 @@ func TestRandomFaults(t *testing.T) {
 
 func TestRandomForks(t *testing.T) { runSeeds(t, ModeBeyond, 32, "fork") }
 
+// In this seed, each tick of an observer's backfill falls into its replay of the newest block.
+func TestObserverBackfillsBetweenReplays(t *testing.T) {
+	t.Parallel()
+	reportSeed(t, ModeWithin, RunSeed(ModeWithin, 67021, getTrace()))
+}
+
 func TestSeedDeterminesEveryMessage(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount, scaleSample(6)); seed++ {
