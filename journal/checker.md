@@ -79,8 +79,12 @@ The five misses were within the promised deadlines and beyond the tested ones. S
 | Restarts, slow leaders and a power loss | **Failed promise 5**: 5.36 slots with a quorum. |
 | Proposals and irregular transfers | Passed. |
 | 150 offenders again | Passed, with 150 penalties within 2.04 slots. |
+| Full links, a cut and a tenfold burst | Passed, but the burst's backlog lasted over a minute. |
 
 The script erased all disks between runs and reused the genesis and the keys. Each machine started its new nodes without waiting for the others to stop their
 old ones. The first run's last finalized view was 131. The second run's 385 penalties are all for view 131, and each record has one certificate for blocks that are
 not in the second chain. So those keys did sign that view twice, once per run, which is outside promise 3's precondition. The first run's recording ends at view 126,
-so the hashes could not be compared. The last run began after all processes had stopped.
+so the hashes could not be compared. The last two runs began after all processes had stopped. No fork was run.
+
+At b0a964c, 10,000 seeds of `TestRandomForks` pass, and all but one of 100,000 of `TestRandomFaults`. In seed 75779, a transfer waits 29.75 s at a correct
+host while blocks are finalized. The cause is unknown.
