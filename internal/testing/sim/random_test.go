@@ -61,6 +61,7 @@ func runSeeds(t *testing.T, mode Mode, sampleCount uint64, expectedEvents ...str
 	}
 	var (
 		startedCount           atomic.Uint64
+		fingerprintSum         atomic.Uint64
 		failureCount           atomic.Int64
 		workers                sync.WaitGroup
 		mutex                  sync.Mutex
@@ -73,6 +74,7 @@ func runSeeds(t *testing.T, mode Mode, sampleCount uint64, expectedEvents ...str
 				if reportSeed(t, mode, c); len(c.Violations) > 0 {
 					failureCount.Add(1)
 				}
+				fingerprintSum.Add(c.fingerprint)
 				mutex.Lock()
 				for name, eventCount := range c.Counters {
 					eventCounts[name] += eventCount
@@ -88,6 +90,8 @@ func runSeeds(t *testing.T, mode Mode, sampleCount uint64, expectedEvents ...str
 		fmt.Fprintf(&summary, "\n%-30s %9d in %d seeds", name, eventCounts[name], runCounts[name])
 	}
 	t.Logf("%d seeds from %d, %d failed:%s", runCounts["start"], *firstSeed, failureCount.Load(), &summary)
+	// A refactoring that changes no message and no send time keeps this value.
+	t.Logf("message fingerprint %016x", fingerprintSum.Load())
 	for _, name := range expectedEvents {
 		if count >= sampleCount && !t.Failed() && eventCounts[name] == 0 {
 			t.Errorf("no seed reached event %s", name)
