@@ -5,10 +5,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/base/backoff"
 	"marlowe.example/marrow/internal/base/retrybudget"
 	"marlowe.example/marrow/types"
 )
@@ -77,7 +77,7 @@ func (c *Client) retryWithBudget(ctx context.Context, budget *retrybudget.Budget
 	nodeCount, index := len(c.endpoints), c.selectFirstNode()
 	startedAt, credit := time.Now(), failedRetriesPerSuccess
 	var lastErr error
-	var backoff time.Duration
+	var retryDelay time.Duration
 	for failureCount, refusalCount := 0, 0; ctx.Err() == nil; {
 		current := attempt{endpoint: c.endpoints[index], requiresReady: nodeCount > 1 && failureCount < nodeCount}
 		err := try(&current)
@@ -96,7 +96,7 @@ func (c *Client) retryWithBudget(ctx context.Context, budget *retrybudget.Budget
 			break
 		}
 		if current.hasProgressed {
-			failureCount, backoff, startedAt = 0, 0, time.Now()
+			failureCount, retryDelay, startedAt = 0, 0, time.Now()
 		}
 		failureCount, refusalCount, lastErr = failureCount+1, refusalCount+1, fmt.Errorf("%s: %w", current.baseURL, err)
 		if !isNodeRefusal(err) {
@@ -111,8 +111,8 @@ func (c *Client) retryWithBudget(ctx context.Context, budget *retrybudget.Budget
 		}
 		isOverloaded := GetCode(err) == CodeOverloaded
 		if isOverloaded || failureCount%min(nodeCount, maxAttemptsPerBackoff) == 0 {
-			backoff = computeBackoff(backoff, time.Since(startedAt), isOverloaded)
-			waitBackoff(ctx, backoff)
+			retryDelay = computeBackoff(retryDelay, time.Since(startedAt), isOverloaded)
+			waitBackoff(ctx, retryDelay)
 		}
 		if isOverloaded {
 			budget.Wait(ctx, 1)
@@ -177,15 +177,16 @@ func isHandshakeError(err error) bool {
 // computeBackoff doubles previous, within the limits for a call that has failed for elapsed.
 func computeBackoff(previous, elapsed time.Duration, isOverloaded bool) time.Duration {
 	if isOverloaded {
-		return min(max(2*previous, minOverloadBackoff), maxBackoff)
+		return backoff.Policy{Initial: minOverloadBackoff, Max: maxBackoff}.GetNextDelay(previous)
 	}
-	return min(max(2*previous, minBackoff), max(elapsed/outageBackoffDivisor, minBackoffLimit), maxBackoff)
+	maxDelay := min(max(elapsed/outageBackoffDivisor, minBackoffLimit), maxBackoff)
+	return backoff.Policy{Initial: minBackoff, Max: maxDelay}.GetNextDelay(previous)
 }
 
-// waitBackoff sleeps for a random part of backoff.
-func waitBackoff(ctx context.Context, backoff time.Duration) {
+// waitBackoff sleeps for a random part of delay.
+func waitBackoff(ctx context.Context, delay time.Duration) {
 	select {
-	case <-time.After(backoff/2 + rand.N(backoff/2)):
+	case <-time.After(backoff.ApplyJitter(delay)):
 	case <-ctx.Done():
 	}
 }

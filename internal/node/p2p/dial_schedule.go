@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"marlowe.example/marrow/internal/base/backoff"
 	"marlowe.example/marrow/internal/base/crypto/ed25519"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
@@ -226,9 +227,9 @@ func (d *dialer) updateConnectedLocked(node types.NodeID) {
 
 func (d *dialer) startDialLocked(target *dialTarget, now time.Time) {
 	isRetry := target.attemptCount >= maxEagerAttempts
-	backoff := initialBackoff << target.attemptCount
+	delay := backoff.Policy{Initial: initialBackoff, Max: backoff.Unlimited}.GetDelay(target.attemptCount)
 	target.attemptCount = min(target.attemptCount+1, maxEagerAttempts)
-	target.nextDialAt = now.Add(backoff*3/4 + rand.N(backoff/2))
+	target.nextDialAt = now.Add(delay/4 + backoff.ApplyJitter(delay))
 	target.isDialing, target.isIdentified = true, false
 	d.dialCount.Add(1)
 	d.mesh.goroutines.Go(func() { d.finishDial(target, isRetry, d.dialAddress(target)) })

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/base/backoff"
 	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/replica/chain"
 	"marlowe.example/marrow/internal/replica/loop"
@@ -74,7 +75,7 @@ func (b *backfill) handleTick() {
 	if b.cursorHeight == 0 && !b.isBusy && len(heights)+len(eras) > 0 {
 		if !slices.Equal(heights, b.missingHeights) || !slices.Equal(eras, b.missingEras) {
 			b.ctx.Logger.Info("fetching missing or damaged history", "block_count", b.countMissingBlocks(), "era_range_count", len(eras))
-			b.nextPassTime, b.passInterval = 0, b.ctx.Slot/2
+			b.nextPassTime, b.passInterval = 0, 0
 		}
 		if b.ctx.Elapsed() >= b.nextPassTime {
 			b.cursorHeight, b.skipsEras, b.omitsBodies = math.MaxUint64, false, false
@@ -104,7 +105,7 @@ func (b *backfill) finishStep(startTime time.Duration, cursorHeight uint64, next
 	now := b.ctx.Elapsed()
 	b.isBusy, b.cursorHeight, b.gap = true, cursorHeight, next
 	if cursorHeight == 0 {
-		b.passInterval = min(2*b.passInterval, b.tuning.MaxPassInterval)
+		b.passInterval = backoff.Policy{Initial: b.ctx.Slot, Max: b.tuning.MaxPassInterval}.GetNextDelay(b.passInterval)
 		b.nextPassTime = now + b.passInterval
 	}
 	b.ctx.After(min(time.Duration(b.tuning.BackfillIdleRatio)*(now-startTime), b.tuning.MaxBackfillPause), func() {

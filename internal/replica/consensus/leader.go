@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/assert"
+	"marlowe.example/marrow/internal/base/backoff"
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/internal/replica/chain"
@@ -79,7 +80,7 @@ func (l *leader) scheduleRepeat(interval time.Duration) {
 // may have ignored the first request, and the permit may be another collector's.
 func (l *leader) repeatVoteRequest() {
 	if permitted := l.status.Content().Permitted; permitted != nil && l.state.repeatInterval > 0 && l.ctx.Elapsed() >= l.state.repeatAt {
-		l.scheduleRepeat(2 * l.state.repeatInterval)
+		l.scheduleRepeat(backoff.Policy{Max: backoff.Unlimited}.GetNextDelay(l.state.repeatInterval))
 		l.collection.requestMissingVotes(permitted)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/base/backoff"
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/fairqueue"
 	"marlowe.example/marrow/internal/base/ratelimit"
@@ -146,7 +147,8 @@ func (p *Pool) forwardTransactions() {
 }
 
 func (p *Pool) sendBundles(bundles []*bundle) {
-	disseminator, timeout := p.selectDisseminator(), 2*p.getAcknowledgmentDelay()<<min(p.failureCount, maxTimeoutDoublings)
+	disseminator, timeout := p.selectDisseminator(), 2*p.getAcknowledgmentDelay()
+	timeout = backoff.Policy{Initial: timeout, Max: maxTimeoutFactor * timeout}.GetDelay(p.failureCount)
 	message := &forwarded{checkedHeight: p.tip.Height, timeoutMillis: uint32(timeout.Milliseconds())}
 	for _, sent := range bundles {
 		p.lastSequence++

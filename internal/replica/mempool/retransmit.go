@@ -10,8 +10,8 @@ import (
 )
 
 // A transaction is forwarded once, unless it is lost. Every validator receives and
-// verifies each copy, so the timeout doubles up to maxTimeoutDoublings times.
-const maxTimeoutDoublings = 2
+// verifies each copy, so the timeout doubles up to maxTimeoutFactor times its initial value.
+const maxTimeoutFactor = 4
 
 // getAcknowledgmentDelay is the longest that a healthy disseminator takes.
 func (p *Pool) getAcknowledgmentDelay() time.Duration {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/base/backoff"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
 )
@@ -76,6 +77,5 @@ func (t *Task) waitForSource() {
 
 // computeBackoff doubles base for each request after the first, up to MaxBackoff.
 func (r *Resolver) computeBackoff(base time.Duration, requestCount int) time.Duration {
-	const maxShift = 16
-	return max(base, min(base<<min(requestCount-1, maxShift), r.tuning.MaxBackoff))
+	return backoff.Policy{Initial: base, Max: r.tuning.MaxBackoff}.GetDelay(requestCount - 1)
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io/fs"
 	"time"
+
+	"marlowe.example/marrow/internal/base/backoff"
 )
 
 // maxOutageRetries is the retry count of WithRetries. The delays double from one
@@ -28,7 +30,7 @@ func (a *Archive) sendRequest(ctx context.Context, sizeBytes int, request func(c
 			return err
 		}
 		select {
-		case <-time.After(time.Second << attempt):
+		case <-time.After(backoff.Policy{Initial: time.Second, Max: backoff.Unlimited}.GetDelay(attempt)):
 		case <-ctx.Done():
 			return err
 		}

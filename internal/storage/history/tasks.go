@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"marlowe.example/marrow/internal/base/backoff"
 )
 
 const (
@@ -72,11 +74,12 @@ func (x *Index) wakeTasks() {
 
 func (x *Index) runTask(background task) {
 	slot := x.genesis.SlotDuration()
+	policy := backoff.Policy{Initial: slot, Max: maxRetrySlots * slot}
 	for retryDelay := slot; x.lifetime.Err() == nil; {
 		signal, timer := background.signal, (<-chan time.Time)(nil)
 		switch hasProgress, err := x.runLoggedStep(background); {
 		case err != nil:
-			signal, timer, retryDelay = nil, time.After(retryDelay), min(2*retryDelay, maxRetrySlots*slot)
+			signal, timer, retryDelay = nil, time.After(retryDelay), policy.GetNextDelay(retryDelay)
 		case hasProgress:
 			retryDelay = slot
 			continue

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"marlowe.example/marrow/internal/base/backoff"
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
@@ -17,8 +18,9 @@ const (
 	// inquiryCostBytes is low, because a peer gets one offer for each item that arrives late.
 	inquiryCostBytes = 1 << 10
 	// After leaderInquiryCount inquiries without result, every validator asks the leader.
-	leaderInquiryCount  = 3
-	maxInquiryDoublings = 3
+	leaderInquiryCount = 3
+	// maxInquiryBackoffFactor limits the delay between inquiries, which doubles after every second one.
+	maxInquiryBackoffFactor = 8
 )
 
 // keyList is an inquiry, an offer or a reminder.
@@ -48,7 +50,9 @@ func (r *Repairer) sendInquiries() {
 			continue
 		}
 		if now >= missing.inquireAt {
-			missing.inquireAt = now + r.getRepairDelay()<<min(missing.inquiryCount/2, maxInquiryDoublings)
+			delay := r.getRepairDelay()
+			policy := backoff.Policy{Initial: delay, Max: maxInquiryBackoffFactor * delay}
+			missing.inquireAt = now + policy.GetDelay(missing.inquiryCount/2)
 			missing.inquiryCount++
 			r.fetchItem(missing)
 			overdue = append(overdue, missing)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/base/backoff"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/types"
 )
@@ -47,7 +48,8 @@ func (p *Pacemaker) repeatTimeout(in Input) Actions {
 	}
 	if in.Now >= timeout.repeatAt {
 		actions.Share, actions.Recipients = timeout.share, p.listRecipients()
-		delay := p.history.scaleLimit(p.tuning.MinTimeoutRepeatDelay << min(timeout.sendCount, 2))
+		policy := backoff.Policy{Initial: p.tuning.MinTimeoutRepeatDelay, Max: 4 * p.tuning.MinTimeoutRepeatDelay}
+		delay := p.history.scaleLimit(policy.GetDelay(timeout.sendCount))
 		timeout.repeatAt = in.Now + 2*p.detector.TypicalRoundTrip() + min(delay, p.tuning.MaxTimeoutRepeatDelay)
 		timeout.sendCount++
 	}

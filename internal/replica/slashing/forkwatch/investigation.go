@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"marlowe.example/marrow/internal/base/backoff"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/wire"
@@ -11,14 +12,14 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// maxBackoffShift caps the pause after failed investigations at 16 slots.
-const maxBackoffShift = 5
+// maxBackoffSlots limits the pause after failed investigations.
+const maxBackoffSlots = 16
 
 // peerState bounds the work that one node can cause.
 type peerState struct {
 	isInvestigated bool
 	nextStartAt    time.Duration
-	failureCount   uint
+	failureCount   int
 }
 
 // investigation compares one peer's history with the node's own. Each peer has
@@ -62,7 +63,7 @@ func (i *investigation) finishWithError(err error) {
 	pause := i.ctx.Slot / 2
 	if err != nil {
 		i.ctx.Logger.Debug("fork investigation ended without a report", "peer", i.peer, "error", err)
-		pause <<= min(i.state.failureCount, maxBackoffShift)
+		pause = backoff.Policy{Initial: pause, Max: maxBackoffSlots * i.ctx.Slot}.GetDelay(i.state.failureCount)
 		i.state.failureCount++
 	}
 	i.state.isInvestigated, i.state.nextStartAt = false, i.ctx.Elapsed()+pause
