@@ -1,11 +1,10 @@
 package node
 
 import (
-	"cmp"
 	"slices"
-	"time"
 
 	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/base/quantile"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/timeline"
@@ -68,23 +67,11 @@ func summarizeBlocks(
 
 // findMedianLateStake weights each block by its time, so that the fast blocks between pauses do not hide them.
 func findMedianLateStake(blocks []timeline.Block, set *types.ValidatorSet) uint64 {
-	type sample struct {
-		stake uint64
-		delay time.Duration
-	}
-	var totalDelay, delay time.Duration
-	samples := make([]sample, len(blocks))
+	var stakes quantile.Samples[uint64]
 	for index := range blocks {
-		samples[index] = sample{set.SumStake(blocks[index].LateValidators), blocks[index].Durations.Sum()}
-		totalDelay += samples[index].delay
+		stakes.Add(set.SumStake(blocks[index].LateValidators), uint64(blocks[index].Durations.Sum()))
 	}
-	slices.SortFunc(samples, func(left, right sample) int { return cmp.Compare(left.stake, right.stake) })
-	for _, next := range samples {
-		if delay += next.delay; 2*delay > totalDelay {
-			return next.stake
-		}
-	}
-	return 0
+	return stakes.FindMedian()
 }
 
 func countLateness(blocks []timeline.Block, set *types.ValidatorSet) map[types.NodeID]apitypes.Lateness {

@@ -1,8 +1,9 @@
 package p2p
 
 import (
-	"slices"
 	"time"
+
+	"marlowe.example/marrow/internal/base/quantile"
 )
 
 // LinkSample is what the kernel reports about all connections since the previous sample.
@@ -14,18 +15,16 @@ type LinkSample struct {
 
 // SampleLink makes one system call per connection. Calls must not be concurrent.
 func (m *Mesh) SampleLink() (sample LinkSample) {
-	var excesses []time.Duration
+	var excesses quantile.Samples[time.Duration]
 	for _, c := range m.listConnections() {
 		previous, current := c.sampledState, c.socket.getState()
 		if current.acknowledgedBytes > previous.acknowledgedBytes {
 			c.sampledState = current
 			sample.DeliveredBytes += current.acknowledgedBytes - previous.acknowledgedBytes
 			sample.RetransmittedBytes += current.retransmittedBytes - previous.retransmittedBytes
-			excesses = append(excesses, max(current.roundTrip-current.minRoundTrip, 0))
+			excesses.Add(max(current.roundTrip-current.minRoundTrip, 0), 1)
 		}
 	}
-	if slices.Sort(excesses); len(excesses) > 0 {
-		sample.Queueing = excesses[(len(excesses)-1)/2]
-	}
+	sample.Queueing = excesses.FindMedian()
 	return sample
 }

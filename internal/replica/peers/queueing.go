@@ -6,8 +6,8 @@ import "time"
 // stake have in common, and whose probable cause is therefore at this node. It includes the late
 // answers, because a long queue delivers no others.
 func (t *Table) EstimateOwnQueueing() time.Duration {
-	return findQuantile(t.listSamples(func(source *instance) (time.Duration, bool) {
+	return t.listSamples(func(source *instance) (time.Duration, bool) {
 		isRecent := t.ctx.Elapsed()-source.answeredAt < t.tuning.SampleLifetime
 		return source.answerDelay - source.minRoundTrip, isRecent
-	}), 1, 4)
+	}).FindQuantile(1, 4)
 }

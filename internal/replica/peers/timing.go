@@ -1,10 +1,9 @@
 package peers
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/base/quantile"
 	"marlowe.example/marrow/types"
 )
 
@@ -65,48 +64,27 @@ func (t *Table) estimateNetwork() *networkEstimate {
 	distances := t.listSamples(func(source *instance) (time.Duration, bool) {
 		return source.minRoundTrip, t.ctx.Elapsed()-source.measuredAt < t.tuning.DistanceLifetime
 	})
-	t.estimate.propagation = findQuantile(distances, 2, 3)
+	t.estimate.propagation = distances.FindQuantile(2, 3)
 	excesses := t.listSamples(func(source *instance) (time.Duration, bool) {
 		return source.roundTrip - source.minRoundTrip, t.hasRecentSample(source)
 	})
 	if len(excesses) > 0 {
-		t.estimate.queueing = min(findQuantile(excesses, 1, 2), t.tuning.MaxQueueing)
+		t.estimate.queueing = min(excesses.FindMedian(), t.tuning.MaxQueueing)
 	}
 	return &t.estimate
 }
 
-type sample struct {
-	value time.Duration
-	stake uint64
-}
-
 // listSamples returns at most one sample for each validator that has answered a probe, however
 // many instances it runs. getValue reports whether the instance has a value.
-func (t *Table) listSamples(getValue func(*instance) (time.Duration, bool)) (samples []sample) {
+func (t *Table) listSamples(getValue func(*instance) (time.Duration, bool)) (samples quantile.Samples[time.Duration]) {
 	for _, source := range t.connected {
 		if node := source.peer.Node; source.roundTrip > 0 && t.getStake(node) > 0 {
 			if value, hasValue := getValue(source); hasValue && (!t.hasPairs() || t.findPreferred(node) == source) {
-				samples = append(samples, sample{value: value, stake: t.getStake(node)})
+				samples.Add(value, t.getStake(node))
 			}
 		}
 	}
 	return samples
-}
-
-// findQuantile sorts samples, and returns the lowest value that numerator/denominator of their
-// stake does not exceed. It returns zero without samples.
-func findQuantile(samples []sample, numerator, denominator float64) time.Duration {
-	slices.SortFunc(samples, func(left, right sample) int { return cmp.Compare(left.value, right.value) })
-	var totalStake, stake uint64
-	for _, next := range samples {
-		totalStake += next.stake
-	}
-	for _, next := range samples {
-		if stake += next.stake; float64(stake)*denominator >= float64(totalStake)*numerator {
-			return next.value
-		}
-	}
-	return 0
 }
 
 // TypicalRoundTrip returns the time within which a quorum has recently answered. It is capped.
@@ -148,5 +126,5 @@ func (t *Table) GetTiming(node types.NodeID) (roundTrip, clockOffset time.Durati
 // the validators that have answered a probe.
 func (t *Table) EstimateClockOffset() time.Duration {
 	offsets := t.listSamples(func(source *instance) (time.Duration, bool) { return -source.clockOffset, true })
-	return findQuantile(offsets, 1, 2)
+	return offsets.FindMedian()
 }
