@@ -85,7 +85,7 @@ func TestExportFromASuccessorKeepsTheIDsOfBothNetworks(t *testing.T) {
 		testnet.Must(0, runExport(t, "--height 1 --home "+step.home+" --output "+step.output))
 		network.Genesis = testnet.Must(readVerifiedGenesis(filepath.Join(step.output, home.GenesisFile)))
 		network.GenesisHash = network.Genesis.Hash()
-		state := testnet.Must(ledger.Open(network.Genesis, network.Scheme, os.DirFS(step.output)))
+		state := testnet.Must(ledger.Open(network.Genesis, network.Scheme, os.DirFS(step.output), nil))
 		chain = &testchain.Chain{Network: network, Ledger: state, Tip: types.Justification{Header: network.Genesis.Header()}}
 	}
 	if balances, _, _ := chain.Ledger.BalanceRange(testnet.FormatMemberName(1), 0, 1); balances[0] != testnet.DefaultBalance+2 {

@@ -9,6 +9,10 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// HistoryReader returns the frontier of the first blockCount finalized blocks. A ledger
+// needs it only after Restore of a state that has no ProofState.
+type HistoryReader func(blockCount uint64) (types.HistoryFrontier, error)
+
 // ProofState is the part of a Registry from which headers commit to earlier blocks
 // and validator sets. Only a state with Rules.HasHistoryRoot encodes it.
 type ProofState struct {
@@ -16,7 +20,7 @@ type ProofState struct {
 	// was restored, until a block needs it.
 	History types.HistoryFrontier
 	// unappendedHashes end with the parent's hash while History is empty. They cover the
-	// ancestors that are not final, which Ledger.ReadHistory cannot supply.
+	// ancestors that are not final, which a HistoryReader cannot supply.
 	unappendedHashes []types.Hash
 	// Turnover is types.Header.NextTurnover.
 	Turnover uint64
@@ -41,7 +45,7 @@ func (e *Execution) AppendParent(parentHash types.Hash) error {
 		finalCount := min(e.base.height, e.ledger.head.height+1)
 		hashes = hashes[len(hashes)-min(len(hashes), int(registry.Height-finalCount)):]
 		var err error
-		if history, err = e.ledger.readHistory(registry.Height - uint64(len(hashes))); err != nil {
+		if history, err = e.ledger.readFrontier(registry.Height - uint64(len(hashes))); err != nil {
 			if registry.unappendedHashes = hashes; registry.Rules().HasHistoryRoot {
 				return fmt.Errorf("block %d commits to all earlier blocks: %w", registry.Height, err)
 			}
@@ -55,11 +59,11 @@ func (e *Execution) AppendParent(parentHash types.Hash) error {
 	return nil
 }
 
-func (l *Ledger) readHistory(blockCount uint64) (types.HistoryFrontier, error) {
-	if l.ReadHistory == nil {
-		return types.HistoryFrontier{}, errors.New("the state has no history frontier, and Ledger.ReadHistory is nil")
+func (l *Ledger) readFrontier(blockCount uint64) (types.HistoryFrontier, error) {
+	if l.readHistory == nil {
+		return types.HistoryFrontier{}, errors.New("the state has no history frontier, and the ledger has no HistoryReader")
 	}
-	return l.ReadHistory(blockCount)
+	return l.readHistory(blockCount)
 }
 
 // finishProofState derives the fields other than History from the parent's registry.

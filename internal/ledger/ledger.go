@@ -60,14 +60,11 @@ type Finalized struct {
 // methods of its Executions run on one goroutine at a time. The other methods are
 // safe on any goroutine.
 type Ledger struct {
-	// ReadHistory returns the frontier of the first blockCount finalized blocks. It
-	// is needed only after Restore of a state that has no ProofState.
-	ReadHistory func(blockCount uint64) (types.HistoryFrontier, error)
-
 	genesis       *types.Genesis
 	genesisHash   types.Hash
 	scheme        bls.Scheme
 	signingPrefix []byte
+	readHistory   HistoryReader
 
 	// mutex guards head, balances and unflushed. The executing goroutine is their
 	// only writer, so it reads them without locking.
@@ -87,18 +84,18 @@ type Ledger struct {
 	scratch       scratch
 }
 
-// New is Open for a genesis without a predecessor.
+// New is Open for a genesis without a predecessor, and for a ledger without stored blocks.
 func New(genesis *types.Genesis, scheme bls.Scheme) (*Ledger, error) {
-	return Open(genesis, scheme, nil)
+	return Open(genesis, scheme, nil, nil)
 }
 
 // Open returns the ledger at height 0. genesis must not change afterwards. A successor's
-// balances are read from genesisFiles.
-func Open(genesis *types.Genesis, scheme bls.Scheme, genesisFiles fs.FS) (*Ledger, error) {
+// balances are read from genesisFiles. readHistory may be nil.
+func Open(genesis *types.Genesis, scheme bls.Scheme, genesisFiles fs.FS, readHistory HistoryReader) (*Ledger, error) {
 	if err := genesis.Validate(); err != nil {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
 	}
-	l, err := OpenDeferred(genesis, scheme, genesisFiles)
+	l, err := OpenDeferred(genesis, scheme, genesisFiles, readHistory)
 	if err == nil {
 		l.LoadGenesis()
 	}
@@ -108,9 +105,12 @@ func Open(genesis *types.Genesis, scheme bls.Scheme, genesisFiles fs.FS) (*Ledge
 // OpenDeferred is Open without the work per account, which a snapshot makes unnecessary.
 // genesis must be valid, as one from types.ParseGenesis is.
 // LoadGenesis or a successful Restore must precede any other use of the ledger.
-func OpenDeferred(genesis *types.Genesis, scheme bls.Scheme, genesisFiles fs.FS) (*Ledger, error) {
+func OpenDeferred(genesis *types.Genesis, scheme bls.Scheme, genesisFiles fs.FS, readHistory HistoryReader) (*Ledger, error) {
 	genesisHash := genesis.Hash()
-	l := &Ledger{genesis: genesis, genesisHash: genesisHash, scheme: scheme, signingPrefix: types.BuildSigningPrefix(genesisHash), ids: new(idIndex)}
+	l := &Ledger{
+		genesis: genesis, genesisHash: genesisHash, scheme: scheme, signingPrefix: types.BuildSigningPrefix(genesisHash),
+		readHistory: readHistory, ids: new(idIndex),
+	}
 	if genesis.Predecessor != nil {
 		// Every start reports damage to the file.
 		balances, err := readSuccessorBalances(genesis, genesisFiles)

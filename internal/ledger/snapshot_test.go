@@ -52,7 +52,7 @@ func TestDeferredLedgerTakesASnapshotOrElseTheGenesis(t *testing.T) {
 	snapshot := chain.Ledger.Snapshot()
 	encoded := encodeSnapshot(snapshot)
 	for sizeBytes, expectedRoot := range map[int]types.Hash{len(encoded): snapshot.Root, len(encoded) - 1: chain.Blocks[0].Block.Header.ParentStateRoot} {
-		deferred := testnet.Must(ledger.OpenDeferred(chain.Genesis, chain.Scheme, nil))
+		deferred := testnet.Must(ledger.OpenDeferred(chain.Genesis, chain.Scheme, nil, nil))
 		err := deferred.Restore(bytes.NewReader(encoded[:sizeBytes]), snapshot.Root)
 		assertEqual(t, "success of Restore", err == nil, sizeBytes == len(encoded))
 		deferred.LoadGenesis()

@@ -104,10 +104,11 @@ type Replica struct {
 
 // Open loads the data directory. It blocks, and sends nothing until Start.
 func Open(env loop.Env, config Config) (*Replica, error) {
-	r := &Replica{config: config, Context: &loop.Context{
+	r := &Replica{config: config}
+	r.Context = &loop.Context{
 		Env: env, Genesis: config.Genesis, GenesisHash: config.Genesis.Hash(), Slot: config.Genesis.SlotDuration(),
-		Scheme: config.Scheme, Logger: config.Logger,
-	}}
+		Scheme: config.Scheme, Logger: config.Logger, IgnoresKind: r.ignoresKind,
+	}
 	if config.Tuning != nil {
 		*r.Context.Tuning() = *config.Tuning
 	}
@@ -126,15 +127,16 @@ func (r *Replica) openChain() (err error) {
 		return err
 	}
 	r.closers = append(r.closers, r.Store.Close)
-	if r.Ledger, err = ledger.OpenDeferred(r.config.Genesis, r.config.Scheme, r.config.GenesisFiles); err != nil {
+	r.Prover = prover.New(prover.Config{
+		Genesis: r.config.Genesis, Scheme: r.config.Scheme, Blocks: r.Store,
+		FS: r.config.FS, TreePath: r.joinPath(HistoryTreeFile),
+		GetRegistry: func() *ledger.Registry { return r.Ledger.Registry() },
+	})
+	r.Ledger, err = ledger.OpenDeferred(r.config.Genesis, r.config.Scheme, r.config.GenesisFiles, r.Prover.ReadHistory)
+	if err != nil {
 		return err
 	}
-	r.Prover = prover.New(prover.Config{
-		Genesis: r.config.Genesis, Scheme: r.config.Scheme, Blocks: r.Store, GetRegistry: r.Ledger.Registry,
-		FS: r.config.FS, TreePath: r.joinPath(HistoryTreeFile),
-	})
-	r.Ledger.ReadHistory = r.Prover.ReadHistory
-	if r.Chain, err = chain.Open(r.Context, r.Store, r.Ledger); err != nil {
+	if r.Chain, err = chain.Open(r.Context, r.Store, r.Ledger, r.handleChainChange); err != nil {
 		return err
 	}
 	transportKeys := peers.Keys{Own: r.config.TransportKey, FindPublicKey: r.findTransportKey}
@@ -176,11 +178,12 @@ var syncKinds = []wire.Kind{
 }
 
 func (r *Replica) openTrust() (err error) {
-	if r.Trust, err = trust.Open(r.Context, r.config.Checkpoint, r.Chain, r.Store); err != nil {
-		return err
-	}
-	r.Context.IgnoresKind = func(kind wire.Kind) bool { return r.isBehindCheckpoint() && !slices.Contains(syncKinds, kind) }
-	return nil
+	r.Trust, err = trust.Open(r.Context, r.config.Checkpoint, r.Chain, r.Store)
+	return err
+}
+
+func (r *Replica) ignoresKind(kind wire.Kind) bool {
+	return r.isBehindCheckpoint() && !slices.Contains(syncKinds, kind)
 }
 
 func (r *Replica) findTransportKey(validator types.NodeID) types.PublicKey {
@@ -235,15 +238,12 @@ func (r *Replica) openConsensus() error {
 			}
 		},
 	}, stored)
-	if err != nil {
-		return err
-	}
-	engine := r.Consensus
-	r.Chain.OnChange = func() {
-		engine.HandleChainChange()
-		r.Pipeline.ResumeReceptions()
-	}
-	return nil
+	return err
+}
+
+func (r *Replica) handleChainChange() {
+	r.Consensus.HandleChainChange()
+	r.Pipeline.ResumeReceptions()
 }
 
 // Start begins recovery. The driver calls it before any other event.

@@ -57,7 +57,7 @@ func (a *Auditor) CheckDirectory(ctx context.Context, directory string) (*Summar
 		return nil, err
 	}
 	defer history.Close()
-	state, err := ledger.Open(a.Genesis, a.Scheme, a.GenesisFiles)
+	state, err := a.openLedger(history)
 	if err == nil && history.PrunedHeight() > 0 {
 		err = restoreOldestSnapshot(history, state)
 	}
@@ -98,16 +98,22 @@ func (a *Auditor) CompareDirectories(firstDirectory, secondDirectory string) (*t
 	return report, nil
 }
 
+func (a *Auditor) openLedger(history *blockstore.Store) (*ledger.Ledger, error) {
+	proofs := prover.New(prover.Config{Genesis: a.Genesis, Scheme: a.Scheme, Blocks: history})
+	return ledger.Open(a.Genesis, a.Scheme, a.GenesisFiles, proofs.ReadHistory)
+}
+
 // openProver replays history from its newest snapshot if validators have joined,
 // because only the registry has their proofs of possession.
 func (a *Auditor) openProver(history *blockstore.Store) (*prover.Prover, error) {
-	state, err := ledger.Open(a.Genesis, a.Scheme, a.GenesisFiles)
+	state, err := a.openLedger(history)
 	if err != nil {
 		return nil, err
 	}
 	proofs := prover.New(prover.Config{Genesis: a.Genesis, Scheme: a.Scheme, Blocks: history, GetRegistry: state.Registry})
-	if state.ReadHistory = proofs.ReadHistory; history.Tip().Header.KeysHash != state.Registry().KeysHash {
-		_, err = chain.Open(&loop.Context{Genesis: a.Genesis, GenesisHash: a.Genesis.Hash(), Scheme: a.Scheme, Logger: slog.New(slog.DiscardHandler)}, history, state)
+	if history.Tip().Header.KeysHash != state.Registry().KeysHash {
+		ctx := &loop.Context{Genesis: a.Genesis, GenesisHash: a.Genesis.Hash(), Scheme: a.Scheme, Logger: slog.New(slog.DiscardHandler)}
+		_, err = chain.Open(ctx, history, state, func() {})
 	}
 	return proofs, err
 }

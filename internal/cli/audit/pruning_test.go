@@ -57,7 +57,7 @@ func newPrunedNode() *prunedNode {
 func (n *prunedNode) openFiles() types.Hash {
 	n.blocks = testnet.Must(blockstore.Open(n.fs, "blocks", n.Genesis))
 	state := testnet.Must(ledger.New(n.Genesis, n.Scheme))
-	testnet.Must(chain.Open(looptest.NewNetwork(1, n.Genesis, n.Scheme).AddNode(0).Context, n.blocks, state))
+	testnet.Must(chain.Open(looptest.NewNetwork(1, n.Genesis, n.Scheme).AddNode(0).Context, n.blocks, state, func() {}))
 	n.index = testnet.Must(history.Open(n.fs, "history", n.Genesis, n.blocks, state, history.Options{Retention: blockstore.MinRetention}))
 	return state.Snapshot().Root
 }

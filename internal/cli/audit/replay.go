@@ -71,7 +71,7 @@ func restoreSnapshot(history *blockstore.Store, state *ledger.Ledger, height uin
 // StartReplay returns the ledger of the snapshot at height, or of genesis for 0, and a
 // replayer for the blocks after it.
 func (a *Auditor) StartReplay(history *blockstore.Store, height uint64) (*ledger.Ledger, *chain.Replayer, error) {
-	state, err := ledger.Open(a.Genesis, a.Scheme, a.GenesisFiles)
+	state, err := a.openLedger(history)
 	if err == nil && height > 0 {
 		err = restoreSnapshot(history, state, height)
 	}
@@ -88,7 +88,6 @@ func (a *Auditor) newReplayer(history *blockstore.Store, state *ledger.Ledger) (
 		return nil, err
 	}
 	proofs := prover.New(prover.Config{Genesis: a.Genesis, Scheme: a.Scheme, Blocks: history})
-	state.ReadHistory = proofs.ReadHistory
 	set, err := proofs.ReadSet(base.Era())
 	if err != nil {
 		return nil, err

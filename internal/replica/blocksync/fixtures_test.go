@@ -95,9 +95,10 @@ func (c *cluster) startNode(fs vfs.FS, directory string) *testNode {
 	}
 	blocks := testnet.Must(blockstore.Open(fs, directory, c.source.Genesis))
 	state := testnet.Must(ledger.New(c.source.Genesis, c.source.Scheme))
-	tip := testnet.Must(chain.Open(node.Context, blocks, state))
-	tip.OnChange = func() { node.Height = tip.Finality().Header.Height }
-	tip.OnChange()
+	var tip *chain.Chain
+	updateHeight := func() { node.Height = tip.Finality().Header.Height }
+	tip = testnet.Must(chain.Open(node.Context, blocks, state, updateHeight))
+	updateHeight()
 	proofs := prover.New(prover.Config{Genesis: c.source.Genesis, Scheme: c.source.Scheme, Blocks: blocks, GetRegistry: state.Registry})
 	fetcher, table := resolvertest.New(node.Node)
 	bodies := blockbody.New(node.Context, blockbody.Dependencies{

@@ -160,6 +160,6 @@ func (b *Builder) finish(lastStep func() (*candidate, error)) {
 			c.ctx.RunOrFail(loop.LaneDisk, func() error { return c.store.AppendBlock(finished.block, b.refs) }, nil)
 		}
 		b.end(&finished.block.Header, nil)
-		c.OnChange()
+		c.onChange()
 	})
 }

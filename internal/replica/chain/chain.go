@@ -36,12 +36,10 @@ type candidate struct {
 
 // Chain is used on the loop only.
 type Chain struct {
-	// OnChange is called after a block becomes held or final.
-	OnChange func()
-
-	ctx    *loop.Context
-	store  *blockstore.Store
-	ledger *ledger.Ledger
+	ctx      *loop.Context
+	store    *blockstore.Store
+	ledger   *ledger.Ledger
+	onChange func()
 
 	// publishedTip is stored and committed. finalizingTip is ahead of it while a
 	// finalization is on its way through the lanes.
@@ -205,5 +203,5 @@ func (c *Chain) publishFinalizedBlocks(path []*candidate, finality *types.Justif
 			callback(event)
 		}
 	}
-	c.OnChange()
+	c.onChange()
 }

@@ -97,7 +97,7 @@ func (c *Chain) Rebase(restore func() error, finality *types.Justification, done
 			c.isRebasing = false
 			if err == nil {
 				c.resetTo(newBase(&finality.Header, c.ledger.Registry(), endedSet), finality)
-				c.OnChange()
+				c.onChange()
 			}
 			done(err)
 		})

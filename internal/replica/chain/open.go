@@ -17,9 +17,10 @@ const longReplayBlocks = 1024
 
 // Open brings state, which is newly opened, to the store's tip: it restores the
 // newest intact snapshot and replays the blocks after it. The tip is lowered
-// below a damaged block, which sync then fetches again. It blocks.
-func Open(ctx *loop.Context, blocks *blockstore.Store, state *ledger.Ledger) (*Chain, error) {
-	c := &Chain{ctx: ctx, store: blocks, ledger: state}
+// below a damaged block, which sync then fetches again. It blocks. From then on, the
+// chain calls onChange after a block has become held or final.
+func Open(ctx *loop.Context, blocks *blockstore.Store, state *ledger.Ledger, onChange func()) (*Chain, error) {
+	c := &Chain{ctx: ctx, store: blocks, ledger: state, onChange: onChange}
 	base := c.restoreBase()
 	if blockCount := blocks.Tip().Header.Height - base.block.Header.Height; blockCount > longReplayBlocks {
 		ctx.Logger.Warn("no recent snapshot is usable, so the node replays its blocks before it starts", "block_count", blockCount)

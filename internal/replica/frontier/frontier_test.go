@@ -53,10 +53,10 @@ func TestNodeWithAVersion1SnapshotExecutesTheNextVersionWithoutBackfill(t *testi
 	network := looptest.NewNetwork(1, genesis, bls.NewScheme())
 	// startNode returns a function that executes a new block, and returns its history root.
 	startNode := func(id types.NodeID, blocks prover.Blocks, fs vfs.FS) func() (types.Hash, error) {
-		node, state := network.AddNode(id), testnet.Must(ledger.New(genesis, bls.NewScheme()))
+		node := network.AddNode(id)
 		proofs := prover.New(prover.Config{Genesis: genesis, Blocks: blocks, FS: fs, TreePath: "tree"})
-		state.ReadHistory = proofs.ReadHistory
-		tip := testnet.Must(chain.Open(node.Context, store, state))
+		state := testnet.Must(ledger.Open(genesis, bls.NewScheme(), nil, proofs.ReadHistory))
+		tip := testnet.Must(chain.Open(node.Context, store, state, func() {}))
 		fetches, _ := resolvertest.New(node)
 		Start(Dependencies{node.Context, fetches, tip, proofs, node.ListConnected})
 		return func() (types.Hash, error) {
@@ -91,7 +91,14 @@ func TestNodeWithAVersion1SnapshotExecutesTheNextVersionWithoutBackfill(t *testi
 
 func TestFrontierArrivesAfterUnfinalizedVersion1BlocksWereExecuted(t *testing.T) {
 	genesis, store := openVersion1Store(t)
-	state := testnet.Must(ledger.New(genesis, bls.NewScheme()))
+	proofs := prover.New(prover.Config{Genesis: genesis, Blocks: store})
+	readHistory := func(blockCount uint64) (types.HistoryFrontier, error) {
+		if blockCount > snapshotHeight+1 {
+			return types.HistoryFrontier{}, blockstore.ErrNotFound
+		}
+		return proofs.ReadHistory(blockCount)
+	}
+	state := testnet.Must(ledger.Open(genesis, bls.NewScheme(), nil, readHistory))
 	snapshot := testnet.Must(store.OpenSnapshot(snapshotHeight))
 	defer snapshot.Close()
 	testnet.Must(0, state.Restore(snapshot, testnet.Must(store.ReadSnapshotRoot(snapshotHeight))))
@@ -102,13 +109,6 @@ func TestFrontierArrivesAfterUnfinalizedVersion1BlocksWereExecuted(t *testing.T)
 		parent = testnet.Must(state.BeginReplay(parent, &block.Header, block.Votes.Evidence, false))
 		testnet.Must(0, parent.AppendParent(block.Header.ParentHash))
 		testnet.Must(parent.Finish(&block.Votes))
-	}
-	proofs := prover.New(prover.Config{Genesis: genesis, Blocks: store})
-	state.ReadHistory = func(blockCount uint64) (types.HistoryFrontier, error) {
-		if blockCount > snapshotHeight+1 {
-			return types.HistoryFrontier{}, blockstore.ErrNotFound
-		}
-		return proofs.ReadHistory(blockCount)
 	}
 	child := &types.Block{Header: types.Header{ParentHash: block.Header.Hash()}}
 	_, result, err := testchain.ExecuteBlock(state, parent, block.Header.Slot+1, child, false)
