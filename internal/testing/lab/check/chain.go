@@ -7,9 +7,13 @@ import (
 	"slices"
 	"sort"
 
+	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/testing/lab/record"
 	"marlowe.example/marrow/types"
 )
+
+// proofBatchSize proofs are in memory, and are verified concurrently.
+const proofBatchSize = 256
 
 // chain is what proofs, blocks and statuses say about finality. Only checkChain writes it.
 type chain struct {
@@ -49,23 +53,24 @@ func (c *checker) isHonestKey(validator types.NodeID) bool {
 }
 
 // checkChain verifies every proof, and compares every claim of finality with the others (promise 1).
-func (c *checker) checkChain() {
+func (c *checker) checkChain() error {
 	c.chain = chain{claims: map[uint64]claim{}, headers: map[uint64]types.Header{}, isDisputed: map[types.Hash]bool{}}
 	c.addEras()
-	c.verifyConcurrently(c.listCertificates())
+	distinctHeaders := map[types.Hash]*types.Header{}
 	for _, s := range c.shards {
-		c.addBlocks(s)
+		getProof := func(block *client.Block) *types.FinalityProof { return block.Finality }
+		addBlock := func(block *client.Block) { c.addBlock(s, block, distinctHeaders) }
+		if err := visitVerified(c.verifier, s, record.Blocks, getProof, addBlock); err != nil {
+			return err
+		}
 		c.checkHistoryRoots(s)
 	}
-	for _, proof := range c.proofs {
-		origin := fmt.Sprintf("a receipt from node %d", proof.Node)
-		if proof.Finality != nil && len(proof.Finality.Certificates) == 0 && len(c.sets[getEra(&proof.Finality.Header)+1]) > 0 {
-			// After its era, a client verifies a block by a history path. It must equal the ledger's.
-			c.addClaims(proof.Finality, origin)
-		} else if c.addProof(proof.Finality, origin) {
-			header := &proof.Finality.Header
-			c.advances = append(c.advances, advance{proof.Time, header.Height, header.Slot, getEra(header)})
+	for _, s := range c.shards {
+		getProof := func(proof *record.Proof) *types.FinalityProof { return proof.Finality }
+		if err := visitVerified(c.verifier, s, record.Proofs, getProof, c.addReceiptProof); err != nil {
+			return err
 		}
+		c.compactAdvances()
 	}
 	for _, served := range c.forkReports {
 		for index := range served.Report.Branches {
@@ -81,7 +86,7 @@ func (c *checker) checkChain() {
 		c.agreement.markExercised(len(c.headers) > 0)
 	}
 	c.agreement.addCount("verified_block_count", len(c.headers))
-	c.agreement.addCount("status_sample_count", len(c.statuses))
+	return nil
 }
 
 func (c *checker) addEras() {
@@ -111,37 +116,63 @@ func (c *checker) addEras() {
 	}
 }
 
-// listCertificates returns the certificates of the finality proofs of receipts and blocks.
-func (h *history) listCertificates() (certificates []types.Aggregate) {
-	addCertificates := func(proof *types.FinalityProof) {
-		if proof != nil {
-			certificates = append(certificates, proof.Certificates...)
+// visitVerified calls visit with each value of stream in s, in order. The validity of the
+// certificates of the value's proof is then cached in v.
+func visitVerified[T any](v *verifier, s *shard, stream record.Stream[T], getProof func(*T) *types.FinalityProof, visit func(*T)) error {
+	var batch []*T
+	flushBatch := func() {
+		var certificates []types.Aggregate
+		for _, value := range batch {
+			certificates = append(certificates, listCertificates(getProof(value))...)
 		}
-	}
-	for _, proof := range h.proofs {
-		addCertificates(proof.Finality)
-	}
-	for _, s := range h.shards {
-		for index := range s.blocks {
-			addCertificates(s.blocks[index].Finality)
+		v.verifyConcurrently(certificates)
+		for _, value := range batch {
+			visit(value)
 		}
+		batch = nil
 	}
-	return certificates
+	defer flushBatch()
+	return visitStream(s.directory, stream, func(value *T) {
+		if batch = append(batch, value); len(batch) == proofBatchSize {
+			flushBatch()
+		}
+	})
 }
 
-func (c *checker) addBlocks(s *shard) {
-	for index := range s.blocks {
-		block, height := &s.blocks[index], s.Opening.Height+1+uint64(index)
-		hash := hashHeader(&block.Header)
-		if block.Height != height || block.Header.Height != height || block.Hash != hash || hashVotes(&block.Votes) != block.Header.VotesHash {
-			c.agreement.addViolation("the height, hash or votes of block %d contradict its header", height)
-		}
-		if record.NewTime(block.BlockTime) != c.getBlockTime(block.Header.Slot) {
-			c.reads.addViolation("block %d has time %v, which is not that of slot %d", height, block.BlockTime, block.Header.Slot)
-		}
-		if c.addProof(block.Finality, fmt.Sprintf("block %d of the final ledger", height)) && hashHeader(&listHeaders(block.Finality)[0]) != hash {
-			c.liveness.addViolation("block %d has the finality proof of another block", height)
-		}
+// listCertificates accepts a nil proof.
+func listCertificates(proof *types.FinalityProof) []types.Aggregate {
+	if proof == nil {
+		return nil
+	}
+	return proof.Certificates
+}
+
+// addBlock checks the next block of s, and keeps its header.
+func (c *checker) addBlock(s *shard, block *client.Block, distinctHeaders map[types.Hash]*types.Header) {
+	height, hash := s.Opening.Height+1+uint64(len(s.blockHeaders)), hashHeader(&block.Header)
+	if known := distinctHeaders[hash]; known == nil || *known != block.Header {
+		distinctHeaders[hash] = new(block.Header)
+	}
+	s.blockHeaders = append(s.blockHeaders, distinctHeaders[hash])
+	if block.Height != height || block.Header.Height != height || block.Hash != hash || hashVotes(&block.Votes) != block.Header.VotesHash {
+		c.agreement.addViolation("the height, hash or votes of block %d contradict its header", height)
+	}
+	if record.NewTime(block.BlockTime) != c.getBlockTime(block.Header.Slot) {
+		c.reads.addViolation("block %d has time %v, which is not that of slot %d", height, block.BlockTime, block.Header.Slot)
+	}
+	if c.addProof(block.Finality, fmt.Sprintf("block %d of the final ledger", height)) && hashHeader(&listHeaders(block.Finality)[0]) != hash {
+		c.liveness.addViolation("block %d has the finality proof of another block", height)
+	}
+}
+
+func (c *checker) addReceiptProof(proof *record.Proof) {
+	origin := fmt.Sprintf("a receipt from node %d", proof.Node)
+	if proof.Finality != nil && len(proof.Finality.Certificates) == 0 && len(c.sets[getEra(&proof.Finality.Header)+1]) > 0 {
+		// After its era, a client verifies a block by a history path. It must equal the ledger's.
+		c.addClaims(proof.Finality, origin)
+	} else if c.addProof(proof.Finality, origin) {
+		header := &proof.Finality.Header
+		c.advances = append(c.advances, advance{proof.Time, header.Height, header.Slot, getEra(header)})
 	}
 }
 
@@ -182,19 +213,24 @@ func (c *chain) addClaim(height uint64, added claim) bool {
 }
 
 func (c *checker) addStatuses() {
-	for _, sample := range c.statuses {
-		if sample.Status == nil || !c.isHonestNode(sample.Node) {
+	var maxHeight uint64
+	sampleCount := 0
+	for sample := range c.statusLog.ascend {
+		if sampleCount++; !sample.hasStatus || !c.isHonestNode(sample.node) {
 			continue
 		}
-		tip := &sample.Status.Finalized
-		if sample.Status.GenesisHash != c.genesisHash {
-			c.agreement.addViolation("node %d has genesis hash %x, expected %x", sample.Node, sample.Status.GenesisHash[:], c.genesisHash[:])
+		if sample.genesisHash != c.genesisHash {
+			c.agreement.addViolation("node %d has genesis hash %x, expected %x", sample.node, sample.genesisHash[:], c.genesisHash[:])
 		}
-		if c.claims[tip.Height].hash != tip.Hash {
-			c.addClaim(tip.Height, claim{tip.Hash, fmt.Sprintf("the status of node %d at %s", sample.Node, c.formatTime(sample.Answered))})
+		if c.claims[sample.height].hash != sample.finalizedHash {
+			origin := fmt.Sprintf("the status of node %d at %s", sample.node, c.formatTime(sample.answered))
+			c.addClaim(sample.height, claim{sample.finalizedHash, origin})
 		}
-		c.advances = append(c.advances, advance{sample.Answered, tip.Height, tip.Slot, tip.Era})
+		if sample.height > maxHeight {
+			c.advances, maxHeight = append(c.advances, advance{sample.answered, sample.height, sample.slot, sample.era}), sample.height
+		}
 	}
+	c.agreement.addCount("status_sample_count", sampleCount)
 }
 
 // compactAdvances keeps the observations that raised the highest known height.

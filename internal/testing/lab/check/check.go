@@ -41,37 +41,39 @@ func RunShards(directories []string, options Options) ([]record.Verdict, error) 
 }
 
 func runWithLimits(directories []string, options Options, limits spillLimits) (_ []record.Verdict, err error) {
-	h, err := readHistory(directories, options)
-	if err != nil {
-		return nil, err
-	}
 	config := spillConfig{spillLimits: limits}
 	if config.directory, err = os.MkdirTemp("", "marrow-lab-check-"); err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(config.directory)) }()
+	h, err := readHistory(directories, options, config)
+	if err != nil {
+		return nil, err
+	}
 	leaves := newSpill[indexedLeaf](config, "leaves")
 	c := &checker{history: h, verifier: newVerifier(h.genesis), verdicts: newVerdicts(), leaves: leaves}
-	c.checkChain()
+	if err := c.checkChain(); err != nil {
+		return nil, err
+	}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentShards)
 	for _, s := range h.shards {
 		group.Go(func() error { return c.checkShard(s, config) })
 	}
-	connectivity := c.buildConnectivity()
-	offenses := c.findOffenses()
-	c.checkForkReports()
-	c.checkNodeStates()
-	c.checkHonestKeys(offenses)
-	c.checkLiveness(connectivity)
-	c.checkTakeovers(connectivity)
-	if err := group.Wait(); err != nil {
+	summaries := c.checkNodeStates()
+	offenses, err := c.findOffenses()
+	if err := errors.Join(err, group.Wait()); err != nil {
 		return nil, err
 	}
 	if err := c.checkOutcomeRoots(); err != nil {
 		return nil, err
 	}
-	c.checkPenaltyDeadlines(offenses, connectivity, options.MisbehavingValidators)
+	c.checkForkReports(summaries)
+	c.checkHonestKeys(offenses, summaries)
+	c.checkDeadlines(offenses, summaries, options.MisbehavingValidators)
+	if c.statusLog.readErr != nil {
+		return nil, c.statusLog.readErr
+	}
 	return c.exportVerdicts(), nil
 }
 

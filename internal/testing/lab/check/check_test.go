@@ -170,7 +170,16 @@ var doctoredHistories = []struct {
 	{"honest vote against a certificate", nil, func(f *fixture) {
 		f.votes = append(f.votes, record.Vote{Aggregate: f.signLink(newLink(0, 4), 2)})
 	}, honestKeys, "validator 2, not declared"},
+	{"honest vote that surrounds the first blocks at the end of the run", nil, func(f *fixture) {
+		f.votes = append(f.votes, record.Vote{Time: f.Finish, Aggregate: f.signLink(newLink(0, 1<<40), 2)})
+	}, honestKeys, "validator 2, not declared"},
 
+	{"late penalty of votes that are recorded twice", nil, func(f *fixture) {
+		for _, vote := range f.submissions[0].Request.Votes {
+			f.votes = append(f.votes, record.Vote{Time: f.getTime(f.evidenceSlot), Node: 1, Aggregate: vote})
+			f.votes = append(f.votes, record.Vote{Time: f.Finish, Node: 1, Aggregate: vote})
+		}
+	}, penalties, "late penalty"},
 	{"missed penalty", func(p *plan) { clear(p.penaltiesByHeight) }, nil, penalties, "missed penalty"},
 	{"missed penalty without a timeline", func(p *plan) { clear(p.penaltiesByHeight) }, (*fixture).removeTimeline, penalties, "missed penalty"},
 	{"repeated penalty", func(p *plan) { p.penaltiesByHeight[12] = offender }, nil, penalties, "repeated penalty"},

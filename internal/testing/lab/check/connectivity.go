@@ -1,7 +1,7 @@
 package check
 
 import (
-	"slices"
+	"iter"
 	"sort"
 	"time"
 
@@ -23,7 +23,7 @@ const (
 	disconnected = -1
 )
 
-// period is a time range of constant connectivity.
+// period is the connectivity during one tick.
 type period struct {
 	begin, end record.Time
 	// components identifies, by node, a connected group whose keys hold two thirds of the stake.
@@ -34,19 +34,13 @@ type period struct {
 	hasQuorum bool
 }
 
-// nodeLog is one node's samples and process events, in time order.
-type nodeLog struct {
-	samples []record.StatusSample
-	events  []record.ProcessEvent
-}
+// eventLog is one node's process events, in time order.
+type eventLog []record.ProcessEvent
 
-func (h *history) buildNodeLogs() []nodeLog {
-	logs := make([]nodeLog, len(h.nodes))
-	for _, sample := range h.statuses {
-		logs[sample.Node].samples = append(logs[sample.Node].samples, sample)
-	}
+func (h *history) buildEventLogs() []eventLog {
+	logs := make([]eventLog, len(h.nodes))
 	for _, event := range h.processEvents {
-		logs[event.Node].events = append(logs[event.Node].events, event)
+		logs[event.Node] = append(logs[event.Node], event)
 	}
 	return logs
 }
@@ -56,15 +50,17 @@ func stopsProcess(event record.ProcessEvent) bool {
 }
 
 // isStoppedThroughout reports whether the process was dead or paused from begin to end.
-func (l *nodeLog) isStoppedThroughout(begin, end record.Time) bool {
-	next := sort.Search(len(l.events), func(index int) bool { return l.events[index].Time > begin })
-	return next > 0 && stopsProcess(l.events[next-1]) && (next == len(l.events) || l.events[next].Time > end)
+func (l eventLog) isStoppedThroughout(begin, end record.Time) bool {
+	next := sort.Search(len(l), func(index int) bool { return l[index].Time > begin })
+	return next > 0 && stopsProcess(l[next-1]) && (next == len(l) || l[next].Time > end)
 }
 
-// nodeCursor consumes a nodeLog as time advances.
+// nodeCursor consumes a node's samples and process events as time advances.
 type nodeCursor struct {
-	nodeLog
-	lastSample record.StatusSample
+	// samples has those after the cursor, up to the maximum sample gap.
+	samples    []*statusSample
+	events     eventLog
+	lastSample statusSample
 	state      client.State
 	isStopped  bool
 	// isDialing is true from a process start until the node reports connections to a quorum.
@@ -72,14 +68,10 @@ type nodeCursor struct {
 	startedAt record.Time
 }
 
-func reportsQuorum(sample record.StatusSample) bool {
-	return sample.Status != nil && sample.Status.ConnectedStakeRatio >= quorumRatio
-}
-
 func (n *nodeCursor) advanceTo(instant record.Time) {
-	for ; len(n.samples) > 0 && n.samples[0].Answered <= instant; n.samples = n.samples[1:] {
-		if n.lastSample = n.samples[0]; n.lastSample.Status != nil {
-			n.state, n.isDialing = n.lastSample.Status.State, n.isDialing && !reportsQuorum(n.lastSample)
+	for ; len(n.samples) > 0 && n.samples[0].answered <= instant; n.samples = n.samples[1:] {
+		if n.lastSample = *n.samples[0]; n.lastSample.hasStatus {
+			n.state, n.isDialing = n.lastSample.state, n.isDialing && !n.lastSample.reportsQuorum
 		}
 	}
 	for ; len(n.events) > 0 && n.events[0].Time <= instant; n.events = n.events[1:] {
@@ -98,17 +90,26 @@ func (h *history) isNodeUp(n *nodeCursor, instant record.Time) bool {
 	if h.hasFaultTimeline {
 		return !n.isStopped && (!n.isDialing || instant.Sub(n.startedAt) > maxDialDuration)
 	}
-	return len(n.samples) > 0 && reportsQuorum(n.lastSample) && reportsQuorum(n.samples[0]) && n.samples[0].Answered.Sub(n.lastSample.Answered) <= 3*h.slot/2
+	return len(n.samples) > 0 && n.lastSample.reportsQuorum && n.samples[0].reportsQuorum &&
+		n.samples[0].answered.Sub(n.lastSample.answered) <= h.getMaxSampleGap()
 }
 
-// buildConnectivity samples the network ticksPerSlot times per slot, and merges equal ticks.
-func (c *checker) buildConnectivity() (periods []period) {
+func (h *history) getMaxSampleGap() time.Duration { return 3 * h.slot / 2 }
+
+// scanConnectivity samples the network ticksPerSlot times per slot, and adds each period to all trackers.
+func (c *checker) scanConnectivity(summaries []nodeSummary, trackers []*rangeTracker) {
 	cursors, isObserved := make([]nodeCursor, len(c.nodes)), make([]bool, len(c.nodes))
-	for node, log := range c.buildNodeLogs() {
-		cursors[node], isObserved[node] = nodeCursor{nodeLog: log}, c.hasFaultTimeline || len(log.samples) > 0
+	for node, events := range c.buildEventLogs() {
+		cursors[node].events, isObserved[node] = events, c.hasFaultTimeline || summaries[node].lastSample != nil
 	}
+	readSample, stopReading := iter.Pull(c.statusLog.ascend)
+	defer stopReading()
+	sample, _ := readSample()
 	var table *stakeTable
 	for instant, tick := c.start, c.slot/ticksPerSlot; instant < c.finish; instant = instant.Add(tick) {
+		for ; sample != nil && sample.answered.Sub(instant) <= c.getMaxSampleGap(); sample, _ = readSample() {
+			cursors[sample.node].samples = append(cursors[sample.node].samples, sample)
+		}
 		next := period{begin: instant, end: min(instant.Add(tick), c.finish), states: make([]client.State, len(c.nodes))}
 		isUp := make([]bool, len(c.nodes))
 		for node := range cursors {
@@ -122,14 +123,10 @@ func (c *checker) buildConnectivity() (periods []period) {
 			c.liveness.recordMaximum("observed_stake_percent", float64(int(100*float64(table.totalStake)/float64(set.totalStake))))
 		}
 		table.evaluatePeriod(&next)
-		if last := len(periods) - 1; last >= 0 && periods[last].hasQuorum == next.hasQuorum &&
-			slices.Equal(periods[last].components, next.components) && slices.Equal(periods[last].states, next.states) {
-			periods[last].end = next.end
-		} else {
-			periods = append(periods, next)
+		for _, tracker := range trackers {
+			tracker.addPeriod(&next)
 		}
 	}
-	return periods
 }
 
 // applyFaults clears isUp for the nodes that cannot vote at instant, and returns the faults that block links.
@@ -199,16 +196,18 @@ func findComponents(isUp []bool, blockingFaults []record.Fault) []int32 {
 // timeRange is half-open.
 type timeRange struct{ begin, end record.Time }
 
-// findRanges returns the maximal time ranges of the selected periods.
-func findRanges(periods []period, isSelected func(*period) bool) (ranges []timeRange) {
-	for index := range periods {
-		switch p := &periods[index]; {
-		case !isSelected(p):
-		case len(ranges) > 0 && ranges[len(ranges)-1].end == p.begin:
-			ranges[len(ranges)-1].end = p.end
-		default:
-			ranges = append(ranges, timeRange{p.begin, p.end})
-		}
+// rangeTracker collects the maximal time ranges of the selected periods.
+type rangeTracker struct {
+	isSelected func(*period) bool
+	ranges     []timeRange
+}
+
+func (t *rangeTracker) addPeriod(p *period) {
+	switch last := len(t.ranges) - 1; {
+	case !t.isSelected(p):
+	case last >= 0 && t.ranges[last].end == p.begin:
+		t.ranges[last].end = p.end
+	default:
+		t.ranges = append(t.ranges, timeRange{p.begin, p.end})
 	}
-	return ranges
 }

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,11 +20,31 @@ const (
 	injectionMargin = 500 * time.Millisecond
 )
 
+// checkDeadlines finds the time ranges in which each deadline runs, in one scan, and checks them.
+func (c *checker) checkDeadlines(offenses []offense, summaries []nodeSummary, declaredOffenders []int) {
+	quorum := &rangeTracker{isSelected: func(p *period) bool { return p.hasQuorum }}
+	takeovers, penalties := map[int]*rangeTracker{}, make([]*rangeTracker, len(offenses))
+	for node, description := range c.nodes {
+		if c.isPair(description.Validator) && c.isHonestNode(node) {
+			takeovers[node] = c.newTakeoverTracker(node)
+		}
+	}
+	for index, o := range offenses {
+		penalties[index] = newPenaltyTracker(o)
+	}
+	c.scanConnectivity(summaries, slices.Concat([]*rangeTracker{quorum}, penalties, slices.Collect(maps.Values(takeovers))))
+	c.checkLiveness(quorum.ranges)
+	for _, node := range slices.Sorted(maps.Keys(takeovers)) {
+		c.checkTakeovers(node, takeovers[node].ranges)
+	}
+	c.checkPenaltyDeadlines(offenses, penalties, declaredOffenders)
+}
+
 // checkLiveness checks the deadline of promise 5.
-func (c *checker) checkLiveness(periods []period) {
+func (c *checker) checkLiveness(quorumRanges []timeRange) {
 	v := c.liveness
 	var quorumDuration time.Duration
-	for _, connected := range findRanges(periods, func(p *period) bool { return p.hasQuorum }) {
+	for _, connected := range quorumRanges {
 		quorumDuration += connected.end.Sub(connected.begin)
 		gaps := c.listFinalityGaps(connected)
 		v.markExercised(len(gaps) > 1)
@@ -44,7 +65,6 @@ func (c *checker) checkLiveness(periods []period) {
 		v.recordMaximum("max_gap_slots", c.convertToSlots(gap.end.Sub(gap.begin)))
 	}
 	v.recordMaximum("without_quorum_slots", c.convertToSlots(c.finish.Sub(c.start)-quorumDuration))
-	c.measureRecovery()
 	if c.hasFaultTimeline {
 		c.checkFinalityHadQuorum()
 	}
@@ -62,7 +82,7 @@ func (c *chain) listFinalityGaps(whole timeRange) (gaps []timeRange) {
 
 // checkFinalityHadQuorum finds blocks whose votes fall entirely within faults that leave no quorum.
 func (c *checker) checkFinalityHadQuorum() {
-	logs, isUp := c.buildNodeLogs(), make([]bool, len(c.nodes))
+	logs, isUp := c.buildEventLogs(), make([]bool, len(c.nodes))
 	for index, block := range c.advances[1:] {
 		begin, end := c.getBlockTime(block.slot).Add(-c.slot/4-injectionMargin), block.time.Add(injectionMargin)
 		for node := range logs {
@@ -78,35 +98,42 @@ func (c *checker) checkFinalityHadQuorum() {
 	}
 }
 
-// checkTakeovers measures how long a standby reaches a quorum that has no active instance of its key.
-func (c *checker) checkTakeovers(periods []period) {
-	for node, description := range c.nodes {
-		isStandby := false
-		isWaiting := func(p *period) bool {
-			// A standby takes over by recovering.
-			isStandby = p.states[node] == client.StateStandby || (isStandby && p.states[node] == client.StateRecovering)
-			isActive := func(other int) bool {
-				return p.states[other] == "" || (p.components[other] == p.components[node] && p.states[other] == client.StateActive)
-			}
-			return isStandby && p.components[node] != disconnected && !slices.ContainsFunc(c.nodesByValidator[description.Validator], isActive)
+// newTakeoverTracker selects the periods in which node is a standby that reaches a quorum with no active instance of its key.
+func (c *checker) newTakeoverTracker(node int) *rangeTracker {
+	isStandby, instances := false, c.nodesByValidator[c.nodes[node].Validator]
+	return &rangeTracker{isSelected: func(p *period) bool {
+		// A standby takes over by recovering.
+		isStandby = p.states[node] == client.StateStandby || (isStandby && p.states[node] == client.StateRecovering)
+		isActive := func(other int) bool {
+			return p.states[other] == "" || (p.components[other] == p.components[node] && p.states[other] == client.StateActive)
 		}
-		if !c.isPair(description.Validator) || !c.isHonestNode(node) {
-			continue
-		}
-		for _, waiting := range findRanges(periods, isWaiting) {
-			duration := waiting.end.Sub(waiting.begin)
-			c.takeover.markExercised(waiting.end < c.finish)
-			c.takeover.addCount("takeover_count", 1)
-			c.takeover.recordMaximum("max_takeover_ms", float64(duration.Milliseconds()))
-			if duration > takeoverDeadline {
-				c.takeover.addViolation("standby node %d did not take over from %s to %s, expected at most %v", node, c.formatTime(waiting.begin), c.formatTime(waiting.end), takeoverDeadline)
-			}
+		return isStandby && p.components[node] != disconnected && !slices.ContainsFunc(instances, isActive)
+	}}
+}
+
+func (c *checker) checkTakeovers(node int, waitingRanges []timeRange) {
+	for _, waiting := range waitingRanges {
+		duration := waiting.end.Sub(waiting.begin)
+		c.takeover.markExercised(waiting.end < c.finish)
+		c.takeover.addCount("takeover_count", 1)
+		c.takeover.recordMaximum("max_takeover_ms", float64(duration.Milliseconds()))
+		if duration > takeoverDeadline {
+			c.takeover.addViolation("standby node %d did not take over from %s to %s, expected at most %v",
+				node, c.formatTime(waiting.begin), c.formatTime(waiting.end), takeoverDeadline)
 		}
 	}
 }
 
+// newPenaltyTracker selects the periods in which the holders of both votes of o are connected to a quorum.
+func newPenaltyTracker(o offense) *rangeTracker {
+	return &rangeTracker{isSelected: func(p *period) bool {
+		isConnected := func(node int) bool { return node == everyNode || p.components[node] != disconnected }
+		return p.hasQuorum && isConnected(o.first.node) && isConnected(o.second.node)
+	}}
+}
+
 // checkPenaltyDeadlines checks that promise 4 held for each offense. The replay has checked the penalties themselves.
-func (c *checker) checkPenaltyDeadlines(offenses []offense, periods []period, declaredOffenders []int) {
+func (c *checker) checkPenaltyDeadlines(offenses []offense, trackers []*rangeTracker, declaredOffenders []int) {
 	getHeight := func(s *shard) uint64 { return cmp.Or(s.Closing, new(record.LedgerState)).Height }
 	latest := slices.MaxFunc(c.shards, func(a, b *shard) int { return cmp.Compare(getHeight(a), getHeight(b)) })
 	c.penalties.addCount("offender_count", len(offenses))
@@ -114,9 +141,9 @@ func (c *checker) checkPenaltyDeadlines(offenses []offense, periods []period, de
 		return
 	}
 	isOffender := map[types.NodeID]bool{}
-	for _, o := range offenses {
+	for index, o := range offenses {
 		if isOffender[o.validator] = true; o.second.time != neverShown {
-			c.checkPenaltyDeadline(o, latest, periods)
+			c.checkPenaltyDeadline(o, latest, trackers[index].ranges)
 		}
 	}
 	for _, penalty := range latest.Closing.Penalties.Penalties {
@@ -129,7 +156,7 @@ func (c *checker) checkPenaltyDeadlines(offenses []offense, periods []period, de
 	}
 }
 
-func (c *checker) checkPenaltyDeadline(o offense, s *shard, periods []period) {
+func (c *checker) checkPenaltyDeadline(o offense, s *shard, runningRanges []timeRange) {
 	v, shown, end := c.penalties, o.second.time, s.Finish
 	hasStatus := func(state *record.LedgerState, statuses ...string) bool {
 		return slices.ContainsFunc(state.Validators.Validators, func(validator client.Validator) bool {
@@ -159,12 +186,8 @@ func (c *checker) checkPenaltyDeadline(o offense, s *shard, periods []period) {
 		v.addCount("penalty_count", 1)
 		v.recordMaximum("max_penalty_slots", c.convertToSlots(end.Sub(shown)))
 	}
-	isDeadlineRunning := func(p *period) bool {
-		isConnected := func(node int) bool { return node == everyNode || p.components[node] != disconnected }
-		return p.hasQuorum && isConnected(o.first.node) && isConnected(o.second.node)
-	}
 	var slots float64
-	for _, running := range findRanges(periods, isDeadlineRunning) {
+	for _, running := range runningRanges {
 		slots = max(slots, c.convertToSlots(min(running.end, end).Sub(max(running.begin, shown))))
 	}
 	v.recordMaximum("max_penalty_with_quorum_slots", slots)
@@ -172,29 +195,4 @@ func (c *checker) checkPenaltyDeadline(o offense, s *shard, periods []period) {
 		v.addViolation("%s: the offense of validator %d was shown at %s, and stayed unpenalized for %v slots with a connected quorum, expected at most %d",
 			failure, o.validator, c.formatTime(shown), slots, penaltyDeadlineSlots)
 	}
-}
-
-// measureRecovery reports how long honest nodes stayed recovering, and how many were not back at the end.
-func (c *checker) measureRecovery() {
-	unavailableCount := 0
-	for node, log := range c.buildNodeLogs() {
-		if len(log.samples) == 0 || !c.isHonestNode(node) {
-			continue
-		}
-		var recoveringSince record.Time
-		for _, sample := range log.samples {
-			if sample.Status != nil && recoveringSince != 0 {
-				c.liveness.recordMaximum("max_recovering_slots", c.convertToSlots(sample.Answered.Sub(recoveringSince)))
-			}
-			if sample.Status == nil || sample.Status.State != client.StateRecovering {
-				recoveringSince = 0
-			} else if recoveringSince == 0 {
-				recoveringSince = sample.Answered
-			}
-		}
-		if recoveringSince != 0 || log.samples[len(log.samples)-1].Status == nil {
-			unavailableCount++
-		}
-	}
-	c.liveness.addCount("unavailable_at_end_count", unavailableCount)
 }

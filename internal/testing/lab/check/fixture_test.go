@@ -67,7 +67,11 @@ type fixture struct {
 	*plan
 	*verifier
 	shard
-	shards []shardFixture
+	shards   []shardFixture
+	statuses []record.StatusSample
+	votes    []record.Vote
+	proofs   []record.Proof
+	blocks   []client.Block
 
 	set       *validatorSet
 	deposits  map[types.NodeID]uint64

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,7 +11,7 @@ import (
 )
 
 // checkForkReports checks promise 2.
-func (c *checker) checkForkReports() {
+func (c *checker) checkForkReports(summaries []nodeSummary) {
 	v := c.accountability
 	v.markExercised(c.hasFork())
 	if c.expectsFork && !c.hasFork() {
@@ -27,17 +28,11 @@ func (c *checker) checkForkReports() {
 			v.addViolation("the fork report of node %d is invalid: %v", served.Node, err)
 		}
 	}
-	lastStates, hasHalted := make([]client.State, len(c.nodes)), make([]bool, len(c.nodes))
-	for _, sample := range c.statuses {
-		if lastStates[sample.Node] = ""; sample.Status != nil {
-			lastStates[sample.Node] = sample.Status.State
-			hasHalted[sample.Node] = hasHalted[sample.Node] || sample.Status.State == client.StateHalted
-		}
-	}
-	for node, state := range lastStates {
+	for node, summary := range summaries {
+		state := cmp.Or(summary.lastSample, new(statusSample)).state
 		switch {
 		case !c.isHonestKey(c.nodes[node].Validator):
-		case !c.hasFork() && hasHalted[node]:
+		case !c.hasFork() && summary.haltedSample != nil:
 			v.addViolation("node %d halted, but no conflicting blocks were finalized", node)
 		case c.hasFork() && state != "" && (state != client.StateHalted || !hasReport[node]):
 			v.addViolation("after the fork, honest node %d is %s and has_report is %t, expected halted and true", node, state, hasReport[node])

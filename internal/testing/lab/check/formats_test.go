@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math/big"
 	"os"
 	"regexp"
@@ -61,17 +62,18 @@ func TestThresholdsMatchExactArithmetic(t *testing.T) {
 func TestSortedConflictSearchMatchesPairwise(t *testing.T) {
 	testnet.SeedPropertyTests()
 	rapid.Check(t, func(t *rapid.T) {
-		votes := make([]*shownVote, rapid.IntRange(0, 8).Draw(t, "count"))
-		for index := range votes {
+		isDrawn := map[types.Link]bool{}
+		for range rapid.IntRange(0, 8).Draw(t, "count") {
 			link := newLink(rapid.Uint64Max(12).Draw(t, "source"), rapid.Uint64Max(20).Draw(t, "target"))
 			link.Target.Hash[0] = rapid.ByteMax(1).Draw(t, "hash")
-			votes[index] = &shownVote{Aggregate: &types.Aggregate{Link: link}}
+			isDrawn[link] = true
 		}
-		isConflicting, _ := findConflictingLinks(votes)
-		for _, vote := range votes {
-			expected := slices.ContainsFunc(votes, func(other *shownVote) bool { return classifyConflict(vote.Link, other.Link) != types.NoConflict })
-			if isConflicting[vote.Link] != expected {
-				t.Fatalf("conflict of %v is %t, expected %t", vote.Link, !expected, expected)
+		links := slices.SortedFunc(maps.Keys(isDrawn), compareTargets)
+		isConflicting := findConflictingLinks(links)
+		for _, link := range links {
+			expected := slices.ContainsFunc(links, func(other types.Link) bool { return classifyConflict(link, other) != types.NoConflict })
+			if isConflicting[link] != expected {
+				t.Fatalf("conflict of %v is %t, expected %t", link, !expected, expected)
 			}
 		}
 	})

@@ -18,40 +18,39 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// maxHistorySlots bounds the connectivity timeline. It is 4.6 days of 2 s slots.
+// maxHistorySlots bounds the connectivity scan and the data per block. It is 4.6 days of 2 s slots.
 const maxHistorySlots = 200_000
 
-// observations are the streams that describe the whole network.
+// observations are the streams that describe the whole network, and do not grow with the duration.
 type observations struct {
-	statuses      []record.StatusSample
-	votes         []record.Vote
-	proofs        []record.Proof
 	faults        []record.Fault
 	processEvents []record.ProcessEvent
 	submissions   []record.Submission
 	forkReports   []record.ForkReport
 }
 
-// shard is one history directory, without its transfers and balances.
+// shard is one history directory, without the streams that the checks read incrementally.
 type shard struct {
 	*record.Manifest
 	observations
 	directory        string
 	genesis          types.Genesis
-	blocks           []client.Block
 	earlierHashes    []types.Hash
 	eras             []types.EraProof
 	operations       []record.Operation
 	exportedEvidence []types.EvidenceRecord
+	// blockHeaders is set by checkChain. Shards share equal headers.
+	blockHeaders []*types.Header
 	// enactments is the result of listEnactments.
 	enactments []client.Proposal
 	// payoutEntries is set by the replay.
 	payoutEntries []record.Entry
 }
 
-// history is the union of the shards. Its statuses and process events ascend in time.
+// history is the union of the shards. Its process events ascend in time.
 type history struct {
 	observations
+	statusLog        *statusLog
 	shards           []*shard
 	genesis          *types.Genesis
 	slot             time.Duration
@@ -63,7 +62,7 @@ type history struct {
 	hasFaultTimeline bool
 }
 
-func readHistory(directories []string, options Options) (*history, error) {
+func readHistory(directories []string, options Options, config spillConfig) (*history, error) {
 	if len(directories) == 0 {
 		return nil, errors.New("no history directory was given")
 	}
@@ -91,16 +90,31 @@ func readHistory(directories []string, options Options) (*history, error) {
 	for index, node := range h.nodes {
 		h.nodesByValidator[node.Validator] = append(h.nodesByValidator[node.Validator], index)
 	}
-	slices.SortFunc(h.statuses, func(a, b record.StatusSample) int { return cmp.Compare(a.Answered, b.Answered) })
 	slices.SortStableFunc(h.processEvents, func(a, b record.ProcessEvent) int { return cmp.Compare(a.Time, b.Time) })
-	return h, nil
+	h.statusLog = newStatusLog(config, h.start, h.slot)
+	for _, s := range h.shards {
+		getNode := func(sample *record.StatusSample) int { return sample.Node }
+		group.Go(func() error { return visitNodeStream(s, record.Statuses, getNode, h.statusLog.addSample) })
+	}
+	return h, group.Wait()
+}
+
+// visitNodeStream is visitStream for values that name a node. An invalid node index is an error.
+func visitNodeStream[T any](s *shard, stream record.Stream[T], getNode func(*T) int, visit func(*T)) error {
+	var nodeErr error
+	err := visitStream(s.directory, stream, func(value *T) {
+		if nodeErr = cmp.Or(nodeErr, s.validateNodes(getNode(value))); nodeErr == nil {
+			visit(value)
+		}
+	})
+	if nodeErr != nil {
+		return fmt.Errorf("%s: %w", s.directory, nodeErr)
+	}
+	return err
 }
 
 func (h *history) mergeShard(s *shard) {
 	h.finish = max(h.finish, s.Finish)
-	h.statuses = append(h.statuses, s.statuses...)
-	h.votes = append(h.votes, s.votes...)
-	h.proofs = append(h.proofs, s.proofs...)
 	h.faults = append(h.faults, s.faults...)
 	h.processEvents = append(h.processEvents, s.processEvents...)
 	h.submissions = append(h.submissions, s.submissions...)
@@ -132,14 +146,10 @@ func (s *shard) readFiles() (err error) {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	group := new(errgroup.Group)
-	startRead(group, s.directory, record.Statuses, &s.statuses)
-	startRead(group, s.directory, record.Votes, &s.votes)
-	startRead(group, s.directory, record.Proofs, &s.proofs)
 	startRead(group, s.directory, record.Faults, &s.faults)
 	startRead(group, s.directory, record.ProcessEvents, &s.processEvents)
 	startRead(group, s.directory, record.Submissions, &s.submissions)
 	startRead(group, s.directory, record.ForkReports, &s.forkReports)
-	startRead(group, s.directory, record.Blocks, &s.blocks)
 	startRead(group, s.directory, record.EarlierHashes, &s.earlierHashes)
 	startRead(group, s.directory, record.Eras, &s.eras)
 	startRead(group, s.directory, record.Operations, &s.operations)
@@ -159,12 +169,6 @@ func (s *shard) validate() error {
 		return fmt.Errorf("the run lasts %v in slots of %d ms, expected 0 to %d slots", s.Finish.Sub(s.Start), s.genesis.SlotMilliseconds, maxHistorySlots)
 	}
 	nodes := slices.Clone(s.Shard.Nodes)
-	for _, sample := range s.statuses {
-		nodes = append(nodes, sample.Node)
-	}
-	for _, vote := range s.votes {
-		nodes = append(nodes, vote.Node)
-	}
 	for _, event := range s.processEvents {
 		nodes = append(nodes, event.Node)
 	}
@@ -174,11 +178,15 @@ func (s *shard) validate() error {
 	for _, fault := range s.faults {
 		nodes = append(append(nodes, fault.Nodes...), fault.Peers...)
 	}
-	if index := slices.IndexFunc(nodes, func(node int) bool { return node < 0 || node >= len(s.Nodes) }); index >= 0 {
-		return fmt.Errorf("node index is %d, expected 0 to %d", nodes[index], len(s.Nodes)-1)
-	}
 	if slices.ContainsFunc(s.forkReports, func(served record.ForkReport) bool { return served.Report == nil }) {
 		return errors.New("a fork report is null")
+	}
+	return s.validateNodes(nodes...)
+}
+
+func (s *shard) validateNodes(nodes ...int) error {
+	if index := slices.IndexFunc(nodes, func(node int) bool { return node < 0 || node >= len(s.Nodes) }); index >= 0 {
+		return fmt.Errorf("node index is %d, expected 0 to %d", nodes[index], len(s.Nodes)-1)
 	}
 	return nil
 }

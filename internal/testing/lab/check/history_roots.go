@@ -44,8 +44,7 @@ func (c *checker) checkHistoryRoots(s *shard) {
 	for _, hash := range s.earlierHashes {
 		tree.appendBlock(hash)
 	}
-	for index := range s.blocks {
-		header := &s.blocks[index].Header
+	for _, header := range s.blockHeaders {
 		if tree.appendBlock(header.ParentHash); header.Version == 0 {
 			continue
 		}

@@ -14,14 +14,19 @@ import (
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
-const peakTransfersPerSecond = 12_000
+const (
+	peakTransfersPerSecond = 12_000
+	peakValidatorCount     = 640
+	peakAccountCount       = 10_000_000
+)
 
 // writePeakHistory generates a valid history with one transfer per transaction, and holds one block at a time.
 func writePeakHistory(b *testing.B, seconds int) (directory string) {
 	streamDirectory := b.TempDir()
 	writer := testnet.Must(record.NewWriter(streamDirectory))
 	p := newPlan()
-	p.slotCount, p.accountsPerShard = uint64(seconds/2)+p.nextBlockSlot-p.pauseSlot-1, 10_000
+	p.validatorCount, p.accountsPerShard = peakValidatorCount, peakAccountCount/peakValidatorCount
+	p.slotCount = uint64(seconds/2) + p.nextBlockSlot - p.pauseSlot - 1
 	p.requestsPerBlock, p.transfersPerRequest = 400, 2*peakTransfersPerSecond/400
 	p.afterBlock = func(f *fixture) {
 		s := &f.shards[0]
@@ -29,7 +34,10 @@ func writePeakHistory(b *testing.B, seconds int) (directory string) {
 		group.Go(func() { record.Transactions.Append(writer, s.transactions...) })
 		group.Go(func() { record.Requests.Append(writer, s.requests...) })
 		group.Go(func() { record.Entries.Append(writer, s.entries...) })
+		group.Go(func() { record.Statuses.Append(writer, f.statuses...) })
+		group.Go(func() { record.Votes.Append(writer, f.votes...) })
 		group.Wait()
+		f.statuses, f.votes = f.statuses[:0], f.votes[:0]
 		s.transactions, s.requests, s.entries = s.transactions[:0], s.requests[:0], s.entries[:0]
 	}
 	directory = buildFixture(p).writeShards(b)[0]

@@ -11,115 +11,95 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-const (
-	// neverShown is the time of a vote that no honest node is known to have accepted.
-	neverShown record.Time = math.MaxInt64
-	// everyNode holds a vote that a finalized block records.
-	everyNode = -1
-)
-
-// shownVote is an aggregate, not verified yet, that an honest node held at a time.
-type shownVote struct {
-	*types.Aggregate
-	time record.Time
-	node int
-}
-
 // offense is the earliest shown pair of a key's valid, conflicting votes. second was shown last.
 type offense struct {
 	validator     types.NodeID
 	first, second *shownVote
 }
 
-// listShownVotes returns every aggregate in the history, in the order of their times.
-func (c *checker) listShownVotes() (votes []shownVote) {
-	addVotes := func(time record.Time, node int, aggregates ...types.Aggregate) {
-		if node != everyNode && !c.isHonestNode(node) {
-			time = neverShown
-		}
-		for index := range aggregates {
-			votes = append(votes, shownVote{&aggregates[index], time, node})
-		}
-	}
-	for _, vote := range c.votes {
-		addVotes(vote.Time, vote.Node, vote.Aggregate)
-	}
-	for _, submission := range c.submissions {
-		response := cmp.Or(submission.Response, new(client.EvidenceResponse))
-		getTime := func(results []client.EvidenceResult, index int) record.Time {
-			if index < len(results) && results[index].Error == nil {
-				return submission.Answered
-			}
-			return neverShown
-		}
-		for index, vote := range submission.Request.Votes {
-			addVotes(getTime(response.Votes, index), submission.Node, vote)
-		}
-		for index, evidence := range submission.Request.Evidence {
-			addVotes(getTime(response.Evidence, index), submission.Node, evidence.First, evidence.Second)
-		}
-	}
-	isAdded := map[types.Hash]bool{}
-	for _, s := range c.shards {
-		for _, block := range s.blocks {
-			if v := &block.Votes; !isAdded[block.Hash] {
-				isAdded[block.Hash] = true
-				addVotes(c.findFinalityTime(block.Height), everyNode, slices.Concat(v.Certificates, v.StrayVotes, v.LateVotes, listAggregates(v.Evidence))...)
-			}
-		}
-	}
-	addVotes(neverShown, everyNode, c.listCertificates()...)
-	for _, served := range c.forkReports {
-		addVotes(neverShown, everyNode, listAggregates(served.Report.Evidence)...)
-	}
-	slices.SortFunc(votes, func(a, b shownVote) int { return cmp.Compare(a.time, b.time) })
-	return votes
-}
-
-func listAggregates(records []types.Evidence) (aggregates []types.Aggregate) {
-	for _, evidence := range records {
-		aggregates = append(aggregates, evidence.First, evidence.Second)
-	}
-	return aggregates
-}
-
 // findOffenses compares all votes of each key. It returns the offenses by validator index.
-func (c *checker) findOffenses() (offenses []offense) {
+func (c *checker) findOffenses() (offenses []offense, err error) {
 	var submitted []types.Aggregate
 	for _, submission := range c.submissions {
 		submitted = append(append(submitted, submission.Request.Votes...), listAggregates(submission.Request.Evidence)...)
 	}
 	c.verifyConcurrently(submitted)
-	votes, votesBySigner, isListed := c.listShownVotes(), map[types.NodeID][]*shownVote{}, map[types.Hash]bool{}
-	for index := range votes {
-		if key := layout(nil).addAggregates(*votes[index].Aggregate).computeHash(); !isListed[key] {
-			isListed[key] = true
-			for _, signer := range listSigners(votes[index].Signers) {
-				votesBySigner[signer] = append(votesBySigner[signer], &votes[index])
-			}
-		}
+	suspects, err := c.findSuspects()
+	if err != nil || len(suspects) == 0 {
+		return nil, err
 	}
+	votesBySigner, err := c.readSuspectVotes(suspects)
 	for _, validator := range slices.Sorted(maps.Keys(votesBySigner)) {
-		isConflicting, linkCount := findConflictingLinks(votesBySigner[validator])
-		c.honestKeys.addCount("compared_vote_count", linkCount)
-		candidates := slices.DeleteFunc(votesBySigner[validator], func(vote *shownVote) bool { return !isConflicting[vote.Link] })
-		if first, second := c.findEarliestConflict(candidates); first != nil {
+		votes := votesBySigner[validator]
+		slices.SortStableFunc(votes, func(a, b *shownVote) int { return cmp.Compare(a.time, b.time) })
+		if first, second := c.findEarliestConflict(votes); first != nil {
 			offenses = append(offenses, offense{validator, first, second})
 		}
 	}
-	c.honestKeys.addCount("compared_key_count", len(votesBySigner))
-	return offenses
+	return offenses, err
 }
 
-// findConflictingLinks returns the links that conflict with another one, and the
-// number of distinct links. In the order of their targets, a link conflicts exactly
-// if it shares its target, follows a higher source or precedes a lower one.
-func findConflictingLinks(votes []*shownVote) (map[types.Link]bool, int) {
-	isConflicting := map[types.Link]bool{}
-	for _, vote := range votes {
-		isConflicting[vote.Link] = false
+// findSuspects returns, by link, the keys that are listed as signers of it and of a conflicting
+// link. It verifies no signature, and holds one bitmap per distinct link.
+func (c *checker) findSuspects() (map[types.Link][]types.NodeID, error) {
+	var allSigners []byte
+	signersByLink := map[types.Link][]byte{}
+	err := c.visitShownVotes(func(vote shownVote) {
+		signersByLink[vote.Link] = addSigners(signersByLink[vote.Link], vote.Signers)
+		allSigners = addSigners(allSigners, vote.Signers)
+	})
+	links := slices.SortedFunc(maps.Keys(signersByLink), compareTargets)
+	suspects, validators := map[types.Link][]types.NodeID{}, listSigners(allSigners)
+	for _, validator := range validators {
+		signed := slices.DeleteFunc(slices.Clone(links), func(link types.Link) bool { return !hasSigner(signersByLink[link], validator) })
+		c.honestKeys.addCount("compared_vote_count", len(signed))
+		for link := range findConflictingLinks(signed) {
+			suspects[link] = append(suspects[link], validator)
+		}
 	}
-	links := slices.SortedFunc(maps.Keys(isConflicting), func(a, b types.Link) int { return cmp.Compare(a.Target.Round, b.Target.Round) })
+	c.honestKeys.addCount("compared_key_count", len(validators))
+	return suspects, err
+}
+
+// addSigners sets the bits of added in signers, and returns the extended bitmap.
+func addSigners(signers, added []byte) []byte {
+	signers = append(signers, make([]byte, max(0, len(added)-len(signers)))...)
+	for index, bits := range added {
+		signers[index] |= bits
+	}
+	return signers
+}
+
+// readSuspectVotes returns, by key, the earliest showing of each distinct aggregate in which that key is a suspect.
+func (c *checker) readSuspectVotes(suspects map[types.Link][]types.NodeID) (map[types.NodeID][]*shownVote, error) {
+	votesBySigner, votesByHash := map[types.NodeID][]*shownVote{}, map[types.Hash]*shownVote{}
+	err := c.visitShownVotes(func(vote shownVote) {
+		if len(suspects[vote.Link]) == 0 {
+			return
+		}
+		hash := layout(nil).addAggregates(*vote.Aggregate).computeHash()
+		if known := votesByHash[hash]; known != nil {
+			if vote.time < known.time {
+				*known = vote
+			}
+			return
+		}
+		for _, suspect := range suspects[vote.Link] {
+			if hasSigner(vote.Signers, suspect) {
+				votesByHash[hash], votesBySigner[suspect] = &vote, append(votesBySigner[suspect], &vote)
+			}
+		}
+	})
+	return votesBySigner, err
+}
+
+func compareTargets(a, b types.Link) int { return cmp.Compare(a.Target.Round, b.Target.Round) }
+
+// findConflictingLinks returns the set of the links that conflict with another one. links must be
+// distinct and sorted by compareTargets. In that order, a link conflicts exactly if it shares its
+// target, follows a higher source or precedes a lower one.
+func findConflictingLinks(links []types.Link) map[types.Link]bool {
+	isConflicting := map[types.Link]bool{}
 	highestSource, lowestSource := uint64(0), uint64(math.MaxUint64)
 	for index, link := range links {
 		if index > 0 && link.Target.Round == links[index-1].Target.Round {
@@ -134,7 +114,7 @@ func findConflictingLinks(votes []*shownVote) (map[types.Link]bool, int) {
 			isConflicting[link] = true
 		}
 	}
-	return isConflicting, len(links)
+	return isConflicting
 }
 
 func (c *checker) findEarliestConflict(votes []*shownVote) (first, second *shownVote) {
@@ -149,7 +129,7 @@ func (c *checker) findEarliestConflict(votes []*shownVote) (first, second *shown
 }
 
 // checkHonestKeys checks promise 3. The replay adds the penalties without valid evidence.
-func (c *checker) checkHonestKeys(offenses []offense) {
+func (c *checker) checkHonestKeys(offenses []offense, summaries []nodeSummary) {
 	v, isOffender := c.honestKeys, map[types.NodeID]bool{}
 	for _, o := range offenses {
 		isOffender[o.validator] = true
@@ -168,7 +148,7 @@ func (c *checker) checkHonestKeys(offenses []offense) {
 	for index := range c.submissions {
 		c.checkSubmission(&c.submissions[index], isOffender)
 	}
-	faultedCount := c.countFaultedHonestKeys()
+	faultedCount := c.countFaultedHonestKeys(summaries)
 	v.addCount("faulted_key_count", faultedCount)
 	v.markExercised(faultedCount > 0)
 }
@@ -198,7 +178,7 @@ func (c *checker) checkSubmission(submission *record.Submission, isOffender map[
 	}
 }
 
-func (c *checker) countFaultedHonestKeys() int {
+func (c *checker) countFaultedHonestKeys(summaries []nodeSummary) int {
 	isFaulted := map[types.NodeID]bool{}
 	markNode := func(node int, hasFault bool) {
 		if validator := c.nodes[node].Validator; (hasFault || c.isPair(validator)) && c.isHonestKey(validator) {
@@ -210,8 +190,10 @@ func (c *checker) countFaultedHonestKeys() int {
 			markNode(node, !fault.Action.SendsRequests())
 		}
 	}
-	for _, sample := range c.statuses {
-		markNode(sample.Node, sample.Status == nil || !sample.Status.IsReady)
+	for node, summary := range summaries {
+		if summary.lastSample != nil {
+			markNode(node, summary.wasUnready)
+		}
 	}
 	return len(isFaulted)
 }

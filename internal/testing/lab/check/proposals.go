@@ -36,8 +36,7 @@ func (c *checker) checkProposals(s *shard) {
 		lastNumber = max(lastNumber, listed.Number)
 	}
 	proposals := map[uint64]*proposal{}
-	for index := range s.blocks {
-		header := &s.blocks[index].Header
+	for _, header := range s.blockHeaders {
 		operations := operationsByHeight[header.Height]
 		delete(operationsByHeight, header.Height)
 		slices.SortFunc(operations, func(a, b *record.Operation) int { return int(a.Outcome.Index) - int(b.Outcome.Index) })

@@ -42,17 +42,18 @@ func (k *shardChecker) replayLedger() error {
 	readEntry, stopReading := iter.Pull2(record.Entries.Read(k.shard.directory))
 	defer stopReading()
 	entry, readErr, _ := readEntry()
-	for index := range k.shard.blocks {
-		height := k.shard.Opening.Height + 1 + uint64(index)
+	height := k.shard.Opening.Height
+	for block, blockErr := range record.Blocks.Read(k.shard.directory) {
+		height++
 		closing = r.compareBalances(closing, height-1)
 		var entries []*record.Entry
 		for ; entry != nil && entry.Height == height; entry, readErr, _ = readEntry() {
 			entries = append(entries, entry)
 		}
-		if err := cmp.Or(readErr, r.loadRejections(height)); err != nil {
+		if err := cmp.Or(blockErr, readErr, r.loadRejections(height)); err != nil {
 			return err
 		}
-		r.applyBlock(&k.shard.blocks[index], entries)
+		r.applyBlock(block, entries)
 	}
 	if entry != nil {
 		r.reads.addViolation("an entry at height %d is out of order or in no block", entry.Height)

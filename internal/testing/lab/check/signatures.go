@@ -2,15 +2,18 @@ package check
 
 import (
 	"runtime"
-	"sync"
 
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
 	"marlowe.example/marrow/types"
 )
 
 const ciphersuite = "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_"
+
+// validityCacheSize holds the aggregates of 32,768 submitted evidence records.
+const validityCacheSize = 1 << 16
 
 // verifier checks votes and proofs, starting from genesis. Once all keys and
 // eras are added, it is safe for concurrent use.
@@ -20,11 +23,12 @@ type verifier struct {
 	// sets has several elements for an era only after a fork.
 	sets map[uint64][]*validatorSet
 	// validity caches isValidAggregate by the hash of the aggregate.
-	validity sync.Map
+	validity *lru.Cache[types.Hash, bool]
 }
 
 func newVerifier(genesis *types.Genesis) *verifier {
 	v := &verifier{genesisHash: hashGenesis(genesis), keys: map[types.NodeID]*curve.G1Affine{}, sets: map[uint64][]*validatorSet{}}
+	v.validity, _ = lru.New[types.Hash, bool](validityCacheSize) // Only a size below 1 is an error.
 	founders := &validatorSet{members: map[types.NodeID]types.Validator{}}
 	for index, founder := range genesis.Validators {
 		founders.members[types.NodeID(index)] = types.Validator{Index: types.NodeID(index), Key: founder.Key, Stake: founder.Deposit}
@@ -50,12 +54,12 @@ func (v *verifier) hashVote(link types.Link) (curve.G2Affine, error) {
 
 func (v *verifier) isValidAggregate(aggregate *types.Aggregate) bool {
 	key := layout(nil).addAggregates(*aggregate).computeHash()
-	isValid, isCached := v.validity.Load(key)
+	isValid, isCached := v.validity.Get(key)
 	if !isCached {
 		isValid = aggregate.Link.Source.Round < aggregate.Link.Target.Round && v.verifySignature(aggregate)
-		v.validity.Store(key, isValid)
+		v.validity.Add(key, isValid)
 	}
-	return isValid.(bool)
+	return isValid
 }
 
 // verifyConcurrently fills the cache of isValidAggregate on all cores.

@@ -22,15 +22,17 @@ const (
 	compressionBlockBytes   = 64 << 10
 )
 
-// spillLimits bound the memory for transfers. They do not affect a verdict.
+// spillLimits bound the memory for transfers and status samples. They do not affect a verdict.
 type spillLimits struct {
 	// partitionBytes is the size of a shard's compressed transfer streams per partition.
 	partitionBytes int64
+	// partitionSlots is the time range of a partition of status samples.
+	partitionSlots int
 	// bufferBytes is the size at which a spill writes its buffers.
 	bufferBytes int
 }
 
-var defaultSpillLimits = spillLimits{partitionBytes: 1 << 20, bufferBytes: 16 << 20}
+var defaultSpillLimits = spillLimits{partitionBytes: 1 << 20, partitionSlots: 32, bufferBytes: 16 << 20}
 
 // spillConfig is shared by the spills of one check, which removes directory at its end.
 type spillConfig struct {
@@ -63,7 +65,7 @@ func (s *spill[T, P]) getPath(partition uint64) string {
 	return s.pathPrefix + strconv.FormatUint(partition, 10)
 }
 
-// addValue appends value to partition. After a write error, every takePartition fails.
+// addValue appends value to partition. After a write error, every read of a partition fails.
 func (s *spill[T, P]) addValue(partition uint64, value P) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -94,14 +96,27 @@ func (s *spill[T, P]) appendToFile(partition uint64, data []byte) error {
 // takePartition removes partition, and returns its values in the order of their addition.
 func (s *spill[T, P]) takePartition(partition uint64) ([]*T, error) {
 	s.mutex.Lock()
-	buffer, hasFile, err := s.buffers[partition], s.hasFile[partition], s.writeErr
+	buffer, hasFile, writeErr := s.buffers[partition], s.hasFile[partition], s.writeErr
 	delete(s.buffers, partition)
 	delete(s.hasFile, partition)
 	s.bufferBytes -= len(buffer)
 	s.mutex.Unlock()
+	values, err := s.decodePartition(partition, buffer, hasFile, writeErr)
+	if hasFile && err == nil {
+		err = os.Remove(s.getPath(partition))
+	}
+	return values, err
+}
+
+// readPartition returns the values of partition, and keeps them. It must not run during a change.
+func (s *spill[T, P]) readPartition(partition uint64) ([]*T, error) {
+	return s.decodePartition(partition, s.buffers[partition], s.hasFile[partition], s.writeErr)
+}
+
+func (s *spill[T, P]) decodePartition(partition uint64, buffer []byte, hasFile bool, err error) ([]*T, error) {
 	var data bytes.Buffer
 	if hasFile && err == nil {
-		err = s.takeFile(partition, &data)
+		err = s.readFile(partition, &data)
 	}
 	var decoder listDecoder[T, P]
 	if err := errors.Join(err, codec.Decode(data.Bytes(), &decoder), codec.Decode(buffer, &decoder)); err != nil {
@@ -110,22 +125,27 @@ func (s *spill[T, P]) takePartition(partition uint64) ([]*T, error) {
 	return decoder.values, nil
 }
 
-func (s *spill[T, P]) takeFile(partition uint64, output *bytes.Buffer) error {
+func (s *spill[T, P]) readFile(partition uint64, output *bytes.Buffer) error {
 	file, err := os.Open(s.getPath(partition))
 	if err != nil {
 		return err
 	}
 	_, err = output.ReadFrom(s2.NewReader(file, s2.ReaderMaxBlockSize(compressionBlockBytes)))
-	return errors.Join(err, file.Close(), os.Remove(file.Name()))
+	return errors.Join(err, file.Close())
 }
 
-// drainPartitions takes each partition that has values, and calls visit concurrently.
-func (s *spill[T, P]) drainPartitions(visit func(partition uint64, values []*T)) error {
+// listPartitions returns the partitions that have values, in ascending order.
+func (s *spill[T, P]) listPartitions() []uint64 {
 	s.mutex.Lock()
 	partitions := slices.AppendSeq(slices.Collect(maps.Keys(s.hasFile)), maps.Keys(s.buffers))
 	s.mutex.Unlock()
 	slices.Sort(partitions)
-	partitions = slices.Compact(partitions)
+	return slices.Compact(partitions)
+}
+
+// drainPartitions takes each partition that has values, and calls visit concurrently.
+func (s *spill[T, P]) drainPartitions(visit func(partition uint64, values []*T)) error {
+	partitions := s.listPartitions()
 	return visitPartitions(uint64(len(partitions)), func(index uint64) error {
 		values, err := s.takePartition(partitions[index])
 		if err == nil {

@@ -16,7 +16,7 @@ import (
 )
 
 // smallSpillLimits give the fixture several partitions, each with several writes to its file.
-var smallSpillLimits = spillLimits{partitionBytes: 1000, bufferBytes: 1500}
+var smallSpillLimits = spillLimits{partitionBytes: 1000, partitionSlots: 1, bufferBytes: 1500}
 
 // requireEqualVerdicts ignores the order of violations.
 func requireEqualVerdicts(t testing.TB, actual, expected []record.Verdict) {

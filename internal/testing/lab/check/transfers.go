@@ -81,7 +81,7 @@ func (c *checker) checkShard(s *shard, config spillConfig) (err error) {
 }
 
 func (s *shard) hasFinalLedger() bool {
-	return s.Closing != nil && s.Opening.Height+uint64(len(s.blocks)) == s.Closing.Height
+	return s.Closing != nil && s.Opening.Height+uint64(len(s.blockHeaders)) == s.Closing.Height
 }
 
 func (k *shardChecker) checkLedger() error {
@@ -256,5 +256,5 @@ func (k *shardChecker) checkInclusion(version *sentTransfer, at position, code b
 
 // getHeader takes a height of the shard's blocks.
 func (k *shardChecker) getHeader(height uint64) *types.Header {
-	return &k.shard.blocks[height-k.shard.Opening.Height-1].Header
+	return k.shard.blockHeaders[height-k.shard.Opening.Height-1]
 }

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/cli/devnet"
@@ -19,6 +21,9 @@ import (
 const (
 	samplesPerSlot = 2
 	reconnectDelay = 250 * time.Millisecond
+	// maxRecentVotes covers the single votes of 1,000 validators in 65 blocks. An older aggregate
+	// is recorded again if another node streams it, and the checker uses the earlier time.
+	maxRecentVotes = 1 << 17
 )
 
 // Observer records one shard's view of a network.
@@ -28,15 +33,14 @@ type Observer struct {
 	Clients []*client.Client
 	Shard   record.Shard
 	Writer  *record.Writer
-	// recordedVotes is the set of the SHA-256 hashes of the recorded aggregates.
-	recordedVotes sync.Map
 }
 
 // WatchNodes records statuses and votes until ctx ends, then each node's last status and its fork report.
 func (o *Observer) WatchNodes(ctx context.Context) {
+	recentVotes, _ := lru.New[types.Hash, struct{}](maxRecentVotes) // Only a size below 1 is an error.
 	var group sync.WaitGroup
 	for _, node := range o.Shard.Nodes {
-		group.Go(func() { o.followVotes(ctx, node) })
+		group.Go(func() { o.followVotes(ctx, node, recentVotes) })
 		group.Go(func() {
 			// The client's attempt timeout bounds these requests.
 			requestCtx, interval := context.WithoutCancel(ctx), o.Genesis.SlotDuration()/samplesPerSlot
@@ -58,13 +62,14 @@ func (o *Observer) sampleStatus(ctx context.Context, node int) {
 	record.Statuses.Append(o.Writer, record.StatusSample{Exchange: record.NewExchange(node, sent, err), Status: status})
 }
 
-func (o *Observer) followVotes(ctx context.Context, node int) {
+// followVotes records the aggregates of node whose SHA-256 hashes are not in recentVotes.
+func (o *Observer) followVotes(ctx context.Context, node int, recentVotes *lru.Cache[types.Hash, struct{}]) {
 	var cursor string
 	for ctx.Err() == nil {
 		// The status samples record that a node is unreachable.
 		_ = o.Clients[node].WatchVotes(ctx, cursor, func(event *client.VoteEvent) error {
 			cursor = event.Cursor
-			if _, isRecorded := o.recordedVotes.LoadOrStore(sha256.Sum256(codec.Encode(&event.Aggregate)), nil); !isRecorded {
+			if isRecorded, _ := recentVotes.ContainsOrAdd(sha256.Sum256(codec.Encode(&event.Aggregate)), struct{}{}); !isRecorded {
 				record.Votes.Append(o.Writer, record.Vote{Time: record.Now(), Node: node, Aggregate: event.Aggregate})
 			}
 			return nil

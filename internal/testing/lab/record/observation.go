@@ -9,7 +9,7 @@ import (
 const (
 	// Statuses has about two samples per slot of each of the shard's nodes.
 	Statuses Stream[StatusSample] = "statuses"
-	// Votes has each distinct aggregate in those nodes' vote streams, from their beginnings.
+	// Votes has each aggregate in those nodes' vote streams, from their beginnings, at least once.
 	Votes Stream[Vote] = "votes"
 	// Resources has a sample of each running process every few seconds, if the scenario has limits.
 	Resources Stream[ResourceSample] = "resources"

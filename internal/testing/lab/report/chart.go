@@ -2,7 +2,6 @@ package report
 
 import (
 	"bytes"
-	"cmp"
 	_ "embed"
 	"fmt"
 	"html/template"
@@ -97,19 +96,14 @@ func (h *History) writePage(path string) error {
 
 // readHeights returns the corners of a step line.
 func (h *History) readHeights() ([]point, error) {
-	var samples []point
-	for sample, err := range record.Statuses.Read(h.Directory) {
-		if err != nil {
-			return nil, err
-		}
-		if sample.Status != nil {
-			seconds := max(0, min(sample.Answered, h.manifest.Finish).Sub(h.manifest.Start).Seconds())
-			samples = append(samples, point{seconds, float64(sample.Status.Finalized.Height) - float64(h.manifest.Opening.Height)})
-		}
+	steps, err := readHeightSteps(h.Directory)
+	if err != nil {
+		return nil, err
 	}
-	slices.SortFunc(samples, func(left, right point) int { return cmp.Compare(left.x, right.x) })
 	corners, height := []point{{}}, 0.0
-	for _, sample := range samples {
+	for _, step := range steps {
+		seconds := max(0, min(step.time, h.manifest.Finish).Sub(h.manifest.Start).Seconds())
+		sample := point{seconds, float64(step.height) - float64(h.manifest.Opening.Height)}
 		if sample.y > height {
 			corners, height = append(corners, point{sample.x, height}, sample), sample.y
 		}

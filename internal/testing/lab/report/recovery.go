@@ -26,31 +26,31 @@ func ReadRecovery(directory string, nodeIndexes []int) (*Recovery, error) {
 	if err != nil || len(faults) == 0 {
 		return nil, err
 	}
-	samples, err := record.Statuses.ReadAll(directory)
+	last := slices.MaxFunc(faults, func(left, right record.Fault) int { return cmp.Compare(left.End, right.End) })
+	catchUp, err := measureCatchUp(directory, last.End, nodeIndexes)
 	if err != nil {
 		return nil, err
 	}
-	last := slices.MaxFunc(faults, func(left, right record.Fault) int { return cmp.Compare(left.End, right.End) })
-	return &Recovery{CatchUp: measureCatchUp(samples, last.End, slices.Clone(nodeIndexes))}, nil
+	return &Recovery{CatchUp: catchUp}, nil
 }
 
-func measureCatchUp(samples []record.StatusSample, since record.Time, laggingNodes []int) Milliseconds {
-	slices.SortFunc(samples, func(left, right record.StatusSample) int {
-		return cmp.Compare(left.Answered, right.Answered)
-	})
-	var maxHeight uint64
-	for _, sample := range samples {
-		if sample.Status == nil {
-			continue
-		}
-		height := sample.Status.Finalized.Height
-		if maxHeight = max(maxHeight, height); sample.Answered < since || height+1 < maxHeight {
-			continue
-		}
-		laggingNodes = slices.DeleteFunc(laggingNodes, func(node int) bool { return node == sample.Node })
-		if len(laggingNodes) == 0 {
-			return Milliseconds(sample.Answered.Sub(since).Milliseconds())
-		}
+func measureCatchUp(directory string, since record.Time, nodeIndexes []int) (catchUp Milliseconds, err error) {
+	steps, err := readHeightSteps(directory)
+	if err != nil {
+		return 0, err
 	}
-	return Milliseconds(math.Inf(1))
+	caughtUpTimes := map[int]record.Time{}
+	err = visitHeights(directory, func(node int, sample heightStep) {
+		if sample.time >= since && sample.height+1 >= findMaxHeight(steps, sample.time) {
+			keepEarliest(caughtUpTimes, node, sample.time)
+		}
+	})
+	for _, node := range nodeIndexes {
+		instant, hasCaughtUp := caughtUpTimes[node]
+		if !hasCaughtUp {
+			return Milliseconds(math.Inf(1)), err
+		}
+		catchUp = max(catchUp, Milliseconds(instant.Sub(since).Milliseconds()))
+	}
+	return catchUp, err
 }
