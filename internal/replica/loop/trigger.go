@@ -8,7 +8,7 @@ type Trigger struct {
 	env      Env
 	callback func()
 	isQueued bool
-	// alarmAt is the earliest elapsed time for which a timer is running, or zero.
+	// alarmAt is the elapsed time of the pending deadline, or zero.
 	alarmAt time.Duration
 }
 
@@ -29,9 +29,16 @@ func (t *Trigger) RunSoon() {
 
 // RunBy runs the callback at the elapsed time deadline or earlier.
 func (t *Trigger) RunBy(deadline time.Duration) {
-	if t.alarmAt != 0 && t.alarmAt <= deadline {
-		return
+	if t.alarmAt == 0 || deadline < t.alarmAt {
+		t.RunAt(deadline)
 	}
+}
+
+// Cancel removes the pending deadline. It does not affect RunSoon.
+func (t *Trigger) Cancel() { t.alarmAt = 0 }
+
+// RunAt replaces the pending deadline, also with a later one.
+func (t *Trigger) RunAt(deadline time.Duration) {
 	t.alarmAt = deadline
 	t.env.After(deadline-t.env.Elapsed(), func() {
 		if t.alarmAt == deadline {

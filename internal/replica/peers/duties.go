@@ -3,7 +3,7 @@ package peers
 import (
 	"time"
 
-	"marlowe.example/marrow/internal/replica/tuning"
+	"marlowe.example/marrow/internal/base/backoff"
 	"marlowe.example/marrow/types"
 )
 
@@ -23,8 +23,8 @@ type failureRecord struct {
 	duration, suspendedUntil time.Duration
 }
 
-func (t *Table) getSuspension(duty Duty) tuning.Suspension {
-	return [dutyCount]tuning.Suspension{
+func (t *Table) getSuspension(duty Duty) backoff.Policy {
+	return [dutyCount]backoff.Policy{
 		DutyLead:        t.tuning.LeadSuspension,
 		DutyDisseminate: t.tuning.DisseminateSuspension,
 	}[duty]
@@ -37,10 +37,10 @@ func (t *Table) RecordFailure(node types.NodeID, duty Duty) {
 	if duty != DutyLead && t.IsSuspended(node, duty) {
 		return
 	}
-	records, limits := t.failures[duty], t.getSuspension(duty)
+	records := t.failures[duty]
 	record := records[node]
 	record.count++
-	record.duration = min(max(2*record.duration, limits.Initial), limits.Max)
+	record.duration = t.getSuspension(duty).GetNextDelay(record.duration)
 	record.suspendedUntil = t.ctx.Elapsed() + record.duration
 	records[node] = record
 

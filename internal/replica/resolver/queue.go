@@ -45,7 +45,7 @@ func (t *Task) getQueue() *[]*Task {
 
 // enqueueTask makes the task's next request due, unless a response is being validated.
 func (t *Task) enqueueTask() {
-	if t.timerID++; t.hasEnded || t.isQueued || len(t.responses) > 0 {
+	if t.sourceTimer.Cancel(); t.hasEnded || t.isQueued || len(t.responses) > 0 {
 		return
 	}
 	queue := t.getQueue()

@@ -72,7 +72,7 @@ func (t *Task) waitForSource() {
 			delay = min(delay, last.repeatAt-now)
 		}
 	}
-	t.enqueueAfter(delay)
+	t.sourceTimer.RunAt(now + delay)
 }
 
 // computeBackoff doubles base for each request after the first, up to MaxBackoff.

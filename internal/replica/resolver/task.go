@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
@@ -53,8 +54,8 @@ type Task struct {
 	isQueued, hasEnded, wasRefused bool
 	// isRetry says that the next request is charged to the retry budget.
 	isRetry bool
-	// timerID identifies the one timer that counts.
-	timerID int
+	// sourceTimer queues the task again while it waits for a source.
+	sourceTimer *loop.Trigger
 	// attempts has the last request to each node.
 	attempts     map[types.NodeID]*attempt
 	pendingCount int
@@ -79,6 +80,7 @@ func Fetch[T any, P codec.Pointer[T]](r *Resolver, request Request[T]) *Task {
 		listSources: request.ListSources, kind: request.Kind, message: request.Message,
 		asksBlocked: request.AsksBlockedSources, attempts: map[types.NodeID]*attempt{},
 	}
+	t.sourceTimer = loop.NewTrigger(r.ctx, t.enqueueTask)
 	t.validate = func(source wire.Peer, body []byte, finish func(error)) {
 		response := new(T)
 		if err := codec.Decode(body, P(response)); err != nil {
@@ -145,15 +147,4 @@ func (t *Task) failTask() {
 		t.Cancel()
 		t.onFailure()
 	}
-}
-
-// enqueueAfter queues the task after delay, unless something else has queued it by then.
-func (t *Task) enqueueAfter(delay time.Duration) {
-	t.timerID++
-	timerID := t.timerID
-	t.resolver.ctx.After(delay, func() {
-		if t.timerID == timerID {
-			t.enqueueTask()
-		}
-	})
 }

@@ -1,6 +1,10 @@
 package tuning
 
-import "time"
+import (
+	"time"
+
+	"marlowe.example/marrow/internal/base/backoff"
+)
 
 // Peers tunes the failure detector.
 type Peers struct {
@@ -31,7 +35,7 @@ type Peers struct {
 	SiteRoundTrip time.Duration
 
 	// The suspensions after a failure to lead and to disseminate.
-	LeadSuspension, DisseminateSuspension Suspension
+	LeadSuspension, DisseminateSuspension backoff.Policy
 
 	Relays Relays
 }
@@ -61,9 +65,6 @@ type Relays struct {
 	ForwardBurst        time.Duration
 }
 
-// Suspension lasts for Initial after a first failure, and twice as long after each further one, up to Max.
-type Suspension struct{ Initial, Max time.Duration }
-
 func newPeers(slot time.Duration) Peers {
 	return Peers{
 		MinProbeTimeout:        slot / 4,
@@ -81,8 +82,8 @@ func newPeers(slot time.Duration) Peers {
 		MaxBurstQueueing:  slot / 20,
 		SiteRoundTrip:     slot / 80,
 
-		LeadSuspension:        Suspension{Initial: 32 * slot, Max: 2048 * slot},
-		DisseminateSuspension: Suspension{Initial: 32 * slot, Max: 2048 * slot},
+		LeadSuspension:        backoff.Policy{Initial: 32 * slot, Max: 2048 * slot},
+		DisseminateSuspension: backoff.Policy{Initial: 32 * slot, Max: 2048 * slot},
 
 		Relays: Relays{
 			PathProbeInterval:      slot / 4,

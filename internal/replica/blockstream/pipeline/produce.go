@@ -26,13 +26,13 @@ type production struct {
 	// parentView is the view of the parent's last certificate.
 	parentView types.View
 
-	availability *availability
-	reportTimer  *loop.Trigger
+	availability                *availability
+	reportTimer, heartbeatTimer *loop.Trigger
 	// firstReportDeadline is until when the seal waits for the reports on the first part.
 	firstReportDeadline time.Duration
 
-	segmentCount, batchCount int
-	executingBytes           int
+	batchCount     int
+	executingBytes int
 	// waitingBytes were left unordered by the last part.
 	waitingBytes int
 	// isDue asks for a part, however small. isSealDue makes it the last.
@@ -64,6 +64,12 @@ func (p *Pipeline) Produce(prologue *chain.Prologue, sealAt time.Duration, onSea
 	current.reportTimer = loop.NewTrigger(p.ctx, func() {
 		current.isUnblocked, current.isDue = true, current.isDue || current.isSealDue
 		p.orderIfReady()
+	})
+	// An empty segment shows that the leader is alive, also while its lanes are stalled.
+	current.heartbeatTimer = loop.NewTrigger(p.ctx, func() {
+		if p.production == current && !current.isFinished {
+			p.publishPart(Part{})
+		}
 	})
 	current.firstReportDeadline = p.ctx.Elapsed() + p.tuning.FirstReportTimeout
 	if payload := codec.Encode(prologue); len(payload) <= maxDirectBytes {
@@ -104,15 +110,7 @@ func (p *Pipeline) scheduleParts(current *production, sealDelay time.Duration) {
 func (p *Pipeline) publishSegment(payload []byte, shape broadcast.Shape) {
 	p.streams.PublishSegment(payload, shape)
 	p.events.OnProgress(p.turn.View)
-	// An empty segment shows that the leader is alive, also while its lanes are stalled.
-	current := p.production
-	current.segmentCount++
-	segmentCount := current.segmentCount
-	p.ctx.After(p.tuning.HeartbeatInterval, func() {
-		if p.production == current && current.segmentCount == segmentCount && !current.isFinished {
-			p.publishPart(Part{})
-		}
-	})
+	p.production.heartbeatTimer.RunAt(p.ctx.Elapsed() + p.tuning.HeartbeatInterval)
 }
 
 func (p *Pipeline) publishPart(next Part) {

@@ -51,11 +51,11 @@ type Enforcer struct {
 	deferredCounts map[types.NodeID]int
 	isIndexing     bool
 
-	view               types.View
-	leaders            []types.NodeID
-	isForwardScheduled bool
-	voteChecks         voteChecks
-	voteCheckServer    voteCheckServer
+	view            types.View
+	leaders         []types.NodeID
+	forwardTimer    *loop.Trigger
+	voteChecks      voteChecks
+	voteCheckServer voteCheckServer
 	inboxes
 	evidenceRelay
 	strayRelay
@@ -80,6 +80,7 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, peers Peers, store vot
 		evidenceRelay:  evidenceRelay{holdings: map[types.NodeID]*holding{}},
 		strayRelay:     strayRelay{forwarded: map[bls.Signature]bool{}, relayed: map[types.NodeID][]types.Aggregate{}},
 	}
+	e.forwardTimer = loop.NewTrigger(ctx, e.forwardPending)
 	e.setPending(pending)
 	for _, votes := range opened.ListStrayVotes(math.MaxInt) {
 		e.scheduleVoteCheck(sender{client: "stored"}, &votes)
@@ -138,12 +139,8 @@ func (e *Enforcer) setPending(pending *voteindex.Pending) {
 	}
 	e.updateHoldings(pending.Offenders)
 	e.pending = pending
-	if !e.isForwardScheduled && len(pending.Evidence)+len(pending.StrayVotes) > 0 {
-		e.isForwardScheduled = true
-		e.ctx.After(e.ctx.Slot/maxForwardsPerSlot, func() {
-			e.isForwardScheduled = false
-			e.forwardPending()
-		})
+	if len(pending.Evidence)+len(pending.StrayVotes) > 0 {
+		e.forwardTimer.RunBy(e.ctx.Elapsed() + e.ctx.Slot/maxForwardsPerSlot)
 	}
 }
 
