@@ -60,6 +60,8 @@ func (c *Cluster) listSite(site int) []*Host {
 type PeakConfig struct {
 	Seed                               uint64
 	ValidatorCount, TransfersPerSecond int
+	// BurstTransfersPerSecond are sent in addition during the fault.
+	BurstTransfersPerSecond int
 	// UsesLargeTransactions sends the bytes of TransfersPerSecond in about a ninth as many
 	// transactions, which takes less real time.
 	UsesLargeTransactions bool

@@ -6,6 +6,8 @@ const (
 	loadInterval = 5 * time.Millisecond
 	// The backoff of package client after a refusal.
 	minClientBackoff, maxClientBackoff = 250 * time.Millisecond, time.Second
+	// After clientWait without an outcome, a client sends its transaction to another host too.
+	clientWait = 3 * Slot
 	// clientTimeout is how long a client retries, and how long the run waits for outcomes after the load.
 	clientTimeout = 8 * Slot
 )
@@ -21,12 +23,15 @@ type sample struct {
 }
 
 func (r *peakRun) runLoad(duration time.Duration) {
-	sentCount, transferCount := 0.0, 1
+	sentCount, burstCount, transferCount := 0.0, 0.0, 1
 	if r.config.UsesLargeTransactions {
 		transferCount = 2
 	}
 	for elapsed := loadInterval; elapsed <= duration; elapsed += loadInterval {
-		for r.RunFor(loadInterval); sentCount+1 <= elapsed.Seconds()*float64(r.config.TransfersPerSecond); {
+		if r.RunFor(loadInterval); r.getFaultTime() >= 0 && r.getFaultTime() < r.config.FaultDuration {
+			burstCount += loadInterval.Seconds() * float64(r.config.BurstTransfersPerSecond)
+		}
+		for sentCount+1 <= burstCount+elapsed.Seconds()*float64(r.config.TransfersPerSecond) {
 			submitted := parseRequest(r.signRandomTransfers(transferCount, r.config.UsesLargeTransactions))
 			added := &sample{submittedAt: r.getFaultTime(), transferCount: 1}
 			if r.config.UsesLargeTransactions {
@@ -44,6 +49,11 @@ func (r *peakRun) submitWithRetries(submitted *request, tracked *sample, backoff
 	switch tracked.latency = r.getFaultTime() - tracked.submittedAt; {
 	case h.addTransaction(submitted):
 		r.pending[h.index][submitted.id], cost = tracked, admissionCost
+		r.Schedule(clientWait, func() {
+			if !tracked.isSettled && r.getFaultTime()-tracked.submittedAt < clientTimeout {
+				drawElement(r.random, r.clientHosts...).addTransaction(submitted)
+			}
+		})
 	case tracked.latency >= clientTimeout:
 		tracked.isRefused = true
 	default:

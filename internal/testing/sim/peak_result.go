@@ -77,6 +77,16 @@ func (r *PeakResult) SummarizeWindow(from, until time.Duration) (window PeakWind
 	return window
 }
 
+// MeasureGoodput returns the transfers per second that settled in a period, whenever they were submitted.
+func (r *PeakResult) MeasureGoodput(from, until time.Duration) (settledPerSecond float64) {
+	for _, tracked := range r.samples {
+		if settledAt := tracked.submittedAt + tracked.latency; tracked.isSettled && settledAt >= from && settledAt < until {
+			settledPerSecond += tracked.transferCount / (until - from).Seconds()
+		}
+	}
+	return settledPerSecond
+}
+
 // FormatTraffic returns one line for each kind of message, the largest first. A copy is the size
 // of all offered transactions times the number of hosts.
 func (r *PeakResult) FormatTraffic() string {
