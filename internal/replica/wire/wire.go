@@ -85,6 +85,7 @@ const (
 	KindCompressedBatch
 	KindBatchReminder
 	KindOrderReport
+	KindHandover
 	KindCount
 )
 
@@ -128,6 +129,7 @@ var kinds = [KindCount]struct {
 	KindRepairResponse:    {"repair_response", PriorityBlock, 2 * maxSegmentBytes},
 	KindCompressedBatch:   {"compressed_batch", PriorityBlock, maxProofBytes},
 	KindOrderReport:       {"order_report", PriorityConsensus, maxControlBytes},
+	KindHandover:          {"handover", PriorityConsensus, maxControlBytes},
 	KindAcknowledgments:   {"acknowledgments", PriorityConsensus, maxControlBytes},
 	KindTransactions:      {"transactions", PriorityBlock, maxSegmentBytes},
 	KindCandidateRequest:  {"candidate_request", PriorityConsensus, maxControlBytes},

@@ -47,6 +47,23 @@ func TestTransfersSettleWithoutAnyReport(t *testing.T) {
 	}
 }
 
+// No report arrives before the seal of its view, as when every leader is late and a quorum is distant.
+func TestBacklogBeyondTheAllowanceSettlesIfReportsMissEachSeal(t *testing.T) {
+	const backlogBytes, maxBlockCount = 1 << 20, 2
+	s := startScript(t, Config{})
+	s.Drop(func(m *Message) bool { return m.Kind == wire.KindOrderReport })
+	ingress := s.Hosts[0]
+	for sizeBytes := 0; sizeBytes < backlogBytes; {
+		signed := s.signRandomTransfers(8, true)
+		if sizeBytes += len(signed); !ingress.addTransaction(parseRequest(signed)) {
+			t.Fatalf("%v refuses a transaction after %d bytes", ingress, sizeBytes)
+		}
+	}
+	if s.WaitForBlocks(maxBlockCount, s.Hosts...); ingress.Replica().Pool.Len() > 0 {
+		t.Errorf("%d transactions are pending after %d blocks, expected 0", ingress.Replica().Pool.Len(), maxBlockCount)
+	}
+}
+
 // The private batches fill the signer's window at the leader and get no quorum. The leader therefore
 // refuses the batch for which the other validators are waiting.
 func TestPrivateBatchesDoNotMakeACorrectLeaderAppearSlow(t *testing.T) {

@@ -46,6 +46,8 @@ func (s batchState) usesWindow() bool { return s == stateUnordered || s == state
 // Batch is a held batch.
 type Batch struct {
 	broadcast.Batch
+	// IsReported says that a quorum has reported the batch at the end of an earlier view.
+	IsReported bool
 	state      batchState
 	receivedAt time.Duration
 	// isSubmitted says that the verifier has got the batch.

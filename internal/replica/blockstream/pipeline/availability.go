@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"marlowe.example/marrow/internal/replica/blockstream/batchpool"
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/types"
 )
@@ -52,7 +53,7 @@ func newAvailability(set *types.ValidatorSet, leader types.NodeID, limits orderL
 }
 
 // TryOrder reports whether batch is the next of the block. Otherwise the next request may announce it.
-func (a *availability) TryOrder(batch *broadcast.Batch) bool {
+func (a *availability) TryOrder(batch *batchpool.Batch) bool {
 	named := a.announcedByKey[batch.Key]
 	if named == nil {
 		named = a.nameBatch(batch)
@@ -65,13 +66,14 @@ func (a *availability) TryOrder(batch *broadcast.Batch) bool {
 }
 
 // nameBatch returns nil if the block has no capacity for batch.
-func (a *availability) nameBatch(batch *broadcast.Batch) *namedBatch {
+func (a *availability) nameBatch(batch *batchpool.Batch) *namedBatch {
 	named := &namedBatch{key: batch.Key, sender: batch.Sender, stake: a.set.Find(a.leader).Stake}
 	sizeBytes := batch.GetChargedBytes()
 	switch {
 	case a.namedBytes+sizeBytes > a.limits.GetBlockLimitBytes():
 		return nil
-	case a.set.IsQuorum(named.stake):
+	case batch.IsReported || a.set.IsQuorum(named.stake):
+		named.stake = a.set.TotalStake()
 	case a.unreportedBytes[batch.Sender]+sizeBytes <= a.limits.GetAllowanceBytes(batch.Sender):
 		named.allowanceBytes = sizeBytes
 		a.unreportedBytes[batch.Sender] += sizeBytes

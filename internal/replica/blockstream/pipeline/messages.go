@@ -39,3 +39,17 @@ func (r *report) Code(c *codec.Coder) {
 	r.ordered.Code(c)
 	r.announced.Code(c)
 }
+
+// handover tells a later leader which announced batches a validator held at the end of view.
+type handover struct {
+	view types.View
+	// hash covers the announcements, because a faulty leader can send each validator other ones.
+	hash types.Hash
+	held types.Bitmap
+}
+
+func (h *handover) Code(c *codec.Coder) {
+	h.view.Code(c)
+	h.hash.Code(c)
+	h.held.Code(c)
+}

@@ -63,6 +63,7 @@ func New(ctx *loop.Context, dependencies Dependencies) *Pipeline {
 	}
 	p.streams = broadcast.NewStreamReceiver(dependencies.Repairer, p)
 	loop.Handle(ctx, wire.KindOrderReport, p.handleReport)
+	loop.Handle(ctx, wire.KindHandover, p.handleHandover)
 	ctx.RunEvery(ctx.Slot, func() { p.peers.UpdateLandmark(p.landmarks) })
 	p.batches.Subscribe(func() {
 		p.ResumeReceptions()
@@ -78,6 +79,9 @@ func (p *Pipeline) HandleTurn(turn schedule.Turn) {
 	}
 	if turn.View != p.turn.View || turn.Leader != p.turn.Leader {
 		p.production = nil
+		for _, r := range p.receptions {
+			p.applyHandovers(r)
+		}
 	}
 	p.turn = turn
 	p.streams.HandleTurn(turn)

@@ -114,6 +114,7 @@ func (p *Pipeline) publishSegment(payload []byte, shape broadcast.Shape) {
 }
 
 func (p *Pipeline) publishPart(next Part) {
+	p.getReception(p.turn.View).announced.addPart(&next)
 	p.publishSegment(codec.Encode(&next), broadcast.ShapeShallow)
 }
 
@@ -140,6 +141,7 @@ func (p *Pipeline) orderIfReady() {
 		awaitsReports := current.availability.IsAwaitingReports() && p.ctx.Elapsed() < current.firstReportDeadline
 		current.isSealed = isLast && !awaitsReports
 		if p.orderBatches(current, !isLast); current.isSealed {
+			p.sendHandover(p.getReception(p.turn.View))
 			current.builder.Finish()
 		}
 	})
@@ -152,7 +154,7 @@ func (p *Pipeline) orderBatches(current *production, mayRequestReports bool) {
 	current.isUnblocked, current.isExecutionBehind = false, false
 	ordered := p.batches.OrderVerified(types.MaxBatchesPerBlock-current.batchCount, func(batch *batchpool.Batch) bool {
 		current.isExecutionBehind = current.executingBytes+sizeBytes >= p.tuning.MaxExecutingBytes
-		if current.isFull || current.isExecutionBehind || !current.availability.TryOrder(&batch.Batch) {
+		if current.isFull || current.isExecutionBehind || !current.availability.TryOrder(batch) {
 			return false
 		}
 		next.Batches, sizeBytes = append(next.Batches, batch.Key), sizeBytes+len(batch.Bytes)

@@ -3,7 +3,6 @@ package pipeline
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
@@ -22,8 +21,11 @@ type reception struct {
 	// builder is nil, and parts wait, until the view is entered and the parent held.
 	builder      *chain.Builder
 	waitingParts []Part
-	// orderedKeys and announcedKeys are in the order of the stream.
-	orderedKeys, announcedKeys []broadcast.Key
+	// orderedKeys is in the order of the stream.
+	orderedKeys []broadcast.Key
+	// A view that this validator leads has only announced and handovers.
+	announced announcements
+	handovers map[types.NodeID]*handover
 	// The builder has got addedCount of the ordered batches, and has executed executedCount.
 	addedCount, executedCount int
 	// If isReportDue, a report is sent once reportedCount batches are executed.
@@ -40,7 +42,9 @@ type reception struct {
 
 func (p *Pipeline) getReception(view types.View) *reception {
 	if p.receptions[view] == nil {
-		p.receptions[view] = &reception{view: view, leader: p.turn.FindLeader(view)}
+		p.receptions[view] = &reception{
+			view: view, leader: p.turn.FindLeader(view), announced: newAnnouncements(), handovers: map[types.NodeID]*handover{},
+		}
 	}
 	return p.receptions[view]
 }
@@ -136,6 +140,7 @@ func (p *Pipeline) resume(r *reception) {
 	p.sendReport(r)
 	if r.sealedCount != 0 && r.payloadCount >= r.sealedCount && r.addedCount == len(r.orderedKeys) {
 		r.isFinishing = true
+		p.sendHandover(r)
 		p.ctx.Timeline.FinishData(p.ctx.Elapsed(), r.view)
 		p.batches.ConcludeVerification(func() {
 			if err := p.checkOrderRate(r); err != nil {
@@ -151,8 +156,9 @@ func (p *Pipeline) addParts(r *reception) error {
 	parts := r.waitingParts
 	r.waitingParts = nil
 	for _, next := range parts {
-		r.orderedKeys, r.announcedKeys = append(r.orderedKeys, next.Batches...), append(r.announcedKeys, next.Announced...)
-		if count := max(len(r.orderedKeys), len(r.announcedKeys)); count > types.MaxBatchesPerBlock {
+		r.orderedKeys = append(r.orderedKeys, next.Batches...)
+		r.announced.addPart(&next)
+		if count := max(len(r.orderedKeys), len(r.announced.keys)); count > types.MaxBatchesPerBlock {
 			return fmt.Errorf("stream names %d batches, the limit is %d", count, types.MaxBatchesPerBlock)
 		}
 		if len(next.LateVotes) > 0 {
@@ -182,20 +188,13 @@ func (p *Pipeline) expectBatches(r *reception, keys []broadcast.Key, need broadc
 
 // countNamedBytes returns the size of the stream's batches that have arrived, and the number of the others.
 func (p *Pipeline) countNamedBytes(r *reception) (heldBytes, missingCount int) {
-	heldBytes, isOrdered := r.chargedBytes, map[broadcast.Key]bool{}
-	if len(r.announcedKeys) > 0 {
-		for _, key := range r.orderedKeys {
-			isOrdered[key] = true
-		}
-	}
-	waitingKeys := r.orderedKeys[r.addedCount:]
-	for index, key := range slices.Concat(waitingKeys, r.announcedKeys) {
-		switch batch := p.batches.Find(key); {
-		case index >= len(waitingKeys) && isOrdered[key]:
-		case batch == nil:
-			missingCount++
-		default:
+	heldBytes = r.chargedBytes + r.announced.countHeldBytes(p.batches)
+	missingCount = len(r.announced.missing)
+	for _, key := range r.orderedKeys[r.addedCount:] {
+		if batch := p.batches.Find(key); batch != nil {
 			heldBytes += batch.GetChargedBytes()
+		} else {
+			missingCount++
 		}
 	}
 	return heldBytes, missingCount
@@ -242,7 +241,7 @@ func (p *Pipeline) sendReport(r *reception) {
 		return
 	}
 	r.isReportDue = false
-	message := &report{view: r.view, ordered: p.listHeld(r.orderedKeys), announced: p.listHeld(r.announcedKeys)}
+	message := &report{view: r.view, ordered: p.listHeld(r.orderedKeys), announced: p.listHeld(r.announced.keys)}
 	p.peers.SendTo(r.leader, wire.KindOrderReport, codec.Encode(message))
 }
 
