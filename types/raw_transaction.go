@@ -70,7 +70,7 @@ func (r *RawTransaction) Parse(data []byte) (rest []byte, err error) {
 		if err := item.validate(); err != nil {
 			return nil, fmt.Errorf("item %d: %w", index, err)
 		}
-		rest, maxDetailsBytes = rest[item.getEncodedLength():], max(maxDetailsBytes, len(item.getDetails()))
+		rest, maxDetailsBytes = rest[item.getEncodedLength():], max(maxDetailsBytes, len(item.Details()))
 	}
 	if len(rest) < len(Signature{}) {
 		return nil, errTruncatedTransaction
@@ -189,9 +189,11 @@ type RawItem struct {
 
 func (i *RawItem) getEncodedLength() int { return len(i.Bytes) + len(i.trailer) }
 
-func (i *RawItem) getDetails() []byte { return i.trailer[min(2, len(i.trailer)):] }
+// Details returns a transfer's encrypted details, which may be empty.
+func (i *RawItem) Details() []byte { return i.trailer[min(2, len(i.trailer)):] }
 
-func (i *RawItem) getMemo() []byte { return i.Bytes[1+len(i.ID)+5+len(i.ToMember)+transferTailBytes:] }
+// Memo returns the memo of an item that is not an operation.
+func (i *RawItem) Memo() []byte { return i.Bytes[1+len(i.ID)+5+len(i.ToMember)+transferTailBytes:] }
 
 // parse reads the item at the start of data, and reports whether it is complete.
 func (i *RawItem) parse(data []byte) bool {
@@ -240,7 +242,7 @@ func (i *RawItem) validate() error {
 		_, err := i.decodeOperation()
 		return err
 	}
-	return validatePayment(i.ToMember, i.Amount, i.getMemo())
+	return validatePayment(i.ToMember, i.Amount, i.Memo())
 }
 
 func (i *RawItem) decodeOperation() (*Operation, error) {
@@ -254,8 +256,8 @@ func (i *RawItem) Transfer() Transfer {
 		From:    Account{Member: string(i.Member), Number: i.FromNumber},
 		To:      Account{Member: string(i.ToMember), Number: i.ToNumber},
 		Amount:  i.Amount,
-		Memo:    string(i.getMemo()),
-		Details: Ciphertext(i.getDetails()),
+		Memo:    string(i.Memo()),
+		Details: Ciphertext(i.Details()),
 	}
 }
 

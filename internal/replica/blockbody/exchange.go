@@ -115,7 +115,9 @@ func (r *pieceRequest) buildResponse(found *piece, dictionary *compression.Dicti
 		return nil
 	}
 	if r.dictionaryID == dictionary.ID {
-		found.isCompressed, found.content = true, dictionary.AppendFrame(nil, found.content)
+		if frame := dictionary.AppendFrame(make([]byte, 0, len(found.content)), found.content); len(frame) < len(found.content) {
+			found.isCompressed, found.content = true, frame
+		}
 	}
 	return found
 }

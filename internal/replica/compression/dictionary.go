@@ -3,26 +3,15 @@ package compression
 
 import (
 	"crypto/sha256"
-	"sync"
 
-	"github.com/klauspost/compress/zstd"
-
-	"marlowe.example/marrow/internal/base/assert"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/types"
 )
 
-const (
-	// MaxBytes bounds the decompressed size of a frame.
-	MaxBytes = types.MaxBatchBytes
-	// maxDictionaryBytes holds three keys of each of 1,000 members.
-	maxDictionaryBytes = 128 << 10
-	// windowBytes keeps the whole dictionary in reach of an ordinary batch.
-	windowBytes = 2 * maxDictionaryBytes
-	// frameDictionaryID is constant, because 32 bits are too few to name a dictionary: a
-	// member could choose a key that gives two dictionaries one ID.
-	frameDictionaryID = 1
-)
+// maxSignerCount bounds the cost of a rebuild. It holds eight keys of each of 1,000 members.
+const maxSignerCount = 2 * types.MaxMembers
+
+const keyBytes = len(types.PublicKey{})
 
 // DictionaryID is a prefix of the SHA-256 of a dictionary's content.
 type DictionaryID [16]byte
@@ -30,30 +19,43 @@ type DictionaryID [16]byte
 // Dictionary has the members' keys and names, which are over a quarter of a transfer. It is safe
 // for concurrent use.
 type Dictionary struct {
-	ID         DictionaryID
-	getEncoder func() *zstd.Encoder
-	getDecoder func() *zstd.Decoder
+	ID DictionaryID
+	// content has the signers: each is a key and its member's length-prefixed name, as in a transaction.
+	content []byte
+	// Signer i spans offsets[i] to offsets[i+1].
+	offsets []uint32
+	// nameIndexes has the index of each member's first signer.
+	signerIndexes, nameIndexes map[string]uint64
 }
 
 // NewDictionary returns the dictionary for the transactions of members.
 func NewDictionary(members []ledger.Member) *Dictionary {
-	content := buildContent(members)
-	digest := sha256.Sum256(content)
-	return &Dictionary{
-		ID: DictionaryID(digest[:]),
-		getEncoder: sync.OnceValue(func() *zstd.Encoder {
-			encoder, err := zstd.NewWriter(nil, zstd.WithEncoderDictRaw(frameDictionaryID, content),
-				zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithNoEntropyCompression(true),
-				zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowBytes))
-			assert.That(err == nil, "create the encoder: %v", err)
-			return encoder
-		}),
-		getDecoder: sync.OnceValue(func() *zstd.Decoder {
-			decoder, err := zstd.NewReader(nil, zstd.WithDecoderDictRaw(frameDictionaryID, content),
-				zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxBytes))
-			assert.That(err == nil, "create the decoder: %v", err)
-			return decoder
-		}),
+	d := &Dictionary{offsets: []uint32{0}, signerIndexes: map[string]uint64{}, nameIndexes: map[string]uint64{}}
+	// Each member's first keys are included before any member's later ones.
+	for rank := range types.MaxPaymentKeys + 1 {
+		for index := range members {
+			switch member := &members[index]; {
+			case len(d.offsets) > maxSignerCount:
+			case rank < len(member.PaymentKeys):
+				d.addSigner(&member.PaymentKeys[rank], member.Name)
+			case rank == len(member.PaymentKeys):
+				d.addSigner(&member.OwnerKey, member.Name)
+			}
+		}
+	}
+	digest := sha256.Sum256(d.content)
+	d.ID = DictionaryID(digest[:])
+	return d
+}
+
+func (d *Dictionary) addSigner(key *types.PublicKey, name string) {
+	index, start := uint64(len(d.offsets)-1), len(d.content)
+	d.content = append(append(append(d.content, key[:]...), byte(len(name))), name...)
+	d.offsets = append(d.offsets, uint32(len(d.content)))
+	signer := string(d.content[start:])
+	d.signerIndexes[signer] = index
+	if _, exists := d.nameIndexes[signer[keyBytes+1:]]; !exists {
+		d.nameIndexes[signer[keyBytes+1:]] = index
 	}
 }
 
@@ -63,43 +65,10 @@ type Cache struct {
 	revision   uint64
 }
 
-// GetDictionary returns the dictionary of registry's members. It keeps the previous one, with its
-// encoder and decoder, if the content is the same.
+// GetDictionary returns the dictionary of registry's members.
 func (c *Cache) GetDictionary(registry *ledger.Registry) *Dictionary {
 	if c.dictionary == nil || registry.Revision != c.revision {
-		if built := NewDictionary(registry.Members); c.dictionary == nil || built.ID != c.dictionary.ID {
-			c.dictionary = built
-		}
-		c.revision = registry.Revision
+		c.dictionary, c.revision = NewDictionary(registry.Members), registry.Revision
 	}
 	return c.dictionary
-}
-
-func buildContent(members []ledger.Member) (content []byte) {
-	const transferFormat = 1
-	// Each member's first keys are included before any member's later ones.
-	for rank, hasKey := 0, true; hasKey && len(content) < maxDictionaryBytes; rank++ {
-		hasKey = false
-		for index := range members {
-			member, key := &members[index], &members[index].OwnerKey
-			if rank > len(member.PaymentKeys) {
-				continue
-			} else if rank < len(member.PaymentKeys) {
-				key = &member.PaymentKeys[rank]
-			}
-			content = append(append(content, transferFormat), key[:]...)
-			content, hasKey = append(append(content, byte(len(member.Name))), member.Name...), true
-		}
-	}
-	return content[:min(len(content), maxDictionaryBytes)]
-}
-
-// AppendFrame appends transactions, of at most MaxBytes, to output as one Zstandard frame.
-func (d *Dictionary) AppendFrame(output, transactions []byte) []byte {
-	return d.getEncoder().EncodeAll(transactions, output)
-}
-
-// DecompressFrame reverses AppendFrame.
-func (d *Dictionary) DecompressFrame(frame []byte) ([]byte, error) {
-	return d.getDecoder().DecodeAll(frame, nil)
 }

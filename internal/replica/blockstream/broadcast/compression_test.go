@@ -9,12 +9,20 @@ import (
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 
 func newTestRegistry(revision byte) *ledger.Registry {
-	return &ledger.Registry{Revision: uint64(revision), Members: []ledger.Member{{Name: "acme", OwnerKey: types.PublicKey{revision}}}}
+	return &ledger.Registry{Revision: uint64(revision), Members: []ledger.Member{
+		{Name: "acme", OwnerKey: types.PublicKey{revision}},
+		{Name: testnet.FormatMemberName(0), OwnerKey: testKeys.Genesis.Members[0].OwnerKey},
+	}}
 }
+
+var testKeys = testnet.New(testnet.Config{})
+
+func signTestTransfer() []byte { return testKeys.SignTransfer(0, 0, "id", 1, 1) }
 
 func TestValidatorWithAnotherDictionaryFetchesTheUncompressedBatch(t *testing.T) {
 	network, _, others := startValidators()
@@ -28,7 +36,7 @@ func TestValidatorWithAnotherDictionaryFetchesTheUncompressedBatch(t *testing.T)
 		return true
 	}
 	sender.Context.LastBlockBytes = types.MaxBatchBytes
-	transactions := bytes.Repeat([]byte("transaction"), 1000)
+	transactions := bytes.Repeat(signTestTransfer(), 100)
 	key := sender.broadcaster.PublishBatch(0, []*ledger.Batch{{Bytes: transactions}}, ShapeDirect).Key
 	checkBatchArrives(t, network, key, others[1:], 500*time.Millisecond)
 	if compressedCount != len(others) || !bytes.Equal(victim.batches[0].Bytes, transactions) || len(victim.DispatchErrors) > 0 {
@@ -44,7 +52,7 @@ func TestNodesOneBlockApartShareADictionary(t *testing.T) {
 		ahead.addRegistry(newTestRegistry(revision + 1))
 		for sender, receiver := range map[*dictionaries]*dictionaries{&behind: &ahead, &ahead: &behind} {
 			current := sender.getCurrent()
-			if _, err := receiver.decompressTransactions(current.AppendFrame(slices.Clone(current.ID[:]), make([]byte, 1000))); err != nil {
+			if _, err := receiver.decompressTransactions(current.AppendFrame(slices.Clone(current.ID[:]), signTestTransfer())); err != nil {
 				t.Fatalf("revision %d: %v", revision, err)
 			}
 		}

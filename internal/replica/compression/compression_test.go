@@ -1,0 +1,122 @@
+package compression
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+func newTestDictionary(memberCount int) (*testnet.Network, *Dictionary) {
+	network := testnet.New(testnet.Config{MemberCount: memberCount})
+	return network, NewDictionary(testnet.Must(ledger.New(network.Genesis, network.Scheme)).Registry().Members)
+}
+
+func signSingleTransfers(network *testnet.Network, count int) (transactions []byte) {
+	random, memberCount := rand.New(rand.NewPCG(1, 2)), len(network.MemberKeys)
+	for index := range count {
+		sender := random.IntN(memberCount)
+		transactions = append(transactions, network.SignTransfers(sender, uint64(index/100), types.Transfer{
+			ID: fmt.Sprint("payment-", 1_000_000+index), Amount: 1 + random.Uint64N(10_000),
+			From: testnet.NewAccount(sender, random.Uint32N(15_000)), To: testnet.NewAccount(random.IntN(memberCount), random.Uint32N(15_000)),
+		})...)
+	}
+	return transactions
+}
+
+// signEveryForm returns transactions with each field that a frame encodes, and each reason for a literal.
+func signEveryForm(network *testnet.Network) [][]byte {
+	from, to := testnet.NewAccount(0, math.MaxUint32), testnet.NewAccount(1, 7)
+	transfers := []types.Transfer{
+		{ID: "aa", From: from, To: to, Amount: math.MaxInt64, Memo: "Invoice 17, January"},
+		{ID: "aaa", From: from, To: to, Amount: 1, Memo: "Invoice 1177, January"},
+		{ID: "a", From: from, To: to, Amount: 1, Details: types.Ciphertext(bytes.Repeat([]byte{7}, 300))},
+		{ID: "b", From: from, To: types.Account{Member: "unknown"}, Amount: 1, Memo: "Invoice"},
+	}
+	atomic := types.Transaction{Member: from.Member, Expiry: network.ComputeExpiry(1), IsAtomic: true, Transfers: transfers[:2]}
+	return [][]byte{
+		network.SignTransfers(0, 9, transfers[0]),
+		network.SignTransfers(0, 2, transfers[:3]...),
+		network.SignTransfers(0, 5, transfers...),
+		network.SignTransaction(network.MemberKeys[0], atomic),
+		network.SignTransaction(network.MemberKeys[1], atomic),
+		network.SignOperation(0, 1, network.NewRegistration("registration", 1000)),
+		[]byte("malformed"),
+	}
+}
+
+func checkRoundTrip(t testing.TB, dictionary *Dictionary, transactions []byte) (frame []byte) {
+	t.Helper()
+	frame = dictionary.AppendFrame(nil, transactions)
+	if actual, err := dictionary.DecompressFrame(frame); err != nil || !bytes.Equal(actual, transactions) {
+		t.Fatalf("decompressed %x with error %v, expected %x", actual, err, transactions)
+	}
+	return frame
+}
+
+func TestSingleTransferTakesLittleMoreThanItsSignature(t *testing.T) {
+	const transferCount, maxTransferBytes = 400, 85
+	network, dictionary := newTestDictionary(200)
+	if frame := checkRoundTrip(t, dictionary, signSingleTransfers(network, transferCount)); len(frame) > transferCount*maxTransferBytes {
+		t.Errorf("frame has %d bytes, expected at most %d", len(frame), transferCount*maxTransferBytes)
+	}
+}
+
+func TestTruncatedExtendedAndOversizedFramesAreInvalid(t *testing.T) {
+	network, dictionary := newTestDictionary(4)
+	checkRoundTrip(t, dictionary, make([]byte, MaxBytes))
+	frame := checkRoundTrip(t, dictionary, slices.Concat(signEveryForm(network)...))
+	invalidFrames := [][]byte{dictionary.AppendFrame(nil, make([]byte, MaxBytes+1)), append(slices.Clip(frame), literalTag, 0)}
+	for length := range frame {
+		invalidFrames = append(invalidFrames, frame[:length])
+	}
+	for _, invalid := range invalidFrames {
+		if _, err := dictionary.DecompressFrame(invalid); err == nil {
+			t.Errorf("invalid frame of %d bytes was accepted", len(invalid))
+		}
+	}
+}
+
+// FuzzFrame treats its input as transactions, and as a frame from a faulty peer.
+func FuzzFrame(f *testing.F) {
+	network, dictionary := newTestDictionary(4)
+	forms := signEveryForm(network)
+	for _, first := range forms {
+		for _, second := range forms {
+			transactions := slices.Concat(first, second, first)
+			f.Add(transactions)
+			f.Add(dictionary.AppendFrame(nil, transactions))
+		}
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		checkRoundTrip(t, dictionary, input[:min(len(input), MaxBytes)])
+		if output, _ := dictionary.DecompressFrame(input); len(output) > MaxBytes {
+			t.Errorf("decompressed %d bytes, the limit is %d", len(output), MaxBytes)
+		}
+	})
+}
+
+func BenchmarkFrame(b *testing.B) {
+	const transferCount = 400
+	network, dictionary := newTestDictionary(640)
+	transactions := signSingleTransfers(network, transferCount)
+	frame := checkRoundTrip(b, dictionary, transactions)
+	for name, run := range map[string]func(){
+		"compress":   func() { dictionary.AppendFrame(frame[:0], transactions) },
+		"decompress": func() { testnet.Must(dictionary.DecompressFrame(frame)) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				run()
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*transferCount), "ns/transfer")
+			b.ReportMetric(float64(len(frame))/transferCount, "bytes/transfer")
+		})
+	}
+}

@@ -1,0 +1,108 @@
+package compression
+
+import (
+	"encoding/binary"
+
+	"marlowe.example/marrow/types"
+)
+
+// A frame is the decompressed size and then records. All integers are varints.
+//
+//	literal:     0, length, bytes
+//	transaction: 1 + 2*signer index + has details, format, expiry difference, item count, items, signature
+//	item:        ID text, from number, recipient's signer index, to number, amount, memo text, [details text]
+//	text:        [shared prefix length, shared suffix length,] length of the rest, the rest
+//
+// A text refers to the same field of the previous item, unless that is empty. Operations, and transactions
+// with approvals or with a key or name that the dictionary lacks, are literals.
+const literalTag = 0
+
+// previousFields are what the next transaction or item of a frame refers to.
+type previousFields[Text any] struct {
+	expiryMillis      int64
+	id, memo, details Text
+}
+
+type encoder struct {
+	*Dictionary
+	output   []byte
+	previous previousFields[[]byte]
+}
+
+// AppendFrame appends transactions, of at most MaxBytes, to output as one frame. They may be malformed.
+func (d *Dictionary) AppendFrame(output, transactions []byte) []byte {
+	e := encoder{Dictionary: d, output: output}
+	e.writeInteger(uint64(len(transactions)))
+	var raw types.RawTransaction
+	for len(transactions) > 0 {
+		rest, err := raw.Parse(transactions)
+		if err != nil {
+			rest = nil
+		}
+		if before := e; err != nil || !e.writeTransaction(&raw) {
+			e = before
+			e.writeInteger(literalTag)
+			e.writeBytes(transactions[:len(transactions)-len(rest)])
+		}
+		transactions = rest
+	}
+	return e.output
+}
+
+// writeTransaction returns false, and leaves e unspecified, if raw needs a literal.
+func (e *encoder) writeTransaction(raw *types.RawTransaction) bool {
+	signerIndex, exists := e.signerIndexes[string(raw.Bytes[1:][:keyBytes+1+len(raw.Member)])]
+	if !exists || raw.IsOperation || raw.HasApprovals() {
+		return false
+	}
+	tag := 1 + 2*signerIndex
+	if raw.HasDetails {
+		tag++
+	}
+	e.writeInteger(tag)
+	e.writeInteger(uint64(raw.Bytes[0]))
+	expiryMillis := raw.Expiry.UnixMilli()
+	e.output, e.previous.expiryMillis = binary.AppendVarint(e.output, expiryMillis-e.previous.expiryMillis), expiryMillis
+	e.writeInteger(uint64(raw.ItemCount))
+	for _, item := range raw.Items() {
+		recipientIndex, exists := e.nameIndexes[string(item.ToMember)]
+		if !exists {
+			return false
+		}
+		e.writeText(item.ID, &e.previous.id)
+		e.writeInteger(uint64(item.FromNumber))
+		e.writeInteger(recipientIndex)
+		e.writeInteger(uint64(item.ToNumber))
+		e.writeInteger(item.Amount)
+		if e.writeText(item.Memo(), &e.previous.memo); raw.HasDetails {
+			e.writeText(item.Details(), &e.previous.details)
+		}
+	}
+	e.output = append(e.output, raw.Signature()[:]...)
+	return true
+}
+
+func (e *encoder) writeInteger(value uint64) { e.output = binary.AppendUvarint(e.output, value) }
+
+func (e *encoder) writeBytes(data []byte) {
+	e.writeInteger(uint64(len(data)))
+	e.output = append(e.output, data...)
+}
+
+// writeText replaces *previous with text.
+func (e *encoder) writeText(text []byte, previous *[]byte) {
+	reference := *previous
+	prefixBytes, suffixBytes, maxSharedBytes := 0, 0, min(len(text), len(reference))
+	for prefixBytes < maxSharedBytes && text[prefixBytes] == reference[prefixBytes] {
+		prefixBytes++
+	}
+	for prefixBytes+suffixBytes < maxSharedBytes && text[len(text)-1-suffixBytes] == reference[len(reference)-1-suffixBytes] {
+		suffixBytes++
+	}
+	if len(reference) > 0 {
+		e.writeInteger(uint64(prefixBytes))
+		e.writeInteger(uint64(suffixBytes))
+	}
+	e.writeBytes(text[prefixBytes : len(text)-suffixBytes])
+	*previous = text
+}
