@@ -6,6 +6,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"marlowe.example/marrow/internal/base/cacheline"
 	"marlowe.example/marrow/internal/ledger/batchsha"
 	"marlowe.example/marrow/types"
 )
@@ -48,11 +49,10 @@ type pageFlags struct {
 
 // balanceTable is the dense array of committed balances, in copy-on-write pages.
 type balanceTable struct {
-	pages        []*page
-	flags        []pageFlags
-	hashes       []types.Hash
-	hasher       batchsha.Hasher
-	prefetchSink uint64
+	pages  []*page
+	flags  []pageFlags
+	hashes []types.Hash
+	hasher batchsha.Hasher
 }
 
 // grow allocates capacity for the indexes below balanceCount.
@@ -74,6 +74,10 @@ func (t *balanceTable) getBalance(index uint32) uint64 {
 	return t.getPage(index / balancesPerPage).getBalance(index)
 }
 
+func (t *balanceTable) locateBalance(index uint32) *[8]byte {
+	return t.getPage(index / balancesPerPage).locateBalance(index)
+}
+
 func (t *balanceTable) addDelta(index uint32, delta uint64) {
 	pageIndex := index / balancesPerPage
 	if !t.flags[pageIndex].isWritable {
@@ -84,13 +88,13 @@ func (t *balanceTable) addDelta(index uint32, delta uint64) {
 }
 
 func (t *balanceTable) applyDeltas(deltas deltaList) {
+	addresses := make(cacheline.Addresses, 0, prefetchItems)
 	for chunk := range slices.Chunk(deltas, prefetchItems*deltaBytes) {
-		var sink uint64
 		for position := range chunk.countRecords() {
 			index, _ := chunk.getRecord(position)
-			sink += t.getBalance(index)
+			addresses = cacheline.Append(addresses, t.locateBalance(index))
 		}
-		t.prefetchSink = sink
+		addresses = addresses.Prefetch()
 		for position := range chunk.countRecords() {
 			t.addDelta(chunk.getRecord(position))
 		}

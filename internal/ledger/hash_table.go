@@ -6,10 +6,15 @@ import (
 	"math/bits"
 	"math/rand/v2"
 
+	"marlowe.example/marrow/internal/base/cacheline"
 	"marlowe.example/marrow/types"
 )
 
-const minTableSlots = 8
+const (
+	minTableSlots = 8
+	// typicalProbeCount covers most lookups of an absent key.
+	typicalProbeCount = 5
+)
 
 // hashSeeds keep a member from choosing IDs or accounts that collide in a table.
 // They affect memory layout only: no result depends on the order of slots.
@@ -49,15 +54,9 @@ func (t *hashTable) getFirstSlot(key uint32) int {
 	return int(uint64(key) * uint64(len(t.slots)) >> 32)
 }
 
-// prefetchSlots loads the cache lines that a lookup of key is likely to probe. The caller
-// must keep the result, or the compiler removes the loads.
-func (t *hashTable) prefetchSlots(key uint32) uint64 {
-	if len(t.slots) == 0 {
-		return 0
-	}
-	const typicalProbes = 5
-	index := t.getFirstSlot(key)
-	return t.slots[index] + t.slots[min(index+typicalProbes, len(t.slots)-1)]
+// appendSlotAddresses appends the cache lines that a lookup of key is likely to probe.
+func (t *hashTable) appendSlotAddresses(addresses cacheline.Addresses, key uint32) cacheline.Addresses {
+	return cacheline.AppendPair(addresses, t.slots, t.getFirstSlot(key), typicalProbeCount)
 }
 
 // findSlot returns the slot with key whose value isMatch accepts, or else the

@@ -6,6 +6,7 @@ import (
 	"time"
 	"unsafe"
 
+	"marlowe.example/marrow/internal/base/cacheline"
 	"marlowe.example/marrow/types"
 )
 
@@ -101,8 +102,7 @@ type idIndex struct {
 	window idWindow
 	shards [idShardCount]hashTable
 	// insertions is the reused buffer of insertBlock.
-	insertions   [idShardCount][]idInsertion
-	prefetchSink uint64
+	insertions [idShardCount][]idInsertion
 }
 
 // idInsertion is a digest's table key and its position in its block.
@@ -162,11 +162,11 @@ func (x *idIndex) insertBlock(block *idBlock) {
 
 func (x *idIndex) insertGroup(shard uint8, block *idBlock, group []idInsertion) {
 	table, digests := &x.shards[shard], block.viewIDs()
-	var sink uint64
+	addresses := make(cacheline.Addresses, 0, 2*prefetchItems)
 	for _, insertion := range group {
-		sink += table.prefetchSlots(insertion.key)
+		addresses = table.appendSlotAddresses(addresses, insertion.key)
 	}
-	x.prefetchSink = sink
+	addresses.Prefetch()
 	for _, insertion := range group {
 		if table.isFull() {
 			x.rebuildShard(shard)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/maphash"
 
+	"marlowe.example/marrow/internal/base/cacheline"
 	"marlowe.example/marrow/types"
 )
 
@@ -48,27 +49,25 @@ type memberLookup struct {
 	member *Member
 }
 
-// resolveMembers overlaps the cache misses of lookups: first those in the
-// table, then those in Members. The caller must keep the result.
-func (r *Registry) resolveMembers(lookups []memberLookup) (sink uint64) {
-	table := &r.memberIndexes
+// resolveMembers overlaps the cache misses of s.lookups: first those in the table, then those in Members.
+func (s *scratch) resolveMembers(r *Registry) {
+	table, lookups, addresses := &r.memberIndexes, s.lookups, s.addresses
 	for index := range lookups {
 		lookups[index].key = hashMemberName(lookups[index].name)
-		sink += table.slots[table.getFirstSlot(lookups[index].key)]
+		addresses = cacheline.Append(addresses, &table.slots[table.getFirstSlot(lookups[index].key)])
 	}
+	addresses = addresses.Prefetch()
 	for index := range lookups {
-		memberIndex, _ := table.findValue(lookups[index].key, nil)
-		lookups[index].member = &r.Members[memberIndex]
+		member := &r.Members[uint32(*table.findSlot(lookups[index].key, nil))]
+		lookups[index].member = member
+		addresses = cacheline.Append(cacheline.Append(addresses, member), &member.OwnerKey)
+		addresses = cacheline.Append(addresses, &member.firstPaymentKey[len(types.PublicKey{})-1])
 	}
-	for index := range lookups {
-		member := lookups[index].member
-		sink += uint64(member.packedName.length + member.OwnerKey[0] + member.firstPaymentKey[len(types.PublicKey{})-1])
-	}
+	s.addresses = addresses.Prefetch()
 	for index := range lookups {
 		// The first member with the key has another name if name is unknown or two keys collide.
 		if lookup := &lookups[index]; !lookup.member.packedName.equals(lookup.name) {
 			lookup.member = r.findHashedMember(lookup.name, lookup.key)
 		}
 	}
-	return sink
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 
+	"marlowe.example/marrow/internal/base/cacheline"
 	"marlowe.example/marrow/types"
 )
 
@@ -49,13 +50,13 @@ func (o *overlay) getDelta(index uint32) uint64 {
 	return 0
 }
 
-// prefetchDelta loads the difference that the first probed slot refers to, which
+// appendDeltaAddress appends the address of the difference that the first probed slot refers to, which
 // is usually that of index. Unlike getDelta, it has no unpredictable branch.
-func (o *overlay) prefetchDelta(index uint32) uint64 {
+func (o *overlay) appendDeltaAddress(addresses cacheline.Addresses, index uint32) cacheline.Addresses {
 	if len(o.deltas) == 0 {
-		return 0
+		return addresses
 	}
-	return uint64(o.deltas[uint32(o.deltaOffsets.slots[o.deltaOffsets.getFirstSlot(hashBalanceIndex(index))])])
+	return cacheline.Append(addresses, &o.deltas[uint32(o.deltaOffsets.slots[o.deltaOffsets.getFirstSlot(hashBalanceIndex(index))])])
 }
 
 func (o *overlay) addDelta(index uint32, delta uint64) {
@@ -68,14 +69,6 @@ func (o *overlay) addDelta(index uint32, delta uint64) {
 		field := o.deltas[uint32(*slot):]
 		binary.BigEndian.PutUint64(field, binary.BigEndian.Uint64(field)+delta)
 	}
-}
-
-// prefetchIDs loads the slots of the IDs of items. The caller must keep the result.
-func (o *overlay) prefetchIDs(items []preparedItem) (sink uint64) {
-	for index := range items {
-		sink += o.idPositions.prefetchSlots(items[index].idKey)
-	}
-	return sink
 }
 
 func (o *overlay) findIDSlot(item *preparedItem) *uint64 {

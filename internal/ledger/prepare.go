@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"marlowe.example/marrow/internal/base/cacheline"
 	"marlowe.example/marrow/internal/ledger/batchsha"
 	"marlowe.example/marrow/types"
 )
@@ -44,7 +45,7 @@ type scratch struct {
 	idHasher     batchsha.Hasher
 	leafHasher   batchsha.Hasher
 	digests      [][32]byte
-	prefetchSink uint64
+	addresses    cacheline.Addresses
 }
 
 // releaseInput drops the references to the caller's bytes.
@@ -86,8 +87,8 @@ func (e *Execution) prepareTransactions(transactions []types.RawTransaction) ite
 		defer e.flushLeaves()
 		for remaining := transactions; len(remaining) > 0; remaining = remaining[len(scratch.members):] {
 			e.prepareGroup(remaining)
-			e.findEarlierIDs(scratch.items)
 			e.prefetchState(scratch.items)
+			e.findEarlierIDs(scratch.items)
 			items := scratch.items
 			for index, member := range scratch.members {
 				raw := &remaining[index]
@@ -139,7 +140,7 @@ func (e *Execution) prepareGroup(transactions []types.RawTransaction) {
 
 // resolveAccounts consumes lookups, which names each transaction's member and then its recipients.
 func (s *scratch) resolveAccounts(registry *Registry, transactions []types.RawTransaction) {
-	s.prefetchSink = registry.resolveMembers(s.lookups)
+	s.resolveMembers(registry)
 	lookups, items := s.lookups, s.items
 	for index := range s.members {
 		member, itemCount := lookups[0].member, transactions[index].ItemCount
@@ -155,45 +156,39 @@ func (s *scratch) resolveAccounts(registry *Registry, transactions []types.RawTr
 
 // findEarlierIDs sets hasEarlierID, which does not depend on which ancestors are committed.
 func (e *Execution) findEarlierIDs(items []preparedItem) {
-	var sink uint64
-	ids, forgottenHeight := e.ledger.ids, e.state.ids.forgottenHeight
+	forgottenHeight := e.state.ids.forgottenHeight
 	for index := range items {
-		sink += ids.shards[items[index].idShard].prefetchSlots(items[index].idKey)
-	}
-	for index := range items {
-		items[index].hasEarlierID = ids.findHeight(&items[index].digest) > forgottenHeight
-	}
-	for _, layer := range e.layers {
-		if layer.height <= forgottenHeight {
-			continue
-		}
-		sink += layer.prefetchIDs(items)
-		for index := range items {
-			item := &items[index]
-			item.hasEarlierID = item.hasEarlierID || layer.hasID(item)
+		item := &items[index]
+		item.hasEarlierID = e.ledger.ids.findHeight(&item.digest) > forgottenHeight
+		for _, layer := range e.layers {
+			item.hasEarlierID = item.hasEarlierID || (layer.height > forgottenHeight && layer.hasID(item))
 		}
 	}
-	e.ledger.scratch.prefetchSink = sink
 }
 
-// prefetchState loads the memory that items will use. The loads are independent,
-// so the processor overlaps their cache misses, which execution would take in turn.
+// prefetchState loads the memory that items will use, whose cache misses execution would take in turn.
 func (e *Execution) prefetchState(items []preparedItem) {
-	balances, overlay := e.ledger.balances, e.overlay
-	sink := overlay.prefetchIDs(items)
+	addresses, overlay := e.ledger.scratch.addresses, e.overlay
 	for index := range items {
-		sink += balances.getBalance(items[index].fromIndex)
+		addresses = cacheline.Append(addresses, e.ledger.balances.locateBalance(items[index].fromIndex))
 	}
-	for _, layer := range e.layers {
-		for index := range items {
-			sink += layer.prefetchDelta(items[index].fromIndex)
+	for index := range items {
+		item := &items[index]
+		fromKey := hashBalanceIndex(item.fromIndex)
+		addresses = e.ledger.ids.shards[item.idShard].appendSlotAddresses(addresses, item.idKey)
+		addresses = overlay.idPositions.appendSlotAddresses(addresses, item.idKey)
+		addresses = overlay.deltaOffsets.appendSlotAddresses(addresses, fromKey)
+		addresses = overlay.deltaOffsets.appendSlotAddresses(addresses, hashBalanceIndex(item.toIndex))
+		for _, layer := range e.layers {
+			addresses = layer.deltaOffsets.appendSlotAddresses(layer.idPositions.appendSlotAddresses(addresses, item.idKey), fromKey)
 		}
 	}
+	addresses = addresses.Prefetch()
 	for index := range items {
-		sink += overlay.deltaOffsets.prefetchSlots(hashBalanceIndex(items[index].fromIndex)) + overlay.deltaOffsets.prefetchSlots(hashBalanceIndex(items[index].toIndex))
+		addresses = overlay.appendDeltaAddress(overlay.appendDeltaAddress(addresses, items[index].fromIndex), items[index].toIndex)
+		for _, layer := range e.layers {
+			addresses = layer.appendDeltaAddress(addresses, items[index].fromIndex)
+		}
 	}
-	for index := range items {
-		sink += overlay.prefetchDelta(items[index].fromIndex) + overlay.prefetchDelta(items[index].toIndex)
-	}
-	e.ledger.scratch.prefetchSink = sink
+	e.ledger.scratch.addresses = addresses.Prefetch()
 }
