@@ -1,9 +1,12 @@
 package table
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 // With 1,024 buckets, the ends that inserts write to stay in the CPU cache, and a
-// lookup among half a million records scans 8 KiB.
+// lookup among half a million records scans 512 tags.
 const (
 	memoryBucketBits  = 10
 	memoryBucketCount = 1 << memoryBucketBits
@@ -13,9 +16,17 @@ const (
 // node makes for every ID, over lookups: a bucket is an unsorted list of the records
 // with one key prefix. The zero value is empty.
 type Memory struct {
-	buckets     *[memoryBucketCount][]Record
+	buckets     *[memoryBucketCount]memoryBucket
 	recordCount uint64
 }
+
+type memoryBucket struct {
+	records []Record
+	// tags has the byte of each record's key that follows the bucket's prefix.
+	tags []byte
+}
+
+func selectTag(key uint64) byte { return byte(key >> (64 - memoryBucketBits - 8)) }
 
 func selectBucket(key uint64) uint64 { return key >> (64 - memoryBucketBits) }
 
@@ -25,10 +36,11 @@ func (m *Memory) Len() uint64 { return m.recordCount }
 // Reserve sizes an empty table for count records.
 func (m *Memory) Reserve(count uint64) {
 	capacity := (count + count/8) / memoryBucketCount
-	records := make([]Record, capacity*memoryBucketCount)
-	m.buckets = new([memoryBucketCount][]Record)
+	records, tags := make([]Record, capacity*memoryBucketCount), make([]byte, capacity*memoryBucketCount)
+	m.buckets = new([memoryBucketCount]memoryBucket)
 	for index := range m.buckets {
-		m.buckets[index], records = records[:0:capacity], records[capacity:]
+		m.buckets[index] = memoryBucket{records[:0:capacity], tags[:0:capacity]}
+		records, tags = records[capacity:], tags[capacity:]
 	}
 }
 
@@ -39,7 +51,8 @@ func (m *Memory) Insert(records []Record) {
 	}
 	for _, record := range records {
 		bucket := &m.buckets[selectBucket(record.Key)]
-		*bucket = append(*bucket, record)
+		bucket.records = append(bucket.records, record)
+		bucket.tags = append(bucket.tags, selectTag(record.Key))
 	}
 	m.recordCount += uint64(len(records))
 }
@@ -50,9 +63,14 @@ func (m *Memory) Find(keys []uint64, visit func(keyIndex int, value uint64)) {
 		return
 	}
 	for keyIndex, key := range keys {
-		for _, record := range m.buckets[selectBucket(key)] {
-			if record.Key == key {
-				visit(keyIndex, record.Value)
+		bucket := &m.buckets[selectBucket(key)]
+		for index := 0; ; index++ {
+			distance := bytes.IndexByte(bucket.tags[index:], selectTag(key))
+			if distance < 0 {
+				break
+			}
+			if index += distance; bucket.records[index].Key == key {
+				visit(keyIndex, bucket.records[index].Value)
 			}
 		}
 	}
@@ -71,8 +89,8 @@ func (m *memoryInput) AppendThrough(records []Record, maxKey uint64) ([]Record, 
 		return records, nil
 	}
 	for _, bucket := range m.buckets[selectBucket(m.nextKey) : selectBucket(maxKey)+1] {
-		records = slices.Grow(records, len(bucket))
-		for _, record := range bucket {
+		records = slices.Grow(records, len(bucket.records))
+		for _, record := range bucket.records {
 			if record.Key >= m.nextKey && record.Key <= maxKey {
 				records = append(records, record)
 			}
