@@ -35,7 +35,7 @@ type Batches struct {
 	// Below MinCompressedBytes, compression saves no packet.
 	MinCompressedBytes int
 
-	// A verification job waits for MinVerifiedBytes, because each one refills the processor's
+	// A verification job waits for at least MinVerifiedBytes, because each one refills the processor's
 	// caches. One of MaxVerifiedBytes delays a verdict by a few milliseconds.
 	MinVerifiedBytes, MaxVerifiedBytes int
 	// MaxUnconcludedBytes bounds the work that one invalid signature wastes.

@@ -10,6 +10,9 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// verificationJobsPerBlock bounds the part of a large block whose verification waits for the seal.
+const verificationJobsPerBlock = 12
+
 // verification feeds arriving batches to one equation, and concludes it only when a
 // verdict is needed: a conclusion costs as much as a thousand signatures.
 type verification struct {
@@ -72,7 +75,8 @@ func (p *Pool) verifyNext() {
 	if v.isRunning {
 		return
 	}
-	if v.queuedBytes < p.tuning.MinVerifiedBytes && len(v.waiters) == 0 {
+	minJobBytes := min(max(p.ctx.LastBlockBytes/verificationJobsPerBlock, p.tuning.MinVerifiedBytes), p.tuning.MaxVerifiedBytes)
+	if v.queuedBytes < minJobBytes && len(v.waiters) == 0 {
 		v.busySince.Store(0)
 		return
 	}
