@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"sync/atomic"
 
+	"marlowe.example/marrow/internal/base/cacheline"
 	"marlowe.example/marrow/internal/base/crypto/ed25519"
 	"marlowe.example/marrow/types"
 )
@@ -74,6 +75,7 @@ func (v *BatchVerifier) Add(batches ...*Batch) {
 func (v *BatchVerifier) addSignatures(batches []*Batch) {
 	var raw types.RawTransaction
 	for _, batch := range batches {
+		cacheline.PrefetchSlice(batch.Bytes)
 		const typicalTransactionBytes = 144
 		fingerprints := make([]Fingerprint, 0, min(len(batch.Bytes)/typicalTransactionBytes, 1024))
 		for rest := batch.Bytes; len(rest) > 0 && !v.isMalformed; {

@@ -69,6 +69,7 @@ func appendElement[T any](list *[]T) *T {
 }
 
 func (s *scratch) parseBatch(batch []byte) ([]types.RawTransaction, error) {
+	cacheline.PrefetchSlice(batch)
 	for len(batch) > 0 {
 		rest, err := appendElement(&s.transactions).Parse(batch)
 		if err != nil {

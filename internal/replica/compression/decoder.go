@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"marlowe.example/marrow/internal/base/cacheline"
 	"marlowe.example/marrow/types"
 )
 
@@ -35,6 +36,11 @@ func (d *Dictionary) DecompressFrame(frame []byte) ([]byte, error) {
 		return nil, fmt.Errorf("compressed frame declares %d bytes, the limit is %d", sizeBytes, MaxBytes)
 	}
 	r.output, r.sizeBytes = make([]byte, 0, sizeBytes), int(sizeBytes)
+	if len(d.content) < 2*r.sizeBytes {
+		cacheline.PrefetchSlice(d.offsets)
+		cacheline.PrefetchSlice(d.content)
+	}
+	cacheline.PrefetchSlice(frame)
 	for r.canContinue() {
 		if tag := r.readInteger(); tag == literalTag {
 			r.copyBytes(r.readInteger())

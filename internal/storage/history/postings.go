@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 
+	"marlowe.example/marrow/internal/base/cacheline"
 	"marlowe.example/marrow/internal/base/crypto/merkle"
 	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/storage/history/table"
@@ -120,6 +121,7 @@ func (b *blockIndexer) flushBitmaps() {
 }
 
 func (b *blockIndexer) addBatch(batch []byte, outcomes []types.Outcome) {
+	cacheline.PrefetchSlice(batch)
 	itemIndex := b.countItems()
 	// The items of one transaction share the bytes of the sender's name.
 	var senderName *byte

@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
+
+	"marlowe.example/marrow/internal/base/cacheline"
 )
 
 const (
@@ -72,6 +74,7 @@ func (equation *combinedEquation) addEntries(entries []entry) {
 
 // addChunk returns false if an entry is malformed.
 func (equation *combinedEquation) addChunk(chunk []entry) bool {
+	equation.prefetchKeyTerms(chunk)
 	for index := range chunk {
 		e := &chunk[index]
 		if !e.hasCanonicalS() {
@@ -87,9 +90,25 @@ func (equation *combinedEquation) addChunk(chunk []entry) bool {
 	return equation.sum.addPoints(equation.encodings[:len(chunk)], equation.scalars[:len(chunk)])
 }
 
+func (equation *combinedEquation) locateHint(key *PublicKey) *uint16 {
+	return &equation.indexHints[int(binary.LittleEndian.Uint16(key[:]))%len(equation.indexHints)]
+}
+
+func (equation *combinedEquation) prefetchKeyTerms(chunk []entry) {
+	addresses := make(cacheline.Addresses, 0, 3*termsPerChunk)
+	for index := range chunk {
+		if hint := int(*equation.locateHint(&chunk[index].key)); hint < len(equation.pendingKeys) {
+			term := &equation.pendingKeys[hint]
+			addresses = cacheline.Append(cacheline.Append(addresses, term), &term.scalar.low[4])
+			addresses = cacheline.Append(addresses, &term.scalar.high[6])
+		}
+	}
+	addresses.Prefetch()
+}
+
 // getKeyScalar returns the scalar of the pending term of key, which it creates if there is none.
 func (equation *combinedEquation) getKeyScalar(key *PublicKey) *wideScalarSum {
-	hint := &equation.indexHints[int(binary.LittleEndian.Uint16(key[:]))%len(equation.indexHints)]
+	hint := equation.locateHint(key)
 	if int(*hint) < len(equation.pendingKeys) && equation.pendingKeys[*hint].key == *key {
 		return &equation.pendingKeys[*hint].scalar
 	}
