@@ -43,7 +43,7 @@ type snapshotDownload struct {
 	// slowAt is when the node asks for offers again. Progress postpones it.
 	slowAt time.Duration
 	// isBusy is set while a lane or the chain uses the download.
-	isBusy, hasFailed bool
+	isBusy bool
 }
 
 func (d *snapshotDownload) listSources() []wire.Peer { return d.sources }
@@ -91,7 +91,7 @@ func (y *stateSync) recordProgress(d *snapshotDownload) {
 func (y *stateSync) advanceDownload() {
 	switch d := y.download; {
 	case d == nil || d.isBusy:
-	case d.hasFailed || y.isHalted || y.isSuperseded(d):
+	case y.isHalted || y.isSuperseded(d):
 		y.endDownload()
 	case y.isDownloadComplete():
 		if !y.replay.isImporting {
@@ -123,25 +123,22 @@ func (y *stateSync) endDownload() {
 	y.replay.startReplay()
 }
 
-// runDownloadStep runs verify and, if it succeeds, write on LaneSync, and then finish on the loop.
-func (y *stateSync) runDownloadStep(d *snapshotDownload, verify, write func() error, finish func(verifyErr error)) {
-	var writeErr error
+// runDownloadStep runs work on LaneSync, and then finish on the loop.
+func (y *stateSync) runDownloadStep(d *snapshotDownload, work func() error, finish func(error)) {
 	d.isBusy = true
-	y.ctx.RunChecked(loop.LaneSync, func() error {
-		verifyErr := verify()
-		if verifyErr == nil {
-			writeErr = write()
-		}
-		return verifyErr
-	}, func(verifyErr error) {
-		y.handleStoreError(writeErr)
-		d.isBusy, d.hasFailed = false, d.hasFailed || writeErr != nil
-		finish(verifyErr)
+	y.ctx.RunChecked(loop.LaneSync, work, func(err error) {
+		d.isBusy = false
+		finish(err)
 		y.advanceDownload()
 	})
 }
 
-func skipStep() error { return nil }
+// handleWriteError ends the download unless err is nil.
+func (y *stateSync) handleWriteError(err error) {
+	if y.handleStoreError(err); err != nil {
+		y.endDownload()
+	}
+}
 
 func (y *stateSync) fetchPart(d *snapshotDownload, index int) *pendingPart {
 	part := new(pendingPart)
@@ -181,13 +178,14 @@ func (y *stateSync) writeParts(d *snapshotDownload) {
 	if len(verified) == 0 {
 		return
 	}
-	y.runDownloadStep(d, skipStep, func() (err error) {
+	y.runDownloadStep(d, func() (err error) {
 		for index := 0; index < len(verified) && err == nil; index++ {
 			_, err = d.writer.Write(verified[index])
 		}
 		return err
-	}, func(error) {
+	}, func(err error) {
 		d.parts, d.writtenCount = slices.Delete(d.parts, 0, len(verified)), d.writtenCount+len(verified)
+		y.handleWriteError(err)
 	})
 }
 

@@ -46,23 +46,36 @@ func (y *stateSync) proveOffer(d *snapshotDownload) {
 		return
 	}
 	var writer *blockstore.SnapshotWriter
-	y.runDownloadStep(d, func() error { return y.verifyOffer(d) }, func() (err error) {
-		for _, proven := range d.steps {
-			if proven.isAncestor {
-				y.prover.AddStep(proven.fromEra, proven.step, proven.next)
-			}
+	var writeErr error
+	y.runDownloadStep(d, func() (err error) {
+		if err = y.verifyOffer(d); err == nil {
+			writer, writeErr = y.acceptOffer(d)
 		}
-		writer, err = y.store.CreateSnapshot(&d.offer.manifest.Finality, d.offer.manifest.Root)
 		return err
-	}, func(verifyErr error) {
-		if d.writer = writer; verifyErr != nil {
-			y.ctx.Logger.Warn("rejected a snapshot offer", "peer", d.sources[0], "error", verifyErr)
-			y.recordFailedOffer(d.sources[:1])
-			d.hasFailed = true
-		} else if y.displacesReplay() {
+	}, func(err error) {
+		if d.writer = writer; err != nil {
+			y.ctx.Logger.Warn("rejected a snapshot offer", "peer", d.sources[0], "error", err)
+			y.rejectOffer(d)
+		} else if y.handleWriteError(writeErr); y.displacesReplay() {
 			y.replay.restartReplay()
 		}
 	})
+}
+
+// rejectOffer ends an unproven download. Only the peer that has sent the proofs is responsible.
+func (y *stateSync) rejectOffer(d *snapshotDownload) {
+	y.recordFailedOffer(d.sources[:1])
+	y.endDownload()
+}
+
+// acceptOffer passes the prover the steps of a proven offer, and creates the snapshot's file.
+func (y *stateSync) acceptOffer(d *snapshotDownload) (*blockstore.SnapshotWriter, error) {
+	for _, proven := range d.steps {
+		if proven.isAncestor {
+			y.prover.AddStep(proven.fromEra, proven.step, proven.next)
+		}
+	}
+	return y.store.CreateSnapshot(&d.offer.manifest.Finality, d.offer.manifest.Root)
 }
 
 // fetchSteps asks all peers, because the sources of a snapshot may still lack the era proofs.
@@ -75,7 +88,7 @@ func (y *stateSync) fetchSteps(d *snapshotDownload, request *stepsRequest) {
 			y.runDownloadStep(d, func() (err error) {
 				proven, err = y.verifySteps(d, *steps, request.toEra)
 				return err
-			}, skipStep, func(verifyErr error) {
+			}, func(verifyErr error) {
 				for _, step := range proven {
 					d.previousSet, d.set = d.set.ValidatorSet, step.next
 					d.steps = append(d.steps[max(len(d.steps)-maxErasPerResponse, 0):], step)

@@ -178,8 +178,7 @@ func (y *stateSync) reviewDownload(d *snapshotDownload, offers []receivedOffer) 
 		return false
 	}
 	if d.writer == nil {
-		y.recordFailedOffer(d.sources[:1])
-		y.endDownload()
+		y.rejectOffer(d)
 		return true
 	}
 	y.recordFailedOffer(d.sources[:sourceCount])
