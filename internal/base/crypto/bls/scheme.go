@@ -1,6 +1,7 @@
 package bls
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"slices"
@@ -85,6 +86,9 @@ func (s *scheme) VerifyPossession(key PublicKey, proof Signature) bool {
 func (s *scheme) VerifyPossessions(keys []PublicKey, proofs []Signature) bool {
 	checks := make([]Check, len(keys))
 	for index := range keys {
+		if !s.validateKey(keys[index]) {
+			return false
+		}
 		checks[index] = Check{Keys: keys[index : index+1], Message: keys[index][:], Signature: proofs[index]}
 	}
 	return s.verifyBatch(checks, digestPossession, func(key []byte) curve.G2Affine { return hashToG2(key, possessionDomain) })
@@ -147,13 +151,26 @@ func (s *scheme) cacheKeys(keys []PublicKey) (valid bool) {
 	}) == nil
 }
 
-// decodeKey implements KeyValidate. The returned point is shared and must not be modified.
+// validateKey implements KeyValidate.
+func (s *scheme) validateKey(key PublicKey) bool {
+	point, valid := s.decodeKey(key)
+	return valid && point.IsInSubGroup()
+}
+
+// decodeKey omits the subgroup check, which VerifyPossessions makes once for each key that a
+// Check may have. The returned point is shared and must not be modified.
 func (s *scheme) decodeKey(key PublicKey) (*curve.G1Affine, bool) {
 	if point, found := s.keyPoints.Get(key); found {
 		return point, true
 	}
+	return s.decompressKey(key)
+}
+
+// decompressKey is separate from decodeKey, because its parameter escapes to the heap.
+func (s *scheme) decompressKey(key PublicKey) (*curve.G1Affine, bool) {
 	point := new(curve.G1Affine)
-	if _, err := point.SetBytes(key[:]); err != nil || point.IsInfinity() {
+	err := curve.NewDecoder(bytes.NewReader(key[:]), curve.NoSubgroupChecks()).Decode(point)
+	if err != nil || point.IsInfinity() {
 		return nil, false
 	}
 	s.keyPoints.Add(key, point)

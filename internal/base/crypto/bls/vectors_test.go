@@ -77,7 +77,7 @@ var vectorRunners = map[string]func(input vectorInput) any{
 			return false
 		}
 		// The point at infinity is a valid encoding but not a valid key.
-		_, valid := NewScheme().(*scheme).decodeKey(PublicKey(input.Pubkey))
+		valid := NewScheme().(*scheme).validateKey(PublicKey(input.Pubkey))
 		return valid != (PublicKey(input.Pubkey) == PublicKey{0xc0})
 	},
 	"deserialization_G2": func(input vectorInput) any {
