@@ -47,6 +47,7 @@ type ValidatorSet struct {
 	// byIndex is dense, so that weighing a signer set needs no search. It ends where it
 	// would take memory out of proportion to validators.
 	byIndex    []*Validator
+	indexes    Bitmap
 	totalStake uint64
 	hash       Hash
 }
@@ -66,6 +67,7 @@ func NewValidatorSet(era uint64, validators []Validator) (*ValidatorSet, error) 
 			return nil, fmt.Errorf("stake %d of validator %d is zero or overflows the total", validator.Stake, validator.Index)
 		}
 		set.totalStake += validator.Stake
+		set.indexes.Add(validator.Index)
 		if int(validator.Index) < maxDenseIndexesPerMember*len(validators) {
 			set.byIndex = append(append(set.byIndex, make([]*Validator, int(validator.Index)-len(set.byIndex))...), &validators[position])
 		}
@@ -82,6 +84,9 @@ func (s *ValidatorSet) Hash() Hash { return s.hash }
 
 // Validators returns the members by ascending index. It is read-only.
 func (s *ValidatorSet) Validators() []Validator { return s.validators }
+
+// Indexes returns the indexes of the members. It is read-only.
+func (s *ValidatorSet) Indexes() Bitmap { return s.indexes }
 
 // TotalStake returns the sum of all stakes.
 func (s *ValidatorSet) TotalStake() uint64 { return s.totalStake }

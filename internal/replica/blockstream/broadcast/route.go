@@ -72,6 +72,8 @@ func (r *route) isOversized(set *types.ValidatorSet) bool {
 // listChildren returns the validators to which node sends the item with key.
 func (r *route) listChildren(set *types.ValidatorSet, hubs types.Bitmap, key Key, node types.NodeID) []types.NodeID {
 	var children []types.NodeID
+	// This capacity keeps the tree of a usual validator set off the heap.
+	buffer := make([]types.NodeID, 0, 1024)
 	// One connection between sites cannot carry all that a disseminator sends, so a distant
 	// leader gets the item from a root at its site, or from two if the item is urgent.
 	site, leaderSite, signerSite := r.sites.findSite(node), r.sites.findSite(r.leader), r.sites.findSite(r.signer)
@@ -81,12 +83,12 @@ func (r *route) listChildren(set *types.ValidatorSet, hubs types.Bitmap, key Key
 			children = append(children, r.leader)
 		}
 		for site := noSite; site < len(r.sites); site++ {
-			order, rootCount := r.buildTree(set, hubs, key, site)
+			order, rootCount := r.buildTree(buffer, set, hubs, key, site)
 			children = append(children, order[:rootCount]...)
 		}
 		return children
 	}
-	order, rootCount := r.buildTree(set, hubs, key, site)
+	order, rootCount := r.buildTree(buffer, set, hubs, key, site)
 	position := slices.Index(order, node)
 	if position < 0 {
 		return nil
@@ -104,34 +106,32 @@ func (r *route) listChildren(set *types.ValidatorSet, hubs types.Bitmap, key Key
 }
 
 // buildTree returns the validators of site in breadth-first order, and the number of roots.
-// Each item has its own pseudo-random order, which spreads the sending evenly.
-func (r *route) buildTree(set *types.ValidatorSet, hubs types.Bitmap, key Key, site int) ([]types.NodeID, int) {
-	validators := set.Validators()
-	order := make([]types.NodeID, 0, len(validators))
-	var hubLeaves, leaves []types.NodeID
-	for position := range validators {
-		switch index := validators[position].Index; {
-		case index == r.signer || index == r.leader || r.sites.findSite(index) != site:
-		case r.relays.Has(index):
-			order = append(order, index)
-		case hubs.Has(index):
-			hubLeaves = append(hubLeaves, index)
-		default:
-			leaves = append(leaves, index)
+// Each item has its own pseudo-random order, which spreads the sending evenly. It overwrites buffer.
+func (r *route) buildTree(
+	buffer []types.NodeID, set *types.ValidatorSet, hubs types.Bitmap, key Key, site int,
+) ([]types.NodeID, int) {
+	members := r.sites.listMembers(set.Indexes(), site)
+	for _, excluded := range []types.NodeID{r.signer, r.leader} {
+		if members.Has(excluded) {
+			members = members.Subtract(types.NewBitmap(excluded))
 		}
 	}
+	relays, leaves := members.Intersect(r.relays), members.Subtract(r.relays)
 	// The shuffle is part of the protocol, so it depends on PCG's output alone.
 	source := rand.NewPCG(binary.BigEndian.Uint64(key[:]), binary.BigEndian.Uint64(key[8:]))
-	for _, group := range [][]types.NodeID{order, hubLeaves, leaves} {
-		for count := len(group); count > 1; count-- {
-			other := source.Uint64() % uint64(count)
-			group[count-1], group[other] = group[other], group[count-1]
+	order := buffer[:0]
+	for _, indexes := range []types.Bitmap{relays, leaves.Intersect(hubs), leaves.Subtract(hubs)} {
+		first := len(order)
+		for index := range indexes.All() {
+			order = append(order, index)
+		}
+		for group := order[first:]; len(group) > 1; group = group[:len(group)-1] {
+			last, other := len(group)-1, source.Uint64()%uint64(len(group))
+			group[last], group[other] = group[other], group[last]
 		}
 	}
-	relayCount := len(order)
-	order = append(append(order, hubLeaves...), leaves...)
 	rootCount := r.shape.countRoots(len(order), site != noSite)
-	moveHubsAboveLeaves(order, hubs, rootCount, relayCount)
+	moveHubsAboveLeaves(order, hubs, rootCount, relays.Count())
 	return order, rootCount
 }
 

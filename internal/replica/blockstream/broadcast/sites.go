@@ -23,6 +23,17 @@ func (l siteList) findSite(node types.NodeID) int {
 	return slices.IndexFunc(l, func(site types.Bitmap) bool { return site.Has(node) })
 }
 
+// listMembers returns those of validators for which findSite gives site.
+func (l siteList) listMembers(validators types.Bitmap, site int) types.Bitmap {
+	for index, members := range l {
+		if index == site {
+			return validators.Intersect(members)
+		}
+		validators = validators.Subtract(members)
+	}
+	return validators
+}
+
 // refreshSites runs on a leader, which probes every validator. The others take the
 // sites from its segments. So does a new leader until most have answered.
 func (b *Broadcaster) refreshSites() {
