@@ -1,7 +1,5 @@
 package apitypes
 
-import "marlowe.example/marrow/types"
-
 // WarningCode names a condition that delays payments.
 type WarningCode string
 
@@ -79,8 +77,9 @@ type Measurements struct {
 	BlockTiming BlockTiming `json:"block_timing"`
 	Link        LinkStatus  `json:"link"`
 	// Sync is nil unless the node is catching up.
-	Sync            *SyncProgress             `json:"sync,omitempty"`
-	LatenessByIndex map[types.NodeID]Lateness `json:"-"`
+	Sync *SyncProgress `json:"sync,omitempty"`
+	// LatenessByIndex has the zero value for a validator that was not late.
+	LatenessByIndex []Lateness `json:"-"`
 }
 
 // Diagnosis is the part of Status that says why payments are slow or refused.

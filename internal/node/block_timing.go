@@ -1,8 +1,6 @@
 package node
 
 import (
-	"slices"
-
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/base/quantile"
 	"marlowe.example/marrow/internal/ledger"
@@ -74,27 +72,23 @@ func findMedianLateStake(blocks []timeline.Block, set *types.ValidatorSet) uint6
 	return stakes.FindMedian()
 }
 
-func countLateness(blocks []timeline.Block, set *types.ValidatorSet) map[types.NodeID]apitypes.Lateness {
-	var validators types.Bitmap
-	blocks = slices.Clone(blocks)
+func countLateness(blocks []timeline.Block, set *types.ValidatorSet) (latenessByIndex []apitypes.Lateness) {
+	indexCount := 0
 	for index := range blocks {
-		if set.ReachesThird(set.SumStake(blocks[index].LateValidators)) {
-			blocks[index].FailedLeaders = nil // Without a quorum, the view of any leader fails.
-		}
-		validators = validators.Union(blocks[index].LateValidators).Union(blocks[index].FailedLeaders)
+		indexCount = max(indexCount, 8*len(blocks[index].LateValidators), 8*len(blocks[index].FailedLeaders))
 	}
-	latenessByIndex := map[types.NodeID]apitypes.Lateness{}
-	for validator := range validators.All() {
-		var lateness apitypes.Lateness
-		for index := range blocks {
-			if blocks[index].LateValidators.Has(validator) {
-				lateness.LateBlockCount++
-			}
-			if blocks[index].FailedLeaders.Has(validator) {
-				lateness.FailedViewCount++
+	latenessByIndex = make([]apitypes.Lateness, indexCount)
+	for index := range blocks {
+		block := &blocks[index]
+		for validator := range block.LateValidators.All() {
+			latenessByIndex[validator].LateBlockCount++
+		}
+		// Without a quorum, the view of any leader fails.
+		if len(block.FailedLeaders) > 0 && !set.ReachesThird(set.SumStake(block.LateValidators)) {
+			for validator := range block.FailedLeaders.All() {
+				latenessByIndex[validator].FailedViewCount++
 			}
 		}
-		latenessByIndex[validator] = lateness
 	}
 	return latenessByIndex
 }

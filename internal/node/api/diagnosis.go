@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -49,8 +49,7 @@ func (s *Server) addDiagnosis(status *apitypes.Status) {
 	if problem, isProblem := errors.AsType[*apitypes.Problem](err); isProblem {
 		status.NotReadyReason = describeUnreadiness(status, problem)
 	}
-	status.LateValidators = s.describeLateValidators(status.LatenessByIndex)
-	status.LateValidatorCount = len(status.LatenessByIndex)
+	status.LateValidators, status.LateValidatorCount = s.describeLateValidators(status.LatenessByIndex)
 	for _, check := range warningChecks {
 		if detail := check.describe(s, status); detail != "" {
 			status.Warnings = append(status.Warnings, apitypes.Warning{Code: check.code, Detail: detail})
@@ -76,19 +75,26 @@ func describeUnreadiness(status *apitypes.Status, problem *apitypes.Problem) str
 	return problem.Detail
 }
 
-func (s *Server) describeLateValidators(byIndex map[types.NodeID]apitypes.Lateness) (late []apitypes.LateValidator) {
-	registry, indexes := s.config.Ledger.Registry(), slices.Sorted(maps.Keys(byIndex))
-	computeWeight := func(index types.NodeID) float64 {
-		lateness := byIndex[index]
-		return float64(getStake(registry, index)) * float64(lateness.LateBlockCount+lateness.FailedViewCount)
+// describeLateValidators returns those with the highest product of stake and lateness, and the count of all.
+func (s *Server) describeLateValidators(byIndex []apitypes.Lateness) (late []apitypes.LateValidator, lateCount int) {
+	registry := s.config.Ledger.Registry()
+	var indexes []types.NodeID
+	var weights []float64
+	for index, lateness := range byIndex {
+		if lateness == (apitypes.Lateness{}) {
+			continue
+		}
+		lateCount++
+		node := types.NodeID(index)
+		weight := float64(getStake(registry, node)) * float64(lateness.LateBlockCount+lateness.FailedViewCount)
+		if rank := sort.Search(len(weights), func(rank int) bool { return weights[rank] < weight }); rank < maxMissingValidators {
+			indexes, weights = slices.Insert(indexes, rank, node), slices.Insert(weights, rank, weight)
+		}
 	}
-	slices.SortStableFunc(indexes, func(left, right types.NodeID) int {
-		return cmp.Compare(computeWeight(right), computeWeight(left))
-	})
 	for _, validator := range s.describeMissing(indexes) {
 		late = append(late, apitypes.LateValidator{MissingValidator: validator, Lateness: byIndex[validator.Index]})
 	}
-	return late
+	return late, lateCount
 }
 
 // exceedsSlots reports whether meanSeconds, a mean over the blocks of timing, is above limitSlots.

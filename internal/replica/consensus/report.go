@@ -21,9 +21,7 @@ type Report struct {
 	// WaitingReason is empty while the node follows finality.
 	WaitingReason string
 	// MissingReplies are the validators that a recovery query waits for.
-	MissingReplies []types.NodeID
-	// LiveStake is held by the connected validators that can vote.
-	LiveStake       uint64
+	MissingReplies  []types.NodeID
 	DuplicatedStake uint64
 	TotalStake      uint64
 	// TimeoutCount counts the views that this process timed out.
@@ -32,10 +30,9 @@ type Report struct {
 
 // BuildReport returns the engine's present state.
 func (e *Engine) BuildReport() Report {
-	set, live := e.turn.Set, e.Peers.ListValidators(peers.Behind)
+	set := e.turn.Set
 	report := Report{
 		Role: e.Peers.Role(), View: e.turn.View, Leader: e.turn.Leader, TotalStake: set.TotalStake(), TimeoutCount: e.pacemaker.CountTimeouts(),
-		LiveStake:       set.SumStake(live),
 		DuplicatedStake: set.SumStake(e.Peers.ListDuplicated()),
 	}
 	switch q := e.recovery.GetProgress(); {
@@ -46,20 +43,27 @@ func (e *Engine) BuildReport() Report {
 		report.WaitingReason = describeQuery(q, report.MissingReplies)
 	case report.Role == peers.RoleRecovering:
 		report.WaitingReason = fmt.Sprintf("recovery waits for view %d to end, because this key may have signed up to that view", e.recovery.GetLastSkippedView())
-	case !e.pacemaker.IsStalled(e.ctx.Elapsed()):
-	case !set.IsQuorum(report.LiveStake):
-		missing := slices.DeleteFunc(slices.Clone(e.Peers.ListByStake()), live.Has)
-		report.WaitingReason = fmt.Sprintf("finality needs two thirds of the stake, and %s is connected; largest missing: %v",
-			formatShare(report.LiveStake, set), missing[:min(len(missing), maxNamedValidators)])
-	case e.slots.getTimeUntilFreeSlot() > e.slots.getMaxSealDelay():
-		report.WaitingReason = "the next slot has not ended by the local clock"
-	default:
-		report.WaitingReason = fmt.Sprintf("view %d, led by validator %d, has not finalized a block", report.View, report.Leader)
-		if reason := e.pacemaker.GetTimeoutReason(); reason != "" {
-			report.WaitingReason += ": " + reason
-		}
+	case e.pacemaker.IsStalled(e.ctx.Elapsed()):
+		report.WaitingReason = e.describeStall()
 	}
 	return report
+}
+
+func (e *Engine) describeStall() string {
+	set, live := e.turn.Set, e.Peers.ListValidators(peers.Behind)
+	if liveStake := set.SumStake(live); !set.IsQuorum(liveStake) {
+		missing := slices.DeleteFunc(slices.Clone(e.Peers.ListByStake()), live.Has)
+		return fmt.Sprintf("finality needs two thirds of the stake, and %s is connected; largest missing: %v",
+			formatShare(liveStake, set), missing[:min(len(missing), maxNamedValidators)])
+	}
+	if e.slots.getTimeUntilFreeSlot() > e.slots.getMaxSealDelay() {
+		return "the next slot has not ended by the local clock"
+	}
+	description := fmt.Sprintf("view %d, led by validator %d, has not finalized a block", e.turn.View, e.turn.Leader)
+	if reason := e.pacemaker.GetTimeoutReason(); reason != "" {
+		description += ": " + reason
+	}
+	return description
 }
 
 func (e *Engine) recordPhase() {

@@ -112,10 +112,12 @@ func TestSurveyReachesAllValidators(t *testing.T) {
 	for _, h := range s.Hosts[validatorCount-silentCount:] {
 		h.Pause()
 	}
-	s.WaitWithin(finalityTarget, "report of no quorum", func() bool {
-		report := s.Hosts[0].Replica().Consensus.BuildReport()
-		return 3*report.LiveStake < 2*report.TotalStake
-	})
+	s.WaitWithin(finalityTarget, "report of no quorum", func() bool { return !seesLiveQuorum(s.Hosts[0]) })
+}
+
+func seesLiveQuorum(h *Host) bool {
+	set := h.Replica().Chain.Registry().Set
+	return set.IsQuorum(set.SumStake(h.Replica().Peers.ListValidators(peers.Behind)))
 }
 
 func TestSilentPartitionIsReportedAsNoQuorum(t *testing.T) {
@@ -124,7 +126,7 @@ func TestSilentPartitionIsReportedAsNoQuorum(t *testing.T) {
 		return slices.Contains(s.Hosts[:21], m.From) != slices.Contains(s.Hosts[:21], m.To)
 	})
 	s.RunFor(2*Slot + Slot/4)
-	if report := s.Hosts[59].Replica().Consensus.BuildReport(); 3*report.LiveStake >= 2*report.TotalStake {
-		t.Errorf("live stake is %d of %d, expected no quorum", report.LiveStake, report.TotalStake)
+	if seesLiveQuorum(s.Hosts[59]) {
+		t.Error("host 59 sees a live quorum, expected none")
 	}
 }
