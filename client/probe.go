@@ -38,6 +38,9 @@ type probeCache struct {
 	mutex      sync.Mutex
 	validUntil time.Time
 	verdict    error
+	// height is what the node had finalized at probedAt. It was last seen to rise at advancedAt.
+	height               uint64
+	probedAt, advancedAt time.Time
 	// isNetworkStalled is set while the node's next block is overdue and no other node has it.
 	isNetworkStalled atomic.Bool
 }
@@ -52,6 +55,21 @@ func (c *Client) checkNode(node *endpoint) error {
 		node.probe.validUntil, node.probe.verdict = time.Now().Add(min(max(validity, probeInterval/2), probeDelay)), verdict
 	}
 	return node.probe.verdict
+}
+
+// recordStatus returns the time until the node's next block is overdue. While all blocks are late,
+// that is a slot after the previous one, unless the node's peers are ahead.
+func (p *probeCache) recordStatus(status *Status, slot time.Duration) time.Duration {
+	height := status.Finalized.Height
+	if height > p.height && time.Since(p.probedAt) < slot {
+		p.advancedAt = time.Now()
+	}
+	p.height, p.probedAt = height, time.Now()
+	remaining := status.Finalized.BlockTime.Add(3 * slot / 2).Sub(status.Time)
+	if status.PeerHeight > height {
+		return remaining
+	}
+	return max(remaining, min(remaining+slot, slot-time.Since(p.advancedAt)))
 }
 
 // probeNode also returns the time until the node's next block is overdue.
@@ -71,7 +89,7 @@ func (c *Client) probeNode(node *endpoint) (validity time.Duration, verdict erro
 		return probeDelay, nil
 	}
 	slot := c.config.Genesis.SlotDuration()
-	if validity = status.Finalized.BlockTime.Add(3 * slot / 2).Sub(status.Time); validity > 0 {
+	if validity = node.probe.recordStatus(status, slot); validity > 0 {
 		return validity, nil
 	}
 	minHeight := status.Finalized.Height + 1
