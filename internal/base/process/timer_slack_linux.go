@@ -2,6 +2,7 @@ package process
 
 import (
 	"os"
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -34,4 +35,14 @@ func RaiseNodeTimerSlack() {
 func hasNodeTimerSlack() bool {
 	slackNanos, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
 	return err == nil && time.Duration(slackNanos) >= nodeTimerSlack
+}
+
+// RunWithTimerSlack calls start, whose child processes inherit slack. Zero stands for the default.
+func RunWithTimerSlack(slack time.Duration, start func()) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	// A failure costs only CPU time.
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)
+	defer func() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) }()
+	start()
 }

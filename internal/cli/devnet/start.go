@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/node/home"
@@ -25,24 +26,35 @@ const (
 	minMemoryLimitBytes = 64 << 20
 	// From this many nodes per core, a node's second thread of Go code costs more in
 	// wake-ups than it saves in latency (journal/cpu-per-transfer.md).
-	singleThreadNodesPerCore = 10
+	crowdedNodesPerCore = 10
+	// Such nodes wait longer than crowdedTimerSlack for a core, so precise timers only add wake-ups.
+	crowdedTimerSlack = 8 * time.Millisecond
 )
 
 // StartNode starts "COMMAND... --home H" for the node at nodeIndex.
-func (n *Network) StartNode(nodeIndex int, command ...string) (*process.Process, error) {
+func (n *Network) StartNode(nodeIndex int, command ...string) (started *process.Process, err error) {
 	directory, err := filepath.Abs(n.ResolvePath(n.Nodes[nodeIndex].Home))
 	if err != nil {
 		return nil, err
 	}
 	logPath := n.ResolvePath(LogDirectory, fmt.Sprintf("node%d.log", nodeIndex))
-	return process.Start(logPath, n.listRuntimeLimits(), slices.Concat(command, []string{"--home", directory})...)
+	var timerSlack time.Duration
+	if n.isCrowded() {
+		timerSlack = crowdedTimerSlack
+	}
+	process.RunWithTimerSlack(timerSlack, func() {
+		started, err = process.Start(logPath, n.listRuntimeLimits(), slices.Concat(command, []string{"--home", directory})...)
+	})
+	return started, err
 }
+
+func (n *Network) isCrowded() bool { return len(n.Nodes) >= crowdedNodesPerCore*runtime.GOMAXPROCS(0) }
 
 // listRuntimeLimits divides the cores and half of the memory among the nodes,
 // unless the user has set the variables. The other half is for sockets and the page cache.
 func (n *Network) listRuntimeLimits() []string {
 	limits := map[string]uint64{"GOMAXPROCS": uint64(max(2, runtime.GOMAXPROCS(0)/len(n.Nodes)))}
-	if len(n.Nodes) >= singleThreadNodesPerCore*runtime.GOMAXPROCS(0) {
+	if n.isCrowded() {
 		limits["GOMAXPROCS"] = 1
 	}
 	if memoryBytes := process.ReadSystemMemoryBytes(); memoryBytes > 0 {
