@@ -9,7 +9,10 @@ import (
 
 // HandleConnect implements p2p.Handler.
 func (n *node) HandleConnect(peer wire.Peer) {
-	n.loop.events.push(wire.PriorityConsensus, func() { n.replica.Peers.Add(peer) })
+	n.loop.events.push(wire.PriorityConsensus, func() {
+		n.replica.Peers.Add(peer)
+		n.replica.Peers.SetTransportRoundTrip(peer, n.loop.GetMinRoundTrip(peer))
+	})
 }
 
 // HandleDisconnect implements p2p.Handler.

@@ -124,6 +124,7 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 		FS: n.options.FS, Directory: n.home.DataDirectory(), Digest: openDigest(n.home), Logger: n.options.Logger,
 		Checkpoint: n.options.Checkpoint, GenesisFiles: os.DirFS(n.home.Directory),
 		BlockGroupSize: n.options.BlockGroupSize, OnTurn: n.handleTurn, OnRole: n.publishReport, Yield: n.paceSnapshot,
+		CountThreadsPerCore: process.CountThreadsPerCore,
 	}
 	if n.home.ValidatorKey != nil {
 		config.ValidatorKey = n.home.ValidatorKey

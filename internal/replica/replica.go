@@ -73,6 +73,8 @@ type Config struct {
 	OnRole func()
 	// Yield, unless nil, is called off the loop between the writes of a snapshot.
 	Yield func()
+	// CountThreadsPerCore, unless nil, returns the number of the host's runnable threads for each core.
+	CountThreadsPerCore func() float64
 }
 
 // Replica is used on the loop only, except where a component says otherwise. Its
@@ -248,6 +250,7 @@ func (r *Replica) handleChainChange() {
 
 // Start begins recovery. The driver calls it before any other event.
 func (r *Replica) Start() {
+	r.Context.MonitorLag(r.config.CountThreadsPerCore)
 	r.Consensus.Start(r.Forks.IsHalted())
 	if r.Forks.IsHalted() {
 		r.Syncer.Halt()

@@ -3,6 +3,8 @@ package p2p
 import (
 	"time"
 
+	"marlowe.example/marrow/internal/replica/wire"
+
 	"marlowe.example/marrow/internal/base/quantile"
 )
 
@@ -13,11 +15,17 @@ type LinkSample struct {
 	Queueing time.Duration
 }
 
-// SampleLink makes one system call per connection. Calls must not be concurrent.
+// SampleLink makes one system call per connection that has been written to. Calls must not be concurrent.
 func (m *Mesh) SampleLink() (sample LinkSample) {
 	var excesses quantile.Samples[time.Duration]
 	for _, c := range m.listConnections() {
+		if !c.socket.isUnsampled.Swap(false) {
+			continue
+		}
 		previous, current := c.sampledState, c.socket.getState()
+		if current.hasDataInFlight {
+			c.socket.isUnsampled.Store(true)
+		}
 		if current.acknowledgedBytes > previous.acknowledgedBytes {
 			c.sampledState = current
 			sample.DeliveredBytes += current.acknowledgedBytes - previous.acknowledgedBytes
@@ -27,4 +35,12 @@ func (m *Mesh) SampleLink() (sample LinkSample) {
 	}
 	sample.Queueing = excesses.FindMedian()
 	return sample
+}
+
+// GetMinRoundTrip returns the lowest round trip that the kernel has measured to peer, or zero if it is unknown.
+func (m *Mesh) GetMinRoundTrip(peer wire.Peer) time.Duration {
+	if c := m.findConnection(peer); c != nil {
+		return c.socket.getState().minRoundTrip
+	}
+	return 0
 }

@@ -47,6 +47,8 @@ type socket struct {
 	input *socketBuffer
 	// hasDataInFlight is set by every write, and cleared once the kernel has no unacknowledged data.
 	hasDataInFlight atomic.Bool
+	// isUnsampled is set by every write, and cleared once Mesh.SampleLink has seen its acknowledgement.
+	isUnsampled atomic.Bool
 	// onDataInFlight, unless nil, is called when hasDataInFlight becomes true.
 	onDataInFlight func()
 	// isBuffered is set at the end of the handshake.
@@ -88,6 +90,7 @@ func (s *socket) pollState() tcpState {
 }
 
 func (s *socket) markDataInFlight() {
+	s.isUnsampled.Store(true)
 	if !s.hasDataInFlight.Swap(true) && s.onDataInFlight != nil {
 		s.onDataInFlight()
 	}

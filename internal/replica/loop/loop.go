@@ -91,6 +91,7 @@ type Context struct {
 	lastRequestID     requestID
 	reputations       map[types.NodeID]reputation
 	dispatchCostBytes int
+	lag               lagMeter
 }
 
 // Tuning returns the tuning values, which are the defaults for Slot unless a test changes them.

@@ -26,7 +26,7 @@ func (t *Table) FindDelivery(peer wire.Peer) *Delivery {
 
 // EstimatePropagation returns the round trip to peer without queueing.
 func (t *Table) EstimatePropagation(peer wire.Peer) time.Duration {
-	if found := t.find(peer); found != nil && found.roundTrip > 0 {
+	if found := t.find(peer); found != nil && found.minRoundTrip > 0 {
 		return found.minRoundTrip
 	}
 	return t.TypicalPropagation()

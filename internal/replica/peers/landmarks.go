@@ -16,11 +16,11 @@ const NoLandmark Landmark = 0
 // MaxLandmarks bounds the shared list.
 const MaxLandmarks = 32
 
-// IsSameSite reports whether node is this one, or has answered a probe from the same site.
+// IsSameSite reports whether node is this one, or is known to be at the same site.
 func (t *Table) IsSameSite(node types.NodeID) bool {
 	preferred := t.findPreferred(node)
 	return t.IsSelf(node) ||
-		(preferred != nil && preferred.roundTrip > 0 && preferred.minRoundTrip <= t.tuning.SiteRoundTrip)
+		(preferred != nil && preferred.minRoundTrip > 0 && preferred.minRoundTrip <= t.tuning.SiteRoundTrip)
 }
 
 // IsWideArea reports whether a quorum needs validators at other sites.

@@ -78,7 +78,9 @@ type Table struct {
 	// preferred has the first of instances by validator index, for the loops over all validators.
 	preferred []*instance
 	connected []*instance
-	estimate  networkEstimate
+	// answered has those of connected that have answered a probe within DistanceLifetime.
+	answered []*instance
+	estimate networkEstimate
 	// maxSkippedView is the highest lastSkippedView that any peer has stated.
 	maxSkippedView types.View
 	failures       [dutyCount]map[types.NodeID]failureRecord
@@ -164,7 +166,7 @@ func (t *Table) Remove(peer wire.Peer) {
 	}
 	t.relayer.handleDisconnection(removed)
 	isRemoved := func(candidate *instance) bool { return candidate == removed }
-	t.connected = slices.DeleteFunc(t.connected, isRemoved)
+	t.connected, t.answered = slices.DeleteFunc(t.connected, isRemoved), slices.DeleteFunc(t.answered, isRemoved)
 	if t.instances[peer.Node] = slices.DeleteFunc(t.instances[peer.Node], isRemoved); len(t.instances[peer.Node]) == 0 {
 		delete(t.instances, peer.Node)
 	}
@@ -172,6 +174,9 @@ func (t *Table) Remove(peer wire.Peer) {
 }
 
 func (t *Table) find(peer wire.Peer) *instance {
+	if preferred := t.findPreferred(peer.Node); preferred == nil || preferred.peer == peer {
+		return preferred
+	}
 	for _, candidate := range t.instances[peer.Node] {
 		if candidate.peer == peer {
 			return candidate

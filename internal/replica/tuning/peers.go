@@ -29,6 +29,10 @@ type Peers struct {
 	MaxPropagation, MaxQueueing time.Duration
 	// From a typical queueing of CongestedQueueing on, links or cores count as full.
 	CongestedQueueing time.Duration
+	// MaxLoopLag caps the queueing that the lag of the own loop stands for.
+	MaxLoopLag time.Duration
+	// LagPerThread is the lag for each further runnable thread per core of the host.
+	LagPerThread time.Duration
 	// MaxBurstQueueing caps the queueing that a message is expected to meet before a seal.
 	MaxBurstQueueing time.Duration
 	// SiteRoundTrip is the round trip up to which two nodes are at one site.
@@ -79,6 +83,8 @@ func newPeers(slot time.Duration) Peers {
 		MaxPropagation:    slot / 10,
 		MaxQueueing:       slot / 2,
 		CongestedQueueing: slot / 40,
+		MaxLoopLag:        slot / 8,
+		LagPerThread:      slot / 250,
 		MaxBurstQueueing:  slot / 20,
 		SiteRoundTrip:     slot / 80,
 
