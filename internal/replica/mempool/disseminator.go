@@ -129,7 +129,7 @@ func (d *Disseminator) getUrgentDuration() time.Duration {
 }
 
 func (d *Disseminator) scheduleRound() {
-	remaining, delay := d.getTimeUntilDeadline(), d.tuning.CollectionDelay
+	remaining, delay := d.getTimeUntilDeadline(), getRoundInterval(d.ctx, d.batches)
 	if remaining >= 0 {
 		delay = min(delay, max(remaining-d.getUrgentDuration(), d.tuning.ProcessingDelay), remaining)
 	} else if remaining > -2*d.tuning.PublishMargin {

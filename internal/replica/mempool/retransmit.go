@@ -15,7 +15,7 @@ const maxTimeoutFactor = 4
 
 // getAcknowledgmentDelay is the longest that a healthy disseminator takes.
 func (p *Pool) getAcknowledgmentDelay() time.Duration {
-	return p.tuning.CollectionDelay + p.tuning.ProcessingDelay + 2*p.peers.TypicalRoundTrip()
+	return getRoundInterval(p.ctx, p.batches) + p.tuning.ProcessingDelay + 2*p.peers.TypicalRoundTrip()
 }
 
 // isUnconfirmed reports whether nothing shows yet that the disseminator of sent works.

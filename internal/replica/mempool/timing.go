@@ -3,6 +3,7 @@ package mempool
 import (
 	"time"
 
+	"marlowe.example/marrow/internal/replica/blockstream/batchpool"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/schedule"
@@ -12,4 +13,14 @@ import (
 func getTimeUntilSeal(ctx *loop.Context, table *peers.Table, turn schedule.Turn) time.Duration {
 	_, clockOffset := table.GetTiming(turn.Leader)
 	return turn.SealAt - ctx.Elapsed() - min(max(clockOffset, -ctx.Slot/4), ctx.Slot/4)
+}
+
+// getRoundInterval returns the longest that a disseminator collects bundles for one round. Each batch
+// costs every validator a message and a signature check, so the interval grows while more
+// disseminators are in use than the load would give full batches.
+func getRoundInterval(ctx *loop.Context, batches *batchpool.Pool) time.Duration {
+	values := &ctx.Tuning().Batches
+	roundBytes := batches.CountRecentSenders() * values.WideAreaBatchBytes
+	fillDuration := ctx.Slot * time.Duration(roundBytes) / time.Duration(max(ctx.LastBlockBytes, values.MinPeakBytes))
+	return min(max(fillDuration, values.CollectionDelay), values.MaxRoundInterval)
 }

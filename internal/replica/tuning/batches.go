@@ -8,6 +8,8 @@ type Batches struct {
 	// CollectionDelay is the longest that an ingress node or a disseminator collects
 	// transactions for one message.
 	CollectionDelay time.Duration
+	// MaxRoundInterval replaces it for a disseminator while many others send small batches too.
+	MaxRoundInterval time.Duration
 	// ForwardMargin and PublishMargin are how long before the seal, besides the path's
 	// latency, an ingress node and a disseminator send their last message of a slot.
 	ForwardMargin, PublishMargin time.Duration
@@ -71,6 +73,7 @@ type Batches struct {
 func newBatches(slot time.Duration) Batches {
 	return Batches{
 		CollectionDelay:           slot / 8,
+		MaxRoundInterval:          slot / 2,
 		ForwardMargin:             slot / 64,
 		PublishMargin:             slot / 100,
 		ProcessingDelay:           slot / 40,

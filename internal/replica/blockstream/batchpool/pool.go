@@ -228,6 +228,17 @@ func (p *Pool) FindContents(hashes []types.Hash) [][]byte {
 // IsPending reports whether a later block can still finalize the batch, which may be nil.
 func (b *Batch) IsPending() bool { return b != nil && b.state <= stateOrdered }
 
+// CountRecentSenders returns the number of disseminators whose batches have arrived in the last slot.
+func (p *Pool) CountRecentSenders() (count int) {
+	since := p.ctx.Elapsed() - p.ctx.Slot
+	for _, arrivedAt := range p.lastArrivals {
+		if arrivedAt > since {
+			count++
+		}
+	}
+	return count
+}
+
 // FindLastArrival returns when the last batch of sender arrived, or zero.
 func (p *Pool) FindLastArrival(sender types.NodeID) time.Duration { return p.lastArrivals[sender] }
 
