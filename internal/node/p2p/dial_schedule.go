@@ -1,11 +1,11 @@
 package p2p
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"math/rand/v2"
 	"net"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -117,7 +117,7 @@ func (d *dialer) setTargetsLocked(entries []Entry) {
 func (m *Mesh) SetDialPlan(plan wire.DialPlan) {
 	m.dialer.mutex.Lock()
 	defer m.dialer.mutex.Unlock()
-	if !bytes.Equal(plan.Urgent, m.dialer.plan.Urgent) || !bytes.Equal(plan.Deferred, m.dialer.plan.Deferred) {
+	if !reflect.DeepEqual(plan, m.dialer.plan) {
 		m.dialer.plan = plan
 		notifyChannel(m.dialer.wakeup)
 	}
@@ -176,6 +176,9 @@ func (d *dialer) startDueDials(now time.Time) time.Duration {
 			} else {
 				delay = min(delay, backoff)
 			}
+			continue
+		}
+		if isDeferred && d.plan.PausesDeferred {
 			continue
 		}
 		if isDeferred {

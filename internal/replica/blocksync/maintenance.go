@@ -30,7 +30,10 @@ func (m *maintenance) startStep(done func()) {
 	if m.isRunning {
 		return
 	}
-	if now := m.ctx.Elapsed(); m.scrubHeight == 0 && now >= m.nextScrubTime {
+	now := m.ctx.Elapsed()
+	// After a start on a busy host, recovery and the backlog come first.
+	isDeferred := now < m.ctx.Tuning().Recovery.DeferralDelay && m.ctx.IsLagging()
+	if m.scrubHeight == 0 && now >= m.nextScrubTime && !isDeferred {
 		m.scrubHeight, m.nextScrubTime = m.getTipHeight(), now+minScrubInterval
 	}
 	if m.scrubHeight == 0 && !m.store.IsCheckpointDue() {

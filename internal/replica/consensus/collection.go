@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/crypto/bls"
@@ -18,6 +19,11 @@ type collection struct {
 	*core
 	tallies collector.Collector
 	pending *pendingProofs
+	// proposedAt is when the last view's collection began, and approvalDuration how long its permit(J) took.
+	proposedAt, approvalDuration time.Duration
+	// The proof that opens announcedView is on its way to all validators until announcedUntil.
+	announcedView  types.View
+	announcedUntil time.Duration
 }
 
 func (c *collection) enterView() { c.runJobs(c.tallies.DropViews(c.turn.IsInViewWindow)) }
@@ -44,8 +50,18 @@ func (c *collection) listCollectors(proposal *protocol.Proposal) (collectors []w
 // caller has verified its certificates, which the announcements repeat.
 func (c *collection) collectIfNamed(proposal *protocol.Proposal) {
 	if !c.Peers.IsSelf(proposal.Leader) && slices.ContainsFunc(proposal.Collectors, c.Peers.IsSelf) {
-		c.tallies.CollectView(proposal, c.turn.Set)
+		c.collectView(proposal)
 	}
+}
+
+func (c *collection) collectView(proposal *protocol.Proposal) {
+	c.proposedAt = c.ctx.Elapsed()
+	c.tallies.CollectView(proposal, c.turn.Set)
+}
+
+// isAnnouncingView reports whether a stale timeout has only crossed the own proof of the current view.
+func (c *collection) isAnnouncingView() bool {
+	return c.announcedView == c.turn.View && c.ctx.Elapsed() < c.announcedUntil
 }
 
 // collectVotes asks for the votes for an earlier view's permit(J).
@@ -117,6 +133,7 @@ func (c *collection) finishJob(job *collector.Job) {
 		status.TimedOut = result.TimedOut
 		c.pending.addMessage(&pendingMessage{sender: c.Peers.SelfPeer()}, &pendingProof{timedOut: result.TimedOut})
 		c.Peers.Broadcast(wire.KindStatus, codec.Encode(&status))
+		c.announcedView, c.announcedUntil = c.turn.View+1, c.ctx.Elapsed()+2*c.Peers.TypicalRoundTrip()
 	}
 }
 
@@ -134,6 +151,9 @@ func (c *collection) announceProof(proof *protocol.Proof) {
 	}
 	c.pending.addAnnouncement(c.Peers.SelfPeer(), proof)
 	if proof.Permit != nil {
+		if !proof.Permit.Link.IsFinalizing() {
+			c.approvalDuration = c.ctx.Elapsed() - c.proposedAt
+		}
 		c.announcePermit(proof)
 	} else if proof.IsFinal() {
 		c.Peers.SendNearFirst(c.Peers.ListByStake(), wire.KindAnnouncement, codec.Encode(proof))
@@ -165,7 +185,20 @@ func (c *collection) announcePermit(permitted *protocol.Proof) {
 			askThrough(c.countPromptVoters(set, byStake, c.tallies.ListApprovers(link)))
 		})
 	}
-	c.ctx.After(c.ctx.Tuning().Views.DeferralDelay, func() { askThrough(len(byStake)) })
+	deadline := c.ctx.Elapsed() + min(2*c.approvalDuration, c.ctx.Tuning().Views.MaxDeferralDelay)
+	c.deferRequests(link.View(), deadline, func() { askThrough(len(byStake)) })
+}
+
+// deferRequests calls sendRequests after DeferralDelay. Under congestion they would delay the
+// quorum's votes, so it then waits until view has ended or deadline has passed.
+func (c *collection) deferRequests(view types.View, deadline time.Duration, sendRequests func()) {
+	c.ctx.After(c.ctx.Tuning().Views.DeferralDelay, func() {
+		if c.turn.View == view && c.ctx.Elapsed() < deadline && c.Peers.IsCongested() {
+			c.deferRequests(view, deadline, sendRequests)
+		} else {
+			sendRequests()
+		}
+	})
 }
 
 // countPromptVoters returns how many of byStake it takes for those in expected to hold

@@ -10,7 +10,8 @@ import (
 // that is not connected by then can be taken to be down.
 func (e *Engine) BuildDialPlan() wire.DialPlan {
 	values := &e.ctx.Tuning().Recovery
-	plan := wire.DialPlan{DeferralDelay: values.DeferralDelay}
+	isBlockLate := e.slots.getTimeUntilFreeSlot() < -e.ctx.Tuning().Views.LateLimit
+	plan := wire.DialPlan{DeferralDelay: values.DeferralDelay, PausesDeferred: isBlockLate && e.ctx.IsLagging()}
 	for offset := range types.View(values.UrgentViewCount) {
 		plan.Urgent.Add(e.turn.FindLeader(e.turn.View + offset))
 	}

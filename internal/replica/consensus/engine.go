@@ -191,7 +191,7 @@ func (e *Engine) advance() {
 	e.advancePacemaker()
 	e.Peers.SetSlow(e.storage.isSlow())
 	e.recordPhase()
-	e.trigger.RunBy(e.ctx.Elapsed() + e.ctx.Slot/ticksPerSlot)
+	e.trigger.RunBy(e.ctx.Elapsed() + max(e.ctx.Slot/ticksPerSlot, e.ctx.GetLag()))
 }
 
 // finishMessage continues with a message that has waited for its proofs.

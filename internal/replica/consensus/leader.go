@@ -118,7 +118,7 @@ func (l *leader) sendProposal() *verified.Proposal {
 	proposal.Signature = l.TransportKey.SignMessage(proposal.BuildSignedMessage(l.ctx.GenesisHash))
 	checked, err := l.newVerifier().VerifyProposal(proposal)
 	assert.That(err == nil, "the own proposal is invalid: %v", err)
-	l.collection.tallies.CollectView(proposal, l.turn.Set)
+	l.collection.collectView(proposal)
 	l.Peers.Broadcast(wire.KindProposal, codec.Encode(proposal))
 	l.scheduleRepeat(2 * l.ctx.Tuning().Views.RoundDelay)
 	return checked

@@ -55,7 +55,7 @@ func (e *Engine) advancePacemaker() {
 		return
 	}
 	actions := e.pacemaker.Advance(pacemaker.Input{
-		Now: e.ctx.Elapsed(), IsActive: role == peers.RoleActive, MustSkip: e.recovery.MustSkip(view),
+		Now: e.ctx.Elapsed(), IsActive: role == peers.RoleActive, MustSkip: e.recovery.MustSkip(view), Lag: e.ctx.GetLag(),
 	})
 	e.trigger.RunBy(actions.AdvanceBy)
 	e.Peers.Probe(actions.Probes...)
@@ -91,7 +91,7 @@ func (e *Engine) handleTimeout(sender wire.Peer, timeout *protocol.Timeout) {
 			return
 		}
 		e.pending.addStatus(sender, &timeout.Status, nil)
-		if e.countTimeout(sender.Node, timeout); view < e.turn.View {
+		if e.countTimeout(sender.Node, timeout); view < e.turn.View && !e.collection.isAnnouncingView() {
 			e.sendStatus(sender)
 		}
 	})

@@ -18,6 +18,9 @@ type Views struct {
 	// MaxScale caps the scale. MaxMeasuredScale caps what one slow view change causes, and
 	// MaxScaleWithFinality what a finalized view does, which a wrong clock makes seem late.
 	MaxScale, MaxMeasuredScale, MaxScaleWithFinality float64
+	// The scale is at least the loop's lag over LagPerScale, up to MaxLagScale.
+	LagPerScale time.Duration
+	MaxLagScale float64
 	// From OverloadScale on, no leader is replaced merely for being slow.
 	OverloadScale float64
 	// After MaxOptionalViewChanges without finality, a view is no longer ended merely to save
@@ -33,6 +36,9 @@ type Views struct {
 	// A timeout is repeated after two round trips and a delay that doubles from
 	// MinTimeoutRepeatDelay to MaxTimeoutRepeatDelay.
 	MinTimeoutRepeatDelay, MaxTimeoutRepeatDelay time.Duration
+	// TimeoutSpacing times the number of validators passes before a recipient gets a timeout again.
+	// That bounds the rate of the repeats that delay it while it collects the others.
+	TimeoutSpacing time.Duration
 
 	// A probe round asks all validators, ProbeRoundDelay after a timeout that has not ended the
 	// view: ProbeBatchSize per ProbeBatchInterval, and again after ProbeRoundInterval.
@@ -43,8 +49,9 @@ type Views struct {
 	MinPromptVoters int
 	// ApprovalGracePeriod is how long after a permit a missing approval counts as a failure.
 	ApprovalGracePeriod time.Duration
-	// DeferralDelay is when a collector asks the validators that the quorum should not need.
-	DeferralDelay time.Duration
+	// DeferralDelay is when a collector asks the validators that the quorum should not need. Until
+	// finality it waits for up to twice the duration of the view's approvals, at most MaxDeferralDelay.
+	DeferralDelay, MaxDeferralDelay time.Duration
 	// LateVoteWindow is how long it then waits for their votes.
 	LateVoteWindow time.Duration
 
@@ -70,6 +77,8 @@ func newViews(slot time.Duration) Views {
 		MaxScale:               8,
 		MaxMeasuredScale:       4,
 		MaxScaleWithFinality:   2,
+		LagPerScale:            slot / 50,
+		MaxLagScale:            3,
 		OverloadScale:          2,
 		MaxOptionalViewChanges: 8,
 
@@ -78,6 +87,7 @@ func newViews(slot time.Duration) Views {
 		MaxTimeoutRecipients:  4,
 		MinTimeoutRepeatDelay: slot / 16,
 		MaxTimeoutRepeatDelay: slot / 4,
+		TimeoutSpacing:        slot / 640,
 
 		ProbeRoundDelay:    slot * 2 / 5,
 		ProbeRoundInterval: 16 * slot,
@@ -87,6 +97,7 @@ func newViews(slot time.Duration) Views {
 		MinPromptVoters:     32,
 		ApprovalGracePeriod: slot / 50,
 		DeferralDelay:       slot / 8,
+		MaxDeferralDelay:    slot / 2,
 		LateVoteWindow:      slot / 4,
 
 		RoundDelay:      slot / 8,

@@ -15,4 +15,6 @@ type DialPlan struct {
 	Deferred types.Bitmap
 	// DeferralDelay precedes the first dial of a deferred node after a start or a lost connection.
 	DeferralDelay time.Duration
+	// PausesDeferred suspends the dials of deferred nodes.
+	PausesDeferred bool
 }

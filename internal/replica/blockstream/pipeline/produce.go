@@ -77,7 +77,6 @@ func (p *Pipeline) Produce(prologue *chain.Prologue, sealAt time.Duration, onSea
 	} else {
 		p.publishSegment(payload, broadcast.ShapeShallow)
 	}
-	p.peers.ProbeValidators()
 	p.scheduleParts(current, sealAt-p.ctx.Elapsed())
 	p.orderIfReady()
 }
@@ -100,9 +99,17 @@ func (p *Pipeline) scheduleParts(current *production, sealDelay time.Duration) {
 		current.isDue = true
 		runAfter(p.tuning.FirstReportTimeout, func() { current.isDue = true })
 	}
+	// Probes and their answers are a third of a leader's messages, so it sends none that come too late.
+	if !p.peers.IsCongested() || sealDelay > p.tuning.SealProbeMargin {
+		p.peers.ProbeValidators()
+	}
 	// The last batches have no time for repairs, so their trees need fresh probes.
 	if delay := sealDelay - p.tuning.SealProbeMargin - 4*p.peers.TypicalPropagation(); delay > 0 {
-		runAfter(delay, p.peers.ProbeValidators)
+		runAfter(delay, func() {
+			if !p.peers.IsCongested() {
+				p.peers.ProbeValidators()
+			}
+		})
 	}
 	runAfter(sealDelay, func() { current.isDue, current.isSealDue = true, true })
 }

@@ -34,6 +34,8 @@ type Input struct {
 	IsActive bool
 	// MustSkip applies rules 10 and 13 to the current view.
 	MustSkip bool
+	// Lag is that of the own loop. A host that starves it probably runs leaders too.
+	Lag time.Duration
 }
 
 // Actions are what the caller must do after Advance.
@@ -82,6 +84,8 @@ type timeoutState struct {
 	startedAt, repeatAt time.Duration
 	share               *bls.Share
 	sendCount           int
+	// resendAt is when each recipient so far may get the timeout again.
+	resendAt map[types.NodeID]time.Duration
 }
 
 // cause is why a validator times out.
@@ -151,6 +155,7 @@ func (p *Pacemaker) HandleSignature(view types.View, share *bls.Share) {
 // Advance returns the actions that are due.
 func (p *Pacemaker) Advance(in Input) Actions {
 	p.view.isCongested = p.view.isCongested || p.detector.IsCongested()
+	p.history.scale = max(p.history.scale, min(float64(in.Lag)/float64(p.tuning.LagPerScale), p.tuning.MaxLagScale))
 	if p.view.timeout != nil {
 		return p.repeatTimeout(in)
 	}
@@ -164,7 +169,7 @@ func (p *Pacemaker) Advance(in Input) Actions {
 		actions.AdvanceBy = min(actions.AdvanceBy, probeAt)
 	}
 	if found := p.findCause(in); found.reason != "" {
-		p.view.timeout = &timeoutState{cause: found, startedAt: in.Now}
+		p.view.timeout = &timeoutState{cause: found, startedAt: in.Now, resendAt: map[types.NodeID]time.Duration{}}
 		p.timeoutCount++
 		actions.Sign, actions.AdvanceBy = true, in.Now+p.tuning.StallDuration
 	}

@@ -47,7 +47,13 @@ func (p *Pacemaker) repeatTimeout(in Input) Actions {
 		return actions
 	}
 	if in.Now >= timeout.repeatAt {
-		actions.Share, actions.Recipients = timeout.share, p.listRecipients()
+		actions.Share = timeout.share
+		for _, node := range p.listRecipients() {
+			if in.Now >= timeout.resendAt[node] {
+				timeout.resendAt[node] = in.Now + p.tuning.TimeoutSpacing*time.Duration(len(p.view.Set.Validators()))
+				actions.Recipients = append(actions.Recipients, node)
+			}
+		}
 		policy := backoff.Policy{Initial: p.tuning.MinTimeoutRepeatDelay, Max: 4 * p.tuning.MinTimeoutRepeatDelay}
 		delay := p.history.scaleLimit(policy.GetDelay(timeout.sendCount))
 		timeout.repeatAt = in.Now + 2*p.detector.TypicalRoundTrip() + min(delay, p.tuning.MaxTimeoutRepeatDelay)
