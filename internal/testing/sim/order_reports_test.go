@@ -84,3 +84,20 @@ func TestPrivateBatchesDoNotMakeACorrectLeaderAppearSlow(t *testing.T) {
 		t.Errorf("the next block is from view %d, expected %d", actual, view)
 	}
 }
+
+// The private batches are announced, and no validator can fetch them. A later batch needs a repair.
+func TestAnnouncedPrivateBatchesDoNotDelayTheRepairOfAnOrderedBatch(t *testing.T) {
+	const privateBatchCount = 256
+	s, faulty, correct := startWithSmallFaultyValidator(t, 6, time.Millisecond)
+	s.WaitForBlocks(1, s.Hosts...)
+	view := correct[0].View()
+	leader := s.FindLeader(view)
+	faulty.publishBatchesTo(types.NewBitmap(leader.Node), faulty.Height(), s.buildEmptyBatches(privateBatchCount)...)
+	s.RunFor(Slot / 4)
+	s.Drop(func(m *Message) bool { return m.Kind == wire.KindBatch && m.To != leader })
+	leader.addTransaction(parseRequest(s.signRandomTransfers(1, false)))
+	s.WaitForBlocks(1, correct...)
+	if header := leader.Replica().Chain.Finality().Header; header.View != view || header.OutcomeCount != 1 {
+		t.Errorf("the next block is from view %d and has %d items, expected %d and 1", header.View, header.OutcomeCount, view)
+	}
+}

@@ -7,7 +7,6 @@ import (
 	"marlowe.example/marrow/internal/base/backoff"
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/wire"
-	"marlowe.example/marrow/types"
 )
 
 const (
@@ -37,15 +36,17 @@ func (r *itemRequest) Code(c *codec.Coder) {
 }
 
 // sendInquiries asks for the oldest overdue items of each origin. Those of a later view wait for it.
+// Each need has its own limit, because an announced batch may have no source.
 func (r *Repairer) sendInquiries() {
 	r.cancelRepairs(func(*missingItem) bool { return false })
-	now, openCounts := r.ctx.Elapsed(), map[types.NodeID]int{}
+	now, openCounts := r.ctx.Elapsed(), map[demand]int{}
 	var overdue []*missingItem
 	for _, missing := range r.queue {
 		if missing.need == needReminded || missing.view > r.turn.View {
 			continue
 		}
-		if openCounts[missing.origin]++; openCounts[missing.origin] > maxListedKeys {
+		group := demand{origin: missing.origin, need: missing.need}
+		if openCounts[group]++; openCounts[group] > maxListedKeys {
 			r.inquiryTimer.RunBy(now + r.tuning.PublishMargin)
 			continue
 		}
