@@ -27,8 +27,9 @@ payment, and `ACSC` a missing one. `pay` refuses, and `--id-element` now states 
 because the sender has issued them again. Without the 7-day bound, one old `RENT` would block every later month.
 
 Allowing only ASCII IDs with `--encoding` was not built: users would convert old files, and lose the bytes from which the old IDs follow.
+`pay` looks up each non-ASCII ID in every encoding instead. 100,000 such rows take 6 to 8 s, against 1 s.
 Lookups alone let two concurrent runs with different encodings both pay. So after the lookups, only the `windows-1252` reading of an ID can be new.
-`pay` looks up each non-ASCII ID in every encoding instead. 100,000 such rows take 6 to 8 s, against 1 s. Concurrent runs with two legacy encodings can still both pay.
+Both checks recover the bytes by encoding the ID again, which fails for four Big5 codes. Such an ID was paid twice, and is now refused.
 
 ## Truncated CSV
 

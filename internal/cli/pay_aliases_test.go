@@ -172,6 +172,12 @@ func TestOnlyOneEncodingPaysANewID(t *testing.T) {
 	f.requirePaidAmount(5_00)
 	f.runCommand(ExitSuccess, formatCommand("pe\xf1a", "windows-1252"))
 	f.requirePaidAmount(10_00)
+	// The Big5 decoder maps these two bytes to text that the Big5 encoder rejects.
+	f.runCommand(ExitSuccess, formatCommand("x\x88b", "windows-1252"))
+	f.requireOutput(ExitFailure, formatCommand("x\x88b", "big5"), "save the file as CSV UTF-8")
+	f.requirePaidAmount(15_00)
+	f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte("\ufeffid,to,amount\nłódź,member-1,5.00\n"))+flags+" --encoding windows-1252")
+	f.requirePaidAmount(20_00)
 }
 
 // formatCustomerMessage returns a pain.001 message. Its UETR depends on exportNumber, and nothing else does.

@@ -33,6 +33,10 @@ func isASCII(text string) bool {
 	return !strings.ContainsFunc(text, func(character rune) bool { return character >= utf8.RuneSelf })
 }
 
+func startsWithByteOrderMark(text string) bool {
+	return strings.HasPrefix(text, "\ufeff") || strings.HasPrefix(text, "\xff\xfe") || strings.HasPrefix(text, "\xfe\xff")
+}
+
 func checkDecoded(transfer types.Transfer) error {
 	if strings.ContainsRune(transfer.ID, utf8.RuneError) || strings.ContainsRune(transfer.Memo, utf8.RuneError) {
 		return errors.New("id or memo has bytes that are not text: save the file as CSV UTF-8, " +
@@ -49,8 +53,11 @@ func (p *parser) recordEncodedID(cell string) error {
 	}
 	candidates := []string{cell}
 	if p.Encoding != nil {
-		// The encoder fails only if a byte-order mark has overridden p.Encoding.
-		if encoded, err := p.Encoding.NewEncoder().String(cell); err == nil && encoded != cell && !isASCII(encoded) {
+		encoded, err := p.Encoding.NewEncoder().String(cell)
+		if err != nil && !p.hasByteOrderMark && !strings.ContainsRune(cell, utf8.RuneError) {
+			return fmt.Errorf("id %.64q cannot be looked up in other encodings: save the file as CSV UTF-8, and omit --encoding", cell)
+		}
+		if err == nil && encoded != cell && !isASCII(encoded) {
 			if utf8.ValidString(encoded) {
 				return fmt.Errorf("id %.64q is UTF-8, and --encoding would change it to %.64q, which is another payment: "+
 					"convert the rows that are not UTF-8, and omit --encoding", encoded, cell)

@@ -100,6 +100,8 @@ type parser struct {
 	// firstCurrency is the first currency code in a message.
 	firstCurrency string
 	fallbackIDs   map[string]bool
+	// hasByteOrderMark says that the text is Unicode, whatever Options.Encoding is.
+	hasByteOrderMark bool
 }
 
 // Read selects the format by the content of input. Its error lists the invalid
@@ -133,6 +135,7 @@ func (p *parser) readAnyFormat(source io.Reader) error {
 	case string(signature) == zipSignature:
 		return p.readWorkbook(input)
 	}
+	p.hasByteOrderMark = startsWithByteOrderMark(string(signature))
 	text := bufio.NewReaderSize(decodeText(input, p.Encoding), readBufferBytes)
 	if prefix, _ := text.Peek(readBufferBytes); bytes.HasPrefix(bytes.TrimSpace(prefix), []byte("<")) {
 		return p.readMessage(text)
