@@ -15,6 +15,7 @@ func (e *Engine) buildRecoveryInput() recovery.Input {
 		e.Chain.Registry().Validators[self].TransportKey == e.TransportKey.PublicKey()
 	return recovery.Input{
 		Now: e.ctx.Elapsed(), Role: e.Peers.Role(), Self: self, Turn: e.turn, Status: e.status,
+		RoundTrip:   e.Peers.TypicalRoundTrip(),
 		IsValidator: hasKeys,
 		IsCurrent:   e.storage.isCurrent,
 	}

@@ -11,6 +11,9 @@ type Recovery struct {
 	// RestartDelay is the minimum duration of a query that a new era restarts, and what each
 	// repetition under rule 13.3 adds to the minimum duration of the next.
 	RestartDelay time.Duration
+	// A second query first goes to the largest validators that are expected to reply: those with
+	// PromptStakePercent of the stake and, if it needs the head count, PromptCountPercent of all.
+	PromptStakePercent, PromptCountPercent uint64
 	// SampleTimeout is a standby's wait for the replies of its sample.
 	SampleTimeout time.Duration
 	// SecondQueryAllowance is the additional time for a leader that still runs its second query.
@@ -41,6 +44,8 @@ func newRecovery(slot time.Duration) Recovery {
 		SendInterval:         slot / 40,
 		ResendInterval:       slot,
 		RestartDelay:         slot / 8,
+		PromptStakePercent:   85,
+		PromptCountPercent:   65,
 		SampleTimeout:        slot / 2,
 		SecondQueryAllowance: slot,
 

@@ -16,6 +16,12 @@ import (
 // query by counting validators (rule 12).
 const majorityFallbackDelaySlots = 2
 
+// answeredInstance is the sender of a validator's last reply.
+type answeredInstance struct {
+	id        uint64
+	isCurrent bool
+}
+
 // query is one nonce and its replies (rule 11).
 type query struct {
 	nonce     protocol.Nonce
@@ -27,13 +33,15 @@ type query struct {
 	// that is never counted cannot end every query before the others reply.
 	minDuration time.Duration
 	// earlierInstances are the instances that answered before this query began.
-	earlierInstances map[types.NodeID]uint64
+	earlierInstances map[types.NodeID]answeredInstance
 	// resendAt has the instances that the query was sent to.
 	resendAt map[wire.Peer]time.Duration
 	sendAt   time.Duration
 	// sample, unless nil, has the only validators that get the query.
-	sample   []types.NodeID
-	widening widening
+	sample []types.NodeID
+	// postponed validators get the query only if the others do not complete it in time.
+	postponed types.Bitmap
+	widening  widening
 	// askedWhileActive were active when the query was last sent to them.
 	askedWhileActive types.Bitmap
 
@@ -63,6 +71,9 @@ func (r *Recovery) startQuery(in Input) {
 	if in.IsValidator && in.IsCurrent {
 		r.query.current.Add(in.Self)
 	}
+	if r.query.isSecond {
+		r.planSecondQuery(in)
+	}
 }
 
 // listRecipients returns the instances that have connected or become active since the last
@@ -75,22 +86,27 @@ func (r *Recovery) listRecipients(in Input) (recipients []wire.Peer) {
 	q.sendAt = in.Now + r.tuning.SendInterval
 	r.endSampling(in)
 	r.updateWidening(in)
+	needsCurrentState := !r.hasCurrentStateOrHeadCount(in.Now, q.counted)
 	for _, validator := range q.set.Validators() {
 		if q.sample != nil && !slices.Contains(q.sample, validator.Index) {
 			continue
 		}
+		if q.postponed.Has(validator.Index) && in.Now-q.startedAt < r.getReplyDelay(in) {
+			continue
+		}
 		peer, isConnected := r.connections.FindPreferred(validator.Index)
-		if !isConnected || !r.needsReply(peer.Node) {
+		if !isConnected || !r.needsReply(peer.Node, needsCurrentState) {
 			continue
 		}
 		isNewlyActive := r.connections.IsActive(peer.Node) && !q.askedWhileActive.Has(peer.Node)
+		if in.Now < q.resendAt[peer] && (!isNewlyActive || !q.hasReplied(peer.Node)) {
+			continue
+		}
 		if isNewlyActive {
 			q.askedWhileActive.Add(peer.Node)
 		}
-		if isNewlyActive || in.Now >= q.resendAt[peer] {
-			q.resendAt[peer] = in.Now + r.tuning.ResendInterval
-			recipients = append(recipients, peer)
-		}
+		q.resendAt[peer] = in.Now + r.tuning.ResendInterval
+		recipients = append(recipients, peer)
 	}
 	return recipients
 }
@@ -98,18 +114,21 @@ func (r *Recovery) listRecipients(in Input) (recipients []wire.Peer) {
 // needsReply reports whether node has not replied, or may answer differently now.
 // Otherwise early replies could leave a query undecided for good: their senders may
 // since have reached another instance of this key, or have become active.
-func (r *Recovery) needsReply(node types.NodeID) bool {
+func (r *Recovery) needsReply(node types.NodeID, needsCurrentState bool) bool {
 	q := r.query
-	hasBecomeActive := !q.current.Has(node) && r.connections.IsActive(node)
-	return !q.pending.Has(node) && (!q.hasReplied(node) || len(q.duplicates) > 0 || hasBecomeActive)
+	gainsFromActive := !q.counted.Has(node) || (needsCurrentState && !q.current.Has(node))
+	mayDiffer := len(q.duplicates) > 0 || (gainsFromActive && r.connections.IsActive(node))
+	return !q.pending.Has(node) && (!q.hasReplied(node) || mayDiffer)
 }
 
 // isQueryComplete applies rule 12 to the given repliers.
 func (r *Recovery) isQueryComplete(now time.Duration, repliers types.Bitmap) bool {
 	set := r.query.set
-	if !set.IsQuorum(set.SumStake(repliers)) {
-		return false
-	}
+	return set.IsQuorum(set.SumStake(repliers)) && r.hasCurrentStateOrHeadCount(now, repliers)
+}
+
+func (r *Recovery) hasCurrentStateOrHeadCount(now time.Duration, repliers types.Bitmap) bool {
+	set := r.query.set
 	hasCurrentThird := set.ExceedsThird(set.SumStake(r.query.current.Intersect(repliers)))
 	hasAllValidators := repliers.Count() == len(set.Validators())
 	hasMajority := 2*repliers.Count() > len(set.Validators())
@@ -120,7 +139,7 @@ func (r *Recovery) isQueryComplete(now time.Duration, repliers types.Bitmap) boo
 // then calls FinishReply.
 func (r *Recovery) HandleReply(sender wire.Peer, reply *protocol.QueryReply) bool {
 	node, q := sender.Node, r.query
-	r.answeredInstances[node] = sender.Instance
+	r.answeredInstances[node] = answeredInstance{id: sender.Instance, isCurrent: reply.IsCurrent}
 	if !r.isAnswer(reply.Nonce) || q.set.Find(node) == nil || q.pending.Has(node) || (q.hasReplied(node) && !reply.IsActive) {
 		return false
 	}
@@ -145,7 +164,7 @@ func (r *Recovery) FinishReply(sender wire.Peer, reply *protocol.QueryReply, isA
 		q.current.Add(node)
 	}
 	instance, hasAnswered := q.earlierInstances[node]
-	if !q.isSecond || reply.IsActive || (hasAnswered && instance == sender.Instance) {
+	if !q.isSecond || reply.IsActive || (hasAnswered && instance.id == sender.Instance) {
 		q.counted.Add(node)
 	} else {
 		q.uncounted.Add(node)

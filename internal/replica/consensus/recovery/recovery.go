@@ -28,6 +28,8 @@ type Connections interface {
 // Input is the state of the process when an event occurs.
 type Input struct {
 	Now time.Duration
+	// RoundTrip is the typical one.
+	RoundTrip time.Duration
 	// Role names the step: RoleSyncing and RoleStandby are 13.1, and RoleRecovering
 	// 13.2 and 13.3.
 	Role peers.Role
@@ -64,14 +66,14 @@ type Recovery struct {
 	lastSkippedView types.View
 	approvalFloor   uint64
 	// answeredInstances has the instance of each validator that last replied.
-	answeredInstances map[types.NodeID]uint64
+	answeredInstances map[types.NodeID]answeredInstance
 }
 
 // New returns the state of a process that has just started.
 func New(slot time.Duration, values *tuning.Recovery, random *rand.Rand, connections Connections) *Recovery {
 	return &Recovery{
 		slot: slot, tuning: values, random: random, connections: connections,
-		answeredInstances: map[types.NodeID]uint64{},
+		answeredInstances: map[types.NodeID]answeredInstance{},
 	}
 }
 
@@ -152,6 +154,6 @@ func (r *Recovery) renewQuery(in Input) {
 		r.startQuery(in)
 	case len(q.uncounted) > 0 && age >= q.minDuration && r.isQueryComplete(in.Now, q.counted.Union(q.uncounted)):
 		r.startQuery(in)
-		r.query.minDuration = q.minDuration + r.tuning.RestartDelay
+		r.query.minDuration = max(r.query.minDuration, q.minDuration+r.tuning.RestartDelay)
 	}
 }

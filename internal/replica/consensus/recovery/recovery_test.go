@@ -27,12 +27,15 @@ type script struct {
 	t  *testing.T
 	in Input
 	// sent is the last query.
-	sent   protocol.Query
-	active types.Bitmap
+	sent       protocol.Query
+	active     types.Bitmap
+	recipients []types.NodeID
 }
 
-func newScript(t *testing.T) *script {
-	f := consensustest.New(7)
+func newScript(t *testing.T) *script { return newScriptWithCount(t, 7) }
+
+func newScriptWithCount(t *testing.T, validatorCount int) *script {
+	f := consensustest.New(validatorCount)
 	s := &script{Fixture: f, t: t, in: Input{IsValidator: true, Turn: f.NewTurn(startView), Status: f.NewStatus()}}
 	s.Recovery = New(slot, &tuning.NewDefaults(slot).Recovery, rand.New(rand.NewPCG(1, 2)), s)
 	s.expectRole("the start", peers.RoleSyncing)
@@ -52,6 +55,9 @@ func (s *script) expectRole(step string, expected peers.Role) {
 	for actions.Role != s.in.Role {
 		s.in.Role = actions.Role
 		actions = s.Advance(s.in)
+	}
+	for _, peer := range actions.Recipients {
+		s.recipients = append(s.recipients, peer.Node)
 	}
 	if actions.Query != nil {
 		s.sent = protocol.Query{}

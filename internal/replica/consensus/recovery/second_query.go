@@ -1,0 +1,42 @@
+package recovery
+
+import (
+	"time"
+
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/types"
+)
+
+// getReplyDelay returns the time within which correct validators normally reply.
+func (r *Recovery) getReplyDelay(in Input) time.Duration {
+	const roundTripCount = 4
+	return min(r.tuning.RestartDelay+roundTripCount*in.RoundTrip, r.tuning.ResendInterval)
+}
+
+// planSecondQuery uses the earlier replies to predict who will complete the new query. After a
+// common restart all validators ask at once, so it postpones the smaller ones, and a repetition
+// under rule 13.3. The prediction decides only when messages are sent.
+func (r *Recovery) planSecondQuery(in Input) {
+	q, byStake := r.query, peers.SortByStake(r.query.set)
+	var stake, currentStake, count uint64
+	for rank, node := range byStake {
+		hasEnoughStake := stake >= q.set.TotalStake()/100*r.tuning.PromptStakePercent
+		hasEnoughCount := 100*count >= uint64(len(byStake))*r.tuning.PromptCountPercent
+		if rank >= r.tuning.MinHubCount && hasEnoughStake && (hasEnoughCount || q.set.IsQuorum(currentStake)) {
+			q.postponed = types.NewBitmap(byStake[rank:]...)
+			break
+		}
+		peer, isConnected := r.connections.FindPreferred(node)
+		earlier, hasAnswered := q.earlierInstances[node]
+		isActive := r.connections.IsActive(node)
+		if node != in.Self && !isActive && (!isConnected || !hasAnswered || earlier.id != peer.Instance) {
+			continue
+		}
+		if stake, count = stake+q.set.Find(node).Stake, count+1; isActive || earlier.isCurrent {
+			currentStake += q.set.Find(node).Stake
+		}
+	}
+	if q.set.IsQuorum(stake) {
+		q.minDuration = r.getReplyDelay(in)
+	}
+}
