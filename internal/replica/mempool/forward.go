@@ -119,6 +119,12 @@ func (p *Pool) takeUnsent() *entry {
 
 // forwardTransactions sends as much as the window allows.
 func (p *Pool) forwardTransactions() {
+	// After a common restart, the backlog would delay the queries that the first block waits for.
+	isStalled := p.ctx.Now().Sub(p.ctx.Genesis.SlotEnd(p.tip.Slot)) > p.ctx.Tuning().Admission.MaxTipAge
+	if isStalled && p.peers.IsNetworkRecovering() {
+		p.sendTimer.RunBy(p.ctx.Elapsed() + p.tuning.CollectionDelay/2)
+		return
+	}
 	p.holdCopies()
 	limitBytes := min(p.tuning.MaxForwardedBytes, p.batches.EstimateFullBlockBytes()/4) - p.unacknowledgedBytes
 	limitBytes = min(limitBytes, p.getPacedBytes())
