@@ -26,15 +26,23 @@ func (t *Table) IsSameSite(node types.NodeID) bool {
 // IsWideArea reports whether a quorum needs validators at other sites.
 func (t *Table) IsWideArea() bool { return t.TypicalPropagation() > t.tuning.SiteRoundTrip }
 
-// UpdateLandmark sets the own landmark, and probes those of landmarks that could replace it:
+// SetLandmarks sets the list that all nodes share.
+func (t *Table) SetLandmarks(landmarks []types.NodeID) {
+	t.landmarks = landmarks[:min(len(landmarks), MaxLandmarks)]
+}
+
+func (t *Table) selectLandmark() {
+	t.landmark = Landmark(slices.IndexFunc(t.landmarks, t.IsSameSite) + 1)
+}
+
+// UpdateLandmark sets the own landmark, and probes those that could replace it:
 // a few without a sample, and a random one, whose samples may all have included queueing,
 // or whose route may have changed.
-func (t *Table) UpdateLandmark(landmarks []types.NodeID) {
+func (t *Table) UpdateLandmark() {
 	const maxFirstProbes = 8
-	landmarks = landmarks[:min(len(landmarks), MaxLandmarks)]
-	position := slices.IndexFunc(landmarks, t.IsSameSite)
-	if t.landmark = Landmark(position + 1); position >= 0 {
-		landmarks = landmarks[:position+1]
+	landmarks := t.landmarks
+	if t.selectLandmark(); t.landmark != NoLandmark {
+		landmarks = landmarks[:t.landmark]
 	}
 	if len(landmarks) == 0 {
 		return
@@ -43,10 +51,10 @@ func (t *Table) UpdateLandmark(landmarks []types.NodeID) {
 	t.Probe(append(unsampled[:min(len(unsampled), maxFirstProbes)], landmarks[t.ctx.Random().IntN(len(landmarks))])...)
 }
 
-// GetLandmark returns the landmark that node last stated, and whether it has answered a probe.
+// GetLandmark returns the landmark that node last stated, and whether it has stated one or answered a probe.
 func (t *Table) GetLandmark(node types.NodeID) (landmark Landmark, isKnown bool) {
 	if preferred := t.findPreferred(node); preferred != nil && !t.IsSelf(node) {
-		return preferred.landmark, preferred.roundTrip > 0
+		return preferred.landmark, preferred.roundTrip > 0 || preferred.landmark != NoLandmark
 	}
 	return t.landmark, t.IsSelf(node)
 }

@@ -57,6 +57,7 @@ func (t *Table) SetRole(role Role) {
 		return
 	}
 	t.role = role
+	t.selectLandmark()
 	t.announcePresence()
 }
 
@@ -120,4 +121,10 @@ func (t *Table) handlePresence(peer wire.Peer, message *presence) {
 func (t *Table) IsActive(node types.NodeID) bool {
 	preferred := t.findPreferred(node)
 	return preferred != nil && preferred.role == RoleActive
+}
+
+// IsNetworkRecovering reports whether validators with over a third of the stake say that they recover.
+func (t *Table) IsNetworkRecovering() bool {
+	recovering := t.listConnectedValidators(func(other *instance) bool { return other.role <= RoleRecovering })
+	return t.set.ExceedsThird(t.set.SumStake(types.NewBitmap(recovering...)))
 }

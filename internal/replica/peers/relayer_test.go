@@ -52,7 +52,8 @@ func newThreeSites() *threeSites {
 	}
 	for range 2 {
 		for _, node := range s.nodes {
-			node.table.UpdateLandmark(ids)
+			node.table.SetLandmarks(ids)
+			node.table.UpdateLandmark()
 			node.table.ProbeValidators()
 		}
 		s.RunFor(slot)

@@ -66,6 +66,7 @@ type Table struct {
 	self            wire.Peer
 	isRegistered    bool
 	landmark        Landmark
+	landmarks       []types.NodeID
 	role            Role
 	isSlow          bool
 	lastSkippedView types.View

@@ -41,16 +41,14 @@ type Pipeline struct {
 	// OrdersNothing makes this a faulty leader, for the simulator and the lab.
 	OrdersNothing bool
 
-	ctx     *loop.Context
-	tuning  *tuning.Batches
-	events  Events
-	peers   *peers.Table
-	chain   *chain.Chain
-	batches *batchpool.Pool
-	streams *broadcast.StreamReceiver
-	turn    schedule.Turn
-	// landmarks change only with the validator set.
-	landmarks  []types.NodeID
+	ctx        *loop.Context
+	tuning     *tuning.Batches
+	events     Events
+	peers      *peers.Table
+	chain      *chain.Chain
+	batches    *batchpool.Pool
+	streams    *broadcast.StreamReceiver
+	turn       schedule.Turn
 	receptions map[types.View]*reception
 	production *production
 }
@@ -64,7 +62,7 @@ func New(ctx *loop.Context, dependencies Dependencies) *Pipeline {
 	p.streams = broadcast.NewStreamReceiver(dependencies.Repairer, p)
 	loop.Handle(ctx, wire.KindOrderReport, p.handleReport)
 	loop.Handle(ctx, wire.KindHandover, p.handleHandover)
-	ctx.RunEvery(ctx.Slot, func() { p.peers.UpdateLandmark(p.landmarks) })
+	ctx.RunEvery(ctx.Slot, p.peers.UpdateLandmark)
 	p.batches.Subscribe(func() {
 		p.ResumeReceptions()
 		p.orderIfReady()
@@ -75,7 +73,7 @@ func New(ctx *loop.Context, dependencies Dependencies) *Pipeline {
 // HandleTurn abandons the own block and the streams of views that have passed.
 func (p *Pipeline) HandleTurn(turn schedule.Turn) {
 	if p.turn.Schedule == nil || p.turn.Set != turn.Set {
-		p.landmarks = turn.DrawDisseminators(0)
+		p.peers.SetLandmarks(turn.DrawDisseminators(0))
 	}
 	if turn.View != p.turn.View || turn.Leader != p.turn.Leader {
 		p.production = nil
