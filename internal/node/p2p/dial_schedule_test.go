@@ -111,3 +111,15 @@ func TestDeferredNodeIsDialedOnlyAfterTheDelay(t *testing.T) {
 		}
 	}
 }
+
+func TestPausedDialsResumeWithTheNextPlan(t *testing.T) {
+	dialer, acceptor := startNode(t, 0), startNode(t, 1)
+	acceptor.allowNodes(0)
+	dialer.SetDialPlan(wire.DialPlan{Deferred: types.NewBitmap(1), PausesDeferred: true})
+	dialer.listNodes(acceptor)
+	if dialer.dialer.startDueDials(time.Now()); dialer.Stats().DialCount != 0 {
+		t.Fatalf("made %d dials during the pause, expected none", dialer.Stats().DialCount)
+	}
+	dialer.SetDialPlan(wire.DialPlan{Deferred: types.NewBitmap(1)})
+	dialer.waitForConnects(1)
+}

@@ -226,3 +226,27 @@ func TestTimeoutGoesToTheNextLiveLeaderAndThenToEveryone(t *testing.T) {
 		t.Errorf("five sends reached %d of 10 validators", reached.Count())
 	}
 }
+
+func TestLagExtendsTheLimitsUpToACap(t *testing.T) {
+	for lag, expected := range map[time.Duration]time.Duration{slot / 100: slot / 4, slot / 25: slot / 2, slot: slot * 3 / 4} {
+		s := newScript(t)
+		s.Advance(Input{Lag: lag})
+		s.expectTimeoutAfter(expected)
+	}
+}
+
+func TestRepeatsToOneRecipientAreSpacedByTheValidatorCount(t *testing.T) {
+	s := newScript(t)
+	s.tuning.TimeoutSpacing = slot / time.Duration(len(s.Set.Validators()))
+	s.expectTimeoutAfter(slot / 4)
+	s.HandleSignature(s.view.View, new(bls.Share))
+	sendCounts := map[types.NodeID]int{}
+	for end := s.now + slot*3/2; s.now < end; s.now += stepTime {
+		for _, node := range s.Advance(Input{Now: s.now}).Recipients {
+			sendCounts[node]++
+		}
+	}
+	if nextLeader := s.view.FindLeader(s.view.View + 1); sendCounts[nextLeader] != 2 || len(sendCounts) != 10 {
+		t.Errorf("sent %v in 1.5 slots, expected 2 to leader %d and at least 1 to all", sendCounts, nextLeader)
+	}
+}
