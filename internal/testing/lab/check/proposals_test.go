@@ -1,6 +1,8 @@
 package check
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -9,17 +11,18 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// addParameterChange has members 0 to 3 approve at heights 10 to 13, when five equal stakes remain.
+// addParameterChange has the smallest quorum approve at heights 10 to 13, after two validators have left.
 func (f *fixture) addParameterChange() {
 	content := types.Proposal{Kind: types.ProposalSetParameter, Parameter: "block_reward_minor_units", Value: 7}
 	listed := client.Proposal{
 		Number: 1, Kind: content.Kind, Parameter: "block_reward", Value: "7", Status: "enacted", EndHeight: 13,
 	}
-	for index := range 4 {
+	remaining := slices.Sorted(maps.Keys(f.set.members))
+	for _, index := range remaining[:len(remaining)-len(remaining)/3] {
 		f.operations = append(f.operations, record.Operation{
 			Member:    getMemberName(index),
 			Operation: types.Operation{Kind: types.OperationApproveProposal, Proposal: content, ProposalNumber: 1},
-			Outcome:   record.Outcome{Status: types.StatusSettled, Height: uint64(10 + index)},
+			Outcome:   record.Outcome{Status: types.StatusSettled, Height: uint64(min(10+index, 13))},
 		})
 		listed.Approvers = append(listed.Approvers, getMemberName(index))
 	}
