@@ -8,6 +8,7 @@ import (
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/base/crypto/merkle"
+	"marlowe.example/marrow/internal/base/fairshare"
 	"marlowe.example/marrow/internal/base/idfilter"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/types"
@@ -62,7 +63,7 @@ type pendingTable struct {
 	mutex   sync.RWMutex
 	at      apitypes.AtBlock
 	ids     map[types.IDDigest]*pendingID
-	weights shareCounter
+	weights fairshare.Counter
 	// wasShared means that several members had pending IDs before the last block.
 	wasShared bool
 	// expired holds the current generation and the previous one.
@@ -72,7 +73,7 @@ type pendingTable struct {
 }
 
 func newPendingTable(at apitypes.AtBlock) *pendingTable {
-	return &pendingTable{at: at, ids: make(map[types.IDDigest]*pendingID), weights: newShareCounter(maxPendingWeight)}
+	return &pendingTable{at: at, ids: make(map[types.IDDigest]*pendingID)}
 }
 
 // applyBlock resolves the IDs that the block contains or expires, and returns the waiters to wake.
@@ -85,14 +86,14 @@ func (t *pendingTable) applyBlock(finalized *ledger.Finalized, at apitypes.AtBlo
 	if len(t.ids) > 0 {
 		t.resolveIncluded(finalized)
 	}
-	t.wasShared, t.weights = len(t.weights.countsByMember) > 1, newShareCounter(maxPendingWeight)
+	t.wasShared, t.weights = t.weights.CountMembers() > 1, fairshare.Counter{}
 	for digest, entry := range t.ids {
 		entry.hasMissedBlocks = entry.hasMissedBlocks || at.Height > t.at.Height+1
 		if entry.isExpired = at.BlockTime.UnixMilli() > entry.expiryMilliseconds; entry.isExpired {
 			delete(t.ids, digest)
 			t.addExpired(digest)
 		} else {
-			t.weights.addCount(entry.member, entry.weight)
+			t.weights.AddAmount(entry.member, entry.weight)
 		}
 	}
 	t.publishCounts()
@@ -153,7 +154,7 @@ func (t *pendingTable) register(submissions group, checkedAt apitypes.AtBlock) b
 			}
 			t.ids[item.digest], item.pending.member = item.pending, member
 			item.pending.weight = max(1, len(item.transaction.raw.Bytes)/len(item.transaction.items)/bytesPerWeight)
-			t.weights.addCount(member, item.pending.weight)
+			t.weights.AddAmount(member, item.pending.weight)
 		}
 		item.pending.expiryMilliseconds = max(item.pending.expiryMilliseconds, item.transaction.raw.Expiry.UnixMilli())
 		item.pending.hasMissedBlocks = false
@@ -227,13 +228,13 @@ func (t *pendingTable) readStatuses(digests []types.IDDigest) []types.Status {
 
 func (t *pendingTable) publishCounts() {
 	t.count.Store(int64(len(t.ids)))
-	t.weight.Store(int64(t.weights.total))
+	t.weight.Store(int64(t.weights.GetTotal()))
 }
 
 // hasCapacity requires mutex.
 func (t *pendingTable) hasCapacity(member string) bool {
-	isShared := t.wasShared || len(t.weights.countsByMember) > 1
-	return t.weights.hasCapacity(member) && (!isShared || t.weights.countsByMember[member] < maxSharedWeight)
+	isShared := t.wasShared || t.weights.CountMembers() > 1
+	return t.weights.HasCapacity(member, maxPendingWeight) && (!isShared || t.weights.GetAmount(member) < maxSharedWeight)
 }
 
 // listOverQuota returns the transactions of full members whose first IDs are

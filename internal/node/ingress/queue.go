@@ -8,6 +8,7 @@ import (
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/base/fairqueue"
+	"marlowe.example/marrow/internal/base/fairshare"
 )
 
 const (
@@ -31,7 +32,7 @@ var errQueueFull = apitypes.NewProblem(apitypes.CodeOverloaded, "the node's admi
 type admissionQueue struct {
 	mutex       sync.Mutex
 	submissions fairqueue.Queue[string, *submission]
-	itemCounts  shareCounter
+	itemCounts  fairshare.Counter
 	isClosed    bool
 	sizeBytes   atomic.Int64
 	// wakeup has an element while submissions may not be empty.
@@ -39,7 +40,7 @@ type admissionQueue struct {
 }
 
 func newAdmissionQueue() *admissionQueue {
-	return &admissionQueue{itemCounts: newShareCounter(maxQueuedItems), wakeup: make(chan struct{}, 1)}
+	return &admissionQueue{wakeup: make(chan struct{}, 1)}
 }
 
 // sendSignal adds an element to a buffered channel unless it is full.
@@ -53,20 +54,20 @@ func sendSignal(channel chan<- struct{}) {
 func (q *admissionQueue) isFull() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.itemCounts.total >= maxQueuedItems
+	return q.itemCounts.GetTotal() >= maxQueuedItems
 }
 
 func (q *admissionQueue) hasCapacity(member string) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.itemCounts.hasCapacity(member)
+	return q.itemCounts.HasCapacity(member, maxQueuedItems)
 }
 
 // hasEqualShare reports whether member has at least an equal share of what is queued.
 func (q *admissionQueue) hasEqualShare(member string) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return !q.itemCounts.isBelowShare(member, q.itemCounts.total)
+	return !q.itemCounts.IsBelowShare(member, q.itemCounts.GetTotal())
 }
 
 // push queues s. Unless it fails, s.admitted will get an element.
@@ -76,11 +77,11 @@ func (q *admissionQueue) push(s *submission) error {
 	if q.isClosed {
 		return context.Canceled
 	}
-	if !q.itemCounts.hasCapacity(s.member) {
+	if !q.itemCounts.HasCapacity(s.member, maxQueuedItems) {
 		return errQueueFull
 	}
 	s.queuedAt, s.admitted = time.Now(), make(chan error, 1)
-	q.itemCounts.addCount(s.member, s.getWeight())
+	q.itemCounts.AddAmount(s.member, s.getWeight())
 	q.sizeBytes.Add(s.sizeBytes)
 	q.submissions.Push(s.member, s)
 	sendSignal(q.wakeup)
@@ -114,7 +115,7 @@ func (q *admissionQueue) finishGroup(submissions group, err error) {
 }
 
 func (q *admissionQueue) finishLocked(s *submission, err error) {
-	q.itemCounts.addCount(s.member, -s.getWeight())
+	q.itemCounts.AddAmount(s.member, -s.getWeight())
 	q.sizeBytes.Add(-s.sizeBytes)
 	s.admitted <- err
 }

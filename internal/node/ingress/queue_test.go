@@ -42,20 +42,20 @@ func TestQueuedSubmissionFailsAfterItsDelayOrAtShutdown(t *testing.T) {
 		t.Fatal(err)
 	}
 	queue.close()
-	if !errors.Is(<-last.admitted, context.Canceled) || queue.push(last) == nil || queue.itemCounts.total != 0 {
-		t.Errorf("the closed queue holds %d items, or accepts more", queue.itemCounts.total)
+	if !errors.Is(<-last.admitted, context.Canceled) || queue.push(last) == nil || queue.itemCounts.GetTotal() != 0 {
+		t.Errorf("the closed queue holds %d items, or accepts more", queue.itemCounts.GetTotal())
 	}
 }
 
 func TestMemberMayFillThePendingTableOnlyWhileItIsAlone(t *testing.T) {
 	table := newPendingTable(apitypes.AtBlock{})
-	if table.weights.addCount("flood", maxSharedWeight); !table.hasCapacity("flood") {
+	if table.weights.AddAmount("flood", maxSharedWeight); !table.hasCapacity("flood") {
 		t.Error("a member that is alone was refused below maxPendingWeight")
 	}
-	if table.weights.addCount("acme", 1); table.hasCapacity("flood") {
+	if table.weights.AddAmount("acme", 1); table.hasCapacity("flood") {
 		t.Error("a member was admitted above maxSharedWeight while another has pending transfers")
 	}
-	if table.weights.addCount("flood", 4*maxPendingWeight); !table.hasCapacity("acme") {
+	if table.weights.AddAmount("flood", 4*maxPendingWeight); !table.hasCapacity("acme") {
 		t.Error("a member below its share was refused")
 	}
 }
