@@ -164,13 +164,13 @@ func (n *testNode) addTransaction(transaction types.RawTransaction) error {
 func (n *testNode) checkAdd(t *testing.T, transaction types.RawTransaction, expected error) {
 	t.Helper()
 	if err := n.addTransaction(transaction); !errors.Is(err, expected) {
-		t.Fatalf("Add returned %v with %d pending bytes, expected %v", err, n.pool.Quota.sizeBytes, expected)
+		t.Fatalf("Add returned %v with %d pending bytes, expected %v", err, n.pool.Quota.getSizeBytes(), expected)
 	}
 }
 
 // addBacklog adds one member's transactions until the pool has sizeBytes or refuses one.
 func (c *cluster) addBacklog(n *testNode, memberIndex, sizeBytes int) (err error) {
-	for err == nil && n.pool.Quota.sizeBytes < sizeBytes {
+	for err == nil && n.pool.Quota.getSizeBytes() < sizeBytes {
 		err = n.addTransaction(c.signTransfers(memberIndex, 250))
 	}
 	return err

@@ -5,11 +5,11 @@ import (
 	"marlowe.example/marrow/internal/replica/blockstream/batchpool"
 )
 
-// holdCopies treats each new transaction that a pending batch has as if this node had
+// queueNewEntries treats each new transaction that a pending batch has as if this node had
 // forwarded it there. Clients retry at other nodes when the network is slow, and every
 // validator would receive and verify each copy. If that batch is lost, or only imitates
 // the fingerprint, the transaction is forwarded like any lost one.
-func (p *Pool) holdCopies() {
+func (p *Pool) queueNewEntries() {
 	if len(p.unchecked) == 0 {
 		return
 	}
@@ -17,7 +17,6 @@ func (p *Pool) holdCopies() {
 	for _, added := range p.unchecked {
 		searched[ledger.GetFingerprint(&added.transaction)] = added
 	}
-	p.unchecked = nil
 	var held *bundle
 	for copied, batch := range batchpool.FindCopies(p.batches, searched) {
 		if held == nil || held.key != batch.Key {
@@ -27,4 +26,10 @@ func (p *Pool) holdCopies() {
 		}
 		held.entries, copied.isSent = append(held.entries, copied), true
 	}
+	for _, added := range p.unchecked {
+		if added.isChecked = true; !added.isSent {
+			p.queueEntry(added)
+		}
+	}
+	p.unchecked = nil
 }

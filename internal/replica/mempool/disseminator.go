@@ -39,8 +39,8 @@ type queuedBundle struct {
 func (b *queuedBundle) getQueuedBytes() int { return max(len(b.Bytes), minQueuedBundleBytes) }
 
 // Disseminator verifies the bundles that ingress nodes forward, and sends them to all
-// validators in batches. It is fair between senders, and stops while leaders have not
-// ordered its earlier batches.
+// validators in batches. It is fair between senders, and stops while its earlier batches
+// are not delivered, or not ordered.
 type Disseminator struct {
 	ctx     *loop.Context
 	tuning  *tuning.Batches
@@ -54,6 +54,9 @@ type Disseminator struct {
 	sizeBytes   int
 	senderBytes map[types.NodeID]int
 
+	window     congestionWindow
+	deliveries map[broadcast.Key]*delivery
+
 	timer              *loop.Trigger
 	isDue, isVerifying bool
 }
@@ -63,12 +66,15 @@ func NewDisseminator(ctx *loop.Context, table *peers.Table, batches *batchpool.P
 	d := &Disseminator{
 		ctx: ctx, tuning: &ctx.Tuning().Batches, peers: table, batches: batches,
 		verifier: ledger.NewBatchVerifier(ctx.GenesisHash), senderBytes: map[types.NodeID]int{},
+		window: congestionWindow{ctx: ctx, peers: table}, deliveries: map[broadcast.Key]*delivery{},
 	}
 	d.timer = loop.NewTrigger(ctx, func() {
 		d.isDue = d.queue.Len() > 0
 		d.startRound()
 	})
 	batches.Subscribe(d.startRound)
+	batches.SubscribeToBatches(d.handleBatch)
+	loop.Handle(ctx, wire.KindBatchConfirmation, d.handleConfirmation)
 	loop.Handle(ctx, wire.KindTransactions, d.handleForwarded)
 	return d
 }
@@ -107,6 +113,7 @@ func (d *Disseminator) handleForwarded(sender wire.Peer, message *forwarded) {
 	}
 	if d.queue.Len() > previousCount {
 		d.ctx.SetMessageCost(droppedBytes)
+		d.isDue = d.isDue || (message.hasBacklog && d.sizeBytes >= d.tuning.BundleBytes)
 		d.scheduleRound()
 		d.startRound()
 	}
@@ -148,6 +155,8 @@ func (d *Disseminator) startRound() {
 	}
 	self, _ := d.peers.Self()
 	limitBytes := min(d.tuning.MaxRoundBytes, d.batches.GetWindowBytes(self)-d.batches.CountUnorderedBytes(self))
+	d.expireDeliveries()
+	limitBytes = min(limitBytes, d.window.getFreeBytes(d.tuning.MinPublishedBytes, min(minRoundBytes, d.tuning.LocalBatchBytes*3/4)))
 	var bundles []queuedBundle
 	var unverified []*ledger.Batch
 	for limitBytes > 0 && d.queue.Len() > 0 && len(bundles) < maxBundlesPerMessage {
@@ -160,6 +169,7 @@ func (d *Disseminator) startRound() {
 		}
 	}
 	if len(bundles) == 0 {
+		d.timer.RunBy(d.ctx.Elapsed() + d.tuning.CollectionDelay) // A delivery may expire.
 		return
 	}
 	d.isDue, d.isVerifying = d.isDue && d.queue.Len() > 0, true
@@ -208,6 +218,7 @@ func (d *Disseminator) publishRound(bundles []queuedBundle) {
 			}
 		}
 		key := d.batches.Publish(parts, shape)
+		d.startDelivery(&d.batches.Find(key).Batch)
 		for _, bundle := range bundles[:len(parts)] {
 			if replies[bundle.sender] == nil {
 				senders = append(senders, bundle.sender)

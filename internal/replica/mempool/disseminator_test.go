@@ -141,3 +141,12 @@ func TestFinalizedBatchCannotBeReplayed(t *testing.T) {
 		}
 	}
 }
+
+func TestDisseminatorDiscardsABundleAfterItsTimeout(t *testing.T) {
+	c := newCluster(nil)
+	expired := &forwarded{timeoutMillis: 1, bundles: []forwardedBundle{{transactions: c.signTransfers(0, 1).Bytes}}}
+	testnet.Must(0, c.getDisseminator().Context.Dispatch(c.getIngress(1).Peer, wire.KindTransactions, codec.Encode(expired)))
+	timely := c.signTransfers(1, 1)
+	c.deliverBundle(c.getIngress(2), timely.Bytes)
+	c.checkOnlyID(t, timely)
+}

@@ -5,10 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"marlowe.example/marrow/internal/base/backoff"
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/fairqueue"
-	"marlowe.example/marrow/internal/base/ratelimit"
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/schedule"
@@ -49,19 +47,19 @@ type forwarding struct {
 	fairCount   int
 	takenCount  int
 
-	// unchecked are the new transactions, until holdCopies has seen them.
+	// unchecked are the new transactions, until queueNewEntries has seen them.
 	unchecked []*entry
 
 	// bundles ascend by sequence.
 	bundles      []*bundle
 	lastSequence uint64
 	// probedSequence is the last bundle whose delay has caused probes.
-	probedSequence      uint64
-	nextProbeAt         time.Duration
-	unacknowledgedBytes int
+	probedSequence uint64
+	nextProbeAt    time.Duration
+	// window has the unacknowledged bundles.
+	window congestionWindow
 	// failureCount counts the timeouts since a block last resolved an own transaction.
 	failureCount             int
-	pace                     ratelimit.Budget
 	sendTimer, deliveryTimer *loop.Trigger
 }
 
@@ -79,7 +77,7 @@ func (p *Pool) queueEntry(pending *entry) {
 // per node and slot. The last is timed so that its batch reaches the leader just before
 // the seal. The one before keeps the last batches, which the votes wait for, small.
 func (p *Pool) scheduleForwarding() {
-	if len(p.unsent) == 0 || p.turn.Schedule == nil {
+	if len(p.unchecked) == 0 || p.turn.Schedule == nil {
 		return
 	}
 	margin, disseminator := p.tuning.ForwardMargin, p.selectDisseminator()
@@ -101,15 +99,20 @@ func (p *Pool) scheduleForwarding() {
 func (p *Pool) takeUnsent() *entry {
 	for len(p.unsent) > 0 {
 		var next *entry
+		endsTurn := true
 		if p.takenCount%fairTurnInterval == 0 && p.byMember.Len() > 0 {
 			_, next = p.byMember.Pop()
+			// The member with the oldest transaction has all other turns.
+			endsTurn = next.member != p.unsent[0].member || p.byMember.CountKeys() == 1
 		} else {
 			next, p.unsent, p.fairCount = p.unsent[0], p.unsent[1:], max(p.fairCount-1, 0)
 			p.unsentBytes -= len(next.transaction.Bytes)
 		}
 		if next.isUnresolved() && !next.isSent {
 			next.isSent = true
-			p.takenCount++
+			if endsTurn {
+				p.takenCount++
+			}
 			return next
 		}
 	}
@@ -117,7 +120,6 @@ func (p *Pool) takeUnsent() *entry {
 	return nil
 }
 
-// forwardTransactions sends as much as the window allows.
 func (p *Pool) forwardTransactions() {
 	// After a common restart, the backlog would delay the queries that the first block waits for.
 	isStalled := p.ctx.Now().Sub(p.ctx.Genesis.SlotEnd(p.tip.Slot)) > p.ctx.Tuning().Admission.MaxTipAge
@@ -125,9 +127,21 @@ func (p *Pool) forwardTransactions() {
 		p.sendTimer.RunBy(p.ctx.Elapsed() + p.tuning.CollectionDelay/2)
 		return
 	}
-	p.holdCopies()
-	limitBytes := min(p.tuning.MaxForwardedBytes, p.batches.EstimateFullBlockBytes()/4) - p.unacknowledgedBytes
-	limitBytes = min(limitBytes, p.getPacedBytes())
+	p.queueNewEntries()
+	p.forwardUnsent()
+}
+
+// getForwardableBytes always admits one bundle in total, so that a light load never waits for the window.
+func (p *Pool) getForwardableBytes() int {
+	bundleBytes, inFlightBytes := p.tuning.BundleBytes, p.window.inFlightBytes
+	freeBytes := p.window.getFreeBytes(p.tuning.MinForwardedBytes/len(p.turn.Set.Validators()), bundleBytes)
+	maxBytes := min(p.tuning.MaxForwardedBytes, p.batches.EstimateFullBlockBytes()/4)
+	return min(max(freeBytes, bundleBytes-inFlightBytes), maxBytes-inFlightBytes)
+}
+
+// forwardUnsent sends as much as the window allows.
+func (p *Pool) forwardUnsent() {
+	limitBytes := p.getForwardableBytes()
 	for ; p.unsentBytes > limitBytes && p.fairCount < len(p.unsent); p.fairCount++ {
 		p.byMember.Push(p.unsent[p.fairCount].member, p.unsent[p.fairCount])
 	}
@@ -147,15 +161,13 @@ func (p *Pool) forwardTransactions() {
 	if len(added) > 0 {
 		p.sendBundles(added)
 	}
-	if delay := p.pace.GetDelay(p.ctx.Elapsed(), 0); delay > 0 && len(p.unsent) > 0 {
-		p.sendTimer.RunBy(p.ctx.Elapsed() + delay)
-	}
+	p.Quota.setBlocked(len(p.unsent) > 0)
 }
 
 func (p *Pool) sendBundles(bundles []*bundle) {
-	disseminator, timeout := p.selectDisseminator(), 2*p.getAcknowledgmentDelay()
-	timeout = backoff.Policy{Initial: timeout, Max: maxTimeoutFactor * timeout}.GetDelay(p.failureCount)
-	message := &forwarded{checkedHeight: p.tip.Height, timeoutMillis: uint32(timeout.Milliseconds())}
+	disseminator, hasBacklog := p.selectDisseminator(), len(p.unsent) > 0
+	timeout := p.computeTimeout(hasBacklog)
+	message := &forwarded{checkedHeight: p.tip.Height, timeoutMillis: uint32(timeout.Milliseconds()), hasBacklog: hasBacklog}
 	for _, sent := range bundles {
 		p.lastSequence++
 		sent.sequence, sent.disseminator, sent.changedAt, sent.timeout = p.lastSequence, disseminator, p.ctx.Elapsed(), timeout
@@ -164,8 +176,7 @@ func (p *Pool) sendBundles(bundles []*bundle) {
 			transactions = append(transactions, pending.transaction.Bytes...)
 		}
 		message.bundles = append(message.bundles, forwardedBundle{sequence: sent.sequence, transactions: transactions})
-		p.unacknowledgedBytes += sent.sizeBytes
-		p.chargePace(sent.sizeBytes)
+		p.window.inFlightBytes += sent.sizeBytes
 	}
 	p.bundles = append(p.bundles, bundles...)
 	p.peers.SendTo(disseminator, wire.KindTransactions, codec.Encode(message))
@@ -179,11 +190,11 @@ func (p *Pool) handleAcknowledgments(sender wire.Peer, received *acknowledgments
 			continue
 		}
 		sent := p.bundles[index]
-		p.unacknowledgedBytes -= sent.sizeBytes
+		p.window.recordDelivery(sent.sizeBytes, max(p.ctx.Elapsed()-sent.changedAt-getRoundInterval(p.ctx, p.batches), 0))
 		sent.key, sent.isAcknowledged, sent.changedAt = next.key, true, p.ctx.Elapsed()
 		p.ctx.ExemptMessage()
 	}
-	if p.fairCount > 0 {
-		p.forwardTransactions()
+	if len(p.unsent) > 0 {
+		p.forwardUnsent()
 	}
 }

@@ -153,8 +153,8 @@ func TestOldestTransactionsGetMostOfAFullBlock(t *testing.T) {
 	}
 	oldestMember := n.pool.entries[0].member
 	c.enterNextView()
-	if c.finalizeView(); n.pool.Quota.memberBytes[oldestMember] > 0 {
-		t.Fatalf("%d bytes of the oldest transactions remain", n.pool.Quota.memberBytes[oldestMember])
+	if c.finalizeView(); n.pool.Quota.memberBytes.GetAmount(oldestMember) > 0 {
+		t.Fatalf("%d bytes of the oldest transactions remain", n.pool.Quota.memberBytes.GetAmount(oldestMember))
 	}
 }
 
@@ -162,7 +162,7 @@ func TestLateBlockStopsTheGrowthOfThePool(t *testing.T) {
 	c := newCluster(nil)
 	c.RunFor(2 * c.slot)
 	if c.addBacklog(c.nodes[0], 0, 2*minLimitBytes) == nil {
-		t.Fatalf("pool took %d bytes, expected ErrFull at %d", c.nodes[0].pool.Quota.sizeBytes, minLimitBytes)
+		t.Fatalf("pool took %d bytes, expected ErrFull at %d", c.nodes[0].pool.Quota.getSizeBytes(), minLimitBytes)
 	}
 }
 
@@ -181,4 +181,19 @@ func TestRetryAtAnotherNodeCausesNoFurtherCopy(t *testing.T) {
 	}
 	c.checkItemCounts(t, 2000, 0)
 	checkEmpty(t, c.getIngress(2).pool)
+}
+
+func TestBundleThatIsLostDuringCongestionIsForwardedAgainWithinFourSlots(t *testing.T) {
+	const maxBlockCount = 4
+	c := newCluster(nil)
+	n := c.getIngress(2)
+	// The long delay stands for the round trips of a congested network.
+	n.pool.failureCount, n.pool.tuning = 2, new(*n.pool.tuning)
+	n.pool.tuning.ProcessingDelay = c.slot
+	c.Filter = func(m *looptest.Message) bool { return m.Kind != wire.KindTransactions || c.turn.View > 1 }
+	n.checkAdd(t, c.signTransfers(0, 1), nil)
+	for range maxBlockCount {
+		c.finalizeView()
+	}
+	checkEmpty(t, n.pool)
 }

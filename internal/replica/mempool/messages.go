@@ -27,12 +27,15 @@ type forwarded struct {
 	// After timeoutMillis the disseminator discards the bundles, and the sender forwards them to
 	// another. A backlog therefore waits at ingress, and causes no second batch.
 	timeoutMillis uint32
-	bundles       []forwardedBundle
+	// hasBacklog says that further transactions wait for the acknowledgment.
+	hasBacklog bool
+	bundles    []forwardedBundle
 }
 
 func (f *forwarded) Code(c *codec.Coder) {
 	c.Uint64(&f.checkedHeight)
 	c.Uint32(&f.timeoutMillis)
+	c.Bool(&f.hasBacklog)
 	codec.Slice(c, &f.bundles, maxBundlesPerMessage)
 }
 

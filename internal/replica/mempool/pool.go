@@ -36,8 +36,8 @@ type entry struct {
 	// unresolvedCount is the number of ids with no outcome. At zero the entry is dead.
 	unresolvedCount int
 	addedAt         time.Duration
-	// isSent tells that the transaction is in a bundle.
-	isSent bool
+	// isChecked tells that the transaction has left unchecked, and isSent that it is in a bundle.
+	isChecked, isSent bool
 	// exceedsIDRetention means that the transaction is still valid when execution
 	// forgets one of its resolved IDs, so forwarding it could pay that ID twice.
 	exceedsIDRetention bool
@@ -69,7 +69,7 @@ func NewPool(ctx *loop.Context, table *peers.Table, batches *batchpool.Pool, tip
 	p := &Pool{
 		Quota: newQuota(ctx, batches.GetBusyDuration),
 		ctx:   ctx, tuning: &ctx.Tuning().Batches, peers: table, batches: batches, tip: tip,
-		entriesByID: map[types.IDDigest][]*entry{}, operations: newUsage(),
+		entriesByID: map[types.IDDigest][]*entry{}, forwarding: forwarding{window: congestionWindow{ctx: ctx, peers: table}},
 	}
 	p.sendTimer, p.deliveryTimer = loop.NewTrigger(ctx, p.forwardTransactions), loop.NewTrigger(ctx, p.checkDelivery)
 	loop.Handle(ctx, wire.KindAcknowledgments, p.handleAcknowledgments)
@@ -82,7 +82,7 @@ func (p *Pool) Len() int { return len(p.entries) }
 // Add takes verified transactions, whose IDs had no outcome up to
 // checkedHeight, and returns nil or a refusal for each.
 func (p *Pool) Add(transactions []types.RawTransaction, checkedHeight uint64) []error {
-	isScheduled := len(p.unsent) > 0
+	isScheduled := len(p.unchecked) > 0
 	refusals := make([]error, len(transactions))
 	for index := range transactions {
 		if checkedHeight < p.tip.Height {
@@ -121,7 +121,6 @@ func (p *Pool) addTransaction(transaction types.RawTransaction) error {
 		p.entriesByID[id] = append(p.entriesByID[id], added)
 	}
 	p.entries = append(p.entries, added)
-	p.queueEntry(added)
 	p.unchecked = append(p.unchecked, added)
 	return nil
 }
@@ -147,6 +146,7 @@ func (p *Pool) isExpired(transaction *types.RawTransaction) bool {
 func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	// After a snapshot sync the skipped blocks may hold any of the IDs.
 	hasGap := finalized.Block.Header.Height != p.tip.Height+1
+	slotInterval := time.Duration(finalized.Block.Header.Slot-p.tip.Slot) * p.ctx.Slot
 	p.tip = finalized.Block.Header
 	if len(p.entries) > 0 {
 		p.removeFinal(finalized.Result.IDs, hasGap)
@@ -157,11 +157,12 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	p.Quota.adjustLimit(blockLoad{
 		overdueBytes: p.countOverdueBytes(), validatorCount: len(finalized.Result.Registry.Set.Validators()),
 		fullBlockBytes: p.batches.EstimateFullBlockBytes(), peakBlockBytes: p.batches.GetPeakBlockBytes(),
+		endsStall: slotInterval >= p.Quota.tuning.StallDuration,
 	})
 }
 
 func (p *Pool) countOverdueBytes() (sizeBytes int) {
-	deadline := p.ctx.Elapsed() - p.Quota.tuning.OverdueDelay
+	deadline := p.ctx.Elapsed() - p.getTimeSinceSeal() - p.Quota.tuning.OverdueDelay
 	for _, pending := range p.entries {
 		if pending.addedAt > deadline {
 			break

@@ -11,8 +11,8 @@ import (
 
 func checkEmpty(t *testing.T, p *Pool) {
 	t.Helper()
-	if p.Len() != 0 || p.Quota.sizeBytes != 0 || len(p.entriesByID) != 0 || len(p.Quota.memberBytes) != 0 {
-		t.Fatalf("pool retains %d transactions, %d bytes, %d IDs and %d members", p.Len(), p.Quota.sizeBytes, len(p.entriesByID), len(p.Quota.memberBytes))
+	if p.Len() != 0 || p.Quota.getSizeBytes() != 0 || len(p.entriesByID) != 0 || p.Quota.memberBytes.CountMembers() != 0 {
+		t.Fatalf("pool retains %d transactions, %d bytes, %d IDs and %d members", p.Len(), p.Quota.getSizeBytes(), len(p.entriesByID), p.Quota.memberBytes.CountMembers())
 	}
 }
 
@@ -73,7 +73,7 @@ func TestFullPoolAdmitsOnlyMembersBelowTheirShare(t *testing.T) {
 	c := newCluster(nil)
 	n := c.nodes[0]
 	if err := c.addBacklog(n, 0, maxLimitBytes+maxForwardedBytes); !errors.Is(err, ErrFull) {
-		t.Fatalf("pool took %d bytes of one member, expected ErrFull at %d", n.pool.Quota.sizeBytes, maxLimitBytes)
+		t.Fatalf("pool took %d bytes of one member, expected ErrFull at %d", n.pool.Quota.getSizeBytes(), maxLimitBytes)
 	}
 	n.checkAdd(t, c.signTransfers(1, 1), nil)
 }
@@ -83,7 +83,7 @@ func TestPoolStaysSmallDuringAHaltAndLosesNothing(t *testing.T) {
 	n := c.nodes[0]
 	c.RunFor(11 * c.slot)
 	if err := c.addBacklog(n, 0, 2*minLimitBytes); !errors.Is(err, ErrFull) {
-		t.Fatalf("pool took %d bytes during a halt, expected ErrFull at %d", n.pool.Quota.sizeBytes, minLimitBytes)
+		t.Fatalf("pool took %d bytes during a halt, expected ErrFull at %d", n.pool.Quota.getSizeBytes(), minLimitBytes)
 	}
 	acceptedCount := len(n.pool.entriesByID)
 	c.enterNextView()

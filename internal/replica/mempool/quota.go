@@ -23,17 +23,20 @@ type blockLoad struct {
 	// fullBlockBytes is what the rules allow, and peakBlockBytes what a recent block has carried.
 	fullBlockBytes, peakBlockBytes int
 	validatorCount                 int
+	// endsStall is measured in block time, so it also covers a stall before a restart.
+	endsStall bool
 }
 
 // Quota is the load controller. It limits the bytes that are pending at this node:
 //
-//	limit = 1.5 * delivered   after a block that leaves a backlog, and while the node is behind
+//	limit = 2 * delivered     after a block that leaves a backlog, and while the node is behind
+//	limit = 1.5 * delivered   the same in an overload, or while forwarding is behind
 //	limit = 9/8 * limit       after each other block of an overload
 //	limit = 2 * limit         after each other block with a refusal
 //	limit = MaxPendingBytes   otherwise
 //
 // delivered is what the last blocks resolved here, per slot. By Little's law, an admitted
-// transaction then waits for about 1.5 slots, whether cores or links are the bottleneck.
+// transaction waits for about 1.5 slots in an overload, whether cores or links are the bottleneck.
 //
 // Two consecutive blocks that leave a backlog start an overload. The floors of all
 // validators' limits then add up to half of a recent block. See journal/overload.md.
@@ -59,6 +62,8 @@ type Quota struct {
 	saturatedUntil time.Duration
 	// wasFull says that the pool has been full since finalizedAt, and wasCongested that isBehind held then.
 	wasFull, wasCongested bool
+	// blockedSince is since when transactions have waited for the forwarding window, or zero.
+	blockedSince time.Duration
 	// hasBacklog describes the last block.
 	hasBacklog bool
 	// overloadBlockCount is the number of blocks until the overload ends, or 0.
@@ -69,7 +74,7 @@ func newQuota(ctx *loop.Context, getBusyDuration func() time.Duration) *Quota {
 	values := &ctx.Tuning().Admission
 	return &Quota{
 		ctx: ctx, tuning: values, getBusyDuration: getBusyDuration, finalizedAt: ctx.Elapsed(),
-		limitBytes: values.MaxPendingBytes, floorBytes: values.ReserveBytes, usage: newUsage(),
+		limitBytes: values.MaxPendingBytes, floorBytes: values.ReserveBytes,
 	}
 }
 
@@ -78,7 +83,7 @@ func newQuota(ctx *loop.Context, getBusyDuration func() time.Duration) *Quota {
 func (q *Quota) GetRemainingBytes() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return max(q.getCurrentLimit()-q.sizeBytes, 0)
+	return max(q.getCurrentLimit()-q.memberBytes.GetTotal(), 0)
 }
 
 // IsSaturated reports whether the chain advances, and has recently taken less than
@@ -93,11 +98,8 @@ func (q *Quota) IsSaturated() bool {
 func (q *Quota) HasCapacity(member []byte) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.sizeBytes < q.floorBytes {
-		return true
-	}
 	limitBytes := q.getCurrentLimit()
-	if q.sizeBytes < limitBytes {
+	if q.memberBytes.GetTotal() < limitBytes {
 		return true
 	}
 	q.saturatedUntil = q.ctx.Elapsed() + q.tuning.SaturatedDuration
@@ -108,11 +110,32 @@ func (q *Quota) HasCapacity(member []byte) bool {
 func (q *Quota) getTipAge() time.Duration { return q.ctx.Elapsed() - q.finalizedAt }
 
 func (q *Quota) getCongestedLimit() int {
-	return min(max(q.deliveredBytes*3/2, q.floorBytes), q.tuning.MaxPendingBytes)
+	limitBytes := max(q.deliveredBytes*2, q.floorBytes)
+	if q.isForwardingBehind() {
+		limitBytes = max(q.deliveredBytes*3/2, min(q.floorBytes, q.ctx.Tuning().Batches.BundleBytes))
+	} else if q.overloadBlockCount > 0 {
+		limitBytes = max(q.deliveredBytes*3/2, q.floorBytes)
+	}
+	return min(limitBytes, q.tuning.MaxPendingBytes)
+}
+
+func (q *Quota) isForwardingBehind() bool {
+	return q.blockedSince != 0 && q.ctx.Elapsed()-q.blockedSince > q.tuning.MaxBlockedDuration
 }
 
 func (q *Quota) isBehind() bool {
-	return q.getTipAge() > q.tuning.MaxTipAge || q.getBusyDuration() > q.tuning.MaxBusyDuration
+	return q.getTipAge() > q.tuning.MaxTipAge || q.getBusyDuration() > q.tuning.MaxBusyDuration || q.isForwardingBehind()
+}
+
+// setBlocked records whether transactions wait for the forwarding window.
+func (q *Quota) setBlocked(isBlocked bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !isBlocked {
+		q.blockedSince = 0
+	} else if q.blockedSince == 0 {
+		q.blockedSince = q.ctx.Elapsed()
+	}
 }
 
 func (q *Quota) getCurrentLimit() int {
@@ -125,7 +148,7 @@ func (q *Quota) getCurrentLimit() int {
 func (q *Quota) getSizeBytes() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.sizeBytes
+	return q.memberBytes.GetTotal()
 }
 
 func (q *Quota) getDeliveredBytes() int {
@@ -151,12 +174,12 @@ func (q *Quota) releaseBytes(member string, sizeBytes int) {
 func (q *Quota) adjustLimit(load blockLoad) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	interval := q.getTipAge()
-	if interval > q.tuning.StallDuration {
+	if load.endsStall {
 		q.saturatedUntil, q.wasCongested = 0, false
 	}
-	q.addSample(rateSample{resolvedBytes: q.resolvedBytes, interval: interval})
-	q.trackOverload(load.overdueBytes > max((q.sizeBytes+q.resolvedBytes)/8, q.tuning.MinBacklogBytes))
+	q.addSample(rateSample{resolvedBytes: q.resolvedBytes, interval: q.getTipAge()})
+	minBacklogBytes := max((q.memberBytes.GetTotal()+q.resolvedBytes)/8, q.tuning.MinBacklogBytes)
+	q.trackOverload(load.overdueBytes > minBacklogBytes && !load.endsStall)
 	q.floorBytes = q.computeFloor(load)
 	switch {
 	case q.wasCongested || q.hasBacklog:

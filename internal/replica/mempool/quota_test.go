@@ -39,7 +39,7 @@ func TestOverloadKeepsBlocksFullAndTheBacklogShort(t *testing.T) {
 func TestVerificationBacklogClosesThePoolUntilItDrains(t *testing.T) {
 	c := newCluster(nil)
 	n := c.nodes[0]
-	c.JobDuration = c.slot / 2
+	c.JobDuration, n.pool.Quota.tuning.MaxBlockedDuration = c.slot/2, c.slot
 	c.nodes[1].publishUnchecked(0, c.buildFlood())
 	if err := c.addBacklog(n, 0, 2*minLimitBytes); err != nil {
 		t.Fatalf("Add returned %v before the backlog", err)
@@ -56,6 +56,8 @@ func TestVerificationBacklogClosesThePoolUntilItDrains(t *testing.T) {
 type linkModel struct {
 	cluster *cluster
 	quota   *Quota
+	// endsStall describes the next block.
+	endsStall bool
 }
 
 func newLinkModel() *linkModel {
@@ -75,7 +77,7 @@ func (m *linkModel) runSlot(offeredBytes, capacityBytes int) (admittedBytes, pen
 	m.quota.releaseBytes(member, resolvedBytes)
 	m.quota.adjustLimit(blockLoad{
 		overdueBytes: pendingBytes - resolvedBytes, validatorCount: validatorCount,
-		fullBlockBytes: 60 << 20, peakBlockBytes: resolvedBytes * validatorCount,
+		fullBlockBytes: 60 << 20, peakBlockBytes: resolvedBytes * validatorCount, endsStall: m.endsStall,
 	})
 	return admittedBytes, pendingBytes
 }
@@ -109,6 +111,17 @@ func TestStepAndOneEmptyBlockCauseNoRefusal(t *testing.T) {
 		m.runSlot(0, 0)
 	}
 	for slot, capacityBytes := range []int{offeredBytes, 0, 2 * offeredBytes, offeredBytes, 0, 2 * offeredBytes} {
+		if admittedBytes, _ := m.runSlot(offeredBytes, capacityBytes); admittedBytes != offeredBytes {
+			t.Fatalf("admitted %d of %d bytes in slot %d", admittedBytes, offeredBytes, slot)
+		}
+	}
+}
+
+func TestBacklogOfAStallStartsNoOverload(t *testing.T) {
+	const offeredBytes = 40_000
+	m := newLinkModel()
+	for slot, capacityBytes := range []int{offeredBytes / 8, offeredBytes / 2, 3 * offeredBytes} {
+		m.endsStall = slot == 0
 		if admittedBytes, _ := m.runSlot(offeredBytes, capacityBytes); admittedBytes != offeredBytes {
 			t.Fatalf("admitted %d of %d bytes in slot %d", admittedBytes, offeredBytes, slot)
 		}

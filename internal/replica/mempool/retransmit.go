@@ -4,14 +4,21 @@ import (
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/base/backoff"
 	"marlowe.example/marrow/internal/base/fairqueue"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/schedule"
 )
 
-// A transaction is forwarded once, unless it is lost. Every validator receives and
-// verifies each copy, so the timeout doubles up to maxTimeoutFactor times its initial value.
-const maxTimeoutFactor = 4
+// computeTimeout returns for how long the disseminator keeps a new bundle. Every validator
+// receives and verifies each copy of a transaction, so the timeout doubles after each failure.
+func (p *Pool) computeTimeout(hasBacklog bool) time.Duration {
+	policy := backoff.Policy{Initial: 2 * p.getAcknowledgmentDelay(), Max: p.tuning.MaxBundleTimeout}
+	if hasBacklog {
+		policy.Initial += p.ctx.Slot // The disseminator's queue may wait for the next block.
+	}
+	return policy.GetDelay(p.failureCount)
+}
 
 // getAcknowledgmentDelay is the longest that a healthy disseminator takes.
 func (p *Pool) getAcknowledgmentDelay() time.Duration {
@@ -55,7 +62,7 @@ func (p *Pool) checkDelivery() {
 // reviewBundles runs after each block. It ends the bundles that are resolved, and forwards
 // again those whose batch no block can still take.
 func (p *Pool) reviewBundles() {
-	sinceSeal := min(max(p.ctx.Now().Sub(p.ctx.Genesis.SlotEnd(p.tip.Slot)), 0), 2*p.ctx.Slot)
+	sinceSeal := p.getTimeSinceSeal()
 	p.requeueBundles(func(sent *bundle) bool {
 		if !slices.ContainsFunc(sent.entries, (*entry).isUnresolved) {
 			if p.failureCount = 0; !p.peers.IsSuspended(sent.disseminator, peers.DutyDisseminate) {
@@ -96,7 +103,7 @@ func (p *Pool) requeueBundles(isEnded func(*bundle) bool) {
 			return false
 		}
 		if !sent.isAcknowledged {
-			p.unacknowledgedBytes -= sent.sizeBytes
+			p.window.inFlightBytes -= sent.sizeBytes
 		}
 		for _, pending := range sent.entries {
 			pending.isSent, hasRequeued = false, hasRequeued || pending.unresolvedCount > 0
@@ -106,12 +113,12 @@ func (p *Pool) requeueBundles(isEnded func(*bundle) bool) {
 	if hasRequeued {
 		p.unsent, p.unsentBytes, p.byMember, p.fairCount = nil, 0, fairqueue.Queue[string, *entry]{}, 0
 		for _, pending := range p.entries {
-			if !pending.isSent {
+			if pending.isChecked && !pending.isSent {
 				p.queueEntry(pending)
 			}
 		}
 	}
-	if len(p.unsent) > 0 && (hasRequeued || p.fairCount > 0) {
+	if len(p.unsent) > 0 {
 		p.sendTimer.RunSoon()
 	}
 }

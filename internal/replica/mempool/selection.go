@@ -36,8 +36,12 @@ func (p *Pool) selectDisseminator() types.NodeID {
 }
 
 // countPreferred extrapolates from the own queue too, so that a sudden load spreads at once.
+// Less than a bundle may be one request, and says nothing about the other nodes.
 func (p *Pool) countPreferred() int {
-	blockBytes := max(p.batches.GetPeakBlockBytes(), p.Quota.getSizeBytes()*len(p.turn.Set.Validators()))
+	blockBytes := p.batches.GetPeakBlockBytes()
+	if pendingBytes := p.Quota.getSizeBytes(); pendingBytes >= p.tuning.BundleBytes {
+		blockBytes = max(blockBytes, pendingBytes*len(p.turn.Set.Validators()))
+	}
 	return min(1+blockBytes/p.tuning.BytesPerDisseminator, schedule.MaxDisseminators/2)
 }
 
@@ -71,6 +75,9 @@ func (p *Pool) listUsableDisseminators() []types.NodeID {
 	distrusted := p.batches.ListDistrusted()
 	for _, node := range p.batches.ListDisseminatorsAt(p.tip.Height) {
 		health := p.peers.GetHealth(node)
+		if health == peers.Slow && p.peers.IsCongested() {
+			health = peers.Healthy // Each node would find other ones slow, and every disseminator in use adds messages.
+		}
 		if p.peers.IsSuspended(node, peers.DutyDisseminate) || p.ctx.IsBlocked(node) {
 			health = peers.Down
 		} else if distrusted.Has(node) || p.batches.CountUnorderedBytes(node) > batchpool.WindowBytes*3/2 {

@@ -24,3 +24,8 @@ func getRoundInterval(ctx *loop.Context, batches *batchpool.Pool) time.Duration 
 	fillDuration := ctx.Slot * time.Duration(roundBytes) / time.Duration(max(ctx.LastBlockBytes, values.MinPeakBytes))
 	return min(max(fillDuration, values.CollectionDelay), values.MaxRoundInterval)
 }
+
+// getTimeSinceSeal estimates when the tip was sealed. Its bounds limit the effect of a wrong clock.
+func (p *Pool) getTimeSinceSeal() time.Duration {
+	return min(max(p.ctx.Now().Sub(p.ctx.Genesis.SlotEnd(p.tip.Slot)), 0), 2*p.ctx.Slot)
+}

@@ -24,6 +24,9 @@ type failureRecord struct {
 }
 
 func (t *Table) getSuspension(duty Duty) backoff.Policy {
+	if duty == DutyDisseminate && t.IsCongested() {
+		return t.tuning.CongestedSuspension
+	}
 	return [dutyCount]backoff.Policy{
 		DutyLead:        t.tuning.LeadSuspension,
 		DutyDisseminate: t.tuning.DisseminateSuspension,

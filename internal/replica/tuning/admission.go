@@ -12,16 +12,18 @@ type Admission struct {
 	ReserveBytes int
 	// MaxOperationBytes is the separate limit on pending operations.
 	MaxOperationBytes int
-	// A block leaves a backlog if the transactions that have waited for OverdueDelay
+	// A block leaves a backlog if the transactions that had waited for OverdueDelay at its seal
 	// exceed MinBacklogBytes, and an eighth of what was pending.
 	OverdueDelay    time.Duration
 	MinBacklogBytes int
 	// The node is behind once the last block is MaxTipAge old, or signature checks have
 	// been queued for MaxBusyDuration.
 	MaxTipAge, MaxBusyDuration time.Duration
+	// Forwarding is behind once transactions have waited for its window throughout MaxBlockedDuration.
+	MaxBlockedDuration time.Duration
 	// An overload ends after OverloadBlocks without a backlog, and earlier if nothing is refused.
 	OverloadBlocks int
-	// Refusals during a stall of more than StallDuration say nothing about capacity.
+	// The refusals and the backlog of a stall of StallDuration say nothing about capacity.
 	StallDuration time.Duration
 	// SaturatedDuration is for how long after a refusal the node counts as saturated.
 	SaturatedDuration time.Duration
@@ -29,15 +31,16 @@ type Admission struct {
 
 func newAdmission(slot time.Duration) Admission {
 	return Admission{
-		MaxPendingBytes:   32 << 20,
-		ReserveBytes:      256 << 10,
-		MaxOperationBytes: 2 << 20,
-		OverdueDelay:      slot / 2,
-		MinBacklogBytes:   2 << 10,
-		MaxTipAge:         slot * 5 / 4,
-		MaxBusyDuration:   slot / 8,
-		OverloadBlocks:    7,
-		StallDuration:     3 * slot,
-		SaturatedDuration: 4 * slot,
+		MaxPendingBytes:    32 << 20,
+		ReserveBytes:       256 << 10,
+		MaxOperationBytes:  2 << 20,
+		OverdueDelay:       slot / 2,
+		MinBacklogBytes:    2 << 10,
+		MaxTipAge:          slot * 5 / 4,
+		MaxBusyDuration:    slot / 8,
+		MaxBlockedDuration: slot / 4,
+		OverloadBlocks:     7,
+		StallDuration:      3 * slot,
+		SaturatedDuration:  4 * slot,
 	}
 }

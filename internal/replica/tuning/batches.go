@@ -17,8 +17,15 @@ type Batches struct {
 	ProcessingDelay time.Duration
 	// BundleBytes fit TCP's initial window, so an idle connection needs no further round trip.
 	BundleBytes int
-	// MaxForwardedBytes of one ingress node may be unacknowledged.
-	MaxForwardedBytes int
+	// The congestion windows of all ingress nodes together are at least MinForwardedBytes, and
+	// each is at most MaxForwardedBytes. That of a disseminator is at least MinPublishedBytes.
+	MinForwardedBytes, MaxForwardedBytes, MinPublishedBytes int
+	// The bounds on the delay of a delivery above which a congestion window shrinks.
+	MinTargetDelay, MaxTargetDelay time.Duration
+	// A batch below MinWitnessedBytes has no witnesses, and uses no congestion window.
+	MinWitnessedBytes int
+	// MaxBundleTimeout bounds the wait for a bundle that was lost on its way to a healthy disseminator.
+	MaxBundleTimeout time.Duration
 	// MaxMissedBlocks that could have taken a bundle make the node forward it to another disseminator.
 	MaxMissedBlocks int
 	// BytesPerDisseminator of each block take one more disseminator into use. Each one costs
@@ -78,7 +85,13 @@ func newBatches(slot time.Duration) Batches {
 		PublishMargin:             slot / 100,
 		ProcessingDelay:           slot / 40,
 		BundleBytes:               9 << 10,
+		MinForwardedBytes:         1 << 20,
 		MaxForwardedBytes:         1 << 20,
+		MinPublishedBytes:         32 << 10,
+		MinTargetDelay:            slot / 6,
+		MaxTargetDelay:            slot / 3,
+		MinWitnessedBytes:         4 << 10,
+		MaxBundleTimeout:          2 * slot,
 		MaxMissedBlocks:           2,
 		BytesPerDisseminator:      256 << 10,
 		DisseminatorProbeInterval: 8 * slot,

@@ -40,6 +40,8 @@ type Peers struct {
 
 	// The suspensions after a failure to lead and to disseminate.
 	LeadSuspension, DisseminateSuspension backoff.Policy
+	// CongestedSuspension replaces DisseminateSuspension while congestion is the probable cause.
+	CongestedSuspension backoff.Policy
 
 	Relays Relays
 }
@@ -89,6 +91,7 @@ func newPeers(slot time.Duration) Peers {
 		SiteRoundTrip:     slot / 80,
 
 		LeadSuspension:        backoff.Policy{Initial: 32 * slot, Max: 2048 * slot},
+		CongestedSuspension:   backoff.Policy{Initial: 2 * slot, Max: 32 * slot},
 		DisseminateSuspension: backoff.Policy{Initial: 32 * slot, Max: 2048 * slot},
 
 		Relays: Relays{

@@ -86,6 +86,7 @@ const (
 	KindBatchReminder
 	KindOrderReport
 	KindHandover
+	KindBatchConfirmation
 	KindCount
 )
 
@@ -130,6 +131,7 @@ var kinds = [KindCount]struct {
 	KindCompressedBatch:   {"compressed_batch", PriorityBlock, maxProofBytes},
 	KindOrderReport:       {"order_report", PriorityConsensus, maxControlBytes},
 	KindHandover:          {"handover", PriorityConsensus, maxControlBytes},
+	KindBatchConfirmation: {"batch_confirmation", PriorityConsensus, maxControlBytes},
 	KindAcknowledgments:   {"acknowledgments", PriorityConsensus, maxControlBytes},
 	KindTransactions:      {"transactions", PriorityBlock, maxSegmentBytes},
 	KindCandidateRequest:  {"candidate_request", PriorityConsensus, maxControlBytes},

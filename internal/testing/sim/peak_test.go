@@ -33,6 +33,27 @@ func TestPeakLoad(t *testing.T) {
 	}
 }
 
+// The links carry about 12,000 transfers per second.
+func TestBurstOnFullLinksKeepsGoodputAndFinality(t *testing.T) {
+	const burstDuration, minSettledPerSecond, maxGap = 2 * Slot, 8500, 5 * Slot / 2
+	t.Parallel()
+	result := RunPeakLoad(PeakConfig{
+		ValidatorCount: 24, TransfersPerSecond: 1000, BurstTransfersPerSecond: 60000, UsesLargeTransactions: true,
+		Hardware: Hardware{SiteRoundTrip: 80 * time.Millisecond, LossRatio: 0.005, Directory: t.TempDir()},
+		Limits:   Limits{LinkBitsPerSecond: 12e6}, Fault: "none",
+		FaultDuration: burstDuration, RecoveryDuration: clientTimeout + 7*Slot,
+	})
+	goodput, backlogEnd := result.MeasureGoodput(Slot, clientTimeout), burstDuration+clientTimeout
+	after := result.SummarizeWindow(backlogEnd+5*Slot, backlogEnd+7*Slot)
+	t.Logf("%.0f settled per second, the longest gap is %v; afterwards %v", goodput, result.MaxFinalityGap, after)
+	if goodput < minSettledPerSecond || result.MaxFinalityGap > maxGap || after.FindQuantile(0.99) > 3*time.Second {
+		t.Errorf("expected %d settled per second, gaps up to %v, and then a p99 up to 3s", minSettledPerSecond, maxGap)
+	}
+	for _, violation := range result.Violations {
+		t.Error(violation)
+	}
+}
+
 func checkPeakLoad(t *testing.T, config PeakConfig) {
 	t.Helper()
 	if *printsPeakBlocks {

@@ -58,13 +58,14 @@ type Batch struct {
 
 // Pool is used on the loop only.
 type Pool struct {
-	ctx         *loop.Context
-	tuning      *tuning.Batches
-	receiver    *broadcast.BatchReceiver
-	subscribers []func()
-	notifier    *loop.Trigger
-	turn        schedule.Turn
-	tip         *ledger.Registry
+	ctx              *loop.Context
+	tuning           *tuning.Batches
+	receiver         *broadcast.BatchReceiver
+	subscribers      []func()
+	batchSubscribers []func(*broadcast.Batch)
+	notifier         *loop.Trigger
+	turn             schedule.Turn
+	tip              *ledger.Registry
 	// batches is in the order of arrival.
 	batches        []*Batch
 	batchesByKey   map[broadcast.Key]*Batch
@@ -99,6 +100,11 @@ func New(ctx *loop.Context, repairer *broadcast.Repairer, registry *ledger.Regis
 // Subscribe has onChange called after a named batch has arrived, verification has advanced,
 // or CountUnorderedBytes has fallen.
 func (p *Pool) Subscribe(onChange func()) { p.subscribers = append(p.subscribers, onChange) }
+
+// SubscribeToBatches has onBatch called for each batch that enters the pool.
+func (p *Pool) SubscribeToBatches(onBatch func(*broadcast.Batch)) {
+	p.batchSubscribers = append(p.batchSubscribers, onBatch)
+}
 
 func (p *Pool) notifySubscribers() {
 	for _, onChange := range p.subscribers {
@@ -183,6 +189,9 @@ func (p *Pool) addBatch(added broadcast.Batch) *Batch {
 	p.batches, p.batchesByKey[added.Key] = append(p.batches, batch), batch
 	p.lastArrivals[added.Sender] = batch.receivedAt
 	p.setState(batch, stateUnordered)
+	for _, onBatch := range p.batchSubscribers {
+		onBatch(&batch.Batch)
+	}
 	return batch
 }
 
