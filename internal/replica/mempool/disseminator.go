@@ -82,7 +82,7 @@ func NewDisseminator(ctx *loop.Context, table *peers.Table, batches *batchpool.P
 // HandleTurn times the next round for the new seal.
 func (d *Disseminator) HandleTurn(turn schedule.Turn) {
 	if d.turn = turn; d.queue.Len() > 0 {
-		d.scheduleRound()
+		d.scheduleRound(d.tuning.MaxRoundInterval)
 	}
 }
 
@@ -96,7 +96,8 @@ func (d *Disseminator) handleForwarded(sender wire.Peer, message *forwarded) {
 		return
 	}
 	shareBytes, previousCount, droppedBytes := d.tuning.MaxQueuedBytes/len(d.turn.Set.Validators()), d.queue.Len(), 0
-	expiresAt := d.ctx.Elapsed() + time.Duration(message.timeoutMillis)*time.Millisecond
+	timeout := time.Duration(message.timeoutMillis) * time.Millisecond
+	expiresAt := d.ctx.Elapsed() + timeout
 	for _, received := range message.bundles {
 		usedBytes := d.senderBytes[sender.Node]
 		if len(received.transactions) == 0 || usedBytes >= 2*d.tuning.MaxForwardedBytes || (d.sizeBytes >= d.tuning.MaxQueuedBytes && usedBytes >= shareBytes) {
@@ -114,7 +115,8 @@ func (d *Disseminator) handleForwarded(sender wire.Peer, message *forwarded) {
 	if d.queue.Len() > previousCount {
 		d.ctx.SetMessageCost(droppedBytes)
 		d.isDue = d.isDue || (message.hasBacklog && d.sizeBytes >= d.tuning.BundleBytes)
-		d.scheduleRound()
+		// A sender that receives no batches expects the shortest round interval.
+		d.scheduleRound(max(timeout/2-d.tuning.ProcessingDelay, d.tuning.CollectionDelay))
 		d.startRound()
 	}
 }
@@ -135,8 +137,8 @@ func (d *Disseminator) getUrgentDuration() time.Duration {
 	return d.tuning.ProcessingDelay + bulkRoundTrips*d.peers.TypicalPropagation()
 }
 
-func (d *Disseminator) scheduleRound() {
-	remaining, delay := d.getTimeUntilDeadline(), getRoundInterval(d.ctx, d.batches)
+func (d *Disseminator) scheduleRound(maxDelay time.Duration) {
+	remaining, delay := d.getTimeUntilDeadline(), min(getRoundInterval(d.ctx, d.batches), maxDelay)
 	if remaining >= 0 {
 		delay = min(delay, max(remaining-d.getUrgentDuration(), d.tuning.ProcessingDelay), remaining)
 	} else if remaining > -2*d.tuning.PublishMargin {
