@@ -157,7 +157,7 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	p.Quota.adjustLimit(blockLoad{
 		overdueBytes: p.countOverdueBytes(), validatorCount: len(finalized.Result.Registry.Set.Validators()),
 		fullBlockBytes: p.batches.EstimateFullBlockBytes(), peakBlockBytes: p.batches.GetPeakBlockBytes(),
-		endsStall: slotInterval >= p.Quota.tuning.StallDuration,
+		slotInterval: slotInterval,
 	})
 }
 

@@ -23,8 +23,8 @@ type blockLoad struct {
 	// fullBlockBytes is what the rules allow, and peakBlockBytes what a recent block has carried.
 	fullBlockBytes, peakBlockBytes int
 	validatorCount                 int
-	// endsStall is measured in block time, so it also covers a stall before a restart.
-	endsStall bool
+	// slotInterval is the block time since the parent, which also shows a stall before a restart.
+	slotInterval time.Duration
 }
 
 // Quota is the load controller. It limits the bytes that are pending at this node:
@@ -174,12 +174,13 @@ func (q *Quota) releaseBytes(member string, sizeBytes int) {
 func (q *Quota) adjustLimit(load blockLoad) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if load.endsStall {
+	endsStall := max(q.getTipAge(), load.slotInterval) >= q.tuning.StallDuration
+	if endsStall {
 		q.saturatedUntil, q.wasCongested = 0, false
 	}
 	q.addSample(rateSample{resolvedBytes: q.resolvedBytes, interval: q.getTipAge()})
 	minBacklogBytes := max((q.memberBytes.GetTotal()+q.resolvedBytes)/8, q.tuning.MinBacklogBytes)
-	q.trackOverload(load.overdueBytes > minBacklogBytes && !load.endsStall)
+	q.trackOverload(load.overdueBytes > minBacklogBytes && !endsStall)
 	q.floorBytes = q.computeFloor(load)
 	switch {
 	case q.wasCongested || q.hasBacklog:

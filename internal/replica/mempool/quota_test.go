@@ -56,8 +56,8 @@ func TestVerificationBacklogClosesThePoolUntilItDrains(t *testing.T) {
 type linkModel struct {
 	cluster *cluster
 	quota   *Quota
-	// endsStall describes the next block.
-	endsStall bool
+	// slotInterval describes the next block.
+	slotInterval time.Duration
 }
 
 func newLinkModel() *linkModel {
@@ -77,8 +77,9 @@ func (m *linkModel) runSlot(offeredBytes, capacityBytes int) (admittedBytes, pen
 	m.quota.releaseBytes(member, resolvedBytes)
 	m.quota.adjustLimit(blockLoad{
 		overdueBytes: pendingBytes - resolvedBytes, validatorCount: validatorCount,
-		fullBlockBytes: 60 << 20, peakBlockBytes: resolvedBytes * validatorCount, endsStall: m.endsStall,
+		fullBlockBytes: 60 << 20, peakBlockBytes: resolvedBytes * validatorCount, slotInterval: m.slotInterval,
 	})
+	m.slotInterval = m.cluster.slot
 	return admittedBytes, pendingBytes
 }
 
@@ -120,8 +121,8 @@ func TestStepAndOneEmptyBlockCauseNoRefusal(t *testing.T) {
 func TestBacklogOfAStallStartsNoOverload(t *testing.T) {
 	const offeredBytes = 40_000
 	m := newLinkModel()
+	m.slotInterval = m.quota.tuning.StallDuration
 	for slot, capacityBytes := range []int{offeredBytes / 8, offeredBytes / 2, 3 * offeredBytes} {
-		m.endsStall = slot == 0
 		if admittedBytes, _ := m.runSlot(offeredBytes, capacityBytes); admittedBytes != offeredBytes {
 			t.Fatalf("admitted %d of %d bytes in slot %d", admittedBytes, offeredBytes, slot)
 		}
