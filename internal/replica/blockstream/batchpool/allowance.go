@@ -29,8 +29,12 @@ func (p *Pool) GetPeakBlockBytes() int { return slices.Max(p.history.blockBytes[
 // quorum has reported. It covers what a steady sender publishes at the end of a slot, and it
 // bounds what validators may have to fetch before they can approve.
 func (p *Pool) GetAllowanceBytes(sender types.NodeID) int {
+	return p.getFullAllowanceBytes(sender) >> (2 * p.history.abandonedCount)
+}
+
+func (p *Pool) getFullAllowanceBytes(sender types.NodeID) int {
 	recentBytes := max(p.history.senderBytes[0][sender], p.history.senderBytes[1][sender])
-	return max(recentBytes/2, p.tuning.MinAllowanceBytes) >> (2 * p.history.abandonedCount)
+	return max(recentBytes/2, p.tuning.MinAllowanceBytes)
 }
 
 // GetBlockLimitBytes returns how much a leader may order. A third of the stake can report

@@ -120,7 +120,8 @@ func (p *Pool) CountOverdueBytes(minAge time.Duration) (sizeBytes int) {
 	return sizeBytes
 }
 
-// listOverdue omits the batches that a correct leader can have a reason to omit.
+// listOverdue omits the batches that a correct leader can have a reason to omit. It lists up to
+// two allowances of each sender, which bounds the fetches that private batches cause.
 func (p *Pool) listOverdue(minAge time.Duration) (overdue []*Batch) {
 	// OrderVerified grants each sender this many batches, unless fewer remain free.
 	const expectedBatchCount = types.MaxBatchesPerBlock / (4 * schedule.MaxDisseminators)
@@ -128,12 +129,15 @@ func (p *Pool) listOverdue(minAge time.Duration) (overdue []*Batch) {
 	for _, orderedCount := range p.orderedCounts {
 		freeCount -= orderedCount
 	}
-	now := p.ctx.Elapsed()
+	now, listedBytes := p.ctx.Elapsed(), map[types.NodeID]int{}
 	trusted := types.NewBitmap(p.ListDisseminatorsAt(p.tip.Height)...).Subtract(p.ListDistrusted())
 	for _, batch := range p.batches {
 		isDue := trusted.Has(batch.Sender) && p.orderedCounts[batch.Sender] < min(expectedBatchCount, freeCount) && batch.Height <= p.tip.Height
-		if isDue && batch.state == stateUnordered && now-batch.receivedAt >= minAge {
-			overdue = append(overdue, batch)
+		if !isDue || batch.state != stateUnordered || now-batch.receivedAt < minAge {
+			continue
+		}
+		if sizeBytes := listedBytes[batch.Sender] + len(batch.Bytes); sizeBytes <= 2*p.getFullAllowanceBytes(batch.Sender) {
+			overdue, listedBytes[batch.Sender] = append(overdue, batch), sizeBytes
 		}
 	}
 	return overdue
