@@ -1,27 +1,85 @@
-package client
+package client_test
 
 import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/testnet"
 )
 
-func TestLateBlockPostponesTheNextProbeUnlessPeersAreAhead(t *testing.T) {
-	const slot = 2 * time.Second
-	for name, test := range map[string]struct {
-		height, peerHeight uint64
-		age                time.Duration
-		isOverdue          bool
-	}{
-		"late_new_block":  {8, 8, 2 * slot, false},
-		"no_new_block":    {7, 7, 2 * slot, true},
-		"peers_are_ahead": {8, 9, 2 * slot, true},
-		"old_new_block":   {8, 8, 3 * slot, true},
-	} {
-		cache, status := &probeCache{height: 7, probedAt: time.Now()}, &Status{Time: time.Now()}
-		status.Finalized.Height, status.PeerHeight = test.height, test.peerHeight
-		status.Finalized.BlockTime = status.Time.Add(-test.age)
-		if remaining := cache.recordStatus(status, slot); (remaining <= 0) != test.isOverdue {
-			t.Errorf("%s: the next block is overdue in %v, expected overdue: %t", name, remaining, test.isOverdue)
-		}
+// startStalledNode reports an overdue block after height, proves nothing, and holds every submission.
+func startStalledNode(t *testing.T, height, peerHeight uint64) (server *httptest.Server, submissionCount *atomic.Int32) {
+	submissionCount = new(atomic.Int32)
+	mux := http.NewServeMux()
+	mux.HandleFunc("/v1/status", func(w http.ResponseWriter, _ *http.Request) {
+		finalized := client.FinalizedBlock{Height: height, BlockTime: time.Now().Add(-time.Minute)}
+		status := client.Status{Finalized: finalized, IsReady: true, Time: time.Now()}
+		status.PeerHeight = peerHeight
+		testnet.Must(0, json.NewEncoder(w).Encode(status))
+	})
+	mux.HandleFunc("/v1/transactions", func(_ http.ResponseWriter, r *http.Request) {
+		submissionCount.Add(1)
+		_, _ = io.Copy(io.Discard, r.Body)
+		<-r.Context().Done()
+	})
+	server = httptest.NewUnstartedServer(mux)
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	return server, submissionCount
+}
+
+func TestClientLeavesACutOffNodeForOneThatProvesALaterBlock(t *testing.T) {
+	network, healthy := startNetwork(t)
+	network.FinalizeBlock()
+	network.StartFinalizing()
+	first, _ := startStalledNode(t, 0, 0)
+	second, secondSubmissionCount := startStalledNode(t, 0, 0)
+	c := network.NewClient(client.Config{URLs: []string{first.URL, second.URL, healthy.URL}, AttemptTimeout: time.Hour, Transport: first.Client().Transport})
+	results := testnet.Must(c.SubmitAndWait(apitest.NewContext(t, apitest.Timeout), network.SignTransfer(0, 1, "a", 1, 0)))
+	apitest.AssertResults(t, results, "settled")
+	apitest.AssertEqual(t, "submissions to the other cut-off node", secondSubmissionCount.Load(), 0)
+}
+
+func TestClientStaysWithABusyNodeThatIsOneBlockBehind(t *testing.T) {
+	network, healthy := startNetwork(t)
+	network.FinalizeBlock()
+	busy, _ := startStalledNode(t, 0, 1)
+	c := network.NewClient(client.Config{URLs: []string{busy.URL, healthy.URL}, Transport: busy.Client().Transport})
+	_, _ = c.SubmitAndWait(apitest.NewContext(t, 3*time.Second), network.SignTransfer(0, 1, "a", 1, 0))
+	apitest.AssertEqual(t, "transactions sent to the other node", network.CountForwarded(), 0)
+}
+
+func TestUnprovenHeightCausesNoFailover(t *testing.T) {
+	network, _ := startNetwork(t)
+	first, firstSubmissionCount := startStalledNode(t, 0, 0)
+	byzantineNode, byzantineSubmissionCount := startStalledNode(t, 1000, 0)
+	urls := []string{first.URL, byzantineNode.URL}
+	c := network.NewClient(client.Config{URLs: urls, Transport: first.Client().Transport})
+	_, _ = c.SubmitAndWait(apitest.NewContext(t, 3*time.Second), network.SignTransfer(0, 1, "a", 1, 0))
+	apitest.AssertEqual(t, "submission counts",
+		[]int32{firstSubmissionCount.Load(), byzantineSubmissionCount.Load()}, []int32{1, 0})
+}
+
+func TestClientReturnsToItsFirstNode(t *testing.T) {
+	network, first := startNetwork(t)
+	second := network.AddNode(apitest.Options{})
+	network.StartFinalizing()
+	c, transaction := network.NewClient(client.Config{URLs: []string{first.URL, second.URL}}), network.SignTransfer(0, 1, "a", 1, 0)
+	listAttemptedNodes := func() (indexes []int) {
+		ctx := client.WithSubmitTrace(t.Context(), func(attempt *client.SubmitAttempt) { indexes = append(indexes, attempt.NodeIndex) })
+		apitest.AssertResults(t, testnet.Must(c.SubmitAndWait(ctx, transaction)), "settled")
+		return indexes
 	}
+	first.SetState(client.StateRecovering)
+	apitest.AssertEqual(t, "attempted nodes", listAttemptedNodes(), []int{0, 1})
+	first.SetState(client.StateActive)
+	apitest.WaitUntil(t, "the client uses its first node", func() bool { return listAttemptedNodes()[0] == 0 })
 }
