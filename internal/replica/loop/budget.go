@@ -8,15 +8,7 @@ import (
 
 // Each node has a budget for the messages that this one has no use for, or that are
 // rare from a correct peer. It bounds the CPU time that a flood takes from blocks.
-const (
-	// messageCostBytes is about what can be read in the time that one handler takes.
-	messageCostBytes = 32 << 10
-	// The budget per slot is this plus the last block's size, because repair requests
-	// and duplicate segments grow with it.
-	budgetBytesPerSlot = 256 * messageCostBytes
-	budgetBurstSlots   = 8
-	maxThrottleSlots   = 4
-)
+// tuning.MessageBudget has the values.
 
 // ExemptMessage makes the message that is being dispatched free of charge. Its
 // handler calls it for new data, and for a request that a bounded queue has taken.
@@ -27,18 +19,18 @@ func (c *Context) SetMessageCost(costBytes int) { c.dispatchCostBytes = costByte
 
 // ChargeMessage charges sender for a payload that was handled without Dispatch.
 func (c *Context) ChargeMessage(sender types.NodeID, payload []byte) {
-	c.chargeMessage(sender, len(payload)+messageCostBytes)
+	c.chargeMessage(sender, len(payload)+c.Tuning().Peers.MessageBudget.MessageCost)
 }
 
 func (c *Context) chargeMessage(sender types.NodeID, costBytes int) {
 	now, updated := c.Elapsed(), c.reputations[sender]
-	budget := &updated.messageBudget
-	budget.Charge(now, time.Duration(float64(c.Slot)*float64(costBytes)/float64(budgetBytesPerSlot+c.LastBlockBytes)))
-	budget.LimitDebt(now, (budgetBurstSlots+maxThrottleSlots)*c.Slot)
+	budget, limits := &updated.messageBudget, &c.Tuning().Peers.MessageBudget
+	budget.Charge(now, time.Duration(float64(c.Slot)*float64(costBytes)/float64(limits.BytesPerSlot+c.LastBlockBytes)))
+	budget.LimitDebt(now, limits.Burst+limits.MaxThrottleDelay)
 	c.setReputation(sender, updated)
 }
 
 // GetThrottleDelay returns for how long the driver must not read from sender.
 func (c *Context) GetThrottleDelay(sender types.NodeID) time.Duration {
-	return c.reputations[sender].messageBudget.GetDelay(c.Elapsed(), budgetBurstSlots*c.Slot)
+	return c.reputations[sender].messageBudget.GetDelay(c.Elapsed(), c.Tuning().Peers.MessageBudget.Burst)
 }

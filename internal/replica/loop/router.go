@@ -23,7 +23,7 @@ func (c *Context) Dispatch(peer wire.Peer, kind wire.Kind, payload []byte) error
 	if !kind.IsValid() || len(payload) > kind.MaxBytes() {
 		return fmt.Errorf("%v message of %d bytes is unknown or oversized", kind, len(payload))
 	}
-	c.dispatchCostBytes = len(payload) + messageCostBytes
+	c.dispatchCostBytes = len(payload) + c.Tuning().Peers.MessageBudget.MessageCost
 	if handler := c.handlers[kind]; handler != nil && (c.IgnoresKind == nil || !c.IgnoresKind(kind)) {
 		if err := handler(peer, payload); err != nil {
 			return fmt.Errorf("%v message: %w", kind, err)

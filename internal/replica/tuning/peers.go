@@ -43,7 +43,20 @@ type Peers struct {
 	// CongestedSuspension replaces DisseminateSuspension while congestion is the probable cause.
 	CongestedSuspension backoff.Policy
 
-	Relays Relays
+	Relays        Relays
+	MessageBudget MessageBudget
+}
+
+// MessageBudget tunes the limit on the messages of one peer that the node has no use for.
+type MessageBudget struct {
+	// MessageCost is added to the size of each message: about the bytes that can be read in the
+	// time that one handler takes.
+	MessageCost int
+	// The budget per slot is BytesPerSlot plus the last block's size, because repair requests
+	// and duplicate segments grow with it.
+	BytesPerSlot int
+	// A peer can spend the budget of Burst at once. Then it is not read from, for up to MaxThrottleDelay.
+	Burst, MaxThrottleDelay time.Duration
 }
 
 // Relays tunes the paths between two validators through a third.
@@ -66,7 +79,7 @@ type Relays struct {
 	// EnvelopeLifetimeBlocks is by how many blocks an envelope's origin may be behind.
 	EnvelopeLifetimeBlocks uint64
 	// A relay forwards ForwardBytesPerSlot and half a block from and to each validator, after
-	// a burst that is worth ForwardBurst. Both are half of the message budget in package loop.
+	// a burst that is worth ForwardBurst. Both are half of those in MessageBudget.
 	ForwardBytesPerSlot int
 	ForwardBurst        time.Duration
 }
@@ -93,6 +106,8 @@ func newPeers(slot time.Duration) Peers {
 		LeadSuspension:        backoff.Policy{Initial: 32 * slot, Max: 2048 * slot},
 		CongestedSuspension:   backoff.Policy{Initial: 2 * slot, Max: 32 * slot},
 		DisseminateSuspension: backoff.Policy{Initial: 32 * slot, Max: 2048 * slot},
+
+		MessageBudget: MessageBudget{MessageCost: 32 << 10, BytesPerSlot: 8 << 20, Burst: 8 * slot, MaxThrottleDelay: 4 * slot},
 
 		Relays: Relays{
 			PathProbeInterval:      slot / 4,
