@@ -86,6 +86,7 @@ func (t *Task) releaseWindow(a *attempt) {
 	}
 	a.origin.awaitedBytes -= t.sizeBytes
 	t.resolver.classes[a.class].awaitedBytes -= t.sizeBytes
+	t.resolver.classes[a.class].removeIfIdle(a.origin)
 	t.resolver.dispatcher.RunSoon()
 }
 

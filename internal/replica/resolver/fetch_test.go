@@ -7,6 +7,7 @@ import (
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/resolver"
+	"marlowe.example/marrow/types"
 )
 
 const roundTrip = 2 * time.Millisecond
@@ -93,6 +94,23 @@ func TestOriginWithStalledSourcesIsBoundedAndDelaysNoOther(t *testing.T) {
 	}
 	c.RunFor(slot)
 	c.requireComplete(c.client.startFetches(8, resolver.Live, 8, c.servers[1]), roundTrip)
+}
+
+func TestStalledOriginsThatCancelOrAlternateDelayNoOther(t *testing.T) {
+	for name, origins := range map[string][]types.NodeID{"one origin": {1, 1, 1}, "six origins": {1, 2, 3, 4, 5, 6}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 2, resolver.Blocking)
+			c.servers[0].isStalled = true
+			for _, origin := range origins {
+				flood := c.client.startFetches(defaults.MaxTasksPerOrigin, resolver.Live, origin, c.servers[0])
+				c.RunFor(time.Microsecond)
+				for _, task := range flood.tasks {
+					task.Cancel()
+				}
+			}
+			c.requireComplete(c.client.startFetches(1, resolver.Live, 8, c.servers[1]), roundTrip)
+		})
+	}
 }
 
 func TestRetriesWithoutSuccessStayWithinTheFloor(t *testing.T) {

@@ -22,7 +22,7 @@ type originQueue struct {
 
 // classQueue serves its origins in round-robin order.
 type classQueue struct {
-	// origins have running tasks. The least recently served is first.
+	// origins have running tasks or awaited requests. The least recently served is first.
 	origins      []*originQueue
 	awaitedBytes int
 	retryBudget  ratelimit.Budget
@@ -62,9 +62,14 @@ func (t *Task) dequeueTask() {
 
 func (t *Task) leaveOrigin() {
 	t.dequeueTask()
-	if t.origin.taskCount--; t.origin.taskCount == 0 {
-		queue := &t.resolver.classes[t.class]
-		queue.origins = slices.DeleteFunc(queue.origins, func(origin *originQueue) bool { return origin == t.origin })
+	t.origin.taskCount--
+	t.resolver.classes[t.class].removeIfIdle(t.origin)
+}
+
+// removeIfIdle keeps an origin whose cancelled tasks still use the window, so that they count towards its share.
+func (q *classQueue) removeIfIdle(origin *originQueue) {
+	if origin.taskCount == 0 && origin.awaitedBytes == 0 {
+		q.origins = slices.DeleteFunc(q.origins, func(other *originQueue) bool { return other == origin })
 	}
 }
 
@@ -110,7 +115,9 @@ func (r *Resolver) hasCapacity(t *Task) bool {
 	// A lagging node's blocking fetches can fail until catch-up ends them, so every class keeps a share.
 	availableBytes = max(availableBytes, r.window.getBytes()/r.tuning.BackgroundDivisor)
 	isWithinShare := (t.origin.awaitedBytes+t.sizeBytes)*len(queue.origins) <= availableBytes
-	return queue.awaitedBytes < availableBytes || (isWithinShare && queue.awaitedBytes < 2*availableBytes)
+	// Origins that came earlier have had larger shares, which can add up to twice the window.
+	mayExceed := queue.awaitedBytes < 2*availableBytes || t.origin.awaitedBytes == 0
+	return queue.awaitedBytes < availableBytes || (isWithinShare && mayExceed)
 }
 
 func (r *Resolver) countAwaitedBytes() (awaitedBytes int) {
