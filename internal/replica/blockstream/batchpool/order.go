@@ -105,6 +105,13 @@ func (p *Pool) ListDistrusted() types.Bitmap {
 
 // RemindLeader tells the leader of the batches that have waited for minAge or longer.
 func (p *Pool) RemindLeader(minAge time.Duration) {
+	// A distrusted sender's batch causes no reminder, so it must not be overdue as soon as the distrust ends.
+	distrusted := p.ListDistrusted()
+	for _, batch := range p.batches {
+		if batch.wasTrusted = batch.wasTrusted || !distrusted.Has(batch.Sender); !batch.wasTrusted {
+			batch.receivedAt = p.ctx.Elapsed()
+		}
+	}
 	var keys []broadcast.Key
 	for _, batch := range p.listOverdue(minAge) {
 		keys = append(keys, batch.Key)

@@ -50,6 +50,8 @@ type Batch struct {
 	IsReported bool
 	state      batchState
 	receivedAt time.Duration
+	// wasTrusted says that a leader has trusted the sender since then. Until that, receivedAt advances.
+	wasTrusted bool
 	// isSubmitted says that the verifier has got the batch.
 	isSubmitted bool
 	// lastView is zero, unless the batch was kept only because a leader had named it.

@@ -180,10 +180,12 @@ func (r *Repairer) addMissing(key Key, added demand) *missingItem {
 }
 
 // isStronger prefers the current leader's demands, and reminders from a node that has sent far fewer.
+// entryCounts covers only the current view, so a reminder also replaces one of an earlier view.
 func (r *Repairer) isStronger(added, existing demand) bool {
 	switch {
 	case added.need == needReminded:
-		return existing.need == needReminded && 2*r.entryCounts[added.origin] < r.entryCounts[existing.origin]
+		return existing.need == needReminded &&
+			(added.view > existing.view || 2*r.entryCounts[added.origin] < r.entryCounts[existing.origin])
 	case existing.need == needReminded || added.view == existing.view:
 		return added.need > existing.need
 	}
