@@ -80,6 +80,8 @@ type adversary struct {
 	dictionaryRevision uint64
 	// largeTransaction is the content of the recent compressed batches.
 	largeTransaction []byte
+	// strategy is empty except in ModeResources.
+	strategy strategy
 }
 
 func newAdversary(p *process) *adversary {
@@ -114,6 +116,8 @@ func (a *adversary) interceptSend(peer wire.Peer, kind wire.Kind, payload []byte
 	case a.hasBehavior(leaderBehaviors) && isLeaderMessage:
 	case a.hasBehavior(RelayNothing) && !isLeaderMessage && slices.Contains(blockDataKinds, kind):
 	case a.hasBehavior(Withhold) && (a.withheldKinds[kind] || a.withheldFrom.Has(peer.Node)):
+	case a.strategy.delayedKinds[kind]:
+		a.After(a.strategy.getDelay(a.cluster.Elapsed()), func() { local.sendMessage(kind, payload) })
 	case a.hasBehavior(VaryMessages) && a.variedKinds[kind] && a.cluster.drawBool(0.5):
 		local.sendVariant(kind, a.drawVariant(kind, payload))
 	default:
@@ -146,6 +150,9 @@ func (a *adversary) interceptReceive(local *endpoint, message *Message) bool {
 	c := a.cluster
 	if message.From.isByzantine() {
 		return true
+	}
+	if a.strategy.ignoredKinds[message.Kind] {
+		return false
 	}
 	if a.hasBehavior(ReplayMessages) && c.drawBool(0.1) {
 		a.After(c.drawDuration(drawElement(a.random, Slot/8, 8*Slot)), func() { a.sendToNodes(c.drawNodes(0.5), message.Kind, message.Payload) })

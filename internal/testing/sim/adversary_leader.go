@@ -96,6 +96,7 @@ func (a *adversary) handleTurn() {
 		return
 	}
 	a.handledView = view
+	a.scheduleRules()
 	if a.turn.Leader == a.peer.Node && a.hasBehavior(leaderBehaviors) {
 		a.leadView(view)
 	}

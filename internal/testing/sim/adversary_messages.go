@@ -20,7 +20,11 @@ import (
 // A new message kind needs a case in buildPayload if replicas rarely send it, and one in
 // signPayload if it has a signature of its sender. TestAdversarySendsEveryKind checks both.
 
-const signatureBytes = len(types.Signature{})
+const (
+	signatureBytes = len(types.Signature{})
+	// maxListedKeys fit one reminder, inquiry or offer.
+	maxListedKeys = 64
+)
 
 func isResponse(kind wire.Kind) bool { return strings.HasSuffix(kind.String(), "_response") }
 
@@ -60,7 +64,7 @@ func (a *adversary) buildPayload(kind wire.Kind) []byte {
 	case wire.KindEnvelope, wire.KindBulkEnvelope:
 		return a.buildEnvelope(kind)
 	case wire.KindBatchReminder, wire.KindRepairInquiry, wire.KindRepairOffer:
-		return a.drawUnknownKeys()
+		return encodeKeys(a.drawUnknownKeys(drawElement(a.random, 1, maxListedKeys)))
 	case wire.KindDuplicate:
 		return encodeFields(drawElement(a.random, 0, a.random.Uint64()))
 	case wire.KindSubscribe:
@@ -111,13 +115,15 @@ func (a *adversary) drawStrayVotes() *strayMessage {
 	return new(strayMessage(a.cluster.signStrayVotes(a.peer.Node, futureRound+a.random.Uint64N(roundCount), 1)))
 }
 
-func (a *adversary) drawUnknownKeys() []byte {
-	keys := make([]broadcast.Key, drawElement(a.random, 1, 64))
+func (a *adversary) drawUnknownKeys(count int) []broadcast.Key {
+	keys := make([]broadcast.Key, count)
 	for index := range keys {
 		binary.BigEndian.PutUint64(keys[index][:], a.random.Uint64())
 	}
-	return encodeFields(uint32(len(keys)), keys)
+	return keys
 }
+
+func encodeKeys(keys []broadcast.Key) []byte { return encodeFields(uint32(len(keys)), keys) }
 
 func (a *adversary) getDictionary() *compression.Dictionary {
 	if registry := a.cluster.Registry(); a.dictionary == nil || a.dictionaryRevision != registry.Revision {
@@ -145,8 +151,12 @@ func (h *batchHeader) Code(c *codec.Coder) {
 
 // signBatch returns the payload of a batch with header and transactions.
 func (c *Cluster) signBatch(header *batchHeader, transactions []byte) []byte {
-	digest := types.HashInDomain("batch-content", header, hashBytes(transactions))
+	digest := hashBatch(header, transactions)
 	return encodeFields(c.signInDomain(header.signer, "batch", &digest), header, transactions)
+}
+
+func hashBatch(header *batchHeader, transactions []byte) types.Hash {
+	return types.HashInDomain("batch-content", header, hashBytes(transactions))
 }
 
 func hashBytes(data []byte) *types.Hash { return new(types.Hash(sha256.Sum256(data))) }

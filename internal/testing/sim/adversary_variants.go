@@ -23,6 +23,15 @@ const (
 // kindSet is a set of message kinds.
 type kindSet [wire.KindCount]bool
 
+func (s *kindSet) listKinds() (kinds []wire.Kind) {
+	for kind, isMember := range s {
+		if isMember {
+			kinds = append(kinds, wire.Kind(kind))
+		}
+	}
+	return kinds
+}
+
 func drawKind(random *rand.Rand) wire.Kind { return wire.Kind(1 + random.IntN(int(wire.KindCount)-1)) }
 
 // drawKinds returns a set that has each kind with the given probability, and at least one.

@@ -52,6 +52,8 @@ type Config struct {
 	Limits Limits
 	// TuningDivisor, if above 1, reduces the sizes and counts among the tuning values.
 	TuningDivisor int64
+	// MessageBurst, unless zero, replaces the burst of each peer's message budget.
+	MessageBurst time.Duration
 	// SelectStorage, unless nil, returns the storage settings of the host at hostIndex.
 	SelectStorage func(hostIndex int) Storage
 	// Byzantine keys count as having signed every message.
@@ -96,6 +98,8 @@ type Cluster struct {
 	maxPrunedHeight uint64
 	// archiveFS holds the archive that all hosts share.
 	archiveFS vfs.FS
+	// onTurn, unless nil, is called when a process has entered a view.
+	onTurn func(*process)
 	// onVote, unless nil, is called when a correct process signs a vote.
 	onVote func(*Host, types.Link)
 }
@@ -162,6 +166,8 @@ const (
 	PropertyPenalty      Property = "promise 4, penalty"
 	PropertyLiveness     Property = "promise 5, liveness"
 	PropertyWait         Property = "a transfer's wait"
+	PropertyViews        Property = "a correct leader finalizes its view"
+	PropertyRoundTrip    Property = "no minority raises a leader's round trip"
 	PropertyConvergence  Property = "convergence"
 	PropertyNoFalseBlock Property = "no correct node is ignored or disconnected"
 	PropertyNoFailure    Property = "no failure of a correct process"

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"reflect"
 	"regexp"
@@ -46,6 +47,7 @@ func (c *Cluster) buildTuning() *tuning.Values {
 	if c.config.TuningDivisor > 1 {
 		reduceTuning(reflect.ValueOf(values).Elem(), c.config.TuningDivisor)
 	}
+	values.Peers.MessageBudget.Burst = cmp.Or(c.config.MessageBurst, values.Peers.MessageBudget.Burst)
 	if c.config.MinHubCount > 0 {
 		values.Recovery.MinHubCount = c.config.MinHubCount
 		values.Recovery.EagerMeshDeadline = c.config.EagerMeshDeadline

@@ -17,7 +17,7 @@ func TestDisseminatorThatAppearsPausedDelaysTransfersByAtMostFourSlots(t *testin
 	for _, faultyCount := range []int{1, 2} {
 		t.Run(fmt.Sprint(faultyCount, " of 10 validators"), func(t *testing.T) {
 			config := Config{Seed: *firstSeed, Stakes: EqualStakes(10)}
-			config.Byzantine = types.NewBitmap(NewCluster(config).history.turns[0].DrawDisseminators(0)[:faultyCount]...)
+			config.Byzantine = listPreferredDisseminators(config, faultyCount)
 			s := startScript(t, config)
 			s.Drop(func(m *Message) bool { return m.Kind == wire.KindTransactions && m.To.isByzantine() })
 			for _, faulty := range s.listHosts((*Host).isByzantine) {

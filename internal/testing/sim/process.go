@@ -97,7 +97,9 @@ func (p *process) handleTurn(turn schedule.Turn) {
 	if turn.View.Era() != p.turn.View.Era() {
 		p.eraEnteredAt = p.cluster.liveness.clock
 	}
-	p.turn = turn
+	if p.turn = turn; p.cluster.onTurn != nil {
+		p.cluster.onTurn(p)
+	}
 	if p.adversary != nil {
 		p.replica.Pipeline.OrdersNothing = p.adversary.hasBehavior(RelayNothing)
 		p.After(0, p.adversary.handleTurn)

@@ -46,7 +46,9 @@ func scaleSample(count uint64) uint64 {
 // reportSeed fails the test with the replay command if the run has violations.
 func reportSeed(t *testing.T, mode Mode, c *Cluster) {
 	t.Helper()
-	testName := map[Mode]string{ModeWithin: "TestRandomFaults", ModeBeyond: "TestRandomForks"}[mode]
+	testName := map[Mode]string{
+		ModeWithin: "TestRandomFaults", ModeBeyond: "TestRandomForks", ModeResources: "TestRandomResourceFaults",
+	}[mode]
 	for _, violation := range c.Violations {
 		t.Errorf("seed %d %v\nreplay: go test ./internal/testing/sim -run %s -first-seed %d -seed-count 1 -trace-events -v", c.config.Seed, violation, testName, c.config.Seed)
 	}
@@ -108,6 +110,10 @@ func TestRandomFaults(t *testing.T) {
 
 func TestRandomForks(t *testing.T) { runSeeds(t, ModeBeyond, 32, "fork") }
 
+func TestRandomResourceFaults(t *testing.T) {
+	runSeeds(t, ModeResources, 48, "rule_batch", "rule_batch_reminder", "rule_proposal", "correct_view")
+}
+
 // In this seed, each tick of an observer's backfill falls into its replay of the newest block.
 func TestObserverBackfillsBetweenReplays(t *testing.T) {
 	t.Parallel()
@@ -117,7 +123,7 @@ func TestObserverBackfillsBetweenReplays(t *testing.T) {
 func TestSeedDeterminesEveryMessage(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount, scaleSample(6)); seed++ {
-		for _, mode := range []Mode{ModeWithin, ModeBeyond} {
+		for _, mode := range []Mode{ModeWithin, ModeBeyond, ModeResources} {
 			first, second := RunSeed(mode, seed, nil), RunSeed(mode, seed, io.Discard)
 			if first.fingerprint != second.fingerprint || !maps.Equal(first.Counters, second.Counters) {
 				t.Errorf("two runs of seed %d in mode %s differ:\n%v\n%v", seed, mode, first.Counters, second.Counters)

@@ -20,6 +20,8 @@ const (
 	// ModeBeyond makes a third or more of the stake Byzantine or duplicated. Claim 2,
 	// promise 2 and the ledger's invariants still hold.
 	ModeBeyond Mode = "beyond"
+	// ModeResources has no fault but Byzantine validators that consume the resources of the others.
+	ModeResources Mode = "resources"
 )
 
 const (
@@ -48,6 +50,9 @@ type scenario struct {
 // RunSeed runs the random scenario that mode and seed determine, and returns the
 // cluster with its violations. trace may be nil.
 func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
+	if mode == ModeResources {
+		return runResourceSeed(seed, trace)
+	}
 	random := rand.New(rand.NewPCG(seed, 1))
 	s := &scenario{mode: mode, backups: map[*Host][]Backup{}, faultsEndAt: time.Duration(14+random.IntN(20)) * Slot}
 	config := Config{
@@ -78,11 +83,7 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 		}
 	}
 	c = NewCluster(config)
-	defer func() {
-		if value := recover(); value != nil {
-			c.reportViolation(PropertyNoFailure, "panic: %v\n%s", value, debug.Stack())
-		}
-	}()
+	defer c.reportPanic()
 	s.Cluster = c
 	s.configureHosts()
 	s.splitPairs(paired)
@@ -92,6 +93,13 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 	s.injectFaults()
 	s.checkOutcome()
 	return c
+}
+
+// reportPanic must be deferred.
+func (c *Cluster) reportPanic() {
+	if value := recover(); value != nil {
+		c.reportViolation(PropertyNoFailure, "panic: %v\n%s", value, debug.Stack())
+	}
 }
 
 // drawStakes returns equal stakes, similar stakes, or stakes up to 100 times apart.
