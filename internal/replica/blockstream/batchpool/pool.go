@@ -260,8 +260,8 @@ func (p *Pool) CountUnorderedBytes(sender types.NodeID) int { return p.unordered
 func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	p.tip, p.tipHashes = finalized.Result.Registry, collectHashes(finalized.Result)
 	p.receiver.HandleRegistry(p.tip)
-	senderBytes := map[types.NodeID]int{}
-	p.history.blockBytes[p.tip.Height%uint64(len(p.history.blockBytes))] = finalized.Block.CountBatchBytes()
+	senderBytes, blockBytes := map[types.NodeID]int{}, finalized.Block.CountBatchBytes()
+	p.history.blockBytes[p.tip.Height%uint64(len(p.history.blockBytes))] = blockBytes
 	p.history.senderBytes[p.tip.Height%uint64(len(p.history.senderBytes))] = senderBytes
 	p.history.abandonedCount = 0
 	if finalized.Block.Header.View >= p.openView {
@@ -275,7 +275,8 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 		if (batch.state == stateOrdered || batch.Height < p.tip.Height) && p.tipHashes[batch.Hash()] {
 			p.setState(batch, stateFinal)
 			p.finalHeights[batch.Key] = batch.Height
-			senderBytes[batch.Sender] += len(batch.Bytes)
+			// Repeated transactions cost their sender nothing, so they must not earn an allowance.
+			senderBytes[batch.Sender] = min(senderBytes[batch.Sender]+len(batch.Bytes), blockBytes)
 		}
 	}
 	maps.DeleteFunc(p.finalHeights, func(_ broadcast.Key, height uint64) bool { return height+lifetimeBlocks < p.tip.Height })
