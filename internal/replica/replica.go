@@ -98,6 +98,7 @@ type Replica struct {
 
 	bodies       *blockbody.Exchange
 	config       Config
+	frontier     *frontier.Fetcher
 	disseminator *mempool.Disseminator
 	closers      []func() error
 	// nextActivationHeight and nextSignalHeight pace the node's own operations.
@@ -144,7 +145,7 @@ func (r *Replica) openChain() (err error) {
 	transportKeys := peers.Keys{Own: r.config.TransportKey, FindPublicKey: r.findTransportKey}
 	r.Peers = peers.NewTable(r.Context, r.config.InstanceID, transportKeys)
 	r.Resolver = resolver.New(r.Context, r.Peers, func() bool { return r.Pool.Quota.IsSaturated() })
-	frontier.Start(frontier.Dependencies{
+	r.frontier = frontier.Start(frontier.Dependencies{
 		Context: r.Context, Resolver: r.Resolver, Chain: r.Chain, Prover: r.Prover, ListPeers: r.Peers.ListConnected,
 	})
 	repairer := broadcast.NewRepairer(broadcast.New(r.Context, r.Peers, r.config.TransportKey), r.Resolver)
@@ -246,6 +247,7 @@ func (r *Replica) openConsensus() error {
 func (r *Replica) handleChainChange() {
 	r.Consensus.HandleChainChange()
 	r.Pipeline.ResumeReceptions()
+	r.frontier.CheckTip()
 }
 
 // Start begins recovery. The driver calls it before any other event.
@@ -255,6 +257,19 @@ func (r *Replica) Start() {
 	if r.Forks.IsHalted() {
 		r.Syncer.Halt()
 	}
+	r.Syncer.Start()
+	r.Context.RunEvery(r.Context.Slot, r.handleTick)
+}
+
+// handleTick is all the work that repeats once per slot.
+func (r *Replica) handleTick() {
+	r.Peers.FinishDialingIfSettled()
+	r.Peers.UpdateLandmark()
+	r.Consensus.HandleTick()
+	r.Syncer.HandleTick()
+	r.bodies.ExpireBatches()
+	r.Enforcer.HandleTick()
+	r.Forks.ContinueHalt()
 }
 
 func (r *Replica) halt() {

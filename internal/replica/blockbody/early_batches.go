@@ -91,14 +91,10 @@ func (e *Exchange) KeepBatch(sender types.NodeID, transactions []byte) {
 		hash: sha256.Sum256(transactions), transactions: slices.Clone(transactions),
 		expiresAt: now + limits.EarlyBatchLifetime,
 	}, limits.MaxEarlyBatchBytes)
-	e.expiry.RunBy(now + e.ctx.Slot)
 }
 
-func (e *Exchange) expireEarlyBatches() {
-	if e.early.removeExpired(e.ctx.Elapsed()); e.early.sizeBytes > 0 {
-		e.expiry.RunBy(e.ctx.Elapsed() + e.ctx.Slot)
-	}
-}
+// ExpireBatches drops the batches of KeepBatch that have exceeded their lifetime.
+func (e *Exchange) ExpireBatches() { e.early.removeExpired(e.ctx.Elapsed()) }
 
 // findBatches returns the batch with each of hashes, or nil for it.
 func (e *Exchange) findBatches(hashes []types.Hash) [][]byte {

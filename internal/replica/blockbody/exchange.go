@@ -50,14 +50,12 @@ type Exchange struct {
 	ctx             *loop.Context
 	downloads       []*Download
 	early           earlyBatches
-	expiry          *loop.Trigger
 	dictionaryCache compression.Cache
 }
 
 // New registers the request handlers.
 func New(ctx *loop.Context, dependencies Dependencies) *Exchange {
 	e := &Exchange{Dependencies: dependencies, ctx: ctx}
-	e.expiry = loop.NewTrigger(ctx, e.expireEarlyBatches)
 	maxQueuedCount := ctx.Tuning().Fetch.MaxQueuedRequests
 	resolver.Serve(e.Resolver, resolver.Service[pieceRequest]{
 		Kind: wire.KindPieceRequest, Class: resolver.Background, MaxQueuedPerNode: maxQueuedCount,

@@ -110,6 +110,7 @@ func (c *cluster) startNode(fs vfs.FS, directory string) *testNode {
 		FindCheckpointAhead: func() *trust.Checkpoint { return nil },
 	})
 	node.SnapshotIntervalBlocks = testSnapshotIntervalBlocks
+	node.Context.RunEvery(node.Context.Slot, node.HandleTick)
 	tip.Subscribe(node.HandleFinalized)
 	tip.Subscribe(func(*ledger.Finalized) { node.executedCount++ })
 	c.nodes = append(c.nodes, node)

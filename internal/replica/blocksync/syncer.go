@@ -86,7 +86,7 @@ type Syncer struct {
 	isHalted, isUpdatingProver bool
 }
 
-// New registers the request handlers and starts the background work.
+// New registers the request handlers.
 func New(ctx *loop.Context, d Dependencies) *Syncer {
 	s := &Syncer{
 		SnapshotIntervalBlocks: defaultSnapshotIntervalBlocks, ctx: ctx, tuning: &ctx.Tuning().Fetch,
@@ -100,10 +100,13 @@ func New(ctx *loop.Context, d Dependencies) *Syncer {
 	s.snapshots = snapshotSchedule{Syncer: s, startHeight: s.store.Tip().Header.Height}
 	s.maintenance = maintenance{Syncer: s}
 	startServer(s)
-	ctx.RunEvery(ctx.Slot, s.handleTick)
-	ctx.After(0, s.updateProver)
-	ctx.After(0, s.pollWhileBehindCheckpoint)
 	return s
+}
+
+// Start begins the work that cannot wait for the first HandleTick.
+func (s *Syncer) Start() {
+	s.updateProver()
+	s.pollWhileBehindCheckpoint()
 }
 
 // Request reports that peer claims to have finalized height.
@@ -175,7 +178,8 @@ func (s *Syncer) isReliable(peer wire.Peer) bool {
 	return s.isUsable(peer) && s.peers.FindDelivery(peer).FailureCount == 0
 }
 
-func (s *Syncer) handleTick() {
+// HandleTick must be called once per slot.
+func (s *Syncer) HandleTick() {
 	s.replay.handleTick()
 	s.stateSync.advanceDownload()
 	s.updateProver()

@@ -153,10 +153,12 @@ func (e *Engine) Start(isHalted bool) {
 		e.Halt()
 	}
 	e.advance()
-	e.ctx.RunEvery(e.ctx.Slot, func() {
-		e.Peers.Probe(e.pacemaker.ListMonitoredLeaders()...)
-		e.subscriptions.exchangeStatus()
-	})
+}
+
+// HandleTick must be called once per slot.
+func (e *Engine) HandleTick() {
+	e.Peers.Probe(e.pacemaker.ListMonitoredLeaders()...)
+	e.subscriptions.exchangeStatus()
 }
 
 // Halt stops signing and settling for good (rule 25).

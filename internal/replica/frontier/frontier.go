@@ -13,9 +13,6 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// checksPerSlot is how often a chain without a history root is checked for a new snapshot.
-const checksPerSlot = 8
-
 // Chain is the finalized tip.
 type Chain interface {
 	Finality() *types.Justification
@@ -35,22 +32,26 @@ type request struct{ blockCount uint64 }
 
 func (r *request) Code(c *codec.Coder) { c.Uint64(&r.blockCount) }
 
-type fetcher struct {
+// Fetcher is used on the loop only.
+type Fetcher struct {
 	Dependencies
 	// knownHeight is the last tip height for which the prover had the frontier.
 	knownHeight uint64
+	// isChecking holds during a check of the prover, and for a slot after a failed one.
+	isChecking bool
 }
 
 // Start serves frontiers, and fetches one whenever the chain needs it.
-func Start(dependencies Dependencies) {
-	f := &fetcher{Dependencies: dependencies}
+func Start(dependencies Dependencies) *Fetcher {
+	f := &Fetcher{Dependencies: dependencies}
 	resolver.Serve(f.Resolver, resolver.Service[request]{
 		Kind: wire.KindFrontierRequest, Class: resolver.Live, MaxQueuedPerNode: 1, Handle: f.serveFrontier,
 	})
-	f.scheduleCheck()
+	f.CheckTip()
+	return f
 }
 
-func (f *fetcher) serveFrontier(_ wire.Peer, asked *request, respond func(codec.Value)) {
+func (f *Fetcher) serveFrontier(_ wire.Peer, asked *request, respond func(codec.Value)) {
 	var response codec.Value
 	f.Context.Run(loop.LaneServe, func() {
 		if frontier, err := f.Prover.ReadCachedHistory(asked.blockCount); err == nil {
@@ -59,18 +60,19 @@ func (f *fetcher) serveFrontier(_ wire.Peer, asked *request, respond func(codec.
 	}, func() { respond(response) })
 }
 
-func (f *fetcher) scheduleCheck() {
-	if !f.Chain.Registry().Rules().HasHistoryRoot {
-		f.Context.After(f.Context.Slot/checksPerSlot, f.checkTip)
-	}
+func (f *Fetcher) finishCheck() {
+	f.isChecking = false
+	f.CheckTip()
 }
 
-func (f *fetcher) checkTip() {
+// CheckTip must be called after each change of the finalized tip.
+func (f *Fetcher) CheckTip() {
 	tip, registry := f.Chain.Finality().Header, f.Chain.Registry()
-	if registry.History.BlockCount == tip.Height || f.knownHeight == tip.Height {
-		f.scheduleCheck()
+	hasFrontier := registry.Rules().HasHistoryRoot || registry.History.BlockCount == tip.Height
+	if hasFrontier || f.knownHeight == tip.Height || f.isChecking {
 		return
 	}
+	f.isChecking = true
 	f.Context.RunChecked(loop.LaneSync, func() error {
 		_, err := f.Prover.ReadCachedHistory(tip.Height)
 		return err
@@ -80,12 +82,12 @@ func (f *fetcher) checkTip() {
 			return
 		}
 		f.knownHeight = tip.Height
-		f.scheduleCheck()
+		f.finishCheck()
 	})
 }
 
 // fetchFrontier asks each connected validator once, and checks the tip again after a slot.
-func (f *fetcher) fetchFrontier(tip *types.Header, set *types.ValidatorSet) {
+func (f *Fetcher) fetchFrontier(tip *types.Header, set *types.ValidatorSet) {
 	sources, isDecided := map[string]types.Bitmap{}, false
 	countResponse := func(source wire.Peer, frontier *types.HistoryFrontier, finish func(error)) {
 		finish(nil)
@@ -107,10 +109,10 @@ func (f *fetcher) fetchFrontier(tip *types.Header, set *types.ValidatorSet) {
 			})
 		}
 	}
-	f.Context.After(f.Context.Slot, f.scheduleCheck)
+	f.Context.After(f.Context.Slot, f.finishCheck)
 }
 
-func (f *fetcher) storeFrontier(frontier types.HistoryFrontier, tip *types.Header) {
+func (f *Fetcher) storeFrontier(frontier types.HistoryFrontier, tip *types.Header) {
 	f.Context.RunChecked(loop.LaneSync, func() error { return f.Prover.StoreFrontier(frontier, tip) }, func(err error) {
 		if err != nil {
 			f.Context.Logger.Warn("cannot store the history frontier", "height", tip.Height, "error", err)

@@ -65,7 +65,6 @@ func (t *Table) ListRelays() types.Bitmap {
 func (t *Table) recordMeshProgress() {
 	if !t.isDialing && len(t.nonHubs) > 0 && !t.hubs.Has(t.self.Node) && !t.isQuorumConnected() {
 		t.isDialing, t.peakCount = true, 0
-		t.ctx.After(t.ctx.Slot, t.finishDialingIfSettled)
 	}
 	if t.isDialing && len(t.connected) > t.peakCount {
 		t.peakCount, t.peakAt = len(t.connected), t.ctx.Elapsed()
@@ -91,14 +90,13 @@ func (t *Table) areMostHubsActive() bool {
 	return 2*activeCount > t.hubs.Count()
 }
 
-// finishDialingIfSettled repeats once per slot while isDialing.
-func (t *Table) finishDialingIfSettled() {
+// FinishDialingIfSettled announces a mesh that is complete or has stopped growing.
+func (t *Table) FinishDialingIfSettled() {
 	if !t.isDialing {
 		return
 	}
 	hasAllNodes := !slices.ContainsFunc(t.nonHubs, func(node types.NodeID) bool { return !t.isConnected(node) })
 	if !hasAllNodes && t.ctx.Elapsed()-t.peakAt < t.ctx.Tuning().Recovery.SettlingDelay {
-		t.ctx.After(t.ctx.Slot, t.finishDialingIfSettled)
 		return
 	}
 	t.isDialing = false

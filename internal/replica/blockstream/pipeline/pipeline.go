@@ -62,7 +62,6 @@ func New(ctx *loop.Context, dependencies Dependencies) *Pipeline {
 	p.streams = broadcast.NewStreamReceiver(dependencies.Repairer, p)
 	loop.Handle(ctx, wire.KindOrderReport, p.handleReport)
 	loop.Handle(ctx, wire.KindHandover, p.handleHandover)
-	ctx.RunEvery(ctx.Slot, p.peers.UpdateLandmark)
 	p.batches.Subscribe(func() {
 		p.ResumeReceptions()
 		p.orderIfReady()

@@ -78,6 +78,7 @@ func (c *cluster) startNode(id types.NodeID, fs *vfs.MemFS) *testNode {
 	node := &testNode{process: c.network.AddNode(id), fs: fs, scheme: &countingScheme{Scheme: c.Scheme}}
 	node.process.Context.Scheme = node.scheme
 	node.Enforcer = testnet.Must(Open(node.process.Context, fs, "/slasher", node.process, c, c.Ledger.Registry()))
+	node.ctx.RunEvery(node.ctx.Slot, node.HandleTick)
 	return node
 }
 

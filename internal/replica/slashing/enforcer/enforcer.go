@@ -88,10 +88,6 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, peers Peers, store vot
 	loop.Serve(ctx, wire.KindVoteCheckRequest, e.serveVoteCheck)
 	loop.Handle(ctx, wire.KindEvidence, e.handleEvidence)
 	loop.Handle(ctx, wire.KindStrayVotes, e.handleStrayVotes)
-	ctx.RunEvery(ctx.Slot, func() {
-		e.spreadOverdueEvidence()
-		e.indexStoredBlocks()
-	})
 	e.indexStoredBlocks()
 	return e, nil
 }
@@ -167,6 +163,12 @@ func (e *Enforcer) HandleView(view types.View, leader, nextLeader types.NodeID) 
 	e.offered, e.hasRefused = nil, false
 	clear(e.forwarded)
 	e.forwardPending()
+}
+
+// HandleTick must be called once per slot.
+func (e *Enforcer) HandleTick() {
+	e.spreadOverdueEvidence()
+	e.indexStoredBlocks()
 }
 
 // HandleFinalized indexes the block's votes and drops what it made obsolete.

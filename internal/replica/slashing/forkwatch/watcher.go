@@ -100,7 +100,6 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, d Dependencies) (*Watc
 		Kind: wire.KindForkRequest, Class: resolver.Live, MaxQueuedPerNode: maxRequestsPerSlot, Handle: w.serveRequest,
 	})
 	loop.Handle(ctx, wire.KindForkNotice, func(peer wire.Peer, branch *voteindex.Branch) { w.startInvestigation(peer, branch, true) })
-	ctx.RunEvery(ctx.Slot, w.continueHalt)
 	return w, nil
 }
 
@@ -162,9 +161,9 @@ func (w *Watcher) publishFork() {
 	w.sendNotices()
 }
 
-// continueHalt runs once per slot, so that peers that were cut off halt too, and
+// ContinueHalt runs once per slot, so that peers that were cut off halt too, and
 // the report is completed.
-func (w *Watcher) continueHalt() {
+func (w *Watcher) ContinueHalt() {
 	if !w.isHalted {
 		return
 	}

@@ -66,6 +66,7 @@ func (c *cluster) startNode(id types.NodeID, fs *vfs.MemFS) *testNode {
 	n.Watcher = testnet.Must(Open(n.process.Context, fs, "/fork", Dependencies{
 		Chain: n, Peers: n.process, Resolver: fetcher, Store: n.side.Prover, OnHalt: func() { n.haltCount++ },
 	}))
+	n.ctx.RunEvery(n.ctx.Slot, n.ContinueHalt)
 	return n
 }
 
