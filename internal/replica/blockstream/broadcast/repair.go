@@ -215,7 +215,14 @@ func (r *Repairer) addOfferer(missing *missingItem, peer wire.Peer) {
 // links are congested, and then further copies would make it later still.
 func (r *Repairer) listSources(missing *missingItem) []wire.Peer {
 	sourceCount := bits.Len(1 + uint((r.ctx.Elapsed()-missing.offeredAt)/(2*r.getRepairDelay())))
-	return missing.offerers[:min(len(missing.offerers), sourceCount)]
+	offerers := missing.offerers
+	if missing.need == NeedAnnounced {
+		// No block needs the item yet, and the copies for all validators would fill a leader's link.
+		offerers = slices.DeleteFunc(slices.Clone(offerers), func(peer wire.Peer) bool {
+			return peer.Node == r.turn.Leader || peer.Node == r.turn.FindLeader(r.turn.View+1)
+		})
+	}
+	return offerers[:min(len(offerers), sourceCount)]
 }
 
 // fetchItem starts or updates the request for missing.
