@@ -1,6 +1,7 @@
 package batchpool
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"time"
@@ -38,7 +39,8 @@ func (p *Pool) OpenBlock(ancestors []*ledger.Result) {
 
 func (p *Pool) clearOrder() {
 	clear(p.orderedCounts)
-	p.history.hasOpenOrder = false
+	clear(p.trustedAt)
+	p.distrusted, p.history.hasOpenOrder = nil, false
 }
 
 // RecordMissingBatch records that the open block has a batch that is not held.
@@ -103,15 +105,18 @@ func (p *Pool) ListDistrusted() types.Bitmap {
 	return distrusted
 }
 
+// recordTrust restarts the wait of a sender's batches when the leader begins to trust it, because
+// they have caused no reminder until then. It does so once per block, so that no leader can repeat it.
+func (p *Pool) recordTrust() {
+	distrusted := p.ListDistrusted()
+	for sender := range p.distrusted.Subtract(distrusted).All() {
+		p.trustedAt[sender] = cmp.Or(p.trustedAt[sender], p.ctx.Elapsed())
+	}
+	p.distrusted = p.distrusted.Union(distrusted)
+}
+
 // RemindLeader tells the leader of the batches that have waited for minAge or longer.
 func (p *Pool) RemindLeader(minAge time.Duration) {
-	// A distrusted sender's batch causes no reminder, so it must not be overdue as soon as the distrust ends.
-	distrusted := p.ListDistrusted()
-	for _, batch := range p.batches {
-		if batch.wasTrusted = batch.wasTrusted || !distrusted.Has(batch.Sender); !batch.wasTrusted {
-			batch.receivedAt = p.ctx.Elapsed()
-		}
-	}
 	var keys []broadcast.Key
 	for _, batch := range p.listOverdue(minAge) {
 		keys = append(keys, batch.Key)
@@ -136,11 +141,12 @@ func (p *Pool) listOverdue(minAge time.Duration) (overdue []*Batch) {
 	for _, orderedCount := range p.orderedCounts {
 		freeCount -= orderedCount
 	}
+	p.recordTrust()
 	now, listedBytes := p.ctx.Elapsed(), map[types.NodeID]int{}
 	trusted := types.NewBitmap(p.ListDisseminatorsAt(p.tip.Height)...).Subtract(p.ListDistrusted())
 	for _, batch := range p.batches {
 		isDue := trusted.Has(batch.Sender) && p.orderedCounts[batch.Sender] < min(expectedBatchCount, freeCount) && batch.Height <= p.tip.Height
-		if !isDue || batch.state != stateUnordered || now-batch.receivedAt < minAge {
+		if !isDue || batch.state != stateUnordered || now-max(batch.receivedAt, p.trustedAt[batch.Sender]) < minAge {
 			continue
 		}
 		if sizeBytes := listedBytes[batch.Sender] + len(batch.Bytes); sizeBytes <= 2*p.getFullAllowanceBytes(batch.Sender) {

@@ -50,8 +50,6 @@ type Batch struct {
 	IsReported bool
 	state      batchState
 	receivedAt time.Duration
-	// wasTrusted says that a leader has trusted the sender since then. Until that, receivedAt advances.
-	wasTrusted bool
 	// isSubmitted says that the verifier has got the batch.
 	isSubmitted bool
 	// lastView is zero, unless the batch was kept only because a leader had named it.
@@ -76,6 +74,9 @@ type Pool struct {
 	// orderedCounts has each sender's batches in the open block, which is that of openView.
 	orderedCounts map[types.NodeID]int
 	openView      types.View
+	// distrusted senders have been so during the open block. trustedAt has when that first ended.
+	distrusted types.Bitmap
+	trustedAt  map[types.NodeID]time.Duration
 	// finalHeights has the heights of finalized batches that a peer could still replay.
 	finalHeights map[broadcast.Key]uint64
 	// tipHashes identify the batches that the finalized tip has consumed.
@@ -92,6 +93,7 @@ func New(ctx *loop.Context, repairer *broadcast.Repairer, registry *ledger.Regis
 		batchesByKey: map[broadcast.Key]*Batch{}, finalHeights: map[broadcast.Key]uint64{},
 		unorderedBytes: map[types.NodeID]int{}, orderedCounts: map[types.NodeID]int{},
 		lastArrivals: map[types.NodeID]time.Duration{}, disseminators: map[schedule.Term][]types.NodeID{},
+		trustedAt:    map[types.NodeID]time.Duration{},
 		verification: verification{verifier: ledger.NewBatchVerifier(ctx.GenesisHash)},
 	}
 	p.notifier, p.receiver = loop.NewTrigger(ctx, p.notifySubscribers), broadcast.NewBatchReceiver(repairer, p, catchUp)

@@ -205,23 +205,21 @@ func (r *Repairer) isNamed(key Key) bool {
 	return missing != nil && missing.need != needReminded
 }
 
+// addOfferer also acts on a repeated offer, because listSources may have admitted another source since.
 func (r *Repairer) addOfferer(missing *missingItem, peer wire.Peer) {
-	if addIfAbsent(&missing.offerers, peer) {
-		r.fetchItem(missing)
-	}
+	addIfAbsent(&missing.offerers, peer)
+	r.fetchItem(missing)
 }
 
 // listSources admits further offerers at doubling intervals. An item is often late because
 // links are congested, and then further copies would make it later still.
 func (r *Repairer) listSources(missing *missingItem) []wire.Peer {
 	sourceCount := bits.Len(1 + uint((r.ctx.Elapsed()-missing.offeredAt)/(2*r.getRepairDelay())))
-	offerers := missing.offerers
-	if missing.need == NeedAnnounced {
-		// No block needs the item yet, and the copies for all validators would fill a leader's link.
-		offerers = slices.DeleteFunc(slices.Clone(offerers), func(peer wire.Peer) bool {
-			return peer.Node == r.turn.Leader || peer.Node == r.turn.FindLeader(r.turn.View+1)
-		})
-	}
+	offerers := slices.DeleteFunc(slices.Clone(missing.offerers), func(peer wire.Peer) bool {
+		// No block needs an announced item yet, and the copies for all validators would fill a leader's link.
+		isLeader := peer.Node == r.turn.Leader || peer.Node == r.turn.FindLeader(r.turn.View+1)
+		return (missing.need == NeedAnnounced && isLeader) || r.ctx.IsBlocked(peer.Node)
+	})
 	return offerers[:min(len(offerers), sourceCount)]
 }
 
