@@ -30,8 +30,18 @@ func TestAbandonedBlocksShrinkTheOrderUntilOneIsFinal(t *testing.T) {
 		checkLimits(minBytes>>(2*index+2), blockBytes)
 	}
 
-	p.MarkOrdered(p.batches)
-	p.HandleFinalized(&ledger.Finalized{Block: new(types.Block), Result: &ledger.Result{Registry: p.tip, BatchHashes: []types.Hash{batch.Hash()}}})
-	p.OpenBlock(nil)
+	finalizeBatch := func(block *types.Block) {
+		p.MarkOrdered(p.batches[len(p.batches)-1:])
+		result := &ledger.Result{Registry: p.tip, BatchHashes: []types.Hash{batch.Hash()}}
+		p.HandleFinalized(&ledger.Finalized{Block: block, Result: result})
+		p.OpenBlock(nil)
+	}
+	finalizeBatch(&types.Block{Batches: [][]byte{batch.Bytes}})
 	checkLimits(len(batch.Bytes)/2, MaxOrderedBytes)
+
+	// A block skips repeated transactions, which earn no allowance.
+	batch.Key[1]++
+	p.AdmitBatch(batch, false)
+	finalizeBatch(new(types.Block))
+	checkLimits(minBytes, MaxOrderedBytes)
 }
