@@ -42,11 +42,15 @@ func (p *Pool) checkDelivery() {
 	}
 	oldest, now, delay := p.bundles[index], p.ctx.Elapsed(), p.getAcknowledgmentDelay()
 	node, waitingSince := oldest.disseminator, oldest.changedAt
+	deadline := waitingSince + oldest.timeout
+	if !oldest.isAcknowledged {
+		deadline += delay - p.tuning.CollectionDelay // The acknowledgment may be in transit.
+	}
 	switch {
 	case now < waitingSince+delay:
 		p.deliveryTimer.RunBy(waitingSince + delay)
 		return
-	case p.peers.GetHealth(node) >= peers.Behind || now >= waitingSince+oldest.timeout+delay-p.tuning.CollectionDelay:
+	case p.peers.GetHealth(node) >= peers.Behind || now >= deadline:
 		p.failureCount++
 		p.peers.RecordFailure(node, peers.DutyDisseminate)
 		p.requeueBundles(func(sent *bundle) bool { return sent.disseminator == node && p.isUnconfirmed(sent) })
@@ -56,7 +60,10 @@ func (p *Pool) checkDelivery() {
 		usable := p.listUsableDisseminators()
 		p.probeDisseminators(append(usable[:min(len(usable), 2*p.countPreferred(), schedule.MaxDisseminators/2)], node))
 	}
-	p.deliveryTimer.RunBy(now + delay/4)
+	if deadline <= now || deadline > now+delay/4 {
+		deadline = now + delay/4 // The disseminator's health can change earlier.
+	}
+	p.deliveryTimer.RunBy(deadline)
 }
 
 // reviewBundles runs after each block. It ends the bundles that are resolved, and forwards
