@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -13,8 +14,19 @@ import (
 
 // Each leader alone gets more than its link can send to the others in a view.
 func TestLargePrivateBatchesCostNoViewOnSlowLinks(t *testing.T) {
+	t.Parallel()
+	for offset := range scaleSample(8) {
+		t.Run(fmt.Sprint("seed ", *firstSeed+offset), func(t *testing.T) { checkLargePrivateBatches(t, *firstSeed+offset) })
+	}
+}
+
+func checkLargePrivateBatches(t *testing.T, seed uint64) {
 	const blockCount, batchCount, batchBytes = 5, 4, 512 << 10
-	s, faulty, correct := startWithSmallFaultyValidator(t, 6, 20*time.Millisecond)
+	s := NewScript(t, Config{
+		Seed: seed, Trace: getTrace(), Latency: 20 * time.Millisecond,
+		Stakes: append(EqualStakes(6), 1), Byzantine: types.NewBitmap(6),
+	})
+	faulty, correct := s.Hosts[6], s.Hosts[:6]
 	for _, h := range correct {
 		h.Limits.LinkBitsPerSecond = 25e6
 	}
