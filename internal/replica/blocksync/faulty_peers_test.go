@@ -234,3 +234,26 @@ func TestForgedSignatureIsNeverStored(t *testing.T) {
 		}
 	}
 }
+
+func TestDistantPeerThatWithholdsAFalseHeightDoesNotStopReplay(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, getBatchedChain())
+	nodes := c.startNodes(3, 0)
+	server, follower, faulty := nodes[0], nodes[1], nodes[2]
+	follower.table.RemoteRoundTrips[faulty.Peer.Node] = follower.Context.Tuning().Peers.MaxPropagation
+	c.Filter = func(message *looptest.Message) bool { return message.From != faulty.Peer }
+	c.finalizeBlocks(server, c.source, 1)
+	c.requireHeight(follower, 1, 3)
+	faulty.Height = math.MaxUint64
+	for height := uint64(2); height <= 6; height++ {
+		c.RunFor(5 * follower.Context.Slot)
+		if rangeCount := len(follower.replay.ranges); rangeCount != 1 {
+			t.Errorf("the false height causes %d fetches, expected 1", rangeCount)
+		}
+		c.finalizeBlocks(server, c.source, height)
+		follower.Request(server.Peer, height)
+		if c.RunFor(10 * time.Millisecond); follower.Height != height {
+			t.Fatalf("follower has height %d, expected %d", follower.Height, height)
+		}
+	}
+}

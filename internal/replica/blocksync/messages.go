@@ -89,11 +89,8 @@ func (r *blockRange) extendsBlock(parent *types.Header) bool {
 	return index < uint64(len(r.blocks)) && r.blocks[index].Header.ParentHash == parent.Hash()
 }
 
-// estimateBlockBytes returns about the size of the complete blocks, or zero if r is nil.
+// estimateBlockBytes returns about the size of the complete blocks.
 func (r *blockRange) estimateBlockBytes() (sizeBytes int) {
-	if r == nil {
-		return 0
-	}
 	for _, outline := range r.blocks {
 		sizeBytes += outline.EstimateBytes() + blockbody.EstimateBatchBytes(outline.Header.OutcomeCount)
 	}

@@ -39,7 +39,7 @@ func (p *replayRange) isOutdated(nextHeight uint64) bool {
 	return p.getLastHeight() < nextHeight || (p.fetched == nil && p.heights.First < nextHeight && p.task.WasRefused())
 }
 
-// replay fetches consecutive ranges at once, and imports them in order.
+// replay fetches the batches of consecutive ranges at once, and imports them in order.
 type replay struct {
 	*Syncer
 	trigger        *loop.Trigger
@@ -49,9 +49,6 @@ type replay struct {
 
 	// ranges are sorted, and may overlap.
 	ranges []*replayRange
-	// rangeBlockCount blocks fill about one response, with outlineBytes for each.
-	rangeBlockCount uint64
-	outlineBytes    int
 	// ancestors are verified blocks that wait for the block that finalizes them.
 	ancestors   []*types.Block
 	isImporting bool
@@ -61,7 +58,7 @@ type replay struct {
 }
 
 func newReplay(s *Syncer) *replay {
-	r := &replay{Syncer: s, claimedHeights: map[wire.Peer]uint64{}, rangeBlockCount: 4}
+	r := &replay{Syncer: s, claimedHeights: map[wire.Peer]uint64{}}
 	r.trigger = loop.NewTrigger(s.ctx, r.advanceReplay)
 	return r
 }
@@ -170,6 +167,7 @@ func (r *replay) restartReplay() {
 }
 
 // planRanges fills the gaps from nextHeight on, and returns the first ranges, which the limits allow.
+// It stops after the first unverified range, so a false claimedHeight causes only one fetch.
 func (r *replay) planRanges(nextHeight, claimedHeight uint64) []*replayRange {
 	maxCount, index, totalBytes := r.tuning.MaxReplayRanges, 0, 0
 	if r.stateSync.displacesReplay() {
@@ -177,11 +175,14 @@ func (r *replay) planRanges(nextHeight, claimedHeight uint64) []*replayRange {
 	}
 	for ; index < maxCount && nextHeight <= claimedHeight && totalBytes < r.tuning.MaxReplayBytes; index++ {
 		if index == len(r.ranges) || r.ranges[index].heights.First > nextHeight {
-			heights := blockstore.Range{First: nextHeight, Last: min(nextHeight+r.rangeBlockCount-1, claimedHeight)}
+			heights := blockstore.Range{First: nextHeight, Last: min(nextHeight+maxBlocksPerResponse-1, claimedHeight)}
 			if index < len(r.ranges) {
 				heights.Last = min(heights.Last, r.ranges[index].heights.First-1)
 			}
 			r.ranges = slices.Insert(r.ranges, index, r.fetchRange(heights))
+		}
+		if r.ranges[index].download == nil {
+			return r.ranges[:index+1]
 		}
 		nextHeight = max(nextHeight, r.ranges[index].getLastHeight()+1)
 		totalBytes += r.ranges[index].fetched.estimateBlockBytes()
@@ -193,8 +194,8 @@ func (r *replay) fetchRange(heights blockstore.Range) *replayRange {
 	planned := &replayRange{heights: heights}
 	request := &blocksRequest{heights: heights, pathHeight: r.getCheckpointHeight()}
 	planned.task = resolver.Fetch(r.resolver, resolver.Request[blockRange]{
-		Class: resolver.Live, Origin: resolver.LocalOrigin,
-		SizeBytes:   int(heights.Last-heights.First+1) * r.outlineBytes,
+		Class: resolver.Live, Origin: resolver.HeightClaimOrigin,
+		SizeBytes:   min(int(heights.Last-heights.First+1)*r.tuning.MaxInlineBytes, r.tuning.PieceBytes),
 		ListSources: func() []wire.Peer { return r.listPeersAt(max(heights.First, r.getTipHeight()+1)) },
 		Kind:        wire.KindSyncRequest, Message: request,
 		Validate: func(source wire.Peer, fetched *blockRange, finish func(error)) {
@@ -204,8 +205,6 @@ func (r *replay) fetchRange(heights blockstore.Range) *replayRange {
 			}
 			planned.fetched, planned.source, planned.finish = fetched, source, finish
 			r.claimedHeights[source] = max(r.claimedHeights[source], fetched.tipHeight)
-			blockCount := len(fetched.blocks) * targetResponseBytes / fetched.estimateBlockBytes()
-			r.rangeBlockCount = uint64(min(max(blockCount, 1), maxBlocksPerResponse))
 			r.trigger.RunSoon()
 		},
 	})

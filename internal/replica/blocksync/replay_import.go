@@ -66,7 +66,7 @@ func (r *replay) downloadRange(planned *replayRange) {
 	} else if r.targetHeight == tipHeight+1 {
 		options.Class = resolver.Live // The node can vote again after this block.
 	}
-	r.outlineBytes, planned.download = last.EstimateBytes(), r.startRangeDownload(planned.fetched.blocks, options)
+	planned.download = r.startRangeDownload(planned.fetched.blocks, options)
 }
 
 // importFirstRange passes the chain the complete blocks up to the last one with a finalizing

@@ -37,19 +37,19 @@ func TestOneBlockTakesOneRoundTrip(t *testing.T) {
 	}
 }
 
-func TestReplayFollowsErasAndAncestorsFromSeveralPeers(t *testing.T) {
+func TestReplayFollowsErasAndAncestors(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, getTestChain())
 	c.startNodes(4, replayHeight)
-	client, servers := c.startNodes(1, 0)[0], map[wire.Peer]bool{}
+	client, responseCount := c.startNodes(1, 0)[0], 0
 	c.Filter = func(message *looptest.Message) bool {
-		editResponse(message, wire.KindSyncResponse, func(*blockRange) { servers[message.From] = true })
+		editResponse(message, wire.KindSyncResponse, func(*blockRange) { responseCount++ })
 		return true
 	}
 	c.requireHeight(client, replayHeight, 2)
 	c.requireHistory(client, 0)
-	if client.executedCount != replayHeight || len(servers) != 4 {
-		t.Fatalf("replayed %d blocks from %d peers, expected %d from 4", client.executedCount, len(servers), replayHeight)
+	if client.executedCount != replayHeight || responseCount != 2 {
+		t.Fatalf("replayed %d blocks from %d responses, expected %d from one per era", client.executedCount, responseCount, replayHeight)
 	}
 }
 

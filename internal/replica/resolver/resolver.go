@@ -30,8 +30,10 @@ const (
 	classCount
 )
 
-// The origins of the fetches that no other node's claim has caused. Their callers bound them.
+// The origins of the fetches that no single node's claim has caused. Their callers bound them.
 const (
+	// HeightClaimOrigin is for blocks whose existence any peers claim.
+	HeightClaimOrigin types.NodeID = math.MaxUint32 - 2
 	// ClientOrigin is for the requests of the node's clients.
 	ClientOrigin types.NodeID = math.MaxUint32 - 1
 	// LocalOrigin is for the node's own needs.

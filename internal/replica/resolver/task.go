@@ -71,7 +71,7 @@ func Fetch[T any, P codec.Pointer[T]](r *Resolver, request Request[T]) *Task {
 		r.peers.ProbeUnmeasured() // A restarted node does not know yet which peers are at its site.
 	}
 	origin := r.classes[request.Class].ensureOrigin(request.Origin)
-	if origin.taskCount >= r.tuning.MaxTasksPerOrigin && request.Origin < ClientOrigin {
+	if origin.taskCount >= r.tuning.MaxTasksPerOrigin && request.Origin < HeightClaimOrigin {
 		return nil
 	}
 	origin.taskCount++
