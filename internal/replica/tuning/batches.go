@@ -38,8 +38,8 @@ type Batches struct {
 	// A disseminator verifies and publishes from MinRoundBytes to MaxRoundBytes at a time, and
 	// less once CollectionDelay has passed.
 	MinRoundBytes, MaxRoundBytes int
-	// LocalBatchBytes fit one frame of a peer connection. WideAreaBatchBytes fit TCP's initial
-	// window once they are compressed.
+	// Once they are compressed, LocalBatchBytes fit one frame of a peer connection, and
+	// WideAreaBatchBytes fit TCP's initial window.
 	LocalBatchBytes, WideAreaBatchBytes int
 	// Below MinCompressedBytes, compression saves no packet.
 	MinCompressedBytes int
@@ -98,7 +98,7 @@ func newBatches(slot time.Duration) Batches {
 		MaxQueuedBytes:            24 << 20,
 		MinRoundBytes:             256 << 10,
 		MaxRoundBytes:             1 << 20,
-		LocalBatchBytes:           64 << 10,
+		LocalBatchBytes:           96 << 10,
 		WideAreaBatchBytes:        20 << 10,
 		MinCompressedBytes:        2 << 10,
 
