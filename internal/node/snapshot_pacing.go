@@ -7,7 +7,7 @@ import (
 )
 
 // snapshotBytesPerSlot finishes the state of 200,000 transfers/s within its interval.
-const snapshotBytesPerSlot = 40 << 20
+const snapshotBytesPerSlot = 24 << 20
 
 // paceSnapshot spreads a snapshot over many slots. All validators write theirs at the
 // same height, so at full speed they would all be late together.
