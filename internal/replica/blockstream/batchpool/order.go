@@ -1,7 +1,6 @@
 package batchpool
 
 import (
-	"cmp"
 	"iter"
 	"maps"
 	"time"
@@ -39,8 +38,7 @@ func (p *Pool) OpenBlock(ancestors []*ledger.Result) {
 
 func (p *Pool) clearOrder() {
 	clear(p.orderedCounts)
-	clear(p.trustedAt)
-	p.distrusted, p.history.hasOpenOrder = nil, false
+	p.history.hasOpenOrder = false
 }
 
 // RecordMissingBatch records that the open block has a batch that is not held.
@@ -105,14 +103,16 @@ func (p *Pool) ListDistrusted() types.Bitmap {
 	return distrusted
 }
 
-// recordTrust restarts the wait of a sender's batches when the leader begins to trust it, because
-// they have caused no reminder until then. It does so once per block, so that no leader can repeat it.
-func (p *Pool) recordTrust() {
-	distrusted := p.ListDistrusted()
-	for sender := range p.distrusted.Subtract(distrusted).All() {
-		p.trustedAt[sender] = cmp.Or(p.trustedAt[sender], p.ctx.Elapsed())
+// excludeDistrustedTime keeps a batch from aging while the leader distrusts its sender, because
+// it causes no reminder then.
+func (p *Pool) excludeDistrustedTime() {
+	now := p.ctx.Elapsed()
+	for _, batch := range p.batches {
+		if p.distrusted.Has(batch.Sender) {
+			batch.waitingSince = min(batch.waitingSince+now-p.trustCheckedAt, now)
+		}
 	}
-	p.distrusted = p.distrusted.Union(distrusted)
+	p.distrusted, p.trustCheckedAt = p.ListDistrusted(), now
 }
 
 // RemindLeader tells the leader of the batches that have waited for minAge or longer.
@@ -141,12 +141,12 @@ func (p *Pool) listOverdue(minAge time.Duration) (overdue []*Batch) {
 	for _, orderedCount := range p.orderedCounts {
 		freeCount -= orderedCount
 	}
-	p.recordTrust()
+	p.excludeDistrustedTime()
 	now, listedBytes := p.ctx.Elapsed(), map[types.NodeID]int{}
-	trusted := types.NewBitmap(p.ListDisseminatorsAt(p.tip.Height)...).Subtract(p.ListDistrusted())
+	trusted := types.NewBitmap(p.ListDisseminatorsAt(p.tip.Height)...).Subtract(p.distrusted)
 	for _, batch := range p.batches {
 		isDue := trusted.Has(batch.Sender) && p.orderedCounts[batch.Sender] < min(expectedBatchCount, freeCount) && batch.Height <= p.tip.Height
-		if !isDue || batch.state != stateUnordered || now-max(batch.receivedAt, p.trustedAt[batch.Sender]) < minAge {
+		if !isDue || batch.state != stateUnordered || now-batch.waitingSince < minAge {
 			continue
 		}
 		if sizeBytes := listedBytes[batch.Sender] + len(batch.Bytes); sizeBytes <= 2*p.getFullAllowanceBytes(batch.Sender) {

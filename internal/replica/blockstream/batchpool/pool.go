@@ -47,9 +47,9 @@ func (s batchState) usesWindow() bool { return s == stateUnordered || s == state
 type Batch struct {
 	broadcast.Batch
 	// IsReported says that a quorum has reported the batch at the end of an earlier view.
-	IsReported bool
-	state      batchState
-	receivedAt time.Duration
+	IsReported   bool
+	state        batchState
+	waitingSince time.Duration
 	// isSubmitted says that the verifier has got the batch.
 	isSubmitted bool
 	// lastView is zero, unless the batch was kept only because a leader had named it.
@@ -74,9 +74,9 @@ type Pool struct {
 	// orderedCounts has each sender's batches in the open block, which is that of openView.
 	orderedCounts map[types.NodeID]int
 	openView      types.View
-	// distrusted senders have been so during the open block. trustedAt has when that first ended.
-	distrusted types.Bitmap
-	trustedAt  map[types.NodeID]time.Duration
+	// distrusted is the result of ListDistrusted at trustCheckedAt.
+	distrusted     types.Bitmap
+	trustCheckedAt time.Duration
 	// finalHeights has the heights of finalized batches that a peer could still replay.
 	finalHeights map[broadcast.Key]uint64
 	// tipHashes identify the batches that the finalized tip has consumed.
@@ -93,7 +93,6 @@ func New(ctx *loop.Context, repairer *broadcast.Repairer, registry *ledger.Regis
 		batchesByKey: map[broadcast.Key]*Batch{}, finalHeights: map[broadcast.Key]uint64{},
 		unorderedBytes: map[types.NodeID]int{}, orderedCounts: map[types.NodeID]int{},
 		lastArrivals: map[types.NodeID]time.Duration{}, disseminators: map[schedule.Term][]types.NodeID{},
-		trustedAt:    map[types.NodeID]time.Duration{},
 		verification: verification{verifier: ledger.NewBatchVerifier(ctx.GenesisHash)},
 	}
 	p.notifier, p.receiver = loop.NewTrigger(ctx, p.notifySubscribers), broadcast.NewBatchReceiver(repairer, p, catchUp)
@@ -189,9 +188,9 @@ func (p *Pool) Publish(parts []*ledger.Batch, shape broadcast.Shape) broadcast.K
 }
 
 func (p *Pool) addBatch(added broadcast.Batch) *Batch {
-	batch := &Batch{Batch: added, state: stateFinal, receivedAt: p.ctx.Elapsed()}
+	batch := &Batch{Batch: added, state: stateFinal, waitingSince: p.ctx.Elapsed()}
 	p.batches, p.batchesByKey[added.Key] = append(p.batches, batch), batch
-	p.lastArrivals[added.Sender] = batch.receivedAt
+	p.lastArrivals[added.Sender] = batch.waitingSince
 	p.setState(batch, stateUnordered)
 	for _, onBatch := range p.batchSubscribers {
 		onBatch(&batch.Batch)
