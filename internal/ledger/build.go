@@ -27,7 +27,7 @@ func (e *Execution) FilterBatch(batch *Batch) (included []byte, isFull bool, err
 		}
 		e.filtered = append(e.filtered, batch)
 		if !isFull {
-			e.batchHashes = append(e.batchHashes, batch.Hash())
+			e.recordConsumedBatch(batch.Hash(), len(batch.Bytes)-len(included))
 		}
 		switch len(included) {
 		case 0:
@@ -39,6 +39,15 @@ func (e *Execution) FilterBatch(batch *Batch) (included []byte, isFull bool, err
 		return nil
 	})
 	return included, isFull, err
+}
+
+func (e *Execution) recordConsumedBatch(hash types.Hash, skippedBytes int) {
+	if e.batchHashes = append(e.batchHashes, hash); e.skippedBytes == nil {
+		e.skippedBytes = map[types.Hash]int{}
+	}
+	if _, isCopy := e.skippedBytes[hash]; !isCopy {
+		e.skippedBytes[hash] = skippedBytes
+	}
 }
 
 // verifySignatures also checks the filtered batches that no BatchVerifier has accepted by now.

@@ -39,6 +39,7 @@ type Execution struct {
 	outcomes         *merkle.Tree
 	transactionsHash types.Hash
 	batchHashes      []types.Hash
+	skippedBytes     map[types.Hash]int
 	filtered         []*Batch
 	isFinished       bool
 	err              error
@@ -223,7 +224,8 @@ func (e *Execution) Finish(votes *types.Votes) (result *Result, err error) {
 		e.outcomes.Root()
 		result = &Result{
 			Results: e.results, Outcomes: e.outcomes, IDs: e.overlay.ids, ParentStateRoot: e.base.root, TransactionsHash: e.transactionsHash,
-			Registry: e.state.registry, EndsEra: e.state.registry.Set != e.base.registry.Set, PaidOut: paidOut, BatchHashes: e.batchHashes,
+			Registry: e.state.registry, EndsEra: e.state.registry.Set != e.base.registry.Set, PaidOut: paidOut,
+			BatchHashes: e.batchHashes, SkippedBytes: e.skippedBytes,
 		}
 		e.isFinished, e.signatures = true, nil
 		return nil

@@ -27,6 +27,8 @@ type Result struct {
 	TransactionsHash types.Hash
 	// BatchHashes are those of the batches that the block has consumed whole, before FilterBatch.
 	BatchHashes []types.Hash
+	// SkippedBytes has what FilterBatch has skipped of the first batch with each hash.
+	SkippedBytes map[types.Hash]int
 	// Registry is the registry after the block.
 	Registry *Registry
 	EndsEra  bool

@@ -89,3 +89,16 @@ func TestBatchWithheldFromTheLeaderDoesNotCostItsView(t *testing.T) {
 	d.publishCopies(200)
 	d.checkLeaderFinalizes(t)
 }
+
+func TestResultCountsRepeatedTransactionsAsSkipped(t *testing.T) {
+	const copyCount = 10
+	d := startFaultyDisseminator(t)
+	var finalized *ledger.Finalized
+	d.leader.Replica().Chain.Subscribe(func(event *ledger.Finalized) { finalized = event })
+	d.publishCopies(copyCount)
+	d.checkLeaderFinalizes(t)
+	actual := finalized.Result.SkippedBytes[finalized.Result.BatchHashes[0]]
+	if expected := (copyCount - 1) * finalized.Block.CountBatchBytes(); actual != expected || expected == 0 {
+		t.Errorf("the block has skipped %d bytes of the batch, expected %d", actual, expected)
+	}
+}

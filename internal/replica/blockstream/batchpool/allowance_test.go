@@ -30,18 +30,19 @@ func TestAbandonedBlocksShrinkTheOrderUntilOneIsFinal(t *testing.T) {
 		checkLimits(minBytes>>(2*index+2), blockBytes)
 	}
 
-	finalizeBatch := func(block *types.Block) {
+	finalizeBatch := func(skippedBytes int) {
 		p.MarkOrdered(p.batches[len(p.batches)-1:])
 		result := &ledger.Result{Registry: p.tip, BatchHashes: []types.Hash{batch.Hash()}}
-		p.HandleFinalized(&ledger.Finalized{Block: block, Result: result})
+		result.SkippedBytes = map[types.Hash]int{batch.Hash(): skippedBytes}
+		p.HandleFinalized(&ledger.Finalized{Block: &types.Block{Batches: [][]byte{make([]byte, 20*minBytes)}}, Result: result})
 		p.OpenBlock(nil)
 	}
-	finalizeBatch(&types.Block{Batches: [][]byte{batch.Bytes}})
+	finalizeBatch(0)
 	checkLimits(len(batch.Bytes)/2, MaxOrderedBytes)
 
 	// A block skips repeated transactions, which earn no allowance.
 	batch.Key[1]++
 	p.AdmitBatch(batch, false)
-	finalizeBatch(new(types.Block))
+	finalizeBatch(len(batch.Bytes))
 	checkLimits(minBytes, MaxOrderedBytes)
 }

@@ -261,8 +261,8 @@ func (p *Pool) CountUnorderedBytes(sender types.NodeID) int { return p.unordered
 func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	p.tip, p.tipHashes = finalized.Result.Registry, collectHashes(finalized.Result)
 	p.receiver.HandleRegistry(p.tip)
-	senderBytes, blockBytes := map[types.NodeID]int{}, finalized.Block.CountBatchBytes()
-	p.history.blockBytes[p.tip.Height%uint64(len(p.history.blockBytes))] = blockBytes
+	senderBytes, isCounted := map[types.NodeID]int{}, map[types.Hash]bool{}
+	p.history.blockBytes[p.tip.Height%uint64(len(p.history.blockBytes))] = finalized.Block.CountBatchBytes()
 	p.history.senderBytes[p.tip.Height%uint64(len(p.history.senderBytes))] = senderBytes
 	p.history.abandonedCount = 0
 	if finalized.Block.Header.View >= p.openView {
@@ -277,7 +277,10 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 			p.setState(batch, stateFinal)
 			p.finalHeights[batch.Key] = batch.Height
 			// Repeated transactions cost their sender nothing, so they must not earn an allowance.
-			senderBytes[batch.Sender] = min(senderBytes[batch.Sender]+len(batch.Bytes), blockBytes)
+			if !isCounted[batch.Hash()] {
+				senderBytes[batch.Sender] += len(batch.Bytes) - finalized.Result.SkippedBytes[batch.Hash()]
+				isCounted[batch.Hash()] = true
+			}
 		}
 	}
 	maps.DeleteFunc(p.finalHeights, func(_ broadcast.Key, height uint64) bool { return height+lifetimeBlocks < p.tip.Height })
