@@ -60,7 +60,24 @@ The recorder also streamed, but transactions past the limit of open requests wai
 number of goroutines. The limit is now 16,384 requests, at which the schedule waits. It was not measured under overload.
 Against one validator at 12,000 transfers/s, `load` takes 228 MiB for 24 s and 253 MiB for 240 s.
 
-## Remaining growth
+## Status samples and votes
 
-`check` still holds all status samples and votes, which grow with validators times duration. An hour with 640
-validators has about 2.3 million of each, which probably take several GB. That was not measured.
+Both grow with validators times duration: an hour with 640 validators has 2.3 million of each. The benchmark now has that size, and 10 million accounts.
+
+| Data | Design | Not built |
+| --- | --- | --- |
+| Status samples | A `spill` with one partition per 32 slots, which three scans read in time order. Each check keeps one small state per node. | Merging the shards' files directly: their lines are only nearly in time order. |
+| Connectivity | One scan feeds a tracker for each deadline, which keeps time ranges. Before, each change of any node stored 13 KB. | |
+| Votes | The first pass keeps one signer bitmap per link, and finds each key's conflicting links. The second keeps only the votes for those. | A window of recent rounds misses a vote that surrounds one from an hour earlier. Partitions by key copy each certificate 640 times. |
+| Blocks and proofs | They are streamed, and verified in batches. Shards share one header per height. | Headers on disk: an estimated 2 KB per block remain, or 4 MB an hour. |
+| The recorder's vote hashes | The latest 131,072. A vote that is recorded twice counts from its earlier time. | |
+
+One run each with `GOMAXPROCS=4`, on a busy machine:
+
+| `check` | Peak RSS for 6 minutes, MiB | For 60 minutes, MiB | CPU for 60 minutes, s |
+| --- | --- | --- | --- |
+| bd64f84 | 1,131 | 8,915 | 549 |
+| 5bab5db | 526 | 515 | 466 |
+
+Both binaries gave the same verdicts and figures on 116 tampered histories: 58, each with and without its fault timeline. In four, a message cites
+another pair of one key's conflicting votes, or the pair in the other order. The recorder was not measured for an hour.
