@@ -57,3 +57,25 @@ through a new assertion: the verification of timeouts did not compare eras, and 
 
 The new medians are inside the old ranges, except the second p99. The VM waited for its host's CPUs in 15 of the 18 runs, and both figures rose with that wait,
 so a difference of a few percent would not show. The other three runs took 12.3 and 10.5 µs before, and 10.7 after.
+
+## One tick, one backoff, one quantile
+
+The redesign of the data path had added timers, and each retry loop had its own formula.
+
+| | 469af79 | bd64f84 | d54c735 |
+| --- | --- | --- | --- |
+| Timer call sites | 54 | 62 | 54 |
+| Lines | 14,174 | 18,973 | 19,864 |
+
+```sh
+git grep -E '\.(After|RunEvery|RunBy|RunAt)\(' COMMIT -- internal/replica ':!*_test.go' ':!*test/*' | grep -vc Expiry.After
+git grep -h '' COMMIT -- 'internal/replica/*.go' ':!*_test.go' ':!*test/*' | wc -l
+```
+
+`backoff.Policy` replaced twelve formulas, `quantile.Samples` three, and `loop.Trigger` three hand-written timers. The last three callbacks that were assigned
+after construction became arguments. The random simulations log a fingerprint of every message and its time, and over 300 seeds it was the same before and after.
+
+`Replica.handleTick` replaced the timers of seven components, and the frontier is checked when the tip changes instead of eight times per slot. That moves the
+phases, so it changes the fingerprint; [resource-faults.md](resource-faults.md) has the two faults that this exposed.
+
+The replica did not become shorter. `deadcode` finds no unreachable function, and every tuning value is read.

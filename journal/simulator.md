@@ -183,6 +183,7 @@ Keeping the bound on an intact disk was the alternative. It protects no deposit,
 
 Random runs do not replace the scripts for resource limits. 300 seeds each of `TestRandomFaults` passed with an unlimited allowance and block limit, and with
 refused batches charged in full to the relay. The scripts fail for both. They send over 14,000 batches, and a random flood has about 1,024 messages at most.
+[resource-faults.md](resource-faults.md) has the runs that find them.
 
 ## Timing runs
 

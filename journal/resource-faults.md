@@ -1,0 +1,82 @@
+# Finding resource faults with random runs
+
+## Problem
+
+The random adversary sent every message kind, yet 300 seeds of `TestRandomFaults` passed with two known resource faults put back. There were three causes:
+
+- Its messages were independent. A fault needs the same messages, to the same role, in each view.
+- Its floods were smaller than a window.
+- Its checks were the promises. One lost defense costs a view, the next defense prevents the stall, and other faults excuse the delay.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Larger floods in `TestRandomFaults` | Not built. It leaves the third cause, and raises the cost of every seed. |
+| Scale windows and budgets with `TuningDivisor` | Only the message budget's burst, to a sixteenth. The other sizes depend on each other. |
+| A separate mode with one fault and stricter checks | Chosen: `TestRandomResourceFaults`, at 0.23 s of CPU per seed. `TestRandomFaults` stays at 0.17 s. |
+
+Each faulty validator draws three to five rules (kind, audience, count, delay, batch fields), and kinds to ignore or delay. The weights of the draws were
+adjusted until each mutant below was found, so they favor known faults. Links and cores are unlimited in this mode.
+
+| Mutant in `tables/resources.toml` | Failing seeds of 300 |
+| --- | --- |
+| None | 0 |
+| The leader orders batches without reports | 20 |
+| Refused batches are charged in full to their relay | 9 |
+| A later view's seal blocks repairs | 29 |
+| Announced batches block the repair of ordered ones | 27 |
+| One queue for the reminders of all peers | 20 |
+| Forged probe answers, without weights and caps | 5 |
+| No timeout for a disseminator that appears paused | 2 |
+
+The last mutant treats 128 KiB of unordered batches as paused. With the original 2 MiB, an earlier draw found it in 0 of 100 seeds. Choosing the leader
+by deposits needs a search, and has only its script.
+
+## Faults that the runs found in the product
+
+The first version failed 29 of about 290 seeds. In each case below a correct leader lost its view.
+
+| Cause | Fix |
+| --- | --- |
+| Announced batches without a source kept all 64 open inquiries, so ordered ones were never fetched. Without it, 5 of 300 seeds failed. | A limit per need (2af0602, found at the same time by other work) |
+| The resolver forgot an origin whose tasks were cancelled, so unknown keys took a second share of the window after a view change. | An origin stays while it has awaited bytes, and one without any may always send. |
+| A faulty peer's reminder from the previous view outranked correct ones, because the counts restart with each view. | A later view's reminder wins. |
+| A blocked or silent first offerer left a reminded batch idle for a slot. | Blocked offerers are skipped, and each offer refreshes the fetch. |
+| A distrusted sender's batch caused no reminder, and was overdue once the distrust ended. | It ages only while the sender is trusted. Restarting its age once per batch, and then once per block, both failed under a flapping sender. |
+
+## Limits of the checks
+
+Two checks were narrowed after seeds had failed, and `docs/protocol.md` states both limits.
+
+- A view is checked only if its leader enters it three quarters of a slot before the seal, and is not suspended. A leader from which 600 batches of the
+  parent were withheld starts late (seeds 7 and 230 of the first version), and one that takes over after the slot's end has no time for a reminder (283).
+- With two faulty disseminators a transfer may wait 6.5 slots, not 4. Each can keep it for two blocks. An independent review found 2 of 2,500 seeds between the
+  two limits, and accepted the change.
+
+At d54c735, 4 of seeds 0 to 2,999 still fail, with 32,231 checked views. None has a gap of over 4 slots.
+
+| Seeds | Observation |
+| --- | --- |
+| 2886, 2903 | The block is sealed, and a quorum approves too late. In a traced seed of this kind, faulty validators offered an ordered batch and did not serve it. `listSources` admits a third source after six repair delays, which is 1.3 s at a round trip of 80 ms. Admitting sources sooner needs a measurement on full links. |
+| 850, 1801 | Validators report a leader that lacks one withheld batch. The cause is not traced. |
+
+## Two scripts that passed by their seed
+
+Merging the timers of a slot changed every run, and two scripts then failed. Both also failed before it in other seeds. Their limits are unchanged.
+
+`TestLargePrivateBatchesCostNoViewOnSlowLinks` failed in 19 of 40 seeds at bd64f84. The first guess was that a sender can always fill the leader's link, and that the
+test had to allow lost views. That was wrong: the leader was serving the previous view's announced batches to everyone.
+
+| Change, cumulative | Failing seeds |
+| --- | --- |
+| Before | 19 of 48 |
+| Repeated transactions earn no allowance | 18 of 48 |
+| No announced batch is fetched from the current leader | 9 of 48 |
+| Nor from the next one | 4 of 96 |
+| Reminders cover at most two allowances per sender (eb81347) | 0 of 96 |
+
+Not replacing a slow leader while its segments arrive also gave 0 of 96, instead of the last row. It was not kept, because it changes rule 7 for slow sites.
+
+`TestLeaderThatOrdersNothingLosesItsSlot` failed in 12 of 200 seeds. In the traced one the faulty leader was also the disseminator, and the replacement batch was a
+millisecond too young at the seal. An acknowledged bundle now expires at its timeout, about 70 ms earlier, and 200 seeds pass.
