@@ -115,6 +115,9 @@ func newSocket(conn net.Conn) (*socket, error) {
 }
 
 func (s *socket) Read(destination []byte) (int, error) {
+	if !s.isBuffered {
+		defer yieldHandshake()
+	}
 	if s.raw == nil || !s.isBuffered {
 		return s.Conn.Read(destination)
 	}
