@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"marlowe.example/marrow/internal/base/assert"
 	"marlowe.example/marrow/internal/ledger"
@@ -70,16 +71,26 @@ func (s *snapshotSchedule) observeFinalized(event *ledger.Finalized) {
 	write := func() error {
 		return s.store.WriteSnapshot(snapshot.Height, snapshot.Root, &yieldingSnapshot{state: snapshot, yield: s.yield})
 	}
+	finish := func(err error) {
+		s.isWriting = false
+		if errors.Is(err, blockstore.ErrIndirectFinality) {
+			s.isDue = true
+		} else {
+			s.handleStoreError(err)
+		}
+	}
 	s.ctx.Run(loop.LaneExecute, func() { snapshot = s.ledger.Snapshot() }, func() {
-		s.ctx.RunChecked(loop.LaneSnapshot, write, func(err error) {
-			s.isWriting = false
-			if errors.Is(err, blockstore.ErrIndirectFinality) {
-				s.isDue = true
-			} else {
-				s.handleStoreError(err)
-			}
-		})
+		s.ctx.After(s.drawWriteDelay(), func() { s.ctx.RunChecked(loop.LaneSnapshot, write, finish) })
 	})
+}
+
+// drawWriteDelay keeps the validators of a crowded host from writing to its disk at the same time.
+func (s *snapshotSchedule) drawWriteDelay() time.Duration {
+	const intervalDivisor = 4
+	if !s.ctx.IsLagging() {
+		return 0
+	}
+	return time.Duration(s.ctx.Random().Int64N(int64(s.SnapshotIntervalBlocks) * int64(s.ctx.Slot) / intervalDivisor))
 }
 
 // SnapshotStepBytes is the most that is written between two calls of Dependencies.Yield.
