@@ -28,11 +28,9 @@ func runResourceSeed(seed uint64, trace io.Writer) (c *Cluster) {
 	for _, h := range byzantine {
 		c.startStrategy(h)
 	}
-	// Each faulty disseminator can keep a transfer for two blocks and its timeout.
-	deadline := finalityTarget + time.Duration(len(byzantine)-1)*normalWait
 	for range 2 * (6 + c.random.IntN(8)) {
 		c.RunFor(c.drawDuration(Slot))
-		if h := drawElement(c.random, correct...); c.submitTimedTransfer(h, c.signRandomTransfers(1, false), deadline) {
+		if h := drawElement(c.random, correct...); c.submitTimedTransfer(h, c.signRandomTransfers(1, false), finalityTarget) {
 			c.reportViolation(PropertyWait, "%v refuses a transfer%v", h, (*hostSummary)(c))
 		}
 	}
