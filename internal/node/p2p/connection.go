@@ -36,6 +36,8 @@ type connection struct {
 	openedAt  time.Time
 	socket    *socket
 	stream    *tls.Conn
+	// The peer would disconnect after a message whose kind is kindCount or higher.
+	kindCount wire.Kind
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -86,6 +88,7 @@ func (m *Mesh) registerConnection(s session, sequence uint64) (c, previous *conn
 		sequence = m.lastSequence
 	}
 	c = newConnection(m, s, wire.Peer{Node: node, Instance: s.remote.Instance}, sequence)
+	c.kindCount = getKindCount(s.stream)
 	c.socket.onDataInFlight = func() { m.stalls.watchConnection(c) }
 	m.connections[node] = append(others, c)
 	m.connectionsByPhase[c.getHeartbeatPhase()] = append(m.connectionsByPhase[c.getHeartbeatPhase()], c)

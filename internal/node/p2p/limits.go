@@ -1,6 +1,10 @@
 package p2p
 
-import "time"
+import (
+	"time"
+
+	"marlowe.example/marrow/internal/replica/wire"
+)
 
 // limits holds the limits that tests reduce. The others are constants next to their use.
 type limits struct {
@@ -11,6 +15,8 @@ type limits struct {
 	maxInboundHandshakes           int
 	// reassemblyBytes must exceed the largest wire.Kind.MaxBytes.
 	reassemblyBytes int
+	// kindCount is the wire.KindCount that the handshake offers.
+	kindCount wire.Kind
 }
 
 var defaultLimits = limits{
@@ -19,4 +25,5 @@ var defaultLimits = limits{
 	handshakeTimeout:     30 * time.Second,
 	maxInboundHandshakes: 1024,
 	reassemblyBytes:      256 << 20,
+	kindCount:            wire.KindCount,
 }

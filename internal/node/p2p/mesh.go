@@ -168,7 +168,7 @@ func (m *Mesh) SetDirectory(entries []Entry) {
 func (m *Mesh) Send(peer wire.Peer, kind wire.Kind, payload []byte) {
 	if err := validateMessage(kind, int64(len(payload))); err != nil {
 		m.logWarning("dropped an invalid outbound message", "node", peer.Node, "error", err)
-	} else if c := m.findConnection(peer); c != nil && c.sendMessage(kind, payload) {
+	} else if c := m.findConnection(peer); c != nil && kind < c.kindCount && c.sendMessage(kind, payload) {
 		return
 	}
 	m.counters[kind].drops.Add(1)

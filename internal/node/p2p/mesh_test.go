@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
 
@@ -105,4 +106,25 @@ func TestHeartbeatsKeepIdleConnectionsOpenAndSilenceClosesThem(t *testing.T) {
 	silent.waitUntil("a reconnect", func() bool { return silent.connectCount > 1 })
 	idle.assertDelivery(acceptor)
 	idle.waitForConnects(1)
+}
+
+func TestPeerGetsOnlyTheKindsThatItsReleaseHas(t *testing.T) {
+	for kindCount := wire.BaseKindCount; kindCount <= wire.KindCount; kindCount++ {
+		for _, isOlderDialer := range []bool{false, true} {
+			newer, older := startNode(t, 0), startNode(t, 1, func(_ *Config, l *limits) { l.kindCount = kindCount })
+			dialer, acceptor := newer, older
+			if isOlderDialer {
+				dialer, acceptor = older, newer
+			}
+			acceptor.allowNodes(dialer.peer.Node)
+			dialer.listNodes(acceptor)
+			newer.waitForPeers(1)
+			for kind := wire.BaseKindCount - 1; kind < wire.KindCount; kind++ {
+				if newer.Send(older.peer, kind, []byte("payload")); kind < kindCount {
+					older.expectMessage(newer, kind, []byte("payload"))
+				}
+			}
+			newer.assertDelivery(older)
+		}
+	}
 }

@@ -8,9 +8,15 @@ import (
 	"crypto/x509"
 	"fmt"
 	"math/big"
+	"slices"
+	"strconv"
+	"strings"
 
 	"marlowe.example/marrow/internal/base/crypto/ed25519"
+	"marlowe.example/marrow/internal/replica/wire"
 )
+
+const kindCountSeparator = "+"
 
 // createCertificate wraps key in a minimal self-signed certificate. Peers use only its public key.
 func createCertificate(key *ed25519.PrivateKey) (tls.Certificate, error) {
@@ -22,14 +28,20 @@ func createCertificate(key *ed25519.PrivateKey) (tls.Certificate, error) {
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}, nil
 }
 
-// newTLSConfig pins remoteKey. The ALPN protocol name is a digest of both hellos,
-// which binds them to the transcript that each side signs.
+// newTLSConfig pins remoteKey. Each ALPN protocol name has a digest of both hellos, which binds them to
+// the transcript that each side signs. It also has a count of message kinds above wire.BaseKindCount,
+// and both sides offer all counts that they support, the highest first.
 func (m *Mesh) newTLSConfig(dialerHello, acceptorHello hello, remoteKey ed25519.PublicKey) *tls.Config {
-	protocol := fmt.Sprintf("marrow/%x", sha256.Sum256(append(dialerHello.encode(), acceptorHello.encode()...)))
+	baseProtocol := fmt.Sprintf("marrow/%x", sha256.Sum256(append(dialerHello.encode(), acceptorHello.encode()...)))
+	var protocols []string
+	for kindCount := m.limits.kindCount; kindCount > wire.BaseKindCount; kindCount-- {
+		protocols = append(protocols, fmt.Sprintf("%s%s%d", baseProtocol, kindCountSeparator, kindCount))
+	}
+	protocols = append(protocols, baseProtocol)
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{m.certificate},
-		NextProtos:   []string{protocol},
+		NextProtos:   protocols,
 		// The default hybrid ML-KEM exchange costs more CPU per handshake (journal/peer-mesh.md).
 		CurvePreferences:            []tls.CurveID{tls.X25519},
 		SessionTicketsDisabled:      true,
@@ -38,8 +50,8 @@ func (m *Mesh) newTLSConfig(dialerHello, acceptorHello hello, remoteKey ed25519.
 		// This skips only chain validation. TLS still verifies possession of the certificate's key.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if state.NegotiatedProtocol != protocol {
-				return fmt.Errorf("%w: ALPN protocol is %q, expected %q", errProtocol, state.NegotiatedProtocol, protocol)
+			if !slices.Contains(protocols, state.NegotiatedProtocol) {
+				return fmt.Errorf("%w: ALPN protocol is %q, expected one of %q", errProtocol, state.NegotiatedProtocol, protocols)
 			}
 			if len(state.PeerCertificates) != 1 || !standard.PublicKey(remoteKey[:]).Equal(state.PeerCertificates[0].PublicKey) {
 				return fmt.Errorf("%w: expected one certificate with transport key %s", errProtocol, remoteKey)
@@ -47,4 +59,13 @@ func (m *Mesh) newTLSConfig(dialerHello, acceptorHello hello, remoteKey ed25519.
 			return nil
 		},
 	}
+}
+
+// getKindCount returns the wire.KindCount of the older release at the two ends of stream.
+func getKindCount(stream *tls.Conn) wire.Kind {
+	_, suffix, _ := strings.Cut(stream.ConnectionState().NegotiatedProtocol, kindCountSeparator)
+	if kindCount, err := strconv.ParseUint(suffix, 10, 8); err == nil {
+		return wire.Kind(kindCount)
+	}
+	return wire.BaseKindCount
 }

@@ -34,8 +34,13 @@ type forwarded struct {
 
 func (f *forwarded) Code(c *codec.Coder) {
 	c.Uint64(&f.checkedHeight)
-	c.Uint32(&f.timeoutMillis)
-	c.Bool(&f.hasBacklog)
+	// hasBacklog is the timeout's lowest bit, so that all releases of version 3 have one layout.
+	timeoutAndFlag := f.timeoutMillis &^ 1
+	if f.hasBacklog {
+		timeoutAndFlag++
+	}
+	c.Uint32(&timeoutAndFlag)
+	f.timeoutMillis, f.hasBacklog = timeoutAndFlag&^1, timeoutAndFlag&1 == 1
 	codec.Slice(c, &f.bundles, maxBundlesPerMessage)
 }
 

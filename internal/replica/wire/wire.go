@@ -90,6 +90,10 @@ const (
 	KindCount
 )
 
+// BaseKindCount is the KindCount of the first release with protocol version 3. A later kind must be
+// optional, because it is not sent to a peer that lacks it.
+const BaseKindCount = KindHandover
+
 const (
 	maxControlBytes = 32 << 10
 	maxProofBytes   = 2 << 20
