@@ -8,6 +8,7 @@ import (
 
 	"marlowe.example/marrow/internal/replica/blockbody"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/testing/testnet/testchain"
 	"marlowe.example/marrow/types"
 )
@@ -50,6 +51,26 @@ func TestRangeOfAncestorsNeedsAValidProof(t *testing.T) {
 	node := c.startNodes(1, startHeight)[0]
 	if c.RunFor(time.Minute); node.Height != startHeight {
 		t.Errorf("node has height %d, expected %d", node.Height, startHeight)
+	}
+}
+
+func TestRangeEndsWithItsFirstLargeBlock(t *testing.T) {
+	const itemCount, minItemBytes = 200_000, 22
+	for _, isBackfill := range []bool{false, true} {
+		request := &blocksRequest{heights: blockstore.Range{First: 1, Last: 2}, isBackfill: isBackfill}
+		for firstCount, isValid := range map[uint32]bool{targetResponseBytes / minItemBytes: true, itemCount: false} {
+			counts, fetched := []uint32{firstCount, itemCount}, new(blockRange)
+			if isBackfill {
+				slices.Reverse(counts)
+			}
+			for index, count := range counts {
+				fetched.proof.Header = types.Header{Height: uint64(index + 1), OutcomeCount: count}
+				fetched.blocks = append(fetched.blocks, blockbody.Outline{Block: &types.Block{Header: fetched.proof.Header}})
+			}
+			if err := fetched.checkHeights(request); (err == nil) != isValid {
+				t.Errorf("blocks with %v items for %+v have error %v", counts, request, err)
+			}
+		}
 	}
 }
 

@@ -77,8 +77,30 @@ func (r *blockRange) checkHeights(request *blocksRequest) error {
 			return fmt.Errorf("block has height %d, expected %d", block.Header.Height, expected)
 		}
 	}
+	if err := r.checkSize(request); err != nil {
+		return err
+	}
 	if proven, last := r.proof.ProvenHeader(), r.getLastHeader(); *proven != *last {
 		return fmt.Errorf("finality proof is for block %v, expected %v", proven.Hash(), last.Hash())
+	}
+	return nil
+}
+
+// checkSize refuses a range that goes on far beyond targetResponseBytes, because the node holds all
+// its batches in memory before it uses any.
+func (r *blockRange) checkSize(request *blocksRequest) error {
+	// The estimate is at most five times the size of the smallest item.
+	const maxBytes = 5 * targetResponseBytes
+	beforeTarget := r.blocks[:len(r.blocks)-1]
+	if request.isBackfill {
+		beforeTarget = r.blocks[1:]
+	}
+	sizeBytes := 0
+	for _, outline := range beforeTarget {
+		sizeBytes += blockbody.EstimateBatchBytes(outline.Header.OutcomeCount)
+	}
+	if sizeBytes > maxBytes && !request.omitsBodies {
+		return fmt.Errorf("response has a further block after about %d bytes, the limit is %d", sizeBytes, maxBytes)
 	}
 	return nil
 }
