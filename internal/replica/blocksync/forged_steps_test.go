@@ -2,6 +2,7 @@ package blocksync
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"marlowe.example/marrow/internal/replica/loop/looptest"
@@ -37,4 +38,28 @@ func TestNodeServesNoStepThatWithdrawnKeysForged(t *testing.T) {
 			t.Errorf("%s: node serves a forged block %d after its backfill, and verification gives %v", name, steps[0].Header.Height, err)
 		}
 	}
+}
+
+func TestStepToAForgedSetBlocksNoCorrectPeer(t *testing.T) {
+	t.Parallel()
+	c := newSlowCluster(t, 1, getTestChain())
+	forger := newSlowCluster(t, 1, buildForgedChain(1)).startNodes(1, longHeight)[0]
+	forged := testnet.Must(forger.prover.ProveSet(0, 1, 1))
+	servers, isForged := c.startNodes(4, longHeight), false
+	c.Filter = func(message *looptest.Message) bool {
+		editResponse(message, wire.KindStepsResponse, func(steps *proofSteps) {
+			if !isForged {
+				*steps, isForged = forged, true
+			}
+		})
+		return message.Kind != wire.KindSyncResponse
+	}
+	node := c.startNodeWithCheckpoint(99)
+	c.RunFor(4 * c.source.Genesis.SlotDuration())
+	for _, server := range servers {
+		if node.Context.IsBlocked(server.Peer.Node) {
+			t.Errorf("peer %v is blocked for a valid step", server.Peer)
+		}
+	}
+	c.requireHeight(node, slices.Max(servers[0].store.ListSnapshots()), 16)
 }

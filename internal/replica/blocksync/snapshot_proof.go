@@ -94,6 +94,10 @@ func (y *stateSync) fetchSteps(d *snapshotDownload, request *stepsRequest) {
 					d.steps = append(d.steps[max(len(d.steps)-maxErasPerResponse, 0):], step)
 					y.recordProgress(d)
 				}
+				// Withdrawn keys may have forged d.set, from which no correct peer has a step.
+				if verifyErr != nil && len(d.steps) > 0 && d.checkpoint != nil && d.set.Era() < d.checkpoint.Set.Era() {
+					verifyErr = resolver.ErrUnusable
+				}
 				finish(verifyErr)
 			})
 		},
