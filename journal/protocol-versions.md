@@ -22,3 +22,17 @@ is offline, and every command would need both forms of an approval. New blocks t
 A field that the old version does not encode must stay zero until the switch. Otherwise a node that replayed and one that restored a snapshot
 compute different roots in the first new block; the test fixture's `upgradeVersion` compares both. 200 random governance chains of 60 version 2 blocks gave the same
 state roots in this code and in 469af79. A test pins eight of them.
+
+## Two releases of one version
+
+The congestion windows added a field to the forwarded message, and two message kinds. No rule of validity changed, so the version stayed 3, and the release connected to
+bd64f84. Each then disconnected the other for an invalid message. In a rolling upgrade of four validators, 2 of 16 payment files timed out: those sent to the only node of its release.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse the connection, and restart all nodes together | It breaks the promise that releases of one version work together. |
+| Send the new messages as existing kinds | It hides their meaning, and changes their priority. |
+| Negotiate the count of kinds in ALPN, and put the flag in the timeout's lowest bit | Chosen. The same upgrade settles 16 of 16 in at most 2.7 s, and logs no warning. |
+
+Not measured: a mixed network under load, where batches of the other release are fetched uncompressed and old witnesses confirm nothing. A relayed envelope can still carry a new kind to
+an old node, which then reconnects to its sender.

@@ -47,12 +47,10 @@ The first version failed 29 of about 290 seeds. In each case below a correct lea
 
 ## Limits of the checks
 
-Two checks were narrowed after seeds had failed, and `docs/protocol.md` states both limits.
+One check was narrowed after seeds had failed, and `docs/protocol.md` states its limit.
 
 - A view is checked only if its leader enters it three quarters of a slot before the seal, and is not suspended. A leader from which 600 batches of the
   parent were withheld starts late (seeds 7 and 230 of the first version), and one that takes over after the slot's end has no time for a reminder (283).
-- With two faulty disseminators a transfer may wait 6.5 slots, not 4. Each can keep it for two blocks. An independent review found 2 of 2,500 seeds between the
-  two limits, and accepted the change.
 
 At d54c735, 4 of seeds 0 to 2,999 still fail, with 32,231 checked views. None has a gap of over 4 slots.
 
@@ -60,6 +58,19 @@ At d54c735, 4 of seeds 0 to 2,999 still fail, with 32,231 checked views. None ha
 | --- | --- |
 | 2886, 2903 | The block is sealed, and a quorum approves too late. In a traced seed of this kind, faulty validators offered an ordered batch and did not serve it. `listSources` admits a third source after six repair delays, which is 1.3 s at a round trip of 80 ms. Admitting sources sooner needs a measurement on full links. |
 | 850, 1801 | Validators report a leader that lacks one withheld batch. The cause is not traced. |
+
+## A limit that was raised, and restored
+
+a47df19 raised the limit on a transfer's wait beside two faulty disseminators from 4 to 6.5 slots, because each can keep a transfer for two blocks. A second review restored
+it, and traced the two of 3,000 seeds that then failed. Only one had that cause.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 1778 | The second disseminator in the order was faulty too. | After a loss without an outage or congestion, a node that is a disseminator takes the bundle itself. |
+| 1024 | After two faulty disseminators a correct one was blamed. Three of seven exceed a third, so all suspensions ended, and the node returned to the faulty two with 2-slot timeouts, twice. | Disseminators are forgiven only once a quorum has failed. |
+
+With both, no seed of 3,000 exceeds 4 slots, and 4 fail the check of views (1801, 1860, 2886, 2903). The first fix helps only the 32 disseminators of a term, so in a
+large network each faulty one in a row can still keep a transfer for two blocks. Counting one missed block for a retry was not built: it would add copies in an overload.
 
 ## Two scripts that passed by their seed
 

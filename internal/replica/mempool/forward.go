@@ -59,7 +59,9 @@ type forwarding struct {
 	// window has the unacknowledged bundles.
 	window congestionWindow
 	// failureCount counts the timeouts since a block last resolved an own transaction.
-	failureCount             int
+	failureCount int
+	// prefersSelf makes this node the disseminator of its next message, if it is usable.
+	prefersSelf              bool
 	sendTimer, deliveryTimer *loop.Trigger
 }
 
@@ -167,6 +169,7 @@ func (p *Pool) forwardUnsent() {
 func (p *Pool) sendBundles(bundles []*bundle) {
 	disseminator, hasBacklog := p.selectDisseminator(), len(p.unsent) > 0
 	timeout := p.computeTimeout(hasBacklog)
+	p.prefersSelf = false
 	message := &forwarded{checkedHeight: p.tip.Height, timeoutMillis: uint32(timeout.Milliseconds()), hasBacklog: hasBacklog}
 	for _, sent := range bundles {
 		p.lastSequence++

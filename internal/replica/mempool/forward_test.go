@@ -197,3 +197,18 @@ func TestBundleThatIsLostDuringCongestionIsForwardedAgainWithinFourSlots(t *test
 	}
 	checkEmpty(t, n.pool)
 }
+
+func TestBundleThatAHealthyDisseminatorLosesGoesToNoFurtherOne(t *testing.T) {
+	c := newCluster(nil)
+	n, forwardedCount := c.getIngress(3), 0
+	c.Filter = func(m *looptest.Message) bool {
+		if m.Kind == wire.KindTransactions {
+			forwardedCount++
+		}
+		return m.Kind != wire.KindTransactions
+	}
+	n.checkAdd(t, c.signTransfers(0, 1), nil)
+	if c.checkItemCounts(t, 1); forwardedCount != 1 {
+		t.Errorf("the bundle went to %d other nodes, expected 1", forwardedCount)
+	}
+}

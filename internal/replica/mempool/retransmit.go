@@ -8,6 +8,7 @@ import (
 	"marlowe.example/marrow/internal/base/fairqueue"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/schedule"
+	"marlowe.example/marrow/types"
 )
 
 // computeTimeout returns for how long the disseminator keeps a new bundle. Every validator
@@ -52,7 +53,7 @@ func (p *Pool) checkDelivery() {
 		return
 	case p.peers.GetHealth(node) >= peers.Behind || now >= deadline:
 		p.failureCount++
-		p.peers.RecordFailure(node, peers.DutyDisseminate)
+		p.recordLoss(node)
 		p.requeueBundles(func(sent *bundle) bool { return sent.disseminator == node && p.isUnconfirmed(sent) })
 	case p.probedSequence != oldest.sequence:
 		// Its replacements may have failed with it.
@@ -84,10 +85,17 @@ func (p *Pool) reviewBundles() {
 		isLost := p.isLost(sent)
 		// Blocks limit operations, so only a lost transfer counts against the disseminator.
 		if isLost && slices.ContainsFunc(sent.entries, func(pending *entry) bool { return pending.isUnresolved() && !pending.transaction.IsOperation }) {
-			p.peers.RecordFailure(sent.disseminator, peers.DutyDisseminate)
+			p.recordLoss(sent.disseminator)
 		}
 		return isLost
 	})
+}
+
+// recordLoss suspends a disseminator that has lost a bundle. Without an outage or congestion as the
+// cause it may be faulty, and so may the next one.
+func (p *Pool) recordLoss(disseminator types.NodeID) {
+	p.peers.RecordFailure(disseminator, peers.DutyDisseminate)
+	p.prefersSelf = p.peers.GetHealth(disseminator) < peers.Behind && !p.peers.IsCongested()
 }
 
 func (p *Pool) isLost(sent *bundle) bool {

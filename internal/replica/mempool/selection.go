@@ -16,7 +16,7 @@ func (p *Pool) selectDisseminator() types.NodeID {
 	self, _ := p.peers.Self()
 	usable := p.listUsableDisseminators()
 	preferred := usable[:min(len(usable), p.countPreferred())]
-	if slices.Contains(usable, self) && p.Quota.getDeliveredBytes() >= p.tuning.BytesPerDisseminator {
+	if slices.Contains(usable, self) && (p.prefersSelf || p.Quota.getDeliveredBytes() >= p.tuning.BytesPerDisseminator) {
 		return self
 	}
 	candidates := usable[:min(len(usable), p.countCandidates())]

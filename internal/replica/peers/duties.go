@@ -51,8 +51,9 @@ func (t *Table) RecordFailure(node types.NodeID, duty Duty) {
 	for failed := range records {
 		failedStake += t.getStake(failed)
 	}
-	// Not all of so many validators can be faulty, so the network is the cause.
-	if failedStake > 0 && t.set.ExceedsThird(failedStake) {
+	// Not all of so many validators can be faulty, so the network is the cause. A faulty leader can
+	// make a correct disseminator fail, which must not end the suspensions of the faulty ones.
+	if failedStake > 0 && t.set.ExceedsThird(failedStake) && (duty == DutyLead || t.set.IsQuorum(failedStake)) {
 		clear(records)
 	}
 }

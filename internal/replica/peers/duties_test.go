@@ -56,3 +56,15 @@ func TestAtMostAThirdOfTheStakeIsSuspended(t *testing.T) {
 		t.Error("a leader is suspended after two of four have failed")
 	}
 }
+
+func TestDisseminatorsStaySuspendedUntilAQuorumHasFailed(t *testing.T) {
+	_, nodes := connectNodes(0)
+	table := nodes[0].table
+	table.RecordFailure(1, DutyDisseminate)
+	if table.RecordFailure(2, DutyDisseminate); !table.IsSuspended(1, DutyDisseminate) {
+		t.Error("a suspension has ended after two of four disseminators have failed")
+	}
+	if table.RecordFailure(3, DutyDisseminate); table.IsSuspended(1, DutyDisseminate) {
+		t.Error("a disseminator is suspended after three of four have failed")
+	}
+}
