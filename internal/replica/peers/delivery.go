@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"cmp"
 	"time"
 
 	"marlowe.example/marrow/internal/replica/wire"
@@ -14,6 +15,14 @@ type Delivery struct {
 	FailureCount int
 	// AvoidedUntil is the elapsed time until which every other source is preferable.
 	AvoidedUntil time.Duration
+	// UnservedSince is the elapsed time of the first refused or overdue request since the last valid response, or zero.
+	UnservedSince time.Duration
+}
+
+// RecordFailure counts a refused or overdue request, and avoids the instance for penalty from now.
+func (d *Delivery) RecordFailure(now, penalty time.Duration) {
+	d.FailureCount++
+	d.AvoidedUntil, d.UnservedSince = now+penalty, cmp.Or(d.UnservedSince, now)
 }
 
 // FindDelivery returns the record that the resolver updates, or nil unless peer is connected.
@@ -22,6 +31,13 @@ func (t *Table) FindDelivery(peer wire.Peer) *Delivery {
 		return &found.delivery
 	}
 	return nil
+}
+
+// IsStalled reports whether peer has failed to serve requests for longer than any queueing explains.
+func (t *Table) IsStalled(peer wire.Peer) bool {
+	delivery, now := t.FindDelivery(peer), t.ctx.Elapsed()
+	isUnserved := delivery != nil && delivery.UnservedSince != 0 && now-delivery.UnservedSince > t.tuning.MaxQueueing
+	return isUnserved && now < delivery.AvoidedUntil && !t.IsCongested()
 }
 
 // EstimatePropagation returns the round trip to peer without queueing.

@@ -94,8 +94,7 @@ func (t *Task) releaseWindow(a *attempt) {
 func (t *Task) handleOverdue(a *attempt) {
 	if r := t.resolver; a.isAwaited {
 		a.isOverdue = true
-		a.delivery.FailureCount++
-		a.delivery.AvoidedUntil = r.ctx.Elapsed() + r.tuning.StalledPeerPenalty
+		a.delivery.RecordFailure(r.ctx.Elapsed(), r.tuning.StalledPeerPenalty)
 		r.window.addBytes(-t.sizeBytes / 2)
 		t.releaseWindow(a)
 		t.continueTask()
@@ -161,6 +160,8 @@ func (t *Task) recordVerdict(a *attempt, err error) {
 	now, isUnusable := r.ctx.Elapsed(), errors.Is(err, ErrUnusable)
 	if isUnusable {
 		t.wasRefused, a.repeatAt = true, now+r.computeBackoff(r.tuning.HedgeDelay, a.requestCount)
+	} else if err == nil {
+		a.delivery.UnservedSince = 0
 	}
 	switch {
 	case err != nil && !isUnusable:
@@ -171,7 +172,6 @@ func (t *Task) recordVerdict(a *attempt, err error) {
 	case err == nil:
 		a.delivery.FailureCount, a.delivery.AvoidedUntil = 0, 0
 	case now >= a.delivery.AvoidedUntil: // Concurrent refusals count once.
-		a.delivery.FailureCount++
-		a.delivery.AvoidedUntil = now + r.computeBackoff(r.tuning.HedgeDelay, a.delivery.FailureCount)
+		a.delivery.RecordFailure(now, r.computeBackoff(r.tuning.HedgeDelay, a.delivery.FailureCount+1))
 	}
 }

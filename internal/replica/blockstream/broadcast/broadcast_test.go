@@ -219,3 +219,26 @@ func TestRepairResumesAfterEveryPeersCopyWasLost(t *testing.T) {
 	}
 	checkBatchArrives(t, network, key, []*testNode{victim}, time.Second)
 }
+
+// Two validators offer each batch first, and never serve it.
+func TestStalledOfferersDelayOnlyTheFirstFetch(t *testing.T) {
+	network, leader, others := startValidators()
+	offerers, holder := others[:3], others[2]
+	network.Filter = func(message *looptest.Message) bool {
+		return message.Kind != wire.KindBatch && (message.Kind != wire.KindRepairRequest || message.To == holder.Peer)
+	}
+	repairDelay := leader.broadcaster.getRepairDelay()
+	for index, timeout := range []time.Duration{8 * repairDelay, 2 * repairDelay} {
+		batch := holder.broadcaster.PublishBatch(0, []*ledger.Batch{{Bytes: []byte{byte(index)}}}, ShapeBulk)
+		for deadline := network.Elapsed() + timeout; len(leader.batches) <= index; {
+			if network.Elapsed() > deadline {
+				t.Fatalf("the leader lacks batch %d after %v", index, timeout)
+			}
+			for _, offerer := range offerers {
+				offerer.Context.Send(leader.Peer, wire.KindBatchReminder, codec.Encode(&keyList{batch.Key}))
+				network.RunFor(repairDelay / 16)
+			}
+		}
+		network.RunFor(leader.Context.Slot)
+	}
+}

@@ -51,6 +51,8 @@ type missingItem struct {
 	inquiryCount int
 	// Only the offers of inquired peers count, or faulty validators could get every request.
 	inquired, offerers []wire.Peer
+	// stalledCount of the offerers had failed to serve other requests when they offered.
+	stalledCount int
 	// task has run since offeredAt.
 	task      *resolver.Task
 	offeredAt time.Duration
@@ -207,12 +209,15 @@ func (r *Repairer) isNamed(key Key) bool {
 
 // addOfferer also acts on a repeated offer, because listSources may have admitted another source since.
 func (r *Repairer) addOfferer(missing *missingItem, peer wire.Peer) {
-	addIfAbsent(&missing.offerers, peer)
+	if addIfAbsent(&missing.offerers, peer) && r.peers.IsStalled(peer) {
+		missing.stalledCount++
+	}
 	r.fetchItem(missing)
 }
 
 // listSources admits further offerers at doubling intervals. An item is often late because
-// links are congested, and then further copies would make it later still.
+// links are congested, and then further copies would make it later still. A stalled offerer
+// uses no interval, or faulty validators could delay every item by offering it first.
 func (r *Repairer) listSources(missing *missingItem) []wire.Peer {
 	sourceCount := bits.Len(1 + uint((r.ctx.Elapsed()-missing.offeredAt)/(2*r.getRepairDelay())))
 	offerers := slices.DeleteFunc(slices.Clone(missing.offerers), func(peer wire.Peer) bool {
@@ -220,7 +225,7 @@ func (r *Repairer) listSources(missing *missingItem) []wire.Peer {
 		isLeader := peer.Node == r.turn.Leader || peer.Node == r.turn.FindLeader(r.turn.View+1)
 		return (missing.need == NeedAnnounced && isLeader) || r.ctx.IsBlocked(peer.Node)
 	})
-	return offerers[:min(len(offerers), sourceCount)]
+	return offerers[:min(len(offerers), sourceCount+missing.stalledCount)]
 }
 
 // fetchItem starts or updates the request for missing.
