@@ -217,3 +217,19 @@ func TestOfflineSignatureNeverUsesAFallbackID(t *testing.T) {
 		t.Errorf("error is %v, expected a refusal of the repeated EndToEndId", err)
 	}
 }
+
+func TestIDInAnotherUnicodeNormalizationFormPaysNothingAgain(t *testing.T) {
+	const composedID, decomposedID = "M\u00fcller-1", "Mu\u0308ller-1"
+	for paidID, repeatedID := range map[string]string{composedID: decomposedID, decomposedID: composedID} {
+		t.Run(fmt.Sprintf("%+q", paidID), func(t *testing.T) {
+			f, flags := newPayingFixture(t)
+			formatCommand := func(id, amount string) string {
+				return "pay " + f.writeFile([]byte("id,to,amount\n"+id+",member-1,"+amount+"\n")) + flags
+			}
+			f.runCommand(ExitSuccess, formatCommand(paidID, "900.00"))
+			f.requireOutput(ExitFailure, formatCommand(repeatedID, "900.00"), "in another Unicode normalization form")
+			f.runCommand(ExitSuccess, formatCommand(paidID, "900.00"))
+			f.requirePaidAmount(900_00)
+		})
+	}
+}

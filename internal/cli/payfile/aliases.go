@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/text/unicode/norm"
+
 	"marlowe.example/marrow/types"
 )
 
@@ -16,6 +18,8 @@ const maxResendDelay = 7 * 24 * time.Hour
 const (
 	// aliasSpelling is the same number to a spreadsheet.
 	aliasSpelling = "spelling"
+	// aliasNormalization is the same text in Unicode's NFC or NFD.
+	aliasNormalization = "normalization"
 	// aliasDecoding is the same bytes in another encoding.
 	aliasDecoding = "decoding"
 	// aliasReference is another reference of a payment in a message.
@@ -45,7 +49,7 @@ func (f *File) ExportAliases() AliasesByID {
 	exported := AliasesByID{}
 	for index, transfer := range f.Transfers {
 		for _, alias := range f.ListAliases(index) {
-			if alias.Kind != aliasSpelling {
+			if alias.Kind != aliasSpelling && alias.Kind != aliasNormalization {
 				exported[transfer.ID] = append(exported[transfer.ID], alias)
 			}
 		}
@@ -75,6 +79,7 @@ func (f *File) ListAliases(index int) []Alias {
 	}
 	addAliases(aliasDecoding, f.listOtherDecodings(index)...)
 	addAliases(aliasSpelling, listOtherSpellings(ownID)...)
+	addAliases(aliasNormalization, norm.NFC.String(ownID), norm.NFD.String(ownID))
 	return aliases
 }
 
@@ -91,6 +96,9 @@ func (f *File) MatchAlias(index int, alias Alias, receipt *types.Receipt) (isSam
 	case alias.Kind == aliasSpelling:
 		return false, fmt.Errorf("id %q may be a spreadsheet's spelling of %q, which is %s: "+
 			"restore that id, or give an additional payment a new id", transfer.ID, alias.ID, status)
+	case alias.Kind == aliasNormalization:
+		return false, fmt.Errorf("id %+q is %+q in another Unicode normalization form, which is %s: "+
+			"remove the row, or give an additional payment a new id", transfer.ID, alias.ID, status)
 	case alias.Kind == aliasDecoding:
 		return false, fmt.Errorf("id %q is %q with another --encoding, which is %s: "+
 			"use that id or remove the row, or give an additional payment a new id", transfer.ID, alias.ID, status)
@@ -111,7 +119,7 @@ func (f *File) mayBeSamePayment(index int, alias Alias, receipt *types.Receipt) 
 	switch {
 	case alias.Kind == aliasSpelling:
 		return receipt.Status == types.StatusSettled && hasSameAmount && receipt.To == transfer.To
-	case alias.Kind == aliasDecoding || f.isStatedID(index, alias.ID):
+	case alias.Kind == aliasDecoding || alias.Kind == aliasNormalization || f.isStatedID(index, alias.ID):
 		return true
 	case f.Message != nil && alias.ID == f.identities[index].references[indexUETR]:
 		return true
