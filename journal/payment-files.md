@@ -56,6 +56,15 @@ A spreadsheet saves `000123` as `123`, and the file then paid again.
 
 The lookup covers padding to 20 digits or 6 decimals. Dates have too many spellings, so only their refusal protects them.
 
+## Unicode normalization
+
+A later pass ran 260 rewritten forms of two CSV files, a workbook, a pain.001, a pacs.008 and a directory through `pay --dry-run`. No amount or account was misread.
+Decomposed text (NFD, as in macOS file names) changed a message's tag, which only makes a repeat fail. The same change in an ID paid the row twice, as a
+test confirmed: `Müller-1` has two encodings that look identical.
+
+Normalizing before signing was not built, for the same reason as above. `pay` looks up the ID's NFC and NFD forms, and refuses the row if either is used. An ASCII ID costs no
+lookup. An ID that was paid in a mixture of both forms is not found, and two concurrent runs with different forms both pay.
+
 ## Formats
 
 `xml.Unmarshal` keeps the last of two amounts, so the reader collects known paths from tokens. excelize's row iterator
