@@ -65,6 +65,25 @@ the links were then idle until the next block.
 A congestion window at the disseminators was considered and not built. Acknowledgments from the trees' leaves let a third of the stake close it. Probe delays
 include CPU waits, and would throttle a busy core's node to the floor. The roofline at 12 Mbit/s is about 10,300/s, so such a window could gain a third at most.
 
+## Congestion windows after all
+
+The estimate above covered steady overload only. In a burst, disseminators published up to half a full block as fast as they could verify it. It waited inside the connections, where probes do not see it,
+and delayed segments, reports and votes until views failed. The measurements of these steps were lost in a restart of the machine, so this table has only the causes from their commits, and no gain per step.
+
+| Commit | Change | Cause |
+| --- | --- | --- |
+| 657cef8 | A view's last report goes to the next two leaders. | A late leader sealed before a quorum had reported, and ordered only the allowances. Its successor started without reports, and the backlog grew through its own retransmissions. |
+| a904b17 | One delay-based window type for forwarding and for publishing. It replaces paced forwarding. | See above. Seven witnesses per batch, drawn by stake, answer the objection to acknowledgments from leaves: a majority of them is rarely faulty. The target delay follows the probes, so a busy core raises it. |
+| 9f37a9b | A round is published within half of each sender's timeout. | Standbys and observers see no batches, expected the shortest round interval, and suspended correct disseminators. |
+| 336540c | The backlog of a stall starts no overload. | The limit fell after a fault, although the links had capacity. |
+| 2af0602 | Ordered and announced batches have separate limits on open inquiries. | Announced batches without a source held all of them. |
+| a63b552 | Compression by field replaces Zstandard. | 82 instead of 92 bytes per transfer, and less CPU time at both ends. The estimate above was 88. |
+
+In `TestBurstOnFullLinksKeepsGoodputAndFinality`, 24 simulated validators on 12 Mbit/s get 60,000/s for two slots. They settle 9,470/s, and the longest gap is 1.46 slots.
+
+**One relayed copy instead of two** for a slow peer under congestion was written against a relay storm, in which some simulator seeds were said to take over 20 s of their 24 s limit. It was not kept, because no
+seed showed the fault any more: see [simulator.md](simulator.md#margins). The change was `|| (t.IsCongested() && !t.IsSilent(node) && !carriesBulk)` in the condition for one relay in `selectRelays`.
+
 ## Refused batches
 
 A relay was charged for batches that the recipient refused, so eight blocked signers could get a correct relay throttled. Remembering each refused key would take

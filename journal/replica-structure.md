@@ -78,4 +78,8 @@ after construction became arguments. The random simulations log a fingerprint of
 `Replica.handleTick` replaced the timers of seven components, and the frontier is checked when the tip changes instead of eight times per slot. That moves the
 phases, so it changes the fingerprint; [resource-faults.md](resource-faults.md) has the two faults that this exposed.
 
+At 6c5be7f there are 55 timer call sites. Eleven call sites fetch through the one resolver, where there were five separate loops. Only the comparison of stray votes still uses `loop.Call`
+itself, since it asks every peer. Lines with a multiple or a fraction of the slot outside `tuning` fell from 55 to 13, and `tuning.Values` has about 180 values.
+`resolver` has 17 direct tests, `peers` 28 and `tuning` 2.
+
 The replica did not become shorter. `deadcode` finds no unreachable function, and every tuning value is read.

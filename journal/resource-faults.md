@@ -72,6 +72,20 @@ it, and traced the two of 3,000 seeds that then failed. Only one had that cause.
 With both, no seed of 3,000 exceeds 4 slots, and 4 fail the check of views (1801, 1860, 2886, 2903). The first fix helps only the 32 disseminators of a term, so in a
 large network each faulty one in a row can still keep a transfer for two blocks. Counting one missed block for a retry was not built: it would add copies in an overload.
 
+## Offerers that do not serve
+
+| Rule in `listSources` | Lost views in seeds 0 to 2,999 | Segments sent in `TestValidatorsReceiveFewCopies` (limit 2,970) |
+| --- | --- | --- |
+| Every offerer uses one doubling interval | 4 | Passes |
+| Not one that the resolver avoids, without congestion | 1 | 3,549: probes do not show queues within connections, so slow peers counted |
+| Only if it has also served nothing for half a slot (6c5be7f) | 0, and 1 with the fixes above | Passes |
+
+The counts are small, so the evidence is the direct test: behind two stalled offerers a fetch takes under two repair delays instead of over six.
+
+Seed 1860 still fails: validators report a leader that lacks one withheld batch. Two earlier seeds of that kind were read, and no fix was tried. In 1801 the first reminders and the timeouts left in the same
+millisecond, probably because a batch keeps its age from the previous view, and the new leader distrusted its sender at first. In 850 the leader fetched a reminded batch and still ordered nothing.
+Each costs one view.
+
 ## Two scripts that passed by their seed
 
 Merging the timers of a slot changed every run, and two scripts then failed. Both also failed before it in other seeds. Their limits are unchanged.
