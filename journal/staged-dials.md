@@ -51,7 +51,7 @@ In the first run of 841bbfc, the host withheld 13% of the CPU time. The changes 
 
 ## Result
 
-The unchanged `scenarios/640/power-cut.toml` still fails its limit of 4 slots on 32 cores with AVX2. Every transfer got its receipt. Alternating runs:
+[crowded-hosts.md](crowded-hosts.md) continues from here. With staged dials alone, the unchanged `scenarios/640/power-cut.toml` failed its limit of 4 slots on 32 cores with AVX2. Every transfer got its receipt. Alternating runs:
 
 | Deferral | Longest gap with a quorum, slots | From quorum to finality, slots | p99, s |
 | --- | --- | --- | --- |
