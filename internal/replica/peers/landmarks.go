@@ -59,8 +59,11 @@ func (t *Table) GetLandmark(node types.NodeID) (landmark Landmark, isKnown bool)
 	return t.landmark, t.IsSelf(node)
 }
 
-// ProbeUnmeasured probes the validators whose distance is not known yet.
-func (t *Table) ProbeUnmeasured() { t.Probe(t.listUnmeasured(t.byStake)...) }
+// ProbeUnmeasured probes the validators whose site is not known yet. A short round trip of the
+// transport is conclusive, but a long one may have included queueing.
+func (t *Table) ProbeUnmeasured() {
+	t.Probe(slices.DeleteFunc(t.listUnmeasured(t.byStake), t.IsSameSite)...)
+}
 
 func (t *Table) listUnmeasured(nodes []types.NodeID) []types.NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node types.NodeID) bool {
