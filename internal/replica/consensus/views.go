@@ -55,7 +55,8 @@ func (e *Engine) advancePacemaker() {
 		return
 	}
 	actions := e.pacemaker.Advance(pacemaker.Input{
-		Now: e.ctx.Elapsed(), IsActive: role == peers.RoleActive, MustSkip: e.recovery.MustSkip(view), Lag: e.ctx.GetLag(),
+		Now: e.ctx.Elapsed(), IsActive: role == peers.RoleActive, IsLeader: e.Peers.IsSelf(e.turn.Leader),
+		MustSkip: e.recovery.MustSkip(view), Lag: e.ctx.GetLag(),
 	})
 	e.trigger.RunBy(actions.AdvanceBy)
 	e.Peers.Probe(actions.Probes...)
@@ -101,6 +102,10 @@ func (e *Engine) countTimeout(node types.NodeID, timeout *protocol.Timeout) {
 	view := timeout.Status.GetView()
 	if view != e.turn.View || !e.Peers.Role().CanVote() || e.ctx.IsBlocked(node) {
 		return
+	}
+	if node == e.turn.Leader {
+		e.pacemaker.HandleLeaderTimeout()
+		e.trigger.RunSoon()
 	}
 	e.collection.addTimeout(node, &timeout.Share)
 }

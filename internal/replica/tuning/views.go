@@ -41,9 +41,10 @@ type Views struct {
 	TimeoutSpacing time.Duration
 
 	// A probe round asks all validators, ProbeRoundDelay after a timeout that has not ended the
-	// view: ProbeBatchSize per ProbeBatchInterval, and again after ProbeRoundInterval.
+	// view: ProbeBatchSize per ProbeBatchInterval, and again after ProbeRoundInterval. Once too many are down
+	// for a quorum, a batch has IsolatedProbeBatchSize.
 	ProbeRoundDelay, ProbeRoundInterval, ProbeBatchInterval time.Duration
-	ProbeBatchSize                                          int
+	ProbeBatchSize, IsolatedProbeBatchSize                  int
 
 	// MinPromptVoters is the number of validators below which deferring requests saves no time.
 	MinPromptVoters int
@@ -89,10 +90,11 @@ func newViews(slot time.Duration) Views {
 		MaxTimeoutRepeatDelay: slot / 4,
 		TimeoutSpacing:        slot / 640,
 
-		ProbeRoundDelay:    slot * 2 / 5,
-		ProbeRoundInterval: 16 * slot,
-		ProbeBatchInterval: slot / 2,
-		ProbeBatchSize:     96,
+		ProbeRoundDelay:        slot * 2 / 5,
+		ProbeRoundInterval:     16 * slot,
+		ProbeBatchInterval:     slot / 2,
+		ProbeBatchSize:         96,
+		IsolatedProbeBatchSize: 6,
 
 		MinPromptVoters:     32,
 		ApprovalGracePeriod: slot / 50,

@@ -34,12 +34,12 @@ func (p *Pacemaker) recordOutcome(now time.Duration) {
 		return
 	}
 	h.failedViewCount++
+	isLeaderDown := p.detector.GetDutyHealth(view.Leader, peers.DutyLead) == peers.Down
 	// A view change is one round of signatures, like each step of a view. A much longer
 	// one measures a halt instead.
 	if view.timeout != nil && now-view.timeout.startedAt < p.tuning.StallDuration {
 		usage := float64(now-view.timeout.startedAt) / float64(p.tuning.IdleLimit)
 		// A quick view change without congestion shows that an earlier overload has ended.
-		isLeaderDown := p.detector.GetDutyHealth(view.Leader, peers.DutyLead) == peers.Down
 		if isLeaderDown && !view.isCongested && usage*p.tuning.ScaleGrowth < 1 && h.scale >= p.tuning.OverloadScale {
 			h.scale = max(h.scale*p.tuning.ScaleDecay, p.tuning.OverloadScale)
 			return
@@ -47,7 +47,9 @@ func (p *Pacemaker) recordOutcome(now time.Duration) {
 		h.scale = max(h.scale, min(usage*p.tuning.ScaleGrowth, p.tuning.MaxMeasuredScale))
 	}
 	hasFailed := view.timeout != nil && (view.timeout.isLate || view.timeout.isRefusal)
-	if !hasFailed || p.assessLeader(view.Leader) >= peers.Behind {
+	// Higher limits would only postpone the verdict on the next silent leader.
+	wasSilent := isLeaderDown && !view.hasProgress
+	if !hasFailed || wasSilent || p.assessLeader(view.Leader) >= peers.Behind {
 		return
 	}
 	// A leader that fails again may be faulty, which says nothing about the network.

@@ -32,6 +32,7 @@ type Detector interface {
 type Input struct {
 	Now      time.Duration
 	IsActive bool
+	IsLeader bool
 	// MustSkip applies rules 10 and 13 to the current view.
 	MustSkip bool
 	// Lag is that of the own loop. A host that starves it probably runs leaders too.
@@ -70,8 +71,11 @@ type viewState struct {
 	usage float64
 	// isCongested says that the detector has reported congestion during the view.
 	isCongested bool
-	hasProbed   bool
-	probeRound  probeRoundState
+	// hasProbed refers to the next leaders, and hasProbedAll to a leader's probes of all validators.
+	hasProbed, hasProbedAll bool
+	probeRound              probeRoundState
+	// isAbandoned says that the leader has timed out.
+	isAbandoned bool
 
 	// refusal and complaint are the reasons given to Refuse and ReportSlowLeader.
 	refusal, complaint string
@@ -93,6 +97,8 @@ type cause struct {
 	reason string
 	// isLate means that a limit has passed, and isRefusal that the leader's block was refused.
 	isLate, isRefusal bool
+	// goesToAll means that only this validator, the leader, may know the cause.
+	goesToAll bool
 }
 
 // New returns a pacemaker. EnterView must precede other calls.
@@ -145,6 +151,9 @@ func (p *Pacemaker) ReportSlowLeader(view types.View, reason string) {
 	}
 }
 
+// HandleLeaderTimeout records that the current view's leader has timed it out.
+func (p *Pacemaker) HandleLeaderTimeout() { p.view.isAbandoned = true }
+
 // HandleSignature takes the signed timeout of view.
 func (p *Pacemaker) HandleSignature(view types.View, share *bls.Share) {
 	if view == p.view.View {
@@ -172,6 +181,8 @@ func (p *Pacemaker) Advance(in Input) Actions {
 		p.view.timeout = &timeoutState{cause: found, startedAt: in.Now, resendAt: map[types.NodeID]time.Duration{}}
 		p.timeoutCount++
 		actions.Sign, actions.AdvanceBy = true, in.Now+p.tuning.StallDuration
+	} else if in.IsLeader && !p.view.hasProbedAll && p.mayBeBlockedByRecovery() {
+		p.view.hasProbedAll, actions.Probes = true, p.detector.ListByStake()
 	}
 	return actions
 }
@@ -224,7 +235,10 @@ func (p *Pacemaker) findCause(in Input) cause {
 	case p.history.failedViewCount >= p.tuning.MaxOptionalViewChanges:
 		return cause{}
 	case p.isBlockedByRecovery():
-		return cause{reason: "the view needs validators that skip it"}
+		skippingStake := view.Set.SumStake(p.detector.ListSkipping(view.View))
+		return cause{reason: "the view needs validators that skip it", goesToAll: in.IsLeader && !view.Set.ExceedsThird(skippingStake)}
+	case view.isAbandoned && len(p.detector.ListSkipping(view.View)) > 0:
+		return cause{reason: "the leader has timed out"}
 	case view.complaint != "" && isCheapToReplace:
 		return cause{reason: view.complaint, isRefusal: true}
 	case health == peers.Slow && isEarly && isCheapToReplace && !p.IsStalled(in.Now):
@@ -232,6 +246,11 @@ func (p *Pacemaker) findCause(in Input) cause {
 	default:
 		return cause{}
 	}
+}
+
+// mayBeBlockedByRecovery reports whether validators skip the view, and others may have gone silent.
+func (p *Pacemaker) mayBeBlockedByRecovery() bool {
+	return p.history.failedViewCount > 0 && len(p.detector.ListSkipping(p.view.View)) > 0
 }
 
 // isBlockedByRecovery reports whether the view cannot give a permit, because its leader

@@ -250,3 +250,54 @@ func TestRepeatsToOneRecipientAreSpacedByTheValidatorCount(t *testing.T) {
 		t.Errorf("sent %v in 1.5 slots, expected 2 to leader %d and at least 1 to all", sendCounts, nextLeader)
 	}
 }
+
+func TestLeaderTellsAllThatSilenceAndSkippingLeaveNoQuorum(t *testing.T) {
+	s := newScript(t)
+	s.skipping = types.NewBitmap(1)
+	s.enterViewOf(0)
+	for _, expected := range []int{10, 0} {
+		if actions := s.Advance(Input{IsLeader: true}); len(actions.Probes) != expected || actions.Sign {
+			t.Fatalf("the actions are %+v, expected %d probes and no timeout", actions, expected)
+		}
+	}
+	s.health[2], s.health[3], s.health[4] = peers.Down, peers.Down, peers.Down
+	s.Advance(Input{IsLeader: true})
+	s.HandleSignature(s.view.View, new(bls.Share))
+	if recipients := s.Advance(Input{IsLeader: true}).Recipients; len(recipients) != 10 {
+		t.Errorf("the timeout went to %v, expected all validators", recipients)
+	}
+}
+
+func TestLeadersTimeoutEndsOnlyAViewThatSomeSkip(t *testing.T) {
+	for expected, skipping := range map[time.Duration]types.Bitmap{0: types.NewBitmap(1), slot / 4: nil} {
+		s := newScript(t)
+		s.skipping = skipping
+		s.HandleLeaderTimeout()
+		s.expectTimeoutAfter(expected)
+	}
+}
+
+func TestSilentLeaderDoesNotRaiseTheLimits(t *testing.T) {
+	s := newScript(t)
+	s.history.scale, s.isCongested, s.health[0], s.silence = 2, true, peers.Down, slot/4
+	for range 3 {
+		s.expectTimeoutAfter(slot / 2)
+		s.enterViewOf(0)
+	}
+}
+
+func TestProbeRoundSlowsDownWithoutAQuorum(t *testing.T) {
+	s := newScript(t)
+	s.tuning.ProbeBatchSize, s.tuning.IsolatedProbeBatchSize = 4, 1
+	s.expectTimeoutAfter(slot / 4)
+	for _, expected := range []int{4, 1, 1} {
+		s.now += s.tuning.StallDuration
+		probes := s.Advance(Input{Now: s.now, IsActive: true}).Probes
+		if len(probes) != expected {
+			t.Fatalf("probed %v, expected %d validators", probes, expected)
+		}
+		for _, node := range probes {
+			s.health[node] = peers.Down
+		}
+	}
+}

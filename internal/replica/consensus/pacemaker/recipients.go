@@ -68,6 +68,9 @@ func (p *Pacemaker) repeatTimeout(in Input) Actions {
 // quorum reaches ends the view.
 func (p *Pacemaker) listRecipients() []types.NodeID {
 	sendCount, validators := p.view.timeout.sendCount, p.view.Set.Validators()
+	if p.view.timeout.goesToAll && sendCount == 0 {
+		return p.detector.ListByStake()
+	}
 	maxCount := p.tuning.MaxTimeoutRecipients
 	leaderCount := min(sendCount+1, maxCount)
 	var recipients []types.NodeID
@@ -113,6 +116,10 @@ func (p *Pacemaker) probeValidatorBatch(in Input) []types.NodeID {
 		return nil
 	}
 	remaining, batchSize := p.detector.ListByStake()[round.probedCount:], p.tuning.ProbeBatchSize
+	// Further probes only complete the report, and all arrive together when the partition ends.
+	if set := p.view.Set; round.probedCount > 0 && !set.IsQuorum(set.SumStake(p.detector.ListValidators(peers.Behind))) {
+		batchSize = p.tuning.IsolatedProbeBatchSize
+	}
 	if len(remaining) <= batchSize {
 		*round = probeRoundState{nextBatchAt: in.Now + p.tuning.ProbeRoundInterval}
 		return remaining
