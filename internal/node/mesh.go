@@ -3,7 +3,6 @@ package node
 import (
 	"time"
 
-	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/node/p2p"
 	"marlowe.example/marrow/internal/replica/wire"
 )
@@ -54,18 +53,7 @@ func (n *node) throttlePeer(peer wire.Peer) {
 // cause with invalid messages.
 func (n *node) getDisconnectDelay() time.Duration { return n.replica.Context.Slot / 4 }
 
-func (n *node) updateDialPlan() {
-	plan := n.replica.Consensus.BuildDialPlan()
-	n.loop.SetDialPlan(plan)
-	// On a crowded host, all validators wait for the next leaders, which have the most work.
-	self, isRegistered := n.replica.Peers.Self()
-	if isUrgent := isRegistered && plan.Urgent.Has(self) && n.replica.Context.IsLagging(); isUrgent != n.isUrgent {
-		n.isUrgent = isUrgent
-		if err := process.SetPriorityRaised(isUrgent); err != nil {
-			n.options.Logger.Debug("cannot change the CPU priority", "error", err)
-		}
-	}
-}
+func (n *node) updateDialPlan() { n.loop.SetDialPlan(n.replica.Consensus.BuildDialPlan()) }
 
 // updateDirectory gives the mesh the nodes that the ledger lists.
 func (n *node) updateDirectory() {

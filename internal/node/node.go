@@ -61,12 +61,10 @@ type node struct {
 	// The remaining fields belong to the loop.
 	exchange          *blockExchange
 	directoryRevision *uint64
-	// isUrgent says that the node has asked for a higher CPU priority.
-	isUrgent        bool
-	isDisconnecting map[wire.Peer]bool
-	throttleWarning rate.Sometimes
-	lag             lagMonitor
-	missedVoteCount uint64
+	isDisconnecting   map[wire.Peer]bool
+	throttleWarning   rate.Sometimes
+	lag               lagMonitor
+	missedVoteCount   uint64
 }
 
 // Run runs the node of h until ctx ends or the node fails.
