@@ -1,5 +1,7 @@
 # Comparison with CometBFT
 
+[The last search](#the-search-at-87c5e73) has the current ratios. The sections are in the order of the measurements.
+
 The target is four times CometBFT's rate at 16 and 64 validators. An earlier comparison, on another machine and with another harness, gave
 36,360/s against 15,829/s (2.3) and 6,000/s against 1,926/s (3.1). This one repeats it with Marrow `3269ce1`. **The target is missed.**
 
@@ -321,3 +323,57 @@ their third run. The unsigned peer reached 30,000/s in a 10 s run on Zen 5, wher
 | 64 | 2 | Marrow | **6,000: unfinished**; 4,580: 3853; **5,240: 8331**; **4,900: 6589**; **4,580: unfinished**; 4,280: 3595; 4,280: 2787; 4,280: 2929 |
 | 64 | 2 | Signed and durable | **2,000: unfinished**; **1,530: unfinished**; **1,160: 15775**; **890: 12007**; **680: 6374**; 520: 4298; 590: 5750; **630: 6209**; 590: 5672; 590: 4883 |
 | 64 | 2 | Unsigned | **4,500: unfinished**; **3,430: unfinished**; **2,620: 7194**; 2,000: 4477; 2,290: 4138; 2,450: 4059; **2,450: 6031**; 2,290: 4690; 2,290: 5711 |
+
+### The search at 87c5e73
+
+**Against the unsigned peer, the target of 2 is met at 64 validators and missed at 16. Against the signed one, the target of 4 is met in three rows of four.**
+
+The method is that of the last search, on four Zen 5 machines, with the validators on cores 0 to 3 and the load on 4 to 7. Page caches were not filled. Variant 0 was not repeated.
+The harness was written a third time from the description above, and is not kept. On the shared Zen 5 machine it took 7.5 µs per transfer unsigned and 21.0 signed at 16 validators, and 14.5 unsigned at 64,
+so it is no slower than the last one. Of 3,000 transfers, the 15 with invalid signatures did not commit. It signs before the run, whereas Marrow's waits include signing.
+
+| Validators | Peer variant | Marrow | Unsigned | Signed and durable | Ratio (target 2) | Ratio (target 4) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 16 | 1 | 36,730/s | 18,540/s | 6,660/s | 1.98 | 5.5 |
+| 16 | 2 | 39,300/s | 21,220/s | 10,000/s | 1.85 | 3.9 |
+| 64 | 1 | 8,030/s | 3,550/s | 750/s | 2.26 | 10.7 |
+| 64 | 2 | 7,500/s | 3,100/s | 650/s | 2.42 | 11.5 |
+
+The machines' speed drifted: on the second, Marrow took 4.5 to 6.6 µs at one rate, and the unsigned peer 9.4 to 11.5. The peer's last passes there had a p99 of 2.2 to 2.6 s and Marrow's 2.5 s, so both might
+have passed higher rates then. The peer's rates rose since the last search too, so only the ratios compare. The signed peer's rate at 64 validators is set by latency: its p99 was 3.5 s or more at every rate.
+
+| Validators | Peer variant | System | Rate: p99 in ms, in order; failures are bold |
+| --- | --- | --- | --- |
+| 16 | 1 | Marrow | **45,000: unfinished**; 36,730: 4609; **42,060: 8692**; **39,300: 6745**; 36,730: 4268; 36,730: 4324 |
+| 16 | 1 | Unsigned | **26,000: unfinished**; **21,220: 9790**; 17,320: 2316; 19,840: 4868; **19,840: 7230**; 18,540: 3846; 18,540: 4151; 18,540: 4264 |
+| 16 | 1 | Signed and durable | **10,000: 9837**; **8,160: 6396**; 6,660: 4329; **7,630: 6796**; 7,130: 4468; 7,130: 4502; **7,130: 6010**; 6,660: 4000; 6,660: 3845 |
+| 16 | 2 | Marrow | **45,000: unfinished**; 36,730: 2615; **42,060: 6463**; 39,300: 5838; 39,300: 2491; 39,300: 2510 |
+| 16 | 2 | Unsigned | **26,000: unfinished**; 21,220: 3714; **24,300: 9675**; **22,710: 12156**; 21,220: 2640; 21,220: 2315 |
+| 16 | 2 | Signed and durable | 10,000: 5959; **12,250: 11239**; **11,450: 9852**; **10,700: 8636**; 10,000: 4332; 10,000: 2210 |
+| 64 | 1 | Marrow | 7,500: 4447; 9,190: 4827; **11,260: unfinished**; 10,520: 2877; **10,520: 10651**; **9,830: 7695**; **9,190: 6691**; **8,590: 6165**; 8,030: 3954; 8,030: 3619; 8,030: 4065 |
+| 64 | 1 | Unsigned | **3,800: 8030**; 3,100: 4369; 3,550: 3926; 3,550: 3641; 3,550: 3792 |
+| 64 | 1 | Signed and durable | **1,200: 10284**; **980: 6419**; 800: 5185; **920: 6249**; 860: 5263; 860: 5224; **860: 7182**; 800: 4642; **800: 6007**; 750: 4366; 750: 5447; 750: 4587 |
+| 64 | 2 | Marrow | 7,500: 5790; **9,190: unfinished**; **8,590: no start**; **8,030: 7517**; 7,500: 2976; 7,500: 5400 |
+| 64 | 2 | Unsigned | **3,800: 9579**; 3,100: 4463; **3,550: 6047**; 3,320: 2776; **3,320: 7863**; 3,100: 3875; 3,100: 4008 |
+| 64 | 2 | Signed and durable | **1,200: 9565**; **980: 10558**; **800: 6290**; 650: 4455; **750: 6540**; **700: 6455**; 650: 3480; 650: 4836 |
+
+Marrow's runs with unfinished transfers failed the checker, and their reports were not kept; all its other runs passed it. In the run that did not start, a port that the lab had chosen was in use.
+
+### No small change closes the gap at 16 validators
+
+`perf record -g` of cff4e35 on four cores of the shared Zen 5 machine. Rows overlap, because each includes its page faults.
+
+| Share of the samples, % | 16 validators, 28,000/s | 64 validators, 4,500/s |
+| --- | --- | --- |
+| Signatures of arriving batches | 18 | 17 |
+| Execution | 19 | 13 |
+| Block writes | 12 | 4 |
+| Receiving, decompressing and relaying batches | 11 | 11 |
+| HTTP and ingress workers | 10 | 7 |
+| History index | 6 | 3 |
+| The runtime's monitor thread | 4 | 5 |
+| The kernel's allocation of pages | 25 | About 5 |
+
+The largest cost is the first touch of memory that the host does not back: 17% for heaps that grow to their working size, and 9% for the page cache. It varied from 5 to 25% between runs.
+A long-running node does not pay it, and the peer pays it too. Two changes would reduce it, and neither was built. Evicting blocks from the page cache within seconds would slow reads and sync, and
+a smaller heap would cost collections for as long as the node runs. Besides page allocation, no function has over 6%.
