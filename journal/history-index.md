@@ -156,6 +156,20 @@ of 70 on 32 cores. Each cell has the three runs, in ms.
 RSS was 176 and 177 MB. A cold new ID first doubled, from 0.42 to 0.86 ms, with the filters read one after another. A slow first read now
 starts all the others.
 
+The same at cff4e35, on four cores at a higher priority than the 640 validators that shared the machine and its disk:
+
+| Operation | 20 million, warm | 200 million, warm | 20 million, cold | 200 million, cold |
+| --- | --- | --- | --- | --- |
+| New ID | 0.0029, 0.0031, 0.0033 | 0.0037, 0.0041, 0.0046 | 0.26, 0.22, 0.30 | 0.22, 0.22, 0.24 |
+| Receipt | 0.20, 0.19, 0.20 | 0.20, 0.17, 0.19 | 1.5, 1.6, 1.7 | 1.5, 1.3, 1.5 |
+| Statement of the first day | 3.2, 3.2, 3.7 | 3.2, 3.3, 3.5 | 28, 34, 27 | 24, 24, 33 |
+| Statement of the last day | 3.3, 3.2, 3.4 | 3.5, 3.0, 2.8 | 30, 29, 33 | 33, 26, 26 |
+| Empty statement | 2.7, 2.4, 2.5 | 2.0, 2.3, 2.6 | 22, 20, 20 | 16, 16, 23 |
+| Restart | 322, 380, 303 | 313, 332, 336 | 489, 382, 435 | 414, 488, 466 |
+| Repair of one byte | 0.075, 0.056, 0.070 | 0.080, 0.080, 0.069 | 3.2, 2.9, 3.2 | 3.5, 3.4, 3.2 |
+
+RSS was 180 and 181 MB, with 48 and 52 index files. The merge policy's simulation gave the same table.
+
 ### Against tuned Pebble
 
 `BenchmarkPublish/block=40000` and `BenchmarkPebbleIngest` in commit `13a4070`: 40 million transfers, `-cpu 2`, process CPU time,

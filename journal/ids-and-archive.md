@@ -54,3 +54,5 @@ operator has changed the bucket.
 
 Snapshots grow for the first 5.5 minutes, with the remembered IDs. Headers, proofs and the vote index still grow by 2.7 kB per block,
 or 117 MB a day with 2 s slots. Proofs of history and the slasher read them for all heights, so they were not moved to the archive.
+
+With snapshot packs, at cff4e35, the same command gave the same growth. From window 21 to 26, the journal stayed at 11.4 to 11.9 MB and node 1's index at 3.0 MB, and snapshots with their packs went from 83.3 to 83.4 MB.

@@ -48,6 +48,13 @@ after it need 42 s at that rate.
 | The steps above | 46 s | The node had probed no peer, so it took all for remote ones. Slow connections had queues of 7 s. |
 | It probes unmeasured peers first, looks for more snapshot sources, and stops growing the window when all sources have a backlog | 47 s | 96% of the snapshot came from the own site. The link is the limit in both runs, so the time did not improve. The others' p99 was 3.17 s before and 3.22 s during the catch-up. |
 
+`marrow-lab run scenarios/wan/long-outage.toml` has 15 validators. At 9558f41, three runs side by side on eight cores each caught up after 37.4, 37.5 and 37.4 s, with a p99 of 2.43 to 2.45 s in both windows, and passed
+every check. A simulator sweep at idle priority shared the machine. Each node fetched one snapshot, in 18 s, and replayed for 18 s. Three earlier runs at about 0ea56ad took 40.2, 41.4 and 42.3 s; their files
+were lost, and they may have had 21 validators.
+
+So 42 s was no lower bound: it assumed 32 Mbit/s and 32 blocks. TCP's payload on this link is at most 38 Mbit/s. The snapshot of about 59 MB, the 27 blocks after it and the continuing load then need
+`(472 + 459) / (38 - 8.5)`, or 32 s. The three runs together took about 50 GB of disk.
+
 ## Not built
 
 - An owner that holds a request until it has the piece. Held requests occupy the requester's window, so two owners can wait for each other. Owners instead fetch their own pieces in a more urgent class.

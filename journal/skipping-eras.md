@@ -100,3 +100,28 @@ At 1.7 s the wait for the block is shorter than the verification from genesis, a
 aged chain took at most 0.08 s longer, except where one transfer at 1.9 s made the new chain's current block, which explains the 1.20.
 
 Three nodes whose data was deleted, and which kept their checkpoints, were `active` after 5.9, 5.7 and 5.8 s. Their backfill was not timed.
+
+## Repeated on one machine
+
+Commit 9558f41, with all 640 validators on 30 cores of a Zen 5 machine, and the client on the other two. The chains ran one after another, not alternately. A simulator
+sweep at idle priority used the remaining CPU time during most of the runs. Each node had hard links to node 0's sealed files. The vote index is 51 MB and is appended to, so the copies
+were on a tmpfs. The 24 largest validators are no longer a shortcut: the default stakes give them 16%, and a first start needs replies from more than half of the validators.
+
+| `marrow transfer`, s | Chain | Offset 0.5 s | 1.0 s | 1.4 s | 1.7 s |
+| --- | --- | --- | --- | --- | --- |
+| No flags | New | 1.67, 1.71, 1.68 | 1.19, 1.18, 1.24 | 0.78, 0.81, 0.87 | 0.53, 0.48, 0.54 |
+| | Aged | 1.82, 1.76, 1.82 | 1.47, 1.21, 1.25 | 1.06, 0.87, 0.85 | 0.61, 0.52, 0.52 |
+| `--receipt --checkpoint` | New | 1.70, 1.73, 1.70 | 1.25, 1.22, 1.21 | 0.78, 0.83, 0.87 | 0.50, 0.52, 0.56 |
+| | Aged | 1.85, 1.79, 1.85 | 1.38, 1.21, 1.25 | 1.05, 0.81, 0.82 | 0.59, 0.55, 0.54 |
+| `--receipt` | New | 1.74, 1.72, 1.72 | 1.20, 1.20, 1.22 | 0.83, 0.81, 0.85 | 0.53, 0.51, 0.52 |
+| | Aged | 2.07, 1.83, 1.81 | 1.43, 1.32, 1.34 | 0.94, 0.82, 0.86 | 0.55, 0.67, 0.53 |
+
+The aged chain's first pass is the slowest, and five of its twelve runs are over 0.2 s above the new chain's mean. Its nodes had started 90 s earlier, and probably were still checking their history. Blocks took 0.2 s
+here, which hides the verification from genesis at 1.7 s. So this run does not refute the miss above.
+
+`marrow verify --checkpoint` took 32 to 39 ms on all three chains (medians of 15), also on one core. Whether the machine or the code explains the difference from 79 ms was not tested.
+After 10,000 changes, a receipt for the genesis had 12,677 bytes, or 14,177 from era 1. Empty nodes were `active` after 6.2, 5.8 and 5.9 s. An earlier series at about 0ea56ad, whose files were lost, gave 4.1 to 7.4 s.
+
+One cost still grows with the eras. The first two transfers on the aged chain timed out after 15 s each, although their block times were within a slot or two of their submission. The prover's anchors are only in memory, so each
+node reads all era proofs after a start. `ProveSet` from genesis took 1.44, 1.30 and 1.29 s on a new prover, and 0.19 ms on the next call. 640 nodes on 30 cores need 28 s for that, which fits the delay; no profile
+confirmed it. The anchors were not persisted: a validator with its own core pays 36 µs per era once, in the background.
