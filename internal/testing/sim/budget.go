@@ -13,6 +13,13 @@ type stakeRange struct{ low, high uint64 }
 // stakeBounds is indexed by key.
 type stakeBounds []stakeRange
 
+func newStakeBounds(stakes []uint64) (bounds stakeBounds) {
+	for _, stake := range stakes {
+		bounds = append(bounds, stakeRange{low: stake, high: stake})
+	}
+	return bounds
+}
+
 // splitStake returns the most stake that keys can hold, and the least that the
 // other keys can.
 func (b stakeBounds) splitStake(keys types.Bitmap) (inside, outside uint64) {
@@ -50,7 +57,10 @@ func (c *Cluster) listFaulty() types.Bitmap {
 
 // canAddFaulty reports whether claim 1's precondition holds with key faulty too.
 func (s *scenario) canAddFaulty(key types.NodeID) bool {
-	return s.bounds.isBelowThird(s.listFaulty().Union(types.NewBitmap(key)))
+	faulty := s.listFaulty().Union(types.NewBitmap(key))
+	// An old disk returns a replaced founder to an era in which it has its stake.
+	isReplaced := s.turnover != nil && int(key) < len(s.config.Stakes) && s.bounds[key].high == 0
+	return s.bounds.isBelowThird(faulty) && (!isReplaced || newStakeBounds(s.config.Stakes).isBelowThird(faulty))
 }
 
 // trySetBounds adopts bounds if the preconditions hold under them.

@@ -66,9 +66,7 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 	if isLong {
 		s.faultsEndAt *= 4
 	}
-	for _, stake := range config.Stakes {
-		s.bounds = append(s.bounds, stakeRange{low: stake, high: stake})
-	}
+	s.bounds = newStakeBounds(config.Stakes)
 	config.CheckDuration = drawElement(random, 500*time.Microsecond, 1500*time.Microsecond, 3*time.Millisecond)
 	var paired types.Bitmap
 	if mode == ModeWithin {
