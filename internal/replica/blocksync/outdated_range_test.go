@@ -1,6 +1,7 @@
 package blocksync
 
 import (
+	"crypto/sha256"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
 )
 
 // The peers have pruned block 1, and the tip moves into the range that starts with it, as in a snapshot sync.
@@ -31,4 +33,24 @@ func TestReplayContinuesFromATipInsideARefusedRange(t *testing.T) {
 	c.requireWithinSlots(4, "refusal", func() bool { return refusalCount > 0 })
 	c.finalizeBlocks(client, c.source, tipHeight)
 	c.requireHeight(client, lastHeight, 2)
+}
+
+// The client has verified the outlines, and no peer serves the batches of block 1 any more.
+func TestReplayDoesNotWaitForBatchesBelowTheTip(t *testing.T) {
+	t.Parallel()
+	const tipHeight = 1
+	c := newCluster(t, 1, getBatchedChain())
+	c.startNodes(2, batchedHeight)
+	client := c.startNodes(1, 0)[0]
+	c.useSmallPieces()
+	client.heldBatches = map[types.Hash][]byte{}
+	for _, event := range c.source.Blocks[tipHeight:] {
+		for _, batch := range event.Block.Batches {
+			client.heldBatches[sha256.Sum256(batch)] = batch
+		}
+	}
+	c.Filter = func(message *looptest.Message) bool { return message.Kind != wire.KindPieceResponse }
+	c.requireWithinSlots(4, "download", client.replay.isDownloading)
+	c.finalizeBlocks(client, c.source, tipHeight)
+	c.requireHeight(client, batchedHeight, 2)
 }

@@ -33,6 +33,17 @@ func (p *replayRange) getLastHeight() uint64 {
 	return p.heights.Last
 }
 
+// findBlocksFrom returns nil unless all blocks from firstHeight on are complete. After a snapshot
+// sync, all peers may have pruned the lower ones.
+func (p *replayRange) findBlocksFrom(firstHeight uint64) []*types.Block {
+	for index := range p.download {
+		if p.fetched.blocks[index].Header.Height >= firstHeight {
+			return p.download[index:].findBlocks()
+		}
+	}
+	return nil
+}
+
 // isOutdated also holds for a refused range that starts below nextHeight. After a snapshot sync, all
 // peers may have pruned its first block.
 func (p *replayRange) isOutdated(nextHeight uint64) bool {

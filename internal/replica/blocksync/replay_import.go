@@ -76,7 +76,7 @@ func (r *replay) importFirstRange() {
 		return
 	}
 	first := r.ranges[0]
-	blocks := dropBlocksBelow(first.download.findBlocks(), r.getParent().Height+1)
+	blocks := first.findBlocksFrom(r.getParent().Height + 1)
 	if len(blocks) == 0 || !first.fetched.extendsBlock(r.getParent()) {
 		return
 	}
