@@ -56,7 +56,7 @@ func (e *Engine) advancePacemaker() {
 	}
 	actions := e.pacemaker.Advance(pacemaker.Input{
 		Now: e.ctx.Elapsed(), IsActive: role == peers.RoleActive, IsLeader: e.Peers.IsSelf(e.turn.Leader),
-		MustSkip: e.recovery.MustSkip(view), Lag: e.ctx.GetLag(),
+		MustSkip: e.recovery.MustSkip(view), IsProposalOutdated: e.isProposalOutdated(), Lag: e.ctx.GetLag(),
 	})
 	e.trigger.RunBy(actions.AdvanceBy)
 	e.Peers.Probe(actions.Probes...)
@@ -70,6 +70,17 @@ func (e *Engine) advancePacemaker() {
 	if actions.Share != nil {
 		e.sendTimeout(&actions)
 	}
+}
+
+// isProposalOutdated holds if an earlier view's permit came too late for the leader. Validators that
+// had it in time refuse the proposal.
+func (e *Engine) isProposalOutdated() bool {
+	proposal := e.voter.FindProposal(e.turn.View)
+	if proposal == nil {
+		return false
+	}
+	link, highestRound := proposal.Link(), e.status.GetHighestRound()
+	return link.Source.Round/2 < highestRound/2 && highestRound < link.Target.Round
 }
 
 func (e *Engine) sendTimeout(actions *pacemaker.Actions) {

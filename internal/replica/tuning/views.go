@@ -26,6 +26,8 @@ type Views struct {
 	// After MaxOptionalViewChanges without finality, a view is no longer ended merely to save
 	// time. Wrong verdicts could otherwise change views as fast as the network allows.
 	MaxOptionalViewChanges int
+	// One of FullLimitViewInterval views keeps its scaled limits although its proposal is outdated.
+	FullLimitViewInterval uint64
 
 	// LookaheadViewCount views have leaders that may be probed or sent a timeout.
 	LookaheadViewCount int
@@ -82,6 +84,7 @@ func newViews(slot time.Duration) Views {
 		MaxLagScale:            3,
 		OverloadScale:          2,
 		MaxOptionalViewChanges: 8,
+		FullLimitViewInterval:  4,
 
 		LookaheadViewCount:    16,
 		MonitoredLeaderCount:  3,

@@ -35,6 +35,8 @@ type Input struct {
 	IsLeader bool
 	// MustSkip applies rules 10 and 13 to the current view.
 	MustSkip bool
+	// IsProposalOutdated says that the view's proposal has no permit, and a later source than its own has one.
+	IsProposalOutdated bool
 	// Lag is that of the own loop. A host that starves it probably runs leaders too.
 	Lag time.Duration
 }
@@ -232,6 +234,8 @@ func (p *Pacemaker) findCause(in Input) cause {
 		return cause{reason: "the leader has not finalized in time", isLate: true}
 	case health >= peers.Behind && !isProgressing:
 		return cause{reason: "the leader is " + health.String()}
+	case in.IsProposalOutdated && p.hasMissedQuorum(in.Now):
+		return cause{reason: "the proposal's source is outdated"}
 	case p.history.failedViewCount >= p.tuning.MaxOptionalViewChanges:
 		return cause{}
 	case p.isBlockedByRecovery():
@@ -246,6 +250,14 @@ func (p *Pacemaker) findCause(in Input) cause {
 	default:
 		return cause{}
 	}
+}
+
+// hasMissedQuorum reports whether approvals are overdue by the unscaled limit. It never holds in some
+// views, so that faulty validators cannot shorten all views of a slow network.
+func (p *Pacemaker) hasMissedQuorum(now time.Duration) bool {
+	idleFrom, _ := p.getTimerStarts()
+	isExempt := p.view.isCongested || uint64(p.view.View)%p.tuning.FullLimitViewInterval == 0
+	return !isExempt && now >= idleFrom+p.tuning.IdleLimit+2*p.detector.TypicalRoundTrip()
 }
 
 // mayBeBlockedByRecovery reports whether validators skip the view, and others may have gone silent.

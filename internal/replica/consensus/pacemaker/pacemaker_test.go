@@ -301,3 +301,21 @@ func TestProbeRoundSlowsDownWithoutAQuorum(t *testing.T) {
 		}
 	}
 }
+
+func TestOutdatedProposalGetsScaledLimitsOnlyInSomeViewsOrUnderCongestion(t *testing.T) {
+	for _, test := range []struct {
+		view                                   types.View
+		isOutdated, isCongested, expectTimeout bool
+	}{{5, true, false, true}, {5, false, false, false}, {5, true, true, false}, {8, true, false, false}} {
+		s := newScript(t)
+		turn := s.NewTurn(test.view)
+		turn.SealAt = slot
+		s.EnterView(0, turn)
+		s.history.scale, s.isCongested = s.tuning.MaxScale, test.isCongested
+		s.RecordProposal(0, test.view)
+		isEarly := s.Advance(Input{Now: slot/2 - stepTime, IsProposalOutdated: test.isOutdated}).Sign
+		if hasTimedOut := s.Advance(Input{Now: slot / 2, IsProposalOutdated: test.isOutdated}).Sign; isEarly || hasTimedOut != test.expectTimeout {
+			t.Errorf("%+v: timed out before half a slot: %t, and then: %t", test, isEarly, hasTimedOut)
+		}
+	}
+}
