@@ -80,7 +80,8 @@ type Repairer struct {
 	queue        []*missingItem
 	inquiryTimer *loop.Trigger
 	wasteScore   int
-	// inquirers wait for an offer. entryCounts has each node's inquiries and reminders in this view.
+	// inquirers wait for an offer. entryCounts has each node's inquiries and reminders in this view,
+	// and its earlier reminders that are still open.
 	inquirers   map[Key][]wire.Peer
 	entryCounts map[types.NodeID]int
 }
@@ -118,6 +119,9 @@ func (r *Repairer) HandleTurn(turn schedule.Turn) {
 	clear(r.inquirers)
 	clear(r.entryCounts)
 	for _, missing := range r.queue {
+		if missing.need == needReminded {
+			r.entryCounts[missing.origin]++
+		}
 		// A fetch that has failed for a whole slot starts again without its backoff.
 		if r.ctx.Elapsed()-missing.offeredAt > r.ctx.Slot {
 			missing.task.Cancel()
@@ -182,7 +186,7 @@ func (r *Repairer) addMissing(key Key, added demand) *missingItem {
 }
 
 // isStronger prefers the current leader's demands, and reminders from a node that has sent far fewer.
-// entryCounts covers only the current view, so a reminder also replaces one of an earlier view.
+// A reminder also replaces one of an earlier view.
 func (r *Repairer) isStronger(added, existing demand) bool {
 	switch {
 	case added.need == needReminded:
