@@ -88,3 +88,74 @@ so the hashes could not be compared. The last two runs began after all processes
 
 At b0a964c, 10,000 seeds of `TestRandomForks` pass, and all but one of 100,000 of `TestRandomFaults`. In seed 75779, a transfer waits 29.75 s at a correct
 host while blocks are finalized. The cause is unknown.
+
+## Restarts at cff4e35
+
+One run in the setting of [performance.md](../docs/performance.md#faults), with two kills and two power losses of all 640 on a chain of 18 to 50 blocks. It passed, with
+a gap of 1.26 slots with a quorum and 4.95 overall. At bd64f84, 480 validators had failed with 4.94 slots with a quorum.
+
+| Fault | p99, s | Median API open, s | Median `active`, s | First four blocks final, s | Their transfers |
+| --- | --- | --- | --- | --- | --- |
+| Kill | 10.5 | 1.6 | 4.3 | 4.6, 5.6, 7.7, 9.7 | 0; 2,151; 42,920; 77,181 |
+| Kill | 10.6 | 1.8 | 4.5 | 4.6, 5.9, 8.2, 9.6 | 0; 8,067; 45,866; 66,909 |
+| Power loss | 14.5 | 3.3 | 6.7 | 7.9, 9.5, 12.0, 13.9 | 1,736; 12,175; 101,720; 52,849 |
+| Power loss | 15.7 | 3.9 | 7.3 | 8.5, 10.1, 12.1, 13.9 | 1,606; 23,357; 54,192; 73,943 |
+
+Half of the wait comes after finality has resumed. The first two blocks are nearly empty although 50,000 to 110,000 transfers are pending. The backlog then
+moves at 240 to 280 Mbit/s and 40,000 packets/s per machine, against 88 Mbit/s in the steady state, which is probably the tunnels' limit. After a power loss,
+most nodes wait for the head count until two slots after their start, and accept no transaction before it.
+
+## The check at c37e85f
+
+Seven runs of 640 validators on one cluster, and a fork on a smaller one. Each had a new genesis, and was checked over all shards with its fault timeline.
+All passed. No run was repeated or discarded. Nodes logged at the `debug` level. Later commits were not run on the cluster.
+
+| Run | Faults, in order | Receipts | Longest gap with a quorum, slots | Also exercised |
+| --- | --- | --- | --- | --- |
+| Processes 1 | 200 restart, slow disks, slow links, slow leaders, kill, power loss | 2,520,000 | 2.30 | |
+| Processes 2 | The same, with disks and links at once | 2,079,000 | 2.06 | |
+| Processes 3 | As run 2 | 2,079,000 | 2.21 | |
+| Network 1 | Five faults at 25 Mbit/s; then, without the limit, a cut of 30 s and 150 offenders | 2,923,200 | 2.33 | 150 penalties in 1.51 slots |
+| Network 2 | The same | 2,923,200 | 2.44 | 150 penalties in 2.03 slots |
+| Network 3 | The same | 2,923,200 | 1.99 | 150 penalties in 1.50 slots |
+| Overload | Proposals and irregular transfers, then a tenfold burst | 2,103,759 | 2.85 | 5 proposals, 20,507 repeated IDs, 2,800 expiries, 15,994 lookups |
+| Fork | 7 failover pairs among 64 validators, a partition of 32 s | | 1.41 | 71 valid reports against 40.4%; takeovers within 5.6 s |
+
+No run had a withdrawal, so payouts were not checked on the cluster. After a restart, the gap with a quorum begins only when nodes report two thirds
+of the stake as connected. The whole gaps were 4.74, 4.73 and 4.75 slots.
+
+A window runs from 2 s before its fault to the fault's end or, for a restart, to 2 s before the next fault. A kill's window was also summarized from 5 s
+before it, and the higher figure is given. p99 in seconds:
+
+| Window | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| No fault | 2.46 | 2.46 | 2.71 |
+| 200 restart; the last is `active` after | 2.49; 13.6 | 2.83; 13.3 | 2.48; 12.3 |
+| Slow disks and links | 2.45 and 2.52, separately | 4.77 | 2.75 |
+| Slow leaders | 2.54 | 2.70 | 3.24 |
+| Kill | 12.6 | 12.8 | 11.5 |
+| Power loss | 23.1 | 20.2 | 16.6 |
+| Cut of 24 s; afterwards | 2.60; 2.46 | 2.67; 2.62 | 2.80; 2.63 |
+| Four flaps; afterwards | 2.61; 2.48 | 2.68; 2.58 | 2.90; 2.59 |
+| One neighbor lost; afterwards | 3.10; 2.52 | 4.03; 2.48 | 2.68; 2.67 |
+| 10% loss; afterwards | 2.84; 2.46 | 2.74; 2.53 | 2.90; 2.63 |
+| Pause; afterwards | 2.56; 2.46 | 2.61; 3.40 | 2.97; 4.47 |
+| Cut of 30 s, 16 s after the pause; the 27 to 29 s afterwards | 4.70; 2.38 | 5.06; 3.05 | 2.53; 2.77 |
+| Offenders, 13 to 15 s after that cut | 2.35 | 2.70 | 2.49 |
+
+What the logs show about the misses:
+
+- **Leaders at the faulty site when the fault begins.** In the two slow cuts, the next three and two leaders were at that site. Each took 0.9 to 2.4 s to replace,
+  so the silence of one did not shorten the wait for the next. A leader that is known to be down or behind takes about 0.1 s. The misses with slow disks and links, and with a lost neighbor,
+  also begin with a leader there.
+- **A power loss is slower than at cff4e35.** The chain was longer (75 to 91 blocks) and the outage up to 1.5 s longer, so the runs do not isolate a cause. But the mesh
+  now stays at half of its connections for over 20 s, where it had been full after 6 s. Three quarters of the validators skipped two more views, the second of which failed in
+  every run. Up to two further views failed for lack of progress, and none had at cff4e35. The median validator was `active` after 10.3 to 12.2 s instead of 7.
+- **Late validators.** One, none and six were not `active` 21 s after the kill. When the loads ended, 25 to 30 s after the power loss, none, one and seven were still
+  syncing. All were `active` within 31.8 s. Five of the seven shared a machine that lost about 40% of its CPU time to its host.
+- **The burst.** About 26,000 transfers/s settled until the backlog was gone. Transfers sent 20 to 34 s after the burst had a p99 of 24.4 s.
+- **A client retries an invalid transaction until its timeout.** During the burst, some transactions with an expiry a year ahead stayed `unknown`. The client
+  takes the refusal of a repeat as not final, because a node might forward the first copy until it expires. Two of them had over 150 attempts. No promise covers this.
+
+A rehearsal of the fork at cff4e35 failed through its setup: no node had the second instances' addresses, so the standbys did not reach each other and none took over.
+It passed with `dial_overrides`.
