@@ -82,8 +82,12 @@ large network each faulty one in a row can still keep a transfer for two blocks.
 
 The counts are small, so the evidence is the direct test: behind two stalled offerers a fetch takes under two repair delays instead of over six.
 
-Seed 1860 still fails: validators report a leader that lacks one withheld batch. Two earlier seeds of that kind were read, and no fix was tried. In 1801 the first reminders and the timeouts left in the same
-millisecond, probably because a batch keeps its age from the previous view, and the new leader distrusted its sender at first. In 850 the leader fetched a reminded batch and still ordered nothing.
+Seed 1860 then lost a view because a faulty validator was the first to remind the leader of a withheld batch. The fetch waited behind that validator's false reminders of the previous view, which
+no longer counted against it. They do now (420aaf9). Enabled only in the failing view, that fixes the same run. It changes all runs, and at 420aaf9 two other seeds of 3,000 fail:
+
+- In 850 the leader fetches a reminded batch and still orders nothing. The cause is not found.
+- In 1439 a validator that the quorum needs ignores a faulty disseminator, and does not approve a block in time. It probably has to fetch hundreds of that sender's small batches.
+
 Each costs one view.
 
 ## Two scripts that passed by their seed

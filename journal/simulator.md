@@ -189,3 +189,14 @@ refused batches charged in full to the relay. The scripts fail for both. They se
 
 `sim.Hardware` adds sites, TCP's congestion window and loss, link caps and disk speed. Its first version kept the disks in memory. Four runs of 64 validators at 12,000 transfers/s,
 estimated at 6 GB each, took 119 GB and stalled the machine. They now use real files without fsync. A run of 40 validators still takes several GB.
+
+## Hidden permits with a bare quorum
+
+In seed 57978 at 120b466, two of seven validators were Byzantine, and the timeouts were at their maximum after a long outage. Twice in a row they completed a permit in secret, and showed it to one validator
+as the view ended. That validator refused the next proposal, and the other four waited 5 s for its approval. Finality took 8.2 slots.
+
+Such a view now ends by the unscaled limit (234bdee). Enabled only from the failing view on, the rule gives finality after 4 slots in the same run. Every fourth view is exempt, so a slow network stays live.
+The exemption does not use the count of failed views, because a long outage has usually exhausted that.
+
+This shortens the attack and does not end it. A validator that has timed out still approves F, and so raises its watermark after the next leader has chosen a source. Forbidding that was not tried.
+A review found two costs: a faulty collector can cut short three of four views of a network with slow execution, and a leader that proposes an old source on purpose is not suspended for it.

@@ -8,6 +8,7 @@ import (
 	"marlowe.example/marrow/internal/replica/chain"
 	"marlowe.example/marrow/internal/replica/consensus/pacemaker"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
+	"marlowe.example/marrow/internal/replica/consensus/safety"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/signer"
 	"marlowe.example/marrow/internal/replica/wire"
@@ -72,15 +73,9 @@ func (e *Engine) advancePacemaker() {
 	}
 }
 
-// isProposalOutdated holds if an earlier view's permit came too late for the leader. Validators that
-// had it in time refuse the proposal.
 func (e *Engine) isProposalOutdated() bool {
 	proposal := e.voter.FindProposal(e.turn.View)
-	if proposal == nil {
-		return false
-	}
-	link, highestRound := proposal.Link(), e.status.GetHighestRound()
-	return link.Source.Round/2 < highestRound/2 && highestRound < link.Target.Round
+	return proposal != nil && safety.IsOutdated(proposal.Link(), e.status.GetHighestRound())
 }
 
 func (e *Engine) sendTimeout(actions *pacemaker.Actions) {

@@ -26,7 +26,8 @@ type Views struct {
 	// After MaxOptionalViewChanges without finality, a view is no longer ended merely to save
 	// time. Wrong verdicts could otherwise change views as fast as the network allows.
 	MaxOptionalViewChanges int
-	// One of FullLimitViewInterval views keeps its scaled limits although its proposal is outdated.
+	// A view with an outdated proposal has unscaled limits, also after MaxOptionalViewChanges, except
+	// for one of FullLimitViewInterval views.
 	FullLimitViewInterval uint64
 
 	// LookaheadViewCount views have leaders that may be probed or sent a timeout.

@@ -81,7 +81,7 @@ type Repairer struct {
 	inquiryTimer *loop.Trigger
 	wasteScore   int
 	// inquirers wait for an offer. entryCounts has each node's inquiries and reminders in this view,
-	// and its earlier reminders that are still open.
+	// and its earlier reminders that were open when the view began.
 	inquirers   map[Key][]wire.Peer
 	entryCounts map[types.NodeID]int
 }

@@ -27,6 +27,12 @@ func IsSuperseded(permitted types.Link, highestRound uint64) bool {
 	return permitted.View() < types.View(highestRound/2)
 }
 
+// IsOutdated reports whether a view between the source and the target of proposed has a permit, and
+// proposed has none. Validators that had that permit in time refuse the proposal.
+func IsOutdated(proposed types.Link, highestRound uint64) bool {
+	return proposed.Source.Round/2 < highestRound/2 && highestRound < proposed.Target.Round
+}
+
 // Blocks answers rule 2's questions about a proposed block.
 type Blocks interface {
 	// HasExecutedBlock holds for a block that is verified as a valid child of its parent.

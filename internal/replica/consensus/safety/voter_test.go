@@ -153,3 +153,14 @@ func TestEachCollectorGetsEachBallotOnce(t *testing.T) {
 		t.Error("expected that only the leader's first request counts as answered")
 	}
 }
+
+func TestProposalIsOutdatedOnlyByAPermitBetweenItsSourceAndItsView(t *testing.T) {
+	for _, sourceRound := range []uint64{20, 21} {
+		proposed := types.Link{Source: types.Checkpoint{Round: sourceRound}, Target: types.Checkpoint{Round: 24}}
+		for highestRound, expected := range map[uint64]bool{18: false, 20: false, 21: false, 22: true, 23: true, 24: false, 25: false} {
+			if IsOutdated(proposed, highestRound) != expected {
+				t.Errorf("source round %d with highest round %d: expected outdated to be %t", sourceRound, highestRound, expected)
+			}
+		}
+	}
+}
