@@ -85,8 +85,9 @@ The counts are small, so the evidence is the direct test: behind two stalled off
 Seed 1860 then lost a view because a faulty validator was the first to remind the leader of a withheld batch. The fetch waited behind that validator's false reminders of the previous view, which
 no longer counted against it. They do now (420aaf9). Enabled only in the failing view, that fixes the same run. It changes all runs, and at 420aaf9 two other seeds of 3,000 fail:
 
-- In 850 the leader fetches a reminded batch and still orders nothing. The cause is not found.
-- In 1439 a validator that the quorum needs ignores a faulty disseminator, and does not approve a block in time. It probably has to fetch hundreds of that sender's small batches.
+- In 850 the leader requests a reminded batch, and never admits the response. The next two reminders probably move the fetch to another origin, which cancels it, and that origin's queue does not advance.
+- In 1439 a validator that the quorum needs ignores a faulty disseminator, so it has to fetch about 600 of its small batches. The window admits about 280 a second at a round trip of 80 ms, which takes too long.
+  A request for several keys, or a limit on a sender's count of batches, would fix that. Neither was built.
 
 Each costs one view.
 
