@@ -83,3 +83,16 @@ At equal cost per request, the second change has no measurable gain. The goal of
 In the collapse, 82% of the requests timed out while the node was mostly idle. Once a Go client has used up the connection's window of 1 MiB, every
 update and response wakes all of its waiting requests. Pausing the node for a second reproduced it: 56% failed, with a p99 of 20 s. With a window
 of 16 MiB, 5% failed, and p99 was 3.7 s.
+
+## Repeat at cff4e35
+
+Three runs on an idle Zen 3 machine, alternating with c1218f3, whose node ran under the new lab. Several loads ran at once on separate cores. Failures include the 4 s of warm-up.
+
+| Load | c1218f3 | cff4e35 |
+| --- | --- | --- |
+| 8,000 single requests/s | 28, 32 and 27% failed; p99 3.52, 2.98, 2.94 s | None failed; p99 2.36, **2.48**, 2.33 s |
+| 200/s beside the flood | 18, 54 and 49% refused; p99 4.93, 3.14, 2.09 s | None refused; p99 2.16, 2.15, 2.14 s |
+| 250 subscribers | 37, 39 and 43% of the feed | The whole feed; p99 2.09, 2.16, 2.06 s |
+| 48 readers | p99 2.53, 2.57, 2.63 s | p99 2.09, 2.08, 2.09 s |
+
+The flood sent c1218f3 all of its 600,000 transfers/s, and cff4e35 only 456,000/s. The probable cause is its limit of 2,048 open requests, so that row is shown at the lower rate only.
