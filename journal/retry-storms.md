@@ -30,6 +30,21 @@ nearly five cores, probably shared the physical core. That was not confirmed.
 `marrow-lab run scenarios/long/overload-burst.toml --cpus 0`, one run: no slot was missed, the longest gap was 1.45 slots, 15,596/s settled during
 the burst, and RSS reached 949 MiB. p99 was 8.6 s for transfers sent 3 to 6 s after the burst, 2.8 s at 9 to 12 s, and 2.4 s at 12 to 15 s.
 
+## With the congestion windows
+
+The same command at 9558f41. The first three columns ran four at a time on one machine, with each mode once on each of three cores. The last ran alone, where one core is nearly twice as fast.
+
+| Clients | Round 1 | Round 2 | Round 3 | Alone |
+| --- | --- | --- | --- | --- |
+| `--max-attempts 1` | 37,639 | 39,429 | 50,799 | 73,687 |
+| Default | 35,810 | 45,357 | 42,249 | Not run |
+| `--retry-interval 1s` | 40,947 | 27,476 | 39,965 | 65,009 |
+
+Running side by side saved time, and was a mistake: the spread exceeds the difference to be measured. By the means, default retries keep 96% and fixed ones 85%; by the medians both exceed 100%. Alone,
+fixed retries keep 88%, at 4.05 instead of 3.49 µs per settled transfer. That was not profiled.
+
+Three runs of the burst, also beside others, had gaps of 1.37, 1.22 and 3.51 slots, and the last missed a slot. In windows of 3 s, p99 was below 2.4 s from 12, 3 and 9 s after the burst.
+
 ## What failed
 
 **A scheduling gate on socket reads.** Go has no goroutine priorities, so each API read took a permit and yielded, which let consensus run first.

@@ -190,6 +190,31 @@ refused batches charged in full to the relay. The scripts fail for both. They se
 `sim.Hardware` adds sites, TCP's congestion window and loss, link caps and disk speed. Its first version kept the disks in memory. Four runs of 64 validators at 12,000 transfers/s,
 estimated at 6 GB each, took 119 GB and stalled the machine. They now use real files without fsync. A run of 40 validators still takes several GB.
 
+## Margins
+
+A temporary patch logged each transfer's wait and each catch-up above 8 slots, against their limit of 12. In about 39,000 seeds from cff4e35 to 6c5be7f, one wait exceeded 9 slots and nothing else exceeded 8.
+That seed (23522 at 6c5be7f) had two skipped views and a hidden permit at the maximum timeouts, and no relay storm. It was taken for a known small margin and not fixed. The same cause failed a seed an hour later.
+
+## The sweeps of 120b466 and 420aaf9
+
+A seed costs 0.33 to 0.4 s of CPU, so 110,000 take about 12 core-hours. The profile is flat: allocation has 25%, and Ed25519 about 20%.
+
+At 120b466, 3 of seeds 1 to 83,000 failed. The first 50,000 had all passed.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 50797 | A fork with a surround vote, outside the precondition. A rolling restore returned both validators of an ended era to that era, one of them a replaced founder with 92% of its stake. They did not know the only current validator, and recovered from each other. The fault budget had set that founder's stake to zero. | The budget counts a replaced founder's genesis stake (4e1dfc8), which a second review accepted. The product is unchanged, and the protocol's limits state the case. |
+| 57978 | See the next section. | 234bdee |
+| 75021 | A snapshot moved the tip into a verified replay range. The range waited for the body of a block below the tip, which all remaining peers had pruned, until the next snapshot. | Replay imports from the tip on (651712d). |
+
+| Test at 420aaf9 | Seeds | Failures | Finality over 4 slots | Penalty over 6 slots |
+| --- | --- | --- | --- | --- |
+| `TestRandomFaults` | 1 to 100,000 | 0 | 547 in 3,394,477 blocks | 15 in 34,105 penalties |
+| `TestRandomForks` | 1 to 10,000, with 3,974 forks | 0 | 204 in 231,287 blocks | 3 in 3,891 penalties |
+| `TestRandomResourceFaults` | 0 to 2,999 | [2](resource-faults.md#offerers-that-do-not-serve) | | |
+
+277 seeds ended in the head-count wait. Both counts of missed targets are higher than at 744ec39 (364 and 0), whose runs had fewer kinds of fault. The cause was not traced.
+
 ## Hidden permits with a bare quorum
 
 In seed 57978 at 120b466, two of seven validators were Byzantine, and the timeouts were at their maximum after a long outage. Twice in a row they completed a permit in secret, and showed it to one validator
