@@ -81,6 +81,17 @@ and delayed segments, reports and votes until views failed. The measurements of 
 
 In `TestBurstOnFullLinksKeepsGoodputAndFinality`, 24 simulated validators on 12 Mbit/s get 60,000/s for two slots. They settle 9,470/s, and the longest gap is 1.46 slots.
 
+[performance.md](../docs/performance.md#full-links) has the runs of the result. The first four ran two at a time, on 16 of 32 CPUs each, and were 58% busy on average. They missed their targets:
+
+| Link | p99 before, during and after, s | The same seed and commit alone |
+| --- | --- | --- |
+| 40 Mbit/s | 2.74, 5.34, 3.22, with one missed slot | 2.39, 2.37, 2.43 |
+| 25 Mbit/s | 2.61, 2.68, 5.25; caught up after 86 s | 2.53, 2.47, 2.49; 31 s |
+| Bridge | 3.35, 6.13, 2.75 | 2.29, 2.67, 2.31 |
+| 12 Mbit/s | 7,150/s settled | 8,630/s |
+
+The cause was not traced. Candidates are the shared disk, saturated cores after each seal, and the lag that nodes derive from the host's runnable threads.
+
 **One relayed copy instead of two** for a slow peer under congestion was written against a relay storm, in which some simulator seeds were said to take over 20 s of their 24 s limit. It was not kept, because no
 seed showed the fault any more: see [simulator.md](simulator.md#margins). The change was `|| (t.IsCongested() && !t.IsSilent(node) && !carriesBulk)` in the condition for one relay in `selectRelays`.
 
