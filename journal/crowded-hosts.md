@@ -37,6 +37,38 @@ of all 640: the first query ended at 5.6 s, the first block at 7.0 s, and the ba
 
 The estimate in [staged-dials.md](staged-dials.md#the-least-work), that a restart needs 18 s, was too high: it took the costs of messages and of the backlog as given.
 
+## A partition that leaves a bare quorum
+
+The whole `random-faults.toml` then failed once in 608 s, with 5.86 slots. A partition had taken 30% of the stake, 60 further validators had restarted, and the partition ended during their recovery.
+A scenario with only that sequence, two or three times in a run, showed two causes.
+
+- **Nearly every connected validator must time out,** so the one that knows least decides. Only a leader probes all validators. The others took the silent 30% for healthy, and waited 3 to 4.5 s
+  in views that the restarted validators skip. Each silent leader also raised the limits, faster than the silence of the next one grew.
+- **The end of a partition saturates the machine for 4 s.** Of 135 core-seconds, the lab's proxies took 28, and no other part over 11. Most messages were the isolated nodes' probes
+  and their answers: 250,000, and 150,000 after the change below.
+
+| Version | Longest gap with a quorum, slots; one run each |
+| --- | --- |
+| Before | 3.73 |
+| No probes for a distance that the transport has measured (429d3e2) | 8.31 |
+| A leader without a quorum tells all, a silent leader raises no limit, and an isolated node probes slowly (1445de8) | 2.34 |
+| Also, the next eight leaders of a crowded host lower their nice value by 10 (678b13e) | 1.90 |
+
+The first two rows differ by the drawn leaders and by other work on the machine, not by that change. The last was removed: it needs a privilege, and its gain is within that noise.
+Not built: a backoff for failed relay searches (an estimated 3 core-seconds), and joining a third of the stake's timeouts, which needs a new message.
+
+## Idle CPU time and a returning site
+
+Alternating runs on an idle 32-core machine with AVX2.
+
+| Figure | bd64f84 | 9558f41 |
+| --- | --- | --- |
+| CPU time per validator at one transfer per second among 64, ms/s | 17.0, 16.0, 17.4 | 16.5, 17.0, 17.7 |
+| Among 640 | 18.8, 17.6, 17.9 | 15.2, 15.8, 16.2 |
+| `wan/crowded.toml`: p99 during the cut, s | 2.73, 2.68, 5.35 | 2.67, 2.66, 5.56 |
+| In the 10 s after the return | 2.76, 2.75, 2.89 | 2.81, 2.94, 2.80 |
+| The site's catch-up, s | 26.8, 15.1, 20.0 | 14.6, 13.9, 18.5 |
+
 ## What failed
 
 - **A late timer as the only sign of a crowded host.** The kernel's scheduler wakes an idle process promptly, and starves only a busy one. So the followers saw no lag, and
