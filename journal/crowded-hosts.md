@@ -32,7 +32,10 @@ other work at idle priority.
 | The first seven rows | 3.75 | 30.8 |
 | All rows, and the [congestion windows](full-links.md) | 1.72 | 20.8 |
 
-In the last run, after the starts of the 200 largest validators: the restored half had replayed 43 blocks at 9.3 s, the first block was final at 11.7 s, and the backlog at 14.6 s. After the starts
+On an idle machine with AVX2, in alternating runs, bd64f84 had gaps of 4.85, 4.33 and 5.32 slots, a p99 of 37.0, 37.7 and 34.6 s, and took 7,700 to 8,100 core-seconds. c37e85f had
+2.05, 2.39 and 1.96 slots, 24.0, 23.8 and 23.3 s, and 6,000 to 6,200 core-seconds.
+
+In the table's last run, after the starts of the 200 largest validators: the restored half had replayed 43 blocks at 9.3 s, the first block was final at 11.7 s, and the backlog at 14.6 s. After the starts
 of all 640: the first query ended at 5.6 s, the first block at 7.0 s, and the backlog at 9.6 s. The machine is saturated until the first block, mostly by handshakes.
 
 The estimate in [staged-dials.md](staged-dials.md#the-least-work), that a restart needs 18 s, was too high: it took the costs of messages and of the backlog as given.
@@ -55,6 +58,8 @@ A scenario with only that sequence, two or three times in a run, showed two caus
 | Also, the next eight leaders of a crowded host lower their nice value by 10 (678b13e) | 1.90 |
 
 The first two rows differ by the drawn leaders and by other work on the machine, not by that change. The last was removed: it needs a privilege, and its gain is within that noise.
+With 1445de8, the whole scenario still failed at the same partition's end, now with 4.30 slots, on an otherwise idle machine. Its older chain makes the erased validators fetch a snapshot,
+which the short scenario lacks. The higher priority was not tried there.
 Not built: a backoff for failed relay searches (an estimated 3 core-seconds), and joining a third of the stake's timeouts, which needs a new message.
 
 ## Idle CPU time and a returning site
