@@ -187,7 +187,11 @@ func buildProtocolRules() []Rules {
 	version3.MinApprovedIDs = 32 * MaxTransfersPerTransaction
 	version3.ImpliedVersion = 3
 
-	return []Rules{version1, version2, version3}
+	version4 := version3
+	version4.Version = 4
+	version4.ImpliedVersion = 4
+
+	return []Rules{version1, version2, version3, version4}
 }
 
 // MaxProtocolVersion returns the highest version that this build implements.

@@ -4,7 +4,7 @@ import { parseDocument, requireCondition } from './encoding.js';
 import { verifyReceipt } from './receipt.js';
 import { encodeTransfer, signTransfers } from './transaction.js';
 
-const PROTOCOL_VERSION = 3;
+const PROTOCOL_VERSION = 4;
 const EXPIRY_MS = 60_000;
 const SUBMIT_WAIT_MS = 6000;
 const REQUEST_TIMEOUT_MS = 10_000;

@@ -91,7 +91,7 @@ const encodeVersion2Genesis = createLayoutEncoder({
 });
 
 const GENESIS_ENCODERS = new Map([
-  [1, createLayoutEncoder(VERSION_1_FIELDS)], [2, encodeVersion2Genesis], [3, encodeVersion2Genesis],
+  [1, createLayoutEncoder(VERSION_1_FIELDS)], [2, encodeVersion2Genesis], [3, encodeVersion2Genesis], [4, encodeVersion2Genesis],
 ]);
 
 /** Returns the network, {genesis, genesisHash}, that the other functions take. */

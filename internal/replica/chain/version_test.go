@@ -54,7 +54,7 @@ func TestBlockWithAPermitFromBeforeTheUpgradeIsFinalized(t *testing.T) {
 		proof.Permit = &types.Aggregate{Link: link, Multisignature: approvals}
 		s.Deliver(s.Hosts[0], wire.KindAnnouncement, proof, s.Hosts...)
 		resume()
-		assertFirstVersions(t, s, version, types.MinLiveProtocolVersion, types.MinLiveProtocolVersion)
+		assertFirstVersions(t, s, version, types.MinLiveProtocolVersion, types.MaxProtocolVersion())
 	}
 }
 

@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -75,7 +76,10 @@ func TestViewsThatNeedRestartedValidatorsEndAtOnce(t *testing.T) {
 		h.Kill()
 		h.Start()
 	}
-	s.WaitWithin(sim.Slot/2, "recovery", func() bool { return restarted[0].HasRole(peers.RoleActive) })
+	// One of them completes the quorum. From then on, views have their usual duration.
+	s.WaitWithin(sim.Slot/2, "recovery", func() bool {
+		return slices.ContainsFunc(restarted, func(h *sim.Host) bool { return h.HasRole(peers.RoleActive) })
+	})
 }
 
 // The returning validator's tip gives another schedule, and the quorum needs it at once.
