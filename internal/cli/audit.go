@@ -18,6 +18,7 @@ import (
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/replica/slashing/forkwatch"
+	"marlowe.example/marrow/internal/storage/checkpointfile"
 	"marlowe.example/marrow/types"
 )
 
@@ -156,7 +157,8 @@ func (a *app) auditHomes(ctx context.Context, auditor *audit.Auditor, homes []st
 // findHalt returns the halt of homes with the lowest disputed height, or nil.
 func findHalt(auditor *audit.Auditor, homes []string) (lowest *forkwatch.Halt, err error) {
 	for _, directory := range homes {
-		halt, err := forkwatch.ReadHalt(auditor.FS, filepath.Join(directory, home.DataSubdirectory, replica.ForkDirectory), auditor.Genesis, auditor.Scheme)
+		checkpoint := checkpointfile.File{FS: auditor.FS, Path: filepath.Join(directory, home.CheckpointFile)}
+		halt, err := forkwatch.ReadHalt(auditor.FS, filepath.Join(directory, home.DataSubdirectory, replica.ForkDirectory), checkpoint, auditor.Genesis, auditor.Scheme)
 		if err != nil {
 			return nil, fmt.Errorf("read the fork files of %s: %w", directory, err)
 		}

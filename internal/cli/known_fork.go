@@ -47,8 +47,7 @@ func saveUserForkReport(genesis *types.Genesis, report *types.ForkReport) error 
 	path, pathErr := locateUserForkReport(genesis)
 	savedHeight, heightErr := readUserDisputedHeight(genesis)
 	checkpoint, checkpointErr := readUserCheckpoint(genesis)
-	isObsolete := checkpoint != nil && checkpoint.Header != nil && checkpoint.Era > report.Era &&
-		checkpoint.Header.Height > report.Height+genesis.UnbondingBlocks
+	isObsolete := checkpoint != nil && isForkObsolete(genesis, checkpoint, report)
 	isKnown := savedHeight != 0 && savedHeight <= report.FindDisputedHeight()
 	if err := errors.Join(pathErr, heightErr, checkpointErr); err != nil || isObsolete || isKnown {
 		return err
@@ -57,6 +56,16 @@ func saveUserForkReport(genesis *types.Genesis, report *types.ForkReport) error 
 		return err
 	}
 	return outputFile{path: path}.writeJSON(report)
+}
+
+// isForkObsolete reports whether the fork precedes checkpoint by more than the unbonding period, and
+// its offenders hold less than a third of the checkpoint's stake.
+func isForkObsolete(genesis *types.Genesis, checkpoint *verify.Checkpoint, report *types.ForkReport) bool {
+	if checkpoint.Header == nil || checkpoint.Era <= report.Era || checkpoint.Header.Height <= report.Height+genesis.UnbondingBlocks {
+		return false
+	}
+	set, err := checkpoint.BuildSet(genesis)
+	return err == nil && !set.ReachesThird(set.SumStake(types.NewBitmap(report.Offenders...)))
 }
 
 // recordForkReport saves a verified report, and notes a failure.

@@ -153,7 +153,7 @@ func (n *node) openMesh(instanceID uint64) error {
 	}
 	n.loop.Mesh, err = p2p.New(p2p.Config{
 		GenesisHash: n.replica.Context.GenesisHash, Key: n.home.TransportKey, Instance: instanceID, Listener: listener,
-		DialOverrides: n.home.Config.DialOverrides, Handler: n, Logger: n.options.Logger,
+		DialOverrides: n.home.Config.DialOverrides, Handler: n, UnlistedHandler: n, Logger: n.options.Logger,
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())

@@ -203,6 +203,7 @@ func (r *Replica) openSlashing() (err error) {
 	r.Chain.Subscribe(r.Enforcer.HandleFinalized)
 	r.Forks, err = forkwatch.Open(r.Context, r.config.FS, r.joinPath(ForkDirectory), forkwatch.Dependencies{
 		Chain: r.Chain, Peers: r.Peers, Resolver: r.Resolver, Store: r.Prover, OnHalt: r.halt,
+		Checkpoint: r.config.Checkpoint, TmpFS: r.config.Digest.FS, TmpPath: r.config.Digest.Path, OnEvidence: r.Enforcer.ObserveEvidence,
 	})
 	return err
 }

@@ -34,8 +34,10 @@ func (d *dialer) dialAddress(target *dialTarget) error {
 		case err != nil:
 			return err
 		case remote.sender.Key != target.key:
+			m.offerUnlisted(target, socket, remote)
 			return fmt.Errorf("%w: transport key is %s, expected %s", errProtocol, remote.sender.Key, target.key)
 		case remote.refused:
+			m.offerUnlisted(target, socket, remote)
 			return fmt.Errorf("%w: the peer's directory does not list the local transport key %s", errProtocol, m.identity.Key)
 		}
 		d.recordHello(target, remote.sender)

@@ -61,6 +61,8 @@ type dialTarget struct {
 	// hasFailed and failureCount change only between dials, so a dial reads them without the mutex.
 	hasFailed    bool
 	failureCount int
+	// nextUnlistedAt belongs to the running dial.
+	nextUnlistedAt time.Time
 }
 
 // dialer dials every address whose instance is not connected.

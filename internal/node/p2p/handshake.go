@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"cmp"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -73,23 +74,29 @@ func (m *Mesh) authenticateInbound(pending *inboundHandshake) error {
 		return err
 	}
 	remote, err := readHello(socket, m.config.GenesisHash)
-	_, listed := m.findPeer(remote.sender)
-	if err == nil && !listed {
+	isSameNetwork := err == nil
+	if _, listed := m.findPeer(remote.sender); isSameNetwork && !listed {
 		err = fmt.Errorf("%w: %s", errNotListed, remote.sender.Key)
 	}
 	m.inbound.setClaim(pending, remote.sender)
 	// A refused dialer gets a hello too, from which it derives its own error message.
 	local := m.newHello()
 	local.refused = err != nil
-	if _, writeErr := socket.Write(local.encode()); err == nil {
-		err = writeErr
+	_, writeErr := socket.Write(local.encode())
+	protocols := m.listUnlistedProtocols(remote, local)
+	if !local.refused {
+		protocols = append(m.listProtocols(remote, local), protocols...)
 	}
-	if err != nil {
-		return err
+	if !isSameNetwork || writeErr != nil || len(protocols) == 0 {
+		return cmp.Or(err, writeErr)
 	}
-	stream := tls.Server(socket, m.newTLSConfig(remote, local, remote.sender.Key))
-	if err := stream.Handshake(); err != nil {
-		return fmt.Errorf("TLS handshake: %w", err)
+	stream := tls.Server(socket, m.newTLSConfigWithProtocols(protocols, remote.sender.Key))
+	if handshakeErr := stream.Handshake(); handshakeErr != nil {
+		return cmp.Or(err, fmt.Errorf("TLS handshake: %w", handshakeErr))
+	}
+	if isUnlistedSession(stream) {
+		m.queryUnlisted(pending, stream)
+		return cmp.Or(err, errRedundant)
 	}
 	return m.awaitConfirmation(session{socket, stream, remote.sender, pending.acceptedAt})
 }

@@ -51,6 +51,8 @@ type Config struct {
 	// DialOverrides replaces the directory's addresses of the given nodes.
 	DialOverrides map[types.NodeID][]string
 	Handler       Handler
+	// UnlistedHandler, unless nil, enables unlisted sessions.
+	UnlistedHandler UnlistedHandler
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 
@@ -83,6 +85,7 @@ type Mesh struct {
 	warningLimiter *rate.Limiter
 	dialer         *dialer
 	inbound        inboundHandshakes
+	unlistedHosts  unlistedHosts
 	reassembly     *reassemblyBudget
 	counters       [kindCount]kindCounters
 	stalls         *stallMonitor

@@ -28,16 +28,27 @@ func createCertificate(key *ed25519.PrivateKey) (tls.Certificate, error) {
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}, nil
 }
 
-// newTLSConfig pins remoteKey. Each ALPN protocol name has a digest of both hellos, which binds them to
-// the transcript that each side signs. It also has a count of message kinds above wire.BaseKindCount,
+func hashHellos(dialerHello, acceptorHello hello) string {
+	return fmt.Sprintf("%x", sha256.Sum256(append(dialerHello.encode(), acceptorHello.encode()...)))
+}
+
+// listProtocols returns the ALPN protocols of a connection. Each name has a digest of both hellos, which binds
+// them to the transcript that each side signs. It also has a count of message kinds above wire.BaseKindCount,
 // and both sides offer all counts that they support, the highest first.
-func (m *Mesh) newTLSConfig(dialerHello, acceptorHello hello, remoteKey ed25519.PublicKey) *tls.Config {
-	baseProtocol := fmt.Sprintf("marrow/%x", sha256.Sum256(append(dialerHello.encode(), acceptorHello.encode()...)))
-	var protocols []string
+func (m *Mesh) listProtocols(dialerHello, acceptorHello hello) (protocols []string) {
+	baseProtocol := "marrow/" + hashHellos(dialerHello, acceptorHello)
 	for kindCount := m.limits.kindCount; kindCount > wire.BaseKindCount; kindCount-- {
 		protocols = append(protocols, fmt.Sprintf("%s%s%d", baseProtocol, kindCountSeparator, kindCount))
 	}
-	protocols = append(protocols, baseProtocol)
+	return append(protocols, baseProtocol)
+}
+
+// newTLSConfig pins remoteKey, and offers the protocols of a connection.
+func (m *Mesh) newTLSConfig(dialerHello, acceptorHello hello, remoteKey ed25519.PublicKey) *tls.Config {
+	return m.newTLSConfigWithProtocols(m.listProtocols(dialerHello, acceptorHello), remoteKey)
+}
+
+func (m *Mesh) newTLSConfigWithProtocols(protocols []string, remoteKey ed25519.PublicKey) *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{m.certificate},

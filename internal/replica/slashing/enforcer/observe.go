@@ -48,6 +48,11 @@ func (e *Enforcer) indexPermitted(votes types.Aggregate) {
 	e.runSlasher(func(s *voteindex.Slasher) error { return s.AddVotes(votes, voteindex.Permitted) }, nil)
 }
 
+// ObserveEvidence pools verified records.
+func (e *Enforcer) ObserveEvidence(records []types.Evidence) {
+	e.storeSubmissions(newSubmissions(nil, records), func() {})
+}
+
 // ObserveUnverified verifies and indexes votes from a peer's message, unless
 // they are known.
 func (e *Enforcer) ObserveUnverified(sender wire.Peer, votes types.Aggregate) {

@@ -20,6 +20,8 @@ const (
 	// ReportFileName is the fork report in the watcher's directory, as `marrow verify` reads it.
 	ReportFileName = "fork-report.json"
 	forkFileName   = "fork-proof"
+	// haltMarkerSuffix, appended to the watcher's directory, names the marker of a halt.
+	haltMarkerSuffix = ".halted"
 )
 
 var forkFormat = recordlog.Format{Name: "fork-proof", Version: 1}
@@ -41,34 +43,75 @@ func (f *storedFork) Code(c *codec.Coder) {
 type files struct {
 	fs        vfs.FS
 	directory string
+	// isVolatile marks a location that a reboot clears. It gets only the marker.
+	isVolatile bool
 }
 
-// readFork returns nil if no fork was recorded. The file is written atomically
-// and only after a fork, so a damaged one keeps the node halted.
+// hasFile fails if it cannot tell whether path exists.
+func (f files) hasFile(path string) (bool, error) {
+	_, err := f.fs.Stat(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// readFork returns nil if no fork was recorded. Each file is written only after a fork, so
+// the marker, a damaged fork file, or a report without a fork file keeps the node halted.
 func (f files) readFork() (*storedFork, error) {
-	stored := new(storedFork)
-	switch payload, err := recordlog.ReadFile(f.fs, f.fs.PathJoin(f.directory, forkFileName), forkFormat); {
-	case errors.Is(err, os.ErrNotExist):
+	hasMarker, markerErr := f.hasFile(f.directory + haltMarkerSuffix)
+	hasReport, reportErr := f.hasFile(f.fs.PathJoin(f.directory, ReportFileName))
+	if err := errors.Join(markerErr, reportErr); err != nil {
+		return nil, err
+	}
+	payload, err := recordlog.ReadFile(f.fs, f.fs.PathJoin(f.directory, forkFileName), forkFormat)
+	switch isMissing := errors.Is(err, os.ErrNotExist); {
+	case isMissing && !hasMarker && !hasReport:
 		return nil, nil
-	case errors.Is(err, recordlog.ErrDamaged):
-		return &storedFork{isHalted: true, hasReport: true}, nil
+	case isMissing, errors.Is(err, recordlog.ErrDamaged):
+		return &storedFork{isHalted: true, hasReport: hasReport}, nil
 	case err != nil:
 		return nil, err
-	default:
-		return stored, codec.Decode(payload, stored)
 	}
+	stored := new(storedFork)
+	if err = codec.Decode(payload, stored); hasMarker && !stored.isHalted {
+		// The other files describe an earlier fork that did not halt the node.
+		stored = &storedFork{isHalted: true}
+	}
+	return stored, err
+}
+
+// writeMarker records a halt in an empty file, which needs no free block on a full disk.
+func (f files) writeMarker() error {
+	parent := f.fs.PathDir(f.directory)
+	if err := recordlog.MakeDirectory(f.fs, parent); err != nil {
+		return err
+	}
+	file, err := f.fs.Create(f.directory+haltMarkerSuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close(), recordlog.SyncDirectory(f.fs, parent))
 }
 
 // writeFork stores report, unless nil, before the state that names it.
 func (f files) writeFork(stored *storedFork, report *types.ForkReport) error {
-	err := recordlog.MakeDirectory(f.fs, f.directory)
+	path := f.fs.PathJoin(f.directory, forkFileName)
+	hasState, err := f.hasFile(path)
+	if err == nil {
+		err = recordlog.MakeDirectory(f.fs, f.directory)
+	}
+	if err == nil && !hasState && !stored.isHalted {
+		// A crash must not leave the report alone, which means a halt.
+		err = recordlog.WriteFile(f.fs, path, forkFormat, codec.Encode(&storedFork{conflict: stored.conflict}))
+	}
 	if err == nil && report != nil {
 		err = f.writeReport(report)
 	}
 	if err != nil {
 		return err
 	}
-	return recordlog.WriteFile(f.fs, f.fs.PathJoin(f.directory, forkFileName), forkFormat, codec.Encode(stored))
+	return recordlog.WriteFile(f.fs, path, forkFormat, codec.Encode(stored))
 }
 
 // writeReport replaces the file atomically. writeFork syncs the directory.
@@ -105,25 +148,4 @@ func (f files) readReport(genesis *types.Genesis, scheme bls.Scheme) (*types.For
 		return nil, err
 	}
 	return document.ForkReport, nil
-}
-
-// Halt describes the fork that has halted a node.
-type Halt struct {
-	// DisputedHeight is the lowest height that the fork may affect.
-	DisputedHeight uint64
-	// Report is nil if its file is missing or damaged.
-	Report *types.ForkReport
-}
-
-// ReadHalt returns the halt that directory records, or nil. It does not write.
-func ReadHalt(fs vfs.FS, directory string, genesis *types.Genesis, scheme bls.Scheme) (*Halt, error) {
-	f := files{fs, directory}
-	stored, err := f.readFork()
-	if err != nil || stored == nil || !stored.isHalted {
-		return nil, err
-	}
-	if report, err := f.readReport(genesis, scheme); err == nil && report != nil && stored.hasReport {
-		return &Halt{DisputedHeight: report.FindDisputedHeight(), Report: report}, nil
-	}
-	return &Halt{DisputedHeight: 1}, nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/slashing/forkwatch/forktest"
+	"marlowe.example/marrow/internal/storage/checkpointfile"
 	"marlowe.example/marrow/internal/storage/recordlog"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -19,7 +20,7 @@ import (
 func TestStoredBytes(t *testing.T) {
 	branch := &voteindex.Branch{Certificates: []types.Aggregate{{Multisignature: types.Multisignature{Signers: types.NewBitmap(1)}}}}
 	branch.Proof.Header.Height = 7
-	f := files{vfs.NewMem(), "/fork"}
+	f := files{fs: vfs.NewMem(), directory: "/fork"}
 	testnet.Must(0, f.writeFork(&storedFork{isHalted: true, conflict: branch}, nil))
 	stored := testnet.Must(recordlog.ReadFile(f.fs, "/fork/fork-proof", recordlog.Format{Name: "fork-proof", Version: 1}))
 	emptyList := make([]byte, 4)
@@ -31,8 +32,10 @@ func TestStoredBytes(t *testing.T) {
 
 func TestStoredReportIsVerified(t *testing.T) {
 	c := newCluster(testnet.Config{}, forktest.Scenarios["double votes"], 2)
-	f := files{c.nodes[0].fs, "/fork"}
-	readHalt := func() *Halt { return testnet.Must(ReadHalt(f.fs, f.directory, c.Genesis, c.Scheme)) }
+	f := files{fs: c.nodes[0].fs, directory: "/fork"}
+	readHalt := func() *Halt {
+		return testnet.Must(ReadHalt(f.fs, f.directory, checkpointfile.File{}, c.Genesis, c.Scheme))
+	}
 	if halt := readHalt(); halt != nil {
 		t.Fatalf("halt before the fork is %+v, expected nil", halt)
 	}

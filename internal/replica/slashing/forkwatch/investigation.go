@@ -15,6 +15,8 @@ import (
 // maxBackoffSlots limits the pause after failed investigations.
 const maxBackoffSlots = 16
 
+var errNoResponse = errors.New("peer did not send the requested hashes or branch")
+
 // peerState bounds the work that one node can cause.
 type peerState struct {
 	isInvestigated bool
@@ -26,8 +28,12 @@ type peerState struct {
 // its own, so one that stalls delays no other.
 type investigation struct {
 	*Watcher
-	peer  wire.Peer
-	state *peerState
+	// callPeer calls next with a valid response, or else finishWithError.
+	callPeer func(query *request, next func(*response))
+	// finishWithError is called once. Its error is nil after a complete report, or without a conflict.
+	finishWithError func(err error)
+	// verifiedHeight is the height of the last report that the peer's proofs have given, or 0.
+	verifiedHeight uint64
 }
 
 func (w *Watcher) ensureState(node types.NodeID) *peerState {
@@ -41,11 +47,13 @@ func (w *Watcher) ensureState(node types.NodeID) *peerState {
 // it searches the peer's history, unless claimed agrees with the node's own and
 // mustSearch is false.
 func (w *Watcher) startInvestigation(peer wire.Peer, claimed *voteindex.Branch, mustSearch bool) {
-	i := &investigation{Watcher: w, peer: peer, state: w.ensureState(peer.Node)}
-	if i.state.isInvestigated || w.ctx.Elapsed() < i.state.nextStartAt || (claimed != nil && w.isReported(claimed.Proof.ProvenHeader())) {
+	state := w.ensureState(peer.Node)
+	if state.isInvestigated || w.ctx.Elapsed() < state.nextStartAt || (claimed != nil && w.isReported(claimed.Proof.ProvenHeader())) {
 		return
 	}
-	i.state.isInvestigated = true
+	state.isInvestigated = true
+	i := &investigation{Watcher: w, finishWithError: func(err error) { w.finishInvestigation(peer, err) }}
+	i.callPeer = func(query *request, next func(*response)) { i.fetchResponse(peer, query, next) }
 	if claimed == nil {
 		i.startSearch()
 		return
@@ -59,14 +67,14 @@ func (w *Watcher) startInvestigation(peer wire.Peer, claimed *voteindex.Branch, 
 	})
 }
 
-func (i *investigation) finishWithError(err error) {
-	pause := i.ctx.Slot / 2
+func (w *Watcher) finishInvestigation(peer wire.Peer, err error) {
+	state, pause := w.states[peer.Node], w.ctx.Slot/2
 	if err != nil {
-		i.ctx.Logger.Debug("fork investigation ended without a report", "peer", i.peer, "error", err)
-		pause = backoff.Policy{Initial: pause, Max: maxBackoffSlots * i.ctx.Slot}.GetDelay(i.state.failureCount)
-		i.state.failureCount++
+		w.ctx.Logger.Debug("fork investigation ended without a report", "peer", peer, "error", err)
+		pause = backoff.Policy{Initial: pause, Max: maxBackoffSlots * w.ctx.Slot}.GetDelay(state.failureCount)
+		state.failureCount++
 	}
-	i.state.isInvestigated, i.state.nextStartAt = false, i.ctx.Elapsed()+pause
+	state.isInvestigated, state.nextStartAt = false, w.ctx.Elapsed()+pause
 }
 
 // examineBranch halts and reports on the proof alone. done gets an error unless the
@@ -74,14 +82,19 @@ func (i *investigation) finishWithError(err error) {
 func (i *investigation) examineBranch(branch *voteindex.Branch, done func(isConflicting bool, err error)) {
 	var report *types.ForkReport
 	var isConflicting, mustHalt bool
+	registry := i.chain.Registry()
 	i.ctx.RunChecked(loop.LaneUnsolicited, func() (err error) {
 		isConflicting = isExcluded(i.store, &branch.Proof.Header)
 		if report, err = voteindex.BuildForkReport(i.ctx.Genesis, i.ctx.Scheme, i.store, branch); err == nil {
-			// Keys may have been paid out before a proposal raised the period from its floor in genesis.
-			mustHalt = isBonded(i.store, report.Era, i.ctx.Genesis.UnbondingBlocks)
+			mustHalt = requiresHalt(i.ctx.Genesis, i.store, registry, report)
 		}
 		return err
 	}, func(err error) {
+		if err == nil {
+			if i.verifiedHeight = report.Height; !mustHalt {
+				i.onEvidence(report.Evidence)
+			}
+		}
 		if err == nil && (!i.recordReport(branch, report, mustHalt) || !isComplete(report)) {
 			err = errors.New("the branch gives no new complete report")
 		}
@@ -89,12 +102,12 @@ func (i *investigation) examineBranch(branch *voteindex.Branch, done func(isConf
 	})
 }
 
-func (i *investigation) callPeer(query *request, next func(*response)) {
+func (i *investigation) fetchResponse(peer wire.Peer, query *request, next func(*response)) {
 	resolver.Fetch(i.resolver, resolver.Request[response]{
 		Class: resolver.Live, Origin: resolver.LocalOrigin, Kind: wire.KindForkRequest, Message: query,
-		ListSources: func() []wire.Peer { return []wire.Peer{i.peer} }, AsksBlockedSources: true,
+		ListSources: func() []wire.Peer { return []wire.Peer{peer} }, AsksBlockedSources: true,
 		Validate: func(_ wire.Peer, answer *response, finish func(error)) {
-			if len(answer.hashes) != len(query.heights) || (answer.branch == nil) != (query.branchHeight == 0) {
+			if !answer.isAnswerTo(query) {
 				finish(resolver.ErrUnusable)
 				return
 			}
@@ -102,7 +115,7 @@ func (i *investigation) callPeer(query *request, next func(*response)) {
 			next(answer)
 		},
 		Timeout:   i.ctx.Tuning().Fetch.ForkTimeout,
-		OnFailure: func() { i.finishWithError(errors.New("peer did not send the requested hashes or branch")) },
+		OnFailure: func() { i.finishWithError(errNoResponse) },
 	})
 }
 

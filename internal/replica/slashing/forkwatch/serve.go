@@ -36,21 +36,28 @@ func (r *response) Code(c *codec.Coder) {
 	codec.Optional(c, &r.branch)
 }
 
+func (r *response) isAnswerTo(query *request) bool {
+	return len(r.hashes) == len(query.heights) && (r.branch == nil) == (query.branchHeight == 0)
+}
+
 // serveRequest also runs on a halted node: the other side needs its certificates.
 func (w *Watcher) serveRequest(peer wire.Peer, query *request, respond func(codec.Value)) {
 	if !w.requestLimiter.Allow(peer.Node, w.ctx.Elapsed(), maxRequestsPerSlot, w.ctx.Slot) {
 		respond(nil)
 		return
 	}
-	answer := &response{tipHeight: w.chain.Finality().Header.Height}
-	w.resolver.RespondFromLane(resolver.Live, loop.LaneServe, respond, func() codec.Value {
+	tipHeight := w.chain.Finality().Header.Height
+	w.resolver.RespondFromLane(resolver.Live, loop.LaneServe, respond, func() codec.Value { return w.readResponse(query, tipHeight) })
+}
+
+// readResponse runs off the loop.
+func (w *Watcher) readResponse(query *request, tipHeight uint64) *response {
+	answer := &response{tipHeight: tipHeight, hashes: voteindex.ReadHashes(w.store, query.heights)}
+	if query.branchHeight > 0 {
 		var err error
-		if answer.hashes = voteindex.ReadHashes(w.store, query.heights); query.branchHeight > 0 {
-			answer.branch, err = voteindex.ReadBranch(w.store, query.branchHeight)
+		if answer.branch, err = voteindex.ReadBranch(w.store, query.branchHeight); err != nil {
+			w.ctx.Logger.Debug("cannot serve a branch", "height", query.branchHeight, "error", err)
 		}
-		if err != nil {
-			w.ctx.Logger.Debug("cannot serve a branch", "peer", peer, "error", err)
-		}
-		return answer
-	})
+	}
+	return answer
 }

@@ -4,6 +4,7 @@ package forkwatch
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,7 +14,7 @@ import (
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/wire"
-	"marlowe.example/marrow/internal/storage/recordlog"
+	"marlowe.example/marrow/internal/storage/checkpointfile"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
 )
@@ -27,11 +28,14 @@ const (
 	maxNoticeBytes = 64 << 10
 	// retryFanOut is the peers asked per slot while a halted node has no complete report.
 	retryFanOut = 2
+	// storeRetrySlots paces the writes, and their errors, once a marker of the halt is durable.
+	storeRetrySlots = 150
 )
 
 // Chain is the part of the chain that the watcher uses.
 type Chain interface {
 	Finality() *types.Justification
+	Registry() *ledger.Registry
 	Subscribe(callback func(*ledger.Finalized))
 }
 
@@ -46,6 +50,13 @@ type Dependencies struct {
 	Peers    Peers
 	Resolver *resolver.Resolver
 	Store    voteindex.ProvenHistory
+	// Checkpoint locates the second copy of a halt. If its FS is nil, there is none.
+	Checkpoint checkpointfile.File
+	// TmpFS, unless nil, gets a marker of a halt beside TmpPath. It survives a restore of the whole home.
+	TmpFS   vfs.FS
+	TmpPath string
+	// OnEvidence gets the verified evidence of a fork that does not halt the node.
+	OnEvidence func([]types.Evidence)
 	// OnHalt is called once, when a new fork halts the node. After a restart
 	// IsHalted reports the halt instead.
 	OnHalt func()
@@ -53,13 +64,14 @@ type Dependencies struct {
 
 // Watcher is used on the loop only.
 type Watcher struct {
-	ctx      *loop.Context
-	chain    Chain
-	peers    Peers
-	store    voteindex.ProvenHistory
-	resolver *resolver.Resolver
-	files    files
-	onHalt   func()
+	ctx        *loop.Context
+	chain      Chain
+	peers      Peers
+	store      voteindex.ProvenHistory
+	resolver   *resolver.Resolver
+	locations  []files
+	onHalt     func()
+	onEvidence func([]types.Evidence)
 
 	recentHeaders  [recentHeaderCount]types.Header
 	states         map[types.NodeID]*peerState
@@ -69,29 +81,29 @@ type Watcher struct {
 	// conflict is the other branch. It has yielded report.
 	conflict *voteindex.Branch
 	report   *types.ForkReport
+	// nextStoreAt is 0 unless a write of the fork has failed.
+	nextStoreAt time.Duration
 }
 
 // Open loads a fork recorded in directory and registers the watcher's handlers.
 func Open(ctx *loop.Context, fs vfs.FS, directory string, d Dependencies) (*Watcher, error) {
 	w := &Watcher{
 		ctx: ctx, chain: d.Chain, peers: d.Peers, resolver: d.Resolver, store: d.Store, onHalt: d.OnHalt,
-		files: files{fs, directory}, states: map[types.NodeID]*peerState{},
+		onEvidence: d.OnEvidence, locations: listLocations(fs, directory, d.Checkpoint, ctx.GenesisHash), states: map[types.NodeID]*peerState{},
 	}
-	stored, err := w.files.readFork()
+	if d.TmpFS != nil {
+		w.locations = append(w.locations, files{fs: d.TmpFS, directory: d.TmpPath + "-fork", isVolatile: true})
+	}
+	recorded, err := readLocations(w.locations, ctx.Genesis, ctx.Scheme)
 	if err != nil {
 		return nil, err
 	}
-	if stored != nil {
-		// The process that wrote the file may have been killed before it synced the entry.
-		if err := recordlog.SyncDirectory(fs, directory); err != nil {
-			return nil, err
-		}
-		w.isHalted, w.conflict = stored.isHalted, stored.conflict
+	if recorded.reportErr != nil {
+		ctx.Logger.Warn("stored fork report is unusable", "error", recorded.reportErr)
 	}
-	if stored != nil && stored.hasReport {
-		if w.report, err = w.files.readReport(ctx.Genesis, ctx.Scheme); err != nil {
-			ctx.Logger.Warn("stored fork report is unusable", "error", err)
-		}
+	if w.isHalted, w.conflict, w.report = recorded.isHalted, recorded.conflict, recorded.report; w.isHalted {
+		// A location may lack the halt, or its writer may have been killed before the fsync.
+		w.storeFork()
 	}
 	w.chain.Subscribe(func(finalized *ledger.Finalized) {
 		w.recentHeaders[finalized.Block.Header.Height%recentHeaderCount] = finalized.Block.Header
@@ -147,18 +159,12 @@ func (w *Watcher) recordReport(branch *voteindex.Branch, report *types.ForkRepor
 	if len(codec.Encode(branch)) > maxNoticeBytes {
 		w.conflict = &voteindex.Branch{Proof: branch.Proof}
 	}
-	w.publishFork()
+	w.storeFork()
+	w.sendNotices()
 	if startsHalt {
 		w.onHalt()
 	}
 	return true
-}
-
-// publishFork stores the fork and passes it on. It uses LaneDisk, which does not yield.
-func (w *Watcher) publishFork() {
-	stored, report := &storedFork{isHalted: w.isHalted, hasReport: w.report != nil, conflict: w.conflict}, w.report
-	w.ctx.RunOrFail(loop.LaneDisk, func() error { return w.files.writeFork(stored, report) }, nil)
-	w.sendNotices()
 }
 
 // ContinueHalt runs once per slot, so that peers that were cut off halt too, and
@@ -166,6 +172,9 @@ func (w *Watcher) publishFork() {
 func (w *Watcher) ContinueHalt() {
 	if !w.isHalted {
 		return
+	}
+	if w.nextStoreAt != 0 && w.ctx.Elapsed() >= w.nextStoreAt {
+		w.storeFork()
 	}
 	w.sendNotices()
 	if !isComplete(w.report) {

@@ -19,6 +19,7 @@ import (
 	"marlowe.example/marrow/internal/replica/resolver/resolvertest"
 	"marlowe.example/marrow/internal/replica/slashing/forkwatch/forktest"
 	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/storage/checkpointfile"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -31,10 +32,13 @@ type testNode struct {
 	side                  *forktest.Side
 	process               *looptest.Node
 	fs                    *vfs.MemFS
+	evidence              []types.Evidence
 	haltCount, checkCount int
 }
 
 func (n *testNode) Finality() *types.Justification { return &n.side.Tip }
+
+func (n *testNode) Registry() *ledger.Registry { return n.side.Ledger.Registry() }
 
 func (n *testNode) Subscribe(func(*ledger.Finalized)) {}
 
@@ -65,9 +69,14 @@ func (c *cluster) startNode(id types.NodeID, fs *vfs.MemFS) *testNode {
 	fetcher, _ := resolvertest.New(n.process)
 	n.Watcher = testnet.Must(Open(n.process.Context, fs, "/fork", Dependencies{
 		Chain: n, Peers: n.process, Resolver: fetcher, Store: n.side.Prover, OnHalt: func() { n.haltCount++ },
+		TmpFS: fs, TmpPath: "/shm/digest", Checkpoint: locateCheckpoint(fs), OnEvidence: func(records []types.Evidence) { n.evidence = append(n.evidence, records...) },
 	}))
 	n.ctx.RunEvery(n.ctx.Slot, n.ContinueHalt)
 	return n
+}
+
+func locateCheckpoint(fs vfs.FS) checkpointfile.File {
+	return checkpointfile.File{FS: fs, Path: "/trust/checkpoint.json"}
 }
 
 func (c *cluster) simulatePowerLoss(id types.NodeID) *testNode {
@@ -188,12 +197,19 @@ func TestLiarCannotHaltANodeOrUseItsCPU(t *testing.T) {
 	}
 }
 
-func TestForkOfAnUnbondedEraIsReportedWithoutAHalt(t *testing.T) {
-	const unbondingBlocks = 4
+const unbondingBlocks = 4
+
+// newClusterWithShortPeriod leaves the first side at genesis. The second has one block, which ends its era.
+func newClusterWithShortPeriod() *cluster {
 	config := testnet.Config{Edit: func(genesis *types.Genesis) { genesis.UnbondingBlocks = unbondingBlocks }}
+	return newCluster(config, forktest.Scenario{Second: []forktest.Step{{EndsEra: true}}}, 2)
+}
+
+func TestForkOfAnUnbondedEraIsReportedWithoutAHalt(t *testing.T) {
 	for blocksAfterEra, expectedHalt := range map[int]bool{unbondingBlocks: true, unbondingBlocks + 1: false} {
-		own := append([]forktest.Step{{EndsEra: true}}, make([]forktest.Step, blocksAfterEra)...)
-		c := newCluster(config, forktest.Scenario{First: own, Second: []forktest.Step{{}}}, 2)
+		c := newClusterWithShortPeriod()
+		c.Sides[0].WithdrawOffenders()
+		c.Sides[0].AppendSteps(make([]forktest.Step, blocksAfterEra)...)
 		exchangeFinality(c.nodes[0], c.nodes[1])
 		c.runForSlots(5)
 		if node := c.simulatePowerLoss(0); node.IsHalted() != expectedHalt || node.Report() == nil {

@@ -88,6 +88,16 @@ func New(config testnet.Config, scenario Scenario) *Fork {
 // AddVoter makes validator sign the blocks of later calls of AppendSteps.
 func (s *Side) AddVoter(validator types.NodeID) { s.voters = append(s.voters, validator) }
 
+// WithdrawOffenders appends a block in which Offenders leave the set. Validators 0 and 3 sign the later ones.
+func (s *Side) WithdrawOffenders() {
+	var step Step
+	for _, offender := range Offenders {
+		step.Batches = append(step.Batches, s.SignOperation(int(offender), s.NextSlot(), &types.Operation{ID: "exit", Kind: types.OperationWithdraw, Node: offender}))
+	}
+	s.AppendSteps(step)
+	s.voters = []types.NodeID{0, 3}
+}
+
 // AppendCommonSteps is AppendSteps for blocks that are the same on both sides.
 func (s *Side) AppendCommonSteps(steps ...Step) {
 	ownVoters := s.voters
