@@ -99,3 +99,10 @@ func normalizeNumber(text, decimalSeparator, groupSeparator string) string {
 func isDigits(text string) bool { return text != "" && strings.Trim(text, digits) == "" }
 
 func isNumberPart(text string) bool { return text != "" && strings.Trim(text, digits+".") == "" }
+
+// isPossibleNumber reports whether text is a number with any count of decimals, and with decimalSeparator unless that is empty.
+func isPossibleNumber(text, decimalSeparator string) bool {
+	spaced := groupSeparatorReplacer.Replace(text)
+	return text != "" && ((decimalSeparator != "," && normalizeNumber(spaced, ".", ",") != "") ||
+		(decimalSeparator != "." && normalizeNumber(spaced, ",", ".") != ""))
+}

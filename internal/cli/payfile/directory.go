@@ -1,6 +1,7 @@
 package payfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -16,13 +17,14 @@ const (
 	columnIdentifier = "identifier"
 	columnAccount    = "account"
 	columnBank       = "bank"
+	columnName       = "name"
 	// anyAccount is the identifier of a row that covers all accounts at its bank.
 	anyAccount = "*"
 )
 
 var (
 	requiredDirectoryColumns = []string{columnIdentifier, columnAccount}
-	knownDirectoryColumns    = []string{columnIdentifier, columnAccount, columnBank, "name"}
+	knownDirectoryColumns    = []string{columnIdentifier, columnAccount, columnBank, columnName}
 
 	bicPattern  = regexp.MustCompile(`^[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?$`)
 	ibanPattern = regexp.MustCompile(`^[A-Z]{2}\d{2}[A-Z0-9]+$`)
@@ -45,20 +47,22 @@ func ReadDirectory(input io.Reader) (Directory, error) {
 	directory := Directory{map[directoryKey]types.Account{}, map[types.Account]int{}, map[string]bool{}}
 	header := []string{columnIdentifier, columnAccount, columnBank}
 	var problems RowErrors
-	var lastColumn columnShape
+	isEntryLine := func(cells []string) bool {
+		_, err := types.ParseAccount(strings.ToLower(getCell(cells, findColumn(header, columnAccount))))
+		return err == nil && getCell(cells, findColumn(header, columnIdentifier)) != ""
+	}
 	err := readCSV(decodeText(input, nil), requiredDirectoryColumns, func(r *row) error {
 		if len(directory.accounts) == 0 && len(listMissingColumns(r.cells, requiredDirectoryColumns)) == 0 {
 			// No earlier row was an entry, so they were titles.
-			header, problems, lastColumn = slices.Clone(r.cells), RowErrors{}, columnShape{}
-			return nil
+			header, problems = slices.Clone(r.cells), RowErrors{}
+			return r.checkMergedLines(0, isEntryLine)
 		}
-		problems.Add(r.number, directory.addRow(header, r.cells))
-		if index := len(r.cells) - 1; index == findColumn(header, columnAccount) {
-			if r.mayEndInsideCell() && len(r.cells[index]) < lastColumn.length {
-				problems.Add(r.number, newTruncationError(r))
-			}
-			lastColumn.addCell(len(r.cells[index]), "")
+		err := cmp.Or(r.checkMergedLines(1, isEntryLine), directory.addRow(header, r.cells))
+		isNameLast := len(r.cells) == len(header) && strings.EqualFold(header[len(header)-1], columnName)
+		if err == nil && r.mayEndInsideCell() && !isNameLast {
+			err = newTruncationError(r)
 		}
+		problems.Add(r.number, err)
 		return nil
 	})
 	if err = errors.Join(problems.Err(), err); err == nil && len(directory.accounts) == 0 {

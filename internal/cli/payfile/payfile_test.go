@@ -28,7 +28,7 @@ func requireError(t *testing.T, err error, expected string) {
 var equivalentFiles = map[string]string{
 	"plain":              "id,to,amount,memo\na,birch/1,1250.50,Grüße\nb,cedar,3,\n",
 	"semicolons":         "sep=;\r\nID;To;AMOUNT;Memo\r\na;Birch/1;1.250,50;Grüße\r\nb;cedar;3,0;\r\n",
-	"tabs":               "memo\tamount\tto\tid\nGrüße\t1 250,5\tbirch/1\ta\n\t3.0000\tcedar\tb",
+	"tabs":               "memo\tamount\tto\tid\nGrüße\t1 250,5\tbirch/1\ta\n\t3.0000\tcedar\tb\n",
 	"carriage returns":   "id|to|amount|memo\ra|birch/1|1'250.50|Grüße\rb|cedar|3\r",
 	"titles and blanks":  "Payroll,,,\n\n id , to , amount , memo\n,,,\n a\u00a0, birch/1, \"1,250.50\", Grüße\n\nb,cedar,3,\n,,,\n",
 	"further columns":    "name,id,from,to,amount,memo\nAnn,a,acme/0,birch/1,1250.50,Grüße\nBob,b,,cedar,3,\n",
@@ -109,7 +109,7 @@ func TestOptionsStateTheMeaning(t *testing.T) {
 		"000123,birch,1,":                  {Options{HasTextIDs: true}, "000123 birch/0 100 "},
 		"a,birch,1,Gr\xfc\xdfe":            {Options{Encoding: charmap.Windows1252}, "a birch/0 100 Grüße"},
 		"a,birch,2.50,":                    {Options{ControlTotal: 250}, "a birch/0 250 "},
-		"a,de36 2105 0170 0024 6909 59,1,": {Options{Directory: parseDirectory("DE36210501700024690959,birch/3")}, "a birch/3 100 "},
+		"a,de36 2105 0170 0024 6909 59,1,": {Options{Directory: parseDirectory("DE36210501700024690959,birch/3\n")}, "a birch/3 100 "},
 	} {
 		test.options.Source, test.options.Decimals = testOptions.Source, 2
 		file, err := readText("id,to,amount,memo\n"+row+"\n", test.options)

@@ -1,7 +1,6 @@
 package payfile
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -40,8 +39,9 @@ type table struct {
 	// indexByColumn has the known columns that are not ignored.
 	indexByColumn map[string]int
 	// isUnknown has the indexes of the other columns that are not ignored, until they have a value.
-	isUnknown  map[int]bool
-	lastColumn columnShape
+	isUnknown map[int]bool
+	// earlierDecimalSeparator is that of the latest amount in the last column of CSV that has decimals.
+	earlierDecimalSeparator string
 }
 
 func (t *table) addRow(r *row) error {
@@ -51,7 +51,7 @@ func (t *table) addRow(r *row) error {
 	case t.header == nil && r.number > maxTitleRows:
 		return t.checkHasHeader()
 	case t.header == nil:
-		t.titles = append(t.titles, row{number: r.number, cells: slices.Clone(r.cells)})
+		t.titles = append(t.titles, row{number: r.number, cells: slices.Clone(r.cells), text: r.text, delimiter: r.delimiter})
 		return nil
 	case len(t.file.rowNumberByID) == MaxRows || t.problems.count >= MaxRows:
 		return fmt.Errorf("the file has more than %d rows: split it", MaxRows)
@@ -61,7 +61,7 @@ func (t *table) addRow(r *row) error {
 	if !t.isWorkbook {
 		err = cmp.Or(t.recordEncodedID(t.getColumn(r.untrimmedCells, columnID)), err, t.checkLastCell(r, transfer.Amount))
 	}
-	t.addTransfer(r.number, transfer, cmp.Or(r.err, t.checkCellCount(r), t.checkSplitAmount(r), err))
+	t.addTransfer(r.number, transfer, cmp.Or(r.err, r.checkMergedLines(1, t.isPaymentLine), t.checkCellCount(r), t.checkSplitAmount(r), err))
 	return nil
 }
 
@@ -85,7 +85,9 @@ func (t *table) setHeader(r *row) error {
 			return fmt.Errorf("the header in row %d: %w", r.number, err)
 		}
 	}
+	t.problems.Add(r.number, r.checkMergedLines(0, t.isPaymentLine))
 	for _, title := range t.titles {
+		t.problems.Add(title.number, title.checkMergedLines(0, t.isPaymentLine))
 		// Sorting can move a payment above the header.
 		_, err := t.parseAccount(title.cells, columnTo)
 		amount := t.getColumn(title.cells, columnAmount)
@@ -149,35 +151,6 @@ func (t *table) checkCellCount(r *row) error {
 		return fmt.Errorf("the row has %d cells, but the header has %d: name the further columns, or clear them", cellCount, columnCount)
 	}
 	return fmt.Errorf("the row has %d cells, but the header has %d: quote each amount or memo that contains %q", cellCount, columnCount, r.delimiter)
-}
-
-// checkSplitAmount refuses unquoted cells that are also one amount, such as 1,250.00
-// under amount and memo. The cell count does not show this if the row omits its memo.
-func (t *table) checkSplitAmount(r *row) error {
-	if r.delimiter != ',' {
-		return nil
-	}
-	amountIndex := t.indexByColumn[columnAmount]
-	first, end := amountIndex, amountIndex+1
-	if getCell(t.header, first-1) == columnMemo && isDigits(getCell(r.cells, first-1)) {
-		first--
-	}
-	for end-first < maxAmountGroups && isNumberPart(getCell(r.cells, end)) {
-		// Without surplus cells, a row that lost a required cell to its amount is invalid anyway.
-		if slices.Contains(requiredColumns, getCell(t.header, end)) && len(r.cells) == len(requiredColumns) {
-			break
-		}
-		end++
-	}
-	for start := first; start <= amountIndex; start++ {
-		for last := max(start+1, amountIndex); last < min(end, len(r.cells)); last++ {
-			joined := strings.Join(r.cells[start:last+1], ",")
-			if t.isPossibleAmount(joined) && bytes.Contains(r.text, []byte(joined)) {
-				return fmt.Errorf("the amount is ambiguous: it is %s, or %s with an unquoted comma: enclose the amount in quotes", r.cells[amountIndex], joined)
-			}
-		}
-	}
-	return nil
 }
 
 func (t *table) parseTransfer(r *row) (types.Transfer, error) {

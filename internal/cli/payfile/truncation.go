@@ -2,24 +2,12 @@ package payfile
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"strings"
 )
 
 const groupDigits = 3
-
-// columnShape describes the longest cell so far in the last column of CSV. For amounts, length counts the decimals.
-type columnShape struct {
-	hasCell          bool
-	length           int
-	decimalSeparator string
-}
-
-func (s *columnShape) addCell(length int, decimalSeparator string) {
-	if s.hasCell = true; length > s.length {
-		s.length, s.decimalSeparator = length, decimalSeparator
-	}
-}
 
 // mayEndInsideCell reports whether neither a line break nor a quote ends the row.
 func (r *row) mayEndInsideCell() bool {
@@ -31,25 +19,23 @@ func newTruncationError(r *row) error {
 		"cell: if the value is complete, add a line break after it", r.cells[len(r.cells)-1], len(r.cells))
 }
 
-// checkLastCell refuses a file that may end inside an amount, an account or an ID. Such a cell counts as complete
-// only if it has the shape of the longest one above it, or is an amount with all the network's decimals.
+// checkLastCell refuses a file that may end inside an amount, an account or an ID. Every account and ID is the
+// start of a longer one. An amount is complete if it has all the network's decimals, or if a control total checks it.
 func (t *table) checkLastCell(r *row, amount uint64) error {
 	index := len(t.header) - 1
-	name, cell, earlier := t.header[index], getCell(r.cells, index), t.lastColumn
+	name, cell := t.header[index], getCell(r.cells, index)
 	if _, isUsed := t.indexByColumn[name]; !isUsed || name == columnMemo || name == columnCurrency {
 		return nil
 	}
-	length, separator := len(cell), ""
+	isComplete := false
 	if name == columnAmount {
-		length, separator = t.countDecimals(cell, amount)
-	}
-	t.lastColumn.addCell(length, separator)
-	isComplete := earlier.hasCell && length >= earlier.length
-	if name == columnAmount {
+		decimalCount, separator := t.countDecimals(cell, amount)
 		// 9,80 is also the start of 9,800.00.
 		mayBeGroup := separator != "" && r.delimiter != ',' && strings.Index(cell, separator) <= groupDigits
-		isDecimal := separator == earlier.decimalSeparator || (earlier.decimalSeparator == "" && !mayBeGroup)
-		isComplete = t.ControlTotal != 0 || (isDecimal && (isComplete || length >= max(1, int(t.Decimals))))
+		known := cmp.Or(t.DecimalSeparator, t.earlierDecimalSeparator)
+		isDecimal := separator == known || (known == "" && !mayBeGroup)
+		isComplete = t.ControlTotal != 0 || (isDecimal && decimalCount >= max(1, int(t.Decimals)))
+		t.earlierDecimalSeparator = cmp.Or(separator, t.earlierDecimalSeparator)
 	}
 	if isComplete || len(r.cells) != len(t.header) || !r.mayEndInsideCell() {
 		return nil

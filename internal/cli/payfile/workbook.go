@@ -19,8 +19,8 @@ const unknownValue = "(uncalculated formula)"
 // sheetReader passes the rows of a sheet to a table, as a spreadsheet shows them.
 type sheetReader struct {
 	*table
-	workbook *xlsx.Workbook
-	sheet    *xlsx.Sheet
+	sheet           *xlsx.Sheet
+	headerRowNumber int
 	// columnByName has the columns of indexByColumn.
 	columnByName map[string]*xlsx.Column
 }
@@ -43,11 +43,17 @@ func (p *parser) readWorkbook(input io.Reader) error {
 	} else if sheet.IsHidden {
 		return fmt.Errorf("the sheet %.40q is hidden: show it to pay it", sheet.Name)
 	}
-	r := &sheetReader{&table{parser: p, isWorkbook: true}, workbook, sheet, map[string]*xlsx.Column{}}
+	r := &sheetReader{&table{parser: p, isWorkbook: true}, sheet, 0, map[string]*xlsx.Column{}}
 	if err := sheet.ScanRows(r.addSheetRow); err != nil {
 		return err
 	}
-	return r.checkHasHeader()
+	if err := r.checkHasHeader(); err != nil || r.problems.count > 0 {
+		return err
+	}
+	return sheet.VerifyFormulas(r.headerRowNumber, func(columnIndex int) bool {
+		name := getCell(r.header, columnIndex)
+		return name == "" || findColumn(r.IgnoredColumns, name) < 0
+	})
 }
 
 // selectSheet returns the sheet called name, or else the only sheet that is not empty.
@@ -84,6 +90,7 @@ func (r *sheetReader) addSheetRow(stored *xlsx.Row) error {
 		if err := r.addRow(current); err != nil || r.header == nil {
 			return err
 		}
+		r.headerRowNumber = stored.Number
 		for name, index := range r.indexByColumn {
 			r.columnByName[name] = r.sheet.NewColumn(index)
 		}
@@ -104,7 +111,7 @@ func (r *sheetReader) convertKnownCells(stored *xlsx.Row, current *row) error {
 		}
 		err := r.columnByName[name].CheckVisible(stored.Number)
 		if err == nil && getCell(current.cells, index) != "" {
-			current.cells[index], err = r.convertCell(name, stored.Cells[index])
+			current.cells[index], err = r.convertCell(name, stored.Cells[index], stored.Number)
 			current.hasTextID = current.hasTextID || (name == columnID && !stored.Cells[index].IsNumber)
 		}
 		if err != nil {
@@ -115,25 +122,53 @@ func (r *sheetReader) convertKnownCells(stored *xlsx.Row, current *row) error {
 }
 
 // convertCell fails if a spreadsheet may show cell as another value.
-func (r *sheetReader) convertCell(column string, cell xlsx.Cell) (string, error) {
-	shown, err := r.workbook.FormatCell(cell)
-	if shown, err = trimCell(shown), cmp.Or(cell.Err, err); err != nil || !cell.IsNumber {
-		return shown, err
+func (r *sheetReader) convertCell(column string, cell xlsx.Cell, rowNumber int) (string, error) {
+	displays, err := r.columnByName[column].FormatCell(cell, rowNumber)
+	if err = cmp.Or(cell.Err, err); err != nil {
+		return trimCell(cell.Value), err
+	}
+	value, err := r.convertDisplay(column, cell, displays[0])
+	for _, display := range displays[1:] {
+		if other, otherErr := r.convertDisplay(column, cell, display); err == nil && otherErr != nil {
+			err = fmt.Errorf("with its conditional formatting, %w", otherErr)
+		} else if err == nil && other != value {
+			err = fmt.Errorf("conditional formatting may show %.48q as %.48q: remove the rule's number format", value, other)
+		}
+	}
+	return value, err
+}
+
+func (r *sheetReader) convertDisplay(column string, cell xlsx.Cell, display xlsx.Display) (string, error) {
+	shown := trimCell(display.Text)
+	if !cell.IsNumber {
+		return shown, nil
 	}
 	stored := xlsx.RoundNumber(cell.Value)
 	switch whole, _, _ := strings.Cut(stored, "."); {
 	case shown == "":
 		return "", fmt.Errorf("its number format hides the value %.48s: change the format", stored)
 	case column == columnAmount:
-		return r.convertAmount(shown, stored)
+		amount, err := r.convertAmount(shown, stored)
+		return amount, cmp.Or(err, checkDecimalDisplay(column, stored, display))
 	case len(whole) > xlsx.Precision || exponentPattern.MatchString(shown):
 		return "", fmt.Errorf("%s is the number %.48s, which a spreadsheet rounds: "+
 			"format the column as text, and restore its values", column, cell.Value)
 	case column == columnID && shown != cell.Value:
 		return "", fmt.Errorf("id is shown as %.64q, but stored as the number %.64s: "+
 			"format the column as text, and restore the ids", shown, cell.Value)
+	case column == columnID:
+		return shown, checkDecimalDisplay(column, stored, display)
 	}
 	return shown, nil
+}
+
+// checkDecimalDisplay refuses a positive number whose format is not known to show its value.
+func checkDecimalDisplay(column, stored string, display xlsx.Display) error {
+	if display.IsDecimal || !isNumberPart(stored) || stored == "0" {
+		return nil
+	}
+	return fmt.Errorf("%s is stored as %.48s, but its number format is not that of a decimal number, "+
+		"and may show another value: change the format", column, stored)
 }
 
 // convertAmount returns the stored amount, unless its number format makes it look like another.

@@ -26,23 +26,14 @@ type Sheet struct {
 	HasContent bool
 
 	workbook *Workbook
+	index    int
 	partName string
 	// layoutScanner is the state of addLayoutElement.
 	layoutScanner               cellScanner
 	mergedRanges, hiddenColumns []cellRange
-}
-
-// cellRange has inclusive bounds, which count from 1.
-type cellRange struct{ firstColumn, firstRow, lastColumn, lastRow int }
-
-func parseRange(reference string) (cellRange, error) {
-	first, last, _ := strings.Cut(reference, ":")
-	column1, row1, firstErr := excelize.CellNameToCoordinates(first)
-	column2, row2, lastErr := excelize.CellNameToCoordinates(cmp.Or(last, first))
-	if firstErr != nil || lastErr != nil {
-		return cellRange{}, fmt.Errorf("the cell reference %.40q is invalid", reference)
-	}
-	return cellRange{min(column1, column2), min(row1, row2), max(column1, column2), max(row1, row2)}, nil
+	conditionalFormats          conditionalFormats
+	lastFormulaRowByColumn      map[int]int
+	hasArrayFormula             bool
 }
 
 // FormatCellName returns a name such as C4. columnIndex counts from 0, and rowNumber from 1.
@@ -61,6 +52,12 @@ func isHidden(e *element, sizeAttribute string) bool {
 // addLayoutElement records what ScanRows needs before the first row, although the part has it later.
 func (s *Sheet) addLayoutElement(e *element) error {
 	w, scanner := s.workbook, &s.layoutScanner
+	earlierRangeCount := s.conditionalFormats.rangeCount
+	if err := s.conditionalFormats.addElement(e, &w.formats); err != nil {
+		return err
+	} else if w.conditionalRangeCount += s.conditionalFormats.rangeCount - earlierRangeCount; w.conditionalRangeCount > maxConditionalRanges {
+		return fmt.Errorf("it exceeds the limit of %d ranges with a conditional number format", maxConditionalRanges)
+	}
 	switch {
 	case e.name == "sheetCalcPr":
 		w.calculation.setProperties(e)
@@ -90,6 +87,8 @@ func (s *Sheet) addLayoutElement(e *element) error {
 			if content.isRangeFormula || !scanner.hasCellReference {
 				rowNumber = maxRowNumber
 			}
+			s.lastFormulaRowByColumn[scanner.columnNumber] = max(s.lastFormulaRowByColumn[scanner.columnNumber], rowNumber)
+			s.hasArrayFormula = s.hasArrayFormula || content.isArrayFormula
 			return w.calculation.addFormula(content.formula, rowNumber, func() string {
 				return fmt.Sprintf("cell %s of the sheet %.40q", scanner.formatCellName(), s.Name)
 			})
@@ -114,41 +113,55 @@ func (s *Sheet) checkRefresh() error {
 	return err
 }
 
-// Column tells which cells of one column a spreadsheet does not show.
+// Column tells how a spreadsheet shows the cells of one column. The rowNumber of its methods must not decrease between calls.
 type Column struct {
-	isHidden bool
-	// coveredRanges are sorted by firstRow. CheckVisible moves them into lastCoveredRow.
-	coveredRanges  []cellRange
-	lastCoveredRow int
+	sheet       *Sheet
+	isHidden    bool
+	coveredRows *rowSet
+	// conditionalRows has one element per conditional format of the sheet.
+	conditionalRows []*rowSet
 }
 
 // NewColumn returns the column at columnIndex, which counts from 0.
 func (s *Sheet) NewColumn(columnIndex int) *Column {
-	number := columnIndex + 1
-	hasColumn := func(r cellRange) bool { return r.firstColumn <= number && number <= r.lastColumn }
-	column := &Column{isHidden: slices.ContainsFunc(s.hiddenColumns, hasColumn)}
-	for _, merged := range s.mergedRanges {
-		if merged.firstColumn == number {
-			merged.firstRow++ // A merged range shows its first cell.
-		}
-		if hasColumn(merged) {
-			column.coveredRanges = append(column.coveredRanges, merged)
+	number, covered := columnIndex+1, slices.Clone(s.mergedRanges)
+	for index := range covered {
+		if covered[index].firstColumn == number {
+			covered[index].firstRow++ // A merged range shows its first cell.
 		}
 	}
-	slices.SortFunc(column.coveredRanges, func(a, b cellRange) int { return a.firstRow - b.firstRow })
+	column := &Column{sheet: s, coveredRows: newRowSet(covered, number)}
+	column.isHidden = slices.ContainsFunc(s.hiddenColumns, func(r cellRange) bool { return r.hasColumn(number) })
+	for _, ranges := range s.conditionalFormats.ranges {
+		column.conditionalRows = append(column.conditionalRows, newRowSet(ranges, number))
+	}
 	return column
 }
 
-// CheckVisible fails if the cell in a row is not shown. rowNumber must not decrease between calls.
+// CheckVisible fails if the cell in a row is not shown.
 func (c *Column) CheckVisible(rowNumber int) error {
-	for len(c.coveredRanges) > 0 && c.coveredRanges[0].firstRow <= rowNumber {
-		c.lastCoveredRow, c.coveredRanges = max(c.lastCoveredRow, c.coveredRanges[0].lastRow), c.coveredRanges[1:]
-	}
 	switch {
 	case c.isHidden:
 		return errors.New("its column is hidden: show the column, or delete it")
-	case rowNumber <= c.lastCoveredRow:
+	case c.coveredRows.hasRow(rowNumber):
 		return errors.New("a merged cell covers it: unmerge the cells, and fill in each")
 	}
 	return nil
+}
+
+// FormatCell returns how a spreadsheet shows cell with its own number format, and then with each that
+// conditional formatting may give it.
+func (c *Column) FormatCell(cell Cell, rowNumber int) ([]Display, error) {
+	formats := &c.sheet.workbook.formats
+	display, err := formats.formatCell(cell, formats.getStyleFormat(cell.styleIndex))
+	displays := []Display{display}
+	for index, rows := range c.conditionalRows {
+		if err == nil && rows.hasRow(rowNumber) {
+			if display, err = formats.formatCell(cell, c.sheet.conditionalFormats.formats[index]); err != nil {
+				return nil, fmt.Errorf("with its conditional formatting, %w", err)
+			}
+			displays = append(displays, display)
+		}
+	}
+	return displays, err
 }

@@ -21,11 +21,15 @@ const (
 type Workbook struct {
 	Sheets []*Sheet
 
-	parts             archive
-	sharedStrings     []string
-	formats           numberFormats
-	calculation       calculation
-	mergedRangeCount  int
+	parts                                   archive
+	sharedStrings                           []string
+	formats                                 numberFormats
+	calculation                             calculation
+	mergedRangeCount, conditionalRangeCount int
+	// The names in these maps are in lower case. tableByName is nil before loadTables.
+	sheetByName       map[string]*Sheet
+	tableByName       map[string]*table
+	formulaByName     map[nameKey]string
 	isRefreshedOnLoad bool
 }
 
@@ -43,7 +47,10 @@ func Open(data []byte) (*Workbook, error) {
 	relationships, err := parts.readRelationships(workbookPart)
 	stringsPart, stringsErr := findPart(relationships, "sharedStrings")
 	stylesPart, stylesErr := findPart(relationships, "styles")
-	w := &Workbook{parts: parts, formats: newNumberFormats(), calculation: calculation{minReferencedRow: maxRowNumber}}
+	w := &Workbook{
+		parts: parts, formats: newNumberFormats(), calculation: calculation{minReferencedRow: maxRowNumber},
+		sheetByName: map[string]*Sheet{}, formulaByName: map[nameKey]string{},
+	}
 	if err = cmp.Or(err, stringsErr, stylesErr); err == nil {
 		err = cmp.Or(w.readSheetList(workbookPart, relationships), w.readDataSources(relationships))
 	}
@@ -66,17 +73,20 @@ func (w *Workbook) readSheetList(partName string, relationships map[string]relat
 		case "sheet":
 			sheet := &Sheet{
 				Name: e.getAttribute("name"), IsHidden: cmp.Or(e.getAttribute("state"), "visible") != "visible",
-				workbook: w, partName: relationships[e.getAttribute("id")].partName,
+				workbook: w, index: len(w.Sheets), partName: relationships[e.getAttribute("id")].partName,
+				lastFormulaRowByColumn: map[int]int{},
 			}
 			if isListed[sheet.partName] {
 				return fmt.Errorf("several sheets have the part %.100q", sheet.partName)
 			}
 			w.Sheets, isListed[sheet.partName] = append(w.Sheets, sheet), true
+			w.sheetByName[strings.ToLower(sheet.Name)] = sheet
 		case "workbookPr":
 			w.formats.isDate1904 = w.formats.isDate1904 || e.isTrue("date1904")
 		case "calcPr":
 			w.calculation.setProperties(e)
 		case "definedName":
+			w.formulaByName[nameKey{strings.ToLower(e.getAttribute("name")), e.getAttribute("localSheetId")}] = string(e.text)
 			return w.calculation.addDefinedName(e)
 		}
 		return nil
@@ -128,7 +138,12 @@ func (t *richText) addElement(e *element) error {
 // takeString returns the unescaped text, and resets t.
 func (t *richText) takeString() string {
 	text := string(*t)
-	if *t = (*t)[:0]; !strings.Contains(text, "_x") {
+	*t = (*t)[:0]
+	return unescapeText(text)
+}
+
+func unescapeText(text string) string {
+	if !strings.Contains(text, "_x") {
 		return text
 	}
 	return escapePattern.ReplaceAllStringFunc(text, func(escape string) string {

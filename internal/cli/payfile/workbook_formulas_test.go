@@ -1,0 +1,102 @@
+package payfile
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/xuri/excelize/v2"
+
+	"marlowe.example/marrow/internal/testing/testnet"
+)
+
+func TestStaleValueOfAFormulaIsRefused(t *testing.T) {
+	const firstAmountPattern, sheetEnd = `<c r="C4".*?</c>`, "</row></sheetData>"
+	for expected, pairs := range map[string][]string{
+		`cell C6 of the sheet "Sheet1": its formula yields "3", but has the stale value "8000"`: {
+			amountCellPattern, `<c r="C6"><f>ROUND(C4/400,0)</f><v>8000</v></c>`,
+		},
+		`cell E1 of the sheet "Sheet1": its formula yields "4"`: {
+			amountCellPattern, `<c r="C6"><f>SUM(E1:F1)</f><v>3</v></c>`, titleCellPattern, `<c r="E1"><f>2*2</f><v>3</v></c>`,
+		},
+		`cell C6 of the sheet "Sheet1": its formula yields "1250.5"`: {
+			firstAmountPattern, `<c r="C4"><f t="shared" si="0" ref="C4:C6">C2+$E$1</f><v>1250.5</v></c>`,
+			amountCellPattern, `<c r="C6"><f t="shared" si="0"/><v>3</v></c>`, titleCellPattern, `<c r="E1"><v>1250.5</v></c>`,
+			`C2\+\$E\$1`, `MAX(C2,$E$1)`,
+		},
+		`cell A7 of the sheet "Sheet1": its formula yields "b-2", but has the stale value ""`: {
+			sheetEnd, `</row><row r="7"><c r="A7" t="str"><f>IF(A6="","",A6&amp;"-2")</f><v></v></c>` + sheetEnd,
+		},
+		`it has the function "REPT"`:    {amountCellPattern, `<c r="C6"><f>LEN(REPT("a",3))</f><v>3</v></c>`},
+		"that may lengthen its text":    {amountCellPattern, `<c r="C6"><f>LEN(SUBSTITUTE("a","a","aaa"))</f><v>3</v></c>`},
+		"cell reads per formula":        {amountCellPattern, `<c r="C6"><f>SUM(E9:XFC1048575)</f><v>3</v></c>`},
+		`it has the unknown name "fee"`: {amountCellPattern, `<c r="C6"><f>Fee</f><v>3</v></c>`},
+		"it fills several cells":        {firstAmountPattern, `<c r="C4"><f t="array" ref="C4:C6">{1250.5;0;4}</f><v>1250.5</v></c>`},
+	} {
+		_, err := Read(editWorkbookXML(replacePatterns(pairs...)), testOptions)
+		requireError(t, err, expected)
+	}
+}
+
+// ordinaryFormulas have # for the row's number. D has the hours, E the rate and F a grade.
+var ordinaryFormulas = []string{
+	"D#*E#", "ROUND(D#*E#*1.005,2)", "ROUNDDOWN(D#*E#/3,2)", "ROUNDUP(D#*E#/7,2)", "SUM(D#:E#)", "SUM(D$2:D#)", "+D#*Bonus",
+	"IF(D#>5,D#*E#,E#)", `IF(AND(F#="B",D#>=1),D#,D#+1)`, "D#*VLOOKUP(F#,'Pay rates'!$A$1:$B$3,2,FALSE)", "D#*VLOOKUP(F#,'Pay rates'!A:B,2,0)",
+	"D#*INDEX('Pay rates'!$B$1:$B$3,MATCH(F#,'Pay rates'!$A$1:$A$3,0))", "D#*VLOOKUP(F#,Rates,2,FALSE)", `D#+IFERROR(VLOOKUP("Z",Rates,2,FALSE),1)`,
+	"D#+SUMIF(F:F,F#,D:D)", `D#+SUMIFS(D:D,F:F,"A",E:E,">1")`, "D#+SUMPRODUCT($D$2:$D$9,$E$2:$E$9)", "MAX(D#-1,0)+MIN(E#,1)", "D#*100%+ROW()",
+	"INT(D#*E#)+MOD(D#,2)", "Work[[#This Row],[hours]]*Work[[#This Row],[rate]]", "SUM(Work[hours])", "(D#+1)^2-(-E#)", "D#+G#",
+	`D#+LEN(TRIM(SUBSTITUTE(F#," ","")))+COUNTIF(F:F,"A")`, "D#+DAY(EOMONTH(DATE(2027,2,1),0))", "ROUND(D#*E#*(1-0.19),2)",
+	"INT(E#*100)", "TRUNC(D#*E#,2)", "TRUNC(E#*100)", "ROUNDUP(D#*E#,2)", "CEILING(E#,0.05)", "FLOOR(E#,0.05)", "MROUND(E#,0.05)",
+}
+
+func buildFormulaWorkbook() *excelize.File {
+	const rateSheet, rowsPerFormula = "Pay rates", 8
+	workbook := excelize.NewFile()
+	testnet.Must(workbook.NewSheet(rateSheet))
+	for index, grade := range []string{"A", "B", "C"} {
+		testnet.Must(0, workbook.SetSheetRow(rateSheet, fmt.Sprint("A", index+1), &[]any{grade, 10.25 + float64(index)}))
+	}
+	testnet.Must(0, workbook.SetDefinedName(&excelize.DefinedName{Name: "Rates", RefersTo: "'Pay rates'!$A$1:$B$3"}))
+	testnet.Must(0, workbook.SetDefinedName(&excelize.DefinedName{Name: "Bonus", RefersTo: "'Pay rates'!$B$2"}))
+	testnet.Must(0, workbook.SetSheetRow(testSheet, "A1", &[]any{"id", "to", "amount", "hours", "rate", "grade"}))
+	rowCount := len(ordinaryFormulas) * rowsPerFormula
+	for index := range rowCount {
+		row := fmt.Sprint(index + 2)
+		testnet.Must(0, workbook.SetSheetRow(testSheet, "D"+row, &[]any{index + 1, float64(435+index*37) / 100, string("ABC"[index%3])}))
+		setRow := strings.NewReplacer("#This", "#This", "#", row).Replace
+		testnet.Must(0, workbook.SetCellFormula(testSheet, "A"+row, setRow(`"wage-"&TEXT(DATE(2027,1,9),"yyyy-mm")&"-"&TEXT(ROW(),"000")`)))
+		testnet.Must(0, workbook.SetCellFormula(testSheet, "B"+row, setRow(`CONCATENATE("birch/",LEN(F#))`)))
+		testnet.Must(0, workbook.SetCellFormula(testSheet, "C"+row, setRow(ordinaryFormulas[index%len(ordinaryFormulas)])))
+	}
+	testnet.Must(0, workbook.AddTable(testSheet, &excelize.Table{Name: "Work", Range: fmt.Sprint("A1:F", rowCount+1)}))
+	return workbook
+}
+
+func TestFormulasThatLibreOfficeCalculatesArePaidUntilALibraryChangesAnInput(t *testing.T) {
+	if _, err := exec.LookPath("soffice"); err != nil {
+		t.Skip("LibreOffice is not installed")
+	}
+	const excelJSEngineID = 171027
+	directory := t.TempDir()
+	inputPath, outputDirectory := filepath.Join(directory, "payroll.xlsx"), filepath.Join(directory, "calculated")
+	testnet.Must(0, buildFormulaWorkbook().SaveAs(inputPath))
+	testnet.Must(exec.CommandContext(t.Context(), "soffice", "-env:UserInstallation=file://"+filepath.Join(directory, "profile"),
+		"--headless", "--convert-to", "xlsx", "--outdir", outputDirectory, inputPath).Output())
+	data := testnet.Must(os.ReadFile(filepath.Join(outputDirectory, "payroll.xlsx")))
+	options := testOptions
+	options.Sheet, options.IgnoredColumns = testSheet, []string{"hours", "rate", "grade"}
+	if file, err := Read(bytes.NewReader(data), options); err != nil || file.Transfers[0].Amount != 4_35 {
+		t.Fatalf("error is %v, expected a first amount of 4.35", err)
+	}
+	for sheet, cell := range map[string]string{testSheet: "D2", "Pay rates": "B3"} {
+		workbook := testnet.Must(excelize.OpenReader(bytes.NewReader(data)))
+		testnet.Must(0, workbook.SetCellValue(sheet, cell, 500))
+		testnet.Must(0, workbook.SetCalcProps(&excelize.CalcPropsOptions{CalcID: new(uint(excelJSEngineID))}))
+		_, err := Read(testnet.Must(workbook.WriteToBuffer()), options)
+		requireError(t, err, "but has the stale value")
+	}
+}
