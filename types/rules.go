@@ -25,6 +25,9 @@ type Rules struct {
 	Version ProtocolVersion
 	// HasVersionField is set if headers and state manifests encode Version.
 	HasVersionField bool
+	// ManifestVersion is the lowest version with the same layout of a state's manifest and registry
+	// section. The manifest has it instead of Version, so that its clients can verify the members' keys.
+	ManifestVersion ProtocolVersion
 	// HasHistoryRoot is set if Header.HistoryRoot commits to all earlier blocks,
 	// Header.Turnover is set, and the state has what proofs need to skip eras.
 	HasHistoryRoot bool
@@ -46,6 +49,21 @@ type Rules struct {
 	// each owner key and each member's latest MaxKeyHandovers key handovers.
 	HasDetails      bool
 	MaxKeyHandovers int
+	// ApprovesRemainingStake is set if the bound on unapproved stake also holds while no
+	// approved stake is active: the stake that would break it is then approved.
+	ApprovesRemainingStake bool
+	// AnticipatesForcedWithdrawals is set if a deposit and a removal are judged by the
+	// stakes after the withdrawals that they force.
+	AnticipatesForcedWithdrawals bool
+	// KeepsMinDeposit is set if a forced withdrawal leaves a validator nothing or at least Parameters.MinDeposit.
+	KeepsMinDeposit bool
+	// KeepsPayoutHeights is set if a withdrawal is never merged into a later one.
+	KeepsPayoutHeights bool
+	// RequiresBondedStake is set if stake that is slashed or withdrawn counts for no proposal,
+	// and a block without an active validator has no transfers.
+	RequiresBondedStake bool
+	// ForfeitsReplacedKeyRewards is set if a penalty also takes the unpaid rewards of the deposit's former keys.
+	ForfeitsReplacedKeyRewards bool
 	// ParameterBounds is nil if a proposal can set any valid Parameters.
 	ParameterBounds *ParameterBounds
 	// MinClientVersion is the lowest version whose clients can verify the outcomes of their
@@ -107,6 +125,9 @@ type Rules struct {
 	// MaxRemovedKeys is the number of a member's removed keys with spending in the last
 	// day above which it can add no key. If it is 0, a removal discards the spending.
 	MaxRemovedKeys int
+	// MaxFormerOwnerKeys is the number of one member's latest owner keys whose Approvals the state
+	// ends one by one. If it is 0, they are valid again when the key returns.
+	MaxFormerOwnerKeys int
 	// MinApprovedIDs is the least number of one member's latest approved IDs that the state keeps.
 	MinApprovedIDs int
 	// MaxUsedApprovals is the number of one member's Approvals that the state keeps.
@@ -127,6 +148,7 @@ func buildProtocolRules() []Rules {
 	}
 	version1 := Rules{
 		Version:                        1,
+		ManifestVersion:                1,
 		OperationKinds:                 append([]OperationKind{OperationSetKeys}, commonKinds...),
 		MaxTransactionLifetime:         MaxTransactionLifetime,
 		IDRetention:                    MaxTransactionLifetime + 30*time.Second,
@@ -147,6 +169,7 @@ func buildProtocolRules() []Rules {
 
 	version2 := version1
 	version2.Version = 2
+	version2.ManifestVersion = 2
 	version2.HasVersionField = true
 	version2.HasHistoryRoot = true
 	version2.HasOutcomeKeys = true
@@ -170,6 +193,7 @@ func buildProtocolRules() []Rules {
 
 	version3 := version2
 	version3.Version = 3
+	version3.ManifestVersion = 3
 	version3.HasProposalContent = true
 	version3.HasApprovedIDs = true
 	version3.HasStakeInvariant = true
@@ -190,6 +214,13 @@ func buildProtocolRules() []Rules {
 	version4 := version3
 	version4.Version = 4
 	version4.ImpliedVersion = 4
+	version4.ApprovesRemainingStake = true
+	version4.AnticipatesForcedWithdrawals = true
+	version4.KeepsMinDeposit = true
+	version4.KeepsPayoutHeights = true
+	version4.RequiresBondedStake = true
+	version4.ForfeitsReplacedKeyRewards = true
+	version4.MaxFormerOwnerKeys = 32
 
 	return []Rules{version1, version2, version3, version4}
 }

@@ -110,6 +110,14 @@ func TestOneHolderOfATwoOfThreeKeyCanDoNothingAlone(t *testing.T) {
 	c.requireSubstrings(c.runRunbookBlock(0, strings.Join(c.readRunbookBlocks("A key with several holders"), "")), "member0/0 to member0/104")
 	c.requireFields(c.runJSON(0, "tx submit bob.json ann.json")["member_state"], jsonObject{"account_count": 105})
 
+	for _, command := range []string{
+		"member keys --add-payment-key board.key" + payerKey,
+		"member admit elm --owner-key ann.key --payment-key board.key" + payerKey,
+		"keys combine nested.key --threshold 1 --holder ann.key --holder board.key",
+	} {
+		c.requireSubstrings(c.runMarrow(2, command).stderr, "board.key: a threshold key can only be an owner key")
+	}
+
 	const sign = "tx sign --to member1/1 --amount 7 --member member0 --key "
 	c.writeFile("alone.json", c.runMarrow(0, sign+"eve.key").stdout)
 	c.requireFields(c.runJSON(1, "tx submit alone.json"), jsonObject{"code": "unauthorized_key"})

@@ -75,9 +75,23 @@ func readNewPassphrase(shouldEncrypt bool) (string, error) {
 
 // parsePublicKey accepts a public key in hexadecimal, or the path of a file that
 // holds one or is a key file.
-func parsePublicKey(text string) (key types.PublicKey, err error) {
+func parsePublicKey(text string) (types.PublicKey, error) {
+	return parseKeyArgument(text, decodePublicKeyFile)
+}
+
+// parseSingleKey is parsePublicKey for a key that must sign by itself.
+func parseSingleKey(text string) (types.PublicKey, error) {
+	return parseKeyArgument(text, func(data []byte) (types.PublicKey, error) {
+		if threshold, _ := parseThresholdKey(data); threshold != nil {
+			return types.PublicKey{}, errors.New("a threshold key can only be an owner key")
+		}
+		return decodePublicKeyFile(data)
+	})
+}
+
+func parseKeyArgument(text string, decodeFile func([]byte) (types.PublicKey, error)) (key types.PublicKey, err error) {
 	if key.UnmarshalText([]byte(text)) != nil {
-		if key, err = home.ParseFile(text, decodePublicKeyFile); err != nil {
+		if key, err = home.ParseFile(text, decodeFile); err != nil {
 			return key, fmt.Errorf("expected 64 hexadecimal digits, a file with them, or an Ed25519 key file: %w", err)
 		}
 	}
@@ -108,9 +122,9 @@ func addPublicKeyFlag(command *cobra.Command, key *types.PublicKey, name, usage 
 	requireFlags(command, name)
 }
 
-func addPublicKeysFlag(command *cobra.Command, keys *[]types.PublicKey, name, usage string) {
+func addPublicKeysFlag(command *cobra.Command, keys *[]types.PublicKey, parseKey func(string) (types.PublicKey, error), name, usage string) {
 	command.Flags().Func(name, usage+publicKeySyntax+" (repeatable)", func(text string) error {
-		key, err := parsePublicKey(text)
+		key, err := parseKey(text)
 		*keys = append(*keys, key)
 		return err
 	})

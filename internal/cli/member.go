@@ -29,7 +29,7 @@ func (a *app) newAdmitCommand() *cobra.Command {
 }
 
 func addMemberFlags(command *cobra.Command, paymentKeys *[]types.PublicKey, accountCount *uint32) {
-	addPublicKeysFlag(command, paymentKeys, "payment-key", "key that can sign only transfers")
+	addPublicKeysFlag(command, paymentKeys, parseSingleKey, "payment-key", "key that can sign only transfers")
 	command.Flags().Uint32Var(accountCount, "accounts", 1, "`NUMBER` of accounts")
 }
 

@@ -58,9 +58,9 @@ func (k *keyChangeCommand) addFlags() {
 	// Showing keys needs no --key.
 	delete(flags.Lookup("key").Annotations, cobra.BashCompOneRequiredFlag)
 	flags.StringVar(&k.newOwnerKeyPath, "new-owner-key", "", "key `FILE` of the next owner key")
-	addPublicKeysFlag(k.Command, &k.operation.PaymentKeys, "add-payment-key", "payment key to add, with the given limits")
-	addPublicKeysFlag(k.Command, &k.operation.RemovedKeys, "remove-payment-key", "payment key to revoke")
-	addPublicKeysFlag(k.Command, &k.limitedKeys, "limit-payment-key", "payment key that gets the given limits, and keeps its others")
+	addPublicKeysFlag(k.Command, &k.operation.PaymentKeys, parseSingleKey, "add-payment-key", "payment key to add, with the given limits")
+	addPublicKeysFlag(k.Command, &k.operation.RemovedKeys, parsePublicKey, "remove-payment-key", "payment key to revoke")
+	addPublicKeysFlag(k.Command, &k.limitedKeys, parsePublicKey, "limit-payment-key", "payment key that gets the given limits, and keeps its others")
 	flags.StringVar(&k.maxPerTransfer, "max-per-transfer", "", "highest `AMOUNT` of one transfer, or 'unlimited'")
 	flags.StringVar(&k.maxPerDay, "max-per-day", "", "highest `AMOUNT` in any 24 hours, or 'unlimited'")
 	flags.Func("from-accounts", "account `NUMBERS` that the key can pay from, such as 0,5-9, or 'all'", func(text string) (err error) {

@@ -97,7 +97,7 @@ func (a *app) newCombineKeysCommand() *cobra.Command {
 		return a.printPublicKey(path)
 	})
 	command.Flags().IntVar(&threshold, "threshold", 0, "`NUMBER` of holders that must approve a transaction")
-	addPublicKeysFlag(command, &holders, "holder", "a holder's own key")
+	addPublicKeysFlag(command, &holders, parseSingleKey, "holder", "a holder's own key")
 	requireFlags(command, "threshold", "holder")
 	return command
 }

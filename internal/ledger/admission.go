@@ -18,6 +18,7 @@ var (
 	ErrExpiryTooFar     = errors.New("transaction expiry is too far ahead")
 	ErrBlockFull        = errors.New("block exceeds its limit of bytes, signatures, items or batches")
 	ErrOperationLimit   = errors.New("block exceeds its limit of operations, in total or for one member")
+	ErrNoStake          = errors.New("no validator has a deposit, so a block can have no transfers")
 	ErrInvalidSignature = errors.New("block has an invalid transaction signature")
 )
 
@@ -132,6 +133,8 @@ func (e *Execution) checkAdmission(raw *types.RawTransaction, member *Member) er
 	}
 	parameters, rules, usage := &e.state.registry.Parameters, e.rules, &e.usage
 	switch {
+	case e.lacksStake && !raw.IsOperation:
+		return ErrNoStake
 	case raw.Expiry.Before(e.blockTime):
 		return fmt.Errorf("%w: expiry %v, block time %v", ErrExpired, raw.Expiry, e.blockTime)
 	case raw.Expiry.After(e.maxExpiry):

@@ -49,6 +49,7 @@ func (m *Member) hasApprovedID(raw *types.RawTransaction) bool {
 func checkApprovals(rules *types.Rules, member *Member, raw *types.RawTransaction) error {
 	used, approvals := newUsedApproval(raw), raw.DecodeApprovals()
 	deadline, maxUnsafeDeadline := approvals.Deadline, member.approvedIDs.getMaxUnsafeDeadline()
+	maxEndedDeadline := member.formerOwnerKeys.getMaxEndedDeadline(member.OwnerKey)
 	switch {
 	case *raw.GetMemberKey() != member.OwnerKey:
 		// A stolen payment key could fill approvedIDs, and so delay its own revocation.
@@ -59,6 +60,9 @@ func checkApprovals(rules *types.Rules, member *Member, raw *types.RawTransactio
 		return fmt.Errorf("the approvals end at %s, before the transaction's expiry", deadline.Format(time.RFC3339))
 	case deadline.Sub(raw.Expiry) > types.MaxApprovalLifetime:
 		return fmt.Errorf("the approvals end at %s, over %v after the transaction's expiry", deadline.Format(time.RFC3339), types.MaxApprovalLifetime)
+	case rules.MaxFormerOwnerKeys > 0 && !deadline.After(maxEndedDeadline):
+		return fmt.Errorf("a change of the owner key has ended its approvals: new ones must end after %s",
+			maxEndedDeadline.Format(time.RFC3339Nano))
 	case member.hasApprovedID(raw):
 		return errors.New("approvals for one of these IDs have been used")
 	case !deadline.After(maxUnsafeDeadline):
@@ -83,6 +87,11 @@ func (l *Ledger) verifyApprovals(raw *types.RawTransaction) error {
 	return nil
 }
 
+// getMaxApprovalDeadline returns the last deadline of approvals that the block can include.
+func (e *Execution) getMaxApprovalDeadline() time.Time {
+	return e.maxExpiry.Add(types.MaxApprovalLifetime)
+}
+
 // recordApprovals makes checkApprovals refuse the IDs of raw from now on.
 func (e *Execution) recordApprovals(name string, raw *types.RawTransaction) {
 	member := e.state.registry.editMember(name)
@@ -90,7 +99,7 @@ func (e *Execution) recordApprovals(name string, raw *types.RawTransaction) {
 		member.recordHolders(raw)
 	}
 	if e.rules.HasApprovedIDs {
-		member.approvedIDs.addIDs(raw, e.maxExpiry.Add(types.MaxApprovalLifetime), e.rules.MinApprovedIDs)
+		member.approvedIDs.addIDs(raw, e.getMaxApprovalDeadline(), e.rules.MinApprovedIDs)
 		return
 	}
 	used := append(slices.Clip(member.usedApprovals), newUsedApproval(raw))

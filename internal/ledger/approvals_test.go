@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -239,4 +240,51 @@ func TestSingleOwnerKeySignsForHoursAndAppliesOnce(t *testing.T) {
 	assertEqual(t, "key of the receipt", f.BuildReceipt(f.Tip.Header.Height, 0).Key, f.MemberKeys[0].PublicKey())
 	f.forgetIDs()
 	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signApproved(transaction))
+}
+
+// changeOwnerKey has signer, or the holders if it is nil, sign a change to key.
+func (f *thresholdFixture) changeOwnerKey(signer *types.PrivateKey, key types.PublicKey, policy *types.ThresholdKey, expected types.Outcome) {
+	f.t.Helper()
+	operation := &types.Operation{ID: fmt.Sprint("change-", f.NextSlot()), Kind: types.OperationChangeKeys, OwnerKey: key, OwnerPolicy: policy}
+	if signer != nil {
+		f.assertOutcomes(f.signAs("member-0", signer, operation), expected)
+		return
+	}
+	change := f.approvePayment(time.Hour)
+	change.Transfers, change.Operation = nil, operation
+	for _, holder := range f.holders {
+		assertError(f.t, change.Approve(f.GenesisHash, holder), nil)
+	}
+	f.assertOutcomes(f.signApproved(change), expected)
+}
+
+func TestApprovalsStayInvalidWhenTheirKeyReturns(t *testing.T) {
+	for _, changeCount := range []int{0, rules.MaxFormerOwnerKeys + 1} {
+		f := newThresholdFixture(t)
+		canceled := []types.Transaction{f.approvePayment(24*time.Hour, 0, 1), f.approvePayment(types.MaxApprovalLifetime, 0, 1)}
+		temporary := f.DeriveKey("temporary", 0)
+		f.changeOwnerKey(nil, temporary.PublicKey(), nil, settled)
+		for index := range changeCount {
+			next := f.DeriveKey("temporary", index+1)
+			f.changeOwnerKey(temporary, next.PublicKey(), nil, settled)
+			temporary = next
+		}
+		f.changeOwnerKey(temporary, f.key.PublicKey(), nil, settled)
+		f.Ledger = restoreCopy(t, f.Network, f.Ledger)
+		for _, transaction := range canceled {
+			f.assertInvalid(ledger.ErrUnauthorizedKey, f.signApproved(transaction))
+		}
+		f.AppendBlockAt(f.NextSlot()+f.Genesis.CountSlots(types.MaxTransactionLifetime), nil)
+		f.assertOutcomes(f.signApproved(f.approvePayment(types.MaxApprovalLifetime, 0, 1)), settled)
+	}
+}
+
+func TestThresholdKeyReturnsOnceItsApprovalsHaveExpired(t *testing.T) {
+	f := newThresholdFixture(t)
+	temporary := f.DeriveKey("temporary", 0)
+	f.changeOwnerKey(nil, temporary.PublicKey(), nil, settled)
+	f.changeOwnerKey(temporary, f.key.PublicKey(), f.key, types.OutcomeKeyInUse)
+	f.AppendBlockAt(f.NextSlot()+f.Genesis.CountSlots(types.MaxApprovalLifetime+types.MaxTransactionLifetime), nil)
+	f.changeOwnerKey(temporary, f.key.PublicKey(), f.key, settled)
+	f.assertOutcomes(f.signApproved(f.approvePayment(time.Hour, 0, 1)), settled)
 }

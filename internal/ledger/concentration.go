@@ -46,6 +46,9 @@ func (r *Registry) concentratesStake(member *Member, addedStake uint64, addsVali
 	if !isApproved && r.Rules().HasStakeInvariant && r.breaksStakeInvariant(member, addedStake) {
 		return true
 	}
+	if r.Rules().AnticipatesForcedWithdrawals && r.hasExcessStake(member, addedStake) && r.countThirdsAfterDeposit(member, addedStake) > allowedThirds {
+		return true
+	}
 	if isApproved || !member.IsSponsored {
 		return false
 	}
@@ -123,14 +126,22 @@ func (r *Registry) isLastStake(validator *Validator, amount uint64) bool {
 	return amount == r.activeStake || (approved > 0 && approved == r.activeStake-r.measureSponsoredPool().stake)
 }
 
-// withdrawUnapprovedStake unbonds amount from the selected members' newest validators.
+// withdrawUnapprovedStake unbonds amount from the selected members' newest validators. Under
+// Rules.KeepsMinDeposit it unbonds more or less, where a validator would keep too little.
 func (r *Registry) withdrawUnapprovedStake(amount uint64, isSelected func(*Member) bool) {
 	for _, validator := range slices.Backward(r.Validators) {
 		member := r.FindMember(validator.Member)
 		_, stake := r.sumMemberDeposits(member)
-		if part := min(amount, validator.getStake(), stake-min(stake, member.ApprovedStake)); part > 0 && isSelected(member) {
+		unapproved, bonded, minDeposit := stake-min(stake, member.ApprovedStake), validator.getStake(), r.Parameters.MinDeposit
+		part := min(amount, bonded, unapproved)
+		if r.Rules().KeepsMinDeposit && part > 0 && bonded-part < minDeposit {
+			if part = bonded; bonded > unapproved {
+				part -= min(bonded, minDeposit)
+			}
+		}
+		if part > 0 && isSelected(member) {
 			r.startUnbonding(validator.Index, part)
-			amount -= part
+			amount -= min(amount, part)
 		}
 	}
 }

@@ -49,6 +49,7 @@ func (e *Execution) activateValidator(member *Member, index types.NodeID) types.
 	if registry.concentratesStake(member, registry.Validators[index].Bonded, true) {
 		return types.OutcomeStakeConcentration
 	}
+	registry.approveRemainingStake()
 	registry.editValidator(index, func(v *Validator) { v.Status = StatusActive })
 	return types.OutcomeSettled
 }
@@ -165,8 +166,9 @@ func (r *Registry) startUnbonding(index types.NodeID, amount uint64) {
 	r.editValidator(index, func(v *Validator) {
 		v.PayoutHeight = r.computePayoutHeight(v)
 		withdrawal := Withdrawal{Amount: amount, PayoutHeight: v.PayoutHeight}
-		if last := len(v.Unbonding) - 1; last == r.Rules().MaxPartialWithdrawals {
-			// Only withdrawUnapprovedStake fills the list while a bonded deposit remains.
+		// Only withdrawUnapprovedStake fills the list while a bonded deposit remains.
+		if last, rules := len(v.Unbonding)-1, r.Rules(); last >= rules.MaxPartialWithdrawals &&
+			(!rules.KeepsPayoutHeights || v.Unbonding[last].PayoutHeight == withdrawal.PayoutHeight) {
 			withdrawal.Amount, v.Unbonding = amount+v.Unbonding[last].Amount, v.Unbonding[:last]
 		}
 		v.Unbonding = append(slices.Clip(v.Unbonding), withdrawal)

@@ -31,6 +31,8 @@ type Execution struct {
 	// signatures is nil if ApplyBatch does not check them.
 	signatures *ed25519.Stream
 	allowance  allowance
+	// lacksStake is set if the validators that vote on the block have nothing left to lose.
+	lacksStake bool
 	// endsEra is set if the era ends even if the validator set is unchanged.
 	endsEra          bool
 	evidenceCount    int
@@ -76,17 +78,18 @@ func (l *Ledger) begin(parent *Execution, replayed *types.Header, slot uint64, e
 	e := &Execution{ledger: l, parent: parent, base: base, state: base.beginChild(version, slot, l.genesis), blockTime: l.genesis.SlotEnd(slot)}
 	e.rules, e.maxExpiry = version.Rules(), e.blockTime.Add(version.Rules().MaxTransactionLifetime)
 	e.allocateBuffers()
-	if e.rules.ParameterBounds != base.version.Rules().ParameterBounds {
+	if e.rules.ParameterBounds != base.registry.Rules().ParameterBounds {
 		if err := e.runStep(func() error { e.adoptParameterBounds(); return nil }); err != nil {
 			return nil, err
 		}
 	}
-	if e.rules.HasStakeInvariant && !base.version.Rules().HasStakeInvariant {
+	if e.rules.HasStakeInvariant && !base.registry.Rules().HasStakeInvariant {
 		e.state.registry.adoptStakeInvariant()
 	}
 	if err := e.applyEvidence(evidence); err != nil {
 		return nil, err
 	}
+	e.lacksStake = e.rules.RequiresBondedStake && e.state.registry.activeStake == 0
 	if checkSignatures {
 		e.signatures = ed25519.NewStream()
 	}

@@ -173,17 +173,27 @@ func TestRandomGovernanceKeepsTheStakeBoundAndSurvivesRestores(t *testing.T) {
 	}
 }
 
-// Release 469af79 has computed the expected digest from the same blocks.
-func TestRandomGovernanceOfVersion2KeepsItsStateRoots(t *testing.T) {
+func hashRandomStateRoots(t *testing.T, version types.ProtocolVersion, seedCount uint64) string {
 	hasher := sha256.New()
-	for seed := range uint64(8) {
-		r := newGovernanceRun(t, seed, 2)
+	for seed := range seedCount {
+		r := newGovernanceRun(t, seed, version)
 		for range 60 {
 			r.appendRandomBlock()
 		}
 		root := r.Ledger.Snapshot().Root
 		hasher.Write(root[:])
 	}
+	return fmt.Sprintf("%x", hasher.Sum(nil))
+}
+
+// Release 469af79 has computed the expected digest from the same blocks.
+func TestRandomGovernanceOfVersion2KeepsItsStateRoots(t *testing.T) {
 	const expected = "64542a70e3e4c7d52073f231e9acd82e15bcb59bb4be47a1a2a42eec35d7ac07"
-	assertEqual(t, "digest of the state roots", fmt.Sprintf("%x", hasher.Sum(nil)), expected)
+	assertEqual(t, "digest of the state roots", hashRandomStateRoots(t, 2, 8), expected)
+}
+
+// Release 3c61a0d has computed the expected digest from the same blocks.
+func TestRandomGovernanceOfVersion3KeepsItsStateRoots(t *testing.T) {
+	const expected = "0473e77cdb21043a07d6d21bd05d32aa2b6d77cf9860bdd13491bf78f948d4e3"
+	assertEqual(t, "digest of the state roots", hashRandomStateRoots(t, 3, 24), expected)
 }

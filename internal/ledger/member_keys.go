@@ -69,12 +69,18 @@ func (e *Execution) planKeyChange(member *Member, operation *types.Operation) (a
 		return nil, types.OutcomeUnknownKey
 	case !isValidPolicy(operation.OwnerPolicy, ownerKey):
 		return nil, types.OutcomeInvalidKey
+	case operation.OwnerPolicy != nil && ownerKey != member.OwnerKey && member.formerOwnerKeys.wasReplaced(ownerKey, e.blockTime):
+		// A threshold key signs only approvals, and checkApprovals would refuse most new ones too.
+		return nil, types.OutcomeKeyInUse
 	case len(paymentKeys) > types.MaxPaymentKeys,
 		// Only additions are limited, so that a revocation always succeeds.
 		len(operation.PaymentKeys) > 0 && len(retainedKeys) > e.rules.MaxRemovedKeys:
 		return nil, types.OutcomeLimitExceeded
 	}
 	return func() {
+		if ownerKey != member.OwnerKey {
+			e.endApprovals(r.editMember(member.Name))
+		}
 		r.setMemberKeys(member.Name, ownerKey, paymentKeys)
 		r.editRestrictions(member.Name, func(restrictions *types.Restrictions) { restrictions.KeyLimits = limits })
 		r.editMember(member.Name).removedKeys = retainedKeys

@@ -8,12 +8,12 @@ import (
 
 // planProposal checks proposal against the current state, and returns the function
 // that applies it. It runs when the proposal is created, and again when it has passed.
-func (e *Execution) planProposal(proposal *types.Proposal) (applyEffect func(), outcome types.Outcome) {
+func (e *Execution) planProposal(proposal *types.Proposal, hasPassed bool) (applyEffect func(), outcome types.Outcome) {
 	registry := e.state.registry
 	member := registry.FindMember(proposal.Member)
 	switch {
 	case proposal.Kind == types.ProposalRemoveValidator:
-		return registry.planRemoval(proposal.Validators)
+		return registry.planRemoval(proposal.Validators, hasPassed)
 	case proposal.Kind == types.ProposalSetParameter:
 		changed, err := registry.Parameters.ApplyChange(e.ledger.genesis, proposal.Parameter, proposal.Value)
 		if err != nil || !e.isWithinBounds(&changed) {
@@ -54,7 +54,7 @@ func (e *Execution) planOwnerKeyReplacement(member *Member, key types.PublicKey)
 
 // planRemoval withdraws whole deposits as their members could. It follows replaced
 // keys, so that a replacement does not evade it, and skips validators that have left.
-func (r *Registry) planRemoval(indexes []types.NodeID) (applyEffect func(), outcome types.Outcome) {
+func (r *Registry) planRemoval(indexes []types.NodeID, hasPassed bool) (applyEffect func(), outcome types.Outcome) {
 	var removed []types.NodeID
 	var removedStake uint64
 	for _, index := range indexes {
@@ -70,10 +70,15 @@ func (r *Registry) planRemoval(indexes []types.NodeID) (applyEffect func(), outc
 		return nil, types.OutcomeWrongStatus
 	case removedStake == r.activeStake:
 		return nil, types.OutcomeLastValidator
+	// Until it has passed, the members can still approve the remaining stake.
+	case hasPassed && r.Rules().AnticipatesForcedWithdrawals && r.displacesRemainingStake(removed):
+		return nil, types.OutcomeStakeConcentration
 	}
-	return func() {
-		for _, index := range removed {
-			r.startUnbonding(index, r.Validators[index].Bonded)
-		}
-	}, types.OutcomeSettled
+	return func() { r.removeValidators(removed) }, types.OutcomeSettled
+}
+
+func (r *Registry) removeValidators(indexes []types.NodeID) {
+	for _, index := range indexes {
+		r.startUnbonding(index, r.Validators[index].Bonded)
+	}
 }

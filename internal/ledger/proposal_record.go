@@ -152,10 +152,15 @@ func (r *Registry) SumMemberStakes(memberIndexes types.Bitmap) (stake uint64) {
 	return stake
 }
 
-// SumVotingStake returns the stake that member has in Set.
+// SumVotingStake returns the stake that member has in Set. Under Rules.RequiresBondedStake it omits
+// what has been slashed or withdrawn since Set was formed.
 func (r *Registry) SumVotingStake(member *Member) (stake uint64) {
 	for _, index := range member.validators {
-		if validator := r.Set.Find(index); validator != nil {
+		switch validator := r.Set.Find(index); {
+		case validator == nil:
+		case r.Rules().RequiresBondedStake:
+			stake += min(validator.Stake, r.FindDepositHolder(index).getStake())
+		default:
 			stake += validator.Stake
 		}
 	}

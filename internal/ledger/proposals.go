@@ -29,7 +29,7 @@ func (r *Registry) closeProposal(number uint64, status ProposalStatus) *Proposal
 
 func (e *Execution) createProposal(member *Member, operation *types.Operation) types.Outcome {
 	registry := e.state.registry
-	if _, outcome := e.planProposal(&operation.Proposal); outcome != types.OutcomeSettled {
+	if _, outcome := e.planProposal(&operation.Proposal, false); outcome != types.OutcomeSettled {
 		return outcome
 	}
 	quotaName, undecidedCount := registry.getProposalQuotaName(member.Name), 0
@@ -161,7 +161,7 @@ func (e *Execution) decideProposals() {
 }
 
 func (e *Execution) enactProposal(proposal *ProposalRecord) {
-	applyEffect, outcome := e.planProposal(&proposal.Proposal)
+	applyEffect, outcome := e.planProposal(&proposal.Proposal, true)
 	if outcome != types.OutcomeSettled {
 		e.state.registry.closeProposal(proposal.Number, ProposalFailed).Failure = outcome
 		return

@@ -44,8 +44,9 @@ type Member struct {
 	ApprovedStake  uint64
 	approvedThirds uint8
 	// usedApprovals ascend by deadline. Under Rules.HasApprovedIDs, only approvedIDs grow.
-	usedApprovals []usedApproval
-	approvedIDs   approvedIDs
+	usedApprovals   []usedApproval
+	approvedIDs     approvedIDs
+	formerOwnerKeys formerOwnerKeys
 	// OwnerHolders are those of a threshold OwnerKey, if the member has published them.
 	OwnerHolders []types.PublicKey
 	// KeyHandovers are those of the member's latest key changes, in ledger order.

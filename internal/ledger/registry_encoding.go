@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"cmp"
+	"math"
+
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/types"
 )
@@ -15,7 +18,7 @@ func (r *registryRecord) Code(c *codec.Coder) {
 	c.Uint32(&r.balanceCount)
 	codec.Optional(c, &r.Set)
 	codec.SliceFunc(c, &r.Members, types.MaxMembers, func(member *Member) { member.code(c) })
-	codec.SliceFunc(c, &r.Validators, types.MaxValidators, func(validator *Validator) { validator.code(c, r.Version.Rules()) })
+	codec.SliceFunc(c, &r.Validators, types.MaxValidators, func(validator *Validator) { validator.code(c) })
 	codec.SliceFunc(c, &r.Observers, types.MaxMembers*r.Version.Rules().MaxObserverRegistrations, func(observer *Observer) {
 		codeNode(c, &observer.Member, &observer.TransportKey, &observer.Addresses)
 		c.Bool(&observer.IsRemoved)
@@ -42,12 +45,13 @@ func (m *Member) code(c *codec.Coder) {
 	c.Uint64(&m.stakeLimitHeight)
 }
 
-func (v *Validator) code(c *codec.Coder, rules *types.Rules) {
+func (v *Validator) code(c *codec.Coder) {
 	codeNode(c, &v.Member, &v.TransportKey, &v.Addresses)
 	c.Fixed(v.Key[:])
 	c.String((*string)(&v.Status), maxStatusBytes)
 	codeIntegers(c, &v.Bonded, &v.PayoutHeight, &v.ExitHeight)
-	codec.SliceFunc(c, &v.Unbonding, rules.MaxPartialWithdrawals+1, func(withdrawal *Withdrawal) {
+	// Each withdrawal beyond Rules.MaxPartialWithdrawals needs a block in which other stake leaves.
+	codec.SliceFunc(c, &v.Unbonding, math.MaxInt32, func(withdrawal *Withdrawal) {
 		codeIntegers(c, &withdrawal.Amount, &withdrawal.PayoutHeight)
 	})
 	codec.Optional(c, &v.Penalty)
@@ -85,6 +89,11 @@ func (p *participationRecord) Code(c *codec.Coder) {
 	if p.Version.Rules().HasHistoryRoot {
 		p.code(c)
 	}
+	// Decoding starts with the manifest's version, which ends the record here if it is the state's.
+	if c.HasInput() || p.Version != p.Version.Rules().ManifestVersion {
+		p.Version.Code(c)
+		codeFormerOwnerKeys(c, p.Members, p.Version.Rules())
+	}
 }
 
 // decodeRegistry rebuilds the registry of a state whose sections are verified.
@@ -112,6 +121,7 @@ func decodeRegistry(s *state) (*Registry, error) {
 	registry.Turnover = registry.Set.Era() * types.FullTurnover
 	registry.Parameters, registry.upgradeVersion = record.Parameters, record.upgradeVersion
 	registry.Proposals, registry.proposalCount = record.Proposals, record.proposalCount
+	err := codec.Decode(s.participationSection.data, (*participationRecord)(registry))
 	registry.finishEdit()
-	return registry, codec.Decode(s.participationSection.data, (*participationRecord)(registry))
+	return registry, cmp.Or(registry.Version.CheckSupport(), err)
 }

@@ -40,15 +40,16 @@ func (e *Execution) accrueRewards(votes *types.Votes) {
 // validators. A treasury that cannot cover them pays pro rata, and the rest lapses.
 func (e *Execution) payRewards() {
 	registry := e.state.registry
+	if e.rules.ForfeitsReplacedKeyRewards && len(e.results.Penalties) > 0 {
+		registry.forfeitRewards()
+	}
 	// A change of the interval ends the current one, which bounds the accrued sum.
 	if interval := e.base.registry.Parameters.RewardIntervalBlocks; registry.Height%interval != 0 && registry.Parameters.RewardIntervalBlocks == interval {
 		return
 	}
+	registry.forfeitRewards()
 	var owed uint64
 	for index := range registry.Participation {
-		if registry.Validators[index].Status == StatusSlashed {
-			registry.Participation[index].AccruedReward = 0
-		}
 		owed += registry.Participation[index].AccruedReward
 	}
 	if owed == 0 {
@@ -61,6 +62,19 @@ func (e *Execution) payRewards() {
 		if amount > 0 {
 			e.overlay.addDelta(treasuryIndex, -amount)
 			e.results.Rewards = append(e.results.Rewards, e.creditMember(registry.Validators[index].Member, types.NodeID(index), amount))
+		}
+	}
+}
+
+// forfeitRewards clears the unpaid rewards of slashed validators. Participation must be editable.
+func (r *Registry) forfeitRewards() {
+	for index := range r.Participation {
+		holder := &r.Validators[index]
+		if r.Rules().ForfeitsReplacedKeyRewards {
+			holder = r.FindDepositHolder(holder.Index)
+		}
+		if holder.Status == StatusSlashed {
+			r.Participation[index].AccruedReward = 0
 		}
 	}
 }

@@ -39,3 +39,12 @@ func TestUnderfundedTreasuryPaysProRata(t *testing.T) {
 	f.assertBalance(testnet.NewAccount(0, 0), 26)
 	f.assertBalance(testnet.NewAccount(1, 0), 76)
 }
+
+func TestPenaltyForfeitsTheRewardsOfAReplacedKey(t *testing.T) {
+	f := newFixture(t, testnet.Config{Edit: func(g *types.Genesis) { g.BlockReward = 1000 }})
+	f.advanceTo(3)
+	f.replaceVoteKey(0, 0)
+	assertEqual(t, "unpaid reward of the replaced key", f.slashValidators(0).Registry.Participation[0].AccruedReward, 0)
+	f.advanceTo(f.Genesis.RewardIntervalBlocks)
+	f.assertBalance(testnet.NewAccount(0, 0), testnet.DefaultBalance)
+}

@@ -7,8 +7,8 @@ import (
 )
 
 // The stake invariant: unapproved stake never gives a stakeholder a third, or two thirds, of
-// the stake that it would not have without it. It is void while no approved stake is active,
-// because the validator set may not be emptied.
+// the stake that it would not have without it. While no approved stake is active nothing is
+// withdrawn, because the validator set may not be emptied.
 
 // maxMinimalReductions bounds the rounds that withdraw only a stakeholder's excess. Each raises the
 // others' shares. That converges geometrically, unless the reduced stakeholders have all the stake:
@@ -81,8 +81,15 @@ func (r *Registry) breaksStakeInvariant(member *Member, addedStake uint64) bool 
 	})
 }
 
-// adoptStakeInvariant starts the first block with Rules.HasStakeInvariant. It approves the stake that
-// the invariant would withdraw, because a withdrawal could leave a third to validators that are offline.
+// hasExcessStake reports whether any stakeholder would break the invariant after addedStake of depositor.
+func (r *Registry) hasExcessStake(depositor *Member, addedStake uint64) bool {
+	return slices.ContainsFunc(r.listStakeholders(depositor, addedStake), func(holder stakeholder) bool {
+		return r.computeExcessStake(&holder, r.activeStake+addedStake) > 0
+	})
+}
+
+// adoptStakeInvariant approves the stake that the invariant would withdraw. It starts the first block with
+// Rules.HasStakeInvariant, because a withdrawal could leave a third to validators that are offline.
 // That gives no new power: a holder of over a third could refuse to finalize this block.
 func (r *Registry) adoptStakeInvariant() {
 	needsApproval := func(holder stakeholder) bool {
@@ -103,23 +110,79 @@ func (r *Registry) adoptStakeInvariant() {
 	}
 }
 
+// approveRemainingStake reports whether no approved stake is active. Under Rules.ApprovesRemainingStake it
+// then approves what the invariant would withdraw, because the smallest approved deposit could displace all of it.
+func (r *Registry) approveRemainingStake() bool {
+	isApproved := func(v Validator) bool { return v.getStake() > 0 && r.FindMember(v.Member).ApprovedStake > 0 }
+	if slices.ContainsFunc(r.Validators, isApproved) {
+		return false
+	}
+	if r.Rules().ApprovesRemainingStake {
+		r.adoptStakeInvariant()
+	}
+	return true
+}
+
 // restoreStakeInvariant ends a block. It withdraws unapproved stake until the invariant holds.
 func (r *Registry) restoreStakeInvariant() {
-	isApproved := func(v Validator) bool { return v.getStake() > 0 && r.FindMember(v.Member).ApprovedStake > 0 }
-	if !slices.ContainsFunc(r.Validators, isApproved) {
-		return
-	}
 	hasExcess := func(holder stakeholder) bool { return r.computeExcessStake(&holder, r.activeStake) > 0 }
-	for round := 0; ; round++ {
+	for round := 0; !r.approveRemainingStake(); round++ {
 		holders := r.listStakeholders(nil, 0)
 		index := slices.IndexFunc(holders, hasExcess)
 		if index < 0 {
 			return
 		}
-		amount := holders[index].unapprovedStake
+		amount, previousStake := holders[index].unapprovedStake, r.activeStake
 		if round < maxMinimalReductions {
 			amount = r.computeExcessStake(&holders[index], r.activeStake)
 		}
-		r.withdrawUnapprovedStake(amount, holders[index].includesMember)
+		if r.withdrawUnapprovedStake(amount, holders[index].includesMember); r.activeStake == previousStake {
+			r.removeMinimalValidator(holders[index].includesMember)
+		}
 	}
+}
+
+// removeMinimalValidator withdraws the newest whole deposit of a selected member with unapproved stake,
+// when Parameters.MinDeposit allows no smaller withdrawal. The last validator's stake is approved instead.
+func (r *Registry) removeMinimalValidator(isSelected func(*Member) bool) {
+	for _, validator := range slices.Backward(r.Validators) {
+		member := r.FindMember(validator.Member)
+		if _, stake := r.sumMemberDeposits(member); validator.getStake() == 0 || stake <= member.ApprovedStake || !isSelected(member) {
+			continue
+		}
+		if validator.Bonded == r.activeStake {
+			r.approveStake(member.Name, validator.Bonded)
+		} else {
+			r.startUnbonding(validator.Index, validator.Bonded)
+		}
+		return
+	}
+}
+
+// copyForPreview returns a registry whose edits do not change r.
+func (r *Registry) copyForPreview() *Registry {
+	preview := *r
+	preview.Revision = r.Height - 1
+	preview.beginEdit()
+	return &preview
+}
+
+// countThirdsAfterDeposit returns the countThirds of member after addedStake and the withdrawals that it forces.
+func (r *Registry) countThirdsAfterDeposit(member *Member, addedStake uint64) uint8 {
+	preview := r.copyForPreview()
+	preview.approveRemainingStake()
+	preview.addValidator(Validator{Member: member.Name, Status: StatusActive, Bonded: addedStake})
+	preview.restoreStakeInvariant()
+	_, stake := preview.sumMemberDeposits(preview.FindMember(member.Name))
+	return r.countThirds(stake, preview.activeStake)
+}
+
+// displacesRemainingStake reports whether the exit of the validators with indexes would force out a third of
+// the remaining stake. One small deposit with an approval could otherwise turn a removal into a takeover.
+func (r *Registry) displacesRemainingStake(indexes []types.NodeID) bool {
+	preview := r.copyForPreview()
+	preview.removeValidators(indexes)
+	remainingStake := preview.activeStake
+	preview.restoreStakeInvariant()
+	return reachesShare(remainingStake-preview.activeStake, remainingStake, oneThird)
 }

@@ -39,6 +39,7 @@ func (s *section) code(c *codec.Coder) {
 // since then determine the current balances. This costs sequential hashing only,
 // where a Merkle tree would rehash a path for every account that a block touches.
 type state struct {
+	// version is the Rules.ManifestVersion of registry.Version.
 	version      types.ProtocolVersion
 	genesisHash  types.Hash
 	height, slot uint64
@@ -125,9 +126,9 @@ func (s *state) beginChild(version types.ProtocolVersion, slot uint64, genesis *
 	child, registry := *s, *s.registry
 	child.height, child.slot, child.registry, child.root = s.height+1, slot, &registry, types.Hash{}
 	registry.Height, registry.Slot = child.height, slot
-	if version != s.version {
+	if version != s.registry.Version {
 		// The layout of the registry section depends on the version.
-		child.version, registry.Version = version, version
+		child.version, registry.Version = version.Rules().ManifestVersion, version
 		registry.beginEdit()
 	}
 	if version.Rules().HasGovernance && !s.version.Rules().HasGovernance {
@@ -162,7 +163,7 @@ func buildGenesisState(genesis *types.Genesis, balances *balanceTable) *state {
 	if registry.Rules().HasGovernance {
 		registry.startGovernance(genesis)
 	}
-	s := &state{version: registry.Version, genesisHash: genesis.Hash(), registry: registry}
+	s := &state{version: registry.Rules().ManifestVersion, genesisHash: genesis.Hash(), registry: registry}
 	for stripe := range uint32(stripeCount) {
 		s.stripeHashes[stripe] = balances.hashStripe(stripe, nil)
 		s.deltas[stripe].seal()

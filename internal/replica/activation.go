@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"time"
 
 	"marlowe.example/marrow/internal/ledger"
@@ -35,6 +37,11 @@ func (r *Replica) activateIfPending(finalized *ledger.Finalized) {
 
 // submitOperation signs operation with the transport key. registry is the finalized one.
 func (r *Replica) submitOperation(registry *ledger.Registry, validator *ledger.Validator, operation *types.Operation) {
+	// Every key of the member could use up an ID that it can predict.
+	const suffixBytes = 8
+	secret := r.config.TransportKey.SignMessage(append(types.EncodeInDomain("operation-id", &r.Context.GenesisHash), operation.ID...))
+	digest := sha256.Sum256(secret[:])
+	operation.ID += fmt.Sprintf(":%x", digest[:suffixBytes])
 	transaction := types.Transaction{
 		Member:    validator.Member,
 		Expiry:    r.config.Genesis.SlotEnd(registry.Slot).Add(operationLifetime),
