@@ -194,6 +194,7 @@ func (n *node) serve(index *history.Index) error {
 	r.Start()
 	r.Context.RunEvery(r.Context.Slot/2, func() {
 		n.updateDialPlan()
+		n.pollConfirmation()
 		n.publishReport()
 	})
 	var services sync.WaitGroup

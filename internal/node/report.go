@@ -29,7 +29,7 @@ func (n *node) publishReport() {
 	registry := r.Chain.Registry()
 	claims, connectedStake := n.listHeightClaims(registry)
 	status := apitypes.ReplicaStatus{
-		State: apitypes.State(consensus.Role.String()), HasSynced: consensus.Role.CanVote(), WaitingReason: consensus.WaitingReason,
+		State: apitypes.State(consensus.Role.String()), HasSynced: consensus.Role.CanVote(), WaitingReason: n.describeWait(&consensus),
 		View: consensus.View, Leader: consensus.Leader, PeerCount: traffic.PeerCount, PeerHeight: r.Peers.FindMaxHeight(),
 		ConnectedStakeRatio:     float64(connectedStake) / float64(consensus.TotalStake),
 		DuplicatedStakeRatio:    float64(consensus.DuplicatedStake) / float64(consensus.TotalStake),

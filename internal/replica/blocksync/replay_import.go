@@ -37,6 +37,7 @@ func (r *replay) verifyRange(planned *replayRange, isFirst bool) {
 			switch planned.isVerifying = false; {
 			case !planned.task.IsRunning():
 			case err == nil:
+				r.provenHeight = max(r.provenHeight, last.Height)
 				r.downloadRange(planned)
 			case isFirst:
 				r.rejectRange(planned, err)

@@ -84,6 +84,7 @@ type Syncer struct {
 	snapshots                  snapshotSchedule
 	maintenance                maintenance
 	isHalted, isUpdatingProver bool
+	provenHeight               uint64
 }
 
 // New registers the request handlers.
@@ -147,6 +148,9 @@ func (s *Syncer) Progress() Progress {
 	}
 	return progress
 }
+
+// GetProvenHeight returns the highest height that a verified range of blocks has shown to be final.
+func (s *Syncer) GetProvenHeight() uint64 { return s.provenHeight }
 
 func (s *Syncer) countMissingBlocks() (blockCount uint64) {
 	heights, _ := s.store.ListMissing()

@@ -49,6 +49,10 @@ type Dependencies struct {
 	ObserveFinality func(wire.Peer, *types.Justification)
 	// IsBehindCheckpoint reports that the own validator set may have been withdrawn (rule 28).
 	IsBehindCheckpoint func() bool
+	// GetCheckpointHeight returns the height of the trusted checkpoint, or zero.
+	GetCheckpointHeight func() uint64
+	// GetSyncHeight returns the highest height whose finality proof sync has verified.
+	GetSyncHeight func() uint64
 	// OnTurn is called on entering each view.
 	OnTurn func(schedule.Turn)
 	// OnRole is called after the own role changes.
@@ -107,6 +111,8 @@ type Engine struct {
 	subscriptions *subscriptions
 	slots         *slotClock
 	storage       *storage
+	// pairs is the result of listRegisteredPairs for the tip.
+	pairs types.Bitmap
 }
 
 // New returns an engine that continues from what the signer had stored. Every start is
@@ -148,6 +154,11 @@ func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*E
 // recovery. It must precede any message.
 func (e *Engine) Start(isHalted bool) {
 	e.recordTip()
+	// The other instance of a pair may have signed since this disk's digest was written.
+	self, isRegistered := e.Peers.Self()
+	if isPaired := isRegistered && e.pairs.Has(self); e.storage.isRolledBack || (isPaired && e.storage.isCurrent) {
+		e.storage.setCurrent(false)
+	}
 	e.enterProvenView()
 	if isHalted {
 		e.Halt()
@@ -217,6 +228,7 @@ func (e *Engine) recordTip() {
 	if node, isListed := registry.FindNodeByKey(e.TransportKey.PublicKey()); isListed {
 		e.Peers.SetSelf(node.ID)
 	}
+	e.pairs = listRegisteredPairs(registry)
 	e.Peers.SetFinalized(e.status.GetHeight(), registry.Set)
 	e.pacemaker.RecordFinality(e.ctx.Elapsed())
 }

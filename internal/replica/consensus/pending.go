@@ -60,6 +60,8 @@ type pendingProofs struct {
 	resolved           []*pendingMessage
 	proofCounts        map[wire.Peer]int
 	verificationCounts map[types.NodeID]int
+	// provenHeight is the highest height that a verified proof finalizes, whether or not its block has come.
+	provenHeight uint64
 }
 
 func newPendingProofs(shared *core) *pendingProofs {
@@ -234,6 +236,7 @@ func (q *pendingProofs) startVerification(p *pendingProof) {
 		if err != nil {
 			q.blockSender(sender, err)
 		} else if proof != nil {
+			q.provenHeight = max(q.provenHeight, p.getFinalizedHeight())
 			for _, certificate := range proof.Content().Certificates {
 				q.Enforcer.ObserveVerified(certificate)
 			}

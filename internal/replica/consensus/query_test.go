@@ -31,7 +31,7 @@ func TestInstanceWithEarlyRepliesStillBecomesAStandby(t *testing.T) {
 	s.WaitWithin(3*sim.Slot, "standby", func() bool { return second.HasRole(peers.RoleStandby) })
 }
 
-// Two of four validators hold a quorum but fail the head count, so the first can
+// Two of four validators hold a quorum but have no current state, so the first can
 // complete its query only by learning that the second has become active.
 func TestQueryIsRepeatedToAReplierThatBecomesActive(t *testing.T) {
 	s := sim.NewScript(t, sim.Config{Stakes: []uint64{30, 50, 10, 10}})

@@ -1,11 +1,16 @@
 package consensus
 
 import (
+	"errors"
+	"fmt"
+
+	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/consensus/recovery"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/signer"
 	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
 )
 
 func (e *Engine) buildRecoveryInput() recovery.Input {
@@ -18,14 +23,58 @@ func (e *Engine) buildRecoveryInput() recovery.Input {
 		RoundTrip:   e.Peers.TypicalRoundTrip(),
 		IsValidator: hasKeys,
 		IsCurrent:   e.storage.isCurrent,
+		Pairs:       e.pairs,
 	}
+}
+
+// listRegisteredPairs returns the validators of the tip's set that may run on two hosts.
+func listRegisteredPairs(registry *ledger.Registry) (pairs types.Bitmap) {
+	for _, validator := range registry.Set.Validators() {
+		if len(registry.Validators[validator.Index].Addresses) > 1 {
+			pairs.Add(validator.Index)
+		}
+	}
+	return pairs
+}
+
+// getProvenHeight returns the highest height that a peer has proven to be final.
+func (e *Engine) getProvenHeight() uint64 { return max(e.pending.provenHeight, e.GetSyncHeight()) }
+
+// ConfirmIntactDisk records an operator's statement that the disk has everything that the key has
+// signed, which gives the process current state (rule 12). It fails if the process knows otherwise.
+func (e *Engine) ConfirmIntactDisk() error {
+	if err := e.checkConfirmable(); err != nil {
+		return err
+	}
+	e.ctx.Logger.Warn("the operator has confirmed that the disk is intact", "height", e.status.GetHeight())
+	e.storage.storeAndSign(signer.Request{}, nil)
+	e.storage.setCurrent(true)
+	e.trigger.RunSoon()
+	return nil
+}
+
+func (e *Engine) checkConfirmable() error {
+	switch role := e.Peers.Role(); {
+	case role == peers.RoleActive || role == peers.RoleObserver || role == peers.RoleHalted:
+		return fmt.Errorf("the node's state is %s, expected recovering", role)
+	case !e.buildRecoveryInput().IsValidator:
+		return errors.New("the node's keys do not vote")
+	case e.storage.isRolledBack:
+		return errors.New("at its start, the node lacked blocks or signatures that it had stored earlier, so its disk is not intact")
+	}
+	return nil
 }
 
 func (e *Engine) advanceRecovery() {
 	if e.IsBehindCheckpoint() {
 		return
 	}
-	actions := e.recovery.Advance(e.buildRecoveryInput())
+	in := e.buildRecoveryInput()
+	if in.Role != peers.RoleActive {
+		in.StoredHeight, in.ProvenHeight, in.ClaimedHeight = e.storage.getStoredHeight(), e.getProvenHeight(), e.Peers.FindMaxHeight()
+	}
+	e.storage.answerDeferredQueries()
+	actions := e.recovery.Advance(in)
 	e.setRole(actions.Role)
 	for _, peer := range actions.Recipients {
 		e.ctx.Send(peer, wire.KindQuery, actions.Query)

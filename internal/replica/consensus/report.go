@@ -21,7 +21,9 @@ type Report struct {
 	// WaitingReason is empty while the node follows finality.
 	WaitingReason string
 	// MissingReplies are the validators that a recovery query waits for.
-	MissingReplies  []types.NodeID
+	MissingReplies []types.NodeID
+	// CanConfirmDisk says that a recovery query lacks only current state, and that ConfirmIntactDisk would add some.
+	CanConfirmDisk  bool
 	DuplicatedStake uint64
 	TotalStake      uint64
 	// TimeoutCount counts the views that this process timed out.
@@ -35,12 +37,17 @@ func (e *Engine) BuildReport() Report {
 		Role: e.Peers.Role(), View: e.turn.View, Leader: e.turn.Leader, TotalStake: set.TotalStake(), TimeoutCount: e.pacemaker.CountTimeouts(),
 		DuplicatedStake: set.SumStake(e.Peers.ListDuplicated()),
 	}
+	isRecovering := report.Role == peers.RoleSyncing || report.Role == peers.RoleRecovering
 	switch q := e.recovery.GetProgress(); {
 	case report.Role == peers.RoleHalted:
 		report.WaitingReason = "conflicting finality was verified; see the fork report"
-	case q != nil && (report.Role == peers.RoleSyncing || report.Role == peers.RoleRecovering):
+	case isRecovering && e.status.GetHeight() < e.storage.getStoredHeight():
+		report.WaitingReason = fmt.Sprintf("recovery needs block %d, which this node's checkpoint or stored proofs show to be final; the node has height %d, and its peers claim %d",
+			e.storage.getStoredHeight(), e.status.GetHeight(), e.Peers.FindMaxHeight())
+	case q != nil && (isRecovering || (report.Role == peers.RoleStandby && q.LacksCurrentState && !q.HasDuplicates)):
 		report.MissingReplies = slices.DeleteFunc(peers.SortByStake(q.Set), q.Counted.Has)
-		report.WaitingReason = describeQuery(q, report.MissingReplies)
+		report.CanConfirmDisk = q.LacksCurrentState && !e.storage.isCurrent && e.checkConfirmable() == nil
+		report.WaitingReason = e.describeQuery(q, report.MissingReplies)
 	case report.Role == peers.RoleRecovering:
 		report.WaitingReason = fmt.Sprintf("recovery waits for view %d to end, because this key may have signed up to that view", e.recovery.GetLastSkippedView())
 	case e.pacemaker.IsStalled(e.ctx.Elapsed()):
@@ -93,11 +100,20 @@ func formatShare(stake uint64, set *types.ValidatorSet) string {
 	return fmt.Sprintf("%.2f%%", 100*float64(stake)/float64(set.TotalStake()))
 }
 
-func describeQuery(q *recovery.Progress, missing []types.NodeID) string {
+func (e *Engine) describeQuery(q *recovery.Progress, missing []types.NodeID) string {
 	stake := q.Set.SumStake(q.Counted)
 	requirement := "two thirds of the stake"
-	if q.Set.IsQuorum(stake) {
-		requirement = "more than half of the validators, or more than a third of the stake with current state"
+	switch {
+	case q.LacksCurrentState:
+		share := "a third"
+		if q.NeedsCurrentMajority {
+			share = "half"
+		}
+		requirement = fmt.Sprintf("all validators, or more than %s of the stake with current state (now %s)", share, formatShare(q.Set.SumStake(q.Current), q.Set))
+	case q.Set.IsQuorum(stake) && e.status.GetHeight() < e.getProvenHeight():
+		return fmt.Sprintf("recovery needs block %d, which a peer has proven to be final; the node has height %d", e.getProvenHeight(), e.status.GetHeight())
+	case q.Set.IsQuorum(stake):
+		return "recovery waits a few seconds for peers that have later blocks"
 	}
 	return fmt.Sprintf("recovery needs replies from %s; %d of %d validators with %s of the stake count, and %d more wait for blocks to sync; largest missing: %v",
 		requirement, q.Counted.Count(), len(q.Set.Validators()), formatShare(stake, q.Set), q.Pending.Count(), missing[:min(len(missing), maxNamedValidators)])

@@ -30,6 +30,11 @@ func (s *storedProofs) Code(c *codec.Coder) {
 	}
 }
 
+type deferredQuery struct {
+	sender wire.Peer
+	nonce  protocol.Nonce
+}
+
 // storage makes the status durable before a signature or a query's reply rests on it.
 type storage struct {
 	*core
@@ -37,6 +42,10 @@ type storage struct {
 	lostProofs []*protocol.Proof
 	// isCurrent says that the stored state is known to be current (rule 12).
 	isCurrent bool
+	// isRolledBack says that the disk is known to have lost state before the start.
+	isRolledBack bool
+	// deferredQueries has the latest query of each peer that waits for the block at getStoredHeight.
+	deferredQueries []deferredQuery
 
 	// waiting groups the callers of afterStore into one fsync.
 	waiting   []func(stored *protocol.Status)
@@ -51,6 +60,7 @@ type storage struct {
 
 // restoreStatus loads the stored proofs with their blocks.
 func (s *storage) restoreStatus(record signer.Stored) error {
+	s.isRolledBack = record.IsDamaged || record.IsOutdated || s.status.GetHeight() < s.GetCheckpointHeight()
 	if len(record.Proofs) == 0 {
 		return nil
 	}
@@ -58,7 +68,7 @@ func (s *storage) restoreStatus(record signer.Stored) error {
 	if err := codec.Decode(record.Proofs, &stored); err != nil {
 		return fmt.Errorf("decode the stored proofs: %w", err)
 	}
-	s.isCurrent = record.IsCurrent && stored.Finality.Header.Height <= s.status.GetHeight()
+	s.isRolledBack = s.isRolledBack || stored.Finality.Header.Height > s.status.GetHeight()
 	for _, proof := range append(stored.lost, &stored.Finality, stored.Certified, stored.Permitted) {
 		if proof == nil || !s.status.IsHigher(proof) {
 			continue
@@ -66,11 +76,12 @@ func (s *storage) restoreStatus(record signer.Stored) error {
 		// Finality above the tip, or a proof of a later era, means that blocks were lost.
 		checked, err := s.newVerifier().VerifyProof(proof)
 		if err != nil || s.status.IsNewFinality(proof) || !s.Chain.LoadStored(proof.Header.Hash()) {
-			s.isCurrent, s.lostProofs = false, append(s.lostProofs, proof)
+			s.isRolledBack, s.lostProofs = true, append(s.lostProofs, proof)
 			continue
 		}
 		s.status.AddProof(checked)
 	}
+	s.isCurrent = record.IsCurrent && !s.isRolledBack
 	s.lostProofs = s.lostProofs[max(len(s.lostProofs)-maxLostProofs, 0):]
 	if stored.TimedOut != nil {
 		if checked, err := s.newVerifier().VerifyTimeouts(stored.TimedOut); err == nil {
@@ -85,6 +96,30 @@ func (s *storage) restoreStatus(record signer.Stored) error {
 func (s *storage) listRecoverableProofs() []*protocol.Proof {
 	s.lostProofs = slices.DeleteFunc(s.lostProofs, func(proof *protocol.Proof) bool { return !s.status.IsHigher(proof) })
 	return slices.DeleteFunc(slices.Clone(s.lostProofs), func(proof *protocol.Proof) bool { return !s.Chain.HasExecutedBlock(proof.Header.Hash()) })
+}
+
+// getStoredHeight returns the highest height that the checkpoint or a lost proof shows to be final.
+// A lost permit or certificate(J) does not count, because all copies of its block may be gone.
+func (s *storage) getStoredHeight() uint64 {
+	height := s.GetCheckpointHeight()
+	for _, proof := range s.lostProofs {
+		if proof.IsFinal() {
+			height = max(height, proof.Header.Height)
+		}
+	}
+	return height
+}
+
+// answerDeferredQueries replies once the tip has reached getStoredHeight. An earlier reply would
+// let other validators complete their queries without a block that this node knows to be final.
+func (s *storage) answerDeferredQueries() {
+	if len(s.deferredQueries) == 0 || s.status.GetHeight() < s.getStoredHeight() {
+		return
+	}
+	for _, query := range s.deferredQueries {
+		s.sendQueryReply(query.sender, query.nonce)
+	}
+	s.deferredQueries = nil
 }
 
 func (s *storage) setCurrent(isCurrent bool) {
@@ -148,7 +183,9 @@ func (s *storage) answerQuery(sender wire.Peer, query *protocol.Query) bool {
 	if query.Status != nil && query.Status.GetView() > s.status.GetView() {
 		return false
 	}
-	s.sendQueryReply(sender, query.Nonce)
+	s.deferredQueries = slices.DeleteFunc(s.deferredQueries, func(earlier deferredQuery) bool { return earlier.sender.Node == sender.Node })
+	s.deferredQueries = append(s.deferredQueries, deferredQuery{sender, query.Nonce})
+	s.answerDeferredQueries()
 	return true
 }
 

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const digestVersion = 1
+// Version 1 has one hash, and version 2 has two.
+const digestVersion = 2
 
 // Digest locates a hash of the stored record on a file system that a reboot
 // clears and a restore does not touch (rule 12). The zero value keeps none.
@@ -19,26 +21,33 @@ type Digest struct {
 	Path string
 }
 
-func encodeDigest(record []byte) []byte {
-	hash := sha256.Sum256(record)
-	return append([]byte{digestVersion}, hash[:]...)
+// encodeDigest has two hashes, which differ while next is being stored. A process can be
+// killed at any point of that, and has signed nothing that rests on next.
+func encodeDigest(stored, next []byte) []byte {
+	storedHash, nextHash := sha256.Sum256(stored), sha256.Sum256(next)
+	return slices.Concat([]byte{digestVersion}, storedHash[:], nextHash[:])
 }
 
-func (d Digest) matches(record []byte) bool {
+// compareRecord reports whether the digest has the hash of record, and whether it has any hash.
+func (d Digest) compareRecord(record []byte) (isMatch, hasDigest bool) {
 	if d.FS == nil {
-		return false
+		return false, false
 	}
 	file, err := d.FS.Open(d.Path)
 	if err != nil {
-		return false
+		return false, false
 	}
 	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(file, 2*sha256.Size))
-	return err == nil && bytes.Equal(content, encodeDigest(record))
+	content, err := io.ReadAll(io.LimitReader(file, 1+2*sha256.Size))
+	if err != nil || len(content) <= sha256.Size || content[0] > digestVersion {
+		return false, false
+	}
+	hash := sha256.Sum256(record)
+	return bytes.HasPrefix(content[1:], hash[:]) || (content[0] == digestVersion && bytes.HasSuffix(content, hash[:])), true
 }
 
-// write reports whether the digest of record was written.
-func (d Digest) write(record []byte) bool {
+// write reports whether the digest of the two records was written.
+func (d Digest) write(stored, next []byte) bool {
 	if d.FS == nil {
 		return false
 	}
@@ -46,7 +55,7 @@ func (d Digest) write(record []byte) bool {
 	if err != nil {
 		return false
 	}
-	_, err = file.WriteAt(encodeDigest(record), 0)
+	_, err = file.WriteAt(encodeDigest(stored, next), 0)
 	return errors.Join(err, file.Close()) == nil
 }
 

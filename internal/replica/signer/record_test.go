@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -38,7 +40,13 @@ func TestStoredBytesOfEachVersion(t *testing.T) {
 	if _, err := decodeRecord(decodeHex("ffffffffffffffff", "00000003", watermarks, "00"), headers); err == nil {
 		t.Error("version 3 was accepted")
 	}
-	if digest := encodeDigest(nil); !bytes.Equal(digest, decodeHex("01", "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855")) {
-		t.Errorf("digest of an empty record is %x, expected version 1 and its SHA-256", digest)
+	const emptyHash = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
+	if digest := encodeDigest(nil, nil); !bytes.Equal(digest, decodeHex("02", emptyHash, emptyHash)) {
+		t.Errorf("digest of an empty record is %x, expected version 2 and its SHA-256 twice", digest)
+	}
+	version1 := Digest{FS: vfs.NewMem(), Path: "digest"}
+	testnet.Must(testnet.Must(version1.FS.Create(version1.Path, vfs.WriteCategoryUnspecified)).Write(decodeHex("01", emptyHash)))
+	if isMatch, _ := version1.compareRecord(nil); !isMatch {
+		t.Error("a digest of version 1 does not match its record")
 	}
 }

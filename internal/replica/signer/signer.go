@@ -34,6 +34,8 @@ type Stored struct {
 	Proofs []byte
 	// IsCurrent reports that the record matches the digest (rule 12).
 	IsCurrent bool
+	// IsOutdated reports that the digest is that of another record, as after a restore.
+	IsOutdated bool
 	// IsDamaged reports that a record existed and could not be read.
 	IsDamaged bool
 }
@@ -52,7 +54,7 @@ type Signer struct {
 	err       error
 }
 
-// Open reads the watermarks, and deletes a digest that does not match them.
+// Open reads the watermarks. It deletes a digest that does not match them, and keeps one that does up to date.
 func Open(config Config) (*Signer, Stored, error) {
 	file, saved, err := blockstore.OpenStateFile(config.FS, config.Path)
 	stored := Stored{IsDamaged: errors.Is(err, blockstore.ErrDamaged)}
@@ -67,12 +69,12 @@ func Open(config Config) (*Signer, Stored, error) {
 		if s.record, err = decodeRecord(saved, config.Headers); err != nil {
 			return nil, stored, errors.Join(fmt.Errorf("decode %s: %w", config.Path, err), file.Close())
 		}
-		stored.Proofs, stored.IsCurrent = s.record.proofs, config.Digest.matches(saved)
+		stored.Proofs = s.record.proofs
 	}
-	if !stored.IsCurrent {
-		if err := s.SetActive(false); err != nil {
-			return nil, stored, errors.Join(err, file.Close())
-		}
+	isMatch, hasDigest := config.Digest.compareRecord(saved)
+	stored.IsCurrent, stored.IsOutdated = isMatch && saved != nil, hasDigest && !isMatch
+	if err := s.SetActive(stored.IsCurrent); err != nil {
+		return nil, stored, errors.Join(err, file.Close())
 	}
 	return s, stored, nil
 }
@@ -145,11 +147,14 @@ func (s *Signer) saveRecord() error {
 	if bytes.Equal(encoded, s.saved) {
 		return nil
 	}
+	if err := s.updateDigest(encoded); err != nil {
+		return err
+	}
 	if err := s.file.Save(encoded); err != nil {
 		return err
 	}
 	s.saved = encoded
-	return s.updateDigest()
+	return s.updateDigest(encoded)
 }
 
 // SetActive starts or stops vouching for the stored record with the digest.
@@ -158,17 +163,18 @@ func (s *Signer) SetActive(isActive bool) error {
 	defer s.mutex.Unlock()
 	s.isActive = isActive
 	if s.err == nil {
-		s.err = s.updateDigest()
+		s.err = s.updateDigest(s.saved)
 	}
 	return s.err
 }
 
 // updateDigest leaves no digest of an older record, which a restored disk could
 // match. Having none is always safe, so only a failed removal is an error.
-func (s *Signer) updateDigest() error {
+// next is the record that is about to be stored, or else the stored one.
+func (s *Signer) updateDigest(next []byte) error {
 	if s.isActive {
 		s.hasDigest = true
-		if s.config.Digest.write(s.saved) {
+		if s.config.Digest.write(s.saved, next) {
 			return nil
 		}
 	}

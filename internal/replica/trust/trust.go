@@ -63,14 +63,26 @@ func Open(ctx *loop.Context, file checkpointfile.File, chain Chain, headers Head
 		return nil, fmt.Errorf("%s: %w", file.Path, err)
 	}
 	header := &k.stored.Header
-	if own, err := headers.ReadHeader(header.Height); err == nil && own.NextSetHash != header.NextSetHash {
-		return nil, fmt.Errorf("block %d has other validators than the trusted checkpoint %s: keep the data directory as evidence, and start with an empty one",
-			header.Height, file.Path)
+	if own, err := headers.ReadHeader(header.Height); err == nil && own.Hash() != header.Hash() {
+		return nil, k.newConflictError(own)
 	}
-	if k.FindCheckpointAhead() != nil {
-		ctx.Logger.Info("the node signs nothing until it has synced to the era of its trusted checkpoint", "era", k.stored.Set.Era(), "height", header.Height, "file", file.Path)
+	if chain.Registry().Height < header.Height {
+		ctx.Logger.Info("the node signs nothing until it has synced to its trusted checkpoint", "era", k.stored.Set.Era(), "height", header.Height, "file", file.Path)
 	}
 	return k, nil
+}
+
+func (k *Keeper) newConflictError(own *types.Header) error {
+	return fmt.Errorf("block %d (%v) is not on the chain of the trusted checkpoint %s, which has block %d (%v): keep the data directory as evidence, and start with an empty one",
+		own.Height, own.Hash(), k.file.Path, k.stored.Header.Height, k.stored.Header.Hash())
+}
+
+// GetHeight returns the checkpoint's height, or zero without one.
+func (k *Keeper) GetHeight() uint64 {
+	if k.stored == nil {
+		return 0
+	}
+	return k.stored.Header.Height
 }
 
 // ConvertCheckpoint validates a checkpoint for the use by a node.
@@ -110,6 +122,10 @@ func (k *Keeper) ListNodes() (nodes []ledger.Node, revision uint64) {
 
 func (k *Keeper) handleFinalized(finalized *ledger.Finalized) {
 	header, registry := finalized.Block.Header, finalized.Result.Registry
+	if k.stored != nil && header.ConflictsWith(&k.stored.Header) {
+		k.ctx.Fail(k.newConflictError(&header))
+		return
+	}
 	if k.isWriting || header.Height < k.nextWriteHeight || (k.checkedRevision != nil && *k.checkedRevision == registry.Revision) || !isSuitable(finalized.Block) {
 		return
 	}

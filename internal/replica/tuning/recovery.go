@@ -12,8 +12,12 @@ type Recovery struct {
 	// repetition under rule 13.3 adds to the minimum duration of the next.
 	RestartDelay time.Duration
 	// A second query first goes to the largest validators that are expected to reply: those with
-	// PromptStakePercent of the stake and, if it needs the head count, PromptCountPercent of all.
-	PromptStakePercent, PromptCountPercent uint64
+	// PromptStakePercent of the stake, if they include enough current state.
+	PromptStakePercent uint64
+	// MaxRechecksPerInterval repliers without current state, on average, are asked again per ResendInterval.
+	MaxRechecksPerInterval int
+	// HeightClaimTimeout is how long a query without current state waits for the proof of a height that a peer claims.
+	HeightClaimTimeout time.Duration
 	// SampleTimeout is a standby's wait for the replies of its sample.
 	SampleTimeout time.Duration
 	// SecondQueryAllowance is the additional time for a leader that still runs its second query.
@@ -45,9 +49,11 @@ func newRecovery(slot time.Duration) Recovery {
 		ResendInterval:       slot,
 		RestartDelay:         slot / 8,
 		PromptStakePercent:   85,
-		PromptCountPercent:   65,
 		SampleTimeout:        slot / 2,
 		SecondQueryAllowance: slot,
+
+		MaxRechecksPerInterval: 64,
+		HeightClaimTimeout:     4 * slot,
 
 		MinHubCount:       64,
 		HubStakePercent:   70,

@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/types"
 )
 
@@ -57,10 +58,24 @@ func (c *Cluster) listFaulty() types.Bitmap {
 
 // canAddFaulty reports whether claim 1's precondition holds with key faulty too.
 func (s *scenario) canAddFaulty(key types.NodeID) bool {
-	faulty := s.listFaulty().Union(types.NewBitmap(key))
-	// An old disk returns a replaced founder to an era in which it has its stake.
-	isReplaced := s.turnover != nil && int(key) < len(s.config.Stakes) && s.bounds[key].high == 0
-	return s.bounds.isBelowThird(faulty) && (!isReplaced || newStakeBounds(s.config.Stakes).isBelowThird(faulty))
+	return s.bounds.isBelowThird(s.listFaulty().Union(types.NewBitmap(key)))
+}
+
+// canRestoreTogether reports whether rule 12 must tolerate the restore of hosts, whatever their
+// stake. It must while no key is Byzantine or duplicated, and an intact validator holds every proof:
+// because it is in each quorum, or because it has just seen the last signed view finalize.
+func (s *scenario) canRestoreTogether(hosts []*Host) bool {
+	if len(s.config.Byzantine) > 0 || slices.ContainsFunc(s.Hosts, (*Host).isPaired) {
+		return false
+	}
+	faulty := s.listFaulty()
+	for _, h := range hosts {
+		faulty.Add(h.Node)
+	}
+	return s.bounds.isBelowQuorum(faulty) || slices.ContainsFunc(s.Hosts, func(h *Host) bool {
+		isIntactValidator := !faulty.Has(h.Node) && s.bounds[h.Node].low > 0 && h.HasRole(peers.RoleActive)
+		return isIntactValidator && h.durableHeight == s.Height() && h.Replica().Chain.Finality().LastLink().View() >= s.signatures.lastSignedView
+	})
 }
 
 // trySetBounds adopts bounds if the preconditions hold under them.

@@ -100,7 +100,7 @@ func TestRepliesFromSuccessiveEmptyDisksDoNotCompleteRecovery(t *testing.T) {
 		return (m.From == victim || m.From == erased) != (m.To == victim || m.To == erased)
 	})
 	replyFromEmptyDisks := func() {
-		for _, h := range s.Hosts[1:5] {
+		for _, h := range s.Hosts[1:] {
 			erased = h
 			h.Restore(Backup{})
 			h.Start()
@@ -179,7 +179,7 @@ func TestRestoredLeaderDoesNotProposeTwiceInAnErasFirstView(t *testing.T) {
 }
 
 // Counterexample 13: the largest validators, restored together, are a quorum.
-func TestRestoredQuorumWaitsForTheHeadCount(t *testing.T) {
+func TestRestoredQuorumWaitsForTheOtherValidators(t *testing.T) {
 	s := startScript(t, Config{Stakes: []uint64{100, 100, 1, 1, 1}})
 	largest := s.Hosts[:2]
 	backups := []Backup{largest[0].TakeBackup(), largest[1].TakeBackup()}

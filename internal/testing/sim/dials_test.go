@@ -74,10 +74,28 @@ func TestQueryDialsNonHubsIfTheHubsAreNoQuorum(t *testing.T) {
 			for _, h := range append(slices.Clone(s.Hosts[9:]), s.Hosts[0]) {
 				disable(h)
 			}
-			rebootHosts(s.Hosts[1:9])
+			for _, h := range s.Hosts[1:9] {
+				h.Kill()
+			}
+			for _, h := range s.Hosts[1:9] {
+				h.Start()
+			}
 			s.requireActiveWithin(4*Slot, s.Hosts[1:9])
 		})
 	}
+}
+
+func TestRebootedQuorumWaitsForAllValidatorsAndThenRecoversInTime(t *testing.T) {
+	s := newHubScript(t, 0)
+	s.RunFor(24 * Slot)
+	missing := append(slices.Clone(s.Hosts[9:]), s.Hosts[0])
+	for _, h := range missing {
+		h.CutPower()
+	}
+	rebootHosts(s.Hosts[1:9])
+	s.requireNoSignatureFor(30*Slot, s.Hosts[1:9]...)
+	rebootHosts(missing)
+	s.requireActiveWithin(4*Slot, s.Hosts[1:9])
 }
 
 func TestFastHostsCompleteTheMeshAtOnceAfterACommonRestart(t *testing.T) {

@@ -22,6 +22,7 @@ var faults = []func(*scenario, *Host){
 	(*scenario).partitionNetwork, (*scenario).cutLeaderAfterPermit, (*scenario).resetConnections, (*scenario).jumpClock,
 	(*scenario).changeStake, (*scenario).registerValidator, (*scenario).showOffense, (*scenario).restoreInTurn,
 	(*scenario).floodAndExit, (*scenario).floodMessages, (*scenario).limitHost, (*scenario).submitBurst,
+	(*scenario).restoreMany,
 }
 
 // scheduleRepair calls repair after a random time, and at the latest when the faults end.

@@ -12,8 +12,10 @@ import (
 var forkConfig = Config{Exempt: BeyondExemptions}
 
 // splitPairs runs validators 0 and 1 on both sides of a partition, with validator 2 on
-// the first side and validator 3 on the second. All hosts run unmodified code.
+// the first side and validator 3 on the second. All hosts run unmodified code, but the
+// operators of the second side falsely confirm their disks.
 func (s *Script) splitPairs() (first, second []*Host, heal func()) {
+	s.confirmAllDisks()
 	first, second = s.Hosts[:3], []*Host{s.AddHost(0), s.AddHost(1), s.Hosts[3]}
 	heal = s.Cut(first, second)
 	second[0].Start()

@@ -130,7 +130,7 @@ func (c *Cluster) canFinalize(nodes types.Bitmap, since time.Duration) bool {
 	return false
 }
 
-// canFinalizeUnder reports whether nodes are a quorum of set that rule 12's head count
+// canFinalizeUnder reports whether nodes are a quorum of set that rule 12
 // has not kept waiting after since.
 func (c *Cluster) canFinalizeUnder(set *types.ValidatorSet, nodes types.Bitmap, since time.Duration) bool {
 	if !set.IsQuorum(set.SumStake(nodes)) {
@@ -144,5 +144,5 @@ func (c *Cluster) canFinalizeUnder(set *types.ValidatorSet, nodes types.Bitmap, 
 			}
 		}
 	}
-	return 2*validators.Count() > len(set.Validators()) || set.ExceedsThird(set.SumStake(current))
+	return validators.Count() == len(set.Validators()) || set.ExceedsThird(set.SumStake(current))
 }

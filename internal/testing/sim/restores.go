@@ -26,6 +26,34 @@ func (s *scenario) restoreHost(h *Host) {
 	s.restartHost(h)
 }
 
+// restoreMany restores any share of the stake at once, from backups of different ages. The intact
+// hosts may be paused or cut off meanwhile.
+func (s *scenario) restoreMany(*Host) {
+	s.restoreWhenAllowed(s.drawHosts(drawElement(s.random, 0.4, 0.7, 0.9)), min(s.Elapsed()+2*Slot, s.faultsEndAt))
+}
+
+func (s *scenario) restoreWhenAllowed(hosts []*Host, deadline time.Duration) {
+	if s.Elapsed() >= deadline {
+		return
+	}
+	if !s.canRestoreTogether(hosts) {
+		s.Schedule(tickInterval, func() { s.restoreWhenAllowed(hosts, deadline) })
+		return
+	}
+	for _, h := range hosts {
+		h.Restore(drawElement(s.random, append([]Backup{{}}, s.backups[h]...)...))
+		s.restartHost(h)
+	}
+	if faulty := s.listFaulty(); !s.bounds.isBelowQuorum(faulty) {
+		s.recordEvent("quorum_restored")
+	} else if !s.bounds.isBelowThird(faulty) {
+		s.recordEvent("third_restored")
+	}
+	for _, intact := range s.ListOthers(hosts...) {
+		drawElement(s.random, s.pauseHost, s.slowHost, func(h *Host) { s.scheduleRepair(s.Isolate(h)) }, func(*Host) {})(intact)
+	}
+}
+
 // runAfterPermit calls action once, when a host votes on a permit that it just got.
 func (s *scenario) runAfterPermit(action func(voter, leader *Host)) {
 	s.onVote = func(voter *Host, link types.Link) {

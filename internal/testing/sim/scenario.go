@@ -84,6 +84,11 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 	defer c.reportPanic()
 	s.Cluster = c
 	s.configureHosts()
+	if mode == ModeBeyond {
+		s.confirmAllDisks()
+	} else {
+		s.confirmDisksAfterHalts()
+	}
 	s.splitPairs(paired)
 	if mode == ModeWithin && isLong && len(s.Hosts) > 1 && 2*len(s.Hosts) <= maxHostCount && s.drawBool(0.5) {
 		s.turnover = s.startTurnover()
@@ -187,8 +192,9 @@ func (s *scenario) checkOutcome() {
 	for _, h := range s.listHosts((*Host).isHealthy) {
 		correct.Add(h.Node)
 	}
-	// A head count can depend on a Byzantine validator that never replies.
-	if s.mode == ModeBeyond || s.canFinalizeUnder(s.Registry().Set, correct, s.liveness.clock) {
+	// Recovery can depend on a Byzantine validator that never replies, until the operators confirm their disks.
+	canFinalize := func() bool { return s.canFinalizeUnder(s.Registry().Set, correct, s.liveness.clock) }
+	if s.mode == ModeBeyond || s.RunUntil(convergenceTimeout, canFinalize) {
 		if s.turnover != nil && !s.RunUntil(turnoverTimeout, func() bool { return s.turnover.isDone }) {
 			s.reportViolation(PropertyConvergence, "the founders were not replaced within %v%v", turnoverTimeout, (*hostSummary)(s.Cluster))
 		}
@@ -196,7 +202,7 @@ func (s *scenario) checkOutcome() {
 			s.checkNormalService()
 		}
 	} else {
-		s.recordEvent("head_count_wait")
+		s.recordEvent("recovery_wait")
 	}
 	if s.history.hasFork {
 		s.recordEvent("fork")

@@ -68,6 +68,8 @@ type signatureLog struct {
 	// permitted are the links whose approvals could be aggregated into a permit.
 	permitted []types.Link
 	proposals []*protocol.Proposal
+	// lastSignedView is the highest view with an approval or a vote.
+	lastSignedView types.View
 }
 
 func newSignatureLog() signatureLog {
@@ -95,6 +97,7 @@ func (c *Cluster) recordSignature(h *Host, signed subject) {
 		}
 		return
 	}
+	log.lastSignedView = max(log.lastSignedView, signed.view)
 	c.writeTrace("%v signed %s %v %.6s", h, signed.domain, signed.link, signed.link.Target.Hash)
 	record := signatureRecord{subject: signed, host: h, restoreCount: h.restoreCount, instance: h.Peer().Instance}
 	c.checkKeyConflicts(&record)

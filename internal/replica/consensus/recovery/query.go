@@ -12,10 +12,6 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// majorityFallbackDelaySlots is how long after its start a process may complete a
-// query by counting validators (rule 12).
-const majorityFallbackDelaySlots = 2
-
 // answeredInstance is the sender of a validator's last reply.
 type answeredInstance struct {
 	id        uint64
@@ -49,6 +45,13 @@ type query struct {
 	// that would count only in a further query (rule 13.3).
 	pending, counted, uncounted types.Bitmap
 	current, duplicates         types.Bitmap
+
+	// needsCurrentMajority replaces the third of rule 12 by half (rule 14).
+	needsCurrentMajority bool
+	// provenHeight is Input.ProvenHeight until replies with current state complete the query. It
+	// then stays fixed, so that a network that keeps finalizing cannot starve a slow process.
+	provenHeight        uint64
+	isProvenHeightFixed bool
 }
 
 func (q *query) hasReplied(node types.NodeID) bool {
@@ -64,13 +67,12 @@ func (r *Recovery) startQuery(in Input) {
 		nonce: message.Nonce, payload: codec.Encode(message), isSecond: message.Status != nil,
 		set: in.Turn.Set, startedAt: in.Now, sample: r.drawSample(in), widening: widening{progressAt: in.Now},
 		earlierInstances: maps.Clone(r.answeredInstances), resendAt: map[wire.Peer]time.Duration{},
+		needsCurrentMajority: in.Pairs.Has(in.Self) && in.Turn.Set.ReachesThird(in.Turn.Set.SumStake(in.Pairs)),
 	}
 	if in.IsValidator {
 		r.query.counted.Add(in.Self)
 	}
-	if in.IsValidator && in.IsCurrent {
-		r.query.current.Add(in.Self)
-	}
+	r.query.recordInput(in)
 	if r.query.isSecond {
 		r.planSecondQuery(in)
 	}
@@ -86,7 +88,8 @@ func (r *Recovery) listRecipients(in Input) (recipients []wire.Peer) {
 	q.sendAt = in.Now + r.tuning.SendInterval
 	r.endSampling(in)
 	r.updateWidening(in)
-	needsCurrentState := !r.hasCurrentStateOrHeadCount(in.Now, q.counted)
+	needsCurrentState := !q.hasCurrentStake(q.counted) && !q.hasAllValidators(q.counted)
+	awaitsConfirmation := needsCurrentState && q.set.IsQuorum(q.set.SumStake(q.counted))
 	for _, validator := range q.set.Validators() {
 		if q.sample != nil && !slices.Contains(q.sample, validator.Index) {
 			continue
@@ -95,7 +98,8 @@ func (r *Recovery) listRecipients(in Input) (recipients []wire.Peer) {
 			continue
 		}
 		peer, isConnected := r.connections.FindPreferred(validator.Index)
-		if !isConnected || !r.needsReply(peer.Node, needsCurrentState) {
+		isRecheckDue := awaitsConfirmation && !q.current.Has(peer.Node) && in.Now >= q.resendAt[peer]+r.getRecheckDelay()
+		if !isConnected || (!isRecheckDue && !r.needsReply(peer.Node, needsCurrentState)) {
 			continue
 		}
 		isNewlyActive := r.connections.IsActive(peer.Node) && !q.askedWhileActive.Has(peer.Node)
@@ -121,18 +125,10 @@ func (r *Recovery) needsReply(node types.NodeID, needsCurrentState bool) bool {
 	return !q.pending.Has(node) && (!q.hasReplied(node) || mayDiffer)
 }
 
-// isQueryComplete applies rule 12 to the given repliers.
-func (r *Recovery) isQueryComplete(now time.Duration, repliers types.Bitmap) bool {
-	set := r.query.set
-	return set.IsQuorum(set.SumStake(repliers)) && r.hasCurrentStateOrHeadCount(now, repliers)
-}
-
-func (r *Recovery) hasCurrentStateOrHeadCount(now time.Duration, repliers types.Bitmap) bool {
-	set := r.query.set
-	hasCurrentThird := set.ExceedsThird(set.SumStake(r.query.current.Intersect(repliers)))
-	hasAllValidators := repliers.Count() == len(set.Validators())
-	hasMajority := 2*repliers.Count() > len(set.Validators())
-	return hasCurrentThird || hasAllValidators || (hasMajority && now >= majorityFallbackDelaySlots*r.slot)
+// getRecheckDelay returns how much later than ResendInterval a replier without current state is
+// asked again, since its operator may have confirmed its disk. It bounds the rate of those queries.
+func (r *Recovery) getRecheckDelay() time.Duration {
+	return r.tuning.ResendInterval * time.Duration(len(r.query.set.Validators())/r.tuning.MaxRechecksPerInterval)
 }
 
 // HandleReply reports whether reply can count. If so, the caller adopts its proofs and
@@ -140,7 +136,7 @@ func (r *Recovery) hasCurrentStateOrHeadCount(now time.Duration, repliers types.
 func (r *Recovery) HandleReply(sender wire.Peer, reply *protocol.QueryReply) bool {
 	node, q := sender.Node, r.query
 	r.answeredInstances[node] = answeredInstance{id: sender.Instance, isCurrent: reply.IsCurrent}
-	if !r.isAnswer(reply.Nonce) || q.set.Find(node) == nil || q.pending.Has(node) || (q.hasReplied(node) && !reply.IsActive) {
+	if !r.isAnswer(reply.Nonce) || q.set.Find(node) == nil || q.pending.Has(node) || (q.hasReplied(node) && !reply.IsActive && !reply.IsCurrent) {
 		return false
 	}
 	q.pending.Add(node)
@@ -187,12 +183,23 @@ type Progress struct {
 	Set *types.ValidatorSet
 	// Counted repliers include the process itself. Pending ones wait for blocks.
 	Counted, Pending types.Bitmap
+	// Current are the counted repliers with current state.
+	Current              types.Bitmap
+	NeedsCurrentMajority bool
+	// LacksCurrentState says that Counted is a quorum, but that rule 12 needs further replies.
+	LacksCurrentState bool
+	HasDuplicates     bool
 }
 
 // GetProgress returns the read-only state of the running query, or nil.
 func (r *Recovery) GetProgress() *Progress {
-	if r.query == nil {
+	q := r.query
+	if q == nil {
 		return nil
 	}
-	return &Progress{Set: r.query.set, Counted: r.query.counted, Pending: r.query.pending}
+	return &Progress{
+		Set: q.set, Counted: q.counted, Pending: q.pending, Current: q.current.Intersect(q.counted),
+		NeedsCurrentMajority: q.needsCurrentMajority, HasDuplicates: len(q.duplicates) > 0,
+		LacksCurrentState: q.set.IsQuorum(q.set.SumStake(q.counted)) && !q.isComplete(q.counted),
+	}
 }

@@ -40,6 +40,11 @@ type Input struct {
 	IsCurrent bool
 	Turn      schedule.Turn
 	Status    *verified.Status
+	// Pairs are the validators that have registered several addresses.
+	Pairs types.Bitmap
+	// StoredHeight is final by the own checkpoint or stored proofs, and ProvenHeight by a verified
+	// proof from a peer. ClaimedHeight is the highest one that a peer states without a proof.
+	StoredHeight, ProvenHeight, ClaimedHeight uint64
 }
 
 // Actions are what the caller must do after Advance.
@@ -91,6 +96,9 @@ func (r *Recovery) MustSkip(view types.View) bool {
 
 // Advance returns the actions that are due.
 func (r *Recovery) Advance(in Input) Actions {
+	if r.query != nil {
+		r.query.recordInput(in)
+	}
 	if role := r.chooseRole(in); role != in.Role {
 		r.query = nil
 		return Actions{Role: role}
@@ -111,7 +119,7 @@ func (r *Recovery) chooseRole(in Input) peers.Role {
 		return in.Role
 	case in.Role != peers.RoleStandby && q.set.ExceedsThird(q.set.SumStake(q.duplicates)):
 		return peers.RoleStandby
-	case in.Role == peers.RoleActive, q.set.Era() != in.Turn.Set.Era(), !r.isQueryComplete(in.Now, q.counted):
+	case in.Role == peers.RoleActive, q.set.Era() != in.Turn.Set.Era(), !r.canEndQuery(in):
 		return in.Role
 	case !in.IsValidator:
 		return peers.RoleObserver
@@ -152,7 +160,7 @@ func (r *Recovery) renewQuery(in Input) {
 		}
 	case in.Role == peers.RoleStandby && len(q.duplicates) > 0 && age >= r.tuning.ResendInterval:
 		r.startQuery(in)
-	case len(q.uncounted) > 0 && age >= q.minDuration && r.isQueryComplete(in.Now, q.counted.Union(q.uncounted)):
+	case len(q.uncounted) > 0 && age >= q.minDuration && q.isComplete(q.counted.Union(q.uncounted)) && !q.isComplete(q.counted):
 		r.startQuery(in)
 		r.query.minDuration = max(r.query.minDuration, q.minDuration+r.tuning.RestartDelay)
 	}

@@ -27,8 +27,10 @@ type script struct {
 	t  *testing.T
 	in Input
 	// sent is the last query.
-	sent       protocol.Query
-	active     types.Bitmap
+	sent   protocol.Query
+	active types.Bitmap
+	// current validators have current state without being active.
+	current    types.Bitmap
 	recipients []types.NodeID
 }
 
@@ -71,7 +73,7 @@ func (s *script) expectRole(step string, expected peers.Role) {
 func (s *script) sendReplies(isActive bool, instance uint64, nodes ...types.NodeID) {
 	for _, node := range nodes {
 		sender := wire.Peer{Node: node, Instance: instance}
-		if reply := (&protocol.QueryReply{Nonce: s.sent.Nonce, IsActive: isActive, IsCurrent: isActive}); s.HandleReply(sender, reply) {
+		if reply := (&protocol.QueryReply{Nonce: s.sent.Nonce, IsActive: isActive, IsCurrent: isActive || s.current.Has(node)}); s.HandleReply(sender, reply) {
 			s.FinishReply(sender, reply, true)
 		}
 	}
@@ -97,17 +99,18 @@ func TestRecoveryIsTwoQueriesAroundTwoSkippedViews(t *testing.T) {
 	}
 }
 
-func TestRepliersWithoutCurrentStateCountLaterAndOnlyAsKnownInstances(t *testing.T) {
+func TestRepliersWithoutCurrentStateCountOnlyAllTogetherAndAsKnownInstances(t *testing.T) {
 	s := newScript(t)
-	s.sendReplies(false, 1, 1, 2, 3, 4)
-	s.expectRole("a quorum without current state", peers.RoleSyncing)
-	s.in.Now = majorityFallbackDelaySlots * slot
-	s.expectRole("the head count", peers.RoleRecovering)
+	s.sendReplies(false, 1, 1, 2, 3, 4, 5)
+	s.in.Now = 1000 * slot
+	s.expectRole("all validators but one", peers.RoleSyncing)
+	s.sendReplies(false, 1, 6)
+	s.expectRole("all validators", peers.RoleRecovering)
 	s.in.Turn = s.NewTurn(startView + 2)
 	s.expectRole("the skipped views", peers.RoleRecovering)
-	s.sendReplies(false, 2, 1, 2, 3, 4)
+	s.sendReplies(false, 2, 1, 2, 3, 4, 5, 6)
 	s.expectRole("replies from new instances", peers.RoleRecovering)
-	s.sendReplies(false, 2, 1, 2, 3, 4)
+	s.sendReplies(false, 2, 1, 2, 3, 4, 5, 6)
 	s.expectRole("their replies to the next nonce", peers.RoleActive)
 }
 

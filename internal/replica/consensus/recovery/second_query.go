@@ -14,15 +14,14 @@ func (r *Recovery) getReplyDelay(in Input) time.Duration {
 }
 
 // planSecondQuery uses the earlier replies to predict who will complete the new query. After a
-// common restart all validators ask at once, so it postpones the smaller ones, and a repetition
-// under rule 13.3. The prediction decides only when messages are sent.
+// common restart all validators ask at once, so it postpones the smaller ones that rule 12 does not
+// need, and a repetition under rule 13.3. The prediction decides only when messages are sent.
 func (r *Recovery) planSecondQuery(in Input) {
 	q, byStake := r.query, peers.SortByStake(r.query.set)
-	var stake, currentStake, count uint64
+	var stake, currentStake uint64
 	for rank, node := range byStake {
 		hasEnoughStake := stake >= q.set.TotalStake()/100*r.tuning.PromptStakePercent
-		hasEnoughCount := 100*count >= uint64(len(byStake))*r.tuning.PromptCountPercent
-		if rank >= r.tuning.MinHubCount && hasEnoughStake && (hasEnoughCount || q.set.IsQuorum(currentStake)) {
+		if rank >= r.tuning.MinHubCount && hasEnoughStake && q.set.ExceedsThird(currentStake) {
 			q.postponed = types.NewBitmap(byStake[rank:]...)
 			break
 		}
@@ -32,7 +31,7 @@ func (r *Recovery) planSecondQuery(in Input) {
 		if node != in.Self && !isActive && (!isConnected || !hasAnswered || earlier.id != peer.Instance) {
 			continue
 		}
-		if stake, count = stake+q.set.Find(node).Stake, count+1; isActive || earlier.isCurrent {
+		if stake += q.set.Find(node).Stake; isActive || earlier.isCurrent {
 			currentStake += q.set.Find(node).Stake
 		}
 	}

@@ -16,12 +16,12 @@ func listNodes(first, last types.NodeID) (nodes []types.NodeID) {
 	return nodes
 }
 
-// startSecondQuery follows a power cut, after which validators 1 to lastReplier have answered the first query.
+// startSecondQuery follows a common restart with digests, after which validators 1 to lastReplier have answered the first query.
 func startSecondQuery(t *testing.T, lastReplier types.NodeID) *script {
 	s := newScriptWithCount(t, largeValidatorCount)
+	s.current = types.NewBitmap(listNodes(1, largeValidatorCount-1)...)
 	s.sendReplies(false, 0, listNodes(1, lastReplier)...)
-	s.in.Now = majorityFallbackDelaySlots * slot
-	s.expectRole("the head count", peers.RoleRecovering)
+	s.expectRole("the first query", peers.RoleRecovering)
 	s.in.Turn, s.recipients = s.NewTurn(startView+2), nil
 	s.expectRole("the skipped views", peers.RoleRecovering)
 	return s
@@ -61,5 +61,15 @@ func TestNewlyActiveValidatorIsAskedAgainOnlyIfItsReplyDidNotCount(t *testing.T)
 	s.in.Now += s.tuning.SendInterval
 	if s.expectRole("role changes", peers.RoleRecovering); len(s.recipients) != 1 || s.recipients[0] != uncountedNode {
 		t.Errorf("the query went again to %v, expected only validator %d", s.recipients, uncountedNode)
+	}
+}
+
+func TestSecondQueryPostponesNobodyWithoutCurrentState(t *testing.T) {
+	s := newScriptWithCount(t, largeValidatorCount)
+	s.sendReplies(false, 0, listNodes(1, largeValidatorCount-1)...)
+	s.expectRole("the first query", peers.RoleRecovering)
+	s.in.Turn, s.recipients = s.NewTurn(startView+2), nil
+	if s.expectRole("the skipped views", peers.RoleRecovering); len(s.recipients) != largeValidatorCount-1 {
+		t.Errorf("the query went to %d validators at once, expected %d", len(s.recipients), largeValidatorCount-1)
 	}
 }

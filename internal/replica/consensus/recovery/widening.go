@@ -29,13 +29,17 @@ func (r *Recovery) ListDeferredNodes() types.Bitmap {
 
 // updateWidening asks for more connections once the hubs have stopped answering. It waits longer
 // if more replies would not give a quorum, or if the hubs' replies are one and lack only current
-// state. Both are the case after a power cut, until the hubs have started and recovered.
+// state. Both are the case after a power cut, until the hubs have started and recovered. For
+// that, the hubs need the replies of all validators, and so a hub then dials them at once.
 func (r *Recovery) updateWidening(in Input) {
 	q, hubs := r.query, r.connections.ListHubs()
 	state, answerers := &q.widening, q.counted.Union(q.uncounted).Union(q.pending).Union(q.duplicates)
 	isSyncing := q.set.ExceedsThird(q.set.SumStake(q.pending))
 	if count := answerers.Intersect(hubs).Count(); count > state.hubAnswerCount || isSyncing {
 		state.hubAnswerCount, state.progressAt = max(count, state.hubAnswerCount), in.Now
+	}
+	if hubs.Has(in.Self) && in.Role != peers.RoleActive && q.set.IsQuorum(q.set.SumStake(q.counted)) && !q.isComplete(q.counted) {
+		state.stepCount = wideningStepCount
 	}
 	silence, delay := in.Now-state.progressAt, r.tuning.WideningInterval
 	if silence < delay || in.Role == peers.RoleActive {

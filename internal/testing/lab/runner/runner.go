@@ -121,6 +121,11 @@ func (r *runner) recordHistory(ctx context.Context) (*usageMeter, error) {
 	start := time.Now()
 	var faults sync.WaitGroup
 	faults.Go(func() { r.applyPlan(ctx, start, submissions) })
+	if r.plan.ExpectsFork {
+		confirmationCtx, cancel := context.WithTimeout(ctx, r.plan.Duration.Duration)
+		defer cancel()
+		faults.Go(func() { r.confirmPairedDisks(confirmationCtx) })
+	}
 	faults.Go(func() { r.sampleResources(ctx, start, r.honestNodes) })
 	r.sendLoad(ctx, start)
 	usage = usage.stop()

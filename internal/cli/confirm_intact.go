@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"marlowe.example/marrow/internal/node/home"
+)
+
+// A node looks for a confirmation twice per slot.
+const (
+	confirmationTimeoutSlots = 2
+	confirmationTimeoutBase  = 3 * time.Second
+)
+
+const confirmIntactHelp = `Tell a running validator that its disk has everything that its key has signed.
+
+After a launch, a power loss or many restores, recovery waits for all validators, because any
+of them may hold the only copy of a finalized block. Start the missing ones if you can. If one
+cannot return, finality resumes once more than a third of the stake has current state, which
+this command gives to one validator.
+
+Confirm only if, since the key's last signature, the disk was not restored, erased, replaced
+or rolled back, and the key has not run on another machine. A false confirmation can lose
+finalized transfers and the deposit.
+
+CODE is the confirmation code in 'marrow status'. It is valid for the running process only.`
+
+func (a *app) newConfirmIntactCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use:   "confirm-intact CODE --home DIRECTORY",
+		Short: "Let a recovery end without a validator that cannot return",
+		Long:  confirmIntactHelp,
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			h, err := home.Load(directory)
+			if err != nil {
+				return explainMissingHome(err)
+			}
+			ctx, cancel := context.WithTimeout(command.Context(), confirmationTimeoutBase+confirmationTimeoutSlots*h.Genesis.SlotDuration())
+			defer cancel()
+			if err := h.ConfirmIntactDisk(ctx, arguments[0]); err != nil {
+				return err
+			}
+			return a.printResult(map[string]bool{"confirmed": true}, func() { a.printLine("The node has accepted the confirmation.") })
+		},
+	}
+	addHomeFlag(command, &directory)
+	return command
+}

@@ -1,0 +1,50 @@
+package home
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"time"
+)
+
+const confirmationPollInterval = 20 * time.Millisecond
+
+var confirmationCodePattern = regexp.MustCompile(`^[0-9a-f]{8}$`)
+
+// LocateConfirmation returns the file that tells the process with code that its disk is intact.
+func (h *Home) LocateConfirmation(code string) string {
+	return filepath.Join(h.DataDirectory(), "confirm-intact-"+code)
+}
+
+// ConfirmIntactDisk creates the file of LocateConfirmation, and waits until the running node
+// has removed it. If ctx ends first, it withdraws the request.
+func (h *Home) ConfirmIntactDisk(ctx context.Context, code string) error {
+	if !confirmationCodePattern.MatchString(code) {
+		return fmt.Errorf("confirmation code is %q, expected the 8 hexadecimal digits that 'marrow status' shows", code)
+	}
+	path := h.LocateConfirmation(code)
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+	if err == nil {
+		err = file.Close()
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	for ctx.Err() == nil {
+		if _, err := os.Lstat(path); err != nil {
+			break
+		}
+		time.Sleep(confirmationPollInterval)
+	}
+	switch err := os.Remove(path); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	}
+	return fmt.Errorf("nothing was confirmed: no node of home %s waits with confirmation code %s; each start has a new code, which 'marrow status' shows only while it is needed", h.Directory, code)
+}

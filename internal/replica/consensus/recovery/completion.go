@@ -1,0 +1,66 @@
+package recovery
+
+import (
+	"time"
+
+	"marlowe.example/marrow/types"
+)
+
+// In a set of at most maxSmallSetSize validators, a process without current state waits for dials during
+// its first inboundDialWait. That exceeds the mesh's longest backoff, which does not depend on the slot.
+const (
+	maxSmallSetSize = 3
+	inboundDialWait = 1500 * time.Millisecond
+)
+
+// isComplete applies rule 12 to the given repliers. No number of repliers short of all can replace
+// current state: those that were restored, and intact ones that lag, reply alike.
+func (q *query) isComplete(repliers types.Bitmap) bool {
+	set := q.set
+	return set.IsQuorum(set.SumStake(repliers)) && (q.hasCurrentStake(repliers) || q.hasAllValidators(repliers))
+}
+
+// hasCurrentStake reports whether the repliers with current state overlap every quorum.
+func (q *query) hasCurrentStake(repliers types.Bitmap) bool {
+	stake := q.set.SumStake(q.current.Intersect(repliers))
+	if q.needsCurrentMajority {
+		return stake > q.set.TotalStake()/2
+	}
+	return q.set.ExceedsThird(stake)
+}
+
+func (q *query) hasAllValidators(repliers types.Bitmap) bool {
+	return repliers.Count() == len(q.set.Validators())
+}
+
+// recordInput runs before each decision.
+func (q *query) recordInput(in Input) {
+	if in.IsValidator && in.IsCurrent {
+		q.current.Add(in.Self)
+	}
+	if !q.isProvenHeightFixed {
+		q.provenHeight = in.ProvenHeight
+		q.isProvenHeightFixed = q.hasCurrentStake(q.counted) && q.isComplete(q.counted)
+	}
+}
+
+// canEndQuery reports whether the query is complete, and the process lacks no block that it knows to be final.
+func (r *Recovery) canEndQuery(in Input) bool {
+	q := r.query
+	if !q.isComplete(q.counted) || in.Status.GetHeight() < max(in.StoredHeight, q.provenHeight) {
+		return false
+	}
+	return q.hasCurrentStake(q.counted) || !r.awaitsLaterValidators(in)
+}
+
+// awaitsLaterValidators delays a first query in which all validators of the era may have been restored.
+// Only nodes outside that set can then show a later block. They are not trusted, so the delay is bounded.
+func (r *Recovery) awaitsLaterValidators(in Input) bool {
+	q := r.query
+	if q.isSecond {
+		return false
+	}
+	isSmallSet := len(q.set.Validators()) <= maxSmallSetSize
+	hasHigherClaim := in.ClaimedHeight > in.Status.GetHeight()
+	return (isSmallSet && in.Now < inboundDialWait) || (hasHigherClaim && in.Now-q.startedAt < r.tuning.HeightClaimTimeout)
+}

@@ -1,0 +1,40 @@
+package sim
+
+// confirmationDelay exceeds finalityDeadline, so that no confirmation hides a missed deadline.
+const confirmationDelay = finalityDeadline + 2*Slot
+
+// ConfirmIntactDisk acts as `marrow confirm-intact`, whether or not the disk is intact, and
+// reports whether the process has accepted it.
+func (h *Host) ConfirmIntactDisk() bool {
+	if !h.isResponsive() || !h.Replica().Consensus.BuildReport().CanConfirmDisk {
+		return false
+	}
+	p := h.process
+	h.cluster.recordEvent("disk_confirmed", h)
+	p.isCurrent, p.currentAt = true, h.cluster.liveness.clock
+	return p.replica.Consensus.ConfirmIntactDisk() == nil
+}
+
+// confirmDisksAfterHalts follows the runbook whenever finality has stopped for confirmationDelay.
+func (c *Cluster) confirmDisksAfterHalts() {
+	c.runEvery(Slot, func() {
+		if c.liveness.clock-c.liveness.finalizedAt < confirmationDelay {
+			return
+		}
+		for _, h := range c.Hosts {
+			if !h.isRolledBack && !h.isPaired() {
+				h.ConfirmIntactDisk()
+			}
+		}
+	})
+}
+
+// confirmAllDisks plays operators who confirm whenever a node lets them, even falsely. Without
+// them, a pair's second instance does not sign on the smaller side of a partition.
+func (c *Cluster) confirmAllDisks() {
+	c.runEvery(Slot/2, func() {
+		for _, h := range c.Hosts {
+			h.ConfirmIntactDisk()
+		}
+	})
+}
