@@ -29,7 +29,10 @@ func (s *Server) buildHandler() http.Handler {
 		case isProtected && s.config.Token != "" && !hasToken(r, tokenHash):
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			s.writeProblem(w, apitypes.NewProblem(apitypes.CodeUnauthorized, "the bearer token is missing or wrong"))
-		case isProtected || isProbe:
+		case isProtected:
+			markAuthorized(r)
+			s.mux.ServeHTTP(w, r)
+		case isProbe:
 			s.mux.ServeHTTP(w, r)
 		case s.config.Explorer != nil:
 			s.config.Explorer.ServeHTTP(w, r)

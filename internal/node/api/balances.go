@@ -141,6 +141,9 @@ func hasAccount(registry *ledger.Registry, account types.Account) bool {
 }
 
 func (s *Server) getBalances(r *http.Request, query *apitypes.BalancesRequest) (*apitypes.Balances, error) {
+	if len(query.Accounts) > apitypes.MaxAccountsPerRequest {
+		return nil, apitypes.NewProblem(apitypes.CodeTooLarge, "the request has %d accounts, the limit is %d", len(query.Accounts), apitypes.MaxAccountsPerRequest)
+	}
 	// Accounts are never closed, so those that exist now also exist at the read.
 	registry := s.config.Ledger.Registry()
 	existing, queryIndexes := make([]types.Account, 0, len(query.Accounts)), make([]int, 0, len(query.Accounts))

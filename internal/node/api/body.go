@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/go-json-experiment/json"
 
@@ -36,13 +37,18 @@ func newBodyProblem(err error) error { return newInvalidRequest("read the reques
 type meteredBody struct {
 	source    io.Reader
 	policy    *policy
+	exchange  *exchange
 	sizeBytes int64
+	// chargedBytes is the part of policy.bodyBytes, which the stallMonitor can release.
+	chargedBytes atomic.Int64
 }
 
 func (b *meteredBody) Read(buffer []byte) (int, error) {
 	count, err := b.source.Read(buffer)
-	b.sizeBytes += int64(count)
-	if b.policy.bodyBytes.Add(int64(count)) > maxBodyBytesPerPolicy {
+	if b.sizeBytes += int64(count); b.sizeBytes%progressBytes < int64(count) {
+		b.exchange.monitor.recordProgress(b.exchange)
+	}
+	if count > 0 && !b.chargeBytes(int64(count)) {
 		return count, errBodyBudget
 	}
 	if b.sizeBytes > apitypes.MaxRequestBytes {
@@ -61,16 +67,35 @@ func (b *meteredBody) checkPrefix(prefix []byte) error {
 	return b.policy.checkPrefix(prefix)
 }
 
-// releaseBytes may be called repeatedly.
+// chargeBytes reports whether the body may grow by count bytes. Beyond the policy's limit it displaces stalled
+// bodies. If there are none, only a body below an equal share may grow, up to twice the limit.
+func (b *meteredBody) chargeBytes(count int64) bool {
+	p, chargedBytes := b.policy, b.chargedBytes.Add(count)
+	if chargedBytes == count {
+		p.bodyCount.Add(1)
+	}
+	for p.bodyBytes.Add(count); p.bodyBytes.Load() > maxBodyBytesPerPolicy; {
+		if !b.exchange.monitor.abortStalled(p.limiter, hasChargedBody) {
+			return chargedBytes*p.bodyCount.Load() <= maxBodyBytesPerPolicy && p.bodyBytes.Load() <= 2*maxBodyBytesPerPolicy
+		}
+	}
+	return true
+}
+
+// releaseBytes may be called repeatedly, and concurrently with Read.
 func (b *meteredBody) releaseBytes() {
-	b.policy.bodyBytes.Add(-b.sizeBytes)
-	b.sizeBytes = 0
+	if chargedBytes := b.chargedBytes.Swap(0); chargedBytes > 0 {
+		b.policy.bodyBytes.Add(-chargedBytes)
+		b.policy.bodyCount.Add(-1)
+	}
 }
 
 func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
 	if declaredBytes > apitypes.MaxRequestBytes {
 		return nil, errBodyTooLarge
 	}
+	b.exchange.monitor.beginWait(b.exchange, b, 0)
+	defer b.exchange.monitor.endWait(b.exchange)
 	if 0 <= declaredBytes && declaredBytes < minBulkRequestBytes {
 		// The limit on concurrent requests bounds small bodies, so large ones cannot displace them.
 		body := make([]byte, declaredBytes)
@@ -102,9 +127,10 @@ func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
 type postHandler func(request *http.Request, body []byte) (response any, err error)
 
 func (s *Server) servePost(p *policy, w http.ResponseWriter, r *http.Request, handle postHandler) {
-	body := meteredBody{source: r.Body, policy: p}
+	body := meteredBody{source: r.Body, policy: p, exchange: getExchange(r)}
 	defer body.releaseBytes()
 	data, err := body.readAll(r.ContentLength)
+	discardBody(r)
 	var response any
 	if err == nil {
 		response, err = handle(r, data)

@@ -5,9 +5,9 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"marlowe.example/marrow/apitypes"
 )
@@ -17,6 +17,8 @@ const (
 	maxConnections = maxSubmissions
 	// maxSpareConnections beyond the limit serve one monitoring request each.
 	maxSpareConnections = 128
+	// maxUnauthorizedConnections bounds those that have not passed the access rules of a protected path.
+	maxUnauthorizedConnections = 4096
 )
 
 var errConnectionLimit = apitypes.NewProblem(apitypes.CodeOverloaded, "the node is at its limit of connections")
@@ -37,6 +39,9 @@ type limitedListener struct {
 	// spares is a ring that belongs to the goroutine of Accept.
 	spares         [maxSpareConnections]net.Conn
 	nextSpareIndex int
+	// recent is such a ring of the other connections.
+	recent          [maxUnauthorizedConnections]*connection
+	nextRecentIndex int
 }
 
 func newLimitedListener(listener net.Listener, limit int) *limitedListener {
@@ -53,6 +58,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	accepted := &connection{Conn: socket, listener: l, isSpare: l.openCount.Load() >= l.limit}
 	if !accepted.isSpare {
 		l.openCount.Add(1)
+		l.replaceOldest(accepted)
 		return accepted, nil
 	}
 	if oldest := l.spares[l.nextSpareIndex]; oldest != nil {
@@ -62,11 +68,32 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	return accepted, nil
 }
 
+// replaceOldest closes the oldest recent connection unless it is authorized. It first gives that one stallTimeout
+// for its request, so a burst of connections waits in the kernel's queue and loses none.
+func (l *limitedListener) replaceOldest(accepted *connection) {
+	const pollInterval = 5 * time.Millisecond
+	if oldest := l.recent[l.nextRecentIndex]; oldest != nil {
+		for oldest.isOpenAndUnauthorized() && time.Since(oldest.acceptTime) < stallTimeout {
+			time.Sleep(pollInterval)
+		}
+		if oldest.isOpenAndUnauthorized() {
+			_ = oldest.Close() // It fails if its client has closed it.
+		}
+	}
+	accepted.acceptTime = time.Now()
+	l.recent[l.nextRecentIndex], l.nextRecentIndex = accepted, (l.nextRecentIndex+1)%maxUnauthorizedConnections
+}
+
 type connection struct {
 	net.Conn
-	listener  *limitedListener
-	isSpare   bool
-	closeOnce sync.Once
+	listener               *limitedListener
+	isSpare                bool
+	acceptTime             time.Time
+	isAuthorized, isClosed atomic.Bool
+}
+
+func (c *connection) isOpenAndUnauthorized() bool {
+	return !c.isClosed.Load() && !c.isAuthorized.Load()
 }
 
 // CloseWrite lets net/http deliver a response before it resets a connection with unread data.
@@ -78,25 +105,38 @@ func (c *connection) CloseWrite() error {
 }
 
 func (c *connection) Close() error {
-	if !c.isSpare {
-		c.closeOnce.Do(func() { c.listener.openCount.Add(-1) })
+	if !c.isClosed.Swap(true) && !c.isSpare {
+		c.listener.openCount.Add(-1)
 	}
 	return c.Conn.Close()
 }
 
-type spareConnectionKey struct{}
+type connectionKey struct{}
 
-// markSpareConnection is a ConnContext hook.
-func markSpareConnection(ctx context.Context, accepted net.Conn) context.Context {
+// addConnection is a ConnContext hook.
+func addConnection(ctx context.Context, accepted net.Conn) context.Context {
 	if encrypted, isTLS := accepted.(*tls.Conn); isTLS {
 		accepted = encrypted.NetConn()
 	}
-	return context.WithValue(ctx, spareConnectionKey{}, accepted.(*connection).isSpare)
+	return context.WithValue(ctx, connectionKey{}, accepted.(*connection))
+}
+
+// getConnection returns nil for a request that has not come through Serve.
+func getConnection(ctx context.Context) *connection {
+	accepted, _ := ctx.Value(connectionKey{}).(*connection)
+	return accepted
+}
+
+// markAuthorized exempts the connection of r from maxUnauthorizedConnections.
+func markAuthorized(r *http.Request) {
+	if accepted := getConnection(r.Context()); accepted != nil {
+		accepted.isAuthorized.Store(true)
+	}
 }
 
 // checkConnectionLimit makes r the last request of a spare connection, which serves only monitors.
 func checkConnectionLimit(w http.ResponseWriter, r *http.Request, isMonitoring bool) error {
-	if isSpare, _ := r.Context().Value(spareConnectionKey{}).(bool); !isSpare {
+	if accepted := getConnection(r.Context()); accepted == nil || !accepted.isSpare {
 		return nil
 	}
 	if w.Header().Set("Connection", "close"); isMonitoring {

@@ -13,6 +13,9 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// maxPageDetailsBytes ends a page before its limit of entries, each of which can have 32 KiB of details.
+const maxPageDetailsBytes = 2 << 20
+
 // EntryFilter is exported because Huma skips unexported embedded structs.
 type EntryFilter struct {
 	Account string `query:"account" doc:"Selects the entries that debit or credit this account, such as acme/17, or any of acme/*"`
@@ -141,16 +144,18 @@ func (s *Server) readEntryPage(page *EntryPage, firstHeight uint64, last apitype
 		return nil, err
 	}
 	list := &apitypes.EntryList{AtBlock: last, Entries: []apitypes.Entry{}}
+	detailsBytes := 0
 	for entry, err := range s.addBlockTimes(entries) {
 		if err != nil && len(list.Entries) == 0 {
 			return nil, err
 		}
 		// After an error, such as for pruned history, the next page reports it.
-		if err != nil || len(list.Entries) == page.Limit {
+		if err != nil || len(list.Entries) == page.Limit || detailsBytes >= maxPageDetailsBytes {
 			list.NextCursor = list.Entries[len(list.Entries)-1].Cursor
 			break
 		}
 		list.Entries = append(list.Entries, s.describeEntry(entry))
+		detailsBytes += len(entry.Details)
 	}
 	return list, nil
 }

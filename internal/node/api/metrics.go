@@ -30,7 +30,7 @@ func newMetrics(s *Server) *metrics {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
 	}
 	return &metrics{
-		handler:  promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}),
+		handler:  promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
 		requests: newCounter("marrow_api_requests_total", "API requests.", "operation"),
 		problems: newCounter("marrow_api_problems_total", "Refused requests, transactions and transfers.", "code"),
 		outcomes: newCounter("marrow_api_outcomes_total", "Statuses returned to submitters.", "status"),

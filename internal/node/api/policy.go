@@ -30,6 +30,7 @@ const (
 
 // policy says in which states a node serves a route, and how many requests at once.
 type policy struct {
+	// limiter is nil for probes, which no other request may displace.
 	limiter                             *limiter.Limiter
 	isServedInRecovery, isRefusedInHalt bool
 	isStream                            bool
@@ -44,13 +45,13 @@ type policy struct {
 	checkPrefix func(prefix []byte) error
 	// paceAnswer, unless nil, gets the answer to a body of sizeBytes before it is written, and may block.
 	paceAnswer func(ctx context.Context, sizeBytes int64, response any, err error)
-	// bodyBytes is the size of the bodies of the requests in progress.
-	bodyBytes atomic.Int64
+	// bodyBytes and bodyCount describe the large bodies of the requests in progress.
+	bodyBytes, bodyCount atomic.Int64
 }
 
 type policies struct {
-	status, submit, evidence, pointRead, pageRead, entryRead, download, stream *policy
-	latestPoint, latestPage, latestEntries, statement                          *policy
+	probe, scrape, status, submit, evidence, pointRead, pageRead, entryRead, download, stream *policy
+	latestPoint, latestPage, latestEntries, statement                                         *policy
 }
 
 // newLatestStatePolicy returns a policy that shares the limit of read.
@@ -63,6 +64,8 @@ func (s *Server) newPolicies() policies {
 		return &policy{limiter: limiter.New(name, limit, maxQueuedReads, maxReadQueueDelay)}
 	}
 	p := policies{
+		scrape:    &policy{limiter: newReadPolicy("scrapes", maxConcurrentScrapes).limiter, isServedInRecovery: true},
+		probe:     &policy{isServedInRecovery: true},
 		status:    &policy{limiter: newReadPolicy("status requests", maxStatusRequests).limiter, isServedInRecovery: true},
 		evidence:  &policy{limiter: limiter.New("evidence requests", maxEvidenceRequests, 0, 0), isServedInRecovery: true},
 		submit:    &policy{limiter: limiter.New("submissions", maxSubmissions, 0, 0), isServedAfterSync: true, isRefusedInHalt: true, checkPrefix: s.checkCapacity},
@@ -87,8 +90,8 @@ func (s *Server) serveWithPolicy(p *policy, w http.ResponseWriter, r *http.Reque
 	if err == nil {
 		err = s.checkState(p, r)
 	}
-	if err == nil {
-		err = p.limiter.Acquire(r.Context())
+	if err == nil && p.limiter != nil {
+		err = s.acquirePermit(r.Context(), p.limiter)
 	}
 	if err != nil {
 		if p == s.policies.submit {
@@ -97,8 +100,25 @@ func (s *Server) serveWithPolicy(p *policy, w http.ResponseWriter, r *http.Reque
 		s.writeProblem(w, err)
 		return
 	}
-	defer p.limiter.Release()
+	if e := getExchange(r); p.limiter != nil {
+		defer p.limiter.Release()
+		defer e.flushStream()
+		e.limiter = p.limiter
+	}
 	serve()
+}
+
+// acquirePermit takes the permit of a stalled request if none is free.
+func (s *Server) acquirePermit(ctx context.Context, permits *limiter.Limiter) error {
+	if permits.TryAcquire() {
+		return nil
+	}
+	if s.stalls.abortStalled(permits, nil) {
+		return permits.AcquireWithin(ctx, maxReadQueueDelay)
+	}
+	// A holder that is not stalled yet may be before the queue's delay ends.
+	defer time.AfterFunc(stallTimeout, func() { s.stalls.abortStalled(permits, nil) }).Stop()
+	return permits.Acquire(ctx)
 }
 
 func (s *Server) checkState(p *policy, r *http.Request) error {

@@ -25,8 +25,8 @@ func (s *Server) registerRoutes() {
 	schemas.RegisterTypeAlias(reflect.TypeFor[json.RawMessage](), reflect.TypeFor[types.FinalityProof]())
 
 	registerGet(s, route{p.status, "get-status", "/v1/status", "The node's state and finalized block"}, s.getStatus)
-	registerGet(s, route{p.status, "get-health", "/healthz", "Succeeds while the process serves requests"}, s.getHealth)
-	registerGet(s, route{p.status, "get-readiness", "/readyz", "Succeeds while the node follows finality"}, s.getReadiness)
+	registerGet(s, route{p.probe, "get-health", "/healthz", "Succeeds while the process serves requests"}, s.getHealth)
+	registerGet(s, route{p.probe, "get-readiness", "/readyz", "Succeeds while the node follows finality"}, s.getReadiness)
 	registerGet(s, route{p.status, "get-genesis", "/v1/genesis", "The genesis file"}, s.getGenesis)
 
 	registerPost[apitypes.SubmitRequest, apitypes.SubmitResponse](s, route{p.submit, "submit-transactions", "/v1/transactions", "Submit signed transactions, and optionally wait for their outcomes"}, s.submitTransactions)
@@ -69,7 +69,9 @@ func (s *Server) registerRoutes() {
 	registerStream(s, route{p.statement, "stream-statement", "/v1/accounts/{member}/{number}/statement", "An account's statement as server-sent events"}, s.streamAccountStatement, statementTypes...)
 	registerStream(s, route{p.statement, "stream-member-statement", "/v1/members/{member}/statement", "The statement of all accounts of a member"}, s.streamMemberStatement, statementTypes...)
 
-	s.mux.Handle("GET /metrics", s.metrics.handler)
+	s.mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
+		s.serveWithPolicy(p.scrape, w, r, func() { s.metrics.handler.ServeHTTP(w, r) })
+	})
 	s.mux.HandleFunc("/", s.serveUnknownRoute)
 	describeQuotedIntegers(schemas)
 }

@@ -3,6 +3,7 @@ package api
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -82,6 +83,7 @@ type Server struct {
 	policies     policies
 	metrics      *metrics
 	refusals     refusalMonitor
+	stalls       stallMonitor
 	readWorkers  *limiter.Limiter
 	feedWriters  *semaphore.Weighted
 	feedChunks   *lru.Cache[feedRange, func() (feedChunk, error)]
@@ -101,6 +103,7 @@ func New(config Config) (*Server, error) {
 	}
 	s := &Server{
 		config: config, genesisHash: config.Genesis.Hash(), mux: http.NewServeMux(),
+		stalls:       stallMonitor{waitingByLimiter: map[*limiter.Limiter]*list.List{}},
 		cursorSuffix: formatCursorSuffix(config.Genesis),
 		feedWriters:  semaphore.NewWeighted(int64(feedWritersPerCore * runtime.GOMAXPROCS(0))),
 		readWorkers:  limiter.New("bulk readers", max(1, runtime.GOMAXPROCS(0)/4), maxStreams+maxPageReads, writeTimeout),
@@ -120,7 +123,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer s.activeHandlers.RUnlock()
-	s.handler.ServeHTTP(w, r)
+	s.serveExchange(w, r, s.handler)
 }
 
 // Serve serves listener until ctx ends, and closes it. When it returns, no
@@ -171,7 +174,7 @@ func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
 		Handler: s, TLSConfig: s.config.TLS.Clone(), Protocols: protocols,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection, WriteByteTimeout: writeTimeout},
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       markSpareConnection,
+		ConnContext:       addConnection,
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: readTimeout, WriteTimeout: readTimeout + apitypes.MaxWait + writeTimeout, IdleTimeout: idleTimeout,

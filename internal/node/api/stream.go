@@ -53,12 +53,13 @@ type eventStream struct {
 	releaseWorker func()
 	hasStarted    bool
 	isClientGone  bool
+	isHeadRequest bool
 }
 
 // serveStream runs produce. Its error is an ordinary problem response if nothing
 // was sent, and the stream's last event otherwise.
 func (s *Server) serveStream(w http.ResponseWriter, r *http.Request, produce func(*eventStream) error) {
-	stream := &eventStream{ctx: r.Context(), server: s, writer: w, format: serverSentEventFormat}
+	stream := &eventStream{ctx: r.Context(), server: s, writer: w, format: serverSentEventFormat, isHeadRequest: r.Method == http.MethodHead}
 	err := produce(stream)
 	if stream.releaseWorker != nil {
 		stream.releaseWorker()
@@ -107,6 +108,9 @@ func (e *eventStream) writeEvents(events []byte) error {
 	extendWriteDeadline(e.writer)
 	_, err := e.writer.Write(events)
 	err = cmp.Or(err, http.NewResponseController(e.writer).Flush())
+	if err == nil && e.isHeadRequest {
+		err = http.ErrBodyNotAllowed // net/http discards the events, so no write would ever fail.
+	}
 	e.isClientGone = err != nil
 	return cmp.Or(err, e.ctx.Err())
 }

@@ -31,14 +31,22 @@ func New(name string, permitCount, maxQueued int, maxDelay time.Duration) *Limit
 // Acquire takes a permit. It fails with the problem overloaded if none is
 // available before the queue's limits are reached or ctx ends.
 func (l *Limiter) Acquire(ctx context.Context) error {
-	if l.permits.TryAcquire(1) {
+	if l.TryAcquire() {
 		return nil
 	}
 	defer l.queuedCount.Add(-1)
 	if l.queuedCount.Add(1) > l.maxQueued {
 		return l.overloaded
 	}
-	ctx, cancel := context.WithTimeout(ctx, l.maxDelay)
+	return l.AcquireWithin(ctx, l.maxDelay)
+}
+
+// TryAcquire takes a permit if one is free and no request is queued.
+func (l *Limiter) TryAcquire() bool { return l.permits.TryAcquire(1) }
+
+// AcquireWithin waits for a permit for at most timeout, whatever the length of the queue.
+func (l *Limiter) AcquireWithin(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if l.permits.Acquire(ctx, 1) != nil {
 		return l.overloaded

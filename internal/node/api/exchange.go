@@ -1,0 +1,117 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"marlowe.example/marrow/internal/node/limiter"
+)
+
+// exchange is the writer of one request. It tells the stallMonitor when the request waits for its client.
+type exchange struct {
+	http.ResponseWriter
+	monitor *stallMonitor
+	// connection is nil if the request has not come through Serve.
+	connection *connection
+	request    *http.Request
+	// limiter has given the request a permit, or is nil. wait belongs to the monitor's mutex.
+	limiter *limiter.Limiter
+	wait    clientWait
+	// hasBufferedData is set if net/http may hold bytes of the response.
+	hasBufferedData bool
+
+	// mutex keeps abort from using the writer after the handler has returned.
+	mutex      sync.Mutex
+	isFinished bool
+}
+
+type exchangeKey struct{}
+
+func getExchange(r *http.Request) *exchange { return r.Context().Value(exchangeKey{}).(*exchange) }
+
+// serveExchange calls the handler with an exchange.
+func (s *Server) serveExchange(w http.ResponseWriter, r *http.Request, handler http.Handler) {
+	e := &exchange{ResponseWriter: w, monitor: &s.stalls, connection: getConnection(r.Context()), request: r}
+	defer e.finish()
+	if r.Method != http.MethodPost {
+		discardBody(r)
+	}
+	handler.ServeHTTP(e, r.WithContext(context.WithValue(r.Context(), exchangeKey{}, e)))
+}
+
+// discardBody frees the megabyte that HTTP/2 buffers of a body that no handler reads.
+func discardBody(r *http.Request) {
+	if r.ProtoMajor == 2 {
+		_ = r.Body.Close() // It returns no error under HTTP/2.
+	}
+}
+
+// Unwrap serves http.ResponseController.
+func (e *exchange) Unwrap() http.ResponseWriter { return e.ResponseWriter }
+
+func (e *exchange) Write(data []byte) (writtenBytes int, err error) {
+	e.monitor.beginWait(e, nil, len(data))
+	defer e.monitor.endWait(e)
+	e.hasBufferedData = true
+	discardBody(e.request)
+	for chunk := range slices.Chunk(data, progressBytes) {
+		if writtenBytes > 0 {
+			e.monitor.recordProgress(e)
+		}
+		count, err := e.ResponseWriter.Write(chunk)
+		if writtenBytes += count; err != nil {
+			return writtenBytes, err
+		}
+	}
+	return writtenBytes, nil
+}
+
+// FlushError serves http.ResponseController.
+func (e *exchange) FlushError() error {
+	e.monitor.beginWait(e, nil, 0)
+	defer e.monitor.endWait(e)
+	e.hasBufferedData = false
+	return http.NewResponseController(e.ResponseWriter).Flush()
+}
+
+// flushStream sends the rest of an HTTP/2 response, for which net/http would otherwise wait after
+// the handler has returned, outside every limit. Under HTTP/1.1 the limit of connections bounds that.
+func (e *exchange) flushStream() {
+	if e.request.ProtoMajor == 2 && e.hasBufferedData {
+		_ = e.FlushError() // It fails only if the client is gone.
+	}
+}
+
+func (e *exchange) finish() {
+	e.flushStream()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isFinished = true
+}
+
+// abort makes the request's reads and writes fail. That takes a frame under HTTP/2, which a client that does
+// not read its socket never gets, so the connection is closed if the request has not finished after stallTimeout.
+func (e *exchange) abort() {
+	runUnlessFinished := func(action func()) {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		if !e.isFinished {
+			action()
+		}
+	}
+	runUnlessFinished(func() {
+		controller, past := http.NewResponseController(e.ResponseWriter), time.Unix(1, 0)
+		// These fail only for a closed connection.
+		_, _ = controller.SetReadDeadline(past), controller.SetWriteDeadline(past)
+	})
+	time.AfterFunc(stallTimeout, func() { runUnlessFinished(e.closeConnection) })
+}
+
+func (e *exchange) closeConnection() {
+	if e.connection != nil {
+		_ = e.connection.Close() // It fails if the client has closed it.
+	}
+}

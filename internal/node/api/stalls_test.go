@@ -1,0 +1,164 @@
+package api_test
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/node/api"
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+// abortTimeout is below the server's timeouts of 30 s, which end a stalled request in any case.
+const abortTimeout = 20 * time.Second
+
+func dialNode(t *testing.T, node *apitest.Node) net.Conn {
+	socket := testnet.Must(new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(node.URL, "http://")))
+	t.Cleanup(func() { _ = socket.Close() }) // The node may have closed it.
+	testnet.Must(0, socket.SetDeadline(time.Now().Add(abortTimeout)))
+	return socket
+}
+
+// sendUnreadRequests sends count HTTP/2 requests with a flow control window of 0, so the node can send no
+// response body. Its result waits until the node has sent expectedCount headers, or has closed the connection.
+func sendUnreadRequests(t *testing.T, node *apitest.Node, path string, count int) (waitForHeaders func(expectedCount int) error) {
+	socket := dialNode(t, node)
+	framer := http2.NewFramer(socket, socket)
+	testnet.Must(io.WriteString(socket, http2.ClientPreface))
+	testnet.Must(0, framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	for name, value := range map[string]string{":method": "GET", ":scheme": "http", ":authority": "localhost", ":path": path} {
+		testnet.Must(0, encoder.WriteField(hpack.HeaderField{Name: name, Value: value, Sensitive: true}))
+	}
+	go func() {
+		var err error
+		for index := 0; index < count && err == nil; index++ {
+			err = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: uint32(2*index + 1), BlockFragment: block.Bytes(), EndStream: true, EndHeaders: true})
+		}
+	}()
+	return func(expectedCount int) error {
+		for expectedCount > 0 {
+			frame, err := framer.ReadFrame()
+			if err != nil {
+				return err
+			} else if frame.Header().Type == http2.FrameHeaders {
+				expectedCount--
+			}
+		}
+		return nil
+	}
+}
+
+func TestConnectionThatReadsNoRefusalsIsClosed(t *testing.T) {
+	const requestCount = 2000
+	_, node := startNode(t, apitest.Options{EditConfig: func(config *api.Config) { config.Token = "0123456789abcdef" }})
+	if err := sendUnreadRequests(t, node, "/v1/status", requestCount)(requestCount + 1); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the node holds %d unread responses of a client without a token", requestCount)
+	}
+}
+
+func TestUnreadResponsesDoNotBlockOtherRequests(t *testing.T) {
+	for path, permitCount := range map[string]int{"/v1/genesis": 256, "/v1/blocks/1/raw": 2, "/v1/stream/entries": 512, "/metrics": 8} {
+		t.Run(path, func(t *testing.T) {
+			t.Parallel()
+			// The genesis of this many members exceeds the buffer of net/http.
+			network := apitest.NewNetwork(t, testnet.Config{MemberCount: 64})
+			node := network.AddNode(apitest.Options{})
+			finalizeTransfers(network, apitest.NewTransfers("unread", 200)...)
+			testnet.Must(0, sendUnreadRequests(t, node, path, permitCount)(permitCount))
+			assertCode(t, serveRequest(node, http.MethodGet, "/healthz", ""), "")
+			for deadline := time.Now().Add(abortTimeout); ; time.Sleep(50 * time.Millisecond) {
+				response := testnet.Must(http.DefaultClient.Do(testnet.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, node.URL+path, nil))))
+				if testnet.Must(0, response.Body.Close()); response.StatusCode == http.StatusOK {
+					return
+				} else if time.Now().After(deadline) {
+					t.Fatalf("status is %d, expected 200", response.StatusCode)
+				}
+			}
+		})
+	}
+}
+
+func TestStalledUploadsDoNotBlockAnotherSubmission(t *testing.T) {
+	const uploadCount = 16
+	network, node := startNode(t, apitest.Options{})
+	for range uploadCount {
+		testnet.Must(fmt.Fprintf(dialNode(t, node), "POST /v1/transactions HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s",
+			apitypes.MaxRequestBytes, strings.Repeat(" ", apitypes.MaxRequestBytes-1)))
+	}
+	time.Sleep(2 * time.Second) // The node then has read the uploads, and they are stalled.
+	body := testnet.Must(json.Marshal(client.SubmitRequest{Transactions: [][]byte{network.SignTransfer(1, 3, "large", 1, 0)}}))
+	for _, sizeBytes := range []int{100 << 10, apitypes.MaxRequestBytes} {
+		padded := string(body) + strings.Repeat(" ", sizeBytes-len(body))
+		for deadline := time.Now().Add(abortTimeout / 2); serveRequest(node, http.MethodPost, "/v1/transactions", padded).Code != http.StatusOK; {
+			if time.Now().After(deadline) {
+				t.Fatalf("a request of %d bytes is refused, expected that it displaces a stalled upload", sizeBytes)
+			}
+		}
+	}
+}
+
+func TestHeadRequestForAStreamEnds(t *testing.T) {
+	_, node := startNode(t, apitest.Options{})
+	socket := dialNode(t, node)
+	reader := bufio.NewReader(socket)
+	for _, path := range []string{"/v1/stream/entries", "/v1/stream/votes", "/healthz"} {
+		testnet.Must(fmt.Fprintf(socket, "HEAD %s HTTP/1.1\r\nHost: localhost\r\n\r\n", path))
+		response, err := http.ReadResponse(reader, &http.Request{Method: http.MethodHead})
+		if err != nil {
+			t.Fatalf("HEAD %s: %v", path, err)
+		}
+		apitest.AssertEqual(t, "status of "+path, response.StatusCode, http.StatusOK)
+		testnet.Must(0, response.Body.Close())
+	}
+}
+
+func TestEntryPageIsBoundedByItsDetails(t *testing.T) {
+	const transactionCount, transfersPerTransaction, maxPageBytes = 10, 16, 3 << 20
+	network, node := startNode(t, apitest.Options{})
+	for index := range transactionCount {
+		transfers := apitest.NewTransfers(fmt.Sprint("details-", index, "-"), transfersPerTransaction)
+		for index := range transfers {
+			transfers[index].Details = types.Ciphertext(strings.Repeat("d", 32<<10))
+		}
+		finalizeTransfers(network, transfers...)
+	}
+	transferCount := 0
+	for cursor := "0"; cursor != ""; {
+		response := serveRequest(node, http.MethodGet, "/v1/entries?limit=10000&cursor="+cursor, "")
+		if response.Body.Len() > maxPageBytes {
+			t.Fatalf("the page has %d bytes, expected at most %d", response.Body.Len(), maxPageBytes)
+		}
+		page := decodeResponse[apitypes.EntryList](t, response)
+		for _, entry := range page.Entries {
+			if entry.Details != "" {
+				transferCount++
+			}
+		}
+		cursor = page.NextCursor
+	}
+	apitest.AssertEqual(t, "count of transfers", transferCount, transactionCount*transfersPerTransaction)
+}
+
+func TestBalancesBeyondTheLimitAreRefused(t *testing.T) {
+	_, node := startNode(t, apitest.Options{})
+	body := `{"accounts":["a/0"` + strings.Repeat(`,"a/0"`, apitypes.MaxAccountsPerRequest) + `]}`
+	assertCode(t, serveRequest(node, http.MethodPost, "/v1/balances", body), client.CodeTooLarge)
+}
