@@ -73,7 +73,10 @@ func (a *app) preparePayments(ctx context.Context, c *connection, flags *payFlag
 		return nil, refusal
 	}
 	c.resetTimeout()
-	r := &paymentRun{File: file, app: a, connection: c, member: member.Name, key: key}
+	r := &paymentRun{File: file, app: a, connection: c, member: member.Name, key: key, isDryRun: flags.isDryRun}
+	if key.PublicKey() == member.OwnerKey {
+		r.paidDetails = &paidDetails{connection: c, member: member.Name, key: key, plaintextsByHeight: map[uint64]map[uint32][]byte{}}
+	}
 	if !flags.isDryRun {
 		r.results = selectResultsFile(file, flags.path, flags.resultsPath)
 		err = r.results.checkWritable()

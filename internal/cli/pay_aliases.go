@@ -17,8 +17,38 @@ const aliasBatchRows = 4096
 // checkAliases refuses a row without an outcome that may have been paid under another ID.
 // If the row provably was, it records that outcome. It defers a row whose prerequisite ID has no receipt.
 func (r *paymentRun) checkAliases(ctx context.Context) error {
-	problems, isClaimed := r.NewRowErrors(), map[string]bool{}
-	for batch := range slices.Chunk(r.listUnpaidIndexes(), aliasBatchRows) {
+	indexes := r.listUnpaidIndexes()
+	if !slices.ContainsFunc(indexes, r.MayHaveOtherID) {
+		return r.reportCauses(indexes, nil)
+	}
+	// The ledger refuses only an equal ID, so nothing corrects an outdated answer about another one.
+	if !r.isDryRun {
+		if err := r.connection.WaitForCurrentBlock(ctx); err != nil {
+			return WithExitCode(ExitUnknownOutcome, fmt.Errorf("the check for earlier payments needs a current block: %w", err))
+		}
+	}
+	causes, err := r.lookUpAliases(ctx, indexes)
+	if err == nil {
+		err = r.searchEntries(ctx, causes)
+	}
+	return cmp.Or(err, r.reportCauses(indexes, causes))
+}
+
+// reportCauses fails if one of the unpaid rows at indexes has a cause, or an ID that must not be signed.
+func (r *paymentRun) reportCauses(indexes []int, causes map[int]error) error {
+	problems := r.NewRowErrors()
+	for _, index := range indexes {
+		if !r.outcomes[index].HasReceipt() {
+			problems.Add(r.RowNumbers[index], cmp.Or(causes[index], r.CheckNewID(index)))
+		}
+	}
+	return problems.Err()
+}
+
+// lookUpAliases returns, by index, why a row at indexes may have been paid under one of its aliases.
+func (r *paymentRun) lookUpAliases(ctx context.Context, indexes []int) (map[int]error, error) {
+	causes, isClaimed := map[int]error{}, map[string]bool{}
+	for batch := range slices.Chunk(indexes, aliasBatchRows) {
 		var aliases []payfile.Alias
 		var ids []string
 		var rowIndexes []int
@@ -33,14 +63,17 @@ func (r *paymentRun) checkAliases(ctx context.Context) error {
 			return nil
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
-		causes := map[int]error{}
 		for index, lookup := range lookups {
 			if rowIndex := rowIndexes[index]; lookup.Receipt == nil && lookup.ID == r.GetPrerequisiteID(rowIndex) {
 				r.isDeferred[rowIndex] = true
 			} else if isIDUsed(lookup) {
-				isSamePayment, cause := r.MatchAlias(rowIndex, aliases[index], lookup.Receipt)
+				paidDetails, err := r.readPaidDetails(ctx, rowIndex, lookup.Receipt)
+				if err != nil {
+					return nil, err
+				}
+				isSamePayment, cause := r.MatchAlias(rowIndex, aliases[index], lookup.Receipt, paidDetails)
 				if isSamePayment && (isClaimed[lookup.ID] || r.HasID(lookup.ID)) {
 					isSamePayment, cause = false, fmt.Errorf("another payment of the message has the reference %q too, and "+
 						"the one transfer under it cannot be both: put each in its own message", lookup.ID)
@@ -50,13 +83,8 @@ func (r *paymentRun) checkAliases(ctx context.Context) error {
 				}
 			}
 		}
-		for _, rowIndex := range batch {
-			if !r.outcomes[rowIndex].HasReceipt() {
-				problems.Add(r.RowNumbers[rowIndex], cmp.Or(causes[rowIndex], r.CheckNewID(rowIndex)))
-			}
-		}
 	}
-	return problems.Err()
+	return causes, nil
 }
 
 // checkSignedAliases is checkAliases for a transaction that was signed offline. Its errors number the transfers from 1.
@@ -67,7 +95,7 @@ func (a *app) checkSignedAliases(ctx context.Context, c *connection, document *t
 	}
 	file := payfile.NewSignedFile(transaction.Transfers, document.Aliases, c.config.Genesis.Decimals)
 	for index := range file.Transfers {
-		if len(file.ListAliases(index)) > 0 {
+		if file.MayHaveOtherID(index) {
 			run := &paymentRun{File: file, app: a, connection: c, member: transaction.Member}
 			return run.selectRemaining(ctx)
 		}

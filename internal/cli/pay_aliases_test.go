@@ -224,7 +224,7 @@ func TestIDInAnotherUnicodeNormalizationFormPaysNothingAgain(t *testing.T) {
 		t.Run(fmt.Sprintf("%+q", paidID), func(t *testing.T) {
 			f, flags := newPayingFixture(t)
 			formatCommand := func(id, amount string) string {
-				return "pay " + f.writeFile([]byte("id,to,amount\n"+id+",member-1,"+amount+"\n")) + flags
+				return "pay " + f.writeFile([]byte("id,to,amount\n"+id+",member-1,"+amount+"\n")) + flags + " --text-ids"
 			}
 			f.runCommand(ExitSuccess, formatCommand(paidID, "900.00"))
 			f.requireOutput(ExitFailure, formatCommand(repeatedID, "900.00"), "in another Unicode normalization form")

@@ -28,6 +28,9 @@ type paymentRun struct {
 	member     string
 	key        *types.PrivateKey
 	results    outputFile
+	isDryRun   bool
+	// paidDetails is nil unless key is the member's owner key.
+	paidDetails *paidDetails
 	// outcomes has one element per transfer.
 	outcomes []client.Outcome
 	// remaining are the transfers that had no outcome at the start, and remainingIndexes their indexes.
@@ -128,7 +131,11 @@ func (r *paymentRun) lookUpOutcomes(ctx context.Context, indexes []int) error {
 		r.outcomes[index] = client.Outcome{Status: types.StatusUnknown}
 		if receipt := lookup.Receipt; receipt != nil {
 			r.outcomes[index] = newReceiptOutcome(receipt)
-			if err := r.MatchReceipt(index, receipt); err != nil {
+			paidDetails, err := r.readPaidDetails(ctx, index, receipt)
+			if err != nil {
+				return err
+			}
+			if err := r.MatchReceipt(index, receipt, paidDetails); err != nil {
 				r.outcomes[index].Error = client.NewProblem(client.CodeIDConflict, "ID %q was used at height %d for %v: %s",
 					receipt.ID, receipt.Height, err, describeContent(receipt))
 			}

@@ -42,16 +42,19 @@ func (c *connection) newDetailsReader(
 	return &detailsReader{keyring: details.NewKeyring(keys, member.KeyHandovers)}, nil
 }
 
+func parseEntryTransfer(entry *client.Entry) (*types.Transfer, error) {
+	amount, err := types.ParseAmount(entry.Amount, types.CountDecimals(entry.Amount))
+	return &types.Transfer{ID: entry.ID, From: entry.From, To: entry.To, Amount: amount, Memo: entry.Memo, Details: entry.Details}, err
+}
+
 // readDetails never fails, because the payer chooses the bytes. Its result then has only the cause.
 func (r *detailsReader) readDetails(entry *client.Entry) iso20022.Details {
-	amount, err := types.ParseAmount(entry.Amount, types.CountDecimals(entry.Amount))
+	transfer, err := parseEntryTransfer(entry)
 	if entry.Details == "" || err != nil {
 		return nil
 	}
 	var decoded iso20022.Details
-	plaintext, err := r.keyring.DecryptDetails(&types.Transfer{
-		ID: entry.ID, From: entry.From, To: entry.To, Amount: amount, Memo: entry.Memo, Details: entry.Details,
-	})
+	plaintext, err := r.keyring.DecryptDetails(transfer)
 	if err == nil {
 		decoded, err = iso20022.DecodeDetails(plaintext)
 	}

@@ -155,6 +155,7 @@ func (r *elementReader) readField(values fields, start xml.StartElement) error {
 		values[unsupportedKey] = string(r.path[1:])
 	}
 	text, err := r.readContent(func(child xml.StartElement) error { return r.readField(values, child) })
+	values.addIdentifyingText(r.path[1:], text)
 	path := rule.path
 	if err != nil || path == "" {
 		return err

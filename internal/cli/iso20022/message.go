@@ -68,9 +68,10 @@ type messageReader struct {
 // Read calls visit for each payment in input, which may have an envelope around
 // its one Document. If it has read all of input, it returns the message also
 // with an error, so that the caller can answer with a rejection.
-func Read(input io.Reader, visit func(*Payment)) (*Message, error) {
+// isDecoded says that a byte-order mark has selected the encoding, which overrides the XML declaration (RFC 7303).
+func Read(input io.Reader, isDecoded bool, visit func(*Payment)) (*Message, error) {
 	const batchTokens = 2048
-	nextToken, stop := prefetch.Pull(scanTokens(input), batchTokens)
+	nextToken, stop := prefetch.Pull(scanTokens(input, isDecoded), batchTokens)
 	defer stop()
 	r := &messageReader{elementReader: &elementReader{nextToken: nextToken}, visit: visit}
 	if err := r.readDocument(); err != nil {

@@ -20,6 +20,9 @@ const (
 
 var uetrPattern = regexp.MustCompile(`^[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89ab][a-f0-9]{3}-[a-f0-9]{12}$`)
 
+// IsUETR reports whether text has the syntax of a UETR.
+func IsUETR(text string) bool { return uetrPattern.MatchString(text) }
+
 // References are the content of a payment's PmtId. The tags are those of a status report.
 type References struct {
 	InstructionID string `xml:"OrgnlInstrId,omitempty"`
@@ -42,8 +45,11 @@ type Payment struct {
 	Remittance  string
 	// Details are the encoded parties, references and remittance texts.
 	Details []byte
-	// IdentityFields are the parties' accounts and names, and the requested dates, as the message spells them.
-	IdentityFields []string
+	// Parties are the parties' accounts and names, and Dates the requested dates, as the message spells them.
+	Parties, Dates []string
+	// ExtraDigest covers what identifies the payment besides its References, Parties, Dates and Remittance.
+	// It is empty if nothing else does.
+	ExtraDigest string
 	// CreationTime is that of the message, or zero.
 	CreationTime time.Time
 	// NotBefore is the requested date. A date without a zone is in the local one.
@@ -75,10 +81,10 @@ func newPayment(d definition, parent, own fields) *Payment {
 	var debtorErr, creditorErr error
 	p.Debtor, debtorErr = own.parseParty(&debtorPaths)
 	p.Creditor, creditorErr = own.parseParty(&creditorPaths)
-	accounts := []string{p.Debtor.formatAccount(), p.Creditor.formatAccount()}
-	p.IdentityFields = slices.Concat(accounts, own.listValues(namePaths...), own.listValues(datePaths...))
+	p.Parties, p.Dates = own.listParties(&p.Debtor, &p.Creditor), own.listValues(datePaths...)
 	p.CreationTime, _ = parseDate(own["CreDtTm"]) // An invalid time is as uninformative as none.
-	p.Remittance = cmp.Or(strings.Join(own.listValues("RmtInf/Strd/CdtrRefInf/Ref", "RmtInf/Ustrd"), " "), own["RmtInf/Strd/RfrdDocInf/Nb"])
+	p.Remittance = own.formatRemittance()
+	p.ExtraDigest = own.computeExtraDigest(p)
 	p.Details = own.encodeDetails()
 	p.Err = cmp.Or(own.checkSupported(), inheritanceErr, own.checkPresent(amountPath, amountPath+"/@Ccy"),
 		p.checkSyntax(own), p.parseDates(own), debtorErr, creditorErr, p.Creditor.checkIdentified())
@@ -99,7 +105,7 @@ func (f fields) inheritFields(parent fields) error {
 			return fmt.Errorf("the element %s of a header exceeds the limit of %d bytes", path, maxInheritedBytes)
 		} else if !isPresent {
 			f[path] = text
-		} else if own != text && !slices.Contains(namePaths, path) {
+		} else if own != text && !slices.Contains(namePaths, path) && !strings.HasPrefix(path, digestKeyPrefix) {
 			conflicts = append(conflicts, path)
 		}
 	}

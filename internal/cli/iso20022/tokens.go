@@ -24,10 +24,16 @@ type scannedToken struct {
 }
 
 // scanTokens yields tokens that stay valid, without the indentation that follows a tag.
-func scanTokens(input io.Reader) iter.Seq[scannedToken] {
+func scanTokens(input io.Reader, isDecoded bool) iter.Seq[scannedToken] {
 	limited := &io.LimitedReader{R: input, N: maxPaymentBytes}
 	decoder := xml.NewDecoder(limited)
-	decoder.CharsetReader = convertCharset
+	decoder.CharsetReader = func(label string, input io.Reader) (io.Reader, error) {
+		// A declaration of UTF-16 is readable only in text that is already converted.
+		if isDecoded || strings.HasPrefix(strings.ToLower(label), "utf-16") {
+			return input, nil
+		}
+		return charset.NewReaderLabel(label, input)
+	}
 	return func(yield func(scannedToken) bool) {
 		for followsTag := false; ; {
 			token, err := decoder.Token()
@@ -54,13 +60,6 @@ func scanTokens(input io.Reader) iter.Seq[scannedToken] {
 			}
 		}
 	}
-}
-
-func convertCharset(label string, input io.Reader) (io.Reader, error) {
-	if strings.HasPrefix(strings.ToLower(label), "utf-16") {
-		return input, nil // The declaration was readable, so the text is already converted.
-	}
-	return charset.NewReaderLabel(label, input)
 }
 
 func describeScanError(err error, isAtLimit bool) error {

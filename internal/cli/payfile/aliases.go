@@ -1,18 +1,13 @@
 package payfile
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/text/unicode/norm"
 
 	"marlowe.example/marrow/types"
 )
-
-// maxResendDelay bounds how much later a sender dates a payment that it sends again.
-const maxResendDelay = 7 * 24 * time.Hour
 
 // The values of Alias.Kind.
 const (
@@ -37,7 +32,7 @@ type AliasesByID map[string][]Alias
 
 // NewSignedFile returns the file of transfers that were signed offline, with the result of ExportAliases.
 func NewSignedFile(transfers []types.Transfer, aliases AliasesByID, decimals uint8) *File {
-	f := &File{Transfers: transfers, importedAliases: aliases, decimals: decimals, rowNumberByID: map[string]int{}}
+	f := &File{Transfers: transfers, importedAliases: aliases, decimals: decimals, rowNumberByID: map[string]int{}, isSigned: true}
 	for index, transfer := range transfers {
 		f.RowNumbers, f.rowNumberByID[transfer.ID] = append(f.RowNumbers, index+1), index+1
 	}
@@ -84,8 +79,8 @@ func (f *File) ListAliases(index int) []Alias {
 }
 
 // MatchAlias compares the row at index with the receipt of its alias, or with nil if the alias is pending.
-// It fails if the two may be one payment, but are not known to be.
-func (f *File) MatchAlias(index int, alias Alias, receipt *types.Receipt) (isSamePayment bool, err error) {
+// It fails if the two may be one payment, but are not known to be. paidDetails are as for MatchReceipt.
+func (f *File) MatchAlias(index int, alias Alias, receipt *types.Receipt, paidDetails []byte) (isSamePayment bool, err error) {
 	transfer, status := &f.Transfers[index], types.StatusPending
 	if receipt != nil {
 		if status = receipt.Status; !f.mayBeSamePayment(index, alias, receipt) {
@@ -93,24 +88,30 @@ func (f *File) MatchAlias(index int, alias Alias, receipt *types.Receipt) (isSam
 		}
 	}
 	switch {
-	case alias.Kind == aliasSpelling:
-		return false, fmt.Errorf("id %q may be a spreadsheet's spelling of %q, which is %s: "+
-			"restore that id, or give an additional payment a new id", transfer.ID, alias.ID, status)
-	case alias.Kind == aliasNormalization:
-		return false, fmt.Errorf("id %+q is %+q in another Unicode normalization form, which is %s: "+
-			"remove the row, or give an additional payment a new id", transfer.ID, alias.ID, status)
-	case alias.Kind == aliasDecoding:
-		return false, fmt.Errorf("id %q is %q with another --encoding, which is %s: "+
-			"use that id or remove the row, or give an additional payment a new id", transfer.ID, alias.ID, status)
+	case alias.Kind != aliasReference:
+		return false, newRewrittenIDError(transfer.ID, alias, status)
 	case receipt == nil || f.Message == nil:
 		return false, fmt.Errorf("id %q may be the payment that is %s under its other reference %q: "+
 			"run 'marrow pay' on its message once that is final", transfer.ID, status, alias.ID)
 	}
-	if err := f.MatchReceipt(index, receipt); err != nil {
+	if err := f.MatchReceipt(index, receipt, paidDetails); err != nil {
 		return false, fmt.Errorf("id %q may repeat the transfer of %s to %v under its other reference %q, which was %s "+
 			"at height %d for %w", transfer.ID, receipt.Amount, receipt.To, alias.ID, status, receipt.Height, err)
 	}
 	return true, nil
+}
+
+func newRewrittenIDError(id string, alias Alias, status types.Status) error {
+	switch alias.Kind {
+	case aliasSpelling:
+		return fmt.Errorf("id %q may be a spreadsheet's spelling of %q, which is %s: "+
+			"restore that id, or give an additional payment a new id", id, alias.ID, status)
+	case aliasNormalization:
+		return fmt.Errorf("id %+q is %+q in another Unicode normalization form, which is %s: "+
+			"remove the row, or give an additional payment a new id", id, alias.ID, status)
+	}
+	return fmt.Errorf("id %q is %q with another --encoding, which is %s: "+
+		"use that id or remove the row, or give an additional payment a new id", id, alias.ID, status)
 }
 
 func (f *File) mayBeSamePayment(index int, alias Alias, receipt *types.Receipt) bool {
@@ -124,28 +125,60 @@ func (f *File) mayBeSamePayment(index int, alias Alias, receipt *types.Receipt) 
 	case f.Message != nil && alias.ID == f.identities[index].references[indexUETR]:
 		return true
 	case IsUniqueTag(transfer.Memo) && IsUniqueTag(receipt.Memo):
-		content, reference := splitTag(transfer.Memo)
-		paidContent, paidReference := splitTag(receipt.Memo)
-		// A sender issues a rejected payment again with a new reference.
-		mayBeNewExport := content == paidContent && hasSameAmount && receipt.Status == types.StatusSettled
-		return reference == paidReference || (mayBeNewExport && !f.hasMemo(receipt.Memo))
+		return f.mayShareTag(index, receipt, hasSameAmount)
 	case f.Message == nil:
 		return hasSameAmount
-	case receipt.Memo != transfer.Memo && f.hasMemo(receipt.Memo):
-		return false // The receipt belongs to another payment of this message.
 	}
-	// The accounts depend on the directory and on --from, so they cannot tell two payments apart.
-	i, resendDeadline := &f.identities[index], receipt.BlockTime.Add(maxResendDelay)
-	isLater := i.requestedTime.After(resendDeadline) && cmp.Or(i.creationTime, i.requestedTime).After(resendDeadline)
-	return hasSameAmount && mayHaveText(receipt.Memo, i.remittance) && !isLater
+	i := &f.identities[index]
+	if !hasSameAmount || (!i.hasTag(receipt.Memo) && f.isOwnTransfer(receipt.ID, receipt.Memo)) {
+		return false
+	}
+	// Customers reuse an EndToEndId, and an InstrId is unique only within its message.
+	isInstructionID := alias.ID == i.references[indexInstructionID] && alias.ID != i.references[indexEndToEndID] &&
+		alias.ID != i.references[indexTransactionID]
+	if (isInstructionID || alias.ID == i.references[indexEndToEndID]) && receipt.BlockTime.Before(i.getResendStart()) {
+		return false
+	}
+	// The accounts depend on the directory and on --from, and the memo on the format, so neither alone tells two payments apart.
+	mayHaveText := receipt.Memo == i.remittance || receipt.Memo == "" || tagPattern.MatchString(receipt.Memo)
+	return mayHaveText || (!isInstructionID && receipt.To.Member == transfer.To.Member)
 }
 
-func (f *File) hasMemo(memo string) bool {
-	if f.memos == nil {
-		f.memos = make(map[string]bool, len(f.Transfers))
-		for index := range f.Transfers {
-			f.memos[f.Transfers[index].Memo] = true
+// mayShareTag compares the payment at index with receipt, if each has a UETR or a TxId.
+func (f *File) mayShareTag(index int, receipt *types.Receipt, hasSameAmount bool) bool {
+	content, reference := splitTag(f.Transfers[index].Memo)
+	paidContent, paidReference := splitTag(receipt.Memo)
+	hasSameContent, hasSameReference := content == paidContent, reference == paidReference
+	if f.Message != nil {
+		i := &f.identities[index]
+		releasedContent, releasedReference := splitTag(i.releasedTag)
+		hasSameContent = hasSameContent || releasedContent == paidContent
+		hasSameReference = hasSameReference || releasedReference == paidReference
+	}
+	// A sender issues a rejected payment again with a new reference.
+	mayBeNewExport := hasSameContent && hasSameAmount && receipt.Status == types.StatusSettled
+	return hasSameReference || (mayBeNewExport && !f.isOwnTransfer(receipt.ID, receipt.Memo))
+}
+
+// isOwnTransfer reports whether the transfer with id and memo is that of a payment in the file.
+func (f *File) isOwnTransfer(id, memo string) bool {
+	if f.Message == nil {
+		return f.HasID(id) && f.Transfers[f.findIndex(id)].Memo == memo
+	}
+	if f.ownTransfers == nil {
+		f.ownTransfers = make(map[[2]string]bool, len(f.identities))
+		for index := range f.identities {
+			i := &f.identities[index]
+			for _, ownID := range []string{f.Transfers[index].ID, i.references[indexEndToEndID], i.fallbackID} {
+				f.ownTransfers[[2]string{ownID, i.tag}], f.ownTransfers[[2]string{ownID, i.releasedTag}] = true, true
+			}
 		}
 	}
-	return f.memos[memo]
+	return f.ownTransfers[[2]string{id, memo}]
+}
+
+// findIndex returns the index of the transfer with id, which must exist.
+func (f *File) findIndex(id string) int {
+	index, _ := slices.BinarySearch(f.RowNumbers, f.rowNumberByID[id])
+	return index
 }

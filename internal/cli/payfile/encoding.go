@@ -16,6 +16,7 @@ import (
 	"golang.org/x/text/encoding/simplifiedchinese"
 	"golang.org/x/text/encoding/traditionalchinese"
 	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/unicode/norm"
 
 	"marlowe.example/marrow/types"
 )
@@ -70,8 +71,12 @@ func (p *parser) recordEncodedID(cell string) error {
 }
 
 // CheckNewID returns an error if the transfer at index must not be signed, because its ID depends on
-// Options.Encoding. Only one reading of any bytes is payable, so concurrent runs cannot pay a row under two IDs.
+// Options.Encoding or is not normalized. Only one form of any ID is payable, so concurrent runs cannot pay a row under two.
 func (f *File) CheckNewID(index int) error {
+	if id := f.Transfers[index].ID; !f.hasTextIDs && !f.isSigned && !norm.NFC.IsNormalString(id) {
+		return fmt.Errorf("id %+q is not in Unicode's normalization form NFC, in which other programs save it as %+q: "+
+			"write it in that form, or pass --text-ids if no program rewrites the ids", id, norm.NFC.String(id))
+	}
 	candidates := f.encodedIDs[index]
 	if len(candidates) < 2 {
 		return nil
@@ -83,15 +88,36 @@ func (f *File) CheckNewID(index int) error {
 		"save the file as CSV UTF-8, and omit --encoding", candidates[0])
 }
 
-// listOtherDecodings returns the IDs that the transfer at index has under other values of Options.Encoding.
+// listOtherDecodings returns the IDs that the transfer at index has if its bytes are read in another encoding,
+// and if it is saved in another encoding and read as windows-1252, which CheckNewID accepts.
 func (f *File) listOtherDecodings(index int) (ids []string) {
-	for _, encoded := range f.encodedIDs[index] {
-		for _, candidate := range listEncodings() {
-			id, err := candidate.NewDecoder().String(encoded)
-			if err == nil && !strings.ContainsRune(id, utf8.RuneError) {
-				ids = append(ids, trimCell(id))
-			}
+	ownID := f.Transfers[index].ID
+	addDecoding := func(encoded string, candidate encoding.Encoding) {
+		id, err := candidate.NewDecoder().String(encoded)
+		if err == nil && !strings.ContainsRune(id, utf8.RuneError) {
+			ids = append(ids, trimCell(id))
 		}
 	}
+	for _, encoded := range f.encodedIDs[index] {
+		for _, candidate := range listEncodings() {
+			addDecoding(encoded, candidate)
+		}
+	}
+	for _, encoded := range listEncodedForms(ownID) {
+		addDecoding(encoded, charmap.Windows1252)
+	}
 	return ids
+}
+
+// listEncodedForms returns the distinct bytes of text in each encoding that can represent it, or nil for ASCII.
+func listEncodedForms(text string) (forms []string) {
+	if isASCII(text) {
+		return nil
+	}
+	for _, candidate := range listEncodings() {
+		if encoded, err := candidate.NewEncoder().String(text); err == nil && !slices.Contains(forms, encoded) {
+			forms = append(forms, encoded)
+		}
+	}
+	return forms
 }

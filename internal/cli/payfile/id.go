@@ -63,7 +63,8 @@ func (t *table) checkStableID(id string, isTextCell bool) error {
 }
 
 // listOtherSpellings returns the IDs that are the same number as id to a
-// spreadsheet, such as 000123 for 123, or 2027.1 for 2027.10.
+// spreadsheet, such as 000123 for 123, or 2027.1 for 2027.10. Unlike listIDKeys it is
+// incomplete, but a lookup also finds an ID that is pending, pruned or used on a predecessor network.
 func listOtherSpellings(id string) (spellings []string) {
 	if !numericIDPattern.MatchString(id) {
 		return nil
@@ -75,18 +76,17 @@ func listOtherSpellings(id string) (spellings []string) {
 	if isNegative {
 		sign = "-"
 	}
-	if fraction = strings.TrimRight(fraction, "0"); fraction == "" {
-		spellings = append(spellings, sign+whole, sign+whole+".0", sign+whole+".00")
-		if !isNegative {
-			spellings = append(spellings, "+"+whole)
-		}
-		for padded := "0" + whole; len(padded) <= maxPaddedDigits; padded = "0" + padded {
-			spellings = append(spellings, sign+padded)
-		}
-	} else {
-		for zeroCount := range max(maxPaddedDecimals-len(fraction), 0) + 1 {
-			spellings = append(spellings, sign+whole+"."+fraction+strings.Repeat("0", zeroCount))
-		}
+	decimals := ""
+	if fraction = strings.TrimRight(fraction, "0"); fraction != "" {
+		decimals = "." + fraction
+	} else if !isNegative {
+		spellings = append(spellings, "+"+whole)
+	}
+	for padded := fraction + "0"; len(padded) <= maxPaddedDecimals; padded += "0" {
+		spellings = append(spellings, sign+whole+"."+padded)
+	}
+	for padded := whole; padded == whole || len(padded) <= maxPaddedDigits; padded = "0" + padded {
+		spellings = append(spellings, sign+padded+decimals)
 	}
 	return slices.DeleteFunc(spellings, func(spelling string) bool { return spelling == id || len(spelling) > types.MaxIDBytes })
 }

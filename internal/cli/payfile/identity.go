@@ -3,7 +3,6 @@ package payfile
 import (
 	"cmp"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -25,25 +24,22 @@ const (
 	indexInstructionID
 )
 
-// maxClockSkew bounds how far the payer's clock is ahead of the block time.
-const maxClockSkew = types.MaxTransactionLifetime
-
-var (
-	tagPattern = regexp.MustCompile(`^(#[0-9a-f]{8})(#[0-9a-f]{8})?$`)
-
-	errOtherContent = errors.New("other content")
-)
+var tagPattern = regexp.MustCompile(`^(#[0-9a-f]{8})(#[0-9a-f]{8})?$`)
 
 // identity distinguishes a payment of a message from others with the same accounts and amount.
-// The ledger stores the IDs and memos that it yields, so their derivation must never change.
+// The ledger stores the IDs and memos that it yields, so every release must recognize those of earlier ones.
 type identity struct {
 	// references has the value of each of IDElements, or "".
 	references [indexInstructionID + 1]string
 	remittance string
 	details    []byte
-	// tag is a digest of the references, the parties, the requested date and remittance. A UETR or
+	// tag is a digest of the references, the parties, the requested date, remittance and extraDigest. A UETR or
 	// else a TxId has a second digest, so that a payment is recognized if only one of the two changes.
 	tag string
+	// releasedTag is the tag that release 3c61a0d gives the payment.
+	releasedTag string
+	dates       []string
+	extraDigest string
 	// fallbackID, unless empty, replaces the EndToEndId as the ID once another payment has used that.
 	fallbackID string
 	// requestedTime and creationTime are zero if the message omits them.
@@ -56,24 +52,53 @@ func newIdentity(payment *iso20022.Payment, isPooled bool) identity {
 	i := identity{
 		remittance: payment.Remittance, details: payment.Details, isPooled: isPooled,
 		requestedTime: payment.NotBefore, creationTime: payment.CreationTime,
+		dates: payment.Dates, extraDigest: payment.ExtraDigest,
 	}
 	for index, text := range []string{payment.UETR, payment.TransactionID, payment.EndToEndID, payment.InstructionID} {
-		if !strings.EqualFold(text, iso20022.NotProvided) {
-			i.references[index] = text
-		}
+		i.references[index] = removePlaceholder(text)
 	}
-	endToEndID, content := i.references[indexEndToEndID], append(slices.Clip(payment.IdentityFields), i.remittance)
-	uniqueReference := cmp.Or(i.references[indexUETR], i.references[indexTransactionID])
+	i.releasedTag, i.tag = i.computeContentDigests(payment.Parties, i.dates)
+	endToEndID, uniqueReference := i.references[indexEndToEndID], i.getUniqueReference()
 	if uniqueReference == "" {
-		i.tag = formatTag(slices.Concat(i.references[:], content)...)
 		return i
 	}
-	i.tag = formatTag(append(content, endToEndID)...) + formatTag(uniqueReference)
+	i.releasedTag += formatTag(uniqueReference)
+	if endToEndID == "" {
+		// The ID shows the UETR, so the tag can show the TxId.
+		uniqueReference = cmp.Or(i.references[indexTransactionID], uniqueReference)
+	}
+	i.tag += formatTag(uniqueReference)
 	// A customer can correct a reused EndToEndId, but a bank must pass it on unchanged.
 	if id := cmp.Or(i.references[indexUETR], i.formatLocalID()); payment.IsInterbank && id != endToEndID {
 		i.fallbackID = id
 	}
 	return i
+}
+
+// removePlaceholder returns "" for a reference that is not provided.
+func removePlaceholder(reference string) string {
+	if strings.EqualFold(reference, iso20022.NotProvided) {
+		return ""
+	}
+	return reference
+}
+
+func (i *identity) getUniqueReference() string {
+	return cmp.Or(i.references[indexUETR], i.references[indexTransactionID])
+}
+
+// computeContentDigests returns the first digests that releasedTag and tag have with dates as the requested dates.
+func (i *identity) computeContentDigests(parties, dates []string) (released, current string) {
+	content := slices.Concat(parties, dates, []string{i.remittance})
+	if i.getUniqueReference() == "" {
+		content = slices.Concat(i.references[:], content)
+	} else {
+		content = append(content, i.references[indexEndToEndID])
+	}
+	if released = formatTag(content...); i.extraDigest == "" {
+		return released, released
+	}
+	return released, formatTag(append(content, i.extraDigest)...)
 }
 
 func formatTag(fields ...string) string {
@@ -116,40 +141,4 @@ func splitTag(memo string) (contentDigest, referenceDigest string) {
 func IsUniqueTag(memo string) bool {
 	_, referenceDigest := splitTag(memo)
 	return referenceDigest != ""
-}
-
-// mayHaveText reports whether memo is text, or is a tag, whose text is encrypted.
-func mayHaveText(memo, text string) bool { return memo == text || tagPattern.MatchString(memo) }
-
-// MatchReceipt returns nil if receipt, whatever its ID, is for the very payment at index.
-// Otherwise its error completes the sentence "the ID was used for".
-func (f *File) MatchReceipt(index int, receipt *types.Receipt) error {
-	transfer := &f.Transfers[index]
-	paid, err := receipt.ParseTransfer(f.decimals)
-	switch {
-	case err != nil || paid.From != transfer.From || paid.To != transfer.To || paid.Amount != transfer.Amount:
-		return errOtherContent
-	case paid.Memo == transfer.Memo || (f.Message == nil && mayHaveText(paid.Memo, transfer.Memo)):
-		return nil
-	case f.Message == nil:
-		return errOtherContent
-	}
-	// A transfer without a tag comes from another format or an earlier release.
-	switch i := &f.identities[index]; {
-	case paid.Memo != i.remittance:
-		return errors.New("a payment with another party, reference, requested date or remittance text")
-	case receipt.BlockTime.Add(maxClockSkew).Before(i.requestedTime):
-		return errors.New("a payment before the requested date")
-	case paid.ID == i.references[indexUETR]: // A UETR is globally unique.
-	case (i.isPooled || i.hasTwoIDs() || paid.ID != transfer.ID) && !f.isStatedID(index, paid.ID):
-		return fmt.Errorf("a transfer that does not show whether it is this payment (pass --id-element %s if an earlier "+
-			"release or another file has paid this very payment, and otherwise change that reference)",
-			IDElements[max(0, slices.Index(i.references[:], paid.ID))])
-	}
-	return nil
-}
-
-// isStatedID reports whether id is the value of Options.IDElement in the payment at index.
-func (f *File) isStatedID(index int, id string) bool {
-	return f.idElement != "" && f.identities[index].references[slices.Index(IDElements, f.idElement)] == id
 }

@@ -17,7 +17,7 @@ func (p *parser) readMessage(input io.Reader) (err error) {
 		return errors.New("the file is XML, to which --encoding, --decimal-separator, --amount-unit and --sheet do not apply")
 	}
 	p.problems.isXML, p.fallbackIDs = true, map[string]bool{}
-	p.file.Message, err = iso20022.Read(input, func(payment *iso20022.Payment) {
+	p.file.Message, err = iso20022.Read(input, p.hasByteOrderMark, func(payment *iso20022.Payment) {
 		transfer, err := p.convertPayment(payment)
 		if err != nil {
 			err = fmt.Errorf("line %d, id %.64q: %w", payment.LineNumber, transfer.ID, err)

@@ -56,7 +56,7 @@ type Options struct {
 	// AmountUnit is UnitMajor, UnitMinor or, to refuse zero-padded integers, empty.
 	AmountUnit     string
 	IgnoredColumns []string
-	// HasTextIDs accepts IDs that a spreadsheet would convert to numbers or dates.
+	// HasTextIDs accepts IDs that a spreadsheet would convert to numbers or dates, and IDs that are not in Unicode NFC.
 	HasTextIDs bool
 	// Sheet selects one of a workbook's sheets.
 	Sheet string
@@ -81,8 +81,12 @@ type File struct {
 	idElement       string
 	rowNumberByID   map[string]int
 	importedAliases AliasesByID
-	// memos is built by the first call of hasMemo.
-	memos map[string]bool
+	directory       Directory
+	hasTextIDs      bool
+	// isSigned is set by NewSignedFile.
+	isSigned bool
+	// ownTransfers has the IDs and memos under which the payments of Message can settle. isOwnTransfer builds it.
+	ownTransfers map[[2]string]bool
 	// identities has one element per transfer of Message.
 	identities []identity
 	// encodedIDs has the possible bytes of each ID in CSV that is not ASCII, by the index of its transfer.
@@ -109,7 +113,7 @@ type parser struct {
 // well-formed ISO 20022 message; then only its Message and its IDs are valid.
 func Read(input io.Reader, options Options) (*File, error) {
 	p := &parser{Options: options, file: File{
-		decimals: options.Decimals, idElement: options.IDElement,
+		decimals: options.Decimals, idElement: options.IDElement, directory: options.Directory, hasTextIDs: options.HasTextIDs,
 		rowNumberByID: map[string]int{}, encodedIDs: map[int][]string{},
 	}}
 	err := p.readAnyFormat(input)

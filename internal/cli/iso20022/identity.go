@@ -1,0 +1,99 @@
+package iso20022
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"slices"
+	"strings"
+)
+
+const (
+	// digestKeyPrefix precedes, in fields, the name of each of identifyingElements that has a digest.
+	digestKeyPrefix    = "@digest/"
+	documentNumberPath = "RmtInf/Strd/RfrdDocInf/Nb"
+)
+
+var (
+	// identifyingElements say whom a payment is between, or what it is for. All their descendants count.
+	identifyingElements = strings.Fields("RmtInf RltdRmtInf Purp Tax UltmtDbtr UltmtCdtr Dbtr Cdtr")
+	// undigestedPaths are the prefixes of the descendants that Payment has in its other fields.
+	undigestedPaths = append([]string{"RmtInf/Ustrd", "RmtInf/Strd/CdtrRefInf/", documentNumberPath}, namePaths...)
+)
+
+// addIdentifyingText adds the text of the element at path to the digest of its ancestor in identifyingElements, if any.
+func (f fields) addIdentifyingText(path, text []byte) {
+	if text = bytes.TrimSpace(text); len(text) == 0 {
+		return
+	}
+	ancestor, _, _ := bytes.Cut(path, []byte("/"))
+	hasPrefix := func(prefix string) bool { return bytes.HasPrefix(path, []byte(prefix)) }
+	if slices.Contains(identifyingElements, string(ancestor)) && !slices.ContainsFunc(undigestedPaths, hasPrefix) {
+		key := digestKeyPrefix + string(ancestor)
+		f[key] = hashTexts(f[key], string(path), string(text))
+	}
+}
+
+func hashTexts(texts ...string) string {
+	digest := sha256.Sum256([]byte(strings.Join(texts, fieldTerminator)))
+	return string(digest[:])
+}
+
+// computeExtraDigest returns Payment.ExtraDigest. An account identifies its party, whose address can then change.
+func (f fields) computeExtraDigest(p *Payment) string {
+	var texts []string
+	if number := f[documentNumberPath]; number != "" && number != p.Remittance {
+		texts = append(texts, number)
+	}
+	for _, element := range identifyingElements {
+		hasAccount := (element == debtorPaths.element && p.Debtor.hasAccount()) || (element == creditorPaths.element && p.Creditor.hasAccount())
+		if digest := f[digestKeyPrefix+element]; digest != "" && !hasAccount {
+			texts = append(texts, digest)
+		}
+	}
+	if len(texts) == 0 {
+		return ""
+	}
+	return hashTexts(texts...)
+}
+
+func (p *Party) hasAccount() bool { return p.IBAN != "" || p.AccountNumber != "" }
+
+func (f fields) listParties(debtor, creditor *Party) []string {
+	return append([]string{debtor.formatAccount(), creditor.formatAccount()}, f.listValues(namePaths...)...)
+}
+
+func (f fields) formatRemittance() string {
+	return cmp.Or(strings.Join(f.listValues("RmtInf/Strd/CdtrRefInf/Ref", "RmtInf/Ustrd"), " "), f[documentNumberPath])
+}
+
+// Summary is what the details of a transfer show of its payment. Its fields are those of Payment.
+type Summary struct {
+	References
+	// Parties starts with the accounts of the debtor and the creditor.
+	Parties    []string
+	Creditor   Party
+	Remittance string
+	// Texts has every remittance text and reference.
+	Texts []string
+}
+
+// SummarizeDetails returns nil if plaintext is empty or malformed.
+func SummarizeDetails(plaintext []byte) *Summary {
+	details, err := DecodeDetails(plaintext)
+	if err != nil || len(details) == 0 {
+		return nil
+	}
+	f := fields(details)
+	for path, text := range f {
+		f[path] = strings.ReplaceAll(text, repeatSeparator, " ")
+	}
+	// The details lack the agents, and an error concerns a payment that was never sent.
+	debtor, _ := f.parseParty(&debtorPaths)
+	creditor, _ := f.parseParty(&creditorPaths)
+	return &Summary{
+		References: References{f["PmtId/InstrId"], f["PmtId/EndToEndId"], f["PmtId/TxId"], f["PmtId/UETR"]},
+		Parties:    f.listParties(&debtor, &creditor), Creditor: creditor, Remittance: f.formatRemittance(),
+		Texts: f.listValues("RmtInf/Strd/CdtrRefInf/Ref", "RmtInf/Ustrd", documentNumberPath, "RmtInf/Strd/AddtlRmtInf"),
+	}
+}

@@ -1,0 +1,164 @@
+package payfile
+
+import (
+	"fmt"
+	"math/big"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+)
+
+var (
+	timeOfDayPattern = regexp.MustCompile(`(?:^|[t ])(\d\d?):(\d\d)(?::(\d\d)(?:[.,]\d+)?)? ?(am|pm|z)?$`)
+	dateFieldPattern = regexp.MustCompile(`\d+|[^\d\-/., 年月日]+`)
+	// fieldOrders are the sequences of year, month and day that spreadsheets read and write.
+	fieldOrders = strings.Fields("ym my md dm ymd dmy mdy")
+	// serialEpoch is day 0 of a spreadsheet's date values.
+	serialEpoch = time.Date(1899, 12, 30, 0, 0, 0, 0, time.UTC)
+
+	monthsByName = indexMonthNames(
+		"january januar jänner janvier enero gennaio janeiro januari sty янв",
+		"february februar février févr febrero febbraio fevereiro februari lut фев",
+		"march märz mrz mars marzo março maart mrt мар",
+		"april avril abril aprile kwi апр",
+		"may mai mayo maggio maio mei maj май",
+		"june juni juin junio giugno junho cze июн",
+		"july juli juillet juil julio luglio julho lip июл",
+		"august août agosto augustus augusti sie авг",
+		"september sept septembre septiembre settembre setembro wrz сен",
+		"october oktober octobre octubre ottobre outubro paź окт",
+		"november novembre noviembre novembro lis ноя",
+		"december dezember décembre diciembre dicembre dezembro gru дек")
+)
+
+// indexMonthNames maps the names of each month, and their first three and four letters, to its number.
+func indexMonthNames(namesByMonth ...string) map[string]int {
+	months := map[string]int{}
+	for index, names := range namesByMonth {
+		for name := range strings.FieldsSeq(names) {
+			letters := []rune(name)
+			for _, length := range []int{3, 4, len(letters)} {
+				months[string(letters[:min(length, len(letters))])] = index + 1
+			}
+		}
+	}
+	return months
+}
+
+// The values of dateField.form.
+const (
+	formShortNumber = "N"
+	formYear        = "Y"
+	formMonthName   = "M"
+)
+
+type dateField struct {
+	value int
+	form  string
+}
+
+// addDateKeys adds each date or time that the lower-case text may mean. IDs of one layout, such as
+// 01/02/2027 and 02/01/2027, have the same order of fields, so they match only if all fields are equal.
+func (k *idKeys) addDateKeys(text string) {
+	text, minutes, seconds, hasTime := cutTimeOfDay(text)
+	if text == "" && hasTime {
+		k.addKey(aliasSpelling, fmt.Sprint("time ", minutes, seconds), "")
+		return
+	}
+	fields, layout := parseDateFields(text)
+	if seconds >= 0 {
+		layout += " with seconds"
+	}
+	keyCount := len(k.keys)
+	for _, order := range fieldOrders {
+		date, isValid := assignDateFields(fields, order)
+		if !isValid {
+			continue
+		}
+		// A spreadsheet's default format omits the seconds, and it adds the current year to a date without one.
+		dayKey := fmt.Sprint("day ", date.Month(), date.Day(), minutes)
+		if !strings.Contains(order, "y") {
+			k.addKey(aliasSpelling, dayKey, layout)
+			k.addLossyKey(aliasSpelling, dayKey, layout, false)
+			continue
+		}
+		k.addKey(aliasSpelling, fmt.Sprint(dayKey, " ", date.Year()%100), layout)
+		if k.addLossyKey(aliasSpelling, dayKey, layout, true); minutes == 0 {
+			const secondsPerDay = 24 * 60 * 60
+			k.addKey(aliasSpelling, formatNumberKey(big.NewRat(date.Unix()-serialEpoch.Unix(), secondsPerDay)), layout)
+		}
+	}
+	if len(k.keys) > keyCount {
+		k.addKey(aliasSpelling, fmt.Sprint("fields ", layout, fields, minutes, seconds), "")
+	}
+}
+
+// cutTimeOfDay removes a time from the end of text. minutes count from midnight. seconds is -1 if a date omits them.
+func cutTimeOfDay(text string) (date string, minutes, seconds int, hasTime bool) {
+	match := timeOfDayPattern.FindStringSubmatch(text)
+	if match == nil {
+		return text, 0, -1, false
+	}
+	date = strings.TrimSuffix(text, match[0])
+	// The pattern admits only digits, and omitted seconds are 0.
+	hour, _ := strconv.Atoi(match[1])
+	minute, _ := strconv.Atoi(match[2])
+	if seconds, _ = strconv.Atoi(match[3]); match[3] == "" && date != "" {
+		seconds = -1
+	}
+	switch match[4] {
+	case "am":
+		hour %= 12
+	case "pm":
+		hour = hour%12 + 12
+	}
+	return date, hour*60 + minute, seconds, true
+}
+
+// parseDateFields returns no fields unless text has only numbers, month names and separators.
+// The layout has the separators and the form of each field.
+func parseDateFields(text string) (fields []dateField, layout string) {
+	isValid := true
+	layout = dateFieldPattern.ReplaceAllStringFunc(text, func(token string) string {
+		field := dateField{monthsByName[token], formMonthName}
+		if number, err := strconv.Atoi(token); err == nil && len(token) <= 2 {
+			field = dateField{number, formShortNumber}
+		} else if err == nil && len(token) == 4 && number >= serialEpoch.Year() {
+			field = dateField{number, formYear}
+		} else if field.value == 0 {
+			isValid = false
+		}
+		fields = append(fields, field)
+		return field.form
+	})
+	if !isValid {
+		return nil, ""
+	}
+	return fields, layout
+}
+
+// assignDateFields returns the date that fields mean in order. It is in a leap year if order has no year.
+func assignDateFields(fields []dateField, order string) (date time.Time, isValid bool) {
+	if len(fields) != len(order) {
+		return date, false
+	}
+	const century = 2000
+	year, month, day := century, 0, 1
+	for index, field := range fields {
+		switch role := order[index]; {
+		case role == 'y' && field.form == formYear:
+			year = field.value
+		case role == 'y' && field.form == formShortNumber:
+			year = century + field.value
+		case role == 'm' && field.form != formYear:
+			month = field.value
+		case role == 'd' && field.form == formShortNumber:
+			day = field.value
+		default:
+			return date, false
+		}
+	}
+	date = time.Date(year, time.Month(month), day, 0, 0, 0, 0, time.UTC)
+	return date, int(date.Month()) == month && date.Day() == day
+}

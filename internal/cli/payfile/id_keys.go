@@ -1,0 +1,146 @@
+package payfile
+
+import (
+	"math/big"
+	"regexp"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+
+	"marlowe.example/marrow/internal/cli/xlsx"
+)
+
+// shownDigits is the number of digits to which a spreadsheet's default format rounds a decimal fraction.
+const shownDigits = 10
+
+// numberPatterns capture the sign, the integer part, the fraction, the exponent and a percent sign, for each decimal separator.
+var numberPatterns = []*regexp.Regexp{
+	regexp.MustCompile(`^([+-]?)(\d*|\d{1,3}(?:[, '’]\d{3})+)(?:\.(\d*))?([eE][+-]?\d{1,3})?( ?%)?$`),
+	regexp.MustCompile(`^([+-]?)(\d*|\d{1,3}(?:[. '’]\d{3})+)(?:,(\d*))?([eE][+-]?\d{1,3})?( ?%)?$`),
+}
+
+// idKey is one interpretation of an ID. Two IDs with the same text in a key may be one ID that a program has rewritten.
+type idKey struct {
+	text string
+	// layout, unless empty, is that of a date. IDs with the same layout do not match by this key.
+	layout string
+	// kind is that of Alias.
+	kind string
+}
+
+// idKeys collects the keys of one ID.
+type idKeys struct {
+	keys []idKey
+	// isPaid is set for the ID of a ledger entry, and not for that of a new row.
+	isPaid bool
+}
+
+func (k *idKeys) addKey(kind, text, layout string) {
+	k.keys = append(k.keys, idKey{text, layout, kind})
+}
+
+// addLossyKey adds a key that matches only between an original and the result of a conversion that loses
+// information. Two originals with the same result stay distinct.
+func (k *idKeys) addLossyKey(kind, text, layout string, isOriginal bool) {
+	direction := "<"
+	if isOriginal == k.isPaid {
+		direction = ">"
+	}
+	k.addKey(kind, direction+text, layout)
+}
+
+// listIDKeys returns what id means to a spreadsheet or in another encoding, or nil if every program preserves it.
+func listIDKeys(id string, isPaid bool) []idKey {
+	k := idKeys{isPaid: isPaid}
+	composed := norm.NFC.String(id)
+	if !isASCII(id) {
+		k.addKey(aliasNormalization, "text "+composed, "")
+		k.addEncodingKeys(id)
+		if composed != id {
+			k.addEncodingKeys(composed)
+		}
+	}
+	k.addSubstitutionKeys(composed)
+	// A spreadsheet also converts full-width digits.
+	text := strings.ToLower(norm.NFKC.String(trimCell(id)))
+	if text == "true" || text == "false" {
+		k.addKey(aliasSpelling, "boolean "+text, "")
+	} else if strings.ContainsAny(text, digits) {
+		k.addNumberKeys(text)
+		k.addDateKeys(text)
+	}
+	return k.keys
+}
+
+// addEncodingKeys adds the bytes from which text may have been decoded. If they are UTF-8, it adds their keys too.
+func (k *idKeys) addEncodingKeys(text string) {
+	for _, encoded := range listEncodedForms(text) {
+		k.addKey(aliasDecoding, "bytes "+encoded, "")
+		if len(encoded) < len(text) && utf8.ValidString(encoded) {
+			k.addEncodingKeys(norm.NFC.String(encoded))
+		}
+	}
+}
+
+// addSubstitutionKeys covers an encoder that writes a question mark for each character that it lacks.
+func (k *idKeys) addSubstitutionKeys(id string) {
+	masked := strings.Map(func(character rune) rune {
+		if character >= utf8.RuneSelf {
+			return '?'
+		}
+		return character
+	}, id)
+	if masked != id {
+		k.addLossyKey(aliasDecoding, "mask "+masked, "", true)
+	}
+	if strings.Contains(id, "?") {
+		k.addLossyKey(aliasDecoding, "mask "+masked, "", false)
+	}
+}
+
+func (k *idKeys) addNumberKeys(text string) {
+	for _, pattern := range numberPatterns {
+		match := pattern.FindStringSubmatch(text)
+		if match == nil {
+			continue
+		}
+		sign, whole, fraction, exponent := match[1], removeNonDigits(match[2]), match[3], match[4]
+		value, isValid := new(big.Rat).SetString(sign + whole + "." + fraction + exponent)
+		if !isValid {
+			continue
+		}
+		if match[5] != "" {
+			value.Quo(value, big.NewRat(100, 1))
+		}
+		k.addKey(aliasSpelling, formatNumberKey(value), "")
+		// Only a new ID can be a rounded one. In the other direction, consecutive IDs would match.
+		if whole = strings.TrimLeft(whole, "0"); k.isPaid && exponent == "" {
+			k.addRoundedKey(sign, whole, fraction)
+		}
+	}
+}
+
+// addRoundedKey adds the value that a spreadsheet saves for a number with too many digits.
+func (k *idKeys) addRoundedKey(sign, whole, fraction string) {
+	rounded := ""
+	if excessCount := len(whole) - xlsx.Precision; excessCount > 0 {
+		rounded = sign + whole[:xlsx.Precision] + strings.Repeat("0", excessCount)
+	} else if value, _ := new(big.Rat).SetString(sign + "0" + whole + "." + fraction); len(whole)+len(fraction) > shownDigits {
+		rounded = value.FloatString(max(0, shownDigits-max(1, len(whole))))
+	}
+	if value, isValid := new(big.Rat).SetString(rounded); isValid {
+		k.addKey(aliasSpelling, formatNumberKey(value), "")
+	}
+}
+
+func formatNumberKey(value *big.Rat) string { return "number " + value.RatString() }
+
+func removeNonDigits(text string) string {
+	return strings.Map(func(character rune) rune {
+		if !strings.ContainsRune(digits, character) {
+			return -1
+		}
+		return character
+	}, text)
+}

@@ -1,0 +1,158 @@
+package payfile
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/cli/iso20022"
+)
+
+// A payment whose ID is its UETR or TxId gets another ID if its sender exports it again with a new
+// or omitted one. Its tag and its details still show what it has in common with the settled transfer.
+
+const (
+	// maxResendDelay bounds how much later a sender dates a payment that it sends again. It is less than any month.
+	maxResendDelay = 27 * 24 * time.Hour
+	// maxDateShiftDays bounds the change of the requested date that is detectable from a tag alone. It is less than a week.
+	maxDateShiftDays = 6
+)
+
+// getResendStart returns the block time before which a transfer with a reused reference is another payment.
+// It is zero if the payment has no requested date.
+func (i *identity) getResendStart() time.Time {
+	if i.requestedTime.IsZero() {
+		return time.Time{}
+	}
+	if !i.creationTime.IsZero() && i.creationTime.Before(i.requestedTime) {
+		return i.creationTime.Add(-maxResendDelay)
+	}
+	return i.requestedTime.Add(-maxResendDelay)
+}
+
+// getResendStart returns zero for a transfer that was signed offline, whose dates are unknown.
+func (f *File) getResendStart(index int) time.Time {
+	if f.Message == nil {
+		return time.Time{}
+	}
+	return f.identities[index].getResendStart()
+}
+
+// mayBeNewExport reports whether the ID of the transfer at index is a reference that a new export can change.
+func (f *File) mayBeNewExport(index int) bool {
+	transfer := &f.Transfers[index]
+	if f.Message == nil {
+		_, reference := splitTag(transfer.Memo)
+		return f.isSigned && reference != "" && (iso20022.IsUETR(transfer.ID) || reference == formatTag(transfer.ID))
+	}
+	i := &f.identities[index]
+	return i.getUniqueReference() != "" && transfer.ID != i.references[indexEndToEndID]
+}
+
+// listContentDigests returns the first digests that the payment's tag has in any release, with its requested date,
+// and with a close one or none.
+func (i *identity) listContentDigests() (sameDate, otherDates []string) {
+	parties := iso20022.SummarizeDetails(i.details).Parties
+	listDigests := func(dates ...string) []string {
+		released, current := i.computeContentDigests(parties, dates)
+		return slices.Compact([]string{released, current})
+	}
+	center := i.requestedTime
+	if center.IsZero() {
+		center = time.Now()
+	}
+	otherDates = listDigests()
+	for days := -maxDateShiftDays; days <= maxDateShiftDays; days++ {
+		otherDates = append(otherDates, listDigests(center.AddDate(0, 0, days).Format(time.DateOnly))...)
+	}
+	return listDigests(i.dates...), otherDates
+}
+
+// listExportKeys returns the keys of which each transfer that fails checkNewExport has one.
+func (f *File) listExportKeys(index int) []string {
+	if !f.mayBeNewExport(index) {
+		return nil
+	}
+	if f.Message == nil {
+		return []string{f.Transfers[index].Memo}
+	}
+	i := &f.identities[index]
+	keys := slices.Concat(i.listContentDigests())
+	if transactionID := i.references[indexTransactionID]; transactionID != "" {
+		keys = append(keys, formatTag(transactionID))
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+// paidExport is a settled payment with a UETR or a TxId.
+type paidExport struct {
+	*apitypes.Entry
+	// summary is nil if the key cannot read the details.
+	summary *iso20022.Summary
+}
+
+func (p *paidExport) listKeys() []string {
+	content, reference := splitTag(p.Memo)
+	keys := []string{p.Memo, content, reference}
+	if p.summary != nil && p.summary.TransactionID != "" {
+		keys = append(keys, formatTag(p.summary.TransactionID))
+	}
+	return keys
+}
+
+// showsTransactionID reports whether the ID is that of formatLocalID, which starts with the TxId.
+func (p *paidExport) showsTransactionID(endToEndID string) bool {
+	_, reference := splitTag(p.Memo)
+	return strings.HasSuffix(p.ID, formatTag(endToEndID)) || (reference == formatTag(p.ID) && !iso20022.IsUETR(p.ID))
+}
+
+// checkNewExport fails if the payment at index may be paid, which has the same payee and amount.
+func (f *File) checkNewExport(index int, paid *paidExport) error {
+	evidence := "the same parties, date, text and TxId"
+	if f.Message != nil {
+		evidence = f.identities[index].findCommonIdentity(paid)
+	}
+	if evidence == "" || paid.BlockTime.Before(f.getResendStart(index)) {
+		return nil
+	}
+	return fmt.Errorf("id %q may repeat the transfer of %s to %v that settled as %q at height %d with %s: "+
+		"remove the payment if it is that one, and otherwise change its references or its text",
+		f.Transfers[index].ID, paid.Amount, paid.To, paid.ID, paid.Height, evidence)
+}
+
+// findCommonIdentity returns why the payment may be paid, or "" if it is another one.
+func (i *identity) findCommonIdentity(paid *paidExport) string {
+	endToEndID, transactionID := i.references[indexEndToEndID], i.references[indexTransactionID]
+	content, reference := splitTag(paid.Memo)
+	sameDate, otherDates := i.listContentDigests()
+	hasSameContent := slices.Contains(sameDate, content)
+	hasSimilarContent := hasSameContent || slices.Contains(otherDates, content)
+	hasSameTransactionID := transactionID != "" && reference == formatTag(transactionID) &&
+		(hasSimilarContent || paid.ID == endToEndID || paid.ID == i.formatLocalID())
+	switch summary := paid.summary; {
+	case hasSameContent && endToEndID != "":
+		return "the same EndToEndId, parties, date and text"
+	case hasSameTransactionID || (summary != nil && i.hasSameReferencesAndAccounts(summary)):
+		return "the same EndToEndId and TxId"
+	case !hasSimilarContent:
+	case summary != nil:
+		hasTwoUETRs := i.references[indexUETR] != "" && summary.UETR != ""
+		if hasTwoTransactionIDs := transactionID != "" && summary.TransactionID != ""; !hasTwoUETRs && !hasTwoTransactionIDs {
+			return "the same EndToEndId, parties and text, and no reference that differs"
+		}
+	case endToEndID != "" && transactionID != "" && !paid.showsTransactionID(endToEndID):
+		return "the same EndToEndId, parties and text, and a TxId that only the owner key can compare"
+	}
+	return ""
+}
+
+func (i *identity) hasSameReferencesAndAccounts(paid *iso20022.Summary) bool {
+	const accountCount = 2
+	own := iso20022.SummarizeDetails(i.details)
+	return i.references[indexTransactionID] != "" && own.TransactionID == paid.TransactionID &&
+		removePlaceholder(paid.EndToEndID) == i.references[indexEndToEndID] &&
+		slices.Equal(own.Parties[:accountCount], paid.Parties[:accountCount])
+}

@@ -1,0 +1,112 @@
+package payfile
+
+import (
+	"time"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/cli/iso20022"
+	"marlowe.example/marrow/types"
+)
+
+// RepeatSearch finds the rows that may repeat a settled transfer of the same payee and amount under another ID.
+type RepeatSearch struct {
+	file   *File
+	groups map[groupKey]*rowGroup
+	// StartTime is the block time before which no transfer can match. It is zero if any can.
+	StartTime time.Time
+}
+
+type groupKey struct {
+	to     types.Account
+	amount string
+}
+
+// rowGroup has the rows with one payee and amount.
+type rowGroup struct {
+	indexes []int
+	// rowsByIDKey and rowsByExportKey are built for the first transfer that has the payee and amount.
+	rowsByIDKey     map[string][]keyedRow
+	rowsByExportKey map[string][]int
+}
+
+type keyedRow struct {
+	index  int
+	layout string
+}
+
+// MayHaveOtherID reports whether ListAliases or a RepeatSearch can find the transfer at index under another ID.
+func (f *File) MayHaveOtherID(index int) bool {
+	return f.mayBeNewExport(index) || len(listIDKeys(f.Transfers[index].ID, false)) > 0 || len(f.ListAliases(index)) > 0
+}
+
+// NewRepeatSearch returns the search for the rows at indexes, or nil if no transfer can match them.
+func (f *File) NewRepeatSearch(indexes []int) *RepeatSearch {
+	s := &RepeatSearch{file: f, groups: map[groupKey]*rowGroup{}}
+	for _, index := range indexes {
+		transfer, startTime := &f.Transfers[index], time.Time{}
+		if isASCII(transfer.ID) && len(listIDKeys(transfer.ID, false)) == 0 {
+			if !f.mayBeNewExport(index) {
+				continue
+			}
+			startTime = f.getResendStart(index)
+		}
+		if len(s.groups) == 0 || startTime.Before(s.StartTime) {
+			s.StartTime = startTime
+		}
+		key := groupKey{transfer.To, types.FormatAmount(transfer.Amount, f.decimals)}
+		if s.groups[key] == nil {
+			s.groups[key] = new(rowGroup)
+		}
+		s.groups[key].indexes = append(s.groups[key].indexes, index)
+	}
+	if len(s.groups) == 0 {
+		return nil
+	}
+	return s
+}
+
+// MatchEntry adds to causes, by index, why a row may repeat entry, which is a transfer of the paying member.
+// readDetails returns the plaintext of its details, or nil.
+func (s *RepeatSearch) MatchEntry(entry *apitypes.Entry, readDetails func() ([]byte, error), causes map[int]error) error {
+	f, group := s.file, s.groups[groupKey{entry.To, entry.Amount}]
+	if group == nil {
+		return nil
+	}
+	if group.rowsByIDKey == nil {
+		group.buildIndexes(f)
+	}
+	if len(group.rowsByIDKey) > 0 && !f.HasID(entry.ID) {
+		for _, key := range listIDKeys(entry.ID, true) {
+			for _, row := range group.rowsByIDKey[key.text] {
+				if causes[row.index] == nil && (key.layout == "" || key.layout != row.layout) {
+					causes[row.index] = newRewrittenIDError(f.Transfers[row.index].ID, Alias{entry.ID, key.kind}, types.StatusSettled)
+				}
+			}
+		}
+	}
+	if len(group.rowsByExportKey) == 0 || !IsUniqueTag(entry.Memo) || f.isOwnTransfer(entry.ID, entry.Memo) {
+		return nil
+	}
+	plaintext, err := readDetails()
+	paid := &paidExport{entry, iso20022.SummarizeDetails(plaintext)}
+	for _, key := range paid.listKeys() {
+		for _, index := range group.rowsByExportKey[key] {
+			if causes[index] == nil {
+				causes[index] = f.checkNewExport(index, paid)
+			}
+		}
+	}
+	return err
+}
+
+func (g *rowGroup) buildIndexes(f *File) {
+	g.rowsByIDKey, g.rowsByExportKey = map[string][]keyedRow{}, map[string][]int{}
+	for _, index := range g.indexes {
+		for _, key := range listIDKeys(f.Transfers[index].ID, false) {
+			g.rowsByIDKey[key.text] = append(g.rowsByIDKey[key.text], keyedRow{index, key.layout})
+		}
+		for _, key := range f.listExportKeys(index) {
+			g.rowsByExportKey[key] = append(g.rowsByExportKey[key], index)
+		}
+	}
+}
