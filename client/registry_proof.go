@@ -10,14 +10,16 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// maxRegistryAge bounds for how long a node can present a replaced key as the current one.
-const maxRegistryAge = types.MaxTransactionLifetime
-
-// ReadRegistry calls verify with the state root of a recent final block, and with a node's
-// manifest and registry section for that root. If verify fails, it tries another node.
+// ReadRegistry calls verify with a state root that includes every block that was final at the call, by the local
+// clock, and with a node's manifest and registry section for that root. If verify fails, it tries another node.
 func (c *Client) ReadRegistry(ctx context.Context, verify func(root types.Hash, manifest, registry []byte) error) error {
 	if c.config.Genesis == nil {
 		return ErrNoGenesis
+	}
+	// A header has the state root of its parent, so it must be of a later slot than the present one.
+	minTime := time.Now().Add(c.config.Genesis.SlotDuration())
+	if err := c.waitForBlockTime(ctx, minTime); err != nil {
+		return fmt.Errorf("the members' current keys need a block that is later than this machine's clock: %w", err)
 	}
 	var firstHeight uint64
 	_, err := callChecked(ctx, c, "/v1/registry", nil, func(current *attempt, proof *apitypes.RegistryProof) error {
@@ -25,9 +27,9 @@ func (c *Client) ReadRegistry(ctx context.Context, verify func(root types.Hash, 
 			return err
 		}
 		header := proof.Finality.ProvenHeader()
-		if age := time.Since(c.config.Genesis.SlotEnd(header.Slot)); age > maxRegistryAge {
-			return fmt.Errorf("the members' keys are proven for block %d, which is %v old, expected at most %v",
-				header.Height, age.Round(time.Second), maxRegistryAge)
+		if blockTime := c.config.Genesis.SlotEnd(header.Slot); blockTime.Before(minTime) {
+			return fmt.Errorf("the members' keys are proven for block %d, whose time is %v, expected at least %v",
+				header.Height, blockTime, minTime.UTC())
 		}
 		// Waiting for only one block keeps a member that changes its key in each block from delaying others.
 		if firstHeight = cmp.Or(firstHeight, header.Height); proof.IsOutdated && header.Height <= firstHeight {

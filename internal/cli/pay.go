@@ -15,6 +15,8 @@ type payFlags struct {
 	paymentFile
 	keyPath, resultsPath string
 	isDryRun             bool
+	// inputComment is the result of archiveEarlierResults.
+	inputComment string
 }
 
 func (a *app) newPayCommand() *cobra.Command {
@@ -41,6 +43,12 @@ Nothing is sent unless every row is valid.`
 func (a *app) payFile(ctx context.Context, flags *payFlags) error {
 	if flags.path == "-" && flags.resultsPath == "" && !flags.isDryRun {
 		return newUsageError("a payment file on standard input needs --results FILE")
+	}
+	if !flags.isDryRun {
+		var err error
+		if flags.inputComment, err = flags.archiveEarlierResults(); err != nil {
+			return err
+		}
 	}
 	key, err := readSigningKey(flags.keyPath)
 	if err != nil {
@@ -78,7 +86,7 @@ func (a *app) preparePayments(ctx context.Context, c *connection, flags *payFlag
 		r.paidDetails = &paidDetails{connection: c, member: member.Name, key: key, plaintextsByHeight: map[uint64]map[uint32][]byte{}}
 	}
 	if !flags.isDryRun {
-		r.results = selectResultsFile(file, flags.path, flags.resultsPath)
+		r.results, r.inputComment = flags.selectResultsFile(file.Message != nil), flags.inputComment
 		err = r.results.checkWritable()
 	}
 	if err == nil && refusal == nil {

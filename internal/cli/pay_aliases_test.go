@@ -20,7 +20,7 @@ func newPayingFixture(t *testing.T, earlier ...types.Transfer) (f *reportingFixt
 	if len(earlier) > 0 {
 		f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, earlier...))
 	}
-	f.network.FinalizeBlock() // The proof of the keys needs a block.
+	f.network.FinalizeBlockAfter(time.Hour, nil) // The proof of the keys needs a block that is later than the clock.
 	f.network.StartFinalizing()
 	directory := f.writeFile([]byte("AAAADEFF,member-0\nBBBBDEFF,member-1\n"))
 	return f, " --key " + f.writeKey(f.network.MemberKeys[0]) + " --directory " + directory

@@ -1,14 +1,11 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"strconv"
-	"strings"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/base/safetext"
@@ -61,16 +58,6 @@ func (r *paymentRun) summarizeOutcomes() paymentSummary {
 	return summary
 }
 
-// selectResultsFile returns the file at path, or by default beside the payment file.
-func selectResultsFile(file *payfile.File, inputPath, path string) outputFile {
-	suffix, marker := ".results.csv", strings.Join(resultColumns, ",")
-	if file.Message != nil {
-		suffix, marker = ".results.xml", iso20022.StatusReportMarker
-	}
-	defaultPath := strings.TrimSuffix(inputPath, filepath.Ext(inputPath)) + suffix
-	return outputFile{flag: "--results", path: cmp.Or(path, defaultPath), marker: marker}
-}
-
 // answerRefusal writes the status of a refused message, unless the node knows a payment
 // of it. A sender issues rejected payments again, and no lookup proves that no other run
 // has paid them. So the status is pending unless no run can pay the message.
@@ -107,7 +94,11 @@ func (r *paymentRun) writeStatusReport(output io.Writer) error {
 		status, reason := getStatus(&r.outcomes[index])
 		results[index] = iso20022.Result{Status: status, Reason: reason}
 	}
-	return r.Message.WriteStatusReport(output, results)
+	if err := r.Message.WriteStatusReport(output, results); err != nil {
+		return err
+	}
+	_, err := io.WriteString(output, r.inputComment)
+	return err
 }
 
 func (r *paymentRun) writeResults(output io.Writer) error {
@@ -133,7 +124,7 @@ func (r *paymentRun) writeResults(output io.Writer) error {
 func (r *paymentRun) reportResults(sendErr error) error {
 	summary := r.summarizeOutcomes()
 	summary.ResultsFile = r.results.path
-	err := errors.Join(sendErr, r.results.write(r.writeResults), r.app.printResult(summary, func() {
+	err := errors.Join(sendErr, r.writeResultsFile(), r.app.printResult(summary, func() {
 		r.app.printTable(
 			row{"Settled:", fmt.Sprintf("%d of %d rows, in total %s; receipts verified", summary.SettledCount, summary.RowCount, summary.SettledAmount)},
 			row{"Rejected:", summary.RejectedCount}, row{"ID conflicts:", summary.ConflictCount},

@@ -28,7 +28,9 @@ type paymentRun struct {
 	member     string
 	key        *types.PrivateKey
 	results    outputFile
-	isDryRun   bool
+	// inputComment ends a status report, and identifies the answered file.
+	inputComment string
+	isDryRun     bool
 	// paidDetails is nil unless key is the member's owner key.
 	paidDetails *paidDetails
 	// outcomes has one element per transfer.
@@ -43,6 +45,9 @@ type paymentRun struct {
 // selectRemaining finds the rows that no earlier run has paid.
 func (r *paymentRun) selectRemaining(ctx context.Context) error {
 	r.outcomes, r.isDeferred = make([]client.Outcome, len(r.Transfers)), map[int]bool{}
+	if err := r.skipInheritedIDs(ctx); err != nil {
+		return err
+	}
 	if err := r.lookUpOutcomes(ctx, r.listUnpaidIndexes()); err != nil {
 		return err
 	}

@@ -81,8 +81,12 @@ func (c *connection) checkSignedTransfers(ctx context.Context, document *transac
 		query.IDs = append(query.IDs, transfer.ID)
 	}
 	lookups, err := c.LookupOutcomes(ctx, query)
-	if err != nil || slices.ContainsFunc(lookups, func(lookup client.Lookup) bool { return lookup.Status != types.StatusUnknown }) {
+	if err != nil || !slices.ContainsFunc(lookups, func(lookup client.Lookup) bool { return lookup.Receipt == nil }) {
 		return err
+	}
+	if slices.ContainsFunc(lookups, func(lookup client.Lookup) bool { return lookup.Status != types.StatusUnknown }) {
+		// An earlier signature may have other details, and may still settle.
+		return WithExitCode(ExitUnknownOutcome, c.checkReaders(ctx, &raw))
 	}
 	member, list, err := c.identifyMember(ctx, *raw.GetMemberKey())
 	if err != nil {

@@ -45,6 +45,11 @@ func (f fields) computeExtraDigest(p *Payment) string {
 	if number := f[documentNumberPath]; number != "" && number != p.Remittance {
 		texts = append(texts, number)
 	}
+	for _, party := range []*Party{&p.Debtor, &p.Creditor} {
+		if party.AccountNumber != party.taggedNumber {
+			texts = append(texts, party.Role, party.AccountNumber)
+		}
+	}
 	for _, element := range identifyingElements {
 		hasAccount := (element == debtorPaths.element && p.Debtor.hasAccount()) || (element == creditorPaths.element && p.Creditor.hasAccount())
 		if digest := f[digestKeyPrefix+element]; digest != "" && !hasAccount {
@@ -57,7 +62,10 @@ func (f fields) computeExtraDigest(p *Payment) string {
 	return hashTexts(texts...)
 }
 
-func (p *Party) hasAccount() bool { return p.IBAN != "" || p.AccountNumber != "" }
+// hasAccount reports whether p has an IBAN or an account number that is not a placeholder.
+func (p *Party) hasAccount() bool {
+	return p.IBAN != "" || (p.UnqualifiedNumber != "" && !strings.EqualFold(p.UnqualifiedNumber, NotProvided))
+}
 
 func (f fields) listParties(debtor, creditor *Party) []string {
 	return append([]string{debtor.formatAccount(), creditor.formatAccount()}, f.listValues(namePaths...)...)

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math/big"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -63,6 +64,8 @@ type messageReader struct {
 	messageTotals, batchTotals totals
 	// controlErr is the first error in a header or a control value.
 	controlErr error
+	// inheritedBytes sums the details that the payments have copied from their headers.
+	inheritedBytes int
 }
 
 // Read calls visit for each payment in input, which may have an envelope around
@@ -138,6 +141,15 @@ func (r *messageReader) readPayment(parent fields) error {
 	if err != nil {
 		return err
 	}
+	for path, text := range parent {
+		if slices.Contains(detailPaths, path) {
+			r.inheritedBytes += len(text)
+		}
+	}
+	if r.inheritedBytes > baseInheritedBytes+len(r.references)*inheritedBytesPerPayment {
+		return fmt.Errorf("the payments repeat more than %d MiB and %d bytes each of their headers' names, addresses "+
+			"and accounts: shorten those, or split the message", baseInheritedBytes>>20, inheritedBytesPerPayment)
+	}
 	payment := newPayment(r.definition, parent, own)
 	payment.LineNumber = lineNumber
 	amount := parseDecimal(payment.Amount)
@@ -153,6 +165,12 @@ func (r *messageReader) readPayment(parent fields) error {
 	}
 	return nil
 }
+
+// These bound the memory of the details, because each payment has a copy of what it inherits.
+const (
+	baseInheritedBytes       = 64 << 20
+	inheritedBytesPerPayment = 512
+)
 
 // MaxPayments bounds the payments of one message.
 const MaxPayments = 2_000_000

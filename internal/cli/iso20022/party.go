@@ -17,6 +17,10 @@ type Party struct {
 	IBAN string
 	// AccountNumber is unique only at Bank. Its branch, issuer and scheme precede it, each with a colon.
 	AccountNumber string
+	// UnqualifiedNumber is Othr/Id alone.
+	UnqualifiedNumber string
+	// taggedNumber is AccountNumber, unless Othr/Id is NotProvided and a proxy replaces it.
+	taggedNumber string
 	// Bank holds the account. Its one identifier is NotProvided if the message names no bank.
 	Bank []string
 	// AgentElement, unless empty, is the element that makes the bank Agent settle for the party.
@@ -47,8 +51,12 @@ func (f fields) parseParty(paths *partyPaths) (Party, error) {
 		if party.AccountNumber = strings.Join(append(qualifiers, number), ":"); party.IBAN != "" {
 			return party, fmt.Errorf("the %s has both %s and %s", paths.role, paths.iban, paths.number)
 		}
-	} else if proxy := f[paths.proxy]; proxy != "" && party.IBAN == "" {
+	}
+	party.UnqualifiedNumber, party.taggedNumber = f[paths.number], party.AccountNumber
+	// Since version 2019 of the messages, an account with a proxy must have an Id too.
+	if proxy := f[paths.proxy]; proxy != "" && !party.hasAccount() {
 		party.AccountNumber = "PRXY:" + proxy
+		party.taggedNumber = cmp.Or(party.taggedNumber, party.AccountNumber)
 	}
 	for index := range paths.agents {
 		if agent := &paths.agents[index]; f.hasElement(agent.element) {
@@ -74,5 +82,5 @@ func (p *Party) formatAccount() string {
 	if p.IBAN != "" {
 		return p.IBAN
 	}
-	return p.AccountNumber + "@" + strings.Join(p.Bank, ",")
+	return p.taggedNumber + "@" + strings.Join(p.Bank, ",")
 }

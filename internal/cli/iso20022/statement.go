@@ -1,10 +1,10 @@
 package iso20022
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"encoding/xml"
 	"errors"
@@ -18,8 +18,6 @@ import (
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/types"
 )
-
-const spoolBufferBytes = 64 << 10
 
 // StatementOptions describe a statement.
 type StatementOptions struct {
@@ -45,7 +43,6 @@ type Statement struct {
 	StatementOptions
 	accounts   map[uint32]*accountStatement
 	spool      *os.File
-	spoolInput *bufio.Writer
 	spoolBytes int64
 	// encoder writes one entry at a time to encoded.
 	encoder *xml.Encoder
@@ -54,11 +51,14 @@ type Statement struct {
 
 type accountStatement struct {
 	openingBalance, closingBalance uint64
-	// extents locate the account's entries in the spool.
-	extents []extent
+	// first and last locate the account's entries, which are a linked list in the spool. They are zero if it has none.
+	first, last extent
 }
 
-type extent struct{ start, end int64 }
+// extent locates a record in the spool: an entry, and then the extent of the account's next one.
+type extent struct{ Start, End int64 }
+
+const extentBytes = 16
 
 // NewStatement returns an empty statement, which the caller must close.
 func NewStatement(options StatementOptions) (*Statement, error) {
@@ -68,7 +68,7 @@ func NewStatement(options StatementOptions) (*Statement, error) {
 	}
 	_ = os.Remove(spool.Name()) // A killed process then leaves no file. On Windows this fails, and Close removes it.
 	s := &Statement{StatementOptions: options, accounts: map[uint32]*accountStatement{}, spool: spool}
-	s.spoolInput, s.encoder = bufio.NewWriterSize(spool, spoolBufferBytes), xml.NewEncoder(&s.encoded)
+	s.encoder = xml.NewEncoder(&s.encoded)
 	return s, nil
 }
 
@@ -115,31 +115,44 @@ func (s *Statement) spoolEntry(account *accountStatement, entry *statementEntry)
 	if err := s.encoder.EncodeElement(entry, xml.StartElement{Name: xml.Name{Local: "Ntry"}}); err != nil {
 		return err
 	}
-	if last := len(account.extents) - 1; last < 0 || account.extents[last].end != s.spoolBytes {
-		account.extents = append(account.extents, extent{start: s.spoolBytes})
+	s.encoded.Write(make([]byte, extentBytes))
+	record, previous := extent{s.spoolBytes, s.spoolBytes + int64(s.encoded.Len())}, account.last
+	s.spoolBytes, account.last = record.End, record
+	if _, err := s.encoded.WriteTo(io.NewOffsetWriter(s.spool, record.Start)); err != nil || previous == (extent{}) {
+		account.first = record
+		return err
 	}
-	byteCount, err := s.encoded.WriteTo(s.spoolInput)
-	s.spoolBytes += byteCount
-	account.extents[len(account.extents)-1].end = s.spoolBytes
-	return err
+	return binary.Write(io.NewOffsetWriter(s.spool, previous.End-extentBytes), binary.LittleEndian, record)
+}
+
+// copyEntries writes the linked list that starts at record.
+func (s *Statement) copyEntries(output io.Writer, record extent) error {
+	var buffer []byte
+	for record != (extent{}) {
+		size := int(record.End - record.Start)
+		buffer = slices.Grow(buffer[:0], size)[:size]
+		if _, err := s.spool.ReadAt(buffer, record.Start); err != nil {
+			return err
+		}
+		_, writeErr := output.Write(buffer[:size-extentBytes])
+		_, decodeErr := binary.Decode(buffer[size-extentBytes:], binary.LittleEndian, &record)
+		if err := cmp.Or(writeErr, decodeErr); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // WriteMessage writes the message, with one Stmt per account.
 func (s *Statement) WriteMessage(output io.Writer, period Period) error {
-	if err := s.spoolInput.Flush(); err != nil {
-		return err
-	}
 	s.getAccount(s.Selector.Number) // A message needs a Stmt, even for a period before the member's admission.
 	w := startDocument(output, "camt.053.001.08", "BkToCstmrStmt")
 	period.From, period.To = period.From.In(s.TimeZone), period.To.In(s.TimeZone)
-	buffer := make([]byte, spoolBufferBytes)
 	for _, number := range slices.Sorted(maps.Keys(s.accounts)) {
 		w.openElement("Stmt")
 		s.writeAccountHeader(w, number, period)
-		for _, e := range s.accounts[number].extents {
-			if w.err == nil {
-				_, w.err = io.CopyBuffer(struct{ io.Writer }{output}, io.NewSectionReader(s.spool, e.start, e.end-e.start), buffer)
-			}
+		if w.err == nil {
+			w.err = s.copyEntries(output, s.accounts[number].first)
 		}
 		w.closeElement()
 	}

@@ -69,8 +69,10 @@ func (f *File) ListAliases(index int) []Alias {
 		}
 	}
 	if f.Message != nil {
-		addAliases(aliasReference, f.identities[index].references[:]...)
-		addAliases(aliasReference, f.identities[index].formatLocalID())
+		i := &f.identities[index]
+		addAliases(aliasReference, slices.DeleteFunc(append(slices.Clone(i.references[:]), i.formatLocalID()), func(id string) bool {
+			return i.isEndToEndIDSkipped && id == i.references[indexEndToEndID]
+		})...)
 	}
 	addAliases(aliasDecoding, f.listOtherDecodings(index)...)
 	addAliases(aliasSpelling, listOtherSpellings(ownID)...)

@@ -19,13 +19,16 @@ const (
 
 	datePartSyntax = `(\d\d?|(19|20)\d\d)`
 	monthSyntax    = `(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)`
-	timeSyntax     = `\d\d?:\d\d(:\d\d)?`
+	timeSyntax     = `(\d+:\d\d?(:\d\d?)?([.,]\d+)?( ?[ap]m)?|\d\d? ?[ap]m)`
+	numberSyntax   = `(\d+([.,]\d{3})*([.,]\d*)?|[.,]\d+)(e[+-]?0*\d{1,3})?`
+	// affixSyntax is a sign, a currency symbol, a percent sign, or a parenthesis of a negative amount.
+	affixSyntax = `[-+()%\p{Sc} ]*`
 )
 
 var (
 	// convertedIDPattern matches what a spreadsheet converts to a number, a date, a time or a Boolean.
 	convertedIDPattern = regexp.MustCompile(`(?i)^(` + strings.Join([]string{
-		`[+-]?(\d+([.,]\d{3})*([.,]\d*)?|[.,]\d+)(e[+-]?\d{1,3})?%?`,
+		affixSyntax + numberSyntax + affixSyntax, `=.+`,
 		datePartSyntax + `([-/.]` + datePartSyntax + `){1,2}([T ]` + timeSyntax + `)?`,
 		datePartSyntax + `[-/ ]?` + monthSyntax + `([-/ ]?` + datePartSyntax + `)?`,
 		monthSyntax + `[-/ ]?` + datePartSyntax,

@@ -7,10 +7,11 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 )
 
 var (
-	timeOfDayPattern = regexp.MustCompile(`(?:^|[t ])(\d\d?):(\d\d)(?::(\d\d)(?:[.,]\d+)?)? ?(am|pm|z)?$`)
+	timeOfDayPattern = regexp.MustCompile(`(?:^|[t ])(\d\d?):(\d\d?)(?::(\d\d?)(?:[.,]\d+)?)? ?(am|pm|z)?$`)
 	dateFieldPattern = regexp.MustCompile(`\d+|[^\d\-/., 年月日]+`)
 	// fieldOrders are the sequences of year, month and day that spreadsheets read and write.
 	fieldOrders = strings.Fields("ym my md dm ymd dmy mdy")
@@ -61,15 +62,15 @@ type dateField struct {
 // addDateKeys adds each date or time that the lower-case text may mean. IDs of one layout, such as
 // 01/02/2027 and 02/01/2027, have the same order of fields, so they match only if all fields are equal.
 func (k *idKeys) addDateKeys(text string) {
-	text, minutes, seconds, hasTime := cutTimeOfDay(text)
-	if text == "" && hasTime {
-		k.addKey(aliasSpelling, fmt.Sprint("time ", minutes, seconds), "")
+	dateText, minutes, seconds, hasTime := cutTimeOfDay(text)
+	timeLayout := digitGroupPattern.ReplaceAllString(text[len(dateText):], "0")
+	if dateText == "" && hasTime {
+		k.addKey(aliasSpelling, fmt.Sprint("time ", minutes, seconds), timeLayout)
+		k.addKey(aliasSpelling, "fields "+trimLeadingZeros(text), "")
 		return
 	}
-	fields, layout := parseDateFields(text)
-	if seconds >= 0 {
-		layout += " with seconds"
-	}
+	fields, layout := parseDateFields(dateText)
+	layout += timeLayout
 	keyCount := len(k.keys)
 	for _, order := range fieldOrders {
 		date, isValid := assignDateFields(fields, order)
@@ -90,23 +91,25 @@ func (k *idKeys) addDateKeys(text string) {
 		}
 	}
 	if len(k.keys) > keyCount {
-		k.addKey(aliasSpelling, fmt.Sprint("fields ", layout, fields, minutes, seconds), "")
+		k.addKey(aliasSpelling, fmt.Sprint("fields ", layout, fields, trimLeadingZeros(text[len(dateText):])), "")
 	}
 }
 
-// cutTimeOfDay removes a time from the end of text. minutes count from midnight. seconds is -1 if a date omits them.
+func trimLeadingZeros(text string) string {
+	return digitGroupPattern.ReplaceAllStringFunc(text, func(number string) string { return strings.TrimLeft(number, "0") })
+}
+
+// cutTimeOfDay removes a time from the end of text. minutes count from midnight.
 func cutTimeOfDay(text string) (date string, minutes, seconds int, hasTime bool) {
 	match := timeOfDayPattern.FindStringSubmatch(text)
 	if match == nil {
-		return text, 0, -1, false
+		return text, 0, 0, false
 	}
 	date = strings.TrimSuffix(text, match[0])
 	// The pattern admits only digits, and omitted seconds are 0.
 	hour, _ := strconv.Atoi(match[1])
 	minute, _ := strconv.Atoi(match[2])
-	if seconds, _ = strconv.Atoi(match[3]); match[3] == "" && date != "" {
-		seconds = -1
-	}
+	seconds, _ = strconv.Atoi(match[3])
 	switch match[4] {
 	case "am":
 		hour %= 12
@@ -119,12 +122,12 @@ func cutTimeOfDay(text string) (date string, minutes, seconds int, hasTime bool)
 // parseDateFields returns no fields unless text has only numbers, month names and separators.
 // The layout has the separators and the form of each field.
 func parseDateFields(text string) (fields []dateField, layout string) {
-	isValid := true
+	isValid, hasMonthName := true, strings.ContainsFunc(text, unicode.IsLetter)
 	layout = dateFieldPattern.ReplaceAllStringFunc(text, func(token string) string {
 		field := dateField{monthsByName[token], formMonthName}
 		if number, err := strconv.Atoi(token); err == nil && len(token) <= 2 {
 			field = dateField{number, formShortNumber}
-		} else if err == nil && len(token) == 4 && number >= serialEpoch.Year() {
+		} else if err == nil && len(token) == 4 && (number >= serialEpoch.Year() || hasMonthName) {
 			field = dateField{number, formYear}
 		} else if field.value == 0 {
 			isValid = false

@@ -4,6 +4,7 @@ import (
 	"math/big"
 	"regexp"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
@@ -16,14 +17,16 @@ const shownDigits = 10
 
 // numberPatterns capture the sign, the integer part, the fraction, the exponent and a percent sign, for each decimal separator.
 var numberPatterns = []*regexp.Regexp{
-	regexp.MustCompile(`^([+-]?)(\d*|\d{1,3}(?:[, '’]\d{3})+)(?:\.(\d*))?([eE][+-]?\d{1,3})?( ?%)?$`),
-	regexp.MustCompile(`^([+-]?)(\d*|\d{1,3}(?:[. '’]\d{3})+)(?:,(\d*))?([eE][+-]?\d{1,3})?( ?%)?$`),
+	regexp.MustCompile(`^([+-]?)(\d*|\d{1,3}(?:[, '’]\d{3})+)(?:\.(\d*))?(e[+-]?0*\d{1,3})?( ?%)?$`),
+	regexp.MustCompile(`^([+-]?)(\d*|\d{1,3}(?:[. '’]\d{3})+)(?:,(\d*))?(e[+-]?0*\d{1,3})?( ?%)?$`),
 }
+
+var digitGroupPattern = regexp.MustCompile(`\d+`)
 
 // idKey is one interpretation of an ID. Two IDs with the same text in a key may be one ID that a program has rewritten.
 type idKey struct {
 	text string
-	// layout, unless empty, is that of a date. IDs with the same layout do not match by this key.
+	// layout, unless empty, is the sequence of symbols and fields. IDs with the same layout do not match by this key.
 	layout string
 	// kind is that of Alias.
 	kind string
@@ -69,6 +72,10 @@ func listIDKeys(id string, isPaid bool) []idKey {
 	} else if strings.ContainsAny(text, digits) {
 		k.addNumberKeys(text)
 		k.addDateKeys(text)
+		// A spreadsheet writes only IDs that are convertible themselves.
+		if isPaid || len(k.keys) > 0 || convertedIDPattern.MatchString(text) {
+			k.addDigitKey(text)
+		}
 	}
 	return k.keys
 }
@@ -132,6 +139,16 @@ func (k *idKeys) addRoundedKey(sign, whole, fraction string) {
 	if value, isValid := new(big.Rat).SetString(rounded); isValid {
 		k.addKey(aliasSpelling, formatNumberKey(value), "")
 	}
+}
+
+// addDigitKey covers the notations that addNumberKeys and addDateKeys do not know, such as (123) for -123
+// or 100:30 for 100:30:00: a program has changed the symbols, and kept the numbers between them.
+func (k *idKeys) addDigitKey(text string) {
+	if strings.ContainsFunc(strings.TrimRight(text, "apm"), unicode.IsLetter) {
+		return
+	}
+	key := strings.TrimRight(trimLeadingZeros(strings.Join(digitGroupPattern.FindAllString(text, -1), " ")), " ")
+	k.addKey(aliasSpelling, "digits "+key, digitGroupPattern.ReplaceAllString(text, "0"))
 }
 
 func formatNumberKey(value *big.Rat) string { return "number " + value.RatString() }

@@ -46,6 +46,8 @@ type identity struct {
 	requestedTime, creationTime time.Time
 	// isPooled is set if an account of the transfer serves other parties too.
 	isPooled bool
+	// isEndToEndIDSkipped is set by SkipEndToEndID.
+	isEndToEndIDSkipped bool
 }
 
 func newIdentity(payment *iso20022.Payment, isPooled bool) identity {

@@ -141,7 +141,7 @@ func (p *parser) readAnyFormat(source io.Reader) error {
 	}
 	p.hasByteOrderMark = startsWithByteOrderMark(string(signature))
 	text := bufio.NewReaderSize(decodeText(input, p.Encoding), readBufferBytes)
-	if prefix, _ := text.Peek(readBufferBytes); bytes.HasPrefix(bytes.TrimSpace(prefix), []byte("<")) {
+	if startsWithTag(text) {
 		return p.readMessage(text)
 	}
 	if isTooLarge(source) {
@@ -155,6 +155,16 @@ func (p *parser) readAnyFormat(source io.Reader) error {
 		return err
 	}
 	return t.checkHasHeader()
+}
+
+// IsMessage reports whether Read takes input for an ISO 20022 message. It consumes a prefix of input.
+func IsMessage(input io.Reader) bool {
+	return startsWithTag(bufio.NewReaderSize(decodeText(input, nil), readBufferBytes))
+}
+
+func startsWithTag(text *bufio.Reader) bool {
+	prefix, _ := text.Peek(readBufferBytes)
+	return bytes.HasPrefix(bytes.TrimSpace(prefix), []byte("<"))
 }
 
 func decodeText(input io.Reader, fallback encoding.Encoding) io.Reader {

@@ -87,8 +87,11 @@ func (f *File) matchReleasedTag(index int, paidID string, paidDetails []byte) er
 	if i.extraDigest == "" || bytes.Equal(paidDetails, i.details) {
 		return nil
 	}
-	if paid := iso20022.SummarizeDetails(paidDetails); paid != nil && !slices.Equal(paid.Texts, iso20022.SummarizeDetails(i.details).Texts) {
-		return errOtherPayment
+	if paid := iso20022.SummarizeDetails(paidDetails); paid != nil {
+		own := iso20022.SummarizeDetails(i.details)
+		if !slices.Equal(paid.Texts, own.Texts) || paid.Creditor.AccountNumber != own.Creditor.AccountNumber {
+			return errOtherPayment
+		}
 	}
 	return f.checkStatedID(index, paidID)
 }

@@ -96,7 +96,9 @@ func (d Directory) resolveAccount(party *iso20022.Party, isInterbank bool) (rout
 	if err != nil {
 		return route{}, err
 	}
-	if account, isValid := parseLedgerAccount(party.AccountNumber); isValid {
+	// In upper case, it may also be a domestic number, unless it names the bank's own member.
+	number := strings.ToLower(party.UnqualifiedNumber)
+	if account, isValid := parseLedgerAccount(number); isValid && (number == party.UnqualifiedNumber || account.Member == bank.Member) {
 		if bank.isListed() && bank.Member != account.Member {
 			return route{}, fmt.Errorf("the %s's account is %v, but its bank %.64q is member %q",
 				party.Role, account, party.Bank, bank.Member)

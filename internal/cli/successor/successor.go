@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/storage/usedids"
 	"marlowe.example/marrow/types"
@@ -104,7 +105,7 @@ func (e *exporter) replayAndWriteIDs(
 			}
 		}
 	}
-	return usedids.Export(ctx, vfs.Default, path, blocks, inherited, laterIDs...)
+	return usedids.ExportWithMarkers(ctx, vfs.Default, path, blocks, payfile.ListMarkerDigests, inherited, laterIDs...)
 }
 
 // recordBlock collects proofs of possession, which a state of version 1 does not hold.

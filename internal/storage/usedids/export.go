@@ -25,13 +25,22 @@ func Export(
 	ctx context.Context, fs vfs.FS, path string, blocks iter.Seq2[*types.Block, error], inherited *Set,
 	otherIDs ...types.IDDigest,
 ) (types.Hash, error) {
-	return exporter{ctx, fs, defaultIDsPerRun}.exportIDs(path, blocks, inherited, otherIDs...)
+	return ExportWithMarkers(ctx, fs, path, blocks, nil, inherited, otherIDs...)
+}
+
+// ExportWithMarkers is Export with the further IDs that listMarkers, unless nil, returns for each item of blocks.
+func ExportWithMarkers(
+	ctx context.Context, fs vfs.FS, path string, blocks iter.Seq2[*types.Block, error],
+	listMarkers func(*types.BlockItem) []types.IDDigest, inherited *Set, otherIDs ...types.IDDigest,
+) (types.Hash, error) {
+	return exporter{ctx, fs, defaultIDsPerRun, listMarkers}.exportIDs(path, blocks, inherited, otherIDs...)
 }
 
 type exporter struct {
-	ctx       context.Context
-	fs        vfs.FS
-	idsPerRun int
+	ctx         context.Context
+	fs          vfs.FS
+	idsPerRun   int
+	listMarkers func(*types.BlockItem) []types.IDDigest
 }
 
 func (e exporter) exportIDs(
@@ -71,7 +80,7 @@ func appendSorted(tree *table.TreeWriter, rows []table.Row) {
 	}
 }
 
-// writeRuns stores the IDs of blocks in file, as sets of at most idsPerRun, and otherIDs with the last set.
+// writeRuns stores the IDs of blocks in file, as sets of about idsPerRun, and otherIDs with the last set.
 func (e exporter) writeRuns(
 	file vfs.File, blocks iter.Seq2[*types.Block, error], otherIDs []types.IDDigest,
 ) (runs []*Set, _ error) {
@@ -87,7 +96,12 @@ func (e exporter) writeRuns(
 			return nil, err
 		}
 		for item := range block.Items() {
-			if rows = append(rows, newRow(item.Digest())); len(rows) == e.idsPerRun {
+			if e.listMarkers != nil {
+				for _, digest := range e.listMarkers(&item) {
+					rows = append(rows, newRow(digest))
+				}
+			}
+			if rows = append(rows, newRow(item.Digest())); len(rows) >= e.idsPerRun {
 				writeRun()
 			}
 		}

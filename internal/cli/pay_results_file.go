@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"marlowe.example/marrow/internal/cli/iso20022"
+	"marlowe.example/marrow/internal/cli/payfile"
+)
+
+// previousSuffix ends the name of an earlier run's results, until this run has written its own.
+const previousSuffix = ".previous"
+
+// selectResultsFile returns the file at --results, or by default beside the payment file.
+func (f *payFlags) selectResultsFile(isMessage bool) outputFile {
+	suffix, marker := ".results.csv", strings.Join(resultColumns, ",")
+	if isMessage {
+		suffix, marker = ".results.xml", iso20022.StatusReportMarker
+	}
+	defaultPath := strings.TrimSuffix(f.path, filepath.Ext(f.path)) + suffix
+	return outputFile{flag: "--results", path: cmp.Or(f.resultsPath, defaultPath), marker: marker}
+}
+
+// archiveEarlierResults renames the results of an earlier run, which would pass for those of the payment file if
+// this run ended without any. Only the answer to the very same message stays, which ends with the returned comment.
+func (f *payFlags) archiveEarlierResults() (inputComment string, err error) {
+	isCSV, inputComment := inspectPaymentFile(f.path)
+	isMessage, isExplicit := inputComment != "", f.resultsPath != ""
+	csvResults, report := f.selectResultsFile(false), f.selectResultsFile(true)
+	if isSameFile(f.path, f.resultsPath) {
+		return inputComment, nil
+	}
+	// The name of an unreadable or empty file is all that shows its format.
+	hasXMLName := strings.EqualFold(filepath.Ext(f.path), ".xml")
+	if isExplicit || isCSV || (!isMessage && !hasXMLName) {
+		err = csvResults.moveToPrevious()
+	}
+	if (isExplicit || hasXMLName || !isCSV) && (!isMessage || !hasFileSuffix(report.path, inputComment)) {
+		err = errors.Join(err, report.moveToPrevious())
+	}
+	return inputComment, err
+}
+
+// inspectPaymentFile returns zero values unless path is a regular file with content, which can be read twice.
+// messageComment is an XML comment with the digest of a message.
+func inspectPaymentFile(path string) (isTable bool, messageComment string) {
+	if info, err := os.Stat(path); path == "-" || err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return false, ""
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return false, ""
+	}
+	defer file.Close()
+	digest := sha256.New()
+	if !payfile.IsMessage(io.TeeReader(file, digest)) {
+		return true, ""
+	}
+	if _, err := io.Copy(digest, file); err != nil {
+		return false, ""
+	}
+	return false, fmt.Sprintf("<!-- SHA-256 of the answered file: %x -->\n", digest.Sum(nil))
+}
+
+func isSameFile(firstPath, secondPath string) bool {
+	first, firstErr := os.Stat(firstPath)
+	second, secondErr := os.Stat(secondPath)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}
+
+// hasFileSuffix reports whether path is a regular file that ends with suffix.
+func hasFileSuffix(path, suffix string) bool {
+	info, err := os.Stat(path)
+	if err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	tail := make([]byte, len(suffix))
+	_, err = file.ReadAt(tail, info.Size()-int64(len(suffix)))
+	return err == nil && bytes.Equal(tail, []byte(suffix))
+}
+
+func (f outputFile) locatePrevious() outputFile {
+	f.path += previousSuffix
+	return f
+}
+
+// hasMarker reports whether f is a regular file of its kind.
+func (f outputFile) hasMarker() bool {
+	info, err := os.Stat(f.path)
+	return err == nil && info.Mode().IsRegular() && info.Size() > 0 && f.checkReplaceable() == nil
+}
+
+// moveToPrevious does nothing unless f is a file of its kind. It keeps a symbolic link, and empties its target.
+func (f outputFile) moveToPrevious() error {
+	if !f.hasMarker() {
+		return nil
+	}
+	previous := f.locatePrevious()
+	if err := previous.checkWritable(); err != nil {
+		return err
+	}
+	source, err := os.Open(f.path)
+	if err == nil {
+		defer source.Close()
+		err = previous.write(func(output io.Writer) error {
+			_, err := io.Copy(output, source)
+			return err
+		})
+	}
+	if _, linkErr := os.Readlink(f.path); err == nil && linkErr == nil {
+		err = os.Truncate(f.path, 0)
+	} else if err == nil {
+		err = os.Remove(f.path)
+	}
+	if errors.Is(err, os.ErrNotExist) {
+		return nil // A concurrent run has moved it.
+	}
+	return WithExitCode(ExitUsage, err)
+}
+
+// writeResultsFile replaces the results of earlier runs.
+func (r *paymentRun) writeResultsFile() error {
+	if err := r.results.write(r.writeResults); err != nil {
+		return err
+	}
+	if previous := r.results.locatePrevious(); previous.hasMarker() {
+		_ = os.Remove(previous.path) // The results are complete without this.
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package payfile
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+// isRepeatFound reports whether a row with newID may repeat a transfer with paidID and the same payee and amount.
+func isRepeatFound(paidID, newID string) bool {
+	payee := types.Account{Member: "birch"}
+	search := NewSignedFile([]types.Transfer{{ID: newID, To: payee, Amount: 100}}, nil, 2).NewRepeatSearch([]int{0})
+	causes := map[int]error{}
+	if search != nil {
+		testnet.Must(0, search.MatchEntry(&apitypes.Entry{ID: paidID, To: payee, Amount: "1.00"}, nil, causes))
+	}
+	return causes[0] != nil
+}
+
+func TestRewrittenIDsAreFound(t *testing.T) {
+	for _, pair := range [][2]string{
+		{"1001.000000", "1001"}, {"0001001.00000000", "1001"}, {"01.2027", "1.2027"}, {"1,001", "1001"}, {"1001,50", "1001.5"},
+		{"27E0001", "270"}, {"10%", "0.1"}, {"(123)", "-123"}, {"123-", "-123"}, {"$5", "$5.00"}, {"１２３", "123"}, {"true", "TRUE"},
+		{"2027-01", "Jan-27"}, {"2027-01", "01.01.2027"}, {"2027-01", "1/1/27"}, {"2027-01", "46388"}, {"2027-03", "Mrz 27"},
+		{"2027-02", "févr.-27"}, {"2027-01", "2027年1月"}, {"2027-1", "2027-01"}, {"1-2", "2-Jan"}, {"1-2", "01.02.2027"}, {"1.5", "01. Mai"},
+		{"2027-01-09T10:00:07.5", "1/9/2027 10:00"}, {"2027-01-09 15:00", "1/9/27 3:00 PM"}, {"DEC-0001", "12/01/01"},
+		{"1:2", "01:02:00 AM"}, {"100:30", "100:30:00"}, {"3 PM", "03:00:00 PM"}, {"15:00", "3:00 PM"},
+		{"Müller-Jo\u0308rg", "Müller-Jörg"}, {"Müller-Jo\u0308rg", "Mu\u0308ller-Jörg"},
+		{"pensja-£ukasz", "pensja-Łukasz"}, {"lohn-MŸller", "lohn-Müller"}, {"Ñ÷åò-17", "Счет-17"}, {"MÃ¤rz", "März"},
+		{"MÃƒÂ¤rz", "März"}, {"MuÌˆller", "Müller"}, {"pensja-?ukasz", "pensja-Łukasz"}, {"????-17", "Счет-17"},
+	} {
+		if !isRepeatFound(pair[0], pair[1]) || !isRepeatFound(pair[1], pair[0]) {
+			t.Errorf("the IDs %q do not match in both directions", pair)
+		}
+	}
+	for paidID, roundedID := range map[string]string{"1234567890123456789": "1234567890123450000", "20270109.123456": "20270109.12"} {
+		if !isRepeatFound(paidID, roundedID) {
+			t.Errorf("ID %q does not match %q", roundedID, paidID)
+		}
+	}
+}
+
+func TestSequencesOfIDsAreDistinct(t *testing.T) {
+	start := time.Date(2026, 12, 25, 9, 0, 0, 0, time.UTC)
+	sequences := [][]string{
+		{"Аренда-январь", "Аренда-февраль", "Аренда-март"}, {"家賃一月", "家賃二月", "家賃三月"}, {"Müller-1", "Möller-1", "Mäller-1", "Muller-1"},
+	}
+	addSequence := func(count int, formatID func(number int) string) {
+		ids := make([]string, count)
+		for index := range ids {
+			ids[index] = formatID(index)
+		}
+		sequences = append(sequences, ids)
+	}
+	for _, format := range []string{"%d", "%06d", "2027-%d", "2027-%04d", "27/%d", "7.%03d", "20270109120000%04d", "März-%d", "INV-%d", "1-1-%d"} {
+		addSequence(40, func(number int) string { return fmt.Sprintf(format, number) })
+	}
+	for _, layout := range []string{"2006-01", "Jan-06", "01/2006", "06-01", "January 2006", "200601"} {
+		addSequence(26, func(number int) string { return start.AddDate(0, number, 0).Format(layout) })
+	}
+	for _, layout := range []string{"2006-01-02", "02/01/2006", "1/2/06", "2.1.2006", "2-Jan"} {
+		addSequence(45, func(number int) string { return start.AddDate(0, 0, number).Format(layout) })
+	}
+	for _, layout := range []string{"2006-01-02T15:04:05.000", "15:04:05.0"} {
+		addSequence(10, func(number int) string {
+			return start.Add(time.Duration(number) * 400 * time.Millisecond).Format(layout)
+		})
+	}
+	for _, ids := range sequences {
+		for index, newID := range ids {
+			for _, paidID := range ids[:index] {
+				if isRepeatFound(paidID, newID) {
+					t.Errorf("ID %q matches the earlier %q", newID, paidID)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package payfile
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"marlowe.example/marrow/types"
+)
+
+// A successor network inherits used IDs without their transfers, so it cannot show which payment has used an
+// EndToEndId. For each payment with a UETR or a TxId, it therefore also inherits markers: IDs that are
+// digests of parts of the tag. The successor's genesis covers them, so their derivation must never change.
+
+func formatMarker(fields ...string) string {
+	const markerBytes = 20
+	digest := sha256.Sum256([]byte(strings.Join(fields, "\x00")))
+	return fmt.Sprintf("#%x", digest[:markerBytes])
+}
+
+func formatReuseMarker(id string) string { return formatMarker("tagged", id) }
+
+func formatReferenceMarker(id, referenceDigest string) string {
+	return formatMarker("reference", id, referenceDigest)
+}
+
+func formatContentMarker(contentDigest string, amount uint64) string {
+	return formatMarker("content", contentDigest, strconv.FormatUint(amount, 10))
+}
+
+// ListMarkerDigests returns the markers that a successor network inherits with item.
+func ListMarkerDigests(item *types.BlockItem) (digests []types.IDDigest) {
+	if item.IsOperation {
+		return nil
+	}
+	transfer := item.Transfer()
+	content, reference := splitTag(transfer.Memo)
+	if reference == "" {
+		return nil
+	}
+	markers := []string{formatReuseMarker(transfer.ID), formatReferenceMarker(transfer.ID, reference)}
+	if item.Outcome == types.OutcomeSettled {
+		markers = append(markers, formatContentMarker(content, transfer.Amount))
+	}
+	for _, marker := range markers {
+		digests = append(digests, types.NewIDDigest(transfer.From.Member, marker))
+	}
+	return digests
+}
+
+// GetReuseMarker returns the marker of any payment with a UETR or a TxId that has the EndToEndId of the payment
+// at index as its ID. It returns "" if the payment has no fallback ID.
+func (f *File) GetReuseMarker(index int) string {
+	if f.Message == nil || !f.identities[index].hasTwoIDs() {
+		return ""
+	}
+	return formatReuseMarker(f.identities[index].references[indexEndToEndID])
+}
+
+// ListRepeatMarkers returns the markers of which one is used if a predecessor may have paid the payment at index.
+func (f *File) ListRepeatMarkers(index int) (markers []string) {
+	i := &f.identities[index]
+	for _, reference := range []string{i.references[indexUETR], i.references[indexTransactionID]} {
+		if reference != "" {
+			markers = append(markers, formatReferenceMarker(i.references[indexEndToEndID], formatTag(reference)))
+		}
+	}
+	digests, otherDates := i.listContentDigests()
+	if i.references[indexTransactionID] != "" {
+		digests = slices.Concat(digests, otherDates)
+	}
+	for _, digest := range digests {
+		markers = append(markers, formatContentMarker(digest, f.Transfers[index].Amount))
+	}
+	return markers
+}
+
+// SkipEndToEndID records that another payment has used the EndToEndId of the payment at index, without a receipt.
+func (f *File) SkipEndToEndID(index int) {
+	if f.HasFallbackID(index) {
+		f.SwitchID(index)
+	}
+	f.identities[index].isEndToEndIDSkipped = true
+}
