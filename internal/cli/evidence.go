@@ -45,6 +45,8 @@ func (f *evidenceFiles) addFile(path string) error {
 		f.request.Votes, f.votePaths = append(f.request.Votes, document.Vote.Aggregate), append(f.votePaths, path)
 	case document.Evidence != nil:
 		header, records = document.Evidence.DocumentHeader, []types.Evidence{document.Evidence.Evidence}
+	case document.ForkReport != nil && len(document.ForkReport.Evidence) == 0:
+		return fmt.Errorf("%s is a fork report without conflicting votes, so no ledger can penalize its offenders; a successor network removes them", path)
 	case document.ForkReport != nil:
 		header, records = document.ForkReport.DocumentHeader, document.ForkReport.Evidence
 	default:

@@ -1,6 +1,10 @@
 package cli
 
 import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"marlowe.example/marrow/internal/replica/slashing/forkwatch/forktest"
@@ -23,5 +27,17 @@ func TestOldForkIsObsoleteOnlyAfterItsOffendersLeft(t *testing.T) {
 		if isObsolete := isForkObsolete(fork.Genesis, checkpoint, &types.ForkReport{Height: 1, Offenders: forktest.Offenders}); isObsolete != haveLeft {
 			t.Errorf("isForkObsolete is %v, expected %v", isObsolete, haveLeft)
 		}
+	}
+}
+
+func TestForkReportWithoutEvidenceIsNotSubmitted(t *testing.T) {
+	report := types.ForkReport{
+		DocumentHeader: types.DocumentHeader{Type: types.ForkReportType, Version: types.DocumentVersion},
+		LacksEvidence:  true, Offenders: []types.NodeID{1}, Evidence: []types.Evidence{}, Branches: []types.FinalityProof{},
+	}
+	path := filepath.Join(t.TempDir(), "fork-report.json")
+	testnet.Must(0, os.WriteFile(path, testnet.Must(json.Marshal(report)), 0o600))
+	if err := new(evidenceFiles).addFile(path); err == nil || !strings.Contains(err.Error(), "without conflicting votes") {
+		t.Errorf("error is %v, expected one about a report without conflicting votes", err)
 	}
 }

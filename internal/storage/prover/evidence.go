@@ -8,18 +8,23 @@ import (
 )
 
 // ListProofsOfPossession returns the ProofsOfPossession of a document with signers.
-// There are none if a signer was registered without Rules.HasHistoryRoot.
+// There are none if a signer was registered without Rules.HasHistoryRoot, in a block that cannot be read.
 func (p *Prover) ListProofsOfPossession(signers types.Bitmap) (proofs []bls.Signature, err error) {
 	genesis, registry := p.config.Genesis, p.config.GetRegistry()
+	registrations := &registrationFinder{Prover: p, registry: registry}
 	for _, index := range genesis.ListAddedValidators(signers) {
 		validator := registry.FindValidator(index)
 		if validator == nil {
 			return nil, fmt.Errorf("validator %d is not registered at height %d", index, registry.Height)
 		}
-		if validator.ProofOfPossession == (bls.Signature{}) {
+		proof, isFound := validator.ProofOfPossession, true
+		if proof == (bls.Signature{}) {
+			proof, isFound = registrations.findProofOfPossession(index)
+		}
+		if !isFound {
 			return nil, nil
 		}
-		proofs = append(proofs, validator.ProofOfPossession)
+		proofs = append(proofs, proof)
 	}
 	return proofs, nil
 }

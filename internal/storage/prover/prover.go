@@ -47,6 +47,10 @@ type Prover struct {
 	sets   *setCache
 	// steps has, by era, the step that leads furthest from that era's set.
 	steps *lru.Cache[uint64, *types.ProofStep]
+	// possessions has, by validator index, the proofs of possession that were read from blocks.
+	possessions *lru.Cache[uint64, bls.Signature]
+	// readBlock is nil if Blocks has no bodies.
+	readBlock func(height uint64) (*types.Block, error)
 }
 
 // New returns a prover. It reads only the file of StoreFrontier.
@@ -60,7 +64,10 @@ func New(config Config) *Prover {
 	}
 	p := &Prover{
 		Blocks: config.Blocks, config: config, tree: newHistoryTree(config), sets: newSetCache(config),
-		steps: newCache[*types.ProofStep](maxCachedSteps),
+		steps: newCache[*types.ProofStep](maxCachedSteps), possessions: newCache[bls.Signature](types.MaxValidators),
+	}
+	if bodies, hasBodies := config.Blocks.(bodyReader); hasBodies {
+		p.readBlock = bodies.ReadBlock
 	}
 	p.loadFrontier()
 	return p

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/replica/slashing/forkwatch/forktest"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
@@ -35,4 +36,20 @@ func TestInvalidCertificatesOfABranchGiveAReportWithoutEvidence(t *testing.T) {
 			t.Errorf("%s: report verifies with a forged finalizing certificate", name)
 		}
 	}
+}
+
+func TestInventedHeaderGivesSlashableEvidence(t *testing.T) {
+	knownissue.ExpectFailure(t, "An invented fork has no slashable evidence", "the report has no conflicting votes", func(t *testing.T) {
+		fork := forktest.New(testnet.Config{}, forktest.Scenario{First: []forktest.Step{{}}})
+		invented := new(Branch)
+		header := &invented.Proof.Header
+		*header = fork.Sides[0].Tip.Header
+		header.View += 1000
+		header.SourceRound = header.View.Round() - 1
+		link := invented.Proof.NextLink(header.View)
+		invented.Proof.Certificates = []types.Aggregate{fork.SignVotes(link, 0, 1, 2), fork.SignVotes(types.NewFinalizingLink(link.Target), 0, 1, 2)}
+		if testnet.Must(BuildForkReport(fork.Genesis, fork.Scheme, fork.Sides[0].Prover, invented)).LacksEvidence {
+			t.Error("the report has no conflicting votes")
+		}
+	})
 }
