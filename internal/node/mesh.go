@@ -53,7 +53,7 @@ func (n *node) throttlePeer(peer wire.Peer) {
 // cause with invalid messages.
 func (n *node) getDisconnectDelay() time.Duration { return n.replica.Context.Slot / 4 }
 
-func (n *node) updateDialPlan() { n.loop.SetDialPlan(n.replica.Consensus.BuildDialPlan()) }
+func (n *node) updateDialPlan() { n.loop.SetDialPlan(n.replica.BuildDialPlan()) }
 
 // updateDirectory gives the mesh the nodes that the ledger lists.
 func (n *node) updateDirectory() {

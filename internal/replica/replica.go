@@ -186,7 +186,7 @@ func (r *Replica) openTrust() (err error) {
 }
 
 func (r *Replica) ignoresKind(kind wire.Kind) bool {
-	return r.isBehindCheckpoint() && !slices.Contains(syncKinds, kind)
+	return r.isBehindCheckpoint() && !slices.Contains(syncKinds, kind) && !slices.Contains(enforcer.Kinds, kind)
 }
 
 func (r *Replica) findTransportKey(validator types.NodeID) types.PublicKey {
@@ -258,6 +258,7 @@ func (r *Replica) Start() {
 	r.Consensus.Start(r.Forks.IsHalted())
 	if r.Forks.IsHalted() {
 		r.Syncer.Halt()
+		r.Enforcer.Halt()
 	}
 	r.Syncer.Start()
 	r.Context.RunEvery(r.Context.Slot, r.handleTick)
@@ -276,6 +277,7 @@ func (r *Replica) handleTick() {
 
 func (r *Replica) halt() {
 	r.Consensus.Halt()
+	r.Enforcer.Halt()
 	r.Syncer.Halt()
 }
 

@@ -24,6 +24,7 @@ var problemCodeByVerdict = map[enforcer.Status]apitypes.Code{
 	enforcer.StatusInvalid:       apitypes.CodeInvalidEvidence,
 	enforcer.StatusQuotaExceeded: apitypes.CodeVoteQuotaExceeded,
 	enforcer.StatusNotReady:      apitypes.CodeNotReady,
+	enforcer.StatusUnreplicated:  apitypes.CodeNotReady,
 	enforcer.StatusBusy:          apitypes.CodeOverloaded,
 }
 
@@ -101,7 +102,7 @@ func (s *Server) exportEvidence(ctx context.Context, input *validatorInput) (*ty
 	if err := s.reserveProof(ctx, input.FromEra); err != nil {
 		return nil, err
 	}
-	return s.config.Prover.BuildEvidenceRecord(input.FromEra, votes.Evidence[validator.Penalty.EvidenceIndex])
+	return s.config.Prover.WithBlockReader(s.config.History.ReadBlock).BuildEvidenceRecord(input.FromEra, votes.Evidence[validator.Penalty.EvidenceIndex])
 }
 
 func (s *Server) getForkReport(context.Context, *noInput) (*types.ForkReport, error) {

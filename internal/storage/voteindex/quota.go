@@ -18,9 +18,9 @@ const (
 )
 
 // ErrQuotaExceeded reports a stray vote that conflicts with nothing and that
-// was not stored (rule 17).
+// does not wait for a block (rule 17).
 var ErrQuotaExceeded = fmt.Errorf("the key already has %d stray votes for rounds without a certificate, or %d that wait for a block; "+
-	"two conflicting votes are always accepted in one request", StrayVoteQuota, QueuedVoteQuota)
+	"no block will record this vote, but a conflicting one that is shown to this node convicts the key", StrayVoteQuota, QueuedVoteQuota)
 
 // charge is one vote that counts against a quota.
 type charge struct {

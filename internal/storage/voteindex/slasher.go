@@ -3,6 +3,7 @@
 package voteindex
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -107,9 +108,20 @@ func (s *Slasher) AddVotes(votes types.Aggregate, origin Origin) error {
 	return s.retryAfterRebuild(func() error { return s.addVotesOnce(&votes, origin, "") })
 }
 
-// AddClientVotes is AddVotes for Unsolicited votes, under the quotas of client.
+// AddClientVotes is AddVotes for Unsolicited votes, under the quotas of client. Unless client is
+// empty, it indexes them also with ErrQuotaExceeded: an offender can fill any quota.
 func (s *Slasher) AddClientVotes(votes types.Aggregate, client string) error {
 	return s.retryAfterRebuild(func() error { return s.addVotesOnce(&votes, Unsolicited, client) })
+}
+
+// HasPermit reports whether the index knows link as one with a permit.
+func (s *Slasher) HasPermit(link types.Link) (hasPermit bool, err error) {
+	err = s.retryAfterRebuild(func() error {
+		certified, err := s.index.certified.findTarget(getRounds(&link))
+		hasPermit = certified != nil && certified.link == link
+		return err
+	})
+	return hasPermit, err
 }
 
 // retryAfterRebuild calls useIndex again after a rebuild if it finds the index damaged.
@@ -134,8 +146,12 @@ func (s *Slasher) addVotesOnce(votes *types.Aggregate, origin Origin, client str
 	if len(found.newSigners) == 0 && (origin != Permitted || found.isRoundCertified) {
 		return nil
 	}
+	var quotaErr error
 	if origin == Unsolicited && !found.isLinkCertified {
-		if isAdmitted, err := s.admitStrayVotes(found, client); !isAdmitted {
+		switch isAdmitted, err := s.admitStrayVotes(found, client); {
+		case client != "" && errors.Is(err, ErrQuotaExceeded):
+			quotaErr = err
+		case !isAdmitted:
 			return err
 		}
 	}
@@ -143,7 +159,7 @@ func (s *Slasher) addVotesOnce(votes *types.Aggregate, origin Origin, client str
 	if err != nil {
 		return err
 	}
-	return s.indexVotes(found, origin == Permitted, location)
+	return cmp.Or(s.indexVotes(found, origin == Permitted, location), quotaErr)
 }
 
 // indexVotes applies one record of the vote log, new or replayed.

@@ -39,7 +39,7 @@ func (p *process) isDialDue(other *process) bool {
 func (c *Cluster) dialHosts(running []*Host) {
 	for _, h := range running {
 		if h.isResponsive() {
-			h.process.dials.plan = h.Replica().Consensus.BuildDialPlan()
+			h.process.dials.plan = h.Replica().BuildDialPlan()
 		}
 	}
 	for index, first := range running {

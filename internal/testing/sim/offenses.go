@@ -51,7 +51,8 @@ func (c *Cluster) ShowVotes(first, second *Host, delay time.Duration, evidence t
 func (h *Host) submitToEnforcer(votes []types.Aggregate, evidence []types.Evidence, onAccepted func(holder)) {
 	if p := h.process; h.isResponsive() {
 		p.replica.Enforcer.Submit("simulator", votes, evidence, func(verdicts []enforcer.Verdict) {
-			if !p.isStopped && verdicts[0].Err == nil {
+			// A node without peers answers with an error, but must deliver what it holds once it has some.
+			if !p.isStopped && (verdicts[0].Err == nil || verdicts[0].Status == enforcer.StatusUnreplicated) {
 				onAccepted(holder{host: h, restoreCount: h.restoreCount})
 			}
 		})

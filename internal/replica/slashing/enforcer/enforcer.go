@@ -27,10 +27,15 @@ const (
 	maxForwardsPerSlot = 16
 )
 
+// Kinds are the messages that the enforcer handles. Votes and evidence verify under any registry that
+// lists their signers, so a node handles them also while it is behind its checkpoint.
+var Kinds = []wire.Kind{wire.KindEvidence, wire.KindStrayVotes, wire.KindVoteCheckRequest, wire.KindVoteCheckResponse}
+
 // Peers is the part of the peer table that the enforcer uses.
 type Peers interface {
 	Self() (types.NodeID, bool)
 	ListConnected() []wire.Peer
+	GetHeight(peer wire.Peer) uint64
 	SampleLive(count int) []wire.Peer
 	SendTo(node types.NodeID, kind wire.Kind, payload []byte)
 	Broadcast(kind wire.Kind, payload []byte)
@@ -49,7 +54,9 @@ type Enforcer struct {
 
 	known          knownVotes
 	deferredCounts map[types.NodeID]int
-	isIndexing     bool
+	// unregisteredVotes are each peer's latest votes with a signer that registry does not list.
+	unregisteredVotes    map[types.NodeID][]types.Aggregate
+	isIndexing, isHalted bool
 
 	view            types.View
 	leaders         []types.NodeID
@@ -59,6 +66,7 @@ type Enforcer struct {
 	inboxes
 	evidenceRelay
 	strayRelay
+	replicator
 }
 
 // Open opens the slasher in directory and registers the enforcer's handlers.
@@ -74,16 +82,16 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, peers Peers, store vot
 	}
 	e := &Enforcer{
 		ctx: ctx, peers: peers, store: store, slasher: opened, pending: new(voteindex.Pending), registry: registry,
-		deferredCounts: map[types.NodeID]int{},
-		inboxes:        newInboxes(),
-		voteChecks:     voteChecks{recent: map[sender][]waitingVotes{}},
-		evidenceRelay:  evidenceRelay{holdings: map[types.NodeID]*holding{}},
-		strayRelay:     strayRelay{forwarded: map[bls.Signature]bool{}, relayed: map[types.NodeID][]types.Aggregate{}},
+		deferredCounts: map[types.NodeID]int{}, unregisteredVotes: map[types.NodeID][]types.Aggregate{},
+		inboxes:       newInboxes(),
+		voteChecks:    voteChecks{recent: map[sender][]waitingVotes{}},
+		evidenceRelay: evidenceRelay{holdings: map[types.NodeID]*holding{}},
+		strayRelay:    strayRelay{forwarded: map[bls.Signature]bool{}, relayed: map[types.NodeID][]types.Aggregate{}},
 	}
 	e.forwardTimer = loop.NewTrigger(ctx, e.forwardPending)
 	e.setPending(pending)
 	for _, votes := range opened.ListStrayVotes(math.MaxInt) {
-		e.scheduleVoteCheck(sender{client: "stored"}, &votes)
+		e.scheduleVoteCheck(sender{client: "stored"}, &votes, true)
 	}
 	loop.Serve(ctx, wire.KindVoteCheckRequest, e.serveVoteCheck)
 	loop.Handle(ctx, wire.KindEvidence, e.handleEvidence)
@@ -165,20 +173,36 @@ func (e *Enforcer) HandleView(view types.View, leader, nextLeader types.NodeID) 
 	e.forwardPending()
 }
 
+// Halt tells that the node finalizes no further block.
+func (e *Enforcer) Halt() { e.isHalted = true }
+
+// isDetached reports whether the node is halted or far behind its peers. Its views and blocks then
+// cannot pace what it sends, and it does not know the leaders.
+func (e *Enforcer) isDetached() bool {
+	isAhead := func(peer wire.Peer) bool { return e.peers.GetHeight(peer) > e.registry.Height+1 }
+	return e.isHalted || (!e.hasRecentBlock() && slices.ContainsFunc(e.peers.ListConnected(), isAhead))
+}
+
 // HandleTick must be called once per slot.
 func (e *Enforcer) HandleTick() {
-	e.spreadOverdueEvidence()
+	isDetached := e.isDetached()
+	if e.spreadOverdueEvidence(isDetached); isDetached {
+		e.spreadStrayVotes()
+	}
 	e.indexStoredBlocks()
 }
 
 // HandleFinalized indexes the block's votes and drops what it made obsolete.
 func (e *Enforcer) HandleFinalized(finalized *ledger.Finalized) {
 	height, votes := finalized.Block.Header.Height, finalized.Block.Votes
-	e.registry = finalized.Result.Registry
+	keyCount := len(e.registry.Keys)
+	if e.registry = finalized.Result.Registry; len(e.registry.Keys) > keyCount {
+		e.retryUnregisteredVotes()
+	}
 	for _, aggregate := range slices.Concat(votes.Certificates, votes.LateVotes, votes.StrayVotes) {
 		e.known.addVotes(&aggregate)
+		e.recorded.addVotes(&aggregate)
 	}
-	e.markRecorded(votes.StrayVotes)
 	hasDeposit := newDepositPredicate(e.registry)
 	e.runSlasher(func(s *voteindex.Slasher) error {
 		s.SetDeposits(hasDeposit)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
@@ -46,6 +47,8 @@ func TestHalvesShownToDifferentNodesMeet(t *testing.T) {
 // hold a half.
 func TestFullQuotasAtLeadersHideNoOffense(t *testing.T) {
 	c := newCluster(t, 16)
+	// Until the quotas are full, each vote stays at the node that it is shown to.
+	c.network.Filter = func(message *looptest.Message) bool { return message.Kind != wire.KindStrayVotes }
 	c.requireStatus(StatusStored, 0, c.signVote(5000, 6000, 15))
 	c.requireStatus(StatusStored, 14, c.signVote(5001, 6000, 15))
 	var harmless []types.Aggregate
@@ -56,6 +59,7 @@ func TestFullQuotasAtLeadersHideNoOffense(t *testing.T) {
 		c.requireStatus(StatusStored, id, harmless)
 		c.requireStatus(StatusQuotaExceeded, id, c.signVote(2000, 2001, 15))
 	}
+	c.network.Filter = nil
 	c.runViews(4)
 	c.requirePenalties(15)
 }

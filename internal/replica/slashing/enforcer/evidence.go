@@ -50,6 +50,8 @@ type holding struct {
 	broadcastHeight uint64
 	// wasBroadcast may rest on a peer's claim, and isUrgent never does.
 	wasBroadcast, isUrgent bool
+	// isReplicated tells that a peer has acknowledged a copy.
+	isReplicated bool
 }
 
 // evidenceRelay is the state of rule 20's dissemination. See
@@ -115,10 +117,12 @@ func isReleasedBy(registry *ledger.Registry, key types.NodeID, height uint64) bo
 // have not proposed in time to a few random peers. If blocks are finalized
 // without it, it offers it once to all validators, unless another node has. In a
 // stall no payout comes closer, and broadcasts would only add to an overload.
-func (e *Enforcer) spreadOverdueEvidence() {
+// A detached node does not wait for the leaders.
+func (e *Enforcer) spreadOverdueEvidence(isDetached bool) {
 	var offer evidenceMessage
+	mayHaveDeposit := newDepositPredicate(e.registry)
 	for key := range e.pending.Offenders.All() {
-		if held := e.holdings[key]; e.ctx.Elapsed() >= held.spreadAt && e.registry.HasDeposit(key) {
+		if held := e.holdings[key]; (isDetached || e.ctx.Elapsed() >= held.spreadAt) && mayHaveDeposit(key) {
 			offer.offered.Add(key)
 			if !held.wasBroadcast && e.registry.Height >= held.broadcastHeight {
 				offer.isBroadcast, held.wasBroadcast = true, true

@@ -32,8 +32,11 @@ func TestHalvesMeetDespiteAFloodAtEveryNode(t *testing.T) {
 				c.floodNode(id, offender, "a", "b", "c", "d", "e")
 			}
 			c.runForSlots(4)
+			// The copies that precede an answer must not bring the halves together.
+			c.network.Filter = func(message *looptest.Message) bool { return message.Kind != wire.KindStrayVotes }
 			c.requireStatus(StatusStored, 0, c.signVote(5000, 6000, offender))
 			c.requireStatus(StatusStored, 14, c.signVote(5001, 6000, offender))
+			c.network.Filter = nil
 			switch fault {
 			case "power loss":
 				c.simulatePowerLoss(0)

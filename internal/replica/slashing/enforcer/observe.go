@@ -1,6 +1,9 @@
 package enforcer
 
 import (
+	"maps"
+	"slices"
+
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
@@ -56,9 +59,37 @@ func (e *Enforcer) ObserveEvidence(records []types.Evidence) {
 // ObserveUnverified verifies and indexes votes from a peer's message, unless
 // they are known.
 func (e *Enforcer) ObserveUnverified(sender wire.Peer, votes types.Aggregate) {
-	if !e.known.hasVotes(&votes) && e.deferredCounts[sender.Node] < maxDeferredVotesPerPeer && areRegistered(e.registry, votes.Signers) {
-		e.deferVotes(sender.Node, votes)
+	if !e.known.hasVotes(&votes) {
+		e.observeNewVotes(sender.Node, votes)
 	}
+}
+
+// observeNewVotes is separate so that known votes do not escape to the heap.
+func (e *Enforcer) observeNewVotes(node types.NodeID, votes types.Aggregate) {
+	switch held := e.unregisteredVotes[node]; {
+	case areRegistered(e.registry, votes.Signers) && e.deferredCounts[node] < maxDeferredVotesPerPeer:
+		e.deferVotes(node, votes)
+	case areRegistered(e.registry, votes.Signers):
+		e.enqueueObservedVotes(node, votes)
+	case !slices.ContainsFunc(held, func(other types.Aggregate) bool { return other.Signature == votes.Signature }):
+		// These cannot be verified yet, so their number needs a bound.
+		e.unregisteredVotes[node] = append(held[max(len(held)+1-maxDeferredVotesPerPeer, 0):], votes)
+	}
+}
+
+// retryUnregisteredVotes runs after a block has registered a key.
+func (e *Enforcer) retryUnregisteredVotes() {
+	held := e.unregisteredVotes
+	e.unregisteredVotes = map[types.NodeID][]types.Aggregate{}
+	for _, node := range slices.Sorted(maps.Keys(held)) {
+		for _, votes := range held[node] {
+			e.observeNewVotes(node, votes)
+		}
+	}
+}
+
+func (e *Enforcer) enqueueObservedVotes(node types.NodeID, votes types.Aggregate) {
+	e.enqueueSubmissions(&e.observedVotes, sender{node: node}, []*submission{{votes: &votes, isObserved: true}})
 }
 
 // deferVotes waits half a slot, in which consensus usually verifies the same
@@ -68,6 +99,6 @@ func (e *Enforcer) deferVotes(node types.NodeID, votes types.Aggregate) {
 	e.deferredCounts[node]++
 	e.ctx.After(e.ctx.Slot/2, func() {
 		e.deferredCounts[node]--
-		e.enqueueSubmissions(&e.observedVotes, sender{node: node}, []*submission{{votes: &votes}})
+		e.enqueueObservedVotes(node, votes)
 	})
 }

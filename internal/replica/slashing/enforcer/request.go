@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
 )
 
@@ -24,7 +23,7 @@ type request struct {
 }
 
 // Submit verifies and stores what an API client shows. done is called once, on
-// the loop and after the fsync, with a verdict for each of votes and then each
+// the loop and after the fsync and a peer's acknowledgement, with a verdict for each of votes and then each
 // of evidence. client selects the queue and the quotas.
 func (e *Enforcer) Submit(client string, votes []types.Aggregate, evidence []types.Evidence, done func([]Verdict)) {
 	remainingCount := len(votes) + len(evidence)
@@ -61,25 +60,13 @@ func (e *Enforcer) startRequest(r *request, deadline time.Duration) {
 	e.enqueueSubmissions(&e.clientVotes, r.sender, r.votes)
 }
 
-// finishRequest compares the votes that a quota refused with the other votes of r,
-// and then answers.
+// finishRequest answers r once a peer has a copy. A vote that a quota refused may have convicted
+// its key together with a later one.
 func (e *Enforcer) finishRequest(r *request) {
-	if !slices.ContainsFunc(r.verdicts, func(verdict Verdict) bool { return verdict.Status == StatusQuotaExceeded }) {
-		r.done(r.verdicts)
-		return
-	}
-	var verified []types.Aggregate
-	for _, submitted := range r.votes {
-		if submitted.isVerified {
-			verified = append(verified, *submitted.votes)
+	for index, submitted := range r.votes {
+		if verdict := e.buildSuccess(submitted); r.verdicts[index].Status == StatusQuotaExceeded && verdict.Status != StatusStored {
+			r.verdicts[index] = verdict
 		}
 	}
-	e.runSlasher(func(s *voteindex.Slasher) error { return s.AddConflicts(verified) }, func() {
-		for index, submitted := range r.votes {
-			if verdict := e.buildSuccess(submitted); submitted.isVerified && verdict.Status != StatusStored {
-				r.verdicts[index] = verdict
-			}
-		}
-		r.done(r.verdicts)
-	})
+	e.replicateRequest(r)
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"marlowe.example/marrow/internal/storage/voteindex"
-	"marlowe.example/marrow/types"
 )
 
 // storageResult is what the slasher did with a verified submission.
@@ -13,6 +12,8 @@ type storageResult struct {
 	// needsVoteCheck marks a stray vote that is new, or that a client shows again: its
 	// first copy may wait behind the flood of another sender.
 	needsVoteCheck bool
+	// isQueued tells that the vote waits for a block.
+	isQueued bool
 }
 
 // storeSubmissions makes verified submissions durable, answers them and calls done.
@@ -21,10 +22,13 @@ func (e *Enforcer) storeSubmissions(submissions []*submission, done func()) {
 		done()
 		return
 	}
-	results, set := make([]storageResult, len(submissions)), e.registry.Set
+	results := make([]storageResult, len(submissions))
+	for _, submitted := range submissions {
+		submitted.isCertificate = e.isPresumedCertificate(submitted)
+	}
 	e.runSlasher(func(s *voteindex.Slasher) (err error) {
 		for index, submitted := range submissions {
-			if results[index], err = storeSubmission(s, set, submitted); err != nil {
+			if results[index], err = storeSubmission(s, submitted); err != nil {
 				return err
 			}
 		}
@@ -37,37 +41,54 @@ func (e *Enforcer) storeSubmissions(submissions []*submission, done func()) {
 	})
 }
 
-func storeSubmission(s *voteindex.Slasher, set *types.ValidatorSet, submitted *submission) (storageResult, error) {
+// isPresumedCertificate reports whether submitted is a quorum's aggregate from a consensus message that a node
+// without recent blocks cannot judge. Any other quorum's votes are stray votes until the node knows
+// their permit, because a quorum can also sign for links that no block will record.
+func (e *Enforcer) isPresumedCertificate(submitted *submission) bool {
+	set := e.registry.Set
+	return submitted.isObserved && !e.hasRecentBlock() && set.IsQuorum(set.SumStake(submitted.votes.Signers))
+}
+
+func storeSubmission(s *voteindex.Slasher, submitted *submission) (storageResult, error) {
 	votes, client := submitted.votes, submitted.sender.client
 	if votes == nil {
 		return storageResult{}, s.AddEvidence(*submitted.evidence)
 	}
-	if set.IsQuorum(set.SumStake(votes.Signers)) {
+	if submitted.isCertificate {
 		return storageResult{}, s.AddVotes(*votes, voteindex.Permitted)
 	}
 	owner := voteindex.GetFirstSigner(votes)
 	previousCount := s.CountStrayVotes(owner)
-	err := s.AddClientVotes(*votes, client)
-	if errors.Is(err, voteindex.ErrQuotaExceeded) {
-		return storageResult{isRefused: true}, nil
+	switch err := s.AddClientVotes(*votes, client); {
+	case errors.Is(err, voteindex.ErrQuotaExceeded):
+		return storageResult{isRefused: true, needsVoteCheck: client != ""}, nil
+	case err != nil:
+		return storageResult{}, err
+	case s.CountStrayVotes(owner) > previousCount, client != "" && s.HasStrayVotes(votes.Link):
+		return storageResult{needsVoteCheck: true, isQueued: true}, nil
+	case client == "":
+		return storageResult{}, nil
 	}
-	return storageResult{needsVoteCheck: s.CountStrayVotes(owner) > previousCount || (client != "" && s.HasStrayVotes(votes.Link))}, err
+	// The client may repeat a vote that a quota has refused.
+	hasPermit, err := s.HasPermit(votes.Link)
+	return storageResult{needsVoteCheck: !hasPermit}, err
 }
 
 func (e *Enforcer) finishStoring(submitted *submission, result storageResult) {
-	if result.isRefused {
-		submitted.sendVerdict(Verdict{Status: StatusQuotaExceeded, Err: voteindex.ErrQuotaExceeded})
-		return
+	unsent := &e.voteChecks.unsent
+	isBusy := result.needsVoteCheck && (unsent.CountValues(submitted.sender) >= maxQueuedPerSender || (!result.isQueued && unsent.Len() >= maxUnsentVotes))
+	if result.needsVoteCheck && !isBusy {
+		e.scheduleVoteCheck(submitted.sender, submitted.votes, result.isQueued)
 	}
-	if submitted.votes != nil {
+	if submitted.votes != nil && !result.isRefused {
 		e.known.addVotes(submitted.votes)
 	}
-	if result.needsVoteCheck {
-		if e.voteChecks.unsent.CountValues(submitted.sender) >= maxQueuedPerSender {
-			submitted.sendVerdict(Verdict{Status: StatusBusy, Err: errQueueFull})
-			return
-		}
-		e.scheduleVoteCheck(submitted.sender, submitted.votes)
+	switch {
+	case isBusy:
+		submitted.sendVerdict(Verdict{Status: StatusBusy, Err: errQueueFull})
+	case result.isRefused:
+		submitted.sendVerdict(Verdict{Status: StatusQuotaExceeded, Err: voteindex.ErrQuotaExceeded})
+	default:
+		submitted.sendVerdict(e.buildSuccess(submitted))
 	}
-	submitted.sendVerdict(e.buildSuccess(submitted))
 }

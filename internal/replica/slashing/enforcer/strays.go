@@ -13,8 +13,12 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// relayRetentionSlots covers the views of a next leader and of a leader.
-const relayRetentionSlots = 4
+const (
+	// relayRetentionSlots covers the views of a next leader and of a leader.
+	relayRetentionSlots = 4
+	// strayFanOut is the peers per slot that get the stray votes of a detached node.
+	strayFanOut = 2
+)
 
 type strayMessage []types.Aggregate
 
@@ -30,7 +34,7 @@ type strayRelay struct {
 	// They bypass its quota: a key could otherwise fill every leader's quota,
 	// and so keep the votes that other nodes have accepted out of all blocks.
 	relayed map[types.NodeID][]types.Aggregate
-	// recorded are the stray votes of recent blocks.
+	// recorded are the votes of recent blocks.
 	recorded knownVotes
 }
 
@@ -47,17 +51,32 @@ func (e *Enforcer) forwardStrayVotes() {
 	}
 }
 
+// spreadStrayVotes runs once per slot on a detached node. Its peers forward the votes to the leaders. One
+// of them compares all overdue votes again, because this node does not see those that blocks record.
+func (e *Enforcer) spreadStrayVotes() {
+	e.sendVoteChecks(math.MaxUint64)
+	if len(e.pending.StrayVotes)+len(e.voteChecks.overdue) == 0 {
+		return
+	}
+	message := strayMessage(e.pending.StrayVotes)
+	for index, peer := range e.peers.SampleLive(strayFanOut) {
+		e.ctx.Send(peer, wire.KindStrayVotes, codec.Encode(&message))
+		if cursor := e.voteChecks.cursors[peer]; index == 0 && cursor != nil && !cursor.isWaiting {
+			cursor.acknowledgedSequence = 0
+			e.sendVoteCheck(peer, cursor)
+		}
+	}
+}
+
 // needsRecording reports whether votes, in a child of parent, can still lead to
 // a new conviction.
 func (e *Enforcer) needsRecording(parent *ledger.Registry, votes *types.Aggregate) bool {
-	return !e.recorded.hasVotes(votes) && areRegistered(parent, votes.Signers) &&
-		!voteindex.IsSubset(voteindex.FilterSigners(votes.Signers, parent.HasDeposit), e.pending.Offenders)
+	return areRegistered(parent, votes.Signers) && e.needsComparison(parent, votes)
 }
 
-func (e *Enforcer) markRecorded(strayVotes []types.Aggregate) {
-	for index := range strayVotes {
-		e.recorded.addVotes(&strayVotes[index])
-	}
+// needsComparison also passes signers that registry does not list, as after a rewind.
+func (e *Enforcer) needsComparison(registry *ledger.Registry, votes *types.Aggregate) bool {
+	return !e.recorded.hasVotes(votes) && !voteindex.IsSubset(voteindex.FilterSigners(votes.Signers, newDepositPredicate(registry)), e.pending.Offenders)
 }
 
 // handleStrayVotes drops the message if peer has a backlog. A peer sends its votes

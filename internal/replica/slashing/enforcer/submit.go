@@ -22,12 +22,14 @@ const (
 	StatusNoDeposit Status = "no_deposit"
 	// StatusInvalid is a malformed submission, or one with a bad signature.
 	StatusInvalid Status = "invalid"
-	// StatusQuotaExceeded is a stray vote that rule 17 refuses.
+	// StatusQuotaExceeded is a stray vote that is indexed, but does not wait for a block (rule 17).
 	StatusQuotaExceeded Status = "quota_exceeded"
 	// StatusBusy means that the sender's queue is full. A retry can succeed.
 	StatusBusy Status = "busy"
 	// StatusNotReady means that a signer may be registered in a block that the node lacks.
 	StatusNotReady Status = "not_ready"
+	// StatusUnreplicated means that only this node's disk is known to hold the submission. A retry can succeed.
+	StatusUnreplicated Status = "unreplicated"
 )
 
 var (
@@ -52,7 +54,9 @@ type submission struct {
 	// done, unless nil, gets the verdict after an fsync.
 	done       func(Verdict)
 	isVerified bool
-	sender     sender
+	// isObserved marks votes from a consensus message, and isCertificate those that are taken to have a permit.
+	isObserved, isCertificate bool
+	sender                    sender
 }
 
 func newSubmissions(votes []types.Aggregate, evidence []types.Evidence) (submissions []*submission) {
@@ -122,6 +126,11 @@ func (e *Enforcer) checkVotes(votes *types.Aggregate) error {
 // hasLatestBlock reports whether no slot has ended since that of the finalized tip.
 func (e *Enforcer) hasLatestBlock() bool {
 	return e.registry.Slot >= e.ctx.Genesis.LastEndedSlot(e.ctx.Now())
+}
+
+// hasRecentBlock reports whether at most catchUpSlots have ended since the slot of the finalized tip.
+func (e *Enforcer) hasRecentBlock() bool {
+	return e.registry.Slot+catchUpSlots >= e.ctx.Genesis.LastEndedSlot(e.ctx.Now())
 }
 
 // buildRefusal answers a submission that checkStructure has rejected.

@@ -28,9 +28,17 @@ type voteCheckServer struct {
 }
 
 // serveVoteCheck verifies only the signatures of votes that conflict with the index.
+// An empty request asks for an acknowledgement of the peer's earlier messages.
 func (e *Enforcer) serveVoteCheck(peer wire.Peer, request *voteCheckRequest, respond func(codec.Value)) {
 	server := &e.voteCheckServer
-	if e.isBlocked(sender{node: peer.Node}) || slices.ContainsFunc(server.queue, func(queued *receivedVoteCheck) bool { return queued.node == peer.Node }) {
+	if e.isBlocked(sender{node: peer.Node}) {
+		return
+	}
+	if len(*request) == 0 {
+		respond(new(voteCheckResponse))
+		return
+	}
+	if slices.ContainsFunc(server.queue, func(queued *receivedVoteCheck) bool { return queued.node == peer.Node }) {
 		return
 	}
 	votes := slices.DeleteFunc(*request, func(votes types.Aggregate) bool { return e.checkVotes(&votes) != nil })

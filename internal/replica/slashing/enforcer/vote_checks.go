@@ -23,6 +23,10 @@ const (
 	maxSentVotesPerBlock  = 32 << 10
 	maxVotesPerCheck      = 256
 	voteCheckTimeoutSlots = 4
+	// No block will record a vote beyond the quotas, so its check ends after unqueuedCheckBlocks.
+	// It is not started while maxUnsentVotes wait for their turn.
+	unqueuedCheckBlocks = 256
+	maxUnsentVotes      = 4 * maxQueuedPerSender
 )
 
 type voteCheckRequest []types.Aggregate
@@ -36,14 +40,21 @@ type voteCheckResponse struct{}
 
 func (*voteCheckResponse) Code(*codec.Coder) {}
 
-type waitingVotes struct {
+// checkedVotes are compared with the peers' indexes.
+type checkedVotes struct {
 	types.Aggregate
+	// isQueued tells that the votes wait for a block.
+	isQueued bool
+}
+
+type waitingVotes struct {
+	checkedVotes
 	overdueHeight uint64
 }
 
 type overdueVotes struct {
-	types.Aggregate
-	sequence uint64
+	checkedVotes
+	sequence, sentHeight uint64
 }
 
 // checkCursor is one instance's progress through the overdue votes.
@@ -56,41 +67,56 @@ type checkCursor struct {
 type voteChecks struct {
 	// recent votes are not overdue yet, and unsent ones wait for their sender's turn.
 	recent       map[sender][]waitingVotes
-	unsent       fairqueue.Queue[sender, types.Aggregate]
+	unsent       fairqueue.Queue[sender, checkedVotes]
 	overdue      []overdueVotes
 	lastSequence uint64
 	cursors      map[wire.Peer]*checkCursor
 }
 
 // scheduleVoteCheck takes a stored stray vote that from has shown.
-func (e *Enforcer) scheduleVoteCheck(from sender, votes *types.Aggregate) {
-	c := &e.voteChecks
-	c.recent[from] = append(c.recent[from], waitingVotes{*votes, e.registry.Height + 1 + overdueBlocks})
+func (e *Enforcer) scheduleVoteCheck(from sender, votes *types.Aggregate, isQueued bool) {
+	if c := &e.voteChecks; isQueued {
+		c.recent[from] = append(c.recent[from], waitingVotes{checkedVotes{*votes, true}, e.registry.Height + 1 + overdueBlocks})
+	} else {
+		c.unsent.Push(from, checkedVotes{*votes, false})
+	}
 }
+
+// HasOverdueVotes reports whether the node needs a connection to every other node, to compare votes.
+func (e *Enforcer) HasOverdueVotes() bool { return len(e.voteChecks.overdue) > 0 }
 
 // advanceVoteChecks runs after each finalized block. A stall starts no check, because
 // no payout comes closer, and the traffic would only add to an overload.
-func (e *Enforcer) advanceVoteChecks() {
+func (e *Enforcer) advanceVoteChecks() { e.sendVoteChecks(e.registry.Height) }
+
+// needsVoteCheck reports whether votes can lead to a new conviction, and no block has recorded them.
+func (e *Enforcer) needsVoteCheck(votes *checkedVotes) bool {
+	return (!votes.isQueued || len(e.pending.StrayVotes) > 0) && e.needsComparison(e.registry, &votes.Aggregate)
+}
+
+// sendVoteChecks starts and continues the checks of the votes that are overdue at height.
+func (e *Enforcer) sendVoteChecks(height uint64) {
 	c := &e.voteChecks
 	for _, from := range slices.SortedFunc(maps.Keys(c.recent), compareSenders) {
 		waiting := c.recent[from]
-		for ; len(waiting) > 0 && waiting[0].overdueHeight <= e.registry.Height; waiting = waiting[1:] {
-			c.unsent.Push(from, waiting[0].Aggregate)
+		for ; len(waiting) > 0 && waiting[0].overdueHeight <= height; waiting = waiting[1:] {
+			c.unsent.Push(from, waiting[0].checkedVotes)
 		}
 		if c.recent[from] = waiting; len(waiting) == 0 {
 			delete(c.recent, from)
 		}
 	}
-	if len(e.pending.StrayVotes) == 0 {
-		c.unsent, c.overdue = fairqueue.Queue[sender, types.Aggregate]{}, nil
+	c.overdue = slices.DeleteFunc(c.overdue, func(votes overdueVotes) bool {
+		return !e.needsVoteCheck(&votes.checkedVotes) || (!votes.isQueued && e.registry.Height > votes.sentHeight+unqueuedCheckBlocks)
+	})
+	if len(c.overdue)+c.unsent.Len() == 0 {
 		return
 	}
-	c.overdue = slices.DeleteFunc(c.overdue, func(votes overdueVotes) bool { return !e.needsRecording(e.registry, &votes.Aggregate) })
 	connected := e.peers.ListConnected()
 	for remainingCount := maxSentVotesPerBlock / max(len(connected), 1); remainingCount > 0 && c.unsent.Len() > 0; {
-		if _, votes := c.unsent.Pop(); e.needsRecording(e.registry, &votes) {
+		if _, votes := c.unsent.Pop(); e.needsVoteCheck(&votes) {
 			c.lastSequence++
-			c.overdue = append(c.overdue, overdueVotes{votes, c.lastSequence})
+			c.overdue = append(c.overdue, overdueVotes{votes, c.lastSequence, e.registry.Height})
 			remainingCount--
 		}
 	}

@@ -1,0 +1,193 @@
+package enforcer
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/testing/knownissue"
+	"marlowe.example/marrow/types"
+)
+
+// submitAs returns the verdicts for votes that client shows to a node.
+func (c *cluster) submitAs(client string, id int, votes []types.Aggregate) (verdicts []Verdict) {
+	c.t.Helper()
+	c.nodes[id].Submit(client, votes, nil, func(received []Verdict) { verdicts = received })
+	if !c.network.RunUntil(8*c.Genesis.SlotDuration(), func() bool { return verdicts != nil }) {
+		c.t.Fatal("Submit did not finish within 8 slots")
+	}
+	return verdicts
+}
+
+func (c *cluster) eraseDisk(id types.NodeID) {
+	c.nodes[id].process.Stop()
+	c.nodes[id] = c.startNode(id, vfs.NewCrashableMem())
+}
+
+// detachLastNode stops giving the last node views and blocks, while it stays connected.
+func (c *cluster) detachLastNode() *testNode {
+	detached := c.nodes[len(c.nodes)-1]
+	c.nodes = c.nodes[:len(c.nodes)-1]
+	c.runViews(4)
+	c.nodes[0].process.Height = c.Tip.Header.Height
+	return detached
+}
+
+func TestHalvesOfAQuorumMeet(t *testing.T) {
+	for _, path := range []string{"client", "consensus message"} {
+		t.Run(path, func(t *testing.T) {
+			c, signers := newCluster(t, 16), listRange(5, 16)
+			c.runViews(1)
+			for _, id := range []int{0, 14} {
+				// These links surround no certificate.
+				half := c.SignVotes(types.Link{Source: types.Checkpoint{Round: 5000 + uint64(id)}, Target: types.Checkpoint{Round: 6000}}, signers...)
+				if path == "client" {
+					c.nodes[id].Submit("test", []types.Aggregate{half}, nil, func([]Verdict) {})
+				} else {
+					c.nodes[id].ObserveUnverified(wire.Peer{Node: 15}, half)
+				}
+			}
+			c.runViews(4)
+			c.requirePenalties(signers...)
+		})
+	}
+}
+
+func TestAnswerSurvivesAnImmediateRestore(t *testing.T) {
+	t.Run("convicted", func(t *testing.T) {
+		c := newCluster(t, 16)
+		c.runViews(1)
+		c.requireStatus(StatusConvicted, 0, nil, c.SignDoubleVote(1000, 15))
+		c.eraseDisk(0)
+		c.runViews(3)
+		c.requirePenalties(15)
+	})
+	t.Run("stored", func(t *testing.T) {
+		c := newCluster(t, 16)
+		c.runViews(1)
+		c.requireStatus(StatusStored, 0, c.signVote(5000, 6000, 15))
+		c.eraseDisk(0)
+		c.submitAs("test", 14, c.signVote(5001, 6000, 15))
+		c.runViews(4)
+		c.requirePenalties(15)
+	})
+}
+
+func TestIsolatedNodePromisesNothingAndStillDelivers(t *testing.T) {
+	c := newCluster(t, 16)
+	c.runViews(1)
+	c.network.Filter = func(message *looptest.Message) bool { return message.From.Node != 0 }
+	offense := c.SignDoubleVote(1000, 15)
+	// The repeat is answered without a signature check, and needs a copy too.
+	for range 2 {
+		if verdict := c.submitAs("test", 0, []types.Aggregate{offense.First, offense.Second})[1]; verdict.Status != StatusUnreplicated {
+			t.Fatalf("verdict is %+v, expected status %q", verdict, StatusUnreplicated)
+		}
+	}
+	c.network.Filter = nil
+	c.runViews(3)
+	c.requirePenalties(15)
+}
+
+func TestSoleValidatorNeedsNoCopy(t *testing.T) {
+	c := newCluster(t, 1)
+	c.requireStatus(StatusStored, 0, c.signVote(5000, 6000, 0))
+}
+
+// The detached node has answered while it had no connection, so no peer has a copy.
+func TestDetachedNodeDeliversItsVotes(t *testing.T) {
+	for _, isHalted := range []bool{false, true} {
+		t.Run(fmt.Sprint("halted ", isHalted), func(t *testing.T) {
+			c := newCluster(t, 16)
+			detached := c.detachLastNode()
+			if isHalted {
+				c.nodes[0].process.Height = 0
+				detached.Halt()
+			}
+			c.network.Filter = func(message *looptest.Message) bool { return message.From != detached.process.Peer }
+			detached.Submit("test", c.signVote(5000, 6000, 3), nil, func([]Verdict) {})
+			c.runViews(3)
+			c.network.Filter = nil
+			c.requireStatus(StatusStored, 0, c.signVote(5001, 6000, 3))
+			c.runViews(4)
+			c.requirePenalties(3)
+		})
+	}
+}
+
+func TestDetachedNodeFindsAHalfThatABlockRecordsLater(t *testing.T) {
+	c := newCluster(t, 16)
+	detached := c.detachLastNode()
+	// As in a flood, no peer takes the detached node's vote.
+	c.network.Filter = func(message *looptest.Message) bool {
+		return message.From != detached.process.Peer || message.Kind != wire.KindStrayVotes
+	}
+	detached.Submit("test", c.signVote(5000, 6000, 3), nil, func([]Verdict) {})
+	c.runViews(3)
+	c.requireStatus(StatusStored, 0, c.signVote(5001, 6000, 3))
+	c.runViews(5)
+	c.requirePenalties(3)
+}
+
+func TestVotesBeyondTheQuotasConvict(t *testing.T) {
+	for name, secondNode := range map[string]int{"at one node": 0, "at two nodes": 14} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 16)
+			c.floodNode(0, 15, "test")
+			c.floodNode(14, 15, "test")
+			c.runForSlots(2)
+			c.requireStatus(StatusQuotaExceeded, 0, c.signVote(5000, 6000, 15))
+			c.submitAs("test", secondNode, c.signVote(5001, 6000, 15))
+			c.runViews(4)
+			c.requirePenalties(15)
+		})
+	}
+}
+
+func TestRestartKeepsTheCheckOfVotesBeyondTheQuotas(t *testing.T) {
+	knownissue.ExpectFailure(t, "Late or refused votes can miss the payout", "the penalties are for \\[\\]", func(t *testing.T) {
+		c := newCluster(t, 16)
+		for id, source := range map[int]uint64{0: 5000, 14: 5001} {
+			c.floodNode(id, 15, "test")
+			c.runForSlots(2)
+			c.requireStatus(StatusQuotaExceeded, id, c.signVote(source, 6000, 15))
+			c.simulatePowerLoss(types.NodeID(id))
+		}
+		c.runViews(12)
+		c.requirePenalties(15)
+	})
+}
+
+func TestManyVotesOfOnePeerAreAllChecked(t *testing.T) {
+	c := newCluster(t, 4)
+	offense := c.SignDoubleVote(1000, 3)
+	for _, votes := range append(slices.Repeat(c.signVote(5000, 6000, 3), maxDeferredVotesPerPeer), offense.First, offense.Second) {
+		c.nodes[0].ObserveUnverified(wire.Peer{Node: 3}, votes)
+	}
+	c.runViews(3)
+	c.requirePenalties(3)
+}
+
+func TestVotesOfAKeyAreCheckedOnceItIsRegistered(t *testing.T) {
+	const added = 4
+	c := newCluster(t, added)
+	registration := c.SignOperation(3, 1, c.NewRegistration("join", 5_00))
+	offense := c.SignDoubleVote(1000, added)
+	c.nodes[0].ObserveUnverified(wire.Peer{Node: 3}, offense.First)
+	c.nodes[0].ObserveUnverified(wire.Peer{Node: 3}, offense.Second)
+	c.runForSlots(1)
+	c.publishBlock(c.AppendBlock(registration))
+	c.runViews(3)
+	c.requirePenalties(added)
+}
+
+func TestEvidenceOfAForkLeadsToAPenalty(t *testing.T) {
+	c := newCluster(t, 4)
+	c.nodes[0].ObserveEvidence([]types.Evidence{c.SignDoubleVote(1000, 3)})
+	c.runViews(2)
+	c.requirePenalties(3)
+}
