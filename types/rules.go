@@ -64,6 +64,9 @@ type Rules struct {
 	RequiresBondedStake bool
 	// ForfeitsReplacedKeyRewards is set if a penalty also takes the unpaid rewards of the deposit's former keys.
 	ForfeitsReplacedKeyRewards bool
+	// ChecksForgottenIDs is set if a validator approves a block only once its history shows that the block repeats
+	// no ID that execution has forgotten. Approvals then need no later deadline after the state has dropped their IDs.
+	ChecksForgottenIDs bool
 	// ParameterBounds is nil if a proposal can set any valid Parameters.
 	ParameterBounds *ParameterBounds
 	// MinClientVersion is the lowest version whose clients can verify the outcomes of their
@@ -220,6 +223,7 @@ func buildProtocolRules() []Rules {
 	version4.KeepsPayoutHeights = true
 	version4.RequiresBondedStake = true
 	version4.ForfeitsReplacedKeyRewards = true
+	version4.ChecksForgottenIDs = true
 	version4.MaxFormerOwnerKeys = 32
 
 	return []Rules{version1, version2, version3, version4}

@@ -53,6 +53,14 @@ func (w *workspace) startGoldenNode(network string, index, basePort int) (url st
 	return "http://" + config.APIListen, node
 }
 
+// waitForNewestVersion waits for the validators' signals.
+func (w *workspace) waitForNewestVersion() {
+	w.Helper()
+	w.waitUntil("a block has the newest version", func() bool {
+		return w.runJSON(0, "block latest")["header"].(jsonObject)["version"] == float64(types.MaxProtocolVersion())
+	})
+}
+
 func TestVersion1DocumentsVerify(t *testing.T) {
 	w := newGoldenWorkspace(t)
 	for _, path := range append(w.listFiles("documents/receipt-*.json", 7), w.listFiles("documents/evidence-*.json", 2)...) {
@@ -113,7 +121,7 @@ func TestVersion1NetworkContinuesUnderTheCurrentRules(t *testing.T) {
 	w.runMarrow(0, "transfer --key network/members/elm-encrypted.key --to member2 --amount 1 --receipt new.json")
 	w.runMarrow(0, "verify new.json")
 	w.runMarrow(0, "verify new.json --checkpoint documents/checkpoint-latest.json")
-	w.requireFields(w.runJSON(0, "block latest")["header"], jsonObject{"version": types.MaxProtocolVersion()})
+	w.waitForNewestVersion()
 
 	w.runMarrow(0, "evidence submit documents/vote-conflicting.json")
 	w.waitUntil("the stored stray vote convicts its key", func() bool { return len(w.runJSON(0, "evidence list")["penalties"].([]any)) == 3 })

@@ -52,6 +52,7 @@ func (n *releasedNetwork) upgradeWithLostDisks() {
 	n.environment = append(n.environment, "MARROW_NODE="+n.urls[2])
 	const transfer = "transfer --key network/members/member0.key --to member3 --amount 1"
 	n.runMarrow(0, transfer, "--node", n.urls[3])
+	n.waitForNewestVersion()
 
 	process.StopAll(n.nodes[3:])
 	n.requireNoError(os.RemoveAll(restoredPath))

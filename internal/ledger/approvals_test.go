@@ -197,8 +197,8 @@ func TestOverlappingApprovedFilesRepeatNoRow(t *testing.T) {
 	f.assertOutcomes(f.signApproved(f.approveTransfers(time.Hour, newTransfer("new", 1))), settled)
 }
 
-func TestApprovalsThatMayRepeatADroppedIDAreRefused(t *testing.T) {
-	f := newThresholdFixture(t)
+func TestVersion3RefusesApprovalsThatMayRepeatADroppedID(t *testing.T) {
+	f := addThresholdKey(newFixture(t, testnet.Config{Edit: func(g *types.Genesis) { g.Version = 3 }}))
 	withheld := f.approveTransfers(types.MaxApprovalLifetime, newTransfer("common", 1))
 	f.assertOutcomes(f.signApproved(f.approveTransfers(time.Minute, withheld.Transfers...)), settled)
 	for range 2*rules.MinApprovedIDs/types.MaxTransfersPerTransaction + 1 {

@@ -21,6 +21,8 @@ type Batch struct {
 	hash         atomic.Pointer[types.Hash]
 	isVerified   atomic.Bool
 	fingerprints atomic.Pointer[[]Fingerprint]
+	// usedHeight is the lowest height at which one of the IDs may have an outcome, by the own history.
+	usedHeight atomic.Uint64
 }
 
 // Hash returns the SHA-256 digest of Bytes, which it computes once.

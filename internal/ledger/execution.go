@@ -228,7 +228,7 @@ func (e *Execution) Finish(votes *types.Votes) (result *Result, err error) {
 		result = &Result{
 			Results: e.results, Outcomes: e.outcomes, IDs: e.overlay.ids, ParentStateRoot: e.base.root, TransactionsHash: e.transactionsHash,
 			Registry: e.state.registry, EndsEra: e.state.registry.Set != e.base.registry.Set, PaidOut: paidOut,
-			BatchHashes: e.batchHashes, SkippedBytes: e.skippedBytes,
+			BatchHashes: e.batchHashes, SkippedBytes: e.skippedBytes, IDCheckHeight: e.ledger.getIDCheckHeight(e.rules, &e.state.ids),
 		}
 		e.isFinished, e.signatures = true, nil
 		return nil

@@ -34,6 +34,8 @@ type Result struct {
 	EndsEra  bool
 	// PaidOut holds the vote keys for which a part of a deposit answers no longer.
 	PaidOut types.Bitmap
+	// IDCheckHeight is the height below which only history knows whether the IDs were used, or 0 if validators check none.
+	IDCheckHeight uint64
 }
 
 // FillHeader sets the fields of header that execution determines: all except

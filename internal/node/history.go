@@ -18,7 +18,9 @@ func (n *node) openHistory(inheritedIDs *usedids.Set) (*history.Index, error) {
 	options := history.Options{
 		Yield: n.yieldToConsensus, Logger: n.options.Logger, InheritedIDs: inheritedIDs,
 		FetchBlock: n.fetchArchivedBlock,
-		Retention:  config.Retention.Duration, Archive: remote, KeepsAllIDs: config.KeepsAllIDs, GetMember: n.findOwnMember,
+		Retention:  config.Retention.Duration, Archive: remote, GetMember: n.findOwnMember,
+		// A validator looks up the IDs of every block that it approves.
+		KeepsAllIDs: config.KeepsAllIDs || n.home.ValidatorKey != nil,
 	}
 	directory := filepath.Join(n.home.DataDirectory(), home.HistoryDirectory)
 	return history.Open(n.options.FS, directory, n.home.Genesis, n.replica.Store, n.replica.Ledger, options)

@@ -167,6 +167,7 @@ func (n *node) serve(index *history.Index) error {
 	submissions := ingress.New(ingress.Config{
 		Genesis: n.home.Genesis, Scheme: r.Context.Scheme, Ledger: r.Ledger, History: index, Store: r.Prover, Node: n, Quota: r.Pool.Quota, Now: n.options.Now,
 	})
+	r.Context.IDs = index
 	r.Chain.Subscribe(index.Publish)
 	r.Chain.Subscribe(submissions.HandleFinalized)
 	serveLookups(r.Resolver, submissions.ServeLookup)

@@ -27,6 +27,9 @@ func (r *Replica) activateIfPending(finalized *ledger.Finalized) {
 	if validator == nil || validator.Status != ledger.StatusPending {
 		return
 	}
+	if !r.Chain.CanCheckIDs(finalized.Result.Registry.NextVersion().Rules()) {
+		return // Its stake would count, and approve no payment.
+	}
 	r.nextActivationHeight = header.Height + operationRetryBlocks
 	if validator.Key != r.config.ValidatorKey.PublicKey() {
 		r.Context.Logger.Error("the validator key is not the registered one, so the validator stays pending", "validator", self)

@@ -14,7 +14,8 @@ func (r *Replica) signalVersion(finalized *ledger.Finalized) {
 	if r.Peers.Role() != peers.RoleActive || registry.Height < r.nextSignalHeight {
 		return
 	}
-	if validator := registry.FindValidator(self); registry.CanSignalVersion(validator, version) {
+	// Without the old IDs, the validator would approve no payment under the rules that it asks for.
+	if validator := registry.FindValidator(self); registry.CanSignalVersion(validator, version) && r.Chain.CanCheckIDs(version.Rules()) {
 		r.nextSignalHeight = registry.Height + operationRetryBlocks
 		r.submitOperation(registry, validator, types.NewVersionSignal(self, version, registry.Height))
 	}

@@ -70,6 +70,8 @@ type assembly struct {
 	trust     trustLevel
 	block     *types.Block
 	execution *ledger.Execution
+	// orderedBatches are those of which the block has transactions.
+	orderedBatches []*ledger.Batch
 	// replayed is the header of a complete block, or nil for a new block.
 	replayed *types.Header
 }
@@ -173,7 +175,7 @@ func (a *assembly) filterBatches(batches []*ledger.Batch) (added [][]byte, isFul
 			return nil, false, err
 		}
 		if isFull = isFull || hasRemainder; len(included) > 0 {
-			added = append(added, included)
+			added, a.orderedBatches = append(added, included), append(a.orderedBatches, batch)
 		}
 	}
 	a.block.Batches = append(a.block.Batches, added...)
@@ -192,6 +194,7 @@ func (a *assembly) finish() (*candidate, error) {
 	return &candidate{
 		block: a.block, hash: header.Hash(), set: a.parent.registry.Set,
 		registry: result.Registry, result: result, execution: a.execution,
+		orderedBatches: a.orderedBatches, idCheck: new(idCheck),
 	}, nil
 }
 

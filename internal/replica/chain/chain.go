@@ -32,6 +32,10 @@ type candidate struct {
 	// result and execution are nil for a block that the ledger was restored to.
 	result    *ledger.Result
 	execution *ledger.Execution
+	// orderedBatches have all transactions of a streamed block. They are nil for one that came whole.
+	orderedBatches []*ledger.Batch
+	// idCheck is nil if result is. What it points to belongs to the loop.
+	idCheck *idCheck
 }
 
 // Chain is used on the loop only.

@@ -32,6 +32,10 @@ type proposedBlocks struct{ *slotClock }
 
 func (b proposedBlocks) HasExecutedBlock(hash types.Hash) bool { return b.Chain.HasExecutedBlock(hash) }
 
+func (b proposedBlocks) CheckIDs(hash types.Hash) (isRepeated, isKnown bool) {
+	return b.Chain.CheckIDs(hash)
+}
+
 func (b proposedBlocks) HasDueEvidence(hash types.Hash) bool {
 	block, result := b.Chain.FindUnfinalized(hash)
 	return block == nil || b.Enforcer.AllowBlock(block, result, b.turn.Leader)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/timeline"
 	"marlowe.example/marrow/internal/replica/tuning"
 	"marlowe.example/marrow/internal/replica/wire"
@@ -29,6 +30,8 @@ const (
 	LaneExecute
 	// LaneSignatures verifies transactions ahead of their execution.
 	LaneSignatures
+	// LaneIDs looks the IDs of batches and blocks up in the history index.
+	LaneIDs
 	// LaneSlasher owns the vote index.
 	LaneSlasher
 	// LaneUnsolicited verifies votes and evidence under a CPU budget.
@@ -80,6 +83,8 @@ type Context struct {
 	Logger *slog.Logger
 	// IgnoresKind, unless nil, selects the messages that Dispatch drops.
 	IgnoresKind func(wire.Kind) bool
+	// IDs is the history index. The driver sets it before the first event.
+	IDs ledger.IDHistory
 	// LastBlockBytes is the size of the last finalized block's transactions.
 	LastBlockBytes int
 	// Timeline records where the time of recent blocks went.

@@ -180,9 +180,32 @@ func (d *Disseminator) startRound() {
 		verifier.Add(unverified...)
 		verifier.Conclude()
 	}, func() {
-		d.publishRound(bundles)
-		d.isVerifying = false
-		d.startRound()
+		d.dropRepeatedIDs(bundles, func(remaining []queuedBundle) {
+			d.publishRound(remaining)
+			d.isVerifying = false
+			d.startRound()
+		})
+	})
+}
+
+// dropRepeatedIDs removes the bundles with an ID that execution has forgotten, or soon will. No leader
+// would order their batch, which has other senders' bundles too. Without the old IDs it removes none.
+func (d *Disseminator) dropRepeatedIDs(bundles []queuedBundle, done func(remaining []queuedBundle)) {
+	height, history := d.batches.GetLeadIDCheckHeight(), d.ctx.IDs
+	if height == 0 || !history.HasIDsBelow(height) {
+		done(bundles)
+		return
+	}
+	contents := make([]*ledger.Batch, len(bundles))
+	for index, bundle := range bundles {
+		contents[index] = bundle.Batch
+	}
+	var err error
+	d.ctx.Run(loop.LaneIDs, func() { err = ledger.LookUpIDs(history, contents, height) }, func() {
+		// publishRound blocks the sender of an unverified bundle.
+		done(slices.DeleteFunc(bundles, func(bundle queuedBundle) bool {
+			return err == nil && bundle.IsVerified() && !bundle.IsUnusedBelow(height)
+		}))
 	})
 }
 

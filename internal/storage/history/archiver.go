@@ -38,9 +38,17 @@ func (x *Index) selectArchiveHeights() interval.Range {
 	return interval.New(1, alignHeights(x.PeekCoverage().Height+1, x.source.GroupSize()).First-1)
 }
 
-// listUnarchived returns those of heights for which isArchived is false. It requires mutex.
+// listUnarchived returns those of heights for which isArchived is false, or that listUnkeptIDs has. It requires mutex.
 func (x *Index) listUnarchived(heights interval.Range) interval.Set {
-	return x.archived.ListGaps(heights).Add(x.manifest.memberIDHeights.ListGaps(heights)...)
+	return x.archived.ListGaps(heights).Add(x.manifest.memberIDHeights.ListGaps(heights)...).Add(x.listUnkeptIDs(heights)...)
+}
+
+// listUnkeptIDs returns those of heights whose IDs the disk lacks despite Options.KeepsAllIDs. It requires mutex.
+func (x *Index) listUnkeptIDs(heights interval.Range) interval.Set {
+	if !x.options.KeepsAllIDs {
+		return nil
+	}
+	return x.listIDHeights().ListGaps(heights)
 }
 
 // completeArchive archives one block that the archive lacks for any reason. It tries the ends
@@ -210,14 +218,15 @@ func (a *archiver) readCopiedBlock(height uint64) (*types.Block, error) {
 	return block, err
 }
 
-// indexGroup stores the archived segment of group and the own member's IDs, unless they exist.
+// indexGroup stores the archived segment of group and the IDs that the disk keeps, unless they exist.
 func (a *archiver) indexGroup(group interval.Range) error {
 	indexer := groupIndexer{Index: a.Index, member: a.followMember(), pace: a.newPacedYield()}
 	a.mutex.RLock()
 	hasSegment := a.archived.Covers(group)
 	indexer.hasMemberIDs = a.manifest.memberIDHeights.Covers
+	indexer.unkeptHeights = a.listUnkeptIDs(group)
 	a.mutex.RUnlock()
-	if hasSegment && indexer.hasMemberIDs(group) {
+	if hasSegment && indexer.hasMemberIDs(group) && len(indexer.unkeptHeights) == 0 {
 		return nil
 	}
 	for _, missing := range a.missingHeights {

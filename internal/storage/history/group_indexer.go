@@ -1,6 +1,8 @@
 package history
 
 import (
+	"slices"
+
 	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/storage/history/table"
 	"marlowe.example/marrow/types"
@@ -17,6 +19,9 @@ type groupIndexer struct {
 	blocks   *memtable
 	allIDs   []table.Record
 	segments []*run
+	// keptIDs has the IDs of every member for the local disk, if that lacks some of unkeptHeights.
+	keptIDs       table.Memory
+	unkeptHeights interval.Set
 }
 
 func (g *groupIndexer) addBlock(block *types.Block) error {
@@ -32,7 +37,7 @@ func (g *groupIndexer) addBlock(block *types.Block) error {
 		g.blocks = &memtable{heights: interval.New(height, height)}
 	}
 	g.blocks.insertBlock(indexed, &g.options.limits)
-	var memberIDs []table.Record
+	var memberIDs, keptIDs []table.Record
 	for item := range block.Items() {
 		if item.Outcome == types.OutcomeDuplicate {
 			continue
@@ -41,8 +46,12 @@ func (g *groupIndexer) addBlock(block *types.Block) error {
 		if g.allIDs = append(g.allIDs, table.Record{Key: truncateID(id), Value: position}); string(item.Member) == g.member {
 			memberIDs = append(memberIDs, table.Record{Key: g.manifest.hasher.hashID(id), Value: position})
 		}
+		if len(g.unkeptHeights) > 0 {
+			keptIDs = append(keptIDs, table.Record{Key: g.manifest.hasher.hashID(id), Value: position})
+		}
 	}
 	g.blocks.ids.Insert(memberIDs)
+	g.keptIDs.Insert(keptIDs)
 	return nil
 }
 
@@ -52,6 +61,12 @@ func (g *groupIndexer) flushBlocks() error {
 			return err
 		}
 	}
+	if slices.ContainsFunc(g.unkeptHeights, g.blocks.heights.Overlaps) {
+		if err := g.flushIDs(familyIDs, &g.keptIDs, g.blocks.heights); err != nil {
+			return err
+		}
+	}
+	g.keptIDs = table.Memory{}
 	segment, err := g.writeRun(g.blocks.heights, g.pace, func(writer *table.Writer, segment *run) error {
 		sortedIDs := writer.NewTreeWriter()
 		for _, record := range new(table.Sorter).SortStable(g.allIDs, 0) {

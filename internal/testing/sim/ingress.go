@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -56,7 +57,7 @@ func (p *process) buildIndexOptions() historyindex.Options {
 	c, h := p.cluster, p.host
 	options := historyindex.Options{
 		Logger: slog.New(logHandler{p}), Random: rand.New(rand.NewPCG(p.peer.Instance, 0)),
-		GetMember: func() string { return testnet.FormatMemberName(int(h.Node)) },
+		GetMember: func() string { return testnet.FormatMemberName(int(h.Node)) }, KeepsAllIDs: true,
 	}
 	if options.Retention = h.storage.Retention; h.storage.HasArchive {
 		options.Archive = archive.New(archive.NewDirectoryBucket(c.archiveFS, "/"), c.GenesisHash)
@@ -94,6 +95,7 @@ func (p *process) openIngress() (err error) {
 			respond(new(resolver.Encoded(p.ingress.ServeLookup(*request))))
 		},
 	})
+	r.Context.IDs = p.index
 	r.Chain.Subscribe(p.index.Publish)
 	r.Chain.Subscribe(p.ingress.ApplyBlock)
 	r.Context.RunEvery(Slot/2, func() {
@@ -114,6 +116,19 @@ func (h *Host) findOutcomeHeight(id types.IDDigest, lastHeight uint64) uint64 {
 		return height
 	}
 	return 0
+}
+
+// modeledIDs is the ledger.IDHistory of a cluster with Hardware, whose hosts have no history index.
+type modeledIDs struct{ host *Host }
+
+func (modeledIDs) HasIDsBelow(uint64) bool { return true }
+
+func (m modeledIDs) FindUsedHeights(ids []types.IDDigest) ([]uint64, error) {
+	heights, tipHeight := make([]uint64, len(ids)), m.host.Height()
+	for index, id := range ids {
+		heights[index] = cmp.Or(m.host.findOutcomeHeight(id, tipHeight), tipHeight+1)
+	}
+	return heights, nil
 }
 
 // submitRequest checks the answer of the host's ingress, and reports whether that

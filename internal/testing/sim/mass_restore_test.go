@@ -20,7 +20,9 @@ import (
 // requireNoSignatureFor ends the test if one of hosts completes its first query within duration.
 func (s *Script) requireNoSignatureFor(duration time.Duration, hosts ...*Host) {
 	s.t.Helper()
-	if s.RunUntil(duration, func() bool { return slices.ContainsFunc(hosts, func(h *Host) bool { return !h.HasRole(peers.RoleSyncing) }) }) {
+	if s.RunUntil(duration, func() bool {
+		return slices.ContainsFunc(hosts, func(h *Host) bool { return !h.HasRole(peers.RoleSyncing) })
+	}) {
 		s.t.Fatalf("one of %v has ended its first query%v", hosts, (*hostSummary)(s.Cluster))
 	}
 }

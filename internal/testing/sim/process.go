@@ -80,6 +80,8 @@ func (p *process) openReplica() {
 	})
 	if err == nil && c.config.Hardware == nil {
 		err = p.openIngress()
+	} else if err == nil {
+		p.replica.Context.IDs = modeledIDs{h}
 	}
 	if err != nil || p.isStopped {
 		p.Fail(err)

@@ -59,7 +59,7 @@ func (p *Pool) MarkOrdered(batches []*Batch) {
 }
 
 func (p *Pool) isOrderable(batch *Batch) bool {
-	return batch.state == stateUnordered && (batch.lastView == 0 || p.isEligible(batch.Sender, batch.Height))
+	return batch.state == stateUnordered && p.hasNewIDs(batch) && (batch.lastView == 0 || p.isEligible(batch.Sender, batch.Height))
 }
 
 // CountOrderableBytes returns what OrderVerified would consider after ConcludeVerification.
@@ -146,7 +146,7 @@ func (p *Pool) listOverdue(minAge time.Duration) (overdue []*Batch) {
 	trusted := types.NewBitmap(p.ListDisseminatorsAt(p.tip.Height)...).Subtract(p.distrusted)
 	for _, batch := range p.batches {
 		isDue := trusted.Has(batch.Sender) && p.orderedCounts[batch.Sender] < min(expectedBatchCount, freeCount) && batch.Height <= p.tip.Height
-		if !isDue || batch.state != stateUnordered || now-batch.waitingSince < minAge {
+		if !isDue || batch.state != stateUnordered || !p.hasNewIDs(batch) || now-batch.waitingSince < minAge {
 			continue
 		}
 		if sizeBytes := listedBytes[batch.Sender] + len(batch.Bytes); sizeBytes <= 2*p.getFullAllowanceBytes(batch.Sender) {

@@ -52,6 +52,8 @@ type Batch struct {
 	waitingSince time.Duration
 	// isSubmitted says that the verifier has got the batch.
 	isSubmitted bool
+	// isLookedUp says that history was searched for its IDs.
+	isLookedUp bool
 	// lastView is zero, unless the batch was kept only because a leader had named it.
 	lastView types.View
 }
@@ -83,6 +85,7 @@ type Pool struct {
 	tipHashes     map[types.Hash]bool
 	disseminators map[schedule.Term][]types.NodeID
 	verification  verification
+	ids           idLookup
 	history       history
 }
 
@@ -192,6 +195,7 @@ func (p *Pool) addBatch(added broadcast.Batch) *Batch {
 	p.batches, p.batchesByKey[added.Key] = append(p.batches, batch), batch
 	p.lastArrivals[added.Sender] = batch.waitingSince
 	p.setState(batch, stateUnordered)
+	p.queueIDLookups(batch)
 	for _, onBatch := range p.batchSubscribers {
 		onBatch(&batch.Batch)
 	}

@@ -93,6 +93,9 @@ func (p *Pipeline) HandleTurn(turn schedule.Turn) {
 func (p *Pipeline) beginBlock(prologue *chain.Prologue, done func(*types.Header, error)) (*chain.Builder, error) {
 	builder, err := p.chain.Begin(prologue, done)
 	if err == nil && prologue.View == p.turn.View {
+		height, slot := prologue.Parent.Header.Height+1, prologue.Slot
+		p.batches.SetIDCheckHeights(p.chain.ComputeIDCheckHeight(height, slot),
+			p.chain.ComputeIDCheckHeight(height+batchpool.IDCheckLeadBlocks, slot+batchpool.IDCheckLeadBlocks))
 		p.batches.OpenBlock(p.chain.ListUnfinalizedResults(prologue.Parent.Header.Hash()))
 	}
 	return builder, err

@@ -40,6 +40,8 @@ type Blocks interface {
 	HasSlotEnded(header *types.Header) bool
 	// HasDueEvidence applies rule 21 to an executed block.
 	HasDueEvidence(hash types.Hash) bool
+	// CheckIDs reports whether an executed block repeats an ID that execution has forgotten, once that isKnown.
+	CheckIDs(hash types.Hash) (isRepeated, isKnown bool)
 }
 
 // Actions are what the caller must do after an event.
@@ -120,9 +122,16 @@ func (v *Voter) Advance(in Input, blocks Blocks) Actions {
 	if state == nil || len(state.requesters) == 0 || !in.CanApprove || !state.isSourceVerified {
 		return Actions{}
 	}
-	// A quorum has already accepted the slot and the evidence of a justified block.
+	// A quorum has already accepted the slot, the evidence and the IDs of a justified block.
 	link, isNewBlock := state.Link(), len(state.Content().Certificates) == 0
 	if !blocks.HasExecutedBlock(link.Target.Hash) || (isNewBlock && !blocks.HasSlotEnded(&state.Content().Header)) {
+		return Actions{}
+	}
+	repeatsID, areIDsKnown := false, true
+	if isNewBlock {
+		repeatsID, areIDsKnown = blocks.CheckIDs(link.Target.Hash)
+	}
+	if !areIDsKnown {
 		return Actions{}
 	}
 	// The approval excludes all lower sources. If only the leader held the source's certificate(F),
@@ -137,6 +146,8 @@ func (v *Voter) Advance(in Input, blocks Blocks) Actions {
 		return Actions{} // The permit exists already.
 	case isNewBlock && !blocks.HasDueEvidence(link.Target.Hash):
 		return Actions{Refusal: "the block omits evidence"}
+	case repeatsID:
+		return Actions{Refusal: "the block repeats an ID that has an outcome"}
 	default:
 		return v.requestBallot(in, Ballot{Approval: link}, requesters...)
 	}

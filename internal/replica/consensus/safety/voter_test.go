@@ -21,7 +21,7 @@ type script struct {
 	in     Input
 	leader wire.Peer
 
-	isBlockMissing, isSlotRunning, omitsEvidence bool
+	isBlockMissing, isSlotRunning, omitsEvidence, repeatsID, areIDsUnknown bool
 }
 
 func newScript(t *testing.T) *script {
@@ -34,6 +34,10 @@ func newScript(t *testing.T) *script {
 func (s *script) HasExecutedBlock(types.Hash) bool { return !s.isBlockMissing }
 func (s *script) HasSlotEnded(*types.Header) bool  { return !s.isSlotRunning }
 func (s *script) HasDueEvidence(types.Hash) bool   { return !s.omitsEvidence }
+
+func (s *script) CheckIDs(types.Hash) (isRepeated, isKnown bool) {
+	return s.repeatsID, !s.areIDsUnknown
+}
 
 func (s *script) sendProposal(proposal *verified.Proposal, collectors ...wire.Peer) Actions {
 	s.HandleProposal(s.in, s.leader, proposal, collectors)
@@ -82,6 +86,7 @@ func TestApprovalWaitsForTheViewTheRoleTheBlockAndTheSlot(t *testing.T) {
 		},
 		"role":  func(s *script, isBlocked bool) { s.in.CanApprove = !isBlocked },
 		"block": func(s *script, isBlocked bool) { s.isBlockMissing = isBlocked },
+		"IDs":   func(s *script, isBlocked bool) { s.areIDsUnknown = isBlocked },
 		"slot":  func(s *script, isBlocked bool) { s.isSlotRunning = isBlocked },
 	} {
 		s := newScript(t)
@@ -101,9 +106,17 @@ func TestNewBlockWithoutDueEvidenceIsRefused(t *testing.T) {
 	}
 }
 
+func TestNewBlockThatRepeatsAnIDIsRefused(t *testing.T) {
+	s := newScript(t)
+	s.repeatsID = true
+	if actions := s.sendProposal(s.ProposeBlock(testView, 1)); actions.Sign != nil || actions.Refusal == "" {
+		t.Errorf("actions are %+v, expected a refusal", actions)
+	}
+}
+
 func TestJustifiedBlockNeedsOnlyItsOwnCertificates(t *testing.T) {
 	s := newScript(t)
-	s.isSlotRunning, s.omitsEvidence = true, true
+	s.isSlotRunning, s.omitsEvidence, s.areIDsUnknown = true, true, true
 	_, source := s.BuildPermits(s.ProposeBlock(3, 1))
 	_, otherSource := s.BuildPermits(s.ProposeBlock(2, 1))
 	proposal := s.ProposePath(testView, source.Content().Justification)

@@ -1,0 +1,20 @@
+# One dishonest node had an ID paid twice
+
+**Found by** a documented limit, and shown by an independent test of the ledger.
+
+**How it showed.** A member signed a settled ID again after 5.5 minutes. An observer without stake skipped its history check, and four honest validators settled it again.
+
+**Cause.** Execution forgets IDs, and a block trusted the sender's statement that it had checked the older ones.
+
+**Fix,** in version 4. A validator approves a new block only after it has looked the IDs up in its own history. That is no validity rule, since nodes know
+different parts of history. It looks each batch up on arrival, so the approval rarely waits. A leader orders no batch with an old ID, nobody demands
+that of it, and a disseminator drops such a bundle: otherwise one node could fail every view. A validator keeps all IDs despite an archive, and
+activates or signals version 4 only once it has them. So the upgrade cannot stop payments.
+
+**On the way.** Judging a batch by its sender's checked height would have refused honest retransmissions of a transaction that shares an ID with a settled one.
+Comparing each hit with its block would have let a peer force a disk read per ID, so a hit of the node's private 64-bit key counts as a use.
+Asking peers about a block's IDs was not built: it fails when most of the stake is restored, and is needless when little is.
+
+**Cost.** Payments wait while over a third of the stake lacks old IDs. A validator with an archive stores 21 bytes for every ID.
+
+**Tests.** `internal/testing/sim/repeated_id_test.go`, `TestNoApprovedBlockGivesAnIDASecondOutcome`, `TestAllIDsReturnFromTheArchiveOnceTheyAreKept`.
