@@ -59,16 +59,17 @@ type outgoing struct {
 // A node's refusal has no proof, so it gives the status unknown, a Result.Refusal and
 // an error that wraps ErrOutcomeUnknown. Sign the correction with the same IDs.
 func (c *Client) SubmitAndWait(ctx context.Context, transactions ...[]byte) ([]Result, error) {
-	return c.submit(ctx, transactions, true)
+	return c.submit(ctx, transactions, true, nil)
 }
 
 // Submit is SubmitAndWait without the wait: it returns once a node has accepted
 // or refused each transaction.
 func (c *Client) Submit(ctx context.Context, transactions ...[]byte) ([]Result, error) {
-	return c.submit(ctx, transactions, false)
+	return c.submit(ctx, transactions, false, nil)
 }
 
-func (c *Client) submit(ctx context.Context, transactions [][]byte, shouldWait bool) ([]Result, error) {
+// submit sends each transaction that needs no further request to finished, unless that is nil.
+func (c *Client) submit(ctx context.Context, transactions [][]byte, shouldWait bool, finished chan<- *outgoing) ([]Result, error) {
 	if c.config.Genesis == nil {
 		return nil, ErrNoGenesis
 	}
@@ -79,12 +80,12 @@ func (c *Client) submit(ctx context.Context, transactions [][]byte, shouldWait b
 	results := make([]Result, len(transactions))
 	chunks := splitChunks(transactions, results)
 	if len(chunks) == 1 {
-		return results, c.submitChunk(ctx, chunks[0], wait)
+		return results, c.submitChunk(ctx, chunks[0], wait, finished)
 	}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentChunks)
 	for _, chunk := range chunks {
-		group.Go(func() error { return c.submitChunk(ctx, chunk, wait) })
+		group.Go(func() error { return c.submitChunk(ctx, chunk, wait, finished) })
 	}
 	return results, group.Wait()
 }
@@ -112,14 +113,18 @@ func splitChunks(transactions [][]byte, results []Result) (chunks [][]*outgoing)
 }
 
 // submitChunk sends the unfinished transactions again until none is left.
-func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait time.Duration) error {
+func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait time.Duration, finished chan<- *outgoing) error {
 	var refusalErr error
 	retryCount := 0
 	err := c.retryWithBudget(ctx, c.submitBudget, func(current *attempt) (err error) {
 		sent, sentAt := unfinished, time.Now()
+		var completed []*outgoing
 		defer func() {
 			traceAttempt(ctx, SubmitAttempt{NodeIndex: current.index, RetryCount: retryCount, SentAt: sentAt, Err: err}, sent)
 			retryCount++
+			for index := 0; finished != nil && index < len(completed); index++ {
+				finished <- completed[index]
+			}
 		}()
 		response, err := c.sendTransactions(ctx, current, sent, wait)
 		if err != nil {
@@ -134,9 +139,11 @@ func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait t
 		for index, transaction := range sent {
 			if cause := transaction.recordResult(response.Results[index], c.genesisHash, wait > 0); cause != nil {
 				unfinished, err = append(unfinished, transaction), cmp.Or(err, cause)
+				continue
 			} else if refusalErr == nil {
 				refusalErr = describeRefusal(transaction.result)
 			}
+			completed = append(completed, transaction)
 		}
 		return err
 	})

@@ -26,12 +26,13 @@ type SubmitStream struct {
 	client          *Client
 	ctx             context.Context
 	unfinishedBytes *semaphore.Weighted
-	requests        sync.WaitGroup
 
 	mutex sync.Mutex
 	// transactions and their handlers wait for the next request.
 	transactions [][]byte
 	handlers     []func(Result, error)
+	// flushed is closed once the handlers of the latest request and of all earlier ones have returned.
+	flushed chan struct{}
 }
 
 // NewSubmitStream returns a stream whose submissions end with ctx.
@@ -39,7 +40,9 @@ func (c *Client) NewSubmitStream(ctx context.Context) (*SubmitStream, error) {
 	if c.config.Genesis == nil {
 		return nil, ErrNoGenesis
 	}
-	return &SubmitStream{client: c, ctx: ctx, unfinishedBytes: semaphore.NewWeighted(maxStreamBytes)}, nil
+	flushed := make(chan struct{})
+	close(flushed)
+	return &SubmitStream{client: c, ctx: ctx, flushed: flushed, unfinishedBytes: semaphore.NewWeighted(maxStreamBytes)}, nil
 }
 
 func getStreamWeight(transaction []byte) int64 { return int64(min(len(transaction), maxStreamBytes)) }
@@ -55,14 +58,25 @@ func (s *SubmitStream) Send(transaction []byte, handle func(Result, error)) erro
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.transactions) == 0 {
-		s.requests.Go(s.flushAfterDelay)
+		earlier, flushed := s.flushed, make(chan struct{})
+		s.flushed = flushed
+		go func() {
+			s.flushAfterDelay()
+			<-earlier
+			close(flushed)
+		}()
 	}
 	s.transactions, s.handlers = append(s.transactions, transaction), append(s.handlers, handle)
 	return nil
 }
 
 // Wait returns once the handlers of all earlier calls of Send have returned.
-func (s *SubmitStream) Wait() { s.requests.Wait() }
+func (s *SubmitStream) Wait() {
+	s.mutex.Lock()
+	flushed := s.flushed
+	s.mutex.Unlock()
+	<-flushed
+}
 
 func (s *SubmitStream) flushAfterDelay() {
 	time.Sleep(streamFlushDelay)
@@ -71,13 +85,29 @@ func (s *SubmitStream) flushAfterDelay() {
 	s.transactions, s.handlers = nil, nil
 	s.mutex.Unlock()
 
-	results, err := s.client.SubmitAndWait(s.ctx, transactions...)
-	for index, result := range results {
+	var results []Result
+	var submitErr error
+	finished := make(chan *outgoing, len(transactions))
+	go func() {
+		results, submitErr = s.client.submit(s.ctx, transactions, true, finished)
+		close(finished)
+	}()
+	isHandled := make([]bool, len(transactions))
+	handleResult := func(index int, result Result, err error) {
+		isHandled[index] = true
 		s.unfinishedBytes.Release(getStreamWeight(transactions[index]))
 		if slices.ContainsFunc(result.Outcomes, isUnfinished) {
 			handlers[index](result, cmp.Or(describeRefusal(&result), err))
 		} else {
 			handlers[index](result, nil)
+		}
+	}
+	for transaction := range finished {
+		handleResult(transaction.index, *transaction.result, ErrOutcomeUnknown)
+	}
+	for index, result := range results {
+		if !isHandled[index] {
+			handleResult(index, result, submitErr)
 		}
 	}
 }

@@ -185,7 +185,7 @@ groups:
         expr: marrow_own_member_proposals > 0
         labels: {severity: critical}
         annotations:
-          summary: A proposal would change the owner key, the payments or the stake of this node's member.
+          summary: A proposal would change or has changed the owner key, the payments or the stake of this node's member.
           runbook: A proposal affects your member
 
       - alert: MarrowReleaseOutdated

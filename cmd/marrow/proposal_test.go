@@ -34,6 +34,8 @@ func TestMembersOverruleTheObjectionOfAStolenOwnerKey(t *testing.T) {
 		c.runRunbookBlock(nodeIndex, c.readRunbookBlocks("A stolen owner key")[0])
 	}
 	c.waitUntil("the proposal is enacted", func() bool { return c.getProposal(1)["status"] == "enacted" })
+	c.waitForFinalizedHeight(2)
+	c.requireSubstrings(c.readMetrics(2), "marrow_own_member_proposals 1")
 	c.requireSubstrings(c.showProposal("1"), "Stake at the decision: 40000.00 (80.0%) Required stake: 37500.00")
 	c.requireFields(c.runJSON(0, "transfer --to member0 --amount 1 --key new.key"), jsonObject{"member": "member2"})
 }

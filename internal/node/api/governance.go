@@ -112,6 +112,9 @@ func computeSupportingRatio(registry *ledger.Registry, version types.ProtocolVer
 	return float64(registry.SumSupportingStake(version)) / float64(registry.Set.TotalStake())
 }
 
+// enactedProposalBlocks is a day of default slots. A proposal can be created and enacted between two scrapes.
+const enactedProposalBlocks = 43_200
+
 func (s metricSink) sendGovernanceGauges(registry *ledger.Registry, self *types.NodeID) {
 	var ownMember string
 	if self != nil {
@@ -119,15 +122,18 @@ func (s metricSink) sendGovernanceGauges(registry *ledger.Registry, self *types.
 	}
 	var undecidedCount, ownerKeyCount, ownMemberCount float64
 	for index := range registry.Proposals {
-		if proposal := &registry.Proposals[index]; proposal.IsUndecided() {
+		proposal := &registry.Proposals[index]
+		if proposal.IsUndecided() {
 			undecidedCount++
 			ownerKeyCount += convertBool(proposal.Kind == types.ProposalReplaceOwnerKey)
+		}
+		if proposal.IsUndecided() || (proposal.Status == ledger.ProposalEnacted && registry.Height-proposal.EndHeight < enactedProposalBlocks) {
 			ownMemberCount += convertBool(slices.Contains(registry.ListAffectedMembers(proposal), ownMember))
 		}
 	}
 	s.sendGauge("undecided_proposals", "Proposals that are open or delayed.", undecidedCount)
 	s.sendGauge("owner_key_proposals", "Undecided proposals that would replace an owner key.", ownerKeyCount)
-	s.sendGauge("own_member_proposals", "Undecided proposals that affect the member of this node.", ownMemberCount)
+	s.sendGauge("own_member_proposals", "Undecided and recently enacted proposals that affect the member of this node.", ownMemberCount)
 	s.sendGauge("protocol_version", "Protocol version of the next block.", float64(registry.NextVersion()))
 	s.sendGauge("newer_release_stake_ratio", "Share of stake that supports a protocol version which this node lacks.",
 		computeSupportingRatio(registry, types.MaxProtocolVersion()+1))

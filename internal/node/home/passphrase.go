@@ -1,10 +1,13 @@
 package home
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"golang.org/x/term"
 )
@@ -21,7 +24,7 @@ func ReadPassphrase(prompt string) (string, error) {
 		data, err = os.ReadFile(path)
 	} else if input := int(os.Stdin.Fd()); term.IsTerminal(input) {
 		fmt.Fprintf(os.Stderr, "%s: ", prompt)
-		data, err = term.ReadPassword(input)
+		data, err = readHiddenLine(input)
 		fmt.Fprintln(os.Stderr)
 	} else {
 		err = fmt.Errorf("standard input is not a terminal and %s is not set", PassphraseFileVariable)
@@ -34,4 +37,27 @@ func ReadPassphrase(prompt string) (string, error) {
 		return "", errors.New("passphrase is empty")
 	}
 	return passphrase, nil
+}
+
+// readHiddenLine fails on SIGINT or SIGTERM, which the commands catch and term.ReadPassword does not notice.
+func readHiddenLine(terminal int) ([]byte, error) {
+	state, err := term.GetState(terminal)
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	var line []byte
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		line, err = term.ReadPassword(terminal)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return line, err
+	case <-ctx.Done():
+		return nil, errors.Join(ctx.Err(), term.Restore(terminal, state))
+	}
 }
