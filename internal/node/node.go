@@ -136,6 +136,7 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 	if n.replica, err = replica.Open(env, config); err != nil {
 		return err
 	}
+	n.replica.Context.ReadSuspendedDuration = process.ReadSuspendedDuration
 	n.replica.Chain.Subscribe(n.countMissedVote)
 	n.replica.Chain.Subscribe(n.markAbsentVoters)
 	n.replica.Chain.Subscribe(newProposalLogger(n.options.Logger, n.findOwnMember).handleFinalized)
@@ -165,7 +166,7 @@ func (n *node) openMesh(instanceID uint64) error {
 func (n *node) serve(index *history.Index) error {
 	r := n.replica
 	submissions := ingress.New(ingress.Config{
-		Genesis: n.home.Genesis, Scheme: r.Context.Scheme, Ledger: r.Ledger, History: index, Store: r.Prover, Node: n, Quota: r.Pool.Quota, Now: n.options.Now,
+		Genesis: n.home.Genesis, Scheme: r.Context.Scheme, Ledger: r.Ledger, History: index, Store: r.Prover, Node: n, Quota: r.Pool.Quota, Now: r.Context.Now,
 	})
 	r.Context.IDs = index
 	r.Chain.Subscribe(index.Publish)
@@ -181,7 +182,7 @@ func (n *node) serve(index *history.Index) error {
 	server, err := api.New(api.Config{
 		Genesis: n.home.Genesis, Node: n, Votes: r.Enforcer.Votes(), Ledger: r.Ledger, Store: r.Store, History: index, Ingress: submissions, Prover: r.Prover,
 		Token: token, TLS: tlsConfig, Explorer: explorer.NewHandler(), Yield: n.loop.yield,
-		Version: process.ReadVersion(), Logger: n.options.Logger, Now: n.options.Now,
+		Version: process.ReadVersion(), Logger: n.options.Logger, Now: r.Context.Now,
 	})
 	if err != nil {
 		return err

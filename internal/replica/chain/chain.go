@@ -190,6 +190,7 @@ func (c *Chain) afterFinalizations(done func()) {
 
 func (c *Chain) publishFinalizedBlocks(path []*candidate, finality *types.Justification) {
 	c.publishedTip, c.finality = path[len(path)-1], finality
+	c.ctx.RecordBlockTime(c.ctx.Genesis.SlotEnd(finality.Header.Slot))
 	nextDueDelay := c.ctx.Genesis.SlotEnd(finality.Header.Slot + 1).Sub(c.ctx.Now())
 	c.ctx.Timeline.FinishBlock(c.ctx.Elapsed(), min(max(nextDueDelay, 0), c.ctx.Slot))
 	c.Prune(0)

@@ -39,6 +39,7 @@ func Open(ctx *loop.Context, blocks *blockstore.Store, state *ledger.Ledger, onC
 
 func (c *Chain) resetTo(tip *candidate, finality *types.Justification) {
 	c.publishedTip, c.finalizingTip, c.finality = tip, tip, finality
+	c.ctx.RecordBlockTime(c.ctx.Genesis.SlotEnd(finality.Header.Slot))
 	c.candidates = map[types.Hash]*candidate{tip.hash: tip}
 }
 

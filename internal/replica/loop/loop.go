@@ -85,6 +85,8 @@ type Context struct {
 	IgnoresKind func(wire.Kind) bool
 	// IDs is the history index. The driver sets it before the first event.
 	IDs ledger.IDHistory
+	// ReadSuspendedDuration, unless nil, returns the time since the start that Elapsed omits.
+	ReadSuspendedDuration func() time.Duration
 	// LastBlockBytes is the size of the last finalized block's transactions.
 	LastBlockBytes int
 	// Timeline records where the time of recent blocks went.
@@ -97,6 +99,7 @@ type Context struct {
 	reputations       map[types.NodeID]reputation
 	dispatchCostBytes int
 	lag               lagMeter
+	clock             *wallClock
 }
 
 // Tuning returns the tuning values, which are the defaults for Slot unless a test changes them.

@@ -87,7 +87,7 @@ func (p *process) openIngress() (err error) {
 		return err
 	}
 	p.ingress = ingress.New(ingress.Config{
-		Genesis: c.Genesis, Scheme: c.Scheme, Ledger: r.Ledger, History: p.index, Store: r.Prover, Node: p, Quota: r.Pool.Quota, Now: p.Now,
+		Genesis: c.Genesis, Scheme: c.Scheme, Ledger: r.Ledger, History: p.index, Store: r.Prover, Node: p, Quota: r.Pool.Quota, Now: r.Context.Now,
 	})
 	resolver.Serve(r.Resolver, resolver.Service[resolver.Encoded]{
 		Kind: wire.KindLookupRequest, Class: resolver.Live, MaxQueuedPerNode: 1,

@@ -8,6 +8,7 @@ import (
 
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -158,4 +159,16 @@ func TestVersion4WaitsForTheOldIDs(t *testing.T) {
 	}
 	undo()
 	s.WaitWithin(8*Slot, "version 4", func() bool { return s.Registry().Version == 4 })
+}
+
+// Promise 5 asks for the outcome here. Two validators cannot tell the new ID from an old one.
+func TestConnectedQuorumWithoutTheOldIDsSettlesAPayment(t *testing.T) {
+	knownissue.ExpectFailure(t, "Payments wait for validators to copy old IDs.", "no outcome of the new ID within", func(t *testing.T) {
+		s := NewScript(t, Config{})
+		s.forgetInvoice(0)
+		replaceIDs(missingIDs{}, s.Hosts[:2]...)
+		added := s.signInvoice("new")
+		s.Hosts[3].submitRequest(added)
+		s.WaitWithin(12*Slot, "outcome of the new ID", func() bool { return s.history.usedIDs[added.id] })
+	})
 }

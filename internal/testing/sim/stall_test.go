@@ -2,7 +2,6 @@ package sim
 
 import (
 	"testing"
-	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
@@ -107,19 +106,18 @@ func TestEarlierPermitFromANonLeaderDoesNotDelayTheTimeout(t *testing.T) {
 func TestChainAheadOfCorrectedClocksFinalizesAndReturnsToRealTime(t *testing.T) {
 	const jumpSlots = 20
 	s := startScript(t, Config{})
-	for _, offset := range []time.Duration{jumpSlots * Slot, 0} {
-		for _, h := range s.Hosts {
-			h.ClockOffset = offset
-		}
-		s.RunFor(2 * Slot)
-	}
-	getLead := func() time.Duration { return s.Genesis.SlotEnd(s.Registry().Slot).Sub(s.Genesis.Time) - s.Elapsed() }
-	if lead := getLead(); lead < (jumpSlots-3)*Slot {
+	// A running process ignores the jump.
+	setClockOffsets(jumpSlots*Slot, s.Hosts...)
+	s.restartHosts(s.Hosts...)
+	s.RunFor(2 * Slot)
+	setClockOffsets(0, s.Hosts...)
+	s.RunFor(2 * Slot)
+	if lead := s.getBlockTimeLead(); lead < (jumpSlots-3)*Slot {
 		t.Fatalf("block time is ahead by %v, expected about %d slots", lead, jumpSlots)
 	}
 	s.SubmitTransfer()
 	s.WaitWithin(finalityTarget, "outcome of the transfer", func() bool { return !s.hasPendingRequest() })
-	s.WaitWithin(5*jumpSlots*Slot, "block time at real time", func() bool { return getLead() <= 0 })
+	s.WaitWithin(5*jumpSlots*Slot, "block time at real time", func() bool { return s.getBlockTimeLead() <= 0 })
 }
 
 func TestSnapshotProbeIsRepeatedIfItsRequestsAreLost(t *testing.T) {

@@ -1,0 +1,70 @@
+package loop
+
+import (
+	"sync"
+	"time"
+)
+
+// maxClockStep, plus a slot, is the largest forward step of the wall clock that needs no confirmation.
+const maxClockStep = 10 * time.Second
+
+// wallClock withholds large forward steps of the wall clock. Block times never decrease, so one wrong
+// time source of a quorum would otherwise date receipts in the future for five times its error.
+type wallClock struct {
+	mutex sync.Mutex
+	// startTime is the latest accepted wall time minus the time since the process started.
+	startTime time.Time
+	// blockTime is that of the finalized block.
+	blockTime    time.Time
+	withheldStep time.Duration
+}
+
+// lockClock is first called while the chain is opened, before other goroutines have the Context.
+func (c *Context) lockClock() *wallClock {
+	if c.clock == nil {
+		c.clock = new(wallClock)
+	}
+	c.clock.mutex.Lock()
+	return c.clock
+}
+
+// RecordBlockTime tells Now the time of the finalized block.
+func (c *Context) RecordBlockTime(blockTime time.Time) {
+	clock := c.lockClock()
+	defer clock.mutex.Unlock()
+	clock.blockTime = blockTime
+}
+
+// Now returns the wall clock, less a large forward step since the start that the chain has not
+// confirmed. It is safe on any goroutine on which Env.Now is.
+func (c *Context) Now() time.Time {
+	clock := c.lockClock()
+	defer clock.mutex.Unlock()
+	// Round drops the monotonic reading, by which Sub would miss the step.
+	now, elapsed, maxStep := c.Env.Now().Round(0), c.Elapsed(), maxClockStep+c.Slot
+	if c.ReadSuspendedDuration != nil {
+		elapsed += c.ReadSuspendedDuration()
+	}
+	expected := clock.startTime.Add(elapsed)
+	step := now.Sub(expected)
+	// A quorum has reached the new time, or has shown that the earlier one was wrong.
+	isConfirmed := now.Sub(clock.blockTime) <= maxStep || clock.blockTime.Sub(expected) > maxStep
+	if step > maxStep && !isConfirmed && !clock.startTime.IsZero() {
+		if clock.withheldStep == 0 {
+			c.Logger.Warn("the wall clock has jumped ahead, which the node ignores; if the new time is right, restart the node", "step", step)
+		}
+		clock.withheldStep = step
+		return expected
+	}
+	if clock.withheldStep = 0; step > 0 {
+		clock.startTime = now.Add(-elapsed)
+	}
+	return now
+}
+
+// GetWithheldClockStep returns how far the wall clock was ahead of the last result of Now.
+func (c *Context) GetWithheldClockStep() time.Duration {
+	clock := c.lockClock()
+	defer clock.mutex.Unlock()
+	return clock.withheldStep
+}

@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/testing/knownissue"
+)
+
+// getBlockTimeLead returns how far the last block's time is ahead of the true time.
+func (s *Script) getBlockTimeLead() time.Duration {
+	return s.Genesis.SlotEnd(s.Registry().Slot).Sub(s.Genesis.Time) - s.Elapsed()
+}
+
+func setClockOffsets(offset time.Duration, hosts ...*Host) {
+	for _, h := range hosts {
+		h.ClockOffset = offset
+	}
+}
+
+// restartHosts makes hosts start from their wall clocks.
+func (s *Script) restartHosts(hosts ...*Host) {
+	s.t.Helper()
+	for _, h := range hosts {
+		h.Kill()
+		h.Start()
+	}
+	s.WaitForRole(peers.RoleActive, hosts...)
+}
+
+func (s *Script) expectPaymentAtLead(expected time.Duration) {
+	s.t.Helper()
+	s.WaitForBlocks(4, s.Hosts...)
+	s.SubmitTransfer()
+	s.WaitWithin(finalityTarget, "outcome of the transfer", func() bool { return !s.hasPendingRequest() })
+	if lead := s.getBlockTimeLead(); lead > expected+Slot/4 || lead < expected-2*Slot {
+		s.t.Fatalf("block time is ahead by %v, expected %v", lead, expected)
+	}
+}
+
+func TestBlockTimeIgnoresAJumpOfAllClocks(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{time.Minute, largeClockJump} {
+		s := NewScript(t, Config{})
+		setClockOffsets(offset, s.Hosts...)
+		s.RunFor(50 * Slot)
+		s.expectPaymentAtLead(0)
+		s.restartHosts(s.Hosts[0])
+		s.expectPaymentAtLead(0)
+		setClockOffsets(0, s.Hosts...)
+		s.expectPaymentAtLead(0)
+	}
+}
+
+func TestValidatorFollowsAClockStepThatBlocksConfirm(t *testing.T) {
+	s := startScript(t, Config{})
+	setClockOffsets(largeClockJump, s.Hosts...)
+	s.restartHosts(s.Hosts[:3]...)
+	s.WaitForBlocks(4, s.Hosts...)
+	s.Hosts[0].Kill()
+	s.WaitForBlocks(8, s.Hosts[1:]...)
+	if lead := s.getBlockTimeLead(); lead < largeClockJump-2*Slot {
+		t.Fatalf("block time is ahead by %v, expected %v", lead, largeClockJump)
+	}
+}
+
+// After a power cut, machines can boot with a reset clock, which NTP corrects later.
+func TestClocksThatStartBehindTheChainAreCorrectedWithoutARestart(t *testing.T) {
+	s := startScript(t, Config{})
+	for _, h := range s.Hosts {
+		h.Kill()
+	}
+	s.RunFor(10 * time.Minute)
+	setClockOffsets(-largeClockJump, s.Hosts...)
+	for _, h := range s.Hosts {
+		h.Start()
+	}
+	s.RunFor(8 * Slot)
+	setClockOffsets(0, s.Hosts...)
+	s.expectPaymentAtLead(0)
+}
+
+// The nodes cannot tell this run from a halt of that duration.
+func TestBlockTimeIgnoresWrongClocksAtTheStart(t *testing.T) {
+	knownissue.ExpectFailure(t, "Block time follows the clocks with which a quorum starts.", "block time is ahead by", func(t *testing.T) {
+		s := startScript(t, Config{})
+		setClockOffsets(largeClockJump, s.Hosts...)
+		s.restartHosts(s.Hosts...)
+		s.WaitForBlocks(2, s.Hosts...)
+		setClockOffsets(0, s.Hosts...)
+		s.expectPaymentAtLead(0)
+	})
+}
