@@ -116,14 +116,48 @@ func TestVersion2NetworkUpgradesWithErasedAndRestoredNodes(t *testing.T) {
 	n.runMarrow(0, "transfer --to member0 --amount 1"+keyFlag+"member5-next.key")
 }
 
-func TestVersion2DocumentsVerifyAndHomesReplay(t *testing.T) {
-	n := newReleasedNetwork(t, golden.ExtractVersion2)
+// requireValidReceipts also verifies the receipt of a proposal from the first checkpoint.
+func (n *releasedNetwork) requireValidReceipts(receiptCount int) {
+	n.Helper()
 	verifier := verify.New(testnet.Must(home.ReadGenesis(n.resolvePath("network/genesis.json"))))
-	for _, path := range n.listFiles("documents/receipt-*.json", 9) {
+	for _, path := range n.listFiles("documents/receipt-*.json", receiptCount) {
 		_, err := home.ParseFile(path, verifier.VerifyDocument)
 		n.requireNoError(err)
 	}
 	n.runMarrow(0, "verify documents/receipt-proposal.json --checkpoint documents/checkpoint-era-0.json")
+}
+
+func TestVersion2DocumentsVerifyAndHomesReplay(t *testing.T) {
+	n := newReleasedNetwork(t, golden.ExtractVersion2)
+	n.requireValidReceipts(9)
 	const tipHash = "1d24a9d291032e83d60147308bd9c229be60844a97d19ae887f079753491ccdf"
 	n.requireSubstrings(n.runMarrow(0, "audit network/nodes/0").stdout, tipHash, "2806040000.00")
+}
+
+func TestVersion3DocumentsVerifyAndHomesReplay(t *testing.T) {
+	n := newReleasedNetwork(t, golden.ExtractVersion3)
+	n.requireValidReceipts(7)
+	n.runMarrow(0, "verify documents/evidence-4.json")
+	n.runMarrow(0, "archive verify network/nodes/0")
+	const tipHash = "50992b522c7290a3b0d3b16c4e851d8b622d8219f07c3e5231af5d55a2e035fe"
+	n.requireSubstrings(n.runMarrow(0, "audit network/nodes/0").stdout, tipHash, "60406040000.00")
+}
+
+func TestVersion3NetworkUpgradesWithErasedAndRestoredNodes(t *testing.T) {
+	n := newReleasedNetwork(t, golden.ExtractVersion3)
+	n.upgradeWithLostDisks()
+	n.requireReleasedHistory(1)
+	const keyFlag = " --key network/members/"
+	message := n.runJSON(0, "pay documents/pacs008.xml --directory documents/directory.csv"+keyFlag+"member0.key")
+	n.requireFields(message, jsonObject{"settled_count": 1, "repeated_count": 1})
+	n.requireSubstrings(n.runMarrow(0, "statement member1/0 --format camt.053"+keyFlag+"member1-new.key").stdout, "<Nm>Creditor</Nm>")
+	paidHeight := n.decodeObject(n.readFile("documents/receipt-threshold.json"))["height"]
+	n.requireFields(n.runJSON(0, "tx submit documents/approved-transaction.json"), jsonObject{"height": paidHeight})
+
+	withdrawalHeight := n.decodeObject(n.readFile("documents/receipt-withdrawal.json"))["height"].(float64)
+	const unbondingBlocks, payoutDelayBlocks = 12_000, 12
+	n.requireFields(n.runJSON(0, "validator list")["validators"].([]any)[2], jsonObject{"payout_height": withdrawalHeight + unbondingBlocks + payoutDelayBlocks})
+	n.writeFile("proposal.json", n.runMarrow(0, "proposal show 1 --json").stdout)
+	n.requireFields(n.runJSON(0, "proposal approve 1 --content proposal.json"+keyFlag+"member3.key")["proposal_state"],
+		jsonObject{"status": "enacted", "approvers": []string{"member0", "member2", "member3"}})
 }

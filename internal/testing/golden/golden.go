@@ -1,4 +1,4 @@
-// Package golden holds files that the releases c1218f3 and 469af79 wrote. Every later
+// Package golden holds files that the releases c1218f3, 469af79 and 3c61a0d wrote. Every later
 // release must open, replay and verify them, so they are never regenerated.
 package golden
 
@@ -41,6 +41,19 @@ var version1Archive []byte
 //go:embed testdata/version2.zip.zst
 var version2Archive []byte
 
+// version3Archive is compressed like version2Archive.
+//
+//   - network: the keys, and the homes of four validators with equal stakes, killed at height 1,231.
+//     Node 0 has archived the first group of blocks in its directory "archive". member1 has changed to
+//     member1-new.key, with a key handover. The owner key of member4 is board.key, for two of ann, bob
+//     and eve. Validator 2 has a running withdrawal of 2.00, and validator 4 was slashed while pending.
+//     Proposal 1, to suspend member5, has the approvals of member0 and member2.
+//   - documents: receipts, evidence, checkpoints, a statement, a paid CSV file, a paid pacs.008 with its
+//     directory and with details for member1's first key, and a paid transaction of the threshold key.
+//
+//go:embed testdata/version3.zip.zst
+var version3Archive []byte
+
 // ExtractVersion1 writes the files of c1218f3 to directory.
 func ExtractVersion1(t testing.TB, directory string) {
 	t.Helper()
@@ -50,7 +63,18 @@ func ExtractVersion1(t testing.TB, directory string) {
 // ExtractVersion2 writes the files of 469af79 to directory.
 func ExtractVersion2(t testing.TB, directory string) {
 	t.Helper()
-	data, err := zstd.DecodeTo(nil, version2Archive)
+	extractCompressedArchive(t, version2Archive, directory)
+}
+
+// ExtractVersion3 writes the files of 3c61a0d to directory.
+func ExtractVersion3(t testing.TB, directory string) {
+	t.Helper()
+	extractCompressedArchive(t, version3Archive, directory)
+}
+
+func extractCompressedArchive(t testing.TB, compressed []byte, directory string) {
+	t.Helper()
+	data, err := zstd.DecodeTo(nil, compressed)
 	if err != nil {
 		t.Fatalf("decompress the golden files: %v", err)
 	}
