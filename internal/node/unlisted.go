@@ -17,7 +17,7 @@ func (n *node) QueryUnlisted(ctx context.Context, call func(wire.Kind, []byte) (
 	}
 	// An error means that the session or the node has ended.
 	_, _ = callOnLoop(ctx, n.loop, wire.PriorityBackground, func(respond func(struct{})) {
-		n.replica.Forks.InvestigateUnlisted(callOffLoop, func() { respond(struct{}{}) })
+		n.replica.QueryUnlisted(callOffLoop, func() { respond(struct{}{}) })
 	})
 }
 

@@ -235,7 +235,7 @@ func (r *Replica) openConsensus() error {
 		Peers: r.Peers, Chain: r.Chain, Signer: guardedKey, Enforcer: r.Enforcer, TransportKey: r.config.TransportKey,
 		Pipeline:   r.Pipeline,
 		SyncBlocks: r.Store.Sync, RequestSync: r.Syncer.Request, ObserveFinality: r.Forks.ObserveFinality,
-		GetCheckpointHeight: r.Trust.GetHeight, GetSyncHeight: r.Syncer.GetProvenHeight,
+		GetCheckpointHeader: r.Trust.GetHeader, GetSyncedHeader: r.Syncer.GetProvenHeader,
 		IsBehindCheckpoint: r.isBehindCheckpoint, OnTurn: r.handleTurn, FetchBlock: r.Fetcher.Fetch,
 		OnRole: func() {
 			if r.config.OnRole != nil {

@@ -37,7 +37,9 @@ func (r *replay) verifyRange(planned *replayRange, isFirst bool) {
 			switch planned.isVerifying = false; {
 			case !planned.task.IsRunning():
 			case err == nil:
-				r.provenHeight = max(r.provenHeight, last.Height)
+				if r.provenHeader == nil || last.Height > r.provenHeader.Height {
+					r.provenHeader = new(*last)
+				}
 				r.downloadRange(planned)
 			case isFirst:
 				r.rejectRange(planned, err)

@@ -84,7 +84,7 @@ type Syncer struct {
 	snapshots                  snapshotSchedule
 	maintenance                maintenance
 	isHalted, isUpdatingProver bool
-	provenHeight               uint64
+	provenHeader               *types.Header
 }
 
 // New registers the request handlers.
@@ -149,8 +149,8 @@ func (s *Syncer) Progress() Progress {
 	return progress
 }
 
-// GetProvenHeight returns the highest height that a verified range of blocks has shown to be final.
-func (s *Syncer) GetProvenHeight() uint64 { return s.provenHeight }
+// GetProvenHeader returns the highest block that a verified range has shown to be final, or nil.
+func (s *Syncer) GetProvenHeader() *types.Header { return s.provenHeader }
 
 func (s *Syncer) countMissingBlocks() (blockCount uint64) {
 	heights, _ := s.store.ListMissing()

@@ -49,10 +49,10 @@ type Dependencies struct {
 	ObserveFinality func(wire.Peer, *types.Justification)
 	// IsBehindCheckpoint reports that the own validator set may have been withdrawn (rule 28).
 	IsBehindCheckpoint func() bool
-	// GetCheckpointHeight returns the height of the trusted checkpoint, or zero.
-	GetCheckpointHeight func() uint64
-	// GetSyncHeight returns the highest height whose finality proof sync has verified.
-	GetSyncHeight func() uint64
+	// GetCheckpointHeader returns the block of the trusted checkpoint, or nil.
+	GetCheckpointHeader func() *types.Header
+	// GetSyncedHeader returns the highest block whose finality proof sync has verified, or nil.
+	GetSyncedHeader func() *types.Header
 	// OnTurn is called on entering each view.
 	OnTurn func(schedule.Turn)
 	// OnRole is called after the own role changes.
@@ -78,6 +78,20 @@ type core struct {
 
 func (c *core) newVerifier() verified.Verifier {
 	return verified.Verifier{Scheme: c.ctx.Scheme, GenesisHash: c.ctx.GenesisHash, Schedule: c.turn.Schedule}
+}
+
+// findMissingHeight returns the highest height among the final blocks that the node does not hold, or zero.
+// A justified block counts as held, because its finalizing certificate may need the own vote again.
+func (c *core) findMissingHeight(finalBlocks ...*types.Header) (height uint64) {
+	for _, header := range finalBlocks {
+		if header == nil || header.Height <= c.status.GetHeight() {
+			continue
+		}
+		if header.Height > c.status.GetSource().Header.Height || !c.Chain.HasExecutedBlock(header.Hash()) {
+			height = max(height, header.Height)
+		}
+	}
+	return height
 }
 
 func (c *core) blockSender(node types.NodeID, err error) {
@@ -202,7 +216,7 @@ func (e *Engine) advance() {
 	}
 	e.performVoterActions(e.voter.Advance(e.buildVoterInput(), proposedBlocks{e.slots}))
 	e.advancePacemaker()
-	e.Peers.SetSlow(e.storage.isSlow())
+	e.updateSelfDiagnosis()
 	e.recordPhase()
 	e.trigger.RunBy(e.ctx.Elapsed() + max(e.ctx.Slot/ticksPerSlot, e.ctx.GetLag()))
 }

@@ -60,8 +60,8 @@ type pendingProofs struct {
 	resolved           []*pendingMessage
 	proofCounts        map[wire.Peer]int
 	verificationCounts map[types.NodeID]int
-	// provenHeight is the highest height that a verified proof finalizes, whether or not its block has come.
-	provenHeight uint64
+	// provenHeader is the highest block that a verified proof finalizes, whether or not it has come, or nil.
+	provenHeader *types.Header
 }
 
 func newPendingProofs(shared *core) *pendingProofs {
@@ -236,13 +236,20 @@ func (q *pendingProofs) startVerification(p *pendingProof) {
 		if err != nil {
 			q.blockSender(sender, err)
 		} else if proof != nil {
-			q.provenHeight = max(q.provenHeight, p.getFinalizedHeight())
+			q.recordFinality(p.proof)
 			for _, certificate := range proof.Content().Certificates {
 				q.Enforcer.ObserveVerified(certificate)
 			}
 		}
 		q.trigger.RunSoon()
 	})
+}
+
+// recordFinality takes a verified proof.
+func (q *pendingProofs) recordFinality(proof *protocol.Proof) {
+	if proof.IsFinal() && (q.provenHeader == nil || proof.Header.Height > q.provenHeader.Height) {
+		q.provenHeader = &proof.Header
+	}
 }
 
 func (p *pendingProof) getEra() uint64 {

@@ -13,6 +13,9 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// maxRecoveryLagBlocks is how far a standby that follows the network can be behind a proof that it has verified.
+const maxRecoveryLagBlocks = 2
+
 func (e *Engine) buildRecoveryInput() recovery.Input {
 	self, isRegistered := e.Peers.Self()
 	validator := e.turn.Set.Find(self)
@@ -22,9 +25,16 @@ func (e *Engine) buildRecoveryInput() recovery.Input {
 		Now: e.ctx.Elapsed(), Role: e.Peers.Role(), Self: self, Turn: e.turn, Status: e.status,
 		RoundTrip:   e.Peers.TypicalRoundTrip(),
 		IsValidator: hasKeys,
-		IsCurrent:   e.storage.isCurrent,
+		IsCurrent:   hasKeys && e.countsOwnState(validator.Stake),
 		Pairs:       e.pairs,
 	}
+}
+
+// countsOwnState reports whether the process has current state for its own queries. A digest shows only
+// that this disk is unchanged. The key may have signed on another host since, and with a third of the
+// stake it can be the only signer that the repliers have in common with that quorum.
+func (e *Engine) countsOwnState(stake uint64) bool {
+	return e.storage.isCurrent && (e.storage.isConfirmed || !e.turn.Set.ReachesThird(stake))
 }
 
 // listRegisteredPairs returns the validators of the tip's set that may run on two hosts.
@@ -37,8 +47,31 @@ func listRegisteredPairs(registry *ledger.Registry) (pairs types.Bitmap) {
 	return pairs
 }
 
-// getProvenHeight returns the highest height that a peer has proven to be final.
-func (e *Engine) getProvenHeight() uint64 { return max(e.pending.provenHeight, e.GetSyncHeight()) }
+// getProvenHeight returns the highest missing block that a peer has proven to be final, or zero.
+func (e *Engine) getProvenHeight() uint64 {
+	return e.findMissingHeight(e.pending.provenHeader, e.GetSyncedHeader())
+}
+
+// HandleLaterFinality takes a verified finality proof above the tip from a node that is no peer. A process that
+// signs nothing yet stores it, because after a restart it may not hear from that node again in time.
+func (e *Engine) HandleLaterFinality(finality *types.Justification) {
+	proof := &protocol.Proof{Justification: *finality}
+	e.pending.recordFinality(proof)
+	if s := e.storage; e.Peers.Role() == peers.RoleSyncing && s.getStoredHeight() == 0 && e.findMissingHeight(&proof.Header) > 0 {
+		s.lostProofs = append(s.lostProofs[max(len(s.lostProofs)+1-maxLostProofs, 0):], proof)
+		s.storeAndSign(signer.Request{}, nil)
+	}
+}
+
+// updateSelfDiagnosis tells peers whether the process is slow. One that cannot complete recovery says so
+// too, which makes them prefer another instance of its key (rule 14).
+func (e *Engine) updateSelfDiagnosis() {
+	role := e.Peers.Role()
+	isRecovering := role == peers.RoleSyncing || role == peers.RoleRecovering || role == peers.RoleStandby
+	isBlocked := isRecovering && e.ctx.Elapsed() > e.ctx.Tuning().Recovery.ResendInterval &&
+		(!e.Peers.IsQuorumResponsive() || max(e.storage.getStoredHeight(), e.getProvenHeight()) > e.status.GetHeight()+maxRecoveryLagBlocks)
+	e.Peers.SetSlow(isBlocked || e.storage.isSlow())
+}
 
 // ConfirmIntactDisk records an operator's statement that the disk has everything that the key has
 // signed, which gives the process current state (rule 12). It fails if the process knows otherwise.
@@ -49,6 +82,7 @@ func (e *Engine) ConfirmIntactDisk() error {
 	e.ctx.Logger.Warn("the operator has confirmed that the disk is intact", "height", e.status.GetHeight())
 	e.storage.storeAndSign(signer.Request{}, nil)
 	e.storage.setCurrent(true)
+	e.storage.isConfirmed = true
 	e.trigger.RunSoon()
 	return nil
 }
@@ -105,6 +139,7 @@ func (e *Engine) setRole(role peers.Role) {
 	if role != peers.RoleRecovering {
 		e.storage.setCurrent(role == peers.RoleActive)
 	}
+	e.updateSelfDiagnosis()
 	e.Peers.SetLastSkippedView(e.recovery.GetLastSkippedView())
 	e.Peers.SetRole(role)
 	if role == peers.RoleStandby {

@@ -41,12 +41,12 @@ func (e *Engine) BuildReport() Report {
 	switch q := e.recovery.GetProgress(); {
 	case report.Role == peers.RoleHalted:
 		report.WaitingReason = "conflicting finality was verified; see the fork report"
-	case isRecovering && e.status.GetHeight() < e.storage.getStoredHeight():
+	case isRecovering && e.storage.getStoredHeight() > 0:
 		report.WaitingReason = fmt.Sprintf("recovery needs block %d, which this node's checkpoint or stored proofs show to be final; the node has height %d, and its peers claim %d",
 			e.storage.getStoredHeight(), e.status.GetHeight(), e.Peers.FindMaxHeight())
 	case q != nil && (isRecovering || (report.Role == peers.RoleStandby && q.LacksCurrentState && !q.HasDuplicates)):
 		report.MissingReplies = slices.DeleteFunc(peers.SortByStake(q.Set), q.Counted.Has)
-		report.CanConfirmDisk = q.LacksCurrentState && !e.storage.isCurrent && e.checkConfirmable() == nil
+		report.CanConfirmDisk = q.LacksCurrentState && !e.buildRecoveryInput().IsCurrent && e.checkConfirmable() == nil
 		report.WaitingReason = e.describeQuery(q, report.MissingReplies)
 	case report.Role == peers.RoleRecovering:
 		report.WaitingReason = fmt.Sprintf("recovery waits for view %d to end, because this key may have signed up to that view", e.recovery.GetLastSkippedView())
@@ -110,7 +110,7 @@ func (e *Engine) describeQuery(q *recovery.Progress, missing []types.NodeID) str
 			share = "half"
 		}
 		requirement = fmt.Sprintf("all validators, or more than %s of the stake with current state (now %s)", share, formatShare(q.Set.SumStake(q.Current), q.Set))
-	case q.Set.IsQuorum(stake) && e.status.GetHeight() < e.getProvenHeight():
+	case q.Set.IsQuorum(stake) && e.getProvenHeight() > 0:
 		return fmt.Sprintf("recovery needs block %d, which a peer has proven to be final; the node has height %d", e.getProvenHeight(), e.status.GetHeight())
 	case q.Set.IsQuorum(stake):
 		return "recovery waits a few seconds for peers that have later blocks"

@@ -42,6 +42,8 @@ type storage struct {
 	lostProofs []*protocol.Proof
 	// isCurrent says that the stored state is known to be current (rule 12).
 	isCurrent bool
+	// isConfirmed says that isCurrent rests on the operator's statement.
+	isConfirmed bool
 	// isRolledBack says that the disk is known to have lost state before the start.
 	isRolledBack bool
 	// deferredQueries has the latest query of each peer that waits for the block at getStoredHeight.
@@ -60,7 +62,10 @@ type storage struct {
 
 // restoreStatus loads the stored proofs with their blocks.
 func (s *storage) restoreStatus(record signer.Stored) error {
-	s.isRolledBack = record.IsDamaged || record.IsOutdated || s.status.GetHeight() < s.GetCheckpointHeight()
+	s.isRolledBack = record.IsDamaged || record.IsOutdated
+	if checkpoint := s.GetCheckpointHeader(); checkpoint != nil && checkpoint.Height > s.status.GetHeight() {
+		s.isRolledBack = true
+	}
 	if len(record.Proofs) == 0 {
 		return nil
 	}
@@ -98,22 +103,22 @@ func (s *storage) listRecoverableProofs() []*protocol.Proof {
 	return slices.DeleteFunc(slices.Clone(s.lostProofs), func(proof *protocol.Proof) bool { return !s.Chain.HasExecutedBlock(proof.Header.Hash()) })
 }
 
-// getStoredHeight returns the highest height that the checkpoint or a lost proof shows to be final.
+// getStoredHeight returns the highest missing block that the checkpoint or a lost proof shows to be final, or zero.
 // A lost permit or certificate(J) does not count, because all copies of its block may be gone.
 func (s *storage) getStoredHeight() uint64 {
-	height := s.GetCheckpointHeight()
+	height := s.findMissingHeight(s.GetCheckpointHeader())
 	for _, proof := range s.lostProofs {
 		if proof.IsFinal() {
-			height = max(height, proof.Header.Height)
+			height = max(height, s.findMissingHeight(&proof.Header))
 		}
 	}
 	return height
 }
 
-// answerDeferredQueries replies once the tip has reached getStoredHeight. An earlier reply would
+// answerDeferredQueries replies once the node holds the block at getStoredHeight. An earlier reply would
 // let other validators complete their queries without a block that this node knows to be final.
 func (s *storage) answerDeferredQueries() {
-	if len(s.deferredQueries) == 0 || s.status.GetHeight() < s.getStoredHeight() {
+	if len(s.deferredQueries) == 0 || s.getStoredHeight() > 0 {
 		return
 	}
 	for _, query := range s.deferredQueries {
@@ -123,7 +128,7 @@ func (s *storage) answerDeferredQueries() {
 }
 
 func (s *storage) setCurrent(isCurrent bool) {
-	s.isCurrent = isCurrent
+	s.isCurrent, s.isConfirmed = isCurrent, false
 	s.ctx.RunOrFail(loop.LaneDisk, func() error { return s.Signer.SetActive(isCurrent) }, nil)
 }
 

@@ -16,13 +16,16 @@ type challenge struct {
 	accept, refuse func()
 }
 
-// sortInstances applies rule 14: an active instance first, then the lowest ID.
+// sortInstances applies rule 14: an active instance first, then one that is not slow, then the lowest ID.
 func (t *Table) sortInstances(node types.NodeID) {
 	getRank := func(candidate *instance) int {
-		if candidate.role == RoleActive {
+		switch {
+		case candidate.role == RoleActive:
 			return 0
+		case !candidate.isSlow:
+			return 1
 		}
-		return 1
+		return 2
 	}
 	slices.SortFunc(t.instances[node], func(left, right *instance) int {
 		return cmp.Or(cmp.Compare(getRank(left), getRank(right)), cmp.Compare(left.peer.Instance, right.peer.Instance))
@@ -73,6 +76,19 @@ func (t *Table) checkPreferred(node types.NodeID, done func()) {
 		}
 		done()
 	})
+}
+
+// IsQuorumResponsive reports whether the process and the connected validators that are not silent are a quorum.
+func (t *Table) IsQuorumResponsive() bool {
+	var stake uint64
+	for _, node := range t.byStake {
+		if t.IsSelf(node) || (t.isConnected(node) && !t.IsSilent(node)) {
+			if stake += t.getStake(node); t.set.IsQuorum(stake) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (t *Table) hasPairs() bool { return len(t.connected) > len(t.instances) }

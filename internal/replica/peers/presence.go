@@ -89,8 +89,13 @@ func (t *Table) ListSkipping(view types.View) (skipping types.Bitmap) {
 }
 
 // SetSlow records whether the process cannot keep up with the network. Peers learn
-// it from their next probe.
-func (t *Table) SetSlow(isSlow bool) { t.isSlow = isSlow }
+// it from their next probe. They do not probe a standby, so it tells them.
+func (t *Table) SetSlow(isSlow bool) {
+	hasChanged := isSlow != t.isSlow
+	if t.isSlow = isSlow; hasChanged && t.role == RoleStandby {
+		t.announcePresence()
+	}
+}
 
 func (t *Table) recordPresence(sender *instance, message *presence) {
 	sender.role, sender.isSlow, sender.lastSkippedView = message.role, message.isSlow, message.lastSkippedView

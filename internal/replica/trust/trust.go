@@ -36,11 +36,14 @@ type Checkpoint struct {
 
 // Keeper is used on the loop only.
 type Keeper struct {
-	ctx   *loop.Context
-	chain Chain
-	file  checkpointfile.File
+	ctx     *loop.Context
+	chain   Chain
+	headers Headers
+	file    checkpointfile.File
 	// stored is the content of file, or nil.
 	stored *Checkpoint
+	// isUnconfirmed says that the node has not yet compared stored with its own block.
+	isUnconfirmed bool
 	// checkedRevision is the registry revision that stored is known to describe, or nil.
 	checkedRevision *uint64
 	nextWriteHeight uint64
@@ -50,12 +53,12 @@ type Keeper struct {
 // Open loads the checkpoint in file, if any, and keeps it current. If file.FS is nil,
 // the node has no checkpoint.
 func Open(ctx *loop.Context, file checkpointfile.File, chain Chain, headers Headers) (*Keeper, error) {
-	k := &Keeper{ctx: ctx, chain: chain, file: file}
+	k := &Keeper{ctx: ctx, chain: chain, headers: headers, file: file}
 	if file.FS == nil {
 		return k, nil
 	}
 	chain.Subscribe(k.handleFinalized)
-	document, err := file.Read(ctx.Genesis)
+	document, err := k.readDocument()
 	if document == nil {
 		return k, err
 	}
@@ -63,7 +66,8 @@ func Open(ctx *loop.Context, file checkpointfile.File, chain Chain, headers Head
 		return nil, fmt.Errorf("%s: %w", file.Path, err)
 	}
 	header := &k.stored.Header
-	if own, err := headers.ReadHeader(header.Height); err == nil && own.Hash() != header.Hash() {
+	own, err := headers.ReadHeader(header.Height)
+	if k.isUnconfirmed = err != nil; err == nil && own.Hash() != header.Hash() {
 		return nil, k.newConflictError(own)
 	}
 	if chain.Registry().Height < header.Height {
@@ -77,12 +81,29 @@ func (k *Keeper) newConflictError(own *types.Header) error {
 		own.Height, own.Hash(), k.file.Path, k.stored.Header.Height, k.stored.Header.Hash())
 }
 
-// GetHeight returns the checkpoint's height, or zero without one.
-func (k *Keeper) GetHeight() uint64 {
+// GetHeader returns the checkpoint's read-only block, or nil without one.
+func (k *Keeper) GetHeader() *types.Header {
 	if k.stored == nil {
-		return 0
+		return nil
 	}
-	return k.stored.Header.Height
+	return &k.stored.Header
+}
+
+// compareWithChain stops the node if tip, or the stored block at the checkpoint's height, contradicts
+// the checkpoint. After a snapshot sync past it, that block comes only with the backfill.
+func (k *Keeper) compareWithChain(tip *types.Header) bool {
+	own := tip
+	if k.isUnconfirmed && tip.Height > k.stored.Header.Height+1 {
+		if backfilled, err := k.headers.ReadHeader(k.stored.Header.Height); err == nil {
+			own = backfilled
+		}
+	}
+	if own.ConflictsWith(&k.stored.Header) {
+		k.ctx.Fail(k.newConflictError(own))
+		return false
+	}
+	k.isUnconfirmed = k.isUnconfirmed && own.Height-k.stored.Header.Height > 1
+	return true
 }
 
 // ConvertCheckpoint validates a checkpoint for the use by a node.
@@ -122,8 +143,7 @@ func (k *Keeper) ListNodes() (nodes []ledger.Node, revision uint64) {
 
 func (k *Keeper) handleFinalized(finalized *ledger.Finalized) {
 	header, registry := finalized.Block.Header, finalized.Result.Registry
-	if k.stored != nil && header.ConflictsWith(&k.stored.Header) {
-		k.ctx.Fail(k.newConflictError(&header))
+	if k.stored != nil && !k.compareWithChain(&header) {
 		return
 	}
 	if k.isWriting || header.Height < k.nextWriteHeight || (k.checkedRevision != nil && *k.checkedRevision == registry.Revision) || !isSuitable(finalized.Block) {
@@ -137,7 +157,7 @@ func (k *Keeper) handleFinalized(finalized *ledger.Finalized) {
 		return
 	}
 	k.isWriting = true
-	k.ctx.RunChecked(loop.LaneSync, func() error { return k.file.Write(next.buildDocument(k.ctx.GenesisHash)) }, func(err error) {
+	k.ctx.RunChecked(loop.LaneSync, func() error { return k.writeDocument(next.buildDocument(k.ctx.GenesisHash)) }, func(err error) {
 		if k.isWriting = false; err == nil {
 			k.stored = next
 			return

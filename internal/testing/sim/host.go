@@ -43,6 +43,9 @@ type Host struct {
 	// isRolledBack holds from a restore until the host is active.
 	isRolledBack bool
 	restoreCount int
+	// vouchedProcess is the last one that became active or had its disk confirmed, at vouchedAt on the clock of livenessMonitor.
+	vouchedProcess *process
+	vouchedAt      time.Duration
 	// hasArchiveHostDisk holds after a restore from a host that has an archive.
 	hasArchiveHostDisk bool
 	// durableHeight is the highest height published since the last restore.

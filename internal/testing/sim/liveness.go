@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/types"
 )
 
@@ -52,6 +53,11 @@ func (c *Cluster) checkLiveness() {
 	m := &c.liveness
 	c.advanceDeadlineClock()
 	c.updateConnectivity()
+	for _, h := range c.Hosts {
+		if h.HasRole(peers.RoleActive) && h.vouchedProcess != h.process {
+			h.vouchedProcess, h.vouchedAt = h.process, m.clock
+		}
+	}
 	hasStalled := func(limit time.Duration) bool {
 		return m.clock-m.finalizedAt > limit && c.hasConnectedQuorum(m.clock-limit, nil)
 	}
@@ -144,5 +150,11 @@ func (c *Cluster) canFinalizeUnder(set *types.ValidatorSet, nodes types.Bitmap, 
 			}
 		}
 	}
-	return validators.Count() == len(set.Validators()) || set.ExceedsThird(set.SumStake(current))
+	// A validator with a third of the stake does not count its own digest.
+	lacksCurrentState := func(h *Host) bool {
+		own := types.NewBitmap(h.Node)
+		return current.Has(h.Node) && h.IsRunning() && (h.vouchedProcess != h.process || h.vouchedAt > since) &&
+			set.ReachesThird(set.SumStake(own)) && !set.ExceedsThird(set.SumStake(current.Subtract(own)))
+	}
+	return validators.Count() == len(set.Validators()) || (set.ExceedsThird(set.SumStake(current)) && !slices.ContainsFunc(c.Hosts, lacksCurrentState))
 }

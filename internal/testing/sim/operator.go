@@ -11,7 +11,8 @@ func (h *Host) ConfirmIntactDisk() bool {
 	}
 	p := h.process
 	h.cluster.recordEvent("disk_confirmed", h)
-	p.isCurrent, p.currentAt = true, h.cluster.liveness.clock
+	now := h.cluster.liveness.clock
+	p.isCurrent, p.currentAt, h.vouchedProcess, h.vouchedAt = true, now, p, now
 	return p.replica.Consensus.ConfirmIntactDisk() == nil
 }
 

@@ -106,7 +106,7 @@ func startStalledDevnet(t *testing.T) {
 // startGovernanceDevnet leaves the ports of validator 2 to the node that replaces its key.
 func startGovernanceDevnet(t *testing.T) {
 	network := createDevnet(t, devnet.Spec{Stakes: []string{"10", "10", "1"}, MemberCount: 4})
-	startNodes(t, network, isFinalizing, 0, 1)
+	process.StopAll(startNodes(t, network, isFinalizing, 0, 1, 2)[2:])
 	t.Setenv("MARROW_GOVERNANCE_DEVNET", network.Directory)
 }
 

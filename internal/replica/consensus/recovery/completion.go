@@ -38,7 +38,7 @@ func (q *query) recordInput(in Input) {
 	if in.IsValidator && in.IsCurrent {
 		q.current.Add(in.Self)
 	}
-	if !q.isProvenHeightFixed {
+	if !q.isProvenHeightFixed || in.ProvenHeight < q.provenHeight {
 		q.provenHeight = in.ProvenHeight
 		q.isProvenHeightFixed = q.hasCurrentStake(q.counted) && q.isComplete(q.counted)
 	}

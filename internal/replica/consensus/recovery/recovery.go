@@ -42,8 +42,8 @@ type Input struct {
 	Status    *verified.Status
 	// Pairs are the validators that have registered several addresses.
 	Pairs types.Bitmap
-	// StoredHeight is final by the own checkpoint or stored proofs, and ProvenHeight by a verified
-	// proof from a peer. ClaimedHeight is the highest one that a peer states without a proof.
+	// StoredHeight and ProvenHeight, unless zero, name missing blocks that are final: by the own checkpoint
+	// or stored proofs, and by a peer's verified proof. ClaimedHeight is the highest that a peer states.
 	StoredHeight, ProvenHeight, ClaimedHeight uint64
 }
 

@@ -61,7 +61,7 @@ func (t *stakeTable) evaluatePeriod(p *period) {
 	for _, label := range labels {
 		stake, validatorCount := t.sumStake(func(node int) bool { return p.components[node] == label && p.states[node] != client.StateStandby })
 		activeStake, _ := t.sumStake(func(node int) bool { return p.components[node] == label && p.states[node] == client.StateActive })
-		canRecover := activeStake > t.totalStake/3 || 2*validatorCount > len(t.validators)
+		canRecover := activeStake > t.totalStake/3 || validatorCount == len(t.validators)
 		p.hasQuorum = p.hasQuorum || (isQuorum(stake, t.totalStake) && canRecover)
 	}
 }

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"marlowe.example/marrow/internal/base/process"
+	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/node"
+	"marlowe.example/marrow/internal/node/home"
+)
+
+var confirmationCodePattern = regexp.MustCompile(`confirmation code ([0-9a-f]{8})`)
+
+// rebootNode restarts a node without its digest.
+func (c *cluster) rebootNode(nodeIndex int, flags ...string) {
+	c.Helper()
+	c.nodes[nodeIndex].Stop()
+	h, err := home.Load(c.resolvePath(c.network.Nodes[nodeIndex].Home))
+	c.requireNoError(err)
+	c.requireNoError(os.RemoveAll(node.DigestPath(h)))
+	c.nodes[nodeIndex], err = c.network.StartNode(nodeIndex, append([]string{marrowPath, "node"}, flags...)...)
+	c.requireNoError(err)
+}
+
+// waitForReason returns the node's status as text once it contains expected.
+func (c *cluster) waitForReason(nodeIndex int, expected string) (status string) {
+	c.Helper()
+	c.waitUntil(fmt.Sprintf("the status of node %d has %q", nodeIndex, expected), func() bool {
+		output, _ := c.newCommand(marrowPath, "status", "--node", c.urls[nodeIndex]).Output() // The node may not listen yet.
+		status = string(output)
+		return strings.Contains(status, expected)
+	})
+	return status
+}
+
+func TestRunbookResumesFinalityWithoutALostValidator(t *testing.T) {
+	c := newWorkspace(t).startCluster(devnet.Spec{Stakes: []string{"1", "1", "1", "1"}, ValidatorCount: 4, Slot: testSlot})
+	c.runMarrow(0, "transfer --to member1 --amount 1 --id before"+payerKey)
+	process.StopAll(c.nodes)
+	for nodeIndex := range 3 {
+		c.rebootNode(nodeIndex)
+	}
+	readCode := func(nodeIndex int) string {
+		status := c.waitForReason(nodeIndex, "confirmation code")
+		c.requireSubstrings(status, "largest missing: [3]")
+		return confirmationCodePattern.FindStringSubmatch(status)[1]
+	}
+	block := c.readRunbookBlocks("Recovery waits for a validator")[0]
+	firstCode := readCode(0)
+	c.runRunbookBlock(0, block, "5f3a09c1", firstCode)
+
+	// Neither the same command nor a restored request confirms a later process.
+	c.writeFile("nodes/0/data/confirm-intact-"+firstCode, "")
+	c.rebootNode(0)
+	secondCode := readCode(0)
+	c.requireSubstrings(c.runMarrow(1, "confirm-intact --home nodes/0", firstCode).stderr, "nothing was confirmed")
+	c.requireSubstrings(c.runMarrow(1, "confirm-intact --home nodes/0 ../yes").stderr, "8 hexadecimal digits")
+	c.requireEqual("the confirmation code", readCode(0), secondCode)
+
+	c.runRunbookBlock(0, block, "5f3a09c1", secondCode)
+	c.waitForReason(1, "(now 25.00%)")
+	c.runRunbookBlock(1, block, "5f3a09c1", readCode(1))
+	c.runMarrow(0, "status --wait active --timeout 1m --node", c.urls[2])
+	c.runMarrow(0, "transfer --to member1 --amount 1 --id after --node", c.urls[2], "--key", "members/member0.key")
+	c.runMarrow(0, "receipt member0 before --node", c.urls[2])
+}
+
+// The backup lists no other validator, so the restored node refuses the connections of the later one.
+func TestRestoredFounderDoesNotFinalizeAlone(t *testing.T) {
+	w := newWorkspace(t)
+	c := w.startCluster(devnet.Spec{ValidatorCount: 1, MemberCount: 2, Slot: testSlot})
+	c.runMarrow(0, "transfer --to member1 --amount 1"+payerKey)
+	c.nodes[0].Stop()
+	c.runScript("cp -a nodes/0 backup")
+	c.rebootNode(0)
+	c.runMarrow(0, "status --wait active --timeout 1m")
+
+	port := c.findBasePort(2)
+	laterURL, laterAddress := fmt.Sprint("http://127.0.0.1:", port), fmt.Sprint("127.0.0.1:", port+1)
+	c.runMarrow(0, fmt.Sprintf("init --home later --genesis genesis.json --api-listen 127.0.0.1:%d --peer-listen %s", port, laterAddress))
+	deposit := c.runJSON(0, "validator list")["validators"].([]any)[0].(jsonObject)["deposit"].(string)
+	c.runMarrow(0, "proposal create approve-stake --member member1 --amount "+deposit+payerKey)
+	c.runMarrow(0, "validator register --home later --key members/member1.key --address "+laterAddress+" --deposit "+deposit)
+	later, err := process.Start(c.resolvePath("later.log"), nil, marrowPath, "node", "--home", c.resolvePath("later"))
+	c.requireNoError(err)
+	c.Cleanup(later.Stop)
+	c.runMarrow(0, "status --wait active --timeout 1m --token-file later/api.token --node", laterURL)
+	c.runMarrow(0, "transfer --to member1 --amount 1 --id later"+payerKey)
+	c.writeFile("checkpoint.json", c.runMarrow(0, "checkpoint").stdout)
+
+	c.nodes[0].Stop()
+	c.runScript("rm -r nodes/0", "mv backup nodes/0")
+	c.rebootNode(0)
+	c.waitForReason(0, "recovery needs block")
+	c.rebootNode(0, "--checkpoint", c.resolvePath("checkpoint.json"))
+	c.runMarrow(0, "status --wait active --timeout 1m")
+	c.runMarrow(0, "receipt member0 later")
+}

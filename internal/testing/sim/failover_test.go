@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/testing/knownissue"
+	"marlowe.example/marrow/types"
+)
+
+func TestFormerHostOfALargeValidatorDoesNotRelyOnItsDigest(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{40, 30, 10, 10, 10}})
+	former, lagging, second := s.Hosts[0], s.Hosts[1], s.AddHost(0)
+	former.Kill()
+	second.Restore(former.TakeBackup())
+	second.Start()
+	s.WaitForRole(peers.RoleActive, second)
+	heal := s.Isolate(former, lagging)
+	s.WaitForBlocks(3, second)
+	second.Kill()
+	former.Start()
+	s.requireNoSignatureFor(20*Slot, former)
+	heal()
+	s.CheckConvergence()
+}
+
+// registerPairs gives each of nodes a second address and a standby, and returns the standbys.
+func (s *Script) registerPairs(nodes ...types.NodeID) (standbys []*Host) {
+	s.t.Helper()
+	for _, node := range nodes {
+		addresses := []string{fmt.Sprintf("a%d.example:7601", node), fmt.Sprintf("b%d.example:7601", node)}
+		s.SubmitOperation(int(node), &types.Operation{Kind: types.OperationUpdateAddresses, Node: node, Addresses: addresses})
+		s.WaitWithin(stepTimeout, "second address", func() bool { return slices.Equal(s.Registry().Validators[node].Addresses, addresses) })
+		standbys = append(standbys, s.AddHost(node))
+		standbys[len(standbys)-1].Start()
+	}
+	s.WaitForRole(peers.RoleStandby, standbys...)
+	s.WaitForBlocks(2, s.Hosts...)
+	return standbys
+}
+
+func TestRestartedPrimaryClaimsNoCurrentState(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{25, 15, 30, 30}})
+	primary, lagging, restored := s.Hosts[0], s.Hosts[1], s.Hosts[2]
+	standby := s.registerPairs(0)[0]
+	restore := planRestore(restored)
+	primary.Kill()
+	s.WaitForRole(peers.RoleActive, standby)
+	heal := s.Isolate(primary, lagging)
+	s.WaitForBlocks(3, standby, restored)
+	heal()
+	heal = s.Isolate(standby, s.Hosts[3])
+	restore()
+	primary.Start()
+	s.requireNoSignatureFor(20*Slot, primary, restored)
+	heal()
+	s.CheckConvergence()
+}
+
+// Each side has a quorum of instances, and over a third of the stake is active there.
+func TestOnlyTheLargerSideOfAPartitionTakesOver(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{30, 30, 25, 15}})
+	standbys := s.registerPairs(0, 1)
+	s.DropKinds() // The deadlines do not apply to the smaller side.
+	heal := s.Isolate(s.Hosts[0], standbys[1], s.Hosts[3])
+	s.WaitForRole(peers.RoleActive, standbys[0])
+	if s.RunFor(20 * Slot); !standbys[1].HasRole(peers.RoleStandby) {
+		t.Fatalf("the standby beside 45%% of the stake has role %v", standbys[1].Replica().Peers.Role())
+	}
+	s.requireWaitingReason(standbys[1], "more than half of the stake")
+	heal()
+	s.CheckConvergence()
+}
+
+// The second hosts are not registered, and each side has over a third of the stake that is active.
+func TestUnregisteredPairsWithAThirdOfTheStakeDoNotFork(t *testing.T) {
+	knownissue.ExpectFailure(t, "Failover pairs with a third of the stake can fork the ledger.", "promise 1, agreement", func(t *testing.T) {
+		s := startScript(t, Config{Stakes: []uint64{30, 30, 25, 15}})
+		standbys := []*Host{s.AddHost(0), s.AddHost(1)}
+		rebootHosts(standbys)
+		s.WaitForRole(peers.RoleStandby, standbys...)
+		s.Isolate(s.Hosts[0], standbys[1], s.Hosts[3])
+		s.RunFor(20 * Slot)
+	})
+}
+
+func TestInstanceWithoutAQuorumDoesNotBlockTheStandby(t *testing.T) {
+	for seed := range uint64(4) { // Either instance can have the lower ID.
+		s := NewScript(t, Config{Seed: seed, Stakes: []uint64{20, 20, 20, 15, 15, 10}})
+		primary, standby := s.Hosts[5], s.AddHost(5)
+		standby.Start()
+		s.WaitForRole(peers.RoleStandby, standby)
+		primary.Kill()
+		s.Cut([]*Host{primary}, s.Hosts[2:5])
+		primary.Start()
+		s.WaitWithin(5*Slot, "takeover", func() bool { return standby.HasRole(peers.RoleActive) })
+	}
+}
+
+func TestInstanceThatSyncsDoesNotBlockTheStandby(t *testing.T) {
+	for seed := range uint64(4) { // Either instance can have the lower ID.
+		s := NewScript(t, Config{Seed: seed})
+		primary, standby := s.Hosts[0], s.AddHost(0)
+		standby.Start()
+		s.WaitForBlocks(6, s.Hosts...)
+		s.Drop(func(m *Message) bool {
+			return m.From == primary && slices.Contains([]wire.Kind{wire.KindSyncRequest, wire.KindSnapshotRequest}, m.Kind)
+		})
+		primary.Restore(Backup{})
+		primary.Start()
+		s.WaitWithin(5*Slot, "takeover", func() bool { return standby.HasRole(peers.RoleActive) })
+	}
+}
