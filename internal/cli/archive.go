@@ -106,6 +106,9 @@ func (a *app) verifyArchive(ctx context.Context, genesis *types.Genesis, directo
 		return nil, err
 	}
 	defer store.Close()
+	if err := store.CheckTip(); err != nil {
+		return nil, err
+	}
 	progress := newThrottle(auditProgressInterval)
 	verifier := history.ArchiveVerifier{
 		FS: vfs.Default, Directory: filepath.Join(h.DataDirectory(), home.HistoryDirectory), Genesis: genesis,

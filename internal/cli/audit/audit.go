@@ -57,6 +57,9 @@ func (a *Auditor) CheckDirectory(ctx context.Context, directory string) (*Summar
 		return nil, err
 	}
 	defer history.Close()
+	if err := history.CheckTip(); err != nil {
+		return nil, err
+	}
 	state, err := a.openLedger(history)
 	if err == nil && history.PrunedHeight() > 0 {
 		err = restoreOldestSnapshot(history, state)

@@ -9,6 +9,7 @@ import (
 
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/slashing/forkwatch/forktest"
+	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
@@ -134,6 +135,23 @@ func TestPrefixIsNoFork(t *testing.T) {
 		fork := forktest.New(testnet.Config{}, forktest.Scenario{Common: make([]forktest.Step, commonCount), First: make([]forktest.Step, 3)})
 		if report, err := newAuditor(fork).CompareDirectories(fork.Sides[0].Directory, fork.Sides[1].Directory); report != nil || err != nil {
 			t.Fatalf("comparison returned %v and %v, expected neither a report nor an error", report, err)
+		}
+	}
+}
+
+func TestStoreThatHasLostItsLatestBlocksFails(t *testing.T) {
+	for expected, keepsCheckpoint := range map[string]bool{"checkpoint is missing or damaged": false, "snapshot of height 23": true} {
+		auditor, side := newHistory()
+		snapshot := side.Ledger.Snapshot()
+		testnet.Must(0, side.Store.WriteSnapshot(snapshot.Height, snapshot.Root, snapshot))
+		testnet.Must(0, side.Store.Close())
+		testnet.Must(0, auditor.FS.RemoveAll(side.Directory+"/blocks"))
+		if testnet.Must(0, auditor.FS.MkdirAll(side.Directory+"/blocks", 0o700)); keepsCheckpoint {
+			testnet.Must(0, testnet.Must(blockstore.Open(auditor.FS, "/empty", auditor.Genesis)).Close())
+			testnet.Must(0, auditor.FS.Rename("/empty/blocks/checkpoint", side.Directory+"/blocks/checkpoint"))
+		}
+		if _, err := auditor.CheckDirectory(t.Context(), side.Directory); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected %q", err, expected)
 		}
 	}
 }

@@ -38,7 +38,7 @@ type Bucket interface {
 	// data after it has returned an error.
 	PutObject(ctx context.Context, name string, data []byte) error
 	// GetRange returns length bytes from offset on, or fewer at the object's end.
-	// For an absent object its error matches fs.ErrNotExist.
+	// For an absent object its error matches fs.ErrNotExist, and for an unreadable one ErrDamaged.
 	GetRange(ctx context.Context, name string, offset, length int) ([]byte, error)
 }
 
@@ -61,6 +61,9 @@ func New(bucket Bucket, genesisHash types.Hash) *Archive {
 	return &Archive{bucket: bucket, prefix: fmt.Sprintf("%x/v%d/", genesisHash[:10], formatVersion), cache: cache}
 }
 
+// isLost reports whether a store has answered that it cannot return an object, which another write may repair.
+func isLost(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) }
+
 // readOnce returns the bytes of r if isValid accepts them.
 func (a *Archive) readOnce(ctx context.Context, r objectRange, isValid func([]byte) bool) ([]byte, error) {
 	var data []byte
@@ -68,7 +71,7 @@ func (a *Archive) readOnce(ctx context.Context, r objectRange, isValid func([]by
 		data, err = a.bucket.GetRange(ctx, a.prefix+r.name, r.offset, r.length)
 		return err
 	})
-	if errors.Is(err, fs.ErrNotExist) || (err == nil && !isValid(data)) {
+	if isLost(err) || (err == nil && !isValid(data)) {
 		err = ErrDamaged
 	}
 	if err != nil {
@@ -104,7 +107,9 @@ func (a *Archive) readCached(ctx context.Context, r objectRange, isValid func([]
 func (a *Archive) storeObject(ctx context.Context, name string, data []byte) error {
 	for writeCount := 0; ; writeCount++ {
 		_, err := a.readOnce(ctx, objectRange{name, 0, len(data) + 1}, func(stored []byte) bool { return bytes.Equal(stored, data) })
-		if !errors.Is(err, ErrDamaged) || writeCount == maxAttempts {
+		if err == nil {
+			return a.checkPartialRead(ctx, name, data)
+		} else if !errors.Is(err, ErrDamaged) || writeCount == maxAttempts {
 			return err
 		}
 		err = a.sendRequest(ctx, len(data), func(ctx context.Context) error { return a.bucket.PutObject(ctx, a.prefix+name, data) })
@@ -112,6 +117,17 @@ func (a *Archive) storeObject(ctx context.Context, name string, data []byte) err
 			return fmt.Errorf("write %s to the archive: %w", name, err)
 		}
 	}
+}
+
+// checkPartialRead fails unless the store serves a range inside an object that has data, as receipts need.
+func (a *Archive) checkPartialRead(ctx context.Context, name string, data []byte) error {
+	const maxLength = 16
+	part := objectRange{name, len(data) / 2, min(maxLength, len(data)/2)}
+	_, err := a.readVerified(ctx, part, func(stored []byte) bool { return bytes.Equal(stored, data[part.offset:][:part.length]) })
+	if errors.Is(err, ErrDamaged) {
+		return fmt.Errorf("the archive has %s, but serves other bytes for its range from offset %d", name, part.offset)
+	}
+	return err
 }
 
 // Probe returns nil if the store serves a small object intact. It writes that object if it is absent.

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,7 +46,7 @@ func TestNoChangedByteOfABlockGivesWrongContent(t *testing.T) {
 	stored := testnet.Must(fs.UnsafeGetFileDataBuffer(openArchive(fs).prefix + formatBlockName(&block.Header)))
 	for offset := range stored {
 		stored[offset]++
-		if err := checkReads(offset); offset >= sizeFieldBytes && !errors.Is(err, ErrDamaged) {
+		if err := checkReads(offset); !errors.Is(err, ErrDamaged) {
 			t.Fatalf("a change at offset %d gave error %v, expected %v", offset, err, ErrDamaged)
 		}
 		stored[offset]--
@@ -191,4 +192,39 @@ func TestSlowStoreTimesOutAndRetriesOutlastIt(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
+}
+
+func TestUnreadableObjectIsDamagedAndIsRewritten(t *testing.T) {
+	var isFailing atomic.Bool
+	store := openArchive(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRename {
+			isFailing.Store(false)
+		} else if operation.Kind == errorfs.OpFileReadAt && isFailing.Load() {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	block := testchain.New(testnet.New(testnet.Config{})).AppendBlock().Block
+	testnet.Must(0, store.StoreBlock(t.Context(), block))
+	isFailing.Store(true)
+	if err := store.CheckBlockExists(t.Context(), &block.Header); !errors.Is(err, ErrDamaged) {
+		t.Errorf("error is %v, expected %v", err, ErrDamaged)
+	}
+	if err := store.StoreBlock(t.Context(), block); err != nil || isFailing.Load() {
+		t.Errorf("error is %v, expected that the object is replaced", err)
+	}
+}
+
+func TestDirectoriesAreSharedOnlyBelowAGroupWritableRoot(t *testing.T) {
+	defer syscall.Umask(syscall.Umask(0o007))
+	for rootMode, expectedMode := range map[os.FileMode]os.FileMode{0o755: 0o700, 0o775: 0o770} {
+		root := t.TempDir()
+		testnet.Must(0, os.Chmod(root, rootMode))
+		testnet.Must(0, NewDirectoryBucket(vfs.Default, root).PutObject(t.Context(), "a/b/name", []byte("data")))
+		for _, name := range []string{"/a", "/a/b"} {
+			if mode := testnet.Must(os.Stat(root + name)).Mode().Perm(); mode != expectedMode {
+				t.Errorf("%s has mode %o below a root with mode %o, expected %o", name, mode, rootMode, expectedMode)
+			}
+		}
+	}
 }

@@ -80,7 +80,7 @@ func encodeBlock(block *types.Block) []byte {
 func decodeBlock(data []byte, header *types.Header) *types.Block {
 	var prefix blockPrefix
 	var rest remainder
-	if codec.Decode(data, &prefix, &rest) != nil || !prefix.matchesHeader(header) {
+	if codec.Decode(data, &prefix, &rest) != nil || int(prefix.objectBytes) != len(data) || !prefix.matchesHeader(header) {
 		return nil
 	}
 	var batches [][]byte
@@ -133,7 +133,8 @@ func (a *Archive) ReadBlock(ctx context.Context, header *types.Header) (block *t
 	if err != nil {
 		return nil, err
 	}
-	_, err = a.readVerified(ctx, objectRange{name, 0, sizeBytes}, func(data []byte) bool {
+	// The further byte finds an object that is longer than its size field.
+	_, err = a.readVerified(ctx, objectRange{name, 0, sizeBytes + 1}, func(data []byte) bool {
 		block = decodeBlock(data, header)
 		return block != nil
 	})

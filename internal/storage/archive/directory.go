@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -62,7 +63,13 @@ func (b directoryBucket) PutObject(ctx context.Context, name string, data []byte
 }
 
 func (b directoryBucket) GetRange(ctx context.Context, name string, offset, length int) ([]byte, error) {
-	return b.runCall(ctx, func() ([]byte, error) { return b.readFile(name, offset, length) })
+	return b.runCall(ctx, func() ([]byte, error) {
+		data, err := b.readFile(name, offset, length)
+		if recordlog.IsMediaError(err) {
+			err = cmp.Or(b.checkRoot(), ErrDamaged)
+		}
+		return data, err
+	})
 }
 
 func (b directoryBucket) checkRoot() error {
@@ -73,12 +80,21 @@ func (b directoryBucket) checkRoot() error {
 	return nil
 }
 
+// selectDirectoryMode lets the group in if it can write the root, which nodes with different user IDs then share.
+func (b directoryBucket) selectDirectoryMode() fs.FileMode {
+	const groupWriteBit = 0o020
+	if info, err := b.fs.Stat(b.root); err == nil && info.Mode()&groupWriteBit != 0 {
+		return 0o770
+	}
+	return 0o700
+}
+
 func (b directoryBucket) writeFile(name string, data []byte) error {
 	path := b.fs.PathJoin(b.root, name)
 	if err := b.checkRoot(); err != nil {
 		return err
 	}
-	if err := recordlog.MakeDirectory(b.fs, b.fs.PathDir(path)); err != nil {
+	if err := recordlog.MakeDirectoryWithMode(b.fs, b.fs.PathDir(path), b.selectDirectoryMode()); err != nil {
 		return err
 	}
 	// Several nodes can write one object at the same time.

@@ -2,8 +2,6 @@ package archive
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"time"
 
 	"marlowe.example/marrow/internal/base/backoff"
@@ -26,7 +24,7 @@ func (a *Archive) sendRequest(ctx context.Context, sizeBytes int, request func(c
 	for attempt := 0; ; attempt++ {
 		requestContext, cancel := context.WithTimeout(ctx, baseTimeout+time.Duration(sizeBytes)*time.Second/minBytesPerSecond)
 		err := request(requestContext)
-		if cancel(); err == nil || errors.Is(err, fs.ErrNotExist) || attempt == a.retryCount {
+		if cancel(); err == nil || isLost(err) || attempt == a.retryCount {
 			return err
 		}
 		select {

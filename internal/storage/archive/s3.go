@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"net/url"
@@ -40,12 +41,22 @@ type s3Bucket struct {
 // NewS3Bucket validates config, and makes no request. The bucket uses only config's
 // credentials: never the environment, a profile or an instance metadata service.
 func NewS3Bucket(config S3Config) (Bucket, error) {
+	transport, err := newDirectTransport(config.RootCAs)
+	if err != nil {
+		return nil, err
+	}
+	return newS3Bucket(config, transport)
+}
+
+// newDirectTransport ignores HTTP_PROXY and HTTPS_PROXY, which would get the requests and their token.
+func newDirectTransport(rootCAs *x509.CertPool) (*http.Transport, error) {
 	transport, err := minio.DefaultTransport(true)
 	if err != nil {
 		return nil, err
 	}
-	transport.TLSClientConfig.RootCAs = cmp.Or(config.RootCAs, transport.TLSClientConfig.RootCAs)
-	return newS3Bucket(config, transport)
+	transport.TLSClientConfig.RootCAs = cmp.Or(rootCAs, transport.TLSClientConfig.RootCAs)
+	transport.Proxy = nil
+	return transport, nil
 }
 
 func newS3Bucket(config S3Config, transport http.RoundTripper) (Bucket, error) {
@@ -83,7 +94,7 @@ func (b *s3Bucket) GetRange(ctx context.Context, name string, offset, length int
 	if err := options.SetRange(int64(offset), int64(offset+max(length, 1)-1)); err != nil {
 		return nil, err
 	}
-	body, _, _, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), options)
+	body, _, header, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), options)
 	switch response := minio.ToErrorResponse(err); {
 	case response.Code == minio.NoSuchKey:
 		return nil, fs.ErrNotExist
@@ -93,5 +104,11 @@ func (b *s3Bucket) GetRange(ctx context.Context, name string, offset, length int
 		return nil, err
 	}
 	defer body.Close()
+	if header.Get("Content-Range") == "" {
+		// HTTP lets a server ignore Range, and answer with the whole object.
+		if _, err := io.Copy(io.Discard, io.LimitReader(body, int64(offset))); err != nil {
+			return nil, err
+		}
+	}
 	return readAtMost(body, length)
 }

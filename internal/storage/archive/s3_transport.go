@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"net/http"
 
 	"github.com/minio/minio-go/v7/pkg/signer"
@@ -23,7 +24,8 @@ func (t *s3Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		if request.Body != nil {
 			_ = request.Body.Close() // The body is in memory.
 		}
-		return nil, err
+		// The cause is not wrapped: a missing credentials file does not mean that the object is absent.
+		return nil, errors.New(err.Error())
 	}
 	request = request.Clone(request.Context())
 	request.URL.Host, request.Host = t.host, t.host

@@ -27,17 +27,30 @@ func loadStore(files layout, genesis *types.Genesis) (*Store, error) {
 		slotDuration:   genesis.SlotDuration(),
 	}
 	r := recovery{Store: s, isIntact: map[recordRef]bool{}}
-	err := r.loadCheckpoint()
+	// Beside a running node, this order lists no snapshot above the tip.
+	var err error
+	if s.snapshotHeights, err = s.listFileNumbers(snapshotsDirectory, snapshotExtension); err == nil {
+		err = r.loadCheckpoint()
+	}
 	if err == nil {
 		err = r.replayJournals()
 	}
-	if err == nil {
-		s.snapshotHeights, err = s.listFileNumbers(snapshotsDirectory, snapshotExtension)
-	}
+	s.hadNoCheckpoint = r.hasNoCheckpoint
 	if err != nil {
 		return nil, fmt.Errorf("open the block store in %s: %w", files.directory, err)
 	}
 	return s, nil
+}
+
+// CheckTip fails if the files of a read-only store show that it may have lost its latest blocks.
+func (s *Store) CheckTip() error {
+	tipHeight, snapshots := s.Tip().Header.Height, s.snapshotHeights
+	if s.hadNoCheckpoint {
+		return fmt.Errorf("the block store's checkpoint is missing or damaged, so blocks after height %d may be lost", tipHeight)
+	} else if len(snapshots) > 0 && snapshots[len(snapshots)-1] > tipHeight {
+		return fmt.Errorf("the block store has a snapshot of height %d, but lacks the blocks after height %d", snapshots[len(snapshots)-1], tipHeight)
+	}
+	return nil
 }
 
 func (r *recovery) loadCheckpoint() error {

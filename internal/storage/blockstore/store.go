@@ -58,6 +58,9 @@ type Store struct {
 	// snapshotLeases has the tip height at which the lease of each snapshot ends.
 	snapshotLeases map[uint64]uint64
 	err            error
+
+	// hadNoCheckpoint is set if the store was opened without an intact checkpoint.
+	hadNoCheckpoint bool
 }
 
 // Open opens or creates the store in directory. It refuses the data of another

@@ -98,15 +98,20 @@ func SyncDirectory(fs vfs.FS, directory string) error {
 // before that fsync. Each entry is durable before a child is created, so no
 // higher entry needs one.
 func MakeDirectory(fs vfs.FS, directory string) error {
+	return MakeDirectoryWithMode(fs, directory, 0o700)
+}
+
+// MakeDirectoryWithMode is MakeDirectory with the mode of the new directories, before the umask.
+func MakeDirectoryWithMode(fs vfs.FS, directory string, mode os.FileMode) error {
 	parent := fs.PathDir(directory)
 	_, err := fs.Stat(directory)
 	exists := err == nil
 	if !exists && parent != directory {
-		if err := MakeDirectory(fs, parent); err != nil {
+		if err := MakeDirectoryWithMode(fs, parent, mode); err != nil {
 			return err
 		}
 	}
-	if err := fs.MkdirAll(directory, 0o700); err != nil {
+	if err := fs.MkdirAll(directory, mode); err != nil {
 		return err
 	}
 	if err = SyncDirectory(fs, parent); exists && errors.Is(err, os.ErrPermission) {
