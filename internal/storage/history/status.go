@@ -13,7 +13,7 @@ type Status struct {
 	// every ID, and that the archive is not known to lack a block that it must have.
 	IsComplete bool
 	// MissingIDBlockCount counts the blocks whose IDs neither the disk nor the archive's index
-	// has. MissingIDCause is nil if there are none.
+	// has, or only the latter despite Options.KeepsAllIDs. MissingIDCause is nil if there are none.
 	MissingIDBlockCount uint64
 	MissingIDCause      error
 	// Archive is nil if the node has none.
@@ -33,7 +33,8 @@ type ArchiveStatus struct {
 func (x *Index) GetStatus() Status {
 	x.mutex.RLock()
 	coverage := x.coverage
-	missingIDs := x.listIDHeights().Add(x.archived...).ListGaps(interval.New(1, coverage.MissingIDHeight))
+	heights := interval.New(1, coverage.MissingIDHeight)
+	missingIDs := x.listIDHeights().Add(x.archived...).ListGaps(heights).Add(x.listUnkeptIDs(heights)...)
 	isIndexed := x.indexed.Add(x.archived...).Covers(interval.New(coverage.PrunedHeight+1, coverage.Height))
 	x.mutex.RUnlock()
 	status := Status{IsComplete: isIndexed && len(missingIDs) == 0, MissingIDBlockCount: missingIDs.Count()}

@@ -28,6 +28,9 @@ func TestAllIDsReturnFromTheArchiveOnceTheyAreKept(t *testing.T) {
 			Retention: retainedBlocks, Random: rand.New(rand.NewPCG(0, 0)), GetMember: func() string { return "acme" },
 			Archive: archive.New(n.bucket, types.Hash{}), KeepsAllIDs: true,
 		})
+		if status := n.GetStatus(); status.IsComplete || status.MissingIDBlockCount == 0 {
+			t.Fatalf("status is %+v, expected missing IDs", status)
+		}
 		n.runUntilIdle()
 		n.checkWholeHistory()
 		if heights := testnet.Must(n.FindUsedHeights(newID)); !n.HasIDsBelow(chainLength+1) || n.HasIDsBelow(chainLength+2) || heights[0] != chainLength+1 {

@@ -83,16 +83,20 @@ func (p *proposal) applyVote(o *record.Operation) string {
 	return ""
 }
 
-// countApprovals passes p if its approvers hold two thirds of the stake at the end of header's block.
+// countApprovals passes p if its approvers hold two thirds of the stake that votes on header's block, and still do at its end.
 func (c *checker) countApprovals(s *shard, p *proposal, header *types.Header) {
-	sets := c.sets[getNextEra(header)]
-	if p.status != "open" || len(sets) == 0 {
+	sets, nextSets := c.sets[getEra(header)], c.sets[getNextEra(header)]
+	if p.status != "open" || len(sets) == 0 || len(nextSets) == 0 {
 		return
 	}
 	var stake uint64
 	for _, validator := range s.Closing.Validators.Validators {
 		if slices.Contains(p.approvers, validator.Member) {
-			stake += sets[0].members[validator.Index].Stake
+			nextStake := nextSets[0].members[validator.Index].Stake
+			if validator.Status == "replaced" {
+				nextStake += nextSets[0].members[validator.Successor].Stake
+			}
+			stake += min(sets[0].members[validator.Index].Stake, nextStake)
 		}
 	}
 	switch {
