@@ -18,6 +18,8 @@ const (
 	// maxHistoryChecks bounds how often new blocks make a submission repeat its
 	// check. Only a node that is catching up reaches it.
 	maxHistoryChecks = 8
+	// publicationTimeout bounds the wait for history to publish a block that the ledger has committed.
+	publicationTimeout = 250 * time.Millisecond
 )
 
 var (
@@ -35,10 +37,12 @@ func (in *Ingress) Submit(ctx context.Context, encoded [][]byte, wait time.Durat
 	if err == nil {
 		err = <-s.admitted
 	}
+	if err == nil {
+		err = in.waitForAnswers(ctx, s, time.Now().Add(wait))
+	}
 	if err != nil {
 		return nil, err
 	}
-	in.pending.waitForOutcomes(ctx, s, wait)
 	return in.buildResponse(s)
 }
 
@@ -75,12 +79,13 @@ func (in *Ingress) screenTransactions(submissions group) {
 // block is seen either by the history check or by the pending table.
 func (in *Ingress) admitSubmissions(ctx context.Context, submissions group) error {
 	for range maxHistoryChecks {
+		submissions.replaceStateRefusals(nil)
 		at, err := in.checkHistory(ctx, submissions)
 		if err != nil {
 			return err
 		}
 		err = in.forwardNew(ctx, submissions, at)
-		if err == nil && in.pending.register(submissions, at) {
+		if err == nil && in.confirmRefusals(ctx, submissions, at) && in.pending.register(submissions, at) {
 			return nil
 		}
 		if err != nil && !errors.Is(err, mempool.ErrStaleCheck) {
@@ -88,6 +93,22 @@ func (in *Ingress) admitSubmissions(ctx context.Context, submissions group) erro
 		}
 	}
 	return errCatchingUp
+}
+
+// confirmRefusals returns false if the admission must start again. The ledger commits a block before history
+// publishes it, so a refusal may rest on a block after at, which may contain the refused transaction.
+func (in *Ingress) confirmRefusals(ctx context.Context, submissions group, at apitypes.AtBlock) bool {
+	ledgerHeight := in.config.Ledger.Registry().Height
+	if ledgerHeight <= at.Height || !slices.ContainsFunc(submissions, (*submission).hasStateRefusal) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, publicationTimeout)
+	defer cancel()
+	if in.config.History.WaitForHeight(ctx, ledgerHeight) == nil {
+		return false
+	}
+	submissions.replaceStateRefusals(errCatchingUp)
+	return true
 }
 
 // checkHistory sets the outcomes of the items whose IDs have one, and returns the last block that it covered.
@@ -114,7 +135,7 @@ func (in *Ingress) checkHistory(ctx context.Context, submissions group) (apitype
 	for index, stored := range outcomes {
 		item := undecided[index]
 		item.outcome = outcome{block: &outcomeBlock{finality: stored.Finality}, index: stored.Position.Index, code: stored.Code}
-		item.stored, item.transaction.hasKnownID = stored, true
+		item.stored, item.pending, item.transaction.hasKnownID = stored, nil, true
 	}
 	for index, item := range undecided {
 		if _, isPruned := result.prunedHeights[index]; !isPruned && item.stored == nil {
@@ -174,6 +195,14 @@ func (in *Ingress) checkTransaction(raw *types.RawTransaction, at apitypes.AtBlo
 		return apitypes.NewProblem(apitypes.CodeNotReady, "%v at height %d, but the node's finality is stale", err, at.Height)
 	}
 	return DescribeLedgerError(err)
+}
+
+// IsStateRefusal reports whether problem, which may be nil, is a refusal that a later block can make untrue.
+func IsStateRefusal(problem *apitypes.Problem) bool {
+	return problem != nil && slices.Contains([]apitypes.Code{
+		apitypes.CodeUnknownMember, apitypes.CodeUnknownAccount, apitypes.CodeUnauthorizedKey,
+		apitypes.CodeInvalidTransaction, apitypes.CodeExpiryTooFar,
+	}, problem.Code)
 }
 
 // DescribeLedgerError returns the problem for an error of a ledger read or check.

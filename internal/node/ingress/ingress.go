@@ -49,6 +49,7 @@ type Quota interface {
 type History interface {
 	Coverage() history.Coverage
 	PeekCoverage() history.Coverage
+	WaitForHeight(ctx context.Context, height uint64) error
 	ReadIDPage(request history.IDPageRequest) ([]byte, error)
 	ImportIDPage(fetchPage func(history.IDPageRequest) ([]byte, error)) (hasProgress bool, err error)
 	FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error)

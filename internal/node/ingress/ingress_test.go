@@ -195,7 +195,7 @@ func TestOutcomeInSkippedBlockIsNotReportedAsExpired(t *testing.T) {
 	f.FinalizeBlock()
 	f.node.IsSkippingBlocks.Store(false)
 	f.FinalizeBlockAfter(time.Hour, nil)
-	apitest.AssertResults(t, <-results, "pending")
+	apitest.AssertResults(t, <-results, "settled")
 	f.assertSubmit("settled", transaction)
 	f.assertStatus("a", time.Time{}, types.StatusSettled)
 }

@@ -50,7 +50,9 @@ type pendingID struct {
 	weight int
 	// expiryMilliseconds is the latest expiry among the ID's accepted transactions.
 	expiryMilliseconds int64
-	isExpired          bool
+	// checkedHeight is the height up to which history had no outcome at the last admission.
+	checkedHeight uint64
+	isExpired     bool
 	// hasMissedBlocks means that the outcome may be in a block that the table never saw.
 	hasMissedBlocks bool
 }
@@ -88,7 +90,7 @@ func (t *pendingTable) applyBlock(finalized *ledger.Finalized, at apitypes.AtBlo
 	}
 	t.wasShared, t.weights = t.weights.CountMembers() > 1, fairshare.Counter{}
 	for digest, entry := range t.ids {
-		entry.hasMissedBlocks = entry.hasMissedBlocks || at.Height > t.at.Height+1
+		entry.hasMissedBlocks = entry.hasMissedBlocks || at.Height > max(t.at.Height, entry.checkedHeight)+1
 		if entry.isExpired = at.BlockTime.UnixMilli() > entry.expiryMilliseconds; entry.isExpired {
 			delete(t.ids, digest)
 			t.addExpired(digest)
@@ -138,17 +140,20 @@ func (t *pendingTable) register(submissions group, checkedAt apitypes.AtBlock) b
 		return false
 	}
 	for _, s := range submissions {
-		s.at = checkedAt
+		s.at, s.checkedHeight, s.hasMissedBlocks = checkedAt, checkedAt.Height, false
 	}
 	var member string
 	for index, item := range undecided {
 		item.isExpired = checkedAt.BlockTime.After(item.transaction.raw.Expiry)
-		// An item that was not forwarded still follows another transaction with its ID.
-		if item.pending = t.ids[item.digest]; !item.transaction.isForwarded {
+		if item.pending = t.ids[item.digest]; item.pending != nil {
+			item.pending.checkedHeight, item.pending.hasMissedBlocks = max(item.pending.checkedHeight, checkedAt.Height), false
+		}
+		// An item that was not forwarded, or has expired, still follows another transaction with its ID.
+		if !item.transaction.isForwarded || item.isExpired {
 			continue
 		}
 		if item.pending == nil {
-			item.pending = &entries[index]
+			item.pending, entries[index].checkedHeight = &entries[index], checkedAt.Height
 			if member != string(item.transaction.raw.Member) {
 				member = string(item.transaction.raw.Member)
 			}
@@ -157,14 +162,13 @@ func (t *pendingTable) register(submissions group, checkedAt apitypes.AtBlock) b
 			t.weights.AddAmount(member, item.pending.weight)
 		}
 		item.pending.expiryMilliseconds = max(item.pending.expiryMilliseconds, item.transaction.raw.Expiry.UnixMilli())
-		item.pending.hasMissedBlocks = false
 	}
 	t.publishCounts()
 	return true
 }
 
 // collect copies final statuses into the submission. It returns a channel that
-// the next block closes, or nil if waiting cannot resolve anything more.
+// the next block closes, or nil if waiting cannot resolve anything more or the admission must be repeated.
 func (t *pendingTable) collect(s *submission, waiters *waiterQueue) <-chan struct{} {
 	isWaiting := false
 	t.mutex.RLock()
@@ -174,10 +178,11 @@ func (t *pendingTable) collect(s *submission, waiters *waiterQueue) <-chan struc
 	}
 	for index := range s.items {
 		switch item := &s.items[index]; {
-		case item.pending == nil:
+		case !item.isTracked():
 		case item.pending.block != nil:
 			item.outcome, item.pending = item.pending.outcome, nil
 		case item.pending.hasMissedBlocks:
+			s.hasMissedBlocks = true
 		case item.pending.isExpired:
 			item.isExpired = item.isExpired || item.pending.expiryMilliseconds >= item.transaction.raw.Expiry.UnixMilli()
 			item.pending = nil
@@ -185,13 +190,13 @@ func (t *pendingTable) collect(s *submission, waiters *waiterQueue) <-chan struc
 			isWaiting = true
 		}
 	}
-	if !isWaiting {
+	if !isWaiting || s.hasMissedBlocks || s.at.Height >= s.checkedHeight+maxUncheckedBlocks {
 		return nil
 	}
 	return waiters.addWaiter()
 }
 
-// waitForOutcomes collects statuses until all are final, timeout has passed or ctx ends.
+// waitForOutcomes collects statuses until collect returns nil, timeout has passed or ctx ends.
 func (t *pendingTable) waitForOutcomes(ctx context.Context, s *submission, timeout time.Duration) {
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()

@@ -39,7 +39,7 @@ func TestRequestThatMissedABlockWakesBeforeNewerOnes(t *testing.T) {
 		startWaiting := func() (*pendingID, chan struct{}) {
 			entry, finished := new(pendingID), make(chan struct{}, 1)
 			go func() {
-				table.waitForOutcomes(t.Context(), &submission{items: []item{{pending: entry}}}, time.Minute)
+				table.waitForOutcomes(t.Context(), &submission{items: []item{{transaction: new(transaction), pending: entry}}}, time.Minute)
 				finished <- struct{}{}
 			}()
 			synctest.Wait()

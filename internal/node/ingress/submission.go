@@ -16,6 +16,10 @@ type submission struct {
 	items []item
 	// at is the last block in which the undecided items have no outcome.
 	at apitypes.AtBlock
+	// checkedHeight is the height of the last admission. The pending table advances at beyond it.
+	checkedHeight uint64
+	// hasMissedBlocks means that the pending table has not seen all blocks after checkedHeight.
+	hasMissedBlocks bool
 	// member, that of the first well-formed transaction, selects the share of the admission queue.
 	member    string
 	sizeBytes int64
@@ -26,6 +30,15 @@ type submission struct {
 
 // getWeight returns what the submission counts in the admission queue.
 func (s *submission) getWeight() int { return max(len(s.items), len(s.transactions)) }
+
+func (s *submission) hasStateRefusal() bool {
+	for index := range s.transactions {
+		if IsStateRefusal(s.transactions[index].problem) {
+			return true
+		}
+	}
+	return false
+}
 
 type transaction struct {
 	raw     types.RawTransaction
@@ -114,6 +127,17 @@ func (g group) countItems() (count int) {
 		count += len(s.items)
 	}
 	return count
+}
+
+// replaceStateRefusals sets the problem of each transaction with a state refusal. nil reopens the transaction.
+func (g group) replaceStateRefusals(problem *apitypes.Problem) {
+	for _, s := range g {
+		for index := range s.transactions {
+			if transaction := &s.transactions[index]; IsStateRefusal(transaction.problem) {
+				transaction.problem = problem
+			}
+		}
+	}
 }
 
 // listOpen returns the transactions that are neither refused nor forwarded.
