@@ -35,6 +35,9 @@ const (
 // DisputedHeader marks a response that rests on a disputed block. Its value is the first disputed height.
 const DisputedHeader = "Marrow-Disputed"
 
+// GenesisHashHeader names, in hexadecimal, the network of the node that sends a response.
+const GenesisHashHeader = "Marrow-Genesis-Hash"
+
 // SubmitRequest is the body of POST /v1/transactions.
 type SubmitRequest struct {
 	Transactions [][]byte `json:"transactions"`

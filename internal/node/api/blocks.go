@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 
@@ -19,7 +20,7 @@ type HeightPath struct {
 // checkFinalized returns nil once the block at height is finalized and readable.
 func (s *Server) checkFinalized(ctx context.Context, height uint64) error {
 	if tipHeight := s.config.Store.Tip().Header.Height; height > tipHeight {
-		return newUnfinalizedProblem(height, tipHeight)
+		return cmp.Or(s.checkRecovered(), newUnfinalizedProblem(height, tipHeight))
 	}
 	return s.waitForHeight(ctx, height)
 }

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"sync"
 	"time"
 
 	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/storage/history"
 	"marlowe.example/marrow/types"
 )
@@ -49,7 +51,8 @@ type entryStreamInput struct {
 func (s *Server) streamEntries(stream *eventStream, input *entryStreamInput) error {
 	selector, selectorErr := s.parseSelector(input.Account)
 	from, cursorErr := s.parseEntryCursor(cmp.Or(input.LastEventID, input.Cursor))
-	err := cmp.Or(selectorErr, cursorErr)
+	err := cmp.Or(cursorErr, s.describeSelectorError(selectorErr, from))
+	stream.disputedHeader = s.formatDisputedHeader(apitypes.AtBlock{Height: math.MaxUint64})
 	for isFirst := true; err == nil; isFirst = false {
 		// A cursor from a node that is ahead must not move back. One at the tip gets a progress event.
 		if tipHeight := s.config.History.Coverage().Height; from.Height <= tipHeight || (isFirst && from == history.Position{Height: tipHeight + 1}) {
@@ -60,6 +63,21 @@ func (s *Server) streamEntries(stream *eventStream, input *entryStreamInput) err
 		} else {
 			err = stream.waitUntil(func(ctx context.Context) error { return s.waitForNextBlock(ctx, from.Height) })
 		}
+	}
+	return err
+}
+
+// describeSelectorError replaces err by a retryable problem if the selector may exist in a block that
+// the node lacks: one that its peers have finalized, or one before from, which the reader has received.
+func (s *Server) describeSelectorError(err error, from history.Position) error {
+	if !errors.Is(err, ledger.ErrUnknownAccount) && !errors.Is(err, ledger.ErrUnknownMember) && apitypes.GetCode(err) != apitypes.CodeUnknownMember {
+		return err
+	}
+	if end := (history.Position{Height: s.config.Ledger.Registry().Height + 1}); from.Compare(end) > 0 {
+		return newBehindProblem(end.Height)
+	}
+	if s.isBehind(new(s.config.Node.GetStatus())) {
+		return s.newOutdatedProblem()
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -19,9 +20,17 @@ func (s *Server) lookUp(ctx context.Context, query *apitypes.LookupRequest) ([]a
 		return nil, err
 	}
 	for index := range lookups {
+		if lookups[index].Receipt == nil {
+			if err := s.checkRecovered(); err != nil {
+				return nil, err
+			}
+		}
 		lookups[index].IsDisputed = s.isDisputed(lookups[index].GetAnswerHeight())
 	}
-	return lookups, checkMember(s.config.Ledger.Registry(), query.Member)
+	if problem, isUnknown := errors.AsType[*apitypes.Problem](checkMember(s.config.Ledger.Registry(), query.Member)); isUnknown {
+		return nil, s.replaceOutdatedRefusal(problem)
+	}
+	return lookups, nil
 }
 
 func (s *Server) lookUpOutcomes(r *http.Request, query *apitypes.LookupRequest) (*apitypes.LookupResponse, error) {

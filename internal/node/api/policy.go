@@ -37,6 +37,9 @@ type policy struct {
 	// isServedAfterSync is set if the route needs only the first recovery query. The rest of
 	// recovery protects the key, and can take several blocks.
 	isServedAfterSync bool
+	// servesProofsInRecovery is set if the route returns finalized data, which recovery cannot change.
+	// Its handler must not report the absence of such data during recovery.
+	servesProofsInRecovery bool
 	// readsLatestState is set if an answer from a node that is behind would be outdated.
 	readsLatestState bool
 	// needsWorker is set if a response can take many milliseconds of CPU time.
@@ -52,6 +55,7 @@ type policy struct {
 type policies struct {
 	probe, scrape, status, submit, evidence, pointRead, pageRead, entryRead, download, stream *policy
 	latestPoint, latestPage, latestEntries, statement                                         *policy
+	proofRead                                                                                 *policy
 }
 
 // newLatestStatePolicy returns a policy that shares the limit of read.
@@ -76,6 +80,7 @@ func (s *Server) newPolicies() policies {
 		download:  newReadPolicy("block downloads", maxBlockDownloads),
 	}
 	p.submit.paceAnswer = newRefusalPacer(s.config.Genesis.SlotDuration()).paceAnswer
+	p.proofRead = &policy{limiter: p.pointRead.limiter, servesProofsInRecovery: true}
 	p.latestPoint, p.latestPage = newLatestStatePolicy(p.pointRead), newLatestStatePolicy(p.pageRead)
 	p.latestEntries, p.statement = newLatestStatePolicy(p.entryRead), newLatestStatePolicy(p.stream)
 	return p
@@ -83,6 +88,7 @@ func (s *Server) newPolicies() policies {
 
 // serveWithPolicy calls serve if the node's state and the policy's limit allow it.
 func (s *Server) serveWithPolicy(p *policy, w http.ResponseWriter, r *http.Request, serve func()) {
+	w.Header().Set(apitypes.GenesisHashHeader, s.genesisHash.String())
 	err := checkParameters(p, r)
 	if err == nil && !p.isServedInRecovery {
 		err = s.checkClientVersion(r)
@@ -126,7 +132,8 @@ func (s *Server) checkState(p *policy, r *http.Request) error {
 	if status.State == apitypes.StateRecovering && status.HasSynced && p.isServedAfterSync {
 		status.State = apitypes.StateObserver
 	}
-	isRefused := (status.State == apitypes.StateRecovering && !p.isServedInRecovery) || (status.State == apitypes.StateHalted && p.isRefusedInHalt)
+	isRefused := (status.State == apitypes.StateRecovering && !p.isServedInRecovery && !p.servesProofsInRecovery) ||
+		(status.State == apitypes.StateHalted && p.isRefusedInHalt)
 	if isRefused || r.Header.Get(apitypes.RequireReadyHeader) == "true" {
 		if err := s.checkReadiness(&status); err != nil {
 			return err

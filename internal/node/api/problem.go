@@ -51,7 +51,9 @@ func (s *Server) reportProblem(err error) *apitypes.Problem {
 	return problem
 }
 
-func setRetryAfter(w http.ResponseWriter) { w.Header().Set("Retry-After", "1") }
+const retryAfterSeconds = "1"
+
+func setRetryAfter(w http.ResponseWriter) { w.Header().Set("Retry-After", retryAfterSeconds) }
 
 func (s *Server) writeProblem(w http.ResponseWriter, err error) {
 	problem := s.reportProblem(err)

@@ -30,10 +30,10 @@ func (s *Server) registerRoutes() {
 	registerGet(s, route{p.status, "get-genesis", "/v1/genesis", "The genesis file"}, s.getGenesis)
 
 	registerPost[apitypes.SubmitRequest, apitypes.SubmitResponse](s, route{p.submit, "submit-transactions", "/v1/transactions", "Submit signed transactions, and optionally wait for their outcomes"}, s.submitTransactions)
-	registerJSONPost(s, route{p.pointRead, "look-up-outcomes", "/v1/outcomes", "The statuses and receipts of a member's IDs"}, maxLookupCommas, s.lookUpOutcomes)
-	registerGet(s, route{p.pointRead, "get-outcome", "/v1/members/{member}/outcome", "The status of one ID, with a self-contained receipt"}, s.getOutcome)
+	registerJSONPost(s, route{p.proofRead, "look-up-outcomes", "/v1/outcomes", "The statuses and receipts of a member's IDs"}, maxLookupCommas, s.lookUpOutcomes)
+	registerGet(s, route{p.proofRead, "get-outcome", "/v1/members/{member}/outcome", "The status of one ID, with a self-contained receipt"}, s.getOutcome)
 	registerGet(s, route{p.pageRead, "list-eras", "/v1/eras", "Era proofs"}, s.listEras)
-	registerGet(s, route{p.pointRead, "list-steps", "/v1/steps", "The steps from an era to the current validator set"}, s.listSteps)
+	registerGet(s, route{p.proofRead, "list-steps", "/v1/steps", "The steps from an era to the current validator set"}, s.listSteps)
 
 	registerGet(s, route{p.latestPoint, "get-balance", "/v1/accounts/{member}/{number}", "An account's balance"}, s.getBalance)
 	registerJSONPost(s, route{p.latestPage, "get-balances", "/v1/balances", "Many balances at one height"}, apitypes.MaxAccountsPerRequest, s.getBalances)
@@ -50,8 +50,8 @@ func (s *Server) registerRoutes() {
 
 	registerGet(s, route{p.latestPage, "list-blocks", "/v1/blocks", "Finalized blocks, newest first"}, s.listBlocks)
 	registerGet(s, route{p.pointRead, "get-block", "/v1/blocks/{height}", "A block's header, votes and finality proof"}, s.getBlock)
-	registerGet(s, route{p.pointRead, "get-finality", "/v1/blocks/{height}/finality", "A block's finality proof"}, s.getFinality)
-	registerGet(s, route{p.pointRead, "get-chain-proof", "/v1/blocks/{height}/proof", "The steps from an era to a block"}, s.getChainProof)
+	registerGet(s, route{p.proofRead, "get-finality", "/v1/blocks/{height}/finality", "A block's finality proof"}, s.getFinality)
+	registerGet(s, route{p.proofRead, "get-chain-proof", "/v1/blocks/{height}/proof", "The steps from an era to a block"}, s.getChainProof)
 	registerOperation(s, route{p.download, "get-raw-block", "/v1/blocks/{height}/raw", "A whole block in its binary encoding"}, s.describeResponses(mediaTypeBinary), s.getRawBlock)
 	registerGet(s, route{p.entryRead, "list-block-entries", "/v1/blocks/{height}/entries", "A block's entries"}, s.listBlockEntries)
 	registerGet(s, route{p.pageRead, "list-rejections", "/v1/blocks/{height}/rejections", "A block's rejected transfers and operations"}, s.listRejections)
@@ -95,7 +95,11 @@ func registerOperation[Input, Output any](s *Server, r route, responses map[stri
 	huma.Register(s.api, operation, func(ctx context.Context, input *Input) (*Output, error) {
 		output, err := handle(ctx, input)
 		if err != nil {
-			return nil, s.reportProblem(err)
+			problem := s.reportProblem(err)
+			if problem.IsRetryable() {
+				return nil, huma.ErrorWithHeaders(problem, http.Header{"Retry-After": {retryAfterSeconds}})
+			}
+			return nil, problem
 		}
 		return output, nil
 	})

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/danielgtaylor/huma/v2"
+
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/base/statementcsv"
 	"marlowe.example/marrow/internal/storage/history"
@@ -17,19 +19,27 @@ import (
 type TimeRange struct {
 	From time.Time `query:"from" doc:"The earliest block time, inclusive"`
 	To   time.Time `query:"to" doc:"The latest block time, exclusive"`
+	// hasEnd tells an absent To from the zero time.
+	hasEnd bool
+}
+
+// Resolve implements huma.Resolver.
+func (r *TimeRange) Resolve(ctx huma.Context) []error {
+	r.hasEnd = ctx.Query("to") != ""
+	return nil
 }
 
 // findHeights returns the first and last height of the blocks in times, up to
 // finalizedHeight. For an empty range, firstHeight is lastHeight+1.
 func (s *Server) findHeights(times TimeRange, finalizedHeight uint64) (firstHeight, lastHeight uint64, err error) {
-	if !times.To.IsZero() && times.From.After(times.To) {
+	if times.hasEnd && times.From.After(times.To) {
 		return 0, 0, newInvalidRequest("from (%s) is after to (%s)", times.From.Format(time.RFC3339), times.To.Format(time.RFC3339))
 	}
 	firstHeight, endHeight := 1, finalizedHeight+1
 	if !times.From.IsZero() {
 		firstHeight, err = s.config.History.FindHeight(times.From)
 	}
-	if err == nil && !times.To.IsZero() {
+	if err == nil && times.hasEnd {
 		endHeight, err = s.config.History.FindHeight(times.To)
 	}
 	return min(firstHeight, finalizedHeight+1), min(endHeight-1, finalizedHeight), err
@@ -94,9 +104,15 @@ func (s *Server) findStatementBounds(ctx context.Context, input StatementRange) 
 	if bounds.from.Height, bounds.lastHeight, err = s.findHeights(input.TimeRange, registry.Height); err != nil || !bounds.isResumed {
 		return bounds, err
 	}
-	end := history.Position{Height: registry.Height + 1}
-	if bounds.from, err = s.parseEntryCursor(cursor); err == nil && bounds.from.Compare(end) > 0 {
+	start, end := bounds.from, history.Position{Height: registry.Height + 1}
+	switch bounds.from, err = s.parseEntryCursor(cursor); {
+	case err != nil:
+	case bounds.from.Compare(end) > 0:
 		err = newBehindProblem(end.Height)
+	case bounds.from.Compare(start) < 0 || bounds.from.Compare(history.Position{Height: bounds.lastHeight + 1}) > 0:
+		// An opening event from before the start of the range has an outdated balance.
+		err = newInvalidRequest("cursor %.64q is outside the statement, which opens after height %d and closes at height %d: request it again without a cursor",
+			cursor, start.Height-1, bounds.lastHeight)
 	}
 	return bounds, err
 }
@@ -105,16 +121,17 @@ func (s *Server) streamStatement(stream *eventStream, selector types.AccountSele
 	if input.Format == "csv" {
 		stream.format = csvFormat
 	}
-	if err := s.checkSelector(selector); err != nil {
-		return err
-	}
 	bounds, err := s.findStatementBounds(stream.ctx, input)
+	if err == nil {
+		err = s.checkSelector(selector)
+	}
 	if err == nil {
 		err = stream.acquireWorker()
 	}
 	if err != nil {
 		return err
 	}
+	stream.disputedHeader = s.formatDisputedHeader(apitypes.AtBlock{Height: bounds.lastHeight + 1})
 	balance, err := s.computeBalance(stream.ctx, selector, bounds.from)
 	if err == nil && !bounds.isResumed {
 		err = s.sendOpening(stream, selector, bounds.from.Height-1, balance)
@@ -136,7 +153,7 @@ func (s *Server) streamStatement(stream *eventStream, selector types.AccountSele
 	closing := apitypes.StatementClosing{AtBlock: bounds.tip, ClosingHeight: bounds.lastHeight, ClosingBalance: s.formatAmount(balance)}
 	// The block after the range shows that the range has ended. On another branch that block may be inside it.
 	closing.IsDisputed = s.isDisputed(bounds.lastHeight + 1)
-	closing.IsComplete = !closing.IsDisputed && !bounds.tip.BlockTime.Before(input.To)
+	closing.IsComplete = !closing.IsDisputed && !bounds.tip.BlockTime.Before(input.From) && !bounds.tip.BlockTime.Before(input.To)
 	return stream.sendEvent(apitypes.EventClosing, "", closing)
 }
 

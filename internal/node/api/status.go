@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/node/ingress"
 	"marlowe.example/marrow/types"
 )
 
@@ -35,10 +36,29 @@ func (s *Server) isBehind(status *apitypes.ReplicaStatus) bool {
 	return status.State != apitypes.StateHalted && (status.IsBehind || isUnconfirmed)
 }
 
-func (s *Server) newOutdatedProblem() error {
+func (s *Server) newOutdatedProblem() *apitypes.Problem {
 	age, _ := s.getFinalityAge()
 	const detail = "the node is behind the network or cut off from it: its last block, at height %d, is %v old"
 	return apitypes.NewProblem(apitypes.CodeBehind, detail, s.config.Ledger.Registry().Height, age.Round(time.Second))
+}
+
+var errRecovering = apitypes.NewProblem(apitypes.CodeRecovering,
+	"the node is recovering, and serves only status, stored receipts and evidence submission; retry later or use another node")
+
+// checkRecovered returns errRecovering while the node may lack blocks that it has finalized before.
+func (s *Server) checkRecovered() error {
+	if s.config.Node.GetStatus().State == apitypes.StateRecovering {
+		return errRecovering
+	}
+	return nil
+}
+
+// replaceOutdatedRefusal returns the problem behind in place of a refusal that a block which the node lacks can make untrue.
+func (s *Server) replaceOutdatedRefusal(problem *apitypes.Problem) *apitypes.Problem {
+	if ingress.IsStateRefusal(problem) && s.isBehind(new(s.config.Node.GetStatus())) {
+		return s.newOutdatedProblem()
+	}
+	return problem
 }
 
 // checkReadiness returns the reason why clients should prefer another node, or nil.
@@ -46,7 +66,7 @@ func (s *Server) checkReadiness(status *apitypes.ReplicaStatus) error {
 	age, isStale := s.getFinalityAge()
 	switch state := status.State; {
 	case state == apitypes.StateRecovering:
-		return apitypes.NewProblem(apitypes.CodeRecovering, "the node is recovering, and serves only status and evidence submission; retry later or use another node")
+		return errRecovering
 	case state == apitypes.StateHalted:
 		return apitypes.NewProblem(apitypes.CodeHalted, "the node has halted on conflicting finality and settles nothing; see /v1/fork-report")
 	case isStale:

@@ -54,6 +54,8 @@ type eventStream struct {
 	hasStarted    bool
 	isClientGone  bool
 	isHeadRequest bool
+	// disputedHeader is the value of apitypes.DisputedHeader, or "" for none.
+	disputedHeader string
 }
 
 // serveStream runs produce. Its error is an ordinary problem response if nothing
@@ -89,6 +91,9 @@ func (e *eventStream) start() {
 		e.writer.Header().Set("Cache-Control", "no-store")
 		// nginx otherwise holds events until its buffer is full.
 		e.writer.Header().Set("X-Accel-Buffering", "no")
+		if e.disputedHeader != "" {
+			e.writer.Header().Set(apitypes.DisputedHeader, e.disputedHeader)
+		}
 	}
 }
 

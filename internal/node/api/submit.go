@@ -87,6 +87,7 @@ func (s *Server) submitTransactions(r *http.Request, body []byte) (any, error) {
 		return nil, response.Results[0].Error
 	}
 	for index, encoded := range request.Encoded {
+		response.Results[index].Error = s.replaceOutdatedRefusal(response.Results[index].Error)
 		if encoded.err != nil {
 			response.Results[index].Error = apitypes.NewProblem(apitypes.CodeMalformedTransaction, "%v", encoded.err)
 		}
