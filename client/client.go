@@ -75,6 +75,8 @@ type Config struct {
 type Client struct {
 	config      Config
 	genesisHash types.Hash
+	// networkHash is the genesis hash that every node must name.
+	networkHash atomic.Pointer[types.Hash]
 	endpoints   []*endpoint
 	// preferredIndex is the index of the endpoint that calls try first.
 	preferredIndex    atomic.Int32
@@ -117,6 +119,7 @@ func New(config Config) (*Client, error) {
 	}
 	if config.Genesis != nil {
 		c.genesisHash = config.Genesis.Hash()
+		c.networkHash.Store(&c.genesisHash)
 		if config.Verifier == nil {
 			c.config.Verifier = verify.New(config.Genesis)
 		}

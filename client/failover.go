@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"marlowe.example/marrow/internal/base/backoff"
@@ -38,6 +39,8 @@ type endpoint struct {
 	index   int
 	baseURL string
 	probe   probeCache
+	// isNetworkChecked is set from a status of the right network until a request fails, as when the process changes.
+	isNetworkChecked atomic.Bool
 }
 
 // attempt is one try of a call on one node.

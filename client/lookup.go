@@ -51,7 +51,7 @@ func (c *Client) fetchLookups(ctx context.Context, current *attempt, query Looku
 	if err != nil {
 		return nil, permanentError{err}
 	}
-	response, err := fetchJSON[LookupResponse](ctx, c, current, request{path: "/v1/outcomes", body: body})
+	response, err := fetchJSON[LookupResponse](ctx, c, current, request{path: "/v1/outcomes", body: body, isUnproven: true})
 	if err == nil {
 		err = c.checkDispute(current)
 	}

@@ -85,10 +85,10 @@ func (c *Client) probeNode(node *endpoint) (validity time.Duration, verdict erro
 		}
 		return probeDelay, errNodeSilent
 	}
-	if c.config.Genesis == nil {
-		return probeDelay, nil
+	slot := time.Duration(status.SlotMilliseconds) * time.Millisecond
+	if c.config.Genesis != nil {
+		slot = c.config.Genesis.SlotDuration()
 	}
-	slot := c.config.Genesis.SlotDuration()
 	if validity = node.probe.recordStatus(status, slot); validity > 0 {
 		return validity, nil
 	}
@@ -143,10 +143,14 @@ func (c *Client) findNodeAhead(node *endpoint, minHeight uint64, comparedCount i
 }
 
 // hasProvenHeight reports whether node is ready and proves a block at minHeight or above.
+// Without Config.Genesis, the node's claim counts, as in every other answer.
 func (c *Client) hasProvenHeight(ctx context.Context, node *endpoint, minHeight uint64) bool {
 	status, err := c.fetchStatus(ctx, node)
 	if err != nil || !status.IsReady || status.Finalized.Height < minHeight {
 		return false
+	}
+	if c.config.Genesis == nil {
+		return c.checkGenesisHash(status.GenesisHash) == nil
 	}
 	header, err := c.fetchFinalHeader(ctx, &attempt{endpoint: node, isProbe: true}, status.Finalized.Height)
 	return err == nil && header.Height >= minHeight

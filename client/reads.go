@@ -20,7 +20,7 @@ func formatFinalityPath(height uint64) string { return fmt.Sprintf("/v1/blocks/%
 
 // GetStatus returns the status of the first ready node, or else of any that answers.
 func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
-	return getJSON[Status](ctx, c, statusPath)
+	return callChecked(ctx, c, statusPath, nil, func(_ *attempt, status *Status) error { return c.checkGenesisHash(status.GenesisHash) })
 }
 
 // GetGenesis returns the node's genesis. Receipts verified against it are only

@@ -36,6 +36,8 @@ type request struct {
 	body []byte
 	// wait is how long the node may hold the request on purpose.
 	wait time.Duration
+	// isUnproven is set if no proof ties the whole answer to the genesis.
+	isUnproven bool
 }
 
 // send makes one request and passes the body of a successful response to consume.
@@ -46,7 +48,9 @@ func (c *Client) send(ctx context.Context, current *attempt, r request, consume 
 		if errors.Is(err, context.Canceled) && ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}
-		cancel(nil)
+		if cancel(nil); err != nil {
+			current.isNetworkChecked.Store(false)
+		}
 	}()
 	httpRequest, err := c.buildRequest(ctx, current, r)
 	if err != nil {
@@ -61,6 +65,9 @@ func (c *Client) send(ctx context.Context, current *attempt, r request, consume 
 	}
 	defer response.Body.Close()
 	monitor.body = response.Body
+	if err := c.checkNetwork(ctx, current.endpoint, r, response); err != nil {
+		return err
+	}
 	if response.StatusCode != http.StatusOK {
 		return readProblem(response.StatusCode, monitor)
 	}
@@ -157,7 +164,7 @@ func markInvalid(err error) error {
 
 // callChecked sends body (nil for a GET) with failover until a response passes check.
 func callChecked[T any](ctx context.Context, c *Client, path string, body any, check func(*attempt, *T) error) (response *T, err error) {
-	r := request{path: path}
+	r := request{path: path, isUnproven: path != statusPath}
 	if body != nil {
 		if r.body, err = json.Marshal(body); err != nil {
 			return nil, err

@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,13 +78,31 @@ func (c *Client) ReadStatement(ctx context.Context, query StatementQuery, handle
 			values.Set(name, bound.UTC().Format(time.RFC3339Nano))
 		}
 	}
+	// The opening is provisional if its node has not reached From, so it counts only with the next event.
+	var opening *StatementOpening
 	var closing *StatementClosing
+	confirmOpening := func() error {
+		if opening == nil {
+			return nil
+		}
+		confirmed := opening
+		opening = nil
+		return handleOpening(confirmed)
+	}
 	err := c.followStream(ctx, path+"/statement?"+values.Encode(), "", eventHandlers{
-		EventOpening: decodeEvent(handleOpening),
-		EventEntry:   decodeEvent(handleEntry),
+		EventOpening: decodeEvent(func(event *StatementOpening) error {
+			opening = event
+			return nil
+		}),
+		EventEntry: decodeEvent(func(entry *Entry) error {
+			if err := confirmOpening(); err != nil {
+				return err
+			}
+			return handleEntry(entry)
+		}),
 		EventClosing: decodeEvent(func(event *StatementClosing) error {
 			closing = event
-			return errStreamComplete
+			return cmp.Or(confirmOpening(), errStreamComplete)
 		}),
 	})
 	if errors.Is(err, errStreamComplete) {
@@ -92,7 +111,7 @@ func (c *Client) ReadStatement(ctx context.Context, query StatementQuery, handle
 	return nil, err
 }
 
-// followStream reads the events at path, and reconnects from the last handled one.
+// followStream reads the events at path, and reconnects from the last handled one, or from the start after an opening.
 func (c *Client) followStream(ctx context.Context, path, cursor string, handlers eventHandlers) error {
 	handlers[EventProblem] = func(data []byte) error {
 		problem := new(Problem)
@@ -102,7 +121,8 @@ func (c *Client) followStream(ctx context.Context, path, cursor string, handlers
 		return problem
 	}
 	return c.retry(ctx, func(current *attempt) error {
-		return c.send(ctx, current, request{path: path + "&cursor=" + url.QueryEscape(cursor)}, func(body io.Reader, _ int64) error {
+		r := request{path: path + "&cursor=" + url.QueryEscape(cursor), isUnproven: true}
+		return c.send(ctx, current, r, func(body io.Reader, _ int64) error {
 			return readEvents(body, func(name, id string, data []byte) error {
 				if bytes.Contains(data, disputedField) {
 					if err := c.handleDispute(0); err != nil {
@@ -114,7 +134,7 @@ func (c *Client) followStream(ctx context.Context, path, cursor string, handlers
 						return err
 					}
 				}
-				if id != "" && id != cursor {
+				if id != "" && id != cursor && name != EventOpening {
 					cursor, current.hasProgressed = id, true
 				}
 				return nil

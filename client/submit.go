@@ -213,6 +213,12 @@ func (c *Client) sendTransactions(ctx context.Context, current *attempt, transac
 	return response, c.verifyResponse(ctx, current, transactions, response)
 }
 
+// hasDistantExpiry reports whether the local clock confirms a refusal for the expiry, and no node has
+// accepted the transaction. Retries could then end with neither an outcome nor the expiry.
+func (o *outgoing) hasDistantExpiry(refusal *Problem) bool {
+	return refusal.Code == CodeExpiryTooFar && o.result.Outcomes == nil && time.Until(o.raw.Expiry) > types.MaxTransactionLifetime
+}
+
 // recordResult stores a verified result, and returns the cause if the
 // transaction must be sent again.
 func (o *outgoing) recordResult(result Result, genesisHash types.Hash, shouldWait bool) error {
@@ -222,7 +228,7 @@ func (o *outgoing) recordResult(result Result, genesisHash types.Hash, shouldWai
 	// A refusal can depend on the node's state, clock or genesis. Only an outcome, the
 	// expiry or an invalid signature rules out that the transaction settles. Anybody can sign approvals again.
 	if result.Error != nil && (o.raw.HasApprovals() || o.raw.VerifySignature(genesisHash)) {
-		if o.mayBeAccepted {
+		if o.mayBeAccepted && !o.hasDistantExpiry(result.Error) {
 			return fmt.Errorf("%w, but its repeat was refused: %s", ErrOutcomeUnknown, result.Error.Detail)
 		}
 		*o.result = Result{Refusal: result.Error}

@@ -174,12 +174,15 @@ func (x *Index) recomputeCoverage() {
 
 // explainFailure turns the cause of a failed read at height into a public error.
 func (x *Index) explainFailure(height uint64, cause error) error {
-	if prunedHeight := x.source.PrunedHeight(); height <= prunedHeight && x.options.Archive == nil {
-		return fmt.Errorf("read block %d: %w through height %d", height, ErrPruned, prunedHeight)
-	}
-	if listed := x.findIDLists(height); listed != nil {
-		releaseRuns(listed)
-		return fmt.Errorf("read block %d: %w, which has only the block's IDs", height, ErrPruned)
+	// Above the pruned height, backfill keeps asking for a body, even if its IDs were copied.
+	if prunedHeight := x.source.PrunedHeight(); height <= prunedHeight {
+		if x.options.Archive == nil {
+			return fmt.Errorf("read block %d: %w through height %d", height, ErrPruned, prunedHeight)
+		}
+		if listed := x.findIDLists(height); listed != nil {
+			releaseRuns(listed)
+			return fmt.Errorf("read block %d: %w, which has only the block's IDs", height, ErrPruned)
+		}
 	}
 	// The cause is not wrapped: the store's "not found" is temporary here.
 	return fmt.Errorf("read block %d: %w: %s", height, ErrUnavailable, cause.Error())
