@@ -318,7 +318,7 @@ func TestPayAgainPaysEachTransferOnce(t *testing.T) {
 func TestStreamsResumeAfterConnectionsBreakInsideEvents(t *testing.T) {
 	network, node := startNetwork(t)
 	truncate := editingTransport(func(body io.Reader) io.Reader { return io.LimitReader(body, 2000) })
-	c := network.NewClient(client.Config{URLs: []string{node.URL, network.AddNode(apitest.Options{}).URL}, Transport: truncate})
+	c := network.NewClient(client.Config{URLs: []string{node.URL, network.AddNode(apitest.Options{}).URL}, Transport: truncate, SkipsEntryProofs: true})
 	transfers := apitest.NewTransfers("a", 100)
 	for chunk := range slices.Chunk(transfers, 13) {
 		network.FinalizeBlock(network.SignTransfer(2, 3, chunk[0].ID, 1, 0), network.SignTransfers(0, 0, chunk...))

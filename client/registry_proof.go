@@ -22,11 +22,7 @@ func (c *Client) ReadRegistry(ctx context.Context, verify func(root types.Hash, 
 		return fmt.Errorf("the members' current keys need a block that is later than this machine's clock: %w", err)
 	}
 	var firstHeight uint64
-	_, err := callChecked(ctx, c, "/v1/registry", nil, func(current *attempt, proof *apitypes.RegistryProof) error {
-		if _, err := c.verifyFinality(ctx, current, &proof.Finality); err != nil {
-			return err
-		}
-		header := proof.Finality.ProvenHeader()
+	return c.readRegistryProof(ctx, func(header *types.Header, proof *apitypes.RegistryProof) error {
 		if blockTime := c.config.Genesis.SlotEnd(header.Slot); blockTime.Before(minTime) {
 			return fmt.Errorf("the members' keys are proven for block %d, whose time is %v, expected at least %v",
 				header.Height, blockTime, minTime.UTC())
@@ -36,6 +32,31 @@ func (c *Client) ReadRegistry(ctx context.Context, verify func(root types.Hash, 
 			return fmt.Errorf("block %d has changed a key, which only the next block proves", header.Height)
 		}
 		return markInvalid(verify(header.ParentStateRoot, proof.Manifest, proof.Registry))
+	})
+}
+
+// ReadRegistryOfAnyAge is ReadRegistry for facts that never change, such as the content of a proposal.
+// verify returns the problem not_ready if it needs a later block.
+func (c *Client) ReadRegistryOfAnyAge(ctx context.Context, verify func(root types.Hash, manifest, registry []byte) error) error {
+	return c.readRegistryProof(ctx, func(header *types.Header, proof *apitypes.RegistryProof) error {
+		err := verify(header.ParentStateRoot, proof.Manifest, proof.Registry)
+		if GetCode(err) == CodeNotReady {
+			return err
+		}
+		return markInvalid(err)
+	})
+}
+
+// readRegistryProof passes proofs, with their verified headers, to check until it accepts one.
+func (c *Client) readRegistryProof(ctx context.Context, check func(*types.Header, *apitypes.RegistryProof) error) error {
+	if c.config.Genesis == nil {
+		return ErrNoGenesis
+	}
+	_, err := callChecked(ctx, c, "/v1/registry", nil, func(current *attempt, proof *apitypes.RegistryProof) error {
+		if _, err := c.verifyFinality(ctx, current, &proof.Finality); err != nil {
+			return err
+		}
+		return check(proof.Finality.ProvenHeader(), proof)
 	})
 	return err
 }

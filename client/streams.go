@@ -41,10 +41,13 @@ func decodeEvent[T any](handle func(*T) error) func([]byte) error {
 }
 
 // WatchEntries calls handle once for each finalized entry that query selects, in
-// order and across failovers, until ctx ends or handle fails.
+// order and across failovers, until ctx ends or handle fails. With Config.Genesis,
+// it first checks each transfer against its receipt.
 func (c *Client) WatchEntries(ctx context.Context, query EntryQuery, handle func(*Entry) error) error {
 	path := "/v1/stream/entries?" + EntryQuery{Account: query.Account, Member: query.Member}.encode()
-	return c.followStream(ctx, path, query.Cursor, eventHandlers{EventEntry: decodeEvent(handle)})
+	return c.followVerified(ctx, handle, func(ctx context.Context, handle func(*Entry) error) error {
+		return c.followStream(ctx, path, query.Cursor, eventHandlers{EventEntry: decodeEvent(handle)})
+	})
 }
 
 // WatchVotes calls handle for each vote after cursor ("" for all) that the node
@@ -64,7 +67,7 @@ type StatementQuery struct {
 }
 
 // ReadStatement streams a statement in constant memory, across failovers. It
-// calls handleOpening once, then handleEntry for each entry.
+// calls handleOpening once, then handleEntry for each entry, which it checks as WatchEntries does.
 func (c *Client) ReadStatement(ctx context.Context, query StatementQuery, handleOpening func(*StatementOpening) error, handleEntry func(*Entry) error) (*StatementClosing, error) {
 	path, values := formatAccountPath(query.Account), url.Values{}
 	if query.Member != "" {
@@ -78,6 +81,20 @@ func (c *Client) ReadStatement(ctx context.Context, query StatementQuery, handle
 			values.Set(name, bound.UTC().Format(time.RFC3339Nano))
 		}
 	}
+	var closing *StatementClosing
+	err := c.followVerified(ctx, handleEntry, func(ctx context.Context, handleEntry func(*Entry) error) (err error) {
+		closing, err = c.followStatement(ctx, path+"/statement?"+values.Encode(), handleOpening, handleEntry)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return closing, nil
+}
+
+func (c *Client) followStatement(
+	ctx context.Context, path string, handleOpening func(*StatementOpening) error, handleEntry func(*Entry) error,
+) (*StatementClosing, error) {
 	// The opening is provisional if its node has not reached From, so it counts only with the next event.
 	var opening *StatementOpening
 	var closing *StatementClosing
@@ -89,7 +106,7 @@ func (c *Client) ReadStatement(ctx context.Context, query StatementQuery, handle
 		opening = nil
 		return handleOpening(confirmed)
 	}
-	err := c.followStream(ctx, path+"/statement?"+values.Encode(), "", eventHandlers{
+	err := c.followStream(ctx, path, "", eventHandlers{
 		EventOpening: decodeEvent(func(event *StatementOpening) error {
 			opening = event
 			return nil

@@ -171,7 +171,10 @@ func TestTransferExitCodes(t *testing.T) {
 	}
 	c := startCluster(t, 2)
 	c.environment = []string{"MARROW_NODE=" + c.urls[1]}
-	c.requireFields(c.runJSON(0, transfer+"--id a"), jsonObject{"status": "settled", "genesis_source": "node"})
+	c.runJSON(2, transfer+"--id a")
+	c.environment = append(c.environment, "MARROW_GENESIS=genesis.json")
+	c.requireFields(c.runJSON(0, transfer+"--id a"), jsonObject{"status": "settled", "genesis_source": "file"})
+	c.runJSON(3, transfer+"--id a --node "+c.urls[1]+"/wrong-prefix")
 	c.requireFields(c.runJSON(1, transfer+"--id a --memo other"), jsonObject{"status": "refused", "reason": "id_conflict"})
 	c.requireFields(c.runJSON(1, "--genesis genesis.json "+replaceFlag("--amount 900000000")), jsonObject{"status": "rejected", "reason": "insufficient_funds", "genesis_source": "file"})
 	c.runMarrow(0, "devnet --init-only --dir other")

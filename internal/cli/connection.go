@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/url"
-	"slices"
+	"os"
+	"os/signal"
 	"strings"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -24,6 +26,7 @@ import (
 const (
 	// maxDialFailuresPerNode ends a command without --timeout in about a second if no node runs.
 	maxDialFailuresPerNode = 7
+	forkReportTimeout      = 10 * time.Second
 	retryNoteInterval      = 5 * time.Second
 )
 
@@ -39,6 +42,8 @@ type connection struct {
 	status  *client.Status
 	timer   *time.Timer
 	timeout time.Duration
+	// isTimeoutFixed is set by a command whose timeout does not restart with progress.
+	isTimeoutFixed atomic.Bool
 	// printsDisputed is set by a command that labels disputed answers. The others fail on the first.
 	printsDisputed bool
 	dispute        atomic.Pointer[client.Problem]
@@ -67,7 +72,11 @@ func (c *connection) applyDispute(err error) error {
 }
 
 // resetTimeout records progress.
-func (c *connection) resetTimeout() { c.timer.Reset(c.timeout) }
+func (c *connection) resetTimeout() {
+	if !c.isTimeoutFixed.Load() {
+		c.timer.Reset(c.timeout)
+	}
+}
 
 // cancellationError names the cause in place of the text "context canceled".
 type cancellationError struct{ err, cause error }
@@ -77,6 +86,11 @@ func (e cancellationError) Unwrap() error { return e.err }
 func (e cancellationError) Error() string {
 	return strings.Replace(e.err.Error(), context.Canceled.Error(), e.cause.Error(), 1)
 }
+
+// connectionError reports that no node of the network has answered.
+type connectionError struct{ error }
+
+func (e connectionError) Unwrap() error { return e.error }
 
 // callNodes runs call once a node of the expected network has answered.
 func (a *app) callNodes(ctx context.Context, call func(context.Context, *connection) error) error {
@@ -106,9 +120,13 @@ func (a *app) openConnection(ctx context.Context, cancel context.CancelCauseFunc
 	}
 	var hasAnswer atomic.Bool
 	var dialFailureCount atomic.Int64
+	var otherNetworkNote sync.Once
 	notes := newThrottle(retryNoteInterval)
 	c.config.OnDisputed = c.recordDispute
 	c.config.OnRetry = func(nodeURL string, err error) {
+		if errors.Is(err, client.ErrOtherNetwork) && len(c.config.URLs) > 1 {
+			otherNetworkNote.Do(func() { a.printNote("Skipping %s: %v", nodeURL, err) })
+		}
 		notes.Do(func() { a.printNote("Still trying: %s: %v", nodeURL, err) })
 		failed, ok := errors.AsType[*net.OpError](err)
 		if isDialFailure := ok && (failed.Op == "dial" || failed.Op == "proxyconnect"); !isDialFailure || hasAnswer.Load() || a.timeout != 0 {
@@ -121,14 +139,13 @@ func (a *app) openConnection(ctx context.Context, cancel context.CancelCauseFunc
 		return WithExitCode(ExitUsage, err)
 	}
 	if c.status, err = c.GetStatus(ctx); err != nil {
-		return err
+		return connectionError{err}
 	}
 	hasAnswer.Store(true)
-	if genesis := c.config.Genesis; genesis != nil && genesis.Hash() != c.status.GenesisHash {
-		return fmt.Errorf("the node is on another network: its genesis hash is %v, but %s has %v\nCheck --node and --genesis (or %s and %s)",
-			c.status.GenesisHash, a.genesisPath, genesis.Hash(), nodeVariable, genesisVariable)
-	}
 	if c.config.Genesis != nil && c.status.DisputedHeight != 0 {
+		// A halted node may have no report yet, which must not use up the command's timeout.
+		ctx, cancel := context.WithTimeout(ctx, min(forkReportTimeout, c.timeout/2))
+		defer cancel()
 		a.fetchForkReport(ctx, c)
 	}
 	return nil
@@ -148,55 +165,23 @@ func (a *app) loadClientConfig() (config client.Config, err error) {
 	return config, err
 }
 
-// callWithGenesis is callNodes for commands that sign or verify. Without a
-// genesis file it takes the genesis of a node on this machine. It never does so
-// from a remote node, which could then forge every receipt.
+// callWithGenesis is callNodes for commands that sign or verify. It never takes the genesis
+// from a node, which could then forge every receipt: even a loopback address can be a tunnel.
 func (a *app) callWithGenesis(ctx context.Context, run func(context.Context, *connection) error) error {
-	call := func(ctx context.Context, c *connection) error {
-		err := c.checkClientVersion(ctx)
-		if err == nil {
-			err = run(ctx, c)
-		}
-		// An earlier run may have paid the same IDs, and exit code 1 would deny that.
-		if errors.Is(err, client.ErrInvalidResponse) || client.GetCode(err) == client.CodeClientTooOld {
-			return WithExitCode(ExitUnknownOutcome, err)
-		}
-		return err
+	if a.genesisPath == "" {
+		return newUsageError("the node's answers must be verified against your own genesis file: pass --genesis FILE or set %s", genesisVariable)
 	}
-	if a.genesisPath != "" {
-		return a.callNodes(ctx, call)
-	}
-	if slices.ContainsFunc(a.listNodeURLs(), isRemoteURL) {
-		return newUsageError("the answers of a remote node must be verified against your own genesis file: pass --genesis FILE or set %s", genesisVariable)
-	}
-	return a.callNodes(ctx, func(ctx context.Context, c *connection) (err error) {
-		if c.config.Genesis, err = c.GetGenesis(ctx); err != nil {
-			return err
+	// Without a handler, a closed pipe ends the process between a payment and its exit code.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	return a.markUnknownOutcome(a.callNodes(ctx, func(ctx context.Context, c *connection) error {
+		if c.status.MinClientVersion > types.MaxProtocolVersion() {
+			// This fails if every node finds this release too old.
+			if _, err := c.GetProtocol(ctx); err != nil {
+				return err
+			}
 		}
-		a.printNote("No --genesis given: verifying against the genesis of the node on this machine, hash %v.", c.config.Genesis.Hash())
-		if err := a.configureTrust(c); err != nil {
-			return err
-		}
-		if c.Client, err = client.New(c.config); err != nil {
-			return err
-		}
-		return call(ctx, c)
-	})
-}
-
-// checkClientVersion fails if every node finds this release too old.
-func (c *connection) checkClientVersion(ctx context.Context) error {
-	if c.status.MinClientVersion <= types.MaxProtocolVersion() {
-		return nil
-	}
-	_, err := c.GetProtocol(ctx)
-	return err
-}
-
-// isRemoteURL returns false for a malformed URL, which client.New refuses.
-func isRemoteURL(text string) bool {
-	parsed, err := url.Parse(text)
-	return err == nil && parsed.Host != "" && !client.IsLoopbackHost(parsed.Hostname())
+		return run(ctx, c)
+	}))
 }
 
 // newThrottle returns a rate limiter whose first call is due after one interval.
@@ -208,12 +193,17 @@ func newThrottle(interval time.Duration) *rate.Sometimes {
 
 // runQuery prints the response of one read.
 func runQuery[T any](ctx context.Context, a *app, read func(*connection, context.Context) (*T, error), printText func(*T)) error {
-	return a.callNodes(ctx, func(ctx context.Context, c *connection) error {
+	return a.callNodes(ctx, buildQueryCall(a, read, printText))
+}
+
+// buildQueryCall returns the call of runQuery.
+func buildQueryCall[T any](a *app, read func(*connection, context.Context) (*T, error), printText func(*T)) func(context.Context, *connection) error {
+	return func(ctx context.Context, c *connection) error {
 		c.printsDisputed = true
 		response, err := read(c, ctx)
 		if err != nil {
 			return err
 		}
 		return a.printResult(response, func() { printText(response) })
-	})
+	}
 }

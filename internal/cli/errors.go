@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 
 	"marlowe.example/marrow/client"
 )
@@ -37,6 +38,42 @@ func getExitCode(err error) int {
 	return ExitFailure
 }
 
+// refusalCodes are the problems that concern a command's own input. Any other concerns the node.
+var refusalCodes = []client.Code{
+	client.CodeInvalidRequest, client.CodeNotFound, client.CodeTooLarge, client.CodeMalformedTransaction, client.CodeInvalidSignature,
+	client.CodeExpiryTooFar, client.CodeUnknownMember, client.CodeUnknownAccount, client.CodeUnauthorizedKey,
+	client.CodeInvalidTransaction, client.CodeIDConflict,
+}
+
+// markUnknownOutcome decides the exit code of every command that submits or looks up outcomes. This run or an
+// earlier one may have settled the same IDs, so a failure of a node or of the output must not give ExitFailure.
+func (a *app) markUnknownOutcome(err error) error {
+	if err == nil && a.writeErr != nil {
+		err = fmt.Errorf("the command succeeded, but its output is incomplete: %w", a.writeErr)
+	}
+	_, hasExitCode := errors.AsType[exitError](err)
+	_, isUnconnected := errors.AsType[connectionError](err)
+	code := client.GetCode(err)
+	switch {
+	case isUnconnected && a.hasNewID:
+		return err
+	case errors.Is(err, client.ErrInvalidResponse):
+		return WithExitCode(ExitUnknownOutcome, err)
+	case hasExitCode:
+		return err
+	case isUnconnected, isTLSError(err), errors.Is(err, client.ErrOutcomeUnknown),
+		code != "" && !slices.Contains(refusalCodes, code), a.writeErr != nil && errors.Is(err, a.writeErr):
+		return WithExitCode(ExitUnknownOutcome, err)
+	}
+	return err
+}
+
+func isTLSError(err error) bool {
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	_, isPlaintext := errors.AsType[tls.RecordHeaderError](err)
+	return isUntrusted || isPlaintext
+}
+
 var hintsByCode = map[client.Code]string{
 	client.CodeUnauthorized:    "Pass api.token from the node's home with --token-file FILE, or set MARROW_TOKEN_FILE.",
 	client.CodeUnknownMember:   "'marrow member list' shows the members.",
@@ -54,7 +91,9 @@ var hintsByCode = map[client.Code]string{
 // addHint appends the next step for the errors that have a usual remedy.
 func addHint(err error) error {
 	hint := hintsByCode[client.GetCode(err)]
-	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+	if errors.Is(err, client.ErrOtherNetwork) {
+		hint = fmt.Sprintf("Check --node and --genesis (or %s and %s)", nodeVariable, genesisVariable)
+	} else if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
 		hint = "Pass the node's ca.crt with --ca FILE, and use a host name that its certificate lists."
 	} else if _, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext || errors.Is(err, client.ErrInvalidResponse) {
 		hint = "Check the scheme (http or https) and API port in --node, or use another node."

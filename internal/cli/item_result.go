@@ -32,7 +32,7 @@ type itemResult struct {
 	Operation *types.Operation `json:"operation,omitzero"`
 	// IsRepeat is set if the ID had this outcome before the command ran.
 	IsRepeat bool `json:"repeated,omitzero"`
-	// GenesisSource is "file", or "node" if the genesis came from a local node.
+	// GenesisSource is always "file".
 	GenesisSource string `json:"genesis_source,omitzero"`
 	// MemberState, Validator and Observer are the node's view after a settled operation.
 	MemberState *client.Member    `json:"member_state,omitzero"`
@@ -51,12 +51,7 @@ func (a *app) recordReceipt(result *itemResult, receipt *types.Receipt) {
 	result.Key, result.GenesisSource = receipt.Key, a.getGenesisSource()
 }
 
-func (a *app) getGenesisSource() string {
-	if a.genesisPath == "" {
-		return "node"
-	}
-	return "file"
-}
+func (*app) getGenesisSource() string { return "file" }
 
 func (a *app) printNewState(result *itemResult) {
 	switch {
@@ -77,14 +72,14 @@ func (a *app) reportUnsettled(result *itemResult, err error) error {
 	switch code := client.GetCode(err); {
 	case err == nil || result.Height > 0:
 		return err
+	case code == client.CodePruned:
+		// A repeat cannot succeed on this node, and the problem has its own hint.
 	case getExitCode(err) == ExitUnknownOutcome || errors.Is(err, context.Canceled):
 		idHint := fmt.Sprintf(" with --id %q", result.ID)
 		if result.isIDDerived {
 			idHint = ""
 		}
 		err = fmt.Errorf("the outcome is not known yet: %w\nRepeat the command%s, which applies nothing twice; 'marrow status' shows why finality waits", err, idHint)
-	case code == client.CodePruned:
-		err = WithExitCode(ExitUnknownOutcome, err)
 	case code != "":
 		result.Status, result.Reason = statusRefused, string(code)
 	case result.Status != types.StatusExpired:

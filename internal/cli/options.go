@@ -38,6 +38,8 @@ type app struct {
 	tokenPath        string
 	authorityPath    string
 	allowsStaleReads bool
+	// hasNewID is set if the command has generated its ID, which no earlier run can have used.
+	hasNewID bool
 	// timeout is 0 unless --timeout is given.
 	timeout time.Duration
 	// timeZone is nil unless --time-zone is given.
@@ -126,7 +128,9 @@ func addChoiceFlag(command *cobra.Command, value *string, name, usage string, ch
 // addTimeFlag refuses a time of day without a zone, whose meaning would depend on the machine.
 func addTimeFlag(command *cobra.Command, instant *time.Time, name, usage string) {
 	command.Flags().Func(name, usage+": an RFC 3339 `TIME`, or a date for 00:00 UTC", func(text string) (err error) {
-		*instant, err = parseTime(text, nil)
+		if *instant, err = parseTime(text, nil); err == nil && instant.IsZero() {
+			return errZeroTime
+		}
 		return err
 	})
 }

@@ -18,9 +18,9 @@ func (a *app) newProposalCommand() *cobra.Command {
 		a.newMemberProposalCommand(types.ProposalResume, "", "End a member's suspension").Command,
 		a.newParameterProposalCommand(), a.newOwnerKeyProposalCommand())
 	list := a.newCommand("list", "List the undecided proposals, and the latest decided ones", func(ctx context.Context, _ []string) error {
-		return runQuery(ctx, a, (*connection).ListProposals, func(list *client.ProposalList) {
+		return a.callWithGenesis(ctx, buildQueryCall(a, (*connection).readProvenProposals, func(list *client.ProposalList) {
 			printList(&a.printer, list.AtBlock, proposalHeader, list.Proposals, buildProposalRow)
-		})
+		}))
 	})
 	return newGroup("proposal", "Create, approve and list the members' decisions",
 		create, list, a.newShowProposalCommand(),

@@ -31,9 +31,9 @@ func (a *app) newShowProposalCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return runQuery(ctx, a, func(c *connection, ctx context.Context) (*client.ProposalDetail, error) {
-			return c.GetProposal(ctx, number)
-		}, a.printProposal)
+		return a.callWithGenesis(ctx, buildQueryCall(a, func(c *connection, ctx context.Context) (*client.ProposalDetail, error) {
+			return c.readProvenProposal(ctx, number)
+		}, a.printProposal))
 	})
 }
 

@@ -23,7 +23,7 @@ var adverseKinds = []types.ProposalKind{
 func (a *app) newProposalVoteCommand(kind types.OperationKind, verb, summary string) *cobra.Command {
 	o := a.newOperationCommand(kind, verb+" NUMBER --key FILE", summary)
 	path := o.Flags().String("content", "",
-		"sign the proposal in `FILE`, from 'marrow proposal show NUMBER --json' (default: ask the node)")
+		"sign the proposal in `FILE`, from 'marrow proposal show NUMBER --json' (default: the proven content)")
 	var proposal *client.ProposalDetail
 	o.parseArguments = func(arguments []string) (err error) {
 		if o.operation.ProposalNumber, err = parseProposalNumber(arguments[0]); err == nil && *path != "" {
@@ -35,7 +35,7 @@ func (a *app) newProposalVoteCommand(kind types.OperationKind, verb, summary str
 		if proposal != nil {
 			return nil
 		}
-		if proposal, err = c.GetProposal(ctx, o.operation.ProposalNumber); err != nil {
+		if proposal, err = c.readProvenProposal(ctx, o.operation.ProposalNumber); err != nil {
 			return err
 		}
 		isInFavor := kind == types.OperationApproveProposal || kind == types.OperationOverruleObjection

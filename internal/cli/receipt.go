@@ -21,9 +21,7 @@ func (a *app) newReceiptCommand() *cobra.Command {
 		return a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
 			c.printsDisputed = true
 			lookup, err := c.lookUpOutcome(ctx, member, id)
-			if client.GetCode(err) == client.CodePruned {
-				return WithExitCode(ExitUnknownOutcome, err)
-			} else if err != nil {
+			if err != nil {
 				return err
 			}
 			if c.dispute.Load() != nil {
@@ -77,7 +75,8 @@ func (a *app) reportReceipt(ctx context.Context, c *connection, receipt *types.R
 		}
 	})
 	if receipt.Status == types.StatusRejected {
-		return errors.Join(fmt.Errorf("rejected as %s; a new attempt needs a new ID", describeReason(receipt.Reason)), saveErr, printErr)
+		rejection := fmt.Errorf("rejected as %s; a new attempt needs a new ID", describeReason(receipt.Reason))
+		return WithExitCode(ExitFailure, errors.Join(rejection, saveErr, printErr))
 	}
 	if err := errors.Join(saveErr, printErr); err != nil {
 		// Exit code 1 would tell a script that no money has moved.

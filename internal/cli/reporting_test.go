@@ -43,6 +43,16 @@ func (f *reportingFixture) settleAt(blockTime time.Time, id string) {
 	f.network.FinalizeBlockAfter(blockTime.Sub(f.network.Now()), nil, f.network.SignTransaction(f.network.MemberKeys[0], transaction))
 }
 
+// writeGenesisFile returns the path of the network's genesis.
+func (f *reportingFixture) writeGenesisFile() string {
+	return f.writeFile(testnet.Must(json.Marshal(f.network.Genesis)))
+}
+
+// newApp returns the state of a command for the fixture's node.
+func (f *reportingFixture) newApp(stdout io.Writer) *app {
+	return &app{printer: printer{stdout: stdout, stderr: io.Discard}, nodeURLs: []string{f.node.URL}, genesisPath: f.writeGenesisFile()}
+}
+
 // runCommand returns the standard output of commandLine, followed by its error.
 func (f *reportingFixture) runCommand(expectedCode int, commandLine string) string {
 	f.Helper()
@@ -50,8 +60,8 @@ func (f *reportingFixture) runCommand(expectedCode int, commandLine string) stri
 	a, root := &app{printer: printer{stdout: &output, stderr: io.Discard}}, &cobra.Command{SilenceErrors: true, SilenceUsage: true}
 	a.addCommonFlags(root.PersistentFlags())
 	root.AddCommand(a.newBalanceCommand(), a.newStatementCommand(), a.newWatchCommand(), a.newReceiptCommand(), a.newBlockCommand(),
-		a.newStatusCommand(), a.newMemberCommand(), a.newValidatorCommand(), a.newEvidenceCommand(), a.newTransferCommand(), a.newPayCommand(), a.newSubmitCommand())
-	root.SetArgs(append(strings.Fields(commandLine), "--node", f.node.URL))
+		a.newStatusCommand(), a.newMemberCommand(), a.newValidatorCommand(), a.newEvidenceCommand(), a.newTransferCommand(), a.newPayCommand(), a.newSubmitCommand(), a.newProposalCommand())
+	root.SetArgs(append(strings.Fields(commandLine), "--node", f.node.URL, "--genesis", f.writeGenesisFile()))
 	code := ExitSuccess
 	if err := root.ExecuteContext(f.Context()); err != nil {
 		code = getExitCode(err)
@@ -77,6 +87,7 @@ func TestAnswersAboveAForkAreDisputed(t *testing.T) {
 		f.settleAt(f.network.Now(), id)
 		blockTimes = append(blockTimes, formatTime(f.network.Now()))
 	}
+	f.node.ForkReport.Store(new(types.ForkReport))
 	f.node.HaltOnFork(3)
 	for commandLine, expectedText := range map[string]string{
 		"receipt member-0 forked": "forked: DISPUTED", "receipt member-0 forked --json": `"disputed": true`, "receipt member-0 absent": "absent: DISPUTED",

@@ -21,6 +21,13 @@ type statementQuery struct {
 	from, to time.Time
 }
 
+func (q statementQuery) checkEntryTime(entry *client.Entry) error {
+	if entry.BlockTime.Before(q.from) || (!q.to.IsZero() && !entry.BlockTime.Before(q.to)) {
+		return fmt.Errorf("its block time %s is outside the statement's range; use another --node", formatTime(entry.BlockTime))
+	}
+	return nil
+}
+
 // splitSelector returns the Account and Member fields of the client's queries.
 func splitSelector(selector types.AccountSelector) (account types.Account, member string) {
 	if selector.IsWildcard {
@@ -115,7 +122,7 @@ func (c *connection) streamStatement(ctx context.Context, query statementQuery, 
 		// A slow reader of the output, such as a pager, is not a timeout.
 		c.timer.Stop()
 		defer c.resetTimeout()
-		if err := balance.applyEntry(entry); err != nil {
+		if err := cmp.Or(query.checkEntryTime(entry), balance.applyEntry(entry)); err != nil {
 			return fmt.Errorf("entry %s: %w", entry.Cursor, err)
 		}
 		return format.writeEntry(output, entry)

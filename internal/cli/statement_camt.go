@@ -32,6 +32,7 @@ func (c *connection) writeCamtStatement(
 		if c.config.Genesis, err = c.GetGenesis(ctx); err != nil {
 			return err
 		}
+		c.config.SkipsEntryProofs = true
 		verifying, err := client.New(c.config)
 		if err != nil {
 			return err

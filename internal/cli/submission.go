@@ -94,6 +94,7 @@ func (a *app) runSubmission(ctx context.Context, s *submission) error {
 	if s.deriveID != nil {
 		result.ID, result.isIDDerived = "", true
 	}
+	a.hasNewID = s.id == "" && s.deriveID == nil
 	err = a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
 		defer c.startPrefetch(ctx, s.receiptPath != "")()
 		receipt, err := a.settleItem(ctx, c, s, key, result)

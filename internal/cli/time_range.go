@@ -14,6 +14,8 @@ import (
 	"github.com/spf13/cobra"
 )
 
+var errZeroTime = errors.New("0001-01-01T00:00:00Z is the value of an unset date: pass a real time, or omit the flag")
+
 // timeRangeFlags select block times. They are resolved together, because a date depends on the zone.
 type timeRangeFlags struct {
 	from, to, day string
@@ -44,12 +46,18 @@ func (f *timeRangeFlags) resolveRange(zone *time.Location) (from, to time.Time, 
 		if err != nil {
 			return from, to, newUsageError("--day is %q, expected a date such as 2027-01-31", f.day)
 		}
-		return findStartOfDay(date, zone), findStartOfDay(date.AddDate(0, 0, 1), zone), nil
+		if to = findStartOfDay(date.AddDate(0, 0, 1), zone); to.IsZero() {
+			return from, to, newUsageError("the end of --day %s: %w", f.day, errZeroTime)
+		}
+		return findStartOfDay(date, zone), to, nil
 	}
 	if from, err = parseTime(f.from, zone); err != nil {
 		return from, to, newUsageError("--from is %q: %w", f.from, err)
 	}
-	if to, err = parseTime(f.to, zone); err != nil {
+	if to, err = parseTime(f.to, zone); err == nil && f.to != "" && to.IsZero() {
+		err = errZeroTime
+	}
+	if err != nil {
 		return from, to, newUsageError("--to is %q: %w", f.to, err)
 	}
 	if !to.IsZero() && from.After(to) {

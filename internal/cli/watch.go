@@ -35,6 +35,7 @@ func (a *app) watchEntries(ctx context.Context, c *connection, selector types.Ac
 	if _, err := c.ListEntries(ctx, query); err != nil {
 		return err
 	}
+	c.isTimeoutFixed.Store(true)
 	if query.Cursor = cursor; a.timeout == 0 {
 		c.timer.Stop()
 	}

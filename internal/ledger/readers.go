@@ -86,6 +86,15 @@ func (l *Ledger) GetRegistryProof() *RegistryProof {
 
 // VerifyMembers returns the members of the state that has root, from the parts of a RegistryProof.
 func VerifyMembers(root types.Hash, manifest, registrySection []byte) ([]Member, error) {
+	registry, err := VerifyRegistry(root, manifest, registrySection)
+	if err != nil {
+		return nil, err
+	}
+	return registry.Members, nil
+}
+
+// VerifyRegistry is VerifyMembers for all stored fields of the registry. The result has no derived fields, such as indexes by name.
+func VerifyRegistry(root types.Hash, manifest, registrySection []byte) (*Registry, error) {
 	s := &state{version: types.MinLiveProtocolVersion}
 	if err := errors.Join(codec.Decode(manifest, s), s.version.CheckSupport()); err != nil {
 		return nil, fmt.Errorf("manifest: %w", err)
@@ -93,7 +102,7 @@ func VerifyMembers(root types.Hash, manifest, registrySection []byte) ([]Member,
 	if s.hashManifest() != root || sha256.Sum256(registrySection) != s.registrySection.hash {
 		return nil, fmt.Errorf("the manifest and the registry do not match the state root %v", root)
 	}
-	record := registryRecord{Version: s.version}
+	record := registryRecord{Version: s.version, Height: s.height}
 	err := codec.Decode(registrySection, &record)
-	return record.Members, err
+	return (*Registry)(&record), err
 }

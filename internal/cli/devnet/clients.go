@@ -38,7 +38,7 @@ func (n *Network) NewClients() (clients []*client.Client, err error) {
 	if err != nil {
 		return nil, err
 	}
-	config.MaxAttempts, config.AttemptTimeout = 1, attemptTimeout
+	config.MaxAttempts, config.AttemptTimeout, config.SkipsEntryProofs = 1, attemptTimeout, true
 	clients = make([]*client.Client, len(n.Nodes))
 	for nodeIndex, node := range n.Nodes {
 		config.URLs = []string{node.API}

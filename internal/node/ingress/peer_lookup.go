@@ -93,6 +93,8 @@ func (in *Ingress) ServeLookup(request []byte) []byte {
 		for index, position := range positions {
 			switch {
 			case !position.HasOutcome() || position.Height > lookup.lastHeight:
+			case awaitsBody(position, coverage):
+				return nil
 			case position.IsPruned():
 				reply.pruned = append(reply.pruned, prunedID{uint32(searchedCount + index), position.Height})
 			default:

@@ -174,7 +174,11 @@ func TestNodesThatPrunedIDsRefuseAndAreNotReady(t *testing.T) {
 }
 
 // prunedHistory has all IDs, but no blocks below firstIndexedHeight.
-type prunedHistory struct{ ingress.History }
+type prunedHistory struct {
+	ingress.History
+	// isDamaged means that the node has lost those blocks without pruning them.
+	isDamaged bool
+}
 
 func (h prunedHistory) FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
 	positions, coverage, err := h.History.FindOutcomes(ids)
@@ -182,6 +186,9 @@ func (h prunedHistory) FindOutcomes(ids []types.IDDigest) ([]history.Position, h
 		if position.HasOutcome() && position.Height < firstIndexedHeight {
 			positions[index] = history.NewPrunedPosition(position.Height)
 		}
+	}
+	if !h.isDamaged {
+		coverage.PrunedHeight = firstIndexedHeight - 1
 	}
 	return positions, coverage, err
 }
@@ -191,7 +198,7 @@ func (h prunedHistory) FindOutcomesWithArchive(_ context.Context, ids []types.ID
 }
 
 func TestPrunedIDIsNeitherAdmittedNorExpiredNorUnknown(t *testing.T) {
-	pruned := newFixture(t, apitest.Options{WrapHistory: func(complete ingress.History) ingress.History { return prunedHistory{complete} }})
+	pruned := newFixture(t, apitest.Options{WrapHistory: func(complete ingress.History) ingress.History { return prunedHistory{History: complete} }})
 	erased := pruned.addNode(apitest.Options{WrapHistory: wrapIncomplete, CallPeer: pruned.serveLookup})
 	settled, expiry := pruned.signTransfer("a", 1), pruned.Now().Add(time.Minute)
 	pruned.FinalizeBlock(settled)
@@ -202,6 +209,27 @@ func TestPrunedIDIsNeitherAdmittedNorExpiredNorUnknown(t *testing.T) {
 		_, err := f.node.Ingress.Lookup(t.Context(), &client.LookupRequest{Member: payer, IDs: []string{"a"}, Expiry: expiry})
 		apitest.AssertEqual(t, "code", client.GetCode(err), client.CodePruned)
 	}
+}
+
+func TestIDInADamagedBlockGetsItsOutcomeFromPeers(t *testing.T) {
+	peer := newFixture(t, apitest.Options{})
+	var isPartitioned atomic.Bool
+	var damaged *fixture
+	damaged = peer.addNode(apitest.Options{
+		WrapHistory: func(complete ingress.History) ingress.History { return prunedHistory{complete, true} },
+		CallPeer: func(validator types.NodeID, request []byte) []byte {
+			if isPartitioned.Load() {
+				return damaged.serveLookup(validator, request)
+			}
+			return peer.serveLookup(validator, request)
+		},
+	})
+	settled := peer.signTransfer("a", 1)
+	peer.FinalizeBlock(settled)
+	damaged.assertSubmit("settled", settled)
+	isPartitioned.Store(true)
+	_, err := damaged.node.Client.Submit(t.Context(), settled)
+	apitest.AssertEqual(t, "code", client.GetCode(err), client.CodeHistoryIncomplete)
 }
 
 // FuzzPeerLookup uses its input as a peer's request and as a peer's reply.

@@ -41,10 +41,19 @@ func (in *Ingress) searchHistory(ctx context.Context, digests []types.IDDigest, 
 		return result, err
 	}
 	var remote []*remoteID
-	for index := 0; index < len(digests) && coverage.MissingIDHeight > 0; index++ {
-		if !isCovered(coverage, index) {
-			remote = append(remote, &remoteID{index: index, digest: digests[index], position: positions[index]})
+	var unreadableHeight uint64
+	for index, position := range positions {
+		isUnreadable := awaitsBody(position, coverage)
+		if isUnreadable || (coverage.MissingIDHeight > 0 && !isCovered(coverage, index)) {
+			remote = append(remote, &remoteID{index: index, digest: digests[index], position: position})
 		}
+		if isUnreadable {
+			// Only peers can prove the outcome, or confirm that it is pruned.
+			unreadableHeight = max(unreadableHeight, position.Height)
+		}
+	}
+	if unreadableHeight > 0 {
+		coverage.MissingIDHeight, coverage.IsRestArchived = max(coverage.MissingIDHeight, unreadableHeight), false
 	}
 	if len(remote) > 0 {
 		if err := in.searchRemote(ctx, remote, coverage); err != nil {
@@ -60,6 +69,12 @@ func (in *Ingress) searchHistory(ctx context.Context, digests []types.IDDigest, 
 	result.at = in.describeBlock(coverage.Height, coverage.Slot)
 	result.addPositions(positions)
 	return result, nil
+}
+
+// awaitsBody reports whether position is in a block of which the node has only the IDs, although it has
+// not pruned it: the body is damaged, or was pruned by the peers from which the node synced.
+func awaitsBody(position history.Position, coverage history.Coverage) bool {
+	return position.IsPruned() && position.Height > coverage.PrunedHeight
 }
 
 func (r *searchResult) addPositions(positions []history.Position) {

@@ -24,6 +24,9 @@ const maxStartupDuration = 3 * time.Second
 
 var errClosed = fmt.Errorf("index is closed: %w", ErrUnavailable)
 
+// errBodyMissing reports a block whose IDs were copied, and whose body backfill still requests.
+var errBodyMissing = fmt.Errorf("%w: it has only the block's IDs", ErrUnavailable)
+
 // Index is the history index. It is safe for concurrent use.
 type Index struct {
 	fs        vfs.FS
@@ -174,15 +177,15 @@ func (x *Index) recomputeCoverage() {
 
 // explainFailure turns the cause of a failed read at height into a public error.
 func (x *Index) explainFailure(height uint64, cause error) error {
-	// Above the pruned height, backfill keeps asking for a body, even if its IDs were copied.
-	if prunedHeight := x.source.PrunedHeight(); height <= prunedHeight {
-		if x.options.Archive == nil {
-			return fmt.Errorf("read block %d: %w through height %d", height, ErrPruned, prunedHeight)
+	prunedHeight := x.source.PrunedHeight()
+	if height <= prunedHeight && x.options.Archive == nil {
+		return fmt.Errorf("read block %d: %w through height %d", height, ErrPruned, prunedHeight)
+	}
+	if listed := x.findIDLists(height); listed != nil {
+		if releaseRuns(listed); height > prunedHeight {
+			return fmt.Errorf("read block %d: %w", height, errBodyMissing)
 		}
-		if listed := x.findIDLists(height); listed != nil {
-			releaseRuns(listed)
-			return fmt.Errorf("read block %d: %w, which has only the block's IDs", height, ErrPruned)
-		}
+		return fmt.Errorf("read block %d: %w, which has only the block's IDs", height, ErrPruned)
 	}
 	// The cause is not wrapped: the store's "not found" is temporary here.
 	return fmt.Errorf("read block %d: %w: %s", height, ErrUnavailable, cause.Error())

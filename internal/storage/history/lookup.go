@@ -159,7 +159,7 @@ func (x *Index) searchArchivedSegment(ctx context.Context, segment *run, keys []
 
 // verifyCandidates compares the candidates with the items in the blocks, so that
 // neither a hash collision nor a stale record gives a wrong outcome. A candidate in a
-// pruned block counts as a use of the ID.
+// block that is pruned, or has only its IDs, counts as a use of the ID.
 func (x *Index) verifyCandidates(ids []types.IDDigest, candidates []candidate) ([]Position, error) {
 	positions, reader := make([]Position, len(ids)), blockReader{index: x}
 	if inherited := x.options.InheritedIDs; inherited != nil {
@@ -178,7 +178,7 @@ func (x *Index) verifyCandidates(ids []types.IDDigest, candidates []candidate) (
 		}
 		item, err := reader.readItem(next.position)
 		switch {
-		case errors.Is(err, ErrPruned):
+		case errors.Is(err, ErrPruned), errors.Is(err, errBodyMissing):
 			positions[next.idIndex] = NewPrunedPosition(next.position.Height)
 		case errors.Is(err, ErrNotFound):
 		case err != nil:

@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httputil"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/internal/testing/knownissue"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+// editResponses applies edit to the responses for the paths that contain pathPart. They must not be endless streams.
+func (f *reportingFixture) editResponses(pathPart string, edit func(body string) string) (keyFlag string) {
+	return f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		proxy := *node.(*httputil.ReverseProxy)
+		proxy.ModifyResponse = func(response *http.Response) error {
+			if !strings.Contains(r.URL.Path, pathPart) {
+				return nil
+			}
+			body, err := io.ReadAll(response.Body)
+			response.Body, response.ContentLength = io.NopCloser(bytes.NewBufferString(edit(string(body)))), -1
+			response.Header.Del("Content-Length")
+			return err
+		}
+		proxy.ServeHTTP(w, r)
+	})
+}
+
+func TestStatementWithAFalseTransferFails(t *testing.T) {
+	entryPattern := regexp.MustCompile(`(?s)id: 1:0\n.*?\n\n`)
+	for name, edit := range map[string]func(string) string{
+		"amount": strings.NewReplacer("111.11", "999.99").Replace,
+		"ID":     strings.NewReplacer(`"invoice-1"`, `"invoice-2"`).Replace,
+		"payer":  strings.NewReplacer(`"member-0/0"`, `"member-0/1"`).Replace,
+		"kind":   strings.NewReplacer(`"transfer"`, `"reward"`).Replace,
+		"repeated entry": func(body string) string {
+			entry := entryPattern.FindString(body)
+			before, after, _ := strings.Cut(body, entry)
+			return before + entry + strings.ReplaceAll(entry+after, "1000111.11", "1000222.22")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newReportingFixture(t)
+			f.network.FinalizeBlock(f.network.SignTransfer(0, 1, "invoice-1", 111_11, 0))
+			f.editResponses("/statement", edit)
+			f.requireOutput(ExitFailure, "statement member-1/0 --json", "invalid response")
+		})
+	}
+}
+
+func TestStatementHasBothPaymentsOfARepeatedID(t *testing.T) {
+	f := newReportingFixture(t)
+	f.settleAt(f.network.Now(), "rent")
+	for range 2 * types.MaxProtocolVersion().Rules().MinIDRetentionBlocks {
+		f.network.FinalizeBlockAfter(time.Minute, nil)
+	}
+	f.settleAt(f.network.Now(), "rent")
+	if output := f.runCommand(ExitSuccess, "statement member-1/3 --json"); strings.Count(output, `"id":"rent"`) != 2 {
+		t.Errorf("output is %s, expected two entries with the ID rent", output)
+	}
+}
+
+func TestFalseBalanceIsRefused(t *testing.T) {
+	knownissue.ExpectFailure(t, "A dishonest node can misstate balances and omit entries.", "exit code is 0, expected 1", func(t *testing.T) {
+		f := newReportingFixture(t)
+		f.network.FinalizeBlock(f.network.SignTransfer(0, 1, "invoice-1", 111_11, 0))
+		f.editResponses("/v1/accounts/", strings.NewReplacer("111.11", "999.99").Replace)
+		f.runCommand(ExitFailure, "balance member-1/0")
+	})
+}
+
+func TestFalseProposalIsNeitherShownNorSigned(t *testing.T) {
+	f := newReportingFixture(t)
+	suspension := types.Proposal{Kind: types.ProposalSuspend, Member: testnet.FormatMemberName(1)}
+	f.network.FinalizeBlock(f.network.SignOperation(1, 0, &types.Operation{ID: "p", Kind: types.OperationCreateProposal, Proposal: suspension}))
+	f.network.FinalizeBlock()
+	f.network.StartFinalizing()
+	f.requireOutput(ExitSuccess, "proposal show 1", "suspend member-1")
+	keyFlag := f.editResponses("/v1/proposals", strings.NewReplacer(`"suspend"`, `"resume"`).Replace)
+	for _, commandLine := range []string{"proposal show 1", "proposal list", "proposal approve 1" + keyFlag} {
+		f.requireOutput(ExitUnknownOutcome, commandLine, "differs from the proven one")
+	}
+}

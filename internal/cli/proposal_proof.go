@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/types"
+)
+
+// readProvenProposal is GetProposal with verified content, which is the same on every node.
+func (c *connection) readProvenProposal(ctx context.Context, number uint64) (*client.ProposalDetail, error) {
+	detail, err := c.GetProposal(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	if detail.Number != number {
+		return nil, fmt.Errorf("%w: the node returns proposal %d, expected %d", client.ErrInvalidResponse, detail.Number, number)
+	}
+	return detail, c.verifyProposals(ctx, detail.Proposal)
+}
+
+// readProvenProposals is ListProposals with verified contents.
+func (c *connection) readProvenProposals(ctx context.Context) (*client.ProposalList, error) {
+	list, err := c.ListProposals(ctx)
+	if err != nil || len(list.Proposals) == 0 {
+		return list, err
+	}
+	return list, c.verifyProposals(ctx, list.Proposals...)
+}
+
+// verifyProposals compares the immutable fields of proposals with a state root. The root of the
+// block that creates a proposal is in the next block, for which it waits.
+func (c *connection) verifyProposals(ctx context.Context, proposals ...client.Proposal) error {
+	return c.ReadRegistryOfAnyAge(ctx, func(root types.Hash, manifest, section []byte) error {
+		registry, err := ledger.VerifyRegistry(root, manifest, section)
+		if err != nil {
+			return err
+		}
+		for index := range proposals {
+			claimed := &proposals[index]
+			record := registry.FindProposal(claimed.Number)
+			if record == nil && claimed.CreatedHeight > registry.Height {
+				return client.NewProblem(client.CodeNotReady, "proposal %d was created at height %d, which only the next block proves", claimed.Number, claimed.CreatedHeight)
+			}
+			// The registry drops the oldest decided proposals, on which no vote counts.
+			if record == nil && !(&ledger.ProposalRecord{Status: ledger.ProposalStatus(claimed.Status)}).IsUndecided() {
+				continue
+			}
+			if record == nil || !c.matchesRecord(claimed, registry, record) {
+				return fmt.Errorf("the node's proposal %d differs from the proven one at height %d", claimed.Number, registry.Height)
+			}
+		}
+		return nil
+	})
+}
+
+func (c *connection) matchesRecord(claimed *client.Proposal, registry *ledger.Registry, record *ledger.ProposalRecord) bool {
+	listFields := func(p *client.Proposal) []any {
+		return []any{p.Kind, p.Member, fmt.Sprint(p.Validators), p.OwnerKey, p.Parameter, p.Value, p.CreatorReason, p.Creator, fmt.Sprintf("%q", p.AffectedMembers)}
+	}
+	proven := apitypes.DescribeProposal(&record.Proposal, c.config.Genesis.Decimals)
+	proven.Creator, proven.AffectedMembers = record.Creator, registry.ListAffectedMembers(record)
+	return reflect.DeepEqual(listFields(claimed), listFields(&proven))
+}
