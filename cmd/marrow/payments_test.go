@@ -3,12 +3,14 @@ package main
 import (
 	"bufio"
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"regexp"
 	"strings"
 	"sync/atomic"
@@ -154,7 +156,7 @@ func TestForgedAnswersAreRefused(t *testing.T) {
 		"transfer --to member1 --amount 900000000" + payerKey: "invalid response",
 		"receipt member0 real":                                "invalid response",
 		"block 1":                                             "invalid response",
-		"statement member1/1":                                 "does not reconcile",
+		"statement member1/1":                                 "invalid response",
 	} {
 		output, err := c.newCommand(marrowPath, strings.Fields(commandLine+" --node "+proxyURL)...).CombinedOutput()
 		c.requireSubstrings(string(output), cause)
@@ -162,6 +164,8 @@ func TestForgedAnswersAreRefused(t *testing.T) {
 			t.Errorf("%s accepted a forged answer: %s", commandLine, output)
 		}
 	}
+	c.environment = nil
+	c.requireSubstrings(c.runMarrow(1, "statement member1/1 --node "+proxyURL).stderr, "does not reconcile")
 }
 
 func TestTransferExitCodes(t *testing.T) {
@@ -194,4 +198,16 @@ func TestTransferExitCodes(t *testing.T) {
 	c.nodes[0].Kill()
 	c.requireFields(c.runJSON(3, transfer+"--id stalled --timeout 1s"), jsonObject{"id": "stalled", "height": 0})
 	c.requireFields(c.runJSON(0, "statement member1/1 --to 9000-01-01"), jsonObject{"closing_balance": "100000001.00", "complete": false})
+}
+
+func TestClosedPipeGivesAnUnknownOutcome(t *testing.T) {
+	c := startCluster(t, 1)
+	reader, writer, err := os.Pipe()
+	c.requireNoError(errors.Join(err, reader.Close()))
+	defer writer.Close()
+	command := c.newCommand(marrowPath, strings.Fields("transfer --json --to member1/1 --amount 7 --id piped"+payerKey)...)
+	command.Stdout = writer
+	_ = command.Run() // The exit code is checked.
+	c.requireEqual("exit code", command.ProcessState.ExitCode(), 3)
+	c.runMarrow(0, "receipt member0 piped")
 }
