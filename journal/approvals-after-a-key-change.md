@@ -16,4 +16,5 @@ protocol version, and the manifest still says 3.
 
 **Cost.** 4 bytes per member and 40 per former key, hashed in each block. A key that returns signs approvals only with a later deadline.
 
-**Tests.** `TestApprovalsStayInvalidWhenTheirKeyReturns`, `TestThresholdKeyReturnsOnceItsApprovalsHaveExpired`.
+**Tests.** `TestApprovalsStayInvalidWhenTheirKeyReturns`, `TestThresholdKeyReturnsOnceItsApprovalsHaveExpired`,
+`TestApprovalsSettleOnlyOnceAndOnlyBeforeTheNextKeyChange`.
