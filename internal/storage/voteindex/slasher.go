@@ -38,6 +38,8 @@ const (
 	// Recorded votes are in a block or in evidence, so they need no forwarding
 	// and no quota.
 	Recorded
+	// disputed votes need no quota, and their holder forwards them.
+	disputed
 )
 
 // Slasher is one node's vote log, vote index, evidence pool and stray votes. It
@@ -113,6 +115,9 @@ func (s *Slasher) AddVotes(votes types.Aggregate, origin Origin) error {
 func (s *Slasher) AddClientVotes(votes types.Aggregate, client string) error {
 	return s.retryAfterRebuild(func() error { return s.addVotesOnce(&votes, Unsolicited, client) })
 }
+
+// AddDisputedVotes is AddVotes for verified votes that conflict with a Claim.
+func (s *Slasher) AddDisputedVotes(votes types.Aggregate) error { return s.AddVotes(votes, disputed) }
 
 // HasPermit reports whether the index knows link as one with a permit.
 func (s *Slasher) HasPermit(link types.Link) (hasPermit bool, err error) {

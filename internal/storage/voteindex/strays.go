@@ -106,7 +106,7 @@ func (s *Slasher) admitStrayVotes(found *finding, client string) (bool, error) {
 // link turned out to have a permit.
 func (s *Slasher) retireStrayVotes(votes *types.Aggregate, origin Origin) error {
 	switch {
-	case origin == Unsolicited || len(s.strays.queuesByLink[votes.Link]) == 0:
+	case origin == Unsolicited || origin == disputed || len(s.strays.queuesByLink[votes.Link]) == 0:
 		return nil
 	case origin == Permitted:
 		return s.appendPending(&pendingRecord{kind: strayPermitted, votes: *votes})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/testing/knownissue"
@@ -190,4 +191,46 @@ func TestEvidenceOfAForkLeadsToAPenalty(t *testing.T) {
 	c.nodes[0].ObserveEvidence([]types.Evidence{c.SignDoubleVote(1000, 3)})
 	c.runViews(2)
 	c.requirePenalties(3)
+}
+
+func TestHalvesMeetWithoutAConnectionBetweenTheirHolders(t *testing.T) {
+	const offender = 15
+	for _, hasForgedClaims := range []bool{false, true} {
+		t.Run(fmt.Sprint("forged claims ", hasForgedClaims), func(t *testing.T) {
+			c := newCluster(t, 16)
+			// As behind a flood, no block records the halves.
+			c.network.Filter = func(message *looptest.Message) bool {
+				from, to := message.From.Node, message.To.Node
+				return message.Kind != wire.KindStrayVotes && (min(from, to) != 0 || max(from, to) != 14)
+			}
+			if hasForgedClaims {
+				forged := c.signVote(5000, 6000, offender)
+				forged[0].Signature = c.signVote(1, 2, offender)[0].Signature
+				for _, node := range c.nodes[:offender] {
+					node.serveVoteCheck(c.nodes[offender].process.Peer, new(voteCheckRequest(forged)), func(codec.Value) {})
+				}
+			}
+			c.submitAs("test", 0, c.signVote(5000, 6000, offender))
+			c.submitAs("test", 14, c.signVote(5001, 6000, offender))
+			c.runViews(6)
+			c.requirePenalties(offender)
+			if c.nodes[1].isBlocked(sender{node: 0}) || c.nodes[1].isBlocked(sender{node: 14}) {
+				t.Error("a holder of a valid vote is blocked")
+			}
+		})
+	}
+}
+
+func TestForgedClaimsConvictNobody(t *testing.T) {
+	c := newCluster(t, 4)
+	valid, forged := c.signVote(5000, 6000, 1), c.signVote(5001, 6000, 1)
+	forged[0].Signature = valid[0].Signature
+	for holder, votes := range []voteCheckRequest{2: forged, 3: valid} {
+		c.nodes[0].serveVoteCheck(wire.Peer{Node: types.NodeID(holder)}, &votes, func(codec.Value) {})
+	}
+	c.runViews(4)
+	c.requirePenalties()
+	if !c.nodes[0].isBlocked(sender{node: 2}) || c.nodes[0].isBlocked(sender{node: 3}) {
+		t.Error("expected only the holder of the forged claim to be blocked")
+	}
 }

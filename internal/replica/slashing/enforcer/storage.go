@@ -57,6 +57,9 @@ func storeSubmission(s *voteindex.Slasher, submitted *submission) (storageResult
 	if submitted.isCertificate {
 		return storageResult{}, s.AddVotes(*votes, voteindex.Permitted)
 	}
+	if submitted.isClaim {
+		return storageResult{}, s.AddDisputedVotes(*votes)
+	}
 	owner := voteindex.GetFirstSigner(votes)
 	previousCount := s.CountStrayVotes(owner)
 	switch err := s.AddClientVotes(*votes, client); {

@@ -56,7 +56,9 @@ type submission struct {
 	isVerified bool
 	// isObserved marks votes from a consensus message, and isCertificate those that are taken to have a permit.
 	isObserved, isCertificate bool
-	sender                    sender
+	// isClaim marks votes from a vote check that conflict with those of another.
+	isClaim bool
+	sender  sender
 }
 
 func newSubmissions(votes []types.Aggregate, evidence []types.Evidence) (submissions []*submission) {

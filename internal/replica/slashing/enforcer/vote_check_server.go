@@ -6,6 +6,7 @@ import (
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/ratelimit"
+	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
@@ -25,9 +26,11 @@ type voteCheckServer struct {
 	// queue starts with the request in progress.
 	queue  []*receivedVoteCheck
 	budget ratelimit.Budget
+	// claims belongs to LaneSlasher. It has the votes of earlier requests.
+	claims voteindex.ClaimTable
 }
 
-// serveVoteCheck verifies only the signatures of votes that conflict with the index.
+// serveVoteCheck verifies only the signatures of votes that conflict with the index or another request.
 // An empty request asks for an acknowledgement of the peer's earlier messages.
 func (e *Enforcer) serveVoteCheck(peer wire.Peer, request *voteCheckRequest, respond func(codec.Value)) {
 	server := &e.voteCheckServer
@@ -58,15 +61,24 @@ func (e *Enforcer) runVoteCheck() {
 		lookupCount += check.votes[voteCount].Signers.Count()
 	}
 	var evidence []types.Evidence
+	var disputed []voteindex.Claim
 	var duration time.Duration
 	e.runSlasher(func(s *voteindex.Slasher) (err error) {
 		startedAt := e.ctx.Elapsed()
 		evidence, err = s.FindEvidence(check.votes[:voteCount], maxLookupsPerJob)
+		for _, votes := range check.votes[:voteCount] {
+			if claim := (voteindex.Claim{Holder: check.node, Votes: &votes}); server.claims.AddClaim(claim) {
+				disputed = append(disputed, claim)
+			}
+		}
 		duration = e.ctx.Elapsed() - startedAt
 		return err
 	}, func() {
 		server.budget.Charge(e.ctx.Elapsed(), peerVoteCPUDivisor*duration)
 		e.enqueueSubmissions(&e.peerEvidence, sender{node: check.node}, newSubmissions(nil, evidence))
+		for _, claim := range disputed {
+			e.verifyClaim(claim, func() { e.verifyConflictingClaims(claim.Votes) })
+		}
 		if server.queue, check.votes = server.queue[1:], check.votes[voteCount:]; len(check.votes) > 0 {
 			server.queue = append(server.queue, check)
 		} else {
@@ -74,6 +86,30 @@ func (e *Enforcer) runVoteCheck() {
 		}
 		if len(server.queue) > 0 {
 			e.runVoteCheck()
+		}
+	})
+}
+
+// verifyClaim indexes the votes of a valid claim whatever the quotas, and then calls onIndexed.
+// The holder of an invalid one loses all its claims.
+func (e *Enforcer) verifyClaim(claim voteindex.Claim, onIndexed func()) {
+	submitted := &submission{votes: claim.Votes, isClaim: true}
+	submitted.done = func(verdict Verdict) {
+		if submitted.isVerified {
+			onIndexed()
+		} else if verdict.Status == StatusInvalid {
+			e.ctx.Run(loop.LaneSlasher, func() { e.voteCheckServer.claims.RemoveHolder(claim.Holder) }, nil)
+		}
+	}
+	e.enqueueSubmissions(&e.observedVotes, sender{node: claim.Holder}, []*submission{submitted})
+}
+
+// verifyConflictingClaims follows the verification of votes, so that one forged claim costs one signature check.
+func (e *Enforcer) verifyConflictingClaims(votes *types.Aggregate) {
+	var claims []voteindex.Claim
+	e.ctx.Run(loop.LaneSlasher, func() { claims = e.voteCheckServer.claims.ListConflicts(votes) }, func() {
+		for _, claim := range claims {
+			e.verifyClaim(claim, func() {})
 		}
 	})
 }
