@@ -58,6 +58,7 @@ func (e *Engine) advancePacemaker() {
 	actions := e.pacemaker.Advance(pacemaker.Input{
 		Now: e.ctx.Elapsed(), IsActive: role == peers.RoleActive, IsLeader: e.Peers.IsSelf(e.turn.Leader),
 		MustSkip: e.recovery.MustSkip(view), IsProposalOutdated: e.isProposalOutdated(), Lag: e.ctx.GetLag(),
+		CertificateCount: e.countPendingCertificates(),
 	})
 	e.trigger.RunBy(actions.AdvanceBy)
 	e.Peers.Probe(actions.Probes...)
@@ -71,6 +72,14 @@ func (e *Engine) advancePacemaker() {
 	if actions.Share != nil {
 		e.sendTimeout(&actions)
 	}
+}
+
+// countPendingCertificates returns 0 if the highest justified block is final.
+func (e *Engine) countPendingCertificates() int {
+	if source := e.status.GetSource(); !source.IsFinal() {
+		return len(source.Certificates)
+	}
+	return 0
 }
 
 func (e *Engine) isProposalOutdated() bool {

@@ -1,6 +1,10 @@
 package tuning
 
-import "time"
+import (
+	"time"
+
+	"marlowe.example/marrow/types"
+)
 
 // Views tunes leaders, vote collection and view changes.
 type Views struct {
@@ -29,6 +33,9 @@ type Views struct {
 	// A view with an outdated proposal has unscaled limits, also after MaxOptionalViewChanges, except
 	// for one of FullLimitViewInterval views.
 	FullLimitViewInterval uint64
+	// From UnpacedCertificates on one block, each further one postpones timeouts, by IdleLimit and twice as
+	// long per CertificatesPerDoubling. The block then never reaches types.MaxCertificatesPerBlock.
+	UnpacedCertificates, CertificatesPerDoubling int
 
 	// LookaheadViewCount views have leaders that may be probed or sent a timeout.
 	LookaheadViewCount int
@@ -86,6 +93,9 @@ func newViews(slot time.Duration) Views {
 		OverloadScale:          2,
 		MaxOptionalViewChanges: 8,
 		FullLimitViewInterval:  4,
+
+		UnpacedCertificates:     types.MaxCertificatesPerBlock / 2,
+		CertificatesPerDoubling: 16,
 
 		LookaheadViewCount:    16,
 		MonitoredLeaderCount:  3,

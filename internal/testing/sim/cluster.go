@@ -52,6 +52,8 @@ type Config struct {
 	Limits Limits
 	// TuningDivisor, if above 1, reduces the sizes and counts among the tuning values.
 	TuningDivisor int64
+	// UnpacedCertificates, unless zero, replaces that tuning value.
+	UnpacedCertificates int
 	// MessageBurst, unless zero, replaces the burst of each peer's message budget.
 	MessageBurst time.Duration
 	// SelectStorage, unless nil, returns the storage settings of the host at hostIndex.

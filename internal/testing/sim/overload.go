@@ -48,6 +48,7 @@ func (c *Cluster) buildTuning() *tuning.Values {
 		reduceTuning(reflect.ValueOf(values).Elem(), c.config.TuningDivisor)
 	}
 	values.Peers.MessageBudget.Burst = cmp.Or(c.config.MessageBurst, values.Peers.MessageBudget.Burst)
+	values.Views.UnpacedCertificates = cmp.Or(c.config.UnpacedCertificates, values.Views.UnpacedCertificates)
 	if c.config.MinHubCount > 0 {
 		values.Recovery.MinHubCount = c.config.MinHubCount
 		values.Recovery.EagerMeshDeadline = c.config.EagerMeshDeadline

@@ -3,6 +3,7 @@ package pacemaker
 import (
 	"time"
 
+	"marlowe.example/marrow/internal/base/backoff"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/types"
 )
@@ -13,10 +14,27 @@ type history struct {
 	scale float64
 	// failedViewCount counts the views that were left since the last finalized block.
 	failedViewCount int
+	// pausedUntil is the earliest time of a timeout, for a block with certificateCount certificates.
+	certificateCount int
+	pausedUntil      time.Duration
 }
 
 func (h *history) scaleLimit(limit time.Duration) time.Duration {
 	return time.Duration(float64(limit) * h.scale)
+}
+
+// recordCertificateCount paces the justifications of one block. Each takes a view change, and so the
+// timeout of a validator that has approved the previous one.
+func (p *Pacemaker) recordCertificateCount(in Input) {
+	h := &p.history
+	if in.CertificateCount == h.certificateCount {
+		return
+	}
+	h.certificateCount, h.pausedUntil = in.CertificateCount, 0
+	if excessCount := in.CertificateCount - p.tuning.UnpacedCertificates; excessCount >= 0 {
+		policy := backoff.Policy{Initial: p.tuning.IdleLimit, Max: backoff.Unlimited}
+		h.pausedUntil = in.Now + policy.GetDelay(excessCount/p.tuning.CertificatesPerDoubling)
+	}
 }
 
 // recordOutcome runs on leaving a view. That takes a quorum, so a halt changes nothing.

@@ -37,6 +37,8 @@ type Input struct {
 	MustSkip bool
 	// IsProposalOutdated says that the view's proposal has no permit, and a later source than its own has one.
 	IsProposalOutdated bool
+	// CertificateCount is the number of certificates on the highest justified block.
+	CertificateCount int
 	// Lag is that of the own loop. A host that starves it probably runs leaders too.
 	Lag time.Duration
 }
@@ -167,8 +169,11 @@ func (p *Pacemaker) HandleSignature(view types.View, share *bls.Share) {
 func (p *Pacemaker) Advance(in Input) Actions {
 	p.view.isCongested = p.view.isCongested || p.detector.IsCongested()
 	p.history.scale = max(p.history.scale, min(float64(in.Lag)/float64(p.tuning.LagPerScale), p.tuning.MaxLagScale))
-	if p.view.timeout != nil {
+	if p.recordCertificateCount(in); p.view.timeout != nil {
 		return p.repeatTimeout(in)
+	}
+	if in.Now < p.history.pausedUntil {
+		return Actions{AdvanceBy: p.history.pausedUntil}
 	}
 	p.measureUsage(in.Now)
 	idleAt, lateAt := p.getDeadlines()
