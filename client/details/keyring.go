@@ -103,10 +103,16 @@ func NewKeyHandover(previous, next *types.PrivateKey) (types.Ciphertext, error) 
 	return types.Ciphertext(aead.Seal(publicKey[:], make([]byte, nonceBytes), seed[:], nil)), nil
 }
 
+// GetHandedOverKey returns the key whose secret handover holds.
+func GetHandedOverKey(handover types.Ciphertext) (previous types.PublicKey) {
+	copy(previous[:], handover)
+	return previous
+}
+
 // openKeyHandover returns nil unless handover is for next.
 func openKeyHandover(handover types.Ciphertext, next *types.PrivateKey) *types.PrivateKey {
-	var previous types.PublicKey
-	sealed := []byte(handover[copy(previous[:], handover):])
+	previous := GetHandedOverKey(handover)
+	sealed := []byte(handover[min(len(previous), len(handover)):])
 	aead, err := newHandoverCipher(previous, next)
 	if err != nil || len(handover) != types.KeyHandoverBytes {
 		return nil

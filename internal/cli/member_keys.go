@@ -28,6 +28,7 @@ func (a *app) newMemberKeysCommand() *cobra.Command {
 	k := &keyChangeCommand{operationCommand: a.newOperationCommand(types.OperationChangeKeys, "keys [MEMBER]",
 		"Show a member's keys, or change them and their limits with the owner key")}
 	k.complete = k.completeOperation
+	k.refuseFormerOwnerKeys()
 	k.addFlags()
 	changeKeys := k.run
 	k.run = func(ctx context.Context, arguments []string) error {

@@ -22,8 +22,13 @@ func newPayingFixture(t *testing.T, earlier ...types.Transfer) (f *reportingFixt
 	}
 	f.network.FinalizeBlockAfter(time.Hour, nil) // The proof of the keys needs a block that is later than the clock.
 	f.network.StartFinalizing()
+	return f, f.formatOwnerFlags()
+}
+
+// formatOwnerFlags returns the flags of "marrow pay" for member 0's owner key and the banks of the test messages.
+func (f *reportingFixture) formatOwnerFlags() string {
 	directory := f.writeFile([]byte("AAAADEFF,member-0\nBBBBDEFF,member-1\n"))
-	return f, " --key " + f.writeKey(f.network.MemberKeys[0]) + " --directory " + directory
+	return " --key " + f.writeKey(f.network.MemberKeys[0]) + " --directory " + directory
 }
 
 func (f *reportingFixture) requirePaidAmount(expected uint64) {

@@ -72,8 +72,11 @@ func (c *connection) findFormerMember(
 // checkSignedTransfers finds an unauthorized key, an unknown account or an outdated reader before a node has document.
 func (c *connection) checkSignedTransfers(ctx context.Context, document *transactionDocument) error {
 	raw, _, err := types.ParseRawTransaction(document.Signed)
-	if err != nil || raw.IsOperation {
+	if err != nil {
 		return err
+	}
+	if raw.IsOperation {
+		return c.checkFormerOwnerKeys(ctx, document.Member, document.Operation)
 	}
 	// The key of a repeated file may have been removed since it paid.
 	query := client.LookupRequest{Member: document.Member}

@@ -7,9 +7,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"strings"
-
-	"golang.org/x/net/html/charset"
 )
 
 // maxPaymentBytes bounds the input between two payments, and with it every
@@ -28,11 +25,10 @@ func scanTokens(input io.Reader, isDecoded bool) iter.Seq[scannedToken] {
 	limited := &io.LimitedReader{R: input, N: maxPaymentBytes}
 	decoder := xml.NewDecoder(limited)
 	decoder.CharsetReader = func(label string, input io.Reader) (io.Reader, error) {
-		// A declaration of UTF-16 is readable only in text that is already converted.
-		if isDecoded || strings.HasPrefix(strings.ToLower(label), "utf-16") {
+		if isDecoded {
 			return input, nil
 		}
-		return charset.NewReaderLabel(label, input)
+		return decodeDeclared(label, input)
 	}
 	return func(yield func(scannedToken) bool) {
 		for followsTag := false; ; {

@@ -21,7 +21,10 @@ var numberPatterns = []*regexp.Regexp{
 	regexp.MustCompile(`^([+-]?)(\d*|\d{1,3}(?:[. '’]\d{3})+)(?:,(\d*))?(e[+-]?0*\d{1,3})?( ?%)?$`),
 }
 
-var digitGroupPattern = regexp.MustCompile(`\d+`)
+var (
+	digitGroupPattern    = regexp.MustCompile(`\d+`)
+	substitutablePattern = regexp.MustCompile(`(\?|[^[:ascii:]])+`)
+)
 
 // idKey is one interpretation of an ID. Two IDs with the same text in a key may be one ID that a program has rewritten.
 type idKey struct {
@@ -85,24 +88,22 @@ func (k *idKeys) addEncodingKeys(text string) {
 	for _, encoded := range listEncodedForms(text) {
 		k.addKey(aliasDecoding, "bytes "+encoded, "")
 		if len(encoded) < len(text) && utf8.ValidString(encoded) {
-			k.addEncodingKeys(norm.NFC.String(encoded))
+			repaired := norm.NFC.String(encoded)
+			k.addEncodingKeys(repaired)
+			k.addSubstitutionKeys(repaired)
 		}
 	}
 }
 
-// addSubstitutionKeys covers an encoder that writes a question mark for each character that it lacks.
+// addSubstitutionKeys covers a conversion that writes a question mark or U+FFFD for each character or byte that it lacks.
 func (k *idKeys) addSubstitutionKeys(id string) {
-	masked := strings.Map(func(character rune) rune {
-		if character >= utf8.RuneSelf {
-			return '?'
-		}
-		return character
-	}, id)
-	if masked != id {
-		k.addLossyKey(aliasDecoding, "mask "+masked, "", true)
+	isSubstituted := strings.ContainsAny(id, "?\ufffd")
+	if !isSubstituted && isASCII(id) {
+		return
 	}
-	if strings.Contains(id, "?") {
-		k.addLossyKey(aliasDecoding, "mask "+masked, "", false)
+	key := "mask " + substitutablePattern.ReplaceAllString(id, "?")
+	if k.addLossyKey(aliasDecoding, key, "", true); isSubstituted {
+		k.addLossyKey(aliasDecoding, key, "", false)
 	}
 }
 

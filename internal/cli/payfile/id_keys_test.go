@@ -32,6 +32,7 @@ func TestRewrittenIDsAreFound(t *testing.T) {
 		{"Müller-Jo\u0308rg", "Müller-Jörg"}, {"Müller-Jo\u0308rg", "Mu\u0308ller-Jörg"},
 		{"pensja-£ukasz", "pensja-Łukasz"}, {"lohn-MŸller", "lohn-Müller"}, {"Ñ÷åò-17", "Счет-17"}, {"MÃ¤rz", "März"},
 		{"MÃƒÂ¤rz", "März"}, {"MuÌˆller", "Müller"}, {"pensja-?ukasz", "pensja-Łukasz"}, {"????-17", "Счет-17"},
+		{"????-17", "Ð¡Ñ‡ÐµÑ‚-17"}, {"Ã…ï¿½ukasz", "Łukasz"},
 	} {
 		if !isRepeatFound(pair[0], pair[1]) || !isRepeatFound(pair[1], pair[0]) {
 			t.Errorf("the IDs %q do not match in both directions", pair)

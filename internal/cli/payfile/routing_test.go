@@ -21,7 +21,7 @@ func formatCreditor(bank, accountNumber string) string {
 func TestIdentifiersResolveWithinTheirTypeAndScope(t *testing.T) {
 	options := testOptions
 	options.Directory = parseDirectory("ACMEDEFF,acme\nBIRCDEFF,birch\n123,birch/4,BIRCDEFF\nCEDRDEFF,cedar\n" +
-		"USABA:777,delta\n*,elder/2,ELDRDEFF\n555,fir\n")
+		"USABA:777,delta\n*,elder/2,ELDRDEFF\n555,fir\nPRXY:ann,elder/7,ELDRDEFF\n")
 	atCedar, viaBirch := formatCreditor("CEDRDEFF", "123"), formatAgent("InstdAgt", "BIRCDEFF")
 	for _, test := range []struct{ header, payment, expected string }{
 		{"", formatCreditor("BIRCDEFFXXX", "123"), "pays birch/4"},
@@ -35,6 +35,10 @@ func TestIdentifiersResolveWithinTheirTypeAndScope(t *testing.T) {
 		{"", formatCreditor("CEDRDEFF", "555"), "its directory row has no bank"},
 		{"", formatCreditor("CEDRDEFF", "BIRCDEFF"), "its directory row has no bank"},
 		{"", formatCreditor("CEDRDEFF", "birch/4"), `is member "cedar"`},
+		{"", formatCreditor("CEDRDEFF", "CEDAR/4"), "pays cedar/4"},
+		{"", formatCreditor("CEDRDEFF", "AB12/4"), "pays cedar/0"},
+		{"", strings.Replace(formatCreditor("CEDRDEFF", "cedar/4"), "</Othr>", "<Issr>Marrow</Issr></Othr>", 1), "pays cedar/4"},
+		{"", strings.Replace(formatCreditor("ELDRDEFF", "NOTPROVIDED"), "</CdtrAcct>", "<Prxy><Id>ann</Id></Prxy></CdtrAcct>", 1), "pays elder/7"},
 		{"", viaBirch + atCedar, "pays birch/0"},
 		{viaBirch, atCedar, "pays birch/0"},
 		{"", formatAgent("IntrmyAgt1", "BIRCDEFF") + atCedar, "pays birch/0"},

@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"encoding/json"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/knownissue"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	changedIDIssue   = "A payment whose ID has changed can be paid twice."
+	paidTwicePattern = "the paid amount is 180000 minor units, expected 90000"
+)
+
+func TestRewrittenIDInAConcurrentRunPaysNothingAgain(t *testing.T) {
+	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
+		f, flags := newPayingFixture(t)
+		f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+			if r.URL.Path == "/v1/transactions" && f.network.GetPaidAmount() == 0 {
+				f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, apitest.NewTransfer("2027-01", 900_00)))
+			}
+			node.ServeHTTP(w, r)
+		})
+		t.Log(f.runPay(f.writeFile(formatRow("Jan-27", "")) + flags + " --text-ids"))
+		f.requirePaidAmount(900_00)
+	})
+}
+
+func TestRewrittenIDOfAPrunedEntryPaysNothingAgain(t *testing.T) {
+	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
+		f, flags := newPayingFixture(t, apitest.NewTransfer("2027-01", 900_00))
+		f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+			if r.URL.Path != "/v1/entries" {
+				node.ServeHTTP(w, r)
+				return
+			}
+			w.WriteHeader(http.StatusGone)
+			testnet.Must(0, json.NewEncoder(w).Encode(client.NewProblem(client.CodePruned, "block 1 is pruned")))
+		})
+		t.Log(f.runPay(f.writeFile(formatRow("Jan-27", "")) + flags + " --text-ids"))
+		f.requirePaidAmount(900_00)
+	})
+}
+
+func TestRowIsNotPaidAgainFromAPacs008OfAMonthLater(t *testing.T) {
+	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
+		const age = 30 * 24 * time.Hour
+		f := newFixtureStartingAt(t, time.Now().Add(-age))
+		f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, apitest.NewTransfer("INV-42", 900_00)))
+		f.network.FinalizeBlockAfter(age+time.Hour, nil)
+		f.network.StartFinalizing()
+		t.Log(f.runPay(f.writeFile(testPayment{endToEndID: "INV-42", transactionID: "tx-1"}.formatPacs008()) + f.formatOwnerFlags()))
+		f.requirePaidAmount(900_00)
+	})
+}
+
+func TestHoldersOfAThresholdKeyThatHasNotSignedReadDetails(t *testing.T) {
+	const title = "A threshold key that has not signed yet cannot read payment details."
+	knownissue.ExpectFailure(t, title, "the holder cannot read the details", func(t *testing.T) {
+		holder := testnet.Must(types.GenerateKey())
+		f := newFixtureWithGenesis(t, func(genesis *types.Genesis) {
+			genesis.Currency, genesis.Members[1].OwnerKey = "EUR", testnet.Must(types.NewThresholdKey(1, holder.PublicKey())).PublicKey()
+		})
+		f.network.FinalizeBlockAfter(time.Hour, nil)
+		f.network.StartFinalizing()
+		payment := testPayment{endToEndID: "rent", trailer: "<RmtInf><Ustrd>Invoice 42</Ustrd></RmtInf>"}
+		if f.runPay(f.writeFile(payment.formatPain001())+f.formatOwnerFlags()) == nil &&
+			!strings.Contains(f.runCommand(ExitSuccess, camtCommand+"member-1/0 --key "+f.writeKey(holder)), "Invoice 42") {
+			t.Error("the holder cannot read the details")
+		}
+	})
+}

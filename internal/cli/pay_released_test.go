@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/client/details"
+	"marlowe.example/marrow/internal/cli/iso20022"
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	releasedUETR      = "00000000-0000-4000-8000-000000000001"
+	structuredInvoice = "<RmtInf><Strd><AddtlRmtInf>Invoice 1</AddtlRmtInf></Strd></RmtInf>"
+)
+
+// releasedPayments have the ID and the memos that the programs of commits 469af79 and 3c61a0d have signed for them.
+var releasedPayments = map[string]struct {
+	testPayment
+	id, memo469af79, memo3c61a0d string
+}{
+	"text":       {testPayment{endToEndID: "rent", trailer: "<RmtInf><Ustrd>Text</Ustrd></RmtInf>"}, "rent", "Text", "#0e19b7aa"},
+	"structured": {testPayment{endToEndID: "rent", trailer: structuredInvoice}, "rent", "", "#d360b54e"},
+	"structured with UETR": {
+		testPayment{endToEndID: "rent", transactionID: "tx-1", uetrNumber: 1, trailer: structuredInvoice}, "rent", "", "#0ee1ec66#11e594f4",
+	},
+	"no EndToEndId": {testPayment{transactionID: "tx-1", uetrNumber: 1}, releasedUETR, "", "#13c56260#11e594f4"},
+	"proxy": {
+		testPayment{endToEndID: "rent", transactionID: "tx-1", account: "<Id><Othr><Id>NOTPROVIDED</Id></Othr></Id><Prxy><Id>ann</Id></Prxy>"},
+		"rent", "", "#b350254f#045ef594",
+	},
+}
+
+func formatReleasedMessage(payment testPayment) string {
+	return strings.Replace(string(payment.formatPacs008()), payment.formatDate(), "2026-01-05", 1)
+}
+
+func TestMessagePaidByCommit469af79IsNotPaidAgain(t *testing.T) {
+	for name, payment := range releasedPayments {
+		t.Run(name, func(t *testing.T) {
+			paid := apitest.NewTransfer(payment.id, 900_00)
+			paid.Memo = payment.memo469af79
+			f, flags := newPayingFixture(t, paid)
+			command := "pay --json " + f.writeFile([]byte(formatReleasedMessage(payment.testPayment))) + flags
+			if payment.id != releasedUETR {
+				f.requireOutput(ExitFailure, command, "pass --id-element EndToEndId")
+				command += " --id-element EndToEndId"
+			}
+			f.requireOutput(ExitSuccess, command, `"repeated_count": 1`)
+			f.requirePaidAmount(900_00)
+		})
+	}
+}
+
+func TestMessagePaidByCommit3c61a0dIsNotPaidAgain(t *testing.T) {
+	for name, payment := range releasedPayments {
+		t.Run(name, func(t *testing.T) {
+			f, ownerFlags, paymentKeyFlags := newTwoKeyFixture(t)
+			message, paid := formatReleasedMessage(payment.testPayment), apitest.NewTransfer(payment.id, 900_00)
+			paid.Memo = payment.memo3c61a0d
+			encrypter := testnet.Must(details.NewEncrypter([]types.PublicKey{f.network.MemberKeys[0].PublicKey()}))
+			testnet.Must(iso20022.Read(strings.NewReader(message), false, func(read *iso20022.Payment) { encrypter.EncryptDetails(&paid, read.Details) }))
+			f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, paid))
+
+			command := "pay --json " + f.writeFile([]byte(message))
+			f.requireOutput(ExitSuccess, command+ownerFlags, `"repeated_count": 1`)
+			f.requireOutput(ExitSuccess, command+paymentKeyFlags+" --id-element EndToEndId", `"repeated_count": 1`)
+			if other := strings.NewReplacer("Invoice 1", "Invoice 2", ">ann<", ">bob<").Replace(message); other != message {
+				command := "pay " + f.writeFile([]byte(other))
+				f.requireOutput(ExitFailure, command+ownerFlags+" --id-element EndToEndId", "a payment with another party")
+				f.requireOutput(ExitFailure, command+paymentKeyFlags, "does not show whether it is this payment")
+			}
+			if payment.uetrNumber != 0 {
+				newExport := strings.Replace(message, "1</UETR>", "2</UETR>", 1)
+				f.requireOutput(ExitFailure, "pay "+f.writeFile([]byte(newExport))+ownerFlags, "may repeat the transfer")
+			}
+			f.requirePaidAmount(900_00)
+		})
+	}
+}

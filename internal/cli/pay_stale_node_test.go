@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/client/details"
+	"marlowe.example/marrow/internal/node/api"
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+// The node's clock is a slot after its last block. It gets the block of that slot, which has paid the row,
+// when the command has waited for it or has sent a transaction.
+func TestAliasesAreCheckedAtACurrentBlock(t *testing.T) {
+	t.Parallel()
+	network := apitest.NewNetwork(t, testnet.Config{UseRealBLS: true, Stakes: []uint64{1000_00, 1000_00}})
+	now := network.Genesis.SlotEnd(2)
+	f := &reportingFixture{t, network, network.AddNode(apitest.Options{EditConfig: func(config *api.Config) {
+		config.Now = func() time.Time { return now }
+	}})}
+	network.FinalizeBlock()
+	var statusCount atomic.Int32
+	var hasReconnected atomic.Bool
+	f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		const statusCountWhileWaiting = 6
+		isWaiting := r.URL.Path == "/v1/status" && statusCount.Add(1) == statusCountWhileWaiting
+		if (isWaiting || r.URL.Path == "/v1/transactions") && !hasReconnected.Swap(true) {
+			network.FinalizeBlock(network.SignWithLifetime(time.Minute, apitest.NewTransfer("000123", 900_00)))
+			network.StartFinalizing()
+		}
+		node.ServeHTTP(w, r)
+	})
+	f.requireOutput(ExitFailure, "pay "+f.writeFile(formatRow("123", ""))+" --key "+f.writeKey(network.MemberKeys[0]), `"000123"`)
+	f.requirePaidAmount(900_00)
+}
+
+// replacePayeeKey changes the owner key of member 1, in a block that is later than the clock.
+func (f *reportingFixture) replacePayeeKey() {
+	f.network.FinalizeBlock(f.network.SignTransaction(f.network.MemberKeys[1], types.Transaction{
+		Member: "member-1", Expiry: f.network.Now().Add(time.Minute),
+		Operation: &types.Operation{ID: "change", Kind: types.OperationChangeKeys, OwnerKey: f.network.DeriveKey("next", 0).PublicKey()},
+	}))
+	f.network.FinalizeBlockAfter(time.Hour, nil)
+}
+
+func TestPendingIDDoesNotSkipTheCheckOfReaders(t *testing.T) {
+	f := newReportingFixture(t)
+	f.replacePayeeKey()
+	transfer := apitest.NewTransfer("wire", 5_00)
+	testnet.Must(f.node.Client.Submit(t.Context(), f.network.SignWithLifetime(time.Minute, transfer)))
+	replacedReaders := []types.PublicKey{f.network.MemberKeys[1].PublicKey(), f.network.MemberKeys[0].PublicKey()}
+	testnet.Must(details.NewEncrypter(replacedReaders)).EncryptDetails(&transfer, []byte("\x07Confidential\x00"))
+	document := testnet.Must(newTransactionDocument(f.network.Genesis, f.network.SignWithLifetime(2*time.Minute, transfer)))
+	f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		if r.URL.Path == "/v1/transactions" {
+			t.Error("the command has sent details for the replaced key")
+			f.network.FinalizeBlock()
+		}
+		node.ServeHTTP(w, r)
+	})
+	f.requireOutput(ExitUnknownOutcome, "submit "+f.writeFile(testnet.Must(json.Marshal(document))), "not encrypted to the current keys")
+}
+
+func TestNodeCannotPresentAReplacedKey(t *testing.T) {
+	t.Parallel()
+	f := newFixtureStartingAt(t, time.Now().Add(-time.Minute))
+	f.network.FinalizeBlock()
+	oldProof := httptest.NewRecorder()
+	f.node.Server.ServeHTTP(oldProof, httptest.NewRequest(http.MethodGet, f.node.URL+"/v1/registry", nil))
+	f.replacePayeeKey()
+	var replayCount atomic.Int32
+	f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		if r.URL.Path == "/v1/registry" && replayCount.Add(1) == 1 {
+			testnet.Must(w.Write(oldProof.Body.Bytes()))
+		} else {
+			node.ServeHTTP(w, r)
+		}
+	})
+	f.requireOutput(ExitSuccess, "member readers", f.network.DeriveKey("next", 0).PublicKey().String())
+}
