@@ -16,8 +16,8 @@ func (c *Client) ReadRegistry(ctx context.Context, verify func(root types.Hash, 
 	if c.config.Genesis == nil {
 		return ErrNoGenesis
 	}
-	// A header has the state root of its parent, so it must be of a later slot than the present one.
-	minTime := time.Now().Add(c.config.Genesis.SlotDuration())
+	// A block is proposed when its slot ends. The parent of a later one thus includes all that are final now.
+	minTime := time.Now()
 	if err := c.waitForBlockTime(ctx, minTime); err != nil {
 		return fmt.Errorf("the members' current keys need a block that is later than this machine's clock: %w", err)
 	}

@@ -66,6 +66,7 @@ func (a *app) newOwnerKeyProposalCommand() *cobra.Command {
 	o := a.newMemberProposalCommand(types.ProposalReplaceOwnerKey, " --owner-key KEY",
 		"Replace a lost or stolen owner key, after a delay in which that key can object")
 	addPublicKeyFlag(o.Command, &o.operation.Proposal.OwnerKey, "owner-key", "the member's next owner key")
+	o.refuseFormerOwnerKeys()
 	return o.Command
 }
 
