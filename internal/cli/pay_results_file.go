@@ -28,7 +28,7 @@ func (f *payFlags) selectResultsFile(isMessage bool) outputFile {
 	return outputFile{flag: "--results", path: cmp.Or(f.resultsPath, defaultPath), marker: marker}
 }
 
-// archiveEarlierResults renames the results of an earlier run, which would pass for those of the payment file if
+// archiveEarlierResults moves the results of an earlier run, which would pass for those of the payment file if
 // this run ended without any. Only the answer to the very same message stays, which ends with the returned comment.
 func (f *payFlags) archiveEarlierResults() (inputComment string, err error) {
 	isCSV, inputComment := inspectPaymentFile(f.path)
@@ -111,14 +111,14 @@ func (f outputFile) moveToPrevious() error {
 	if err := previous.checkWritable(); err != nil {
 		return err
 	}
-	source, err := os.Open(f.path)
-	if err == nil {
-		defer source.Close()
-		err = previous.write(func(output io.Writer) error {
-			_, err := io.Copy(output, source)
+	err := previous.write(func(output io.Writer) error {
+		source, err := os.Open(f.path)
+		if err != nil {
 			return err
-		})
-	}
+		}
+		_, err = io.Copy(output, source)
+		return errors.Join(err, source.Close())
+	})
 	if _, linkErr := os.Readlink(f.path); err == nil && linkErr == nil {
 		err = os.Truncate(f.path, 0)
 	} else if err == nil {
