@@ -46,6 +46,7 @@ type laterItemsFile struct {
 type reconciliation struct {
 	laterFiles     []laterItemsFile
 	conflicts      successor.ItemCounts
+	keptConflicts  successor.ItemCounts
 	repaymentCount uint64
 }
 
@@ -178,7 +179,7 @@ func (e *genesisExport) applyReport() (disputedHeight uint64, _ error) {
 
 // writeFiles writes the genesis last, so that an interrupted export leaves none.
 func (e *genesisExport) writeFiles(ctx context.Context, homes []string) (*types.Genesis, *reconciliation, error) {
-	branches, err := successor.ReadBranches(ctx, e.sources, e.options.Height)
+	branches, err := successor.ReadBranches(ctx, e.sources, &e.options)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -224,7 +225,11 @@ func (e *genesisExport) writeReconciliation(
 		files.conflicts, err = branches.WriteConflicts(ctx, output)
 		return err
 	})
-	return files, errors.Join(conflictsErr, repaymentsErr)
+	keptConflictsErr := e.locateOutput(successor.KeptConflictsFile).write(func(output io.Writer) (err error) {
+		files.keptConflicts, err = branches.WriteKeptConflicts(ctx, output)
+		return err
+	})
+	return files, errors.Join(conflictsErr, keptConflictsErr, repaymentsErr)
 }
 
 func (e *genesisExport) printSummary(genesis *types.Genesis, files *reconciliation) error {
@@ -238,7 +243,7 @@ func (e *genesisExport) printSummary(genesis *types.Genesis, files *reconciliati
 	return e.printResult(map[string]any{
 		"file": path, "hash": genesis.Hash(), "height": e.options.Height, "block_hash": genesis.Predecessor.BlockHash,
 		"supply": formattedSupply, "penalized": penalized, "removed": removed, "later_transfers": files.laterFiles,
-		"repayment_count": files.repaymentCount, "conflicts": files.conflicts,
+		"repayment_count": files.repaymentCount, "conflicts": files.conflicts, "kept_conflicts": files.keptConflicts,
 	}, func() {
 		e.printTable(row{"Genesis:", path}, row{"Hash:", genesis.Hash()}, row{"From height:", e.options.Height}, row{"Block hash:", genesis.Predecessor.BlockHash},
 			row{"Supply:", formattedSupply}, row{"Validators:", len(genesis.Validators)}, row{"Penalized:", penalized}, row{"Removed:", removed})
@@ -248,5 +253,9 @@ func (e *genesisExport) printSummary(genesis *types.Genesis, files *reconciliati
 		}
 		e.printLine("%s has %d transfers for 'marrow genesis repay', and %s has %d on which the branches differ",
 			successor.RepaymentsFile, files.repaymentCount, successor.ConflictsFile, files.conflicts.TransferCount)
+		if kept := files.keptConflicts; kept != (successor.ItemCounts{}) {
+			e.printLine("%s lists %d transfers and %d operations that the successor includes although another branch revoked their keys: "+
+				"an earlier --height leaves them out", successor.KeptConflictsFile, kept.TransferCount, kept.OperationCount)
+		}
 	})
 }

@@ -63,6 +63,8 @@ func TestExportFromAnArchiveEqualsThatOfAFullHome(t *testing.T) {
 	if err := runExport(t, "--home pruned"+flags+"actual"); err == nil || !strings.Contains(err.Error(), "or its archive") {
 		t.Fatalf("error without an archive is %v, expected one that names the archive", err)
 	}
+	// Either home can supply the blocks that the other has pruned.
+	testnet.Must(0, runExport(t, "--home pruned --other-home full"+flags+"with-full"))
 	config := home.NewConfig()
 	config.Archive = "archive"
 	testnet.Must(vfs.Clone(archiveFS, vfs.Default, "/", "pruned/archive"))

@@ -3,15 +3,14 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/cli/payfile"
@@ -20,14 +19,23 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// reasonPaymentNotRestored marks a return whose payment has another outcome on the successor.
+const reasonPaymentNotRestored = "payment_not_restored"
+
+// maxConcurrentAtomicRepayments bounds the all-or-nothing transactions that wait for their outcomes.
+const maxConcurrentAtomicRepayments = 32
+
 // repayment is one run of "marrow genesis repay". The ledger's outcomes say what earlier runs have paid.
 type repayment struct {
 	app        *app
 	connection *connection
 	member     string
 	key        *types.PrivateKey
-	// remaining are the transfers without an outcome, in their original order.
-	remaining    []types.Transfer
+	// remaining are the transfers without an outcome, in their original order. Each element is
+	// a single transfer or an all-or-nothing transaction.
+	remaining [][]types.Transfer
+	// originals are, by the ID of their return, the payments that other repayments have to restore first.
+	originals    map[string]types.Transfer
 	settledCount int
 	// failures are the transfers that are rejected, or whose IDs have other content.
 	failures []itemResult
@@ -64,24 +72,32 @@ func (a *app) newRepayCommand() *cobra.Command {
 }
 
 func (r *repayment) readTransfers(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
+	returnIDs := map[[2]string][]string{}
+	if err := successor.ReadRepayments(path, func(transfers []types.Transfer) {
+		if transfers[0].From.Member != r.member {
+			return
+		}
+		r.remaining = append(r.remaining, transfers)
+		for _, transfer := range transfers {
+			if originalID, isReturn := transfer.ParseReturn(); isReturn {
+				key := [2]string{transfer.To.Member, originalID}
+				returnIDs[key] = append(returnIDs[key], transfer.ID)
+			}
+		}
+	}); err != nil || len(returnIDs) == 0 {
 		return err
 	}
-	defer file.Close()
-	for decoder, lineNumber := json.NewDecoder(file), 1; ; lineNumber++ {
-		var transfer types.Transfer
-		err := decoder.Decode(&transfer)
-		if errors.Is(err, io.EOF) {
-			return nil
+	r.originals = map[string]types.Transfer{}
+	return successor.ReadRepayments(path, func(transfers []types.Transfer) {
+		for _, original := range transfers {
+			for _, id := range returnIDs[[2]string{original.From.Member, original.ID}] {
+				isReturn := func(transfer types.Transfer) bool { return transfer.ID == id }
+				if original.From.Member != r.member || !slices.ContainsFunc(transfers, isReturn) {
+					r.originals[id] = original
+				}
+			}
 		}
-		if err = cmp.Or(err, transfer.Validate()); err != nil {
-			return fmt.Errorf("%s, line %d: %w", path, lineNumber, err)
-		}
-		if transfer.From.Member == r.member {
-			r.remaining = append(r.remaining, transfer)
-		}
-	}
+	})
 }
 
 // settleTransfers returns once no remaining transfer is funded.
@@ -97,81 +113,173 @@ func (r *repayment) settleTransfers(ctx context.Context) error {
 		if err != nil || len(funded) == 0 {
 			return err
 		}
-		if _, err := r.connection.Pay(ctx, r.key, funded, func(int) { r.connection.resetTimeout() }); err != nil {
+		if err := r.sendTransactions(ctx, funded); err != nil {
 			return err
 		}
 	}
 }
 
-func (r *repayment) removeFinished(ctx context.Context) error {
-	ids, outcomes := make([]string, len(r.remaining)), make([]client.Outcome, len(r.remaining))
+// sendTransactions waits for the outcomes of funded, which can settle in any order.
+func (r *repayment) sendTransactions(ctx context.Context, funded [][]types.Transfer) error {
+	var singleTransfers []types.Transfer
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentAtomicRepayments)
+	for _, transfers := range funded {
+		if len(transfers) == 1 {
+			singleTransfers = append(singleTransfers, transfers[0])
+			continue
+		}
+		group.Go(func() error {
+			_, err := r.connection.Execute(groupContext, r.key, &types.Transaction{Member: r.member, IsAtomic: true, Transfers: transfers})
+			r.connection.resetTimeout()
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil || len(singleTransfers) == 0 {
+		return err
+	}
+	_, err := r.connection.Pay(ctx, r.key, singleTransfers, func(int) { r.connection.resetTimeout() })
+	return err
+}
+
+// lookUpTransfers returns the outcomes of transfers of one member. An ID with other content has an Error.
+func (r *repayment) lookUpTransfers(ctx context.Context, member string, transfers []types.Transfer) ([]client.Outcome, error) {
+	ids, outcomes := make([]string, len(transfers)), make([]client.Outcome, len(transfers))
 	for index := range ids {
-		ids[index], outcomes[index].Status = r.remaining[index].ID, types.StatusUnknown
+		ids[index], outcomes[index].Status = transfers[index].ID, types.StatusUnknown
 	}
 	// conflictingTags are those of the message payments that 'marrow pay' has settled here under another ID.
 	var conflictingTags sync.Map
-	run := paymentRun{app: r.app, connection: r.connection, member: r.member}
-	if err := run.lookUpIDs(ctx, ids, func(index int, lookup *client.Lookup) error {
+	run := paymentRun{app: r.app, connection: r.connection, member: member}
+	err := run.lookUpIDs(ctx, ids, func(index int, lookup *client.Lookup) error {
 		if receipt := lookup.Receipt; receipt != nil {
-			conflict := findConflict(r.connection.config.Genesis, receipt, &types.Transaction{Transfers: r.remaining[index:]})
+			conflict := findConflict(r.connection.config.Genesis, receipt, &types.Transaction{Transfers: transfers[index:]})
 			outcomes[index] = client.Outcome{Status: receipt.Status, Reason: receipt.Reason, Error: conflict}
 			if conflict != nil && payfile.IsUniqueTag(receipt.Memo) {
 				conflictingTags.Store(receipt.Memo, conflict)
 			}
 		}
 		return nil
-	}); err != nil {
-		return err
-	}
-	var remaining []types.Transfer
-	for index, transfer := range r.remaining {
+	})
+	for index, transfer := range transfers {
 		if conflict, isPaid := conflictingTags.Load(transfer.Memo); isPaid {
 			outcomes[index].Error = conflict.(*client.Problem)
 		}
-		switch status, reason := getStatus(&outcomes[index]); status {
-		case types.StatusUnknown:
-			remaining = append(remaining, transfer)
-		case types.StatusSettled:
-			r.settledCount++
-		default:
-			r.failures = append(r.failures, itemResult{ID: transfer.ID, Status: status, Reason: reason})
+	}
+	return outcomes, err
+}
+
+// updateOriginals removes the settled payments from originals, and returns the IDs of the returns whose payments have failed.
+func (r *repayment) updateOriginals(ctx context.Context) (failedIDs map[string]bool, _ error) {
+	failedIDs = map[string]bool{}
+	returnIDs, originals := map[string][]string{}, map[string][]types.Transfer{}
+	for id, original := range r.originals {
+		payer := original.From.Member
+		returnIDs[payer], originals[payer] = append(returnIDs[payer], id), append(originals[payer], original)
+	}
+	for payer, ids := range returnIDs {
+		outcomes, err := r.lookUpTransfers(ctx, payer, originals[payer])
+		if err != nil {
+			return nil, err
+		}
+		for index, id := range ids {
+			if status, _ := getStatus(&outcomes[index]); status == types.StatusSettled {
+				delete(r.originals, id)
+			} else if status != types.StatusUnknown {
+				failedIDs[id] = true
+			}
+		}
+	}
+	return failedIDs, nil
+}
+
+// removeFinished also removes the transfers that must not be sent any more: the return of a payment that
+// has failed, and the rest of an all-or-nothing transaction with a failure.
+func (r *repayment) removeFinished(ctx context.Context) error {
+	outcomes, outcomesErr := r.lookUpTransfers(ctx, r.member, slices.Concat(r.remaining...))
+	failedReturnIDs, originalsErr := r.updateOriginals(ctx)
+	if err := cmp.Or(outcomesErr, originalsErr); err != nil {
+		return err
+	}
+	var remaining [][]types.Transfer
+	for _, transfers := range r.remaining {
+		var unsent []types.Transfer
+		previousFailureCount := len(r.failures)
+		for index, transfer := range transfers {
+			switch status, reason := getStatus(&outcomes[index]); {
+			case status == types.StatusSettled:
+				r.settledCount++
+			case status != types.StatusUnknown:
+				r.failures = append(r.failures, itemResult{ID: transfer.ID, Status: status, Reason: reason})
+			case failedReturnIDs[transfer.ID]:
+				r.failures = append(r.failures, itemResult{ID: transfer.ID, Status: statusRefused, Reason: reasonPaymentNotRestored})
+			default:
+				unsent = append(unsent, transfer)
+			}
+		}
+		if outcomes = outcomes[len(transfers):]; len(r.failures) > previousFailureCount {
+			for _, transfer := range unsent {
+				r.failures = append(r.failures, itemResult{ID: transfer.ID, Status: statusRefused, Reason: types.OutcomeAtomicFailure.String()})
+			}
+		} else if len(unsent) > 0 {
+			remaining = append(remaining, unsent)
 		}
 	}
 	r.remaining = remaining
 	return nil
 }
 
-// selectFunded returns the remaining transfers that the balances cover. The others may depend on
-// another member's repayments, and a rejection would be final.
-func (r *repayment) selectFunded(ctx context.Context) (funded []types.Transfer, _ error) {
+// selectFunded returns the remaining transactions that can settle in any order. The others may depend on another
+// member's repayments, and a rejection would be final. Their amounts stay reserved, because a later
+// transfer that took those funds could leave two members waiting for each other.
+func (r *repayment) selectFunded(ctx context.Context) (funded [][]types.Transfer, _ error) {
 	members, membersErr := r.connection.ListMembers(ctx)
 	response, balancesErr := r.connection.GetMemberBalances(ctx, r.member, nil)
 	if err := cmp.Or(membersErr, balancesErr); err != nil {
 		return nil, err
 	}
-	balances := make([]uint64, len(response.Balances))
+	balances := make(map[uint32]uint64, len(response.Balances))
 	for number, text := range response.Balances {
 		var err error
-		if balances[number], err = types.ParseAmount(text, r.connection.config.Genesis.Decimals); err != nil {
+		if balances[uint32(number)], err = types.ParseAmount(text, r.connection.config.Genesis.Decimals); err != nil {
 			return nil, err
 		}
 	}
 	counts := countAccounts(members.Members)
 	counts[r.member] = uint32(len(balances))
-	for _, transfer := range r.remaining {
-		if counts.findUnknownAccount(transfer.From, transfer.To) == nil && balances[transfer.From.Number] >= transfer.Amount {
-			balances[transfer.From.Number] -= transfer.Amount
-			funded = append(funded, transfer)
+	mustWait := func(transfer types.Transfer) bool {
+		_, lacksOriginal := r.originals[transfer.ID]
+		return lacksOriginal || counts.findUnknownAccount(transfer.From, transfer.To) != nil
+	}
+	for _, transfers := range r.remaining {
+		if reserveFunds(balances, transfers) && !slices.ContainsFunc(transfers, mustWait) {
+			funded = append(funded, transfers)
 		}
 	}
 	return funded, nil
 }
 
+// reserveFunds subtracts from balances, by account number and down to zero, what the transfers of one transaction
+// need, and reports whether it was there. A transfer can spend what an earlier one of the transaction has credited.
+func reserveFunds(balances map[uint32]uint64, transfers []types.Transfer) (isFunded bool) {
+	isFunded = true
+	credits := map[types.Account]uint64{}
+	for _, transfer := range transfers {
+		credit, balance := min(credits[transfer.From], transfer.Amount), balances[transfer.From.Number]
+		isFunded = isFunded && balance >= transfer.Amount-credit
+		balances[transfer.From.Number] -= min(balance, transfer.Amount-credit)
+		credits[transfer.From] -= credit
+		credits[transfer.To] += transfer.Amount
+	}
+	return isFunded
+}
+
 func (a *app) reportRepayment(r *repayment, err error) error {
-	if err == nil && len(r.remaining) > 0 {
-		first := r.remaining[0]
-		err = fmt.Errorf("%d transfers lack funds or an account, first ID %q from %v to %v",
-			len(r.remaining), first.ID, first.From, first.To)
+	remaining := slices.Concat(r.remaining...)
+	if err == nil && len(remaining) > 0 {
+		first := remaining[0]
+		err = fmt.Errorf("%d transfers wait for funds, an account or the payment that they return, first ID %q from %v to %v",
+			len(remaining), first.ID, first.From, first.To)
 	}
 	if err != nil {
 		err = WithExitCode(ExitUnknownOutcome, fmt.Errorf("%w\nRepeat the command later, which pays nothing twice", err))
@@ -179,9 +287,9 @@ func (a *app) reportRepayment(r *repayment, err error) error {
 		err = fmt.Errorf("%d transfers have another outcome: read each one's 'marrow receipt' before you pay it under a new ID",
 			len(r.failures))
 	}
-	result := map[string]any{"settled_count": r.settledCount, "remaining_count": len(r.remaining), "failures": r.failures}
+	result := map[string]any{"settled_count": r.settledCount, "remaining_count": len(remaining), "failures": r.failures}
 	return errors.Join(err, a.printResult(result, func() {
-		a.printLine("%d transfers of %s are settled, and %d remain", r.settledCount, r.member, len(r.remaining))
+		a.printLine("%d transfers of %s are settled, and %d remain", r.settledCount, r.member, len(remaining))
 		for _, failure := range r.failures {
 			a.printLine("ID %q is %s: %s", failure.ID, failure.Status, describeReason(failure.Reason))
 		}

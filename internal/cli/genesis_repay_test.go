@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -27,10 +30,12 @@ func prepareRepayments(t *testing.T, transfers ...types.Transfer) (f *reportingF
 	writeJSONFile(home.GenesisFile, network.Genesis)
 	testnet.Must(0, os.WriteFile("repayments.jsonl", lines, 0o600))
 	testnet.Must(0, home.WriteSigningKey("owner.key", network.MemberKeys[0], ""))
-	return &reportingFixture{t, network, node}, func() error {
-		a := &app{printer: printer{stdout: io.Discard, stderr: io.Discard}, nodeURLs: []string{node.URL}}
-		return runOffline(t, func(*app) *cobra.Command { return a.newRepayCommand() }, ". --key owner.key")
-	}
+	return &reportingFixture{t, network, node}, func() error { return runRepayCommand(t, node, ". --key owner.key") }
+}
+
+func runRepayCommand(t *testing.T, node *apitest.Node, arguments string) error {
+	a := &app{printer: printer{stdout: io.Discard, stderr: io.Discard}, nodeURLs: []string{node.URL}}
+	return runOffline(t, func(*app) *cobra.Command { return a.newRepayCommand() }, arguments)
 }
 
 // The second payment had its fallback ID on the old network, and 'marrow pay' has run its message again.
@@ -55,4 +60,60 @@ func TestRepayWaitsForFundsAndPaysOnce(t *testing.T) {
 	}
 	balance := testnet.Must(node.Client.GetBalance(t.Context(), testnet.NewAccount(1, 0)))
 	apitest.AssertEqual(t, "balance of the payee", balance.Balance, "3000000.00")
+}
+
+func TestRepayReservesTheFundsOfAnEarlierTransfer(t *testing.T) {
+	f, runRepay := prepareRepayments(t, apitest.NewTransfer("first", testnet.DefaultBalance+1), apitest.NewTransfer("second", 5))
+	apitest.AssertEqual(t, "exit code without funds", getExitCode(runRepay()), ExitUnknownOutcome)
+	f.requirePaidAmount(0)
+	testnet.Must(f.node.Client.SubmitAndWait(t.Context(), f.network.SignTransfer(2, 0, "funding", 1, 0)))
+	apitest.AssertEqual(t, "exit code with the funds of the first transfer", getExitCode(runRepay()), ExitUnknownOutcome)
+	f.requirePaidAmount(testnet.DefaultBalance + 1)
+}
+
+func TestRepaySendsAReturnOnlyAfterItsPayment(t *testing.T) {
+	for _, amount := range []uint64{5, 6} {
+		t.Run(fmt.Sprint("paid amount ", amount), func(t *testing.T) {
+			payment := newPayment("invoice", 2, 0, 5)
+			f, runRepay := prepareRepayments(t, payment, types.NewReturn(payment, 1))
+			apitest.AssertEqual(t, "exit code before the payment", getExitCode(runRepay()), ExitUnknownOutcome)
+			testnet.Must(f.node.Client.SubmitAndWait(t.Context(), f.network.SignTransfers(2, 0, newPayment(payment.ID, 2, 0, amount))))
+			if err := runRepay(); (err == nil) != (amount == payment.Amount) || getExitCode(err) == ExitUnknownOutcome {
+				t.Errorf("error after the payment is %v, expected a failure only for another amount", err)
+			}
+			lookup := testnet.Must(f.node.Client.GetOutcome(t.Context(), "member-0", types.NewReturn(payment, 1).ID))
+			apitest.AssertEqual(t, "the return is settled", lookup.Status == types.StatusSettled, amount == payment.Amount)
+		})
+	}
+}
+
+func TestRepaySettlesATransactionWhollyOrNotAtAll(t *testing.T) {
+	legs := []types.Transfer{apitest.NewTransfer("leg-1", 5), apitest.NewTransfer("leg-2", testnet.DefaultBalance)}
+	prepareTransaction := func(t *testing.T, atomicCount int) (*reportingFixture, func() error) {
+		f, runRepay := prepareRepayments(t, legs...)
+		lines := bytes.ReplaceAll(testnet.Must(os.ReadFile("repayments.jsonl")), []byte("}\n"), fmt.Appendf(nil, ",\"AtomicCount\":%d}\n", atomicCount))
+		testnet.Must(0, os.WriteFile("repayments.jsonl", lines, 0o600))
+		return f, runRepay
+	}
+	t.Run("lack of funds", func(t *testing.T) {
+		f, runRepay := prepareTransaction(t, 2)
+		apitest.AssertEqual(t, "exit code", getExitCode(runRepay()), ExitUnknownOutcome)
+		f.requirePaidAmount(0)
+		testnet.Must(f.node.Client.SubmitAndWait(t.Context(), f.network.SignTransfer(2, 0, "funding", 5, 0)))
+		apitest.AssertEqual(t, "error", runRepay(), nil)
+		f.requirePaidAmount(testnet.DefaultBalance + 5)
+	})
+	t.Run("rejected ID", func(t *testing.T) {
+		f, runRepay := prepareTransaction(t, 2)
+		testnet.Must(f.node.Client.SubmitAndWait(t.Context(), f.network.SignTransfer(0, 1, "leg-2", testnet.DefaultBalance+1, 0)))
+		apitest.AssertEqual(t, "exit code", getExitCode(runRepay()), ExitFailure)
+		f.requirePaidAmount(0)
+	})
+	t.Run("truncated file", func(t *testing.T) {
+		f, runRepay := prepareTransaction(t, 3)
+		if err := runRepay(); err == nil || !strings.Contains(err.Error(), "line 1: the all-or-nothing transaction has 2 transfers, expected 3") {
+			t.Errorf("error is %v, expected one that names the incomplete transaction", err)
+		}
+		f.requirePaidAmount(0)
+	})
 }

@@ -21,7 +21,7 @@ type Exclusions struct {
 	// Penalized keys lose their deposits to the treasury. Those of Removed keys return
 	// to their members.
 	Penalized, Removed types.Bitmap
-	// OwnerKeys, by member name, replace owner keys that a discarded block has revoked.
+	// OwnerKeys, by member name, replace the owner keys of the exported state.
 	OwnerKeys   map[string]types.PublicKey
 	revocations Revocations
 }
@@ -31,7 +31,7 @@ func (e *Exclusions) AddRevocations(registry *Registry, revocations Revocations)
 	e.revocations = revocations
 	for index := range registry.Validators {
 		v := &registry.Validators[index]
-		if keyHolder, isSlashed := revocations.resolveValidator(v); isSlashed && v.Deposit() > 0 {
+		if keyHolder, isSlashed := revocations.resolveValidator(registry, v); isSlashed && v.Deposit() > 0 {
 			e.Penalized.Add(v.Index)
 		} else if keyHolder == nil && v.Status == StatusActive {
 			e.Removed.Add(v.Index)
@@ -73,9 +73,7 @@ func (l *Ledger) ExportGenesis(exclusions Exclusions, output io.Writer) (*types.
 			Name: member.Name, OwnerKey: member.OwnerKey, PaymentKeys: member.PaymentKeys,
 			AccountCount: member.AccountCount, Restrictions: member.Restrictions,
 		}
-		if err := exclusions.revocations.applyToMember(&exported, exclusions.OwnerKeys[member.Name]); err != nil {
-			return nil, err
-		}
+		exclusions.revocations.applyToMember(&exported, exclusions.OwnerKeys[member.Name])
 		if !registry.Rules().HasGovernance {
 			// startGovernance has not run yet. The founders follow the treasury.
 			exported.IsSponsored = index == 0 || index > len(l.genesis.Members)
@@ -121,7 +119,7 @@ func (r *Registry) exportValidators(exclusions Exclusions) (validators []types.G
 			credits[v.Member] += v.Deposit()
 		default:
 			credits[v.Member] += v.Deposit() - v.Bonded
-			keyHolder, _ := exclusions.revocations.resolveValidator(v)
+			keyHolder, _ := exclusions.revocations.resolveValidator(r, v)
 			validators = append(validators, types.GenesisValidator{
 				Member: v.Member, Key: keyHolder.Key, ProofOfPossession: keyHolder.ProofOfPossession,
 				TransportKey: keyHolder.TransportKey, Addresses: keyHolder.Addresses, Deposit: v.Bonded,

@@ -1,16 +1,15 @@
 package ledger
 
 import (
-	"fmt"
 	"reflect"
 	"slices"
 
+	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/types"
 )
 
-// Revocations collects the authority that was taken away in the finalized blocks which a
-// successor network discards, on any branch. Its zero value is empty. What it yields does
-// not depend on the order of the branches.
+// Revocations collects the authority that was taken away after a fork point, on any branch. Its
+// zero value is empty. What it yields does not depend on the order of the branches.
 type Revocations struct {
 	keys map[memberKey]bool
 	// tips are the registries after the last block of each branch.
@@ -27,105 +26,141 @@ type memberKey struct {
 type keyRole uint8
 
 const (
-	ownerRole keyRole = iota
-	paymentRole
+	paymentRole keyRole = iota
 	transportRole
 )
 
-// AddBlock records the keys that one block has revoked. A changed limit revokes its payment key.
-func (r *Revocations) AddBlock(before, after *Registry) {
+// AddBlock records the payment and transport keys that one block has revoked. If the successor
+// includes the block, its state has the payment keys and limits that resulted, and they remain.
+func (r *Revocations) AddBlock(before, after *Registry, isExported bool) {
 	if before.Revision == after.Revision {
 		return
 	}
-	if r.keys == nil {
-		r.keys = map[memberKey]bool{}
-	}
 	for index := range before.Members {
-		previous, next := &before.Members[index], &after.Members[index]
-		if next.OwnerKey != previous.OwnerKey {
-			r.keys[memberKey{previous.Name, ownerRole, previous.OwnerKey}] = true
-		}
-		for _, key := range previous.PaymentKeys {
-			limit := findKeyLimit(next.KeyLimits, &key)
-			hasNewLimit := limit != nil && !reflect.DeepEqual(limit, findKeyLimit(previous.KeyLimits, &key))
-			if hasNewLimit || !slices.Contains(next.PaymentKeys, key) {
-				r.keys[memberKey{previous.Name, paymentRole, key}] = true
-			}
+		if previous := &before.Members[index]; !isExported {
+			r.AddPaymentKeys(previous.Name, ListRevokedPaymentKeys(previous, &after.Members[index]))
 		}
 	}
 	for index := range before.Validators {
 		// A new vote key always comes with a new transport key.
 		previous, next := &before.Validators[index], &after.Validators[index]
 		if next.TransportKey != previous.TransportKey || next.Status == StatusReplaced {
-			r.keys[memberKey{previous.Member, transportRole, previous.TransportKey}] = true
+			r.AddTransportKey(previous.Member, previous.TransportKey)
 		}
 	}
 }
 
-// HasKey reports whether a block has revoked key as an owner or payment key of member.
-func (r *Revocations) HasKey(member string, key types.PublicKey) bool {
-	return r.keys[memberKey{member, ownerRole, key}] || r.keys[memberKey{member, paymentRole, key}]
+// ListRevokedPaymentKeys returns the payment keys of previous that next lacks, or has with another limit.
+func ListRevokedPaymentKeys(previous, next *Member) (keys []types.PublicKey) {
+	for _, key := range previous.PaymentKeys {
+		limit := findKeyLimit(next.KeyLimits, &key)
+		hasNewLimit := limit != nil && !reflect.DeepEqual(limit, findKeyLimit(previous.KeyLimits, &key))
+		if hasNewLimit || !slices.Contains(next.PaymentKeys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// AddPaymentKeys removes keys from the payment keys of member.
+func (r *Revocations) AddPaymentKeys(member string, keys []types.PublicKey) {
+	for _, key := range keys {
+		r.addKey(memberKey{member, paymentRole, key})
+	}
+}
+
+// AddTransportKey removes the node of member that has key, unless a branch has replaced key.
+func (r *Revocations) AddTransportKey(member string, key types.PublicKey) {
+	r.addKey(memberKey{member, transportRole, key})
+}
+
+func (r *Revocations) addKey(key memberKey) {
+	if r.keys == nil {
+		r.keys = map[memberKey]bool{}
+	}
+	r.keys[key] = true
 }
 
 // AddTip records the registry after the last block of a branch.
 func (r *Revocations) AddTip(tip *Registry) { r.tips = append(r.tips, tip) }
 
-// applyToMember removes the revoked keys of member, and keeps a suspension. agreedOwnerKey,
-// unless zero, replaces a revoked owner key.
-func (r *Revocations) applyToMember(member *types.GenesisMember, agreedOwnerKey types.PublicKey) error {
-	var newOwnerKeys []types.PublicKey
+// applyToMember removes the revoked keys of member, and keeps a suspension. ownerKey,
+// unless zero, replaces the owner key.
+func (r *Revocations) applyToMember(member *types.GenesisMember, ownerKey types.PublicKey) {
 	for _, tip := range r.tips {
 		if latest := tip.FindMember(member.Name); latest != nil {
 			member.IsSuspended = member.IsSuspended || latest.IsSuspended
-			if key := latest.OwnerKey; !r.keys[memberKey{member.Name, ownerRole, key}] && !slices.Contains(newOwnerKeys, key) {
-				newOwnerKeys = append(newOwnerKeys, key)
-			}
 		}
 	}
-	isRevoked := r.keys[memberKey{member.Name, ownerRole, member.OwnerKey}]
-	switch hasAgreedKey := agreedOwnerKey != (types.PublicKey{}); {
-	case isRevoked && hasAgreedKey:
-		member.OwnerKey = agreedOwnerKey
-	case isRevoked && len(newOwnerKeys) == 1:
-		member.OwnerKey = newOwnerKeys[0]
-	case isRevoked:
-		return fmt.Errorf("the branches have replaced the owner key of %s by %v: pass the agreed key as --owner-key %s=KEY",
-			member.Name, newOwnerKeys, member.Name)
-	case hasAgreedKey:
-		return fmt.Errorf("--owner-key names %s, whose owner key no branch has replaced", member.Name)
+	hasNewOwnerKey := ownerKey != types.PublicKey{} && ownerKey != member.OwnerKey
+	if hasNewOwnerKey {
+		member.OwnerKey = ownerKey
 	}
 	isRemoved := func(key types.PublicKey) bool {
-		return r.keys[memberKey{member.Name, paymentRole, key}] || (isRevoked && key == member.OwnerKey)
+		return r.keys[memberKey{member.Name, paymentRole, key}] || (hasNewOwnerKey && key == ownerKey)
 	}
 	member.PaymentKeys = slices.DeleteFunc(slices.Clone(member.PaymentKeys), isRemoved)
 	member.KeyLimits = slices.DeleteFunc(slices.Clone(member.KeyLimits), func(limit types.KeyLimit) bool {
 		return isRemoved(limit.Key)
 	})
+}
+
+// findTipHolder returns the validator of tip that has the deposit which v holds in registry, or nil. The
+// branch of tip may know only a key that v has replaced.
+func findTipHolder(tip, registry *Registry, v *Validator) *Validator {
+	for _, index := range slices.Backward(registry.FindMember(v.Member).validators) {
+		if index > v.Index || registry.FindDepositHolder(index).Index != v.Index {
+			continue
+		}
+		if tipIndex := slices.Index(tip.Keys, registry.Keys[index]); tipIndex >= 0 && tip.Validators[tipIndex].Member == v.Member {
+			return tip.FindDepositHolder(types.NodeID(tipIndex))
+		}
+	}
 	return nil
+}
+
+// FindLiableValidators returns the validators of registry whose deposits answer for voteKeys, which
+// can include replacements that only a branch has registered.
+func (r *Revocations) FindLiableValidators(registry *Registry, voteKeys map[bls.PublicKey]bool) (liable types.Bitmap) {
+	for index := range registry.Validators {
+		v := &registry.Validators[index]
+		if !registry.HasDeposit(v.Index) {
+			continue
+		}
+		if voteKeys[v.Key] {
+			liable.Add(v.Index)
+		}
+		for _, tip := range r.tips {
+			holder := findTipHolder(tip, registry, v)
+			if holder != nil && slices.ContainsFunc(tip.FindMember(v.Member).validators, func(key types.NodeID) bool {
+				return voteKeys[tip.Keys[key]] && !slices.Contains(registry.Keys, tip.Keys[key]) && tip.FindDepositHolder(key) == holder
+			}) {
+				liable.Add(v.Index)
+			}
+		}
+	}
+	return liable
 }
 
 // resolveValidator returns the validator whose keys v has on the successor, and whether a branch has
 // slashed its deposit. It returns nil if v has left on a branch, or if the branches differ on its new keys.
-func (r *Revocations) resolveValidator(v *Validator) (keyHolder *Validator, isSlashed bool) {
+func (r *Revocations) resolveValidator(registry *Registry, v *Validator) (keyHolder *Validator, isSlashed bool) {
 	isRevoked := func(key types.PublicKey) bool { return r.keys[memberKey{v.Member, transportRole, key}] }
 	isExcluded := false
 	if !isRevoked(v.TransportKey) {
 		keyHolder = v
 	}
 	for _, tip := range r.tips {
-		index := slices.Index(tip.Keys, v.Key)
-		if index < 0 || tip.Validators[index].Member != v.Member {
-			continue
-		}
-		switch holder := tip.FindDepositHolder(types.NodeID(index)); {
+		switch holder := findTipHolder(tip, registry, v); {
+		case holder == nil:
 		case holder.Status != StatusActive && holder.Status != StatusPending:
 			isExcluded, isSlashed = true, isSlashed || holder.Status == StatusSlashed
-		case keyHolder == v || isRevoked(holder.TransportKey):
+		case isRevoked(holder.TransportKey):
 		case keyHolder == nil:
 			keyHolder = holder
 		case keyHolder.Key != holder.Key || keyHolder.TransportKey != holder.TransportKey:
 			isExcluded = true
-		case slices.Compare(holder.Addresses, keyHolder.Addresses) < 0:
+		case keyHolder != v && slices.Compare(holder.Addresses, keyHolder.Addresses) < 0:
 			keyHolder = holder // The choice must not depend on the order of the tips.
 		}
 	}
@@ -135,9 +170,9 @@ func (r *Revocations) resolveValidator(v *Validator) (keyHolder *Validator, isSl
 	return keyHolder, false
 }
 
-// isObserverRemoved reports whether a branch has removed observer.
+// isObserverRemoved reports whether a branch has removed observer, or its key is revoked.
 func (r *Revocations) isObserverRemoved(observer Observer) bool {
-	return slices.ContainsFunc(r.tips, func(tip *Registry) bool {
+	return r.keys[memberKey{observer.Member, transportRole, observer.TransportKey}] || slices.ContainsFunc(r.tips, func(tip *Registry) bool {
 		return slices.ContainsFunc(tip.Observers, func(latest Observer) bool {
 			return latest.IsRemoved && latest.Member == observer.Member && latest.TransportKey == observer.TransportKey
 		})

@@ -1,8 +1,11 @@
 package successor
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 
 	"marlowe.example/marrow/internal/cli/audit"
@@ -10,72 +13,188 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// Branches holds what a successor needs from the finalized blocks that it discards.
+// branchSet has bit i set for Branches.branches[i].
+type branchSet uint64
+
+const maxBranchCount = 64
+
+// Branches holds what a successor needs from the finalized blocks after the fork point, both from
+// those that it includes and from those that it discards.
 type Branches struct {
 	// sources[0] has the exported block.
 	sources []*Source
-	// commonHeights are, for each source, the height of its last block that the successor includes.
-	commonHeights []uint64
-	outcomes      laterOutcomes
-	revocations   ledger.Revocations
+	// baseHeight is the fork point: the last exported block with which no source conflicts.
+	baseHeight uint64
+	// branches are the histories beyond baseHeight that no other source extends. Those with the exported
+	// block come first. The order does not depend on that of sources, so all members repay in one order.
+	branches    []*branch
+	outcomes    laterOutcomes
+	revocations ledger.Revocations
+	// exported is the registry of the exported block. It is nil if there are no branches.
+	exported *ledger.Registry
+	// ownerKeys are the successor's owner keys of the members that have several among the branches.
+	ownerKeys map[string]types.PublicKey
 }
 
-// ReadBranches verifies and executes the blocks of sources that a successor of the first
-// one's block at height lacks.
-func ReadBranches(ctx context.Context, sources []*Source, height uint64) (*Branches, error) {
-	b := &Branches{sources: sources, outcomes: laterOutcomes{}}
+// branch is the history of one source after Branches.baseHeight.
+type branch struct {
+	*Source
+	bit     branchSet
+	tipHash types.Hash
+	keyHistory
+}
+
+// ReadBranches verifies and executes the blocks of sources after their fork point, or after the first one's
+// block at options.Height if that is earlier. It then determines which transfers a successor of that block repays.
+func ReadBranches(ctx context.Context, sources []*Source, options *Options) (*Branches, error) {
+	b := &Branches{sources: sources, baseHeight: options.Height, outcomes: laterOutcomes{}}
 	for _, source := range sources {
 		forkHeight, err := audit.FindForkHeight(source.store, sources[0].store)
-		commonHeight := height
-		if forkHeight != 0 {
-			commonHeight = min(forkHeight-1, height)
-		}
-		if b.commonHeights = append(b.commonHeights, commonHeight); err == nil && commonHeight < source.GetTipHeight() {
-			err = b.replayBranch(ctx, source, commonHeight)
-		}
 		if err != nil {
 			return nil, err
 		}
+		if source.commonHeight, source.fallbacks = options.Height, sources; forkHeight != 0 {
+			source.commonHeight = min(forkHeight-1, options.Height)
+		}
+		b.baseHeight = min(b.baseHeight, source.commonHeight)
 	}
-	for block, err := range sources[0].readBlocks(ctx, slices.Min(b.commonHeights)+1, height) {
-		if err != nil {
+	if err := b.selectBranches(); err != nil {
+		return nil, err
+	}
+	for _, branch := range b.branches {
+		if err := b.replayBranch(ctx, branch, options.Height); err != nil {
 			return nil, err
 		}
-		b.outcomes.addBlock(block, true)
 	}
-	return b, nil
+	if err := b.resolveAuthority(options.OwnerKeys); err != nil {
+		return nil, err
+	}
+	return b, b.resolveTransfers(ctx)
 }
 
-func (b *Branches) replayBranch(ctx context.Context, source *Source, commonHeight uint64) error {
-	state, replayer, err := source.StartReplay(source.store, source.findSnapshotHeight(commonHeight))
+func (b *Branches) selectBranches() error {
+	for index, source := range b.sources {
+		isRedundant := slices.ContainsFunc(b.sources[:index], source.isPrefixOf) || slices.ContainsFunc(b.sources, func(other *Source) bool {
+			return other.GetTipHeight() > source.GetTipHeight() && source.isPrefixOf(other)
+		})
+		if tip := source.store.Tip().Header; !isRedundant && tip.Height > b.baseHeight {
+			b.branches = append(b.branches, &branch{Source: source, tipHash: tip.Hash(), keyHistory: newKeyHistory()})
+		}
+	}
+	if len(b.branches) > maxBranchCount {
+		return fmt.Errorf("the homes have %d branches, expected at most %d", len(b.branches), maxBranchCount)
+	}
+	slices.SortFunc(b.branches, func(left, right *branch) int {
+		return cmp.Or(cmp.Compare(right.commonHeight, left.commonHeight), bytes.Compare(left.tipHash[:], right.tipHash[:]))
+	})
+	for index, branch := range b.branches {
+		branch.bit = 1 << index
+	}
+	return nil
+}
+
+func (b *Branches) replayBranch(ctx context.Context, branch *branch, exportedHeight uint64) error {
+	start := b.sources[0]
+	if branch.findSnapshotHeight(b.baseHeight) > start.findSnapshotHeight(b.baseHeight) {
+		start = branch.Source
+	}
+	state, replayer, err := start.StartReplay(start.store, start.findSnapshotHeight(b.baseHeight))
 	if err != nil {
 		return err
 	}
-	tip, before := types.FinalityProof{Justification: source.store.Tip()}, state.Registry()
-	for block, err := range source.readBlocks(ctx, before.Height+1, tip.Header.Height) {
+	tip, before := types.FinalityProof{Justification: branch.store.Tip()}, state.Registry()
+	recordExported := func() {
+		if state.Registry().Height == exportedHeight && branch.commonHeight == exportedHeight {
+			b.exported = state.Registry()
+		}
+	}
+	recordExported()
+	for block, err := range branch.readBlocks(ctx, before.Height+1, tip.Header.Height) {
 		if err != nil {
 			return err
 		}
 		before = state.Registry()
 		if err := replayer.ApplyBlock(block); err != nil {
-			return fmt.Errorf("block %d of %s: %w", block.Header.Height, source.home.Directory, err)
+			return fmt.Errorf("block %d of %s: %w", block.Header.Height, branch.home.Directory, err)
 		}
-		if tip.Header = block.Header; block.Header.Height > commonHeight {
-			b.revocations.AddBlock(before, state.Registry())
-			source.revocations.AddBlock(before, state.Registry())
-			b.outcomes.addBlock(block, false)
+		recordExported()
+		if tip.Header = block.Header; block.Header.Height > b.baseHeight {
+			isExported := block.Header.Height <= branch.commonHeight
+			b.revocations.AddBlock(before, state.Registry(), isExported)
+			branch.addBlock(block, before, state.Registry())
+			b.outcomes.addBlock(block, branch.bit, isExported)
 		}
 	}
-	if err := tip.Verify(source.Scheme, source.Genesis.Hash(), before.Set); err != nil {
-		return fmt.Errorf("finality of the last block of %s: %w", source.home.Directory, err)
+	if err := tip.Verify(branch.Scheme, branch.Genesis.Hash(), before.Set); err != nil {
+		return fmt.Errorf("finality of the last block of %s: %w", branch.home.Directory, err)
 	}
-	isExtension := func(other *Source) bool {
-		return other.hasBlock(tip.Header.Height, tip.Header.Hash()) && other.GetTipHeight() > tip.Header.Height
+	b.revocations.AddTip(state.Registry())
+	for _, source := range b.sources {
+		if source.keys == nil && source.isPrefixOf(branch.Source) {
+			source.keys = state.Registry().Keys
+		}
 	}
-	if !slices.ContainsFunc(b.sources, isExtension) {
-		b.revocations.AddTip(state.Registry())
+	return nil
+}
+
+// laterTransaction is a transaction of a block after the fork point.
+type laterTransaction struct {
+	*types.RawTransaction
+	header *types.Header
+	// outcomes has one element per item.
+	outcomes []types.Outcome
+	// branch is nil in a scan of a single source.
+	branch *branch
+}
+
+// isExported reports whether the successor includes the transaction's block.
+func (t *laterTransaction) isExported() bool { return t.header.Height <= t.branch.commonHeight }
+
+// scanSettledItems yields the transfers, or the operation, that the transaction has settled.
+func (t *laterTransaction) scanSettledItems() iter.Seq[*types.RawItem] {
+	return func(yield func(*types.RawItem) bool) {
+		for index, item := range t.Items() {
+			if t.outcomes[index] == types.OutcomeSettled && !yield(&item) {
+				return
+			}
+		}
 	}
-	source.keys = state.Registry().Keys
+}
+
+// transactionVisitor must not retain its argument.
+type transactionVisitor func(*laterTransaction) error
+
+// visitTransactions calls visit for the transactions of each branch after the fork point, in order.
+func (b *Branches) visitTransactions(ctx context.Context, visit transactionVisitor) error {
+	for _, branch := range b.branches {
+		if err := branch.visitTransactionsAfter(ctx, b.baseHeight, func(transaction *laterTransaction) error {
+			transaction.branch = branch
+			return visit(transaction)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// visitTransactionsAfter reads blocks that replayBranch has validated.
+func (s *Source) visitTransactionsAfter(ctx context.Context, height uint64, visit transactionVisitor) error {
+	for block, err := range s.readBlocks(ctx, height+1, s.GetTipHeight()) {
+		if err != nil {
+			return err
+		}
+		outcomes, raw := block.Results.Outcomes, new(types.RawTransaction)
+		for _, rest := range block.Batches {
+			for ; len(rest) > 0; outcomes = outcomes[raw.ItemCount:] {
+				if rest, err = raw.Parse(rest); err == nil {
+					err = visit(&laterTransaction{RawTransaction: raw, header: &block.Header, outcomes: outcomes[:raw.ItemCount]})
+				}
+				if err != nil {
+					return err
+				}
+			}
+		}
+	}
 	return nil
 }
 

@@ -2,8 +2,14 @@ package successor
 
 import (
 	"cmp"
+	"fmt"
+	"path/filepath"
 	"slices"
 
+	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica"
+	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
 )
 
@@ -13,17 +19,23 @@ type keyedVotes struct {
 	keys types.RegisteredKeys
 }
 
+// attachKeys returns aggregates with the keys of the source's branch, or without a branch with exportedKeys.
+func (s *Source) attachKeys(exportedKeys types.RegisteredKeys, aggregates ...types.Aggregate) (votes []keyedVotes) {
+	keys := s.keys
+	if keys == nil {
+		keys = exportedKeys
+	}
+	for _, aggregate := range aggregates {
+		votes = append(votes, keyedVotes{aggregate, keys})
+	}
+	return votes
+}
+
 // collectVotes returns the aggregates of reports, and those that the sources record after
 // their last common block. keys are those of the exported state.
 func (b *Branches) collectVotes(reports []*types.ForkReport, keys types.RegisteredKeys) (votes []keyedVotes, _ error) {
 	addVotes := func(source *Source, aggregates ...types.Aggregate) {
-		branchKeys := source.keys
-		if branchKeys == nil {
-			branchKeys = keys
-		}
-		for _, aggregate := range aggregates {
-			votes = append(votes, keyedVotes{aggregate, branchKeys})
-		}
+		votes = append(votes, source.attachKeys(keys, aggregates...)...)
 	}
 	for _, report := range reports {
 		addVotes(b.sources[0], slices.Concat(report.Branches[0].Certificates, report.Branches[1].Certificates)...)
@@ -32,7 +44,7 @@ func (b *Branches) collectVotes(reports []*types.ForkReport, keys types.Register
 		}
 	}
 	for _, source := range b.sources {
-		for height := slices.Min(b.commonHeights) + 1; height <= source.GetTipHeight(); height++ {
+		for height := b.baseHeight + 1; height <= source.GetTipHeight(); height++ {
 			recorded, err := source.store.ReadVotes(height)
 			if err != nil {
 				return nil, err
@@ -44,8 +56,30 @@ func (b *Branches) collectVotes(reports []*types.ForkReport, keys types.Register
 	return votes, nil
 }
 
-// findOffenders returns the validators of keys that have validly signed two conflicting votes.
-func findOffenders(source *Source, votes []keyedVotes, keys types.RegisteredKeys) (offenders types.Bitmap) {
+// readSlasherVotes returns the halves of the evidence that the source's node has pooled, and the
+// votes that it has logged for targets from minRound on.
+func (s *Source) readSlasherVotes(keys types.RegisteredKeys, minRound uint64) (evidence, logged []keyedVotes, _ error) {
+	directory := filepath.Join(s.home.DataDirectory(), replica.SlasherDirectory)
+	records, err := voteindex.ReadPooledEvidence(s.FS, directory)
+	for _, record := range records {
+		evidence = append(evidence, s.attachKeys(keys, record.First, record.Second)...)
+	}
+	return evidence, logged, cmp.Or(err, voteindex.VisitLoggedVotes(s.FS, directory, func(votes types.Aggregate) {
+		if votes.Link.Target.Round >= minRound {
+			logged = append(logged, s.attachKeys(keys, votes)...)
+		}
+	}))
+}
+
+// isOwnHomeShared reports whether every member needs a copy of the first source, because
+// no other home has its last block.
+func (b *Branches) isOwnHomeShared() bool {
+	return !slices.ContainsFunc(b.sources[1:], b.sources[0].isPrefixOf)
+}
+
+// findOffenders returns the vote keys that have validly signed two conflicting votes.
+func findOffenders(source *Source, votes []keyedVotes) map[bls.PublicKey]bool {
+	offenders := map[bls.PublicKey]bool{}
 	genesisHash := source.Genesis.Hash()
 	isValid := func(v *keyedVotes) bool {
 		check, err := v.keys.BuildVoteCheck(genesisHash, &v.Aggregate)
@@ -62,14 +96,15 @@ func findOffenders(source *Source, votes []keyedVotes, keys types.RegisteredKeys
 			if types.FindConflict(outer.Link, inner.Link) == types.NoConflict {
 				continue
 			}
-			signers := outer.Signers.Intersect(inner.Signers).Subtract(offenders)
+			signers := voteindex.FilterSigners(outer.Signers.Intersect(inner.Signers), func(signer types.NodeID) bool {
+				isRegistered := int(signer) < min(len(outer.keys), len(inner.keys))
+				return isRegistered && outer.keys[signer] == inner.keys[signer] && !offenders[outer.keys[signer]]
+			})
 			if len(signers) == 0 || !isValid(outer) || !isValid(inner) {
 				continue
 			}
 			for signer := range signers.All() {
-				if int(signer) < len(keys) && outer.keys[signer] == keys[signer] && inner.keys[signer] == keys[signer] {
-					offenders.Add(signer)
-				}
+				offenders[outer.keys[signer]] = true
 			}
 		}
 	}
@@ -78,9 +113,25 @@ func findOffenders(source *Source, votes []keyedVotes, keys types.RegisteredKeys
 
 // excludeOffenders completes the exclusions of options. Only conflicting votes cost a deposit. They
 // are derived here, because a report stays valid after anybody has deleted evidence from it.
-func (b *Branches) excludeOffenders(options *Options, keys types.RegisteredKeys) error {
-	votes, err := b.collectVotes(options.Reports, keys)
-	options.Penalized = findOffenders(b.sources[0], votes, keys)
+func (b *Branches) excludeOffenders(options *Options, registry *ledger.Registry) error {
+	votes, votesErr := b.collectVotes(options.Reports, registry.Keys)
+	base, baseErr := b.sources[0].store.ReadHeader(b.baseHeight)
+	if err := cmp.Or(votesErr, baseErr); err != nil {
+		return err
+	}
+	var unsharedEvidence []keyedVotes
+	for index, source := range b.sources {
+		evidence, logged, err := source.readSlasherVotes(registry.Keys, base.SourceRound)
+		if err != nil {
+			return fmt.Errorf("read the slasher of %s: %w", source.home.Directory, err)
+		}
+		if index == 0 && !b.isOwnHomeShared() {
+			unsharedEvidence = evidence
+		} else {
+			votes = slices.Concat(votes, evidence, logged)
+		}
+	}
+	options.Penalized = b.revocations.FindLiableValidators(registry, findOffenders(b.sources[0], votes))
 	for _, report := range options.Reports {
 		if offenders := types.NewBitmap(report.Offenders...); report.LacksEvidence {
 			options.Removed = options.Removed.Union(offenders)
@@ -88,5 +139,12 @@ func (b *Branches) excludeOffenders(options *Options, keys types.RegisteredKeys)
 			options.Penalized = options.Penalized.Union(offenders)
 		}
 	}
-	return err
+	options.AddRevocations(registry, b.revocations)
+	// A penalty that only this member can derive would give it another genesis than the others.
+	convicted := b.revocations.FindLiableValidators(registry, findOffenders(b.sources[0], unsharedEvidence))
+	if missing := convicted.Subtract(options.Penalized); len(missing) > 0 {
+		return fmt.Errorf("only %s has the evidence against the validators %v: give every member a copy of its genesis* and data, "+
+			"and pass that as a further --other-home", b.sources[0].home.Directory, slices.Collect(missing.All()))
+	}
+	return nil
 }

@@ -14,7 +14,6 @@ import (
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/cli/audit"
-	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/storage/archive"
@@ -30,10 +29,15 @@ type Source struct {
 	store *blockstore.Store
 	// archive is nil if the home has none.
 	archive *archive.Archive
-	// keys are those after the last block. They are nil unless ReadBranches has executed it.
+
+	// ReadBranches sets the remaining fields.
+
+	// keys are those at the tip of a branch that includes the source. They are nil without one.
 	keys types.RegisteredKeys
-	// revocations are those of the blocks that ReadBranches has discarded.
-	revocations ledger.Revocations
+	// commonHeight is that of the source's last block that the successor includes, or above its tip.
+	commonHeight uint64
+	// fallbacks supply the blocks that the source shares with them, if it cannot read its own copy.
+	fallbacks []*Source
 }
 
 // OpenSource opens the home of a stopped node.
@@ -71,6 +75,12 @@ func (s *Source) ReadHash(height uint64) (types.Hash, error) {
 func (s *Source) hasBlock(height uint64, expected types.Hash) bool {
 	hash, err := s.ReadHash(height)
 	return err == nil && hash == expected
+}
+
+// isPrefixOf reports whether other has the last block of s.
+func (s *Source) isPrefixOf(other *Source) bool {
+	tip := s.store.Tip().Header
+	return other.hasBlock(tip.Height, tip.Hash())
 }
 
 // checkSet fails unless set is that of its era in the source's history.
@@ -147,6 +157,22 @@ func (s *Source) readBlocks(ctx context.Context, firstHeight, lastHeight uint64)
 }
 
 func (s *Source) readBlock(ctx context.Context, height uint64) (*types.Block, error) {
+	block, err := s.readOwnBlock(ctx, height)
+	if err == nil {
+		return block, nil
+	}
+	hash, hashErr := s.ReadHash(height)
+	for _, other := range s.fallbacks {
+		if hashErr == nil && other != s && other.hasBlock(height, hash) {
+			if block, otherErr := other.readOwnBlock(ctx, height); otherErr == nil {
+				return block, nil
+			}
+		}
+	}
+	return nil, err
+}
+
+func (s *Source) readOwnBlock(ctx context.Context, height uint64) (*types.Block, error) {
 	block, err := s.store.ReadBlock(height)
 	if errors.Is(err, blockstore.ErrPruned) && s.archive != nil {
 		var header *types.Header
@@ -155,7 +181,7 @@ func (s *Source) readBlock(ctx context.Context, height uint64) (*types.Block, er
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w; an export needs a home that has every block, or its archive", err)
+		return nil, fmt.Errorf("%w; an export needs a home that has this block, or its archive, which its config.toml names", err)
 	}
 	return block, block.CheckBody()
 }

@@ -41,7 +41,7 @@ type exporter struct {
 }
 
 // Export writes the balances and the used IDs to outputDirectory, and returns the
-// genesis that commits to them. It adds the offenders and revocations of branches to options.
+// genesis that commits to them. It adds the offenders, revocations and owner keys of branches to options.
 func Export(ctx context.Context, branches *Branches, options *Options, outputDirectory string) (*types.Genesis, error) {
 	source, idsPath := branches.sources[0], filepath.Join(outputDirectory, types.GenesisIDsFile)
 	e := &exporter{source: source, proofs: map[bls.PublicKey]bls.Signature{}, header: source.Genesis.Header()}
@@ -50,7 +50,7 @@ func Export(ctx context.Context, branches *Branches, options *Options, outputDir
 	}
 	idsHash, err := e.replayAndWriteIDs(ctx, options.Height, idsPath, branches.outcomes.listConflictingIDs())
 	if err == nil {
-		err = branches.excludeOffenders(options, e.state.Registry().Keys)
+		err = branches.excludeOffenders(options, e.state.Registry())
 	}
 	if err != nil {
 		return nil, err
@@ -59,7 +59,11 @@ func Export(ctx context.Context, branches *Branches, options *Options, outputDir
 	if err != nil {
 		return nil, err
 	}
-	options.AddRevocations(e.state.Registry(), branches.revocations)
+	for member, key := range branches.ownerKeys {
+		if e.state.Registry().FindMember(member) != nil {
+			options.OwnerKeys[member] = key
+		}
+	}
 	genesis, err := e.state.ExportGenesis(options.Exclusions, file)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return nil, err

@@ -98,7 +98,11 @@ func (s *Slasher) openFiles() (err error) {
 func (s *Slasher) getPath(name string) string { return s.fs.PathJoin(s.directory, name+".log") }
 
 func (s *Slasher) openFile(name string, version uint32) (*recordlog.Log, error) {
-	return recordlog.Open(s.fs, s.getPath(name), recordlog.Format{Name: "slasher-" + name, Version: version}, nil)
+	return recordlog.Open(s.fs, s.getPath(name), getFormat(name, version), nil)
+}
+
+func getFormat(name string, version uint32) recordlog.Format {
+	return recordlog.Format{Name: "slasher-" + name, Version: version}
 }
 
 // Votes returns the vote log.

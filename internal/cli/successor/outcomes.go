@@ -1,0 +1,196 @@
+package successor
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"marlowe.example/marrow/internal/cli/payfile"
+	"marlowe.example/marrow/types"
+)
+
+// laterOutcome merges the outcomes that one ID has on all branches.
+type laterOutcome struct {
+	// contentHash is that of the first settled item, or zero. The exported blocks are added first.
+	contentHash [16]byte
+	// settledOn are the branches that have settled that content.
+	settledOn branchSet
+	// isConflicting is set if a branch has rejected the ID, has settled other content, or has made the same payment
+	// under another ID. The payer may then have paid under another ID, so the successor refuses this one.
+	isConflicting bool
+	// isExported is set if the successor's state includes an outcome of the ID, and isExportedSettlement if that is a settlement.
+	isExported, isExportedSettlement bool
+	// isAuthorized is set if a branch has settled the content with a key that the others do not contradict.
+	isAuthorized bool
+	// lacksDependency is set if the successor does not get a transfer without which this one must not settle.
+	lacksDependency bool
+	isWritten       bool
+}
+
+func (o laterOutcome) isRepayable() bool {
+	return o.isAuthorized && !o.isExported && !o.isConflicting && !o.lacksDependency
+}
+
+// isRestored reports whether the successor has, or will repay, what one of branches has settled under the ID.
+func (o laterOutcome) isRestored(branches branchSet) bool {
+	return o.settledOn&branches != 0 && (o.isExportedSettlement || o.isRepayable())
+}
+
+type laterOutcomes map[types.IDDigest]laterOutcome
+
+func (o laterOutcomes) addBlock(block *types.Block, branch branchSet, isExported bool) {
+	for item := range block.Items() {
+		if item.Outcome == types.OutcomeDuplicate {
+			continue
+		}
+		digest, fullHash, isSettled := item.Digest(), sha256.Sum256(item.Bytes), item.Outcome == types.OutcomeSettled
+		merged, contentHash := o[digest], [16]byte(fullHash[:])
+		if isSettled && (merged.settledOn == 0 || merged.contentHash == contentHash) {
+			merged.contentHash, merged.settledOn = contentHash, merged.settledOn|branch
+		} else {
+			merged.isConflicting = true
+		}
+		merged.isExported = merged.isExported || isExported
+		merged.isExportedSettlement = merged.isExportedSettlement || (isExported && isSettled)
+		o[digest] = merged
+	}
+}
+
+func (o laterOutcomes) updateOutcome(digest types.IDDigest, update func(*laterOutcome)) {
+	merged := o[digest]
+	update(&merged)
+	o[digest] = merged
+}
+
+func (o laterOutcomes) listConflictingIDs() (digests []types.IDDigest) {
+	for digest, merged := range o {
+		if merged.isConflicting {
+			digests = append(digests, digest)
+		}
+	}
+	return digests
+}
+
+// dependency allows the repayment of dependents only if the successor gets what branch has settled under required.
+type dependency struct {
+	branch               branchSet
+	required, dependents []types.IDDigest
+}
+
+// paymentKey is equal for transfers that may be one payment under several IDs.
+type paymentKey [16]byte
+
+// newPaymentKey omits the paying account, which a payer changes after a rejection for lack of funds.
+func newPaymentKey(transfer *types.Transfer, memo string) paymentKey {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s %v %d %s", transfer.From.Member, transfer.To, transfer.Amount, memo))
+	return paymentKey(digest[:])
+}
+
+// transferRelations are the relations between the IDs of the branches.
+type transferRelations struct {
+	dependencies []dependency
+	// attempts are the settled IDs that may be one payment.
+	attempts map[paymentKey][]types.IDDigest
+	// rejectedOn are the branches that have rejected a payment so far. Its later transfers there may be retries.
+	rejectedOn map[paymentKey]branchSet
+}
+
+// resolveTransfers completes the outcomes, so that isRepayable is final.
+func (b *Branches) resolveTransfers(ctx context.Context) error {
+	relations := &transferRelations{attempts: map[paymentKey][]types.IDDigest{}, rejectedOn: map[paymentKey]branchSet{}}
+	if err := b.visitTransactions(ctx, func(transaction *laterTransaction) error {
+		if b.isAuthorized(transaction) {
+			b.addAuthorized(relations, transaction)
+		}
+		if !transaction.IsOperation {
+			relations.addAttempts(transaction, b.outcomes)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	b.outcomes.applyDependencies(relations.dependencies)
+	// All groups are evaluated before any change, so that the order of the map has no effect.
+	var repeated []types.IDDigest
+	for _, digests := range relations.attempts {
+		repeated = append(repeated, b.outcomes.findRepeatedAttempts(digests)...)
+	}
+	for _, digest := range repeated {
+		b.outcomes.updateOutcome(digest, func(merged *laterOutcome) { merged.isConflicting = true })
+	}
+	b.outcomes.applyDependencies(relations.dependencies)
+	return nil
+}
+
+func (b *Branches) addAuthorized(relations *transferRelations, transaction *laterTransaction) {
+	var digests []types.IDDigest
+	branch := transaction.branch.bit
+	for item := range transaction.scanSettledItems() {
+		digest := item.Digest()
+		digests = append(digests, digest)
+		b.outcomes.updateOutcome(digest, func(merged *laterOutcome) {
+			merged.isAuthorized = merged.isAuthorized || merged.settledOn&branch != 0
+		})
+		if item.IsOperation {
+			continue
+		}
+		if originalID, isReturn := new(item.Transfer()).ParseReturn(); isReturn {
+			original := types.NewIDDigest(item.ToMember, originalID)
+			if _, isAfterForkPoint := b.outcomes[original]; isAfterForkPoint {
+				relations.dependencies = append(relations.dependencies, dependency{branch, []types.IDDigest{original}, []types.IDDigest{digest}})
+			}
+		}
+	}
+	if transaction.IsAtomic && len(digests) > 1 {
+		relations.dependencies = append(relations.dependencies, dependency{branch, digests, digests})
+	}
+}
+
+// addAttempts groups returns and payments of messages by their memos, which do not depend on the ID.
+// It groups any other transfer, by payee and amount, only if it may be or have a retry.
+func (r *transferRelations) addAttempts(transaction *laterTransaction, outcomes laterOutcomes) {
+	branch := transaction.branch.bit
+	for index, item := range transaction.Items() {
+		transfer, digest, memo := item.Transfer(), item.Digest(), ""
+		if _, isReturn := transfer.ParseReturn(); isReturn || payfile.IsUniqueTag(transfer.Memo) {
+			memo = transfer.Memo
+		}
+		switch key, merged := newPaymentKey(&transfer, memo), outcomes[digest]; {
+		case transaction.outcomes[index] == types.OutcomeDuplicate:
+		case transaction.outcomes[index] != types.OutcomeSettled:
+			r.rejectedOn[key] |= branch
+		case merged.settledOn&branch != 0 && (memo != "" || merged.isConflicting || r.rejectedOn[key]&branch != 0):
+			r.attempts[key] = append(r.attempts[key], digest)
+		}
+	}
+}
+
+// findRepeatedAttempts returns the IDs among digests that would pay one payment twice. It returns none if
+// a single branch has settled all the IDs that the successor gets, because the payer has then made each.
+func (o laterOutcomes) findRepeatedAttempts(digests []types.IDDigest) []types.IDDigest {
+	intersection, union := ^branchSet(0), branchSet(0)
+	for _, digest := range digests {
+		if merged := o[digest]; merged.isRestored(merged.settledOn) {
+			intersection, union = intersection&merged.settledOn, union|merged.settledOn
+		}
+	}
+	return slices.DeleteFunc(digests, func(digest types.IDDigest) bool {
+		return intersection != 0 || !o[digest].isRepayable() || o[digest].settledOn == union
+	})
+}
+
+func (o laterOutcomes) applyDependencies(dependencies []dependency) {
+	for hasChanged := true; hasChanged; {
+		hasChanged = false
+		for _, d := range dependencies {
+			if !slices.ContainsFunc(d.required, func(digest types.IDDigest) bool { return !o[digest].isRestored(d.branch) }) {
+				continue
+			}
+			for _, digest := range d.dependents {
+				hasChanged = hasChanged || o[digest].isRepayable()
+				o.updateOutcome(digest, func(merged *laterOutcome) { merged.lacksDependency = true })
+			}
+		}
+	}
+}
