@@ -95,10 +95,23 @@ type statementBounds struct {
 	isResumed bool
 }
 
+// checkAfterPredecessor refuses a range of which a part precedes a successor network, which has no earlier entries or balances.
+func (s *Server) checkAfterPredecessor(times TimeRange) error {
+	genesis := s.config.Genesis
+	if earliest := cmp.Or(times.From, times.To, genesis.Time); genesis.Predecessor != nil && earliest.Before(genesis.Time) {
+		return apitypes.NewProblem(apitypes.CodePruned, "the statement's period includes %s, but this successor network starts at %s: request the earlier part "+
+			"from a node of its predecessor, and the later part without from", earliest.Format(time.RFC3339Nano), genesis.Time.Format(time.RFC3339Nano))
+	}
+	return nil
+}
+
 func (s *Server) findStatementBounds(ctx context.Context, input StatementRange) (bounds statementBounds, err error) {
 	registry, cursor := s.config.Ledger.Registry(), cmp.Or(input.LastEventID, input.Cursor)
 	bounds.tip, bounds.isResumed = s.describeBlock(registry.Height, registry.Slot), cursor != ""
 	if err := s.waitForHeight(ctx, registry.Height); err != nil {
+		return bounds, err
+	}
+	if err := s.checkAfterPredecessor(input.TimeRange); err != nil {
 		return bounds, err
 	}
 	if bounds.from.Height, bounds.lastHeight, err = s.findHeights(input.TimeRange, registry.Height); err != nil || !bounds.isResumed {
