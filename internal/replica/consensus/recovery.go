@@ -27,6 +27,7 @@ func (e *Engine) buildRecoveryInput() recovery.Input {
 		IsValidator: hasKeys,
 		IsCurrent:   hasKeys && e.countsOwnState(validator.Stake),
 		Pairs:       e.pairs,
+		MustYield:   e.storage.isHung() && e.Peers.HasReadyStandby(),
 	}
 }
 
@@ -70,7 +71,7 @@ func (e *Engine) updateSelfDiagnosis() {
 	isRecovering := role == peers.RoleSyncing || role == peers.RoleRecovering || role == peers.RoleStandby
 	isBlocked := isRecovering && e.ctx.Elapsed() > e.ctx.Tuning().Recovery.ResendInterval &&
 		(!e.Peers.IsQuorumResponsive() || max(e.storage.getStoredHeight(), e.getProvenHeight()) > e.status.GetHeight()+maxRecoveryLagBlocks)
-	e.Peers.SetSlow(isBlocked || e.storage.isSlow())
+	e.Peers.SetSlow(isBlocked || e.storage.isSlow() || e.storage.isHung())
 }
 
 // ConfirmIntactDisk records an operator's statement that the disk has everything that the key has

@@ -16,6 +16,9 @@ import (
 // maxLostProofs covers the proofs of two starts from damaged disks.
 const maxLostProofs = 6
 
+// hungDiskDelay describes hardware, and so does not depend on the slot.
+const hungDiskDelay = 4 * time.Second
+
 // storedProofs is what the signer keeps with its watermarks.
 type storedProofs struct {
 	protocol.Status
@@ -136,6 +139,11 @@ func (s *storage) setCurrent(isCurrent bool) {
 func (s *storage) isSlow() bool {
 	limit := s.ctx.Tuning().Views.SlowDiskDelay
 	return s.lastDuration > limit || (len(s.requestTimes) > 0 && s.ctx.Elapsed()-s.requestTimes[0] > limit)
+}
+
+// isHung reports whether a request has waited for hungDiskDelay.
+func (s *storage) isHung() bool {
+	return len(s.requestTimes) > 0 && s.ctx.Elapsed()-s.requestTimes[0] > hungDiskDelay
 }
 
 // storeAndSign fsyncs the executed blocks, then the proofs and watermarks, and only then

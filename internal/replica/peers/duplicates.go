@@ -91,6 +91,11 @@ func (t *Table) IsQuorumResponsive() bool {
 	return false
 }
 
+// HasReadyStandby reports whether another instance of the own key is a standby that is not slow.
+func (t *Table) HasReadyStandby() bool {
+	return t.isRegistered && slices.ContainsFunc(t.instances[t.self.Node], func(other *instance) bool { return other.role == RoleStandby && !other.isSlow })
+}
+
 func (t *Table) hasPairs() bool { return len(t.connected) > len(t.instances) }
 
 // CheckPair keeps a silent instance of node from hiding another. Standbys that query

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/testing/knownissue"
@@ -112,5 +113,19 @@ func TestInstanceThatSyncsDoesNotBlockTheStandby(t *testing.T) {
 		primary.Restore(Backup{})
 		primary.Start()
 		s.WaitWithin(5*Slot, "takeover", func() bool { return standby.HasRole(peers.RoleActive) })
+	}
+}
+
+func TestPrimaryWithAHungDiskYieldsToItsStandby(t *testing.T) {
+	for seed := range uint64(4) { // Either instance can have the lower ID.
+		s := NewScript(t, Config{Seed: seed})
+		primary, standby := s.Hosts[0], s.AddHost(0)
+		standby.Start()
+		s.WaitForRole(peers.RoleStandby, standby)
+		s.Hosts[3].Kill()
+		primary.process.lanes[loop.LaneDisk].workAt = s.Elapsed() + 10*Slot
+		s.WaitWithin(5*Slot, "takeover", func() bool { return standby.HasRole(peers.RoleActive) })
+		s.requireFinalityWithin(2 * Slot)
+		s.CheckConvergence()
 	}
 }

@@ -158,7 +158,9 @@ func (h *Host) hasUsedArchive() bool { return h.storage.HasArchive || h.hasArchi
 // Restore kills the process and replaces the disk. tmpfs is unchanged.
 func (h *Host) Restore(backup Backup) {
 	h.Kill()
-	h.cluster.recordEvent("restore", h)
+	if h.cluster.recordEvent("restore", h); int(h.Node) < len(h.cluster.Genesis.Validators) && h.cluster.Registry().Set.Find(h.Node) == nil {
+		h.cluster.recordEvent("former_founder_restored", h)
+	}
 	h.disk, h.isRolledBack, h.durableHeight = vfs.NewCrashableMem(), true, 0
 	h.restoreCount++
 	h.hasArchiveHostDisk = backup.hasUsedArchive

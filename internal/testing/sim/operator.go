@@ -1,7 +1,11 @@
 package sim
 
-// confirmationDelay exceeds finalityDeadline, so that no confirmation hides a missed deadline.
-const confirmationDelay = finalityDeadline + 2*Slot
+const (
+	// confirmationDelay exceeds finalityDeadline, so that no confirmation hides a missed deadline.
+	confirmationDelay = finalityDeadline + 2*Slot
+	// launchConfirmationDelay keeps a silent Byzantine validator from using up a short run before its first block.
+	launchConfirmationDelay = 2 * Slot
+)
 
 // ConfirmIntactDisk acts as `marrow confirm-intact`, whether or not the disk is intact, and
 // reports whether the process has accepted it.
@@ -19,7 +23,8 @@ func (h *Host) ConfirmIntactDisk() bool {
 // confirmDisksAfterHalts follows the runbook whenever finality has stopped for confirmationDelay.
 func (c *Cluster) confirmDisksAfterHalts() {
 	c.runEvery(Slot, func() {
-		if c.liveness.clock-c.liveness.finalizedAt < confirmationDelay {
+		isLaunchBlocked := c.Height() == 0 && len(c.config.Byzantine) > 0 && c.Elapsed() >= launchConfirmationDelay
+		if !isLaunchBlocked && c.liveness.clock-c.liveness.finalizedAt < confirmationDelay {
 			return
 		}
 		for _, h := range c.Hosts {

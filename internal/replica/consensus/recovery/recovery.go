@@ -40,6 +40,8 @@ type Input struct {
 	IsCurrent bool
 	Turn      schedule.Turn
 	Status    *verified.Status
+	// MustYield says that the process cannot sign, and that another instance of its key could.
+	MustYield bool
 	// Pairs are the validators that have registered several addresses.
 	Pairs types.Bitmap
 	// StoredHeight and ProvenHeight, unless zero, name missing blocks that are final: by the own checkpoint
@@ -115,6 +117,8 @@ func (r *Recovery) chooseRole(in Input) peers.Role {
 		return peers.RoleSyncing
 	case in.Role != peers.RoleSyncing && !in.IsValidator:
 		return peers.RoleObserver
+	case in.MustYield && in.Role.CanVote():
+		return peers.RoleStandby
 	case q == nil:
 		return in.Role
 	case in.Role != peers.RoleStandby && q.set.ExceedsThird(q.set.SumStake(q.duplicates)):
