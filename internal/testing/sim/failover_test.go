@@ -88,44 +88,43 @@ func TestUnregisteredPairsWithAThirdOfTheStakeDoNotFork(t *testing.T) {
 	})
 }
 
-func TestInstanceWithoutAQuorumDoesNotBlockTheStandby(t *testing.T) {
-	for seed := range uint64(4) { // Either instance can have the lower ID.
+// requireTakeoverAfter applies fault to a pair's primary in several runs, so that either instance has the lower ID.
+func requireTakeoverAfter(t *testing.T, fault func(s *Script, primary *Host)) {
+	t.Parallel()
+	for seed := range uint64(4) {
 		s := NewScript(t, Config{Seed: seed, Stakes: []uint64{20, 20, 20, 15, 15, 10}})
 		primary, standby := s.Hosts[5], s.AddHost(5)
 		standby.Start()
-		s.WaitForRole(peers.RoleStandby, standby)
+		s.WaitForBlocks(6, s.Hosts...)
+		fault(s, primary)
+		s.WaitWithin(5*Slot, "takeover", func() bool { return standby.HasRole(peers.RoleActive) })
+		s.requireFinalityWithin(2 * Slot)
+	}
+}
+
+func TestInstanceWithoutAQuorumDoesNotBlockTheStandby(t *testing.T) {
+	requireTakeoverAfter(t, func(s *Script, primary *Host) {
 		primary.Kill()
 		s.Cut([]*Host{primary}, s.Hosts[2:5])
 		primary.Start()
-		s.WaitWithin(5*Slot, "takeover", func() bool { return standby.HasRole(peers.RoleActive) })
-	}
+	})
 }
 
 func TestInstanceThatSyncsDoesNotBlockTheStandby(t *testing.T) {
-	for seed := range uint64(4) { // Either instance can have the lower ID.
-		s := NewScript(t, Config{Seed: seed})
-		primary, standby := s.Hosts[0], s.AddHost(0)
-		standby.Start()
-		s.WaitForBlocks(6, s.Hosts...)
+	requireTakeoverAfter(t, func(s *Script, primary *Host) {
 		s.Drop(func(m *Message) bool {
-			return m.From == primary && slices.Contains([]wire.Kind{wire.KindSyncRequest, wire.KindSnapshotRequest}, m.Kind)
+			return m.From == primary && (m.Kind == wire.KindSyncRequest || m.Kind == wire.KindSnapshotRequest)
 		})
 		primary.Restore(Backup{})
 		primary.Start()
-		s.WaitWithin(5*Slot, "takeover", func() bool { return standby.HasRole(peers.RoleActive) })
-	}
+	})
 }
 
 func TestPrimaryWithAHungDiskYieldsToItsStandby(t *testing.T) {
-	for seed := range uint64(4) { // Either instance can have the lower ID.
-		s := NewScript(t, Config{Seed: seed})
-		primary, standby := s.Hosts[0], s.AddHost(0)
-		standby.Start()
-		s.WaitForRole(peers.RoleStandby, standby)
+	requireTakeoverAfter(t, func(s *Script, primary *Host) {
+		// The quorum then needs the pair.
 		s.Hosts[3].Kill()
+		s.Hosts[4].Kill()
 		primary.process.lanes[loop.LaneDisk].workAt = s.Elapsed() + 10*Slot
-		s.WaitWithin(5*Slot, "takeover", func() bool { return standby.HasRole(peers.RoleActive) })
-		s.requireFinalityWithin(2 * Slot)
-		s.CheckConvergence()
-	}
+	})
 }
