@@ -35,10 +35,11 @@ const (
 	Unsolicited Origin = iota
 	// Permitted votes are for a link that has a permit or a certificate.
 	Permitted
-	// Recorded votes are in a block or in evidence, so they need no forwarding
+	// Recorded votes are in a block, so they need no forwarding
 	// and no quota.
 	Recorded
-	// disputed votes need no quota, and their holder forwards them.
+	// disputed votes are in pooled evidence, or conflict with a Claim. They need no quota, but a
+	// queued copy must still wait for a block.
 	disputed
 )
 
@@ -156,7 +157,8 @@ func (s *Slasher) addVotesOnce(votes *types.Aggregate, origin Origin, client str
 		return nil
 	}
 	var quotaErr error
-	if origin == Unsolicited && !found.isLinkCertified {
+	// Peers show late votes for certified links in every view, but a client's may exist nowhere else.
+	if origin == Unsolicited && (!found.isLinkCertified || client != "") {
 		switch isAdmitted, err := s.admitStrayVotes(found, client); {
 		case client != "" && errors.Is(err, ErrQuotaExceeded):
 			quotaErr = err
@@ -196,10 +198,10 @@ func (s *Slasher) AddEvidence(evidence types.Evidence) error {
 	if err := s.poolEvidence(evidence); err != nil {
 		return err
 	}
-	if err := s.AddVotes(evidence.First, Recorded); err != nil {
+	if err := s.AddVotes(evidence.First, disputed); err != nil {
 		return err
 	}
-	return s.AddVotes(evidence.Second, Recorded)
+	return s.AddVotes(evidence.Second, disputed)
 }
 
 // Sync makes everything that was added durable.

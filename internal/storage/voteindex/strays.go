@@ -109,8 +109,26 @@ func (s *Slasher) retireStrayVotes(votes *types.Aggregate, origin Origin) error 
 	case origin == Unsolicited || origin == disputed || len(s.strays.queuesByLink[votes.Link]) == 0:
 		return nil
 	case origin == Permitted:
-		return s.appendPending(&pendingRecord{kind: strayPermitted, votes: *votes})
+		return s.retirePermittedVotes(votes)
 	default:
 		return s.appendPending(&pendingRecord{kind: strayRecorded, votes: *votes})
 	}
+}
+
+// retirePermittedVotes dequeues the votes for the link of permitted, except those of clients that it lacks.
+func (s *Slasher) retirePermittedVotes(permitted *types.Aggregate) error {
+	records := []*pendingRecord{{kind: strayPermitted, votes: *permitted}}
+	for owner := range s.strays.queuesByLink[permitted.Link].All() {
+		for _, queued := range s.strays.queues[owner] {
+			if queued.Link == permitted.Link && queued.client != "" && !IsSubset(queued.Signers, permitted.Signers) {
+				records = append(records, &pendingRecord{kind: strayQueued, votes: queued.Aggregate, client: queued.client})
+			}
+		}
+	}
+	for _, record := range records {
+		if err := s.appendPending(record); err != nil {
+			return err
+		}
+	}
+	return nil
 }

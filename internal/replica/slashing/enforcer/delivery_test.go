@@ -234,3 +234,40 @@ func TestForgedClaimsConvictNobody(t *testing.T) {
 		t.Error("expected only the holder of the forged claim to be blocked")
 	}
 }
+
+func TestShownVoteForALinkWithAPermitIsRecorded(t *testing.T) {
+	for _, isPermitFirst := range []bool{true, false} {
+		t.Run(fmt.Sprint("permit first ", isPermitFirst), func(t *testing.T) {
+			c := newCluster(t, 16)
+			late := c.signVote(5000, 6000, 15)
+			observeCertificate := func() {
+				for _, node := range c.nodes {
+					node.ObserveVerified(c.SignVotes(late[0].Link, listRange(0, 12)...))
+				}
+			}
+			if isPermitFirst {
+				observeCertificate()
+			}
+			c.network.Filter = func(message *looptest.Message) bool { return message.Kind != wire.KindStrayVotes }
+			c.requireStatus(StatusStored, 0, late)
+			observeCertificate()
+			c.runForSlots(1)
+			c.simulatePowerLoss(0)
+			c.network.Filter = nil
+			c.runViews(3)
+			c.nodes[0].process.Stop()
+			c.requireStatus(StatusConvicted, 14, c.signVote(5001, 6000, 15))
+		})
+	}
+}
+
+func TestVoteInAConsensusMessageMeetsAnEarlierVoteCheck(t *testing.T) {
+	c := newCluster(t, 4)
+	late := c.signVote(5000, 6000, 3)[0]
+	c.nodes[0].ObserveVerified(c.SignVotes(late.Link, 0, 1, 2))
+	c.nodes[0].serveVoteCheck(wire.Peer{Node: 1}, new(voteCheckRequest(c.signVote(5001, 6000, 3))), func(codec.Value) {})
+	c.runViews(1)
+	c.nodes[0].ObserveUnverified(wire.Peer{Node: 3}, late)
+	c.runViews(3)
+	c.requirePenalties(3)
+}

@@ -14,6 +14,8 @@ type storageResult struct {
 	needsVoteCheck bool
 	// isQueued tells that the vote waits for a block.
 	isQueued bool
+	// claims conflict with the vote.
+	claims []voteindex.Claim
 }
 
 // storeSubmissions makes verified submissions durable, answers them and calls done.
@@ -30,6 +32,9 @@ func (e *Enforcer) storeSubmissions(submissions []*submission, done func()) {
 		for index, submitted := range submissions {
 			if results[index], err = storeSubmission(s, submitted); err != nil {
 				return err
+			}
+			if submitted.votes != nil && !submitted.isSought {
+				results[index].claims = e.voteCheckServer.claims.ListConflicts(submitted.votes)
 			}
 		}
 		return s.Sync()
@@ -78,6 +83,9 @@ func storeSubmission(s *voteindex.Slasher, submitted *submission) (storageResult
 }
 
 func (e *Enforcer) finishStoring(submitted *submission, result storageResult) {
+	for _, claim := range result.claims {
+		e.verifyClaim(claim, true)
+	}
 	unsent := &e.voteChecks.unsent
 	isBusy := result.needsVoteCheck && (unsent.CountValues(submitted.sender) >= maxQueuedPerSender || (!result.isQueued && unsent.Len() >= maxUnsentVotes))
 	if result.needsVoteCheck && !isBusy {

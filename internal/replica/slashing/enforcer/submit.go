@@ -56,8 +56,9 @@ type submission struct {
 	isVerified bool
 	// isObserved marks votes from a consensus message, and isCertificate those that are taken to have a permit.
 	isObserved, isCertificate bool
-	// isClaim marks votes from a vote check that conflict with those of another.
-	isClaim bool
+	// isClaim marks votes from a vote check that conflict with others, and isSought those for which the others
+	// are verified already.
+	isClaim, isSought bool
 	sender  sender
 }
 

@@ -77,7 +77,7 @@ func (e *Enforcer) runVoteCheck() {
 		server.budget.Charge(e.ctx.Elapsed(), peerVoteCPUDivisor*duration)
 		e.enqueueSubmissions(&e.peerEvidence, sender{node: check.node}, newSubmissions(nil, evidence))
 		for _, claim := range disputed {
-			e.verifyClaim(claim, func() { e.verifyConflictingClaims(claim.Votes) })
+			e.verifyClaim(claim, false)
 		}
 		if server.queue, check.votes = server.queue[1:], check.votes[voteCount:]; len(check.votes) > 0 {
 			server.queue = append(server.queue, check)
@@ -90,26 +90,13 @@ func (e *Enforcer) runVoteCheck() {
 	})
 }
 
-// verifyClaim indexes the votes of a valid claim whatever the quotas, and then calls onIndexed.
-// The holder of an invalid one loses all its claims.
-func (e *Enforcer) verifyClaim(claim voteindex.Claim, onIndexed func()) {
-	submitted := &submission{votes: claim.Votes, isClaim: true}
-	submitted.done = func(verdict Verdict) {
-		if submitted.isVerified {
-			onIndexed()
-		} else if verdict.Status == StatusInvalid {
+// verifyClaim indexes the votes of a valid claim whatever the quotas. Unless isSought, the claims that conflict with
+// it are verified next, so a forged claim costs one signature check. Its holder loses all its claims.
+func (e *Enforcer) verifyClaim(claim voteindex.Claim, isSought bool) {
+	submitted := &submission{votes: claim.Votes, isClaim: true, isSought: isSought, done: func(verdict Verdict) {
+		if verdict.Status == StatusInvalid {
 			e.ctx.Run(loop.LaneSlasher, func() { e.voteCheckServer.claims.RemoveHolder(claim.Holder) }, nil)
 		}
-	}
+	}}
 	e.enqueueSubmissions(&e.observedVotes, sender{node: claim.Holder}, []*submission{submitted})
-}
-
-// verifyConflictingClaims follows the verification of votes, so that one forged claim costs one signature check.
-func (e *Enforcer) verifyConflictingClaims(votes *types.Aggregate) {
-	var claims []voteindex.Claim
-	e.ctx.Run(loop.LaneSlasher, func() { claims = e.voteCheckServer.claims.ListConflicts(votes) }, func() {
-		for _, claim := range claims {
-			e.verifyClaim(claim, func() {})
-		}
-	})
 }
