@@ -15,6 +15,15 @@ activates or signals version 4 only once it has them. So the upgrade cannot stop
 Comparing each hit with its block would have let a peer force a disk read per ID, so a hit of the node's private 64-bit key counts as a use.
 Asking peers about a block's IDs was not built: it fails when most of the stake is restored, and is needless when little is.
 
-**Cost.** Payments wait while over a third of the stake lacks old IDs. A validator with an archive stores 21 bytes for every ID.
+**Cost.** About 3 µs of CPU time per transfer on every validator, on one goroutine, once execution forgets IDs. The figures are three windows of 20 s each, in
+single runs on a crowded machine.
+
+| Run | Without lookups, µs per transfer | With lookups |
+| --- | --- | --- |
+| 7 validators, 4,000 signed transfers/s, 2 million IDs, before and after the change to version 4 | 24.8, 23.2, 22.7 | 26.4, 26.5, 27.3 |
+| 5 validators, 20,000 transfers/s in transactions of 50, 7 million IDs, before and after 5.5 minutes | 7.1, 6.5, 6.6 | 9.3, 10.1, 10.1 |
+
+Neither run missed a slot. Peak rates, and indexes that exceed the page cache, were not measured. Payments wait while over a third of the stake lacks old IDs: with 2 of
+the 5 validators erased, they were active after 11 s, and a payment settled after 23 s. That grows with history. A validator with an archive stores 21 bytes for every ID.
 
 **Tests.** `internal/testing/sim/repeated_id_test.go`, `TestNoApprovedBlockGivesAnIDASecondOutcome`, `TestAllIDsReturnFromTheArchiveOnceTheyAreKept`.

@@ -36,3 +36,9 @@ bd64f84. Each then disconnected the other for an invalid message. In a rolling u
 
 Not measured: a mixed network under load, where batches of the other release are fetched uncompressed and old witnesses confirm nothing. A relayed envelope can still carry a new kind to
 an old node, which then reconnects to its sender.
+
+## From version 3 to 4
+
+Seven validators of commit 3c61a0d were upgraded one after another under 4,000 transfers/s from that release's load generator, with IDs already forgotten. Version 4 began
+after the sixth, and the seventh exited and was upgraded. All 2,240,000 transfers settled once, and no slot was missed. That release's CLI then paid a pacs.008 with details,
+and verified receipts. For that the state's manifest names the version of its layout, 3: the CLI decodes it, and refuses a higher one.
