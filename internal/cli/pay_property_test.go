@@ -190,7 +190,7 @@ func (f *reportingFixture) runPay(arguments string) error {
 		command := a.newPayCommand()
 		a.addCommonFlags(command.Flags())
 		return command
-	}, arguments+" --node "+f.node.URL)
+	}, arguments+" --node "+f.node.URL+" --genesis "+f.writeGenesisFile())
 }
 
 // payFile runs file, which has the first rowCount rows or, if it is truncated, fewer. It returns whether the run succeeded.
