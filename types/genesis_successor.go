@@ -3,8 +3,10 @@ package types
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/crypto/bls"
 )
 
 // The files that a node of a successor network needs beside its genesis file.
@@ -15,6 +17,13 @@ const (
 
 // maxGenesisObservers exceeds the observers of MaxMembers members.
 const maxGenesisObservers = 1 << 16
+
+const (
+	// maxRetiredVoteKeys allows for several predecessors with MaxValidators keys each.
+	maxRetiredVoteKeys = 16 * MaxValidators
+	// firstRetiredKeysVersion is the first genesis version that may have RetiredVoteKeys.
+	firstRetiredKeysVersion = 4
+)
 
 // Predecessor names the block from which a successor network continues, and holds
 // what a founding genesis cannot express. With it, the treasury's and each member's
@@ -31,6 +40,8 @@ type Predecessor struct {
 	TreasuryPaymentKeys  []PublicKey       `json:"treasury_payment_keys,omitempty"`
 	TreasuryRestrictions Restrictions      `json:"treasury_restrictions"`
 	Observers            []GenesisObserver `json:"observers,omitempty"`
+	// RetiredVoteKeys were slashed, replaced or withdrawn on a predecessor, and cannot be registered again.
+	RetiredVoteKeys []bls.PublicKey `json:"retired_vote_keys,omitempty"`
 }
 
 // GenesisObserver is an observer that was registered on the predecessor.
@@ -55,6 +66,31 @@ func (p *Predecessor) Code(c *codec.Coder) {
 		c.Fixed(observer.TransportKey[:])
 		CodeAddresses(c, &observer.Addresses)
 	})
+	// An empty list has no count, so that a genesis without the field keeps its hash. It must remain the last field.
+	if len(p.RetiredVoteKeys) > 0 {
+		codec.SliceFunc(c, &p.RetiredVoteKeys, maxRetiredVoteKeys, func(key *bls.PublicKey) { c.Fixed(key[:]) })
+	}
+}
+
+// ListRetiredVoteKeys returns the vote keys of predecessors that this network refuses.
+func (g *Genesis) ListRetiredVoteKeys() []bls.PublicKey {
+	if g.Predecessor == nil {
+		return nil
+	}
+	return g.Predecessor.RetiredVoteKeys
+}
+
+func (g *Genesis) validateRetiredVoteKeys() error {
+	keys := g.ListRetiredVoteKeys()
+	if len(keys) > 0 && g.Version < firstRetiredKeysVersion {
+		return fmt.Errorf("version is %d, but retired_vote_keys needs %d", g.Version, firstRetiredKeysVersion)
+	}
+	for index := range g.Validators {
+		if slices.Contains(keys, g.Validators[index].Key) {
+			return fmt.Errorf("validator %d: key %v is in retired_vote_keys", index, g.Validators[index].Key)
+		}
+	}
+	return checkRange("retired vote key count", len(keys), 0, maxRetiredVoteKeys)
 }
 
 // ListMembers returns the treasury, followed by Members.
@@ -88,5 +124,5 @@ func (g *Genesis) validatePredecessor(owners keyOwners, members map[string]uint6
 			return fmt.Errorf("observer %d: %w", index, err)
 		}
 	}
-	return checkRange("observer count", len(g.ListObservers()), 0, maxGenesisObservers)
+	return errors.Join(checkRange("observer count", len(g.ListObservers()), 0, maxGenesisObservers), g.validateRetiredVoteKeys())
 }

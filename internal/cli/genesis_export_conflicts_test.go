@@ -161,6 +161,7 @@ func TestChosenBranchNeedsTheAgreedOwnerKey(t *testing.T) {
 func TestSuccessorRepaysNothingOfAKeyThatARevokedOwnerKeyInstalled(t *testing.T) {
 	f := newForkFixture(t)
 	owner := f.MemberKeys[4]
+	appendBlock(f.Sides[0])
 	appendBlock(f.Sides[0], f.signPayment(owner, newPayment("before", 4, 1, 1)), f.signRotation(owner, 1))
 	appendBlock(f.Sides[0], f.signPayment(f.getKey(1), newPayment("after", 4, 1, 2)))
 	appendBlock(f.Sides[1], f.signPayment(owner, newPayment("old-owner", 4, 1, 3)),

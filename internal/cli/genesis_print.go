@@ -133,5 +133,8 @@ func (g *genesisView) listPredecessorRows() []row {
 	for _, observer := range predecessor.Observers {
 		rows = append(rows, row{"Observer:", fmt.Sprintf("%v of %s %s", observer.TransportKey, observer.Member, strings.Join(observer.Addresses, ","))})
 	}
+	for _, key := range predecessor.RetiredVoteKeys {
+		rows = append(rows, row{"Retired vote key:", key})
+	}
 	return rows
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -50,6 +51,7 @@ func TestGenesisCheckShowsEveryField(t *testing.T) {
 	genesis.Predecessor = &types.Predecessor{
 		TreasuryPaymentKeys: []types.PublicKey{{2}}, Observers: []types.GenesisObserver{{Addresses: []string{"observer:1"}}},
 		TreasuryRestrictions: types.Restrictions{KeyLimits: []types.KeyLimit{{Key: types.PublicKey{2}, Accounts: []types.AccountRange{{Last: 5}}}}},
+		RetiredVoteKeys:      []bls.PublicKey{{3}},
 	}
 	formatWithoutHash := func() string {
 		var output bytes.Buffer

@@ -22,7 +22,7 @@ func (e *Execution) addPendingValidator(member *Member, operation *types.Operati
 	switch {
 	case len(member.validators) >= e.rules.MaxValidatorRegistrations || len(registry.Validators) == types.MaxValidators:
 		return 0, types.OutcomeLimitExceeded
-	case slices.Contains(registry.Keys, operation.ValidatorKey):
+	case slices.Contains(registry.Keys, operation.ValidatorKey), slices.Contains(e.ledger.genesis.ListRetiredVoteKeys(), operation.ValidatorKey):
 		return 0, types.OutcomeKeyInUse
 	}
 	if outcome := cmp.Or(registry.checkKeys(nil, operation.TransportKey), depositOutcome); outcome != types.OutcomeSettled {

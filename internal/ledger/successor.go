@@ -2,13 +2,16 @@ package ledger
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 
+	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/types"
 )
 
@@ -22,8 +25,10 @@ type Exclusions struct {
 	// to their members.
 	Penalized, Removed types.Bitmap
 	// OwnerKeys, by member name, replace the owner keys of the exported state.
-	OwnerKeys   map[string]types.PublicKey
-	revocations Revocations
+	OwnerKeys map[string]types.PublicKey
+	// ConvictedKeys have signed conflicting votes. They can include keys that only a discarded block has registered.
+	ConvictedKeys []bls.PublicKey
+	revocations   Revocations
 }
 
 // AddRevocations excludes from a successor of registry what revocations has recorded.
@@ -96,8 +101,28 @@ func (l *Ledger) ExportGenesis(exclusions Exclusions, output io.Writer) (*types.
 		GenesisHash: l.genesis.Hash(), Height: registry.Height, BalancesHash: types.Hash(hasher.Sum(nil)),
 		Observers:            registry.exportObservers(&exclusions.revocations),
 		TreasuryAccountCount: treasury.AccountCount, TreasuryPaymentKeys: treasury.PaymentKeys, TreasuryRestrictions: treasury.Restrictions,
+		RetiredVoteKeys: l.listRetiredVoteKeys(exclusions, genesis.Validators),
 	}
 	return genesis, nil
+}
+
+// listRetiredVoteKeys returns, sorted, the vote keys that are not those of successors. It omits the keys of
+// registrations that are only pending or discarded, so that their members can repeat them.
+func (l *Ledger) listRetiredVoteKeys(exclusions Exclusions, successors []types.GenesisValidator) []bls.PublicKey {
+	keys, exported := slices.Concat(l.genesis.ListRetiredVoteKeys(), exclusions.ConvictedKeys), l.Registry()
+	for _, registry := range append([]*Registry{exported}, exclusions.revocations.tips...) {
+		for index := range registry.Validators {
+			v := &registry.Validators[index]
+			if hasLeft := v.Status != StatusPending && v.Status != StatusActive; hasLeft ||
+				(registry == exported && (v.Status == StatusActive || exclusions.Penalized.Has(v.Index))) {
+				keys = append(keys, v.Key)
+			}
+		}
+	}
+	slices.SortFunc(keys, func(left, right bls.PublicKey) int { return bytes.Compare(left[:], right[:]) })
+	return slices.DeleteFunc(slices.Compact(keys), func(key bls.PublicKey) bool {
+		return slices.ContainsFunc(successors, func(v types.GenesisValidator) bool { return v.Key == key })
+	})
 }
 
 // exportValidators returns the active validators that remain, and by member the sum of

@@ -49,6 +49,7 @@ const encodePredecessor = createLayoutEncoder({
     transport_key: encodeBytes32,
     addresses: createListEncoder(encodeText32),
   })),
+  retired_vote_keys: (keys) => (keys?.length ? createListEncoder(encodeBytes48)(keys) : new Uint8Array()),
 });
 
 const VERSION_1_FIELDS = {

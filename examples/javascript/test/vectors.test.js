@@ -115,3 +115,11 @@ test('only double and surround votes conflict', () => {
     assert.equal(findConflict(second, first), expected);
   }
 });
+
+test('the hash of a successor genesis covers its retired vote keys', () => {
+  const genesis = JSON.parse(readRepositoryFile('types/testdata/successor-version3.json'));
+  assert.equal(createNetwork(genesis).genesisHash, '306a43e07b433ee2c4dcb53dbaecbe88288833d8ef4efa6ce2cb1b0d9f36815f');
+  genesis.version = 4;
+  genesis.predecessor.retired_vote_keys = [genesis.validators[0].key];
+  assert.equal(createNetwork(genesis).genesisHash, 'c3ceff16999427fa859dc5839b390c050df6e5bf67582d63cbafebac65bd7dcc');
+});

@@ -3,6 +3,7 @@ package successor
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 
@@ -131,7 +132,8 @@ func (b *Branches) excludeOffenders(options *Options, registry *ledger.Registry)
 			votes = slices.Concat(votes, evidence, logged)
 		}
 	}
-	options.Penalized = b.revocations.FindLiableValidators(registry, findOffenders(b.sources[0], votes))
+	offenderKeys := findOffenders(b.sources[0], votes)
+	options.Penalized, options.ConvictedKeys = b.revocations.FindLiableValidators(registry, offenderKeys), slices.Collect(maps.Keys(offenderKeys))
 	for _, report := range options.Reports {
 		if offenders := types.NewBitmap(report.Offenders...); report.LacksEvidence {
 			options.Removed = options.Removed.Union(offenders)

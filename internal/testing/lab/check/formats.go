@@ -98,6 +98,12 @@ func (l layout) addPredecessor(p *types.Predecessor) layout {
 	for _, observer := range p.Observers {
 		l = l.addText32(observer.Member).addBytes(observer.TransportKey[:]...).addAddresses(observer.Addresses)
 	}
+	if len(p.RetiredVoteKeys) > 0 {
+		l = l.addCount(len(p.RetiredVoteKeys))
+	}
+	for _, key := range p.RetiredVoteKeys {
+		l = l.addBytes(key[:]...)
+	}
 	return l
 }
 
