@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -36,8 +37,9 @@ func (c *Client) GetProtocol(ctx context.Context) (*Protocol, error) {
 }
 
 // ExecuteApproved is Execute for a transaction that enough holders of a threshold key
-// have approved. Anybody can submit approvals until their deadline, so it reports
-// an expiry only after that.
+// have approved. Anybody can submit approvals until their deadline, so it signs
+// again until then. It then reports the status unknown, because it can prove the absence
+// of an ID only for the 5 minutes before the deadline, and approvals last for days.
 func (c *Client) ExecuteApproved(ctx context.Context, transaction *types.Transaction) ([]Outcome, error) {
 	if c.config.Genesis == nil {
 		return nil, ErrNoGenesis
@@ -59,15 +61,28 @@ func (c *Client) ExecuteApproved(ctx context.Context, transaction *types.Transac
 		}
 		attempt.Expiry = slices.MinFunc([]time.Time{expiry, deadline}, time.Time.Compare)
 		outcomes, err = c.Execute(ctx, key, &attempt)
-		if !attempt.Expiry.Before(deadline) || !slices.ContainsFunc(outcomes, isExpired) {
+		if !slices.ContainsFunc(outcomes, isExpired) {
 			return outcomes, err
+		}
+		if !attempt.Expiry.Before(deadline) {
+			return markExpiredUnknown(outcomes), cmp.Or[error](err, deadlinePassedError{})
 		}
 		// Block time may have passed the local clock, and would expire every attempt at once.
 		c.blockTimeCheck.Store(nil)
 	}
 }
 
-// markExpiredUnknown is for the outcomes of an attempt whose approvals are still valid.
+// deadlinePassedError reports approvals that can no longer settle, but may have settled.
+type deadlinePassedError struct{}
+
+func (deadlinePassedError) Unwrap() error { return ErrOutcomeUnknown }
+
+func (deadlinePassedError) Error() string {
+	return "the approvals' deadline has passed, and the node claims without a proof that they never settled: " +
+		"look up the IDs on your own node, and keep them when you sign again"
+}
+
+// markExpiredUnknown is for the outcomes of an attempt, whose expiry says nothing about other uses of its approvals.
 func markExpiredUnknown(outcomes []Outcome) []Outcome {
 	for index := range outcomes {
 		if isExpired(outcomes[index]) {

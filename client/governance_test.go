@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -14,7 +15,7 @@ func TestApprovedTransactionIsSignedAgainUntilItsDeadline(t *testing.T) {
 	t.Parallel()
 	holder := types.NewKeyFromSeed([32]byte{1})
 	key := testnet.Must(types.NewThresholdKey(1, holder.PublicKey()))
-	for lifetime, expected := range map[time.Duration]types.Status{2 * time.Hour: types.StatusSettled, 30 * time.Minute: types.StatusExpired} {
+	for lifetime, expected := range map[time.Duration]types.Status{2 * time.Hour: types.StatusSettled, 30 * time.Minute: types.StatusUnknown} {
 		network := apitest.NewNetwork(t, testnet.Config{Edit: func(genesis *types.Genesis) { genesis.Members[0].OwnerKey = key.PublicKey() }})
 		node := network.AddNode(apitest.Options{})
 		transaction := &types.Transaction{
@@ -33,7 +34,10 @@ func TestApprovedTransactionIsSignedAgainUntilItsDeadline(t *testing.T) {
 		network.DropForwarded()
 		network.FinalizeBlockAfter(time.Hour, nil)
 		network.StartFinalizing()
-		apitest.AssertEqual(t, "error of ExecuteApproved", <-done, nil)
+		// An expiry is proven for the last 5 minutes only, and approvals can have settled earlier.
+		if err := <-done; (err == nil) != (expected == types.StatusSettled) || (err != nil && !errors.Is(err, client.ErrOutcomeUnknown)) {
+			t.Errorf("error of ExecuteApproved is %v, expected none or an unknown outcome", err)
+		}
 		apitest.AssertEqual(t, "status", outcomes[0].Status, expected)
 		apitest.AssertEqual(t, "the amount is paid once", network.GetPaidAmount() == 5, expected == types.StatusSettled)
 	}

@@ -13,7 +13,9 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 
 	"marlowe.example/marrow/client"
@@ -31,9 +33,19 @@ var (
 	amountText  = flag.String("amount", "", "decimal amount")
 )
 
+// exitUnknownOutcome is the exit code for a transfer that may have settled. 1 means rejected or invalid.
+const exitUnknownOutcome = 3
+
+var errRepeatWithSameID = errors.New("retry only with the same ID")
+
 func main() {
 	flag.Parse()
-	if err := payAndPrintReceipt(); err != nil {
+	// Without this, a closed pipe would end the process with no exit code of its own.
+	signal.Ignore(syscall.SIGPIPE)
+	if err := payAndPrintReceipt(); errors.Is(err, errRepeatWithSameID) {
+		log.Print(err)
+		os.Exit(exitUnknownOutcome)
+	} else if err != nil {
 		log.Fatal(err)
 	}
 }
@@ -58,10 +70,13 @@ func payAndPrintReceipt() error {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 	transfer := types.Transfer{ID: *id, From: from, To: to, Amount: amount}
+	if err := transfer.Validate(); err != nil {
+		return err
+	}
 	outcomes, err := nodes.Execute(ctx, key, &types.Transaction{Member: from.Member, Transfers: []types.Transfer{transfer}})
 	switch {
 	case err != nil:
-		return fmt.Errorf("no verified outcome; retry only with the same ID: %w", err)
+		return fmt.Errorf("no verified outcome; %w: %w", errRepeatWithSameID, err)
 	case outcomes[0].Error != nil:
 		return outcomes[0].Error
 	case outcomes[0].Status != types.StatusSettled:
@@ -69,10 +84,13 @@ func payAndPrintReceipt() error {
 	}
 	// With the proofs of the validator set's changes, anyone can verify the receipt offline.
 	receipt := outcomes[0].Receipt()
-	if err := nodes.AttachEras(ctx, receipt); err != nil {
-		return fmt.Errorf("the transfer is settled, but its receipt is incomplete: %w", err)
+	if err = nodes.AttachEras(ctx, receipt); err == nil {
+		err = json.NewEncoder(os.Stdout).Encode(receipt)
 	}
-	return json.NewEncoder(os.Stdout).Encode(receipt)
+	if err != nil {
+		return fmt.Errorf("the transfer is settled, but its receipt is incomplete; %w: %w", errRepeatWithSameID, err)
+	}
+	return nil
 }
 
 func readGenesis(path string) (*types.Genesis, error) {

@@ -33,8 +33,12 @@ async function runTransfer(network, [keyPath, id, from, to, amount, memo]) {
   const nodes = MARROW_NODE.split(',').map((url) => ({ url: new URL(url), token }));
   const signer = { member: parseAccount(from).member, secretKey: readSecretKey(keyPath) };
   const receipt = await sendTransfer(network, nodes, signer, { id, from, to, amount, memo });
-  console.log(JSON.stringify(receipt, null, 2));
+  const writeError = await new Promise((resolve) => {
+    process.stdout.on('error', resolve).write(`${JSON.stringify(receipt, null, 2)}\n`, resolve);
+  });
   requireSettled(receipt);
+  // Exit code 1 would tell a script that no money has moved.
+  if (writeError) throw new UnknownOutcomeError(writeError);
 }
 
 function runVerify(network, [path]) {

@@ -19,15 +19,21 @@ export class ProblemError extends Error {
   }
 }
 
-/** A transfer was sent, and has no verified receipt. It may have settled, or may settle until it expires. */
+/** A transfer has no verified receipt. After this call or an earlier one, it may have settled, or may settle until it expires. */
 export class UnknownOutcomeError extends Error {
   constructor(cause) {
     super(`the outcome is unknown; retry with the same ID (${cause.message})`, { cause });
   }
 }
 
-/** Sends a GET, or a POST if `body` is given, and returns the response's JSON. */
-export async function callNode({ url, token }, path, body) {
+function throwUnknownOutcome(cause) {
+  throw new UnknownOutcomeError(cause);
+}
+
+class OtherNetworkError extends Error {}
+
+/** Sends a GET, or a POST if `body` is given, and returns the response's JSON. With `genesisHash`, it refuses another network's node. */
+export async function callNode({ url, token, genesisHash }, path, body) {
   const response = await fetch(new URL(path, url), {
     method: body ? 'POST' : 'GET',
     headers: {
@@ -38,7 +44,12 @@ export async function callNode({ url, token }, path, body) {
     body: JSON.stringify(body),
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
-  const document = parseDocument(await response.text());
+  const text = await response.text();
+  const nodeHash = response.headers.get('Marrow-Genesis-Hash');
+  if (genesisHash && nodeHash && nodeHash !== genesisHash) {
+    throw new OtherNetworkError(`${url} is on another network: its genesis hash is ${nodeHash}, expected ${genesisHash}`);
+  }
+  const document = parseDocument(text);
   if (!response.ok) throw new ProblemError(document);
   return document;
 }
@@ -46,12 +57,15 @@ export async function callNode({ url, token }, path, body) {
 /** Calls `sendRequest(node)` on the nodes in rotation until it succeeds or fails permanently. */
 async function retryRequest(nodes, sendRequest) {
   const deadline = Date.now() + RETRY_TIMEOUT_MS;
+  const foreignNodes = new Set();
   for (let attempt = 0; ; attempt++) {
+    const node = nodes[attempt % nodes.length];
     try {
-      return await sendRequest(nodes[attempt % nodes.length]);
+      return await sendRequest(node);
     } catch (error) {
       const isPermanent = error instanceof ProblemError && error.status < 500 && error.status !== 429;
-      if (isPermanent || Date.now() > deadline) throw error;
+      if (error instanceof OtherNetworkError) foreignNodes.add(node);
+      if (isPermanent || foreignNodes.size === nodes.length || Date.now() > deadline) throw error;
     }
     await sleep(RETRY_INTERVAL_MS);
   }
@@ -88,17 +102,17 @@ async function fetchVerifiedReceipt(network, nodes, transaction, member, id) {
 
 /**
  * Signs and submits `transfer`, and returns its verified receipt, whose status is "settled" or "rejected".
- * A refusal or an expiry has no proof, and gives an UnknownOutcomeError: call this again with the same ID,
- * which pays at most once. After any other error, this call has paid nothing.
+ * A node's failure, refusal or expiry has no proof, and gives an UnknownOutcomeError: call this again with the same ID,
+ * which pays at most once. Any other error means invalid input, or an ID with other content.
  */
 export async function sendTransfer(network, nodes, signer, transfer) {
+  const expectedItem = encodeTransfer(network, signer.member, transfer);
+  const checkedNodes = nodes.map((node) => ({ ...node, genesisHash: network.genesisHash }));
   // This fails with client_too_old if the receipt could not be verified.
-  await retryRequest(nodes, (node) => callNode(node, '/v1/protocol'));
+  await retryRequest(checkedNodes, (node) => callNode(node, '/v1/protocol')).catch(throwUnknownOutcome);
   const transaction = signTransfers(network, signer, Date.now() + EXPIRY_MS, [transfer]);
-  const receipt = await fetchVerifiedReceipt(network, nodes, transaction, signer.member, transfer.id).catch((error) => {
-    throw new UnknownOutcomeError(error);
-  });
-  if (!encodeTransfer(network, signer.member, receipt).equals(encodeTransfer(network, signer.member, transfer))) {
+  const receipt = await fetchVerifiedReceipt(network, checkedNodes, transaction, signer.member, transfer.id).catch(throwUnknownOutcome);
+  if (!encodeTransfer(network, signer.member, receipt).equals(expectedItem)) {
     throw new ProblemError({ code: 'id_conflict', status: 409, detail: 'the ID has a receipt for another transfer' });
   }
   return receipt;

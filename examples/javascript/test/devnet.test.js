@@ -86,6 +86,24 @@ test('a refusal, an expiry or an invalid receipt of a settled transfer is an unk
   assert.equal((await sendTransfer(network, nodes, payer, createTransfer('forged'))).status, 'settled');
 });
 
+test('a failure before the submission is an unknown outcome, and a node of another network is skipped', async (context) => {
+  const fetchResponse = fetch;
+  const [foreign, refusing] = ['foreign', 'refusing'].map((name) => ({ url: `http://${name}.invalid` }));
+  context.mock.method(globalThis, 'fetch', async (url, options) => {
+    if (url.origin === refusing.url) return Response.json({ code: 'unauthorized', status: 401 }, { status: 401 });
+    if (url.origin !== foreign.url) return fetchResponse(url, options);
+    return Response.json({ code: 'unknown_member', status: 404 }, { status: 404, headers: { 'Marrow-Genesis-Hash': '00'.repeat(32) } });
+  });
+  assert.equal((await sendTransfer(network, [foreign, ...nodes], payer, createTransfer('failover'))).status, 'settled');
+  for (const node of [foreign, refusing]) await assert.rejects(sendTransfer(network, [node], payer, createTransfer('failover')), UnknownOutcomeError);
+});
+
+test('a receipt that cannot be written is an unknown outcome', () => {
+  const cliPath = fileURLToPath(new URL('../cli.js', import.meta.url));
+  const transfer = [cliPath, 'transfer', resolvePath(devnet.members[0].key), 'full-disk', payer.member, payee.member, '1.00'];
+  assert.equal(runProgram('sh', '-c', '"$@" >/dev/full', 'sh', process.execPath, ...transfer).status, 3);
+});
+
 test('a rejection has a receipt, which needs a quorum', async () => {
   const receipt = await sendWithinOneEra('overdraft', '184467440737095516.15');
   assert.equal(receipt.reason, 'insufficient_funds');

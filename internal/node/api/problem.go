@@ -29,6 +29,8 @@ func init() {
 	}
 }
 
+var errRequestEnded = apitypes.NewProblem(apitypes.CodeNotReady, "the request timed out, or the node is shutting down")
+
 // reportProblem converts err for the client, and counts it.
 func (s *Server) reportProblem(err error) *apitypes.Problem {
 	problem, isProblem := errors.AsType[*apitypes.Problem](err)
@@ -42,7 +44,7 @@ func (s *Server) reportProblem(err error) *apitypes.Problem {
 	case errors.Is(err, history.ErrUnavailable), errors.Is(err, history.ErrNotFound), errors.Is(err, blockstore.ErrNotFound):
 		problem = apitypes.NewProblem(apitypes.CodeHistoryIncomplete, "%v", err)
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
-		problem = apitypes.NewProblem(apitypes.CodeNotReady, "the request timed out, or the node is shutting down")
+		problem = errRequestEnded
 	default:
 		s.config.Logger.Error("API request failed", "error", err)
 		problem = apitypes.NewProblem(apitypes.CodeInternal, "the request failed; the node's log has the cause")

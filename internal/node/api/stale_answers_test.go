@@ -1,8 +1,10 @@
 package api_test
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -116,4 +118,32 @@ func TestDisputedStreamsHaveTheHeader(t *testing.T) {
 	} {
 		apitest.AssertEqual(t, "header of "+path, serveRequest(node, "GET", path, "").Header().Get(apitypes.DisputedHeader), expected)
 	}
+}
+
+// stoppingWriter cancels its request at the first write, as a shutdown does.
+type stoppingWriter struct {
+	*httptest.ResponseRecorder
+	cancel context.CancelFunc
+}
+
+func (w stoppingWriter) Write(data []byte) (int, error) {
+	w.cancel()
+	return w.ResponseRecorder.Write(data)
+}
+
+func TestShutdownDoesNotEndAStatementSilently(t *testing.T) {
+	network, node := startNode(t, apitest.Options{})
+	finalizeTransfers(network, apitest.NewTransfers("a", 1000)...)
+	serveUntilShutdown := func(format string) (body string, panicValue any) {
+		defer func() { panicValue = recover() }()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		writer := stoppingWriter{httptest.NewRecorder(), cancel}
+		node.Server.ServeHTTP(writer, httptest.NewRequestWithContext(ctx, "GET", "http://localhost/v1/accounts/member-1/0/statement?format="+format, nil))
+		return writer.Body.String(), nil
+	}
+	_, panicValue := serveUntilShutdown("csv")
+	apitest.AssertEqual[any](t, "end of the CSV response", panicValue, http.ErrAbortHandler)
+	body, _ := serveUntilShutdown("events")
+	apitest.AssertEqual(t, "the events end with a problem", strings.Contains(body, "event: problem"), true)
 }

@@ -70,7 +70,11 @@ func (s *Server) serveStream(w http.ResponseWriter, r *http.Request, produce fun
 	case err != nil && !stream.hasStarted:
 		s.writeProblem(w, err)
 		return
-	case err != nil && r.Context().Err() == nil && !stream.isClientGone:
+	case err == nil || stream.isClientGone:
+	case r.Context().Err() != nil:
+		// A shutdown ends the context too. This problem is not counted, because most often the client has left.
+		err = stream.bufferEvent(apitypes.EventProblem, "", errRequestEnded)
+	default:
 		err = stream.bufferEvent(apitypes.EventProblem, "", s.reportProblem(err))
 	}
 	if err == nil {

@@ -18,6 +18,9 @@ import (
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/node/api"
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/node/explorer"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/node/nodetest"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -122,12 +125,30 @@ func startRecoveringNode(t *testing.T) {
 func startForkedDevnet(t *testing.T) {
 	network := createDevnet(t, devnet.Spec{Stakes: []string{"1", "1"}, Pairs: []types.NodeID{0, 1}})
 	firstInstances := startNodes(t, network, isFinalizing, 0, 1)
-	runCommand(t, network.Directory, "marrow", "transfer", "--node", network.Nodes[0].API, "--key", network.Members[0].Key, "--to=member1", "--amount=1", "--id=forked")
+	runCommand(t, network.Directory, "marrow", "transfer", "--genesis", network.GenesisFile,
+		"--node", network.Nodes[0].API, "--key", network.Members[0].Key, "--to=member1", "--amount=1", "--id=forked")
 	process.StopAll(firstInstances)
 	startNodes(t, network, isFinalizing, 2, 3)
 	startNodes(t, network, func(status *client.Status) bool { return status.State == client.StateHalted }, 0)
 	t.Setenv("MARROW_FORKED_NODE", network.Nodes[0].API)
 	t.Setenv("MARROW_FORKED_GENESIS", network.ResolvePath(network.GenesisFile))
+}
+
+// startMidnightNode serves a chain with transfers of 1.00 in the last block before a midnight (UTC),
+// in a block at that midnight, and in the next. Its clock is the time of its last block.
+func startMidnightNode(t *testing.T) {
+	midnight := time.Now().UTC().Truncate(24 * time.Hour)
+	network := apitest.NewNetwork(t, testnet.Config{Edit: func(genesis *types.Genesis) { genesis.Time = midnight.Add(-2 * genesis.SlotDuration()) }})
+	node := network.AddNode(apitest.Options{EditConfig: func(config *api.Config) { config.Explorer = explorer.NewHandler() }})
+	for _, ids := range [][]string{{"before"}, {"at"}, {"trail", "trail ", "two spaces", "two  spaces"}} {
+		var transfers []types.Transfer
+		for _, id := range ids {
+			transfers = append(transfers, apitest.NewTransfer(id, 1_00))
+		}
+		network.FinalizeBlock(network.SignWithLifetime(time.Minute, transfers...))
+	}
+	t.Setenv("MARROW_MIDNIGHT_NODE", node.URL)
+	t.Setenv("MARROW_MIDNIGHT", midnight.Format(time.RFC3339))
 }
 
 func TestJavaScriptAgainstDevnet(t *testing.T) {
@@ -140,6 +161,7 @@ func TestJavaScriptAgainstDevnet(t *testing.T) {
 	startDevnet(t)
 	startRecoveringNode(t)
 	startGovernanceDevnet(t)
+	startMidnightNode(t)
 	for name, suite := range map[string]struct {
 		directory string
 		scripts   []string

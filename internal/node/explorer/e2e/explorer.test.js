@@ -261,7 +261,7 @@ test('search finds each kind of object, and explains a miss', async (context) =>
     ['0', 'Block 0'], ['999999999', 'Not found'], ['#2', 'Validator #2'], ['#77', 'Unknown validator'],
     ['Member3', 'Member member3'], ['mem', 'Accounts by member'], ['deposit/0', 'Account deposit/0'], ['nobody/0', 'Unknown account'],
     ['membr0 invoice-1', 'Unknown member'], ['member3/*', 'All accounts of member3'],
-    ['Block  5', 'Block 5'], [' member2 \u00a0 withdrawal ', 'Operation Settled'], ['validator 1', 'Validator #1'],
+    ['Block  5', 'Block 5'], [' member2 \u00a0 withdrawal ', 'Several results'], [' member2 withdrawal', 'Operation Settled'], ['validator 1', 'Validator #1'],
     ['<i>', 'No result'], ['member2 missing', 'Transfer Unknown'], ['member2 overdraft', 'Transfer Rejected'],
   ]) {
     await submitField(page, 'Search', query);

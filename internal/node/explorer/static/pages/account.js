@@ -9,6 +9,8 @@ import { formatNumber } from '../format.js';
 
 const DAY_MS = 86_400_000;
 const DOWNLOAD_TIMEOUT_MS = 600_000;
+const MAX_CLOSING_ROW_BYTES = 1024;
+const CLOSING_ROW_PATTERN = /^(?:[^,"]*,){3}closing/;
 const FIRST_CURSOR = '0';
 // The day after it must have a year of four digits too.
 const MAX_DATE = '9999-12-30';
@@ -74,6 +76,9 @@ async function fetchStatement(account, statementPath, form) {
   if (dateError) throw new Error(dateError);
   const query = { ...convertDates(dates), format: 'csv' };
   const content = await (await fetchResponse(statementPath, query, { timeoutMs: DOWNLOAD_TIMEOUT_MS })).blob();
+  // A proxy can turn an aborted response into a complete one.
+  const lastRow = (await content.slice(-MAX_CLOSING_ROW_BYTES).text()).match(/\n([^\n]*)\n$/)?.[1];
+  if (!CLOSING_ROW_PATTERN.test(lastRow)) throw new Error('The statement has no closing balance, so it is truncated.');
   const nameParts = ['statement', ...account.replace('*', 'all').split('/'), dates.from, dates.to];
   return new File([content], `${nameParts.filter(Boolean).join('-')}.csv`, { type: content.type });
 }
@@ -96,6 +101,7 @@ export async function renderAccount(parameters) {
   const statementPath = [...ownerPath, 'statement'];
   const current = await fetchDocument(ownerPath);
   const [page, opening, closing] = dateError ? [] : await fetchRange(account, statementPath, parameters);
+  const hasRangeStarted = Date.parse(current.block_time) >= Date.parse(from);
   const hasRangeEnded = Date.parse(current.block_time) >= Date.parse(to) + DAY_MS;
   return [
     renderTitle(isWildcard ? `All accounts of ${member}` : `Account ${account}`),
@@ -103,7 +109,7 @@ export async function renderAccount(parameters) {
       Member: isWildcard && renderMemberLink(member),
       Balance: !isWildcard && formatNumber(current.balance),
       'At block': renderBlockLink(current.height),
-      'Opening balance': opening,
+      [hasRangeStarted ? 'Opening balance' : 'Opening balance so far']: opening,
       [hasRangeEnded ? 'Closing balance' : 'Closing balance so far']: closing,
     }),
     renderCard('Entries, in ledger order',

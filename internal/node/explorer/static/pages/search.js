@@ -1,5 +1,5 @@
-import { fetchDocument } from '../api.js';
-import { buildRoute, renderCard, renderCode, renderFields, renderLink, renderTitle } from '../components.js';
+import { fetchDocument, ignoreProblems } from '../api.js';
+import { buildRoute, renderCard, renderCode, renderFields, renderLink, renderTitle, renderUserText } from '../components.js';
 import { createElement } from '../dom.js';
 import { formatName } from '../format.js';
 
@@ -11,7 +11,7 @@ const NUMBERED_PAGES = [
 
 /** Returns every [page, parameters, label] that `query` can mean. A member can be named "42" or "block". */
 function listMatches(query, memberNames) {
-  const lowercaseQuery = query.toLowerCase();
+  const lowercaseQuery = query.trim().toLowerCase();
   const matches = NUMBERED_PAGES.flatMap(({ page, parameter, pattern }) => {
     const digits = lowercaseQuery.match(pattern)?.[1];
     const number = digits && String(BigInt(digits.replaceAll(',', '')));
@@ -21,10 +21,13 @@ function listMatches(query, memberNames) {
   if (account) matches.push(['account', { account }, `Account ${account}`]);
   const name = lowercaseQuery.replace(/^member\s+/, '');
   if (memberNames.includes(name)) matches.push(['member', { name }, `Member ${name}`]);
-  const [, payer, id] = query.match(/^([\w.-]+)\s+(.+)$/) ?? [];
+  // Spaces are part of an ID, so everything after the first one counts.
+  const [, payer, id] = query.match(/^\s*([\w.-]+)\s(.+)$/s) ?? [];
   const member = payer?.toLowerCase();
-  if (id && (matches.length === 0 || memberNames.includes(member))) {
-    matches.push(['transfer', { member, id }, `Transfer ${id} of member ${member}`]);
+  if (id?.trim() && (matches.length === 0 || memberNames.includes(member))) {
+    for (const candidate of new Set([id, id.trim()])) {
+      matches.push(['transfer', { member, id: candidate }, ['Transfer "', renderUserText(candidate), `" of member ${member}`]]);
+    }
   }
   if (matches.length === 0 && memberNames.some((candidate) => candidate.includes(name))) {
     matches.push(['members', { filter: name }]);
@@ -32,9 +35,18 @@ function listMatches(query, memberNames) {
   return matches;
 }
 
+/** Drops the ID without its outer spaces if the ID as typed has an outcome. */
+async function preferExactID(matches) {
+  const [exact, trimmed] = matches.filter(([page]) => page === 'transfer');
+  if (!trimmed) return matches;
+  const { member, id } = exact[1];
+  const lookup = await fetchDocument(['members', member, 'outcome'], { id }).catch(ignoreProblems('unknown_member', 'invalid_request'));
+  return lookup?.receipt ? matches.filter((match) => match !== trimmed) : matches;
+}
+
 export async function renderSearch({ query = '' }) {
   const { members } = await fetchDocument(['members']);
-  const matches = listMatches(query.trim(), members.map(({ name }) => name));
+  const matches = await preferExactID(listMatches(query, members.map(({ name }) => name)));
   if (matches.length === 1) {
     location.replace(buildRoute(...matches[0]));
     return renderTitle('Searching');
