@@ -13,4 +13,4 @@ genesis file. Nothing here was measured; the choice follows from what a dishones
 | Take it only from loopback URLs, and say so | Chosen. The user already trusts the machine that holds the signing key. |
 
 A tunnel to a remote node looks like loopback, so the note on standard error and `genesis_source` name the source, and
-all documented examples set `MARROW_GENESIS`.
+all documented examples set `MARROW_GENESIS`. That was [not enough](genesis-through-a-tunnel.md), and the file is now always required.
