@@ -36,10 +36,10 @@ func TestSuccessorPaysOnlyNewPaymentsWithAnOldEndToEndID(t *testing.T) {
 	c.runMarrow(0, "status --wait active --timeout 1m")
 
 	for customerNumber := 1; customerNumber <= 2; customerNumber++ {
-		payRent(1, customerNumber)
-		payRent(1, customerNumber, fmt.Sprint("tx-", customerNumber), "tx-9")
+		payRent(3, customerNumber)
+		payRent(3, customerNumber, fmt.Sprint("tx-", customerNumber), "tx-9")
 	}
-	payRent(1, 4, "rent-4", "untagged")
+	payRent(3, 4, "rent-4", "untagged")
 	payRent(0, 3)
 	payRent(0, 3)
 	c.requireEqual("the transfers on the successor", len(c.runJSON(0, "statement member1/0")["entries"].([]any)), 1)
