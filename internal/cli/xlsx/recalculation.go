@@ -196,10 +196,11 @@ func (r *recalculator) compareResult(index int) error {
 	cell := r.formulaCells[index]
 	stored := r.cellsBySheet[cell.sheet].byPosition[cell.position]
 	result, err := r.evaluateFormula(FormatCellName(0, index+1))
-	if err != nil && stored.kind != "e" {
+	switch hasFailed := err != nil; {
+	case hasFailed && stored.kind != "e":
 		return newUnverifiedError(fmt.Errorf("its evaluation fails with %.80q", err.Error()))
-	} else if hasErrorValue := err != nil; hasErrorValue || isSameValue(stored, result) {
-		return nil
+	case hasFailed || isSameValue(stored, result):
+		return nil //nolint:nilerr // The cached value is an error value too.
 	}
 	return fmt.Errorf("its formula yields %.40q, but has the stale value %.40q: %s, or %s",
 		result, stored.value, recalculationAdvice, replacementAdvice)
