@@ -255,9 +255,11 @@ func (f *randomFork) checkRecovery(t *testing.T, random *rand.Rand, sideIndex in
 	}
 	testnet.Must(node.Client.Pay(t.Context(), network.CooperativeKey, funding, nil))
 	// A return can wait for the payment of a member that runs later.
-	if members := random.Perm(randomMemberCount); !repayAll(t, node, directory, members) && !repayAll(t, node, directory, members) &&
-		!repayAll(t, node, directory, members) {
-		t.Error("transfers remain although every member has funds")
+	const maxRoundCount = 3
+	for round, members := 1, random.Perm(randomMemberCount); !repayAll(t, node, directory, members); round++ {
+		if round == maxRoundCount {
+			t.Fatalf("transfers remain after %d rounds although every member has funds", round)
+		}
 	}
 	paid, conflicts := f.checkPaidTransfers(t, node, sideIndex, height), readListedTransfers(directory+"/conflicting-transfers.csv")
 	for index, branch := range f.branches {
