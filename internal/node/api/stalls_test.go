@@ -85,7 +85,10 @@ func TestUnreadResponsesDoNotBlockOtherRequests(t *testing.T) {
 			testnet.Must(0, sendUnreadRequests(t, node, path, permitCount)(permitCount))
 			assertCode(t, serveRequest(node, http.MethodGet, "/healthz", ""), "")
 			for deadline := time.Now().Add(abortTimeout); ; time.Sleep(50 * time.Millisecond) {
-				response := testnet.Must(http.DefaultClient.Do(testnet.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, node.URL+path, nil))))
+				response, err := http.DefaultClient.Do(testnet.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, node.URL+path, nil)))
+				if err != nil {
+					t.Fatal(err)
+				}
 				if testnet.Must(0, response.Body.Close()); response.StatusCode == http.StatusOK {
 					return
 				} else if time.Now().After(deadline) {
