@@ -6,6 +6,6 @@
 
 **Cause.** Nothing checked an accepted transaction against a later registry.
 
-**Fix.** A waiting submission repeats the ledger's check every 4 blocks and at its timeout, and then gets the refusal that a new request would get. A lookup still says `pending` until the expiry, because the key can return.
+**Fix.** A waiting submission repeats the ledger's check every 4 blocks and at its timeout, and then gets the refusal that a new request would get. A lookup says `unknown`. Neither is final, because the key can return, and the mempool keeps the transaction until its expiry.
 
 **Test.** `TestAcceptedTransactionWhoseKeyIsReplacedIsRefused`.

@@ -101,4 +101,5 @@ func TestAcceptedTransactionWhoseKeyIsReplacedIsRefused(t *testing.T) {
 		f.FinalizeBlock()
 	}
 	apitest.AssertResults(t, (<-responses).Results, "!unauthorized_key")
+	f.assertStatus("a", time.Time{}, types.StatusUnknown)
 }

@@ -50,7 +50,7 @@ func (in *Ingress) Lookup(ctx context.Context, query *apitypes.LookupRequest) ([
 		return nil, err
 	}
 	// The table comes first: an ID that leaves it afterwards is then in history.
-	statuses := in.pending.readStatuses(digests)
+	statuses := in.readPendingStatuses(digests)
 	result, err := in.searchHistory(ctx, digests, func(coverage history.Coverage, _ int) bool {
 		return coverage.HasLocalIDs([]byte(query.Member))
 	})

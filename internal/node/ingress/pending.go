@@ -46,8 +46,10 @@ type outcome struct {
 // pendingID is shared by all submissions of one ID, and guarded by the table's mutex.
 type pendingID struct {
 	outcome
-	member string
-	weight int
+	// transaction is the last one that was accepted with the ID.
+	transaction *types.RawTransaction
+	member      string
+	weight      int
 	// expiryMilliseconds is the latest expiry among the ID's accepted transactions.
 	expiryMilliseconds int64
 	// checkedHeight is the height up to which history had no outcome at the last admission.
@@ -143,6 +145,8 @@ func (t *pendingTable) register(submissions group, checkedAt apitypes.AtBlock) b
 		s.at, s.checkedHeight, s.hasMissedBlocks = checkedAt, checkedAt.Height, false
 	}
 	var member string
+	var source *transaction
+	var raw *types.RawTransaction
 	for index, item := range undecided {
 		item.isExpired = checkedAt.BlockTime.After(item.transaction.raw.Expiry)
 		if item.pending = t.ids[item.digest]; item.pending != nil {
@@ -161,6 +165,11 @@ func (t *pendingTable) register(submissions group, checkedAt apitypes.AtBlock) b
 			item.pending.weight = max(1, len(item.transaction.raw.Bytes)/len(item.transaction.items)/bytesPerWeight)
 			t.weights.AddAmount(member, item.pending.weight)
 		}
+		if source != item.transaction {
+			// The copy lets the submission be freed.
+			source, raw = item.transaction, new(item.transaction.raw)
+		}
+		item.pending.transaction = raw
 		item.pending.expiryMilliseconds = max(item.pending.expiryMilliseconds, item.transaction.raw.Expiry.UnixMilli())
 	}
 	t.publishCounts()
@@ -212,11 +221,11 @@ func (t *pendingTable) waitForOutcomes(ctx context.Context, s *submission, timeo
 }
 
 // readStatuses returns the status that each ID has unless a later read of
-// history finds its outcome.
-func (t *pendingTable) readStatuses(digests []types.IDDigest) []types.Status {
+// history finds its outcome, and the indexes of the pending IDs by their transaction.
+func (t *pendingTable) readStatuses(digests []types.IDDigest) ([]types.Status, map[*types.RawTransaction][]int) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	statuses := make([]types.Status, len(digests))
+	statuses, indexesByTransaction := make([]types.Status, len(digests)), map[*types.RawTransaction][]int{}
 	for index, digest := range digests {
 		statuses[index] = types.StatusUnknown
 		for _, generation := range t.expired {
@@ -224,11 +233,12 @@ func (t *pendingTable) readStatuses(digests []types.IDDigest) []types.Status {
 				statuses[index] = types.StatusExpired
 			}
 		}
-		if t.ids[digest] != nil {
+		if entry := t.ids[digest]; entry != nil {
 			statuses[index] = types.StatusPending
+			indexesByTransaction[entry.transaction] = append(indexesByTransaction[entry.transaction], index)
 		}
 	}
-	return statuses
+	return statuses, indexesByTransaction
 }
 
 func (t *pendingTable) publishCounts() {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"marlowe.example/marrow/types"
 )
 
 // maxUncheckedBlocks separates the ledger checks of a transaction that stays pending.
@@ -30,7 +32,7 @@ func (in *Ingress) waitForAnswers(ctx context.Context, s *submission, deadline t
 }
 
 // reopenInvalidTransactions marks for another admission the pending transactions that the
-// ledger now refuses, as after a key change. The mempool drops those without a notification.
+// ledger now refuses, as after a key change. No block includes those, but the mempool keeps them.
 func (in *Ingress) reopenInvalidTransactions(s *submission) (hasReopened bool) {
 	for index := range s.transactions {
 		transaction := &s.transactions[index]
@@ -40,6 +42,20 @@ func (in *Ingress) reopenInvalidTransactions(s *submission) (hasReopened bool) {
 		}
 	}
 	return hasReopened
+}
+
+// readPendingStatuses is the table's readStatuses, with the status unknown for an ID whose transaction the ledger now refuses.
+func (in *Ingress) readPendingStatuses(digests []types.IDDigest) []types.Status {
+	statuses, indexesByTransaction := in.pending.readStatuses(digests)
+	for raw, indexes := range indexesByTransaction {
+		if in.config.Ledger.CheckTransaction(*raw) == nil {
+			continue
+		}
+		for _, index := range indexes {
+			statuses[index] = types.StatusUnknown
+		}
+	}
+	return statuses
 }
 
 // isTracked reports whether the item waits for an entry of the pending table.
