@@ -176,7 +176,7 @@ func checkSuccessorGenesis(t *testing.T, predecessor, successor *types.Genesis) 
 func checkPaymentFiles(t *testing.T, commonHeight uint64, keyFlag string) {
 	const statement = "marrow statement member0/* --csv"
 	writeSettledPayments(t, "before.csv", "firm4/node", 1, commonHeight)
-	if output := runProgram(t, cli.ExitFailure, "marrow pay --json before.csv"+keyFlag); !bytes.Contains(output, []byte("already used")) {
+	if output := runProgram(t, cli.ExitUnknownOutcome, "marrow pay --json before.csv"+keyFlag); !bytes.Contains(output, []byte("already used")) {
 		t.Errorf("the file from before the fork gives %s, expected that an ID is already used", output)
 	}
 	if count := bytes.Count(runProgram(t, 0, statement), []byte(",transfer,")); count != 0 {

@@ -25,7 +25,7 @@ func (in *Ingress) waitForAnswers(ctx context.Context, s *submission, deadline t
 			}
 		}
 		if s.checkedHeight = s.at.Height; ctx.Err() != nil || !time.Now().Before(deadline) {
-			return nil
+			break
 		}
 	}
 	return nil
