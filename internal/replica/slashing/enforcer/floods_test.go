@@ -125,3 +125,18 @@ func TestCensorsCannotReleaseAReplacedKey(t *testing.T) {
 	c.requireStatus(StatusNoDeposit, 0, nil, c.SignDoubleVote(1000, replaced), c.SignDoubleVote(1000, successor))
 	c.requirePenalties(successor)
 }
+
+// The deadline of 6 slots must also cover views that fail.
+func TestHalvesBehindAFloodArePenalizedWithinThreeViews(t *testing.T) {
+	const offender = 15
+	c := newCluster(t, 16)
+	c.network.Filter = func(message *looptest.Message) bool { return message.Kind != wire.KindStrayVotes }
+	c.floodNode(0, offender, "a", "b", "c", "d", "e")
+	c.floodNode(14, offender, "a", "b", "c", "d", "e")
+	c.runForSlots(4)
+	c.requireStatus(StatusStored, 0, c.signVote(5000, 6000, offender))
+	c.requireStatus(StatusStored, 14, c.signVote(5001, 6000, offender))
+	c.network.Filter = nil
+	c.runViews(3)
+	c.requirePenalties(offender)
+}

@@ -59,7 +59,7 @@ type submission struct {
 	// isClaim marks votes from a vote check that conflict with others, and isSought those for which the others
 	// are verified already.
 	isClaim, isSought bool
-	sender  sender
+	sender            sender
 }
 
 func newSubmissions(votes []types.Aggregate, evidence []types.Evidence) (submissions []*submission) {

@@ -75,10 +75,13 @@ type voteChecks struct {
 
 // scheduleVoteCheck takes a stored stray vote that from has shown.
 func (e *Enforcer) scheduleVoteCheck(from sender, votes *types.Aggregate, isQueued bool) {
-	if c := &e.voteChecks; isQueued {
+	c := &e.voteChecks
+	switch hasBacklog := len(e.pending.StrayVotes) > types.MaxStrayVotesPerBlock; {
+	case !isQueued, hasBacklog && from.client != "":
+		// No block will record the vote soon, so its check starts after the next one.
+		c.unsent.Push(from, checkedVotes{*votes, isQueued})
+	default:
 		c.recent[from] = append(c.recent[from], waitingVotes{checkedVotes{*votes, true}, e.registry.Height + 1 + overdueBlocks})
-	} else {
-		c.unsent.Push(from, checkedVotes{*votes, false})
 	}
 }
 
