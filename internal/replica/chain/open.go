@@ -17,11 +17,17 @@ const longReplayBlocks = 1024
 
 // Open brings state, which is newly opened, to the store's tip: it restores the
 // newest intact snapshot and replays the blocks after it. The tip is lowered
-// below a damaged block, which sync then fetches again. It blocks. From then on, the
-// chain calls onChange after a block has become held or final.
+// below a damaged block, which sync then fetches again, or the next Open tries again. It blocks.
+// From then on, the chain calls onChange after a block has become held or final.
 func Open(ctx *loop.Context, blocks *blockstore.Store, state *ledger.Ledger, onChange func()) (*Chain, error) {
 	c := &Chain{ctx: ctx, store: blocks, ledger: state, onChange: onChange}
-	base := c.restoreBase()
+	if err := blocks.RestoreFormerTip(); err != nil {
+		return nil, err
+	}
+	base, err := c.restoreBase()
+	if err != nil {
+		return nil, err
+	}
 	if blockCount := blocks.Tip().Header.Height - base.block.Header.Height; blockCount > longReplayBlocks {
 		ctx.Logger.Warn("no recent snapshot is usable, so the node replays its blocks before it starts", "block_count", blockCount)
 	}
@@ -49,17 +55,20 @@ func newBase(header *types.Header, registry *ledger.Registry, endedSet *types.Va
 	return &candidate{block: &types.Block{Header: *header}, hash: header.Hash(), set: cmp.Or(endedSet, registry.EndedSet, registry.Set), registry: registry}
 }
 
-// restoreBase gives the ledger the newest usable snapshot, or else the genesis state.
-func (c *Chain) restoreBase() *candidate {
+// restoreBase gives the ledger the newest intact snapshot, or else the genesis state.
+// It refuses a snapshot that is not damaged and yet cannot be read, such as a newer release's.
+func (c *Chain) restoreBase() (*candidate, error) {
 	for _, height := range slices.Backward(c.store.ListSnapshots()) {
 		restored, err := c.restoreSnapshot(height)
 		if err == nil {
-			return restored
+			return restored, nil
+		} else if !errors.Is(err, blockstore.ErrNotFound) && !errors.Is(err, ledger.ErrSnapshotMismatch) {
+			return nil, fmt.Errorf("restore the snapshot of height %d: %w", height, err)
 		}
 		c.ctx.Logger.Warn("snapshot is not usable", "height", height, "error", err)
 	}
 	c.ledger.LoadGenesis()
-	return newBase(new(c.ctx.Genesis.Header()), c.ledger.Registry(), nil)
+	return newBase(new(c.ctx.Genesis.Header()), c.ledger.Registry(), nil), nil
 }
 
 // readEndedSet returns newBase's endedSet. A state without ledger.ProofState holds
@@ -83,9 +92,8 @@ func (c *Chain) readEndedSet(header *types.Header) (*types.ValidatorSet, error) 
 
 // restoreSnapshot leaves the ledger unchanged when it fails.
 func (c *Chain) restoreSnapshot(height uint64) (*candidate, error) {
-	manifest, manifestErr := c.store.ReadSnapshotManifest(height)
-	root, rootErr := c.store.ReadSnapshotRoot(height)
-	if err := errors.Join(manifestErr, rootErr); err != nil {
+	manifest, err := c.store.ReadSnapshotManifest(height)
+	if err != nil {
 		return nil, err
 	}
 	endedSet, err := c.readEndedSet(&manifest.Finality.Header)
@@ -97,7 +105,7 @@ func (c *Chain) restoreSnapshot(height uint64) (*candidate, error) {
 		return nil, err
 	}
 	defer reader.Close()
-	if err := c.ledger.Restore(reader, root); err != nil {
+	if err := c.ledger.Restore(reader, manifest.Root); err != nil {
 		return nil, err
 	}
 	return newBase(&manifest.Finality.Header, c.ledger.Registry(), endedSet), nil

@@ -9,7 +9,7 @@ import (
 // Each format has its own version. A change of its bytes raises that version and
 // adds an entry to its Migrations.
 var (
-	checkpointFormat = recordlog.Format{Name: "marrow-checkpoint", Version: 1}
+	checkpointFormat = recordlog.Format{Name: "marrow-checkpoint", Version: 1, IsReplaceable: true}
 	snapshotFormat   = recordlog.Format{
 		Name: "marrow-snapshot", Version: 2, Migrations: map[uint32]recordlog.Migration{1: nil},
 	}
@@ -17,7 +17,7 @@ var (
 	stateFormat = recordlog.Format{Name: "marrow-state", Version: 1}
 	// Other files hold the locations of a block log's records, so its migrations must
 	// be nil: a new version adds record types.
-	blockLogFormat = recordlog.Format{Name: "network", Version: 1}
+	blockLogFormat = recordlog.Format{Name: "network", Version: 1, IsReplaceable: true}
 )
 
 // indexEntryVersion is stored in each entry, because entries are overwritten singly.

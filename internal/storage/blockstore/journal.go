@@ -92,7 +92,7 @@ func (s *Store) Sync() error {
 }
 
 // RewindTo durably lowers the tip to the highest block, at or below height, with
-// its own finalizing certificate or a snapshot, or else to genesis.
+// its own finalizing certificate or a snapshot, or else to genesis. RestoreFormerTip undoes it.
 func (s *Store) RewindTo(height uint64) error {
 	s.journalMutex.Lock()
 	defer s.journalMutex.Unlock()
@@ -100,6 +100,12 @@ func (s *Store) RewindTo(height uint64) error {
 		return s.Err()
 	}
 	finality, err := s.findRewindTarget(height)
+	if err == nil {
+		err = s.WriteCheckpoint()
+	}
+	if err == nil {
+		err = s.runWrite(s.saveFormerCheckpoint)
+	}
 	if err != nil {
 		return err
 	}

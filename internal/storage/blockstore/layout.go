@@ -22,6 +22,8 @@ const (
 	blocksDirectory    = "blocks"
 	snapshotsDirectory = "snapshots"
 	checkpointName     = "checkpoint"
+	// formerCheckpointName is the checkpoint from before a start that has lowered the tip.
+	formerCheckpointName = "former-checkpoint"
 )
 
 // fileKind is the content of a file in blocksDirectory. Zero means no file.

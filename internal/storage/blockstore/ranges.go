@@ -20,6 +20,14 @@ func (s rangeSet) removeRange(first, last uint64) rangeSet {
 	return limitRanges(interval.Set(s).Remove(interval.New(first, last)))
 }
 
+// addFrom adds the numbers of other from first on.
+func (s rangeSet) addFrom(other rangeSet, first uint64) rangeSet {
+	for _, added := range other {
+		s = s.addRange(max(added.First, first), added.Last)
+	}
+	return s
+}
+
 // limitRanges joins the two lowest ranges of a set that exceeds maxRanges.
 func limitRanges(set interval.Set) rangeSet {
 	if len(set) > maxRanges {

@@ -16,17 +16,24 @@ type recovery struct {
 	// hasNoCheckpoint lets the tip skip heights, because the scan then does not
 	// start at a known tip.
 	hasNoCheckpoint bool
+	// isFormer is set for the recovery from the former checkpoint.
+	isFormer bool
 	// isIntact has the body records that the scan has verified.
 	isIntact map[recordRef]bool
 }
 
-func loadStore(files layout, genesis *types.Genesis) (*Store, error) {
+func newRecovery(files layout, genesisHeader *types.Header) *recovery {
 	s := &Store{
-		layout: files, genesisHeader: genesis.Header(), snapshotLeases: map[uint64]uint64{},
-		pendingEntries: map[indexKey]indexEntry{},
-		slotDuration:   genesis.SlotDuration(),
+		layout: files, genesisHeader: *genesisHeader, snapshotLeases: map[uint64]uint64{},
+		pendingEntries: map[indexKey]indexEntry{}, unreadableSnapshots: map[uint64]bool{},
 	}
-	r := recovery{Store: s, isIntact: map[recordRef]bool{}}
+	return &recovery{Store: s, isIntact: map[recordRef]bool{}}
+}
+
+func loadStore(files layout, genesis *types.Genesis) (*Store, error) {
+	r := newRecovery(files, new(genesis.Header()))
+	s := r.Store
+	s.slotDuration = genesis.SlotDuration()
 	// Beside a running node, this order lists no snapshot above the tip.
 	var err error
 	if s.snapshotHeights, err = s.listFileNumbers(snapshotsDirectory, snapshotExtension); err == nil {
@@ -49,20 +56,38 @@ func (s *Store) CheckTip() error {
 		return fmt.Errorf("the block store's checkpoint is missing or damaged, so blocks after height %d may be lost", tipHeight)
 	} else if len(snapshots) > 0 && snapshots[len(snapshots)-1] > tipHeight {
 		return fmt.Errorf("the block store has a snapshot of height %d, but lacks the blocks after height %d", snapshots[len(snapshots)-1], tipHeight)
+	} else if s.hadUnreadableJournal {
+		return fmt.Errorf("the block store's journal has unreadable sectors, so blocks after height %d may be lost", tipHeight)
 	}
-	return nil
+	former, err := s.loadFormerState()
+	if former != nil && former.state.tip.Header.Height > tipHeight {
+		return fmt.Errorf("the block store once had height %d, but lacks the blocks after height %d", former.state.tip.Header.Height, tipHeight)
+	}
+	return err
+}
+
+// readCheckpointFile returns nil for a file that is absent or damaged.
+func (s *Store) readCheckpointFile(name string) (*checkpoint, error) {
+	stored := new(checkpoint)
+	payload, err := recordlog.ReadFile(s.fs, s.joinPath(blocksDirectory, name), checkpointFormat)
+	if err == nil {
+		err = decodeStored(payload, stored)
+	}
+	if err == nil && stored.genesisHash != s.genesisHash {
+		return nil, fmt.Errorf("data belongs to another network: its genesis hash is %v, expected %v", stored.genesisHash, s.genesisHash)
+	}
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrDamaged) {
+		return nil, nil
+	}
+	return stored, err
 }
 
 func (r *recovery) loadCheckpoint() error {
-	payload, err := recordlog.ReadFile(r.fs, r.joinPath(blocksDirectory, checkpointName), checkpointFormat)
-	if err == nil {
-		err = decodeStored(payload, &r.state)
-	}
-	if err == nil && r.state.genesisHash != r.genesisHash {
-		return fmt.Errorf("data belongs to another network: its genesis hash is %v, expected %v", r.state.genesisHash, r.genesisHash)
-	}
-	if !errors.Is(err, os.ErrNotExist) && !errors.Is(err, ErrDamaged) {
+	if stored, err := r.readCheckpointFile(checkpointName); err != nil {
 		return err
+	} else if stored != nil {
+		r.state = *stored
+		return nil
 	}
 	r.hasNoCheckpoint = true
 	r.state = checkpoint{genesisHash: r.genesisHash, tip: types.Justification{Header: r.genesisHeader}}
@@ -93,12 +118,19 @@ func (r *recovery) replayJournals() error {
 		if step == 0 {
 			offset = r.state.journalOffset
 		}
+		if r.isFormer {
+			log.AdoptMarker(offset)
+		}
 		err = log.Scan(offset, func(location recordlog.Location, payload []byte) error {
 			r.applyRecord(recordRef{file: file, location: location}, payload)
 			return nil
 		})
 		if err := errors.Join(err, log.Close()); err != nil {
 			return err
+		}
+		// The whole disk may be failing, and nothing would lead back to the real tip.
+		if r.hadUnreadableJournal = r.hadUnreadableJournal || log.HasMediaError(); r.hadUnreadableJournal && r.hasNoCheckpoint {
+			return fmt.Errorf("%s has unreadable sectors, and there is no intact checkpoint: repair the disk, or delete that file to fetch its blocks from peers", r.getPath(file))
 		}
 	}
 	return nil

@@ -62,12 +62,18 @@ func (l *layout) removeTemporarySnapshots() error {
 	return err
 }
 
-// ListSnapshots returns the ascending heights of the snapshots up to the tip.
+// ListSnapshots returns the ascending heights of the readable snapshots up to the tip.
 func (s *Store) ListSnapshots() []uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	count, _ := slices.BinarySearch(s.snapshotHeights, s.state.tip.Header.Height+1)
-	return slices.Clone(s.snapshotHeights[:count])
+	return slices.DeleteFunc(slices.Clone(s.snapshotHeights[:count]), func(height uint64) bool { return s.unreadableSnapshots[height] })
+}
+
+// listSnapshotFiles is ListSnapshots with the unreadable ones and those above the tip.
+func (s *Store) listSnapshotFiles() (heights []uint64) {
+	s.runLocked(func() { heights = slices.Clone(s.snapshotHeights) })
+	return heights
 }
 
 // DeleteSnapshot removes the snapshot at height, if there is one.
@@ -75,6 +81,7 @@ func (s *Store) DeleteSnapshot(height uint64) error {
 	s.runLocked(func() {
 		s.snapshotHeights = slices.DeleteFunc(s.snapshotHeights, func(other uint64) bool { return other == height })
 		delete(s.snapshotLeases, height)
+		delete(s.unreadableSnapshots, height)
 	})
 	if err := s.Err(); err != nil {
 		return err
@@ -83,8 +90,13 @@ func (s *Store) DeleteSnapshot(height uint64) error {
 }
 
 // handleSnapshotError deletes the snapshot at height if err shows that it is
-// absent or damaged, and then returns an error that matches ErrNotFound.
+// absent or damaged, and then returns an error that matches ErrNotFound. After
+// a media error it does the same, but keeps the file until a newer snapshot exists.
 func (s *Store) handleSnapshotError(height uint64, err error) error {
+	if recordlog.IsMediaError(err) {
+		s.runLocked(func() { s.unreadableSnapshots[height] = true })
+		return fmt.Errorf("snapshot %d: %w", height, wrapNotFound(err))
+	}
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrDamaged) {
 		return errors.Join(fmt.Errorf("snapshot %d: %w", height, wrapNotFound(err)), s.DeleteSnapshot(height))
 	}
@@ -95,6 +107,10 @@ func (s *Store) openSnapshot(height uint64) (*snapshotReader, error) {
 	if !slices.Contains(s.ListSnapshots(), height) {
 		return nil, fmt.Errorf("snapshot %d: %w", height, ErrNotFound)
 	}
+	return s.openSnapshotFile(height)
+}
+
+func (s *Store) openSnapshotFile(height uint64) (*snapshotReader, error) {
 	log, err := recordlog.OpenReadOnly(s.fs, s.getSnapshotPath(height), snapshotFormat)
 	if err != nil {
 		return nil, s.handleSnapshotError(height, err)

@@ -15,15 +15,20 @@ func (l *layout) getPackPath(number uint64) string {
 	return l.joinPath(snapshotsDirectory, formatFileName(number, packExtension))
 }
 
-// listExtents returns nil for a snapshot that is absent, damaged or above the tip.
-func (s *Store) listExtents(height uint64) (extentList, error) {
-	reader, err := s.openSnapshot(height)
-	if errors.Is(err, ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+// listExtents returns the extents of every snapshot file by height. isComplete is false after a media error.
+func (s *Store) listExtents() (byHeight map[uint64]extentList, isComplete bool, _ error) {
+	byHeight, isComplete = map[uint64]extentList{}, true
+	for _, height := range s.listSnapshotFiles() {
+		reader, err := s.openSnapshotFile(height)
+		if err == nil {
+			byHeight[height], err = reader.extents, reader.Close()
+		}
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return nil, false, err
+		}
+		isComplete = isComplete && !recordlog.IsMediaError(err)
 	}
-	return reader.extents, reader.Close()
+	return byHeight, isComplete, nil
 }
 
 func (l extentList) usesPack(number uint64) bool {
@@ -35,11 +40,11 @@ func (s *Store) deleteUnusedPacks() error {
 	if err != nil || len(unused) == 0 {
 		return err
 	}
-	for _, height := range s.ListSnapshots() {
-		extents, err := s.listExtents(height)
-		if err != nil {
-			return err
-		}
+	byHeight, isComplete, err := s.listExtents()
+	if !isComplete {
+		return err
+	}
+	for _, extents := range byHeight {
 		unused = slices.DeleteFunc(unused, extents.usesPack)
 	}
 	for _, number := range unused {
@@ -66,12 +71,19 @@ func (w *packWriter) findReusable() error {
 	if len(packs) > 0 {
 		w.packNumber = max(w.packNumber, slices.Max(packs)+1)
 	}
+	byHeight, _, err := w.store.listExtents()
+	if err != nil {
+		return err
+	}
+	// The number of a lost pack is not reused while a snapshot refers to it.
+	for _, extents := range byHeight {
+		for _, part := range extents {
+			w.packNumber = max(w.packNumber, part.pack+1)
+		}
+	}
 	heights := w.store.ListSnapshots()
 	for index, height := range slices.Backward(heights) {
-		extents, err := w.store.listExtents(height)
-		if err != nil {
-			return err
-		}
+		extents := byHeight[height]
 		if index == len(heights)-1 {
 			packs = slices.DeleteFunc(packs, extents.usesPack)
 		}

@@ -72,12 +72,13 @@ func (s *Store) WriteSnapshot(height uint64, root types.Hash, state io.WriterTo)
 func (s *Store) deleteOldSnapshots() error {
 	var err error
 	keptCount := 0
-	for _, height := range slices.Backward(s.ListSnapshots()) {
+	readable := s.ListSnapshots()
+	for _, height := range slices.Backward(s.listSnapshotFiles()) {
 		var isLeased bool
 		s.runLocked(func() { isLeased = s.snapshotLeases[height] > s.state.tip.Header.Height })
-		if keptCount < retainedSnapshotCount || (isLeased && keptCount < maxSnapshotCount) {
+		if slices.Contains(readable, height) && (keptCount < retainedSnapshotCount || (isLeased && keptCount < maxSnapshotCount)) {
 			keptCount++
-		} else {
+		} else if keptCount > 0 {
 			err = errors.Join(err, s.DeleteSnapshot(height))
 		}
 	}
@@ -163,6 +164,7 @@ func (w *SnapshotWriter) commitFile() error {
 		return err
 	}
 	s.runLocked(func() {
+		delete(s.unreadableSnapshots, height)
 		if index, isListed := slices.BinarySearch(s.snapshotHeights, height); !isListed {
 			s.snapshotHeights = slices.Insert(s.snapshotHeights, index, height)
 		}

@@ -57,10 +57,14 @@ type Store struct {
 	snapshotHeights   []uint64
 	// snapshotLeases has the tip height at which the lease of each snapshot ends.
 	snapshotLeases map[uint64]uint64
-	err            error
+	// unreadableSnapshots have had a media error. That can be temporary, so their files stay.
+	unreadableSnapshots map[uint64]bool
+	err                 error
 
 	// hadNoCheckpoint is set if the store was opened without an intact checkpoint.
 	hadNoCheckpoint bool
+	// hadUnreadableJournal is set if recovery has skipped sectors with a media error.
+	hadUnreadableJournal bool
 }
 
 // Open opens or creates the store in directory. It refuses the data of another
@@ -100,6 +104,11 @@ func openStore(files layout, genesis *types.Genesis) (*Store, error) {
 	}
 	if err := s.removeTemporarySnapshots(); err != nil {
 		return nil, err
+	}
+	if s.hadUnreadableJournal {
+		if err := s.saveFormerCheckpoint(); err != nil {
+			return nil, err
+		}
 	}
 	// A killed process leaves records that are not durable yet.
 	for _, file := range s.replayedJournals {

@@ -15,7 +15,7 @@ import (
 // damagedBlocksName is a file that keeps the status true across a restart.
 const damagedBlocksName = "damaged-blocks"
 
-var damagedBlocksFormat = recordlog.Format{Name: "marrow-damaged-blocks", Version: 1}
+var damagedBlocksFormat = recordlog.Format{Name: "marrow-damaged-blocks", Version: 1, IsReplaceable: true}
 
 // damagedBlocks has the archived heights whose objects a read has found absent or damaged. It
 // is safe for concurrent use.

@@ -93,9 +93,9 @@ func (x *Index) dropSegmentsWithoutIDs() {
 }
 
 // dropHeightsAbove is called within editManifest. ID runs can keep records of higher
-// heights, which lookups compare with the blocks like all others.
+// heights, which lookups compare with the blocks like all others. The ID lists stay.
 func (x *Index) dropHeightsAbove(height uint64) {
-	for _, kind := range []family{familySegments, familyIDLists, familyArchived} {
+	for _, kind := range []family{familySegments, familyArchived} {
 		x.dropRuns(kind, func(listed *run) bool { return listed.heights.Last > height })
 	}
 	for _, kind := range []family{familyIDs, familyMemberIDs} {

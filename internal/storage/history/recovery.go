@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/storage/archive"
 	"marlowe.example/marrow/internal/storage/history/table"
 	"marlowe.example/marrow/internal/storage/recordlog"
@@ -27,6 +28,10 @@ func (x *Index) recoverFiles() error {
 	unlisted, err := x.fs.List(x.directory)
 	if err == nil {
 		x.manifest, err = readManifest(x.fs, x.directory, genesisHash, x.options.Logger)
+		// The error can be temporary, and the tables of pruned blocks cannot be rebuilt.
+		if recordlog.IsMediaError(err) && x.coverage.PrunedHeight == 0 {
+			err = nil
+		}
 	}
 	if err != nil {
 		return err
@@ -34,15 +39,18 @@ func (x *Index) recoverFiles() error {
 	if x.manifest == nil {
 		x.manifest = &manifest{genesisHash: genesisHash, hasher: idHasher{x.drawRandom(), x.drawRandom()}}
 	}
-	verifiedHeight := x.findVerifiedHeight()
+	verifiedHeight, hasConflict := x.findVerifiedHeight()
 	x.editManifest(func() {
-		x.dropHeightsAbove(verifiedHeight)
+		// A store that has lost blocks gets the same ones again, but not the bodies that all peers have pruned.
+		if x.dropHeightsAbove(verifiedHeight); hasConflict {
+			x.dropRuns(familyIDLists, func(listed *run) bool { return listed.heights.Last > verifiedHeight })
+		}
 		x.dropSegmentsWithoutIDs()
 	})
 	for _, listed := range slices.Concat(x.manifest.runs[:familyArchived]...) {
 		unlisted = slices.DeleteFunc(unlisted, func(name string) bool { return name == formatTableName(listed.fileID) })
 		// Other errors, such as too many open files, are temporary.
-		if err := x.openRun(listed); errors.Is(err, os.ErrNotExist) || x.isUnreadable(listed, err) {
+		if err := x.openRun(listed); errors.Is(err, os.ErrNotExist) || x.isUnreadable(listed, err) || (recordlog.IsMediaError(err) && x.canRebuild(listed)) {
 			x.discardRun(listed, err)
 		} else if err != nil {
 			return err
@@ -57,9 +65,9 @@ func (x *Index) recoverFiles() error {
 	return nil
 }
 
-// readManifest returns the first intact copy of the manifest, or else nil.
+// readManifest returns the first intact copy of the manifest, or else nil and any media error.
 // It refuses a newer version, whose IDs of pruned blocks may be irreplaceable.
-func readManifest(fs vfs.FS, directory string, genesisHash types.Hash, logger *slog.Logger) (*manifest, error) {
+func readManifest(fs vfs.FS, directory string, genesisHash types.Hash, logger *slog.Logger) (_ *manifest, mediaErr error) {
 	for _, name := range manifestNames {
 		encoded, err := recordlog.ReadFile(fs, fs.PathJoin(directory, name), manifestFormat)
 		stored := new(manifest)
@@ -68,6 +76,8 @@ func readManifest(fs vfs.FS, directory string, genesisHash types.Hash, logger *s
 			continue
 		case err == nil:
 			err = codec.Decode(encoded, stored)
+		case recordlog.IsMediaError(err):
+			mediaErr = err
 		case !errors.Is(err, recordlog.ErrDamaged):
 			return nil, err
 		}
@@ -79,34 +89,45 @@ func readManifest(fs vfs.FS, directory string, genesisHash types.Hash, logger *s
 		}
 		logger.Warn("a manifest of the history index is unusable", "name", name, "error", err)
 	}
-	return nil, nil
+	return nil, mediaErr
 }
 
 // findVerifiedHeight returns the height up to which the index describes the store's
 // blocks. The hash chain vouches for everything below a segment whose last block matches.
-func (x *Index) findVerifiedHeight() uint64 {
+// hasConflict tells that the store has another block than the index.
+func (x *Index) findVerifiedHeight() (_ uint64, hasConflict bool) {
 	// A migrated manifest has no segments to compare.
 	fallbackHeight := x.coverage.Height
 	for _, segment := range slices.Backward(x.manifest.runs[familySegments]) {
 		// Blocks are pruned only after their IDs were indexed from the same store.
 		fallbackHeight = min(fallbackHeight, x.coverage.PrunedHeight)
 		if header, err := x.source.ReadHeader(segment.heights.Last); err == nil && header.Hash() == segment.lastHash {
-			return max(segment.heights.Last, fallbackHeight)
+			return max(segment.heights.Last, fallbackHeight), hasConflict
 		} else if err == nil {
-			fallbackHeight = 0
+			fallbackHeight, hasConflict = 0, true
 		}
 	}
-	return fallbackHeight
+	return fallbackHeight, hasConflict
 }
 
 // isUnreadable reports whether err shows that r has damage that parity cannot repair. An
-// I/O error can be temporary, so it counts only if the store has the blocks to rebuild r.
+// I/O error can be temporary, so it counts only if the node can rebuild r.
 func (x *Index) isUnreadable(r *run, err error) bool {
 	failure, isReadError := errors.AsType[*table.ReadError](err)
 	if !isReadError || failure.FileID != r.fileID {
 		return false
 	}
-	return errors.Is(err, recordlog.ErrDamaged) || r.hashedIDs.RecordCount == 0 || r.heights.First > x.source.PrunedHeight()
+	isStored := r.heights.First > x.source.PrunedHeight()
+	return errors.Is(err, recordlog.ErrDamaged) || (x.canRebuild(r) && (isStored || r.hashedIDs.RecordCount == 0 || recordlog.IsMediaError(err)))
+}
+
+// canRebuild reports whether the store, the ID lists or the archive have the content of r.
+func (x *Index) canRebuild(r *run) bool {
+	pruned := r.heights.Intersect(interval.New(1, x.source.PrunedHeight()))
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	lists := x.manifest.runs[familyIDLists]
+	return !slices.Contains(lists, r) && (r.hashedIDs.RecordCount == 0 || listHeights(lists).Add(x.archived...).Covers(pruned))
 }
 
 // checkDamage returns err, after it has started the repair of those of runs that err concerns.

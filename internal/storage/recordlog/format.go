@@ -25,6 +25,9 @@ type Format struct {
 	// means that the version's records are valid unchanged, and keep their Locations.
 	// Reads of a read-only file convert each payload. Open converts the file.
 	Migrations map[uint32]Migration
+	// IsReplaceable makes unreadable sectors read as damaged ranges. Set it only if the
+	// records can be derived or fetched again, since a Scan skips them.
+	IsReplaceable bool
 }
 
 // Migrate converts a payload from version to f.Version.

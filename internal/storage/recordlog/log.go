@@ -80,6 +80,9 @@ func OpenReadOnly(fs vfs.FS, path string, format Format) (*Log, error) {
 
 // newLog takes ownership of file. All writes return writeErr unless it is nil.
 func newLog(file vfs.File, path string, format Format, writeErr error) (*Log, error) {
+	if format.IsReplaceable {
+		file = &zeroFillingFile{File: file}
+	}
 	// The file counts as dirty, because a killed process leaves unsynced pages.
 	log := &Log{file: file, path: path, format: format, isDirty: true, err: writeErr}
 	info, err := file.Stat()

@@ -28,6 +28,14 @@ func (l *Log) Scan(offset uint64, visit func(Location, []byte) error) error {
 	return nil
 }
 
+// AdoptMarker makes Scan of a read-only Log expect the marker of the record that starts at offset, if
+// that is intact. An Open that cannot read the file's first page gives later records another marker.
+func (l *Log) AdoptMarker(offset uint64) {
+	if _, record, err := readRecordAt(l.file, max(offset, FirstOffset), l.size); err == nil {
+		l.marker = marker(record)
+	}
+}
+
 // findMarker returns the offset of the first marker at or after offset, or the
 // file's size.
 func (l *Log) findMarker(offset uint64) (uint64, error) {

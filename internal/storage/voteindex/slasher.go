@@ -103,7 +103,7 @@ func (s *Slasher) openFile(name string, version uint32) (*recordlog.Log, error) 
 }
 
 func getFormat(name string, version uint32) recordlog.Format {
-	return recordlog.Format{Name: "slasher-" + name, Version: version}
+	return recordlog.Format{Name: "slasher-" + name, Version: version, IsReplaceable: name == manifestName || name == pagesName}
 }
 
 // Votes returns the vote log.
