@@ -31,7 +31,15 @@ No timeout and no comparison of the disks' ages separates them, and neither does
 
 ## Cost
 
-A launch, or a reboot of two thirds of the stake, waits for the last validator, and a Byzantine one can hold it until operators confirm. COSTS
+A launch, or a reboot of two thirds of the stake, waits for the last validator, and a Byzantine one can hold it until operators confirm.
+`scenarios/256/power-cut.toml` ran alternately on 32 idle cores, three times each:
+
+| Median and range, in slots | Commit 3c61a0d | Without the head count |
+| --- | --- | --- |
+| Longest gap, including the outage of 4 slots | 6.91 (6.81 to 7.68) | 7.09 (7.03 to 7.28) |
+| Longest time in `recovering` | 2.72 (2.71 to 2.74) | 3.20 (3.14 to 3.78) |
+
+On a machine that other work overloaded several times over, one run with the fix left 12% of the transfers without a receipt at its end. The old commit was not run there.
 
 ## Tests
 

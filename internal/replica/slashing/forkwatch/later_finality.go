@@ -24,7 +24,7 @@ func (w *Watcher) FetchLaterFinality(call Call, done func(*types.Justification))
 		}
 		proof := &answer.branch.Proof
 		w.ctx.RunChecked(loop.LaneUnsolicited, func() error { return proof.Verify(w.ctx.Scheme, w.ctx.GenesisHash, set) }, func(err error) {
-			if err != nil || proof.Header.Height < query.branchHeight {
+			if err != nil || proof.ProvenHeader().Height != query.branchHeight {
 				done(nil)
 			} else {
 				done(&proof.Justification)
