@@ -17,8 +17,8 @@ func (n *node) openHistory(inheritedIDs *usedids.Set) (*history.Index, error) {
 	n.exchange = &blockExchange{ctx: r.Context, resolver: r.Resolver, listPeers: r.Peers.ListConnected}
 	options := history.Options{
 		Yield: n.yieldToConsensus, Logger: n.options.Logger, InheritedIDs: inheritedIDs,
-		FetchBlock: n.fetchArchivedBlock,
-		Retention:  config.Retention.Duration, Archive: remote, GetMember: n.findOwnMember,
+		FetchBlock: n.fetchArchivedBlock, RestoreBody: r.Store.RestoreBody,
+		Retention: config.Retention.Duration, Archive: remote, GetMember: n.findOwnMember,
 		// A validator looks up the IDs of every block that it approves.
 		KeepsAllIDs: config.KeepsAllIDs || n.home.ValidatorKey != nil,
 	}

@@ -114,11 +114,7 @@ func (in *Ingress) confirmRefusals(ctx context.Context, submissions group, at ap
 // checkHistory sets the outcomes of the items whose IDs have one, and returns the last block that it covered.
 func (in *Ingress) checkHistory(ctx context.Context, submissions group) (apitypes.AtBlock, error) {
 	undecided := submissions.listUndecided()
-	digests := make([]types.IDDigest, len(undecided))
-	for index, item := range undecided {
-		digests[index] = item.digest
-	}
-	result, err := in.searchHistory(ctx, digests, func(coverage history.Coverage, index int) bool {
+	result, err := in.searchHistory(ctx, listItemDigests(undecided), func(coverage history.Coverage, index int) bool {
 		item := undecided[index]
 		return item.unusedHeight >= coverage.MissingIDHeight || coverage.HasLocalIDs(item.transaction.raw.Member)
 	})

@@ -1,5 +1,7 @@
 package ingress
 
+import "slices"
+
 // maxExcessQueuedBytes may wait for admission beyond what the quota has left.
 const maxExcessQueuedBytes = 256 << 10
 
@@ -48,6 +50,10 @@ func (in *Ingress) refuseOverQuota(submissions group) {
 	transactions, digests := in.pending.listOverQuota(submissions, in.config.Quota)
 	if len(transactions) == 0 {
 		return
+	}
+	// These are repeats, and their lookups would wait for the archive.
+	for _, index := range slices.Backward(in.config.History.MatchArchivedIDs(digests)) {
+		transactions, digests = slices.Delete(transactions, index, index+1), slices.Delete(digests, index, index+1)
 	}
 	positions, _, err := in.config.History.FindOutcomes(digests)
 	if err != nil {

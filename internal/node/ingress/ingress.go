@@ -53,6 +53,7 @@ type History interface {
 	ReadIDPage(request history.IDPageRequest) ([]byte, error)
 	ImportIDPage(fetchPage func(history.IDPageRequest) ([]byte, error)) (hasProgress bool, err error)
 	FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error)
+	MatchArchivedIDs(ids []types.IDDigest) (indexes []int)
 	FindOutcomesWithArchive(ctx context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error)
 	ReadOutcomes(positions []history.Position) ([]history.Outcome, error)
 	ReadReceipts(positions []history.Position) ([]*types.Receipt, error)
@@ -138,6 +139,7 @@ func (in *Ingress) Run(ctx context.Context) {
 			in.ApplyBlock(finalized)
 			if in.hasLocalIDs() {
 				in.hasRemoteIDs.Store(false)
+				probes.TryGo(func() error { return in.CopyMissingIDs(ctx) })
 			} else {
 				probes.TryGo(func() error { return errors.Join(in.probeRemoteIDs(ctx), in.CopyMissingIDs(ctx)) })
 			}

@@ -168,6 +168,10 @@ func (in *Ingress) admitGroup(ctx context.Context, submissions group) {
 	if len(remote) > 0 {
 		admitSeparately(remote)
 	}
+	local, archived := local.splitByArchivedIDs(in.config.History)
+	for _, s := range archived {
+		admitSeparately(group{s})
+	}
 	if len(local) == 0 {
 		return
 	}

@@ -166,6 +166,34 @@ func (g group) listUndecided() []*item {
 	return undecided
 }
 
+// splitByArchivedIDs separates the submissions that repeat an ID whose outcome is in the archive.
+func (g group) splitByArchivedIDs(index History) (others, archived group) {
+	undecided := g.listUndecided()
+	isArchived := map[*transaction]bool{}
+	for _, itemIndex := range index.MatchArchivedIDs(listItemDigests(undecided)) {
+		isArchived[undecided[itemIndex].transaction] = true
+	}
+	if len(isArchived) == 0 {
+		return g, nil
+	}
+	for _, s := range g {
+		if slices.ContainsFunc(s.items, func(item item) bool { return isArchived[item.transaction] }) {
+			archived = append(archived, s)
+		} else {
+			others = append(others, s)
+		}
+	}
+	return others, archived
+}
+
+func listItemDigests(items []*item) []types.IDDigest {
+	digests := make([]types.IDDigest, len(items))
+	for index, item := range items {
+		digests[index] = item.digest
+	}
+	return digests
+}
+
 // splitByLocalIDs separates the submissions whose ID checks need the archive or peers.
 func (g group) splitByLocalIDs(coverage history.Coverage) (local, remote group) {
 	if coverage.MissingIDHeight == 0 {

@@ -81,6 +81,18 @@ func (s *Store) AppendHistory(blocks []HistoryBlock, eras []types.EraProof) erro
 	return s.runWrite(func() error { return s.appendHistory(blocks, eras) })
 }
 
+// RestoreBody is AppendHistory for one block whose header is stored. It keeps the stored finality proof.
+func (s *Store) RestoreBody(block *types.Block) error {
+	restored := HistoryBlock{Block: block}
+	proof, err := readIndexed(s, newHeightKey(block.Header.Height), (*fileReader).readFinality)
+	if proof != nil {
+		restored.Certificates = proof.Finality.Certificates
+	} else if err != nil && !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	return s.AppendHistory([]HistoryBlock{restored}, nil)
+}
+
 func (s *Store) appendHistory(blocks []HistoryBlock, eras []types.EraProof) error {
 	prunedHeight := s.PrunedHeight()
 	writer := historyWriter{layout: &s.layout}

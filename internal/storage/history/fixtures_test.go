@@ -210,7 +210,7 @@ func (s *fakeStore) ReadFinalityProof(height uint64) (*types.FinalityProof, erro
 }
 
 func (s *fakeStore) ListMissing() (heights, eras []interval.Range) {
-	s.update(func() { heights = interval.Set{}.Add(s.missing) })
+	s.update(func() { heights = interval.Set{}.Add(interval.New(max(s.missing.First, 1), s.missing.Last)) })
 	return heights, nil
 }
 

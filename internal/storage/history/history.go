@@ -76,7 +76,10 @@ type Options struct {
 	// FetchBlock, unless nil, returns the verified block of header from a peer, or nil. The
 	// index calls it for the blocks that both the archive and the store lack.
 	FetchBlock func(ctx context.Context, header *types.Header) *types.Block
-	// KeepsAllIDs keeps the IDs of archived blocks on the local disk too.
+	// RestoreBody, unless nil, stores a verified block whose header the store has. The index calls
+	// it for the bodies that the store lacks and that the archive or FetchBlock supplies.
+	RestoreBody func(*types.Block) error
+	// KeepsAllIDs keeps the IDs of archived blocks on the local disk too, with the lists that peers copy.
 	KeepsAllIDs bool
 	// GetMember, unless nil, returns the node's own member or "". Its IDs always stay on the local disk.
 	GetMember func() string

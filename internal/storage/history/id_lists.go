@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,7 +15,7 @@ import (
 )
 
 // ID runs have private hashes, so nodes cannot compare them. A node that prunes without an
-// archive therefore also keeps each block's idList. Nodes that lack the block copy that
+// archive, or has Options.KeepsAllIDs, also keeps each block's idList. Nodes that lack the block copy that
 // list, and a lost ID run is rebuilt from it.
 const (
 	// idsPerPage and blocksPerPage bound the result of ReadIDPage to about 512 KiB.
@@ -205,86 +204,4 @@ func (x *Index) readArchivedIDLists(firstHeight, lastHeight uint64, idCount int)
 		}
 	}
 	return lists, err
-}
-
-// idImport has the fetched lists from firstHeight on that are not flushed yet.
-type idImport struct {
-	firstHeight uint64
-	complete    idLists
-	partial     idList
-}
-
-// selectImportHeights returns the lowest heights whose IDs are unknown, up to the end of their
-// group, if the store will not get their bodies. Otherwise it returns false.
-func (x *Index) selectImportHeights() (interval.Range, bool) {
-	// A working archive supplies its own heights, without a copy of their IDs on the disk.
-	firstHeight := uint64(1)
-	if x.options.Archive != nil && x.getArchiveFailure() == nil {
-		firstHeight = x.selectArchiveHeights().Last + 1
-	}
-	x.mutex.RLock()
-	gaps := x.listIDHeights().Add(x.archived...).ListGaps(interval.New(firstHeight, x.coverage.MissingIDHeight))
-	x.mutex.RUnlock()
-	if len(gaps) == 0 {
-		return interval.Range{}, false
-	}
-	// Backfill stores a header alone only if no peer has sent the body.
-	_, headerErr := x.source.ReadHeader(gaps[0].First)
-	lacksBody := gaps[0].First <= x.source.PrunedHeight() || (headerErr == nil && !x.isStored(gaps[0].First))
-	return gaps[0].Intersect(alignHeights(gaps[0].First, x.source.GroupSize())), lacksBody
-}
-
-// ImportIDPage adds one page of the IDs of unavailable blocks, from the own lists or else from
-// fetchPage, which must return a trusted result of ReadIDPage. Calls must not be concurrent.
-func (x *Index) ImportIDPage(fetchPage func(IDPageRequest) ([]byte, error)) (hasProgress bool, err error) {
-	defer func() { x.importFailure.set(err) }()
-	heights, isDue := x.selectImportHeights()
-	state := &x.pendingImport
-	if !isDue || state.firstHeight != heights.First || !heights.Contains(state.firstHeight+uint64(len(state.complete))) {
-		if *state = (idImport{firstHeight: heights.First}); !isDue {
-			return false, nil
-		}
-	}
-	request := IDPageRequest{Position{heights.First + uint64(len(state.complete)), uint32(len(state.partial))}, heights.Last}
-	encoded, err := x.ReadIDPage(request)
-	if err != nil {
-		encoded, err = fetchPage(request)
-	}
-	if err == nil {
-		err = state.addPage(encoded)
-	}
-	isComplete := !heights.Contains(heights.First + uint64(len(state.complete)))
-	if err == nil && (isComplete || state.complete.countIDs() >= x.options.limits.segmentItems) {
-		err = x.flushImport(state)
-		*state = idImport{}
-	}
-	return err == nil, err
-}
-
-func (s *idImport) addPage(encoded []byte) error {
-	var page idLists
-	if err := codec.Decode(encoded, &page); err != nil || len(page) == 0 {
-		return errors.Join(errors.New("page of IDs is malformed"), err)
-	}
-	isFull := page.countIDs() == idsPerPage
-	page[0], s.partial = slices.Concat(s.partial, page[0]), nil
-	if isFull {
-		page, s.partial = page[:len(page)-1], page[len(page)-1]
-	}
-	s.complete = append(s.complete, page...)
-	return nil
-}
-
-func (x *Index) flushImport(state *idImport) error {
-	var ids table.Memory
-	for offset, list := range state.complete {
-		for index := range list {
-			position := Position{state.firstHeight + uint64(offset), uint32(index)}
-			ids.Insert([]table.Record{{Key: x.manifest.hasher.hashID(&list[index]), Value: position.pack()}})
-		}
-	}
-	if err := x.writeIDLists(state.firstHeight, state.complete); err != nil {
-		return err
-	}
-	return x.flushIDs(familyIDs, &ids, interval.New(state.firstHeight, state.firstHeight+uint64(len(state.complete))-1))
 }

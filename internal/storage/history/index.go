@@ -24,7 +24,7 @@ const maxStartupDuration = 3 * time.Second
 
 var errClosed = fmt.Errorf("index is closed: %w", ErrUnavailable)
 
-// errBodyMissing reports a block whose IDs were copied, and whose body backfill still requests.
+// errBodyMissing reports a block whose IDs were copied, and whose body backfill or the archive still requests.
 var errBodyMissing = fmt.Errorf("%w: it has only the block's IDs", ErrUnavailable)
 
 // Index is the history index. It is safe for concurrent use.
@@ -182,11 +182,11 @@ func (x *Index) explainFailure(height uint64, cause error) error {
 	if height <= prunedHeight && x.options.Archive == nil {
 		return fmt.Errorf("read block %d: %w through height %d", height, ErrPruned, prunedHeight)
 	}
-	if listed := x.findIDLists(height); listed != nil {
-		if releaseRuns(listed); height > prunedHeight {
-			return fmt.Errorf("read block %d: %w", height, errBodyMissing)
-		}
-		return fmt.Errorf("read block %d: %w, which has only the block's IDs", height, ErrPruned)
+	x.mutex.RLock()
+	hasList, isArchived := listHeights(x.manifest.runs[familyIDLists]).Contains(height), x.archived.Contains(height)
+	x.mutex.RUnlock()
+	if hasList && (height > prunedHeight || !isArchived) {
+		return fmt.Errorf("read block %d: %w", height, errBodyMissing)
 	}
 	// The cause is not wrapped: the store's "not found" is temporary here.
 	return fmt.Errorf("read block %d: %w: %s", height, ErrUnavailable, cause.Error())

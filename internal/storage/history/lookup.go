@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/storage/history/table"
 	"marlowe.example/marrow/types"
 )
@@ -62,6 +63,27 @@ func (x *Index) FindOutcomesWithArchive(ctx context.Context, ids []types.IDDiges
 		positions, err = x.verifyCandidates(ids, append(candidates, archivedCandidates...))
 	}
 	return positions, coverage, err
+}
+
+// MatchArchivedIDs returns the ascending indexes of the IDs for which FindOutcomes would read
+// the archive. It reads only the local disk.
+func (x *Index) MatchArchivedIDs(ids []types.IDDigest) (indexes []int) {
+	if x.options.Archive == nil {
+		return nil
+	}
+	missing, _ := x.source.ListMissing()
+	absent := interval.Set(missing).Add(interval.New(1, x.source.PrunedHeight()))
+	if len(absent) == 0 {
+		return nil
+	}
+	candidates, _, _, _ := x.findLocalCandidates(ids) // FindOutcomes reports the error.
+	for _, found := range candidates {
+		if absent.Contains(found.position.Height) {
+			indexes = append(indexes, found.idIndex)
+		}
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
 }
 
 func wrapLookupError(err error) error {

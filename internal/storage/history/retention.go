@@ -10,7 +10,7 @@ import (
 
 // isPrunedFamily reports whether the runs of a family are dropped with their blocks.
 func (x *Index) isPrunedFamily(kind family) bool {
-	isReplacedByArchive := kind == familyIDLists || (kind == familyIDs && !x.options.KeepsAllIDs)
+	isReplacedByArchive := (kind == familyIDLists || kind == familyIDs) && !x.options.KeepsAllIDs
 	return kind == familySegments || (isReplacedByArchive && x.options.Archive != nil)
 }
 
@@ -91,6 +91,8 @@ func (a *archiver) secureGroup(group interval.Range, awaitsBackfill bool) (isSec
 			return false, nil
 		}
 		a.copied, a.missingHeights = nil, nil
+		err = a.saveIDLists(group)
+	} else if err == nil && a.options.KeepsAllIDs {
 		err = a.saveIDLists(group)
 	}
 	return err == nil, err

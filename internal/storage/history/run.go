@@ -25,7 +25,7 @@ const (
 	familyIDs
 	// familyMemberIDs has the own member's IDs in archived blocks.
 	familyMemberIDs
-	// familyIDLists has the idList of each block that is pruned and not archived. Its runs do not overlap.
+	// familyIDLists has the idList of each pruned block, unless the archive replaces it. Its runs do not overlap.
 	familyIDLists
 	// familyArchived has segments, with sorted IDs, in the archive. Its runs do not overlap.
 	familyArchived

@@ -9,11 +9,11 @@ import (
 
 // Status tells what the node's history lacks, and why.
 type Status struct {
-	// IsComplete tells that every retained block is indexed, that the disk or the archive has
-	// every ID, and that the archive is not known to lack a block that it must have.
+	// IsComplete tells that the store lacks nothing, that every retained block is indexed, that
+	// no ID is missing, and that the archive is not known to lack a block that it must have.
 	IsComplete bool
 	// MissingIDBlockCount counts the blocks whose IDs neither the disk nor the archive's index
-	// has, or only the latter despite Options.KeepsAllIDs. MissingIDCause is nil if there are none.
+	// has, or only the latter despite Options.KeepsAllIDs, or whose ID lists are lost. MissingIDCause is nil if there are none.
 	MissingIDBlockCount uint64
 	MissingIDCause      error
 	// Archive is nil if the node has none.
@@ -31,13 +31,15 @@ type ArchiveStatus struct {
 
 // GetStatus does no I/O, and does not wait for published blocks to be indexed.
 func (x *Index) GetStatus() Status {
+	missingHeights, missingEras := x.source.ListMissing()
+	isStored := len(missingHeights)+len(missingEras) == 0
 	x.mutex.RLock()
 	coverage := x.coverage
 	heights := interval.New(1, coverage.MissingIDHeight)
-	missingIDs := x.listIDHeights().Add(x.archived...).ListGaps(heights).Add(x.listUnkeptIDs(heights)...)
+	missingIDs := x.listIDHeights().Add(x.archived...).ListGaps(heights).Add(x.listUnkeptIDs(heights)...).Add(x.listMissingIDLists()...)
 	isIndexed := x.indexed.Add(x.archived...).Covers(interval.New(coverage.PrunedHeight+1, coverage.Height))
 	x.mutex.RUnlock()
-	status := Status{IsComplete: isIndexed && len(missingIDs) == 0, MissingIDBlockCount: missingIDs.Count()}
+	status := Status{IsComplete: isStored && isIndexed && len(missingIDs) == 0, MissingIDBlockCount: missingIDs.Count()}
 	if len(missingIDs) > 0 {
 		status.MissingIDCause = x.explainMissingIDs(missingIDs[0].First)
 	}

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -54,6 +55,9 @@ func (x *Index) listTasks() (tasks []task) {
 		pruneNextGroup := (&archiver{Index: x}).pruneNextGroup
 		addTask("cannot archive or prune old blocks, so they stay on the disk", hasArchive, pruneNextGroup)
 	}
+	if x.options.RestoreBody != nil {
+		addTask("cannot restore a block from an archive", false, x.restoreMissingBody)
+	}
 	if hasArchive {
 		addTask("cannot scrub the archive", true, newScrubber(x).runStep)
 		addTask("cannot complete the archive", true, (&archiver{Index: x}).completeArchive)
@@ -97,7 +101,7 @@ func (x *Index) runTask(background task) {
 }
 
 func (x *Index) runLoggedStep(background task) (hasProgress bool, err error) {
-	if hasProgress, err = background.runStep(); err != nil && x.lifetime.Err() == nil {
+	if hasProgress, err = background.runStep(); err != nil && x.lifetime.Err() == nil && !errors.Is(err, errNoBodySource) {
 		x.options.Logger.Error(background.failureMessage, "error", err)
 	}
 	if background.archiveFailure != nil {

@@ -46,8 +46,6 @@ type Host struct {
 	// vouchedProcess is the last one that became active or had its disk confirmed, at vouchedAt on the clock of livenessMonitor.
 	vouchedProcess *process
 	vouchedAt      time.Duration
-	// hasArchiveHostDisk holds after a restore from a host that has an archive.
-	hasArchiveHostDisk bool
 	// durableHeight is the highest height published since the last restore.
 	durableHeight uint64
 }
@@ -142,18 +140,10 @@ func (h *Host) CutPower() {
 }
 
 // Backup is an immutable copy of a disk. The zero value is an empty disk.
-type Backup struct {
-	disk           *vfs.MemFS
-	hasUsedArchive bool
-}
+type Backup struct{ disk *vfs.MemFS }
 
 // TakeBackup copies the disk as a block device snapshot would.
-func (h *Host) TakeBackup() Backup {
-	return Backup{disk: cloneSynced(h.disk), hasUsedArchive: h.hasUsedArchive()}
-}
-
-// hasUsedArchive reports whether the disk may have pruned blocks without keeping their ID lists.
-func (h *Host) hasUsedArchive() bool { return h.storage.HasArchive || h.hasArchiveHostDisk }
+func (h *Host) TakeBackup() Backup { return Backup{disk: cloneSynced(h.disk)} }
 
 // Restore kills the process and replaces the disk. tmpfs is unchanged.
 func (h *Host) Restore(backup Backup) {
@@ -163,7 +153,6 @@ func (h *Host) Restore(backup Backup) {
 	}
 	h.disk, h.isRolledBack, h.durableHeight = vfs.NewCrashableMem(), true, 0
 	h.restoreCount++
-	h.hasArchiveHostDisk = backup.hasUsedArchive
 	if backup.disk != nil {
 		h.disk = cloneSynced(backup.disk)
 	}

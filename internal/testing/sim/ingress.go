@@ -61,7 +61,9 @@ func (p *process) buildIndexOptions() historyindex.Options {
 	}
 	if options.Retention = h.storage.Retention; h.storage.HasArchive {
 		options.Archive = archive.New(archive.NewDirectoryBucket(c.archiveFS, "/"), c.GenesisHash)
-		options.FetchBlock = p.fetchArchivedBlock
+	}
+	if c.config.SelectStorage != nil {
+		options.FetchBlock, options.RestoreBody = p.fetchArchivedBlock, p.replica.Store.RestoreBody
 	}
 	return options
 }
@@ -70,6 +72,10 @@ func (p *process) buildIndexOptions() historyindex.Options {
 func (p *process) fetchArchivedBlock(_ context.Context, header *types.Header) *types.Block {
 	for _, other := range p.cluster.listHosts((*Host).isResponsive) {
 		if p.isStopped || other == p.host || !other.isCorrect() || !p.host.isConnectedTo(other) {
+			continue
+		}
+		// An answer with no delay would always precede backfill, which the runs must cover.
+		if !p.host.storage.HasArchive && header.Height > other.Replica().Store.PrunedHeight() {
 			continue
 		}
 		if block, err := other.process.index.ReadBlock(header.Height); err == nil && block.Header == *header {
@@ -218,7 +224,7 @@ func (h *Host) serveLookup(request []byte) []byte {
 }
 
 // lacksAvailableBlock reports whether backfill has work left. It excuses only a body
-// that a host has pruned and that no correct peer stores any more.
+// that a host has pruned and that no correct peer can read any more, from its disk or its archive.
 func (h *Host) lacksAvailableBlock() bool {
 	missing, _ := h.Replica().Store.ListMissing()
 	for _, heights := range missing {
@@ -226,7 +232,11 @@ func (h *Host) lacksAvailableBlock() bool {
 			isStored := slices.ContainsFunc(h.cluster.listHosts((*Host).IsRunning), func(other *Host) bool {
 				otherMissing, _ := other.Replica().Store.ListMissing()
 				isSource := other.isCorrect() && !other.hasLeft() && height <= other.Height()
-				return isSource && height > other.Replica().Store.PrunedHeight() && !interval.Set(otherMissing).Contains(height)
+				if isSource && height <= other.Replica().Store.PrunedHeight() {
+					_, err := other.process.index.ReadBlock(height)
+					return err == nil
+				}
+				return isSource && !interval.Set(otherMissing).Contains(height)
 			})
 			if _, err := h.Replica().Store.ReadVotes(height); err != nil || isStored || height <= h.Replica().Store.PrunedHeight() || height > h.cluster.maxPrunedHeight {
 				return true
@@ -245,16 +255,13 @@ func (h *Host) lacksAvailableIDs() bool {
 	set, sourceStake := c.Registry().Set, uint64(0)
 	for _, validator := range set.Validators() {
 		if slices.ContainsFunc(c.listHosts((*Host).IsRunning), func(other *Host) bool {
-			return other.Node == validator.Index && other.isCorrect() && other.canServeIDs() && knowsAllIDs(other)
+			return other.Node == validator.Index && other.isCorrect() && knowsAllIDs(other)
 		}) {
 			sourceStake += validator.Stake
 		}
 	}
 	return 3*sourceStake >= set.TotalStake()
 }
-
-// canServeIDs is false for a disk that has pruned blocks into an archive that its host lacks.
-func (h *Host) canServeIDs() bool { return h.storage.HasArchive || !h.hasUsedArchive() }
 
 // lacksArchivableBlock reports whether the archive lacks a block that the host has pruned, and
 // that a correct peer can still read.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 
@@ -81,14 +82,16 @@ func TestNodesWithoutAnArchiveCopyTheIDsFromArchivingPeers(t *testing.T) {
 	s.WaitWithin(8*Slot, "a new ID settles", func() bool { return !s.hasPendingRequest() })
 }
 
-func TestArchiveEndsTheRefusalsOfNodesThatCouldNotCopyItsIDs(t *testing.T) {
-	t.Parallel()
+// replaceDisksWithoutTheArchive prunes into an archive, takes it from every host, and erases them in turn.
+func replaceDisksWithoutTheArchive(t *testing.T, deletesIndexes bool) *Script {
 	s := NewScript(t, Config{SelectStorage: func(int) Storage { return Storage{Retention: 4 * Slot, HasArchive: true} }})
 	s.SubmitTransfer()
 	s.RunFor(80 * Slot)
 	for _, h := range s.Hosts {
 		h.Kill()
-		h.storage.HasArchive = false
+		if h.storage.HasArchive = false; deletesIndexes {
+			testnet.Must(0, h.disk.RemoveAll(dataDirectory+"/history"))
+		}
 		h.Start()
 	}
 	for _, h := range s.Hosts {
@@ -98,6 +101,22 @@ func TestArchiveEndsTheRefusalsOfNodesThatCouldNotCopyItsIDs(t *testing.T) {
 		s.WaitForRole(peers.RoleActive, h)
 		s.RunFor(8 * Slot)
 	}
+	return s
+}
+
+func TestIDsOutlastTheArchiveAndEveryDisk(t *testing.T) {
+	t.Parallel()
+	s := replaceDisksWithoutTheArchive(t, false)
+	if !s.Hosts[0].submitRequest(parseRequest(s.decidedRequests[0].sign(s.Registry().Slot))) {
+		t.Error("the node does not know an archived ID")
+	}
+	s.SubmitTransfer()
+	s.WaitWithin(8*Slot, "a new ID settles", func() bool { return !s.hasPendingRequest() })
+}
+
+func TestArchiveEndsTheRefusalsOfNodesThatCouldNotCopyItsIDs(t *testing.T) {
+	t.Parallel()
+	s := replaceDisksWithoutTheArchive(t, true)
 	host, added := s.Hosts[0], parseRequest(s.SignTransfer(1, 2, "new", 1, s.Registry().Slot))
 	host.submitRequest(added)
 	if s.RunFor(4 * Slot); s.history.usedIDs[added.id] {

@@ -1,0 +1,123 @@
+package history
+
+import (
+	"errors"
+	"slices"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/interval"
+	"marlowe.example/marrow/internal/storage/history/table"
+)
+
+// idImport has the fetched lists from firstHeight on that are not flushed yet.
+type idImport struct {
+	firstHeight uint64
+	complete    idLists
+	partial     idList
+}
+
+// listMissingIDLists returns the pruned heights whose lists the disk must have, and lacks. It requires mutex.
+func (x *Index) listMissingIDLists() interval.Set {
+	if x.isPrunedFamily(familyIDLists) {
+		return nil
+	}
+	return listHeights(x.manifest.runs[familyIDLists]).ListGaps(interval.New(1, x.coverage.PrunedHeight))
+}
+
+// selectImportHeights returns the lowest heights whose IDs are unknown, or else that lack their lists, up
+// to the end of their group, if the store will not get their bodies. Otherwise it returns false.
+func (x *Index) selectImportHeights() (interval.Range, bool) {
+	// A working archive supplies its own heights.
+	var supplied interval.Range
+	if x.options.Archive != nil && x.getArchiveFailure() == nil {
+		supplied = x.selectArchiveHeights()
+	}
+	x.mutex.RLock()
+	heights := interval.New(1, x.coverage.MissingIDHeight)
+	gaps := x.listIDHeights().Add(x.archived...).ListGaps(heights).Add(x.listUnkeptIDs(heights)...).Remove(supplied)
+	listGaps := x.listMissingIDLists()
+	// The lists are read from the blocks that the archive is known to have.
+	for _, unindexed := range x.archived.ListGaps(supplied) {
+		listGaps = listGaps.Remove(unindexed)
+	}
+	x.mutex.RUnlock()
+	if len(gaps) == 0 || !x.lacksBody(gaps[0].First) {
+		gaps = listGaps
+	}
+	if len(gaps) == 0 {
+		return interval.Range{}, false
+	}
+	return gaps[0].Intersect(alignHeights(gaps[0].First, x.source.GroupSize())), true
+}
+
+// lacksBody reports whether the block at height is pruned or has only its header. Backfill
+// stores a header alone only if no peer has sent the body.
+func (x *Index) lacksBody(height uint64) bool {
+	if height <= x.source.PrunedHeight() {
+		return true
+	}
+	_, err := x.source.ReadHeader(height)
+	return err == nil && !x.isStored(height)
+}
+
+// ImportIDPage adds one page of the IDs of unavailable blocks, from the own lists or else from
+// fetchPage, which must return a trusted result of ReadIDPage. Calls must not be concurrent.
+func (x *Index) ImportIDPage(fetchPage func(IDPageRequest) ([]byte, error)) (hasProgress bool, err error) {
+	defer func() { x.importFailure.set(err) }()
+	heights, isDue := x.selectImportHeights()
+	state := &x.pendingImport
+	if !isDue || state.firstHeight != heights.First || !heights.Contains(state.firstHeight+uint64(len(state.complete))) {
+		if *state = (idImport{firstHeight: heights.First}); !isDue {
+			return false, nil
+		}
+	}
+	request := IDPageRequest{Position{heights.First + uint64(len(state.complete)), uint32(len(state.partial))}, heights.Last}
+	encoded, err := x.ReadIDPage(request)
+	if err != nil {
+		encoded, err = fetchPage(request)
+	}
+	if err == nil {
+		err = state.addPage(encoded)
+	}
+	isComplete := !heights.Contains(heights.First + uint64(len(state.complete)))
+	if err == nil && (isComplete || state.complete.countIDs() >= x.options.limits.segmentItems) {
+		err = x.flushImport(state)
+		*state = idImport{}
+	}
+	return err == nil, err
+}
+
+func (s *idImport) addPage(encoded []byte) error {
+	var page idLists
+	if err := codec.Decode(encoded, &page); err != nil || len(page) == 0 {
+		return errors.Join(errors.New("page of IDs is malformed"), err)
+	}
+	isFull := page.countIDs() == idsPerPage
+	page[0], s.partial = slices.Concat(s.partial, page[0]), nil
+	if isFull {
+		page, s.partial = page[:len(page)-1], page[len(page)-1]
+	}
+	s.complete = append(s.complete, page...)
+	return nil
+}
+
+func (x *Index) flushImport(state *idImport) error {
+	if err := x.writeIDLists(state.firstHeight, state.complete); err != nil {
+		return err
+	}
+	heights := interval.New(state.firstHeight, state.firstHeight+uint64(len(state.complete))-1)
+	x.mutex.RLock()
+	hasIDs := x.manifest.idHeights.Covers(heights)
+	x.mutex.RUnlock()
+	if hasIDs {
+		return nil
+	}
+	var ids table.Memory
+	for offset, list := range state.complete {
+		for index := range list {
+			position := Position{state.firstHeight + uint64(offset), uint32(index)}
+			ids.Insert([]table.Record{{Key: x.manifest.hasher.hashID(&list[index]), Value: position.pack()}})
+		}
+	}
+	return x.flushIDs(familyIDs, &ids, heights)
+}
