@@ -9,11 +9,11 @@
 | Recognize more libraries, or only Excel and LibreOffice | Not built. A library that edits in place keeps all of Excel's properties. |
 | Refuse every formula | Not built. `hours * rate` is ordinary use. |
 | Load the workbook in excelize and calculate | Not built. Its time and memory have no bound, and it lacks table references. |
-| Evaluate each formula on the cached values of its inputs, and compare | Chosen. No evaluation is recursive, and each one's cost is known from its text. |
+| Let excelize evaluate each formula on a copy of its inputs' cached values | Built, and replaced. An independent test showed that it takes an empty cell as unequal to `""`, multiplies only the first cells of two ranges, and writes 20270001 as `2.0270001e+07`. That refused right workbooks, and passed a stale value that equalled the wrong result. |
+| Evaluate each formula on the cached values of its inputs with an own evaluator, and compare | Chosen. No evaluation is recursive, and every read is counted. |
 
-- **Fix:** `Sheet.VerifyFormulas` checks every formula in a column that is not ignored, those with an empty value too, and all that they depend on. The paid amount is
-  still the cached one, so an error of excelize can only refuse a file. A comparison with LibreOffice found three: no unary plus, `ROUNDDOWN(15.27/3,2)` as 5.08, and
-  `TRUNC` keeping noise. `formula_writer.go` works around them.
-- **Cost:** 100,000 rows with `ROUND` take 8.5 s to read, against 2.3 s without formulas. 3,000 `VLOOKUP`s over 3,000 rows of 5 columns take 45 s, and the peak
-  of these runs was 660 MB (one run each, on busy cores). Other functions, and formulas that fill several cells, are refused.
-- **Tests:** `TestStaleValueOfAFormulaIsRefused`, `TestFormulasThatLibreOfficeCalculatesArePaidUntilALibraryChangesAnInput`.
+- **Fix:** `Sheet.VerifyFormulas` checks every formula in a column that is not ignored, those with an empty value too, and all that they read. Whatever depends on the
+  spreadsheet or its locale gives an unknown value, which `IFERROR` cannot catch, and refuses the file. excelize still calculates dates and annuities, from plain numbers.
+- **Cost:** 100,000 rows with `ROUND` take 7.9 s to read, against 3.4 s without formulas. 3,000 `VLOOKUP`s over 3,000 rows take 0.8 s, and a workbook beyond the
+  limit of reads is refused after 49 s (one run each, on busy cores). Other functions, and formulas that fill several cells, are refused.
+- **Tests:** `TestStaleValueOfAFormulaIsRefused`, `TestFormulasThatLibreOfficeCalculatesArePaidUntilALibraryChangesAnInput`, `FuzzFormula`.

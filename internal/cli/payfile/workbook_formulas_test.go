@@ -3,6 +3,7 @@ package payfile
 import (
 	"bytes"
 	"fmt"
+	"html"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -31,8 +32,15 @@ func TestStaleValueOfAFormulaIsRefused(t *testing.T) {
 		`cell A7 of the sheet "Sheet1": its formula yields "b-2", but has the stale value ""`: {
 			sheetEnd, `</row><row r="7"><c r="A7" t="str"><f>IF(A6="","",A6&amp;"-2")</f><v></v></c>` + sheetEnd,
 		},
-		`it has the function "REPT"`:    {amountCellPattern, `<c r="C6"><f>LEN(REPT("a",3))</f><v>3</v></c>`},
-		"that may lengthen its text":    {amountCellPattern, `<c r="C6"><f>LEN(SUBSTITUTE("a","a","aaa"))</f><v>3</v></c>`},
+		`it has the function "REPT"`:  {amountCellPattern, `<c r="C6"><f>LEN(REPT("a",3))</f><v>3</v></c>`},
+		`its formula yields "4", but`: {amountCellPattern, `<c r="C6"><f>IF(E6="",4,3)</f><v>3</v></c>`},
+		`its formula yields "8", but`: {
+			amountCellPattern, `<c r="C6"><f>SUMPRODUCT(E1:F1*E1:F1)</f><v>4</v></c>`, titleCellPattern, `<c r="E1"><v>2</v></c><c><v>2</v></c>`,
+		},
+		`it has the function "SEARCH"`: {amountCellPattern, `<c r="C6"><f>IFERROR(SEARCH("a","a"),3)</f><v>3</v></c>`},
+		`range that may not be sorted`: {
+			amountCellPattern, `<c r="C6"><f>MATCH(9,E1:G1)</f><v>3</v></c>`, titleCellPattern, `<c r="E1"><v>2</v></c><c><v>10</v></c><c><v>1</v></c>`,
+		},
 		"cell reads per formula":        {amountCellPattern, `<c r="C6"><f>SUM(E9:XFC1048575)</f><v>3</v></c>`},
 		`it has the unknown name "fee"`: {amountCellPattern, `<c r="C6"><f>Fee</f><v>3</v></c>`},
 		"it fills several cells":        {firstAmountPattern, `<c r="C4"><f t="array" ref="C4:C6">{1250.5;0;4}</f><v>1250.5</v></c>`},
@@ -51,6 +59,12 @@ var ordinaryFormulas = []string{
 	"INT(D#*E#)+MOD(D#,2)", "Work[[#This Row],[hours]]*Work[[#This Row],[rate]]", "SUM(Work[hours])", "(D#+1)^2-(-E#)", "D#+G#",
 	`D#+LEN(TRIM(SUBSTITUTE(F#," ","")))+COUNTIF(F:F,"A")`, "D#+DAY(EOMONTH(DATE(2027,2,1),0))", "ROUND(D#*E#*(1-0.19),2)",
 	"INT(E#*100)", "TRUNC(D#*E#,2)", "TRUNC(E#*100)", "ROUNDUP(D#*E#,2)", "CEILING(E#,0.05)", "FLOOR(E#,0.05)", "MROUND(E#,0.05)",
+	`LEN("INV-"&(20270000+D#))+RIGHT(20270000+D#,3)`, `IF(G#="",E#,G#)`, `IF(G#<>"",G#,E#)`, "IF(D#,10,20)", "IF(0.1+0.2=0.3,D#,1)",
+	"SUMPRODUCT($D$2:$D$9*$E$2:$E$9)", `SUMPRODUCT(($F$2:$F$9="a")*$D$2:$D$9)`, `SUMPRODUCT(--($D$2:$D$9>3),$E$2:$E$9)`,
+	"VLOOKUP(E#+11,'Pay rates'!$B$1:$B$9,1)", "LOOKUP(F#,'Pay rates'!$A$1:$A$3,'Pay rates'!$B$1:$B$3)", "HLOOKUP(D#,D#:E#,1,FALSE)",
+	"IF((TIME(17,0,0)-TIME(8,30,0))*24>=8.5,D#,1)", "ROUND(-PMT(0.05/12,36,D#*1000),2)", "ROUND(AVERAGE(D#:G#),2)+COUNT(D#:G#)+COUNTA(D#:G#)",
+	`_xlfn.IFS(F#="A",1,F#="B",2,TRUE,3)`, `1+COUNTIFS(F:F,"<>A",D:D,"<="&D#)`, `IF(OR(ISBLANK(G#),NOT(ISNUMBER(D#))),FIND("-","ab-"),9)`,
+	`VALUE(MID("x"&D#&"y",2,LEN(D#)))+-2^2`, "MONTH(EDATE(DATE(2027,1,31),D#))+YEAR(46400)+WEEKDAY(46400+D#)", "1.5E+2*D#+QUOTIENT(D#,7)+ABS(-E#)",
 }
 
 func buildFormulaWorkbook() *excelize.File {
@@ -99,4 +113,16 @@ func TestFormulasThatLibreOfficeCalculatesArePaidUntilALibraryChangesAnInput(t *
 		_, err := Read(testnet.Must(workbook.WriteToBuffer()), options)
 		requireError(t, err, "but has the stale value")
 	}
+}
+
+func FuzzFormula(f *testing.F) {
+	for _, formula := range ordinaryFormulas {
+		f.Add(strings.ReplaceAll(formula, "#", "4"))
+	}
+	f.Fuzz(func(t *testing.T, formula string) {
+		cell := `<c r="C6"><f>` + html.EscapeString(formula) + `</f><v>3</v></c>`
+		if file, err := Read(editWorkbookXML(replacePatterns(amountCellPattern, cell)), testOptions); err == nil && file.Transfers[1].Amount != 3_00 {
+			t.Errorf("%q pays %d minor units, expected its cached value", formula, file.Transfers[1].Amount)
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package xlsx
 
 import (
+	"cmp"
 	"errors"
 	"math/big"
 	"regexp"
@@ -15,7 +16,7 @@ var (
 	// invisibleTokenPattern matches a color other than white, a padding, or a fill with spaces or with a rule.
 	invisibleTokenPattern = regexp.MustCompile(`(?is)^(\[(black|blue|cyan|green|magenta|red|yellow|color ?\d+)\]|_.|\*[ _])$`)
 	// currencyTokenPattern captures the symbol of [$€-407]. It excludes the locales that select other digits or a date.
-	currencyTokenPattern = regexp.MustCompile(`^\[\$([^-\]]*)(?:-(?:[0-9A-Ea-e][[:xdigit:]]{0,3}|[a-z]{2,3}(?:-[A-Za-z0-9]+)*|x-euro\d))?\]$`)
+	currencyTokenPattern = regexp.MustCompile(`^\[\$([^-\]]*)(?:-(?:[[:xdigit:]]{1,3}|[[:xdigit:]]{0,2}[0-9A-Ea-e][[:xdigit:]]{3}|10[[:xdigit:]]{1,2}[0-9A-Ea-e][[:xdigit:]]{3}|[a-z]{2,3}(?:-[A-Za-z0-9]+)*|x-euro\d))?\]$`)
 	// literalTokenPattern matches the characters that a format shows without quotes.
 	literalTokenPattern = regexp.MustCompile(`^[-+():!^&'~{}<>= \p{Sc}\x{a0}]$`)
 	// decimalPattern matches digit placeholders with separators only between those of the whole part.
@@ -108,8 +109,7 @@ func selectSection(sections []formatSection, value float64) (formatSection, erro
 }
 
 func (s formatSection) accepts(value float64) bool {
-	return s.operator == "" || (value < s.bound && strings.Contains(s.operator, "<")) ||
-		(value > s.bound && strings.Contains(s.operator, ">")) || (value == s.bound && strings.Contains(s.operator, "="))
+	return s.operator == "" || isOrderAccepted(s.operator, cmp.Compare(value, s.bound))
 }
 
 // formatDigits applies the digitsCode of a decimal section to a positive result of RoundNumber.

@@ -2,7 +2,6 @@ package xlsx
 
 import (
 	"cmp"
-	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
@@ -10,19 +9,7 @@ import (
 	"github.com/xuri/excelize/v2"
 )
 
-const (
-	maxNameDepth = 8
-	// maxResolvedBytes bounds one formula with its names expanded. A spreadsheet allows 8,192 characters.
-	maxResolvedBytes = 32 << 10
-)
-
-var (
-	// formulaTokenPattern matches a string, or captures a sheet name, a word or a range, and a following
-	// parenthesis or table specifier. Any other character is a token of its own.
-	formulaTokenPattern = regexp.MustCompile(`(?s)"(?:[^"]|"")*"|(?:('(?:[^']|'')+'|[\pL\d_.]+)!)?` +
-		`([\pL\d_.$\\]+(?::[\pL\d$]+)?)(\(|\[(?:'.|[^\[\]']|\[(?:'.|[^\]'])*\])*\])?|.`)
-	cornerPattern = regexp.MustCompile(`^(?:(\$?)([A-Za-z]{1,3}))?(?:(\$?)(\d{1,7}))?$`)
-)
+var cornerPattern = regexp.MustCompile(`^(?:(\$?)([A-Za-z]{1,3}))?(?:(\$?)(\d{1,7}))?$`)
 
 // sheetRange is a range of one sheet.
 type sheetRange struct {
@@ -39,68 +26,48 @@ type sheetCell struct {
 // nameKey has a lower-case defined name, and the index of the sheet that it is local to, or "".
 type nameKey struct{ name, sheetIndex string }
 
-// formulaResolver replaces the names and the table references of one cell's formula by ranges.
-type formulaResolver struct {
-	cell sheetCell
-	// formatRange returns the text that replaces a reference.
-	formatRange func(sheetRange) (string, error)
-	tokenCount  int
-}
-
-// resolve fails for a formula whose inputs or whose cost its text does not show.
-func (r *formulaResolver) resolve(formula string, offset position, depth int) (string, error) {
-	writer := formulaWriter{cellName: FormatCellName(r.cell.column-1, r.cell.row)}
-	for _, match := range formulaTokenPattern.FindAllStringSubmatch(formula, -1) {
-		token, sheetName, word, suffix := match[0], match[1], match[2], match[3]
-		var err error
-		if word != "" && suffix != "(" {
-			token, err = r.resolveWord(sheetName, word, suffix, offset, depth)
-			writer.text = append(writer.text, token...)
-		} else {
-			err = writer.addToken(token)
-		}
-		if r.tokenCount++; err == nil && max(len(writer.text), r.tokenCount) > maxResolvedBytes {
-			err = fmt.Errorf("it exceeds the limit of %d bytes with its names expanded", maxResolvedBytes)
-		}
-		if err != nil {
-			return "", err
-		}
-	}
-	return string(writer.text), nil
-}
-
-func (r *formulaResolver) resolveWord(sheetName, word, specifier string, offset position, depth int) (string, error) {
-	w, sheet := r.cell.sheet.workbook, r.cell.sheet
+// resolveWord returns the operand for a reference, a defined name or a table reference.
+func (e *evaluator) resolveWord(sheetName, word, specifier string) operand {
+	w, sheet := e.cell.sheet.workbook, e.cell.sheet
 	if sheetName != "" {
 		if sheet = w.sheetByName[strings.ToLower(strings.ReplaceAll(strings.Trim(sheetName, "'"), "''", "'"))]; sheet == nil {
-			return "", fmt.Errorf("it refers to the missing sheet %.40q", sheetName)
+			return e.fail("it refers to the missing sheet %.40q", sheetName)
 		}
 	}
-	if referenced, isRange := parseReference(word, offset); isRange && specifier == "" {
-		return r.formatRange(sheetRange{sheet, referenced})
+	if referenced, isRange := parseReference(word, e.offset); isRange && specifier == "" {
+		return e.newReference(sheetRange{sheet, referenced})
 	}
 	name := strings.ToLower(word)
-	isNumber := strings.ContainsAny(name[:1], ".0123456789") && !strings.Contains(name, ":")
-	if specifier == "" && (isNumber || name == "true" || name == "false") {
-		return word, nil
-	}
 	formula := cmp.Or(w.formulaByName[nameKey{name, strconv.Itoa(sheet.index)}], w.formulaByName[nameKey{name, ""}])
 	if formula == "" || specifier != "" {
-		referenced, err := w.resolveTableReference(name, specifier, r.cell.row)
+		referenced, err := w.resolveTableReference(name, specifier, e.cell.row)
 		if err != nil {
-			return "", err
+			return e.fail("%v", err)
 		}
-		return r.formatRange(referenced)
+		return e.newReference(referenced)
 	}
-	if depth == maxNameDepth {
-		return "", fmt.Errorf("the name %.40q exceeds the limit of %d nested names", word, maxNameDepth)
-	}
+	e.nameDepth++
+	defer func() { e.nameDepth-- }()
 	// A name's relative references are those of cell A1.
-	resolved, err := r.resolve(formula, position{r.cell.column - 1, r.cell.row - 1}, depth+1)
-	if formulaTokenPattern.FindString(resolved) != resolved {
-		resolved = "(" + resolved + ")"
+	return e.evaluateText(formula, position{e.cell.column - 1, e.cell.row - 1})
+}
+
+// newReference ends a whole column or row at the sheet's last cell.
+func (e *evaluator) newReference(referenced sheetRange) operand {
+	cells, err := e.loadSheet(referenced.sheet)
+	if err != nil {
+		return e.fail("%v", err)
 	}
-	return resolved, err
+	if referenced.lastRow == maxRowNumber {
+		referenced.lastRow = max(referenced.firstRow+1, cells.last.row)
+	}
+	if referenced.lastColumn == excelize.MaxColumns {
+		referenced.lastColumn = max(referenced.firstColumn+1, cells.last.column)
+	}
+	origin := position{referenced.firstColumn, referenced.firstRow}
+	return operand{referenced.lastRow - origin.row + 1, referenced.lastColumn - origin.column + 1, func(row, column int) value {
+		return e.readCell(cells, sheetCell{referenced.sheet, position{origin.column + column, origin.row + row}})
+	}, origin}
 }
 
 // parseReference parses A1, A1:B2, A:B or 1:2, and moves each coordinate without $ by offset.

@@ -2,6 +2,7 @@ package xlsx
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 )
 
@@ -13,13 +14,10 @@ type position struct{ column, row int }
 
 // storedCell is a cell with the formula that its value is cached for.
 type storedCell struct {
-	value string
-	// kind is the type attribute of the cell.
-	kind     string
-	isNumber bool
+	value value
 	// hasFormula is also set for a cell that an array formula fills. Its formula is empty.
-	hasFormula bool
-	formula    string
+	hasFormula, isArray bool
+	formula             string
 	// offset moves the relative references of a shared formula.
 	offset position
 }
@@ -55,10 +53,10 @@ type pendingCell struct {
 func (s *Sheet) loadCells(remainingCount *int) (*storedCells, error) {
 	l := &cellLoader{sharedOrigins: map[string]position{}, remainingCount: remainingCount}
 	l.byPosition = map[position]storedCell{}
-	sharedIndex := ""
+	sharedIndex, isArray := "", false
 	err := s.workbook.parts.scanPart(s.partName, maxUnzippedBytes, func(e *element) error {
 		if e.name == "f" && e.parentName == "c" {
-			if e.getAttribute("t") == "shared" {
+			if isArray = e.getAttribute("t") == "array"; e.getAttribute("t") == "shared" {
 				sharedIndex = e.getAttribute("si")
 			} else if filled, err := parseRange(e.getAttribute("ref")); err == nil && filled.countCells() > 1 {
 				l.arrayRanges = append(l.arrayRanges, filled)
@@ -68,14 +66,11 @@ func (s *Sheet) loadCells(remainingCount *int) (*storedCells, error) {
 			cell, err := s.workbook.convertCell(e, content)
 			if cell.Value != "" || content.hasFormula {
 				l.pendingRow = append(l.pendingRow, pendingCell{storedCell{
-					value: cell.Value, kind: e.getAttribute("t"), isNumber: cell.IsNumber,
-					hasFormula: content.hasFormula, formula: string(content.formula),
+					value: parseStoredValue(e.getAttribute("t"), cell, content), hasFormula: content.hasFormula,
+					isArray: isArray, formula: string(content.formula),
 				}, l.scanner.columnNumber, sharedIndex})
-				if e.getAttribute("t") == "str" {
-					l.pendingRow[len(l.pendingRow)-1].value = content.value
-				}
 			}
-			sharedIndex = ""
+			sharedIndex, isArray = "", false
 			return err
 		})
 		if err == nil && l.scanner.columnNumber == 0 {
@@ -87,6 +82,23 @@ func (s *Sheet) loadCells(remainingCount *int) (*storedCells, error) {
 		err = l.markArray(l.arrayRanges[index])
 	}
 	return &l.storedCells, err
+}
+
+// parseStoredValue takes the type attribute of a cell.
+func parseStoredValue(kind string, cell Cell, content *cellContent) value {
+	switch number, err := strconv.ParseFloat(cell.Value, 64); {
+	case cell.IsNumber && err == nil:
+		return newNumber(number)
+	case cell.IsNumber || kind == "d":
+		return newUnknown("a cell has the value %.40q", cell.Value)
+	case kind == "b":
+		return newBoolean(cell.Value == "TRUE")
+	case kind == "e":
+		return newError(cell.Value)
+	case kind == "str":
+		return newText(unescapeText(content.value))
+	}
+	return newText(cell.Value)
 }
 
 func (l *cellLoader) finishRow() error {
@@ -105,7 +117,7 @@ func (l *cellLoader) finishRow() error {
 	return nil
 }
 
-// markArray removes the text of a formula that fills several cells, because excelize returns only one value.
+// markArray removes the text of a formula that fills several cells, which the evaluator does not support.
 func (l *cellLoader) markArray(filled cellRange) error {
 	for at := range filled.listPositions {
 		cell := l.byPosition[at]
