@@ -268,6 +268,7 @@ func (r *Replica) Start() {
 func (r *Replica) handleTick() {
 	r.Peers.FinishDialingIfSettled()
 	r.Peers.UpdateLandmark()
+	r.Peers.CheckClockStep()
 	r.Consensus.HandleTick()
 	r.Syncer.HandleTick()
 	r.bodies.ExpireBatches()

@@ -62,6 +62,13 @@ func (c *Context) Now() time.Time {
 	return now
 }
 
+// ConfirmClockStep makes Now follow the step that it withholds.
+func (c *Context) ConfirmClockStep() {
+	clock := c.lockClock()
+	defer clock.mutex.Unlock()
+	clock.startTime, clock.withheldStep = clock.startTime.Add(clock.withheldStep), 0
+}
+
 // GetWithheldClockStep returns how far the wall clock was ahead of the last result of Now.
 func (c *Context) GetWithheldClockStep() time.Duration {
 	clock := c.lockClock()

@@ -92,3 +92,23 @@ func TestBlockTimeIgnoresWrongClocksAtTheStart(t *testing.T) {
 		s.expectPaymentAtLead(0)
 	})
 }
+
+// No block can confirm the step, because the quorum needs the validator that withholds it.
+func TestClockThatIsCorrectedDuringAHaltFollowsThePeers(t *testing.T) {
+	s := startScript(t, Config{})
+	s.Hosts[0].Kill()
+	s.Hosts[1].Kill()
+	s.RunFor(time.Minute)
+	setClockOffsets(-20*time.Second, s.Hosts[1])
+	s.Hosts[1].Start()
+	s.RunFor(Slot / 2)
+	setClockOffsets(0, s.Hosts[1])
+	s.RunFor(4 * Slot)
+	if withheld := s.Hosts[1].Replica().Context.GetWithheldClockStep(); withheld != 0 {
+		t.Fatalf("the validator withholds a step of %v, although its peers have the new time", withheld)
+	}
+	for range 20 {
+		height := s.Height()
+		s.WaitWithin(finalityTarget, "the next block", func() bool { return s.Height() > height })
+	}
+}
