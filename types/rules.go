@@ -67,6 +67,9 @@ type Rules struct {
 	// ChecksForgottenIDs is set if a validator approves a block only once its history shows that the block repeats
 	// no ID that execution has forgotten. Approvals then need no later deadline after the state has dropped their IDs.
 	ChecksForgottenIDs bool
+	// RelaysLaterKinds is set if envelopes can carry queries, their replies, and the message kinds
+	// that the first release of version 3 lacks.
+	RelaysLaterKinds bool
 	// ParameterBounds is nil if a proposal can set any valid Parameters.
 	ParameterBounds *ParameterBounds
 	// MinClientVersion is the lowest version whose clients can verify the outcomes of their
@@ -224,6 +227,7 @@ func buildProtocolRules() []Rules {
 	version4.RequiresBondedStake = true
 	version4.ForfeitsReplacedKeyRewards = true
 	version4.ChecksForgottenIDs = true
+	version4.RelaysLaterKinds = true
 	version4.MaxFormerOwnerKeys = 32
 
 	return []Rules{version1, version2, version3, version4}

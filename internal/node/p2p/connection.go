@@ -56,6 +56,9 @@ func (m *Mesh) registerConnection(s session, sequence uint64) (c, previous *conn
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	node, listed := m.nodesByKey[s.remote.Key]
+	if !listed && s.syncSourceID != 0 && m.needsSyncSources.Load() {
+		node, listed = s.syncSourceID, true
+	}
 	switch {
 	case m.ctx.Err() != nil:
 		return nil, nil, errMeshClosed

@@ -34,8 +34,7 @@ func (d *dialer) dialAddress(target *dialTarget) error {
 		case err != nil:
 			return err
 		case remote.sender.Key != target.key:
-			m.offerUnlisted(target, socket, remote)
-			return fmt.Errorf("%w: transport key is %s, expected %s", errProtocol, remote.sender.Key, target.key)
+			return d.handleOtherKey(target, socket, remote)
 		case remote.refused:
 			m.offerUnlisted(target, socket, remote)
 			return fmt.Errorf("%w: the peer's directory does not list the local transport key %s", errProtocol, m.identity.Key)
@@ -61,7 +60,7 @@ func (d *dialer) authenticateInSlot(socket *socket, remote hello) error {
 		return errRedundant
 	}
 	d.handshakeCount.Add(1)
-	return d.mesh.authenticateOutbound(socket, remote)
+	return d.mesh.authenticateOutbound(socket, remote, 0)
 }
 
 // yieldToInbound waits for the end of an inbound handshake from remote, if remote is the

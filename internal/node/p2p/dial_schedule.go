@@ -61,8 +61,9 @@ type dialTarget struct {
 	// hasFailed and failureCount change only between dials, so a dial reads them without the mutex.
 	hasFailed    bool
 	failureCount int
-	// nextUnlistedAt belongs to the running dial.
-	nextUnlistedAt time.Time
+	// nextUnlistedAt and isSyncSourceNext belong to the running dial.
+	nextUnlistedAt   time.Time
+	isSyncSourceNext bool
 }
 
 // dialer dials every address whose instance is not connected.
@@ -121,6 +122,7 @@ func (m *Mesh) SetDialPlan(plan wire.DialPlan) {
 	defer m.dialer.mutex.Unlock()
 	if !reflect.DeepEqual(plan, m.dialer.plan) {
 		m.dialer.plan = plan
+		m.setNeedsSyncSources(plan.NeedsSyncSources)
 		notifyChannel(m.dialer.wakeup)
 	}
 }

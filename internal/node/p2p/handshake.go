@@ -25,6 +25,8 @@ type session struct {
 	stream    *tls.Conn
 	remote    identity
 	startedAt time.Time
+	// syncSourceID, unless zero, is the ID of remote if its key is not listed.
+	syncSourceID types.NodeID
 }
 
 func (m *Mesh) newHello() hello {
@@ -46,8 +48,8 @@ func (m *Mesh) exchangeHellos(socket *socket) (hello, error) {
 }
 
 // authenticateOutbound runs the dialer's second and third phases.
-func (m *Mesh) authenticateOutbound(socket *socket, remote hello) error {
-	s := session{socket, tls.Client(socket, m.newTLSConfig(m.newHello(), remote, remote.sender.Key)), remote.sender, time.Now()}
+func (m *Mesh) authenticateOutbound(socket *socket, remote hello, syncSourceID types.NodeID) error {
+	s := session{socket, tls.Client(socket, m.newTLSConfig(m.newHello(), remote, remote.sender.Key)), remote.sender, time.Now(), syncSourceID}
 	if err := socket.SetDeadline(s.startedAt.Add(m.limits.handshakeTimeout)); err != nil {
 		return err
 	}
@@ -98,7 +100,7 @@ func (m *Mesh) authenticateInbound(pending *inboundHandshake) error {
 		m.queryUnlisted(pending, stream)
 		return cmp.Or(err, errRedundant)
 	}
-	return m.awaitConfirmation(session{socket, stream, remote.sender, pending.acceptedAt})
+	return m.awaitConfirmation(session{socket, stream, remote.sender, pending.acceptedAt, 0})
 }
 
 func (m *Mesh) awaitConfirmation(s session) error {

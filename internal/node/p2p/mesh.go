@@ -90,7 +90,8 @@ type Mesh struct {
 	counters       [kindCount]kindCounters
 	stalls         *stallMonitor
 	// openCount is the number of open connections.
-	openCount atomic.Int64
+	openCount        atomic.Int64
+	needsSyncSources atomic.Bool
 
 	mutex      sync.RWMutex
 	nodesByKey map[ed25519.PublicKey]types.NodeID
@@ -155,7 +156,7 @@ func (m *Mesh) SetDirectory(entries []Entry) {
 	m.nodesByKey = nodesByKey
 	m.mutex.Unlock()
 	for _, c := range m.listConnections() {
-		if node, listed := nodesByKey[c.key]; !listed || node != c.peer.Node {
+		if node, listed := nodesByKey[c.key]; (!listed && !c.isSyncSource()) || (listed && node != c.peer.Node) {
 			c.close(errNotListed)
 		}
 	}
@@ -171,7 +172,7 @@ func (m *Mesh) SetDirectory(entries []Entry) {
 func (m *Mesh) Send(peer wire.Peer, kind wire.Kind, payload []byte) {
 	if err := validateMessage(kind, int64(len(payload))); err != nil {
 		m.logWarning("dropped an invalid outbound message", "node", peer.Node, "error", err)
-	} else if c := m.findConnection(peer); c != nil && kind < c.kindCount && c.sendMessage(kind, payload) {
+	} else if c := m.findConnection(peer); c != nil && c.canSend(kind) && c.sendMessage(kind, payload) {
 		return
 	}
 	m.counters[kind].drops.Add(1)

@@ -149,7 +149,7 @@ func (c *connection) deliverMessage(lane *receiveLane, kind wire.Kind, payload [
 	lane.unreleasedMessages.Add(1)
 	lane.unreleasedBytes.Add(int64(sizeBytes))
 	var released atomic.Bool
-	c.mesh.config.Handler.HandleMessage(c.peer, kind, payload, func() {
+	release := func() {
 		if released.Swap(true) {
 			return
 		}
@@ -159,5 +159,10 @@ func (c *connection) deliverMessage(lane *receiveLane, kind wire.Kind, payload [
 		lane.unreleasedMessages.Add(-1)
 		lane.unreleasedBytes.Add(-int64(sizeBytes))
 		notifyChannel(c.inbox.released)
-	})
+	}
+	if c.canReceive(kind) {
+		c.mesh.config.Handler.HandleMessage(c.peer, kind, payload, release)
+	} else {
+		release()
+	}
 }

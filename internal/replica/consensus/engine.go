@@ -244,6 +244,7 @@ func (e *Engine) recordTip() {
 	}
 	e.pairs = listRegisteredPairs(registry)
 	e.Peers.SetFinalized(e.status.GetHeight(), registry.Set)
+	e.Peers.SetRules(e.Chain.Finality().Header.Rules())
 	e.pacemaker.RecordFinality(e.ctx.Elapsed())
 }
 

@@ -112,8 +112,16 @@ func (e *Engine) advanceRecovery() {
 	actions := e.recovery.Advance(in)
 	e.setRole(actions.Role)
 	for _, peer := range actions.Recipients {
-		e.ctx.Send(peer, wire.KindQuery, actions.Query)
+		if in.CanUseRelays() {
+			e.Peers.Send(peer, wire.KindQuery, actions.Query)
+		} else {
+			e.ctx.Send(peer, wire.KindQuery, actions.Query)
+		}
 		e.Peers.CheckPair(peer.Node)
+	}
+	if len(actions.Unreachable) > 0 {
+		e.Peers.SearchRoutes(actions.Unreachable)
+		e.trigger.RunBy(in.Now + e.ctx.Tuning().Recovery.RestartDelay)
 	}
 }
 

@@ -212,7 +212,7 @@ func (s *storage) sendQueryReply(sender wire.Peer, nonce protocol.Nonce) {
 	// The flags must hold for the stored proofs, so they are read before them too.
 	wasActive, wasCurrent := s.Peers.Role() == peers.RoleActive, s.isCurrent
 	s.afterStore(func(stored *protocol.Status) {
-		s.ctx.Send(sender, wire.KindQueryReply, codec.Encode(&protocol.QueryReply{
+		s.Peers.Send(sender, wire.KindQueryReply, codec.Encode(&protocol.QueryReply{
 			Nonce: nonce, Status: *stored,
 			IsActive: wasActive && s.Peers.Role() == peers.RoleActive, IsCurrent: wasCurrent && s.isCurrent,
 		}))

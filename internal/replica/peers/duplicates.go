@@ -47,6 +47,10 @@ func (t *Table) CheckInstance(peer wire.Peer, accept, refuse func()) {
 		// A relayed instance counts only while no other is connected.
 		if reachable, isReachable := t.FindReachable(peer.Node); isReachable && reachable == peer {
 			accept()
+		} else if t.IsSilent(peer.Node) {
+			t.closeInstance(preferred)
+		} else if preferred != nil && !preferred.isProbed {
+			t.sendProbe(preferred)
 		}
 	case challenger == preferred:
 		accept()
@@ -71,11 +75,15 @@ func (t *Table) checkPreferred(node types.NodeID, done func()) {
 	t.sendProbe(preferred)
 	t.ctx.After(t.getProbeTimeout(), func() {
 		if t.find(preferred.peer) == preferred && preferred.isProbed && preferred.probedAt <= probedAt {
-			t.Remove(preferred.peer)
-			t.ctx.Disconnect(preferred.peer)
+			t.closeInstance(preferred)
 		}
 		done()
 	})
+}
+
+func (t *Table) closeInstance(silent *instance) {
+	t.Remove(silent.peer)
+	t.ctx.Disconnect(silent.peer)
 }
 
 // IsQuorumResponsive reports whether the process and the connected validators that are not silent are a quorum.

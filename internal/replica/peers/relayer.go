@@ -51,8 +51,8 @@ type remote struct {
 	// peer is the instance that was last heard, and state its last relayed answer.
 	peer  wire.Peer
 	state instance
-	// hasTimedOut says that the last connection closed with an overdue probe.
-	hasTimedOut bool
+	// nextSearchAt is until when searches prefer other validators.
+	nextSearchAt time.Duration
 	// relays reach this validator.
 	relays       relaySet
 	lastSequence uint64
@@ -140,6 +140,11 @@ func (r *relayer) forwardEnvelope(message *envelope, encoded []byte) {
 		return
 	}
 	r.ctx.SetMessageCost(len(encoded) + envelopeCostBytes)
+	// The destination may reach neither instance of a pair, so the relay applies rule 14 for it.
+	preferred, _ := r.table.FindPreferred(message.origin.Node)
+	if !message.kind.IsRelayableUnder(r.table.rules) || (message.kind == wire.KindQuery && preferred != message.origin) {
+		return
+	}
 	next := r.table.find(message.destination)
 	if message.destination.Instance == anyInstance {
 		next = r.table.findPreferred(message.destination.Node)

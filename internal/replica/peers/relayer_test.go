@@ -304,10 +304,10 @@ func TestFaultyOriginCannotInventManyInstances(t *testing.T) {
 	}
 }
 
-func TestRecoveryAndFailoverIgnoreRelayedMessages(t *testing.T) {
+func TestFailoverIgnoresRelayedMessages(t *testing.T) {
 	s := newThreeSites()
 	destination := s.nodes[1]
-	refusedKinds := []wire.Kind{wire.KindQuery, wire.KindQueryReply, wire.KindDuplicate, wire.KindEnvelope}
+	refusedKinds := []wire.Kind{wire.KindDuplicate, wire.KindEnvelope}
 	for _, kind := range refusedKinds {
 		s.sendEnvelope(2, 1, s.signEnvelope(uint64(kind), kind, nil))
 	}
@@ -320,5 +320,28 @@ func TestRecoveryAndFailoverIgnoreRelayedMessages(t *testing.T) {
 	if s.RunFor(slot); destination.table.GetHealth(0) != Healthy || len(destination.Disconnected) != 1 {
 		t.Errorf("validator 0 is %v and closed connections are %v, expected healthy and its silent connection",
 			destination.table.GetHealth(0), destination.Disconnected)
+	}
+}
+
+// An earlier release closes its connection to the relay after an envelope with a kind that it cannot decode.
+func TestLaterKindsAreRelayedOnlyUnderRulesThatExcludeEarlierReleases(t *testing.T) {
+	for _, kind := range []wire.Kind{wire.KindQuery, wire.KindQueryReply, wire.KindHandover, wire.KindBatchConfirmation} {
+		for _, versions := range [][2]types.ProtocolVersion{{3, 4}, {4, 3}, {4, 4}} {
+			s, isReceived := newThreeSites(), false
+			for _, node := range s.nodes {
+				node.table.SetRules(versions[1].Rules())
+			}
+			s.nodes[0].table.SetRules(versions[0].Rules())
+			s.nodes[1].Context.HandlePayload(kind, func(wire.Peer, []byte) error {
+				isReceived = true
+				return nil
+			})
+			s.isDropped = cutSites(0)
+			s.broadcastFor(1)
+			s.nodes[0].table.SendTo(1, kind, []byte("payload"))
+			if s.RunFor(slot); isReceived != (versions[0] == versions[1]) {
+				t.Errorf("%v with versions %v at the origin and the relays: received is %t", kind, versions, isReceived)
+			}
+		}
 	}
 }

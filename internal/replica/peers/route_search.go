@@ -67,18 +67,24 @@ func (r *relayer) handleDisconnection(removed *instance) {
 	if node := removed.peer.Node; r.table.getStake(node) > 0 {
 		target := r.getRemote(node)
 		target.peer, target.state.landmark = removed.peer, removed.landmark
-		// A connection that was working closes because its process stops.
-		if target.hasTimedOut = r.table.isOverdue(removed); !target.hasTimedOut {
+		// A connection that was working usually closes because its process stops. Only a relayed answer shows otherwise.
+		if !r.table.isOverdue(removed) {
 			target.state.role = RoleSyncing
 		}
 	}
 }
 
+func (r *relayer) canRelayTo(node types.NodeID) bool {
+	t := r.table
+	return t.isRegistered && !t.IsSelf(node) && t.getStake(t.self.Node) > 0 && t.getStake(node) > 0
+}
+
 // accompanyProbe watches a direct probe of node, and repeats it through node's relays.
 func (r *relayer) accompanyProbe(node types.NodeID, direct *instance) {
 	t, now := r.table, r.ctx.Elapsed()
-	isKnown := direct != nil || r.remotes[node] != nil || r.siteRelays.isInUse(now)
-	if !isKnown || !t.isRegistered || t.IsSelf(node) || t.getStake(t.self.Node) == 0 || t.getStake(node) == 0 {
+	// The dial of any other validator may have been deferred.
+	isKnown := direct != nil || r.remotes[node] != nil || r.siteRelays.isInUse(now) || t.hubs.Has(node)
+	if !isKnown || !r.canRelayTo(node) {
 		return
 	}
 	dueAt := now + t.getTypicalSlowRoundTrip()
@@ -96,18 +102,18 @@ func (r *relayer) accompanyProbe(node types.NodeID, direct *instance) {
 }
 
 // checkWatchedProbes starts at most one search. A suspected site gets it at once, and a single
-// validator only after a long silence.
+// validator only after a long silence or without a connection.
 func (r *relayer) checkWatchedProbes() {
 	t, search, now := r.table, &r.search, r.ctx.Elapsed()
 	var atSuspectedSite, lost []types.NodeID
 	suspicions := map[Landmark]bool{}
 	for ; len(search.watched) > 0 && search.watched[0].dueAt <= now; search.watched = search.watched[1:] {
 		probe := search.watched[0]
-		direct, target := t.findPreferred(probe.node), r.remotes[probe.node]
+		direct := t.findPreferred(probe.node)
 		if t.getStake(probe.node) == 0 || (direct != nil && (!direct.isProbed || direct.probedAt > probe.sentAt)) {
 			continue
 		}
-		if t.IsSilent(probe.node) || (direct == nil && target != nil && target.hasTimedOut) {
+		if t.isLost(probe.node) {
 			lost = append(lost, probe.node)
 		}
 		site := r.findSite(probe.node)
@@ -125,10 +131,30 @@ func (r *relayer) checkWatchedProbes() {
 	case len(atSuspectedSite) > 0 && search.siteBudget.GetDelay(now, r.tuning.SearchBurst) == 0:
 		search.siteBudget.Charge(now, r.tuning.SiteSearchInterval)
 		r.searchRelays(t.drawByStake(atSuspectedSite, 1)[0])
-	case len(atSuspectedSite) == 0 && len(lost) > 0 && search.nodeBudget.GetDelay(now, r.tuning.SearchBurst) == 0:
-		search.nodeBudget.Charge(now, r.tuning.NodeSearchInterval)
-		r.searchRelays(t.drawByStake(lost, 1)[0])
+	case len(atSuspectedSite) == 0:
+		r.searchOneNode(lost)
 	}
+}
+
+// SearchRoutes searches relays for one of nodes, which are not connected, if the rate limit allows it.
+func (t *Table) SearchRoutes(nodes []types.NodeID) {
+	t.relayer.searchOneNode(slices.DeleteFunc(slices.Clone(nodes), func(node types.NodeID) bool { return !t.relayer.canRelayTo(node) }))
+}
+
+// searchOneNode prefers the nodes without a recent search, so that stopped validators do not use up the budget.
+func (r *relayer) searchOneNode(nodes []types.NodeID) {
+	now := r.ctx.Elapsed()
+	if len(nodes) == 0 || r.search.nodeBudget.GetDelay(now, r.tuning.SearchBurst) > 0 {
+		return
+	}
+	hasRecentSearch := func(node types.NodeID) bool { return r.remotes[node] != nil && now < r.remotes[node].nextSearchAt }
+	if due := slices.DeleteFunc(slices.Clone(nodes), hasRecentSearch); len(due) > 0 {
+		nodes = due
+	}
+	target := r.table.drawByStake(nodes, 1)[0]
+	r.search.nodeBudget.Charge(now, r.tuning.NodeSearchInterval)
+	r.getRemote(target).nextSearchAt = now + r.tuning.RouteLifetime
+	r.searchRelays(target)
 }
 
 func (r *relayer) searchRelays(target types.NodeID) {
@@ -205,7 +231,11 @@ func (r *relayer) handleAnswer(relay, origin wire.Peer, answer *presence) {
 func (r *relayer) adoptRelay(probe *searchProbe) {
 	t, now := r.table, r.ctx.Elapsed()
 	if t.isOverdue(t.findPreferred(probe.target)) {
-		r.getRemote(probe.target).relays.addRelay(probe.relay, now, r.tuning)
+		relays := &r.getRemote(probe.target).relays
+		if !relays.isInUse(now) && t.findPreferred(probe.target) == nil {
+			r.search.nodeBudget = ratelimit.Budget{} // The same fault may have closed further connections.
+		}
+		relays.addRelay(probe.relay, now, r.tuning)
 		r.resendMessages()
 		r.ctx.After(max(probe.sentAt+t.getTypicalSlowRoundTrip()-now, 0), func() { r.adoptSiteRelay(probe) })
 	}

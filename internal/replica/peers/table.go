@@ -71,6 +71,7 @@ type Table struct {
 	isSlow          bool
 	lastSkippedView types.View
 	height          uint64
+	rules           *types.Rules
 	set             *types.ValidatorSet
 	byStake         []types.NodeID
 	hubState
@@ -92,7 +93,7 @@ type Table struct {
 func NewTable(ctx *loop.Context, instanceID uint64, keys Keys) *Table {
 	t := &Table{
 		ctx: ctx, tuning: &ctx.Tuning().Peers, self: wire.Peer{Instance: instanceID},
-		instances: map[types.NodeID][]*instance{},
+		instances: map[types.NodeID][]*instance{}, rules: types.MinLiveProtocolVersion.Rules(),
 	}
 	for duty := range t.failures {
 		t.failures[duty] = map[types.NodeID]failureRecord{}
@@ -125,6 +126,9 @@ func (t *Table) SetFinalized(height uint64, set *types.ValidatorSet) {
 		t.selectHubs()
 	}
 }
+
+// SetRules records the rules of the finalized tip.
+func (t *Table) SetRules(rules *types.Rules) { t.rules = rules }
 
 // getStake returns zero for a node that is no validator, and before SetFinalized.
 func (t *Table) getStake(node types.NodeID) uint64 {
@@ -252,7 +256,7 @@ func (t *Table) Send(peer wire.Peer, kind wire.Kind, payload []byte) {
 				t.ctx.Fail(err)
 			}
 		})
-	case kind.IsRelayable():
+	case kind.IsRelayableUnder(t.rules):
 		t.relayer.sendMessage(peer, kind, payload)
 	default:
 		t.ctx.Send(peer, kind, payload)

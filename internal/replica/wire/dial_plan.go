@@ -17,4 +17,6 @@ type DialPlan struct {
 	DeferralDelay time.Duration
 	// PausesDeferred suspends the dials of deferred nodes.
 	PausesDeferred bool
+	// NeedsSyncSources allows the download of finalized history from an unlisted key at a listed address.
+	NeedsSyncSources bool
 }

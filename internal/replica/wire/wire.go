@@ -166,10 +166,16 @@ var kinds = [KindCount]struct {
 // IsValid reports whether the protocol defines the kind.
 func (k Kind) IsValid() bool { return k > 0 && k < KindCount }
 
-// IsRelayable reports whether an envelope may carry the kind. Rules 11 to 14 need the
+// IsRelayable reports whether an envelope may carry the kind. Rule 14 needs the
 // connection itself, and neither blocks nor other envelopes fit.
 func (k Kind) IsRelayable() bool {
-	return k.IsValid() && k != KindQuery && k != KindQueryReply && k != KindDuplicate && k.MaxBytes() <= maxSegmentBytes
+	return k.IsValid() && k != KindDuplicate && k.MaxBytes() <= maxSegmentBytes
+}
+
+// IsRelayableUnder is IsRelayable for every release that can follow a chain with rules. An envelope
+// with any other kind would make such a release close its connection to the relay.
+func (k Kind) IsRelayableUnder(rules *types.Rules) bool {
+	return k.IsRelayable() && (rules.RelaysLaterKinds || (k != KindQuery && k != KindQueryReply && k < BaseKindCount))
 }
 
 // MaxBytes returns the payload size limit of a valid kind.

@@ -79,11 +79,11 @@ func (r *Recovery) startQuery(in Input) {
 }
 
 // listRecipients returns the instances that have connected or become active since the last
-// call, and again each slot those whose reply the query still needs.
-func (r *Recovery) listRecipients(in Input) (recipients []wire.Peer) {
+// call, and again each slot those whose reply the query still needs. No path leads to unreachable.
+func (r *Recovery) listRecipients(in Input) (recipients []wire.Peer, unreachable []types.NodeID) {
 	q := r.query
 	if in.Now < q.sendAt {
-		return nil
+		return nil, nil
 	}
 	q.sendAt = in.Now + r.tuning.SendInterval
 	r.endSampling(in)
@@ -98,6 +98,11 @@ func (r *Recovery) listRecipients(in Input) (recipients []wire.Peer) {
 			continue
 		}
 		peer, isConnected := r.connections.FindPreferred(validator.Index)
+		if !isConnected && in.CanUseRelays() && validator.Index != in.Self {
+			if peer, isConnected = r.connections.FindReachable(validator.Index); !isConnected {
+				unreachable = append(unreachable, validator.Index)
+			}
+		}
 		isRecheckDue := awaitsConfirmation && !q.current.Has(peer.Node) && in.Now >= q.resendAt[peer]+r.getRecheckDelay()
 		if !isConnected || (!isRecheckDue && !r.needsReply(peer.Node, needsCurrentState)) {
 			continue
@@ -112,7 +117,16 @@ func (r *Recovery) listRecipients(in Input) (recipients []wire.Peer) {
 		q.resendAt[peer] = in.Now + r.tuning.ResendInterval
 		recipients = append(recipients, peer)
 	}
-	return recipients
+	return recipients, unreachable
+}
+
+// selectSearchTargets returns those of unreachable whose dial has had time to succeed, unless the query is complete without them.
+func (r *Recovery) selectSearchTargets(in Input, unreachable []types.NodeID) []types.NodeID {
+	q := r.query
+	if len(unreachable) == 0 || in.Role == peers.RoleActive || in.Now < r.tuning.ResendInterval || q.isComplete(q.counted) {
+		return nil
+	}
+	return slices.DeleteFunc(unreachable, r.ListDeferredNodes().Has)
 }
 
 // needsReply reports whether node has not replied, or may answer differently now.

@@ -20,6 +20,7 @@ import (
 // Connections tells which validators can be asked.
 type Connections interface {
 	FindPreferred(node types.NodeID) (wire.Peer, bool)
+	FindReachable(node types.NodeID) (wire.Peer, bool)
 	IsActive(node types.NodeID) bool
 	ListHubs() types.Bitmap
 	ListNonHubs() []types.NodeID
@@ -49,6 +50,10 @@ type Input struct {
 	StoredHeight, ProvenHeight, ClaimedHeight uint64
 }
 
+// CanUseRelays reports whether queries may travel in envelopes. Those of a failover pair may not: a
+// validator that is connected to neither instance cannot tell whether the other is alive (rule 14).
+func (in Input) CanUseRelays() bool { return in.Role != peers.RoleStandby && !in.Pairs.Has(in.Self) }
+
 // Actions are what the caller must do after Advance.
 type Actions struct {
 	// Role is the role to take. If it is new, Advance must be called again.
@@ -56,6 +61,8 @@ type Actions struct {
 	// Query is the encoded message for Recipients.
 	Query      []byte
 	Recipients []wire.Peer
+	// Unreachable validators need a search for relays.
+	Unreachable []types.NodeID
 }
 
 // Recovery is the progress of one process through rules 13 and 14.
@@ -108,7 +115,8 @@ func (r *Recovery) Advance(in Input) Actions {
 	if r.renewQuery(in); r.query == nil {
 		return Actions{Role: in.Role}
 	}
-	return Actions{Role: in.Role, Query: r.query.payload, Recipients: r.listRecipients(in)}
+	recipients, unreachable := r.listRecipients(in)
+	return Actions{Role: in.Role, Query: r.query.payload, Recipients: recipients, Unreachable: r.selectSearchTargets(in, unreachable)}
 }
 
 func (r *Recovery) chooseRole(in Input) peers.Role {

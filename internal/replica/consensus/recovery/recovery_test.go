@@ -47,9 +47,10 @@ func newScriptWithCount(t *testing.T, validatorCount int) *script {
 func (s *script) FindPreferred(node types.NodeID) (wire.Peer, bool) {
 	return wire.Peer{Node: node}, node != 0
 }
-func (s *script) IsActive(node types.NodeID) bool { return s.active.Has(node) }
-func (s *script) ListHubs() types.Bitmap          { return types.NewBitmap(1, 2, 3, 4, 5) }
-func (s *script) ListNonHubs() []types.NodeID     { return []types.NodeID{6, 0} }
+func (s *script) FindReachable(node types.NodeID) (wire.Peer, bool) { return s.FindPreferred(node) }
+func (s *script) IsActive(node types.NodeID) bool                   { return s.active.Has(node) }
+func (s *script) ListHubs() types.Bitmap                            { return types.NewBitmap(1, 2, 3, 4, 5) }
+func (s *script) ListNonHubs() []types.NodeID                       { return []types.NodeID{6, 0} }
 
 func (s *script) expectRole(step string, expected peers.Role) {
 	s.t.Helper()

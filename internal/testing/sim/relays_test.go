@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/testing/knownissue"
+)
+
+// resetLink closes the connections between first and second at both ends, and fails their dials.
+func (s *Script) resetLink(first, second []*Host) {
+	s.Cut(first, second)
+	for _, h := range slices.Concat(first, second) {
+		for _, local := range h.process.endpoints {
+			if !h.canReach(local.remote.owner.host) {
+				local.closeEndpoint()
+			}
+		}
+	}
+}
+
+func (s *Script) requireSteadyFinality() {
+	s.t.Helper()
+	s.requireFinalityWithin(finalityDeadline)
+	for range 12 {
+		s.requireFinalityWithin(finalityTarget)
+	}
+}
+
+func TestFinalityContinuesAfterALinkResetsItsConnections(t *testing.T) {
+	for name, stakes := range map[string][]uint64{"two validators": {49, 49, 2}, "two groups": {12, 12, 12, 12, 12, 12, 12, 12, 2}} {
+		t.Run(name, func(t *testing.T) {
+			s, half := startScript(t, Config{Stakes: stakes}), len(stakes)/2
+			s.resetLink(s.Hosts[:half], s.Hosts[half:2*half])
+			s.requireSteadyFinality()
+		})
+	}
+}
+
+func TestRestartedValidatorRecoversThroughARelay(t *testing.T) {
+	for name, stop := range map[string]func(*Host){"kill": (*Host).Kill, "power cut": (*Host).CutPower} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t, Config{Stakes: []uint64{49, 49, 2}})
+			s.Cut(s.Hosts[:1], s.Hosts[1:2])
+			stop(s.Hosts[0])
+			s.Hosts[0].Start()
+			s.requireSteadyFinality()
+		})
+	}
+}
+
+// The restored validator is behind by more than an envelope's lifetime.
+func TestRestoredValidatorRecoversThroughARelay(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{49, 49, 2}})
+	backup := s.Hosts[0].TakeBackup()
+	s.WaitForBlocks(20, s.Hosts...)
+	s.Cut(s.Hosts[:1], s.Hosts[1:2])
+	s.Hosts[0].Restore(backup)
+	s.Hosts[0].Start()
+	s.requireSteadyFinality()
+}
+
+// Validator 1 is connected to neither instance, and its reply would complete a query.
+func TestSecondInstanceDoesNotTakeOverThroughARelay(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{49, 49, 2}})
+	second := s.AddHost(0)
+	s.Cut([]*Host{second}, s.Hosts[1:2])
+	s.resetLink(s.Hosts[:1], s.Hosts[1:2])
+	second.Start()
+	s.requireSteadyFinality()
+	if role := second.Replica().Peers.Role(); role.CanVote() {
+		t.Errorf("the second instance is %v beside an active one", role)
+	}
+}
+
+func TestStandbyTakesOverThroughARelay(t *testing.T) {
+	knownissue.ExpectFailure(t, "A failover pair recovers only over direct connections.", "no finality within", func(t *testing.T) {
+		s := startScript(t, Config{Stakes: []uint64{49, 49, 2}})
+		standby := s.AddHost(0)
+		standby.Start()
+		s.WaitForRole(peers.RoleStandby, standby)
+		s.resetLink([]*Host{s.Hosts[0], standby}, s.Hosts[1:2])
+		s.Hosts[0].Kill()
+		s.RunFor(Slot)
+		s.requireFinalityWithin(finalityDeadline)
+	})
+}
