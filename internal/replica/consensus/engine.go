@@ -277,4 +277,5 @@ func (e *Engine) enterProvenView() {
 	e.subscriptions.enterView()
 	e.Pipeline.HandleTurn(e.turn)
 	e.OnTurn(e.turn)
+	e.sendHeldPermit()
 }

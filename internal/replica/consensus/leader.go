@@ -30,13 +30,21 @@ type leaderState struct {
 	enteredAt               time.Duration
 	isStoring, isViewStored bool
 	hasChosenBlock          bool
+	// permitsDueAt is when the permits that validators send on entering the view have arrived.
+	permitsDueAt time.Duration
 	// sealed is the unsigned proposal, from when its block is complete until it is sent.
 	sealed *protocol.Proposal
 	// repeatInterval is zero until the leader has asked for signatures.
 	repeatAt, repeatInterval time.Duration
 }
 
-func (l *leader) enterView() { l.state = &leaderState{enteredAt: l.ctx.Elapsed()} }
+func (l *leader) enterView() {
+	l.state = &leaderState{enteredAt: l.ctx.Elapsed()}
+	if l.followsTimeouts() && l.Peers.IsSelf(l.turn.Leader) {
+		roundDelay := l.ctx.Tuning().Views.RoundDelay
+		l.state.permitsDueAt = l.state.enteredAt + min(roundDelay/8+3*l.Peers.TypicalRoundTrip()/2, roundDelay)
+	}
+}
 
 // advance returns the own proposal when it has just been sent, and otherwise nil.
 func (l *leader) advance(canPropose bool, isProofPending func() bool) *verified.Proposal {
@@ -61,6 +69,8 @@ func (l *leader) advance(canPropose bool, isProofPending func() bool) *verified.
 			l.scheduleRepeat(l.ctx.Tuning().Views.RoundDelay)
 		}
 	case !state.isViewStored:
+	case l.ctx.Elapsed() < state.permitsDueAt:
+		l.trigger.RunBy(state.permitsDueAt)
 	case isProofPending() && l.ctx.Elapsed()-state.enteredAt <= l.ctx.Tuning().Views.RoundDelay:
 		// Validators would refuse a source below a proof whose block is on its way.
 	default:

@@ -74,6 +74,20 @@ func (e *Engine) advancePacemaker() {
 	}
 }
 
+// followsTimeouts reports whether the previous view has ended with a timeout certificate.
+func (c *core) followsTimeouts() bool {
+	timedOut := c.status.Content().TimedOut
+	return timedOut != nil && timedOut.View+1 == c.turn.View
+}
+
+// sendHeldPermit runs on entering a view. Faulty validators may have shown the permit only to this
+// validator, after its timeout. It would then refuse the leader's source (rule 8).
+func (e *Engine) sendHeldPermit() {
+	if leader, isReachable := e.Peers.FindReachable(e.turn.Leader); isReachable && e.followsTimeouts() && e.status.Content().Permitted != nil {
+		e.sendStatus(leader)
+	}
+}
+
 // countPendingCertificates returns 0 if the highest justified block is final.
 func (e *Engine) countPendingCertificates() int {
 	if source := e.status.GetSource(); !source.IsFinal() {

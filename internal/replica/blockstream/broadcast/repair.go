@@ -35,6 +35,10 @@ const (
 	wastefulScore = 4 * (duplicateScore + fetchScore)
 )
 
+// reminderOriginOffset gives a node's reminders their own queue in the resolver. If the node has led
+// the previous view, they would otherwise wait behind announced batches that nobody may serve.
+const reminderOriginOffset types.NodeID = 1 << 30
+
 // demand is one node's claim that an item exists.
 type demand struct {
 	// view is the last view that needs the item.
@@ -248,8 +252,12 @@ func (r *Repairer) fetchItem(missing *missingItem) {
 	if current := r.dictionaries.getCurrent(); current != nil {
 		request.dictionaryID = Key(current.ID)
 	}
+	origin := missing.origin
+	if missing.need == needReminded {
+		origin += reminderOriginOffset
+	}
 	missing.task = resolver.Fetch(r.resolver, resolver.Request[item]{
-		Class: class, Origin: missing.origin, SizeBytes: r.tuning.BundleBytes,
+		Class: class, Origin: origin, SizeBytes: r.tuning.BundleBytes,
 		ListSources: func() []wire.Peer { return r.listSources(missing) },
 		Kind:        wire.KindRepairRequest, Message: request,
 		Validate: func(source wire.Peer, response *item, finish func(error)) {

@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/testing/knownissue"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+const byzantineDelayIssue = "Byzantine leaders and disseminators can delay finality and transfers."
+
+// waitForLeaders runs until all hosts have just entered a view whose leader and next leader satisfy isSuitable.
+func (s *Script) waitForLeaders(isSuitable func(leader, next *Host) bool) (view types.View, leader, next *Host) {
+	s.t.Helper()
+	for {
+		s.WaitForBlocks(1, s.Hosts...)
+		view = s.Hosts[0].View()
+		if leader, next = s.FindLeader(view), s.FindLeader(view+1); isSuitable(leader, next) {
+			return view, leader, next
+		}
+	}
+}
+
+// requireFinalizedView ends the test unless the next finalized block is that of view.
+func (s *Script) requireFinalizedView(view types.View, observer *Host) {
+	s.t.Helper()
+	s.WaitForBlocks(1, observer)
+	if finalView := observer.Replica().Chain.Finality().LastLink().View(); finalView != view {
+		s.t.Fatalf("the correct leader has lost view %d: the next block became final in view %d", view, finalView)
+	}
+}
+
+// The previous leader has announced batches that their only other holder does not serve. It then reminds
+// the next leader of a withheld batch, whose fetch must not wait behind those of the announced ones.
+func TestReminderDoesNotWaitBehindItsSendersAnnouncements(t *testing.T) {
+	const attemptCount, announcedCount, copyCount = 8, 500, 200
+	s, faulty, correct := startWithSmallFaultyValidator(t, 7, 40*time.Millisecond)
+	holder := correct[0]
+	// The leader asks random peers for announced batches, so it does not find the holder in each attempt.
+	for range attemptCount {
+		view, previous, leader := s.waitForLeaders(func(leader, next *Host) bool { return leader != next && leader != holder && next != holder })
+		undo := s.Drop(func(m *Message) bool {
+			return (m.Kind == wire.KindRepairResponse && m.From == holder) || (m.Kind == wire.KindBatchReminder && m.From != previous)
+		})
+		faulty.publishBatchesTo(types.NewBitmap(previous.Node, holder.Node), faulty.Height(), s.buildEmptyBatches(announcedCount)...)
+		s.requireFinalizedView(view, leader)
+		transactions := bytes.Repeat(s.SignTransfer(int(faulty.Node), 1, s.generateID(), 1, s.Registry().Slot), copyCount)
+		recipients := s.drawNodes(1).Subtract(types.NewBitmap(leader.Node, holder.Node))
+		faulty.publishBatchesTo(recipients, faulty.Height(), &ledger.Batch{Bytes: transactions, CheckedHeight: faulty.Height()})
+		s.requireFinalizedView(view+1, leader)
+		undo()
+		s.WaitForBlocks(6, s.Hosts...) // The batches expire.
+	}
+}
+
+// Two faulty validators report batches, and approve nothing. So the quorum needs a validator that
+// ignores their disseminator, and that has to fetch each of its small batches.
+func TestValidatorFetchesManySmallBatchesWithinTheView(t *testing.T) {
+	knownissue.ExpectFailure(t, byzantineDelayIssue, "the correct leader has lost view", func(t *testing.T) {
+		const batchCount = 1000
+		s := startScript(t, Config{Stakes: EqualStakes(7), Byzantine: types.NewBitmap(5, 6), Latency: 40 * time.Millisecond})
+		victim, faulty := s.Hosts[0], s.Hosts[6]
+		view, leader, _ := s.waitForLeaders(func(leader, _ *Host) bool { return leader.isCorrect() && leader != victim })
+		s.Drop(func(m *Message) bool { return m.Kind == wire.KindShares && m.From.isByzantine() })
+		victim.Replica().Context.BlockNode(faulty.Node, types.ErrInvalidSignature)
+		faulty.publishBatchesTo(s.drawNodes(1), faulty.Height(), s.buildEmptyBatches(batchCount)...)
+		s.requireFinalizedView(view, leader)
+	})
+}
+
+// The faulty leader shows its permit to one validator, whose timeout the view change does not need.
+// The quorum of the next view needs that validator, which refuses a source below the permit.
+func TestPermitThatOneValidatorHoldsCostsNoView(t *testing.T) {
+	s := startScript(t, Config{Byzantine: types.NewBitmap(0), Latency: 5 * time.Millisecond})
+	faulty := s.Hosts[0]
+	view, _, leader := s.waitForLeaders(func(leader, next *Host) bool { return leader == faulty && next != faulty })
+	victim := s.ListOthers(faulty, leader)[0]
+	var proposal protocol.Proposal
+	s.Drop(func(m *Message) bool {
+		if m.From == faulty && m.Kind == wire.KindProposal {
+			testnet.Must(0, codec.Decode(m.Payload, &proposal))
+		}
+		hasStatus := m.Kind == wire.KindTimeout || m.Kind == wire.KindStatus
+		return (m.Kind == wire.KindShares && (m.From == faulty || m.To == faulty)) || (hasStatus && m.From == victim && m.From.View() == view)
+	})
+	s.WaitWithin(2*Slot, "permit", func() bool { return proposal.View == view && s.BuildProof(&proposal, StepPermitJ) != nil })
+	s.Deliver(faulty, wire.KindAnnouncement, s.BuildProof(&proposal, StepPermitJ), victim)
+	s.requireFinalizedView(view+1, leader)
+}
