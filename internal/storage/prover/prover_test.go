@@ -14,6 +14,7 @@ import (
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/storage/prover"
 	"marlowe.example/marrow/internal/testing/agedchain"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
@@ -163,4 +164,33 @@ func TestTreeFileHasItsGoldenBytes(t *testing.T) {
 	if actual := hex.EncodeToString(testnet.Must(fs.UnsafeGetFileDataBuffer("tree"))); actual != expected {
 		t.Errorf("file has the bytes %s, expected %s", actual, expected)
 	}
+}
+
+// countedEraProofs counts the reads of era proofs.
+type countedEraProofs struct {
+	prover.Blocks
+	readCount int
+}
+
+func (c *countedEraProofs) ReadEraProof(era uint64) (*types.EraProof, error) {
+	c.readCount++
+	return c.Blocks.ReadEraProof(era)
+}
+
+func TestFirstProofAfterAStartDoesNotReadEveryEra(t *testing.T) {
+	const title = "After a start, proofs from genesis wait for all eras to be read."
+	knownissue.ExpectFailure(t, title, "era proofs, expected at most", func(t *testing.T) {
+		const eraCount = 600
+		b := newBuilder()
+		for index := range eraCount {
+			b.RaiseStake(types.NodeID(index % validatorCount))
+		}
+		blocks := &countedEraProofs{Blocks: b.Store}
+		config := prover.Config{Genesis: b.Genesis, Scheme: b.Scheme, Blocks: blocks, GetRegistry: b.Ledger.Registry, FS: vfs.NewMem(), TreePath: "tree"}
+		testnet.Must(0, prover.New(config).UpdateCaches())
+		blocks.readCount = 0
+		if testnet.Must(prover.New(config).ProveSet(0, eraCount, math.MaxInt)); blocks.readCount > eraCount/2 {
+			t.Errorf("the restarted prover has read %d era proofs, expected at most %d", blocks.readCount, eraCount/2)
+		}
+	})
 }

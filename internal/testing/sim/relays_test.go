@@ -86,3 +86,13 @@ func TestStandbyTakesOverThroughARelay(t *testing.T) {
 		s.requireFinalityWithin(finalityDeadline)
 	})
 }
+
+// Validator 0 is a quorum alone, and finalizes its own withdrawal. The others cannot tell that from a stall.
+func TestQuorumOfAnUnknownEraFinalizes(t *testing.T) {
+	knownissue.ExpectFailure(t, "A new era needs one node that knows it.", "no finality within", func(t *testing.T) {
+		s := startScript(t, Config{Stakes: []uint64{7000, 1000, 1000, 1000}})
+		s.Isolate(s.Hosts[0])
+		s.withdrawDeposit(0)
+		s.requireFinalityWithin(finalityDeadline)
+	})
+}
