@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/testing/knownissue"
@@ -46,18 +47,23 @@ func TestRebootedNetworkFinalizesInTimeOnSlowCores(t *testing.T) {
 // Under overload, reports arrive after the seal, which dropping them stands for. Each block then orders
 // one allowance per disseminator. The reduced tuning makes that one batch, so that few transfers exceed it.
 func TestBacklogSettlesInTimeWithoutOrderReports(t *testing.T) {
-	knownissue.ExpectFailure(t, overloadIssue, "no end of the backlog within", func(t *testing.T) {
+	knownissue.ExpectFailure(t, overloadIssue, "the backlog remains", func(t *testing.T) {
 		s := startScript(t, Config{TuningDivisor: 16})
 		s.DropKinds(wire.KindOrderReport, wire.KindHandover)
-		undo := s.DropLeaderMessages()
-		for range 40 {
-			s.RunFor(Slot / 4)
-			for _, h := range s.Hosts {
-				s.submitTimedTransfer(h, s.signRandomTransfers(1, false), waitDeadline)
+		submitFor := func(duration time.Duration) {
+			for range duration / (Slot / 4) {
+				s.RunFor(Slot / 4)
+				for _, h := range s.Hosts {
+					s.submitTimedTransfer(h, s.signRandomTransfers(1, false), waitDeadline)
+				}
 			}
 		}
+		undo := s.DropLeaderMessages()
+		submitFor(10 * Slot)
 		undo()
-		s.WaitForBlocks(1, s.Hosts...)
-		s.WaitWithin(finalityTarget, "end of the backlog", func() bool { return len(s.timedTransfers) == 0 })
+		resumedAt := s.liveness.clock
+		if submitFor(finalityTarget); len(s.timedTransfers) > 0 && s.timedTransfers[0].acceptedAt < resumedAt {
+			t.Errorf("the backlog remains %v after the stall", finalityTarget)
+		}
 	})
 }
