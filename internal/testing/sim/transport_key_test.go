@@ -15,3 +15,16 @@ func TestValidatorWithAReplacedTransportKeyBecomesAnObserver(t *testing.T) {
 		t.Error("the process with the replaced key is not an observer")
 	}
 }
+
+func TestOnlyNodesWithoutAQuorumAcceptSyncSources(t *testing.T) {
+	s := startScript(t, Config{})
+	h := s.Hosts[0]
+	needsSyncSources := func() bool { return h.Replica().BuildDialPlan().NeedsSyncSources }
+	if needsSyncSources() {
+		t.Error("a connected validator accepts sync sources")
+	}
+	heal := s.Isolate(h)
+	s.WaitWithin(2*ackTimeout, "need for sync sources", needsSyncSources)
+	heal()
+	s.WaitWithin(finalityDeadline, "end of the need for sync sources", func() bool { return !needsSyncSources() })
+}
