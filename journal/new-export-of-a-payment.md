@@ -11,7 +11,7 @@ their `TxId`. Any key recomputes the tag for the dates within 6 days. Without an
 
 **On the way.** A third digest in the tag would serve every key. But commit 3c61a0d takes such a memo for another payment, and would pay again.
 
-**Still open.** A payment key does not recognize an export with a new `UETR` that also changes the text, a party, or the date by a week.
+**Later.** A [fingerprint](descriptive-data-changed-identity.md) lets a payment key recognize an export that also changes the text, a party, or the date by a week.
 
 **Cost.** The search takes about 14 s per million entries in its period. A payment key cannot tell a daily order with one `EndToEndId`, text and amount from a new export, and refuses it; the owner key pays it.
 

@@ -9,6 +9,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
@@ -39,6 +40,9 @@ var (
 type Encrypter struct {
 	header []byte
 	cipher cipher.AEAD
+
+	mutex            sync.Mutex
+	useCountsByLabel map[Label]uint16
 }
 
 // NewEncrypter returns an Encrypter whose output each of readers can decrypt alone.
@@ -56,7 +60,7 @@ func NewEncrypter(readers []types.PublicKey) (*Encrypter, error) {
 		header = slices.Concat(header, reader[:hintBytes], sealed)
 	}
 	contentCipher, err := newContentCipher(contentKey)
-	return &Encrypter{header: slices.Clip(header), cipher: contentCipher}, err
+	return &Encrypter{header: slices.Clip(header), cipher: contentCipher, useCountsByLabel: map[Label]uint16{}}, err
 }
 
 func sealContentKey(reader types.PublicKey, contentKey []byte) ([]byte, error) {
@@ -74,24 +78,39 @@ func newContentCipher(contentKey []byte) (cipher.AEAD, error) {
 	if err != nil {
 		return nil, err
 	}
-	return cipher.NewGCMWithRandomNonce(block)
+	return cipher.NewGCM(block)
 }
 
 // EncryptDetails sets transfer.Details. A later change of any other field makes them undecryptable.
 func (e *Encrypter) EncryptDetails(transfer *types.Transfer, plaintext []byte) {
-	transfer.Details = types.Ciphertext(e.cipher.Seal(e.header, nil, plaintext, buildAssociatedData(transfer)))
+	nonce := make([]byte, nonceBytes)
+	rand.Read(nonce)
+	e.encryptWithNonce(transfer, plaintext, nonce)
+}
+
+func (e *Encrypter) encryptWithNonce(transfer *types.Transfer, plaintext, nonce []byte) {
+	transfer.Details = types.Ciphertext(e.cipher.Seal(slices.Concat(e.header, nonce), nonce, plaintext, buildAssociatedData(transfer)))
 }
 
 func buildAssociatedData(transfer *types.Transfer) []byte {
 	return transfer.AppendItem(append([]byte{byte(len(transfer.From.Member))}, transfer.From.Member...))
 }
 
+// findHeaderEnd returns the offset of the nonce, and false if details are too short to have a nonce and a tag.
+func findHeaderEnd(details types.Ciphertext) (offset int, isValid bool) {
+	if details == "" {
+		return 0, false
+	}
+	offset = 1 + int(details[0])*stanzaBytes
+	return offset, len(details) >= offset+nonceBytes+tagBytes
+}
+
 // findStanza returns the encrypted content key of reader, or "", and the encrypted content.
 func findStanza(details types.Ciphertext, reader types.PublicKey) (sealedKey, content string) {
-	if details == "" || len(details) < 1+int(details[0])*stanzaBytes+nonceBytes+tagBytes {
+	headerEnd, isValid := findHeaderEnd(details)
+	if !isValid {
 		return "", ""
 	}
-	headerEnd := 1 + int(details[0])*stanzaBytes
 	for rest := string(details[1:headerEnd]); rest != ""; rest = rest[stanzaBytes:] {
 		if rest[:hintBytes] == string(reader[:hintBytes]) {
 			return rest[hintBytes:stanzaBytes], string(details[headerEnd:])

@@ -52,8 +52,9 @@ func (k *Keyring) DecryptDetails(transfer *types.Transfer) ([]byte, error) {
 			continue
 		}
 		failure = ErrUndecryptable
+		nonce, sealed := []byte(content[:nonceBytes]), []byte(content[nonceBytes:])
 		if contentCipher, err := k.openContentKey(key, sealedKey); err == nil {
-			if plaintext, err := contentCipher.Open(nil, nil, []byte(content), buildAssociatedData(transfer)); err == nil {
+			if plaintext, err := contentCipher.Open(nil, nonce, sealed, buildAssociatedData(transfer)); err == nil {
 				return plaintext, nil
 			}
 		}

@@ -108,7 +108,7 @@ func (r readersByMember) encryptDetails(file *payfile.File, transfers []types.Tr
 				return err
 			}
 		}
-		encryptersByPayee[transfer.To.Member].EncryptDetails(transfer, file.GetDetails(transfer.ID))
+		file.EncryptDetails(encryptersByPayee[transfer.To.Member], transfer)
 	}
 	return nil
 }

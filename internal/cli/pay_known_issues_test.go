@@ -61,17 +61,6 @@ func TestRowIsNotPaidAgainFromAPacs008OfAMonthLater(t *testing.T) {
 	})
 }
 
-func TestPaymentKeyFindsANewExportWithAnotherText(t *testing.T) {
-	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
-		f, _, flags := newTwoKeyFixture(t)
-		payment := testPayment{endToEndID: "INV-42", transactionID: "tx-1", uetrNumber: 1}
-		f.runCommand(ExitSuccess, "pay "+f.writeFile(payment.formatPacs008())+flags)
-		payment.uetrNumber, payment.trailer = 2, "<RmtInf><Ustrd>Invoice 42</Ustrd></RmtInf>"
-		t.Log(f.runPay(f.writeFile(payment.formatPacs008()) + flags))
-		f.requirePaidAmount(900_00)
-	})
-}
-
 func TestHoldersOfAThresholdKeyThatHasNotSignedReadDetails(t *testing.T) {
 	const title = "A threshold key that has not signed yet cannot read payment details."
 	knownissue.ExpectFailure(t, title, "the holder cannot read the details", func(t *testing.T) {

@@ -10,8 +10,10 @@ import (
 
 const (
 	// digestKeyPrefix precedes, in fields, the name of each of identifyingElements that has a digest.
-	digestKeyPrefix    = "@digest/"
-	documentNumberPath = "RmtInf/Strd/RfrdDocInf/Nb"
+	digestKeyPrefix = "@digest/"
+	// exceedsDetailsSuffix follows such a key if the digest covers a path that is not in detailPaths.
+	exceedsDetailsSuffix = "/@exceeds-details"
+	documentNumberPath   = "RmtInf/Strd/RfrdDocInf/Nb"
 )
 
 var (
@@ -31,6 +33,9 @@ func (f fields) addIdentifyingText(path, text []byte) {
 	if slices.Contains(identifyingElements, string(ancestor)) && !slices.ContainsFunc(undigestedPaths, hasPrefix) {
 		key := digestKeyPrefix + string(ancestor)
 		f[key] = hashTexts(f[key], string(path), string(text))
+		if !slices.Contains(detailPaths, string(path)) {
+			f[key+exceedsDetailsSuffix] = ""
+		}
 	}
 }
 
@@ -39,8 +44,9 @@ func hashTexts(texts ...string) string {
 	return string(digest[:])
 }
 
-// computeExtraDigest returns Payment.ExtraDigest. An account identifies its party, whose address can then change.
-func (f fields) computeExtraDigest(p *Payment) string {
+// computeExtraDigest returns Payment.ExtraDigest and Payment.ExceedsDetails.
+// An account identifies its party, whose address can then change.
+func (f fields) computeExtraDigest(p *Payment) (extraDigest string, exceedsDetails bool) {
 	var texts []string
 	if number := f[documentNumberPath]; number != "" && number != p.Remittance {
 		texts = append(texts, number)
@@ -54,12 +60,13 @@ func (f fields) computeExtraDigest(p *Payment) string {
 		hasAccount := (element == debtorPaths.element && p.Debtor.hasAccount()) || (element == creditorPaths.element && p.Creditor.hasAccount())
 		if digest := f[digestKeyPrefix+element]; digest != "" && !hasAccount {
 			texts = append(texts, digest)
+			exceedsDetails = exceedsDetails || f.hasElement(digestKeyPrefix+element+exceedsDetailsSuffix)
 		}
 	}
 	if len(texts) == 0 {
-		return ""
+		return "", false
 	}
-	return hashTexts(texts...)
+	return hashTexts(texts...), exceedsDetails
 }
 
 // hasAccount reports whether p has an IBAN or an account number that is not a placeholder.
@@ -84,6 +91,29 @@ type Summary struct {
 	Remittance string
 	// Texts has every remittance text and reference.
 	Texts []string
+	// Accounts identify the debtor and the creditor.
+	Accounts [2]string
+	// Subject has the text of each of subjectPaths, or "".
+	Subject []string
+}
+
+var (
+	textPaths = []string{"RmtInf/Strd/CdtrRefInf/Ref", "RmtInf/Ustrd", documentNumberPath, "RmtInf/Strd/AddtlRmtInf"}
+	// subjectPaths tell two payments between the same accounts apart, if both have the element.
+	subjectPaths = slices.Concat(namePaths, textPaths)
+)
+
+// formatIdentity returns the IBAN, or else the account number with its bank, or else name with the bank.
+func (p *Party) formatIdentity(name string) string {
+	if p.IBAN != "" {
+		return p.IBAN
+	}
+	account := p.AccountNumber
+	if account == "" || strings.EqualFold(account, NotProvided) {
+		account = "NAME:" + name
+	}
+	// A bank's further identifiers are optional.
+	return account + "@" + strings.Join(p.Bank[:min(1, len(p.Bank))], "")
 }
 
 // SummarizeDetails returns nil if plaintext is empty or malformed.
@@ -99,9 +129,14 @@ func SummarizeDetails(plaintext []byte) *Summary {
 	// The details lack the agents, and an error concerns a payment that was never sent.
 	debtor, _ := f.parseParty(&debtorPaths)
 	creditor, _ := f.parseParty(&creditorPaths)
+	subject := make([]string, len(subjectPaths))
+	for index, path := range subjectPaths {
+		subject[index] = f[path]
+	}
 	return &Summary{
+		Accounts: [2]string{debtor.formatIdentity(f["Dbtr/Nm"]), creditor.formatIdentity(f["Cdtr/Nm"])}, Subject: subject,
 		References: References{f["PmtId/InstrId"], f["PmtId/EndToEndId"], f["PmtId/TxId"], f["PmtId/UETR"]},
 		Parties:    f.listParties(&debtor, &creditor), Creditor: creditor, Remittance: f.formatRemittance(),
-		Texts: f.listValues("RmtInf/Strd/CdtrRefInf/Ref", "RmtInf/Ustrd", documentNumberPath, "RmtInf/Strd/AddtlRmtInf"),
+		Texts: f.listValues(textPaths...),
 	}
 }

@@ -50,6 +50,8 @@ type Payment struct {
 	// ExtraDigest covers what identifies the payment besides its References, Parties, Dates and Remittance.
 	// It is empty if nothing else does.
 	ExtraDigest string
+	// ExceedsDetails is set if ExtraDigest covers an element that Details lack.
+	ExceedsDetails bool
 	// CreationTime is that of the message, or zero.
 	CreationTime time.Time
 	// NotBefore is the requested date. A date without a zone is in the local one.
@@ -84,7 +86,7 @@ func newPayment(d definition, parent, own fields) *Payment {
 	p.Parties, p.Dates = own.listParties(&p.Debtor, &p.Creditor), own.listValues(datePaths...)
 	p.CreationTime, _ = parseDate(own["CreDtTm"]) // An invalid time is as uninformative as none.
 	p.Remittance = own.formatRemittance()
-	p.ExtraDigest = own.computeExtraDigest(p)
+	p.ExtraDigest, p.ExceedsDetails = own.computeExtraDigest(p)
 	p.Details = own.encodeDetails()
 	p.Err = cmp.Or(own.checkSupported(), inheritanceErr, own.checkPresent(amountPath, amountPath+"/@Ccy"),
 		p.checkSyntax(own), p.parseDates(own), debtorErr, creditorErr, p.Creditor.checkIdentified())

@@ -3,6 +3,7 @@ package payfile
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -19,6 +20,10 @@ const (
 	aliasDecoding = "decoding"
 	// aliasReference is another reference of a payment in a message.
 	aliasReference = "reference"
+	// aliasCloseOrder and aliasResendStart are no IDs. They pass an element of unpaidExport.closeOrders,
+	// and the result of getResendStart in RFC 3339, to the check of a transfer that was signed offline.
+	aliasCloseOrder  = "close_order"
+	aliasResendStart = "resend_start"
 )
 
 // Alias is another ID under which a row may have been paid.
@@ -48,8 +53,24 @@ func (f *File) ExportAliases() AliasesByID {
 				exported[transfer.ID] = append(exported[transfer.ID], alias)
 			}
 		}
+		if f.Message != nil && f.mayBeNewExport(index) {
+			exported[transfer.ID] = append(exported[transfer.ID], Alias{f.getResendStart(index).UTC().Format(time.RFC3339), aliasResendStart})
+			for _, order := range f.newUnpaidExport(index).closeOrders {
+				exported[transfer.ID] = append(exported[transfer.ID], Alias{order, aliasCloseOrder})
+			}
+		}
 	}
 	return exported
+}
+
+// listImported returns the values of kind that ExportAliases has returned for the transfer at index.
+func (f *File) listImported(index int, kind string) (values []string) {
+	for _, alias := range f.importedAliases[f.Transfers[index].ID] {
+		if alias.Kind == kind {
+			values = append(values, alias.ID)
+		}
+	}
+	return values
 }
 
 // HasID reports whether a row has id.
@@ -58,7 +79,9 @@ func (f *File) HasID(id string) bool { return f.rowNumberByID[id] > 0 }
 // ListAliases returns the aliases of the transfer at index.
 func (f *File) ListAliases(index int) []Alias {
 	ownID := f.Transfers[index].ID
-	aliases := slices.Clone(f.importedAliases[ownID])
+	aliases := slices.DeleteFunc(slices.Clone(f.importedAliases[ownID]), func(alias Alias) bool {
+		return alias.Kind == aliasCloseOrder || alias.Kind == aliasResendStart
+	})
 	addAliases := func(kind string, ids ...string) {
 		for _, id := range ids {
 			// An earlier release may have paid this row under a reference that is now the ID of another row.

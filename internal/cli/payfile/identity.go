@@ -2,7 +2,6 @@ package payfile
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"fmt"
 	"regexp"
 	"slices"
@@ -40,6 +39,8 @@ type identity struct {
 	releasedTag string
 	dates       []string
 	extraDigest string
+	// exceedsDetails is iso20022.Payment.ExceedsDetails.
+	exceedsDetails bool
 	// fallbackID, unless empty, replaces the EndToEndId as the ID once another payment has used that.
 	fallbackID string
 	// requestedTime and creationTime are zero if the message omits them.
@@ -54,7 +55,7 @@ func newIdentity(payment *iso20022.Payment, isPooled bool) identity {
 	i := identity{
 		remittance: payment.Remittance, details: payment.Details, isPooled: isPooled,
 		requestedTime: payment.NotBefore, creationTime: payment.CreationTime,
-		dates: payment.Dates, extraDigest: payment.ExtraDigest,
+		dates: payment.Dates, extraDigest: payment.ExtraDigest, exceedsDetails: payment.ExceedsDetails,
 	}
 	for index, text := range []string{payment.UETR, payment.TransactionID, payment.EndToEndID, payment.InstructionID} {
 		i.references[index] = removePlaceholder(text)
@@ -104,9 +105,7 @@ func (i *identity) computeContentDigests(parties, dates []string) (released, cur
 }
 
 func formatTag(fields ...string) string {
-	const tagBytes = 4
-	digest := sha256.Sum256([]byte(strings.Join(fields, "\x00")))
-	return fmt.Sprintf("#%x", digest[:tagBytes])
+	return "#" + computeShortDigest(fields...).String()
 }
 
 // formatLocalID returns the fallbackID of a payment without a UETR. An EndToEndId is unique

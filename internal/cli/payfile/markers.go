@@ -44,6 +44,12 @@ func ListMarkerDigests(item *types.BlockItem) (digests []types.IDDigest) {
 	if item.Outcome == types.OutcomeSettled {
 		markers = append(markers, formatContentMarker(content, transfer.Amount))
 	}
+	if paid := readFingerprint(types.Ciphertext(item.Details())); paid != nil && item.Outcome == types.OutcomeSettled {
+		markers = append(markers, formatContentMarker(paid.order.String(), transfer.Amount))
+		if paid.hasTransactionID() {
+			markers = append(markers, formatContentMarker(paid.transaction.String(), transfer.Amount))
+		}
+	}
 	for _, marker := range markers {
 		digests = append(digests, types.NewIDDigest(transfer.From.Member, marker))
 	}
@@ -70,6 +76,10 @@ func (f *File) ListRepeatMarkers(index int) (markers []string) {
 	digests, otherDates := i.listContentDigests()
 	if i.references[indexTransactionID] != "" {
 		digests = slices.Concat(digests, otherDates)
+	}
+	export := f.newUnpaidExport(index)
+	if digests = append(digests, export.order.String()); export.hasTransactionID() {
+		digests = append(digests, export.transaction.String())
 	}
 	for _, digest := range digests {
 		markers = append(markers, formatContentMarker(digest, f.Transfers[index].Amount))

@@ -28,9 +28,6 @@ func (p *parser) readMessage(input io.Reader) (err error) {
 	return err
 }
 
-// GetDetails returns the plaintext details of the payment with id in a valid message.
-func (f *File) GetDetails(id string) []byte { return f.identities[f.rowNumberByID[id]-1].details }
-
 func (p *parser) convertPayment(payment *iso20022.Payment) (types.Transfer, error) {
 	var currencyErr, dateErr error
 	for _, code := range payment.Currencies {

@@ -56,7 +56,7 @@ func TestMessageFormsGiveTheSameTransfers(t *testing.T) {
 	} {
 		if file, err := readTestMessage(text); err != nil || !slices.EqualFunc(file.Transfers, expectedTransfers, isEqualWithoutTag) {
 			t.Errorf("%s: got %+v and error %v", name, file, err)
-		} else if details := string(file.GetDetails("a")); !strings.Contains(details, "\x07Grüße\x00") {
+		} else if details := string(file.identities[0].details); !strings.Contains(details, "\x07Grüße\x00") {
 			t.Errorf("%s: the details %q lack the remittance text", name, details)
 		}
 	}

@@ -32,10 +32,11 @@ func (i *identity) getResendStart() time.Time {
 	return i.requestedTime.Add(-maxResendDelay)
 }
 
-// getResendStart returns zero for a transfer that was signed offline, whose dates are unknown.
+// getResendStart returns zero for a transfer that was signed offline without a valid aliasResendStart.
 func (f *File) getResendStart(index int) time.Time {
 	if f.Message == nil {
-		return time.Time{}
+		start, _ := time.Parse(time.RFC3339, strings.Join(f.listImported(index, aliasResendStart), ""))
+		return start
 	}
 	return f.identities[index].getResendStart()
 }
@@ -59,15 +60,23 @@ func (i *identity) listContentDigests() (sameDate, otherDates []string) {
 		released, current := i.computeContentDigests(parties, dates)
 		return slices.Compact([]string{released, current})
 	}
+	otherDates = listDigests()
+	for _, day := range i.listCloseDays() {
+		otherDates = append(otherDates, listDigests(day)...)
+	}
+	return listDigests(i.dates...), otherDates
+}
+
+// listCloseDays returns the dates within maxDateShiftDays of the requested date, or else of today.
+func (i *identity) listCloseDays() (days []string) {
 	center := i.requestedTime
 	if center.IsZero() {
 		center = time.Now()
 	}
-	otherDates = listDigests()
-	for days := -maxDateShiftDays; days <= maxDateShiftDays; days++ {
-		otherDates = append(otherDates, listDigests(center.AddDate(0, 0, days).Format(time.DateOnly))...)
+	for shift := -maxDateShiftDays; shift <= maxDateShiftDays; shift++ {
+		days = append(days, center.AddDate(0, 0, shift).Format(time.DateOnly))
 	}
-	return listDigests(i.dates...), otherDates
+	return days
 }
 
 // listExportKeys returns the keys of which each transfer that fails checkNewExport has one.
@@ -75,11 +84,15 @@ func (f *File) listExportKeys(index int) []string {
 	if !f.mayBeNewExport(index) {
 		return nil
 	}
+	var keys []string
+	if export := f.newUnpaidExport(index); export != nil {
+		keys = export.listKeys()
+	}
 	if f.Message == nil {
-		return []string{f.Transfers[index].Memo}
+		return append(keys, f.Transfers[index].Memo)
 	}
 	i := &f.identities[index]
-	keys := slices.Concat(i.listContentDigests())
+	keys = append(keys, slices.Concat(i.listContentDigests())...)
 	if transactionID := i.references[indexTransactionID]; transactionID != "" {
 		keys = append(keys, formatTag(transactionID))
 	}
@@ -92,6 +105,13 @@ type paidExport struct {
 	*apitypes.Entry
 	// summary is nil if the key cannot read the details.
 	summary *iso20022.Summary
+	// fingerprint is nil without details. It is random if an earlier release has encrypted them.
+	fingerprint *fingerprint
+}
+
+// showsUETR reports whether the payment is known to have a UETR.
+func (p *paidExport) showsUETR() bool {
+	return iso20022.IsUETR(p.ID) || (p.summary != nil && p.summary.UETR != "")
 }
 
 func (p *paidExport) listKeys() []string {
@@ -99,6 +119,10 @@ func (p *paidExport) listKeys() []string {
 	keys := []string{p.Memo, content, reference}
 	if p.summary != nil && p.summary.TransactionID != "" {
 		keys = append(keys, formatTag(p.summary.TransactionID))
+	}
+	if paid := p.fingerprint; paid != nil {
+		order := paid.order.String()
+		keys = append(keys, order, formatCloseOrderKey(order, paid.hasTransactionID()), paid.transaction.String())
 	}
 	return keys
 }
@@ -111,9 +135,14 @@ func (p *paidExport) showsTransactionID(endToEndID string) bool {
 
 // checkNewExport fails if the payment at index may be paid, which has the same payee and amount.
 func (f *File) checkNewExport(index int, paid *paidExport) error {
-	evidence := "the same parties, date, text and TxId"
+	evidence := ""
 	if f.Message != nil {
 		evidence = f.identities[index].findCommonIdentity(paid)
+	} else if paid.Memo == f.Transfers[index].Memo {
+		evidence = "the same parties, date, text and TxId"
+	}
+	if export := f.newUnpaidExport(index); evidence == "" && export != nil {
+		evidence = export.findCommonIdentity(paid)
 	}
 	if evidence == "" || paid.BlockTime.Before(f.getResendStart(index)) {
 		return nil

@@ -83,8 +83,8 @@ func (f *File) matchRowToMessage(transfer *types.Transfer, paid *iso20022.Summar
 // matchReleasedTag compares the payment at index with a transfer whose tag does not cover its extraDigest.
 func (f *File) matchReleasedTag(index int, paidID string, paidDetails []byte) error {
 	i := &f.identities[index]
-	// The details have the MsgId too.
-	if i.extraDigest == "" || bytes.Equal(paidDetails, i.details) {
+	// The details have the MsgId too, but no purpose or tax data.
+	if i.extraDigest == "" || (!i.exceedsDetails && bytes.Equal(paidDetails, i.details)) {
 		return nil
 	}
 	if paid := iso20022.SummarizeDetails(paidDetails); paid != nil {

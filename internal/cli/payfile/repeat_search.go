@@ -88,7 +88,7 @@ func (s *RepeatSearch) MatchEntry(entry *apitypes.Entry, readDetails func() ([]b
 		return nil
 	}
 	plaintext, err := readDetails()
-	paid := &paidExport{entry, iso20022.SummarizeDetails(plaintext)}
+	paid := &paidExport{entry, iso20022.SummarizeDetails(plaintext), readFingerprint(entry.Details)}
 	for _, key := range paid.listKeys() {
 		for _, index := range group.rowsByExportKey[key] {
 			if causes[index] == nil {

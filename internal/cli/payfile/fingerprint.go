@@ -1,0 +1,182 @@
+package payfile
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+	"strings"
+
+	"marlowe.example/marrow/client/details"
+	"marlowe.example/marrow/internal/cli/iso20022"
+	"marlowe.example/marrow/types"
+)
+
+// A tag changes with any descriptive element, so it cannot show that two exports are one payment. A payment with a
+// UETR or a TxId therefore has a fingerprint as the label of its details, which every key can read.
+// The ledger stores it, so its derivation in docs/formats.md must never change.
+
+type shortDigest [4]byte
+
+func computeShortDigest(fields ...string) shortDigest {
+	digest := sha256.Sum256([]byte(strings.Join(fields, "\x00")))
+	return shortDigest(digest[:])
+}
+
+func (d shortDigest) String() string { return hex.EncodeToString(d[:]) }
+
+type fingerprint struct {
+	// order covers the EndToEndId, the accounts and the requested date.
+	order shortDigest
+	// transaction covers the TxId, and the EndToEndId or else the accounts. It is zero without a TxId.
+	transaction shortDigest
+	// subject covers Summary.Subject, and presenceMask has a bit for each of its elements that is not empty.
+	subject      [2]byte
+	presenceMask byte
+}
+
+func readFingerprint(ciphertext types.Ciphertext) *fingerprint {
+	label, isPresent := details.ReadLabel(ciphertext)
+	if !isPresent {
+		return nil
+	}
+	return &fingerprint{shortDigest(label[:4]), shortDigest(label[4:8]), [2]byte(label[8:10]), label[10]}
+}
+
+func (p *fingerprint) hasTransactionID() bool { return p.transaction != shortDigest{} }
+
+func (i *identity) computeOrderDigest(own *iso20022.Summary, date string) shortDigest {
+	return computeShortDigest("order", i.references[indexEndToEndID], own.Accounts[0], own.Accounts[1], date)
+}
+
+func (i *identity) computeFingerprint(own *iso20022.Summary) *fingerprint {
+	subject := computeShortDigest(own.Subject...)
+	p := &fingerprint{order: i.computeOrderDigest(own, i.formatRequestedDay()), subject: [2]byte(subject[:])}
+	if transactionID := i.references[indexTransactionID]; transactionID != "" {
+		fields := []string{"transaction", transactionID, i.references[indexEndToEndID]}
+		if i.references[indexEndToEndID] == "" {
+			fields = append(fields, own.Accounts[:]...)
+		}
+		p.transaction = computeShortDigest(fields...)
+	}
+	for index, text := range own.Subject {
+		if text != "" {
+			p.presenceMask |= 1 << index
+		}
+	}
+	return p
+}
+
+// formatRequestedDay returns the first requested date without its time and zone, or "".
+func (i *identity) formatRequestedDay() string {
+	const dayLength = len("2027-01-31")
+	if len(i.dates) == 0 {
+		return ""
+	}
+	return i.dates[0][:min(dayLength, len(i.dates[0]))]
+}
+
+// EncryptDetails sets the details of transfer, which is a payment of a valid message.
+func (f *File) EncryptDetails(encrypter *details.Encrypter, transfer *types.Transfer) {
+	i := &f.identities[f.rowNumberByID[transfer.ID]-1]
+	if i.getUniqueReference() == "" {
+		encrypter.EncryptDetails(transfer, i.details)
+		return
+	}
+	p := i.computeFingerprint(iso20022.SummarizeDetails(i.details))
+	label := slices.Concat(p.order[:], p.transaction[:], p.subject[:], []byte{p.presenceMask})
+	encrypter.EncryptLabeledDetails(transfer, i.details, details.Label(label))
+}
+
+// unpaidExport is what a row that may be a new export has for the comparison with fingerprints.
+type unpaidExport struct {
+	*fingerprint
+	uetr          string
+	hasEndToEndID bool
+	// closeOrders are the values of order, in hexadecimal, for the dates within maxDateShiftDays and for none.
+	// It is empty if the row has both a UETR and a TxId, one of which then shows whether a transfer is that payment.
+	closeOrders []string
+	// subjectTexts is nil for a transfer that was signed offline.
+	subjectTexts []string
+}
+
+// newUnpaidExport returns nil for a transfer that was signed without details.
+func (f *File) newUnpaidExport(index int) *unpaidExport {
+	if transfer := &f.Transfers[index]; f.Message == nil {
+		e := &unpaidExport{fingerprint: readFingerprint(transfer.Details), closeOrders: f.listImported(index, aliasCloseOrder)}
+		if e.fingerprint == nil {
+			return nil
+		}
+		if iso20022.IsUETR(transfer.ID) {
+			e.uetr = transfer.ID
+		}
+		return e
+	}
+	i := &f.identities[index]
+	own := iso20022.SummarizeDetails(i.details)
+	e := &unpaidExport{
+		fingerprint: i.computeFingerprint(own), uetr: i.references[indexUETR],
+		hasEndToEndID: i.references[indexEndToEndID] != "", subjectTexts: own.Subject,
+	}
+	if e.uetr == "" || !e.hasTransactionID() {
+		for _, day := range append(i.listCloseDays(), "") {
+			e.closeOrders = append(e.closeOrders, i.computeOrderDigest(own, day).String())
+		}
+	}
+	return e
+}
+
+func formatCloseOrderKey(order string, hasTransactionID bool) string {
+	if hasTransactionID {
+		return order + " with TxId"
+	}
+	return order + " without TxId"
+}
+
+// listKeys returns the keys of which each transfer that findCommonIdentity matches has one.
+func (e *unpaidExport) listKeys() (keys []string) {
+	if e.uetr != "" {
+		keys = append(keys, formatTag(e.uetr))
+	}
+	if e.hasTransactionID() {
+		keys = append(keys, e.transaction.String())
+	}
+	if e.hasEndToEndID {
+		keys = append(keys, e.order.String())
+	}
+	for _, order := range e.closeOrders {
+		keys = append(keys, formatCloseOrderKey(order, !e.hasTransactionID()))
+	}
+	return keys
+}
+
+// findCommonIdentity returns why the row may be paid, or "" if the fingerprint of paid shows another payment.
+func (e *unpaidExport) findCommonIdentity(paid *paidExport) string {
+	if _, reference := splitTag(paid.Memo); e.uetr != "" && reference == formatTag(e.uetr) {
+		return "the same UETR"
+	}
+	switch p := paid.fingerprint; {
+	case p == nil:
+	case e.hasTransactionID() && p.transaction == e.transaction:
+		return "the same EndToEndId and TxId"
+	case e.hasOtherSubject(paid):
+	case e.hasEndToEndID && p.order == e.order:
+		return "the same EndToEndId, accounts and date, and no name or text that is known to differ"
+	case p.hasTransactionID() != e.hasTransactionID() && slices.Contains(e.closeOrders, p.order.String()) &&
+		(e.uetr == "" || !paid.showsUETR()):
+		return "the same EndToEndId and accounts, and no reference, name or text that is known to differ"
+	}
+	return ""
+}
+
+// hasOtherSubject reports whether a name or a text is known to be in both payments with different values.
+func (e *unpaidExport) hasOtherSubject(paid *paidExport) bool {
+	if paid.summary == nil || e.subjectTexts == nil {
+		return paid.fingerprint.presenceMask == e.presenceMask && paid.fingerprint.subject != e.subject
+	}
+	for index, text := range e.subjectTexts {
+		if paidText := paid.summary.Subject[index]; text != "" && paidText != "" && text != paidText {
+			return true
+		}
+	}
+	return false
+}
