@@ -10,6 +10,8 @@ const (
 	WarningFullLink         WarningCode = "full_link"
 	WarningLateStake        WarningCode = "late_stake"
 	WarningRefusingPayments WarningCode = "refusing_payments"
+	// WarningWrongValidatorKey means that a validator's node lacks its registered vote key.
+	WarningWrongValidatorKey WarningCode = "wrong_validator_key"
 )
 
 // Warning is a condition that an operator should act on.

@@ -64,6 +64,8 @@ type ReplicaStatus struct {
 	WaitingReason string `json:"waiting_reason"`
 	// MissingIndexes are the validators that finality or recovery waits for, by descending stake.
 	MissingIndexes []types.NodeID `json:"-"`
+	// HasWrongValidatorKey is set if the node has a validator's transport key, but not its vote key.
+	HasWrongValidatorKey bool `json:"-"`
 	// DisputedHeight is the first height that a fork disputes, or 0 if the node has not halted.
 	DisputedHeight uint64 `json:"disputed_height,omitzero"`
 	// NodeID is nil until the ledger lists the node's transport key.

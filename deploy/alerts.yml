@@ -76,6 +76,14 @@ groups:
           summary: A third of the stake is late, and delays payments. The status names the members.
           runbook: Late validators
 
+      - alert: MarrowWrongValidatorKey
+        expr: marrow_warning{code="wrong_validator_key"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The validator does not vote, because its validator.key is missing or is not the registered key.
+          runbook: Missed votes and clock offset
+
       - alert: MarrowMissedVotes
         expr: increase(marrow_missed_votes_total[5m]) / (delta(marrow_finalized_height[5m]) > 0) > 0.1
         for: 5m

@@ -49,6 +49,14 @@ func TestSlowDiskIsDiagnosed(t *testing.T) {
 		`WARNING: this node's disk is slow`, `WARNING: payments are slow: .* the longest phase is disk`)
 }
 
+func TestMissingValidatorKeyIsDiagnosed(t *testing.T) {
+	t.Parallel()
+	network := nodetest.CreateNetwork(t, "1")
+	network.Homes[0].ValidatorKey = nil
+	network.StartNode(t.Context(), t, 0, node.Options{})
+	checkDiagnosis(t, network, []string{"MarrowWrongValidatorKey"}, `WARNING: .* validator.key is missing`)
+}
+
 func TestFullLinkIsDiagnosed(t *testing.T) {
 	t.Parallel()
 	network, link := nodetest.CreateNetwork(t, "1", "1"), &limitedLink{bytesPerSecond: 50_000}

@@ -2,13 +2,17 @@ package main
 
 import (
 	"bufio"
+	"errors"
 	"os"
+	"os/signal"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/node/home"
 )
 
 func TestNodeSurvivesAFullLogPipeSIGHUPAndAClosedPipe(t *testing.T) {
@@ -44,6 +48,33 @@ func TestNodeSurvivesAFullLogPipeSIGHUPAndAClosedPipe(t *testing.T) {
 	w.requireNoError(reader.Close())
 	w.requireNoError(node.Process.Signal(syscall.SIGHUP))
 	settleTransfer()
+	w.requireNoError(node.Process.Signal(syscall.SIGTERM))
+	w.requireNoError(node.Wait())
+}
+
+func TestNodeSurvivesSIGHUPWhileItLoadsItsHome(t *testing.T) {
+	w := newWorkspace(t)
+	spec := devnet.Spec{ValidatorCount: 1, Slot: testSlot}
+	spec.BasePort = w.findBasePort(spec.CountPorts())
+	network, err := devnet.Create(w.directory, spec)
+	w.requireNoError(err)
+	w.environment = []string{"MARROW_NODE=" + network.Nodes[0].API}
+	directory := network.ResolvePath(network.Nodes[0].Home)
+	path := filepath.Join(directory, home.ConfigFile)
+	config, err := os.ReadFile(path)
+	w.requireNoError(errors.Join(err, os.Remove(path), syscall.Mkfifo(path, 0o600)))
+	// A child inherits an ignored signal, as under nohup, but not a handler.
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
+	node := w.newCommand(marrowPath, "node", "--home", directory)
+	w.requireNoError(node.Start())
+	// Opening the FIFO blocks until the node reads its configuration.
+	writer, err := os.OpenFile(path, os.O_WRONLY, 0)
+	w.requireNoError(errors.Join(err, node.Process.Signal(syscall.SIGHUP)))
+	_, err = writer.Write(config)
+	w.requireNoError(errors.Join(err, writer.Close()))
+	w.runMarrow(0, "status --wait active --timeout 1m")
 	w.requireNoError(node.Process.Signal(syscall.SIGTERM))
 	w.requireNoError(node.Wait())
 }

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"fmt"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +18,8 @@ func newNodeCommand() *cobra.Command {
 		Short: "Run one node",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			// Loading an encrypted key takes long, and the node's own handler starts after it.
+			signal.Ignore(syscall.SIGHUP)
 			h, err := home.Load(directory)
 			if err != nil {
 				return explainMissingHome(err)

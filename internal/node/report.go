@@ -51,6 +51,11 @@ func (n *node) publishReport() {
 	if self, isRegistered := r.Peers.Self(); isRegistered {
 		status.NodeID = &self
 	}
+	// An old block can list a key that has been replaced since.
+	status.HasWrongValidatorKey = !status.IsBehind && n.hasWrongValidatorKey(registry)
+	if last := n.report.Load(); status.HasWrongValidatorKey && (last == nil || !last.status.HasWrongValidatorKey) {
+		n.options.Logger.Error("the validator does not vote: validator.key is missing, or is not the registered key")
+	}
 	for _, kind := range traffic.Kinds {
 		status.PeerBytesReceived += kind.BytesIn
 		status.PeerBytesSent += kind.BytesOut
@@ -59,6 +64,13 @@ func (n *node) publishReport() {
 		status.DiskAvailableBytes, status.DiskTotalBytes = usage.AvailBytes, usage.TotalBytes
 	}
 	n.report.Store(&report{status: status, fork: r.Forks.Report()})
+}
+
+// hasWrongValidatorKey reports whether the node has the transport key of a validator in the set, but not its vote key.
+func (n *node) hasWrongValidatorKey(registry *ledger.Registry) bool {
+	self, isListed := registry.FindNodeByKey(n.home.TransportKey.PublicKey())
+	validator := registry.Set.Find(self.ID)
+	return isListed && validator != nil && (n.home.ValidatorKey == nil || n.home.ValidatorKey.PublicKey() != validator.Key)
 }
 
 func (n *node) collectMeasurements(registry *ledger.Registry, isCatchingUp bool) apitypes.Measurements {

@@ -40,6 +40,7 @@ var warningChecks = []struct {
 	{apitypes.WarningSlowDisk, (*Server).describeSlowDisk},
 	{apitypes.WarningFullLink, (*Server).describeFullLink},
 	{apitypes.WarningLateStake, (*Server).describeLateStake},
+	{apitypes.WarningWrongValidatorKey, (*Server).describeWrongValidatorKey},
 }
 
 // addDiagnosis derives status.Diagnosis and status.IsReady from the other fields.
@@ -105,6 +106,13 @@ func (s *Server) exceedsSlots(timing *apitypes.BlockTiming, meanSeconds, limitSl
 
 func (s *Server) describeRefusals(*apitypes.Status) string {
 	return s.refusals.describeRefusals(s.config.Now(), s.config.Genesis.SlotDuration())
+}
+
+func (*Server) describeWrongValidatorKey(status *apitypes.Status) string {
+	if !status.HasWrongValidatorKey {
+		return ""
+	}
+	return "the node is a validator's, but does not vote: its validator.key is missing, or is not the registered key"
 }
 
 func (s *Server) describeSlowPayments(status *apitypes.Status) string {
