@@ -36,7 +36,7 @@ func (n *node) publishReport() {
 		MissingIndexes:          n.listMissingValidators(&consensus),
 		MissedVoteCount:         n.missedVoteCount,
 		ViewTimeoutCount:        consensus.TimeoutCount,
-		ClockOffsetSeconds:      (r.Peers.EstimateClockOffset() + r.Context.GetWithheldClockStep()).Seconds(),
+		ClockOffsetSeconds:      r.Peers.EstimateWorstClockOffset().Seconds(),
 		MempoolTransactionCount: r.Pool.Len(),
 		PendingEvidenceCount:    len(r.Enforcer.Pending().Evidence),
 	}
