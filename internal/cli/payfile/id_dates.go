@@ -1,9 +1,11 @@
 package payfile
 
 import (
+	"cmp"
 	"fmt"
 	"math/big"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,6 +19,16 @@ var (
 	fieldOrders = strings.Fields("ym my md dm ymd dmy mdy")
 	// serialEpoch is day 0 of a spreadsheet's date values.
 	serialEpoch = time.Date(1899, 12, 30, 0, 0, 0, 0, time.UTC)
+
+	// weekdayNames lack "mar", which is a month too.
+	weekdayNames = strings.Fields(`monday tuesday wednesday thursday friday saturday sunday mon tue tues wed thu thur thurs fri sat sun
+		montag dienstag mittwoch donnerstag freitag samstag sonntag mo di mi do fr sa so
+		lundi mardi mercredi jeudi vendredi samedi dimanche lun mer jeu ven sam dim
+		lunes martes miércoles jueves viernes sábado domingo mié jue vie sáb dom
+		lunedì martedì mercoledì giovedì venerdì sabato domenica gio sab
+		maandag dinsdag woensdag donderdag vrijdag zaterdag zondag ma wo vr za zo`)
+	// fractionalTimePattern captures what precedes a time, and its hours, minutes, seconds, fraction and suffix.
+	fractionalTimePattern = regexp.MustCompile(`^(|-|.*[t ])(?:(\d{1,9}):)?(\d{1,9}):(\d\d?)[.,](\d+)( ?(?:am|pm|z))?$`)
 
 	monthsByName = indexMonthNames(
 		"january januar jänner janvier enero gennaio janeiro januari sty янв",
@@ -62,6 +74,7 @@ type dateField struct {
 // addDateKeys adds each date or time that the lower-case text may mean. IDs of one layout, such as
 // 01/02/2027 and 02/01/2027, have the same order of fields, so they match only if all fields are equal.
 func (k *idKeys) addDateKeys(text string) {
+	text, weekday := cutWeekday(k.addFractionKeys(text))
 	dateText, minutes, seconds, hasTime := cutTimeOfDay(text)
 	timeLayout := digitGroupPattern.ReplaceAllString(text[len(dateText):], "0")
 	if dateText == "" && hasTime {
@@ -71,12 +84,21 @@ func (k *idKeys) addDateKeys(text string) {
 	}
 	fields, layout := parseDateFields(dateText)
 	layout += timeLayout
+	if weekday != "" {
+		layout += " weekday"
+	}
+	const minutesPerDay = 24 * 60
+	excessDays := minutes / minutesPerDay
+	if minutes %= minutesPerDay; excessDays > 0 {
+		layout += " overflow"
+	}
 	keyCount := len(k.keys)
 	for _, order := range fieldOrders {
 		date, isValid := assignDateFields(fields, order)
 		if !isValid {
 			continue
 		}
+		date = date.AddDate(0, 0, excessDays)
 		// A spreadsheet's default format omits the seconds, and it adds the current year to a date without one.
 		dayKey := fmt.Sprint("day ", date.Month(), date.Day(), minutes)
 		if !strings.Contains(order, "y") {
@@ -91,8 +113,47 @@ func (k *idKeys) addDateKeys(text string) {
 		}
 	}
 	if len(k.keys) > keyCount {
-		k.addKey(aliasSpelling, fmt.Sprint("fields ", layout, fields, trimLeadingZeros(text[len(dateText):])), "")
+		k.addKey(aliasSpelling, fmt.Sprint("fields ", weekday, layout, fields, trimLeadingZeros(text[len(dateText):])), "")
 	}
+}
+
+// cutWeekday removes the name of a weekday from text.
+func cutWeekday(text string) (rest, weekday string) {
+	words := strings.Fields(text)
+	for index, word := range words {
+		if word = strings.TrimRight(word, ".,"); slices.Contains(weekdayNames, word) {
+			return strings.Join(slices.Delete(words, index, index+1), " "), word
+		}
+	}
+	return text, ""
+}
+
+// addFractionKeys adds the keys of a time with a fraction of a second, which a spreadsheet pads with zeros,
+// or rounds and shows without its date and hours. It returns text with the hours that such a time may omit.
+func (k *idKeys) addFractionKeys(text string) string {
+	match := fractionalTimePattern.FindStringSubmatch(text)
+	if match == nil {
+		return text
+	}
+	prefix, hours, minutes, seconds, fraction, suffix := match[1], match[2], match[3], match[4], match[5], match[6]
+	whole := prefix + cmp.Or(hours, "0") + ":" + minutes + ":" + seconds
+	k.addKey(aliasSpelling, "fraction "+trimLeadingZeros(whole)+"."+strings.TrimRight(fraction, "0")+suffix, "")
+	// The pattern admits only digits.
+	hourCount, _ := strconv.Atoi(hours)
+	minuteCount, _ := strconv.Atoi(minutes)
+	value, _ := new(big.Rat).SetString(seconds + "." + fraction)
+	value.Add(value, big.NewRat(int64(minuteCount%60*60), 1))
+	const maxShownDecimals = 3
+	for decimals := 1; decimals <= maxShownDecimals; decimals++ {
+		rounded := value.FloatString(decimals)
+		for shownHours, isShown := range map[string]bool{"none": hours == "", strconv.Itoa(hourCount): hours != ""} {
+			key := "rounded " + shownHours + " " + rounded
+			if k.addLossyKey(aliasSpelling, key, "", true); isShown && decimals == len(fraction) && len(prefix) <= 1 {
+				k.addLossyKey(aliasSpelling, key, "", false)
+			}
+		}
+	}
+	return whole + "." + fraction + suffix
 }
 
 func trimLeadingZeros(text string) string {

@@ -28,6 +28,12 @@ func TestRewrittenIDsAreFound(t *testing.T) {
 		{"2027-01", "Jan-27"}, {"2027-01", "01.01.2027"}, {"2027-01", "1/1/27"}, {"2027-01", "46388"}, {"2027-03", "Mrz 27"},
 		{"2027-02", "févr.-27"}, {"2027-01", "2027年1月"}, {"2027-1", "2027-01"}, {"1-2", "2-Jan"}, {"1-2", "01.02.2027"}, {"1.5", "01. Mai"},
 		{"2027-01-09T10:00:07.5", "1/9/2027 10:00"}, {"2027-01-09 15:00", "1/9/27 3:00 PM"}, {"DEC-0001", "12/01/01"},
+		{"00:01.5", "00:01.50"}, {"0:1.25", "00:01.25"}, {"12:34.567", "12:34.57"}, {"100:30.5", "40:30.50"}, {"1:2.5 PM", "01:02.50"},
+		{"00:00:01.5", "00:00:01.50"}, {"2027-01-04T10:00:00.5", "2027-01-04T10:00:00.500"}, {"2027-01-04 10:02:03.46", "02:03.5"},
+		{"4 Jan 2027 00:01.5", "01/04/27 12:00 AM"}, {"2027-01-04 25:00", "2027-01-05 01:00:00"}, {"2027-01-04T24:00", "2027-01-05T00:00:00"},
+		{"Mon 4 Jan 2027", "01/04/27"}, {"Monday January 4 2027", "01/04/27"}, {"Mon 1/4/27", "04/01/27"}, {"Mon Jan 4", "01/01/04"},
+		{"Mon 2027-01-04", "2027-01-04"}, {"Mon. 4 Jan 2027", "01/04/27"}, {"4 Jan 2027 Mon", "01/04/27"}, {"Jan 4 2027 Mon", "01/04/27"},
+		{"Montag, 4. Januar 2027", "04.01.27"},
 		{"1:2", "01:02:00 AM"}, {"100:30", "100:30:00"}, {"3 PM", "03:00:00 PM"}, {"15:00", "3:00 PM"},
 		{"Müller-Jo\u0308rg", "Müller-Jörg"}, {"Müller-Jo\u0308rg", "Mu\u0308ller-Jörg"},
 		{"pensja-£ukasz", "pensja-Łukasz"}, {"lohn-MŸller", "lohn-Müller"}, {"Ñ÷åò-17", "Счет-17"}, {"MÃ¤rz", "März"},
@@ -49,6 +55,7 @@ func TestSequencesOfIDsAreDistinct(t *testing.T) {
 	start := time.Date(2026, 12, 25, 9, 0, 0, 0, time.UTC)
 	sequences := [][]string{
 		{"Аренда-январь", "Аренда-февраль", "Аренда-март"}, {"家賃一月", "家賃二月", "家賃三月"}, {"Müller-1", "Möller-1", "Mäller-1", "Muller-1"},
+		{"Mon 2027-01", "Tue 2027-01", "Wed 2027-01"},
 	}
 	addSequence := func(count int, formatID func(number int) string) {
 		ids := make([]string, count)
@@ -63,10 +70,10 @@ func TestSequencesOfIDsAreDistinct(t *testing.T) {
 	for _, layout := range []string{"2006-01", "Jan-06", "01/2006", "06-01", "January 2006", "200601"} {
 		addSequence(26, func(number int) string { return start.AddDate(0, number, 0).Format(layout) })
 	}
-	for _, layout := range []string{"2006-01-02", "02/01/2006", "1/2/06", "2.1.2006", "2-Jan"} {
+	for _, layout := range []string{"2006-01-02", "02/01/2006", "1/2/06", "2.1.2006", "2-Jan", "Mon 2 Jan 2006"} {
 		addSequence(45, func(number int) string { return start.AddDate(0, 0, number).Format(layout) })
 	}
-	for _, layout := range []string{"2006-01-02T15:04:05.000", "15:04:05.0"} {
+	for _, layout := range []string{"2006-01-02T15:04:05.000", "15:04:05.0", "04:05.00"} {
 		addSequence(10, func(number int) string {
 			return start.Add(time.Duration(number) * 400 * time.Millisecond).Format(layout)
 		})

@@ -1,6 +1,8 @@
 package payfile
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"marlowe.example/marrow/apitypes"
@@ -63,6 +65,15 @@ func (f *File) NewRepeatSearch(indexes []int) *RepeatSearch {
 		return nil
 	}
 	return s
+}
+
+// ListPayees returns the accounts of which each transfer that can match credits one.
+func (s *RepeatSearch) ListPayees() []types.Account {
+	payees := map[types.Account]bool{}
+	for key := range s.groups {
+		payees[key.to] = true
+	}
+	return slices.Collect(maps.Keys(payees))
 }
 
 // MatchEntry adds to causes, by index, why a row may repeat entry, which is a transfer of the paying member.
