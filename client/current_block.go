@@ -58,12 +58,26 @@ func (c *Client) waitForBlockTime(ctx context.Context, minTime time.Time) error 
 
 // ListEntriesBackward is ListEntries with the newest entry first. query.Cursor selects the entries before it.
 // The page is at least as recent as every block that the client has verified.
-func (c *Client) ListEntriesBackward(ctx context.Context, query EntryQuery) (*EntryList, error) {
-	minHeight := c.verifiedHeight.Load()
-	return callChecked(ctx, c, "/v1/entries?order=descending&"+query.encode(), nil, func(_ *attempt, page *EntryList) error {
-		if page.Height < minHeight {
-			return fmt.Errorf("the entries end at height %d, expected at least %d", page.Height, minHeight)
+// It returns CodeHistoryIncomplete after one such answer per node.
+func (c *Client) ListEntriesBackward(ctx context.Context, query EntryQuery) (page *EntryList, err error) {
+	minHeight, incompleteCount := c.verifiedHeight.Load(), 0
+	r := request{path: "/v1/entries?order=descending&" + query.encode(), isUnproven: true}
+	err = c.retry(ctx, func(current *attempt) (err error) {
+		if page, err = fetchJSON[EntryList](ctx, c, current, r); GetCode(err) == CodeHistoryIncomplete {
+			if incompleteCount++; incompleteCount == len(c.endpoints) {
+				return permanentError{err}
+			}
 		}
-		return nil
+		if err == nil {
+			err = c.checkDispute(current)
+		}
+		if err == nil && page.Height < minHeight {
+			err = fmt.Errorf("the entries end at height %d, expected at least %d", page.Height, minHeight)
+		}
+		return err
 	})
+	if err != nil {
+		return nil, err
+	}
+	return page, nil
 }

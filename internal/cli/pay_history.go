@@ -10,43 +10,6 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// entriesPerPage is the API's limit.
-const entriesPerPage = 10_000
-
-// searchEntries adds to causes, by index, why an unpaid row may repeat one of the member's settled transfers.
-// It reads them from the newest, as far as a node has them.
-func (r *paymentRun) searchEntries(ctx context.Context, causes map[int]error) error {
-	search := r.NewRepeatSearch(r.listUnpaidIndexes())
-	if search == nil {
-		return nil
-	}
-	progress := newThrottle(payProgressInterval)
-	for query := (client.EntryQuery{Member: r.member, Limit: entriesPerPage}); ; {
-		page, err := r.connection.ListEntriesBackward(ctx, query)
-		if err != nil {
-			return ignorePruned(err)
-		}
-		for index := range page.Entries {
-			entry := &page.Entries[index]
-			if entry.BlockTime.Before(search.StartTime) {
-				return nil
-			}
-			if entry.Kind != types.EntryTransfer || entry.From.Member != r.member {
-				continue
-			}
-			readDetails := func() ([]byte, error) { return r.paidDetails.decryptEntry(ctx, entry) }
-			if err := search.MatchEntry(entry, readDetails, causes); err != nil {
-				return err
-			}
-		}
-		r.connection.resetTimeout()
-		if query.Cursor = page.NextCursor; query.Cursor == "" {
-			return nil
-		}
-		progress.Do(func() { r.app.printNote("Checking for earlier payments: reading the entries before %s", query.Cursor) })
-	}
-}
-
 // paidDetails decrypts the details of a member's earlier transfers with its owner key. It is safe for concurrent use.
 type paidDetails struct {
 	connection *connection

@@ -24,8 +24,8 @@ const maxStartupDuration = 3 * time.Second
 
 var errClosed = fmt.Errorf("index is closed: %w", ErrUnavailable)
 
-// errBodyMissing reports a block whose IDs were copied, and whose body backfill or the archive still requests.
-var errBodyMissing = fmt.Errorf("%w: it has only the block's IDs", ErrUnavailable)
+// ErrBodyMissing reports a block whose IDs were copied, and whose body backfill or the archive still requests.
+var ErrBodyMissing = fmt.Errorf("%w: it has only the block's IDs", ErrUnavailable)
 
 // Index is the history index. It is safe for concurrent use.
 type Index struct {
@@ -186,7 +186,7 @@ func (x *Index) explainFailure(height uint64, cause error) error {
 	hasList, isArchived := listHeights(x.manifest.runs[familyIDLists]).Contains(height), x.archived.Contains(height)
 	x.mutex.RUnlock()
 	if hasList && (height > prunedHeight || !isArchived) {
-		return fmt.Errorf("read block %d: %w", height, errBodyMissing)
+		return fmt.Errorf("read block %d: %w", height, ErrBodyMissing)
 	}
 	// The cause is not wrapped: the store's "not found" is temporary here.
 	return fmt.Errorf("read block %d: %w: %s", height, ErrUnavailable, cause.Error())

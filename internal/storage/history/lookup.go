@@ -200,7 +200,7 @@ func (x *Index) verifyCandidates(ids []types.IDDigest, candidates []candidate) (
 		}
 		item, err := reader.readItem(next.position)
 		switch {
-		case errors.Is(err, ErrPruned), errors.Is(err, errBodyMissing):
+		case errors.Is(err, ErrPruned), errors.Is(err, ErrBodyMissing):
 			positions[next.idIndex] = NewPrunedPosition(next.position.Height)
 		case errors.Is(err, ErrNotFound):
 		case err != nil:
