@@ -15,13 +15,18 @@ import (
 	"marlowe.example/marrow/internal/node/home"
 )
 
-func TestNodeSurvivesAFullLogPipeSIGHUPAndAClosedPipe(t *testing.T) {
+func createSingleNodeHome(t *testing.T) (_ *workspace, directory string) {
 	w := newWorkspace(t)
 	spec := devnet.Spec{ValidatorCount: 1, Slot: testSlot}
 	spec.BasePort = w.findBasePort(spec.CountPorts())
 	network, err := devnet.Create(w.directory, spec)
 	w.requireNoError(err)
 	w.environment = []string{"MARROW_NODE=" + network.Nodes[0].API, "MARROW_GENESIS=genesis.json"}
+	return w, network.ResolvePath(network.Nodes[0].Home)
+}
+
+func TestNodeSurvivesAFullLogPipeSIGHUPAndAClosedPipe(t *testing.T) {
+	w, directory := createSingleNodeHome(t)
 	settleTransfer := func() {
 		w.requireFields(w.runJSON(0, "transfer"+payerKey+"--to treasury --amount 1"), jsonObject{"status": "settled"})
 	}
@@ -32,7 +37,7 @@ func TestNodeSurvivesAFullLogPipeSIGHUPAndAClosedPipe(t *testing.T) {
 	w.requireNoError(writer.SetWriteDeadline(time.Now().Add(testSlot)))
 	_, err = writer.WriteString(strings.Repeat("\n", 4<<20))
 	w.requireEqual("timeout of the write that fills the pipe", os.IsTimeout(err), true)
-	node := w.newCommand(marrowPath, "node", "--home", network.ResolvePath(network.Nodes[0].Home))
+	node := w.newCommand(marrowPath, "node", "--home", directory)
 	node.Stderr = writer
 	w.requireNoError(node.Start())
 	w.runMarrow(0, "status --wait active --timeout 1m")
@@ -53,13 +58,7 @@ func TestNodeSurvivesAFullLogPipeSIGHUPAndAClosedPipe(t *testing.T) {
 }
 
 func TestNodeSurvivesSIGHUPWhileItLoadsItsHome(t *testing.T) {
-	w := newWorkspace(t)
-	spec := devnet.Spec{ValidatorCount: 1, Slot: testSlot}
-	spec.BasePort = w.findBasePort(spec.CountPorts())
-	network, err := devnet.Create(w.directory, spec)
-	w.requireNoError(err)
-	w.environment = []string{"MARROW_NODE=" + network.Nodes[0].API}
-	directory := network.ResolvePath(network.Nodes[0].Home)
+	w, directory := createSingleNodeHome(t)
 	path := filepath.Join(directory, home.ConfigFile)
 	config, err := os.ReadFile(path)
 	w.requireNoError(errors.Join(err, os.Remove(path), syscall.Mkfifo(path, 0o600)))

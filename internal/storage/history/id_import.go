@@ -60,15 +60,49 @@ func (x *Index) lacksBody(height uint64) bool {
 	return err == nil && !x.isStored(height)
 }
 
+func (x *Index) setMediaError(r *run, failure *table.ReadError) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	r.mediaError = failure
+}
+
+// listUnreadableIDLists requires mutex.
+func (x *Index) listUnreadableIDLists() []*run {
+	return slices.DeleteFunc(slices.Clone(x.manifest.runs[familyIDLists]), func(r *run) bool { return r.mediaError == nil })
+}
+
+// discardUnreadableIDLists discards one run of lists whose media error persists, once peers serve its heights.
+func (x *Index) discardUnreadableIDLists(fetchPage func(IDPageRequest) ([]byte, error)) error {
+	x.mutex.RLock()
+	unreadable := x.listUnreadableIDLists()
+	if len(unreadable) == 0 {
+		x.mutex.RUnlock()
+		return nil
+	}
+	r, failure := unreadable[0].retain(), unreadable[0].mediaError
+	x.mutex.RUnlock()
+	defer releaseRuns(r)
+	if r.file.ProbePage(failure.PageNumber) == nil {
+		x.setMediaError(r, nil)
+		return nil
+	}
+	if _, err := fetchPage(IDPageRequest{Position{Height: r.heights.First}, r.heights.Last}); err != nil {
+		return err
+	}
+	x.discardRun(r, failure)
+	return nil
+}
+
 // ImportIDPage adds one page of the IDs of unavailable blocks, from the own lists or else from
 // fetchPage, which must return a trusted result of ReadIDPage. Calls must not be concurrent.
 func (x *Index) ImportIDPage(fetchPage func(IDPageRequest) ([]byte, error)) (hasProgress bool, err error) {
 	defer func() { x.importFailure.set(err) }()
+	discardErr := x.discardUnreadableIDLists(fetchPage)
 	heights, isDue := x.selectImportHeights()
 	state := &x.pendingImport
 	if !isDue || state.firstHeight != heights.First || !heights.Contains(state.firstHeight+uint64(len(state.complete))) {
 		if *state = (idImport{firstHeight: heights.First}); !isDue {
-			return false, nil
+			return false, discardErr
 		}
 	}
 	request := IDPageRequest{Position{heights.First + uint64(len(state.complete)), uint32(len(state.partial))}, heights.Last}

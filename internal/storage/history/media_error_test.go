@@ -79,3 +79,17 @@ func TestIDListsOutlastALoweredTip(t *testing.T) {
 	}
 	n.requireAllIDs()
 }
+
+func TestUnreadableIDListsAreReplacedOnceAPeerServesThem(t *testing.T) {
+	t.Parallel()
+	peer, n := newPrunedValidator(t, nil), newPrunedValidator(t, nil)
+	n.disk = failReads(n.disk, formatTableName(n.manifest.runs[familyIDLists][0].fileID))
+	n.reopenIndex()
+	_, err := n.ReadIDPage(IDPageRequest{Position{Height: 1}, expectedPrunedHeight})
+	requireError(t, err, syscall.EIO)
+	if n.importIDs(refusePage); n.GetStatus().IsComplete || len(n.listMissingIDLists()) > 0 {
+		t.Errorf("status is %+v with the missing lists %v, expected an incomplete history that keeps its file", n.GetStatus(), n.listMissingIDLists())
+	}
+	n.importIDs(peer.ReadIDPage)
+	n.requireAllIDs()
+}

@@ -141,6 +141,10 @@ func (x *Index) checkDamage(err error, runs ...*run) error {
 			x.discardRun(r, err)
 		case r.file == nil && errors.Is(err, archive.ErrDamaged):
 			x.setSuspect(r, true)
+		case r.file != nil && recordlog.IsMediaError(err):
+			if failure, isReadError := errors.AsType[*table.ReadError](err); isReadError && failure.FileID == r.fileID {
+				x.setMediaError(r, failure)
+			}
 		}
 	}
 	return err

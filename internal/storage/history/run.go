@@ -56,6 +56,8 @@ type run struct {
 	filter table.Filter
 	// Index.mutex guards the flags. isSuspect means that a read of the blob met damage.
 	isMerging, isSuspect bool
+	// mediaError is the last media error of a run that the node cannot rebuild. Index.mutex guards it.
+	mediaError *table.ReadError
 }
 
 // Code defines the binary layout.

@@ -37,6 +37,7 @@ func (x *Index) GetStatus() Status {
 	coverage := x.coverage
 	heights := interval.New(1, coverage.MissingIDHeight)
 	missingIDs := x.listIDHeights().Add(x.archived...).ListGaps(heights).Add(x.listUnkeptIDs(heights)...).Add(x.listMissingIDLists()...)
+	missingIDs = missingIDs.Add(listHeights(x.listUnreadableIDLists())...)
 	isIndexed := x.indexed.Add(x.archived...).Covers(interval.New(coverage.PrunedHeight+1, coverage.Height))
 	x.mutex.RUnlock()
 	status := Status{IsComplete: isStored && isIndexed && len(missingIDs) == 0, MissingIDBlockCount: missingIDs.Count()}

@@ -115,6 +115,11 @@ func (r Reader) readPages(buffer []byte, firstPage uint64) error {
 	return &ReadError{r.FileID, firstPage, err}
 }
 
+// ProbePage returns the error of one read of the page, which it neither verifies nor repairs.
+func (r Reader) ProbePage(pageNumber uint64) error {
+	return r.readPages(make([]byte, pageBytes), pageNumber)
+}
+
 func (r Reader) isIntact(page []byte, pageNumber uint64) bool {
 	return binary.BigEndian.Uint32(page[checksumOffset:]) == computeChecksum(page, pageNumber) &&
 		binary.BigEndian.Uint64(page[fileIDOffset:]) == r.FileID &&
