@@ -82,7 +82,7 @@ func (s *Store) writeCheckpoint() error {
 			return err
 		}
 	}
-	if err := recordlog.WriteFile(s.fs, s.joinPath(blocksDirectory, checkpointName), checkpointFormat, codec.Encode(&state)); err != nil {
+	if err := recordlog.WriteFile(s.fs, s.joinPath(blocksDirectory, checkpointName), state.selectFormat(), codec.Encode(&state)); err != nil {
 		return err
 	}
 	s.runLocked(func() {

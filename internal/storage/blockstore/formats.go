@@ -9,8 +9,10 @@ import (
 // Each format has its own version. A change of its bytes raises that version and
 // adds an entry to its Migrations.
 var (
-	checkpointFormat = recordlog.Format{Name: "marrow-checkpoint", Version: 1, IsReplaceable: true}
-	snapshotFormat   = recordlog.Format{
+	checkpointFormat = recordlog.Format{
+		Name: "marrow-checkpoint", Version: 2, Migrations: map[uint32]recordlog.Migration{1: nil}, IsReplaceable: true,
+	}
+	snapshotFormat = recordlog.Format{
 		Name: "marrow-snapshot", Version: 2, Migrations: map[uint32]recordlog.Migration{1: nil},
 	}
 	packFormat  = recordlog.Format{Name: "marrow-snapshot-pack", Version: 1}
@@ -19,6 +21,16 @@ var (
 	// be nil: a new version adds record types.
 	blockLogFormat = recordlog.Format{Name: "network", Version: 1, IsReplaceable: true}
 )
+
+// selectFormat returns version 1, which has the same bytes, until the tip has a protocol version that the
+// releases of that format lack. Those must then refuse the store: they would take its snapshots for damage.
+func (p *checkpoint) selectFormat() recordlog.Format {
+	const lastProtocolOfVersion1 = 3
+	if p.tip.Header.Version <= lastProtocolOfVersion1 {
+		return recordlog.Format{Name: checkpointFormat.Name, Version: 1}
+	}
+	return checkpointFormat
+}
 
 // indexEntryVersion is stored in each entry, because entries are overwritten singly.
 const indexEntryVersion = 1

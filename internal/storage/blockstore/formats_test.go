@@ -34,3 +34,19 @@ func TestStoredValuesHaveGoldenBytes(t *testing.T) {
 		}
 	}
 }
+
+// Commit 3c61a0d takes a snapshot of protocol version 4 for damage, and resets a pruned store.
+func TestCheckpointOfProtocolVersion4IsRefusedByEarlierReleases(t *testing.T) {
+	releasedFormat := recordlog.Format{Name: "marrow-checkpoint", Version: 1}
+	for version, expected := range map[types.ProtocolVersion]error{3: nil, 4: recordlog.ErrFormatMismatch} {
+		s, fs := newExtendedStore(t, 0)
+		block := buildChild(&testBlocks[0].proof.Finality, 0, 0)
+		block.Header.Version = version
+		block.proof.Finality.Header = block.Header
+		requireNoError(t, storeBlock(s, block))
+		requireNoError(t, s.WriteSnapshot(1, testRoot, windowState(0)))
+		_, err := recordlog.ReadFile(fs, s.joinPath(blocksDirectory, checkpointName), releasedFormat)
+		requireError(t, err, expected)
+		requireNoError(t, mustOpenStore(t, fs).CheckTip())
+	}
+}

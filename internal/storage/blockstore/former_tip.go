@@ -22,7 +22,7 @@ func (s *Store) saveFormerCheckpoint() error {
 	if former != nil && former.tip.Header.Height >= current.tip.Header.Height {
 		return nil
 	}
-	return recordlog.WriteFile(s.fs, s.joinPath(blocksDirectory, formerCheckpointName), checkpointFormat, codec.Encode(current))
+	return recordlog.WriteFile(s.fs, s.joinPath(blocksDirectory, formerCheckpointName), current.selectFormat(), codec.Encode(current))
 }
 
 // loadFormerState returns the store that the former checkpoint and the journal after it describe, or nil.
