@@ -13,5 +13,7 @@
 
 - **Fix:** every request flushes inside its handler, and `stallMonitor` knows which wait for their clients. It bounds their count and bytes, and frees the permit of a stalled
   one for every route, `/metrics` and streams too. Connections without a token have lower bounds, and the probes have no limiter. The two connections now raise the peak from 39 to 75 MiB.
+- **On the way:** an independent test showed that a steady reader at 128 KiB/s was aborted, because TCP reopens its window in large steps. Bytes that a
+  client has read now earn it up to 10 s (`TestReaderThatIsAheadOfTheMinimumRateKeepsItsDownload`).
 - **Cost:** one more empty frame per HTTP/2 response. Under contention, a client slower than 64 KiB/s loses its request.
 - **Tests:** `TestConnectionThatReadsNoRefusalsIsClosed`, `TestUnreadResponsesDoNotBlockOtherRequests`.

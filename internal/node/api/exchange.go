@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"marlowe.example/marrow/internal/node/limiter"
@@ -20,6 +21,9 @@ type exchange struct {
 	// limiter has given the request a permit, or is nil. wait belongs to the monitor's mutex.
 	limiter *limiter.Limiter
 	wait    clientWait
+	// creditEnd is the duration after startTime until which the bytes that the client has read keep it from counting as stalled.
+	startTime time.Time
+	creditEnd atomic.Int64
 	// hasBufferedData is set if net/http may hold bytes of the response.
 	hasBufferedData bool
 
@@ -34,7 +38,7 @@ func getExchange(r *http.Request) *exchange { return r.Context().Value(exchangeK
 
 // serveExchange calls the handler with an exchange.
 func (s *Server) serveExchange(w http.ResponseWriter, r *http.Request, handler http.Handler) {
-	e := &exchange{ResponseWriter: w, monitor: &s.stalls, connection: getConnection(r.Context()), request: r}
+	e := &exchange{ResponseWriter: w, monitor: &s.stalls, connection: getConnection(r.Context()), request: r, startTime: time.Now()}
 	defer e.finish()
 	if r.Method != http.MethodPost {
 		discardBody(r)
@@ -65,6 +69,8 @@ func (e *exchange) Write(data []byte) (writtenBytes int, err error) {
 		if writtenBytes += count; err != nil {
 			return writtenBytes, err
 		}
+		elapsed, credit := time.Since(e.startTime), stallTimeout*time.Duration(count)/progressBytes
+		e.creditEnd.Store(int64(min(max(time.Duration(e.creditEnd.Load()), elapsed)+credit, elapsed+maxReadCredit)))
 	}
 	return writtenBytes, nil
 }

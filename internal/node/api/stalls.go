@@ -12,6 +12,9 @@ const (
 	// A request is stalled if its client has not sent or read progressBytes within stallTimeout.
 	stallTimeout  = time.Second
 	progressBytes = 64 << 10
+	// maxReadCredit bounds the time that a reader earns by being ahead of that rate. TCP reopens
+	// its window in large steps, so the writes to a steady reader pause for seconds.
+	maxReadCredit = 10 * time.Second
 	// maxWaitingRequests bounds the requests that wait for their clients, per limiter and for those without a permit.
 	maxWaitingRequests = 4096
 	// maxUnauthorizedRequests is that bound for connections without a token, which get no stallTimeout.
@@ -116,7 +119,7 @@ func (m *stallMonitor) abortOldest(queue *list.List, isEligible func(*clientWait
 		if time.Since(e.wait.progressTime) < stallTimeout {
 			break
 		}
-		if isEligible == nil || isEligible(&e.wait) {
+		if time.Since(e.startTime) >= time.Duration(e.creditEnd.Load()) && (isEligible == nil || isEligible(&e.wait)) {
 			if e.wait.body != nil {
 				e.wait.body.releaseBytes()
 			}

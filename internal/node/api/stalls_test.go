@@ -165,3 +165,37 @@ func TestBalancesBeyondTheLimitAreRefused(t *testing.T) {
 	body := `{"accounts":["a/0"` + strings.Repeat(`,"a/0"`, apitypes.MaxAccountsPerRequest) + `]}`
 	assertCode(t, serveRequest(node, http.MethodPost, "/v1/balances", body), client.CodeTooLarge)
 }
+
+// TCP reopens its window in steps, so the node sees a steady reader take much at once and then nothing.
+func TestReaderThatIsAheadOfTheMinimumRateKeepsItsDownload(t *testing.T) {
+	const permitCount, stepBytes = 2, 1 << 20
+	network, node := startNode(t, apitest.Options{})
+	var transactions [][]byte
+	for index := range 12 {
+		transfers := apitest.NewTransfers(fmt.Sprint("large-", index, "-"), 16)
+		for index := range transfers {
+			transfers[index].Details = types.Ciphertext(strings.Repeat("d", 32<<10))
+		}
+		transactions = append(transactions, network.SignWithLifetime(time.Minute, transfers...))
+	}
+	network.FinalizeBlock(transactions...)
+	var readers []io.Reader
+	for range permitCount {
+		socket := dialNode(t, node)
+		testnet.Must(0, socket.(*net.TCPConn).SetReadBuffer(256<<10))
+		testnet.Must(io.WriteString(socket, "GET /v1/blocks/1/raw HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+		response, err := http.ReadResponse(bufio.NewReader(socket), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		testnet.Must(io.CopyN(io.Discard, response.Body, stepBytes))
+		readers = append(readers, response.Body)
+	}
+	assertCode(t, serveRequest(node, http.MethodGet, "/v1/blocks/1/raw", ""), client.CodeOverloaded)
+	for _, reader := range readers {
+		if _, err := io.Copy(io.Discard, reader); err != nil {
+			t.Errorf("the download fails with %v", err)
+		}
+	}
+}

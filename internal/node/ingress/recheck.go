@@ -28,7 +28,7 @@ func (in *Ingress) waitForAnswers(ctx context.Context, s *submission, deadline t
 			break
 		}
 	}
-	return nil
+	return nil //nolint:nilerr // The end of ctx ends the wait, and the items are answered as pending.
 }
 
 // reopenInvalidTransactions marks for another admission the pending transactions that the
