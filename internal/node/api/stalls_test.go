@@ -192,6 +192,7 @@ func TestReaderThatIsAheadOfTheMinimumRateKeepsItsDownload(t *testing.T) {
 		testnet.Must(io.CopyN(io.Discard, response.Body, stepBytes))
 		readers = append(readers, response.Body)
 	}
+	time.Sleep(500 * time.Millisecond) // The writes have then paused for over 1 s while the next request waits.
 	assertCode(t, serveRequest(node, http.MethodGet, "/v1/blocks/1/raw", ""), client.CodeOverloaded)
 	for _, reader := range readers {
 		if _, err := io.Copy(io.Discard, reader); err != nil {
