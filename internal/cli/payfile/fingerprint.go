@@ -129,7 +129,7 @@ func formatCloseOrderKey(order string, hasTransactionID bool) string {
 	if hasTransactionID {
 		return order + " with TxId"
 	}
-	return order + " without TxId"
+	return order + withoutTransactionIDSuffix
 }
 
 // listKeys returns the keys of which each transfer that findCommonIdentity matches has one.

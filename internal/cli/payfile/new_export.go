@@ -18,6 +18,10 @@ const (
 	maxResendDelay = 27 * 24 * time.Hour
 	// maxDateShiftDays bounds the change of the requested date that is detectable from a tag alone. It is less than a week.
 	maxDateShiftDays = 6
+
+	// These suffixes restrict a key to the transfers that lack a reference.
+	withoutUETRSuffix          = " without UETR"
+	withoutTransactionIDSuffix = " without TxId"
 )
 
 // getResendStart returns the block time before which a transfer with a reused reference is another payment.
@@ -92,7 +96,17 @@ func (f *File) listExportKeys(index int) []string {
 		return append(keys, f.Transfers[index].Memo)
 	}
 	i := &f.identities[index]
-	keys = append(keys, slices.Concat(i.listContentDigests())...)
+	for _, digest := range slices.Concat(i.listContentDigests()) {
+		// Without an EndToEndId, equal content matters only if each payment lacks the other's reference.
+		switch {
+		case i.references[indexEndToEndID] != "":
+			keys = append(keys, digest)
+		case i.references[indexTransactionID] == "":
+			keys = append(keys, digest+withoutUETRSuffix)
+		case i.references[indexUETR] == "":
+			keys = append(keys, digest+withoutTransactionIDSuffix)
+		}
+	}
 	if transactionID := i.references[indexTransactionID]; transactionID != "" {
 		keys = append(keys, formatTag(transactionID))
 	}
@@ -119,6 +133,11 @@ func (p *paidExport) listKeys() []string {
 	keys := []string{p.Memo, content, reference}
 	if p.summary != nil && p.summary.TransactionID != "" {
 		keys = append(keys, formatTag(p.summary.TransactionID))
+	} else if p.summary != nil {
+		keys = append(keys, content+withoutTransactionIDSuffix)
+	}
+	if p.summary != nil && p.summary.UETR == "" {
+		keys = append(keys, content+withoutUETRSuffix)
 	}
 	if paid := p.fingerprint; paid != nil {
 		order := paid.order.String()
@@ -133,16 +152,38 @@ func (p *paidExport) showsTransactionID(endToEndID string) bool {
 	return strings.HasSuffix(p.ID, formatTag(endToEndID)) || (reference == formatTag(p.ID) && !iso20022.IsUETR(p.ID))
 }
 
+// comparedRow has the results of newUnpaidExport and listContentDigests for a row.
+type comparedRow struct {
+	export               *unpaidExport
+	sameDate, otherDates []string
+}
+
+// getComparedRow caches its result, because a row can share a key with many transfers.
+func (f *File) getComparedRow(index int) *comparedRow {
+	const maxCachedRows = 1 << 16
+	if row := f.comparedRows[index]; row != nil {
+		return row
+	}
+	if f.comparedRows == nil || len(f.comparedRows) == maxCachedRows {
+		f.comparedRows = map[int]*comparedRow{}
+	}
+	row := &comparedRow{export: f.newUnpaidExport(index)}
+	if f.comparedRows[index] = row; f.Message != nil {
+		row.sameDate, row.otherDates = f.identities[index].listContentDigests()
+	}
+	return row
+}
+
 // checkNewExport fails if the payment at index may be paid, which has the same payee and amount.
 func (f *File) checkNewExport(index int, paid *paidExport) error {
-	evidence := ""
+	evidence, row := "", f.getComparedRow(index)
 	if f.Message != nil {
-		evidence = f.identities[index].findCommonIdentity(paid)
+		evidence = f.identities[index].findCommonIdentity(paid, row.sameDate, row.otherDates)
 	} else if paid.Memo == f.Transfers[index].Memo {
 		evidence = "the same parties, date, text and TxId"
 	}
-	if export := f.newUnpaidExport(index); evidence == "" && export != nil {
-		evidence = export.findCommonIdentity(paid)
+	if evidence == "" && row.export != nil {
+		evidence = row.export.findCommonIdentity(paid)
 	}
 	if evidence == "" || paid.BlockTime.Before(f.getResendStart(index)) {
 		return nil
@@ -153,10 +194,9 @@ func (f *File) checkNewExport(index int, paid *paidExport) error {
 }
 
 // findCommonIdentity returns why the payment may be paid, or "" if it is another one.
-func (i *identity) findCommonIdentity(paid *paidExport) string {
+func (i *identity) findCommonIdentity(paid *paidExport, sameDate, otherDates []string) string {
 	endToEndID, transactionID := i.references[indexEndToEndID], i.references[indexTransactionID]
 	content, reference := splitTag(paid.Memo)
-	sameDate, otherDates := i.listContentDigests()
 	hasSameContent := slices.Contains(sameDate, content)
 	hasSimilarContent := hasSameContent || slices.Contains(otherDates, content)
 	hasSameTransactionID := transactionID != "" && reference == formatTag(transactionID) &&
@@ -180,8 +220,7 @@ func (i *identity) findCommonIdentity(paid *paidExport) string {
 
 func (i *identity) hasSameReferencesAndAccounts(paid *iso20022.Summary) bool {
 	const accountCount = 2
-	own := iso20022.SummarizeDetails(i.details)
-	return i.references[indexTransactionID] != "" && own.TransactionID == paid.TransactionID &&
+	return paid.TransactionID != "" && i.references[indexTransactionID] == paid.TransactionID &&
 		removePlaceholder(paid.EndToEndID) == i.references[indexEndToEndID] &&
-		slices.Equal(own.Parties[:accountCount], paid.Parties[:accountCount])
+		slices.Equal(iso20022.SummarizeDetails(i.details).Parties[:accountCount], paid.Parties[:accountCount])
 }
