@@ -48,3 +48,14 @@ func TestSubscriberLearnsOfALaterFork(t *testing.T) {
 	})
 	apitest.AssertEqual(t, "code", client.GetCode(err), client.CodeDisputed)
 }
+
+func TestHaltedNodeBelowTheForkIsBehind(t *testing.T) {
+	network, node := startNode(t, apitest.Options{})
+	finalizeTransfers(network, apitest.NewTransfer("common", 1))
+	node.HaltOnFork(2)
+	for _, path := range []string{"accounts/member-0/0", "members/member-0/balances", "validators", "entries"} {
+		assertCode(t, serveRequest(node, selectMethod(""), "/v1/"+path, ""), client.CodeBehind)
+	}
+	apitest.AssertEqual(t, "behind", testnet.Must(node.Client.GetStatus(t.Context())).IsBehind, true)
+	apitest.AssertEqual(t, "common receipt is disputed", testnet.Must(node.Client.GetOutcome(t.Context(), "member-0", "common")).IsDisputed, false)
+}

@@ -31,9 +31,13 @@ func (s *Server) getFinalityAge() (age time.Duration, isStale bool) {
 // isBehind reports whether the network has later blocks, or could have finalized them without this
 // node. In a stall of the whole network, an old block is still the latest.
 func (s *Server) isBehind(status *apitypes.ReplicaStatus) bool {
+	if status.State == apitypes.StateHalted {
+		// After a restore, the tip can be below the fork. Any later tip is disputed instead.
+		return s.config.Ledger.Registry().Height < status.DisputedHeight
+	}
 	_, isStale := s.getFinalityAge()
 	isUnconfirmed := isStale && !s.config.Now().Before(status.ConfirmedUntil)
-	return status.State != apitypes.StateHalted && (status.IsBehind || isUnconfirmed)
+	return status.IsBehind || isUnconfirmed
 }
 
 func (s *Server) newOutdatedProblem() *apitypes.Problem {
