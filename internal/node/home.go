@@ -18,7 +18,25 @@ import (
 // DigestPath returns the file with which the node of h recognizes a restart that
 // involved neither a reboot nor a restore (rule 12).
 func DigestPath(h *home.Home) string {
-	name := sha256.Sum256(fmt.Appendf(nil, "%v %v %s", h.Genesis.Hash(), h.TransportKey.PublicKey(), h.Directory))
+	return buildTmpfsPath(h, fmt.Sprintf("%v %s", h.TransportKey.PublicKey(), h.Directory))
+}
+
+// listHaltMarkerPaths returns one path prefix per attribute of h. A restored home can have other
+// keys or another directory, and stays halted if any attribute is unchanged.
+func listHaltMarkerPaths(h *home.Home) []string {
+	paths := []string{
+		buildTmpfsPath(h, "directory "+h.Directory),
+		buildTmpfsPath(h, fmt.Sprintf("transport key %v", h.TransportKey.PublicKey())),
+	}
+	if h.ValidatorKey != nil {
+		paths = append(paths, buildTmpfsPath(h, fmt.Sprintf("vote key %v", h.ValidatorKey.PublicKey())))
+	}
+	return paths
+}
+
+// buildTmpfsPath returns a path that depends only on the user, the genesis of h and identity.
+func buildTmpfsPath(h *home.Home, identity string) string {
+	name := sha256.Sum256(fmt.Appendf(nil, "%v %s", h.Genesis.Hash(), identity))
 	return fmt.Sprintf("/dev/shm/marrow-%d/%x", os.Getuid(), name)
 }
 

@@ -122,7 +122,7 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 	config := replica.Config{
 		Genesis: n.home.Genesis, Scheme: bls.NewScheme(), TransportKey: n.home.TransportKey, InstanceID: instanceID,
 		FS: n.options.FS, Directory: n.home.DataDirectory(), Digest: openDigest(n.home), Logger: n.options.Logger,
-		Checkpoint: n.options.Checkpoint, GenesisFiles: os.DirFS(n.home.Directory),
+		Checkpoint: n.options.Checkpoint, GenesisFiles: os.DirFS(n.home.Directory), HaltMarkerPaths: listHaltMarkerPaths(n.home),
 		BlockGroupSize: n.options.BlockGroupSize, OnTurn: n.handleTurn, OnRole: n.publishReport, Yield: n.paceSnapshot,
 		CountThreadsPerCore: process.CountThreadsPerCore,
 	}

@@ -62,6 +62,8 @@ type Config struct {
 	Directory    string
 	Digest       signer.Digest
 	Logger       *slog.Logger
+	// HaltMarkerPaths are the path prefixes, on Digest.FS, of the markers of a halt on a fork.
+	HaltMarkerPaths []string
 	// Tuning is nil except in tests, which replace the defaults with it.
 	Tuning *tuning.Values
 	// BlockGroupSize is zero except in tests; see blockstore.OpenWithGroupSize.
@@ -203,7 +205,7 @@ func (r *Replica) openSlashing() (err error) {
 	r.Chain.Subscribe(r.Enforcer.HandleFinalized)
 	r.Forks, err = forkwatch.Open(r.Context, r.config.FS, r.joinPath(ForkDirectory), forkwatch.Dependencies{
 		Chain: r.Chain, Peers: r.Peers, Resolver: r.Resolver, Store: r.Prover, OnHalt: r.halt,
-		Checkpoint: r.config.Checkpoint, TmpFS: r.config.Digest.FS, TmpPath: r.config.Digest.Path, OnEvidence: r.Enforcer.ObserveEvidence,
+		Checkpoint: r.config.Checkpoint, TmpFS: r.config.Digest.FS, TmpPaths: r.config.HaltMarkerPaths, OnEvidence: r.Enforcer.ObserveEvidence,
 	})
 	return err
 }

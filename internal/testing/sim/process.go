@@ -74,7 +74,7 @@ func (p *process) openReplica() {
 	p.replica, err = replica.Open(p, replica.Config{
 		Genesis: c.Genesis, Scheme: p.scheme, InstanceID: p.peer.Instance, Logger: slog.New(logHandler{p}),
 		TransportKey: c.TransportKeys[h.Node], ValidatorKey: recordingSigner{Signer: c.Signers[h.Node], process: p},
-		FS: p.wrapFS(disk), Directory: directory, Digest: signer.Digest{FS: p.wrapFS(h.tmpfs), Path: digestPath},
+		FS: p.wrapFS(disk), Directory: directory, Digest: signer.Digest{FS: p.wrapFS(h.tmpfs), Path: digestPath}, HaltMarkerPaths: []string{digestPath},
 		Checkpoint:     checkpointfile.File{FS: p.wrapFS(h.home), Path: checkpointPath},
 		BlockGroupSize: h.getBlockGroupSize(), OnTurn: p.handleTurn, OnRole: p.handleRole, Tuning: c.buildTuning(),
 	})

@@ -145,3 +145,13 @@ func TestHaltDoesNotApplyToAnotherGenesis(t *testing.T) {
 		t.Errorf("halt of the successor is %+v, expected nil", halt)
 	}
 }
+
+func TestOneVolatileMarkerKeepsTheHalt(t *testing.T) {
+	for _, lostMarker := range []string{"/shm/home-fork.halted", "/shm/key-fork.halted"} {
+		c := newForkedPair()
+		c.haltFirstNode()
+		if testnet.Must(0, c.nodes[0].fs.Remove(lostMarker)); !c.restoreHome(false).IsHalted() {
+			t.Errorf("the restore lost the halt without %s", lostMarker)
+		}
+	}
+}

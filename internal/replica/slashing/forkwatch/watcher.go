@@ -52,9 +52,9 @@ type Dependencies struct {
 	Store    voteindex.ProvenHistory
 	// Checkpoint locates the second copy of a halt. If its FS is nil, there is none.
 	Checkpoint checkpointfile.File
-	// TmpFS, unless nil, gets a marker of a halt beside TmpPath. It survives a restore of the whole home.
-	TmpFS   vfs.FS
-	TmpPath string
+	// TmpFS, unless nil, gets a marker of a halt beside each of TmpPaths. They survive a restore of the whole home.
+	TmpFS    vfs.FS
+	TmpPaths []string
 	// OnEvidence gets the verified evidence of a fork that does not halt the node.
 	OnEvidence func([]types.Evidence)
 	// OnHalt is called once, when a new fork halts the node. After a restart
@@ -92,7 +92,9 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, d Dependencies) (*Watc
 		onEvidence: d.OnEvidence, locations: listLocations(fs, directory, d.Checkpoint, ctx.GenesisHash), states: map[types.NodeID]*peerState{},
 	}
 	if d.TmpFS != nil {
-		w.locations = append(w.locations, files{fs: d.TmpFS, directory: d.TmpPath + "-fork", isVolatile: true})
+		for _, path := range d.TmpPaths {
+			w.locations = append(w.locations, files{fs: d.TmpFS, directory: path + "-fork", isVolatile: true})
+		}
 	}
 	recorded, err := readLocations(w.locations, ctx.Genesis, ctx.Scheme)
 	if err != nil {

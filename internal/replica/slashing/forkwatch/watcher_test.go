@@ -69,7 +69,7 @@ func (c *cluster) startNode(id types.NodeID, fs *vfs.MemFS) *testNode {
 	fetcher, _ := resolvertest.New(n.process)
 	n.Watcher = testnet.Must(Open(n.process.Context, fs, "/fork", Dependencies{
 		Chain: n, Peers: n.process, Resolver: fetcher, Store: n.side.Prover, OnHalt: func() { n.haltCount++ },
-		TmpFS: fs, TmpPath: "/shm/digest", Checkpoint: locateCheckpoint(fs), OnEvidence: func(records []types.Evidence) { n.evidence = append(n.evidence, records...) },
+		TmpFS: fs, TmpPaths: []string{"/shm/home", "/shm/key"}, Checkpoint: locateCheckpoint(fs), OnEvidence: func(records []types.Evidence) { n.evidence = append(n.evidence, records...) },
 	}))
 	n.ctx.RunEvery(n.ctx.Slot, n.ContinueHalt)
 	return n
