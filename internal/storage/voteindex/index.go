@@ -114,15 +114,37 @@ func (x *voteIndex) inspectCertified(found *finding) error {
 	return errors.Join(err, readErr)
 }
 
+func (x *voteIndex) readVoteRecord(encodedLocation []byte) (record voteRecord, err error) {
+	var location recordlog.Location
+	if err = decodeStored(encodedLocation, &location); err == nil {
+		err = readValue(x.votes.file, location, &record)
+	}
+	return record, err
+}
+
+// readPermittedSigners returns the signers of the aggregates for a certified link that were logged as Permitted.
+func (x *voteIndex) readPermittedSigners(link *types.Link) (signers types.Bitmap, _ error) {
+	certified, err := x.certified.findTarget(getRounds(link))
+	if err != nil || certified == nil || certified.link != *link {
+		return nil, err
+	}
+	for encoded := range slices.Chunk(certified.locations, locationBytes) {
+		record, err := x.readVoteRecord(encoded)
+		if err != nil {
+			return nil, err
+		}
+		if record.hasPermit {
+			signers = addSigners(signers, record.votes.Signers)
+		}
+	}
+	return signers, nil
+}
+
 // collectEvidence reads the aggregates of conflicting that convict offenders.
 func (x *voteIndex) collectEvidence(conflicting *entry, offenders types.Bitmap, found *finding) error {
 	for encoded := range slices.Chunk(conflicting.locations, locationBytes) {
-		var location recordlog.Location
-		var record voteRecord
-		if err := decodeStored(encoded, &location); err != nil {
-			return err
-		}
-		if err := readValue(x.votes.file, location, &record); err != nil {
+		record, err := x.readVoteRecord(encoded)
+		if err != nil {
 			return err
 		}
 		if !HasOverlap(record.votes.Signers, offenders) {

@@ -112,13 +112,20 @@ func (s *Slasher) Votes() *Log { return s.votes }
 // AddVotes checks and stores verified votes, and pools the evidence of any
 // offense. An error other than ErrQuotaExceeded is a storage failure.
 func (s *Slasher) AddVotes(votes types.Aggregate, origin Origin) error {
-	return s.retryAfterRebuild(func() error { return s.addVotesOnce(&votes, origin, "") })
+	return s.retryAfterRebuild(func() error { return s.addVotesOnce(&votes, origin, "", false) })
 }
 
 // AddClientVotes is AddVotes for Unsolicited votes, under the quotas of client. Unless client is
-// empty, it indexes them also with ErrQuotaExceeded: an offender can fill any quota.
+// empty, it indexes them also with ErrQuotaExceeded: an offender can fill any quota. The index
+// does not tell whether a vote was refused or recorded, so a client's repeat is queued or refused like a new vote.
 func (s *Slasher) AddClientVotes(votes types.Aggregate, client string) error {
-	return s.retryAfterRebuild(func() error { return s.addVotesOnce(&votes, Unsolicited, client) })
+	return s.retryAfterRebuild(func() error { return s.addVotesOnce(&votes, Unsolicited, client, client != "") })
+}
+
+// AddCopiedVotes is AddVotes for Unsolicited votes that a peer has accepted from a client. It
+// applies the peers' quotas, and indexes the votes also with ErrQuotaExceeded.
+func (s *Slasher) AddCopiedVotes(votes types.Aggregate) error {
+	return s.retryAfterRebuild(func() error { return s.addVotesOnce(&votes, Unsolicited, "", true) })
 }
 
 // AddDisputedVotes is AddVotes for verified votes that conflict with a Claim.
@@ -145,7 +152,8 @@ func (s *Slasher) retryAfterRebuild(useIndex func() error) error {
 	return err
 }
 
-func (s *Slasher) addVotesOnce(votes *types.Aggregate, origin Origin, client string) error {
+// addVotesOnce indexes votes also with ErrQuotaExceeded if keepsRefused is set.
+func (s *Slasher) addVotesOnce(votes *types.Aggregate, origin Origin, client string, keepsRefused bool) error {
 	found, err := s.index.inspectVotes(votes)
 	if err != nil {
 		return err
@@ -153,18 +161,19 @@ func (s *Slasher) addVotesOnce(votes *types.Aggregate, origin Origin, client str
 	if err := s.retireStrayVotes(votes, origin); err != nil {
 		return err
 	}
-	if len(found.newSigners) == 0 && (origin != Permitted || found.isRoundCertified) {
-		return nil
-	}
+	isNew := len(found.newSigners) > 0 || (origin == Permitted && !found.isRoundCertified)
 	var quotaErr error
 	// Peers show late votes for certified links in every view, but a client's may exist nowhere else.
-	if origin == Unsolicited && (!found.isLinkCertified || client != "") {
+	if origin == Unsolicited && (client != "" || (isNew && !found.isLinkCertified)) {
 		switch isAdmitted, err := s.admitStrayVotes(found, client); {
-		case client != "" && errors.Is(err, ErrQuotaExceeded):
+		case keepsRefused && errors.Is(err, ErrQuotaExceeded):
 			quotaErr = err
 		case !isAdmitted:
 			return err
 		}
+	}
+	if !isNew {
+		return quotaErr
 	}
 	location, err := s.votes.appendRecord(&voteRecord{hasPermit: origin == Permitted, votes: *votes})
 	if err != nil {

@@ -35,6 +35,18 @@ func (v *strayVotes) enqueueVotes(votes *types.Aggregate, chargedKeys types.Bitm
 	}
 }
 
+// listQueuedSigners returns the signers of all queued aggregates for link.
+func (v *strayVotes) listQueuedSigners(link types.Link) (signers types.Bitmap) {
+	for owner := range v.queuesByLink[link].All() {
+		for index := range v.queues[owner] {
+			if queued := &v.queues[owner][index]; queued.Link == link {
+				signers = addSigners(signers, queued.Signers)
+			}
+		}
+	}
+	return signers
+}
+
 // ListStrayVotes returns up to limit of the votes that wait for a block: the oldest of
 // each validator, in round-robin order.
 func (s *Slasher) ListStrayVotes(limit int) (votes []types.Aggregate) {
@@ -76,7 +88,15 @@ func (v *strayVotes) removeVotes(owner types.NodeID, isObsolete func(*types.Aggr
 // admitStrayVotes applies the quota, after the conflict check, and queues the
 // votes for forwarding. It reports whether they are to be stored.
 func (s *Slasher) admitStrayVotes(found *finding, client string) (bool, error) {
-	unconvicted := s.pool.filterUnconvicted(found.newSigners)
+	signers := found.newSigners
+	if client != "" {
+		permitted, err := s.index.readPermittedSigners(&found.votes.Link)
+		if err != nil {
+			return false, err
+		}
+		signers = signers.Union(found.votes.Signers.Subtract(permitted).Subtract(s.strays.listQueuedSigners(found.votes.Link)))
+	}
+	unconvicted := s.pool.filterUnconvicted(signers)
 	isOffense := HasOverlap(unconvicted, found.offenders)
 	nonOffenders := unconvicted.Subtract(found.offenders)
 	if len(nonOffenders) == 0 {

@@ -125,7 +125,7 @@ func TestDetachedNodeFindsAHalfThatABlockRecordsLater(t *testing.T) {
 	detached := c.detachLastNode()
 	// As in a flood, no peer takes the detached node's vote.
 	c.network.Filter = func(message *looptest.Message) bool {
-		return message.From != detached.process.Peer || message.Kind != wire.KindStrayVotes
+		return message.From != detached.process.Peer || filterStrayVotes(message)
 	}
 	detached.Submit("test", c.signVote(5000, 6000, 3), nil, func([]Verdict) {})
 	c.runViews(3)
@@ -201,7 +201,7 @@ func TestHalvesMeetWithoutAConnectionBetweenTheirHolders(t *testing.T) {
 			// As behind a flood, no block records the halves.
 			c.network.Filter = func(message *looptest.Message) bool {
 				from, to := message.From.Node, message.To.Node
-				return message.Kind != wire.KindStrayVotes && (min(from, to) != 0 || max(from, to) != 14)
+				return filterStrayVotes(message) && (min(from, to) != 0 || max(from, to) != 14)
 			}
 			if hasForgedClaims {
 				forged := c.signVote(5000, 6000, offender)
@@ -248,7 +248,7 @@ func TestShownVoteForALinkWithAPermitIsRecorded(t *testing.T) {
 			if isPermitFirst {
 				observeCertificate()
 			}
-			c.network.Filter = func(message *looptest.Message) bool { return message.Kind != wire.KindStrayVotes }
+			c.network.Filter = filterStrayVotes
 			c.requireStatus(StatusStored, 0, late)
 			observeCertificate()
 			c.runForSlots(1)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
-	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
@@ -48,7 +47,7 @@ func TestHalvesShownToDifferentNodesMeet(t *testing.T) {
 func TestFullQuotasAtLeadersHideNoOffense(t *testing.T) {
 	c := newCluster(t, 16)
 	// Until the quotas are full, each vote stays at the node that it is shown to.
-	c.network.Filter = func(message *looptest.Message) bool { return message.Kind != wire.KindStrayVotes }
+	c.network.Filter = filterStrayVotes
 	c.requireStatus(StatusStored, 0, c.signVote(5000, 6000, 15))
 	c.requireStatus(StatusStored, 14, c.signVote(5001, 6000, 15))
 	var harmless []types.Aggregate

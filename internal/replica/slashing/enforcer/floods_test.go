@@ -33,7 +33,7 @@ func TestHalvesMeetDespiteAFloodAtEveryNode(t *testing.T) {
 			}
 			c.runForSlots(4)
 			// The copies that precede an answer must not bring the halves together.
-			c.network.Filter = func(message *looptest.Message) bool { return message.Kind != wire.KindStrayVotes }
+			c.network.Filter = filterStrayVotes
 			c.requireStatus(StatusStored, 0, c.signVote(5000, 6000, offender))
 			c.requireStatus(StatusStored, 14, c.signVote(5001, 6000, offender))
 			c.network.Filter = nil
@@ -130,7 +130,7 @@ func TestCensorsCannotReleaseAReplacedKey(t *testing.T) {
 func TestHalvesBehindAFloodArePenalizedWithinThreeViews(t *testing.T) {
 	const offender = 15
 	c := newCluster(t, 16)
-	c.network.Filter = func(message *looptest.Message) bool { return message.Kind != wire.KindStrayVotes }
+	c.network.Filter = filterStrayVotes
 	c.floodNode(0, offender, "a", "b", "c", "d", "e")
 	c.floodNode(14, offender, "a", "b", "c", "d", "e")
 	c.runForSlots(4)

@@ -56,12 +56,12 @@ type inbox struct {
 // inboxes have separate queues and budgets. Correct peers forward any number of valid
 // votes for an offender, and those must not delay evidence or a vote that is shown.
 type inboxes struct {
-	peerEvidence, clientEvidence, clientVotes, observedVotes, forwardedVotes inbox
+	peerEvidence, clientEvidence, clientVotes, observedVotes, forwardedVotes, copiedVotes inbox
 }
 
 func newInboxes() inboxes {
 	large, small := inbox{cpuDivisor: defaultCPUDivisor}, inbox{cpuDivisor: peerVoteCPUDivisor}
-	return inboxes{peerEvidence: large, clientEvidence: large, clientVotes: large, observedVotes: small, forwardedVotes: small}
+	return inboxes{peerEvidence: large, clientEvidence: large, clientVotes: large, observedVotes: small, forwardedVotes: small, copiedVotes: small}
 }
 
 func (b *inbox) pushSubmission(submitted *submission) bool {

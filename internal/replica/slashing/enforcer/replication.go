@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"marlowe.example/marrow/internal/base/codec"
-	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
@@ -139,9 +138,19 @@ func (c *replication) sendToSample() {
 	}
 }
 
-// sendCopies follows each copy with an empty vote check. No kind has a later priority,
-// so its response shows that the peer has received the copy.
+// sendCopies ends with a copy request. No kind has a later priority, so its response shows that the
+// peer has received the evidence too. The votes are also forwarded, so that a leader proposes them.
 func (c *replication) sendCopies(recipients []wire.Peer) {
+	var signers types.Bitmap
+	for index := range c.votes {
+		signers = signers.Union(c.votes[index].Signers)
+	}
+	for _, record := range c.pending.Evidence {
+		if voteindex.HasOverlap(record.Offenders(), c.offenders) {
+			signers = signers.Union(record.First.Signers).Union(record.Second.Signers)
+		}
+	}
+	signers = signers.Union(c.offenders)
 	for _, peer := range recipients {
 		if len(c.offenders) > 0 {
 			c.ctx.Send(peer, wire.KindEvidence, c.encodeRecords(c.offenders))
@@ -150,7 +159,7 @@ func (c *replication) sendCopies(recipients []wire.Peer) {
 			c.ctx.Send(peer, wire.KindStrayVotes, codec.Encode(&c.votes))
 		}
 		c.recipients, c.waitingCount = append(c.recipients, peer), c.waitingCount+1
-		loop.Call(c.ctx, peer, wire.KindVoteCheckRequest, new(voteCheckRequest), replicationTimeoutSlots*c.ctx.Slot, func(_ *voteCheckResponse, err error) {
+		c.sendCopyRequests(peer, signers, c.votes, func(err error) {
 			if c.waitingCount--; !c.isDone && (err == nil || c.waitingCount == 0) {
 				c.finishReplication(err == nil)
 			}

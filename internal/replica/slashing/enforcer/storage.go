@@ -27,6 +27,7 @@ func (e *Enforcer) storeSubmissions(submissions []*submission, done func()) {
 	results := make([]storageResult, len(submissions))
 	for _, submitted := range submissions {
 		submitted.isCertificate = e.isPresumedCertificate(submitted)
+		submitted.isRecorded = submitted.votes != nil && e.recorded.hasVotes(submitted.votes)
 	}
 	e.runSlasher(func(s *voteindex.Slasher) (err error) {
 		for index, submitted := range submissions {
@@ -65,19 +66,28 @@ func storeSubmission(s *voteindex.Slasher, submitted *submission) (storageResult
 	if submitted.isClaim {
 		return storageResult{}, s.AddDisputedVotes(*votes)
 	}
+	if submitted.isRecorded {
+		return storageResult{}, s.AddVotes(*votes, voteindex.Recorded)
+	}
 	owner := voteindex.GetFirstSigner(votes)
 	previousCount := s.CountStrayVotes(owner)
-	switch err := s.AddClientVotes(*votes, client); {
+	var err error
+	if submitted.isCopy {
+		err = s.AddCopiedVotes(*votes)
+	} else {
+		err = s.AddClientVotes(*votes, client)
+	}
+	switch {
 	case errors.Is(err, voteindex.ErrQuotaExceeded):
-		return storageResult{isRefused: true, needsVoteCheck: client != ""}, nil
+		return storageResult{isRefused: true, needsVoteCheck: client != "" || submitted.isCopy}, nil
 	case err != nil:
 		return storageResult{}, err
 	case s.CountStrayVotes(owner) > previousCount, client != "" && s.HasStrayVotes(votes.Link):
 		return storageResult{needsVoteCheck: true, isQueued: true}, nil
-	case client == "":
+	case !submitted.isCopy || s.HasStrayVotes(votes.Link):
 		return storageResult{}, nil
 	}
-	// The client may repeat a vote that a quota has refused.
+	// The peer may repeat a copy that a quota has refused.
 	hasPermit, err := s.HasPermit(votes.Link)
 	return storageResult{needsVoteCheck: !hasPermit}, err
 }
@@ -87,7 +97,11 @@ func (e *Enforcer) finishStoring(submitted *submission, result storageResult) {
 		e.verifyClaim(claim, true)
 	}
 	unsent := &e.voteChecks.unsent
-	isBusy := result.needsVoteCheck && (unsent.CountValues(submitted.sender) >= maxQueuedPerSender || (!result.isQueued && unsent.Len() >= maxUnsentVotes))
+	waitingCount := unsent.CountValues(submitted.sender)
+	if submitted.isCopy {
+		waitingCount += len(e.voteChecks.recent[submitted.sender])
+	}
+	isBusy := result.needsVoteCheck && (waitingCount >= maxQueuedPerSender || (!result.isQueued && unsent.Len() >= maxUnsentVotes))
 	if result.needsVoteCheck && !isBusy {
 		e.scheduleVoteCheck(submitted.sender, submitted.votes, result.isQueued)
 	}

@@ -59,7 +59,9 @@ type submission struct {
 	// isClaim marks votes from a vote check that conflict with others, and isSought those for which the others
 	// are verified already.
 	isClaim, isSought bool
-	sender            sender
+	// isCopy marks votes that a peer has accepted from a client, and isRecorded those that a recent block has.
+	isCopy, isRecorded bool
+	sender             sender
 }
 
 func newSubmissions(votes []types.Aggregate, evidence []types.Evidence) (submissions []*submission) {

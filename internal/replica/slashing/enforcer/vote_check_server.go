@@ -31,7 +31,6 @@ type voteCheckServer struct {
 }
 
 // serveVoteCheck verifies only the signatures of votes that conflict with the index or another request.
-// An empty request asks for an acknowledgement of the peer's earlier messages.
 func (e *Enforcer) serveVoteCheck(peer wire.Peer, request *voteCheckRequest, respond func(codec.Value)) {
 	server := &e.voteCheckServer
 	if e.isBlocked(sender{node: peer.Node}) {
@@ -39,6 +38,10 @@ func (e *Enforcer) serveVoteCheck(peer wire.Peer, request *voteCheckRequest, res
 	}
 	if len(*request) == 0 {
 		respond(new(voteCheckResponse))
+		return
+	}
+	if header := &(*request)[0]; isCopyHeader(header) {
+		e.serveCopyRequest(peer, header.Signers, (*request)[1:], respond)
 		return
 	}
 	if slices.ContainsFunc(server.queue, func(queued *receivedVoteCheck) bool { return queued.node == peer.Node }) {

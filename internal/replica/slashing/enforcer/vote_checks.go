@@ -77,11 +77,12 @@ type voteChecks struct {
 func (e *Enforcer) scheduleVoteCheck(from sender, votes *types.Aggregate, isQueued bool) {
 	c := &e.voteChecks
 	switch hasBacklog := len(e.pending.StrayVotes) > types.MaxStrayVotesPerBlock; {
-	case !isQueued, hasBacklog && from.client != "":
+	case from.client != "" && (!isQueued || hasBacklog):
 		// No block will record the vote soon, so its check starts after the next one.
 		c.unsent.Push(from, checkedVotes{*votes, isQueued})
 	default:
-		c.recent[from] = append(c.recent[from], waitingVotes{checkedVotes{*votes, true}, e.registry.Height + 1 + overdueBlocks})
+		// This includes a copy beyond the quotas, which its sender forwards to the leaders.
+		c.recent[from] = append(c.recent[from], waitingVotes{checkedVotes{*votes, isQueued}, e.registry.Height + 1 + overdueBlocks})
 	}
 }
 
