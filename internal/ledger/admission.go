@@ -31,7 +31,7 @@ var ErrUnknownAccount = errors.New("unknown account")
 func (l *Ledger) CheckTransaction(raw types.RawTransaction) error {
 	registry := l.Registry()
 	member := registry.FindMember(string(raw.Member))
-	if err := l.checkEnvelope(registry, registry.NextVersion().Rules(), member, &raw); err != nil {
+	if err := checkEnvelope(registry, registry.NextVersion().Rules(), member, &raw); err != nil {
 		return err
 	}
 	if err := l.verifyApprovals(&raw); err != nil || raw.IsOperation {
@@ -48,9 +48,14 @@ func (l *Ledger) CheckTransaction(raw types.RawTransaction) error {
 	return nil
 }
 
+// AcceptsEnvelope reports whether raw passes checkEnvelope in the next block. It verifies no signature.
+func (r *Registry) AcceptsEnvelope(raw *types.RawTransaction) bool {
+	return checkEnvelope(r, r.NextVersion().Rules(), r.FindMember(string(raw.Member)), raw) == nil
+}
+
 // checkEnvelope checks that raw fits in an empty block, and that its key may sign
 // it for member, which is nil if unknown.
-func (l *Ledger) checkEnvelope(registry *Registry, rules *types.Rules, member *Member, raw *types.RawTransaction) error {
+func checkEnvelope(registry *Registry, rules *types.Rules, member *Member, raw *types.RawTransaction) error {
 	switch {
 	case len(raw.Bytes) > int(registry.Parameters.MaxBlockBytes) || raw.ItemCount > int(registry.Parameters.MaxBlockTransfers):
 		return fmt.Errorf("%w: %d bytes and %d items", ErrTooLarge, len(raw.Bytes), raw.ItemCount)
@@ -128,7 +133,7 @@ type blockUsage struct {
 
 // checkAdmission reports why raw cannot be the block's next transaction.
 func (e *Execution) checkAdmission(raw *types.RawTransaction, member *Member) error {
-	if err := e.ledger.checkEnvelope(e.state.registry, e.rules, member, raw); err != nil {
+	if err := checkEnvelope(e.state.registry, e.rules, member, raw); err != nil {
 		return err
 	}
 	parameters, rules, usage := &e.state.registry.Parameters, e.rules, &e.usage

@@ -50,6 +50,9 @@ type forwarding struct {
 	// unchecked are the new transactions, until queueNewEntries has seen them.
 	unchecked []*entry
 
+	// refused are the entries with isRefused.
+	refused []*entry
+
 	// bundles ascend by sequence.
 	bundles      []*bundle
 	lastSequence uint64

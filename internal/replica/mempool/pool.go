@@ -41,6 +41,8 @@ type entry struct {
 	// exceedsIDRetention means that the transaction is still valid when execution
 	// forgets one of its resolved IDs, so forwarding it could pay that ID twice.
 	exceedsIDRetention bool
+	// isRefused means that the ledger no longer accepts the transaction. It is then in no bundle, but isSent.
+	isRefused bool
 }
 
 func (e *entry) isUnresolved() bool { return e.unresolvedCount > 0 }
@@ -151,7 +153,8 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	if len(p.entries) > 0 {
 		p.removeFinal(finalized.Result.IDs, hasGap)
 	}
-	p.reviewBundles()
+	p.requeueAcceptedEntries(finalized.Result.Registry)
+	p.reviewBundles(finalized.Result.Registry)
 	p.probeNextTerm()
 	p.operations.updateLargestMember()
 	p.Quota.adjustLimit(blockLoad{
@@ -167,7 +170,7 @@ func (p *Pool) countOverdueBytes() (sizeBytes int) {
 		if pending.addedAt > deadline {
 			break
 		}
-		if !ledger.CountsAsOperation(&pending.transaction) {
+		if !pending.isRefused && !ledger.CountsAsOperation(&pending.transaction) {
 			sizeBytes += len(pending.transaction.Bytes)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"marlowe.example/marrow/internal/base/backoff"
 	"marlowe.example/marrow/internal/base/fairqueue"
+	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/schedule"
 	"marlowe.example/marrow/types"
@@ -69,7 +70,7 @@ func (p *Pool) checkDelivery() {
 
 // reviewBundles runs after each block. It ends the bundles that are resolved, and forwards
 // again those whose batch no block can still take.
-func (p *Pool) reviewBundles() {
+func (p *Pool) reviewBundles(registry *ledger.Registry) {
 	sinceSeal := p.getTimeSinceSeal()
 	p.requeueBundles(func(sent *bundle) bool {
 		if !slices.ContainsFunc(sent.entries, (*entry).isUnresolved) {
@@ -83,6 +84,9 @@ func (p *Pool) reviewBundles() {
 			sent.missedBlockCount++
 		}
 		isLost := p.isLost(sent)
+		if isLost {
+			p.removeRefusedEntries(sent, registry)
+		}
 		// Blocks limit operations, so only a lost transfer counts against the disseminator.
 		if isLost && slices.ContainsFunc(sent.entries, func(pending *entry) bool { return pending.isUnresolved() && !pending.transaction.IsOperation }) {
 			p.recordLoss(sent.disseminator)
