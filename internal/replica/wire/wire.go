@@ -87,6 +87,7 @@ const (
 	KindOrderReport
 	KindHandover
 	KindBatchConfirmation
+	KindIDNotice
 	KindCount
 )
 
@@ -136,6 +137,7 @@ var kinds = [KindCount]struct {
 	KindOrderReport:       {"order_report", PriorityConsensus, maxControlBytes},
 	KindHandover:          {"handover", PriorityConsensus, maxControlBytes},
 	KindBatchConfirmation: {"batch_confirmation", PriorityConsensus, maxControlBytes},
+	KindIDNotice:          {"id_notice", PriorityConsensus, maxControlBytes},
 	KindAcknowledgments:   {"acknowledgments", PriorityConsensus, maxControlBytes},
 	KindTransactions:      {"transactions", PriorityBlock, maxSegmentBytes},
 	KindCandidateRequest:  {"candidate_request", PriorityConsensus, maxControlBytes},

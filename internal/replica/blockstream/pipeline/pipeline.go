@@ -51,6 +51,8 @@ type Pipeline struct {
 	turn       schedule.Turn
 	receptions map[types.View]*reception
 	production *production
+	// missingIDViews has the view of the last notice of each validator that lacks old IDs.
+	missingIDViews map[types.NodeID]types.View
 }
 
 // New returns a pipeline. It passes each turn on to the repairer and the batches.
@@ -58,10 +60,12 @@ func New(ctx *loop.Context, dependencies Dependencies) *Pipeline {
 	p := &Pipeline{
 		ctx: ctx, tuning: &ctx.Tuning().Batches, events: dependencies.Events, peers: dependencies.Peers,
 		chain: dependencies.Chain, batches: dependencies.Batches, receptions: map[types.View]*reception{},
+		missingIDViews: map[types.NodeID]types.View{},
 	}
 	p.streams = broadcast.NewStreamReceiver(dependencies.Repairer, p)
 	loop.Handle(ctx, wire.KindOrderReport, p.handleReport)
 	loop.Handle(ctx, wire.KindHandover, p.handleHandover)
+	loop.Handle(ctx, wire.KindIDNotice, p.handleIDNotice)
 	p.batches.Subscribe(func() {
 		p.ResumeReceptions()
 		p.orderIfReady()
@@ -80,7 +84,10 @@ func (p *Pipeline) HandleTurn(turn schedule.Turn) {
 			p.applyHandovers(r)
 		}
 	}
-	p.turn = turn
+	isNewView := turn.View != p.turn.View
+	if p.turn = turn; isNewView {
+		p.exchangeIDNotices()
+	}
 	p.streams.HandleTurn(turn)
 	p.batches.HandleTurn(turn)
 	maps.DeleteFunc(p.receptions, func(view types.View, r *reception) bool {

@@ -46,7 +46,7 @@ type production struct {
 // Produce builds and streams a block until sealAt. onSealed is called once the
 // block is held, unless the view has changed.
 func (p *Pipeline) Produce(prologue *chain.Prologue, sealAt time.Duration, onSealed func(*types.Header, broadcast.Seal)) {
-	current := &production{parentView: prologue.Parent.LastLink().View(), isFull: p.OrdersNothing}
+	current := &production{parentView: prologue.Parent.LastLink().View(), isFull: p.OrdersNothing || p.mayHaveStalledOnIDs(prologue)}
 	var err error
 	current.builder, err = p.beginBlock(prologue, func(header *types.Header, err error) {
 		if current.isFinished = true; err != nil {
@@ -159,9 +159,10 @@ func (p *Pipeline) orderBatches(current *production, mayRequestReports bool) {
 	var next Part
 	sizeBytes := 0
 	current.isUnblocked, current.isExecutionBehind = false, false
+	isWaitingForIDs := p.isWaitingForIDs()
 	ordered := p.batches.OrderVerified(types.MaxBatchesPerBlock-current.batchCount, func(batch *batchpool.Batch) bool {
 		current.isExecutionBehind = current.executingBytes+sizeBytes >= p.tuning.MaxExecutingBytes
-		if current.isFull || current.isExecutionBehind || !current.availability.TryOrder(batch) {
+		if current.isFull || isWaitingForIDs || current.isExecutionBehind || !current.availability.TryOrder(batch) {
 			return false
 		}
 		next.Batches, sizeBytes = append(next.Batches, batch.Key), sizeBytes+len(batch.Bytes)

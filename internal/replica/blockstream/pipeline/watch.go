@@ -48,8 +48,12 @@ func (p *Pipeline) getOrderDelay() time.Duration {
 	return p.tuning.OrderInterval + 2*p.peers.TypicalRoundTrip()
 }
 
+func (p *Pipeline) getTipAge() time.Duration {
+	return p.ctx.Now().Sub(p.ctx.Genesis.SlotEnd(p.chain.Finality().Header.Slot))
+}
+
 func (p *Pipeline) checkOrderRate(r *reception) error {
-	tipAge := p.ctx.Now().Sub(p.ctx.Genesis.SlotEnd(p.chain.Finality().Header.Slot))
+	tipAge := p.getTipAge()
 	// The demand ends in a stall, so that it can delay finality only briefly.
 	if r.addedCount < len(r.orderedKeys) || tipAge < 0 || tipAge > p.tuning.MaxDemandAge || p.streams.HasGap(r.view) || r.view != p.turn.View {
 		return nil
@@ -64,7 +68,7 @@ func (p *Pipeline) checkOrderRate(r *reception) error {
 	peakBytes := min(max(p.batches.GetPeakBlockBytes(), p.tuning.MinPeakBytes), p.batches.EstimateFullBlockBytes())
 	waitingBytes := p.batches.CountOverdueBytes(p.ctx.Elapsed() - r.segmentAt + minAge)
 	expectedBytes := min(waitingBytes, int(slotCount*float64(peakBytes)))
-	if expectedBytes < minExpectedBytes {
+	if expectedBytes < minExpectedBytes || p.isWaitingForIDs() {
 		return nil
 	}
 	// An announced batch counts, because the leader may be waiting for reports. One that is missing
