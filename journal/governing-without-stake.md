@@ -13,6 +13,7 @@ threshold of zero passes everything. A block without an active validator has no 
 **On the way.** Taking that minimum per member let a new validator stand in for a slashed one in the same block. The property test found it.
 
 **What remains.** Somebody must finalize the replacement's activation, so the slashed set can choose or delay its successor.
+No other keys can sign that block. `TestSlashedValidatorsCannotOmitTheActivationOfTheirReplacement` is the expected failure.
 
 **Cost.** A replacement needs funds that its member already has.
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -103,4 +104,16 @@ func TestStakeThatLeavesInABlockPassesNoProposalInIt(t *testing.T) {
 		}
 		f.assertProposalStatus(1, ledger.ProposalOpen)
 	}
+}
+
+// Every block needs the votes of the set, so slashed validators can omit each activation that they dislike.
+func TestSlashedValidatorsCannotOmitTheActivationOfTheirReplacement(t *testing.T) {
+	knownissue.ExpectFailure(t, "A fully slashed set can choose or delay its replacement.", "the slashed validator still finalizes blocks", func(t *testing.T) {
+		f := newFixture(t, testnet.Config{Stakes: []uint64{1000}, MemberCount: 2})
+		f.slashValidators(0)
+		f.registerValidator(1, 500)
+		if f.advanceTo(f.Tip.Header.Height + 100); f.Ledger.Registry().Set.Find(0) != nil {
+			t.Error("the slashed validator still finalizes blocks, 100 blocks after its replacement has signed an activation")
+		}
+	})
 }
