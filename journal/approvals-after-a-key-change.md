@@ -6,8 +6,8 @@
 
 **Cause.** Approvals name only the key and a deadline, and the state had no record of a key change.
 
-**Fix,** in version 4. The state keeps each replaced owner key with the last deadline that was usable then, and refuses approvals up to it. Beyond 32 keys, the
-oldest deadline applies to every key. A threshold key could sign little else, so `change_keys` refuses its return for those 7 days. A single key can return
+**Fix,** in version 4. The state keeps each replaced owner key with the last deadline that was usable then, and refuses approvals up to it. The list is
+[bounded](current-owner-key-refused.md). A threshold key could sign little else, so `change_keys` refuses its return for those 7 days. A single key can return
 at once, and so can any key by proposal.
 
 **On the way.** A signed counter of key changes would be exact, but an offline signer does not know it, and nodes of version 3 would refuse such files. The

@@ -56,7 +56,7 @@ var outcomeTexts = [...]outcomeText{
 	OutcomeStakeConcentration: {"stake_concentration", "one key could control too much of the stake, so an approve-stake proposal must pass first"},
 	OutcomeLastValidator:      {"last_validator", "the withdrawal would empty the validator set"},
 	OutcomeLimitExceeded:      {"limit_exceeded", "a limit on members, accounts, keys, nodes, proposals or withdrawals in progress would be exceeded"},
-	OutcomeRateLimited:        {"rate_limited", "the member has changed its stake too often in recent blocks"},
+	OutcomeRateLimited:        {"rate_limited", "the member has changed its stake or its owner key too often in recent blocks"},
 	OutcomeMemberSuspended:    {"member_suspended", "a proposal has suspended the member"},
 	OutcomeKeyLimitExceeded:   {"key_limit_exceeded", "the payment key's limit on accounts, on one transfer or on 24 hours forbids the transfer"},
 	OutcomeUnknownKey:         {"unknown_key", "a key to remove or limit is not a payment key of the member"},

@@ -134,6 +134,10 @@ type Rules struct {
 	// MaxFormerOwnerKeys is the number of one member's latest owner keys whose Approvals the state
 	// ends one by one. If it is 0, they are valid again when the key returns.
 	MaxFormerOwnerKeys int
+	// A member with OwnerKeyChangeBurst former owner keys can replace another only OwnerKeyChangeInterval
+	// after the last. That keeps them below MaxFormerOwnerKeys, with a reserve for proposals, which are exempt.
+	OwnerKeyChangeBurst    int
+	OwnerKeyChangeInterval time.Duration
 	// MinApprovedIDs is the least number of one member's latest approved IDs that the state keeps.
 	MinApprovedIDs int
 	// MaxUsedApprovals is the number of one member's Approvals that the state keeps.
@@ -228,7 +232,9 @@ func buildProtocolRules() []Rules {
 	version4.ForfeitsReplacedKeyRewards = true
 	version4.ChecksForgottenIDs = true
 	version4.RelaysLaterKinds = true
-	version4.MaxFormerOwnerKeys = 32
+	version4.MaxFormerOwnerKeys = 1024
+	version4.OwnerKeyChangeBurst = 256
+	version4.OwnerKeyChangeInterval = time.Hour
 
 	return []Rules{version1, version2, version3, version4}
 }

@@ -259,7 +259,7 @@ func (f *thresholdFixture) changeOwnerKey(signer *types.PrivateKey, key types.Pu
 }
 
 func TestApprovalsStayInvalidWhenTheirKeyReturns(t *testing.T) {
-	for _, changeCount := range []int{0, rules.MaxFormerOwnerKeys + 1} {
+	for _, changeCount := range []int{0, rules.OwnerKeyChangeBurst - 3} {
 		f := newThresholdFixture(t)
 		canceled := []types.Transaction{f.approvePayment(24*time.Hour, 0, 1), f.approvePayment(types.MaxApprovalLifetime, 0, 1)}
 		temporary := f.DeriveKey("temporary", 0)

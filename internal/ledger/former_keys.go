@@ -14,6 +14,7 @@ type formerOwnerKeys struct {
 	// keys ascend by deadline.
 	keys []formerOwnerKey
 	// droppedDeadlineMilliseconds is that of the last key beyond Rules.MaxFormerOwnerKeys. It applies to every key.
+	// Only hundreds of proposals for one member in a week can set it.
 	droppedDeadlineMilliseconds uint64
 }
 
@@ -54,6 +55,16 @@ func (f *formerOwnerKeys) wasReplaced(key types.PublicKey, blockTime time.Time) 
 
 func (k *formerOwnerKey) isExpired(blockTime time.Time) bool {
 	return int64(k.deadlineMilliseconds) < blockTime.UnixMilli()
+}
+
+// canChangeOwnerKey applies Rules.OwnerKeyChangeBurst and Rules.OwnerKeyChangeInterval to member.
+func (e *Execution) canChangeOwnerKey(member *Member) bool {
+	keys, burst := member.formerOwnerKeys.keys, e.rules.OwnerKeyChangeBurst
+	if burst == 0 || len(keys) < burst || keys[len(keys)-burst].isExpired(e.blockTime) {
+		return true
+	}
+	lastDeadline := time.UnixMilli(int64(keys[len(keys)-1].deadlineMilliseconds))
+	return e.getMaxApprovalDeadline().Sub(lastDeadline) >= e.rules.OwnerKeyChangeInterval
 }
 
 // endApprovals records that the block replaces the owner key of member, which must be editable.

@@ -42,6 +42,9 @@ func (e *Execution) changeKeys(member *Member, operation *types.Operation) types
 	if outcome != types.OutcomeSettled {
 		return outcome
 	}
+	if hasNewOwnerKey && !e.canChangeOwnerKey(member) {
+		return types.OutcomeRateLimited
+	}
 	if applyChange(); hasNewOwnerKey {
 		// The proposals would undo this change, and the key that made it is not lost.
 		for _, proposal := range e.state.registry.listOwnerKeyProposals(member.Name) {
