@@ -19,8 +19,8 @@ node keeps sending. The accused's own node is the last choice.
 
 Waiting for the block was rejected: under a flood, a stray vote waits for minutes.
 
-**Cost.** One round trip per answer. A node without peers no longer answers `stored` or `convicted`. The copy is lost if its recipient also fails at that moment, or
-drops a stray vote during a flood.
+**Cost.** One round trip per answer. A node without peers no longer answers `stored` or `convicted`. The copy is lost if its recipient also fails at that moment.
+[A later fix](acknowledged-copy-dropped.md) replaced the empty vote check.
 
 **Tests.** `TestAnswerSurvivesAnImmediateRestore`, `TestIsolatedNodePromisesNothingAndStillDelivers`. `TestFullQuotasAtLeadersHideNoOffense` and
 `TestHalvesMeetDespiteAFloodAtEveryNode` now block the copies during their set-up, which would otherwise bypass the mechanisms that they test.
