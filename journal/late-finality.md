@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Test |
 | --- | --- | --- |
-| About one random run in 200 has a gap of over 4 slots. | In the one that was traced, an outage had raised the timeouts to over 2 slots, and a recovering validator skipped its views. A script shows the gap if a faulty validator then withholds its approvals. The other runs were not traced. | `TestFinalityResumesWithinOneEpochAfterAnOutage` |
+| About one random run in 150 has a gap of over 4 slots. | In the one that was traced, an outage had raised the timeouts to over 2 slots, and a recovering validator skipped its views. A script shows the gap if a faulty validator then withholds its approvals. The other runs were not traced. | `TestFinalityResumesWithinOneEpochAfterAnOutage` |
 | A transfer waited 30 s while blocks were finalized (seed 75779 at b0a964c). | The run had a tenth of a core per node, and reduced sizes, so that a disseminator's allowance was one batch. After a stall, held batches stayed unordered until their transfers were forwarded again. With the default allowance from the stall's end, the same run passes. | `TestBacklogSettlesInTimeWithoutOrderReports` |
 | Gaps of 4 to 15 slots, and a slow mesh, after a restart of 640 on shared cores. | The validators lack CPU time. The simulator shows the gaps, but charges nothing for handshakes. | `TestRebootedNetworkFinalizesInTimeOnSlowCores` |
 | No receipt from genesis for 70 s after such a start with 36,500 eras. | The prover keeps its sets only in memory, and derives them from all era proofs. | `TestFirstProofAfterAStartDoesNotReadEveryEra` |
