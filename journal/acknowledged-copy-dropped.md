@@ -7,12 +7,12 @@
 **Cause.** The copy was an ordinary forwarded vote, which a full quota, a backlog or an unknown signer drops. The acknowledgement was a separate, empty request. Evidence
 against a key that the recipient did not know yet was acknowledged in the same way.
 
-**Fix.** The request carries the votes, after a header with all signers. The recipient indexes them whatever its quotas, and has its peers compare those that no block
-records. It does not respond if it lacks a signer or drops a vote. Earlier releases skip the header and respond, so a new kind of message, which they would never
+**Fix.** The request carries the votes, after a header with all signers. The recipient indexes them whatever its quotas, and forwards and compares those that three blocks
+have not recorded. It does not respond if it lacks a signer or drops a vote. Earlier releases skip the header and respond, so a new kind of message, which they would never
 acknowledge, was rejected. So was a quota per sending node: an offender could fill it, and make that node answer `not_ready` for good.
 
 **Cost.** The answer waits for the recipient's signature check and fsync, for at most an eighth of a slot. The recipient receives and verifies a copied vote twice, with
 up to an eighth of a core more. A recipient of an earlier release can still drop the copy.
 
-**Tests.** `TestCopyBeyondThePeerQuotaSurvivesARestore`, `TestLastVoteOfAFullRequestIsCopied`, `TestPeerThatLacksASignerAcknowledgesNoCopy`. The tests that block forwarded
+**Tests.** `TestCopyBeyondThePeerQuotaSurvivesARestore`, `TestCopyIsRecordedAfterItsSenderIsRestored`, `TestLastVoteOfAFullRequestIsCopied`, `TestPeerThatLacksASignerAcknowledgesNoCopy`. The tests that block forwarded
 votes now also empty the copy requests, so that they reach the same state as before.

@@ -131,14 +131,14 @@ func (s *Slasher) AddCopiedVotes(votes types.Aggregate) error {
 // AddDisputedVotes is AddVotes for verified votes that conflict with a Claim.
 func (s *Slasher) AddDisputedVotes(votes types.Aggregate) error { return s.AddVotes(votes, disputed) }
 
-// HasPermit reports whether the index knows link as one with a permit.
-func (s *Slasher) HasPermit(link types.Link) (hasPermit bool, err error) {
+// HasUnqueuedSigner reports whether a signer of votes is in no queued aggregate, and in none with a permit.
+func (s *Slasher) HasUnqueuedSigner(votes *types.Aggregate) (hasSigner bool, err error) {
 	err = s.retryAfterRebuild(func() error {
-		certified, err := s.index.certified.findTarget(getRounds(&link))
-		hasPermit = certified != nil && certified.link == link
+		signers, err := s.listUnqueuedSigners(votes)
+		hasSigner = len(signers) > 0
 		return err
 	})
-	return hasPermit, err
+	return hasSigner, err
 }
 
 // retryAfterRebuild calls useIndex again after a rebuild if it finds the index damaged.

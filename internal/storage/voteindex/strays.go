@@ -47,6 +47,12 @@ func (v *strayVotes) listQueuedSigners(link types.Link) (signers types.Bitmap) {
 	return signers
 }
 
+// listUnqueuedSigners returns the signers of votes that are in no queued aggregate, and in none with a permit.
+func (s *Slasher) listUnqueuedSigners(votes *types.Aggregate) (types.Bitmap, error) {
+	permitted, err := s.index.readPermittedSigners(&votes.Link)
+	return votes.Signers.Subtract(permitted).Subtract(s.strays.listQueuedSigners(votes.Link)), err
+}
+
 // ListStrayVotes returns up to limit of the votes that wait for a block: the oldest of
 // each validator, in round-robin order.
 func (s *Slasher) ListStrayVotes(limit int) (votes []types.Aggregate) {
@@ -90,11 +96,11 @@ func (v *strayVotes) removeVotes(owner types.NodeID, isObsolete func(*types.Aggr
 func (s *Slasher) admitStrayVotes(found *finding, client string) (bool, error) {
 	signers := found.newSigners
 	if client != "" {
-		permitted, err := s.index.readPermittedSigners(&found.votes.Link)
+		unqueued, err := s.listUnqueuedSigners(found.votes)
 		if err != nil {
 			return false, err
 		}
-		signers = signers.Union(found.votes.Signers.Subtract(permitted).Subtract(s.strays.listQueuedSigners(found.votes.Link)))
+		signers = signers.Union(unqueued)
 	}
 	unconvicted := s.pool.filterUnconvicted(signers)
 	isOffense := HasOverlap(unconvicted, found.offenders)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/voteindex"
@@ -144,4 +145,30 @@ func TestLastVoteOfAFullRequestIsCopied(t *testing.T) {
 	c.submitAs("test", 11, []types.Aggregate{c.SignVotes(last, 15)})
 	c.runViews(8)
 	c.requirePenalties(15)
+}
+
+func TestCopyIsRecordedAfterItsSenderIsRestored(t *testing.T) {
+	const offender = 15
+	for _, hasPermit := range []bool{false, true} {
+		t.Run(fmt.Sprint("link with a permit ", hasPermit), func(t *testing.T) {
+			c := newCluster(t, 16)
+			c.fillPeerQuotas(offender)
+			half := c.signVote(5000, 6000, offender)
+			for _, node := range c.nodes {
+				if hasPermit {
+					node.ObserveVerified(c.SignVotes(half[0].Link, listRange(0, 12)...))
+				}
+			}
+			c.network.Filter = func(message *looptest.Message) bool { return message.Kind != wire.KindStrayVotes }
+			c.requireStatus(StatusStored, 0, half)
+			c.eraseDisk(0)
+			c.network.Filter = nil
+			c.runViews(8)
+			if !slices.ContainsFunc(c.Blocks, func(finalized *ledger.Finalized) bool {
+				return slices.ContainsFunc(finalized.Block.Votes.StrayVotes, func(votes types.Aggregate) bool { return votes.Signature == half[0].Signature })
+			}) {
+				t.Error("no block records the copied vote")
+			}
+		})
+	}
 }

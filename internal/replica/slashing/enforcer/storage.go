@@ -84,12 +84,12 @@ func storeSubmission(s *voteindex.Slasher, submitted *submission) (storageResult
 		return storageResult{}, err
 	case s.CountStrayVotes(owner) > previousCount, client != "" && s.HasStrayVotes(votes.Link):
 		return storageResult{needsVoteCheck: true, isQueued: true}, nil
-	case !submitted.isCopy || s.HasStrayVotes(votes.Link):
+	case !submitted.isCopy:
 		return storageResult{}, nil
 	}
-	// The peer may repeat a copy that a quota has refused.
-	hasPermit, err := s.HasPermit(votes.Link)
-	return storageResult{needsVoteCheck: !hasPermit}, err
+	// A copy is not queued if it is indexed already, or if its link has a permit.
+	isUnqueued, err := s.HasUnqueuedSigner(votes)
+	return storageResult{needsVoteCheck: isUnqueued}, err
 }
 
 func (e *Enforcer) finishStoring(submitted *submission, result storageResult) {

@@ -40,10 +40,19 @@ type strayRelay struct {
 
 func (e *Enforcer) forwardStrayVotes() {
 	var message strayMessage
-	for _, votes := range e.pending.StrayVotes {
-		if !e.forwarded[votes.Signature] && e.needsRecording(e.registry, &votes) {
+	addVotes := func(votes *types.Aggregate) {
+		if !e.forwarded[votes.Signature] && e.needsRecording(e.registry, votes) {
 			e.forwarded[votes.Signature] = true
-			message = append(message, votes)
+			message = append(message, *votes)
+		}
+	}
+	for index := range e.pending.StrayVotes {
+		addVotes(&e.pending.StrayVotes[index])
+	}
+	// The sender of an overdue copy may have been restored. Copies only fill a block's spare capacity.
+	for index := 0; index < len(e.voteChecks.overdue) && len(e.forwarded) < types.MaxStrayVotesPerBlock; index++ {
+		if votes := &e.voteChecks.overdue[index]; votes.isCopy {
+			addVotes(&votes.Aggregate)
 		}
 	}
 	if len(message) > 0 {

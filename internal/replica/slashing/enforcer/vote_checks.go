@@ -45,6 +45,8 @@ type checkedVotes struct {
 	types.Aggregate
 	// isQueued tells that the votes wait for a block.
 	isQueued bool
+	// isCopy marks a peer's copy that is not queued. Once overdue, it is forwarded from memory.
+	isCopy bool
 }
 
 type waitingVotes struct {
@@ -79,10 +81,10 @@ func (e *Enforcer) scheduleVoteCheck(from sender, votes *types.Aggregate, isQueu
 	switch hasBacklog := len(e.pending.StrayVotes) > types.MaxStrayVotesPerBlock; {
 	case from.client != "" && (!isQueued || hasBacklog):
 		// No block will record the vote soon, so its check starts after the next one.
-		c.unsent.Push(from, checkedVotes{*votes, isQueued})
+		c.unsent.Push(from, checkedVotes{*votes, isQueued, false})
 	default:
 		// This includes a copy beyond the quotas, which its sender forwards to the leaders.
-		c.recent[from] = append(c.recent[from], waitingVotes{checkedVotes{*votes, isQueued}, e.registry.Height + 1 + overdueBlocks})
+		c.recent[from] = append(c.recent[from], waitingVotes{checkedVotes{*votes, isQueued, !isQueued}, e.registry.Height + 1 + overdueBlocks})
 	}
 }
 
