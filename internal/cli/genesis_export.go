@@ -25,6 +25,7 @@ type genesisExport struct {
 	*app
 	options                           successor.Options
 	hasHeight, hasLostBranch          bool
+	keepsConflicts                    bool
 	blockHash                         types.Hash
 	removed                           []uint
 	home, reportPath, outputDirectory string
@@ -48,6 +49,7 @@ type reconciliation struct {
 	conflicts      successor.ItemCounts
 	keptConflicts  successor.ItemCounts
 	repaymentCount uint64
+	shortfallCount int
 }
 
 func (a *app) newExportGenesisCommand() (command *cobra.Command) {
@@ -65,13 +67,14 @@ func (a *app) newExportGenesisCommand() (command *cobra.Command) {
 	flags.StringArrayVar(&e.otherHomes, "other-home", nil,
 		"home `DIRECTORY` with the most blocks of a branch, for its transfers, revocations and offenses (repeatable)")
 	flags.BoolVar(&e.hasLostBranch, "lost-branch", false, "export although no member's node has one branch of the fork")
+	flags.BoolVar(&e.keepsConflicts, "keep-conflicts", false, "export a chosen branch although another has revoked the key of one of its transfers")
 	flags.Func("owner-key", "`MEMBER=KEY`, if the branches have replaced an owner key by different keys (repeatable)",
 		e.addOwnerKey)
 	flags.UintSliceVar(&e.removed, "remove-validator", nil, "return the deposits of these validator `INDEXES`, which will not run the successor")
 	flags.Func("block-hash", "fail unless the block at --height has this `HASH`; required for a disputed block", func(text string) error {
 		return e.blockHash.UnmarshalText([]byte(text))
 	})
-	flags.Func("start", "start `TIME` of the successor in RFC 3339 (default the block's time)", func(text string) error {
+	flags.Func("start", "start `TIME` of the successor in RFC 3339 (default 1 ms after the block's time)", func(text string) error {
 		return e.options.Time.UnmarshalText([]byte(text))
 	})
 	return command
@@ -187,11 +190,16 @@ func (e *genesisExport) writeFiles(ctx context.Context, homes []string) (*types.
 		return nil, nil, newUsageError("no given home has one branch of the fork, so the successor would lose its " +
 			"transfers and key revocations: pass its home with --other-home, or --lost-branch if no node has it")
 	}
+	if !e.keepsConflicts {
+		if err := branches.CheckKeptTransfers(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
 	genesis, err := successor.Export(ctx, branches, &e.options, e.outputDirectory)
 	if err != nil {
 		return nil, nil, err
 	}
-	files, err := e.writeReconciliation(ctx, branches, homes)
+	files, err := e.writeReconciliation(ctx, genesis, branches, homes)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -203,7 +211,7 @@ func (e *genesisExport) locateOutput(name string) outputFile {
 }
 
 func (e *genesisExport) writeReconciliation(
-	ctx context.Context, branches *successor.Branches, homes []string,
+	ctx context.Context, genesis *types.Genesis, branches *successor.Branches, homes []string,
 ) (*reconciliation, error) {
 	files := &reconciliation{laterFiles: make([]laterItemsFile, len(homes))}
 	for index, source := range e.sources {
@@ -229,7 +237,11 @@ func (e *genesisExport) writeReconciliation(
 		files.keptConflicts, err = branches.WriteKeptConflicts(ctx, output)
 		return err
 	})
-	return files, errors.Join(conflictsErr, keptConflictsErr, repaymentsErr)
+	shortfallsErr := e.locateOutput(successor.ShortfallsFile).write(func(output io.Writer) (err error) {
+		files.shortfallCount, err = branches.WriteShortfalls(genesis, e.outputDirectory, output)
+		return err
+	})
+	return files, errors.Join(conflictsErr, keptConflictsErr, repaymentsErr, shortfallsErr)
 }
 
 func (e *genesisExport) printSummary(genesis *types.Genesis, files *reconciliation) error {
@@ -244,6 +256,7 @@ func (e *genesisExport) printSummary(genesis *types.Genesis, files *reconciliati
 		"file": path, "hash": genesis.Hash(), "height": e.options.Height, "block_hash": genesis.Predecessor.BlockHash,
 		"supply": formattedSupply, "penalized": penalized, "removed": removed, "later_transfers": files.laterFiles,
 		"repayment_count": files.repaymentCount, "conflicts": files.conflicts, "kept_conflicts": files.keptConflicts,
+		"shortfall_count": files.shortfallCount,
 	}, func() {
 		e.printTable(row{"Genesis:", path}, row{"Hash:", genesis.Hash()}, row{"From height:", e.options.Height}, row{"Block hash:", genesis.Predecessor.BlockHash},
 			row{"Supply:", formattedSupply}, row{"Validators:", len(genesis.Validators)}, row{"Penalized:", penalized}, row{"Removed:", removed})
@@ -253,6 +266,9 @@ func (e *genesisExport) printSummary(genesis *types.Genesis, files *reconciliati
 		}
 		e.printLine("%s has %d transfers for 'marrow genesis repay', and %s has %d on which the branches differ",
 			successor.RepaymentsFile, files.repaymentCount, successor.ConflictsFile, files.conflicts.TransferCount)
+		if files.shortfallCount > 0 {
+			e.printLine("%s lists %d accounts whose funds do not cover their repayments", successor.ShortfallsFile, files.shortfallCount)
+		}
 		if kept := files.keptConflicts; kept != (successor.ItemCounts{}) {
 			e.printLine("%s lists %d transfers and %d operations that the successor includes although another branch revoked their keys: "+
 				"an earlier --height leaves them out", successor.KeptConflictsFile, kept.TransferCount, kept.OperationCount)

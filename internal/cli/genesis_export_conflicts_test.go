@@ -13,9 +13,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/replica/slashing/forkwatch/forktest"
+	"marlowe.example/marrow/internal/storage/usedids"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -138,7 +140,7 @@ func TestChosenBranchContradictsTheTransfersOfKeysThatItRevoked(t *testing.T) {
 	f.requireLists(directory, "due", "theft")
 	apitest.AssertEqual(t, "limits that the chosen branch has set", len(readExportedGenesis(directory).Members[4].KeyLimits), 1)
 	f.requireLists(testnet.Must(f.exportBlock(0, 1, "")), "both due", "theft")
-	kept := readListedTransfers(testnet.Must(f.exportBlock(1, 2, "")) + "/kept-conflicts.csv")
+	kept := readListedTransfers(testnet.Must(f.exportBlock(1, 2, "--keep-conflicts")) + "/kept-conflicts.csv")
 	apitest.AssertEqual(t, "kept conflicts", kept, [][2]string{{"member-4", "theft"}})
 }
 
@@ -287,5 +289,66 @@ func TestSuccessorPenalizesAnOffenseThatNoBlockRecords(t *testing.T) {
 	}
 	for _, directory := range []string{"shared", testnet.Must(f.exportBlock(0, 1, ""))} {
 		apitest.AssertEqual(t, "penalty in "+directory, readExportedGenesis(directory).TreasuryBalance-f.Genesis.TreasuryBalance, 2010_00)
+	}
+}
+
+func TestEqualPaymentsOfDifferentBranchesAreConflicts(t *testing.T) {
+	for _, hasEarlierRejection := range []bool{true, false} {
+		t.Run(fmt.Sprint("rejection before the fork point ", hasEarlierRejection), func(t *testing.T) {
+			f := newForkFixture(t)
+			if hasEarlierRejection {
+				for _, side := range f.Sides {
+					side.AppendCommonSteps(forktest.Step{Batches: [][]byte{f.signRejected(newPayment("rent", 4, 2, 500))}})
+				}
+			}
+			commonHeight := f.Sides[0].Tip.Header.Height
+			signPayment := func(id string, amount uint64) []byte {
+				transfer := newPayment(id, 4, 2, amount)
+				transfer.Memo = "memo of " + id
+				return f.signPayment(f.MemberKeys[4], transfer)
+			}
+			appendBlock(f.Sides[0], signPayment("rent-a", 500), signPayment("both", 7))
+			appendBlock(f.Sides[1], signPayment("rent-b", 500), signPayment("both", 7), signPayment("further", 7))
+			writeBranchHomes(t, f.Fork)
+			f.requireLists(testnet.Must(f.exportBlock(0, commonHeight, "")), "both further", "rent-a rent-b")
+			f.requireLists(testnet.Must(f.exportTip("")), "further", "rent-b")
+		})
+	}
+}
+
+func TestSuccessorHasTheMarkersOfAnIDThatADiscardedBlockUsed(t *testing.T) {
+	f := newForkFixture(t)
+	newTagged := func(id string, amount uint64) types.Transfer {
+		transfer := newPayment(id, 4, 2, amount)
+		transfer.Memo = "#11111111#22222222"
+		return transfer
+	}
+	key := f.MemberKeys[4]
+	appendBlock(f.Sides[0], f.signPayment(key, newTagged("rejected", 2*testnet.DefaultBalance)), f.signPayment(key, newTagged("conflict", 1)),
+		f.signPayment(key, newTagged("repaid", 2)), f.signPayment(key, newTagged("untagged", 3)))
+	appendBlock(f.Sides[1], f.signPayment(key, newTagged("conflict", 4)), f.signPayment(key, newPayment("untagged", 4, 2, 6)))
+	writeBranchHomes(t, f.Fork)
+	directory := testnet.Must(f.exportBlock(0, 1, ""))
+	used := testnet.Must(usedids.Open(vfs.Default, directory+"/"+types.GenesisIDsFile, readExportedGenesis(directory).Predecessor.IDsHash))
+	defer used.Close()
+	// A marker of "untagged" would let 'marrow pay' repeat that payment under a fallback ID.
+	expectedUse := map[string]bool{"rejected": true, "conflict": true, "repaid": false, "untagged": false}
+	for item := range f.Sides[0].Blocks[1].Block.Items() {
+		if isExpected, exists := expectedUse[string(item.ID)]; exists {
+			markers := payfile.ListMarkerDigests(&item)
+			apitest.AssertEqual(t, "use of the markers of "+string(item.ID), len(testnet.Must(used.FindUsed(markers))) == len(markers), isExpected)
+		}
+	}
+}
+
+func TestExportListsTheAccountsThatBothBranchesHaveSpent(t *testing.T) {
+	f := newForkFixture(t)
+	appendBlock(f.Sides[0], f.signPayment(f.MemberKeys[4], newPayment("first", 4, 1, testnet.DefaultBalance)))
+	appendBlock(f.Sides[1], f.signPayment(f.MemberKeys[2], newPayment("income", 2, 4, 100)),
+		f.signPayment(f.MemberKeys[4], newPayment("second", 4, 2, 700)))
+	writeBranchHomes(t, f.Fork)
+	for height := range uint64(2) {
+		content, _ := os.ReadFile(testnet.Must(f.exportBlock(0, 1+height, "")) + "/shortfalls.csv")
+		apitest.AssertEqual(t, "shortfalls", strings.Fields(string(content)), []string{"account,shortfall", "member-4/0,6.00"})
 	}
 }

@@ -70,8 +70,10 @@ func TestExportFromAnArchiveEqualsThatOfAFullHome(t *testing.T) {
 	testnet.Must(vfs.Clone(archiveFS, vfs.Default, "/", "pruned/archive"))
 	testnet.Must(0, errors.Join(home.WriteConfig("pruned", config), runExport(t, "--home pruned"+flags+"actual"), runExport(t, "--home full"+flags+"expected")))
 	for _, name := range []string{home.GenesisFile, types.GenesisBalancesFile, types.GenesisIDsFile} {
-		if !bytes.Equal(testnet.Must(os.ReadFile("actual/"+name)), testnet.Must(os.ReadFile("expected/"+name))) {
-			t.Errorf("%s differs between the pruned home and the full one", name)
+		for _, directory := range []string{"actual/", "with-full/"} {
+			if !bytes.Equal(testnet.Must(os.ReadFile(directory+name)), testnet.Must(os.ReadFile("expected/"+name))) {
+				t.Errorf("%s%s of the pruned home differs from that of the full one", directory, name)
+			}
 		}
 	}
 }

@@ -19,9 +19,6 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// reasonPaymentNotRestored marks a return whose payment has another outcome on the successor.
-const reasonPaymentNotRestored = "payment_not_restored"
-
 // maxConcurrentAtomicRepayments bounds the all-or-nothing transactions that wait for their outcomes.
 const maxConcurrentAtomicRepayments = 32
 
@@ -35,7 +32,12 @@ type repayment struct {
 	// a single transfer or an all-or-nothing transaction.
 	remaining [][]types.Transfer
 	// originals are, by the ID of their return, the payments that other repayments have to restore first.
-	originals    map[string]types.Transfer
+	originals map[string]types.Transfer
+	ownerKeys successor.OwnerKeys
+	// memosByID has the member's repayments that have a repeatKey.
+	memosByID map[string]string
+	// refusals has, by ID, the reason for which a transfer without an outcome must not be sent.
+	refusals     map[string]string
 	settledCount int
 	// failures are the transfers that are rejected, or whose IDs have other content.
 	failures []itemResult
@@ -60,7 +62,10 @@ func (a *app) newRepayCommand() *cobra.Command {
 			if member.IsSuspended || findElement(member.KeyLimits, isLimit) != nil {
 				return fmt.Errorf("member %s is suspended or --key has a limit, and a rejection would use up its ID", member.Name)
 			}
-			r := &repayment{app: a, connection: c, member: member.Name, key: key, failures: []itemResult{}}
+			r := &repayment{
+				app: a, connection: c, member: member.Name, key: key, failures: []itemResult{},
+				ownerKeys: successor.OwnerKeys{}, memosByID: map[string]string{}, refusals: map[string]string{},
+			}
 			if err := r.readTransfers(filepath.Join(arguments[0], successor.RepaymentsFile)); err != nil {
 				return err
 			}
@@ -73,12 +78,15 @@ func (a *app) newRepayCommand() *cobra.Command {
 
 func (r *repayment) readTransfers(path string) error {
 	returnIDs := map[[2]string][]string{}
-	if err := successor.ReadRepayments(path, func(transfers []types.Transfer) {
+	if err := successor.ReadRepayments(path, r.ownerKeys, func(transfers []types.Transfer) {
 		if transfers[0].From.Member != r.member {
 			return
 		}
 		r.remaining = append(r.remaining, transfers)
 		for _, transfer := range transfers {
+			if listRepeatKeys(&transfer) != nil {
+				r.memosByID[transfer.ID] = transfer.Memo
+			}
 			if originalID, isReturn := transfer.ParseReturn(); isReturn {
 				key := [2]string{transfer.To.Member, originalID}
 				returnIDs[key] = append(returnIDs[key], transfer.ID)
@@ -88,7 +96,7 @@ func (r *repayment) readTransfers(path string) error {
 		return err
 	}
 	r.originals = map[string]types.Transfer{}
-	return successor.ReadRepayments(path, func(transfers []types.Transfer) {
+	return successor.ReadRepayments(path, r.ownerKeys, func(transfers []types.Transfer) {
 		for _, original := range transfers {
 			for _, id := range returnIDs[[2]string{original.From.Member, original.ID}] {
 				isReturn := func(transfer types.Transfer) bool { return transfer.ID == id }
@@ -102,14 +110,22 @@ func (r *repayment) readTransfers(path string) error {
 
 // settleTransfers returns once no remaining transfer is funded.
 func (r *repayment) settleTransfers(ctx context.Context) error {
+	if err := r.refuseRepeats(ctx); err != nil {
+		return err
+	}
 	for previousCount := -1; ; previousCount = len(r.remaining) {
+		members, err := r.connection.ListMembers(ctx)
+		if err != nil {
+			return err
+		}
+		r.refuseOtherMembers(members.Members)
 		if err := r.removeFinished(ctx); err != nil {
 			return err
 		}
 		if len(r.remaining) == previousCount {
 			return errors.New("the node has no outcome for the transfers that were sent")
 		}
-		funded, err := r.selectFunded(ctx)
+		funded, err := r.selectFunded(ctx, members.Members)
 		if err != nil || len(funded) == 0 {
 			return err
 		}
@@ -169,9 +185,8 @@ func (r *repayment) lookUpTransfers(ctx context.Context, member string, transfer
 	return outcomes, err
 }
 
-// updateOriginals removes the settled payments from originals, and returns the IDs of the returns whose payments have failed.
-func (r *repayment) updateOriginals(ctx context.Context) (failedIDs map[string]bool, _ error) {
-	failedIDs = map[string]bool{}
+// updateOriginals removes the settled payments from originals, and adds the returns whose payments have failed to refusals.
+func (r *repayment) updateOriginals(ctx context.Context) error {
 	returnIDs, originals := map[string][]string{}, map[string][]types.Transfer{}
 	for id, original := range r.originals {
 		payer := original.From.Member
@@ -180,25 +195,24 @@ func (r *repayment) updateOriginals(ctx context.Context) (failedIDs map[string]b
 	for payer, ids := range returnIDs {
 		outcomes, err := r.lookUpTransfers(ctx, payer, originals[payer])
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for index, id := range ids {
 			if status, _ := getStatus(&outcomes[index]); status == types.StatusSettled {
 				delete(r.originals, id)
 			} else if status != types.StatusUnknown {
-				failedIDs[id] = true
+				r.refusals[id] = reasonPaymentNotRestored
 			}
 		}
 	}
-	return failedIDs, nil
+	return nil
 }
 
-// removeFinished also removes the transfers that must not be sent any more: the return of a payment that
-// has failed, and the rest of an all-or-nothing transaction with a failure.
+// removeFinished also removes the transfers that must not be sent any more: those of
+// refusals, and the rest of an all-or-nothing transaction with a failure.
 func (r *repayment) removeFinished(ctx context.Context) error {
 	outcomes, outcomesErr := r.lookUpTransfers(ctx, r.member, slices.Concat(r.remaining...))
-	failedReturnIDs, originalsErr := r.updateOriginals(ctx)
-	if err := cmp.Or(outcomesErr, originalsErr); err != nil {
+	if err := cmp.Or(outcomesErr, r.updateOriginals(ctx)); err != nil {
 		return err
 	}
 	var remaining [][]types.Transfer
@@ -211,8 +225,8 @@ func (r *repayment) removeFinished(ctx context.Context) error {
 				r.settledCount++
 			case status != types.StatusUnknown:
 				r.failures = append(r.failures, itemResult{ID: transfer.ID, Status: status, Reason: reason})
-			case failedReturnIDs[transfer.ID]:
-				r.failures = append(r.failures, itemResult{ID: transfer.ID, Status: statusRefused, Reason: reasonPaymentNotRestored})
+			case r.refusals[transfer.ID] != "":
+				r.failures = append(r.failures, itemResult{ID: transfer.ID, Status: statusRefused, Reason: r.refusals[transfer.ID]})
 			default:
 				unsent = append(unsent, transfer)
 			}
@@ -232,20 +246,18 @@ func (r *repayment) removeFinished(ctx context.Context) error {
 // selectFunded returns the remaining transactions that can settle in any order. The others may depend on another
 // member's repayments, and a rejection would be final. Their amounts stay reserved, because a later
 // transfer that took those funds could leave two members waiting for each other.
-func (r *repayment) selectFunded(ctx context.Context) (funded [][]types.Transfer, _ error) {
-	members, membersErr := r.connection.ListMembers(ctx)
-	response, balancesErr := r.connection.GetMemberBalances(ctx, r.member, nil)
-	if err := cmp.Or(membersErr, balancesErr); err != nil {
+func (r *repayment) selectFunded(ctx context.Context, members []client.Member) (funded [][]types.Transfer, _ error) {
+	response, err := r.connection.GetMemberBalances(ctx, r.member, nil)
+	if err != nil {
 		return nil, err
 	}
 	balances := make(map[uint32]uint64, len(response.Balances))
 	for number, text := range response.Balances {
-		var err error
 		if balances[uint32(number)], err = types.ParseAmount(text, r.connection.config.Genesis.Decimals); err != nil {
 			return nil, err
 		}
 	}
-	counts := countAccounts(members.Members)
+	counts := countAccounts(members)
 	counts[r.member] = uint32(len(balances))
 	mustWait := func(transfer types.Transfer) bool {
 		_, lacksOriginal := r.originals[transfer.ID]
@@ -284,7 +296,7 @@ func (a *app) reportRepayment(r *repayment, err error) error {
 	if err != nil {
 		err = WithExitCode(ExitUnknownOutcome, fmt.Errorf("%w\nRepeat the command later, which pays nothing twice", err))
 	} else if len(r.failures) > 0 {
-		err = fmt.Errorf("%d transfers have another outcome: read each one's 'marrow receipt' before you pay it under a new ID",
+		err = fmt.Errorf("%d transfers have another outcome or are refused: read each one's reason and 'marrow receipt' before you pay it under a new ID",
 			len(r.failures))
 	}
 	result := map[string]any{"settled_count": r.settledCount, "remaining_count": len(remaining), "failures": r.failures}

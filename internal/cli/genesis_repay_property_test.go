@@ -174,6 +174,16 @@ func (f *randomFork) isRevoked(sideIndex int, key types.PublicKey) bool {
 	return (other.revokedKeys[key] && (!own.revokedKeys[key] || isRefused)) || (isGranted && f.isRevoked(sideIndex, grantor))
 }
 
+// hasRevokedTransfer reports whether the blocks of a side up to height have a transfer that only revoked keys have signed.
+func (f *randomFork) hasRevokedTransfer(sideIndex int, height uint64) bool {
+	return slices.ContainsFunc(f.branches[sideIndex].settlements, func(own modelSettlement) bool {
+		return own.height <= height && f.isRevoked(sideIndex, own.key) &&
+			!slices.ContainsFunc(f.branches[1-sideIndex].settlements, func(other modelSettlement) bool {
+				return getMemberID(other.Transfer) == getMemberID(own.Transfer) && !f.isRevoked(1-sideIndex, other.key)
+			})
+	})
+}
+
 // startSuccessor starts a network with the members' balances and keys of the export in directory, and a treasury that can fund them.
 func startSuccessor(t *testing.T, directory string) (*apitest.Network, *apitest.Node) {
 	exported := readExportedGenesis(directory)
@@ -243,7 +253,12 @@ func (f *randomFork) checkPaidTransfers(t *testing.T, node *apitest.Node, sideIn
 }
 
 func (f *randomFork) checkRecovery(t *testing.T, random *rand.Rand, sideIndex int, height uint64) {
-	directory := testnet.Must(f.exportBlock(sideIndex, height, f.flags))
+	directory, err := f.exportBlock(sideIndex, height, f.flags)
+	if err != nil || f.hasRevokedTransfer(sideIndex, height) {
+		requireErrorText(t, err, "--keep-conflicts")
+		directory = testnet.Must(f.exportBlock(sideIndex, height, f.flags+" --keep-conflicts"))
+		apitest.AssertEqual(t, "a kept transfer is listed", len(readListedTransfers(directory+"/kept-conflicts.csv")) > 0, true)
+	}
 	network, node := startSuccessor(t, directory)
 	repayAll(t, node, directory, random.Perm(randomMemberCount))
 	f.checkPaidTransfers(t, node, sideIndex, height)

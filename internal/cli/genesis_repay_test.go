@@ -117,3 +117,61 @@ func TestRepaySettlesATransactionWhollyOrNotAtAll(t *testing.T) {
 		f.requirePaidAmount(0)
 	})
 }
+
+// The payment's EndToEndId is no ID of the repayments, and 'marrow pay' has run its message on the successor.
+func TestRepaySkipsAPaymentThatHasSettledUnderAnUnlistedID(t *testing.T) {
+	const tag = "#11111111#22222222"
+	for paidMemo, expectedAmount := range map[string]uint64{tag: 5, "#33333333#22222222": 5, "#11111111#33333333": 5, "#33333333#44444444": 10} {
+		t.Run(paidMemo, func(t *testing.T) {
+			discarded, paid := apitest.NewTransfer("fallback", 5), apitest.NewTransfer("RENT", 5)
+			discarded.Memo, paid.Memo = tag, paidMemo
+			f, runRepay := prepareRepayments(t, discarded)
+			testnet.Must(f.node.Client.Pay(t.Context(), f.network.MemberKeys[0], []types.Transfer{paid}, nil))
+			apitest.AssertEqual(t, "refusal", runRepay() != nil, expectedAmount == 5)
+			f.requirePaidAmount(expectedAmount)
+		})
+	}
+}
+
+func TestRepaySendsAPaymentThatResemblesAnotherRepayment(t *testing.T) {
+	first, second := apitest.NewTransfer("RENT", 5), apitest.NewTransfer("fallback", 5)
+	first.Memo, second.Memo = "#11111111#22222222", "#11111111#33333333"
+	f, runRepay := prepareRepayments(t, first, second)
+	testnet.Must(f.node.Client.Pay(t.Context(), f.network.MemberKeys[0], []types.Transfer{first}, nil))
+	apitest.AssertEqual(t, "error", runRepay(), nil)
+	f.requirePaidAmount(10)
+}
+
+func TestRepaySkipsAReturnThatHasSettledUnderAnotherID(t *testing.T) {
+	payment := newPayment("invoice", 1, 0, 5)
+	f, runRepay := prepareRepayments(t, types.NewReturn(payment, 2))
+	testnet.Must(f.node.Client.Pay(t.Context(), f.network.MemberKeys[0], []types.Transfer{types.NewReturn(payment, 1)}, nil))
+	apitest.AssertEqual(t, "exit code", getExitCode(runRepay()), ExitFailure)
+	f.requirePaidAmount(5)
+}
+
+func TestRepayPaysOnlyTheMemberThatADiscardedBlockAdmitted(t *testing.T) {
+	f := newForkFixture(t)
+	newAdmission := func(keyIndex int) *types.Operation {
+		return &types.Operation{ID: "admit", Kind: types.OperationAdmitMember, Name: "acme", OwnerKey: f.getKey(keyIndex).PublicKey(), AccountCount: 1}
+	}
+	payment, refund := newPayment("invoice", 4, 1, 9), newPayment("refund", 1, 4, 2)
+	payment.To.Member, refund.From.Member = "acme", "acme"
+	appendBlock(f.Sides[0])
+	appendBlock(f.Sides[1], f.SignTransaction(f.CooperativeKey, types.Transaction{Member: types.TreasuryMember, Expiry: f.ComputeExpiry(1), Operation: newAdmission(1)}))
+	appendBlock(f.Sides[1], f.signPayment(f.MemberKeys[4], payment), f.signPayment(f.getKey(1), refund))
+	writeBranchHomes(t, f.Fork)
+	testnet.Must(0, home.WriteSigningKey("payer.key", f.MemberKeys[4], ""))
+	for keyIndex, expectedBalance := range map[int]string{1: "1.07", 2: "1.00"} {
+		directory := testnet.Must(f.exportBlock(0, 1, ""))
+		network, node := startSuccessor(t, directory)
+		funding := types.Transfer{ID: "funding", From: types.Account{Member: types.TreasuryMember}, To: payment.To, Amount: 1_00}
+		testnet.Must(node.Client.Execute(t.Context(), network.CooperativeKey, &types.Transaction{Member: types.TreasuryMember, Operation: newAdmission(keyIndex)}))
+		testnet.Must(node.Client.Pay(t.Context(), network.CooperativeKey, []types.Transfer{funding}, nil))
+		testnet.Must(0, home.WriteSigningKey(directory+"/acme.key", f.getKey(keyIndex), ""))
+		for _, keyPath := range []string{"payer.key", directory + "/acme.key"} {
+			apitest.AssertEqual(t, "success with "+keyPath, runRepayCommand(t, node, directory+" --key "+keyPath) == nil, keyIndex == 1)
+		}
+		apitest.AssertEqual(t, "balance", testnet.Must(node.Client.GetBalance(t.Context(), payment.To)).Balance, expectedBalance)
+	}
+}

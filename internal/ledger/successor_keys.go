@@ -14,6 +14,10 @@ type Revocations struct {
 	keys map[memberKey]bool
 	// tips are the registries after the last block of each branch.
 	tips []*Registry
+	// branchSuspensions are the members that a discarded block of the current branch has suspended.
+	branchSuspensions []string
+	// suspensions are those of them that are still suspended at the tip of that branch, for all branches.
+	suspensions []string
 }
 
 // memberKey includes the member, because another branch can give the key to another one.
@@ -30,7 +34,7 @@ const (
 	transportRole
 )
 
-// AddBlock records the payment and transport keys that one block has revoked. If the successor
+// AddBlock records the payment and transport keys that one block has revoked, and its suspensions. If the successor
 // includes the block, its state has the payment keys and limits that resulted, and they remain.
 func (r *Revocations) AddBlock(before, after *Registry, isExported bool) {
 	if before.Revision == after.Revision {
@@ -39,6 +43,9 @@ func (r *Revocations) AddBlock(before, after *Registry, isExported bool) {
 	for index := range before.Members {
 		if previous := &before.Members[index]; !isExported {
 			r.AddPaymentKeys(previous.Name, ListRevokedPaymentKeys(previous, &after.Members[index]))
+			if !previous.IsSuspended && after.Members[index].IsSuspended {
+				r.branchSuspensions = append(r.branchSuspensions, previous.Name)
+			}
 		}
 	}
 	for index := range before.Validators {
@@ -81,17 +88,20 @@ func (r *Revocations) addKey(key memberKey) {
 	r.keys[key] = true
 }
 
-// AddTip records the registry after the last block of a branch.
-func (r *Revocations) AddTip(tip *Registry) { r.tips = append(r.tips, tip) }
+// AddTip records the registry after the last block of a branch. It must precede the AddBlock calls of the next branch.
+func (r *Revocations) AddTip(tip *Registry) {
+	for _, name := range r.branchSuspensions {
+		if tip.FindMember(name).IsSuspended {
+			r.suspensions = append(r.suspensions, name)
+		}
+	}
+	r.tips, r.branchSuspensions = append(r.tips, tip), nil
+}
 
 // applyToMember removes the revoked keys of member, and keeps a suspension. ownerKey,
 // unless zero, replaces the owner key.
 func (r *Revocations) applyToMember(member *types.GenesisMember, ownerKey types.PublicKey) {
-	for _, tip := range r.tips {
-		if latest := tip.FindMember(member.Name); latest != nil {
-			member.IsSuspended = member.IsSuspended || latest.IsSuspended
-		}
-	}
+	member.IsSuspended = member.IsSuspended || slices.Contains(r.suspensions, member.Name)
 	hasNewOwnerKey := ownerKey != types.PublicKey{} && ownerKey != member.OwnerKey
 	if hasNewOwnerKey {
 		member.OwnerKey = ownerKey

@@ -34,6 +34,10 @@ type Branches struct {
 	exported *ledger.Registry
 	// ownerKeys are the successor's owner keys of the members that have several among the branches.
 	ownerKeys map[string]types.PublicKey
+	// markers are those of the discarded items whose IDs the successor refuses.
+	markers []types.IDDigest
+	// debits are complete after WriteRepayments.
+	debits netDebits
 }
 
 // branch is the history of one source after Branches.baseHeight.
@@ -47,8 +51,11 @@ type branch struct {
 // ReadBranches verifies and executes the blocks of sources after their fork point, or after the first one's
 // block at options.Height if that is earlier. It then determines which transfers a successor of that block repays.
 func ReadBranches(ctx context.Context, sources []*Source, options *Options) (*Branches, error) {
-	b := &Branches{sources: sources, baseHeight: options.Height, outcomes: laterOutcomes{}}
+	b := &Branches{sources: sources, baseHeight: options.Height, outcomes: laterOutcomes{}, debits: netDebits{}}
 	for _, source := range sources {
+		if err := source.checkTip(); err != nil {
+			return nil, err
+		}
 		forkHeight, err := audit.FindForkHeight(source.store, sources[0].store)
 		if err != nil {
 			return nil, err
@@ -69,7 +76,10 @@ func ReadBranches(ctx context.Context, sources []*Source, options *Options) (*Br
 	if err := b.resolveAuthority(options.OwnerKeys); err != nil {
 		return nil, err
 	}
-	return b, b.resolveTransfers(ctx)
+	if err := b.resolveTransfers(ctx); err != nil {
+		return nil, err
+	}
+	return b, b.visitTransactions(ctx, b.collectMarkers)
 }
 
 func (b *Branches) selectBranches() error {

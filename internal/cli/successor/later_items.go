@@ -2,6 +2,7 @@ package successor
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"strconv"
 	"time"
@@ -46,8 +47,24 @@ func (b *Branches) WriteConflicts(ctx context.Context, output io.Writer) (ItemCo
 
 // WriteKeptConflicts writes, as CSV, the settlements of the exported blocks whose authority another branch contradicts.
 func (b *Branches) WriteKeptConflicts(ctx context.Context, output io.Writer) (ItemCounts, error) {
-	return b.writeDistinctItems(ctx, output, func(transaction *laterTransaction, item *types.RawItem) bool {
-		return transaction.isExported() && !b.outcomes[item.Digest()].isAuthorized
+	return b.writeDistinctItems(ctx, output, b.isKeptConflict)
+}
+
+func (b *Branches) isKeptConflict(transaction *laterTransaction, item *types.RawItem) bool {
+	return transaction.isExported() && !b.outcomes[item.Digest()].isAuthorized
+}
+
+// CheckKeptTransfers fails at the first transfer of the exported blocks whose authority another branch contradicts.
+func (b *Branches) CheckKeptTransfers(ctx context.Context) error {
+	return b.visitTransactions(ctx, func(transaction *laterTransaction) error {
+		for item := range transaction.scanSettledItems() {
+			if !item.IsOperation && b.isKeptConflict(transaction, item) {
+				return fmt.Errorf("block %d has the transfer %q of %s, whose key or party another branch contradicts: export an earlier --height, or "+
+					"pass --keep-conflicts if the members accept all such transfers, which %s then lists",
+					transaction.header.Height, item.ID, item.Member, KeptConflictsFile)
+			}
+		}
+		return nil
 	})
 }
 

@@ -72,10 +72,9 @@ func (s *Source) readSlasherVotes(keys types.RegisteredKeys, minRound uint64) (e
 	}))
 }
 
-// isOwnHomeShared reports whether every member needs a copy of the first source, because
-// no other home has its last block.
-func (b *Branches) isOwnHomeShared() bool {
-	return !slices.ContainsFunc(b.sources[1:], b.sources[0].isPrefixOf)
+// hasCopyOfOwnTip reports whether another home has the last block of the first source.
+func (b *Branches) hasCopyOfOwnTip() bool {
+	return slices.ContainsFunc(b.sources[1:], b.sources[0].isPrefixOf)
 }
 
 // findOffenders returns the vote keys that have validly signed two conflicting votes.
@@ -120,14 +119,15 @@ func (b *Branches) excludeOffenders(options *Options, registry *ledger.Registry)
 	if err := cmp.Or(votesErr, baseErr); err != nil {
 		return err
 	}
-	var unsharedEvidence []keyedVotes
+	// Each member has another first source, so only the slashers of the other sources count.
+	var ownEvidence, ownLogged []keyedVotes
 	for index, source := range b.sources {
 		evidence, logged, err := source.readSlasherVotes(registry.Keys, base.SourceRound)
 		if err != nil {
 			return fmt.Errorf("read the slasher of %s: %w", source.home.Directory, err)
 		}
-		if index == 0 && !b.isOwnHomeShared() {
-			unsharedEvidence = evidence
+		if index == 0 {
+			ownEvidence, ownLogged = evidence, logged
 		} else {
 			votes = slices.Concat(votes, evidence, logged)
 		}
@@ -142,8 +142,12 @@ func (b *Branches) excludeOffenders(options *Options, registry *ledger.Registry)
 		}
 	}
 	options.AddRevocations(registry, b.revocations)
+	if !b.hasCopyOfOwnTip() {
+		// No other slasher has logged the latest votes of this branch.
+		ownEvidence = slices.Concat(votes, ownEvidence, ownLogged)
+	}
 	// A penalty that only this member can derive would give it another genesis than the others.
-	convicted := b.revocations.FindLiableValidators(registry, findOffenders(b.sources[0], unsharedEvidence))
+	convicted := b.revocations.FindLiableValidators(registry, findOffenders(b.sources[0], ownEvidence))
 	if missing := convicted.Subtract(options.Penalized); len(missing) > 0 {
 		return fmt.Errorf("only %s has the evidence against the validators %v: give every member a copy of its genesis* and data, "+
 			"and pass that as a further --other-home", b.sources[0].home.Directory, slices.Collect(missing.All()))

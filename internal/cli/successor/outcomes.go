@@ -25,7 +25,9 @@ type laterOutcome struct {
 	isAuthorized bool
 	// lacksDependency is set if the successor does not get a transfer without which this one must not settle.
 	lacksDependency bool
-	isWritten       bool
+	// hasUntaggedSettlement is set if a branch has settled the ID for a payment that no marker can identify.
+	hasUntaggedSettlement bool
+	isWritten             bool
 }
 
 func (o laterOutcome) isRepayable() bool {
@@ -53,6 +55,9 @@ func (o laterOutcomes) addBlock(block *types.Block, branch branchSet, isExported
 		}
 		merged.isExported = merged.isExported || isExported
 		merged.isExportedSettlement = merged.isExportedSettlement || (isExported && isSettled)
+		if isSettled && !item.IsOperation && !payfile.IsUniqueTag(item.Transfer().Memo) {
+			merged.hasUntaggedSettlement = true
+		}
 		o[digest] = merged
 	}
 }
@@ -72,6 +77,17 @@ func (o laterOutcomes) listConflictingIDs() (digests []types.IDDigest) {
 	return digests
 }
 
+// collectMarkers lets 'marrow pay' tell a new payment from the discarded one that has used its EndToEndId.
+func (b *Branches) collectMarkers(transaction *laterTransaction) error {
+	for index, item := range transaction.Items() {
+		outcome := transaction.outcomes[index]
+		if merged := b.outcomes[item.Digest()]; merged.isConflicting && !merged.hasUntaggedSettlement && outcome != types.OutcomeDuplicate {
+			b.markers = append(b.markers, payfile.ListMarkerDigests(&types.BlockItem{RawItem: item, Outcome: outcome})...)
+		}
+	}
+	return nil
+}
+
 // dependency allows the repayment of dependents only if the successor gets what branch has settled under required.
 type dependency struct {
 	branch               branchSet
@@ -81,8 +97,13 @@ type dependency struct {
 // paymentKey is equal for transfers that may be one payment under several IDs.
 type paymentKey [16]byte
 
-// newPaymentKey omits the paying account, which a payer changes after a rejection for lack of funds.
-func newPaymentKey(transfer *types.Transfer, memo string) paymentKey {
+// newPaymentKey omits the paying account, which a payer changes after a rejection for lack of funds. It omits the memo
+// too, which can differ between attempts, except that of a return, which names the payment.
+func newPaymentKey(transfer *types.Transfer) paymentKey {
+	memo := ""
+	if _, isReturn := transfer.ParseReturn(); isReturn {
+		memo = transfer.Memo
+	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%s %v %d %s", transfer.From.Member, transfer.To, transfer.Amount, memo))
 	return paymentKey(digest[:])
 }
@@ -92,18 +113,16 @@ type transferRelations struct {
 	dependencies []dependency
 	// attempts are the settled IDs that may be one payment.
 	attempts map[paymentKey][]types.IDDigest
-	// rejectedOn are the branches that have rejected a payment so far. Its later transfers there may be retries.
-	rejectedOn map[paymentKey]branchSet
 }
 
 // resolveTransfers completes the outcomes, so that isRepayable is final.
 func (b *Branches) resolveTransfers(ctx context.Context) error {
-	relations := &transferRelations{attempts: map[paymentKey][]types.IDDigest{}, rejectedOn: map[paymentKey]branchSet{}}
+	relations := &transferRelations{attempts: map[paymentKey][]types.IDDigest{}}
 	if err := b.visitTransactions(ctx, func(transaction *laterTransaction) error {
 		if b.isAuthorized(transaction) {
 			b.addAuthorized(relations, transaction)
 		}
-		if !transaction.IsOperation {
+		if !transaction.IsOperation && len(b.branches) > 1 {
 			relations.addAttempts(transaction, b.outcomes)
 		}
 		return nil
@@ -147,20 +166,11 @@ func (b *Branches) addAuthorized(relations *transferRelations, transaction *late
 	}
 }
 
-// addAttempts groups returns and payments of messages by their memos, which do not depend on the ID.
-// It groups any other transfer, by payee and amount, only if it may be or have a retry.
+// addAttempts groups every settled transfer, because a payer can repeat a payment on another branch without any rejection.
 func (r *transferRelations) addAttempts(transaction *laterTransaction, outcomes laterOutcomes) {
-	branch := transaction.branch.bit
-	for index, item := range transaction.Items() {
-		transfer, digest, memo := item.Transfer(), item.Digest(), ""
-		if _, isReturn := transfer.ParseReturn(); isReturn || payfile.IsUniqueTag(transfer.Memo) {
-			memo = transfer.Memo
-		}
-		switch key, merged := newPaymentKey(&transfer, memo), outcomes[digest]; {
-		case transaction.outcomes[index] == types.OutcomeDuplicate:
-		case transaction.outcomes[index] != types.OutcomeSettled:
-			r.rejectedOn[key] |= branch
-		case merged.settledOn&branch != 0 && (memo != "" || merged.isConflicting || r.rejectedOn[key]&branch != 0):
+	for item := range transaction.scanSettledItems() {
+		if digest := item.Digest(); outcomes[digest].settledOn&transaction.branch.bit != 0 {
+			key := newPaymentKey(new(item.Transfer()))
 			r.attempts[key] = append(r.attempts[key], digest)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 
 	"marlowe.example/marrow/types"
@@ -17,6 +18,24 @@ type repaymentLine struct {
 	types.Transfer
 	// AtomicCount, unless zero, is the number of consecutive lines that settle all together or not at all.
 	AtomicCount int `json:",omitzero"`
+	// OwnerKeys has the parties that only discarded blocks have admitted. On the successor, another member can get such a name.
+	OwnerKeys OwnerKeys `json:",omitzero"`
+}
+
+// OwnerKeys has, by member name, the owner keys that a member had on its branch.
+type OwnerKeys map[string][]types.PublicKey
+
+func (b *Branches) newRepaymentLine(transfer types.Transfer, branch *branch) repaymentLine {
+	line := repaymentLine{Transfer: transfer}
+	for _, name := range []string{transfer.From.Member, transfer.To.Member} {
+		if b.exported.FindMember(name) == nil {
+			if line.OwnerKeys == nil {
+				line.OwnerKeys = OwnerKeys{}
+			}
+			line.OwnerKeys[name] = branch.ownerKeys[name]
+		}
+	}
+	return line
 }
 
 // WriteRepayments writes each discarded transfer once, in the order of its branch, unless the successor
@@ -31,11 +50,12 @@ func (b *Branches) WriteRepayments(ctx context.Context, output io.Writer) (trans
 		for item := range transaction.scanSettledItems() {
 			b.outcomes.updateOutcome(item.Digest(), func(merged *laterOutcome) {
 				if merged.isRepayable() && !merged.isWritten {
-					merged.isWritten, lines = true, append(lines, repaymentLine{Transfer: item.Transfer()})
+					merged.isWritten, lines = true, append(lines, b.newRepaymentLine(item.Transfer(), transaction.branch))
 				}
 			})
 		}
 		for _, line := range lines {
+			b.debits.addTransfer(&line.Transfer)
 			if transferCount++; transaction.IsAtomic && len(lines) > 1 {
 				line.AtomicCount = len(lines)
 			}
@@ -49,8 +69,8 @@ func (b *Branches) WriteRepayments(ctx context.Context, output io.Writer) (trans
 }
 
 // ReadRepayments calls visit, in order, with each single transfer and each all-or-nothing transaction of
-// the RepaymentsFile at path.
-func ReadRepayments(path string, visit func([]types.Transfer)) error {
+// the RepaymentsFile at path. It adds the OwnerKeys of each line to ownerKeys.
+func ReadRepayments(path string, ownerKeys OwnerKeys, visit func([]types.Transfer)) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -74,6 +94,7 @@ func ReadRepayments(path string, visit func([]types.Transfer)) error {
 		case len(transfers) == 0:
 			first = line
 		}
+		maps.Copy(ownerKeys, line.OwnerKeys)
 		if transfers = append(transfers, line.Transfer); len(transfers) >= first.AtomicCount {
 			visit(transfers)
 			transfers = nil

@@ -57,6 +57,14 @@ func OpenSource(directory string, scheme bls.Scheme) (s *Source, err error) {
 	return s, err
 }
 
+// checkTip fails if the home may have lost its latest blocks, whose transfers and revocations the export would then omit.
+func (s *Source) checkTip() error {
+	if err := s.store.CheckTip(); err != nil {
+		return fmt.Errorf("%s: %w; use another home of its branch, or let its node fetch those blocks", s.home.Directory, err)
+	}
+	return nil
+}
+
 // Close closes the block store.
 func (s *Source) Close() error { return s.store.Close() }
 

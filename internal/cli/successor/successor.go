@@ -24,7 +24,7 @@ import (
 // Options are what the members agree on.
 type Options struct {
 	Height uint64
-	// Time is the successor's genesis time. The zero value selects the block's time.
+	// Time is the successor's genesis time. The zero value selects one millisecond after the block's time.
 	Time time.Time
 	// Reports are verified.
 	Reports []*types.ForkReport
@@ -48,7 +48,7 @@ func Export(ctx context.Context, branches *Branches, options *Options, outputDir
 	for _, founder := range source.Genesis.Validators {
 		e.proofs[founder.Key] = founder.ProofOfPossession
 	}
-	idsHash, err := e.replayAndWriteIDs(ctx, options.Height, idsPath, branches.outcomes.listConflictingIDs())
+	idsHash, err := e.replayAndWriteIDs(ctx, options.Height, idsPath, append(branches.outcomes.listConflictingIDs(), branches.markers...))
 	if err == nil {
 		err = branches.excludeOffenders(options, e.state.Registry())
 	}
@@ -71,7 +71,9 @@ func Export(ctx context.Context, branches *Branches, options *Options, outputDir
 	if len(genesis.Validators) == 0 {
 		return nil, fmt.Errorf("every validator that is active at height %d is penalized or removed", options.Height)
 	}
-	genesis.Time = cmp.Or(options.Time, source.Genesis.SlotEnd(e.header.Slot)).UTC()
+	if genesis.Time, err = selectStartTime(options, source.Genesis.SlotEnd(e.header.Slot)); err != nil {
+		return nil, err
+	}
 	genesis.Predecessor.BlockHash, genesis.Predecessor.IDsHash = e.header.Hash(), idsHash
 	for index := range genesis.Validators {
 		validator := &genesis.Validators[index]
@@ -79,6 +81,18 @@ func Export(ctx context.Context, branches *Branches, options *Options, outputDir
 	}
 	_, err = e.state.SumSupply()
 	return genesis, cmp.Or(err, genesis.Validate())
+}
+
+// selectStartTime returns a time after blockTime, so that no statement of the successor covers a block of the predecessor.
+// Only a blockTime in the future, for which the successor would have to wait, allows an earlier one.
+func selectStartTime(options *Options, blockTime time.Time) (time.Time, error) {
+	earliest := blockTime.Add(time.Millisecond)
+	start := cmp.Or(options.Time, earliest).UTC()
+	if start.Before(earliest) && blockTime.Before(time.Now()) {
+		return start, fmt.Errorf("--start is %s, expected a time after that of block %d, %s",
+			start.Format(time.RFC3339Nano), options.Height, blockTime.Format(time.RFC3339Nano))
+	}
+	return start, nil
 }
 
 // replayAndWriteIDs reads each block up to height once. It executes only those above

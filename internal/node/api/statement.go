@@ -95,12 +95,19 @@ type statementBounds struct {
 	isResumed bool
 }
 
+// firstExclusiveStartVersion is the first genesis version in which a successor's time is later than that of its predecessor's last block.
+const firstExclusiveStartVersion = 4
+
 // checkAfterPredecessor refuses a range of which a part precedes a successor network, which has no earlier entries or balances.
 func (s *Server) checkAfterPredecessor(times TimeRange) error {
 	genesis := s.config.Genesis
-	if earliest := cmp.Or(times.From, times.To, genesis.Time); genesis.Predecessor != nil && earliest.Before(genesis.Time) {
+	start := genesis.Time
+	if genesis.Version < firstExclusiveStartVersion {
+		start = start.Add(time.Millisecond)
+	}
+	if earliest := cmp.Or(times.From, times.To, start); genesis.Predecessor != nil && earliest.Before(start) {
 		return apitypes.NewProblem(apitypes.CodePruned, "the statement's period includes %s, but this successor network starts at %s: request the earlier part "+
-			"from a node of its predecessor, and the later part without from", earliest.Format(time.RFC3339Nano), genesis.Time.Format(time.RFC3339Nano))
+			"from a node of its predecessor, and the later part without from", earliest.Format(time.RFC3339Nano), start.Format(time.RFC3339Nano))
 	}
 	return nil
 }

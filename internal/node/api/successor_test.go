@@ -18,6 +18,10 @@ func TestSuccessorRefusesAStatementBeforeItsGenesis(t *testing.T) {
 		config.Genesis = new(*config.Genesis)
 		config.Genesis.Predecessor = new(types.Predecessor)
 	}})
+	released := network.AddNode(apitest.Options{EditConfig: func(config *api.Config) {
+		config.Genesis = new(*config.Genesis)
+		config.Genesis.Version, config.Genesis.Predecessor = 3, new(types.Predecessor)
+	}})
 	network.FinalizeBlock()
 	start, earlier := network.Genesis.Time, network.Genesis.Time.Add(-time.Millisecond)
 	for _, test := range []struct {
@@ -29,6 +33,10 @@ func TestSuccessorRefusesAStatementBeforeItsGenesis(t *testing.T) {
 		{node: successor, to: earlier, expectedCode: client.CodePruned},
 		{node: successor, from: start},
 		{node: successor},
+		{node: released, from: start, expectedCode: client.CodePruned},
+		{node: released, to: start, expectedCode: client.CodePruned},
+		{node: released, from: start.Add(time.Millisecond)},
+		{node: released},
 		{node: founding, from: earlier},
 	} {
 		reader := testnet.Must(client.New(client.Config{URLs: []string{test.node.URL}, MaxAttempts: 1}))

@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/payfile"
+	"marlowe.example/marrow/types"
+)
+
+// The reasons for which "marrow genesis repay" does not send a transfer.
+const (
+	// reasonPaymentNotRestored marks a return whose payment has another outcome on the successor.
+	reasonPaymentNotRestored = "payment_not_restored"
+	// reasonPaidUnderOtherID marks a payment of a message, or a return, that the successor may have settled under another ID.
+	reasonPaidUnderOtherID = "paid_under_other_id"
+	// reasonOtherMember marks a transfer of which a party has another owner key than the discarded blocks gave it.
+	reasonOtherMember = "other_member"
+)
+
+// repeatKey is equal for two transfers of one payer that may be one payment.
+type repeatKey struct {
+	payee    types.Account
+	amount   uint64
+	identity string
+}
+
+// listRepeatKeys returns one key for a return, one for each digest of a tag, and none for any other transfer.
+func listRepeatKeys(transfer *types.Transfer) (keys []repeatKey) {
+	var identities []string
+	if _, isReturn := transfer.ParseReturn(); isReturn {
+		identities = []string{transfer.Memo}
+	} else if payfile.IsUniqueTag(transfer.Memo) {
+		identities = strings.Split(transfer.Memo, "#")[1:]
+	}
+	for _, identity := range identities {
+		keys = append(keys, repeatKey{transfer.To, transfer.Amount, identity})
+	}
+	return keys
+}
+
+// refuseRepeats adds to refusals the remaining transfers that one of the member's entries, which is no repayment, may have paid.
+// A line of the export does not name the other IDs of its payment, so no lookup finds them.
+func (r *repayment) refuseRepeats(ctx context.Context) error {
+	idsByKey := map[repeatKey][]string{}
+	for _, transfer := range slices.Concat(r.remaining...) {
+		for _, key := range listRepeatKeys(&transfer) {
+			idsByKey[key] = append(idsByKey[key], transfer.ID)
+		}
+	}
+	if len(idsByKey) == 0 {
+		return nil
+	}
+	if err := r.connection.WaitForCurrentBlock(ctx); err != nil {
+		return fmt.Errorf("the check for earlier payments needs a current block: %w", err)
+	}
+	for query := (client.EntryQuery{Member: r.member, Limit: entriesPerPage}); ; {
+		page, err := r.connection.ListEntriesBackward(ctx, query)
+		if err != nil {
+			return fmt.Errorf("the check for earlier payments needs a --node with all entries of %s: %w", r.member, err)
+		}
+		r.connection.resetTimeout()
+		for index := range page.Entries {
+			if err := r.matchEntry(&page.Entries[index], idsByKey); err != nil {
+				return err
+			}
+		}
+		if query.Cursor = page.NextCursor; query.Cursor == "" {
+			return nil
+		}
+	}
+}
+
+func (r *repayment) matchEntry(entry *client.Entry, idsByKey map[repeatKey][]string) error {
+	if entry.Kind != types.EntryTransfer || entry.From.Member != r.member || r.memosByID[entry.ID] == entry.Memo {
+		return nil
+	}
+	paid, err := parseEntryTransfer(entry)
+	if err != nil {
+		return err
+	}
+	for _, key := range listRepeatKeys(paid) {
+		for _, id := range idsByKey[key] {
+			r.refusals[id] = reasonPaidUnderOtherID
+			r.app.printNote("ID %q may have been paid as %q at height %d", id, paid.ID, entry.Height)
+		}
+	}
+	return nil
+}
+
+// refuseOtherMembers adds to refusals the remaining transfers of which a party's name belongs to another member on the successor.
+func (r *repayment) refuseOtherMembers(members []client.Member) {
+	isOtherMember := map[string]bool{}
+	for _, member := range members {
+		if keys := r.ownerKeys[member.Name]; keys != nil && !slices.Contains(keys, member.OwnerKey) {
+			isOtherMember[member.Name] = true
+		}
+	}
+	for _, transfers := range r.remaining {
+		for _, transfer := range transfers {
+			if isOtherMember[transfer.From.Member] || isOtherMember[transfer.To.Member] {
+				r.refusals[transfer.ID] = reasonOtherMember
+			}
+		}
+	}
+}
