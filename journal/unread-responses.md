@@ -15,5 +15,7 @@
   one for every route, `/metrics` and streams too. Connections without a token have lower bounds, and the probes have no limiter. The two connections now raise the peak from 39 to 75 MiB.
 - **On the way:** an independent test showed that a steady reader at 128 KiB/s was aborted, because TCP reopens its window in large steps. Bytes that a
   client has read now earn it up to 10 s (`TestReaderThatIsAheadOfTheMinimumRateKeepsItsDownload`).
-- **Cost:** one more empty frame per HTTP/2 response. Under contention, a client slower than 64 KiB/s loses its request.
+  The first version also bounded the waiting holders of a permit to 4,096. At 8,000 requests/s on two cores, the responses of one block waited for each other,
+  and 780 were aborted in one of three runs (`TestLateResponsesToAdmittedSubmissionsAreNotAborted`).
+- **Cost:** one more empty frame per HTTP/2 response, and [more memory](../docs/performance.md#cost-of-the-fixes-in-protocol-version-4) for single requests at a high rate. Under contention, a client slower than 64 KiB/s loses its request.
 - **Tests:** `TestConnectionThatReadsNoRefusalsIsClosed`, `TestUnreadResponsesDoNotBlockOtherRequests`.

@@ -15,7 +15,7 @@ const (
 	// maxReadCredit bounds the time that a reader earns by being ahead of that rate. TCP reopens
 	// its window in large steps, so the writes to a steady reader pause for seconds.
 	maxReadCredit = 10 * time.Second
-	// maxWaitingRequests bounds the requests that wait for their clients, per limiter and for those without a permit.
+	// maxWaitingRequests bounds the requests without a permit that wait for their clients. A limiter bounds the others.
 	maxWaitingRequests = 4096
 	// maxUnauthorizedRequests is that bound for connections without a token, which get no stallTimeout.
 	maxUnauthorizedRequests = 1024
@@ -61,7 +61,7 @@ func (m *stallMonitor) beginWait(e *exchange, body *meteredBody, unsentBytes int
 		refused = m.unauthorized.Front().Value.(*exchange)
 		m.removeWait(refused)
 	}
-	for queue.Len() > maxWaitingRequests && m.abortOldest(queue, nil) {
+	for e.limiter == nil && queue.Len() > maxWaitingRequests && m.abortOldest(queue, nil) {
 	}
 	if m.unsentBytes > maxUnsentResponseBytes {
 		for _, other := range m.waitingByLimiter {

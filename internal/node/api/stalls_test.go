@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -198,5 +199,40 @@ func TestReaderThatIsAheadOfTheMinimumRateKeepsItsDownload(t *testing.T) {
 		if _, err := io.Copy(io.Discard, reader); err != nil {
 			t.Errorf("the download fails with %v", err)
 		}
+	}
+}
+
+// The responses of one block wait for each other on a busy node, for longer than a stalled client may take.
+func TestLateResponsesToAdmittedSubmissionsAreNotAborted(t *testing.T) {
+	const requestCount = 4200
+	network, node := startNode(t, apitest.Options{})
+	body := testnet.Must(json.Marshal(client.SubmitRequest{Transactions: [][]byte{network.SignTransfer(1, 3, "late", 1, 0)}}))
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	// With a window of one byte, each response waits until it is read.
+	transport := &http.Transport{Protocols: protocols, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1}}
+	defer transport.CloseIdleConnections()
+	submit := func() io.ReadCloser {
+		response, err := transport.RoundTrip(testnet.Must(http.NewRequestWithContext(t.Context(), http.MethodPost, node.URL+"/v1/transactions", bytes.NewReader(body))))
+		if err != nil {
+			t.Error(err)
+			return http.NoBody
+		}
+		return response.Body
+	}
+	oldest := submit()
+	defer oldest.Close()
+	time.Sleep(1100 * time.Millisecond)
+	var requests sync.WaitGroup
+	for range 20 {
+		requests.Go(func() {
+			for range requestCount / 20 {
+				submit()
+			}
+		})
+	}
+	requests.Wait()
+	if _, err := io.Copy(io.Discard, oldest); err != nil {
+		t.Errorf("the oldest response fails with %v", err)
 	}
 }
