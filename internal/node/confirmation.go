@@ -21,9 +21,10 @@ func (n *node) describeWait(report *consensus.Report) string {
 	return fmt.Sprintf("%s; if one of them cannot return, see 'marrow confirm-intact --help' (confirmation code %s)", report.WaitingReason, n.getConfirmationCode())
 }
 
-// pollConfirmation consumes the request of `marrow confirm-intact`, whose removal is the acknowledgment.
+// pollConfirmation consumes the request of `marrow confirm-intact`, and acknowledges it by renaming the file.
 func (n *node) pollConfirmation() {
-	if !n.replica.Consensus.BuildReport().CanConfirmDisk || os.Remove(n.home.LocateConfirmation(n.getConfirmationCode())) != nil {
+	code := n.getConfirmationCode()
+	if !n.replica.Consensus.BuildReport().CanConfirmDisk || os.Rename(n.home.LocateConfirmation(code), n.home.LocateAcknowledgment(code)) != nil {
 		return
 	}
 	if err := n.replica.Consensus.ConfirmIntactDisk(); err != nil {

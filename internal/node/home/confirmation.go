@@ -20,13 +20,22 @@ func (h *Home) LocateConfirmation(code string) string {
 	return filepath.Join(h.DataDirectory(), "confirm-intact-"+code)
 }
 
+// LocateAcknowledgment returns the name to which the process with code moves the file of LocateConfirmation.
+func (h *Home) LocateAcknowledgment(code string) string {
+	return h.LocateConfirmation(code) + "-accepted"
+}
+
 // ConfirmIntactDisk creates the file of LocateConfirmation, and waits until the running node
-// has removed it. If ctx ends first, it withdraws the request.
+// has renamed it. If ctx ends first, it withdraws the request.
 func (h *Home) ConfirmIntactDisk(ctx context.Context, code string) error {
 	if !confirmationCodePattern.MatchString(code) {
 		return fmt.Errorf("confirmation code is %q, expected the 8 hexadecimal digits that 'marrow status' shows", code)
 	}
-	path := h.LocateConfirmation(code)
+	path, acknowledgment := h.LocateConfirmation(code), h.LocateAcknowledgment(code)
+	// An interrupted run can have left an acknowledgment.
+	if err := os.Remove(acknowledgment); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
 	if err == nil {
 		err = file.Close()
@@ -40,10 +49,10 @@ func (h *Home) ConfirmIntactDisk(ctx context.Context, code string) error {
 		}
 		time.Sleep(confirmationPollInterval)
 	}
-	switch err := os.Remove(path); {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	case err != nil:
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.Remove(acknowledgment); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return fmt.Errorf("nothing was confirmed: no node of home %s waits with confirmation code %s; each start has a new code, which 'marrow status' shows only while it is needed", h.Directory, code)
