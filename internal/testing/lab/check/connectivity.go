@@ -30,6 +30,8 @@ type period struct {
 	components []int32
 	// states are the nodes' last reported states.
 	states []client.State
+	// hasDigest says, by node, that it has been active and has kept its digest and its disk since.
+	hasDigest []bool
 	// hasQuorum is true if some component meets the precondition of promise 5.
 	hasQuorum bool
 }
@@ -66,12 +68,19 @@ type nodeCursor struct {
 	// isDialing is true from a process start until the node reports connections to a quorum.
 	isDialing bool
 	startedAt record.Time
+	// activeAt is when the node last reported that it is active, or zero if it has been a standby since.
+	activeAt record.Time
 }
 
 func (n *nodeCursor) advanceTo(instant record.Time) {
 	for ; len(n.samples) > 0 && n.samples[0].answered <= instant; n.samples = n.samples[1:] {
 		if n.lastSample = *n.samples[0]; n.lastSample.hasStatus {
 			n.state, n.isDialing = n.lastSample.state, n.isDialing && !n.lastSample.reportsQuorum
+			if n.state == client.StateActive {
+				n.activeAt = n.lastSample.answered
+			} else if n.state == client.StateStandby {
+				n.activeAt = 0
+			}
 		}
 	}
 	for ; len(n.events) > 0 && n.events[0].Time <= instant; n.events = n.events[1:] {
@@ -116,6 +125,7 @@ func (c *checker) scanConnectivity(summaries []nodeSummary, trackers []*rangeTra
 			cursors[node].advanceTo(instant)
 			next.states[node], isUp[node] = cursors[node].state, c.isNodeUp(&cursors[node], instant)
 		}
+		next.hasDigest = c.listKeptDigests(instant, cursors)
 		blockingFaults := c.applyFaults(instant, isUp)
 		next.components = findComponents(isUp, blockingFaults)
 		if set := c.findVotingSet(c.findTip(instant)); table == nil || table.set != set {
@@ -127,6 +137,22 @@ func (c *checker) scanConnectivity(summaries []nodeSummary, trackers []*rangeTra
 			tracker.addPeriod(&next)
 		}
 	}
+}
+
+// listKeptDigests returns period.hasDigest. Without a fault timeline, any restart may have been a reboot.
+func (h *history) listKeptDigests(instant record.Time, cursors []nodeCursor) []bool {
+	hasDigest := make([]bool, len(cursors))
+	for node := range cursors {
+		hasDigest[node] = h.hasFaultTimeline && cursors[node].activeAt != 0
+	}
+	for _, fault := range h.faults {
+		if fault.Begin <= instant && fault.Action.IsAnyOf(record.ActionReboot, record.ActionRestore, record.ActionErase, record.ActionCorrupt) {
+			for _, node := range fault.Nodes {
+				hasDigest[node] = hasDigest[node] && cursors[node].activeAt > max(fault.Begin, fault.End)
+			}
+		}
+	}
+	return hasDigest
 }
 
 // applyFaults clears isUp for the nodes that cannot vote at instant, and returns the faults that block links.

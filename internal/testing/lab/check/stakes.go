@@ -50,7 +50,7 @@ func (t *stakeTable) listQuorums(components []int32) (labels []int32) {
 }
 
 // evaluatePeriod disconnects the components without a quorum, and sets p.hasQuorum.
-// A standby has its own deadline, and recovery may wait for the validator count of rule 12.
+// A standby has its own deadline, and recovery waits for all validators unless over a third has current state (rule 12).
 func (t *stakeTable) evaluatePeriod(p *period) {
 	labels := t.listQuorums(p.components)
 	for node, label := range p.components {
@@ -60,8 +60,10 @@ func (t *stakeTable) evaluatePeriod(p *period) {
 	}
 	for _, label := range labels {
 		stake, validatorCount := t.sumStake(func(node int) bool { return p.components[node] == label && p.states[node] != client.StateStandby })
-		activeStake, _ := t.sumStake(func(node int) bool { return p.components[node] == label && p.states[node] == client.StateActive })
-		canRecover := activeStake > t.totalStake/3 || validatorCount == len(t.validators)
+		currentStake, _ := t.sumStake(func(node int) bool {
+			return p.components[node] == label && (p.states[node] == client.StateActive || p.hasDigest[node])
+		})
+		canRecover := currentStake > t.totalStake/3 || validatorCount == len(t.validators)
 		p.hasQuorum = p.hasQuorum || (isQuorum(stake, t.totalStake) && canRecover)
 	}
 }
