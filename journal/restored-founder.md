@@ -17,7 +17,7 @@ A node behind its checkpoint's era ignores queries too. That is right for the sa
 **Not fixable.** An isolated founder with its old `data` equals a one-validator network after a reboot. Erasing every home, with no old process in reach, equals a first
 launch: only a new genesis helps.
 
-**Cost.** Sets of up to three validators start 1.5 s later without current state. A one-validator network that has lost a final block no longer continues without it.
+**Cost.** Validators start up to 1.5 s later without current state. A one-validator network that has lost a final block no longer continues without it.
 
 **Tests.** `TestRestoredFounderDoesNotFinalizeAlone`, `TestRestoredFounderSignsNothingAfterALaterValidatorHasDialedIt`, `TestErasedNetworkDoesNotStartAgainBelowACheckpoint`,
 `TestOnlyValidatorDoesNotReplaceBlocksThatItsWatermarksProve` and `TestTotalPowerLossEndsWithANodeBehindItsCheckpoint`.

@@ -23,19 +23,27 @@ func (e *Engine) buildRecoveryInput() recovery.Input {
 		e.Chain.Registry().Validators[self].TransportKey == e.TransportKey.PublicKey()
 	return recovery.Input{
 		Now: e.ctx.Elapsed(), Role: e.Peers.Role(), Self: self, Turn: e.turn, Status: e.status,
-		RoundTrip:   e.Peers.TypicalRoundTrip(),
-		IsValidator: hasKeys,
-		IsCurrent:   hasKeys && e.countsOwnState(validator.Stake),
-		Pairs:       e.pairs,
-		MustYield:   e.storage.isHung() && e.Peers.HasReadyStandby(),
+		RoundTrip:         e.Peers.TypicalRoundTrip(),
+		IsValidator:       hasKeys,
+		IsCurrent:         hasKeys && e.storage.isCurrent,
+		NeedsOtherReplier: e.needsDigestCheck(),
+		Pairs:             e.pairs,
+		MustYield:         e.storage.isHung() && e.Peers.HasReadyStandby(),
 	}
 }
 
-// countsOwnState reports whether the process has current state for its own queries. A digest shows only
-// that this disk is unchanged. The key may have signed on another host since, and with a third of the
-// stake it can be the only signer that the repliers have in common with that quorum.
-func (e *Engine) countsOwnState(stake uint64) bool {
-	return e.storage.isCurrent && (e.storage.isConfirmed || !e.turn.Set.ReachesThird(stake))
+// needsDigestCheck reports whether the first query must show that the key has not signed on another host. A digest
+// shows only that this disk is unchanged, and a third of the stake can be all that two quorums have in common.
+func (e *Engine) needsDigestCheck() bool {
+	self, isRegistered := e.Peers.Self()
+	return isRegistered && e.Peers.Role() == peers.RoleSyncing && e.storage.isCurrent && !e.storage.isConfirmed &&
+		e.turn.Set.ReachesThird(e.turn.Set.SumStake(types.NewBitmap(self)))
+}
+
+// hasMissedViews reports whether the status proves a view that this disk's signatures cannot have led to. Another
+// host of the key would have skipped two views, and every quorum includes a replier to its second query.
+func (e *Engine) hasMissedViews() bool {
+	return e.status.GetView() > e.storage.initialView+1
 }
 
 // listRegisteredPairs returns the validators of the tip's set that may run on two hosts.
@@ -54,11 +62,12 @@ func (e *Engine) getProvenHeight() uint64 {
 }
 
 // HandleLaterFinality takes a verified finality proof above the tip from a node that is no peer. A process that
-// signs nothing yet stores it, because after a restart it may not hear from that node again in time.
+// recovers stores it. It then completes no other process's query, and after a restart needs no second dial.
 func (e *Engine) HandleLaterFinality(finality *types.Justification) {
 	proof := &protocol.Proof{Justification: *finality}
 	e.pending.recordFinality(proof)
-	if s := e.storage; e.Peers.Role() == peers.RoleSyncing && s.getStoredHeight() == 0 && e.findMissingHeight(&proof.Header) > 0 {
+	isRecovering := e.Peers.Role() == peers.RoleSyncing || e.Peers.Role() == peers.RoleRecovering
+	if s := e.storage; isRecovering && s.getStoredHeight() == 0 && e.findMissingHeight(&proof.Header) > 0 {
 		s.lostProofs = append(s.lostProofs[max(len(s.lostProofs)+1-maxLostProofs, 0):], proof)
 		s.storeAndSign(signer.Request{}, nil)
 	}
@@ -103,6 +112,9 @@ func (e *Engine) checkConfirmable() error {
 func (e *Engine) advanceRecovery() {
 	if e.IsBehindCheckpoint() {
 		return
+	}
+	if e.needsDigestCheck() && e.hasMissedViews() {
+		e.storage.setCurrent(false)
 	}
 	in := e.buildRecoveryInput()
 	if in.Role != peers.RoleActive {

@@ -22,7 +22,7 @@ type Report struct {
 	WaitingReason string
 	// MissingReplies are the validators that a recovery query waits for.
 	MissingReplies []types.NodeID
-	// CanConfirmDisk says that a recovery query lacks only current state, and that ConfirmIntactDisk would add some.
+	// CanConfirmDisk says that recovery may lack only current state, here or on a peer, and that ConfirmIntactDisk would add some.
 	CanConfirmDisk  bool
 	DuplicatedStake uint64
 	TotalStake      uint64
@@ -46,10 +46,16 @@ func (e *Engine) BuildReport() Report {
 			e.storage.getStoredHeight(), e.status.GetHeight(), e.Peers.FindMaxHeight())
 	case q != nil && (isRecovering || (report.Role == peers.RoleStandby && q.LacksCurrentState && !q.HasDuplicates)):
 		report.MissingReplies = slices.DeleteFunc(peers.SortByStake(q.Set), q.Counted.Has)
-		report.CanConfirmDisk = q.LacksCurrentState && !e.buildRecoveryInput().IsCurrent && e.checkConfirmable() == nil
+		self, _ := e.Peers.Self()
+		report.CanConfirmDisk = q.LacksCurrentState && !q.Current.Has(self) && e.checkConfirmable() == nil
 		report.WaitingReason = e.describeQuery(q, report.MissingReplies)
 	case report.Role == peers.RoleRecovering:
 		report.WaitingReason = fmt.Sprintf("recovery waits for view %d to end, because this key may have signed up to that view", e.recovery.GetLastSkippedView())
+		// The view may need validators whose queries wait for the current state of this process.
+		report.CanConfirmDisk = e.pacemaker.IsStalled(e.ctx.Elapsed()) && !e.storage.isCurrent && e.checkConfirmable() == nil
+		if report.CanConfirmDisk {
+			report.WaitingReason += "; other nodes may still wait for the replies of missing validators"
+		}
 	case e.pacemaker.IsStalled(e.ctx.Elapsed()):
 		report.WaitingReason = e.describeStall()
 	}

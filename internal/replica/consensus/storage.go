@@ -11,6 +11,7 @@ import (
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/signer"
 	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
 )
 
 // maxLostProofs covers the proofs of two starts from damaged disks.
@@ -47,6 +48,8 @@ type storage struct {
 	isCurrent bool
 	// isConfirmed says that isCurrent rests on the operator's statement.
 	isConfirmed bool
+	// initialView is the view that the stored proofs showed at the start.
+	initialView types.View
 	// isRolledBack says that the disk is known to have lost state before the start.
 	isRolledBack bool
 	// deferredQueries has the latest query of each peer that waits for the block at getStoredHeight.
@@ -96,6 +99,7 @@ func (s *storage) restoreStatus(record signer.Stored) error {
 			s.status.AddTimeouts(checked)
 		}
 	}
+	s.initialView = s.status.GetView()
 	return nil
 }
 

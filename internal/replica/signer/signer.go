@@ -34,7 +34,8 @@ type Stored struct {
 	Proofs []byte
 	// IsCurrent reports that the record matches the digest (rule 12).
 	IsCurrent bool
-	// IsOutdated reports that the digest is that of another record, as after a restore.
+	// IsOutdated reports that the digest was that of another record, as after a restore, or that the
+	// record was damaged. It holds for every start until the signer has been active.
 	IsOutdated bool
 	// IsDamaged reports that a record existed and could not be read.
 	IsDamaged bool
@@ -51,10 +52,12 @@ type Signer struct {
 	saved     []byte
 	isActive  bool
 	hasDigest bool
-	err       error
+	// isRolledBack says that the rollback marker exists.
+	isRolledBack bool
+	err          error
 }
 
-// Open reads the watermarks. It deletes a digest that does not match them, and keeps one that does up to date.
+// Open reads the watermarks. It records a rollback if the digest does not match them, and otherwise keeps it up to date.
 func Open(config Config) (*Signer, Stored, error) {
 	file, saved, err := blockstore.OpenStateFile(config.FS, config.Path)
 	stored := Stored{IsDamaged: errors.Is(err, blockstore.ErrDamaged)}
@@ -72,7 +75,10 @@ func Open(config Config) (*Signer, Stored, error) {
 		stored.Proofs = s.record.proofs
 	}
 	isMatch, hasDigest := config.Digest.compareRecord(saved)
-	stored.IsCurrent, stored.IsOutdated = isMatch && saved != nil, hasDigest && !isMatch
+	if err := s.loadRollback(stored.IsDamaged || (hasDigest && !isMatch)); err != nil {
+		return nil, stored, errors.Join(err, file.Close())
+	}
+	stored.IsCurrent, stored.IsOutdated = isMatch && saved != nil && !s.isRolledBack, s.isRolledBack
 	if err := s.SetActive(stored.IsCurrent); err != nil {
 		return nil, stored, errors.Join(err, file.Close())
 	}
@@ -162,6 +168,9 @@ func (s *Signer) SetActive(isActive bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isActive = isActive
+	if s.err == nil && isActive {
+		s.err = s.clearRollback()
+	}
 	if s.err == nil {
 		s.err = s.updateDigest(s.saved)
 	}
@@ -178,7 +187,7 @@ func (s *Signer) updateDigest(next []byte) error {
 			return nil
 		}
 	}
-	if !s.hasDigest {
+	if !s.hasDigest || s.isRolledBack {
 		return nil
 	}
 	s.hasDigest = false

@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/checkpointfile"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
@@ -42,6 +45,48 @@ func TestRestoredFounderSignsNothingAfterALaterValidatorHasDialedIt(t *testing.T
 	founder.home = cloneSynced(later.home) // As with --checkpoint
 	founder.Start()
 	s.CheckConvergence()
+}
+
+// restoreFoundersOfAnEndedEra adds a validator, and then restores the homes and data that the founders had before.
+func restoreFoundersOfAnEndedEra(t *testing.T, founderCount int) (s *Script, founders []*Host, later *Host) {
+	s = NewScript(t, Config{Stakes: EqualStakes(founderCount)})
+	founders = slices.Clone(s.Hosts)
+	s.WaitForBlocks(2, founders...)
+	restore := planRestore(founders...)
+	var homes []*vfs.MemFS
+	for _, h := range founders {
+		homes = append(homes, cloneSynced(h.home))
+	}
+	later = s.addValidator(0, 10)
+	s.WaitForBlocks(3, s.Hosts...)
+	for index, h := range founders {
+		h.CutPower()
+		h.home = homes[index]
+	}
+	s.Isolate(later) // The founders refuse its connections.
+	restore()
+	return s, founders, later
+}
+
+func TestRestoredFoundersOfAnyNumberWaitForALaterValidatorsDial(t *testing.T) {
+	t.Parallel()
+	for _, founderCount := range []int{4, 7} {
+		s, founders, later := restoreFoundersOfAnEndedEra(t, founderCount)
+		s.requireNoSignatureFor(Slot/2, founders...) // The longest dial backoff
+		s.dialUnlisted(later, founders[0])
+		height := founders[1].Height()
+		if s.RunFor(20 * Slot); slices.ContainsFunc(founders, func(h *Host) bool { return h.HasRole(peers.RoleActive) }) {
+			t.Fatalf("one of %d founders is active after the restore to height %d", founderCount, height)
+		}
+	}
+}
+
+// No dial reaches the founder, as on a machine with another address.
+func TestRestoredFounderThatNobodyDialsDoesNotFinalizeAlone(t *testing.T) {
+	knownissue.ExpectFailure(t, "Restored founders that no later validator reaches can fork the ledger.", "has ended its first query", func(t *testing.T) {
+		s, founders, _ := restoreFoundersOfAnEndedEra(t, 1)
+		s.requireNoSignatureFor(20*Slot, founders...)
+	})
 }
 
 func TestForgedProofOfAnUnlistedDialerDoesNotStopRecovery(t *testing.T) {

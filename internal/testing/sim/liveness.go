@@ -150,11 +150,10 @@ func (c *Cluster) canFinalizeUnder(set *types.ValidatorSet, nodes types.Bitmap, 
 			}
 		}
 	}
-	// A validator with a third of the stake does not count its own digest.
+	// The digest of a validator that is a quorum alone counts only beside another validator's reply.
 	lacksCurrentState := func(h *Host) bool {
-		own := types.NewBitmap(h.Node)
 		return current.Has(h.Node) && h.IsRunning() && (h.vouchedProcess != h.process || h.vouchedAt > since) &&
-			set.ReachesThird(set.SumStake(own)) && !set.ExceedsThird(set.SumStake(current.Subtract(own)))
+			validators.Count() == 1
 	}
 	return validators.Count() == len(set.Validators()) || (set.ExceedsThird(set.SumStake(current)) && !slices.ContainsFunc(c.Hosts, lacksCurrentState))
 }

@@ -14,6 +14,7 @@ import (
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/checkpointfile"
 	historyindex "marlowe.example/marrow/internal/storage/history"
+	"marlowe.example/marrow/types"
 )
 
 const digestPath, checkpointPath = "digest", "trust/checkpoint.json"
@@ -31,9 +32,11 @@ type process struct {
 	random    *rand.Rand
 	startedAt time.Duration
 	turn      schedule.Turn
-	endpoints []*endpoint
-	dials     dialState
-	scheme    *meteredScheme
+	// initialView is the view of the first turn.
+	initialView types.View
+	endpoints   []*endpoint
+	dials       dialState
+	scheme      *meteredScheme
 	// lanes has the times at which each lane's last work and done callbacks run.
 	lanes [loop.LaneCount]struct{ workAt, doneAt time.Duration }
 	// laneJobs replaces lanes under Hardware or a limited CPU. The running job waits for the disk until
@@ -88,19 +91,28 @@ func (p *process) openReplica() {
 		return
 	}
 	p.replica.Syncer.SnapshotIntervalBlocks = c.config.SnapshotIntervalBlocks
-	// Open deletes a digest that does not match the disk.
+	// Open leaves a rollback marker if the digest does not match the disk.
 	_, err = h.tmpfs.Stat(digestPath)
-	p.isCurrent, p.currentAt = err == nil, c.liveness.clock
+	_, markerErr := disk.Stat(disk.PathJoin(directory, replica.WatermarksFile+signer.RollbackMarkerSuffix))
+	p.isCurrent, p.currentAt = err == nil && markerErr != nil, c.liveness.clock
 	p.observeChain()
 	p.replica.Start()
 }
 
 func (p *process) handleTurn(turn schedule.Turn) {
+	if p.turn.Schedule == nil {
+		p.initialView = turn.View
+	}
 	if turn.View.Era() != p.turn.View.Era() {
 		p.eraEnteredAt = p.cluster.liveness.clock
 	}
 	if p.turn = turn; p.cluster.onTurn != nil {
 		p.cluster.onTurn(p)
+	}
+	// A validator with a third of the stake discards its digest if views have ended without this disk.
+	isLarge := turn.Set.ReachesThird(turn.Set.SumStake(types.NewBitmap(p.host.Node)))
+	if isLarge && p.host.vouchedProcess != p && p.replica.Peers.Role() == peers.RoleSyncing && turn.View > p.initialView+1 {
+		p.isCurrent = false
 	}
 	if p.adversary != nil {
 		p.replica.Pipeline.OrdersNothing = p.adversary.hasBehavior(RelayNothing)

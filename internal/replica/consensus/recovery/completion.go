@@ -6,12 +6,9 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// In a set of at most maxSmallSetSize validators, a process without current state waits for dials during
-// its first inboundDialWait. That exceeds the mesh's longest backoff, which does not depend on the slot.
-const (
-	maxSmallSetSize = 3
-	inboundDialWait = 1500 * time.Millisecond
-)
+// inboundDialWait is how long after its start a process waits for dials, if its query lacks current
+// state. That exceeds the mesh's longest backoff, which does not depend on the slot.
+const inboundDialWait = 1500 * time.Millisecond
 
 // isComplete applies rule 12 to the given repliers. No number of repliers short of all can replace
 // current state: those that were restored, and intact ones that lag, reply alike.
@@ -35,8 +32,11 @@ func (q *query) hasAllValidators(repliers types.Bitmap) bool {
 
 // recordInput runs before each decision.
 func (q *query) recordInput(in Input) {
-	if in.IsValidator && in.IsCurrent {
+	hasOtherReplier := q.counted.Subtract(types.NewBitmap(in.Self)).Count() > 0
+	if in.IsValidator && in.IsCurrent && (!in.NeedsOtherReplier || hasOtherReplier) {
 		q.current.Add(in.Self)
+	} else if q.current.Has(in.Self) {
+		q.current = q.current.Subtract(types.NewBitmap(in.Self))
 	}
 	if !q.isProvenHeightFixed || in.ProvenHeight < q.provenHeight {
 		q.provenHeight = in.ProvenHeight
@@ -60,7 +60,6 @@ func (r *Recovery) awaitsLaterValidators(in Input) bool {
 	if q.isSecond {
 		return false
 	}
-	isSmallSet := len(q.set.Validators()) <= maxSmallSetSize
 	hasHigherClaim := in.ClaimedHeight > in.Status.GetHeight()
-	return (isSmallSet && in.Now < inboundDialWait) || (hasHigherClaim && in.Now-q.startedAt < r.tuning.HeightClaimTimeout)
+	return in.Now < inboundDialWait || (hasHigherClaim && in.Now-q.startedAt < r.tuning.HeightClaimTimeout)
 }

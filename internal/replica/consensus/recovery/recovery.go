@@ -39,8 +39,10 @@ type Input struct {
 	IsValidator bool
 	// IsCurrent says that the state is known to be current (rule 12).
 	IsCurrent bool
-	Turn      schedule.Turn
-	Status    *verified.Status
+	// NeedsOtherReplier says that IsCurrent counts only beside the reply of another validator.
+	NeedsOtherReplier bool
+	Turn              schedule.Turn
+	Status            *verified.Status
 	// MustYield says that the process cannot sign, and that another instance of its key could.
 	MustYield bool
 	// Pairs are the validators that have registered several addresses.

@@ -1,0 +1,64 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// RollbackMarkerSuffix is appended to Config.Path to name the empty file that
+// exists from the detection of a rollback until the signer is active.
+const RollbackMarkerSuffix = "-rolled-back"
+
+// loadRollback sets isRolledBack if this start or an earlier one has detected a rollback. The marker
+// survives a reboot, and a digest that matches no record survives a further restore.
+func (s *Signer) loadRollback(isDetected bool) error {
+	path := s.config.Path + RollbackMarkerSuffix
+	_, err := s.config.FS.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if !isDetected {
+			return nil
+		}
+		err = s.createRollbackMarker(path)
+	}
+	if err != nil {
+		return fmt.Errorf("store the rollback marker: %w", err)
+	}
+	s.isRolledBack = true
+	if invalidRecord := []byte(RollbackMarkerSuffix); s.config.Digest.write(invalidRecord, invalidRecord) {
+		return nil
+	}
+	return s.config.Digest.remove()
+}
+
+func (s *Signer) createRollbackMarker(path string) error {
+	file, err := s.config.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return s.syncDirectory()
+}
+
+func (s *Signer) clearRollback() error {
+	if !s.isRolledBack {
+		return nil
+	}
+	if err := s.config.FS.Remove(s.config.Path + RollbackMarkerSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	s.isRolledBack = false
+	return s.syncDirectory()
+}
+
+func (s *Signer) syncDirectory() error {
+	directory, err := s.config.FS.OpenDir(s.config.FS.PathDir(s.config.Path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
