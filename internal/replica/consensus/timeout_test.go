@@ -76,9 +76,9 @@ func TestViewsThatNeedRestartedValidatorsEndAtOnce(t *testing.T) {
 		h.Kill()
 		h.Start()
 	}
-	// One of them completes the quorum. From then on, views have their usual duration.
+	// One of them completes the quorum. The views that the last one skips then have their usual duration.
 	s.WaitWithin(sim.Slot/2, "recovery", func() bool {
-		return slices.ContainsFunc(restarted, func(h *sim.Host) bool { return h.HasRole(peers.RoleActive) })
+		return len(slices.DeleteFunc(slices.Clone(restarted), func(h *sim.Host) bool { return h.HasRole(peers.RoleActive) })) <= 1
 	})
 }
 

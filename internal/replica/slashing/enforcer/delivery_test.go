@@ -271,3 +271,14 @@ func TestVoteInAConsensusMessageMeetsAnEarlierVoteCheck(t *testing.T) {
 	c.runViews(3)
 	c.requirePenalties(3)
 }
+
+func TestOnlyAQuorumIsPresumedToBeACertificate(t *testing.T) {
+	c := newCluster(t, 16)
+	c.runForSlots(2 * catchUpSlots)
+	for signerCount, expected := range map[int]bool{10: false, 11: true} {
+		votes := c.SignVotes(types.Link{Target: types.Checkpoint{Round: 6000}}, listRange(0, types.NodeID(signerCount))...)
+		if actual := c.nodes[0].isPresumedCertificate(&submission{votes: &votes, isObserved: true}); actual != expected {
+			t.Errorf("isPresumedCertificate is %t for %d of 16 signers, expected %t", actual, signerCount, expected)
+		}
+	}
+}
