@@ -42,6 +42,23 @@ func TestUnreadableCheckpointIsReplaced(t *testing.T) {
 	requireTipHeight(t, mustOpenStore(t, failReads(fs, checkpointName)), testHeight)
 }
 
+func TestMayHavePrunedSurvivesAResetOfThePrunedHeight(t *testing.T) {
+	s, fs := newExtendedStore(t, testHeight)
+	requireNoError(t, s.WriteSnapshot(testHeight-1, testRoot, windowState(0)))
+	if s.MayHavePruned() {
+		t.Error("MayHavePruned is true before Prune")
+	}
+	requireNoError(t, pruneAll(s))
+	s = mustOpenStore(t, failReads(fs, checkpointName))
+	if !s.MayHavePruned() {
+		t.Error("MayHavePruned is false after the loss of the checkpoint")
+	}
+	requireNoError(t, s.RewindTo(0))
+	if !mustOpenStore(t, fs).MayHavePruned() {
+		t.Error("MayHavePruned is false after RewindTo(0)")
+	}
+}
+
 func TestUnreadableJournalIsReadAgainByALaterStart(t *testing.T) {
 	s, fs := newExtendedStore(t, 24)
 	requireNoError(t, s.WriteCheckpoint())

@@ -36,6 +36,13 @@ func (s *Store) PrunedHeight() uint64 {
 	return s.state.prunedHeight
 }
 
+// MayHavePruned returns false only if no block was ever stored without its body. Unlike
+// PrunedHeight, the result survives RewindTo and the loss of the checkpoint.
+func (s *Store) MayHavePruned() bool {
+	groups, err := s.listFileNumbers(blocksDirectory, fileExtensions[fileHeaders])
+	return err != nil || len(groups) > 0 || s.PrunedHeight() > 0
+}
+
 // listObsoleteFiles returns the files that pruning group removes. A group's first
 // blocks can be in the previous group's journal, so each journal is removed one step
 // after its own group.

@@ -156,6 +156,7 @@ type fakeStore struct {
 	tipHeight, prunedHeight uint64
 	missing                 interval.Range
 	blockReadCount          int
+	hasPruned               bool
 }
 
 func (s *fakeStore) update(change func()) {
@@ -229,8 +230,13 @@ func (s *fakeStore) MayHaveBodies(height uint64) (mayHave bool) {
 }
 
 func (s *fakeStore) Prune(lastHeight uint64) error {
-	s.update(func() { s.prunedHeight = lastHeight })
+	s.update(func() { s.prunedHeight, s.hasPruned = lastHeight, s.hasPruned || lastHeight > 0 })
 	return nil
+}
+
+func (s *fakeStore) MayHavePruned() (mayHave bool) {
+	s.update(func() { mayHave = s.hasPruned || s.prunedHeight > 0 })
+	return mayHave
 }
 
 // fakeLedger is a Ledger whose members have only names.

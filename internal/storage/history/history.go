@@ -40,6 +40,8 @@ type Source interface {
 	Tip() types.Justification
 	// PrunedHeight returns the highest height whose body was pruned, or 0.
 	PrunedHeight() uint64
+	// MayHavePruned returns false only if no body was ever pruned. A start can reset PrunedHeight to 0.
+	MayHavePruned() bool
 	ReadBlock(height uint64) (*types.Block, error)
 	ReadHeader(height uint64) (*types.Header, error)
 	ReadBatch(height uint64, index int) ([]byte, error)

@@ -80,6 +80,23 @@ func TestIDListsOutlastALoweredTip(t *testing.T) {
 	n.requireAllIDs()
 }
 
+func TestUnreadableManifestsCostNoIDAfterThePrunedHeightIsReset(t *testing.T) {
+	t.Parallel()
+	// The loss of the store's checkpoint keeps the tip, and the loss of its snapshots lowers it to 0.
+	for _, tipHeight := range []uint64{chainLength, 0} {
+		n := newPrunedNode(t, nil)
+		n.advanceTo(chainLength)
+		n.store.tipHeight, n.store.prunedHeight = tipHeight, 0
+		if _, err := Open(failReads(n.disk, "/manifest"), testDirectory, newTestGenesis(), n.store, testLedger, n.options); !errors.Is(err, syscall.EIO) {
+			t.Errorf("with tip height %d the error is %v, expected EIO", tipHeight, err)
+		}
+		n.store.tipHeight, n.store.prunedHeight = chainLength, expectedPrunedHeight
+		n.reopenIndex()
+		n.importIDs(refusePage)
+		n.requireAllIDs()
+	}
+}
+
 func TestUnreadableIDListsAreReplacedOnceAPeerServesThem(t *testing.T) {
 	t.Parallel()
 	peer, n := newPrunedValidator(t, nil), newPrunedValidator(t, nil)

@@ -29,7 +29,7 @@ func (x *Index) recoverFiles() error {
 	if err == nil {
 		x.manifest, err = readManifest(x.fs, x.directory, genesisHash, x.options.Logger)
 		// The error can be temporary, and the tables of pruned blocks cannot be rebuilt.
-		if recordlog.IsMediaError(err) && x.coverage.PrunedHeight == 0 {
+		if recordlog.IsMediaError(err) && !x.source.MayHavePruned() {
 			err = nil
 		}
 	}
