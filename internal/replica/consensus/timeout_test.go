@@ -80,6 +80,9 @@ func TestViewsThatNeedRestartedValidatorsEndAtOnce(t *testing.T) {
 	s.WaitWithin(sim.Slot/2, "recovery", func() bool {
 		return len(slices.DeleteFunc(slices.Clone(restarted), func(h *sim.Host) bool { return h.HasRole(peers.RoleActive) })) <= 1
 	})
+	s.WaitWithin(3*sim.Slot, "recovery of the last validator", func() bool {
+		return !slices.ContainsFunc(restarted, func(h *sim.Host) bool { return !h.HasRole(peers.RoleActive) })
+	})
 }
 
 // The returning validator's tip gives another schedule, and the quorum needs it at once.

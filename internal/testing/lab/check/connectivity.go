@@ -76,10 +76,12 @@ func (n *nodeCursor) advanceTo(instant record.Time) {
 	for ; len(n.samples) > 0 && n.samples[0].answered <= instant; n.samples = n.samples[1:] {
 		if n.lastSample = *n.samples[0]; n.lastSample.hasStatus {
 			n.state, n.isDialing = n.lastSample.state, n.isDialing && !n.lastSample.reportsQuorum
-			if n.state == client.StateActive {
+			switch n.state {
+			case client.StateActive:
 				n.activeAt = n.lastSample.answered
-			} else if n.state == client.StateStandby {
+			case client.StateStandby:
 				n.activeAt = 0
+			default:
 			}
 		}
 	}
