@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,12 +14,16 @@ const (
 	// maxUnverifiedEntries bounds the entries that a stream reads ahead of their verification.
 	maxUnverifiedEntries      = 8192
 	maxConcurrentEntryLookups = 8
+	// A block of an earlier era needs its own request, so these bound the sequential
+	// round trips of one lookup, and those between two entries of a stream.
+	maxBlocksPerLookup = 16
+	maxBlocksPerBatch  = maxBlocksPerLookup * maxConcurrentEntryLookups
 )
 
 func (c *Client) verifiesEntries() bool { return c.config.Genesis != nil && !c.config.SkipsEntryProofs }
 
 // followVerified passes to handle, in order, the entries that follow produces, once they are verified.
-// It verifies together all that have arrived, and returns the error of follow after the last one.
+// It verifies those that have arrived in batches, and returns the error of follow after the last one.
 func (c *Client) followVerified(ctx context.Context, handle func(*Entry) error, follow func(context.Context, func(*Entry) error) error) error {
 	if !c.verifiesEntries() {
 		return follow(ctx, handle)
@@ -48,8 +51,12 @@ func (c *Client) handleVerified(ctx context.Context, unverified <-chan Entry, ha
 	var previous itemPosition
 	for first := range unverified {
 		entries := []Entry{first}
-		for range len(unverified) {
-			entries = append(entries, <-unverified)
+		for remainingCount, blockCount := len(unverified), 1; remainingCount > 0 && blockCount < maxBlocksPerBatch; remainingCount-- {
+			entry := <-unverified
+			if entry.Height != entries[len(entries)-1].Height {
+				blockCount++
+			}
+			entries = append(entries, entry)
 		}
 		if err := c.verifyEntries(ctx, entries, &previous); err != nil {
 			return err
@@ -84,7 +91,7 @@ func (c *Client) verifyEntries(ctx context.Context, entries []Entry, previous *i
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxConcurrentEntryLookups)
 	for _, payerIndexes := range indexesByPayer {
-		for indexes := range slices.Chunk(payerIndexes, MaxIDsPerLookup) {
+		for _, indexes := range splitIntoLookups(entries, payerIndexes) {
 			lookups.Go(func() error {
 				return c.retry(ctx, func(current *attempt) error { return c.locateTransfers(ctx, current, entries, indexes, positions) })
 			})
@@ -103,6 +110,20 @@ func (c *Client) verifyEntries(ctx context.Context, entries []Entry, previous *i
 		*previous = position
 	}
 	return nil
+}
+
+// splitIntoLookups splits indexes into chunks of at most MaxIDsPerLookup entries and maxBlocksPerLookup blocks.
+func splitIntoLookups(entries []Entry, indexes []int) (chunks [][]int) {
+	start, blockCount := 0, 1
+	for end := 1; end < len(indexes); end++ {
+		if entries[indexes[end]].Height != entries[indexes[end-1]].Height {
+			blockCount++
+		}
+		if blockCount > maxBlocksPerLookup || end-start == MaxIDsPerLookup {
+			chunks, start, blockCount = append(chunks, indexes[start:end]), end, 1
+		}
+	}
+	return append(chunks, indexes[start:])
 }
 
 // hasPostingAccounts reports whether an entry that is no transfer has the accounts of its kind.

@@ -68,6 +68,15 @@ func (a *app) markUnknownOutcome(err error) error {
 	return err
 }
 
+// markRemovedKey makes an error of identifyMember an unknown outcome, for a command that pays a file.
+// Without the member, it cannot look up the IDs, which the key may have paid before its removal.
+func markRemovedKey(err error) error {
+	if client.GetCode(err) != client.CodeUnauthorizedKey {
+		return err
+	}
+	return WithExitCode(ExitUnknownOutcome, fmt.Errorf("%w; an earlier run may have paid the file, so repeat it with a current key and the same IDs", err))
+}
+
 func isTLSError(err error) bool {
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	_, isPlaintext := errors.AsType[tls.RecordHeaderError](err)

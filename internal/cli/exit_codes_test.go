@@ -3,13 +3,18 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
@@ -117,4 +122,23 @@ func TestHaltedNodeWithoutAReportServesEarlierReceipts(t *testing.T) {
 	f.settleAt(f.network.Now(), "first")
 	f.node.HaltOnFork(2)
 	f.requireOutput(ExitSuccess, "receipt member-0 first --timeout 10s", "Receipt verified")
+}
+
+func TestRemovedKeyNeverDeniesASettledFile(t *testing.T) {
+	f := newReportingFixture(t)
+	f.network.StartFinalizing()
+	oldKeyFlag, newKeyPath := " --key "+f.writeKey(f.network.MemberKeys[0]), f.writeKey(f.network.DeriveKey("owner", 0))
+	pay := "pay " + f.writeFile([]byte("id,to,amount\nrent,member-1/0,5.00\n"))
+	f.runCommand(ExitSuccess, pay+oldKeyFlag)
+	f.runCommand(ExitSuccess, "member keys --new-owner-key "+newKeyPath+oldKeyFlag)
+	f.requireOutput(ExitUnknownOutcome, pay+oldKeyFlag, "with a current key")
+	f.runCommand(ExitSuccess, pay+" --key "+newKeyPath)
+	f.requirePaidAmount(5_00)
+
+	repay := f.newApp(io.Discard).newRepayCommand()
+	repay.SetContext(t.Context())
+	directory := t.TempDir()
+	testnet.Must(0, os.Rename(f.writeGenesisFile(), filepath.Join(directory, home.GenesisFile)))
+	testnet.Must(0, repay.ParseFlags(strings.Fields(oldKeyFlag)))
+	apitest.AssertEqual(t, "exit code of repay", getExitCode(repay.RunE(repay, []string{directory})), ExitUnknownOutcome)
 }

@@ -56,7 +56,7 @@ func (a *app) newRepayCommand() *cobra.Command {
 		return a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
 			member, _, err := c.identifyMember(ctx, key.PublicKey())
 			if err != nil {
-				return err
+				return markRemovedKey(err)
 			}
 			isLimit := func(limit client.KeyLimit) bool { return limit.Key == key.PublicKey() }
 			if member.IsSuspended || findElement(member.KeyLimits, isLimit) != nil {

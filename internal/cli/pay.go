@@ -73,7 +73,7 @@ func (a *app) payFile(ctx context.Context, flags *payFlags) error {
 func (a *app) preparePayments(ctx context.Context, c *connection, flags *payFlags, key *types.PrivateKey) (*paymentRun, error) {
 	member, members, err := c.identifyMember(ctx, key.PublicKey())
 	if err != nil {
-		return nil, err
+		return nil, markRemovedKey(err)
 	}
 	c.timer.Stop()
 	file, refusal := flags.readPayments(c.config.Genesis, member.Name)
