@@ -10,6 +10,6 @@ and one lookup fetched up to 1,024 of them sequentially.
 **Fix.** A batch has at most 128 blocks and a lookup 16, so eight lookups share the round trips. Pages of entries use the same lookups.
 Counting each verified proof as progress was rejected: a node that fails at the same block in every retry would never time out.
 
-**Cost.** More lookup requests if entries are spread over many blocks.
+**Cost.** More lookup requests if entries are spread over many blocks. That statement now takes 24 s, and 5 s without a change of stakes, as before.
 
 **Test.** `TestStatementVerifiesFewBlocksBetweenEntries`.
