@@ -2,26 +2,24 @@ package main
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 
 	"marlowe.example/marrow/internal/base/process"
 )
 
-func TestSuccessorPaysOnlyNewPaymentsWithAnOldEndToEndID(t *testing.T) {
-	c := startCluster(t, 1)
-	payRent := func(expectedCode, customerNumber int, replacements ...string) {
-		t.Helper()
-		c.writePacs008(customerNumber)
-		replacer := strings.NewReplacer(append(replacements, fmt.Sprint("rent-", customerNumber), "RENT")...)
-		c.writeFile("customer.xml", replacer.Replace(c.readFile("customer.xml")))
-		c.runMarrow(expectedCode, "pay customer.xml --directory banks.csv"+payerKey)
-	}
-	payRent(0, 1)
-	payRent(0, 2)
-	c.runMarrow(0, "transfer --id untagged --to member1 --amount 1"+payerKey)
-	height := c.runJSON(0, "receipt member0 untagged")["height"]
+// writeRentMessage writes customer.xml with the EndToEndId RENT.
+func (c *cluster) writeRentMessage(customerNumber int, replacements ...string) {
+	c.writePacs008(customerNumber)
+	replacer := strings.NewReplacer(append(replacements, fmt.Sprint("rent-", customerNumber), "RENT")...)
+	c.writeFile("customer.xml", replacer.Replace(c.readFile("customer.xml")))
+}
+
+// startSuccessorAt replaces a network of one validator by the successor of its block at height.
+func (c *cluster) startSuccessorAt(height any) {
 	process.StopAll(c.nodes)
 	c.runMarrow(0, fmt.Sprint("genesis export --home nodes/0 --height ", height))
 	hash := c.runJSON(0, "genesis check successor/genesis.json")["hash"]
@@ -34,6 +32,20 @@ func TestSuccessorPaysOnlyNewPaymentsWithAnOldEndToEndID(t *testing.T) {
 	c.requireNoError(err)
 	c.environment = append(c.environment, "MARROW_GENESIS=successor/genesis.json")
 	c.runMarrow(0, "status --wait active --timeout 1m")
+}
+
+func TestSuccessorPaysOnlyNewPaymentsWithAnOldEndToEndID(t *testing.T) {
+	c := startCluster(t, 1)
+	payRent := func(expectedCode, customerNumber int, replacements ...string) {
+		t.Helper()
+		c.writeRentMessage(customerNumber, replacements...)
+		c.runMarrow(expectedCode, "pay customer.xml --directory banks.csv"+payerKey)
+	}
+	payRent(0, 1)
+	payRent(0, 2)
+	c.runMarrow(0, "transfer --id untagged --to member1 --amount 1"+payerKey)
+	height := c.runJSON(0, "receipt member0 untagged")["height"]
+	c.startSuccessorAt(height)
 
 	for customerNumber := 1; customerNumber <= 2; customerNumber++ {
 		payRent(3, customerNumber)
@@ -43,4 +55,52 @@ func TestSuccessorPaysOnlyNewPaymentsWithAnOldEndToEndID(t *testing.T) {
 	payRent(0, 3)
 	payRent(0, 3)
 	c.requireEqual("the transfers on the successor", len(c.runJSON(0, "statement member1/0")["entries"].([]any)), 1)
+}
+
+// The second payment had its fallback ID on the predecessor, and its EndToEndId is free on the successor.
+func TestRepayConcurrentWithPayPaysNothingAgain(t *testing.T) {
+	for name, scenario := range map[string]struct{ isOffline, omitsFirstPayment bool }{
+		"both payments are repaid": {}, "only the second is repaid": {omitsFirstPayment: true}, "signed offline": {isOffline: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const message = "customer.xml --directory banks.csv" + payerKey
+			c := startCluster(t, 1)
+			c.runMarrow(0, "transfer --id exported --to treasury --amount 1"+payerKey)
+			for customerNumber := 1; customerNumber <= 2; customerNumber++ {
+				c.writeRentMessage(customerNumber)
+				c.runMarrow(0, "pay "+message)
+			}
+			listPayments := func() map[any]any {
+				memosByID := map[any]any{}
+				for _, entry := range c.runJSON(0, "statement member1/0")["entries"].([]any) {
+					memosByID[entry.(jsonObject)["id"]] = entry.(jsonObject)["memo"]
+				}
+				return memosByID
+			}
+			expected := listPayments()
+			c.startSuccessorAt(c.runJSON(0, "receipt member0 exported")["height"])
+			if scenario.omitsFirstPayment {
+				_, secondLine, _ := strings.Cut(c.readFile("successor/repayments.jsonl"), "\n")
+				c.writeFile("successor/repayments.jsonl", secondLine)
+				delete(expected, "RENT")
+			}
+			var once sync.Once
+			payMessage := func() {
+				if scenario.isOffline {
+					c.writeFile("signed.json", c.runMarrow(0, "tx sign --file "+message).stdout)
+					c.runMarrow(1, "tx submit signed.json")
+				} else {
+					c.runMarrow(0, "pay "+message)
+				}
+			}
+			c.runMarrow(0, "genesis repay successor"+payerKey, "--node", c.startProxy(func(response http.ResponseWriter, request *http.Request, node http.Handler) {
+				if request.URL.Path == "/v1/transactions" {
+					once.Do(payMessage)
+				}
+				node.ServeHTTP(response, request)
+			}))
+			c.runMarrow(0, "pay "+message)
+			c.requireEqual("the payments on the successor", fmt.Sprint(listPayments()), fmt.Sprint(expected))
+		})
+	}
 }

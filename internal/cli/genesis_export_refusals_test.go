@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/internal/testing/testnet/testchain"
 	"marlowe.example/marrow/types"
 )
 
@@ -73,4 +75,21 @@ func TestSuccessorStartsAfterTheExportedBlock(t *testing.T) {
 	apitest.AssertEqual(t, "genesis time", readExportedGenesis(testnet.Must(f.exportTip(""))).Time, blockTime.Add(time.Millisecond))
 	_, err := f.exportTip("--start " + blockTime.Format(time.RFC3339Nano))
 	requireErrorText(t, err, "expected a time after that of block 2")
+}
+
+func TestExportRefusesALastBlockWithoutValidCertificates(t *testing.T) {
+	t.Chdir(t.TempDir())
+	b := newHomeBuilder(testchain.New(testnet.New(testnet.Config{UseRealBLS: true})))
+	b.StoreTransfer("first")
+	b.writeHome("intact")
+	block := b.AppendBlock().Block
+	finality := b.SignFinality(&block.Header, b.Ledger.Registry().Set)
+	finality.Certificates[1].Signature = finality.Certificates[0].Signature
+	testnet.Must(0, errors.Join(b.Store.AppendBlock(block, nil), b.Store.Finalize(&finality, nil), b.Store.Sync()))
+	b.writeHome("invalid")
+	for _, flags := range []string{"invalid --height 1", "intact --other-home invalid --height 1", "invalid --height 2", "invalid --other-home intact --height 2"} {
+		t.Run(flags, func(t *testing.T) {
+			requireErrorText(t, runExport(t, "--home "+flags), "finality of the last block of invalid")
+		})
+	}
 }

@@ -34,7 +34,7 @@ type repayment struct {
 	// originals are, by the ID of their return, the payments that other repayments have to restore first.
 	originals map[string]types.Transfer
 	ownerKeys successor.OwnerKeys
-	// memosByID has the member's repayments that have a repeatKey.
+	// memosByID has the member's repayments.
 	memosByID map[string]string
 	// refusals has, by ID, the reason for which a transfer without an outcome must not be sent.
 	refusals     map[string]string
@@ -84,9 +84,7 @@ func (r *repayment) readTransfers(path string) error {
 		}
 		r.remaining = append(r.remaining, transfers)
 		for _, transfer := range transfers {
-			if listRepeatKeys(&transfer) != nil {
-				r.memosByID[transfer.ID] = transfer.Memo
-			}
+			r.memosByID[transfer.ID] = transfer.Memo
 			if originalID, isReturn := transfer.ParseReturn(); isReturn {
 				key := [2]string{transfer.To.Member, originalID}
 				returnIDs[key] = append(returnIDs[key], transfer.ID)
@@ -110,6 +108,10 @@ func (r *repayment) readTransfers(path string) error {
 
 // settleTransfers returns once no remaining transfer is funded.
 func (r *repayment) settleTransfers(ctx context.Context) error {
+	// A complete repayment needs no entries, which the node may have pruned.
+	if err := r.removeFinished(ctx); err != nil {
+		return err
+	}
 	if err := r.refuseRepeats(ctx); err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 const (
 	// reasonPaymentNotRestored marks a return whose payment has another outcome on the successor.
 	reasonPaymentNotRestored = "payment_not_restored"
-	// reasonPaidUnderOtherID marks a payment of a message, or a return, that the successor may have settled under another ID.
+	// reasonPaidUnderOtherID marks a transfer that the successor may have settled under another ID.
 	reasonPaidUnderOtherID = "paid_under_other_id"
 	// reasonOtherMember marks a transfer of which a party has another owner key than the discarded blocks gave it.
 	reasonOtherMember = "other_member"
@@ -28,13 +28,20 @@ type repeatKey struct {
 	identity string
 }
 
-// listRepeatKeys returns one key for a return, one for each digest of a tag, and none for any other transfer.
-func listRepeatKeys(transfer *types.Transfer) (keys []repeatKey) {
-	var identities []string
+// The values of repeatKey.identity that match a transfer without a tag to any transfer but a return.
+const (
+	identityRepaymentUntagged = "untagged repayment"
+	identityEntryUntagged     = "untagged entry"
+)
+
+// listRepeatKeys returns the keys of a repayment or of an entry, whose untagged identities are ownIdentity
+// and otherIdentity. Two returns share a key only if they name one payment, and two tags only if they share a digest.
+func listRepeatKeys(transfer *types.Transfer, ownIdentity, otherIdentity string) (keys []repeatKey) {
+	identities := []string{ownIdentity, otherIdentity}
 	if _, isReturn := transfer.ParseReturn(); isReturn {
 		identities = []string{transfer.Memo}
 	} else if payfile.IsUniqueTag(transfer.Memo) {
-		identities = strings.Split(transfer.Memo, "#")[1:]
+		identities = append(strings.Split(transfer.Memo, "#")[1:], otherIdentity)
 	}
 	for _, identity := range identities {
 		keys = append(keys, repeatKey{transfer.To, transfer.Amount, identity})
@@ -47,7 +54,7 @@ func listRepeatKeys(transfer *types.Transfer) (keys []repeatKey) {
 func (r *repayment) refuseRepeats(ctx context.Context) error {
 	idsByKey := map[repeatKey][]string{}
 	for _, transfer := range slices.Concat(r.remaining...) {
-		for _, key := range listRepeatKeys(&transfer) {
+		for _, key := range listRepeatKeys(&transfer, identityRepaymentUntagged, identityEntryUntagged) {
 			idsByKey[key] = append(idsByKey[key], transfer.ID)
 		}
 	}
@@ -75,18 +82,20 @@ func (r *repayment) refuseRepeats(ctx context.Context) error {
 }
 
 func (r *repayment) matchEntry(entry *client.Entry, idsByKey map[repeatKey][]string) error {
-	if entry.Kind != types.EntryTransfer || entry.From.Member != r.member || r.memosByID[entry.ID] == entry.Memo {
+	memo, isListed := r.memosByID[entry.ID]
+	if entry.Kind != types.EntryTransfer || entry.From.Member != r.member || (isListed && memo == entry.Memo) {
 		return nil
 	}
 	paid, err := parseEntryTransfer(entry)
 	if err != nil {
 		return err
 	}
-	for _, key := range listRepeatKeys(paid) {
+	for _, key := range listRepeatKeys(paid, identityEntryUntagged, identityRepaymentUntagged) {
 		for _, id := range idsByKey[key] {
 			r.refusals[id] = reasonPaidUnderOtherID
 			r.app.printNote("ID %q may have been paid as %q at height %d", id, paid.ID, entry.Height)
 		}
+		delete(idsByKey, key)
 	}
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -14,7 +13,6 @@ import (
 
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/node/home"
-	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -178,19 +176,20 @@ func TestRepayPaysOnlyTheMemberThatADiscardedBlockAdmitted(t *testing.T) {
 	}
 }
 
-func TestRepayConcurrentWithPayPaysNothingAgain(t *testing.T) {
-	const title = "`genesis repay` can repeat a payment that `pay` has in flight."
-	knownissue.ExpectFailure(t, title, "the paid amount is 10 minor units, expected 5", func(t *testing.T) {
-		discarded, paid := apitest.NewTransfer("fallback", 5), apitest.NewTransfer("RENT", 5)
-		discarded.Memo, paid.Memo = "#11111111#22222222", "#11111111#22222222"
-		f, runRepay := prepareRepayments(t, discarded)
-		f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
-			if r.URL.Path == "/v1/transactions" {
-				testnet.Must(f.node.Client.Pay(t.Context(), f.network.MemberKeys[0], []types.Transfer{paid}, nil))
-			}
-			node.ServeHTTP(w, r)
+func TestRepaySkipsATransferThatWasRepeatedUnderANewID(t *testing.T) {
+	const tag = "#11111111#22222222"
+	for _, memos := range [][2]string{{"", ""}, {"Invoice 7", "Invoice 7, second attempt"}, {tag, ""}, {"", tag}} {
+		t.Run(fmt.Sprint(memos), func(t *testing.T) {
+			discarded, repeated := apitest.NewTransfer("invoice", 5), apitest.NewTransfer("invoice-again", 5)
+			discarded.Memo, repeated.Memo = memos[0], memos[1]
+			f, runRepay := prepareRepayments(t, discarded, apitest.NewTransfer("other-amount", 100))
+			testnet.Must(f.node.Client.Pay(t.Context(), f.network.MemberKeys[0], []types.Transfer{repeated}, nil))
+			apitest.AssertEqual(t, "refusal", runRepay() != nil, true)
+			f.requirePaidAmount(105)
+			// If they are different payments, the member sends the discarded one under its own ID.
+			testnet.Must(f.node.Client.Pay(t.Context(), f.network.MemberKeys[0], []types.Transfer{discarded}, nil))
+			apitest.AssertEqual(t, "error", runRepay(), nil)
+			f.requirePaidAmount(110)
 		})
-		t.Log(runRepay())
-		f.requirePaidAmount(5)
-	})
+	}
 }

@@ -14,28 +14,52 @@ func (r *paymentRun) skipInheritedIDs(ctx context.Context) error {
 	if r.connection.config.Genesis.Predecessor == nil {
 		return nil
 	}
-	indexesByMarker := map[string][]int{}
-	for index := range r.Transfers {
-		if marker := r.GetReuseMarker(index); marker != "" {
-			indexesByMarker[marker] = append(indexesByMarker[marker], index)
-		}
-	}
-	markers, err := r.findPrunedIDs(ctx, slices.Sorted(maps.Keys(indexesByMarker)))
+	indexes, err := r.findMarkedIndexes(ctx, func(index int) []string { return []string{r.GetReuseMarker(index)} })
 	if err != nil {
 		return err
 	}
-	for _, marker := range markers {
-		for _, index := range indexesByMarker[marker] {
-			hasRepeatMarker, err := r.hasPrunedID(ctx, r.ListRepeatMarkers(index))
-			if err != nil {
-				return err
-			}
-			if !hasRepeatMarker {
-				r.SkipEndToEndID(index)
+	for _, index := range indexes {
+		hasRepeatMarker, err := r.hasPrunedID(ctx, r.ListRepeatMarkers(index))
+		if err != nil {
+			return err
+		}
+		if !hasRepeatMarker {
+			r.SkipEndToEndID(index)
+		}
+	}
+	return r.assignRepaymentIDs(ctx)
+}
+
+// assignRepaymentIDs gives each payment that "marrow genesis repay" sends under its fallback ID that
+// ID too, so the ledger settles it once, in any order of the two commands.
+func (r *paymentRun) assignRepaymentIDs(ctx context.Context) error {
+	indexes, err := r.findMarkedIndexes(ctx, r.ListRepaymentMarkers)
+	if err != nil {
+		return err
+	}
+	problems := r.NewRowErrors()
+	for _, index := range indexes {
+		problems.Add(r.RowNumbers[index], r.AssignRepaymentID(index))
+	}
+	return problems.Err()
+}
+
+// findMarkedIndexes returns the ascending indexes of the rows for which a non-empty result of listMarkers is inherited.
+func (r *paymentRun) findMarkedIndexes(ctx context.Context, listMarkers func(index int) []string) (indexes []int, _ error) {
+	indexesByMarker := map[string][]int{}
+	for index := range r.Transfers {
+		for _, marker := range listMarkers(index) {
+			if marker != "" {
+				indexesByMarker[marker] = append(indexesByMarker[marker], index)
 			}
 		}
 	}
-	return nil
+	markers, err := r.findPrunedIDs(ctx, slices.Sorted(maps.Keys(indexesByMarker)))
+	for _, marker := range markers {
+		indexes = append(indexes, indexesByMarker[marker]...)
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes), err
 }
 
 func (r *paymentRun) hasPrunedID(ctx context.Context, ids []string) (bool, error) {

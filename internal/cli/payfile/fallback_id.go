@@ -38,7 +38,7 @@ func (f *File) HasFallbackID(index int) bool {
 
 // GetPrerequisiteID returns the ID that needs a receipt before the transfer at index is sent, or "".
 func (f *File) GetPrerequisiteID(index int) string {
-	if f.Message == nil || f.HasFallbackID(index) || !f.identities[index].hasTwoIDs() || f.identities[index].isEndToEndIDSkipped {
+	if f.Message == nil || f.HasFallbackID(index) || !f.identities[index].hasTwoIDs() || f.identities[index].isFallbackIDFinal {
 		return ""
 	}
 	return f.identities[index].references[indexEndToEndID]

@@ -49,6 +49,8 @@ type identity struct {
 	isPooled bool
 	// isEndToEndIDSkipped is set by SkipEndToEndID.
 	isEndToEndIDSkipped bool
+	// isFallbackIDFinal is set if a marker, and not a receipt of the EndToEndId, gives the payment its fallbackID.
+	isFallbackIDFinal bool
 }
 
 func newIdentity(payment *iso20022.Payment, isPooled bool) identity {

@@ -30,6 +30,23 @@ func formatContentMarker(contentDigest string, amount uint64) string {
 	return formatMarker("content", contentDigest, strconv.FormatUint(amount, 10))
 }
 
+func formatRepaymentMarker(fallbackID string) string { return formatMarker("repayment", fallbackID) }
+
+// mayBeFallbackID reports whether id is the UETR of the tag in memo, or its TxId followed by a digest.
+func mayBeFallbackID(id, memo string) bool {
+	_, referenceDigest := splitTag(memo)
+	suffixIndex := strings.LastIndexByte(id, '#')
+	return referenceDigest != "" && (formatTag(id) == referenceDigest || (suffixIndex > 0 && formatTag(id[:suffixIndex]) == referenceDigest))
+}
+
+// ListRepaymentMarkerDigests returns the markers that a successor network inherits if it repays transfer.
+func ListRepaymentMarkerDigests(transfer types.Transfer) []types.IDDigest {
+	if !mayBeFallbackID(transfer.ID, transfer.Memo) {
+		return nil
+	}
+	return []types.IDDigest{types.NewIDDigest(transfer.From.Member, formatRepaymentMarker(transfer.ID))}
+}
+
 // ListMarkerDigests returns the markers that a successor network inherits with item.
 func ListMarkerDigests(item *types.BlockItem) (digests []types.IDDigest) {
 	if item.IsOperation {
@@ -89,8 +106,37 @@ func (f *File) ListRepeatMarkers(index int) (markers []string) {
 
 // SkipEndToEndID records that another payment has used the EndToEndId of the payment at index, without a receipt.
 func (f *File) SkipEndToEndID(index int) {
+	f.assignFallbackID(index)
+	f.identities[index].isEndToEndIDSkipped = true
+}
+
+// ListRepaymentMarkers returns the markers of which one is used if the payment at index is repaid under its fallback ID.
+func (f *File) ListRepaymentMarkers(index int) (markers []string) {
+	if f.Message != nil && f.identities[index].hasTwoIDs() {
+		return []string{formatRepaymentMarker(f.identities[index].fallbackID)}
+	}
+	for _, id := range f.listImported(index, aliasReference) {
+		if mayBeFallbackID(id, f.Transfers[index].Memo) {
+			markers = append(markers, formatRepaymentMarker(id))
+		}
+	}
+	return markers
+}
+
+// AssignRepaymentID gives the payment at index its fallback ID, whether or not its EndToEndId is used.
+// It fails for a signed transfer, whose ID cannot change.
+func (f *File) AssignRepaymentID(index int) error {
+	if f.Message == nil {
+		return fmt.Errorf("id %q is a payment that 'marrow genesis repay' settles under its UETR or TxId: "+
+			"run 'marrow pay' on its message", f.Transfers[index].ID)
+	}
+	f.assignFallbackID(index)
+	return nil
+}
+
+func (f *File) assignFallbackID(index int) {
 	if f.HasFallbackID(index) {
 		f.SwitchID(index)
 	}
-	f.identities[index].isEndToEndIDSkipped = true
+	f.identities[index].isFallbackIDFinal = true
 }

@@ -112,7 +112,7 @@ func (b *Branches) replayBranch(ctx context.Context, branch *branch, exportedHei
 	if err != nil {
 		return err
 	}
-	tip, before := types.FinalityProof{Justification: branch.store.Tip()}, state.Registry()
+	tip, before := branch.store.Tip(), state.Registry()
 	recordExported := func() {
 		if state.Registry().Height == exportedHeight && branch.commonHeight == exportedHeight {
 			b.exported = state.Registry()
@@ -135,8 +135,8 @@ func (b *Branches) replayBranch(ctx context.Context, branch *branch, exportedHei
 			b.outcomes.addBlock(block, branch.bit, isExported)
 		}
 	}
-	if err := tip.Verify(branch.Scheme, branch.Genesis.Hash(), before.Set); err != nil {
-		return fmt.Errorf("finality of the last block of %s: %w", branch.home.Directory, err)
+	if err := branch.verifyTipFinality(&tip.Header, before.Set); err != nil {
+		return err
 	}
 	b.revocations.AddTip(state.Registry())
 	for _, source := range b.sources {

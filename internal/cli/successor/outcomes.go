@@ -77,12 +77,15 @@ func (o laterOutcomes) listConflictingIDs() (digests []types.IDDigest) {
 	return digests
 }
 
-// collectMarkers lets 'marrow pay' tell a new payment from the discarded one that has used its EndToEndId.
+// collectMarkers lets 'marrow pay' tell a new payment from the discarded one that has used its EndToEndId,
+// and find the ID under which a payment is repaid.
 func (b *Branches) collectMarkers(transaction *laterTransaction) error {
 	for index, item := range transaction.Items() {
 		outcome := transaction.outcomes[index]
 		if merged := b.outcomes[item.Digest()]; merged.isConflicting && !merged.hasUntaggedSettlement && outcome != types.OutcomeDuplicate {
 			b.markers = append(b.markers, payfile.ListMarkerDigests(&types.BlockItem{RawItem: item, Outcome: outcome})...)
+		} else if merged.isRepayable() && outcome == types.OutcomeSettled && !item.IsOperation {
+			b.markers = append(b.markers, payfile.ListRepaymentMarkerDigests(item.Transfer())...)
 		}
 	}
 	return nil

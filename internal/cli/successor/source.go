@@ -65,6 +65,16 @@ func (s *Source) checkTip() error {
 	return nil
 }
 
+// verifyTipFinality checks the certificates of the last block against its replayed header, on which set has voted.
+func (s *Source) verifyTipFinality(header *types.Header, set *types.ValidatorSet) error {
+	tip := types.FinalityProof{Justification: s.store.Tip()}
+	tip.Header = *header
+	if err := tip.Verify(s.Scheme, s.Genesis.Hash(), set); err != nil {
+		return fmt.Errorf("finality of the last block of %s: %w", s.home.Directory, err)
+	}
+	return nil
+}
+
 // Close closes the block store.
 func (s *Source) Close() error { return s.store.Close() }
 

@@ -112,6 +112,10 @@ func (e *exporter) replayAndWriteIDs(
 	defer inherited.Close()
 	blocks := func(yield func(*types.Block, error) bool) {
 		for block, err := range e.source.readBlocks(ctx, 1, height) {
+			// If no home has a later block, the exported one is on no branch that ReadBranches has verified.
+			if err == nil && block.Header.Height == e.source.GetTipHeight() {
+				err = e.source.verifyTipFinality(&block.Header, state.Registry().Set)
+			}
 			if err == nil && block.Header.Height > state.Registry().Height {
 				err = replayer.ApplyBlock(block)
 			}
