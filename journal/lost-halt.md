@@ -15,7 +15,8 @@ one marker, or a report without `fork-proof`, is a halt, also for `audit`. After
 lone report as a halt would have let withdrawn keys halt a node that crashes between its two writes, so a fork without a halt writes its state first.
 
 **What remains.** A whole home that is restored after a reboot, or on another machine, equals one that never saw the fork. Its peers halt it again if any
-of them knows of the fork.
+of them knows of the fork. No rule of the node can do more: its disk, its memory and the messages from the other branch are exactly those of a restore in a network without a fork,
+in which the first branch's honest validators are down. It must vote there, or one missing validator would keep every restored one inactive.
 
 **Cost.** Five more small files, only after a fork.
 

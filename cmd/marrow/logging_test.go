@@ -62,10 +62,7 @@ func TestNodeSurvivesSIGHUPWhileItLoadsItsHome(t *testing.T) {
 	path := filepath.Join(directory, home.ConfigFile)
 	config, err := os.ReadFile(path)
 	w.requireNoError(errors.Join(err, os.Remove(path), syscall.Mkfifo(path, 0o600)))
-	// A child inherits an ignored signal, as under nohup, but not a handler.
-	hangups := make(chan os.Signal, 1)
-	signal.Notify(hangups, syscall.SIGHUP)
-	defer signal.Stop(hangups)
+	handleSIGHUP(t)
 	node := w.newCommand(marrowPath, "node", "--home", directory)
 	w.requireNoError(node.Start())
 	// Opening the FIFO blocks until the node reads its configuration.
@@ -76,4 +73,29 @@ func TestNodeSurvivesSIGHUPWhileItLoadsItsHome(t *testing.T) {
 	w.runMarrow(0, "status --wait active --timeout 1m")
 	w.requireNoError(node.Process.Signal(syscall.SIGTERM))
 	w.requireNoError(node.Wait())
+}
+
+// handleSIGHUP gives child processes the default action: they inherit an ignored signal, as under nohup, but not a handler.
+func handleSIGHUP(t *testing.T) {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	t.Cleanup(func() { signal.Stop(hangups) })
+}
+
+func TestNodeSurvivesSIGHUPWhileItsLibrariesInitialize(t *testing.T) {
+	w, directory := createSingleNodeHome(t)
+	handleSIGHUP(t)
+	node := w.newCommand(marrowPath, "node", "--home", directory)
+	node.Env = append(node.Env, "GODEBUG=inittrace=1")
+	stderr, err := node.StderrPipe()
+	w.requireNoError(errors.Join(err, node.Start()))
+	signalCount := 0
+	for lines := bufio.NewScanner(stderr); lines.Scan() && !strings.Contains(lines.Text(), "node started"); {
+		if strings.HasPrefix(lines.Text(), "init github.com/prometheus/") {
+			w.requireNoError(node.Process.Signal(syscall.SIGHUP))
+			signalCount++
+		}
+	}
+	w.requireNoError(errors.Join(node.Process.Signal(syscall.SIGTERM), node.Wait()))
+	w.requireEqual("whether a SIGHUP was sent", signalCount > 0, true)
 }

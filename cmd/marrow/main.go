@@ -4,6 +4,7 @@ package main
 import (
 	"os"
 
+	_ "marlowe.example/marrow/internal/base/earlysignal"
 	_ "marlowe.example/marrow/internal/base/initialheap"
 	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/cli"

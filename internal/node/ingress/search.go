@@ -1,9 +1,10 @@
 package ingress
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"marlowe.example/marrow/apitypes"
@@ -11,8 +12,12 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// archiveTimeout bounds one search of the archive.
-const archiveTimeout = 20 * time.Second
+const (
+	// archiveTimeout bounds one search of the archive.
+	archiveTimeout = 20 * time.Second
+	// peerSearchDelay is how long that search runs before the peers are asked too. A client's attempt times out before archiveTimeout.
+	peerSearchDelay = 3 * time.Second
+)
 
 // searchResult locates the first outcomes of some IDs in all of history up to a block.
 type searchResult struct {
@@ -91,15 +96,29 @@ func (r *searchResult) addPositions(positions []history.Position) {
 	}
 }
 
-// searchRemote completes ids from the archive, or else from peers.
+// searchRemote completes ids from the archive, or from peers if that fails or is slower.
 func (in *Ingress) searchRemote(ctx context.Context, ids []*remoteID, coverage history.Coverage) (archiveErr error) {
-	if coverage.IsRestArchived {
-		if archiveErr = in.searchArchive(ctx, ids); archiveErr == nil {
-			return nil
-		}
+	if !coverage.IsRestArchived {
+		return in.searchPeers(ctx, ids, coverage.MissingIDHeight)
 	}
-	if err := in.searchPeers(ctx, ids, coverage.MissingIDHeight); err != nil {
-		return cmp.Or(archiveErr, err)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	peerIDs := make([]*remoteID, len(ids))
+	for index, id := range ids {
+		peerIDs[index] = new(*id)
+	}
+	searchPeers := sync.OnceValue(func() error { return in.searchPeers(ctx, peerIDs, coverage.MissingIDHeight) })
+	defer time.AfterFunc(peerSearchDelay, func() {
+		// The archive may still supply an outcome that the peers have pruned.
+		if searchPeers() == nil && !slices.ContainsFunc(peerIDs, func(id *remoteID) bool { return id.position.IsPruned() }) {
+			cancel()
+		}
+	}).Stop()
+	if archiveErr = in.searchArchive(ctx, ids); archiveErr == nil || searchPeers() != nil {
+		return archiveErr
+	}
+	for index, id := range ids {
+		*id = *peerIDs[index]
 	}
 	return nil
 }

@@ -26,6 +26,7 @@ func (x *Index) listMissingIDLists() interval.Set {
 
 // selectImportHeights returns the lowest heights whose IDs are unknown, or else that lack their lists, up
 // to the end of their group, if the store will not get their bodies. Otherwise it returns false.
+// It omits the heights that importWindow has skipped.
 func (x *Index) selectImportHeights() (interval.Range, bool) {
 	// A working archive supplies its own heights.
 	var supplied interval.Range
@@ -41,8 +42,11 @@ func (x *Index) selectImportHeights() (interval.Range, bool) {
 		listGaps = listGaps.Remove(unindexed)
 	}
 	x.mutex.RUnlock()
+	gaps, listGaps = x.importWindow.removeSkipped(gaps), x.importWindow.removeSkipped(listGaps)
 	if len(gaps) == 0 || !x.lacksBody(gaps[0].First) {
 		gaps = listGaps
+	} else if x.importWindow.passCount > 0 {
+		gaps = gaps.Add(listGaps...)
 	}
 	if len(gaps) == 0 {
 		return interval.Range{}, false
@@ -99,13 +103,18 @@ func (x *Index) ImportIDPage(fetchPage func(IDPageRequest) ([]byte, error)) (has
 	defer func() { x.importFailure.set(err) }()
 	discardErr := x.discardUnreadableIDLists(fetchPage)
 	heights, isDue := x.selectImportHeights()
-	state := &x.pendingImport
+	state, window := &x.pendingImport, &x.importWindow
+	if !isDue && window.skippedHeight > 0 {
+		window.startNextPass()
+		heights, isDue = x.selectImportHeights()
+	}
 	if !isDue || state.firstHeight != heights.First || !heights.Contains(state.firstHeight+uint64(len(state.complete))) {
 		if *state = (idImport{firstHeight: heights.First}); !isDue {
+			*window = importWindow{}
 			return false, discardErr
 		}
 	}
-	request := IDPageRequest{Position{heights.First + uint64(len(state.complete)), uint32(len(state.partial))}, heights.Last}
+	request := window.limitRequest(IDPageRequest{Position{heights.First + uint64(len(state.complete)), uint32(len(state.partial))}, heights.Last})
 	encoded, err := x.ReadIDPage(request)
 	if err != nil {
 		encoded, err = fetchPage(request)
@@ -113,9 +122,16 @@ func (x *Index) ImportIDPage(fetchPage func(IDPageRequest) ([]byte, error)) (has
 	if err == nil {
 		err = state.addPage(encoded)
 	}
-	isComplete := !heights.Contains(heights.First + uint64(len(state.complete)))
-	if err == nil && (isComplete || state.complete.countIDs() >= x.options.limits.segmentItems) {
-		err = x.flushImport(state)
+	var needsFlush bool
+	if err == nil {
+		window.recordSuccess()
+		isComplete := !heights.Contains(heights.First + uint64(len(state.complete)))
+		needsFlush = isComplete || state.complete.countIDs() >= x.options.limits.segmentItems
+	} else {
+		needsFlush = window.recordFailure(request) && len(state.complete) > 0
+	}
+	if needsFlush {
+		err = errors.Join(err, x.flushImport(state))
 		*state = idImport{}
 	}
 	return err == nil, err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
 )
@@ -104,4 +105,38 @@ func TestOnlyArchivedIDsMatchWithoutARequest(t *testing.T) {
 	if indexes := n.MatchArchivedIDs(ids); len(indexes) != 1 || indexes[0] != 0 {
 		t.Errorf("indexes are %v, expected only 0", indexes)
 	}
+}
+
+// importFromIncompletePeer calls importIDs once per simulated block, with a peer that lacks the IDs of missingHeight.
+func (n *prunedNode) importFromIncompletePeer(peer *prunedNode, missingHeight uint64) {
+	const blockCount = 100
+	for range blockCount {
+		n.importIDs(func(request IDPageRequest) ([]byte, error) {
+			if interval.New(request.Start.Height, request.LastHeight).Contains(missingHeight) {
+				return refusePage(request)
+			}
+			return peer.ReadIDPage(request)
+		})
+	}
+}
+
+func TestUnavailableIDsOfOneBlockDelayNoOthers(t *testing.T) {
+	t.Parallel()
+	peer, n := newPrunedValidator(t, nil), newPrunedValidator(t, nil)
+	n.eraseIndex()
+	n.importFromIncompletePeer(peer, 5)
+	if status := n.GetStatus(); status.MissingIDBlockCount != 1 || status.MissingIDCause == nil || n.HasIDsBelow(6) {
+		t.Errorf("status is %+v, expected that only the IDs of block 5 are missing", status)
+	}
+	n.importFromIncompletePeer(peer, 20)
+	n.requireAllIDs()
+}
+
+func TestArchiveAndPeerThatLackDifferentBlocksSupplyAllIDs(t *testing.T) {
+	t.Parallel()
+	peer, n := newPrunedValidator(t, nil), newPrunedValidator(t, newBucket())
+	n.deleteArchivedBlock(5)
+	n.eraseIndex()
+	n.importFromIncompletePeer(peer, 6)
+	n.requireAllIDs()
 }

@@ -37,8 +37,9 @@ type Index struct {
 	options   Options
 	published publishedBlocks
 	members   atomic.Pointer[memberTable]
-	// pendingImport belongs to the caller of ImportIDPage.
+	// pendingImport and importWindow belong to the caller of ImportIDPage.
 	pendingImport idImport
+	importWindow  importWindow
 	importFailure lastFailure
 	// archivedPages caches the results of ReadIDPage that needed the archive, so that a
 	// peer's retry succeeds even if the archive is slower than the peer's timeout.

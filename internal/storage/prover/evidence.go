@@ -11,7 +11,7 @@ import (
 // There are none if a signer was registered without Rules.HasHistoryRoot, in a block that cannot be read.
 func (p *Prover) ListProofsOfPossession(signers types.Bitmap) (proofs []bls.Signature, err error) {
 	genesis, registry := p.config.Genesis, p.config.GetRegistry()
-	registrations := &registrationFinder{Prover: p, registry: registry}
+	registrations := p.newRegistrationFinder(registry)
 	for _, index := range genesis.ListAddedValidators(signers) {
 		validator := registry.FindValidator(index)
 		if validator == nil {

@@ -5,6 +5,7 @@ package prover
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -49,6 +50,8 @@ type Prover struct {
 	steps *lru.Cache[uint64, *types.ProofStep]
 	// possessions has, by validator index, the proofs of possession that were read from blocks.
 	possessions *lru.Cache[uint64, bls.Signature]
+	// possessionSearchHeight is the lowest height at which storePossessions searches again.
+	possessionSearchHeight *atomic.Uint64
 	// readBlock is nil if Blocks has no bodies.
 	readBlock func(height uint64) (*types.Block, error)
 }
@@ -65,6 +68,7 @@ func New(config Config) *Prover {
 	p := &Prover{
 		Blocks: config.Blocks, config: config, tree: newHistoryTree(config), sets: newSetCache(config),
 		steps: newCache[*types.ProofStep](maxCachedSteps), possessions: newCache[bls.Signature](types.MaxValidators),
+		possessionSearchHeight: new(atomic.Uint64),
 	}
 	if bodies, hasBodies := config.Blocks.(bodyReader); hasBodies {
 		p.readBlock = bodies.ReadBlock
@@ -83,10 +87,10 @@ func (p *Prover) IsUpdateDue() bool {
 	return p.config.GetRegistry().Height>>minStoredLevel > p.tree.storedBlockCount.Load()>>minStoredLevel
 }
 
-// UpdateCaches does a bounded part of the work that keeps later proofs fast.
+// UpdateCaches does a bounded part of the work that keeps later proofs fast and complete. Calls must not be concurrent.
 func (p *Prover) UpdateCaches() error {
 	var failures error
-	for _, err := range []error{p.sets.extendAnchors(), p.tree.storeNodes(p.config.GetRegistry())} {
+	for _, err := range []error{p.storePossessions(), p.sets.extendAnchors(), p.sets.storeAnchors(), p.tree.storeNodes(p.config.GetRegistry())} {
 		// Backfill supplies what is not found.
 		if !errors.Is(err, blockstore.ErrNotFound) {
 			failures = errors.Join(failures, err)

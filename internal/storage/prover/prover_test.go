@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -14,7 +15,6 @@ import (
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/storage/prover"
 	"marlowe.example/marrow/internal/testing/agedchain"
-	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
@@ -178,19 +178,30 @@ func (c *countedEraProofs) ReadEraProof(era uint64) (*types.EraProof, error) {
 }
 
 func TestFirstProofAfterAStartDoesNotReadEveryEra(t *testing.T) {
-	const title = "After a start, proofs from genesis wait for all eras to be read."
-	knownissue.ExpectFailure(t, title, "era proofs, expected at most", func(t *testing.T) {
-		const eraCount = 600
-		b := newBuilder()
-		for index := range eraCount {
-			b.RaiseStake(types.NodeID(index % validatorCount))
-		}
-		blocks := &countedEraProofs{Blocks: b.Store}
-		config := prover.Config{Genesis: b.Genesis, Scheme: b.Scheme, Blocks: blocks, GetRegistry: b.Ledger.Registry, FS: vfs.NewMem(), TreePath: "tree"}
-		testnet.Must(0, prover.New(config).UpdateCaches())
+	const eraCount = 600
+	b := newBuilder()
+	for index := range eraCount {
+		b.RaiseStake(types.NodeID(index % validatorCount))
+	}
+	blocks := &countedEraProofs{Blocks: b.Store}
+	config := prover.Config{Genesis: b.Genesis, Scheme: b.Scheme, Blocks: blocks, GetRegistry: b.Ledger.Registry, FS: vfs.NewMem(), TreePath: "tree"}
+	expected := testnet.Must(prover.New(config).ProveSet(0, eraCount, math.MaxInt))
+	requireSameProof := func(maxReadCount int) {
+		t.Helper()
 		blocks.readCount = 0
-		if testnet.Must(prover.New(config).ProveSet(0, eraCount, math.MaxInt)); blocks.readCount > eraCount/2 {
-			t.Errorf("the restarted prover has read %d era proofs, expected at most %d", blocks.readCount, eraCount/2)
+		if steps := testnet.Must(prover.New(config).ProveSet(0, eraCount, math.MaxInt)); !reflect.DeepEqual(steps, expected) {
+			t.Errorf("the restarted prover has the steps %v, expected %v", steps, expected)
 		}
-	})
+		if blocks.readCount > maxReadCount {
+			t.Errorf("the restarted prover has read %d era proofs, expected at most %d", blocks.readCount, maxReadCount)
+		}
+	}
+	testnet.Must(0, prover.New(config).UpdateCaches())
+	requireSameProof(eraCount / 2)
+
+	// One file is missing, and the other has the wrong set.
+	testnet.Must(0, config.FS.Rename("tree-sets/256", "tree-sets/512"))
+	requireSameProof(eraCount)
+	testnet.Must(0, prover.New(config).UpdateCaches())
+	requireSameProof(eraCount / 2)
 }

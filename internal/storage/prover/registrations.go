@@ -2,6 +2,7 @@ package prover
 
 import (
 	"sort"
+	"sync"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/ledger"
@@ -26,13 +27,21 @@ type registrationFinder struct {
 	*Prover
 	registry *ledger.Registry
 	// keyCounts maps the hash of each list of the first len(genesis.Validators) or more keys to its length.
-	keyCounts map[types.Hash]int
+	keyCounts  map[types.Hash]int
+	loadStored func() storedPossessions
 }
 
-// findProofOfPossession reports false if a header or the block of the registration cannot be read.
+func (p *Prover) newRegistrationFinder(registry *ledger.Registry) *registrationFinder {
+	return &registrationFinder{Prover: p, registry: registry, loadStored: sync.OnceValue(p.loadPossessions)}
+}
+
+// findProofOfPossession reports false if the file lacks the proof, and a header or the block of the registration cannot be read.
 func (f *registrationFinder) findProofOfPossession(index types.NodeID) (bls.Signature, bool) {
-	if proof, isCached := f.possessions.Get(uint64(index)); isCached || f.readBlock == nil {
-		return proof, isCached
+	if proof, isCached := f.possessions.Get(uint64(index)); isCached {
+		return proof, true
+	}
+	if proof, isStored := new(f.loadStored()).findProof(f.registry.Keys[index]); isStored || f.readBlock == nil {
+		return proof, isStored
 	}
 	block, err := f.readBlock(f.findRegistrationHeight(index))
 	if err != nil {

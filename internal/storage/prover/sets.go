@@ -30,6 +30,8 @@ type setCache struct {
 	mutex sync.Mutex
 	// anchors[i] is the set of era i*anchorIntervalEras.
 	anchors []types.TrustedSet
+	// storedAnchorCount counts the anchors after that of genesis that have files. It belongs to the caller of storeAnchors.
+	storedAnchorCount int
 }
 
 func newSetCache(config Config) *setCache {
@@ -87,8 +89,13 @@ func (c *setCache) findNearestSet(era uint64) types.TrustedSet {
 	return nearest
 }
 
-// deriveSet applies the changes from set to era, and hashes only the result.
+// deriveSet applies the changes from set to era, and hashes only the result. An anchor comes from its file instead, if that is valid.
 func (c *setCache) deriveSet(set types.TrustedSet, era uint64) (derived types.TrustedSet, err error) {
+	if era%anchorIntervalEras == 0 {
+		if anchor, isStored := c.loadAnchor(era); isStored {
+			return anchor, nil
+		}
+	}
 	validators := slices.Clone(set.Validators())
 	for ended := set.Era(); ended < era; ended++ {
 		proof, err := c.readEraProof(ended)

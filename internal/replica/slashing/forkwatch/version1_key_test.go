@@ -70,6 +70,14 @@ func TestEvidenceWithAVersion1KeyVerifiesFromGenesis(t *testing.T) {
 	verifyEvidenceFromGenesis(t, c, c.Sides[0].Prover)
 }
 
+func TestProofOfAVersion1KeyOutlastsPruningAndARestart(t *testing.T) {
+	c := newClusterWithVersion1Key()
+	side := c.Sides[0]
+	config := prover.Config{Genesis: c.Genesis, Scheme: c.Scheme, Blocks: side.Store, GetRegistry: side.Ledger.Registry, FS: vfs.NewMem(), TreePath: "tree"}
+	testnet.Must(0, prover.New(config).UpdateCaches())
+	verifyEvidenceFromGenesis(t, c, prover.New(config).WithBlockReader(readPrunedBlock))
+}
+
 func TestEvidenceWithAPrunedVersion1KeyVerifiesFromGenesis(t *testing.T) {
 	knownissue.ExpectFailure(t, "Evidence with a pruned version 1 key needs a checkpoint", "has no proof of possession", func(t *testing.T) {
 		c := newClusterWithVersion1Key()
