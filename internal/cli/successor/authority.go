@@ -33,10 +33,11 @@ type keyHistory struct {
 	grants    []keyGrant
 	// unauthorizedSlots has the slot from which a key depends on a grant that another branch contradicts.
 	unauthorizedSlots map[memberKey]uint64
+	suspensions       suspensionSlots
 }
 
 func newKeyHistory() keyHistory {
-	return keyHistory{revocationSlots: map[memberKey]uint64{}, ownerKeys: map[string][]types.PublicKey{}}
+	return keyHistory{revocationSlots: map[memberKey]uint64{}, ownerKeys: map[string][]types.PublicKey{}, suspensions: suspensionSlots{}}
 }
 
 func (h *keyHistory) addBlock(block *types.Block, before, after *ledger.Registry) {
@@ -49,6 +50,7 @@ func (h *keyHistory) addBlock(block *types.Block, before, after *ledger.Registry
 	h.appendOwnerKeys(after)
 	for index := range before.Members {
 		previous, next := &before.Members[index], &after.Members[index]
+		h.suspensions.recordChange(previous, next, block.Header.Slot)
 		revokedKeys := ledger.ListRevokedPaymentKeys(previous, next)
 		if next.OwnerKey != previous.OwnerKey {
 			revokedKeys = append(revokedKeys, previous.OwnerKey)
@@ -257,5 +259,8 @@ func (b *Branches) isAuthorized(transaction *laterTransaction) bool {
 		}
 	}
 	signer := memberKey{string(transaction.Member), *transaction.GetMemberKey()}
+	if !transaction.IsOperation && b.isSuspendedElsewhere(transaction.branch, signer.member, transaction.header.Slot) {
+		return false
+	}
 	return !b.isAmbiguousMember(transaction.Member) && b.hasAuthority(transaction.branch, signer, transaction.header.Slot)
 }
