@@ -30,7 +30,9 @@ type keyHistory struct {
 	revocationSlots map[memberKey]uint64
 	// ownerKeys has each member's successive owner keys, from that of the fork point or of its admission.
 	ownerKeys map[string][]types.PublicKey
-	grants    []keyGrant
+	// enactedKeys are those of them that a proposal has installed.
+	enactedKeys []memberKey
+	grants      []keyGrant
 	// unauthorizedSlots has the slot from which a key depends on a grant that another branch contradicts.
 	unauthorizedSlots map[memberKey]uint64
 	suspensions       suspensionSlots
@@ -57,6 +59,12 @@ func (h *keyHistory) addBlock(block *types.Block, before, after *ledger.Registry
 		}
 		for _, key := range revokedKeys {
 			recordFirstSlot(h.revocationSlots, memberKey{previous.Name, key}, block.Header.Slot)
+		}
+	}
+	for index := range after.Proposals {
+		proposal := &after.Proposals[index]
+		if proposal.Kind == types.ProposalReplaceOwnerKey && proposal.Status == ledger.ProposalEnacted && proposal.EndHeight == after.Height {
+			h.enactedKeys = append(h.enactedKeys, memberKey{proposal.Member, proposal.OwnerKey})
 		}
 	}
 	for item := range block.Items() {
@@ -141,6 +149,20 @@ func (b *Branches) listOwnerKeyChains(member string) (chains [][]types.PublicKey
 	return chains
 }
 
+// hasDisputedEnactment reports whether a proposal has given member an owner key that another branch lacks.
+// On that branch, the member can have objected, or never have seen the proposal.
+func (b *Branches) hasDisputedEnactment(member string) bool {
+	for _, branch := range b.branches {
+		for _, enacted := range branch.enactedKeys {
+			lacksKey := func(chain []types.PublicKey) bool { return !slices.Contains(chain, enacted.key) }
+			if enacted.member == member && slices.ContainsFunc(b.listOwnerKeyChains(member), lacksKey) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // selectOwnerKey chooses the only last owner key of a branch that no other branch has replaced.
 // agreedKey, unless zero, overrides that.
 func (b *Branches) selectOwnerKey(member string, agreedKey types.PublicKey) error {
@@ -164,6 +186,9 @@ func (b *Branches) selectOwnerKey(member string, agreedKey types.PublicKey) erro
 	switch {
 	case hasAgreedKey:
 		b.ownerKeys[member] = agreedKey
+	case b.hasDisputedEnactment(member) && b.exported.FindMember(member) != nil:
+		return fmt.Errorf("a proposal has replaced the owner key %v of %s on only some branches, whose last keys are %v: "+
+			"pass the agreed key as --owner-key %s=KEY", chains[0][0], member, candidates, member)
 	case len(candidates) == 1:
 		b.ownerKeys[member] = candidates[0]
 	case b.exported.FindMember(member) != nil:

@@ -36,8 +36,8 @@ type Branches struct {
 	ownerKeys map[string]types.PublicKey
 	// markers are those of the discarded items whose IDs the successor refuses.
 	markers []types.IDDigest
-	// debits are complete after WriteRepayments.
-	debits netDebits
+	// repayments are set by WriteRepayments. Each element is a single transfer or an all-or-nothing transaction.
+	repayments [][]repaymentLine
 }
 
 // branch is the history of one source after Branches.baseHeight.
@@ -51,7 +51,7 @@ type branch struct {
 // ReadBranches verifies and executes the blocks of sources after their fork point, or after the first one's
 // block at options.Height if that is earlier. It then determines which transfers a successor of that block repays.
 func ReadBranches(ctx context.Context, sources []*Source, options *Options) (*Branches, error) {
-	b := &Branches{sources: sources, baseHeight: options.Height, outcomes: laterOutcomes{}, debits: netDebits{}}
+	b := &Branches{sources: sources, baseHeight: options.Height, outcomes: laterOutcomes{}}
 	for _, source := range sources {
 		if err := source.checkTip(); err != nil {
 			return nil, err

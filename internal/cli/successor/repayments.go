@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"slices"
 
 	"marlowe.example/marrow/types"
 )
@@ -38,34 +39,89 @@ func (b *Branches) newRepaymentLine(transfer types.Transfer, branch *branch) rep
 	return line
 }
 
-// WriteRepayments writes each discarded transfer once, in the order of its branch, unless the successor
-// has it or it is a conflict. It must be called only once.
-func (b *Branches) WriteRepayments(ctx context.Context, output io.Writer) (transferCount uint64, _ error) {
-	encoder := json.NewEncoder(output)
-	err := b.visitTransactions(ctx, func(transaction *laterTransaction) error {
+func (l *repaymentLine) computeDigest() types.IDDigest { return types.NewIDDigest(l.From.Member, l.ID) }
+
+// listRepayable returns the repayable single transfers and all-or-nothing transactions of each branch, in order.
+func (b *Branches) listRepayable(ctx context.Context) (map[*branch][][]repaymentLine, error) {
+	queues := map[*branch][][]repaymentLine{}
+	return queues, b.visitTransactions(ctx, func(transaction *laterTransaction) error {
 		if transaction.IsOperation || !b.isAuthorized(transaction) {
 			return nil
 		}
 		var lines []repaymentLine
 		for item := range transaction.scanSettledItems() {
-			b.outcomes.updateOutcome(item.Digest(), func(merged *laterOutcome) {
-				if merged.isRepayable() && !merged.isWritten {
-					merged.isWritten, lines = true, append(lines, b.newRepaymentLine(item.Transfer(), transaction.branch))
-				}
-			})
+			if b.outcomes[item.Digest()].isRepayable() {
+				lines = append(lines, b.newRepaymentLine(item.Transfer(), transaction.branch))
+			}
+		}
+		chunkSize := 1
+		if transaction.IsAtomic {
+			chunkSize = max(1, len(lines))
+		}
+		queues[transaction.branch] = slices.AppendSeq(queues[transaction.branch], slices.Chunk(lines, chunkSize))
+		return nil
+	})
+}
+
+// mergeRepayments sets repayments. Before it takes a transfer of several branches, it takes from each
+// branch those that precede the next such transfer, which may need the same funds first.
+func (b *Branches) mergeRepayments(queues map[*branch][][]repaymentLine) {
+	for {
+		for _, branch := range b.branches {
+			queues[branch] = b.takeRepayments(queues[branch], branch.bit)
+		}
+		index := slices.IndexFunc(b.branches, func(branch *branch) bool { return len(queues[branch]) > 0 })
+		if index < 0 {
+			return
+		}
+		b.takeRepayments(queues[b.branches[index]][:1], ^branchSet(0))
+	}
+}
+
+// takeRepayments appends the new lines of queue to repayments, and returns the rest
+// from the first transaction with a line that a branch outside allowedBranches has settled.
+func (b *Branches) takeRepayments(queue [][]repaymentLine, allowedBranches branchSet) [][]repaymentLine {
+	for ; len(queue) > 0; queue = queue[1:] {
+		var lines []repaymentLine
+		for _, line := range queue[0] {
+			switch merged := b.outcomes[line.computeDigest()]; {
+			case merged.isWritten:
+			case merged.settledOn&^allowedBranches != 0:
+				return queue
+			default:
+				lines = append(lines, line)
+			}
 		}
 		for _, line := range lines {
-			b.debits.addTransfer(&line.Transfer)
-			if transferCount++; transaction.IsAtomic && len(lines) > 1 {
+			b.outcomes.updateOutcome(line.computeDigest(), func(merged *laterOutcome) { merged.isWritten = true })
+		}
+		if queue[0] = nil; len(lines) > 0 {
+			b.repayments = append(b.repayments, lines)
+		}
+	}
+	return nil
+}
+
+// WriteRepayments writes each discarded transfer once, in the order of its branch, unless the successor
+// has it or it is a conflict. It must be called only once.
+func (b *Branches) WriteRepayments(ctx context.Context, output io.Writer) (transferCount uint64, _ error) {
+	queues, err := b.listRepayable(ctx)
+	if err != nil {
+		return 0, err
+	}
+	b.mergeRepayments(queues)
+	encoder := json.NewEncoder(output)
+	for _, lines := range b.repayments {
+		for _, line := range lines {
+			if transferCount++; len(lines) > 1 {
 				line.AtomicCount = len(lines)
 			}
 			if err := encoder.Encode(line); err != nil {
-				return err
+				return 0, err
 			}
 		}
-		return nil
-	})
-	return transferCount, err
+	}
+	return transferCount, nil
 }
 
 // ReadRepayments calls visit, in order, with each single transfer and each all-or-nothing transaction of
