@@ -21,6 +21,31 @@ func DigestPath(h *home.Home) string {
 	return buildTmpfsPath(h, fmt.Sprintf("%v %s", h.TransportKey.PublicKey(), h.Directory))
 }
 
+// GetDigestLinkPath returns the symbolic link to the last DigestPath of a validator's home, which
+// outlasts a change of its transport key. It returns "" for an observer.
+func GetDigestLinkPath(h *home.Home) string {
+	if h.ValidatorKey == nil {
+		return ""
+	}
+	return buildTmpfsPath(h, fmt.Sprintf("digest of vote key %v %s", h.ValidatorKey.PublicKey(), h.Directory))
+}
+
+// moveDigest renames the digest that linkPath names to path, and makes linkPath name that.
+func moveDigest(linkPath, path string) error {
+	if formerPath, err := os.Readlink(linkPath); err == nil {
+		if formerPath == path {
+			return nil
+		}
+		if err = os.Rename(formerPath, path); errors.Is(err, fs.ErrNotExist) {
+			err = os.RemoveAll(path) // It is older than the last process, which has left no digest.
+		}
+		if err := errors.Join(err, os.Remove(linkPath)); err != nil {
+			return err
+		}
+	}
+	return os.Symlink(path, linkPath)
+}
+
 // listHaltMarkerPaths returns one path prefix per attribute of h. A restored home can have other
 // keys or another directory, and stays halted if any attribute is unchanged.
 func listHaltMarkerPaths(h *home.Home) []string {
@@ -50,6 +75,9 @@ func openDigest(h *home.Home) signer.Digest {
 	var info unix.Stat_t
 	if unix.Lstat(directory, &info) != nil || int(info.Uid) != os.Getuid() || info.Mode != unix.S_IFDIR|0o700 || !isOnTmpfs(directory) {
 		return signer.Digest{}
+	}
+	if linkPath := GetDigestLinkPath(h); linkPath != "" && moveDigest(linkPath, path) != nil && os.RemoveAll(path) == nil {
+		return signer.Digest{} // Without the link, a change of the transport key would leave a stale digest.
 	}
 	return signer.Digest{FS: vfs.Default, Path: path}
 }

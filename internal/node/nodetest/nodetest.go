@@ -40,7 +40,7 @@ func LoadNetwork(t *testing.T, network *devnet.Network) *Network {
 	for _, listed := range n.Nodes {
 		h := testnet.Must(home.Load(n.ResolvePath(listed.Home)))
 		n.Homes = append(n.Homes, h)
-		t.Cleanup(func() { _ = os.Remove(node.DigestPath(h)) })
+		t.Cleanup(func() { _, _ = os.Remove(node.DigestPath(h)), os.Remove(node.GetDigestLinkPath(h)) })
 	}
 	return n
 }

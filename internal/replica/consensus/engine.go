@@ -51,6 +51,8 @@ type Dependencies struct {
 	IsBehindCheckpoint func() bool
 	// GetCheckpointHeader returns the block of the trusted checkpoint, or nil.
 	GetCheckpointHeader func() *types.Header
+	// DurableHeight is a finalized height that the data directory has had before this start, or zero.
+	DurableHeight uint64
 	// GetSyncedHeader returns the highest block whose finality proof sync has verified, or nil.
 	GetSyncedHeader func() *types.Header
 	// OnTurn is called on entering each view.
@@ -143,8 +145,9 @@ func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*E
 		pending:       newPendingProofs(shared),
 		subscriptions: &subscriptions{core: shared},
 		slots:         &slotClock{core: shared},
-		storage:       &storage{core: shared, unansweredQueries: map[wire.Peer]protocol.Nonce{}},
+		storage:       &storage{core: shared, unansweredQueries: map[wire.Peer]protocol.Nonce{}, secondQueryViews: map[types.NodeID]types.View{}},
 	}
+	e.storage.getLastQueryView = e.getLastQueryView
 	e.collection = &collection{core: shared, pending: e.pending}
 	e.leader = &leader{core: shared, collection: e.collection, slots: e.slots, storage: e.storage}
 	e.trigger = loop.NewTrigger(ctx, e.advance)
@@ -171,6 +174,7 @@ func (e *Engine) Start(isHalted bool) {
 	// The other instance of a pair may have signed since this disk's digest was written.
 	self, isRegistered := e.Peers.Self()
 	if isPaired := isRegistered && e.pairs.Has(self); e.storage.isRolledBack || (isPaired && e.storage.isCurrent) {
+		e.storage.digestCheck = nil
 		e.storage.setCurrent(false)
 	}
 	e.enterProvenView()
@@ -233,15 +237,21 @@ func (e *Engine) finishMessage(resolved *pendingMessage) {
 	case *protocol.Query:
 		e.storage.answerQuery(resolved.sender, message)
 	case *protocol.QueryReply:
+		if check := e.storage.digestCheck; check != nil {
+			check.recordReply(resolved.sender.Node, message)
+		}
 		e.recovery.FinishReply(resolved.sender, message, resolved.isAdopted)
 	}
 }
 
 func (e *Engine) recordTip() {
 	registry := e.Chain.Registry()
-	if node, isListed := registry.FindNodeByKey(e.TransportKey.PublicKey()); isListed {
+	node, isListed := registry.FindNodeByKey(e.TransportKey.PublicKey())
+	if isListed {
 		e.Peers.SetSelf(node.ID)
 	}
+	validator := registry.FindValidator(node.ID)
+	e.limitDigest(isListed && validator != nil && e.Signer.HasKey(validator.Key))
 	e.pairs = listRegisteredPairs(registry)
 	e.Peers.SetFinalized(e.status.GetHeight(), registry.Set)
 	e.Peers.SetRules(e.Chain.Finality().Header.Rules())

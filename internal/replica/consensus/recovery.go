@@ -32,20 +32,6 @@ func (e *Engine) buildRecoveryInput() recovery.Input {
 	}
 }
 
-// needsDigestCheck reports whether the first query must show that the key has not signed on another host. A digest
-// shows only that this disk is unchanged, and a third of the stake can be all that two quorums have in common.
-func (e *Engine) needsDigestCheck() bool {
-	self, isRegistered := e.Peers.Self()
-	return isRegistered && e.Peers.Role() == peers.RoleSyncing && e.storage.isCurrent && !e.storage.isConfirmed &&
-		e.turn.Set.ReachesThird(e.turn.Set.SumStake(types.NewBitmap(self)))
-}
-
-// hasMissedViews reports whether the status proves a view that this disk's signatures cannot have led to. Another
-// host of the key would have skipped two views, and every quorum includes a replier to its second query.
-func (e *Engine) hasMissedViews() bool {
-	return e.status.GetView() > e.storage.initialView+1
-}
-
 // listRegisteredPairs returns the validators of the tip's set that may run on two hosts.
 func listRegisteredPairs(registry *ledger.Registry) (pairs types.Bitmap) {
 	for _, validator := range registry.Set.Validators() {
@@ -92,7 +78,7 @@ func (e *Engine) ConfirmIntactDisk() error {
 	e.ctx.Logger.Warn("the operator has confirmed that the disk is intact", "height", e.status.GetHeight())
 	e.storage.storeAndSign(signer.Request{}, nil)
 	e.storage.setCurrent(true)
-	e.storage.isConfirmed = true
+	e.storage.digestCheck = nil
 	e.trigger.RunSoon()
 	return nil
 }
@@ -113,9 +99,7 @@ func (e *Engine) advanceRecovery() {
 	if e.IsBehindCheckpoint() {
 		return
 	}
-	if e.needsDigestCheck() && e.hasMissedViews() {
-		e.storage.setCurrent(false)
-	}
+	e.applyDigestCheck()
 	in := e.buildRecoveryInput()
 	if in.Role != peers.RoleActive {
 		in.StoredHeight, in.ProvenHeight, in.ClaimedHeight = e.storage.getStoredHeight(), e.getProvenHeight(), e.Peers.FindMaxHeight()
@@ -157,9 +141,15 @@ func (e *Engine) setRole(role peers.Role) {
 		// The digest may vouch only for a record that has the query's proofs.
 		e.storage.storeAndSign(signer.Request{EndsRecovery: true, ApprovalFloor: e.recovery.GetApprovalFloor()}, nil)
 	}
-	if role != peers.RoleRecovering {
-		e.storage.setCurrent(role == peers.RoleActive)
+	switch s := e.storage; {
+	case role == peers.RoleObserver && s.isCurrent && s.maxDigestView != nil:
+		// The transport key is replaced. The next process, with the new key, needs the digest.
+		s.isCurrent = false
+		s.storeAndSign(signer.Request{}, nil)
+	case role != peers.RoleRecovering:
+		s.setCurrent(role == peers.RoleActive)
 	}
+	e.storage.digestCheck = nil
 	e.updateSelfDiagnosis()
 	e.Peers.SetLastSkippedView(e.recovery.GetLastSkippedView())
 	e.Peers.SetRole(role)

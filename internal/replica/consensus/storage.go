@@ -46,10 +46,13 @@ type storage struct {
 	lostProofs []*protocol.Proof
 	// isCurrent says that the stored state is known to be current (rule 12).
 	isCurrent bool
-	// isConfirmed says that isCurrent rests on the operator's statement.
-	isConfirmed bool
-	// initialView is the view that the stored proofs showed at the start.
-	initialView types.View
+	// digestCheck is nil unless the process has started with a matching digest, is in its first query, and is unconfirmed.
+	digestCheck *digestCheck
+	// maxDigestView, unless nil, is the last view whose proofs the digest may cover.
+	maxDigestView *types.View
+	// secondQueryViews has the highest view of each validator's answered second queries.
+	secondQueryViews map[types.NodeID]types.View
+	getLastQueryView func(types.NodeID) types.View
 	// isRolledBack says that the disk is known to have lost state before the start.
 	isRolledBack bool
 	// deferredQueries has the latest query of each peer that waits for the block at getStoredHeight.
@@ -66,11 +69,22 @@ type storage struct {
 	lastDuration time.Duration
 }
 
+// recordRollback makes later starts know of the rollback, which a sync of the lost blocks would hide.
+func (s *storage) recordRollback() error {
+	s.isRolledBack = true
+	return s.Signer.RecordRollback()
+}
+
 // restoreStatus loads the stored proofs with their blocks.
 func (s *storage) restoreStatus(record signer.Stored) error {
 	s.isRolledBack = record.IsDamaged || record.IsOutdated
 	if checkpoint := s.GetCheckpointHeader(); checkpoint != nil && checkpoint.Height > s.status.GetHeight() {
 		s.isRolledBack = true
+	}
+	if s.DurableHeight > s.status.GetHeight() {
+		if err := s.recordRollback(); err != nil {
+			return err
+		}
 	}
 	if len(record.Proofs) == 0 {
 		return nil
@@ -79,7 +93,7 @@ func (s *storage) restoreStatus(record signer.Stored) error {
 	if err := codec.Decode(record.Proofs, &stored); err != nil {
 		return fmt.Errorf("decode the stored proofs: %w", err)
 	}
-	s.isRolledBack = s.isRolledBack || stored.Finality.Header.Height > s.status.GetHeight()
+	hasLostBlocks := stored.Finality.Header.Height > s.status.GetHeight()
 	for _, proof := range append(stored.lost, &stored.Finality, stored.Certified, stored.Permitted) {
 		if proof == nil || !s.status.IsHigher(proof) {
 			continue
@@ -88,9 +102,16 @@ func (s *storage) restoreStatus(record signer.Stored) error {
 		checked, err := s.newVerifier().VerifyProof(proof)
 		if err != nil || s.status.IsNewFinality(proof) || !s.Chain.LoadStored(proof.Header.Hash()) {
 			s.isRolledBack, s.lostProofs = true, append(s.lostProofs, proof)
+			// stored.lost can have a proof from HandleLaterFinality, whose block this disk never held.
+			hasLostBlocks = hasLostBlocks || !slices.Contains(stored.lost, proof)
 			continue
 		}
 		s.status.AddProof(checked)
+	}
+	if hasLostBlocks {
+		if err := s.recordRollback(); err != nil {
+			return err
+		}
 	}
 	s.isCurrent = record.IsCurrent && !s.isRolledBack
 	s.lostProofs = s.lostProofs[max(len(s.lostProofs)-maxLostProofs, 0):]
@@ -99,7 +120,12 @@ func (s *storage) restoreStatus(record signer.Stored) error {
 			s.status.AddTimeouts(checked)
 		}
 	}
-	s.initialView = s.status.GetView()
+	if entered := s.status.Content(); s.isCurrent {
+		if entered.Finality.LastLink().View() > stored.GetView() {
+			entered = &stored.Status // The tip was finalized without this disk's signatures.
+		}
+		s.digestCheck = newDigestCheck(entered, s.turn.Set)
+	}
 	return nil
 }
 
@@ -135,7 +161,7 @@ func (s *storage) answerDeferredQueries() {
 }
 
 func (s *storage) setCurrent(isCurrent bool) {
-	s.isCurrent, s.isConfirmed = isCurrent, false
+	s.isCurrent = isCurrent
 	s.ctx.RunOrFail(loop.LaneDisk, func() error { return s.Signer.SetActive(isCurrent) }, nil)
 }
 
@@ -156,8 +182,14 @@ func (s *storage) isHung() bool {
 func (s *storage) storeAndSign(request signer.Request, done func(response signer.Response, stored *protocol.Status)) {
 	stored := &storedProofs{Status: *s.status.Content(), lost: slices.Clone(s.lostProofs)}
 	s.requestTimes = append(s.requestTimes, s.ctx.Elapsed())
+	endsDigest := s.maxDigestView != nil && stored.GetView() > *s.maxDigestView
 	var response signer.Response
 	s.ctx.RunDiskWait(func() (err error) {
+		if endsDigest {
+			if err := s.Signer.SetActive(false); err != nil {
+				return err
+			}
+		}
 		if err := s.SyncBlocks(); err != nil {
 			return err
 		}
@@ -200,6 +232,9 @@ func (s *storage) answerQuery(sender wire.Peer, query *protocol.Query) bool {
 	if query.Status != nil && query.Status.GetView() > s.status.GetView() {
 		return false
 	}
+	if query.Status != nil {
+		s.secondQueryViews[sender.Node] = max(s.secondQueryViews[sender.Node], query.Status.GetView())
+	}
 	s.deferredQueries = slices.DeleteFunc(s.deferredQueries, func(earlier deferredQuery) bool { return earlier.sender.Node == sender.Node })
 	s.deferredQueries = append(s.deferredQueries, deferredQuery{sender, query.Nonce})
 	s.answerDeferredQueries()
@@ -217,7 +252,7 @@ func (s *storage) sendQueryReply(sender wire.Peer, nonce protocol.Nonce) {
 	wasActive, wasCurrent := s.Peers.Role() == peers.RoleActive, s.isCurrent
 	s.afterStore(func(stored *protocol.Status) {
 		s.Peers.Send(sender, wire.KindQueryReply, codec.Encode(&protocol.QueryReply{
-			Nonce: nonce, Status: *stored,
+			Nonce: nonce, Status: *stored, LastQueryView: s.getLastQueryView(sender.Node),
 			IsActive: wasActive && s.Peers.Role() == peers.RoleActive, IsCurrent: wasCurrent && s.isCurrent,
 		}))
 		latest := s.unansweredQueries[sender]

@@ -3,6 +3,7 @@ package peers
 import (
 	"crypto/sha256"
 	"fmt"
+	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/crypto/ed25519"
@@ -59,6 +60,8 @@ type replayWindow struct {
 	instance, highest uint64
 	// height is the highest of the accepted envelopes.
 	height uint64
+	// acceptedAt is the time of the last accepted envelope.
+	acceptedAt time.Duration
 	// Bit i of used stands for highest-i.
 	used uint64
 }

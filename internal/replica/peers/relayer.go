@@ -17,8 +17,10 @@ import (
 const (
 	// envelopeCostBytes is charged for an envelope besides its size.
 	envelopeCostBytes = 1 << 10
-	// maxReplayWindows bounds the instances of one key that handlers see, as the mesh does.
-	maxReplayWindows = 4
+	// maxReplayWindows bounds the instances of one key that handlers see within InstanceIdleTimeout, as the mesh
+	// bounds the connected ones. maxStoredReplayWindows also counts the idle instances whose envelopes have not expired.
+	maxReplayWindows       = 4
+	maxStoredReplayWindows = 1024
 )
 
 // Keys authenticate relayed messages.
@@ -172,6 +174,17 @@ func (r *relayer) isExpired(height uint64) bool {
 	return height < r.table.height-min(r.table.height, r.tuning.EnvelopeLifetimeBlocks)
 }
 
+// countOtherInstances returns the number of source's instances, except instanceID, that are not idle.
+func (r *relayer) countOtherInstances(source *remote, instanceID uint64) (count int) {
+	idleBefore := r.ctx.Elapsed() - r.tuning.InstanceIdleTimeout
+	for _, window := range source.windows {
+		if window.instance != instanceID && window.acceptedAt > idleBefore {
+			count++
+		}
+	}
+	return count
+}
+
 // receiveEnvelope charges the origin for the first valid copy, and relay for any other.
 func (r *relayer) receiveEnvelope(relay wire.Peer, message *envelope, droppedCostBytes int) {
 	origin, instanceID := message.origin, message.destination.Instance
@@ -180,11 +193,12 @@ func (r *relayer) receiveEnvelope(relay wire.Peer, message *envelope, droppedCos
 	index := slices.IndexFunc(source.windows, func(w replayWindow) bool { return w.instance == origin.Instance })
 	isAddressed := instanceID == r.table.self.Instance ||
 		(instanceID == anyInstance && message.kind == wire.KindPresence)
-	isFresh := len(source.windows) < maxReplayWindows
+	isFresh := len(source.windows) < maxStoredReplayWindows
 	if index >= 0 {
 		isFresh = source.windows[index].isFresh(message.sequence)
 	}
-	isIgnored := r.ctx.IsBlocked(origin.Node) || r.ctx.GetThrottleDelay(origin.Node) > 0
+	isIgnored := r.ctx.IsBlocked(origin.Node) || r.ctx.GetThrottleDelay(origin.Node) > 0 ||
+		r.countOtherInstances(source, origin.Instance) >= maxReplayWindows
 	if !isAddressed || !isFresh || r.isExpired(message.height) || isIgnored {
 		r.ctx.SetMessageCost(droppedCostBytes)
 		return
@@ -197,6 +211,7 @@ func (r *relayer) receiveEnvelope(relay wire.Peer, message *envelope, droppedCos
 		index, source.windows = 0, slices.Insert(source.windows, 0, replayWindow{instance: origin.Instance})
 	}
 	source.windows[index].markUsed(message.sequence)
+	source.windows[index].acceptedAt = r.ctx.Elapsed()
 	source.windows[index].height = max(source.windows[index].height, message.height)
 	if err := r.dispatchEnvelope(relay, source, message); err != nil {
 		r.ctx.BlockNode(origin.Node, err)

@@ -304,6 +304,23 @@ func TestFaultyOriginCannotInventManyInstances(t *testing.T) {
 	}
 }
 
+func TestIdleInstancesAdmitNewOnesAndKeepTheirReplayWindows(t *testing.T) {
+	s := newThreeSites()
+	origin, destination := s.nodes[0].table, s.nodes[1].Peer
+	firstInstance := origin.self.Instance
+	for range 2 {
+		origin.relayer.getRemote(destination.Node).lastSequence = 0
+		for index := range uint64(2 * maxReplayWindows) {
+			origin.self.Instance = firstInstance + index
+			origin.relayer.sendEnvelope(destination, wire.KindShares, []byte("share"), destination)
+			s.RunFor(slot)
+		}
+	}
+	if len(s.received) != 2*maxReplayWindows {
+		t.Errorf("%d envelopes were accepted, expected %d", len(s.received), 2*maxReplayWindows)
+	}
+}
+
 func TestFailoverIgnoresRelayedMessages(t *testing.T) {
 	s := newThreeSites()
 	destination := s.nodes[1]

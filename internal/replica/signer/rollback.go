@@ -33,6 +33,14 @@ func (s *Signer) loadRollback(isDetected bool) error {
 	return s.config.Digest.remove()
 }
 
+// RecordRollback durably records a rollback that the caller has detected. It must precede any other call.
+func (s *Signer) RecordRollback() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isActive = false
+	return s.loadRollback(true)
+}
+
 func (s *Signer) createRollbackMarker(path string) error {
 	file, err := s.config.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {

@@ -25,6 +25,8 @@ type Chain interface {
 // Headers are the node's stored headers.
 type Headers interface {
 	ReadHeader(height uint64) (*types.Header, error)
+	// Sync makes the finalized tip durable.
+	Sync() error
 }
 
 // Checkpoint is a finalized block with a HistoryRoot, and what follows it.
@@ -157,7 +159,12 @@ func (k *Keeper) handleFinalized(finalized *ledger.Finalized) {
 		return
 	}
 	k.isWriting = true
-	k.ctx.RunChecked(loop.LaneSync, func() error { return k.writeDocument(next.buildDocument(k.ctx.GenesisHash)) }, func(err error) {
+	k.ctx.RunChecked(loop.LaneSync, func() error {
+		if err := k.writeDocument(next.buildDocument(k.ctx.GenesisHash)); err != nil {
+			return err
+		}
+		return k.writeOwnHeight(header.Height)
+	}, func(err error) {
 		if k.isWriting = false; err == nil {
 			k.stored = next
 			return

@@ -78,6 +78,8 @@ type Relays struct {
 	ResendWindow time.Duration
 	// EnvelopeLifetimeBlocks is by how many blocks an envelope's origin may be behind.
 	EnvelopeLifetimeBlocks uint64
+	// InstanceIdleTimeout is how long after its last envelope an instance counts toward its key's limit.
+	InstanceIdleTimeout time.Duration
 	// A relay forwards ForwardBytesPerSlot and half a block from and to each validator, after
 	// a burst that is worth ForwardBurst. Both are half of those in MessageBudget.
 	ForwardBytesPerSlot int
@@ -120,6 +122,7 @@ func newPeers(slot time.Duration) Peers {
 			RouteLifetime:          8 * slot,
 			ResendWindow:           slot / 2,
 			EnvelopeLifetimeBlocks: 16,
+			InstanceIdleTimeout:    2 * slot,
 			ForwardBytesPerSlot:    4 << 20,
 			ForwardBurst:           4 * slot,
 		},

@@ -145,7 +145,7 @@ func (c *Cluster) canFinalizeUnder(set *types.ValidatorSet, nodes types.Bitmap, 
 	var validators, current types.Bitmap
 	for _, h := range c.Hosts {
 		if nodes.Has(h.Node) && set.Find(h.Node) != nil {
-			if validators.Add(h.Node); h.IsRunning() && h.process.isCurrent && h.process.currentAt <= since {
+			if validators.Add(h.Node); (h.IsRunning() && h.process.isCurrent && h.process.currentAt <= since) || h.hasConfirmationAttemptsSince(since) {
 				current.Add(h.Node)
 			}
 		}
@@ -153,7 +153,7 @@ func (c *Cluster) canFinalizeUnder(set *types.ValidatorSet, nodes types.Bitmap, 
 	// The digest of a validator that is a quorum alone counts only beside another validator's reply.
 	lacksCurrentState := func(h *Host) bool {
 		return current.Has(h.Node) && h.IsRunning() && (h.vouchedProcess != h.process || h.vouchedAt > since) &&
-			validators.Count() == 1
+			validators.Count() == 1 && !h.hasConfirmationAttemptsSince(since)
 	}
 	return validators.Count() == len(set.Validators()) || (set.ExceedsThird(set.SumStake(current)) && !slices.ContainsFunc(c.Hosts, lacksCurrentState))
 }

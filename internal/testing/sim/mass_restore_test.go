@@ -8,12 +8,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/testing/knownissue"
-	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 
@@ -147,13 +145,7 @@ func TestOnlyValidatorDoesNotReplaceBlocksThatItsWatermarksProve(t *testing.T) {
 	backup := h.TakeBackup()
 	s.WaitForBlocks(4, h)
 	s.DropKinds() // The deadlines do not apply.
-	for _, path := range listFiles(h.disk, "") {
-		if strings.Contains(path, replica.WatermarksFile) {
-			testnet.Must(0, vfs.CopyAcrossFS(h.disk, path, backup.disk, path))
-			testnet.Must(0, testnet.Must(backup.disk.OpenDir(backup.disk.PathDir(path))).Sync())
-		}
-	}
-	h.Restore(backup)
+	h.restoreBlocks(backup)
 	h.Start()
 	s.requireNoSignatureFor(30*Slot, h)
 	s.requireWaitingReason(h, "checkpoint or stored proofs")

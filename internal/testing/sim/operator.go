@@ -1,5 +1,7 @@
 package sim
 
+import "time"
+
 const (
 	// confirmationDelay exceeds finalityDeadline, so that no confirmation hides a missed deadline.
 	confirmationDelay = finalityDeadline + 2*Slot
@@ -29,10 +31,24 @@ func (c *Cluster) confirmDisksAfterHalts() {
 		}
 		for _, h := range c.Hosts {
 			if !h.isRolledBack && !h.isPaired() {
+				h.recordConfirmationAttempt()
 				h.ConfirmIntactDisk()
 			}
 		}
 	})
+}
+
+func (h *Host) recordConfirmationAttempt() {
+	if p, m := h.process, &h.cluster.liveness; p != nil && p.isIntact && p.confirmationAttemptedAt <= m.finalizedAt {
+		p.confirmationAttemptedAt = m.clock
+	}
+}
+
+// hasConfirmationAttemptsSince reports whether the operator has tried to confirm the disk in each slot from since.
+// The deadlines then run whether or not the process has shown a confirmation code.
+func (h *Host) hasConfirmationAttemptsSince(since time.Duration) bool {
+	return h.IsRunning() && !h.isPaired() && h.process.confirmationAttemptedAt > h.cluster.liveness.finalizedAt &&
+		h.process.confirmationAttemptedAt <= since
 }
 
 // confirmAllDisks plays operators who confirm whenever a node lets them, even falsely. Without

@@ -50,6 +50,10 @@ type process struct {
 	currentAt, eraEnteredAt, caughtUpAt time.Duration
 	// isCurrent holds while the process is active, or recovers with a matching digest (rule 12).
 	isCurrent bool
+	// isIntact says that the operator may confirm the disk. confirmationAttemptedAt is the first attempt
+	// of the latest halt in which there was one, on the clock of livenessMonitor.
+	isIntact                bool
+	confirmationAttemptedAt time.Duration
 	// adversary is nil unless the key is Byzantine.
 	adversary *adversary
 
@@ -95,6 +99,9 @@ func (p *process) openReplica() {
 	_, err = h.tmpfs.Stat(digestPath)
 	_, markerErr := disk.Stat(disk.PathJoin(directory, replica.WatermarksFile+signer.RollbackMarkerSuffix))
 	p.isCurrent, p.currentAt = err == nil && markerErr != nil, c.liveness.clock
+	if p.isIntact = !h.isRolledBack && markerErr != nil; markerErr == nil && h.restoreCount == 0 && h.isCorrect() {
+		c.reportViolation(PropertyLiveness, "%v has recorded a rollback of an intact disk", h)
+	}
 	p.observeChain()
 	p.replica.Start()
 }

@@ -50,6 +50,19 @@ func TestRestartedValidatorRecoversThroughARelay(t *testing.T) {
 	}
 }
 
+// No block is finalized between the restarts, so the destination keeps the replay window of each instance.
+func TestValidatorRecoversThroughARelayAfterManyRestarts(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{49, 49, 2}})
+	h := s.Hosts[0]
+	s.Cut(s.Hosts[:1], s.Hosts[1:2])
+	for range 10 {
+		h.Kill()
+		h.Start()
+		s.WaitWithin(finalityDeadline, "end of the first query", func() bool { return !h.HasRole(peers.RoleSyncing) })
+	}
+	s.requireSteadyFinality()
+}
+
 // The restored validator is behind by more than an envelope's lifetime.
 func TestRestoredValidatorRecoversThroughARelay(t *testing.T) {
 	s := startScript(t, Config{Stakes: []uint64{49, 49, 2}})

@@ -4,8 +4,12 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/testing/knownissue"
+	"marlowe.example/marrow/types"
 )
+
+const largeValidatorIssue = "A validator with a third of the stake can wait after a restart."
 
 func TestPlainRestartOfALargeValidatorNeedsNoMissingValidator(t *testing.T) {
 	t.Parallel()
@@ -38,17 +42,119 @@ func TestFormerHostOfAQuorumDoesNotFinalizeAlone(t *testing.T) {
 	s.CheckConvergence()
 }
 
-// The remaining peer's proofs equal those of a run in which a second host of the key has signed.
-func TestLargeValidatorThatMissedViewsFinalizesWithoutAMissingValidator(t *testing.T) {
-	knownissue.ExpectFailure(t, "A validator with a third of the stake can wait after a restart.", "no finality within", func(t *testing.T) {
-		s := startScript(t, Config{Stakes: EqualStakes(3)})
+// The validator gets no message, as in TestFormerHostOfAQuorumDoesNotFinalizeAlone.
+func TestRestartedValidatorThatIsAQuorumFinalizesAlone(t *testing.T) {
+	knownissue.ExpectFailure(t, largeValidatorIssue, "no finality within", func(t *testing.T) {
+		s := startScript(t, Config{Stakes: []uint64{70, 20, 10}})
+		s.Isolate(s.Hosts[0])
 		s.Hosts[0].Kill()
-		s.WaitForBlocks(3, s.Hosts[1:]...)
-		s.Hosts[2].Kill()
-		s.RunFor(Slot)
 		s.Hosts[0].Start()
 		s.requireFinalityWithin(finalityDeadline)
 	})
+}
+
+// restartAfterMissedViews calls duringOutage while validator 0 of three is down, and starts it once validator 2 is down.
+func (s *Script) restartAfterMissedViews(duringOutage func()) {
+	s.t.Helper()
+	s.Hosts[0].Kill()
+	s.WaitForBlocks(3, s.Hosts[1:]...)
+	duringOutage()
+	s.Hosts[2].Kill()
+	s.RunFor(Slot)
+	s.Hosts[0].Start()
+	s.requireFinalityWithin(finalityDeadline)
+}
+
+func (s *Script) restartAndRecover(h *Host) {
+	s.t.Helper()
+	h.Kill()
+	h.Start()
+	s.WaitForRole(peers.RoleActive, h)
+}
+
+func TestLargeValidatorThatMissedViewsFinalizesWithoutAMissingValidator(t *testing.T) {
+	startScript(t, Config{Stakes: EqualStakes(3)}).restartAfterMissedViews(func() {})
+}
+
+// The replier does not know which queries its earlier process has answered.
+func TestLargeValidatorThatMissedViewsFinalizesBesideARestartedReplier(t *testing.T) {
+	knownissue.ExpectFailure(t, largeValidatorIssue, "no finality within", func(t *testing.T) {
+		s := startScript(t, Config{Stakes: EqualStakes(3)})
+		s.restartAfterMissedViews(func() { s.restartAndRecover(s.Hosts[1]) })
+	})
+}
+
+// stopBeforeEraEnd kills validator 0 after its last vote for the block with operation, which validator 2 then finalizes.
+func (s *Script) stopBeforeEraEnd(operation *types.Operation) {
+	s.t.Helper()
+	finality := s.WaitForProof(s.proposeEraEnd(operation).View, StepCertificateF)
+	s.Hosts[0].Pause()
+	s.Deliver(s.Hosts[0], wire.KindAnnouncement, finality, s.Hosts[2])
+	s.Hosts[0].Kill()
+	s.RunFor(Slot)
+}
+
+func TestLargeValidatorThatMissedTheEndOfAnEraFinalizesWithoutAMissingValidator(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{40, 30, 30}})
+	s.Hosts[1].Kill()
+	s.stopBeforeEraEnd(&types.Operation{Kind: types.OperationDeposit, Amount: 1})
+	s.Hosts[0].Start()
+	s.requireFinalityWithin(finalityDeadline)
+}
+
+// requireWaitOnFormerHost finalizes blocks that only second and validator 2 of three hold, and returns to the key's first host.
+func (s *Script) requireWaitOnFormerHost(second *Host) {
+	s.t.Helper()
+	former := s.Hosts[0]
+	heal := s.Isolate(former, s.Hosts[1])
+	s.WaitForBlocks(3, second)
+	second.Kill()
+	for range 2 {
+		former.Kill()
+		former.Start()
+		s.requireNoSignatureFor(10*Slot, former)
+	}
+	heal()
+	s.CheckConvergence()
+}
+
+func TestFormerHostWaitsBesideAReplierThatHasAnsweredTheOtherHost(t *testing.T) {
+	for name, restartCount := range map[string]int{"same process": 0, "restarted replier": 1} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t, Config{Stakes: EqualStakes(3)})
+			s.Hosts[0].Kill()
+			s.WaitForBlocks(3, s.Hosts[1:]...)
+			second := s.AddHost(0)
+			s.restoreAndRecover(second, s.Hosts[0].TakeBackup())
+			for range restartCount {
+				s.restartAndRecover(s.Hosts[1])
+			}
+			s.requireWaitOnFormerHost(second)
+		})
+	}
+}
+
+// Validator 1 is cut off while the second host recovers, in an era in which validators 0 and 1 are no quorum.
+func TestFormerHostWaitsBesideRepliersThatWereNoQuorumInAMissedEra(t *testing.T) {
+	for name, stakes := range map[string][]uint64{"first era": {1000, 1000, 1100}, "intermediate era": {1000, 1000, 1000}} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t, Config{Stakes: stakes})
+			changeStake := func(kind types.OperationKind) {
+				era := s.Registry().Set.Era()
+				s.SubmitOperation(2, &types.Operation{Kind: kind, Node: 2, Amount: 100})
+				s.WaitForView(types.FirstView(era+1)+1, s.Hosts[1:3]...)
+			}
+			if s.Hosts[0].Kill(); name == "intermediate era" {
+				changeStake(types.OperationDeposit)
+			}
+			second := s.AddHost(0)
+			heal := s.Isolate(s.Hosts[1])
+			s.restoreAndRecover(second, s.Hosts[0].TakeBackup())
+			heal()
+			changeStake(types.OperationWithdraw)
+			s.requireWaitOnFormerHost(second)
+		})
+	}
 }
 
 // Validators 2 and 3 complete their first queries, and validator 0 needs their current state.

@@ -37,7 +37,13 @@ func (s *Script) rollBackAfter(h *Host, action func()) {
 // waitForEraEndingProposal adds amount to the deposit of validator 0.
 func (s *Script) waitForEraEndingProposal(amount uint64) *protocol.Proposal {
 	s.t.Helper()
-	s.SubmitOperation(0, &types.Operation{Kind: types.OperationDeposit, Amount: amount})
+	return s.proposeEraEnd(&types.Operation{Kind: types.OperationDeposit, Amount: amount})
+}
+
+// proposeEraEnd submits member 0's operation, which must end the era, and returns the proposal of its block.
+func (s *Script) proposeEraEnd(operation *types.Operation) *protocol.Proposal {
+	s.t.Helper()
+	s.SubmitOperation(0, operation)
 	getLatest := func() *protocol.Proposal { return s.signatures.proposals[len(s.signatures.proposals)-1] }
 	s.WaitWithin(stepTimeout, "era-ending proposal", func() bool { return getLatest().Header.EndsEra })
 	return getLatest()

@@ -4,8 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/peers"
-	"marlowe.example/marrow/internal/testing/knownissue"
+	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
 
@@ -31,19 +32,51 @@ func TestOnlyNodesWithoutAQuorumAcceptSyncSources(t *testing.T) {
 	s.WaitWithin(finalityDeadline, "end of the need for sync sources", func() bool { return !needsSyncSources() })
 }
 
-// The process with the replaced key becomes an observer, and deletes its digest.
+// installNewTransportKey makes later processes of validator 0 use a new key, and returns the operation that registers it.
+func (s *Script) installNewTransportKey() *types.Operation {
+	newKey := s.DeriveKey("replacement", 0)
+	s.TransportKeys = slices.Concat([]*types.PrivateKey{newKey}, s.TransportKeys[1:])
+	return &types.Operation{Kind: types.OperationReplaceTransportKey, TransportKey: newKey.PublicKey()}
+}
+
 func TestLargeValidatorWithANewTransportKeyFinalizesWithoutAMissingValidator(t *testing.T) {
-	knownissue.ExpectFailure(t, "A new transport key counts as a reboot.", "no finality within", func(t *testing.T) {
-		s := startScript(t, Config{Stakes: []uint64{40, 30, 30}})
-		s.Hosts[1].Kill()
-		newKey := s.DeriveKey("replacement", 0)
-		s.SubmitOperation(0, &types.Operation{Kind: types.OperationReplaceTransportKey, TransportKey: newKey.PublicKey()})
-		s.WaitForRole(peers.RoleObserver, s.Hosts[0])
-		s.RunFor(Slot)
-		s.Hosts[0].Kill()
-		s.TransportKeys = slices.Concat([]*types.PrivateKey{newKey}, s.TransportKeys[1:])
-		s.RunFor(Slot)
-		s.Hosts[0].Start()
-		s.requireFinalityWithin(finalityDeadline)
-	})
+	s := startScript(t, Config{Stakes: []uint64{40, 30, 30}})
+	s.Hosts[1].Kill()
+	s.SubmitOperation(0, s.installNewTransportKey())
+	s.WaitForRole(peers.RoleObserver, s.Hosts[0])
+	s.RunFor(Slot)
+	s.Hosts[0].Kill()
+	s.RunFor(Slot)
+	s.Hosts[0].Start()
+	s.requireFinalityWithin(finalityDeadline)
+}
+
+func TestLargeValidatorThatStopsBeforeItsNewTransportKeyIsFinalKeepsItsDigest(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{40, 30, 30}})
+	s.Hosts[1].Kill()
+	s.stopBeforeEraEnd(s.installNewTransportKey())
+	s.Hosts[0].Start()
+	s.requireFinalityWithin(finalityDeadline)
+}
+
+// The process with the replaced key follows the blocks of the second host, so its tip shows no missed view.
+func TestFormerHostWithAReplacedTransportKeyDoesNotRelyOnItsDigest(t *testing.T) {
+	for name, receivesQueries := range map[string]bool{"stores later proofs": true, "stores only blocks": false} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t, Config{Stakes: []uint64{40, 30, 30}})
+			former := s.Hosts[0]
+			s.SubmitOperation(0, s.installNewTransportKey())
+			s.WaitForRole(peers.RoleObserver, former)
+			s.Drop(func(m *Message) bool { return m.To == former && m.Kind == wire.KindQuery })
+			second := s.AddHost(0)
+			former.Pause()
+			s.restoreAndRecover(second, former.TakeBackup())
+			former.Resume()
+			s.WaitForBlocks(3, s.Hosts...)
+			if receivesQueries {
+				s.Deliver(s.Hosts[1], wire.KindQuery, &protocol.Query{Nonce: 1}, former)
+			}
+			s.requireWaitOnFormerHost(second)
+		})
+	}
 }

@@ -1,0 +1,36 @@
+package trust
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"marlowe.example/marrow/internal/storage/recordlog"
+)
+
+// ownHeightSuffix names the file with the genesis hash and the height of the last checkpoint that the node
+// itself has written. The checkpoint alone shows no rollback, since an operator can give a later one to an intact node.
+const ownHeightSuffix = ".own-height"
+
+var ownHeightFormat = recordlog.Format{Name: "own-checkpoint-height", Version: 1}
+
+// writeOwnHeight makes the tip durable first, so that a power loss cannot leave an intact disk below height.
+func (k *Keeper) writeOwnHeight(height uint64) error {
+	if err := k.headers.Sync(); err != nil {
+		return err
+	}
+	payload := binary.BigEndian.AppendUint64(bytes.Clone(k.ctx.GenesisHash[:]), height)
+	return recordlog.WriteFile(k.file.FS, k.file.Path+ownHeightSuffix, ownHeightFormat, payload)
+}
+
+// ReadOwnHeight returns a height that the data directory has had durably, or zero if the file is missing or unreadable.
+func (k *Keeper) ReadOwnHeight() uint64 {
+	if k.file.FS == nil {
+		return 0
+	}
+	payload, err := recordlog.ReadFile(k.file.FS, k.file.Path+ownHeightSuffix, ownHeightFormat)
+	height, hasGenesisHash := bytes.CutPrefix(payload, k.ctx.GenesisHash[:])
+	if err != nil || !hasGenesisHash || len(height) != binary.Size(uint64(0)) {
+		return 0
+	}
+	return binary.BigEndian.Uint64(height)
+}
