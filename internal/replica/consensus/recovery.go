@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -30,6 +31,24 @@ func (e *Engine) buildRecoveryInput() recovery.Input {
 		Pairs:             e.pairs,
 		MustYield:         e.storage.isHung() && e.Peers.HasReadyStandby(),
 	}
+}
+
+// findNextSet returns recovery.Input.NextSet. If the era has ended, the block of the highest permit is its last one.
+// A key with current state has signed nothing later, but the digestCheck needs the replies of a quorum of that era.
+func (e *Engine) findNextSet(in recovery.Input) *types.ValidatorSet {
+	highest := cmp.Or(e.status.Content().Permitted, e.status.Content().Certified)
+	if highest == nil || !highest.Header.EndsEra || !in.IsValidator {
+		return nil
+	}
+	set := e.Chain.Registry().Set // The block may be the tip already.
+	if _, result := e.Chain.FindUnfinalized(highest.Header.Hash()); result != nil {
+		set = result.Registry.Set
+	}
+	own := set.Find(in.Self)
+	if own == nil || (in.IsCurrent && (e.storage.digestCheck == nil || !set.ReachesThird(own.Stake))) {
+		return nil
+	}
+	return set
 }
 
 // listRegisteredPairs returns the validators of the tip's set that may run on two hosts.
@@ -103,6 +122,7 @@ func (e *Engine) advanceRecovery() {
 	in := e.buildRecoveryInput()
 	if in.Role != peers.RoleActive {
 		in.StoredHeight, in.ProvenHeight, in.ClaimedHeight = e.storage.getStoredHeight(), e.getProvenHeight(), e.Peers.FindMaxHeight()
+		in.NextSet = e.findNextSet(in)
 	}
 	e.storage.answerDeferredQueries()
 	actions := e.recovery.Advance(in)

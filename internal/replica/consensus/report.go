@@ -121,6 +121,9 @@ func (e *Engine) describeQuery(q *recovery.Progress, missing []types.NodeID) str
 	case q.Set.IsQuorum(stake):
 		return "recovery waits a few seconds for peers that have later blocks"
 	}
+	if q.Set.Era() > e.turn.Set.Era() {
+		requirement += fmt.Sprintf(" in era %d, which may have begun", q.Set.Era())
+	}
 	return fmt.Sprintf("recovery needs replies from %s; %d of %d validators with %s of the stake count, and %d more wait for blocks to sync; largest missing: %v",
 		requirement, q.Counted.Count(), len(q.Set.Validators()), formatShare(stake, q.Set), q.Pending.Count(), missing[:min(len(missing), maxNamedValidators)])
 }

@@ -13,11 +13,8 @@ const ownHeightSuffix = ".own-height"
 
 var ownHeightFormat = recordlog.Format{Name: "own-checkpoint-height", Version: 1}
 
-// writeOwnHeight makes the tip durable first, so that a power loss cannot leave an intact disk below height.
+// writeOwnHeight takes the height of a published block, whose finality the chain has fsynced.
 func (k *Keeper) writeOwnHeight(height uint64) error {
-	if err := k.headers.Sync(); err != nil {
-		return err
-	}
 	payload := binary.BigEndian.AppendUint64(bytes.Clone(k.ctx.GenesisHash[:]), height)
 	return recordlog.WriteFile(k.file.FS, k.file.Path+ownHeightSuffix, ownHeightFormat, payload)
 }

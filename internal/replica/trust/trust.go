@@ -25,8 +25,6 @@ type Chain interface {
 // Headers are the node's stored headers.
 type Headers interface {
 	ReadHeader(height uint64) (*types.Header, error)
-	// Sync makes the finalized tip durable.
-	Sync() error
 }
 
 // Checkpoint is a finalized block with a HistoryRoot, and what follows it.

@@ -44,7 +44,10 @@ func (s *Script) waitForEraEndingProposal(amount uint64) *protocol.Proposal {
 func (s *Script) proposeEraEnd(operation *types.Operation) *protocol.Proposal {
 	s.t.Helper()
 	s.SubmitOperation(0, operation)
-	getLatest := func() *protocol.Proposal { return s.signatures.proposals[len(s.signatures.proposals)-1] }
-	s.WaitWithin(stepTimeout, "era-ending proposal", func() bool { return getLatest().Header.EndsEra })
-	return getLatest()
+	s.WaitWithin(stepTimeout, "era-ending proposal", func() bool { return s.getLatestProposal().Header.EndsEra })
+	return s.getLatestProposal()
+}
+
+func (s *Script) getLatestProposal() *protocol.Proposal {
+	return s.signatures.proposals[len(s.signatures.proposals)-1]
 }

@@ -10,9 +10,42 @@ import (
 // state. That exceeds the mesh's longest backoff, which does not depend on the slot.
 const inboundDialWait = 1500 * time.Millisecond
 
-// isComplete applies rule 12 to the given repliers. No number of repliers short of all can replace
-// current state: those that were restored, and intact ones that lag, reply alike.
+// eraRule has the parameters of rule 12 in one era.
+type eraRule struct {
+	set *types.ValidatorSet
+	// needsCurrentMajority replaces the third of rule 12 by half (rule 14).
+	needsCurrentMajority bool
+}
+
+// newEraRule returns the zero value for a nil set.
+func newEraRule(in Input, set *types.ValidatorSet) eraRule {
+	return eraRule{set, set != nil && in.Pairs.Has(in.Self) && set.ReachesThird(set.SumStake(in.Pairs))}
+}
+
+// isComplete applies rule 12 to the given repliers. Repliers that lack the finalizing certificate of
+// an era's last block say nothing about the next era, unless they also satisfy the rule under its set.
 func (q *query) isComplete(repliers types.Bitmap) bool {
+	return q.isCompleteInEra(repliers) && (q.nextEra.set == nil || q.copyForNextEra().isCompleteInEra(repliers))
+}
+
+// copyForNextEra returns a read-only copy of q that evaluates its replies under the next era's set.
+func (q *query) copyForNextEra() *query {
+	next := *q
+	next.eraRule, next.nextEra = q.nextEra, eraRule{}
+	return &next
+}
+
+// selectDecidingEra returns q, or its copy for the next era once that alone decides whether q is complete.
+func (q *query) selectDecidingEra() *query {
+	if q.nextEra.set != nil && q.isCompleteInEra(q.counted) {
+		return q.copyForNextEra()
+	}
+	return q
+}
+
+// isCompleteInEra applies rule 12 under q.set. No number of repliers short of all can replace
+// current state: those that were restored, and intact ones that lag, reply alike.
+func (q *query) isCompleteInEra(repliers types.Bitmap) bool {
 	set := q.set
 	return set.IsQuorum(set.SumStake(repliers)) && (q.hasCurrentStake(repliers) || q.hasAllValidators(repliers))
 }
@@ -27,12 +60,14 @@ func (q *query) hasCurrentStake(repliers types.Bitmap) bool {
 }
 
 func (q *query) hasAllValidators(repliers types.Bitmap) bool {
+	repliers = repliers.Intersect(q.set.Indexes())
 	return repliers.Count() == len(q.set.Validators())
 }
 
 // recordInput runs before each decision.
 func (q *query) recordInput(in Input) {
-	hasOtherReplier := q.counted.Subtract(types.NewBitmap(in.Self)).Count() > 0
+	q.nextEra = newEraRule(in, in.NextSet)
+	hasOtherReplier := q.counted.Intersect(q.set.Indexes()).Subtract(types.NewBitmap(in.Self)).Count() > 0
 	if in.IsValidator && in.IsCurrent && (!in.NeedsOtherReplier || hasOtherReplier) {
 		q.current.Add(in.Self)
 	} else if q.current.Has(in.Self) {
@@ -50,7 +85,7 @@ func (r *Recovery) canEndQuery(in Input) bool {
 	if !q.isComplete(q.counted) || in.Status.GetHeight() < max(in.StoredHeight, q.provenHeight) {
 		return false
 	}
-	return q.hasCurrentStake(q.counted) || !r.awaitsLaterValidators(in)
+	return (q.hasCurrentStake(q.counted) && q.selectDecidingEra().hasCurrentStake(q.counted)) || !r.awaitsLaterValidators(in)
 }
 
 // awaitsLaterValidators delays a first query in which all validators of the era may have been restored.

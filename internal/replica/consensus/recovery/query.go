@@ -20,9 +20,11 @@ type answeredInstance struct {
 
 // query is one nonce and its replies (rule 11).
 type query struct {
+	eraRule
+	// nextEra is that of Input.NextSet.
+	nextEra   eraRule
 	nonce     protocol.Nonce
 	payload   []byte
-	set       *types.ValidatorSet
 	startedAt time.Duration
 	isSecond  bool
 	// minDuration grows with each repetition under rule 13.3, so that a fast replier
@@ -46,8 +48,6 @@ type query struct {
 	pending, counted, uncounted types.Bitmap
 	current, duplicates         types.Bitmap
 
-	// needsCurrentMajority replaces the third of rule 12 by half (rule 14).
-	needsCurrentMajority bool
 	// provenHeight is Input.ProvenHeight until replies with current state complete the query. It
 	// then stays fixed, so that a network that keeps finalizing cannot starve a slow process.
 	provenHeight        uint64
@@ -58,6 +58,21 @@ func (q *query) hasReplied(node types.NodeID) bool {
 	return q.counted.Has(node) || q.uncounted.Has(node)
 }
 
+// listValidators returns those whose replies can count.
+func (q *query) listValidators() []types.Validator {
+	validators := q.set.Validators()
+	if next := q.nextEra.set; next != nil {
+		for index := range next.Indexes().Subtract(q.set.Indexes()).All() {
+			validators = append(slices.Clip(validators), *next.Find(index))
+		}
+	}
+	return validators
+}
+
+func (q *query) hasValidator(node types.NodeID) bool {
+	return q.set.Find(node) != nil || (q.nextEra.set != nil && q.nextEra.set.Find(node) != nil)
+}
+
 func (r *Recovery) startQuery(in Input) {
 	message := &protocol.Query{Nonce: protocol.Nonce(r.random.Uint64() | 1)}
 	if in.Role == peers.RoleRecovering {
@@ -65,9 +80,8 @@ func (r *Recovery) startQuery(in Input) {
 	}
 	r.query = &query{
 		nonce: message.Nonce, payload: codec.Encode(message), isSecond: message.Status != nil,
-		set: in.Turn.Set, startedAt: in.Now, sample: r.drawSample(in), widening: widening{progressAt: in.Now},
+		eraRule: newEraRule(in, in.Turn.Set), startedAt: in.Now, sample: r.drawSample(in), widening: widening{progressAt: in.Now},
 		earlierInstances: maps.Clone(r.answeredInstances), resendAt: map[wire.Peer]time.Duration{},
-		needsCurrentMajority: in.Pairs.Has(in.Self) && in.Turn.Set.ReachesThird(in.Turn.Set.SumStake(in.Pairs)),
 	}
 	if in.IsValidator {
 		r.query.counted.Add(in.Self)
@@ -88,9 +102,10 @@ func (r *Recovery) listRecipients(in Input) (recipients []wire.Peer, unreachable
 	q.sendAt = in.Now + r.tuning.SendInterval
 	r.endSampling(in)
 	r.updateWidening(in)
-	needsCurrentState := !q.hasCurrentStake(q.counted) && !q.hasAllValidators(q.counted)
+	deciding := q.selectDecidingEra()
+	needsCurrentState := !deciding.hasCurrentStake(q.counted) && !deciding.hasAllValidators(q.counted)
 	awaitsConfirmation := needsCurrentState && q.set.IsQuorum(q.set.SumStake(q.counted))
-	for _, validator := range q.set.Validators() {
+	for _, validator := range q.listValidators() {
 		if q.sample != nil && !slices.Contains(q.sample, validator.Index) {
 			continue
 		}
@@ -150,7 +165,7 @@ func (r *Recovery) getRecheckDelay() time.Duration {
 func (r *Recovery) HandleReply(sender wire.Peer, reply *protocol.QueryReply) bool {
 	node, q := sender.Node, r.query
 	r.answeredInstances[node] = answeredInstance{id: sender.Instance, isCurrent: reply.IsCurrent}
-	if !r.isAnswer(reply.Nonce) || q.set.Find(node) == nil || q.pending.Has(node) || (q.hasReplied(node) && !reply.IsActive && !reply.IsCurrent) {
+	if !r.isAnswer(reply.Nonce) || !q.hasValidator(node) || q.pending.Has(node) || (q.hasReplied(node) && !reply.IsActive && !reply.IsCurrent) {
 		return false
 	}
 	q.pending.Add(node)
@@ -211,8 +226,9 @@ func (r *Recovery) GetProgress() *Progress {
 	if q == nil {
 		return nil
 	}
+	q = q.selectDecidingEra()
 	return &Progress{
-		Set: q.set, Counted: q.counted, Pending: q.pending, Current: q.current.Intersect(q.counted),
+		Set: q.set, Counted: q.counted.Intersect(q.set.Indexes()), Pending: q.pending, Current: q.current.Intersect(q.counted),
 		NeedsCurrentMajority: q.needsCurrentMajority, HasDuplicates: len(q.duplicates) > 0,
 		LacksCurrentState: q.set.IsQuorum(q.set.SumStake(q.counted)) && !q.isComplete(q.counted),
 	}

@@ -43,6 +43,8 @@ type Input struct {
 	NeedsOtherReplier bool
 	Turn              schedule.Turn
 	Status            *verified.Status
+	// NextSet, unless nil, is that of an era that may have begun, and in which the key may have signed.
+	NextSet *types.ValidatorSet
 	// MustYield says that the process cannot sign, and that another instance of its key could.
 	MustYield bool
 	// Pairs are the validators that have registered several addresses.

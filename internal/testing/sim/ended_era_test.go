@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+// planHomeRestore takes a backup of h with its checkpoint, and returns a function that restores it and reboots h.
+func planHomeRestore(h *Host) (restore func()) {
+	backup, home := h.TakeBackup(), cloneSynced(h.home)
+	return func() {
+		h.CutPower()
+		h.Restore(backup)
+		h.home = cloneSynced(home)
+		h.Start()
+	}
+}
+
+// isolateBeforeEraEnd cuts off validator 0 after its last vote for the block with operation, which the others then finalize.
+func (s *Script) isolateBeforeEraEnd(operation *types.Operation) (heal func()) {
+	s.t.Helper()
+	view, lagging := s.proposeEraEnd(operation).View, s.Hosts[0]
+	undo := s.DropFinalizingVotes()
+	finality := s.WaitForProof(view, StepCertificateF)
+	heal = s.Isolate(lagging)
+	s.Deliver(s.Hosts[1], wire.KindAnnouncement, finality, s.Hosts[2:]...)
+	undo()
+	if s.WaitForBlocks(4, s.Hosts[1:]...); lagging.View().Era() != view.Era() {
+		s.t.Fatalf("%v is in view %d, expected era %d", lagging, lagging.View(), view.Era())
+	}
+	return heal
+}
+
+// Validator 0 has current state with over a third of the ended era, and is in no certificate of the next one.
+func TestRestoredValidatorDoesNotRecoverInAnEndedEra(t *testing.T) {
+	for withdrawal, stakes := range map[uint64][]uint64{300: {3400, 3100, 3500}, 3600: {5200, 1600, 1600, 1600}} {
+		t.Run(fmt.Sprint(stakes), func(t *testing.T) {
+			s := startScript(t, Config{Stakes: stakes})
+			restored := s.Hosts[2]
+			restore := planHomeRestore(restored)
+			heal := s.isolateBeforeEraEnd(&types.Operation{Kind: types.OperationWithdraw, Amount: withdrawal})
+			healIntact := s.Isolate(s.Hosts[0], restored)
+			restore()
+			heal()
+			s.requireNoSignatureFor(20*Slot, restored)
+			s.requireWaitingReason(restored, "era 1")
+			s.requireWaitingReason(restored, "largest missing: [1")
+			healIntact()
+			s.requireFinalityWithin(finalityDeadline)
+			s.CheckConvergence()
+		})
+	}
+}
+
+// The restarted validator is needed to finalize the era's last block, and the joining one for a quorum of the next era.
+func TestRecoveryBeforeAnEraEndCountsTheRepliesOfJoiningValidators(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{2000, 2400, 2400, 3200}})
+	s.Hosts[3].CutPower()
+	joining := s.AddHost(s.registerValidator(0, 1000))
+	joining.Start()
+	s.WaitWithin(stepTimeout, "era-ending proposal", func() bool { return s.getLatestProposal().Header.EndsEra })
+	undo := s.DropFinalizingVotes()
+	s.RunFor(Slot)
+	rebootHosts(s.Hosts[:1])
+	undo()
+	if s.Registry().Set.Find(joining.Node) != nil {
+		t.Fatal("the era has ended before the reboot")
+	}
+	s.WaitWithin(Slot, "end of the first query", func() bool { return s.Hosts[0].HasRole(peers.RoleRecovering) })
+	s.requireSteadyFinality()
+}
