@@ -10,7 +10,6 @@ import (
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/wire"
-	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
 )
 
@@ -150,17 +149,35 @@ func TestVotesBeyondTheQuotasConvict(t *testing.T) {
 }
 
 func TestRestartKeepsTheCheckOfVotesBeyondTheQuotas(t *testing.T) {
-	knownissue.ExpectFailure(t, "Late or refused votes can miss the payout", "the penalties are for \\[\\]", func(t *testing.T) {
-		c := newCluster(t, 16)
-		for id, source := range map[int]uint64{0: 5000, 14: 5001} {
-			c.floodNode(id, 15, "test")
-			c.runForSlots(2)
-			c.requireStatus(StatusQuotaExceeded, id, c.signVote(source, 6000, 15))
-			c.simulatePowerLoss(types.NodeID(id))
+	c := newCluster(t, 16)
+	for index, id := range []int{0, 14} {
+		c.floodNode(id, 15, "test")
+		c.runForSlots(2)
+		c.requireStatus(StatusQuotaExceeded, id, c.signVote(5000+uint64(index), 6000, 15))
+		c.simulatePowerLoss(types.NodeID(id))
+	}
+	c.runViews(12)
+	c.requirePenalties(15)
+}
+
+func TestCheckLogKeepsOnlyRunningChecks(t *testing.T) {
+	c := newCluster(t, 4)
+	c.floodNode(0, 2, "test")
+	c.floodNode(0, 3, "test")
+	c.runForSlots(2)
+	for index, key := range []types.NodeID{2, 3, 2} {
+		c.requireStatus(StatusQuotaExceeded, 0, c.signVote(5000+uint64(index), 6000+uint64(index), key))
+	}
+	for _, step := range []struct {
+		offender            types.NodeID
+		expectedRecordCount int
+	}{{2, 1}, {3, 0}} {
+		c.nodes[0].ObserveEvidence([]types.Evidence{c.SignDoubleVote(1000, step.offender)})
+		c.runViews(4)
+		if c.simulatePowerLoss(0); c.nodes[0].checkLog.recordCount != step.expectedRecordCount {
+			t.Fatalf("recordCount is %d after the penalty of key %d, expected %d", c.nodes[0].checkLog.recordCount, step.offender, step.expectedRecordCount)
 		}
-		c.runViews(12)
-		c.requirePenalties(15)
-	})
+	}
 }
 
 func TestManyVotesOfOnePeerAreAllChecked(t *testing.T) {

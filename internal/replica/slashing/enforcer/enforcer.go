@@ -47,8 +47,9 @@ type Enforcer struct {
 	peers Peers
 	store voteindex.VoteSource
 	// slasher belongs to LaneSlasher, and pending is its latest durable result.
-	slasher *voteindex.Slasher
-	pending *voteindex.Pending
+	slasher  *voteindex.Slasher
+	pending  *voteindex.Pending
+	checkLog *checkLog
 	// registry is that of the finalized tip.
 	registry *ledger.Registry
 
@@ -80,18 +81,25 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, peers Peers, store vot
 	if err != nil {
 		return nil, errors.Join(err, opened.Close())
 	}
+	checks, err := openCheckLog(fs, directory)
+	if err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
 	e := &Enforcer{
-		ctx: ctx, peers: peers, store: store, slasher: opened, pending: new(voteindex.Pending), registry: registry,
+		ctx: ctx, peers: peers, store: store, slasher: opened, checkLog: checks, pending: new(voteindex.Pending), registry: registry,
 		deferredCounts: map[types.NodeID]int{}, unregisteredVotes: map[types.NodeID][]types.Aggregate{},
 		inboxes:       newInboxes(),
-		voteChecks:    voteChecks{recent: map[sender][]waitingVotes{}},
+		voteChecks:    voteChecks{recent: map[sender][]waitingVotes{}, isEnded: map[*loggedCheck]bool{}},
 		evidenceRelay: evidenceRelay{holdings: map[types.NodeID]*holding{}},
 		strayRelay:    strayRelay{forwarded: map[bls.Signature]bool{}, relayed: map[types.NodeID][]types.Aggregate{}},
 	}
 	e.forwardTimer = loop.NewTrigger(ctx, e.forwardPending)
 	e.setPending(pending)
 	for _, votes := range opened.ListStrayVotes(math.MaxInt) {
-		e.scheduleVoteCheck(sender{client: "stored"}, &votes, true)
+		e.scheduleVoteCheck(sender{client: "stored"}, &votes, nil)
+	}
+	for _, check := range checks.running {
+		e.scheduleVoteCheck(check.sender, &check.votes, check)
 	}
 	loop.Serve(ctx, wire.KindVoteCheckRequest, e.serveVoteCheck)
 	loop.Handle(ctx, wire.KindEvidence, e.handleEvidence)
@@ -118,7 +126,7 @@ func (e *Enforcer) Votes() *voteindex.Log { return e.slasher.Votes() }
 func (e *Enforcer) Pending() *voteindex.Pending { return e.pending }
 
 // Close closes the files. The loop and its lanes must have stopped.
-func (e *Enforcer) Close() error { return e.slasher.Close() }
+func (e *Enforcer) Close() error { return errors.Join(e.slasher.Close(), e.checkLog.file.Close()) }
 
 // runSlasher runs work on LaneSlasher, adopts what is then pending, and calls
 // done unless nil.
@@ -189,6 +197,7 @@ func (e *Enforcer) HandleTick() {
 	if e.spreadOverdueEvidence(isDetached); isDetached {
 		e.spreadStrayVotes()
 	}
+	e.removeEndedChecks()
 	e.indexStoredBlocks()
 }
 

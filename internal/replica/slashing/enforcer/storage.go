@@ -14,6 +14,8 @@ type storageResult struct {
 	needsVoteCheck bool
 	// isQueued tells that the vote waits for a block.
 	isQueued bool
+	// logged is set if the vote needs a check, and is not queued.
+	logged *loggedCheck
 	// claims conflict with the vote.
 	claims []voteindex.Claim
 }
@@ -34,11 +36,17 @@ func (e *Enforcer) storeSubmissions(submissions []*submission, done func()) {
 			if results[index], err = storeSubmission(s, submitted); err != nil {
 				return err
 			}
+			if result := &results[index]; result.needsVoteCheck && !result.isQueued {
+				result.logged = &loggedCheck{submitted.sender, *submitted.votes}
+				if err := e.checkLog.appendCheck(result.logged); err != nil {
+					return err
+				}
+			}
 			if submitted.votes != nil && !submitted.isSought {
 				results[index].claims = e.voteCheckServer.claims.ListConflicts(submitted.votes)
 			}
 		}
-		return s.Sync()
+		return errors.Join(s.Sync(), e.checkLog.file.Sync())
 	}, func() {
 		for index, submitted := range submissions {
 			e.finishStoring(submitted, results[index])
@@ -103,7 +111,9 @@ func (e *Enforcer) finishStoring(submitted *submission, result storageResult) {
 	}
 	isBusy := result.needsVoteCheck && (waitingCount >= maxQueuedPerSender || (!result.isQueued && unsent.Len() >= maxUnsentVotes))
 	if result.needsVoteCheck && !isBusy {
-		e.scheduleVoteCheck(submitted.sender, submitted.votes, result.isQueued)
+		e.scheduleVoteCheck(submitted.sender, submitted.votes, result.logged)
+	} else {
+		e.endVoteCheck(result.logged)
 	}
 	if submitted.votes != nil && !result.isRefused {
 		e.known.addVotes(submitted.votes)

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/fairqueue"
@@ -23,8 +24,8 @@ const (
 	maxSentVotesPerBlock  = 32 << 10
 	maxVotesPerCheck      = 256
 	voteCheckTimeoutSlots = 4
-	// No block will record a vote beyond the quotas, so its check ends after unqueuedCheckBlocks.
-	// It is not started while maxUnsentVotes wait for their turn.
+	// No block will record a vote beyond the quotas, so its check ends after unqueuedCheckBlocks, and as many
+	// slots, since a sync passes blocks faster. It is not started while maxUnsentVotes wait for their turn.
 	unqueuedCheckBlocks = 256
 	maxUnsentVotes      = 4 * maxQueuedPerSender
 )
@@ -47,6 +48,8 @@ type checkedVotes struct {
 	isQueued bool
 	// isCopy marks a peer's copy that is not queued. Once overdue, it is forwarded from memory.
 	isCopy bool
+	// logged is nil exactly if the votes are queued.
+	logged *loggedCheck
 }
 
 type waitingVotes struct {
@@ -57,6 +60,7 @@ type waitingVotes struct {
 type overdueVotes struct {
 	checkedVotes
 	sequence, sentHeight uint64
+	sentAt               time.Duration
 }
 
 // checkCursor is one instance's progress through the overdue votes.
@@ -73,18 +77,34 @@ type voteChecks struct {
 	overdue      []overdueVotes
 	lastSequence uint64
 	cursors      map[wire.Peer]*checkCursor
+	// isEnded has the checks that the checkLog still counts as running.
+	isEnded map[*loggedCheck]bool
 }
 
-// scheduleVoteCheck takes a stored stray vote that from has shown.
-func (e *Enforcer) scheduleVoteCheck(from sender, votes *types.Aggregate, isQueued bool) {
-	c := &e.voteChecks
+// scheduleVoteCheck takes a stored stray vote that from has shown. logged is nil if it waits for a block.
+func (e *Enforcer) scheduleVoteCheck(from sender, votes *types.Aggregate, logged *loggedCheck) {
+	c, isQueued := &e.voteChecks, logged == nil
 	switch hasBacklog := len(e.pending.StrayVotes) > types.MaxStrayVotesPerBlock; {
 	case from.client != "" && (!isQueued || hasBacklog):
 		// No block will record the vote soon, so its check starts after the next one.
-		c.unsent.Push(from, checkedVotes{*votes, isQueued, false})
+		c.unsent.Push(from, checkedVotes{*votes, isQueued, false, logged})
 	default:
 		// This includes a copy beyond the quotas, which its sender forwards to the leaders.
-		c.recent[from] = append(c.recent[from], waitingVotes{checkedVotes{*votes, isQueued, !isQueued}, e.registry.Height + 1 + overdueBlocks})
+		c.recent[from] = append(c.recent[from], waitingVotes{checkedVotes{*votes, isQueued, !isQueued, logged}, e.registry.Height + 1 + overdueBlocks})
+	}
+}
+
+// endVoteCheck does nothing for nil.
+func (e *Enforcer) endVoteCheck(logged *loggedCheck) {
+	if logged != nil {
+		e.voteChecks.isEnded[logged] = true
+	}
+}
+
+func (e *Enforcer) removeEndedChecks() {
+	if isEnded := e.voteChecks.isEnded; len(isEnded) > 0 {
+		e.voteChecks.isEnded = map[*loggedCheck]bool{}
+		e.ctx.RunOrFail(loop.LaneSlasher, func() error { return e.checkLog.removeChecks(isEnded) }, nil)
 	}
 }
 
@@ -113,7 +133,12 @@ func (e *Enforcer) sendVoteChecks(height uint64) {
 		}
 	}
 	c.overdue = slices.DeleteFunc(c.overdue, func(votes overdueVotes) bool {
-		return !e.needsVoteCheck(&votes.checkedVotes) || (!votes.isQueued && e.registry.Height > votes.sentHeight+unqueuedCheckBlocks)
+		isExpired := e.registry.Height > votes.sentHeight+unqueuedCheckBlocks && e.ctx.Elapsed() >= votes.sentAt+unqueuedCheckBlocks*e.ctx.Slot
+		isEnded := !e.needsVoteCheck(&votes.checkedVotes) || (!votes.isQueued && isExpired)
+		if isEnded {
+			e.endVoteCheck(votes.logged)
+		}
+		return isEnded
 	})
 	if len(c.overdue)+c.unsent.Len() == 0 {
 		return
@@ -122,8 +147,10 @@ func (e *Enforcer) sendVoteChecks(height uint64) {
 	for remainingCount := maxSentVotesPerBlock / max(len(connected), 1); remainingCount > 0 && c.unsent.Len() > 0; {
 		if _, votes := c.unsent.Pop(); e.needsVoteCheck(&votes) {
 			c.lastSequence++
-			c.overdue = append(c.overdue, overdueVotes{votes, c.lastSequence, e.registry.Height})
+			c.overdue = append(c.overdue, overdueVotes{votes, c.lastSequence, e.registry.Height, e.ctx.Elapsed()})
 			remainingCount--
+		} else {
+			e.endVoteCheck(votes.logged)
 		}
 	}
 	previous := c.cursors
