@@ -9,7 +9,6 @@ import (
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/wire"
-	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -63,16 +62,14 @@ func TestReminderDoesNotWaitBehindItsSendersAnnouncements(t *testing.T) {
 // Two faulty validators report batches, and approve nothing. So the quorum needs a validator that
 // ignores their disseminator, and that has to fetch each of its small batches.
 func TestValidatorFetchesManySmallBatchesWithinTheView(t *testing.T) {
-	knownissue.ExpectFailure(t, byzantineDelayIssue, "the correct leader has lost view", func(t *testing.T) {
-		const batchCount = 1000
-		s := startScript(t, Config{Stakes: EqualStakes(7), Byzantine: types.NewBitmap(5, 6), Latency: 40 * time.Millisecond})
-		victim, faulty := s.Hosts[0], s.Hosts[6]
-		view, leader, _ := s.waitForLeaders(func(leader, _ *Host) bool { return leader.isCorrect() && leader != victim })
-		s.Drop(func(m *Message) bool { return m.Kind == wire.KindShares && m.From.isByzantine() })
-		victim.Replica().Context.BlockNode(faulty.Node, types.ErrInvalidSignature)
-		faulty.publishBatchesTo(s.drawNodes(1), faulty.Height(), s.buildEmptyBatches(batchCount)...)
-		s.requireFinalizedView(view, leader)
-	})
+	const batchCount = 1000
+	s := startScript(t, Config{Stakes: EqualStakes(7), Byzantine: types.NewBitmap(5, 6), Latency: 40 * time.Millisecond})
+	victim, faulty := s.Hosts[0], s.Hosts[6]
+	view, leader, _ := s.waitForLeaders(func(leader, _ *Host) bool { return leader.isCorrect() && leader != victim })
+	s.Drop(func(m *Message) bool { return m.Kind == wire.KindShares && m.From.isByzantine() })
+	victim.Replica().Context.BlockNode(faulty.Node, types.ErrInvalidSignature)
+	faulty.publishBatchesTo(s.drawNodes(1), faulty.Height(), s.buildEmptyBatches(batchCount)...)
+	s.requireFinalizedView(view, leader)
 }
 
 // The faulty leader shows its permit to one validator, whose timeout the view change does not need.
@@ -93,4 +90,17 @@ func TestPermitThatOneValidatorHoldsCostsNoView(t *testing.T) {
 	s.WaitWithin(2*Slot, "permit", func() bool { return proposal.View == view && s.BuildProof(&proposal, StepPermitJ) != nil })
 	s.Deliver(faulty, wire.KindAnnouncement, s.BuildProof(&proposal, StepPermitJ), victim)
 	s.requireFinalizedView(view+1, leader)
+}
+
+// The seed's schedule has eight consecutive Byzantine leaders. Each streams its block, and withholds its proposal.
+func TestConsecutiveByzantineLeadersDoNotExceedTheDeadline(t *testing.T) {
+	knownissue.ExpectFailure(t, byzantineDelayIssue, "no finality within", func(t *testing.T) {
+		const firstByzantineView = 34
+		s := NewScript(t, Config{Seed: 828, Stakes: EqualStakes(22), Byzantine: types.NewBitmap(0, 1, 2, 3, 4, 5, 6)})
+		s.WaitForView(firstByzantineView, s.Hosts...)
+		s.Drop(func(m *Message) bool {
+			return (m.Kind == wire.KindProposal || m.Kind == wire.KindTimeout) && m.From.isByzantine()
+		})
+		s.requireFinalityWithin(finalityDeadline)
+	})
 }

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxListedKeys bounds a message, and the items of one origin with an open inquiry.
+	// maxListedKeys bounds a message, and the items of BundleBytes of one origin with an open inquiry.
 	maxListedKeys = 64
 	// maxEntriesPerNode bounds the unknown keys that one node's inquiries or reminders add in a view.
 	maxEntriesPerNode = 8 * maxListedKeys
@@ -40,13 +40,14 @@ func (r *itemRequest) Code(c *codec.Coder) {
 func (r *Repairer) sendInquiries() {
 	r.cancelRepairs(func(*missingItem) bool { return false })
 	now, openCounts := r.ctx.Elapsed(), map[demand]int{}
+	maxOpenCount := maxListedKeys * r.tuning.BundleBytes / r.expectedItemBytes
 	var overdue []*missingItem
 	for _, missing := range r.queue {
 		if missing.need == needReminded || missing.view > r.turn.View {
 			continue
 		}
 		group := demand{origin: missing.origin, need: missing.need}
-		if openCounts[group]++; openCounts[group] > maxListedKeys {
+		if openCounts[group]++; openCounts[group] > maxOpenCount {
 			r.inquiryTimer.RunBy(now + r.tuning.PublishMargin)
 			continue
 		}

@@ -84,6 +84,8 @@ type Repairer struct {
 	queue        []*missingItem
 	inquiryTimer *loop.Trigger
 	wasteScore   int
+	// expectedItemBytes is the moving average of the sizes of this view's fetched items.
+	expectedItemBytes int
 	// inquirers wait for an offer. entryCounts has each node's inquiries and reminders in this view,
 	// and its earlier reminders that were open when the view began.
 	inquirers   map[Key][]wire.Peer
@@ -96,6 +98,7 @@ func NewRepairer(broadcaster *Broadcaster, fetches *resolver.Resolver) *Repairer
 		Broadcaster: broadcaster, resolver: fetches, receivers: map[wire.Kind]itemReceiver{},
 		missing: map[Key]*missingItem{}, inquirers: map[Key][]wire.Peer{}, entryCounts: map[types.NodeID]int{},
 	}
+	r.expectedItemBytes = r.tuning.BundleBytes
 	r.inquiryTimer = loop.NewTrigger(r.ctx, r.sendInquiries)
 	loop.Handle(r.ctx, wire.KindRepairInquiry, r.handleInquiry)
 	loop.Handle(r.ctx, wire.KindRepairOffer, r.handleOffer)
@@ -122,6 +125,7 @@ func (r *Repairer) HandleTurn(turn schedule.Turn) {
 	r.cancelRepairs(func(missing *missingItem) bool { return !turn.IsInViewWindow(missing.view) })
 	clear(r.inquirers)
 	clear(r.entryCounts)
+	r.expectedItemBytes = r.tuning.BundleBytes
 	for _, missing := range r.queue {
 		if missing.need == needReminded {
 			r.entryCounts[missing.origin]++
@@ -257,7 +261,7 @@ func (r *Repairer) fetchItem(missing *missingItem) {
 		origin += reminderOriginOffset
 	}
 	missing.task = resolver.Fetch(r.resolver, resolver.Request[item]{
-		Class: class, Origin: origin, SizeBytes: r.tuning.BundleBytes,
+		Class: class, Origin: origin, SizeBytes: r.expectedItemBytes,
 		ListSources: func() []wire.Peer { return r.listSources(missing) },
 		Kind:        wire.KindRepairRequest, Message: request,
 		Validate: func(source wire.Peer, response *item, finish func(error)) {
@@ -286,6 +290,7 @@ func (r *Repairer) recordArrival(key Key, received delivery) *heldItem {
 	switch missing := r.missing[key]; {
 	case received.requested != nil:
 		r.addWasteScore(fetchScore)
+		r.recordFetchedBytes(len(received.encoded))
 	case missing != nil && missing.task.IsRunning():
 		r.addWasteScore(fetchScore + duplicateScore)
 	default:
@@ -294,6 +299,13 @@ func (r *Repairer) recordArrival(key Key, received delivery) *heldItem {
 	r.removeMissing(key)
 	r.offerItem(key)
 	return &heldItem{item: received.item, senders: []types.NodeID{received.sender.Node}, isFetched: received.requested != nil}
+}
+
+// recordFetchedBytes lets the resolver's window and the inquiries cover more items while those are small.
+func (r *Repairer) recordFetchedBytes(sizeBytes int) {
+	const maxItemsPerBundle, smoothingDivisor = 5, 8
+	sizeBytes = min(max(sizeBytes, r.tuning.BundleBytes/maxItemsPerBundle), r.tuning.BundleBytes)
+	r.expectedItemBytes += (sizeBytes - r.expectedItemBytes) / smoothingDivisor
 }
 
 // recordCopy reports whether received is its sender's first copy of held.
