@@ -69,6 +69,13 @@ func TestRunbookResumesFinalityWithoutALostValidator(t *testing.T) {
 	c.runMarrow(0, "receipt member0 before --node", c.urls[2])
 }
 
+func TestNewTransportKeyNeedsNoMissingValidator(t *testing.T) {
+	c := newWorkspace(t).startCluster(devnet.Spec{Stakes: []string{"40", "30", "30"}, ValidatorCount: 3, Slot: testSlot})
+	c.nodes[1].Stop()
+	c.runRunbookBlock(0, c.readRunbookBlocks("Replacing a validator's keys")[1], "key 4", "key 0")
+	c.runMarrow(0, "transfer --to member1 --amount 1"+payerKey)
+}
+
 // The backup lists no other validator, so the restored node refuses the connections of the later one.
 func TestRestoredFounderDoesNotFinalizeAlone(t *testing.T) {
 	w := newWorkspace(t)

@@ -125,6 +125,7 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 		Checkpoint: n.options.Checkpoint, GenesisFiles: os.DirFS(n.home.Directory), HaltMarkerPaths: listHaltMarkerPaths(n.home),
 		BlockGroupSize: n.options.BlockGroupSize, OnTurn: n.handleTurn, OnRole: n.publishReport, Yield: n.paceSnapshot,
 		CountThreadsPerCore: process.CountThreadsPerCore,
+		AwaitsUnlistedDial:  func(minWait time.Duration) bool { return n.loop.AwaitsUnlistedDial(minWait) },
 	}
 	if n.home.ValidatorKey != nil {
 		config.ValidatorKey = n.home.ValidatorKey

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -77,6 +78,8 @@ type Config struct {
 	Yield func()
 	// CountThreadsPerCore, unless nil, returns the number of the host's runnable threads for each core.
 	CountThreadsPerCore func() float64
+	// AwaitsUnlistedDial, unless nil, is p2p.Mesh.AwaitsUnlistedDial.
+	AwaitsUnlistedDial func(minWait time.Duration) bool
 }
 
 // Replica is used on the loop only, except where a component says otherwise. Its
@@ -235,7 +238,7 @@ func (r *Replica) openConsensus() error {
 	}
 	r.Consensus, err = consensus.New(r.Context, consensus.Dependencies{
 		Peers: r.Peers, Chain: r.Chain, Signer: guardedKey, Enforcer: r.Enforcer, TransportKey: r.config.TransportKey,
-		Pipeline:   r.Pipeline,
+		Pipeline: r.Pipeline, AwaitsUnlistedDial: r.config.AwaitsUnlistedDial,
 		SyncBlocks: r.Store.Sync, RequestSync: r.Syncer.Request, ObserveFinality: r.Forks.ObserveFinality,
 		GetCheckpointHeader: r.Trust.GetHeader, GetSyncedHeader: r.Syncer.GetProvenHeader, DurableHeight: r.Trust.ReadOwnHeight(),
 		IsBehindCheckpoint: r.isBehindCheckpoint, OnTurn: r.handleTurn, FetchBlock: r.Fetcher.Fetch,

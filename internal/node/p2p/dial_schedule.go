@@ -61,7 +61,8 @@ type dialTarget struct {
 	// hasFailed and failureCount change only between dials, so a dial reads them without the mutex.
 	hasFailed    bool
 	failureCount int
-	// nextUnlistedAt and isSyncSourceNext belong to the running dial.
+	// lastUnlisted, nextUnlistedAt and isSyncSourceNext belong to the running dial.
+	lastUnlisted     identity
 	nextUnlistedAt   time.Time
 	isSyncSourceNext bool
 }

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -92,6 +93,8 @@ type Mesh struct {
 	// openCount is the number of open connections.
 	openCount        atomic.Int64
 	needsSyncSources atomic.Bool
+	// acceptingSince is nil until the first SetDirectory call.
+	acceptingSince atomic.Pointer[time.Time]
 
 	mutex      sync.RWMutex
 	nodesByKey map[ed25519.PublicKey]types.NodeID
@@ -135,7 +138,10 @@ func newMesh(config Config, limits limits) (*Mesh, error) {
 	}
 	m.ctx, m.cancel = context.WithCancelCause(context.Background())
 	m.dialer = newDialer(m)
-	m.startAccepting = sync.OnceFunc(func() { m.goroutines.Go(m.acceptConnections) })
+	m.startAccepting = sync.OnceFunc(func() {
+		m.acceptingSince.Store(new(time.Now()))
+		m.goroutines.Go(m.acceptConnections)
+	})
 	m.goroutines.Go(m.dialer.scheduleDials)
 	m.goroutines.Go(m.monitorLiveness)
 	return m, nil

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -26,9 +27,12 @@ const (
 	// A host has one inbound session at a time, which counts for at least minUnlistedSessionTime.
 	maxUnlistedSessions    = 8
 	minUnlistedSessionTime = 500 * time.Millisecond
-	// unlistedDialInterval separates the sessions with one address.
+	// unlistedDialInterval separates the sessions with one instance at one address.
 	unlistedDialInterval    = 2 * time.Second
 	maxUnlistedMessageBytes = 8 << 20
+	// maxHelloWait and maxUnlistedWait bound how long dialers, which are not authorized, keep AwaitsUnlistedDial true.
+	maxHelloWait    = time.Second
+	maxUnlistedWait = unlistedSessionTimeout
 )
 
 // UnlistedHandler runs unlisted sessions. Neither side is authorized, so it must verify all that it
@@ -63,6 +67,24 @@ func (u *unlistedHosts) removeHost(host string) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	delete(u.hosts, host)
+}
+
+// AwaitsUnlistedDial reports whether the mesh has accepted connections for less than minWait, or whether
+// the handshake or the session of an unlisted dialer is in progress, for at most maxUnlistedWait longer.
+func (m *Mesh) AwaitsUnlistedDial(minWait time.Duration) bool {
+	acceptingSince := m.acceptingSince.Load()
+	if acceptingSince == nil || time.Since(*acceptingSince) < minWait {
+		return true
+	}
+	m.inbound.mutex.Lock()
+	defer m.inbound.mutex.Unlock()
+	return time.Since(*acceptingSince) < minWait+maxUnlistedWait && slices.ContainsFunc(m.inbound.pending, func(pending *inboundHandshake) bool {
+		if pending.claim == (identity{}) {
+			return time.Since(pending.acceptedAt) < maxHelloWait
+		}
+		_, isListed := m.findPeer(pending.claim)
+		return !isListed
+	})
 }
 
 func isUnlistedSession(stream *tls.Conn) bool {
@@ -105,12 +127,14 @@ func (m *Mesh) queryUnlisted(pending *inboundHandshake, stream *tls.Conn) {
 	})
 }
 
-// offerUnlisted runs the dialer's side, unless target has had a recent session. An earlier release fails the TLS handshake.
+// offerUnlisted runs the dialer's side, unless the instance at target has had a recent session. An earlier release fails the TLS handshake.
 func (m *Mesh) offerUnlisted(target *dialTarget, socket *socket, remote hello) {
 	protocols := m.listUnlistedProtocols(m.newHello(), remote)
-	if len(protocols) == 0 || remote.sender == m.identity || time.Now().Before(target.nextUnlistedAt) {
+	isRecent := remote.sender == target.lastUnlisted && time.Now().Before(target.nextUnlistedAt)
+	if len(protocols) == 0 || remote.sender == m.identity || isRecent {
 		return
 	}
+	target.lastUnlisted = remote.sender
 	stream := tls.Client(socket, m.newTLSConfigWithProtocols(protocols, remote.sender.Key))
 	err := m.answerUnlisted(socket, stream)
 	if target.nextUnlistedAt = time.Now().Add(unlistedDialInterval); !errors.Is(err, io.EOF) {

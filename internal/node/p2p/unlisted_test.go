@@ -70,3 +70,24 @@ func TestUnlistedSessionsAreBounded(t *testing.T) {
 		t.Errorf("error for an oversized message is %v, expected %v", err, errProtocol)
 	}
 }
+
+func TestSilentDialerIsAwaitedForABoundedTime(t *testing.T) {
+	acceptor := startNode(t, 0)
+	if !acceptor.AwaitsUnlistedDial(0) {
+		t.Error("a mesh that accepts no connections yet awaits no dial")
+	}
+	acceptor.allowNodes(1)
+	if acceptor.AwaitsUnlistedDial(0) || !acceptor.AwaitsUnlistedDial(time.Hour) {
+		t.Error("without dialers, AwaitsUnlistedDial does not follow minWait")
+	}
+	pending := &inboundHandshake{acceptedAt: time.Now().Add(-maxHelloWait)}
+	if acceptor.inbound.addHandshake(pending, 1); acceptor.AwaitsUnlistedDial(0) {
+		t.Error("a dialer without a hello is awaited after maxHelloWait")
+	}
+	if acceptor.inbound.setClaim(pending, identity{Key: deriveKey(9).PublicKey()}); !acceptor.AwaitsUnlistedDial(0) {
+		t.Error("an unlisted dialer is not awaited")
+	}
+	if acceptor.acceptingSince.Store(new(time.Now().Add(-maxUnlistedWait))); acceptor.AwaitsUnlistedDial(0) {
+		t.Error("an unlisted dialer is awaited after maxUnlistedWait")
+	}
+}

@@ -4,6 +4,8 @@
 package consensus
 
 import (
+	"time"
+
 	"marlowe.example/marrow/internal/base/assert"
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/crypto/ed25519"
@@ -55,6 +57,8 @@ type Dependencies struct {
 	DurableHeight uint64
 	// GetSyncedHeader returns the highest block whose finality proof sync has verified, or nil.
 	GetSyncedHeader func() *types.Header
+	// AwaitsUnlistedDial is that of recovery.Input.
+	AwaitsUnlistedDial func(minWait time.Duration) bool
 	// OnTurn is called on entering each view.
 	OnTurn func(schedule.Turn)
 	// OnRole is called after the own role changes.

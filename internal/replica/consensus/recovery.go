@@ -122,7 +122,7 @@ func (e *Engine) advanceRecovery() {
 	in := e.buildRecoveryInput()
 	if in.Role != peers.RoleActive {
 		in.StoredHeight, in.ProvenHeight, in.ClaimedHeight = e.storage.getStoredHeight(), e.getProvenHeight(), e.Peers.FindMaxHeight()
-		in.NextSet = e.findNextSet(in)
+		in.NextSet, in.AwaitsUnlistedDial = e.findNextSet(in), e.AwaitsUnlistedDial
 	}
 	e.storage.answerDeferredQueries()
 	actions := e.recovery.Advance(in)

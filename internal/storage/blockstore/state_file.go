@@ -77,16 +77,23 @@ func (f *StateFile) Save(record []byte) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.err == nil && f.log == nil {
-		f.err = f.createFile()
-	}
-	if f.err == nil {
+		f.err = f.createFile(record)
+	} else if f.err == nil {
 		f.err = f.writeRecord(record)
 	}
 	return f.err
 }
 
-func (f *StateFile) createFile() (err error) {
-	if err = recordlog.MakeDirectory(f.fs, f.fs.PathDir(f.path)); err == nil {
+// createFile is atomic, because a crash must not leave a file without a record.
+func (f *StateFile) createFile(record []byte) error {
+	err := recordlog.MakeDirectory(f.fs, f.fs.PathDir(f.path))
+	if err == nil {
+		err = recordlog.Replace(f.fs, f.path, stateFormat, func(replacement *recordlog.Log) error {
+			f.log = replacement
+			return f.writeRecord(record)
+		})
+	}
+	if f.log = nil; err == nil {
 		f.log, err = recordlog.Open(f.fs, f.path, stateFormat, nil)
 	}
 	return err

@@ -76,7 +76,7 @@ func (p *process) observeChain() {
 		}
 		if finalized.Block.Header.Height > h.durableHeight+1 {
 			c.recordEvent("snapshot_sync", h)
-			p.cancelTimedTransfers()
+			p.After(0, p.readmitTimedTransfers)
 		}
 		c.recordBlock(finalized.Block, finalized.Result.Registry)
 		c.checkTip(p, &finalized.Block.Header)

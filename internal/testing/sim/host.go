@@ -111,7 +111,9 @@ func (h *Host) View() types.View { return h.process.turn.View }
 func (h *Host) Start() {
 	if !h.IsRunning() {
 		h.cluster.recordEvent("start", h)
-		h.cluster.liveness.resetConnectivity(h.Node)
+		if !h.isPassiveInstance() {
+			h.cluster.liveness.resetConnectivity(h.Node)
+		}
 		h.isPowered, h.process = true, newProcess(h)
 		h.process.openReplica()
 	}

@@ -26,7 +26,7 @@ type livenessMonitor struct {
 	clock       time.Duration
 	finalizedAt time.Duration
 	// connectedAt has the pairs of keys, lower or equal index first, whose running
-	// hosts are all healthy and connected.
+	// hosts are all healthy and connected, except for passive instances.
 	connectedAt map[[2]types.NodeID]time.Duration
 
 	view           types.View
@@ -42,6 +42,12 @@ func (m *livenessMonitor) resetConnectivity(node types.NodeID) {
 	maps.DeleteFunc(m.connectedAt, func(pair [2]types.NodeID, _ time.Duration) bool {
 		return pair[0] != pair[1] && slices.Contains(pair[:], node)
 	})
+}
+
+// isPassiveInstance reports whether h cannot vote, beside an active instance of its key. Its starts and faults excuse no delay.
+func (h *Host) isPassiveInstance() bool {
+	return (!h.IsRunning() || !h.Replica().Peers.Role().CanVote()) &&
+		slices.ContainsFunc(h.cluster.Hosts, func(other *Host) bool { return other.Node == h.Node && other.HasRole(peers.RoleActive) })
 }
 
 func (h *Host) isHealthy() bool {
@@ -85,7 +91,7 @@ func (c *Cluster) advanceDeadlineClock() {
 }
 
 func (c *Cluster) updateConnectivity() {
-	m, running := &c.liveness, c.listHosts((*Host).IsRunning)
+	m, running := &c.liveness, c.listHosts(func(h *Host) bool { return h.IsRunning() && !h.isPassiveInstance() })
 	isConnected := make(map[[2]types.NodeID]bool, len(m.connectedAt))
 	for index, first := range running {
 		for _, second := range running[:index+1] {

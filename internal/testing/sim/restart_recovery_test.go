@@ -199,3 +199,12 @@ func TestDetectedRollbackPreventsAConfirmationAfterFurtherStarts(t *testing.T) {
 		t.Fatal("a node that has been active since its restore has refused the confirmation")
 	}
 }
+
+// Only the liveness monitor can fail this test, which it does if the nodes show no confirmation code.
+func TestDeadlineRunsOnceTheOperatorAttemptsAConfirmation(t *testing.T) {
+	s := startScript(t, Config{})
+	s.confirmDisksAfterHalts()
+	s.Hosts[3].CutPower()
+	rebootHosts(s.Hosts[:3])
+	s.RunFor(confirmationDelay + finalityDeadline + 2*Slot)
+}

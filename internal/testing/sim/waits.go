@@ -41,11 +41,15 @@ func (c *Cluster) submitTimedTransfer(h *Host, signed []byte, deadline time.Dura
 	return false
 }
 
-// cancelTimedTransfers is called after a snapshot sync, which empties the pool: the skipped blocks may
-// have any of its IDs. Ingress tells the clients to submit again.
-func (p *process) cancelTimedTransfers() {
-	c := p.cluster
-	c.timedTransfers = slices.DeleteFunc(c.timedTransfers, func(t timedTransfer) bool { return t.process == p })
+// readmitTimedTransfers is called after a snapshot sync, which empties the pool: the skipped blocks may
+// have any of its IDs. Ingress then repeats the admission, and the deadlines keep running.
+func (p *process) readmitTimedTransfers() {
+	for _, t := range p.cluster.timedTransfers {
+		if t.process == p && !p.isStopped && !p.cluster.history.usedIDs[t.id] {
+			p.cluster.recordEvent("readmitted_transfer", p.host)
+			p.host.addTransaction(t.request)
+		}
+	}
 }
 
 func (c *Cluster) checkWaits() {

@@ -95,6 +95,9 @@ func (r *Recovery) awaitsLaterValidators(in Input) bool {
 	if q.isSecond {
 		return false
 	}
+	if in.AwaitsUnlistedDial != nil && in.AwaitsUnlistedDial(inboundDialWait) {
+		return true
+	}
 	hasHigherClaim := in.ClaimedHeight > in.Status.GetHeight()
 	return in.Now < inboundDialWait || (hasHigherClaim && in.Now-q.startedAt < r.tuning.HeightClaimTimeout)
 }

@@ -52,6 +52,9 @@ type Input struct {
 	// StoredHeight and ProvenHeight, unless zero, name missing blocks that are final: by the own checkpoint
 	// or stored proofs, and by a peer's verified proof. ClaimedHeight is the highest that a peer states.
 	StoredHeight, ProvenHeight, ClaimedHeight uint64
+	// AwaitsUnlistedDial, unless nil, reports whether the process has accepted connections for less than
+	// minWait, or has an unlisted dialer that may still prove a later block.
+	AwaitsUnlistedDial func(minWait time.Duration) bool
 }
 
 // CanUseRelays reports whether queries may travel in envelopes. Those of a failover pair may not: a
