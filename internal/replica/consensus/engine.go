@@ -256,6 +256,7 @@ func (e *Engine) recordTip() {
 	}
 	validator := registry.FindValidator(node.ID)
 	e.limitDigest(isListed && validator != nil && e.Signer.HasKey(validator.Key))
+	e.storage.isCurrentObserver = e.storage.isCurrentObserver && e.isOnlyHostOfJoiningKey()
 	e.pairs = listRegisteredPairs(registry)
 	e.Peers.SetFinalized(e.status.GetHeight(), registry.Set)
 	e.Peers.SetRules(e.Chain.Finality().Header.Rules())

@@ -33,15 +33,31 @@ func (e *Engine) buildRecoveryInput() recovery.Input {
 	}
 }
 
-// findNextSet returns recovery.Input.NextSet. If the era has ended, the block of the highest permit is its last one.
+// findEraEndingBlock returns the block of the highest permit if it ends the era, and otherwise nil. After
+// a complete query, nil means that no later era existed at the query's start.
+func (e *Engine) findEraEndingBlock() *types.Header {
+	if highest := cmp.Or(e.status.Content().Permitted, e.status.Content().Certified); highest != nil && highest.Header.EndsEra {
+		return &highest.Header
+	}
+	return nil
+}
+
+// isOnlyHostOfJoiningKey reports whether the process has the keys of a validator with one address that is not in the tip's set.
+func (e *Engine) isOnlyHostOfJoiningKey() bool {
+	self, _ := e.Peers.Self()
+	registry, hasListedKeys := e.Chain.Registry(), e.storage.maxDigestView == nil
+	return hasListedKeys && registry.Set.Find(self) == nil && len(registry.Validators[self].Addresses) <= 1
+}
+
+// findNextSet returns recovery.Input.NextSet.
 // A key with current state has signed nothing later, but the digestCheck needs the replies of a quorum of that era.
 func (e *Engine) findNextSet(in recovery.Input) *types.ValidatorSet {
-	highest := cmp.Or(e.status.Content().Permitted, e.status.Content().Certified)
-	if highest == nil || !highest.Header.EndsEra || !in.IsValidator {
+	last := e.findEraEndingBlock()
+	if last == nil || !in.IsValidator {
 		return nil
 	}
 	set := e.Chain.Registry().Set // The block may be the tip already.
-	if _, result := e.Chain.FindUnfinalized(highest.Header.Hash()); result != nil {
+	if _, result := e.Chain.FindUnfinalized(last.Hash()); result != nil {
 		set = result.Registry.Set
 	}
 	own := set.Find(in.Self)
@@ -170,6 +186,8 @@ func (e *Engine) setRole(role peers.Role) {
 		s.setCurrent(role == peers.RoleActive)
 	}
 	e.storage.digestCheck = nil
+	endsFirstQuery := e.Peers.Role() == peers.RoleSyncing && role == peers.RoleObserver
+	e.storage.isCurrentObserver = endsFirstQuery && e.findEraEndingBlock() == nil && e.isOnlyHostOfJoiningKey()
 	e.updateSelfDiagnosis()
 	e.Peers.SetLastSkippedView(e.recovery.GetLastSkippedView())
 	e.Peers.SetRole(role)

@@ -46,6 +46,8 @@ type storage struct {
 	lostProofs []*protocol.Proof
 	// isCurrent says that the stored state is known to be current (rule 12).
 	isCurrent bool
+	// isCurrentObserver says that the key has signed nothing in a later era than the tip's, in which it does not vote.
+	isCurrentObserver bool
 	// digestCheck is nil unless the process has started with a matching digest, is in its first query, and is unconfirmed.
 	digestCheck *digestCheck
 	// maxDigestView, unless nil, is the last view whose proofs the digest may cover.
@@ -249,11 +251,11 @@ func (s *storage) sendQueryReply(sender wire.Peer, nonce protocol.Nonce) {
 		return
 	}
 	// The flags must hold for the stored proofs, so they are read before them too.
-	wasActive, wasCurrent := s.Peers.Role() == peers.RoleActive, s.isCurrent
+	wasActive, wasCurrent := s.Peers.Role() == peers.RoleActive, s.isCurrent || s.isCurrentObserver
 	s.afterStore(func(stored *protocol.Status) {
 		s.Peers.Send(sender, wire.KindQueryReply, codec.Encode(&protocol.QueryReply{
 			Nonce: nonce, Status: *stored, LastQueryView: s.getLastQueryView(sender.Node),
-			IsActive: wasActive && s.Peers.Role() == peers.RoleActive, IsCurrent: wasCurrent && s.isCurrent,
+			IsActive: wasActive && s.Peers.Role() == peers.RoleActive, IsCurrent: wasCurrent && (s.isCurrent || s.isCurrentObserver),
 		}))
 		latest := s.unansweredQueries[sender]
 		if delete(s.unansweredQueries, sender); latest != nonce {

@@ -31,7 +31,7 @@ func TestStateFileSurvivesPowerLossAtEveryOperation(t *testing.T) {
 	intercepted := interceptOperations(fs, func(errorfs.Op) error {
 		for _, crashed := range listCrashes(fs, random) {
 			_, latest, err := OpenStateFile(crashed, testStatePath)
-			if (saved != nil && err != nil) || (!bytes.Equal(latest, saved) && !bytes.Equal(latest, saving)) {
+			if err != nil || (!bytes.Equal(latest, saved) && !bytes.Equal(latest, saving)) {
 				t.Fatalf("recovered %d bytes and %v, expected %d or %d bytes", len(latest), err, len(saved), len(saving))
 			}
 		}

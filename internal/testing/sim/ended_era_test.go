@@ -73,3 +73,31 @@ func TestRecoveryBeforeAnEraEndCountsTheRepliesOfJoiningValidators(t *testing.T)
 	s.WaitWithin(Slot, "end of the first query", func() bool { return s.Hosts[0].HasRole(peers.RoleRecovering) })
 	s.requireSteadyFinality()
 }
+
+// Validator 1 replaces its vote key, so the next era's validators with current state exceed a third only with the new key.
+func TestJoiningValidatorHasCurrentStateUnlessItStartsAfterThePermit(t *testing.T) {
+	for name, startsAgain := range map[string]bool{"running": false, "rebooted": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t, Config{})
+			restore, node := planHomeRestore(s.Hosts[0]), types.NodeID(len(s.Signers))
+			s.Hosts[3].CutPower()
+			replacement := s.NewRegistration("", 0)
+			replacement.Kind, replacement.Node = types.OperationReplaceVoteKey, 1
+			s.SubmitOperation(1, replacement)
+			s.WaitWithin(stepTimeout, "registration", func() bool { return s.Registry().FindValidator(node) != nil })
+			joining := s.AddHost(node)
+			joining.Start()
+			s.WaitWithin(stepTimeout, "era-ending proposal", func() bool { return s.getLatestProposal().Header.EndsEra })
+			undo := s.DropFinalizingVotes()
+			if s.RunFor(Slot); startsAgain {
+				rebootHosts([]*Host{joining})
+			}
+			restore()
+			if undo(); startsAgain {
+				s.requireNoSignatureFor(20*Slot, s.Hosts[0])
+				s.Hosts[3].Start()
+			}
+			s.requireSteadyFinality()
+		})
+	}
+}

@@ -60,6 +60,9 @@ func (c *Cluster) checkLiveness() {
 	c.advanceDeadlineClock()
 	c.updateConnectivity()
 	for _, h := range c.Hosts {
+		if h.HasRole(peers.RoleSyncing) || h.HasRole(peers.RoleRecovering) {
+			h.process.recordNextSet()
+		}
 		if h.HasRole(peers.RoleActive) && h.vouchedProcess != h.process {
 			h.vouchedProcess, h.vouchedAt = h.process, m.clock
 		}
@@ -117,7 +120,8 @@ func (c *Cluster) hasConnectedQuorum(since time.Duration, required types.Bitmap)
 	var search func(clique []types.NodeID, next types.NodeID) bool
 	search = func(clique []types.NodeID, next types.NodeID) bool {
 		if int(next) == len(c.Signers) {
-			return c.canFinalize(types.NewBitmap(clique...), since)
+			nodes := types.NewBitmap(clique...)
+			return c.canFinalize(nodes, since) && c.canRecoverInNextEra(nodes, since)
 		}
 		extended := append(slices.Clip(clique), next)
 		isClique := !slices.ContainsFunc(extended, func(member types.NodeID) bool {
@@ -140,6 +144,30 @@ func (c *Cluster) canFinalize(nodes types.Bitmap, since time.Duration) bool {
 		}
 	}
 	return false
+}
+
+// canRecoverInNextEra reports whether nodes satisfy rule 12 under the set that follows the highest
+// permitted block of each of them that recovers. To such a node, that era may have begun.
+func (c *Cluster) canRecoverInNextEra(nodes types.Bitmap, since time.Duration) bool {
+	return !slices.ContainsFunc(c.Hosts, func(h *Host) bool {
+		return nodes.Has(h.Node) && h.IsRunning() && h.process.nextSet != nil && h.process.nextSetAt > since && !c.canFinalizeUnder(h.process.nextSet, nodes, since)
+	})
+}
+
+// recordNextSet runs in each tick for a host that recovers.
+func (p *process) recordNextSet() {
+	for _, proposal := range slices.Backward(p.cluster.signatures.proposals) {
+		if proposal.View.Era() < p.turn.View.Era() {
+			return
+		}
+		if !proposal.Header.EndsEra {
+			continue
+		}
+		if _, result := p.replica.Chain.FindUnfinalized(proposal.Header.Hash()); result != nil && p.cluster.BuildProof(proposal, StepPermitJ) != nil {
+			p.nextSet, p.nextSetAt = result.Registry.Set, p.cluster.liveness.clock
+			return
+		}
+	}
 }
 
 // canFinalizeUnder reports whether nodes are a quorum of set that rule 12

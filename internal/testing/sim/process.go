@@ -54,6 +54,9 @@ type process struct {
 	// of the latest halt in which there was one, on the clock of livenessMonitor.
 	isIntact                bool
 	confirmationAttemptedAt time.Duration
+	// nextSet follows a permitted block that the process held at nextSetAt, while it recovered.
+	nextSet   *types.ValidatorSet
+	nextSetAt time.Duration
 	// adversary is nil unless the key is Byzantine.
 	adversary *adversary
 
