@@ -129,7 +129,7 @@ func (s *scenario) resetConnections(*Host) {
 	for _, h := range s.drawHosts(0.5) {
 		if h.IsRunning() {
 			s.recordEvent("reset_connections", h)
-			s.liveness.resetConnectivity(h.Node)
+			s.liveness.resetConnectivity(h)
 			for _, local := range h.process.endpoints {
 				local.closeEndpoint()
 			}

@@ -111,9 +111,7 @@ func (h *Host) View() types.View { return h.process.turn.View }
 func (h *Host) Start() {
 	if !h.IsRunning() {
 		h.cluster.recordEvent("start", h)
-		if !h.isPassiveInstance() {
-			h.cluster.liveness.resetConnectivity(h.Node)
-		}
+		h.cluster.liveness.resetConnectivity(h)
 		h.isPowered, h.process = true, newProcess(h)
 		h.process.openReplica()
 	}

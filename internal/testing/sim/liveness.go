@@ -26,8 +26,8 @@ type livenessMonitor struct {
 	clock       time.Duration
 	finalizedAt time.Duration
 	// connectedAt has the pairs of keys, lower or equal index first, whose running
-	// hosts are all healthy and connected, except for passive instances.
-	connectedAt map[[2]types.NodeID]time.Duration
+	// hosts are all healthy and connected. votersConnectedAt ignores passive instances.
+	connectedAt, votersConnectedAt map[[2]types.NodeID]time.Duration
 
 	view           types.View
 	excusedTime    time.Duration
@@ -36,12 +36,15 @@ type livenessMonitor struct {
 
 func (m *livenessMonitor) recordFinality() { m.finalizedAt, m.isTargetMissed = m.clock, false }
 
-// resetConnectivity records that a start or a fault has left node without connections. A tick
+// resetConnectivity records that a start or a fault has left h without connections. A tick
 // cannot tell that from deferred dials. A node that is a quorum alone needs none, so its deadlines keep running.
-func (m *livenessMonitor) resetConnectivity(node types.NodeID) {
-	maps.DeleteFunc(m.connectedAt, func(pair [2]types.NodeID, _ time.Duration) bool {
-		return pair[0] != pair[1] && slices.Contains(pair[:], node)
-	})
+func (m *livenessMonitor) resetConnectivity(h *Host) {
+	isReset := func(pair [2]types.NodeID, _ time.Duration) bool {
+		return pair[0] != pair[1] && slices.Contains(pair[:], h.Node)
+	}
+	if maps.DeleteFunc(m.connectedAt, isReset); !h.isPassiveInstance() {
+		maps.DeleteFunc(m.votersConnectedAt, isReset)
+	}
 }
 
 // isPassiveInstance reports whether h cannot vote, beside an active instance of its key. Its starts and faults excuse no delay.
@@ -58,7 +61,8 @@ func (h *Host) isHealthy() bool {
 func (c *Cluster) checkLiveness() {
 	m := &c.liveness
 	c.advanceDeadlineClock()
-	c.updateConnectivity()
+	c.updateConnectivity(m.connectedAt, c.listHosts((*Host).IsRunning))
+	c.updateConnectivity(m.votersConnectedAt, c.listHosts(func(h *Host) bool { return h.IsRunning() && !h.isPassiveInstance() }))
 	for _, h := range c.Hosts {
 		if h.HasRole(peers.RoleSyncing) || h.HasRole(peers.RoleRecovering) {
 			h.process.recordNextSet()
@@ -93,30 +97,34 @@ func (c *Cluster) advanceDeadlineClock() {
 	}
 }
 
-func (c *Cluster) updateConnectivity() {
-	m, running := &c.liveness, c.listHosts(func(h *Host) bool { return h.IsRunning() && !h.isPassiveInstance() })
-	isConnected := make(map[[2]types.NodeID]bool, len(m.connectedAt))
+func (c *Cluster) updateConnectivity(connectedAt map[[2]types.NodeID]time.Duration, running []*Host) {
+	m := &c.liveness
+	isConnected := make(map[[2]types.NodeID]bool, len(connectedAt))
 	for index, first := range running {
 		for _, second := range running[:index+1] {
 			pair := [2]types.NodeID{min(first.Node, second.Node), max(first.Node, second.Node)}
 			if areOthersConnected, hasOthers := isConnected[pair]; !hasOthers || areOthersConnected {
 				isConnected[pair] = first.isHealthy() && second.isHealthy() && (first == second || first.isLinkedTo(second))
 			}
-			if _, wasConnected := m.connectedAt[pair]; !wasConnected {
-				m.connectedAt[pair] = m.clock
+			if _, wasConnected := connectedAt[pair]; !wasConnected {
+				connectedAt[pair] = m.clock
 			}
 		}
 	}
-	for pair := range m.connectedAt {
+	for pair := range connectedAt {
 		if !isConnected[pair] || len(c.dropRules) > 0 {
-			delete(m.connectedAt, pair)
+			delete(connectedAt, pair)
 		}
 	}
 }
 
 // hasConnectedQuorum reports whether required and a quorum have all been connected
-// to each other from before since.
+// to each other from before since. A deadline with required keys may be that of a passive instance.
 func (c *Cluster) hasConnectedQuorum(since time.Duration, required types.Bitmap) bool {
+	connections := c.liveness.connectedAt
+	if required == nil {
+		connections = c.liveness.votersConnectedAt
+	}
 	var search func(clique []types.NodeID, next types.NodeID) bool
 	search = func(clique []types.NodeID, next types.NodeID) bool {
 		if int(next) == len(c.Signers) {
@@ -125,7 +133,7 @@ func (c *Cluster) hasConnectedQuorum(since time.Duration, required types.Bitmap)
 		}
 		extended := append(slices.Clip(clique), next)
 		isClique := !slices.ContainsFunc(extended, func(member types.NodeID) bool {
-			connectedAt, isConnected := c.liveness.connectedAt[[2]types.NodeID{member, next}]
+			connectedAt, isConnected := connections[[2]types.NodeID{member, next}]
 			return !isConnected || connectedAt >= since
 		})
 		return (isClique && search(extended, next+1)) || (!required.Has(next) && search(clique, next+1))
