@@ -1,11 +1,18 @@
-# The replacement of a transport key can halt finality (open)
+# The replacement of a transport key halted finality
 
-- **Found by:** an independent test of recovery.
-- **How it shows:** with stakes of 40, 30 and 30 and one validator down, the largest follows the runbook to replace its transport key. It stays `recovering`
-  until the missing validator returns or its disk is confirmed.
-- **Causes:** the process with the old key becomes an observer, which deletes its digest. The digest's name also depends on the transport key. So the restart counts as a reboot.
-- **What failed:** moving the digest to its new name at the start. The digest was already deleted, so the real network still halted.
-- **Rejected:** keeping the digest of an observer, which ends the halt in the simulator. The new key may run on another host. The observer keeps following the chain, so a
-  later start there could show no missed views, and pass the check for [a former host](plain-restart-of-a-large-validator.md). That is argued from the code, and not shown by a test.
-- **Lead:** keep the digest only until the observer sees the first later view, and move it as above.
-- **Test:** `TestLargeValidatorWithANewTransportKeyFinalizesWithoutAMissingValidator`, an expected failure.
+**Found by** an independent test of recovery.
+
+**Symptom.** With stakes of 40, 30 and 30 and one validator down, the largest followed the runbook to replace its transport key. It stayed `recovering`.
+
+**Causes.** The process with the old key became an observer, which deleted its digest. The digest's name depends on the transport key. And a process that is stopped
+before it sees the replacement has [missed the end of an era](missed-views-of-a-large-validator.md).
+
+**Fix.** The observer keeps the digest, and deletes it before it stores a proof beyond the new era's first view. Blocks that were finalized after the stored proofs
+count as missed views. So an observer that has followed another host of the key fails the check for [a former host](plain-restart-of-a-large-validator.md).
+A symbolic link, named by the vote key and the home, lets the next start move the digest to its new name.
+
+**Rejected.** Naming the digest by the vote key. After a downgrade and an upgrade, a stale digest under one name could match a restored disk.
+
+**Cost.** One more entry in tmpfs.
+
+**Tests.** `TestNewTransportKeyNeedsNoMissingValidator` runs the runbook, and `transport_key_test.go` in the simulator has the former hosts.
