@@ -7,7 +7,7 @@
 **Cause.** The first start deleted the mismatching digest, which was the only record of the rollback.
 
 **Fix.** A mismatching digest or damaged watermarks leave a marker in `data`, which survives a reboot, and a digest that matches nothing, which survives
-another restore. Both last until the node is `active`. A checkpoint above the tip leaves no marker, since an operator can give one to an intact node.
+another restore. Both last until the node is `active`. [Missing blocks](rollback-without-a-digest.md) leave them too.
 
 **Cost.** Two fsyncs at such a start. An intact home that is put back after a mistaken restore can be confirmed only after a reboot.
 

@@ -15,7 +15,6 @@ standbys and validators with several addresses send none through relays.
 **Still open.**
 
 - Those pairs need direct replies (`TestStandbyTakesOverThroughARelay`).
-- A destination accepts envelopes from four instances of a key within 16 blocks, so a fifth restart in one stall needs a direct connection.
 - A new era's quorum that reaches no node which knows the era waits (`TestQuorumOfAnUnknownEraFinalizes`). No fix is possible: its validators see the same as in a run in which the era has not ended.
 
 **Tests.** `TestRestartedValidatorRecoversThroughARelay`, `TestRestoredValidatorRecoversThroughARelay`, `TestSecondInstanceDoesNotTakeOverThroughARelay`.

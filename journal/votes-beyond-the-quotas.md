@@ -14,8 +14,8 @@ Removing the cap of 32 clients was rejected. One client can still fill its own q
 
 **Cost.** Only the API token and the verification budget, a quarter of a core, bound the log's growth. At 1.5 ms per check, that is about 170 votes per second, and each needs a validator's key.
 
-**What remains.** Two refused votes at two nodes that both restart before the comparison. And evidence that arrives after the payout's block is justified: that block may be
+**What remains.** [A later fix](refused-votes-lost-in-a-restart.md) covers restarts, but not evidence that arrives after the payout's block is justified: that block may be
 the only one that can be finalized, so refusing it would deadlock. Moving the payout only moves that moment.
 
-**Tests.** `TestVotesBeyondTheQuotasConvict`, `TestNoDialIsDeferredWhileVotesAreOverdue`. `TestRestartKeepsTheCheckOfVotesBeyondTheQuotas` and
-`TestEvidenceAfterTheLastApprovalStopsThePayout` are expected failures.
+**Tests.** `TestVotesBeyondTheQuotasConvict`, `TestNoDialIsDeferredWhileVotesAreOverdue`.
+`TestEvidenceAfterTheLastApprovalStopsThePayout` is an expected failure.

@@ -6,6 +6,14 @@
 validator offered and did not serve. The request left 1.8 s later. Reminders now have their own queue per sender. Enabled only in the failing view, that fixes the same run.
 The test is `TestReminderDoesNotWaitBehindItsSendersAnnouncements`.
 
-**Seed 1439, still open.** Two faulty validators reported batches and approved nothing. The quorum then needed a validator that ignored their disseminator. It lacked 1,600 small batches,
-and fetched 553 before the view ended, at one request each. A request for many keys would help, and was not built. The run loses one view, which is within the deadline.
-`TestValidatorFetchesManySmallBatchesWithinTheView` is an expected failure.
+**Seed 1439.** Two faulty validators reported batches and approved nothing. The quorum then needed a validator that ignored their disseminator. It lacked 1,600 small batches,
+and fetched 553 before the view ended. Each request took 9 KiB of the resolver's window, and only 64 inquiries were open. Both limits now follow the average size of the view's fetched items,
+up to five times as many.
+
+| Change | Seeds of 20 in which `TestValidatorFetchesManySmallBatchesWithinTheView` passes |
+| --- | --- |
+| None | 0 |
+| 256 open inquiries | 4 |
+| Both limits follow the size | 20 |
+
+**Cost.** If large items follow small ones, one window holds up to five times as many of them.

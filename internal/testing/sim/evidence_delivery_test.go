@@ -55,7 +55,7 @@ func TestNoDialIsDeferredWhileVotesAreOverdue(t *testing.T) {
 }
 
 func TestEvidenceAfterTheLastApprovalStopsThePayout(t *testing.T) {
-	knownissue.ExpectFailure(t, "Late or refused votes can miss the payout", "the offender was paid out", func(t *testing.T) {
+	knownissue.ExpectFailure(t, "Late votes can miss the payout", "the offender was paid out", func(t *testing.T) {
 		const offender = 4
 		s := startScript(t, exitConfig)
 		payoutHeight := s.withdrawDeposit(offender)
