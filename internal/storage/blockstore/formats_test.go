@@ -50,3 +50,19 @@ func TestCheckpointOfProtocolVersion4IsRefusedByEarlierReleases(t *testing.T) {
 		requireNoError(t, mustOpenStore(t, fs).CheckTip())
 	}
 }
+
+// Commit c1218f3 moves a checkpoint of version 1 past the journal records that it cannot decode.
+func TestFirstBlockOfProtocolVersion4WritesItsCheckpoint(t *testing.T) {
+	s, fs := newExtendedStore(t, 0)
+	storeVersion := func(version types.ProtocolVersion) {
+		block := buildChild(new(s.Tip()), 0, 0)
+		block.Header.Version = version
+		block.proof.Finality.Header = block.Header
+		requireNoError(t, storeBlock(s, block))
+	}
+	storeVersion(3)
+	requireNoError(t, s.WriteCheckpoint())
+	storeVersion(4)
+	_, err := recordlog.ReadFile(fs, s.joinPath(blocksDirectory, checkpointName), recordlog.Format{Name: "marrow-checkpoint", Version: 1})
+	requireError(t, err, recordlog.ErrFormatMismatch)
+}

@@ -61,6 +61,9 @@ func (s *Store) RestoreFormerTip() error {
 	if former.hadUnreadableJournal && tip.Height < formerHeight+maxPendingGroups*s.groupSize {
 		return nil
 	}
+	if former.recordedHeight > s.Tip().Header.Height {
+		return nil // CheckTip reports the lost blocks.
+	}
 	return s.removeIfExists(s.joinPath(blocksDirectory, formerCheckpointName))
 }
 

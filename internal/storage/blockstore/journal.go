@@ -72,11 +72,13 @@ func (s *Store) Finalize(finality *types.Justification, changes []types.Validato
 			return s.journal.err
 		}
 		s.mutex.Lock()
+		previousVersion := s.state.selectFormat().Version
 		s.applyFinality(finality, ref, branch)
+		hasNewFormat := s.state.selectFormat().Version > previousVersion
 		s.state.journalOffset = s.journal.Size()
 		pendingCount := uint64(len(s.pendingEntries))
 		s.mutex.Unlock()
-		if pendingCount >= maxPendingGroups*s.groupSize {
+		if hasNewFormat || pendingCount >= maxPendingGroups*s.groupSize {
 			return s.selectJournalAndCheckpoint()
 		}
 		return s.selectJournal()

@@ -60,8 +60,14 @@ func (s *Store) CheckTip() error {
 		return fmt.Errorf("the block store's journal has unreadable sectors, so blocks after height %d may be lost", tipHeight)
 	}
 	former, err := s.loadFormerState()
-	if former != nil && former.state.tip.Header.Height > tipHeight {
-		return fmt.Errorf("the block store once had height %d, but lacks the blocks after height %d", former.state.tip.Header.Height, tipHeight)
+	formerHeight := s.recordedHeight
+	if former != nil {
+		formerHeight = max(formerHeight, former.recordedHeight, former.state.tip.Header.Height)
+	}
+	if formerHeight > tipHeight {
+		return fmt.Errorf("the block store once had height %d, but lacks the blocks after height %d", formerHeight, tipHeight)
+	} else if s.hadDamageAfterTip {
+		return fmt.Errorf("the end of the block store's journal is missing or damaged, so blocks after height %d may be lost", tipHeight)
 	}
 	return err
 }
@@ -109,6 +115,7 @@ func (r *recovery) replayJournals() error {
 		}
 		log, err := recordlog.OpenReadOnly(r.fs, r.getPath(file), r.getLogFormat())
 		if errors.Is(err, os.ErrNotExist) {
+			r.hadDamageAfterTip = r.hadDamageAfterTip || step == 0
 			continue
 		} else if err != nil {
 			return err
@@ -121,11 +128,7 @@ func (r *recovery) replayJournals() error {
 		if r.isFormer {
 			log.AdoptMarker(offset)
 		}
-		err = log.Scan(offset, func(location recordlog.Location, payload []byte) error {
-			r.applyRecord(recordRef{file: file, location: location}, payload)
-			return nil
-		})
-		if err := errors.Join(err, log.Close()); err != nil {
+		if err := errors.Join(r.replayJournal(file, log, offset), log.Close()); err != nil {
 			return err
 		}
 		// The whole disk may be failing, and nothing would lead back to the real tip.
@@ -134,6 +137,20 @@ func (r *recovery) replayJournals() error {
 		}
 	}
 	return nil
+}
+
+func (r *recovery) replayJournal(file fileID, log *recordlog.Log, offset uint64) error {
+	offset = max(offset, recordlog.FirstOffset)
+	if err := log.Scan(offset, func(location recordlog.Location, payload []byte) error {
+		r.hadDamageAfterTip, offset = r.hadDamageAfterTip || location.Offset != offset, location.End()
+		r.applyRecord(recordRef{file: file, location: location}, payload)
+		return nil
+	}); err != nil {
+		return err
+	}
+	hasDamagedTail, err := log.HasDamagedTail(offset)
+	r.hadDamageAfterTip = r.hadDamageAfterTip || hasDamagedTail
+	return err
 }
 
 func (r *recovery) applyRecord(ref recordRef, payload []byte) {
@@ -145,8 +162,10 @@ func (r *recovery) applyRecord(ref recordRef, payload []byte) {
 			r.state.addCandidate(&block.header, hash, ref)
 		}
 	case decodeRecord(payload, recordFinality, &proof) == nil:
+		r.recordedHeight = max(r.recordedHeight, proof.Finality.Header.Height)
 		if branch, extendsTip := r.state.findBranch(proof.Finality.Header.Hash()); extendsTip || (r.hasNoCheckpoint && len(branch) > 0) {
 			r.applyFinality(&proof.Finality, ref, branch)
+			r.hadDamageAfterTip = false
 		}
 	default:
 		r.isIntact[ref] = true

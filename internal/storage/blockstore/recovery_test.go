@@ -14,10 +14,15 @@ import (
 func reopenWithDamagedRecord(t *testing.T, fs *vfs.MemFS, s *Store, ref recordRef) *Store {
 	t.Helper()
 	requireNoError(t, s.Close())
+	damageRecord(t, fs, s, ref)
+	return mustOpenStore(t, fs)
+}
+
+func damageRecord(t *testing.T, fs *vfs.MemFS, s *Store, ref recordRef) {
+	t.Helper()
 	content := bytes.Clone(testnet.Must(fs.UnsafeGetFileDataBuffer(s.getPath(ref.file))))
 	content[ref.location.Offset+recordlog.FrameBytes] ^= 0xff
 	writeFile(t, fs, s.getPath(ref.file), content)
-	return mustOpenStore(t, fs)
 }
 
 func TestDamagedCandidateInCheckpointIsStoredAgain(t *testing.T) {
@@ -37,5 +42,44 @@ func TestDamagedFinalityRecordOfTipIsRewritten(t *testing.T) {
 	extendStore(t, reopenWithDamagedRecord(t, fs, s, s.pendingEntries[newHeightKey(1)].finality), 2)
 	s = mustOpenStore(t, fs)
 	requireTipHeight(t, s, 2)
+	requireCompleteHistory(t, s)
+}
+
+func TestCheckTipFindsDamageThatLowersTheTip(t *testing.T) {
+	s, fs := newExtendedStore(t, 2)
+	last := s.pendingEntries[newHeightKey(2)].finality
+	path := s.getPath(last.file)
+	intact := bytes.Clone(testnet.Must(fs.UnsafeGetFileDataBuffer(path)))
+	loadJournal := func(content []byte) *Store {
+		writeFile(t, fs, path, content)
+		return testnet.Must(loadStore(s.layout, testGenesis))
+	}
+	for offset := int(recordlog.FirstOffset); offset < len(intact); offset++ {
+		damaged := bytes.Clone(intact)
+		damaged[offset] ^= 1
+		if loaded := loadJournal(damaged); loaded.Tip().Header.Height < 2 && loaded.CheckTip() == nil {
+			t.Fatalf("CheckTip accepts height %d after damage at offset %d", loaded.Tip().Header.Height, offset)
+		}
+		// A backup of a running node can end at any offset.
+		requireNoError(t, loadJournal(intact[:offset]).CheckTip())
+	}
+	requireNoError(t, fs.Remove(path))
+	if testnet.Must(loadStore(s.layout, testGenesis)).CheckTip() == nil {
+		t.Error("CheckTip accepts a store without its journal")
+	}
+}
+
+func TestCheckTipFailsAfterRestartsUntilTheLostBlocksAreStoredAgain(t *testing.T) {
+	s, fs := newExtendedStore(t, 2)
+	damageRecord(t, fs, s, s.pendingEntries[newHeightKey(1)].block)
+	for _, height := range []uint64{0, 1, 2, 2} {
+		s = mustOpenStore(t, fs)
+		requireNoError(t, s.RestoreFormerTip())
+		extendStore(t, s, height)
+		requireNoError(t, s.Close())
+		if err := testnet.Must(loadStore(s.layout, testGenesis)).CheckTip(); (err == nil) != (height == 2) {
+			t.Fatalf("error at height %d is %v, expected one only below height 2", height, err)
+		}
+	}
 	requireCompleteHistory(t, s)
 }

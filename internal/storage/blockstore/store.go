@@ -65,6 +65,10 @@ type Store struct {
 	hadNoCheckpoint bool
 	// hadUnreadableJournal is set if recovery has skipped sectors with a media error.
 	hadUnreadableJournal bool
+	// hadDamageAfterTip is set if a journal was missing or damaged after the last finality record that recovery applied.
+	hadDamageAfterTip bool
+	// recordedHeight is the highest height of the finality records that recovery has read.
+	recordedHeight uint64
 }
 
 // Open opens or creates the store in directory. It refuses the data of another
@@ -105,7 +109,7 @@ func openStore(files layout, genesis *types.Genesis) (*Store, error) {
 	if err := s.removeTemporarySnapshots(); err != nil {
 		return nil, err
 	}
-	if s.hadUnreadableJournal {
+	if s.hadUnreadableJournal || s.recordedHeight > s.state.tip.Header.Height {
 		if err := s.saveFormerCheckpoint(); err != nil {
 			return nil, err
 		}

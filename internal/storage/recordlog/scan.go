@@ -2,6 +2,7 @@ package recordlog
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 )
@@ -34,6 +35,22 @@ func (l *Log) AdoptMarker(offset uint64) {
 	if _, record, err := readRecordAt(l.file, max(offset, FirstOffset), l.size); err == nil {
 		l.marker = marker(record)
 	}
+}
+
+// HasDamagedTail reports whether the bytes from offset on, among which Scan has found no
+// record, are more than the start of one record, as an interrupted write or copy leaves it.
+func (l *Log) HasDamagedTail(offset uint64) (bool, error) {
+	if offset+FrameBytes > l.size || l.size-offset > FrameBytes+MaxRecordBytes {
+		return offset+FrameBytes <= l.size, nil
+	}
+	tail := make([]byte, l.size-offset)
+	if err := readFull(l.file, tail, offset); err != nil {
+		return false, err
+	}
+	location := parseFrame(offset, tail)
+	// A whole record whose length is damaged passes its checksum with the actual length.
+	binary.BigEndian.PutUint32(tail[markerBytes:], uint32(len(tail)-FrameBytes))
+	return location.End() <= l.size || marker(tail) != l.marker || computeChecksum(offset, tail) == location.Checksum, nil
 }
 
 // findMarker returns the offset of the first marker at or after offset, or the

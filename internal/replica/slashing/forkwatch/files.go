@@ -43,8 +43,10 @@ func (f *storedFork) Code(c *codec.Coder) {
 type files struct {
 	fs        vfs.FS
 	directory string
-	// isVolatile marks a location that a reboot clears. It gets only the marker.
+	// isVolatile marks a location that a reboot clears.
 	isVolatile bool
+	// holdsOnlyMarker saves the memory of further volatile copies.
+	holdsOnlyMarker bool
 }
 
 // hasFile fails if it cannot tell whether path exists.

@@ -66,7 +66,7 @@ func writeLocations(locations []files, stored *storedFork, report *types.ForkRep
 		isHaltDurable, err = isHaltDurable || (markerErr == nil && !location.isVolatile), errors.Join(err, markerErr)
 	}
 	for _, location := range locations {
-		if !location.isVolatile {
+		if !location.holdsOnlyMarker {
 			err = errors.Join(err, location.writeFork(stored, report))
 		}
 	}

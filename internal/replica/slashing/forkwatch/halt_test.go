@@ -82,6 +82,14 @@ func TestHaltSurvivesARestoreOfTheWholeHome(t *testing.T) {
 	}
 }
 
+func TestReportSurvivesARestoreOfTheWholeHome(t *testing.T) {
+	c := newForkedPair()
+	c.haltFirstNode()
+	if report := c.restoreHome(false).Report(); report == nil || report.Height != c.Height {
+		t.Errorf("report is %v, expected one of height %d", report, c.Height)
+	}
+}
+
 func TestHaltSurvivesARestoreOfTheWholeMachine(t *testing.T) {
 	knownissue.ExpectFailure(t, "A restored machine forgets a fork", "the restore lost the halt", func(t *testing.T) {
 		c := newForkedPair()

@@ -52,7 +52,8 @@ type Dependencies struct {
 	Store    voteindex.ProvenHistory
 	// Checkpoint locates the second copy of a halt. If its FS is nil, there is none.
 	Checkpoint checkpointfile.File
-	// TmpFS, unless nil, gets a marker of a halt beside each of TmpPaths. They survive a restore of the whole home.
+	// TmpFS, unless nil, gets a marker of a halt beside each of TmpPaths, and the proof and the report beside the first.
+	// They survive a restore of the whole home.
 	TmpFS    vfs.FS
 	TmpPaths []string
 	// OnEvidence gets the verified evidence of a fork that does not halt the node.
@@ -92,8 +93,8 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, d Dependencies) (*Watc
 		onEvidence: d.OnEvidence, locations: listLocations(fs, directory, d.Checkpoint, ctx.GenesisHash), states: map[types.NodeID]*peerState{},
 	}
 	if d.TmpFS != nil {
-		for _, path := range d.TmpPaths {
-			w.locations = append(w.locations, files{fs: d.TmpFS, directory: path + "-fork", isVolatile: true})
+		for index, path := range d.TmpPaths {
+			w.locations = append(w.locations, files{fs: d.TmpFS, directory: path + "-fork", isVolatile: true, holdsOnlyMarker: index > 0})
 		}
 	}
 	recorded, err := readLocations(w.locations, ctx.Genesis, ctx.Scheme)
