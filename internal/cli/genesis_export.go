@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,7 +28,7 @@ type genesisExport struct {
 	hasHeight, hasLostBranch          bool
 	keepsConflicts                    bool
 	blockHash                         types.Hash
-	removed                           []uint
+	removed, kept                     []uint
 	home, reportPath, outputDirectory string
 	otherHomes                        []string
 
@@ -71,6 +72,7 @@ func (a *app) newExportGenesisCommand() (command *cobra.Command) {
 	flags.Func("owner-key", "`MEMBER=KEY`, if the branches have replaced an owner key by different keys (repeatable)",
 		e.addOwnerKey)
 	flags.UintSliceVar(&e.removed, "remove-validator", nil, "return the deposits of these validator `INDEXES`, which will not run the successor")
+	flags.UintSliceVar(&e.kept, "keep-validator", nil, "keep these validator `INDEXES` although they have left in a discarded block")
 	flags.Func("block-hash", "fail unless the block at --height has this `HASH`; required for a disputed block", func(text string) error {
 		return e.blockHash.UnmarshalText([]byte(text))
 	})
@@ -117,13 +119,20 @@ func (e *genesisExport) run(ctx context.Context) error {
 	return e.printSummary(genesis, files)
 }
 
+func addValidatorIndexes(validators *types.Bitmap, flagName string, indexes []uint) error {
+	for _, index := range indexes {
+		if index >= types.MaxValidators {
+			return newUsageError("--%s is %d, expected a validator index", flagName, index)
+		}
+		validators.Add(types.NodeID(index))
+	}
+	return nil
+}
+
 // completeOptions checks the flags against the fork report and the home.
 func (e *genesisExport) completeOptions() error {
-	for _, index := range e.removed {
-		if index >= types.MaxValidators {
-			return newUsageError("--remove-validator is %d, expected a validator index", index)
-		}
-		e.options.Removed.Add(types.NodeID(index))
+	if err := cmp.Or(addValidatorIndexes(&e.options.Removed, "remove-validator", e.removed), addValidatorIndexes(&e.options.Kept, "keep-validator", e.kept)); err != nil {
+		return err
 	}
 	disputedHeight, err := e.applyReport()
 	if err != nil {

@@ -32,7 +32,7 @@ func (v *strictValue) Set(text string) error {
 		return errors.New("the value is empty: pass a value, or omit the flag")
 	case isList && slices.ContainsFunc(strings.Split(text, ","), isBlank):
 		return errors.New("an element of the list is empty")
-	case strings.Contains(v.Type(), "int") && len(text) > 1 && text[0] == '0':
+	case strings.Contains(v.Type(), "int") && slices.ContainsFunc(strings.Split(text, ","), hasLeadingZero):
 		return errors.New("expected a decimal integer without leading zeros") // pflag reads 010 as 8.
 	case v.flag.Changed && !isRepeatable && text != v.previousText:
 		return fmt.Errorf("the flag is repeated, and already has the value %q", v.previousText)
@@ -40,6 +40,8 @@ func (v *strictValue) Set(text string) error {
 	v.previousText = text
 	return v.Value.Set(text)
 }
+
+func hasLeadingZero(text string) bool { return len(text) > 1 && text[0] == '0' }
 
 func isBlank(text string) bool { return strings.TrimSpace(text) == "" }
 

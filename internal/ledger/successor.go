@@ -24,6 +24,8 @@ type Exclusions struct {
 	// Penalized keys lose their deposits to the treasury. Those of Removed keys return
 	// to their members.
 	Penalized, Removed types.Bitmap
+	// Kept validators remain although they have left in a discarded block.
+	Kept types.Bitmap
 	// OwnerKeys, by member name, replace the owner keys of the exported state.
 	OwnerKeys map[string]types.PublicKey
 	// ConvictedKeys have signed conflicting votes. They can include keys that only a discarded block has registered.
@@ -36,7 +38,7 @@ func (e *Exclusions) AddRevocations(registry *Registry, revocations Revocations)
 	e.revocations = revocations
 	for index := range registry.Validators {
 		v := &registry.Validators[index]
-		if keyHolder, isSlashed := revocations.resolveValidator(registry, v); isSlashed && v.Deposit() > 0 {
+		if keyHolder, isSlashed := revocations.resolveValidator(registry, v, e.Kept); isSlashed && v.Deposit() > 0 {
 			e.Penalized.Add(v.Index)
 		} else if keyHolder == nil && v.Status == StatusActive {
 			e.Removed.Add(v.Index)
@@ -63,6 +65,9 @@ func (l *Ledger) ExportGenesis(exclusions Exclusions, output io.Writer) (*types.
 	genesis.Version, genesis.Members = types.GenesisVersion, nil
 	var credits map[string]uint64
 	genesis.Validators, credits = registry.exportValidators(exclusions)
+	if err := registry.checkKeptValidators(exclusions); err != nil {
+		return nil, err
+	}
 
 	hasher := sha256.New()
 	writer := bufio.NewWriter(io.MultiWriter(output, hasher))
@@ -106,6 +111,20 @@ func (l *Ledger) ExportGenesis(exclusions Exclusions, output io.Writer) (*types.
 	return genesis, nil
 }
 
+func (r *Registry) checkKeptValidators(exclusions Exclusions) error {
+	var removed types.Bitmap
+	for key := range exclusions.Removed.Union(exclusions.Penalized).All() {
+		removed.Add(r.FindDepositHolder(key).Index)
+	}
+	for index := range exclusions.Kept.All() {
+		if v := r.FindValidator(index); v == nil || v.Status != StatusActive || removed.Has(index) {
+			return fmt.Errorf("validator %d cannot be kept: it is not active at height %d, is an offender, "+
+				"has no agreed keys, or is in --remove-validator", index, r.Height)
+		}
+	}
+	return nil
+}
+
 // listRetiredVoteKeys returns, sorted, the vote keys that are not those of successors. It omits the keys of
 // registrations that are only pending or discarded, so that their members can repeat them.
 func (l *Ledger) listRetiredVoteKeys(exclusions Exclusions, successors []types.GenesisValidator) []bls.PublicKey {
@@ -144,7 +163,7 @@ func (r *Registry) exportValidators(exclusions Exclusions) (validators []types.G
 			credits[v.Member] += v.Deposit()
 		default:
 			credits[v.Member] += v.Deposit() - v.Bonded
-			keyHolder, _ := exclusions.revocations.resolveValidator(r, v)
+			keyHolder, _ := exclusions.revocations.resolveValidator(r, v, exclusions.Kept)
 			validators = append(validators, types.GenesisValidator{
 				Member: v.Member, Key: keyHolder.Key, ProofOfPossession: keyHolder.ProofOfPossession,
 				TransportKey: keyHolder.TransportKey, Addresses: keyHolder.Addresses, Deposit: v.Bonded,

@@ -153,8 +153,8 @@ func (r *Revocations) FindLiableValidators(registry *Registry, voteKeys map[bls.
 }
 
 // resolveValidator returns the validator whose keys v has on the successor, and whether a branch has
-// slashed its deposit. It returns nil if v has left on a branch, or if the branches differ on its new keys.
-func (r *Revocations) resolveValidator(registry *Registry, v *Validator) (keyHolder *Validator, isSlashed bool) {
+// slashed its deposit. It returns nil if v has left on a branch and is not in kept, or if the branches differ on its new keys.
+func (r *Revocations) resolveValidator(registry *Registry, v *Validator, kept types.Bitmap) (keyHolder *Validator, isSlashed bool) {
 	isRevoked := func(key types.PublicKey) bool { return r.keys[memberKey{v.Member, transportRole, key}] }
 	isExcluded := false
 	if !isRevoked(v.TransportKey) {
@@ -163,7 +163,7 @@ func (r *Revocations) resolveValidator(registry *Registry, v *Validator) (keyHol
 	for _, tip := range r.tips {
 		switch holder := findTipHolder(tip, registry, v); {
 		case holder == nil:
-		case holder.Status != StatusActive && holder.Status != StatusPending:
+		case holder.Status == StatusSlashed, holder.Status != StatusActive && holder.Status != StatusPending && !kept.Has(v.Index):
 			isExcluded, isSlashed = true, isSlashed || holder.Status == StatusSlashed
 		case isRevoked(holder.TransportKey):
 		case keyHolder == nil:

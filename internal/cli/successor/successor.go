@@ -69,7 +69,8 @@ func Export(ctx context.Context, branches *Branches, options *Options, outputDir
 		return nil, err
 	}
 	if len(genesis.Validators) == 0 {
-		return nil, fmt.Errorf("every validator that is active at height %d is penalized or removed", options.Height)
+		return nil, fmt.Errorf("every validator that is active at height %d is penalized or removed: "+
+			"if a discarded block has removed some that will run the successor, pass them as --keep-validator", options.Height)
 	}
 	if genesis.Time, err = selectStartTime(options, source.Genesis.SlotEnd(e.header.Slot)); err != nil {
 		return nil, err
