@@ -30,7 +30,7 @@ type genesisExport struct {
 	blockHash                         types.Hash
 	removed, kept                     []uint
 	home, reportPath, outputDirectory string
-	otherHomes                        []string
+	otherHomes, receiptPaths          []string
 
 	// sources are those of home and of otherHomes.
 	sources []*successor.Source
@@ -49,6 +49,7 @@ type reconciliation struct {
 	laterFiles     []laterItemsFile
 	conflicts      successor.ItemCounts
 	keptConflicts  successor.ItemCounts
+	unproven       successor.ItemCounts
 	repaymentCount uint64
 	shortfallCount int
 }
@@ -67,6 +68,7 @@ func (a *app) newExportGenesisCommand() (command *cobra.Command) {
 	flags.StringVar(&e.reportPath, "fork-report", "", "apply the penalties of the fork report in `FILE`")
 	flags.StringArrayVar(&e.otherHomes, "other-home", nil,
 		"home `DIRECTORY` with the most blocks of a branch, for its transfers, revocations and offenses (repeatable)")
+	flags.StringArrayVar(&e.receiptPaths, "receipt", nil, "receipt `FILE` that proves a block final which the homes have above their tips (repeatable)")
 	flags.BoolVar(&e.hasLostBranch, "lost-branch", false, "export although no member's node has one branch of the fork")
 	flags.BoolVar(&e.keepsConflicts, "keep-conflicts", false, "export a chosen branch although another has revoked the key of one of its transfers")
 	flags.Func("owner-key", "`MEMBER=KEY`, if the branches have replaced an owner key by different keys (repeatable)",
@@ -104,6 +106,15 @@ func (e *genesisExport) run(ctx context.Context) error {
 		}
 		if e.sources = append(e.sources, source); source.Genesis.Hash() != e.sources[0].Genesis.Hash() {
 			return newUsageError("--home and --other-home belong to different networks")
+		}
+	}
+	for _, path := range e.receiptPaths {
+		document, err := home.ParseFile(path, verify.ParseDocument)
+		if err != nil {
+			return err
+		}
+		if err := successor.ApplyReceipt(e.sources, document.Receipt); err != nil {
+			return fmt.Errorf("--receipt %s: %w", path, err)
 		}
 	}
 	if err := e.completeOptions(); err != nil {
@@ -250,7 +261,11 @@ func (e *genesisExport) writeReconciliation(
 		files.shortfallCount, err = branches.WriteShortfalls(genesis, e.outputDirectory, output)
 		return err
 	})
-	return files, errors.Join(conflictsErr, keptConflictsErr, repaymentsErr, shortfallsErr)
+	unprovenErr := e.locateOutput(successor.UnprovenFile).write(func(output io.Writer) (err error) {
+		files.unproven, err = branches.WriteUnprovenItems(ctx, output)
+		return err
+	})
+	return files, errors.Join(conflictsErr, keptConflictsErr, repaymentsErr, shortfallsErr, unprovenErr)
 }
 
 func (e *genesisExport) printSummary(genesis *types.Genesis, files *reconciliation) error {
@@ -265,7 +280,7 @@ func (e *genesisExport) printSummary(genesis *types.Genesis, files *reconciliati
 		"file": path, "hash": genesis.Hash(), "height": e.options.Height, "block_hash": genesis.Predecessor.BlockHash,
 		"supply": formattedSupply, "penalized": penalized, "removed": removed, "later_transfers": files.laterFiles,
 		"repayment_count": files.repaymentCount, "conflicts": files.conflicts, "kept_conflicts": files.keptConflicts,
-		"shortfall_count": files.shortfallCount,
+		"shortfall_count": files.shortfallCount, "unproven": files.unproven,
 	}, func() {
 		e.printTable(row{"Genesis:", path}, row{"Hash:", genesis.Hash()}, row{"From height:", e.options.Height}, row{"Block hash:", genesis.Predecessor.BlockHash},
 			row{"Supply:", formattedSupply}, row{"Validators:", len(genesis.Validators)}, row{"Penalized:", penalized}, row{"Removed:", removed})
@@ -277,6 +292,10 @@ func (e *genesisExport) printSummary(genesis *types.Genesis, files *reconciliati
 			successor.RepaymentsFile, files.repaymentCount, successor.ConflictsFile, files.conflicts.TransferCount)
 		if files.shortfallCount > 0 {
 			e.printLine("%s lists %d accounts whose funds do not cover their repayments", successor.ShortfallsFile, files.shortfallCount)
+		}
+		if unproven := files.unproven; unproven != (successor.ItemCounts{}) {
+			e.printLine("%s lists %d transfers and %d operations of blocks that a lost node may have finalized: "+
+				"if a member has a receipt of one, all members export again with --receipt", successor.UnprovenFile, unproven.TransferCount, unproven.OperationCount)
 		}
 		if kept := files.keptConflicts; kept != (successor.ItemCounts{}) {
 			e.printLine("%s lists %d transfers and %d operations that the successor includes although another branch revoked their keys: "+

@@ -82,11 +82,15 @@ func ReadBranches(ctx context.Context, sources []*Source, options *Options) (*Br
 	return b, b.visitTransactions(ctx, b.collectMarkers)
 }
 
+func (b *Branches) isExtended(source *Source) bool {
+	return slices.ContainsFunc(b.sources, func(other *Source) bool {
+		return other.GetTipHeight() > source.GetTipHeight() && source.isPrefixOf(other)
+	})
+}
+
 func (b *Branches) selectBranches() error {
 	for index, source := range b.sources {
-		isRedundant := slices.ContainsFunc(b.sources[:index], source.isPrefixOf) || slices.ContainsFunc(b.sources, func(other *Source) bool {
-			return other.GetTipHeight() > source.GetTipHeight() && source.isPrefixOf(other)
-		})
+		isRedundant := slices.ContainsFunc(b.sources[:index], source.isPrefixOf) || b.isExtended(source)
 		if tip := source.store.Tip().Header; !isRedundant && tip.Height > b.baseHeight {
 			b.branches = append(b.branches, &branch{Source: source, tipHash: tip.Hash(), keyHistory: newKeyHistory()})
 		}
@@ -193,15 +197,22 @@ func (s *Source) visitTransactionsAfter(ctx context.Context, height uint64, visi
 		if err != nil {
 			return err
 		}
-		outcomes, raw := block.Results.Outcomes, new(types.RawTransaction)
-		for _, rest := range block.Batches {
-			for ; len(rest) > 0; outcomes = outcomes[raw.ItemCount:] {
-				if rest, err = raw.Parse(rest); err == nil {
-					err = visit(&laterTransaction{RawTransaction: raw, header: &block.Header, outcomes: outcomes[:raw.ItemCount]})
-				}
-				if err != nil {
-					return err
-				}
+		if err := visitBlockTransactions(block, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func visitBlockTransactions(block *types.Block, visit transactionVisitor) (err error) {
+	outcomes, raw := block.Results.Outcomes, new(types.RawTransaction)
+	for _, rest := range block.Batches {
+		for ; len(rest) > 0; outcomes = outcomes[raw.ItemCount:] {
+			if rest, err = raw.Parse(rest); err == nil {
+				err = visit(&laterTransaction{RawTransaction: raw, header: &block.Header, outcomes: outcomes[:raw.ItemCount]})
+			}
+			if err != nil {
+				return err
 			}
 		}
 	}

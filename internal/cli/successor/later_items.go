@@ -69,8 +69,12 @@ func (b *Branches) CheckKeptTransfers(ctx context.Context) error {
 }
 
 func (b *Branches) writeDistinctItems(ctx context.Context, output io.Writer, isSelected itemSelector) (ItemCounts, error) {
+	return b.writeCSV(ctx, output, b.visitTransactions, selectDistinct(isSelected))
+}
+
+func selectDistinct(isSelected itemSelector) itemSelector {
 	writtenItems := map[[2]string]bool{}
-	return b.writeCSV(ctx, output, b.visitTransactions, func(transaction *laterTransaction, item *types.RawItem) bool {
+	return func(transaction *laterTransaction, item *types.RawItem) bool {
 		if !isSelected(transaction, item) {
 			return false
 		}
@@ -78,7 +82,7 @@ func (b *Branches) writeDistinctItems(ctx context.Context, output io.Writer, isS
 		isNew := !writtenItems[key]
 		writtenItems[key] = true
 		return isNew
-	})
+	}
 }
 
 func (b *Branches) writeCSV(

@@ -201,3 +201,13 @@ func (s *Store) repairTipFinality() error {
 	}
 	return s.AppendHistory([]HistoryBlock{{Block: block, Certificates: tip.Certificates}}, nil)
 }
+
+// FinalizeInMemory makes the block of finality the tip of a read-only store, if it is a
+// candidate that extends the tip. It checks no certificate.
+func (s *Store) FinalizeInMemory(finality *types.Justification) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if branch, extendsTip := s.state.findBranch(finality.Header.Hash()); extendsTip && errors.Is(s.err, errReadOnly) {
+		s.applyFinality(finality, recordRef{}, branch)
+	}
+}

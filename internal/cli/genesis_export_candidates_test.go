@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"slices"
+	"testing"
+
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/internal/testing/testnet/testchain"
+	"marlowe.example/marrow/types"
+)
+
+// The home has block 2, but only lost validators and a client have received its finalizing certificate.
+func TestExportListsACandidateAndRepaysItWithAReceipt(t *testing.T) {
+	t.Chdir(t.TempDir())
+	b := newHomeBuilder(testchain.New(testnet.New(testnet.Config{UseRealBLS: true})))
+	b.StoreTransfer("first")
+	b.writeHome("behind")
+	block := b.AppendBlock(b.SignTransfer(0, 1, "last", 5, b.NextSlot())).Block
+	testnet.Must(0, b.Store.AppendBlock(block, nil))
+	b.writeHome("survivor")
+	finality := &types.FinalityProof{Justification: b.Tip}
+	receipt := types.NewReceipt(b.Genesis, &block.Header, &slices.Collect(block.Items())[0], nil)
+	receipt.Finality = finality
+	writeJSONFile("receipt.json", receipt)
+	finality.Certificates = slices.Clone(finality.Certificates)
+	finality.Certificates[1].Signature = finality.Certificates[0].Signature
+	writeJSONFile("invalid.json", receipt)
+
+	const flags = "--home behind --other-home survivor --height 1"
+	requireErrorText(t, runExport(t, flags+" --receipt invalid.json"), "finality of the last block")
+	requireErrorText(t, runExport(t, "--home behind --height 1 --receipt receipt.json"), "no given home has block 2")
+	testnet.Must(0, runExport(t, flags+" --output listed"))
+	apitest.AssertEqual(t, "unproven transfers", readListedTransfers("listed/unproven-transfers.csv"), [][2]string{{"member-0", "last"}})
+	apitest.AssertEqual(t, "repayment count without the receipt", len(readRepayments("listed")), 0)
+	testnet.Must(0, runExport(t, flags+" --output proven --receipt receipt.json"))
+	apitest.AssertEqual(t, "unproven count with the receipt", len(readListedTransfers("proven/unproven-transfers.csv")), 0)
+	apitest.AssertEqual(t, "repayments", readRepayments("proven"), []types.Transfer{newPayment("last", 0, 1, 5)})
+}
