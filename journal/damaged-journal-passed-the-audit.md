@@ -9,6 +9,7 @@ a running node, is no damage. A start that finds such a finality record keeps th
 
 **Cost.** After a power loss, `audit` and `genesis export` can refuse a home until its node has started once.
 
-**What remains.** A journal that is cut after the checkpoint equals an earlier backup. A start takes damage to the very last finality record for a torn write, and leaves no trace of it.
+**What remains.** A journal that is cut after the checkpoint equals an earlier backup. A start takes damage to the very last finality record for a torn write.
+The export then lists that block as [unproven](successor-omitted-the-last-block.md).
 
 **Tests.** `TestCheckTipFindsDamageThatLowersTheTip` damages and truncates each offset. `TestCheckTipFailsAfterRestartsUntilTheLostBlocksAreStoredAgain`.
