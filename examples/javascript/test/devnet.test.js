@@ -1,4 +1,4 @@
-// Tests against a new, running devnet of at least 4 validators. MARROW_DEVNET is its directory, and
+// Tests against a new, running devnet of at least 4 validators, whose stakes nothing else changes. MARROW_DEVNET is its directory, and
 // marrow and marrow-lab must be on PATH. The last test gets validator 1 slashed.
 import assert from 'node:assert/strict';
 import { execFileSync, spawnSync } from 'node:child_process';
@@ -38,15 +38,6 @@ function signVote(validator, { source, target }) {
     '--source-round', source.round, '--source-hash', source.hash, '--target-round', target.round, '--target-hash', target.hash,
   ]));
   return { link, signers, signature };
-}
-
-/** Returns a receipt that rests on its block's own certificates. After a concurrent era change, a later block commits to it instead. */
-async function sendWithinOneEra(id, amount) {
-  for (let attempt = 0; attempt < 10; attempt++) {
-    const receipt = await sendTransfer(network, nodes, payer, createTransfer(`${id}-${attempt}`, amount));
-    if ((receipt.steps ?? []).every((step) => step.header.height < receipt.finality.header.height)) return receipt;
-  }
-  return assert.fail('an era ended during each of 10 transfers');
 }
 
 test('cli.js settles a transfer, and both verifiers accept its receipt', () => {
@@ -105,7 +96,7 @@ test('a receipt that cannot be written is an unknown outcome', () => {
 });
 
 test('a rejection has a receipt, which needs a quorum', async () => {
-  const receipt = await sendWithinOneEra('overdraft', '184467440737095516.15');
+  const receipt = await sendTransfer(network, nodes, payer, createTransfer('overdraft', '184467440737095516.15'));
   assert.equal(receipt.reason, 'insufficient_funds');
   writeFileSync(resolvePath('rejection.json'), JSON.stringify(receipt));
   assert.match(runCli('verify', resolvePath('rejection.json')).stderr, /was rejected/);
@@ -116,7 +107,7 @@ test('a rejection has a receipt, which needs a quorum', async () => {
 test('a receipt verifies across an era change', async () => {
   const deposit = signDeposit(network, payee, Date.now() + 60_000, { id: 'deposit', validator: 1, fromNumber: 0, amount: '1.00' });
   assert.equal((await submitTransaction(nodes, deposit)).status, 'settled');
-  const receipt = await sendWithinOneEra('next-era');
+  const receipt = await sendTransfer(network, nodes, payer, createTransfer('next-era'));
   assert.ok(receipt.steps.length >= 1);
   assert.throws(() => verifyReceipt(network, { ...receipt, steps: receipt.steps.slice(0, -1) }), /outside era/);
 });

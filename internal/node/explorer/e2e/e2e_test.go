@@ -88,15 +88,15 @@ func isFinalizing(status *client.Status) bool {
 	return status.State == client.StateActive && status.IsReady && status.Finalized.Height > 2
 }
 
-// startDevnet starts six validators. The JavaScript tests get the three small ones slashed.
-func startDevnet(t *testing.T) {
+// startDevnet starts six validators. The JavaScript tests get small ones slashed.
+func startDevnet(t *testing.T) (directory string) {
 	network := createDevnet(t, devnet.Spec{Stakes: []string{"10", "1", "10", "10", "1", "1"}})
-	t.Setenv("MARROW_DEVNET", network.Directory)
 	enableToken(t, network)
 	protected := testnet.Must(network.StartNode(protectedNodeIndex, "marrow", "node"))
 	t.Cleanup(func() { process.StopAll([]*process.Process{protected}) })
 	startNodes(t, network, isFinalizing, 0, 1, 2, 4, 5)
 	runCommand(t, ".", "marrow", "status", "--wait", "active", "--node", network.Nodes[protectedNodeIndex].API)
+	return network.Directory
 }
 
 // startStalledDevnet stops validator 2, which has half of the stake.
@@ -158,22 +158,23 @@ func TestJavaScriptAgainstDevnet(t *testing.T) {
 	t.Setenv("PATH", binaryDirectory+string(os.PathListSeparator)+os.Getenv("PATH"))
 	startStalledDevnet(t)
 	startForkedDevnet(t)
-	startDevnet(t)
+	// The form of a receipt depends on the eras before it, so the suites share no devnet. The token is that of the last.
+	clientDevnet, explorerDevnet := startDevnet(t), startDevnet(t)
 	startRecoveringNode(t)
 	startGovernanceDevnet(t)
 	startMidnightNode(t)
 	for name, suite := range map[string]struct {
-		directory string
-		scripts   []string
+		directory, devnet string
+		scripts           []string
 	}{
-		"client":   {"../../../../examples/javascript", []string{"test:devnet", "test"}},
-		"explorer": {".", []string{"test"}},
+		"client":   {"../../../../examples/javascript", clientDevnet, []string{"test:devnet", "test"}},
+		"explorer": {".", explorerDevnet, []string{"test"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runCommand(t, suite.directory, "npm", "ci", "--no-audit", "--no-fund", "--prefer-offline")
 			for _, script := range suite.scripts {
-				runCommand(t, suite.directory, "npm", "run", script)
+				runCommand(t, suite.directory, "env", "MARROW_DEVNET="+suite.devnet, "npm", "run", script)
 			}
 		})
 	}

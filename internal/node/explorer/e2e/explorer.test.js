@@ -125,8 +125,15 @@ test('the download uses the typed dates, and invalid dates keep the form', async
   assert.equal(readFileSync(await downloadFile(page, 'Download CSV'), 'utf8'), expected);
 });
 
+/** A notice of a short stall would move the content, and the browser would adjust the scroll position to it. */
+async function openWithoutNotices(context, route) {
+  const page = await openPage(context, route);
+  await page.locator('#notices').evaluate((notices) => notices.toggleAttribute('hidden', true));
+  return page;
+}
+
 test('paging keeps the scroll position', async (context) => {
-  const page = await openPage(context, 'account?account=member3/7');
+  const page = await openWithoutNotices(context, 'account?account=member3/7');
   await followLink(page, 'Older');
   await page.getByRole('link', { name: 'Older' }).scrollIntoViewIfNeeded();
   const expectedY = await page.evaluate(() => scrollY);
@@ -163,7 +170,7 @@ test('every link of an entry shows keyboard focus', async (context) => {
 });
 
 test('Back keeps the scroll position', async (context) => {
-  const page = await openPage(context, 'account?account=member3/7');
+  const page = await openWithoutNotices(context, 'account?account=member3/7');
   const link = page.getByRole('link', { name: BULK_IDS.at(-1) });
   await link.scrollIntoViewIfNeeded();
   const expectedY = await page.evaluate(() => scrollY);
