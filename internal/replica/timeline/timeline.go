@@ -127,9 +127,12 @@ func (r *Recorder) EndDiskWait(now time.Duration) {
 	r.diskWaitCount--
 }
 
-// AddLateValidators marks validators as late for the unfinished block.
+// AddLateValidators marks validators as late for the last finished block. They need not be the cause of a stall after it.
 func (r *Recorder) AddLateValidators(validators types.Bitmap) {
-	r.current.LateValidators = r.current.LateValidators.Union(validators)
+	if len(r.finished) > 0 {
+		last := &r.finished[len(r.finished)-1]
+		last.LateValidators = last.LateValidators.Union(validators)
+	}
 }
 
 // SampleLateValidators records who answers late at this instant. A validator is late for the block if it
@@ -145,7 +148,6 @@ func (r *Recorder) SampleLateValidators(validators types.Bitmap) {
 
 func (r *Recorder) buildCurrentBlock() Block {
 	block := r.current
-	block.LateValidators = slices.Clone(block.LateValidators)
 	for validator, count := range r.lateSampleCounts {
 		if 4*count >= r.sampleCount {
 			block.LateValidators.Add(validator)

@@ -58,12 +58,13 @@ func TestWindowIsBoundedAndTotalsAreNot(t *testing.T) {
 
 func TestOneSlowAnswerInALongStallIsNotLateness(t *testing.T) {
 	r := startRecorder()
-	r.AddLateValidators(types.NewBitmap(5))
 	r.SampleLateValidators(types.NewBitmap(1))
 	for range 4 {
 		r.SampleLateValidators(types.NewBitmap(2))
 	}
 	r.FinishBlock(200, 0)
+	// The chain's subscribers run after FinishBlock.
+	r.AddLateValidators(types.NewBitmap(5))
 	blocks := r.ListBlocks(300, 0)
 	if !reflect.DeepEqual(blocks[0].LateValidators, types.NewBitmap(2, 5)) || blocks[1].LateValidators.Count() != 0 {
 		t.Errorf("blocks are %v, expected the late validators 2 and 5 in the first only", blocks)
