@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -8,7 +9,7 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// Outcome is an item with the proof of its outcome. Item and Finality alias
+// Outcome is an item with the proof of its outcome. Item has no details. Finality aliases
 // shared memory and must not be modified.
 type Outcome struct {
 	Position Position
@@ -76,8 +77,16 @@ func (r *outcomeReader) readOutcome(position Position) (Outcome, error) {
 	if item.Outcome == types.OutcomeDuplicate {
 		return Outcome{}, fmt.Errorf("block %d has no outcome at item index %d: %w", position.Height, position.Index, ErrNotFound)
 	}
-	outcome.Item, outcome.Code = item.RawItem, item.Outcome
+	outcome.Item, outcome.Code = copyProvenFields(&item.RawItem), item.Outcome
 	return outcome, nil
+}
+
+// copyProvenFields returns item without its details, in memory that does not retain its batch.
+func copyProvenFields(item *types.RawItem) types.RawItem {
+	return types.RawItem{
+		Bytes: bytes.Clone(item.Bytes), Member: bytes.Clone(item.Member), Key: new(*item.Key), ID: bytes.Clone(item.ID), IsOperation: item.IsOperation,
+		FromNumber: item.FromNumber, ToNumber: item.ToNumber, ToMember: bytes.Clone(item.ToMember), Amount: item.Amount,
+	}
 }
 
 func (r *outcomeReader) seekProof(height uint64) (err error) {

@@ -1,0 +1,50 @@
+package history
+
+import (
+	"bytes"
+	"runtime"
+	"testing"
+	"weak"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/types"
+)
+
+// trackedStore returns a new copy of a batch for each read, as a disk does.
+type trackedStore struct {
+	*fakeStore
+	batches []weak.Pointer[byte]
+}
+
+func (s *trackedStore) ReadBatch(height uint64, index int) ([]byte, error) {
+	batch, err := s.fakeStore.ReadBatch(height, index)
+	if batch = bytes.Clone(batch); len(batch) > 0 {
+		s.batches = append(s.batches, weak.Make(&batch[0]))
+	}
+	return batch, err
+}
+
+func TestOutcomesRetainNoBatch(t *testing.T) {
+	fs := vfs.NewMem()
+	source := &trackedStore{fakeStore: buildIndexFiles(t, fs, 8)}
+	var positions []Position
+	for _, finalized := range source.chain {
+		for item := range finalized.Block.Items() {
+			if item.Outcome != types.OutcomeDuplicate {
+				positions = append(positions, Position{finalized.Block.Header.Height, uint32(item.Index)})
+			}
+		}
+	}
+	outcomes, err := openIndex(t, fs, source, Options{}).ReadOutcomes(positions)
+	if requireNoError(t, err); len(source.batches) == 0 {
+		t.Fatal("ReadOutcomes has read no batch from the store")
+	}
+	runtime.GC()
+	for index, batch := range source.batches {
+		if batch.Value() != nil {
+			t.Fatalf("the outcomes retain batch %d of %d", index, len(source.batches))
+		}
+	}
+	runtime.KeepAlive(outcomes)
+}
