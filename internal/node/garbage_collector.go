@@ -17,17 +17,19 @@ const (
 )
 
 // Waiting requests are the opposite: stacks and small objects, which are slow to mark.
-// Their stacks therefore add headroom, up to maxRequestGCPercent.
+// Their stacks therefore add headroom, up to maxRequestGCPercent and maxRequestHeadroomBytes.
 const (
-	headroomPerStackByte = 12
-	maxRequestGCPercent  = 250
+	headroomPerStackByte    = 12
+	maxRequestGCPercent     = 250
+	maxRequestHeadroomBytes = 512 << 20
 )
 
 func selectGCPercent(liveBytes, stackBytes uint64) int {
 	liveBytes = max(liveBytes, 1)
 	heapPercent := min(100*heapHeadroomBytes/liveBytes, maxGCPercent)
 	largeHeapPercent := min(100*maxHeapHeadroomBytes/liveBytes, largeHeapGCPercent)
-	requestPercent := min(100*headroomPerStackByte*stackBytes/liveBytes, maxRequestGCPercent)
+	// The runtime applies the percentage to the heap and the stacks.
+	requestPercent := min(100*headroomPerStackByte*stackBytes/liveBytes, maxRequestGCPercent, 100*maxRequestHeadroomBytes/(liveBytes+stackBytes))
 	return int(max(minGCPercent, heapPercent, largeHeapPercent, requestPercent))
 }
 

@@ -12,9 +12,15 @@ func TestGCPercentFallsOnlyForLargeHeaps(t *testing.T) {
 }
 
 func TestGCPercentRisesWithWaitingRequests(t *testing.T) {
-	for stackBytes, expected := range map[uint64]int{2 << 20: 50, 32 << 20: 150, 1 << 30: 250} {
-		if percent := selectGCPercent(256<<20, stackBytes); percent != expected {
+	for stackBytes, expected := range map[uint64]int{2 << 20: 100, 16 << 20: 150, 64 << 20: 250} {
+		if percent := selectGCPercent(128<<20, stackBytes); percent != expected {
 			t.Errorf("percent for %d stack bytes is %d, expected %d", stackBytes, percent, expected)
 		}
+	}
+}
+
+func TestWaitingRequestsAddBoundedHeadroom(t *testing.T) {
+	if percent := selectGCPercent(512<<20, 512<<20); percent != 50 {
+		t.Errorf("percent is %d, expected 50, which is 512 MiB", percent)
 	}
 }

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"io"
@@ -19,8 +18,8 @@ import (
 const (
 	// maxBodyBytesPerPolicy bounds the bodies of all requests in progress under one policy.
 	maxBodyBytesPerPolicy = 64 << 20
-	// maxPreallocatedBytes bounds what a Content-Length header alone makes the node allocate.
-	maxPreallocatedBytes = 32 << 10
+	// A body, and the headers, are each exempt from that up to maxUnchargedBytes, which holds a few transfers.
+	maxUnchargedBytes = 2 << 10
 )
 
 var (
@@ -28,12 +27,11 @@ var (
 	errBodyBudget   = apitypes.NewProblem(apitypes.CodeOverloaded, "the requests in progress exceed the limit of %d bytes", maxBodyBytesPerPolicy)
 
 	responseBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-	bodyReaders     = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, maxPreallocatedBytes) }}
 )
 
 func newBodyProblem(err error) error { return newInvalidRequest("read the request body: %v", err) }
 
-// meteredBody charges a body to its policy as it arrives, so a declared length reserves nothing.
+// meteredBody charges a body to its policy as it arrives, so a declared length reserves less than minBulkRequestBytes.
 type meteredBody struct {
 	source    io.Reader
 	policy    *policy
@@ -75,7 +73,7 @@ func (b *meteredBody) chargeBytes(count int64) bool {
 		p.bodyCount.Add(1)
 	}
 	for p.bodyBytes.Add(count); p.bodyBytes.Load() > maxBodyBytesPerPolicy; {
-		if !b.exchange.monitor.abortStalled(p.limiter, hasChargedBody) {
+		if !b.exchange.monitor.abortStalled(b.exchange.limiter, p.hasChargedBody) {
 			return chargedBytes*p.bodyCount.Load() <= maxBodyBytesPerPolicy && p.bodyBytes.Load() <= 2*maxBodyBytesPerPolicy
 		}
 	}
@@ -96,31 +94,47 @@ func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
 	}
 	b.exchange.monitor.beginWait(b.exchange, b, 0)
 	defer b.exchange.monitor.endWait(b.exchange)
+	if headerBytes := measureHeaders(b.exchange.request); headerBytes > maxUnchargedBytes && !b.chargeBytes(headerBytes) {
+		return nil, errBodyBudget
+	}
 	if 0 <= declaredBytes && declaredBytes < minBulkRequestBytes {
-		// The limit on concurrent requests bounds small bodies, so large ones cannot displace them.
+		// The limit on concurrent requests bounds the smallest bodies, so large ones cannot displace them.
+		if declaredBytes > maxUnchargedBytes && !b.chargeBytes(declaredBytes) {
+			return nil, errBodyBudget
+		}
 		body := make([]byte, declaredBytes)
 		if _, err := io.ReadFull(b.source, body); err != nil {
 			return nil, newBodyProblem(err)
 		}
 		return body, b.checkPrefix(body)
 	}
-	reader := bodyReaders.Get().(*bufio.Reader)
-	reader.Reset(b)
-	defer bodyReaders.Put(reader)
-	defer reader.Reset(nil)
-	prefix, err := reader.Peek(minBulkRequestBytes)
-	if err != nil && !errors.Is(err, io.EOF) {
+	// The buffer grows only with the charged bytes.
+	var buffer bytes.Buffer
+	if _, err := buffer.ReadFrom(io.LimitReader(b, minBulkRequestBytes)); err != nil {
 		return nil, err
 	}
-	if err := b.checkPrefix(prefix); err != nil {
+	if err := b.checkPrefix(buffer.Bytes()); err != nil {
 		// A client that cannot finish its write may never read the refusal.
-		reader.Reset(b.source)
-		_, _ = reader.Discard(apitypes.MaxRequestBytes)
+		_, _ = io.CopyN(io.Discard, b.source, apitypes.MaxRequestBytes)
 		return nil, err
 	}
-	buffer := bytes.NewBuffer(make([]byte, 0, min(declaredBytes, maxPreallocatedBytes)+bytes.MinRead))
-	_, err = buffer.ReadFrom(reader)
+	if buffer.Len() < minBulkRequestBytes {
+		return buffer.Bytes(), nil
+	}
+	_, err := buffer.ReadFrom(b)
 	return buffer.Bytes(), err
+}
+
+// measureHeaders returns the approximate memory of the headers of r.
+func measureHeaders(r *http.Request) int64 {
+	const overheadBytesPerField = 64
+	sizeBytes := len(r.RequestURI) + len(r.Host)
+	for name, values := range r.Header {
+		for _, value := range values {
+			sizeBytes += len(name) + len(value) + overheadBytesPerField
+		}
+	}
+	return int64(sizeBytes)
 }
 
 // postHandler returns the response to a request with body.
@@ -131,6 +145,9 @@ func (s *Server) servePost(p *policy, w http.ResponseWriter, r *http.Request, ha
 	defer body.releaseBytes()
 	data, err := body.readAll(r.ContentLength)
 	discardBody(r)
+	if err == nil {
+		err = s.replacePermit(r, p.limiter)
+	}
 	var response any
 	if err == nil {
 		response, err = handle(r, data)

@@ -21,6 +21,8 @@ const (
 	// maxBlockDownloads is low because a block can have 64 MiB.
 	maxBlockDownloads = 2
 	maxStreams        = 512
+	// maxUploads counts the requests, other than submissions, whose bodies are arriving.
+	maxUploads = 16384
 
 	maxQueuedReads    = 1024
 	maxReadQueueDelay = 2 * time.Second
@@ -55,7 +57,7 @@ type policy struct {
 type policies struct {
 	probe, scrape, status, submit, evidence, pointRead, pageRead, entryRead, download, stream *policy
 	latestPoint, latestPage, latestEntries, statement                                         *policy
-	proofRead                                                                                 *policy
+	proofRead, upload                                                                         *policy
 }
 
 // newLatestStatePolicy returns a policy that shares the limit of read.
@@ -73,6 +75,7 @@ func (s *Server) newPolicies() policies {
 		status:    &policy{limiter: newReadPolicy("status requests", maxStatusRequests).limiter, isServedInRecovery: true},
 		evidence:  &policy{limiter: limiter.New("evidence requests", maxEvidenceRequests, 0, 0), isServedInRecovery: true},
 		submit:    &policy{limiter: limiter.New("submissions", maxSubmissions, 0, 0), isServedAfterSync: true, isRefusedInHalt: true, checkPrefix: s.checkCapacity},
+		upload:    &policy{limiter: limiter.New("uploads", maxUploads, 0, 0)},
 		stream:    &policy{limiter: limiter.New("streams", maxStreams, 0, 0), isStream: true},
 		pointRead: newReadPolicy("reads", maxPointReads),
 		pageRead:  newReadPolicy("bulk reads", maxPageReads),
@@ -96,8 +99,15 @@ func (s *Server) serveWithPolicy(p *policy, w http.ResponseWriter, r *http.Reque
 	if err == nil {
 		err = s.checkState(p, r)
 	}
-	if err == nil && p.limiter != nil {
-		err = s.acquirePermit(r.Context(), p.limiter)
+	e, permits := getExchange(r), p.limiter
+	if r.Method == http.MethodPost && p != s.policies.submit {
+		// servePost takes the route's scarce permit once it has the body.
+		permits = s.policies.upload.limiter
+	}
+	defer e.releasePermit()
+	defer e.flushStream()
+	if err == nil {
+		err = s.replacePermit(r, permits)
 	}
 	if err != nil {
 		if p == s.policies.submit {
@@ -106,12 +116,28 @@ func (s *Server) serveWithPolicy(p *policy, w http.ResponseWriter, r *http.Reque
 		s.writeProblem(w, err)
 		return
 	}
-	if e := getExchange(r); p.limiter != nil {
-		defer p.limiter.Release()
-		defer e.flushStream()
-		e.limiter = p.limiter
-	}
 	serve()
+}
+
+// replacePermit gives r a permit of permits, and then releases the one that it has held.
+func (s *Server) replacePermit(r *http.Request, permits *limiter.Limiter) error {
+	e := getExchange(r)
+	if e.limiter == permits {
+		return nil
+	}
+	if err := s.acquirePermit(r.Context(), permits); err != nil {
+		return err
+	}
+	e.releasePermit()
+	e.limiter = permits
+	return nil
+}
+
+func (e *exchange) releasePermit() {
+	if e.limiter != nil {
+		e.limiter.Release()
+		e.limiter = nil
+	}
 }
 
 // acquirePermit takes the permit of a stalled request if none is free.

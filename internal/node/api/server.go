@@ -36,9 +36,11 @@ const (
 	// connectionWindowBytes holds seconds of single transfers. In a Go client that has used up the
 	// window, each update and each response wakes all waiting requests, and it may never catch up.
 	connectionWindowBytes = 16 << 20
-	maxHeaderBytes        = 16 << 10
-	readHeaderTimeout     = 10 * time.Second
-	readTimeout           = 30 * time.Second
+	// maxFrameBytes is the lowest that HTTP/2 allows, because a connection keeps the buffer of its largest frame.
+	maxFrameBytes     = 16 << 10
+	maxHeaderBytes    = 16 << 10
+	readHeaderTimeout = 10 * time.Second
+	readTimeout       = 30 * time.Second
 	// writeTimeout bounds one response, or one write of a stream.
 	writeTimeout    = 30 * time.Second
 	idleTimeout     = time.Minute
@@ -172,7 +174,7 @@ func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
 	protocols.SetUnencryptedHTTP2(s.config.TLS == nil)
 	return &http.Server{
 		Handler: s, TLSConfig: s.config.TLS.Clone(), Protocols: protocols,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection, WriteByteTimeout: writeTimeout},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection, MaxReadFrameSize: maxFrameBytes, WriteByteTimeout: writeTimeout},
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       addConnection,
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),

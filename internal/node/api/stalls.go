@@ -77,8 +77,8 @@ func (m *stallMonitor) beginWait(e *exchange, body *meteredBody, unsentBytes int
 
 func hasLargeResponse(wait *clientWait) bool { return wait.unsentBytes >= progressBytes }
 
-func hasChargedBody(wait *clientWait) bool {
-	return wait.body != nil && wait.body.chargedBytes.Load() > 0
+func (p *policy) hasChargedBody(wait *clientWait) bool {
+	return wait.body != nil && wait.body.policy == p && wait.body.chargedBytes.Load() > 0
 }
 
 func (m *stallMonitor) recordProgress(e *exchange) {

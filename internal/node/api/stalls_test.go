@@ -236,3 +236,16 @@ func TestLateResponsesToAdmittedSubmissionsAreNotAborted(t *testing.T) {
 		t.Errorf("the oldest response fails with %v", err)
 	}
 }
+
+func TestUnfinishedUploadsHoldNoPermitOfTheirRoute(t *testing.T) {
+	const uploadCount = 1400
+	for _, path := range []string{"/v1/outcomes", "/v1/balances", "/v1/evidence"} {
+		t.Run(path, func(t *testing.T) {
+			_, node := startNode(t, apitest.Options{})
+			for range uploadCount {
+				testnet.Must(fmt.Fprintf(dialNode(t, node), "POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n\r\n{", path))
+			}
+			assertCode(t, serveRequest(node, http.MethodPost, path, `{"unknown":1}`), apitypes.CodeInvalidRequest)
+		})
+	}
+}

@@ -1,0 +1,96 @@
+package api_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/testnet"
+)
+
+func measureLiveBytes() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// blockedReader is the part of an upload that never arrives.
+type blockedReader struct {
+	onBlocked func()
+	closed    <-chan struct{}
+}
+
+func (r blockedReader) Read([]byte) (int, error) {
+	r.onBlocked()
+	<-r.closed
+	return 0, io.ErrUnexpectedEOF
+}
+
+// abortableRecorder ends its upload at a read deadline, as a connection does.
+type abortableRecorder struct {
+	*httptest.ResponseRecorder
+	abortUpload func()
+}
+
+func (r abortableRecorder) SetReadDeadline(time.Time) error {
+	r.abortUpload()
+	return nil
+}
+
+func TestUnfinishedUploadsHaveBoundedMemory(t *testing.T) {
+	const uploadCount, maxLiveBytes = 24_000, 512 << 20
+	for name, upload := range map[string]struct{ declaredBytes, sentBytes, headerBytes int }{
+		"declared length":   {16_000, 15_000, 0},
+		"undeclared length": {-1, 1, 0},
+		"large header":      {2, 1, 15_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, node := startNode(t, apitest.Options{})
+			initialBytes, sent := measureLiveBytes(), strings.Repeat(" ", upload.sentBytes)
+			// An ended context skips the delay of refusals.
+			ctx, cancel := context.WithCancel(t.Context())
+			cancel()
+			var handlers sync.WaitGroup
+			t.Cleanup(handlers.Wait)
+			for range uploadCount {
+				uploadCtx, abortUpload := context.WithCancel(t.Context())
+				settled := make(chan struct{})
+				onSettled := sync.OnceFunc(func() { close(settled) })
+				request := httptest.NewRequestWithContext(ctx, http.MethodPost, node.URL+"/v1/transactions",
+					io.MultiReader(strings.NewReader(sent), blockedReader{onSettled, uploadCtx.Done()}))
+				request.ContentLength = int64(upload.declaredBytes)
+				request.Header.Set("Cookie", strings.Repeat("c", upload.headerBytes))
+				handlers.Go(func() {
+					defer onSettled()
+					node.Server.ServeHTTP(abortableRecorder{httptest.NewRecorder(), abortUpload}, request)
+				})
+				<-settled
+			}
+			if liveBytes := measureLiveBytes() - initialBytes; liveBytes > maxLiveBytes {
+				t.Errorf("%d uploads hold %d MiB, expected at most %d", uploadCount, liveBytes>>20, maxLiveBytes>>20)
+			}
+		})
+	}
+}
+
+// A connection keeps the buffer of its largest frame, and needs no token.
+func TestLargeFrameIsRefused(t *testing.T) {
+	_, node := startNode(t, apitest.Options{})
+	socket := dialNode(t, node)
+	framer := http2.NewFramer(socket, socket)
+	testnet.Must(io.WriteString(socket, http2.ClientPreface))
+	testnet.Must(0, framer.WriteSettings())
+	if sizeBytes, _ := testnet.Must(framer.ReadFrame()).(*http2.SettingsFrame).Value(http2.SettingMaxFrameSize); sizeBytes > 16<<10 {
+		t.Errorf("the node accepts frames of %d bytes, expected at most 16 KiB", sizeBytes)
+	}
+}
