@@ -8,6 +8,10 @@ import (
 // maxClockStep, plus a slot, is the largest forward step of the wall clock that needs no confirmation.
 const maxClockStep = 10 * time.Second
 
+// InitialClockSyncPeriod is the time after a start in which every step is followed. NTP may not have
+// set the clock yet, so the time before such a step is no more credible than the time after it.
+const InitialClockSyncPeriod = 10 * time.Minute
+
 // wallClock withholds large forward steps of the wall clock. Block times never decrease, so one wrong
 // time source of a quorum would otherwise date receipts in the future for five times its error.
 type wallClock struct {
@@ -35,7 +39,7 @@ func (c *Context) RecordBlockTime(blockTime time.Time) {
 	clock.blockTime = blockTime
 }
 
-// Now returns the wall clock, less a large forward step since the start that the chain has not
+// Now returns the wall clock, less a large forward step after InitialClockSyncPeriod that the chain has not
 // confirmed. It is safe on any goroutine on which Env.Now is.
 func (c *Context) Now() time.Time {
 	clock := c.lockClock()
@@ -49,7 +53,7 @@ func (c *Context) Now() time.Time {
 	step := now.Sub(expected)
 	// A quorum has reached the new time, or has shown that the earlier one was wrong.
 	isConfirmed := now.Sub(clock.blockTime) <= maxStep || clock.blockTime.Sub(expected) > maxStep
-	if step > maxStep && !isConfirmed && !clock.startTime.IsZero() {
+	if step > maxStep && !isConfirmed && !clock.startTime.IsZero() && elapsed >= InitialClockSyncPeriod {
 		if clock.withheldStep == 0 {
 			c.Logger.Warn("the wall clock has jumped ahead, which the node ignores; if the new time is right, restart the node", "step", step)
 		}

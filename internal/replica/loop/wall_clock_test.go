@@ -17,7 +17,7 @@ func (e *steppedEnv) Now() time.Time         { return e.wallTime }
 func (e *steppedEnv) Elapsed() time.Duration { return e.elapsed }
 
 func TestNowWithholdsOnlyLargeUnexplainedSteps(t *testing.T) {
-	env, suspended := &steppedEnv{wallTime: time.Unix(1<<30, 0)}, time.Duration(0)
+	env, suspended := &steppedEnv{wallTime: time.Unix(1<<30, 0), elapsed: InitialClockSyncPeriod}, time.Duration(0)
 	ctx := &Context{Env: env, Slot: time.Second, Logger: slog.New(slog.DiscardHandler), ReadSuspendedDuration: func() time.Duration { return suspended }}
 	ctx.RecordBlockTime(ctx.Now())
 	for _, event := range []struct {

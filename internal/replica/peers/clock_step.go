@@ -3,13 +3,14 @@ package peers
 import "time"
 
 // CheckClockStep follows a withheld step of the wall clock if validators have the new time, and the other
-// responsive ones are no quorum. No block could then confirm the step.
+// responsive ones are no quorum, or if over a third of the stake does not share the node's time.
+// No block could then confirm the step.
 func (t *Table) CheckClockStep() {
 	step := t.ctx.GetWithheldClockStep()
 	if step == 0 {
 		return
 	}
-	var steppedStake, otherStake uint64
+	var steppedStake, skewedStake, otherStake uint64
 	for _, node := range t.byStake {
 		switch peer := t.findPreferred(node); {
 		case t.IsSelf(node):
@@ -17,12 +18,14 @@ func (t *Table) CheckClockStep() {
 		case peer == nil || t.IsSilent(node):
 		case t.hasRecentSample(peer) && (peer.clockOffset-step).Abs() < t.ctx.Slot:
 			steppedStake += t.getStake(node)
+		case t.hasRecentSample(peer) && peer.clockOffset.Abs() >= t.ctx.Slot:
+			skewedStake += t.getStake(node)
 		default:
 			otherStake += t.getStake(node)
 		}
 	}
-	if steppedStake > 0 && !t.set.IsQuorum(otherStake) {
-		t.ctx.Logger.Info("the node follows the step of its wall clock, which its peers confirm", "step", step)
+	if (steppedStake > 0 && !t.set.IsQuorum(otherStake)) || t.set.ExceedsThird(skewedStake) {
+		t.ctx.Logger.Info("the node follows the step of its wall clock, because no quorum shares its earlier time", "step", step)
 		t.ctx.ConfirmClockStep()
 		for _, source := range t.answered {
 			source.clockOffset -= step

@@ -4,9 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/testing/knownissue"
 )
+
+const startClocksIssue = "Block time follows the clocks with which a quorum starts."
 
 // getBlockTimeLead returns how far the last block's time is ahead of the true time.
 func (s *Script) getBlockTimeLead() time.Duration {
@@ -43,6 +46,7 @@ func TestBlockTimeIgnoresAJumpOfAllClocks(t *testing.T) {
 	t.Parallel()
 	for _, offset := range []time.Duration{time.Minute, largeClockJump} {
 		s := NewScript(t, Config{})
+		s.RunFor(loop.InitialClockSyncPeriod)
 		setClockOffsets(offset, s.Hosts...)
 		s.RunFor(50 * Slot)
 		s.expectPaymentAtLead(0)
@@ -55,6 +59,7 @@ func TestBlockTimeIgnoresAJumpOfAllClocks(t *testing.T) {
 
 func TestValidatorFollowsAClockStepThatBlocksConfirm(t *testing.T) {
 	s := startScript(t, Config{})
+	s.RunFor(loop.InitialClockSyncPeriod)
 	setClockOffsets(largeClockJump, s.Hosts...)
 	s.restartHosts(s.Hosts[:3]...)
 	s.WaitForBlocks(4, s.Hosts...)
@@ -83,7 +88,7 @@ func TestClocksThatStartBehindTheChainAreCorrectedWithoutARestart(t *testing.T) 
 
 // The nodes cannot tell this run from a halt of that duration.
 func TestBlockTimeIgnoresWrongClocksAtTheStart(t *testing.T) {
-	knownissue.ExpectFailure(t, "Block time follows the clocks with which a quorum starts.", "block time is ahead by", func(t *testing.T) {
+	knownissue.ExpectFailure(t, startClocksIssue, "block time is ahead by", func(t *testing.T) {
 		s := startScript(t, Config{})
 		setClockOffsets(largeClockJump, s.Hosts...)
 		s.restartHosts(s.Hosts...)
@@ -101,7 +106,7 @@ func TestClockThatIsCorrectedDuringAHaltFollowsThePeers(t *testing.T) {
 	s.RunFor(time.Minute)
 	setClockOffsets(-20*time.Second, s.Hosts[1])
 	s.Hosts[1].Start()
-	s.RunFor(Slot / 2)
+	s.RunFor(loop.InitialClockSyncPeriod)
 	setClockOffsets(0, s.Hosts[1])
 	s.RunFor(4 * Slot)
 	if withheld := s.Hosts[1].Replica().Context.GetWithheldClockStep(); withheld != 0 {
@@ -111,4 +116,45 @@ func TestClockThatIsCorrectedDuringAHaltFollowsThePeers(t *testing.T) {
 		height := s.Height()
 		s.WaitWithin(finalityTarget, "the next block", func() bool { return s.Height() > height })
 	}
+}
+
+// expectPaymentAfterCorrection starts the hosts with alternating offsets, and corrects their clocks after correctionDelay.
+func expectPaymentAfterCorrection(t *testing.T, offsets [2]time.Duration, correctionDelay time.Duration) {
+	s := NewScript(t, Config{})
+	for _, h := range s.Hosts {
+		h.Kill()
+	}
+	s.RunFor(time.Hour)
+	for index, h := range s.Hosts {
+		h.ClockOffset = offsets[index%2]
+		h.Start()
+	}
+	s.RunFor(correctionDelay)
+	setClockOffsets(0, s.Hosts...)
+	s.RunFor(4 * Slot)
+	s.expectPaymentAtLead(0)
+}
+
+// After a power cut, NTP corrects each machine's clock by its own amount.
+func TestPaymentsSettleAfterSlowClocksAreCorrected(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		offsets         [2]time.Duration
+		correctionDelay time.Duration
+	}{
+		"equal offsets":              {[2]time.Duration{-10 * time.Minute, -10 * time.Minute}, time.Minute},
+		"different offsets":          {[2]time.Duration{-40 * time.Second, -20 * time.Second}, time.Minute},
+		"different offsets for long": {[2]time.Duration{-40 * time.Second, -20 * time.Second}, loop.InitialClockSyncPeriod + time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			expectPaymentAfterCorrection(t, test.offsets, test.correctionDelay)
+		})
+	}
+}
+
+// The nodes cannot tell this run from TestBlockTimeIgnoresAJumpOfAllClocks.
+func TestLateCorrectionOfEquallySlowClocksIsFollowed(t *testing.T) {
+	knownissue.ExpectFailure(t, startClocksIssue, "block time is ahead by -", func(t *testing.T) {
+		expectPaymentAfterCorrection(t, [2]time.Duration{-time.Minute, -time.Minute}, loop.InitialClockSyncPeriod+time.Minute)
+	})
 }
