@@ -1,8 +1,9 @@
 package cli
 
 import (
-	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -46,27 +47,66 @@ func checkUnsigned(transaction *types.Transaction, key types.PublicKey, member *
 	return nil
 }
 
-// findFormerMember returns the member for which key signed id before its removal, or else refusal.
-// Only the receipt still links the key to its member.
+// confirmRefusal runs check, which sends nothing. If its error would give ExitFailure without a proof, it runs check
+// again at a current block: a node can lack the blocks of an earlier run for seconds before it reports that it is behind.
+func (a *app) confirmRefusal(ctx context.Context, c *connection, check func() error) error {
+	refusal := check()
+	_, hasExitCode := errors.AsType[exitError](a.markUnknownOutcome(refusal))
+	if refusal == nil || hasExitCode || a.hasNewID || ctx.Err() != nil {
+		return refusal
+	}
+	if err := c.WaitForCurrentBlock(ctx); err != nil {
+		// Only the text of refusal is kept, so that its code is not reported.
+		return WithExitCode(ExitUnknownOutcome, fmt.Errorf("no current block confirms the refusal (%s): %w", refusal.Error(), err))
+	}
+	return check()
+}
+
+// confirmMemberRefusal is confirmRefusal for a check of members. The second run gets a new list.
+func (a *app) confirmMemberRefusal(ctx context.Context, c *connection, members *client.MemberList, check func([]client.Member) error) error {
+	isRepeat := false
+	return a.confirmRefusal(ctx, c, func() (err error) {
+		if isRepeat {
+			if members, err = c.ListMembers(ctx); err != nil {
+				return err
+			}
+		}
+		isRepeat = true
+		return check(members.Members)
+	})
+}
+
+// findFormerMember returns the member for which key signed id before its removal. Only the receipt still
+// links the key to its member. It returns refusal only if no member has used id.
 func (c *connection) findFormerMember(
 	ctx context.Context, members []client.Member, key types.PublicKey, id string, refusal error,
 ) (*client.Member, error) {
-	var found atomic.Pointer[client.Member]
+	var found, idOwner atomic.Pointer[client.Member]
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentLookups)
 	for index := 0; index < len(members) && found.Load() == nil; index++ {
 		group.Go(func() error {
 			lookups, err := c.LookupOutcomes(ctx, client.LookupRequest{Member: members[index].Name, IDs: []string{id}})
-			if err == nil && lookups[0].Receipt != nil && lookups[0].Receipt.Key == key {
+			switch {
+			case err != nil:
+			case lookups[0].Receipt != nil && lookups[0].Receipt.Key == key:
 				found.Store(&members[index])
+			case isIDUsed(&lookups[0]):
+				idOwner.Store(&members[index])
 			}
 			return err
 		})
 	}
-	if err := group.Wait(); found.Load() == nil {
-		return nil, cmp.Or(WithExitCode(ExitUnknownOutcome, err), refusal)
+	switch err := group.Wait(); {
+	case found.Load() != nil:
+		return found.Load(), nil
+	case err != nil:
+		return nil, WithExitCode(ExitUnknownOutcome, err)
+	case idOwner.Load() != nil:
+		return nil, WithExitCode(ExitUnknownOutcome, fmt.Errorf(
+			"%w; member %q has used the ID %q, so pass a current key", refusal, idOwner.Load().Name, id))
 	}
-	return found.Load(), nil
+	return nil, refusal
 }
 
 // checkSignedTransfers finds an unauthorized key, an unknown account or an outdated reader before a node has document.

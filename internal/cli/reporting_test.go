@@ -60,7 +60,8 @@ func (f *reportingFixture) runCommand(expectedCode int, commandLine string) stri
 	a, root := &app{printer: printer{stdout: &output, stderr: io.Discard}}, &cobra.Command{SilenceErrors: true, SilenceUsage: true}
 	a.addCommonFlags(root.PersistentFlags())
 	root.AddCommand(a.newBalanceCommand(), a.newStatementCommand(), a.newWatchCommand(), a.newReceiptCommand(), a.newBlockCommand(),
-		a.newStatusCommand(), a.newMemberCommand(), a.newValidatorCommand(), a.newEvidenceCommand(), a.newTransferCommand(), a.newPayCommand(), a.newSubmitCommand(), a.newProposalCommand())
+		a.newStatusCommand(), a.newMemberCommand(), a.newValidatorCommand(), a.newEvidenceCommand(), a.newTransferCommand(), a.newPayCommand(), a.newSubmitCommand(), a.newProposalCommand(),
+		a.newReturnCommand())
 	root.SetArgs(append(strings.Fields(commandLine), "--node", f.node.URL, "--genesis", f.writeGenesisFile()))
 	code := ExitSuccess
 	if err := root.ExecuteContext(f.Context()); err != nil {

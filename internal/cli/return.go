@@ -25,6 +25,13 @@ func (a *app) newReturnCommand() *cobra.Command {
 		transfer, err = buildReturn(getOutcome, c.config.Genesis, payer, id, payee)
 		return transfer.ID, err
 	}
+	s.findIDOwner = func(ctx context.Context, c *connection) (string, error) {
+		lookup, err := c.GetOutcome(ctx, payer, id)
+		if err != nil || lookup.Receipt == nil {
+			return "", err
+		}
+		return lookup.Receipt.To.Member, nil
+	}
 	s.build = func(genesis *types.Genesis, payee *client.Member, _ string) (*types.Transaction, error) {
 		if len(proofPaths) > 0 {
 			receipts, err := a.readReceiptFiles(genesis, proofPaths)

@@ -24,6 +24,8 @@ type submission struct {
 	readState func(ctx context.Context, c *connection, member string) error
 	// deriveID, unless nil, replaces --id.
 	deriveID func(ctx context.Context, c *connection, member string) (string, error)
+	// findIDOwner is set with deriveID. It returns the only member that can have used the ID, or "".
+	findIDOwner func(ctx context.Context, c *connection) (string, error)
 	// signingKey is set before build is called. It is nil for a threshold key.
 	signingKey *types.PrivateKey
 	// aliases are set by build, for the document of an offline signature.
@@ -130,25 +132,47 @@ func describeNewState(ctx context.Context, c *connection, result *itemResult) er
 	}
 }
 
+// identifySigner is identifyMember that also accepts a removed key that has signed the submission's ID.
+func (s *submission) identifySigner(ctx context.Context, c *connection, key types.PublicKey) (*client.Member, *client.MemberList, error) {
+	member, members, refusal := c.identifyMember(ctx, key)
+	if client.GetCode(refusal) != client.CodeUnauthorizedKey || members == nil {
+		return member, members, refusal
+	}
+	candidates, id := members.Members, s.id
+	if s.deriveID != nil {
+		name, err := s.findIDOwner(ctx, c)
+		owner := findMemberByName(candidates, name)
+		if err != nil || owner == nil {
+			return nil, nil, cmp.Or(err, refusal)
+		}
+		if id, err = s.deriveID(ctx, c, name); err != nil {
+			return nil, nil, err
+		}
+		candidates = []client.Member{*owner}
+	}
+	if id == "" {
+		return nil, nil, refusal
+	}
+	member, err := c.findFormerMember(ctx, candidates, key, id, refusal)
+	return member, members, err
+}
+
 // settleItem returns the verified receipt of the submission's item.
 func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key *types.PrivateKey, result *itemResult) (*types.Receipt, error) {
-	member, members, err := c.identifyMember(ctx, key.PublicKey())
-	if client.GetCode(err) == client.CodeUnauthorizedKey && members != nil && s.id != "" {
-		member, err = c.findFormerMember(ctx, members.Members, key.PublicKey(), s.id, err)
-	}
+	var member *client.Member
+	var members *client.MemberList
+	err := a.confirmRefusal(ctx, c, func() (err error) {
+		if member, members, err = s.identifySigner(ctx, c, key.PublicKey()); err == nil && s.deriveID != nil {
+			s.id, err = s.deriveID(ctx, c, member.Name)
+			result.ID = s.id
+		}
+		if err == nil && s.readState != nil {
+			err = s.readState(ctx, c, member.Name)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
-	}
-	if s.deriveID != nil {
-		if s.id, err = s.deriveID(ctx, c, member.Name); err != nil {
-			return nil, err
-		}
-		result.ID = s.id
-	}
-	if s.readState != nil {
-		if err := s.readState(ctx, c, member.Name); err != nil {
-			return nil, err
-		}
 	}
 	s.signingKey = key
 	transaction, err := s.buildValidTransaction(c.config.Genesis, member, result.ID)
@@ -157,25 +181,32 @@ func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key 
 	}
 	result.Member = member.Name
 	a.printLine("ID: %s", result.ID)
-	if s.id != "" {
-		// A Byzantine leader could apply a second signature once execution has forgotten the ID.
-		lookup, err := c.GetOutcome(ctx, member.Name, s.id)
-		if err != nil {
-			return nil, err
-		}
-		if receipt := lookup.Receipt; receipt != nil {
-			if conflict := findConflict(c.config.Genesis, receipt, transaction); conflict != nil {
-				return nil, conflict
+	var receipt *types.Receipt
+	err = a.confirmMemberRefusal(ctx, c, members, func(members []client.Member) error {
+		if s.id != "" {
+			// A Byzantine leader could apply a second signature once execution has forgotten the ID.
+			lookup, err := c.GetOutcome(ctx, member.Name, s.id)
+			if err != nil {
+				return err
 			}
-			result.IsRepeat = true
-			a.printLine("The ID already has an outcome, so nothing is sent")
-			return receipt, nil
+			if receipt = lookup.Receipt; receipt != nil {
+				return nil
+			}
 		}
-	}
-	if err := checkUnsigned(transaction, key.PublicKey(), member, countAccounts(members.Members)); err != nil {
+		return checkUnsigned(transaction, key.PublicKey(), cmp.Or(findMemberByName(members, member.Name), member), countAccounts(members))
+	})
+	if err != nil {
 		return nil, err
 	}
-	return c.executeItem(ctx, key, transaction, result)
+	if receipt == nil {
+		return c.executeItem(ctx, key, transaction, result)
+	}
+	if conflict := findConflict(c.config.Genesis, receipt, transaction); conflict != nil {
+		return nil, conflict
+	}
+	result.IsRepeat = true
+	a.printLine("The ID already has an outcome, so nothing is sent")
+	return receipt, nil
 }
 
 func (c *connection) executeItem(ctx context.Context, key *types.PrivateKey, transaction *types.Transaction, result *itemResult) (*types.Receipt, error) {
@@ -205,6 +236,10 @@ func findMemberByKey(members []client.Member, key types.PublicKey) *client.Membe
 	return findElement(members, func(member client.Member) bool {
 		return member.OwnerKey == key || slices.Contains(member.PaymentKeys, key)
 	})
+}
+
+func findMemberByName(members []client.Member, name string) *client.Member {
+	return findElement(members, func(member client.Member) bool { return member.Name == name })
 }
 
 // findElement returns the first element that matches, or nil.

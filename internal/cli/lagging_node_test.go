@@ -1,0 +1,108 @@
+package cli
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+// newLaggingFixture returns a fixture with the genesis of f, which has none of its blocks.
+func (f *reportingFixture) newLaggingFixture() *reportingFixture {
+	network := apitest.NewNetwork(f, testnet.Config{UseRealBLS: true, Stakes: []uint64{1000_00, 1000_00}, Edit: func(genesis *types.Genesis) {
+		genesis.Time = f.network.Genesis.Time
+	}})
+	return &reportingFixture{f.T, network, network.AddNode(apitest.Options{})}
+}
+
+// serveOutdatedState answers member lists and lookups from height 0, unless the request has a minimum height.
+func (f *reportingFixture) serveOutdatedState() {
+	lagging := httputil.NewSingleHostReverseProxy(testnet.Must(url.Parse(f.newLaggingFixture().node.URL)))
+	f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		if (r.URL.Path == "/v1/members" || r.URL.Path == "/v1/outcomes") && r.Header.Get(client.MinHeightHeader) == "" {
+			node = lagging
+		}
+		node.ServeHTTP(w, r)
+	})
+}
+
+func TestLaggingNodeDeniesNoSettledTransfer(t *testing.T) {
+	f := newReportingFixture(t)
+	f.network.StartFinalizing()
+	newKey := f.network.DeriveKey("acme", 0)
+	founderKeyFlag, newKeyPath := " --key "+f.writeKey(f.network.MemberKeys[0]), f.writeKey(newKey)
+	f.runCommand(ExitSuccess, "member admit acme --owner-key "+newKeyPath+" --key "+f.writeKey(f.network.CooperativeKey))
+	newAccount, founderAccount := types.Account{Member: "acme"}, testnet.NewAccount(0, 0)
+	writeSignedByNewMember := func(id string) string {
+		signed := f.network.SignTransaction(newKey, types.Transaction{
+			Member: "acme", Expiry: f.network.Now().Add(time.Minute), Transfers: []types.Transfer{{ID: id, From: newAccount, To: founderAccount, Amount: 1}},
+		})
+		return f.writeFile(testnet.Must(json.Marshal(testnet.Must(newTransactionDocument(f.network.Genesis, signed)))))
+	}
+	commands := []struct{ name, commandLine string }{
+		{"transfer to a new member", "transfer --id a --to acme --amount 9" + founderKeyFlag},
+		{"transfer by a new member", "transfer --id b --to member-0 --amount 1 --key " + newKeyPath},
+		{"transfer between founders", "transfer --id c --to member-1 --amount 1" + founderKeyFlag},
+		{"return to a founder", "return member-0 c --key " + f.writeKey(f.network.MemberKeys[1])},
+		{"return to a new member", "return acme b" + founderKeyFlag},
+		{"receipt of a new member", "receipt acme b"},
+		{"submit to a new member", "submit " + f.writeSigned(types.Transfer{ID: "d", From: founderAccount, To: newAccount, Amount: 1})},
+		{"submit by a new member", "submit " + writeSignedByNewMember("e")},
+		{"submit of a numeric ID by a new member", "submit " + writeSignedByNewMember("123")},
+		{"pay to a new member", "pay " + f.writeFile([]byte("id,to,amount\nrent,acme/0,5.00\n")) + founderKeyFlag},
+	}
+	for _, command := range commands {
+		f.runCommand(ExitSuccess, command.commandLine)
+	}
+	f.serveOutdatedState()
+	for _, command := range commands {
+		t.Run(command.name, func(t *testing.T) {
+			(&reportingFixture{t, f.network, f.node}).runCommand(ExitSuccess, command.commandLine)
+		})
+	}
+	f.requireOutput(ExitFailure, "transfer --id f --to missing --amount 1"+founderKeyFlag, "does not exist")
+	f.requireOutput(ExitFailure, "return acme missing"+founderKeyFlag, "is unknown")
+}
+
+func TestRefusalWithoutACurrentBlockIsUnknown(t *testing.T) {
+	f := newReportingFixture(t)
+	keyFlag := f.editResponses("/v1/status", func(body string) string {
+		var status client.Status
+		testnet.Must(0, json.Unmarshal([]byte(body), &status))
+		status.Time = status.Time.Add(f.network.Genesis.SlotDuration())
+		return string(testnet.Must(json.Marshal(status)))
+	})
+	transfer := "transfer --json --to missing --amount 1" + keyFlag
+	f.requireOutput(ExitUnknownOutcome, transfer+" --id a --timeout 3s", `"status": "unknown"`)
+	// No earlier run can have paid a generated ID.
+	f.requireOutput(ExitFailure, transfer, `"status": "refused"`)
+}
+
+func TestRemovedKeyDeniesNoSettledReturnOrRepeat(t *testing.T) {
+	f := newReportingFixture(t)
+	f.network.StartFinalizing()
+	ownerKeyFlag, paymentKeyPath := " --key "+f.writeKey(f.network.MemberKeys[1]), f.writeKey(f.network.DeriveKey("payments", 0))
+	paymentKeyFlag := " --json --key " + paymentKeyPath
+	for _, id := range []string{"a", "b", "c"} {
+		f.runCommand(ExitSuccess, "transfer --to member-1 --amount 1 --id "+id+" --key "+f.writeKey(f.network.MemberKeys[0]))
+	}
+	const transfer = "transfer --id fee --to member-0 --amount 0.25"
+	f.runCommand(ExitSuccess, "member keys --add-payment-key "+paymentKeyPath+ownerKeyFlag)
+	f.runCommand(ExitSuccess, "return member-0 a"+paymentKeyFlag)
+	f.runCommand(ExitSuccess, "return member-0 b"+ownerKeyFlag)
+	f.runCommand(ExitSuccess, transfer+ownerKeyFlag)
+	f.runCommand(ExitSuccess, "member keys --remove-payment-key "+paymentKeyPath+ownerKeyFlag)
+
+	f.requireOutput(ExitSuccess, "return member-0 a"+paymentKeyFlag, `"repeated": true`)
+	f.requireOutput(ExitUnknownOutcome, "return member-0 b"+paymentKeyFlag, "current key")
+	f.requireOutput(ExitUnknownOutcome, transfer+paymentKeyFlag, "current key")
+	f.requireOutput(ExitFailure, "return member-0 c"+paymentKeyFlag, "unauthorized_key")
+	f.requirePaidAmount(75)
+}
