@@ -316,9 +316,23 @@ func TestPayAgainPaysEachTransferOnce(t *testing.T) {
 
 // Streams resume without a gap.
 func TestStreamsResumeAfterConnectionsBreakInsideEvents(t *testing.T) {
+	checkStreamResumption(t, client.Config{Transport: truncateBodies(), SkipsEntryProofs: true})
+}
+
+func TestVerifiedStreamsResumeAfterConnectionsBreakInsideEvents(t *testing.T) {
+	checkStreamResumption(t, client.Config{Transport: routingTransport{
+		"/v1/stream/entries": truncateBodies(), "/v1/accounts/member-1/0/statement": truncateBodies(), "/v1/outcomes": dropResponses(3),
+	}})
+}
+
+func truncateBodies() editingTransport {
+	return func(body io.Reader) io.Reader { return io.LimitReader(body, 2000) }
+}
+
+func checkStreamResumption(t *testing.T, config client.Config) {
 	network, node := startNetwork(t)
-	truncate := editingTransport(func(body io.Reader) io.Reader { return io.LimitReader(body, 2000) })
-	c := network.NewClient(client.Config{URLs: []string{node.URL, network.AddNode(apitest.Options{}).URL}, Transport: truncate, SkipsEntryProofs: true})
+	config.URLs = []string{node.URL, network.AddNode(apitest.Options{}).URL}
+	c := network.NewClient(config)
 	transfers := apitest.NewTransfers("a", 100)
 	for chunk := range slices.Chunk(transfers, 13) {
 		network.FinalizeBlock(network.SignTransfer(2, 3, chunk[0].ID, 1, 0), network.SignTransfers(0, 0, chunk...))

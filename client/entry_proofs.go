@@ -143,6 +143,8 @@ func (c *Client) locateTransfers(ctx context.Context, current *attempt, entries 
 	query := LookupRequest{Member: entries[indexes[0]].From.Member}
 	for _, index := range indexes {
 		query.IDs = append(query.IDs, entries[index].ID)
+		// A node below the entry's block may not know its payer.
+		current.minHeight = max(current.minHeight, entries[index].Height)
 	}
 	lookups, err := c.fetchLookups(ctx, current, query)
 	if err != nil {

@@ -3,13 +3,17 @@ package client_test
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
 )
 
 // lookupObserver is a transport that receives the ID count of each outcome lookup.
@@ -51,4 +55,39 @@ func TestStatementVerifiesFewBlocksBetweenEntries(t *testing.T) {
 			return nil
 		}))
 	apitest.AssertEqual(t, "entry count", entryCount, blockCount)
+}
+
+// requestHook is a transport that sees each request first, and fails it with its error.
+type requestHook func(*http.Request) error
+
+func (hook requestHook) RoundTrip(request *http.Request) (*http.Response, error) {
+	if err := hook(request); err != nil {
+		return nil, err
+	}
+	return http.DefaultTransport.RoundTrip(request)
+}
+
+func TestEntryOfANewPayerIsNotDeniedByALaggingNode(t *testing.T) {
+	network, node := startNetwork(t)
+	lagging := apitest.NewNetwork(t, testnet.Config{Edit: func(genesis *types.Genesis) { genesis.Time = network.Genesis.Time }})
+	key, account, expiry := network.DeriveKey("acme", 0), types.Account{Member: "acme"}, network.Now().Add(time.Minute)
+	network.FinalizeBlock(network.SignTransaction(network.CooperativeKey, types.Transaction{
+		Member: types.TreasuryMember, Expiry: expiry,
+		Operation: &types.Operation{ID: "admit", Kind: types.OperationAdmitMember, Name: "acme", OwnerKey: key.PublicKey(), AccountCount: 1},
+	}))
+	network.FinalizeBlock(network.SignTransfers(0, 0, types.Transfer{ID: "funding", From: testnet.NewAccount(0, 0), To: account, Amount: 1}))
+	transfer := types.Transfer{ID: "invoice", From: account, To: testnet.NewAccount(1, 0), Amount: 1}
+	network.FinalizeBlock(network.SignTransaction(key, types.Transaction{Member: "acme", Expiry: expiry, Transfers: []types.Transfer{transfer}}))
+	// The stream is on the current node, while the client prefers the lagging one.
+	c := network.NewClient(client.Config{URLs: []string{lagging.AddNode(apitest.Options{}).URL, node.URL}, Transport: routingTransport{
+		"/v1/stream/entries": requestHook(func(request *http.Request) error {
+			request.URL.Host = strings.TrimPrefix(node.URL, "http://")
+			return nil
+		}),
+	}})
+	err := c.WatchEntries(apitest.NewContext(t, apitest.Timeout), client.EntryQuery{Account: transfer.To}, func(entry *client.Entry) error {
+		apitest.AssertEqual(t, "ID", entry.ID, transfer.ID)
+		return io.EOF
+	})
+	apitest.AssertEqual(t, "error", err, io.EOF)
 }

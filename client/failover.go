@@ -53,6 +53,10 @@ type attempt struct {
 	hasProgressed bool
 	// disputedHeight is the DisputedHeader of the latest response, or 0.
 	disputedHeight uint64
+	// minHeight is a height that the node must have, besides Client.verifiedHeight.
+	minHeight uint64
+	// verifiedProofs has the results of verifyFinalityList in this and the call's earlier attempts, by their JSON.
+	verifiedProofs map[string]*types.FinalityProof
 }
 
 // permanentError ends a call without a retry.
@@ -81,9 +85,11 @@ func (c *Client) retryWithBudget(ctx context.Context, budget *retrybudget.Budget
 	startedAt, credit := time.Now(), failedRetriesPerSuccess
 	var lastErr error
 	var retryDelay time.Duration
+	var verifiedProofs map[string]*types.FinalityProof
 	for failureCount, refusalCount := 0, 0; ctx.Err() == nil; {
-		current := attempt{endpoint: c.endpoints[index], requiresReady: nodeCount > 1 && failureCount < nodeCount}
+		current := attempt{endpoint: c.endpoints[index], requiresReady: nodeCount > 1 && failureCount < nodeCount, verifiedProofs: verifiedProofs}
 		err := try(&current)
+		verifiedProofs = current.verifiedProofs
 		if err == nil {
 			budget.RecordSuccess(credit)
 			return nil

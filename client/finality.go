@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
 
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
@@ -16,6 +17,7 @@ const (
 	maxCachedFinalityProofs = 128
 	maxCachedHeaders        = 1024
 	maxCachedChainProofs    = 32
+	maxConcurrentProofs     = 8
 )
 
 // sharedResult lets concurrent calls share one computation, which is repeated only
@@ -69,6 +71,45 @@ func (c *Client) verifyEncodedFinality(ctx context.Context, current *attempt, en
 		}
 		return c.verifyFinality(ctx, current, proof)
 	})
+}
+
+// verifyFinalityList is verifyEncodedFinality for the proofCount proofs of one response. Each block of an earlier
+// era needs a request, so they run concurrently, and the call's next attempt repeats none that has succeeded.
+func (c *Client) verifyFinalityList(ctx context.Context, current *attempt, proofCount int, getEncoded func(index int) []byte) (proofs []*types.FinalityProof, err error) {
+	proofs = make([]*types.FinalityProof, proofCount)
+	if proofCount == 1 {
+		proofs[0], err = c.verifyEncodedFinality(ctx, current, getEncoded(0))
+		return proofs, err
+	}
+	// A failure lets the started requests finish, so that each attempt makes progress.
+	var group errgroup.Group
+	var hasFailed atomic.Bool
+	group.SetLimit(maxConcurrentProofs)
+	for index := 0; index < proofCount && !hasFailed.Load(); index++ {
+		if proofs[index] = current.verifiedProofs[string(getEncoded(index))]; proofs[index] != nil {
+			continue
+		}
+		group.Go(func() (err error) {
+			// Each response writes to its attempt.
+			if proofs[index], err = c.verifyEncodedFinality(ctx, new(*current), getEncoded(index)); err != nil {
+				hasFailed.Store(true)
+			}
+			return err
+		})
+	}
+	if err = group.Wait(); err == nil {
+		return proofs, nil
+	}
+	if current.verifiedProofs == nil {
+		current.verifiedProofs = map[string]*types.FinalityProof{}
+	}
+	for index, proof := range proofs {
+		// Each node can have its own encoding. The limit bounds a node that varies it.
+		if proof != nil && len(current.verifiedProofs) < proofCount*len(c.endpoints) {
+			current.verifiedProofs[string(getEncoded(index))] = proof
+		}
+	}
+	return nil, err
 }
 
 // verifyFinality returns what it has verified of proof. It trusts only the newest

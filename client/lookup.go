@@ -69,12 +69,12 @@ func (c *Client) verifyLookups(ctx context.Context, current *attempt, query Look
 	if len(response.Lookups) != len(query.IDs) {
 		return fmt.Errorf("%w: %d outcomes for %d IDs", ErrInvalidResponse, len(response.Lookups), len(query.IDs))
 	}
+	verified, err := c.verifyFinalityList(ctx, current, len(response.Finality), func(index int) []byte { return response.Finality[index] })
+	if err != nil {
+		return err
+	}
 	proofs := make(map[uint64]*types.FinalityProof)
-	for _, encoded := range response.Finality {
-		proof, err := c.verifyEncodedFinality(ctx, current, encoded)
-		if err != nil {
-			return err
-		}
+	for _, proof := range verified {
 		proofs[proof.ProvenHeader().Height] = proof
 	}
 	for index, lookup := range response.Lookups {

@@ -60,11 +60,12 @@ func (c *Client) verifyResponse(ctx context.Context, current *attempt, sent []*o
 			return markInvalid(err)
 		}
 	}
-	for _, proof := range response.Proofs {
-		finality, err := c.verifyEncodedFinality(ctx, current, proof.Finality)
-		if err != nil {
-			return err
-		}
+	verified, err := c.verifyFinalityList(ctx, current, len(response.Proofs), func(index int) []byte { return response.Proofs[index].Finality })
+	if err != nil {
+		return err
+	}
+	for index, proof := range response.Proofs {
+		finality := verified[index]
 		header := finality.ProvenHeader()
 		block := blocks[header.Height]
 		if block == nil {

@@ -102,7 +102,7 @@ func (c *Client) buildRequest(ctx context.Context, current *attempt, r request) 
 	if current.requiresReady {
 		httpRequest.Header.Set(RequireReadyHeader, "true")
 	}
-	if height := c.verifiedHeight.Load(); height > 0 {
+	if height := max(c.verifiedHeight.Load(), current.minHeight); height > 0 {
 		httpRequest.Header.Set(MinHeightHeader, strconv.FormatUint(height, 10))
 	}
 	return httpRequest, nil

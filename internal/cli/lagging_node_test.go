@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -105,4 +106,28 @@ func TestRemovedKeyDeniesNoSettledReturnOrRepeat(t *testing.T) {
 	f.requireOutput(ExitUnknownOutcome, transfer+paymentKeyFlag, "current key")
 	f.requireOutput(ExitFailure, "return member-0 c"+paymentKeyFlag, "unauthorized_key")
 	f.requirePaidAmount(75)
+}
+
+func TestStaleEntriesVerifyBelowTheSavedCheckpoint(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	network := apitest.NewNetwork(t, testnet.Config{UseRealBLS: true, Stakes: []uint64{1000_00, 1000_00}})
+	f := &reportingFixture{t, network, network.AddNode(apitest.Options{})}
+	lagging := f.newLaggingFixture()
+	for _, fixture := range []*reportingFixture{f, lagging} {
+		fixture.settleAt(network.Genesis.Time, "invoice-1")
+	}
+	network.FinalizeBlock(network.SignOperation(0, 1, &types.Operation{ID: "exit", Kind: types.OperationWithdraw}))
+	network.FinalizeBlock()
+	f.runCommand(ExitSuccess, "block 3")
+	checkpoint := testnet.Must(readUserCheckpoint(network.Genesis))
+	apitest.AssertEqual(t, "saved era", checkpoint.Era, 1)
+
+	lagging.requireOutput(ExitSuccess, "statement member-1/3 --stale --timeout 20s", "invoice-1")
+	lagging.requireOutput(ExitSuccess, "watch member-1/3 --stale --timeout 2s", "invoice-1")
+	// An outcome or an explicit checkpoint never relies on the earlier validators.
+	lagging.runCommand(ExitUnknownOutcome, "receipt member-0 invoice-1 --stale --timeout 1s")
+	checkpointFlag := " --checkpoint " + f.writeFile(testnet.Must(json.Marshal(checkpoint)))
+	lagging.runCommand(ExitUnknownOutcome, "statement member-1/3 --stale --timeout 1s"+checkpointFlag)
+	lagging.editResponses("/statement", strings.NewReplacer("invoice-1", "invoice-2").Replace)
+	lagging.requireOutput(ExitFailure, "statement member-1/3 --stale", "no matching receipt")
 }

@@ -20,7 +20,11 @@ func (a *app) newReceiptCommand() *cobra.Command {
 		}
 		return a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
 			c.printsDisputed = true
-			lookup, err := c.lookUpOutcome(ctx, member, id)
+			var lookup *client.Lookup
+			err := a.confirmRefusal(ctx, c, func() (err error) {
+				lookup, err = c.lookUpOutcome(ctx, member, id)
+				return err
+			})
 			if err != nil {
 				return err
 			}
