@@ -74,6 +74,9 @@ func (a *app) newStatementCommand() *cobra.Command {
 			return err
 		}
 		return a.callNodes(ctx, func(ctx context.Context, c *connection) error {
+			if err := a.trustStaleEra(c); err != nil {
+				return err
+			}
 			if formatName == formatCamt053 {
 				options := iso20022.StatementOptions{Currency: currency, TimeZone: cmp.Or(a.timeZone, time.UTC)}
 				reader, err := c.newDetailsReader(ctx, query.selector.Member, keys)

@@ -28,6 +28,9 @@ func (a *app) newWatchCommand() *cobra.Command {
 }
 
 func (a *app) watchEntries(ctx context.Context, c *connection, selector types.AccountSelector, cursor string) error {
+	if err := a.trustStaleEra(c); err != nil {
+		return err
+	}
 	query := client.EntryQuery{Cursor: cmp.Or(cursor, client.CursorLatest), Limit: 1}
 	query.Account, query.Member = splitSelector(selector)
 	c.printsDisputed = true
