@@ -42,10 +42,10 @@ func decodeEvent[T any](handle func(*T) error) func([]byte) error {
 
 // WatchEntries calls handle once for each finalized entry that query selects, in
 // order and across failovers, until ctx ends or handle fails. With Config.Genesis,
-// it first checks each transfer against its receipt.
+// it first checks each entry against query, and each except a reward against its proof.
 func (c *Client) WatchEntries(ctx context.Context, query EntryQuery, handle func(*Entry) error) error {
 	path := "/v1/stream/entries?" + EntryQuery{Account: query.Account, Member: query.Member}.encode()
-	return c.followVerified(ctx, handle, func(ctx context.Context, handle func(*Entry) error) error {
+	return c.followVerified(ctx, query, handle, func(ctx context.Context, handle func(*Entry) error) error {
 		return c.followStream(ctx, path, query.Cursor, eventHandlers{EventEntry: decodeEvent(handle)})
 	})
 }
@@ -68,6 +68,7 @@ type StatementQuery struct {
 
 // ReadStatement streams a statement in constant memory, across failovers. It
 // calls handleOpening once, then handleEntry for each entry, which it checks as WatchEntries does.
+// It fails if the statement contradicts query, or if its balances and entries do not reconcile.
 func (c *Client) ReadStatement(ctx context.Context, query StatementQuery, handleOpening func(*StatementOpening) error, handleEntry func(*Entry) error) (*StatementClosing, error) {
 	path, values := formatAccountPath(query.Account), url.Values{}
 	if query.Member != "" {
@@ -82,14 +83,30 @@ func (c *Client) ReadStatement(ctx context.Context, query StatementQuery, handle
 		}
 	}
 	var closing *StatementClosing
-	err := c.followVerified(ctx, handleEntry, func(ctx context.Context, handleEntry func(*Entry) error) (err error) {
+	check := &statementCheck{query: query, selector: buildSelector(query.Account, query.Member), genesis: c.config.Genesis}
+	handleOpening, handleEntry = prependCheck(check.checkOpening, handleOpening), prependCheck(check.checkEntry, handleEntry)
+	entryQuery := EntryQuery{Account: query.Account, Member: query.Member}
+	err := c.followVerified(ctx, entryQuery, handleEntry, func(ctx context.Context, handleEntry func(*Entry) error) (err error) {
 		closing, err = c.followStatement(ctx, path+"/statement?"+values.Encode(), handleOpening, handleEntry)
 		return err
 	})
+	if err == nil {
+		err = markInvalid(check.checkClosing(closing))
+	}
 	if err != nil {
 		return nil, err
 	}
 	return closing, nil
+}
+
+// prependCheck returns a handler that passes to handle only the events that check accepts.
+func prependCheck[T any](check, handle func(*T) error) func(*T) error {
+	return func(event *T) error {
+		if err := check(event); err != nil {
+			return markInvalid(err)
+		}
+		return handle(event)
+	}
 }
 
 func (c *Client) followStatement(

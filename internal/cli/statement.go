@@ -3,8 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"time"
 
@@ -19,13 +17,6 @@ import (
 type statementQuery struct {
 	selector types.AccountSelector
 	from, to time.Time
-}
-
-func (q statementQuery) checkEntryTime(entry *client.Entry) error {
-	if entry.BlockTime.Before(q.from) || (!q.to.IsZero() && !entry.BlockTime.Before(q.to)) {
-		return fmt.Errorf("its block time %s is outside the statement's range; use another --node", formatTime(entry.BlockTime))
-	}
-	return nil
 }
 
 // splitSelector returns the Account and Member fields of the client's queries.
@@ -117,50 +108,18 @@ func (a *app) selectStatementFormat(name string, selector types.AccountSelector)
 
 // streamStatement writes no closing balance unless the statement is whole and reconciles.
 func (c *connection) streamStatement(ctx context.Context, query statementQuery, format statementFormat, output io.Writer) error {
-	balance, request := runningBalance{selector: query.selector}, client.StatementQuery{From: query.from, To: query.to}
+	request := client.StatementQuery{From: query.from, To: query.to}
 	request.Account, request.Member = splitSelector(query.selector)
 	closing, err := c.ReadStatement(ctx, request, func(opening *client.StatementOpening) error {
-		return cmp.Or(balance.setOpening(opening.OpeningBalance), format.writeOpening(output, opening))
+		return format.writeOpening(output, opening)
 	}, func(entry *client.Entry) error {
 		// A slow reader of the output, such as a pager, is not a timeout.
 		c.timer.Stop()
 		defer c.resetTimeout()
-		if err := cmp.Or(query.checkEntryTime(entry), balance.applyEntry(entry)); err != nil {
-			return fmt.Errorf("entry %s: %w", entry.Cursor, err)
-		}
 		return format.writeEntry(output, entry)
 	})
-	if err == nil {
-		err = balance.checkBalance(closing.ClosingBalance)
-	}
 	if err != nil {
 		return err
 	}
 	return format.writeClosing(output, closing)
-}
-
-// runningBalance recomputes a statement's balances from its entries.
-type runningBalance struct {
-	selector types.AccountSelector
-	decimals uint8
-	amount   uint64
-}
-
-func (b *runningBalance) setOpening(balance string) (err error) {
-	b.decimals = types.CountDecimals(balance)
-	b.amount, err = types.ParseAmount(balance, b.decimals)
-	return err
-}
-
-func (b *runningBalance) applyEntry(entry *client.Entry) error {
-	amount, err := types.ParseAmount(entry.Amount, b.decimals)
-	b.amount = b.selector.ApplyMovement(b.amount, entry.From, entry.To, amount)
-	return errors.Join(err, b.checkBalance(entry.Balance))
-}
-
-func (b *runningBalance) checkBalance(reported string) error {
-	if expected := types.FormatAmount(b.amount, b.decimals); reported != expected {
-		return fmt.Errorf("the statement does not reconcile: the node reports the balance %.48q, but the entries give %s; use another --node", reported, expected)
-	}
-	return nil
 }

@@ -67,16 +67,20 @@ func (s *camtStatement) writeOpening(_ io.Writer, opening *client.StatementOpeni
 		}
 		balances = response.Balances
 	}
-	total := runningBalance{decimals: s.Decimals}
+	var total uint64
 	for offset, text := range balances {
 		balance, err := types.ParseAmount(text, s.Decimals)
 		if err != nil {
 			return err
 		}
-		total.amount += balance
+		total += balance
 		s.OpenAccount(s.Selector.Number+uint32(offset), balance)
 	}
-	return total.checkBalance(opening.OpeningBalance)
+	if sum := types.FormatAmount(total, s.Decimals); sum != opening.OpeningBalance {
+		return fmt.Errorf("%w: the statement does not reconcile: its opening balance is %.48q, but the accounts have %s",
+			client.ErrInvalidResponse, opening.OpeningBalance, sum)
+	}
+	return nil
 }
 
 func (s *camtStatement) writeEntry(_ io.Writer, entry *client.Entry) error {

@@ -1,0 +1,60 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"marlowe.example/marrow/types"
+)
+
+// needsBlock reports whether entry has a kind that only its block proves.
+func needsBlock(entry *Entry) bool {
+	return entry.Kind != types.EntryTransfer && entry.Kind != types.EntryReward
+}
+
+// locateInBlock compares the entries at indexes, which ascend within one block, with that block, and sets their positions.
+func (c *Client) locateInBlock(ctx context.Context, current *attempt, entries []Entry, indexes []int, positions []itemPosition) error {
+	height := entries[indexes[0]].Height
+	current.minHeight = height
+	header, err := c.fetchSharedHeader(ctx, current, height)
+	if err != nil {
+		return err
+	}
+	block, err := c.fetchRawBlock(ctx, current, height)
+	if err != nil {
+		return err
+	}
+	if block.Header != *header || block.CheckBody() != nil {
+		return fmt.Errorf("%w: block %d does not match its finality proof", ErrInvalidResponse, height)
+	}
+	genesis := c.config.Genesis
+	for proven := range block.Entries() {
+		entry := &entries[indexes[0]]
+		if proven.Index != entry.Index {
+			continue
+		}
+		if !entry.BlockTime.Equal(genesis.SlotEnd(header.Slot)) || !isSameEntry(entry, &proven, genesis.Decimals) {
+			break
+		}
+		positions[indexes[0]] = itemPosition{height, proven.Index - block.Results.GetEntryIndex(0)}
+		if indexes = indexes[1:]; len(indexes) == 0 {
+			return nil
+		}
+	}
+	return newUnprovenEntryError(&entries[indexes[0]])
+}
+
+func isSameEntry(entry *Entry, proven *types.Entry, decimals uint8) bool {
+	amount, err := types.ParseAmount(entry.Amount, decimals)
+	claimed := types.Entry{
+		Height: entry.Height, Index: entry.Index, Kind: entry.Kind, From: entry.From, To: entry.To, Amount: amount,
+		ID: entry.ID, Memo: entry.Memo, Details: entry.Details, Key: entry.Key,
+	}
+	if entry.Validator != nil {
+		claimed.Validator = *entry.Validator
+	}
+	if entry.EvidenceIndex != nil {
+		claimed.EvidenceIndex = *entry.EvidenceIndex
+	}
+	return err == nil && claimed == *proven
+}

@@ -1,0 +1,72 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"marlowe.example/marrow/types"
+)
+
+// entryScope is what a query allows of the next entry in its answer.
+type entryScope struct {
+	selector             types.AccountSelector
+	minHeight, maxHeight uint64
+	// previousEntry has an entry index, and previousTransfer an item index.
+	previousEntry, previousTransfer itemPosition
+}
+
+func buildSelector(account types.Account, member string) types.AccountSelector {
+	if member != "" {
+		return types.SelectMember(member)
+	}
+	return types.SelectAccount(account)
+}
+
+func newEntryScope(query EntryQuery) *entryScope {
+	return &entryScope{selector: buildSelector(query.Account, query.Member), maxHeight: math.MaxUint64, previousEntry: parseCursor(query.Cursor)}
+}
+
+// parseCursor returns the last position that cursor excludes. Its height is 0 if cursor names none.
+func parseCursor(cursor string) itemPosition {
+	position, _, _ := strings.Cut(cursor, "-")
+	heightText, indexText, _ := strings.Cut(position, ":")
+	height, err := strconv.ParseUint(heightText, 10, 64)
+	if err != nil {
+		return itemPosition{}
+	}
+	index, err := strconv.ParseUint(indexText, 10, 32)
+	if err != nil {
+		index = math.MaxUint32
+	}
+	return itemPosition{height, uint32(index)}
+}
+
+func (p itemPosition) isAfter(other itemPosition) bool {
+	return cmp.Or(cmp.Compare(p.height, other.height), cmp.Compare(p.index, other.index)) > 0
+}
+
+// acceptEntry makes the checks that need no proof, and advances previousEntry.
+func (s *entryScope) acceptEntry(entry *Entry) error {
+	position := itemPosition{entry.Height, entry.Index}
+	switch {
+	case !s.selector.Matches(entry.From) && !s.selector.Matches(entry.To):
+		return fmt.Errorf("entry %.48q is from %v to %v, expected one of %v", entry.Cursor, entry.From, entry.To, s.selector)
+	case parseCursor(entry.Cursor) != position:
+		return fmt.Errorf("entry %.48q has the height %d and the index %d", entry.Cursor, entry.Height, entry.Index)
+	case !position.isAfter(s.previousEntry) || entry.Height < s.minHeight || entry.Height > s.maxHeight:
+		return fmt.Errorf("entry %.48q is repeated, out of order or outside the requested range", entry.Cursor)
+	case entry.Kind == types.EntryReward && !hasRewardFields(entry):
+		return fmt.Errorf("entry %.48q from %v to %v has the kind reward, but the accounts or fields of a payment", entry.Cursor, entry.From, entry.To)
+	}
+	s.previousEntry = position
+	return nil
+}
+
+// hasRewardFields is the only check of a reward, whose proof would need every 16th block by default.
+func hasRewardFields(entry *Entry) bool {
+	return entry.From == types.Account{Member: types.TreasuryMember} && entry.To.Number == 0 &&
+		entry.ID == "" && entry.Memo == "" && entry.Details == "" && entry.Key == types.PublicKey{}
+}
