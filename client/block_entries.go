@@ -7,9 +7,49 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+const (
+	// A block is dense if at least minDenseEntries of its entries need a proof, and one in itemsPerReceipt
+	// of its items. A receipt has about the size of that many items.
+	minDenseEntries = 512
+	itemsPerReceipt = 16
+)
+
 // needsBlock reports whether entry has a kind that only its block proves.
 func needsBlock(entry *Entry) bool {
 	return entry.Kind != types.EntryTransfer && entry.Kind != types.EntryReward
+}
+
+// groupUnprovenByHeight returns the indexes of the entries that still need a proof.
+func groupUnprovenByHeight(entries []Entry, positions []itemPosition) map[uint64][]int {
+	indexesByHeight := map[uint64][]int{}
+	for index := range entries {
+		if entry := &entries[index]; entry.Kind != types.EntryReward && positions[index].height == 0 {
+			indexesByHeight[entry.Height] = append(indexesByHeight[entry.Height], index)
+		}
+	}
+	return indexesByHeight
+}
+
+// locateInDenseBlocks applies locateInBlock to each dense block, which saves one lookup per payer.
+// A node serves few block downloads at once, so they are sequential.
+func (c *Client) locateInDenseBlocks(ctx context.Context, entries []Entry, positions []itemPosition) error {
+	for height, indexes := range groupUnprovenByHeight(entries, positions) {
+		if len(indexes) < minDenseEntries {
+			continue
+		}
+		err := c.retry(ctx, func(current *attempt) error {
+			current.minHeight = height
+			header, err := c.fetchSharedHeader(ctx, current, height)
+			if err != nil || int(header.OutcomeCount) > itemsPerReceipt*len(indexes) {
+				return err
+			}
+			return c.locateInBlock(ctx, current, entries, indexes, positions)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // locateInBlock compares the entries at indexes, which ascend within one block, with that block, and sets their positions.

@@ -81,39 +81,20 @@ type itemPosition struct {
 
 // verifyEntries proves each of entries except rewards, and that they continue scope, which it advances.
 func (c *Client) verifyEntries(ctx context.Context, entries []Entry, scope *entryScope) error {
-	indexesByPayer := map[string][]int{}
 	for index := range entries {
-		entry := &entries[index]
-		if err := scope.acceptEntry(entry); err != nil {
+		if err := scope.acceptEntry(&entries[index]); err != nil {
 			return markInvalid(err)
 		}
-		if entry.Kind == types.EntryTransfer {
-			indexesByPayer[entry.From.Member] = append(indexesByPayer[entry.From.Member], index)
-		}
 	}
+	// The height of a position is 0 until its entry is proven.
 	positions := make([]itemPosition, len(entries))
-	lookups, lookupContext := errgroup.WithContext(ctx)
-	lookups.SetLimit(maxConcurrentEntryLookups)
-	for _, payerIndexes := range indexesByPayer {
-		for _, indexes := range splitIntoLookups(entries, payerIndexes) {
-			lookups.Go(func() error {
-				return c.retry(lookupContext, func(current *attempt) error {
-					return c.locateTransfers(lookupContext, current, entries, indexes, positions)
-				})
-			})
-		}
-	}
-	if err := lookups.Wait(); err != nil {
+	if err := c.locateInDenseBlocks(ctx, entries, positions); err != nil {
 		return err
 	}
-	indexesByHeight := map[uint64][]int{}
-	for index := range entries {
-		if entry := &entries[index]; entry.Kind != types.EntryReward && positions[index].height == 0 {
-			indexesByHeight[entry.Height] = append(indexesByHeight[entry.Height], index)
-		}
+	if err := c.locateByReceipts(ctx, entries, positions); err != nil {
+		return err
 	}
-	// A node serves few block downloads at once, so they are sequential.
-	for _, indexes := range indexesByHeight {
+	for _, indexes := range groupUnprovenByHeight(entries, positions) {
 		if err := c.retry(ctx, func(current *attempt) error { return c.locateInBlock(ctx, current, entries, indexes, positions) }); err != nil {
 			return err
 		}
@@ -128,6 +109,26 @@ func (c *Client) verifyEntries(ctx context.Context, entries []Entry, scope *entr
 		scope.previousTransfer = position
 	}
 	return nil
+}
+
+// locateByReceipts applies locateTransfers to the unproven transfers among entries.
+func (c *Client) locateByReceipts(ctx context.Context, entries []Entry, positions []itemPosition) error {
+	indexesByPayer := map[string][]int{}
+	for index := range entries {
+		if entry := &entries[index]; entry.Kind == types.EntryTransfer && positions[index].height == 0 {
+			indexesByPayer[entry.From.Member] = append(indexesByPayer[entry.From.Member], index)
+		}
+	}
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(maxConcurrentEntryLookups)
+	for _, payerIndexes := range indexesByPayer {
+		for _, indexes := range splitIntoLookups(entries, payerIndexes) {
+			lookups.Go(func() error {
+				return c.retry(ctx, func(current *attempt) error { return c.locateTransfers(ctx, current, entries, indexes, positions) })
+			})
+		}
+	}
+	return lookups.Wait()
 }
 
 // splitIntoLookups splits indexes into chunks of at most MaxIDsPerLookup entries and maxBlocksPerLookup blocks.
@@ -184,10 +185,10 @@ func newUnprovenEntryError(entry *Entry) error {
 }
 
 // readEntryList returns the page at path, with its entries verified.
-func (c *Client) readEntryList(ctx context.Context, path string, scope *entryScope) (*EntryList, error) {
+func (c *Client) readEntryList(ctx context.Context, path string) (*EntryList, error) {
 	list, err := callChecked[EntryList](ctx, c, path, nil, nil)
 	if err == nil && c.verifiesEntries() {
-		err = c.verifyEntries(ctx, list.Entries, scope)
+		err = c.verifyEntries(ctx, list.Entries, newEntryScope(EntryQuery{}))
 	}
 	if err != nil {
 		return nil, err

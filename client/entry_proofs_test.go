@@ -91,3 +91,20 @@ func TestEntryOfANewPayerIsNotDeniedByALaggingNode(t *testing.T) {
 	})
 	apitest.AssertEqual(t, "error", err, io.EOF)
 }
+
+// One lookup per payer takes longer than a slot if a block has hundreds of payers.
+func TestDenseEntriesAreVerifiedAgainstTheirBlock(t *testing.T) {
+	network, node := startNetwork(t)
+	transfers := apitest.NewTransfers("a", 1000)
+	network.FinalizeBlock(network.SignTransfers(0, 0, transfers...))
+	transport := routingTransport{"/v1/outcomes": lookupObserver(func(idCount int) { t.Errorf("%d IDs were looked up, expected none", idCount) })}
+	c := network.NewClient(client.Config{URLs: []string{node.URL}, Transport: transport})
+	apitest.AssertEqual(t, "entry count", len(testnet.Must(c.ListEntries(t.Context(), client.EntryQuery{})).Entries), len(transfers))
+
+	transport["/v1/entries"] = replaceText("a-999", "b-999")
+	_, err := c.ListEntries(t.Context(), client.EntryQuery{})
+	checkInvalidResponse(t, "false entry", err)
+	transport["/v1/blocks/1/raw"] = transport["/v1/entries"]
+	_, err = c.ListEntries(t.Context(), client.EntryQuery{})
+	checkInvalidResponse(t, "false entry and block", err)
+}
