@@ -12,4 +12,5 @@ A generated ID needs no wait. The JavaScript example already reports every refus
 
 **Cost.** Such a refusal takes up to one slot longer, and three more if the first node lags. While finality is stalled it is a timeout. Commands that pass their checks make no further request.
 
-**Test.** `TestLaggingNodeDeniesNoSettledTransfer`, `TestRefusalWithoutACurrentBlockIsUnknown`.
+**Test.** `TestLaggingNodeDeniesNoSettledTransfer`, `TestRefusalWithoutACurrentBlockIsUnknown`. The first version of the fix let the repeated check keep a proposal
+whose proof had failed: `TestRepeatedCheckSignsNoUnprovenProposal`.

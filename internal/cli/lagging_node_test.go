@@ -131,3 +131,18 @@ func TestStaleEntriesVerifyBelowTheSavedCheckpoint(t *testing.T) {
 	lagging.editResponses("/statement", strings.NewReplacer("invoice-1", "invoice-2").Replace)
 	lagging.requireOutput(ExitFailure, "statement member-1/3 --stale", "no matching receipt")
 }
+
+func TestRepeatedCheckSignsNoUnprovenProposal(t *testing.T) {
+	f := newReportingFixture(t)
+	proposal := types.Proposal{Kind: types.ProposalSuspend, Member: "member-1"}
+	f.network.FinalizeBlock(f.network.SignOperation(1, 0, &types.Operation{ID: "p", Kind: types.OperationCreateProposal, Proposal: proposal}))
+	f.network.StartFinalizing()
+	keyFlag := f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		r.URL.Path = strings.Replace(r.URL.Path, "/v1/registry", "/v1/missing", 1)
+		if r.URL.Path == "/v1/transactions" {
+			t.Error("the command has signed a proposal without a proof")
+		}
+		node.ServeHTTP(w, r)
+	})
+	f.requireOutput(ExitFailure, "proposal approve 1 --id vote"+keyFlag, "not_found")
+}

@@ -20,7 +20,10 @@ func (c *connection) readProvenProposal(ctx context.Context, number uint64) (*cl
 	if detail.Number != number {
 		return nil, fmt.Errorf("%w: the node returns proposal %d, expected %d", client.ErrInvalidResponse, detail.Number, number)
 	}
-	return detail, c.verifyProposals(ctx, detail.Proposal)
+	if err := c.verifyProposals(ctx, detail.Proposal); err != nil {
+		return nil, err
+	}
+	return detail, nil
 }
 
 // readProvenProposals is ListProposals with verified contents.
