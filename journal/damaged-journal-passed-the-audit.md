@@ -5,11 +5,13 @@
 **Cause.** Recovery skips a damaged record, so no later block extends the tip. `CheckTip` knew only of read errors.
 
 **Fix.** It fails for an intact finality record above the tip, for a missing journal, and for damage after the tip's finality record. A last record that is only incomplete, as in a backup of
-a running node, is no damage. A start that finds such a finality record keeps the former checkpoint until it has the blocks again, because a halted node never fetches them.
+a running node, is no damage. A start that finds such a record or such damage keeps the former checkpoint until it has the later blocks, because a halted node never fetches them.
 
-**Cost.** After a power loss, `audit` and `genesis export` can refuse a home until its node has started once.
+**On the way.** At first a start kept it only for the intact record. An independent test zeroed the journal's end, started the halted node, and lost two blocks in the export.
 
-**What remains.** A journal that is cut after the checkpoint equals an earlier backup. A start takes damage to the very last finality record for a torn write.
-The export then lists that block as [unproven](successor-omitted-the-last-block.md).
+**Cost.** A write that a power loss has torn can look the same. `audit` and `genesis export` then refuse the home until its node has finalized another block, or its member accepts the loss.
 
-**Tests.** `TestCheckTipFindsDamageThatLowersTheTip` damages and truncates each offset. `TestCheckTipFailsAfterRestartsUntilTheLostBlocksAreStoredAgain`.
+**What remains.** A journal that is cut after the checkpoint equals an earlier backup.
+
+**Tests.** `TestCheckTipFindsDamageThatLowersTheTip` damages and truncates each offset. `TestCheckTipFailsAfterRestartsUntilTheLostBlocksAreStoredAgain`,
+`TestDamagedEndOfTheJournalIsReportedUntilALaterBlockIsFinal`.

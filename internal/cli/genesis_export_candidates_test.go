@@ -23,6 +23,12 @@ func TestExportListsACandidateAndRepaysItWithAReceipt(t *testing.T) {
 	receipt := types.NewReceipt(b.Genesis, &block.Header, &slices.Collect(block.Items())[0], nil)
 	receipt.Finality = finality
 	writeJSONFile("receipt.json", receipt)
+	// A receipt that skips eras has the finalizing votes only in its last step.
+	withStep := *receipt
+	withStep.Finality = &types.FinalityProof{Justification: types.Justification{Header: block.Header}}
+	writeJSONFile("without-votes.json", &withStep)
+	withStep.Steps = []types.ProofStep{{Header: block.Header, Votes: finality.Certificates[1]}}
+	writeJSONFile("step.json", &withStep)
 	finality.Certificates = slices.Clone(finality.Certificates)
 	finality.Certificates[1].Signature = finality.Certificates[0].Signature
 	writeJSONFile("invalid.json", receipt)
@@ -33,7 +39,10 @@ func TestExportListsACandidateAndRepaysItWithAReceipt(t *testing.T) {
 	testnet.Must(0, runExport(t, flags+" --output listed"))
 	apitest.AssertEqual(t, "unproven transfers", readListedTransfers("listed/unproven-transfers.csv"), [][2]string{{"member-0", "last"}})
 	apitest.AssertEqual(t, "repayment count without the receipt", len(readRepayments("listed")), 0)
-	testnet.Must(0, runExport(t, flags+" --output proven --receipt receipt.json"))
-	apitest.AssertEqual(t, "unproven count with the receipt", len(readListedTransfers("proven/unproven-transfers.csv")), 0)
-	apitest.AssertEqual(t, "repayments", readRepayments("proven"), []types.Transfer{newPayment("last", 0, 1, 5)})
+	requireErrorText(t, runExport(t, flags+" --receipt without-votes.json"), "no given home has block 2")
+	for _, name := range []string{"receipt", "step"} {
+		testnet.Must(0, runExport(t, flags+" --output "+name+" --receipt "+name+".json"))
+		apitest.AssertEqual(t, "unproven count with the receipt", len(readListedTransfers(name+"/unproven-transfers.csv")), 0)
+		apitest.AssertEqual(t, "repayments", readRepayments(name), []types.Transfer{newPayment("last", 0, 1, 5)})
+	}
 }

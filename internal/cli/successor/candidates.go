@@ -19,12 +19,19 @@ func ApplyReceipt(sources []*Source, receipt *types.Receipt) error {
 	if receipt == nil || receipt.Finality == nil {
 		return errors.New("the document is not a receipt with a finality proof")
 	}
-	header := &receipt.Finality.Header
+	header, steps := &receipt.Finality.Header, slices.Clone(receipt.Steps)
+	if certificates := receipt.Finality.Certificates; len(certificates) > 0 {
+		steps = append(steps, types.ProofStep{Header: *header, Votes: certificates[len(certificates)-1]})
+	}
 	for _, source := range sources {
-		source.store.FinalizeInMemory(&receipt.Finality.Justification)
+		previousHeight := source.GetTipHeight()
+		for _, step := range steps {
+			source.store.FinalizeInMemory(&types.Justification{Header: step.Header, Certificates: []types.Aggregate{step.Votes}})
+		}
+		source.hasReceiptTip = source.hasReceiptTip || source.GetTipHeight() > previousHeight
 	}
 	if !slices.ContainsFunc(sources, func(s *Source) bool { return s.hasBlock(header.Height, header.Hash()) }) {
-		return fmt.Errorf("no given home has block %d with the hash %v: pass one as --other-home", header.Height, header.Hash())
+		return fmt.Errorf("no given home has block %d with the hash %v, and the block of the receipt's votes: pass one as --other-home", header.Height, header.Hash())
 	}
 	return nil
 }

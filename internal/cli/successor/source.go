@@ -29,6 +29,8 @@ type Source struct {
 	store *blockstore.Store
 	// archive is nil if the home has none.
 	archive *archive.Archive
+	// hasReceiptTip is set if ApplyReceipt has raised the tip, which then has only its finalizing certificate.
+	hasReceiptTip bool
 
 	// ReadBranches sets the remaining fields.
 
@@ -60,16 +62,22 @@ func OpenSource(directory string, scheme bls.Scheme) (s *Source, err error) {
 // checkTip fails if the home may have lost its latest blocks, whose transfers and revocations the export would then omit.
 func (s *Source) checkTip() error {
 	if err := s.store.CheckTip(); err != nil {
-		return fmt.Errorf("%s: %w; use another home of its branch, or let its node fetch those blocks", s.home.Directory, err)
+		return fmt.Errorf("%s: %w; use another home of its branch, or let its node fetch those blocks unless it is halted", s.home.Directory, err)
 	}
 	return nil
 }
 
 // verifyTipFinality checks the certificates of the last block against its replayed header, on which set has voted.
-func (s *Source) verifyTipFinality(header *types.Header, set *types.ValidatorSet) error {
+func (s *Source) verifyTipFinality(header *types.Header, set *types.ValidatorSet) (err error) {
 	tip := types.FinalityProof{Justification: s.store.Tip()}
 	tip.Header = *header
-	if err := tip.Verify(s.Scheme, s.Genesis.Hash(), set); err != nil {
+	if s.hasReceiptTip {
+		step := types.ProofStep{Header: *header, Votes: tip.Certificates[0]}
+		_, err = step.Verify(s.Scheme, s.Genesis.Hash(), types.TrustedSet{ValidatorSet: set})
+	} else {
+		err = tip.Verify(s.Scheme, s.Genesis.Hash(), set)
+	}
+	if err != nil {
 		return fmt.Errorf("finality of the last block of %s: %w", s.home.Directory, err)
 	}
 	return nil

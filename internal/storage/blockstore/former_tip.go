@@ -61,7 +61,7 @@ func (s *Store) RestoreFormerTip() error {
 	if former.hadUnreadableJournal && tip.Height < formerHeight+maxPendingGroups*s.groupSize {
 		return nil
 	}
-	if former.recordedHeight > s.Tip().Header.Height {
+	if height := s.Tip().Header.Height; former.recordedHeight > height || former.hasDamageAfter(height) {
 		return nil // CheckTip reports the lost blocks.
 	}
 	return s.removeIfExists(s.joinPath(blocksDirectory, formerCheckpointName))

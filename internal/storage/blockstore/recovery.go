@@ -66,10 +66,14 @@ func (s *Store) CheckTip() error {
 	}
 	if formerHeight > tipHeight {
 		return fmt.Errorf("the block store once had height %d, but lacks the blocks after height %d", formerHeight, tipHeight)
-	} else if s.hadDamageAfterTip {
+	} else if s.hadDamageAfterTip || (former != nil && former.hasDamageAfter(tipHeight)) {
 		return fmt.Errorf("the end of the block store's journal is missing or damaged, so blocks after height %d may be lost", tipHeight)
 	}
 	return err
+}
+
+func (s *Store) hasDamageAfter(height uint64) bool {
+	return s.hadDamageAfterTip && s.Tip().Header.Height >= height
 }
 
 // readCheckpointFile returns nil for a file that is absent or damaged.

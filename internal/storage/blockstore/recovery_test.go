@@ -72,6 +72,12 @@ func TestCheckTipFindsDamageThatLowersTheTip(t *testing.T) {
 func TestCheckTipFailsAfterRestartsUntilTheLostBlocksAreStoredAgain(t *testing.T) {
 	s, fs := newExtendedStore(t, 2)
 	damageRecord(t, fs, s, s.pendingEntries[newHeightKey(1)].block)
+	requireIntactTipOnlyAtHeight2(t, fs)
+}
+
+// requireIntactTipOnlyAtHeight2 restarts the store several times while it gets its blocks again.
+func requireIntactTipOnlyAtHeight2(t *testing.T, fs *vfs.MemFS) {
+	var s *Store
 	for _, height := range []uint64{0, 1, 2, 2} {
 		s = mustOpenStore(t, fs)
 		requireNoError(t, s.RestoreFormerTip())
@@ -82,4 +88,10 @@ func TestCheckTipFailsAfterRestartsUntilTheLostBlocksAreStoredAgain(t *testing.T
 		}
 	}
 	requireCompleteHistory(t, s)
+}
+
+func TestDamagedEndOfTheJournalIsReportedUntilALaterBlockIsFinal(t *testing.T) {
+	s, fs := newExtendedStore(t, 2)
+	damageRecord(t, fs, s, s.pendingEntries[newHeightKey(2)].finality)
+	requireIntactTipOnlyAtHeight2(t, fs)
 }

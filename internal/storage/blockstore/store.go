@@ -109,7 +109,7 @@ func openStore(files layout, genesis *types.Genesis) (*Store, error) {
 	if err := s.removeTemporarySnapshots(); err != nil {
 		return nil, err
 	}
-	if s.hadUnreadableJournal || s.recordedHeight > s.state.tip.Header.Height {
+	if s.hadUnreadableJournal || s.hadDamageAfterTip || s.recordedHeight > s.state.tip.Header.Height {
 		if err := s.saveFormerCheckpoint(); err != nil {
 			return nil, err
 		}
