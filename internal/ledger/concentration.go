@@ -30,7 +30,7 @@ func (r *Registry) countThirds(stake, totalStake uint64) uint8 {
 }
 
 // concentratesStake reports whether addedStake needs an approval that member lacks.
-func (r *Registry) concentratesStake(member *Member, addedStake uint64, addsValidator bool) bool {
+func (r *Registry) concentratesStake(member *Member, addedStake uint64, addsValidator bool, genesisMinDeposit uint64) bool {
 	if r.activeStake == 0 {
 		// Penalties have left no stake, so any validator with a deposit may replace the set.
 		return false
@@ -46,7 +46,7 @@ func (r *Registry) concentratesStake(member *Member, addedStake uint64, addsVali
 	if !isApproved && r.Rules().HasStakeInvariant && r.breaksStakeInvariant(member, addedStake) {
 		return true
 	}
-	if r.Rules().AnticipatesForcedWithdrawals && r.hasExcessStake(member, addedStake) && r.countThirdsAfterDeposit(member, addedStake) > allowedThirds {
+	if r.Rules().AnticipatesForcedWithdrawals && r.hasExcessStake(member, addedStake) && r.countThirdsAfterDeposit(member, addedStake, genesisMinDeposit) > allowedThirds {
 		return true
 	}
 	if isApproved || !member.IsSponsored {
@@ -127,12 +127,12 @@ func (r *Registry) isLastStake(validator *Validator, amount uint64) bool {
 }
 
 // withdrawUnapprovedStake unbonds amount from the selected members' newest validators. Under
-// Rules.KeepsMinDeposit it unbonds more or less, where a validator would keep too little.
-func (r *Registry) withdrawUnapprovedStake(amount uint64, isSelected func(*Member) bool) {
+// Rules.KeepsMinDeposit it unbonds more or less, where a validator would keep less than minDeposit.
+func (r *Registry) withdrawUnapprovedStake(amount, minDeposit uint64, isSelected func(*Member) bool) {
 	for _, validator := range slices.Backward(r.Validators) {
 		member := r.FindMember(validator.Member)
 		_, stake := r.sumMemberDeposits(member)
-		unapproved, bonded, minDeposit := stake-min(stake, member.ApprovedStake), validator.getStake(), r.Parameters.MinDeposit
+		unapproved, bonded := stake-min(stake, member.ApprovedStake), validator.getStake()
 		part := min(amount, bonded, unapproved)
 		if r.Rules().KeepsMinDeposit && part > 0 && bonded-part < minDeposit {
 			if part = bonded; bonded > unapproved {

@@ -18,7 +18,7 @@ func (r *Registry) limitSponsoredPool(parent *Registry) {
 	poolStake, share := r.measureSponsoredPool().stake, r.Rules().MaxSponsoredShare
 	if poolStake < r.activeStake && r.countThirds(poolStake, r.activeStake) > r.countThirds(parent.measureSponsoredPool().stake, parent.activeStake) {
 		allowedStake, _ := multiplyRatio(r.activeStake-poolStake, share.Part, share.Whole-share.Part)
-		r.withdrawUnapprovedStake(poolStake-allowedStake, func(member *Member) bool { return member.IsSponsored })
+		r.withdrawUnapprovedStake(poolStake-allowedStake, 0, func(member *Member) bool { return member.IsSponsored })
 	}
 }
 
@@ -48,5 +48,5 @@ func (r *Registry) limitLargestMember(parent *Registry) {
 	if allowedThirds == 1 {
 		allowedStake = 2*otherStake - 1
 	}
-	r.withdrawUnapprovedStake(stake-allowedStake, func(member *Member) bool { return member.Name == largest.Name })
+	r.withdrawUnapprovedStake(stake-allowedStake, 0, func(member *Member) bool { return member.Name == largest.Name })
 }

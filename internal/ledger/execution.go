@@ -252,7 +252,7 @@ func (e *Execution) finishState() error {
 		return nil
 	}
 	if parent := e.base.registry; e.rules.HasStakeInvariant {
-		registry.restoreStakeInvariant()
+		registry.restoreStakeInvariant(e.ledger.genesis.MinDeposit)
 	} else if parent.Rules().HasGovernance {
 		registry.limitUnapprovedStake(parent)
 	}

@@ -13,7 +13,7 @@ func (e *Execution) planProposal(proposal *types.Proposal, hasPassed bool) (appl
 	member := registry.FindMember(proposal.Member)
 	switch {
 	case proposal.Kind == types.ProposalRemoveValidator:
-		return registry.planRemoval(proposal.Validators, hasPassed)
+		return registry.planRemoval(proposal.Validators, hasPassed, e.ledger.genesis.MinDeposit)
 	case proposal.Kind == types.ProposalSetParameter:
 		changed, err := registry.Parameters.ApplyChange(e.ledger.genesis, proposal.Parameter, proposal.Value)
 		if err != nil || !e.isWithinBounds(&changed) {
@@ -54,7 +54,7 @@ func (e *Execution) planOwnerKeyReplacement(member *Member, key types.PublicKey)
 
 // planRemoval withdraws whole deposits as their members could. It follows replaced
 // keys, so that a replacement does not evade it, and skips validators that have left.
-func (r *Registry) planRemoval(indexes []types.NodeID, hasPassed bool) (applyEffect func(), outcome types.Outcome) {
+func (r *Registry) planRemoval(indexes []types.NodeID, hasPassed bool, genesisMinDeposit uint64) (applyEffect func(), outcome types.Outcome) {
 	var removed []types.NodeID
 	var removedStake uint64
 	for _, index := range indexes {
@@ -71,7 +71,7 @@ func (r *Registry) planRemoval(indexes []types.NodeID, hasPassed bool) (applyEff
 	case removedStake == r.activeStake:
 		return nil, types.OutcomeLastValidator
 	// Until it has passed, the members can still approve the remaining stake.
-	case hasPassed && r.Rules().AnticipatesForcedWithdrawals && r.displacesRemainingStake(removed):
+	case hasPassed && r.Rules().AnticipatesForcedWithdrawals && r.displacesRemainingStake(removed, genesisMinDeposit):
 		return nil, types.OutcomeStakeConcentration
 	}
 	return func() { r.removeValidators(removed) }, types.OutcomeSettled

@@ -124,7 +124,9 @@ func (r *Registry) approveRemainingStake() bool {
 }
 
 // restoreStakeInvariant ends a block. It withdraws unapproved stake until the invariant holds.
-func (r *Registry) restoreStakeInvariant() {
+// Where a raised Parameters.MinDeposit allows no withdrawal, genesisMinDeposit applies: the raise leaves
+// smaller deposits active, and removing their approved stake could give another stakeholder two thirds.
+func (r *Registry) restoreStakeInvariant(genesisMinDeposit uint64) {
 	hasExcess := func(holder stakeholder) bool { return r.computeExcessStake(&holder, r.activeStake) > 0 }
 	for round := 0; !r.approveRemainingStake(); round++ {
 		holders := r.listStakeholders(nil, 0)
@@ -136,14 +138,18 @@ func (r *Registry) restoreStakeInvariant() {
 		if round < maxMinimalReductions {
 			amount = r.computeExcessStake(&holders[index], r.activeStake)
 		}
-		if r.withdrawUnapprovedStake(amount, holders[index].includesMember); r.activeStake == previousStake {
+		r.withdrawUnapprovedStake(amount, r.Parameters.MinDeposit, holders[index].includesMember)
+		if r.activeStake == previousStake && genesisMinDeposit < r.Parameters.MinDeposit {
+			r.withdrawUnapprovedStake(amount, genesisMinDeposit, holders[index].includesMember)
+		}
+		if r.activeStake == previousStake {
 			r.removeMinimalValidator(holders[index].includesMember)
 		}
 	}
 }
 
 // removeMinimalValidator withdraws the newest whole deposit of a selected member with unapproved stake,
-// when Parameters.MinDeposit allows no smaller withdrawal. The last validator's stake is approved instead.
+// when the minimum deposit allows no smaller withdrawal. The last validator's stake is approved instead.
 func (r *Registry) removeMinimalValidator(isSelected func(*Member) bool) {
 	for _, validator := range slices.Backward(r.Validators) {
 		member := r.FindMember(validator.Member)
@@ -168,21 +174,21 @@ func (r *Registry) copyForPreview() *Registry {
 }
 
 // countThirdsAfterDeposit returns the countThirds of member after addedStake and the withdrawals that it forces.
-func (r *Registry) countThirdsAfterDeposit(member *Member, addedStake uint64) uint8 {
+func (r *Registry) countThirdsAfterDeposit(member *Member, addedStake, genesisMinDeposit uint64) uint8 {
 	preview := r.copyForPreview()
 	preview.approveRemainingStake()
 	preview.addValidator(Validator{Member: member.Name, Status: StatusActive, Bonded: addedStake})
-	preview.restoreStakeInvariant()
+	preview.restoreStakeInvariant(genesisMinDeposit)
 	_, stake := preview.sumMemberDeposits(preview.FindMember(member.Name))
 	return r.countThirds(stake, preview.activeStake)
 }
 
 // displacesRemainingStake reports whether the exit of the validators with indexes would force out a third of
 // the remaining stake. One small deposit with an approval could otherwise turn a removal into a takeover.
-func (r *Registry) displacesRemainingStake(indexes []types.NodeID) bool {
+func (r *Registry) displacesRemainingStake(indexes []types.NodeID, genesisMinDeposit uint64) bool {
 	preview := r.copyForPreview()
 	preview.removeValidators(indexes)
 	remainingStake := preview.activeStake
-	preview.restoreStakeInvariant()
+	preview.restoreStakeInvariant(genesisMinDeposit)
 	return reachesShare(remainingStake-preview.activeStake, remainingStake, oneThird)
 }
