@@ -86,6 +86,7 @@ func (in *Ingress) admitSubmissions(ctx context.Context, submissions group) erro
 		}
 		err = in.forwardNew(ctx, submissions, at)
 		if err == nil && in.confirmRefusals(ctx, submissions, at) && in.pending.register(submissions, at) {
+			in.detachStalledItems(submissions)
 			return nil
 		}
 		if err != nil && !errors.Is(err, mempool.ErrStaleCheck) {

@@ -2,6 +2,7 @@ package ingress
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,10 +47,11 @@ type outcome struct {
 // pendingID is shared by all submissions of one ID, and guarded by the table's mutex.
 type pendingID struct {
 	outcome
-	// transaction is the last one that was accepted with the ID.
-	transaction *types.RawTransaction
-	member      string
-	weight      int
+	// transactions has, for each member key, the accepted transaction with the ID that expires last.
+	// It is immutable, because entries share it.
+	transactions []*types.RawTransaction
+	member       string
+	weight       int
 	// expiryMilliseconds is the latest expiry among the ID's accepted transactions.
 	expiryMilliseconds int64
 	// checkedHeight is the height up to which history had no outcome at the last admission.
@@ -57,6 +59,17 @@ type pendingID struct {
 	isExpired     bool
 	// hasMissedBlocks means that the outcome may be in a block that the table never saw.
 	hasMissedBlocks bool
+}
+
+// addTransaction merges added, which has one element and may be retained, into p.transactions.
+func (p *pendingID) addTransaction(added []*types.RawTransaction) {
+	hasSameKey := func(other *types.RawTransaction) bool { return *other.GetMemberKey() == *added[0].GetMemberKey() }
+	switch index := slices.IndexFunc(p.transactions, hasSameKey); {
+	case p.transactions == nil:
+		p.transactions = added
+	case index < 0 || added[0].Expiry.After(p.transactions[index].Expiry):
+		p.transactions = append(slices.DeleteFunc(slices.Clone(p.transactions), hasSameKey), added[0])
+	}
 }
 
 // pendingTable holds the accepted IDs that have no final status. It keeps no
@@ -146,7 +159,7 @@ func (t *pendingTable) register(submissions group, checkedAt apitypes.AtBlock) b
 	}
 	var member string
 	var source *transaction
-	var raw *types.RawTransaction
+	var added []*types.RawTransaction
 	for index, item := range undecided {
 		item.isExpired = checkedAt.BlockTime.After(item.transaction.raw.Expiry)
 		if item.pending = t.ids[item.digest]; item.pending != nil {
@@ -167,9 +180,9 @@ func (t *pendingTable) register(submissions group, checkedAt apitypes.AtBlock) b
 		}
 		if source != item.transaction {
 			// The copy lets the submission be freed.
-			source, raw = item.transaction, new(item.transaction.raw)
+			source, added = item.transaction, []*types.RawTransaction{new(item.transaction.raw)}
 		}
-		item.pending.transaction = raw
+		item.pending.addTransaction(added)
 		item.pending.expiryMilliseconds = max(item.pending.expiryMilliseconds, item.transaction.raw.Expiry.UnixMilli())
 	}
 	t.publishCounts()
@@ -221,11 +234,11 @@ func (t *pendingTable) waitForOutcomes(ctx context.Context, s *submission, timeo
 }
 
 // readStatuses returns the status that each ID has unless a later read of
-// history finds its outcome, and the indexes of the pending IDs by their transaction.
-func (t *pendingTable) readStatuses(digests []types.IDDigest) ([]types.Status, map[*types.RawTransaction][]int) {
+// history finds its outcome, and the entries of the pending IDs by their index in digests.
+func (t *pendingTable) readStatuses(digests []types.IDDigest) ([]types.Status, map[int]*pendingID) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	statuses, indexesByTransaction := make([]types.Status, len(digests)), map[*types.RawTransaction][]int{}
+	statuses, entries := make([]types.Status, len(digests)), map[int]*pendingID{}
 	for index, digest := range digests {
 		statuses[index] = types.StatusUnknown
 		for _, generation := range t.expired {
@@ -235,10 +248,17 @@ func (t *pendingTable) readStatuses(digests []types.IDDigest) ([]types.Status, m
 		}
 		if entry := t.ids[digest]; entry != nil {
 			statuses[index] = types.StatusPending
-			indexesByTransaction[entry.transaction] = append(indexesByTransaction[entry.transaction], index)
+			entries[index] = entry
 		}
 	}
-	return statuses, indexesByTransaction
+	return statuses, entries
+}
+
+// readTransactions returns the transactions of entry, and the time of the last applied block.
+func (t *pendingTable) readTransactions(entry *pendingID) ([]*types.RawTransaction, time.Time) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return entry.transactions, t.at.BlockTime
 }
 
 func (t *pendingTable) publishCounts() {

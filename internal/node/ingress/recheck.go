@@ -19,7 +19,7 @@ func (in *Ingress) waitForAnswers(ctx context.Context, s *submission, deadline t
 		if s.at.Height == s.checkedHeight {
 			return nil
 		}
-		if hasReopened := in.reopenInvalidTransactions(s); hasReopened || s.hasMissedBlocks || s.hasUntrackedAnswer() {
+		if hasReopened := in.reopenInvalidTransactions(s); hasReopened || s.hasMissedBlocks || s.hasUntrackedAnswer() || in.listStalledItems(s) != nil {
 			if err := in.admitSubmissions(ctx, group{s}); err != nil {
 				return err
 			}
@@ -44,14 +44,56 @@ func (in *Ingress) reopenInvalidTransactions(s *submission) (hasReopened bool) {
 	return hasReopened
 }
 
-// readPendingStatuses is the table's readStatuses, with the status unknown for an ID whose transaction the ledger now refuses.
-func (in *Ingress) readPendingStatuses(digests []types.IDDigest) []types.Status {
-	statuses, indexesByTransaction := in.pending.readStatuses(digests)
-	for raw, indexes := range indexesByTransaction {
-		if in.config.Ledger.CheckTransaction(*raw) == nil {
+// newValidityCheck returns a function that reports whether entry has an unexpired
+// transaction that the ledger accepts. It checks each transaction at most once.
+func (in *Ingress) newValidityCheck() func(entry *pendingID) bool {
+	verdicts := map[*types.RawTransaction]bool{}
+	return func(entry *pendingID) bool {
+		transactions, blockTime := in.pending.readTransactions(entry)
+		return slices.ContainsFunc(transactions, func(raw *types.RawTransaction) bool {
+			if _, isChecked := verdicts[raw]; !isChecked {
+				verdicts[raw] = !blockTime.After(raw.Expiry) && in.config.Ledger.CheckTransaction(*raw) == nil
+			}
+			return verdicts[raw]
+		})
+	}
+}
+
+// listStalledItems returns the expired items and partial repeats of s that wait only for transactions which the ledger now refuses.
+func (in *Ingress) listStalledItems(s *submission) (stalled []*item) {
+	hasValidTransaction := in.newValidityCheck()
+	for index := range s.transactions {
+		transaction := &s.transactions[index]
+		if !s.at.BlockTime.After(transaction.raw.Expiry) && !slices.ContainsFunc(transaction.items, func(i item) bool { return i.block != nil }) {
 			continue
 		}
-		for _, index := range indexes {
+		for itemIndex := range transaction.items {
+			if item := &transaction.items[itemIndex]; item.isTracked() && !hasValidTransaction(item.pending) {
+				stalled = append(stalled, item)
+			}
+		}
+	}
+	return stalled
+}
+
+// detachStalledItems ends the wait of the stalled items of submissions, which have just been registered.
+func (in *Ingress) detachStalledItems(submissions group) {
+	for _, s := range submissions {
+		for _, item := range in.listStalledItems(s) {
+			// A block after s.at may contain the transaction that it has made invalid.
+			if in.config.Ledger.Registry().Height == s.at.Height {
+				item.pending = nil
+			}
+		}
+	}
+}
+
+// readPendingStatuses is the table's readStatuses, with the status unknown for an ID whose transactions the ledger now refuses.
+func (in *Ingress) readPendingStatuses(digests []types.IDDigest) []types.Status {
+	statuses, entries := in.pending.readStatuses(digests)
+	hasValidTransaction := in.newValidityCheck()
+	for index, entry := range entries {
+		if !hasValidTransaction(entry) {
 			statuses[index] = types.StatusUnknown
 		}
 	}
