@@ -102,6 +102,9 @@ func TestVersion1NetworkContinuesUnderTheCurrentRules(t *testing.T) {
 	for _, url := range urls {
 		w.runMarrow(0, "status --wait active --timeout 1m --node", url)
 	}
+	readLatestHeight := func() int { return int(w.runJSON(0, "block latest")["header"].(jsonObject)["height"].(float64)) }
+	// Each active validator signals after the next block, and an accepted operation settles within 12.
+	signaledHeight := readLatestHeight() + 14
 	released := w.decodeObject(w.readFile("documents/statement.json"))
 	requireOldHistory := func(url string) {
 		w.Helper()
@@ -121,13 +124,14 @@ func TestVersion1NetworkContinuesUnderTheCurrentRules(t *testing.T) {
 	w.runMarrow(0, "transfer --key network/members/elm-encrypted.key --to member2 --amount 1 --receipt new.json")
 	w.runMarrow(0, "verify new.json")
 	w.runMarrow(0, "verify new.json --checkpoint documents/checkpoint-latest.json")
-	w.waitForNewestVersion()
+	w.waitUntil("the signals are due", func() bool { return readLatestHeight() >= signaledHeight })
+	for height, version := range map[int]types.ProtocolVersion{goldenHeight + 1: types.MinLiveProtocolVersion, signaledHeight: types.MaxProtocolVersion()} {
+		w.requireFields(w.runJSON(0, fmt.Sprint("block ", height))["header"], jsonObject{"version": version})
+	}
 
 	w.runMarrow(0, "evidence submit documents/vote-conflicting.json")
 	w.waitUntil("the stored stray vote convicts its key", func() bool { return len(w.runJSON(0, "evidence list")["penalties"].([]any)) == 3 })
-	w.waitUntil("the running withdrawal is due", func() bool {
-		return w.runJSON(0, "block latest")["header"].(jsonObject)["height"].(float64) >= goldenPayoutHeight
-	})
+	w.waitUntil("the running withdrawal is due", func() bool { return readLatestHeight() >= goldenPayoutHeight })
 	w.requireFields(w.runJSON(0, "validator list")["validators"].([]any)[1], jsonObject{"deposit": "999998.00"})
 
 	w.writeFile("checkpoint.json", w.runMarrow(0, "checkpoint").stdout)

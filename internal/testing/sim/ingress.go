@@ -33,6 +33,8 @@ const (
 type Storage struct {
 	Retention  time.Duration
 	HasArchive bool
+	// DropsArchivedIDs is the default of an observer. A node with a vote key never does so.
+	DropsArchivedIDs bool
 }
 
 // newStorageSelector returns nil for two of three seeds, and else a random mix of settings.
@@ -57,7 +59,7 @@ func (p *process) buildIndexOptions() historyindex.Options {
 	c, h := p.cluster, p.host
 	options := historyindex.Options{
 		Logger: slog.New(logHandler{p}), Random: rand.New(rand.NewPCG(p.peer.Instance, 0)),
-		GetMember: func() string { return testnet.FormatMemberName(int(h.Node)) }, KeepsAllIDs: true,
+		GetMember: func() string { return testnet.FormatMemberName(int(h.Node)) }, KeepsAllIDs: !h.storage.DropsArchivedIDs,
 	}
 	if options.Retention = h.storage.Retention; h.storage.HasArchive {
 		options.Archive = archive.New(archive.NewDirectoryBucket(c.archiveFS, "/"), c.GenesisHash)

@@ -46,6 +46,32 @@ func TestErasedNodeAmongPrunedPeersAppliesNoIDTwice(t *testing.T) {
 	}
 }
 
+func TestNodeThatDropsArchivedIDsAdmitsNoIDTwice(t *testing.T) {
+	t.Parallel()
+	s := NewScript(t, Config{SelectStorage: func(hostIndex int) Storage {
+		return Storage{Retention: 4 * Slot, HasArchive: true, DropsArchivedIDs: hostIndex == 0}
+	}})
+	for range 8 {
+		s.SubmitTransfer()
+	}
+	s.RunFor(types.MaxProtocolVersion().Rules().IDRetention + 10*Slot)
+	h := s.Hosts[0]
+	for _, hasArchive := range []bool{true, false} {
+		h.Kill()
+		h.storage.HasArchive = hasArchive
+		h.Start()
+		s.WaitForRole(peers.RoleActive, h)
+		if coverage := h.process.index.Coverage(); len(s.decidedRequests) != 8 || (hasArchive && coverage.MissingIDHeight == 0) {
+			t.Fatalf("%d requests were decided and the coverage is %+v, expected 8 and no old IDs", len(s.decidedRequests), coverage)
+		}
+		for _, decided := range s.decidedRequests {
+			if !h.submitRequest(parseRequest(decided.sign(s.Registry().Slot))) {
+				t.Errorf("%v does not report a repeated ID as used (archive: %v)", h, hasArchive)
+			}
+		}
+	}
+}
+
 func TestCopiedIDsOutlastEveryDiskAndAFalsePeer(t *testing.T) {
 	t.Parallel()
 	s := NewScript(t, Config{Stakes: EqualStakes(7), Byzantine: types.NewBitmap(0), SelectStorage: func(int) Storage { return Storage{Retention: 4 * Slot} }})

@@ -24,6 +24,12 @@ func (c *cluster) floodNode(id int, key types.NodeID, clients ...string) {
 }
 
 func TestHalvesMeetDespiteAFloodAtEveryNode(t *testing.T) {
+	t.Run("with copies", func(t *testing.T) { testHalvesBehindFloods(t, nil) })
+	// The copies that precede an answer must not be all that brings the halves together.
+	t.Run("without copies", func(t *testing.T) { testHalvesBehindFloods(t, filterStrayVotes) })
+}
+
+func testHalvesBehindFloods(t *testing.T, filterDuringSubmission func(*looptest.Message) bool) {
 	const offender = 15
 	for _, fault := range []string{"none", "power loss", "lost messages"} {
 		t.Run(fault, func(t *testing.T) {
@@ -32,8 +38,7 @@ func TestHalvesMeetDespiteAFloodAtEveryNode(t *testing.T) {
 				c.floodNode(id, offender, "a", "b", "c", "d", "e")
 			}
 			c.runForSlots(4)
-			// The copies that precede an answer must not bring the halves together.
-			c.network.Filter = filterStrayVotes
+			c.network.Filter = filterDuringSubmission
 			c.requireStatus(StatusStored, 0, c.signVote(5000, 6000, offender))
 			c.requireStatus(StatusStored, 14, c.signVote(5001, 6000, offender))
 			c.network.Filter = nil
