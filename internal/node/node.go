@@ -57,6 +57,7 @@ type node struct {
 	report    atomic.Pointer[report]
 	diskUsage atomic.Pointer[vfs.DiskUsage]
 	link      atomic.Pointer[apitypes.LinkStatus]
+	suspicion forkSuspicion
 
 	// The remaining fields belong to the loop.
 	exchange          *blockExchange
@@ -138,6 +139,7 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 		return err
 	}
 	n.replica.Context.ReadSuspendedDuration = process.ReadSuspendedDuration
+	n.replica.Chain.Subscribe(func(finalized *ledger.Finalized) { n.updateSuspicion(finalized.Block.Header.Height) })
 	n.replica.Chain.Subscribe(n.countMissedVote)
 	n.replica.Chain.Subscribe(n.markAbsentVoters)
 	n.replica.Chain.Subscribe(newProposalLogger(n.options.Logger, n.findOwnMember).handleFinalized)
@@ -198,6 +200,7 @@ func (n *node) serve(index *history.Index) error {
 	r.Context.RunEvery(r.Context.Slot/2, func() {
 		n.updateDialPlan()
 		n.pollConfirmation()
+		n.updateSuspicion(r.Chain.Finality().Header.Height + 1)
 		n.publishReport()
 	})
 	var services sync.WaitGroup

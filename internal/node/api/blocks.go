@@ -111,7 +111,7 @@ func (s *Server) getFinality(ctx context.Context, input *HeightPath) (*types.Fin
 }
 
 func (s *Server) getRawBlock(ctx context.Context, input *HeightPath) (*output[[]byte], error) {
-	if err := s.checkFinalized(ctx, input.Height); err != nil {
+	if err := cmp.Or(s.checkFinalized(ctx, input.Height), s.checkUnsuspected(input.Height)); err != nil {
 		return nil, err
 	}
 	s.config.Yield()

@@ -168,6 +168,9 @@ func (s *Server) servePost(p *policy, w http.ResponseWriter, r *http.Request, ha
 
 // writeJSON fails only before it has written anything.
 func (s *Server) writeJSON(w http.ResponseWriter, response any) error {
+	if err := s.checkUnsuspected(findAnswerHeight(response)); err != nil {
+		return err
+	}
 	buffer := responseBuffers.Get().(*bytes.Buffer)
 	defer responseBuffers.Put(buffer)
 	buffer.Reset()

@@ -14,12 +14,22 @@ func (s *Server) isDisputed(height uint64) bool {
 	return disputedHeight != 0 && height >= disputedHeight
 }
 
-// checkUndisputed returns the problem disputed if the block at height is.
+// checkUndisputed returns the problem disputed if the block at height is, and otherwise the result of checkUnsuspected.
 func (s *Server) checkUndisputed(height uint64) error {
 	if s.isDisputed(height) {
 		return apitypes.NewDisputedProblem(s.config.Node.GetStatus().DisputedHeight)
 	}
-	return nil
+	return s.checkUnsuspected(height)
+}
+
+// checkUnsuspected returns the problem not_ready if peers claim a fork that may dispute the block
+// at height, and the node has not verified it yet. A height above the tip stands for the tip.
+func (s *Server) checkUnsuspected(height uint64) error {
+	suspectedHeight := s.config.Node.GetSuspectedHeight()
+	if suspectedHeight == 0 || min(height, s.config.Store.Tip().Header.Height) < suspectedHeight || s.config.Node.GetStatus().DisputedHeight != 0 {
+		return nil
+	}
+	return apitypes.NewProblem(apitypes.CodeNotReady, "peers have halted on a fork, which may dispute the blocks from height %d on", suspectedHeight)
 }
 
 // formatDisputedHeader returns the value of apitypes.DisputedHeader for response, or "" for none.

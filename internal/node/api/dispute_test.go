@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -9,24 +10,27 @@ import (
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
+// requestsByDisputedHeader applies to two blocks with a fork at the second.
+var requestsByDisputedHeader = map[string][]string{
+	"2": {
+		"accounts/member-0/0", "members", "members/member-0", "members/member-0/balances", "validators", "observers", "penalties",
+		"members/member-0/outcome?id=forked", "members/member-0/outcome?id=absent", "entries", "validators/0/rewards",
+		"blocks", "blocks/2", "blocks/2/finality", "blocks/2/raw", "blocks/2/entries", "blocks/2/rejections",
+		`balances {"accounts":["member-0"]}`, `outcomes {"member":"member-0","ids":["common","forked"]}`,
+	},
+	"": {
+		"status", "genesis", "accounts/member-0/0?height=1", "members/member-0/outcome?id=common",
+		"blocks?cursor=2", "blocks/1", "blocks/1/finality", "blocks/1/raw", "blocks/1/entries",
+		`balances {"accounts":["member-0"],"height":1}`, `outcomes {"member":"member-0","ids":["common"]}`,
+	},
+}
+
 func TestResponsesAboveAForkAreMarkedDisputed(t *testing.T) {
 	network, node := startNode(t, apitest.Options{})
 	finalizeTransfers(network, apitest.NewTransfer("common", 1))
 	finalizeTransfers(network, apitest.NewTransfer("forked", 1))
 	node.HaltOnFork(2)
-	for expectedHeader, requests := range map[string][]string{
-		"2": {
-			"accounts/member-0/0", "members", "members/member-0", "members/member-0/balances", "validators", "observers", "penalties",
-			"members/member-0/outcome?id=forked", "members/member-0/outcome?id=absent", "entries", "validators/0/rewards",
-			"blocks", "blocks/2", "blocks/2/finality", "blocks/2/raw", "blocks/2/entries", "blocks/2/rejections",
-			`balances {"accounts":["member-0"]}`, `outcomes {"member":"member-0","ids":["common","forked"]}`,
-		},
-		"": {
-			"status", "genesis", "accounts/member-0/0?height=1", "members/member-0/outcome?id=common",
-			"blocks?cursor=2", "blocks/1", "blocks/1/finality", "blocks/1/raw", "blocks/1/entries",
-			`balances {"accounts":["member-0"],"height":1}`, `outcomes {"member":"member-0","ids":["common"]}`,
-		},
-	} {
+	for expectedHeader, requests := range requestsByDisputedHeader {
 		for _, request := range requests {
 			path, body, _ := strings.Cut(request, " ")
 			response := serveRequest(node, selectMethod(body), "/v1/"+path, body)
@@ -58,4 +62,29 @@ func TestHaltedNodeBelowTheForkIsBehind(t *testing.T) {
 	}
 	apitest.AssertEqual(t, "behind", testnet.Must(node.Client.GetStatus(t.Context())).IsBehind, true)
 	apitest.AssertEqual(t, "common receipt is disputed", testnet.Must(node.Client.GetOutcome(t.Context(), "member-0", "common")).IsDisputed, false)
+}
+
+func TestResponsesAboveASuspectedForkAreRefused(t *testing.T) {
+	network, node := startNode(t, apitest.Options{})
+	finalizeTransfers(network, apitest.NewTransfer("common", 1))
+	node.SuspectedHeight.Store(2)
+	assertCode(t, serveRequest(node, selectMethod(""), "/v1/validators", ""), "")
+	finalizeTransfers(network, apitest.NewTransfer("forked", 1))
+	for header, expectedCode := range map[string]client.Code{"2": client.CodeNotReady, "": ""} {
+		for _, request := range requestsByDisputedHeader[header] {
+			path, body, _ := strings.Cut(request, " ")
+			assertCode(t, serveRequest(node, selectMethod(body), "/v1/"+path, body), expectedCode)
+		}
+	}
+	err := node.Client.WatchEntries(apitest.NewContext(t, apitest.Timeout), client.EntryQuery{}, func(entry *client.Entry) error {
+		if entry.Height == 2 {
+			return errors.New("the stream has an entry of the suspected block")
+		}
+		return nil
+	})
+	apitest.AssertEqual(t, "code of the stream", client.GetCode(err), client.CodeNotReady)
+	assertCode(t, serveRequest(node, selectMethod(""), "/v1/members/member-0/statement", ""), client.CodeNotReady)
+	node.HaltOnFork(2)
+	_, err = node.Client.GetOutcome(t.Context(), "member-0", "forked")
+	apitest.AssertEqual(t, "code after the halt", client.GetCode(err), client.CodeDisputed)
 }

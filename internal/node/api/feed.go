@@ -101,6 +101,9 @@ func (s *Server) waitForNextBlock(ctx context.Context, height uint64) error {
 
 // readFeedChunk encodes recent entries once for all subscribers with the same selector.
 func (s *Server) readFeedChunk(ctx context.Context, entries feedRange) (feedChunk, error) {
+	if err := s.checkUnsuspected(entries.lastHeight); err != nil {
+		return feedChunk{}, err
+	}
 	if entries.from.Height+sharedFeedBlocks <= entries.lastHeight {
 		release, err := s.acquireWorker(ctx)
 		if err != nil {

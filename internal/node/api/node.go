@@ -14,6 +14,9 @@ type Node interface {
 	// GetStatus returns the latest published status. Every request calls it, so
 	// it must not wait for the loop.
 	GetStatus() apitypes.ReplicaStatus
+	// GetSuspectedHeight returns the first block that a fork may dispute which peers
+	// claim and the node has not verified, or 0. It is meaningless after a halt.
+	GetSuspectedHeight() uint64
 	// GetForkReport returns nil if the node has seen no fork.
 	GetForkReport() *types.ForkReport
 	// SubmitEvidence calls enforcer.Submit on the loop and waits for its verdicts.

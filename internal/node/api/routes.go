@@ -121,6 +121,9 @@ type output[Body any] struct {
 func registerGet[Input, Body any](s *Server, r route, handle func(context.Context, *Input) (*Body, error)) {
 	registerOperation(s, r, nil, func(ctx context.Context, input *Input) (*output[*Body], error) {
 		body, err := handle(ctx, input)
+		if err == nil {
+			err = s.checkUnsuspected(findAnswerHeight(body))
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -143,7 +143,7 @@ func (s *Server) streamStatement(stream *eventStream, selector types.AccountSele
 	}
 	bounds, err := s.findStatementBounds(stream.ctx, input)
 	if err == nil {
-		err = s.checkSelector(selector)
+		err = cmp.Or(s.checkSelector(selector), s.checkUnsuspected(bounds.lastHeight+1))
 	}
 	if err == nil {
 		err = stream.acquireWorker()

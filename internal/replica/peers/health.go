@@ -117,3 +117,13 @@ func (t *Table) IsSilent(node types.NodeID) bool {
 	preferred := t.findPreferred(node)
 	return preferred != nil && t.isUnanswered(preferred, 2*t.getProbeTimeout())
 }
+
+// HasHaltedPeer reports whether a connected instance claims that a fork has halted it.
+func (t *Table) HasHaltedPeer() bool {
+	return slices.ContainsFunc(t.connected, func(candidate *instance) bool { return candidate.role == RoleHalted })
+}
+
+// IsQuorumVoting reports whether the validators that are not Down form a quorum.
+func (t *Table) IsQuorumVoting() bool {
+	return t.set != nil && t.set.IsQuorum(t.set.SumStake(t.ListValidators(Behind)))
+}

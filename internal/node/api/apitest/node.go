@@ -59,6 +59,7 @@ type Node struct {
 	HasSynced        atomic.Bool
 	// IsNetworkStalled makes the peers confirm that they have no later block.
 	IsNetworkStalled atomic.Bool
+	SuspectedHeight  atomic.Uint64
 
 	network        *Network
 	options        Options
@@ -138,6 +139,9 @@ func (n *Node) GetStatus() client.ReplicaStatus {
 	}
 	return status
 }
+
+// GetSuspectedHeight implements api.Node.
+func (n *Node) GetSuspectedHeight() uint64 { return n.SuspectedHeight.Load() }
 
 // GetForkReport implements api.Node.
 func (n *Node) GetForkReport() *types.ForkReport { return n.ForkReport.Load() }

@@ -1,0 +1,15 @@
+package peers
+
+import "testing"
+
+func TestHaltedPeersAreNoPartOfAVotingQuorum(t *testing.T) {
+	network, nodes := connectNodes(0, 1, 2, 3)
+	for haltedCount, node := range nodes[1:] {
+		hasHaltedPeer, isQuorumVoting := nodes[0].table.HasHaltedPeer(), nodes[0].table.IsQuorumVoting()
+		if hasHaltedPeer != (haltedCount > 0) || isQuorumVoting != (haltedCount < 2) {
+			t.Errorf("with %d of 4 validators halted, HasHaltedPeer is %v and IsQuorumVoting is %v", haltedCount, hasHaltedPeer, isQuorumVoting)
+		}
+		node.table.SetRole(RoleHalted)
+		network.RunFor(slot / 8)
+	}
+}
