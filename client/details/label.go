@@ -30,3 +30,9 @@ func ReadLabel(details types.Ciphertext) (label Label, isPresent bool) {
 	}
 	return label, isPresent
 }
+
+// MayHaveFirstLabelUse reports whether the use count in the nonce of details is 0. That holds for 1 in 256 random nonces too.
+func MayHaveFirstLabelUse(details types.Ciphertext) bool {
+	headerEnd, isPresent := findHeaderEnd(details)
+	return isPresent && details[headerEnd+len(Label{})] == 0
+}

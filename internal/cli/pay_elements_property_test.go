@@ -137,7 +137,7 @@ func checkElementChange(t *testing.T, random *rand.Rand, name string, oldValue, 
 				t.Errorf("with the same UETR, offline %v, error is %v for %s", isOffline, err, second.formatMessage())
 			}
 			if !isOtherPayment {
-				if err := f.sendMessage(newExport.formatMessage(), flags, isOffline); getExitCode(err) != ExitFailure {
+				if err := f.sendMessage(newExport.formatMessage(), flags, isOffline); err == nil || getExitCode(err) != ExitFailure {
 					t.Fatalf("with a new UETR, offline %v, error is %v, expected a refusal of %s", isOffline, err, newExport.formatMessage())
 				}
 			}
@@ -174,7 +174,7 @@ func TestNewExportWithOtherReferencesIsRefusedByEveryKeyAndCommand(t *testing.T)
 			f.runCommand(ExitSuccess, "pay "+f.writeFile(exports[0].formatPacs008())+ownerFlags)
 			for _, flags := range []string{ownerFlags, paymentKeyFlags} {
 				for _, isOffline := range []bool{false, true} {
-					if err := f.sendMessage(exports[1].formatPacs008(), flags, isOffline); getExitCode(err) != ExitFailure {
+					if err := f.sendMessage(exports[1].formatPacs008(), flags, isOffline); err == nil || getExitCode(err) != ExitFailure {
 						t.Errorf("offline %v: error is %v, expected a refusal", isOffline, err)
 					}
 				}

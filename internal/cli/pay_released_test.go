@@ -3,12 +3,8 @@ package cli
 import (
 	"strings"
 	"testing"
-	"time"
 
-	"marlowe.example/marrow/client/details"
-	"marlowe.example/marrow/internal/cli/iso20022"
 	"marlowe.example/marrow/internal/node/api/apitest"
-	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 
@@ -59,12 +55,7 @@ func TestMessagePaidByCommit3c61a0dIsNotPaidAgain(t *testing.T) {
 	for name, payment := range releasedPayments {
 		t.Run(name, func(t *testing.T) {
 			f, ownerFlags, paymentKeyFlags := newTwoKeyFixture(t)
-			message, paid := formatReleasedMessage(payment.testPayment), apitest.NewTransfer(payment.id, 900_00)
-			paid.Memo = payment.memo3c61a0d
-			encrypter := testnet.Must(details.NewEncrypter([]types.PublicKey{f.network.MemberKeys[0].PublicKey()}))
-			testnet.Must(iso20022.Read(strings.NewReader(message), false, func(read *iso20022.Payment) { encrypter.EncryptDetails(&paid, read.Details) }))
-			f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, paid))
-
+			message := f.settleAsCommit3c61a0d(name)
 			command := "pay --json " + f.writeFile([]byte(message))
 			f.requireOutput(ExitSuccess, command+ownerFlags, `"repeated_count": 1`)
 			f.requireOutput(ExitSuccess, command+paymentKeyFlags+" --id-element EndToEndId", `"repeated_count": 1`)
@@ -80,4 +71,13 @@ func TestMessagePaidByCommit3c61a0dIsNotPaidAgain(t *testing.T) {
 			f.requirePaidAmount(900_00)
 		})
 	}
+}
+
+func TestPaymentOfCommit3c61a0dDoesNotConfirmOneWithoutItsStructuredText(t *testing.T) {
+	f := newFixtureWithGenesis(t, func(genesis *types.Genesis) { genesis.Currency, genesis.Version = "EUR", 3 })
+	message := f.settleAsCommit3c61a0d("structured")
+	f.network.StartFinalizing()
+	other := strings.Replace(message, structuredInvoice, "", 1)
+	f.requireOutput(ExitFailure, "pay "+f.writeFile([]byte(other))+f.formatOwnerFlags(), "a payment with another party")
+	f.requireOutput(ExitSuccess, "pay --json "+f.writeFile([]byte(f.settleAsCommit3c61a0d("no EndToEndId")))+f.formatOwnerFlags(), `"repeated_count": 1`)
 }

@@ -95,6 +95,10 @@ type Summary struct {
 	Accounts [2]string
 	// Subject has the text of each of subjectPaths, or "".
 	Subject []string
+
+	debtor Party
+	// names are those of the debtor and the creditor.
+	names [2]string
 }
 
 var (
@@ -137,6 +141,6 @@ func SummarizeDetails(plaintext []byte) *Summary {
 		Accounts: [2]string{debtor.formatIdentity(f["Dbtr/Nm"]), creditor.formatIdentity(f["Cdtr/Nm"])}, Subject: subject,
 		References: References{f["PmtId/InstrId"], f["PmtId/EndToEndId"], f["PmtId/TxId"], f["PmtId/UETR"]},
 		Parties:    f.listParties(&debtor, &creditor), Creditor: creditor, Remittance: f.formatRemittance(),
-		Texts: f.listValues(textPaths...),
+		Texts: f.listValues(textPaths...), debtor: debtor, names: [2]string{f["Dbtr/Nm"], f["Cdtr/Nm"]},
 	}
 }

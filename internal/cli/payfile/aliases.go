@@ -24,6 +24,8 @@ const (
 	// and the result of getResendStart in RFC 3339, to the check of a transfer that was signed offline.
 	aliasCloseOrder  = "close_order"
 	aliasResendStart = "resend_start"
+	// aliasReleasedKey likewise passes an element of unpaidExport.releasedKeys.
+	aliasReleasedKey = "released_key"
 )
 
 // Alias is another ID under which a row may have been paid.
@@ -55,7 +57,11 @@ func (f *File) ExportAliases() AliasesByID {
 		}
 		if f.Message != nil && f.mayBeNewExport(index) {
 			exported[transfer.ID] = append(exported[transfer.ID], Alias{f.getResendStart(index).UTC().Format(time.RFC3339), aliasResendStart})
-			for _, order := range f.newUnpaidExport(index).closeOrders {
+			export := f.newUnpaidExport(index)
+			for _, key := range export.releasedKeys {
+				exported[transfer.ID] = append(exported[transfer.ID], Alias{key, aliasReleasedKey})
+			}
+			for _, order := range export.closeOrders {
 				exported[transfer.ID] = append(exported[transfer.ID], Alias{order, aliasCloseOrder})
 			}
 		}
@@ -80,7 +86,7 @@ func (f *File) HasID(id string) bool { return f.rowNumberByID[id] > 0 }
 func (f *File) ListAliases(index int) []Alias {
 	ownID := f.Transfers[index].ID
 	aliases := slices.DeleteFunc(slices.Clone(f.importedAliases[ownID]), func(alias Alias) bool {
-		return alias.Kind == aliasCloseOrder || alias.Kind == aliasResendStart
+		return alias.Kind == aliasCloseOrder || alias.Kind == aliasResendStart || alias.Kind == aliasReleasedKey
 	})
 	addAliases := func(kind string, ids ...string) {
 		for _, id := range ids {

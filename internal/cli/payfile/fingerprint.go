@@ -1,6 +1,7 @@
 package payfile
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"slices"
@@ -44,13 +45,13 @@ func readFingerprint(ciphertext types.Ciphertext) *fingerprint {
 
 func (p *fingerprint) hasTransactionID() bool { return p.transaction != shortDigest{} }
 
-func (i *identity) computeOrderDigest(own *iso20022.Summary, date string) shortDigest {
-	return computeShortDigest("order", i.references[indexEndToEndID], own.Accounts[0], own.Accounts[1], date)
+func (i *identity) computeOrderDigest(accounts [2]string, date string) shortDigest {
+	return computeShortDigest("order", i.references[indexEndToEndID], accounts[0], accounts[1], date)
 }
 
 func (i *identity) computeFingerprint(own *iso20022.Summary) *fingerprint {
 	subject := computeShortDigest(own.Subject...)
-	p := &fingerprint{order: i.computeOrderDigest(own, i.formatRequestedDay()), subject: [2]byte(subject[:])}
+	p := &fingerprint{order: i.computeOrderDigest(own.Accounts, i.formatRequestedDay()), subject: [2]byte(subject[:])}
 	if transactionID := i.references[indexTransactionID]; transactionID != "" {
 		fields := []string{"transaction", transactionID, i.references[indexEndToEndID]}
 		if i.references[indexEndToEndID] == "" {
@@ -78,7 +79,7 @@ func (i *identity) formatRequestedDay() string {
 // EncryptDetails sets the details of transfer, which is a payment of a valid message.
 func (f *File) EncryptDetails(encrypter *details.Encrypter, transfer *types.Transfer) {
 	i := &f.identities[f.rowNumberByID[transfer.ID]-1]
-	if i.getUniqueReference() == "" {
+	if i.getUniqueReference() == "" && i.references[indexEndToEndID] != "" {
 		encrypter.EncryptDetails(transfer, i.details)
 		return
 	}
@@ -95,8 +96,22 @@ type unpaidExport struct {
 	// closeOrders are the values of order, in hexadecimal, for the dates within maxDateShiftDays and for none.
 	// It is empty if the row has both a UETR and a TxId, one of which then shows whether a transfer is that payment.
 	closeOrders []string
-	// subjectTexts is nil for a transfer that was signed offline.
-	subjectTexts []string
+	// releasedKeys is the result of identity.listReleasedKeys.
+	releasedKeys []string
+	// transactionTag is the digest of the TxId in the tag of a row without an EndToEndId, or "".
+	transactionTag string
+
+	// The remaining fields are nil for a transfer that was signed offline.
+	identity *identity
+	summary  *iso20022.Summary
+	// orderForms are the values of order, in hexadecimal, for the results of Summary.ListAccountForms.
+	orderForms []string
+}
+
+func (e *unpaidExport) hasOnlyInstructionID() bool { return e.uetr == "" && !e.hasTransactionID() }
+
+func formatInstructionKey(summary *iso20022.Summary) string {
+	return "InstrId " + summary.InstructionID
 }
 
 // newUnpaidExport returns nil for a transfer that was signed without details.
@@ -109,17 +124,27 @@ func (f *File) newUnpaidExport(index int) *unpaidExport {
 		if iso20022.IsUETR(transfer.ID) {
 			e.uetr = transfer.ID
 		}
+		if e.releasedKeys = f.listImported(index, aliasReleasedKey); e.hasTransactionID() {
+			_, e.transactionTag = splitTag(transfer.Memo)
+		}
 		return e
 	}
 	i := &f.identities[index]
 	own := iso20022.SummarizeDetails(i.details)
 	e := &unpaidExport{
 		fingerprint: i.computeFingerprint(own), uetr: i.references[indexUETR],
-		hasEndToEndID: i.references[indexEndToEndID] != "", subjectTexts: own.Subject,
+		hasEndToEndID: i.references[indexEndToEndID] != "", releasedKeys: i.listReleasedKeys(own), identity: i, summary: own,
+	}
+	if e.hasEndToEndID {
+		for _, accounts := range own.ListAccountForms() {
+			e.orderForms = append(e.orderForms, i.computeOrderDigest(accounts, i.formatRequestedDay()).String())
+		}
+	} else if e.hasTransactionID() {
+		e.transactionTag = formatTag(i.references[indexTransactionID])
 	}
 	if e.uetr == "" || !e.hasTransactionID() {
 		for _, day := range append(i.listCloseDays(), "") {
-			e.closeOrders = append(e.closeOrders, i.computeOrderDigest(own, day).String())
+			e.closeOrders = append(e.closeOrders, i.computeOrderDigest(own.Accounts, day).String())
 		}
 	}
 	return e
@@ -145,8 +170,14 @@ func (e *unpaidExport) listKeys() (keys []string) {
 	}
 	for _, order := range e.closeOrders {
 		keys = append(keys, formatCloseOrderKey(order, !e.hasTransactionID()))
+		if e.hasOnlyInstructionID() {
+			keys = append(keys, formatCloseOrderKey(order, false))
+		}
 	}
-	return keys
+	if e.hasOnlyInstructionID() && e.summary != nil {
+		keys = append(keys, formatInstructionKey(e.summary))
+	}
+	return slices.Concat(keys, e.listChangedAccountKeys(), e.releasedKeys)
 }
 
 // findCommonIdentity returns why the row may be paid, or "" if the fingerprint of paid shows another payment.
@@ -156,27 +187,31 @@ func (e *unpaidExport) findCommonIdentity(paid *paidExport) string {
 	}
 	switch p := paid.fingerprint; {
 	case p == nil:
+		return ""
 	case e.hasTransactionID() && p.transaction == e.transaction:
 		return "the same EndToEndId and TxId"
-	case e.hasOtherSubject(paid):
+	case e.hasOtherSubject(paid), e.hasOnlyInstructionID() && e.hasOtherInstruction(paid):
 	case e.hasEndToEndID && p.order == e.order:
 		return "the same EndToEndId, accounts and date, and no name or text that is known to differ"
 	case p.hasTransactionID() != e.hasTransactionID() && slices.Contains(e.closeOrders, p.order.String()) &&
 		(e.uetr == "" || !paid.showsUETR()):
 		return "the same EndToEndId and accounts, and no reference, name or text that is known to differ"
+	case e.hasOnlyInstructionID() && slices.Contains(e.closeOrders, p.order.String()):
+		return "the same accounts, and no reference, name or text that is known to differ"
 	}
-	return ""
+	return cmp.Or(e.findChangedAccounts(paid), e.findReleasedIdentity(paid))
+}
+
+// hasOtherInstruction reports whether both payments are known to have an InstrId, with different values.
+func (e *unpaidExport) hasOtherInstruction(paid *paidExport) bool {
+	return e.summary != nil && paid.summary != nil && removePlaceholder(paid.summary.InstructionID) != "" &&
+		paid.summary.InstructionID != e.summary.InstructionID
 }
 
 // hasOtherSubject reports whether a name or a text is known to be in both payments with different values.
 func (e *unpaidExport) hasOtherSubject(paid *paidExport) bool {
-	if paid.summary == nil || e.subjectTexts == nil {
+	if paid.summary == nil || e.summary == nil {
 		return paid.fingerprint.presenceMask == e.presenceMask && paid.fingerprint.subject != e.subject
 	}
-	for index, text := range e.subjectTexts {
-		if paidText := paid.summary.Subject[index]; text != "" && paidText != "" && text != paidText {
-			return true
-		}
-	}
-	return false
+	return hasDifferentText(e.summary.Subject, paid.summary.Subject)
 }

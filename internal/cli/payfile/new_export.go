@@ -10,7 +10,7 @@ import (
 	"marlowe.example/marrow/internal/cli/iso20022"
 )
 
-// A payment whose ID is its UETR or TxId gets another ID if its sender exports it again with a new
+// A payment whose ID is its UETR, TxId or InstrId gets another ID if its sender exports it again with a new
 // or omitted one. Its tag and its details still show what it has in common with the settled transfer.
 
 const (
@@ -50,10 +50,10 @@ func (f *File) mayBeNewExport(index int) bool {
 	transfer := &f.Transfers[index]
 	if f.Message == nil {
 		_, reference := splitTag(transfer.Memo)
-		return f.isSigned && reference != "" && (iso20022.IsUETR(transfer.ID) || reference == formatTag(transfer.ID))
+		isUniqueReference := reference != "" && (iso20022.IsUETR(transfer.ID) || reference == formatTag(transfer.ID))
+		return f.isSigned && (isUniqueReference || len(f.listImported(index, aliasResendStart)) > 0)
 	}
-	i := &f.identities[index]
-	return i.getUniqueReference() != "" && transfer.ID != i.references[indexEndToEndID]
+	return transfer.ID != f.identities[index].references[indexEndToEndID]
 }
 
 // listContentDigests returns the first digests that the payment's tag has in any release, with its requested date,
@@ -141,9 +141,13 @@ func (p *paidExport) listKeys() []string {
 	}
 	if paid := p.fingerprint; paid != nil {
 		order := paid.order.String()
-		keys = append(keys, order, formatCloseOrderKey(order, paid.hasTransactionID()), paid.transaction.String())
+		keys = append(keys, order, formatCloseOrderKey(order, paid.hasTransactionID()), paid.transaction.String(),
+			paid.formatSubjectKey(paid.hasTransactionID()))
 	}
-	return keys
+	if p.summary != nil {
+		keys = append(append(keys, formatInstructionKey(p.summary)), listAccountKeys(p.summary, true)...)
+	}
+	return append(keys, p.listReleasedKeys()...)
 }
 
 // showsTransactionID reports whether the ID is that of formatLocalID, which starts with the TxId.
@@ -219,8 +223,7 @@ func (i *identity) findCommonIdentity(paid *paidExport, sameDate, otherDates []s
 }
 
 func (i *identity) hasSameReferencesAndAccounts(paid *iso20022.Summary) bool {
-	const accountCount = 2
 	return paid.TransactionID != "" && i.references[indexTransactionID] == paid.TransactionID &&
 		removePlaceholder(paid.EndToEndID) == i.references[indexEndToEndID] &&
-		slices.Equal(iso20022.SummarizeDetails(i.details).Parties[:accountCount], paid.Parties[:accountCount])
+		mayBeSameAccounts(iso20022.SummarizeDetails(i.details).GetBareAccounts(), paid.GetBareAccounts())
 }

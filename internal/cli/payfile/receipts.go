@@ -15,6 +15,9 @@ import (
 // maxClockSkew bounds how far the payer's clock is ahead of the block time.
 const maxClockSkew = types.MaxTransactionLifetime
 
+// releasedTagVersion is the protocol version of the blocks that release 3c61a0d builds.
+const releasedTagVersion types.ProtocolVersion = 3
+
 var (
 	errOtherContent = errors.New("other content")
 	errOtherPayment = errors.New("a payment with another party, reference, requested date or remittance text")
@@ -23,7 +26,8 @@ var (
 // DependsOnDetails reports whether MatchReceipt needs the details of the transfer in receipt.
 func (f *File) DependsOnDetails(index int, receipt *types.Receipt) bool {
 	if receipt.Memo == f.Transfers[index].Memo {
-		return false
+		// A transfer of release 3c61a0d has this tag with any extraDigest.
+		return f.Message != nil && f.identities[index].extraDigest == "" && receipt.Finality.ProvenHeader().Version <= releasedTagVersion
 	}
 	if f.Message == nil {
 		return tagPattern.MatchString(receipt.Memo)
@@ -39,6 +43,8 @@ func (f *File) MatchReceipt(index int, receipt *types.Receipt, paidDetails []byt
 	switch {
 	case err != nil || paid.From != transfer.From || paid.To != transfer.To || paid.Amount != transfer.Amount:
 		return errOtherContent
+	case paid.Memo == transfer.Memo && f.Message != nil && f.identities[index].differsFromDetails(paidDetails):
+		return errOtherPayment
 	case paid.Memo == transfer.Memo:
 		return nil
 	case f.Message == nil && tagPattern.MatchString(paid.Memo):
@@ -87,13 +93,23 @@ func (f *File) matchReleasedTag(index int, paidID string, paidDetails []byte) er
 	if i.extraDigest == "" || (!i.exceedsDetails && bytes.Equal(paidDetails, i.details)) {
 		return nil
 	}
-	if paid := iso20022.SummarizeDetails(paidDetails); paid != nil {
-		own := iso20022.SummarizeDetails(i.details)
-		if !slices.Equal(paid.Texts, own.Texts) || paid.Creditor.AccountNumber != own.Creditor.AccountNumber {
-			return errOtherPayment
-		}
+	if i.differsFromDetails(paidDetails) {
+		return errOtherPayment
 	}
 	return f.checkStatedID(index, paidID)
+}
+
+// differsFromDetails reports whether paidDetails are readable, and have another remittance text or creditor account.
+func (i *identity) differsFromDetails(paidDetails []byte) bool {
+	if bytes.Equal(paidDetails, i.details) {
+		return false
+	}
+	paid := iso20022.SummarizeDetails(paidDetails)
+	if paid == nil {
+		return false
+	}
+	own := iso20022.SummarizeDetails(i.details)
+	return !slices.Equal(paid.Texts, own.Texts) || paid.Creditor.AccountNumber != own.Creditor.AccountNumber
 }
 
 // checkStatedID fails unless the user has stated that the transfer with paidID is the payment at index.

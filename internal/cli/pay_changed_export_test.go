@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/client/details"
+	"marlowe.example/marrow/internal/cli/iso20022"
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+// requireRefusal sends message with each of keyFlags, with "marrow pay" and with "marrow tx submit".
+func (f *reportingFixture) requireRefusal(message string, keyFlags ...string) {
+	f.Helper()
+	for index, flags := range keyFlags {
+		for _, isOffline := range []bool{false, true} {
+			if err := f.sendMessage([]byte(message), flags, isOffline); err == nil || getExitCode(err) != ExitFailure {
+				f.Fatalf("key %d, offline %v: error is %v, expected a refusal", index, isOffline, err)
+			}
+		}
+	}
+}
+
+func formatNamedExport(payment testPayment) string {
+	return string(messageExport{payment, map[string]int{"Dbtr/Nm": 1, "Cdtr/Nm": 1, "InstrId": 1}}.formatMessage())
+}
+
+func TestNewExportWithAnotherFormOfAnAccountPaysNothingAgain(t *testing.T) {
+	for change, replacement := range map[string][2]string{
+		"omitted debtor account": {"<DbtrAcct>.*</DbtrAcct>", ""}, "omitted creditor account": {"<CdtrAcct>.*</CdtrAcct>", ""},
+		"BIC with branch code": {"AAAADEFF", "AAAADEFFXXX"},
+	} {
+		for references, payment := range map[string]testPayment{"EndToEndId": {endToEndID: "INV-7"}, "TxId": {transactionID: "tx-1"}} {
+			for changedIndex, position := range []string{"first", "second"} {
+				t.Run(change+" in the "+position+" export with "+references, func(t *testing.T) {
+					var exports [2]string
+					for index := range exports {
+						payment.uetrNumber = index + 1
+						exports[index] = formatNamedExport(payment)
+					}
+					exports[changedIndex] = regexp.MustCompile(replacement[0]).ReplaceAllString(exports[changedIndex], replacement[1])
+					f, ownerFlags, paymentKeyFlags := newTwoKeyFixture(t)
+					f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(exports[0]))+ownerFlags)
+					f.requireRefusal(exports[1], ownerFlags, paymentKeyFlags)
+					f.requirePaidAmount(900_00)
+				})
+			}
+		}
+	}
+}
+
+func TestEqualPaymentsToOtherAccountsArePaid(t *testing.T) {
+	f, ownerFlags, paymentKeyFlags := newTwoKeyFixture(t)
+	for index, flags := range []string{ownerFlags, ownerFlags, paymentKeyFlags} {
+		message := strings.Replace(formatNamedExport(testPayment{endToEndID: "RENT", uetrNumber: index + 1}), "DE021", "DE02"+"123"[index:], 1)
+		f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(message))+flags)
+	}
+	f.requirePaidAmount(3 * 900_00)
+}
+
+func TestNewExportWithOnlyAnInstructionIDPaysNothingAgain(t *testing.T) {
+	for name, payment := range map[string]testPayment{"UETR": {uetrNumber: 1}, "TxId": {transactionID: "tx-1"}, "both": {transactionID: "tx-1", uetrNumber: 1}} {
+		t.Run(name, func(t *testing.T) {
+			f, ownerFlags, paymentKeyFlags := newTwoKeyFixture(t)
+			f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(formatNamedExport(payment)))+ownerFlags)
+			newExport := formatNamedExport(testPayment{})
+			f.requireRefusal(newExport, ownerFlags, paymentKeyFlags)
+			f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(strings.Replace(newExport, "instruction-1", "instruction-2", 1)))+ownerFlags)
+			f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(strings.Replace(newExport, "debtor 1", "debtor 2", 1)))+paymentKeyFlags)
+			f.requirePaidAmount(3 * 900_00)
+		})
+	}
+}
+
+// settleAsCommit3c61a0d settles the payment name of releasedPayments, with a random nonce whose last byte is not 0, and returns its message.
+func (f *reportingFixture) settleAsCommit3c61a0d(name string) string {
+	payment := releasedPayments[name]
+	message, paid := formatReleasedMessage(payment.testPayment), apitest.NewTransfer(payment.id, 900_00)
+	paid.Memo = payment.memo3c61a0d
+	encrypter := testnet.Must(details.NewEncrypter([]types.PublicKey{f.network.MemberKeys[0].PublicKey()}))
+	testnet.Must(iso20022.Read(strings.NewReader(message), false, func(read *iso20022.Payment) {
+		const tagBytes = 16
+		for paid.Details == "" || paid.Details[len(paid.Details)-tagBytes-len(read.Details)-1] == 0 {
+			encrypter.EncryptDetails(&paid, read.Details)
+		}
+	}))
+	f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, paid))
+	return message
+}
+
+func TestNewExportOfAPaymentOfCommit3c61a0dPaysNothingAgain(t *testing.T) {
+	for name, test := range map[string]struct {
+		paymentName  string
+		replacements []string
+	}{
+		"later date":                {"structured with UETR", []string{"2026-01-05", "2026-01-25"}},
+		"other text":                {"structured with UETR", []string{structuredInvoice, "<RmtInf><Ustrd>Invoice 1</Ustrd></RmtInf>"}},
+		"added text without TxId":   {"structured with UETR", []string{"<RmtInf>", "<RmtInf><Ustrd>Text</Ustrd>", "<TxId>tx-1</TxId>", ""}},
+		"no EndToEndId":             {"no EndToEndId", nil},
+		"no EndToEndId, later date": {"no EndToEndId", []string{"2026-01-05", "2026-01-25"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, ownerFlags, paymentKeyFlags := newTwoKeyFixture(t)
+			replacer := strings.NewReplacer(append(test.replacements, "1</UETR>", "2</UETR>")...)
+			f.requireRefusal(replacer.Replace(f.settleAsCommit3c61a0d(test.paymentName)), ownerFlags, paymentKeyFlags)
+			f.requirePaidAmount(900_00)
+		})
+	}
+}
