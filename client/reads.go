@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/types"
@@ -164,6 +165,8 @@ type EntryQuery struct {
 	Cursor string
 	// Limit bounds a page. 0 selects the node's default.
 	Limit int
+	// From, unless zero, omits the entries of blocks before that time from a page.
+	From time.Time
 }
 
 func (q EntryQuery) encode() string {
@@ -177,6 +180,9 @@ func (q EntryQuery) encode() string {
 	}
 	if q.Cursor != "" {
 		values.Set("cursor", q.Cursor)
+	}
+	if !q.From.IsZero() {
+		values.Set("from", q.From.Format(time.RFC3339Nano))
 	}
 	if q.Limit != 0 {
 		values.Set("limit", strconv.Itoa(q.Limit))

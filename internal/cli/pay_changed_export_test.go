@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bytes"
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
@@ -110,4 +112,19 @@ func TestNewExportOfAPaymentOfCommit3c61a0dPaysNothingAgain(t *testing.T) {
 			f.requirePaidAmount(900_00)
 		})
 	}
+}
+
+func TestManyPaymentsThatDifferOnlyInTextDoNotTimeOut(t *testing.T) {
+	const paymentCount = 4000
+	f, flags := newPayingFixture(t)
+	for messageIndex := range 2 {
+		var message, payments []byte
+		for index := range paymentCount {
+			number := messageIndex*paymentCount + index + 1
+			message = testPayment{endToEndID: "PREMIUM", uetrNumber: number, trailer: fmt.Sprint("<RmtInf><Ustrd>Policy ", number, "</Ustrd></RmtInf>")}.formatPacs008()
+			payments = append(payments, bytes.Replace(paymentElementPattern.Find(message), []byte("900.00"), []byte("1.00"), 1)...)
+		}
+		f.runCommand(ExitSuccess, "pay --timeout 20s "+f.writeFile(replacePayments(message, payments, paymentCount))+flags)
+	}
+	f.requirePaidAmount(2 * paymentCount * 1_00)
 }

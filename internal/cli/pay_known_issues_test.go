@@ -1,13 +1,11 @@
 package cli
 
 import (
-	"encoding/json"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
-	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -33,18 +31,11 @@ func TestRewrittenIDInAConcurrentRunPaysNothingAgain(t *testing.T) {
 	})
 }
 
-func TestRewrittenIDOfAPrunedEntryPaysNothingAgain(t *testing.T) {
+func TestRoundedIDOfAPrunedEntryPaysNothingAgain(t *testing.T) {
 	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
-		f, flags := newPayingFixture(t, apitest.NewTransfer("2027-01", 900_00))
-		f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
-			if r.URL.Path != "/v1/entries" {
-				node.ServeHTTP(w, r)
-				return
-			}
-			w.WriteHeader(http.StatusGone)
-			testnet.Must(0, json.NewEncoder(w).Encode(client.NewProblem(client.CodePruned, "block 1 is pruned")))
-		})
-		t.Log(f.runPay(f.writeFile(formatRow("Jan-27", "")) + flags + " --text-ids"))
+		f, flags := newPayingFixture(t, apitest.NewTransfer("12345678901234567890", 900_00))
+		f.pruneEntries(f.network.Now())
+		t.Log(f.runPay(f.writeFile(formatRow("12345678901234500000", "")) + flags + " --text-ids"))
 		f.requirePaidAmount(900_00)
 	})
 }
@@ -57,15 +48,6 @@ func TestRowIsNotPaidAgainFromAPacs008OfAMonthLater(t *testing.T) {
 		f.network.FinalizeBlockAfter(age+time.Hour, nil)
 		f.network.StartFinalizing()
 		t.Log(f.runPay(f.writeFile(testPayment{endToEndID: "INV-42", transactionID: "tx-1"}.formatPacs008()) + f.formatOwnerFlags()))
-		f.requirePaidAmount(900_00)
-	})
-}
-
-func TestNumericIDIsPaidWhileTheArchiveFails(t *testing.T) {
-	knownissue.ExpectFailure(t, "Some IDs wait for the node's history.", "the paid amount is 0 minor units", func(t *testing.T) {
-		f, flags := newPayingFixture(t)
-		f.withholdEntries(func() string { return "read block 1: the archive is unreachable" })
-		t.Log(f.runPay(f.writeFile(formatRow("1001", "")) + flags + " --timeout 1s"))
 		f.requirePaidAmount(900_00)
 	})
 }

@@ -138,6 +138,11 @@ func formatWorkbook(rows []propertyRow) []byte {
 
 var paymentElementPattern = regexp.MustCompile(`(?s)<CdtTrfTxInf>.*</CdtTrfTxInf>`)
 
+// replacePayments returns message with payments instead of its one payment.
+func replacePayments(message, payments []byte, paymentCount int) []byte {
+	return bytes.Replace(paymentElementPattern.ReplaceAllLiteral(message, payments), []byte("Txs>1<"), fmt.Appendf(nil, "Txs>%d<", paymentCount), 1)
+}
+
 func (p *paymentProperty) formatMessage(rows []propertyRow, isInterbank bool) []byte {
 	var message, payments []byte
 	p.exportCount++
@@ -151,7 +156,7 @@ func (p *paymentProperty) formatMessage(rows []propertyRow, isInterbank bool) []
 		}
 		payments = append(payments, bytes.Replace(paymentElementPattern.Find(message), []byte("900.00"), []byte(types.FormatAmount(row.amount, 2)), 1)...)
 	}
-	message = bytes.Replace(paymentElementPattern.ReplaceAllLiteral(message, payments), []byte("Txs>1<"), fmt.Appendf(nil, "Txs>%d<", len(rows)), 1)
+	message = replacePayments(message, payments, len(rows))
 	message = append([]byte(`<?xml version="1.0" encoding="`+pickElement(p.random, "UTF-8", "ISO-8859-1")+`"?>`), message...)
 	return p.encodeUnicode(message)
 }

@@ -81,3 +81,12 @@ func TestPaymentOfCommit3c61a0dDoesNotConfirmOneWithoutItsStructuredText(t *test
 	f.requireOutput(ExitFailure, "pay "+f.writeFile([]byte(other))+f.formatOwnerFlags(), "a payment with another party")
 	f.requireOutput(ExitSuccess, "pay --json "+f.writeFile([]byte(f.settleAsCommit3c61a0d("no EndToEndId")))+f.formatOwnerFlags(), `"repeated_count": 1`)
 }
+
+func TestMessageThatCommit469af79DecodedAsLatin1IsNotPaidAgain(t *testing.T) {
+	paid := apitest.NewTransfer("instruction-1", 900_00)
+	paid.Memo = "Miete MÃ¤rz"
+	f, flags := newPayingFixture(t, paid)
+	message := string(testPayment{endToEndID: "rent", trailer: "<RmtInf><Ustrd>Miete März</Ustrd></RmtInf>"}.formatPain001())
+	f.requireRefusal(strings.Replace(message, "<PmtId>", "<PmtId><InstrId>instruction-1</InstrId>", 1), flags)
+	f.requirePaidAmount(900_00)
+}

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,7 +13,7 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/cli/payfile"
-	"marlowe.example/marrow/internal/storage/history"
+	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/types"
 )
 
@@ -22,12 +22,18 @@ const (
 	entriesPerPage = 10_000
 	// backfillPollInterval is the delay between two requests for entries that the nodes are still fetching.
 	backfillPollInterval = 200 * time.Millisecond
+	// maxBodyWait is how long a node that has only a block's IDs may make no progress before the block counts as pruned.
+	maxBodyWait = 3 * time.Second
 )
+
+var errHistoryGap = errors.New("the entries are pruned or unavailable")
 
 // entrySearch passes a member's settled transfers to a payfile.RepeatSearch. It is safe for concurrent use.
 type entrySearch struct {
 	run      *paymentRun
 	progress *rate.Sometimes
+	// gap is nil, or the first query whose entries were unreadable.
+	gap atomic.Pointer[client.EntryQuery]
 	// mutex guards search and causes.
 	mutex  sync.Mutex
 	search *payfile.RepeatSearch
@@ -35,14 +41,21 @@ type entrySearch struct {
 }
 
 // searchEntries adds to causes, by index, why an unpaid row may repeat one of the member's settled transfers.
-// Such a transfer is among the member's entries, and among those of a payee. So if the former fill
-// more than a page, it reads both concurrently, and ends with the one that is complete first.
 func (r *paymentRun) searchEntries(ctx context.Context, causes map[int]error) error {
 	s := &entrySearch{run: r, progress: newThrottle(payProgressInterval), search: r.NewRepeatSearch(r.listUnpaidIndexes()), causes: causes}
 	if s.search == nil {
 		return nil
 	}
-	query := client.EntryQuery{Member: r.member}
+	if err := s.matchEntries(ctx); err != nil {
+		return err
+	}
+	return s.checkGaps(ctx)
+}
+
+// matchEntries reads the member's entries. A transfer is among those of its payee too. So if the former fill
+// more than a page, it reads both concurrently, and ends with the one that is complete first.
+func (s *entrySearch) matchEntries(ctx context.Context) error {
+	query := client.EntryQuery{Member: s.run.member}
 	var err error
 	if query.Cursor, err = s.matchPage(ctx, query); err != nil || query.Cursor == "" {
 		return err
@@ -88,14 +101,21 @@ func (s *entrySearch) matchPages(ctx context.Context, query client.EntryQuery) (
 
 // matchPage returns an empty nextCursor if no older entry can match.
 func (s *entrySearch) matchPage(ctx context.Context, query client.EntryQuery) (nextCursor string, err error) {
-	page, err := s.waitForPage(ctx, query)
-	if err != nil {
+	page, err := s.readPage(ctx, query)
+	if errors.Is(err, errHistoryGap) {
+		s.gap.CompareAndSwap(nil, &query)
+		return "", nil
+	} else if err != nil {
 		return "", err
 	}
 	s.run.connection.resetTimeout()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index := range page.Entries {
+		if err := ctx.Err(); err != nil {
+			return "", err
+		}
+		s.run.connection.resetTimeout()
 		entry := &page.Entries[index]
 		if entry.BlockTime.Before(s.search.StartTime) {
 			return "", nil
@@ -111,12 +131,38 @@ func (s *entrySearch) matchPage(ctx context.Context, query client.EntryQuery) (n
 	return page.NextCursor, nil
 }
 
-// waitForPage returns an empty page if the node or all its peers have pruned the entries. While
+// readPage is waitForPage. If lookups can replace the search, it returns errHistoryGap after half the timeout without a page.
+func (s *entrySearch) readPage(ctx context.Context, query client.EntryQuery) (*client.EntryList, error) {
+	if s.search.NeedsEntries {
+		return s.waitForPage(ctx, query)
+	}
+	c := s.run.connection
+	c.resetTimeout()
+	pageContext, cancel := context.WithTimeoutCause(ctx, c.timeout/2, errHistoryGap)
+	defer cancel()
+	page, err := s.waitForPage(pageContext, query)
+	if err != nil && errors.Is(context.Cause(pageContext), errHistoryGap) {
+		c.resetTimeout()
+		return nil, errHistoryGap
+	}
+	return page, err
+}
+
+// mayBePruned reports whether the missing body that query needs is older than the minimum retention.
+func (s *entrySearch) mayBePruned(ctx context.Context, query client.EntryQuery) bool {
+	c := s.run.connection
+	query.From = c.status.Finalized.BlockTime.Add(-blockstore.MinRetention)
+	page, err := c.ListEntriesBackward(ctx, query)
+	return err == nil && len(page.Entries) == 0
+}
+
+// waitForPage returns errHistoryGap if the node or all its peers have pruned the entries. While
 // the node fetches them, each change of its missing heights restarts the timeout.
 func (s *entrySearch) waitForPage(ctx context.Context, query client.EntryQuery) (*client.EntryList, error) {
 	c, isSeen := s.run.connection, map[string]bool{}
 	query.Limit = entriesPerPage
 	var lastProblem *client.Problem
+	var progressTime time.Time
 	for {
 		page, err := c.ListEntriesBackward(ctx, query)
 		problem, isProblem := errors.AsType[*client.Problem](err)
@@ -126,8 +172,8 @@ func (s *entrySearch) waitForPage(ctx context.Context, query client.EntryQuery) 
 				"so pass another --node or wait until it has them: %w", ctx.Err(), lastProblem)
 		case !isProblem || ctx.Err() != nil:
 			return page, err
-		case problem.Code == client.CodePruned, strings.HasSuffix(problem.Detail, history.ErrBodyMissing.Error()):
-			return new(client.EntryList), nil
+		case problem.Code == client.CodePruned:
+			return nil, errHistoryGap
 		case problem.Code != client.CodeHistoryIncomplete:
 			return nil, err
 		}
@@ -136,8 +182,11 @@ func (s *entrySearch) waitForPage(ctx context.Context, query client.EntryQuery) 
 			state += fmt.Sprintf(" (%d blocks are missing)", status.MissingIDs.BlockCount)
 		}
 		if lastProblem = problem; !isSeen[state] {
-			isSeen[state] = true
+			isSeen[state], progressTime = true, time.Now()
 			c.resetTimeout()
+		} else if problem.IsBodyMissing && time.Since(progressTime) >= min(maxBodyWait, c.timeout/2) && s.mayBePruned(ctx, query) {
+			c.resetTimeout()
+			return nil, errHistoryGap
 		}
 		s.progress.Do(func() {
 			s.run.app.printNote("Checking for earlier payments: waiting for the node's history: %s", state)

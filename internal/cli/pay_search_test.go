@@ -10,21 +10,39 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/api/apitest"
-	"marlowe.example/marrow/internal/storage/history"
-	"marlowe.example/marrow/internal/testing/testnet"
 )
 
-// withholdEntries answers requests for entries with history_incomplete while getDetail returns a text.
-func (f *reportingFixture) withholdEntries(getDetail func() string) {
+// failEntryRequests answers a request for entries with the result of getProblem, unless that is nil.
+func (f *reportingFixture) failEntryRequests(getProblem func(*http.Request) *client.Problem) {
 	f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		if r.URL.Path == "/v1/entries" {
-			if detail := getDetail(); detail != "" {
-				w.WriteHeader(http.StatusServiceUnavailable)
-				testnet.Must(0, json.NewEncoder(w).Encode(client.NewProblem(client.CodeHistoryIncomplete, "%s", detail)))
+			if problem := getProblem(r); problem != nil {
+				w.WriteHeader(problem.Status)
+				_ = json.NewEncoder(w).Encode(problem) // The client may have canceled the request.
 				return
 			}
 		}
 		node.ServeHTTP(w, r)
+	})
+}
+
+// withholdEntries answers requests for entries with history_incomplete while getDetail returns a text.
+func (f *reportingFixture) withholdEntries(getDetail func() string) {
+	f.failEntryRequests(func(*http.Request) *client.Problem {
+		if detail := getDetail(); detail != "" {
+			return client.NewProblem(client.CodeHistoryIncomplete, "%s", detail)
+		}
+		return nil
+	})
+}
+
+// pruneEntries answers requests for entries with pruned, unless their parameter from is at least firstRetainedTime.
+func (f *reportingFixture) pruneEntries(firstRetainedTime time.Time) {
+	f.failEntryRequests(func(r *http.Request) *client.Problem {
+		if from, err := time.Parse(time.RFC3339, r.URL.Query().Get("from")); err == nil && !from.Before(firstRetainedTime) {
+			return nil
+		}
+		return client.NewProblem(client.CodePruned, "block 1 is pruned")
 	})
 }
 
@@ -45,7 +63,7 @@ func TestSearchWaitsForABackfillThatOutlastsTheTimeout(t *testing.T) {
 func TestSearchPaysNothingWhileABackfillIsStalled(t *testing.T) {
 	f, flags := newPayingFixture(t)
 	f.withholdEntries(func() string { return "read block 1" })
-	if err := f.runPay(f.writeFile(formatRow("1001", "")) + flags + " --timeout 1s"); err == nil {
+	if err := f.runPay(f.writeFile(formatRow("Jan-27", "")) + flags + " --text-ids --timeout 1s"); err == nil {
 		t.Error("error is nil, expected a timeout")
 	}
 	f.requirePaidAmount(0)
@@ -53,8 +71,13 @@ func TestSearchPaysNothingWhileABackfillIsStalled(t *testing.T) {
 
 func TestSearchEndsAtBlocksThatEveryPeerHasPruned(t *testing.T) {
 	f, flags := newPayingFixture(t)
-	f.withholdEntries(func() string { return "read block 1: " + history.ErrBodyMissing.Error() })
-	f.runCommand(ExitSuccess, "pay "+f.writeFile(formatRow("1001", ""))+flags)
+	f.failEntryRequests(func(r *http.Request) *client.Problem {
+		if r.URL.Query().Has("from") { // The missing block precedes the minimum retention.
+			return nil
+		}
+		return newBodyMissingProblem(1)
+	})
+	f.runCommand(ExitSuccess, "pay "+f.writeFile(formatRow("Müller", ""))+flags)
 	f.requirePaidAmount(900_00)
 }
 

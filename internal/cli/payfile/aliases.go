@@ -24,8 +24,9 @@ const (
 	// and the result of getResendStart in RFC 3339, to the check of a transfer that was signed offline.
 	aliasCloseOrder  = "close_order"
 	aliasResendStart = "resend_start"
-	// aliasReleasedKey likewise passes an element of unpaidExport.releasedKeys.
+	// aliasReleasedKey likewise passes an element of unpaidExport.releasedKeys, and aliasExportTime the result of GetExportTime.
 	aliasReleasedKey = "released_key"
+	aliasExportTime  = "export_time"
 )
 
 // Alias is another ID under which a row may have been paid.
@@ -57,6 +58,7 @@ func (f *File) ExportAliases() AliasesByID {
 		}
 		if f.Message != nil && f.mayBeNewExport(index) {
 			exported[transfer.ID] = append(exported[transfer.ID], Alias{f.getResendStart(index).UTC().Format(time.RFC3339), aliasResendStart})
+			exported[transfer.ID] = append(exported[transfer.ID], Alias{f.GetExportTime(index).Format(time.RFC3339), aliasExportTime})
 			export := f.newUnpaidExport(index)
 			for _, key := range export.releasedKeys {
 				exported[transfer.ID] = append(exported[transfer.ID], Alias{key, aliasReleasedKey})
@@ -86,7 +88,7 @@ func (f *File) HasID(id string) bool { return f.rowNumberByID[id] > 0 }
 func (f *File) ListAliases(index int) []Alias {
 	ownID := f.Transfers[index].ID
 	aliases := slices.DeleteFunc(slices.Clone(f.importedAliases[ownID]), func(alias Alias) bool {
-		return alias.Kind == aliasCloseOrder || alias.Kind == aliasResendStart || alias.Kind == aliasReleasedKey
+		return slices.Contains([]string{aliasCloseOrder, aliasResendStart, aliasReleasedKey, aliasExportTime}, alias.Kind)
 	})
 	addAliases := func(kind string, ids ...string) {
 		for _, id := range ids {
@@ -171,7 +173,8 @@ func (f *File) mayBeSamePayment(index int, alias Alias, receipt *types.Receipt) 
 		return false
 	}
 	// The accounts depend on the directory and on --from, and the memo on the format, so neither alone tells two payments apart.
-	mayHaveText := receipt.Memo == i.remittance || receipt.Memo == "" || tagPattern.MatchString(receipt.Memo)
+	// An earlier release may have decoded the text in another encoding.
+	mayHaveText := maskNonASCII(receipt.Memo) == maskNonASCII(i.remittance) || receipt.Memo == "" || tagPattern.MatchString(receipt.Memo)
 	return mayHaveText || (!isInstructionID && receipt.To.Member == transfer.To.Member)
 }
 

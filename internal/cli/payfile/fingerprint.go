@@ -59,12 +59,17 @@ func (i *identity) computeFingerprint(own *iso20022.Summary) *fingerprint {
 		}
 		p.transaction = computeShortDigest(fields...)
 	}
-	for index, text := range own.Subject {
+	p.presenceMask = computePresenceMask(own.Subject)
+	return p
+}
+
+func computePresenceMask(texts []string) (mask byte) {
+	for index, text := range texts {
 		if text != "" {
-			p.presenceMask |= 1 << index
+			mask |= 1 << index
 		}
 	}
-	return p
+	return mask
 }
 
 // formatRequestedDay returns the first requested date without its time and zone, or "".
@@ -157,6 +162,16 @@ func formatCloseOrderKey(order string, hasTransactionID bool) string {
 	return order + withoutTransactionIDSuffix
 }
 
+// subjectKeyPrefix starts a key that shows a repeat only if hasOtherSubject is false.
+const subjectKeyPrefix = "~"
+
+func addSubjectKeyPrefix(keys []string) []string {
+	for index := range keys {
+		keys[index] = subjectKeyPrefix + keys[index]
+	}
+	return keys
+}
+
 // listKeys returns the keys of which each transfer that findCommonIdentity matches has one.
 func (e *unpaidExport) listKeys() (keys []string) {
 	if e.uetr != "" {
@@ -165,6 +180,10 @@ func (e *unpaidExport) listKeys() (keys []string) {
 	if e.hasTransactionID() {
 		keys = append(keys, e.transaction.String())
 	}
+	return slices.Concat(keys, e.releasedKeys, addSubjectKeyPrefix(e.listSubjectKeys()))
+}
+
+func (e *unpaidExport) listSubjectKeys() (keys []string) {
 	if e.hasEndToEndID {
 		keys = append(keys, e.order.String())
 	}
@@ -177,7 +196,7 @@ func (e *unpaidExport) listKeys() (keys []string) {
 	if e.hasOnlyInstructionID() && e.summary != nil {
 		keys = append(keys, formatInstructionKey(e.summary))
 	}
-	return slices.Concat(keys, e.listChangedAccountKeys(), e.releasedKeys)
+	return append(keys, e.listChangedAccountKeys()...)
 }
 
 // findCommonIdentity returns why the row may be paid, or "" if the fingerprint of paid shows another payment.

@@ -35,6 +35,9 @@ type idKey struct {
 	kind string
 }
 
+// acceptsLayout reports whether k matches a key with the same text and with layout.
+func (k idKey) acceptsLayout(layout string) bool { return k.layout == "" || k.layout != layout }
+
 // idKeys collects the keys of one ID.
 type idKeys struct {
 	keys []idKey
@@ -101,11 +104,13 @@ func (k *idKeys) addSubstitutionKeys(id string) {
 	if !isSubstituted && isASCII(id) {
 		return
 	}
-	key := "mask " + substitutablePattern.ReplaceAllString(id, "?")
+	key := "mask " + maskNonASCII(id)
 	if k.addLossyKey(aliasDecoding, key, "", true); isSubstituted {
 		k.addLossyKey(aliasDecoding, key, "", false)
 	}
 }
+
+func maskNonASCII(text string) string { return substitutablePattern.ReplaceAllString(text, "?") }
 
 func (k *idKeys) addNumberKeys(text string) {
 	for _, pattern := range numberPatterns {
@@ -140,6 +145,11 @@ func (k *idKeys) addRoundedKey(sign, whole, fraction string) {
 	if value, isValid := new(big.Rat).SetString(rounded); isValid {
 		k.addKey(aliasSpelling, formatNumberKey(value), "")
 	}
+}
+
+// mayBeRoundedInteger reports whether id has more digits than a spreadsheet keeps, and the excess ones are zeros.
+func mayBeRoundedInteger(id string) bool {
+	return len(strings.TrimLeft(id, "0")) > xlsx.Precision && len(strings.Trim(id, "0")) <= xlsx.Precision
 }
 
 // addDigitKey covers the notations that addNumberKeys and addDateKeys do not know, such as (123) for -123

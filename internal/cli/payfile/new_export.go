@@ -139,15 +139,24 @@ func (p *paidExport) listKeys() []string {
 	if p.summary != nil && p.summary.UETR == "" {
 		keys = append(keys, content+withoutUETRSuffix)
 	}
-	if paid := p.fingerprint; paid != nil {
-		order := paid.order.String()
-		keys = append(keys, order, formatCloseOrderKey(order, paid.hasTransactionID()), paid.transaction.String(),
-			paid.formatSubjectKey(paid.hasTransactionID()))
+	if p.fingerprint != nil {
+		keys = append(keys, p.fingerprint.transaction.String())
 	}
+	return slices.Concat(keys, p.listReleasedKeys(), addSubjectKeyPrefix(p.listSubjectKeys()))
+}
+
+func (p *paidExport) listSubjectKeys() []string {
+	paid := p.fingerprint
+	if paid == nil {
+		return nil
+	}
+	_, reference := splitTag(p.Memo)
+	order := paid.order.String()
+	keys := []string{reference, order, formatCloseOrderKey(order, paid.hasTransactionID()), paid.formatSubjectKey(paid.hasTransactionID())}
 	if p.summary != nil {
 		keys = append(append(keys, formatInstructionKey(p.summary)), listAccountKeys(p.summary, true)...)
 	}
-	return append(keys, p.listReleasedKeys()...)
+	return keys
 }
 
 // showsTransactionID reports whether the ID is that of formatLocalID, which starts with the TxId.

@@ -37,3 +37,27 @@ func TestEqualPaymentsWithoutAnEndToEndIDShareNoKey(t *testing.T) {
 		}
 	}
 }
+
+func TestSearchComparesOnlyRowsThatMayHaveTheSameText(t *testing.T) {
+	const rowCount = 100
+	f, index := &File{Message: new(iso20022.Message)}, new(subjectIndex)
+	for number := range rowCount + 1 {
+		payment := &iso20022.Payment{Details: fmt.Appendf(nil, "\x07Policy %d\x00", number)}
+		if number == rowCount {
+			payment.Details = []byte("\x20Broker\x00")
+		}
+		f.identities, f.Transfers = append(f.identities, newIdentity(payment, false)), append(f.Transfers, types.Transfer{})
+		index.indexes = append(index.indexes, number)
+	}
+	summary := iso20022.SummarizeDetails(f.identities[7].details)
+	for _, paidSummary := range []*iso20022.Summary{summary, nil} {
+		var compared []int
+		index.replaceCandidates(f, &paidExport{nil, paidSummary, f.identities[7].computeFingerprint(summary)}, func(indexes []int) []int {
+			compared = append(compared, indexes...)
+			return indexes
+		})
+		if slices.Sort(compared); !slices.Equal(compared, []int{7, rowCount}) {
+			t.Errorf("the compared rows are %v, expected the one with the same text and the one without a text", compared)
+		}
+	}
+}

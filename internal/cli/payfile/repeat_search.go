@@ -3,6 +3,7 @@ package payfile
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"marlowe.example/marrow/apitypes"
@@ -16,6 +17,8 @@ type RepeatSearch struct {
 	groups map[groupKey]*rowGroup
 	// StartTime is the block time before which no transfer can match. It is zero if any can.
 	StartTime time.Time
+	// NeedsEntries is set unless every searched ID is a sequence of digits, of which ListGapAliases has the other forms.
+	NeedsEntries bool
 }
 
 type groupKey struct {
@@ -28,7 +31,7 @@ type rowGroup struct {
 	indexes []int
 	// rowsByIDKey and rowsByExportKey are built for the first transfer that has the payee and amount.
 	rowsByIDKey     map[string][]keyedRow
-	rowsByExportKey map[string][]int
+	rowsByExportKey map[string]*subjectIndex
 }
 
 type keyedRow struct {
@@ -52,6 +55,7 @@ func (f *File) NewRepeatSearch(indexes []int) *RepeatSearch {
 			}
 			startTime = f.getResendStart(index)
 		}
+		s.NeedsEntries = s.NeedsEntries || !isDigits(transfer.ID) || mayBeRoundedInteger(transfer.ID) || f.mayBeNewExport(index)
 		if len(s.groups) == 0 || startTime.Before(s.StartTime) {
 			s.StartTime = startTime
 		}
@@ -89,7 +93,7 @@ func (s *RepeatSearch) MatchEntry(entry *apitypes.Entry, readDetails func() ([]b
 	if len(group.rowsByIDKey) > 0 && !f.HasID(entry.ID) {
 		for _, key := range listIDKeys(entry.ID, true) {
 			for _, row := range group.rowsByIDKey[key.text] {
-				if causes[row.index] == nil && (key.layout == "" || key.layout != row.layout) {
+				if causes[row.index] == nil && key.acceptsLayout(row.layout) {
 					causes[row.index] = newRewrittenIDError(f.Transfers[row.index].ID, Alias{entry.ID, key.kind}, types.StatusSettled)
 				}
 			}
@@ -100,24 +104,35 @@ func (s *RepeatSearch) MatchEntry(entry *apitypes.Entry, readDetails func() ([]b
 	}
 	plaintext, err := readDetails()
 	paid := &paidExport{entry, iso20022.SummarizeDetails(plaintext), readFingerprint(entry.Details)}
-	for _, key := range paid.listKeys() {
-		for _, index := range group.rowsByExportKey[key] {
+	removeRepeats := func(indexes []int) []int {
+		return slices.DeleteFunc(indexes, func(index int) bool {
 			if causes[index] == nil {
 				causes[index] = f.checkNewExport(index, paid)
 			}
+			return causes[index] != nil
+		})
+	}
+	for _, key := range paid.listKeys() {
+		if rows := group.rowsByExportKey[key]; rows != nil && strings.HasPrefix(key, subjectKeyPrefix) {
+			rows.replaceCandidates(f, paid, removeRepeats)
+		} else if rows != nil {
+			rows.indexes = removeRepeats(rows.indexes)
 		}
 	}
 	return err
 }
 
 func (g *rowGroup) buildIndexes(f *File) {
-	g.rowsByIDKey, g.rowsByExportKey = map[string][]keyedRow{}, map[string][]int{}
+	g.rowsByIDKey, g.rowsByExportKey = map[string][]keyedRow{}, map[string]*subjectIndex{}
 	for _, index := range g.indexes {
 		for _, key := range listIDKeys(f.Transfers[index].ID, false) {
 			g.rowsByIDKey[key.text] = append(g.rowsByIDKey[key.text], keyedRow{index, key.layout})
 		}
 		for _, key := range f.listExportKeys(index) {
-			g.rowsByExportKey[key] = append(g.rowsByExportKey[key], index)
+			if g.rowsByExportKey[key] == nil {
+				g.rowsByExportKey[key] = new(subjectIndex)
+			}
+			g.rowsByExportKey[key].indexes = append(g.rowsByExportKey[key].indexes, index)
 		}
 	}
 }

@@ -1,0 +1,123 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/payfile"
+)
+
+// gapBatchAliases bounds the aliases that are in memory together.
+const gapBatchAliases = 1 << 17
+
+// rowAlias is an alias of the row at index.
+type rowAlias struct {
+	payfile.Alias
+	index int
+}
+
+// checkGaps adds to causes the unpaid rows that may repeat a transfer whose entry the search has not read.
+func (s *entrySearch) checkGaps(ctx context.Context) error {
+	r, gap := s.run, s.gap.Load()
+	hasPredecessor := r.connection.config.Genesis.Predecessor != nil
+	if gap == nil && !hasPredecessor {
+		return nil
+	}
+	var batch []rowAlias
+	for _, index := range r.listUnpaidIndexes() {
+		s.addCause(index, r.CheckIDWithinGap(index))
+		for _, alias := range r.ListGapAliases(index) {
+			batch = append(batch, rowAlias{alias, index})
+		}
+		if len(batch) >= gapBatchAliases {
+			if err := s.lookUpGapAliases(ctx, batch); err != nil {
+				return err
+			}
+			batch = batch[:0]
+		}
+	}
+	err := s.lookUpGapAliases(ctx, batch)
+	if err == nil && gap != nil {
+		err = s.checkExportTimes(ctx, *gap)
+	}
+	if err == nil && hasPredecessor {
+		err = s.checkInheritedExports(ctx)
+	}
+	return err
+}
+
+func (s *entrySearch) addCause(index int, cause error) {
+	if cause != nil {
+		s.causes[index] = cmp.Or(s.causes[index], cause)
+	}
+}
+
+func (s *entrySearch) lookUpGapAliases(ctx context.Context, aliases []rowAlias) error {
+	r, ids := s.run, make([]string, len(aliases))
+	for position, alias := range aliases {
+		ids[position] = alias.ID
+	}
+	var mutex sync.Mutex
+	err := r.lookUpIDs(ctx, ids, func(position int, lookup *client.Lookup) error {
+		if alias := aliases[position]; isIDUsed(lookup) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			_, cause := r.MatchAlias(alias.index, alias.Alias, lookup.Receipt, nil)
+			s.addCause(alias.index, cause)
+		}
+		return nil
+	})
+	if client.GetCode(err) != client.CodePruned {
+		return err
+	}
+	prunedIDs, bisectionErr := r.findPrunedIDs(ctx, slices.Sorted(slices.Values(ids)))
+	for _, alias := range aliases {
+		if _, isPruned := slices.BinarySearch(prunedIDs, alias.ID); isPruned {
+			s.addCause(alias.index, r.NewPrunedAliasError(alias.index, alias.Alias))
+		}
+	}
+	if len(prunedIDs) == 0 { // Another node may have answered, with receipts that are not compared.
+		return cmp.Or(bisectionErr, err)
+	}
+	return bisectionErr
+}
+
+// checkExportTimes refuses each payment that another export may have settled, on its requested date, in the entries that gap has failed to read.
+func (s *entrySearch) checkExportTimes(ctx context.Context, gap client.EntryQuery) error {
+	r, indexesByTime := s.run, map[time.Time][]int{}
+	for _, index := range r.listUnpaidIndexes() {
+		if exportTime := r.GetExportTime(index); !exportTime.IsZero() {
+			indexesByTime[exportTime] = append(indexesByTime[exportTime], index)
+		}
+	}
+	for _, gap.From = range slices.SortedFunc(maps.Keys(indexesByTime), time.Time.Compare) {
+		_, err := r.connection.ListEntriesBackward(ctx, gap)
+		if code := client.GetCode(err); code != client.CodePruned && code != client.CodeHistoryIncomplete {
+			return err
+		}
+		r.connection.resetTimeout()
+		for _, index := range indexesByTime[gap.From] {
+			s.addCause(index, fmt.Errorf("id %q may have been paid under another UETR or TxId, and the node lacks entries "+
+				"since its requested date: pass a --node that keeps all history or has an archive", r.Transfers[index].ID))
+		}
+	}
+	return nil
+}
+
+func (s *entrySearch) checkInheritedExports(ctx context.Context) error {
+	r := s.run
+	indexes, err := r.findMarkedIndexes(ctx, func(index int) []string {
+		return r.ListTransactionMarkers(index, r.connection.config.Genesis.Time)
+	})
+	for _, index := range indexes {
+		s.addCause(index, fmt.Errorf("id %q may repeat a transfer that a predecessor network has settled with the same TxId and amount: "+
+			"remove the payment if it is that one, and otherwise change its TxId", r.Transfers[index].ID))
+	}
+	return err
+}

@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/storage/history"
+)
+
+func newBodyMissingProblem(height int64) *client.Problem {
+	problem := client.NewProblem(client.CodeHistoryIncomplete, "read block %d: %v", height, history.ErrBodyMissing)
+	problem.IsBodyMissing = true
+	return problem
+}
+
+func TestRewrittenIDOfAPrunedEntryPaysNothingAgain(t *testing.T) {
+	for paidID, rewrittenID := range map[string]string{
+		"2027-01": "Jan-27", "2027-01-31": "1/31/2027", "2027-01-01": "46388", "1-2": "2-Jan", "12/2027": "01.12.2027", "2027-03": "Mrz 27",
+		"27E0001": "270", "1,001": "1001", "01.2027": "1.2027", "12,50": "12,5", "(123)": "-123", "true": "TRUE",
+		"2027-01-31T10:30:15": "1/31/2027 10:30", "Müller": "MÃ¼ller", "Łukasz": "?ukasz", "?ucja": "Łucja",
+		"Müller-Jo\u0308rg": "Müller-Jörg", "Счет-17": "Ñ÷åò-17",
+	} {
+		t.Run(rewrittenID, func(t *testing.T) {
+			f, flags := newPayingFixture(t, apitest.NewTransfer(paidID, 900_00))
+			f.pruneEntries(f.network.Now())
+			for _, file := range [][]byte{formatRow(`"`+rewrittenID+`"`, ""), testPayment{endToEndID: rewrittenID}.formatPain001()} {
+				f.requireRefusal(string(file), flags+" --text-ids")
+			}
+			f.requirePaidAmount(900_00)
+		})
+	}
+}
+
+func TestPrunedNodePaysOrdinaryFiles(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	f.pruneEntries(testDate.AddDate(0, 0, -2))
+	ids := []string{"1001", "1002", "001003", "2027-01", "2027-02", "7/2027", "2027-03-31T10:30:15", "Miete-März", "Аренда-январь", "Аренда-февраль"}
+	for index, id := range ids {
+		f.runCommand(ExitSuccess, "pay --text-ids "+f.writeFile(formatRow(id, "Rent"))+flags)
+		f.runCommand(ExitSuccess, "pay "+f.writeFile(testPayment{transactionID: fmt.Sprint("tx-", index), uetrNumber: index + 1}.formatPacs008())+flags)
+	}
+	f.requirePaidAmount(uint64(2*len(ids)) * 900_00)
+}
+
+func TestNewExportWithADateInPrunedHistoryPaysNothingAgain(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	payment := testPayment{transactionID: "tx-1", uetrNumber: 1, ageDays: 5}
+	f.runCommand(ExitSuccess, "pay "+f.writeFile(payment.formatPacs008())+flags)
+	f.pruneEntries(testDate.AddDate(0, 0, -2))
+	payment.uetrNumber = 2
+	f.requireRefusal(string(payment.formatPacs008()), flags)
+	f.requirePaidAmount(900_00)
+}
+
+func TestNumericIDIsPaidWhileTheArchiveFails(t *testing.T) {
+	for name, isHung := range map[string]bool{"unreachable": false, "hung": true} {
+		for id, expected := range map[string]struct {
+			exitCode int
+			amount   uint64
+		}{"1001": {ExitSuccess, 2 * 900_00}, "270": {ExitFailure, 900_00}} {
+			t.Run(name+" "+id, func(t *testing.T) {
+				f, flags := newPayingFixture(t, apitest.NewTransfer("27E0001", 900_00))
+				f.failEntryRequests(func(r *http.Request) *client.Problem {
+					if isHung {
+						<-r.Context().Done()
+					}
+					return client.NewProblem(client.CodeHistoryIncomplete, "read block 1: the archive is unreachable")
+				})
+				f.runCommand(expected.exitCode, "pay "+f.writeFile(formatRow(id, ""))+flags+" --timeout 6s")
+				f.requirePaidAmount(expected.amount)
+			})
+		}
+	}
+}
+
+func TestSearchWaitsForBodiesThatABackfillIsFetching(t *testing.T) {
+	f, flags := newPayingFixture(t, apitest.NewTransfer("12345678901234567890", 900_00))
+	var requestCount atomic.Int64
+	f.failEntryRequests(func(*http.Request) *client.Problem {
+		if missingHeight := 5 - requestCount.Add(1); missingHeight > 0 {
+			return newBodyMissingProblem(missingHeight)
+		}
+		return nil
+	})
+	f.requireOutput(ExitFailure, "pay --text-ids "+f.writeFile(formatRow("12345678901234500000", ""))+flags, "which is settled")
+}
+
+func TestSearchDoesNotTakeARecentMissingBodyForAPrunedOne(t *testing.T) {
+	f, flags := newPayingFixture(t, apitest.NewTransfer("12345678901234567890", 900_00))
+	f.failEntryRequests(func(*http.Request) *client.Problem { return newBodyMissingProblem(1) })
+	f.runCommand(ExitUnknownOutcome, "pay --text-ids --timeout 2s "+f.writeFile(formatRow("12345678901234500000", ""))+flags)
+	f.requirePaidAmount(900_00)
+}
