@@ -73,7 +73,7 @@ type Problem struct {
 	Status int    `json:"status"`
 	Code   Code   `json:"code"`
 	Detail string `json:"detail"`
-	// IsBodyMissing accompanies CodeHistoryIncomplete if the node has only a block's IDs. Its peers may all have pruned the body.
+	// IsBodyMissing accompanies CodeHistoryIncomplete if the node has only a block's IDs, and its peers have refused the body.
 	IsBodyMissing bool `json:"body_missing,omitzero"`
 }
 

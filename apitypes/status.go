@@ -66,6 +66,8 @@ type ReplicaStatus struct {
 	MissingIndexes []types.NodeID `json:"-"`
 	// HasWrongValidatorKey is set if the node has a validator's transport key, but not its vote key.
 	HasWrongValidatorKey bool `json:"-"`
+	// ArePeersMissingBodies says that the peers have refused the body of the highest block that the node lacks.
+	ArePeersMissingBodies bool `json:"-"`
 	// DisputedHeight is the first height that a fork disputes, or 0 if the node has not halted.
 	DisputedHeight uint64 `json:"disputed_height,omitzero"`
 	// NodeID is nil until the ledger lists the node's transport key.

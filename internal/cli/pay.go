@@ -60,12 +60,16 @@ func (a *app) payFile(ctx context.Context, flags *payFlags) error {
 			err = run.encryptRemaining(ctx)
 		}
 		if err != nil {
+			a.inFlight.removeLists()
 			return fmt.Errorf("this run sent nothing: %w", err)
 		}
 		if flags.isDryRun {
 			return run.reportPlan(ctx)
 		}
-		return run.reportResults(run.sendRemaining(ctx))
+		if err = run.sendRemaining(ctx); areAllFinal(run.outcomes) {
+			a.inFlight.removeLists()
+		}
+		return run.reportResults(err)
 	})
 }
 

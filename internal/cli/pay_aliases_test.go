@@ -16,7 +16,10 @@ import (
 
 // newPayingFixture finalizes the transfers of an earlier release, and returns the flags of "marrow pay".
 func newPayingFixture(t *testing.T, earlier ...types.Transfer) (f *reportingFixture, flags string) {
-	f = newFixtureWithGenesis(t, func(genesis *types.Genesis) { genesis.Currency = "EUR" })
+	f = newFixtureWithGenesis(t, func(genesis *types.Genesis) {
+		makeGenesisUnique(genesis)
+		genesis.Currency = "EUR"
+	})
 	if len(earlier) > 0 {
 		f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, earlier...))
 	}

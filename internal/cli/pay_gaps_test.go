@@ -64,7 +64,7 @@ func TestNumericIDIsPaidWhileTheArchiveFails(t *testing.T) {
 		}{"1001": {ExitSuccess, 2 * 900_00}, "270": {ExitFailure, 900_00}} {
 			t.Run(name+" "+id, func(t *testing.T) {
 				f, flags := newPayingFixture(t, apitest.NewTransfer("27E0001", 900_00))
-				f.failEntryRequests(func(r *http.Request) *client.Problem {
+				f.failRequests("/v1/entries", func(r *http.Request) *client.Problem {
 					if isHung {
 						<-r.Context().Done()
 					}
@@ -80,7 +80,7 @@ func TestNumericIDIsPaidWhileTheArchiveFails(t *testing.T) {
 func TestSearchWaitsForBodiesThatABackfillIsFetching(t *testing.T) {
 	f, flags := newPayingFixture(t, apitest.NewTransfer("12345678901234567890", 900_00))
 	var requestCount atomic.Int64
-	f.failEntryRequests(func(*http.Request) *client.Problem {
+	f.failRequests("/v1/entries", func(*http.Request) *client.Problem {
 		if missingHeight := 5 - requestCount.Add(1); missingHeight > 0 {
 			return newBodyMissingProblem(missingHeight)
 		}
@@ -91,7 +91,7 @@ func TestSearchWaitsForBodiesThatABackfillIsFetching(t *testing.T) {
 
 func TestSearchDoesNotTakeARecentMissingBodyForAPrunedOne(t *testing.T) {
 	f, flags := newPayingFixture(t, apitest.NewTransfer("12345678901234567890", 900_00))
-	f.failEntryRequests(func(*http.Request) *client.Problem { return newBodyMissingProblem(1) })
+	f.failRequests("/v1/entries", func(*http.Request) *client.Problem { return newBodyMissingProblem(1) })
 	f.runCommand(ExitUnknownOutcome, "pay --text-ids --timeout 2s "+f.writeFile(formatRow("12345678901234500000", ""))+flags)
 	f.requirePaidAmount(900_00)
 }

@@ -17,7 +17,7 @@ const (
 	paidTwicePattern = "the paid amount is 180000 minor units, expected 90000"
 )
 
-func TestRewrittenIDInAConcurrentRunPaysNothingAgain(t *testing.T) {
+func TestRewrittenIDInARunOnAnotherMachinePaysNothingAgain(t *testing.T) {
 	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
 		f, flags := newPayingFixture(t)
 		f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {

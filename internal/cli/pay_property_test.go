@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -239,18 +241,84 @@ func TestChangedFilesPayEachRowOnce(t *testing.T) {
 	}
 }
 
-func TestFileTruncatedAtAnyBytePaysOnlyItsRows(t *testing.T) {
-	for seed := range uint64(6) {
+func TestChangedFilesPayNoPrunedRowAgain(t *testing.T) {
+	const seedCount, runCount = 30, 6
+	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			p := newPaymentProperty(t, seed, 2)
-			file, flags := p.formatCSV(p.rows)
-			if seed == 0 {
-				file, flags = testPayment{endToEndID: "rent"}.formatPain001(), ""
-				p.rows = []propertyRow{{to: testnet.NewAccount(1, 0), amount: 900_00}}
+			p := newPaymentProperty(t, seed, 1)
+			p.pruneEntries(p.network.Now())
+			if !p.payFile(formatWorkbook(p.rows), "", 1, false) {
+				t.Fatalf("the new ID %q is refused", p.rows[0].id)
 			}
-			for length := range len(file) + 1 {
-				p.payFile(file[:length], flags, len(p.rows), length < len(file))
+			for range runCount {
+				file, flags := p.formatAnyFile(p.rewriteRows())
+				p.payFile(file, flags, 1, false)
 			}
 		})
+	}
+}
+
+func TestFileTruncatedAtAnyBytePaysOnlyItsRows(t *testing.T) {
+	for seed := range uint64(8) {
+		for _, isPaidFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint("seed ", seed, ", paid first ", isPaidFirst), func(t *testing.T) {
+				p := newPaymentProperty(t, seed, 2)
+				file, flags := p.formatCSV(p.rows)
+				minLength := 0
+				switch seed {
+				case 0:
+					file, flags = testPayment{endToEndID: "rent"}.formatPain001(), ""
+					p.rows = []propertyRow{{to: testnet.NewAccount(1, 0), amount: 900_00}}
+				case 6:
+					p.rows = p.rows[:1]
+					file, flags = p.formatMessage(p.rows, true), ""
+				case 7:
+					// A workbook is read from its end, so every shorter prefix fails as one of these does.
+					const testedSuffixBytes = 128
+					file, flags = formatWorkbook(p.rows), ""
+					minLength = len(file) - testedSuffixBytes
+				}
+				if isPaidFirst {
+					// An encoding can make the file itself unpayable.
+					if !p.payFile(file, flags, len(p.rows), false) && !p.payFile(formatWorkbook(p.rows), "", len(p.rows), false) {
+						t.Fatal("the whole file is refused")
+					}
+				}
+				for length := minLength; length <= len(file); length++ {
+					p.payFile(file[:length], flags, len(p.rows), length < len(file))
+				}
+			})
+		}
+	}
+}
+
+func TestRowThatLibreOfficeHasSavedIsNotPaidAgain(t *testing.T) {
+	if _, err := exec.LookPath("soffice"); err != nil {
+		t.Skip("LibreOffice is not installed")
+	}
+	ids := strings.Split("000123|2027.10|27E01|1,001|$5|7%|(42)|2027-01-31|1/2/27|Jan-27|10:30|2027-02-03T04:05:06|true|12345678901234567890|Müller", "|")
+	p, directory := newPaymentProperty(t, 0, 0), t.TempDir()
+	text := "id,to,amount,memo\n"
+	for index, id := range ids {
+		p.rows = append(p.rows, propertyRow{id: id, to: testnet.NewAccount(1, 0), amount: uint64(index+1) * 1_00})
+		text += fmt.Sprintf("%q,member-1/0,%d.00,Rent\n", id, index+1)
+	}
+	if !p.payFile([]byte(text), "", len(ids), false) {
+		t.Fatal("the original file is refused")
+	}
+	inputPath, outputDirectory := filepath.Join(directory, "rows.csv"), filepath.Join(directory, "saved")
+	testnet.Must(0, os.WriteFile(inputPath, []byte(text), 0o600))
+	// The filters read windows-1252, convert dates and amounts, and write UTF-8.
+	testnet.Must(exec.CommandContext(t.Context(), "soffice", "-env:UserInstallation=file://"+filepath.Join(directory, "profile"), "--headless",
+		"--infilter=CSV:44,34,1,1,,1033,false,true", "--convert-to", "csv:Text - txt - csv (StarCalc):44,34,76", "--outdir", outputDirectory, inputPath).Output())
+	lines := slices.Collect(strings.Lines(string(testnet.Must(os.ReadFile(filepath.Join(outputDirectory, "rows.csv"))))))
+	refusedCount := 0
+	for _, line := range lines[1:] {
+		if !p.payFile([]byte(lines[0]+line), "", 1, false) {
+			refusedCount++
+		}
+	}
+	if refusedCount < len(ids)/2 {
+		t.Errorf("%d rows are refused, expected LibreOffice to rewrite most IDs: %q", refusedCount, lines)
 	}
 }

@@ -69,6 +69,7 @@ func formatRow(id, memo string) []byte {
 func newTwoKeyFixture(t *testing.T) (f *reportingFixture, ownerFlags, paymentKeyFlags string) {
 	paymentKey := testnet.Must(types.GenerateKey())
 	f = newFixtureWithGenesis(t, func(genesis *types.Genesis) {
+		makeGenesisUnique(genesis)
 		genesis.Currency, genesis.Members[0].PaymentKeys = "EUR", []types.PublicKey{paymentKey.PublicKey()}
 	})
 	f.network.FinalizeBlockAfter(time.Hour, nil) // The proof of the keys needs a block that is later than the clock.
@@ -199,6 +200,7 @@ func TestPaymentUnderItsTxIDIsFoundAtAnyAge(t *testing.T) {
 
 func newFixtureStartingAt(t *testing.T, start time.Time) *reportingFixture {
 	network := apitest.NewNetwork(t, testnet.Config{UseRealBLS: true, Stakes: []uint64{1000_00, 1000_00}, Edit: func(genesis *types.Genesis) {
+		makeGenesisUnique(genesis)
 		genesis.Currency, genesis.Time = "EUR", start.Truncate(time.Second).UTC()
 	}})
 	return &reportingFixture{t, network, network.AddNode(apitest.Options{})}

@@ -58,7 +58,14 @@ func (r *paymentRun) selectRemaining(ctx context.Context) error {
 	if err := r.lookUpOutcomes(ctx, displacedIndexes); err != nil {
 		return err
 	}
+	if err := r.waitForOtherRuns(ctx); err != nil {
+		return err
+	}
 	if err := r.checkAliases(ctx); err != nil {
+		// The IDs of a message's payments depend on the receipts, so a new one can remove the cause.
+		if r.Message != nil && getExitCode(err) == ExitFailure && r.hasNewReceipt(ctx) {
+			return r.selectRemaining(ctx)
+		}
 		return err
 	}
 	if r.remainingIndexes = r.listUnpaidIndexes(); len(r.isDeferred) > 0 {
@@ -71,6 +78,12 @@ func (r *paymentRun) selectRemaining(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// hasNewReceipt reports whether the ID of a row that was unpaid has a receipt now.
+func (r *paymentRun) hasNewReceipt(ctx context.Context) bool {
+	indexes := r.listUnpaidIndexes()
+	return r.lookUpOutcomes(ctx, indexes) == nil && len(r.listUnpaidIndexes()) < len(indexes)
 }
 
 func (r *paymentRun) listUnpaidIndexes() (indexes []int) {

@@ -191,9 +191,6 @@ func (s *entrySearch) waitForPage(ctx context.Context, query client.EntryQuery) 
 		s.progress.Do(func() {
 			s.run.app.printNote("Checking for earlier payments: waiting for the node's history: %s", state)
 		})
-		select {
-		case <-ctx.Done():
-		case <-time.After(backfillPollInterval):
-		}
+		waitForDelay(ctx, backfillPollInterval)
 	}
 }

@@ -12,10 +12,10 @@ import (
 	"marlowe.example/marrow/internal/node/api/apitest"
 )
 
-// failEntryRequests answers a request for entries with the result of getProblem, unless that is nil.
-func (f *reportingFixture) failEntryRequests(getProblem func(*http.Request) *client.Problem) {
+// failRequests answers a request for path with the result of getProblem, unless that is nil.
+func (f *reportingFixture) failRequests(path string, getProblem func(*http.Request) *client.Problem) {
 	f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
-		if r.URL.Path == "/v1/entries" {
+		if r.URL.Path == path {
 			if problem := getProblem(r); problem != nil {
 				w.WriteHeader(problem.Status)
 				_ = json.NewEncoder(w).Encode(problem) // The client may have canceled the request.
@@ -28,7 +28,7 @@ func (f *reportingFixture) failEntryRequests(getProblem func(*http.Request) *cli
 
 // withholdEntries answers requests for entries with history_incomplete while getDetail returns a text.
 func (f *reportingFixture) withholdEntries(getDetail func() string) {
-	f.failEntryRequests(func(*http.Request) *client.Problem {
+	f.failRequests("/v1/entries", func(*http.Request) *client.Problem {
 		if detail := getDetail(); detail != "" {
 			return client.NewProblem(client.CodeHistoryIncomplete, "%s", detail)
 		}
@@ -38,7 +38,7 @@ func (f *reportingFixture) withholdEntries(getDetail func() string) {
 
 // pruneEntries answers requests for entries with pruned, unless their parameter from is at least firstRetainedTime.
 func (f *reportingFixture) pruneEntries(firstRetainedTime time.Time) {
-	f.failEntryRequests(func(r *http.Request) *client.Problem {
+	f.failRequests("/v1/entries", func(r *http.Request) *client.Problem {
 		if from, err := time.Parse(time.RFC3339, r.URL.Query().Get("from")); err == nil && !from.Before(firstRetainedTime) {
 			return nil
 		}
@@ -71,7 +71,7 @@ func TestSearchPaysNothingWhileABackfillIsStalled(t *testing.T) {
 
 func TestSearchEndsAtBlocksThatEveryPeerHasPruned(t *testing.T) {
 	f, flags := newPayingFixture(t)
-	f.failEntryRequests(func(r *http.Request) *client.Problem {
+	f.failRequests("/v1/entries", func(r *http.Request) *client.Problem {
 		if r.URL.Query().Has("from") { // The missing block precedes the minimum retention.
 			return nil
 		}

@@ -81,6 +81,9 @@ func (a *app) newSubmitCommand() *cobra.Command {
 		}
 		return a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
 			outcomes, err := a.submitDocuments(ctx, c, documents, paths)
+			if areAllFinal(outcomes) {
+				a.inFlight.removeLists()
+			}
 			if outcomes == nil {
 				return err
 			}

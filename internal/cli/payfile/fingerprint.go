@@ -40,6 +40,10 @@ func readFingerprint(ciphertext types.Ciphertext) *fingerprint {
 	if !isPresent {
 		return nil
 	}
+	return parseFingerprint(label)
+}
+
+func parseFingerprint(label details.Label) *fingerprint {
 	return &fingerprint{shortDigest(label[:4]), shortDigest(label[4:8]), [2]byte(label[8:10]), label[10]}
 }
 
@@ -88,9 +92,12 @@ func (f *File) EncryptDetails(encrypter *details.Encrypter, transfer *types.Tran
 		encrypter.EncryptDetails(transfer, i.details)
 		return
 	}
+	encrypter.EncryptLabeledDetails(transfer, i.details, i.computeLabel())
+}
+
+func (i *identity) computeLabel() details.Label {
 	p := i.computeFingerprint(iso20022.SummarizeDetails(i.details))
-	label := slices.Concat(p.order[:], p.transaction[:], p.subject[:], []byte{p.presenceMask})
-	encrypter.EncryptLabeledDetails(transfer, i.details, details.Label(label))
+	return details.Label(slices.Concat(p.order[:], p.transaction[:], p.subject[:], []byte{p.presenceMask}))
 }
 
 // unpaidExport is what a row that may be a new export has for the comparison with fingerprints.

@@ -41,9 +41,9 @@ func formatReleasedIDKey(id string) string { return "i" + formatTag(id) }
 
 func formatReleasedContentKey(contentDigest string) string { return "c" + contentDigest }
 
-// listReleasedKeys returns nil if the details are readable or have a fingerprint.
+// listReleasedKeys returns nil if the details are readable, are absent, or have a fingerprint.
 func (p *paidExport) listReleasedKeys() []string {
-	if p.summary != nil || details.MayHaveFirstLabelUse(p.Details) {
+	if p.summary != nil || p.Details == "" || details.MayHaveFirstLabelUse(p.Details) {
 		return nil
 	}
 	content, _ := splitTag(p.Memo)

@@ -82,10 +82,19 @@ func (s *RepeatSearch) ListPayees() []types.Account {
 
 // MatchEntry adds to causes, by index, why a row may repeat entry, which is a transfer of the paying member.
 // readDetails returns the plaintext of its details, or nil.
-func (s *RepeatSearch) MatchEntry(entry *apitypes.Entry, readDetails func() ([]byte, error), causes map[int]error) error {
+func (s *RepeatSearch) MatchEntry(entry *apitypes.Entry, readDetails func() ([]byte, error), causes map[int]error) (err error) {
+	s.matchTransfer(entry, func() *paidExport {
+		var plaintext []byte
+		plaintext, err = readDetails()
+		return &paidExport{entry, iso20022.SummarizeDetails(plaintext), readFingerprint(entry.Details)}
+	}, causes)
+	return err
+}
+
+func (s *RepeatSearch) matchTransfer(entry *apitypes.Entry, readExport func() *paidExport, causes map[int]error) {
 	f, group := s.file, s.groups[groupKey{entry.To, entry.Amount}]
 	if group == nil {
-		return nil
+		return
 	}
 	if group.rowsByIDKey == nil {
 		group.buildIndexes(f)
@@ -100,10 +109,9 @@ func (s *RepeatSearch) MatchEntry(entry *apitypes.Entry, readDetails func() ([]b
 		}
 	}
 	if len(group.rowsByExportKey) == 0 || !IsUniqueTag(entry.Memo) || f.isOwnTransfer(entry.ID, entry.Memo) {
-		return nil
+		return
 	}
-	plaintext, err := readDetails()
-	paid := &paidExport{entry, iso20022.SummarizeDetails(plaintext), readFingerprint(entry.Details)}
+	paid := readExport()
 	removeRepeats := func(indexes []int) []int {
 		return slices.DeleteFunc(indexes, func(index int) bool {
 			if causes[index] == nil {
@@ -119,7 +127,6 @@ func (s *RepeatSearch) MatchEntry(entry *apitypes.Entry, readDetails func() ([]b
 			rows.indexes = removeRepeats(rows.indexes)
 		}
 	}
-	return err
 }
 
 func (g *rowGroup) buildIndexes(f *File) {

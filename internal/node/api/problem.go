@@ -43,7 +43,7 @@ func (s *Server) reportProblem(err error) *apitypes.Problem {
 	// Handlers check heights against the tip first, so the store lacks only what backfill will fetch.
 	case errors.Is(err, history.ErrUnavailable), errors.Is(err, history.ErrNotFound), errors.Is(err, blockstore.ErrNotFound):
 		problem = apitypes.NewProblem(apitypes.CodeHistoryIncomplete, "%v", err)
-		problem.IsBodyMissing = errors.Is(err, history.ErrBodyMissing)
+		problem.IsBodyMissing = errors.Is(err, history.ErrBodyMissing) && s.config.Node.GetStatus().ArePeersMissingBodies
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		problem = errRequestEnded
 	default:

@@ -57,6 +57,8 @@ type backfill struct {
 
 	// headerHeights are missing heights that are known to lack only their bodies.
 	headerHeights interval.Set
+	// refusedHeights are missing heights whose bodies the peers have refused.
+	refusedHeights interval.Set
 
 	// What was missing at the start of the last pass.
 	missingHeights, missingEras []blockstore.Range
@@ -65,6 +67,13 @@ type backfill struct {
 
 func newBackfill(s *Syncer) *backfill {
 	return &backfill{Syncer: s, verifier: historyVerifier{ctx: s.ctx, store: s.store, prover: s.prover}}
+}
+
+// ArePeersMissingBodies reports whether the peers have refused the body of the highest missing block.
+// It is false while backfill can still fetch that body, also after an interrupted download.
+func (s *Syncer) ArePeersMissingBodies() bool {
+	heights, _ := s.store.ListMissing()
+	return len(heights) > 0 && s.backfill.refusedHeights.Contains(heights[len(heights)-1].Last)
 }
 
 // handleTick starts a pass: at once for new gaps, and with a backoff for those that

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/replica/blockbody"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/resolver"
@@ -89,6 +90,9 @@ func fetchHistory[T any, P codec.Pointer[T]](
 		OnFailure: func() {
 			// Without an answer the node may be cut off, so the next tick asks again.
 			if b.isBusy = false; task.WasRefused() {
+				if current := b.gap; current.eras == nil && !b.omitsBodies && !current.request.omitsBodies {
+					b.refusedHeights = b.refusedHeights.Add(interval.New(current.skipHeight+1, current.request.heights.Last))
+				}
 				b.handleUnavailableGap()
 			}
 		},
@@ -146,6 +150,7 @@ func (b *backfill) storeIfComplete() {
 	}
 	for index, block := range blocks {
 		history.blocks[index].Block = block
+		b.refusedHeights = b.refusedHeights.Remove(interval.New(0, block.Header.Height))
 	}
 	nextHeight := b.cursorHeight
 	if len(history.blocks) > 0 {

@@ -199,6 +199,9 @@ func TestSyncFromPrunedPeers(t *testing.T) {
 	if missingCount := archive.Progress().MissingBlockCount; missingCount != prunedHeight {
 		t.Fatalf("%d blocks are missing, expected %d", missingCount, prunedHeight)
 	}
+	if !archive.ArePeersMissingBodies() || pruning.ArePeersMissingBodies() {
+		t.Error("ArePeersMissingBodies is expected only for the node that lacks the pruned bodies")
+	}
 	startServer()
 	c.requireHistory(archive, archive.tuning.MaxPassInterval/archive.ctx.Slot+4)
 }

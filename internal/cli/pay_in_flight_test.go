@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/testnet"
+)
+
+var changedFiles = map[string][2][]byte{
+	"date":   {formatRow("2027-01", ""), formatRow("Jan-27", "")},
+	"number": {formatRow("000123", ""), formatRow("123", "")},
+	"UETR":   {testPayment{transactionID: "tx-1", uetrNumber: 1}.formatPacs008(), testPayment{transactionID: "tx-1", uetrNumber: 2}.formatPacs008()},
+}
+
+func TestChangedFileWaitsForTheRunThatIsInFlight(t *testing.T) {
+	for name, files := range changedFiles {
+		for command, isOffline := range map[string]bool{"pay": false, "tx submit": true} {
+			t.Run(name+" after "+command, func(t *testing.T) {
+				f, flags := newPayingFixture(t)
+				flags += " --text-ids"
+				var submissionCount atomic.Int32
+				submitted, released, firstResult := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+				f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+					if r.URL.Path == "/v1/transactions" && submissionCount.Add(1) == 1 {
+						close(submitted)
+						<-released
+					}
+					node.ServeHTTP(w, r)
+				})
+				go func() { firstResult <- f.sendMessage(files[0], flags, isOffline) }()
+				select {
+				case <-submitted:
+				case err := <-firstResult:
+					t.Fatalf("the first run has ended with %v, expected a submission", err)
+				}
+				if err := f.runPay(f.writeFile(files[1]) + flags + " --timeout 2s"); getExitCode(err) != ExitUnknownOutcome {
+					t.Errorf("error is %v, expected a timeout", err)
+				}
+				if err := f.runPay(f.writeFile(formatRow("1001", "")) + flags); err != nil {
+					t.Errorf("an unrelated row fails with %v", err)
+				}
+				close(released)
+				if err := <-firstResult; err != nil {
+					t.Fatal(err)
+				}
+				f.requireRefusal(string(files[1]), flags)
+				f.requirePaidAmount(2 * 900_00)
+			})
+		}
+	}
+}
+
+func TestConcurrentRunsOfChangedFilesPayOnce(t *testing.T) {
+	for name, files := range changedFiles {
+		t.Run(name, func(t *testing.T) {
+			f, flags := newPayingFixture(t)
+			var runs sync.WaitGroup
+			for index := range 4 {
+				runs.Go(func() {
+					if err := f.sendMessage(files[index%2], flags+" --text-ids", false); getExitCode(err) == ExitUnknownOutcome {
+						t.Errorf("error is %v, expected a payment or a refusal", err)
+					}
+				})
+			}
+			runs.Wait()
+			f.requirePaidAmount(900_00)
+		})
+	}
+}
+
+func TestRunWithAnUnknownOutcomeBlocksAChangedFileUntilItsSignaturesExpire(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	var isAccepting atomic.Bool
+	f.failRequests("/v1/transactions", func(*http.Request) *client.Problem {
+		if isAccepting.Load() {
+			return nil
+		}
+		return client.NewProblem(client.CodeUnauthorized, "the token has changed")
+	})
+	files, command := changedFiles["date"], "pay --text-ids"+flags+" "
+	f.runCommand(ExitUnknownOutcome, command+f.writeFile(files[0]))
+	isAccepting.Store(true)
+	f.runCommand(ExitUnknownOutcome, command+f.writeFile(files[1])+" --timeout 2s")
+	expiredTime := time.Now().Add(-inFlightLifetime)
+	for _, path := range testnet.Must(filepath.Glob(testnet.Must(locateInFlightPrefix(f.network.Genesis, "member-0")) + "*")) {
+		testnet.Must(0, os.Chtimes(path, expiredTime, expiredTime))
+	}
+	f.runCommand(ExitSuccess, command+f.writeFile(files[1]))
+	f.requirePaidAmount(900_00)
+}
+
+func TestMessageIsPaidIfItsSharedEndToEndIDSettlesDuringTheChecks(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	first := testPayment{endToEndID: "RENT", transactionID: "tx-a"}.formatPacs008()
+	second := testPayment{endToEndID: "RENT", transactionID: "tx-b", account: "<Id><IBAN>DE022</IBAN></Id>"}.formatPacs008()
+	direct := &reportingFixture{t, f.network, &apitest.Node{URL: f.node.URL}}
+	var hasLookedUp, hasSettled atomic.Bool
+	f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		if r.URL.Path == "/v1/outcomes" {
+			hasLookedUp.Store(true)
+		} else if hasLookedUp.Load() && !hasSettled.Swap(true) {
+			testnet.Must(0, direct.sendMessage(second, flags, false))
+		}
+		node.ServeHTTP(w, r)
+	})
+	both := replacePayments(first, slices.Concat(paymentElementPattern.Find(first), paymentElementPattern.Find(second)), 2)
+	f.runCommand(ExitSuccess, "pay "+f.writeFile(both)+flags)
+	f.requirePaidAmount(2 * 900_00)
+}
