@@ -32,6 +32,9 @@ func TestStaleValueOfAFormulaIsRefused(t *testing.T) {
 		`cell A7 of the sheet "Sheet1": its formula yields "b-2", but has the stale value ""`: {
 			sheetEnd, `</row><row r="7"><c r="A7" t="str"><f>IF(A6="","",A6&amp;"-2")</f><v></v></c>` + sheetEnd,
 		},
+		`its formula yields "202700000000002"`: {
+			amountCellPattern, `<c r="C6"><f>MIN(E1,3)</f><v>3</v></c>`, titleCellPattern, `<c r="E1"><f>202700000000000+2</f><v>202700000000001</v></c>`,
+		},
 		`it has the function "REPT"`:  {amountCellPattern, `<c r="C6"><f>LEN(REPT("a",3))</f><v>3</v></c>`},
 		`its formula yields "4", but`: {amountCellPattern, `<c r="C6"><f>IF(E6="",4,3)</f><v>3</v></c>`},
 		`its formula yields "8", but`: {
@@ -65,12 +68,20 @@ var ordinaryFormulas = []string{
 	"IF((TIME(17,0,0)-TIME(8,30,0))*24>=8.5,D#,1)", "ROUND(-PMT(0.05/12,36,D#*1000),2)", "ROUND(AVERAGE(D#:G#),2)+COUNT(D#:G#)+COUNTA(D#:G#)",
 	`_xlfn.IFS(F#="A",1,F#="B",2,TRUE,3)`, `1+COUNTIFS(F:F,"<>A",D:D,"<="&D#)`, `IF(OR(ISBLANK(G#),NOT(ISNUMBER(D#))),FIND("-","ab-"),9)`,
 	`VALUE(MID("x"&D#&"y",2,LEN(D#)))+-2^2`, "MONTH(EDATE(DATE(2027,1,31),D#))+YEAR(46400)+WEEKDAY(46400+D#)", "1.5E+2*D#+QUOTIENT(D#,7)+ABS(-E#)",
+	"ROUND(Helpers!B#,2)", "ROUND(Helpers!C#+Helpers!D#+Helpers!E#,2)", "MROUND(284.95,0.1)", "1+ROUNDDOWN(Helpers!F#-INT(Helpers!F#),2)",
+	"1+ROUNDDOWN(E#-INT(E#),2)", "1+ROUNDUP(E#-INT(E#),2)", "WEEKNUM(Helpers!G#)", "WEEKNUM(Helpers!G#,2)", "WEEKNUM(Helpers!G#,21)",
+}
+
+// helperFormulas are the unrounded columns of the sheet Helpers. G has the dates around 1 January 2027.
+var helperFormulas = []string{
+	"(120000+ROW())/1.07", "120000+ROW()-A#", "-PMT(0.05/12,ROW(),50000)", "-FV(0.02/12,ROW(),100)", "-PV(0.02/12,ROW(),100)", "ROW()*1.01", "46380+MOD(ROW(),17)",
 }
 
 func buildFormulaWorkbook() *excelize.File {
 	const rateSheet, rowsPerFormula = "Pay rates", 8
 	workbook := excelize.NewFile()
 	testnet.Must(workbook.NewSheet(rateSheet))
+	testnet.Must(workbook.NewSheet("Helpers"))
 	for index, grade := range []string{"A", "B", "C"} {
 		testnet.Must(0, workbook.SetSheetRow(rateSheet, fmt.Sprint("A", index+1), &[]any{grade, 10.25 + float64(index)}))
 	}
@@ -82,6 +93,9 @@ func buildFormulaWorkbook() *excelize.File {
 		row := fmt.Sprint(index + 2)
 		testnet.Must(0, workbook.SetSheetRow(testSheet, "D"+row, &[]any{index + 1, float64(435+index*37) / 100, string("ABC"[index%3])}))
 		setRow := strings.NewReplacer("#This", "#This", "#", row).Replace
+		for columnIndex, formula := range helperFormulas {
+			testnet.Must(0, workbook.SetCellFormula("Helpers", string(rune('A'+columnIndex))+row, setRow(formula)))
+		}
 		testnet.Must(0, workbook.SetCellFormula(testSheet, "A"+row, setRow(`"wage-"&TEXT(DATE(2027,1,9),"yyyy-mm")&"-"&TEXT(ROW(),"000")`)))
 		testnet.Must(0, workbook.SetCellFormula(testSheet, "B"+row, setRow(`CONCATENATE("birch/",LEN(F#))`)))
 		testnet.Must(0, workbook.SetCellFormula(testSheet, "C"+row, setRow(ordinaryFormulas[index%len(ordinaryFormulas)])))

@@ -33,6 +33,7 @@ type evaluator struct {
 	offset position
 	// isArrayContext is set where an operator applies to each value of a range.
 	isArrayContext           bool
+	emulatesLibreOffice      bool
 	nameDepth, expandedBytes int
 	// failure, unless empty, is an unknown value for a formula that cannot be parsed.
 	failure value

@@ -20,7 +20,7 @@ type scalarFunction struct {
 
 // delegatedFunctions take and return numbers. excelize calculates them.
 var delegatedFunctions = strings.Fields(
-	"DATE DAY DAYS DAYS360 EDATE EOMONTH FV HOUR IPMT ISOWEEKNUM MINUTE MONTH PMT PPMT PV WEEKDAY WEEKNUM YEAR YEARFRAC")
+	"DATE DAY DAYS DAYS360 EDATE EOMONTH FV HOUR IPMT ISOWEEKNUM MINUTE MONTH PMT PPMT PV WEEKDAY YEAR YEARFRAC")
 
 var scalarFunctions = map[string]scalarFunction{
 	"ABS":       {"n", 1, func(v []value) value { return newNumber(math.Abs(v[0].number)) }},
@@ -36,6 +36,7 @@ var scalarFunctions = map[string]scalarFunction{
 	"MROUND":    newMultipleRounding(math.Round),
 	"CEILING":   newMultipleRounding(math.Ceil),
 	"FLOOR":     newMultipleRounding(math.Floor),
+	"WEEKNUM":   newWeekNumbering(false),
 	"MOD": {"nn", 2, func(v []value) value {
 		return calculateOperator("-", v[0], roundToMultiple(v[0].number, v[1].number, math.Floor))
 	}},
@@ -174,7 +175,12 @@ func (f scalarFunction) call(arguments []operand) value {
 
 func (e *evaluator) callFunction(name string, arguments []operand) operand {
 	function, isScalar := scalarFunctions[name]
+	if variant, hasVariant := libreOfficeFunctions[name]; hasVariant && e.emulatesLibreOffice {
+		function = variant
+	}
 	switch {
+	case name == "WEEKNUM" && e.cell.sheet.workbook.formats.isDate1904:
+		return newScalar(newUnknown("it has WEEKNUM, and the workbook counts days from 1904"))
 	case name == "TEXT":
 		function = scalarFunction{"nt", 2, e.formatText}
 	case slices.Contains(delegatedFunctions, name):
@@ -237,7 +243,8 @@ func (e *evaluator) delegateCall(name string, arguments []value) value {
 	formats, formula := &e.cell.sheet.workbook.formats, name+"("+joinTexts(",", arguments...).text+")"
 	// excelize iterates over periods and days.
 	isLarge := func(v value) bool { return math.Abs(v.number) > maxDate }
-	if formats.isDate1904 || (!strings.HasSuffix(name, "PMT") && !strings.HasSuffix(name, "V") && slices.ContainsFunc(arguments, isLarge)) {
+	isAnnuity := strings.HasSuffix(name, "PMT") || strings.HasSuffix(name, "V")
+	if formats.isDate1904 || (!isAnnuity && slices.ContainsFunc(arguments, isLarge)) {
 		return newUnknown("%.80s has a date out of range, or the workbook counts days from 1904", formula)
 	}
 	if (name == "IPMT" || name == "PPMT") && len(arguments) > 1 && !e.addReads(int(min(math.Abs(arguments[1].number), maxReads))) {
@@ -248,6 +255,9 @@ func (e *evaluator) delegateCall(name string, arguments []value) value {
 	number, numberErr := strconv.ParseFloat(result, 64)
 	if err = cmp.Or(formulaErr, err, numberErr); err != nil {
 		return newUnknown("%.80s fails with %.80q", formula, err.Error())
+	}
+	if isAnnuity {
+		e.roundingError = max(e.roundingError, annuityTolerance*math.Abs(number))
 	}
 	return newNumber(number)
 }

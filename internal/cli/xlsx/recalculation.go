@@ -12,6 +12,9 @@ const (
 	// maxReadsPerFormula bounds its memory.
 	maxReadsPerFormula = 1 << 23
 
+	// relativeTolerance covers a value that is stored with Precision digits, and annuityTolerance a power of a rounded rate.
+	relativeTolerance, annuityTolerance = 1e-14, 1e-11
+
 	replacementAdvice = "replace the formulas of the payment columns by their values, or save the sheet as CSV"
 )
 
@@ -25,6 +28,8 @@ type recalculator struct {
 	isQueued     map[sheetCell]bool
 	// readLimit is the readCount at which the current formula fails.
 	remainingCells, readCount, readLimit int
+	// roundingError is the largest error in the current formula's inputs.
+	roundingError float64
 }
 
 // VerifyFormulas fails unless each formula from row firstRowNumber on, in a column whose index
@@ -90,22 +95,33 @@ func (r *recalculator) readCell(cells *storedCells, cell sheetCell) value {
 	if stored.hasFormula {
 		r.enqueue(cell)
 	}
+	if number := stored.value.number; number != math.Trunc(number) {
+		r.roundingError = max(r.roundingError, relativeTolerance*math.Abs(number))
+	}
 	return r.chargeText(stored.value)
 }
 
-func (r *recalculator) verifyFormula(cell sheetCell) error {
-	stored, result := r.cellsBySheet[cell.sheet].byPosition[cell.position], newUnknown("it fills several cells")
-	if r.readLimit = min(maxReads, r.readCount+maxReadsPerFormula); stored.formula != "" {
-		e := evaluator{recalculator: r, cell: cell, isArrayContext: stored.isArray}
-		if result = e.evaluateText(stored.formula, stored.offset).toScalar(); e.failure.isFailure() {
-			result = e.failure
-		} else if !r.addReads(0) {
-			result = errReadLimit
-		}
+func (r *recalculator) evaluateFormula(cell sheetCell, emulatesLibreOffice bool) value {
+	stored := r.cellsBySheet[cell.sheet].byPosition[cell.position]
+	if stored.formula == "" {
+		return newUnknown("it fills several cells")
 	}
+	r.readLimit, r.roundingError = min(maxReads, r.readCount+maxReadsPerFormula), 0
+	e := evaluator{recalculator: r, cell: cell, isArrayContext: stored.isArray, emulatesLibreOffice: emulatesLibreOffice}
+	result := e.evaluateText(stored.formula, stored.offset).toScalar()
+	if e.failure.isFailure() {
+		return e.failure
+	} else if !r.addReads(0) {
+		return errReadLimit
+	}
+	return result
+}
+
+func (r *recalculator) verifyFormula(cell sheetCell) error {
+	stored, result := r.cellsBySheet[cell.sheet].byPosition[cell.position], r.evaluateFormula(cell, false)
 	if result.kind == kindUnknown {
 		return fmt.Errorf("its formula may have a stale value, and cannot be verified, because %s: %s", result.text, replacementAdvice)
-	} else if !isSameValue(stored.value, result) {
+	} else if !r.isSameValue(stored.value, result) && !r.isSameValue(stored.value, r.evaluateFormula(cell, true)) {
 		return fmt.Errorf("its formula yields %.40q, but has the stale value %.40q: %s, or %s",
 			result.toText().text, stored.value.toText().text, recalculationAdvice, replacementAdvice)
 	}
@@ -113,8 +129,13 @@ func (r *recalculator) verifyFormula(cell sheetCell) error {
 }
 
 // isSameValue allows for the rounding of a spreadsheet, which stores its inputs with Precision digits.
-func isSameValue(cached, result value) bool {
-	const relativeTolerance, absoluteTolerance = 1e-14, 1e-10
+func (r *recalculator) isSameValue(cached, result value) bool {
+	// maxInputError keeps a large input from hiding a stale amount, and maxTolerance separates integers.
+	const minTolerance, maxInputError, maxTolerance = 1e-10, 1e-4, 0.5
+	tolerance := max(minTolerance, relativeTolerance*math.Abs(cached.number), min(r.roundingError, maxInputError))
+	if math.Abs(cached.number) < math.Pow10(Precision) {
+		tolerance = min(tolerance, maxTolerance)
+	}
 	switch {
 	case cached.kind == kindError || result.kind == kindError:
 		// Functions distinguish only this error value from the others.
@@ -123,6 +144,5 @@ func isSameValue(cached, result value) bool {
 		return cached.toText() == result || (cached.text == "" && result.kind == kindEmpty)
 	}
 	// A reference to an empty cell yields 0, and LibreOffice stores some truth values as numbers.
-	return cached.kind != kindUnknown && result.kind != kindText &&
-		math.Abs(cached.number-result.number) <= max(absoluteTolerance, relativeTolerance*math.Abs(cached.number))
+	return cached.kind != kindUnknown && result.kind != kindUnknown && result.kind != kindText && math.Abs(cached.number-result.number) <= tolerance
 }

@@ -115,11 +115,13 @@ func (v value) toBoolean() value {
 }
 
 // roundToPrecision removes a binary rounding error, as a spreadsheet does before it compares or rounds.
-func roundToPrecision(number float64) float64 {
+func roundToPrecision(number float64) float64 { return roundToDigits(number, Precision) }
+
+func roundToDigits(number float64, digitCount int) float64 {
 	if number == math.Trunc(number) {
 		return number
 	}
-	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(number, 'g', Precision, 64), 64)
+	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(number, 'g', digitCount, 64), 64)
 	return rounded
 }
 
