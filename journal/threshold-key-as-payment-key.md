@@ -8,6 +8,8 @@
 
 **Fix.** Those flags refuse the file. Letting such a key pay was rejected: its approvals count as operations, so a thief could crowd out the revocation.
 
-**What remains.** A threshold key's bare public key looks like any other, to the CLI and to the ledger.
+**Later.** A threshold key's public key is a hash, and so a random point of the curve. Seven in eight lie outside the prime-order subgroup, where no private key's does. The flags refuse those in hexadecimal too.
 
-**Test.** `TestOneHolderOfATwoOfThreeKeyCanDoNothingAlone`.
+**What remains.** The eighth is distributed exactly like a single key. Only a proof of possession tells them apart, which would end the documented use of a bare public key.
+
+**Tests.** `TestOneHolderOfATwoOfThreeKeyCanDoNothingAlone`, `TestThresholdKeyOutsideThePrimeOrderSubgroupIsNoPaymentKey`.

@@ -81,12 +81,16 @@ func parsePublicKey(text string) (types.PublicKey, error) {
 
 // parseSingleKey is parsePublicKey for a key that must sign by itself.
 func parseSingleKey(text string) (types.PublicKey, error) {
-	return parseKeyArgument(text, func(data []byte) (types.PublicKey, error) {
+	key, err := parseKeyArgument(text, func(data []byte) (types.PublicKey, error) {
 		if threshold, _ := parseThresholdKey(data); threshold != nil {
 			return types.PublicKey{}, errors.New("a threshold key can only be an owner key")
 		}
 		return decodePublicKeyFile(data)
 	})
+	if err == nil && !ed25519.HasPrimeOrder(key) {
+		err = fmt.Errorf("no private key has the public key %v: it is mistyped, or is a threshold key, which can only be an owner key", key)
+	}
+	return key, err
 }
 
 func parseKeyArgument(text string, decodeFile func([]byte) (types.PublicKey, error)) (key types.PublicKey, err error) {

@@ -68,3 +68,11 @@ func TestHoldersOfAThresholdKeyThatHasNotSignedReadDetails(t *testing.T) {
 		}
 	})
 }
+
+func TestPaymentOfCommit3c61a0dConfirmsNoOtherForAPaymentKey(t *testing.T) {
+	knownissue.ExpectFailure(t, "A payment of commit 3c61a0d can confirm a similar one.", "exit code is 0, expected 1", func(t *testing.T) {
+		f, _, paymentKeyFlags := newTwoKeyFixture(t)
+		other := strings.Replace(f.settleAsCommit3c61a0d("structured"), structuredInvoice, "", 1)
+		f.runCommand(ExitFailure, "pay "+f.writeFile([]byte(other))+paymentKeyFlags)
+	})
+}

@@ -3,15 +3,41 @@ package cli
 import (
 	"testing"
 
+	"marlowe.example/marrow/internal/base/crypto/ed25519"
 	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 
-// A threshold key's public key is a point of the curve like any other.
+// listThresholdKeys returns the public keys of threshold keys, by whether they are in the prime-order subgroup.
+func listThresholdKeys(t *testing.T) map[bool][]types.PublicKey {
+	network, keys := testnet.New(testnet.Config{}), map[bool][]types.PublicKey{}
+	for index := range 64 {
+		holder := network.DeriveKey("holder", index).PublicKey()
+		if _, err := parseSingleKey(holder.String()); err != nil {
+			t.Fatalf("the single key %v is refused: %v", holder, err)
+		}
+		key := testnet.Must(types.NewThresholdKey(1, holder)).PublicKey()
+		keys[ed25519.HasPrimeOrder(key)] = append(keys[ed25519.HasPrimeOrder(key)], key)
+	}
+	return keys
+}
+
+func TestThresholdKeyOutsideThePrimeOrderSubgroupIsNoPaymentKey(t *testing.T) {
+	keys := listThresholdKeys(t)[false]
+	if len(keys) < 48 {
+		t.Errorf("%d of 64 threshold keys are outside the subgroup, expected about 56", len(keys))
+	}
+	for _, key := range keys {
+		if _, err := parseSingleKey(key.String()); err == nil {
+			t.Fatalf("the threshold key %v is accepted", key)
+		}
+	}
+}
+
 func TestBarePublicKeyOfAThresholdKeyIsNoPaymentKey(t *testing.T) {
-	knownissue.ExpectFailure(t, "A threshold key's bare public key passes as a payment key.", "is accepted", func(t *testing.T) {
-		key := testnet.Must(types.NewThresholdKey(1, testnet.New(testnet.Config{}).MemberKeys[0].PublicKey())).PublicKey()
+	knownissue.ExpectFailure(t, "A threshold key's bare public key can pass as a payment key.", "is accepted", func(t *testing.T) {
+		key := listThresholdKeys(t)[true][0]
 		if _, err := parseSingleKey(key.String()); err == nil {
 			t.Errorf("the threshold key %v is accepted", key)
 		}

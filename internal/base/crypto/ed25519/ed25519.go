@@ -45,6 +45,12 @@ func Verify(key PublicKey, message []byte, signature Signature) bool {
 	return voi.VerifyWithOptions(key[:], message, signature[:], zip215Options)
 }
 
+// HasPrimeOrder reports whether key is a multiple of the base point, as the public key of every private key is.
+func HasPrimeOrder(key PublicKey) bool {
+	var point curve.EdwardsPoint
+	return decodePoint(&point, key) && point.IsTorsionFree()
+}
+
 // ValidateKey returns an error if key must not be registered. Verification accepts small-order keys,
 // for which anybody can sign, and non-canonical encodings, which give one point two names.
 func ValidateKey(key PublicKey) error {
