@@ -52,6 +52,15 @@ func TestRowIsNotPaidAgainFromAPacs008OfAMonthLater(t *testing.T) {
 	})
 }
 
+func TestDateAsAnIDIsPaidWhileTheArchiveFails(t *testing.T) {
+	knownissue.ExpectFailure(t, "Some IDs wait for the node's history.", "the paid amount is 0 minor units", func(t *testing.T) {
+		f, flags := newPayingFixture(t)
+		f.withholdEntries(func() string { return "read block 1: the archive is unreachable" })
+		t.Log(f.runPay(f.writeFile(formatRow("2027-01", "")) + flags + " --text-ids --timeout 1s"))
+		f.requirePaidAmount(900_00)
+	})
+}
+
 func TestHoldersOfAThresholdKeyThatHasNotSignedReadDetails(t *testing.T) {
 	const title = "A threshold key that has not signed yet cannot read payment details."
 	knownissue.ExpectFailure(t, title, "the holder cannot read the details", func(t *testing.T) {
