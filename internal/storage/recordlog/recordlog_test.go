@@ -102,6 +102,17 @@ func TestDamageLosesOnlyTheAffectedRecords(t *testing.T) {
 	}
 }
 
+func TestRecordThatCompletesATornOneIsFound(t *testing.T) {
+	for missingBytes := 1; missingBytes < markerBytes; missingBytes++ {
+		fs := vfs.NewMem()
+		log, _ := openAndScan(t, fs)
+		appendPayloads(t, log, "torn"+string(log.marker[:missingBytes]))
+		content, err := fs.UnsafeGetFileDataBuffer(testPath)
+		requireNoError(t, err)
+		scanAndExtend(t, content[:len(content)-missingBytes])
+	}
+}
+
 func TestScanFindsMarkerAcrossSearchWindows(t *testing.T) {
 	for length := markerSearchBytes - 2*FrameBytes; length < markerSearchBytes; length++ {
 		content := encodeFile(t, strings.Repeat("x", length), "next")

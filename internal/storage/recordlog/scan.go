@@ -13,14 +13,18 @@ const markerSearchBytes = 64 << 10
 // may keep the payload. Damaged ranges are skipped. So after a power loss any
 // subset of the records that followed the last Sync can appear.
 func (l *Log) Scan(offset uint64, visit func(Location, []byte) error) error {
-	for offset = max(offset, FirstOffset); offset < l.size; {
+	offset = max(offset, FirstOffset)
+	for searchOffset := offset + 1; offset < l.size; {
 		location, record, err := readRecordAt(l.file, offset, l.size)
 		if err == nil && marker(record) == l.marker {
 			if record, err = l.format.Migrate(l.version, record[FrameBytes:]); err == nil {
 				offset, err = location.End(), visit(location, record)
 			}
+			// A torn record becomes intact if the next one starts with the bytes that it lacked.
+			searchOffset = offset - markerBytes + 1
 		} else if err == nil || errors.Is(err, ErrDamaged) {
-			offset, err = l.findMarker(offset + 1)
+			offset, err = l.findMarker(searchOffset)
+			searchOffset = offset + 1
 		}
 		if err != nil {
 			return err
