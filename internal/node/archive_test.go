@@ -91,6 +91,8 @@ func (n *archivingNetwork) checkHistory(nodeIndex int, expectedHeights []uint64,
 	if heights := n.payFile(nodeIndex, 0); !slices.Equal(heights, expectedHeights) {
 		n.t.Fatalf("node %d settled the repeated file at the heights %v, expected %v", nodeIndex, heights, expectedHeights)
 	}
+	// The node may be a block behind the one that settled the last file.
+	n.payFile(nodeIndex, fileCount-1)
 	var entryCount int
 	nodetest.WaitUntil(n.t, func(ctx context.Context) error {
 		entryCount = 0
