@@ -8,7 +8,7 @@
 
 **Fix.** Bodies and headers above 2 KiB count. A buffer grows only with counted bytes, and waiting requests give the collector at most 512 MiB of headroom.
 The two runs peak at about 700 MiB. A first attempt also grew the buffers of small declared bodies step by step, and 60,000 finished uploads then took 1,900 MiB
-instead of 1,100. They now take about 300.
+instead of 1,100. They now take about 300. A second test found that the names in a `Trailer` header did not count. They do now.
 
 **Cost.** A request of 2 to 16 KiB can get `overloaded` while bodies exceed their limit.
 

@@ -127,12 +127,15 @@ func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
 
 // measureHeaders returns the approximate memory of the headers of r.
 func measureHeaders(r *http.Request) int64 {
-	const overheadBytesPerField = 64
+	const overheadBytesPerField = 96
 	sizeBytes := len(r.RequestURI) + len(r.Host)
 	for name, values := range r.Header {
 		for _, value := range values {
 			sizeBytes += len(name) + len(value) + overheadBytesPerField
 		}
+	}
+	for name := range r.Trailer {
+		sizeBytes += len(name) + overheadBytesPerField
 	}
 	return int64(sizeBytes)
 }

@@ -71,14 +71,8 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 // replaceOldest closes the oldest recent connection unless it is authorized. It first gives that one stallTimeout
 // for its request, so a burst of connections waits in the kernel's queue and loses none.
 func (l *limitedListener) replaceOldest(accepted *connection) {
-	const pollInterval = 5 * time.Millisecond
 	if oldest := l.recent[l.nextRecentIndex]; oldest != nil {
-		for oldest.isOpenAndUnauthorized() && time.Since(oldest.acceptTime) < stallTimeout {
-			time.Sleep(pollInterval)
-		}
-		if oldest.isOpenAndUnauthorized() {
-			_ = oldest.Close() // It fails if its client has closed it.
-		}
+		oldest.closeUnlessAuthorized(oldest.acceptTime.Add(stallTimeout))
 	}
 	accepted.acceptTime = time.Now()
 	l.recent[l.nextRecentIndex], l.nextRecentIndex = accepted, (l.nextRecentIndex+1)%maxUnauthorizedConnections
@@ -94,6 +88,17 @@ type connection struct {
 
 func (c *connection) isOpenAndUnauthorized() bool {
 	return !c.isClosed.Load() && !c.isAuthorized.Load()
+}
+
+// closeUnlessAuthorized waits until deadline for a request to authorize c.
+func (c *connection) closeUnlessAuthorized(deadline time.Time) {
+	const pollInterval = 5 * time.Millisecond
+	for c.isOpenAndUnauthorized() && time.Now().Before(deadline) {
+		time.Sleep(pollInterval)
+	}
+	if c.isOpenAndUnauthorized() {
+		_ = c.Close() // It fails if its client has closed it.
+	}
 }
 
 // CloseWrite lets net/http deliver a response before it resets a connection with unread data.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -48,14 +49,16 @@ func (r abortableRecorder) SetReadDeadline(time.Time) error {
 }
 
 func TestUnfinishedUploadsHaveBoundedMemory(t *testing.T) {
-	const uploadCount, maxLiveBytes = 24_000, 512 << 20
-	for name, upload := range map[string]struct{ declaredBytes, sentBytes, headerBytes int }{
-		"declared length":   {16_000, 15_000, 0},
-		"undeclared length": {-1, 1, 0},
-		"large header":      {2, 1, 15_000},
+	const uploadCount, maxLiveBytes = 24_000, 384 << 20
+	for name, upload := range map[string]struct{ declaredBytes, sentBytes, headerBytes, trailerCount int }{
+		"declared length":   {16_000, 15_000, 0, 0},
+		"undeclared length": {-1, 1, 0, 0},
+		"large header":      {2, 1, 15_000, 0},
+		"many trailers":     {2, 1, 0, 460},
 	} {
 		t.Run(name, func(t *testing.T) {
-			_, node := startNode(t, apitest.Options{})
+			// startNode would run the test in parallel with others, whose memory would count.
+			node := apitest.NewNetwork(t, testnet.Config{}).AddNode(apitest.Options{})
 			initialBytes, sent := measureLiveBytes(), strings.Repeat(" ", upload.sentBytes)
 			// An ended context skips the delay of refusals.
 			ctx, cancel := context.WithCancel(t.Context())
@@ -70,6 +73,10 @@ func TestUnfinishedUploadsHaveBoundedMemory(t *testing.T) {
 					io.MultiReader(strings.NewReader(sent), blockedReader{onSettled, uploadCtx.Done()}))
 				request.ContentLength = int64(upload.declaredBytes)
 				request.Header.Set("Cookie", strings.Repeat("c", upload.headerBytes))
+				request.Trailer = make(http.Header, upload.trailerCount)
+				for index := range upload.trailerCount {
+					request.Trailer[strconv.Itoa(index)] = nil
+				}
 				handlers.Go(func() {
 					defer onSettled()
 					node.Server.ServeHTTP(abortableRecorder{httptest.NewRecorder(), abortUpload}, request)

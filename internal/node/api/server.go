@@ -17,7 +17,6 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/net/http2"
 	"golang.org/x/sync/semaphore"
 
 	"marlowe.example/marrow/apitypes"
@@ -139,10 +138,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	server, served := s.newHTTPServer(ctx), make(chan error, 1)
-	//nolint:staticcheck // net/http cannot select a scheduler.
-	if err := http2.ConfigureServer(server, &http2.Server{
-		NewWriteScheduler: newWriteScheduler, MaxUploadBufferPerConnection: connectionWindowBytes,
-	}); err != nil {
+	if err := configureHTTP2(server); err != nil {
 		return err
 	}
 	go func() {

@@ -38,7 +38,7 @@ func dialNode(t *testing.T, node *apitest.Node) net.Conn {
 
 // sendUnreadRequests sends count HTTP/2 requests with a flow control window of 0, so the node can send no
 // response body. Its result waits until the node has sent expectedCount headers, or has closed the connection.
-func sendUnreadRequests(t *testing.T, node *apitest.Node, path string, count int) (waitForHeaders func(expectedCount int) error) {
+func sendUnreadRequests(t *testing.T, node *apitest.Node, path string, count int, fields ...hpack.HeaderField) (waitForHeaders func(expectedCount int) error) {
 	socket := dialNode(t, node)
 	framer := http2.NewFramer(socket, socket)
 	testnet.Must(io.WriteString(socket, http2.ClientPreface))
@@ -47,6 +47,9 @@ func sendUnreadRequests(t *testing.T, node *apitest.Node, path string, count int
 	encoder := hpack.NewEncoder(&block)
 	for name, value := range map[string]string{":method": "GET", ":scheme": "http", ":authority": "localhost", ":path": path} {
 		testnet.Must(0, encoder.WriteField(hpack.HeaderField{Name: name, Value: value, Sensitive: true}))
+	}
+	for _, field := range fields {
+		testnet.Must(0, encoder.WriteField(field))
 	}
 	go func() {
 		var err error
@@ -72,6 +75,20 @@ func TestConnectionThatReadsNoRefusalsIsClosed(t *testing.T) {
 	_, node := startNode(t, apitest.Options{EditConfig: func(config *api.Config) { config.Token = "0123456789abcdef" }})
 	if err := sendUnreadRequests(t, node, "/v1/status", requestCount)(requestCount + 1); errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("the node holds %d unread responses of a client without a token", requestCount)
+	}
+}
+
+// The HTTP/2 library refuses such requests itself, so no handler sees them.
+func TestConnectionThatReadsNoRefusalsOfMalformedRequestsIsClosed(t *testing.T) {
+	const requestCount = 6000
+	_, node := startNode(t, apitest.Options{})
+	if err := sendUnreadRequests(t, node, "/", requestCount, hpack.HeaderField{Name: "te", Value: "gzip"})(requestCount + 1); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("the node holds %d unread responses of a client without a token", requestCount)
+	}
+	for deadline := time.Now().Add(abortTimeout); sendUnreadRequests(t, node, "/healthz", 100)(100) != nil; {
+		if time.Now().After(deadline) {
+			t.Fatal("the streams of the closed connection still count against the limit")
+		}
 	}
 }
 

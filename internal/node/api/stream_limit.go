@@ -1,0 +1,80 @@
+//nolint:staticcheck // Only the deprecated types of x/net/http2 show a connection's streams.
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+// These limits also cover the HTTP/2 responses that the library writes outside a handler.
+const (
+	maxOpenStreams         = 2 * maxSubmissions
+	maxUnauthorizedStreams = 2 * maxUnauthorizedRequests
+)
+
+// streamCounts has the open streams of all connections, and those that were opened before an authorization.
+type streamCounts struct{ all, unauthorized atomic.Int64 }
+
+// streamLimiter closes its connection if that keeps opening streams beyond a limit.
+type streamLimiter struct {
+	http2.WriteScheduler
+	connection *connection
+	counts     *streamCounts
+	openCount  int
+	// Stream IDs ascend, and a connection stays authorized.
+	lastUnauthorizedID uint32
+}
+
+func (l *streamLimiter) OpenStream(streamID uint32, options http2.OpenStreamOptions) {
+	l.WriteScheduler.OpenStream(streamID, options)
+	l.openCount++
+	isBeyondLimit := l.counts.all.Add(1) > maxOpenStreams && l.openCount > maxUnauthorizedRequests
+	if !l.connection.isAuthorized.Load() {
+		l.lastUnauthorizedID = streamID
+		if l.counts.unauthorized.Add(1) > maxUnauthorizedStreams && l.openCount > 1 {
+			// The handler of an earlier stream may be about to accept the token.
+			l.connection.closeUnlessAuthorized(time.Now().Add(stallTimeout))
+		}
+	}
+	if isBeyondLimit {
+		_ = l.connection.Close() // It fails if its client has closed it.
+	}
+}
+
+func (l *streamLimiter) CloseStream(streamID uint32) {
+	l.WriteScheduler.CloseStream(streamID)
+	l.openCount--
+	if l.counts.all.Add(-1); streamID <= l.lastUnauthorizedID {
+		l.counts.unauthorized.Add(-1)
+	}
+}
+
+// configureHTTP2 gives each HTTP/2 connection of server a streamLimiter. The library's own hooks
+// do not tell a scheduler its connection.
+func configureHTTP2(server *http.Server) error {
+	template, counts := &http2.Server{MaxUploadBufferPerConnection: connectionWindowBytes}, new(streamCounts)
+	if err := http2.ConfigureServer(server, template); err != nil {
+		return err
+	}
+	for protocol := range server.TLSNextProto {
+		server.TLSNextProto[protocol] = func(_ *http.Server, encrypted *tls.Conn, handler http.Handler) {
+			ctx := handler.(interface{ BaseContext() context.Context }).BaseContext()
+			accepted, isPlaintext, own := getConnection(ctx), protocol != http2.NextProtoTLS, *template
+			own.NewWriteScheduler = func() http2.WriteScheduler {
+				return &streamLimiter{WriteScheduler: newWriteScheduler(), connection: accepted, counts: counts}
+			}
+			var socket net.Conn = encrypted
+			if isPlaintext {
+				socket = accepted
+			}
+			own.ServeConn(socket, &http2.ServeConnOpts{Context: ctx, BaseConfig: server, Handler: handler, SawClientPreface: isPlaintext})
+		}
+	}
+	return nil
+}
