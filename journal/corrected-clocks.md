@@ -12,4 +12,4 @@ does not share its earlier time. Following whenever the wall clocks of a quorum 
 
 **Cost.** A wrong step of a quorum within 10 minutes of its start is followed, as a wrong clock at the start is.
 
-**Test.** `TestPaymentsSettleAfterSlowClocksAreCorrected`. The tests of withheld steps now first run for 10 minutes. `TestLateCorrectionOfEquallySlowClocksIsFollowed` is an expected failure.
+**Test.** `TestPaymentsSettleAfterSlowClocksAreCorrected`. The tests of withheld steps now first run for 10 minutes. `TestLateCorrectionOfEquallySlowClocksIsFollowed` and `TestBlockTimeIgnoresAJumpSoonAfterTheStart` are expected failures.

@@ -81,7 +81,7 @@ func TestClocksThatStartBehindTheChainAreCorrectedWithoutARestart(t *testing.T) 
 	for _, h := range s.Hosts {
 		h.Start()
 	}
-	s.RunFor(8 * Slot)
+	s.RunFor(loop.InitialClockSyncPeriod + 8*Slot)
 	setClockOffsets(0, s.Hosts...)
 	s.expectPaymentAtLead(0)
 }
@@ -156,5 +156,14 @@ func TestPaymentsSettleAfterSlowClocksAreCorrected(t *testing.T) {
 func TestLateCorrectionOfEquallySlowClocksIsFollowed(t *testing.T) {
 	knownissue.ExpectFailure(t, startClocksIssue, "block time is ahead by -", func(t *testing.T) {
 		expectPaymentAfterCorrection(t, [2]time.Duration{-time.Minute, -time.Minute}, loop.InitialClockSyncPeriod+time.Minute)
+	})
+}
+
+// The nodes cannot tell this run from the correction of equally slow clocks.
+func TestBlockTimeIgnoresAJumpSoonAfterTheStart(t *testing.T) {
+	knownissue.ExpectFailure(t, startClocksIssue, "block time is ahead by", func(t *testing.T) {
+		s := startScript(t, Config{})
+		setClockOffsets(time.Minute, s.Hosts...)
+		s.expectPaymentAtLead(0)
 	})
 }
