@@ -20,6 +20,8 @@ type inboundHandshake struct {
 	acceptedAt time.Time
 	// claim is the unauthenticated identity in the dialer's hello.
 	claim identity
+	// isQueued says that the dialer waits for its unlisted session.
+	isQueued bool
 	// finished is closed once the handshake has failed or its connection is registered.
 	finished chan struct{}
 }

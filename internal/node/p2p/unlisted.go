@@ -33,6 +33,8 @@ const (
 	// maxHelloWait and maxUnlistedWait bound how long dialers, which are not authorized, keep AwaitsUnlistedDial true.
 	maxHelloWait    = time.Second
 	maxUnlistedWait = unlistedSessionTimeout
+	// sessionQueuePollInterval is how often a queued session tries to start.
+	sessionQueuePollInterval = 50 * time.Millisecond
 )
 
 // UnlistedHandler runs unlisted sessions. Neither side is authorized, so it must verify all that it
@@ -106,9 +108,38 @@ func (m *Mesh) beginUnlistedSession(socket *socket) (context.Context, context.Ca
 	return ctx, cancel, socket.SetDeadline(deadline)
 }
 
+// admitSession reports whether it has added the host of pending to unlistedHosts. Recovery may depend on any
+// dialer's answer, so within maxUnlistedWait of the start an unlisted dialer above the limits is queued, not refused.
+func (m *Mesh) admitSession(pending *inboundHandshake) bool {
+	for {
+		_, isListed := m.findPeer(pending.claim)
+		canQueue := !isListed && m.ctx.Err() == nil && time.Since(*m.acceptingSince.Load()) < maxUnlistedWait
+		if isAdmitted, isQueued := m.tryAdmitSession(pending, canQueue); !isQueued {
+			return isAdmitted
+		}
+		time.Sleep(sessionQueuePollInterval)
+	}
+}
+
+// tryAdmitSession admits the sessions of one host in FIFO order. It refuses an evicted handshake.
+func (m *Mesh) tryAdmitSession(pending *inboundHandshake, canQueue bool) (isAdmitted, isQueued bool) {
+	m.inbound.mutex.Lock()
+	defer m.inbound.mutex.Unlock()
+	index := slices.Index(m.inbound.pending, pending)
+	if index < 0 {
+		return false, false
+	}
+	hasPredecessor := slices.ContainsFunc(m.inbound.pending[:index], func(other *inboundHandshake) bool {
+		return other.isQueued && other.host == pending.host
+	})
+	isAdmitted = !hasPredecessor && m.unlistedHosts.addHost(pending.host)
+	pending.isQueued = !isAdmitted && canQueue
+	return isAdmitted, pending.isQueued
+}
+
 // queryUnlisted runs the acceptor's side, unless a limit refuses the session.
 func (m *Mesh) queryUnlisted(pending *inboundHandshake, stream *tls.Conn) {
-	if !m.unlistedHosts.addHost(pending.host) {
+	if !m.admitSession(pending) {
 		return
 	}
 	releaseAt := time.Now().Add(minUnlistedSessionTime)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"runtime"
 	"testing"
 	"time"
 
@@ -89,5 +90,30 @@ func TestSilentDialerIsAwaitedForABoundedTime(t *testing.T) {
 	}
 	if acceptor.acceptingSince.Store(new(time.Now().Add(-maxUnlistedWait))); acceptor.AwaitsUnlistedDial(0) {
 		t.Error("an unlisted dialer is awaited after maxUnlistedWait")
+	}
+}
+
+// A refused dialer would offer its next session only after recovery's wait for dials.
+func TestSessionAfterAStartWaitsForAnotherOfItsHost(t *testing.T) {
+	const host = "127.0.0.1"
+	responses := make(echoHandler, 1)
+	setHandler := func(config *Config, _ *limits) { config.UnlistedHandler = responses }
+	dialer, acceptor := startNode(t, 0, setHandler), startNode(t, 1, setHandler)
+	acceptor.unlistedHosts.addHost(host)
+	acceptor.allowNodes(9)
+	dialer.listNodes(acceptor)
+	var pending *inboundHandshake
+	for deadline := time.Now().Add(testTimeout); pending == nil && time.Now().Before(deadline); runtime.Gosched() {
+		pending = acceptor.inbound.findClaim(dialer.identity)
+	}
+	if time.Sleep(minUnlistedSessionTime); acceptor.inbound.findClaim(dialer.identity) != pending || !acceptor.AwaitsUnlistedDial(0) {
+		t.Fatal("the session does not wait for the other one of its host")
+	}
+	if len(responses) > 0 {
+		t.Fatal("the host has two concurrent sessions")
+	}
+	acceptor.unlistedHosts.removeHost(host)
+	if <-pending.finished; len(responses) == 0 {
+		t.Error("the queued session did not take place")
 	}
 }
