@@ -33,6 +33,8 @@ const (
 	// maxHelloWait and maxUnlistedWait bound how long dialers, which are not authorized, keep AwaitsUnlistedDial true.
 	maxHelloWait    = time.Second
 	maxUnlistedWait = unlistedSessionTimeout
+	// connectEventDelay lets the Handler process a new connection before AwaitsUnlistedDial becomes false.
+	connectEventDelay = 50 * time.Millisecond
 	// sessionQueuePollInterval is how often a queued session tries to start.
 	sessionQueuePollInterval = 50 * time.Millisecond
 )
@@ -72,20 +74,25 @@ func (u *unlistedHosts) removeHost(host string) {
 }
 
 // AwaitsUnlistedDial reports whether the mesh has accepted connections for less than minWait, or whether
-// the handshake or the session of an unlisted dialer is in progress, for at most maxUnlistedWait longer.
+// an unlisted session or the handshake of a new connection is in progress, for at most maxUnlistedWait longer.
 func (m *Mesh) AwaitsUnlistedDial(minWait time.Duration) bool {
 	acceptingSince := m.acceptingSince.Load()
 	if acceptingSince == nil || time.Since(*acceptingSince) < minWait {
 		return true
 	}
+	if time.Since(*acceptingSince) >= minWait+maxUnlistedWait {
+		return false
+	}
+	if openedAt := m.lastOpenedAt.Load(); m.dialer.authenticatingCount.Load() > 0 || (openedAt != nil && time.Since(*openedAt) < connectEventDelay) {
+		return true
+	}
 	m.inbound.mutex.Lock()
 	defer m.inbound.mutex.Unlock()
-	return time.Since(*acceptingSince) < minWait+maxUnlistedWait && slices.ContainsFunc(m.inbound.pending, func(pending *inboundHandshake) bool {
+	return slices.ContainsFunc(m.inbound.pending, func(pending *inboundHandshake) bool {
 		if pending.claim == (identity{}) {
 			return time.Since(pending.acceptedAt) < maxHelloWait
 		}
-		_, isListed := m.findPeer(pending.claim)
-		return !isListed
+		return !m.isConnected(pending.claim)
 	})
 }
 

@@ -85,6 +85,9 @@ func TestSilentDialerIsAwaitedForABoundedTime(t *testing.T) {
 	if acceptor.inbound.addHandshake(pending, 1); acceptor.AwaitsUnlistedDial(0) {
 		t.Error("a dialer without a hello is awaited after maxHelloWait")
 	}
+	if acceptor.inbound.setClaim(pending, identity{Key: deriveKey(1).PublicKey()}); !acceptor.AwaitsUnlistedDial(0) {
+		t.Error("a listed dialer without a connection is not awaited")
+	}
 	if acceptor.inbound.setClaim(pending, identity{Key: deriveKey(9).PublicKey()}); !acceptor.AwaitsUnlistedDial(0) {
 		t.Error("an unlisted dialer is not awaited")
 	}

@@ -42,11 +42,14 @@ func (e *Engine) findEraEndingBlock() *types.Header {
 	return nil
 }
 
-// isOnlyHostOfJoiningKey reports whether the process has the keys of a validator with one address that is not in the tip's set.
+// isOnlyHostOfJoiningKey reports whether the process has the keys of a validator with one address, and without another
+// connected instance, that is not in the tip's set or has joined it with the tip.
 func (e *Engine) isOnlyHostOfJoiningKey() bool {
 	self, _ := e.Peers.Self()
 	registry, hasListedKeys := e.Chain.Registry(), e.storage.maxDigestView == nil
-	return hasListedKeys && registry.Set.Find(self) == nil && len(registry.Validators[self].Addresses) <= 1
+	_, hasOtherInstance := e.Peers.FindPreferred(self)
+	hasJustJoined := e.turn.Set.Find(self) == nil && e.status.GetView() == types.FirstView(e.turn.Set.Era()+1)
+	return hasListedKeys && !hasOtherInstance && (registry.Set.Find(self) == nil || hasJustJoined) && len(registry.Validators[self].Addresses) <= 1
 }
 
 // findNextSet returns recovery.Input.NextSet.
@@ -138,6 +141,7 @@ func (e *Engine) advanceRecovery() {
 	in := e.buildRecoveryInput()
 	if in.Role != peers.RoleActive {
 		in.StoredHeight, in.ProvenHeight, in.ClaimedHeight = e.storage.getStoredHeight(), e.getProvenHeight(), e.Peers.FindMaxHeight()
+		in.HasUnknownHeight = e.Peers.HasUnknownHeight()
 		in.NextSet, in.AwaitsUnlistedDial = e.findNextSet(in), e.AwaitsUnlistedDial
 	}
 	e.storage.answerDeferredQueries()
@@ -177,7 +181,13 @@ func (e *Engine) setRole(role peers.Role) {
 		// The digest may vouch only for a record that has the query's proofs.
 		e.storage.storeAndSign(signer.Request{EndsRecovery: true, ApprovalFloor: e.recovery.GetApprovalFloor()}, nil)
 	}
+	e.storage.digestCheck = nil
 	switch s := e.storage; {
+	case role == peers.RoleSyncing && s.isCurrentObserver:
+		// The key has signed nothing in this era, unless on another host.
+		s.storeAndSign(signer.Request{}, nil)
+		s.setCurrent(true)
+		s.digestCheck = newDigestCheck(&protocol.Status{Finality: e.status.Content().Finality}, e.turn.Set)
 	case role == peers.RoleObserver && s.isCurrent && s.maxDigestView != nil:
 		// The transport key is replaced. The next process, with the new key, needs the digest.
 		s.isCurrent = false
@@ -185,7 +195,6 @@ func (e *Engine) setRole(role peers.Role) {
 	case role != peers.RoleRecovering:
 		s.setCurrent(role == peers.RoleActive)
 	}
-	e.storage.digestCheck = nil
 	endsFirstQuery := e.Peers.Role() == peers.RoleSyncing && role == peers.RoleObserver
 	e.storage.isCurrentObserver = endsFirstQuery && e.findEraEndingBlock() == nil && e.isOnlyHostOfJoiningKey()
 	e.updateSelfDiagnosis()

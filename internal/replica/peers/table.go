@@ -295,6 +295,11 @@ func (t *Table) SendNearFirst(nodes []types.NodeID, kind wire.Kind, payload []by
 	}
 }
 
+// HasUnknownHeight reports whether a connected instance has sent no presence yet.
+func (t *Table) HasUnknownHeight() bool {
+	return slices.ContainsFunc(t.connected, func(candidate *instance) bool { return candidate.heardAt == 0 })
+}
+
 // FindMaxHeight returns the highest finalized height that any peer claims.
 func (t *Table) FindMaxHeight() uint64 {
 	var height uint64

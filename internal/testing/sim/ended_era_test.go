@@ -79,13 +79,9 @@ func TestJoiningValidatorHasCurrentStateUnlessItStartsAfterThePermit(t *testing.
 	for name, startsAgain := range map[string]bool{"running": false, "rebooted": true} {
 		t.Run(name, func(t *testing.T) {
 			s := startScript(t, Config{})
-			restore, node := planHomeRestore(s.Hosts[0]), types.NodeID(len(s.Signers))
+			restore := planHomeRestore(s.Hosts[0])
 			s.Hosts[3].CutPower()
-			replacement := s.NewRegistration("", 0)
-			replacement.Kind, replacement.Node = types.OperationReplaceVoteKey, 1
-			s.SubmitOperation(1, replacement)
-			s.WaitWithin(stepTimeout, "registration", func() bool { return s.Registry().FindValidator(node) != nil })
-			joining := s.AddHost(node)
+			joining := s.AddHost(s.replaceVoteKey(1))
 			joining.Start()
 			s.WaitWithin(stepTimeout, "era-ending proposal", func() bool { return s.getLatestProposal().Header.EndsEra })
 			undo := s.DropFinalizingVotes()
@@ -100,4 +96,41 @@ func TestJoiningValidatorHasCurrentStateUnlessItStartsAfterThePermit(t *testing.
 			s.requireSteadyFinality()
 		})
 	}
+}
+
+// replaceVoteKey returns the index of the pending successor of validator.
+func (s *Script) replaceVoteKey(validator types.NodeID) types.NodeID {
+	s.t.Helper()
+	node := types.NodeID(len(s.Signers))
+	replacement := s.NewRegistration("", 0)
+	replacement.Kind, replacement.Node = types.OperationReplaceVoteKey, validator
+	s.SubmitOperation(int(validator), replacement)
+	s.WaitWithin(stepTimeout, "registration", func() bool { return s.Registry().FindValidator(node) != nil })
+	return node
+}
+
+func TestNewVoteKeyNeedsNoMissingValidator(t *testing.T) {
+	for _, stakes := range [][]uint64{EqualStakes(3), {3000, 4000, 3000}} {
+		t.Run(fmt.Sprint(stakes), func(t *testing.T) {
+			s := startScript(t, Config{Stakes: stakes})
+			s.Hosts[2].CutPower()
+			s.AddHost(s.replaceVoteKey(1)).Start()
+			s.WaitWithin(stepTimeout, "activation", func() bool { return s.Registry().Set.Era() == 1 })
+			s.requireSteadyFinality()
+		})
+	}
+}
+
+// A partition at the activation leaves each host of the new key in a quorum.
+func TestTwoHostsOfANewVoteKeyHaveNoCurrentState(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{3000, 4000, 3000}})
+	node := s.replaceVoteKey(1)
+	pair := []*Host{s.AddHost(node), s.AddHost(node)}
+	rebootHosts(pair)
+	s.WaitForRole(peers.RoleObserver, pair...)
+	undo := s.DropKinds(wire.KindQuery)
+	s.WaitForView(types.FirstView(1), s.Hosts...)
+	s.Isolate(s.Hosts[0], pair[0])
+	undo()
+	s.requireNoSignatureFor(20*Slot, pair...)
 }

@@ -168,3 +168,26 @@ func TestCheckpointOfAJustifiedBlockDoesNotStopItsFinalization(t *testing.T) {
 	undo()
 	s.WaitForBlocks(1, s.Hosts[:3]...)
 }
+
+// The validator is absent, so it is no upcoming leader.
+func TestStoppedFounderIsDialedWithoutTheBackgroundLimit(t *testing.T) {
+	s := startScript(t, Config{})
+	s.Hosts[0].CutPower()
+	if s.WaitForBlocks(20, s.Hosts[1:]...); !s.Hosts[1].Replica().BuildDialPlan().Urgent.Has(0) {
+		t.Error("the dial of validator 0 is not urgent")
+	}
+}
+
+// The backup lists the later validator as pending. Its connection opens in time, and its first message is late.
+func TestRestoredFounderWaitsForTheHeightOfAConnectedNode(t *testing.T) {
+	s := startScript(t, Config{Stakes: EqualStakes(1)})
+	founder, later := s.Hosts[0], s.AddHost(s.registerValidator(0, 10))
+	restore := planHomeRestore(founder)
+	later.Start()
+	s.WaitForRole(peers.RoleActive, later)
+	undo := s.Drop(func(m *Message) bool { return m.From == later })
+	restore()
+	s.requireNoSignatureFor(2*Slot, founder)
+	undo()
+	s.CheckConvergence()
+}

@@ -96,8 +96,9 @@ func (r *Recovery) awaitsLaterValidators(in Input) bool {
 		return false
 	}
 	if in.AwaitsUnlistedDial != nil && in.AwaitsUnlistedDial(inboundDialWait) {
+		q.awaitedDialAt = in.Now
 		return true
 	}
-	hasHigherClaim := in.ClaimedHeight > in.Status.GetHeight()
-	return in.Now < inboundDialWait || (hasHigherClaim && in.Now-q.startedAt < r.tuning.HeightClaimTimeout)
+	hasHigherClaim := in.ClaimedHeight > in.Status.GetHeight() || in.HasUnknownHeight
+	return in.Now < inboundDialWait || (hasHigherClaim && in.Now-max(q.startedAt, q.awaitedDialAt) < r.tuning.HeightClaimTimeout)
 }

@@ -27,6 +27,8 @@ type query struct {
 	payload   []byte
 	startedAt time.Duration
 	isSecond  bool
+	// awaitedDialAt is when Input.AwaitsUnlistedDial was last true.
+	awaitedDialAt time.Duration
 	// minDuration grows with each repetition under rule 13.3, so that a fast replier
 	// that is never counted cannot end every query before the others reply.
 	minDuration time.Duration

@@ -52,8 +52,10 @@ type Input struct {
 	// StoredHeight and ProvenHeight, unless zero, name missing blocks that are final: by the own checkpoint
 	// or stored proofs, and by a peer's verified proof. ClaimedHeight is the highest that a peer states.
 	StoredHeight, ProvenHeight, ClaimedHeight uint64
+	// HasUnknownHeight says that a connected peer has not stated its height yet.
+	HasUnknownHeight bool
 	// AwaitsUnlistedDial, unless nil, reports whether the process has accepted connections for less than
-	// minWait, or has an unlisted dialer that may still prove a later block.
+	// minWait, or has a handshake or session in progress that may still prove a later block.
 	AwaitsUnlistedDial func(minWait time.Duration) bool
 }
 
