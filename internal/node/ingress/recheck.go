@@ -44,15 +44,15 @@ func (in *Ingress) reopenInvalidTransactions(s *submission) (hasReopened bool) {
 	return hasReopened
 }
 
-// newValidityCheck returns a function that reports whether entry has an unexpired
-// transaction that the ledger accepts. It checks each transaction at most once.
-func (in *Ingress) newValidityCheck() func(entry *pendingID) bool {
+// newValidityCheck returns a function that reports whether entry has a transaction that the ledger accepts, and
+// that has expired neither in the table nor at checkedTime, which can be later. It checks each transaction at most once.
+func (in *Ingress) newValidityCheck(checkedTime time.Time) func(entry *pendingID) bool {
 	verdicts := map[*types.RawTransaction]bool{}
 	return func(entry *pendingID) bool {
 		transactions, blockTime := in.pending.readTransactions(entry)
 		return slices.ContainsFunc(transactions, func(raw *types.RawTransaction) bool {
 			if _, isChecked := verdicts[raw]; !isChecked {
-				verdicts[raw] = !blockTime.After(raw.Expiry) && in.config.Ledger.CheckTransaction(*raw) == nil
+				verdicts[raw] = !blockTime.After(raw.Expiry) && !checkedTime.After(raw.Expiry) && in.config.Ledger.CheckTransaction(*raw) == nil
 			}
 			return verdicts[raw]
 		})
@@ -61,7 +61,7 @@ func (in *Ingress) newValidityCheck() func(entry *pendingID) bool {
 
 // listStalledItems returns the expired items and partial repeats of s that wait only for transactions which the ledger now refuses.
 func (in *Ingress) listStalledItems(s *submission) (stalled []*item) {
-	hasValidTransaction := in.newValidityCheck()
+	hasValidTransaction := in.newValidityCheck(s.at.BlockTime)
 	for index := range s.transactions {
 		transaction := &s.transactions[index]
 		if !s.at.BlockTime.After(transaction.raw.Expiry) && !slices.ContainsFunc(transaction.items, func(i item) bool { return i.block != nil }) {
@@ -91,7 +91,7 @@ func (in *Ingress) detachStalledItems(submissions group) {
 // readPendingStatuses is the table's readStatuses, with the status unknown for an ID whose transactions the ledger now refuses.
 func (in *Ingress) readPendingStatuses(digests []types.IDDigest) []types.Status {
 	statuses, entries := in.pending.readStatuses(digests)
-	hasValidTransaction := in.newValidityCheck()
+	hasValidTransaction := in.newValidityCheck(time.Time{})
 	for index, entry := range entries {
 		if !hasValidTransaction(entry) {
 			statuses[index] = types.StatusUnknown

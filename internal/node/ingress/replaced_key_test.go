@@ -31,7 +31,9 @@ func TestTransactionOfAReplacedKeyKeepsNoOtherPending(t *testing.T) {
 	f.DropForwarded()
 	f.FinalizeBlockAfter(20*time.Second, nil)
 	f.assertAdmission("expired", shortLived)
-	f.assertStatus("a", time.Time{}, types.StatusUnknown)
+	apitest.WaitUntil(t, "the pending table has applied the block", func() bool {
+		return testnet.Must(f.node.Client.GetOutcome(t.Context(), payer, "a")).Status == types.StatusUnknown
+	})
 }
 
 func TestTransactionOfAReplacedKeyHidesNoValidOne(t *testing.T) {
