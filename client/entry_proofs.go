@@ -185,10 +185,10 @@ func newUnprovenEntryError(entry *Entry) error {
 }
 
 // readEntryList returns the page at path, with its entries verified.
-func (c *Client) readEntryList(ctx context.Context, path string) (*EntryList, error) {
+func (c *Client) readEntryList(ctx context.Context, path string, scope *entryScope) (*EntryList, error) {
 	list, err := callChecked[EntryList](ctx, c, path, nil, nil)
 	if err == nil && c.verifiesEntries() {
-		err = c.verifyEntries(ctx, list.Entries, newEntryScope(EntryQuery{}))
+		err = c.verifyEntries(ctx, list.Entries, scope)
 	}
 	if err != nil {
 		return nil, err

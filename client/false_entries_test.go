@@ -86,9 +86,16 @@ func TestEntryOutsideTheQueryIsRefused(t *testing.T) {
 		if query.Cursor != "" {
 			parameter = "cursor"
 		}
-		err := newClient("/v1/stream/entries", dropParameter(parameter)).WatchEntries(t.Context(), query, func(*client.Entry) error { return io.EOF })
+		_, err := newClient("/v1/entries", dropParameter(parameter)).ListEntries(t.Context(), query)
+		checkInvalidResponse(t, "list without "+parameter, err)
+		err = newClient("/v1/stream/entries", dropParameter(parameter)).WatchEntries(t.Context(), query, func(*client.Entry) error { return io.EOF })
 		checkInvalidResponse(t, "stream without "+parameter, err)
 	}
+	_, err := newClient("/v1/blocks/3/entries", requestHook(func(request *http.Request) error {
+		request.URL.Path = "/v1/blocks/1/entries"
+		return nil
+	})).ListBlockEntries(t.Context(), 3, client.EntryQuery{})
+	checkInvalidResponse(t, "other block", err)
 }
 
 func TestInconsistentStatementIsRefused(t *testing.T) {

@@ -18,7 +18,7 @@ const statusPath = "/v1/status"
 func formatFinalityPath(height uint64) string { return fmt.Sprintf("/v1/blocks/%d/finality", height) }
 
 // The methods in this file return what a node says, without verification, except for
-// the transfers among entries: with Config.Genesis, each is checked against its receipt.
+// entries, which they check as WatchEntries does.
 
 // GetStatus returns the status of the first ready node, or else of any that answers.
 func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
@@ -192,12 +192,14 @@ func (q EntryQuery) encode() string {
 
 // ListEntries returns a page of the ledger's entries.
 func (c *Client) ListEntries(ctx context.Context, query EntryQuery) (*EntryList, error) {
-	return c.readEntryList(ctx, "/v1/entries?"+query.encode())
+	return c.readEntryList(ctx, "/v1/entries?"+query.encode(), newEntryScope(query))
 }
 
 // ListBlockEntries returns a page of one block's entries.
 func (c *Client) ListBlockEntries(ctx context.Context, height uint64, query EntryQuery) (*EntryList, error) {
-	return c.readEntryList(ctx, fmt.Sprintf("/v1/blocks/%d/entries?%s", height, query.encode()))
+	scope := newEntryScope(query)
+	scope.minHeight, scope.maxHeight = height, height
+	return c.readEntryList(ctx, fmt.Sprintf("/v1/blocks/%d/entries?%s", height, query.encode()), scope)
 }
 
 // ListPenalties returns all finalized penalties, by height.

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/api/apitest"
@@ -39,6 +40,13 @@ func TestLaggingNodeDeniesNoSettledTransfer(t *testing.T) {
 	newKey := f.network.DeriveKey("acme", 0)
 	founderKeyFlag, newKeyPath := " --key "+f.writeKey(f.network.MemberKeys[0]), f.writeKey(newKey)
 	f.runCommand(ExitSuccess, "member admit acme --owner-key "+newKeyPath+" --key "+f.writeKey(f.network.CooperativeKey))
+	newAccount, founderAccount := types.Account{Member: "acme"}, testnet.NewAccount(0, 0)
+	writeSignedByNewMember := func(id string) string {
+		signed := f.network.SignTransaction(newKey, types.Transaction{
+			Member: "acme", Expiry: f.network.Now().Add(time.Minute), Transfers: []types.Transfer{{ID: id, From: newAccount, To: founderAccount, Amount: 1}},
+		})
+		return f.writeFile(testnet.Must(json.Marshal(testnet.Must(newTransactionDocument(f.network.Genesis, signed)))))
+	}
 	commands := []struct{ name, commandLine string }{
 		{"transfer to a new member", "transfer --id a --to acme --amount 9" + founderKeyFlag},
 		{"transfer by a new member", "transfer --id b --to member-0 --amount 1 --key " + newKeyPath},
@@ -46,6 +54,10 @@ func TestLaggingNodeDeniesNoSettledTransfer(t *testing.T) {
 		{"return to a founder", "return member-0 c --key " + f.writeKey(f.network.MemberKeys[1])},
 		{"return to a new member", "return acme b" + founderKeyFlag},
 		{"receipt of a new member", "receipt acme b"},
+		{"submit to a new member", "submit " + f.writeSigned(types.Transfer{ID: "d", From: founderAccount, To: newAccount, Amount: 1})},
+		{"submit by a new member", "submit " + writeSignedByNewMember("e")},
+		{"submit of a numeric ID by a new member", "submit " + writeSignedByNewMember("123")},
+		{"pay to a new member", "pay " + f.writeFile([]byte("id,to,amount\nrent,acme/0,5.00\n")) + founderKeyFlag},
 	}
 	for _, command := range commands {
 		f.runCommand(ExitSuccess, command.commandLine)

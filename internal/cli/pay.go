@@ -93,6 +93,9 @@ func (a *app) preparePayments(ctx context.Context, c *connection, flags *payFlag
 		r.results, r.inputComment = flags.selectResultsFile(file.Message != nil), flags.inputComment
 		err = r.results.checkWritable()
 	}
+	if err == nil && refusal == nil && !flags.isDryRun {
+		members.Members, err = a.confirmAccounts(ctx, c, members, file.Transfers)
+	}
 	if err == nil && refusal == nil {
 		if err = r.selectRemaining(ctx); err == nil {
 			refusal = r.checkRows(members.Members)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,8 +40,13 @@ func checkUnsigned(transaction *types.Transaction, key types.PublicKey, member *
 	if transaction.Operation != nil && key != member.OwnerKey {
 		return client.NewProblem(client.CodeUnauthorizedKey, "%v may not sign this transaction for member %q", key, member.Name)
 	}
-	for _, transfer := range transaction.Transfers {
-		if problem := counts.findUnknownAccount(transfer.From, transfer.To); problem != nil {
+	return counts.checkTransfers(transaction.Transfers)
+}
+
+// checkTransfers fails for the first unknown account.
+func (c accountCounts) checkTransfers(transfers []types.Transfer) error {
+	for _, transfer := range transfers {
+		if problem := c.findUnknownAccount(transfer.From, transfer.To); problem != nil {
 			return problem
 		}
 	}
@@ -74,6 +80,29 @@ func (a *app) confirmMemberRefusal(ctx context.Context, c *connection, members *
 		isRepeat = true
 		return check(members.Members)
 	})
+}
+
+// confirmAccounts returns the members in list, or those at a current block if list lacks an account of transfers.
+func (a *app) confirmAccounts(ctx context.Context, c *connection, list *client.MemberList, transfers []types.Transfer) (members []client.Member, err error) {
+	err = a.confirmMemberRefusal(ctx, c, list, func(current []client.Member) error {
+		members = current
+		return countAccounts(members).checkTransfers(transfers)
+	})
+	if client.GetCode(err) == client.CodeUnknownAccount {
+		return members, nil
+	}
+	return members, err
+}
+
+// confirmSignedAliases is checkSignedAliases with confirmRefusal for an unknown member. Its other refusals have a current block.
+func (a *app) confirmSignedAliases(ctx context.Context, c *connection, document *transactionDocument) (err error) {
+	refusal := a.confirmRefusal(ctx, c, func() error {
+		if err = a.checkSignedAliases(ctx, c, document); client.GetCode(err) == client.CodeUnknownMember {
+			return err
+		}
+		return nil
+	})
+	return cmp.Or(refusal, err)
 }
 
 // findFormerMember returns the member for which key signed id before its removal. Only the receipt still

@@ -104,10 +104,10 @@ func (a *app) newSubmitCommand() *cobra.Command {
 func (a *app) submitDocuments(ctx context.Context, c *connection, documents []*transactionDocument, paths []string) ([]client.Outcome, error) {
 	err := documents[0].checkContent(c.config.Genesis)
 	if err == nil {
-		err = a.checkSignedAliases(ctx, c, documents[0])
+		err = a.confirmSignedAliases(ctx, c, documents[0])
 	}
 	if err == nil {
-		err = c.checkSignedTransfers(ctx, documents[0])
+		err = a.confirmRefusal(ctx, c, func() error { return c.checkSignedTransfers(ctx, documents[0]) })
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", paths[0], err)
