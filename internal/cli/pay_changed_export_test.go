@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -127,4 +128,30 @@ func TestManyPaymentsThatDifferOnlyInTextDoNotTimeOut(t *testing.T) {
 		f.runCommand(ExitSuccess, "pay --timeout 20s "+f.writeFile(replacePayments(message, payments, paymentCount))+flags)
 	}
 	f.requirePaidAmount(2 * paymentCount * 1_00)
+}
+
+func TestPaymentWhoseTxIDIsAnotherEndToEndIDIsPaidOnce(t *testing.T) {
+	first := bytes.Replace(testPayment{endToEndID: "1002", transactionID: "1001"}.formatPacs008(), []byte("900.00"), []byte("800.00"), 1)
+	second := testPayment{transactionID: "1002"}.formatPacs008()
+	joinMessages := func(left, right []byte) []byte {
+		return replacePayments(left, slices.Concat(paymentElementPattern.Find(left), paymentElementPattern.Find(right)), 2)
+	}
+	for name, messages := range map[string][][]byte{
+		"two messages": {first, second}, "one message": {joinMessages(first, second)}, "TxId first": {joinMessages(second, first)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, ownerFlags, paymentKeyFlags := newTwoKeyFixture(t)
+			for _, message := range slices.Concat(messages, [][]byte{second, first, joinMessages(second, first), joinMessages(first, second)}) {
+				f.runCommand(ExitSuccess, "pay "+f.writeFile(message)+paymentKeyFlags)
+			}
+			for _, changed := range []string{
+				strings.Replace(string(second), "900.00", "901.00", 1), string(testPayment{transactionID: "1002", ageDays: 1}.formatPacs008()),
+			} {
+				f.requireRefusal(changed, ownerFlags, paymentKeyFlags)
+			}
+			// An added UETR keeps the tag, so this export is confirmed or refused.
+			t.Log(f.runPay(f.writeFile(testPayment{transactionID: "1002", uetrNumber: 1}.formatPacs008()) + paymentKeyFlags))
+			f.requirePaidAmount(1700_00)
+		})
+	}
 }

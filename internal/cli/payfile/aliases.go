@@ -101,7 +101,7 @@ func (f *File) ListAliases(index int) []Alias {
 	}
 	if f.Message != nil {
 		i := &f.identities[index]
-		addAliases(aliasReference, slices.DeleteFunc(append(slices.Clone(i.references[:]), i.formatLocalID()), func(id string) bool {
+		addAliases(aliasReference, slices.DeleteFunc(append(slices.Clone(i.references[:]), i.formatLocalID(), i.fallbackID), func(id string) bool {
 			return i.isEndToEndIDSkipped && id == i.references[indexEndToEndID]
 		})...)
 	}
@@ -157,6 +157,8 @@ func (f *File) mayBeSamePayment(index int, alias Alias, receipt *types.Receipt) 
 		return true
 	case f.Message != nil && alias.ID == f.identities[index].references[indexUETR]:
 		return true
+	case hasSameAmount && transfer.ID == alias.ID+formatTag("") && !f.isOwnTransfer(receipt.ID, receipt.Memo):
+		return true // Another export may have had the TxId as its EndToEndId.
 	case IsUniqueTag(transfer.Memo) && IsUniqueTag(receipt.Memo):
 		return f.mayShareTag(index, receipt, hasSameAmount)
 	case f.Message == nil:
@@ -203,7 +205,7 @@ func (f *File) isOwnTransfer(id, memo string) bool {
 		f.ownTransfers = make(map[[2]string]bool, len(f.identities))
 		for index := range f.identities {
 			i := &f.identities[index]
-			for _, ownID := range []string{f.Transfers[index].ID, i.references[indexEndToEndID], i.fallbackID} {
+			for _, ownID := range []string{f.Transfers[index].ID, i.getPreferredID(), i.fallbackID} {
 				f.ownTransfers[[2]string{ownID, i.tag}], f.ownTransfers[[2]string{ownID, i.releasedTag}] = true, true
 			}
 		}

@@ -10,9 +10,17 @@ import (
 // It is sent under its fallback ID only after a receipt shows that another payment has the EndToEndId.
 // That is final, so no two runs can settle it under different IDs.
 
+// getPreferredID returns the EndToEndId. A payment with neither that nor a UETR prefers its TxId, which can equal a customer's reference.
+func (i *identity) getPreferredID() string {
+	if i.references[indexEndToEndID] == "" && i.references[indexUETR] == "" {
+		return i.references[indexTransactionID]
+	}
+	return i.references[indexEndToEndID]
+}
+
 func (i *identity) hasTwoIDs() bool {
-	endToEndID := i.references[indexEndToEndID]
-	return i.fallbackID != "" && checkID(endToEndID) == nil && types.ValidateID(endToEndID) == nil
+	preferredID := i.getPreferredID()
+	return i.fallbackID != "" && checkID(preferredID) == nil && types.ValidateID(preferredID) == nil
 }
 
 // assignID returns the fallback ID if an earlier payment of the message has the same EndToEndId.
@@ -41,7 +49,7 @@ func (f *File) GetPrerequisiteID(index int) string {
 	if f.Message == nil || f.HasFallbackID(index) || !f.identities[index].hasTwoIDs() || f.identities[index].isFallbackIDFinal {
 		return ""
 	}
-	return f.identities[index].references[indexEndToEndID]
+	return f.identities[index].getPreferredID()
 }
 
 // SwitchID gives the transfer at index the other one of its EndToEndId and its fallback ID.

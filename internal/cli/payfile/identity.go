@@ -75,7 +75,9 @@ func newIdentity(payment *iso20022.Payment, isPooled bool) identity {
 	i.tag += formatTag(uniqueReference)
 	// A customer can correct a reused EndToEndId, but a bank must pass it on unchanged.
 	if id := cmp.Or(i.references[indexUETR], i.formatLocalID()); payment.IsInterbank && id != endToEndID {
-		i.fallbackID = id
+		if i.fallbackID = id; id == i.getPreferredID() && i.hasTwoIDs() {
+			i.fallbackID += formatTag(endToEndID)
+		}
 	}
 	return i
 }

@@ -61,7 +61,8 @@ func (f *File) MatchReceipt(index int, receipt *types.Receipt, paidDetails []byt
 	case receipt.BlockTime.Add(maxClockSkew).Before(i.requestedTime):
 		return errors.New("a payment before the requested date")
 	case paid.ID == i.references[indexUETR]: // A UETR is globally unique.
-	case i.isPooled || i.hasTwoIDs() || paid.ID != transfer.ID || paid.Memo != i.remittance || i.extraDigest != "":
+	case i.isPooled || (i.hasTwoIDs() && i.references[indexEndToEndID] != "") ||
+		paid.ID != transfer.ID || paid.Memo != i.remittance || i.extraDigest != "":
 		return f.checkStatedID(index, paid.ID)
 	}
 	return nil
