@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/api/apitest"
@@ -28,18 +30,25 @@ func requireOldOutcomes(t *testing.T, newProofHook func() requestHook) {
 	}
 	network.FinalizeBlock(network.SignOperation(0, blockCount, &types.Operation{ID: "exit", Kind: types.OperationWithdraw}))
 	network.FinalizeBlock()
+	// The proofs take over 25 s of CPU time under the race detector, so each request that hook releases restarts the timeout.
+	ctx, cancel := context.WithCancel(t.Context())
+	idleTimer := time.AfterFunc(apitest.Timeout, cancel)
+	defer idleTimer.Stop()
 	newClient := func() *client.Client {
 		hook := newProofHook()
 		c := network.NewClient(client.Config{URLs: []string{node.URL}, MaxAttempts: 20, Transport: requestHook(func(request *http.Request) error {
-			if strings.HasSuffix(request.URL.Path, "/proof") {
-				return hook(request)
+			if !strings.HasSuffix(request.URL.Path, "/proof") {
+				return nil
 			}
-			return nil
+			err := hook(request)
+			if request.Context().Err() == nil {
+				idleTimer.Reset(apitest.Timeout)
+			}
+			return err
 		})})
 		apitest.AssertEqual(t, "era", testnet.Must(c.GetCheckpoint(t.Context())).Era, 1)
 		return c
 	}
-	ctx := apitest.NewContext(t, apitest.Timeout)
 	lookups, lookupErr := newClient().LookupOutcomes(ctx, query)
 	results, submitErr := newClient().SubmitAndWait(ctx, transactions...)
 	apitest.AssertEqual(t, "errors", []error{lookupErr, submitErr}, []error{nil, nil})
