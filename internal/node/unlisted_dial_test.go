@@ -57,16 +57,21 @@ func TestRecoveryWaitsForTheSessionOfAnUnlistedDialer(t *testing.T) {
 		t.Fatal("no unlisted session took place")
 	}
 	time.Sleep(delay)
-	checkActive := func(ctx context.Context) error {
-		status, err := network.Clients[0].GetStatus(ctx)
-		if err == nil && status.State != client.StateActive {
-			return fmt.Errorf("state is %s, expected %s", status.State, client.StateActive)
-		}
-		return err
-	}
+	checkActive := newActiveCheck(network.Clients[0])
 	if checkActive(t.Context()) == nil {
 		t.Error("the node is active before the dialer's answer")
 	}
 	close(dialer.release)
 	nodetest.WaitUntil(t, checkActive)
+}
+
+// newActiveCheck returns a function that fails unless the node of nodeClient is active.
+func newActiveCheck(nodeClient *client.Client) func(context.Context) error {
+	return func(ctx context.Context) error {
+		status, err := nodeClient.GetStatus(ctx)
+		if err == nil && status.State != client.StateActive {
+			return fmt.Errorf("state is %s, expected %s", status.State, client.StateActive)
+		}
+		return err
+	}
 }
