@@ -6,10 +6,12 @@
 
 **Cause.** Bodies below 16 KiB, headers, and 64 KiB of buffers for each other body counted against no limit. The garbage collector allowed 2.5 times that memory on top.
 
-**Fix.** Bodies and headers above 2 KiB count. A buffer grows only with counted bytes, and waiting requests give the collector at most 512 MiB of headroom.
-The two runs peak at about 700 MiB. A first attempt also grew the buffers of small declared bodies step by step, and 60,000 finished uploads then took 1,900 MiB
-instead of 1,100. They now take about 300. A second test found that the names in a `Trailer` header did not count. They do now.
+**Fix.** Bodies above 2 KiB count as they arrive, and a buffer grows only with them. Headers above 4 KiB have a limit of their own, beyond which their connection is closed.
+Waiting requests give the collector at most 512 MiB of headroom. The two runs peak at about 700 MiB.
 
-**Cost.** A request of 2 to 16 KiB can get `overloaded` while bodies exceed their limit.
+**On the way.** A first fix charged a small body's declared length at once, and headers to the same limit. A second test filled that limit with 280 kB/s, and showed that the
+names in a `Trailer` header did not count. Answering such requests with a refusal still exhausted memory, because the refusals queued.
 
-**Test.** `TestUnfinishedUploadsHaveBoundedMemory`, `TestWaitingRequestsAddBoundedHeadroom`.
+**Cost.** A request of 2 to 16 KiB can get `overloaded` while bodies exceed their limit. 60,000 finished uploads peaked at 1,232 MiB in one run, against 934 to 1,174 before.
+
+**Test.** `TestUnfinishedUploadsHaveBoundedMemory`, `TestWaitingRequestsAddBoundedHeadroom`, `TestDeclaredLengthsAndHeadersDoNotDisplaceBodies`.

@@ -142,7 +142,7 @@ func (s *Server) listRejections(ctx context.Context, input *rejectionListInput) 
 	if len(positions) > input.Limit {
 		positions, list.NextCursor = positions[:input.Limit], strconv.FormatUint(uint64(positions[input.Limit].Index), 10)
 	}
-	list.Rejections, err = s.config.History.ReadReceipts(positions)
+	list.Rejections, err = s.config.History.ReadReceipts(ctx, positions)
 	for _, receipt := range list.Rejections {
 		receipt.Finality = nil
 	}

@@ -18,7 +18,7 @@ import (
 const (
 	// maxBodyBytesPerPolicy bounds the bodies of all requests in progress under one policy.
 	maxBodyBytesPerPolicy = 64 << 20
-	// A body, and the headers, are each exempt from that up to maxUnchargedBytes, which holds a few transfers.
+	// A body is exempt up to maxUnchargedBytes, which holds a few transfers.
 	maxUnchargedBytes = 2 << 10
 )
 
@@ -31,7 +31,7 @@ var (
 
 func newBodyProblem(err error) error { return newInvalidRequest("read the request body: %v", err) }
 
-// meteredBody charges a body to its policy as it arrives, so a declared length reserves less than minBulkRequestBytes.
+// meteredBody charges a body to its policy as it arrives, so a declared length reserves nothing.
 type meteredBody struct {
 	source    io.Reader
 	policy    *policy
@@ -94,14 +94,8 @@ func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
 	}
 	b.exchange.monitor.beginWait(b.exchange, b, 0)
 	defer b.exchange.monitor.endWait(b.exchange)
-	if headerBytes := measureHeaders(b.exchange.request); headerBytes > maxUnchargedBytes && !b.chargeBytes(headerBytes) {
-		return nil, errBodyBudget
-	}
-	if 0 <= declaredBytes && declaredBytes < minBulkRequestBytes {
-		// The limit on concurrent requests bounds the smallest bodies, so large ones cannot displace them.
-		if declaredBytes > maxUnchargedBytes && !b.chargeBytes(declaredBytes) {
-			return nil, errBodyBudget
-		}
+	if 0 <= declaredBytes && declaredBytes <= maxUnchargedBytes {
+		// The limit on concurrent requests bounds small bodies, so large ones cannot displace them.
 		body := make([]byte, declaredBytes)
 		if _, err := io.ReadFull(b.source, body); err != nil {
 			return nil, newBodyProblem(err)
@@ -123,21 +117,6 @@ func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
 	}
 	_, err := buffer.ReadFrom(b)
 	return buffer.Bytes(), err
-}
-
-// measureHeaders returns the approximate memory of the headers of r.
-func measureHeaders(r *http.Request) int64 {
-	const overheadBytesPerField = 96
-	sizeBytes := len(r.RequestURI) + len(r.Host)
-	for name, values := range r.Header {
-		for _, value := range values {
-			sizeBytes += len(name) + len(value) + overheadBytesPerField
-		}
-	}
-	for name := range r.Trailer {
-		sizeBytes += len(name) + overheadBytesPerField
-	}
-	return int64(sizeBytes)
 }
 
 // postHandler returns the response to a request with body.

@@ -39,6 +39,14 @@ func getExchange(r *http.Request) *exchange { return r.Context().Value(exchangeK
 // serveExchange calls the handler with an exchange.
 func (s *Server) serveExchange(w http.ResponseWriter, r *http.Request, handler http.Handler) {
 	e := &exchange{ResponseWriter: w, monitor: &s.stalls, connection: getConnection(r.Context()), request: r, startTime: time.Now()}
+	if headerBytes := measureHeaders(r); headerBytes > maxUnchargedHeaderBytes {
+		defer s.largeHeaderBytes.Add(-headerBytes)
+		if s.largeHeaderBytes.Add(headerBytes) > maxLargeHeaderBytes {
+			// A refusal would hold the headers until the client has read it.
+			e.closeConnection()
+			return
+		}
+	}
 	defer e.finish()
 	if r.Method != http.MethodPost {
 		discardBody(r)

@@ -48,9 +48,39 @@ func (r abortableRecorder) SetReadDeadline(time.Time) error {
 	return nil
 }
 
+type upload struct{ declaredBytes, sentBytes, headerBytes, trailerCount int }
+
+// startUploads returns once each of uploadCount submissions is refused or waits for the rest of its body.
+func startUploads(t *testing.T, node *apitest.Node, uploadCount int, upload upload) {
+	sent := strings.Repeat(" ", upload.sentBytes)
+	// An ended context skips the delay of refusals.
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	var handlers sync.WaitGroup
+	t.Cleanup(handlers.Wait)
+	for range uploadCount {
+		uploadCtx, abortUpload := context.WithCancel(t.Context())
+		settled := make(chan struct{})
+		onSettled := sync.OnceFunc(func() { close(settled) })
+		request := httptest.NewRequestWithContext(ctx, http.MethodPost, node.URL+"/v1/transactions",
+			io.MultiReader(strings.NewReader(sent), blockedReader{onSettled, uploadCtx.Done()}))
+		request.ContentLength = int64(upload.declaredBytes)
+		request.Header.Set("Cookie", strings.Repeat("c", upload.headerBytes))
+		request.Trailer = make(http.Header, upload.trailerCount)
+		for index := range upload.trailerCount {
+			request.Trailer[strconv.Itoa(index)] = nil
+		}
+		handlers.Go(func() {
+			defer onSettled()
+			node.Server.ServeHTTP(abortableRecorder{httptest.NewRecorder(), abortUpload}, request)
+		})
+		<-settled
+	}
+}
+
 func TestUnfinishedUploadsHaveBoundedMemory(t *testing.T) {
 	const uploadCount, maxLiveBytes = 24_000, 384 << 20
-	for name, upload := range map[string]struct{ declaredBytes, sentBytes, headerBytes, trailerCount int }{
+	for name, upload := range map[string]upload{
 		"declared length":   {16_000, 15_000, 0, 0},
 		"undeclared length": {-1, 1, 0, 0},
 		"large header":      {2, 1, 15_000, 0},
@@ -59,30 +89,8 @@ func TestUnfinishedUploadsHaveBoundedMemory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			// startNode would run the test in parallel with others, whose memory would count.
 			node := apitest.NewNetwork(t, testnet.Config{}).AddNode(apitest.Options{})
-			initialBytes, sent := measureLiveBytes(), strings.Repeat(" ", upload.sentBytes)
-			// An ended context skips the delay of refusals.
-			ctx, cancel := context.WithCancel(t.Context())
-			cancel()
-			var handlers sync.WaitGroup
-			t.Cleanup(handlers.Wait)
-			for range uploadCount {
-				uploadCtx, abortUpload := context.WithCancel(t.Context())
-				settled := make(chan struct{})
-				onSettled := sync.OnceFunc(func() { close(settled) })
-				request := httptest.NewRequestWithContext(ctx, http.MethodPost, node.URL+"/v1/transactions",
-					io.MultiReader(strings.NewReader(sent), blockedReader{onSettled, uploadCtx.Done()}))
-				request.ContentLength = int64(upload.declaredBytes)
-				request.Header.Set("Cookie", strings.Repeat("c", upload.headerBytes))
-				request.Trailer = make(http.Header, upload.trailerCount)
-				for index := range upload.trailerCount {
-					request.Trailer[strconv.Itoa(index)] = nil
-				}
-				handlers.Go(func() {
-					defer onSettled()
-					node.Server.ServeHTTP(abortableRecorder{httptest.NewRecorder(), abortUpload}, request)
-				})
-				<-settled
-			}
+			initialBytes := measureLiveBytes()
+			startUploads(t, node, uploadCount, upload)
 			if liveBytes := measureLiveBytes() - initialBytes; liveBytes > maxLiveBytes {
 				t.Errorf("%d uploads hold %d MiB, expected at most %d", uploadCount, liveBytes>>20, maxLiveBytes>>20)
 			}

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -77,17 +78,18 @@ type Server struct {
 	config      Config
 	genesisHash types.Hash
 	// cursorSuffix ends every entry cursor.
-	cursorSuffix string
-	handler      http.Handler
-	api          huma.API
-	mux          *http.ServeMux
-	policies     policies
-	metrics      *metrics
-	refusals     refusalMonitor
-	stalls       stallMonitor
-	readWorkers  *limiter.Limiter
-	feedWriters  *semaphore.Weighted
-	feedChunks   *lru.Cache[feedRange, func() (feedChunk, error)]
+	cursorSuffix     string
+	handler          http.Handler
+	api              huma.API
+	mux              *http.ServeMux
+	policies         policies
+	metrics          *metrics
+	refusals         refusalMonitor
+	stalls           stallMonitor
+	readWorkers      *limiter.Limiter
+	feedWriters      *semaphore.Weighted
+	feedChunks       *lru.Cache[feedRange, func() (feedChunk, error)]
+	largeHeaderBytes atomic.Int64
 	// longProofs bounds the memory and the cores of all responses with many steps.
 	longProofs *limiter.Limiter
 	// activeHandlers is read-locked by each request, so that Serve can wait for them.

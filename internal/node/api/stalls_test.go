@@ -266,3 +266,12 @@ func TestUnfinishedUploadsHoldNoPermitOfTheirRoute(t *testing.T) {
 		})
 	}
 }
+
+func TestDeclaredLengthsAndHeadersDoNotDisplaceBodies(t *testing.T) {
+	const uploadCount = 9000
+	network, node := startNode(t, apitest.Options{})
+	startUploads(t, node, uploadCount, upload{declaredBytes: 16_000})
+	startUploads(t, node, uploadCount, upload{declaredBytes: 2, headerBytes: 15_000})
+	body := testnet.Must(json.Marshal(client.SubmitRequest{Transactions: [][]byte{network.SignTransfer(1, 3, "large", 1, 0)}}))
+	assertCode(t, serveRequest(node, http.MethodPost, "/v1/transactions", string(body)+strings.Repeat(" ", 3<<20)), "")
+}
