@@ -71,11 +71,11 @@ func (n *prunedNode) checkReceipts(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	member := testnet.FormatMemberName(0)
-	positions, coverage, err := n.index.FindOutcomes([]types.IDDigest{types.NewIDDigest(member, fmt.Sprint(prunedHeight)), types.NewIDDigest(member, fmt.Sprint(prunedHeight+1))})
+	positions, coverage, err := n.index.FindOutcomes(t.Context(), []types.IDDigest{types.NewIDDigest(member, fmt.Sprint(prunedHeight)), types.NewIDDigest(member, fmt.Sprint(prunedHeight+1))})
 	if err != nil || coverage.PrunedHeight != prunedHeight || positions[0] != history.NewPrunedPosition(prunedHeight) || positions[1].Height != prunedHeight+1 {
 		t.Fatalf("FindOutcomes returned %v, %+v and %v, expected a pruned outcome at height %d and a readable one above", positions, coverage, err, prunedHeight)
 	}
-	receipt := testnet.Must(n.index.ReadReceipts(positions[1:]))[0]
+	receipt := testnet.Must(n.index.ReadReceipts(t.Context(), positions[1:]))[0]
 	receipt.Eras = []types.EraProof{*testnet.Must(n.blocks.ReadEraProof(0))}
 	if err := verify.NewWithScheme(n.Genesis, n.Scheme).VerifyReceipt(receipt); err != nil {
 		t.Fatal(err)

@@ -122,7 +122,7 @@ func (in *Ingress) checkHistory(ctx context.Context, submissions group) (apitype
 	if err != nil {
 		return result.at, err
 	}
-	outcomes, err := in.readOutcomes(&result)
+	outcomes, err := in.readOutcomes(ctx, &result)
 	if err != nil {
 		return result.at, err
 	}

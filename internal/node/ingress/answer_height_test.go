@@ -1,6 +1,7 @@
 package ingress_test
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,9 +21,9 @@ type hookedHistory struct {
 	afterSearch func()
 }
 
-func (h hookedHistory) FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+func (h hookedHistory) FindOutcomes(ctx context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
 	defer h.afterSearch()
-	return h.History.FindOutcomes(ids)
+	return h.History.FindOutcomes(ctx, ids)
 }
 
 func newHookedFixture(t *testing.T, afterSearch func()) *fixture {

@@ -31,7 +31,7 @@ func (hungArchive) MatchArchivedIDs(ids []types.IDDigest) []int {
 	return nil
 }
 
-func (h hungArchive) FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+func (h hungArchive) FindOutcomes(_ context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
 	if slices.Contains(ids, archivedID) {
 		<-h.release
 	}

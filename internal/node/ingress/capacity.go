@@ -1,6 +1,9 @@
 package ingress
 
-import "slices"
+import (
+	"context"
+	"slices"
+)
 
 // maxExcessQueuedBytes may wait for admission beyond what the quota has left.
 const maxExcessQueuedBytes = 256 << 10
@@ -55,7 +58,7 @@ func (in *Ingress) refuseOverQuota(submissions group) {
 	for _, index := range slices.Backward(in.config.History.MatchArchivedIDs(digests)) {
 		transactions, digests = slices.Delete(transactions, index, index+1), slices.Delete(digests, index, index+1)
 	}
-	positions, _, err := in.config.History.FindOutcomes(digests)
+	positions, _, err := in.config.History.FindOutcomes(context.Background(), digests)
 	if err != nil {
 		return // The ID check repeats the read, and reports its error.
 	}

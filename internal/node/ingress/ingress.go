@@ -52,11 +52,11 @@ type History interface {
 	WaitForHeight(ctx context.Context, height uint64) error
 	ReadIDPage(request history.IDPageRequest) ([]byte, error)
 	ImportIDPage(fetchPage func(history.IDPageRequest) ([]byte, error)) (hasProgress bool, err error)
-	FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error)
+	FindOutcomes(ctx context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error)
 	MatchArchivedIDs(ids []types.IDDigest) (indexes []int)
 	FindOutcomesWithArchive(ctx context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error)
-	ReadOutcomes(positions []history.Position) ([]history.Outcome, error)
-	ReadReceipts(positions []history.Position) ([]*types.Receipt, error)
+	ReadOutcomes(ctx context.Context, positions []history.Position) ([]history.Outcome, error)
+	ReadReceipts(ctx context.Context, positions []history.Position) ([]*types.Receipt, error)
 }
 
 // Store is the part of prover.Prover that ingress reads.

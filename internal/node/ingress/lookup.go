@@ -12,11 +12,11 @@ import (
 )
 
 // readOutcomes returns the first outcomes that can be proven, keyed by the index of their ID.
-func (in *Ingress) readOutcomes(result *searchResult) (map[int]*history.Outcome, error) {
+func (in *Ingress) readOutcomes(ctx context.Context, result *searchResult) (map[int]*history.Outcome, error) {
 	if len(result.positions)+len(result.peerReceipts) == 0 {
 		return nil, nil
 	}
-	local, err := in.config.History.ReadOutcomes(result.positions)
+	local, err := in.config.History.ReadOutcomes(ctx, result.positions)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +61,7 @@ func (in *Ingress) Lookup(ctx context.Context, query *apitypes.LookupRequest) ([
 		index := slices.Min(slices.Collect(maps.Keys(result.prunedHeights)))
 		return nil, newPrunedProblem(query.IDs[index], result.prunedHeights[index])
 	}
-	local, err := in.config.History.ReadReceipts(result.positions)
+	local, err := in.config.History.ReadReceipts(ctx, result.positions)
 	if err != nil {
 		return nil, err
 	}

@@ -105,7 +105,7 @@ func (in *Ingress) ServeLookup(request []byte) []byte {
 			break
 		}
 	}
-	receipts, err := in.config.History.ReadReceipts(found[:min(len(found), maxReceiptsPerReply)])
+	receipts, err := in.config.History.ReadReceipts(ctx, found[:min(len(found), maxReceiptsPerReply)])
 	if err != nil {
 		return nil
 	}

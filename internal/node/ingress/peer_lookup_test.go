@@ -26,17 +26,17 @@ type incompleteHistory struct{ ingress.History }
 func wrapIncomplete(complete ingress.History) ingress.History { return incompleteHistory{complete} }
 
 func (h incompleteHistory) PeekCoverage() history.Coverage {
-	_, coverage, _ := h.FindOutcomes(nil)
+	_, coverage, _ := h.FindOutcomes(context.Background(), nil)
 	return coverage
 }
 
-func (h incompleteHistory) FindOutcomesWithArchive(_ context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
-	return h.FindOutcomes(ids)
+func (h incompleteHistory) FindOutcomesWithArchive(ctx context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+	return h.FindOutcomes(ctx, ids)
 }
 
 // FindOutcomes reports the missing blocks as pruned, like a node that pruned them with their IDs.
-func (h incompleteHistory) FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
-	positions, coverage, err := h.History.FindOutcomes(ids)
+func (h incompleteHistory) FindOutcomes(ctx context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+	positions, coverage, err := h.History.FindOutcomes(ctx, ids)
 	for index := range positions {
 		if positions[index].Height < firstIndexedHeight {
 			positions[index] = history.Position{}
@@ -180,8 +180,8 @@ type prunedHistory struct {
 	isDamaged bool
 }
 
-func (h prunedHistory) FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
-	positions, coverage, err := h.History.FindOutcomes(ids)
+func (h prunedHistory) FindOutcomes(ctx context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+	positions, coverage, err := h.History.FindOutcomes(ctx, ids)
 	for index, position := range positions {
 		if position.HasOutcome() && position.Height < firstIndexedHeight {
 			positions[index] = history.NewPrunedPosition(position.Height)
@@ -193,8 +193,8 @@ func (h prunedHistory) FindOutcomes(ids []types.IDDigest) ([]history.Position, h
 	return positions, coverage, err
 }
 
-func (h prunedHistory) FindOutcomesWithArchive(_ context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
-	return h.FindOutcomes(ids)
+func (h prunedHistory) FindOutcomesWithArchive(ctx context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+	return h.FindOutcomes(ctx, ids)
 }
 
 func TestPrunedIDIsNeitherAdmittedNorExpiredNorUnknown(t *testing.T) {
@@ -261,8 +261,8 @@ func FuzzPeerLookup(f *testing.F) {
 // repeatedHistory has a second outcome of every ID in its newest block.
 type repeatedHistory struct{ ingress.History }
 
-func (h repeatedHistory) FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
-	_, coverage, err := wrapIncomplete(h.History).FindOutcomes(ids)
+func (h repeatedHistory) FindOutcomes(ctx context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+	_, coverage, err := wrapIncomplete(h.History).FindOutcomes(ctx, ids)
 	return slices.Repeat([]history.Position{{Height: coverage.Height}}, len(ids)), coverage, err
 }
 
@@ -283,9 +283,9 @@ type countingHistory struct {
 	outcomeCount *atomic.Int64
 }
 
-func (h countingHistory) FindOutcomesWithArchive(_ context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+func (h countingHistory) FindOutcomesWithArchive(ctx context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
 	h.outcomeCount.Add(int64(len(ids)))
-	return h.FindOutcomes(ids)
+	return h.FindOutcomes(ctx, ids)
 }
 
 func TestPeerLookupStopsReadingOnceItsReplyIsFull(t *testing.T) {

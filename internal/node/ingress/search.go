@@ -41,7 +41,7 @@ func newPrunedProblem(id string, height uint64) *apitypes.Problem {
 // searchHistory fails unless it knows the answer for every height. It asks the archive
 // or peers for each ID for which isCovered says that the disk is not enough.
 func (in *Ingress) searchHistory(ctx context.Context, digests []types.IDDigest, isCovered func(history.Coverage, int) bool) (result searchResult, _ error) {
-	positions, coverage, err := in.config.History.FindOutcomes(digests)
+	positions, coverage, err := in.config.History.FindOutcomes(ctx, digests)
 	if err != nil {
 		return result, err
 	}

@@ -18,8 +18,8 @@ type slowArchiveHistory struct {
 	searchDuration time.Duration
 }
 
-func (h slowArchiveHistory) FindOutcomes(ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
-	positions, coverage, err := h.incompleteHistory.FindOutcomes(ids)
+func (h slowArchiveHistory) FindOutcomes(ctx context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+	positions, coverage, err := h.incompleteHistory.FindOutcomes(ctx, ids)
 	coverage.IsRestArchived = true
 	return positions, coverage, err
 }

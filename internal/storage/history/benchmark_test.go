@@ -115,7 +115,7 @@ func measureMiss(b *testing.B, x *Index, idsPerCall int) (nanoseconds float64) {
 	runtime.GC()
 	start := getProcessCPUTime(b)
 	for chunk := range slices.Chunk(ids, idsPerCall) {
-		if positions, coverage, err := x.FindOutcomes(chunk); err != nil || !coverage.IsComplete() || slices.MaxFunc(positions, Position.Compare).Height != 0 {
+		if positions, coverage, err := x.FindOutcomes(b.Context(), chunk); err != nil || !coverage.IsComplete() || slices.MaxFunc(positions, Position.Compare).Height != 0 {
 			b.Fatalf("new IDs have positions %v, coverage %+v and error %v", positions, coverage, err)
 		}
 	}

@@ -31,7 +31,7 @@ func TestVersion3IndexKeepsItsIDsWithoutReadingABlock(t *testing.T) {
 	}
 	for range 2 {
 		x := testnet.Must(Open(vfs.Default, directory, genesis, source, testLedger, Options{}))
-		positions, coverage, err := x.FindOutcomes(ids)
+		positions, coverage, err := x.FindOutcomes(t.Context(), ids)
 		waitUntilIdle(t, x)
 		if err = errors.Join(err, x.Close()); err != nil || coverage.MissingIDHeight != 0 || !slices.Equal(positions, expected) {
 			t.Fatalf("positions are %v with coverage %+v and error %v, expected %v", positions, coverage, err, expected)

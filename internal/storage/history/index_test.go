@@ -62,7 +62,7 @@ func TestReadsDuringFlushesAndMerges(t *testing.T) {
 	var publisher sync.WaitGroup
 	for height := uint64(4); height <= 80; height += 4 {
 		publisher.Go(func() { source.publishThrough(x, height) })
-		positions, coverage, err := x.FindOutcomes(expected.ids)
+		positions, coverage, err := x.FindOutcomes(t.Context(), expected.ids)
 		publisher.Wait()
 		if err != nil || !coverage.IsComplete() || coverage.Height < height-4 {
 			t.Fatalf("coverage is %+v with error %v, expected complete through at least %d", coverage, err, height-4)
@@ -120,7 +120,7 @@ func TestDamagedBlockIsUnavailableNotUnknown(t *testing.T) {
 	source := buildIndexFiles(t, fs, 20)
 	x := openIndex(t, fs, source, Options{})
 	source.update(func() { source.missing = interval.New(5, 5) })
-	_, _, err := x.FindOutcomes(source.chain[4].Result.IDs)
+	_, _, err := x.FindOutcomes(t.Context(), source.chain[4].Result.IDs)
 	requireError(t, err, ErrUnavailable)
 	source.update(func() { source.missing = interval.Range{} })
 	buildModel(source.chain).checkContent(t, x)
@@ -135,7 +135,7 @@ func TestHashCollisionIsNotAnOutcome(t *testing.T) {
 		source.chain[0].Result.IDs[index] = colliding
 	}
 	source.publishThrough(x, 1)
-	if positions, _, err := x.FindOutcomes([]types.IDDigest{colliding}); err != nil || positions[0] != (Position{}) {
+	if positions, _, err := x.FindOutcomes(t.Context(), []types.IDDigest{colliding}); err != nil || positions[0] != (Position{}) {
 		t.Fatalf("positions are %v with error %v, expected no outcome", positions, err)
 	}
 }
@@ -152,7 +152,7 @@ func TestPositionsWithoutOutcomes(t *testing.T) {
 		}
 	}
 	for _, position := range positions {
-		_, err := x.ReadReceipts([]Position{position})
+		_, err := x.ReadReceipts(t.Context(), []Position{position})
 		requireError(t, err, ErrNotFound)
 	}
 	_, err := x.ComputeBalance(testAccounts[0], Position{Height: math.MaxUint64}, Balance{Height: 5})
@@ -177,7 +177,7 @@ func TestWaitForHeight(t *testing.T) {
 	requireError(t, x.WaitForHeight(canceled, 3), context.Canceled)
 	requireNoError(t, x.Close())
 	requireError(t, <-results, ErrUnavailable)
-	if _, coverage, _ := x.FindOutcomes(source.chain[0].Result.IDs); coverage.IsComplete() {
+	if _, coverage, _ := x.FindOutcomes(t.Context(), source.chain[0].Result.IDs); coverage.IsComplete() {
 		t.Fatalf("coverage is %+v after Close, expected incomplete", coverage)
 	}
 }

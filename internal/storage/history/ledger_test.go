@@ -50,10 +50,10 @@ func TestRebuiltIndexAgreesWithLedger(t *testing.T) {
 			}
 		}
 	}
-	positions, _, err := x.FindOutcomes(ids)
+	positions, _, err := x.FindOutcomes(t.Context(), ids)
 	requireNoError(t, err)
 	verifier := verify.New(chain.Genesis)
-	for _, receipt := range testnet.Must(x.ReadReceipts(positions)) {
+	for _, receipt := range testnet.Must(x.ReadReceipts(t.Context(), positions)) {
 		receipt.Eras = chain.Eras[:receipt.Finality.Header.Era()]
 		requireNoError(t, verifier.VerifyReceipt(receipt))
 	}

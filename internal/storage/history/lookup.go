@@ -43,10 +43,10 @@ type candidate struct {
 // FindOutcomes returns the item position of each ID's first outcome among the IDs on
 // the local disk, or the zero Position. Only if coverage.HasLocalIDs holds for an ID's
 // member is that the answer for all heights through coverage.Height.
-func (x *Index) FindOutcomes(ids []types.IDDigest) (positions []Position, coverage Coverage, err error) {
+func (x *Index) FindOutcomes(ctx context.Context, ids []types.IDDigest) (positions []Position, coverage Coverage, err error) {
 	candidates, coverage, _, err := x.findLocalCandidates(ids)
 	if err == nil {
-		positions, err = x.verifyCandidates(ids, candidates)
+		positions, err = x.verifyCandidates(ctx, ids, candidates)
 	}
 	return positions, coverage, err
 }
@@ -60,7 +60,7 @@ func (x *Index) FindOutcomesWithArchive(ctx context.Context, ids []types.IDDiges
 	}
 	archivedCandidates, err := x.findArchivedCandidates(ctx, archived, ids)
 	if err == nil {
-		positions, err = x.verifyCandidates(ids, append(candidates, archivedCandidates...))
+		positions, err = x.verifyCandidates(ctx, ids, append(candidates, archivedCandidates...))
 	}
 	return positions, coverage, err
 }
@@ -182,7 +182,7 @@ func (x *Index) searchArchivedSegment(ctx context.Context, segment *run, keys []
 // verifyCandidates compares the candidates with the items in the blocks, so that
 // neither a hash collision nor a stale record gives a wrong outcome. A candidate in a
 // block that is pruned, or has only its IDs, counts as a use of the ID.
-func (x *Index) verifyCandidates(ids []types.IDDigest, candidates []candidate) ([]Position, error) {
+func (x *Index) verifyCandidates(ctx context.Context, ids []types.IDDigest, candidates []candidate) ([]Position, error) {
 	positions, reader := make([]Position, len(ids)), blockReader{index: x}
 	if inherited := x.options.InheritedIDs; inherited != nil {
 		indexes, err := inherited.FindUsed(ids)
@@ -197,6 +197,9 @@ func (x *Index) verifyCandidates(ids []types.IDDigest, candidates []candidate) (
 	for _, next := range candidates {
 		if positions[next.idIndex].HasOutcome() {
 			continue
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, wrapLookupError(err)
 		}
 		item, err := reader.readItem(next.position)
 		switch {

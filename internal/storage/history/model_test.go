@@ -68,7 +68,7 @@ func requireEntries(t *testing.T, scan iter.Seq2[types.Entry, error], expected [
 func (m *model) checkContent(t *testing.T, x *Index) {
 	t.Helper()
 	waitUntil(t, "the index is complete", func() bool { return x.Coverage().IsComplete() })
-	positions, coverage, err := x.FindOutcomes(m.ids)
+	positions, coverage, err := x.FindOutcomes(t.Context(), m.ids)
 	requireNoError(t, err)
 	if (interval.New(coverage.FirstHeight, coverage.Height)) != m.heights {
 		t.Fatalf("coverage is %+v, expected heights %v", coverage, m.heights)
@@ -184,7 +184,7 @@ func checkReceipts(t *testing.T, x *Index, finalized *ledger.Finalized) {
 	}
 	slices.Reverse(positions)
 	slices.Reverse(expected)
-	if receipts, err := x.ReadReceipts(positions); err != nil || !reflect.DeepEqual(receipts, expected) {
+	if receipts, err := x.ReadReceipts(t.Context(), positions); err != nil || !reflect.DeepEqual(receipts, expected) {
 		t.Fatalf("receipts of block %d differ from those of its full outcome tree (error %v)", header.Height, err)
 	}
 }

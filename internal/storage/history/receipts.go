@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 
@@ -23,7 +24,7 @@ type Outcome struct {
 
 // ReadOutcomes returns the outcomes at item positions that FindOutcomes gave.
 // Outcomes of one block share their Finality pointer.
-func (x *Index) ReadOutcomes(positions []Position) ([]Outcome, error) {
+func (x *Index) ReadOutcomes(ctx context.Context, positions []Position) ([]Outcome, error) {
 	order := make([]int, len(positions))
 	for index := range order {
 		order[index] = index
@@ -31,7 +32,10 @@ func (x *Index) ReadOutcomes(positions []Position) ([]Outcome, error) {
 	slices.SortFunc(order, func(a, b int) int { return positions[a].Compare(positions[b]) })
 	outcomes, reader := make([]Outcome, len(positions)), outcomeReader{blockReader: blockReader{index: x}}
 	for _, index := range order {
-		var err error
+		err := ctx.Err()
+		if err != nil {
+			return nil, err
+		}
 		if outcomes[index], err = reader.readOutcome(positions[index]); err != nil {
 			return nil, err
 		}
@@ -40,8 +44,8 @@ func (x *Index) ReadOutcomes(positions []Position) ([]Outcome, error) {
 }
 
 // ReadReceipts is ReadOutcomes in the form of receipts, with Finality but no Eras.
-func (x *Index) ReadReceipts(positions []Position) ([]*types.Receipt, error) {
-	outcomes, err := x.ReadOutcomes(positions)
+func (x *Index) ReadReceipts(ctx context.Context, positions []Position) ([]*types.Receipt, error) {
+	outcomes, err := x.ReadOutcomes(ctx, positions)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,8 @@ package history
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"runtime"
 	"testing"
 	"weak"
@@ -25,18 +27,22 @@ func (s *trackedStore) ReadBatch(height uint64, index int) ([]byte, error) {
 	return batch, err
 }
 
-func TestOutcomesRetainNoBatch(t *testing.T) {
-	fs := vfs.NewMem()
-	source := &trackedStore{fakeStore: buildIndexFiles(t, fs, 8)}
+func (s *trackedStore) listPositions() []Position {
 	var positions []Position
-	for _, finalized := range source.chain {
+	for _, finalized := range s.chain {
 		for item := range finalized.Block.Items() {
 			if item.Outcome != types.OutcomeDuplicate {
 				positions = append(positions, Position{finalized.Block.Header.Height, uint32(item.Index)})
 			}
 		}
 	}
-	outcomes, err := openIndex(t, fs, source, Options{}).ReadOutcomes(positions)
+	return positions
+}
+
+func TestOutcomesRetainNoBatch(t *testing.T) {
+	fs := vfs.NewMem()
+	source := &trackedStore{fakeStore: buildIndexFiles(t, fs, 8)}
+	outcomes, err := openIndex(t, fs, source, Options{}).ReadOutcomes(t.Context(), source.listPositions())
 	if requireNoError(t, err); len(source.batches) == 0 {
 		t.Fatal("ReadOutcomes has read no batch from the store")
 	}
@@ -47,4 +53,18 @@ func TestOutcomesRetainNoBatch(t *testing.T) {
 		}
 	}
 	runtime.KeepAlive(outcomes)
+}
+
+func TestAbandonedLookupReadsNoBatch(t *testing.T) {
+	fs := vfs.NewMem()
+	source := &trackedStore{fakeStore: buildIndexFiles(t, fs, 8)}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	x := openIndex(t, fs, source, Options{})
+	if _, _, err := x.FindOutcomes(ctx, source.chain[4].Result.IDs); !errors.Is(err, context.Canceled) {
+		t.Errorf("FindOutcomes returned %v, expected %v", err, context.Canceled)
+	}
+	if _, err := x.ReadOutcomes(ctx, source.listPositions()); !errors.Is(err, context.Canceled) || len(source.batches) > 0 {
+		t.Errorf("error is %v after %d batches, expected %v after none", err, len(source.batches), context.Canceled)
+	}
 }

@@ -24,7 +24,7 @@ import (
 func (m *model) checkRepair(t *testing.T, x *Index) {
 	t.Helper()
 	waitUntil(t, "the index is repaired", func() bool {
-		positions, coverage, err := x.FindOutcomes(m.ids)
+		positions, coverage, err := x.FindOutcomes(t.Context(), m.ids)
 		if err == nil {
 			m.checkPositions(t, positions, coverage)
 		}

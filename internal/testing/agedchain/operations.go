@@ -1,6 +1,7 @@
 package agedchain
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -33,7 +34,7 @@ func (s *subject) getTipTime() time.Time { return s.home.Genesis.SlotEnd(s.block
 func (s *subject) prepareNewID() (sample, error) {
 	ids := []types.IDDigest{types.NewIDDigest(types.TreasuryMember, fmt.Sprint(s.random.Uint64()))}
 	return sample{run: func() error {
-		positions, coverage, err := s.index.FindOutcomes(ids)
+		positions, coverage, err := s.index.FindOutcomes(context.Background(), ids)
 		if err == nil && (positions[0].HasOutcome() || coverage.MissingIDHeight > 0) {
 			err = fmt.Errorf("a new ID has position %v and coverage %+v", positions[0], coverage)
 		}
@@ -52,11 +53,11 @@ func (s *subject) prepareReceipt() (sample, error) {
 	}
 	item := items[s.random.IntN(len(items))]
 	return sample{run: func() error {
-		positions, _, err := s.index.FindOutcomes([]types.IDDigest{item.Digest()})
+		positions, _, err := s.index.FindOutcomes(context.Background(), []types.IDDigest{item.Digest()})
 		if err != nil {
 			return err
 		}
-		receipts, err := s.index.ReadReceipts(positions)
+		receipts, err := s.index.ReadReceipts(context.Background(), positions)
 		if err == nil && receipts[0].ID != string(item.ID) {
 			err = fmt.Errorf("receipt has ID %q, expected %q", receipts[0].ID, item.ID)
 		}
