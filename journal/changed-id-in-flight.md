@@ -19,5 +19,6 @@ receipt. Of two runs that see each other, the later withdraws its list. The list
 | Exclusion keys in a transaction, which execution remembers like IDs | The complete fix. It needs a new transaction format, and changes to the ID index and to snapshots. |
 
 **Cost.** One synced file per such run. After a killed run, a changed file whose original was never sent waits up to 7 minutes. The same file does not wait.
+In three alternating runs on a growing ledger and a crowded machine, 50,000 numeric rows took 10.0, 11.9 and 13.7 s, against 6.8, 10.7 and 13.7 s.
 
 **Tests.** Those of `pay_in_flight_test.go`. `TestRewrittenIDInARunOnAnotherMachinePaysNothingAgain` shows what is open.
