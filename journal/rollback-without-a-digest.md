@@ -8,7 +8,7 @@ was restarted, and accepted the confirmation. It did not count as intact by itse
 **Cause.** Only a mismatching digest and damaged watermarks left the marker.
 
 **Fix.** Lost blocks leave it too. A later checkpoint alone proves nothing, since an operator can give one to an intact node. So the node stores the height of each checkpoint
-that it writes itself, in `trust/checkpoint.json.own-height`, and a tip below that leaves the marker.
+that it writes itself, in `trust/checkpoint.json.own-height`, and a tip below that leaves the marker. A review found that a `trust/` copied from another node then looked like a rollback, so the file also has the transport key.
 
 **Cost.** Two fsyncs per checkpoint. A node whose last blocks were damaged cannot be confirmed until it has been `active`.
 

@@ -186,7 +186,7 @@ var syncKinds = []wire.Kind{
 }
 
 func (r *Replica) openTrust() (err error) {
-	r.Trust, err = trust.Open(r.Context, r.config.Checkpoint, r.Chain, r.Store)
+	r.Trust, err = trust.Open(r.Context, r.config.Checkpoint, r.Chain, r.Store, r.config.TransportKey.PublicKey())
 	return err
 }
 

@@ -7,7 +7,7 @@ import (
 	"marlowe.example/marrow/internal/storage/recordlog"
 )
 
-// ownHeightSuffix names the file with the genesis hash and the height of the last checkpoint that the node
+// ownHeightSuffix names the file with Keeper.ownHeightPrefix and the height of the last checkpoint that the node
 // itself has written. The checkpoint alone shows no rollback, since an operator can give a later one to an intact node.
 const ownHeightSuffix = ".own-height"
 
@@ -15,7 +15,7 @@ var ownHeightFormat = recordlog.Format{Name: "own-checkpoint-height", Version: 1
 
 // writeOwnHeight takes the height of a published block, whose finality the chain has fsynced.
 func (k *Keeper) writeOwnHeight(height uint64) error {
-	payload := binary.BigEndian.AppendUint64(bytes.Clone(k.ctx.GenesisHash[:]), height)
+	payload := binary.BigEndian.AppendUint64(bytes.Clone(k.ownHeightPrefix), height)
 	return recordlog.WriteFile(k.file.FS, k.file.Path+ownHeightSuffix, ownHeightFormat, payload)
 }
 
@@ -25,8 +25,8 @@ func (k *Keeper) ReadOwnHeight() uint64 {
 		return 0
 	}
 	payload, err := recordlog.ReadFile(k.file.FS, k.file.Path+ownHeightSuffix, ownHeightFormat)
-	height, hasGenesisHash := bytes.CutPrefix(payload, k.ctx.GenesisHash[:])
-	if err != nil || !hasGenesisHash || len(height) != binary.Size(uint64(0)) {
+	height, hasPrefix := bytes.CutPrefix(payload, k.ownHeightPrefix)
+	if err != nil || !hasPrefix || len(height) != binary.Size(uint64(0)) {
 		return 0
 	}
 	return binary.BigEndian.Uint64(height)

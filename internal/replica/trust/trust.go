@@ -40,6 +40,8 @@ type Keeper struct {
 	chain   Chain
 	headers Headers
 	file    checkpointfile.File
+	// ownHeightPrefix is the genesis hash and the transport key, so that a copy of another node's files shows no rollback.
+	ownHeightPrefix []byte
 	// stored is the content of file, or nil.
 	stored *Checkpoint
 	// isUnconfirmed says that the node has not yet compared stored with its own block.
@@ -52,8 +54,8 @@ type Keeper struct {
 
 // Open loads the checkpoint in file, if any, and keeps it current. If file.FS is nil,
 // the node has no checkpoint.
-func Open(ctx *loop.Context, file checkpointfile.File, chain Chain, headers Headers) (*Keeper, error) {
-	k := &Keeper{ctx: ctx, chain: chain, headers: headers, file: file}
+func Open(ctx *loop.Context, file checkpointfile.File, chain Chain, headers Headers, transportKey types.PublicKey) (*Keeper, error) {
+	k := &Keeper{ctx: ctx, chain: chain, headers: headers, file: file, ownHeightPrefix: slices.Concat(ctx.GenesisHash[:], transportKey[:])}
 	if file.FS == nil {
 		return k, nil
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/replica"
-	"marlowe.example/marrow/internal/storage/checkpointfile"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
@@ -60,8 +59,7 @@ func TestCheckpointOfAnotherNodeIsNoRollback(t *testing.T) {
 	intact.CutPower()
 	s.waitForEraEndingProposal(1)
 	s.WaitForBlocks(5, s.ListOthers(intact)...)
-	checkpoint := testnet.Must(checkpointfile.File{FS: s.Hosts[0].home, Path: checkpointPath}.Read(s.Genesis))
-	testnet.Must(0, checkpointfile.File{FS: intact.home, Path: checkpointPath}.Write(checkpoint))
+	intact.home = cloneSynced(s.Hosts[0].home)
 	s.Hosts[3].CutPower()
 	for range 2 {
 		rebootHosts(s.Hosts[:3])

@@ -172,7 +172,11 @@ func (p *process) recordNextSet() {
 			continue
 		}
 		if _, result := p.replica.Chain.FindUnfinalized(proposal.Header.Hash()); result != nil && p.cluster.BuildProof(proposal, StepPermitJ) != nil {
-			p.nextSet, p.nextSetAt = result.Registry.Set, p.cluster.liveness.clock
+			// Rule 12 exempts a key that leaves, and current state except in the first query of a third of the stake.
+			set := result.Registry.Set
+			if own := set.Find(p.host.Node); own != nil && (!p.isCurrent || (p.host.HasRole(peers.RoleSyncing) && set.ReachesThird(own.Stake))) {
+				p.nextSet, p.nextSetAt = set, p.cluster.liveness.clock
+			}
 			return
 		}
 	}
