@@ -135,12 +135,12 @@ func TestTwoHostsOfANewVoteKeyHaveNoCurrentState(t *testing.T) {
 	s.requireNoSignatureFor(20*Slot, pair...)
 }
 
-// Validator 3 is down, and its deposit leaves the others no quorum of the next era.
+// Validators 3 and 4 are down, and the withdrawal leaves the others no quorum of the next era.
 func TestRestartWithADigestNeedsNoRepliesOfTheNextEra(t *testing.T) {
-	s := startScript(t, Config{Stakes: []uint64{2000, 2400, 2400, 3200}})
+	s := startScript(t, Config{Stakes: []uint64{2000, 2400, 2400, 1600, 1600}})
 	s.Hosts[3].CutPower()
-	s.SubmitOperation(3, &types.Operation{Kind: types.OperationDeposit, Node: 3, Amount: 300})
-	s.WaitWithin(stepTimeout, "era-ending proposal", func() bool { return s.getLatestProposal().Header.EndsEra })
+	s.Hosts[4].CutPower()
+	s.proposeEraEnd(&types.Operation{Kind: types.OperationWithdraw, Amount: 500})
 	undo := s.DropFinalizingVotes()
 	s.RunFor(Slot)
 	s.restartAndRecover(s.Hosts[0])
