@@ -23,6 +23,8 @@ func newGoldenWorkspace(t *testing.T) *workspace {
 	w := newWorkspace(t)
 	golden.ExtractVersion1(t, w.directory)
 	w.environment = []string{"MARROW_GENESIS=network/genesis.json"}
+	// Each test continues the same genesis with other blocks, so it needs its own saved checkpoint.
+	w.environment = append(w.environment, "XDG_STATE_HOME="+w.resolvePath("state"))
 	return w
 }
 
