@@ -79,8 +79,13 @@ func writeSettledPayments(t *testing.T, path, homeDirectory string, firstHeight,
 			}
 		}
 	}
+	return writePayments(t, path, rows)
+}
+
+// writePayments returns the count of rows after the header.
+func writePayments(t *testing.T, path string, rows [][]string) int {
 	if len(rows) == 1 {
-		t.Fatalf("member0 has no transfer at heights %d to %d", firstHeight, lastHeight)
+		t.Fatalf("member0 has no transfer for %s", path)
 	}
 	var content bytes.Buffer
 	requireSuccess(t, csv.NewWriter(&content).WriteAll(rows), os.WriteFile(path, content.Bytes(), 0o600))
@@ -190,10 +195,23 @@ func checkPaymentFiles(t *testing.T, commonHeight uint64, keyFlag string) {
 	if !bytes.HasPrefix(testnet.Must(os.ReadFile("firm6/successor/later-transfers-other.csv")), listed) {
 		t.Error("the list of branch-a from the other branch does not start with that of firm4's home")
 	}
+	laterCount = removeConflicts(t, "later.csv")
 	runProgram(t, 0, "marrow pay later.csv"+keyFlag)
 	if count := bytes.Count(runProgram(t, 0, statement), []byte(",transfer,")); count < laterCount {
 		t.Errorf("the statement has %d transfers after the branch's file, expected at least %d", count, laterCount)
 	}
+}
+
+func readConflicts() []string {
+	return listTransfers(testnet.Must(os.ReadFile("firm4/successor/conflicting-transfers.csv")))
+}
+
+// removeConflicts returns the remaining row count of the payment file at path. The load can
+// give two transfers on different branches one payer, payee and amount, which uses up both IDs.
+func removeConflicts(t *testing.T, path string) int {
+	conflicts, rows := readConflicts(), testnet.Must(csv.NewReader(bytes.NewReader(testnet.Must(os.ReadFile(path)))).ReadAll())
+	rows = slices.DeleteFunc(rows, func(row []string) bool { return slices.Contains(conflicts, strings.Join(row, " ")+"\n") })
+	return writePayments(t, path, rows)
 }
 
 // listTransfers returns the ID, accounts and amount of each transfer in CSV content.
@@ -221,7 +239,7 @@ func checkRepayments(t *testing.T, memberCount int) {
 		actual = append(actual, slices.DeleteFunc(transfers, hasOtherPayer)...)
 		expected = append(expected, slices.DeleteFunc(slices.Clone(listed), hasOtherPayer)...)
 	}
-	conflicts := listTransfers(testnet.Must(os.ReadFile("firm4/successor/conflicting-transfers.csv")))
+	conflicts := readConflicts()
 	isConflict := func(transfer string) bool { return slices.Contains(conflicts, transfer) }
 	slices.Sort(expected)
 	slices.Sort(actual)
