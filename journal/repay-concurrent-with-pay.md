@@ -13,5 +13,5 @@ another reference. `tx submit` refuses the payment, since it cannot change a sig
 **Cost.** 15 bytes per such payment in `genesis-ids.bin`. On a successor, one more ID lookup per pacs.008 payment with two IDs. A genesis that commit 3c61a0d has
 exported has no markers, and they cannot be added without changing its hash: there, only the check of the settled entries applies.
 
-**Test.** `TestRepayConcurrentWithPayPaysNothingAgain` in `cmd/marrow` runs `pay` between the last check and the submission of `repay`. It replaces the expected failure
-of that name, which sent the `EndToEndId` through the Go client on a network without an export.
+**Test.** `TestRepayConcurrentWithPayPaysNothingAgain` in `cmd/marrow` runs `pay` between the last check and the submission of `repay`. The expected failure
+of that name in `internal/cli` shows the case that is still open: a genesis without markers.

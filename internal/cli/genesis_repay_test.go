@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -192,4 +194,22 @@ func TestRepaySkipsATransferThatWasRepeatedUnderANewID(t *testing.T) {
 			f.requirePaidAmount(110)
 		})
 	}
+}
+
+// The genesis has no markers, like one that commit 3c61a0d has exported, so 'marrow pay' sends the EndToEndId.
+func TestRepayConcurrentWithPayPaysNothingAgain(t *testing.T) {
+	const title = "`genesis repay` can repeat a payment that `pay` has in flight."
+	knownissue.ExpectFailure(t, title, "the paid amount is 10 minor units, expected 5", func(t *testing.T) {
+		discarded, paid := apitest.NewTransfer("fallback", 5), apitest.NewTransfer("RENT", 5)
+		discarded.Memo, paid.Memo = "#11111111#22222222", "#11111111#22222222"
+		f, runRepay := prepareRepayments(t, discarded)
+		f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+			if r.URL.Path == "/v1/transactions" {
+				testnet.Must(f.node.Client.Pay(t.Context(), f.network.MemberKeys[0], []types.Transfer{paid}, nil))
+			}
+			node.ServeHTTP(w, r)
+		})
+		t.Log(runRepay())
+		f.requirePaidAmount(5)
+	})
 }
