@@ -8,14 +8,15 @@
 
 **Fix.** Nodes keep every ID, so `pay` looks up the usual forms of each ID when the search has a gap. It refuses an ID with a question mark or a rounded time, whose originals are too many.
 It refuses a payment under its `UETR` or `TxId` if entries since its requested date are missing. On a successor it looks up the marker of the `TxId`.
-If every searched ID has only digits, half the timeout without a page counts as a gap too.
+
+**Reverted.** For IDs with only digits, half the timeout without a page counted as a gap too. A review found that a slow node then made `pay` use the weaker check, and pay.
+A timeout does not show that entries are pruned, so the run exits with 3.
 
 **Still open.** No list of forms is complete: a number that lost its digits after the 15th is missed, and refusing all that end in zeros would refuse every tenth 16-digit ID.
 An export with a new `UETR` and a new date shares nothing with a pruned ID. One dated over 27 days later cannot be told from a monthly order that reuses its references.
-IDs other than integers still wait for a failed archive, because their forms are less predictable.
+Every searched ID, also `1001`, still waits for a failed archive.
 
 **Cost.** In a gap, about 20 more lookups per integer and 300 to 1,000 per date. A pruned form is refused whatever its payee and amount were.
-While the archive fails, an integer is checked only as on a pruning node, after 30 s.
 
 **Tests.** Those of `pay_gaps_test.go`, `TestChangedFilesPayNoPrunedRowAgain`, `TestSuccessorPaysNoChangedIDOfItsPredecessorAgain`.
-`TestSearchPaysNothingWhileABackfillIsStalled` now has a date as its ID.
+`TestSearchPaysNothingWhileABackfillIsStalled` and `TestNumericIDIsNotPaidWhileTheArchiveFails` fail with the reverted fallback.

@@ -56,24 +56,19 @@ func TestNewExportWithADateInPrunedHistoryPaysNothingAgain(t *testing.T) {
 	f.requirePaidAmount(900_00)
 }
 
-func TestNumericIDIsPaidWhileTheArchiveFails(t *testing.T) {
+func TestNumericIDIsNotPaidWhileTheArchiveFails(t *testing.T) {
 	for name, isHung := range map[string]bool{"unreachable": false, "hung": true} {
-		for id, expected := range map[string]struct {
-			exitCode int
-			amount   uint64
-		}{"1001": {ExitSuccess, 2 * 900_00}, "270": {ExitFailure, 900_00}} {
-			t.Run(name+" "+id, func(t *testing.T) {
-				f, flags := newPayingFixture(t, apitest.NewTransfer("27E0001", 900_00))
-				f.failRequests("/v1/entries", func(r *http.Request) *client.Problem {
-					if isHung {
-						<-r.Context().Done()
-					}
-					return client.NewProblem(client.CodeHistoryIncomplete, "read block 1: the archive is unreachable")
-				})
-				f.runCommand(expected.exitCode, "pay "+f.writeFile(formatRow(id, ""))+flags+" --timeout 6s")
-				f.requirePaidAmount(expected.amount)
+		t.Run(name, func(t *testing.T) {
+			f, flags := newPayingFixture(t)
+			f.failRequests("/v1/entries", func(r *http.Request) *client.Problem {
+				if isHung {
+					<-r.Context().Done()
+				}
+				return client.NewProblem(client.CodeHistoryIncomplete, "read block 1: the archive is unreachable")
 			})
-		}
+			f.runCommand(ExitUnknownOutcome, "pay "+f.writeFile(formatRow("1001", ""))+flags+" --timeout 2s")
+			f.requirePaidAmount(0)
+		})
 	}
 }
 

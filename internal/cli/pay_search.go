@@ -101,7 +101,7 @@ func (s *entrySearch) matchPages(ctx context.Context, query client.EntryQuery) (
 
 // matchPage returns an empty nextCursor if no older entry can match.
 func (s *entrySearch) matchPage(ctx context.Context, query client.EntryQuery) (nextCursor string, err error) {
-	page, err := s.readPage(ctx, query)
+	page, err := s.waitForPage(ctx, query)
 	if errors.Is(err, errHistoryGap) {
 		s.gap.CompareAndSwap(nil, &query)
 		return "", nil
@@ -129,23 +129,6 @@ func (s *entrySearch) matchPage(ctx context.Context, query client.EntryQuery) (n
 		}
 	}
 	return page.NextCursor, nil
-}
-
-// readPage is waitForPage. If lookups can replace the search, it returns errHistoryGap after half the timeout without a page.
-func (s *entrySearch) readPage(ctx context.Context, query client.EntryQuery) (*client.EntryList, error) {
-	if s.search.NeedsEntries {
-		return s.waitForPage(ctx, query)
-	}
-	c := s.run.connection
-	c.resetTimeout()
-	pageContext, cancel := context.WithTimeoutCause(ctx, c.timeout/2, errHistoryGap)
-	defer cancel()
-	page, err := s.waitForPage(pageContext, query)
-	if err != nil && errors.Is(context.Cause(pageContext), errHistoryGap) {
-		c.resetTimeout()
-		return nil, errHistoryGap
-	}
-	return page, err
 }
 
 // mayBePruned reports whether the missing body that query needs is older than the minimum retention.

@@ -63,8 +63,8 @@ func TestSearchWaitsForABackfillThatOutlastsTheTimeout(t *testing.T) {
 func TestSearchPaysNothingWhileABackfillIsStalled(t *testing.T) {
 	f, flags := newPayingFixture(t)
 	f.withholdEntries(func() string { return "read block 1" })
-	if err := f.runPay(f.writeFile(formatRow("Jan-27", "")) + flags + " --text-ids --timeout 1s"); err == nil {
-		t.Error("error is nil, expected a timeout")
+	for _, id := range []string{"1001", "Jan-27"} {
+		f.runCommand(ExitUnknownOutcome, "pay "+f.writeFile(formatRow(id, ""))+flags+" --text-ids --timeout 1s")
 	}
 	f.requirePaidAmount(0)
 }

@@ -147,11 +147,6 @@ func (k *idKeys) addRoundedKey(sign, whole, fraction string) {
 	}
 }
 
-// mayBeRoundedInteger reports whether id has more digits than a spreadsheet keeps, and the excess ones are zeros.
-func mayBeRoundedInteger(id string) bool {
-	return len(strings.TrimLeft(id, "0")) > xlsx.Precision && len(strings.Trim(id, "0")) <= xlsx.Precision
-}
-
 // addDigitKey covers the notations that addNumberKeys and addDateKeys do not know, such as (123) for -123
 // or 100:30 for 100:30:00: a program has changed the symbols, and kept the numbers between them.
 func (k *idKeys) addDigitKey(text string) {

@@ -17,8 +17,6 @@ type RepeatSearch struct {
 	groups map[groupKey]*rowGroup
 	// StartTime is the block time before which no transfer can match. It is zero if any can.
 	StartTime time.Time
-	// NeedsEntries is set unless every searched ID is a sequence of digits, of which ListGapAliases has the other forms.
-	NeedsEntries bool
 }
 
 type groupKey struct {
@@ -55,7 +53,6 @@ func (f *File) NewRepeatSearch(indexes []int) *RepeatSearch {
 			}
 			startTime = f.getResendStart(index)
 		}
-		s.NeedsEntries = s.NeedsEntries || !isDigits(transfer.ID) || mayBeRoundedInteger(transfer.ID) || f.mayBeNewExport(index)
 		if len(s.groups) == 0 || startTime.Before(s.StartTime) {
 			s.StartTime = startTime
 		}
