@@ -155,3 +155,48 @@ func TestPaymentWhoseTxIDIsAnotherEndToEndIDIsPaidOnce(t *testing.T) {
 		})
 	}
 }
+
+// formatNumberedExport is formatNamedExport with an account number, whose digest covers the bank, as the debtor's account.
+func formatNumberedExport(payment testPayment) string {
+	return debtorAccountPattern.ReplaceAllString(formatNamedExport(payment), "<DbtrAcct><Id><Othr><Id>111</Id></Othr></Id></DbtrAcct>")
+}
+
+var debtorAccountPattern = regexp.MustCompile("<DbtrAcct>.*</DbtrAcct>")
+
+func removeDebtorAccount(message string) string {
+	return debtorAccountPattern.ReplaceAllString(message, "")
+}
+
+func TestNewExportWithOtherReferencesAndAccountFormsPaysNothingAgain(t *testing.T) {
+	for change, changeMessage := range map[string]func(string) string{
+		"omitted account": removeDebtorAccount, "BIC with branch code": strings.NewReplacer("AAAADEFF", "AAAADEFFXXX").Replace,
+	} {
+		for references, payments := range map[string][2]testPayment{
+			"TxId for UETR": {{uetrNumber: 1}, {transactionID: "tx-1"}}, "UETR for TxId": {{transactionID: "tx-1"}, {uetrNumber: 1}},
+			"only InstrId": {{uetrNumber: 1}, {}},
+		} {
+			for changedIndex := range payments {
+				t.Run(fmt.Sprintf("%s in export %d with %s", change, changedIndex, references), func(t *testing.T) {
+					exports := [2]string{formatNumberedExport(payments[0]), formatNumberedExport(payments[1])}
+					exports[changedIndex] = changeMessage(exports[changedIndex])
+					f, ownerFlags, paymentKeyFlags := newTwoKeyFixture(t)
+					f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(exports[0]))+ownerFlags)
+					f.requireRefusal(exports[1], ownerFlags, paymentKeyFlags)
+					f.requirePaidAmount(900_00)
+				})
+			}
+		}
+	}
+}
+
+func TestOwnerKeyRefusesANewExportWithAnotherReferenceDateAndAccountForm(t *testing.T) {
+	for _, endToEndID := range []string{"RENT", iso20022.NotProvided} {
+		t.Run(endToEndID, func(t *testing.T) {
+			f, flags := newPayingFixture(t)
+			f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(formatNumberedExport(testPayment{endToEndID: endToEndID, uetrNumber: 1, ageDays: 1})))+flags)
+			newExport := removeDebtorAccount(formatNumberedExport(testPayment{endToEndID: endToEndID, transactionID: "tx-1"}))
+			f.requireOutput(ExitFailure, "pay "+f.writeFile([]byte(newExport))+flags, "may repeat")
+			f.requirePaidAmount(900_00)
+		})
+	}
+}

@@ -27,6 +27,8 @@ const (
 	// aliasReleasedKey likewise passes an element of unpaidExport.releasedKeys, and aliasExportTime the result of GetExportTime.
 	aliasReleasedKey = "released_key"
 	aliasExportTime  = "export_time"
+	// aliasOmittedAccount is present if unpaidExport.isComparedBySubject is set.
+	aliasOmittedAccount = "omitted_account"
 )
 
 // Alias is another ID under which a row may have been paid.
@@ -60,6 +62,9 @@ func (f *File) ExportAliases() AliasesByID {
 			exported[transfer.ID] = append(exported[transfer.ID], Alias{f.getResendStart(index).UTC().Format(time.RFC3339), aliasResendStart})
 			exported[transfer.ID] = append(exported[transfer.ID], Alias{f.GetExportTime(index).Format(time.RFC3339), aliasExportTime})
 			export := f.newUnpaidExport(index)
+			if export.isComparedBySubject {
+				exported[transfer.ID] = append(exported[transfer.ID], Alias{transfer.ID, aliasOmittedAccount})
+			}
 			for _, key := range export.releasedKeys {
 				exported[transfer.ID] = append(exported[transfer.ID], Alias{key, aliasReleasedKey})
 			}
@@ -88,7 +93,7 @@ func (f *File) HasID(id string) bool { return f.rowNumberByID[id] > 0 }
 func (f *File) ListAliases(index int) []Alias {
 	ownID := f.Transfers[index].ID
 	aliases := slices.DeleteFunc(slices.Clone(f.importedAliases[ownID]), func(alias Alias) bool {
-		return slices.Contains([]string{aliasCloseOrder, aliasResendStart, aliasReleasedKey, aliasExportTime}, alias.Kind)
+		return slices.Contains([]string{aliasCloseOrder, aliasResendStart, aliasReleasedKey, aliasExportTime, aliasOmittedAccount}, alias.Kind)
 	})
 	addAliases := func(kind string, ids ...string) {
 		for _, id := range ids {

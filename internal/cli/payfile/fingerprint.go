@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"slices"
 	"strings"
+	"time"
 
 	"marlowe.example/marrow/client/details"
 	"marlowe.example/marrow/internal/cli/iso20022"
@@ -106,12 +107,17 @@ type unpaidExport struct {
 	uetr          string
 	hasEndToEndID bool
 	// closeOrders are the values of order, in hexadecimal, for the dates within maxDateShiftDays and for none.
+	// Without an EndToEndId, it also has those of Summary.ListAccountForms for the requested date.
 	// It is empty if the row has both a UETR and a TxId, one of which then shows whether a transfer is that payment.
 	closeOrders []string
 	// releasedKeys is the result of identity.listReleasedKeys.
 	releasedKeys []string
 	// transactionTag is the digest of the TxId in the tag of a row without an EndToEndId, or "".
 	transactionTag string
+	// isComparedBySubject is set if the row has closeOrders and no EndToEndId, and mayOmitPaidAccount is true.
+	isComparedBySubject bool
+	// exportTime is the result of File.GetExportTime.
+	exportTime time.Time
 
 	// The remaining fields are nil for a transfer that was signed offline.
 	identity *identity
@@ -133,6 +139,7 @@ func (f *File) newUnpaidExport(index int) *unpaidExport {
 		if e.fingerprint == nil {
 			return nil
 		}
+		e.isComparedBySubject, e.exportTime = len(f.listImported(index, aliasOmittedAccount)) > 0, f.GetExportTime(index)
 		if iso20022.IsUETR(transfer.ID) {
 			e.uetr = transfer.ID
 		}
@@ -146,11 +153,10 @@ func (f *File) newUnpaidExport(index int) *unpaidExport {
 	e := &unpaidExport{
 		fingerprint: i.computeFingerprint(own), uetr: i.references[indexUETR],
 		hasEndToEndID: i.references[indexEndToEndID] != "", releasedKeys: i.listReleasedKeys(own), identity: i, summary: own,
+		exportTime: f.GetExportTime(index),
 	}
 	if e.hasEndToEndID {
-		for _, accounts := range own.ListAccountForms() {
-			e.orderForms = append(e.orderForms, i.computeOrderDigest(accounts, i.formatRequestedDay()).String())
-		}
+		e.orderForms = i.listOrderForms(own)
 	} else if e.hasTransactionID() {
 		e.transactionTag = formatTag(i.references[indexTransactionID])
 	}
@@ -158,8 +164,18 @@ func (f *File) newUnpaidExport(index int) *unpaidExport {
 		for _, day := range append(i.listCloseDays(), "") {
 			e.closeOrders = append(e.closeOrders, i.computeOrderDigest(own.Accounts, day).String())
 		}
+		if !e.hasEndToEndID {
+			e.closeOrders, e.isComparedBySubject = append(e.closeOrders, i.listOrderForms(own)...), e.mayOmitPaidAccount()
+		}
 	}
 	return e
+}
+
+func (i *identity) listOrderForms(own *iso20022.Summary) (orders []string) {
+	for _, accounts := range own.ListAccountForms() {
+		orders = append(orders, i.computeOrderDigest(accounts, i.formatRequestedDay()).String())
+	}
+	return orders
 }
 
 func formatCloseOrderKey(order string, hasTransactionID bool) string {
@@ -194,16 +210,10 @@ func (e *unpaidExport) listSubjectKeys() (keys []string) {
 	if e.hasEndToEndID {
 		keys = append(keys, e.order.String())
 	}
-	for _, order := range e.closeOrders {
-		keys = append(keys, formatCloseOrderKey(order, !e.hasTransactionID()))
-		if e.hasOnlyInstructionID() {
-			keys = append(keys, formatCloseOrderKey(order, false))
-		}
-	}
 	if e.hasOnlyInstructionID() && e.summary != nil {
 		keys = append(keys, formatInstructionKey(e.summary))
 	}
-	return append(keys, e.listChangedAccountKeys()...)
+	return slices.Concat(keys, e.listReplacedReferenceKeys(), e.listChangedAccountKeys())
 }
 
 // findCommonIdentity returns why the row may be paid, or "" if the fingerprint of paid shows another payment.
@@ -219,13 +229,8 @@ func (e *unpaidExport) findCommonIdentity(paid *paidExport) string {
 	case e.hasOtherSubject(paid), e.hasOnlyInstructionID() && e.hasOtherInstruction(paid):
 	case e.hasEndToEndID && p.order == e.order:
 		return "the same EndToEndId, accounts and date, and no name or text that is known to differ"
-	case p.hasTransactionID() != e.hasTransactionID() && slices.Contains(e.closeOrders, p.order.String()) &&
-		(e.uetr == "" || !paid.showsUETR()):
-		return "the same EndToEndId and accounts, and no reference, name or text that is known to differ"
-	case e.hasOnlyInstructionID() && slices.Contains(e.closeOrders, p.order.String()):
-		return "the same accounts, and no reference, name or text that is known to differ"
 	}
-	return cmp.Or(e.findChangedAccounts(paid), e.findReleasedIdentity(paid))
+	return cmp.Or(e.findReplacedReferences(paid), e.findChangedAccounts(paid), e.findReleasedIdentity(paid))
 }
 
 // hasOtherInstruction reports whether both payments are known to have an InstrId, with different values.

@@ -151,8 +151,7 @@ func (p *paidExport) listSubjectKeys() []string {
 		return nil
 	}
 	_, reference := splitTag(p.Memo)
-	order := paid.order.String()
-	keys := []string{reference, order, formatCloseOrderKey(order, paid.hasTransactionID()), paid.formatSubjectKey(paid.hasTransactionID())}
+	keys := append(p.listReplacedReferenceKeys(), reference, paid.order.String(), paid.formatSubjectKey(paid.hasTransactionID()))
 	if p.summary != nil {
 		keys = append(append(keys, formatInstructionKey(p.summary)), listAccountKeys(p.summary, true)...)
 	}
