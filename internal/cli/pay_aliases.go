@@ -66,7 +66,13 @@ func (r *paymentRun) lookUpAliases(ctx context.Context, indexes []int) (map[int]
 			return nil, err
 		}
 		for index, lookup := range lookups {
-			if rowIndex := rowIndexes[index]; lookup.Receipt == nil && lookup.ID == r.GetPrerequisiteID(rowIndex) {
+			rowIndex := rowIndexes[index]
+			isPrerequisite := lookup.ID == r.GetPrerequisiteID(rowIndex)
+			// On a successor network, a marker or a repayment can use a fallback ID before the EndToEndId has a receipt.
+			if isPrerequisite && r.connection.config.Genesis.Predecessor == nil {
+				r.SetPrerequisiteReceipt(rowIndex, lookup.Receipt)
+			}
+			if lookup.Receipt == nil && isPrerequisite {
 				r.isDeferred[rowIndex] = true
 			} else if isIDUsed(lookup) {
 				paidDetails, err := r.readPaidDetails(ctx, rowIndex, lookup.Receipt)

@@ -200,3 +200,24 @@ func TestOwnerKeyRefusesANewExportWithAnotherReferenceDateAndAccountForm(t *test
 		})
 	}
 }
+
+// formatRefunds returns a message of 500 payments of 1.00 without a debtor account. Each has its own UETR and text,
+// and some of messageIndex 0 and 1 have the same 16-bit digest of that text.
+func formatRefunds(endToEndID string, messageIndex int) []byte {
+	const paymentCount = 500
+	var message, payments []byte
+	for index := range paymentCount {
+		number := messageIndex*paymentCount + index + 1
+		message = testPayment{endToEndID: endToEndID, uetrNumber: number, trailer: fmt.Sprint("<RmtInf><Ustrd>Refund ", number, "</Ustrd></RmtInf>")}.formatPacs008()
+		payments = append(payments, bytes.Replace(paymentElementPattern.Find(message), []byte("900.00"), []byte("1.00"), 1)...)
+	}
+	return replacePayments(message, payments, paymentCount)
+}
+
+func TestPaymentKeyPaysEqualAmountsWithAnotherEndToEndID(t *testing.T) {
+	f, _, paymentKeyFlags := newTwoKeyFixture(t)
+	for index, endToEndID := range []string{"REFUND-A", "REFUND-B"} {
+		f.runCommand(ExitSuccess, "pay "+f.writeFile(formatRefunds(endToEndID, index))+paymentKeyFlags)
+	}
+	f.requirePaidAmount(1000_00)
+}

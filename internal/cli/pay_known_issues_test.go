@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	changedIDIssue   = "A payment whose ID has changed can be paid twice."
-	paidTwicePattern = "the paid amount is 180000 minor units, expected 90000"
+	falseRefusalIssue = "`pay` can refuse a distinct payment as a repeat."
+	changedIDIssue    = "A payment whose ID has changed can be paid twice."
+	paidTwicePattern  = "the paid amount is 180000 minor units, expected 90000"
 )
 
 func TestRewrittenIDInARunOnAnotherMachinePaysNothingAgain(t *testing.T) {
@@ -83,5 +84,32 @@ func TestPaymentOfCommit3c61a0dConfirmsNoOtherForAPaymentKey(t *testing.T) {
 		f, _, paymentKeyFlags := newTwoKeyFixture(t)
 		other := strings.Replace(f.settleAsCommit3c61a0d("structured"), structuredInvoice, "", 1)
 		f.runCommand(ExitFailure, "pay "+f.writeFile([]byte(other))+paymentKeyFlags)
+	})
+}
+
+func TestPaymentKeyRefusesANewExportWithAnotherReferenceDateAndBIC(t *testing.T) {
+	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
+		f, _, paymentKeyFlags := newTwoKeyFixture(t)
+		f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(formatNumberedExport(testPayment{uetrNumber: 1, ageDays: 1})))+paymentKeyFlags)
+		newExport := strings.ReplaceAll(formatNumberedExport(testPayment{transactionID: "tx-1"}), "AAAADEFF", "AAAADEFFXXX")
+		t.Log(f.runPay(f.writeFile([]byte(newExport)) + paymentKeyFlags))
+		f.requirePaidAmount(900_00)
+	})
+}
+
+func TestPaymentKeyPaysEqualAmountsWithOneEndToEndID(t *testing.T) {
+	knownissue.ExpectFailure(t, falseRefusalIssue, "no name or text that is known to differ", func(t *testing.T) {
+		f, _, paymentKeyFlags := newTwoKeyFixture(t)
+		for index := range 2 {
+			f.runCommand(ExitSuccess, "pay "+f.writeFile(formatRefunds("REFUND", index))+paymentKeyFlags)
+		}
+	})
+}
+
+func TestPaymentKeyPaysAWeeklyOrderAfterCommit3c61a0d(t *testing.T) {
+	knownissue.ExpectFailure(t, falseRefusalIssue, "with the owner key can compare", func(t *testing.T) {
+		f, _, paymentKeyFlags := newTwoKeyFixture(t)
+		replacer := strings.NewReplacer("2026-01-05", "2026-01-12", "tx-1", "tx-2", "1</UETR>", "2</UETR>")
+		f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(replacer.Replace(f.settleAsCommit3c61a0d("no EndToEndId"))))+paymentKeyFlags)
 	})
 }

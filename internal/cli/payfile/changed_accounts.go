@@ -76,6 +76,7 @@ func (e *unpaidExport) findChangedAccounts(paid *paidExport) string {
 	case slices.Contains(e.orderForms, p.order.String()):
 		return "the same EndToEndId and date" + suffix
 	case p.hasTransactionID() && e.hasTransactionID(), paid.BlockTime.Add(maxClockSkew).Before(e.identity.requestedTime):
+	case paid.Height < e.identity.prerequisiteHeight:
 	case e.mayOmitPaidAccount() && p.presenceMask == e.presenceMask && paid.mayHaveEndToEndID(e.summary.EndToEndID):
 		return "the same names and texts, and accounts that only the owner key can compare"
 	}

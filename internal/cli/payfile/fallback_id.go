@@ -2,6 +2,7 @@ package payfile
 
 import (
 	"fmt"
+	"math"
 
 	"marlowe.example/marrow/types"
 )
@@ -50,6 +51,14 @@ func (f *File) GetPrerequisiteID(index int) string {
 		return ""
 	}
 	return f.identities[index].getPreferredID()
+}
+
+// SetPrerequisiteReceipt records the receipt of GetPrerequisiteID, or nil if it has none.
+// No payment with that EndToEndId has settled under its fallback ID below the receipt's height.
+func (f *File) SetPrerequisiteReceipt(index int, receipt *types.Receipt) {
+	if f.identities[index].prerequisiteHeight = math.MaxUint64; receipt != nil {
+		f.identities[index].prerequisiteHeight = receipt.Height
+	}
 }
 
 // SwitchID gives the transfer at index the other one of its EndToEndId and its fallback ID.

@@ -51,6 +51,8 @@ type identity struct {
 	isEndToEndIDSkipped bool
 	// isFallbackIDFinal is set if a marker, and not a receipt of the EndToEndId, gives the payment its fallbackID.
 	isFallbackIDFinal bool
+	// prerequisiteHeight is set by SetPrerequisiteReceipt. It is 0 if it is unknown.
+	prerequisiteHeight uint64
 }
 
 func newIdentity(payment *iso20022.Payment, isPooled bool) identity {
