@@ -166,9 +166,9 @@ func (r *paymentRun) waitForOtherRuns(ctx context.Context) error {
 
 // findInFlightIDs returns the IDs in other runs' lists, except finalIDs, that a row at indexes may repeat.
 func (r *paymentRun) findInFlightIDs(indexes []int, finalIDs *sync.Map) (ids []string, hasEarlierRun bool, err error) {
-	getSearch := sync.OnceValue(func() *payfile.RepeatSearch { return r.NewRepeatSearch(indexes) })
+	getSearch := sync.OnceValue(func() *payfile.InFlightSearch { return r.NewInFlightSearch(indexes) })
 	err = r.app.inFlight.visitOtherLists(func(transfer *payfile.InFlightTransfer, isOfEarlierRun bool) {
-		if _, isFinal := finalIDs.Load(transfer.ID); !isFinal && getSearch() != nil && getSearch().MatchesInFlight(transfer) {
+		if _, isFinal := finalIDs.Load(transfer.ID); !isFinal && getSearch().MatchesInFlight(transfer) {
 			ids, hasEarlierRun = append(ids, transfer.ID), hasEarlierRun || isOfEarlierRun
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -77,8 +78,8 @@ func TestConcurrentRunsOfChangedFilesPayOnce(t *testing.T) {
 	}
 }
 
-func TestRunWithAnUnknownOutcomeBlocksAChangedFileUntilItsSignaturesExpire(t *testing.T) {
-	f, flags := newPayingFixture(t)
+// abandonRun runs command while the node refuses transactions, so that its in-flight list remains.
+func (f *reportingFixture) abandonRun(command string) {
 	var isAccepting atomic.Bool
 	f.failRequests("/v1/transactions", func(*http.Request) *client.Problem {
 		if isAccepting.Load() {
@@ -86,9 +87,14 @@ func TestRunWithAnUnknownOutcomeBlocksAChangedFileUntilItsSignaturesExpire(t *te
 		}
 		return client.NewProblem(client.CodeUnauthorized, "the token has changed")
 	})
-	files, command := changedFiles["date"], "pay --text-ids"+flags+" "
-	f.runCommand(ExitUnknownOutcome, command+f.writeFile(files[0]))
+	f.runCommand(ExitUnknownOutcome, command)
 	isAccepting.Store(true)
+}
+
+func TestRunWithAnUnknownOutcomeBlocksAChangedFileUntilItsSignaturesExpire(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	files, command := changedFiles["date"], "pay --text-ids"+flags+" "
+	f.abandonRun(command + f.writeFile(files[0]))
 	f.runCommand(ExitUnknownOutcome, command+f.writeFile(files[1])+" --timeout 2s")
 	expiredTime := time.Now().Add(-inFlightLifetime)
 	for _, path := range testnet.Must(filepath.Glob(testnet.Must(locateInFlightPrefix(f.network.Genesis, "member-0")) + "*")) {
@@ -115,4 +121,36 @@ func TestMessageIsPaidIfItsSharedEndToEndIDSettlesDuringTheChecks(t *testing.T) 
 	both := replacePayments(first, slices.Concat(paymentElementPattern.Find(first), paymentElementPattern.Find(second)), 2)
 	f.runCommand(ExitSuccess, "pay "+f.writeFile(both)+flags)
 	f.requirePaidAmount(2 * 900_00)
+}
+
+func TestNewExportWaitsForARunWithAnUnknownOutcome(t *testing.T) {
+	for name, exports := range map[string][2]string{
+		"added UETR": {formatNamedExport(testPayment{}), formatNamedExport(testPayment{uetrNumber: 1})},
+		"change that only the details show": {
+			formatNumberedExport(testPayment{uetrNumber: 1, ageDays: 1}),
+			strings.ReplaceAll(formatNumberedExport(testPayment{transactionID: "tx-1"}), "AAAADEFF", "AAAADEFFXXX"),
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, flags := newPayingFixture(t)
+			f.abandonRun("pay " + f.writeFile([]byte(exports[0])) + flags)
+			f.requireOutput(ExitUnknownOutcome, "pay "+f.writeFile([]byte(exports[1]))+flags+" --timeout 2s", "another run has in flight")
+			f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(exports[0]))+flags)
+			f.runCommand(ExitFailure, "pay "+f.writeFile([]byte(exports[1]))+flags)
+			f.requirePaidAmount(900_00)
+		})
+	}
+}
+
+// A run can withdraw only its latest list, so an earlier one with the deferred rows could deadlock two runs.
+func TestSecondPassReplacesTheListOfTheFirst(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	pattern := testnet.Must(locateInFlightPrefix(f.network.Genesis, "member-0")) + "*"
+	f.failRequests("/v1/transactions", func(*http.Request) *client.Problem {
+		if paths := testnet.Must(filepath.Glob(pattern)); len(paths) > 1 {
+			t.Errorf("the in-flight lists are %q, expected one", paths)
+		}
+		return nil
+	})
+	f.runCommand(ExitSuccess, "pay "+f.writeFile(formatRefunds("REFUND", 0))+flags)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -179,6 +180,10 @@ func (r *paymentRun) sendRemaining(ctx context.Context) error {
 		len(r.Transfers)-len(r.remaining), len(r.remaining), r.formatSum(payfile.SumAmounts(r.remaining)))
 	if err := r.sendUndeferred(ctx); err != nil || len(r.isDeferred)+len(r.listDisplacedIndexes()) == 0 {
 		return err
+	}
+	if !slices.ContainsFunc(r.remainingIndexes, func(index int) bool { return !r.isDeferred[index] && !areAllFinal(r.outcomes[index:index+1]) }) {
+		// Another run may wait for the listed deferred rows, while the second pass waits for that run.
+		r.app.inFlight.removeLists()
 	}
 	second := *r
 	if err := second.selectRemaining(ctx); err != nil {

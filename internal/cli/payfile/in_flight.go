@@ -1,6 +1,7 @@
 package payfile
 
 import (
+	"slices"
 	"time"
 
 	"marlowe.example/marrow/apitypes"
@@ -17,7 +18,7 @@ type InFlightTransfer struct {
 	Label details.Label
 }
 
-// ListInFlightTransfers returns those of the transfers at indexes that the RepeatSearch of another file can match.
+// ListInFlightTransfers returns those of the transfers at indexes that the InFlightSearch of another file can match.
 func (f *File) ListInFlightTransfers(indexes []int) (transfers []InFlightTransfer) {
 	for _, index := range indexes {
 		transfer := &f.Transfers[index]
@@ -27,7 +28,7 @@ func (f *File) ListInFlightTransfers(indexes []int) (transfers []InFlightTransfe
 			label = f.identities[index].computeLabel()
 		case hasUniqueTag:
 			label, _ = details.ReadLabel(transfer.Details)
-		case !isDigits(transfer.ID) && len(listIDKeys(transfer.ID, true)) == 0:
+		case !tagPattern.MatchString(transfer.Memo) && !isDigits(transfer.ID) && len(listIDKeys(transfer.ID, true)) == 0:
 			continue
 		}
 		transfers = append(transfers, InFlightTransfer{transfer.ID, transfer.Memo, transfer.To, transfer.Amount, label})
@@ -35,16 +36,71 @@ func (f *File) ListInFlightTransfers(indexes []int) (transfers []InFlightTransfe
 	return transfers
 }
 
+// InFlightSearch finds the transfers of other runs that a row may repeat.
+type InFlightSearch struct {
+	file *File
+	// repeats is the result of NewRepeatSearch.
+	repeats     *RepeatSearch
+	rowsByAlias map[string][]aliasedRow
+	// exports has the payments of a message for which mayBeNewExport is true.
+	exports map[groupKey]*subjectIndex
+}
+
+type aliasedRow struct {
+	index int
+	alias Alias
+}
+
+// NewInFlightSearch returns the search for the rows at indexes.
+func (f *File) NewInFlightSearch(indexes []int) *InFlightSearch {
+	s := &InFlightSearch{f, f.NewRepeatSearch(indexes), map[string][]aliasedRow{}, map[groupKey]*subjectIndex{}}
+	for _, index := range indexes {
+		for _, alias := range f.ListAliases(index) {
+			if alias.Kind == aliasReference { // repeats covers the other kinds.
+				s.rowsByAlias[alias.ID] = append(s.rowsByAlias[alias.ID], aliasedRow{index, alias})
+			}
+		}
+		if transfer := &f.Transfers[index]; f.Message != nil && f.mayBeNewExport(index) {
+			key := groupKey{transfer.To, types.FormatAmount(transfer.Amount, f.decimals)}
+			if s.exports[key] == nil {
+				s.exports[key] = new(subjectIndex)
+			}
+			s.exports[key].indexes = append(s.exports[key].indexes, index)
+		}
+	}
+	return s
+}
+
 // MatchesInFlight reports whether a row may repeat transfer if that settles. It may omit the rows that an earlier call has matched.
-func (s *RepeatSearch) MatchesInFlight(transfer *InFlightTransfer) bool {
+func (s *InFlightSearch) MatchesInFlight(transfer *InFlightTransfer) bool {
 	entry := &apitypes.Entry{ID: transfer.ID, Memo: transfer.Memo, To: transfer.To, Amount: types.FormatAmount(transfer.Amount, s.file.decimals)}
 	entry.BlockTime = time.Now()
-	causes := map[int]error{}
-	s.matchTransfer(entry, func() *paidExport { return &paidExport{entry, nil, parseFingerprint(transfer.Label)} }, causes)
+	paid, causes := &paidExport{entry, nil, parseFingerprint(transfer.Label)}, map[int]error{}
+	if s.repeats != nil {
+		s.repeats.matchTransfer(entry, func() *paidExport { return paid }, causes)
+	}
 	for _, cause := range causes {
 		if cause != nil {
 			return true
 		}
 	}
-	return false
+	return !s.file.isOwnTransfer(entry.ID, entry.Memo) && (s.matchesReference(entry) || s.matchesSubject(paid))
+}
+
+// matchesReference reports whether a row may be paid under the ID of entry, as one of its other references.
+func (s *InFlightSearch) matchesReference(entry *apitypes.Entry) bool {
+	receipt := &types.Receipt{ID: entry.ID, Memo: entry.Memo, To: entry.To, Amount: entry.Amount, Status: types.StatusSettled, BlockTime: entry.BlockTime}
+	return slices.ContainsFunc(s.rowsByAlias[entry.ID], func(row aliasedRow) bool { return s.file.mayBeSamePayment(row.index, row.alias, receipt) })
+}
+
+// matchesSubject reports whether a row has the payee and amount of paid, and no name or text that is known to differ.
+// A list has no details, so only the settled entry can show whether they are one payment.
+func (s *InFlightSearch) matchesSubject(paid *paidExport) (isMatched bool) {
+	if rows := s.exports[groupKey{paid.To, paid.Amount}]; rows != nil && IsUniqueTag(paid.Memo) {
+		rows.replaceCandidates(s.file, paid, func(indexes []int) []int {
+			isMatched = isMatched || slices.ContainsFunc(indexes, func(index int) bool { return !s.file.getComparedRow(index).export.hasOtherSubject(paid) })
+			return indexes
+		})
+	}
+	return isMatched
 }
