@@ -172,3 +172,18 @@ func TestConnectedQuorumWithoutTheOldIDsSettlesAPayment(t *testing.T) {
 		s.WaitWithin(12*Slot, "outcome of the new ID", func() bool { return s.history.usedIDs[added.id] })
 	})
 }
+
+// The IDs of pruned blocks have no proof, so a node takes them only from a third of the stake.
+func TestPrunedIDsAreCopiedFromAQuarterOfTheStake(t *testing.T) {
+	knownissue.ExpectFailure(t, "Payments wait for validators to copy old IDs.", "no copy of all IDs within", func(t *testing.T) {
+		s := NewScript(t, Config{SelectStorage: func(int) Storage { return Storage{Retention: 4 * Slot} }})
+		s.SubmitTransfer()
+		s.RunFor(80 * Slot)
+		for _, h := range s.Hosts[1:] {
+			h.Restore(Backup{})
+			h.Start()
+		}
+		s.WaitForBlocks(2, s.Hosts...)
+		s.WaitWithin(40*Slot, "copy of all IDs", func() bool { return s.Hosts[1].process.index.Coverage().MissingIDHeight == 0 })
+	})
+}
