@@ -1,7 +1,12 @@
+// The race detector is too slow with tens of thousands of goroutines, also in later tests.
+
+//go:build !race
+
 package api_test
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -14,6 +19,7 @@ import (
 
 	"golang.org/x/net/http2"
 
+	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
@@ -108,4 +114,15 @@ func TestLargeFrameIsRefused(t *testing.T) {
 	if sizeBytes, _ := testnet.Must(framer.ReadFrame()).(*http2.SettingsFrame).Value(http2.SettingMaxFrameSize); sizeBytes > 16<<10 {
 		t.Errorf("the node accepts frames of %d bytes, expected at most 16 KiB", sizeBytes)
 	}
+}
+
+func TestDeclaredLengthsAndHeadersDoNotDisplaceBodies(t *testing.T) {
+	const uploadCount = 9000
+	// startNode would run the test in parallel, and its goroutines would starve the others.
+	network := apitest.NewNetwork(t, testnet.Config{})
+	node := network.AddNode(apitest.Options{})
+	startUploads(t, node, uploadCount, upload{declaredBytes: 16_000})
+	startUploads(t, node, uploadCount, upload{declaredBytes: 2, headerBytes: 15_000})
+	body := testnet.Must(json.Marshal(client.SubmitRequest{Transactions: [][]byte{network.SignTransfer(1, 3, "large", 1, 0)}}))
+	assertCode(t, serveRequest(node, http.MethodPost, "/v1/transactions", string(body)+strings.Repeat(" ", 3<<20)), "")
 }
