@@ -18,6 +18,11 @@ func startNode(tb testing.TB, options apitest.Options) (*apitest.Network, *apite
 	if t, isTest := tb.(*testing.T); isTest {
 		t.Parallel()
 	}
+	return startSerialNode(tb, options)
+}
+
+// startSerialNode is startNode for a test that measures memory, or whose load would starve parallel ones.
+func startSerialNode(tb testing.TB, options apitest.Options) (*apitest.Network, *apitest.Node) {
 	network := apitest.NewNetwork(tb, testnet.Config{})
 	return network, network.AddNode(options)
 }

@@ -1,4 +1,4 @@
-// The race detector is too slow with tens of thousands of goroutines, also in later tests.
+// The race detector is too slow with tens of thousands of goroutines.
 
 //go:build !race
 
@@ -93,8 +93,7 @@ func TestUnfinishedUploadsHaveBoundedMemory(t *testing.T) {
 		"many trailers":     {2, 1, 0, 460},
 	} {
 		t.Run(name, func(t *testing.T) {
-			// startNode would run the test in parallel with others, whose memory would count.
-			node := apitest.NewNetwork(t, testnet.Config{}).AddNode(apitest.Options{})
+			_, node := startSerialNode(t, apitest.Options{})
 			initialBytes := measureLiveBytes()
 			startUploads(t, node, uploadCount, upload)
 			if liveBytes := measureLiveBytes() - initialBytes; liveBytes > maxLiveBytes {
@@ -118,9 +117,7 @@ func TestLargeFrameIsRefused(t *testing.T) {
 
 func TestDeclaredLengthsAndHeadersDoNotDisplaceBodies(t *testing.T) {
 	const uploadCount = 9000
-	// startNode would run the test in parallel, and its goroutines would starve the others.
-	network := apitest.NewNetwork(t, testnet.Config{})
-	node := network.AddNode(apitest.Options{})
+	network, node := startSerialNode(t, apitest.Options{})
 	startUploads(t, node, uploadCount, upload{declaredBytes: 16_000})
 	startUploads(t, node, uploadCount, upload{declaredBytes: 2, headerBytes: 15_000})
 	body := testnet.Must(json.Marshal(client.SubmitRequest{Transactions: [][]byte{network.SignTransfer(1, 3, "large", 1, 0)}}))

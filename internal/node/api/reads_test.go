@@ -28,7 +28,7 @@ func TestOutcomeHasSelfContainedReceipt(t *testing.T) {
 }
 
 func TestBalancesAtOneHeight(t *testing.T) {
-	network, node := startNode(t, apitest.Options{})
+	network, node := startSerialNode(t, apitest.Options{})
 	finalizeTransfers(network, apitest.NewTransfer("a", 150))
 	finalizeTransfers(network, apitest.NewTransfer("b", 25))
 	balance := testnet.Must(node.Client.GetBalance(t.Context(), testnet.NewAccount(1, 0)))

@@ -64,6 +64,8 @@ func sendUnreadRequests(t *testing.T, node *apitest.Node, path string, count int
 				return err
 			} else if frame.Header().Type == http2.FrameHeaders {
 				expectedCount--
+				// Under the race detector, thousands of responses can take longer than abortTimeout.
+				testnet.Must(0, socket.SetDeadline(time.Now().Add(abortTimeout)))
 			}
 		}
 		return nil
@@ -72,7 +74,7 @@ func sendUnreadRequests(t *testing.T, node *apitest.Node, path string, count int
 
 func TestConnectionThatReadsNoRefusalsIsClosed(t *testing.T) {
 	const requestCount = 2000
-	_, node := startNode(t, apitest.Options{EditConfig: func(config *api.Config) { config.Token = "0123456789abcdef" }})
+	_, node := startSerialNode(t, apitest.Options{EditConfig: func(config *api.Config) { config.Token = "0123456789abcdef" }})
 	if err := sendUnreadRequests(t, node, "/v1/status", requestCount)(requestCount + 1); errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("the node holds %d unread responses of a client without a token", requestCount)
 	}
@@ -81,7 +83,7 @@ func TestConnectionThatReadsNoRefusalsIsClosed(t *testing.T) {
 // The HTTP/2 library refuses such requests itself, so no handler sees them.
 func TestConnectionThatReadsNoRefusalsOfMalformedRequestsIsClosed(t *testing.T) {
 	const requestCount = 6000
-	_, node := startNode(t, apitest.Options{})
+	_, node := startSerialNode(t, apitest.Options{})
 	if err := sendUnreadRequests(t, node, "/", requestCount, hpack.HeaderField{Name: "te", Value: "gzip"})(requestCount + 1); errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("the node holds %d unread responses of a client without a token", requestCount)
 	}
@@ -258,7 +260,7 @@ func TestUnfinishedUploadsHoldNoPermitOfTheirRoute(t *testing.T) {
 	const uploadCount = 1400
 	for _, path := range []string{"/v1/outcomes", "/v1/balances", "/v1/evidence"} {
 		t.Run(path, func(t *testing.T) {
-			_, node := startNode(t, apitest.Options{})
+			_, node := startSerialNode(t, apitest.Options{})
 			for range uploadCount {
 				testnet.Must(fmt.Fprintf(dialNode(t, node), "POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n\r\n{", path))
 			}
