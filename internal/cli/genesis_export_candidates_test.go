@@ -46,3 +46,24 @@ func TestExportListsACandidateAndRepaysItWithAReceipt(t *testing.T) {
 		apitest.AssertEqual(t, "repayments", readRepayments(name), []types.Transfer{newPayment("last", 0, 1, 5)})
 	}
 }
+
+// The home with the lower tip has missed the certificate of block 1, but is the only one with block 2.
+func TestExportListsACandidateOfAHomeWithALowerTip(t *testing.T) {
+	t.Chdir(t.TempDir())
+	network := testnet.New(testnet.Config{UseRealBLS: true})
+	higher, lower := newHomeBuilder(testchain.New(network)), newHomeBuilder(testchain.New(network))
+	higher.StoreTransfer("first")
+	higher.writeHome("higher")
+	testnet.Must(0, lower.Store.AppendBlock(testnet.Must(higher.Store.ReadBlock(1)), nil))
+	block := higher.AppendBlock(higher.SignTransfer(0, 1, "last", 5, higher.NextSlot())).Block
+	testnet.Must(0, lower.Store.AppendBlock(block, nil))
+	lower.writeHome("lower")
+	testnet.Must(0, runExport(t, "--home higher --other-home lower --height 1"))
+	apitest.AssertEqual(t, "unproven transfers", readListedTransfers("successor/unproven-transfers.csv"), [][2]string{{"member-0", "last"}})
+
+	receipt := types.NewReceipt(network.Genesis, &block.Header, &slices.Collect(block.Items())[0], nil)
+	receipt.Finality = &types.FinalityProof{Justification: higher.Tip}
+	writeJSONFile("receipt.json", receipt)
+	testnet.Must(0, runExport(t, "--home higher --other-home lower --height 1 --receipt receipt.json --output proven"))
+	apitest.AssertEqual(t, "repayments", readRepayments("proven"), []types.Transfer{newPayment("last", 0, 1, 5)})
+}

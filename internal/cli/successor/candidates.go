@@ -43,13 +43,21 @@ func (b *Branches) WriteUnprovenItems(ctx context.Context, output io.Writer) (It
 	}))
 }
 
+// visitCandidates reads all sources, because one that lacks the certificate of a last tip can still have that block's child.
 func (b *Branches) visitCandidates(_ context.Context, visit transactionVisitor) error {
+	isTipOrDescendant := map[types.Hash]bool{}
 	for _, source := range b.sources {
-		if b.isExtended(source) {
-			continue
+		if tip := source.store.Tip().Header; !b.isExtended(source) {
+			isTipOrDescendant[tip.Hash()] = true
 		}
+	}
+	for _, source := range b.sources {
 		blocks, err := source.store.ReadCandidates()
 		for index := 0; index < len(blocks) && err == nil; index++ {
+			if !isTipOrDescendant[blocks[index].Header.ParentHash] {
+				continue
+			}
+			isTipOrDescendant[blocks[index].Header.Hash()] = true
 			if err = blocks[index].CheckBody(); err == nil {
 				err = visitBlockTransactions(blocks[index], visit)
 			}
