@@ -7,19 +7,17 @@
 **Cause.** Missed views were taken for the recovery of [another host](plain-restart-of-a-large-validator.md). But the others are a quorum without exactly a third, and
 the end of an era skips views.
 
-**Fix.** Every quorum includes a replier to that host's second query. From protocol version 4, a reply states the view of the key's last second query. If a quorum has answered none
-beyond the stored view, the digest counts. Each of these limits is needed:
+**The attempt** (f7479bd). Every quorum includes a replier to that host's second query. So a reply stated the view of the key's last second query, and the digest counted if a quorum
+had answered none beyond the stored view. That ended the wait, except under protocol version 3, beside a restarted replier, and after two changes of era.
 
-- A replier states at least its own last skipped view, since its earlier process may have answered. A registered pair states nothing.
-- The repliers must be a quorum of the stored era and of the current one, with no era between them.
-- Views that cannot have ended without the key's signature still discard the digest.
+**Why it was removed.** A review found that it weakened recovery, and the simulator confirmed it. Of three equal validators, the first stops, and the second is cut off a few blocks later.
+The first key moves to another host, whose operator confirms the copied disk. It recovers with the third validator, and finalizes blocks. The former host then starts beside the second validator, which truthfully
+has answered no query. With the attempt it ended its query three blocks below the final height, and without it the missed views stop it. A missed end of an era gives the same result.
+By reasoning, a Byzantine replier with 1% of the stake can replace the confirmation. These runs are outside the guarantees, but they lose finalized blocks, and the wait loses only time.
 
-**What remains.**
+**No safe fix exists.** The former host has the disk, the digest and the replies of the plain restart. Any rule that ends the one wait ends the other.
+Likewise, a validator that is a quorum alone and reaches nobody gets no message, whether or not another host has signed.
 
-- A validator that is a quorum alone and reaches nobody gets no message, whether or not another host has signed. No fix is possible: promises 1 and 5 demand opposite actions in equal runs.
-- It still waits if a needed replier has restarted during its outage, or after two changes of era. Repliers would have to store the views, which was not built.
+**Cost.** The wait is a known issue under every protocol version. It ends with the missing validator's return, or with one `marrow confirm-intact`.
 
-**Cost.** Eight bytes in the replies to at most three validators. The argument fails if the other host skipped repliers by a confirmation of its copied disk, or if a Byzantine replier lies.
-Missed views caught a part of those cases by chance, and for a key with exactly a third no longer do. Both were outside the guarantees before.
-
-**Tests.** `restart_recovery_test.go` in the simulator, with two expected failures.
+**Tests.** `TestFormerHostWaitsBesideAReplierThatTheOtherHostHasSkipped` failed with the attempt. `restart_recovery_test.go` in the simulator has the expected failures.

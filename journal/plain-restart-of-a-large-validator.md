@@ -12,7 +12,7 @@ Both checkers hold such restarts to the deadline again.
 
 **What failed.** Also discarding the digest after one view that ended by timeouts. A plain restart beside a dead leader often ends there.
 
-**Remainder.** A validator that is a quorum and reaches nobody still waits for a confirmation. [Missed views](missed-views-of-a-large-validator.md) have their own fix.
+**Remainder.** A validator that is a quorum and reaches nobody still waits for a confirmation. So does one that has [missed views](missed-views-of-a-large-validator.md).
 A former host passes the check if it alone had entered its last view, and its repliers were cut off in the first view after the other host's recovery.
 
 **Tests.** `TestPlainRestartOfALargeValidatorNeedsNoMissingValidator`, `TestFormerHostOfAQuorumDoesNotFinalizeAlone` and `TestDeadlineAppliesToRestartsThatKeepTheirDigests`.

@@ -13,6 +13,8 @@ A symbolic link, named by the vote key and the home, lets the next start move th
 
 **Rejected.** Naming the digest by the vote key. After a downgrade and an upgrade, a stale digest under one name could match a restored disk.
 
+**Remainder.** A process that is stopped before it sees the replacement still waits.
+
 **Cost.** One more entry in tmpfs.
 
 **Tests.** `TestNewTransportKeyNeedsNoMissingValidator` runs the runbook, and `transport_key_test.go` in the simulator has the former hosts.

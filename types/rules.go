@@ -70,8 +70,6 @@ type Rules struct {
 	// RelaysLaterKinds is set if envelopes can carry queries, their replies, and the message kinds
 	// that the first release of version 3 lacks.
 	RelaysLaterKinds bool
-	// HasLastQueryView is set if a reply to a recovery query can state the view of the key's last second query.
-	HasLastQueryView bool
 	// ParameterBounds is nil if a proposal can set any valid Parameters.
 	ParameterBounds *ParameterBounds
 	// MinClientVersion is the lowest version whose clients can verify the outcomes of their
@@ -234,7 +232,6 @@ func buildProtocolRules() []Rules {
 	version4.ForfeitsReplacedKeyRewards = true
 	version4.ChecksForgottenIDs = true
 	version4.RelaysLaterKinds = true
-	version4.HasLastQueryView = true
 	version4.MaxFormerOwnerKeys = 1024
 	version4.OwnerKeyChangeBurst = 256
 	version4.OwnerKeyChangeInterval = time.Hour

@@ -149,9 +149,8 @@ func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*E
 		pending:       newPendingProofs(shared),
 		subscriptions: &subscriptions{core: shared},
 		slots:         &slotClock{core: shared},
-		storage:       &storage{core: shared, unansweredQueries: map[wire.Peer]protocol.Nonce{}, secondQueryViews: map[types.NodeID]types.View{}},
+		storage:       &storage{core: shared, unansweredQueries: map[wire.Peer]protocol.Nonce{}},
 	}
-	e.storage.getLastQueryView = e.getLastQueryView
 	e.collection = &collection{core: shared, pending: e.pending}
 	e.leader = &leader{core: shared, collection: e.collection, slots: e.slots, storage: e.storage}
 	e.trigger = loop.NewTrigger(ctx, e.advance)
@@ -241,9 +240,6 @@ func (e *Engine) finishMessage(resolved *pendingMessage) {
 	case *protocol.Query:
 		e.storage.answerQuery(resolved.sender, message)
 	case *protocol.QueryReply:
-		if check := e.storage.digestCheck; check != nil {
-			check.recordReply(resolved.sender.Node, message)
-		}
 		e.recovery.FinishReply(resolved.sender, message, resolved.isAdopted)
 	}
 }

@@ -43,13 +43,12 @@ func (e *Engine) findEraEndingBlock() *types.Header {
 }
 
 // isOnlyHostOfJoiningKey reports whether the process has the keys of a validator with one address, and without another
-// connected instance, that is not in the tip's set or has joined it with the tip.
+// connected instance, that is not in the tip's set. Once it is, an unconnected host of the key may sign.
 func (e *Engine) isOnlyHostOfJoiningKey() bool {
 	self, _ := e.Peers.Self()
 	registry, hasListedKeys := e.Chain.Registry(), e.storage.maxDigestView == nil
 	_, hasOtherInstance := e.Peers.FindPreferred(self)
-	hasJustJoined := e.turn.Set.Find(self) == nil && e.status.GetView() == types.FirstView(e.turn.Set.Era()+1)
-	return hasListedKeys && !hasOtherInstance && (registry.Set.Find(self) == nil || hasJustJoined) && len(registry.Validators[self].Addresses) <= 1
+	return hasListedKeys && !hasOtherInstance && registry.Set.Find(self) == nil && len(registry.Validators[self].Addresses) <= 1
 }
 
 // findNextSet returns recovery.Input.NextSet.
@@ -183,11 +182,6 @@ func (e *Engine) setRole(role peers.Role) {
 	}
 	e.storage.digestCheck = nil
 	switch s := e.storage; {
-	case role == peers.RoleSyncing && s.isCurrentObserver:
-		// The key has signed nothing in this era, unless on another host.
-		s.storeAndSign(signer.Request{}, nil)
-		s.setCurrent(true)
-		s.digestCheck = newDigestCheck(&protocol.Status{Finality: e.status.Content().Finality}, e.turn.Set)
 	case role == peers.RoleObserver && s.isCurrent && s.maxDigestView != nil:
 		// The transport key is replaced. The next process, with the new key, needs the digest.
 		s.isCurrent = false

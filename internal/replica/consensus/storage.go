@@ -52,9 +52,6 @@ type storage struct {
 	digestCheck *digestCheck
 	// maxDigestView, unless nil, is the last view whose proofs the digest may cover.
 	maxDigestView *types.View
-	// secondQueryViews has the highest view of each validator's answered second queries.
-	secondQueryViews map[types.NodeID]types.View
-	getLastQueryView func(types.NodeID) types.View
 	// isRolledBack says that the disk is known to have lost state before the start.
 	isRolledBack bool
 	// deferredQueries has the latest query of each peer that waits for the block at getStoredHeight.
@@ -126,7 +123,7 @@ func (s *storage) restoreStatus(record signer.Stored) error {
 		if entered.Finality.LastLink().View() > stored.GetView() {
 			entered = &stored.Status // The tip was finalized without this disk's signatures.
 		}
-		s.digestCheck = newDigestCheck(entered, s.turn.Set)
+		s.digestCheck = &digestCheck{initialView: entered.GetView()}
 	}
 	return nil
 }
@@ -234,9 +231,6 @@ func (s *storage) answerQuery(sender wire.Peer, query *protocol.Query) bool {
 	if query.Status != nil && query.Status.GetView() > s.status.GetView() {
 		return false
 	}
-	if query.Status != nil {
-		s.secondQueryViews[sender.Node] = max(s.secondQueryViews[sender.Node], query.Status.GetView())
-	}
 	s.deferredQueries = slices.DeleteFunc(s.deferredQueries, func(earlier deferredQuery) bool { return earlier.sender.Node == sender.Node })
 	s.deferredQueries = append(s.deferredQueries, deferredQuery{sender, query.Nonce})
 	s.answerDeferredQueries()
@@ -254,7 +248,7 @@ func (s *storage) sendQueryReply(sender wire.Peer, nonce protocol.Nonce) {
 	wasActive, wasCurrent := s.Peers.Role() == peers.RoleActive, s.isCurrent || s.isCurrentObserver
 	s.afterStore(func(stored *protocol.Status) {
 		s.Peers.Send(sender, wire.KindQueryReply, codec.Encode(&protocol.QueryReply{
-			Nonce: nonce, Status: *stored, LastQueryView: s.getLastQueryView(sender.Node),
+			Nonce: nonce, Status: *stored,
 			IsActive: wasActive && s.Peers.Role() == peers.RoleActive, IsCurrent: wasCurrent && (s.isCurrent || s.isCurrentObserver),
 		}))
 		latest := s.unansweredQueries[sender]

@@ -6,6 +6,7 @@ import (
 
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
 )
 
@@ -76,20 +77,22 @@ func TestRecoveryBeforeAnEraEndCountsTheRepliesOfJoiningValidators(t *testing.T)
 
 // Validator 1 replaces its vote key, so the next era's validators with current state exceed a third only with the new key.
 func TestJoiningValidatorHasCurrentStateUnlessItStartsAfterThePermit(t *testing.T) {
-	for name, startsAgain := range map[string]bool{"running": false, "rebooted": true} {
+	for _, name := range []string{"running", "rebooted", "two hosts"} {
 		t.Run(name, func(t *testing.T) {
 			s := startScript(t, Config{})
 			restore := planHomeRestore(s.Hosts[0])
 			s.Hosts[3].CutPower()
 			joining := s.AddHost(s.replaceVoteKey(1))
-			joining.Start()
+			if joining.Start(); name == "two hosts" {
+				s.AddHost(joining.Node).Start()
+			}
 			s.WaitWithin(stepTimeout, "era-ending proposal", func() bool { return s.getLatestProposal().Header.EndsEra })
 			undo := s.DropFinalizingVotes()
-			if s.RunFor(Slot); startsAgain {
+			if s.RunFor(Slot); name == "rebooted" {
 				rebootHosts([]*Host{joining})
 			}
 			restore()
-			if undo(); startsAgain {
+			if undo(); name != "running" {
 				s.requireNoSignatureFor(20*Slot, s.Hosts[0])
 				s.Hosts[3].Start()
 			}
@@ -109,13 +112,30 @@ func (s *Script) replaceVoteKey(validator types.NodeID) types.NodeID {
 	return node
 }
 
+// activateVoteKeyWithoutValidator2 replaces the vote key of validator 1 of three, and returns the new key's host.
+func (s *Script) activateVoteKeyWithoutValidator2() *Host {
+	s.t.Helper()
+	s.Hosts[2].CutPower()
+	h := s.AddHost(s.replaceVoteKey(1))
+	h.Start()
+	s.WaitWithin(stepTimeout, "activation", func() bool { return s.Registry().Set.Era() == 1 })
+	return h
+}
+
+// The new key's host gets the replies of either host in TestTwoHostsOfANewVoteKeyHaveNoCurrentState.
 func TestNewVoteKeyNeedsNoMissingValidator(t *testing.T) {
+	knownissue.ExpectFailure(t, largeValidatorIssue, "no finality within", func(t *testing.T) {
+		s := startScript(t, Config{Stakes: EqualStakes(3)})
+		s.activateVoteKeyWithoutValidator2()
+		s.requireFinalityWithin(finalityDeadline)
+	})
+}
+
+func TestConfirmedNewVoteKeyNeedsNoMissingValidator(t *testing.T) {
 	for _, stakes := range [][]uint64{EqualStakes(3), {3000, 4000, 3000}} {
 		t.Run(fmt.Sprint(stakes), func(t *testing.T) {
 			s := startScript(t, Config{Stakes: stakes})
-			s.Hosts[2].CutPower()
-			s.AddHost(s.replaceVoteKey(1)).Start()
-			s.WaitWithin(stepTimeout, "activation", func() bool { return s.Registry().Set.Era() == 1 })
+			s.WaitWithin(Slot, "confirmation", s.activateVoteKeyWithoutValidator2().ConfirmIntactDisk)
 			s.requireSteadyFinality()
 		})
 	}
@@ -123,16 +143,24 @@ func TestNewVoteKeyNeedsNoMissingValidator(t *testing.T) {
 
 // A partition at the activation leaves each host of the new key in a quorum.
 func TestTwoHostsOfANewVoteKeyHaveNoCurrentState(t *testing.T) {
-	s := startScript(t, Config{Stakes: []uint64{3000, 4000, 3000}})
-	node := s.replaceVoteKey(1)
-	pair := []*Host{s.AddHost(node), s.AddHost(node)}
-	rebootHosts(pair)
-	s.WaitForRole(peers.RoleObserver, pair...)
-	undo := s.DropKinds(wire.KindQuery)
-	s.WaitForView(types.FirstView(1), s.Hosts...)
-	s.Isolate(s.Hosts[0], pair[0])
-	undo()
-	s.requireNoSignatureFor(20*Slot, pair...)
+	for name, areHostsConnected := range map[string]bool{"connected hosts": true, "unconnected hosts": false} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t, Config{Stakes: []uint64{3000, 4000, 3000}})
+			node := s.replaceVoteKey(1)
+			pair := []*Host{s.AddHost(node), s.AddHost(node)}
+			if !areHostsConnected {
+				s.Cut(pair[:1], pair[1:])
+				s.Cut(pair[1:], pair[:1])
+			}
+			rebootHosts(pair)
+			s.WaitForRole(peers.RoleObserver, pair...)
+			undo := s.DropKinds(wire.KindQuery)
+			s.WaitForView(types.FirstView(1), s.Hosts...)
+			s.Isolate(s.Hosts[0], pair[0])
+			undo()
+			s.requireNoSignatureFor(20*Slot, pair...)
+		})
+	}
 }
 
 // Validators 3 and 4 are down, and the withdrawal leaves the others no quorum of the next era.

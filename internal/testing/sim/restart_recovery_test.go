@@ -72,16 +72,31 @@ func (s *Script) restartAndRecover(h *Host) {
 	s.WaitForRole(peers.RoleActive, h)
 }
 
+// The validator gets the replies of TestFormerHostWaitsBesideAReplierThatTheOtherHostHasSkipped.
 func TestLargeValidatorThatMissedViewsFinalizesWithoutAMissingValidator(t *testing.T) {
-	startScript(t, Config{Stakes: EqualStakes(3)}).restartAfterMissedViews(func() {})
+	for name, duringOutage := range map[string]func(*Script){
+		"blocks":            func(*Script) {},
+		"restarted replier": func(s *Script) { s.restartAndRecover(s.Hosts[1]) },
+		"two era changes": func(s *Script) {
+			s.changeLastStake(types.OperationDeposit)
+			s.changeLastStake(types.OperationWithdraw)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownissue.ExpectFailure(t, largeValidatorIssue, "no finality within", func(t *testing.T) {
+				s := startScript(t, Config{Stakes: EqualStakes(3)})
+				s.restartAfterMissedViews(func() { duringOutage(s) })
+			})
+		})
+	}
 }
 
-// The replier does not know which queries its earlier process has answered.
-func TestLargeValidatorThatMissedViewsFinalizesBesideARestartedReplier(t *testing.T) {
-	knownissue.ExpectFailure(t, largeValidatorIssue, "no finality within", func(t *testing.T) {
-		s := startScript(t, Config{Stakes: EqualStakes(3)})
-		s.restartAfterMissedViews(func() { s.restartAndRecover(s.Hosts[1]) })
-	})
+// changeLastStake ends the era with an operation of kind on validator 2 of three.
+func (s *Script) changeLastStake(kind types.OperationKind) {
+	s.t.Helper()
+	era := s.Registry().Set.Era()
+	s.SubmitOperation(2, &types.Operation{Kind: kind, Node: 2, Amount: 100})
+	s.WaitForView(types.FirstView(era+1)+1, s.Hosts[1:3]...)
 }
 
 // stopBeforeEraEnd kills validator 0 after its last vote for the block with operation, which validator 2 then finalizes.
@@ -95,11 +110,13 @@ func (s *Script) stopBeforeEraEnd(operation *types.Operation) {
 }
 
 func TestLargeValidatorThatMissedTheEndOfAnEraFinalizesWithoutAMissingValidator(t *testing.T) {
-	s := startScript(t, Config{Stakes: []uint64{40, 30, 30}})
-	s.Hosts[1].Kill()
-	s.stopBeforeEraEnd(&types.Operation{Kind: types.OperationDeposit, Amount: 1})
-	s.Hosts[0].Start()
-	s.requireFinalityWithin(finalityDeadline)
+	knownissue.ExpectFailure(t, largeValidatorIssue, "no finality within", func(t *testing.T) {
+		s := startScript(t, Config{Stakes: []uint64{40, 30, 30}})
+		s.Hosts[1].Kill()
+		s.stopBeforeEraEnd(&types.Operation{Kind: types.OperationDeposit, Amount: 1})
+		s.Hosts[0].Start()
+		s.requireFinalityWithin(finalityDeadline)
+	})
 }
 
 // requireWaitOnFormerHost finalizes blocks that only second and validator 2 of three hold, and returns to the key's first host.
@@ -139,19 +156,14 @@ func TestFormerHostWaitsBesideRepliersThatWereNoQuorumInAMissedEra(t *testing.T)
 	for name, stakes := range map[string][]uint64{"first era": {1000, 1000, 1100}, "intermediate era": {1000, 1000, 1000}} {
 		t.Run(name, func(t *testing.T) {
 			s := startScript(t, Config{Stakes: stakes})
-			changeStake := func(kind types.OperationKind) {
-				era := s.Registry().Set.Era()
-				s.SubmitOperation(2, &types.Operation{Kind: kind, Node: 2, Amount: 100})
-				s.WaitForView(types.FirstView(era+1)+1, s.Hosts[1:3]...)
-			}
 			if s.Hosts[0].Kill(); name == "intermediate era" {
-				changeStake(types.OperationDeposit)
+				s.changeLastStake(types.OperationDeposit)
 			}
 			second := s.AddHost(0)
 			heal := s.Isolate(s.Hosts[1])
 			s.restoreAndRecover(second, s.Hosts[0].TakeBackup())
 			heal()
-			changeStake(types.OperationWithdraw)
+			s.changeLastStake(types.OperationWithdraw)
 			s.requireWaitOnFormerHost(second)
 		})
 	}
@@ -207,4 +219,34 @@ func TestDeadlineRunsOnceTheOperatorAttemptsAConfirmation(t *testing.T) {
 	s.Hosts[3].CutPower()
 	rebootHosts(s.Hosts[:3])
 	s.RunFor(confirmationDelay + finalityDeadline + 2*Slot)
+}
+
+// The second host recovers by a false confirmation, so validator 1 answers none of its queries.
+func TestFormerHostWaitsBesideAReplierThatTheOtherHostHasSkipped(t *testing.T) {
+	for name, stopFormerHost := range map[string]func(*Script){
+		"missed blocks": func(s *Script) {
+			s.Hosts[0].Kill()
+			s.WaitForBlocks(3, s.Hosts[1:]...)
+		},
+		"missed era end": func(s *Script) {
+			s.stopBeforeEraEnd(&types.Operation{Kind: types.OperationDeposit, Amount: 1})
+			s.WaitForView(types.FirstView(1), s.Hosts[1:]...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t, Config{Stakes: EqualStakes(3)})
+			stopFormerHost(s)
+			former, second := s.Hosts[0], s.AddHost(0)
+			heal := s.Isolate(former, s.Hosts[1])
+			second.Restore(former.TakeBackup())
+			second.Start()
+			s.WaitWithin(stepTimeout, "confirmation", second.ConfirmIntactDisk)
+			s.WaitForBlocks(3, second)
+			second.Kill()
+			former.Start()
+			s.requireNoSignatureFor(20*Slot, former)
+			heal()
+			s.CheckConvergence()
+		})
+	}
 }

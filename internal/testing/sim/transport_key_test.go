@@ -7,6 +7,7 @@ import (
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
 )
 
@@ -52,11 +53,13 @@ func TestLargeValidatorWithANewTransportKeyFinalizesWithoutAMissingValidator(t *
 }
 
 func TestLargeValidatorThatStopsBeforeItsNewTransportKeyIsFinalKeepsItsDigest(t *testing.T) {
-	s := startScript(t, Config{Stakes: []uint64{40, 30, 30}})
-	s.Hosts[1].Kill()
-	s.stopBeforeEraEnd(s.installNewTransportKey())
-	s.Hosts[0].Start()
-	s.requireFinalityWithin(finalityDeadline)
+	knownissue.ExpectFailure(t, largeValidatorIssue, "no finality within", func(t *testing.T) {
+		s := startScript(t, Config{Stakes: []uint64{40, 30, 30}})
+		s.Hosts[1].Kill()
+		s.stopBeforeEraEnd(s.installNewTransportKey())
+		s.Hosts[0].Start()
+		s.requireFinalityWithin(finalityDeadline)
+	})
 }
 
 // The process with the replaced key follows the blocks of the second host, so its tip shows no missed view.

@@ -193,9 +193,6 @@ type QueryReply struct {
 	Nonce               Nonce
 	IsActive, IsCurrent bool
 	Status              Status
-	// LastQueryView, unless zero, bounds the views of all second queries of the recipient's key that the
-	// replier's key has answered. It is encoded only if it is set, which needs Rules.HasLastQueryView.
-	LastQueryView types.View
 }
 
 // Code defines the binary layout.
@@ -204,11 +201,6 @@ func (r *QueryReply) Code(c *codec.Coder) {
 	c.Bool(&r.IsActive)
 	c.Bool(&r.IsCurrent)
 	r.Status.Code(c)
-	if r.LastQueryView != 0 || c.HasInput() {
-		if r.LastQueryView.Code(c); r.LastQueryView == 0 {
-			c.Fail(errors.New("query reply encodes last query view 0, expected a positive one"))
-		}
-	}
 }
 
 // Subscription asks a peer for its Status whenever it enters a view after View.
