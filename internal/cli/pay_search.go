@@ -13,7 +13,6 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/cli/payfile"
-	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/types"
 )
 
@@ -22,11 +21,9 @@ const (
 	entriesPerPage = 10_000
 	// backfillPollInterval is the delay between two requests for entries that the nodes are still fetching.
 	backfillPollInterval = 200 * time.Millisecond
-	// maxBodyWait is how long a node that has only a block's IDs may make no progress before the block counts as pruned.
-	maxBodyWait = 3 * time.Second
 )
 
-var errHistoryGap = errors.New("the entries are pruned or unavailable")
+var errHistoryGap = errors.New("the entries are pruned")
 
 // entrySearch passes a member's settled transfers to a payfile.RepeatSearch. It is safe for concurrent use.
 type entrySearch struct {
@@ -131,25 +128,19 @@ func (s *entrySearch) matchPage(ctx context.Context, query client.EntryQuery) (n
 	return page.NextCursor, nil
 }
 
-// mayBePruned reports whether the missing body that query needs is older than the minimum retention.
-func (s *entrySearch) mayBePruned(ctx context.Context, query client.EntryQuery) bool {
-	c := s.run.connection
-	query.From = c.status.Finalized.BlockTime.Add(-blockstore.MinRetention)
-	page, err := c.ListEntriesBackward(ctx, query)
-	return err == nil && len(page.Entries) == 0
-}
-
-// waitForPage returns errHistoryGap if the node or all its peers have pruned the entries. While
-// the node fetches them, each change of its missing heights restarts the timeout.
+// waitForPage returns errHistoryGap only if every node answers that it has pruned the entries. While
+// a node fetches them, each change of its missing heights restarts the timeout.
 func (s *entrySearch) waitForPage(ctx context.Context, query client.EntryQuery) (*client.EntryList, error) {
 	c, isSeen := s.run.connection, map[string]bool{}
 	query.Limit = entriesPerPage
 	var lastProblem *client.Problem
-	var progressTime time.Time
 	for {
 		page, err := c.ListEntriesBackward(ctx, query)
 		problem, isProblem := errors.AsType[*client.Problem](err)
 		switch {
+		case ctx.Err() != nil && lastProblem != nil && lastProblem.IsBodyMissing:
+			return nil, fmt.Errorf("%w; the check for earlier payments needs a block that the node and its peers lack, "+
+				"so pass a --node that has it, or only nodes that prune it: %w", ctx.Err(), lastProblem)
 		case ctx.Err() != nil && lastProblem != nil:
 			return nil, fmt.Errorf("%w; the check for earlier payments needs entries that the node lacks, "+
 				"so pass another --node or wait until it has them: %w", ctx.Err(), lastProblem)
@@ -165,11 +156,8 @@ func (s *entrySearch) waitForPage(ctx context.Context, query client.EntryQuery) 
 			state += fmt.Sprintf(" (%d blocks are missing)", status.MissingIDs.BlockCount)
 		}
 		if lastProblem = problem; !isSeen[state] {
-			isSeen[state], progressTime = true, time.Now()
+			isSeen[state] = true
 			c.resetTimeout()
-		} else if problem.IsBodyMissing && time.Since(progressTime) >= min(maxBodyWait, c.timeout/2) && s.mayBePruned(ctx, query) {
-			c.resetTimeout()
-			return nil, errHistoryGap
 		}
 		s.progress.Do(func() {
 			s.run.app.printNote("Checking for earlier payments: waiting for the node's history: %s", state)

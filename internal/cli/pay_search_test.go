@@ -10,6 +10,7 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/storage/blockstore"
 )
 
 // failRequests answers a request for path with the result of getProblem, unless that is nil.
@@ -69,15 +70,25 @@ func TestSearchPaysNothingWhileABackfillIsStalled(t *testing.T) {
 	f.requirePaidAmount(0)
 }
 
-func TestSearchEndsAtBlocksThatEveryPeerHasPruned(t *testing.T) {
-	f, flags := newPayingFixture(t)
+// The connected peers lack the body, but one that is cut off may have it.
+func TestSearchDoesNotTakeAnOldMissingBodyForAPrunedOne(t *testing.T) {
+	const age = 2 * blockstore.MinRetention
+	t.Parallel()
+	f := newFixtureStartingAt(t, time.Now().Add(-age))
+	f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, apitest.NewTransfer("1.001E3", 900_00)))
+	f.network.FinalizeBlockAfter(age+time.Hour, nil)
+	f.network.StartFinalizing()
+	var hasBody atomic.Bool
 	f.failRequests("/v1/entries", func(r *http.Request) *client.Problem {
-		if r.URL.Query().Has("from") { // The missing block precedes the minimum retention.
+		if hasBody.Load() || r.URL.Query().Has("from") {
 			return nil
 		}
 		return newBodyMissingProblem(1)
 	})
-	f.runCommand(ExitSuccess, "pay "+f.writeFile(formatRow("Müller", ""))+flags)
+	command := "pay " + f.writeFile(formatRow("1001", "")) + f.formatOwnerFlags()
+	f.requireOutput(ExitUnknownOutcome, command+" --timeout 2s", "its peers lack")
+	hasBody.Store(true)
+	f.requireOutput(ExitFailure, command, "which is settled")
 	f.requirePaidAmount(900_00)
 }
 

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A history gap is a part of the member's entries that a RepeatSearch cannot read: it is pruned, unavailable, or on a predecessor network.
+// A history gap is a part of the member's entries that a RepeatSearch cannot read: it is pruned, or on a predecessor network.
 
 // ListGapAliases returns the aliases that replace a RepeatSearch for the transfer at index within a history gap.
 func (f *File) ListGapAliases(index int) (aliases []Alias) {
