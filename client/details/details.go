@@ -9,7 +9,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
@@ -40,9 +39,6 @@ var (
 type Encrypter struct {
 	header []byte
 	cipher cipher.AEAD
-
-	mutex            sync.Mutex
-	useCountsByLabel map[Label]uint16
 }
 
 // NewEncrypter returns an Encrypter whose output each of readers can decrypt alone.
@@ -60,7 +56,7 @@ func NewEncrypter(readers []types.PublicKey) (*Encrypter, error) {
 		header = slices.Concat(header, reader[:hintBytes], sealed)
 	}
 	contentCipher, err := newContentCipher(contentKey)
-	return &Encrypter{header: slices.Clip(header), cipher: contentCipher, useCountsByLabel: map[Label]uint16{}}, err
+	return &Encrypter{header: slices.Clip(header), cipher: contentCipher}, err
 }
 
 func sealContentKey(reader types.PublicKey, contentKey []byte) ([]byte, error) {
@@ -83,13 +79,13 @@ func newContentCipher(contentKey []byte) (cipher.AEAD, error) {
 
 // EncryptDetails sets transfer.Details. A later change of any other field makes them undecryptable.
 func (e *Encrypter) EncryptDetails(transfer *types.Transfer, plaintext []byte) {
-	nonce := make([]byte, nonceBytes)
-	rand.Read(nonce)
-	e.encryptWithNonce(transfer, plaintext, nonce)
+	e.encryptWithHeader(transfer, plaintext, e.header)
 }
 
-func (e *Encrypter) encryptWithNonce(transfer *types.Transfer, plaintext, nonce []byte) {
-	transfer.Details = types.Ciphertext(e.cipher.Seal(slices.Concat(e.header, nonce), nonce, plaintext, buildAssociatedData(transfer)))
+func (e *Encrypter) encryptWithHeader(transfer *types.Transfer, plaintext, header []byte) {
+	nonce := make([]byte, nonceBytes)
+	rand.Read(nonce)
+	transfer.Details = types.Ciphertext(e.cipher.Seal(slices.Concat(header, nonce), nonce, plaintext, buildAssociatedData(transfer)))
 }
 
 func buildAssociatedData(transfer *types.Transfer) []byte {
@@ -126,5 +122,9 @@ func HasExactReaders(details types.Ciphertext, readers []types.PublicKey) bool {
 			return false
 		}
 	}
-	return details != "" && int(details[0]) == len(readers)
+	stanzaCount := len(readers)
+	if _, hasLabel := ReadLabel(details); hasLabel {
+		stanzaCount++
+	}
+	return details != "" && int(details[0]) == stanzaCount
 }

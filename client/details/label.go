@@ -1,38 +1,30 @@
 package details
 
-import "marlowe.example/marrow/types"
+import (
+	"slices"
 
-// Label is the public prefix of the nonce of a transfer's details. It needs no key, and readers
-// that do not know it decrypt the details as before. In details without a label, it is random.
-type Label [nonceBytes - 1]byte
+	"marlowe.example/marrow/types"
+)
 
-// EncryptLabeledDetails is EncryptDetails with a nonce that starts with label. The last byte counts the earlier
-// uses of label, so no nonce repeats under the content key. After 256 uses, the nonce is random.
+// labelHint starts the stanza of a label. Readers skip it like the stanza of another key.
+const labelHint = "\x00label\x00\x01"
+
+// Label is a public part of a transfer's details. Reading it needs no key.
+type Label [stanzaBytes - hintBytes]byte
+
+// EncryptLabeledDetails is EncryptDetails with label as an additional, last stanza.
 func (e *Encrypter) EncryptLabeledDetails(transfer *types.Transfer, plaintext []byte, label Label) {
-	e.mutex.Lock()
-	useCount := e.useCountsByLabel[label]
-	e.useCountsByLabel[label] = min(useCount+1, maxLabelUses)
-	e.mutex.Unlock()
-	if useCount == maxLabelUses {
-		e.EncryptDetails(transfer, plaintext)
-		return
-	}
-	e.encryptWithNonce(transfer, plaintext, append(label[:], byte(useCount)))
+	header := slices.Concat(e.header, []byte(labelHint), label[:])
+	header[0]++
+	e.encryptWithHeader(transfer, plaintext, header)
 }
 
-const maxLabelUses = 256
-
-// ReadLabel returns false if details are empty or truncated.
+// ReadLabel returns false if details have no label, or are truncated.
 func ReadLabel(details types.Ciphertext) (label Label, isPresent bool) {
-	headerEnd, isPresent := findHeaderEnd(details)
-	if isPresent {
-		copy(label[:], details[headerEnd:])
+	headerEnd, isValid := findHeaderEnd(details)
+	if !isValid || headerEnd < stanzaBytes || details[headerEnd-stanzaBytes:][:hintBytes] != labelHint {
+		return label, false
 	}
-	return label, isPresent
-}
-
-// MayHaveFirstLabelUse reports whether the use count in the nonce of details is 0. That holds for 1 in 256 random nonces too.
-func MayHaveFirstLabelUse(details types.Ciphertext) bool {
-	headerEnd, isPresent := findHeaderEnd(details)
-	return isPresent && details[headerEnd+len(Label{})] == 0
+	copy(label[:], details[headerEnd-len(label):])
+	return label, true
 }

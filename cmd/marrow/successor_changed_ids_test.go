@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -20,4 +21,24 @@ func TestSuccessorPaysNoChangedIDOfItsPredecessorAgain(t *testing.T) {
 	payFiles(1, "Jan-27", 1, 2)
 	payFiles(0, "2027-02", 2, 3)
 	c.requireEqual("the transfers on the successor", len(c.runJSON(0, "statement member1/0")["entries"].([]any)), 2)
+}
+
+func TestSuccessorComparesIDsAndExportsLikeItsPredecessor(t *testing.T) {
+	c := startCluster(t, 1)
+	payRows := func(expectedCode int, amount string, ids ...string) {
+		t.Helper()
+		c.writeFile("rows.csv", "id,to,amount\n"+strings.Join(append(ids, ""), ",member1,"+amount+"\n"))
+		c.runMarrow(expectedCode, "pay rows.csv --text-ids"+payerKey)
+	}
+	c.writeRentMessage(1, "rent-1", "NOTPROVIDED")
+	c.runMarrow(0, "pay customer.xml --directory banks.csv"+payerKey)
+	payRows(0, "5.00", "12345678901234567890", "1.001E3", "1 February 2027", "2027-03")
+	c.startSuccessorAt(c.runJSON(0, "receipt member0 2027-03")["height"])
+	for _, rewrittenID := range []string{"12345678901234500000", "1001", "2027-02-01"} {
+		payRows(1, "5.00", rewrittenID)
+	}
+	c.writeRentMessage(1, "rent-1", "NOTPROVIDED", "<TxId>tx-1</TxId>", "<UETR>00000000-0000-4000-8000-000000000001</UETR>")
+	c.runMarrow(1, "pay customer.xml --directory banks.csv"+payerKey)
+	payRows(0, "6.00", "Mar-27", "10:30", "why?")
+	c.requireEqual("the transfers on the successor", len(c.runJSON(0, "statement member1/0")["entries"].([]any)), 3)
 }

@@ -86,8 +86,8 @@ func (a *app) preparePayments(ctx context.Context, c *connection, flags *payFlag
 	}
 	c.resetTimeout()
 	r := &paymentRun{File: file, app: a, connection: c, member: member.Name, key: key, isDryRun: flags.isDryRun}
-	if key.PublicKey() == member.OwnerKey {
-		r.paidDetails = &paidDetails{connection: c, member: member.Name, key: key, plaintextsByHeight: map[uint64]map[uint32][]byte{}}
+	if r.paidDetails = newPaidDetails(c, member.Name); key.PublicKey() == member.OwnerKey {
+		r.paidDetails.key = key
 	}
 	if !flags.isDryRun {
 		r.results, r.inputComment = flags.selectResultsFile(file.Message != nil), flags.inputComment

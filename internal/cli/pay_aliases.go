@@ -101,8 +101,8 @@ func (a *app) checkSignedAliases(ctx context.Context, c *connection, document *t
 	}
 	file := payfile.NewSignedFile(transaction.Transfers, document.Aliases, c.config.Genesis.Decimals)
 	for index := range file.Transfers {
-		if file.MayHaveOtherID(index) {
-			run := &paymentRun{File: file, app: a, connection: c, member: transaction.Member}
+		if file.MayHaveOtherID(index) || file.Transfers[index].Details != "" {
+			run := &paymentRun{File: file, app: a, connection: c, member: transaction.Member, paidDetails: newPaidDetails(c, transaction.Member)}
 			return run.selectRemaining(ctx)
 		}
 	}

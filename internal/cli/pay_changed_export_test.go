@@ -79,17 +79,14 @@ func TestNewExportWithOnlyAnInstructionIDPaysNothingAgain(t *testing.T) {
 	}
 }
 
-// settleAsCommit3c61a0d settles the payment name of releasedPayments, with a random nonce whose last byte is not 0, and returns its message.
+// settleAsCommit3c61a0d settles the payment name of releasedPayments, and returns its message.
 func (f *reportingFixture) settleAsCommit3c61a0d(name string) string {
 	payment := releasedPayments[name]
 	message, paid := formatReleasedMessage(payment.testPayment), apitest.NewTransfer(payment.id, 900_00)
 	paid.Memo = payment.memo3c61a0d
 	encrypter := testnet.Must(details.NewEncrypter([]types.PublicKey{f.network.MemberKeys[0].PublicKey()}))
 	testnet.Must(iso20022.Read(strings.NewReader(message), false, func(read *iso20022.Payment) {
-		const tagBytes = 16
-		for paid.Details == "" || paid.Details[len(paid.Details)-tagBytes-len(read.Details)-1] == 0 {
-			encrypter.EncryptDetails(&paid, read.Details)
-		}
+		encrypter.EncryptDetails(&paid, read.Details)
 	}))
 	f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, paid))
 	return message
@@ -220,4 +217,35 @@ func TestPaymentKeyPaysEqualAmountsWithAnotherEndToEndID(t *testing.T) {
 		f.runCommand(ExitSuccess, "pay "+f.writeFile(formatRefunds(endToEndID, index))+paymentKeyFlags)
 	}
 	f.requirePaidAmount(1000_00)
+}
+
+func TestPaymentKeyPaysEqualAmountsWithOneEndToEndID(t *testing.T) {
+	f, _, paymentKeyFlags := newTwoKeyFixture(t)
+	for index := range 2 {
+		f.runCommand(ExitSuccess, "pay "+f.writeFile(formatRefunds("REFUND", index))+paymentKeyFlags)
+	}
+	f.requirePaidAmount(1000_00)
+}
+
+func TestEveryKeyRefusesANewExportWithCombinedChanges(t *testing.T) {
+	changes := [][2]string{{"AAAADEFF", "AAAADEFFXXX"}, {"<Nm>debtor 1</Nm>", ""}, {debtorAccountPattern.String(), ""}}
+	for references, payments := range map[string][2]testPayment{
+		"TxId for UETR, new date": {{uetrNumber: 1, ageDays: 1}, {transactionID: "tx-1"}},
+		"new UETR and TxId":       {{endToEndID: "RENT", transactionID: "tx-1", uetrNumber: 1}, {endToEndID: "RENT", transactionID: "tx-2", uetrNumber: 2}},
+	} {
+		for changedIndex := range payments {
+			for changeCount := 1; changeCount <= len(changes); changeCount++ {
+				t.Run(fmt.Sprintf("%s, %d changes in export %d", references, changeCount, changedIndex), func(t *testing.T) {
+					exports := [2]string{formatNumberedExport(payments[0]), formatNumberedExport(payments[1])}
+					for _, change := range changes[:changeCount] {
+						exports[changedIndex] = regexp.MustCompile(change[0]).ReplaceAllString(exports[changedIndex], change[1])
+					}
+					f, ownerFlags, paymentKeyFlags := newTwoKeyFixture(t)
+					f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(exports[0]))+paymentKeyFlags)
+					f.requireRefusal(exports[1], ownerFlags, paymentKeyFlags)
+					f.requirePaidAmount(900_00)
+				})
+			}
+		}
+	}
 }

@@ -188,5 +188,5 @@ func TestPaymentWithTaxDataIsNotConfirmedByOneWithout(t *testing.T) {
 	f, flags := newPayingFixture(t)
 	f.runCommand(ExitSuccess, "pay "+f.writeFile(testPayment{endToEndID: "tax"}.formatPain001())+flags)
 	other := testPayment{endToEndID: "tax", trailer: "<Tax><RefNb>Q4</RefNb></Tax>"}
-	f.requireOutput(ExitFailure, "pay "+f.writeFile(other.formatPain001())+flags, "does not show whether it is this payment")
+	f.requireOutput(ExitFailure, "pay "+f.writeFile(other.formatPain001())+flags+" --id-element EndToEndId", "a payment with another party")
 }

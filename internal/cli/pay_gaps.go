@@ -11,6 +11,7 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/cli/payfile"
+	"marlowe.example/marrow/types"
 )
 
 // gapBatchAliases bounds the aliases that are in memory together.
@@ -23,16 +24,28 @@ type rowAlias struct {
 }
 
 // checkGaps adds to causes the unpaid rows that may repeat a transfer whose entry the search has not read.
-func (s *entrySearch) checkGaps(ctx context.Context) error {
-	r, gap := s.run, s.gap.Load()
-	hasPredecessor := r.connection.config.Genesis.Predecessor != nil
-	if gap == nil && !hasPredecessor {
-		return nil
+func (s *entrySearch) checkGaps(ctx context.Context) (err error) {
+	var undecidedIndexes []int
+	if s.run.connection.config.Genesis.Predecessor != nil {
+		if undecidedIndexes, err = s.checkInheritedIDs(ctx); err == nil {
+			err = s.checkInheritedExports(ctx)
+		}
 	}
+	if gap := s.gap.Load(); err == nil && gap != nil {
+		undecidedIndexes, err = s.run.listUnpaidIndexes(), s.checkExportTimes(ctx, *gap)
+	}
+	if err != nil {
+		return err
+	}
+	return s.checkCommonForms(ctx, undecidedIndexes)
+}
+
+// checkCommonForms refuses the rows at indexes for which a common form of the ID is used.
+func (s *entrySearch) checkCommonForms(ctx context.Context, indexes []int) error {
 	var batch []rowAlias
-	for _, index := range r.listUnpaidIndexes() {
-		s.addCause(index, r.CheckIDWithinGap(index))
-		for _, alias := range r.ListGapAliases(index) {
+	for _, index := range indexes {
+		s.addCause(index, s.run.CheckIDWithinGap(index))
+		for _, alias := range s.run.ListGapAliases(index) {
 			batch = append(batch, rowAlias{alias, index})
 		}
 		if len(batch) >= gapBatchAliases {
@@ -42,14 +55,7 @@ func (s *entrySearch) checkGaps(ctx context.Context) error {
 			batch = batch[:0]
 		}
 	}
-	err := s.lookUpGapAliases(ctx, batch)
-	if err == nil && gap != nil {
-		err = s.checkExportTimes(ctx, *gap)
-	}
-	if err == nil && hasPredecessor {
-		err = s.checkInheritedExports(ctx)
-	}
-	return err
+	return s.lookUpGapAliases(ctx, batch)
 }
 
 func (s *entrySearch) addCause(index int, cause error) {
@@ -68,7 +74,7 @@ func (s *entrySearch) lookUpGapAliases(ctx context.Context, aliases []rowAlias) 
 		if alias := aliases[position]; isIDUsed(lookup) {
 			mutex.Lock()
 			defer mutex.Unlock()
-			_, cause := r.MatchAlias(alias.index, alias.Alias, lookup.Receipt, nil)
+			_, cause := r.MatchAlias(alias.index, alias.Alias, lookup.Receipt, payfile.PaidDetails{})
 			s.addCause(alias.index, cause)
 		}
 		return nil
@@ -112,12 +118,40 @@ func (s *entrySearch) checkExportTimes(ctx context.Context, gap client.EntryQuer
 
 func (s *entrySearch) checkInheritedExports(ctx context.Context) error {
 	r := s.run
-	indexes, err := r.findMarkedIndexes(ctx, func(index int) []string {
-		return r.ListTransactionMarkers(index, r.connection.config.Genesis.Time)
-	})
+	indexes, err := r.findMarkedIndexes(ctx, func(index int) []string { return r.ListExportMarkers(index, r.connection.config.Genesis.Time) })
 	for _, index := range indexes {
-		s.addCause(index, fmt.Errorf("id %q may repeat a transfer that a predecessor network has settled with the same TxId and amount: "+
-			"remove the payment if it is that one, and otherwise change its TxId", r.Transfers[index].ID))
+		s.addCause(index, r.NewInheritedPaymentError(index))
 	}
 	return err
+}
+
+// checkInheritedIDs refuses the rows that a predecessor may have settled under another form of their ID.
+// It returns the rows for which the markers do not show that.
+func (s *entrySearch) checkInheritedIDs(ctx context.Context) (undecidedIndexes []int, _ error) {
+	r, isInherited := s.run, map[string]bool{}
+	err := r.visitInheritedMarkers(ctx, func(index int) (markers []string) {
+		for _, marker := range r.ListIDMarkers(index) {
+			markers = append(markers, marker.AnyLayout, marker.SameLayout)
+		}
+		return markers
+	}, func(marker string, indexes []int) {
+		isInherited[marker], undecidedIndexes = true, append(undecidedIndexes, indexes...)
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(undecidedIndexes)
+	undecidedIndexes = slices.DeleteFunc(slices.Compact(undecidedIndexes), func(index int) bool {
+		for _, marker := range r.ListIDMarkers(index) {
+			if isInherited[marker.AnyLayout] && !isInherited[marker.SameLayout] {
+				s.addCause(index, r.NewInheritedPaymentError(index))
+			}
+		}
+		return s.causes[index] != nil
+	})
+	_, err = r.connection.LookupOutcomes(ctx, client.LookupRequest{Member: types.TreasuryMember, IDs: []string{payfile.CompletenessMarker}})
+	if client.GetCode(err) == client.CodePruned {
+		return undecidedIndexes, nil
+	}
+	return r.listUnpaidIndexes(), err
 }

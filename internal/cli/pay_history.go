@@ -7,20 +7,26 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/client/details"
+	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/types"
 )
 
-// paidDetails decrypts the details of a member's earlier transfers with its owner key. It is safe for concurrent use.
+// paidDetails reads the details of a member's earlier transfers. It is safe for concurrent use.
 type paidDetails struct {
 	connection *connection
 	member     string
-	key        *types.PrivateKey
+	// key is the owner key, or nil.
+	key *types.PrivateKey
 
 	mutex sync.Mutex
 	// keyring is nil until the first use.
 	keyring *details.Keyring
-	// plaintextsByHeight has the member's details in each block that was read, by the index of their outcome.
-	plaintextsByHeight map[uint64]map[uint32][]byte
+	// detailsByHeight has the member's details in each block that was read, by the index of their outcome.
+	detailsByHeight map[uint64]map[uint32]payfile.PaidDetails
+}
+
+func newPaidDetails(c *connection, member string) *paidDetails {
+	return &paidDetails{connection: c, member: member, detailsByHeight: map[uint64]map[uint32]payfile.PaidDetails{}}
 }
 
 // decryptTransfer returns nil if the key cannot read the details. The caller holds the mutex.
@@ -36,9 +42,9 @@ func (p *paidDetails) decryptTransfer(ctx context.Context, transfer *types.Trans
 	return plaintext, nil
 }
 
-// decryptEntry returns nil if p is nil, or if the key cannot read the details.
+// decryptEntry returns nil if the key cannot read the details.
 func (p *paidDetails) decryptEntry(ctx context.Context, entry *client.Entry) ([]byte, error) {
-	if p == nil {
+	if p.key == nil {
 		return nil, nil
 	}
 	transfer, err := parseEntryTransfer(entry)
@@ -50,42 +56,49 @@ func (p *paidDetails) decryptEntry(ctx context.Context, entry *client.Entry) ([]
 	return p.decryptTransfer(ctx, transfer)
 }
 
-// readPaidDetails returns the plaintext details of receipt's transfer, if the row at index depends on them
-// and the key can read them. receipt may be nil.
-func (r *paymentRun) readPaidDetails(ctx context.Context, index int, receipt *types.Receipt) ([]byte, error) {
-	p := r.paidDetails
-	if p == nil || receipt == nil || !r.DependsOnDetails(index, receipt) {
-		return nil, nil
+// readPaidDetails returns the details of receipt's transfer, if the row at index depends on them. receipt may be nil.
+func (r *paymentRun) readPaidDetails(ctx context.Context, index int, receipt *types.Receipt) (payfile.PaidDetails, error) {
+	if receipt == nil || !r.DependsOnDetails(index, receipt) {
+		return payfile.PaidDetails{}, nil
 	}
+	p := r.paidDetails
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.plaintextsByHeight[receipt.Height] == nil {
-		plaintexts, err := p.decryptBlock(ctx, receipt.Finality.ProvenHeader())
+	if p.detailsByHeight[receipt.Height] == nil {
+		detailsByIndex, err := p.decryptBlock(ctx, receipt.Finality.ProvenHeader(), r.Message == nil)
 		if err = ignorePruned(err); err != nil {
-			return nil, err
+			return payfile.PaidDetails{}, err
 		}
-		p.plaintextsByHeight[receipt.Height] = plaintexts
+		p.detailsByHeight[receipt.Height] = detailsByIndex
 	}
-	return p.plaintextsByHeight[receipt.Height][receipt.Index], nil
+	return p.detailsByHeight[receipt.Height][receipt.Index], nil
 }
 
 // decryptBlock verifies the block against header, because a receipt does not cover the details.
-func (p *paidDetails) decryptBlock(ctx context.Context, header *types.Header) (map[uint32][]byte, error) {
-	plaintexts := map[uint32][]byte{}
+func (p *paidDetails) decryptBlock(ctx context.Context, header *types.Header, decryptsLabeled bool) (map[uint32]payfile.PaidDetails, error) {
+	detailsByIndex := map[uint32]payfile.PaidDetails{}
 	block, err := p.connection.GetRawBlock(ctx, header.Height)
 	if err != nil {
-		return plaintexts, err
+		return detailsByIndex, err
 	}
 	if block.Header.Hash() != header.Hash() || block.CheckBody() != nil {
 		return nil, fmt.Errorf("%w: block %d does not match its finalized header", client.ErrInvalidResponse, header.Height)
 	}
 	p.connection.resetTimeout()
 	for item := range block.Items() {
-		if string(item.Member) == p.member && len(item.Details()) > 0 {
-			if plaintexts[uint32(item.Index)], err = p.decryptTransfer(ctx, new(item.Transfer())); err != nil {
+		if string(item.Member) != p.member || len(item.Details()) == 0 {
+			continue
+		}
+		transfer, paid := item.Transfer(), payfile.PaidDetails{}
+		if _, paid.HasLabel = details.ReadLabel(transfer.Details); !paid.HasLabel {
+			paid.Ciphertext = transfer.Details
+		}
+		if p.key != nil && (decryptsLabeled || !paid.HasLabel) {
+			if paid.Plaintext, err = p.decryptTransfer(ctx, &transfer); err != nil {
 				return nil, err
 			}
 		}
+		detailsByIndex[uint32(item.Index)] = paid
 	}
-	return plaintexts, nil
+	return detailsByIndex, nil
 }

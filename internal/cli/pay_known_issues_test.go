@@ -79,33 +79,6 @@ func TestHoldersOfAThresholdKeyThatHasNotSignedReadDetails(t *testing.T) {
 	})
 }
 
-func TestPaymentOfCommit3c61a0dConfirmsNoOtherForAPaymentKey(t *testing.T) {
-	knownissue.ExpectFailure(t, "A payment of commit 3c61a0d can confirm a similar one.", "exit code is 0, expected 1", func(t *testing.T) {
-		f, _, paymentKeyFlags := newTwoKeyFixture(t)
-		other := strings.Replace(f.settleAsCommit3c61a0d("structured"), structuredInvoice, "", 1)
-		f.runCommand(ExitFailure, "pay "+f.writeFile([]byte(other))+paymentKeyFlags)
-	})
-}
-
-func TestPaymentKeyRefusesANewExportWithAnotherReferenceDateAndBIC(t *testing.T) {
-	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
-		f, _, paymentKeyFlags := newTwoKeyFixture(t)
-		f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(formatNumberedExport(testPayment{uetrNumber: 1, ageDays: 1})))+paymentKeyFlags)
-		newExport := strings.ReplaceAll(formatNumberedExport(testPayment{transactionID: "tx-1"}), "AAAADEFF", "AAAADEFFXXX")
-		t.Log(f.runPay(f.writeFile([]byte(newExport)) + paymentKeyFlags))
-		f.requirePaidAmount(900_00)
-	})
-}
-
-func TestPaymentKeyPaysEqualAmountsWithOneEndToEndID(t *testing.T) {
-	knownissue.ExpectFailure(t, falseRefusalIssue, "no name or text that is known to differ", func(t *testing.T) {
-		f, _, paymentKeyFlags := newTwoKeyFixture(t)
-		for index := range 2 {
-			f.runCommand(ExitSuccess, "pay "+f.writeFile(formatRefunds("REFUND", index))+paymentKeyFlags)
-		}
-	})
-}
-
 func TestPaymentKeyPaysAWeeklyOrderAfterCommit3c61a0d(t *testing.T) {
 	knownissue.ExpectFailure(t, falseRefusalIssue, "with the owner key can compare", func(t *testing.T) {
 		f, _, paymentKeyFlags := newTwoKeyFixture(t)

@@ -19,7 +19,7 @@ func (r *paymentRun) skipInheritedIDs(ctx context.Context) error {
 		return err
 	}
 	for _, index := range indexes {
-		hasRepeatMarker, err := r.hasPrunedID(ctx, r.ListRepeatMarkers(index))
+		hasRepeatMarker, err := r.hasPrunedID(ctx, r.ListRepeatMarkers(index, r.connection.config.Genesis.Time))
 		if err != nil {
 			return err
 		}
@@ -44,22 +44,33 @@ func (r *paymentRun) assignRepaymentIDs(ctx context.Context) error {
 	return problems.Err()
 }
 
-// findMarkedIndexes returns the ascending indexes of the rows for which a non-empty result of listMarkers is inherited.
+// findMarkedIndexes returns the ascending indexes of the unpaid rows for which a non-empty result of listMarkers is inherited.
 func (r *paymentRun) findMarkedIndexes(ctx context.Context, listMarkers func(index int) []string) (indexes []int, _ error) {
-	indexesByMarker := map[string][]int{}
-	for index := range r.Transfers {
-		for _, marker := range listMarkers(index) {
-			if marker != "" {
-				indexesByMarker[marker] = append(indexesByMarker[marker], index)
-			}
-		}
-	}
-	markers, err := r.findPrunedIDs(ctx, slices.Sorted(maps.Keys(indexesByMarker)))
-	for _, marker := range markers {
-		indexes = append(indexes, indexesByMarker[marker]...)
-	}
+	err := r.visitInheritedMarkers(ctx, listMarkers, func(_ string, rowIndexes []int) { indexes = append(indexes, rowIndexes...) })
 	slices.Sort(indexes)
 	return slices.Compact(indexes), err
+}
+
+// visitInheritedMarkers passes each inherited, non-empty result of listMarkers to visit, with unpaid rows that have it.
+func (r *paymentRun) visitInheritedMarkers(ctx context.Context, listMarkers func(index int) []string, visit func(marker string, indexes []int)) error {
+	for batch := range slices.Chunk(r.listUnpaidIndexes(), aliasBatchRows) {
+		indexesByMarker := map[string][]int{}
+		for _, index := range batch {
+			for _, marker := range listMarkers(index) {
+				if marker != "" {
+					indexesByMarker[marker] = append(indexesByMarker[marker], index)
+				}
+			}
+		}
+		markers, err := r.findPrunedIDs(ctx, slices.Sorted(maps.Keys(indexesByMarker)))
+		if err != nil {
+			return err
+		}
+		for _, marker := range markers {
+			visit(marker, indexesByMarker[marker])
+		}
+	}
+	return nil
 }
 
 func (r *paymentRun) hasPrunedID(ctx context.Context, ids []string) (bool, error) {

@@ -10,6 +10,7 @@ import (
 
 const (
 	releasedUETR      = "00000000-0000-4000-8000-000000000001"
+	releasedPurpose   = "<Purp><Cd>SUPP</Cd></Purp>"
 	structuredInvoice = "<RmtInf><Strd><AddtlRmtInf>Invoice 1</AddtlRmtInf></Strd></RmtInf>"
 )
 
@@ -20,6 +21,7 @@ var releasedPayments = map[string]struct {
 }{
 	"text":       {testPayment{endToEndID: "rent", trailer: "<RmtInf><Ustrd>Text</Ustrd></RmtInf>"}, "rent", "Text", "#0e19b7aa"},
 	"structured": {testPayment{endToEndID: "rent", trailer: structuredInvoice}, "rent", "", "#d360b54e"},
+	"purpose":    {testPayment{endToEndID: "rent", trailer: releasedPurpose}, "rent", "", "#d360b54e"},
 	"structured with UETR": {
 		testPayment{endToEndID: "rent", transactionID: "tx-1", uetrNumber: 1, trailer: structuredInvoice}, "rent", "", "#0ee1ec66#11e594f4",
 	},
@@ -57,7 +59,11 @@ func TestMessagePaidByCommit3c61a0dIsNotPaidAgain(t *testing.T) {
 			f, ownerFlags, paymentKeyFlags := newTwoKeyFixture(t)
 			message := f.settleAsCommit3c61a0d(name)
 			command := "pay --json " + f.writeFile([]byte(message))
-			f.requireOutput(ExitSuccess, command+ownerFlags, `"repeated_count": 1`)
+			if payment.trailer == releasedPurpose { // The details lack it.
+				f.requireOutput(ExitFailure, command+ownerFlags, "pass --id-element EndToEndId")
+			} else {
+				f.requireOutput(ExitSuccess, command+ownerFlags, `"repeated_count": 1`)
+			}
 			f.requireOutput(ExitSuccess, command+paymentKeyFlags+" --id-element EndToEndId", `"repeated_count": 1`)
 			if other := strings.NewReplacer("Invoice 1", "Invoice 2", ">ann<", ">bob<").Replace(message); other != message {
 				command := "pay " + f.writeFile([]byte(other))
@@ -89,4 +95,16 @@ func TestMessageThatCommit469af79DecodedAsLatin1IsNotPaidAgain(t *testing.T) {
 	message := string(testPayment{endToEndID: "rent", trailer: "<RmtInf><Ustrd>Miete März</Ustrd></RmtInf>"}.formatPain001())
 	f.requireRefusal(strings.Replace(message, "<PmtId>", "<PmtId><InstrId>instruction-1</InstrId>", 1), flags)
 	f.requirePaidAmount(900_00)
+}
+
+func TestPaymentOfCommit3c61a0dConfirmsNoSimilarPayment(t *testing.T) {
+	for name, replacements := range map[string][]string{"structured": {structuredInvoice, ""}, "purpose": {releasedPurpose, "", ">message<", ">another<"}} {
+		t.Run(name, func(t *testing.T) {
+			f, ownerFlags, paymentKeyFlags := newTwoKeyFixture(t)
+			message := f.settleAsCommit3c61a0d(name)
+			f.requireRefusal(strings.NewReplacer(replacements...).Replace(message), ownerFlags, paymentKeyFlags)
+			f.requireOutput(ExitSuccess, "pay --json --id-element EndToEndId "+f.writeFile([]byte(message))+paymentKeyFlags, `"repeated_count": 1`)
+			f.requirePaidAmount(900_00)
+		})
+	}
 }

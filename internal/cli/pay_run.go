@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -154,9 +155,12 @@ func (r *paymentRun) lookUpOutcomes(ctx context.Context, indexes []int) error {
 			if err != nil {
 				return err
 			}
-			if err := r.MatchReceipt(index, receipt, paidDetails); err != nil {
+			if err = r.MatchReceipt(index, receipt, paidDetails); err != nil {
 				r.outcomes[index].Error = client.NewProblem(client.CodeIDConflict, "ID %q was used at height %d for %v: %s",
 					receipt.ID, receipt.Height, err, describeContent(receipt))
+			}
+			if errors.Is(err, payfile.ErrUnconfirmed) { // A node would answer the submission with this receipt.
+				return r.outcomes[index].Error
 			}
 		}
 		return nil

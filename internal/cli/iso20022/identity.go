@@ -91,14 +91,10 @@ type Summary struct {
 	Remittance string
 	// Texts has every remittance text and reference.
 	Texts []string
-	// Accounts identify the debtor and the creditor.
-	Accounts [2]string
 	// Subject has the text of each of subjectPaths, or "".
 	Subject []string
 
 	debtor Party
-	// names are those of the debtor and the creditor.
-	names [2]string
 }
 
 var (
@@ -106,19 +102,6 @@ var (
 	// subjectPaths tell two payments between the same accounts apart, if both have the element.
 	subjectPaths = slices.Concat(namePaths, textPaths)
 )
-
-// formatIdentity returns the IBAN, or else the account number with its bank, or else name with the bank.
-func (p *Party) formatIdentity(name string) string {
-	if p.IBAN != "" {
-		return p.IBAN
-	}
-	account := p.AccountNumber
-	if account == "" || strings.EqualFold(account, NotProvided) {
-		account = "NAME:" + name
-	}
-	// A bank's further identifiers are optional.
-	return account + "@" + strings.Join(p.Bank[:min(1, len(p.Bank))], "")
-}
 
 // SummarizeDetails returns nil if plaintext is empty or malformed.
 func SummarizeDetails(plaintext []byte) *Summary {
@@ -138,9 +121,9 @@ func SummarizeDetails(plaintext []byte) *Summary {
 		subject[index] = f[path]
 	}
 	return &Summary{
-		Accounts: [2]string{debtor.formatIdentity(f["Dbtr/Nm"]), creditor.formatIdentity(f["Cdtr/Nm"])}, Subject: subject,
+		Subject:    subject,
 		References: References{f["PmtId/InstrId"], f["PmtId/EndToEndId"], f["PmtId/TxId"], f["PmtId/UETR"]},
 		Parties:    f.listParties(&debtor, &creditor), Creditor: creditor, Remittance: f.formatRemittance(),
-		Texts: f.listValues(textPaths...), debtor: debtor, names: [2]string{f["Dbtr/Nm"], f["Cdtr/Nm"]},
+		Texts: f.listValues(textPaths...), debtor: debtor,
 	}
 }

@@ -20,15 +20,11 @@ const (
 	aliasDecoding = "decoding"
 	// aliasReference is another reference of a payment in a message.
 	aliasReference = "reference"
-	// aliasCloseOrder and aliasResendStart are no IDs. They pass an element of unpaidExport.closeOrders,
-	// and the result of getResendStart in RFC 3339, to the check of a transfer that was signed offline.
-	aliasCloseOrder  = "close_order"
-	aliasResendStart = "resend_start"
-	// aliasReleasedKey likewise passes an element of unpaidExport.releasedKeys, and aliasExportTime the result of GetExportTime.
+	// The remaining kinds are no IDs. They pass the results of listUnpaidReleasedKeys, and those of
+	// getResendStart and GetExportTime in RFC 3339, to the check of a transfer that was signed offline.
 	aliasReleasedKey = "released_key"
+	aliasResendStart = "resend_start"
 	aliasExportTime  = "export_time"
-	// aliasOmittedAccount is present if unpaidExport.isComparedBySubject is set.
-	aliasOmittedAccount = "omitted_account"
 )
 
 // Alias is another ID under which a row may have been paid.
@@ -61,15 +57,8 @@ func (f *File) ExportAliases() AliasesByID {
 		if f.Message != nil && f.mayBeNewExport(index) {
 			exported[transfer.ID] = append(exported[transfer.ID], Alias{f.getResendStart(index).UTC().Format(time.RFC3339), aliasResendStart})
 			exported[transfer.ID] = append(exported[transfer.ID], Alias{f.GetExportTime(index).Format(time.RFC3339), aliasExportTime})
-			export := f.newUnpaidExport(index)
-			if export.isComparedBySubject {
-				exported[transfer.ID] = append(exported[transfer.ID], Alias{transfer.ID, aliasOmittedAccount})
-			}
-			for _, key := range export.releasedKeys {
-				exported[transfer.ID] = append(exported[transfer.ID], Alias{key, aliasReleasedKey})
-			}
-			for _, order := range export.closeOrders {
-				exported[transfer.ID] = append(exported[transfer.ID], Alias{order, aliasCloseOrder})
+			for _, key := range f.listUnpaidReleasedKeys(index) {
+				exported[transfer.ID] = append(exported[transfer.ID], Alias{string(key), aliasReleasedKey})
 			}
 		}
 	}
@@ -93,7 +82,7 @@ func (f *File) HasID(id string) bool { return f.rowNumberByID[id] > 0 }
 func (f *File) ListAliases(index int) []Alias {
 	ownID := f.Transfers[index].ID
 	aliases := slices.DeleteFunc(slices.Clone(f.importedAliases[ownID]), func(alias Alias) bool {
-		return slices.Contains([]string{aliasCloseOrder, aliasResendStart, aliasReleasedKey, aliasExportTime, aliasOmittedAccount}, alias.Kind)
+		return slices.Contains([]string{aliasResendStart, aliasReleasedKey, aliasExportTime}, alias.Kind)
 	})
 	addAliases := func(kind string, ids ...string) {
 		for _, id := range ids {
@@ -118,7 +107,7 @@ func (f *File) ListAliases(index int) []Alias {
 
 // MatchAlias compares the row at index with the receipt of its alias, or with nil if the alias is pending.
 // It fails if the two may be one payment, but are not known to be. paidDetails are as for MatchReceipt.
-func (f *File) MatchAlias(index int, alias Alias, receipt *types.Receipt, paidDetails []byte) (isSamePayment bool, err error) {
+func (f *File) MatchAlias(index int, alias Alias, receipt *types.Receipt, paidDetails PaidDetails) (isSamePayment bool, err error) {
 	transfer, status := &f.Transfers[index], types.StatusPending
 	if receipt != nil {
 		if status = receipt.Status; !f.mayBeSamePayment(index, alias, receipt) {

@@ -1,10 +1,9 @@
 package payfile
 
 import (
-	"cmp"
 	"crypto/sha256"
-	"encoding/hex"
-	"slices"
+	"encoding/binary"
+	"fmt"
 	"strings"
 	"time"
 
@@ -13,236 +12,171 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// A tag changes with any descriptive element, so it cannot show that two exports are one payment. A payment with a
-// UETR or a TxId therefore has a fingerprint as the label of its details, which every key can read.
+// A tag changes with any descriptive element, so it cannot show that two exports are one payment. A payment whose ID
+// can change therefore has a fingerprint as the label of its details, which every key can read.
 // The ledger stores it, so its derivation in docs/formats.md must never change.
 
-type shortDigest [4]byte
+// fieldDigest is zero for an absent field.
+type fieldDigest [8]byte
 
-func computeShortDigest(fields ...string) shortDigest {
+func computeFieldDigest(fields ...string) fieldDigest {
 	digest := sha256.Sum256([]byte(strings.Join(fields, "\x00")))
-	return shortDigest(digest[:])
+	return fieldDigest(digest[:])
 }
 
-func (d shortDigest) String() string { return hex.EncodeToString(d[:]) }
+// requestedDay is a requested date without its time and zone. It is zero for a payment without one.
+type requestedDay [len(time.DateOnly)]byte
 
+func parseRequestedDay(dates ...string) (day requestedDay) {
+	if len(dates) > 0 {
+		copy(day[:], dates[0])
+	}
+	return day
+}
+
+// The indexes of the groups of confidential fields. A digest covers a whole group, so that no single field can be guessed.
+const (
+	groupAccounts = iota
+	groupSubject
+	groupCount
+)
+
+// groupMasks has one bit for each selected field of each group.
+type groupMasks [groupCount]byte
+
+// fingerprint is the layout of a label.
 type fingerprint struct {
-	// order covers the EndToEndId, the accounts and the requested date.
-	order shortDigest
-	// transaction covers the TxId, and the EndToEndId or else the accounts. It is zero without a TxId.
-	transaction shortDigest
-	// subject covers Summary.Subject, and presenceMask has a bit for each of its elements that is not empty.
-	subject      [2]byte
-	presenceMask byte
+	// References has the digest of each of IDElements.
+	References [indexInstructionID + 1]fieldDigest
+	Day        requestedDay
+	// Masks selects the fields that are not empty, and Digests covers them.
+	Masks   groupMasks
+	Digests [groupCount]fieldDigest
 }
 
-func readFingerprint(ciphertext types.Ciphertext) *fingerprint {
+func (p *fingerprint) hasReference(index int) bool { return p.References[index] != fieldDigest{} }
+
+// export is what a key knows about one export of a payment.
+type export struct {
+	fingerprint
+	// fieldsByGroup is nil if the key cannot read the details.
+	fieldsByGroup *[groupCount][]string
+}
+
+// formatScope returns what all exports of the payment in transfer have in common.
+func formatScope(transfer *types.Transfer) string {
+	return fmt.Sprint(transfer.To, " ", transfer.Amount)
+}
+
+func newExport(summary *iso20022.Summary, day requestedDay, scope string) *export {
+	accounts := summary.GetBareAccounts()
+	e := &export{fingerprint{Day: day}, &[groupCount][]string{groupAccounts: accounts[:], groupSubject: summary.Subject}}
+	for index, reference := range listReferences(summary.References) {
+		if reference != "" {
+			e.References[index] = computeFieldDigest(IDElements[index], reference)
+		}
+	}
+	for group, fields := range e.fieldsByGroup {
+		for index, field := range fields {
+			if field != "" {
+				e.Masks[group] |= 1 << index
+			}
+		}
+	}
+	e.Digests = e.computeDigests(e.Masks, scope)
+	return e
+}
+
+// readExport returns nil if ciphertext has no label.
+func readExport(ciphertext types.Ciphertext) *export {
 	label, isPresent := details.ReadLabel(ciphertext)
 	if !isPresent {
 		return nil
 	}
-	return parseFingerprint(label)
+	return parseLabel(label)
 }
 
-func parseFingerprint(label details.Label) *fingerprint {
-	return &fingerprint{shortDigest(label[:4]), shortDigest(label[4:8]), [2]byte(label[8:10]), label[10]}
+func parseLabel(label details.Label) *export {
+	e := new(export)
+	_, _ = binary.Decode(label[:], binary.BigEndian, &e.fingerprint) // A label is longer than a fingerprint.
+	return e
 }
 
-func (p *fingerprint) hasTransactionID() bool { return p.transaction != shortDigest{} }
-
-func (i *identity) computeOrderDigest(accounts [2]string, date string) shortDigest {
-	return computeShortDigest("order", i.references[indexEndToEndID], accounts[0], accounts[1], date)
-}
-
-func (i *identity) computeFingerprint(own *iso20022.Summary) *fingerprint {
-	subject := computeShortDigest(own.Subject...)
-	p := &fingerprint{order: i.computeOrderDigest(own.Accounts, i.formatRequestedDay()), subject: [2]byte(subject[:])}
-	if transactionID := i.references[indexTransactionID]; transactionID != "" {
-		fields := []string{"transaction", transactionID, i.references[indexEndToEndID]}
-		if i.references[indexEndToEndID] == "" {
-			fields = append(fields, own.Accounts[:]...)
-		}
-		p.transaction = computeShortDigest(fields...)
-	}
-	p.presenceMask = computePresenceMask(own.Subject)
-	return p
-}
-
-func computePresenceMask(texts []string) (mask byte) {
-	for index, text := range texts {
-		if text != "" {
-			mask |= 1 << index
+// selectComputable clears each of masks, which select fields of e, for which computeDigests lacks the input.
+func (e *export) selectComputable(masks groupMasks) groupMasks {
+	for group, mask := range masks {
+		if e.fieldsByGroup == nil && mask != e.Masks[group] {
+			masks[group] = 0
 		}
 	}
-	return mask
+	return masks
 }
 
-// formatRequestedDay returns the first requested date without its time and zone, or "".
-func (i *identity) formatRequestedDay() string {
-	const dayLength = len("2027-01-31")
-	if len(i.dates) == 0 {
-		return ""
+// selectComparable returns the fields that both exports have, in the groups for which both can compute their digest.
+func (e *export) selectComparable(other *export) (masks groupMasks) {
+	for group := range masks {
+		masks[group] = e.Masks[group] & other.Masks[group]
 	}
-	return i.dates[0][:min(dayLength, len(i.dates[0]))]
+	return e.selectComputable(other.selectComputable(masks))
 }
 
-// EncryptDetails sets the details of transfer, which is a payment of a valid message.
-func (f *File) EncryptDetails(encrypter *details.Encrypter, transfer *types.Transfer) {
-	i := &f.identities[f.rowNumberByID[transfer.ID]-1]
-	if i.getUniqueReference() == "" && i.references[indexEndToEndID] != "" {
-		encrypter.EncryptDetails(transfer, i.details)
-		return
-	}
-	encrypter.EncryptLabeledDetails(transfer, i.details, i.computeLabel())
-}
-
-func (i *identity) computeLabel() details.Label {
-	p := i.computeFingerprint(iso20022.SummarizeDetails(i.details))
-	return details.Label(slices.Concat(p.order[:], p.transaction[:], p.subject[:], []byte{p.presenceMask}))
-}
-
-// unpaidExport is what a row that may be a new export has for the comparison with fingerprints.
-type unpaidExport struct {
-	*fingerprint
-	uetr          string
-	hasEndToEndID bool
-	// closeOrders are the values of order, in hexadecimal, for the dates within maxDateShiftDays and for none.
-	// Without an EndToEndId, it also has those of Summary.ListAccountForms for the requested date.
-	// It is empty if the row has both a UETR and a TxId, one of which then shows whether a transfer is that payment.
-	closeOrders []string
-	// releasedKeys is the result of identity.listReleasedKeys.
-	releasedKeys []string
-	// transactionTag is the digest of the TxId in the tag of a row without an EndToEndId, or "".
-	transactionTag string
-	// isComparedBySubject is set if the row has closeOrders and no EndToEndId, and mayOmitPaidAccount is true.
-	isComparedBySubject bool
-	// exportTime is the result of File.GetExportTime.
-	exportTime time.Time
-
-	// The remaining fields are nil for a transfer that was signed offline.
-	identity *identity
-	summary  *iso20022.Summary
-	// orderForms are the values of order, in hexadecimal, for the results of Summary.ListAccountForms.
-	orderForms []string
-}
-
-func (e *unpaidExport) hasOnlyInstructionID() bool { return e.uetr == "" && !e.hasTransactionID() }
-
-func formatInstructionKey(summary *iso20022.Summary) string {
-	return "InstrId " + summary.InstructionID
-}
-
-// newUnpaidExport returns nil for a transfer that was signed without details.
-func (f *File) newUnpaidExport(index int) *unpaidExport {
-	if transfer := &f.Transfers[index]; f.Message == nil {
-		e := &unpaidExport{fingerprint: readFingerprint(transfer.Details), closeOrders: f.listImported(index, aliasCloseOrder)}
-		if e.fingerprint == nil {
-			return nil
+// computeDigests covers the fields of masks, which is e.Masks or a result of selectComparable.
+func (e *export) computeDigests(masks groupMasks, scope string) (digests [groupCount]fieldDigest) {
+	for group, mask := range masks {
+		switch {
+		case mask == 0:
+		case e.fieldsByGroup == nil:
+			digests[group] = e.Digests[group]
+		default:
+			selected := []string{scope}
+			for index, field := range e.fieldsByGroup[group] {
+				if mask>>index&1 == 1 {
+					selected = append(selected, field)
+				}
+			}
+			digests[group] = computeFieldDigest(selected...)
 		}
-		e.isComparedBySubject, e.exportTime = len(f.listImported(index, aliasOmittedAccount)) > 0, f.GetExportTime(index)
+	}
+	return digests
+}
+
+// hasOnlyEndToEndID reports whether every export with references has the same ID.
+func hasOnlyEndToEndID(references referenceList) bool {
+	return references[indexEndToEndID] != "" && references[indexUETR] == "" && references[indexTransactionID] == ""
+}
+
+// getExport returns nil unless the transfer at index is a payment of a message.
+func (f *File) getExport(index int) *export {
+	transfer := &f.Transfers[index]
+	if f.Message != nil {
+		i := &f.identities[index]
+		if hasOnlyEndToEndID(i.references) {
+			return new(export)
+		}
+		return newExport(iso20022.SummarizeDetails(i.details), parseRequestedDay(i.dates...), formatScope(transfer))
+	}
+	e := readExport(transfer.Details)
+	if e == nil && f.mayBeNewExport(index) { // Release 3c61a0d has signed it, under its UETR or TxId.
+		element := indexTransactionID
 		if iso20022.IsUETR(transfer.ID) {
-			e.uetr = transfer.ID
+			element = indexUETR
 		}
-		if e.releasedKeys = f.listImported(index, aliasReleasedKey); e.hasTransactionID() {
-			_, e.transactionTag = splitTag(transfer.Memo)
-		}
-		return e
-	}
-	i := &f.identities[index]
-	own := iso20022.SummarizeDetails(i.details)
-	e := &unpaidExport{
-		fingerprint: i.computeFingerprint(own), uetr: i.references[indexUETR],
-		hasEndToEndID: i.references[indexEndToEndID] != "", releasedKeys: i.listReleasedKeys(own), identity: i, summary: own,
-		exportTime: f.GetExportTime(index),
-	}
-	if e.hasEndToEndID {
-		e.orderForms = i.listOrderForms(own)
-	} else if e.hasTransactionID() {
-		e.transactionTag = formatTag(i.references[indexTransactionID])
-	}
-	if e.uetr == "" || !e.hasTransactionID() {
-		for _, day := range append(i.listCloseDays(), "") {
-			e.closeOrders = append(e.closeOrders, i.computeOrderDigest(own.Accounts, day).String())
-		}
-		if !e.hasEndToEndID {
-			e.closeOrders, e.isComparedBySubject = append(e.closeOrders, i.listOrderForms(own)...), e.mayOmitPaidAccount()
-		}
+		e = new(export)
+		e.References[element] = computeFieldDigest(IDElements[element], transfer.ID)
 	}
 	return e
 }
 
-func (i *identity) listOrderForms(own *iso20022.Summary) (orders []string) {
-	for _, accounts := range own.ListAccountForms() {
-		orders = append(orders, i.computeOrderDigest(accounts, i.formatRequestedDay()).String())
+// computeLabel returns zero if the transfer at index has no fingerprint.
+func (f *File) computeLabel(index int) (label details.Label) {
+	if e := f.getExport(index); e != nil {
+		_, _ = binary.Encode(label[:], binary.BigEndian, &e.fingerprint) // A label is longer than a fingerprint.
 	}
-	return orders
+	return label
 }
 
-func formatCloseOrderKey(order string, hasTransactionID bool) string {
-	if hasTransactionID {
-		return order + " with TxId"
-	}
-	return order + withoutTransactionIDSuffix
-}
-
-// subjectKeyPrefix starts a key that shows a repeat only if hasOtherSubject is false.
-const subjectKeyPrefix = "~"
-
-func addSubjectKeyPrefix(keys []string) []string {
-	for index := range keys {
-		keys[index] = subjectKeyPrefix + keys[index]
-	}
-	return keys
-}
-
-// listKeys returns the keys of which each transfer that findCommonIdentity matches has one.
-func (e *unpaidExport) listKeys() (keys []string) {
-	if e.uetr != "" {
-		keys = append(keys, formatTag(e.uetr))
-	}
-	if e.hasTransactionID() {
-		keys = append(keys, e.transaction.String())
-	}
-	return slices.Concat(keys, e.releasedKeys, addSubjectKeyPrefix(e.listSubjectKeys()))
-}
-
-func (e *unpaidExport) listSubjectKeys() (keys []string) {
-	if e.hasEndToEndID {
-		keys = append(keys, e.order.String())
-	}
-	if e.hasOnlyInstructionID() && e.summary != nil {
-		keys = append(keys, formatInstructionKey(e.summary))
-	}
-	return slices.Concat(keys, e.listReplacedReferenceKeys(), e.listChangedAccountKeys())
-}
-
-// findCommonIdentity returns why the row may be paid, or "" if the fingerprint of paid shows another payment.
-func (e *unpaidExport) findCommonIdentity(paid *paidExport) string {
-	if _, reference := splitTag(paid.Memo); e.uetr != "" && reference == formatTag(e.uetr) {
-		return "the same UETR"
-	}
-	switch p := paid.fingerprint; {
-	case p == nil:
-		return ""
-	case e.hasTransactionID() && p.transaction == e.transaction:
-		return "the same EndToEndId and TxId"
-	case e.hasOtherSubject(paid), e.hasOnlyInstructionID() && e.hasOtherInstruction(paid):
-	case e.hasEndToEndID && p.order == e.order:
-		return "the same EndToEndId, accounts and date, and no name or text that is known to differ"
-	}
-	return cmp.Or(e.findReplacedReferences(paid), e.findChangedAccounts(paid), e.findReleasedIdentity(paid))
-}
-
-// hasOtherInstruction reports whether both payments are known to have an InstrId, with different values.
-func (e *unpaidExport) hasOtherInstruction(paid *paidExport) bool {
-	return e.summary != nil && paid.summary != nil && removePlaceholder(paid.summary.InstructionID) != "" &&
-		paid.summary.InstructionID != e.summary.InstructionID
-}
-
-// hasOtherSubject reports whether a name or a text is known to be in both payments with different values.
-func (e *unpaidExport) hasOtherSubject(paid *paidExport) bool {
-	if paid.summary == nil || e.summary == nil {
-		return paid.fingerprint.presenceMask == e.presenceMask && paid.fingerprint.subject != e.subject
-	}
-	return hasDifferentText(e.summary.Subject, paid.summary.Subject)
+// EncryptDetails sets the details of transfer, which is a payment of a valid message.
+func (f *File) EncryptDetails(encrypter *details.Encrypter, transfer *types.Transfer) {
+	index := f.rowNumberByID[transfer.ID] - 1
+	encrypter.EncryptLabeledDetails(transfer, f.identities[index].details, f.computeLabel(index))
 }

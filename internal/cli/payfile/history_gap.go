@@ -46,15 +46,3 @@ func (f *File) GetExportTime(index int) (exportTime time.Time) {
 	}
 	return exportTime.UTC()
 }
-
-// ListTransactionMarkers returns the marker that a successor network, which starts at genesisTime, inherits
-// if its predecessor may have settled another export of the payment at index with the same TxId.
-func (f *File) ListTransactionMarkers(index int, genesisTime time.Time) []string {
-	if !f.mayBeNewExport(index) || f.getResendStart(index).After(genesisTime) {
-		return nil
-	}
-	if export := f.newUnpaidExport(index); export != nil && export.hasTransactionID() {
-		return []string{formatContentMarker(export.transaction.String(), f.Transfers[index].Amount)}
-	}
-	return nil
-}

@@ -2,6 +2,7 @@ package payfile
 
 import (
 	"cmp"
+	"encoding/hex"
 	"fmt"
 	"regexp"
 	"slices"
@@ -23,13 +24,22 @@ const (
 	indexInstructionID
 )
 
+// referenceList has the value of each of IDElements, or "".
+type referenceList [indexInstructionID + 1]string
+
+func listReferences(r iso20022.References) (references referenceList) {
+	for index, text := range []string{r.UETR, r.TransactionID, r.EndToEndID, r.InstructionID} {
+		references[index] = removePlaceholder(text)
+	}
+	return references
+}
+
 var tagPattern = regexp.MustCompile(`^(#[0-9a-f]{8})(#[0-9a-f]{8})?$`)
 
 // identity distinguishes a payment of a message from others with the same accounts and amount.
 // The ledger stores the IDs and memos that it yields, so every release must recognize those of earlier ones.
 type identity struct {
-	// references has the value of each of IDElements, or "".
-	references [indexInstructionID + 1]string
+	references referenceList
 	remittance string
 	details    []byte
 	// tag is a digest of the references, the parties, the requested date, remittance and extraDigest. A UETR or
@@ -57,12 +67,9 @@ type identity struct {
 
 func newIdentity(payment *iso20022.Payment, isPooled bool) identity {
 	i := identity{
-		remittance: payment.Remittance, details: payment.Details, isPooled: isPooled,
+		references: listReferences(payment.References), remittance: payment.Remittance, details: payment.Details, isPooled: isPooled,
 		requestedTime: payment.NotBefore, creationTime: payment.CreationTime,
 		dates: payment.Dates, extraDigest: payment.ExtraDigest, exceedsDetails: payment.ExceedsDetails,
-	}
-	for index, text := range []string{payment.UETR, payment.TransactionID, payment.EndToEndID, payment.InstructionID} {
-		i.references[index] = removePlaceholder(text)
 	}
 	i.releasedTag, i.tag = i.computeContentDigests(payment.Parties, i.dates)
 	endToEndID, uniqueReference := i.references[indexEndToEndID], i.getUniqueReference()
@@ -111,7 +118,9 @@ func (i *identity) computeContentDigests(parties, dates []string) (released, cur
 }
 
 func formatTag(fields ...string) string {
-	return "#" + computeShortDigest(fields...).String()
+	const tagDigestBytes = 4
+	digest := computeFieldDigest(fields...)
+	return "#" + hex.EncodeToString(digest[:tagDigestBytes])
 }
 
 // formatLocalID returns the fallbackID of a payment without a UETR. An EndToEndId is unique

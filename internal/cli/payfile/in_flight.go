@@ -14,7 +14,7 @@ type InFlightTransfer struct {
 	ID, Memo string
 	To       types.Account
 	Amount   uint64
-	// Label is zero unless Memo is a unique tag.
+	// Label is zero if the transfer has no fingerprint.
 	Label details.Label
 }
 
@@ -22,16 +22,9 @@ type InFlightTransfer struct {
 func (f *File) ListInFlightTransfers(indexes []int) (transfers []InFlightTransfer) {
 	for _, index := range indexes {
 		transfer := &f.Transfers[index]
-		var label details.Label
-		switch hasUniqueTag := IsUniqueTag(transfer.Memo); {
-		case hasUniqueTag && f.Message != nil:
-			label = f.identities[index].computeLabel()
-		case hasUniqueTag:
-			label, _ = details.ReadLabel(transfer.Details)
-		case !tagPattern.MatchString(transfer.Memo) && !isDigits(transfer.ID) && len(listIDKeys(transfer.ID, true)) == 0:
-			continue
+		if tagPattern.MatchString(transfer.Memo) || isDigits(transfer.ID) || len(listIDKeys(transfer.ID, true)) > 0 {
+			transfers = append(transfers, InFlightTransfer{transfer.ID, transfer.Memo, transfer.To, transfer.Amount, f.computeLabel(index)})
 		}
-		transfers = append(transfers, InFlightTransfer{transfer.ID, transfer.Memo, transfer.To, transfer.Amount, label})
 	}
 	return transfers
 }
@@ -42,8 +35,6 @@ type InFlightSearch struct {
 	// repeats is the result of NewRepeatSearch.
 	repeats     *RepeatSearch
 	rowsByAlias map[string][]aliasedRow
-	// exports has the payments of a message for which mayBeNewExport is true.
-	exports map[groupKey]*subjectIndex
 }
 
 type aliasedRow struct {
@@ -53,19 +44,12 @@ type aliasedRow struct {
 
 // NewInFlightSearch returns the search for the rows at indexes.
 func (f *File) NewInFlightSearch(indexes []int) *InFlightSearch {
-	s := &InFlightSearch{f, f.NewRepeatSearch(indexes), map[string][]aliasedRow{}, map[groupKey]*subjectIndex{}}
+	s := &InFlightSearch{f, f.NewRepeatSearch(indexes), map[string][]aliasedRow{}}
 	for _, index := range indexes {
 		for _, alias := range f.ListAliases(index) {
 			if alias.Kind == aliasReference { // repeats covers the other kinds.
 				s.rowsByAlias[alias.ID] = append(s.rowsByAlias[alias.ID], aliasedRow{index, alias})
 			}
-		}
-		if transfer := &f.Transfers[index]; f.Message != nil && f.mayBeNewExport(index) {
-			key := groupKey{transfer.To, types.FormatAmount(transfer.Amount, f.decimals)}
-			if s.exports[key] == nil {
-				s.exports[key] = new(subjectIndex)
-			}
-			s.exports[key].indexes = append(s.exports[key].indexes, index)
 		}
 	}
 	return s
@@ -75,32 +59,20 @@ func (f *File) NewInFlightSearch(indexes []int) *InFlightSearch {
 func (s *InFlightSearch) MatchesInFlight(transfer *InFlightTransfer) bool {
 	entry := &apitypes.Entry{ID: transfer.ID, Memo: transfer.Memo, To: transfer.To, Amount: types.FormatAmount(transfer.Amount, s.file.decimals)}
 	entry.BlockTime = time.Now()
-	paid, causes := &paidExport{entry, nil, parseFingerprint(transfer.Label)}, map[int]error{}
+	causes := map[int]error{}
 	if s.repeats != nil {
-		s.repeats.matchTransfer(entry, func() *paidExport { return paid }, causes)
+		s.repeats.matchTransfer(entry, func(*rowGroup) *export { return parseLabel(transfer.Label) }, causes)
 	}
 	for _, cause := range causes {
 		if cause != nil {
 			return true
 		}
 	}
-	return !s.file.isOwnTransfer(entry.ID, entry.Memo) && (s.matchesReference(entry) || s.matchesSubject(paid))
+	return !s.file.isOwnTransfer(entry.ID, entry.Memo) && s.matchesReference(entry)
 }
 
 // matchesReference reports whether a row may be paid under the ID of entry, as one of its other references.
 func (s *InFlightSearch) matchesReference(entry *apitypes.Entry) bool {
 	receipt := &types.Receipt{ID: entry.ID, Memo: entry.Memo, To: entry.To, Amount: entry.Amount, Status: types.StatusSettled, BlockTime: entry.BlockTime}
 	return slices.ContainsFunc(s.rowsByAlias[entry.ID], func(row aliasedRow) bool { return s.file.mayBeSamePayment(row.index, row.alias, receipt) })
-}
-
-// matchesSubject reports whether a row has the payee and amount of paid, and no name or text that is known to differ.
-// A list has no details, so only the settled entry can show whether they are one payment.
-func (s *InFlightSearch) matchesSubject(paid *paidExport) (isMatched bool) {
-	if rows := s.exports[groupKey{paid.To, paid.Amount}]; rows != nil && IsUniqueTag(paid.Memo) {
-		rows.replaceCandidates(s.file, paid, func(indexes []int) []int {
-			isMatched = isMatched || slices.ContainsFunc(indexes, func(index int) bool { return !s.file.getComparedRow(index).export.hasOtherSubject(paid) })
-			return indexes
-		})
-	}
-	return isMatched
 }

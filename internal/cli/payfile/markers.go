@@ -3,16 +3,15 @@ package payfile
 import (
 	"crypto/sha256"
 	"fmt"
-	"slices"
-	"strconv"
 	"strings"
+	"time"
 
 	"marlowe.example/marrow/types"
 )
 
-// A successor network inherits used IDs without their transfers, so it cannot show which payment has used an
-// EndToEndId. For each payment with a UETR or a TxId, it therefore also inherits markers: IDs that are
-// digests of parts of the tag. The successor's genesis covers them, so their derivation must never change.
+// A successor network inherits used IDs without their transfers, so it cannot show which payment has used an ID.
+// It therefore also inherits markers: IDs that are digests of what a RepeatSearch compares.
+// The successor's genesis covers them, so their derivation must never change.
 
 func formatMarker(fields ...string) string {
 	const markerBytes = 20
@@ -24,10 +23,6 @@ func formatReuseMarker(id string) string { return formatMarker("tagged", id) }
 
 func formatReferenceMarker(id, referenceDigest string) string {
 	return formatMarker("reference", id, referenceDigest)
-}
-
-func formatContentMarker(contentDigest string, amount uint64) string {
-	return formatMarker("content", contentDigest, strconv.FormatUint(amount, 10))
 }
 
 func formatRepaymentMarker(fallbackID string) string { return formatMarker("repayment", fallbackID) }
@@ -53,19 +48,12 @@ func ListMarkerDigests(item *types.BlockItem) (digests []types.IDDigest) {
 		return nil
 	}
 	transfer := item.Transfer()
-	content, reference := splitTag(transfer.Memo)
-	if reference == "" {
-		return nil
+	var markers []string
+	if _, reference := splitTag(transfer.Memo); reference != "" {
+		markers = append(markers, formatReuseMarker(transfer.ID), formatReferenceMarker(transfer.ID, reference))
 	}
-	markers := []string{formatReuseMarker(transfer.ID), formatReferenceMarker(transfer.ID, reference)}
 	if item.Outcome == types.OutcomeSettled {
-		markers = append(markers, formatContentMarker(content, transfer.Amount))
-	}
-	if paid := readFingerprint(types.Ciphertext(item.Details())); paid != nil && item.Outcome == types.OutcomeSettled {
-		markers = append(markers, formatContentMarker(paid.order.String(), transfer.Amount))
-		if paid.hasTransactionID() {
-			markers = append(markers, formatContentMarker(paid.transaction.String(), transfer.Amount))
-		}
+		markers = append(markers, listSearchMarkers(&transfer)...)
 	}
 	for _, marker := range markers {
 		digests = append(digests, types.NewIDDigest(transfer.From.Member, marker))
@@ -82,26 +70,16 @@ func (f *File) GetReuseMarker(index int) string {
 	return formatReuseMarker(f.identities[index].references[indexEndToEndID])
 }
 
-// ListRepeatMarkers returns the markers of which one is used if a predecessor may have paid the payment at index.
-func (f *File) ListRepeatMarkers(index int) (markers []string) {
+// ListRepeatMarkers returns the markers of which one is used if the payment at index may have used its EndToEndId on a predecessor,
+// or may have settled there. genesisTime is that of the successor.
+func (f *File) ListRepeatMarkers(index int, genesisTime time.Time) (markers []string) {
 	i := &f.identities[index]
 	for _, reference := range []string{i.references[indexUETR], i.references[indexTransactionID]} {
 		if reference != "" {
 			markers = append(markers, formatReferenceMarker(i.references[indexEndToEndID], formatTag(reference)))
 		}
 	}
-	digests, otherDates := i.listContentDigests()
-	if i.references[indexTransactionID] != "" {
-		digests = slices.Concat(digests, otherDates)
-	}
-	export := f.newUnpaidExport(index)
-	if digests = append(digests, export.order.String()); export.hasTransactionID() {
-		digests = append(digests, export.transaction.String())
-	}
-	for _, digest := range digests {
-		markers = append(markers, formatContentMarker(digest, f.Transfers[index].Amount))
-	}
-	return markers
+	return append(markers, f.listMatchingMarkers(index, genesisTime)...)
 }
 
 // SkipEndToEndID records that another payment has used the EndToEndId of the payment at index, without a receipt.

@@ -2,6 +2,7 @@ package payfile
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -11,53 +12,74 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// buildEqualPayments returns a message of payments with one payee and amount. Their details are detailsFormat with each number from firstNumber.
+func buildEqualPayments(detailsFormat string, firstNumber, paymentCount int) *File {
+	f := &File{Message: new(iso20022.Message)}
+	for number := firstNumber; number < firstNumber+paymentCount; number++ {
+		payment := &iso20022.Payment{NotBefore: time.Now(), Dates: []string{"2027-01-05"}, Details: fmt.Appendf(nil, detailsFormat, number)}
+		summary := iso20022.SummarizeDetails(payment.Details)
+		payment.References, payment.Parties, payment.Remittance = summary.References, summary.Parties, summary.Remittance
+		i := newIdentity(payment, false)
+		f.identities, f.Transfers = append(f.identities, i), append(f.Transfers, types.Transfer{ID: i.getUniqueReference(), Memo: i.tag})
+	}
+	return f
+}
+
+// findRepeats returns the indexes of the rows of unpaid that may repeat a payment of paid.
+func findRepeats(unpaid, paid *File, canReadDetails bool) []int {
+	var indexes []int
+	for index := range unpaid.Transfers {
+		indexes = append(indexes, index)
+	}
+	search, causes := unpaid.NewRepeatSearch(indexes), map[int]error{}
+	for index, transfer := range paid.Transfers {
+		search.matchTransfer(&apitypes.Entry{ID: transfer.ID, Memo: transfer.Memo, Amount: "0", AtBlock: apitypes.AtBlock{BlockTime: time.Now()}},
+			func(*rowGroup) *export {
+				if canReadDetails {
+					return paid.getExport(index)
+				}
+				return parseLabel(paid.computeLabel(index))
+			}, causes)
+	}
+	return slices.Sorted(maps.Keys(causes))
+}
+
 // A shared key makes the search compare each row with each transfer, which is quadratic in the count of equal payments.
 func TestEqualPaymentsWithoutAnEndToEndIDShareNoKey(t *testing.T) {
-	for _, referenceFormats := range [][2]string{{"uetr-%d", ""}, {"", "tx-%d"}, {"uetr-%d", "tx-%d"}} {
-		f := &File{Message: new(iso20022.Message)}
-		for number := range 2 {
-			payment := &iso20022.Payment{NotBefore: time.Now(), Dates: []string{time.Now().Format(time.DateOnly)}, Details: []byte("\x07Text\x00")}
-			for index, reference := range []*string{&payment.UETR, &payment.TransactionID} {
-				if format := referenceFormats[index]; format != "" {
-					*reference = fmt.Sprintf(format, number)
-					payment.Details = fmt.Appendf(payment.Details, "%c%s\x00", 5+index, *reference)
-				}
-			}
-			summary := iso20022.SummarizeDetails(payment.Details)
-			payment.Parties, payment.Remittance = summary.Parties, summary.Remittance
-			i := newIdentity(payment, false)
-			f.identities, f.Transfers = append(f.identities, i), append(f.Transfers, types.Transfer{ID: i.getUniqueReference(), Memo: i.tag})
-		}
-		summary := iso20022.SummarizeDetails(f.identities[0].details)
-		paid := &paidExport{&apitypes.Entry{Memo: f.Transfers[0].Memo}, summary, f.identities[0].computeFingerprint(summary)}
-		for _, key := range f.listExportKeys(1) {
-			if slices.Contains(paid.listKeys(), key) {
-				t.Errorf("payments with the references %q share the key %q", referenceFormats, key)
+	for _, references := range []string{"\x05uetr-%d\x00", "\x06tx-%d\x00", "\x05uetr-%d\x00\x06tx-%[1]d\x00"} {
+		f := buildEqualPayments(references+"\x07Text\x00", 0, 2)
+		for _, key := range f.listExportKeys(1, f.getExport(1)) {
+			if slices.Contains(f.getExport(0).listPaidKeys(), key) {
+				t.Errorf("payments with the references %q share the key %q", references, key)
 			}
 		}
 	}
 }
 
-func TestSearchComparesOnlyRowsThatMayHaveTheSameText(t *testing.T) {
-	const rowCount = 100
-	f, index := &File{Message: new(iso20022.Message)}, new(subjectIndex)
-	for number := range rowCount + 1 {
-		payment := &iso20022.Payment{Details: fmt.Appendf(nil, "\x07Policy %d\x00", number)}
-		if number == rowCount {
-			payment.Details = []byte("\x20Broker\x00")
+func TestSearchMatchesOnlyRowsThatMayHaveTheSameText(t *testing.T) {
+	const rowCount, references = 100, "\x04PREMIUM\x00\x05uetr-%d\x00"
+	f, withoutText := buildEqualPayments(references+"\x07Policy %[1]d\x00", 0, rowCount), buildEqualPayments(references+"\x20Broker\x00", rowCount, 1)
+	f.identities, f.Transfers = append(f.identities, withoutText.identities...), append(f.Transfers, withoutText.Transfers...)
+	for _, canReadDetails := range []bool{false, true} {
+		repeats := findRepeats(f, buildEqualPayments(references+"\x07Policy 7\x00", 2*rowCount, 1), canReadDetails)
+		if !slices.Equal(repeats, []int{7, rowCount}) {
+			t.Errorf("the matched rows are %v, expected the one with the same text and the one without a text", repeats)
 		}
-		f.identities, f.Transfers = append(f.identities, newIdentity(payment, false)), append(f.Transfers, types.Transfer{})
-		index.indexes = append(index.indexes, number)
 	}
-	summary := iso20022.SummarizeDetails(f.identities[7].details)
-	for _, paidSummary := range []*iso20022.Summary{summary, nil} {
-		var compared []int
-		index.replaceCandidates(f, &paidExport{nil, paidSummary, f.identities[7].computeFingerprint(summary)}, func(indexes []int) []int {
-			compared = append(compared, indexes...)
-			return indexes
-		})
-		if slices.Sort(compared); !slices.Equal(compared, []int{7, rowCount}) {
-			t.Errorf("the compared rows are %v, expected the one with the same text and the one without a text", compared)
+}
+
+// Each pair of numbers yields digests with the same first 4 bytes.
+func TestSearchComparesMoreThan32Bits(t *testing.T) {
+	for detailsFormat, prefix := range map[string]string{
+		"\x06%d\x00": "TxId", "\x05%d\x00": "UETR", "\x04REFUND\x00\x05%d\x00\x07%[1]d\x00": formatScope(new(types.Transfer)),
+	} {
+		numbersByTag, number := map[string]int{}, 1
+		for ; numbersByTag[formatTag(prefix, fmt.Sprint(number))] == 0; number++ {
+			numbersByTag[formatTag(prefix, fmt.Sprint(number))] = number
+		}
+		paid := buildEqualPayments(detailsFormat, numbersByTag[formatTag(prefix, fmt.Sprint(number))], 1)
+		if len(findRepeats(buildEqualPayments(detailsFormat, number, 1), paid, false)) > 0 {
+			t.Errorf("the payment with number %d repeats %q, expected a distinct payment", number, paid.identities[0].details)
 		}
 	}
 }

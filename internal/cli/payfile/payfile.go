@@ -87,8 +87,6 @@ type File struct {
 	isSigned bool
 	// ownTransfers has the IDs and memos under which the payments of Message can settle. isOwnTransfer builds it.
 	ownTransfers map[[2]string]bool
-	// comparedRows is the cache of getComparedRow.
-	comparedRows map[int]*comparedRow
 	// identities has one element per transfer of Message.
 	identities []identity
 	// encodedIDs has the possible bytes of each ID in CSV that is not ASCII, by the index of its transfer.

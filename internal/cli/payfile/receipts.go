@@ -15,44 +15,76 @@ import (
 // maxClockSkew bounds how far the payer's clock is ahead of the block time.
 const maxClockSkew = types.MaxTransactionLifetime
 
-// releasedTagVersion is the protocol version of the blocks that release 3c61a0d builds.
-const releasedTagVersion types.ProtocolVersion = 3
-
 var (
+	// ErrUnconfirmed reports a receipt with the content of a signed transfer that may be that of another payment.
+	ErrUnconfirmed = errors.New("a transfer that does not show whether it is this payment, because an earlier release has " +
+		"signed one of the two (run 'marrow pay' on its message)")
+
 	errOtherContent = errors.New("other content")
 	errOtherPayment = errors.New("a payment with another party, reference, requested date or remittance text")
 )
 
+// PaidDetails are the details of the transfer in a receipt.
+type PaidDetails struct {
+	// HasLabel shows that the tag covers identity.extraDigest. Release 3c61a0d signs the same tag with any, and no label.
+	HasLabel bool
+	// Ciphertext and Plaintext are empty if they are unreadable. Only a row of CSV or of a workbook needs them if HasLabel is set.
+	Ciphertext types.Ciphertext
+	Plaintext  []byte
+}
+
 // DependsOnDetails reports whether MatchReceipt needs the details of the transfer in receipt.
 func (f *File) DependsOnDetails(index int, receipt *types.Receipt) bool {
 	if receipt.Memo == f.Transfers[index].Memo {
-		// A transfer of release 3c61a0d has this tag with any extraDigest.
-		return f.Message != nil && f.identities[index].extraDigest == "" && receipt.Finality.ProvenHeader().Version <= releasedTagVersion
+		return f.isTagAmbiguous(index, receipt.ID)
 	}
 	if f.Message == nil {
-		return tagPattern.MatchString(receipt.Memo)
+		return !f.isSigned && tagPattern.MatchString(receipt.Memo)
 	}
-	return f.identities[index].extraDigest != "" && receipt.Memo == f.identities[index].releasedTag
+	return receipt.Memo == f.identities[index].releasedTag
+}
+
+// isTagAmbiguous reports whether release 3c61a0d can have given the memo of the transfer at index to another payment with paidID.
+func (f *File) isTagAmbiguous(index int, paidID string) bool {
+	transfer := &f.Transfers[index]
+	if f.Message != nil {
+		return f.identities[index].extraDigest == "" && !f.hasUETROf(index, paidID, transfer.Memo)
+	}
+	return transfer.Details != "" && tagPattern.MatchString(transfer.Memo) && !f.hasUETROf(index, paidID, transfer.Memo)
+}
+
+// hasUETROf reports whether the transfer with paidID and paidMemo shows the UETR of the payment at index, which is globally unique.
+func (f *File) hasUETROf(index int, paidID, paidMemo string) bool {
+	references := append(f.listImported(index, aliasReference), f.Transfers[index].ID)
+	if f.Message != nil {
+		references = f.identities[index].references[indexUETR : indexUETR+1]
+	}
+	_, paidReference := splitTag(paidMemo)
+	return paidReference != "" && slices.ContainsFunc(references, func(reference string) bool {
+		return iso20022.IsUETR(reference) && (reference == paidID || formatTag(reference) == paidReference)
+	})
 }
 
 // MatchReceipt returns nil if receipt, whatever its ID, is for the very payment at index. Otherwise its error
-// completes the sentence "the ID was used for". paidDetails are the plaintext details of its transfer, or nil.
-func (f *File) MatchReceipt(index int, receipt *types.Receipt, paidDetails []byte) error {
+// completes the sentence "the ID was used for". paidDetails may be zero unless DependsOnDetails is true.
+func (f *File) MatchReceipt(index int, receipt *types.Receipt, paidDetails PaidDetails) error {
 	transfer := &f.Transfers[index]
 	paid, err := receipt.ParseTransfer(f.decimals)
 	switch {
 	case err != nil || paid.From != transfer.From || paid.To != transfer.To || paid.Amount != transfer.Amount:
 		return errOtherContent
-	case paid.Memo == transfer.Memo && f.Message != nil && f.identities[index].differsFromDetails(paidDetails):
-		return errOtherPayment
-	case paid.Memo == transfer.Memo:
+	case paid.Memo == transfer.Memo && !f.isTagAmbiguous(index, paid.ID):
 		return nil
+	case paid.Memo == transfer.Memo && f.Message == nil:
+		return matchSignedDetails(transfer.Details, paidDetails)
 	case f.Message == nil && tagPattern.MatchString(paid.Memo):
-		return f.matchRowToMessage(transfer, iso20022.SummarizeDetails(paidDetails))
+		return f.matchRowToMessage(transfer, iso20022.SummarizeDetails(paidDetails.Plaintext))
 	case f.Message == nil:
 		return errOtherContent
-	case paid.Memo == f.identities[index].releasedTag:
-		return f.matchReleasedTag(index, paid.ID, paidDetails)
+	case paid.Memo == transfer.Memo && paidDetails.HasLabel:
+		return nil
+	case f.identities[index].hasTag(paid.Memo) && !paidDetails.HasLabel:
+		return f.matchReleasedTag(index, receipt, paidDetails.Plaintext)
 	}
 	// A transfer without a tag comes from another format or an earlier release.
 	switch i := &f.identities[index]; {
@@ -87,17 +119,26 @@ func (f *File) matchRowToMessage(transfer *types.Transfer, paid *iso20022.Summar
 	return nil
 }
 
-// matchReleasedTag compares the payment at index with a transfer whose tag does not cover its extraDigest.
-func (f *File) matchReleasedTag(index int, paidID string, paidDetails []byte) error {
-	i := &f.identities[index]
-	// The details have the MsgId too, but no purpose or tax data.
-	if i.extraDigest == "" || (!i.exceedsDetails && bytes.Equal(paidDetails, i.details)) {
+// matchSignedDetails compares a signed transfer that has ciphertext with a transfer of the same content.
+func matchSignedDetails(ciphertext types.Ciphertext, paidDetails PaidDetails) error {
+	if ciphertext == paidDetails.Ciphertext || (paidDetails.HasLabel && readExport(ciphertext) != nil) {
 		return nil
 	}
-	if i.differsFromDetails(paidDetails) {
+	return ErrUnconfirmed
+}
+
+// matchReleasedTag compares the payment at index with a transfer whose tag covers no extraDigest.
+func (f *File) matchReleasedTag(index int, receipt *types.Receipt, paidDetails []byte) error {
+	switch i := &f.identities[index]; {
+	// The details have the MsgId too, but no purpose or tax data.
+	case !i.exceedsDetails && bytes.Equal(paidDetails, i.details):
+		return nil
+	case i.differsFromDetails(paidDetails):
 		return errOtherPayment
+	case i.extraDigest == "" && f.hasUETROf(index, receipt.ID, receipt.Memo):
+		return nil
 	}
-	return f.checkStatedID(index, paidID)
+	return f.checkStatedID(index, receipt.ID)
 }
 
 // differsFromDetails reports whether paidDetails are readable, and have another remittance text or creditor account.

@@ -2,67 +2,90 @@ package payfile
 
 import (
 	"slices"
-	"time"
+	"strings"
 
-	"marlowe.example/marrow/client/details"
 	"marlowe.example/marrow/internal/cli/iso20022"
 )
 
-// A transfer of release 3c61a0d has no fingerprint, and its tag omits the TxId of a payment with a UETR.
-// A key that cannot read its details therefore refuses every payment that the ID or the tag links to it.
+// A transfer of release 3c61a0d has no fingerprint, and its tag omits the TxId of a payment with a UETR. The owner key
+// computes the fingerprint from the details. Any other key refuses every payment that the ID or the tag links to it.
 
-// computeReleasedDigest returns the first digest of the tag that release 3c61a0d gives a payment
-// with a UETR, the EndToEndId of i, the parties and remittance text of summary, and dates.
-func (i *identity) computeReleasedDigest(summary *iso20022.Summary, dates []string) string {
-	other := identity{references: i.references, remittance: summary.Remittance}
-	other.references[indexUETR] = iso20022.NotProvided // Only its presence affects the digest.
-	released, _ := other.computeContentDigests(summary.Parties, dates)
+// These suffixes say whether the ID of a transfer shows that it has a TxId and no UETR.
+const (
+	shownTransactionIDSuffix  = "+"
+	hiddenTransactionIDSuffix = "-"
+)
+
+// unknownDay differs from the day of every row.
+var unknownDay = parseRequestedDay("unknown")
+
+// computeReleasedDigest returns the first digest of the tag that release 3c61a0d gives the payment in summary with dates.
+func computeReleasedDigest(summary *iso20022.Summary, dates ...string) string {
+	i := identity{references: listReferences(summary.References), remittance: summary.Remittance}
+	released, _ := i.computeContentDigests(summary.Parties, dates)
 	return released
 }
 
-// listReleasedKeys returns the values of paidExport.listReleasedKeys that an earlier export of the payment can have.
-func (i *identity) listReleasedKeys(own *iso20022.Summary) (keys []string) {
-	endToEndID := i.references[indexEndToEndID]
-	if endToEndID != "" {
-		keys = append(keys, formatReleasedIDKey(endToEndID))
+// recoverReleasedDay returns the requested day of the payment with summary and tag, if its dates are among candidates.
+// Details omit the date. Each candidate is a list of dates that spaces separate.
+func recoverReleasedDay(summary *iso20022.Summary, tag string, candidates map[string]bool) requestedDay {
+	for candidate := range candidates {
+		if dates := strings.Fields(candidate); strings.HasPrefix(tag, computeReleasedDigest(summary, dates...)) {
+			return parseRequestedDay(dates...)
+		}
 	}
-	if i.references[indexTransactionID] == "" && i.references[indexUETR] != "" {
-		return keys // No hidden reference can be equal.
-	}
-	keys = append(keys, formatReleasedContentKey(i.computeReleasedDigest(own, i.dates)))
-	for dayCount := 1; !i.requestedTime.IsZero() && dayCount <= int(maxResendDelay/(24*time.Hour)); dayCount++ {
-		day := i.requestedTime.AddDate(0, 0, -dayCount).Format(time.DateOnly)
-		keys = append(keys, formatReleasedContentKey(i.computeReleasedDigest(own, []string{day})))
-	}
-	return keys
+	return unknownDay
 }
 
-func formatReleasedIDKey(id string) string { return "i" + formatTag(id) }
-
-func formatReleasedContentKey(contentDigest string) string { return "c" + contentDigest }
-
-// listReleasedKeys returns nil if the details are readable, are absent, or have a fingerprint.
-func (p *paidExport) listReleasedKeys() []string {
-	if p.summary != nil || p.Details == "" || details.MayHaveFirstLabelUse(p.Details) {
-		return nil
-	}
-	content, _ := splitTag(p.Memo)
-	return []string{formatReleasedIDKey(p.ID), formatReleasedContentKey(content)}
+// listDateCandidates returns the payment's own dates, none, and each result of listCloseDays, as candidates of recoverReleasedDay.
+func (i *identity) listDateCandidates(earlierDayCount int) []string {
+	return append(listCloseDays(parseRequestedDay(i.dates...), earlierDayCount), "", strings.Join(i.dates, " "))
 }
 
-// findReleasedIdentity returns why the row may be a payment that release 3c61a0d has paid, or "".
-func (e *unpaidExport) findReleasedIdentity(paid *paidExport) string {
-	endToEndID := ""
-	if e.hasEndToEndID {
-		endToEndID = e.summary.EndToEndID
+// listPaidReleasedKeys returns the keys of a settled transfer with a unique tag and without a fingerprint.
+func listPaidReleasedKeys(id, memo string) []exportKey {
+	content, reference := splitTag(memo)
+	suffix, keys := hiddenTransactionIDSuffix, []exportKey{ruleReleasedContent.formatKey([]byte(content))}
+	if iso20022.IsUETR(id) {
+		digest := computeFieldDigest(IDElements[indexUETR], id)
+		keys = append(keys, ruleUETR.formatKey(digest[:]))
+	} else if keys = append(keys, ruleReleasedReference.formatKey([]byte(reference))); mayBeFallbackID(id, memo) {
+		suffix = shownTransactionIDSuffix
 	}
-	switch {
-	case e.hasTransactionID() && paid.showsTransactionID(endToEndID):
-	case slices.ContainsFunc(paid.listReleasedKeys(), func(key string) bool { return slices.Contains(e.releasedKeys, key) }):
-		return "the same EndToEndId or the same parties and text, and references that only 'marrow pay' with the owner key can compare"
-	case e.hasOnlyInstructionID() && e.summary != nil && paid.summary != nil && paid.summary.InstructionID == e.summary.InstructionID &&
-		mayBeSameAccounts(e.summary.GetBareAccounts(), paid.summary.GetBareAccounts()) && !e.hasOtherSubject(paid) && e.identity.hasDateOf(paid):
-		return "the same InstrId and date, and no account, name or text that is known to differ"
+	return append(keys, ruleReleasedSimilarContent.formatKey([]byte(content+suffix)), ruleReleasedID.formatKey([]byte(id+suffix)))
+}
+
+// listUnpaidReleasedKeys returns the results of listPaidReleasedKeys that an earlier export of the payment at index can have.
+func (f *File) listUnpaidReleasedKeys(index int) (keys []exportKey) {
+	if f.Message == nil {
+		for _, key := range f.listImported(index, aliasReleasedKey) {
+			if key != "" {
+				keys = append(keys, exportKey(key))
+			}
+		}
+		return keys
 	}
-	return ""
+	i := &f.identities[index]
+	summary := iso20022.SummarizeDetails(i.details)
+	uetr, transactionID, endToEndID := i.references[indexUETR], i.references[indexTransactionID], i.references[indexEndToEndID]
+	addKey := func(isRequired bool, rule exportRule, value string) {
+		if isRequired {
+			keys = append(keys, rule.formatKey([]byte(value)))
+		}
+	}
+	// A transfer is another payment if it shows another TxId, or another UETR while the row has no TxId.
+	addSuffixedKeys := func(rule exportRule, value string) {
+		addKey(transactionID == "", rule, value+shownTransactionIDSuffix)
+		addKey(transactionID != "" || uetr == "" || rule == ruleReleasedID, rule, value+hiddenTransactionIDSuffix)
+	}
+	addKey(uetr != "", ruleReleasedReference, formatTag(uetr))
+	addKey(transactionID != "" && endToEndID == "", ruleReleasedReference, formatTag(transactionID))
+	if addKey(endToEndID != "", ruleReleasedContent, computeReleasedDigest(summary, i.dates...)); endToEndID != "" {
+		addSuffixedKeys(ruleReleasedID, endToEndID)
+	}
+	for _, dates := range i.listDateCandidates(maxResendDays) {
+		addSuffixedKeys(ruleReleasedSimilarContent, computeReleasedDigest(summary, strings.Fields(dates)...))
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
 }

@@ -1,9 +1,10 @@
 package payfile
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"marlowe.example/marrow/apitypes"
@@ -27,9 +28,13 @@ type groupKey struct {
 // rowGroup has the rows with one payee and amount.
 type rowGroup struct {
 	indexes []int
-	// rowsByIDKey and rowsByExportKey are built for the first transfer that has the payee and amount.
-	rowsByIDKey     map[string][]keyedRow
-	rowsByExportKey map[string]*subjectIndex
+	// rowsByIDKey, exportRows and exports are built for the first transfer that has the payee and amount.
+	rowsByIDKey map[string][]keyedRow
+	exportRows  []exportRow
+	exports     *exportIndex
+	// dateCandidates is nil before the first call of getDateCandidates.
+	dateCandidates  map[string]bool
+	hasReleasedKeys bool
 }
 
 type keyedRow struct {
@@ -80,15 +85,27 @@ func (s *RepeatSearch) ListPayees() []types.Account {
 // MatchEntry adds to causes, by index, why a row may repeat entry, which is a transfer of the paying member.
 // readDetails returns the plaintext of its details, or nil.
 func (s *RepeatSearch) MatchEntry(entry *apitypes.Entry, readDetails func() ([]byte, error), causes map[int]error) (err error) {
-	s.matchTransfer(entry, func() *paidExport {
+	s.matchTransfer(entry, func(group *rowGroup) *export {
+		paid := readExport(entry.Details)
+		if paid != nil && paid.fingerprint == (fingerprint{}) {
+			return paid
+		}
 		var plaintext []byte
 		plaintext, err = readDetails()
-		return &paidExport{entry, iso20022.SummarizeDetails(plaintext), readFingerprint(entry.Details)}
+		switch summary := iso20022.SummarizeDetails(plaintext); {
+		case summary == nil:
+			return paid
+		case paid == nil:
+			return newExport(summary, recoverReleasedDay(summary, entry.Memo, group.getDateCandidates(s.file)), group.exports.scope)
+		default:
+			return newExport(summary, paid.Day, group.exports.scope)
+		}
 	}, causes)
 	return err
 }
 
-func (s *RepeatSearch) matchTransfer(entry *apitypes.Entry, readExport func() *paidExport, causes map[int]error) {
+// matchTransfer calls getPaidExport at most once. Its result is nil if the fingerprint of entry is unknown.
+func (s *RepeatSearch) matchTransfer(entry *apitypes.Entry, getPaidExport func(*rowGroup) *export, causes map[int]error) {
 	f, group := s.file, s.groups[groupKey{entry.To, entry.Amount}]
 	if group == nil {
 		return
@@ -105,38 +122,53 @@ func (s *RepeatSearch) matchTransfer(entry *apitypes.Entry, readExport func() *p
 			}
 		}
 	}
-	if len(group.rowsByExportKey) == 0 || !IsUniqueTag(entry.Memo) || f.isOwnTransfer(entry.ID, entry.Memo) {
-		return
+	if len(group.exportRows) > 0 && tagPattern.MatchString(entry.Memo) && !f.isOwnTransfer(entry.ID, entry.Memo) {
+		group.matchExport(f, entry, getPaidExport(group), causes)
 	}
-	paid := readExport()
-	removeRepeats := func(indexes []int) []int {
-		return slices.DeleteFunc(indexes, func(index int) bool {
-			if causes[index] == nil {
-				causes[index] = f.checkNewExport(index, paid)
+}
+
+func (g *rowGroup) matchExport(f *File, entry *apitypes.Entry, paid *export, causes map[int]error) {
+	if paid == nil && !g.hasReleasedKeys {
+		g.hasReleasedKeys = true
+		for _, row := range g.exportRows {
+			g.exports.addRow(row, f.listUnpaidReleasedKeys(row.index))
+		}
+	}
+	for _, key := range listPaidExportKeys(entry.ID, entry.Memo, paid) {
+		g.exports.visitMatches(key, cmp.Or(paid, new(export)), func(index int) bool {
+			if causes[index] == nil && !entry.BlockTime.Before(f.getResendStart(index)) {
+				causes[index] = fmt.Errorf("id %q may repeat the transfer of %s to %v that settled as %q at height %d with %s: "+
+					"remove the payment if it is that one, and otherwise change its references or its text",
+					f.Transfers[index].ID, entry.Amount, entry.To, entry.ID, entry.Height, exportRules[key.getRule()].evidence)
 			}
 			return causes[index] != nil
 		})
 	}
-	for _, key := range paid.listKeys() {
-		if rows := group.rowsByExportKey[key]; rows != nil && strings.HasPrefix(key, subjectKeyPrefix) {
-			rows.replaceCandidates(f, paid, removeRepeats)
-		} else if rows != nil {
-			rows.indexes = removeRepeats(rows.indexes)
+}
+
+// getDateCandidates returns the argument of recoverReleasedDay.
+func (g *rowGroup) getDateCandidates(f *File) map[string]bool {
+	if g.dateCandidates == nil && f.Message != nil {
+		g.dateCandidates = map[string]bool{}
+		for _, row := range g.exportRows {
+			for _, candidate := range f.identities[row.index].listDateCandidates(maxDateShiftDays) {
+				g.dateCandidates[candidate] = true
+			}
 		}
 	}
+	return g.dateCandidates
 }
 
 func (g *rowGroup) buildIndexes(f *File) {
-	g.rowsByIDKey, g.rowsByExportKey = map[string][]keyedRow{}, map[string]*subjectIndex{}
+	g.rowsByIDKey, g.exports = map[string][]keyedRow{}, newExportIndex(formatScope(&f.Transfers[g.indexes[0]]))
 	for _, index := range g.indexes {
 		for _, key := range listIDKeys(f.Transfers[index].ID, false) {
 			g.rowsByIDKey[key.text] = append(g.rowsByIDKey[key.text], keyedRow{index, key.layout})
 		}
-		for _, key := range f.listExportKeys(index) {
-			if g.rowsByExportKey[key] == nil {
-				g.rowsByExportKey[key] = new(subjectIndex)
-			}
-			g.rowsByExportKey[key].indexes = append(g.rowsByExportKey[key].indexes, index)
+		if f.mayBeNewExport(index) {
+			row := exportRow{f.getExport(index), index}
+			g.exportRows = append(g.exportRows, row)
+			g.exports.addRow(row, f.listExportKeys(index, row.export))
 		}
 	}
 }

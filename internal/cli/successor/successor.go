@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -111,6 +112,9 @@ func (e *exporter) replayAndWriteIDs(
 		return idsHash, err
 	}
 	defer inherited.Close()
+	if inherited == nil { // Otherwise the marker is inherited too, unless an earlier release has exported the old network's genesis.
+		laterIDs = append(slices.Clip(laterIDs), types.NewIDDigest(types.TreasuryMember, payfile.CompletenessMarker))
+	}
 	blocks := func(yield func(*types.Block, error) bool) {
 		for block, err := range e.source.readBlocks(ctx, 1, height) {
 			// If no home has a later block, the exported one is on no branch that ReadBranches has verified.
