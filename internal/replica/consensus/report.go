@@ -62,6 +62,12 @@ func (e *Engine) BuildReport() Report {
 	return report
 }
 
+// GetHighestRound returns the highest target round of a certificate or permit(J) that the process holds.
+func (e *Engine) GetHighestRound() uint64 { return e.status.GetHighestRound() }
+
+// HasCurrentState reports whether the process's replies claim current state (rule 12).
+func (e *Engine) HasCurrentState() bool { return e.storage.isCurrent || e.storage.isCurrentObserver }
+
 func (e *Engine) describeStall() string {
 	set, live := e.turn.Set, e.Peers.ListValidators(peers.Behind)
 	if liveStake := set.SumStake(live); !set.IsQuorum(liveStake) {

@@ -123,7 +123,6 @@ func NewCluster(config Config) *Cluster {
 	})
 	c.signatures, c.history = newSignatureLog(), newHistory(c.Network)
 	c.liveness.connectedAt = map[[2]types.NodeID]time.Duration{}
-	c.liveness.votersConnectedAt = map[[2]types.NodeID]time.Duration{}
 	for index := range c.Genesis.Validators {
 		c.AddHost(types.NodeID(index)).Start()
 	}

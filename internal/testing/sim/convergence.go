@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"marlowe.example/marrow/internal/replica/peers"
-	"marlowe.example/marrow/types"
 )
 
 const (
@@ -34,7 +33,7 @@ func (c *Cluster) checkCatchUp() {
 	for _, h := range c.listHosts((*Host).IsRunning) {
 		if h.hasProperRole() && h.Height()+maxLagBlocks >= c.Height() {
 			h.process.caughtUpAt = c.liveness.clock
-		} else if h.process.caughtUpAt < since && c.hasConnectedQuorum(since, types.NewBitmap(h.Node)) {
+		} else if h.process.caughtUpAt < since && c.hasConnectedQuorum(since, h) {
 			c.reportViolation(PropertyConvergence, "%v has not caught up within %v of reaching a quorum%v", h, catchUpDeadline, (*hostSummary)(c))
 		}
 	}

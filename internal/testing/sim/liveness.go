@@ -26,8 +26,8 @@ type livenessMonitor struct {
 	clock       time.Duration
 	finalizedAt time.Duration
 	// connectedAt has the pairs of keys, lower or equal index first, whose running
-	// hosts are all healthy and connected. votersConnectedAt ignores passive instances.
-	connectedAt, votersConnectedAt map[[2]types.NodeID]time.Duration
+	// hosts are all healthy and connected. It ignores passive instances.
+	connectedAt map[[2]types.NodeID]time.Duration
 
 	view           types.View
 	excusedTime    time.Duration
@@ -39,11 +39,13 @@ func (m *livenessMonitor) recordFinality() { m.finalizedAt, m.isTargetMissed = m
 // resetConnectivity records that a start or a fault has left h without connections. A tick
 // cannot tell that from deferred dials. A node that is a quorum alone needs none, so its deadlines keep running.
 func (m *livenessMonitor) resetConnectivity(h *Host) {
-	isReset := func(pair [2]types.NodeID, _ time.Duration) bool {
-		return pair[0] != pair[1] && slices.Contains(pair[:], h.Node)
+	if h.IsRunning() {
+		clear(h.process.linkedAt)
 	}
-	if maps.DeleteFunc(m.connectedAt, isReset); !h.isPassiveInstance() {
-		maps.DeleteFunc(m.votersConnectedAt, isReset)
+	if !h.isPassiveInstance() {
+		maps.DeleteFunc(m.connectedAt, func(pair [2]types.NodeID, _ time.Duration) bool {
+			return pair[0] != pair[1] && slices.Contains(pair[:], h.Node)
+		})
 	}
 }
 
@@ -61,10 +63,12 @@ func (h *Host) isHealthy() bool {
 func (c *Cluster) checkLiveness() {
 	m := &c.liveness
 	c.advanceDeadlineClock()
-	c.updateConnectivity(m.connectedAt, c.listHosts((*Host).IsRunning))
-	c.updateConnectivity(m.votersConnectedAt, c.listHosts(func(h *Host) bool { return h.IsRunning() && !h.isPassiveInstance() }))
-	for _, h := range c.Hosts {
-		if h.HasRole(peers.RoleSyncing) || h.HasRole(peers.RoleRecovering) {
+	c.updateConnectivity()
+	for _, h := range c.listHosts((*Host).IsRunning) {
+		if p := h.process; !p.isCurrent && p.replica.Consensus.HasCurrentState() {
+			p.isCurrent, p.currentAt = true, m.clock
+		}
+		if (h.HasRole(peers.RoleSyncing) || h.HasRole(peers.RoleRecovering)) && !h.isPassiveInstance() {
 			h.process.recordNextSet()
 		}
 		if h.HasRole(peers.RoleActive) && h.vouchedProcess != h.process {
@@ -72,7 +76,7 @@ func (c *Cluster) checkLiveness() {
 		}
 	}
 	hasStalled := func(limit time.Duration) bool {
-		return m.clock-m.finalizedAt > limit && c.hasConnectedQuorum(m.clock-limit, nil)
+		return m.clock-m.finalizedAt > limit && c.hasConnectedQuorum(m.clock-limit)
 	}
 	if !m.isTargetMissed && hasStalled(finalityTarget) {
 		m.isTargetMissed = true
@@ -97,33 +101,59 @@ func (c *Cluster) advanceDeadlineClock() {
 	}
 }
 
-func (c *Cluster) updateConnectivity(connectedAt map[[2]types.NodeID]time.Duration, running []*Host) {
+func (c *Cluster) updateConnectivity() {
 	m := &c.liveness
-	isConnected := make(map[[2]types.NodeID]bool, len(connectedAt))
-	for index, first := range running {
-		for _, second := range running[:index+1] {
-			pair := [2]types.NodeID{min(first.Node, second.Node), max(first.Node, second.Node)}
-			if areOthersConnected, hasOthers := isConnected[pair]; !hasOthers || areOthersConnected {
-				isConnected[pair] = first.isHealthy() && second.isHealthy() && (first == second || first.isLinkedTo(second))
-			}
-			if _, wasConnected := connectedAt[pair]; !wasConnected {
-				connectedAt[pair] = m.clock
+	voters := c.listHosts(func(h *Host) bool { return h.IsRunning() && !h.isPassiveInstance() })
+	isConnected := make(map[[2]types.NodeID]bool, len(m.connectedAt))
+	for _, h := range c.listHosts((*Host).IsRunning) {
+		isLinked, isVoter := map[types.NodeID]bool{}, slices.Contains(voters, h)
+		for _, voter := range voters {
+			hasLink := h.isHealthy() && voter.isHealthy() && (h == voter || h.isLinkedTo(voter) || voter.isLinkedTo(h))
+			if addCondition(isLinked, voter.Node, hasLink); isVoter {
+				addCondition(isConnected, [2]types.NodeID{min(h.Node, voter.Node), max(h.Node, voter.Node)}, hasLink)
 			}
 		}
+		updateStartTimes(h.process.linkedAt, isLinked, m.clock)
 	}
-	for pair := range connectedAt {
-		if !isConnected[pair] || len(c.dropRules) > 0 {
-			delete(connectedAt, pair)
+	if len(c.dropRules) > 0 {
+		clear(isConnected)
+	}
+	updateStartTimes(m.connectedAt, isConnected, m.clock)
+}
+
+// addCondition makes conjunctions[key] true if condition and all earlier conditions of key are.
+func addCondition[K comparable](conjunctions map[K]bool, key K, condition bool) {
+	previous, hasPrevious := conjunctions[key]
+	conjunctions[key] = condition && (previous || !hasPrevious)
+}
+
+// updateStartTimes keeps in startTimes the keys whose conditions are true, and gives the new ones the time now.
+func updateStartTimes[K comparable](startTimes map[K]time.Duration, conditions map[K]bool, now time.Duration) {
+	maps.DeleteFunc(startTimes, func(key K, _ time.Duration) bool { return !conditions[key] })
+	for key, condition := range conditions {
+		if _, hasStarted := startTimes[key]; condition && !hasStarted {
+			startTimes[key] = now
 		}
 	}
 }
 
-// hasConnectedQuorum reports whether required and a quorum have all been connected
-// to each other from before since. A deadline with required keys may be that of a passive instance.
-func (c *Cluster) hasConnectedQuorum(since time.Duration, required types.Bitmap) bool {
-	connections := c.liveness.connectedAt
-	if required == nil {
-		connections = c.liveness.votersConnectedAt
+// listLinkedKeys returns the own key, and those to which the process has been connected from before since.
+func (p *process) listLinkedKeys(since time.Duration) types.Bitmap {
+	keys := types.NewBitmap(p.host.Node)
+	for key, linkedAt := range p.linkedAt {
+		if linkedAt < since {
+			keys.Add(key)
+		}
+	}
+	return keys
+}
+
+// hasConnectedQuorum reports whether requiredHosts, which must be running, and a quorum have all been
+// connected to each other from before since.
+func (c *Cluster) hasConnectedQuorum(since time.Duration, requiredHosts ...*Host) bool {
+	var required types.Bitmap
+	for _, h := range requiredHosts {
+		required.Add(h.Node)
 	}
 	var search func(clique []types.NodeID, next types.NodeID) bool
 	search = func(clique []types.NodeID, next types.NodeID) bool {
@@ -133,9 +163,9 @@ func (c *Cluster) hasConnectedQuorum(since time.Duration, required types.Bitmap)
 		}
 		extended := append(slices.Clip(clique), next)
 		isClique := !slices.ContainsFunc(extended, func(member types.NodeID) bool {
-			connectedAt, isConnected := connections[[2]types.NodeID{member, next}]
+			connectedAt, isConnected := c.liveness.connectedAt[[2]types.NodeID{member, next}]
 			return !isConnected || connectedAt >= since
-		})
+		}) && !slices.ContainsFunc(requiredHosts, func(h *Host) bool { return !h.process.listLinkedKeys(since).Has(next) })
 		return (isClique && search(extended, next+1)) || (!required.Has(next) && search(clique, next+1))
 	}
 	return search(nil, 0)
@@ -154,21 +184,20 @@ func (c *Cluster) canFinalize(nodes types.Bitmap, since time.Duration) bool {
 	return false
 }
 
-// canRecoverInNextEra reports whether nodes satisfy rule 12 under the set that follows the highest
-// permitted block of each of them that recovers. To such a node, that era may have begun.
+// canRecoverInNextEra reports whether each of nodes that recovers reaches repliers that satisfy rule 12 under
+// the set that follows its highest permitted block. To such a node, that era may have begun.
 func (c *Cluster) canRecoverInNextEra(nodes types.Bitmap, since time.Duration) bool {
 	return !slices.ContainsFunc(c.Hosts, func(h *Host) bool {
-		return nodes.Has(h.Node) && h.IsRunning() && h.process.nextSet != nil && h.process.nextSetAt > since && !c.canFinalizeUnder(h.process.nextSet, nodes, since)
+		p := h.process
+		return nodes.Has(h.Node) && h.IsRunning() && p.nextSet != nil && p.nextSetAt > since && !c.canFinalizeUnder(p.nextSet, p.listLinkedKeys(since), since)
 	})
 }
 
 // recordNextSet runs in each tick for a host that recovers.
 func (p *process) recordNextSet() {
+	permittedView := types.View(p.replica.Consensus.GetHighestRound() / 2)
 	for _, proposal := range slices.Backward(p.cluster.signatures.proposals) {
-		if proposal.View.Era() < p.turn.View.Era() {
-			return
-		}
-		if !proposal.Header.EndsEra {
+		if proposal.View != permittedView || !proposal.Header.EndsEra {
 			continue
 		}
 		if _, result := p.replica.Chain.FindUnfinalized(proposal.Header.Hash()); result != nil && p.cluster.BuildProof(proposal, StepPermitJ) != nil {

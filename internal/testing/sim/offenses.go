@@ -71,14 +71,14 @@ func (c *Cluster) recordOffense(evidence *types.Evidence, holders ...holder) {
 // isEnforceable reports whether the holders have kept their disks, and have been
 // connected to a quorum from before since.
 func (c *Cluster) isEnforceable(shown *offense, since time.Duration) bool {
-	var holders types.Bitmap
+	var holders []*Host
 	for _, disk := range shown.holders {
 		if !disk.host.IsRunning() || disk.host.restoreCount != disk.restoreCount {
 			return false
 		}
-		holders.Add(disk.host.Node)
+		holders = append(holders, disk.host)
 	}
-	return shown.shownAt <= since && c.hasConnectedQuorum(since, holders)
+	return shown.shownAt <= since && c.hasConnectedQuorum(since, holders...)
 }
 
 func (c *Cluster) checkPenaltyDeadlines() {

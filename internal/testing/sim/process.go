@@ -57,6 +57,8 @@ type process struct {
 	// nextSet follows a permitted block that the process held at nextSetAt, while it recovered.
 	nextSet   *types.ValidatorSet
 	nextSetAt time.Duration
+	// linkedAt has the keys whose voting instances the process is connected to, while it and they are healthy.
+	linkedAt map[types.NodeID]time.Duration
 	// adversary is nil unless the key is Byzantine.
 	adversary *adversary
 
@@ -69,6 +71,7 @@ func newProcess(h *Host) *process {
 	p := &process{
 		cluster: c, host: h, peer: wire.Peer{Node: h.Node, Instance: c.random.Uint64()},
 		random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), startedAt: c.Elapsed(), caughtUpAt: c.liveness.clock,
+		linkedAt: map[types.NodeID]time.Duration{},
 	}
 	p.scheme = newMeteredScheme(c.Scheme)
 	if h.isByzantine() {

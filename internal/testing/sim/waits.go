@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/replica/peers"
-	"marlowe.example/marrow/types"
 )
 
 const (
@@ -59,8 +58,7 @@ func (c *Cluster) checkWaits() {
 			return true
 		}
 		h, since := t.process.host, c.liveness.clock-t.deadline
-		if t.acceptedAt < since && c.Registry().Set.Find(h.Node) != nil &&
-			c.hasConnectedQuorum(since, types.NewBitmap(h.Node)) {
+		if t.acceptedAt < since && c.Registry().Set.Find(h.Node) != nil && c.hasConnectedQuorum(since, h) {
 			c.reportViolation(PropertyWait,
 				"a transfer of %d bytes has waited at %v for %v, of which %v with a connected quorum%v",
 				len(t.transaction.Bytes), h, c.liveness.clock-t.acceptedAt, t.deadline, (*hostSummary)(c))
