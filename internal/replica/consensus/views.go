@@ -58,7 +58,7 @@ func (e *Engine) advancePacemaker() {
 	actions := e.pacemaker.Advance(pacemaker.Input{
 		Now: e.ctx.Elapsed(), IsActive: role == peers.RoleActive, IsLeader: e.Peers.IsSelf(e.turn.Leader),
 		MustSkip: e.recovery.MustSkip(view), IsProposalOutdated: e.isProposalOutdated(), Lag: e.ctx.GetLag(),
-		CertificateCount: e.countPendingCertificates(),
+		CertificateCount: e.countPendingCertificates(), Signers: e.listOwnProposalSigners(),
 	})
 	e.trigger.RunBy(actions.AdvanceBy)
 	e.Peers.Probe(actions.Probes...)
@@ -99,6 +99,14 @@ func (e *Engine) countPendingCertificates() int {
 func (e *Engine) isProposalOutdated() bool {
 	proposal := e.voter.FindProposal(e.turn.View)
 	return proposal != nil && safety.IsOutdated(proposal.Link(), e.status.GetHighestRound())
+}
+
+// listOwnProposalSigners returns pacemaker.Input.Signers.
+func (e *Engine) listOwnProposalSigners() types.Bitmap {
+	if proposal := e.voter.FindProposal(e.turn.View); proposal != nil && e.Peers.IsSelf(e.turn.Leader) {
+		return e.collection.tallies.ListIncompleteSigners(proposal.Link())
+	}
+	return nil
 }
 
 func (e *Engine) sendTimeout(actions *pacemaker.Actions) {

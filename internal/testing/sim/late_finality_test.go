@@ -11,25 +11,35 @@ import (
 
 const overloadIssue = "Validators that lack CPU time miss the deadlines."
 
-// An outage has raised the timeouts. The restarted validator skips two views, and the others wait
-// through both, because the faulty validator answers probes and could approve.
+// An outage has raised the timeouts. The restarted validator skips two views. The others must not wait
+// through both, although the faulty validator answers probes and could approve.
 func TestFinalityResumesWithinOneEpochAfterAnOutage(t *testing.T) {
-	knownissue.ExpectFailure(t, "Finality can take over one epoch after an outage.", "no finality within", func(t *testing.T) {
-		s := startScript(t, Config{Stakes: []uint64{30, 30, 30, 10}, Byzantine: types.NewBitmap(0)})
-		faulty, restarted := s.Hosts[0], s.Hosts[3]
-		faulty.Behavior = Withhold
-		faulty.process.adversary.withheldFrom, faulty.process.adversary.withheldKinds = nil, kindSet{wire.KindShares: true}
-		// The gap depends on the leaders of the skipped views.
-		for range 16 {
-			undo := s.DropKinds(wire.KindShares)
-			s.RunFor(30 * Slot)
-			s.WaitForView(restarted.View()+1, s.Hosts...)
-			undo()
-			restarted.Kill()
-			restarted.Start()
-			s.requireFinalityWithin(finalityTarget)
-		}
-	})
+	s := startScript(t, Config{Stakes: []uint64{30, 30, 30, 10}, Byzantine: types.NewBitmap(0)})
+	faulty := s.Hosts[0]
+	faulty.Behavior = Withhold
+	faulty.process.adversary.withheldFrom, faulty.process.adversary.withheldKinds = nil, kindSet{wire.KindShares: true}
+	s.restartAfterOutages(s.Hosts[3], finalityTarget)
+}
+
+// The outage has used up the optional view changes. The quorum needs the restarted validator, because another is down.
+func TestSkippedViewsEndAtOnceAfterManyFailedViews(t *testing.T) {
+	s := startScript(t, Config{})
+	s.Hosts[0].Kill()
+	s.restartAfterOutages(s.Hosts[3], 2*Slot)
+}
+
+// restartAfterOutages repeats the outage, because the gap depends on the leaders of the skipped views.
+func (s *Script) restartAfterOutages(restarted *Host, maxGap time.Duration) {
+	s.t.Helper()
+	for range 16 {
+		undo := s.DropKinds(wire.KindShares)
+		s.RunFor(30 * Slot)
+		s.WaitForView(restarted.View()+1, s.listHosts((*Host).IsRunning)...)
+		undo()
+		restarted.Kill()
+		restarted.Start()
+		s.requireFinalityWithin(maxGap)
+	}
 }
 
 // All validators run their queries at once, on cores that barely sustain an idle chain.

@@ -14,6 +14,8 @@ type history struct {
 	scale float64
 	// failedViewCount counts the views that were left since the last finalized block.
 	failedViewCount int
+	// recoveryTimeoutCount counts those of them whose timeout had cause.isForRecovery.
+	recoveryTimeoutCount int
 	// pausedUntil is the earliest time of a timeout, for a block with certificateCount certificates.
 	certificateCount int
 	pausedUntil      time.Duration
@@ -42,7 +44,7 @@ func (p *Pacemaker) recordOutcome(now time.Duration) {
 	h, view := &p.history, &p.view
 	if view.hasFinality {
 		p.detector.RecordSuccess(view.Leader, peers.DutyLead)
-		h.failedViewCount = 0
+		h.failedViewCount, h.recoveryTimeoutCount = 0, 0
 		neededScale := max(h.scale*p.tuning.ScaleDecay, view.usage*p.tuning.ScaleGrowth, 1)
 		maxScale := max(h.scale, p.tuning.MaxScaleWithFinality)
 		if view.isCongested {
@@ -51,7 +53,9 @@ func (p *Pacemaker) recordOutcome(now time.Duration) {
 		h.scale = min(neededScale, maxScale)
 		return
 	}
-	h.failedViewCount++
+	if h.failedViewCount++; view.timeout != nil && view.timeout.isForRecovery {
+		h.recoveryTimeoutCount++
+	}
 	isLeaderDown := p.detector.GetDutyHealth(view.Leader, peers.DutyLead) == peers.Down
 	// A view change is one round of signatures, like each step of a view. A much longer
 	// one measures a halt instead.

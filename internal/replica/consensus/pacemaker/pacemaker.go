@@ -37,6 +37,8 @@ type Input struct {
 	MustSkip bool
 	// IsProposalOutdated says that the view's proposal has no permit, and a later source than its own has one.
 	IsProposalOutdated bool
+	// Signers, unless nil, have signed the first step of the own proposal that lacks a quorum.
+	Signers types.Bitmap
 	// CertificateCount is the number of certificates on the highest justified block.
 	CertificateCount int
 	// Lag is that of the own loop. A host that starves it probably runs leaders too.
@@ -103,6 +105,8 @@ type cause struct {
 	isLate, isRefusal bool
 	// goesToAll means that only this validator, the leader, may know the cause.
 	goesToAll bool
+	// isForRecovery means that the view seems to need validators that skip it.
+	isForRecovery bool
 }
 
 // New returns a pacemaker. EnterView must precede other calls.
@@ -185,6 +189,7 @@ func (p *Pacemaker) Advance(in Input) Actions {
 		actions.AdvanceBy = min(actions.AdvanceBy, probeAt)
 	}
 	if found := p.findCause(in); found.reason != "" {
+		found.goesToAll = found.goesToAll || p.lacksOnlySkippingSigners(in)
 		p.view.timeout = &timeoutState{cause: found, startedAt: in.Now, resendAt: map[types.NodeID]time.Duration{}}
 		p.timeoutCount++
 		actions.Sign, actions.AdvanceBy = true, in.Now+p.tuning.StallDuration
@@ -228,6 +233,7 @@ func (p *Pacemaker) findCause(in Input) cause {
 	isEarly := !view.hasProgress || (!view.hasProposal && in.Now < view.SealAt-p.tuning.IdleLimit)
 	// Under overload every leader looks slow, and a view change takes as long as a block.
 	isCheapToReplace := p.history.scale < p.tuning.OverloadScale && !view.isCongested
+	recoveryCause := p.findRecoveryCause(in)
 	switch {
 	case in.MustSkip:
 		return cause{reason: "the view is skipped"}
@@ -239,15 +245,12 @@ func (p *Pacemaker) findCause(in Input) cause {
 		return cause{reason: "the leader has not finalized in time", isLate: true}
 	case health >= peers.Behind && !isProgressing:
 		return cause{reason: "the leader is " + health.String()}
-	case in.IsProposalOutdated && p.hasMissedQuorum(in.Now):
+	case in.IsProposalOutdated && !p.isFullLimitView() && p.hasMissedQuorum(in.Now):
 		return cause{reason: "the proposal's source is outdated"}
+	case recoveryCause.reason != "":
+		return recoveryCause
 	case p.history.failedViewCount >= p.tuning.MaxOptionalViewChanges:
 		return cause{}
-	case p.isBlockedByRecovery():
-		skippingStake := view.Set.SumStake(p.detector.ListSkipping(view.View))
-		return cause{reason: "the view needs validators that skip it", goesToAll: in.IsLeader && !view.Set.ExceedsThird(skippingStake)}
-	case view.isAbandoned && len(p.detector.ListSkipping(view.View)) > 0:
-		return cause{reason: "the leader has timed out"}
 	case view.complaint != "" && isCheapToReplace:
 		return cause{reason: view.complaint, isRefusal: true}
 	case health == peers.Slow && isEarly && isCheapToReplace && !p.IsStalled(in.Now):
@@ -257,12 +260,15 @@ func (p *Pacemaker) findCause(in Input) cause {
 	}
 }
 
-// hasMissedQuorum reports whether approvals are overdue by the unscaled limit. It never holds in some
-// views, so that faulty validators cannot shorten all views of a slow network.
+// isFullLimitView selects some views, so that faulty validators cannot shorten all views of a slow network.
+func (p *Pacemaker) isFullLimitView() bool {
+	return uint64(p.view.View)%p.tuning.FullLimitViewInterval == 0
+}
+
+// hasMissedQuorum reports whether signatures are overdue by the unscaled limit, without congestion.
 func (p *Pacemaker) hasMissedQuorum(now time.Duration) bool {
 	idleFrom, _ := p.getTimerStarts()
-	isExempt := p.view.isCongested || uint64(p.view.View)%p.tuning.FullLimitViewInterval == 0
-	return !isExempt && now >= idleFrom+p.tuning.IdleLimit+2*p.detector.TypicalRoundTrip()
+	return !p.view.isCongested && now >= idleFrom+p.tuning.IdleLimit+2*p.detector.TypicalRoundTrip()
 }
 
 // mayBeBlockedByRecovery reports whether validators skip the view, and others may have gone silent.
@@ -270,15 +276,36 @@ func (p *Pacemaker) mayBeBlockedByRecovery() bool {
 	return p.history.failedViewCount > 0 && len(p.detector.ListSkipping(p.view.View)) > 0
 }
 
-// isBlockedByRecovery reports whether the view cannot give a permit, because its leader
-// or too many others are recovering (rule 13.2).
-func (p *Pacemaker) isBlockedByRecovery() bool {
+// findRecoveryCause returns why the view cannot finalize a block without the validators that
+// skip it (rule 13.2), or the zero value.
+func (p *Pacemaker) findRecoveryCause(in Input) cause {
+	const reason = "the view needs validators that skip it"
 	skipping, set := p.detector.ListSkipping(p.view.View), p.view.Set
-	if len(skipping) == 0 {
+	switch {
+	case len(skipping) == 0:
+		return cause{}
+	case skipping.Has(p.view.Leader) || set.ExceedsThird(set.SumStake(skipping)):
+		// False claims end only a view that their senders could fail anyway.
+		return cause{reason: reason}
+	case p.history.recoveryTimeoutCount >= p.tuning.RecoveryViewChanges && p.isFullLimitView():
+		return cause{}
+	case !set.IsQuorum(set.SumStake(p.detector.ListValidators(peers.Behind).Subtract(skipping))),
+		p.lacksOnlySkippingSigners(in) && p.hasMissedQuorum(in.Now):
+		return cause{reason: reason, goesToAll: in.IsLeader, isForRecovery: true}
+	case p.view.isAbandoned:
+		return cause{reason: "the leader has timed out", isForRecovery: true}
+	default:
+		return cause{}
+	}
+}
+
+// lacksOnlySkippingSigners reports whether the validators that skip the view would make in.Signers a quorum.
+func (p *Pacemaker) lacksOnlySkippingSigners(in Input) bool {
+	if in.Signers == nil {
 		return false
 	}
-	approvers := p.detector.ListValidators(peers.Behind).Subtract(skipping)
-	return skipping.Has(p.view.Leader) || !set.IsQuorum(set.SumStake(approvers))
+	skipping, set := p.detector.ListSkipping(p.view.View), p.view.Set
+	return len(skipping) > 0 && set.IsQuorum(set.SumStake(in.Signers.Union(skipping)))
 }
 
 // IsStalled reports whether finality is overdue.

@@ -155,12 +155,49 @@ func TestSlowViewChangeRaisesTheLimitsAndStopsOptionalOnes(t *testing.T) {
 
 func TestOptionalViewChangesBetweenTwoBlocksAreLimited(t *testing.T) {
 	s := newScript(t)
-	s.health[0], s.skipping = peers.Slow, types.NewBitmap(0)
+	s.health[0] = peers.Slow
 	for range s.tuning.MaxOptionalViewChanges {
 		s.expectTimeoutAfter(0)
 		s.enterViewOf(0)
 	}
 	s.expectTimeoutAfter(slot / 4)
+}
+
+func TestFalseSkipClaimsAndWrongVerdictsDoNotEndAllViews(t *testing.T) {
+	s := newScript(t)
+	s.skipping, s.health[4] = types.NewBitmap(1, 2, 3), peers.Down
+	for viewIndex := range 8 * s.tuning.RecoveryViewChanges {
+		expected := viewIndex < s.tuning.RecoveryViewChanges || uint64(s.view.View)%s.tuning.FullLimitViewInterval != 0
+		if hasTimedOut := s.Advance(Input{}).Sign; hasTimedOut != expected {
+			t.Fatalf("after %d failed views, view %d timed out at once: %t, expected %t", viewIndex, s.view.View, hasTimedOut, expected)
+		}
+		s.enterViewOf(0)
+	}
+}
+
+func TestViewOfASkippingLeaderAlwaysEndsAtOnce(t *testing.T) {
+	s := newScript(t)
+	s.skipping = types.NewBitmap(0)
+	for range 8 * s.tuning.MaxOptionalViewChanges {
+		s.expectTimeoutAfter(0)
+		s.enterViewOf(0)
+	}
+}
+
+func TestLeaderUsesUnscaledLimitsIfOnlySkippingSignersAreMissing(t *testing.T) {
+	for _, test := range []struct {
+		signerCount                int
+		isCongested, expectTimeout bool
+	}{{6, false, true}, {5, false, false}, {6, true, false}} {
+		s := newScript(t)
+		s.history.scale, s.isCongested, s.skipping = s.tuning.MaxScale, test.isCongested, types.NewBitmap(9)
+		s.RecordProposal(0, s.view.View)
+		signers := types.NewBitmap([]types.NodeID{0, 1, 2, 3, 4, 5}[:test.signerCount]...)
+		isEarly := s.Advance(Input{Now: slot/2 - stepTime, IsLeader: true, Signers: signers}).Sign
+		if hasTimedOut := s.Advance(Input{Now: slot / 2, IsLeader: true, Signers: signers}).Sign; isEarly || hasTimedOut != test.expectTimeout {
+			t.Errorf("%+v: timed out before half a slot: %t, and then: %t", test, isEarly, hasTimedOut)
+		}
+	}
 }
 
 func TestOnlyALeaderThatAnswersProbesIsBlamedForItsView(t *testing.T) {
