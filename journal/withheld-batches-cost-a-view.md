@@ -17,3 +17,14 @@ up to five times as many.
 | Both limits follow the size | 20 |
 
 **Cost.** If large items follow small ones, one window holds up to five times as many of them.
+
+## Seeds 1653 and 2626 at e26fa9a
+
+**Seed 1653.** The quorum needed a validator that lacked 2,200 small batches. A faulty validator's offer came 17 ms before the others, got the 29 requests that fill the resolver's window,
+and served none. They became overdue one by one over 1.6 s. Now a first request goes to another offerer once half of the minimum window is open at the first, and waits up to one round trip for
+such an offer. That adds no copy. The same seed passes, and `TestFirstOffererDoesNotOccupyTheFetchWindow` passes with 20 of 20 seeds, against 11 before.
+
+**Cost.** Items beyond 128 KiB that only one peer holds are requested one round trip later. `TestBurstOnFullLinksKeepsGoodputAndFinality` settles 11,140 transfers per second, against 10,076, in one run each.
+
+**Seed 2626** was an error of the check. The leader proposed a justified block again, and all five validators signed both votes. Meanwhile a collector of the previous view completed that view's
+certificate, so the block's proof named the earlier view. The check now accepts a view during which the block of its own proposal becomes final. With only that change, the seed passes.

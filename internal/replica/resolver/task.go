@@ -100,6 +100,9 @@ func Fetch[T any, P codec.Pointer[T]](r *Resolver, request Request[T]) *Task {
 // IsRunning reports whether the fetch has not completed, failed or been cancelled.
 func (t *Task) IsRunning() bool { return t != nil && !t.hasEnded }
 
+// HasSentRequest reports whether any source has been asked.
+func (t *Task) HasSentRequest() bool { return t != nil && len(t.attempts) > 0 }
+
 // WasRefused reports whether any source has sent a refusal or an unusable response.
 func (t *Task) WasRefused() bool { return t != nil && t.wasRefused }
 

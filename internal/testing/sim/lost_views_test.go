@@ -73,6 +73,24 @@ func TestValidatorFetchesManySmallBatchesWithinTheView(t *testing.T) {
 	s.requireFinalizedView(view, leader)
 }
 
+// A faulty validator reports batches and approves nothing, so the quorum needs the validator that lacks
+// them. It also offers them first and serves none, which must not occupy that validator's whole fetch window.
+func TestFirstOffererDoesNotOccupyTheFetchWindow(t *testing.T) {
+	const batchCount = 2200
+	s := startScript(t, Config{Stakes: EqualStakes(5), Byzantine: types.NewBitmap(4), Latency: 40 * time.Millisecond})
+	victim, faulty := s.Hosts[0], s.Hosts[4]
+	view, leader, _ := s.waitForLeaders(func(leader, _ *Host) bool { return leader.isCorrect() && leader != victim })
+	s.Drop(func(m *Message) bool {
+		if m.From == victim && m.To == faulty && m.Kind == wire.KindRepairInquiry {
+			s.Schedule(0, func() { faulty.process.sendToNodes(types.NewBitmap(victim.Node), wire.KindRepairOffer, m.Payload) })
+		}
+		return m.From == faulty && (m.Kind == wire.KindShares || m.Kind == wire.KindRepairResponse)
+	})
+	recipients := s.drawNodes(1).Subtract(types.NewBitmap(victim.Node))
+	faulty.publishBatchesTo(recipients, faulty.Height(), s.buildEmptyBatches(batchCount)...)
+	s.requireFinalizedView(view, leader)
+}
+
 // The faulty leader shows its permit to one validator, whose timeout the view change does not need.
 // The quorum of the next view needs that validator, which refuses a source below the permit.
 func TestPermitThatOneValidatorHoldsCostsNoView(t *testing.T) {

@@ -99,6 +99,10 @@ func (c *Cluster) monitorViews(hosts []*Host) {
 	for _, h := range hosts {
 		h.Replica().Chain.Subscribe(func(finalized *ledger.Finalized) {
 			finalView := finalized.Proof.LastLink().View()
+			// An earlier view's certificate can finalize the block during the view whose leader has proposed it again.
+			if proposal := c.FindProposal(h.View()); proposal != nil && proposal.Header.Hash() == finalized.Proof.Header.Hash() {
+				finalView = max(finalView, proposal.View)
+			}
 			if slices.Contains(expectedViews, finalView) {
 				c.checkRoundTrip(c.FindLeader(finalView))
 			}

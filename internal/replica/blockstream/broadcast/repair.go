@@ -237,7 +237,31 @@ func (r *Repairer) listSources(missing *missingItem) []wire.Peer {
 		isLeader := peer.Node == r.turn.Leader || peer.Node == r.turn.FindLeader(r.turn.View+1)
 		return (missing.need == NeedAnnounced && isLeader) || r.ctx.IsBlocked(peer.Node)
 	})
+	if len(offerers) > 0 && !missing.task.HasSentRequest() && r.hasBacklog(offerers[0]) {
+		if index := slices.IndexFunc(offerers, r.canReplaceFirstOfferer); index >= 0 {
+			// The others are admitted after the offerer that gets the request.
+			first, replacement := slices.Index(missing.offerers, offerers[0]), slices.Index(missing.offerers, offerers[index])
+			missing.offerers[first], missing.offerers[replacement] = offerers[index], offerers[0]
+			return offerers[index : index+1]
+		}
+		if delay := missing.offeredAt + r.peers.TypicalRoundTrip() - r.ctx.Elapsed(); delay > 0 && len(missing.offerers) < len(missing.inquired) {
+			r.ctx.After(delay, missing.task.RefreshSources)
+			return nil
+		}
+	}
 	return offerers[:min(len(offerers), sourceCount+missing.stalledCount)]
+}
+
+// hasBacklog reports whether the open requests to peer take half of the resolver's minimum window. A faulty
+// validator that offers every item first, and serves none, would otherwise occupy all of it.
+func (r *Repairer) hasBacklog(peer wire.Peer) bool {
+	delivery := r.peers.FindDelivery(peer)
+	return delivery != nil && 2*delivery.PendingBytes >= r.ctx.Tuning().Fetch.MinWindowBytes
+}
+
+func (r *Repairer) canReplaceFirstOfferer(peer wire.Peer) bool {
+	delivery := r.peers.FindDelivery(peer)
+	return delivery != nil && delivery.FailureCount == 0 && !r.hasBacklog(peer)
 }
 
 // fetchItem starts or updates the request for missing.
