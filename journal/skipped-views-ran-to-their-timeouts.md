@@ -1,15 +1,15 @@
 # Skipped views ran to their timeouts
 
-**Found by** the simulator: 23 of 3,000 random fault runs had a finality gap of 4 to 8 slots. Twenty were traced.
+**Found by** the simulator: 23 of 3,000 random fault runs had a finality gap of 4 to 8 slots. All were traced.
 
 | Runs | Cause |
 | --- | --- |
 | 15 | The quorum needed a validator that skipped two views under rule 13, and the others waited through them, with limits that an outage had raised to over 2 slots. |
-| 5 | A first query [waited for a claimed height](claimed-height-ignored-current-state.md). |
+| 8 | A first query waited up to 4 slots for a height that a faulty peer claimed or did not state (rule 12). |
 
 The first kind had two causes, often together.
 
-- After `MaxOptionalViewChanges` failed views of any kind, no view ended early for a recovery, not even one whose leader skipped it. The outage had used them up. All traced runs had
+- After `MaxOptionalViewChanges` failed views of any kind, no view ended early for a recovery, not even one whose leader skipped it. The outage had used them up. Those runs had
   reduced tuning, where that limit is 2. A script shows the same with the default of 8.
 - A faulty validator that answered probes and withheld its approvals made the others look like a quorum.
 

@@ -65,8 +65,9 @@ func (c *Cluster) checkLiveness() {
 	c.advanceDeadlineClock()
 	c.updateConnectivity()
 	for _, h := range c.listHosts((*Host).IsRunning) {
-		if p := h.process; !p.isCurrent && p.replica.Consensus.HasCurrentState() {
-			p.isCurrent, p.currentAt = true, m.clock
+		// A joining validator can have current state in the next era.
+		if p := h.process; h.HasRole(peers.RoleObserver) && p.isCurrent != p.replica.Consensus.HasCurrentState() {
+			p.isCurrent, p.currentAt = !p.isCurrent, m.clock
 		}
 		if (h.HasRole(peers.RoleSyncing) || h.HasRole(peers.RoleRecovering)) && !h.isPassiveInstance() {
 			h.process.recordNextSet()
