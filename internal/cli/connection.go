@@ -47,6 +47,8 @@ type connection struct {
 	// printsDisputed is set by a command that labels disputed answers. The others fail on the first.
 	printsDisputed bool
 	dispute        atomic.Pointer[client.Problem]
+	// provenCounts is nil until a refusal needs a proof.
+	provenCounts atomic.Pointer[accountCounts]
 }
 
 // recordDispute implements client.Config.OnDisputed.

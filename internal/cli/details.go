@@ -4,14 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/client/details"
 	"marlowe.example/marrow/internal/cli/payfile"
-	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
@@ -48,17 +45,12 @@ func (a *app) newMemberReadersCommand() *cobra.Command {
 
 // fetchReaders returns readers that the current state root proves, so a node can substitute neither its own key nor a replaced one.
 func (c *connection) fetchReaders(ctx context.Context) (readersByMember, error) {
-	// ReadRegistry also waits for as long as the local clock is ahead of the network's.
-	c.timer.Reset(c.timeout + min(max(0, time.Since(c.status.Time)), client.DefaultLifetime))
-	defer c.resetTimeout()
+	members, err := c.fetchProvenMembers(ctx)
 	readers := readersByMember{}
-	return readers, c.ReadRegistry(ctx, func(root types.Hash, manifest, registry []byte) error {
-		members, err := ledger.VerifyMembers(root, manifest, registry)
-		for index := range members {
-			readers[members[index].Name] = members[index].ListReaders()
-		}
-		return err
-	})
+	for index := range members {
+		readers[members[index].Name] = members[index].ListReaders()
+	}
+	return readers, err
 }
 
 // loadReaders returns the readers in the file at path, or those of genesis if path is empty.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httputil"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -30,6 +32,24 @@ func (f *reportingFixture) editResponses(pathPart string, edit func(body string)
 		}
 		proxy.ServeHTTP(w, r)
 	})
+}
+
+// refuseRequests makes the node answer the paths that contain pathPart with the problem code.
+func (f *reportingFixture) refuseRequests(pathPart string, code client.Code) {
+	f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		if !strings.Contains(r.URL.Path, pathPart) {
+			node.ServeHTTP(w, r)
+			return
+		}
+		problem := client.NewProblem(code, "refused")
+		w.WriteHeader(problem.Status)
+		_ = json.NewEncoder(w).Encode(problem)
+	})
+}
+
+// advancePastLocalClock finalizes a block whose time is ahead of the local clock, as a proof of the current registry needs.
+func (f *reportingFixture) advancePastLocalClock() {
+	f.network.FinalizeBlockAfter(max(0, time.Since(f.network.Now())+time.Minute), nil)
 }
 
 func TestStatementWithAFalseTransferFails(t *testing.T) {

@@ -69,7 +69,7 @@ func TestLaggingNodeDeniesNoSettledTransfer(t *testing.T) {
 		})
 	}
 	f.requireOutput(ExitFailure, "transfer --id f --to missing --amount 1"+founderKeyFlag, "does not exist")
-	f.requireOutput(ExitFailure, "return acme missing"+founderKeyFlag, "is unknown")
+	f.requireOutput(ExitUnknownOutcome, "return acme missing"+founderKeyFlag, "is unknown")
 }
 
 func TestRefusalWithoutACurrentBlockIsUnknown(t *testing.T) {
@@ -104,7 +104,7 @@ func TestRemovedKeyDeniesNoSettledReturnOrRepeat(t *testing.T) {
 	f.requireOutput(ExitSuccess, "return member-0 a"+paymentKeyFlag, `"repeated": true`)
 	f.requireOutput(ExitUnknownOutcome, "return member-0 b"+paymentKeyFlag, "current key")
 	f.requireOutput(ExitUnknownOutcome, transfer+paymentKeyFlag, "current key")
-	f.requireOutput(ExitFailure, "return member-0 c"+paymentKeyFlag, "unauthorized_key")
+	f.requireOutput(ExitUnknownOutcome, "return member-0 c"+paymentKeyFlag, "unauthorized_key")
 	f.requirePaidAmount(75)
 }
 

@@ -62,11 +62,26 @@ func (a *app) confirmRefusal(ctx context.Context, c *connection, check func() er
 		return refusal
 	}
 	if err := c.WaitForCurrentBlock(ctx); err != nil {
-		// Only the text of refusal is kept, so that its code is not reported.
-		return WithExitCode(ExitUnknownOutcome, fmt.Errorf("no current block confirms the refusal (%s): %w", refusal.Error(), err))
+		return newUnconfirmedError(refusal, err)
 	}
-	return check()
+	if refusal = check(); client.GetCode(refusal) == client.CodeUnknownAccount {
+		if _, err := c.proveAccountCounts(ctx); err != nil {
+			return newUnconfirmedError(refusal, err)
+		}
+		refusal = check()
+	}
+	if client.GetCode(refusal) == client.CodeUnauthorizedKey {
+		// The state root proves neither that a key was never authorized, nor that an ID is unused.
+		return WithExitCode(ExitUnknownOutcome, fmt.Errorf("%w; only the node claims that the key has not used the ID, so pass a current key", refusal))
+	}
+	if _, isUnproven := errors.AsType[unprovenStatusError](refusal); isUnproven {
+		return WithExitCode(ExitUnknownOutcome, refusal)
+	}
+	return refusal
 }
+
+// unprovenStatusError is a refusal that rests on a node's claim that an ID has no outcome.
+type unprovenStatusError struct{ error }
 
 // confirmMemberRefusal is confirmRefusal for a check of members. The second run gets a new list.
 func (a *app) confirmMemberRefusal(ctx context.Context, c *connection, members *client.MemberList, check func([]client.Member) error) error {

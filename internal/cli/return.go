@@ -86,8 +86,11 @@ func findReceivedPayment(getOutcome outcomeSource, payer, id, payee string) (*ty
 	case err != nil:
 		return nil, err
 	case lookup.Status != types.StatusSettled:
-		return nil, fmt.Errorf("ID %q of the paying member %q is %s, and only a settled payment can be returned",
-			id, payer, lookup.Status)
+		err = fmt.Errorf("ID %q of the paying member %q is %s, and only a settled payment can be returned", id, payer, lookup.Status)
+		if lookup.Receipt == nil {
+			err = unprovenStatusError{err}
+		}
+		return nil, err
 	case lookup.Receipt.Operation != nil:
 		return nil, fmt.Errorf("ID %q of member %q is an operation, and only a payment can be returned", id, payer)
 	case lookup.Receipt.To.Member != payee:

@@ -97,6 +97,6 @@ func TestRepeatWithARemovedKeyReportsTheOutcome(t *testing.T) {
 			f.requireOutput(ExitSuccess, command+flags, expected)
 		}
 	}
-	f.requireOutput(ExitFailure, "transfer --id fee --to member-1 --amount 5"+flags, "unauthorized_key")
+	f.requireOutput(ExitUnknownOutcome, "transfer --id fee --to member-1 --amount 5"+flags, "unauthorized_key")
 	f.requirePaidAmount(5_00)
 }
