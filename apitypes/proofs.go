@@ -2,6 +2,9 @@ package apitypes
 
 import "marlowe.example/marrow/types"
 
+// MaxExcerptEntries bounds the indexes of GET /v1/blocks/{height}/excerpt.
+const MaxExcerptEntries = 256
+
 // StepList is the response of GET /v1/steps.
 type StepList struct {
 	CurrentEra uint64 `json:"current_era"`

@@ -12,6 +12,8 @@ type Balance struct {
 	AtBlock
 	Account types.Account `json:"account"`
 	Balance string        `json:"balance"`
+	// IsProven is set by the Go client if the genesis or a state root proves Balance.
+	IsProven bool `json:"-"`
 }
 
 // BalancesRequest is the body of POST /v1/balances.
@@ -34,6 +36,8 @@ type MemberBalances struct {
 	// Balances[n] is that of the account with the number FirstNumber+n.
 	FirstNumber uint32   `json:"first_number"`
 	Balances    []string `json:"balances"`
+	// IsProven is set by the Go client if the genesis or a state root proves Balances.
+	IsProven bool `json:"-"`
 	// NextCursor is empty on the last page.
 	NextCursor string `json:"next_cursor,omitzero"`
 }
@@ -218,6 +222,8 @@ type StatementOpening struct {
 	OpeningHeight  uint64 `json:"opening_height"`
 	OpeningBalance string `json:"opening_balance"`
 	IsDisputed     bool   `json:"disputed,omitzero"`
+	// IsProven is set by the Go client if the genesis or a state root proves OpeningBalance.
+	IsProven bool `json:"-"`
 }
 
 // StatementClosing follows a statement's entries.
@@ -228,6 +234,8 @@ type StatementClosing struct {
 	ClosingBalance string `json:"closing_balance"`
 	// IsComplete is false until finality has passed the requested end, and for a disputed statement.
 	IsComplete bool `json:"complete"`
+	// IsProven is set by the Go client if the genesis or a state root proves ClosingBalance.
+	IsProven bool `json:"-"`
 }
 
 // RewardList is a page of the rewards paid for one validator, newest first.

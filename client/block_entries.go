@@ -52,22 +52,30 @@ func (c *Client) locateInDenseBlocks(ctx context.Context, entries []Entry, posit
 	return nil
 }
 
-// locateInBlock compares the entries at indexes, which ascend within one block, with that block, and sets their positions.
-func (c *Client) locateInBlock(ctx context.Context, current *attempt, entries []Entry, indexes []int, positions []itemPosition) error {
-	height := entries[indexes[0]].Height
+func (c *Client) fetchProvenBlock(ctx context.Context, current *attempt, height uint64) (*types.Block, error) {
 	current.minHeight = height
 	header, err := c.fetchSharedHeader(ctx, current, height)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	block, err := c.fetchRawBlock(ctx, current, height)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if block.Header != *header || block.CheckBody() != nil {
-		return fmt.Errorf("%w: block %d does not match its finality proof", ErrInvalidResponse, height)
+		return nil, fmt.Errorf("%w: block %d does not match its finality proof", ErrInvalidResponse, height)
 	}
-	genesis := c.config.Genesis
+	return block, nil
+}
+
+// locateInBlock compares the entries at indexes, which ascend within one block, with that block, and sets their positions.
+func (c *Client) locateInBlock(ctx context.Context, current *attempt, entries []Entry, indexes []int, positions []itemPosition) error {
+	height := entries[indexes[0]].Height
+	block, err := c.fetchProvenBlock(ctx, current, height)
+	if err != nil {
+		return err
+	}
+	genesis, header := c.config.Genesis, &block.Header
 	for proven := range block.Entries() {
 		entry := &entries[indexes[0]]
 		if proven.Index != entry.Index {
@@ -85,6 +93,11 @@ func (c *Client) locateInBlock(ctx context.Context, current *attempt, entries []
 }
 
 func isSameEntry(entry *Entry, proven *types.Entry, decimals uint8) bool {
+	claimed, err := parseEntry(entry, decimals)
+	return err == nil && claimed == *proven
+}
+
+func parseEntry(entry *Entry, decimals uint8) (types.Entry, error) {
 	amount, err := types.ParseAmount(entry.Amount, decimals)
 	claimed := types.Entry{
 		Height: entry.Height, Index: entry.Index, Kind: entry.Kind, From: entry.From, To: entry.To, Amount: amount,
@@ -96,5 +109,5 @@ func isSameEntry(entry *Entry, proven *types.Entry, decimals uint8) bool {
 	if entry.EvidenceIndex != nil {
 		claimed.EvidenceIndex = *entry.EvidenceIndex
 	}
-	return err == nil && claimed == *proven
+	return claimed, err
 }

@@ -67,7 +67,7 @@ type Config struct {
 	OnDisputed func(*Problem) error
 	// AllowsStaleReads accepts the latest state of a node that is behind. Without it, such a read fails over.
 	AllowsStaleReads bool
-	// SkipsEntryProofs accepts the node's entries without a receipt for each transfer, as without Genesis.
+	// SkipsEntryProofs accepts the node's entries and balances without proofs, as without Genesis.
 	SkipsEntryProofs bool
 	// Transport replaces the default transport, and RootCAs with it.
 	Transport http.RoundTripper

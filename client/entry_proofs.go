@@ -79,7 +79,7 @@ type itemPosition struct {
 	index  uint32
 }
 
-// verifyEntries proves each of entries except rewards, and that they continue scope, which it advances.
+// verifyEntries proves each of entries, and that they continue scope, which it advances.
 func (c *Client) verifyEntries(ctx context.Context, entries []Entry, scope *entryScope) error {
 	for index := range entries {
 		if err := scope.acceptEntry(&entries[index]); err != nil {
@@ -91,6 +91,7 @@ func (c *Client) verifyEntries(ctx context.Context, entries []Entry, scope *entr
 	if err := c.locateInDenseBlocks(ctx, entries, positions); err != nil {
 		return err
 	}
+	excerptIndexes := groupExcerptEntries(entries, positions, scope.provesAbsentDetails)
 	if err := c.locateByReceipts(ctx, entries, positions); err != nil {
 		return err
 	}
@@ -108,7 +109,7 @@ func (c *Client) verifyEntries(ctx context.Context, entries []Entry, scope *entr
 		}
 		scope.previousTransfer = position
 	}
-	return nil
+	return c.verifyByExcerpts(ctx, entries, excerptIndexes, positions)
 }
 
 // locateByReceipts applies locateTransfers to the unproven transfers among entries.

@@ -16,6 +16,7 @@ type entryScope struct {
 	minHeight, maxHeight uint64
 	// previousEntry has an entry index, and previousTransfer an item index.
 	previousEntry, previousTransfer itemPosition
+	provesAbsentDetails             bool
 }
 
 func buildSelector(account types.Account, member string) types.AccountSelector {
@@ -25,8 +26,19 @@ func buildSelector(account types.Account, member string) types.AccountSelector {
 	return types.SelectAccount(account)
 }
 
+// newEntryQuery is the inverse of buildSelector.
+func newEntryQuery(selector types.AccountSelector) EntryQuery {
+	if selector.IsWildcard {
+		return EntryQuery{Member: selector.Member}
+	}
+	return EntryQuery{Account: selector.Account()}
+}
+
 func newEntryScope(query EntryQuery) *entryScope {
-	return &entryScope{selector: buildSelector(query.Account, query.Member), maxHeight: math.MaxUint64, previousEntry: parseCursor(query.Cursor)}
+	return &entryScope{
+		selector: buildSelector(query.Account, query.Member), maxHeight: math.MaxUint64, previousEntry: parseCursor(query.Cursor),
+		provesAbsentDetails: query.ProvesAbsentDetails,
+	}
 }
 
 // parseCursor returns the last position that cursor excludes. Its height is 0 if cursor names none.
@@ -58,15 +70,7 @@ func (s *entryScope) acceptEntry(entry *Entry) error {
 		return fmt.Errorf("entry %.48q has the height %d and the index %d", entry.Cursor, entry.Height, entry.Index)
 	case !position.isAfter(s.previousEntry) || entry.Height < s.minHeight || entry.Height > s.maxHeight:
 		return fmt.Errorf("entry %.48q is repeated, out of order or outside the requested range", entry.Cursor)
-	case entry.Kind == types.EntryReward && !hasRewardFields(entry):
-		return fmt.Errorf("entry %.48q from %v to %v has the kind reward, but the accounts or fields of a payment", entry.Cursor, entry.From, entry.To)
 	}
 	s.previousEntry = position
 	return nil
-}
-
-// hasRewardFields is the only check of a reward, whose proof would need every 16th block by default.
-func hasRewardFields(entry *Entry) bool {
-	return entry.From == types.Account{Member: types.TreasuryMember} && entry.To.Number == 0 &&
-		entry.ID == "" && entry.Memo == "" && entry.Details == "" && entry.Key == types.PublicKey{}
 }

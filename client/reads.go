@@ -18,7 +18,7 @@ const statusPath = "/v1/status"
 func formatFinalityPath(height uint64) string { return fmt.Sprintf("/v1/blocks/%d/finality", height) }
 
 // The methods in this file return what a node says, without verification, except for
-// entries, which they check as WatchEntries does.
+// entries, which they check as WatchEntries does, and for balances with the field IsProven.
 
 // GetStatus returns the status of the first ready node, or else of any that answers.
 func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
@@ -31,26 +31,65 @@ func (c *Client) GetGenesis(ctx context.Context) (*types.Genesis, error) {
 	return callChecked(ctx, c, "/v1/genesis", nil, func(_ *attempt, genesis *types.Genesis) error { return markInvalid(genesis.Validate()) })
 }
 
-// GetBalance returns an account's finalized balance.
+// GetBalance returns an account's finalized balance. With Config.Genesis, it fails
+// if the state root contradicts the node.
 func (c *Client) GetBalance(ctx context.Context, account types.Account) (*Balance, error) {
-	return getJSON[Balance](ctx, c, "%s", formatAccountPath(account))
+	return c.readBalance(ctx, account, nil)
 }
 
-// GetBalanceAt returns an account's balance after the block at height.
+// GetBalanceAt returns an account's balance after the block at height. Proofs cover the last 18 blocks.
 func (c *Client) GetBalanceAt(ctx context.Context, account types.Account, height uint64) (*Balance, error) {
-	return getJSON[Balance](ctx, c, "%s?height=%d", formatAccountPath(account), height)
+	return c.readBalance(ctx, account, &height)
+}
+
+func (c *Client) readBalance(ctx context.Context, account types.Account, height *uint64) (*Balance, error) {
+	path := formatAccountPath(account)
+	if height != nil {
+		path += fmt.Sprintf("?height=%d", *height)
+	}
+	claimed, err := callChecked(ctx, c, path, nil, func(_ *attempt, claimed *Balance) error { return checkHeight(claimed.Height, height) })
+	if err != nil {
+		return nil, err
+	}
+	answer := balanceAnswer{AtBlock: claimed.AtBlock, selector: types.SelectAccount(account), balances: []string{claimed.Balance}}
+	if err := c.verifyBalances(ctx, &answer, height == nil); err != nil {
+		return nil, err
+	}
+	return &Balance{AtBlock: answer.AtBlock, Account: account, Balance: answer.balances[0], IsProven: answer.isProven}, nil
+}
+
+// checkHeight accepts any height if expected is nil.
+func checkHeight(actual uint64, expected *uint64) error {
+	if expected != nil && actual != *expected {
+		return fmt.Errorf("%w: the answer is for height %d, expected %d", ErrInvalidResponse, actual, *expected)
+	}
+	return nil
 }
 
 // GetMemberBalances returns the balances of all accounts of member after the block
-// at height, or after the latest block if height is nil.
+// at height, or after the latest block if height is nil. It checks them as GetBalance does.
 func (c *Client) GetMemberBalances(ctx context.Context, member string, height *uint64) (*MemberBalances, error) {
+	claimed, err := c.readBalancePages(ctx, member, height)
+	if err != nil {
+		return nil, err
+	}
+	answer := balanceAnswer{AtBlock: claimed.AtBlock, selector: types.SelectMember(member), balances: claimed.Balances}
+	if err := c.verifyBalances(ctx, &answer, height == nil); err != nil {
+		return nil, err
+	}
+	return &MemberBalances{AtBlock: answer.AtBlock, Balances: answer.balances, IsProven: answer.isProven}, nil
+}
+
+func (c *Client) readBalancePages(ctx context.Context, member string, height *uint64) (*MemberBalances, error) {
 	all, query := new(MemberBalances), url.Values{}
 	for {
 		if height != nil {
 			query.Set("height", strconv.FormatUint(*height, 10))
 		}
 		query.Set("cursor", strconv.Itoa(len(all.Balances)))
-		page, err := getJSON[MemberBalances](ctx, c, "%s/balances?%s", formatMemberPath(member), query.Encode())
+		page, err := callChecked(ctx, c, formatMemberPath(member)+"/balances?"+query.Encode(), nil, func(_ *attempt, page *MemberBalances) error {
+			return checkHeight(page.Height, height)
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -70,7 +109,7 @@ func formatAccountPath(account types.Account) string {
 	return fmt.Sprintf("/v1/accounts/%s/%d", url.PathEscape(account.Member), account.Number)
 }
 
-// GetBalances returns the balances of any number of accounts, all at one height.
+// GetBalances returns the balances of any number of accounts, all at one height, without proofs.
 func (c *Client) GetBalances(ctx context.Context, query BalancesRequest) (*Balances, error) {
 	all := &Balances{Balances: make([]string, 0, len(query.Accounts))}
 	for query.Accounts = range slices.Chunk(query.Accounts, MaxAccountsPerRequest) {
@@ -167,6 +206,8 @@ type EntryQuery struct {
 	Limit int
 	// From, unless zero, omits the entries of blocks before that time from a page.
 	From time.Time
+	// ProvesAbsentDetails also detects removed details. It downloads the batch of each transfer without details.
+	ProvesAbsentDetails bool
 }
 
 func (q EntryQuery) encode() string {

@@ -14,6 +14,8 @@ type statementCheck struct {
 	// genesis may be nil.
 	genesis  *types.Genesis
 	decimals uint8
+	// prover is nil if the client verifies no proofs.
+	prover *balanceProver
 	// balance is the balance after the latest event, whose block is at lastHeight.
 	balance, openingHeight, lastHeight uint64
 }

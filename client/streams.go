@@ -42,11 +42,12 @@ func decodeEvent[T any](handle func(*T) error) func([]byte) error {
 
 // WatchEntries calls handle once for each finalized entry that query selects, in
 // order and across failovers, until ctx ends or handle fails. With Config.Genesis,
-// it first checks each entry against query, and each except a reward against its proof.
+// it first checks each entry against query and against its proof.
+// For an account or a member, it also compares the sum of the entries with the proven balance every 64 blocks.
 func (c *Client) WatchEntries(ctx context.Context, query EntryQuery, handle func(*Entry) error) error {
 	path := "/v1/stream/entries?" + EntryQuery{Account: query.Account, Member: query.Member}.encode()
 	return c.followVerified(ctx, query, handle, func(ctx context.Context, handle func(*Entry) error) error {
-		return c.followStream(ctx, path, query.Cursor, eventHandlers{EventEntry: decodeEvent(handle)})
+		return c.followStream(ctx, path, query.Cursor, c.newWatchHandlers(ctx, query, handle))
 	})
 }
 
@@ -64,11 +65,14 @@ type StatementQuery struct {
 	// Member, in place of Account, selects all its accounts. The balances are then their sum.
 	Member   string
 	From, To time.Time
+	// ProvesAbsentDetails is that of EntryQuery.
+	ProvesAbsentDetails bool
 }
 
 // ReadStatement streams a statement in constant memory, across failovers. It
 // calls handleOpening once, then handleEntry for each entry, which it checks as WatchEntries does.
-// It fails if the statement contradicts query, or if its balances and entries do not reconcile.
+// It fails if the statement contradicts query or the state root, or if its balances and entries do not reconcile.
+// If both balances are proven, the node can have omitted only entries whose sum is zero.
 func (c *Client) ReadStatement(ctx context.Context, query StatementQuery, handleOpening func(*StatementOpening) error, handleEntry func(*Entry) error) (*StatementClosing, error) {
 	path, values := formatAccountPath(query.Account), url.Values{}
 	if query.Member != "" {
@@ -84,14 +88,26 @@ func (c *Client) ReadStatement(ctx context.Context, query StatementQuery, handle
 	}
 	var closing *StatementClosing
 	check := &statementCheck{query: query, selector: buildSelector(query.Account, query.Member), genesis: c.config.Genesis}
-	handleOpening, handleEntry = prependCheck(check.checkOpening, handleOpening), prependCheck(check.checkEntry, handleEntry)
-	entryQuery := EntryQuery{Account: query.Account, Member: query.Member}
+	if c.verifiesEntries() {
+		check.prover = &balanceProver{client: c, selector: check.selector, isSummed: true}
+	}
+	verifyOpening := prependCheck(check.checkOpening, func(opening *StatementOpening) error {
+		if err := check.proveOpening(ctx, c, opening); err != nil {
+			return err
+		}
+		return handleOpening(opening)
+	})
+	handleEntry = prependCheck(check.checkEntry, handleEntry)
+	entryQuery := EntryQuery{Account: query.Account, Member: query.Member, ProvesAbsentDetails: query.ProvesAbsentDetails}
 	err := c.followVerified(ctx, entryQuery, handleEntry, func(ctx context.Context, handleEntry func(*Entry) error) (err error) {
-		closing, err = c.followStatement(ctx, path+"/statement?"+values.Encode(), handleOpening, handleEntry)
+		closing, err = c.followStatement(ctx, path+"/statement?"+values.Encode(), verifyOpening, handleEntry)
 		return err
 	})
 	if err == nil {
 		err = markInvalid(check.checkClosing(closing))
+	}
+	if err == nil {
+		err = check.proveClosing(ctx, c, closing)
 	}
 	if err != nil {
 		return nil, err

@@ -19,6 +19,7 @@ type balanceResult struct {
 	Account  types.Account    `json:"account,omitzero"`
 	Member   string           `json:"member,omitzero"`
 	Balance  string           `json:"balance"`
+	IsProven bool             `json:"proven"`
 	Accounts []accountBalance `json:"accounts,omitzero"`
 }
 
@@ -50,11 +51,19 @@ func (a *app) newBalanceCommand() *cobra.Command {
 		if isCSV {
 			printText = a.printBalanceCSV
 		}
-		return runQuery(ctx, a, func(c *connection, ctx context.Context) (*balanceResult, error) {
-			if selector.IsWildcard {
-				return c.readMemberBalance(ctx, selector.Member, height)
+		return runQuery(ctx, a, func(c *connection, ctx context.Context) (result *balanceResult, err error) {
+			if err := a.trustStaleEra(c); err != nil {
+				return nil, err
 			}
-			return c.readAccountBalance(ctx, selector.Account(), height)
+			if selector.IsWildcard {
+				result, err = c.readMemberBalance(ctx, selector.Member, height)
+			} else {
+				result, err = c.readAccountBalance(ctx, selector.Account(), height)
+			}
+			if err == nil && !result.IsProven {
+				a.printUnprovenNote("The balance")
+			}
+			return result, err
 		}, printText)
 	})
 	command.Flags().Func("height", "read the balance after the block at `HEIGHT` (default the latest)", func(text string) error {
@@ -64,6 +73,15 @@ func (a *app) newBalanceCommand() *cobra.Command {
 	})
 	command.Flags().BoolVar(&isCSV, "csv", false, "write CSV with one row per account")
 	return command
+}
+
+// printUnprovenNote tells the user that no proof covers subject.
+func (a *app) printUnprovenNote(subject string) {
+	reason := "proofs cover only the genesis and the last 18 undisputed blocks, and need a node of this release"
+	if a.genesisPath == "" {
+		reason = "proofs need --genesis FILE"
+	}
+	a.printNote("%s is the node's unproven claim: %s.", subject, reason)
 }
 
 func (c *connection) readAccountBalance(ctx context.Context, account types.Account, height *uint64) (result *balanceResult, err error) {
@@ -76,7 +94,7 @@ func (c *connection) readAccountBalance(ctx context.Context, account types.Accou
 	if err != nil {
 		return nil, err
 	}
-	return &balanceResult{AtBlock: balance.AtBlock, Account: balance.Account, Balance: balance.Balance}, nil
+	return &balanceResult{AtBlock: balance.AtBlock, Account: balance.Account, Balance: balance.Balance, IsProven: balance.IsProven}, nil
 }
 
 func (c *connection) readMemberBalance(ctx context.Context, member string, height *uint64) (*balanceResult, error) {
@@ -84,7 +102,7 @@ func (c *connection) readMemberBalance(ctx context.Context, member string, heigh
 	if err != nil {
 		return nil, err
 	}
-	result := &balanceResult{AtBlock: balances.AtBlock, Member: member, Accounts: make([]accountBalance, len(balances.Balances))}
+	result := &balanceResult{AtBlock: balances.AtBlock, Member: member, IsProven: balances.IsProven, Accounts: make([]accountBalance, len(balances.Balances))}
 	var total uint64
 	var decimals uint8
 	for number, balance := range balances.Balances {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -84,15 +83,6 @@ func TestStatementHasBothPaymentsOfARepeatedID(t *testing.T) {
 	if output := f.runCommand(ExitSuccess, "statement member-1/3 --json"); strings.Count(output, `"id":"rent"`) != 2 {
 		t.Errorf("output is %s, expected two entries with the ID rent", output)
 	}
-}
-
-func TestFalseBalanceIsRefused(t *testing.T) {
-	knownissue.ExpectFailure(t, "A dishonest node can misstate balances and omit entries.", "exit code is 0, expected 1", func(t *testing.T) {
-		f := newReportingFixture(t)
-		f.network.FinalizeBlock(f.network.SignTransfer(0, 1, "invoice-1", 111_11, 0))
-		f.editResponses("/v1/accounts/", strings.NewReplacer("111.11", "999.99").Replace)
-		f.runCommand(ExitFailure, "balance member-1/0")
-	})
 }
 
 func TestFalseProposalIsNeitherShownNorSigned(t *testing.T) {

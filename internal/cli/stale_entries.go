@@ -10,7 +10,7 @@ func (a *app) trustStaleEra(c *connection) (err error) {
 	if !a.allowsStaleReads || c.config.Genesis == nil || a.checkpointPath != "" || nodeEra >= c.config.Verifier.LatestEra() {
 		return nil
 	}
-	a.printNote("The node is in era %d and the saved checkpoint in era %d, so entries are verified from the genesis.",
+	a.printNote("The node is in era %d and the saved checkpoint in era %d, so answers are verified from the genesis.",
 		nodeEra, c.config.Verifier.LatestEra())
 	c.config.Verifier, c.config.OnCheckpoint = c.documentVerifier, nil
 	c.Client, err = client.New(c.config)

@@ -17,6 +17,10 @@ import (
 type statementQuery struct {
 	selector types.AccountSelector
 	from, to time.Time
+	// hasDetails is set if the output shows the details of transfers.
+	hasDetails bool
+	// reportUnproven gets the name of each balance without a proof.
+	reportUnproven func(subject string)
 }
 
 // splitSelector returns the Account and Member fields of the client's queries.
@@ -43,7 +47,7 @@ func (a *app) newStatementCommand() *cobra.Command {
 	var keyPaths []string
 	const summary = "Print the opening balance, entries and closing balance of an account, or of all in 'MEMBER/*'"
 	command := a.newCommand("statement ACCOUNT", summary, func(ctx context.Context, arguments []string) (err error) {
-		var query statementQuery
+		query := statementQuery{reportUnproven: a.printUnprovenNote}
 		if query.selector, err = a.parseEntrySelector(arguments[0]); err != nil {
 			return err
 		}
@@ -64,6 +68,8 @@ func (a *app) newStatementCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		_, isJSON := format.(*jsonStatement)
+		query.hasDetails = isJSON || len(keys) > 0
 		return a.callNodes(ctx, func(ctx context.Context, c *connection) error {
 			if err := a.trustStaleEra(c); err != nil {
 				return err
@@ -106,11 +112,14 @@ func (a *app) selectStatementFormat(name string, selector types.AccountSelector)
 	return tableStatement{selector, a.timeZone}, nil
 }
 
-// streamStatement writes no closing balance unless the statement is whole and reconciles.
+// streamStatement writes no closing balance unless the stream has ended and the statement passes verification.
 func (c *connection) streamStatement(ctx context.Context, query statementQuery, format statementFormat, output io.Writer) error {
-	request := client.StatementQuery{From: query.from, To: query.to}
+	request := client.StatementQuery{From: query.from, To: query.to, ProvesAbsentDetails: query.hasDetails}
 	request.Account, request.Member = splitSelector(query.selector)
 	closing, err := c.ReadStatement(ctx, request, func(opening *client.StatementOpening) error {
+		if !opening.IsProven {
+			query.reportUnproven("The opening balance")
+		}
 		return format.writeOpening(output, opening)
 	}, func(entry *client.Entry) error {
 		// A slow reader of the output, such as a pager, is not a timeout.
@@ -120,6 +129,9 @@ func (c *connection) streamStatement(ctx context.Context, query statementQuery, 
 	})
 	if err != nil {
 		return err
+	}
+	if !closing.IsProven {
+		query.reportUnproven("The closing balance")
 	}
 	return format.writeClosing(output, closing)
 }

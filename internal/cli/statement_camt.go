@@ -47,7 +47,11 @@ func (c *connection) writeCamtStatement(
 	format := &camtStatement{period: iso20022.Period{From: cmp.Or(query.from, genesis.Time), To: query.to}}
 	format.details = reader
 	format.getMemberBalances = func(height uint64) (*client.MemberBalances, error) {
-		return c.GetMemberBalances(ctx, query.selector.Member, &height)
+		balances, err := c.GetMemberBalances(ctx, query.selector.Member, &height)
+		if err == nil && !balances.IsProven {
+			query.reportUnproven("Each account's opening balance")
+		}
+		return balances, err
 	}
 	format.findReturnedID = func(entry *client.Entry) (string, error) { return c.findReturnedID(ctx, entry) }
 	if format.Statement, err = iso20022.NewStatement(options); err != nil {

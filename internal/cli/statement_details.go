@@ -35,7 +35,8 @@ func readReaderKeys(paths []string) (keys []*types.PrivateKey, err error) {
 func (c *connection) newDetailsReader(
 	ctx context.Context, name string, keys []*types.PrivateKey,
 ) (*detailsReader, error) {
-	member, err := c.GetMember(ctx, name)
+	// Decryption authenticates a handover, so one from either branch of a fork is safe.
+	member, err := c.AcceptDisputes().GetMember(ctx, name)
 	if err != nil {
 		return nil, err
 	}

@@ -113,7 +113,11 @@ func (csvStatement) writeClosing(output io.Writer, closing *client.StatementClos
 type jsonStatement struct{ separator string }
 
 func (*jsonStatement) writeOpening(output io.Writer, opening *client.StatementOpening) error {
-	return writeJSONFields(output, "{", opening, `,"entries":[`)
+	fields := struct {
+		*client.StatementOpening
+		IsOpeningProven bool `json:"opening_proven"`
+	}{opening, opening.IsProven}
+	return writeJSONFields(output, "{", fields, `,"entries":[`)
 }
 
 func (s *jsonStatement) writeEntry(output io.Writer, entry *client.Entry) error {
@@ -123,7 +127,11 @@ func (s *jsonStatement) writeEntry(output io.Writer, entry *client.Entry) error 
 }
 
 func (*jsonStatement) writeClosing(output io.Writer, closing *client.StatementClosing) error {
-	return writeJSONFields(output, "\n],", closing, "}\n")
+	fields := struct {
+		*client.StatementClosing
+		IsClosingProven bool `json:"closing_proven"`
+	}{closing, closing.IsProven}
+	return writeJSONFields(output, "\n],", fields, "}\n")
 }
 
 // writeJSONFields writes object with prefix and suffix in place of its braces.

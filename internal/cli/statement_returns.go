@@ -21,7 +21,9 @@ func (c *connection) findReturnedID(ctx context.Context, entry *client.Entry) (s
 	}
 	// streamStatement stops the timer while it writes an entry.
 	c.resetTimeout()
-	lookups, err := c.LookupOutcomes(ctx, client.LookupRequest{Member: entry.To.Member, IDs: []string{originalID}})
+	// A lookup can rest on a disputed block although the entry does not. Only undisputed receipts count below.
+	accepting := c.AcceptDisputes()
+	lookups, err := accepting.LookupOutcomes(ctx, client.LookupRequest{Member: entry.To.Member, IDs: []string{originalID}})
 	if err != nil || lookups[0].Status != types.StatusSettled {
 		return "", ignorePruned(err)
 	}
@@ -36,8 +38,8 @@ func (c *connection) findReturnedID(ctx context.Context, entry *client.Entry) (s
 			earlier.IDs = append(earlier.IDs, id)
 			continue
 		}
-		lookups, err = c.LookupOutcomes(ctx, earlier)
-		maySettle := func(lookup client.Lookup) bool { return lookup.Status != types.StatusRejected }
+		lookups, err = accepting.LookupOutcomes(ctx, earlier)
+		maySettle := func(lookup client.Lookup) bool { return lookup.Status != types.StatusRejected || lookup.IsDisputed }
 		if err == nil && !slices.ContainsFunc(lookups, maySettle) {
 			return originalID, nil
 		}

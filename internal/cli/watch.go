@@ -31,7 +31,7 @@ func (a *app) watchEntries(ctx context.Context, c *connection, selector types.Ac
 	if err := a.trustStaleEra(c); err != nil {
 		return err
 	}
-	query := client.EntryQuery{Cursor: cmp.Or(cursor, client.CursorLatest), Limit: 1}
+	query := client.EntryQuery{Cursor: cmp.Or(cursor, client.CursorLatest), Limit: 1, ProvesAbsentDetails: a.isJSON}
 	query.Account, query.Member = splitSelector(selector)
 	c.printsDisputed = true
 	// A wrong account or cursor must fail before any output, and a node that serves no reads must time out.

@@ -70,13 +70,15 @@ type Ledger struct {
 	signingPrefix []byte
 	readHistory   HistoryReader
 
-	// mutex guards head, balances and unflushed. The executing goroutine is their
+	// mutex guards head through flushedDeltas. The executing goroutine is their
 	// only writer, so it reads them without locking.
 	mutex    sync.RWMutex
 	head     *state
 	balances *balanceTable
 	// unflushed holds the changes of head that balances and ids lack, or is nil.
 	unflushed *overlay
+	// flushedDeltas are those of the last block that balances includes.
+	flushedDeltas deltaList
 	// registry is that of head. Its readers never wait for a flush.
 	registry atomic.Pointer[Registry]
 	// parent is the sealed state before head, or nil.
@@ -168,7 +170,7 @@ func (l *Ledger) flush() {
 	l.mutex.Lock()
 	l.balances.grow(l.head.registry.balanceCount)
 	l.balances.applyDeltas(l.unflushed.deltas)
-	l.unflushed = nil
+	l.flushedDeltas, l.unflushed = l.unflushed.deltas, nil
 	l.mutex.Unlock()
 	l.ids.advance(l.head.ids, l.head.height)
 }

@@ -95,14 +95,26 @@ func VerifyMembers(root types.Hash, manifest, registrySection []byte) ([]Member,
 
 // VerifyRegistry is VerifyMembers for all stored fields of the registry. The result has no derived fields, such as indexes by name.
 func VerifyRegistry(root types.Hash, manifest, registrySection []byte) (*Registry, error) {
+	s, err := verifyManifest(root, manifest, registrySection)
+	if err != nil {
+		return nil, err
+	}
+	return s.registry, nil
+}
+
+// verifyManifest returns the state that has root, with the registry of VerifyRegistry and no other section's data.
+func verifyManifest(root types.Hash, manifest, registrySection []byte) (*state, error) {
 	s := &state{version: types.MinLiveProtocolVersion}
 	if err := errors.Join(codec.Decode(manifest, s), s.version.CheckSupport()); err != nil {
-		return nil, fmt.Errorf("manifest: %w", err)
+		// A manifest of the first version is one byte shorter, so no bytes decode in both layouts.
+		if s = (&state{version: types.FirstProtocolVersion}); codec.Decode(manifest, s) != nil {
+			return nil, fmt.Errorf("manifest: %w", err)
+		}
 	}
 	if s.hashManifest() != root || sha256.Sum256(registrySection) != s.registrySection.hash {
 		return nil, fmt.Errorf("the manifest and the registry do not match the state root %v", root)
 	}
 	record := registryRecord{Version: s.version, Height: s.height}
-	err := codec.Decode(registrySection, &record)
-	return (*Registry)(&record), err
+	s.registry = (*Registry)(&record)
+	return s, codec.Decode(registrySection, &record)
 }

@@ -215,16 +215,22 @@ func readBalances(source io.Reader, balanceCount uint32) (*balanceTable, error) 
 }
 
 // verifyBalances checks each stripe against its hash, after undoing the blocks
-// since that hash was taken.
+// since that hash was taken. It sets encodedStripes.
 func (s *state) verifyBalances(balances *balanceTable) error {
 	for stripe := range uint32(stripeCount) {
-		var adjustments []adjustment
-		for height := s.height; height > 0 && height%stripeCount != uint64(stripe); height-- {
-			adjustments = appendAdjustments(adjustments, s.deltas[height%stripeCount].data, stripe, -1)
-		}
-		if balances.hashStripe(stripe, adjustments) != s.stripeHashes[stripe] {
+		hash, encoded := balances.hashStripe(stripe, s.listUndoAdjustments(stripe))
+		if hash != s.stripeHashes[stripe] {
 			return fmt.Errorf("%w: stripe %d of the balances has another hash", ErrSnapshotMismatch, stripe)
 		}
+		s.encodedStripes[stripe] = encoded
 	}
 	return nil
+}
+
+// listUndoAdjustments returns the adjustments that undo the blocks since stripe was hashed.
+func (s *state) listUndoAdjustments(stripe uint32) (adjustments []adjustment) {
+	for height := s.height; height > 0 && height%stripeCount != uint64(stripe); height-- {
+		adjustments = appendAdjustments(adjustments, s.deltas[height%stripeCount].data, stripe, -1)
+	}
+	return adjustments
 }

@@ -49,6 +49,8 @@ type state struct {
 	// stripeCount, or to genesis.
 	stripeHashes [stripeCount]types.Hash
 	deltas       [stripeCount]section
+	// encodedStripes are the preimages of stripeHashes, which a BalanceProof needs.
+	encodedStripes [stripeCount][]byte
 
 	// The remaining fields, and the hashes of this height, are set by seal.
 	registrySection, participationSection section
@@ -107,7 +109,7 @@ func (s *state) seal(balances *balanceTable, unflushed []*overlay) {
 	for _, layer := range unflushed {
 		adjustments = appendAdjustments(adjustments, layer.deltas, stripe, 1)
 	}
-	s.stripeHashes[stripe] = balances.hashStripe(stripe, adjustments)
+	s.stripeHashes[stripe], s.encodedStripes[stripe] = balances.hashStripe(stripe, adjustments)
 	s.deltas[stripe].seal()
 	if block := s.ids.findNewestBlock(s.height); block != nil {
 		block.digests.seal()
@@ -165,7 +167,7 @@ func buildGenesisState(genesis *types.Genesis, balances *balanceTable) *state {
 	}
 	s := &state{version: registry.Rules().ManifestVersion, genesisHash: genesis.Hash(), registry: registry}
 	for stripe := range uint32(stripeCount) {
-		s.stripeHashes[stripe] = balances.hashStripe(stripe, nil)
+		s.stripeHashes[stripe], s.encodedStripes[stripe] = balances.hashStripe(stripe, nil)
 		s.deltas[stripe].seal()
 	}
 	return s

@@ -34,8 +34,11 @@ type stripePage struct {
 	hash        types.Hash
 }
 
-// hashStripe hashes the nonzero pages of stripe as if adjustments were applied.
-func (t *balanceTable) hashStripe(stripe uint32, adjustments []adjustment) types.Hash {
+// stripeRecordBytes is the size of a page's index and hash in an encoded stripe.
+const stripeRecordBytes = 4 + sha256.Size
+
+// hashStripe hashes the nonzero pages of stripe as if adjustments were applied. It also returns the preimage.
+func (t *balanceTable) hashStripe(stripe uint32, adjustments []adjustment) (types.Hash, []byte) {
 	pages := t.listStripePages(stripe, adjustments)
 	var unhashed []*stripePage
 	for position := range pages {
@@ -48,13 +51,13 @@ func (t *balanceTable) hashStripe(stripe uint32, adjustments []adjustment) types
 	for group := range slices.Chunk(unhashed, batchsha.LaneCount) {
 		t.hashPages(group)
 	}
-	message := make([]byte, 0, len(pages)*(4+sha256.Size))
+	message := make([]byte, 0, len(pages)*stripeRecordBytes)
 	for _, p := range pages {
 		if p.hash != zeroPageHash {
 			message = append(binary.BigEndian.AppendUint32(message, p.index), p.hash[:]...)
 		}
 	}
-	return sha256.Sum256(message)
+	return sha256.Sum256(message), message
 }
 
 func (t *balanceTable) listStripePages(stripe uint32, adjustments []adjustment) []stripePage {

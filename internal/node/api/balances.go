@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net/http"
@@ -61,6 +62,30 @@ func (s *Server) getBalance(ctx context.Context, input *balanceInput) (*apitypes
 		amounts[0], err = s.computeBalance(ctx, types.SelectAccount(account), history.Position{Height: at.Height + 1})
 	}
 	return &apitypes.Balance{AtBlock: at, Account: account, Balance: s.formatAmount(amounts[0])}, err
+}
+
+type balanceProofInput struct {
+	Account string `query:"account" required:"true" doc:"An account such as acme/17, or all of acme/*"`
+}
+
+func (s *Server) getBalanceProof(ctx context.Context, input *balanceProofInput) (*output[[]byte], error) {
+	selector, err := types.ParseAccountSelector(input.Account)
+	if err != nil {
+		return nil, newInvalidRequest("%v", err)
+	}
+	if s.config.Ledger.Registry().Height == 0 {
+		return nil, newUnfinalizedProblem(1, 0)
+	}
+	s.config.Yield()
+	proof := s.config.Ledger.GetBalanceProof(selector)
+	if proof == nil {
+		return nil, apitypes.NewProblem(apitypes.CodeNotReady, "the node can prove balances after its next block")
+	}
+	// The ledger commits a block before the API can read it.
+	if err := cmp.Or(s.waitForHeight(ctx, proof.Height), s.checkUnsuspected(proof.Height)); err != nil {
+		return nil, err
+	}
+	return s.encodeBinaryOutput(proof.Height, proof), nil
 }
 
 type memberBalancesInput struct {

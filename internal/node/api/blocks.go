@@ -119,8 +119,34 @@ func (s *Server) getRawBlock(ctx context.Context, input *HeightPath) (*output[[]
 	if err != nil {
 		return nil, err
 	}
-	disputed := s.formatDisputedHeader(apitypes.AtBlock{Height: input.Height})
-	return &output[[]byte]{ContentType: mediaTypeBinary, Disputed: disputed, Body: codec.Encode(block)}, nil
+	return s.encodeBinaryOutput(input.Height, block), nil
+}
+
+// encodeBinaryOutput returns the response with value, which rests on the block at height.
+func (s *Server) encodeBinaryOutput(height uint64, value codec.Value) *output[[]byte] {
+	return &output[[]byte]{ContentType: mediaTypeBinary, Disputed: s.formatDisputedHeader(apitypes.AtBlock{Height: height}), Body: codec.Encode(value)}
+}
+
+type blockExcerptInput struct {
+	HeightPath
+	Indexes []uint32 `query:"indexes" required:"true" doc:"The ascending indexes of entries, separated by commas"`
+}
+
+func (s *Server) getBlockExcerpt(ctx context.Context, input *blockExcerptInput) (*output[[]byte], error) {
+	if len(input.Indexes) > apitypes.MaxExcerptEntries {
+		return nil, apitypes.NewProblem(apitypes.CodeTooLarge, "the request has %d indexes, the limit is %d", len(input.Indexes), apitypes.MaxExcerptEntries)
+	}
+	if input.Height == 0 {
+		return nil, apitypes.NewProblem(apitypes.CodeNotFound, "block 0 is genesis, which has no entries")
+	}
+	if err := cmp.Or(s.checkFinalized(ctx, input.Height), s.checkUnsuspected(input.Height)); err != nil {
+		return nil, err
+	}
+	excerpt, err := s.config.History.ReadExcerpt(input.Height, input.Indexes, types.MaxBatchBytes)
+	if err != nil {
+		return nil, err
+	}
+	return s.encodeBinaryOutput(input.Height, excerpt), nil
 }
 
 type rejectionListInput struct {

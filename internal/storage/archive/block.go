@@ -141,16 +141,33 @@ func (a *Archive) ReadBlock(ctx context.Context, header *types.Header) (block *t
 	return block, err
 }
 
-// ReadBatch returns the batch at batchIndex of a finalized block that has batchCount batches.
-func (a *Archive) ReadBatch(ctx context.Context, header *types.Header, batchCount, batchIndex int) ([]byte, error) {
-	var prefix blockPrefix
-	prefixRange := objectRange{formatBlockName(header), 0, batchListOffset + batchCount*batchEntryBytes}
+// readBlockPrefix returns the verified prefix of a finalized block that has batchCount batches.
+func (a *Archive) readBlockPrefix(ctx context.Context, header *types.Header, batchCount int) (prefix blockPrefix, prefixRange objectRange, _ error) {
+	prefixRange = objectRange{formatBlockName(header), 0, batchListOffset + batchCount*batchEntryBytes}
 	encoded, err := a.readCached(ctx, prefixRange, func(data []byte) bool {
 		return len(data) == prefixRange.length && codec.Decode(data, &prefix) == nil && prefix.matchesHeader(header)
 	})
 	if err == nil {
 		err = codec.Decode(encoded, &prefix)
 	}
+	return prefix, prefixRange, err
+}
+
+// ReadBatchHashes returns the SHA-256 of each batch of a finalized block that has batchCount batches.
+func (a *Archive) ReadBatchHashes(ctx context.Context, header *types.Header, batchCount int) (hashes []types.Hash, _ error) {
+	prefix, _, err := a.readBlockPrefix(ctx, header, batchCount)
+	if err != nil {
+		return nil, err
+	}
+	for _, batch := range prefix.batches {
+		hashes = append(hashes, batch.hash)
+	}
+	return hashes, nil
+}
+
+// ReadBatch returns the batch at batchIndex of a finalized block that has batchCount batches.
+func (a *Archive) ReadBatch(ctx context.Context, header *types.Header, batchCount, batchIndex int) ([]byte, error) {
+	prefix, prefixRange, err := a.readBlockPrefix(ctx, header, batchCount)
 	if err != nil {
 		return nil, err
 	}

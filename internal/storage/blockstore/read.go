@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 
@@ -82,6 +83,24 @@ func (s *Store) ReadBatch(height uint64, index int) ([]byte, error) {
 		var batch batchRecord
 		err = files.readRecord(record.batches[index].recordRef, recordBatch, &batch)
 		return batch, err
+	})
+}
+
+// ReadBatchHashes returns the SHA-256 of each batch of the finalized block at height. It reads them one at a time.
+func (s *Store) ReadBatchHashes(height uint64) ([]types.Hash, error) {
+	return readBody(s, height, func(files *fileReader, entry indexEntry) (hashes []types.Hash, _ error) {
+		record, err := files.readUnprunedRecord(entry.block)
+		if err != nil {
+			return nil, err
+		}
+		for _, batchRef := range record.batches {
+			var batch batchRecord
+			if err := files.readRecord(batchRef.recordRef, recordBatch, &batch); err != nil {
+				return nil, err
+			}
+			hashes = append(hashes, sha256.Sum256(batch))
+		}
+		return hashes, nil
 	})
 }
 

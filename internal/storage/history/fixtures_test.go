@@ -1,6 +1,7 @@
 package history
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"iter"
 	"math/rand/v2"
@@ -204,6 +205,18 @@ func (s *fakeStore) ReadBatch(height uint64, index int) ([]byte, error) {
 		return nil, blockstore.ErrPruned
 	}
 	return readFake(s, height, func(f *ledger.Finalized) []byte { return f.Block.Batches[index] })
+}
+
+func (s *fakeStore) ReadBatchHashes(height uint64) ([]types.Hash, error) {
+	if height <= s.PrunedHeight() {
+		return nil, blockstore.ErrPruned
+	}
+	return readFake(s, height, func(f *ledger.Finalized) (hashes []types.Hash) {
+		for _, batch := range f.Block.Batches {
+			hashes = append(hashes, sha256.Sum256(batch))
+		}
+		return hashes
+	})
 }
 
 func (s *fakeStore) ReadFinalityProof(height uint64) (*types.FinalityProof, error) {

@@ -45,6 +45,7 @@ type Source interface {
 	ReadBlock(height uint64) (*types.Block, error)
 	ReadHeader(height uint64) (*types.Header, error)
 	ReadBatch(height uint64, index int) ([]byte, error)
+	ReadBatchHashes(height uint64) ([]types.Hash, error)
 	ReadFinalityProof(height uint64) (*types.FinalityProof, error)
 
 	// GroupSize returns the number of heights that are pruned together.

@@ -1,0 +1,281 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/ledger" //nolint:depguard // Only the ledger knows the layout of the state. No exported name refers to it.
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// firstBalanceProofVersion is the first protocol version of which every node serves balance proofs.
+	firstBalanceProofVersion = 4
+	// maxReconciledEntries bounds the entries that lead from an old balance to a proven one.
+	maxReconciledEntries = 1024
+)
+
+var errNoBalanceProof = fmt.Errorf("%w: the node serves no proof of balances", ErrInvalidResponse)
+
+// balanceProver compares the claimed balances of one selector with the state root.
+type balanceProver struct {
+	client   *Client
+	selector types.AccountSelector
+	// isSummed is set if a claim has one amount, the sum of the selected accounts.
+	isSummed bool
+	// proven is nil until fetchProof succeeds.
+	proven *ledger.ProvenBalances
+}
+
+// fetchProof sets p.proven to a range that reaches minHeight with the help of one block.
+func (p *balanceProver) fetchProof(ctx context.Context, minHeight uint64) error {
+	c := p.client
+	return c.retry(ctx, func(current *attempt) error {
+		current.minHeight = minHeight
+		data, err := c.fetchBytes(ctx, current, request{path: "/v1/balance-proof?" + newEntryQuery(p.selector).encode()})
+		if GetCode(err) == CodeNotFound {
+			return errNoBalanceProof
+		} else if err != nil {
+			return err
+		}
+		if current.disputedHeight != 0 {
+			// Each branch of a fork proves the balances before it.
+			p.client = c.AcceptDisputes()
+		}
+		var proof ledger.BalanceProof
+		if err := codec.Decode(data, &proof); err != nil {
+			return markInvalid(err)
+		}
+		if proof.Height < minHeight {
+			return fmt.Errorf("%w: the proof of balances is for block %d, expected at least %d", ErrInvalidResponse, proof.Height, minHeight)
+		}
+		header, err := c.fetchSharedHeader(ctx, current, proof.Height)
+		if err != nil {
+			return err
+		}
+		p.proven, err = proof.Verify(header.ParentStateRoot, p.selector)
+		return markInvalid(err)
+	})
+}
+
+// ensureProof makes p.proven reach the block with header. It returns false without an error if an honest node can lack proofs.
+func (p *balanceProver) ensureProof(ctx context.Context, header *types.Header) (hasProof bool, err error) {
+	if p.proven == nil || header.Height > p.proven.LastHeight+1 {
+		err = p.fetchProof(ctx, header.Height)
+	}
+	if errors.Is(err, errNoBalanceProof) && (header.Height == 0 || header.Version < firstBalanceProofVersion) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// verifyAmounts checks claimed, the balances after the block with header. If no proof reaches that block,
+// it returns false, after reconciling them with the later entries if those are few.
+func (p *balanceProver) verifyAmounts(ctx context.Context, header *types.Header, claimed []uint64) (isProven bool, err error) {
+	height := header.Height
+	if height == 0 {
+		if amounts, isKnown := p.listGenesisAmounts(); isKnown {
+			return true, p.compareAmounts(claimed, amounts, height)
+		}
+	}
+	if hasProof, err := p.ensureProof(ctx, header); !hasProof {
+		return false, err
+	}
+	if height < p.proven.FirstHeight {
+		return false, p.reconcileAmounts(ctx, header, claimed)
+	}
+	amounts, err := p.computeAmounts(ctx, height)
+	if err != nil {
+		return false, err
+	}
+	return true, p.compareAmounts(claimed, amounts, height)
+}
+
+// listGenesisAmounts is findGenesisBalance in the form of a claim.
+func (p *balanceProver) listGenesisAmounts() (amounts []uint64, isKnown bool) {
+	genesis := p.client.config.Genesis
+	if p.isSummed || !p.selector.IsWildcard {
+		amount, isKnown := findGenesisBalance(genesis, p.selector)
+		return []uint64{amount}, isKnown
+	}
+	for _, member := range genesis.ListMembers() {
+		if member.Name == p.selector.Member {
+			amounts = slices.Repeat([]uint64{member.OtherBalance}, int(member.AccountCount))
+			amounts[0] = member.Balance
+			return amounts, genesis.Predecessor == nil
+		}
+	}
+	return nil, true
+}
+
+// computeAmounts returns the balances at a height in the range of p.proven, or at the next one.
+func (p *balanceProver) computeAmounts(ctx context.Context, height uint64) ([]uint64, error) {
+	amounts := p.proven.ComputeAmounts(min(height, p.proven.LastHeight))
+	if p.isSummed {
+		var total uint64
+		for _, amount := range amounts {
+			total += amount
+		}
+		amounts = []uint64{total}
+	}
+	if height <= p.proven.LastHeight {
+		return amounts, nil
+	}
+	// No state root covers the latest block yet.
+	err := p.client.retry(ctx, func(current *attempt) error {
+		block, err := p.client.fetchProvenBlock(ctx, current, height)
+		if err != nil {
+			return err
+		}
+		for entry := range block.Entries() {
+			amounts = p.applyMovement(amounts, entry.From, entry.To, entry.Amount)
+		}
+		return nil
+	})
+	return amounts, err
+}
+
+// applyMovement changes amounts by a proven entry, and extends them to its accounts.
+func (p *balanceProver) applyMovement(amounts []uint64, from, to types.Account, amount uint64) []uint64 {
+	addDelta := func(account types.Account, delta uint64) {
+		if !p.selector.Matches(account) {
+			return
+		}
+		offset := 0
+		if !p.isSummed {
+			offset = int(account.Number - p.selector.Number)
+		}
+		amounts = padAmounts(amounts, offset+1)
+		amounts[offset] += delta
+	}
+	addDelta(from, -amount)
+	addDelta(to, amount)
+	return amounts
+}
+
+// padAmounts appends the balances of accounts that are not open yet.
+func padAmounts(amounts []uint64, minLength int) []uint64 {
+	return append(amounts, make([]uint64, max(0, minLength-len(amounts)))...)
+}
+
+func (p *balanceProver) compareAmounts(claimed, proven []uint64, height uint64) error {
+	claimed, proven = padAmounts(claimed, len(proven)), padAmounts(proven, len(claimed))
+	for offset := range proven {
+		if claimed[offset] == proven[offset] {
+			continue
+		}
+		subject, decimals := p.selector, p.client.config.Genesis.Decimals
+		if !p.isSummed {
+			subject = types.AccountSelector{Member: subject.Member, Number: subject.Number + uint32(offset)}
+		}
+		return fmt.Errorf("%w: the node's answers give %v the balance %s at height %d, but the proven balance is %s",
+			ErrInvalidResponse, subject, types.FormatAmount(claimed[offset], decimals), height, types.FormatAmount(proven[offset], decimals))
+	}
+	return nil
+}
+
+// reconcileAmounts fails unless proven entries lead from claimed, the balances after the block with header, to p.proven.
+// That is no proof, because the node can omit entries. It gives up after maxReconciledEntries.
+func (p *balanceProver) reconcileAmounts(ctx context.Context, header *types.Header, claimed []uint64) error {
+	c, provenHeight, query := p.client, p.proven.FirstHeight, newEntryQuery(p.selector)
+	query.From, query.Limit = c.config.Genesis.SlotEnd(header.Slot).Add(time.Millisecond), maxReconciledEntries
+	amounts, scope := slices.Clone(claimed), newEntryScope(query)
+	scope.minHeight = header.Height + 1
+	for entryCount := 0; entryCount < maxReconciledEntries; {
+		page, err := getJSON[EntryList](ctx, c, "/v1/entries?%s", query.encode())
+		if err != nil {
+			return err
+		}
+		listedCount := len(page.Entries)
+		entries := slices.DeleteFunc(page.Entries, func(entry Entry) bool { return entry.Height > provenHeight })
+		if err := c.verifyEntries(ctx, entries, scope); err != nil {
+			return err
+		}
+		for index := range entries {
+			amount, err := types.ParseAmount(entries[index].Amount, c.config.Genesis.Decimals)
+			if err != nil {
+				return markInvalid(err)
+			}
+			amounts = p.applyMovement(amounts, entries[index].From, entries[index].To, amount)
+		}
+		if page.NextCursor == "" || len(entries) < max(listedCount, 1) {
+			proven, err := p.computeAmounts(ctx, provenHeight)
+			if err != nil {
+				return err
+			}
+			return p.compareAmounts(amounts, proven, provenHeight)
+		}
+		query.Cursor, entryCount = page.NextCursor, entryCount+len(entries)
+	}
+	return nil
+}
+
+// readFinalHeader returns the verified header at height.
+func (c *Client) readFinalHeader(ctx context.Context, height uint64) (header *types.Header, err error) {
+	err = c.retry(ctx, func(current *attempt) (err error) {
+		current.minHeight = height
+		header, err = c.fetchSharedHeader(ctx, current, height)
+		return err
+	})
+	return header, err
+}
+
+// verifyBlockTime returns the verified header of the block that at names.
+func (c *Client) verifyBlockTime(ctx context.Context, at AtBlock) (*types.Header, error) {
+	header, err := c.readFinalHeader(ctx, at.Height)
+	if err != nil {
+		return nil, err
+	}
+	if blockTime := c.config.Genesis.SlotEnd(header.Slot); !blockTime.Equal(at.BlockTime) {
+		return nil, fmt.Errorf("%w: the time of block %d is %v, expected %v", ErrInvalidResponse, at.Height, at.BlockTime, blockTime)
+	}
+	return header, nil
+}
+
+// balanceAnswer is a node's answer for the accounts of selector, by ascending number.
+type balanceAnswer struct {
+	AtBlock
+	selector types.AccountSelector
+	balances []string
+	isProven bool
+}
+
+// verifyBalances sets answer.isProven. If isLatest is set and answer is too old for a proof, it replaces the block and the balances by proven ones.
+func (c *Client) verifyBalances(ctx context.Context, answer *balanceAnswer, isLatest bool) error {
+	if !c.verifiesEntries() {
+		return nil
+	}
+	if answer.IsDisputed {
+		return c.handleDispute(0)
+	}
+	header, err := c.verifyBlockTime(ctx, answer.AtBlock)
+	if err != nil {
+		return err
+	}
+	genesis, amounts := c.config.Genesis, make([]uint64, len(answer.balances))
+	for offset, balance := range answer.balances {
+		if amounts[offset], err = types.ParseAmount(balance, genesis.Decimals); err != nil {
+			return markInvalid(err)
+		}
+	}
+	prover := balanceProver{client: c, selector: answer.selector}
+	if answer.isProven, err = prover.verifyAmounts(ctx, header, amounts); err != nil {
+		return err
+	}
+	if isLatest && !answer.isProven && prover.proven != nil {
+		if header, err = c.readFinalHeader(ctx, prover.proven.LastHeight); err != nil {
+			return err
+		}
+		amounts = prover.proven.ComputeAmounts(header.Height)
+		answer.AtBlock, answer.isProven = AtBlock{Height: header.Height, BlockTime: genesis.SlotEnd(header.Slot)}, true
+	}
+	answer.balances = make([]string, max(len(answer.balances), len(amounts)))
+	for offset, amount := range padAmounts(amounts, len(answer.balances)) {
+		answer.balances[offset] = types.FormatAmount(amount, genesis.Decimals)
+	}
+	return nil
+}

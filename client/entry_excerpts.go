@@ -1,0 +1,111 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/types"
+)
+
+// groupExcerptEntries returns, by height, the indexes of the entries with fields that no receipt covers:
+// rewards, and the details of transfers that no whole block has proven.
+func groupExcerptEntries(entries []Entry, positions []itemPosition, provesAbsentDetails bool) map[uint64][]int {
+	indexesByHeight := map[uint64][]int{}
+	for index := range entries {
+		entry := &entries[index]
+		needsBatch := entry.Kind == types.EntryTransfer && positions[index].height == 0 && (entry.Details != "" || provesAbsentDetails)
+		if needsBatch || entry.Kind == types.EntryReward {
+			indexesByHeight[entry.Height] = append(indexesByHeight[entry.Height], index)
+		}
+	}
+	return indexesByHeight
+}
+
+// verifyByExcerpts proves the entries of groupExcerptEntries.
+func (c *Client) verifyByExcerpts(ctx context.Context, entries []Entry, indexesByHeight map[uint64][]int, positions []itemPosition) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentEntryLookups)
+	for _, indexes := range indexesByHeight {
+		group.Go(func() error {
+			return c.retry(ctx, func(current *attempt) error {
+				for len(indexes) > 0 {
+					provenCount, err := c.matchExcerpt(ctx, current, entries, indexes)
+					if GetCode(err) == CodeNotFound {
+						// A node of an earlier release serves only whole blocks.
+						return c.locateInBlock(ctx, current, entries, indexes, positions)
+					} else if err != nil {
+						return err
+					}
+					indexes = indexes[provenCount:]
+				}
+				return nil
+			})
+		})
+	}
+	return group.Wait()
+}
+
+// matchExcerpt proves the entries at the first provenCount of indexes, at least one, with one excerpt of their block.
+func (c *Client) matchExcerpt(ctx context.Context, current *attempt, entries []Entry, indexes []int) (provenCount int, err error) {
+	height := entries[indexes[0]].Height
+	current.minHeight = height
+	header, err := c.fetchSharedHeader(ctx, current, height)
+	if err != nil {
+		return 0, err
+	}
+	var requested []string
+	for _, index := range indexes[:min(len(indexes), apitypes.MaxExcerptEntries)] {
+		requested = append(requested, strconv.FormatUint(uint64(entries[index].Index), 10))
+	}
+	data, err := c.fetchBytes(ctx, current, request{path: fmt.Sprintf("/v1/blocks/%d/excerpt?indexes=%s", height, strings.Join(requested, ","))})
+	if err != nil {
+		return 0, err
+	}
+	var excerpt types.BlockExcerpt
+	if err := cmp.Or(c.checkDispute(current), markInvalid(codec.Decode(data, &excerpt))); err != nil {
+		return 0, err
+	}
+	if err := excerpt.CheckParts(header); err != nil {
+		return 0, markInvalid(err)
+	}
+	genesis, isInExcerpt := c.config.Genesis, collectExcerptEntries(&excerpt, height)
+	for _, index := range indexes {
+		claimed, err := parseEntry(&entries[index], genesis.Decimals)
+		if claimed.Kind == types.EntryTransfer {
+			claimed.Index = 0
+		}
+		if err != nil || !isInExcerpt[claimed] || !entries[index].BlockTime.Equal(genesis.SlotEnd(header.Slot)) {
+			break
+		}
+		provenCount++
+	}
+	if provenCount == 0 {
+		return 0, newUnprovenEntryError(&entries[indexes[0]])
+	}
+	return provenCount, nil
+}
+
+// collectExcerptEntries gives each transfer the index 0. Its receipt proves its index and its outcome.
+func collectExcerptEntries(excerpt *types.BlockExcerpt, height uint64) map[types.Entry]bool {
+	entries := map[types.Entry]bool{}
+	if results := excerpt.Results; results != nil {
+		for _, entry := range results.ListProtocolEntries(height, len(results.Outcomes)) {
+			entries[entry] = true
+		}
+	}
+	for _, batch := range excerpt.Batches {
+		for _, item := range types.BatchItems(batch) {
+			if entry, isTransfer := new(types.Results).BuildItemEntry(height, &types.BlockItem{RawItem: item, Outcome: types.OutcomeSettled}); isTransfer {
+				entries[entry] = true
+			}
+		}
+	}
+	return entries
+}

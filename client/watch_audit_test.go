@@ -1,0 +1,73 @@
+package client_test
+
+import (
+	"bufio"
+	"io"
+	"strings"
+	"testing"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/testnet"
+)
+
+// omitEvents returns a transport that removes the server-sent events that contain text.
+func omitEvents(text string) editingTransport {
+	return func(body io.Reader) io.Reader { return &eventFilter{source: bufio.NewReader(body), omittedText: text} }
+}
+
+type eventFilter struct {
+	source               *bufio.Reader
+	omittedText, pending string
+}
+
+func (f *eventFilter) Read(output []byte) (int, error) {
+	for event := ""; f.pending == ""; {
+		line, err := f.source.ReadString('\n')
+		if err != nil {
+			return 0, err
+		}
+		if event += line; line == "\n" && strings.Contains(event, f.omittedText) {
+			event = ""
+		} else if line == "\n" {
+			f.pending = event
+		}
+	}
+	count := copy(output, f.pending)
+	f.pending = f.pending[count:]
+	return count, nil
+}
+
+func TestResumedWatchDetectsALaterOmission(t *testing.T) {
+	for omittedText, expectedError := range map[string]string{`"id":"later"`: "but the proven balance is", "no event": io.EOF.Error()} {
+		t.Run(omittedText, func(t *testing.T) {
+			network, node := startNetwork(t)
+			network.FinalizeBlock(network.SignTransfer(0, 1, "a", 11, 0), network.SignTransfer(0, 1, "b", 22, 0))
+			// The first audit downloads block 1 after its proof, and the second one block 65.
+			c := network.NewClient(client.Config{URLs: []string{node.URL}, Transport: routingTransport{
+				"/v1/stream/entries": omitEvents(omittedText),
+				"/v1/blocks/1/raw": editingTransport(func(body io.Reader) io.Reader {
+					network.FinalizeBlock(network.SignTransfer(0, 1, "later", 44, 0))
+					for range 63 {
+						network.FinalizeBlock()
+					}
+					return body
+				}),
+				"/v1/blocks/65/raw": editingTransport(func(body io.Reader) io.Reader {
+					network.FinalizeBlock(network.SignTransfer(0, 1, "last", 88, 65))
+					return body
+				}),
+			}})
+			query := client.EntryQuery{Account: testnet.NewAccount(1, 0), Cursor: "1:0"}
+			err := c.WatchEntries(apitest.NewContext(t, apitest.Timeout), query, func(entry *client.Entry) error {
+				if entry.ID == "last" {
+					return io.EOF
+				}
+				return nil
+			})
+			if !strings.Contains(err.Error(), expectedError) {
+				t.Errorf("error is %v, expected one with %q", err, expectedError)
+			}
+		})
+	}
+}

@@ -1,0 +1,69 @@
+package ledger_test
+
+import (
+	"slices"
+	"sync"
+	"testing"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/internal/testing/testnet/testchain"
+	"marlowe.example/marrow/types"
+)
+
+func TestBalanceProofGivesTheBalancesOfRecentBlocks(t *testing.T) {
+	const accountCount = 9000
+	chain := testchain.New(testnet.New(testnet.Config{Stakes: []uint64{1, 1}, AccountsPerMember: accountCount}))
+	selector := types.SelectMember(testnet.FormatMemberName(1))
+	var amountsByHeight [][]uint64
+	checkProof := func(proof *ledger.BalanceProof) {
+		proven := testnet.Must(proof.Verify(chain.Blocks[proof.Height-1].Block.Header.ParentStateRoot, selector))
+		assertEqual(t, "last height", proven.LastHeight, proof.Height-1)
+		assertEqual(t, "first height", proven.FirstHeight, max(proven.LastHeight, 16)-16)
+		for _, height := range []uint64{proven.FirstHeight, proven.LastHeight} {
+			assertEqual(t, "equality of the balances", slices.Equal(proven.ComputeAmounts(height), amountsByHeight[height]), true)
+		}
+	}
+	for height := range 40 {
+		amounts, _, _ := chain.Ledger.BalanceRange(selector.Member, 0, accountCount)
+		amountsByHeight = append(amountsByHeight, amounts)
+		var reader sync.WaitGroup
+		var concurrentProof *ledger.BalanceProof
+		reader.Go(func() { concurrentProof = chain.Ledger.GetBalanceProof(selector) })
+		appendScatteredTransfers(chain, 1)
+		if reader.Wait(); concurrentProof != nil {
+			checkProof(concurrentProof)
+		}
+		checkProof(chain.Ledger.GetBalanceProof(selector))
+		chain.Ledger.Snapshot() // This flushes the block to the pages.
+		checkProof(chain.Ledger.GetBalanceProof(selector))
+		if height == 20 {
+			chain.Ledger = restoreCopy(t, chain.Network, chain.Ledger)
+		}
+	}
+}
+
+func TestBalanceProofRefusesEveryChangedByte(t *testing.T) {
+	chain := testchain.New(testnet.New(testnet.Config{Stakes: []uint64{1, 1}, AccountsPerMember: 1}))
+	appendScatteredTransfers(chain, 20)
+	selector, root := types.SelectAccount(testnet.NewAccount(1, 0)), chain.Tip.Header.ParentStateRoot
+	encoded := codec.Encode(chain.Ledger.GetBalanceProof(selector))
+	isAccepted := func() bool {
+		var proof ledger.BalanceProof
+		err := codec.Decode(encoded, &proof)
+		if err == nil {
+			_, err = proof.Verify(root, selector)
+		}
+		return err == nil
+	}
+	assertEqual(t, "acceptance of the unchanged proof", isAccepted(), true)
+	// The height only selects the root.
+	const heightBytes = 8
+	for offset := heightBytes; offset < len(encoded); offset++ {
+		if encoded[offset] ^= 1; isAccepted() {
+			t.Fatalf("Verify accepted a change at offset %d", offset)
+		}
+		encoded[offset] ^= 1
+	}
+}
