@@ -37,9 +37,13 @@ func (p *balanceProver) fetchProof(ctx context.Context, minHeight uint64) error 
 	return c.retry(ctx, func(current *attempt) error {
 		current.minHeight = minHeight
 		data, err := c.fetchBytes(ctx, current, request{path: "/v1/balance-proof?" + newEntryQuery(p.selector).encode()})
-		if GetCode(err) == CodeNotFound {
+		switch {
+		case GetCode(err) == CodeNotFound && c.config.Genesis.Version < firstBalanceProofVersion:
+			// A node of an earlier release is no reason for a failover.
+			return permanentError{errNoBalanceProof}
+		case GetCode(err) == CodeNotFound:
 			return errNoBalanceProof
-		} else if err != nil {
+		case err != nil:
 			return err
 		}
 		if current.disputedHeight != 0 {

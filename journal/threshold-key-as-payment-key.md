@@ -10,6 +10,6 @@
 
 **Later.** A threshold key's public key is a hash, and so a random point of the curve. Seven in eight lie outside the prime-order subgroup, where no private key's does. The flags refuse those in hexadecimal too.
 
-**What remains.** The eighth is distributed exactly like a single key. Only a proof of possession tells them apart, which would end the documented use of a bare public key.
+**What remains.** [New keys avoid the eighth](unpublished-key-holders.md). For earlier keys it is distributed exactly like a single key. Only a proof of possession tells them apart, which would end the documented use of a bare public key.
 
 **Tests.** `TestOneHolderOfATwoOfThreeKeyCanDoNothingAlone`, `TestThresholdKeyOutsideThePrimeOrderSubgroupIsNoPaymentKey`.

@@ -18,7 +18,7 @@ func TestPaymentIsReturnedAtMostOnce(t *testing.T) {
 	c.runMarrow(1, "transfer --id overdraft --to member1/3 --amount 900000000"+payerKey)
 	c.requireSubstrings(c.runMarrow(1, "return member0 invoice-1"+payerKey).stderr, "only the payee")
 	c.requireSubstrings(c.runMarrow(1, "return member0 overdraft"+payeeKey).stderr, "is rejected")
-	c.requireSubstrings(c.runMarrow(1, "return member0 invoice-2"+payeeKey).stderr, "is unknown")
+	c.requireSubstrings(c.runMarrow(3, "return member0 invoice-2"+payeeKey).stderr, "is unknown")
 
 	c.runMarrow(0, "transfer --from member1/3 --to member1/4 --amount 100000001"+payeeKey)
 	c.requireFields(c.runJSON(1, returnCommand), jsonObject{"reason": "insufficient_funds"})

@@ -2,9 +2,19 @@ package main
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
+
+	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
 )
+
+// writeSeededKey writes the key of a holder. "keys combine" refuses some sets of one or two random keys.
+func (w *workspace) writeSeededKey(name string, seed byte) {
+	testnet.Must(0, home.WriteSigningKey(filepath.Join(w.directory, name), types.NewKeyFromSeed([32]byte{seed}), ""))
+}
 
 // writePacs008 writes customer.xml, with one payment from member0 to a customer of member1.
 func (w *workspace) writePacs008(customerNumber int) {
@@ -36,7 +46,9 @@ func TestPayeeReadsTheCreditorAcrossKeyChanges(t *testing.T) {
 		c.writePacs008(customerNumber)
 		c.runMarrow(0, "pay "+message)
 	}
-	for _, name := range []string{"second", "third", "ann", "bob", "recovered"} {
+	c.writeSeededKey("ann.key", 1)
+	c.writeSeededKey("bob.key", 2)
+	for _, name := range []string{"second", "third", "recovered"} {
 		c.runMarrow(0, "keys generate "+name+".key")
 	}
 

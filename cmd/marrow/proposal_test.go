@@ -77,7 +77,7 @@ func TestAnyOwnerKeySignsOfflineForHours(t *testing.T) {
 	c.runRunbookBlock(0, c.readRunbookBlocks("Approving with an offline key")[0], "acme", "member0")
 	c.requireFields(c.getProposal(1), jsonObject{"status": "enacted"})
 
-	c.runMarrow(0, "keys generate ann.key")
+	c.writeSeededKey("ann.key", 1)
 	c.runMarrow(0, "keys combine board.key --threshold 1 --holder ann.key")
 	const boardFlags = " --key board.key --member member0 --sign-only"
 	c.writeFile("request.json", c.runMarrow(0, "proposal approve 1 --content proposal.json"+boardFlags).stdout)

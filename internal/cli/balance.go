@@ -52,7 +52,7 @@ func (a *app) newBalanceCommand() *cobra.Command {
 			printText = a.printBalanceCSV
 		}
 		return runQuery(ctx, a, func(c *connection, ctx context.Context) (result *balanceResult, err error) {
-			if err := a.trustStaleEra(c); err != nil {
+			if err := a.selectReadTrust(ctx, c); err != nil {
 				return nil, err
 			}
 			if selector.IsWildcard {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client/details"
+	"marlowe.example/marrow/internal/base/crypto/ed25519"
 	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/types"
@@ -86,6 +88,15 @@ func (r readersByMember) listReaders(transfer *types.Transfer) (keys []types.Pub
 	return keys, nil
 }
 
+// checkPayeeCanRead fails if the only reader of the payee of transfer is a threshold key, whose private key nobody has.
+func (r readersByMember) checkPayeeCanRead(transfer *types.Transfer) error {
+	if keys := r[transfer.To.Member]; len(keys) == 1 && !ed25519.HasPrimeOrder(keys[0]) {
+		return fmt.Errorf("member %q could never read the details of ID %q, because the holders of its threshold key are unknown: "+
+			"pay once that key has signed any transaction; when offline, then %s", transfer.To.Member, transfer.ID, readersRemedy)
+	}
+	return nil
+}
+
 // encryptDetails sets the details of transfers, which are payments of the message in file.
 func (r readersByMember) encryptDetails(file *payfile.File, transfers []types.Transfer) error {
 	encryptersByPayee := map[string]*details.Encrypter{}
@@ -93,7 +104,7 @@ func (r readersByMember) encryptDetails(file *payfile.File, transfers []types.Tr
 		transfer := &transfers[index]
 		if encryptersByPayee[transfer.To.Member] == nil {
 			readers, err := r.listReaders(transfer)
-			if err != nil {
+			if err = cmp.Or(err, r.checkPayeeCanRead(transfer)); err != nil {
 				return err
 			}
 			if encryptersByPayee[transfer.To.Member], err = details.NewEncrypter(readers); err != nil {
@@ -126,9 +137,13 @@ func (c *connection) checkReaders(ctx context.Context, raw *types.RawTransaction
 	if err != nil {
 		return err
 	}
+	isPayeeChecked := map[string]bool{}
 	for _, item := range raw.Items() {
 		transfer := item.Transfer()
 		expected, err := readers.listReaders(&transfer)
+		if payee := transfer.To.Member; err == nil && transfer.Details != "" && !isPayeeChecked[payee] {
+			isPayeeChecked[payee], err = true, readers.checkPayeeCanRead(&transfer)
+		}
 		if err != nil {
 			return err
 		}

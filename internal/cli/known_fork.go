@@ -23,14 +23,20 @@ import (
 // forkCheckTimeout bounds how long "marrow verify" waits for a node.
 const forkCheckTimeout = 2 * time.Second
 
-func locateUserForkReport(genesis *types.Genesis) (string, error) {
+// The name prefixes of the saved reports. An obsolete fork has its own file, so that it cannot displace another.
+const (
+	forkReportPrefix         = "fork-report"
+	obsoleteForkReportPrefix = "old-fork-report"
+)
+
+func locateUserForkReport(genesis *types.Genesis, prefix string) (string, error) {
 	checkpoint, err := locateUserCheckpoint(genesis)
-	return filepath.Join(filepath.Dir(checkpoint.Path), fmt.Sprintf("fork-report-%v.json", genesis.Hash())), err
+	return filepath.Join(filepath.Dir(checkpoint.Path), fmt.Sprintf("%s-%v.json", prefix, genesis.Hash())), err
 }
 
 // readUserDisputedHeight returns the first height that the saved report disputes, or 0 without one.
-func readUserDisputedHeight(genesis *types.Genesis) (uint64, error) {
-	path, err := locateUserForkReport(genesis)
+func readUserDisputedHeight(genesis *types.Genesis, prefix string) (uint64, error) {
+	path, err := locateUserForkReport(genesis, prefix)
 	if info, _ := os.Stat(path); err == nil && info != nil {
 		return home.ParseFile(path, func(data []byte) (uint64, error) {
 			report := new(types.ForkReport)
@@ -41,15 +47,17 @@ func readUserDisputedHeight(genesis *types.Genesis) (uint64, error) {
 	return 0, nil
 }
 
-// saveUserForkReport keeps the verified report with the lowest disputed height. Like a
-// node, it ignores a fork whose signers may have withdrawn their deposits since.
+// saveUserForkReport keeps the verified report with the lowest disputed height.
 func saveUserForkReport(genesis *types.Genesis, report *types.ForkReport) error {
-	path, pathErr := locateUserForkReport(genesis)
-	savedHeight, heightErr := readUserDisputedHeight(genesis)
+	prefix := forkReportPrefix
 	checkpoint, checkpointErr := readUserCheckpoint(genesis)
-	isObsolete := checkpoint != nil && isForkObsolete(genesis, checkpoint, report)
+	if checkpoint != nil && isForkObsolete(genesis, checkpoint, report) {
+		prefix = obsoleteForkReportPrefix
+	}
+	path, pathErr := locateUserForkReport(genesis, prefix)
+	savedHeight, heightErr := readUserDisputedHeight(genesis, prefix)
 	isKnown := savedHeight != 0 && savedHeight <= report.FindDisputedHeight()
-	if err := errors.Join(pathErr, heightErr, checkpointErr); err != nil || isObsolete || isKnown {
+	if err := errors.Join(pathErr, heightErr, checkpointErr); err != nil || isKnown {
 		return err
 	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
@@ -59,7 +67,7 @@ func saveUserForkReport(genesis *types.Genesis, report *types.ForkReport) error 
 }
 
 // isForkObsolete reports whether the fork precedes checkpoint by more than the unbonding period, and
-// its offenders hold less than a third of the checkpoint's stake.
+// its offenders hold less than a third of the checkpoint's stake. Nodes, which know the deposits, can still halt on it.
 func isForkObsolete(genesis *types.Genesis, checkpoint *verify.Checkpoint, report *types.ForkReport) bool {
 	if checkpoint.Header == nil || checkpoint.Era <= report.Era || checkpoint.Header.Height <= report.Height+genesis.UnbondingBlocks {
 		return false
@@ -78,7 +86,7 @@ func (a *app) recordForkReport(genesis *types.Genesis, report *types.ForkReport)
 // fetchForkReport records the report of a halted node. Without a valid one, the halt is only that node's claim.
 func (a *app) fetchForkReport(ctx context.Context, c *connection) {
 	genesis := c.config.Genesis
-	if savedHeight, _ := readUserDisputedHeight(genesis); savedHeight != 0 && savedHeight <= c.status.DisputedHeight {
+	if savedHeight, _ := readUserDisputedHeight(genesis, forkReportPrefix); savedHeight != 0 && savedHeight <= c.status.DisputedHeight {
 		return
 	}
 	if report, err := c.GetForkReport(ctx); err == nil && verify.New(genesis).VerifyForkReport(report) == nil {
@@ -87,16 +95,21 @@ func (a *app) fetchForkReport(ctx context.Context, c *connection) {
 }
 
 // findDisputedHeight returns the first height that the saved report disputes, or 0. Unless that includes
-// receiptHeight, it asks the configured nodes. Only --node requires an answer.
+// receiptHeight, it asks the configured nodes. Only --node requires an answer. Without one, an obsolete fork counts too.
 func (a *app) findDisputedHeight(ctx context.Context, genesis *types.Genesis, receiptHeight uint64) (uint64, error) {
-	height, err := readUserDisputedHeight(genesis)
+	height, err := readUserDisputedHeight(genesis, forkReportPrefix)
 	isNodeRequired, isDisputed := len(a.nodeURLs) > 0, height != 0 && height <= receiptHeight
-	if err != nil || isDisputed || (!isNodeRequired && os.Getenv(nodeVariable) == "") {
+	if err != nil || isDisputed {
 		return height, err
 	}
-	if height, err = a.fetchDisputedHeight(ctx); err != nil && !isNodeRequired {
+	if isNodeRequired || os.Getenv(nodeVariable) != "" {
+		if height, err = a.fetchDisputedHeight(ctx); err == nil || isNodeRequired {
+			return height, err
+		}
 		a.printNote("Verified offline, because no node of %s says whether it knows of a fork: %v", nodeVariable, err)
-		return 0, nil
+	}
+	if height, err = readUserDisputedHeight(genesis, obsoleteForkReportPrefix); height != 0 && height <= receiptHeight {
+		a.printNote("The fork at height %d is old, so the network may have ignored it: pass --node to check.", height)
 	}
 	return height, err
 }

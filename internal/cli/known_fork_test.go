@@ -2,11 +2,13 @@ package cli
 
 import (
 	"encoding/json"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/replica/slashing/forkwatch/forktest"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -28,6 +30,28 @@ func TestOldForkIsObsoleteOnlyAfterItsOffendersLeft(t *testing.T) {
 			t.Errorf("isForkObsolete is %v, expected %v", isObsolete, haveLeft)
 		}
 	}
+}
+
+func TestOldForkDisputesReceiptsUnlessANodeRuns(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	t.Setenv(nodeVariable, "")
+	network := apitest.NewNetwork(t, testnet.Config{
+		UseRealBLS: true, Stakes: []uint64{1000_00, 1900_00}, Edit: func(genesis *types.Genesis) { genesis.UnbondingBlocks = 32 },
+	})
+	f := &reportingFixture{t, network, network.AddNode(apitest.Options{})}
+	for range 40 {
+		network.FinalizeBlock()
+	}
+	network.FinalizeBlock(network.SignOperation(0, 40, &types.Operation{ID: "part", Kind: types.OperationWithdraw, Amount: 200_00}))
+	network.FinalizeBlock()
+	f.runCommand(ExitSuccess, "block 42")
+	report := &types.ForkReport{Height: 1, Offenders: []types.NodeID{0}, Evidence: []types.Evidence{}, Branches: []types.FinalityProof{}}
+	apitest.AssertEqual(t, "isForkObsolete", isForkObsolete(network.Genesis, testnet.Must(readUserCheckpoint(network.Genesis)), report), true)
+	online, offline := f.newApp(io.Discard), f.newApp(io.Discard)
+	offline.nodeURLs = nil
+	offline.recordForkReport(network.Genesis, report)
+	apitest.AssertEqual(t, "disputed height offline", testnet.Must(offline.findDisputedHeight(t.Context(), network.Genesis, 5)), 1)
+	apitest.AssertEqual(t, "disputed height online", testnet.Must(online.findDisputedHeight(t.Context(), network.Genesis, 5)), 0)
 }
 
 func TestForkReportWithoutEvidenceIsNotSubmitted(t *testing.T) {

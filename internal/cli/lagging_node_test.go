@@ -62,6 +62,7 @@ func TestLaggingNodeDeniesNoSettledTransfer(t *testing.T) {
 	for _, command := range commands {
 		f.runCommand(ExitSuccess, command.commandLine)
 	}
+	f.advancePastLocalClock()
 	f.serveOutdatedState()
 	for _, command := range commands {
 		t.Run(command.name, func(t *testing.T) {
@@ -130,6 +131,26 @@ func TestStaleEntriesVerifyBelowTheSavedCheckpoint(t *testing.T) {
 	lagging.runCommand(ExitUnknownOutcome, "statement member-1/3 --stale --timeout 1s"+checkpointFlag)
 	lagging.editResponses("/statement", strings.NewReplacer("invoice-1", "invoice-2").Replace)
 	lagging.requireOutput(ExitFailure, "statement member-1/3 --stale", "no matching receipt")
+}
+
+func TestStatementOfTheOtherBranchIsWhole(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	network := apitest.NewNetwork(t, testnet.Config{UseRealBLS: true, Stakes: []uint64{1000_00, 1000_00}})
+	own := &reportingFixture{t, network, network.AddNode(apitest.Options{})}
+	other := own.newLaggingFixture()
+	for index, f := range []*reportingFixture{own, other} {
+		f.settleAt(network.Genesis.Time, "common")
+		f.network.FinalizeBlock(f.network.SignOperation(index, 1, &types.Operation{ID: "stake", Kind: types.OperationDeposit, Node: types.NodeID(index), Amount: 100}))
+		f.settleAt(f.network.Now(), "forked")
+	}
+	own.runCommand(ExitSuccess, "block 3")
+	other.node.ForkReport.Store(new(types.ForkReport))
+	other.node.HaltOnFork(2)
+	other.requireOutput(ExitUnknownOutcome, "statement member-1/* --csv", "closing_disputed")
+	other.requireOutput(ExitUnknownOutcome, "watch member-1/*", "forked")
+	// The genesis alone also accepts a history of paid-out keys, so even an earlier block is not undisputed.
+	other.requireOutput(ExitUnknownOutcome, "balance member-1/3 --height 1", "has 1000001.00")
+	own.runCommand(ExitSuccess, "statement member-1/*")
 }
 
 func TestRepeatedCheckSignsNoUnprovenProposal(t *testing.T) {

@@ -8,8 +8,6 @@ import (
 
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/knownissue"
-	"marlowe.example/marrow/internal/testing/testnet"
-	"marlowe.example/marrow/types"
 )
 
 const (
@@ -59,23 +57,6 @@ func TestDateAsAnIDIsPaidWhileTheArchiveFails(t *testing.T) {
 		f.withholdEntries(func() string { return "read block 1: the archive is unreachable" })
 		t.Log(f.runPay(f.writeFile(formatRow("2027-01", "")) + flags + " --text-ids --timeout 1s"))
 		f.requirePaidAmount(900_00)
-	})
-}
-
-func TestHoldersOfAThresholdKeyThatHasNotSignedReadDetails(t *testing.T) {
-	const title = "A threshold key that has not signed yet cannot read payment details."
-	knownissue.ExpectFailure(t, title, "the holder cannot read the details", func(t *testing.T) {
-		holder := testnet.Must(types.GenerateKey())
-		f := newFixtureWithGenesis(t, func(genesis *types.Genesis) {
-			genesis.Currency, genesis.Members[1].OwnerKey = "EUR", testnet.Must(types.NewThresholdKey(1, holder.PublicKey())).PublicKey()
-		})
-		f.network.FinalizeBlockAfter(time.Hour, nil)
-		f.network.StartFinalizing()
-		payment := testPayment{endToEndID: "rent", trailer: "<RmtInf><Ustrd>Invoice 42</Ustrd></RmtInf>"}
-		f.runCommand(ExitSuccess, "pay "+f.writeFile(payment.formatPain001())+f.formatOwnerFlags())
-		if !strings.Contains(f.runCommand(ExitSuccess, camtCommand+"member-1/0 --key "+f.writeKey(holder)), "Invoice 42") {
-			t.Error("the holder cannot read the details")
-		}
 	})
 }
 

@@ -30,6 +30,7 @@ func (f *reportingFixture) writeFile(content []byte) (path string) {
 
 func TestRefusalOfASignedTransferIsNotFinal(t *testing.T) {
 	f := newReportingFixture(t)
+	f.advancePastLocalClock()
 	refusingNode := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/v1/transactions" {
 			f.node.Server.ServeHTTP(w, r)

@@ -9,6 +9,8 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+const earlierThresholdKeyIssue = "One in eight threshold keys of earlier releases looks like a single key."
+
 // listThresholdKeys returns the public keys of threshold keys, by whether they are in the prime-order subgroup.
 func listThresholdKeys(t *testing.T) map[bool][]types.PublicKey {
 	network, keys := testnet.New(testnet.Config{}), map[bool][]types.PublicKey{}
@@ -36,7 +38,7 @@ func TestThresholdKeyOutsideThePrimeOrderSubgroupIsNoPaymentKey(t *testing.T) {
 }
 
 func TestBarePublicKeyOfAThresholdKeyIsNoPaymentKey(t *testing.T) {
-	knownissue.ExpectFailure(t, "A threshold key's bare public key can pass as a payment key.", "is accepted", func(t *testing.T) {
+	knownissue.ExpectFailure(t, earlierThresholdKeyIssue, "is accepted", func(t *testing.T) {
 		key := listThresholdKeys(t)[true][0]
 		if _, err := parseSingleKey(key.String()); err == nil {
 			t.Errorf("the threshold key %v is accepted", key)

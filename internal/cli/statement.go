@@ -71,7 +71,7 @@ func (a *app) newStatementCommand() *cobra.Command {
 		_, isJSON := format.(*jsonStatement)
 		query.hasDetails = isJSON || len(keys) > 0
 		return a.callNodes(ctx, func(ctx context.Context, c *connection) error {
-			if err := a.trustStaleEra(c); err != nil {
+			if err := a.selectReadTrust(ctx, c); err != nil {
 				return err
 			}
 			if formatName == formatCamt053 {

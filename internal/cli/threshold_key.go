@@ -69,21 +69,29 @@ func parseThresholdKey(data []byte) (*types.ThresholdKey, error) {
 	if file.Version != thresholdKeyFileVersion {
 		return nil, fmt.Errorf("threshold key version is %d, expected %d", file.Version, thresholdKeyFileVersion)
 	}
-	key, err := types.NewThresholdKey(int(file.Threshold), file.Holders...)
-	if err == nil && key.PublicKey() != file.Key {
-		return nil, errors.New("threshold and holders do not match public_key")
+	sorted, err := types.NewThresholdKey(int(file.Threshold), file.Holders...)
+	switch {
+	case err != nil || sorted.PublicKey() == file.Key:
+		return sorted, err
+	case file.PublicKey() == file.Key:
+		return &file.ThresholdKey, nil
 	}
-	return key, err
+	return nil, errors.New("threshold and holders do not match public_key")
 }
 
 func (a *app) newCombineKeysCommand() *cobra.Command {
 	var threshold int
+	var isSorted bool
 	var holders []types.PublicKey
 	const summary = "Create an m-of-n key from its holders' public keys, and print its public key"
 	command := a.newCommand("combine FILE --threshold M --holder KEY...", summary, func(_ context.Context, arguments []string) error {
 		key, err := types.NewThresholdKey(threshold, holders...)
 		if err != nil {
 			return WithExitCode(ExitUsage, err)
+		}
+		if !isSorted && !key.MakeRecognizable() {
+			return errors.New("the key of these holders would look like a single key, so payers could encrypt details that nobody can read: " +
+				"generate a new key for one holder, or add a holder")
 		}
 		path := arguments[0]
 		data, err := json.MarshalIndent(newThresholdKeyFile(key), "", "  ")
@@ -97,6 +105,7 @@ func (a *app) newCombineKeysCommand() *cobra.Command {
 		return a.printPublicKey(path)
 	})
 	command.Flags().IntVar(&threshold, "threshold", 0, "`NUMBER` of holders that must approve a transaction")
+	command.Flags().BoolVar(&isSorted, "sorted", false, "keep the holders sorted, to recreate the file of a key from an earlier release")
 	addPublicKeysFlag(command, &holders, parseSingleKey, "holder", "a holder's own key")
 	requireFlags(command, "threshold", "holder")
 	return command

@@ -28,7 +28,7 @@ func (a *app) newWatchCommand() *cobra.Command {
 }
 
 func (a *app) watchEntries(ctx context.Context, c *connection, selector types.AccountSelector, cursor string) error {
-	if err := a.trustStaleEra(c); err != nil {
+	if err := a.selectReadTrust(ctx, c); err != nil {
 		return err
 	}
 	query := client.EntryQuery{Cursor: cmp.Or(cursor, client.CursorLatest), Limit: 1, ProvesAbsentDetails: a.isJSON}

@@ -67,3 +67,15 @@ func TestBalanceProofRefusesEveryChangedByte(t *testing.T) {
 		encoded[offset] ^= 1
 	}
 }
+
+func TestBalanceProofRefusesAnOmittedPage(t *testing.T) {
+	chain := testchain.New(testnet.New(testnet.Config{Stakes: []uint64{1, 1}}))
+	chain.AppendBlock()
+	selector := types.SelectAccount(testnet.NewAccount(1, 0))
+	proof := chain.Ledger.GetBalanceProof(selector)
+	// A stripe lists no page whose balances are all zero.
+	clear(proof.Pages)
+	clear(proof.Stripes[:])
+	_, err := proof.Verify(chain.Tip.Header.ParentStateRoot, selector)
+	assertEqual(t, "acceptance", err == nil, false)
+}
