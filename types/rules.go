@@ -70,6 +70,9 @@ type Rules struct {
 	// RelaysLaterKinds is set if envelopes can carry queries, their replies, and the message kinds
 	// that the first release of version 3 lacks.
 	RelaysLaterKinds bool
+	// HasReplyFlags is set if a reply to a recovery query can have further flags. The replies of all
+	// validators then end a recovery without current state only if they show that no backup is in use.
+	HasReplyFlags bool
 	// ParameterBounds is nil if a proposal can set any valid Parameters.
 	ParameterBounds *ParameterBounds
 	// MinClientVersion is the lowest version whose clients can verify the outcomes of their
@@ -232,6 +235,7 @@ func buildProtocolRules() []Rules {
 	version4.ForfeitsReplacedKeyRewards = true
 	version4.ChecksForgottenIDs = true
 	version4.RelaysLaterKinds = true
+	version4.HasReplyFlags = true
 	version4.MaxFormerOwnerKeys = 1024
 	version4.OwnerKeyChangeBurst = 256
 	version4.OwnerKeyChangeInterval = time.Hour

@@ -107,3 +107,51 @@ func TestRestoredFounderDoesNotFinalizeAlone(t *testing.T) {
 	c.runMarrow(0, "status --wait active --timeout 1m")
 	c.runMarrow(0, "receipt member0 later")
 }
+
+// No node has the later block, as if the validators that hold it were unreachable.
+func TestValidatorsThatAreAllRestoredWaitForAConfirmation(t *testing.T) {
+	for _, validatorCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(validatorCount), func(t *testing.T) {
+			c := newWorkspace(t).startCluster(devnet.Spec{ValidatorCount: validatorCount, MemberCount: 3, Slot: testSlot})
+			rebootAll := func(commands ...string) {
+				process.StopAll(c.nodes)
+				c.runScript(commands...)
+				for nodeIndex := range c.nodes {
+					c.rebootNode(nodeIndex)
+				}
+			}
+			const transfer = "transfer --to member1 --amount 1" + payerKey
+			c.runMarrow(0, transfer)
+			rebootAll("tar -cf backup.tar nodes")
+			c.runMarrow(0, "status --wait active --timeout 1m")
+			c.runMarrow(0, transfer)
+
+			rebootAll("rm -r nodes", "tar -xf backup.tar")
+			var status string
+			for nodeIndex := range c.nodes {
+				status = c.waitForReason(nodeIndex, "every validator was restored")
+			}
+			code, lastIndex := regexp.MustCompile(`latest-block code (\w+)`).FindStringSubmatch(status)[1], validatorCount-1
+			c.requireSubstrings(c.runMarrow(1, "confirm-intact", code, "--home", c.network.Nodes[lastIndex].Home).stderr, "nothing was confirmed")
+			c.runRunbookBlock(lastIndex, c.readRunbookBlocks("Recovery cannot exclude a later block")[0], "7be01d42", code)
+			c.runMarrow(0, "status --wait active --timeout 1m --node", c.urls[0])
+
+			rebootAll("true")
+			c.runMarrow(0, "status --wait active --timeout 1m")
+		})
+	}
+}
+
+func TestCopiedDevnetReopensWithoutAnOperator(t *testing.T) {
+	w := newWorkspace(t)
+	basePort := w.findBasePort(8)
+	w.startDevnet(marrowPath, basePort).Stop()
+	for nodeIndex := range 4 {
+		h, err := home.Load(w.resolvePath(fmt.Sprint("marrow-devnet/nodes/", nodeIndex)))
+		w.requireNoError(err)
+		w.requireNoError(os.RemoveAll(node.DigestPath(h)))
+	}
+	w.runScript("mv marrow-devnet original", "cp -a original marrow-devnet")
+	w.startDevnet(marrowPath, basePort)
+	w.requireSubstrings(w.readFile("marrow-devnet/logs/node0.log"), "confirmed that no later block exists")
+}

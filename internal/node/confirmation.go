@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/replica/consensus"
 )
 
@@ -13,18 +14,34 @@ func (n *node) getConfirmationCode() string {
 	return fmt.Sprintf("%08x", uint32(n.replica.Peers.SelfPeer().Instance))
 }
 
+// getLatestBlockCode is like getConfirmationCode, and also changes with the finalized height.
+func (n *node) getLatestBlockCode() string {
+	return fmt.Sprintf("%08x", uint32(n.replica.Peers.SelfPeer().Instance>>32+n.replica.Chain.Finality().Header.Height))
+}
+
 // describeWait adds the confirmation code to the waiting reason, while it is of use.
 func (n *node) describeWait(report *consensus.Report) string {
+	if cause := n.replica.Consensus.GetBackupIndication(); cause != "" {
+		return fmt.Sprintf("recovery cannot exclude a finalized block above height %d, because %s; if none exists, see 'marrow confirm-latest --help' (latest-block code %s)",
+			n.replica.Chain.Finality().Header.Height, cause, n.getLatestBlockCode())
+	}
 	if !report.CanConfirmDisk {
 		return report.WaitingReason
 	}
 	return fmt.Sprintf("%s; if one of them cannot return, see 'marrow confirm-intact --help' (confirmation code %s)", report.WaitingReason, n.getConfirmationCode())
 }
 
-// pollConfirmation consumes the request of `marrow confirm-intact`, and acknowledges it by renaming the file.
+// consumeConfirmation reports whether the request with code exists, and acknowledges it by renaming the file.
+func (n *node) consumeConfirmation(code string) bool {
+	return os.Rename(n.home.LocateConfirmation(code), n.home.LocateAcknowledgment(code)) == nil
+}
+
+// pollConfirmation applies the requests of `marrow confirm-latest` and `marrow confirm-intact`.
 func (n *node) pollConfirmation() {
-	code := n.getConfirmationCode()
-	if !n.replica.Consensus.BuildReport().CanConfirmDisk || os.Rename(n.home.LocateConfirmation(code), n.home.LocateAcknowledgment(code)) != nil {
+	if n.replica.Consensus.GetBackupIndication() != "" && n.consumeConfirmation(n.getLatestBlockCode()+home.LatestBlockSuffix) {
+		n.replica.Consensus.ConfirmLatestBlock()
+	}
+	if !n.replica.Consensus.BuildReport().CanConfirmDisk || !n.consumeConfirmation(n.getConfirmationCode()) {
 		return
 	}
 	if err := n.replica.Consensus.ConfirmIntactDisk(); err != nil {

@@ -124,9 +124,9 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 		Genesis: n.home.Genesis, Scheme: bls.NewScheme(), TransportKey: n.home.TransportKey, InstanceID: instanceID,
 		FS: n.options.FS, Directory: n.home.DataDirectory(), Digest: openDigest(n.home), Logger: n.options.Logger,
 		Checkpoint: n.options.Checkpoint, GenesisFiles: os.DirFS(n.home.Directory), HaltMarkerPaths: listHaltMarkerPaths(n.home),
-		BlockGroupSize: n.options.BlockGroupSize, OnTurn: n.handleTurn, OnRole: n.publishReport, Yield: n.paceSnapshot,
-		CountThreadsPerCore: process.CountThreadsPerCore,
-		AwaitsUnlistedDial:  func(minWait time.Duration) bool { return n.loop.AwaitsUnlistedDial(minWait) },
+		BlockGroupSize: n.options.BlockGroupSize, OnTurn: n.handleTurn, OnRole: n.handleRole, Yield: n.paceSnapshot,
+		CountThreadsPerCore: process.CountThreadsPerCore, IsDataCopied: !n.hasOriginalData(),
+		AwaitsUnlistedDial: func(minWait time.Duration) bool { return n.loop.AwaitsUnlistedDial(minWait) },
 	}
 	if n.home.ValidatorKey != nil {
 		config.ValidatorKey = n.home.ValidatorKey

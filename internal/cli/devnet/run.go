@@ -29,8 +29,9 @@ const (
 )
 
 var (
-	errAllExited     = errors.New("all nodes have exited")
-	shellSafePattern = regexp.MustCompile(`^[A-Za-z0-9_./:+-]+$`)
+	errAllExited           = errors.New("all nodes have exited")
+	latestBlockCodePattern = regexp.MustCompile(`latest-block code (\w+)`)
+	shellSafePattern       = regexp.MustCompile(`^[A-Za-z0-9_./:+-]+$`)
 )
 
 // supervisor owns the processes of a running network.
@@ -113,6 +114,7 @@ func (s *supervisor) demonstrateTransfer(ctx context.Context) error {
 			if _, err := CheckReady(ctx, s.clients[readyCount]); err == nil {
 				readyIndex = readyCount
 			} else if s.processes[readyCount].IsRunning() {
+				s.confirmLatestBlock(ctx, readyCount, err.Error())
 				progress.Do(func() { s.output.Printf("Waiting for node %d: %v", readyCount, err) })
 				return err
 			}
@@ -135,6 +137,19 @@ func (s *supervisor) demonstrateTransfer(ctx context.Context) error {
 	}
 	s.printNextSteps()
 	return nil
+}
+
+// confirmLatestBlock acts as `marrow confirm-latest` if waitingReason has its code. The supervisor runs every node of the network.
+func (s *supervisor) confirmLatestBlock(ctx context.Context, nodeIndex int, waitingReason string) {
+	match := latestBlockCodePattern.FindStringSubmatch(waitingReason)
+	if match == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second+s.Genesis.SlotDuration())
+	defer cancel()
+	if h := (&home.Home{Directory: s.ResolvePath(s.Nodes[nodeIndex].Home)}); h.ConfirmLatestBlock(ctx, match[1]) == nil {
+		s.output.Printf("Confirmed that node %d has the latest block.", nodeIndex)
+	}
 }
 
 // verifySample saves receipt and verifies the file as "marrow verify" does.

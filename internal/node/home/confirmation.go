@@ -13,6 +13,9 @@ import (
 
 const confirmationPollInterval = 20 * time.Millisecond
 
+// LatestBlockSuffix follows the code in the requests of ConfirmLatestBlock, so that they confirm no intact disk.
+const LatestBlockSuffix = "-latest"
+
 var confirmationCodePattern = regexp.MustCompile(`^[0-9a-f]{8}$`)
 
 // LocateConfirmation returns the file that tells the process with code that its disk is intact.
@@ -28,10 +31,19 @@ func (h *Home) LocateAcknowledgment(code string) string {
 // ConfirmIntactDisk creates the file of LocateConfirmation, and waits until the running node
 // has renamed it. If ctx ends first, it withdraws the request.
 func (h *Home) ConfirmIntactDisk(ctx context.Context, code string) error {
+	return h.requestConfirmation(ctx, code, "")
+}
+
+// ConfirmLatestBlock is like ConfirmIntactDisk, and states that no block above the node's finalized height exists.
+func (h *Home) ConfirmLatestBlock(ctx context.Context, code string) error {
+	return h.requestConfirmation(ctx, code, LatestBlockSuffix)
+}
+
+func (h *Home) requestConfirmation(ctx context.Context, code, suffix string) error {
 	if !confirmationCodePattern.MatchString(code) {
 		return fmt.Errorf("confirmation code is %q, expected the 8 hexadecimal digits that 'marrow status' shows", code)
 	}
-	path, acknowledgment := h.LocateConfirmation(code), h.LocateAcknowledgment(code)
+	path, acknowledgment := h.LocateConfirmation(code+suffix), h.LocateAcknowledgment(code+suffix)
 	// An interrupted run can have left an acknowledgment.
 	if err := os.Remove(acknowledgment); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -55,6 +55,8 @@ type Dependencies struct {
 	GetCheckpointHeader func() *types.Header
 	// DurableHeight is a finalized height that the data directory has had before this start, or zero.
 	DurableHeight uint64
+	// IsDataCopied is that of replica.Config.
+	IsDataCopied bool
 	// GetSyncedHeader returns the highest block whose finality proof sync has verified, or nil.
 	GetSyncedHeader func() *types.Header
 	// AwaitsUnlistedDial is that of recovery.Input.

@@ -120,6 +120,24 @@ func (e *Engine) ConfirmIntactDisk() error {
 	return nil
 }
 
+// GetBackupIndication returns why a validator's recovery waits for ConfirmLatestBlock on any validator, or "".
+func (e *Engine) GetBackupIndication() string {
+	if e.Peers.Role() == peers.RoleHalted || !e.buildRecoveryInput().IsValidator {
+		return ""
+	}
+	return e.recovery.GetBackupIndication()
+}
+
+// ConfirmLatestBlock records an operator's statement that no later block than the repliers' was finalized (rule 12).
+// It has no effect unless GetBackupIndication returns a cause.
+func (e *Engine) ConfirmLatestBlock() {
+	if e.GetBackupIndication() != "" {
+		e.ctx.Logger.Warn("the operator has confirmed that no later block exists", "height", e.status.GetHeight())
+		e.storage.isLatestConfirmed = true
+		e.trigger.RunSoon()
+	}
+}
+
 func (e *Engine) checkConfirmable() error {
 	switch role := e.Peers.Role(); {
 	case role == peers.RoleActive || role == peers.RoleObserver || role == peers.RoleHalted:
@@ -141,6 +159,9 @@ func (e *Engine) advanceRecovery() {
 	if in.Role != peers.RoleActive {
 		in.StoredHeight, in.ProvenHeight, in.ClaimedHeight = e.storage.getStoredHeight(), e.getProvenHeight(), e.Peers.FindMaxHeight()
 		in.HasUnknownHeight = e.Peers.HasUnknownHeight()
+		tip := &e.Chain.Finality().Header
+		in.ChecksForBackups, in.OwnFlags = tip.Height > 0 && tip.Rules().HasReplyFlags, e.storage.buildReplyFlags()
+		in.TipAge = e.ctx.Now().Sub(e.ctx.Genesis.SlotEnd(tip.Slot))
 		in.NextSet, in.AwaitsUnlistedDial = e.findNextSet(in), e.AwaitsUnlistedDial
 	}
 	e.storage.answerDeferredQueries()
@@ -189,6 +210,7 @@ func (e *Engine) setRole(role peers.Role) {
 	case role != peers.RoleRecovering:
 		s.setCurrent(role == peers.RoleActive)
 	}
+	e.storage.isLatestConfirmed = e.storage.isLatestConfirmed && role == peers.RoleRecovering
 	endsFirstQuery := e.Peers.Role() == peers.RoleSyncing && role == peers.RoleObserver
 	e.storage.isCurrentObserver = endsFirstQuery && e.findEraEndingBlock() == nil && e.isOnlyHostOfJoiningKey()
 	e.updateSelfDiagnosis()

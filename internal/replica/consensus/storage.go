@@ -54,6 +54,8 @@ type storage struct {
 	maxDigestView *types.View
 	// isRolledBack says that the disk is known to have lost state before the start.
 	isRolledBack bool
+	// isLatestConfirmed holds from ConfirmLatestBlock until the end of that recovery.
+	isLatestConfirmed bool
 	// deferredQueries has the latest query of each peer that waits for the block at getStoredHeight.
 	deferredQueries []deferredQuery
 
@@ -237,6 +239,13 @@ func (s *storage) answerQuery(sender wire.Peer, query *protocol.Query) bool {
 	return true
 }
 
+func (s *storage) buildReplyFlags() protocol.ReplyFlags {
+	if !s.Chain.Finality().Header.Rules().HasReplyFlags {
+		return protocol.ReplyFlags{}
+	}
+	return protocol.ReplyFlags{HasOriginalDisk: !s.isCurrent && !s.isRolledBack && !s.IsDataCopied, IsLatestConfirmed: s.isLatestConfirmed}
+}
+
 // sendQueryReply answers with proofs that were read after the query arrived. One reply per
 // instance waits for the disk, and a query that comes meanwhile is answered next.
 func (s *storage) sendQueryReply(sender wire.Peer, nonce protocol.Nonce) {
@@ -248,7 +257,7 @@ func (s *storage) sendQueryReply(sender wire.Peer, nonce protocol.Nonce) {
 	wasActive, wasCurrent := s.Peers.Role() == peers.RoleActive, s.isCurrent || s.isCurrentObserver
 	s.afterStore(func(stored *protocol.Status) {
 		s.Peers.Send(sender, wire.KindQueryReply, codec.Encode(&protocol.QueryReply{
-			Nonce: nonce, Status: *stored,
+			Nonce: nonce, Status: *stored, ReplyFlags: s.buildReplyFlags(),
 			IsActive: wasActive && s.Peers.Role() == peers.RoleActive, IsCurrent: wasCurrent && (s.isCurrent || s.isCurrentObserver),
 		}))
 		latest := s.unansweredQueries[sender]

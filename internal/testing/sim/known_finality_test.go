@@ -81,7 +81,7 @@ func TestRestoredFoundersOfAnyNumberWaitForALaterValidatorsDial(t *testing.T) {
 	}
 }
 
-// No dial reaches the founder, as on a machine with another address.
+// No dial reaches the founder, as on a machine with another address. Its disk image is seconds old.
 func TestRestoredFounderThatNobodyDialsDoesNotFinalizeAlone(t *testing.T) {
 	knownissue.ExpectFailure(t, "Restored founders that no later validator reaches can fork the ledger.", "has ended its first query", func(t *testing.T) {
 		s, founders, _ := restoreFoundersOfAnEndedEra(t, 1)

@@ -193,6 +193,27 @@ type QueryReply struct {
 	Nonce               Nonce
 	IsActive, IsCurrent bool
 	Status              Status
+	// ReplyFlags are encoded only if one is set, which needs Rules.HasReplyFlags.
+	ReplyFlags
+}
+
+// ReplyFlags is the optional part of a QueryReply.
+type ReplyFlags struct {
+	// HasOriginalDisk says that a replier without current state has detected no restore or copy of its disk.
+	HasOriginalDisk bool
+	// IsLatestConfirmed says that the replier's operator has confirmed that no later block exists.
+	IsLatestConfirmed bool
+}
+
+func (f *ReplyFlags) codeIfSet(c *codec.Coder) {
+	if *f == (ReplyFlags{}) && !c.HasInput() {
+		return
+	}
+	c.Bool(&f.HasOriginalDisk)
+	c.Bool(&f.IsLatestConfirmed)
+	if *f == (ReplyFlags{}) {
+		c.Fail(errors.New("query reply encodes flags that are all false, expected at least one true"))
+	}
 }
 
 // Code defines the binary layout.
@@ -201,6 +222,7 @@ func (r *QueryReply) Code(c *codec.Coder) {
 	c.Bool(&r.IsActive)
 	c.Bool(&r.IsCurrent)
 	r.Status.Code(c)
+	r.codeIfSet(c)
 }
 
 // Subscription asks a peer for its Status whenever it enters a view after View.

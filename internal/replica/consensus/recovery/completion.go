@@ -77,6 +77,10 @@ func (q *query) recordInput(in Input) {
 		q.provenHeight = in.ProvenHeight
 		q.isProvenHeightFixed = q.hasCurrentStake(q.counted) && q.isComplete(q.counted)
 	}
+	if in.IsValidator {
+		q.recordFlags(in.OwnFlags)
+	}
+	q.backupIndication, q.hasAwaitedLaterValidators = q.findBackupIndication(in), false
 }
 
 // canEndQuery reports whether the query is complete, and the process lacks no block that it knows to be final.
@@ -85,7 +89,11 @@ func (r *Recovery) canEndQuery(in Input) bool {
 	if !q.isComplete(q.counted) || in.Status.GetHeight() < max(in.StoredHeight, q.provenHeight) {
 		return false
 	}
-	return (q.hasCurrentStake(q.counted) && q.selectDecidingEra().hasCurrentStake(q.counted)) || !r.awaitsLaterValidators(in)
+	if q.hasCurrentStakeInEachEra() {
+		return true
+	}
+	q.hasAwaitedLaterValidators = !r.awaitsLaterValidators(in)
+	return q.hasAwaitedLaterValidators && q.backupIndication == ""
 }
 
 // awaitsLaterValidators delays a first query in which all validators of the era may have been restored.

@@ -49,6 +49,11 @@ type query struct {
 	// that would count only in a further query (rule 13.3).
 	pending, counted, uncounted types.Bitmap
 	current, duplicates         types.Bitmap
+	// flags is the union of the repliers' flags, and backupIndication the last result of findBackupIndication.
+	flags            protocol.ReplyFlags
+	backupIndication string
+	// hasAwaitedLaterValidators says that nothing but backupIndication can keep the query from ending.
+	hasAwaitedLaterValidators bool
 
 	// provenHeight is Input.ProvenHeight until replies with current state complete the query. It
 	// then stays fixed, so that a network that keeps finalizing cannot starve a slow process.
@@ -105,7 +110,7 @@ func (r *Recovery) listRecipients(in Input) (recipients []wire.Peer, unreachable
 	r.endSampling(in)
 	r.updateWidening(in)
 	deciding := q.selectDecidingEra()
-	needsCurrentState := !deciding.hasCurrentStake(q.counted) && !deciding.hasAllValidators(q.counted)
+	needsCurrentState := !deciding.hasCurrentStake(q.counted) && (!deciding.hasAllValidators(q.counted) || q.backupIndication != "")
 	awaitsConfirmation := needsCurrentState && q.set.IsQuorum(q.set.SumStake(q.counted))
 	for _, validator := range q.listValidators() {
 		if q.sample != nil && !slices.Contains(q.sample, validator.Index) {
@@ -120,7 +125,7 @@ func (r *Recovery) listRecipients(in Input) (recipients []wire.Peer, unreachable
 				unreachable = append(unreachable, validator.Index)
 			}
 		}
-		isRecheckDue := awaitsConfirmation && !q.current.Has(peer.Node) && in.Now >= q.resendAt[peer]+r.getRecheckDelay()
+		isRecheckDue := awaitsConfirmation && (!q.current.Has(peer.Node) || q.backupIndication != "") && in.Now >= q.resendAt[peer]+r.getRecheckDelay()
 		if !isConnected || (!isRecheckDue && !r.needsReply(peer.Node, needsCurrentState)) {
 			continue
 		}
@@ -167,7 +172,8 @@ func (r *Recovery) getRecheckDelay() time.Duration {
 func (r *Recovery) HandleReply(sender wire.Peer, reply *protocol.QueryReply) bool {
 	node, q := sender.Node, r.query
 	r.answeredInstances[node] = answeredInstance{id: sender.Instance, isCurrent: reply.IsCurrent}
-	if !r.isAnswer(reply.Nonce) || !q.hasValidator(node) || q.pending.Has(node) || (q.hasReplied(node) && !reply.IsActive && !reply.IsCurrent) {
+	if !r.isAnswer(reply.Nonce) || !q.hasValidator(node) || q.pending.Has(node) ||
+		(q.hasReplied(node) && !reply.IsActive && !reply.IsCurrent && q.backupIndication == "") {
 		return false
 	}
 	q.pending.Add(node)
@@ -187,7 +193,7 @@ func (r *Recovery) FinishReply(sender wire.Peer, reply *protocol.QueryReply, isA
 	if q.pending = q.pending.Subtract(types.NewBitmap(node)); !isAdopted {
 		return
 	}
-	if reply.IsCurrent {
+	if q.recordFlags(reply.ReplyFlags); reply.IsCurrent {
 		q.current.Add(node)
 	}
 	instance, hasAnswered := q.earlierInstances[node]

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/assert"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/consensus/verified"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/schedule"
@@ -52,6 +53,12 @@ type Input struct {
 	// StoredHeight and ProvenHeight, unless zero, name missing blocks that are final: by the own checkpoint
 	// or stored proofs, and by a peer's verified proof. ClaimedHeight is the highest that a peer states.
 	StoredHeight, ProvenHeight, ClaimedHeight uint64
+	// ChecksForBackups is Rules.HasReplyFlags of the tip, unless that is the genesis block.
+	ChecksForBackups bool
+	// TipAge is the local time minus the tip's block time.
+	TipAge time.Duration
+	// OwnFlags are those of the own replies.
+	OwnFlags protocol.ReplyFlags
 	// HasUnknownHeight says that a connected peer has not stated its height yet.
 	HasUnknownHeight bool
 	// AwaitsUnlistedDial, unless nil, reports whether the process has accepted connections for less than

@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/internal/replica/consensus/recovery"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/testing/knownissue"
+)
+
+// cutAllPowerFor leaves all hosts stopped.
+func (s *Script) cutAllPowerFor(duration time.Duration) {
+	for _, h := range s.Hosts {
+		h.CutPower()
+	}
+	s.RunFor(duration)
+}
+
+// requireWaitForLatestBlock checks that hosts sign nothing, and name expectedCause.
+func (s *Script) requireWaitForLatestBlock(expectedCause string, hosts ...*Host) {
+	s.t.Helper()
+	defer s.DropKinds()() // The deadlines do not apply.
+	s.requireNoSignatureFor(20*Slot, hosts...)
+	for _, h := range hosts {
+		if cause := h.Replica().Consensus.GetBackupIndication(); !strings.Contains(cause, expectedCause) {
+			s.t.Errorf("backup indication of %v is %q, expected it to contain %q", h, cause, expectedCause)
+		}
+	}
+}
+
+func TestFoundersWithOldDiskImagesWaitWithoutADial(t *testing.T) {
+	for _, founderCount := range []int{1, 4} {
+		t.Run(fmt.Sprint(founderCount), func(t *testing.T) {
+			s := startScript(t, Config{Stakes: EqualStakes(founderCount)})
+			founders := slices.Clone(s.Hosts)
+			var restores []func()
+			for _, h := range founders {
+				restores = append(restores, planHomeRestore(h))
+			}
+			s.addValidator(0, 10)
+			s.cutAllPowerFor(recovery.MaxOutage)
+			for _, restore := range restores {
+				restore()
+			}
+			s.requireWaitForLatestBlock("from the clock", founders...)
+		})
+	}
+}
+
+// Validator 3 has current state, but stopped before the later validator joined.
+func TestIntactFounderThatLagsDoesNotEndTheWaitOfOldDiskImages(t *testing.T) {
+	s := startScript(t, Config{})
+	s.Hosts[3].Kill()
+	restores := []func(){planHomeRestore(s.Hosts[0]), planHomeRestore(s.Hosts[1]), planHomeRestore(s.Hosts[2]), s.Hosts[3].Start}
+	s.addValidator(0, 10)
+	for _, h := range s.ListOthers(s.Hosts[3]) {
+		h.CutPower()
+	}
+	s.RunFor(recovery.MaxOutage)
+	for _, restore := range restores {
+		restore()
+	}
+	s.requireWaitForLatestBlock("from the clock", s.Hosts[:4]...)
+}
+
+func TestOneConfirmationEndsTheWaitAfterALongOutage(t *testing.T) {
+	s := startScript(t, Config{})
+	s.cutAllPowerFor(recovery.MaxOutage)
+	rebootHosts(s.Hosts)
+	s.Hosts[3].Replica().Consensus.ConfirmLatestBlock() // It has no replies yet, and so ignores this.
+	s.requireWaitForLatestBlock("from the clock", s.Hosts...)
+	s.Hosts[3].Replica().Consensus.ConfirmLatestBlock()
+	s.requireFinalityWithin(finalityTarget)
+	s.WaitForRole(peers.RoleActive, s.Hosts...)
+
+	// The confirmation of the running process does not apply to the next outage.
+	for _, h := range s.Hosts[:3] {
+		h.CutPower()
+	}
+	s.RunFor(recovery.MaxOutage)
+	rebootHosts(s.Hosts[:3])
+	s.requireWaitForLatestBlock("from the clock", s.Hosts[:3]...)
+}
+
+func TestPowerLossBelowTheMaxOutageNeedsNoConfirmation(t *testing.T) {
+	s := startScript(t, Config{})
+	s.cutAllPowerFor(recovery.MaxOutage - 4*Slot)
+	rebootHosts(s.Hosts)
+	s.requireFinalityWithin(finalityTarget)
+}
+
+func TestLateLaunchNeedsNoConfirmation(t *testing.T) {
+	s := NewScriptAtGenesis(t, Config{})
+	s.cutAllPowerFor(recovery.MaxOutage + 10*Slot)
+	rebootHosts(s.Hosts)
+	s.requireFinalityWithin(finalityTarget)
+}
+
+func TestLateRestartWithDigestsNeedsNoConfirmation(t *testing.T) {
+	for _, validatorCount := range []int{1, 3} {
+		s := NewScript(t, Config{Stakes: EqualStakes(validatorCount)})
+		for _, h := range s.Hosts {
+			h.Kill()
+		}
+		s.RunFor(recovery.MaxOutage)
+		for _, h := range s.Hosts {
+			h.Start()
+		}
+		s.requireFinalityWithin(finalityTarget)
+	}
+}
+
+func TestValidatorsThatHaveAllDetectedARollbackWait(t *testing.T) {
+	s := startScript(t, Config{})
+	s.WaitForBlocks(2, s.Hosts...)
+	restore := planRestore(s.Hosts...)
+	s.WaitForBlocks(3, s.Hosts...)
+	restore()
+	s.requireWaitForLatestBlock("every validator was restored", s.Hosts...)
+}
+
+// The disks and the replies are those of TestFoundersWithOldDiskImagesWaitWithoutADial.
+func TestRebootedNetworkResumesAfterALongOutage(t *testing.T) {
+	knownissue.ExpectFailure(t, "A rebooted quorum waits for the other validators.", "no finality within", func(t *testing.T) {
+		s := startScript(t, Config{})
+		s.cutAllPowerFor(recovery.MaxOutage)
+		rebootHosts(s.Hosts)
+		s.requireFinalityWithin(finalityDeadline)
+	})
+}
