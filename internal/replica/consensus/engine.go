@@ -79,6 +79,8 @@ type core struct {
 	ctx    *loop.Context
 	status *verified.Status
 	turn   schedule.Turn
+	// pairs is the result of listRegisteredPairs for the tip.
+	pairs types.Bitmap
 	// trigger runs Engine.advance. Event handlers change state and ask for it, so that
 	// no step depends on the order of events, or runs inside another.
 	trigger *loop.Trigger
@@ -133,8 +135,6 @@ type Engine struct {
 	subscriptions *subscriptions
 	slots         *slotClock
 	storage       *storage
-	// pairs is the result of listRegisteredPairs for the tip.
-	pairs types.Bitmap
 }
 
 // New returns an engine that continues from what the signer had stored. Every start is

@@ -239,11 +239,15 @@ func (s *storage) answerQuery(sender wire.Peer, query *protocol.Query) bool {
 	return true
 }
 
-func (s *storage) buildReplyFlags() protocol.ReplyFlags {
+func (s *storage) buildReplyFlags(recipient types.NodeID) protocol.ReplyFlags {
 	if !s.Chain.Finality().Header.Rules().HasReplyFlags {
 		return protocol.ReplyFlags{}
 	}
-	return protocol.ReplyFlags{HasOriginalDisk: !s.isCurrent && !s.isRolledBack && !s.IsDataCopied, IsLatestConfirmed: s.isLatestConfirmed}
+	pairs := s.pairs.Union(s.Peers.ListRecentStandbys())
+	return protocol.ReplyFlags{
+		HasOriginalDisk: !s.isCurrent && !s.isRolledBack && !s.IsDataCopied, IsLatestConfirmed: s.isLatestConfirmed,
+		IsInPairedThird: pairs.Has(recipient) && s.turn.Set.ReachesThird(s.turn.Set.SumStake(pairs)),
+	}
 }
 
 // sendQueryReply answers with proofs that were read after the query arrived. One reply per
@@ -257,7 +261,7 @@ func (s *storage) sendQueryReply(sender wire.Peer, nonce protocol.Nonce) {
 	wasActive, wasCurrent := s.Peers.Role() == peers.RoleActive, s.isCurrent || s.isCurrentObserver
 	s.afterStore(func(stored *protocol.Status) {
 		s.Peers.Send(sender, wire.KindQueryReply, codec.Encode(&protocol.QueryReply{
-			Nonce: nonce, Status: *stored, ReplyFlags: s.buildReplyFlags(),
+			Nonce: nonce, Status: *stored, ReplyFlags: s.buildReplyFlags(sender.Node),
 			IsActive: wasActive && s.Peers.Role() == peers.RoleActive, IsCurrent: wasCurrent && (s.isCurrent || s.isCurrentObserver),
 		}))
 		latest := s.unansweredQueries[sender]

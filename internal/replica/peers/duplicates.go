@@ -139,3 +139,32 @@ func (t *Table) ListDuplicated() types.Bitmap {
 	}
 	return duplicated
 }
+
+// standbyRetentionBlocks is counted in finalized blocks, so the side of a partition that finalizes nothing forgets no standby.
+const standbyRetentionBlocks = 64
+
+func (t *Table) recordStandby(other *instance) {
+	if other.role == RoleStandby && other.peer.Node < types.FirstObserverID {
+		t.standbyHeights[other.peer.Node] = t.height
+	}
+}
+
+// updateStandbyHeights runs for each new finalized height.
+func (t *Table) updateStandbyHeights() {
+	for node := range t.standbyHeights {
+		for _, other := range t.instances[node] {
+			t.recordStandby(other)
+		}
+		if t.standbyHeights[node]+standbyRetentionBlocks < t.height {
+			delete(t.standbyHeights, node)
+		}
+	}
+}
+
+// ListRecentStandbys returns the keys that have had a connected standby within standbyRetentionBlocks.
+func (t *Table) ListRecentStandbys() (nodes types.Bitmap) {
+	for node := range t.standbyHeights {
+		nodes.Add(node)
+	}
+	return nodes
+}

@@ -99,6 +99,7 @@ func (t *Table) SetSlow(isSlow bool) {
 
 func (t *Table) recordPresence(sender *instance, message *presence) {
 	sender.role, sender.isSlow, sender.lastSkippedView = message.role, message.isSlow, message.lastSkippedView
+	t.recordStandby(sender)
 	sender.landmark, sender.isDialing = min(message.landmark, MaxLandmarks), message.isDialing
 	t.maxSkippedView = max(t.maxSkippedView, message.lastSkippedView)
 	t.recordHeight(sender, message.height)

@@ -83,6 +83,8 @@ type Table struct {
 	// answered has those of connected that have answered a probe within DistanceLifetime.
 	answered []*instance
 	estimate networkEstimate
+	// standbyHeights has, for each key, the own height when a standby of it was last known to be connected.
+	standbyHeights map[types.NodeID]uint64
 	// maxSkippedView is the highest lastSkippedView that any peer has stated.
 	maxSkippedView types.View
 	failures       [dutyCount]map[types.NodeID]failureRecord
@@ -93,7 +95,7 @@ type Table struct {
 func NewTable(ctx *loop.Context, instanceID uint64, keys Keys) *Table {
 	t := &Table{
 		ctx: ctx, tuning: &ctx.Tuning().Peers, self: wire.Peer{Instance: instanceID},
-		instances: map[types.NodeID][]*instance{}, rules: types.MinLiveProtocolVersion.Rules(),
+		instances: map[types.NodeID][]*instance{}, standbyHeights: map[types.NodeID]uint64{}, rules: types.MinLiveProtocolVersion.Rules(),
 	}
 	for duty := range t.failures {
 		t.failures[duty] = map[types.NodeID]failureRecord{}
@@ -121,6 +123,7 @@ func (t *Table) IsOwnInstance(peer wire.Peer) bool { return peer == t.self }
 // SetFinalized records the finalized height and the set that votes after it.
 func (t *Table) SetFinalized(height uint64, set *types.ValidatorSet) {
 	t.height = height
+	t.updateStandbyHeights()
 	if t.set != set {
 		t.set, t.byStake = set, SortByStake(set)
 		t.selectHubs()

@@ -76,14 +76,42 @@ func TestOnlyTheLargerSideOfAPartitionTakesOver(t *testing.T) {
 	s.CheckConvergence()
 }
 
-// The second hosts are not registered, and each side has over a third of the stake that is active.
+// The second hosts are not registered, and so do not connect to each other. Each side has over a third of the stake that is active.
 func TestUnregisteredPairsWithAThirdOfTheStakeDoNotFork(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{30, 30, 25, 15}})
+	standbys := []*Host{s.AddHost(0), s.AddHost(1)}
+	s.DropKinds() // The deadlines do not apply to the smaller side.
+	s.Cut(standbys[:1], standbys[1:])
+	rebootHosts(standbys)
+	s.WaitForRole(peers.RoleStandby, standbys...)
+	s.RunFor(Slot)
+	s.Isolate(s.Hosts[0], standbys[1], s.Hosts[3])
+	s.WaitForRole(peers.RoleActive, standbys[0])
+	s.RunFor(20 * Slot)
+	s.requireWaitingReason(standbys[1], "more than half of the stake")
+}
+
+// After the pair of validator 1 has ended, the current 45% of the stake suffice for the other pair.
+func TestEndedPairNoLongerCountsTowardAThird(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{30, 30, 25, 15}})
+	standbys := []*Host{s.AddHost(0), s.AddHost(1)}
+	rebootHosts(standbys)
+	s.WaitForRole(peers.RoleStandby, standbys...)
+	s.RunFor(Slot)
+	standbys[1].Kill()
+	s.WaitForBlocks(70, s.Hosts[:4]...)
+	s.Hosts[0].Kill()
+	s.Hosts[2].Kill()
+	s.WaitWithin(5*Slot, "takeover", func() bool { return standbys[0].HasRole(peers.RoleActive) })
+}
+
+// No node has seen both hosts of a key.
+func TestSecondHostsThatStartDuringAPartitionDoNotFork(t *testing.T) {
 	knownissue.ExpectFailure(t, "Failover pairs with a third of the stake can fork the ledger.", "promise 1, agreement", func(t *testing.T) {
 		s := startScript(t, Config{Stakes: []uint64{30, 30, 25, 15}})
-		standbys := []*Host{s.AddHost(0), s.AddHost(1)}
-		rebootHosts(standbys)
-		s.WaitForRole(peers.RoleStandby, standbys...)
-		s.Isolate(s.Hosts[0], standbys[1], s.Hosts[3])
+		secondHosts := []*Host{s.AddHost(0), s.AddHost(1)}
+		s.Isolate(s.Hosts[0], secondHosts[1], s.Hosts[3])
+		rebootHosts(secondHosts)
 		s.RunFor(20 * Slot)
 	})
 }

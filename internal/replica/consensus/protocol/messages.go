@@ -203,6 +203,8 @@ type ReplyFlags struct {
 	HasOriginalDisk bool
 	// IsLatestConfirmed says that the replier's operator has confirmed that no later block exists.
 	IsLatestConfirmed bool
+	// IsInPairedThird says that the failover pairs known to the replier include the recipient, and hold a third of the stake.
+	IsInPairedThird bool
 }
 
 func (f *ReplyFlags) codeIfSet(c *codec.Coder) {
@@ -211,6 +213,7 @@ func (f *ReplyFlags) codeIfSet(c *codec.Coder) {
 	}
 	c.Bool(&f.HasOriginalDisk)
 	c.Bool(&f.IsLatestConfirmed)
+	c.Bool(&f.IsInPairedThird)
 	if *f == (ReplyFlags{}) {
 		c.Fail(errors.New("query reply encodes flags that are all false, expected at least one true"))
 	}

@@ -67,6 +67,9 @@ func (q *query) hasAllValidators(repliers types.Bitmap) bool {
 // recordInput runs before each decision.
 func (q *query) recordInput(in Input) {
 	q.nextEra = newEraRule(in, in.NextSet)
+	if q.set.ReachesThird(q.set.SumStake(q.pairReporters)) { // Less stake could be Byzantine.
+		q.needsCurrentMajority, q.nextEra.needsCurrentMajority = true, true
+	}
 	hasOtherReplier := q.counted.Intersect(q.set.Indexes()).Subtract(types.NewBitmap(in.Self)).Count() > 0
 	if in.IsValidator && in.IsCurrent && (!in.NeedsOtherReplier || hasOtherReplier) {
 		q.current.Add(in.Self)

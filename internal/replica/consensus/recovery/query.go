@@ -49,6 +49,8 @@ type query struct {
 	// that would count only in a further query (rule 13.3).
 	pending, counted, uncounted types.Bitmap
 	current, duplicates         types.Bitmap
+	// pairReporters have replied with IsInPairedThird.
+	pairReporters types.Bitmap
 	// flags is the union of the repliers' flags, and backupIndication the last result of findBackupIndication.
 	flags            protocol.ReplyFlags
 	backupIndication string
@@ -195,6 +197,9 @@ func (r *Recovery) FinishReply(sender wire.Peer, reply *protocol.QueryReply, isA
 	}
 	if q.recordFlags(reply.ReplyFlags); reply.IsCurrent {
 		q.current.Add(node)
+	}
+	if reply.IsInPairedThird {
+		q.pairReporters.Add(node)
 	}
 	instance, hasAnswered := q.earlierInstances[node]
 	if !q.isSecond || reply.IsActive || (hasAnswered && instance.id == sender.Instance) {
