@@ -12,6 +12,8 @@ const (
 	WarningRefusingPayments WarningCode = "refusing_payments"
 	// WarningWrongValidatorKey means that a validator's node lacks its registered vote key.
 	WarningWrongValidatorKey WarningCode = "wrong_validator_key"
+	// WarningWaitingForIDs means that blocks are empty, because the quorum needs validators that lack old IDs.
+	WarningWaitingForIDs WarningCode = "waiting_for_ids"
 )
 
 // Warning is a condition that an operator should act on.

@@ -148,6 +148,14 @@ groups:
           summary: The archive lacks {{ $value }} blocks, and is not catching up.
           runbook: A failing or incomplete archive
 
+      - alert: MarrowWaitingForIDs
+        expr: marrow_warning{code="waiting_for_ids"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Payments wait for validators that lack the IDs of old blocks. The status names them.
+          runbook: Missing IDs
+
       - alert: MarrowIDsMissing
         expr: marrow_missing_id_blocks > 0 and (marrow_ready == 0 or delta(marrow_missing_id_blocks[30m]) >= 0)
         for: 5m

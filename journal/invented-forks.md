@@ -10,6 +10,8 @@ vote surrounds them either, since it would need a target above `r+1`. So no pair
 could refuse the proof only if each proof showed that its source is justified, back to the era's anchor. That is 22 MB for a day
 ([fork-detection.md](fork-detection.md)), and released receipts, which lack it, would have to be refused.
 
+A penalty for the two finalizing votes would be sound, because no intact process signs both. It would be a third slashing rule, and no ledger could apply it, since every node that sees the report halts.
+
 **What is fixed.** `evidence submit` now says that such a report can penalize nobody. The report already names only signers of both proofs, and a successor network removes them.
 
 **Tests.** `TestForkReportWithoutEvidenceIsNotSubmitted`. `TestInventedHeaderGivesSlashableEvidence` is an expected failure.

@@ -18,6 +18,9 @@ lone report as a halt would have let withdrawn keys halt a node that crashes bet
 of them knows of the fork. No rule of the node can do more: its disk, its memory and the messages from the other branch are exactly those of a restore in a network without a fork,
 in which the first branch's honest validators are down. It must vote there, or one missing validator would keep every restored one inactive.
 
+A node can now [detect most restores](restored-founders-without-a-dial.md), but that does not separate the two runs, since both have one. Nor can the ledger spare the deposit:
+the two votes conflict, their evidence equals an offender's, and any exemption for a restore could be claimed by the authors of the fork.
+
 **Cost.** Five more small files, only after a fork.
 
 **Tests.** `TestHaltSurvivesTheLossOfFiles`, `TestHaltSurvivesFailedWrites`, `TestHaltSurvivesARestoreOfTheWholeHome`, `TestHaltIsStoredOnceTheDiskWorksAgain`,

@@ -19,6 +19,8 @@ real, and the keys signed the second after their payout. In another the roles ar
 root of trust. A node has one, its own chain, but cannot tell a forged fork from a real one that stayed hidden for the whole period. Halting on both would give
 every former quorum a free and permanent way to stop the network.
 
+A halt that the operator can lift is no better: nobody can decide more than the node, and the same keys can sign any number of further forks.
+
 **Cost.** None without a fork.
 
 **Tests.** `TestOldForkOfCurrentValidatorsHaltsANode`, `TestKeysThatUnbondUnderARaisedPeriodHaltANode`, `TestForkWithoutAHaltPassesItsEvidenceOn`,

@@ -34,6 +34,7 @@ func (n *node) publishReport() {
 		ConnectedStakeRatio:     float64(connectedStake) / float64(consensus.TotalStake),
 		DuplicatedStakeRatio:    float64(consensus.DuplicatedStake) / float64(consensus.TotalStake),
 		MissingIndexes:          n.listMissingValidators(&consensus),
+		IndexesWithoutIDs:       r.Pipeline.ListValidatorsWithoutIDs(),
 		ArePeersMissingBodies:   r.Syncer.ArePeersMissingBodies(),
 		MissedVoteCount:         n.missedVoteCount,
 		ViewTimeoutCount:        consensus.TimeoutCount,

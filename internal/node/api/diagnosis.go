@@ -41,6 +41,7 @@ var warningChecks = []struct {
 	{apitypes.WarningFullLink, (*Server).describeFullLink},
 	{apitypes.WarningLateStake, (*Server).describeLateStake},
 	{apitypes.WarningWrongValidatorKey, (*Server).describeWrongValidatorKey},
+	{apitypes.WarningWaitingForIDs, (*Server).describeWaitForIDs},
 }
 
 // addDiagnosis derives status.Diagnosis and status.IsReady from the other fields.
@@ -113,6 +114,18 @@ func (*Server) describeWrongValidatorKey(status *apitypes.Status) string {
 		return ""
 	}
 	return "the node is a validator's, but does not vote: its validator.key is missing, or is not the registered key"
+}
+
+func (s *Server) describeWaitForIDs(status *apitypes.Status) string {
+	indexes := status.IndexesWithoutIDs
+	if len(indexes) == 0 {
+		return ""
+	}
+	var names []string
+	for _, validator := range s.describeMissing(indexes[:min(len(indexes), maxNamedMembers)]) {
+		names = append(names, fmt.Sprintf("%d (%s)", validator.Index, validator.Member))
+	}
+	return "payments wait, because the quorum needs validators that lack the IDs of old blocks; largest: " + strings.Join(names, ", ")
 }
 
 func (s *Server) describeSlowPayments(status *apitypes.Status) string {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"marlowe.example/marrow/internal/replica/wire"
@@ -44,6 +45,9 @@ func TestPendingPaymentsFailNoViewWhileTheQuorumNeedsAValidatorWithoutIDs(t *tes
 			if s.history.usedIDs[added.id] {
 				t.Error("a payment has settled without a quorum that has the old IDs")
 			}
+			if listed := witness.Replica().Pipeline.ListValidatorsWithoutIDs(); !slices.Equal(listed, []types.NodeID{4}) {
+				t.Errorf("payments wait for the IDs of %v, expected validator 4", listed)
+			}
 			undo()
 			s.WaitWithin(4*Slot, "outcome of the new ID", func() bool { return s.history.usedIDs[added.id] })
 		})
@@ -56,6 +60,9 @@ func TestValidatorWithoutIDsThatNoQuorumNeedsDelaysNoPayment(t *testing.T) {
 	for index := range 10 {
 		added := s.submitInvoices(fmt.Sprint("new-", index), 1)
 		s.WaitWithin(4*Slot, "outcome of the new ID", func() bool { return s.history.usedIDs[added.id] })
+	}
+	if listed := s.Hosts[0].Replica().Pipeline.ListValidatorsWithoutIDs(); listed != nil {
+		t.Errorf("payments wait for the IDs of %v, expected no wait", listed)
 	}
 }
 

@@ -70,6 +70,19 @@ func (p *Pipeline) isWaitingForIDs() bool {
 	return set.IsQuorum(set.SumStake(live)) && !set.IsQuorum(set.SumStake(approvers))
 }
 
+// ListValidatorsWithoutIDs returns those that lack old IDs by descending stake, or nil unless payments wait for them.
+func (p *Pipeline) ListValidatorsWithoutIDs() (nodes []types.NodeID) {
+	if !p.isWaitingForIDs() {
+		return nil
+	}
+	for _, node := range p.peers.ListByStake() {
+		if _, isMissing := p.missingIDViews[node]; isMissing {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
 // mayHaveStalledOnIDs covers validators that seem to work but approve nothing, and so make a quorum need
 // one that lacks old IDs. After such a stall, no validator demands batches of the leader of prologue.
 func (p *Pipeline) mayHaveStalledOnIDs(prologue *chain.Prologue) bool {
