@@ -9,12 +9,14 @@
 **Fix,** under protocol version 4. Such a query now ends by itself only with evidence of a plain reboot. Both of these must hold:
 
 - One replier has its original files. `data/watermarks-identity` has the creation time of the watermarks, which survives a reboot and a rename, but not `tar` or `cp`.
-- The last block is within 10 minutes of the clock. That stops older disk images, and an intact founder that lags.
+- The last block is at most 10 minutes old. That stops older disk images, and an intact founder that lags.
 
 Otherwise one operator runs `marrow confirm-latest`, which the replies pass on. `confirm-intact` could not serve: after a real restore of most validators, nobody could give it truthfully.
 The wait for dials remains, because it replaces the question to the operator with a proof.
 
 **Cost.** One command after a restore of all validators, or if two thirds of the stake lose current state and finality stops for over 10 minutes. One small file per home, and three bytes per reply without current state.
+
+**What failed.** Also waiting if block time is ahead of the clock. A random seed showed that this stops a prompt power cut for hours after clocks were corrected. Such a lead therefore adds to the 10 minutes.
 
 ## What remains
 

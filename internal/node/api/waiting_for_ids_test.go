@@ -25,7 +25,7 @@ func TestStatusNamesTheValidatorsWhoseIDsPaymentsWaitFor(t *testing.T) {
 		EditConfig: func(config *api.Config) { config.Node = nodeWaitingForIDs{config.Node} },
 	})
 	warnings := testnet.Must(node.Client.GetStatus(t.Context())).Warnings
-	const expected = "2 (member2), 1 (member1)"
+	const expected = "2 (member-2), 1 (member-1)"
 	if len(warnings) != 1 || warnings[0].Code != apitypes.WarningWaitingForIDs || !strings.HasSuffix(warnings[0].Detail, expected) {
 		t.Errorf("warnings are %+v, expected one that names %s", warnings, expected)
 	}

@@ -46,7 +46,7 @@ func TestFoundersWithOldDiskImagesWaitWithoutADial(t *testing.T) {
 			for _, restore := range restores {
 				restore()
 			}
-			s.requireWaitForLatestBlock("from the clock", founders...)
+			s.requireWaitForLatestBlock("is older than", founders...)
 		})
 	}
 }
@@ -64,7 +64,7 @@ func TestIntactFounderThatLagsDoesNotEndTheWaitOfOldDiskImages(t *testing.T) {
 	for _, restore := range restores {
 		restore()
 	}
-	s.requireWaitForLatestBlock("from the clock", s.Hosts[:4]...)
+	s.requireWaitForLatestBlock("is older than", s.Hosts[:4]...)
 }
 
 func TestOneConfirmationEndsTheWaitAfterALongOutage(t *testing.T) {
@@ -72,7 +72,7 @@ func TestOneConfirmationEndsTheWaitAfterALongOutage(t *testing.T) {
 	s.cutAllPowerFor(recovery.MaxOutage)
 	rebootHosts(s.Hosts)
 	s.Hosts[3].Replica().Consensus.ConfirmLatestBlock() // It has no replies yet, and so ignores this.
-	s.requireWaitForLatestBlock("from the clock", s.Hosts...)
+	s.requireWaitForLatestBlock("is older than", s.Hosts...)
 	s.Hosts[3].Replica().Consensus.ConfirmLatestBlock()
 	s.requireFinalityWithin(finalityTarget)
 	s.WaitForRole(peers.RoleActive, s.Hosts...)
@@ -83,7 +83,7 @@ func TestOneConfirmationEndsTheWaitAfterALongOutage(t *testing.T) {
 	}
 	s.RunFor(recovery.MaxOutage)
 	rebootHosts(s.Hosts[:3])
-	s.requireWaitForLatestBlock("from the clock", s.Hosts[:3]...)
+	s.requireWaitForLatestBlock("is older than", s.Hosts[:3]...)
 }
 
 func TestPowerLossBelowTheMaxOutageNeedsNoConfirmation(t *testing.T) {

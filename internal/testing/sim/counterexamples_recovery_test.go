@@ -109,6 +109,7 @@ func TestRepliesFromSuccessiveEmptyDisksDoNotCompleteRecovery(t *testing.T) {
 			s.WaitForRole(peers.RoleActive, h)
 		}
 	}
+	victim.CutPower() // A rollback that its digest shows would keep it in its first query.
 	victim.Restore(backup)
 	victim.Start()
 	replyFromEmptyDisks()

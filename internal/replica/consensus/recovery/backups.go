@@ -33,8 +33,8 @@ func (q *query) findBackupIndication(in Input) string {
 		return "" // The digest lacks only the reply of another validator.
 	case !q.flags.HasOriginalDisk && q.current.Count() == 0:
 		return "the data of every validator was restored, copied or erased"
-	case in.TipAge.Abs() > MaxOutage:
-		return fmt.Sprintf("the last block's time is more than %v from the clock", MaxOutage)
+	case in.TipAge > MaxOutage:
+		return fmt.Sprintf("the last block is older than %v", MaxOutage)
 	}
 	return ""
 }
