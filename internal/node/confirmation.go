@@ -21,9 +21,8 @@ func (n *node) getLatestBlockCode() string {
 
 // describeWait adds the confirmation code to the waiting reason, while it is of use.
 func (n *node) describeWait(report *consensus.Report) string {
-	if cause := n.replica.Consensus.GetBackupIndication(); cause != "" {
-		return fmt.Sprintf("recovery cannot exclude a finalized block above height %d, because %s; if none exists, see 'marrow confirm-latest --help' (latest-block code %s)",
-			n.replica.Chain.Finality().Header.Height, cause, n.getLatestBlockCode())
+	if n.replica.Consensus.GetBackupIndication() != "" {
+		return fmt.Sprintf("%s; if no later block exists, see 'marrow confirm-latest --help' (latest-block code %s)", report.WaitingReason, n.getLatestBlockCode())
 	}
 	if !report.CanConfirmDisk {
 		return report.WaitingReason

@@ -44,6 +44,10 @@ func (e *Engine) BuildReport() Report {
 	case isRecovering && e.storage.getStoredHeight() > 0:
 		report.WaitingReason = fmt.Sprintf("recovery needs block %d, which this node's checkpoint or stored proofs show to be final; the node has height %d, and its peers claim %d",
 			e.storage.getStoredHeight(), e.status.GetHeight(), e.Peers.FindMaxHeight())
+	case e.GetBackupIndication() != "":
+		report.WaitingReason = fmt.Sprintf("recovery cannot exclude a finalized block above height %d, because %s; its peers claim height %d",
+			e.status.GetHeight(), e.GetBackupIndication(), e.Peers.FindMaxHeight())
+		report.MissingReplies = []types.NodeID{}
 	case q != nil && (isRecovering || (report.Role == peers.RoleStandby && q.LacksCurrentState && !q.HasDuplicates)):
 		report.MissingReplies = slices.DeleteFunc(peers.SortByStake(q.Set), q.Counted.Has)
 		self, _ := e.Peers.Self()

@@ -26,9 +26,7 @@ func (s *Script) requireWaitForLatestBlock(expectedCause string, hosts ...*Host)
 	defer s.DropKinds()() // The deadlines do not apply.
 	s.requireNoSignatureFor(20*Slot, hosts...)
 	for _, h := range hosts {
-		if cause := h.Replica().Consensus.GetBackupIndication(); !strings.Contains(cause, expectedCause) {
-			s.t.Errorf("backup indication of %v is %q, expected it to contain %q", h, cause, expectedCause)
-		}
+		s.requireWaitingReason(h, expectedCause)
 	}
 }
 
