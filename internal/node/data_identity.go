@@ -3,6 +3,9 @@ package node
 import (
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/peers"
@@ -17,29 +20,30 @@ const unknownFileIdentity = "unknown"
 
 var dataIdentityFormat = recordlog.Format{Name: "data-identity", Version: 1}
 
-func (n *node) readDataIdentity() (path, identity string) {
-	directory := n.home.DataDirectory()
+func readDataIdentity(h *home.Home) (path, identity string) {
+	directory := h.DataDirectory()
 	return filepath.Join(directory, dataIdentityFile), readFileIdentity(filepath.Join(directory, replica.WatermarksFile))
 }
 
-func (n *node) hasOriginalData() bool {
-	path, identity := n.readDataIdentity()
-	stored, err := recordlog.ReadFile(n.options.FS, path, dataIdentityFormat)
+func hasOriginalData(fs vfs.FS, h *home.Home) bool {
+	path, identity := readDataIdentity(h)
+	stored, err := recordlog.ReadFile(fs, path, dataIdentityFormat)
 	return err == nil && string(stored) == identity
 }
 
-func (n *node) storeDataIdentity() error {
-	if n.hasOriginalData() {
+// StoreDataIdentity records that the present data of h is no backup.
+func StoreDataIdentity(fs vfs.FS, h *home.Home) error {
+	if hasOriginalData(fs, h) {
 		return nil
 	}
-	path, identity := n.readDataIdentity()
-	return recordlog.WriteFile(n.options.FS, path, dataIdentityFormat, []byte(identity))
+	path, identity := readDataIdentity(h)
+	return recordlog.WriteFile(fs, path, dataIdentityFormat, []byte(identity))
 }
 
 // handleRole uses LaneDisk, so that the identity is durable before the first approval.
 func (n *node) handleRole() {
 	if role := n.replica.Peers.Role(); role == peers.RoleActive || role == peers.RoleStandby {
-		n.replica.Context.RunOrFail(loop.LaneDisk, n.storeDataIdentity, nil)
+		n.replica.Context.RunOrFail(loop.LaneDisk, func() error { return StoreDataIdentity(n.options.FS, n.home) }, nil)
 	}
 	n.publishReport()
 }

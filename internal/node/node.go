@@ -125,7 +125,7 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 		FS: n.options.FS, Directory: n.home.DataDirectory(), Digest: openDigest(n.home), Logger: n.options.Logger,
 		Checkpoint: n.options.Checkpoint, GenesisFiles: os.DirFS(n.home.Directory), HaltMarkerPaths: listHaltMarkerPaths(n.home),
 		BlockGroupSize: n.options.BlockGroupSize, OnTurn: n.handleTurn, OnRole: n.handleRole, Yield: n.paceSnapshot,
-		CountThreadsPerCore: process.CountThreadsPerCore, IsDataCopied: !n.hasOriginalData(),
+		CountThreadsPerCore: process.CountThreadsPerCore, IsDataCopied: !hasOriginalData(n.options.FS, n.home),
 		AwaitsUnlistedDial: func(minWait time.Duration) bool { return n.loop.AwaitsUnlistedDial(minWait) },
 	}
 	if n.home.ValidatorKey != nil {

@@ -14,6 +14,7 @@ import (
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/storage/blockstore"
@@ -116,7 +117,7 @@ func (b *devnetBuilder) buildChain(ctx context.Context) (err error) {
 	if b.index, err = openIndex(vfs.Default, b.homes[0], b.Store, b.Ledger); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, b.index.Close()) }()
+	defer func() { err = errors.Join(err, b.index.Close(), node.StoreDataIdentity(vfs.Default, b.homes[0])) }()
 	b.OnStored = b.index.Publish
 	for batches := range generateBlocks(b.Network, &b.spec) {
 		b.StoreBlock(batches...)
