@@ -181,21 +181,27 @@ func TestRestoredLeaderDoesNotProposeTwiceInAnErasFirstView(t *testing.T) {
 
 // Counterexample 13: the largest validators, restored together, are a quorum.
 func TestRestoredQuorumWaitsForTheOtherValidators(t *testing.T) {
-	s := startScript(t, Config{Stakes: []uint64{100, 100, 1, 1, 1}})
-	largest := s.Hosts[:2]
-	backups := []Backup{largest[0].TakeBackup(), largest[1].TakeBackup()}
-	s.WaitForBlocks(6, s.Hosts...)
-	heal := s.Isolate(largest...)
-	for index, h := range largest {
-		h.Restore(backups[index])
-		h.Start()
+	for name, isRebooted := range map[string]bool{"detected rollback": false, "undetected rollback": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t, Config{Stakes: []uint64{100, 100, 1, 1, 1}})
+			largest := s.Hosts[:2]
+			backups := []Backup{largest[0].TakeBackup(), largest[1].TakeBackup()}
+			s.WaitForBlocks(6, s.Hosts...)
+			heal := s.Isolate(largest...)
+			for index, h := range largest {
+				if h.Restore(backups[index]); isRebooted {
+					h.CutPower()
+				}
+				h.Start()
+			}
+			s.RunFor(10 * Slot)
+			if missing := largest[0].Replica().Consensus.BuildReport().MissingReplies; !slices.Equal(missing, []types.NodeID{2, 3, 4}) {
+				t.Errorf("missing replies are %v, expected validators 2, 3 and 4", missing)
+			}
+			heal()
+			s.CheckConvergence()
+		})
 	}
-	s.RunFor(10 * Slot)
-	if missing := largest[0].Replica().Consensus.BuildReport().MissingReplies; !slices.Equal(missing, []types.NodeID{2, 3, 4}) {
-		t.Errorf("missing replies are %v, expected validators 2, 3 and 4", missing)
-	}
-	heal()
-	s.CheckConvergence()
 }
 
 // Counterexample 18: a floor of 2p allows a link from 2p, which surrounds a forgotten
