@@ -16,20 +16,26 @@ const (
 // WaitForCurrentBlock waits until a block of the present slot, by a node's clock, is final. Later reads
 // then include every transfer that was final before the call, also on a node that was cut off from its peers.
 func (c *Client) WaitForCurrentBlock(ctx context.Context) error {
+	_, err := c.WaitForCurrentBlockTime(ctx)
+	return err
+}
+
+// WaitForCurrentBlockTime is WaitForCurrentBlock, and returns the verified time of a block that later reads include.
+func (c *Client) WaitForCurrentBlockTime(ctx context.Context) (time.Time, error) {
 	if c.config.Genesis == nil {
-		return ErrNoGenesis
+		return time.Time{}, ErrNoGenesis
 	}
 	status, err := c.GetStatus(ctx)
 	if err != nil {
-		return err
+		return time.Time{}, err
 	}
 	return c.waitForBlockTime(ctx, status.Time)
 }
 
-// waitForBlockTime raises verifiedHeight to a block whose time is at least minTime.
-func (c *Client) waitForBlockTime(ctx context.Context, minTime time.Time) error {
+// waitForBlockTime raises verifiedHeight to a block whose time is at least minTime, and returns that time.
+func (c *Client) waitForBlockTime(ctx context.Context, minTime time.Time) (blockTime time.Time, err error) {
 	genesis := c.config.Genesis
-	return c.retry(ctx, func(current *attempt) error {
+	err = c.retry(ctx, func(current *attempt) error {
 		// The attempt fails after a few slots, so that the next node is tried.
 		for deadline := time.Now().Add(maxBlockWaitSlots * genesis.SlotDuration()); ; {
 			status, err := fetchJSON[Status](ctx, c, current, request{path: statusPath})
@@ -42,7 +48,10 @@ func (c *Client) waitForBlockTime(ctx context.Context, minTime time.Time) error 
 			latest := status.Finalized
 			if !latest.BlockTime.Before(minTime) {
 				header, err := c.fetchFinalHeader(ctx, current, latest.Height)
-				if err == nil && genesis.SlotEnd(header.Slot).Before(minTime) {
+				if err != nil {
+					return err
+				}
+				if blockTime = genesis.SlotEnd(header.Slot); blockTime.Before(minTime) {
 					err = fmt.Errorf("%w: block %d is older than the status reports", ErrInvalidResponse, latest.Height)
 				}
 				return err
@@ -54,6 +63,7 @@ func (c *Client) waitForBlockTime(ctx context.Context, minTime time.Time) error 
 			waitBackoff(ctx, genesis.SlotDuration()/blockPollsPerSlot)
 		}
 	})
+	return blockTime, err
 }
 
 // ListEntriesBackward is ListEntries with the newest entry first. query.Cursor selects the entries before it.

@@ -6,11 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"marlowe.example/marrow/types"
 )
+
+// minLifetime is the shortest lifetime of a transaction that ExecuteUntil signs.
+const minLifetime = time.Minute
+
+// ErrMaxExpiry reports that a transaction was not signed, because maxExpiry was too close.
+var ErrMaxExpiry = errors.New("a transaction would expire too soon")
 
 // Execute signs transaction, submits it and waits for its outcomes. A zero Expiry
 // becomes DefaultLifetime from now, or from the latest block time if that is ahead
@@ -34,6 +41,23 @@ func (c *Client) Execute(ctx context.Context, key crypto.Signer, transaction *ty
 	return c.ExecuteSigned(ctx, encoded)
 }
 
+// ExecuteUntil is Execute with the default expiry or maxExpiry, whichever is earlier. A zero maxExpiry has no effect.
+func (c *Client) ExecuteUntil(ctx context.Context, key crypto.Signer, transaction *types.Transaction, maxExpiry time.Time) ([]Outcome, error) {
+	limited := *transaction
+	if !maxExpiry.IsZero() {
+		expiry, err := c.selectExpiry(ctx)
+		if err != nil {
+			return nil, err
+		}
+		excess := max(expiry.Sub(maxExpiry), 0)
+		if excess > DefaultLifetime-minLifetime {
+			return nil, fmt.Errorf("%w: maxExpiry is %s", ErrMaxExpiry, maxExpiry.UTC().Format(time.RFC3339))
+		}
+		limited.Expiry = expiry.Add(-excess)
+	}
+	return c.Execute(ctx, key, &limited)
+}
+
 // ExecuteSigned is Execute for a transaction that is already signed.
 func (c *Client) ExecuteSigned(ctx context.Context, transaction []byte) ([]Outcome, error) {
 	switch results, err := c.SubmitAndWait(ctx, transaction); {
@@ -53,6 +77,13 @@ func (c *Client) ExecuteSigned(ctx context.Context, transaction []byte) ([]Outco
 // SubmitAndWait. onProgress, unless nil, gets the count of finished transfers,
 // one call at a time. key must be safe for concurrent use.
 func (c *Client) Pay(ctx context.Context, key crypto.Signer, transfers []types.Transfer, onProgress func(finishedCount int)) ([]Outcome, error) {
+	return c.PayUntil(ctx, key, transfers, time.Time{}, onProgress)
+}
+
+// PayUntil is Pay with transactions that expire no later than maxExpiry, unless that is zero.
+func (c *Client) PayUntil(
+	ctx context.Context, key crypto.Signer, transfers []types.Transfer, maxExpiry time.Time, onProgress func(finishedCount int),
+) ([]Outcome, error) {
 	outcomes := make([]Outcome, len(transfers))
 	for index := range transfers {
 		transfer := &transfers[index]
@@ -74,7 +105,7 @@ func (c *Client) Pay(ctx context.Context, key crypto.Signer, transfers []types.T
 	finishedCount := 0
 	for _, chunk := range chunks {
 		group.Go(func() error {
-			err := c.payChunk(ctx, key, transfers, outcomes, chunk)
+			err := c.payChunk(ctx, key, transfers, maxExpiry, outcomes, chunk)
 			if err == nil && onProgress != nil {
 				progressMutex.Lock()
 				defer progressMutex.Unlock()
@@ -89,13 +120,13 @@ func (c *Client) Pay(ctx context.Context, key crypto.Signer, transfers []types.T
 
 // payChunk sets the outcomes at indexes. When only some of the IDs have
 // outcomes, it signs the others again as a new transaction.
-func (c *Client) payChunk(ctx context.Context, key crypto.Signer, transfers []types.Transfer, outcomes []Outcome, indexes []int) error {
+func (c *Client) payChunk(ctx context.Context, key crypto.Signer, transfers []types.Transfer, maxExpiry time.Time, outcomes []Outcome, indexes []int) error {
 	for len(indexes) > 0 {
 		transaction := types.Transaction{Member: transfers[0].From.Member, Transfers: make([]types.Transfer, len(indexes))}
 		for position, index := range indexes {
 			transaction.Transfers[position] = transfers[index]
 		}
-		answers, err := c.Execute(ctx, key, &transaction)
+		answers, err := c.ExecuteUntil(ctx, key, &transaction, maxExpiry)
 		var remaining []int
 		for position, answer := range answers {
 			if answer.NeedsNewTransaction() {

@@ -18,7 +18,7 @@ func (c *Client) ReadRegistry(ctx context.Context, verify func(root types.Hash, 
 	}
 	// A block is proposed when its slot ends. The parent of a later one thus includes all that are final now.
 	minTime := time.Now()
-	if err := c.waitForBlockTime(ctx, minTime); err != nil {
+	if _, err := c.waitForBlockTime(ctx, minTime); err != nil {
 		return fmt.Errorf("the members' current keys need a block that is later than this machine's clock: %w", err)
 	}
 	var firstHeight uint64

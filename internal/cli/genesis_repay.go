@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -28,6 +29,9 @@ type repayment struct {
 	connection *connection
 	member     string
 	key        *types.PrivateKey
+	leases     *leaseClient
+	// checkTime is the time of a block that refuseRepeats has included.
+	checkTime time.Time
 	// remaining are the transfers without an outcome, in their original order. Each element is
 	// a single transfer or an all-or-nothing transaction.
 	remaining [][]types.Transfer
@@ -65,6 +69,7 @@ func (a *app) newRepayCommand() *cobra.Command {
 			r := &repayment{
 				app: a, connection: c, member: member.Name, key: key, failures: []itemResult{},
 				ownerKeys: successor.OwnerKeys{}, memosByID: map[string]string{}, refusals: map[string]string{},
+				leases: &leaseClient{app: a, connection: c, member: member.Name, key: key},
 			}
 			if err := r.readTransfers(filepath.Join(arguments[0], successor.RepaymentsFile)); err != nil {
 				return err
@@ -115,7 +120,8 @@ func (r *repayment) settleTransfers(ctx context.Context) error {
 	if err := r.refuseRepeats(ctx); err != nil {
 		return err
 	}
-	for previousCount := -1; ; previousCount = len(r.remaining) {
+	defer func() { r.leases.releaseLease(ctx, len(r.remaining)+len(r.failures) == 0) }()
+	for previousCount, leaseCount := -1, 0; ; {
 		members, err := r.connection.ListMembers(ctx)
 		if err != nil {
 			return err
@@ -131,7 +137,15 @@ func (r *repayment) settleTransfers(ctx context.Context) error {
 		if err != nil || len(funded) == 0 {
 			return err
 		}
-		if err := r.sendTransactions(ctx, funded); err != nil {
+		if previousCount = -1; r.leases.held == nil {
+			leaseCount++
+			err = r.excludeOtherRuns(ctx)
+		} else if err = r.sendTransactions(ctx, funded); err == nil {
+			previousCount = len(r.remaining)
+		} else {
+			r.leases.held = nil // A lease with a transfer in flight must expire.
+		}
+		if err != nil && (!errors.Is(err, client.ErrMaxExpiry) || leaseCount == maxCheckAttempts) {
 			return err
 		}
 	}
@@ -148,7 +162,8 @@ func (r *repayment) sendTransactions(ctx context.Context, funded [][]types.Trans
 			continue
 		}
 		group.Go(func() error {
-			_, err := r.connection.Execute(groupContext, r.key, &types.Transaction{Member: r.member, IsAtomic: true, Transfers: transfers})
+			transaction := &types.Transaction{Member: r.member, IsAtomic: true, Transfers: transfers}
+			_, err := r.connection.ExecuteUntil(groupContext, r.key, transaction, r.leases.getMaxExpiry())
 			r.connection.resetTimeout()
 			return err
 		})
@@ -156,7 +171,7 @@ func (r *repayment) sendTransactions(ctx context.Context, funded [][]types.Trans
 	if err := group.Wait(); err != nil || len(singleTransfers) == 0 {
 		return err
 	}
-	_, err := r.connection.Pay(ctx, r.key, singleTransfers, func(int) { r.connection.resetTimeout() })
+	_, err := r.connection.PayUntil(ctx, r.key, singleTransfers, r.leases.getMaxExpiry(), func(int) { r.connection.resetTimeout() })
 	return err
 }
 

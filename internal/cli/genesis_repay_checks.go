@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -51,7 +52,7 @@ func listRepeatKeys(transfer *types.Transfer, ownIdentity, otherIdentity string)
 
 // refuseRepeats adds to refusals the remaining transfers that one of the member's entries, which is no repayment, may have paid.
 // A line of the export does not name the other IDs of its payment, so no lookup finds them.
-func (r *repayment) refuseRepeats(ctx context.Context) error {
+func (r *repayment) refuseRepeats(ctx context.Context) (err error) {
 	idsByKey := map[repeatKey][]string{}
 	for _, transfer := range slices.Concat(r.remaining...) {
 		for _, key := range listRepeatKeys(&transfer, identityRepaymentUntagged, identityEntryUntagged) {
@@ -61,10 +62,11 @@ func (r *repayment) refuseRepeats(ctx context.Context) error {
 	if len(idsByKey) == 0 {
 		return nil
 	}
-	if err := r.connection.WaitForCurrentBlock(ctx); err != nil {
+	query := client.EntryQuery{Member: r.member, From: r.checkTime, Limit: entriesPerPage}
+	if r.checkTime, err = r.connection.WaitForCurrentBlockTime(ctx); err != nil {
 		return fmt.Errorf("the check for earlier payments needs a current block: %w", err)
 	}
-	for query := (client.EntryQuery{Member: r.member, Limit: entriesPerPage}); ; {
+	for {
 		page, err := r.connection.ListEntriesBackward(ctx, query)
 		if err != nil {
 			return fmt.Errorf("the check for earlier payments needs a --node with all entries of %s: %w", r.member, err)
@@ -79,6 +81,19 @@ func (r *repayment) refuseRepeats(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// excludeOtherRuns acquires a lease that conflicts with that of every payment file, and checks the entries since the last check.
+func (r *repayment) excludeOtherRuns(ctx context.Context) error {
+	file := new(payfile.File)
+	for _, id := range slices.Sorted(maps.Keys(r.memosByID)) {
+		file.Transfers = append(file.Transfers, types.Transfer{ID: id, Memo: r.memosByID[id]})
+	}
+	scope := leaseScope{file.ComputeDigest(), payfile.NewFullKeyFilter()}
+	if err := r.leases.acquireLease(ctx, scope, func(*payfile.KeyFilter) bool { return true }); err != nil {
+		return err
+	}
+	return r.refuseRepeats(ctx)
 }
 
 func (r *repayment) matchEntry(entry *client.Entry, idsByKey map[repeatKey][]string) error {

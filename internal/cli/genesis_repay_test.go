@@ -9,12 +9,12 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/node/home"
-	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -198,18 +198,18 @@ func TestRepaySkipsATransferThatWasRepeatedUnderANewID(t *testing.T) {
 
 // The genesis has no markers, like one that commit 3c61a0d has exported, so 'marrow pay' sends the EndToEndId.
 func TestRepayConcurrentWithPayPaysNothingAgain(t *testing.T) {
-	const title = "`genesis repay` can repeat a payment that `pay` has in flight."
-	knownissue.ExpectFailure(t, title, "the paid amount is 10 minor units, expected 5", func(t *testing.T) {
-		discarded, paid := apitest.NewTransfer("fallback", 5), apitest.NewTransfer("RENT", 5)
-		discarded.Memo, paid.Memo = "#11111111#22222222", "#11111111#22222222"
-		f, runRepay := prepareRepayments(t, discarded)
-		f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
-			if r.URL.Path == "/v1/transactions" {
-				testnet.Must(f.node.Client.Pay(t.Context(), f.network.MemberKeys[0], []types.Transfer{paid}, nil))
-			}
-			node.ServeHTTP(w, r)
+	for name, matches := range map[string]func(*http.Request) bool{
+		"first submission": func(r *http.Request) bool { return readSubmittedID(r) != "" }, "repayment": isPaymentSubmission,
+	} {
+		t.Run("pay runs before the "+name, func(t *testing.T) {
+			payment, discarded := releasedPayments["structured with UETR"], apitest.NewTransfer(releasedUETR, 900_00)
+			discarded.Memo = payment.memo3c61a0d
+			f, runRepay := prepareRepayments(t, discarded)
+			f.network.FinalizeBlockAfter(max(time.Since(f.network.Now()), 0)+time.Hour, nil)
+			arguments := f.writeFile([]byte(formatReleasedMessage(payment.testPayment))) + f.formatOwnerFlags() + " --currency EUR --timeout 2s"
+			f.runBeforeRequest(matches, func(other *reportingFixture) { t.Log(other.runPay(arguments)) })
+			t.Log(runRepay())
+			f.requirePaidAmount(900_00)
 		})
-		t.Log(runRepay())
-		f.requirePaidAmount(5)
-	})
+	}
 }

@@ -60,16 +60,15 @@ func (a *app) payFile(ctx context.Context, flags *payFlags) error {
 			err = run.encryptRemaining(ctx)
 		}
 		if err != nil {
-			a.inFlight.removeLists()
+			if run != nil {
+				run.unblockOtherRuns(ctx)
+			}
 			return fmt.Errorf("this run sent nothing: %w", err)
 		}
 		if flags.isDryRun {
 			return run.reportPlan(ctx)
 		}
-		if err = run.sendRemaining(ctx); areAllFinal(run.outcomes) {
-			a.inFlight.removeLists()
-		}
-		return run.reportResults(err)
+		return run.reportResults(run.sendRemaining(ctx))
 	})
 }
 
@@ -85,8 +84,8 @@ func (a *app) preparePayments(ctx context.Context, c *connection, flags *payFlag
 		return nil, refusal
 	}
 	c.resetTimeout()
-	r := &paymentRun{File: file, app: a, connection: c, member: member.Name, key: key, isDryRun: flags.isDryRun}
-	if r.paidDetails = newPaidDetails(c, member.Name); key.PublicKey() == member.OwnerKey {
+	r := a.newPaymentRun(c, file, member.Name, key)
+	if r.isDryRun = flags.isDryRun; key.PublicKey() == member.OwnerKey {
 		r.paidDetails.key = key
 	}
 	if !flags.isDryRun {
@@ -97,9 +96,7 @@ func (a *app) preparePayments(ctx context.Context, c *connection, flags *payFlag
 		members.Members, err = a.confirmAccounts(ctx, c, members, file.Transfers)
 	}
 	if err == nil && refusal == nil {
-		if err = r.selectRemaining(ctx); err == nil {
-			refusal = r.checkRows(members.Members)
-		}
+		refusal, err = r.selectUnderLease(ctx, func() error { return r.checkRows(members.Members) })
 	}
 	if err == nil && refusal != nil && file.Message != nil && !flags.isDryRun {
 		err = r.answerRefusal(ctx, refusal)

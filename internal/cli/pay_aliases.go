@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/cli/payfile"
@@ -18,13 +19,13 @@ const aliasBatchRows = 4096
 // If the row provably was, it records that outcome. It defers a row whose prerequisite ID has no receipt.
 func (r *paymentRun) checkAliases(ctx context.Context) error {
 	indexes := r.listUnpaidIndexes()
-	if !slices.ContainsFunc(indexes, r.MayHaveOtherID) {
+	if r.checkTime = (time.Time{}); !slices.ContainsFunc(indexes, r.NeedsLease) {
 		return r.reportCauses(indexes, nil)
 	}
 	// The ledger refuses only an equal ID, so nothing corrects an outdated answer about another one.
 	if !r.isDryRun {
-		if err := r.connection.WaitForCurrentBlock(ctx); err != nil {
-			return WithExitCode(ExitUnknownOutcome, fmt.Errorf("the check for earlier payments needs a current block: %w", err))
+		if err := r.waitForCurrentState(ctx, indexes); err != nil {
+			return err
 		}
 	}
 	causes, err := r.lookUpAliases(ctx, indexes)
@@ -100,13 +101,7 @@ func (a *app) checkSignedAliases(ctx context.Context, c *connection, document *t
 		return err
 	}
 	file := payfile.NewSignedFile(transaction.Transfers, document.Aliases, c.config.Genesis.Decimals)
-	for index := range file.Transfers {
-		if file.MayHaveOtherID(index) || file.Transfers[index].Details != "" {
-			run := &paymentRun{File: file, app: a, connection: c, member: transaction.Member, paidDetails: newPaidDetails(c, transaction.Member)}
-			return run.selectRemaining(ctx)
-		}
-	}
-	return nil
+	return a.newPaymentRun(c, file, transaction.Member, nil).selectRemaining(ctx)
 }
 
 func isIDUsed(lookup *client.Lookup) bool {

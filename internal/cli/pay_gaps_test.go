@@ -23,6 +23,7 @@ func TestRewrittenIDOfAPrunedEntryPaysNothingAgain(t *testing.T) {
 		"27E0001": "270", "1,001": "1001", "01.2027": "1.2027", "12,50": "12,5", "(123)": "-123", "true": "TRUE",
 		"2027-01-31T10:30:15": "1/31/2027 10:30", "Müller": "MÃ¼ller", "Łukasz": "?ukasz", "?ucja": "Łucja",
 		"Müller-Jo\u0308rg": "Müller-Jörg", "Счет-17": "Ñ÷åò-17",
+		"12345678901234567": "12345678901234500", "12345678901234567890": "12345678901234500000",
 	} {
 		t.Run(rewrittenID, func(t *testing.T) {
 			f, flags := newPayingFixture(t, apitest.NewTransfer(paidID, 900_00))
@@ -38,7 +39,7 @@ func TestRewrittenIDOfAPrunedEntryPaysNothingAgain(t *testing.T) {
 func TestPrunedNodePaysOrdinaryFiles(t *testing.T) {
 	f, flags := newPayingFixture(t)
 	f.pruneEntries(testDate.AddDate(0, 0, -2))
-	ids := []string{"1001", "1002", "001003", "2027-01", "2027-02", "7/2027", "2027-03-31T10:30:15", "Miete-März", "Аренда-январь", "Аренда-февраль"}
+	ids := []string{"1001", "1002", "001003", "1234567890123450", "2027-01", "2027-02", "7/2027", "2027-03-31T10:30:15", "Miete-März", "Аренда-январь", "Аренда-февраль"}
 	for index, id := range ids {
 		f.runCommand(ExitSuccess, "pay --text-ids "+f.writeFile(formatRow(id, "Rent"))+flags)
 		f.runCommand(ExitSuccess, "pay "+f.writeFile(testPayment{transactionID: fmt.Sprint("tx-", index), uetrNumber: index + 1}.formatPacs008())+flags)

@@ -21,7 +21,7 @@ import (
 
 // The ledger excludes only equal IDs, and shows a transfer only once it is final. So a run lists its transfers
 // in the user's state directory before it reads the lists of other runs, and of two runs at least one sees the other.
-// A list only makes a run wait. The ledger alone decides whether a row is paid.
+// Unlike a lease, a list needs neither a key nor a block. It only makes a run wait. The ledger alone decides whether a row is paid.
 
 const (
 	// inFlightLifetime is the age of a list's modification time at which its signatures have expired.
@@ -80,7 +80,8 @@ func (l *inFlightLists) removeLists() {
 // areAllFinal reports whether none of outcomes can still become settled.
 func areAllFinal(outcomes []client.Outcome) bool {
 	return !slices.ContainsFunc(outcomes, func(outcome client.Outcome) bool {
-		return !outcome.HasReceipt() && outcome.Status != types.StatusExpired
+		isConflict := outcome.Error != nil && outcome.Error.Code == client.CodeIDConflict
+		return !outcome.HasReceipt() && outcome.Status != types.StatusExpired && !isConflict
 	})
 }
 
@@ -113,6 +114,13 @@ func readInFlightList(path string) (transfers []payfile.InFlightTransfer, err er
 	return transfers, err
 }
 
+// runUntimed suspends the timeout during compute, which needs no node.
+func (c *connection) runUntimed(compute func()) {
+	c.timer.Stop()
+	defer c.resetTimeout()
+	compute()
+}
+
 // waitForDelay returns false if ctx ends first.
 func waitForDelay(ctx context.Context, delay time.Duration) bool {
 	select {
@@ -126,33 +134,39 @@ func waitForDelay(ctx context.Context, delay time.Duration) bool {
 // waitForOtherRuns lists the unpaid rows, and returns once each transfer of another run that a row may repeat is final or has expired.
 func (r *paymentRun) waitForOtherRuns(ctx context.Context) error {
 	indexes := r.listUnpaidIndexes()
-	if r.isDryRun {
+	if r.isDryRun || len(indexes) == 0 {
 		return nil
 	}
-	transfers := r.ListInFlightTransfers(indexes)
-	if r.connection.resetTimeout(); len(transfers) == 0 && r.NewRepeatSearch(indexes) == nil {
-		return nil
-	}
-	path, err := r.app.inFlight.addList(ctx, r, transfers)
-	if r.connection.resetTimeout(); err != nil {
+	var path string
+	var err error
+	r.connection.runUntimed(func() { path, err = r.app.inFlight.addList(ctx, r, r.ListInFlightTransfers(indexes)) })
+	if err != nil {
 		r.app.printNote("Cannot check for concurrent runs; set XDG_STATE_HOME to a writable directory: %v", err)
 		return nil
 	}
 	var finalIDs sync.Map
+	var ids []string
+	var hasEarlierRun bool
+	findIDs := func() { ids, hasEarlierRun, err = r.findInFlightIDs(indexes, &finalIDs) }
 	for isPublished, progress := false, newThrottle(payProgressInterval); err == nil; {
-		if !isPublished {
-			if err = os.Rename(path, path+inFlightExtension); err != nil {
+		if !isPublished && !hasEarlierRun {
+			if isPublished, err = true, os.Rename(path, path+inFlightExtension); err != nil {
 				break
 			}
 		}
-		var ids []string
-		var hasEarlierRun bool
-		if ids, hasEarlierRun, err = r.findInFlightIDs(indexes, &finalIDs); err != nil || len(ids) == 0 {
-			break
+		if len(ids) == 0 {
+			r.connection.runUntimed(findIDs)
+		} else { // The timeout bounds the wait.
+			findIDs()
 		}
-		// Of two runs that see each other, the later one withdraws its list.
-		if isPublished = !hasEarlierRun; hasEarlierRun {
-			err = os.Rename(path+inFlightExtension, path)
+		if err != nil || (len(ids) == 0 && isPublished) {
+			break
+		} else if len(ids) == 0 {
+			continue
+		}
+		// Of two runs that see each other, the later one withdraws its list until it sees no earlier run.
+		if isPublished && hasEarlierRun {
+			isPublished, err = false, os.Rename(path+inFlightExtension, path)
 		}
 		progress.Do(func() { r.app.printNote("Waiting for the outcome of ID %q, which another run has in flight", ids[0]) })
 		waitForDelay(ctx, inFlightPollInterval)
@@ -166,9 +180,9 @@ func (r *paymentRun) waitForOtherRuns(ctx context.Context) error {
 
 // findInFlightIDs returns the IDs in other runs' lists, except finalIDs, that a row at indexes may repeat.
 func (r *paymentRun) findInFlightIDs(indexes []int, finalIDs *sync.Map) (ids []string, hasEarlierRun bool, err error) {
-	getSearch := sync.OnceValue(func() *payfile.InFlightSearch { return r.NewInFlightSearch(indexes) })
+	mayRepeat := r.newRepeatTest(indexes)
 	err = r.app.inFlight.visitOtherLists(func(transfer *payfile.InFlightTransfer, isOfEarlierRun bool) {
-		if _, isFinal := finalIDs.Load(transfer.ID); !isFinal && getSearch().MatchesInFlight(transfer) {
+		if _, isFinal := finalIDs.Load(transfer.ID); !isFinal && mayRepeat(transfer) {
 			ids, hasEarlierRun = append(ids, transfer.ID), hasEarlierRun || isOfEarlierRun
 		}
 	})

@@ -31,7 +31,7 @@ func TestChangedFileWaitsForTheRunThatIsInFlight(t *testing.T) {
 				var submissionCount atomic.Int32
 				submitted, released, firstResult := make(chan struct{}), make(chan struct{}), make(chan error, 1)
 				f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
-					if r.URL.Path == "/v1/transactions" && submissionCount.Add(1) == 1 {
+					if isPaymentSubmission(r) && submissionCount.Add(1) == 1 {
 						close(submitted)
 						<-released
 					}
@@ -78,11 +78,11 @@ func TestConcurrentRunsOfChangedFilesPayOnce(t *testing.T) {
 	}
 }
 
-// abandonRun runs command while the node refuses transactions, so that its in-flight list remains.
+// abandonRun runs command while the node refuses payments, so that its in-flight list and its lease remain.
 func (f *reportingFixture) abandonRun(command string) {
 	var isAccepting atomic.Bool
-	f.failRequests("/v1/transactions", func(*http.Request) *client.Problem {
-		if isAccepting.Load() {
+	f.failRequests("/v1/transactions", func(r *http.Request) *client.Problem {
+		if isAccepting.Load() || isLeaseSubmission(r) {
 			return nil
 		}
 		return client.NewProblem(client.CodeUnauthorized, "the token has changed")
@@ -96,6 +96,7 @@ func TestRunWithAnUnknownOutcomeBlocksAChangedFileUntilItsSignaturesExpire(t *te
 	files, command := changedFiles["date"], "pay --text-ids"+flags+" "
 	f.abandonRun(command + f.writeFile(files[0]))
 	f.runCommand(ExitUnknownOutcome, command+f.writeFile(files[1])+" --timeout 2s")
+	f.network.FinalizeBlockAfter(leaseDuration, nil)
 	expiredTime := time.Now().Add(-inFlightLifetime)
 	for _, path := range testnet.Must(filepath.Glob(testnet.Must(locateInFlightPrefix(f.network.Genesis, "member-0")) + "*")) {
 		testnet.Must(0, os.Chtimes(path, expiredTime, expiredTime))
@@ -125,7 +126,8 @@ func TestMessageIsPaidIfItsSharedEndToEndIDSettlesDuringTheChecks(t *testing.T) 
 
 func TestNewExportWaitsForARunWithAnUnknownOutcome(t *testing.T) {
 	for name, exports := range map[string][2]string{
-		"added UETR": {formatNamedExport(testPayment{}), formatNamedExport(testPayment{uetrNumber: 1})},
+		"added UETR":         {formatNamedExport(testPayment{}), formatNamedExport(testPayment{uetrNumber: 1})},
+		"row under its UETR": {string(formatRow(releasedUETR, "Text")), formatNamedExport(testPayment{endToEndID: "INV-1", uetrNumber: 1})},
 		"change that only the details show": {
 			formatNumberedExport(testPayment{uetrNumber: 1, ageDays: 1}),
 			strings.ReplaceAll(formatNumberedExport(testPayment{transactionID: "tx-1"}), "AAAADEFF", "AAAADEFFXXX"),
@@ -153,4 +155,21 @@ func TestSecondPassReplacesTheListOfTheFirst(t *testing.T) {
 		return nil
 	})
 	f.runCommand(ExitSuccess, "pay "+f.writeFile(formatRefunds("REFUND", 0))+flags)
+}
+
+// A list that is published during each poll can keep the earliest of several waiting runs from continuing.
+func TestWaitingRunKeepsItsListWithdrawn(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	files, command := changedFiles["date"], "pay --text-ids"+flags+" "
+	f.abandonRun(command + f.writeFile(files[0]))
+	var isBlocked atomic.Bool
+	f.failRequests("/v1/outcomes", func(*http.Request) *client.Problem {
+		// The run cannot publish a list that is deleted.
+		for _, path := range testnet.Must(filepath.Glob(testnet.Must(locateInFlightPrefix(f.network.Genesis, "member-0")) + "*-0")) {
+			isBlocked.Store(os.Remove(path) == nil)
+		}
+		return nil
+	})
+	f.requireOutput(ExitUnknownOutcome, command+f.writeFile(files[1])+" --timeout 2s", "another run has in flight")
+	apitest.AssertEqual(t, "the deletion of the withdrawn list", isBlocked.Load(), true)
 }

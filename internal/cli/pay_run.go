@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,8 +32,10 @@ type paymentRun struct {
 	// inputComment ends a status report, and identifies the answered file.
 	inputComment string
 	isDryRun     bool
-	// paidDetails is nil unless key is the member's owner key.
-	paidDetails *paidDetails
+	paidDetails  *paidDetails
+	leases       *leaseClient
+	// checkTime is the time of a block that the latest check for payments under other IDs has included. It is zero if no row needed one.
+	checkTime time.Time
 	// outcomes has one element per transfer.
 	outcomes []client.Outcome
 	// remaining are the transfers that had no outcome at the start, and remainingIndexes their indexes.
@@ -42,6 +43,14 @@ type paymentRun struct {
 	remainingIndexes []int
 	// isDeferred has the indexes of the remaining rows whose prerequisite ID has no receipt yet.
 	isDeferred map[int]bool
+}
+
+// newPaymentRun returns a run of file for member. key is nil if the transfers are already signed.
+func (a *app) newPaymentRun(c *connection, file *payfile.File, member string, key *types.PrivateKey) *paymentRun {
+	return &paymentRun{
+		File: file, app: a, connection: c, member: member, key: key,
+		paidDetails: newPaidDetails(c, member), leases: &leaseClient{app: a, connection: c, member: member, key: key},
+	}
 }
 
 // selectRemaining finds the rows that no earlier run has paid.
@@ -178,34 +187,50 @@ func (r *paymentRun) checkRows(members []client.Member) error {
 	return problems.Err()
 }
 
-// sendRemaining sends the remaining rows. Those that need their fallback ID follow in a second pass.
+// sendRemaining sends the remaining rows. Those that need their fallback ID follow in a second pass,
+// and those that the lease leaves no time for in further ones.
 func (r *paymentRun) sendRemaining(ctx context.Context) error {
 	r.app.printNote("%d rows are valid, and %d of them were final before. Sending %d, in total %s.", len(r.Transfers),
 		len(r.Transfers)-len(r.remaining), len(r.remaining), r.formatSum(payfile.SumAmounts(r.remaining)))
-	if err := r.sendUndeferred(ctx); err != nil || len(r.isDeferred)+len(r.listDisplacedIndexes()) == 0 {
-		return err
+	pass, hasSecondPass, stalledPassCount := r, false, 0
+	for err := r.sendUndeferred(ctx); ; {
+		switch {
+		case errors.Is(err, client.ErrMaxExpiry):
+			if len(pass.listUnpaidIndexes()) == len(pass.remaining) {
+				stalledPassCount++
+			}
+			if stalledPassCount == maxCheckAttempts {
+				return fmt.Errorf("%d leases have expired unused: check this machine's clock: %w", maxCheckAttempts, err)
+			}
+		case err == nil && !hasSecondPass && len(pass.isDeferred)+len(pass.listDisplacedIndexes()) > 0:
+			hasSecondPass = true
+		case err == nil && len(pass.isDeferred) > 0:
+			return fmt.Errorf("%d payments wait for the outcome of another with the same EndToEndId", len(pass.isDeferred))
+		default:
+			return err
+		}
+		pass, err = r.sendNextPass(ctx)
 	}
-	if !slices.ContainsFunc(r.remainingIndexes, func(index int) bool { return !r.isDeferred[index] && !areAllFinal(r.outcomes[index:index+1]) }) {
-		// Another run may wait for the listed deferred rows, while the second pass waits for that run.
-		r.app.inFlight.removeLists()
+}
+
+// sendNextPass selects and sends the remaining rows again, and adds their outcomes to those of r.
+func (r *paymentRun) sendNextPass(ctx context.Context) (*paymentRun, error) {
+	next := *r
+	_, err := next.selectUnderLease(ctx, func() error { return nil })
+	if err == nil {
+		err = next.encryptRemaining(ctx)
 	}
-	second := *r
-	if err := second.selectRemaining(ctx); err != nil {
-		return err
+	if err != nil {
+		r.leases.releaseLease(ctx, false)
+		return &next, err
 	}
-	if err := second.encryptRemaining(ctx); err != nil {
-		return err
-	}
-	err := second.sendUndeferred(ctx)
+	err = next.sendUndeferred(ctx)
 	for index := range r.outcomes {
 		if first := &r.outcomes[index]; first.Error != nil || !first.HasReceipt() {
-			*first = second.outcomes[index]
+			*first = next.outcomes[index]
 		}
 	}
-	if err == nil && len(second.isDeferred) > 0 {
-		return fmt.Errorf("%d payments wait for the outcome of another with the same EndToEndId", len(second.isDeferred))
-	}
-	return err
+	return &next, err
 }
 
 func (r *paymentRun) sendUndeferred(ctx context.Context) error {
@@ -220,7 +245,7 @@ func (r *paymentRun) sendUndeferred(ctx context.Context) error {
 	}
 	rowCount, repeatedCount := len(r.Transfers), len(r.Transfers)-len(r.remaining)
 	progress := rate.Sometimes{Interval: payProgressInterval}
-	outcomes, err := r.connection.Pay(ctx, r.key, transfers, func(finishedCount int) {
+	outcomes, err := r.connection.PayUntil(ctx, r.key, transfers, r.leases.getMaxExpiry(), func(finishedCount int) {
 		r.connection.resetTimeout()
 		printProgress := func() { r.app.printNote("%d of %d rows are final", repeatedCount+finishedCount, rowCount) }
 		if finishedCount == len(transfers) {
@@ -232,5 +257,9 @@ func (r *paymentRun) sendUndeferred(ctx context.Context) error {
 	for position, outcome := range outcomes {
 		r.outcomes[indexes[position]] = outcome
 	}
+	if areAllFinal(outcomes) {
+		r.unblockOtherRuns(ctx)
+	}
+	r.leases.held = nil // A lease with a transfer in flight must expire.
 	return err
 }

@@ -93,16 +93,22 @@ func (f *File) ListAliases(index int) []Alias {
 			}
 		}
 	}
-	if f.Message != nil {
-		i := &f.identities[index]
-		addAliases(aliasReference, slices.DeleteFunc(append(slices.Clone(i.references[:]), i.formatLocalID(), i.fallbackID), func(id string) bool {
-			return i.isEndToEndIDSkipped && id == i.references[indexEndToEndID]
-		})...)
-	}
+	addAliases(aliasReference, f.listReferenceIDs(index)...)
 	addAliases(aliasDecoding, f.listOtherDecodings(index)...)
 	addAliases(aliasSpelling, listOtherSpellings(ownID)...)
 	addAliases(aliasNormalization, norm.NFC.String(ownID), norm.NFD.String(ownID))
 	return aliases
+}
+
+// listReferenceIDs returns the IDs that a release or a format can give the payment at index of a message.
+func (f *File) listReferenceIDs(index int) []string {
+	if f.Message == nil {
+		return nil
+	}
+	i := &f.identities[index]
+	return slices.DeleteFunc(append(slices.Clone(i.references[:]), i.formatLocalID(), i.fallbackID), func(id string) bool {
+		return id == "" || (i.isEndToEndIDSkipped && id == i.references[indexEndToEndID])
+	})
 }
 
 // MatchAlias compares the row at index with the receipt of its alias, or with nil if the alias is pending.

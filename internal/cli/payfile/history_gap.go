@@ -25,7 +25,7 @@ func (f *File) ListGapAliases(index int) (aliases []Alias) {
 // CheckIDWithinGap fails if ListGapAliases cannot list the IDs that a program may have rewritten to that of the transfer at index.
 func (f *File) CheckIDWithinGap(index int) error {
 	if id := f.Transfers[index].ID; mayHaveLostData(id) {
-		return fmt.Errorf("id %q may be a paid id that has lost characters or seconds, and the earlier entries are pruned or on a "+
+		return fmt.Errorf("id %q may be a paid id that has lost characters, digits or seconds, and the earlier entries are pruned or on a "+
 			"predecessor network: restore the id, or give a new payment an id that starts with a letter and has no question mark", id)
 	}
 	return nil

@@ -2,6 +2,7 @@ package payfile
 
 import (
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -12,10 +13,14 @@ import (
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/unicode/norm"
 
+	"marlowe.example/marrow/internal/cli/xlsx"
 	"marlowe.example/marrow/types"
 )
 
 // The ledger keeps every used ID, but not every entry. Without the entries, only a lookup of each form of an ID finds it.
+
+// maxListedDigits bounds the rounded digits for which listUnroundedForms returns every value.
+const maxListedDigits = 3
 
 var (
 	// decimalIDPattern captures the sign, the integer part without leading zeros, and the fraction without trailing zeros.
@@ -55,7 +60,7 @@ func listCommonForms(id string) []string {
 			return slices.ContainsFunc(keys, func(own idKey) bool { return own.text == paid.text && paid.acceptsLayout(own.layout) })
 		})
 	})
-	forms = slices.Concat(forms, listNumberForms(id), listTextForms(id))
+	forms = slices.Concat(forms, listNumberForms(id), listUnroundedForms(id), listTextForms(id))
 	if lower := strings.ToLower(id); lower == "true" || lower == "false" {
 		forms = append(forms, lower, strings.ToUpper(id), strings.ToUpper(lower[:1])+lower[1:])
 	}
@@ -97,6 +102,22 @@ func listNumberForms(id string) (forms []string) {
 			form := fmt.Sprintf("%s%sE%0*d", sign, whole[:len(whole)-exponent], width, exponent)
 			forms = append(forms, form, strings.ToLower(form))
 		}
+	}
+	return forms
+}
+
+// countRoundedDigits returns the number of id's last digits that a spreadsheet may have replaced by zeros.
+func countRoundedDigits(id string) int {
+	if !isDigits(id) || len(id) <= xlsx.Precision || id[0] == '0' || strings.Trim(id[xlsx.Precision:], "0") != "" {
+		return 0
+	}
+	return len(id) - xlsx.Precision
+}
+
+func listUnroundedForms(id string) (forms []string) {
+	digitCount := countRoundedDigits(id)
+	for suffix := 1; digitCount <= maxListedDigits && suffix < int(math.Pow10(digitCount)); suffix++ {
+		forms = append(forms, fmt.Sprintf("%s%0*d", id[:xlsx.Precision], digitCount, suffix))
 	}
 	return forms
 }
@@ -161,8 +182,8 @@ func listTextForms(id string) (forms []string) {
 }
 
 // mayHaveLostData reports whether id may be the result of a conversion that has too many inputs to look up:
-// one that replaces characters, or that rounds a time.
+// one that replaces characters, or that rounds a time or a long number.
 func mayHaveLostData(id string) bool {
 	isTime := strings.Contains(id, ":") && slices.ContainsFunc(listIDKeys(id, false), func(key idKey) bool { return key.kind == aliasSpelling })
-	return strings.ContainsAny(id, "?\ufffd") || (isTime && !timestampPattern.MatchString(id))
+	return strings.ContainsAny(id, "?\ufffd") || (isTime && !timestampPattern.MatchString(id)) || countRoundedDigits(id) > maxListedDigits
 }

@@ -14,19 +14,34 @@ type InFlightTransfer struct {
 	ID, Memo string
 	To       types.Account
 	Amount   uint64
-	// Label is zero if the transfer has no fingerprint.
-	Label details.Label
+	// Label is nil if the details have none.
+	Label *details.Label
 }
 
-// ListInFlightTransfers returns those of the transfers at indexes that the InFlightSearch of another file can match.
+// NewInFlightTransfer returns the public fields of transfer.
+func NewInFlightTransfer(transfer *types.Transfer) InFlightTransfer {
+	listed := InFlightTransfer{ID: transfer.ID, Memo: transfer.Memo, To: transfer.To, Amount: transfer.Amount}
+	if label, isPresent := details.ReadLabel(transfer.Details); isPresent {
+		listed.Label = new(label)
+	}
+	return listed
+}
+
+// ListInFlightTransfers returns the transfers at indexes. The ID of any can be a reference of a payment in another file.
 func (f *File) ListInFlightTransfers(indexes []int) (transfers []InFlightTransfer) {
 	for _, index := range indexes {
-		transfer := &f.Transfers[index]
-		if tagPattern.MatchString(transfer.Memo) || isDigits(transfer.ID) || len(listIDKeys(transfer.ID, true)) > 0 {
-			transfers = append(transfers, InFlightTransfer{transfer.ID, transfer.Memo, transfer.To, transfer.Amount, f.computeLabel(index)})
+		listed := NewInFlightTransfer(&f.Transfers[index])
+		if f.Message != nil {
+			listed.Label = new(f.computeLabel(index))
 		}
+		transfers = append(transfers, listed)
 	}
 	return transfers
+}
+
+// HasInFlightTransfer reports whether transfer is that of a payment in the file, under an ID that the payment can have.
+func (f *File) HasInFlightTransfer(transfer *InFlightTransfer) bool {
+	return f.isOwnTransfer(transfer.ID, transfer.Memo)
 }
 
 // InFlightSearch finds the transfers of other runs that a row may repeat.
@@ -55,20 +70,26 @@ func (f *File) NewInFlightSearch(indexes []int) *InFlightSearch {
 	return s
 }
 
-// MatchesInFlight reports whether a row may repeat transfer if that settles. It may omit the rows that an earlier call has matched.
+// MatchesInFlight reports whether a row may repeat transfer, for which HasInFlightTransfer is false, if that settles.
+// It may omit the rows that an earlier call has matched.
 func (s *InFlightSearch) MatchesInFlight(transfer *InFlightTransfer) bool {
 	entry := &apitypes.Entry{ID: transfer.ID, Memo: transfer.Memo, To: transfer.To, Amount: types.FormatAmount(transfer.Amount, s.file.decimals)}
 	entry.BlockTime = time.Now()
 	causes := map[int]error{}
 	if s.repeats != nil {
-		s.repeats.matchTransfer(entry, func(*rowGroup) *export { return parseLabel(transfer.Label) }, causes)
+		s.repeats.matchTransfer(entry, func(*rowGroup) *export {
+			if transfer.Label == nil {
+				return nil
+			}
+			return parseLabel(*transfer.Label)
+		}, causes)
 	}
 	for _, cause := range causes {
 		if cause != nil {
 			return true
 		}
 	}
-	return !s.file.isOwnTransfer(entry.ID, entry.Memo) && s.matchesReference(entry)
+	return s.matchesReference(entry)
 }
 
 // matchesReference reports whether a row may be paid under the ID of entry, as one of its other references.

@@ -1,0 +1,187 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/payfile"
+	"marlowe.example/marrow/types"
+)
+
+// The ledger excludes only equal IDs, and no read excludes a transfer that is in flight. So a run writes a lease to the ledger,
+// waits until the member's earlier leases that it may conflict with are released or have expired, and only then makes its last
+// check for earlier payments. Its signatures expire with its lease.
+
+const (
+	// maxLeaseAttempts bounds the IDs that a run can lose to other runs.
+	maxLeaseAttempts = 32
+	// releaseTimeout bounds the submission of a release. Without one, the lease expires.
+	releaseTimeout = 2 * time.Second
+	// releaseExpiryMargin keeps the expiry of a release within what a node accepts.
+	releaseExpiryMargin = time.Minute
+)
+
+// leaseClient has the lease of one run.
+type leaseClient struct {
+	app        *app
+	connection *connection
+	member     string
+	key        *types.PrivateKey
+	// held is nil unless the run has a lease that it may release.
+	held *lease
+	// sameFileIDs are the leases of other runs of the same file.
+	sameFileIDs []string
+	// latestHeight is that of the latest lookup of releases.
+	latestHeight uint64
+}
+
+// getMaxExpiry returns the latest expiry that the run may sign. It is zero without a lease.
+func (l *leaseClient) getMaxExpiry() time.Time {
+	if l.held == nil {
+		return time.Time{}
+	}
+	return l.held.getExpiry()
+}
+
+// readWindow returns the leases of window, and the unused IDs of its last page.
+func (l *leaseClient) readWindow(ctx context.Context, window int64) (leases []*lease, unusedIDs []string, _ error) {
+	for page := 0; len(unusedIDs) <= leasesPerPage/2; page++ {
+		ids := listLeaseIDs(l.connection.config.Genesis.Hash(), window, page)
+		lookups, err := l.connection.LookupOutcomes(ctx, client.LookupRequest{Member: l.member, IDs: ids})
+		if err != nil {
+			return nil, nil, err
+		}
+		unusedIDs = nil
+		for _, lookup := range lookups {
+			if lookup.Receipt == nil {
+				unusedIDs = append(unusedIDs, lookup.ID)
+			} else if parsed := parseLease(lookup.Receipt, window); parsed != nil {
+				leases = append(leases, parsed)
+			}
+		}
+	}
+	return leases, unusedIDs, nil
+}
+
+// acquireLease returns once no other run with a lease can settle a transfer of a filter for which mayConflict is true.
+func (l *leaseClient) acquireLease(ctx context.Context, scope leaseScope, mayConflict func(*payfile.KeyFilter) bool) (err error) {
+	l.connection.resetTimeout()
+	for attempt := 0; l.held == nil && err == nil; attempt++ {
+		if attempt == maxLeaseAttempts {
+			err = fmt.Errorf("other runs have used each of %d IDs", maxLeaseAttempts)
+		} else {
+			l.held, err = l.writeLease(ctx, scope)
+		}
+	}
+	if err != nil {
+		return WithExitCode(ExitUnknownOutcome, fmt.Errorf("the check for concurrent runs needs a lease: %w", err))
+	}
+	return l.waitForLeases(ctx, l.held.receipt.BlockTime, scope.fileDigest, mayConflict)
+}
+
+// writeLease returns nil if another run has used the selected ID first, or if the lease has missed its window.
+func (l *leaseClient) writeLease(ctx context.Context, scope leaseScope) (*lease, error) {
+	status, err := l.connection.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	window := computeLeaseWindow(status.Finalized.BlockTime)
+	_, unusedIDs, err := l.readWindow(ctx, window)
+	if err != nil {
+		return nil, err
+	}
+	outcomes, err := l.connection.Execute(ctx, l.key, newLeaseTransaction(l.member, unusedIDs[rand.N(len(unusedIDs))], scope.formatMemo()))
+	if err != nil || outcomes[0].Error != nil || !outcomes[0].HasReceipt() {
+		return nil, err
+	}
+	return parseLease(outcomes[0].Receipt(), window), nil
+}
+
+// waitForLeases waits for the conflicting leases of other files that are valid at blockTime, and that precede the held one, if any.
+func (l *leaseClient) waitForLeases(ctx context.Context, blockTime time.Time, fileDigest uint64, mayConflict func(*payfile.KeyFilter) bool) error {
+	var others []*lease
+	for age := range int64(3) { // A lease can become final one window late, and is then valid for another.
+		leases, _, err := l.readWindow(ctx, computeLeaseWindow(blockTime)-age)
+		if err != nil {
+			return err
+		}
+		for _, other := range leases {
+			switch {
+			case other.getExpiry().Before(blockTime) || (l.held != nil && !other.isBefore(l.held)):
+			case other.fileDigest == fileDigest:
+				l.sameFileIDs = append(l.sameFileIDs, other.receipt.ID)
+			default:
+				others = append(others, other)
+			}
+		}
+	}
+	others, err := l.removeEnded(ctx, others)
+	l.connection.runUntimed(func() {
+		others = slices.DeleteFunc(others, func(other *lease) bool { return !mayConflict(&other.filter) })
+	})
+	for progress := newThrottle(payProgressInterval); err == nil && len(others) > 0; {
+		state := fmt.Sprintf("another run has the lease %q until it ends, or until the block time %s", others[0].receipt.ID, formatTime(others[0].getExpiry()))
+		progress.Do(func() { l.app.printNote("Waiting: %s", state) })
+		waitForDelay(ctx, inFlightPollInterval)
+		if others, err = l.removeEnded(ctx, others); err != nil {
+			err = WithExitCode(ExitUnknownOutcome, fmt.Errorf("%w; %s, and may pay a row under another ID", err, state))
+		}
+	}
+	return err
+}
+
+// removeEnded removes the released and expired leases. Later reads include the transfers of those.
+func (l *leaseClient) removeEnded(ctx context.Context, leases []*lease) (remaining []*lease, _ error) {
+	query, hasExpiredLease := client.LookupRequest{Member: l.member}, false
+	for _, other := range leases {
+		query.IDs = append(query.IDs, other.receipt.ID+releaseSuffix)
+	}
+	lookups, err := l.connection.LookupOutcomes(ctx, query)
+	for index, lookup := range lookups {
+		// A lease expires after a bounded number of blocks, so each block is progress, unless --timeout bounds the wait.
+		if lookup.Height > l.latestHeight && l.app.timeout == 0 {
+			l.latestHeight = lookup.Height
+			l.connection.resetTimeout()
+		}
+		switch {
+		case lookup.Receipt != nil:
+		case lookup.BlockTime.After(leases[index].getExpiry()):
+			hasExpiredLease = true
+		default:
+			remaining = append(remaining, leases[index])
+		}
+	}
+	if hasExpiredLease {
+		err = cmp.Or(err, l.connection.WaitForCurrentBlock(ctx))
+	}
+	return remaining, err
+}
+
+// releaseLease must not be called while a transfer of this run can still settle. If isFileFinal
+// says that every payment has a receipt, it also releases the leases of the file's other runs.
+func (l *leaseClient) releaseLease(ctx context.Context, isFileFinal bool) {
+	if l.held == nil {
+		return
+	}
+	ids := []string{l.held.receipt.ID}
+	if isFileFinal {
+		ids = append(ids, l.sameFileIDs...)
+	}
+	var releases [][]byte
+	for _, id := range ids {
+		transaction := newLeaseTransaction(l.member, id+releaseSuffix, "")
+		transaction.Expiry = l.held.getExpiry().Add(-releaseExpiryMargin)
+		if signed, err := transaction.Sign(l.connection.config.Genesis.Hash(), l.key); err == nil {
+			releases = append(releases, signed)
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+	defer cancel()
+	_, _ = l.connection.Submit(ctx, releases...) // A lease without a release expires.
+	l.held = nil
+}

@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"encoding/base64"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"marlowe.example/marrow/internal/cli/payfile"
+	"marlowe.example/marrow/types"
+)
+
+// A lease and its release are transfers that the ledger always rejects, so they use an ID, but move nothing and
+// have no entry. Runs of other releases read them, so their format in docs/formats.md must never change.
+
+const (
+	// leaseDuration is the block time for which a lease is valid, and the length of a lease window.
+	leaseDuration = types.MaxTransactionLifetime
+	// leasesPerPage IDs of one window are looked up together. A page has a successor once half of its IDs are used.
+	leasesPerPage = 64
+	releaseSuffix = "-end"
+	leaseFormat   = "lease %016x %08x %s"
+)
+
+// leaseScope describes the transfers that the holder of a lease may sign.
+type leaseScope struct {
+	// fileDigest is equal for runs that give each payment the same ID.
+	fileDigest uint64
+	filter     payfile.KeyFilter
+}
+
+// lease is the final record of a leaseScope.
+type lease struct {
+	leaseScope
+	receipt *types.Receipt
+}
+
+// getExpiry returns the last block time at which a transfer under l can settle.
+func (l *lease) getExpiry() time.Time { return l.receipt.BlockTime.Add(leaseDuration) }
+
+func (l *lease) isBefore(other *lease) bool {
+	left, right := l.receipt, other.receipt
+	return left.Height < right.Height || (left.Height == right.Height && left.Index < right.Index)
+}
+
+func computeLeaseWindow(blockTime time.Time) int64 {
+	return blockTime.Unix() / int64(leaseDuration/time.Second)
+}
+
+// listLeaseIDs covers genesisHash, because a successor network inherits the IDs of its predecessor.
+func listLeaseIDs(genesisHash types.Hash, window int64, page int) []string {
+	ids := make([]string, leasesPerPage)
+	for index := range ids {
+		ids[index] = fmt.Sprintf("#lease-%x-%d-%d", genesisHash[:4], window, page*leasesPerPage+index)
+	}
+	return ids
+}
+
+// formatMemo has a random part, so that the ledger does not take the lease of another run for a repeat.
+func (s *leaseScope) formatMemo() string {
+	return fmt.Sprintf(leaseFormat, s.fileDigest, rand.Uint32(), base64.StdEncoding.EncodeToString(s.filter[:]))
+}
+
+// parseLease returns nil unless receipt, whose ID belongs to window, is a lease that became final in that window or the next.
+func parseLease(receipt *types.Receipt, window int64) *lease {
+	l, nonce, encodedFilter := &lease{receipt: receipt}, uint32(0), ""
+	_, scanErr := fmt.Sscanf(receipt.Memo, leaseFormat, &l.fileDigest, &nonce, &encodedFilter)
+	filter, err := base64.StdEncoding.DecodeString(encodedFilter)
+	if age := computeLeaseWindow(receipt.BlockTime) - window; scanErr != nil || err != nil || len(filter) != len(l.filter) || age < 0 || age > 1 {
+		return nil
+	}
+	l.filter = payfile.KeyFilter(filter)
+	return l
+}
+
+// newLeaseTransaction returns a transfer from the member's account 0 to itself whose amount exceeds every balance.
+func newLeaseTransaction(member, id, memo string) *types.Transaction {
+	account := types.Account{Member: member}
+	return &types.Transaction{Member: member, Transfers: []types.Transfer{{ID: id, From: account, To: account, Amount: math.MaxUint64, Memo: memo}}}
+}
