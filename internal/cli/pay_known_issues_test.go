@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/knownissue"
 )
@@ -16,26 +17,99 @@ const (
 	paidTwicePattern  = "the paid amount is 180000 minor units, expected 90000"
 )
 
-func TestRewrittenIDInARunOnAnotherMachinePaysNothingAgain(t *testing.T) {
+func TestRewrittenIDThatAnotherClientHasInFlightPaysNothingAgain(t *testing.T) {
 	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
 		f, flags := newPayingFixture(t)
-		f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
-			if r.URL.Path == "/v1/transactions" && f.network.GetPaidAmount() == 0 {
-				f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, apitest.NewTransfer("2027-01", 900_00)))
-			}
-			node.ServeHTTP(w, r)
+		f.runBeforeRequest(isPaymentSubmission, func(*reportingFixture) {
+			f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, apitest.NewTransfer("2027-01", 900_00)))
 		})
 		t.Log(f.runPay(f.writeFile(formatRow("Jan-27", "")) + flags + " --text-ids"))
 		f.requirePaidAmount(900_00)
 	})
 }
 
-func TestRoundedIDOfAPrunedEntryPaysNothingAgain(t *testing.T) {
+// checkRunWithoutALease pays second on another machine while first is in flight.
+func checkRunWithoutALease(t *testing.T, first, second []byte, isFirstOffline bool) {
 	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
-		f, flags := newPayingFixture(t, apitest.NewTransfer("12345678901234567890", 900_00))
-		f.pruneEntries(f.network.Now())
-		t.Log(f.runPay(f.writeFile(formatRow("12345678901234500000", "")) + flags + " --text-ids"))
+		f, flags := newPayingFixture(t)
+		f.runBeforeRequest(isPaymentSubmission, func(other *reportingFixture) { t.Log(other.sendMessage(second, flags+" --timeout 20s", false)) })
+		t.Log(f.sendMessage(first, flags, isFirstOffline))
 		f.requirePaidAmount(900_00)
+	})
+}
+
+func TestExportThatTxSubmitHasInFlightElsewherePaysNothingAgain(t *testing.T) {
+	checkRunWithoutALease(t, changedFiles["UETR"][0], changedFiles["UETR"][1], true)
+}
+
+func TestPaymentWhoseRowIsInFlightElsewherePaysNothingAgain(t *testing.T) {
+	checkRunWithoutALease(t, formatRow("tx-1", ""), testPayment{endToEndID: "INV-42", transactionID: "tx-1"}.formatPacs008(), false)
+}
+
+// checkPrunedEntry pays first, prunes its entry, and pays second.
+func checkPrunedEntry(t *testing.T, first, second []byte, expectedAmount uint64) {
+	f, flags := newPayingFixture(t)
+	f.runCommand(ExitSuccess, "pay --text-ids "+f.writeFile(first)+flags)
+	f.pruneEntries(testDate.AddDate(0, 0, -2))
+	t.Log(f.runPay(f.writeFile(second) + flags + " --text-ids"))
+	f.requirePaidAmount(expectedAmount)
+}
+
+func TestUnusualFormOfAPrunedIDPaysNothingAgain(t *testing.T) {
+	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
+		checkPrunedEntry(t, formatRow("1.001E3", ""), formatRow("1001", ""), 900_00)
+	})
+}
+
+func TestPrunedExportWithANewUETRAndDatePaysNothingAgain(t *testing.T) {
+	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
+		checkPrunedEntry(t, testPayment{transactionID: "tx-1", uetrNumber: 1, ageDays: 5}.formatPacs008(), changedFiles["UETR"][1], 900_00)
+	})
+}
+
+func TestFormOfAPrunedIDWithAnotherAmountIsPaid(t *testing.T) {
+	knownissue.ExpectFailure(t, falseRefusalIssue, "used in a pruned block", func(t *testing.T) {
+		f, flags := newPayingFixture(t, apitest.NewTransfer("2027-01", 1))
+		f.pruneEntries(f.network.Now())
+		f.failRequests("/v1/outcomes", func(r *http.Request) *client.Problem {
+			if strings.Contains(string(peekBody(r)), `"2027-01"`) {
+				return client.NewProblem(client.CodePruned, "block 1 is pruned")
+			}
+			return nil
+		})
+		f.runCommand(ExitSuccess, "pay --text-ids "+f.writeFile(formatRow("Jan-27", ""))+flags)
+	})
+}
+
+func TestNewPaymentWithADateInPrunedHistoryIsPaid(t *testing.T) {
+	knownissue.ExpectFailure(t, falseRefusalIssue, "lacks entries since its requested date", func(t *testing.T) {
+		checkPrunedEntry(t, formatRow("rent", ""), testPayment{uetrNumber: 1, ageDays: 5}.formatPacs008(), 2*900_00)
+	})
+}
+
+func TestPaymentKeyPaysASecondPaymentOfTheDayThatLacksAName(t *testing.T) {
+	knownissue.ExpectFailure(t, falseRefusalIssue, "no account, name or text that is known to differ", func(t *testing.T) {
+		f, _, paymentKeyFlags := newTwoKeyFixture(t)
+		for index, valuesByElement := range []map[string]int{{"Dbtr/Nm": 1, "Ustrd": 1}, {"Ustrd": 2}} {
+			message := messageExport{testPayment{endToEndID: "RENT", uetrNumber: index + 1}, valuesByElement}.formatMessage()
+			f.runCommand(ExitSuccess, "pay "+f.writeFile(message)+paymentKeyFlags)
+		}
+	})
+}
+
+func TestPaymentKeyRefusesAnExportOfCommit3c61a0dWithANewUETRAndText(t *testing.T) {
+	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
+		f, _, paymentKeyFlags := newTwoKeyFixture(t)
+		replacer := strings.NewReplacer("1</UETR>", "2</UETR>", "</CdtrAcct>", "</CdtrAcct><RmtInf><Ustrd>Text</Ustrd></RmtInf>")
+		t.Log(f.runPay(f.writeFile([]byte(replacer.Replace(f.settleAsCommit3c61a0d("no EndToEndId")))) + paymentKeyFlags))
+		f.requirePaidAmount(900_00)
+	})
+}
+
+func TestPaymentOfCommit3c61a0dConfirmsNoOtherWithItsMsgID(t *testing.T) {
+	knownissue.ExpectFailure(t, "A payment of commit 3c61a0d can confirm a similar one.", "exit code is 0, expected 1", func(t *testing.T) {
+		f, flags := newPayingFixture(t)
+		f.runCommand(ExitFailure, "pay "+f.writeFile([]byte(strings.Replace(f.settleAsCommit3c61a0d("purpose"), releasedPurpose, "", 1)))+flags)
 	})
 }
 

@@ -22,15 +22,20 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// peekBody returns the body of request without consuming it.
+func peekBody(request *http.Request) []byte {
+	body := testnet.Must(io.ReadAll(request.Body))
+	request.Body = io.NopCloser(bytes.NewReader(body))
+	return body
+}
+
 // readSubmittedID returns the first ID that request submits, or "".
 func readSubmittedID(request *http.Request) string {
 	if request.URL.Path != "/v1/transactions" {
 		return ""
 	}
 	var submission client.SubmitRequest
-	body := testnet.Must(io.ReadAll(request.Body))
-	request.Body = io.NopCloser(bytes.NewReader(body))
-	testnet.Must(0, json.Unmarshal(body, &submission))
+	testnet.Must(0, json.Unmarshal(peekBody(request), &submission))
 	return testnet.Must(types.DecodeTransaction(submission.Transactions[0])).Transfers[0].ID
 }
 
