@@ -137,9 +137,9 @@ func (r *paymentRun) waitForOtherRuns(ctx context.Context) error {
 	if r.isDryRun || len(indexes) == 0 {
 		return nil
 	}
-	var path string
-	var err error
-	r.connection.runUntimed(func() { path, err = r.app.inFlight.addList(ctx, r, r.ListInFlightTransfers(indexes)) })
+	r.connection.timer.Stop()
+	path, err := r.app.inFlight.addList(ctx, r, r.ListInFlightTransfers(indexes))
+	r.connection.resetTimeout()
 	if err != nil {
 		r.app.printNote("Cannot check for concurrent runs; set XDG_STATE_HOME to a writable directory: %v", err)
 		return nil
