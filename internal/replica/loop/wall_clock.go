@@ -18,6 +18,8 @@ type wallClock struct {
 	mutex sync.Mutex
 	// startTime is the latest accepted wall time minus the time since the process started.
 	startTime time.Time
+	// confirmedStartTime is the highest startTime that has agreed with block time. A return to it is no step.
+	confirmedStartTime time.Time
 	// blockTime is that of the finalized block.
 	blockTime    time.Time
 	withheldStep time.Duration
@@ -50,18 +52,22 @@ func (c *Context) Now() time.Time {
 		elapsed += c.ReadSuspendedDuration()
 	}
 	expected := clock.startTime.Add(elapsed)
-	step := now.Sub(expected)
+	step, highestKnown := now.Sub(expected), expected
+	if clock.confirmedStartTime.After(clock.startTime) {
+		highestKnown = clock.confirmedStartTime.Add(elapsed)
+	}
 	// A quorum has reached the new time, or has shown that the earlier one was wrong.
-	isConfirmed := now.Sub(clock.blockTime) <= maxStep || clock.blockTime.Sub(expected) > maxStep
-	if step > maxStep && !isConfirmed && !clock.startTime.IsZero() && elapsed >= InitialClockSyncPeriod {
+	isConfirmed := now.Sub(clock.blockTime) <= maxStep || clock.blockTime.Sub(highestKnown) > maxStep
+	if now.Sub(highestKnown) > maxStep && !isConfirmed && !clock.startTime.IsZero() && elapsed >= InitialClockSyncPeriod {
 		if clock.withheldStep == 0 {
 			c.Logger.Warn("the wall clock has jumped ahead, which the node ignores; if the new time is right, restart the node", "step", step)
 		}
 		clock.withheldStep = step
 		return expected
 	}
-	if clock.withheldStep = 0; step > 0 {
-		clock.startTime = now.Add(-elapsed)
+	clock.startTime, clock.withheldStep = now.Add(-elapsed), 0
+	if now.Sub(clock.blockTime).Abs() <= maxStep && clock.startTime.After(clock.confirmedStartTime) {
+		clock.confirmedStartTime = clock.startTime
 	}
 	return now
 }

@@ -167,3 +167,32 @@ func TestBlockTimeIgnoresAJumpSoonAfterTheStart(t *testing.T) {
 		s.expectPaymentAtLead(0)
 	})
 }
+
+func TestBlockTimeIgnoresAJumpAfterABackwardCorrection(t *testing.T) {
+	t.Parallel()
+	for name, earlierOffset := range map[string]time.Duration{"small error": 3 * time.Second, "error as large as the jump": largeClockJump} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t, Config{})
+			for _, h := range s.Hosts {
+				setClockOffsets(earlierOffset, h)
+				s.RunFor(Slot)
+				setClockOffsets(0, h)
+			}
+			s.RunFor(loop.InitialClockSyncPeriod)
+			for _, h := range s.Hosts {
+				setClockOffsets(largeClockJump, h)
+				s.RunFor(5 * Slot)
+			}
+			s.expectPaymentAtLead(0)
+		})
+	}
+}
+
+// Block time has fallen back to the slow clocks before their correction.
+func TestClocksReturnToATimeThatBlocksHaveConfirmed(t *testing.T) {
+	s := startScript(t, Config{})
+	setClockOffsets(-time.Minute, s.Hosts...)
+	s.RunFor(loop.InitialClockSyncPeriod)
+	setClockOffsets(0, s.Hosts...)
+	s.expectPaymentAtLead(0)
+}
