@@ -46,7 +46,7 @@ func (e *Execution) activateValidator(member *Member, index types.NodeID) types.
 	if predecessor := registry.findPredecessor(&registry.Validators[index]); predecessor != nil {
 		return e.activateSuccessor(*predecessor)
 	}
-	if registry.concentratesStake(member, registry.Validators[index].Bonded, true, e.ledger.genesis.MinDeposit) {
+	if registry.concentratesStake(member, registry.Validators[index].Bonded, true, findMinDeposit(e.ledger.genesis)) {
 		return types.OutcomeStakeConcentration
 	}
 	registry.approveRemainingStake()
@@ -93,7 +93,7 @@ func (e *Execution) checkDeposit(member *Member, bonded uint64, operation *types
 		return types.OutcomeDepositOutOfBounds
 	case amount > e.getBalance(index):
 		return types.OutcomeInsufficientFunds
-	case registry.concentratesStake(member, amount, bonded == 0, e.ledger.genesis.MinDeposit):
+	case registry.concentratesStake(member, amount, bonded == 0, findMinDeposit(e.ledger.genesis)):
 		return types.OutcomeStakeConcentration
 	}
 	return types.OutcomeSettled

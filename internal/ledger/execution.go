@@ -252,7 +252,7 @@ func (e *Execution) finishState() error {
 		return nil
 	}
 	if parent := e.base.registry; e.rules.HasStakeInvariant {
-		registry.restoreStakeInvariant(e.ledger.genesis.MinDeposit)
+		registry.restoreStakeInvariant(findMinDeposit(e.ledger.genesis))
 	} else if parent.Rules().HasGovernance {
 		registry.limitUnapprovedStake(parent)
 	}

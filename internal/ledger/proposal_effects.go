@@ -13,7 +13,7 @@ func (e *Execution) planProposal(proposal *types.Proposal, hasPassed bool) (appl
 	member := registry.FindMember(proposal.Member)
 	switch {
 	case proposal.Kind == types.ProposalRemoveValidator:
-		return registry.planRemoval(proposal.Validators, hasPassed, e.ledger.genesis.MinDeposit)
+		return registry.planRemoval(proposal.Validators, hasPassed, findMinDeposit(e.ledger.genesis))
 	case proposal.Kind == types.ProposalSetParameter:
 		changed, err := registry.Parameters.ApplyChange(e.ledger.genesis, proposal.Parameter, proposal.Value)
 		if err != nil || !e.isWithinBounds(&changed) {

@@ -75,3 +75,17 @@ func TestRandomExitsAfterARaisedMinimumKeepApprovedStake(t *testing.T) {
 		}
 	}
 }
+
+// A successor's genesis has the raised minimum beside the smaller deposits.
+func TestExitOnASuccessorWithARaisedMinimumRemovesNoOtherFounder(t *testing.T) {
+	f := newMinDepositFixture(t, 1000, 1000, 1000, 1000)
+	f.raiseMinDeposit(1200)
+	predecessor := *f.Chain
+	predecessor.Network = new(*f.Network)
+	f = &fixture{Chain: startSuccessor(&predecessor, ledger.Exclusions{}), t: t, idCount: f.idCount}
+	for index := range 2 {
+		f.assertOperation(index, newDeposit(types.NodeID(index), 200), settled)
+	}
+	f.assertOperation(3, newWithdrawal(3, 0), settled)
+	f.assertStakes(1000, 1002, 1000, 0)
+}

@@ -123,6 +123,15 @@ func (r *Registry) approveRemainingStake() bool {
 	return true
 }
 
+// findMinDeposit returns the lowest of MinDeposit and the deposits of genesis. A successor can have deposits below a raised minimum.
+func findMinDeposit(genesis *types.Genesis) uint64 {
+	minDeposit := genesis.MinDeposit
+	for index := range genesis.Validators {
+		minDeposit = min(minDeposit, genesis.Validators[index].Deposit)
+	}
+	return minDeposit
+}
+
 // restoreStakeInvariant ends a block. It withdraws unapproved stake until the invariant holds.
 // Where a raised Parameters.MinDeposit allows no withdrawal, genesisMinDeposit applies: the raise leaves
 // smaller deposits active, and removing their approved stake could give another stakeholder two thirds.
