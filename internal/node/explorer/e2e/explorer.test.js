@@ -222,6 +222,13 @@ test('a stall names the missing members, and a stopped validator is not active',
   await checkLayout(page, 'stall');
 });
 
+test('a block whose time is ahead is not shown as new', async (context) => {
+  const page = await openPage(context, '');
+  const status = await (await fetch(`${process.env.MARROW_STALLED_NODE}/v1/status`)).json();
+  await page.route('/v1/status', (request) => request.fulfill({ json: { ...status, time: '2020-01-01T00:00:00Z' } }));
+  await page.getByText('Dated ahead').waitFor();
+});
+
 test('a stall is shown after a request has timed out', async (context) => {
   const page = await openPage(context, '');
   await waitForHeading(page, 'Overview');

@@ -77,7 +77,7 @@ export async function renderOverview() {
     renderWarnings(status),
     renderTiles({
       'Finalized height': renderBlockLink(status.finalized.height),
-      'Last block': `${formatDuration(getFinalityAgeMs(status))} ago`,
+      'Last block': getFinalityAgeMs(status) < -status.slot_ms ? 'Dated ahead' : `${formatDuration(getFinalityAgeMs(status))} ago`,
       [rateLabel]: formatRate(slots.slice(0, RATE_SLOT_COUNT), status.slot_ms),
       'Connected stake': formatPercent(status.connected_stake_ratio),
     }),
