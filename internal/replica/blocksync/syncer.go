@@ -124,8 +124,16 @@ func (s *Syncer) HandleFinalized(event *ledger.Finalized) {
 	s.snapshots.observeFinalized(event)
 }
 
-// Halt stops fetching blocks above the tip for good. Serving continues.
-func (s *Syncer) Halt() { s.isHalted = true }
+// Halt stops fetching blocks above the tip for good. Serving continues. The checkpoint
+// records the last tip, so that a truncated copy of the journal cannot pass as an earlier backup.
+func (s *Syncer) Halt() {
+	s.isHalted = true
+	s.ctx.RunChecked(loop.LaneSync, s.store.WriteCheckpoint, func(err error) {
+		if err != nil {
+			s.ctx.Logger.Warn("cannot write the block store's checkpoint after the halt", "error", err)
+		}
+	})
+}
 
 // Progress is the state of sync, for the node's status.
 type Progress struct {
