@@ -25,18 +25,37 @@ func createSingleNodeHome(t *testing.T) (_ *workspace, directory string) {
 	return w, network.ResolvePath(network.Nodes[0].Home)
 }
 
+func openFullPipe(t *testing.T, w *workspace) (reader, writer *os.File) {
+	reader, writer, err := os.Pipe()
+	w.requireNoError(err)
+	t.Cleanup(func() { writer.Close() })
+	w.requireNoError(writer.SetWriteDeadline(time.Now().Add(testSlot)))
+	_, err = writer.WriteString(strings.Repeat("\n", 4<<20))
+	w.requireEqual("timeout of the write that fills the pipe", os.IsTimeout(err), true)
+	return reader, writer
+}
+
+func TestFailedNodeExitsWithAFullLogPipe(t *testing.T) {
+	w, directory := createSingleNodeHome(t)
+	dataPath := filepath.Join(directory, "data")
+	w.requireNoError(errors.Join(os.RemoveAll(dataPath), os.WriteFile(dataPath, nil, 0o600)))
+	reader, writer := openFullPipe(t, w)
+	defer reader.Close()
+	node := w.newCommand(marrowPath, "node", "--home", directory)
+	node.Stderr = writer
+	w.requireNoError(node.Start())
+	defer time.AfterFunc(waitTimeout, func() { _ = node.Process.Kill() }).Stop()
+	t.Log(node.Wait())
+	w.requireEqual("exit code", node.ProcessState.ExitCode(), 1)
+}
+
 func TestNodeSurvivesAFullLogPipeSIGHUPAndAClosedPipe(t *testing.T) {
 	w, directory := createSingleNodeHome(t)
 	settleTransfer := func() {
 		w.requireFields(w.runJSON(0, "transfer"+payerKey+"--to treasury --amount 1"), jsonObject{"status": "settled"})
 	}
 
-	reader, writer, err := os.Pipe()
-	w.requireNoError(err)
-	defer writer.Close()
-	w.requireNoError(writer.SetWriteDeadline(time.Now().Add(testSlot)))
-	_, err = writer.WriteString(strings.Repeat("\n", 4<<20))
-	w.requireEqual("timeout of the write that fills the pipe", os.IsTimeout(err), true)
+	reader, writer := openFullPipe(t, w)
 	node := w.newCommand(marrowPath, "node", "--home", directory)
 	node.Stderr = writer
 	w.requireNoError(node.Start())
@@ -46,6 +65,7 @@ func TestNodeSurvivesAFullLogPipeSIGHUPAndAClosedPipe(t *testing.T) {
 	w.requireNoError(node.Process.Signal(syscall.SIGHUP))
 	w.requireNoError(reader.SetReadDeadline(time.Now().Add(waitTimeout)))
 	for lines, line := bufio.NewReader(reader), ""; !strings.Contains(line, "ignoring SIGHUP"); {
+		var err error
 		line, err = lines.ReadString('\n')
 		w.requireNoError(err)
 	}

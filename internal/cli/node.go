@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"marlowe.example/marrow/internal/base/logqueue"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/storage/checkpointfile"
 )
@@ -20,6 +21,8 @@ func newNodeCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			// Loading an encrypted key takes long, and the node's own handler starts after it.
 			signal.Ignore(syscall.SIGHUP)
+			// A supervisor restarts a failed node only once it has exited.
+			command.Root().SetErr(logqueue.TimeoutWriter{Output: command.ErrOrStderr()})
 			h, err := home.Load(directory)
 			if err != nil {
 				return explainMissingHome(err)

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"io"
 	"log/slog"
+	"os"
 	"sync/atomic"
 	"time"
 )
@@ -49,5 +50,22 @@ func StartLogger(output io.Writer, newLogger func(io.Writer) *slog.Logger) (logg
 		case <-done:
 		case <-time.After(flushTimeout):
 		}
+	}
+}
+
+// TimeoutWriter abandons a write to Output that blocks, so that a process can exit after its last message.
+type TimeoutWriter struct{ Output io.Writer }
+
+func (w TimeoutWriter) Write(data []byte) (int, error) {
+	result := make(chan error, 1)
+	go func(data []byte) {
+		_, err := w.Output.Write(data)
+		result <- err
+	}(bytes.Clone(data))
+	select {
+	case err := <-result:
+		return len(data), err
+	case <-time.After(flushTimeout):
+		return 0, os.ErrDeadlineExceeded
 	}
 }
