@@ -254,6 +254,8 @@ func TestFinalityBecomesStaleWhileBlockTimeIsAheadOfTheClock(t *testing.T) {
 	in.HandleFinalized(f.FinalizeBlockAfter(4*time.Hour, nil))
 	now = now.Add(time.Minute)
 	apitest.AssertEqual(t, "stale a minute after the last block", isStale(), true)
+	now = f.Now()
+	apitest.AssertEqual(t, "stale when the clock reaches the last block's time", isStale(), true)
 	in.HandleFinalized(f.FinalizeBlock())
 	apitest.AssertEqual(t, "stale after a new block", isStale(), false)
 }

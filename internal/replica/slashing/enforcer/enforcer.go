@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -52,6 +53,8 @@ type Enforcer struct {
 	checkLog *checkLog
 	// registry is that of the finalized tip.
 	registry *ledger.Registry
+	// tipReceivedAt is the elapsed time at which the tip was finalized, or 0 for that of the start.
+	tipReceivedAt time.Duration
 
 	known          knownVotes
 	deferredCounts map[types.NodeID]int
@@ -205,6 +208,7 @@ func (e *Enforcer) HandleTick() {
 func (e *Enforcer) HandleFinalized(finalized *ledger.Finalized) {
 	height, votes := finalized.Block.Header.Height, finalized.Block.Votes
 	keyCount := len(e.registry.Keys)
+	e.tipReceivedAt = e.ctx.Elapsed()
 	if e.registry = finalized.Result.Registry; len(e.registry.Keys) > keyCount {
 		e.retryUnregisteredVotes()
 	}

@@ -3,6 +3,7 @@ package enforcer
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
@@ -89,14 +90,17 @@ func TestFalseClaimOfABroadcastCannotSaveAPayout(t *testing.T) {
 }
 
 func TestUnknownSignerIsRetryableWhileTheNodeIsBehind(t *testing.T) {
-	c := newCluster(t, 4)
-	votes := c.signVote(1, 2, 3)
-	votes[0].Signers = types.NewBitmap(4)
-	c.runForSlots(3)
-	var status Status
-	c.nodes[0].Submit("test", votes, nil, func(verdicts []Verdict) { status = verdicts[0].Status })
-	if c.runForSlots(catchUpSlots + 1); status != StatusNotReady {
-		t.Fatalf("status is %q, expected %q", status, StatusNotReady)
+	for _, clockOffset := range []time.Duration{0, -time.Hour} {
+		c := newCluster(t, 4)
+		c.nodes[0].process.ClockOffset = clockOffset
+		votes := c.signVote(1, 2, 3)
+		votes[0].Signers = types.NewBitmap(4)
+		c.runForSlots(3)
+		var status Status
+		c.nodes[0].Submit("test", votes, nil, func(verdicts []Verdict) { status = verdicts[0].Status })
+		if c.runForSlots(catchUpSlots + 1); status != StatusNotReady {
+			t.Fatalf("status with a clock offset of %v is %q, expected %q", clockOffset, status, StatusNotReady)
+		}
 	}
 }
 

@@ -128,15 +128,16 @@ func (e *Enforcer) checkVotes(votes *types.Aggregate) error {
 	return fmt.Errorf("%w: block %d has validator indexes below %d", errUnknownSigner, e.registry.Height, len(e.registry.Keys))
 }
 
-// hasLatestBlock reports whether no slot has ended since that of the finalized tip.
-func (e *Enforcer) hasLatestBlock() bool {
-	return e.registry.Slot >= e.ctx.Genesis.LastEndedSlot(e.ctx.Now())
+// countSlotsSinceTip returns the slots that have ended since that of the finalized tip. A clock
+// that is behind block time hides them, but not the time since the tip's arrival.
+func (e *Enforcer) countSlotsSinceTip() uint64 {
+	lastEndedSlot := max(e.ctx.Genesis.LastEndedSlot(e.ctx.Now()), e.registry.Slot)
+	return max(lastEndedSlot-e.registry.Slot, uint64((e.ctx.Elapsed()-e.tipReceivedAt)/e.ctx.Slot))
 }
 
-// hasRecentBlock reports whether at most catchUpSlots have ended since the slot of the finalized tip.
-func (e *Enforcer) hasRecentBlock() bool {
-	return e.registry.Slot+catchUpSlots >= e.ctx.Genesis.LastEndedSlot(e.ctx.Now())
-}
+func (e *Enforcer) hasLatestBlock() bool { return e.countSlotsSinceTip() == 0 }
+
+func (e *Enforcer) hasRecentBlock() bool { return e.countSlotsSinceTip() <= catchUpSlots }
 
 // buildRefusal answers a submission that checkStructure has rejected.
 func (e *Enforcer) buildRefusal(err error) Verdict {
