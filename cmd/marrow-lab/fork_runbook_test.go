@@ -202,15 +202,39 @@ func checkPaymentFiles(t *testing.T, commonHeight uint64, keyFlag string) {
 	}
 }
 
-func readConflicts() []string {
-	return listTransfers(testnet.Must(os.ReadFile("firm4/successor/conflicting-transfers.csv")))
+// readConflicts requires for each conflict a transfer with another ID and the same payer, payee and amount, which no branch has together with it.
+func readConflicts(t *testing.T) []string {
+	branches := readBranchTransfers()
+	conflicts := listTransfers(testnet.Must(os.ReadFile("firm4/successor/conflicting-transfers.csv")))
+	describePayment := func(transfer string) string {
+		payer, _, _ := strings.Cut(transfer, "/")
+		return fmt.Sprint(payer, strings.Fields(transfer)[2:])
+	}
+	for _, conflict := range conflicts {
+		if !slices.ContainsFunc(slices.Concat(branches...), func(other string) bool {
+			hasBoth := func(branch []string) bool { return slices.Contains(branch, conflict) && slices.Contains(branch, other) }
+			return describePayment(other) == describePayment(conflict) && !slices.ContainsFunc(branches, hasBoth)
+		}) {
+			t.Errorf("the conflict %q resembles no transfer of another branch", conflict)
+		}
+	}
+	return conflicts
+}
+
+func readBranchTransfers() (branches [][]string) {
+	for _, path := range testnet.Must(filepath.Glob("firm4/successor/later-transfers*.csv")) {
+		branches = append(branches, listTransfers(testnet.Must(os.ReadFile(path))))
+	}
+	return branches
 }
 
 // removeConflicts returns the remaining row count of the payment file at path. The load can
 // give two transfers on different branches one payer, payee and amount, which uses up both IDs.
 func removeConflicts(t *testing.T, path string) int {
-	conflicts, rows := readConflicts(), testnet.Must(csv.NewReader(bytes.NewReader(testnet.Must(os.ReadFile(path)))).ReadAll())
-	rows = slices.DeleteFunc(rows, func(row []string) bool { return slices.Contains(conflicts, strings.Join(row, " ")+"\n") })
+	conflicts, rows := readConflicts(t), testnet.Must(csv.NewReader(bytes.NewReader(testnet.Must(os.ReadFile(path)))).ReadAll())
+	rows = slices.DeleteFunc(rows, func(row []string) bool {
+		return slices.Contains(conflicts, fmt.Sprintln(row[1], row[0], row[2], row[3]))
+	})
 	return writePayments(t, path, rows)
 }
 
@@ -228,10 +252,8 @@ func listTransfers(content []byte) (transfers []string) {
 
 // checkRepayments requires that the successor has each transfer of the branches by the first memberCount members once.
 func checkRepayments(t *testing.T, memberCount int) {
-	var listed, expected, actual []string
-	for _, path := range testnet.Must(filepath.Glob("firm4/successor/later-transfers*.csv")) {
-		listed = append(listed, listTransfers(testnet.Must(os.ReadFile(path)))...)
-	}
+	var expected, actual []string
+	listed := slices.Concat(readBranchTransfers()...)
 	for index := range memberCount {
 		prefix := fmt.Sprintf("member%d/", index)
 		transfers := listTransfers(runProgram(t, 0, "marrow statement --csv "+prefix+"*"))
@@ -239,7 +261,7 @@ func checkRepayments(t *testing.T, memberCount int) {
 		actual = append(actual, slices.DeleteFunc(transfers, hasOtherPayer)...)
 		expected = append(expected, slices.DeleteFunc(slices.Clone(listed), hasOtherPayer)...)
 	}
-	conflicts := readConflicts()
+	conflicts := readConflicts(t)
 	isConflict := func(transfer string) bool { return slices.Contains(conflicts, transfer) }
 	slices.Sort(expected)
 	slices.Sort(actual)

@@ -92,7 +92,10 @@ func (n *archivingNetwork) checkHistory(nodeIndex int, expectedHeights []uint64,
 		n.t.Fatalf("node %d settled the repeated file at the heights %v, expected %v", nodeIndex, heights, expectedHeights)
 	}
 	// The node may be a block behind the one that settled the last file.
-	n.payFile(nodeIndex, fileCount-1)
+	tipHeight := max(n.stores[0].Load().Tip().Header.Height, n.stores[1].Load().Tip().Header.Height)
+	if height := slices.Max(n.payFile(nodeIndex, fileCount-1)); height > tipHeight {
+		n.t.Fatalf("node %d settled the last file again at height %d, expected at most %d", nodeIndex, height, tipHeight)
+	}
 	var entryCount int
 	nodetest.WaitUntil(n.t, func(ctx context.Context) error {
 		entryCount = 0
