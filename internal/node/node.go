@@ -139,6 +139,7 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 		return err
 	}
 	n.replica.Context.ReadSuspendedDuration = process.ReadSuspendedDuration
+	n.suspicion.loadHeight(n.options.FS, n.home.DataDirectory())
 	n.replica.Chain.Subscribe(func(finalized *ledger.Finalized) { n.updateSuspicion(finalized.Block.Header.Height) })
 	n.replica.Chain.Subscribe(n.countMissedVote)
 	n.replica.Chain.Subscribe(n.markAbsentVoters)

@@ -1,9 +1,20 @@
 package node
 
 import (
+	"encoding/binary"
+	"errors"
+	"os"
 	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/storage/recordlog"
+	"marlowe.example/marrow/types"
 )
+
+var suspicionFormat = recordlog.Format{Name: "fork-suspected", Version: 1}
 
 // forkSuspicion covers the time in which a node syncs a branch from halted peers. It can
 // verify their fork only afterwards, because a report needs a conflict with its own history.
@@ -12,34 +23,53 @@ type forkSuspicion struct {
 	firstHeight atomic.Uint64
 	// claimedAt is when it met that peer.
 	claimedAt time.Time
+	// The file at path keeps a nonzero firstHeight across restarts.
+	fs   vfs.FS
+	path string
 }
 
 // haltObserver is the part of peers.Table that a forkSuspicion reads.
 type haltObserver interface {
 	HasHaltedPeer() bool
 	IsQuorumVoting() bool
+	ListValidators(worst peers.Health) types.Bitmap
 }
 
-// updateHeight runs on the loop, before the block at nextHeight is readable. A peer's halt is an unverified
-// claim, so it counts only while no quorum votes, and tipTime, the last block's time, precedes the claim.
-func (s *forkSuspicion) updateHeight(table haltObserver, nextHeight uint64, tipTime, now time.Time) {
+// loadHeight must precede the other methods. A damaged file makes every block suspected.
+func (s *forkSuspicion) loadHeight(fs vfs.FS, dataDirectory string) {
+	s.fs, s.path = fs, fs.PathJoin(dataDirectory, "fork.suspected")
+	if payload, err := recordlog.ReadFile(fs, s.path, suspicionFormat); err == nil && len(payload) == 8 {
+		s.firstHeight.Store(binary.BigEndian.Uint64(payload))
+	} else if !errors.Is(err, os.ErrNotExist) {
+		s.firstHeight.Store(1)
+	}
+}
+
+// updateHeight runs on the loop, before the block at nextHeight is readable. A peer's halt is an unverified claim, so it ends
+// when a quorum votes, or when tipTime, the last block's time, is later than the claim. Either clock can be wrong, so the
+// latter also needs a validator that has not halted. After an error, only the file is outdated.
+func (s *forkSuspicion) updateHeight(table haltObserver, nextHeight uint64, tipTime, now time.Time) error {
 	if s.firstHeight.Load() == 0 && !table.HasHaltedPeer() {
 		s.claimedAt = time.Time{}
-		return
+		return nil
 	}
 	if s.claimedAt.IsZero() {
 		s.claimedAt = now
 	}
-	if tipTime.After(s.claimedAt) || table.IsQuorumVoting() {
-		s.firstHeight.Store(0)
-	} else {
-		s.firstHeight.CompareAndSwap(0, nextHeight)
+	isRefuted := table.IsQuorumVoting() || (tipTime.After(s.claimedAt) && table.ListValidators(peers.Behind).Count() > 0)
+	if isRefuted && s.firstHeight.Swap(0) != 0 {
+		return s.fs.Remove(s.path)
+	} else if !isRefuted && s.firstHeight.CompareAndSwap(0, nextHeight) {
+		return recordlog.WriteFile(s.fs, s.path, suspicionFormat, binary.BigEndian.AppendUint64(nil, nextHeight))
 	}
+	return nil
 }
 
 func (n *node) updateSuspicion(nextHeight uint64) {
 	r := n.replica
-	n.suspicion.updateHeight(r.Peers, nextHeight, n.home.Genesis.SlotEnd(r.Chain.Finality().Header.Slot), r.Context.Now())
+	if err := n.suspicion.updateHeight(r.Peers, nextHeight, n.home.Genesis.SlotEnd(r.Chain.Finality().Header.Slot), r.Context.Now()); err != nil {
+		n.options.Logger.Warn("cannot record whether a fork is suspected", "error", err)
+	}
 }
 
 // GetSuspectedHeight implements api.Node.

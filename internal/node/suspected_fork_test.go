@@ -3,15 +3,34 @@ package node
 import (
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
 )
 
-type fakeHaltObserver struct{ hasHaltedPeer, isQuorumVoting bool }
+type fakeHaltObserver struct{ hasHaltedPeer, isQuorumVoting, hasVotingPeer bool }
 
 func (o fakeHaltObserver) HasHaltedPeer() bool  { return o.hasHaltedPeer }
 func (o fakeHaltObserver) IsQuorumVoting() bool { return o.isQuorumVoting }
 
+func (o fakeHaltObserver) ListValidators(peers.Health) (voters types.Bitmap) {
+	if o.hasVotingPeer {
+		voters.Add(0)
+	}
+	return voters
+}
+
+func loadSuspicion(fs vfs.FS) *forkSuspicion {
+	suspicion := new(forkSuspicion)
+	suspicion.loadHeight(fs, "/")
+	return suspicion
+}
+
 func TestForkIsSuspectedFromAHaltedPeerUntilAQuorumVotes(t *testing.T) {
-	var suspicion forkSuspicion
+	suspicion := loadSuspicion(vfs.NewMem())
 	for index, step := range []struct {
 		table          fakeHaltObserver
 		expectedHeight uint64
@@ -23,7 +42,7 @@ func TestForkIsSuspectedFromAHaltedPeerUntilAQuorumVotes(t *testing.T) {
 		{fakeHaltObserver{}, 3},
 		{fakeHaltObserver{hasHaltedPeer: true, isQuorumVoting: true}, 0},
 	} {
-		suspicion.updateHeight(step.table, uint64(index+1), time.Unix(1, 0), time.Unix(2, 0))
+		testnet.Must(0, suspicion.updateHeight(step.table, uint64(index+1), time.Unix(1, 0), time.Unix(2, 0)))
 		if height := suspicion.firstHeight.Load(); height != step.expectedHeight {
 			t.Fatalf("before block %d, firstHeight is %d, expected %d", index+1, height, step.expectedHeight)
 		}
@@ -32,12 +51,37 @@ func TestForkIsSuspectedFromAHaltedPeerUntilAQuorumVotes(t *testing.T) {
 
 // An observer need not be connected to a quorum.
 func TestLaterBlockRefutesAClaimedHalt(t *testing.T) {
-	var suspicion forkSuspicion
+	suspicion := loadSuspicion(vfs.NewMem())
 	for index, expectedHeight := range []uint64{1, 1, 0, 0} {
 		tipTime := time.Unix(int64(index), 0)
-		suspicion.updateHeight(fakeHaltObserver{hasHaltedPeer: true}, uint64(index+1), tipTime, tipTime.Add(time.Second))
+		testnet.Must(0, suspicion.updateHeight(fakeHaltObserver{hasHaltedPeer: true, hasVotingPeer: true}, uint64(index+1), tipTime, tipTime.Add(time.Second)))
 		if height := suspicion.firstHeight.Load(); height != expectedHeight {
 			t.Fatalf("before block %d, firstHeight is %d, expected %d", index+1, height, expectedHeight)
 		}
 	}
+}
+
+func TestSlowClockDoesNotRefuteAHaltOfAllPeers(t *testing.T) {
+	suspicion := loadSuspicion(vfs.NewMem())
+	testnet.Must(0, suspicion.updateHeight(fakeHaltObserver{hasHaltedPeer: true}, 5, time.Unix(60, 0), time.Unix(1, 0)))
+	if height := suspicion.firstHeight.Load(); height != 5 {
+		t.Errorf("firstHeight is %d, expected 5", height)
+	}
+}
+
+func TestSuspectedForkSurvivesARestartUntilItIsRefuted(t *testing.T) {
+	fs := vfs.NewMem()
+	requireLoadedHeight := func(expectedHeight uint64) {
+		t.Helper()
+		if height := loadSuspicion(fs).firstHeight.Load(); height != expectedHeight {
+			t.Fatalf("firstHeight after a restart is %d, expected %d", height, expectedHeight)
+		}
+	}
+	testnet.Must(0, loadSuspicion(fs).updateHeight(fakeHaltObserver{hasHaltedPeer: true}, 5, time.Unix(1, 0), time.Unix(2, 0)))
+	requireLoadedHeight(5)
+	content := testnet.Must(fs.UnsafeGetFileDataBuffer(loadSuspicion(fs).path))
+	content[len(content)-1] ^= 1
+	requireLoadedHeight(1)
+	testnet.Must(0, loadSuspicion(fs).updateHeight(fakeHaltObserver{isQuorumVoting: true}, 6, time.Unix(1, 0), time.Unix(2, 0)))
+	requireLoadedHeight(0)
 }
