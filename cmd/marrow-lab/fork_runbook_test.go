@@ -56,8 +56,13 @@ func runShell(t *testing.T, directory, script string) {
 }
 
 func startShell(t *testing.T, directory, commandLine string) *process.Process {
-	child := testnet.Must(process.Start(filepath.Join(t.TempDir(), "log"), nil, "bash", "-c", "cd "+directory+" && exec "+commandLine))
-	t.Cleanup(child.Stop)
+	logPath := filepath.Join(t.TempDir(), "log")
+	child := testnet.Must(process.Start(logPath, nil, "bash", "-c", "cd "+directory+" && exec "+commandLine))
+	t.Cleanup(func() {
+		if child.Stop(); t.Failed() {
+			t.Logf("log of %q in %s:\n%s", commandLine, directory, testnet.Must(os.ReadFile(logPath)))
+		}
+	})
 	return child
 }
 
