@@ -144,6 +144,11 @@ func (r *paymentRun) waitForOtherRuns(ctx context.Context) error {
 		r.app.printNote("Cannot check for concurrent runs; set XDG_STATE_HOME to a writable directory: %v", err)
 		return nil
 	}
+	return r.publishList(ctx, path, indexes)
+}
+
+// publishList returns once the list at path is published, and no other has a transfer in flight that a row at indexes may repeat.
+func (r *paymentRun) publishList(ctx context.Context, path string, indexes []int) (err error) {
 	var finalIDs sync.Map
 	var ids []string
 	var hasEarlierRun bool

@@ -173,3 +173,18 @@ func TestWaitingRunKeepsItsListWithdrawn(t *testing.T) {
 	f.requireOutput(ExitUnknownOutcome, command+f.writeFile(files[1])+" --timeout 2s", "another run has in flight")
 	apitest.AssertEqual(t, "the deletion of the withdrawn list", isBlocked.Load(), true)
 }
+
+func TestRefusedSecondPassBlocksNoOtherRun(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	formatPayment := func(uetrNumber int, iban string) []byte {
+		return testPayment{endToEndID: "RENT", uetrNumber: uetrNumber, account: "<Id><IBAN>" + iban + "</IBAN></Id>"}.formatPacs008()
+	}
+	f.runBeforeRequest(isPaymentSubmission, func(*reportingFixture) {
+		f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, apitest.NewTransfer("RENT", 900_00)))
+	})
+	first, second := formatPayment(1, "DE021"), formatPayment(2, "DE022")
+	both := replacePayments(first, slices.Concat(paymentElementPattern.Find(first), paymentElementPattern.Find(second)), 2)
+	f.requireOutput(ExitUnknownOutcome, "pay "+f.writeFile(both)+flags, "may repeat")
+	apitest.AssertEqual(t, "the count of in-flight lists",
+		len(testnet.Must(filepath.Glob(testnet.Must(locateInFlightPrefix(f.network.Genesis, "member-0"))+"*"))), 0)
+}

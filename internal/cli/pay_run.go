@@ -221,7 +221,7 @@ func (r *paymentRun) sendNextPass(ctx context.Context) (*paymentRun, error) {
 		err = next.encryptRemaining(ctx)
 	}
 	if err != nil {
-		r.leases.releaseLease(ctx, false)
+		r.unblockOtherRuns(ctx)
 		return &next, err
 	}
 	err = next.sendUndeferred(ctx)
