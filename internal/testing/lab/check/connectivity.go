@@ -17,8 +17,9 @@ const (
 	maxLossRatio    = 0.1
 	maxDelayDivisor = 10
 	// maxDialDuration after its start, a node counts as connected whatever it reports,
-	// so that a wrong status or a failure to dial cannot excuse a stall.
-	maxDialDuration = 20 * time.Second
+	// so that a wrong status or a failure to dial cannot excuse a stall. With
+	// 2 s slots, it and the enforced limit of 4 slots add up to the promised 8.
+	maxDialDuration = 8 * time.Second
 	// disconnected is the component of a node that is down or has no path to a quorum.
 	disconnected = -1
 )
