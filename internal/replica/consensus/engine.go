@@ -151,7 +151,7 @@ func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*E
 		pending:       newPendingProofs(shared),
 		subscriptions: &subscriptions{core: shared},
 		slots:         &slotClock{core: shared},
-		storage:       &storage{core: shared, unansweredQueries: map[wire.Peer]protocol.Nonce{}},
+		storage:       &storage{core: shared, unansweredQueries: map[wire.Peer]protocol.Nonce{}, latestQueries: map[types.NodeID]deferredQuery{}},
 	}
 	e.collection = &collection{core: shared, pending: e.pending}
 	e.leader = &leader{core: shared, collection: e.collection, slots: e.slots, storage: e.storage}

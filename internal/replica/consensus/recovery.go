@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
@@ -116,8 +118,17 @@ func (e *Engine) ConfirmIntactDisk() error {
 	e.storage.storeAndSign(signer.Request{}, nil)
 	e.storage.setCurrent(true)
 	e.storage.digestCheck = nil
+	e.repeatQueryReplies()
 	e.trigger.RunSoon()
 	return nil
+}
+
+// repeatQueryReplies answers each node's last query as if it had been sent again, which in a large network takes many slots.
+func (e *Engine) repeatQueryReplies() {
+	for _, node := range slices.Sorted(maps.Keys(e.storage.latestQueries)) {
+		latest := e.storage.latestQueries[node]
+		e.handleQuery(latest.sender, &protocol.Query{Nonce: latest.nonce})
+	}
 }
 
 // GetBackupIndication returns why a validator's recovery waits for ConfirmLatestBlock on any validator, or "".
@@ -134,6 +145,7 @@ func (e *Engine) ConfirmLatestBlock() {
 	if e.GetBackupIndication() != "" {
 		e.ctx.Logger.Warn("the operator has confirmed that no later block exists", "height", e.status.GetHeight())
 		e.storage.isLatestConfirmed = true
+		e.repeatQueryReplies()
 		e.trigger.RunSoon()
 	}
 }

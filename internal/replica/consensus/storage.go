@@ -56,6 +56,8 @@ type storage struct {
 	isRolledBack bool
 	// isLatestConfirmed holds from ConfirmLatestBlock until the end of that recovery.
 	isLatestConfirmed bool
+	// latestQueries has the last query of each node that answerQuery has accepted.
+	latestQueries map[types.NodeID]deferredQuery
 	// deferredQueries has the latest query of each peer that waits for the block at getStoredHeight.
 	deferredQueries []deferredQuery
 
@@ -234,7 +236,8 @@ func (s *storage) answerQuery(sender wire.Peer, query *protocol.Query) bool {
 		return false
 	}
 	s.deferredQueries = slices.DeleteFunc(s.deferredQueries, func(earlier deferredQuery) bool { return earlier.sender.Node == sender.Node })
-	s.deferredQueries = append(s.deferredQueries, deferredQuery{sender, query.Nonce})
+	s.latestQueries[sender.Node] = deferredQuery{sender, query.Nonce}
+	s.deferredQueries = append(s.deferredQueries, s.latestQueries[sender.Node])
 	s.answerDeferredQueries()
 	return true
 }

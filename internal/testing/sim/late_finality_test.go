@@ -42,6 +42,34 @@ func (s *Script) restartAfterOutages(restarted *Host, maxGap time.Duration) {
 	}
 }
 
+// The leader answers probes and streams its block, but is too slow to seal it. The draw gives it four views in a row.
+func TestLateLeaderCostsAtMostTwoConsecutiveViews(t *testing.T) {
+	const viewCount = 4
+	s := startScript(t, Config{})
+	_, late, _ := s.waitForLeaders(func(leader, _ *Host) bool {
+		offset := types.View(1)
+		for s.FindLeader(s.Hosts[0].View()+offset) == leader {
+			offset++
+		}
+		return offset >= viewCount
+	})
+	s.Drop(func(m *Message) bool { return m.From == late && m.Kind == wire.KindProposal })
+	undo := s.DropKinds(wire.KindTimeout)
+	s.RunFor(5 * Slot / 2)
+	undo()
+	s.requireFinalityWithin(3 * Slot)
+}
+
+// Without current state, the validators cannot tell a peer that hides its height from one that has later blocks (rule 12).
+func TestUnstatedHeightDoesNotDelayARebootedNetwork(t *testing.T) {
+	knownissue.ExpectFailure(t, "Finality can take over one epoch after an outage.", "no finality within", func(t *testing.T) {
+		s := startScript(t, Config{Byzantine: types.NewBitmap(0)})
+		s.Drop(func(m *Message) bool { return m.From.isByzantine() && m.Kind == wire.KindPresence })
+		rebootHosts(s.Hosts)
+		s.requireFinalityWithin(finalityTarget)
+	})
+}
+
 // All validators run their queries at once, on cores that barely sustain an idle chain.
 func TestRebootedNetworkFinalizesInTimeOnSlowCores(t *testing.T) {
 	knownissue.ExpectFailure(t, overloadIssue, "no finality within", func(t *testing.T) {

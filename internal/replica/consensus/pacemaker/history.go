@@ -16,6 +16,8 @@ type history struct {
 	failedViewCount int
 	// recoveryTimeoutCount counts those of them whose timeout had cause.isForRecovery.
 	recoveryTimeoutCount int
+	// leaderFailureCount counts the suspensions of the current leader in its consecutive views without finality.
+	leaderFailureCount int
 	// pausedUntil is the earliest time of a timeout, for a block with certificateCount certificates.
 	certificateCount int
 	pausedUntil      time.Duration
@@ -44,7 +46,7 @@ func (p *Pacemaker) recordOutcome(now time.Duration) {
 	h, view := &p.history, &p.view
 	if view.hasFinality {
 		p.detector.RecordSuccess(view.Leader, peers.DutyLead)
-		h.failedViewCount, h.recoveryTimeoutCount = 0, 0
+		h.failedViewCount, h.recoveryTimeoutCount, h.leaderFailureCount = 0, 0, 0
 		neededScale := max(h.scale*p.tuning.ScaleDecay, view.usage*p.tuning.ScaleGrowth, 1)
 		maxScale := max(h.scale, p.tuning.MaxScaleWithFinality)
 		if view.isCongested {
@@ -80,7 +82,15 @@ func (p *Pacemaker) recordOutcome(now time.Duration) {
 	}
 	if !view.isCongested {
 		p.detector.RecordFailure(view.Leader, peers.DutyLead)
+		h.leaderFailureCount++
 	}
+}
+
+// hasLeaderFailedRepeatedly reports whether the leader has failed two views since another validator led. The
+// detector forgives all leaders once they exceed a third of the stake, so this cannot end every view.
+func (p *Pacemaker) hasLeaderFailedRepeatedly() bool {
+	const minFailureCount = 2
+	return min(p.history.leaderFailureCount, p.detector.CountFailures(p.view.Leader, peers.DutyLead)) >= minFailureCount
 }
 
 // assessLeader corrects the detector's verdict by the scale, which follows a sudden overload

@@ -119,6 +119,9 @@ func (p *Pacemaker) EnterView(now time.Duration, turn schedule.Turn) {
 	if p.view.Schedule != nil {
 		p.recordOutcome(now)
 	}
+	if turn.Leader != p.view.Leader {
+		p.history.leaderFailureCount = 0
+	}
 	p.view = viewState{Turn: turn, progressAt: now}
 }
 
@@ -249,6 +252,8 @@ func (p *Pacemaker) findCause(in Input) cause {
 		return cause{reason: "the proposal's source is outdated"}
 	case recoveryCause.reason != "":
 		return recoveryCause
+	case isEarly && !view.isCongested && p.hasLeaderFailedRepeatedly():
+		return cause{reason: "the leader has failed its previous views"}
 	case p.history.failedViewCount >= p.tuning.MaxOptionalViewChanges:
 		return cause{}
 	case view.complaint != "" && isCheapToReplace:

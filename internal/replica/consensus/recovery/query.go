@@ -111,8 +111,8 @@ func (r *Recovery) listRecipients(in Input) (recipients []wire.Peer, unreachable
 	q.sendAt = in.Now + r.tuning.SendInterval
 	r.endSampling(in)
 	r.updateWidening(in)
-	deciding := q.selectDecidingEra()
-	needsCurrentState := !deciding.hasCurrentStake(q.counted) && (!deciding.hasAllValidators(q.counted) || q.backupIndication != "")
+	// Current state also ends the waits of a query that all validators have answered.
+	needsCurrentState := !q.hasCurrentStakeInEachEra()
 	awaitsConfirmation := needsCurrentState && q.set.IsQuorum(q.set.SumStake(q.counted))
 	for _, validator := range q.listValidators() {
 		if q.sample != nil && !slices.Contains(q.sample, validator.Index) {

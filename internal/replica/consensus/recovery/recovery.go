@@ -188,8 +188,19 @@ func (r *Recovery) renewQuery(in Input) {
 		}
 	case in.Role == peers.RoleStandby && len(q.duplicates) > 0 && age >= r.tuning.ResendInterval:
 		r.startQuery(in)
-	case len(q.uncounted) > 0 && age >= q.minDuration && q.isComplete(q.counted.Union(q.uncounted)) && !q.isComplete(q.counted):
+	case len(q.uncounted) > 0 && age >= q.minDuration && r.needsRepetition(age):
 		r.startQuery(in)
 		r.query.minDuration = max(r.query.minDuration, q.minDuration+r.tuning.RestartDelay)
 	}
+}
+
+// needsRepetition reports whether the uncounted replies would complete the query (rule 13.3). After ResendInterval
+// it suffices that they would make a quorum, because only such a query asks for confirmations and notices them.
+func (r *Recovery) needsRepetition(age time.Duration) bool {
+	q := r.query
+	repliers, set := q.counted.Union(q.uncounted), q.selectDecidingEra().set
+	if q.isComplete(repliers) {
+		return !q.isComplete(q.counted)
+	}
+	return age >= q.minDuration+r.tuning.ResendInterval && set.IsQuorum(set.SumStake(repliers)) && !set.IsQuorum(set.SumStake(q.counted))
 }
