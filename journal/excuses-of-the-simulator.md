@@ -9,15 +9,17 @@ A review listed the checks that excuse a failure. Each was compared with the pro
 | The deadline ran only once a node had accepted a confirmation, so a missing code excused the halt. | It runs from the operator's first attempt on an intact disk. A mutant without the code fails `TestDeadlineRunsOnceTheOperatorAttemptsAConfirmation`. |
 | A start or a fault of a pair's passive instance restarted the deadline of finality. | Only instances that can vote count, while the key has an active one. |
 | A snapshot sync cancelled the deadlines of the node's transfers. | They are admitted again, as ingress does, and their deadlines keep running. |
+| A fault of a pair's passive instance restarted the deadlines of the active one's transfers, penalties and catch-up. | Each host has its own connection times. |
+| The next era's rule 12 excused a node that held any era-ending block with a possible permit, also a passive instance. Its repliers had to reach each other, and joining validators had no current state. | Only the highest permit that a voting instance holds counts. The repliers must reach only that node, and a joining validator counts as it replies. |
+| A gap failed only above 8 slots, and a penalty above 12. | They fail above 4 and 6, without two waits. A view whose leader is Byzantine, slow or cut off needs rule 7's timeout, of up to 6 slots. A query without current state waits for a claimed height. The full deadlines still include both. |
+| The lab counted a started node once it reported a quorum, or after 20 s. With its limit of 4 slots, that allowed 14. | After 8 s, which allows 8 slots of 2 s. Scenarios with 1 s slots still get 12, since a start does not scale with the slot. |
 
 ## Kept
 
 | Excuse | Why it hides no broken promise |
 | --- | --- |
-| A gap fails only above 8 slots, and is counted above 4. | 8 slots is the promise. The missed target of 4 is a known issue. |
 | Resource runs do not require a late or suspended leader to finalize its view. | No promise is about one view. The same runs still hold every gap to 8 slots, and every transfer to 4. Seeds 850 and 1439 are [scripts](withheld-batches-cost-a-view.md), since a seed holds for one commit. |
 | A voting instance's start, or a reset of its connections, restarts the deadline of the quorums that need it. | Such a quorum was not connected at that instant. Quorums without it keep their deadline, and recovery counts against the new one. |
-| The lab counts a started node once it reports a quorum, or after 20 s. | Until then it has no connections to a quorum. Its limit is 4 slots, so 4 more slots of dialing are within the promise. Slower dials on crowded hosts are a known issue. |
 | Claim 2's check exempts a displaced approval. | Approvals are not slashable, and votes have no exemption. It takes conflicting permits, which fail the check of claim 1 in every run below a third of faulty stake. |
 | A full mesh may take 24 slots. | No promise needs it. The same test requires active validators in 5 slots and then no lost view. Deferred dials count as connected for all deadlines, and a node with overdue votes defers none. |
 

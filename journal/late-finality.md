@@ -1,6 +1,6 @@
 # Late finality and late transfers
 
-**Found by** random runs and runs of 640 validators. All of these are open, and have expected failures.
+**Found by** random runs and runs of 640 validators. The first is [fixed](skipped-views-ran-to-their-timeouts.md). The others were left open, with expected failures.
 
 | Symptom | Cause | Test |
 | --- | --- | --- |

@@ -5,7 +5,7 @@
 | Runs | Cause |
 | --- | --- |
 | 15 | The quorum needed a validator that skipped two views under rule 13, and the others waited through them, with limits that an outage had raised to over 2 slots. |
-| 8 | A first query waited up to 4 slots for a height that a faulty peer claimed or did not state (rule 12). |
+| 8 | A first query waited up to 4 slots for a height that a faulty peer claimed or did not state (rule 12). [Partly fixed](claimed-height-ignored-current-state.md). |
 
 The first kind had two causes, often together.
 

@@ -167,6 +167,7 @@ const (
 	PropertyNoFalseBlame Property = "promise 3, no false penalty"
 	PropertyPenalty      Property = "promise 4, penalty"
 	PropertyLiveness     Property = "promise 5, liveness"
+	PropertyTargets      Property = "half of the deadlines of promises 4 and 5"
 	PropertyWait         Property = "a transfer's wait"
 	PropertyViews        Property = "a correct leader finalizes its view"
 	PropertyRoundTrip    Property = "no minority raises a leader's round trip"

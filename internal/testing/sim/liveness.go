@@ -17,6 +17,8 @@ const (
 	maxClockError = Slot / 10
 	// maxExcusedPerView bounds the time that one Byzantine leader may add to a deadline.
 	maxExcusedPerView = 2 * Slot
+	// maxViewDuration is how long rule 7 lets a view last under the highest limits.
+	maxViewDuration = 6 * Slot
 )
 
 // livenessMonitor measures the deadlines of promises 4 and 5.
@@ -29,12 +31,23 @@ type livenessMonitor struct {
 	// hosts are all healthy and connected. It ignores passive instances.
 	connectedAt map[[2]types.NodeID]time.Duration
 
-	view           types.View
-	excusedTime    time.Duration
-	isTargetMissed bool
+	// targetTicks has the times of the ticks that count toward finalityTarget and penaltyTarget.
+	targetTicks []time.Duration
+
+	// view began at viewStartedAt. Its leader has stopped the clock for excusedTime, and targetTicks for targetExcusedTime more.
+	view                                          types.View
+	viewStartedAt, excusedTime, targetExcusedTime time.Duration
 }
 
-func (m *livenessMonitor) recordFinality() { m.finalizedAt, m.isTargetMissed = m.clock, false }
+func (m *livenessMonitor) recordFinality() { m.finalizedAt = m.clock }
+
+// findTargetStart returns the time since which targetTicks add up to target. It is negative until they do.
+func (m *livenessMonitor) findTargetStart(target time.Duration) time.Duration {
+	if index := len(m.targetTicks) - 1 - int(target/tickInterval); index >= 0 {
+		return m.targetTicks[index]
+	}
+	return -1
+}
 
 // resetConnectivity records that a start or a fault has left h without connections. A tick
 // cannot tell that from deferred dials. A node that is a quorum alone needs none, so its deadlines keep running.
@@ -62,6 +75,7 @@ func (h *Host) isHealthy() bool {
 
 func (c *Cluster) checkLiveness() {
 	m := &c.liveness
+	previousClock := m.clock
 	c.advanceDeadlineClock()
 	c.updateConnectivity()
 	for _, h := range c.listHosts((*Host).IsRunning) {
@@ -76,23 +90,71 @@ func (c *Cluster) checkLiveness() {
 			h.vouchedProcess, h.vouchedAt = h.process, m.clock
 		}
 	}
-	hasStalled := func(limit time.Duration) bool {
-		return m.clock-m.finalizedAt > limit && c.hasConnectedQuorum(m.clock-limit)
+	if m.clock > previousClock {
+		c.recordTargetTick()
 	}
-	if !m.isTargetMissed && hasStalled(finalityTarget) {
-		m.isTargetMissed = true
-		c.recordEvent("finality_over_4_slots")
+	c.checkFinalityGap(finalityDeadline, m.clock-finalityDeadline, PropertyLiveness)
+	c.checkFinalityGap(finalityTarget, m.findTargetStart(finalityTarget), PropertyTargets)
+}
+
+func (c *Cluster) checkFinalityGap(limit, since time.Duration, property Property) {
+	if c.liveness.finalizedAt < since && c.hasConnectedQuorum(since) {
+		c.reportViolation(property, "no finality for %v with a connected quorum%v", limit, (*hostSummary)(c))
 	}
-	if hasStalled(finalityDeadline) {
-		c.reportViolation(PropertyLiveness, "no finality for %v with a connected quorum%v", finalityDeadline, (*hostSummary)(c))
+}
+
+// recordTargetTick omits the waits that rules 7 and 12 require. Only the full deadlines bound those.
+func (c *Cluster) recordTargetTick() {
+	m := &c.liveness
+	switch {
+	case m.excusedTime+m.targetExcusedTime < maxViewDuration && c.hasLeaderFailed():
+		m.targetExcusedTime += tickInterval
+	case !slices.ContainsFunc(c.Hosts, (*Host).awaitsClaimedHeight):
+		m.targetTicks = append(m.targetTicks, m.clock)
 	}
+}
+
+// hasLeaderFailed reports whether the current leader is Byzantine, or has been unhealthy or without connections to a quorum in its view.
+func (c *Cluster) hasLeaderFailed() bool {
+	m, set, leader := &c.liveness, c.Registry().Set, c.FindLeader(c.liveness.view).Node
+	var stake uint64
+	for _, validator := range set.Validators() {
+		if connectedAt, isConnected := m.connectedAt[sortPair(leader, validator.Index)]; isConnected && connectedAt <= m.viewStartedAt {
+			stake += validator.Stake
+		}
+	}
+	return !set.IsQuorum(stake)
+}
+
+func sortPair(first, second types.NodeID) [2]types.NodeID {
+	return [2]types.NodeID{min(first, second), max(first, second)}
+}
+
+// awaitsClaimedHeight reports whether rule 12 may delay the first query of h, because it reaches at most a third
+// of the stake with current state, and a peer claims a later block or has stated no height.
+func (h *Host) awaitsClaimedHeight() bool {
+	if !h.HasRole(peers.RoleSyncing) || h.isByzantine() || h.isPassiveInstance() {
+		return false
+	}
+	p := h.process
+	if !p.replica.Peers.HasUnknownHeight() && p.replica.Peers.FindMaxHeight() <= h.Height() {
+		return false
+	}
+	var current types.Bitmap
+	for _, other := range h.cluster.listHosts((*Host).IsRunning) {
+		if _, isLinked := p.linkedAt[other.Node]; isLinked && other.process.isCurrent {
+			current.Add(other.Node)
+		}
+	}
+	lacksCurrentStake := func(set *types.ValidatorSet) bool { return set != nil && !set.ExceedsThird(set.SumStake(current)) }
+	return lacksCurrentStake(p.turn.Set) || lacksCurrentStake(p.nextSet)
 }
 
 func (c *Cluster) advanceDeadlineClock() {
 	m := &c.liveness
 	for _, h := range c.Hosts {
 		if h.IsRunning() && h.isCorrect() && h.View() > m.view {
-			m.view, m.excusedTime = h.View(), 0
+			m.view, m.viewStartedAt, m.excusedTime, m.targetExcusedTime = h.View(), m.clock, 0, 0
 		}
 	}
 	if m.excusedTime < maxExcusedPerView && c.FindLeader(m.view).isByzantine() {
@@ -111,7 +173,7 @@ func (c *Cluster) updateConnectivity() {
 		for _, voter := range voters {
 			hasLink := h.isHealthy() && voter.isHealthy() && (h == voter || h.isLinkedTo(voter) || voter.isLinkedTo(h))
 			if addCondition(isLinked, voter.Node, hasLink); isVoter {
-				addCondition(isConnected, [2]types.NodeID{min(h.Node, voter.Node), max(h.Node, voter.Node)}, hasLink)
+				addCondition(isConnected, sortPair(h.Node, voter.Node), hasLink)
 			}
 		}
 		updateStartTimes(h.process.linkedAt, isLinked, m.clock)
@@ -197,11 +259,11 @@ func (c *Cluster) canRecoverInNextEra(nodes types.Bitmap, since time.Duration) b
 // recordNextSet runs in each tick for a host that recovers.
 func (p *process) recordNextSet() {
 	permittedView := types.View(p.replica.Consensus.GetHighestRound() / 2)
-	for _, proposal := range slices.Backward(p.cluster.signatures.proposals) {
-		if proposal.View != permittedView || !proposal.Header.EndsEra {
+	for _, link := range slices.Backward(p.cluster.signatures.permitted) {
+		if link.View() != permittedView {
 			continue
 		}
-		if _, result := p.replica.Chain.FindUnfinalized(proposal.Header.Hash()); result != nil && p.cluster.BuildProof(proposal, StepPermitJ) != nil {
+		if block, result := p.replica.Chain.FindUnfinalized(link.Target.Hash); result != nil && block.Header.EndsEra {
 			// Rule 12 exempts a key that leaves, and current state except in the first query of a third of the stake.
 			set := result.Registry.Set
 			if own := set.Find(p.host.Node); own != nil && (!p.isCurrent || (p.host.HasRole(peers.RoleSyncing) && set.ReachesThird(own.Stake))) {

@@ -20,9 +20,8 @@ type offense struct {
 	offender types.NodeID
 	holders  []holder
 	// shownAt is on the clock of livenessMonitor.
-	shownAt        time.Duration
-	shownHeight    uint64
-	isTargetMissed bool
+	shownAt     time.Duration
+	shownHeight uint64
 }
 
 // holder is a disk that holds a half of an offense.
@@ -84,9 +83,8 @@ func (c *Cluster) isEnforceable(shown *offense, since time.Duration) bool {
 func (c *Cluster) checkPenaltyDeadlines() {
 	c.offenses = slices.DeleteFunc(c.offenses, func(shown *offense) bool { return !c.Registry().HasDeposit(shown.offender) })
 	for _, shown := range c.offenses {
-		if !shown.isTargetMissed && c.isEnforceable(shown, c.liveness.clock-penaltyTarget) {
-			shown.isTargetMissed = true
-			c.recordEvent("penalty_over_6_slots")
+		if c.isEnforceable(shown, c.liveness.findTargetStart(penaltyTarget)) {
+			c.reportViolation(PropertyTargets, "key %d has no penalty %v after its offense was shown", shown.offender, penaltyTarget)
 		}
 		if c.isEnforceable(shown, c.liveness.clock-penaltyDeadline) {
 			c.reportViolation(PropertyPenalty, "key %d has no penalty %v after its offense was shown", shown.offender, penaltyDeadline)

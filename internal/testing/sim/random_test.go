@@ -76,11 +76,6 @@ func runSeeds(t *testing.T, mode Mode, sampleCount uint64, expectedEvents ...str
 				if reportSeed(t, mode, c); len(c.Violations) > 0 {
 					failureCount.Add(1)
 				}
-				for _, name := range []string{"finality_over_4_slots", "penalty_over_6_slots"} {
-					if c.Counters[name] > 0 {
-						t.Logf("seed %d has event %s", c.config.Seed, name)
-					}
-				}
 				fingerprintSum.Add(c.fingerprint)
 				mutex.Lock()
 				for name, eventCount := range c.Counters {

@@ -32,7 +32,7 @@ const (
 // BeyondExemptions are the properties that need faulty stake below a third.
 var BeyondExemptions = []Property{
 	PropertyPermits, PropertyVotes, PropertySingleUse, PropertyAgreement, PropertyPenalty, PropertyLiveness,
-	PropertyWait, PropertyConvergence, PropertyNoFalseBlock,
+	PropertyTargets, PropertyWait, PropertyConvergence, PropertyNoFalseBlock,
 }
 
 // scenario is a cluster under random faults.
