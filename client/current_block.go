@@ -9,12 +9,15 @@ import (
 const (
 	// blockPollsPerSlot is the frequency with which waitForBlockTime reads the status.
 	blockPollsPerSlot = 20
-	// maxBlockWaitSlots bounds one attempt of waitForBlockTime.
+	// maxBlockWaitSlots bounds the wait of one attempt of waitForBlockTime for each block that it needs.
 	maxBlockWaitSlots = 3
+	// minAdvanceCount advances show that a node follows the network. The first can be a part of its catch-up.
+	minAdvanceCount = 2
 )
 
 // WaitForCurrentBlock waits until a block of the present slot, by a node's clock, is final. Later reads
 // then include every transfer that was final before the call, also on a node that was cut off from its peers.
+// If that clock may be behind block time, it also waits for two new blocks.
 func (c *Client) WaitForCurrentBlock(ctx context.Context) error {
 	_, err := c.WaitForCurrentBlockTime(ctx)
 	return err
@@ -25,19 +28,48 @@ func (c *Client) WaitForCurrentBlockTime(ctx context.Context) (time.Time, error)
 	if c.config.Genesis == nil {
 		return time.Time{}, ErrNoGenesis
 	}
-	status, err := c.GetStatus(ctx)
+	return c.waitForBlockTime(ctx, time.Time{})
+}
+
+// advanceCounter counts the increases of a node's height that are at least half a slot apart.
+type advanceCounter struct {
+	count      int
+	lastStatus *Status
+	countedAt  time.Time
+}
+
+// addStatus reports whether status has raised the count, which stops at minAdvanceCount.
+func (a *advanceCounter) addStatus(status *Status, slot time.Duration) bool {
+	hasAdvanced := a.lastStatus != nil && status.Finalized.Height > a.lastStatus.Finalized.Height
+	if a.lastStatus = status; !hasAdvanced || status.IsBehind || a.count == minAdvanceCount || time.Since(a.countedAt) < slot/2 {
+		return false
+	}
+	a.count, a.countedAt = a.count+1, time.Now()
+	return true
+}
+
+// isTimeInconclusive reports whether a block that the node's clock calls current can be old. That is so if block time leads
+// the clock. An old last block can hide such a lead.
+func isTimeInconclusive(status *Status, slot time.Duration) bool {
+	age := status.Time.Sub(status.Finalized.BlockTime)
+	return age < 0 || age > 2*slot || status.ClockOffsetSeconds < -slot.Seconds()/4
+}
+
+// waitForBlockTime raises verifiedHeight to a current block whose time is at least minTime and the node's time, and returns that time.
+func (c *Client) waitForBlockTime(ctx context.Context, minTime time.Time) (blockTime time.Time, err error) {
+	firstStatus, err := c.GetStatus(ctx)
 	if err != nil {
 		return time.Time{}, err
 	}
-	return c.waitForBlockTime(ctx, status.Time)
-}
-
-// waitForBlockTime raises verifiedHeight to a block whose time is at least minTime, and returns that time.
-func (c *Client) waitForBlockTime(ctx context.Context, minTime time.Time) (blockTime time.Time, err error) {
-	genesis := c.config.Genesis
+	if firstStatus.Time.After(minTime) {
+		minTime = firstStatus.Time
+	}
+	genesis, slot := c.config.Genesis, c.config.Genesis.SlotDuration()
+	needsAdvances := isTimeInconclusive(firstStatus, slot)
 	err = c.retry(ctx, func(current *attempt) error {
+		var advances advanceCounter
 		// The attempt fails after a few slots, so that the next node is tried.
-		for deadline := time.Now().Add(maxBlockWaitSlots * genesis.SlotDuration()); ; {
+		for deadline := time.Now().Add(maxBlockWaitSlots * slot); ; {
 			status, err := fetchJSON[Status](ctx, c, current, request{path: statusPath})
 			if err != nil {
 				return err
@@ -45,8 +77,12 @@ func (c *Client) waitForBlockTime(ctx context.Context, minTime time.Time) (block
 			if status.DisputedHeight != 0 {
 				return permanentError{NewProblem(CodeHalted, "the node has halted on a fork at height %d", status.DisputedHeight)}
 			}
+			needsAdvances = needsAdvances || isTimeInconclusive(status, slot)
+			if advances.addStatus(status, slot) && needsAdvances {
+				deadline = time.Now().Add(maxBlockWaitSlots * slot)
+			}
 			latest := status.Finalized
-			if !latest.BlockTime.Before(minTime) {
+			if !latest.BlockTime.Before(minTime) && (!needsAdvances || advances.count == minAdvanceCount) {
 				header, err := c.fetchFinalHeader(ctx, current, latest.Height)
 				if err != nil {
 					return err
@@ -57,10 +93,10 @@ func (c *Client) waitForBlockTime(ctx context.Context, minTime time.Time) (block
 				return err
 			}
 			if time.Now().After(deadline) {
-				return fmt.Errorf("the latest final block, %d, has the time %s, expected a block at or after %s",
+				return fmt.Errorf("the latest final block, %d, has the time %s, expected new blocks at or after %s",
 					latest.Height, latest.BlockTime.UTC().Format(time.RFC3339), minTime.UTC().Format(time.RFC3339))
 			}
-			waitBackoff(ctx, genesis.SlotDuration()/blockPollsPerSlot)
+			waitBackoff(ctx, slot/blockPollsPerSlot)
 		}
 	})
 	return blockTime, err

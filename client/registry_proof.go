@@ -17,8 +17,8 @@ func (c *Client) ReadRegistry(ctx context.Context, verify func(root types.Hash, 
 		return ErrNoGenesis
 	}
 	// A block is proposed when its slot ends. The parent of a later one thus includes all that are final now.
-	minTime := time.Now()
-	if _, err := c.waitForBlockTime(ctx, minTime); err != nil {
+	minTime, err := c.waitForBlockTime(ctx, time.Now())
+	if err != nil {
 		return fmt.Errorf("the members' current keys need a block that is later than this machine's clock: %w", err)
 	}
 	var firstHeight uint64

@@ -1,0 +1,50 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/node/api"
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+func TestBlockThatIsDatedAheadIsCurrentOnlyWhileTheNodeFollowsTheNetwork(t *testing.T) {
+	const slot = 200 * time.Millisecond
+	for name, waitForBlock := range map[string]func(*client.Client, context.Context) error{
+		"WaitForCurrentBlock": (*client.Client).WaitForCurrentBlock,
+		"ReadRegistry": func(c *client.Client, ctx context.Context) error {
+			return c.ReadRegistry(ctx, func(types.Hash, []byte, []byte) error { return nil })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := apitest.NewNetwork(t, testnet.Config{Slot: slot})
+			node := network.AddNode(apitest.Options{GetIngressTime: time.Now, EditConfig: func(config *api.Config) { config.Now = time.Now }})
+			network.FinalizeBlock()
+			network.FinalizeBlockAfter(time.Hour, nil)
+			ctx, cancel := context.WithTimeout(t.Context(), 5*slot)
+			defer cancel()
+			if waitForBlock(node.Client, ctx) == nil {
+				t.Fatal("the call succeeded on a node that gets no blocks, expected a timeout")
+			}
+
+			result := make(chan error)
+			ctx, cancel = context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			go func() { result <- waitForBlock(node.Client, ctx) }()
+			for {
+				select {
+				case err := <-result:
+					apitest.AssertEqual(t, "error on a node that gets a block per slot", err, nil)
+					return
+				case <-time.After(slot):
+					network.FinalizeBlock()
+				}
+			}
+		})
+	}
+}
