@@ -2,8 +2,10 @@ package node
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 )
 
 // Most of a large heap is balances and recent IDs, which have no pointers and add
@@ -38,6 +40,22 @@ func adjustGCPercent() {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
+	startGCAdjustments.Do(adjustAfterNextCollection)
+	setGCPercent()
+}
+
+var startGCAdjustments sync.Once
+
+// adjustAfterNextCollection calls setGCPercent after each collection. Clients can multiply the heap between two blocks.
+func adjustAfterNextCollection() {
+	// An object with a pointer shares no allocation, so the next collection frees it.
+	runtime.AddCleanup(new(*byte), func(struct{}) {
+		setGCPercent()
+		adjustAfterNextCollection()
+	}, struct{}{})
+}
+
+func setGCPercent() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"}, {Name: "/gc/scan/stack:bytes"}}
 	metrics.Read(samples)
 	if percent := selectGCPercent(samples[0].Value.Uint64(), samples[2].Value.Uint64()); uint64(percent) != samples[1].Value.Uint64() {

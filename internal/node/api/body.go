@@ -71,9 +71,11 @@ func (b *meteredBody) chargeBytes(count int64) bool {
 	p, chargedBytes := b.policy, b.chargedBytes.Add(count)
 	if chargedBytes == count {
 		p.bodyCount.Add(1)
+		b.exchange.monitor.indexChargedBody(b.exchange)
 	}
+	b.exchange.chargeBody(count)
 	for p.bodyBytes.Add(count); p.bodyBytes.Load() > maxBodyBytesPerPolicy; {
-		if !b.exchange.monitor.abortStalled(b.exchange.limiter, p.hasChargedBody) {
+		if !b.exchange.monitor.abortStalledBody(p) {
 			return chargedBytes*p.bodyCount.Load() <= maxBodyBytesPerPolicy && p.bodyBytes.Load() <= 2*maxBodyBytesPerPolicy
 		}
 	}
@@ -96,6 +98,7 @@ func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
 	defer b.exchange.monitor.endWait(b.exchange)
 	if 0 <= declaredBytes && declaredBytes <= maxUnchargedBytes {
 		// The limit on concurrent requests bounds small bodies, so large ones cannot displace them.
+		b.exchange.chargeBody(declaredBytes)
 		body := make([]byte, declaredBytes)
 		if _, err := io.ReadFull(b.source, body); err != nil {
 			return nil, newBodyProblem(err)
@@ -126,7 +129,7 @@ func (s *Server) servePost(p *policy, w http.ResponseWriter, r *http.Request, ha
 	body := meteredBody{source: r.Body, policy: p, exchange: getExchange(r)}
 	defer body.releaseBytes()
 	data, err := body.readAll(r.ContentLength)
-	discardBody(r)
+	body.exchange.discardBody()
 	if err == nil {
 		err = s.replacePermit(r, p.limiter)
 	}

@@ -1,10 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -13,7 +15,7 @@ import (
 )
 
 const (
-	// Under HTTP/1.1, each waiting submission has its own connection.
+	// Under HTTP/1.1, each waiting submission has its own connection. The memoryBudget allows fewer.
 	maxConnections = maxSubmissions
 	// maxSpareConnections beyond the limit serve one monitoring request each.
 	maxSpareConnections = 128
@@ -36,6 +38,9 @@ type limitedListener struct {
 	net.Listener
 	limit     int64
 	openCount atomic.Int64
+	budget    memoryBudget
+	// tlsConfig may be nil.
+	tlsConfig *tls.Config
 	// spares is a ring that belongs to the goroutine of Accept.
 	spares         [maxSpareConnections]net.Conn
 	nextSpareIndex int
@@ -44,12 +49,28 @@ type limitedListener struct {
 	nextRecentIndex int
 }
 
-func newLimitedListener(listener net.Listener, limit int) *limitedListener {
-	return &limitedListener{Listener: listener, limit: int64(limit)}
+func newLimitedListener(listener net.Listener, config *Config) *limitedListener {
+	l := &limitedListener{Listener: listener, limit: int64(cmp.Or(config.MaxConnections, getConnectionLimit())), tlsConfig: config.TLS.Clone()}
+	if l.budget.limitBytes = cmp.Or(config.MaxMemoryBytes, maxClientMemoryBytes); l.tlsConfig != nil {
+		l.tlsConfig.NextProtos = []string{"h2", "http/1.1"}
+	}
+	return l
 }
 
-// Accept closes the oldest spare connection for a new one, so idle ones cannot exclude a monitor.
+// Accept returns a *plaintextConnection.
 func (l *limitedListener) Accept() (net.Conn, error) {
+	accepted, err := l.acceptSocket()
+	if err != nil {
+		return nil, err
+	}
+	// This bounds the handshake. A request replaces the deadline.
+	_ = accepted.SetDeadline(time.Now().Add(readHeaderTimeout)) // It fails only for a closed connection.
+	l.budget.addConnection(accepted)
+	return newPlaintextConnection(accepted, l.tlsConfig), nil
+}
+
+// acceptSocket closes the oldest spare connection for a new one, so idle ones cannot exclude a monitor.
+func (l *limitedListener) acceptSocket() (*connection, error) {
 	socket, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
@@ -84,6 +105,9 @@ type connection struct {
 	isSpare                bool
 	acceptTime             time.Time
 	isAuthorized, isClosed atomic.Bool
+	plaintext              *plaintextConnection
+	usageMutex             sync.Mutex
+	usage                  memoryUsage
 }
 
 func (c *connection) isOpenAndUnauthorized() bool {
@@ -101,18 +125,11 @@ func (c *connection) closeUnlessAuthorized(deadline time.Time) {
 	}
 }
 
-// CloseWrite lets net/http deliver a response before it resets a connection with unread data.
-func (c *connection) CloseWrite() error {
-	if socket, isTCP := c.Conn.(*net.TCPConn); isTCP {
-		return socket.CloseWrite()
-	}
-	return nil
-}
-
 func (c *connection) Close() error {
 	if !c.isClosed.Swap(true) && !c.isSpare {
 		c.listener.openCount.Add(-1)
 	}
+	c.listener.budget.removeConnection(c)
 	return c.Conn.Close()
 }
 
@@ -120,10 +137,7 @@ type connectionKey struct{}
 
 // addConnection is a ConnContext hook.
 func addConnection(ctx context.Context, accepted net.Conn) context.Context {
-	if encrypted, isTLS := accepted.(*tls.Conn); isTLS {
-		accepted = encrypted.NetConn()
-	}
-	return context.WithValue(ctx, connectionKey{}, accepted.(*connection))
+	return context.WithValue(ctx, connectionKey{}, accepted.(*plaintextConnection).socket)
 }
 
 // getConnection returns nil for a request that has not come through Serve.

@@ -26,6 +26,9 @@ type exchange struct {
 	creditEnd atomic.Int64
 	// hasBufferedData is set if net/http may hold bytes of the response.
 	hasBufferedData bool
+	// chargedBytes is the request's part of its connection's memory.
+	chargedBytes  int64
+	hasUnreadBody bool
 
 	// mutex keeps abort from using the writer after the handler has returned.
 	mutex      sync.Mutex
@@ -39,7 +42,12 @@ func getExchange(r *http.Request) *exchange { return r.Context().Value(exchangeK
 // serveExchange calls the handler with an exchange.
 func (s *Server) serveExchange(w http.ResponseWriter, r *http.Request, handler http.Handler) {
 	e := &exchange{ResponseWriter: w, monitor: &s.stalls, connection: getConnection(r.Context()), request: r, startTime: time.Now()}
-	if headerBytes := measureHeaders(r); headerBytes > maxUnchargedHeaderBytes {
+	headerBytes := measureHeaders(r)
+	if e.connection != nil {
+		e.beginUsage(handlerBytes + headerBytes)
+		defer e.endUsage()
+	}
+	if headerBytes > maxUnchargedHeaderBytes {
 		defer s.largeHeaderBytes.Add(-headerBytes)
 		if s.largeHeaderBytes.Add(headerBytes) > maxLargeHeaderBytes {
 			// A refusal would hold the headers until the client has read it.
@@ -49,15 +57,43 @@ func (s *Server) serveExchange(w http.ResponseWriter, r *http.Request, handler h
 	}
 	defer e.finish()
 	if r.Method != http.MethodPost {
-		discardBody(r)
+		e.discardBody()
 	}
 	handler.ServeHTTP(e, r.WithContext(context.WithValue(r.Context(), exchangeKey{}, e)))
 }
 
+// beginUsage charges the request to its connection until endUsage.
+func (e *exchange) beginUsage(sizeBytes int64) {
+	e.connection.plaintext.isInRequest.Store(true)
+	e.hasUnreadBody = e.connection.plaintext.isHTTP2.Load()
+	// net/http parses a trailer after the body, if HTTP/2 has declared one or the body is chunked.
+	if len(e.request.Trailer)+len(e.request.TransferEncoding) > 0 {
+		sizeBytes += trailerBytes
+	}
+	e.chargedBytes = sizeBytes
+	e.connection.changeUsage(sizeBytes, 1)
+}
+
+func (e *exchange) endUsage() {
+	e.discardBody()
+	e.connection.changeUsage(-e.chargedBytes, -1)
+}
+
+// chargeBody moves sizeBytes of the body from the connection's unread input to the request's memory, until the request ends.
+func (e *exchange) chargeBody(sizeBytes int64) {
+	if e.hasUnreadBody {
+		e.connection.plaintext.changeUnreadInput(0, -sizeBytes)
+	}
+	e.chargedBytes += bufferGrowthFactor * sizeBytes
+	e.connection.chargeMemory(bufferGrowthFactor * sizeBytes)
+}
+
 // discardBody frees the megabyte that HTTP/2 buffers of a body that no handler reads.
-func discardBody(r *http.Request) {
-	if r.ProtoMajor == 2 {
-		_ = r.Body.Close() // It returns no error under HTTP/2.
+func (e *exchange) discardBody() {
+	if e.hasUnreadBody {
+		_ = e.request.Body.Close() // It returns no error under HTTP/2.
+		e.hasUnreadBody = false
+		e.connection.plaintext.changeUnreadInput(-1, 0)
 	}
 }
 
@@ -67,8 +103,10 @@ func (e *exchange) Unwrap() http.ResponseWriter { return e.ResponseWriter }
 func (e *exchange) Write(data []byte) (writtenBytes int, err error) {
 	e.monitor.beginWait(e, nil, len(data))
 	defer e.monitor.endWait(e)
+	e.connection.chargeMemory(int64(len(data)))
+	defer e.connection.chargeMemory(-int64(len(data)))
 	e.hasBufferedData = true
-	discardBody(e.request)
+	e.discardBody()
 	for chunk := range slices.Chunk(data, progressBytes) {
 		if writtenBytes > 0 {
 			e.monitor.recordProgress(e)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"container/list"
 	"context"
 	"net/http"
 	"strconv"
@@ -14,7 +15,7 @@ import (
 // Concurrent requests of each policy. Each has its own limit, so that one kind cannot starve another.
 const (
 	maxStatusRequests   = 256
-	maxSubmissions      = 65536
+	maxSubmissions      = 32768
 	maxEvidenceRequests = 256
 	maxPointReads       = 256
 	maxPageReads        = 32
@@ -52,6 +53,8 @@ type policy struct {
 	paceAnswer func(ctx context.Context, sizeBytes int64, response any, err error)
 	// bodyBytes and bodyCount describe the large bodies of the requests in progress.
 	bodyBytes, bodyCount atomic.Int64
+	// chargedBodies is the stallMonitor's index of those that are arriving.
+	chargedBodies list.List
 }
 
 type policies struct {
@@ -145,11 +148,11 @@ func (s *Server) acquirePermit(ctx context.Context, permits *limiter.Limiter) er
 	if permits.TryAcquire() {
 		return nil
 	}
-	if s.stalls.abortStalled(permits, nil) {
+	if s.stalls.abortStalled(permits) {
 		return permits.AcquireWithin(ctx, maxReadQueueDelay)
 	}
 	// A holder that is not stalled yet may be before the queue's delay ends.
-	defer time.AfterFunc(stallTimeout, func() { s.stalls.abortStalled(permits, nil) }).Stop()
+	defer time.AfterFunc(stallTimeout, func() { s.stalls.abortStalled(permits) }).Stop()
 	return permits.Acquire(ctx)
 }
 

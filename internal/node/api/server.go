@@ -2,7 +2,6 @@
 package api
 
 import (
-	"cmp"
 	"container/list"
 	"context"
 	"crypto/tls"
@@ -32,7 +31,7 @@ import (
 
 const (
 	// A Go client at this limit dials once for each further request until one handshake completes.
-	maxStreamsPerConnection = maxSubmissions
+	maxStreamsPerConnection = 2 * maxSubmissions
 	// connectionWindowBytes holds seconds of single transfers. In a Go client that has used up the
 	// window, each update and each response wakes all waiting requests, and it may never catch up.
 	connectionWindowBytes = 16 << 20
@@ -64,6 +63,8 @@ type Config struct {
 	Yield func()
 	// MaxConnections, unless 0, replaces the limit that follows from the file descriptors.
 	MaxConnections int
+	// MaxMemoryBytes, unless 0, replaces the limit on the memory of all connections and their requests.
+	MaxMemoryBytes int64
 
 	// Token and TLS are optional on a loopback address, and required elsewhere.
 	Token string
@@ -136,7 +137,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if !isLoopbackAddress(listener.Addr().String()) && (s.config.Token == "" || s.config.TLS == nil) {
 		return fmt.Errorf("API address %v is not a loopback address, so it requires a bearer token and TLS", listener.Addr())
 	}
-	listener = newLimitedListener(listener, cmp.Or(s.config.MaxConnections, getConnectionLimit()))
+	listener = newLimitedListener(listener, &s.config)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	server, served := s.newHTTPServer(ctx), make(chan error, 1)
@@ -145,11 +146,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	go func() {
 		defer cancel()
-		if s.config.TLS != nil {
-			served <- server.ServeTLS(listener, "", "")
-		} else {
-			served <- server.Serve(listener)
-		}
+		served <- server.Serve(listener)
 	}()
 	<-ctx.Done()
 	// Waiting submissions and streams end with ctx, and get this long to answer.
@@ -169,9 +166,11 @@ func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(s.config.TLS == nil)
+	// The listener removes TLS.
+	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
-		Handler: s, TLSConfig: s.config.TLS.Clone(), Protocols: protocols,
+		Handler: s, Protocols: protocols,
+		ConnState:         recordConnectionState,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection, MaxReadFrameSize: maxFrameBytes, WriteByteTimeout: writeTimeout},
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       addConnection,

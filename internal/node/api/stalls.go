@@ -31,13 +31,18 @@ type stallMonitor struct {
 	// Its key is nil for those without a permit.
 	waitingByLimiter map[*limiter.Limiter]*list.List
 	unauthorized     list.List
-	unsentBytes      int
+	// largeResponses is an index of the authorized exchanges that have at least progressBytes to send.
+	largeResponses list.List
+	unsentBytes    int
 }
 
 // clientWait is the state of an exchange that waits for its client.
 type clientWait struct {
-	queue        *list.List
-	element      *list.Element
+	queue   *list.List
+	element *list.Element
+	// index, unless nil, is a second queue in the same order, with only the exchanges that hold one kind of memory.
+	index        *list.List
+	indexElement *list.Element
 	progressTime time.Time
 	unsentBytes  int
 	// body is nil unless the exchange waits for it.
@@ -54,20 +59,19 @@ func (m *stallMonitor) beginWait(e *exchange, body *meteredBody, unsentBytes int
 		queue = list.New()
 		m.waitingByLimiter[e.limiter] = queue
 	}
-	e.wait = clientWait{queue, queue.PushBack(e), time.Now(), unsentBytes, body}
+	e.wait = clientWait{queue: queue, element: queue.PushBack(e), progressTime: time.Now(), unsentBytes: unsentBytes, body: body}
+	if unsentBytes >= progressBytes && queue != &m.unauthorized {
+		e.wait.index, e.wait.indexElement = &m.largeResponses, m.largeResponses.PushBack(e)
+	}
 	m.unsentBytes += unsentBytes
 	var refused *exchange
 	if m.unauthorized.Len() > maxUnauthorizedRequests {
 		refused = m.unauthorized.Front().Value.(*exchange)
 		m.removeWait(refused)
 	}
-	for e.limiter == nil && queue.Len() > maxWaitingRequests && m.abortOldest(queue, nil) {
+	for e.limiter == nil && queue.Len() > maxWaitingRequests && m.abortOldest(queue) {
 	}
-	if m.unsentBytes > maxUnsentResponseBytes {
-		for _, other := range m.waitingByLimiter {
-			for m.unsentBytes > maxUnsentResponseBytes && m.abortOldest(other, hasLargeResponse) {
-			}
-		}
+	for m.unsentBytes > maxUnsentResponseBytes && m.abortOldest(&m.largeResponses) {
 	}
 	m.mutex.Unlock()
 	if refused != nil {
@@ -75,18 +79,29 @@ func (m *stallMonitor) beginWait(e *exchange, body *meteredBody, unsentBytes int
 	}
 }
 
-func hasLargeResponse(wait *clientWait) bool { return wait.unsentBytes >= progressBytes }
-
-func (p *policy) hasChargedBody(wait *clientWait) bool {
-	return wait.body != nil && wait.body.policy == p && wait.body.chargedBytes.Load() > 0
+// indexChargedBody registers that the body of e holds memory. Its first bytes count as progress, which keeps the index in order.
+func (m *stallMonitor) indexChargedBody(e *exchange) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if e.wait.element != nil {
+		e.wait.index = &e.wait.body.policy.chargedBodies
+		e.wait.indexElement = e.wait.index.PushBack(e)
+		e.wait.recordProgress()
+	}
 }
 
 func (m *stallMonitor) recordProgress(e *exchange) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if e.wait.element != nil {
-		e.wait.progressTime = time.Now()
-		e.wait.queue.MoveToBack(e.wait.element)
+		e.wait.recordProgress()
+	}
+}
+
+func (w *clientWait) recordProgress() {
+	w.progressTime = time.Now()
+	if w.queue.MoveToBack(w.element); w.index != nil {
+		w.index.MoveToBack(w.indexElement)
 	}
 }
 
@@ -98,28 +113,37 @@ func (m *stallMonitor) endWait(e *exchange) {
 
 func (m *stallMonitor) removeWait(e *exchange) {
 	if e.wait.element != nil {
-		e.wait.queue.Remove(e.wait.element)
+		if e.wait.queue.Remove(e.wait.element); e.wait.index != nil {
+			e.wait.index.Remove(e.wait.indexElement)
+		}
 		m.unsentBytes -= e.wait.unsentBytes
 		e.wait = clientWait{}
 	}
 }
 
-// abortStalled aborts the longest stalled holder of a permit of permits that isEligible accepts, and
-// reports whether there was one. A nil isEligible accepts all.
-func (m *stallMonitor) abortStalled(permits *limiter.Limiter, isEligible func(*clientWait) bool) bool {
+// abortStalled aborts the longest stalled holder of a permit of permits, and reports whether there was one.
+func (m *stallMonitor) abortStalled(permits *limiter.Limiter) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	queue := m.waitingByLimiter[permits]
-	return queue != nil && m.abortOldest(queue, isEligible)
+	return queue != nil && m.abortOldest(queue)
 }
 
-func (m *stallMonitor) abortOldest(queue *list.List, isEligible func(*clientWait) bool) bool {
+// abortStalledBody is abortStalled for the bodies that count against the limit of p.
+func (m *stallMonitor) abortStalledBody(p *policy) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.abortOldest(&p.chargedBodies)
+}
+
+// abortOldest skips only readers with credit, each of which has read over progressBytes.
+func (m *stallMonitor) abortOldest(queue *list.List) bool {
 	for element := queue.Front(); element != nil; element = element.Next() {
 		e := element.Value.(*exchange)
 		if time.Since(e.wait.progressTime) < stallTimeout {
 			break
 		}
-		if time.Since(e.startTime) >= time.Duration(e.creditEnd.Load()) && (isEligible == nil || isEligible(&e.wait)) {
+		if time.Since(e.startTime) >= time.Duration(e.creditEnd.Load()) {
 			if e.wait.body != nil {
 				e.wait.body.releaseBytes()
 			}

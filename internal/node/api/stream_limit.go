@@ -4,7 +4,6 @@ package api
 import (
 	"context"
 	"crypto/tls"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -14,7 +13,7 @@ import (
 
 // These limits also cover the HTTP/2 responses that the library writes outside a handler.
 const (
-	maxOpenStreams         = 2 * maxSubmissions
+	maxOpenStreams         = 2 * maxStreamsPerConnection
 	maxUnauthorizedStreams = 2 * maxUnauthorizedRequests
 )
 
@@ -34,6 +33,8 @@ type streamLimiter struct {
 func (l *streamLimiter) OpenStream(streamID uint32, options http2.OpenStreamOptions) {
 	l.WriteScheduler.OpenStream(streamID, options)
 	l.openCount++
+	l.connection.changeUsage(streamBytes, 1)
+	l.connection.plaintext.changeUnreadInput(1, 0)
 	isBeyondLimit := l.counts.all.Add(1) > maxOpenStreams && l.openCount > maxUnauthorizedRequests
 	if !l.connection.isAuthorized.Load() {
 		l.lastUnauthorizedID = streamID
@@ -50,6 +51,7 @@ func (l *streamLimiter) OpenStream(streamID uint32, options http2.OpenStreamOpti
 func (l *streamLimiter) CloseStream(streamID uint32) {
 	l.WriteScheduler.CloseStream(streamID)
 	l.openCount--
+	l.connection.changeUsage(-streamBytes, -1)
 	if l.counts.all.Add(-1); streamID <= l.lastUnauthorizedID {
 		l.counts.unauthorized.Add(-1)
 	}
@@ -63,17 +65,15 @@ func configureHTTP2(server *http.Server) error {
 		return err
 	}
 	for protocol := range server.TLSNextProto {
-		server.TLSNextProto[protocol] = func(_ *http.Server, encrypted *tls.Conn, handler http.Handler) {
+		server.TLSNextProto[protocol] = func(_ *http.Server, _ *tls.Conn, handler http.Handler) {
 			ctx := handler.(interface{ BaseContext() context.Context }).BaseContext()
-			accepted, isPlaintext, own := getConnection(ctx), protocol != http2.NextProtoTLS, *template
+			accepted, own := getConnection(ctx), *template
 			own.NewWriteScheduler = func() http2.WriteScheduler {
 				return &streamLimiter{WriteScheduler: newWriteScheduler(), connection: accepted, counts: counts}
 			}
-			var socket net.Conn = encrypted
-			if isPlaintext {
-				socket = accepted
-			}
-			own.ServeConn(socket, &http2.ServeConnOpts{Context: ctx, BaseConfig: server, Handler: handler, SawClientPreface: isPlaintext})
+			accepted.plaintext.isHTTP2.Store(true)
+			_ = accepted.SetDeadline(time.Time{}) // It fails only for a closed connection.
+			own.ServeConn(accepted.plaintext, &http2.ServeConnOpts{Context: ctx, BaseConfig: server, Handler: handler, SawClientPreface: true})
 		}
 	}
 	return nil
