@@ -36,7 +36,7 @@ func (p *balanceProver) fetchProof(ctx context.Context, minHeight uint64) error 
 	c := p.client
 	return c.retry(ctx, func(current *attempt) error {
 		current.minHeight = minHeight
-		data, err := c.fetchBytes(ctx, current, request{path: "/v1/balance-proof?" + newEntryQuery(p.selector).encode()})
+		data, err := c.fetchBytes(ctx, current, request{path: "/v1/balance-proof?" + newEntryQuery(p.selector).encode(), isDownload: true})
 		switch {
 		case GetCode(err) == CodeNotFound && c.config.Genesis.Version < firstBalanceProofVersion:
 			// A node of an earlier release is no reason for a failover.

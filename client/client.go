@@ -61,6 +61,9 @@ type Config struct {
 	MaxAttempts int
 	// OnRetry is called, possibly concurrently, after each failed request that may be retried.
 	OnRetry func(url string, err error)
+	// OnDownload is called, possibly concurrently, for each 64 KiB of a block or a binary proof. It covers only a
+	// call's first attempt on each node, so a timeout that it restarts still ends failing downloads.
+	OnDownload func()
 	// OnDisputed is called, possibly concurrently, for each answer that a halted node
 	// marks as disputed. If it returns nil, the read returns that answer. Without it,
 	// the read fails with the problem.

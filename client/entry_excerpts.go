@@ -64,7 +64,7 @@ func (c *Client) matchExcerpt(ctx context.Context, current *attempt, entries []E
 	for _, index := range indexes[:min(len(indexes), apitypes.MaxExcerptEntries)] {
 		requested = append(requested, strconv.FormatUint(uint64(entries[index].Index), 10))
 	}
-	data, err := c.fetchBytes(ctx, current, request{path: fmt.Sprintf("/v1/blocks/%d/excerpt?indexes=%s", height, strings.Join(requested, ","))})
+	data, err := c.fetchBytes(ctx, current, request{path: fmt.Sprintf("/v1/blocks/%d/excerpt?indexes=%s", height, strings.Join(requested, ",")), isDownload: true})
 	if err != nil {
 		return 0, err
 	}

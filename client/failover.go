@@ -46,7 +46,7 @@ type endpoint struct {
 // attempt is one try of a call on one node.
 type attempt struct {
 	*endpoint
-	requiresReady bool
+	requiresReady, isFirstOnNode bool
 	// isProbe exempts the request from being probed itself.
 	isProbe bool
 	// hasProgressed is set by a stream that delivered an event. It resets the backoff.
@@ -88,6 +88,7 @@ func (c *Client) retryWithBudget(ctx context.Context, budget *retrybudget.Budget
 	var verifiedProofs map[string]*types.FinalityProof
 	for failureCount, refusalCount := 0, 0; ctx.Err() == nil; {
 		current := attempt{endpoint: c.endpoints[index], requiresReady: nodeCount > 1 && failureCount < nodeCount, verifiedProofs: verifiedProofs}
+		current.isFirstOnNode = failureCount < nodeCount
 		err := try(&current)
 		verifiedProofs = current.verifiedProofs
 		if err == nil {

@@ -172,7 +172,7 @@ func (c *Client) GetRawBlock(ctx context.Context, height uint64) (block *types.B
 }
 
 func (c *Client) fetchRawBlock(ctx context.Context, current *attempt, height uint64) (*types.Block, error) {
-	data, err := c.fetchBytes(ctx, current, request{path: fmt.Sprintf("/v1/blocks/%d/raw", height)})
+	data, err := c.fetchBytes(ctx, current, request{path: fmt.Sprintf("/v1/blocks/%d/raw", height), isDownload: true})
 	if err != nil {
 		return nil, err
 	}

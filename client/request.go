@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	maxResponseBytes = 256 << 20
-	maxProblemBytes  = 64 << 10
+	maxResponseBytes   = 256 << 20
+	maxProblemBytes    = 64 << 10
+	downloadChunkBytes = 64 << 10
 	// maxPreallocatedBytes bounds what a Content-Length header alone makes the client allocate.
 	maxPreallocatedBytes = 1 << 20
 )
@@ -38,6 +39,8 @@ type request struct {
 	wait time.Duration
 	// isUnproven is set if no proof ties the whole answer to the genesis.
 	isUnproven bool
+	// isDownload is set if the response counts for Config.OnDownload.
+	isDownload bool
 }
 
 // send makes one request and passes the body of a successful response to consume.
@@ -127,11 +130,27 @@ func readProblem(status int, body io.Reader) error {
 	}
 }
 
+// downloadProgress is a writer that calls onChunk for each downloadChunkBytes.
+type downloadProgress struct {
+	onChunk         func()
+	unreportedBytes int
+}
+
+func (p *downloadProgress) Write(data []byte) (int, error) {
+	for p.unreportedBytes += len(data); p.unreportedBytes >= downloadChunkBytes; p.unreportedBytes -= downloadChunkBytes {
+		p.onChunk()
+	}
+	return len(data), nil
+}
+
 // fetchBytes makes one request and returns the response's body.
 func (c *Client) fetchBytes(ctx context.Context, current *attempt, r request) ([]byte, error) {
 	var buffer bytes.Buffer
 	err := c.send(ctx, current, r, func(body io.Reader, sizeBytes int64) error {
 		buffer.Grow(int(min(sizeBytes, maxPreallocatedBytes)) + bytes.MinRead)
+		if r.isDownload && current.isFirstOnNode && c.config.OnDownload != nil {
+			body = io.TeeReader(body, &downloadProgress{onChunk: c.config.OnDownload})
+		}
 		_, err := buffer.ReadFrom(io.LimitReader(body, maxResponseBytes))
 		return err
 	})

@@ -124,7 +124,7 @@ func (a *app) openConnection(ctx context.Context, cancel context.CancelCauseFunc
 	var dialFailureCount atomic.Int64
 	var otherNetworkNote sync.Once
 	notes := newThrottle(retryNoteInterval)
-	c.config.OnDisputed = c.recordDispute
+	c.config.OnDisputed, c.config.OnDownload = c.recordDispute, c.resetTimeout
 	c.config.OnRetry = func(nodeURL string, err error) {
 		if errors.Is(err, client.ErrOtherNetwork) && len(c.config.URLs) > 1 {
 			otherNetworkNote.Do(func() { a.printNote("Skipping %s: %v", nodeURL, err) })

@@ -21,6 +21,8 @@ type exchange struct {
 	// limiter has given the request a permit, or is nil. wait belongs to the monitor's mutex.
 	limiter *limiter.Limiter
 	wait    clientWait
+	// needsPermitOnlyToEncode keeps slow readers from holding a scarce permit while their responses fit in memory.
+	needsPermitOnlyToEncode bool
 	// creditEnd is the duration after startTime until which the bytes that the client has read keep it from counting as stalled.
 	startTime time.Time
 	creditEnd atomic.Int64
@@ -31,8 +33,8 @@ type exchange struct {
 	hasUnreadBody bool
 
 	// mutex keeps abort from using the writer after the handler has returned.
-	mutex      sync.Mutex
-	isFinished bool
+	mutex                 sync.Mutex
+	isFinished, isAborted bool
 }
 
 type exchangeKey struct{}
@@ -48,8 +50,9 @@ func (s *Server) serveExchange(w http.ResponseWriter, r *http.Request, handler h
 		defer e.endUsage()
 	}
 	if headerBytes > maxUnchargedHeaderBytes {
-		defer s.largeHeaderBytes.Add(-headerBytes)
-		if s.largeHeaderBytes.Add(headerBytes) > maxLargeHeaderBytes {
+		usedBytes, limitBytes := s.selectHeaderLimit(r)
+		defer usedBytes.Add(-headerBytes)
+		if usedBytes.Add(headerBytes) > limitBytes {
 			// A refusal would hold the headers until the client has read it.
 			e.closeConnection()
 			return
@@ -101,6 +104,9 @@ func (e *exchange) discardBody() {
 func (e *exchange) Unwrap() http.ResponseWriter { return e.ResponseWriter }
 
 func (e *exchange) Write(data []byte) (writtenBytes int, err error) {
+	if e.needsPermitOnlyToEncode && e.monitor.canHoldResponse(len(data)) {
+		e.releasePermit()
+	}
 	e.monitor.beginWait(e, nil, len(data))
 	defer e.monitor.endWait(e)
 	e.connection.chargeMemory(int64(len(data)))
@@ -109,7 +115,7 @@ func (e *exchange) Write(data []byte) (writtenBytes int, err error) {
 	e.discardBody()
 	for chunk := range slices.Chunk(data, progressBytes) {
 		if writtenBytes > 0 {
-			e.monitor.recordProgress(e)
+			e.extendDeadline()
 		}
 		count, err := e.ResponseWriter.Write(chunk)
 		if writtenBytes += count; err != nil {
@@ -119,6 +125,16 @@ func (e *exchange) Write(data []byte) (writtenBytes int, err error) {
 		e.creditEnd.Store(int64(min(max(time.Duration(e.creditEnd.Load()), elapsed)+credit, elapsed+maxReadCredit)))
 	}
 	return writtenBytes, nil
+}
+
+// extendDeadline records progress, and gives the next chunk its own writeTimeout unless the request is aborted.
+func (e *exchange) extendDeadline() {
+	e.monitor.recordProgress(e)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if !e.isAborted {
+		extendWriteDeadline(e.ResponseWriter)
+	}
 }
 
 // FlushError serves http.ResponseController.
@@ -155,6 +171,7 @@ func (e *exchange) abort() {
 		}
 	}
 	runUnlessFinished(func() {
+		e.isAborted = true
 		controller, past := http.NewResponseController(e.ResponseWriter), time.Unix(1, 0)
 		// These fail only for a closed connection.
 		_, _ = controller.SetReadDeadline(past), controller.SetWriteDeadline(past)

@@ -1,13 +1,27 @@
 package api
 
-import "net/http"
+import (
+	"crypto/sha256"
+	"net/http"
+	"sync/atomic"
+)
 
 // maxLargeHeaderBytes bounds the headers of all requests that each have over maxUnchargedHeaderBytes. It is
 // separate from the limit of bodies, because HTTP/2 repeats headers almost for free.
 const (
 	maxLargeHeaderBytes     = 128 << 20
 	maxUnchargedHeaderBytes = 4 << 10
+	// maxUnauthorizedHeaderBytes is the separate limit of the requests without the token.
+	maxUnauthorizedHeaderBytes = 16 << 20
 )
+
+// selectHeaderLimit returns the counter and the limit for the large headers of r.
+func (s *Server) selectHeaderLimit(r *http.Request) (usedBytes *atomic.Int64, limitBytes int64) {
+	if s.config.Token != "" && !hasToken(r, sha256.Sum256([]byte(s.config.Token))) {
+		return &s.unauthorizedHeaderBytes, maxUnauthorizedHeaderBytes
+	}
+	return &s.largeHeaderBytes, maxLargeHeaderBytes
+}
 
 // measureHeaders returns the approximate memory of the headers of r.
 func measureHeaders(r *http.Request) int64 {

@@ -107,6 +107,7 @@ func (s *Server) serveWithPolicy(p *policy, w http.ResponseWriter, r *http.Reque
 		// servePost takes the route's scarce permit once it has the body.
 		permits = s.policies.upload.limiter
 	}
+	e.needsPermitOnlyToEncode = p == s.policies.download
 	defer e.releasePermit()
 	defer e.flushStream()
 	if err == nil {

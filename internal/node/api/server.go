@@ -40,7 +40,7 @@ const (
 	maxHeaderBytes    = 16 << 10
 	readHeaderTimeout = 10 * time.Second
 	readTimeout       = 30 * time.Second
-	// writeTimeout bounds one response, or one write of a stream.
+	// writeTimeout bounds each progressBytes of a response.
 	writeTimeout    = 30 * time.Second
 	idleTimeout     = time.Minute
 	shutdownTimeout = 2 * time.Second
@@ -79,18 +79,19 @@ type Server struct {
 	config      Config
 	genesisHash types.Hash
 	// cursorSuffix ends every entry cursor.
-	cursorSuffix     string
-	handler          http.Handler
-	api              huma.API
-	mux              *http.ServeMux
-	policies         policies
-	metrics          *metrics
-	refusals         refusalMonitor
-	stalls           stallMonitor
-	readWorkers      *limiter.Limiter
-	feedWriters      *semaphore.Weighted
-	feedChunks       *lru.Cache[feedRange, func() (feedChunk, error)]
-	largeHeaderBytes atomic.Int64
+	cursorSuffix string
+	handler      http.Handler
+	api          huma.API
+	mux          *http.ServeMux
+	policies     policies
+	metrics      *metrics
+	refusals     refusalMonitor
+	stalls       stallMonitor
+	readWorkers  *limiter.Limiter
+	feedWriters  *semaphore.Weighted
+	feedChunks   *lru.Cache[feedRange, func() (feedChunk, error)]
+
+	largeHeaderBytes, unauthorizedHeaderBytes atomic.Int64
 	// longProofs bounds the memory and the cores of all responses with many steps.
 	longProofs *limiter.Limiter
 	// activeHandlers is read-locked by each request, so that Serve can wait for them.

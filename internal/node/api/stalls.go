@@ -79,6 +79,13 @@ func (m *stallMonitor) beginWait(e *exchange, body *meteredBody, unsentBytes int
 	}
 }
 
+// canHoldResponse reports whether a further response of sizeBytes stays within maxUnsentResponseBytes.
+func (m *stallMonitor) canHoldResponse(sizeBytes int) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.unsentBytes+sizeBytes <= maxUnsentResponseBytes
+}
+
 // indexChargedBody registers that the body of e holds memory. Its first bytes count as progress, which keeps the index in order.
 func (m *stallMonitor) indexChargedBody(e *exchange) {
 	m.mutex.Lock()
