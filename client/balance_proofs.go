@@ -17,6 +17,8 @@ const (
 	firstBalanceProofVersion = 4
 	// maxReconciledEntries bounds the entries that lead from an old balance to a proven one.
 	maxReconciledEntries = 1024
+	// minRetention is the history that every node keeps.
+	minRetention = 24 * time.Hour
 )
 
 var errNoBalanceProof = fmt.Errorf("%w: the node serves no proof of balances", ErrInvalidResponse)
@@ -90,7 +92,7 @@ func (p *balanceProver) verifyAmounts(ctx context.Context, header *types.Header,
 		return false, err
 	}
 	if height < p.proven.FirstHeight {
-		return false, p.reconcileAmounts(ctx, header, claimed)
+		return false, p.ignorePruning(ctx, header, p.reconcileAmounts(ctx, header, claimed))
 	}
 	amounts, err := p.computeAmounts(ctx, height)
 	if err != nil {
@@ -216,6 +218,19 @@ func (p *balanceProver) reconcileAmounts(ctx context.Context, header *types.Head
 		query.Cursor, entryCount = page.NextCursor, entryCount+len(entries)
 	}
 	return nil
+}
+
+// ignorePruning returns reconcileErr, unless that says that the entries after the block with header are pruned, and they are old enough.
+// A node's index can still have the balance.
+func (p *balanceProver) ignorePruning(ctx context.Context, header *types.Header, reconcileErr error) error {
+	if GetCode(reconcileErr) != CodePruned {
+		return reconcileErr
+	}
+	latest, err := p.client.readFinalHeader(ctx, p.proven.LastHeight+1)
+	if genesis := p.client.config.Genesis; err != nil || genesis.SlotEnd(latest.Slot).Sub(genesis.SlotEnd(header.Slot)) >= minRetention {
+		return err
+	}
+	return reconcileErr
 }
 
 // readFinalHeader returns the verified header at height.

@@ -13,7 +13,7 @@
 | A balance of the last 18 blocks | The manifest, the registry, the account's page and stripe, and the 16 delta sections give 17 heights. The latest block itself gives the last. |
 | The latest balance | The same. If the node answers with an older one, the proven one replaces it. In version 4, a node without a proof fails. |
 | A statement | Both balances, where in reach. The headers on both sides of each bound must fit the period. The proof is fetched at the start, so a long download keeps it. |
-| An older balance | None. It is marked unproven, and must lead to a proven one through the later entries, unless there are over 1,024. |
+| An older balance | None. It is marked unproven, and must lead to a proven one through the later entries, unless there are over 1,024, or they are pruned after a day. |
 | A reward | The block's results |
 | Details | The transfer's batch, and the hashes of the others. Output that shows details also proves their absence. |
 | `watch` | Every 64 blocks, the sum of its entries must match the proven balance. |

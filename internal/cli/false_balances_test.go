@@ -85,6 +85,17 @@ func TestNodeCannotAvoidTheProofOfTheLatestBalance(t *testing.T) {
 	f.requireOutput(ExitFailure, "balance member-1/0", "serves no proof")
 }
 
+func TestOldBalanceNeedsNoPrunedEntries(t *testing.T) {
+	f := newReportingFixture(t)
+	f.settleCredits()
+	f.advanceBeyondProofs()
+	f.refuseRequests("/v1/entries", client.CodePruned)
+	// No honest node has pruned a block of the last day.
+	f.requireOutput(ExitFailure, "balance member-1/0 --height 1", "pruned")
+	f.network.FinalizeBlockAfter(24*time.Hour, nil)
+	f.requireOutput(ExitSuccess, "balance member-1/0 --height 1 --json", `"proven": false`)
+}
+
 func TestNodeWithoutProofsServesAVersion3Network(t *testing.T) {
 	f := newFixtureWithGenesis(t, func(genesis *types.Genesis) { genesis.Version, genesis.BlockReward = 3, 10_00 })
 	f.advanceBeyondProofs()

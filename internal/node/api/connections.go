@@ -51,7 +51,7 @@ type limitedListener struct {
 
 func newLimitedListener(listener net.Listener, config *Config) *limitedListener {
 	l := &limitedListener{Listener: listener, limit: int64(cmp.Or(config.MaxConnections, getConnectionLimit())), tlsConfig: config.TLS.Clone()}
-	if l.budget.limitBytes = cmp.Or(config.MaxMemoryBytes, maxClientMemoryBytes); l.tlsConfig != nil {
+	if l.budget.limitBytes = config.MaxMemoryBytes; l.tlsConfig != nil {
 		l.tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 	}
 	return l

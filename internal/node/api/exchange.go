@@ -21,8 +21,8 @@ type exchange struct {
 	// limiter has given the request a permit, or is nil. wait belongs to the monitor's mutex.
 	limiter *limiter.Limiter
 	wait    clientWait
-	// needsPermitOnlyToEncode keeps slow readers from holding a scarce permit while their responses fit in memory.
-	needsPermitOnlyToEncode bool
+	// While all unsent responses fit in maxBytesWithoutPermit, Write releases the permit, so that a slow reader blocks nobody.
+	maxBytesWithoutPermit int64
 	// creditEnd is the duration after startTime until which the bytes that the client has read keep it from counting as stalled.
 	startTime time.Time
 	creditEnd atomic.Int64
@@ -104,7 +104,7 @@ func (e *exchange) discardBody() {
 func (e *exchange) Unwrap() http.ResponseWriter { return e.ResponseWriter }
 
 func (e *exchange) Write(data []byte) (writtenBytes int, err error) {
-	if e.needsPermitOnlyToEncode && e.monitor.canHoldResponse(len(data)) {
+	if e.maxBytesWithoutPermit > 0 && e.monitor.canHoldResponse(len(data), e.maxBytesWithoutPermit) {
 		e.releasePermit()
 	}
 	e.monitor.beginWait(e, nil, len(data))

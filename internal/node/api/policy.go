@@ -107,7 +107,9 @@ func (s *Server) serveWithPolicy(p *policy, w http.ResponseWriter, r *http.Reque
 		// servePost takes the route's scarce permit once it has the body.
 		permits = s.policies.upload.limiter
 	}
-	e.needsPermitOnlyToEncode = p == s.policies.download
+	if p == s.policies.download {
+		e.maxBytesWithoutPermit = min(maxUnsentResponseBytes, s.config.MaxMemoryBytes/4)
+	}
 	defer e.releasePermit()
 	defer e.flushStream()
 	if err == nil {

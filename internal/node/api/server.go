@@ -2,6 +2,7 @@
 package api
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"crypto/tls"
@@ -106,6 +107,7 @@ func New(config Config) (*Server, error) {
 	if config.Yield == nil {
 		config.Yield = func() {}
 	}
+	config.MaxMemoryBytes = cmp.Or(config.MaxMemoryBytes, maxClientMemoryBytes)
 	s := &Server{
 		config: config, genesisHash: config.Genesis.Hash(), mux: http.NewServeMux(),
 		stalls:       stallMonitor{waitingByLimiter: map[*limiter.Limiter]*list.List{}},

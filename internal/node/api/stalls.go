@@ -79,11 +79,11 @@ func (m *stallMonitor) beginWait(e *exchange, body *meteredBody, unsentBytes int
 	}
 }
 
-// canHoldResponse reports whether a further response of sizeBytes stays within maxUnsentResponseBytes.
-func (m *stallMonitor) canHoldResponse(sizeBytes int) bool {
+// canHoldResponse reports whether a further response of sizeBytes keeps all unsent ones within maxBytes.
+func (m *stallMonitor) canHoldResponse(sizeBytes int, maxBytes int64) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.unsentBytes+sizeBytes <= maxUnsentResponseBytes
+	return int64(m.unsentBytes+sizeBytes) <= maxBytes
 }
 
 // indexChargedBody registers that the body of e holds memory. Its first bytes count as progress, which keeps the index in order.

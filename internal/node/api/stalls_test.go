@@ -189,7 +189,8 @@ func TestBalancesBeyondTheLimitAreRefused(t *testing.T) {
 // TCP reopens its window in steps, so the node sees a steady reader take much at once and then nothing.
 func TestReaderThatIsAheadOfTheMinimumRateKeepsItsDownload(t *testing.T) {
 	const permitCount, stepBytes = 2, 1 << 20
-	network, node := startNode(t, apitest.Options{})
+	// With so little memory, each download keeps its permit.
+	network, node := startNode(t, apitest.Options{EditConfig: func(config *api.Config) { config.MaxMemoryBytes = 20 << 20 }})
 	var transactions [][]byte
 	for index := range 12 {
 		transfers := apitest.NewTransfers(fmt.Sprint("large-", index, "-"), 16)
