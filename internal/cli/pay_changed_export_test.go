@@ -249,3 +249,17 @@ func TestEveryKeyRefusesANewExportWithCombinedChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestNewExportThatSharesNoIDWithTheFirstPaysNothingAgain(t *testing.T) {
+	for name, payments := range map[string][2]testPayment{
+		"UETR after only an InstrId": {{}, {uetrNumber: 1}},
+		"only the TxId remains":      {{endToEndID: "INV-1", transactionID: "tx-1", uetrNumber: 1}, {transactionID: "tx-1"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, ownerFlags, paymentKeyFlags := newTwoKeyFixture(t)
+			f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(formatNamedExport(payments[0])))+ownerFlags)
+			f.requireRefusal(strings.Replace(formatNamedExport(payments[1]), "instruction-1", "instruction-2", 1), ownerFlags, paymentKeyFlags)
+			f.requirePaidAmount(900_00)
+		})
+	}
+}

@@ -126,8 +126,7 @@ func TestMessageIsPaidIfItsSharedEndToEndIDSettlesDuringTheChecks(t *testing.T) 
 
 func TestNewExportWaitsForARunWithAnUnknownOutcome(t *testing.T) {
 	for name, exports := range map[string][2]string{
-		"added UETR":         {formatNamedExport(testPayment{}), formatNamedExport(testPayment{uetrNumber: 1})},
-		"row under its UETR": {string(formatRow(releasedUETR, "Text")), formatNamedExport(testPayment{endToEndID: "INV-1", uetrNumber: 1})},
+		"added UETR": {formatNamedExport(testPayment{}), formatNamedExport(testPayment{uetrNumber: 1})},
 		"change that only the details show": {
 			formatNumberedExport(testPayment{uetrNumber: 1, ageDays: 1}),
 			strings.ReplaceAll(formatNumberedExport(testPayment{transactionID: "tx-1"}), "AAAADEFF", "AAAADEFFXXX"),
@@ -187,4 +186,12 @@ func TestRefusedSecondPassBlocksNoOtherRun(t *testing.T) {
 	f.requireOutput(ExitUnknownOutcome, "pay "+f.writeFile(both)+flags, "may repeat")
 	apitest.AssertEqual(t, "the count of in-flight lists",
 		len(testnet.Must(filepath.Glob(testnet.Must(locateInFlightPrefix(f.network.Genesis, "member-0"))+"*"))), 0)
+}
+
+func TestMessageWaitsForARowUnderItsTxID(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	f.abandonRun("pay " + f.writeFile(formatRow("tx-1", "")) + flags)
+	message := testPayment{endToEndID: "INV-1", transactionID: "tx-1"}.formatPacs008()
+	f.requireOutput(ExitUnknownOutcome, "pay "+f.writeFile(message)+flags+" --timeout 2s", "another run has in flight")
+	f.requirePaidAmount(0)
 }
