@@ -16,6 +16,7 @@
 and starts again if one matches. No signature outlasts the lease: a slow or paused run searches again under a new one. Runs of the same file do not wait for each other. Each of the three rounds now pays once.
 
 **On the way.** A run whose row got `id_conflict` kept its lease, and concurrent runs with one `EndToEndId` waited for it. A proven conflict is final.
+A run that was killed after its submission delayed an overlapping file by 5 minutes. So a lease lists its IDs if they fit, and ends once they have receipts.
 
 **Still open.** A first payment without a lease is missed while it is in flight. Each case has an expected failure in `pay_known_issues_test.go`.
 
@@ -25,7 +26,7 @@ and starts again if one matches. No signature outlasts the lease: a slow or paus
 | `tx submit` on another machine | `tx sign` would sign leases and releases in advance. It cannot know which IDs will be unused, and approvals outlast every lease. |
 | A CSV row with an ordinary ID that is a reference of the later message | A lease for every file, which delays each by a slot |
 
-**Cost.** One slot and two rejected transfers per run with such a row. After a killed run, another file can wait 5 minutes. With 300 ms slots, in three alternating runs on a crowded machine, one numeric row took 0.8 to 1.0 s
+**Cost.** One slot and two rejected transfers per run with such a row. After a killed run with unsent rows or over 36 KiB of IDs, another file can wait 5 minutes. With 300 ms slots, in three alternating runs on a crowded machine, one numeric row took 0.8 to 1.0 s
 against 0.6 to 1.0 s. 10,000 pacs.008 payments took 2.3 to 2.9 s against 1.5 to 2.0 s, which includes [the new fingerprint](fingerprint-in-its-own-stanza.md).
 
 **Tests.** Those of `pay_lease_test.go`, and `TestRepayConcurrentWithPayPaysNothingAgain`. Only a script with a 7-minute pause has exercised the new search after an expired lease.

@@ -89,7 +89,7 @@ func (r *repayment) excludeOtherRuns(ctx context.Context) error {
 	for _, id := range slices.Sorted(maps.Keys(r.memosByID)) {
 		file.Transfers = append(file.Transfers, types.Transfer{ID: id, Memo: r.memosByID[id]})
 	}
-	scope := leaseScope{file.ComputeDigest(), payfile.NewFullKeyFilter()}
+	scope := leaseScope{fileDigest: file.ComputeDigest(), filter: payfile.NewFullKeyFilter()}
 	if err := r.leases.acquireLease(ctx, scope, func(*payfile.KeyFilter) bool { return true }); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"marlowe.example/marrow/client"
@@ -95,7 +96,9 @@ func (l *leaseClient) writeLease(ctx context.Context, scope leaseScope) (*lease,
 	if err != nil {
 		return nil, err
 	}
-	outcomes, err := l.connection.Execute(ctx, l.key, newLeaseTransaction(l.member, unusedIDs[rand.N(len(unusedIDs))], scope.formatMemo()))
+	transaction := newLeaseTransaction(l.member, unusedIDs[rand.N(len(unusedIDs))], scope.formatMemo())
+	transaction.Transfers[0].Details = scope.formatDetails()
+	outcomes, err := l.connection.Execute(ctx, l.key, transaction)
 	if err != nil || outcomes[0].Error != nil || !outcomes[0].HasReceipt() {
 		return nil, err
 	}
@@ -124,6 +127,9 @@ func (l *leaseClient) waitForLeases(ctx context.Context, blockTime time.Time, fi
 	l.connection.runUntimed(func() {
 		others = slices.DeleteFunc(others, func(other *lease) bool { return !mayConflict(&other.filter) })
 	})
+	for index := 0; index < len(others) && err == nil; index++ {
+		err = l.readPendingIDs(ctx, others[index])
+	}
 	for progress := newThrottle(payProgressInterval); err == nil && len(others) > 0; {
 		state := fmt.Sprintf("another run has the lease %q until it ends, or until the block time %s", others[0].receipt.ID, formatTime(others[0].getExpiry()))
 		progress.Do(func() { l.app.printNote("Waiting: %s", state) })
@@ -135,7 +141,33 @@ func (l *leaseClient) waitForLeases(ctx context.Context, blockTime time.Time, fi
 	return err
 }
 
-// removeEnded removes the released and expired leases. Later reads include the transfers of those.
+func (l *leaseClient) readPendingIDs(ctx context.Context, other *lease) error {
+	block, err := l.connection.readVerifiedBlock(ctx, other.receipt.Finality.ProvenHeader())
+	if err != nil {
+		return err
+	}
+	for item := range block.Items() {
+		if uint32(item.Index) == other.receipt.Index && len(item.Details()) > 0 {
+			other.pendingIDs = strings.Split(string(item.Details()), "\n")
+		}
+	}
+	return nil
+}
+
+// isLeaseComplete reports whether each ID that the holder of other may sign has a receipt, as after a run that was killed before its release.
+func (l *leaseClient) isLeaseComplete(ctx context.Context, other *lease) (bool, error) {
+	for len(other.pendingIDs) > 0 {
+		batch := other.pendingIDs[:min(len(other.pendingIDs), client.MaxIDsPerLookup)]
+		lookups, err := l.connection.LookupOutcomes(ctx, client.LookupRequest{Member: l.member, IDs: batch})
+		if err != nil || slices.ContainsFunc(lookups, func(lookup client.Lookup) bool { return lookup.Receipt == nil }) {
+			return false, err
+		}
+		other.pendingIDs = other.pendingIDs[len(batch):]
+	}
+	return other.pendingIDs != nil, nil
+}
+
+// removeEnded removes the leases that are released, expired or complete. Later reads include the transfers of those.
 func (l *leaseClient) removeEnded(ctx context.Context, leases []*lease) (remaining []*lease, _ error) {
 	query, hasExpiredLease := client.LookupRequest{Member: l.member}, false
 	for _, other := range leases {
@@ -153,7 +185,11 @@ func (l *leaseClient) removeEnded(ctx context.Context, leases []*lease) (remaini
 		case lookup.BlockTime.After(leases[index].getExpiry()):
 			hasExpiredLease = true
 		default:
-			remaining = append(remaining, leases[index])
+			if isComplete, err := l.isLeaseComplete(ctx, leases[index]); err != nil {
+				return nil, err
+			} else if !isComplete {
+				remaining = append(remaining, leases[index])
+			}
 		}
 	}
 	if hasExpiredLease {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"marlowe.example/marrow/internal/cli/payfile"
@@ -28,6 +29,8 @@ type leaseScope struct {
 	// fileDigest is equal for runs that give each payment the same ID.
 	fileDigest uint64
 	filter     payfile.KeyFilter
+	// pendingIDs, unless nil, has each ID that the holder may sign and that is not known to have a receipt.
+	pendingIDs []string
 }
 
 // lease is the final record of a leaseScope.
@@ -60,6 +63,14 @@ func listLeaseIDs(genesisHash types.Hash, window int64, page int) []string {
 // formatMemo has a random part, so that the ledger does not take the lease of another run for a repeat.
 func (s *leaseScope) formatMemo() string {
 	return fmt.Sprintf(leaseFormat, s.fileDigest, rand.Uint32(), base64.StdEncoding.EncodeToString(s.filter[:]))
+}
+
+// formatDetails returns pendingIDs as lines of text, or nothing if they do not fit.
+func (s *leaseScope) formatDetails() types.Ciphertext {
+	if text := strings.Join(s.pendingIDs, "\n"); len(text) <= types.MaxDetailsBytes {
+		return types.Ciphertext(text)
+	}
+	return ""
 }
 
 // parseLease returns nil unless receipt, whose ID belongs to window, is a lease that became final in that window or the next.

@@ -74,17 +74,25 @@ func (r *paymentRun) readPaidDetails(ctx context.Context, index int, receipt *ty
 	return p.detailsByHeight[receipt.Height][receipt.Index], nil
 }
 
-// decryptBlock verifies the block against header, because a receipt does not cover the details.
-func (p *paidDetails) decryptBlock(ctx context.Context, header *types.Header, decryptsLabeled bool) (map[uint32]payfile.PaidDetails, error) {
-	detailsByIndex := map[uint32]payfile.PaidDetails{}
-	block, err := p.connection.GetRawBlock(ctx, header.Height)
+// readVerifiedBlock verifies the block against header, because a receipt does not cover the details.
+func (c *connection) readVerifiedBlock(ctx context.Context, header *types.Header) (*types.Block, error) {
+	block, err := c.GetRawBlock(ctx, header.Height)
 	if err != nil {
-		return detailsByIndex, err
+		return nil, err
 	}
 	if block.Header.Hash() != header.Hash() || block.CheckBody() != nil {
 		return nil, fmt.Errorf("%w: block %d does not match its finalized header", client.ErrInvalidResponse, header.Height)
 	}
-	p.connection.resetTimeout()
+	c.resetTimeout()
+	return block, nil
+}
+
+func (p *paidDetails) decryptBlock(ctx context.Context, header *types.Header, decryptsLabeled bool) (map[uint32]payfile.PaidDetails, error) {
+	detailsByIndex := map[uint32]payfile.PaidDetails{}
+	block, err := p.connection.readVerifiedBlock(ctx, header)
+	if err != nil {
+		return detailsByIndex, err
+	}
 	for item := range block.Items() {
 		if string(item.Member) != p.member || len(item.Details()) == 0 {
 			continue

@@ -40,7 +40,7 @@ func (r *paymentRun) selectUnderLease(ctx context.Context, checkRows func() erro
 			return refusal, nil
 		}
 		var scope leaseScope
-		r.connection.runUntimed(func() { scope = leaseScope{r.ComputeDigest(), r.BuildKeyFilter(r.remainingIndexes)} })
+		r.connection.runUntimed(func() { scope = r.buildLeaseScope() })
 		if err := r.leases.acquireLease(ctx, scope, r.newConflictTest(r.remainingIndexes)); err != nil {
 			return nil, err
 		}
@@ -50,6 +50,16 @@ func (r *paymentRun) selectUnderLease(ctx context.Context, checkRows func() erro
 		r.unblockOtherRuns(ctx)
 	}
 	return nil, WithExitCode(ExitUnknownOutcome, fmt.Errorf("similar payments have settled during each of %d checks: run the file again", maxCheckAttempts))
+}
+
+func (r *paymentRun) buildLeaseScope() leaseScope {
+	scope := leaseScope{fileDigest: r.ComputeDigest(), filter: r.BuildKeyFilter(r.remainingIndexes)}
+	for _, index := range r.remainingIndexes {
+		if !r.isDeferred[index] {
+			scope.pendingIDs = append(scope.pendingIDs, r.Transfers[index].ID)
+		}
+	}
+	return scope
 }
 
 // isCheckOutdated reports whether a remaining row may repeat a transfer that has settled since checkTime.

@@ -149,3 +149,12 @@ func (s *recordingSigner) Sign(random io.Reader, message []byte, options crypto.
 	s.message = message
 	return s.PrivateKey.Sign(random, message, options)
 }
+
+func TestLeaseWithoutAReleaseEndsOnceItsIDsAreFinal(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	f.abandonRun("pay " + f.writeFile(formatRow("1001", "")) + flags)
+	f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, apitest.NewTransfer("1001", 900_00)))
+	f.runCommand(ExitSuccess, "pay --timeout 10s "+f.writeFile(bytes.Replace(
+		testPayment{endToEndID: "INV-1", transactionID: "1001"}.formatPacs008(), []byte("900.00"), []byte("1.00"), 1))+flags)
+	f.requirePaidAmount(901_00)
+}
