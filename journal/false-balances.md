@@ -28,7 +28,8 @@ The client imports `internal/ledger` in one file, because a second decoder of th
 - *Entries that cancel out.* The state has only net amounts, and no header commits to an account's entries. So two histories with and without such a pair differ only inside blocks, and the client would need all of the period's.
   A count of entries per account in the state would show it. That doubles the pages, and still needs an old manifest for the opening. It was not built.
 - A `watch` from a cursor has no proven balance until it reaches the tip, for the first reason.
-- A payer that puts one transfer into one block twice, with different details, lets a node show either. Both are the payer's own statement.
+- A payer that puts one transfer into one block twice, with different details, lets a node show either. No header commits to a batch's number of items,
+  so only the whole block tells them apart. Both are the payer's own statement.
 - `GetBalances`, the explorer and plain HTTP stay the node's claim. The explorer's code comes from that node.
 
 **Cost.** One node with 100 ms slots and 20 blocks of 8,000 transfers, on 3 shared cores; milliseconds of three alternating runs:
@@ -46,4 +47,4 @@ By calculation, a proof has up to 3 MB of deltas at 4,000 transfers/s, and the n
 A node that has started exactly at a snapshot proves balances only after its next block.
 
 **Tests.** `TestFalseBalanceIsRefused`, `TestStatementWithAnOmittedEntryFails`, `TestFalseRewardIsRefused`, `TestFalseDetailsAreRefused`, `TestWatchWithAnOmittedEntryFails`,
-`TestResumedWatchDetectsALaterOmission`, `TestBalanceProofRefusesEveryChangedByte`. `false_balances_test.go` has an expected failure for each of four variants of the first three points.
+`TestResumedWatchDetectsALaterOmission`, `TestBalanceProofRefusesEveryChangedByte`. `false_balances_test.go` has an expected failure for each of five variants of the first four points.

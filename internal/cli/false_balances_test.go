@@ -166,6 +166,17 @@ func TestFalseDetailsAreRefused(t *testing.T) {
 	}
 }
 
+func TestDetailsOfADuplicateAreRefused(t *testing.T) {
+	knownissue.ExpectFailure(t, omittedEntriesIssue, `(?s)exit code is 0, expected 1.*"details":"eHl6"`, func(t *testing.T) {
+		f, settled, duplicate := newReportingFixture(t), apitest.NewTransfer("invoice-1", 1), apitest.NewTransfer("invoice-1", 1)
+		settled.Details, duplicate.Details = "abc", "xyz"
+		f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, settled), f.network.SignWithLifetime(time.Minute, duplicate))
+		f.editResponses("/statement", strings.NewReplacer("YWJj", "eHl6").Replace)
+		f.replaceParameter("/excerpt", "indexes", "1")
+		f.runCommand(ExitFailure, "statement member-1/0 --json")
+	})
+}
+
 func TestFalseOldOpeningBalanceIsRefused(t *testing.T) {
 	knownissue.ExpectFailure(t, oldBalancesIssue, `(?s)exit code is 0, expected 1.*"opening_proven":false`, func(t *testing.T) {
 		f := newReportingFixture(t)

@@ -11,6 +11,7 @@ import (
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/api"
 	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -83,4 +84,15 @@ func TestLargeHeadersWithoutTheTokenDisplaceNoMember(t *testing.T) {
 		}
 	}
 	decodeResponse[client.Status](t, serveRequest(node, http.MethodGet, "/v1/status", "", "Authorization", "Bearer "+testToken, "Cookie", strings.Repeat("c", 15_000)))
+}
+
+func TestSlowDownloadsBeyondTheMemoryLimitDoNotBlockBalanceProofs(t *testing.T) {
+	knownissue.ExpectFailure(t, "A token holder can delay other clients of its node.", "response is 429", func(t *testing.T) {
+		network, node := startNode(t, apitest.Options{EditConfig: func(config *api.Config) { config.MaxMemoryBytes = 16 << 10 }})
+		finalizeTransfers(network, apitest.NewTransfers("a", 200)...)
+		for range 2 {
+			startUnreadRequest(t, node, httptest.NewRequest(http.MethodGet, node.URL+"/v1/blocks/1/raw", nil))
+		}
+		assertCode(t, serveRequest(node, http.MethodGet, "/v1/balance-proof?account=member-0/0", ""), "")
+	})
 }
