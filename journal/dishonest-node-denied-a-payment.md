@@ -17,6 +17,6 @@ So did `receipt`, `return` and `pay` when the proxy refused a lookup with `unkno
 | Any other refusal of a lookup or of the member list | Exit code 3 |
 
 **Cost.** A mistyped account needs one more request, and a block after the local clock. A wrong key with `--id` gives 3 instead of 1; its message still names the cause.
-Four assertions that expected 1 for such unprovable refusals now expect 3.
+Five assertions that expected 1 for such unprovable refusals now expect 3.
 
 **Test.** `TestDishonestNodeDeniesNoSettledPayment`.
