@@ -174,6 +174,7 @@ func (r *Replica) openChain() (err error) {
 	r.Pool = mempool.NewPool(r.Context, r.Peers, batches, r.Chain.Finality().Header)
 	r.Chain.Subscribe(func(finalized *ledger.Finalized) { r.Context.LastBlockBytes = finalized.Block.CountBatchBytes() })
 	r.Chain.Subscribe(batches.HandleFinalized)
+	r.Chain.Subscribe(r.Pipeline.HandleFinalized)
 	r.Chain.Subscribe(r.Pool.HandleFinalized)
 	r.Chain.Subscribe(r.activateIfPending)
 	r.Chain.Subscribe(r.signalVersion)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
@@ -68,11 +69,22 @@ func TestValidatorWithoutIDsThatNoQuorumNeedsDelaysNoPayment(t *testing.T) {
 
 func TestFinalityContinuesIfWithheldApprovalsMakeTheQuorumNeedAValidatorWithoutIDs(t *testing.T) {
 	t.Parallel()
-	s, _ := startWithMissingIDs(t, types.NewBitmap(7, 8, 9))
-	s.Drop(func(m *Message) bool { return m.From.isByzantine() && m.Kind != wire.KindPresence })
-	s.submitInvoices("new", 1)
-	for range 20 {
-		height := s.Height()
-		s.WaitWithin(8*Slot, "next block", func() bool { return s.Height() > height })
+	for name, lead := range map[string]time.Duration{"right block time": 0, "block time ahead": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, _ := startWithMissingIDs(t, types.NewBitmap(7, 8, 9))
+			if lead > 0 {
+				setClockOffsets(lead, s.Hosts...)
+				s.WaitForBlocks(3, s.Hosts...)
+				setClockOffsets(0, s.Hosts...)
+				s.WaitForBlocks(3, s.Hosts...)
+			}
+			s.Drop(func(m *Message) bool { return m.From.isByzantine() && m.Kind != wire.KindPresence })
+			s.submitInvoices("new", 1)
+			for range 20 {
+				height := s.Height()
+				s.WaitWithin(8*Slot, "next block", func() bool { return s.Height() > height })
+			}
+		})
 	}
 }

@@ -87,5 +87,7 @@ func (p *Pipeline) ListValidatorsWithoutIDs() (nodes []types.NodeID) {
 // one that lacks old IDs. After such a stall, no validator demands batches of the leader of prologue.
 func (p *Pipeline) mayHaveStalledOnIDs(prologue *chain.Prologue) bool {
 	hasFailedView := prologue.View > prologue.Parent.LastLink().View()+1
-	return len(p.missingIDViews) > 0 && hasFailedView && p.getTipAge() > p.tuning.MaxDemandAge
+	// getTipAge is negative while block time is ahead of the clock.
+	stallDuration := max(p.getTipAge(), p.ctx.Elapsed()-p.finalizedAt)
+	return len(p.missingIDViews) > 0 && hasFailedView && stallDuration > p.tuning.MaxDemandAge
 }

@@ -5,7 +5,9 @@ package pipeline
 
 import (
 	"maps"
+	"time"
 
+	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/blockstream/batchpool"
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/internal/replica/chain"
@@ -53,6 +55,8 @@ type Pipeline struct {
 	production *production
 	// missingIDViews has the view of the last notice of each validator that lacks old IDs.
 	missingIDViews map[types.NodeID]types.View
+	// finalizedAt is the monotonic time of the last finalization.
+	finalizedAt time.Duration
 }
 
 // New returns a pipeline. It passes each turn on to the repairer and the batches.
@@ -72,6 +76,9 @@ func New(ctx *loop.Context, dependencies Dependencies) *Pipeline {
 	})
 	return p
 }
+
+// HandleFinalized must be called for each finalized block.
+func (p *Pipeline) HandleFinalized(*ledger.Finalized) { p.finalizedAt = p.ctx.Elapsed() }
 
 // HandleTurn abandons the own block and the streams of views that have passed.
 func (p *Pipeline) HandleTurn(turn schedule.Turn) {
