@@ -31,6 +31,8 @@ type gap struct {
 	child    *types.Block
 	// hasHeader is set if the last requested block lacks only its body.
 	hasHeader bool
+	// storedBlock, unless nil, is the only requested block, and lacks only its finality proof.
+	storedBlock *types.Block
 	// skipHeight is the height below the whole missing range.
 	skipHeight uint64
 	// eras, unless nil, are fetched instead of blocks.
@@ -206,7 +208,10 @@ func describeGap(blocks *blockstore.Store, missing blockstore.Range) (*gap, uint
 		found.request.heights.First = max(found.request.heights.First, prunedHeight+1)
 	}
 	_, err := blocks.ReadVotes(missing.Last)
-	if found.hasHeader = err == nil; found.hasHeader && !found.request.omitsBodies {
+	if stored, bodyErr := blocks.ReadBlock(missing.Last); bodyErr == nil {
+		// Peers that have pruned the body still have the proof.
+		found.storedBlock, found.request.heights.First, found.request.omitsBodies = stored, missing.Last, true
+	} else if found.hasHeader = err == nil; found.hasHeader && !found.request.omitsBodies {
 		// The highest bodies may be pruned everywhere, while a peer has lower ones.
 		found.request.heights.First, found.request.skipsMissing = max(missing.First, prunedHeight+1), true
 	}

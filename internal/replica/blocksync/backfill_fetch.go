@@ -46,6 +46,9 @@ func (b *backfill) requestGap(current *gap) {
 		if err = fetched.checkHeights(&request); err == nil {
 			history.blocks, err = b.verifyFetched(fetched, current, request.omitsBodies)
 		}
+		if err == nil && current.storedBlock != nil {
+			history.blocks[0].Block, history.blocks[0].IsPruned = current.storedBlock, false
+		}
 		if !request.omitsBodies {
 			history.outlines = fetched.blocks
 		}
