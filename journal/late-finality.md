@@ -8,3 +8,8 @@
 | A transfer waited 30 s while blocks were finalized (seed 75779 at b0a964c). | The run had a tenth of a core per node, and reduced sizes, so that a disseminator's allowance was one batch. After a stall, held batches stayed unordered until their transfers were forwarded again. With the default allowance from the stall's end, the same run passes. | `TestBacklogSettlesInTimeWithoutOrderReports` |
 | Gaps of 4 to 15 slots, and a slow mesh, after a restart of 640 on shared cores. | The validators lack CPU time. The simulator shows the gaps, but charges nothing for handshakes. | `TestRebootedNetworkFinalizesInTimeOnSlowCores` |
 | No receipt from genesis for 70 s after such a start with 36,500 eras. | The prover keeps its sets only in memory, and derives them from all era proofs. | `TestFirstProofAfterAStartDoesNotReadEveryEra` |
+
+## Full links
+
+One of 6,000 random runs still exceeds 4 slots, with 4.2. Seven validators on 2 Mbit/s links exchanged vote checks after a flood. Probes became overdue, and envelopes were then the most frequent
+message: 1,043 in 8 s. Two views ended because a Byzantine validator skipped them while correct ones seemed down, and the third took 1.5 slots. No fix was tried, and the simulator does not excuse it.

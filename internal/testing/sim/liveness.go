@@ -146,6 +146,10 @@ func (h *Host) awaitsClaimedHeight() bool {
 			current.Add(other.Node)
 		}
 	}
+	// The digest of a validator that is a quorum alone counts only beside another validator's reply.
+	if h.vouchedProcess != p && p.listLinkedKeys(h.cluster.liveness.clock).Intersect(p.turn.Set.Indexes()).Count() == 1 {
+		current = nil
+	}
 	lacksCurrentStake := func(set *types.ValidatorSet) bool { return set != nil && !set.ExceedsThird(set.SumStake(current)) }
 	return lacksCurrentStake(p.turn.Set) || lacksCurrentStake(p.nextSet)
 }
