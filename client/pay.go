@@ -5,7 +5,9 @@ import (
 	"crypto"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -81,6 +83,7 @@ func (c *Client) Pay(ctx context.Context, key crypto.Signer, transfers []types.T
 }
 
 // PayUntil is Pay with transactions that expire no later than maxExpiry, unless that is zero.
+// It returns ErrMaxExpiry only if every transfer that it has signed is final.
 func (c *Client) PayUntil(
 	ctx context.Context, key crypto.Signer, transfers []types.Transfer, maxExpiry time.Time, onProgress func(finishedCount int),
 ) ([]Outcome, error) {
@@ -102,10 +105,17 @@ func (c *Client) PayUntil(
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentChunks * maxChunkTransfers / types.MaxTransfersPerTransaction)
 	var progressMutex sync.Mutex
+	var expiryErr atomic.Pointer[error]
 	finishedCount := 0
 	for _, chunk := range chunks {
 		group.Go(func() error {
 			err := c.payChunk(ctx, key, transfers, maxExpiry, outcomes, chunk)
+			if errors.Is(err, ErrMaxExpiry) && !slices.ContainsFunc(chunk, func(index int) bool { return outcomes[index].IsPartialRepeat }) {
+				expiryErr.Store(&err)
+				return nil
+			} else if errors.Is(err, ErrMaxExpiry) {
+				return errPartialRepeat
+			}
 			if err == nil && onProgress != nil {
 				progressMutex.Lock()
 				defer progressMutex.Unlock()
@@ -115,7 +125,10 @@ func (c *Client) PayUntil(
 			return err
 		})
 	}
-	return outcomes, group.Wait()
+	if err = group.Wait(); err == nil && expiryErr.Load() != nil {
+		err = *expiryErr.Load()
+	}
+	return outcomes, err
 }
 
 // payChunk sets the outcomes at indexes. When only some of the IDs have
@@ -130,7 +143,7 @@ func (c *Client) payChunk(ctx context.Context, key crypto.Signer, transfers []ty
 		var remaining []int
 		for position, answer := range answers {
 			if answer.NeedsNewTransaction() {
-				remaining = append(remaining, indexes[position])
+				remaining, outcomes[indexes[position]].IsPartialRepeat = append(remaining, indexes[position]), true
 			} else {
 				outcomes[indexes[position]] = answer
 			}

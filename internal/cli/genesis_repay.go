@@ -120,7 +120,7 @@ func (r *repayment) settleTransfers(ctx context.Context) error {
 	if err := r.refuseRepeats(ctx); err != nil {
 		return err
 	}
-	defer func() { r.leases.releaseLease(ctx, len(r.remaining)+len(r.failures) == 0) }()
+	defer r.releaseLeases(ctx)
 	for previousCount, leaseCount := -1, 0; ; {
 		members, err := r.connection.ListMembers(ctx)
 		if err != nil {

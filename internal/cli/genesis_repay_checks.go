@@ -85,15 +85,28 @@ func (r *repayment) refuseRepeats(ctx context.Context) (err error) {
 
 // excludeOtherRuns acquires a lease that conflicts with that of every payment file, and checks the entries since the last check.
 func (r *repayment) excludeOtherRuns(ctx context.Context) error {
-	file := new(payfile.File)
-	for _, id := range slices.Sorted(maps.Keys(r.memosByID)) {
-		file.Transfers = append(file.Transfers, types.Transfer{ID: id, Memo: r.memosByID[id]})
-	}
-	scope := leaseScope{fileDigest: file.ComputeDigest(), filter: payfile.NewFullKeyFilter()}
+	scope := leaseScope{fileDigest: r.computeFileDigest(), filter: payfile.NewFullKeyFilter()}
 	if err := r.leases.acquireLease(ctx, scope, func(*payfile.KeyFilter) bool { return true }); err != nil {
 		return err
 	}
 	return r.refuseRepeats(ctx)
+}
+
+func (r *repayment) computeFileDigest() uint64 {
+	file := new(payfile.File)
+	for _, id := range slices.Sorted(maps.Keys(r.memosByID)) {
+		file.Transfers = append(file.Transfers, types.Transfer{ID: id, Memo: r.memosByID[id]})
+	}
+	return file.ComputeDigest()
+}
+
+// releaseLeases releases the held lease, and those of earlier runs if every repayment has settled.
+func (r *repayment) releaseLeases(ctx context.Context) {
+	isComplete := len(r.remaining)+len(r.failures) == 0
+	if isComplete && r.leases.held == nil {
+		r.leases.findSameFileLeases(ctx, r.computeFileDigest())
+	}
+	r.leases.releaseLease(ctx, isComplete)
 }
 
 func (r *repayment) matchEntry(entry *client.Entry, idsByKey map[repeatKey][]string) error {

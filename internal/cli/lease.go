@@ -22,9 +22,7 @@ const (
 	// maxLeaseAttempts bounds the IDs that a run can lose to other runs.
 	maxLeaseAttempts = 32
 	// releaseTimeout bounds the submission of a release. Without one, the lease expires.
-	releaseTimeout = 2 * time.Second
-	// releaseExpiryMargin keeps the expiry of a release within what a node accepts.
-	releaseExpiryMargin = time.Minute
+	releaseTimeout = 5 * time.Second
 )
 
 // leaseClient has the lease of one run.
@@ -105,25 +103,41 @@ func (l *leaseClient) writeLease(ctx context.Context, scope leaseScope) (*lease,
 	return parseLease(outcomes[0].Receipt(), window), nil
 }
 
-// waitForLeases waits for the conflicting leases of other files that are valid at blockTime, and that precede the held one, if any.
-func (l *leaseClient) waitForLeases(ctx context.Context, blockTime time.Time, fileDigest uint64, mayConflict func(*payfile.KeyFilter) bool) error {
-	var others []*lease
+// listEarlierLeases returns the leases of other files that have not ended at blockTime, and that precede the held one, if any.
+// It sets sameFileIDs to those with fileDigest.
+func (l *leaseClient) listEarlierLeases(ctx context.Context, blockTime time.Time, fileDigest uint64) (others []*lease, _ error) {
+	var valid []*lease
 	for age := range int64(3) { // A lease can become final one window late, and is then valid for another.
 		leases, _, err := l.readWindow(ctx, computeLeaseWindow(blockTime)-age)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		for _, other := range leases {
-			switch {
-			case other.getExpiry().Before(blockTime) || (l.held != nil && !other.isBefore(l.held)):
-			case other.fileDigest == fileDigest:
-				l.sameFileIDs = append(l.sameFileIDs, other.receipt.ID)
-			default:
-				others = append(others, other)
-			}
+		valid = append(valid, slices.DeleteFunc(leases, func(other *lease) bool {
+			return other.getExpiry().Before(blockTime) || (l.held != nil && !other.isBefore(l.held))
+		})...)
+	}
+	valid, err := l.removeEnded(ctx, valid)
+	l.sameFileIDs = nil
+	for _, other := range valid {
+		if other.fileDigest == fileDigest {
+			l.sameFileIDs = append(l.sameFileIDs, other.receipt.ID)
+		} else {
+			others = append(others, other)
 		}
 	}
-	others, err := l.removeEnded(ctx, others)
+	return others, err
+}
+
+// findSameFileLeases sets sameFileIDs for a run that has nothing left to send. After an error, those leases expire.
+func (l *leaseClient) findSameFileLeases(ctx context.Context, fileDigest uint64) {
+	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
+	defer cancel()
+	_, _ = l.listEarlierLeases(ctx, l.connection.status.Finalized.BlockTime, fileDigest)
+}
+
+// waitForLeases waits for the results of listEarlierLeases for whose filter mayConflict is true.
+func (l *leaseClient) waitForLeases(ctx context.Context, blockTime time.Time, fileDigest uint64, mayConflict func(*payfile.KeyFilter) bool) error {
+	others, err := l.listEarlierLeases(ctx, blockTime, fileDigest)
 	l.connection.runUntimed(func() {
 		others = slices.DeleteFunc(others, func(other *lease) bool { return !mayConflict(&other.filter) })
 	})
@@ -201,23 +215,26 @@ func (l *leaseClient) removeEnded(ctx context.Context, leases []*lease) (remaini
 // releaseLease must not be called while a transfer of this run can still settle. If isFileFinal
 // says that every payment has a receipt, it also releases the leases of the file's other runs.
 func (l *leaseClient) releaseLease(ctx context.Context, isFileFinal bool) {
-	if l.held == nil {
-		return
+	var ids []string
+	if l.held != nil {
+		ids, l.held = append(ids, l.held.receipt.ID), nil
 	}
-	ids := []string{l.held.receipt.ID}
 	if isFileFinal {
-		ids = append(ids, l.sameFileIDs...)
+		ids, l.sameFileIDs = append(ids, l.sameFileIDs...), nil
 	}
-	var releases [][]byte
-	for _, id := range ids {
-		transaction := newLeaseTransaction(l.member, id+releaseSuffix, "")
-		transaction.Expiry = l.held.getExpiry().Add(-releaseExpiryMargin)
-		if signed, err := transaction.Sign(l.connection.config.Genesis.Hash(), l.key); err == nil {
-			releases = append(releases, signed)
-		}
+	if len(ids) == 0 {
+		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 	defer cancel()
-	_, _ = l.connection.Submit(ctx, releases...) // A lease without a release expires.
-	l.held = nil
+	status, err := l.connection.GetStatus(ctx)
+	releases := make([][]byte, len(ids))
+	for index := 0; index < len(ids) && err == nil; index++ {
+		transaction := newLeaseTransaction(l.member, ids[index]+releaseSuffix, "")
+		transaction.Expiry = status.Finalized.BlockTime.Add(client.DefaultLifetime)
+		releases[index], err = transaction.Sign(l.connection.config.Genesis.Hash(), l.key)
+	}
+	if err == nil {
+		_, _ = l.connection.Submit(ctx, releases...) // A lease without a release expires.
+	}
 }

@@ -36,6 +36,9 @@ func (r *paymentRun) selectUnderLease(ctx context.Context, checkRows func() erro
 		if err := r.selectRemaining(ctx); err != nil {
 			return nil, err
 		}
+		if len(r.remaining) == 0 && !r.isDryRun && r.mayHaveHadLease() {
+			r.leases.findSameFileLeases(ctx, r.ComputeDigest())
+		}
 		if refusal := checkRows(); refusal != nil || r.checkTime.IsZero() || len(r.remaining) == 0 {
 			return refusal, nil
 		}
@@ -50,6 +53,15 @@ func (r *paymentRun) selectUnderLease(ctx context.Context, checkRows func() erro
 		r.unblockOtherRuns(ctx)
 	}
 	return nil, WithExitCode(ExitUnknownOutcome, fmt.Errorf("similar payments have settled during each of %d checks: run the file again", maxCheckAttempts))
+}
+
+func (r *paymentRun) mayHaveHadLease() bool {
+	for index := range r.Transfers {
+		if r.NeedsLease(index) {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *paymentRun) buildLeaseScope() leaseScope {

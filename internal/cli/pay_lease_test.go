@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"crypto"
 	"encoding/binary"
 	"encoding/json"
@@ -15,6 +16,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/api/apitest"
@@ -157,4 +160,40 @@ func TestLeaseWithoutAReleaseEndsOnceItsIDsAreFinal(t *testing.T) {
 	f.runCommand(ExitSuccess, "pay --timeout 10s "+f.writeFile(bytes.Replace(
 		testPayment{endToEndID: "INV-1", transactionID: "1001"}.formatPacs008(), []byte("900.00"), []byte("1.00"), 1))+flags)
 	f.requirePaidAmount(901_00)
+}
+
+func TestRepeatOfAFinalFileReleasesItsLease(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	command := "pay " + f.writeFile(formatRow("1001", "")) + flags
+	f.abandonRun(command)
+	f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, apitest.NewTransfer("1001", 900_00)))
+	f.runBeforeRequest(func(r *http.Request) bool { return strings.HasSuffix(readSubmittedID(r), releaseSuffix) }, func(*reportingFixture) {})
+	f.runCommand(ExitSuccess, command)
+}
+
+// Otherwise each waiting run would make the next one wait until its lease is too old as well.
+func TestLeaseThatIsTooOldToSignIsReleased(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	path := f.writeFile(formatRow("1001", ""))
+	var releaseCount atomic.Int32
+	f.failRequests("/v1/transactions", func(r *http.Request) *client.Problem {
+		if strings.HasSuffix(readSubmittedID(r), releaseSuffix) {
+			releaseCount.Add(1)
+		}
+		return nil
+	})
+	testnet.Must(0, runOffline(t, func(a *app) *cobra.Command {
+		command := a.newPayCommand()
+		a.addCommonFlags(command.Flags())
+		command.RunE = func(*cobra.Command, []string) error {
+			return a.callWithGenesis(t.Context(), func(ctx context.Context, c *connection) error {
+				run := testnet.Must(a.preparePayments(ctx, c, &payFlags{paymentFile: paymentFile{path: path}}, f.network.MemberKeys[0]))
+				run.leases.held.receipt.BlockTime = f.network.Now().Add(-leaseDuration)
+				return run.sendRemaining(ctx)
+			})
+		}
+		return command
+	}, path+flags+" --node "+f.node.URL+" --genesis "+f.writeGenesisFile()))
+	apitest.AssertEqual(t, "the count of submissions with a release", releaseCount.Load(), 2)
+	f.requirePaidAmount(900_00)
 }

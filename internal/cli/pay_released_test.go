@@ -108,3 +108,10 @@ func TestPaymentOfCommit3c61a0dConfirmsNoSimilarPayment(t *testing.T) {
 		})
 	}
 }
+
+// The payments of one message can have their IDs from different elements, and the flag names only one.
+func TestAnyIDElementConfirmsAPaymentWithTheTagOfCommit3c61a0d(t *testing.T) {
+	f, _, paymentKeyFlags := newTwoKeyFixture(t)
+	f.requireOutput(ExitSuccess, "pay --json --id-element TxId "+f.writeFile([]byte(f.settleAsCommit3c61a0d("text")))+paymentKeyFlags, `"repeated_count": 1`)
+	f.requirePaidAmount(900_00)
+}

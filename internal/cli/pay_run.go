@@ -257,7 +257,7 @@ func (r *paymentRun) sendUndeferred(ctx context.Context) error {
 	for position, outcome := range outcomes {
 		r.outcomes[indexes[position]] = outcome
 	}
-	if areAllFinal(outcomes) {
+	if areAllFinal(outcomes) || errors.Is(err, client.ErrMaxExpiry) {
 		r.unblockOtherRuns(ctx)
 	}
 	r.leases.held = nil // A lease with a transfer in flight must expire.

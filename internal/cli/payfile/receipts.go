@@ -137,6 +137,8 @@ func (f *File) matchReleasedTag(index int, receipt *types.Receipt, paidDetails [
 		return errOtherPayment
 	case i.extraDigest == "" && f.hasUETROf(index, receipt.ID, receipt.Memo):
 		return nil
+	case f.idElement != "": // That release takes the IDs of one message from several elements.
+		return nil
 	}
 	return f.checkStatedID(index, receipt.ID)
 }
