@@ -12,6 +12,7 @@ if their references match a rule, unless a field is known to differ. A key that 
 the rules for replaced references and the count in the nonce are gone, and a transfer of commit 3c61a0d is recognized always, not 255 times in 256.
 
 **On the way.** One digest per field would make all keys exact, but every member could then guess an IBAN or a name alone. Making payment keys readers would give a stolen one the customers' details.
+An independent test found that the rewrite had lost two rules for payments that commit 3c61a0d has settled under a `TxId`. `TestPaymentKeyFindsAnExportThatCommit3c61a0dHasPaidUnderItsTxID` holds them.
 
 **Still open.** If the second payment of a day, `EndToEndId` and accounts lacks a name or text of the first, no joint digest can be compared, and a payment key refuses it.
 

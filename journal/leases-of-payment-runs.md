@@ -17,6 +17,7 @@ and starts again if one matches. No signature outlasts the lease: a slow or paus
 
 **On the way.** A run whose row got `id_conflict` kept its lease, and concurrent runs with one `EndToEndId` waited for it. A proven conflict is final.
 A run that was killed after its submission delayed an overlapping file by 5 minutes. So a lease lists its IDs if they fit, and ends once they have receipts.
+An independent test then found a livelock: a run whose lease had aged while it waited did not release it, so the next one aged too. Such a lease is now released, and so is that of a file whose repeat finds every row final.
 
 **Still open.** A first payment without a lease is missed while it is in flight. Each case has an expected failure in `pay_known_issues_test.go`.
 
@@ -29,4 +30,4 @@ A run that was killed after its submission delayed an overlapping file by 5 minu
 **Cost.** One slot and two rejected transfers per run with such a row. After a killed run with unsent rows or over 36 KiB of IDs, another file can wait 5 minutes. With 300 ms slots, in three alternating runs on a crowded machine, one numeric row took 0.8 to 1.0 s
 against 0.6 to 1.0 s. 10,000 pacs.008 payments took 2.3 to 2.9 s against 1.5 to 2.0 s, which includes [the new fingerprint](fingerprint-in-its-own-stanza.md).
 
-**Tests.** Those of `pay_lease_test.go`, and `TestRepayConcurrentWithPayPaysNothingAgain`. Only a script with a 7-minute pause has exercised the new search after an expired lease.
+**Tests.** Those of `pay_lease_test.go`, and `TestRepayConcurrentWithPayPaysNothingAgain`.

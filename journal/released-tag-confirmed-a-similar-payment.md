@@ -7,6 +7,7 @@
 **Cause.** Both have the same tag. `pay` confirmed unless it could read a difference, and looked for one only in blocks of version 3.
 
 **Fix.** `pay` and `tx submit` read the block. A transfer without a [fingerprint](fingerprint-in-its-own-stanza.md) confirms a payment only with the same `UETR`, the same details including the `MsgId`, the same ciphertext, or `--id-element`.
+Any element suffices: an independent test found that none fitted a message whose IDs came from two.
 
 **Still open.** With the same `MsgId` or `UETR` and no purpose, the ledger has the same bytes as for an honest repeat, and both identifiers say that it is one. Refusing would refuse every repeat of an old file.
 The check also precedes the submission, so it misses a transfer that the old release settles in between.

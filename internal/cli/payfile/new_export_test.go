@@ -9,6 +9,7 @@ import (
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/cli/iso20022"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
 )
 
@@ -82,4 +83,42 @@ func TestSearchComparesMoreThan32Bits(t *testing.T) {
 			t.Errorf("the payment with number %d repeats %q, expected a distinct payment", number, paid.identities[0].details)
 		}
 	}
+}
+
+func TestPaymentKeyFindsAnExportThatCommit3c61a0dHasPaidUnderItsTxID(t *testing.T) {
+	for paidFormat, unpaidFormat := range map[string]string{
+		"\x04RENT\x00\x06tx-%d\x00": "\x04RENT\x00\x05uetr\x00\x06tx-%d\x00\x07Text\x00", "\x06tx-%d\x00": "\x03instruction-%d\x00",
+	} {
+		paid, unpaid, causes := buildEqualPayments(paidFormat, 1, 1).identities[0], buildEqualPayments(unpaidFormat, 1, 1), map[int]error{}
+		unpaid.Transfers[0].ID = "new"
+		entry := &apitypes.Entry{ID: paid.formatLocalID(), Memo: paid.releasedTag, Amount: "0", AtBlock: apitypes.AtBlock{BlockTime: time.Now()}}
+		if unpaid.NewRepeatSearch([]int{0}).matchTransfer(entry, func(*rowGroup) *export { return nil }, causes); causes[0] == nil {
+			t.Errorf("the export %q is not found as a repeat of %q", unpaidFormat, paidFormat)
+		}
+	}
+}
+
+// hasReleasedMarker reports whether a successor refuses unpaid after commit 3c61a0d has settled paid under a UETR.
+func hasReleasedMarker(paid, unpaid *File) bool {
+	markers := listSearchMarkers(&types.Transfer{ID: "00000000-0000-4000-8000-000000000001", Memo: paid.identities[0].releasedTag})
+	return slices.ContainsFunc(unpaid.ListExportMarkers(0, time.Now()), func(marker string) bool { return slices.Contains(markers, marker) })
+}
+
+func TestSuccessorRefusesAChangedExportOfAPaymentOfCommit3c61a0d(t *testing.T) {
+	knownissue.ExpectFailure(t, "A payment whose ID has changed can be paid twice.", "the new export has no marker", func(t *testing.T) {
+		const references = "\x04RENT\x00\x05uetr-%d\x00"
+		if !hasReleasedMarker(buildEqualPayments(references, 1, 1), buildEqualPayments(references+"\x07Text\x00", 2, 1)) {
+			t.Error("the new export has no marker")
+		}
+	})
+}
+
+func TestSuccessorPaysAWeeklyOrderAfterCommit3c61a0d(t *testing.T) {
+	knownissue.ExpectFailure(t, "`pay` can refuse a distinct payment as a repeat.", "the next order has a marker", func(t *testing.T) {
+		const references = "\x04RENT\x00\x05uetr-%d\x00\x06tx-%[1]d\x00"
+		next := buildEqualPayments(references, 2, 1)
+		if next.identities[0].dates = []string{"2027-01-12"}; hasReleasedMarker(buildEqualPayments(references, 1, 1), next) {
+			t.Error("the next order has a marker")
+		}
+	})
 }

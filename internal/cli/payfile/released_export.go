@@ -68,6 +68,9 @@ func (f *File) listUnpaidReleasedKeys(index int) (keys []exportKey) {
 	i := &f.identities[index]
 	summary := iso20022.SummarizeDetails(i.details)
 	uetr, transactionID, endToEndID := i.references[indexUETR], i.references[indexTransactionID], i.references[indexEndToEndID]
+	if i.getUniqueReference() == "" {
+		summary.UETR = IDElements[indexUETR] // The paid export has a unique reference, of which only the presence affects the digest.
+	}
 	addKey := func(isRequired bool, rule exportRule, value string) {
 		if isRequired {
 			keys = append(keys, rule.formatKey([]byte(value)))
@@ -78,6 +81,7 @@ func (f *File) listUnpaidReleasedKeys(index int) (keys []exportKey) {
 		addKey(transactionID == "", rule, value+shownTransactionIDSuffix)
 		addKey(transactionID != "" || uetr == "" || rule == ruleReleasedID, rule, value+hiddenTransactionIDSuffix)
 	}
+	addKey(transactionID != "", ruleReleasedID, i.formatLocalID()+shownTransactionIDSuffix)
 	addKey(uetr != "", ruleReleasedReference, formatTag(uetr))
 	addKey(transactionID != "" && endToEndID == "", ruleReleasedReference, formatTag(transactionID))
 	if addKey(endToEndID != "", ruleReleasedContent, computeReleasedDigest(summary, i.dates...)); endToEndID != "" {
