@@ -79,6 +79,19 @@ func (p *balanceProver) ensureProof(ctx context.Context, header *types.Header) (
 	return err == nil, err
 }
 
+// ensureLatestProof is ensureProof for the node's last block, unless that is the genesis.
+func (p *balanceProver) ensureLatestProof(ctx context.Context) error {
+	status, err := p.client.GetStatus(ctx)
+	if err != nil || status.Finalized.Height == 0 {
+		return err
+	}
+	header, err := p.client.readFinalHeader(ctx, status.Finalized.Height)
+	if err == nil {
+		_, err = p.ensureProof(ctx, header)
+	}
+	return err
+}
+
 // verifyAmounts checks claimed, the balances after the block with header. If no proof reaches that block,
 // it returns false, after reconciling them with the later entries if those are few.
 func (p *balanceProver) verifyAmounts(ctx context.Context, header *types.Header, claimed []uint64) (isProven bool, err error) {
@@ -285,7 +298,13 @@ func (c *Client) verifyBalances(ctx context.Context, answer *balanceAnswer, isLa
 	if answer.isProven, err = prover.verifyAmounts(ctx, header, amounts); err != nil {
 		return err
 	}
-	if isLatest && !answer.isProven && prover.proven != nil {
+	if isLatest && header.Height == 0 && answer.isProven {
+		// The genesis needs no proof, so none has shown that later blocks exist.
+		if err := prover.ensureLatestProof(ctx); err != nil {
+			return err
+		}
+	}
+	if isLatest && prover.proven != nil && header.Height < prover.proven.FirstHeight {
 		if header, err = c.readFinalHeader(ctx, prover.proven.LastHeight); err != nil {
 			return err
 		}

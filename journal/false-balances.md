@@ -43,6 +43,9 @@ The client imports `internal/ledger` in one file, because a second decoder of th
 | `statement` of 9 rewards | 33, 44, 51 | 77, 98, 112 |
 | `statement --csv`, 160,000 entries | 1,610, 2,336, 1,978 | 2,073, 2,456, 2,112 |
 
+An independent test measured the proof of absent details at 4,000 transfers/s over a link of 2 Mbit/s: `watch --json` printed 682 of 4,593 entries in 50 s, and all of them without `--json`.
+That cost stays, because a node could otherwise remove remittance data unnoticed. Receipts that commit to the details would end it.
+
 By calculation, a proof has up to 3 MB of deltas at 4,000 transfers/s, and the node keeps 36 more bytes per 512 accounts. For details it reads the whole block, because its store has no batch hashes.
 A node that has started exactly at a snapshot proves balances only after its next block.
 

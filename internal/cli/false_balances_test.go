@@ -79,8 +79,10 @@ func TestNodeCannotAvoidTheProofOfTheLatestBalance(t *testing.T) {
 	f.settleCredits()
 	f.advanceBeyondProofs()
 	f.requireOutput(ExitSuccess, "balance member-1/0 --height 1 --json", `"proven": false`)
-	f.replaceParameter("/v1/accounts/", "height", "1")
-	f.requireOutput(ExitSuccess, "balance member-1/0", "has 1000333.11")
+	for _, height := range []string{"0", "1"} {
+		f.replaceParameter("/v1/accounts/", "height", height)
+		f.requireOutput(ExitSuccess, "balance member-1/0", "has 1000333.11")
+	}
 	f.refuseRequests("/v1/balance-proof", client.CodeNotFound)
 	f.requireOutput(ExitFailure, "balance member-1/0", "serves no proof")
 }
