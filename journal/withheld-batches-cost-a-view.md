@@ -28,3 +28,9 @@ such an offer. That adds no copy. The same seed passes, and `TestFirstOffererDoe
 
 **Seed 2626** was an error of the check. The leader proposed a justified block again, and all five validators signed both votes. Meanwhile a collector of the previous view completed that view's
 certificate, so the block's proof named the earlier view. The check now accepts a view during which the block of its own proposal becomes final. With only that change, the seed passes.
+
+## Still open
+
+After these changes, 3 of 3,000 seeds lose one view, against 2 before, so the rate has not fallen. In each, faulty validators publish thousands of small batches to subsets, and correct validators
+are still fetching them when the view ends. Two of the three pass without the last change, and one fails either way. That sample cannot tell a regression from changed random draws.
+No finality or transfer deadline was missed. A limit on the number of one sender's small batches per block was not tried.
