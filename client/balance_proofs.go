@@ -31,6 +31,8 @@ type balanceProver struct {
 	isSummed bool
 	// proven is nil until fetchProof succeeds.
 	proven *ledger.ProvenBalances
+	// isNodeHalted is set if the node says that it lacks a proof because a fork has halted it.
+	isNodeHalted bool
 }
 
 // fetchProof sets p.proven to a range that reaches minHeight with the help of one block.
@@ -42,6 +44,9 @@ func (p *balanceProver) fetchProof(ctx context.Context, minHeight uint64) error 
 		switch {
 		case GetCode(err) == CodeNotFound && c.config.Genesis.Version < firstBalanceProofVersion:
 			// A node of an earlier release is no reason for a failover.
+			return permanentError{errNoBalanceProof}
+		case GetCode(err) == CodeHalted:
+			p.isNodeHalted = true
 			return permanentError{errNoBalanceProof}
 		case GetCode(err) == CodeNotFound:
 			return errNoBalanceProof
@@ -73,7 +78,7 @@ func (p *balanceProver) ensureProof(ctx context.Context, header *types.Header) (
 	if p.proven == nil || header.Height > p.proven.LastHeight+1 {
 		err = p.fetchProof(ctx, header.Height)
 	}
-	if errors.Is(err, errNoBalanceProof) && (header.Height == 0 || header.Version < firstBalanceProofVersion) {
+	if errors.Is(err, errNoBalanceProof) && (p.isNodeHalted || header.Height == 0 || header.Version < firstBalanceProofVersion) {
 		return false, nil
 	}
 	return err == nil, err
@@ -303,6 +308,9 @@ func (c *Client) verifyBalances(ctx context.Context, answer *balanceAnswer, isLa
 		if err := prover.ensureLatestProof(ctx); err != nil {
 			return err
 		}
+	}
+	if isLatest && prover.isNodeHalted {
+		return c.handleDispute(0)
 	}
 	if isLatest && prover.proven != nil && header.Height < prover.proven.FirstHeight {
 		if header, err = c.readFinalHeader(ctx, prover.proven.LastHeight); err != nil {

@@ -60,6 +60,9 @@ func (s *statementCheck) proveClosing(ctx context.Context, c *Client, closing *S
 	if err == nil {
 		closing.IsProven, err = s.prover.verifyAmounts(ctx, header, []uint64{s.balance})
 	}
+	if err == nil && s.prover.isNodeHalted && closing.ClosingHeight == closing.Height {
+		return c.handleDispute(0)
+	}
 	return err
 }
 

@@ -87,6 +87,18 @@ func TestNodeCannotAvoidTheProofOfTheLatestBalance(t *testing.T) {
 	f.requireOutput(ExitFailure, "balance member-1/0", "serves no proof")
 }
 
+// A node that starts at a snapshot has no proof until its next block, and a halted node gets none.
+func TestHaltedNodeWithoutAProofServesOnlyEarlierBalances(t *testing.T) {
+	f := newReportingFixture(t)
+	f.settleCredits()
+	f.refuseRequests("/v1/balance-proof", client.CodeHalted)
+	f.requireOutput(ExitSuccess, "balance member-1/0 --height 1 --json", `"proven": false`)
+	f.requireOutput(ExitSuccess, "statement member-1/0 --json --to "+f.network.Genesis.SlotEnd(2).Format(time.RFC3339Nano), `"closing_proven":false`)
+	// A halted node's latest block is disputed, whatever the answer says.
+	f.requireOutput(ExitUnknownOutcome, "balance member-1/0", "disputed")
+	f.requireOutput(ExitUnknownOutcome, "statement member-1/0", "disputed")
+}
+
 func TestOldBalanceNeedsNoPrunedEntries(t *testing.T) {
 	f := newReportingFixture(t)
 	f.settleCredits()

@@ -78,7 +78,9 @@ func (s *Server) getBalanceProof(ctx context.Context, input *balanceProofInput) 
 	}
 	s.config.Yield()
 	proof := s.config.Ledger.GetBalanceProof(selector)
-	if proof == nil {
+	if proof == nil && s.config.Node.GetStatus().State == apitypes.StateHalted {
+		return nil, apitypes.NewProblem(apitypes.CodeHalted, "the node has halted at the height of a snapshot, and cannot prove balances")
+	} else if proof == nil {
 		return nil, apitypes.NewProblem(apitypes.CodeNotReady, "the node can prove balances after its next block")
 	}
 	// The ledger commits a block before the API can read it.
