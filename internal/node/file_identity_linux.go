@@ -18,3 +18,11 @@ func readFileIdentity(path string) string {
 	}
 	return fmt.Sprintf("created %d.%09d", info.Btime.Sec, info.Btime.Nsec)
 }
+
+func readFileTimes(path string) fileTimes {
+	var info unix.Stat_t
+	if unix.Stat(path, &info) != nil {
+		return fileTimes{}
+	}
+	return fileTimes{modifiedAt: info.Mtim.Nano(), changedAt: info.Ctim.Nano()}
+}

@@ -3,3 +3,5 @@
 package node
 
 func readFileIdentity(string) string { return unknownFileIdentity }
+
+func readFileTimes(string) fileTimes { return fileTimes{} }

@@ -66,6 +66,8 @@ type node struct {
 	throttleWarning   rate.Sometimes
 	lag               lagMonitor
 	missedVoteCount   uint64
+	// isIdentityRecorded says that recordDataIdentity has stored the identity in the present role.
+	isIdentityRecorded bool
 }
 
 // Run runs the node of h until ctx ends or the node fails.
@@ -120,12 +122,16 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 }
 
 func (n *node) openReplica(instanceID uint64) (err error) {
+	isDataCopied, err := detectCopiedData(n.options.FS, n.home)
+	if err != nil {
+		return err
+	}
 	config := replica.Config{
 		Genesis: n.home.Genesis, Scheme: bls.NewScheme(), TransportKey: n.home.TransportKey, InstanceID: instanceID,
 		FS: n.options.FS, Directory: n.home.DataDirectory(), Digest: openDigest(n.home), Logger: n.options.Logger,
 		Checkpoint: n.options.Checkpoint, GenesisFiles: os.DirFS(n.home.Directory), HaltMarkerPaths: listHaltMarkerPaths(n.home),
 		BlockGroupSize: n.options.BlockGroupSize, OnTurn: n.handleTurn, OnRole: n.handleRole, Yield: n.paceSnapshot,
-		CountThreadsPerCore: process.CountThreadsPerCore, IsDataCopied: !hasOriginalData(n.options.FS, n.home),
+		CountThreadsPerCore: process.CountThreadsPerCore, IsDataCopied: isDataCopied,
 		AwaitsUnlistedDial: func(minWait time.Duration) bool { return n.loop.AwaitsUnlistedDial(minWait) },
 	}
 	if n.home.ValidatorKey != nil {
@@ -141,6 +147,7 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 	n.replica.Context.ReadSuspendedDuration = process.ReadSuspendedDuration
 	n.suspicion.loadHeight(n.options.FS, n.home.DataDirectory())
 	n.replica.Chain.Subscribe(func(finalized *ledger.Finalized) { n.updateSuspicion(finalized.Block.Header.Height) })
+	n.replica.Chain.Subscribe(func(*ledger.Finalized) { n.recordDataIdentity() })
 	n.replica.Chain.Subscribe(n.countMissedVote)
 	n.replica.Chain.Subscribe(n.markAbsentVoters)
 	n.replica.Chain.Subscribe(newProposalLogger(n.options.Logger, n.findOwnMember).handleFinalized)

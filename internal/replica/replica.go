@@ -110,6 +110,8 @@ type Replica struct {
 	closers      []func() error
 	// nextActivationHeight and nextSignalHeight pace the node's own operations.
 	nextActivationHeight, nextSignalHeight uint64
+
+	blockTimeLead blockTimeLead
 }
 
 // Open loads the data directory. It blocks, and sends nothing until Start.
@@ -122,7 +124,7 @@ func Open(env loop.Env, config Config) (*Replica, error) {
 	if config.Tuning != nil {
 		*r.Context.Tuning() = *config.Tuning
 	}
-	for _, open := range []func() error{r.openChain, r.openTrust, r.openSlashing, r.openSync, r.openConsensus} {
+	for _, open := range []func() error{r.openChain, r.openStandbys, r.openBlockTimeLead, r.openTrust, r.openSlashing, r.openSync, r.openConsensus} {
 		if err := open(); err != nil {
 			return nil, errors.Join(err, r.Close())
 		}
@@ -245,6 +247,7 @@ func (r *Replica) openConsensus() error {
 		SyncBlocks: r.Store.Sync, RequestSync: r.Syncer.Request, ObserveFinality: r.Forks.ObserveFinality,
 		GetCheckpointHeader: r.Trust.GetHeader, GetSyncedHeader: r.Syncer.GetProvenHeader, DurableHeight: r.Trust.ReadOwnHeight(),
 		IsBehindCheckpoint: r.isBehindCheckpoint, OnTurn: r.handleTurn, FetchBlock: r.Fetcher.Fetch,
+		GetBlockTimeLead: func() time.Duration { return time.Duration(r.blockTimeLead) },
 		OnRole: func() {
 			if r.config.OnRole != nil {
 				r.config.OnRole()

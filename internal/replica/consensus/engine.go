@@ -57,6 +57,8 @@ type Dependencies struct {
 	DurableHeight uint64
 	// IsDataCopied is that of replica.Config.
 	IsDataCopied bool
+	// GetBlockTimeLead returns how far block time was ahead of the clock at the tip's finalization, or zero.
+	GetBlockTimeLead func() time.Duration
 	// GetSyncedHeader returns the highest block whose finality proof sync has verified, or nil.
 	GetSyncedHeader func() *types.Header
 	// AwaitsUnlistedDial is that of recovery.Input.

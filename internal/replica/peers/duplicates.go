@@ -143,25 +143,50 @@ func (t *Table) ListDuplicated() types.Bitmap {
 // standbyRetentionBlocks is counted in finalized blocks, so the side of a partition that finalizes nothing forgets no standby.
 const standbyRetentionBlocks = 64
 
-func (t *Table) recordStandby(other *instance) {
-	if other.role == RoleStandby && other.peer.Node < types.FirstObserverID {
-		t.standbyHeights[other.peer.Node] = t.height
+// TrackStandbys adds the recent standbys of an earlier process, and calls onChange whenever ListRecentStandbys changes.
+func (t *Table) TrackStandbys(stored types.Bitmap, onChange func(types.Bitmap)) {
+	for node := range stored.All() {
+		t.standbyHeights[node] = t.followedBlockCount
+	}
+	t.onStandbysChange = onChange
+}
+
+func (t *Table) reportStandbysChange(previousCount int) {
+	if len(t.standbyHeights) != previousCount && t.onStandbysChange != nil {
+		t.onStandbysChange(t.ListRecentStandbys())
 	}
 }
 
-// updateStandbyHeights runs for each new finalized height.
+func (t *Table) recordStandby(node types.NodeID, role Role) {
+	if role == RoleStandby && node < types.FirstObserverID {
+		previousCount := len(t.standbyHeights)
+		t.standbyHeights[node] = t.followedBlockCount
+		t.reportStandbysChange(previousCount)
+	}
+}
+
+// updateStandbyHeights runs for each new finalized height. It ignores the blocks of a sync, because
+// the process could not see a standby while those were finalized.
 func (t *Table) updateStandbyHeights() {
+	interval := t.ctx.Elapsed() - t.finalizedAt
+	if t.finalizedAt += interval; t.role == RoleSyncing || interval < t.ctx.Slot/2 {
+		return
+	}
+	t.followedBlockCount++
+	t.recordStandby(t.self.Node, t.role)
+	previousCount := len(t.standbyHeights)
 	for node := range t.standbyHeights {
 		for _, other := range t.instances[node] {
-			t.recordStandby(other)
+			t.recordStandby(node, other.role)
 		}
-		if t.standbyHeights[node]+standbyRetentionBlocks < t.height {
+		if t.standbyHeights[node]+standbyRetentionBlocks < t.followedBlockCount {
 			delete(t.standbyHeights, node)
 		}
 	}
+	t.reportStandbysChange(previousCount)
 }
 
-// ListRecentStandbys returns the keys that have had a connected standby within standbyRetentionBlocks.
+// ListRecentStandbys returns the keys that have had a standby, connected or this process, within standbyRetentionBlocks.
 func (t *Table) ListRecentStandbys() (nodes types.Bitmap) {
 	for node := range t.standbyHeights {
 		nodes.Add(node)

@@ -2,6 +2,7 @@ package peers
 
 import (
 	"fmt"
+	"slices"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/wire"
@@ -57,6 +58,7 @@ func (t *Table) SetRole(role Role) {
 		return
 	}
 	t.role = role
+	t.recordStandby(t.self.Node, role)
 	t.selectLandmark()
 	t.announcePresence()
 }
@@ -99,7 +101,7 @@ func (t *Table) SetSlow(isSlow bool) {
 
 func (t *Table) recordPresence(sender *instance, message *presence) {
 	sender.role, sender.isSlow, sender.lastSkippedView = message.role, message.isSlow, message.lastSkippedView
-	t.recordStandby(sender)
+	t.recordStandby(sender.peer.Node, sender.role)
 	sender.landmark, sender.isDialing = min(message.landmark, MaxLandmarks), message.isDialing
 	t.maxSkippedView = max(t.maxSkippedView, message.lastSkippedView)
 	t.recordHeight(sender, message.height)
@@ -133,4 +135,10 @@ func (t *Table) IsActive(node types.NodeID) bool {
 func (t *Table) IsNetworkRecovering() bool {
 	recovering := t.listConnectedValidators(func(other *instance) bool { return other.role <= RoleRecovering })
 	return t.set.ExceedsThird(t.set.SumStake(types.NewBitmap(recovering...)))
+}
+
+// IsNetworkActive reports whether connected validators with over a third of the stake say that they are active.
+func (t *Table) IsNetworkActive() bool {
+	active := slices.DeleteFunc(slices.Clone(t.byStake), func(node types.NodeID) bool { return !t.IsActive(node) })
+	return t.set.ExceedsThird(t.set.SumStake(types.NewBitmap(active...)))
 }

@@ -83,8 +83,12 @@ type Table struct {
 	// answered has those of connected that have answered a probe within DistanceLifetime.
 	answered []*instance
 	estimate networkEstimate
-	// standbyHeights has, for each key, the own height when a standby of it was last known to be connected.
-	standbyHeights map[types.NodeID]uint64
+	// standbyHeights has, for each key, followedBlockCount when a standby of it was last known to be connected.
+	standbyHeights   map[types.NodeID]uint64
+	onStandbysChange func(types.Bitmap)
+	// followedBlockCount counts the blocks that the process has finalized outside a sync. finalizedAt is the last call of SetFinalized.
+	followedBlockCount uint64
+	finalizedAt        time.Duration
 	// maxSkippedView is the highest lastSkippedView that any peer has stated.
 	maxSkippedView types.View
 	failures       [dutyCount]map[types.NodeID]failureRecord

@@ -9,7 +9,10 @@ import (
 	"marlowe.example/marrow/internal/replica/consensus/recovery"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/testing/knownissue"
+	"marlowe.example/marrow/types"
 )
+
+const newHomesIssue = "Validators that all run on new homes wait for a confirmation."
 
 // cutAllPowerFor leaves all hosts stopped.
 func (s *Script) cutAllPowerFor(duration time.Duration) {
@@ -46,6 +49,33 @@ func TestFoundersWithOldDiskImagesWaitWithoutADial(t *testing.T) {
 			s.requireWaitForLatestBlock("is older than", founders...)
 		})
 	}
+}
+
+// The last reboot is a short outage during the lead, which needs no confirmation.
+func TestLeadOfBlockTimeDoesNotHideTheAgeOfADiskImage(t *testing.T) {
+	requireWaitOnOldImage(t, 9*time.Minute, 18*time.Minute, 0, 0)
+}
+
+func TestClockCorrectionDoesNotHideTheAgeOfADiskImage(t *testing.T) {
+	knownissue.ExpectFailure(t, restoredFoundersIssue, "has ended its first query", func(t *testing.T) { requireWaitOnOldImage(t, 9*time.Minute) })
+}
+
+// requireWaitOnOldImage reboots the only validator with each of clockOffsets, takes an image, and restores it after MaxOutage with a correct clock.
+func requireWaitOnOldImage(t *testing.T, clockOffsets ...time.Duration) {
+	s := startScript(t, Config{Stakes: EqualStakes(1)})
+	founder := s.Hosts[0]
+	s.DropKinds() // The deadlines do not apply.
+	for _, clockOffset := range clockOffsets {
+		founder.ClockOffset = clockOffset
+		rebootHosts(s.Hosts)
+		s.WaitForBlocks(3, founder)
+	}
+	restore := planHomeRestore(founder)
+	s.WaitForBlocks(3, founder)
+	s.cutAllPowerFor(recovery.MaxOutage)
+	founder.ClockOffset = 0
+	restore()
+	s.requireWaitForLatestBlock("is older than", founder)
 }
 
 // Validator 3 has current state, but stopped before the later validator joined.
@@ -126,6 +156,38 @@ func TestRebootedNetworkResumesAfterALongOutage(t *testing.T) {
 		s := startScript(t, Config{})
 		s.cutAllPowerFor(recovery.MaxOutage)
 		rebootHosts(s.Hosts)
+		s.requireFinalityWithin(finalityDeadline)
+	})
+}
+
+// replaceOnlyVoteKey runs the new vote key of the only validator on hostCount new homes that do not connect to each other.
+func replaceOnlyVoteKey(t *testing.T, hostCount int) (s *Script, newHosts []*Host) {
+	s = startScript(t, Config{Stakes: EqualStakes(1)})
+	node := s.replaceVoteKey(0)
+	for range hostCount {
+		h := s.AddHost(node)
+		h.IsDataCopied = true
+		s.Cut(newHosts, []*Host{h})
+		newHosts = append(newHosts, h)
+	}
+	rebootHosts(newHosts)
+	s.WaitForView(types.FirstView(1), s.Hosts...)
+	return s, newHosts
+}
+
+func TestTwoHostsOfTheOnlyValidatorsNewVoteKeyDoNotFork(t *testing.T) {
+	s, newHosts := replaceOnlyVoteKey(t, 2)
+	s.DropKinds() // The deadlines do not apply.
+	s.RunFor(10 * Slot)
+	s.requireWaitForLatestBlock("every validator was restored", newHosts...)
+	newHosts[0].Replica().Consensus.ConfirmLatestBlock()
+	s.requireFinalityWithin(finalityTarget)
+}
+
+// The host receives the same messages as either one in TestTwoHostsOfTheOnlyValidatorsNewVoteKeyDoNotFork.
+func TestOnlyValidatorReplacesItsVoteKeyWithoutAConfirmation(t *testing.T) {
+	knownissue.ExpectFailure(t, newHomesIssue, "no finality within", func(t *testing.T) {
+		s, _ := replaceOnlyVoteKey(t, 1)
 		s.requireFinalityWithin(finalityDeadline)
 	})
 }

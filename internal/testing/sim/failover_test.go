@@ -116,6 +116,139 @@ func TestSecondHostsThatStartDuringAPartitionDoNotFork(t *testing.T) {
 	})
 }
 
+// partitionUnregisteredPairs starts a partition while the unpaired validator 1 is absent, which lasts from startOutage until
+// the call of its result. The other replier on its side holds less than a third. It returns the standby of that side.
+func partitionUnregisteredPairs(t *testing.T, startOutage func(s *Script, replier *Host) (endOutage func())) (*Script, *Host) {
+	s := startScript(t, Config{Stakes: []uint64{30, 20, 25, 25}, SnapshotIntervalBlocks: 1024}) // A sync replays each block.
+	standbys := s.startUnregisteredStandbys(2, 3)
+	endOutage := startOutage(s, s.Hosts[1])
+	s.Isolate(s.Hosts[1], s.Hosts[3], standbys[0])
+	undo := s.DropKinds(wire.KindQuery) // Validator 1 replies only after its sync.
+	endOutage()
+	s.RunFor(4 * Slot)
+	undo()
+	s.WaitForRole(peers.RoleActive, standbys[1])
+	s.RunFor(20 * Slot)
+	return s, standbys[0]
+}
+
+// startUnregisteredStandbys returns two standbys that do not connect to each other, and suspends the deadlines.
+func (s *Script) startUnregisteredStandbys(first, second types.NodeID) []*Host {
+	s.t.Helper()
+	standbys := []*Host{s.AddHost(first), s.AddHost(second)}
+	s.DropKinds()
+	s.Cut(standbys[:1], standbys[1:])
+	rebootHosts(standbys)
+	s.WaitForRole(peers.RoleStandby, standbys...)
+	s.RunFor(Slot)
+	return standbys
+}
+
+func TestReplierRemembersUnregisteredPairsAfterAnOutage(t *testing.T) {
+	for name, startOutage := range map[string]func(*Script, *Host) func(){
+		"restart": func(_ *Script, replier *Host) func() {
+			replier.Kill()
+			return replier.Start
+		},
+		"restart and sync": func(s *Script, replier *Host) func() {
+			replier.Kill()
+			s.WaitForBlocks(70, s.Hosts[3])
+			return replier.Start
+		},
+		"isolation and sync": func(s *Script, replier *Host) func() {
+			heal := s.Isolate(replier)
+			s.WaitForBlocks(70, s.Hosts[3])
+			return heal
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, standby := partitionUnregisteredPairs(t, startOutage)
+			s.requireWaitingReason(standby, "more than half of the stake")
+		})
+	}
+}
+
+// Validator 1 has never seen the standby of the other side.
+func TestReplierThatHasMissedAStandbyDoesNotAllowAFork(t *testing.T) {
+	knownissue.ExpectFailure(t, "Failover pairs with a third of the stake can fork the ledger.", "promise 1, agreement", func(t *testing.T) {
+		s := startScript(t, Config{Stakes: []uint64{30, 20, 25, 25}})
+		s.Hosts[1].Kill()
+		standbys := s.startUnregisteredStandbys(2, 3)
+		s.Isolate(s.Hosts[1], s.Hosts[3], standbys[0])
+		s.Hosts[1].Start()
+		s.RunFor(20 * Slot)
+	})
+}
+
+// To its repliers, the first takeover equals a move to a new host. But the primary is only disconnected.
+func TestPairStillCountsAfterItsTakeover(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{30, 30, 25, 15}})
+	standbys := []*Host{s.AddHost(0), s.AddHost(1)}
+	s.DropKinds() // The deadlines do not apply to the smaller side.
+	rebootHosts(standbys)
+	s.WaitForBlocks(4, s.Hosts...)
+	heal := s.Isolate(s.Hosts[0])
+	s.WaitForRole(peers.RoleActive, standbys[0])
+	s.WaitForBlocks(10, standbys...)
+	s.Isolate(standbys[0], standbys[1], s.Hosts[3])
+	heal()
+	s.RunFor(20 * Slot)
+	s.requireWaitingReason(standbys[1], "more than half of the stake")
+}
+
+func TestMovedValidatorsRecoverFromARebootBesideHalfOfTheStake(t *testing.T) {
+	knownissue.ExpectFailure(t, "Validators that have just changed hosts can wait after a reboot.", "no finality within", func(t *testing.T) {
+		s := startScript(t, Config{Stakes: EqualStakes(6)})
+		s.Hosts[5].Kill()
+		newHosts := []*Host{s.AddHost(0), s.AddHost(1)}
+		for index, h := range newHosts {
+			h.Start()
+			s.WaitForRole(peers.RoleStandby, h)
+			s.RunFor(Slot)
+			s.Hosts[index].Kill()
+			s.WaitForRole(peers.RoleActive, h)
+		}
+		s.WaitForBlocks(3, newHosts...)
+		rebootHosts(newHosts)
+		s.requireFinalityWithin(finalityDeadline)
+	})
+}
+
+// installStandbysForAll gives each validator a standby that is the first process of its home.
+func installStandbysForAll(t *testing.T) (s *Script, primaries, standbys []*Host) {
+	s = startScript(t, Config{})
+	primaries = slices.Clone(s.Hosts)
+	for _, primary := range primaries {
+		standby := s.AddHost(primary.Node)
+		standby.IsDataCopied = true
+		standby.Start()
+		standbys = append(standbys, standby)
+	}
+	s.WaitForRole(peers.RoleStandby, standbys...)
+	s.WaitForBlocks(3, s.Hosts...)
+	return s, primaries, standbys
+}
+
+func TestNewStandbysOfAllValidatorsDoNotTakeOverInAPartition(t *testing.T) {
+	s, _, standbys := installStandbysForAll(t)
+	s.DropKinds() // The deadlines do not apply to the standbys.
+	s.Isolate(standbys...)
+	s.RunFor(20 * Slot)
+	s.requireWaitingReason(standbys[0], "every validator was restored")
+}
+
+// The standbys receive the same messages as in TestNewStandbysOfAllValidatorsDoNotTakeOverInAPartition.
+func TestNewStandbysTakeOverFromAllPrimaries(t *testing.T) {
+	knownissue.ExpectFailure(t, newHomesIssue, "no finality within", func(t *testing.T) {
+		s, primaries, _ := installStandbysForAll(t)
+		for _, h := range primaries {
+			h.Kill()
+		}
+		s.RunFor(Slot)
+		s.requireFinalityWithin(finalityDeadline)
+	})
+}
+
 // requireTakeoverAfter applies fault to a pair's primary in several runs, so that either instance has the lower ID.
 func requireTakeoverAfter(t *testing.T, fault func(s *Script, primary *Host)) {
 	t.Parallel()

@@ -25,6 +25,8 @@ type Host struct {
 	Limits   Limits
 	// Site applies under Config.Hardware.
 	Site int
+	// IsDataCopied is that of replica.Config. Otherwise a restored or empty disk acts as a disk image.
+	IsDataCopied bool
 
 	cluster     *Cluster
 	index       int

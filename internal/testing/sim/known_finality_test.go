@@ -7,12 +7,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/replica/consensus/recovery"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/checkpointfile"
 	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
+
+const restoredFoundersIssue = "Restored founders that no later validator reaches can fork the ledger."
 
 // dialUnlisted runs the mesh's unlisted session.
 func (s *Script) dialUnlisted(dialer, acceptor *Host) {
@@ -83,10 +86,57 @@ func TestRestoredFoundersOfAnyNumberWaitForALaterValidatorsDial(t *testing.T) {
 
 // No dial reaches the founder, as on a machine with another address. Its disk image is seconds old.
 func TestRestoredFounderThatNobodyDialsDoesNotFinalizeAlone(t *testing.T) {
-	knownissue.ExpectFailure(t, "Restored founders that no later validator reaches can fork the ledger.", "has ended its first query", func(t *testing.T) {
+	knownissue.ExpectFailure(t, restoredFoundersIssue, "has ended its first query", func(t *testing.T) {
 		s, founders, _ := restoreFoundersOfAnEndedEra(t, 1)
 		s.requireNoSignatureFor(20*Slot, founders...)
 	})
+}
+
+// requireWaitAfterOldFileRestore adds a validator, and calls restore for the only founder. Its data then has both
+// indications that stop recovery under protocol version 4: copied files, and an age above MaxOutage.
+func (s *Script) requireWaitAfterOldFileRestore(restore func()) {
+	s.t.Helper()
+	founder := s.Hosts[0]
+	s.WaitWithin(stepTimeout, "version 4", func() bool { return s.Height() > 0 && s.Registry().Version == 4 })
+	s.addValidator(0, 10)
+	s.cutAllPowerFor(recovery.MaxOutage)
+	founder.IsDataCopied = true
+	restore()
+	s.DropKinds() // The deadlines do not apply.
+	s.RunFor(20 * Slot)
+	if !founder.HasRole(peers.RoleSyncing) {
+		s.t.Error("the founder has ended its first query")
+	}
+}
+
+func TestFounderWithAHomeFromBeforeTheLaunchDoesNotFinalizeAlone(t *testing.T) {
+	knownissue.ExpectFailure(t, restoredFoundersIssue, "promise 1, agreement", func(t *testing.T) {
+		s := startScript(t, Config{Stakes: EqualStakes(1)})
+		s.requireWaitAfterOldFileRestore(func() {
+			founder := s.Hosts[0]
+			founder.Restore(Backup{})
+			founder.home = vfs.NewCrashableMem()
+			founder.Start()
+		})
+	})
+}
+
+func requireWaitAfterRestoreOfVersion(t *testing.T, version uint32) {
+	t.Parallel()
+	s := NewScriptAtGenesis(t, Config{GenesisVersion: version, Stakes: EqualStakes(1)})
+	s.WaitForBlocks(1, s.Hosts...)
+	if tipVersion := s.Hosts[0].Replica().Chain.Finality().Header.Version; uint32(tipVersion) != version {
+		t.Fatalf("the backup's tip has protocol version %d, expected %d", tipVersion, version)
+	}
+	s.requireWaitAfterOldFileRestore(planHomeRestore(s.Hosts[0]))
+}
+
+func TestFounderWithABackupOfVersion4DoesNotFinalizeAlone(t *testing.T) {
+	requireWaitAfterRestoreOfVersion(t, 4)
+}
+
+func TestFounderWithABackupOfVersion3DoesNotFinalizeAlone(t *testing.T) {
+	knownissue.ExpectFailure(t, restoredFoundersIssue, "promise 1, agreement", func(t *testing.T) { requireWaitAfterRestoreOfVersion(t, 3) })
 }
 
 func TestForgedProofOfAnUnlistedDialerDoesNotStopRecovery(t *testing.T) {
