@@ -16,13 +16,13 @@ The wait for dials remains, because it replaces the question to the operator wit
 
 **Cost.** One command after a restore of all validators, or if two thirds of the stake lose current state and finality stops for over 10 minutes. One small file per home, and three bytes per reply without current state.
 
-**What failed.** Also waiting if block time is ahead of the clock. A random seed showed that this stops a prompt power cut for hours after clocks were corrected. Such a lead therefore adds to the 10 minutes.
+**What failed.** Also waiting if block time is ahead of the clock. A random seed showed that this stops a prompt power cut for hours after clocks were corrected. The node [stores the lead](block-time-lead-hid-a-backups-age.md) instead.
 
 ## What remains
 
 | Case | Why |
 | --- | --- |
-| Backups under 10 minutes old, if one disk is an image, was overwritten in place or is intact, or a clock that was restored with them | Disks, clocks and replies equal those after a prompt power cut, which must resume by itself. |
+| Backups under 10 minutes old, if one disk is an image, was [partly overwritten](overwriting-restore.md) or is intact, or a clock that was restored with them | Disks, clocks and replies equal those after a prompt power cut, which must resume by itself. |
 | Homes from before the launch, without `data` and `trust/` | They equal a launch, which may come at any time after the genesis time, from copied homes. |
 | Backups from before version 4 | Their releases recorded no identity and decode no flags. The age alone would also stop every network that is upgraded while it is shut down, which those releases allow. |
 
@@ -31,3 +31,4 @@ reboot of a machine takes minutes. A replaced vote key, which may be stolen, wou
 
 **Tests.** `all_restored_test.go` in the simulator, `TestValidatorsThatAreAllRestoredWaitForAConfirmation` and `TestCopiedDevnetReopensWithoutAnOperator`. A script that pauses the later
 validators during the restore forked at its first attempt before the fix, and not after it. `TestRestoredFounderThatNobodyDialsDoesNotFinalizeAlone` is the expected failure of the first case.
+Those of the others are `TestFounderWithAHomeFromBeforeTheLaunchDoesNotFinalizeAlone` and `TestFounderWithABackupOfVersion3DoesNotFinalizeAlone`.

@@ -1,0 +1,16 @@
+# A lead of block time hid the age of a backup
+
+**Found by** an independent test of the core, in [the check for backups](restored-founders-without-a-dial.md).
+
+**Symptom.** While block time was 4 hours ahead, a founder on an image that was an hour old needed no confirmation, and finalized a conflicting block.
+
+**Cause.** The age was the clock minus block time.
+
+**Fix.** `data/block-time-lead` stores the lead at the tip's finalization, to within 10 s, and recovery adds it to the age. Only an `active` process lowers it, since any other may be syncing from a backup.
+The age never decreases by this, so no query ends earlier.
+
+**Cost.** One small write for each 10 s by which the lead changes, and none without a lead. If a slow clock is corrected at a reboot, the step counts as part of the outage.
+
+**Remainder.** If the clock was itself ahead at the backup, its correction still shortens the age. That run equals a short outage with a correction at the reboot.
+
+**Tests.** `TestLeadOfBlockTimeDoesNotHideTheAgeOfADiskImage`. `TestClockCorrectionDoesNotHideTheAgeOfADiskImage` is an expected failure.
