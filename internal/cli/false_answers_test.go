@@ -69,6 +69,8 @@ func TestStatementWithAFalseTransferFails(t *testing.T) {
 			f.network.FinalizeBlock(f.network.SignTransfer(0, 1, "invoice-1", 111_11, 0))
 			f.editResponses("/statement", edit)
 			f.requireOutput(ExitFailure, "statement member-1/0 --json", "invalid response")
+			// CSV needs no batch, and the error must come from the entry, not only from the closing balance.
+			f.requireOutput(ExitFailure, "statement member-1/0 --csv", "1:0")
 		})
 	}
 }
