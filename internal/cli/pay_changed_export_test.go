@@ -72,8 +72,11 @@ func TestNewExportWithOnlyAnInstructionIDPaysNothingAgain(t *testing.T) {
 			f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(formatNamedExport(payment)))+ownerFlags)
 			newExport := formatNamedExport(testPayment{})
 			f.requireRefusal(newExport, ownerFlags, paymentKeyFlags)
-			f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(strings.Replace(newExport, "instruction-1", "instruction-2", 1)))+ownerFlags)
-			f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(strings.Replace(newExport, "debtor 1", "debtor 2", 1)))+paymentKeyFlags)
+			f.requireRefusal(strings.Replace(newExport, "instruction-1", "instruction-2", 1), paymentKeyFlags, ownerFlags)
+			// An InstrId distinguishes two payments only if neither has another reference.
+			otherPayment := strings.Replace(newExport, "debtor 1", "debtor 2", 1)
+			f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(otherPayment))+paymentKeyFlags)
+			f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(strings.Replace(otherPayment, "instruction-1", "instruction-2", 1)))+ownerFlags)
 			f.requirePaidAmount(3 * 900_00)
 		})
 	}

@@ -113,8 +113,10 @@ func (p *fingerprint) listUnpaidKeys(closeDays []string) []exportKey {
 	for _, text := range append(closeDays, "") {
 		day := parseRequestedDay(text)
 		if ownMask == 0 {
-			for _, instructionID := range []fieldDigest{p.References[indexInstructionID], {}} {
-				keys = append(keys, ruleInstructionID.formatKey(endToEndID, day[:], instructionID[:]))
+			keys = append(keys, ruleInstructionID.formatKey(endToEndID, day[:], p.References[indexInstructionID][:]))
+			// A new export can have a new InstrId, so that does not distinguish it from a payment with a UETR or a TxId.
+			for paidMask := byte(1); paidMask <= bothReferencesMask && p.hasReference(indexInstructionID); paidMask++ {
+				keys = append(keys, ruleNoCommonReference.formatKey(endToEndID, day[:], []byte{paidMask}))
 			}
 			continue
 		}
