@@ -53,6 +53,18 @@ func TestStaleValueOfAFormulaIsRefused(t *testing.T) {
 	}
 }
 
+// LibreOffice has saved these formulas and values for its CEILING and FLOOR.
+func TestCeilingAndFloorOfLibreOfficeAreEvaluated(t *testing.T) {
+	for formula, expected := range map[string]string{
+		"CEILING.MATH(4.37,0.05)": "4.4", "CEILING.MATH(4.37)": "5", "CEILING.MATH(4.37,0.05,1)": "4.4",
+		"CEILING.MATH(-4.37,-0.05)": "-4.35", "CEILING.MATH(-4.37,-0.05,1)": "-4.4",
+		"FLOOR.MATH(4.37,0.05)": "4.35", "FLOOR.MATH(4.37)": "4", "FLOOR.MATH(-4.37,-0.05)": "-4.4", "FLOOR.MATH(-4.37,-0.05,1)": "-4.35",
+	} {
+		_, err := Read(editWorkbookXML(replacePatterns(amountCellPattern, `<c r="C6"><f>_xlfn.`+formula+`</f><v>3</v></c>`)), testOptions)
+		requireError(t, err, fmt.Sprintf("its formula yields %q", expected))
+	}
+}
+
 // ordinaryFormulas have # for the row's number. D has the hours, E the rate and F a grade.
 var ordinaryFormulas = []string{
 	"D#*E#", "ROUND(D#*E#*1.005,2)", "ROUNDDOWN(D#*E#/3,2)", "ROUNDUP(D#*E#/7,2)", "SUM(D#:E#)", "SUM(D$2:D#)", "+D#*Bonus",
@@ -70,6 +82,8 @@ var ordinaryFormulas = []string{
 	`VALUE(MID("x"&D#&"y",2,LEN(D#)))+-2^2`, "MONTH(EDATE(DATE(2027,1,31),D#))+YEAR(46400)+WEEKDAY(46400+D#)", "1.5E+2*D#+QUOTIENT(D#,7)+ABS(-E#)",
 	"ROUND(Helpers!B#,2)", "ROUND(Helpers!C#+Helpers!D#+Helpers!E#,2)", "MROUND(284.95,0.1)", "1+ROUNDDOWN(Helpers!F#-INT(Helpers!F#),2)",
 	"1+ROUNDDOWN(E#-INT(E#),2)", "1+ROUNDUP(E#-INT(E#),2)", "WEEKNUM(Helpers!G#)", "WEEKNUM(Helpers!G#,2)", "WEEKNUM(Helpers!G#,21)",
+	"_xlfn.CEILING.MATH(E#,0.05)", "_xlfn.FLOOR.MATH(E#,0.05)", "_xlfn.CEILING.MATH(E#)+_xlfn.FLOOR.MATH(E#)",
+	"-_xlfn.CEILING.MATH(-E#,-0.05,1)", "-_xlfn.FLOOR.MATH(-E#,-0.05,1)", "-_xlfn.CEILING.MATH(-E#,0.05)", "-_xlfn.FLOOR.MATH(-E#,-0.05)",
 }
 
 // helperFormulas are the unrounded columns of the sheet Helpers. G has the dates around 1 January 2027.

@@ -45,6 +45,10 @@ var scalarFunctions = map[string]scalarFunction{
 		return newNumber(math.Mod(3600*math.Trunc(v[0].number)+60*math.Trunc(v[1].number)+math.Trunc(v[2].number), secondsPerDay) / secondsPerDay)
 	}},
 
+	// LibreOffice saves its CEILING and FLOOR under these names.
+	"CEILING.MATH": newRoundingWithMode(math.Ceil),
+	"FLOOR.MATH":   newRoundingWithMode(math.Floor),
+
 	"TRUE":     {"", 0, func([]value) value { return newBoolean(true) }},
 	"FALSE":    {"", 0, func([]value) value { return newBoolean(false) }},
 	"NA":       {"", 0, func([]value) value { return newError(errorNotAvailable) }},
@@ -110,6 +114,19 @@ func newMultipleRounding(round func(float64) float64) scalarFunction {
 			return newUnknown("spreadsheets round %v to a multiple of %v differently", v[0].number, v[1].number)
 		}
 		return roundToMultiple(v[0].number, v[1].number, round)
+	}}
+}
+
+// newRoundingWithMode ignores the sign of the multiple. If the third argument is not 0, it applies round to the absolute value.
+func newRoundingWithMode(round func(float64) float64) scalarFunction {
+	return scalarFunction{"nnn", 1, func(v []value) value {
+		multiple := math.Abs(getOptionalNumber(v, 1, 1))
+		if multiple == 0 {
+			return newUnknown("it rounds %v to a multiple that is empty or 0", v[0].number)
+		} else if getOptionalNumber(v, 2, 0) != 0 {
+			multiple = math.Copysign(multiple, v[0].number)
+		}
+		return roundToMultiple(v[0].number, multiple, round)
 	}}
 }
 
