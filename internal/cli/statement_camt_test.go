@@ -49,3 +49,12 @@ func TestCamtMarksOneReturnPerPayment(t *testing.T) {
 		t.Errorf("expected 3 entries and 1 return in %s", message)
 	}
 }
+
+func TestCamtOfADepositHasItsBalance(t *testing.T) {
+	f := newReportingFixture(t)
+	f.settleAt(f.network.Now(), "rent")
+	genesis := f.network.Genesis
+	for _, expected := range []string{"<Id>deposit/1</Id>", ">" + types.FormatAmount(genesis.Validators[1].Deposit, genesis.Decimals) + "</Amt>"} {
+		f.requireOutput(ExitSuccess, camtCommand+"deposit/1", expected)
+	}
+}

@@ -35,6 +35,9 @@ func readReaderKeys(paths []string) (keys []*types.PrivateKey, err error) {
 func (c *connection) newDetailsReader(
 	ctx context.Context, name string, keys []*types.PrivateKey,
 ) (*detailsReader, error) {
+	if name == types.DepositMember { // It is not in the registry, and has no key handovers.
+		return &detailsReader{keyring: details.NewKeyring(keys, nil)}, nil
+	}
 	// Decryption authenticates a handover, so one from either branch of a fork is safe.
 	member, err := c.AcceptDisputes().GetMember(ctx, name)
 	if err != nil {
