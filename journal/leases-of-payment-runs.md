@@ -19,7 +19,7 @@ and starts again if one matches. No signature outlasts the lease: a slow or paus
 A run that was killed after its submission delayed an overlapping file by 5 minutes. So a lease lists its IDs if they fit, and ends once they have receipts.
 An independent test then found a livelock: a run whose lease had aged while it waited did not release it, so the next one aged too. Such a lease is now released, and so is that of a file whose repeat finds every row final.
 
-**Still open.** A first payment without a lease is missed while it is in flight. Each case has an expected failure in `pay_known_issues_test.go`.
+**Still open.** A first payment without a lease is missed while it is in flight. Each case has an expected failure in `pay_known_issues_test.go`, and `genesis repay` one in `genesis_repay_test.go`.
 
 | The first payment is from | What would close it, not built |
 | --- | --- |

@@ -11,17 +11,19 @@ func TestLabelIsPublicAndIsNoReader(t *testing.T) {
 	key, label := testnet.Must(types.GenerateKey()), Label{1, 2, 3}
 	readers := []types.PublicKey{key.PublicKey()}
 	encrypter, keyring := testnet.Must(NewEncrypter(readers)), NewKeyring([]*types.PrivateKey{key}, nil)
-	var labeled, repeated, unlabeled types.Transfer
-	encrypter.EncryptLabeledDetails(&labeled, []byte("text"), label)
-	encrypter.EncryptLabeledDetails(&repeated, []byte("text"), label)
+	var labeled, unlabeled types.Transfer
 	encrypter.EncryptDetails(&unlabeled, []byte("text"))
-	if labeled.Details == repeated.Details {
-		t.Error("two uses of a label repeat a nonce")
+	transfers, isUsed := []types.Transfer{unlabeled}, map[types.Ciphertext]bool{}
+	for useCount := range 512 {
+		if encrypter.EncryptLabeledDetails(&labeled, []byte("text"), label); isUsed[labeled.Details] {
+			t.Fatalf("use %d repeats a nonce", useCount)
+		}
+		if actual, isPresent := ReadLabel(labeled.Details); actual != label || !isPresent {
+			t.Fatalf("use %d has the label %x, expected %x", useCount, actual, label)
+		}
+		transfers, isUsed[labeled.Details] = append(transfers, labeled), true
 	}
-	if actual, isPresent := ReadLabel(labeled.Details); actual != label || !isPresent {
-		t.Errorf("label is %x, expected %x", actual, label)
-	}
-	for _, transfer := range []types.Transfer{labeled, unlabeled} {
+	for _, transfer := range transfers {
 		if plaintext := testnet.Must(keyring.DecryptDetails(&transfer)); string(plaintext) != "text" {
 			t.Errorf("plaintext is %q, expected text", plaintext)
 		}

@@ -15,6 +15,7 @@ import (
 
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -212,4 +213,18 @@ func TestRepayConcurrentWithPayPaysNothingAgain(t *testing.T) {
 			f.requirePaidAmount(900_00)
 		})
 	}
+}
+
+func TestRepayConcurrentWithAClientWithoutALeasePaysNothingAgain(t *testing.T) {
+	const title = "`genesis repay` can repeat a payment that another client has in flight."
+	knownissue.ExpectFailure(t, title, "the paid amount is 10 minor units, expected 5", func(t *testing.T) {
+		discarded, paid := apitest.NewTransfer("fallback", 5), apitest.NewTransfer("RENT", 5)
+		discarded.Memo, paid.Memo = "#11111111#22222222", "#11111111#22222222"
+		f, runRepay := prepareRepayments(t, discarded)
+		f.runBeforeRequest(isPaymentSubmission, func(*reportingFixture) {
+			testnet.Must(f.node.Client.Pay(t.Context(), f.network.MemberKeys[0], []types.Transfer{paid}, nil))
+		})
+		t.Log(runRepay())
+		f.requirePaidAmount(5)
+	})
 }

@@ -188,5 +188,8 @@ func TestPaymentWithTaxDataIsNotConfirmedByOneWithout(t *testing.T) {
 	f, flags := newPayingFixture(t)
 	f.runCommand(ExitSuccess, "pay "+f.writeFile(testPayment{endToEndID: "tax"}.formatPain001())+flags)
 	other := testPayment{endToEndID: "tax", trailer: "<Tax><RefNb>Q4</RefNb></Tax>"}
-	f.requireOutput(ExitFailure, "pay "+f.writeFile(other.formatPain001())+flags+" --id-element EndToEndId", "a payment with another party")
+	for _, idFlag := range []string{"", " --id-element EndToEndId"} {
+		f.requireOutput(ExitFailure, "pay "+f.writeFile(other.formatPain001())+flags+idFlag, "a payment with another party")
+	}
+	f.requirePaidAmount(900_00)
 }

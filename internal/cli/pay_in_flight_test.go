@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"bytes"
+	"encoding/gob"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -8,12 +11,15 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
 )
 
 var changedFiles = map[string][2][]byte{
@@ -43,8 +49,9 @@ func TestChangedFileWaitsForTheRunThatIsInFlight(t *testing.T) {
 				case err := <-firstResult:
 					t.Fatalf("the first run has ended with %v, expected a submission", err)
 				}
-				if err := f.runPay(f.writeFile(files[1]) + flags + " --timeout 2s"); getExitCode(err) != ExitUnknownOutcome {
-					t.Errorf("error is %v, expected a timeout", err)
+				err := f.runPay(f.writeFile(files[1]) + flags + " --timeout 2s")
+				if getExitCode(err) != ExitUnknownOutcome || !strings.Contains(err.Error(), "another run has in flight") {
+					t.Errorf("error is %v, expected a timeout for the in-flight list", err)
 				}
 				if err := f.runPay(f.writeFile(formatRow("1001", "")) + flags); err != nil {
 					t.Errorf("an unrelated row fails with %v", err)
@@ -95,7 +102,7 @@ func TestRunWithAnUnknownOutcomeBlocksAChangedFileUntilItsSignaturesExpire(t *te
 	f, flags := newPayingFixture(t)
 	files, command := changedFiles["date"], "pay --text-ids"+flags+" "
 	f.abandonRun(command + f.writeFile(files[0]))
-	f.runCommand(ExitUnknownOutcome, command+f.writeFile(files[1])+" --timeout 2s")
+	f.requireOutput(ExitUnknownOutcome, command+f.writeFile(files[1])+" --timeout 2s", "another run has in flight")
 	f.network.FinalizeBlockAfter(leaseDuration, nil)
 	expiredTime := time.Now().Add(-inFlightLifetime)
 	for _, path := range testnet.Must(filepath.Glob(testnet.Must(locateInFlightPrefix(f.network.Genesis, "member-0")) + "*")) {
@@ -194,4 +201,43 @@ func TestMessageWaitsForARowUnderItsTxID(t *testing.T) {
 	message := testPayment{endToEndID: "INV-1", transactionID: "tx-1"}.formatPacs008()
 	f.requireOutput(ExitUnknownOutcome, "pay "+f.writeFile(message)+flags+" --timeout 2s", "another run has in flight")
 	f.requirePaidAmount(0)
+}
+
+// An InFlightSearch allocates for each row, and takes minutes for a large file.
+func TestRerunBuildsNoSearchForTheListOfItsOwnFile(t *testing.T) {
+	const rowCount = 1000
+	content, indexes := []byte("id,to,amount\n"), make([]int, rowCount)
+	for index := range indexes {
+		content, indexes[index] = fmt.Appendf(content, "%d,member-1,1.00\n", 1001+index), index
+	}
+	run := &paymentRun{File: testnet.Must(payfile.Read(bytes.NewReader(content), payfile.Options{Source: types.Account{Member: "member-0"}, Decimals: 2}))}
+	transfers := run.ListInFlightTransfers(indexes)
+	allocationCount := testing.AllocsPerRun(10, func() {
+		mayRepeat := run.newRepeatTest(indexes)
+		for index := range transfers {
+			if mayRepeat(&transfers[index]) {
+				t.Fatalf("a row may repeat the file's own ID %q", transfers[index].ID)
+			}
+		}
+	})
+	if allocationCount >= rowCount {
+		t.Errorf("the comparison of %d rows makes %v allocations, expected under one per row", rowCount, allocationCount)
+	}
+}
+
+func TestFirstScanOfTheListsSuspendsTheTimeout(t *testing.T) {
+	prefix := filepath.Join(t.TempDir(), "member-0+")
+	otherPath, ownPath := prefix+"1"+inFlightExtension, prefix+"2"
+	run := &paymentRun{app: new(app), connection: &connection{timer: time.NewTimer(time.Hour), timeout: time.Hour}}
+	run.app.inFlight = inFlightLists{memberPrefix: prefix, ownPrefix: ownPath}
+	testnet.Must(0, os.WriteFile(ownPath, nil, 0o600))
+	testnet.Must(0, syscall.Mkfifo(otherPath, 0o600))
+	result := make(chan error, 1)
+	go func() { result <- run.publishList(t.Context(), ownPath, nil) }()
+	otherList := testnet.Must(os.OpenFile(otherPath, os.O_WRONLY, 0)) // It blocks until the scan opens the FIFO.
+	defer otherList.Close()
+	apitest.AssertEqual(t, "whether the timer is active during the scan", run.connection.timer.Stop(), false)
+	testnet.Must(0, gob.NewEncoder(otherList).Encode([]payfile.InFlightTransfer{}))
+	apitest.AssertEqual(t, "error", <-result, nil)
+	apitest.AssertEqual(t, "whether the timer is active after the scan", run.connection.timer.Stop(), true)
 }

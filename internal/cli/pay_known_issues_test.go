@@ -14,6 +14,7 @@ import (
 const (
 	falseRefusalIssue = "`pay` can refuse a distinct payment as a repeat."
 	changedIDIssue    = "A payment whose ID has changed can be paid twice."
+	historyWaitIssue  = "Some IDs wait for the node's history."
 	paidTwicePattern  = "the paid amount is 180000 minor units, expected 90000"
 )
 
@@ -125,13 +126,26 @@ func TestRowIsNotPaidAgainFromAPacs008OfAMonthLater(t *testing.T) {
 	})
 }
 
-func TestDateAsAnIDIsPaidWhileTheArchiveFails(t *testing.T) {
-	knownissue.ExpectFailure(t, "Some IDs wait for the node's history.", "the paid amount is 0 minor units", func(t *testing.T) {
-		f, flags := newPayingFixture(t)
-		f.withholdEntries(func() string { return "read block 1: the archive is unreachable" })
-		t.Log(f.runPay(f.writeFile(formatRow("2027-01", "")) + flags + " --text-ids --timeout 1s"))
-		f.requirePaidAmount(900_00)
-	})
+func TestSearchedIDIsPaidWhileTheNodeLacksHistory(t *testing.T) {
+	archiveProblem := client.NewProblem(client.CodeHistoryIncomplete, "read block 1: the archive is unreachable")
+	for name, variant := range map[string]struct {
+		file    []byte
+		problem *client.Problem
+	}{
+		"date with a failed archive":           {formatRow("2027-01", ""), archiveProblem},
+		"non-ASCII ID with a failed archive":   {formatRow("Müller", ""), archiveProblem},
+		"UETR during a backfill":               {testPayment{uetrNumber: 1}.formatPacs008(), client.NewProblem(client.CodeHistoryIncomplete, "read block 1")},
+		"number with a block that no peer has": {formatRow("1001", ""), newBodyMissingProblem(1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownissue.ExpectFailure(t, historyWaitIssue, "the paid amount is 0 minor units", func(t *testing.T) {
+				f, flags := newPayingFixture(t)
+				f.failRequests("/v1/entries", func(*http.Request) *client.Problem { return variant.problem })
+				t.Log(f.runPay(f.writeFile(variant.file) + flags + " --text-ids --timeout 1s"))
+				f.requirePaidAmount(900_00)
+			})
+		})
+	}
 }
 
 func TestPaymentKeyPaysAWeeklyOrderAfterCommit3c61a0d(t *testing.T) {

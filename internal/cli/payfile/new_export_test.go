@@ -26,13 +26,17 @@ func buildEqualPayments(detailsFormat string, firstNumber, paymentCount int) *Fi
 	return f
 }
 
-// findRepeats returns the indexes of the rows of unpaid that may repeat a payment of paid.
-func findRepeats(unpaid, paid *File, canReadDetails bool) []int {
+func newSearchOfAllRows(unpaid *File) *RepeatSearch {
 	var indexes []int
 	for index := range unpaid.Transfers {
 		indexes = append(indexes, index)
 	}
-	search, causes := unpaid.NewRepeatSearch(indexes), map[int]error{}
+	return unpaid.NewRepeatSearch(indexes)
+}
+
+// findRepeats returns the indexes of the rows of search that may repeat a payment of paid.
+func findRepeats(search *RepeatSearch, paid *File, canReadDetails bool) []int {
+	causes := map[int]error{}
 	for index, transfer := range paid.Transfers {
 		search.matchTransfer(&apitypes.Entry{ID: transfer.ID, Memo: transfer.Memo, Amount: "0", AtBlock: apitypes.AtBlock{BlockTime: time.Now()}},
 			func(*rowGroup) *export {
@@ -62,9 +66,19 @@ func TestSearchMatchesOnlyRowsThatMayHaveTheSameText(t *testing.T) {
 	f, withoutText := buildEqualPayments(references+"\x07Policy %[1]d\x00", 0, rowCount), buildEqualPayments(references+"\x20Broker\x00", rowCount, 1)
 	f.identities, f.Transfers = append(f.identities, withoutText.identities...), append(f.Transfers, withoutText.Transfers...)
 	for _, canReadDetails := range []bool{false, true} {
-		repeats := findRepeats(f, buildEqualPayments(references+"\x07Policy 7\x00", 2*rowCount, 1), canReadDetails)
+		search := newSearchOfAllRows(f)
+		repeats := findRepeats(search, buildEqualPayments(references+"\x07Policy 7\x00", 2*rowCount, 1), canReadDetails)
 		if !slices.Equal(repeats, []int{7, rowCount}) {
 			t.Errorf("the matched rows are %v, expected the one with the same text and the one without a text", repeats)
+		}
+		// The first transfer has indexed the rows. Each now gets the fields of the second, so it matches if it is compared again.
+		second := buildEqualPayments(references+"\x07Policy 8\x00", 2*rowCount+1, 1)
+		for _, row := range search.groups[groupKey{amount: "0"}].exportRows {
+			*row.export = *second.getExport(0)
+		}
+		repeats = slices.DeleteFunc(findRepeats(search, second, canReadDetails), func(index int) bool { return index == rowCount })
+		if !slices.Equal(repeats, []int{8}) {
+			t.Errorf("the compared rows with a text are %v, expected only row 8: the search is quadratic", repeats)
 		}
 	}
 }
@@ -79,7 +93,7 @@ func TestSearchComparesMoreThan32Bits(t *testing.T) {
 			numbersByTag[formatTag(prefix, fmt.Sprint(number))] = number
 		}
 		paid := buildEqualPayments(detailsFormat, numbersByTag[formatTag(prefix, fmt.Sprint(number))], 1)
-		if len(findRepeats(buildEqualPayments(detailsFormat, number, 1), paid, false)) > 0 {
+		if len(findRepeats(newSearchOfAllRows(buildEqualPayments(detailsFormat, number, 1)), paid, false)) > 0 {
 			t.Errorf("the payment with number %d repeats %q, expected a distinct payment", number, paid.identities[0].details)
 		}
 	}
