@@ -66,8 +66,10 @@ func (c *Client) waitForBlockTime(ctx context.Context, minTime time.Time) (block
 	}
 	genesis, slot := c.config.Genesis, c.config.Genesis.SlotDuration()
 	needsAdvances := isTimeInconclusive(firstStatus, slot)
+	// The counts outlast an attempt, which can be shorter than the interval of two blocks.
+	advancesByNode := make([]advanceCounter, len(c.endpoints))
 	err = c.retry(ctx, func(current *attempt) error {
-		var advances advanceCounter
+		advances := &advancesByNode[current.index]
 		// The attempt fails after a few slots, so that the next node is tried.
 		for deadline := time.Now().Add(maxBlockWaitSlots * slot); ; {
 			status, err := fetchJSON[Status](ctx, c, current, request{path: statusPath})

@@ -48,3 +48,21 @@ func TestBlockThatIsDatedAheadIsCurrentOnlyWhileTheNodeFollowsTheNetwork(t *test
 		})
 	}
 }
+
+func TestBlockIsCurrentOnANetworkWhoseBlocksOutlastAnAttempt(t *testing.T) {
+	const slot, blockInterval = 100 * time.Millisecond, 800 * time.Millisecond
+	t.Parallel()
+	network := apitest.NewNetwork(t, testnet.Config{Slot: slot, UseRealBLS: true})
+	node := network.AddNode(apitest.Options{GetIngressTime: time.Now, EditConfig: func(config *api.Config) { config.Now = time.Now }})
+	network.FinalizeBlockAfter(time.Hour, nil)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*blockInterval)
+	defer cancel()
+	result := make(chan error, 1)
+	retryingClient := testnet.Must(client.New(client.Config{URLs: []string{node.URL}, Genesis: network.Genesis}))
+	go func() { result <- retryingClient.WaitForCurrentBlock(ctx) }()
+	for len(result) == 0 {
+		time.Sleep(blockInterval)
+		network.FinalizeBlock()
+	}
+	apitest.AssertEqual(t, "error", <-result, nil)
+}
