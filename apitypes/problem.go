@@ -75,6 +75,8 @@ type Problem struct {
 	Detail string `json:"detail"`
 	// IsBodyMissing accompanies CodeHistoryIncomplete if the node has only a block's IDs, and its peers have refused the body.
 	IsBodyMissing bool `json:"body_missing,omitzero"`
+	// IsInherited accompanies CodePruned if a predecessor network has used the ID, so that no node has its receipt.
+	IsInherited bool `json:"inherited,omitzero"`
 }
 
 // NewProblem returns the problem with code and a formatted detail.

@@ -86,6 +86,8 @@ func (c *Client) retryWithBudget(ctx context.Context, budget *retrybudget.Budget
 	var lastErr error
 	var retryDelay time.Duration
 	var verifiedProofs map[string]*types.FinalityProof
+	reportsInheritedByNode := map[int]bool{}
+	var inheritedErr error
 	for failureCount, refusalCount := 0, 0; ctx.Err() == nil; {
 		current := attempt{endpoint: c.endpoints[index], requiresReady: nodeCount > 1 && failureCount < nodeCount, verifiedProofs: verifiedProofs}
 		current.isFirstOnNode = failureCount < nodeCount
@@ -115,6 +117,13 @@ func (c *Client) retryWithBudget(ctx context.Context, budget *retrybudget.Budget
 		index = c.selectNextNode(current.endpoint, failureCount, err)
 		if c.config.OnRetry != nil {
 			c.config.OnRetry(current.baseURL, err)
+		}
+		if isProblem && problem.Code == CodePruned && problem.IsInherited {
+			reportsInheritedByNode[current.index], inheritedErr = true, lastErr
+		}
+		// An unreachable node cannot have the receipt of an inherited ID. That answer has no proof, so it needs a majority.
+		if failureCount >= nodeCount && 2*len(reportsInheritedByNode) > nodeCount {
+			return inheritedErr
 		}
 		if refusalCount == nodeCount || failureCount == c.config.MaxAttempts {
 			return lastErr

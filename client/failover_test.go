@@ -1,6 +1,9 @@
 package client
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -57,6 +60,34 @@ func TestOnlyRetriesAfterOverloadHaveABudget(t *testing.T) {
 			}
 			if isWithinBudget := failureCount.Load() <= budgetedCount; isWithinBudget != (code == CodeOverloaded) {
 				t.Errorf("%s: %d attempts failed, and the budget is %d", code, failureCount.Load(), budgetedCount)
+			}
+		})
+	}
+}
+
+func TestMajorityOfTheNodesShowsThatAnIDIsInherited(t *testing.T) {
+	inherited, pruned, unreachable := apitypes.NewProblem(CodePruned, ""), apitypes.NewProblem(CodePruned, ""), errors.New("connection refused")
+	inherited.IsInherited = true
+	for name, test := range map[string]struct {
+		answers  [3]error
+		expected error
+	}{
+		"majority":                 {[3]error{inherited, inherited, unreachable}, inherited},
+		"majority after a failure": {[3]error{unreachable, inherited, inherited}, inherited},
+		"minority":                 {[3]error{inherited, unreachable, unreachable}, context.DeadlineExceeded},
+		"node with an answer":      {[3]error{inherited, inherited, nil}, nil},
+		"majority that has pruned": {[3]error{pruned, pruned, unreachable}, context.DeadlineExceeded},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c, err := New(Config{URLs: []string{"http://127.0.0.1:0/a", "http://127.0.0.1:0/b", "http://127.0.0.1:0/c"}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			err = c.retry(ctx, func(current *attempt) error { return test.answers[current.index] })
+			if !errors.Is(cmp.Or(ctx.Err(), err), test.expected) {
+				t.Errorf("%s: error is %v, expected %v", name, err, test.expected)
 			}
 		})
 	}

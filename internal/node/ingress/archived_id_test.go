@@ -58,3 +58,11 @@ func TestHungArchiveDelaysOnlyTheSubmissionThatNeedsIt(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAnIDOfThePredecessorIsReportedAsInherited(t *testing.T) {
+	for height, expected := range map[uint64]bool{0: true, 1: false} {
+		if actual := newPrunedProblem("rent", height).IsInherited; actual != expected {
+			t.Errorf("IsInherited is %v for height %d, expected %v", actual, height, expected)
+		}
+	}
+}

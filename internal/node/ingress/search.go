@@ -33,7 +33,9 @@ type searchResult struct {
 
 func newPrunedProblem(id string, height uint64) *apitypes.Problem {
 	if height == 0 {
-		return apitypes.NewProblem(apitypes.CodePruned, "ID %q was already used on this network's predecessor, and cannot be used again", id)
+		problem := apitypes.NewProblem(apitypes.CodePruned, "ID %q was already used on this network's predecessor, and cannot be used again", id)
+		problem.IsInherited = true
+		return problem
 	}
 	return apitypes.NewProblem(apitypes.CodePruned, "ID %q already has an outcome in block %d, which this node has pruned; the ID cannot be used again", id, height)
 }
