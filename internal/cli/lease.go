@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -97,10 +98,32 @@ func (l *leaseClient) writeLease(ctx context.Context, scope leaseScope) (*lease,
 	transaction := newLeaseTransaction(l.member, unusedIDs[rand.N(len(unusedIDs))], scope.formatMemo())
 	transaction.Transfers[0].Details = scope.formatDetails()
 	outcomes, err := l.connection.Execute(ctx, l.key, transaction)
+	if err != nil && errors.Is(context.Cause(ctx), context.Canceled) {
+		return l.waitForInterruptedLease(ctx, &transaction.Transfers[0], window), err
+	}
 	if err != nil || outcomes[0].Error != nil || !outcomes[0].HasReceipt() {
 		return nil, err
 	}
 	return parseLease(outcomes[0].Receipt(), window), nil
+}
+
+// waitForInterruptedLease returns the lease that transfer writes within releaseTimeout, or nil, so that a canceled run can release it.
+func (l *leaseClient) waitForInterruptedLease(ctx context.Context, transfer *types.Transfer, window int64) *lease {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+	defer cancel()
+	for waitForDelay(ctx, inFlightPollInterval) {
+		lookups, err := l.connection.LookupOutcomes(ctx, client.LookupRequest{Member: l.member, IDs: []string{transfer.ID}})
+		switch {
+		case err != nil:
+			return nil
+		case lookups[0].Receipt == nil:
+		case lookups[0].Receipt.Memo != transfer.Memo: // Another run has used the ID.
+			return nil
+		default:
+			return parseLease(lookups[0].Receipt, window)
+		}
+	}
+	return nil
 }
 
 // listEarlierLeases returns the leases of other files that have not ended at blockTime, and that precede the held one, if any.

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -195,5 +196,29 @@ func TestLeaseThatIsTooOldToSignIsReleased(t *testing.T) {
 		return command
 	}, path+flags+" --node "+f.node.URL+" --genesis "+f.writeGenesisFile()))
 	apitest.AssertEqual(t, "the count of submissions with a release", releaseCount.Load(), 2)
+	f.requirePaidAmount(900_00)
+}
+
+func TestRunThatIsInterruptedWhileItsLeaseIsInFlightReleasesIt(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		if ctx.Err() == nil && isLeaseSubmission(r) {
+			interrupt()
+			w, r = httptest.NewRecorder(), r.WithContext(t.Context())
+		}
+		node.ServeHTTP(w, r)
+	})
+	err := runOffline(t, func(a *app) *cobra.Command {
+		command := a.newPayCommand()
+		a.addCommonFlags(command.Flags())
+		command.PersistentPreRun = func(*cobra.Command, []string) { command.SetContext(ctx) }
+		return command
+	}, f.writeFile(changedFiles["number"][0])+flags+" --text-ids --node "+f.node.URL+" --genesis "+f.writeGenesisFile())
+	if !errors.Is(err, context.Canceled) {
+		t.Fatalf("error is %v, expected a cancellation", err)
+	}
+	f.runCommand(ExitSuccess, "pay --timeout 10s "+f.writeFile(changedFiles["number"][1])+flags)
 	f.requirePaidAmount(900_00)
 }
