@@ -36,13 +36,14 @@ const (
 )
 
 // listRepeatKeys returns the keys of a repayment or of an entry, whose untagged identities are ownIdentity
-// and otherIdentity. Two returns share a key only if they name one payment, and two tags only if they share a digest.
+// and otherIdentity. Two returns share a key only if they name one payment, and two tags only if they share a digest, a UETR or a TxId.
 func listRepeatKeys(transfer *types.Transfer, ownIdentity, otherIdentity string) (keys []repeatKey) {
 	identities := []string{ownIdentity, otherIdentity}
 	if _, isReturn := transfer.ParseReturn(); isReturn {
 		identities = []string{transfer.Memo}
 	} else if payfile.IsUniqueTag(transfer.Memo) {
 		identities = append(strings.Split(transfer.Memo, "#")[1:], otherIdentity)
+		identities = append(identities, payfile.ListReferenceDigests(transfer)...)
 	}
 	for _, identity := range identities {
 		keys = append(keys, repeatKey{transfer.To, transfer.Amount, identity})

@@ -13,6 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"marlowe.example/marrow/client/details"
+	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/testing/knownissue"
@@ -227,4 +229,34 @@ func TestRepayConcurrentWithAClientWithoutALeasePaysNothingAgain(t *testing.T) {
 		t.Log(runRepay())
 		f.requirePaidAmount(5)
 	})
+}
+
+func TestRepaySkipsAPaymentWhoseUETROrTxIDHasSettledWithAnotherTag(t *testing.T) {
+	complete := testPayment{endToEndID: "INV-1", transactionID: "tx-1", uetrNumber: 1}
+	for name, test := range map[string]struct {
+		discarded, paid testPayment
+		hasDetails      bool
+	}{
+		"added EndToEndId":      {testPayment{transactionID: "tx-1", uetrNumber: 1}, complete, false},
+		"omitted EndToEndId":    {complete, testPayment{transactionID: "tx-1", uetrNumber: 1}, false},
+		"only the TxId remains": {complete, testPayment{transactionID: "tx-1"}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			buildTransfer := func(payment testPayment) types.Transfer {
+				directory := testnet.Must(payfile.ReadDirectory(strings.NewReader("AAAADEFF,member-0\nBBBBDEFF,member-1\n")))
+				options := payfile.Options{Source: types.Account{Member: "member-0"}, Decimals: 2, Currency: "EUR", Directory: directory, Now: time.Now()}
+				file := testnet.Must(payfile.Read(bytes.NewReader(payment.formatPacs008()), options))
+				if test.hasDetails {
+					readers := []types.PublicKey{testnet.Must(types.GenerateKey()).PublicKey()}
+					file.EncryptDetails(testnet.Must(details.NewEncrypter(readers)), &file.Transfers[0])
+				}
+				return file.Transfers[0]
+			}
+			discarded, paid := buildTransfer(test.discarded), buildTransfer(test.paid)
+			f, runRepay := prepareRepayments(t, discarded)
+			testnet.Must(f.node.Client.Pay(t.Context(), f.network.MemberKeys[0], []types.Transfer{paid}, nil))
+			apitest.AssertEqual(t, "refusal", runRepay() != nil, true)
+			f.requirePaidAmount(900_00)
+		})
+	}
 }

@@ -96,6 +96,21 @@ func readExport(ciphertext types.Ciphertext) *export {
 	return parseLabel(label)
 }
 
+// ListReferenceDigests returns the digests of the UETR and the TxId in the fingerprint of transfer.
+// If its ID is a UETR, it adds the digest that a tag has for that, without the #.
+func ListReferenceDigests(transfer *types.Transfer) (digests []string) {
+	if iso20022.IsUETR(transfer.ID) {
+		digests = append(digests, formatTag(transfer.ID)[1:])
+	}
+	e := readExport(transfer.Details)
+	for _, index := range []int{indexUETR, indexTransactionID} {
+		if e != nil && e.hasReference(index) {
+			digests = append(digests, string(e.References[index][:]))
+		}
+	}
+	return digests
+}
+
 func parseLabel(label details.Label) *export {
 	e := new(export)
 	_, _ = binary.Decode(label[:], binary.BigEndian, &e.fingerprint) // A label is longer than a fingerprint.
