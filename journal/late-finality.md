@@ -11,5 +11,5 @@
 
 ## Full links
 
-One of 6,000 random runs still exceeds 4 slots, with 4.2. Seven validators on 2 Mbit/s links exchanged vote checks after a flood. Probes became overdue, and envelopes were then the most frequent
-message: 1,043 in 8 s. Two views ended because a Byzantine validator skipped them while correct ones seemed down, and the third took 1.5 slots. No fix was tried, and the simulator does not excuse it.
+One of 6,000 random runs exceeded 4 slots, with 4.2. Seven validators on 2 Mbit/s links exchanged vote checks after a flood. Probes became overdue, and envelopes were then the most frequent
+message: 1,043 in 8 s. Two views ended because a Byzantine validator skipped them while correct ones seemed down, and the third took 1.5 slots. It is [fixed](vote-checks-prolonged-a-stall.md).

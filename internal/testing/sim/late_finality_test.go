@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
@@ -104,4 +107,40 @@ func TestBacklogSettlesInTimeWithoutOrderReports(t *testing.T) {
 			t.Errorf("the backlog remains %v after the stall", finalityTarget)
 		}
 	})
+}
+
+// The checks of a flood of stray votes exceed the links' capacity for many slots. They delay the next block,
+// so they must pause while it is overdue, and resume after it.
+func TestVoteChecksPauseWhileFinalityIsOverdue(t *testing.T) {
+	const clientCount, prefixBytes = 12, 8 + 4 // A request starts with its ID and its vote count.
+	s := startScript(t, Config{Stakes: EqualStakes(6), Byzantine: types.NewBitmap(0), Limits: Limits{LinkBitsPerSecond: 2e6}})
+	f := &flood{scenario: &scenario{Cluster: s.Cluster}, offender: s.Hosts[0], nextRound: futureRound}
+	f.offender.Kill()
+	finalizedAt := map[*Host]time.Duration{}
+	for _, h := range s.Hosts[1:] {
+		h.Replica().Chain.Subscribe(func(*ledger.Finalized) { finalizedAt[h] = s.Elapsed() })
+	}
+	requestCount, lateCount := 0, 0
+	s.onSend = func(m *Message) {
+		// A copy request has the same kind, and starts with the zero link.
+		if m.Kind != wire.KindVoteCheckRequest || bytes.HasPrefix(m.Payload[prefixBytes:], codec.Encode(&types.Link{})) {
+			return
+		}
+		if requestCount++; m.From.Height() == s.Height() && s.Elapsed()-finalizedAt[m.From] > 3*Slot/2 {
+			lateCount++
+		}
+	}
+	for f.remainingSlots = range clientCount {
+		for _, h := range s.Hosts {
+			f.floodHost(h)
+		}
+	}
+	s.WaitWithin(stepTimeout, "vote check", func() bool { return requestCount > 0 })
+	undo := s.DropLeaderMessages()
+	if s.RunFor(4 * Slot); lateCount > 0 {
+		t.Fatalf("%d vote check requests were sent while finality was overdue, expected 0", lateCount)
+	}
+	requestCount = 0
+	undo()
+	s.WaitWithin(finalityDeadline, "resumed vote check", func() bool { return requestCount > 0 })
 }

@@ -77,6 +77,8 @@ type voteChecks struct {
 	overdue      []overdueVotes
 	lastSequence uint64
 	cursors      map[wire.Peer]*checkCursor
+	// No request is sent from pauseAt until the next call of sendVoteChecks.
+	pauseAt time.Duration
 	// isEnded has the checks that the checkLog still counts as running.
 	isEnded map[*loggedCheck]bool
 }
@@ -111,7 +113,7 @@ func (e *Enforcer) removeEndedChecks() {
 // HasOverdueVotes reports whether the node needs a connection to every other node, to compare votes.
 func (e *Enforcer) HasOverdueVotes() bool { return len(e.voteChecks.overdue) > 0 }
 
-// advanceVoteChecks runs after each finalized block. A stall starts no check, because
+// advanceVoteChecks runs after each finalized block. A stall starts and continues no check, because
 // no payout comes closer, and the traffic would only add to an overload.
 func (e *Enforcer) advanceVoteChecks() { e.sendVoteChecks(e.registry.Height) }
 
@@ -153,6 +155,7 @@ func (e *Enforcer) sendVoteChecks(height uint64) {
 			e.endVoteCheck(votes.logged)
 		}
 	}
+	c.pauseAt = e.ctx.Elapsed() + e.ctx.Slot
 	previous := c.cursors
 	c.cursors = make(map[wire.Peer]*checkCursor, len(connected))
 	for _, peer := range connected {
@@ -167,7 +170,7 @@ func (e *Enforcer) sendVoteChecks(height uint64) {
 func (e *Enforcer) sendVoteCheck(peer wire.Peer, cursor *checkCursor) {
 	overdue := e.voteChecks.overdue
 	overdue = overdue[sort.Search(len(overdue), func(index int) bool { return overdue[index].sequence > cursor.acknowledgedSequence }):]
-	if cursor.isWaiting || len(overdue) == 0 {
+	if cursor.isWaiting || len(overdue) == 0 || e.ctx.Elapsed() >= e.voteChecks.pauseAt {
 		return
 	}
 	request := make(voteCheckRequest, min(len(overdue), maxVotesPerCheck))
