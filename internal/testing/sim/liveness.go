@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
 
@@ -30,6 +31,9 @@ type livenessMonitor struct {
 	// connectedAt has the pairs of keys, lower or equal index first, whose running
 	// hosts are all healthy and connected. It ignores passive instances.
 	connectedAt map[[2]types.NodeID]time.Duration
+
+	// isCurrentObserver has the last result of requiresCurrentState for each process.
+	isCurrentObserver map[wire.Peer]bool
 
 	// targetTicks has the times of the ticks that count toward finalityTarget and penaltyTarget.
 	targetTicks []time.Duration
@@ -78,9 +82,15 @@ func (c *Cluster) checkLiveness() {
 	previousClock := m.clock
 	c.advanceDeadlineClock()
 	c.updateConnectivity()
+	if m.isCurrentObserver == nil {
+		m.isCurrentObserver = map[wire.Peer]bool{}
+	}
 	for _, h := range c.listHosts((*Host).IsRunning) {
-		// A joining validator can have current state in the next era.
-		if p := h.process; h.HasRole(peers.RoleObserver) && p.isCurrent != p.replica.Consensus.HasCurrentState() {
+		if !h.HasRole(peers.RoleSyncing) && !h.HasRole(peers.RoleObserver) {
+			m.isCurrentObserver[h.process.peer] = false
+		}
+		// A joining validator can have current state in the next era. Its own claim can only start a deadline earlier.
+		if p := h.process; h.HasRole(peers.RoleObserver) && p.isCurrent != (p.requiresCurrentState() || p.replica.Consensus.HasCurrentState()) {
 			p.isCurrent, p.currentAt = !p.isCurrent, m.clock
 		}
 		if (h.HasRole(peers.RoleSyncing) || h.HasRole(peers.RoleRecovering)) && !h.isPassiveInstance() {
@@ -95,6 +105,25 @@ func (c *Cluster) checkLiveness() {
 	}
 	c.checkFinalityGap(finalityDeadline, m.clock-finalityDeadline, PropertyLiveness)
 	c.checkFinalityGap(finalityTarget, m.findTargetStart(finalityTarget), PropertyTargets)
+}
+
+// requiresCurrentState runs in each tick for an observer. It reports whether rule 12 certainly gives it current state:
+// it is the only host of a joining key, and no block that ends its era was proposed before its first query ended.
+func (p *process) requiresCurrentState() bool {
+	c, m, registry := p.cluster, &p.cluster.liveness, p.replica.Chain.Registry()
+	if _, isKnown := m.isCurrentObserver[p.peer]; !isKnown {
+		for _, proposal := range c.signatures.proposals {
+			addCondition(m.isCurrentObserver, p.peer, !proposal.Header.EndsEra || proposal.View.Era() < registry.Set.Era())
+		}
+		addCondition(m.isCurrentObserver, p.peer, !p.replica.Chain.Finality().Header.EndsEra)
+	}
+	node := p.host.Node
+	validator := registry.FindValidator(node)
+	_, isListed := registry.FindNodeByKey(p.replica.Consensus.TransportKey.PublicKey())
+	isJoining := isListed && validator != nil && p.replica.Consensus.Signer.HasKey(validator.Key) && registry.Set.Find(node) == nil
+	hasOtherHost := slices.ContainsFunc(c.Hosts, func(other *Host) bool { return other != p.host && other.Node == node })
+	addCondition(m.isCurrentObserver, p.peer, isJoining && len(validator.Addresses) <= 1 && !hasOtherHost)
+	return m.isCurrentObserver[p.peer]
 }
 
 func (c *Cluster) checkFinalityGap(limit, since time.Duration, property Property) {
