@@ -29,8 +29,19 @@ such an offer. That adds no copy. The same seed passes, and `TestFirstOffererDoe
 **Seed 2626** was an error of the check. The leader proposed a justified block again, and all five validators signed both votes. Meanwhile a collector of the previous view completed that view's
 certificate, so the block's proof named the earlier view. The check now accepts a view during which the block of its own proposal becomes final. With only that change, the seed passes.
 
+## Seeds 512, 689 and 874 at c36c956
+
+After those changes, 3 of 3,000 seeds still lost one view.
+
+**Seeds 512 and 874.** Faulty validators' reports made thousands of small batches orderable, and a correct validator fetches about 900 per second at a round trip of 80 ms. Faster fetching had only moved
+that threshold. A leader now orders or announces at most 256 batches below 4 KiB of one sender per block. Further senders get half of the rest of 512, and at least the 32 that validators expect.
+`TestWindowOfSmallBatchesCostsNoView` passes with 8 of 8 seeds, against none before.
+
+**Seed 689** failed even with 210 batches in the block. Two faulty validators offered them first and served none. Each retry went to the second, although its other requests were overdue, because offerers were admitted
+in the order of their offers. A retry now prefers an offerer without failures, which adds no copy. The test is `TestSecondRequestSkipsAFailingOfferer`.
+
+**Cost.** A correct disseminator's small batches beyond its share wait for the next block. Those that have waited through a stall of 4 slots are exempt (`TestSmallBatchesAreLimitedExceptAfterAStall`).
+
 ## Still open
 
-After these changes, 3 of 3,000 seeds lose one view, against 2 before, so the rate has not fallen. In each, faulty validators publish thousands of small batches to subsets, and correct validators
-are still fetching them when the view ends. Two of the three pass without the last change, and one fails either way. That sample cannot tell a regression from changed random draws.
-No finality or transfer deadline was missed. A limit on the number of one sender's small batches per block was not tried.
+The same attack with batches of 4 KiB costs the view, and `TestWindowOfPaddedBatchesCostsNoView` is an expected failure. A limit on those by size alone would also apply to correct disseminators under load.

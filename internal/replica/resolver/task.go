@@ -103,6 +103,9 @@ func (t *Task) IsRunning() bool { return t != nil && !t.hasEnded }
 // HasSentRequest reports whether any source has been asked.
 func (t *Task) HasSentRequest() bool { return t != nil && len(t.attempts) > 0 }
 
+// HasAsked reports whether node has got a request.
+func (t *Task) HasAsked(node types.NodeID) bool { return t != nil && t.attempts[node] != nil }
+
 // WasRefused reports whether any source has sent a refusal or an unusable response.
 func (t *Task) WasRefused() bool { return t != nil && t.wasRefused }
 

@@ -63,13 +63,37 @@ func TestReminderDoesNotWaitBehindItsSendersAnnouncements(t *testing.T) {
 // Two faulty validators report batches, and approve nothing. So the quorum needs a validator that
 // ignores their disseminator, and that has to fetch each of its small batches.
 func TestValidatorFetchesManySmallBatchesWithinTheView(t *testing.T) {
-	const batchCount = 1000
+	requireViewWithIgnoredBatches(t, 1000, 0)
+}
+
+// The validator cannot fetch a whole window of empty batches within the view, so the leader must order fewer.
+func TestWindowOfSmallBatchesCostsNoView(t *testing.T) {
+	requireViewWithIgnoredBatches(t, 2048, 0)
+}
+
+// Batches of 4 KiB are not small, and their repeated transfers cost the sender nothing.
+func TestWindowOfPaddedBatchesCostsNoView(t *testing.T) {
+	knownissue.ExpectFailure(t, "Byzantine leaders and disseminators can delay finality and transfers.", "the correct leader has lost view", func(t *testing.T) {
+		requireViewWithIgnoredBatches(t, 2048, 4<<10)
+	})
+}
+
+// requireViewWithIgnoredBatches publishes batchCount batches of at least minBatchBytes, which one validator must fetch.
+func requireViewWithIgnoredBatches(t *testing.T, batchCount, minBatchBytes int) {
+	t.Helper()
 	s := startScript(t, Config{Stakes: EqualStakes(7), Byzantine: types.NewBitmap(5, 6), Latency: 40 * time.Millisecond})
 	victim, faulty := s.Hosts[0], s.Hosts[6]
 	view, leader, _ := s.waitForLeaders(func(leader, _ *Host) bool { return leader.isCorrect() && leader != victim })
 	s.Drop(func(m *Message) bool { return m.Kind == wire.KindShares && m.From.isByzantine() })
 	victim.Replica().Context.BlockNode(faulty.Node, types.ErrInvalidSignature)
-	faulty.publishBatchesTo(s.drawNodes(1), faulty.Height(), s.buildEmptyBatches(batchCount)...)
+	batches := s.buildEmptyBatches(batchCount)
+	if minBatchBytes > 0 {
+		transfer := s.SignTransfer(int(faulty.Node), 1, s.generateID(), 1, s.Registry().Slot)
+		for _, batch := range batches {
+			batch.Bytes = bytes.Repeat(transfer, minBatchBytes/len(transfer)+1)
+		}
+	}
+	faulty.publishBatchesTo(s.drawNodes(1), faulty.Height(), batches...)
 	s.requireFinalizedView(view, leader)
 }
 

@@ -13,6 +13,16 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+const (
+	// OrderVerified grants each sender expectedBatchCount batches, unless fewer remain free.
+	expectedBatchCount = types.MaxBatchesPerBlock / (4 * schedule.MaxDisseminators)
+	// Beyond those, all senders share sharedSmallBatchCount small batches per block. Faulty validators can
+	// report batches and withhold their approvals, and a correct validator then needs one request per batch.
+	sharedSmallBatchCount = 512
+	// stallSlots is the number of slots without a block after which a batch is part of a stall's backlog.
+	stallSlots = 4
+)
+
 // OpenBlock starts the current view's block on unfinalized ancestors with these results.
 // The batches of abandoned blocks become unordered again.
 func (p *Pool) OpenBlock(ancestors []*ledger.Result) {
@@ -38,6 +48,7 @@ func (p *Pool) OpenBlock(ancestors []*ledger.Result) {
 
 func (p *Pool) clearOrder() {
 	clear(p.orderedCounts)
+	clear(p.smallCounts)
 	p.history.hasOpenOrder = false
 }
 
@@ -50,6 +61,9 @@ func (p *Pool) MarkOrdered(batches []*Batch) {
 		p.history.hasOpenOrder = true
 		if p.orderedCounts[batch.Sender]++; batch.state == stateUnordered {
 			p.setState(batch, stateOrdered)
+		}
+		if p.isCountedAsSmall(batch) {
+			p.smallCounts[batch.Sender]++
 		}
 		if !batch.isSubmitted {
 			p.verification.urgent = append(p.verification.urgent, batch)
@@ -81,15 +95,39 @@ func (p *Pool) OrderVerified(maxCount int, tryOrder func(*Batch) bool) (ordered 
 			queue.Push(batch.Sender, batch)
 		}
 	}
-	counts := maps.Clone(p.orderedCounts)
+	counts, smallCounts := maps.Clone(p.orderedCounts), maps.Clone(p.smallCounts)
+	freeSmallCount := sharedSmallBatchCount - sumCounts(smallCounts)
 	for len(ordered) < maxCount && queue.Len() > 0 {
-		if sender, batch := queue.Pop(); counts[sender] < maxCount-len(ordered) && tryOrder(batch) {
+		sender, batch := queue.Pop()
+		if p.isCountedAsSmall(batch) {
+			if smallCounts[sender] >= max(expectedBatchCount, freeSmallCount) {
+				continue
+			}
+			// A batch that tryOrder only announces counts too, because validators fetch it.
+			smallCounts[sender]++
+			freeSmallCount--
+		}
+		if counts[sender] < maxCount-len(ordered) && tryOrder(batch) {
 			counts[sender]++
 			ordered = append(ordered, batch)
 		}
 	}
 	p.MarkOrdered(ordered)
 	return ordered
+}
+
+// isCountedAsSmall reports whether batch uses a part of sharedSmallBatchCount. The backlog of a stall
+// is exempt, because correct disseminators publish small batches in each of its slots.
+func (p *Pool) isCountedAsSmall(batch *Batch) bool {
+	maxAge := time.Duration(p.tip.Height-batch.arrivalHeight+stallSlots) * p.ctx.Slot
+	return len(batch.Bytes) < batch.GetChargedBytes() && p.ctx.Elapsed()-batch.waitingSince <= maxAge
+}
+
+func sumCounts(counts map[types.NodeID]int) (totalCount int) {
+	for _, count := range counts {
+		totalCount += count
+	}
+	return totalCount
 }
 
 // ListDistrusted returns the disseminators that the leader states to be unhealthy or
@@ -135,12 +173,7 @@ func (p *Pool) CountOverdueBytes(minAge time.Duration) (sizeBytes int) {
 // listOverdue omits the batches that a correct leader can have a reason to omit. It lists up to
 // two allowances of each sender, which bounds the fetches that private batches cause.
 func (p *Pool) listOverdue(minAge time.Duration) (overdue []*Batch) {
-	// OrderVerified grants each sender this many batches, unless fewer remain free.
-	const expectedBatchCount = types.MaxBatchesPerBlock / (4 * schedule.MaxDisseminators)
-	freeCount := types.MaxBatchesPerBlock
-	for _, orderedCount := range p.orderedCounts {
-		freeCount -= orderedCount
-	}
+	freeCount := types.MaxBatchesPerBlock - sumCounts(p.orderedCounts)
 	p.excludeDistrustedTime()
 	now, listedBytes := p.ctx.Elapsed(), map[types.NodeID]int{}
 	trusted := types.NewBitmap(p.ListDisseminatorsAt(p.tip.Height)...).Subtract(p.distrusted)

@@ -50,6 +50,8 @@ type Batch struct {
 	IsReported   bool
 	state        batchState
 	waitingSince time.Duration
+	// arrivalHeight was the finalized height when the batch arrived.
+	arrivalHeight uint64
 	// isSubmitted says that the verifier has got the batch.
 	isSubmitted bool
 	// isLookedUp says that history was searched for its IDs.
@@ -76,6 +78,8 @@ type Pool struct {
 	// orderedCounts has each sender's batches in the open block, which is that of openView.
 	orderedCounts map[types.NodeID]int
 	openView      types.View
+	// smallCounts has those of them for which isCountedAsSmall was true.
+	smallCounts map[types.NodeID]int
 	// distrusted is the result of ListDistrusted at trustCheckedAt.
 	distrusted     types.Bitmap
 	trustCheckedAt time.Duration
@@ -94,7 +98,7 @@ func New(ctx *loop.Context, repairer *broadcast.Repairer, registry *ledger.Regis
 	p := &Pool{
 		ctx: ctx, tuning: &ctx.Tuning().Batches, tip: registry,
 		batchesByKey: map[broadcast.Key]*Batch{}, finalHeights: map[broadcast.Key]uint64{},
-		unorderedBytes: map[types.NodeID]int{}, orderedCounts: map[types.NodeID]int{},
+		unorderedBytes: map[types.NodeID]int{}, orderedCounts: map[types.NodeID]int{}, smallCounts: map[types.NodeID]int{},
 		lastArrivals: map[types.NodeID]time.Duration{}, disseminators: map[schedule.Term][]types.NodeID{},
 		verification: verification{verifier: ledger.NewBatchVerifier(ctx.GenesisHash)},
 	}
@@ -191,7 +195,7 @@ func (p *Pool) Publish(parts []*ledger.Batch, shape broadcast.Shape) broadcast.K
 }
 
 func (p *Pool) addBatch(added broadcast.Batch) *Batch {
-	batch := &Batch{Batch: added, state: stateFinal, waitingSince: p.ctx.Elapsed()}
+	batch := &Batch{Batch: added, state: stateFinal, waitingSince: p.ctx.Elapsed(), arrivalHeight: p.tip.Height}
 	p.batches, p.batchesByKey[added.Key] = append(p.batches, batch), batch
 	p.lastArrivals[added.Sender] = batch.waitingSince
 	p.setState(batch, stateUnordered)

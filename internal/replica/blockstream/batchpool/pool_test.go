@@ -3,6 +3,7 @@ package batchpool
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
@@ -52,5 +53,24 @@ func TestAbandonedBlockReturnsItsBatchesToTheNextLeader(t *testing.T) {
 	p.OpenBlock([]*ledger.Result{{BatchHashes: []types.Hash{inAncestor.Hash()}}})
 	if count := len(p.OrderVerified(testValidatorCount, func(*Batch) bool { return true })); count != schedule.MaxDisseminators-1 {
 		t.Errorf("the next leader ordered %d batches, expected the disseminators' %d outside the ancestor", count, schedule.MaxDisseminators-1)
+	}
+}
+
+func TestSmallBatchesAreLimitedExceptAfterAStall(t *testing.T) {
+	const batchCount = 300
+	for ageSlots, expectedCounts := range map[int][]int{0: {256, 128, 64, 32, 32, 32}, stallSlots + 1: {batchCount, batchCount}} {
+		p := newTestPool()
+		for position, expectedCount := range expectedCounts {
+			for index := range batchCount {
+				batch := newTestBatch(p.ListDisseminatorsAt(0)[position])
+				batch.Key[1], batch.Key[2] = byte(index), byte(index>>8)
+				batch.MarkVerified()
+				p.AdmitBatch(batch, false)
+				p.Find(batch.Key).waitingSince -= time.Duration(ageSlots) * p.ctx.Slot
+			}
+			if count := len(p.OrderVerified(types.MaxBatchesPerBlock, func(*Batch) bool { return true })); count != expectedCount {
+				t.Errorf("%d batches of disseminator %d were ordered at an age of %d slots, expected %d", count, position, ageSlots, expectedCount)
+			}
+		}
 	}
 }

@@ -223,12 +223,27 @@ func TestRepairResumesAfterEveryPeersCopyWasLost(t *testing.T) {
 // Two validators offer each batch first, and never serve it.
 func TestStalledOfferersDelayOnlyTheFirstFetch(t *testing.T) {
 	network, leader, others := startValidators()
-	offerers, holder := others[:3], others[2]
+	requireFetchesFromLastOfferer(t, network, leader, others[:3], 8, 2)
+}
+
+// The second offerer has just failed another request, so it does not count as stalled yet.
+func TestSecondRequestSkipsAFailingOfferer(t *testing.T) {
+	network, leader, others := startValidators()
+	leader.broadcaster.peers.FindDelivery(others[1].Peer).RecordFailure(network.Elapsed(), leader.Context.Slot)
+	requireFetchesFromLastOfferer(t, network, leader, others[:3], 4)
+}
+
+// requireFetchesFromLastOfferer has all offerers offer one batch per timeout, which only the last serves.
+// Each of timeoutFactors is a multiple of the repair delay.
+func requireFetchesFromLastOfferer(t *testing.T, network *looptest.Network, leader *testNode, offerers []*testNode, timeoutFactors ...int) {
+	t.Helper()
+	holder := offerers[len(offerers)-1]
 	network.Filter = func(message *looptest.Message) bool {
 		return message.Kind != wire.KindBatch && (message.Kind != wire.KindRepairRequest || message.To == holder.Peer)
 	}
 	repairDelay := leader.broadcaster.getRepairDelay()
-	for index, timeout := range []time.Duration{8 * repairDelay, 2 * repairDelay} {
+	for index, factor := range timeoutFactors {
+		timeout := time.Duration(factor) * repairDelay
 		batch := holder.broadcaster.PublishBatch(0, []*ledger.Batch{{Bytes: []byte{byte(index)}}}, ShapeBulk)
 		for deadline := network.Elapsed() + timeout; len(leader.batches) <= index; {
 			if network.Elapsed() > deadline {

@@ -249,7 +249,27 @@ func (r *Repairer) listSources(missing *missingItem) []wire.Peer {
 			return nil
 		}
 	}
+	if missing.task.HasSentRequest() {
+		offerers = r.sortFailingLast(missing.task, offerers)
+	}
 	return offerers[:min(len(offerers), sourceCount+missing.stalledCount)]
+}
+
+// sortFailingLast moves the offerers that task has not asked, and that have failed other requests, to the end.
+// Each would otherwise use one interval of listSources until it counts as stalled.
+func (r *Repairer) sortFailingLast(task *resolver.Task, offerers []wire.Peer) []wire.Peer {
+	var asked, serving, failing []wire.Peer
+	for _, peer := range offerers {
+		switch delivery := r.peers.FindDelivery(peer); {
+		case task.HasAsked(peer.Node):
+			asked = append(asked, peer)
+		case delivery != nil && delivery.UnservedSince == 0:
+			serving = append(serving, peer)
+		default:
+			failing = append(failing, peer)
+		}
+	}
+	return slices.Concat(asked, serving, failing)
 }
 
 // hasBacklog reports whether the open requests to peer take half of the resolver's minimum window. A faulty
