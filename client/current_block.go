@@ -55,17 +55,18 @@ func isTimeInconclusive(status *Status, slot time.Duration) bool {
 	return age < 0 || age > 2*slot || status.ClockOffsetSeconds < -slot.Seconds()/4
 }
 
-// waitForBlockTime raises verifiedHeight to a current block whose time is at least minTime and the node's time, and returns that time.
+// waitForBlockTime raises verifiedHeight to a current block whose time is at least minTime, and returns that time.
+// The node's time replaces a zero minTime, and an earlier one if the node's clock agrees with block time.
 func (c *Client) waitForBlockTime(ctx context.Context, minTime time.Time) (blockTime time.Time, err error) {
 	firstStatus, err := c.GetStatus(ctx)
 	if err != nil {
 		return time.Time{}, err
 	}
-	if firstStatus.Time.After(minTime) {
-		minTime = firstStatus.Time
-	}
 	genesis, slot := c.config.Genesis, c.config.Genesis.SlotDuration()
 	needsAdvances := isTimeInconclusive(firstStatus, slot)
+	if minTime.IsZero() || (!needsAdvances && firstStatus.Time.After(minTime)) {
+		minTime = firstStatus.Time
+	}
 	// The counts outlast an attempt, which can be shorter than the interval of two blocks.
 	advancesByNode := make([]advanceCounter, len(c.endpoints))
 	err = c.retry(ctx, func(current *attempt) error {

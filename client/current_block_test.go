@@ -66,3 +66,24 @@ func TestBlockIsCurrentOnANetworkWhoseBlocksOutlastAnAttempt(t *testing.T) {
 	}
 	apitest.AssertEqual(t, "error", <-result, nil)
 }
+
+func TestRegistryDoesNotWaitForAFastNodeClock(t *testing.T) {
+	const slot = 100 * time.Millisecond
+	t.Parallel()
+	network := apitest.NewNetwork(t, testnet.Config{Slot: slot})
+	node := network.AddNode(apitest.Options{EditConfig: func(config *api.Config) {
+		config.Now = func() time.Time { return network.Now().Add(time.Hour) }
+	}})
+	// Its peers confirm that the node has their last block.
+	node.IsNetworkStalled.Store(true)
+	network.FinalizeBlockAfter(time.Minute, nil)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- node.Client.ReadRegistry(ctx, func(types.Hash, []byte, []byte) error { return nil }) }()
+	for len(result) == 0 {
+		time.Sleep(slot)
+		network.FinalizeBlock()
+	}
+	apitest.AssertEqual(t, "error", <-result, nil)
+}
