@@ -173,7 +173,7 @@ func (e *Engine) advanceRecovery() {
 		in.HasUnknownHeight = e.Peers.HasUnknownHeight()
 		tip := &e.Chain.Finality().Header
 		in.ChecksForBackups, in.OwnFlags = tip.Height > 0 && tip.Rules().HasReplyFlags, e.storage.buildReplyFlags(in.Self)
-		in.TipAge = e.ctx.Now().Sub(e.ctx.Genesis.SlotEnd(tip.Slot)) + e.GetBlockTimeLead()
+		in.TipAge = recovery.EstimateTipAge(e.ctx.Now().Sub(e.ctx.Genesis.SlotEnd(tip.Slot)), e.GetBlockTimeLead())
 		in.NextSet, in.AwaitsUnlistedDial = e.findNextSet(in), e.AwaitsUnlistedDial
 	}
 	e.storage.answerDeferredQueries()

@@ -120,6 +120,16 @@ func TestPowerLossBelowTheMaxOutageNeedsNoConfirmation(t *testing.T) {
 	s.requireFinalityWithin(finalityTarget)
 }
 
+func TestSlowClockThatARebootCorrectsNeedsNoConfirmation(t *testing.T) {
+	s := startScript(t, Config{Stakes: EqualStakes(1)})
+	s.DropKinds() // The deadlines do not apply.
+	s.Hosts[0].ClockOffset = -4 * time.Hour
+	s.WaitForBlocks(3, s.Hosts...)
+	s.Hosts[0].ClockOffset = 0
+	rebootHosts(s.Hosts)
+	s.requireFinalityWithin(finalityTarget)
+}
+
 func TestLateLaunchNeedsNoConfirmation(t *testing.T) {
 	s := NewScriptAtGenesis(t, Config{})
 	s.cutAllPowerFor(recovery.MaxOutage + 10*Slot)

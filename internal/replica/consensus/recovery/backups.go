@@ -11,6 +11,18 @@ import (
 // It describes the reboot of a machine, and so does not depend on the slot.
 const MaxOutage = 10 * time.Minute
 
+// maxCorrectedClockLag is how far a corrected clock can still be behind block time.
+const maxCorrectedClockLag = 30 * time.Second
+
+// EstimateTipAge takes the local time minus the tip's block time, and the lead that block time had at the tip's finalization.
+// It ignores a lead that has ended, because that is also what the correction of a slow clock at a reboot leaves.
+func EstimateTipAge(sinceBlockTime, storedLead time.Duration) time.Duration {
+	if sinceBlockTime >= -maxCorrectedClockLag {
+		return sinceBlockTime
+	}
+	return sinceBlockTime + storedLead
+}
+
 // recordFlags takes the flags of a counted reply, or the own ones.
 func (q *query) recordFlags(flags protocol.ReplyFlags) {
 	q.flags.HasOriginalDisk = q.flags.HasOriginalDisk || flags.HasOriginalDisk

@@ -55,7 +55,7 @@ type Input struct {
 	StoredHeight, ProvenHeight, ClaimedHeight uint64
 	// ChecksForBackups is Rules.HasReplyFlags of the tip, unless that is the genesis block.
 	ChecksForBackups bool
-	// TipAge is the local time minus the tip's block time, plus the lead that block time then had.
+	// TipAge is the result of EstimateTipAge.
 	TipAge time.Duration
 	// OwnFlags are those of the own replies.
 	OwnFlags protocol.ReplyFlags
