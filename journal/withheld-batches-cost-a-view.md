@@ -35,7 +35,7 @@ After those changes, 3 of 3,000 seeds still lost one view.
 
 **Seeds 512 and 874.** Faulty validators' reports made thousands of small batches orderable, and a correct validator fetches about 900 per second at a round trip of 80 ms. Faster fetching had only moved
 that threshold. A leader now orders or announces at most 256 batches below 4 KiB of one sender per block. Further senders get half of the rest of 512, and at least the 32 that validators expect.
-`TestWindowOfSmallBatchesCostsNoView` passes with 8 of 8 seeds, against none before.
+`TestWindowOfSmallBatchesCostsNoView` passes with 8 of 8 seeds, against none before. The limit alone now satisfies the earlier fetch tests, so `TestValidatorFetchesManyPaddedBatchesWithinTheView` repeats them with batches of 4 KiB.
 
 **Seed 689** failed even with 210 batches in the block. Two faulty validators offered them first and served none. Each retry went to the second, although its other requests were overdue, because offerers were admitted
 in the order of their offers. A retry now prefers an offerer without failures, which adds no copy. The test is `TestSecondRequestSkipsAFailingOfferer`.

@@ -86,6 +86,12 @@ func requireViewWithIgnoredBatches(t *testing.T, batchCount, minBatchBytes int) 
 	view, leader, _ := s.waitForLeaders(func(leader, _ *Host) bool { return leader.isCorrect() && leader != victim })
 	s.Drop(func(m *Message) bool { return m.Kind == wire.KindShares && m.From.isByzantine() })
 	victim.Replica().Context.BlockNode(faulty.Node, types.ErrInvalidSignature)
+	faulty.publishBatchesTo(s.drawNodes(1), faulty.Height(), s.buildPaddedBatches(faulty, batchCount, minBatchBytes)...)
+	s.requireFinalizedView(view, leader)
+}
+
+// buildPaddedBatches fills each of batchCount batches to minBatchBytes with copies of one transfer of faulty.
+func (s *Script) buildPaddedBatches(faulty *Host, batchCount, minBatchBytes int) []*ledger.Batch {
 	batches := s.buildEmptyBatches(batchCount)
 	if minBatchBytes > 0 {
 		transfer := s.SignTransfer(int(faulty.Node), 1, s.generateID(), 1, s.Registry().Slot)
@@ -93,14 +99,23 @@ func requireViewWithIgnoredBatches(t *testing.T, batchCount, minBatchBytes int) 
 			batch.Bytes = bytes.Repeat(transfer, minBatchBytes/len(transfer)+1)
 		}
 	}
-	faulty.publishBatchesTo(s.drawNodes(1), faulty.Height(), batches...)
-	s.requireFinalizedView(view, leader)
+	return batches
 }
 
 // A faulty validator reports batches and approves nothing, so the quorum needs the validator that lacks
 // them. It also offers them first and serves none, which must not occupy that validator's whole fetch window.
 func TestFirstOffererDoesNotOccupyTheFetchWindow(t *testing.T) {
-	const batchCount = 2200
+	requireViewWithSilentOfferer(t, 2200, 0)
+}
+
+// The limit on small batches does not apply to these, so only the rate of the fetches saves the view.
+func TestValidatorFetchesManyPaddedBatchesWithinTheView(t *testing.T) {
+	t.Run("ignored disseminator", func(t *testing.T) { requireViewWithIgnoredBatches(t, 700, 4<<10) })
+	t.Run("silent first offerer", func(t *testing.T) { requireViewWithSilentOfferer(t, 2000, 4<<10) })
+}
+
+func requireViewWithSilentOfferer(t *testing.T, batchCount, minBatchBytes int) {
+	t.Helper()
 	s := startScript(t, Config{Stakes: EqualStakes(5), Byzantine: types.NewBitmap(4), Latency: 40 * time.Millisecond})
 	victim, faulty := s.Hosts[0], s.Hosts[4]
 	view, leader, _ := s.waitForLeaders(func(leader, _ *Host) bool { return leader.isCorrect() && leader != victim })
@@ -111,7 +126,7 @@ func TestFirstOffererDoesNotOccupyTheFetchWindow(t *testing.T) {
 		return m.From == faulty && (m.Kind == wire.KindShares || m.Kind == wire.KindRepairResponse)
 	})
 	recipients := s.drawNodes(1).Subtract(types.NewBitmap(victim.Node))
-	faulty.publishBatchesTo(recipients, faulty.Height(), s.buildEmptyBatches(batchCount)...)
+	faulty.publishBatchesTo(recipients, faulty.Height(), s.buildPaddedBatches(faulty, batchCount, minBatchBytes)...)
 	s.requireFinalizedView(view, leader)
 }
 
