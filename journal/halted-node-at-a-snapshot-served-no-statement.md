@@ -11,4 +11,4 @@ of a halt cannot avoid that proof.
 
 **Cost.** By that claim, a dishonest node can leave a balance of the 17 blocks before its last one unproven. The command says so.
 
-**Test.** `TestHaltedNodeWithoutAProofServesOnlyEarlierBalances`. The tester's script covers the node's part.
+**Test.** `TestHaltedNodeWithoutAProofServesOnlyEarlierBalances`. The independent test's script covers the node's part.
