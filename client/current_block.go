@@ -56,7 +56,7 @@ func isTimeInconclusive(status *Status, slot time.Duration) bool {
 }
 
 // waitForBlockTime raises verifiedHeight to a current block whose time is at least minTime, and returns that time.
-// The node's time replaces a zero minTime, and an earlier one if the node's clock agrees with block time.
+// If the node's clock agrees with block time, it replaces an earlier minTime. Otherwise a zero minTime means the earlier of the two clocks.
 func (c *Client) waitForBlockTime(ctx context.Context, minTime time.Time) (blockTime time.Time, err error) {
 	firstStatus, err := c.GetStatus(ctx)
 	if err != nil {
@@ -64,7 +64,9 @@ func (c *Client) waitForBlockTime(ctx context.Context, minTime time.Time) (block
 	}
 	genesis, slot := c.config.Genesis, c.config.Genesis.SlotDuration()
 	needsAdvances := isTimeInconclusive(firstStatus, slot)
-	if minTime.IsZero() || (!needsAdvances && firstStatus.Time.After(minTime)) {
+	if now := time.Now(); minTime.IsZero() && needsAdvances && firstStatus.Time.After(now) {
+		minTime = now
+	} else if minTime.IsZero() || (!needsAdvances && firstStatus.Time.After(minTime)) {
 		minTime = firstStatus.Time
 	}
 	// The counts outlast an attempt, which can be shorter than the interval of two blocks.

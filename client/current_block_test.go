@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -26,16 +27,17 @@ func TestBlockThatIsDatedAheadIsCurrentOnlyWhileTheNodeFollowsTheNetwork(t *test
 			node := network.AddNode(apitest.Options{GetIngressTime: time.Now, EditConfig: func(config *api.Config) { config.Now = time.Now }})
 			network.FinalizeBlock()
 			network.FinalizeBlockAfter(time.Hour, nil)
+			retryingClient := network.NewClient(client.Config{URLs: []string{node.URL}})
 			ctx, cancel := context.WithTimeout(t.Context(), 5*slot)
 			defer cancel()
-			if waitForBlock(node.Client, ctx) == nil {
+			if waitForBlock(retryingClient, ctx) == nil {
 				t.Fatal("the call succeeded on a node that gets no blocks, expected a timeout")
 			}
 
 			result := make(chan error)
 			ctx, cancel = context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			go func() { result <- waitForBlock(node.Client, ctx) }()
+			go func() { result <- waitForBlock(retryingClient, ctx) }()
 			for {
 				select {
 				case err := <-result:
@@ -67,7 +69,7 @@ func TestBlockIsCurrentOnANetworkWhoseBlocksOutlastAnAttempt(t *testing.T) {
 	apitest.AssertEqual(t, "error", <-result, nil)
 }
 
-func TestRegistryDoesNotWaitForAFastNodeClock(t *testing.T) {
+func TestCurrentBlockDoesNotWaitForAFastNodeClock(t *testing.T) {
 	const slot = 100 * time.Millisecond
 	t.Parallel()
 	network := apitest.NewNetwork(t, testnet.Config{Slot: slot})
@@ -77,10 +79,13 @@ func TestRegistryDoesNotWaitForAFastNodeClock(t *testing.T) {
 	// Its peers confirm that the node has their last block.
 	node.IsNetworkStalled.Store(true)
 	network.FinalizeBlockAfter(time.Minute, nil)
+	retryingClient := network.NewClient(client.Config{URLs: []string{node.URL}})
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	result := make(chan error, 1)
-	go func() { result <- node.Client.ReadRegistry(ctx, func(types.Hash, []byte, []byte) error { return nil }) }()
+	go func() {
+		result <- errors.Join(retryingClient.WaitForCurrentBlock(ctx), retryingClient.ReadRegistry(ctx, func(types.Hash, []byte, []byte) error { return nil }))
+	}()
 	for len(result) == 0 {
 		time.Sleep(slot)
 		network.FinalizeBlock()
