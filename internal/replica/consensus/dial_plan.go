@@ -15,6 +15,9 @@ func (e *Engine) BuildDialPlan() wire.DialPlan {
 	for offset := range types.View(values.UrgentViewCount) {
 		plan.Urgent.Add(e.turn.FindLeader(e.turn.View + offset))
 	}
+	if e.ctx.IsLagging() {
+		e.recovery.RecordLag(e.ctx.Elapsed())
+	}
 	// Behind the checkpoint, the hubs of the own validator set may no longer exist.
 	if !e.IsBehindCheckpoint() && e.Peers.DefersDials() {
 		plan.Deferred = e.recovery.ListDeferredNodes().Subtract(types.NewBitmap(e.Peers.SelfPeer().Node))

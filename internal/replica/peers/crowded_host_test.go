@@ -1,8 +1,14 @@
 package peers
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
 )
 
 func TestWaitsForACoreAreNoDistance(t *testing.T) {
@@ -36,6 +42,55 @@ func TestCrowdedHostIsCongestedUntilItsThreadsAreIdle(t *testing.T) {
 		threadsPerCore = step.threadsPerCore
 		if network.RunFor(step.duration); nodes[0].table.IsCongested() != step.isCongested {
 			t.Errorf("after %+v, the lag is %v", step, nodes[0].Context.GetLag())
+		}
+	}
+}
+
+// Validator 0 completes one handshake per half slot, and its query lacks the remaining validators.
+func TestCrowdedHostSearchesNoRelaysWhileItsDialsSucceed(t *testing.T) {
+	const validatorCount, unreachableCount = 12, 2
+	for name, test := range map[string]struct {
+		threadsPerCore                  float64
+		hasLostConnection, expectSearch bool
+	}{
+		"crowded":                        {1000, false, false},
+		"crowded with a lost connection": {1000, true, true},
+		"idle":                           {1, false, true},
+	} {
+		keys := testnet.New(testnet.Config{Slot: slot, Stakes: slices.Repeat([]uint64{1000}, validatorCount)})
+		ids := SortByStake(keys.Genesis.ValidatorSet())
+		network, nodes := connectInstances(keys, ids...)
+		table, envelopeCount := nodes[0].table, 0
+		for _, node := range nodes[1:] {
+			table.Remove(node.Peer)
+		}
+		if table.relayer.search.everConnected = nil; test.hasLostConnection {
+			table.relayer.search.everConnected = types.NewBitmap(validatorCount - 1)
+		}
+		network.Filter = func(m *looptest.Message) bool {
+			if m.Kind == wire.KindEnvelope {
+				envelopeCount++
+			}
+			return true
+		}
+		nodes[0].Context.MonitorLag(func() float64 { return test.threadsPerCore })
+		connectAndSearch := func(index int) {
+			table.Add(nodes[index].Peer)
+			network.RunFor(slot / 2)
+			table.SearchRoutes(ids[index+1:])
+		}
+		for index := 1; index < validatorCount-unreachableCount; index++ {
+			connectAndSearch(index)
+		}
+		if (envelopeCount > 0) != test.expectSearch {
+			t.Errorf("%s: %d envelopes while dials succeeded, expected a search: %t", name, envelopeCount, test.expectSearch)
+		}
+		envelopeCount = 0
+		for range 4 {
+			connectAndSearch(validatorCount - unreachableCount - 1)
+		}
+		if envelopeCount == 0 {
+			t.Errorf("%s: no search within 2 slots in which one validator only reconnected", name)
 		}
 	}
 }

@@ -28,6 +28,10 @@ type searchState struct {
 	verdict searchProbe
 	// witnesses stay the same while they are silent, because unacknowledged data closes a connection.
 	witnesses [MaxLandmarks + 1][]types.NodeID
+	// everConnected are the validators that have had a connection to this process. Dials to the
+	// others count as pending until dialsPendingUntil.
+	everConnected     types.Bitmap
+	dialsPendingUntil time.Duration
 }
 
 type watchedProbe struct {
@@ -60,6 +64,14 @@ func (t *Table) getTypicalSlowRoundTrip() time.Duration { return t.getSlowRoundT
 func (t *Table) hasAnswered(node types.NodeID, sentAt time.Duration) bool {
 	direct := t.findPreferred(node)
 	return direct != nil && direct.confirmedAt >= sentAt
+}
+
+// handleConnection counts only a validator's first connection, so that reconnecting delays no search. Nor do deferred dials.
+func (r *relayer) handleConnection(node types.NodeID) {
+	if r.table.getStake(node) > 0 && !r.search.everConnected.Has(node) {
+		r.search.everConnected.Add(node)
+		r.search.dialsPendingUntil = min(r.ctx.Elapsed()+r.tuning.NodeSearchInterval, r.ctx.Tuning().Recovery.DeferralDelay)
+	}
 }
 
 // handleDisconnection keeps what a search for the validator needs.
@@ -144,6 +156,10 @@ func (t *Table) SearchRoutes(nodes []types.NodeID) {
 // searchOneNode prefers the nodes without a recent search, so that stopped validators do not use up the budget.
 func (r *relayer) searchOneNode(nodes []types.NodeID) {
 	now := r.ctx.Elapsed()
+	// A search costs more than the handshake that congestion delays, and would delay the other handshakes.
+	if now < r.search.dialsPendingUntil && r.table.IsCongested() {
+		nodes = slices.DeleteFunc(nodes, func(node types.NodeID) bool { return !r.search.everConnected.Has(node) })
+	}
 	if len(nodes) == 0 || r.search.nodeBudget.GetDelay(now, r.tuning.SearchBurst) > 0 {
 		return
 	}

@@ -167,6 +167,7 @@ func (t *Table) Add(peer wire.Peer) {
 	t.instances[peer.Node] = append(t.instances[peer.Node], added)
 	t.sortInstances(peer.Node)
 	t.recordMeshProgress()
+	t.relayer.handleConnection(peer.Node)
 	t.ctx.Send(peer, wire.KindPresence, t.encodePresence(0, 0))
 }
 

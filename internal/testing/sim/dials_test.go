@@ -103,3 +103,29 @@ func TestFastHostsCompleteTheMeshAtOnceAfterACommonRestart(t *testing.T) {
 	rebootHosts(s.Hosts)
 	s.WaitWithin(Slot, "full mesh", func() bool { return countConnections(s.Hosts[hubCount:]) == nonHubPairCount })
 }
+
+// The hubs wait for the last validator, and the other validators for the hubs.
+func TestCrowdedHostsDeferTheMeshWhileTheHubsRecover(t *testing.T) {
+	for name, test := range map[string]struct {
+		threadsPerCore float64
+		expectFullMesh bool
+	}{"idle": {1, true}, "crowded": {1000, false}} {
+		t.Run(name, func(t *testing.T) {
+			s := newHubScript(t, 0)
+			last, started := s.Hosts[len(s.Hosts)-1], s.Hosts[:len(s.Hosts)-1]
+			last.CutPower()
+			rebootHosts(started)
+			for _, h := range started {
+				h.Replica().Context.MonitorLag(func() float64 { return test.threadsPerCore })
+			}
+			nonHubs := started[hubCount:]
+			hasFullMesh := func() bool { return countConnections(nonHubs) == len(nonHubs)*(len(nonHubs)-1)/2 }
+			if s.RunFor(12 * Slot); hasFullMesh() != test.expectFullMesh {
+				t.Errorf("%d pairs of non-hubs are connected after 12 slots, expected all: %t", countConnections(nonHubs), test.expectFullMesh)
+			}
+			s.WaitWithin(10*Slot, "full mesh", hasFullMesh)
+			last.Start()
+			s.requireActiveWithin(4*Slot, s.Hosts[:hubCount])
+		})
+	}
+}

@@ -16,6 +16,15 @@ type widening struct {
 	hubAnswerCount int
 	progressAt     time.Duration
 	stepCount      int
+	// laggingUntil is when the last RecordLag expires.
+	laggingUntil time.Duration
+}
+
+// RecordLag records, for FallbackDelay, that the own host lacks CPU time.
+func (r *Recovery) RecordLag(now time.Duration) {
+	if r.query != nil {
+		r.query.widening.laggingUntil = now + r.tuning.FallbackDelay
+	}
 }
 
 // ListDeferredNodes returns the validators whose connections the running query, if any, does not need.
@@ -48,6 +57,10 @@ func (r *Recovery) updateWidening(in Input) {
 	answeredStake, silentStake := q.set.SumStake(hubs.Intersect(answerers)), q.set.SumStake(hubs.Subtract(answerers))
 	if q.set.IsQuorum(answeredStake) || q.set.ExceedsThird(silentStake) {
 		delay = r.tuning.FallbackDelay
+	}
+	// The hubs may share the host, and the handshakes of a full mesh would then delay their recovery.
+	if q.set.IsQuorum(answeredStake) && in.Now < state.laggingUntil {
+		delay = max(delay, r.tuning.DeferralDelay)
 	}
 	if silence >= delay {
 		state.stepCount = max(state.stepCount, min(1+int((silence-delay)/r.tuning.WideningInterval), wideningStepCount))
