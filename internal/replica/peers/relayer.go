@@ -77,7 +77,8 @@ func newRelayer(table *Table, keys Keys) *relayer {
 
 func (r *relayer) getRemote(node types.NodeID) *remote {
 	if r.remotes[node] == nil {
-		r.remotes[node] = &remote{peer: wire.Peer{Node: node}}
+		peer := wire.Peer{Node: node}
+		r.remotes[node] = &remote{peer: peer, state: instance{peer: peer}}
 	}
 	return r.remotes[node]
 }

@@ -6,6 +6,7 @@ import (
 
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/testing/knownissue"
+	"marlowe.example/marrow/types"
 )
 
 // resetLink closes the connections between first and second at both ends, and fails their dials.
@@ -84,6 +85,22 @@ func TestSecondInstanceDoesNotTakeOverThroughARelay(t *testing.T) {
 	s.requireSteadyFinality()
 	if role := second.Replica().Peers.Role(); role.CanVote() {
 		t.Errorf("the second instance is %v beside an active one", role)
+	}
+}
+
+// Validator 0 has one host. If it counted as a pair, the pairs would hold a third of the stake (rule 14).
+func TestRelayedStandbyCountsUnderItsOwnKey(t *testing.T) {
+	s := startScript(t, Config{})
+	standby := s.AddHost(2)
+	standby.Start()
+	s.WaitForRole(peers.RoleStandby, standby)
+	s.Cut(s.Hosts[2:3], s.ListOthers(s.Hosts[2], standby))
+	s.resetLink([]*Host{standby}, s.Hosts[:2])
+	s.RunFor(8 * Slot)
+	for _, h := range s.Hosts {
+		if actual := slices.Collect(h.Replica().Peers.ListRecentStandbys().All()); !slices.Equal(actual, []types.NodeID{standby.Node}) {
+			t.Errorf("%v lists the standbys %v, expected only key %d", h, actual, standby.Node)
+		}
 	}
 }
 
