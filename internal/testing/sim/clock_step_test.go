@@ -11,11 +11,6 @@ import (
 
 const startClocksIssue = "Block time follows the clocks with which a quorum starts."
 
-// getBlockTimeLead returns how far the last block's time is ahead of the true time.
-func (s *Script) getBlockTimeLead() time.Duration {
-	return s.Genesis.SlotEnd(s.Registry().Slot).Sub(s.Genesis.Time) - s.Elapsed()
-}
-
 func setClockOffsets(offset time.Duration, hosts ...*Host) {
 	for _, h := range hosts {
 		h.ClockOffset = offset
@@ -195,4 +190,29 @@ func TestClocksReturnToATimeThatBlocksHaveConfirmed(t *testing.T) {
 	s.RunFor(loop.InitialClockSyncPeriod)
 	setClockOffsets(0, s.Hosts...)
 	s.expectPaymentAtLead(0)
+}
+
+// The disk and the clock are those of an image that is restored 4 hours after its last block.
+func TestRebootAfterOppositeClockStepsNeedsNoConfirmation(t *testing.T) {
+	knownissue.ExpectFailure(t, "A rebooted quorum waits for the other validators.", "no finality within", func(t *testing.T) {
+		rebootAfterOppositeClockSteps(t).requireFinalityWithin(finalityDeadline)
+	})
+}
+
+func TestOperatorEndsTheWaitAfterOppositeClockSteps(t *testing.T) {
+	s := rebootAfterOppositeClockSteps(t)
+	s.confirmDisksAfterHalts()
+	s.requireFinalityWithin(confirmationDelay + finalityTarget)
+}
+
+func rebootAfterOppositeClockSteps(t *testing.T) *Script {
+	s := startScript(t, Config{Stakes: EqualStakes(1)})
+	for _, offset := range []time.Duration{4 * time.Hour, -4 * time.Hour} {
+		setClockOffsets(offset, s.Hosts...)
+		s.WaitForBlocks(2, s.Hosts...)
+	}
+	s.RunFor(Slot / 4)
+	setClockOffsets(0, s.Hosts...)
+	rebootHosts(s.Hosts)
+	return s
 }

@@ -326,5 +326,6 @@ func (c *Cluster) canFinalizeUnder(set *types.ValidatorSet, nodes types.Bitmap, 
 		return current.Has(h.Node) && h.IsRunning() && (h.vouchedProcess != h.process || h.vouchedAt > since) &&
 			validators.Count() == 1 && !h.hasConfirmationAttemptsSince(since)
 	}
-	return validators.Count() == len(set.Validators()) || (set.ExceedsThird(set.SumStake(current)) && !slices.ContainsFunc(c.Hosts, lacksCurrentState))
+	return (validators.Count() == len(set.Validators()) && !c.awaitsLatestConfirmation(since)) ||
+		(set.ExceedsThird(set.SumStake(current)) && !slices.ContainsFunc(c.Hosts, lacksCurrentState))
 }

@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"marlowe.example/marrow/internal/replica/consensus/recovery"
+)
 
 const (
 	// confirmationDelay exceeds finalityDeadline, so that no confirmation hides a missed deadline.
@@ -34,8 +38,24 @@ func (c *Cluster) confirmDisksAfterHalts() {
 				h.recordConfirmationAttempt()
 				h.ConfirmIntactDisk()
 			}
+			if c.isTipAgeUnknown() && h.isResponsive() && h.Height() == c.Height() {
+				h.Replica().Consensus.ConfirmLatestBlock()
+			}
 		}
 	})
+}
+
+// getBlockTimeLead returns how far the last block's time is ahead of the true time.
+func (c *Cluster) getBlockTimeLead() time.Duration {
+	return c.Genesis.SlotEnd(c.Registry().Slot).Sub(c.Genesis.Time) - c.Elapsed()
+}
+
+// isTipAgeUnknown reports whether rule 12 must derive the last block's age from a stored lead, which a later clock step can falsify.
+func (c *Cluster) isTipAgeUnknown() bool { return c.getBlockTimeLead() > recovery.MaxOutage }
+
+// awaitsLatestConfirmation reports whether the replies of all validators may need a `marrow confirm-latest` that was not due at since.
+func (c *Cluster) awaitsLatestConfirmation(since time.Duration) bool {
+	return c.isTipAgeUnknown() && since < c.liveness.finalizedAt+confirmationDelay+Slot
 }
 
 func (h *Host) recordConfirmationAttempt() {
