@@ -107,6 +107,8 @@ type cause struct {
 	goesToAll bool
 	// isForRecovery means that the view seems to need validators that skip it.
 	isForRecovery bool
+	// isOutdated means that Input.IsProposalOutdated has shortened the view.
+	isOutdated bool
 }
 
 // New returns a pacemaker. EnterView must precede other calls.
@@ -248,8 +250,8 @@ func (p *Pacemaker) findCause(in Input) cause {
 		return cause{reason: "the leader has not finalized in time", isLate: true}
 	case health >= peers.Behind && !isProgressing:
 		return cause{reason: "the leader is " + health.String()}
-	case in.IsProposalOutdated && !p.isFullLimitView() && p.hasMissedQuorum(in.Now):
-		return cause{reason: "the proposal's source is outdated"}
+	case in.IsProposalOutdated && (!p.history.hasOutdatedTimeout || !p.isFullLimitView()) && p.hasMissedQuorum(in.Now):
+		return cause{reason: "the proposal's source is outdated", isOutdated: true}
 	case recoveryCause.reason != "":
 		return recoveryCause
 	case isEarly && !view.isCongested && p.hasLeaderFailedRepeatedly():
