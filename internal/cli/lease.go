@@ -32,6 +32,8 @@ type leaseClient struct {
 	connection *connection
 	member     string
 	key        *types.PrivateKey
+	// signed, unless nil, replaces key.
+	signed *signedLeases
 	// held is nil unless the run has a lease that it may release.
 	held *lease
 	// sameFileIDs are the leases of other runs of the same file.
@@ -72,9 +74,12 @@ func (l *leaseClient) readWindow(ctx context.Context, window int64) (leases []*l
 func (l *leaseClient) acquireLease(ctx context.Context, scope leaseScope, mayConflict func(*payfile.KeyFilter) bool) (err error) {
 	l.connection.resetTimeout()
 	for attempt := 0; l.held == nil && err == nil; attempt++ {
-		if attempt == maxLeaseAttempts {
+		switch {
+		case attempt == maxLeaseAttempts:
 			err = fmt.Errorf("other runs have used each of %d IDs", maxLeaseAttempts)
-		} else {
+		case l.signed != nil:
+			l.held, err = l.writeSignedLease(ctx)
+		default:
 			l.held, err = l.writeLease(ctx, scope)
 		}
 	}
@@ -82,6 +87,11 @@ func (l *leaseClient) acquireLease(ctx context.Context, scope leaseScope, mayCon
 		return WithExitCode(ExitUnknownOutcome, fmt.Errorf("the check for concurrent runs needs a lease: %w", err))
 	}
 	return l.waitForLeases(ctx, l.held.receipt.BlockTime, scope.fileDigest, mayConflict)
+}
+
+// announceTransfers is acquireLease for a run that makes no check for other IDs, and therefore waits for no other run.
+func (l *leaseClient) announceTransfers(ctx context.Context, scope leaseScope) error {
+	return l.acquireLease(ctx, scope, func(*payfile.KeyFilter) bool { return false })
 }
 
 // writeLease returns nil if another run has used the selected ID first, or if the lease has missed its window.
@@ -96,8 +106,44 @@ func (l *leaseClient) writeLease(ctx context.Context, scope leaseScope) (*lease,
 		return nil, err
 	}
 	transaction := newLeaseTransaction(l.member, unusedIDs[rand.N(len(unusedIDs))], scope.formatMemo())
-	transaction.Transfers[0].Details = scope.formatDetails()
+	if hasDetails, err := l.acceptsDetails(ctx); err != nil {
+		return nil, err
+	} else if hasDetails {
+		transaction.Transfers[0].Details = scope.formatDetails()
+	}
 	outcomes, err := l.connection.Execute(ctx, l.key, transaction)
+	return l.parseLeaseOutcome(ctx, transaction, window, outcomes, err)
+}
+
+// acceptsDetails reports whether the network's protocol version allows a transfer with details.
+func (l *leaseClient) acceptsDetails(ctx context.Context) (bool, error) {
+	protocol, err := l.connection.GetProtocol(ctx)
+	return err == nil && protocol.Version.Rules().HasDetails, err
+}
+
+// writeSignedLease is writeLease with one of the signed leases. It returns errNoSignedLease if none can become final.
+func (l *leaseClient) writeSignedLease(ctx context.Context) (*lease, error) {
+	if hasDetails, err := l.acceptsDetails(ctx); !hasDetails {
+		return nil, cmp.Or(err, errNoSignedLease)
+	}
+	_, unusedIDs, err := l.readWindow(ctx, l.signed.window)
+	transaction := l.signed.selectLease(unusedIDs)
+	if transaction == nil {
+		return nil, cmp.Or(err, errNoSignedLease)
+	}
+	encoded, err := transaction.Encode()
+	if err != nil {
+		return nil, err
+	}
+	outcomes, err := l.connection.ExecuteSigned(ctx, encoded)
+	if err == nil && outcomes[0].Status == types.StatusExpired {
+		return nil, errNoSignedLease
+	}
+	return l.parseLeaseOutcome(ctx, transaction, l.signed.window, outcomes, err)
+}
+
+// parseLeaseOutcome returns the result of writeLease for a submission of transaction that has returned outcomes and err.
+func (l *leaseClient) parseLeaseOutcome(ctx context.Context, transaction *types.Transaction, window int64, outcomes []client.Outcome, err error) (*lease, error) {
 	if err != nil && errors.Is(context.Cause(ctx), context.Canceled) {
 		return l.waitForInterruptedLease(ctx, &transaction.Transfers[0], window), err
 	}
@@ -245,7 +291,9 @@ func (l *leaseClient) releaseLease(ctx context.Context, isFileFinal bool) {
 	if isFileFinal {
 		ids, l.sameFileIDs = append(ids, l.sameFileIDs...), nil
 	}
-	if len(ids) == 0 {
+	// A lease without a signed release ends with the receipts of its IDs.
+	ids = slices.DeleteFunc(ids, func(id string) bool { return l.signed != nil && l.signed.transactionsByID[id] == nil })
+	if len(ids) == 0 || !l.canWriteLease() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
@@ -253,11 +301,20 @@ func (l *leaseClient) releaseLease(ctx context.Context, isFileFinal bool) {
 	status, err := l.connection.GetStatus(ctx)
 	releases := make([][]byte, len(ids))
 	for index := 0; index < len(ids) && err == nil; index++ {
-		transaction := newLeaseTransaction(l.member, ids[index]+releaseSuffix, "")
-		transaction.Expiry = status.Finalized.BlockTime.Add(client.DefaultLifetime)
-		releases[index], err = transaction.Sign(l.connection.config.Genesis.Hash(), l.key)
+		releases[index], err = l.encodeRelease(ids[index], status.Finalized.BlockTime)
 	}
 	if err == nil {
 		_, _ = l.connection.Submit(ctx, releases...) // A lease without a release expires.
 	}
+}
+
+func (l *leaseClient) canWriteLease() bool { return l.key != nil || l.signed != nil }
+
+func (l *leaseClient) encodeRelease(leaseID string, blockTime time.Time) ([]byte, error) {
+	if l.signed != nil {
+		return l.signed.transactionsByID[leaseID+releaseSuffix].Encode()
+	}
+	transaction := newLeaseTransaction(l.member, leaseID+releaseSuffix, "")
+	transaction.Expiry = blockTime.Add(client.DefaultLifetime)
+	return transaction.Sign(l.connection.config.Genesis.Hash(), l.key)
 }

@@ -55,9 +55,13 @@ func computeLeaseWindow(blockTime time.Time) int64 {
 func listLeaseIDs(genesisHash types.Hash, window int64, page int) []string {
 	ids := make([]string, leasesPerPage)
 	for index := range ids {
-		ids[index] = fmt.Sprintf("#lease-%x-%d-%d", genesisHash[:4], window, page*leasesPerPage+index)
+		ids[index] = formatLeaseID(genesisHash, window, page*leasesPerPage+index)
 	}
 	return ids
+}
+
+func formatLeaseID(genesisHash types.Hash, window int64, number int) string {
+	return fmt.Sprintf("#lease-%x-%d-%d", genesisHash[:4], window, number)
 }
 
 // formatMemo has a random part, so that the ledger does not take the lease of another run for a repeat.

@@ -123,7 +123,11 @@ func (a *app) signOffline(s *submission, offline offlineSigning) error {
 	if err != nil {
 		return err
 	}
-	document.Aliases = s.aliases
+	if document.Aliases = s.aliases; s.needsLease(transaction) {
+		if document.Lease, err = signLeases(genesis.Hash(), key.private, transaction, s.aliases); err != nil {
+			return err
+		}
+	}
 	a.printNote("Submit it with 'marrow tx submit FILE' before %s. An owner key can sign for longer with --expires-in.",
 		formatTime(document.Expiry))
 	return a.printJSON(document)

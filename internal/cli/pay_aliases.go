@@ -94,14 +94,16 @@ func (r *paymentRun) lookUpAliases(ctx context.Context, indexes []int) (map[int]
 	return causes, nil
 }
 
-// checkSignedAliases is checkAliases for a transaction that was signed offline. Its errors number the transfers from 1.
-func (a *app) checkSignedAliases(ctx context.Context, c *connection, document *transactionDocument) error {
+// newSignedRun returns the run of a transaction that was signed offline. Its errors number the transfers from 1.
+func (a *app) newSignedRun(c *connection, document *transactionDocument) (*paymentRun, error) {
 	transaction, err := types.DecodeTransaction(document.Signed)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	file := payfile.NewSignedFile(transaction.Transfers, document.Aliases, c.config.Genesis.Decimals)
-	return a.newPaymentRun(c, file, transaction.Member, nil).selectRemaining(ctx)
+	run := a.newPaymentRun(c, file, transaction.Member, nil)
+	run.leases.signed, err = document.Lease.decodeTransactions(c.config.Genesis.Hash(), transaction)
+	return run, err
 }
 
 func isIDUsed(lookup *client.Lookup) bool {

@@ -95,6 +95,11 @@ func (f *reportingFixture) sendMessage(message []byte, flags string, isOffline b
 	if !isOffline {
 		return f.runPay(path + flags)
 	}
+	return f.submitFile(f.signFile(path, flags))
+}
+
+// signFile returns the path of the output of "marrow tx sign" for the payment file at path.
+func (f *reportingFixture) signFile(path, flags string) string {
 	var signed bytes.Buffer
 	testnet.Must(0, runOffline(f.T, func(a *app) *cobra.Command {
 		command := a.newSignCommand()
@@ -102,11 +107,16 @@ func (f *reportingFixture) sendMessage(message []byte, flags string, isOffline b
 		a.addCommonFlags(command.Flags())
 		return command
 	}, "--file "+path+flags+" --block-time "+formatTime(f.network.Now())+" --genesis "+f.writeGenesisFile()))
+	return f.writeFile(signed.Bytes())
+}
+
+// submitFile returns the error of "marrow tx submit" with arguments.
+func (f *reportingFixture) submitFile(arguments string) error {
 	return runOffline(f.T, func(a *app) *cobra.Command {
 		command := a.newSubmitCommand()
 		a.addCommonFlags(command.Flags())
 		return command
-	}, f.writeFile(signed.Bytes())+" --node "+f.node.URL+" --genesis "+f.writeGenesisFile())
+	}, arguments+" --node "+f.node.URL+" --genesis "+f.writeGenesisFile())
 }
 
 // checkElementChange pays a message, and sends it again with name changed from oldValue to newValue.

@@ -29,24 +29,6 @@ func TestRewrittenIDThatAnotherClientHasInFlightPaysNothingAgain(t *testing.T) {
 	})
 }
 
-// checkRunWithoutALease pays second on another machine while first is in flight.
-func checkRunWithoutALease(t *testing.T, first, second []byte, isFirstOffline bool) {
-	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
-		f, flags := newPayingFixture(t)
-		f.runBeforeRequest(isPaymentSubmission, func(other *reportingFixture) { t.Log(other.sendMessage(second, flags+" --timeout 20s", false)) })
-		t.Log(f.sendMessage(first, flags, isFirstOffline))
-		f.requirePaidAmount(900_00)
-	})
-}
-
-func TestExportThatTxSubmitHasInFlightElsewherePaysNothingAgain(t *testing.T) {
-	checkRunWithoutALease(t, changedFiles["UETR"][0], changedFiles["UETR"][1], true)
-}
-
-func TestPaymentWhoseRowIsInFlightElsewherePaysNothingAgain(t *testing.T) {
-	checkRunWithoutALease(t, formatRow("tx-1", ""), testPayment{endToEndID: "INV-42", transactionID: "tx-1"}.formatPacs008(), false)
-}
-
 // checkPrunedEntry pays first, prunes its entry, and pays second.
 func checkPrunedEntry(t *testing.T, first, second []byte, expectedAmount uint64) {
 	f, flags := newPayingFixture(t)

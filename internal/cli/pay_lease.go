@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -14,7 +15,7 @@ import (
 // maxCheckAttempts bounds how often a run repeats its check for earlier payments without a new outcome.
 const maxCheckAttempts = 8
 
-// waitForCurrentState waits for a current block, and sets checkTime. A run that cannot sign a lease also waits for those of other runs.
+// waitForCurrentState waits for a current block, and sets checkTime. A run without a key may get no lease, so it also waits for those of other runs.
 func (r *paymentRun) waitForCurrentState(ctx context.Context, indexes []int) (err error) {
 	if r.checkTime, err = r.connection.WaitForCurrentBlockTime(ctx); err != nil {
 		return WithExitCode(ExitUnknownOutcome, fmt.Errorf("the check for earlier payments needs a current block: %w", err))
@@ -36,15 +37,13 @@ func (r *paymentRun) selectUnderLease(ctx context.Context, checkRows func() erro
 		if err := r.selectRemaining(ctx); err != nil {
 			return nil, err
 		}
-		if len(r.remaining) == 0 && !r.isDryRun && r.mayHaveHadLease() {
+		if len(r.remaining) == 0 && !r.isDryRun && r.leases.canWriteLease() {
 			r.leases.findSameFileLeases(ctx, r.ComputeDigest())
 		}
-		if refusal := checkRows(); refusal != nil || r.checkTime.IsZero() || len(r.remaining) == 0 {
+		if refusal := checkRows(); refusal != nil || r.isDryRun || !r.leases.canWriteLease() || len(r.remaining) == 0 {
 			return refusal, nil
 		}
-		var scope leaseScope
-		r.connection.runUntimed(func() { scope = r.buildLeaseScope() })
-		if err := r.leases.acquireLease(ctx, scope, r.newConflictTest(r.remainingIndexes)); err != nil {
+		if err := r.acquireLease(ctx); err != nil || r.checkTime.IsZero() {
 			return nil, err
 		}
 		if isOutdated, err := r.isCheckOutdated(ctx); err != nil || !isOutdated {
@@ -55,13 +54,20 @@ func (r *paymentRun) selectUnderLease(ctx context.Context, checkRows func() erro
 	return nil, WithExitCode(ExitUnknownOutcome, fmt.Errorf("similar payments have settled during each of %d checks: run the file again", maxCheckAttempts))
 }
 
-func (r *paymentRun) mayHaveHadLease() bool {
-	for index := range r.Transfers {
-		if r.NeedsLease(index) {
-			return true
-		}
+// acquireLease writes the lease of the remaining rows. Without a usable signed lease, the run continues like one of a file with approvals.
+func (r *paymentRun) acquireLease(ctx context.Context) (err error) {
+	var scope leaseScope
+	r.connection.runUntimed(func() { scope = r.buildLeaseScope() })
+	if r.checkTime.IsZero() {
+		err = r.leases.announceTransfers(ctx, scope)
+	} else {
+		err = r.leases.acquireLease(ctx, scope, r.newConflictTest(r.remainingIndexes))
 	}
-	return false
+	if errors.Is(err, errNoSignedLease) {
+		r.app.printNote("Runs on other machines will not wait for this one: %v", errNoSignedLease)
+		return nil
+	}
+	return err
 }
 
 func (r *paymentRun) buildLeaseScope() leaseScope {

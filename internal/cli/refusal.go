@@ -109,10 +109,14 @@ func (a *app) confirmAccounts(ctx context.Context, c *connection, list *client.M
 	return members, err
 }
 
-// confirmSignedAliases is checkSignedAliases with confirmRefusal for an unknown member. Its other refusals have a current block.
-func (a *app) confirmSignedAliases(ctx context.Context, c *connection, document *transactionDocument) (err error) {
+// confirmSignedAliases is selectUnderLease with confirmRefusal for an unknown member. Its other refusals have a current block.
+func (a *app) confirmSignedAliases(ctx context.Context, run *paymentRun, document *transactionDocument) (err error) {
+	c := run.connection
+	checkTransfers := func() error {
+		return a.confirmRefusal(ctx, c, func() error { return c.checkSignedTransfers(ctx, document) })
+	}
 	refusal := a.confirmRefusal(ctx, c, func() error {
-		if err = a.checkSignedAliases(ctx, c, document); client.GetCode(err) == client.CodeUnknownMember {
+		if err = cmp.Or(run.selectUnderLease(ctx, checkTransfers)); client.GetCode(err) == client.CodeUnknownMember {
 			return err
 		}
 		return nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -199,7 +200,14 @@ func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key 
 		return nil, err
 	}
 	if receipt == nil {
-		return c.executeItem(ctx, key, transaction, result)
+		leases := &leaseClient{app: a, connection: c, member: member.Name, key: key}
+		defer leases.releaseLease(ctx, false)
+		if s.needsLease(transaction) {
+			if err := leases.announceTransfers(ctx, buildTransactionScope(transaction.Transfers, nil)); err != nil {
+				return nil, err
+			}
+		}
+		return c.executeItem(ctx, leases, transaction, result)
 	}
 	if conflict := findConflict(c.config.Genesis, receipt, transaction); conflict != nil {
 		return nil, conflict
@@ -209,10 +217,20 @@ func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key 
 	return receipt, nil
 }
 
-func (c *connection) executeItem(ctx context.Context, key *types.PrivateKey, transaction *types.Transaction, result *itemResult) (*types.Receipt, error) {
-	outcomes, err := c.Execute(ctx, key, transaction)
-	if outcomes == nil {
+// needsLease reports whether a later run must be able to wait for transaction.
+func (s *submission) needsLease(transaction *types.Transaction) bool {
+	return len(transaction.Transfers) > 0
+}
+
+func (c *connection) executeItem(ctx context.Context, leases *leaseClient, transaction *types.Transaction, result *itemResult) (*types.Receipt, error) {
+	outcomes, err := c.ExecuteUntil(ctx, leases.key, transaction, leases.getMaxExpiry())
+	switch {
+	case errors.Is(err, client.ErrMaxExpiry):
+		return nil, WithExitCode(ExitUnknownOutcome, err)
+	case outcomes == nil:
 		return nil, err
+	case !areAllFinal(outcomes):
+		leases.held = nil // A lease with a transfer in flight must expire.
 	}
 	result.Status = outcomes[0].Status
 	return outcomes[0].Receipt(), cmp.Or(WithExitCode(ExitUnknownOutcome, err), checkIncluded(&outcomes[0]))

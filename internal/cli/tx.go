@@ -81,9 +81,6 @@ func (a *app) newSubmitCommand() *cobra.Command {
 		}
 		return a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
 			outcomes, err := a.submitDocuments(ctx, c, documents, paths)
-			if areAllFinal(outcomes) {
-				a.inFlight.removeLists()
-			}
 			if outcomes == nil {
 				return err
 			}
@@ -101,13 +98,18 @@ func (a *app) newSubmitCommand() *cobra.Command {
 }
 
 // submitDocuments returns no outcomes if the transaction was not sent, or no block can include it.
-func (a *app) submitDocuments(ctx context.Context, c *connection, documents []*transactionDocument, paths []string) ([]client.Outcome, error) {
-	err := documents[0].checkContent(c.config.Genesis)
-	if err == nil {
-		err = a.confirmSignedAliases(ctx, c, documents[0])
+func (a *app) submitDocuments(ctx context.Context, c *connection, documents []*transactionDocument, paths []string) (outcomes []client.Outcome, err error) {
+	var run *paymentRun
+	if err = documents[0].checkContent(c.config.Genesis); err == nil {
+		run, err = a.newSignedRun(c, documents[0])
 	}
 	if err == nil {
-		err = a.confirmRefusal(ctx, c, func() error { return c.checkSignedTransfers(ctx, documents[0]) })
+		defer func() {
+			if areAllFinal(outcomes) {
+				run.unblockOtherRuns(ctx)
+			}
+		}()
+		err = a.confirmSignedAliases(ctx, run, documents[0])
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", paths[0], err)

@@ -27,6 +27,8 @@ type transactionDocument struct {
 	Signed    []byte           `json:"signed"`
 	// Aliases are not signed. They can only make "tx submit" refuse the transaction.
 	Aliases payfile.AliasesByID `json:"aliases,omitempty"`
+	// Lease can only make "tx submit" write a lease and its release.
+	Lease *leaseSignatures `json:"lease,omitzero"`
 }
 
 // transferView is the JSON form of a transfer.
@@ -81,7 +83,7 @@ func (d *transactionDocument) checkContent(genesis *types.Genesis) error {
 	if err != nil {
 		return err
 	}
-	expected.Aliases = d.Aliases
+	expected.Aliases, expected.Lease = d.Aliases, d.Lease
 	actualJSON, actualErr := json.Marshal(d)
 	expectedJSON, expectedErr := json.Marshal(expected)
 	if err = errors.Join(actualErr, expectedErr); err == nil && !bytes.Equal(actualJSON, expectedJSON) {
