@@ -190,7 +190,7 @@ func TestRefusedSecondPassBlocksNoOtherRun(t *testing.T) {
 	})
 	first, second := formatPayment(1, "DE021"), formatPayment(2, "DE022")
 	both := replacePayments(first, slices.Concat(paymentElementPattern.Find(first), paymentElementPattern.Find(second)), 2)
-	f.requireOutput(ExitUnknownOutcome, "pay "+f.writeFile(both)+flags, "may repeat")
+	f.requireOutput(ExitFailure, "pay "+f.writeFile(both)+flags, "may repeat")
 	apitest.AssertEqual(t, "the count of in-flight lists",
 		len(testnet.Must(filepath.Glob(testnet.Must(locateInFlightPrefix(f.network.Genesis, "member-0"))+"*"))), 0)
 }

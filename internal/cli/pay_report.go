@@ -124,14 +124,16 @@ func (r *paymentRun) writeResults(output io.Writer) error {
 func (r *paymentRun) reportResults(sendErr error) error {
 	summary := r.summarizeOutcomes()
 	summary.ResultsFile = r.results.path
-	err := errors.Join(sendErr, r.writeResultsFile(), r.app.printResult(summary, func() {
+	outputErr := errors.Join(r.writeResultsFile(), r.app.printResult(summary, func() {
 		r.app.printTable(
 			row{"Settled:", fmt.Sprintf("%d of %d rows, in total %s; receipts verified", summary.SettledCount, summary.RowCount, summary.SettledAmount)},
 			row{"Rejected:", summary.RejectedCount}, row{"ID conflicts:", summary.ConflictCount},
 			row{"Expired:", summary.ExpiredCount}, row{"Unknown:", summary.UnknownCount},
 			row{"Final before this run:", summary.RepeatedCount}, row{"Results:", r.results.path})
 	}))
-	switch {
+	switch err := errors.Join(sendErr, outputErr); {
+	case r.isRefused && outputErr == nil:
+		return fmt.Errorf("%d of %d rows are settled, as %s shows, and this run sends no more: %w", summary.SettledCount, summary.RowCount, r.results.path, err)
 	case err != nil:
 		return WithExitCode(ExitUnknownOutcome, fmt.Errorf("the run is incomplete: %w\nRun the same file again, which pays nothing twice", err))
 	case summary.ExpiredCount > 0:

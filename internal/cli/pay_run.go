@@ -43,6 +43,8 @@ type paymentRun struct {
 	remainingIndexes []int
 	// isDeferred has the indexes of the remaining rows whose prerequisite ID has no receipt yet.
 	isDeferred map[int]bool
+	// isRefused is set if every sent row is final, and a later pass has refused the others.
+	isRefused bool
 }
 
 // newPaymentRun returns a run of file for member. key is nil if the transfers are already signed.
@@ -222,6 +224,7 @@ func (r *paymentRun) sendNextPass(ctx context.Context) (*paymentRun, error) {
 	}
 	if err != nil {
 		r.unblockOtherRuns(ctx)
+		r.isRefused = ctx.Err() == nil && getExitCode(r.app.markUnknownOutcome(err)) == ExitFailure
 		return &next, err
 	}
 	err = next.sendUndeferred(ctx)
