@@ -101,6 +101,12 @@ func findHeaderEnd(details types.Ciphertext) (offset int, isValid bool) {
 	return offset, len(details) >= offset+nonceBytes+tagBytes
 }
 
+// CountPlaintextBytes returns the length of the plaintext of details, which needs no key. It returns 0 if they are truncated.
+func CountPlaintextBytes(details types.Ciphertext) int {
+	headerEnd, _ := findHeaderEnd(details)
+	return max(len(details)-headerEnd-nonceBytes-tagBytes, 0)
+}
+
 // findStanza returns the encrypted content key of reader, or "", and the encrypted content.
 func findStanza(details types.Ciphertext, reader types.PublicKey) (sealedKey, content string) {
 	headerEnd, isValid := findHeaderEnd(details)

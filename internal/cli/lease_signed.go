@@ -48,9 +48,7 @@ func computeSignedLeaseWindow(payment *types.Transaction) int64 {
 // buildTransactionScope returns the scope of a lease for transfers, which have their details.
 func buildTransactionScope(transfers []types.Transfer, aliases payfile.AliasesByID) leaseScope {
 	run := paymentRun{File: payfile.NewSignedFile(transfers, aliases, 0)}
-	for index := range transfers {
-		run.remainingIndexes = append(run.remainingIndexes, index)
-	}
+	run.remainingIndexes = run.listAllIndexes()
 	return run.buildLeaseScope()
 }
 

@@ -74,6 +74,42 @@ func (r *paymentRun) readPaidDetails(ctx context.Context, index int, receipt *ty
 	return p.detailsByHeight[receipt.Height][receipt.Index], nil
 }
 
+// confirmOutcome checks the outcome of a submission of the row at index, because the ledger ignores the details of a
+// transfer that has settled since the lookup. It makes outcome a conflict if that may be another payment.
+func (r *paymentRun) confirmOutcome(ctx context.Context, index int, outcome *client.Outcome) error {
+	if outcome.Proof == nil || (r.Message == nil && r.Transfers[index].Details == "") {
+		return nil
+	}
+	receipt := outcome.Receipt()
+	paidDetails, err := r.readPaidDetails(ctx, index, receipt)
+	if err != nil {
+		return err
+	}
+	r.connection.resetTimeout()
+	if cause := r.MatchReceipt(index, receipt, paidDetails); cause != nil {
+		*outcome = client.Outcome{ID: outcome.ID, Error: newConflictProblem(receipt, cause)}
+	}
+	return nil
+}
+
+// confirmOutcomes applies confirmOutcome to outcomes, which are those of the rows at indexes. After an error, the unchecked ones are unknown.
+func (r *paymentRun) confirmOutcomes(ctx context.Context, indexes []int, outcomes []client.Outcome) (err error) {
+	for position := range outcomes {
+		if err == nil {
+			err = r.confirmOutcome(ctx, indexes[position], &outcomes[position])
+		}
+		if err != nil && outcomes[position].Proof != nil {
+			outcomes[position] = client.Outcome{ID: outcomes[position].ID, Status: types.StatusUnknown}
+		}
+	}
+	return err
+}
+
+// newConflictProblem describes receipt, for which payfile.File.MatchReceipt has returned cause.
+func newConflictProblem(receipt *types.Receipt, cause error) *client.Problem {
+	return client.NewProblem(client.CodeIDConflict, "ID %q was used at height %d for %v: %s", receipt.ID, receipt.Height, cause, describeContent(receipt))
+}
+
 // readVerifiedBlock verifies the block against header, because a receipt does not cover the details.
 func (c *connection) readVerifiedBlock(ctx context.Context, header *types.Header) (*types.Block, error) {
 	block, err := c.GetRawBlock(ctx, header.Height)
@@ -97,7 +133,8 @@ func (p *paidDetails) decryptBlock(ctx context.Context, header *types.Header, de
 		if string(item.Member) != p.member || len(item.Details()) == 0 {
 			continue
 		}
-		transfer, paid := item.Transfer(), payfile.PaidDetails{}
+		transfer := item.Transfer()
+		paid := payfile.PaidDetails{PlaintextBytes: details.CountPlaintextBytes(transfer.Details)}
 		if _, paid.HasLabel = details.ReadLabel(transfer.Details); !paid.HasLabel {
 			paid.Ciphertext = transfer.Details
 		}

@@ -137,11 +137,3 @@ func TestPaymentKeyPaysAWeeklyOrderAfterCommit3c61a0d(t *testing.T) {
 		f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(replacer.Replace(f.settleAsCommit3c61a0d("no EndToEndId"))))+paymentKeyFlags)
 	})
 }
-
-func TestPaymentThatCommit3c61a0dHasInFlightConfirmsNoOther(t *testing.T) {
-	knownissue.ExpectFailure(t, "A payment of commit 3c61a0d can confirm a similar one.", "exit code is 0, expected 1", func(t *testing.T) {
-		f, flags := newPayingFixture(t)
-		f.runBeforeRequest(isPaymentSubmission, func(other *reportingFixture) { other.settleAsCommit3c61a0d("structured") })
-		f.runCommand(ExitFailure, "pay "+f.writeFile([]byte(formatReleasedMessage(testPayment{endToEndID: "rent"})))+flags)
-	})
-}

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"marlowe.example/marrow/internal/node/api/apitest"
@@ -25,6 +27,7 @@ var releasedPayments = map[string]struct {
 	"structured with UETR": {
 		testPayment{endToEndID: "rent", transactionID: "tx-1", uetrNumber: 1, trailer: structuredInvoice}, "rent", "", "#0ee1ec66#11e594f4",
 	},
+	"UETR":          {testPayment{endToEndID: "rent", transactionID: "tx-1", uetrNumber: 1}, "rent", "", "#0ee1ec66#11e594f4"},
 	"no EndToEndId": {testPayment{transactionID: "tx-1", uetrNumber: 1}, releasedUETR, "", "#13c56260#11e594f4"},
 	"proxy": {
 		testPayment{endToEndID: "rent", transactionID: "tx-1", account: "<Id><Othr><Id>NOTPROVIDED</Id></Othr></Id><Prxy><Id>ann</Id></Prxy>"},
@@ -113,5 +116,61 @@ func TestPaymentOfCommit3c61a0dConfirmsNoSimilarPayment(t *testing.T) {
 func TestAnyIDElementConfirmsAPaymentWithTheTagOfCommit3c61a0d(t *testing.T) {
 	f, _, paymentKeyFlags := newTwoKeyFixture(t)
 	f.requireOutput(ExitSuccess, "pay --json --id-element TxId "+f.writeFile([]byte(f.settleAsCommit3c61a0d("text")))+paymentKeyFlags, `"repeated_count": 1`)
+	f.requirePaidAmount(900_00)
+}
+
+func TestPaymentThatCommit3c61a0dHasInFlightConfirmsNoOther(t *testing.T) {
+	for command, isOffline := range map[string]bool{"pay": false, "tx submit": true} {
+		for _, name := range []string{"structured", "structured with UETR"} {
+			t.Run(command+", "+name, func(t *testing.T) {
+				f, flags := newPayingFixture(t)
+				f.runBeforeRequest(isPaymentSubmission, func(other *reportingFixture) { other.settleAsCommit3c61a0d(name) })
+				message := strings.Replace(formatReleasedMessage(releasedPayments[name].testPayment), structuredInvoice, "", 1)
+				if err := f.sendMessage([]byte(message), flags, isOffline); err == nil || getExitCode(err) != ExitFailure {
+					t.Errorf("error is %v, expected a refusal", err)
+				}
+				f.requirePaidAmount(900_00)
+			})
+		}
+	}
+}
+
+func TestPaymentThatCommit3c61a0dHasInFlightConfirmsItsOwnMessage(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	f.runBeforeRequest(isPaymentSubmission, func(other *reportingFixture) { other.settleAsCommit3c61a0d("text") })
+	f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(formatReleasedMessage(releasedPayments["text"].testPayment)))+flags)
+	f.requirePaidAmount(900_00)
+}
+
+func TestPaymentIsUnknownUntilItsBlockIsRead(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	var isReadable atomic.Bool
+	f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		if strings.HasSuffix(r.URL.Path, "/raw") && !isReadable.Load() {
+			r.URL.Path += "-absent"
+		}
+		node.ServeHTTP(w, r)
+	})
+	command := "pay --json " + f.writeFile(testPayment{endToEndID: "rent"}.formatPain001()) + flags
+	f.requireOutput(ExitUnknownOutcome, command, `"unknown_count": 1`)
+	isReadable.Store(true)
+	f.requireOutput(ExitSuccess, command, `"repeated_count": 1`)
+}
+
+func TestUETROfCommit3c61a0dConfirmsNoPaymentWithOtherDetails(t *testing.T) {
+	f, ownerFlags, paymentKeyFlags := newTwoKeyFixture(t)
+	f.requireRefusal(strings.Replace(f.settleAsCommit3c61a0d("structured with UETR"), structuredInvoice, "", 1), ownerFlags, paymentKeyFlags)
+}
+
+func TestUETROfCommit3c61a0dConfirmsOnlyItsOwnMessage(t *testing.T) {
+	f, ownerFlags, paymentKeyFlags := newTwoKeyFixture(t)
+	message := f.settleAsCommit3c61a0d("UETR")
+	for _, flags := range []string{ownerFlags, paymentKeyFlags} {
+		for _, isOffline := range []bool{false, true} {
+			apitest.AssertEqual(t, "error of the repeat", f.sendMessage([]byte(message), flags, isOffline), nil)
+		}
+	}
+	// The first message may have had a purpose, which the details omit.
+	f.requireOutput(ExitFailure, "pay "+f.writeFile([]byte(strings.Replace(message, ">message<", ">another<", 1)))+ownerFlags, "pass --id-element")
 	f.requirePaidAmount(900_00)
 }

@@ -108,6 +108,14 @@ func (r *paymentRun) listUnpaidIndexes() (indexes []int) {
 	return indexes
 }
 
+func (r *paymentRun) listAllIndexes() []int {
+	indexes := make([]int, len(r.Transfers))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	return indexes
+}
+
 // listDisplacedIndexes returns the rows that have a fallback ID, and whose ID is used for other content.
 func (r *paymentRun) listDisplacedIndexes() (indexes []int) {
 	for index := range r.outcomes {
@@ -167,8 +175,7 @@ func (r *paymentRun) lookUpOutcomes(ctx context.Context, indexes []int) error {
 				return err
 			}
 			if err = r.MatchReceipt(index, receipt, paidDetails); err != nil {
-				r.outcomes[index].Error = client.NewProblem(client.CodeIDConflict, "ID %q was used at height %d for %v: %s",
-					receipt.ID, receipt.Height, err, describeContent(receipt))
+				r.outcomes[index].Error = newConflictProblem(receipt, err)
 			}
 			if errors.Is(err, payfile.ErrUnconfirmed) { // A node would answer the submission with this receipt.
 				return r.outcomes[index].Error
@@ -257,6 +264,7 @@ func (r *paymentRun) sendUndeferred(ctx context.Context) error {
 			progress.Do(printProgress)
 		}
 	})
+	err = cmp.Or(r.confirmOutcomes(ctx, indexes, outcomes), err)
 	for position, outcome := range outcomes {
 		r.outcomes[indexes[position]] = outcome
 	}

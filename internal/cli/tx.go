@@ -114,6 +114,11 @@ func (a *app) submitDocuments(ctx context.Context, c *connection, documents []*t
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", paths[0], err)
 	}
+	outcomes, err = c.executeDocuments(ctx, documents, paths)
+	return outcomes, cmp.Or(run.confirmOutcomes(ctx, run.listAllIndexes(), outcomes[:min(len(outcomes), len(run.Transfers))]), err)
+}
+
+func (c *connection) executeDocuments(ctx context.Context, documents []*transactionDocument, paths []string) ([]client.Outcome, error) {
 	if len(documents) == 1 && documents[0].Approvals == nil {
 		return c.ExecuteSigned(ctx, documents[0].Signed)
 	}

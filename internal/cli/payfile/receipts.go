@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"marlowe.example/marrow/client/details"
 	"marlowe.example/marrow/internal/cli/iso20022"
 	"marlowe.example/marrow/types"
 )
@@ -31,12 +32,14 @@ type PaidDetails struct {
 	// Ciphertext and Plaintext are empty if they are unreadable. Only a row of CSV or of a workbook needs them if HasLabel is set.
 	Ciphertext types.Ciphertext
 	Plaintext  []byte
+	// PlaintextBytes is the length of the plaintext, which every key can read.
+	PlaintextBytes int
 }
 
 // DependsOnDetails reports whether MatchReceipt needs the details of the transfer in receipt.
 func (f *File) DependsOnDetails(index int, receipt *types.Receipt) bool {
 	if receipt.Memo == f.Transfers[index].Memo {
-		return f.isTagAmbiguous(index, receipt.ID)
+		return f.isTagAmbiguous(index)
 	}
 	if f.Message == nil {
 		return !f.isSigned && tagPattern.MatchString(receipt.Memo)
@@ -44,13 +47,13 @@ func (f *File) DependsOnDetails(index int, receipt *types.Receipt) bool {
 	return receipt.Memo == f.identities[index].releasedTag
 }
 
-// isTagAmbiguous reports whether release 3c61a0d can have given the memo of the transfer at index to another payment with paidID.
-func (f *File) isTagAmbiguous(index int, paidID string) bool {
+// isTagAmbiguous reports whether release 3c61a0d can have given the memo of the transfer at index to another payment.
+func (f *File) isTagAmbiguous(index int) bool {
 	transfer := &f.Transfers[index]
 	if f.Message != nil {
-		return f.identities[index].extraDigest == "" && !f.hasUETROf(index, paidID, transfer.Memo)
+		return f.identities[index].extraDigest == ""
 	}
-	return transfer.Details != "" && tagPattern.MatchString(transfer.Memo) && !f.hasUETROf(index, paidID, transfer.Memo)
+	return transfer.Details != "" && tagPattern.MatchString(transfer.Memo)
 }
 
 // hasUETROf reports whether the transfer with paidID and paidMemo shows the UETR of the payment at index, which is globally unique.
@@ -73,10 +76,10 @@ func (f *File) MatchReceipt(index int, receipt *types.Receipt, paidDetails PaidD
 	switch {
 	case err != nil || paid.From != transfer.From || paid.To != transfer.To || paid.Amount != transfer.Amount:
 		return errOtherContent
-	case paid.Memo == transfer.Memo && !f.isTagAmbiguous(index, paid.ID):
+	case paid.Memo == transfer.Memo && !f.isTagAmbiguous(index):
 		return nil
 	case paid.Memo == transfer.Memo && f.Message == nil:
-		return matchSignedDetails(transfer.Details, paidDetails)
+		return f.matchSignedDetails(index, receipt, paidDetails)
 	case f.Message == nil && tagPattern.MatchString(paid.Memo):
 		return f.matchRowToMessage(transfer, iso20022.SummarizeDetails(paidDetails.Plaintext))
 	case f.Message == nil:
@@ -84,7 +87,7 @@ func (f *File) MatchReceipt(index int, receipt *types.Receipt, paidDetails PaidD
 	case paid.Memo == transfer.Memo && paidDetails.HasLabel:
 		return nil
 	case f.identities[index].hasTag(paid.Memo) && !paidDetails.HasLabel:
-		return f.matchReleasedTag(index, receipt, paidDetails.Plaintext)
+		return f.matchReleasedTag(index, receipt, paidDetails)
 	}
 	// A transfer without a tag comes from another format or an earlier release.
 	switch i := &f.identities[index]; {
@@ -119,23 +122,27 @@ func (f *File) matchRowToMessage(transfer *types.Transfer, paid *iso20022.Summar
 	return nil
 }
 
-// matchSignedDetails compares a signed transfer that has ciphertext with a transfer of the same content.
-func matchSignedDetails(ciphertext types.Ciphertext, paidDetails PaidDetails) error {
-	if ciphertext == paidDetails.Ciphertext || (paidDetails.HasLabel && readExport(ciphertext) != nil) {
+// matchSignedDetails compares the signed transfer at index with the transfer in receipt, which has the same content.
+func (f *File) matchSignedDetails(index int, receipt *types.Receipt, paidDetails PaidDetails) error {
+	ciphertext := f.Transfers[index].Details
+	mayBeSameMessage := f.hasUETROf(index, receipt.ID, receipt.Memo) && details.CountPlaintextBytes(ciphertext) == paidDetails.PlaintextBytes
+	if ciphertext == paidDetails.Ciphertext || (paidDetails.HasLabel && readExport(ciphertext) != nil) || mayBeSameMessage {
 		return nil
 	}
 	return ErrUnconfirmed
 }
 
 // matchReleasedTag compares the payment at index with a transfer whose tag covers no extraDigest.
-func (f *File) matchReleasedTag(index int, receipt *types.Receipt, paidDetails []byte) error {
+func (f *File) matchReleasedTag(index int, receipt *types.Receipt, paidDetails PaidDetails) error {
 	switch i := &f.identities[index]; {
 	// The details have the MsgId too, but no purpose or tax data.
-	case !i.exceedsDetails && bytes.Equal(paidDetails, i.details):
+	case !i.exceedsDetails && bytes.Equal(paidDetails.Plaintext, i.details):
 		return nil
-	case i.differsFromDetails(paidDetails):
+	case i.differsFromDetails(paidDetails.Plaintext):
 		return errOtherPayment
-	case i.extraDigest == "" && f.hasUETROf(index, receipt.ID, receipt.Memo):
+	// A key that cannot read the details can compare only their length.
+	case paidDetails.Plaintext == nil && paidDetails.PlaintextBytes == len(i.details) &&
+		i.extraDigest == "" && f.hasUETROf(index, receipt.ID, receipt.Memo):
 		return nil
 	case f.idElement != "": // That release takes the IDs of one message from several elements.
 		return nil
