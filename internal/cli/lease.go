@@ -71,7 +71,15 @@ func (l *leaseClient) readWindow(ctx context.Context, window int64) (leases []*l
 }
 
 // acquireLease returns once no other run with a lease can settle a transfer of a filter for which mayConflict is true.
-func (l *leaseClient) acquireLease(ctx context.Context, scope leaseScope, mayConflict func(*payfile.KeyFilter) bool) (err error) {
+func (l *leaseClient) acquireLease(ctx context.Context, scope leaseScope, mayConflict func(*payfile.KeyFilter) bool) error {
+	if err := l.announceTransfers(ctx, scope); err != nil {
+		return err
+	}
+	return l.waitForLeases(ctx, l.held.receipt.BlockTime, scope.fileDigest, mayConflict)
+}
+
+// announceTransfers writes a lease, for which later runs wait. It waits for no earlier run.
+func (l *leaseClient) announceTransfers(ctx context.Context, scope leaseScope) (err error) {
 	l.connection.resetTimeout()
 	for attempt := 0; l.held == nil && err == nil; attempt++ {
 		switch {
@@ -86,12 +94,7 @@ func (l *leaseClient) acquireLease(ctx context.Context, scope leaseScope, mayCon
 	if err != nil {
 		return WithExitCode(ExitUnknownOutcome, fmt.Errorf("the check for concurrent runs needs a lease: %w", err))
 	}
-	return l.waitForLeases(ctx, l.held.receipt.BlockTime, scope.fileDigest, mayConflict)
-}
-
-// announceTransfers is acquireLease for a run that makes no check for other IDs, and therefore waits for no other run.
-func (l *leaseClient) announceTransfers(ctx context.Context, scope leaseScope) error {
-	return l.acquireLease(ctx, scope, func(*payfile.KeyFilter) bool { return false })
+	return nil
 }
 
 // writeLease returns nil if another run has used the selected ID first, or if the lease has missed its window.

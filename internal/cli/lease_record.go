@@ -22,6 +22,8 @@ const (
 	leasesPerPage = 64
 	releaseSuffix = "-end"
 	leaseFormat   = "lease %016x %08x %s"
+	// maxListedLeaseIDs IDs of any length fit in the details of a lease.
+	maxListedLeaseIDs = types.MaxDetailsBytes / (types.MaxIDBytes + 1)
 )
 
 // leaseScope describes the transfers that the holder of a lease may sign.

@@ -63,7 +63,10 @@ func (a *app) payFile(ctx context.Context, flags *payFlags) error {
 			if run != nil {
 				run.unblockOtherRuns(ctx)
 			}
-			return fmt.Errorf("this run sent nothing: %w", err)
+			if err = fmt.Errorf("this run sent nothing: %w", err); run != nil && run.lacksOnlyLease {
+				return run.reportResults(err)
+			}
+			return err
 		}
 		if flags.isDryRun {
 			return run.reportPlan(ctx)

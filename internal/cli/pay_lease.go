@@ -59,7 +59,11 @@ func (r *paymentRun) acquireLease(ctx context.Context) (err error) {
 	var scope leaseScope
 	r.connection.runUntimed(func() { scope = r.buildLeaseScope() })
 	if r.checkTime.IsZero() {
+		if len(r.Transfers) > maxListedLeaseIDs { // The lease of a smaller file's earlier run ends with the receipts of its IDs.
+			r.leases.findSameFileLeases(ctx, scope.fileDigest)
+		}
 		err = r.leases.announceTransfers(ctx, scope)
+		r.lacksOnlyLease = err != nil
 	} else {
 		err = r.leases.acquireLease(ctx, scope, r.newConflictTest(r.remainingIndexes))
 	}

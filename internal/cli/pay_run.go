@@ -45,6 +45,8 @@ type paymentRun struct {
 	isDeferred map[int]bool
 	// isRefused is set if every sent row is final, and a later pass has refused the others.
 	isRefused bool
+	// lacksOnlyLease is set if the rows have passed every check, and the write of their lease has failed.
+	lacksOnlyLease bool
 }
 
 // newPaymentRun returns a run of file for member. key is nil if the transfers are already signed.

@@ -121,12 +121,13 @@ func TestOnlyAMessageThatNoRunCanPayIsRejected(t *testing.T) {
 
 func TestConcurrentIDConflictDoesNotAdviseANewID(t *testing.T) {
 	f := newReportingFixture(t)
+	f.network.StartFinalizing()
 	// Another run settles the ID after this run's lookup, and before its submission.
 	settleOtherRun := sync.OnceFunc(func() {
 		f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, apitest.NewTransfer("rent", 5_00)))
 	})
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/v1/transactions" {
+		if isPaymentSubmission(r) {
 			settleOtherRun()
 		}
 		f.node.Server.ServeHTTP(w, r)

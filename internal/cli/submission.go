@@ -29,7 +29,7 @@ type submission struct {
 	findIDOwner func(ctx context.Context, c *connection) (string, error)
 	// signingKey is set before build is called. It is nil for a threshold key.
 	signingKey *types.PrivateKey
-	// aliases are set by build, for the document of an offline signature.
+	// aliases are set by build, for the document of an offline signature. They are nil without a payment file.
 	aliases payfile.AliasesByID
 }
 
@@ -217,9 +217,10 @@ func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key 
 	return receipt, nil
 }
 
-// needsLease reports whether a later run must be able to wait for transaction.
+// needsLease reports whether a later run must be able to wait for transaction. A lease doubles the latency,
+// and a member gets few per slot, so a transfer that is in no payment file has one only if its ID can change.
 func (s *submission) needsLease(transaction *types.Transaction) bool {
-	return len(transaction.Transfers) > 0
+	return len(transaction.Transfers) > 0 && (s.aliases != nil || payfile.IsRewritableID(transaction.Transfers[0].ID))
 }
 
 func (c *connection) executeItem(ctx context.Context, leases *leaseClient, transaction *types.Transaction, result *itemResult) (*types.Receipt, error) {

@@ -53,12 +53,20 @@ func checkID(id string) error {
 	return nil
 }
 
+// isConvertedID reports whether a spreadsheet may save id as another text.
+func isConvertedID(id string) bool {
+	unsigned := strings.TrimLeft(id, "+-")
+	isShortInteger := isDigits(unsigned) && len(unsigned) <= xlsx.Precision && (unsigned[0] != '0' || id == "0")
+	return !isShortInteger && convertedIDPattern.MatchString(id)
+}
+
+// IsRewritableID reports whether a spreadsheet or a change of the encoding may change id.
+func IsRewritableID(id string) bool { return !isASCII(id) || isConvertedID(id) }
+
 // checkStableID refuses an ID that a spreadsheet would rewrite, or may have rewritten.
 // It accepts short integers, whose other spellings the caller looks up on the ledger.
 func (t *table) checkStableID(id string, isTextCell bool) error {
-	unsigned := strings.TrimLeft(id, "+-")
-	isShortInteger := isDigits(unsigned) && len(unsigned) <= xlsx.Precision && (unsigned[0] != '0' || id == "0")
-	if t.HasTextIDs || isShortInteger || isTextCell || !convertedIDPattern.MatchString(id) {
+	if t.HasTextIDs || isTextCell || !isConvertedID(id) {
 		return nil
 	}
 	return fmt.Errorf("id %.64q is a number or a date to a spreadsheet, which saves it as another id that would be paid again: "+
