@@ -94,11 +94,11 @@ func (s *entrySearch) lookUpGapAliases(ctx context.Context, aliases []rowAlias) 
 	return bisectionErr
 }
 
-// checkExportTimes refuses each payment that another export may have settled, on its requested date, in the entries that gap has failed to read.
+// checkExportTimes refuses each payment that another export may have settled in the entries that gap has failed to read.
 func (s *entrySearch) checkExportTimes(ctx context.Context, gap client.EntryQuery) error {
 	r, indexesByTime := s.run, map[time.Time][]int{}
 	for _, index := range r.listUnpaidIndexes() {
-		if exportTime := r.GetExportTime(index); !exportTime.IsZero() {
+		if exportTime := r.GetExportTime(index, r.connection.status.Finalized.BlockTime); !exportTime.IsZero() {
 			indexesByTime[exportTime] = append(indexesByTime[exportTime], index)
 		}
 	}
@@ -110,7 +110,7 @@ func (s *entrySearch) checkExportTimes(ctx context.Context, gap client.EntryQuer
 		r.connection.resetTimeout()
 		for _, index := range indexesByTime[gap.From] {
 			s.addCause(index, fmt.Errorf("id %q may have been paid under another UETR or TxId, and the node lacks entries "+
-				"since its requested date: pass a --node that keeps all history or has an archive", r.Transfers[index].ID))
+				"since %s: pass a --node that has an archive, or whose retention covers that time", r.Transfers[index].ID, formatTime(gap.From)))
 		}
 	}
 	return nil

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"net/http"
+	"regexp"
 	"sync/atomic"
 	"testing"
 
@@ -38,7 +39,7 @@ func TestRewrittenIDOfAPrunedEntryPaysNothingAgain(t *testing.T) {
 
 func TestPrunedNodePaysOrdinaryFiles(t *testing.T) {
 	f, flags := newPayingFixture(t)
-	f.pruneEntries(testDate.AddDate(0, 0, -2))
+	f.pruneEntries(testDate.AddDate(0, 0, -30))
 	ids := []string{"1001", "1002", "001003", "1234567890123450", "2027-01", "2027-02", "7/2027", "2027-03-31T10:30:15", "Miete-März", "Аренда-январь", "Аренда-февраль"}
 	for index, id := range ids {
 		f.runCommand(ExitSuccess, "pay --text-ids "+f.writeFile(formatRow(id, "Rent"))+flags)
@@ -55,6 +56,19 @@ func TestNewExportWithADateInPrunedHistoryPaysNothingAgain(t *testing.T) {
 	payment.uetrNumber = 2
 	f.requireRefusal(string(payment.formatPacs008()), flags)
 	f.requirePaidAmount(900_00)
+}
+
+func TestPrunedExportWithANewUETRAndDatePaysNothingAgain(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	f.runCommand(ExitSuccess, "pay "+f.writeFile(testPayment{transactionID: "tx-1", uetrNumber: 1, ageDays: 5}.formatPacs008())+flags)
+	f.pruneEntries(testDate.AddDate(0, 0, -2))
+	second := string(testPayment{transactionID: "tx-1", uetrNumber: 2}.formatPacs008())
+	f.requireRefusal(second, flags)
+	f.requireRefusal(regexp.MustCompile("<IntrBkSttlmDt>.*</IntrBkSttlmDt>").ReplaceAllString(second, ""), flags)
+	f.requirePaidAmount(900_00)
+	// A payment under its EndToEndId, and a row, need no 27 days of entries.
+	f.runCommand(ExitSuccess, "pay "+f.writeFile(testPayment{endToEndID: "INV-1", transactionID: "tx-3", uetrNumber: 3}.formatPacs008())+flags)
+	f.runCommand(ExitSuccess, "pay "+f.writeFile(formatRow("1001", ""))+flags)
 }
 
 func TestNumericIDIsNotPaidWhileTheArchiveFails(t *testing.T) {

@@ -44,12 +44,6 @@ func TestUnusualFormOfAPrunedIDPaysNothingAgain(t *testing.T) {
 	})
 }
 
-func TestPrunedExportWithANewUETRAndDatePaysNothingAgain(t *testing.T) {
-	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
-		checkPrunedEntry(t, testPayment{transactionID: "tx-1", uetrNumber: 1, ageDays: 5}.formatPacs008(), changedFiles["UETR"][1], 900_00)
-	})
-}
-
 func TestFormOfAPrunedIDWithAnotherAmountIsPaid(t *testing.T) {
 	knownissue.ExpectFailure(t, falseRefusalIssue, "used in a pruned block", func(t *testing.T) {
 		f, flags := newPayingFixture(t, apitest.NewTransfer("2027-01", 1))
@@ -65,7 +59,7 @@ func TestFormOfAPrunedIDWithAnotherAmountIsPaid(t *testing.T) {
 }
 
 func TestNewPaymentWithADateInPrunedHistoryIsPaid(t *testing.T) {
-	knownissue.ExpectFailure(t, falseRefusalIssue, "lacks entries since its requested date", func(t *testing.T) {
+	knownissue.ExpectFailure(t, falseRefusalIssue, "lacks entries since", func(t *testing.T) {
 		checkPrunedEntry(t, formatRow("rent", ""), testPayment{uetrNumber: 1, ageDays: 5}.formatPacs008(), 2*900_00)
 	})
 }

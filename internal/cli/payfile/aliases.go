@@ -20,11 +20,10 @@ const (
 	aliasDecoding = "decoding"
 	// aliasReference is another reference of a payment in a message.
 	aliasReference = "reference"
-	// The remaining kinds are no IDs. They pass the results of listUnpaidReleasedKeys, and those of
-	// getResendStart and GetExportTime in RFC 3339, to the check of a transfer that was signed offline.
+	// The remaining kinds are no IDs. They pass the results of listUnpaidReleasedKeys, and that of
+	// getResendStart in RFC 3339, to the check of a transfer that was signed offline.
 	aliasReleasedKey = "released_key"
 	aliasResendStart = "resend_start"
-	aliasExportTime  = "export_time"
 )
 
 // Alias is another ID under which a row may have been paid.
@@ -56,7 +55,6 @@ func (f *File) ExportAliases() AliasesByID {
 		}
 		if f.Message != nil && f.mayBeNewExport(index) {
 			exported[transfer.ID] = append(exported[transfer.ID], Alias{f.getResendStart(index).UTC().Format(time.RFC3339), aliasResendStart})
-			exported[transfer.ID] = append(exported[transfer.ID], Alias{f.GetExportTime(index).Format(time.RFC3339), aliasExportTime})
 			for _, key := range f.listUnpaidReleasedKeys(index) {
 				exported[transfer.ID] = append(exported[transfer.ID], Alias{string(key), aliasReleasedKey})
 			}
@@ -82,7 +80,7 @@ func (f *File) HasID(id string) bool { return f.rowNumberByID[id] > 0 }
 func (f *File) ListAliases(index int) []Alias {
 	ownID := f.Transfers[index].ID
 	aliases := slices.DeleteFunc(slices.Clone(f.importedAliases[ownID]), func(alias Alias) bool {
-		return slices.Contains([]string{aliasResendStart, aliasReleasedKey, aliasExportTime}, alias.Kind)
+		return slices.Contains([]string{aliasResendStart, aliasReleasedKey}, alias.Kind)
 	})
 	addAliases := func(kind string, ids ...string) {
 		for _, id := range ids {

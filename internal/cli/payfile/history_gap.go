@@ -2,7 +2,6 @@ package payfile
 
 import (
 	"fmt"
-	"strings"
 	"time"
 )
 
@@ -36,13 +35,13 @@ func (f *File) NewPrunedAliasError(index int, alias Alias) error {
 	return newRewrittenIDError(f.Transfers[index].ID, alias, "used in a pruned block or on a predecessor network")
 }
 
-// GetExportTime returns the earliest block time of another export of the payment at index with the same requested date.
-// It is zero if the payment has no such date, or if a new export keeps its ID.
-func (f *File) GetExportTime(index int) (exportTime time.Time) {
-	if f.Message == nil {
-		exportTime, _ = time.Parse(time.RFC3339, strings.Join(f.listImported(index, aliasExportTime), ""))
-	} else if requestedTime := f.identities[index].requestedTime; f.mayBeNewExport(index) && !requestedTime.IsZero() {
-		exportTime = requestedTime.Add(-maxClockSkew)
+// GetExportTime returns the block time from which the entries must be complete to exclude another export of the
+// payment at index. A payment without a requested date counts as one of now. It is zero if a new export keeps the ID.
+func (f *File) GetExportTime(index int, now time.Time) time.Time {
+	if !f.mayBeNewExport(index) {
+		return time.Time{}
+	} else if resendStart := f.getResendStart(index); !resendStart.IsZero() {
+		return resendStart.UTC()
 	}
-	return exportTime.UTC()
+	return now.Add(-maxResendDelay).UTC()
 }
