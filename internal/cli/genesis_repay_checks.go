@@ -54,8 +54,9 @@ func listRepeatKeys(transfer *types.Transfer, ownIdentity, otherIdentity string)
 // refuseRepeats adds to refusals the remaining transfers that one of the member's entries, which is no repayment, may have paid.
 // A line of the export does not name the other IDs of its payment, so no lookup finds them.
 func (r *repayment) refuseRepeats(ctx context.Context) (err error) {
-	idsByKey := map[repeatKey][]string{}
-	for _, transfer := range slices.Concat(r.remaining...) {
+	idsByKey, transfers := map[repeatKey][]string{}, slices.Concat(r.remaining...)
+	exports := payfile.NewExportMatcher(transfers)
+	for _, transfer := range transfers {
 		for _, key := range listRepeatKeys(&transfer, identityRepaymentUntagged, identityEntryUntagged) {
 			idsByKey[key] = append(idsByKey[key], transfer.ID)
 		}
@@ -74,7 +75,7 @@ func (r *repayment) refuseRepeats(ctx context.Context) (err error) {
 		}
 		r.connection.resetTimeout()
 		for index := range page.Entries {
-			if err := r.matchEntry(&page.Entries[index], idsByKey); err != nil {
+			if err := r.matchEntry(&page.Entries[index], idsByKey, exports); err != nil {
 				return err
 			}
 		}
@@ -110,7 +111,7 @@ func (r *repayment) releaseLeases(ctx context.Context) {
 	r.leases.releaseLease(ctx, isComplete)
 }
 
-func (r *repayment) matchEntry(entry *client.Entry, idsByKey map[repeatKey][]string) error {
+func (r *repayment) matchEntry(entry *client.Entry, idsByKey map[repeatKey][]string, exports *payfile.ExportMatcher) error {
 	memo, isListed := r.memosByID[entry.ID]
 	if entry.Kind != types.EntryTransfer || entry.From.Member != r.member || (isListed && memo == entry.Memo) {
 		return nil
@@ -119,12 +120,16 @@ func (r *repayment) matchEntry(entry *client.Entry, idsByKey map[repeatKey][]str
 	if err != nil {
 		return err
 	}
+	ids := exports.ListMatchingIDs(paid)
 	for _, key := range listRepeatKeys(paid, identityEntryUntagged, identityRepaymentUntagged) {
-		for _, id := range idsByKey[key] {
+		ids = append(ids, idsByKey[key]...)
+		delete(idsByKey, key)
+	}
+	for _, id := range ids {
+		if r.refusals[id] != reasonPaidUnderOtherID {
 			r.refusals[id] = reasonPaidUnderOtherID
 			r.app.printNote("ID %q may have been paid as %q at height %d", id, paid.ID, entry.Height)
 		}
-		delete(idsByKey, key)
 	}
 	return nil
 }

@@ -240,23 +240,41 @@ func TestRepaySkipsAPaymentWhoseUETROrTxIDHasSettledWithAnotherTag(t *testing.T)
 		"added EndToEndId":      {testPayment{transactionID: "tx-1", uetrNumber: 1}, complete, false},
 		"omitted EndToEndId":    {complete, testPayment{transactionID: "tx-1", uetrNumber: 1}, false},
 		"only the TxId remains": {complete, testPayment{transactionID: "tx-1"}, true},
+		"TxId replaces UETR":    {testPayment{uetrNumber: 1, ageDays: 1}, testPayment{transactionID: "tx-1"}, true},
+		"UETR replaces TxId":    {testPayment{transactionID: "tx-1"}, testPayment{uetrNumber: 1, trailer: releasedPurpose}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			buildTransfer := func(payment testPayment) types.Transfer {
-				directory := testnet.Must(payfile.ReadDirectory(strings.NewReader("AAAADEFF,member-0\nBBBBDEFF,member-1\n")))
-				options := payfile.Options{Source: types.Account{Member: "member-0"}, Decimals: 2, Currency: "EUR", Directory: directory, Now: time.Now()}
-				file := testnet.Must(payfile.Read(bytes.NewReader(payment.formatPacs008()), options))
-				if test.hasDetails {
-					readers := []types.PublicKey{testnet.Must(types.GenerateKey()).PublicKey()}
-					file.EncryptDetails(testnet.Must(details.NewEncrypter(readers)), &file.Transfers[0])
-				}
-				return file.Transfers[0]
-			}
-			discarded, paid := buildTransfer(test.discarded), buildTransfer(test.paid)
+			discarded, paid := buildExportTransfer(test.discarded, test.hasDetails), buildExportTransfer(test.paid, test.hasDetails)
 			f, runRepay := prepareRepayments(t, discarded)
 			testnet.Must(f.node.Client.Pay(t.Context(), f.network.MemberKeys[0], []types.Transfer{paid}, nil))
 			apitest.AssertEqual(t, "refusal", runRepay() != nil, true)
 			f.requirePaidAmount(900_00)
+		})
+	}
+}
+
+func buildExportTransfer(payment testPayment, hasDetails bool) types.Transfer {
+	directory := testnet.Must(payfile.ReadDirectory(strings.NewReader("AAAADEFF,member-0\nBBBBDEFF,member-1\n")))
+	options := payfile.Options{Source: types.Account{Member: "member-0"}, Decimals: 2, Currency: "EUR", Directory: directory, Now: time.Now()}
+	file := testnet.Must(payfile.Read(bytes.NewReader(payment.formatPacs008()), options))
+	if hasDetails {
+		readers := []types.PublicKey{testnet.Must(types.GenerateKey()).PublicKey()}
+		file.EncryptDetails(testnet.Must(details.NewEncrypter(readers)), &file.Transfers[0])
+	}
+	return file.Transfers[0]
+}
+
+func TestRepayComparesExportsWithOneEndToEndIDAndDayByTheirTexts(t *testing.T) {
+	const text = "<RmtInf><Ustrd>Flat 1</Ustrd></RmtInf>"
+	for trailer, expectedCount := range map[string]uint64{releasedPurpose + text: 1, "": 1, strings.Replace(text, "1", "2", 1): 2} {
+		t.Run(trailer, func(t *testing.T) {
+			discarded := buildExportTransfer(testPayment{endToEndID: "RENT", uetrNumber: 1, trailer: text}, true)
+			discarded.ID = releasedUETR
+			f, runRepay := prepareRepayments(t, discarded)
+			paid := buildExportTransfer(testPayment{endToEndID: "RENT", uetrNumber: 2, trailer: trailer}, true)
+			testnet.Must(f.node.Client.Pay(t.Context(), f.network.MemberKeys[0], []types.Transfer{paid}, nil))
+			apitest.AssertEqual(t, "refusal", runRepay() != nil, expectedCount == 1)
+			f.requirePaidAmount(expectedCount * 900_00)
 		})
 	}
 }
