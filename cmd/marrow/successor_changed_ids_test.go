@@ -42,3 +42,28 @@ func TestSuccessorComparesIDsAndExportsLikeItsPredecessor(t *testing.T) {
 	payRows(0, "6.00", "Mar-27", "10:30", "why?")
 	c.requireEqual("the transfers on the successor", len(c.runJSON(0, "statement member1/0")["entries"].([]any)), 3)
 }
+
+func TestSuccessorComparesTheAmountOfAnInheritedReference(t *testing.T) {
+	c := startCluster(t, 1)
+	payMessage := func(expectedCode, customerNumber int, replacements ...string) {
+		t.Helper()
+		c.writeRentMessage(customerNumber, append(replacements, "rent-", "invoice-")...)
+		c.runMarrow(expectedCode, "pay customer.xml --directory banks.csv"+payerKey)
+	}
+	payMessage(0, 5, "rent-5", "tx-6")
+	amount := c.runJSON(0, "receipt member0 tx-6")["amount"].(string)
+	c.writeFile("rows.csv", "id,to,amount\ntx-1,member1,"+amount+"\ntx-2,member1,0.01\n000123,treasury,0.01\n")
+	c.runMarrow(0, "pay rows.csv --text-ids"+payerKey)
+	c.startSuccessorAt(c.runJSON(0, "receipt member0 tx-1")["height"])
+	payMessage(1, 1)
+	payMessage(0, 2)
+	payMessage(1, 3, "<PmtId>", "<PmtId><InstrId>tx-1</InstrId>")
+	payMessage(0, 4, "<PmtId>", "<PmtId><InstrId>tx-2</InstrId>")
+	payMessage(1, 6, "rent-6", "NOTPROVIDED")
+	payMessage(0, 6, "rent-6", "NOTPROVIDED", `Ccy="EUR">`, `Ccy="EUR">1`)
+	for payee, expectedCode := range map[string]int{"treasury": 1, "member1": 0} {
+		c.writeFile("rows.csv", "id,to,amount\n123,"+payee+",0.01\n")
+		c.runMarrow(expectedCode, "pay rows.csv --dry-run"+payerKey)
+	}
+	c.requireEqual("the transfers on the successor", len(c.runJSON(0, "statement member1/0")["entries"].([]any)), 3)
+}

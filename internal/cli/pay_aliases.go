@@ -50,24 +50,23 @@ func (r *paymentRun) reportCauses(indexes []int, causes map[int]error) error {
 func (r *paymentRun) lookUpAliases(ctx context.Context, indexes []int) (map[int]error, error) {
 	causes, isClaimed := map[int]error{}, map[string]bool{}
 	for batch := range slices.Chunk(indexes, aliasBatchRows) {
-		var aliases []payfile.Alias
-		var ids []string
-		var rowIndexes []int
+		var aliases []rowAlias
 		for _, rowIndex := range batch {
 			for _, alias := range r.ListAliases(rowIndex) {
-				aliases, ids, rowIndexes = append(aliases, alias), append(ids, alias.ID), append(rowIndexes, rowIndex)
+				aliases = append(aliases, rowAlias{alias, rowIndex})
 			}
 		}
-		lookups := make([]*client.Lookup, len(ids))
-		err := r.lookUpIDs(ctx, ids, func(index int, lookup *client.Lookup) error {
-			lookups[index] = lookup
-			return nil
-		})
+		lookups, err := r.fetchAliasLookups(ctx, aliases)
+		if isInheritedProblem(err) {
+			if aliases, err = r.removeInheritedAliases(ctx, aliases, causes); err == nil {
+				lookups, err = r.fetchAliasLookups(ctx, aliases)
+			}
+		}
 		if err != nil {
 			return nil, err
 		}
 		for index, lookup := range lookups {
-			rowIndex := rowIndexes[index]
+			rowIndex := aliases[index].index
 			isPrerequisite := lookup.ID == r.GetPrerequisiteID(rowIndex)
 			// On a successor network, a marker or a repayment can use a fallback ID before the EndToEndId has a receipt.
 			if isPrerequisite && r.connection.config.Genesis.Predecessor == nil {
@@ -80,7 +79,7 @@ func (r *paymentRun) lookUpAliases(ctx context.Context, indexes []int) (map[int]
 				if err != nil {
 					return nil, err
 				}
-				isSamePayment, cause := r.MatchAlias(rowIndex, aliases[index], lookup.Receipt, paidDetails)
+				isSamePayment, cause := r.MatchAlias(rowIndex, aliases[index].Alias, lookup.Receipt, paidDetails)
 				if isSamePayment && (isClaimed[lookup.ID] || r.HasID(lookup.ID)) {
 					isSamePayment, cause = false, fmt.Errorf("another payment of the message has the reference %q too, and "+
 						"the one transfer under it cannot be both: put each in its own message", lookup.ID)
@@ -92,6 +91,22 @@ func (r *paymentRun) lookUpAliases(ctx context.Context, indexes []int) (map[int]
 		}
 	}
 	return causes, nil
+}
+
+func listAliasIDs(aliases []rowAlias) []string {
+	ids := make([]string, len(aliases))
+	for index, alias := range aliases {
+		ids[index] = alias.ID
+	}
+	return ids
+}
+
+func (r *paymentRun) fetchAliasLookups(ctx context.Context, aliases []rowAlias) ([]*client.Lookup, error) {
+	lookups := make([]*client.Lookup, len(aliases))
+	return lookups, r.lookUpIDs(ctx, listAliasIDs(aliases), func(index int, lookup *client.Lookup) error {
+		lookups[index] = lookup
+		return nil
+	})
 }
 
 // newSignedRun returns the run of a transaction that was signed offline. Its errors number the transfers from 1.

@@ -11,7 +11,6 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/cli/payfile"
-	"marlowe.example/marrow/types"
 )
 
 // gapBatchAliases bounds the aliases that are in memory together.
@@ -65,10 +64,7 @@ func (s *entrySearch) addCause(index int, cause error) {
 }
 
 func (s *entrySearch) lookUpGapAliases(ctx context.Context, aliases []rowAlias) error {
-	r, ids := s.run, make([]string, len(aliases))
-	for position, alias := range aliases {
-		ids[position] = alias.ID
-	}
+	r, ids := s.run, listAliasIDs(aliases)
 	var mutex sync.Mutex
 	err := r.lookUpIDs(ctx, ids, func(position int, lookup *client.Lookup) error {
 		if alias := aliases[position]; isIDUsed(lookup) {
@@ -149,8 +145,8 @@ func (s *entrySearch) checkInheritedIDs(ctx context.Context) (undecidedIndexes [
 		}
 		return s.causes[index] != nil
 	})
-	_, err = r.connection.LookupOutcomes(ctx, client.LookupRequest{Member: types.TreasuryMember, IDs: []string{payfile.CompletenessMarker}})
-	if client.GetCode(err) == client.CodePruned {
+	hasAllMarkers, err := r.hasAllMarkers(ctx)
+	if hasAllMarkers {
 		return undecidedIndexes, nil
 	}
 	return r.listUnpaidIndexes(), err

@@ -1,11 +1,15 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/payfile"
+	"marlowe.example/marrow/types"
 )
 
 // skipInheritedIDs gives its fallback ID to each interbank payment whose EndToEndId another payment has
@@ -71,6 +75,52 @@ func (r *paymentRun) visitInheritedMarkers(ctx context.Context, listMarkers func
 		}
 	}
 	return nil
+}
+
+// hasAllMarkers reports whether the successor has the markers of every transfer that a predecessor has settled.
+func (r *paymentRun) hasAllMarkers(ctx context.Context) (bool, error) {
+	_, err := r.connection.LookupOutcomes(ctx, client.LookupRequest{Member: types.TreasuryMember, IDs: []string{payfile.CompletenessMarker}})
+	return client.GetCode(err) == client.CodePruned, ignorePruned(err)
+}
+
+func isInheritedProblem(err error) bool {
+	problem, isProblem := errors.AsType[*client.Problem](err)
+	return isProblem && problem.IsInherited
+}
+
+// removeInheritedAliases returns the aliases that no predecessor has used. It adds to causes the rows that may have settled under another.
+func (r *paymentRun) removeInheritedAliases(ctx context.Context, aliases []rowAlias, causes map[int]error) (remaining []rowAlias, _ error) {
+	prunedIDs, prunedErr := r.findPrunedIDs(ctx, slices.Compact(slices.Sorted(slices.Values(listAliasIDs(aliases)))))
+	hasAllMarkers, markerErr := r.hasAllMarkers(ctx)
+	if err := cmp.Or(prunedErr, markerErr); err != nil {
+		return nil, err
+	}
+	isInherited := map[string]bool{}
+	for _, id := range prunedIDs { // An ID that the successor itself has pruned has no markers.
+		err := r.lookUpIDs(ctx, []string{id}, func(int, *client.Lookup) error { return nil })
+		if isInherited[id] = isInheritedProblem(err); err != nil && !isInherited[id] {
+			return nil, err
+		}
+	}
+	aliasesByMarker := map[string][]rowAlias{}
+	for _, alias := range aliases {
+		marker := alias.ID
+		if !isInherited[alias.ID] {
+			remaining = append(remaining, alias)
+			continue
+		} else if hasAllMarkers {
+			marker = r.GetAliasMarker(alias.index, alias.Alias, r.connection.config.Genesis.Time)
+		}
+		aliasesByMarker[marker] = append(aliasesByMarker[marker], alias)
+	}
+	delete(aliasesByMarker, "")
+	markers, err := r.findPrunedIDs(ctx, slices.Sorted(maps.Keys(aliasesByMarker)))
+	for _, marker := range markers {
+		for _, alias := range aliasesByMarker[marker] {
+			causes[alias.index] = cmp.Or(causes[alias.index], r.NewInheritedAliasError(alias.index, alias.Alias))
+		}
+	}
+	return remaining, err
 }
 
 func (r *paymentRun) hasPrunedID(ctx context.Context, ids []string) (bool, error) {

@@ -67,7 +67,7 @@ func (f *File) GetReuseMarker(index int) string {
 	if f.Message == nil || !f.identities[index].hasTwoIDs() {
 		return ""
 	}
-	return formatReuseMarker(f.identities[index].references[indexEndToEndID])
+	return formatReuseMarker(f.identities[index].getPreferredID())
 }
 
 // ListRepeatMarkers returns the markers of which one is used if the payment at index may have used its EndToEndId on a predecessor,
@@ -76,7 +76,7 @@ func (f *File) ListRepeatMarkers(index int, genesisTime time.Time) (markers []st
 	i := &f.identities[index]
 	for _, reference := range []string{i.references[indexUETR], i.references[indexTransactionID]} {
 		if reference != "" {
-			markers = append(markers, formatReferenceMarker(i.references[indexEndToEndID], formatTag(reference)))
+			markers = append(markers, formatReferenceMarker(i.getPreferredID(), formatTag(reference)))
 		}
 	}
 	return append(markers, f.listMatchingMarkers(index, genesisTime)...)

@@ -3,8 +3,10 @@ package payfile
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
+	"marlowe.example/marrow/internal/cli/iso20022"
 	"marlowe.example/marrow/types"
 )
 
@@ -40,8 +42,36 @@ func formatExportMarker(scope string, key exportKey, e *export, paidMask, compar
 	return formatMarker("export", scope, string(key), string(append(digest[:], paidMask)))
 }
 
+func formatAmountMarker(id string, amount uint64) string {
+	return formatMarker("amount", id, strconv.FormatUint(amount, 10))
+}
+
+// GetAliasMarker returns an ID that a successor with the CompletenessMarker inherits if the transfer at index may have settled
+// under alias, which is inherited. It returns "" if that is excluded, or if ListIDMarkers decides it. genesisTime is that of the successor.
+func (f *File) GetAliasMarker(index int, alias Alias, genesisTime time.Time) string {
+	switch {
+	case alias.Kind == aliasSpelling:
+		return ""
+	case alias.Kind != aliasReference || iso20022.IsUETR(alias.ID) || f.isStatedID(index, alias.ID) || alias.ID == f.GetPrerequisiteID(index):
+		return alias.ID
+	case f.Message != nil && slices.Index(f.identities[index].references[:], alias.ID) == indexInstructionID && f.getResendStart(index).After(genesisTime):
+		return ""
+	}
+	return formatAmountMarker(alias.ID, f.Transfers[index].Amount)
+}
+
+// NewInheritedAliasError returns the cause for the transfer at index, which a predecessor may have settled under alias.
+func (f *File) NewInheritedAliasError(index int, alias Alias) error {
+	if alias.Kind != aliasReference {
+		return f.NewPrunedAliasError(index, alias)
+	}
+	return fmt.Errorf("id %q may repeat the transfer of a predecessor network under its other reference %q: "+
+		"remove the payment if it is that one, and otherwise change that reference", f.Transfers[index].ID, alias.ID)
+}
+
 // listSearchMarkers returns the markers of a settled transfer.
 func listSearchMarkers(transfer *types.Transfer) (markers []string) {
+	markers = append(markers, formatAmountMarker(transfer.ID, transfer.Amount))
 	for _, marker := range listIDMarkers(transfer, true) {
 		if markers = append(markers, marker.AnyLayout); marker.SameLayout != "" {
 			markers = append(markers, marker.SameLayout)
