@@ -59,6 +59,14 @@ type attempt struct {
 	verifiedProofs map[string]*types.FinalityProof
 }
 
+type singleInheritedAnswerKey struct{}
+
+// WithSingleInheritedAnswer returns a context whose calls end with the first Problem that has IsInherited, instead of that of a majority
+// of the nodes. It suits a caller that a false such answer harms no more than a false status unknown, which one node can give too.
+func WithSingleInheritedAnswer(ctx context.Context) context.Context {
+	return context.WithValue(ctx, singleInheritedAnswerKey{}, true)
+}
+
 // permanentError ends a call without a retry.
 type permanentError struct{ error }
 
@@ -122,7 +130,8 @@ func (c *Client) retryWithBudget(ctx context.Context, budget *retrybudget.Budget
 			reportsInheritedByNode[current.index], inheritedErr = true, lastErr
 		}
 		// An unreachable node cannot have the receipt of an inherited ID. That answer has no proof, so it needs a majority.
-		if failureCount >= nodeCount && 2*len(reportsInheritedByNode) > nodeCount {
+		hasMajority := failureCount >= nodeCount && 2*len(reportsInheritedByNode) > nodeCount
+		if hasMajority || (inheritedErr != nil && ctx.Value(singleInheritedAnswerKey{}) != nil) {
 			return inheritedErr
 		}
 		if refusalCount == nodeCount || failureCount == c.config.MaxAttempts {

@@ -28,6 +28,8 @@ func (r *paymentRun) checkAliases(ctx context.Context) error {
 			return err
 		}
 	}
+	// These answers select no ID, so a false one cannot make a repeat of the same file pay twice.
+	ctx = client.WithSingleInheritedAnswer(ctx)
 	causes, err := r.lookUpAliases(ctx, indexes)
 	if err == nil {
 		err = r.searchEntries(ctx, causes)
