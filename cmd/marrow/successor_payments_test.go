@@ -104,3 +104,25 @@ func TestRepayConcurrentWithPayPaysNothingAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestSuccessorPaysNoNewExportOfARepaymentUnderItsUnusedEndToEndID(t *testing.T) {
+	const message = "customer.xml --directory banks.csv" + payerKey
+	c := startCluster(t, 1)
+	c.runMarrow(0, "transfer --id exported --to treasury --amount 1"+payerKey)
+	for customerNumber := 1; customerNumber <= 2; customerNumber++ {
+		c.writeRentMessage(customerNumber)
+		c.runMarrow(0, "pay "+message)
+	}
+	c.startSuccessorAt(c.runJSON(0, "receipt member0 exported")["height"])
+	c.runMarrow(0, "pay "+message)
+	for _, reference := range []string{"<TxId>tx-9</TxId>", ""} {
+		c.writeRentMessage(2, "<TxId>tx-2</TxId>", reference)
+		c.runMarrow(1, "pay "+message)
+		c.writeFile("signed.json", c.runMarrow(0, "tx sign --file "+message).stdout)
+		c.runMarrow(1, "tx submit signed.json")
+	}
+	c.writeRentMessage(1)
+	c.runMarrow(0, "pay "+message)
+	c.runMarrow(0, "genesis repay successor"+payerKey)
+	c.requireEqual("the transfers on the successor", len(c.runJSON(0, "statement member1/0")["entries"].([]any)), 2)
+}

@@ -31,7 +31,20 @@ func (r *paymentRun) skipInheritedIDs(ctx context.Context) error {
 			r.SkipEndToEndID(index)
 		}
 	}
-	return r.assignRepaymentIDs(ctx)
+	if err := r.assignRepaymentIDs(ctx); err != nil {
+		return err
+	}
+	return r.forceSearches(client.WithSingleInheritedAnswer(ctx))
+}
+
+// forceSearches extends the search of entries to the payments that may be a new export of a repayment under a fallback ID.
+func (r *paymentRun) forceSearches(ctx context.Context) error {
+	indexes, err := r.findMarkedIndexes(ctx, r.ListRepaymentScopeMarkers)
+	problems, networkAge := r.NewRowErrors(), r.connection.status.Finalized.BlockTime.Sub(r.connection.config.Genesis.Time)
+	for _, index := range indexes {
+		problems.Add(r.RowNumbers[index], r.ForceSearch(index, networkAge))
+	}
+	return cmp.Or(err, problems.Err())
 }
 
 // assignRepaymentIDs gives each payment that "marrow genesis repay" sends under its fallback ID that

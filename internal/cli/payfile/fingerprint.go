@@ -165,7 +165,7 @@ func (f *File) getExport(index int) *export {
 	transfer := &f.Transfers[index]
 	if f.Message != nil {
 		i := &f.identities[index]
-		if hasOnlyEndToEndID(i.references) {
+		if hasOnlyEndToEndID(i.references) && !f.isSearchForced[index] {
 			return new(export)
 		}
 		return newExport(iso20022.SummarizeDetails(i.details), parseRequestedDay(i.dates...), formatScope(transfer))
@@ -184,7 +184,7 @@ func (f *File) getExport(index int) *export {
 
 // computeLabel returns zero if the transfer at index has no fingerprint.
 func (f *File) computeLabel(index int) (label details.Label) {
-	if e := f.getExport(index); e != nil {
+	if e := f.getExport(index); e != nil && (f.Message == nil || !hasOnlyEndToEndID(f.identities[index].references)) {
 		_, _ = binary.Encode(label[:], binary.BigEndian, &e.fingerprint) // A label is longer than a fingerprint.
 	}
 	return label

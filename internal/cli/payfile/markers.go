@@ -39,7 +39,36 @@ func ListRepaymentMarkerDigests(transfer types.Transfer) []types.IDDigest {
 	if !mayBeFallbackID(transfer.ID, transfer.Memo) {
 		return nil
 	}
-	return []types.IDDigest{types.NewIDDigest(transfer.From.Member, formatRepaymentMarker(transfer.ID))}
+	member := transfer.From.Member
+	return []types.IDDigest{types.NewIDDigest(member, formatRepaymentMarker(transfer.ID)), types.NewIDDigest(member, formatRepaymentScopeMarker(&transfer))}
+}
+
+func formatRepaymentScopeMarker(transfer *types.Transfer) string {
+	return formatMarker("repayment scope", formatScope(transfer))
+}
+
+// ListRepaymentScopeMarkers returns the marker that is used if a repayment with the payee and amount of the payment at index has a fallback ID.
+func (f *File) ListRepaymentScopeMarkers(index int) []string {
+	if transfer := &f.Transfers[index]; !f.mayBeNewExport(index) && (f.Message != nil || transfer.Details != "") {
+		return []string{formatRepaymentScopeMarker(transfer)}
+	}
+	return nil
+}
+
+// ForceSearch records that the payment at index may have settled under a fallback ID although its EndToEndId is unused.
+// It fails for a signed transfer without a fingerprint, unless networkAge exceeds maxResendDelay.
+func (f *File) ForceSearch(index int, networkAge time.Duration) error {
+	if transfer := &f.Transfers[index]; f.Message == nil && !hasFingerprint(transfer) {
+		if networkAge > maxResendDelay {
+			return nil
+		}
+		return fmt.Errorf("id %q may be a payment that 'marrow genesis repay' settles under a UETR or TxId: run 'marrow pay' on its message", transfer.ID)
+	}
+	if f.isSearchForced == nil {
+		f.isSearchForced = map[int]bool{}
+	}
+	f.isSearchForced[index] = true
+	return nil
 }
 
 // ListMarkerDigests returns the markers that a successor network inherits with item.

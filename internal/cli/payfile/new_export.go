@@ -39,9 +39,12 @@ func (f *File) getResendStart(index int) time.Time {
 	return f.identities[index].getResendStart()
 }
 
-// mayBeNewExport reports whether the ID of the transfer at index is a reference that a new export can change.
+// mayBeNewExport reports whether the ID of the transfer at index is a reference that a new export can change, or ForceSearch applies.
 func (f *File) mayBeNewExport(index int) bool {
 	transfer := &f.Transfers[index]
+	if f.isSearchForced[index] {
+		return true
+	}
 	if f.Message == nil {
 		_, reference := splitTag(transfer.Memo)
 		isUniqueReference := reference != "" && (iso20022.IsUETR(transfer.ID) || reference == formatTag(transfer.ID))

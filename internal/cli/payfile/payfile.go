@@ -87,6 +87,8 @@ type File struct {
 	isSigned bool
 	// ownTransfers has the IDs and memos under which the payments of Message can settle. isOwnTransfer builds it.
 	ownTransfers map[[2]string]bool
+	// isSearchForced has the indexes of ForceSearch.
+	isSearchForced map[int]bool
 	// identities has one element per transfer of Message.
 	identities []identity
 	// encodedIDs has the possible bytes of each ID in CSV that is not ASCII, by the index of its transfer.
