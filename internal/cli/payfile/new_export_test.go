@@ -102,6 +102,7 @@ func TestSearchComparesMoreThan32Bits(t *testing.T) {
 func TestPaymentKeyFindsAnExportThatCommit3c61a0dHasPaidUnderItsTxID(t *testing.T) {
 	for paidFormat, unpaidFormat := range map[string]string{
 		"\x04RENT\x00\x06tx-%d\x00": "\x04RENT\x00\x05uetr\x00\x06tx-%d\x00\x07Text\x00", "\x06tx-%d\x00": "\x03instruction-%d\x00",
+		"\x03first-%d\x00": "\x03second-%d\x00\x05uetr\x00", "\x03instruction-%d\x00": "\x06tx-%d\x00",
 	} {
 		paid, unpaid, causes := buildEqualPayments(paidFormat, 1, 1).identities[0], buildEqualPayments(unpaidFormat, 1, 1), map[int]error{}
 		unpaid.Transfers[0].ID = "new"
@@ -122,6 +123,20 @@ func TestSuccessorRefusesAChangedExportOfAPaymentOfCommit3c61a0d(t *testing.T) {
 	knownissue.ExpectFailure(t, "A payment whose ID has changed can be paid twice.", "the new export has no marker", func(t *testing.T) {
 		const references = "\x04RENT\x00\x05uetr-%d\x00"
 		if !hasReleasedMarker(buildEqualPayments(references, 1, 1), buildEqualPayments(references+"\x07Text\x00", 2, 1)) {
+			t.Error("the new export has no marker")
+		}
+	})
+}
+
+func TestSuccessorRefusesAnExportWhoseUETRReplacesTheTxIDOfCommit3c61a0d(t *testing.T) {
+	if !hasReleasedMarker(buildEqualPayments("\x04RENT\x00\x06tx-%d\x00", 1, 1), buildEqualPayments("\x04RENT\x00\x05uetr-%d\x00", 2, 1)) {
+		t.Error("the new export has no marker")
+	}
+}
+
+func TestSuccessorRefusesAnExportThatOmitsTheInstrIDOfCommit3c61a0d(t *testing.T) {
+	knownissue.ExpectFailure(t, "A payment whose ID has changed can be paid twice.", "the new export has no marker", func(t *testing.T) {
+		if !hasReleasedMarker(buildEqualPayments("\x03instruction-%d\x00", 1, 1), buildEqualPayments("\x06tx-%d\x00", 2, 1)) {
 			t.Error("the new export has no marker")
 		}
 	})

@@ -37,6 +37,20 @@ func recoverReleasedDay(summary *iso20022.Summary, tag string, candidates map[st
 	return unknownDay
 }
 
+// newInstructionTagTest returns nil unless the payment at index has a UETR or a TxId and no EndToEndId. The result reports
+// whether release 3c61a0d gives tag to an export of it that has a close date and instructionID as its only reference.
+func (f *File) newInstructionTagTest(index int) func(instructionID, tag string) bool {
+	if f.Message == nil || f.identities[index].getUniqueReference() == "" || f.identities[index].references[indexEndToEndID] != "" {
+		return nil
+	}
+	i := &f.identities[index]
+	summary, candidates := iso20022.SummarizeDetails(i.details), i.listDateCandidates(maxDateShiftDays)
+	return func(instructionID, tag string) bool {
+		summary.References = iso20022.References{InstructionID: instructionID}
+		return slices.ContainsFunc(candidates, func(dates string) bool { return computeReleasedDigest(summary, strings.Fields(dates)...) == tag })
+	}
+}
+
 // listDateCandidates returns the payment's own dates, none, and each result of listCloseDays, as candidates of recoverReleasedDay.
 func (i *identity) listDateCandidates(earlierDayCount int) []string {
 	return append(listCloseDays(parseRequestedDay(i.dates...), earlierDayCount), "", strings.Join(i.dates, " "))
@@ -76,10 +90,10 @@ func (f *File) listUnpaidReleasedKeys(index int) (keys []exportKey) {
 			keys = append(keys, rule.formatKey([]byte(value)))
 		}
 	}
-	// A transfer is another payment if it shows another TxId, or another UETR while the row has no TxId.
+	// A transfer is another payment if it shows another TxId, or another UETR while the row has neither a TxId nor an EndToEndId.
 	addSuffixedKeys := func(rule exportRule, value string) {
 		addKey(transactionID == "", rule, value+shownTransactionIDSuffix)
-		addKey(transactionID != "" || uetr == "" || rule == ruleReleasedID, rule, value+hiddenTransactionIDSuffix)
+		addKey(transactionID != "" || uetr == "" || endToEndID != "", rule, value+hiddenTransactionIDSuffix)
 	}
 	addKey(transactionID != "", ruleReleasedID, i.formatLocalID()+shownTransactionIDSuffix)
 	addKey(uetr != "", ruleReleasedReference, formatTag(uetr))

@@ -35,6 +35,8 @@ type rowGroup struct {
 	// dateCandidates is nil before the first call of getDateCandidates.
 	dateCandidates  map[string]bool
 	hasReleasedKeys bool
+	// instructionTagTests has the results of newInstructionTagTest, by index, once hasReleasedKeys is set.
+	instructionTagTests map[int]func(instructionID, tag string) bool
 }
 
 type keyedRow struct {
@@ -129,20 +131,32 @@ func (s *RepeatSearch) matchTransfer(entry *apitypes.Entry, getPaidExport func(*
 
 func (g *rowGroup) matchExport(f *File, entry *apitypes.Entry, paid *export, causes map[int]error) {
 	if paid == nil && !g.hasReleasedKeys {
-		g.hasReleasedKeys = true
+		g.hasReleasedKeys, g.instructionTagTests = true, map[int]func(string, string) bool{}
 		for _, row := range g.exportRows {
 			g.exports.addRow(row, f.listUnpaidReleasedKeys(row.index))
+			if hasTag := f.newInstructionTagTest(row.index); hasTag != nil {
+				g.instructionTagTests[row.index] = hasTag
+			}
 		}
 	}
+	addCause := func(index int, rule exportRule) bool {
+		if causes[index] == nil && !entry.BlockTime.Before(f.getResendStart(index)) {
+			causes[index] = fmt.Errorf("id %q may repeat the transfer of %s to %v that settled as %q at height %d with %s: "+
+				"remove the payment if it is that one, and otherwise change its references or its text",
+				f.Transfers[index].ID, entry.Amount, entry.To, entry.ID, entry.Height, exportRules[rule].evidence)
+		}
+		return causes[index] != nil
+	}
 	for _, key := range listPaidExportKeys(entry.ID, entry.Memo, paid) {
-		g.exports.visitMatches(key, cmp.Or(paid, new(export)), func(index int) bool {
-			if causes[index] == nil && !entry.BlockTime.Before(f.getResendStart(index)) {
-				causes[index] = fmt.Errorf("id %q may repeat the transfer of %s to %v that settled as %q at height %d with %s: "+
-					"remove the payment if it is that one, and otherwise change its references or its text",
-					f.Transfers[index].ID, entry.Amount, entry.To, entry.ID, entry.Height, exportRules[key.getRule()].evidence)
-			}
-			return causes[index] != nil
-		})
+		g.exports.visitMatches(key, cmp.Or(paid, new(export)), func(index int) bool { return addCause(index, key.getRule()) })
+	}
+	if paid != nil || IsUniqueTag(entry.Memo) {
+		return
+	}
+	for index, hasTag := range g.instructionTagTests {
+		if hasTag(entry.ID, entry.Memo) {
+			addCause(index, ruleNoCommonReference)
+		}
 	}
 }
 
