@@ -65,6 +65,17 @@ func TestCeilingAndFloorOfLibreOfficeAreEvaluated(t *testing.T) {
 	}
 }
 
+func TestDecimalTieIsRoundedAsByASpreadsheet(t *testing.T) {
+	for _, condition := range []string{
+		"ROUND(1500*0.03*YEARFRAC(46388,46395,2),2)=0.88", "ROUND(360*YEARFRAC(46395,46388,2),2)=7",
+		`TEXT(8667.65*1.5,"0.00")="13001.48"`, `TEXT(8667.65*1.5,"0.00")="13001.47"`,
+	} {
+		if _, err := Read(editWorkbookXML(replacePatterns(amountCellPattern, `<c r="C6"><f>IF(`+condition+`,3,4)</f><v>3</v></c>`)), testOptions); err != nil {
+			t.Errorf("%s: %v", condition, err)
+		}
+	}
+}
+
 // ordinaryFormulas have # for the row's number. D has the hours, E the rate and F a grade.
 var ordinaryFormulas = []string{
 	"D#*E#", "ROUND(D#*E#*1.005,2)", "ROUNDDOWN(D#*E#/3,2)", "ROUNDUP(D#*E#/7,2)", "SUM(D#:E#)", "SUM(D$2:D#)", "+D#*Bonus",

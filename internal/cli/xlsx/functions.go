@@ -246,6 +246,10 @@ const formattingReads = 100
 
 func (e *evaluator) formatText(v []value) value {
 	e.addReads(formattingReads)
+	if e.emulatesLibreOffice && math.Abs(v[0].number) < math.Abs(roundToPrecision(v[0].number)) {
+		// LibreOffice rounds the binary value, so one that is just below a decimal tie must stay below it with Precision digits.
+		v[0].number *= 1 - 2*relativeTolerance
+	}
 	cell := Cell{Value: v[0].toText().text, IsNumber: true}
 	display, err := e.cell.sheet.workbook.formats.formatCell(cell, numberFormat{code: cmp.Or(v[1].text, hiddenFormatCode)})
 	if err != nil {
@@ -257,6 +261,9 @@ func (e *evaluator) formatText(v []value) value {
 func (e *evaluator) delegateCall(name string, arguments []value) value {
 	const maxDate, resultCell = 3e6, "B1"
 	e.addReads(formattingReads)
+	if name == "YEARFRAC" && len(arguments) > 1 && arguments[0].number > arguments[1].number { // Spreadsheets accept either order.
+		slices.Reverse(arguments[:2])
+	}
 	formats, formula := &e.cell.sheet.workbook.formats, name+"("+joinTexts(",", arguments...).text+")"
 	// excelize iterates over periods and days.
 	isLarge := func(v value) bool { return math.Abs(v.number) > maxDate }

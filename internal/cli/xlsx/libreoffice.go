@@ -7,6 +7,7 @@ import (
 
 // libreOfficeFunctions replace the scalarFunctions whose results differ between LibreOffice and Excel.
 var libreOfficeFunctions = map[string]scalarFunction{
+	"ROUND":     roundArgumentFirst(scalarFunctions["ROUND"]),
 	"ROUNDDOWN": roundArgumentFirst(scalarFunctions["ROUNDDOWN"]),
 	"ROUNDUP":   roundArgumentFirst(scalarFunctions["ROUNDUP"]),
 	"TRUNC":     roundArgumentFirst(scalarFunctions["TRUNC"]),
