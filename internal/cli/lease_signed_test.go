@@ -59,16 +59,21 @@ func TestTxSubmitRefusesARowThatHasSettledBeforeItsLeaseAndReleasesIt(t *testing
 	f.requirePaidAmount(2 * 900_00)
 }
 
-func TestTxSubmitPaysIfTheIDsOfItsLeasesAreUsed(t *testing.T) {
-	f, flags := newPayingFixture(t)
-	path := f.signFile(f.writeFile(formatRow("1001", "")), flags)
+// signFileAndUseItsLeaseIDs returns the path of a signed file for which no lease can be written.
+func (f *reportingFixture) signFileAndUseItsLeaseIDs(file []byte, flags string) string {
+	path := f.signFile(f.writeFile(file), flags)
 	window := computeSignedLeaseWindow(&types.Transaction{Expiry: testnet.Must(readTransactionDocuments([]string{path}))[0].Expiry})
 	var transfers []types.Transfer
 	for number := range signedLeasePageCount * leasesPerPage {
 		transfers = append(transfers, newLeaseTransaction("member-0", formatLeaseID(f.network.Genesis.Hash(), window, number), "").Transfers...)
 	}
 	f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, transfers...))
-	f.runCommand(ExitSuccess, "submit "+path)
+	return path
+}
+
+func TestTxSubmitPaysIfTheIDsOfItsLeasesAreUsed(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	f.runCommand(ExitSuccess, "submit "+f.signFileAndUseItsLeaseIDs(formatRow("1001", ""), flags))
 	f.requirePaidAmount(900_00)
 }
 

@@ -29,6 +29,34 @@ func TestRewrittenIDThatAnotherClientHasInFlightPaysNothingAgain(t *testing.T) {
 	})
 }
 
+// checkRunWithoutALease pays second on another machine while the payment of sendFirst is in flight.
+func checkRunWithoutALease(t *testing.T, second []byte, sendFirst func(f *reportingFixture, flags string)) {
+	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
+		f, flags := newPayingFixture(t)
+		f.runBeforeRequest(isPaymentSubmission, func(other *reportingFixture) { t.Log(other.sendMessage(second, flags+" --timeout 20s", false)) })
+		sendFirst(f, flags)
+		f.requirePaidAmount(900_00)
+	})
+}
+
+func TestExportWhoseApprovedFileIsInFlightElsewherePaysNothingAgain(t *testing.T) {
+	checkRunWithoutALease(t, changedFiles["UETR"][1], func(f *reportingFixture, flags string) {
+		f.Log(f.sendMessage(changedFiles["UETR"][0], flags+" --expires-in 1h", true))
+	})
+}
+
+func TestExportWhoseFileHasNoUnusedLeasePaysNothingAgain(t *testing.T) {
+	checkRunWithoutALease(t, changedFiles["UETR"][1], func(f *reportingFixture, flags string) {
+		f.Log(f.submitFile(f.signFileAndUseItsLeaseIDs(changedFiles["UETR"][0], flags)))
+	})
+}
+
+func TestPaymentWhoseTxIDTransferHasInFlightPaysNothingAgain(t *testing.T) {
+	checkRunWithoutALease(t, testPayment{endToEndID: "INV-42", transactionID: "tx-1"}.formatPacs008(), func(f *reportingFixture, _ string) {
+		f.runCommand(ExitSuccess, "transfer --id tx-1 --to member-1 --amount 900 --key "+f.writeKey(f.network.MemberKeys[0]))
+	})
+}
+
 // checkPrunedEntry pays first, prunes its entry, and pays second.
 func checkPrunedEntry(t *testing.T, first, second []byte, expectedAmount uint64) {
 	f, flags := newPayingFixture(t)
@@ -129,5 +157,44 @@ func TestPaymentKeyPaysAWeeklyOrderAfterCommit3c61a0d(t *testing.T) {
 		f, _, paymentKeyFlags := newTwoKeyFixture(t)
 		replacer := strings.NewReplacer("2026-01-05", "2026-01-12", "tx-1", "tx-2", "1</UETR>", "2</UETR>")
 		f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(replacer.Replace(f.settleAsCommit3c61a0d("no EndToEndId"))))+paymentKeyFlags)
+	})
+}
+
+func TestPaymentOfCommit3c61a0dConfirmsNoOtherWithItsUETRToAPaymentKey(t *testing.T) {
+	knownissue.ExpectFailure(t, "A payment of commit 3c61a0d can confirm a similar one.", "exit code is 0, expected 1", func(t *testing.T) {
+		f, _, paymentKeyFlags := newTwoKeyFixture(t)
+		other := strings.NewReplacer(releasedPurpose, "", ">message<", ">another<").Replace(f.settleAsCommit3c61a0d("purpose with UETR"))
+		f.runCommand(ExitFailure, "pay "+f.writeFile([]byte(other))+paymentKeyFlags)
+	})
+}
+
+func TestExportWithANewUETRAndADateOfAMonthLaterPaysNothingAgain(t *testing.T) {
+	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
+		const age = 30 * 24 * time.Hour
+		f := newFixtureStartingAt(t, time.Now().Add(-age))
+		f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, buildExportTransfer(testPayment{transactionID: "tx-1", uetrNumber: 1, ageDays: 30}, true)))
+		f.network.FinalizeBlockAfter(age+time.Hour, nil)
+		f.network.StartFinalizing()
+		t.Log(f.runPay(f.writeFile(changedFiles["UETR"][1]) + f.formatOwnerFlags()))
+		f.requirePaidAmount(900_00)
+	})
+}
+
+func TestTxSubmitRefusesAnExportOfCommit3c61a0dWithANewUETRAndText(t *testing.T) {
+	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
+		f, flags := newPayingFixture(t)
+		replacer := strings.NewReplacer("1</UETR>", "2</UETR>", "</CdtrAcct>", "</CdtrAcct><RmtInf><Ustrd>Text</Ustrd></RmtInf>")
+		t.Log(f.sendMessage([]byte(replacer.Replace(f.settleAsCommit3c61a0d("no EndToEndId"))), flags, true))
+		f.requirePaidAmount(900_00)
+	})
+}
+
+func TestSignedFileIsPaidAfterASearchOfFiveMinutes(t *testing.T) {
+	knownissue.ExpectFailure(t, historyWaitIssue, `with ID "1001" expired`, func(t *testing.T) {
+		f, flags := newPayingFixture(t)
+		f.runBeforeRequest(func(r *http.Request) bool { return r.URL.Path == "/v1/entries" }, func(*reportingFixture) {
+			f.network.FinalizeBlockAfter(5*time.Minute, nil)
+		})
+		f.runCommand(ExitSuccess, "submit "+f.signFile(f.writeFile(formatRow("1001", "")), flags))
 	})
 }

@@ -27,6 +27,9 @@ var releasedPayments = map[string]struct {
 	"structured with UETR": {
 		testPayment{endToEndID: "rent", transactionID: "tx-1", uetrNumber: 1, trailer: structuredInvoice}, "rent", "", "#0ee1ec66#11e594f4",
 	},
+	"purpose with UETR": {
+		testPayment{endToEndID: "rent", transactionID: "tx-1", uetrNumber: 1, trailer: releasedPurpose}, "rent", "", "#0ee1ec66#11e594f4",
+	},
 	"UETR":          {testPayment{endToEndID: "rent", transactionID: "tx-1", uetrNumber: 1}, "rent", "", "#0ee1ec66#11e594f4"},
 	"no EndToEndId": {testPayment{transactionID: "tx-1", uetrNumber: 1}, releasedUETR, "", "#13c56260#11e594f4"},
 	"proxy": {
