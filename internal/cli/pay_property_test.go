@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"encoding/csv"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -27,6 +28,8 @@ import (
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
+
+var paySeedFactor = flag.Uint64("pay-seed-factor", 1, "multiplier of the seed counts of the payment file property tests")
 
 // propertyRow is one payment. No other has its amount, which identifies it under any ID.
 type propertyRow struct {
@@ -219,7 +222,7 @@ func (p *paymentProperty) payFile(file []byte, flags string, rowCount int, isTru
 
 func TestChangedFilesPayEachRowOnce(t *testing.T) {
 	const seedCount, runCount = 60, 8
-	for seed := range uint64(seedCount) {
+	for seed := range seedCount * *paySeedFactor {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			p := newPaymentProperty(t, seed, 3)
 			paidCount := 0
@@ -243,7 +246,7 @@ func TestChangedFilesPayEachRowOnce(t *testing.T) {
 
 func TestChangedFilesPayNoPrunedRowAgain(t *testing.T) {
 	const seedCount, runCount = 30, 6
-	for seed := range uint64(seedCount) {
+	for seed := range seedCount * *paySeedFactor {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			p := newPaymentProperty(t, seed, 1)
 			p.pruneEntries(p.network.Now())
@@ -259,13 +262,13 @@ func TestChangedFilesPayNoPrunedRowAgain(t *testing.T) {
 }
 
 func TestFileTruncatedAtAnyBytePaysOnlyItsRows(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range 8 * *paySeedFactor {
 		for _, isPaidFirst := range []bool{false, true} {
 			t.Run(fmt.Sprint("seed ", seed, ", paid first ", isPaidFirst), func(t *testing.T) {
 				p := newPaymentProperty(t, seed, 2)
 				file, flags := p.formatCSV(p.rows)
 				minLength := 0
-				switch seed {
+				switch seed % 8 {
 				case 0:
 					file, flags = testPayment{endToEndID: "rent"}.formatPain001(), ""
 					p.rows = []propertyRow{{to: testnet.NewAccount(1, 0), amount: 900_00}}
