@@ -19,13 +19,7 @@ and starts again if one matches. No signature outlasts the lease: a slow or paus
 A run that was killed after its submission delayed an overlapping file by 5 minutes. So a lease lists its IDs if they fit, and ends once they have receipts.
 An independent test then found a livelock: a run whose lease had aged while it waited did not release it, so the next one aged too. Such a lease is now released, and so is that of a file whose repeat finds every row final.
 
-**Still open.** A first payment without a lease is missed while it is in flight. Each case has an expected failure in `pay_known_issues_test.go`, and `genesis repay` one in `genesis_repay_test.go`.
-
-| The first payment is from | What would close it, not built |
-| --- | --- |
-| `transfer`, an earlier release or another client | Only the second option |
-| `tx submit` on another machine | `tx sign` would sign leases and releases in advance. It cannot know which IDs will be unused, and approvals outlast every lease. |
-| A CSV row with an ordinary ID that is a reference of the later message | A lease for every file, which delays each by a slot |
+**Left open:** [a first payment without a lease](first-payment-without-a-lease.md).
 
 **Cost.** One slot and two rejected transfers per run with such a row. After a killed run with unsent rows or over 36 KiB of IDs, another file can wait 5 minutes. With 300 ms slots, in three alternating runs on a crowded machine, one numeric row took 0.8 to 1.0 s
 against 0.6 to 1.0 s. 10,000 pacs.008 payments took 2.3 to 2.9 s against 1.5 to 2.0 s, which includes [the new fingerprint](fingerprint-in-its-own-stanza.md).

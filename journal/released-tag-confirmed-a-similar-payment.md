@@ -10,7 +10,7 @@
 Any element suffices: an independent test found that none fitted a message whose IDs came from two.
 
 **Still open.** With the same `MsgId` or `UETR` and no purpose, the ledger has the same bytes as for an honest repeat, and both identifiers say that it is one. Refusing would refuse every repeat of an old file.
-The check also precedes the submission, so it misses a transfer that the old release settles in between.
+The check also preceded the submission, which [a later fix](released-transfer-confirmed-other-details.md) has changed.
 
 **Cost.** The repeat of a message without `UETR`s reads its blocks: 1.0 s against 0.9 to 1.0 s for 10,000 payments, in three alternating runs. A payment key needs `--id-element` to repeat such a message of the old release.
 
