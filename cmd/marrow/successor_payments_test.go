@@ -57,6 +57,17 @@ func TestSuccessorPaysOnlyNewPaymentsWithAnOldEndToEndID(t *testing.T) {
 	c.requireEqual("the transfers on the successor", len(c.runJSON(0, "statement member1/0")["entries"].([]any)), 1)
 }
 
+// startClusterWithTwoRents settles the ID exported, and then two payments with the EndToEndId RENT.
+func startClusterWithTwoRents(t *testing.T) *cluster {
+	c := startCluster(t, 1)
+	c.runMarrow(0, "transfer --id exported --to treasury --amount 1"+payerKey)
+	for customerNumber := 1; customerNumber <= 2; customerNumber++ {
+		c.writeRentMessage(customerNumber)
+		c.runMarrow(0, "pay customer.xml --directory banks.csv"+payerKey)
+	}
+	return c
+}
+
 // The second payment had its fallback ID on the predecessor, and its EndToEndId is free on the successor.
 func TestRepayConcurrentWithPayPaysNothingAgain(t *testing.T) {
 	for name, scenario := range map[string]struct{ isOffline, omitsFirstPayment bool }{
@@ -64,12 +75,7 @@ func TestRepayConcurrentWithPayPaysNothingAgain(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			const message = "customer.xml --directory banks.csv" + payerKey
-			c := startCluster(t, 1)
-			c.runMarrow(0, "transfer --id exported --to treasury --amount 1"+payerKey)
-			for customerNumber := 1; customerNumber <= 2; customerNumber++ {
-				c.writeRentMessage(customerNumber)
-				c.runMarrow(0, "pay "+message)
-			}
+			c := startClusterWithTwoRents(t)
 			listPayments := func() map[any]any {
 				memosByID := map[any]any{}
 				for _, entry := range c.runJSON(0, "statement member1/0")["entries"].([]any) {
@@ -107,12 +113,7 @@ func TestRepayConcurrentWithPayPaysNothingAgain(t *testing.T) {
 
 func TestSuccessorPaysNoNewExportOfARepaymentUnderItsUnusedEndToEndID(t *testing.T) {
 	const message = "customer.xml --directory banks.csv" + payerKey
-	c := startCluster(t, 1)
-	c.runMarrow(0, "transfer --id exported --to treasury --amount 1"+payerKey)
-	for customerNumber := 1; customerNumber <= 2; customerNumber++ {
-		c.writeRentMessage(customerNumber)
-		c.runMarrow(0, "pay "+message)
-	}
+	c := startClusterWithTwoRents(t)
 	c.startSuccessorAt(c.runJSON(0, "receipt member0 exported")["height"])
 	c.runMarrow(0, "pay "+message)
 	for _, reference := range []string{"<TxId>tx-9</TxId>", ""} {

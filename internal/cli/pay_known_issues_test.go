@@ -198,3 +198,15 @@ func TestSignedFileIsPaidAfterASearchOfFiveMinutes(t *testing.T) {
 		f.runCommand(ExitSuccess, "submit "+f.signFile(f.writeFile(formatRow("1001", "")), flags))
 	})
 }
+
+// The genesis has no markers, like one that commit 3c61a0d has exported.
+func TestNewExportOfARepaymentWithoutMarkersPaysNothingAgain(t *testing.T) {
+	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
+		payment, discarded := releasedPayments["UETR"], apitest.NewTransfer(releasedUETR, 900_00)
+		discarded.Memo = payment.memo3c61a0d
+		f, flags := newPayingFixture(t, discarded)
+		payment.uetrNumber = 2
+		t.Log(f.runPay(f.writeFile([]byte(formatReleasedMessage(payment.testPayment))) + flags))
+		f.requirePaidAmount(900_00)
+	})
+}

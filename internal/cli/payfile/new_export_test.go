@@ -129,7 +129,9 @@ func TestSuccessorRefusesAChangedExportOfAPaymentOfCommit3c61a0d(t *testing.T) {
 }
 
 func TestSuccessorRefusesAnExportWhoseUETRReplacesTheTxIDOfCommit3c61a0d(t *testing.T) {
-	if !hasReleasedMarker(buildEqualPayments("\x04RENT\x00\x06tx-%d\x00", 1, 1), buildEqualPayments("\x04RENT\x00\x05uetr-%d\x00", 2, 1)) {
+	unpaid := buildEqualPayments("\x04RENT\x00\x05uetr-%d\x00", 2, 1)
+	unpaid.identities[0].dates = []string{"2027-01-06"}
+	if !hasReleasedMarker(buildEqualPayments("\x04RENT\x00\x06tx-%d\x00", 1, 1), unpaid) {
 		t.Error("the new export has no marker")
 	}
 }
