@@ -5,8 +5,10 @@
 **Cause.** The quorum needed a validator that had just recovered. It alone held a permit that a faulty validator had completed, so it refused the next proposal. Such a view normally ends after half a slot.
 This one was a fourth view, which keeps the full limits so that a slow network cannot lose all its views, and the outage had raised those to over 2 slots.
 
-**Fix.** That exception applies only after one such timeout since the last finalized block. A single one cannot stop a slow network.
+**Fix.** That exception applies only if one of the last four views ended the same way. An isolated case cannot stop a slow network.
 
-**Cost.** If every proposal of a slow network is outdated, four views instead of three can fail before one has the full limits.
+**Failed first.** Applying it after any such timeout since the last finalized block. The seed still failed, because its outage had an earlier one.
 
-**Test.** `TestOnlyTheFirstOutdatedProposalIsExemptFromFullLimits` fails without the fix. The seed passes with it.
+**Cost.** Faulty validators that combine this with false skip claims can shorten seven of eight views of a slow network, instead of three of four.
+
+**Test.** `TestOnlyARepeatedOutdatedProposalGetsFullLimits` fails without the fix. The seed passes with it.

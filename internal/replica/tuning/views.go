@@ -31,7 +31,7 @@ type Views struct {
 	// time. Wrong verdicts could otherwise change views as fast as the network allows.
 	MaxOptionalViewChanges int
 	// A view with an outdated proposal has unscaled limits, also after MaxOptionalViewChanges, except
-	// for one of FullLimitViewInterval views once such a view has failed.
+	// for one of FullLimitViewInterval views while such views repeat.
 	FullLimitViewInterval uint64
 	// After RecoveryViewChanges without finality, those views also no longer end because they seem to
 	// need validators that skip them. One recovery takes two.

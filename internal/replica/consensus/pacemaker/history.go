@@ -16,8 +16,8 @@ type history struct {
 	failedViewCount int
 	// recoveryTimeoutCount counts those of them whose timeout had cause.isForRecovery.
 	recoveryTimeoutCount int
-	// hasOutdatedTimeout says that the timeout of one of them had cause.isOutdated.
-	hasOutdatedTimeout bool
+	// lastOutdatedView is the last view whose timeout had cause.isOutdated, or zero.
+	lastOutdatedView types.View
 	// leaderFailureCount counts the suspensions of the current leader in its consecutive views without finality.
 	leaderFailureCount int
 	// pausedUntil is the earliest time of a timeout, for a block with certificateCount certificates.
@@ -48,7 +48,7 @@ func (p *Pacemaker) recordOutcome(now time.Duration) {
 	h, view := &p.history, &p.view
 	if view.hasFinality {
 		p.detector.RecordSuccess(view.Leader, peers.DutyLead)
-		h.failedViewCount, h.recoveryTimeoutCount, h.leaderFailureCount, h.hasOutdatedTimeout = 0, 0, 0, false
+		h.failedViewCount, h.recoveryTimeoutCount, h.leaderFailureCount = 0, 0, 0
 		neededScale := max(h.scale*p.tuning.ScaleDecay, view.usage*p.tuning.ScaleGrowth, 1)
 		maxScale := max(h.scale, p.tuning.MaxScaleWithFinality)
 		if view.isCongested {
@@ -60,7 +60,9 @@ func (p *Pacemaker) recordOutcome(now time.Duration) {
 	if h.failedViewCount++; view.timeout != nil && view.timeout.isForRecovery {
 		h.recoveryTimeoutCount++
 	}
-	h.hasOutdatedTimeout = h.hasOutdatedTimeout || (view.timeout != nil && view.timeout.isOutdated)
+	if view.timeout != nil && view.timeout.isOutdated {
+		h.lastOutdatedView = view.View
+	}
 	isLeaderDown := p.detector.GetDutyHealth(view.Leader, peers.DutyLead) == peers.Down
 	// A view change is one round of signatures, like each step of a view. A much longer
 	// one measures a halt instead.

@@ -250,7 +250,7 @@ func (p *Pacemaker) findCause(in Input) cause {
 		return cause{reason: "the leader has not finalized in time", isLate: true}
 	case health >= peers.Behind && !isProgressing:
 		return cause{reason: "the leader is " + health.String()}
-	case in.IsProposalOutdated && (!p.history.hasOutdatedTimeout || !p.isFullLimitView()) && p.hasMissedQuorum(in.Now):
+	case in.IsProposalOutdated && (!p.hasRecentOutdatedView() || !p.isFullLimitView()) && p.hasMissedQuorum(in.Now):
 		return cause{reason: "the proposal's source is outdated", isOutdated: true}
 	case recoveryCause.reason != "":
 		return recoveryCause
@@ -270,6 +270,12 @@ func (p *Pacemaker) findCause(in Input) cause {
 // isFullLimitView selects some views, so that faulty validators cannot shorten all views of a slow network.
 func (p *Pacemaker) isFullLimitView() bool {
 	return uint64(p.view.View)%p.tuning.FullLimitViewInterval == 0
+}
+
+// hasRecentOutdatedView includes the previous view with full limits, so that two of those in a row are never shortened.
+func (p *Pacemaker) hasRecentOutdatedView() bool {
+	last := p.history.lastOutdatedView
+	return last > 0 && uint64(p.view.View-last) <= p.tuning.FullLimitViewInterval
 }
 
 // hasMissedQuorum reports whether signatures are overdue by the unscaled limit, without congestion.

@@ -340,17 +340,17 @@ func TestProbeRoundSlowsDownWithoutAQuorum(t *testing.T) {
 }
 
 // Only repeated timeouts of this kind can keep a slow network from finalizing.
-func TestOnlyTheFirstOutdatedProposalIsExemptFromFullLimits(t *testing.T) {
+func TestOnlyARepeatedOutdatedProposalGetsFullLimits(t *testing.T) {
 	s := newScript(t)
-	for index, view := range []types.View{8, 12} {
+	for index, view := range []types.View{8, 12, 16} {
 		turn := s.NewTurn(view)
 		now := time.Duration(index) * slot
 		turn.SealAt = now + slot
 		s.EnterView(now, turn)
 		s.history.scale = s.tuning.MaxScale
 		s.RecordProposal(now, view)
-		if hasTimedOut := s.Advance(Input{Now: now + slot/2, IsProposalOutdated: true}).Sign; hasTimedOut != (index == 0) {
-			t.Errorf("view %d timed out after half a slot: %t, expected %t", view, hasTimedOut, index == 0)
+		if hasTimedOut := s.Advance(Input{Now: now + slot/2, IsProposalOutdated: true}).Sign; hasTimedOut != (view != 12) {
+			t.Errorf("view %d timed out after half a slot: %t, expected %t", view, hasTimedOut, view != 12)
 		}
 	}
 }
@@ -364,7 +364,7 @@ func TestOutdatedProposalGetsScaledLimitsOnlyInSomeViewsOrUnderCongestion(t *tes
 		turn := s.NewTurn(test.view)
 		turn.SealAt = slot
 		s.EnterView(0, turn)
-		s.history.scale, s.isCongested, s.history.hasOutdatedTimeout = s.tuning.MaxScale, test.isCongested, true
+		s.history.scale, s.isCongested, s.history.lastOutdatedView = s.tuning.MaxScale, test.isCongested, test.view-1
 		s.RecordProposal(0, test.view)
 		isEarly := s.Advance(Input{Now: slot/2 - stepTime, IsProposalOutdated: test.isOutdated}).Sign
 		if hasTimedOut := s.Advance(Input{Now: slot / 2, IsProposalOutdated: test.isOutdated}).Sign; isEarly || hasTimedOut != test.expectTimeout {
