@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"testing"
 )
 
 // runbookPreamble replaces the commands that need root, and avoids a copy of the program per node.
@@ -60,4 +61,19 @@ func (c *cluster) startInstalledNode(nodeIndex int, program string) {
 	}
 	c.nodes[nodeIndex], err = c.network.StartNode(nodeIndex, program, "node")
 	c.requireNoError(err)
+}
+
+// A mount point cannot be renamed, so the restore must keep the inodes of the home and of its data directory.
+func TestRunbookRestoreKeepsMountPointsAndOldFiles(t *testing.T) {
+	w := newWorkspace(t)
+	restore := strings.ReplaceAll(w.readRunbookBlocks("Restore")[0], "/var/lib/marrow", "home")
+	output := w.runScript(runbookPreamble, `systemctl() { :; }; marrow() { :; }
+		mkdir -p backup/data && echo backup | tee backup/file >backup/data/file
+		tar -czf home.tar.gz -C backup file && tar -cf data.tar -C backup data`, restore,
+		`echo later | tee home/file home/data/file >home/data/added
+		inodes=$(stat -c %i home home/data)`, restore,
+		`test "$(stat -c %i home home/data)" = "$inodes"
+		test ! -e home/data/added
+		cat home/file home/data/file home/old-*/file home/data/old-*/file home/data/old-*/added`)
+	w.requireEqual("contents", strings.Fields(output), "[backup backup later later later]")
 }
