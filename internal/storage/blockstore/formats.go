@@ -15,8 +15,9 @@ var (
 	snapshotFormat = recordlog.Format{
 		Name: "marrow-snapshot", Version: 2, Migrations: map[uint32]recordlog.Migration{1: nil},
 	}
-	packFormat  = recordlog.Format{Name: "marrow-snapshot-pack", Version: 1}
-	stateFormat = recordlog.Format{Name: "marrow-state", Version: 1}
+	packFormat      = recordlog.Format{Name: "marrow-snapshot-pack", Version: 1}
+	minHeightFormat = recordlog.Format{Name: "marrow-min-height", Version: 1, IsReplaceable: true}
+	stateFormat     = recordlog.Format{Name: "marrow-state", Version: 1}
 	// Other files hold the locations of a block log's records, so its migrations must
 	// be nil: a new version adds record types.
 	blockLogFormat = recordlog.Format{Name: "network", Version: 1, IsReplaceable: true}

@@ -24,6 +24,8 @@ const (
 	checkpointName     = "checkpoint"
 	// formerCheckpointName is the checkpoint from before a start that has lowered the tip.
 	formerCheckpointName = "former-checkpoint"
+	// minHeightName exists only after a start without an intact checkpoint.
+	minHeightName = "min-height"
 )
 
 // fileKind is the content of a file in blocksDirectory. Zero means no file.

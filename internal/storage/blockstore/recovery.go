@@ -59,6 +59,11 @@ func (s *Store) CheckTip() error {
 	} else if s.hadUnreadableJournal {
 		return fmt.Errorf("the block store's journal has unreadable sectors, so blocks after height %d may be lost", tipHeight)
 	}
+	if height, err := s.readMinHeight(); err != nil {
+		return err
+	} else if tipHeight < height {
+		return fmt.Errorf("the block store's checkpoint was missing or damaged at an earlier start, so blocks after height %d may be lost", tipHeight)
+	}
 	former, err := s.loadFormerState()
 	formerHeight := s.recordedHeight
 	if former != nil {

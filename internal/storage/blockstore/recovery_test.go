@@ -95,3 +95,18 @@ func TestDamagedEndOfTheJournalIsReportedUntilALaterBlockIsFinal(t *testing.T) {
 	damageRecord(t, fs, s, s.pendingEntries[newHeightKey(2)].finality)
 	requireIntactTipOnlyAtHeight2(t, fs)
 }
+
+func TestLostCheckpointIsReportedUntilALaterBlockIsFinal(t *testing.T) {
+	s, fs := newExtendedStore(t, 2)
+	lost := s.pendingEntries[newHeightKey(2)].block
+	requireNoError(t, s.Close())
+	path := s.getPath(lost.file)
+	writeFile(t, fs, path, bytes.Clone(testnet.Must(fs.UnsafeGetFileDataBuffer(path))[:lost.location.Offset]))
+	writeFile(t, fs, s.joinPath(blocksDirectory, checkpointName), nil)
+	requireIntactTipOnlyAtHeight2(t, fs)
+}
+
+func TestNewStoreReportsNoLostBlocks(t *testing.T) {
+	s, _ := newExtendedStore(t, 0)
+	requireNoError(t, testnet.Must(loadStore(s.layout, testGenesis)).CheckTip())
+}

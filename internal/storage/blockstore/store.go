@@ -114,6 +114,12 @@ func openStore(files layout, genesis *types.Genesis) (*Store, error) {
 			return nil, err
 		}
 	}
+	// A new store has neither a checkpoint nor a journal.
+	if s.hadNoCheckpoint && len(s.replayedJournals) > 0 {
+		if err := s.recordLostCheckpoint(); err != nil {
+			return nil, err
+		}
+	}
 	// A killed process leaves records that are not durable yet.
 	for _, file := range s.replayedJournals {
 		if err := s.syncFile(file); err != nil {
