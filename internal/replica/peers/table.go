@@ -244,6 +244,9 @@ func (t *Table) GetHeight(peer wire.Peer) uint64 {
 	return 0
 }
 
+// IsSyncing reports whether the process has RoleSyncing, and so may lack any number of finalized blocks.
+func (t *Table) IsSyncing() bool { return t.role == RoleSyncing }
+
 // SetHeight records the finalized height that peer claims.
 func (t *Table) SetHeight(peer wire.Peer, height uint64) {
 	if found := t.find(peer); found != nil {

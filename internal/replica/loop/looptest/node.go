@@ -15,6 +15,8 @@ type Node struct {
 	Context *loop.Context
 	// Height is what GetHeight returns for this node on other nodes.
 	Height uint64
+	// IsUnsynced is what IsSyncing returns.
+	IsUnsynced bool
 	// ClockOffset is added to the wall clock.
 	ClockOffset time.Duration
 	// Failure is the error that was passed to Fail.
@@ -127,6 +129,9 @@ func (n *Node) Broadcast(kind wire.Kind, payload []byte) {
 		}
 	}
 }
+
+// IsSyncing returns the IsUnsynced field.
+func (n *Node) IsSyncing() bool { return n.IsUnsynced }
 
 // GetHeight returns the Height field of peer's node.
 func (n *Node) GetHeight(peer wire.Peer) uint64 {

@@ -35,6 +35,7 @@ var Kinds = []wire.Kind{wire.KindEvidence, wire.KindStrayVotes, wire.KindVoteChe
 // Peers is the part of the peer table that the enforcer uses.
 type Peers interface {
 	Self() (types.NodeID, bool)
+	IsSyncing() bool
 	ListConnected() []wire.Peer
 	GetHeight(peer wire.Peer) uint64
 	SampleLive(count int) []wire.Peer
@@ -190,8 +191,7 @@ func (e *Enforcer) Halt() { e.isHalted = true }
 // isDetached reports whether the node is halted or far behind its peers. Its views and blocks then
 // cannot pace what it sends, and it does not know the leaders.
 func (e *Enforcer) isDetached() bool {
-	isAhead := func(peer wire.Peer) bool { return e.peers.GetHeight(peer) > e.registry.Height+1 }
-	return e.isHalted || (!e.hasRecentBlock() && slices.ContainsFunc(e.peers.ListConnected(), isAhead))
+	return e.isHalted || ((e.peers.IsSyncing() || !e.hasRecentBlock()) && e.hasPeerAbove(e.registry.Height+1))
 }
 
 // HandleTick must be called once per slot.

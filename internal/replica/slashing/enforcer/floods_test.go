@@ -104,6 +104,35 @@ func TestUnknownSignerIsRetryableWhileTheNodeIsBehind(t *testing.T) {
 	}
 }
 
+func TestUnknownSignerIsRetryableWhileASlowClockHidesTheAgeOfTheTip(t *testing.T) {
+	for name, setUpNode := range map[string]func(c *cluster){
+		"syncing":       func(c *cluster) { c.nodes[0].process.IsUnsynced = true },
+		"peer is ahead": func(c *cluster) { c.nodes[1].process.Height = 100 },
+		"halted":        func(c *cluster) { c.nodes[0].Halt() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 4)
+			c.nodes[0].process.ClockOffset = -time.Hour
+			setUpNode(c)
+			votes := c.signVote(1, 2, 3)
+			votes[0].Signers = types.NewBitmap(4)
+			var status Status
+			c.nodes[0].Submit("test", votes, nil, func(verdicts []Verdict) { status = verdicts[0].Status })
+			if c.runViews(catchUpSlots + 1); status != StatusNotReady {
+				t.Fatalf("status is %q, expected %q", status, StatusNotReady)
+			}
+		})
+	}
+}
+
+func TestSyncingNodeWithASlowClockIsDetached(t *testing.T) {
+	c := newCluster(t, 4)
+	c.nodes[0].process.ClockOffset, c.nodes[0].process.IsUnsynced, c.nodes[1].process.Height = -time.Hour, true, 100
+	if c.runViews(1); !c.nodes[0].isDetached() {
+		t.Error("isDetached is false at height 1 with a peer at height 100, expected true")
+	}
+}
+
 func TestForgedStrayVoteIsNotProposed(t *testing.T) {
 	c := newCluster(t, 4)
 	forged := c.signVote(5000, 6000, 3)[0]

@@ -3,8 +3,10 @@ package enforcer
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
 )
@@ -135,7 +137,15 @@ func (e *Enforcer) countSlotsSinceTip() uint64 {
 	return max(lastEndedSlot-e.registry.Slot, uint64((e.ctx.Elapsed()-e.tipReceivedAt)/e.ctx.Slot))
 }
 
-func (e *Enforcer) hasLatestBlock() bool { return e.countSlotsSinceTip() == 0 }
+// hasLatestBlock does not rely on countSlotsSinceTip alone: an old tip has a recent arrival after a start and during a sync.
+func (e *Enforcer) hasLatestBlock() bool {
+	return e.countSlotsSinceTip() == 0 && !e.isHalted && !e.peers.IsSyncing() && !e.hasPeerAbove(e.registry.Height)
+}
+
+// hasPeerAbove reports whether a connected peer claims a finalized block above height.
+func (e *Enforcer) hasPeerAbove(height uint64) bool {
+	return slices.ContainsFunc(e.peers.ListConnected(), func(peer wire.Peer) bool { return e.peers.GetHeight(peer) > height })
+}
 
 func (e *Enforcer) hasRecentBlock() bool { return e.countSlotsSinceTip() <= catchUpSlots }
 
