@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,4 +32,41 @@ func TestNodeThatIsBehindRefusesReadsOfTheLatestState(t *testing.T) {
 	config := client.Config{URLs: []string{behind.URL}, MaxAttempts: 1}
 	config.AllowsStaleReads = true
 	testnet.Must(network.NewClient(config).GetBalance(ctx, account))
+}
+
+func TestRecoveringNodeServesStaleReadsOnlyWithoutSyncProgress(t *testing.T) {
+	network, _ := startNetwork(t)
+	var clockOffset atomic.Int64
+	node := network.AddNode(apitest.Options{EditConfig: func(config *api.Config) {
+		config.Now = func() time.Time { return network.Now().Add(time.Duration(clockOffset.Load())) }
+	}})
+	node.SetState(client.StateRecovering)
+	node.IsNetworkStalled.Store(true)
+	staleClient := network.NewClient(client.Config{URLs: []string{node.URL}, MaxAttempts: 1, AllowsStaleReads: true})
+	readStatement := func(c *client.Client, end time.Time) (*client.StatementClosing, error) {
+		return c.ReadStatement(t.Context(), client.StatementQuery{Account: testnet.NewAccount(0, 0), To: end},
+			func(*client.StatementOpening) error { return nil }, func(*client.Entry) error { return nil })
+	}
+	requireRefusal := func(description string, c *client.Client, idleDuration time.Duration) {
+		clockOffset.Store(int64(idleDuration))
+		_, err := readStatement(c, time.Time{})
+		apitest.AssertEqual(t, "problem code "+description, client.GetCode(err), "recovering")
+	}
+	requireRefusal("of an empty store", staleClient, time.Hour)
+	network.FinalizeBlock(network.SignTransfer(0, 1, "a", 1, 0))
+	network.FinalizeBlock()
+	requireRefusal("just after a block", staleClient, 0)
+	node.PeerHeight.Store(3)
+	requireRefusal("below a peer's height", staleClient, time.Hour)
+	node.PeerHeight.Store(2)
+	requireRefusal("without AllowsStaleReads", node.Client, time.Hour)
+	for end, expected := range map[time.Time]bool{{}: false, network.Now(): true} {
+		closing, err := readStatement(staleClient, end)
+		if err != nil {
+			t.Fatal(err)
+		}
+		apitest.AssertEqual(t, "IsComplete up to "+end.String(), closing.IsComplete, expected)
+	}
+	_, err := staleClient.GetOutcome(t.Context(), payer, "unused")
+	apitest.AssertEqual(t, "problem code of an unknown ID", client.GetCode(err), "recovering")
 }

@@ -76,7 +76,7 @@ func (s *Server) describeSelectorError(err error, from history.Position) error {
 	if end := (history.Position{Height: s.config.Ledger.Registry().Height + 1}); from.Compare(end) > 0 {
 		return newBehindProblem(end.Height)
 	}
-	if s.isBehind(new(s.config.Node.GetStatus())) {
+	if s.checkRecovered() != nil || s.isBehind(new(s.config.Node.GetStatus())) {
 		return s.newOutdatedProblem()
 	}
 	return err

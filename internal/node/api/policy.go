@@ -164,14 +164,16 @@ func (s *Server) checkState(p *policy, r *http.Request) error {
 	if status.State == apitypes.StateRecovering && status.HasSynced && p.isServedAfterSync {
 		status.State = apitypes.StateObserver
 	}
-	isRefused := (status.State == apitypes.StateRecovering && !p.isServedInRecovery && !p.servesProofsInRecovery) ||
+	allowsStale := r.Header.Get(apitypes.AllowStaleHeader) == "true"
+	isStaleRead := allowsStale && p != s.policies.submit && p != s.policies.stream && s.isSyncStalled(&status)
+	isRefused := (status.State == apitypes.StateRecovering && !p.isServedInRecovery && !p.servesProofsInRecovery && !isStaleRead) ||
 		(status.State == apitypes.StateHalted && p.isRefusedInHalt)
 	if isRefused || r.Header.Get(apitypes.RequireReadyHeader) == "true" {
 		if err := s.checkReadiness(&status); err != nil {
 			return err
 		}
 	}
-	if p.readsLatestState && r.Header.Get(apitypes.AllowStaleHeader) != "true" && s.isBehind(&status) {
+	if p.readsLatestState && !allowsStale && s.isBehind(&status) {
 		return s.newOutdatedProblem()
 	}
 	text := r.Header.Get(apitypes.MinHeightHeader)

@@ -141,6 +141,8 @@ func (s *Server) streamStatement(stream *eventStream, selector types.AccountSele
 	if input.Format == "csv" {
 		stream.format = csvFormat
 	}
+	// Without input.To, the range ends at the network's latest block, which a recovering node may lack.
+	isEndKnown := !input.To.IsZero() || s.checkRecovered() == nil
 	bounds, err := s.findStatementBounds(stream.ctx, input)
 	if err == nil {
 		err = cmp.Or(s.checkSelector(selector), s.checkUnsuspected(bounds.lastHeight+1))
@@ -173,7 +175,7 @@ func (s *Server) streamStatement(stream *eventStream, selector types.AccountSele
 	closing := apitypes.StatementClosing{AtBlock: bounds.tip, ClosingHeight: bounds.lastHeight, ClosingBalance: s.formatAmount(balance)}
 	// The block after the range shows that the range has ended. On another branch that block may be inside it.
 	closing.IsDisputed = s.isDisputed(bounds.lastHeight + 1)
-	closing.IsComplete = !closing.IsDisputed && !bounds.tip.BlockTime.Before(input.From) && !bounds.tip.BlockTime.Before(input.To)
+	closing.IsComplete = isEndKnown && !closing.IsDisputed && !bounds.tip.BlockTime.Before(input.From) && !bounds.tip.BlockTime.Before(input.To)
 	return stream.sendEvent(apitypes.EventClosing, "", closing)
 }
 

@@ -49,6 +49,13 @@ func (s *Server) newOutdatedProblem() *apitypes.Problem {
 var errRecovering = apitypes.NewProblem(apitypes.CodeRecovering,
 	"the node is recovering, and serves only status, stored receipts and evidence submission; retry later or use another node")
 
+// isSyncStalled reports whether the node has blocks, receives no further ones, and has no peer with a later one.
+// After a permanent loss of the quorum, a restarted node stays in this state.
+func (s *Server) isSyncStalled(status *apitypes.ReplicaStatus) bool {
+	height := s.config.Ledger.Registry().Height
+	return height > 0 && status.PeerHeight <= height && s.config.Ingress.IsTipArrivalStale(s.config.Now())
+}
+
 // checkRecovered returns errRecovering while the node may lack blocks that it has finalized before.
 func (s *Server) checkRecovered() error {
 	if s.config.Node.GetStatus().State == apitypes.StateRecovering {

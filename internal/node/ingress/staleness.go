@@ -15,3 +15,9 @@ func (in *Ingress) GetFinalityAge(blockTime, now time.Time) (age time.Duration, 
 	age = max(now.Sub(blockTime), now.Sub(*in.tipReceivedAt.Load()).Abs())
 	return age, age > max(staleFinalitySlots*in.config.Genesis.SlotDuration(), minStaleFinalityAge)
 }
+
+// IsTipArrivalStale is the isStale of GetFinalityAge for the time since the last block's arrival, or else since the start.
+func (in *Ingress) IsTipArrivalStale(now time.Time) bool {
+	_, isStale := in.GetFinalityAge(now, now)
+	return isStale
+}

@@ -60,6 +60,7 @@ type Node struct {
 	// IsNetworkStalled makes the peers confirm that they have no later block.
 	IsNetworkStalled atomic.Bool
 	SuspectedHeight  atomic.Uint64
+	PeerHeight       atomic.Uint64
 
 	network        *Network
 	options        Options
@@ -133,7 +134,7 @@ func (n *Node) HaltOnFork(height uint64) {
 
 // GetStatus implements api.Node.
 func (n *Node) GetStatus() client.ReplicaStatus {
-	status := client.ReplicaStatus{State: *n.state.Load(), HasSynced: n.HasSynced.Load()}
+	status := client.ReplicaStatus{State: *n.state.Load(), HasSynced: n.HasSynced.Load(), PeerHeight: n.PeerHeight.Load()}
 	if status.DisputedHeight = n.disputedHeight.Load(); n.IsNetworkStalled.Load() {
 		status.ConfirmedUntil = n.network.Now().AddDate(1, 0, 0)
 	}
