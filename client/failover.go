@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +42,8 @@ type endpoint struct {
 	probe   probeCache
 	// isNetworkChecked is set from a status of the right network until a request fails, as when the process changes.
 	isNetworkChecked atomic.Bool
+	// ancestorHashes maps heights to the block hashes that verifyAncestor has verified with this node.
+	ancestorHashes sync.Map
 }
 
 // attempt is one try of a call on one node.

@@ -123,6 +123,13 @@ func (c *Client) verifyFinality(ctx context.Context, current *attempt, proof *ty
 	}
 	if era := verifier.LatestEra(); era != proof.Header.Era() || len(proof.Certificates) == 0 {
 		chainProof, err := c.fetchChainProof(ctx, current, verifier, era, proof.ProvenHeader())
+		if header := proof.ProvenHeader(); GetCode(err) == CodeHistoryIncomplete {
+			// A chain that has halted under protocol version 1 never gets a history root.
+			if descendant := c.findVersion1Descendant(era, header); descendant != nil {
+				chainProof = &ChainProof{Finality: types.FinalityProof{Justification: types.Justification{Header: *header}}}
+				err = c.verifyAncestor(ctx, current, descendant, header)
+			}
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -107,10 +107,24 @@ func (s *Server) exportEvidence(ctx context.Context, input *validatorInput) (*ty
 
 func (s *Server) getForkReport(context.Context, *noInput) (*types.ForkReport, error) {
 	if report := s.config.Node.GetForkReport(); report != nil {
-		return report, nil
+		return s.addProofsOfPossession(report), nil
 	}
 	if s.config.Node.GetStatus().State == apitypes.StateHalted {
 		return nil, apitypes.NewProblem(apitypes.CodeNotReady, "the node has halted, and is fetching the other branch's certificates for its fork report")
 	}
 	return nil, apitypes.NewProblem(apitypes.CodeNotFound, "the node has seen no conflicting finality")
+}
+
+// addProofsOfPossession completes a report that commit c1218f3 has stored, if the node has the signers' registrations.
+func (s *Server) addProofsOfPossession(report *types.ForkReport) *types.ForkReport {
+	if len(report.ProofsOfPossession) > 0 {
+		return report
+	}
+	proofs, err := s.config.Prover.ListProofsOfPossession(report.ListSigners())
+	if err != nil {
+		return report // After a restore, the ledger can lack a signer.
+	}
+	completed := *report
+	completed.ProofsOfPossession = proofs
+	return &completed
 }

@@ -53,6 +53,9 @@ func NewNetwork(tb testing.TB, config testnet.Config) *Network {
 	return &Network{Network: network, tb: tb, chain: testchain.New(network)}
 }
 
+// SetBlockVersion makes all blocks those of the release with version. It must be called before the first block.
+func (n *Network) SetBlockVersion(version types.ProtocolVersion) { n.chain.Version = version }
+
 // Now returns the time of the last block.
 func (n *Network) Now() time.Time { return n.Genesis.SlotEnd(n.slot.Load()) }
 
