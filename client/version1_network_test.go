@@ -60,7 +60,10 @@ func TestStoredForkReportGetsItsProofsOfPossession(t *testing.T) {
 	registration := network.NewRegistration("register", 1)
 	apitest.AssertEqual(t, "outcome", network.FinalizeBlock(network.SignOperation(4, 1, registration)).Result.Results.Outcomes[0], types.OutcomeSettled)
 	node.ForkReport.Store(&types.ForkReport{Evidence: []types.Evidence{network.SignDoubleVote(7, 0, joinedIndex)}})
-	response := testnet.Must(http.DefaultClient.Do(testnet.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, node.URL+"/v1/fork-report", nil))))
+	response, err := http.DefaultClient.Do(testnet.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, node.URL+"/v1/fork-report", nil)))
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer response.Body.Close()
 	var report types.ForkReport
 	testnet.Must(0, json.NewDecoder(response.Body).Decode(&report))
