@@ -25,7 +25,7 @@ func TestExportThatTxSubmitHasInFlightElsewherePaysNothingAgain(t *testing.T) {
 			f, flags := newPayingFixture(t)
 			f.requireWaitForLease(files[1], flags)
 			apitest.AssertEqual(t, "error", f.sendMessage(files[0], flags+" --text-ids", true), nil)
-			f.requireRefusal(string(files[1]), flags+" --text-ids")
+			f.runCommand(ExitFailure, "pay --text-ids "+f.writeFile(files[1])+flags)
 			f.requirePaidAmount(900_00)
 		})
 	}

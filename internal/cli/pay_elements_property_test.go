@@ -172,6 +172,10 @@ func TestChangedOptionalElementNeitherRepeatsNorConfirmsAPayment(t *testing.T) {
 func TestNewExportWithOtherReferencesIsRefusedByEveryKeyAndCommand(t *testing.T) {
 	const purpose, text = "<Purp><Cd>SUPP</Cd></Purp>", "<RmtInf><Ustrd>Invoice 42</Ustrd></RmtInf>"
 	for name, exports := range map[string][2]testPayment{
+		"other Unicode form": {
+			{endToEndID: "a", uetrNumber: 1, trailer: "<RmtInf><Ustrd>Miete März</Ustrd></RmtInf>"},
+			{endToEndID: "a", uetrNumber: 2, trailer: "<RmtInf><Ustrd>Miete\u00a0Ma\u0308rz</Ustrd></RmtInf>"},
+		},
 		"omitted purpose":    {{endToEndID: "a", uetrNumber: 1, trailer: purpose}, {endToEndID: "a", uetrNumber: 2}},
 		"added text":         {{endToEndID: "a", transactionID: "tx", uetrNumber: 1, ageDays: 9}, {endToEndID: "a", transactionID: "tx", uetrNumber: 2, trailer: text}},
 		"omitted EndToEndId": {{endToEndID: "a", uetrNumber: 1}, {uetrNumber: 1}},

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/text/unicode/norm"
+
 	"marlowe.example/marrow/client/details"
 	"marlowe.example/marrow/internal/cli/iso20022"
 	"marlowe.example/marrow/types"
@@ -146,7 +148,7 @@ func (e *export) computeDigests(masks groupMasks, scope string) (digests [groupC
 			selected := []string{scope}
 			for index, field := range e.fieldsByGroup[group] {
 				if mask>>index&1 == 1 {
-					selected = append(selected, field)
+					selected = append(selected, norm.NFKC.String(field))
 				}
 			}
 			digests[group] = computeFieldDigest(selected...)
