@@ -20,15 +20,11 @@ The wait for dials remains, because it replaces the question to the operator wit
 
 ## What remains
 
-| Case | Why |
-| --- | --- |
-| Backups under 10 minutes old, if one disk is an image, was [partly overwritten](overwriting-restore.md) or is intact, or a clock that was restored with them | Disks, clocks and replies equal those after a prompt power cut, which must resume by itself. |
-| Homes from before the launch, without `data` and `trust/` | They equal a launch, which may come at any time after the genesis time, from copied homes. |
-| Backups from before version 4 | Their releases recorded no identity and decode no flags. The age alone would also stop every network that is upgraded while it is shut down, which those releases allow. |
+Later fixes cover [homes from before the launch](homes-from-before-the-launch.md), [backups from before version 4](backups-of-earlier-versions.md) and [partial overwrites](overwritten-watermarks-and-chown.md),
+which were first thought unfixable. Recent disk images [cannot be detected](indistinguishable-restores.md).
 
-**Rejected: a delay before each activation.** It would close the first case, if recovery also waited for the pending validators. But it must be as long as the longest outage that resumes by itself, and the
+**Rejected: a delay before each activation.** It seemed to close the case of recent images, if recovery also waited for the pending validators. But it must be as long as the longest outage that resumes by itself, and the
 reboot of a machine takes minutes. A replaced vote key, which may be stolen, would keep voting for that long, and one pending validator without a node would stop every resumption.
 
 **Tests.** `all_restored_test.go` in the simulator, `TestValidatorsThatAreAllRestoredWaitForAConfirmation` and `TestCopiedDevnetReopensWithoutAnOperator`. A script that pauses the later
-validators during the restore forked at its first attempt before the fix, and not after it. `TestRestoredFounderThatNobodyDialsDoesNotFinalizeAlone` is the expected failure of the first case.
-Those of the others are `TestFounderWithAHomeFromBeforeTheLaunchDoesNotFinalizeAlone` and `TestFounderWithABackupOfVersion3DoesNotFinalizeAlone`.
+validators during the restore forked at its first attempt before the fix, and not after it. `TestRestoredFounderThatNobodyDialsDoesNotFinalizeAlone` is the expected failure of recent images.

@@ -101,6 +101,7 @@ func TestVersion1NetworkContinuesUnderTheCurrentRules(t *testing.T) {
 		urls[index], nodes[index] = w.startGoldenNode("network", index, basePort)
 	}
 	w.environment = append(w.environment, "MARROW_NODE="+strings.Join(urls, ","), "MARROW_PASSPHRASE_FILE=network/passphrase")
+	w.confirmLatestBlock(urls[0], "network/nodes/0") // All homes are old copies.
 	for _, url := range urls {
 		w.runMarrow(0, "status --wait active --timeout 1m --node", url)
 	}

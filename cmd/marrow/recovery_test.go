@@ -3,9 +3,11 @@ package main
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/cli/devnet"
@@ -13,7 +15,10 @@ import (
 	"marlowe.example/marrow/internal/node/home"
 )
 
-var confirmationCodePattern = regexp.MustCompile(`confirmation code ([0-9a-f]{8})`)
+var (
+	confirmationCodePattern = regexp.MustCompile(`confirmation code ([0-9a-f]{8})`)
+	latestBlockCodePattern  = regexp.MustCompile(`latest-block code (\w+)`)
+)
 
 // rebootNode restarts a node without its digest.
 func (c *cluster) rebootNode(nodeIndex int, flags ...string) {
@@ -29,8 +34,19 @@ func (c *cluster) rebootNode(nodeIndex int, flags ...string) {
 // waitForReason returns the node's status as text once it contains expected.
 func (c *cluster) waitForReason(nodeIndex int, expected string) (status string) {
 	c.Helper()
-	c.waitUntil(fmt.Sprintf("the status of node %d has %q", nodeIndex, expected), func() bool {
-		output, _ := c.newCommand(marrowPath, "status", "--node", c.urls[nodeIndex]).Output() // The node may not listen yet.
+	return c.waitForStatus(c.urls[nodeIndex], expected)
+}
+
+// confirmLatestBlock waits until the node at url asks for that confirmation.
+func (w *workspace) confirmLatestBlock(url, homeDirectory string) {
+	w.Helper()
+	w.runMarrow(0, "confirm-latest", latestBlockCodePattern.FindStringSubmatch(w.waitForStatus(url, "latest-block code"))[1], "--home", homeDirectory)
+}
+
+func (w *workspace) waitForStatus(url, expected string) (status string) {
+	w.Helper()
+	w.waitUntil(fmt.Sprintf("the status of %s has %q", url, expected), func() bool {
+		output, _ := w.newCommand(marrowPath, "status", "--node", url).Output() // The node may not listen yet.
 		status = string(output)
 		return strings.Contains(status, expected)
 	})
@@ -131,7 +147,7 @@ func TestValidatorsThatAreAllRestoredWaitForAConfirmation(t *testing.T) {
 			for nodeIndex := range c.nodes {
 				status = c.waitForReason(nodeIndex, "every validator was restored")
 			}
-			code, lastIndex := regexp.MustCompile(`latest-block code (\w+)`).FindStringSubmatch(status)[1], validatorCount-1
+			code, lastIndex := latestBlockCodePattern.FindStringSubmatch(status)[1], validatorCount-1
 			c.requireSubstrings(c.runMarrow(1, "confirm-intact", code, "--home", c.network.Nodes[lastIndex].Home).stderr, "nothing was confirmed")
 			c.runRunbookBlock(lastIndex, c.readRunbookBlocks("Recovery cannot exclude a later block")[0], "7be01d42", code)
 			c.runMarrow(0, "status --wait active --timeout 1m --node", c.urls[0])
@@ -154,4 +170,42 @@ func TestCopiedDevnetReopensWithoutAnOperator(t *testing.T) {
 	w.runScript("mv marrow-devnet original", "cp -a original marrow-devnet")
 	w.startDevnet(marrowPath, basePort)
 	w.requireSubstrings(w.readFile("marrow-devnet/logs/node0.log"), "confirmed that no later block exists")
+}
+
+func TestLateLaunchNeedsAConfirmationOnlyAfterARestore(t *testing.T) {
+	w := newWorkspace(t)
+	port := w.findBasePort(2)
+	url, address := fmt.Sprint("http://127.0.0.1:", port), fmt.Sprint("127.0.0.1:", port+1)
+	createHome := fmt.Sprintf("marrow init --home node --api-listen 127.0.0.1:%d --peer-listen %s", port, address)
+	w.environment = append(w.environment, "PATH="+filepath.Dir(marrowPath)+":"+os.Getenv("PATH"))
+	w.runScript(createHome, "marrow keys generate owner.key", "marrow keys generate cooperative.key > cooperative.pub",
+		"marrow genesis entry acme --key owner.key --balance 1000 --home node --deposit 500 --address "+address+" > entry.json",
+		"marrow genesis create entry.json --cooperative-key cooperative.pub --output genesis.json --slot "+testSlot.String()+
+			" --start "+time.Now().Add(-time.Hour).UTC().Format(time.RFC3339),
+		"cp genesis.json node", "cp -a node backup")
+	w.environment = append(w.environment, "MARROW_NODE="+url, "MARROW_GENESIS=genesis.json", "MARROW_TOKEN_FILE=node/api.token")
+	startAfterReboot := func() *process.Process {
+		h, err := home.Load(w.resolvePath("node"))
+		w.requireNoError(err)
+		w.requireNoError(os.RemoveAll(node.DigestPath(h)))
+		founder, err := process.Start(w.resolvePath("node.log"), nil, marrowPath, "node", "--home", h.Directory)
+		w.requireNoError(err)
+		w.Cleanup(founder.Stop)
+		return founder
+	}
+	w.runScript("chown -R $(id -u) node")
+	founder := startAfterReboot()
+	w.runMarrow(0, "status --wait active --timeout 1m")
+	w.runMarrow(0, "transfer --key owner.key --to treasury --amount 1")
+	for _, restore := range []string{
+		"rm -r node/data node/trust",
+		"rm -r node/data; cp -a backup/. node",
+		"rm -r node; cp -a backup node",
+		"rm -r node; " + createHome + " --genesis genesis.json; cp backup/*.key node",
+	} {
+		founder.Stop()
+		w.runScript(restore)
+		founder = startAfterReboot()
+		w.waitForStatus(url, "the genesis is older than")
+	}
 }

@@ -35,6 +35,9 @@ func (n *releasedNetwork) startNodes(indexes ...int) {
 	for _, index := range indexes {
 		n.urls[index], n.nodes[index] = n.startGoldenNode("network", index, n.basePort)
 	}
+	if len(indexes) == goldenValidatorCount { // All homes are old copies.
+		n.confirmLatestBlock(n.urls[0], "network/nodes/0")
+	}
 	for _, index := range indexes {
 		n.runMarrow(0, "status --wait active --timeout 1m --node", n.urls[index])
 	}

@@ -32,6 +32,7 @@ const confirmLatestHelp = `Tell a running validator that the network has finaliz
 
 If the data of all validators was restored or copied, or their last block is over 10 minutes
 old after reboots, they may be backups of a network that has continued with other validators.
+The same holds for a launch from copied homes, over 10 minutes after the genesis time.
 They then wait for this command on any one of them.
 
 First ask the cooperative and the members whether a validator has joined, and whether anyone

@@ -2,6 +2,8 @@
 
 package node
 
-func readFileIdentity(string) string { return unknownFileIdentity }
-
 func readFileTimes(string) fileTimes { return fileTimes{} }
+
+func readSequenceAttribute(string) uint64 { return 0 }
+
+func writeSequenceAttribute(string, uint64) bool { return false }

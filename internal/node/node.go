@@ -58,6 +58,7 @@ type node struct {
 	diskUsage atomic.Pointer[vfs.DiskUsage]
 	link      atomic.Pointer[apitypes.LinkStatus]
 	suspicion forkSuspicion
+	identity  identityRecorder
 
 	// The remaining fields belong to the loop.
 	exchange          *blockExchange
@@ -126,12 +127,13 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 	if err != nil {
 		return err
 	}
+	n.identity = identityRecorder{fs: n.options.FS, home: n.home}
 	config := replica.Config{
 		Genesis: n.home.Genesis, Scheme: bls.NewScheme(), TransportKey: n.home.TransportKey, InstanceID: instanceID,
 		FS: n.options.FS, Directory: n.home.DataDirectory(), Digest: openDigest(n.home), Logger: n.options.Logger,
 		Checkpoint: n.options.Checkpoint, GenesisFiles: os.DirFS(n.home.Directory), HaltMarkerPaths: listHaltMarkerPaths(n.home),
 		BlockGroupSize: n.options.BlockGroupSize, OnTurn: n.handleTurn, OnRole: n.handleRole, Yield: n.paceSnapshot,
-		CountThreadsPerCore: process.CountThreadsPerCore, IsDataCopied: isDataCopied,
+		CountThreadsPerCore: process.CountThreadsPerCore, IsDataCopied: isDataCopied, HasLaunchMarker: n.home.HasLaunchMarker(),
 		AwaitsUnlistedDial: func(minWait time.Duration) bool { return n.loop.AwaitsUnlistedDial(minWait) },
 	}
 	if n.home.ValidatorKey != nil {

@@ -65,6 +65,8 @@ type Config struct {
 	Logger       *slog.Logger
 	// IsDataCopied says that Directory lacks the original files of the last recovery: it is new, restored or copied.
 	IsDataCopied bool
+	// HasLaunchMarker says that the home is no copy, and that its vote key has never been active in it.
+	HasLaunchMarker bool
 	// HaltMarkerPaths are the path prefixes, on Digest.FS, of the markers of a halt on a fork.
 	HaltMarkerPaths []string
 	// Tuning is nil except in tests, which replace the defaults with it.
@@ -243,7 +245,7 @@ func (r *Replica) openConsensus() error {
 	}
 	r.Consensus, err = consensus.New(r.Context, consensus.Dependencies{
 		Peers: r.Peers, Chain: r.Chain, Signer: guardedKey, Enforcer: r.Enforcer, TransportKey: r.config.TransportKey,
-		Pipeline: r.Pipeline, AwaitsUnlistedDial: r.config.AwaitsUnlistedDial, IsDataCopied: r.config.IsDataCopied,
+		Pipeline: r.Pipeline, AwaitsUnlistedDial: r.config.AwaitsUnlistedDial, IsDataCopied: r.config.IsDataCopied, HasLaunchMarker: r.config.HasLaunchMarker,
 		SyncBlocks: r.Store.Sync, RequestSync: r.Syncer.Request, ObserveFinality: r.Forks.ObserveFinality,
 		GetCheckpointHeader: r.Trust.GetHeader, GetSyncedHeader: r.Syncer.GetProvenHeader, DurableHeight: r.Trust.ReadOwnHeight(),
 		IsBehindCheckpoint: r.isBehindCheckpoint, OnTurn: r.handleTurn, FetchBlock: r.Fetcher.Fetch,

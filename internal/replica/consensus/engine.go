@@ -55,8 +55,8 @@ type Dependencies struct {
 	GetCheckpointHeader func() *types.Header
 	// DurableHeight is a finalized height that the data directory has had before this start, or zero.
 	DurableHeight uint64
-	// IsDataCopied is that of replica.Config.
-	IsDataCopied bool
+	// IsDataCopied and HasLaunchMarker are those of replica.Config.
+	IsDataCopied, HasLaunchMarker bool
 	// GetBlockTimeLead returns how far block time was ahead of the clock at the tip's finalization, or zero.
 	GetBlockTimeLead func() time.Duration
 	// GetSyncedHeader returns the highest block whose finality proof sync has verified, or nil.

@@ -172,7 +172,7 @@ func (e *Engine) advanceRecovery() {
 		in.StoredHeight, in.ProvenHeight, in.ClaimedHeight = e.storage.getStoredHeight(), e.getProvenHeight(), e.Peers.FindMaxHeight()
 		in.HasUnknownHeight = e.Peers.HasUnknownHeight()
 		tip := &e.Chain.Finality().Header
-		in.ChecksForBackups, in.OwnFlags = tip.Height > 0 && tip.Rules().HasReplyFlags, e.storage.buildReplyFlags(in.Self)
+		in.OwnFlags = e.storage.buildReplyFlags(in.Self)
 		in.TipAge = recovery.EstimateTipAge(e.ctx.Now().Sub(e.ctx.Genesis.SlotEnd(tip.Slot)), e.GetBlockTimeLead())
 		in.NextSet, in.AwaitsUnlistedDial = e.findNextSet(in), e.AwaitsUnlistedDial
 	}

@@ -243,12 +243,10 @@ func (s *storage) answerQuery(sender wire.Peer, query *protocol.Query) bool {
 }
 
 func (s *storage) buildReplyFlags(recipient types.NodeID) protocol.ReplyFlags {
-	if !s.Chain.Finality().Header.Rules().HasReplyFlags {
-		return protocol.ReplyFlags{}
-	}
+	isOriginal := !s.IsDataCopied || (s.HasLaunchMarker && s.status.GetHeight() == 0)
 	pairs := s.pairs.Union(s.Peers.ListRecentStandbys())
 	return protocol.ReplyFlags{
-		HasOriginalDisk: !s.isCurrent && !s.isRolledBack && !s.IsDataCopied, IsLatestConfirmed: s.isLatestConfirmed,
+		HasOriginalDisk: !s.isCurrent && !s.isRolledBack && isOriginal, IsLatestConfirmed: s.isLatestConfirmed,
 		IsInPairedThird: pairs.Has(recipient) && s.turn.Set.ReachesThird(s.turn.Set.SumStake(pairs)),
 	}
 }
@@ -263,8 +261,12 @@ func (s *storage) sendQueryReply(sender wire.Peer, nonce protocol.Nonce) {
 	// The flags must hold for the stored proofs, so they are read before them too.
 	wasActive, wasCurrent := s.Peers.Role() == peers.RoleActive, s.isCurrent || s.isCurrentObserver
 	s.afterStore(func(stored *protocol.Status) {
+		var flags protocol.ReplyFlags
+		if nonce.AcceptsFlags() || s.Chain.Finality().Header.Rules().HasReplyFlags {
+			flags = s.buildReplyFlags(sender.Node)
+		}
 		s.Peers.Send(sender, wire.KindQueryReply, codec.Encode(&protocol.QueryReply{
-			Nonce: nonce, Status: *stored, ReplyFlags: s.buildReplyFlags(sender.Node),
+			Nonce: nonce, Status: *stored, ReplyFlags: flags,
 			IsActive: wasActive && s.Peers.Role() == peers.RoleActive, IsCurrent: wasCurrent && (s.isCurrent || s.isCurrentObserver),
 		}))
 		latest := s.unansweredQueries[sender]

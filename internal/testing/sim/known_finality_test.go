@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/consensus/recovery"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
@@ -92,8 +94,19 @@ func TestRestoredFounderThatNobodyDialsDoesNotFinalizeAlone(t *testing.T) {
 	})
 }
 
+// No validator joins, so no rule on new validators can prevent this fork.
+func TestRecentImageOfAnUnchangedSetLosesNoBlock(t *testing.T) {
+	knownissue.ExpectFailure(t, restoredFoundersIssue, "promise 1, agreement", func(t *testing.T) {
+		s := startScript(t, Config{Stakes: EqualStakes(1)})
+		restore := planHomeRestore(s.Hosts[0])
+		s.WaitForBlocks(5, s.Hosts...)
+		restore()
+		s.RunFor(20 * Slot)
+	})
+}
+
 // requireWaitAfterOldFileRestore adds a validator, and calls restore for the only founder. Its data then has both
-// indications that stop recovery under protocol version 4: copied files, and an age above MaxOutage.
+// indications that stop recovery: copied files, and an age above MaxOutage.
 func (s *Script) requireWaitAfterOldFileRestore(restore func()) {
 	s.t.Helper()
 	founder := s.Hosts[0]
@@ -110,14 +123,12 @@ func (s *Script) requireWaitAfterOldFileRestore(restore func()) {
 }
 
 func TestFounderWithAHomeFromBeforeTheLaunchDoesNotFinalizeAlone(t *testing.T) {
-	knownissue.ExpectFailure(t, restoredFoundersIssue, "promise 1, agreement", func(t *testing.T) {
-		s := startScript(t, Config{Stakes: EqualStakes(1)})
-		s.requireWaitAfterOldFileRestore(func() {
-			founder := s.Hosts[0]
-			founder.Restore(Backup{})
-			founder.home = vfs.NewCrashableMem()
-			founder.Start()
-		})
+	s := startScript(t, Config{Stakes: EqualStakes(1)})
+	s.requireWaitAfterOldFileRestore(func() {
+		founder := s.Hosts[0]
+		founder.Restore(Backup{})
+		founder.home = vfs.NewCrashableMem()
+		founder.Start()
 	})
 }
 
@@ -136,7 +147,7 @@ func TestFounderWithABackupOfVersion4DoesNotFinalizeAlone(t *testing.T) {
 }
 
 func TestFounderWithABackupOfVersion3DoesNotFinalizeAlone(t *testing.T) {
-	knownissue.ExpectFailure(t, restoredFoundersIssue, "promise 1, agreement", func(t *testing.T) { requireWaitAfterRestoreOfVersion(t, 3) })
+	requireWaitAfterRestoreOfVersion(t, 3)
 }
 
 func TestForgedProofOfAnUnlistedDialerDoesNotStopRecovery(t *testing.T) {
@@ -240,4 +251,25 @@ func TestRestoredFounderWaitsForTheHeightOfAConnectedNode(t *testing.T) {
 	s.requireNoSignatureFor(2*Slot, founder)
 	undo()
 	s.CheckConvergence()
+}
+
+// Commit 3c61a0d sends odd nonces, and closes the connection on a reply with flags.
+func TestRepliesOfVersion3HaveNoFlagsForAnEarlierRelease(t *testing.T) {
+	s := NewScriptAtGenesis(t, Config{GenesisVersion: 3})
+	flagsByNonce := map[protocol.Nonce]protocol.ReplyFlags{}
+	s.Drop(func(m *Message) bool {
+		var reply protocol.QueryReply
+		if m.Kind == wire.KindQueryReply && codec.Decode(m.Payload, &reply) == nil {
+			flagsByNonce[reply.Nonce] = reply.ReplyFlags
+		}
+		return m.Kind == wire.KindQueryReply
+	})
+	s.RunFor(Slot)
+	for _, nonce := range []protocol.Nonce{1, protocol.NewNonce(1)} {
+		s.Deliver(s.Hosts[1], wire.KindQuery, &protocol.Query{Nonce: nonce}, s.Hosts[0])
+		s.RunFor(Slot / 4)
+		if flags, hasReply := flagsByNonce[nonce]; !hasReply || flags != (protocol.ReplyFlags{HasOriginalDisk: nonce != 1}) {
+			t.Errorf("nonce %d: hasReply is %t with flags %+v, expected flags only for an even nonce", nonce, hasReply, flags)
+		}
+	}
 }

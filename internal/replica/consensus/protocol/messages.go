@@ -176,6 +176,12 @@ type Nonce uint64
 // Code defines the binary layout.
 func (n *Nonce) Code(c *codec.Coder) { c.Uint64((*uint64)(n)) }
 
+// NewNonce returns a non-zero nonce for which AcceptsFlags is true.
+func NewNonce(random uint64) Nonce { return Nonce(random&^1 | 2) }
+
+// AcceptsFlags reports whether the sender of the query decodes ReplyFlags. The releases before protocol version 4 send only odd nonces.
+func (n Nonce) AcceptsFlags() bool { return n&1 == 0 }
+
 // Query is rule 11's query. Status is present in the second one (rule 13.3).
 type Query struct {
 	Nonce  Nonce
@@ -193,7 +199,7 @@ type QueryReply struct {
 	Nonce               Nonce
 	IsActive, IsCurrent bool
 	Status              Status
-	// ReplyFlags are encoded only if one is set, which needs Rules.HasReplyFlags.
+	// ReplyFlags are encoded only if one is set, which needs Rules.HasReplyFlags or Nonce.AcceptsFlags.
 	ReplyFlags
 }
 

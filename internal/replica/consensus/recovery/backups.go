@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
+	"marlowe.example/marrow/types"
 )
 
 // MaxOutage is the longest outage after which validators without current state resume without a confirmation.
@@ -24,9 +25,11 @@ func EstimateTipAge(sinceBlockTime, storedLead time.Duration) time.Duration {
 }
 
 // recordFlags takes the flags of a counted reply, or the own ones.
-func (q *query) recordFlags(flags protocol.ReplyFlags) {
-	q.flags.HasOriginalDisk = q.flags.HasOriginalDisk || flags.HasOriginalDisk
-	q.flags.IsLatestConfirmed = q.flags.IsLatestConfirmed || flags.IsLatestConfirmed
+func (q *query) recordFlags(node types.NodeID, flags protocol.ReplyFlags) {
+	if flags.HasOriginalDisk {
+		q.originalDisks.Add(node)
+	}
+	q.isLatestConfirmed = q.isLatestConfirmed || flags.IsLatestConfirmed
 }
 
 // hasCurrentStakeInEachEra reports whether rule 12 does not rest on the replies of all validators.
@@ -37,13 +40,18 @@ func (q *query) hasCurrentStakeInEachEra() bool {
 // findBackupIndication returns why the repliers of a complete first query may all run on backups, or "". Validators
 // that have joined since would be unknown to all of them, so no reply and no timeout can exclude later blocks.
 func (q *query) findBackupIndication(in Input) string {
-	if q.isSecond || !in.ChecksForBackups || q.flags.IsLatestConfirmed || !q.isComplete(q.counted) || q.hasCurrentStakeInEachEra() {
+	if q.isSecond || q.isLatestConfirmed || !q.isComplete(q.counted) || q.hasCurrentStakeInEachEra() {
 		return ""
 	}
 	switch {
 	case in.IsCurrent && len(q.set.Validators()) == 1:
 		return "" // The digest lacks only the reply of another validator.
-	case !q.flags.HasOriginalDisk && q.current.Count() == 0:
+	case in.Status.GetHeight() == 0:
+		// A launch can be late, or use copied homes. Every quorum that has launched includes one of over a third.
+		if in.TipAge > MaxOutage && !q.set.ExceedsThird(q.set.SumStake(q.originalDisks.Union(q.current))) {
+			return fmt.Sprintf("the genesis is older than %v, and the homes of two thirds of the stake were restored, copied or erased", MaxOutage)
+		}
+	case q.originalDisks.Count() == 0 && q.current.Count() == 0:
 		return "the data of every validator was restored, copied or erased"
 	case in.TipAge > MaxOutage:
 		return fmt.Sprintf("the last block is older than %v", MaxOutage)

@@ -81,7 +81,7 @@ func (q *query) recordInput(in Input) {
 		q.isProvenHeightFixed = q.hasCurrentStake(q.counted) && q.isComplete(q.counted)
 	}
 	if in.IsValidator {
-		q.recordFlags(in.OwnFlags)
+		q.recordFlags(in.Self, in.OwnFlags)
 	}
 	q.backupIndication, q.hasAwaitedLaterValidators = q.findBackupIndication(in), false
 }

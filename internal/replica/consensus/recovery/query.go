@@ -51,8 +51,10 @@ type query struct {
 	current, duplicates         types.Bitmap
 	// pairReporters have replied with IsInPairedThird.
 	pairReporters types.Bitmap
-	// flags is the union of the repliers' flags, and backupIndication the last result of findBackupIndication.
-	flags            protocol.ReplyFlags
+	// originalDisks have replied with HasOriginalDisk, and isLatestConfirmed says that any has with IsLatestConfirmed.
+	originalDisks     types.Bitmap
+	isLatestConfirmed bool
+	// backupIndication is the last result of findBackupIndication.
 	backupIndication string
 	// hasAwaitedLaterValidators says that nothing but backupIndication can keep the query from ending.
 	hasAwaitedLaterValidators bool
@@ -83,7 +85,7 @@ func (q *query) hasValidator(node types.NodeID) bool {
 }
 
 func (r *Recovery) startQuery(in Input) {
-	message := &protocol.Query{Nonce: protocol.Nonce(r.random.Uint64() | 1)}
+	message := &protocol.Query{Nonce: protocol.NewNonce(r.random.Uint64())}
 	if in.Role == peers.RoleRecovering {
 		message.Status = in.Status.Content()
 	}
@@ -195,7 +197,7 @@ func (r *Recovery) FinishReply(sender wire.Peer, reply *protocol.QueryReply, isA
 	if q.pending = q.pending.Subtract(types.NewBitmap(node)); !isAdopted {
 		return
 	}
-	if q.recordFlags(reply.ReplyFlags); reply.IsCurrent {
+	if q.recordFlags(node, reply.ReplyFlags); reply.IsCurrent {
 		q.current.Add(node)
 	}
 	if reply.IsInPairedThird {

@@ -53,8 +53,6 @@ type Input struct {
 	// StoredHeight and ProvenHeight, unless zero, name missing blocks that are final: by the own checkpoint
 	// or stored proofs, and by a peer's verified proof. ClaimedHeight is the highest that a peer states.
 	StoredHeight, ProvenHeight, ClaimedHeight uint64
-	// ChecksForBackups is Rules.HasReplyFlags of the tip, unless that is the genesis block.
-	ChecksForBackups bool
 	// TipAge is the result of EstimateTipAge.
 	TipAge time.Duration
 	// OwnFlags are those of the own replies.
