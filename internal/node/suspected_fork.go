@@ -9,9 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/storage/recordlog"
-	"marlowe.example/marrow/types"
 )
 
 var suspicionFormat = recordlog.Format{Name: "fork-suspected", Version: 1}
@@ -32,7 +30,7 @@ type forkSuspicion struct {
 type haltObserver interface {
 	HasHaltedPeer() bool
 	IsQuorumVoting() bool
-	ListValidators(worst peers.Health) types.Bitmap
+	HasMoreVotingThanHaltedStake() bool
 }
 
 // loadHeight must precede the other methods. A damaged file makes every block suspected.
@@ -47,7 +45,7 @@ func (s *forkSuspicion) loadHeight(fs vfs.FS, dataDirectory string) {
 
 // updateHeight runs on the loop, before the block at nextHeight is readable. A peer's halt is an unverified claim, so it ends
 // when a quorum votes, or when tipTime, the last block's time, is later than the claim. Either clock can be wrong, so the
-// latter also needs a validator that has not halted. After an error, only the file is outdated.
+// latter also needs peers with more voting than halted stake. After an error, only the file is outdated.
 func (s *forkSuspicion) updateHeight(table haltObserver, nextHeight uint64, tipTime, now time.Time) error {
 	if s.firstHeight.Load() == 0 && !table.HasHaltedPeer() {
 		s.claimedAt = time.Time{}
@@ -56,7 +54,7 @@ func (s *forkSuspicion) updateHeight(table haltObserver, nextHeight uint64, tipT
 	if s.claimedAt.IsZero() {
 		s.claimedAt = now
 	}
-	isRefuted := table.IsQuorumVoting() || (tipTime.After(s.claimedAt) && table.ListValidators(peers.Behind).Count() > 0)
+	isRefuted := table.IsQuorumVoting() || (tipTime.After(s.claimedAt) && table.HasMoreVotingThanHaltedStake())
 	if isRefuted && s.firstHeight.Swap(0) != 0 {
 		return s.fs.Remove(s.path)
 	} else if !isRefuted && s.firstHeight.CompareAndSwap(0, nextHeight) {

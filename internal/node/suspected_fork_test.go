@@ -6,9 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/testing/testnet"
-	"marlowe.example/marrow/types"
 )
 
 type fakeHaltObserver struct{ hasHaltedPeer, isQuorumVoting, hasVotingPeer bool }
@@ -16,12 +14,7 @@ type fakeHaltObserver struct{ hasHaltedPeer, isQuorumVoting, hasVotingPeer bool 
 func (o fakeHaltObserver) HasHaltedPeer() bool  { return o.hasHaltedPeer }
 func (o fakeHaltObserver) IsQuorumVoting() bool { return o.isQuorumVoting }
 
-func (o fakeHaltObserver) ListValidators(peers.Health) (voters types.Bitmap) {
-	if o.hasVotingPeer {
-		voters.Add(0)
-	}
-	return voters
-}
+func (o fakeHaltObserver) HasMoreVotingThanHaltedStake() bool { return o.hasVotingPeer }
 
 func loadSuspicion(fs vfs.FS) *forkSuspicion {
 	suspicion := new(forkSuspicion)

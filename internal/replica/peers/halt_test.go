@@ -13,3 +13,15 @@ func TestHaltedPeersAreNoPartOfAVotingQuorum(t *testing.T) {
 		network.RunFor(slot / 8)
 	}
 }
+
+// Validator 0 has not halted, and must not count itself.
+func TestOnlyOtherValidatorsOutweighAClaimedHalt(t *testing.T) {
+	network, nodes := connectNodes(0, 1, 2)
+	for haltedCount, node := range append(nodes[1:], nodes[0]) {
+		if hasMore := nodes[0].table.HasMoreVotingThanHaltedStake(); hasMore != (haltedCount == 0) {
+			t.Errorf("with %d of 2 peers halted, HasMoreVotingThanHaltedStake is %v", haltedCount, hasMore)
+		}
+		node.table.SetRole(RoleHalted)
+		network.RunFor(slot / 8)
+	}
+}

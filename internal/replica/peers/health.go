@@ -127,3 +127,10 @@ func (t *Table) HasHaltedPeer() bool {
 func (t *Table) IsQuorumVoting() bool {
 	return t.set != nil && t.set.IsQuorum(t.set.SumStake(t.ListValidators(Behind)))
 }
+
+// HasMoreVotingThanHaltedStake compares the other validators that are not Down with those that claim a halt.
+func (t *Table) HasMoreVotingThanHaltedStake() bool {
+	voting := slices.DeleteFunc(slices.Collect(t.ListValidators(Behind).All()), t.IsSelf)
+	halted := t.listConnectedValidators(func(other *instance) bool { return other.role == RoleHalted })
+	return t.set != nil && t.set.SumStake(types.NewBitmap(voting...)) > t.set.SumStake(types.NewBitmap(halted...))
+}
