@@ -1,14 +1,18 @@
 # Validators that all run on new homes wait for a confirmation
 
-**Found by** an independent test of the core, as two regressions of [the check for backups](restored-founders-without-a-dial.md). Both are open.
+**Found by** an independent test of the core, as two regressions of [the check for backups](restored-founders-without-a-dial.md).
 
 **Symptom.** Standbys that had run since their installation did not take over from all primaries. The new vote key of an only validator did not become `active`. Each needed `marrow confirm-latest`.
 
-**Cause.** The first process of a home never claims an original disk.
+**Cause.** The first process of a home never claimed an original disk.
 
-**The attempt.** A home counted as original once its process had been a standby or an observer. The simulator has a counterexample for each. Standbys that are cut off from all primaries
-receive what they would after a crash, and took over. Two unconnected hosts of the new key each receive what one would, and both ended their queries.
-The wait prevents those forks, so it stays. Standbys that have been restarted do not wait, and are subject to [the limit on pairs](pairs-with-a-third.md).
+**What failed.** A home counted as original once its process had been a standby or an observer. The simulator has a counterexample for each, and both attempts are mutants. Standbys that are cut off from all primaries
+took over. Two unconnected hosts of the new key both ended their queries.
 
-**Tests.** `TestNewStandbysOfAllValidatorsDoNotTakeOverInAPartition` and `TestTwoHostsOfTheOnlyValidatorsNewVoteKeyDoNotFork` fail with the attempts, which are mutants.
-`TestNewStandbysTakeOverFromAllPrimaries` and `TestOnlyValidatorReplacesItsVoteKeyWithoutAConfirmation` are expected failures.
+**Fix for the vote key.** The ID of an activation now depends on the process's instance ID. The ledger settles one activation per key, so it selects one host. If that key is the only validator, the process whose ID
+has settled counts as an original disk for its next query. Other hosts still wait. The cost is one scan of the IDs of that block.
+
+**Remainder.** A process that is restarted between its request and its recovery waits too. The standbys' wait [cannot be removed](standbys-of-a-quorum.md).
+
+**Tests.** `TestOnlyValidatorReplacesItsVoteKeyWithoutAConfirmation`, `TestTwoHostsOfTheOnlyValidatorsNewVoteKeyDoNotFork` and `TestNewStandbysOfAllValidatorsDoNotTakeOverInAPartition`.
+`TestNewStandbysTakeOverFromAllPrimaries` is an expected failure.

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"marlowe.example/marrow/internal/ledger"
@@ -13,6 +15,8 @@ import (
 const (
 	operationRetryBlocks = 30
 	operationLifetime    = time.Minute
+	// maxActivationIDs covers the attempts that can be pending together.
+	maxActivationIDs = 16
 )
 
 // activateIfPending asks for a registered validator's stake to count, once its
@@ -35,14 +39,31 @@ func (r *Replica) activateIfPending(finalized *ledger.Finalized) {
 		r.Context.Logger.Error("the validator key is not the registered one, so the validator stays pending", "validator", self)
 		return
 	}
-	r.submitOperation(finalized.Result.Registry, validator, types.NewActivation(self, header.Height))
+	activation := types.NewActivation(self, header.Height)
+	r.submitOperation(finalized.Result.Registry, validator, activation)
+	r.activationIDs = append(r.activationIDs[max(len(r.activationIDs)+1-maxActivationIDs, 0):], types.NewIDDigest(validator.Member, activation.ID))
 }
 
-// submitOperation signs operation with the transport key. registry is the finalized one.
+// detectOwnActivation reports a settled activation that this process has submitted. A key is activated
+// only once, so at most one of its hosts does that.
+func (r *Replica) detectOwnActivation(finalized *ledger.Finalized) {
+	if len(r.activationIDs) == 0 || !finalized.Block.Header.EndsEra {
+		return
+	}
+	for index, id := range finalized.Result.IDs {
+		if slices.Contains(r.activationIDs, id) && finalized.Block.Results.Outcomes[index] == types.OutcomeSettled {
+			r.activationIDs = nil
+			r.Consensus.HandleOwnActivation()
+		}
+	}
+}
+
+// submitOperation appends a suffix to operation.ID, and signs it with the transport key. registry is the finalized one.
 func (r *Replica) submitOperation(registry *ledger.Registry, validator *ledger.Validator, operation *types.Operation) {
-	// Every key of the member could use up an ID that it can predict.
+	// Every key of the member could use up an ID that it can predict. Each process of the key has its own IDs.
 	const suffixBytes = 8
-	secret := r.config.TransportKey.SignMessage(append(types.EncodeInDomain("operation-id", &r.Context.GenesisHash), operation.ID...))
+	prefix := binary.BigEndian.AppendUint64(types.EncodeInDomain("operation-id", &r.Context.GenesisHash), r.config.InstanceID)
+	secret := r.config.TransportKey.SignMessage(append(prefix, operation.ID...))
 	digest := sha256.Sum256(secret[:])
 	operation.ID += fmt.Sprintf(":%x", digest[:suffixBytes])
 	transaction := types.Transaction{

@@ -112,6 +112,8 @@ type Replica struct {
 	closers      []func() error
 	// nextActivationHeight and nextSignalHeight pace the node's own operations.
 	nextActivationHeight, nextSignalHeight uint64
+	// activationIDs are those of the latest activations that this process has submitted.
+	activationIDs []types.IDDigest
 
 	blockTimeLead blockTimeLead
 }
@@ -181,6 +183,7 @@ func (r *Replica) openChain() (err error) {
 	r.Chain.Subscribe(r.Pipeline.HandleFinalized)
 	r.Chain.Subscribe(r.Pool.HandleFinalized)
 	r.Chain.Subscribe(r.activateIfPending)
+	r.Chain.Subscribe(r.detectOwnActivation)
 	r.Chain.Subscribe(r.signalVersion)
 	return nil
 }

@@ -150,6 +150,9 @@ func (e *Engine) ConfirmLatestBlock() {
 	}
 }
 
+// HandleOwnActivation reports that the block which has activated the vote key has the request of this process.
+func (e *Engine) HandleOwnActivation() { e.storage.hasActivatedKey = true }
+
 func (e *Engine) checkConfirmable() error {
 	switch role := e.Peers.Role(); {
 	case role == peers.RoleActive || role == peers.RoleObserver || role == peers.RoleHalted:
@@ -223,6 +226,7 @@ func (e *Engine) setRole(role peers.Role) {
 		s.setCurrent(role == peers.RoleActive)
 	}
 	e.storage.isLatestConfirmed = e.storage.isLatestConfirmed && role == peers.RoleRecovering
+	e.storage.hasActivatedKey = e.storage.hasActivatedKey && role == peers.RoleSyncing
 	endsFirstQuery := e.Peers.Role() == peers.RoleSyncing && role == peers.RoleObserver
 	e.storage.isCurrentObserver = endsFirstQuery && e.findEraEndingBlock() == nil && e.isOnlyHostOfJoiningKey()
 	e.updateSelfDiagnosis()

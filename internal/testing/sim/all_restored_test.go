@@ -185,19 +185,20 @@ func replaceOnlyVoteKey(t *testing.T, hostCount int) (s *Script, newHosts []*Hos
 	return s, newHosts
 }
 
+// The ledger settles the activation of one host.
 func TestTwoHostsOfTheOnlyValidatorsNewVoteKeyDoNotFork(t *testing.T) {
 	s, newHosts := replaceOnlyVoteKey(t, 2)
 	s.DropKinds() // The deadlines do not apply.
 	s.RunFor(10 * Slot)
-	s.requireWaitForLatestBlock("every validator was restored", newHosts...)
-	newHosts[0].Replica().Consensus.ConfirmLatestBlock()
+	waiting := slices.DeleteFunc(newHosts, func(h *Host) bool { return h.HasRole(peers.RoleActive) })
+	if len(waiting) != 1 {
+		t.Fatalf("%d hosts are not active, expected 1", len(waiting))
+	}
+	s.requireWaitForLatestBlock("every validator was restored", waiting...)
 	s.requireFinalityWithin(finalityTarget)
 }
 
-// The host receives the same messages as either one in TestTwoHostsOfTheOnlyValidatorsNewVoteKeyDoNotFork.
 func TestOnlyValidatorReplacesItsVoteKeyWithoutAConfirmation(t *testing.T) {
-	knownissue.ExpectFailure(t, newHomesIssue, "no finality within", func(t *testing.T) {
-		s, _ := replaceOnlyVoteKey(t, 1)
-		s.requireFinalityWithin(finalityDeadline)
-	})
+	s, _ := replaceOnlyVoteKey(t, 1)
+	s.requireFinalityWithin(finalityTarget)
 }
