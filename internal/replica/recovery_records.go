@@ -17,6 +17,7 @@ import (
 var (
 	standbysFormat      = recordlog.Format{Name: "standbys", Version: 1}
 	blockTimeLeadFormat = recordlog.Format{Name: "block-time-lead", Version: 1}
+	standbyRoleFormat   = recordlog.Format{Name: "standby-role", Version: 1}
 )
 
 // blockTimeLeadTolerance is the largest change of the lead that causes no write.
@@ -26,6 +27,11 @@ const blockTimeLeadTolerance = 10 * time.Second
 type blockTimeLead uint64
 
 func (l *blockTimeLead) Code(c *codec.Coder) { c.Uint64((*uint64)(l)) }
+
+// standbyRole says that the home's process was a standby at a block, and has not been active since.
+type standbyRole bool
+
+func (s *standbyRole) Code(c *codec.Coder) { c.Bool((*bool)(s)) }
 
 // loadRecord leaves value unchanged if the file is missing or damaged.
 func (r *Replica) loadRecord(format recordlog.Format, value interface{ Code(*codec.Coder) }) error {
@@ -54,6 +60,23 @@ func (r *Replica) openStandbys() error {
 	err := r.loadRecord(standbysFormat, &stored)
 	r.Peers.TrackStandbys(stored, func(nodes types.Bitmap) { r.storeRecord(standbysFormat, codec.Encode(&nodes)) })
 	return err
+}
+
+func (r *Replica) openStandbyRole() error {
+	r.Chain.Subscribe(func(*ledger.Finalized) {
+		// Of two instances that start together, either can be a standby until the network has recovered.
+		if r.Peers.Role() == peers.RoleStandby && r.Peers.HasActiveMajority() {
+			r.recordStandbyRole(true)
+		}
+	})
+	return r.loadRecord(standbyRoleFormat, &r.wasStandby)
+}
+
+func (r *Replica) recordStandbyRole(wasStandby standbyRole) {
+	if wasStandby != r.wasStandby {
+		r.wasStandby = wasStandby
+		r.storeRecord(standbyRoleFormat, codec.Encode(&wasStandby))
+	}
 }
 
 func (r *Replica) openBlockTimeLead() error {

@@ -116,6 +116,7 @@ type Replica struct {
 	activationIDs []types.IDDigest
 
 	blockTimeLead blockTimeLead
+	wasStandby    standbyRole
 }
 
 // Open loads the data directory. It blocks, and sends nothing until Start.
@@ -128,7 +129,7 @@ func Open(env loop.Env, config Config) (*Replica, error) {
 	if config.Tuning != nil {
 		*r.Context.Tuning() = *config.Tuning
 	}
-	for _, open := range []func() error{r.openChain, r.openStandbys, r.openBlockTimeLead, r.openTrust, r.openSlashing, r.openSync, r.openConsensus} {
+	for _, open := range []func() error{r.openChain, r.openStandbys, r.openStandbyRole, r.openBlockTimeLead, r.openTrust, r.openSlashing, r.openSync, r.openConsensus} {
 		if err := open(); err != nil {
 			return nil, errors.Join(err, r.Close())
 		}
@@ -253,7 +254,11 @@ func (r *Replica) openConsensus() error {
 		GetCheckpointHeader: r.Trust.GetHeader, GetSyncedHeader: r.Syncer.GetProvenHeader, DurableHeight: r.Trust.ReadOwnHeight(),
 		IsBehindCheckpoint: r.isBehindCheckpoint, OnTurn: r.handleTurn, FetchBlock: r.Fetcher.Fetch,
 		GetBlockTimeLead: func() time.Duration { return time.Duration(r.blockTimeLead) },
+		WasStandby:       func() bool { return bool(r.wasStandby) },
 		OnRole: func() {
+			if r.Peers.Role() == peers.RoleActive {
+				r.recordStandbyRole(false)
+			}
 			if r.config.OnRole != nil {
 				r.config.OnRole()
 			}

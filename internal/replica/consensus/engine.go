@@ -59,6 +59,8 @@ type Dependencies struct {
 	IsDataCopied, HasLaunchMarker bool
 	// GetBlockTimeLead returns how far block time was ahead of the clock at the tip's finalization, or zero.
 	GetBlockTimeLead func() time.Duration
+	// WasStandby reports whether the home has been that of a standby since it was last active.
+	WasStandby func() bool
 	// GetSyncedHeader returns the highest block whose finality proof sync has verified, or nil.
 	GetSyncedHeader func() *types.Header
 	// AwaitsUnlistedDial is that of recovery.Input.

@@ -81,6 +81,14 @@ func listRegisteredPairs(registry *ledger.Registry) (pairs types.Bitmap) {
 	return pairs
 }
 
+// listKnownPairs returns the registered pairs, and the keys with a recent standby (rule 14).
+func (c *core) listKnownPairs() types.Bitmap { return c.pairs.Union(c.Peers.ListRecentStandbys()) }
+
+// isStandbyOfPairedQuorum returns recovery.Input.IsStandbyOfPairedQuorum.
+func (e *Engine) isStandbyOfPairedQuorum() bool {
+	return e.WasStandby() && e.turn.Set.IsQuorum(e.turn.Set.SumStake(e.listKnownPairs()))
+}
+
 // getProvenHeight returns the highest missing block that a peer has proven to be final, or zero.
 func (e *Engine) getProvenHeight() uint64 {
 	return e.findMissingHeight(e.pending.provenHeader, e.GetSyncedHeader())
@@ -105,7 +113,8 @@ func (e *Engine) updateSelfDiagnosis() {
 	isRecovering := role == peers.RoleSyncing || role == peers.RoleRecovering || role == peers.RoleStandby
 	isBlocked := isRecovering && e.ctx.Elapsed() > e.ctx.Tuning().Recovery.ResendInterval &&
 		(!e.Peers.IsQuorumResponsive() || max(e.storage.getStoredHeight(), e.getProvenHeight()) > e.status.GetHeight()+maxRecoveryLagBlocks)
-	e.Peers.SetSlow(isBlocked || e.storage.isSlow() || e.storage.isHung())
+	needsConfirmation := e.isStandbyOfPairedQuorum() && !e.Peers.HasActiveMajority()
+	e.Peers.SetSlow(isBlocked || needsConfirmation || e.storage.isSlow() || e.storage.isHung())
 }
 
 // ConfirmIntactDisk records an operator's statement that the disk has everything that the key has
@@ -175,7 +184,7 @@ func (e *Engine) advanceRecovery() {
 		in.StoredHeight, in.ProvenHeight, in.ClaimedHeight = e.storage.getStoredHeight(), e.getProvenHeight(), e.Peers.FindMaxHeight()
 		in.HasUnknownHeight = e.Peers.HasUnknownHeight()
 		tip := &e.Chain.Finality().Header
-		in.OwnFlags = e.storage.buildReplyFlags(in.Self)
+		in.OwnFlags, in.IsStandbyOfPairedQuorum = e.storage.buildReplyFlags(in.Self), e.isStandbyOfPairedQuorum()
 		in.TipAge = recovery.EstimateTipAge(e.ctx.Now().Sub(e.ctx.Genesis.SlotEnd(tip.Slot)), e.GetBlockTimeLead())
 		in.NextSet, in.AwaitsUnlistedDial = e.findNextSet(in), e.AwaitsUnlistedDial
 	}

@@ -246,7 +246,7 @@ func (s *storage) answerQuery(sender wire.Peer, query *protocol.Query) bool {
 
 func (s *storage) buildReplyFlags(recipient types.NodeID) protocol.ReplyFlags {
 	isOriginal := !s.IsDataCopied || (s.HasLaunchMarker && s.status.GetHeight() == 0) || (s.hasActivatedKey && len(s.turn.Set.Validators()) == 1)
-	pairs := s.pairs.Union(s.Peers.ListRecentStandbys())
+	pairs := s.listKnownPairs()
 	return protocol.ReplyFlags{
 		HasOriginalDisk: !s.isCurrent && !s.isRolledBack && isOriginal, IsLatestConfirmed: s.isLatestConfirmed,
 		IsInPairedThird: pairs.Has(recipient) && s.turn.Set.ReachesThird(s.turn.Set.SumStake(pairs)),

@@ -138,7 +138,12 @@ func (t *Table) IsNetworkRecovering() bool {
 }
 
 // IsNetworkActive reports whether connected validators with over a third of the stake say that they are active.
-func (t *Table) IsNetworkActive() bool {
+func (t *Table) IsNetworkActive() bool { return t.set.ExceedsThird(t.sumActiveStake()) }
+
+// HasActiveMajority is like IsNetworkActive, for over half of the stake.
+func (t *Table) HasActiveMajority() bool { return t.sumActiveStake() > t.set.TotalStake()/2 }
+
+func (t *Table) sumActiveStake() uint64 {
 	active := slices.DeleteFunc(slices.Clone(t.byStake), func(node types.NodeID) bool { return !t.IsActive(node) })
-	return t.set.ExceedsThird(t.set.SumStake(types.NewBitmap(active...)))
+	return t.set.SumStake(types.NewBitmap(active...))
 }

@@ -249,6 +249,49 @@ func TestNewStandbysTakeOverFromAllPrimaries(t *testing.T) {
 	})
 }
 
+// pairQuorum gives standbys to validators 0 and 1, which are a quorum.
+func pairQuorum(t *testing.T, seed uint64) (s *Script, standbys []*Host) {
+	s = NewScript(t, Config{Seed: seed, Stakes: []uint64{40, 30, 30}})
+	return s, s.registerPairs(0, 1)
+}
+
+// All validators reply to the standbys, while the primaries finalize alone.
+func TestStandbysOfAQuorumTakeOverOnlyAfterAConfirmation(t *testing.T) {
+	t.Parallel()
+	s, standbys := pairQuorum(t, 0)
+	s.DropKinds() // The deadlines do not apply to the standbys.
+	s.Isolate(s.Hosts[:2]...)
+	for range 2 {
+		s.RunFor(10 * Slot)
+		s.requireWaitingReason(standbys[0], "failover pairs hold two thirds")
+		rebootHosts(standbys)
+	}
+
+	s, standbys = pairQuorum(t, 0)
+	s.DropKinds()
+	s.Hosts[0].Kill()
+	s.Hosts[1].Kill()
+	s.RunFor(4 * Slot)
+	standbys[0].Replica().Consensus.ConfirmLatestBlock()
+	s.requireFinalityWithin(finalityTarget)
+	s.WaitForBlocks(2, standbys...)
+	rebootHosts(standbys) // They are the primaries now.
+	s.requireFinalityWithin(finalityTarget)
+}
+
+// The seeds vary which instances have the lower IDs.
+func TestPairsThatAreAQuorumResumeAfterAReboot(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		s, _ := pairQuorum(t, seed)
+		for _, hosts := range [][]*Host{s.Hosts, s.Hosts[:2], s.Hosts[:1]} {
+			rebootHosts(hosts)
+			s.requireFinalityWithin(finalityTarget)
+			s.WaitForBlocks(4, s.Hosts...)
+		}
+	}
+}
+
 // requireTakeoverAfter applies fault to a pair's primary in several runs, so that either instance has the lower ID.
 func requireTakeoverAfter(t *testing.T, fault func(s *Script, primary *Host)) {
 	t.Parallel()

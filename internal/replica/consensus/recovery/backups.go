@@ -55,6 +55,8 @@ func (q *query) findBackupIndication(in Input) string {
 		return "the data of every validator was restored, copied or erased"
 	case in.TipAge > MaxOutage:
 		return fmt.Sprintf("the last block is older than %v", MaxOutage)
+	case in.IsStandbyOfPairedQuorum:
+		return "failover pairs hold two thirds of the stake, and their other hosts may still be finalizing"
 	}
 	return ""
 }

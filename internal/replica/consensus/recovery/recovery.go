@@ -50,6 +50,8 @@ type Input struct {
 	MustYield bool
 	// Pairs are the validators that have registered several addresses.
 	Pairs types.Bitmap
+	// IsStandbyOfPairedQuorum says that the home was last that of a standby, and that the known pairs are a quorum.
+	IsStandbyOfPairedQuorum bool
 	// StoredHeight and ProvenHeight, unless zero, name missing blocks that are final: by the own checkpoint
 	// or stored proofs, and by a peer's verified proof. ClaimedHeight is the highest that a peer states.
 	StoredHeight, ProvenHeight, ClaimedHeight uint64
