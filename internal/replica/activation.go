@@ -53,7 +53,7 @@ func (r *Replica) detectOwnActivation(finalized *ledger.Finalized) {
 	for index, id := range finalized.Result.IDs {
 		if slices.Contains(r.activationIDs, id) && finalized.Block.Results.Outcomes[index] == types.OutcomeSettled {
 			r.activationIDs = nil
-			r.Consensus.HandleOwnActivation()
+			r.Consensus.HandleOwnActivation(finalized.Result.Registry.Set)
 		}
 	}
 }

@@ -159,8 +159,12 @@ func (e *Engine) ConfirmLatestBlock() {
 	}
 }
 
-// HandleOwnActivation reports that the block which has activated the vote key has the request of this process.
-func (e *Engine) HandleOwnActivation() { e.storage.hasActivatedKey = true }
+// HandleOwnActivation reports that the block which has activated the vote key has the request of this process. If nextSet has
+// only new validators, none has an original disk. The lowest index then selects one process in the whole network, which acts as one.
+func (e *Engine) HandleOwnActivation(nextSet *types.ValidatorSet) {
+	isAllNew := nextSet.Era() == e.turn.Set.Era()+1 && nextSet.Indexes().Intersect(e.turn.Set.Indexes()).Count() == 0
+	e.storage.hasActivatedSet = isAllNew && e.Peers.IsSelf(nextSet.Validators()[0].Index)
+}
 
 func (e *Engine) checkConfirmable() error {
 	switch role := e.Peers.Role(); {
@@ -235,7 +239,7 @@ func (e *Engine) setRole(role peers.Role) {
 		s.setCurrent(role == peers.RoleActive)
 	}
 	e.storage.isLatestConfirmed = e.storage.isLatestConfirmed && role == peers.RoleRecovering
-	e.storage.hasActivatedKey = e.storage.hasActivatedKey && role == peers.RoleSyncing
+	e.storage.hasActivatedSet = e.storage.hasActivatedSet && (role == peers.RoleSyncing || role == peers.RoleRecovering)
 	endsFirstQuery := e.Peers.Role() == peers.RoleSyncing && role == peers.RoleObserver
 	e.storage.isCurrentObserver = endsFirstQuery && e.findEraEndingBlock() == nil && e.isOnlyHostOfJoiningKey()
 	e.updateSelfDiagnosis()

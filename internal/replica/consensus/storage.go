@@ -56,8 +56,8 @@ type storage struct {
 	isRolledBack bool
 	// isLatestConfirmed holds from ConfirmLatestBlock until the end of that recovery.
 	isLatestConfirmed bool
-	// hasActivatedKey holds from HandleOwnActivation until the end of the following first query.
-	hasActivatedKey bool
+	// hasActivatedSet holds from HandleOwnActivation until the end of the following recovery.
+	hasActivatedSet bool
 	// latestQueries has the last query of each node that answerQuery has accepted.
 	latestQueries map[types.NodeID]deferredQuery
 	// deferredQueries has the latest query of each peer that waits for the block at getStoredHeight.
@@ -245,7 +245,7 @@ func (s *storage) answerQuery(sender wire.Peer, query *protocol.Query) bool {
 }
 
 func (s *storage) buildReplyFlags(recipient types.NodeID) protocol.ReplyFlags {
-	isOriginal := !s.IsDataCopied || (s.HasLaunchMarker && s.status.GetHeight() == 0) || (s.hasActivatedKey && len(s.turn.Set.Validators()) == 1)
+	isOriginal := !s.IsDataCopied || (s.HasLaunchMarker && s.status.GetHeight() == 0) || s.hasActivatedSet
 	pairs := s.listKnownPairs()
 	return protocol.ReplyFlags{
 		HasOriginalDisk: !s.isCurrent && !s.isRolledBack && isOriginal, IsLatestConfirmed: s.isLatestConfirmed,

@@ -202,3 +202,18 @@ func TestOnlyValidatorReplacesItsVoteKeyWithoutAConfirmation(t *testing.T) {
 	s, _ := replaceOnlyVoteKey(t, 1)
 	s.requireFinalityWithin(finalityTarget)
 }
+
+// One block activates both new keys, as it can the validators that replace a slashed set.
+func TestSetOfOnlyNewValidatorsNeedsNoConfirmation(t *testing.T) {
+	s := startScript(t, Config{Stakes: EqualStakes(2)})
+	newHosts := []*Host{s.AddHost(s.replaceVoteKey(0)), s.AddHost(s.replaceVoteKey(1))}
+	for _, h := range newHosts {
+		h.IsDataCopied = true
+		h.Start()
+	}
+	s.WaitForView(types.FirstView(1), s.Hosts...)
+	if firstIndex := s.Registry().Set.Validators()[0].Index; firstIndex != 2 {
+		t.Fatalf("the lowest index of era 1 is %d, expected 2", firstIndex)
+	}
+	s.requireFinalityWithin(finalityTarget)
+}
