@@ -5,6 +5,9 @@ import "marlowe.example/marrow/types"
 // MaxExcerptEntries bounds the indexes of GET /v1/blocks/{height}/excerpt.
 const MaxExcerptEntries = 256
 
+// MaxProofSelectors bounds the accounts and members of GET /v1/balance-proof.
+const MaxProofSelectors = 64
+
 // StepList is the response of GET /v1/steps.
 type StepList struct {
 	CurrentEra uint64 `json:"current_era"`

@@ -28,6 +28,8 @@ type Balances struct {
 	AtBlock
 	// Balances are in the order of the request, with "" for an account that does not exist.
 	Balances []string `json:"balances"`
+	// IsProven is set by the Go client if a state root proves Balances, with "" taken for zero.
+	IsProven bool `json:"-"`
 }
 
 // MemberBalances is a page of the balances of one member's consecutive accounts.

@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
-	"marlowe.example/marrow/internal/ledger" //nolint:depguard // Only the ledger knows the layout of the state. No exported name refers to it.
+	"marlowe.example/marrow/internal/base/stateproof"
 	"marlowe.example/marrow/types"
 )
 
@@ -30,17 +31,28 @@ type balanceProver struct {
 	// isSummed is set if a claim has one amount, the sum of the selected accounts.
 	isSummed bool
 	// proven is nil until fetchProof succeeds.
-	proven *ledger.ProvenBalances
+	proven *stateproof.ProvenBalances
+	// otherSelectors share the proof. allProven has the result for selector, and then theirs.
+	otherSelectors []types.AccountSelector
+	allProven      []*stateproof.ProvenBalances
+	// lastBlock caches the block after the range of proven.
+	lastBlock *types.Block
+	// countedEntries caches the result of readCountedEntries. lacksCountedEntries is set if no node has served them.
+	countedEntries      []types.Entry
+	lacksCountedEntries bool
 	// isNodeHalted is set if the node says that it lacks a proof because a fork has halted it.
 	isNodeHalted bool
 }
 
 // fetchProof sets p.proven to a range that reaches minHeight with the help of one block.
 func (p *balanceProver) fetchProof(ctx context.Context, minHeight uint64) error {
-	c := p.client
+	c, accounts := p.client, p.selector.String()
+	for _, selector := range p.otherSelectors {
+		accounts += "," + selector.String()
+	}
 	return c.retry(ctx, func(current *attempt) error {
 		current.minHeight = minHeight
-		data, err := c.fetchBytes(ctx, current, request{path: "/v1/balance-proof?" + newEntryQuery(p.selector).encode(), isDownload: true})
+		data, err := c.fetchBytes(ctx, current, request{path: "/v1/balance-proof?account=" + url.QueryEscape(accounts), isDownload: true})
 		switch {
 		case GetCode(err) == CodeNotFound && c.config.Genesis.Version < firstBalanceProofVersion:
 			// A node of an earlier release is no reason for a failover.
@@ -57,7 +69,7 @@ func (p *balanceProver) fetchProof(ctx context.Context, minHeight uint64) error 
 			// Each branch of a fork proves the balances before it.
 			p.client = c.AcceptDisputes()
 		}
-		var proof ledger.BalanceProof
+		var proof stateproof.BalanceProof
 		if err := codec.Decode(data, &proof); err != nil {
 			return markInvalid(err)
 		}
@@ -68,7 +80,9 @@ func (p *balanceProver) fetchProof(ctx context.Context, minHeight uint64) error 
 		if err != nil {
 			return err
 		}
-		p.proven, err = proof.Verify(header.ParentStateRoot, p.selector)
+		if p.allProven, err = proof.Verify(header.ParentStateRoot, append([]types.AccountSelector{p.selector}, p.otherSelectors...)...); err == nil {
+			p.proven, p.countedEntries = p.allProven[0], nil
+		}
 		return markInvalid(err)
 	})
 }
@@ -97,26 +111,36 @@ func (p *balanceProver) ensureLatestProof(ctx context.Context) error {
 	return err
 }
 
-// verifyAmounts checks claimed, the balances after the block with header. If no proof reaches that block,
-// it returns false, after reconciling them with the later entries if those are few.
-func (p *balanceProver) verifyAmounts(ctx context.Context, header *types.Header, claimed []uint64) (isProven bool, err error) {
-	height := header.Height
-	if height == 0 {
-		if amounts, isKnown := p.listGenesisAmounts(); isKnown {
-			return true, p.compareAmounts(claimed, amounts, height)
+// verifyState checks claimed, the state after the block with header. If nothing proves that state,
+// it returns false, after reconciling it with the later entries if those are few.
+func (p *balanceProver) verifyState(ctx context.Context, header *types.Header, claimed accountState) (isProven bool, err error) {
+	if header.Height == 0 {
+		if state := p.findGenesisState(); state != nil {
+			return true, p.compareStates(&claimed, state, 0)
 		}
 	}
 	if hasProof, err := p.ensureProof(ctx, header); !hasProof {
 		return false, err
 	}
-	if height < p.proven.FirstHeight {
-		return false, p.ignorePruning(ctx, header, p.reconcileAmounts(ctx, header, claimed))
+	// A claim with a count needs only the later entries.
+	if header.Height >= p.proven.FirstHeight || !claimed.isCounted || p.countedEntries != nil {
+		if state, err := p.findStateAt(ctx, header.Height); err != nil {
+			return false, err
+		} else if state != nil {
+			return true, p.compareStates(&claimed, state, header.Height)
+		}
 	}
-	amounts, err := p.computeAmounts(ctx, height)
-	if err != nil {
-		return false, err
+	isProven, err = p.reconcileState(ctx, header, claimed)
+	return isProven, p.ignorePruning(ctx, header, err)
+}
+
+// findGenesisState returns nil if the genesis file lacks the selected balances.
+func (p *balanceProver) findGenesisState() *accountState {
+	amounts, isKnown := p.listGenesisAmounts()
+	if !isKnown {
+		return nil
 	}
-	return true, p.compareAmounts(claimed, amounts, height)
+	return &accountState{amounts: amounts, isCounted: p.client.config.Genesis.ProtocolVersion().Rules().CountsEntries}
 }
 
 // listGenesisAmounts is findGenesisBalance in the form of a claim.
@@ -136,31 +160,39 @@ func (p *balanceProver) listGenesisAmounts() (amounts []uint64, isKnown bool) {
 	return nil, true
 }
 
-// computeAmounts returns the balances at a height in the range of p.proven, or at the next one.
-func (p *balanceProver) computeAmounts(ctx context.Context, height uint64) ([]uint64, error) {
-	amounts := p.proven.ComputeAmounts(min(height, p.proven.LastHeight))
-	if p.isSummed {
+// readState returns the state at a height in the range of p.proven. Its isCounted ignores the block's rules.
+func (p *balanceProver) readState(height uint64) *accountState {
+	state := &accountState{amounts: p.proven.ComputeAmounts(height)}
+	if state.entryCount, state.isCounted = p.proven.CountEntries(height); p.isSummed {
 		var total uint64
-		for _, amount := range amounts {
+		for _, amount := range state.amounts {
 			total += amount
 		}
-		amounts = []uint64{total}
+		state.amounts = []uint64{total}
 	}
-	if height <= p.proven.LastHeight {
-		return amounts, nil
+	return state
+}
+
+// computeState returns the state after the block with header, which is in the range of p.proven or the next one.
+func (p *balanceProver) computeState(ctx context.Context, header *types.Header) (*accountState, error) {
+	state := p.readState(min(header.Height, p.proven.LastHeight))
+	if state.isCounted = state.isCounted && header.Rules().CountsEntries; header.Height <= p.proven.LastHeight {
+		return state, nil
 	}
 	// No state root covers the latest block yet.
-	err := p.client.retry(ctx, func(current *attempt) error {
-		block, err := p.client.fetchProvenBlock(ctx, current, height)
-		if err != nil {
+	if p.lastBlock == nil || p.lastBlock.Header != *header {
+		err := p.client.retry(ctx, func(current *attempt) (err error) {
+			p.lastBlock, err = p.client.fetchProvenBlock(ctx, current, header.Height)
 			return err
+		})
+		if err != nil {
+			return nil, err
 		}
-		for entry := range block.Entries() {
-			amounts = p.applyMovement(amounts, entry.From, entry.To, entry.Amount)
-		}
-		return nil
-	})
-	return amounts, err
+	}
+	for entry := range p.lastBlock.Entries() {
+		p.applyEntry(state, entry.From, entry.To, entry.Amount)
+	}
+	return state, nil
 }
 
 // applyMovement changes amounts by a proven entry, and extends them to its accounts.
@@ -202,40 +234,37 @@ func (p *balanceProver) compareAmounts(claimed, proven []uint64, height uint64) 
 	return nil
 }
 
-// reconcileAmounts fails unless proven entries lead from claimed, the balances after the block with header, to p.proven.
-// That is no proof, because the node can omit entries. It gives up after maxReconciledEntries.
-func (p *balanceProver) reconcileAmounts(ctx context.Context, header *types.Header, claimed []uint64) error {
+// reconcileState fails unless proven entries lead from claimed, the state after the block with header, to p.proven.
+// That is a proof only if claimed has a count, because the node can omit entries. It gives up after maxReconciledEntries.
+func (p *balanceProver) reconcileState(ctx context.Context, header *types.Header, claimed accountState) (isProven bool, err error) {
 	c, provenHeight, query := p.client, p.proven.FirstHeight, newEntryQuery(p.selector)
 	query.From, query.Limit = c.config.Genesis.SlotEnd(header.Slot).Add(time.Millisecond), maxReconciledEntries
-	amounts, scope := slices.Clone(claimed), newEntryScope(query)
-	scope.minHeight = header.Height + 1
+	scope := newEntryScope(query)
+	scope.minHeight, claimed.amounts = header.Height+1, slices.Clone(claimed.amounts)
 	for entryCount := 0; entryCount < maxReconciledEntries; {
 		page, err := getJSON[EntryList](ctx, c, "/v1/entries?%s", query.encode())
 		if err != nil {
-			return err
+			return false, err
 		}
 		listedCount := len(page.Entries)
 		entries := slices.DeleteFunc(page.Entries, func(entry Entry) bool { return entry.Height > provenHeight })
 		if err := c.verifyEntries(ctx, entries, scope); err != nil {
-			return err
+			return false, err
 		}
 		for index := range entries {
 			amount, err := types.ParseAmount(entries[index].Amount, c.config.Genesis.Decimals)
 			if err != nil {
-				return markInvalid(err)
+				return false, markInvalid(err)
 			}
-			amounts = p.applyMovement(amounts, entries[index].From, entries[index].To, amount)
+			p.applyEntry(&claimed, entries[index].From, entries[index].To, amount)
 		}
 		if page.NextCursor == "" || len(entries) < max(listedCount, 1) {
-			proven, err := p.computeAmounts(ctx, provenHeight)
-			if err != nil {
-				return err
-			}
-			return p.compareAmounts(amounts, proven, provenHeight)
+			proven := p.readState(provenHeight)
+			return claimed.isCounted && proven.isCounted, p.compareStates(&claimed, proven, provenHeight)
 		}
 		query.Cursor, entryCount = page.NextCursor, entryCount+len(entries)
 	}
-	return nil
+	return false, nil
 }
 
 // ignorePruning returns reconcileErr, unless that says that the entries after the block with header are pruned, and they are old enough.
@@ -300,7 +329,7 @@ func (c *Client) verifyBalances(ctx context.Context, answer *balanceAnswer, isLa
 		}
 	}
 	prover := balanceProver{client: c, selector: answer.selector}
-	if answer.isProven, err = prover.verifyAmounts(ctx, header, amounts); err != nil {
+	if answer.isProven, err = prover.verifyState(ctx, header, accountState{amounts: amounts}); err != nil {
 		return err
 	}
 	if isLatest && header.Height == 0 && answer.isProven {

@@ -68,6 +68,8 @@ type Config struct {
 	// marks as disputed. If it returns nil, the read returns that answer. Without it,
 	// the read fails with the problem.
 	OnDisputed func(*Problem) error
+	// OnUnprovenRange is called if WatchEntries cannot prove that it has received all entries of the blocks after its cursor.
+	OnUnprovenRange func(firstHeight, lastHeight uint64)
 	// AllowsStaleReads accepts the latest state of a node that is behind. Without it, such a read fails over.
 	AllowsStaleReads bool
 	// SkipsEntryProofs accepts the node's entries and balances without proofs, as without Genesis.

@@ -110,9 +110,13 @@ func (c *Client) waitForBlockTime(ctx context.Context, minTime time.Time) (block
 // ListEntriesBackward is ListEntries with the newest entry first. query.Cursor selects the entries before it.
 // The page is at least as recent as every block that the client has verified.
 // It returns CodeHistoryIncomplete after one such answer per node.
-func (c *Client) ListEntriesBackward(ctx context.Context, query EntryQuery) (page *EntryList, err error) {
+func (c *Client) ListEntriesBackward(ctx context.Context, query EntryQuery) (*EntryList, error) {
+	return c.listEntriesBackward(ctx, query.encode())
+}
+
+func (c *Client) listEntriesBackward(ctx context.Context, encodedQuery string) (page *EntryList, err error) {
 	minHeight, incompleteCount := c.verifiedHeight.Load(), 0
-	r := request{path: "/v1/entries?order=descending&" + query.encode(), isUnproven: true}
+	r := request{path: "/v1/entries?order=descending&" + encodedQuery, isUnproven: true}
 	err = c.retry(ctx, func(current *attempt) (err error) {
 		if page, err = fetchJSON[EntryList](ctx, c, current, r); GetCode(err) == CodeHistoryIncomplete {
 			if incompleteCount++; incompleteCount == len(c.endpoints) {

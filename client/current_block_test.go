@@ -9,6 +9,7 @@ import (
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/api"
 	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -91,4 +92,32 @@ func TestCurrentBlockDoesNotWaitForAFastNodeClock(t *testing.T) {
 		network.FinalizeBlock()
 	}
 	apitest.AssertEqual(t, "error", <-result, nil)
+}
+
+func TestReplayedBlockIsNotCurrentWhileBlockTimeIsAhead(t *testing.T) {
+	knownissue.ExpectFailure(t, "A dishonest node can hide the latest blocks.", "the client takes block .* for current", func(t *testing.T) {
+		const slot, leadBlocks = 100 * time.Millisecond, 1000
+		network := apitest.NewNetwork(t, testnet.Config{Slot: slot})
+		heightsByRoot := map[types.Hash]uint64{}
+		for range leadBlocks {
+			header := network.FinalizeBlock().Block.Header
+			heightsByRoot[header.ParentStateRoot] = header.Height
+		}
+		// The copy finalizes the same blocks, each once the local clock reaches its time.
+		replay := apitest.NewNetwork(t, testnet.Config{Slot: slot, Edit: func(genesis *types.Genesis) { genesis.Time = network.Genesis.Time }})
+		node := replay.AddNode(apitest.Options{EditConfig: func(config *api.Config) { config.Now = time.Now }})
+		result := make(chan error, 1)
+		go func() {
+			result <- network.NewClient(client.Config{URLs: []string{node.URL}}).ReadRegistry(apitest.NewContext(t, apitest.Timeout), func(root types.Hash, _, _ []byte) error {
+				if height, isReplayed := heightsByRoot[root]; isReplayed {
+					t.Errorf("the client takes block %d for current, expected one after block %d", height, leadBlocks)
+				}
+				return nil
+			})
+		}()
+		for len(result) == 0 {
+			time.Sleep(time.Until(replay.Now().Add(slot)))
+			replay.FinalizeBlock()
+		}
+	})
 }

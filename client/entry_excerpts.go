@@ -3,7 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -14,13 +16,15 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+var errAmbiguousExcerpt = errors.New("a batch does not show which of two equal transfers has settled")
+
 // groupExcerptEntries returns, by height, the indexes of the entries with fields that no receipt covers:
 // rewards, and the details of transfers that no whole block has proven.
-func groupExcerptEntries(entries []Entry, positions []itemPosition, provesAbsentDetails bool) map[uint64][]int {
+func groupExcerptEntries(entries []Entry, positions []itemPosition, scope *entryScope) map[uint64][]int {
 	indexesByHeight := map[uint64][]int{}
 	for index := range entries {
 		entry := &entries[index]
-		needsBatch := entry.Kind == types.EntryTransfer && positions[index].height == 0 && (entry.Details != "" || provesAbsentDetails)
+		needsBatch := entry.Kind == types.EntryTransfer && positions[index].height == 0 && (entry.Details != "" || scope.provesAbsentDetails || entry.Height == scope.resumedHeight)
 		if needsBatch || entry.Kind == types.EntryReward {
 			indexesByHeight[entry.Height] = append(indexesByHeight[entry.Height], index)
 		}
@@ -36,9 +40,9 @@ func (c *Client) verifyByExcerpts(ctx context.Context, entries []Entry, indexesB
 		group.Go(func() error {
 			return c.retry(ctx, func(current *attempt) error {
 				for len(indexes) > 0 {
-					provenCount, err := c.matchExcerpt(ctx, current, entries, indexes)
-					if GetCode(err) == CodeNotFound {
-						// A node of an earlier release serves only whole blocks.
+					provenCount, err := c.matchExcerpt(ctx, current, entries, indexes, positions)
+					// A node of an earlier release serves only whole blocks.
+					if GetCode(err) == CodeNotFound || errors.Is(err, errAmbiguousExcerpt) {
 						return c.locateInBlock(ctx, current, entries, indexes, positions)
 					} else if err != nil {
 						return err
@@ -53,7 +57,7 @@ func (c *Client) verifyByExcerpts(ctx context.Context, entries []Entry, indexesB
 }
 
 // matchExcerpt proves the entries at the first provenCount of indexes, at least one, with one excerpt of their block.
-func (c *Client) matchExcerpt(ctx context.Context, current *attempt, entries []Entry, indexes []int) (provenCount int, err error) {
+func (c *Client) matchExcerpt(ctx context.Context, current *attempt, entries []Entry, indexes []int, positions []itemPosition) (provenCount int, err error) {
 	height := entries[indexes[0]].Height
 	current.minHeight = height
 	header, err := c.fetchSharedHeader(ctx, current, height)
@@ -61,7 +65,8 @@ func (c *Client) matchExcerpt(ctx context.Context, current *attempt, entries []E
 		return 0, err
 	}
 	var requested []string
-	for _, index := range indexes[:min(len(indexes), apitypes.MaxExcerptEntries)] {
+	indexes = indexes[:min(len(indexes), apitypes.MaxExcerptEntries)]
+	for _, index := range indexes {
 		requested = append(requested, strconv.FormatUint(uint64(entries[index].Index), 10))
 	}
 	data, err := c.fetchBytes(ctx, current, request{path: fmt.Sprintf("/v1/blocks/%d/excerpt?indexes=%s", height, strings.Join(requested, ",")), isDownload: true})
@@ -75,19 +80,32 @@ func (c *Client) matchExcerpt(ctx context.Context, current *attempt, entries []E
 	if err := excerpt.CheckParts(header); err != nil {
 		return 0, markInvalid(err)
 	}
+	if len(excerpt.Batches) > 0 && slices.Contains(excerpt.Results.Outcomes, types.OutcomeDuplicate) {
+		return 0, errAmbiguousExcerpt
+	}
 	genesis, isInExcerpt := c.config.Genesis, collectExcerptEntries(&excerpt, height)
+	hasDetailsProof, detailsByItem := header.Rules().HasDetailsRoot && len(excerpt.Batches) == 0, map[uint32]types.Ciphertext{}
 	for _, index := range indexes {
 		claimed, err := parseEntry(&entries[index], genesis.Decimals)
-		if claimed.Kind == types.EntryTransfer {
-			claimed.Index = 0
+		isProven := isInExcerpt[claimed]
+		if itemIndex := positions[index].index; claimed.Kind == types.EntryTransfer {
+			isProven = claimed.Index == excerpt.Results.GetEntryIndex(int(itemIndex)) && claimed.Validator == 0 && claimed.EvidenceIndex == 0
+			if claimed.Index = 0; hasDetailsProof {
+				detailsByItem[itemIndex] = claimed.Details
+			} else {
+				isProven = isProven && isInExcerpt[claimed]
+			}
 		}
-		if err != nil || !isInExcerpt[claimed] || !entries[index].BlockTime.Equal(genesis.SlotEnd(header.Slot)) {
+		if err != nil || !isProven || !entries[index].BlockTime.Equal(genesis.SlotEnd(header.Slot)) {
 			break
 		}
 		provenCount++
 	}
-	if provenCount == 0 {
-		return 0, newUnprovenEntryError(&entries[indexes[0]])
+	if provenCount == 0 || (hasDetailsProof && provenCount < len(indexes)) {
+		return 0, newUnprovenEntryError(&entries[indexes[provenCount]])
+	}
+	if !excerpt.HasDetails(detailsByItem) {
+		return 0, fmt.Errorf("%w: the details of an entry in block %d have no matching receipt or block", ErrInvalidResponse, height)
 	}
 	return provenCount, nil
 }
@@ -95,10 +113,8 @@ func (c *Client) matchExcerpt(ctx context.Context, current *attempt, entries []E
 // collectExcerptEntries gives each transfer the index 0. Its receipt proves its index and its outcome.
 func collectExcerptEntries(excerpt *types.BlockExcerpt, height uint64) map[types.Entry]bool {
 	entries := map[types.Entry]bool{}
-	if results := excerpt.Results; results != nil {
-		for _, entry := range results.ListProtocolEntries(height, len(results.Outcomes)) {
-			entries[entry] = true
-		}
+	for _, entry := range excerpt.Results.ListProtocolEntries(height, len(excerpt.Results.Outcomes)) {
+		entries[entry] = true
 	}
 	for _, batch := range excerpt.Batches {
 		for _, item := range types.BatchItems(batch) {

@@ -91,7 +91,7 @@ func (c *Client) verifyEntries(ctx context.Context, entries []Entry, scope *entr
 	if err := c.locateInDenseBlocks(ctx, entries, positions); err != nil {
 		return err
 	}
-	excerptIndexes := groupExcerptEntries(entries, positions, scope.provesAbsentDetails)
+	excerptIndexes := groupExcerptEntries(entries, positions, scope)
 	if err := c.locateByReceipts(ctx, entries, positions); err != nil {
 		return err
 	}

@@ -17,6 +17,8 @@ type entryScope struct {
 	// previousEntry has an entry index, and previousTransfer an item index.
 	previousEntry, previousTransfer itemPosition
 	provesAbsentDetails             bool
+	// resumedHeight is that of findResumedHeight.
+	resumedHeight uint64
 }
 
 func buildSelector(account types.Account, member string) types.AccountSelector {
@@ -37,8 +39,17 @@ func newEntryQuery(selector types.AccountSelector) EntryQuery {
 func newEntryScope(query EntryQuery) *entryScope {
 	return &entryScope{
 		selector: buildSelector(query.Account, query.Member), maxHeight: math.MaxUint64, previousEntry: parseCursor(query.Cursor),
-		provesAbsentDetails: query.ProvesAbsentDetails,
+		provesAbsentDetails: query.ProvesAbsentDetails, resumedHeight: findResumedHeight(query.Cursor),
 	}
+}
+
+// findResumedHeight returns the block after a cursor that names no entry, or else 0. A watch skips that block's
+// entries by their indexes, which a receipt proves only together with the block's number of penalties.
+func findResumedHeight(cursor string) uint64 {
+	if position := parseCursor(cursor); position.index == math.MaxUint32 {
+		return position.height + 1
+	}
+	return 0
 }
 
 // parseCursor returns the last position that cursor excludes. Its height is 0 if cursor names none.

@@ -109,12 +109,33 @@ func formatAccountPath(account types.Account) string {
 	return fmt.Sprintf("/v1/accounts/%s/%d", url.PathEscape(account.Member), account.Number)
 }
 
-// GetBalances returns the balances of any number of accounts, all at one height, without proofs.
+// GetBalances returns the balances of any number of accounts, all at one height. With Config.Genesis, it fails
+// if the state root contradicts the node. That takes one proof per 64 members, and covers the last 18 blocks.
 func (c *Client) GetBalances(ctx context.Context, query BalancesRequest) (*Balances, error) {
+	for minHeight := uint64(0); ; {
+		answer, err := c.readClaimedBalances(ctx, query)
+		if err != nil {
+			return nil, err
+		}
+		if answer.Height < minHeight {
+			return nil, fmt.Errorf("%w: the latest balances are for height %d, expected at least %d", ErrInvalidResponse, answer.Height, minHeight)
+		}
+		firstHeight, err := c.verifyBulkBalances(ctx, query.Accounts, answer)
+		if err != nil {
+			return nil, err
+		}
+		if query.Height != nil || answer.Height >= firstHeight || minHeight > 0 {
+			return answer, nil
+		}
+		minHeight = firstHeight
+	}
+}
+
+func (c *Client) readClaimedBalances(ctx context.Context, query BalancesRequest) (*Balances, error) {
 	all := &Balances{Balances: make([]string, 0, len(query.Accounts))}
 	for query.Accounts = range slices.Chunk(query.Accounts, MaxAccountsPerRequest) {
 		page, err := callChecked(ctx, c, "/v1/balances", query, func(_ *attempt, page *Balances) error {
-			return checkCount("balances", len(page.Balances), len(query.Accounts))
+			return cmp.Or(checkHeight(page.Height, query.Height), checkCount("balances", len(page.Balances), len(query.Accounts)))
 		})
 		if err != nil {
 			return nil, err
@@ -206,7 +227,7 @@ type EntryQuery struct {
 	Limit int
 	// From, unless zero, omits the entries of blocks before that time from a page.
 	From time.Time
-	// ProvesAbsentDetails also detects removed details. It downloads the batch of each transfer without details.
+	// ProvesAbsentDetails also detects removed details. It downloads a proof per block, and before protocol version 4 each transfer's batch.
 	ProvesAbsentDetails bool
 }
 

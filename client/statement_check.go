@@ -18,6 +18,11 @@ type statementCheck struct {
 	prover *balanceProver
 	// balance is the balance after the latest event, whose block is at lastHeight.
 	balance, openingHeight, lastHeight uint64
+	// entryCount and isCounted are those of the accountState after the latest event.
+	entryCount uint64
+	isCounted  bool
+	// hasRequestedProof is set by fetchFirstProof, and hasOutdatedClosing by checkClosingAge.
+	hasRequestedProof, hasOutdatedClosing bool
 }
 
 func (s *statementCheck) checkOpening(opening *StatementOpening) (err error) {
@@ -60,6 +65,7 @@ func (s *statementCheck) checkEntry(entry *Entry) error {
 	}
 	amount, err := types.ParseAmount(entry.Amount, s.decimals)
 	s.balance, s.lastHeight = s.selector.ApplyMovement(s.balance, entry.From, entry.To, amount), entry.Height
+	s.entryCount += countSides(s.selector, entry.From, entry.To)
 	if err = cmp.Or(err, s.checkBalance(entry.Balance)); err != nil {
 		return fmt.Errorf("entry %.48q: %w", entry.Cursor, err)
 	}

@@ -6,33 +6,67 @@ import (
 	"fmt"
 	"time"
 
+	"marlowe.example/marrow/internal/base/stateproof"
 	"marlowe.example/marrow/types"
 )
 
 // proveOpening follows checkOpening, and sets opening.IsProven.
-func (s *statementCheck) proveOpening(ctx context.Context, c *Client, opening *StatementOpening) error {
+func (s *statementCheck) proveOpening(ctx context.Context, c *Client, opening *StatementOpening) (err error) {
 	if s.prover == nil {
 		return nil
 	}
 	if opening.IsDisputed {
 		return c.handleDispute(0)
 	}
-	// A proof covers only the last 18 blocks, so after a long statement it would miss the closing balance.
-	if err := s.prover.fetchProof(ctx, opening.OpeningHeight); err != nil && !errors.Is(err, errNoBalanceProof) {
+	if err := s.fetchFirstProof(ctx, opening.OpeningHeight); err != nil {
 		return err
 	}
-	if _, isKnown := findGenesisBalance(s.genesis, s.selector); isKnown && opening.OpeningHeight == 0 {
-		opening.IsProven = true
-		return nil
+	var state *accountState
+	if opening.OpeningHeight == 0 {
+		state = s.prover.findGenesisState()
 	}
-	if proven := s.prover.proven; proven == nil || opening.OpeningHeight < proven.FirstHeight {
+	if state == nil && s.prover.proven != nil {
+		state, err = s.prover.findStateAt(ctx, opening.OpeningHeight)
+	}
+	if state == nil {
 		// The entries tie the balance to the closing one.
+		return err
+	}
+	s.entryCount, s.isCounted, opening.IsProven = state.entryCount, state.isCounted, true
+	return s.prover.compareAmounts([]uint64{s.balance}, state.amounts, opening.OpeningHeight)
+}
+
+// fetchFirstProof makes one request, at the start of the statement. A proof covers only
+// the last 18 blocks, so after a long statement it would miss the closing balance.
+func (s *statementCheck) fetchFirstProof(ctx context.Context, openingHeight uint64) error {
+	if proven := s.prover.proven; s.hasRequestedProof && (proven == nil || openingHeight <= proven.LastHeight+1) {
 		return nil
 	}
-	header, err := c.readFinalHeader(ctx, opening.OpeningHeight)
-	if err == nil {
-		opening.IsProven, err = s.prover.verifyAmounts(ctx, header, []uint64{s.balance})
+	s.hasRequestedProof = true
+	if err := s.prover.fetchProof(ctx, openingHeight); !errors.Is(err, errNoBalanceProof) {
+		return err
 	}
+	return nil
+}
+
+// checkClosingAge returns a retryable error if closing ends the statement at a supposedly latest block that
+// is older than the range of the first proof. No honest node repeats that, because the client has verified the proof's block.
+func (s *statementCheck) checkClosingAge(ctx context.Context, closing *StatementClosing) error {
+	if s.prover == nil || closing.IsDisputed || closing.ClosingHeight < closing.Height {
+		return nil
+	}
+	if err := s.fetchFirstProof(ctx, 0); err != nil {
+		return permanentError{err}
+	}
+	proven := s.prover.proven
+	if proven == nil || closing.Height+stateproof.StripeCount >= proven.LastHeight {
+		return nil
+	}
+	err := fmt.Errorf("the statement ends at height %d, but block %d is final", closing.Height, proven.LastHeight+1)
+	if s.hasOutdatedClosing {
+		return markInvalid(err)
+	}
+	s.hasOutdatedClosing = true
 	return err
 }
 
@@ -58,7 +92,7 @@ func (s *statementCheck) proveClosing(ctx context.Context, c *Client, closing *S
 	}
 	header, err := c.verifyLastBlockBefore(ctx, end, closing.ClosingHeight, closing.Height)
 	if err == nil {
-		closing.IsProven, err = s.prover.verifyAmounts(ctx, header, []uint64{s.balance})
+		closing.IsProven, err = s.prover.verifyState(ctx, header, accountState{[]uint64{s.balance}, s.entryCount, s.isCounted})
 	}
 	if err == nil && s.prover.isNodeHalted && closing.ClosingHeight == closing.Height {
 		return c.handleDispute(0)

@@ -43,11 +43,17 @@ func decodeEvent[T any](handle func(*T) error) func([]byte) error {
 // WatchEntries calls handle once for each finalized entry that query selects, in
 // order and across failovers, until ctx ends or handle fails. With Config.Genesis,
 // it first checks each entry against query and against its proof.
-// For an account or a member, it also compares the sum of the entries with the proven balance every 64 blocks.
+// For an account or a member, it also compares the sum and the count of the entries with the state root every 64 blocks.
 func (c *Client) WatchEntries(ctx context.Context, query EntryQuery, handle func(*Entry) error) error {
 	path := "/v1/stream/entries?" + EntryQuery{Account: query.Account, Member: query.Member}.encode()
+	if c.auditsWatch(query) {
+		query.Cursor, handle = rewindCursor(query.Cursor, handle)
+	}
 	return c.followVerified(ctx, query, handle, func(ctx context.Context, handle func(*Entry) error) error {
-		return c.followStream(ctx, path, query.Cursor, c.newWatchHandlers(ctx, query, handle))
+		if c.auditsWatch(query) {
+			return c.followAudited(ctx, path, query, handle)
+		}
+		return c.followStream(ctx, path, query.Cursor, eventHandlers{EventEntry: decodeEvent(handle)})
 	})
 }
 
@@ -72,7 +78,7 @@ type StatementQuery struct {
 // ReadStatement streams a statement in constant memory, across failovers. It
 // calls handleOpening once, then handleEntry for each entry, which it checks as WatchEntries does.
 // It fails if the statement contradicts query or the state root, or if its balances and entries do not reconcile.
-// If both balances are proven, the node can have omitted only entries whose sum is zero.
+// If both balances are proven, no entry is missing, except some whose sum is zero if the statement opens before protocol version 4.
 func (c *Client) ReadStatement(ctx context.Context, query StatementQuery, handleOpening func(*StatementOpening) error, handleEntry func(*Entry) error) (*StatementClosing, error) {
 	path, values := formatAccountPath(query.Account), url.Values{}
 	if query.Member != "" {
@@ -97,10 +103,11 @@ func (c *Client) ReadStatement(ctx context.Context, query StatementQuery, handle
 		}
 		return handleOpening(opening)
 	})
+	checkClosingAge := func(closing *StatementClosing) error { return check.checkClosingAge(ctx, closing) }
 	handleEntry = prependCheck(check.checkEntry, handleEntry)
 	entryQuery := EntryQuery{Account: query.Account, Member: query.Member, ProvesAbsentDetails: query.ProvesAbsentDetails}
 	err := c.followVerified(ctx, entryQuery, handleEntry, func(ctx context.Context, handleEntry func(*Entry) error) (err error) {
-		closing, err = c.followStatement(ctx, path+"/statement?"+values.Encode(), verifyOpening, handleEntry)
+		closing, err = c.followStatement(ctx, path+"/statement?"+values.Encode(), verifyOpening, handleEntry, checkClosingAge)
 		return err
 	})
 	if err == nil {
@@ -126,7 +133,7 @@ func prependCheck[T any](check, handle func(*T) error) func(*T) error {
 }
 
 func (c *Client) followStatement(
-	ctx context.Context, path string, handleOpening func(*StatementOpening) error, handleEntry func(*Entry) error,
+	ctx context.Context, path string, handleOpening func(*StatementOpening) error, handleEntry func(*Entry) error, checkClosing func(*StatementClosing) error,
 ) (*StatementClosing, error) {
 	// The opening is provisional if its node has not reached From, so it counts only with the next event.
 	var opening *StatementOpening
@@ -150,10 +157,16 @@ func (c *Client) followStatement(
 			}
 			return handleEntry(entry)
 		}),
-		EventClosing: decodeEvent(func(event *StatementClosing) error {
-			closing = event
-			return cmp.Or(confirmOpening(), errStreamComplete)
-		}),
+		EventClosing: func(data []byte) error {
+			closing = new(StatementClosing)
+			if err := json.Unmarshal(data, closing); err != nil {
+				return markInvalid(err)
+			}
+			if err := checkClosing(closing); err != nil {
+				return err
+			}
+			return permanentError{cmp.Or(confirmOpening(), errStreamComplete)}
+		},
 	})
 	if errors.Is(err, errStreamComplete) {
 		return closing, nil

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bufio"
+	"cmp"
 	"io"
 	"strings"
 	"testing"
@@ -60,7 +61,8 @@ func TestResumedWatchDetectsALaterOmission(t *testing.T) {
 			}})
 			query := client.EntryQuery{Account: testnet.NewAccount(1, 0), Cursor: "1:0"}
 			err := c.WatchEntries(apitest.NewContext(t, apitest.Timeout), query, func(entry *client.Entry) error {
-				if entry.ID == "last" {
+				// The stream continues during an audit, so only the audit may end the one with the omission.
+				if entry.ID == "last" && expectedError == io.EOF.Error() {
 					return io.EOF
 				}
 				return nil
@@ -70,4 +72,24 @@ func TestResumedWatchDetectsALaterOmission(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWatchContinuesWhileItDownloadsAProof(t *testing.T) {
+	network, node := startNetwork(t)
+	network.FinalizeBlock()
+	ctx, handled := apitest.NewContext(t, apitest.Timeout), make(chan struct{})
+	c := network.NewClient(client.Config{URLs: []string{node.URL}, MaxAttempts: 1, Transport: routingTransport{
+		"/v1/balance-proof": editingTransport(func(body io.Reader) io.Reader {
+			network.FinalizeBlock(network.SignTransfer(0, 1, "a", 1, 0))
+			select {
+			case <-handled:
+			case <-ctx.Done():
+			}
+			return body
+		}),
+	}})
+	apitest.AssertEqual(t, "error", c.WatchEntries(ctx, client.EntryQuery{Account: testnet.NewAccount(1, 0)}, func(*client.Entry) error {
+		close(handled)
+		return cmp.Or(ctx.Err(), io.EOF)
+	}), io.EOF)
 }

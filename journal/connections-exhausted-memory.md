@@ -30,5 +30,7 @@ Connections with unread input now pause while closed ones still hold over 80 MiB
 **Cost.** About 10,000 connections and 32,768 waiting submissions, instead of 65,536 each. `bench-api --rate 4000` on shared cores used 236, 240 and 229 µs of CPU per request before, and 238, 226 and 264 after.
 
 **What remains.** Members share one token, so an eviction cannot tell a busy honest connection from a hostile one. Its client repeats the requests.
+No order of eviction helps: a hostile client can give each of its connections the size and the age of the honest one. Its address does not either, because members behind one proxy
+would then be evicted first. `TestSmallConnectionsDoNotEvictAnotherClientsUpload` is an expected failure.
 
 **Tests.** `TestConnectionsShareOneMemoryLimit`, `TestUnfinishedHeaderWithManyLinesClosesItsConnection`, `TestSearchForAStalledResponseSkipsOtherRequests`.

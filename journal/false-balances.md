@@ -21,7 +21,7 @@
 A node of commit 3c61a0d has neither new endpoint. Its balances are marked unproven while the block has version 3 or lower, and rewards and details come from whole blocks.
 The client imports `internal/ledger` in one file, because a second decoder of the state would have to follow every change.
 
-**What remains, and why.**
+**What remained, and why.** [Entry counts](entry-counts.md) and [the root of the details](details-root.md) have since closed most of it.
 
 - *Old balances.* An old root commits to an old manifest, which nodes do not keep. They could log manifests and rewind a sixteenth of all accounts per request, but a node that has synced from a
   snapshot, or has run an earlier release, has no such log. A dishonest node would claim the same, and the answer would again be "unproven". The only other proof is every later block: 55 GB per day at 4,000 transfers/s.

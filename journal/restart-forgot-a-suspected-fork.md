@@ -11,3 +11,4 @@
 **Cost.** One synced write per suspicion. A node that restarts with a suspicion withholds those blocks until it reaches peers.
 
 **Tests.** `TestSuspectedForkSurvivesARestartUntilItIsRefuted`, `TestSlowClockDoesNotRefuteAHaltOfAllPeers`.
+Neither noticed a node that reads the file from another directory, so `TestRestartedNodeWithholdsSuspectedBlocksUntilAQuorumVotes` restarts a whole node.

@@ -15,3 +15,4 @@ names in a `Trailer` header did not count. Answering such requests with a refusa
 **Cost.** A request of 2 to 16 KiB can get `overloaded` while bodies exceed their limit. 60,000 finished uploads peaked at 1,232 MiB in one run, against 934 to 1,174 before.
 
 **Test.** `TestUnfinishedUploadsHaveBoundedMemory`, `TestWaitingRequestsAddBoundedHeadroom`, `TestDeclaredLengthsAndHeadersDoNotDisplaceBodies`.
+The last missed an injected bug in one of five runs, because uploads that are over a second old can be displaced. It now reads the charged bytes, and caught each of two such bugs in ten of ten runs.

@@ -144,6 +144,8 @@ type Results struct {
 	Deposits  []Posting
 	Payouts   []Posting
 	Rewards   []Posting
+	// DetailsRoot is the root of the block's DetailsTree. It is zero if no settled transfer has details, or without Rules.HasDetailsRoot.
+	DetailsRoot Hash
 }
 
 // Code defines the binary layout.
@@ -153,8 +155,12 @@ func (r *Results) Code(c *codec.Coder) {
 	if c.IsDecoding() {
 		r.Outcomes = convertBytes[Outcome](encoded)
 	}
-	for _, postings := range []*[]Posting{&r.Penalties, &r.Deposits, &r.Payouts, &r.Rewards} {
+	deposits := appendRootPosting(r.Deposits, r.DetailsRoot)
+	for _, postings := range []*[]Posting{&r.Penalties, &deposits, &r.Payouts, &r.Rewards} {
 		codec.Slice(c, postings, MaxValidators)
+	}
+	if c.IsDecoding() {
+		r.Deposits, r.DetailsRoot = cutRootPosting(deposits)
 	}
 }
 

@@ -73,6 +73,10 @@ type Rules struct {
 	// HasReplyFlags is set if a reply to a recovery query can have further flags. The replies of all
 	// validators then end a recovery without current state only if they show that no backup is in use.
 	HasReplyFlags bool
+	// CountsEntries is set if the state counts the debits and credits of each account, so that a list of entries is provably complete.
+	CountsEntries bool
+	// HasDetailsRoot is set if Results.DetailsRoot commits to the details of the settled transfers.
+	HasDetailsRoot bool
 	// ParameterBounds is nil if a proposal can set any valid Parameters.
 	ParameterBounds *ParameterBounds
 	// MinClientVersion is the lowest version whose clients can verify the outcomes of their
@@ -236,6 +240,8 @@ func buildProtocolRules() []Rules {
 	version4.ChecksForgottenIDs = true
 	version4.RelaysLaterKinds = true
 	version4.HasReplyFlags = true
+	version4.CountsEntries = true
+	version4.HasDetailsRoot = true
 	version4.MaxFormerOwnerKeys = 1024
 	version4.OwnerKeyChangeBurst = 256
 	version4.OwnerKeyChangeInterval = time.Hour

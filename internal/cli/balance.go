@@ -77,7 +77,7 @@ func (a *app) newBalanceCommand() *cobra.Command {
 
 // printUnprovenNote tells the user that no proof covers subject.
 func (a *app) printUnprovenNote(subject string) {
-	reason := "proofs cover only the genesis and the last 18 undisputed blocks, and need a node of this release"
+	reason := "proofs need a node of this release, and before the last 18 undisputed blocks at most 1,024 entries since protocol version 4, all at that node"
 	if a.genesisPath == "" {
 		reason = "proofs need --genesis FILE"
 	}

@@ -125,6 +125,9 @@ func (a *app) openConnection(ctx context.Context, cancel context.CancelCauseFunc
 	var otherNetworkNote sync.Once
 	notes := newThrottle(retryNoteInterval)
 	c.config.OnDisputed, c.config.OnDownload = c.recordDispute, c.resetTimeout
+	c.config.OnUnprovenRange = func(firstHeight, lastHeight uint64) {
+		a.printUnprovenNote(fmt.Sprintf("That blocks %d to %d have no further entries", firstHeight, lastHeight))
+	}
 	c.config.OnRetry = func(nodeURL string, err error) {
 		if errors.Is(err, client.ErrOtherNetwork) && len(c.config.URLs) > 1 {
 			otherNetworkNote.Do(func() { a.printNote("Skipping %s: %v", nodeURL, err) })

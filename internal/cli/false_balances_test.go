@@ -1,13 +1,19 @@
 package cli
 
 import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
 	"net/http"
 	"regexp"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -78,7 +84,6 @@ func TestNodeCannotAvoidTheProofOfTheLatestBalance(t *testing.T) {
 	f := newReportingFixture(t)
 	f.settleCredits()
 	f.advanceBeyondProofs()
-	f.requireOutput(ExitSuccess, "balance member-1/0 --height 1 --json", `"proven": false`)
 	for _, height := range []string{"0", "1"} {
 		f.replaceParameter("/v1/accounts/", "height", height)
 		f.requireOutput(ExitSuccess, "balance member-1/0", "has 1000333.11")
@@ -163,58 +168,182 @@ func TestFalseRewardIsRefused(t *testing.T) {
 	f.requireOutput(ExitFailure, "statement member-1/0", "no matching receipt or block")
 }
 
+// runForDetailsProofs runs test with a version whose details need their batch, and with one that has a DetailsTree.
+func runForDetailsProofs(t *testing.T, name string, test func(*reportingFixture)) {
+	for _, version := range []uint32{3, 4} {
+		t.Run(fmt.Sprint(name, " in version ", version), func(t *testing.T) {
+			test(newFixtureWithGenesis(t, func(genesis *types.Genesis) { genesis.Version = version }))
+		})
+	}
+}
+
+func (f *reportingFixture) signWithDetails(details types.Ciphertext) []byte {
+	transfer := apitest.NewTransfer("invoice-1", 1)
+	transfer.Details = details
+	return f.network.SignWithLifetime(time.Minute, transfer)
+}
+
 func TestFalseDetailsAreRefused(t *testing.T) {
 	for name, replacement := range map[string]string{"replaced": `"details":"eHl6",`, "removed": ""} {
-		t.Run(name, func(t *testing.T) {
-			f, transfer := newReportingFixture(t), apitest.NewTransfer("invoice-1", 1)
-			transfer.Details = "abc"
-			f.network.FinalizeBlock(f.network.SignTransfer(0, 1, "other", 1, 0), f.network.SignWithLifetime(time.Minute, transfer))
+		runForDetailsProofs(t, name, func(f *reportingFixture) {
+			root := f.network.FinalizeBlock(f.network.SignTransfer(0, 1, "other", 1, 0), f.signWithDetails("abc")).Block.Results.DetailsRoot
 			f.requireOutput(ExitSuccess, "statement member-1/0 --json", `"details":"YWJj"`)
 			keyFlag := f.editResponses("/statement", strings.NewReplacer(`"details":"YWJj",`, replacement).Replace)
 			for _, command := range []string{"statement member-1/0 --json", camtCommand + "member-1/0" + keyFlag} {
 				f.requireOutput(ExitFailure, command, "no matching receipt or block")
 			}
-			f.editResponses("/excerpt", strings.NewReplacer("abc", "xyz").Replace)
-			f.requireOutput(ExitFailure, "statement member-1/0 --json", "does not match its header")
+			if root == (types.Hash{}) {
+				f.editResponses("/excerpt", strings.NewReplacer("abc", "xyz").Replace)
+			} else {
+				f.editResponses("/excerpt", strings.NewReplacer(string(root[:]), strings.Repeat("x", len(root))).Replace)
+			}
+			f.requireOutput(ExitFailure, "statement member-1/0 --json", "match its header")
+		})
+	}
+	runForDetailsProofs(t, "added", func(f *reportingFixture) {
+		f.network.FinalizeBlock(f.signWithDetails(""))
+		f.editResponses("/statement", strings.NewReplacer(`"id":`, `"details":"eHl6","id":`).Replace)
+		f.requireOutput(ExitFailure, "statement member-1/0 --json", "no matching receipt or block")
+	})
+}
+
+func TestDetailsOfADuplicateAreRefused(t *testing.T) {
+	runForDetailsProofs(t, "duplicate", func(f *reportingFixture) {
+		block := f.network.FinalizeBlock(f.signWithDetails("abc"), f.signWithDetails("xyz")).Block
+		excerpt := types.BlockExcerpt{Results: &block.Results, Batches: block.Batches}
+		for _, batch := range block.Batches {
+			excerpt.BatchHashes = append(excerpt.BatchHashes, sha256.Sum256(batch))
+		}
+		f.requireOutput(ExitSuccess, "statement member-1/0 --json", "YWJj")
+		f.editResponses("/statement", strings.NewReplacer("YWJj", "eHl6").Replace)
+		f.requireOutput(ExitFailure, "statement member-1/0 --json", "no matching receipt or block")
+		f.editResponses("/excerpt", func(string) string { return string(codec.Encode(&excerpt)) })
+		f.requireOutput(ExitFailure, "statement member-1/0 --json", "no matching receipt or block")
+	})
+}
+
+func TestProofOfDetailsNeedsNoBatch(t *testing.T) {
+	const maxExcerptBytes = 2 << 10
+	f := newReportingFixture(t)
+	for index, details := range []types.Ciphertext{"", "abc"} {
+		transfers := apitest.NewTransfers(fmt.Sprint(index, "-"), 1000)
+		transfers[500].To, transfers[501].To, transfers[501].Details = testnet.NewAccount(1, 1), testnet.NewAccount(1, 1), details
+		f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, transfers...))
+	}
+	f.editResponses("/excerpt", func(body string) string {
+		if len(body) > maxExcerptBytes {
+			t.Errorf("an excerpt has %d bytes, expected at most %d", len(body), maxExcerptBytes)
+		}
+		return body
+	})
+	// The node reads the blocks from memory, and later from its store.
+	for range 2 {
+		f.requireOutput(ExitSuccess, "statement member-1/1 --json", `"details":"YWJj"`)
+		f.advanceBeyondProofs()
+	}
+}
+
+func TestOldBalancesOfAnAccountWithFewEntriesAreProven(t *testing.T) {
+	f := newFixtureWithGenesis(t, func(genesis *types.Genesis) { genesis.BlockReward = 10_00 })
+	f.settleCredits()
+	f.network.FinalizeBlock(f.network.SignTransfer(1, 1, "to-itself", 5, 0))
+	f.advanceBeyondProofs()
+	for _, account := range []string{"member-1/0", "member-1/1", "member-1/*", "treasury/0"} {
+		f.requireOutput(ExitSuccess, "balance --height 1 --json "+account, `"proven": true`)
+		command := "statement --json " + account + " --to " + formatTime(f.network.Genesis.SlotEnd(3))
+		f.requireOutput(ExitSuccess, command, `"closing_proven":true`)
+		f.requireOutput(ExitSuccess, command+" --from "+formatTime(f.network.Genesis.SlotEnd(2)), `"opening_proven":true`)
+	}
+}
+
+func TestFalseOldOpeningBalanceIsRefused(t *testing.T) {
+	f := newReportingFixture(t)
+	f.settleCredits()
+	f.advanceBeyondProofs()
+	f.omitEntries("2:0", "111.11", "333.11")
+	f.runCommand(ExitFailure, "statement member-1/0 --json --from "+formatTime(f.network.Genesis.SlotEnd(2)))
+}
+
+func TestFalseOldBalanceWithAnOmittedLaterEntryIsRefused(t *testing.T) {
+	f := newReportingFixture(t)
+	f.settleCredits()
+	f.advanceBeyondProofs()
+	f.editResponses("/v1/accounts/", strings.NewReplacer("111.11", "333.11").Replace)
+	f.replaceParameter("/v1/entries", "cursor", "2")
+	f.runCommand(ExitFailure, "balance member-1/0 --json --height 1")
+}
+
+func TestOmittedCountedEntryIsRefused(t *testing.T) {
+	f := newReportingFixture(t)
+	f.settleCredits()
+	f.advanceBeyondProofs()
+	f.editResponses("/v1/accounts/", strings.NewReplacer("111.11", "333.11").Replace)
+	f.replaceParameter("/v1/entries", "cursor", "1")
+	f.requireOutput(ExitFailure, "balance member-1/0 --height 1", "but the proven count is 2")
+}
+
+func TestStatementWithoutEntriesThatCancelOutFails(t *testing.T) {
+	f := newReportingFixture(t)
+	f.network.FinalizeBlock(f.network.SignTransfer(0, 1, "invoice", 5, 0), f.network.SignTransfer(1, 0, "refund", 5, 0))
+	f.omitEntries("1:0|1:1")
+	f.requireOutput(ExitFailure, "statement member-1/0 --json", "but the proven count is 2")
+	f.advanceBeyondProofs()
+	f.requireOutput(ExitFailure, "statement member-1/* --to "+formatTime(f.network.Genesis.SlotEnd(2)), "but the proven count is 2")
+	f.replaceParameter("/v1/stream/entries", "cursor", "1")
+	f.requireOutput(ExitFailure, "watch member-1/0 --timeout 20s", "but the proven count is 2")
+}
+
+func TestStatementCannotCloseBeforeTheNodesOwnProof(t *testing.T) {
+	f := newReportingFixture(t)
+	var genesisStatement atomic.Pointer[string]
+	f.editResponses("/statement", func(body string) string {
+		genesisStatement.CompareAndSwap(nil, &body)
+		return *genesisStatement.Load()
+	})
+	f.runCommand(ExitSuccess, "statement member-1/0")
+	f.settleCredits()
+	f.advanceBeyondProofs()
+	f.requireOutput(ExitFailure, "statement member-1/0", "ends at height 0, but block 22 is final")
+}
+
+func TestStatementContinuesIfItsProofIsLate(t *testing.T) {
+	for _, account := range []string{"member-1/0", "member-1/1"} {
+		t.Run(account, func(t *testing.T) {
+			f := newReportingFixture(t)
+			f.settleCredits()
+			advanceOnce := sync.OnceFunc(f.advanceBeyondProofs)
+			f.editResponses("/statement", func(body string) string { advanceOnce(); return body })
+			output := f.runCommand(ExitSuccess, "statement --json "+account)
+			if !json.Valid([]byte(output)) || !strings.Contains(output, `"closing_height":22`) {
+				t.Errorf("output is %s, expected one statement that closes at height 22", output)
+			}
 		})
 	}
 }
 
-func TestDetailsOfADuplicateAreRefused(t *testing.T) {
-	knownissue.ExpectFailure(t, omittedEntriesIssue, `(?s)exit code is 0, expected 1.*"details":"eHl6"`, func(t *testing.T) {
-		f, settled, duplicate := newReportingFixture(t), apitest.NewTransfer("invoice-1", 1), apitest.NewTransfer("invoice-1", 1)
-		settled.Details, duplicate.Details = "abc", "xyz"
-		f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, settled), f.network.SignWithLifetime(time.Minute, duplicate))
-		f.editResponses("/statement", strings.NewReplacer("YWJj", "eHl6").Replace)
-		f.replaceParameter("/excerpt", "indexes", "1")
-		f.runCommand(ExitFailure, "statement member-1/0 --json")
-	})
+func TestFalseOldBalanceWithoutCountedEntriesIsRefused(t *testing.T) {
+	for name, hideEntries := range map[string]func(*reportingFixture){
+		"many entries": func(f *reportingFixture) {
+			f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, apitest.NewTransfers("many", 1024)...))
+		},
+		"pruned entries": func(f *reportingFixture) { f.refuseRequests("/v1/entries", client.CodePruned) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownissue.ExpectFailure(t, oldBalancesIssue, `(?s)exit code is 0, expected 1.*"opening_proven":false`, func(t *testing.T) {
+				f := newReportingFixture(t)
+				f.settleCredits()
+				hideEntries(f)
+				f.advanceBeyondProofs()
+				f.omitEntries("2:0", "111.11", "333.11")
+				f.runCommand(ExitFailure, "statement member-1/0 --json --from "+formatTime(f.network.Genesis.SlotEnd(2)))
+			})
+		})
+	}
 }
 
-func TestFalseOldOpeningBalanceIsRefused(t *testing.T) {
-	knownissue.ExpectFailure(t, oldBalancesIssue, `(?s)exit code is 0, expected 1.*"opening_proven":false`, func(t *testing.T) {
-		f := newReportingFixture(t)
-		f.settleCredits()
-		f.advanceBeyondProofs()
-		f.omitEntries("2:0", "111.11", "333.11")
-		f.runCommand(ExitFailure, "statement member-1/0 --json --from "+formatTime(f.network.Genesis.SlotEnd(2)))
-	})
-}
-
-func TestFalseOldBalanceWithAnOmittedLaterEntryIsRefused(t *testing.T) {
-	knownissue.ExpectFailure(t, oldBalancesIssue, `(?s)exit code is 0, expected 1.*"proven": false`, func(t *testing.T) {
-		f := newReportingFixture(t)
-		f.settleCredits()
-		f.advanceBeyondProofs()
-		f.editResponses("/v1/accounts/", strings.NewReplacer("111.11", "333.11").Replace)
-		f.replaceParameter("/v1/entries", "cursor", "2")
-		f.runCommand(ExitFailure, "balance member-1/0 --json --height 1")
-	})
-}
-
-func TestStatementWithoutEntriesThatCancelOutFails(t *testing.T) {
+func TestVersion3StatementWithoutEntriesThatCancelOutFails(t *testing.T) {
 	knownissue.ExpectFailure(t, omittedEntriesIssue, `(?s)exit code is 0, expected 1.*"entries":\[\s*\]`, func(t *testing.T) {
-		f := newReportingFixture(t)
+		f := newFixtureWithGenesis(t, func(genesis *types.Genesis) { genesis.Version = 3 })
 		f.network.FinalizeBlock(f.network.SignTransfer(0, 1, "invoice", 5, 0), f.network.SignTransfer(1, 0, "refund", 5, 0))
 		f.omitEntries("1:0|1:1")
 		f.runCommand(ExitFailure, "statement member-1/0 --json")
@@ -229,13 +358,12 @@ func TestWatchWithAnOmittedEntryFails(t *testing.T) {
 }
 
 func TestResumedWatchWithAnOmittedOldEntryFails(t *testing.T) {
-	knownissue.ExpectFailure(t, omittedEntriesIssue, "exit code is 0, expected 1", func(t *testing.T) {
-		f := newReportingFixture(t)
-		f.settleCredits()
-		f.advanceBeyondProofs()
-		f.replaceParameter("/v1/stream/entries", "cursor", "2")
-		f.runCommand(ExitFailure, "watch member-1/0 --cursor 1:0 --timeout 3s")
-	})
+	f := newReportingFixture(t)
+	f.settleCredits()
+	f.advanceBeyondProofs()
+	f.replaceParameter("/v1/stream/entries", "cursor", "2")
+	f.requireOutput(ExitFailure, "watch member-1/0 --cursor 1:0 --timeout 20s", "but the proven balance is")
+	f.requireOutput(ExitFailure, "watch member-1/0 --cursor 1 --timeout 20s", "but the proven balance is")
 }
 
 func TestCamtStatementBeforeAForkIsUndisputed(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/base/codec"
-	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/base/stateproof"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/internal/testing/testnet/testchain"
 	"marlowe.example/marrow/types"
@@ -17,8 +17,8 @@ func TestBalanceProofGivesTheBalancesOfRecentBlocks(t *testing.T) {
 	chain := testchain.New(testnet.New(testnet.Config{Stakes: []uint64{1, 1}, AccountsPerMember: accountCount}))
 	selector := types.SelectMember(testnet.FormatMemberName(1))
 	var amountsByHeight [][]uint64
-	checkProof := func(proof *ledger.BalanceProof) {
-		proven := testnet.Must(proof.Verify(chain.Blocks[proof.Height-1].Block.Header.ParentStateRoot, selector))
+	checkProof := func(proof *stateproof.BalanceProof) {
+		proven := testnet.Must(proof.Verify(chain.Blocks[proof.Height-1].Block.Header.ParentStateRoot, selector))[0]
 		assertEqual(t, "last height", proven.LastHeight, proof.Height-1)
 		assertEqual(t, "first height", proven.FirstHeight, max(proven.LastHeight, 16)-16)
 		for _, height := range []uint64{proven.FirstHeight, proven.LastHeight} {
@@ -29,7 +29,7 @@ func TestBalanceProofGivesTheBalancesOfRecentBlocks(t *testing.T) {
 		amounts, _, _ := chain.Ledger.BalanceRange(selector.Member, 0, accountCount)
 		amountsByHeight = append(amountsByHeight, amounts)
 		var reader sync.WaitGroup
-		var concurrentProof *ledger.BalanceProof
+		var concurrentProof *stateproof.BalanceProof
 		reader.Go(func() { concurrentProof = chain.Ledger.GetBalanceProof(selector) })
 		appendScatteredTransfers(chain, 1)
 		if reader.Wait(); concurrentProof != nil {
@@ -44,13 +44,57 @@ func TestBalanceProofGivesTheBalancesOfRecentBlocks(t *testing.T) {
 	}
 }
 
+// assertProofMatchesEntries compares the proven balance and entry count of each account that has an entry with the blocks.
+func assertProofMatchesEntries(t *testing.T, chain *testchain.Chain) {
+	balances, entryCounts := listGenesisBalances(chain.Genesis), map[types.Account]uint64{}
+	var selectors []types.AccountSelector
+	for _, finalized := range chain.Blocks[:max(1, len(chain.Blocks))-1] {
+		balances.replayEntries(t, finalized.Block)
+		for entry := range finalized.Block.Entries() {
+			for _, account := range []types.Account{entry.From, entry.To} {
+				if _, isSelected := entryCounts[account]; !isSelected {
+					selectors, entryCounts[account] = append(selectors, types.SelectAccount(account)), 0
+				}
+				if finalized.Block.Header.Rules().CountsEntries {
+					entryCounts[account]++
+				}
+			}
+		}
+	}
+	proof := chain.Ledger.GetBalanceProof(selectors...)
+	// A test can commit to the ledger without the chain.
+	if proof == nil || proof.Height != chain.Tip.Header.Height {
+		return
+	}
+	for index, proven := range testnet.Must(proof.Verify(chain.Tip.Header.ParentStateRoot, selectors...)) {
+		account := selectors[index].Account()
+		entryCount, _ := proven.CountEntries(proven.LastHeight)
+		assertEqual(t, "proven balance of "+account.String(), proven.ComputeAmounts(proven.LastHeight), []uint64{balances[account]})
+		assertEqual(t, "proven entry count of "+account.String(), entryCount, entryCounts[account])
+	}
+}
+
+// Every fixture makes the same check at its end, which covers deposits, penalties and atomic failures.
+func TestBalanceProofVerifiesInEachVersion(t *testing.T) {
+	for version := types.FirstProtocolVersion; version <= types.MaxProtocolVersion(); version++ {
+		chain := testchain.New(testnet.New(testnet.Config{Stakes: []uint64{1, 1}, Edit: func(g *types.Genesis) { g.Version = uint32(version) }}))
+		if version < types.MinLiveProtocolVersion {
+			chain.Version = version
+		}
+		for range 3 {
+			appendScatteredTransfers(chain, 1)
+			assertProofMatchesEntries(t, chain)
+		}
+	}
+}
+
 func TestBalanceProofRefusesEveryChangedByte(t *testing.T) {
 	chain := testchain.New(testnet.New(testnet.Config{Stakes: []uint64{1, 1}, AccountsPerMember: 1}))
 	appendScatteredTransfers(chain, 20)
 	selector, root := types.SelectAccount(testnet.NewAccount(1, 0)), chain.Tip.Header.ParentStateRoot
 	encoded := codec.Encode(chain.Ledger.GetBalanceProof(selector))
 	isAccepted := func() bool {
-		var proof ledger.BalanceProof
+		var proof stateproof.BalanceProof
 		err := codec.Decode(encoded, &proof)
 		if err == nil {
 			_, err = proof.Verify(root, selector)

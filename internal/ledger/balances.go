@@ -1,30 +1,29 @@
 package ledger
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"unsafe"
 
 	"marlowe.example/marrow/internal/base/cacheline"
+	"marlowe.example/marrow/internal/base/stateproof"
 	"marlowe.example/marrow/internal/ledger/batchsha"
 	"marlowe.example/marrow/types"
 )
 
 const (
-	balancesPerPage = 512
-	// stripeCount is the number of blocks over which hashing all pages is spread.
-	// Page p belongs to stripe p % stripeCount.
-	stripeCount = 16
+	balancesPerPage = stateproof.ValuesPerPage
+	stripeCount     = stateproof.StripeCount
+	firstCountPage  = stateproof.FirstCountIndex / balancesPerPage
 )
 
-// page holds big-endian balances, so that it is hashed and written as it is.
+// page holds big-endian balances or entry counts, so that it is hashed and written as it is.
 type page [8 * balancesPerPage]byte
 
 var (
 	// zeroPage stands in for every page that was never written.
 	zeroPage     page
-	zeroPageHash = types.Hash(sha256.Sum256(zeroPage[:]))
+	zeroPageHash = stateproof.ZeroPageHash
 )
 
 // locateBalance returns the address of a balance. Indexing p instead would check it
@@ -47,27 +46,47 @@ type pageFlags struct {
 	isHashed   bool
 }
 
-// balanceTable is the dense array of committed balances, in copy-on-write pages.
-type balanceTable struct {
+// pageArray is a dense array of values, in copy-on-write pages.
+type pageArray struct {
 	pages  []*page
 	flags  []pageFlags
 	hashes []types.Hash
-	hasher batchsha.Hasher
 }
 
-// grow allocates capacity for the indexes below balanceCount.
-func (t *balanceTable) grow(balanceCount uint32) {
-	for uint64(len(t.pages))*balancesPerPage < uint64(balanceCount) {
-		t.pages, t.flags, t.hashes = append(t.pages, &zeroPage), append(t.flags, pageFlags{}), append(t.hashes, types.Hash{})
+// growPages allocates capacity for valueCount values.
+func (a *pageArray) growPages(valueCount uint32) {
+	for uint64(len(a.pages))*balancesPerPage < uint64(valueCount) {
+		a.pages, a.flags, a.hashes = append(a.pages, &zeroPage), append(a.flags, pageFlags{}), append(a.hashes, types.Hash{})
 	}
+}
+
+// balanceTable has the committed balances. Its indexes from stateproof.FirstCountIndex on are those of entry counts.
+type balanceTable struct {
+	pageArray
+	entryCounts pageArray
+	hasher      batchsha.Hasher
+}
+
+// grow allocates capacity for the indexes below balanceCount, and for their entry counts.
+func (t *balanceTable) grow(balanceCount uint32) {
+	t.growPages(balanceCount)
+	t.entryCounts.growPages(stateproof.MeasureCountArray(balanceCount))
+}
+
+// locatePage returns the array of a page, and the page's offset in it.
+func (t *balanceTable) locatePage(pageIndex uint32) (array *pageArray, offset uint32) {
+	if pageIndex >= firstCountPage {
+		return &t.entryCounts, pageIndex - firstCountPage
+	}
+	return &t.pageArray, pageIndex
 }
 
 // getPage returns zeroPage for accounts that only an uncommitted block has opened.
 func (t *balanceTable) getPage(pageIndex uint32) *page {
-	if int(pageIndex) >= len(t.pages) {
-		return &zeroPage
+	if array, offset := t.locatePage(pageIndex); int(offset) < len(array.pages) {
+		return array.pages[offset]
 	}
-	return t.pages[pageIndex]
+	return &zeroPage
 }
 
 func (t *balanceTable) getBalance(index uint32) uint64 {
@@ -79,12 +98,12 @@ func (t *balanceTable) locateBalance(index uint32) *[8]byte {
 }
 
 func (t *balanceTable) addDelta(index uint32, delta uint64) {
-	pageIndex := index / balancesPerPage
-	if !t.flags[pageIndex].isWritable {
-		t.pages[pageIndex] = (*page)(slices.Clone(t.pages[pageIndex][:]))
+	array, offset := t.locatePage(index / balancesPerPage)
+	if !array.flags[offset].isWritable {
+		array.pages[offset] = (*page)(slices.Clone(array.pages[offset][:]))
 	}
-	t.flags[pageIndex] = pageFlags{isWritable: true}
-	t.pages[pageIndex].addDelta(index, delta)
+	array.flags[offset] = pageFlags{isWritable: true}
+	array.pages[offset].addDelta(index, delta)
 }
 
 func (t *balanceTable) applyDeltas(deltas deltaList) {
@@ -102,9 +121,17 @@ func (t *balanceTable) applyDeltas(deltas deltaList) {
 }
 
 // sharePages returns the pages, which later writes copy instead of changing.
-func (t *balanceTable) sharePages() []*page {
-	for pageIndex := range t.flags {
-		t.flags[pageIndex].isWritable = false
+func (a *pageArray) sharePages() []*page {
+	for pageIndex := range a.flags {
+		a.flags[pageIndex].isWritable = false
 	}
-	return slices.Clone(t.pages)
+	return slices.Clone(a.pages)
+}
+
+// listArrays returns the arrays that the snapshot of a state with rules has, in order.
+func (t *balanceTable) listArrays(rules *types.Rules) []*pageArray {
+	if rules.CountsEntries {
+		return []*pageArray{&t.pageArray, &t.entryCounts}
+	}
+	return []*pageArray{&t.pageArray}
 }

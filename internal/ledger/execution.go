@@ -39,6 +39,7 @@ type Execution struct {
 	usage            blockUsage
 	results          types.Results
 	outcomes         *merkle.Tree
+	details          types.DetailsTree
 	transactionsHash types.Hash
 	batchHashes      []types.Hash
 	skippedBytes     map[types.Hash]int
@@ -218,6 +219,10 @@ func (e *Execution) Finish(votes *types.Votes) (result *Result, err error) {
 		paidOut := e.payWithdrawals()
 		e.accrueRewards(votes)
 		e.payRewards()
+		if e.rules.CountsEntries {
+			e.countPostings()
+		}
+		e.results.DetailsRoot = e.details.ComputeRoot(len(e.results.Outcomes))
 		if err := e.finishState(); err != nil {
 			return err
 		}

@@ -68,6 +68,7 @@ func newFixture(t *testing.T, config testnet.Config) *fixture {
 			balances.replayEntries(t, finalized.Block)
 		}
 		balances.assertMatches(t, f.Ledger)
+		assertProofMatchesEntries(t, f.Chain)
 		restoreCopy(t, f.Network, f.Ledger)
 	})
 	return f

@@ -1,6 +1,9 @@
 package ledger
 
-import "marlowe.example/marrow/internal/base/assert"
+import (
+	"marlowe.example/marrow/internal/base/assert"
+	"marlowe.example/marrow/internal/base/stateproof"
+)
 
 // assertInvariants stops the process before it can vote for a block that has created or
 // destroyed money, or whose validator set differs from the deposits.
@@ -8,8 +11,9 @@ func (e *Execution) assertInvariants() {
 	// The sums are modulo 2^64, like the deltas.
 	var supplyChange uint64
 	for position := range e.overlay.deltas.countRecords() {
-		_, delta := e.overlay.deltas.getRecord(position)
-		supplyChange += delta
+		if index, delta := e.overlay.deltas.getRecord(position); index < stateproof.FirstCountIndex {
+			supplyChange += delta
+		}
 	}
 	if registry := e.state.registry; registry.Revision == registry.Height {
 		supplyChange += registry.sumDeposits() - e.base.registry.sumDeposits()

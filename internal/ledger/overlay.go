@@ -4,14 +4,15 @@ import (
 	"encoding/binary"
 
 	"marlowe.example/marrow/internal/base/cacheline"
+	"marlowe.example/marrow/internal/base/stateproof"
 	"marlowe.example/marrow/types"
 )
 
 // deltaBytes is the size of one record of a deltaList.
-const deltaBytes = 4 + 8
+const deltaBytes = stateproof.DeltaBytes
 
-// deltaList is a block's net change to each balance that it touched, in order of
-// first use: a balance index, then a difference modulo 2^64.
+// deltaList is a block's net change to each balance and entry count that it touched, in order of
+// first use: an index, then a difference modulo 2^64.
 type deltaList []byte
 
 func (d deltaList) countRecords() int { return len(d) / deltaBytes }

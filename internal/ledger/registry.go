@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/base/stateproof"
 	"marlowe.example/marrow/types"
 )
 
@@ -62,14 +63,15 @@ type Member struct {
 
 // findBalanceIndex returns the index of an account in the balance table. m may be nil.
 func (m *Member) findBalanceIndex(number uint32) (uint32, bool) {
-	switch {
-	case m == nil || number >= m.AccountCount:
-		return 0, false
-	case number < m.genesisAccounts:
-		return m.genesisIndex + number, true
-	default:
-		return m.openedIndex + number - m.genesisAccounts, true
+	return m.getAccountLayout().FindBalanceIndex(number)
+}
+
+// getAccountLayout returns a layout without accounts if m is nil.
+func (m *Member) getAccountLayout() stateproof.AccountLayout {
+	if m == nil {
+		return stateproof.AccountLayout{}
 	}
+	return stateproof.AccountLayout{AccountCount: m.AccountCount, GenesisAccounts: m.genesisAccounts, GenesisIndex: m.genesisIndex, OpenedIndex: m.openedIndex}
 }
 
 // Withdrawal is a part of a deposit that is unbonding.

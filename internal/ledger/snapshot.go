@@ -13,7 +13,7 @@ import (
 )
 
 // A snapshot is snapshotMagic, the manifest with a 32-bit length, the sections, and
-// for each page either a 0 byte if it is all zero or a 1 byte and its contents.
+// for each page of balances and then of entry counts either a 0 byte if it is all zero or a 1 byte and its contents.
 // Everything after the manifest has its size and hash in a part before it.
 const (
 	snapshotMagic = "marrow-snapshot/2\n"
@@ -43,7 +43,11 @@ type Snapshot struct {
 func (l *Ledger) Snapshot() *Snapshot {
 	l.flush()
 	l.head.seal(l.balances, nil)
-	return &Snapshot{Height: l.head.height, Root: l.head.root, state: l.head, pages: l.balances.sharePages()}
+	snapshot := &Snapshot{Height: l.head.height, Root: l.head.root, state: l.head}
+	for _, array := range l.balances.listArrays(l.head.registry.Rules()) {
+		snapshot.pages = append(snapshot.pages, array.sharePages()...)
+	}
+	return snapshot
 }
 
 // SectionWriter is a destination that can refer to the sections of earlier snapshots.
@@ -115,7 +119,7 @@ func (l *Ledger) Restore(source io.Reader, expectedRoot types.Hash) error {
 	if !restored.version.Rules().HasGovernance {
 		restored.registry.Parameters = l.genesis.Parameters()
 	}
-	balances, err := readBalances(source, restored.registry.balanceCount)
+	balances, err := readBalances(source, restored.registry)
 	if err != nil {
 		return fmt.Errorf("read snapshot balances: %w", err)
 	}
@@ -189,20 +193,13 @@ func readSections(source io.Reader, sections []*section) error {
 	return nil
 }
 
-func readBalances(source io.Reader, balanceCount uint32) (*balanceTable, error) {
+func readBalances(source io.Reader, registry *Registry) (*balanceTable, error) {
 	balances := new(balanceTable)
-	balances.grow(balanceCount)
+	balances.grow(registry.balanceCount)
 	reader := bufio.NewReaderSize(source, min(maxSnapshotIOBytes, len(balances.pages)*len(zeroPage)))
-	for pageIndex := range balances.pages {
-		marker, err := reader.ReadByte()
-		if err == nil && marker == 1 {
-			balances.pages[pageIndex], balances.flags[pageIndex].isWritable = new(page), true
-			_, err = io.ReadFull(reader, balances.pages[pageIndex][:])
-		} else if marker > 1 {
-			err = fmt.Errorf("marker is %d, expected 0 or 1", marker)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("page %d: %w", pageIndex, err)
+	for _, array := range balances.listArrays(registry.Rules()) {
+		if err := array.readPages(reader); err != nil {
+			return nil, err
 		}
 	}
 	switch _, err := reader.ReadByte(); {
@@ -212,6 +209,22 @@ func readBalances(source io.Reader, balanceCount uint32) (*balanceTable, error) 
 		return nil, err
 	}
 	return balances, nil
+}
+
+func (a *pageArray) readPages(reader *bufio.Reader) error {
+	for pageIndex := range a.pages {
+		marker, err := reader.ReadByte()
+		if err == nil && marker == 1 {
+			a.pages[pageIndex], a.flags[pageIndex].isWritable = new(page), true
+			_, err = io.ReadFull(reader, a.pages[pageIndex][:])
+		} else if marker > 1 {
+			err = fmt.Errorf("marker is %d, expected 0 or 1", marker)
+		}
+		if err != nil {
+			return fmt.Errorf("page %d: %w", pageIndex, err)
+		}
+	}
+	return nil
 }
 
 // verifyBalances checks each stripe against its hash, after undoing the blocks

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"marlowe.example/marrow/internal/base/stateproof"
 	"marlowe.example/marrow/internal/ledger/batchsha"
 	"marlowe.example/marrow/types"
 )
@@ -34,16 +35,14 @@ type stripePage struct {
 	hash        types.Hash
 }
 
-// stripeRecordBytes is the size of a page's index and hash in an encoded stripe.
-const stripeRecordBytes = 4 + sha256.Size
-
 // hashStripe hashes the nonzero pages of stripe as if adjustments were applied. It also returns the preimage.
 func (t *balanceTable) hashStripe(stripe uint32, adjustments []adjustment) (types.Hash, []byte) {
 	pages := t.listStripePages(stripe, adjustments)
 	var unhashed []*stripePage
 	for position := range pages {
-		if p := &pages[position]; len(p.adjustments) == 0 && t.flags[p.index].isHashed {
-			p.hash = t.hashes[p.index]
+		p := &pages[position]
+		if array, offset := t.locatePage(p.index); len(p.adjustments) == 0 && array.flags[offset].isHashed {
+			p.hash = array.hashes[offset]
 		} else {
 			unhashed = append(unhashed, p)
 		}
@@ -51,7 +50,7 @@ func (t *balanceTable) hashStripe(stripe uint32, adjustments []adjustment) (type
 	for group := range slices.Chunk(unhashed, batchsha.LaneCount) {
 		t.hashPages(group)
 	}
-	message := make([]byte, 0, len(pages)*stripeRecordBytes)
+	message := make([]byte, 0, len(pages)*stateproof.StripeRecordBytes)
 	for _, p := range pages {
 		if p.hash != zeroPageHash {
 			message = append(binary.BigEndian.AppendUint32(message, p.index), p.hash[:]...)
@@ -62,8 +61,14 @@ func (t *balanceTable) hashStripe(stripe uint32, adjustments []adjustment) (type
 
 func (t *balanceTable) listStripePages(stripe uint32, adjustments []adjustment) []stripePage {
 	slices.SortFunc(adjustments, func(left, right adjustment) int { return cmp.Compare(left.index, right.index) })
-	var pages []stripePage
-	for pageIndex := stripe; int(pageIndex) < len(t.pages) || len(adjustments) > 0; pageIndex += stripeCount {
+	firstCount, _ := slices.BinarySearchFunc(adjustments, uint32(stateproof.FirstCountIndex), func(a adjustment, index uint32) int { return cmp.Compare(a.index, index) })
+	pages := t.appendStripePages(nil, stripe, len(t.pages), adjustments[:firstCount])
+	return t.appendStripePages(pages, firstCountPage+stripe, firstCountPage+len(t.entryCounts.pages), adjustments[firstCount:])
+}
+
+// appendStripePages appends the pages of the stripe of firstPage that precede endPage or have one of the ascending adjustments.
+func (t *balanceTable) appendStripePages(pages []stripePage, firstPage uint32, endPage int, adjustments []adjustment) []stripePage {
+	for pageIndex := firstPage; int(pageIndex) < endPage || len(adjustments) > 0; pageIndex += stripeCount {
 		count := 0
 		for count < len(adjustments) && adjustments[count].index/balancesPerPage == pageIndex {
 			count++
@@ -90,7 +95,8 @@ func (t *balanceTable) hashPages(group []*stripePage) {
 	for position, hash := range t.hasher.AppendDigests(make([][32]byte, 0, batchsha.LaneCount)) {
 		p := group[position]
 		if p.hash = hash; len(p.adjustments) == 0 {
-			t.hashes[p.index], t.flags[p.index].isHashed = hash, true
+			array, offset := t.locatePage(p.index)
+			array.hashes[offset], array.flags[offset].isHashed = hash, true
 		}
 	}
 }

@@ -34,6 +34,14 @@ func (e *Execution) executeTransaction(transaction preparedTransaction) {
 	if raw.IsAtomic && slices.ContainsFunc(outcomes, func(outcome types.Outcome) bool { return outcome != types.OutcomeSettled }) {
 		e.revertTransfers(items, outcomes, allowance)
 	}
+	if e.rules.CountsEntries && !raw.IsOperation {
+		e.countTransfers(items, outcomes)
+	}
+	if e.rules.HasDetailsRoot && raw.HasDetails {
+		for index, item := range raw.Items() {
+			e.details.AddItem(firstIndex+index, &item, outcomes[index])
+		}
+	}
 	if raw.HasApprovals() {
 		e.recordApprovals(transaction.member.Name, raw)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"marlowe.example/marrow/apitypes"
@@ -65,19 +66,26 @@ func (s *Server) getBalance(ctx context.Context, input *balanceInput) (*apitypes
 }
 
 type balanceProofInput struct {
-	Account string `query:"account" required:"true" doc:"An account such as acme/17, or all of acme/*"`
+	Accounts []string `query:"account" required:"true" doc:"Accounts such as acme/17, or all of acme/*, separated by commas"`
 }
 
 func (s *Server) getBalanceProof(ctx context.Context, input *balanceProofInput) (*output[[]byte], error) {
-	selector, err := types.ParseAccountSelector(input.Account)
-	if err != nil {
-		return nil, newInvalidRequest("%v", err)
+	if len(input.Accounts) > apitypes.MaxProofSelectors {
+		return nil, apitypes.NewProblem(apitypes.CodeTooLarge, "the request has %d accounts, the limit is %d", len(input.Accounts), apitypes.MaxProofSelectors)
+	}
+	var selectors []types.AccountSelector
+	for _, text := range slices.Compact(slices.Sorted(slices.Values(input.Accounts))) {
+		selector, err := types.ParseAccountSelector(text)
+		if err != nil {
+			return nil, newInvalidRequest("%v", err)
+		}
+		selectors = append(selectors, selector)
 	}
 	if s.config.Ledger.Registry().Height == 0 {
 		return nil, newUnfinalizedProblem(1, 0)
 	}
 	s.config.Yield()
-	proof := s.config.Ledger.GetBalanceProof(selector)
+	proof := s.config.Ledger.GetBalanceProof(selectors...)
 	if proof == nil && s.config.Node.GetStatus().State == apitypes.StateHalted {
 		return nil, apitypes.NewProblem(apitypes.CodeHalted, "the node has halted at the height of a snapshot, and cannot prove balances")
 	} else if proof == nil {

@@ -21,6 +21,7 @@ import (
 
 	"marlowe.example/marrow/internal/node/api"
 	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
@@ -84,4 +85,19 @@ func TestConnectionsShareOneMemoryLimit(t *testing.T) {
 		t.Errorf("error is %v, expected the largest connection to be closed", err)
 	}
 	apitest.AssertEqual(t, "status of the small request", testnet.Must(sendRequest(uploading, "{}")), http.StatusOK)
+}
+
+func TestSmallConnectionsDoNotEvictAnotherClientsUpload(t *testing.T) {
+	knownissue.ExpectFailure(t, "A token holder can delay other clients of its node.", "the node has closed the upload", func(t *testing.T) {
+		const header = "POST /v1/balances HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: 1000002\r\n\r\n"
+		_, node := startSerialNode(t, apitest.Options{EditConfig: func(config *api.Config) { config.MaxMemoryBytes = 8 << 20 }})
+		uploading := dialNode(t, node)
+		testnet.Must(sendRequest(uploading, header+strings.Repeat(" ", 1_000_000)))
+		for range 200 {
+			_, _ = sendRequest(dialNode(t, node), header) // The node may close these connections.
+		}
+		if _, err := sendRequest(uploading, "{}"); err != nil {
+			t.Errorf("the node has closed the upload: %v", err)
+		}
+	})
 }

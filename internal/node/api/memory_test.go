@@ -118,8 +118,11 @@ func TestLargeFrameIsRefused(t *testing.T) {
 func TestDeclaredLengthsAndHeadersDoNotDisplaceBodies(t *testing.T) {
 	const uploadCount = 9000
 	network, node := startSerialNode(t, apitest.Options{})
-	startUploads(t, node, uploadCount, upload{declaredBytes: 16_000})
-	startUploads(t, node, uploadCount, upload{declaredBytes: 2, headerBytes: 15_000})
+	for _, upload := range []upload{{declaredBytes: 16_000}, {declaredBytes: 2, headerBytes: 15_000}} {
+		startUploads(t, node, uploadCount, upload)
+		// The request below would displace charged uploads once they have stalled, so its success alone depends on timing.
+		apitest.AssertEqual(t, "bytes charged for uploads without data", node.Server.GetChargedSubmissionBytes(), 0)
+	}
 	body := testnet.Must(json.Marshal(client.SubmitRequest{Transactions: [][]byte{network.SignTransfer(1, 3, "large", 1, 0)}}))
 	assertCode(t, serveRequest(node, http.MethodPost, "/v1/transactions", string(body)+strings.Repeat(" ", 3<<20)), "")
 }

@@ -2,18 +2,20 @@ package history
 
 import "marlowe.example/marrow/types"
 
-// ReadExcerpt returns the parts of the block at height that have the entries at the ascending entryIndexes:
-// an item's batch, or else the results. It adds no batch once those have maxBatchBytes.
+// ReadExcerpt returns the results of the block at height, and the proof of the details of the items at the ascending entryIndexes.
+// That is their batches if the block has no DetailsTree or is archived. It adds no batch once those have maxBatchBytes.
 func (x *Index) ReadExcerpt(height uint64, entryIndexes []uint32, maxBatchBytes int) (*types.BlockExcerpt, error) {
 	reader, excerpt := blockReader{index: x}, new(types.BlockExcerpt)
 	err := reader.seekBlock(height)
+	if err == nil {
+		excerpt.Results, err = reader.readResults()
+	}
+	if err != nil || (reader.layout.header.Rules().HasDetailsRoot && reader.addDetailsProof(excerpt, entryIndexes)) {
+		return excerpt, err
+	}
 	previousChunk, batchBytes := 0, 0
 	for position := 0; position < len(entryIndexes) && err == nil; position++ {
-		chunk := reader.layout.findChunk(entryIndexes[position])
-		switch isItem := chunk > 0 && chunk < reader.layout.countChunks()-1; {
-		case !isItem && excerpt.Results == nil:
-			excerpt.Results, err = reader.readResults()
-		case isItem && chunk > previousChunk && batchBytes < maxBatchBytes:
+		if chunk := reader.layout.findChunk(entryIndexes[position]); chunk > previousChunk && chunk < reader.layout.countChunks()-1 && batchBytes < maxBatchBytes {
 			var batch []byte
 			batch, err = reader.readBatch(chunk - 1)
 			excerpt.Batches, previousChunk, batchBytes = append(excerpt.Batches, batch), chunk, batchBytes+len(batch)
@@ -23,6 +25,28 @@ func (x *Index) ReadExcerpt(height uint64, entryIndexes []uint32, maxBatchBytes 
 		excerpt.BatchHashes, err = reader.readBatchHashes()
 	}
 	return excerpt, err
+}
+
+// addDetailsProof returns false if it needs the block, and the store cannot read it.
+func (r *blockReader) addDetailsProof(excerpt *types.BlockExcerpt, entryIndexes []uint32) bool {
+	var itemIndexes []uint32
+	for _, entryIndex := range entryIndexes {
+		if itemIndex := entryIndex - excerpt.Results.GetEntryIndex(0); itemIndex < uint32(r.layout.countItems()) {
+			itemIndexes = append(itemIndexes, itemIndex)
+		}
+	}
+	switch {
+	case len(itemIndexes) == 0 || excerpt.Results.DetailsRoot == types.Hash{}:
+	case r.recent != nil:
+		excerpt.DetailsProof = r.recent.Block.BuildDetailsProof(itemIndexes)
+	default:
+		block, err := r.index.source.ReadBlock(r.layout.header.Height)
+		if err != nil {
+			return false
+		}
+		excerpt.DetailsProof = block.BuildDetailsProof(itemIndexes)
+	}
+	return true
 }
 
 func (r *blockReader) readResults() (*types.Results, error) {

@@ -1,0 +1,129 @@
+// Package stateproof verifies balances and entry counts against a state root.
+// It defines the parts of the ledger's state that the ledger and its clients share.
+package stateproof
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"marlowe.example/marrow/types"
+)
+
+// The state is an array of 64-bit values: the balances from index 0, and the entry counts from FirstCountIndex.
+const (
+	ValuesPerPage = 512
+	PageBytes     = 8 * ValuesPerPage
+	// StripeCount is the number of blocks over which hashing all pages is spread. Page p belongs to stripe p % StripeCount.
+	StripeCount = 16
+	// StripeRecordBytes is the size of a page's index and hash in an encoded stripe.
+	StripeRecordBytes = 4 + sha256.Size
+	// DeltaBytes is the size of a value's index and its difference modulo 2^64.
+	DeltaBytes = 4 + 8
+	// FirstCountIndex exceeds every balance index. The counts of all deposits precede those of the accounts.
+	FirstCountIndex        = 3 << 30
+	firstAccountCountIndex = FirstCountIndex + types.MaxValidators
+	maxCountedAccounts     = 1<<32 - firstAccountCountIndex
+)
+
+// FindCountIndex returns the index of the entry count of the account at balanceIndex.
+// With the default max_opened_accounts, every account has one.
+func FindCountIndex(balanceIndex uint32) (countIndex uint32, exists bool) {
+	return firstAccountCountIndex + balanceIndex, balanceIndex < maxCountedAccounts
+}
+
+// GetDepositCountIndex returns the index of the entry count of a validator's deposit.
+func GetDepositCountIndex(validator types.NodeID) uint32 { return FirstCountIndex + uint32(validator) }
+
+// MeasureCountArray returns the number of entry counts in a state with balanceCount balances.
+func MeasureCountArray(balanceCount uint32) uint32 {
+	return types.MaxValidators + min(balanceCount, maxCountedAccounts)
+}
+
+// AccountLayout locates the balances of one member. The accounts of the genesis and the later ones are each consecutive.
+type AccountLayout struct{ AccountCount, GenesisAccounts, GenesisIndex, OpenedIndex uint32 }
+
+// FindBalanceIndex returns the index of the balance of the account with number.
+func (l AccountLayout) FindBalanceIndex(number uint32) (index uint32, exists bool) {
+	switch {
+	case number >= l.AccountCount:
+		return 0, false
+	case number < l.GenesisAccounts:
+		return l.GenesisIndex + number, true
+	default:
+		return l.OpenedIndex + number - l.GenesisAccounts, true
+	}
+}
+
+// Selection has the ascending indexes of the values of a selector's existing accounts.
+type Selection struct{ balanceIndexes, countIndexes []uint32 }
+
+// SelectValues returns the Selection of selector, whose member has layout. A deposit has only a count.
+func SelectValues(selector types.AccountSelector, layout AccountLayout) (selection Selection) {
+	if selector.Member == types.DepositMember && selector.Number < types.MaxValidators {
+		return Selection{countIndexes: []uint32{GetDepositCountIndex(types.NodeID(selector.Number))}}
+	}
+	for number := selector.Number; selector.IsWildcard || number == selector.Number; number++ {
+		index, exists := layout.FindBalanceIndex(number)
+		if !exists {
+			break
+		}
+		selection.balanceIndexes = append(selection.balanceIndexes, index)
+		if countIndex, exists := FindCountIndex(index); exists {
+			selection.countIndexes = append(selection.countIndexes, countIndex)
+		}
+	}
+	return selection
+}
+
+// ListPageIndexes returns the ascending indexes of the pages with the values of selections.
+func ListPageIndexes(selections ...Selection) (pageIndexes []uint32) {
+	for _, selection := range selections {
+		for _, index := range slices.Concat(selection.balanceIndexes, selection.countIndexes) {
+			if len(pageIndexes) == 0 || pageIndexes[len(pageIndexes)-1] != index/ValuesPerPage {
+				pageIndexes = append(pageIndexes, index/ValuesPerPage)
+			}
+		}
+	}
+	slices.Sort(pageIndexes)
+	return slices.Compact(pageIndexes)
+}
+
+// PageSubset holds the pages with the ascending Indexes, concatenated in Data.
+type PageSubset struct {
+	Indexes []uint32
+	Data    []byte
+}
+
+// findPage returns nil if the subset lacks the page.
+func (s PageSubset) findPage(pageIndex uint32) []byte {
+	if position, exists := slices.BinarySearch(s.Indexes, pageIndex); exists {
+		return s.Data[position*PageBytes:][:PageBytes]
+	}
+	return nil
+}
+
+// getValue requires that the subset has the page of index.
+func (s PageSubset) getValue(index uint32) uint64 {
+	return binary.BigEndian.Uint64(s.findPage(index / ValuesPerPage)[index%ValuesPerPage*8:])
+}
+
+// UndoDeltas subtracts one block's deltas from the values that the subset has.
+func (s PageSubset) UndoDeltas(deltas []byte) {
+	for record := range slices.Chunk(deltas, DeltaBytes) {
+		index := binary.BigEndian.Uint32(record)
+		if page := s.findPage(index / ValuesPerPage); page != nil {
+			value := page[index%ValuesPerPage*8:]
+			binary.BigEndian.PutUint64(value, binary.BigEndian.Uint64(value)-binary.BigEndian.Uint64(record[4:]))
+		}
+	}
+}
+
+// copyPages requires that the subset has each of pageIndexes.
+func (s PageSubset) copyPages(pageIndexes []uint32) PageSubset {
+	data := make([]byte, 0, len(pageIndexes)*PageBytes)
+	for _, pageIndex := range pageIndexes {
+		data = append(data, s.findPage(pageIndex)...)
+	}
+	return PageSubset{pageIndexes, data}
+}

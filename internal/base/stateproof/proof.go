@@ -1,0 +1,166 @@
+package stateproof
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/types"
+)
+
+// ZeroPageHash is the hash of each page that its stripe does not list.
+var ZeroPageHash = types.Hash(sha256.Sum256(make([]byte, PageBytes)))
+
+// BalanceProof has the parts of a state that lead from its root to the balances and entry counts of some accounts.
+type BalanceProof struct {
+	// Height is that of the block whose ParentStateRoot is the root.
+	Height             uint64
+	Manifest, Registry []byte
+	Deltas             [StripeCount][]byte
+	// Stripes has the preimage of each stripe hash that covers one of Pages.
+	Stripes [StripeCount][]byte
+	// Pages concatenates the pages of ListPageIndexes.
+	Pages []byte
+}
+
+// Code defines the binary layout.
+func (p *BalanceProof) Code(c *codec.Coder) {
+	fields := []*[]byte{&p.Manifest, &p.Registry, &p.Pages}
+	for stripe := range StripeCount {
+		fields = append(fields, &p.Stripes[stripe], &p.Deltas[stripe])
+	}
+	sizeBytes := 0
+	for _, field := range fields {
+		sizeBytes += 4 + len(*field)
+	}
+	c.Uint64(&p.Height)
+	c.Reserve(sizeBytes)
+	for _, field := range fields {
+		c.Bytes(field, math.MaxInt32)
+	}
+}
+
+// ProvenBalances has the balances and entry counts of a selector after each block from FirstHeight through LastHeight.
+type ProvenBalances struct {
+	FirstHeight, LastHeight uint64
+
+	selection Selection
+	pages     PageSubset
+	deltas    *[StripeCount][]byte
+	// deposit is set if the selector is an existing deposit.
+	deposit *uint64
+}
+
+// Verify returns the balances of each of selectors in the state that has root. The results refer to p.
+func (p *BalanceProof) Verify(root types.Hash, selectors ...types.AccountSelector) ([]*ProvenBalances, error) {
+	m, err := verifyManifest(root, p.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	if sha256.Sum256(p.Registry) != m.registryHash {
+		return nil, fmt.Errorf("the registry does not match the state root %v", root)
+	}
+	var r registry
+	if err := codec.Decode(p.Registry, &r); err != nil {
+		return nil, err
+	}
+	selections := make([]Selection, len(selectors))
+	for index, selector := range selectors {
+		selections[index] = SelectValues(selector, r.layoutsByMember[selector.Member])
+	}
+	pages := PageSubset{ListPageIndexes(selections...), p.Pages}
+	if err := p.verifyPages(m, pages); err != nil {
+		return nil, err
+	}
+	results := make([]*ProvenBalances, len(selectors))
+	for index, selector := range selectors {
+		proven := &ProvenBalances{FirstHeight: m.height - min(m.height, StripeCount), LastHeight: m.height, selection: selections[index], pages: pages, deltas: &p.Deltas}
+		if selector.Member == types.DepositMember && uint64(selector.Number) < uint64(len(r.deposits)) {
+			proven.FirstHeight, proven.deposit = r.revision, &r.deposits[selector.Number]
+		}
+		results[index] = proven
+	}
+	return results, nil
+}
+
+// verifyPages rewinds a copy of pages block by block, and compares each page with its stripe at the height of that stripe's hash.
+func (p *BalanceProof) verifyPages(m *manifest, pages PageSubset) error {
+	if expectedBytes := len(pages.Indexes) * PageBytes; len(pages.Data) != expectedBytes {
+		return fmt.Errorf("the pages have %d bytes, expected %d", len(pages.Data), expectedBytes)
+	}
+	pages = pages.copyPages(pages.Indexes)
+	for age := range uint64(StripeCount) {
+		// A stripe that no block has hashed yet is that of the genesis, and has no deltas.
+		stripe := uint32((m.height - age) % StripeCount)
+		if err := verifyStripe(pages, stripe, p.Stripes[stripe], m.stripeHashes[stripe]); err != nil {
+			return err
+		}
+		deltas := p.Deltas[stripe]
+		if sha256.Sum256(deltas) != m.deltaHashes[stripe] {
+			return fmt.Errorf("delta section %d does not match the state root", stripe)
+		}
+		pages.UndoDeltas(deltas)
+	}
+	return nil
+}
+
+// verifyStripe checks the pages of stripe. It ignores encoded if there are none.
+func verifyStripe(pages PageSubset, stripe uint32, encoded []byte, stripeHash types.Hash) error {
+	pageIndexes := slices.DeleteFunc(slices.Clone(pages.Indexes), func(pageIndex uint32) bool { return pageIndex%StripeCount != stripe })
+	if len(pageIndexes) == 0 {
+		return nil
+	}
+	if sha256.Sum256(encoded) != stripeHash {
+		return fmt.Errorf("stripe %d does not match the state root", stripe)
+	}
+	hashesByPage := map[uint32]types.Hash{}
+	for record := range slices.Chunk(encoded, StripeRecordBytes) {
+		hashesByPage[binary.BigEndian.Uint32(record)] = types.Hash(record[4:])
+	}
+	for _, pageIndex := range pageIndexes {
+		expected, isListed := hashesByPage[pageIndex]
+		if !isListed {
+			expected = ZeroPageHash
+		}
+		if sha256.Sum256(pages.findPage(pageIndex)) != expected {
+			return fmt.Errorf("page %d does not match the state root", pageIndex)
+		}
+	}
+	return nil
+}
+
+// rewindPages returns the selector's pages after the block at height.
+func (b *ProvenBalances) rewindPages(height uint64) PageSubset {
+	pages := b.pages.copyPages(ListPageIndexes(b.selection))
+	// The range of a deposit can exceed that of the deltas, but has no entry.
+	for undoneHeight := b.LastHeight; undoneHeight > height && b.deposit == nil; undoneHeight-- {
+		pages.UndoDeltas(b.deltas[undoneHeight%StripeCount])
+	}
+	return pages
+}
+
+// ComputeAmounts returns the balances after the block at height, which must be in the range of b.
+// They are those of the selected accounts that exist at LastHeight, by ascending number.
+func (b *ProvenBalances) ComputeAmounts(height uint64) []uint64 {
+	if b.deposit != nil {
+		return []uint64{*b.deposit}
+	}
+	pages, amounts := b.rewindPages(height), make([]uint64, len(b.selection.balanceIndexes))
+	for offset, index := range b.selection.balanceIndexes {
+		amounts[offset] = pages.getValue(index)
+	}
+	return amounts
+}
+
+// CountEntries returns how often the blocks through height, which must be in the range of b, have debited or credited
+// the selected accounts. Only blocks with Rules.CountsEntries count. isKnown is false if an account has no count.
+func (b *ProvenBalances) CountEntries(height uint64) (entryCount uint64, isKnown bool) {
+	pages := b.rewindPages(height)
+	for _, index := range b.selection.countIndexes {
+		entryCount += pages.getValue(index)
+	}
+	return entryCount, len(b.selection.countIndexes) >= len(b.selection.balanceIndexes)
+}
