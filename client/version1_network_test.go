@@ -38,12 +38,12 @@ func TestBlockOfAnEarlierEraVerifiesWithoutAHistoryRoot(t *testing.T) {
 		}
 	}
 
-	// The keys of era 0 sign another block 300, and the node lists it.
+	// The keys of era 0 sign another block 300, and the node lists it as the parent of block 301.
 	original := proofs[299].Header
 	forged := original
 	forged.VotesHash = types.Hash{1}
 	c := network.NewClient(client.Config{URLs: []string{node.URL}, MaxAttempts: 1, Transport: editingTransport(func(body io.Reader) io.Reader {
-		return bytes.NewReader(bytes.ReplaceAll(testnet.Must(io.ReadAll(body)), testnet.Must(original.VotesHash.MarshalText()), testnet.Must(forged.VotesHash.MarshalText())))
+		return bytes.NewReader(bytes.ReplaceAll(testnet.Must(io.ReadAll(body)), testnet.Must(original.Hash().MarshalText()), testnet.Must(forged.Hash().MarshalText())))
 	})})
 	testnet.Must(c.GetCheckpoint(t.Context()))
 	forgedProof := &types.FinalityProof{Justification: network.SignFinality(&forged, network.Genesis.ValidatorSet())}
