@@ -6,6 +6,7 @@ import (
 
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
 )
 
@@ -84,4 +85,25 @@ func TestForkIsProvenAcrossChangesOfTheValidatorSet(t *testing.T) {
 	if report := s.expectForkReport(); report.Era != 1 {
 		t.Errorf("the report names era %d, expected era 1", report.Era)
 	}
+}
+
+// The node has lost its data. Its trusted checkpoint is on the first branch, and it reaches the second one first.
+func TestNodeWithACheckpointOfAnotherBranchHaltsWithAReport(t *testing.T) {
+	knownissue.ExpectFailure(t, "A restored node can exit after a fork.", "is not on the chain of the trusted checkpoint", func(t *testing.T) {
+		s := NewScriptAtGenesis(t, forkConfig)
+		first, second, heal := s.splitPairs()
+		h := first[2]
+		undo := s.Drop(func(m *Message) bool { return slices.Contains(second, m.From) }) // Its blocks get other slots.
+		s.WaitForBlocks(4, first...)
+		undo()
+		s.WaitForBlocks(4, second...)
+		h.Kill()
+		h.Restore(Backup{})
+		reconnect := s.Isolate(first[:2]...)
+		heal()
+		h.Start()
+		s.WaitForBlocks(8, second...)
+		reconnect()
+		s.expectForkReport()
+	})
 }
