@@ -12,9 +12,11 @@ need over half, which only one side has. Below a third nothing changes, so the t
 **Unregistered pairs** were first thought unfixable, because their standbys do not see each other. But the repliers have seen them. From protocol version 4, a reply says whether its recipient is among registered
 or recently seen pairs with a third of the stake. If a third of the stake says so, the same half applies. A standby is remembered for 64 finalized blocks, so a side without finality forgets none.
 
-**Not fixable.** A second host that starts during the partition looks like the only host to its whole side, where that run equals a restore beside stopped validators. After a takeover both instances are `active` until they
-meet a common third of the stake, so a further partition can give each side a quorum. And if pairs alone are a quorum, the primaries can finalize while the
-standbys hear from all validators. Preventing these takes a lease that the primary must renew with a quorum, so that safety would depend on clocks.
+**Not fixable: second hosts that their side does not know.** Take stakes A 30, B 30, C 25 and D 15. A partition separates A and D from B and C, and a second host of B then starts beside A, and one of A beside B.
+In another execution there is no partition and no pair: B and C lose power, and B is restored on a new machine. A, D and that machine have the same files and messages in both. In the second they are
+a connected quorum with 30% of faulty stake, so promise 5 demands finality. The same argument holds for the other side, so both finalize in the first. It also covers a replier that was down while the standbys were visible.
+
+Later fixes cover [pairs that are a quorum](standbys-of-a-quorum.md) and [repeated partitions](replaced-primaries-stayed-active.md), which were first thought to need a lease.
 
 **Cost.** With such pairs, failover stops when half of the stake fails together and one validator is missing.
 
