@@ -1,4 +1,4 @@
-# Replaced primaries forked the ledger in a second partition
+# Replaced primaries fork the ledger in a second partition
 
 **Found by** a documented limit of [the rule for pairs](pairs-with-a-third.md).
 
@@ -6,11 +6,12 @@
 
 **Cause.** A primary stepped down only while validators were connected to both instances. That validator had seen the takeovers, but no longer reached the standbys.
 
-**Fix.** A validator remembers which `active` instance another one has replaced, and tells it when it connects again. Among pairs with a third of the stake, an instance becomes a standby once over a sixth
-of the stake has said so. Its takeover needed over half, and every quorum has over a sixth in common with that half. Earlier releases take the message for an ordinary `duplicate`.
+**The attempt** is in the commit "Try to demote a primary whose takeover validators have seen". A validator remembered which `active` instance another had replaced, and told it when it connected again.
+Among pairs with a third of the stake, an instance became a standby once over a sixth of the stake had said so. A takeover needs over half, and every quorum has over a sixth in common with that half.
 
-**Cost.** Such a primary must recover again, beside half of the stake, even if its replacement has failed since. Byzantine validators with a sixth of the stake can force that.
+**It failed on real processes.** The simulator's script passed, but registered pairs forked in one of two runs, and unregistered ones in their only run. The witness's connections need not open together.
+The first primary is demoted, and can recover at once with the current state of the witness and of the second primary, 52% together. It then does the same for the second.
 
-**Remainder.** A witness forgets the takeover when it restarts, remembers one per key, and tells only over a direct connection. Storing and relaying it was not attempted.
+**Left to try.** Replies would have to list the replaced instances, so that their claims of current state do not count. Witnesses would have to store that list, and a primary would have to learn of its unregistered standby.
 
-**Tests.** `TestFormerPrimariesDoNotForkInASecondPartition` forked before the fix. `TestRestartedWitnessOfATakeoverDoesNotAllowAFork` is an expected failure.
+**Test.** `TestFormerPrimariesDoNotForkInASecondPartition` is an expected failure.

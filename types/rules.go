@@ -70,8 +70,7 @@ type Rules struct {
 	// RelaysLaterKinds is set if envelopes can carry queries, their replies, and the message kinds
 	// that the first release of version 3 lacks.
 	RelaysLaterKinds bool
-	// HasReplyFlags is set if a reply to a recovery query can have further flags. The replies of all
-	// validators then end a recovery without current state only if they show that no backup is in use.
+	// HasReplyFlags is set if every node decodes the further flags of a reply to a recovery query.
 	HasReplyFlags bool
 	// CountsEntries is set if the state counts the debits and credits of each account, so that a list of entries is provably complete.
 	CountsEntries bool

@@ -139,9 +139,6 @@ type Engine struct {
 	subscriptions *subscriptions
 	slots         *slotClock
 	storage       *storage
-
-	// takeoverWitnesses have sent peers.TakeoverNonce in the present role.
-	takeoverWitnesses types.Bitmap
 }
 
 // New returns an engine that continues from what the signer had stored. Every start is

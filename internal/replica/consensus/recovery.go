@@ -31,7 +31,7 @@ func (e *Engine) buildRecoveryInput() recovery.Input {
 		IsCurrent:         hasKeys && e.storage.isCurrent,
 		NeedsOtherReplier: e.needsDigestCheck(),
 		Pairs:             e.pairs,
-		MustYield:         (e.storage.isHung() && e.Peers.HasReadyStandby()) || e.isReplaced(),
+		MustYield:         e.storage.isHung() && e.Peers.HasReadyStandby(),
 	}
 }
 
@@ -87,17 +87,6 @@ func (c *core) listKnownPairs() types.Bitmap { return c.pairs.Union(c.Peers.List
 // isStandbyOfPairedQuorum returns recovery.Input.IsStandbyOfPairedQuorum.
 func (e *Engine) isStandbyOfPairedQuorum() bool {
 	return e.WasStandby() && e.turn.Set.IsQuorum(e.turn.Set.SumStake(e.listKnownPairs()))
-}
-
-// isReplaced reports whether over a sixth of the stake has seen a takeover from this process, among pairs with a third of
-// the stake. Such a takeover needs over half of the stake, which has that much in common with every quorum.
-func (e *Engine) isReplaced() bool {
-	set := e.turn.Set
-	if set.SumStake(e.takeoverWitnesses) <= set.TotalStake()/6 {
-		return false
-	}
-	self, _ := e.Peers.Self()
-	return e.storage.buildReplyFlags(self).IsInPairedThird
 }
 
 // getProvenHeight returns the highest missing block that a peer has proven to be final, or zero.
@@ -241,7 +230,6 @@ func (e *Engine) setRole(role peers.Role) {
 		e.storage.storeAndSign(signer.Request{EndsRecovery: true, ApprovalFloor: e.recovery.GetApprovalFloor()}, nil)
 	}
 	e.storage.digestCheck = nil
-	e.takeoverWitnesses = nil
 	switch s := e.storage; {
 	case role == peers.RoleObserver && s.isCurrent && s.maxDigestView != nil:
 		// The transport key is replaced. The next process, with the new key, needs the digest.
@@ -281,10 +269,6 @@ func (e *Engine) handleQueryReply(sender wire.Peer, reply *protocol.QueryReply) 
 }
 
 func (e *Engine) handleDuplicate(sender wire.Peer, nonce *protocol.Nonce) {
-	if *nonce == peers.TakeoverNonce && e.Peers.Role() == peers.RoleActive && e.turn.Set.Find(sender.Node) != nil {
-		e.takeoverWitnesses.Add(sender.Node)
-	} else {
-		e.recovery.HandleDuplicate(e.buildRecoveryInput(), sender.Node, *nonce)
-	}
+	e.recovery.HandleDuplicate(e.buildRecoveryInput(), sender.Node, *nonce)
 	e.trigger.RunSoon()
 }

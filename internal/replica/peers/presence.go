@@ -100,7 +100,6 @@ func (t *Table) SetSlow(isSlow bool) {
 }
 
 func (t *Table) recordPresence(sender *instance, message *presence) {
-	t.recordTakeover(sender, message.role)
 	sender.role, sender.isSlow, sender.lastSkippedView = message.role, message.isSlow, message.lastSkippedView
 	t.recordStandby(sender.peer.Node, sender.role)
 	sender.landmark, sender.isDialing = min(message.landmark, MaxLandmarks), message.isDialing

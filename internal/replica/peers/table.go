@@ -86,7 +86,6 @@ type Table struct {
 	// standbyHeights has, for each key, followedBlockCount when a standby of it was last known to be connected.
 	standbyHeights   map[types.NodeID]uint64
 	onStandbysChange func(types.Bitmap)
-	activeInstances  map[types.NodeID]activeInstances
 	// followedBlockCount counts the blocks that the process has finalized outside a sync. finalizedAt is the last call of SetFinalized.
 	followedBlockCount uint64
 	finalizedAt        time.Duration
@@ -99,7 +98,7 @@ type Table struct {
 // NewTable returns an empty table for the process with instanceID.
 func NewTable(ctx *loop.Context, instanceID uint64, keys Keys) *Table {
 	t := &Table{
-		ctx: ctx, tuning: &ctx.Tuning().Peers, self: wire.Peer{Instance: instanceID}, activeInstances: map[types.NodeID]activeInstances{},
+		ctx: ctx, tuning: &ctx.Tuning().Peers, self: wire.Peer{Instance: instanceID},
 		instances: map[types.NodeID][]*instance{}, standbyHeights: map[types.NodeID]uint64{}, rules: types.MinLiveProtocolVersion.Rules(),
 	}
 	for duty := range t.failures {

@@ -251,7 +251,7 @@ func TestNewStandbysTakeOverFromAllPrimaries(t *testing.T) {
 
 // partitionRepeatedly lets both standbys take over. It then connects the two former
 // primaries, which are still active, to validator 3. Those three hold 72% of the stake.
-func partitionRepeatedly(t *testing.T, restartsWitness bool) {
+func partitionRepeatedly(t *testing.T) {
 	s := startScript(t, Config{Stakes: []uint64{20, 20, 28, 32}})
 	standbys, witness := s.registerPairs(0, 1), s.Hosts[3]
 	s.DropKinds() // The deadlines do not apply to the former primaries.
@@ -259,21 +259,13 @@ func partitionRepeatedly(t *testing.T, restartsWitness bool) {
 	s.WaitForRole(peers.RoleActive, standbys...)
 	s.WaitForBlocks(3, witness)
 	s.Isolate(s.Hosts[0], s.Hosts[1], witness)
-	if restartsWitness {
-		witness.Kill()
-		witness.Start()
-	}
 	heal()
 	s.RunFor(20 * Slot)
 	s.WaitForBlocks(1, standbys...)
 }
 
-func TestFormerPrimariesDoNotForkInASecondPartition(t *testing.T) { partitionRepeatedly(t, false) }
-
-func TestRestartedWitnessOfATakeoverDoesNotAllowAFork(t *testing.T) {
-	knownissue.ExpectFailure(t, "Failover pairs with a third of the stake can fork the ledger.", "promise 1, agreement", func(t *testing.T) {
-		partitionRepeatedly(t, true)
-	})
+func TestFormerPrimariesDoNotForkInASecondPartition(t *testing.T) {
+	knownissue.ExpectFailure(t, "Failover pairs with a third of the stake can fork the ledger.", "promise 1, agreement", partitionRepeatedly)
 }
 
 // pairQuorum gives standbys to validators 0 and 1, which are a quorum.
