@@ -31,7 +31,7 @@ func (p *Pool) OpenBlock(ancestors []*ledger.Result) {
 		p.history.abandonedCount++
 	}
 	p.clearOrder()
-	p.openView = p.turn.View
+	p.openView, p.openedAt = p.turn.View, p.ctx.Elapsed()
 	p.removeBatches(func(batch *Batch) bool {
 		return batch.lastView != 0 && batch.lastView < p.turn.View && !consumed[batch.Hash()]
 	})
@@ -142,12 +142,12 @@ func (p *Pool) ListDistrusted() types.Bitmap {
 }
 
 // excludeDistrustedTime keeps a batch from aging while the leader distrusts its sender, because
-// it causes no reminder then.
+// it causes no reminder then. It also drops the age of earlier views, whose reminders went to other leaders.
 func (p *Pool) excludeDistrustedTime() {
 	now := p.ctx.Elapsed()
 	for _, batch := range p.batches {
 		if p.distrusted.Has(batch.Sender) {
-			batch.waitingSince = min(batch.waitingSince+now-p.trustCheckedAt, now)
+			batch.waitingSince = min(max(batch.waitingSince, p.openedAt)+now-p.trustCheckedAt, now)
 		}
 	}
 	p.distrusted, p.trustCheckedAt = p.ListDistrusted(), now

@@ -78,6 +78,7 @@ type Pool struct {
 	// orderedCounts has each sender's batches in the open block, which is that of openView.
 	orderedCounts map[types.NodeID]int
 	openView      types.View
+	openedAt      time.Duration
 	// smallCounts has those of them for which isCountedAsSmall was true.
 	smallCounts map[types.NodeID]int
 	// distrusted is the result of ListDistrusted at trustCheckedAt.

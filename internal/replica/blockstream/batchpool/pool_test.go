@@ -74,3 +74,19 @@ func TestSmallBatchesAreLimitedExceptAfterAStall(t *testing.T) {
 		}
 	}
 }
+
+// The leader gets no reminder while it distrusts the sender, so it needs the whole delay afterwards.
+func TestBatchOfADistrustedSenderLosesItsAgeFromEarlierViews(t *testing.T) {
+	p := newTestPool()
+	batch := newTestBatch(p.ListDisseminatorsAt(0)[0])
+	p.AdmitBatch(batch, false)
+	p.Find(batch.Key).waitingSince -= p.ctx.Slot
+	p.OpenBlock(nil)
+	if sizeBytes := p.CountOverdueBytes(p.ctx.Slot); sizeBytes != len(batch.Bytes) {
+		t.Errorf("%d bytes of a trusted sender are overdue, expected %d", sizeBytes, len(batch.Bytes))
+	}
+	p.distrusted = types.NewBitmap(batch.Sender)
+	if sizeBytes := p.CountOverdueBytes(p.ctx.Slot); sizeBytes != 0 {
+		t.Errorf("%d bytes are overdue as soon as their sender is trusted again, expected 0", sizeBytes)
+	}
+}
