@@ -28,10 +28,11 @@ type heightRange struct {
 
 // archiveResult is a history.ArchiveReport.
 type archiveResult struct {
-	LastHeight     uint64        `json:"last_height"`
-	DamagedBlocks  []heightRange `json:"damaged_blocks"`
-	DamagedIndex   []heightRange `json:"damaged_index"`
-	MissingHeaders []heightRange `json:"missing_headers"`
+	LastHeight       uint64        `json:"last_height"`
+	DamagedBlocks    []heightRange `json:"damaged_blocks"`
+	DamagedIndex     []heightRange `json:"damaged_index"`
+	MissingHeaders   []heightRange `json:"missing_headers"`
+	UnindexedHeights []heightRange `json:"unindexed_heights"`
 }
 
 func convertHeights(heights interval.Set) []heightRange {
@@ -64,7 +65,8 @@ func (r *archiveResult) checkIntact() error {
 	return errors.Join(
 		describeHeights("heights whose block is missing or damaged in the archive", r.DamagedBlocks),
 		describeHeights("heights whose index is missing or damaged in the archive", r.DamagedIndex),
-		describeHeights("archived heights whose header the node has yet to fetch", r.MissingHeaders))
+		describeHeights("archived heights whose header the node has yet to fetch", r.MissingHeaders),
+		describeHeights("archived heights whose index the node has yet to build or upload", r.UnindexedHeights))
 }
 
 func (a *app) newArchiveCommand() *cobra.Command {
@@ -124,5 +126,6 @@ func (a *app) verifyArchive(ctx context.Context, genesis *types.Genesis, directo
 	return &archiveResult{
 		LastHeight: report.LastHeight, DamagedBlocks: convertHeights(report.DamagedBlocks),
 		DamagedIndex: convertHeights(report.DamagedIndex), MissingHeaders: convertHeights(report.MissingHeaders),
+		UnindexedHeights: convertHeights(report.UnindexedHeights),
 	}, nil
 }

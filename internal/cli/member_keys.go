@@ -27,7 +27,7 @@ type keyChangeCommand struct {
 func (a *app) newMemberKeysCommand() *cobra.Command {
 	k := &keyChangeCommand{operationCommand: a.newOperationCommand(types.OperationChangeKeys, "keys [MEMBER]",
 		"Show a member's keys, or change them and their limits with the owner key")}
-	k.complete = k.completeOperation
+	k.complete, k.matchesEarlierEncoding = k.completeOperation, k.matchesEarlierKeyChange
 	k.refuseFormerOwnerKeys()
 	k.addFlags()
 	changeKeys := k.run

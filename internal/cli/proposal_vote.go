@@ -24,6 +24,7 @@ func (a *app) newProposalVoteCommand(kind types.OperationKind, verb, summary str
 	o := a.newOperationCommand(kind, verb+" NUMBER --key FILE", summary)
 	path := o.Flags().String("content", "",
 		"sign the proposal in `FILE`, from 'marrow proposal show NUMBER --json' (default: the proven content)")
+	o.matchesEarlierEncoding = o.matchesEarlierVote
 	var proposal *client.ProposalDetail
 	o.parseArguments = func(arguments []string) (err error) {
 		if o.operation.ProposalNumber, err = parseProposalNumber(arguments[0]); err == nil && *path != "" {

@@ -23,6 +23,8 @@ type submission struct {
 	build func(genesis *types.Genesis, member *client.Member, id string) (*types.Transaction, error)
 	// readState, unless nil, precedes build when a node is available.
 	readState func(ctx context.Context, c *connection, member string) error
+	// matchesEarlierEncoding, unless nil, reports whether an earlier release signs stored for the same command.
+	matchesEarlierEncoding func(ctx context.Context, c *connection, stored *types.Operation, member *client.Member) (bool, error)
 	// deriveID, unless nil, replaces --id.
 	deriveID func(ctx context.Context, c *connection, member string) (string, error)
 	// findIDOwner is set with deriveID. It returns the only member that can have used the ID, or "".
@@ -209,8 +211,8 @@ func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key 
 		}
 		return c.executeItem(ctx, leases, transaction, result)
 	}
-	if conflict := findConflict(c.config.Genesis, receipt, transaction); conflict != nil {
-		return nil, conflict
+	if err := s.checkRepeat(ctx, c, receipt, transaction, member); err != nil {
+		return nil, err
 	}
 	result.IsRepeat = true
 	a.printLine("The ID already has an outcome, so nothing is sent")

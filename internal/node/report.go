@@ -45,7 +45,7 @@ func (n *node) publishReport() {
 	status.IsBehind, status.ConfirmedUntil =
 		n.lag.assessClaims(time.Now(), r.Context.Slot, registry.Height, registry.Set, claims)
 	if r.Forks.IsHalted() {
-		status.DisputedHeight = r.Forks.Report().FindDisputedHeight()
+		status.DisputedHeight, status.MayHaveLowerFork = r.Forks.Report().FindDisputedHeight(), r.Forks.MayHaveLowerFork()
 	} else {
 		isCatchingUp := status.IsBehind || status.State == apitypes.StateRecovering
 		status.Measurements = n.collectMeasurements(registry, isCatchingUp)

@@ -193,7 +193,7 @@ func (r *Replica) openChain() (err error) {
 var syncKinds = []wire.Kind{
 	wire.KindPresence, wire.KindSyncRequest, wire.KindSyncResponse, wire.KindSnapshotRequest, wire.KindSnapshotResponse,
 	wire.KindErasRequest, wire.KindErasResponse, wire.KindStepsRequest, wire.KindStepsResponse,
-	wire.KindPieceRequest, wire.KindPieceResponse,
+	wire.KindPieceRequest, wire.KindPieceResponse, wire.KindFrontierRequest, wire.KindFrontierResponse,
 }
 
 func (r *Replica) openTrust() (err error) {

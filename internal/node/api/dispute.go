@@ -26,7 +26,10 @@ func (s *Server) checkUndisputed(height uint64) error {
 // at height, and the node has not verified it yet. A height above the tip stands for the tip.
 func (s *Server) checkUnsuspected(height uint64) error {
 	suspectedHeight := s.config.Node.GetSuspectedHeight()
-	if suspectedHeight == 0 || min(height, s.config.Store.Tip().Header.Height) < suspectedHeight || s.config.Node.GetStatus().DisputedHeight != 0 {
+	if suspectedHeight == 0 || min(height, s.config.Store.Tip().Header.Height) < suspectedHeight {
+		return nil
+	}
+	if status := s.config.Node.GetStatus(); status.DisputedHeight != 0 && (height >= status.DisputedHeight || !status.MayHaveLowerFork) {
 		return nil
 	}
 	return apitypes.NewProblem(apitypes.CodeNotReady, "peers have halted on a fork, which may dispute the blocks from height %d on", suspectedHeight)

@@ -7,7 +7,9 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/replica/slashing/enforcer"
 	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
 )
 
 // requestsByDisputedHeader applies to two blocks with a fork at the second.
@@ -87,4 +89,42 @@ func TestResponsesAboveASuspectedForkAreRefused(t *testing.T) {
 	node.HaltOnFork(2)
 	_, err = node.Client.GetOutcome(t.Context(), "member-0", "forked")
 	apitest.AssertEqual(t, "code after the halt", client.GetCode(err), client.CodeDisputed)
+}
+
+func TestSuspectedBlocksBelowAForkAreRefusedWhileALowerForkIsPossible(t *testing.T) {
+	network, node := startNode(t, apitest.Options{})
+	for _, id := range []string{"common", "between", "forked"} {
+		finalizeTransfers(network, apitest.NewTransfer(id, 1))
+	}
+	assertLookup := func(id string, expected client.Code) {
+		t.Helper()
+		_, err := node.Client.GetOutcome(t.Context(), "member-0", id)
+		apitest.AssertEqual(t, "code of ID "+id, client.GetCode(err), expected)
+	}
+	node.SuspectedHeight.Store(2)
+	node.MayHaveLowerFork.Store(true)
+	node.HaltOnFork(3)
+	assertLookup("common", "")
+	assertLookup("between", client.CodeNotReady)
+	assertLookup("forked", client.CodeDisputed)
+	node.MayHaveLowerFork.Store(false)
+	assertLookup("between", "")
+}
+
+func TestDisputedPenaltyDoesNotAnswerEvidence(t *testing.T) {
+	network, node := startNode(t, apitest.Options{GetVerdict: func(votes types.Aggregate) enforcer.Verdict {
+		return enforcer.Verdict{Status: enforcer.StatusNoDeposit, Validators: votes.Signers}
+	}})
+	request := client.EvidenceRequest{Evidence: []types.Evidence{network.SignDoubleVote(9, 3), network.SignDoubleVote(9, 2)}}
+	network.FinalizeBlockAfter(0, request.Evidence[:1])
+	network.FinalizeBlockAfter(0, request.Evidence[1:])
+	node.SuspectedHeight.Store(2)
+	_, err := node.Client.SubmitEvidence(t.Context(), request)
+	apitest.AssertEqual(t, "code for a suspected penalty", client.GetCode(err), client.CodeNotReady)
+	node.HaltOnFork(2)
+	results := testnet.Must(node.Client.SubmitEvidence(t.Context(), request)).Evidence
+	apitest.AssertEqual(t, "status for a penalty below the fork", results[0].Status, "no_deposit")
+	if problem := results[1].Error; problem == nil || problem.Code != client.CodeDisputed {
+		t.Errorf("result for a disputed penalty is %+v, expected the error %s", results[1], client.CodeDisputed)
+	}
 }

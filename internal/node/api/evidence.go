@@ -50,6 +50,12 @@ func (s *Server) submitEvidence(r *http.Request, input *apitypes.EvidenceRequest
 			result.Error = s.reportProblem(apitypes.NewProblem(cmp.Or(problemCodeByVerdict[verdict.Status], apitypes.CodeInternal), "%v", verdict.Err))
 			continue
 		}
+		if verdict.Status == enforcer.StatusNoDeposit {
+			if err := s.checkUndisputed(findNoDepositHeight(registry, verdict.Validators)); err != nil {
+				result.Error = s.reportProblem(err)
+				continue
+			}
+		}
 		result.Status, result.Validators = string(verdict.Status), slices.Collect(verdict.Validators.All())
 		var holders types.Bitmap
 		for _, validator := range result.Validators {
@@ -60,6 +66,19 @@ func (s *Server) submitEvidence(r *http.Request, input *apitypes.EvidenceRequest
 		}
 	}
 	return &apitypes.EvidenceResponse{Votes: results[:len(input.Votes)], Evidence: results[len(input.Votes):]}, nil
+}
+
+// findNoDepositHeight returns a height at which none of validators had a deposit: that
+// of the last penalty, or that of registry if one has no penalty.
+func findNoDepositHeight(registry *ledger.Registry, validators types.Bitmap) (height uint64) {
+	for validator := range validators.All() {
+		holder := registry.FindDepositHolder(validator)
+		if holder == nil || holder.Penalty == nil {
+			return registry.Height
+		}
+		height = max(height, holder.Penalty.Height)
+	}
+	return height
 }
 
 // appendPenalty appends the validator's penalty, if it exists and has one.

@@ -38,6 +38,8 @@ type ArchiveReport struct {
 	// DamagedBlocks have no intact object, and DamagedIndex no intact segment. MissingHeaders
 	// cannot be checked, because the store lacks their headers.
 	DamagedBlocks, DamagedIndex, MissingHeaders interval.Set
+	// UnindexedHeights have no segment in the manifest, as during a backfill. The archive may have an intact one.
+	UnindexedHeights interval.Set
 }
 
 // VerifyObjects checks each block against its stored header, and each segment against the
@@ -53,7 +55,7 @@ func (v *ArchiveVerifier) VerifyObjects(ctx context.Context) (*ArchiveReport, er
 	}
 	indexed := listHeights(segments)
 	heights := v.selectHeights(indexed)
-	report := &ArchiveReport{LastHeight: heights.Last, DamagedIndex: indexed.ListGaps(heights)}
+	report := &ArchiveReport{LastHeight: heights.Last, UnindexedHeights: indexed.ListGaps(heights)}
 
 	var mutex sync.Mutex
 	reads, readContext := errgroup.WithContext(ctx)

@@ -53,7 +53,7 @@ func NewNetwork(tb testing.TB, config testnet.Config) *Network {
 	return &Network{Network: network, tb: tb, chain: testchain.New(network)}
 }
 
-// SetBlockVersion makes all blocks those of the release with version. It must be called before the first block.
+// SetBlockVersion makes new blocks those of the release with version, or of this release for 0. It must precede StartFinalizing.
 func (n *Network) SetBlockVersion(version types.ProtocolVersion) { n.chain.Version = version }
 
 // Now returns the time of the last block.

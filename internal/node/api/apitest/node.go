@@ -61,6 +61,7 @@ type Node struct {
 	IsNetworkStalled atomic.Bool
 	SuspectedHeight  atomic.Uint64
 	PeerHeight       atomic.Uint64
+	MayHaveLowerFork atomic.Bool
 
 	network        *Network
 	options        Options
@@ -135,6 +136,7 @@ func (n *Node) HaltOnFork(height uint64) {
 // GetStatus implements api.Node.
 func (n *Node) GetStatus() client.ReplicaStatus {
 	status := client.ReplicaStatus{State: *n.state.Load(), HasSynced: n.HasSynced.Load(), PeerHeight: n.PeerHeight.Load()}
+	status.MayHaveLowerFork = n.MayHaveLowerFork.Load()
 	if status.DisputedHeight = n.disputedHeight.Load(); n.IsNetworkStalled.Load() {
 		status.ConfirmedUntil = n.network.Now().AddDate(1, 0, 0)
 	}

@@ -84,6 +84,8 @@ type Watcher struct {
 	report   *types.ForkReport
 	// nextStoreAt is 0 unless a write of the fork has failed.
 	nextStoreAt time.Duration
+	// haltedAt is the time of the halt, or of the start of a halted node. MayHaveLowerFork holds until lowerForkDeadline.
+	haltedAt, lowerForkDeadline time.Duration
 }
 
 // Open loads a fork recorded in directory and registers the watcher's handlers.
@@ -107,6 +109,7 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, d Dependencies) (*Watc
 	if w.isHalted, w.conflict, w.report = recorded.isHalted, recorded.conflict, recorded.report; w.isHalted {
 		// A location may lack the halt, or its writer may have been killed before the fsync.
 		w.storeFork()
+		w.startLowerForkWait()
 	}
 	w.chain.Subscribe(func(finalized *ledger.Finalized) {
 		w.recentHeaders[finalized.Block.Header.Height%recentHeaderCount] = finalized.Block.Header
@@ -114,7 +117,10 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, d Dependencies) (*Watc
 	resolver.Serve(w.resolver, resolver.Service[request]{
 		Kind: wire.KindForkRequest, Class: resolver.Live, MaxQueuedPerNode: maxRequestsPerSlot, Handle: w.serveRequest,
 	})
-	loop.Handle(ctx, wire.KindForkNotice, func(peer wire.Peer, branch *voteindex.Branch) { w.startInvestigation(peer, branch, true) })
+	loop.Handle(ctx, wire.KindForkNotice, func(peer wire.Peer, branch *voteindex.Branch) {
+		w.extendLowerForkWait(branch)
+		w.startInvestigation(peer, branch, true)
+	})
 	return w, nil
 }
 
@@ -165,6 +171,7 @@ func (w *Watcher) recordReport(branch *voteindex.Branch, report *types.ForkRepor
 	w.storeFork()
 	w.sendNotices()
 	if startsHalt {
+		w.startLowerForkWait()
 		w.onHalt()
 	}
 	return true
