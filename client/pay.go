@@ -47,17 +47,25 @@ func (c *Client) Execute(ctx context.Context, key crypto.Signer, transaction *ty
 func (c *Client) ExecuteUntil(ctx context.Context, key crypto.Signer, transaction *types.Transaction, maxExpiry time.Time) ([]Outcome, error) {
 	limited := *transaction
 	if !maxExpiry.IsZero() {
-		expiry, err := c.selectExpiry(ctx)
-		if err != nil {
+		var err error
+		if limited.Expiry, err = c.selectExpiryUntil(ctx, maxExpiry); err != nil {
 			return nil, err
 		}
-		excess := max(expiry.Sub(maxExpiry), 0)
-		if excess > DefaultLifetime-minLifetime {
-			return nil, fmt.Errorf("%w: maxExpiry is %s", ErrMaxExpiry, maxExpiry.UTC().Format(time.RFC3339))
-		}
-		limited.Expiry = expiry.Add(-excess)
 	}
 	return c.Execute(ctx, key, &limited)
+}
+
+// selectExpiryUntil is selectExpiry with a result no later than maxExpiry, unless that is zero.
+func (c *Client) selectExpiryUntil(ctx context.Context, maxExpiry time.Time) (time.Time, error) {
+	expiry, err := c.selectExpiry(ctx)
+	if err != nil || maxExpiry.IsZero() {
+		return expiry, err
+	}
+	excess := max(expiry.Sub(maxExpiry), 0)
+	if excess > DefaultLifetime-minLifetime {
+		return time.Time{}, fmt.Errorf("%w: maxExpiry is %s", ErrMaxExpiry, maxExpiry.UTC().Format(time.RFC3339))
+	}
+	return expiry.Add(-excess), nil
 }
 
 // ExecuteSigned is Execute for a transaction that is already signed.

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/types"
@@ -50,15 +52,14 @@ func (l *leaseClient) getMaxExpiry() time.Time {
 	return l.held.getExpiry()
 }
 
-// readWindow returns the leases of window, and the unused IDs of its last page.
-func (l *leaseClient) readWindow(ctx context.Context, window int64) (leases []*lease, unusedIDs []string, _ error) {
-	for page := 0; len(unusedIDs) <= leasesPerPage/2; page++ {
-		ids := listLeaseIDs(l.connection.config.Genesis.Hash(), window, page)
-		lookups, err := l.connection.LookupOutcomes(ctx, client.LookupRequest{Member: l.member, IDs: ids})
+// readWindow returns the leases of window, and the unused IDs of each of its pages.
+func (l *leaseClient) readWindow(ctx context.Context, window int64) (leases []*lease, unusedIDsByPage [][]string, _ error) {
+	for page := 0; page == 0 || len(unusedIDsByPage[page-1]) <= leasesPerPage/2; page++ {
+		lookups, err := l.lookUpUnprunedIDs(ctx, listLeaseIDs(l.connection.config.Genesis.Hash(), window, page))
 		if err != nil {
 			return nil, nil, err
 		}
-		unusedIDs = nil
+		var unusedIDs []string
 		for _, lookup := range lookups {
 			if lookup.Receipt == nil {
 				unusedIDs = append(unusedIDs, lookup.ID)
@@ -66,8 +67,22 @@ func (l *leaseClient) readWindow(ctx context.Context, window int64) (leases []*l
 				leases = append(leases, parsed)
 			}
 		}
+		unusedIDsByPage = append(unusedIDsByPage, unusedIDs)
 	}
-	return leases, unusedIDs, nil
+	return leases, unusedIDsByPage, nil
+}
+
+// lookUpUnprunedIDs bisects ids, because a node refuses a whole lookup for one pruned ID. A pruned lease has expired.
+func (l *leaseClient) lookUpUnprunedIDs(ctx context.Context, ids []string) ([]client.Lookup, error) {
+	lookups, err := l.connection.LookupOutcomes(ctx, client.LookupRequest{Member: l.member, IDs: ids})
+	if client.GetCode(err) != client.CodePruned || len(ids) == 1 {
+		return lookups, ignorePruned(err)
+	}
+	if lookups, err = l.lookUpUnprunedIDs(ctx, ids[:len(ids)/2]); err != nil {
+		return nil, err
+	}
+	remaining, err := l.lookUpUnprunedIDs(ctx, ids[len(ids)/2:])
+	return append(lookups, remaining...), err
 }
 
 // acquireLease returns once no other run with a lease can settle a transfer of a filter for which mayConflict is true.
@@ -104,10 +119,11 @@ func (l *leaseClient) writeLease(ctx context.Context, scope leaseScope) (*lease,
 		return nil, err
 	}
 	window := computeLeaseWindow(status.Finalized.BlockTime)
-	_, unusedIDs, err := l.readWindow(ctx, window)
+	_, unusedIDsByPage, err := l.readWindow(ctx, window)
 	if err != nil {
 		return nil, err
 	}
+	unusedIDs := unusedIDsByPage[len(unusedIDsByPage)-1]
 	transaction := newLeaseTransaction(l.member, unusedIDs[rand.N(len(unusedIDs))], scope.formatMemo())
 	if hasDetails, err := l.acceptsDetails(ctx); err != nil {
 		return nil, err
@@ -124,25 +140,25 @@ func (l *leaseClient) acceptsDetails(ctx context.Context) (bool, error) {
 	return err == nil && protocol.Version.Rules().HasDetails, err
 }
 
-// writeSignedLease is writeLease with one of the signed leases. It returns errNoSignedLease if none can become final.
+// writeSignedLease is writeLease with one of the signed leases. It returns errNoSignedLease if the network accepts none.
 func (l *leaseClient) writeSignedLease(ctx context.Context) (*lease, error) {
 	if hasDetails, err := l.acceptsDetails(ctx); !hasDetails {
 		return nil, cmp.Or(err, errNoSignedLease)
 	}
-	_, unusedIDs, err := l.readWindow(ctx, l.signed.window)
-	transaction := l.signed.selectLease(unusedIDs)
-	if transaction == nil {
+	if isExpired, err := l.connection.isExpired(ctx, l.signed.payment.Expiry); isExpired || err != nil {
 		return nil, cmp.Or(err, errNoSignedLease)
 	}
-	encoded, err := transaction.Encode()
-	if err != nil {
-		return nil, err
+	window := computeSignedLeaseWindow(l.signed.payment)
+	_, unusedIDsByPage, err := l.readWindow(ctx, window)
+	transaction := l.signed.selectLease(unusedIDsByPage)
+	if transaction == nil {
+		return nil, cmp.Or(err, errLeaseIDsUsed)
 	}
-	outcomes, err := l.connection.ExecuteSigned(ctx, encoded)
+	outcomes, err := l.connection.executeOffline(ctx, transaction, time.Time{})
 	if err == nil && outcomes[0].Status == types.StatusExpired {
 		return nil, errNoSignedLease
 	}
-	return l.parseLeaseOutcome(ctx, transaction, l.signed.window, outcomes, err)
+	return l.parseLeaseOutcome(ctx, transaction, window, outcomes, err)
 }
 
 // parseLeaseOutcome returns the result of writeLease for a submission of transaction that has returned outcomes and err.
@@ -178,17 +194,21 @@ func (l *leaseClient) waitForInterruptedLease(ctx context.Context, transfer *typ
 // listEarlierLeases returns the leases of other files that have not ended at blockTime, and that precede the held one, if any.
 // It sets sameFileIDs to those with fileDigest.
 func (l *leaseClient) listEarlierLeases(ctx context.Context, blockTime time.Time, fileDigest uint64) (others []*lease, _ error) {
-	var valid []*lease
-	for age := range int64(3) { // A lease can become final one window late, and is then valid for another.
-		leases, _, err := l.readWindow(ctx, computeLeaseWindow(blockTime)-age)
-		if err != nil {
-			return nil, err
-		}
-		valid = append(valid, slices.DeleteFunc(leases, func(other *lease) bool {
-			return other.getExpiry().Before(blockTime) || (l.held != nil && !other.isBefore(l.held))
-		})...)
+	windows := listLeaseWindows(blockTime.Add(-leaseDuration), blockTime)
+	leasesByWindow := make([][]*lease, len(windows))
+	var group errgroup.Group
+	for index, window := range windows {
+		group.Go(func() (err error) {
+			leasesByWindow[index], _, err = l.readWindow(ctx, window)
+			return err
+		})
 	}
-	valid, err := l.removeEnded(ctx, valid)
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	valid, err := l.removeEnded(ctx, slices.DeleteFunc(slices.Concat(leasesByWindow...), func(other *lease) bool {
+		return other.getExpiry().Before(blockTime) || (l.held != nil && !other.isBefore(l.held))
+	}))
 	l.sameFileIDs = nil
 	for _, other := range valid {
 		if other.fileDigest == fileDigest {
@@ -314,10 +334,15 @@ func (l *leaseClient) releaseLease(ctx context.Context, isFileFinal bool) {
 func (l *leaseClient) canWriteLease() bool { return l.key != nil || l.signed != nil }
 
 func (l *leaseClient) encodeRelease(leaseID string, blockTime time.Time) ([]byte, error) {
-	if l.signed != nil {
-		return l.signed.transactionsByID[leaseID+releaseSuffix].Encode()
-	}
-	transaction := newLeaseTransaction(l.member, leaseID+releaseSuffix, "")
+	transaction, key := newLeaseTransaction(l.member, leaseID+releaseSuffix, ""), l.key
 	transaction.Expiry = blockTime.Add(client.DefaultLifetime)
-	return transaction.Sign(l.connection.config.Genesis.Hash(), l.key)
+	if l.signed != nil {
+		release := l.signed.transactionsByID[leaseID+releaseSuffix]
+		if transaction.Approvals = release.Approvals; release.Approvals == nil {
+			return release.Encode()
+		}
+		transaction.Expiry = slices.MinFunc([]time.Time{transaction.Expiry, release.Approvals.Deadline}, time.Time.Compare)
+		key = types.NewKeyFromSeed([32]byte{}) // The signature of a transaction with approvals carries no authority.
+	}
+	return transaction.Sign(l.connection.config.Genesis.Hash(), key)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +19,8 @@ import (
 const (
 	// leaseDuration is the block time for which a lease is valid, and the length of a lease window.
 	leaseDuration = types.MaxTransactionLifetime
+	// approvalWindowDuration is the length of a window of the leases with approvals, which cannot know their block time.
+	approvalWindowDuration = 24 * time.Hour
 	// leasesPerPage IDs of one window are looked up together. A page has a successor once half of its IDs are used.
 	leasesPerPage = 64
 	releaseSuffix = "-end"
@@ -53,6 +56,23 @@ func computeLeaseWindow(blockTime time.Time) int64 {
 	return blockTime.Unix() / int64(leaseDuration/time.Second)
 }
 
+// computeApprovalWindow returns the window of a lease whose approvals end at deadline. It is far below every result of computeLeaseWindow.
+func computeApprovalWindow(deadline time.Time) int64 {
+	return deadline.Unix() / int64(approvalWindowDuration/time.Second)
+}
+
+// listLeaseWindows returns the windows of the leases that can become final at a block time from firstTime to lastTime.
+func listLeaseWindows(firstTime, lastTime time.Time) (windows []int64) {
+	for window := computeLeaseWindow(firstTime) - 1; window <= computeLeaseWindow(lastTime); window++ { // A lease can become final one window late.
+		windows = append(windows, window)
+	}
+	maxDeadline := lastTime.Add(types.MaxTransactionLifetime + types.MaxApprovalLifetime)
+	for window := computeApprovalWindow(firstTime); window <= computeApprovalWindow(maxDeadline); window++ {
+		windows = append(windows, window)
+	}
+	return windows
+}
+
 // listLeaseIDs covers genesisHash, because a successor network inherits the IDs of its predecessor.
 func listLeaseIDs(genesisHash types.Hash, window int64, page int) []string {
 	ids := make([]string, leasesPerPage)
@@ -79,12 +99,12 @@ func (s *leaseScope) formatDetails() types.Ciphertext {
 	return ""
 }
 
-// parseLease returns nil unless receipt, whose ID belongs to window, is a lease that became final in that window or the next.
+// parseLease returns nil unless receipt, whose ID belongs to window, is a lease that became final at a block time that window allows.
 func parseLease(receipt *types.Receipt, window int64) *lease {
 	l, nonce, encodedFilter := &lease{receipt: receipt}, uint32(0), ""
 	_, scanErr := fmt.Sscanf(receipt.Memo, leaseFormat, &l.fileDigest, &nonce, &encodedFilter)
 	filter, err := base64.StdEncoding.DecodeString(encodedFilter)
-	if age := computeLeaseWindow(receipt.BlockTime) - window; scanErr != nil || err != nil || len(filter) != len(l.filter) || age < 0 || age > 1 {
+	if scanErr != nil || err != nil || len(filter) != len(l.filter) || !slices.Contains(listLeaseWindows(receipt.BlockTime, receipt.BlockTime), window) {
 		return nil
 	}
 	l.filter = payfile.KeyFilter(filter)

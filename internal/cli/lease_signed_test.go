@@ -50,31 +50,62 @@ func TestRewrittenIDThatTransferHasInFlightPaysNothingAgain(t *testing.T) {
 }
 
 func TestTxSubmitRefusesARowThatHasSettledBeforeItsLeaseAndReleasesIt(t *testing.T) {
+	checkReleaseAfterRefusal(t, "")
+}
+
+func checkReleaseAfterRefusal(t *testing.T, signingFlags string) {
 	f, flags := newPayingFixture(t)
 	files := changedFiles["number"]
 	flags += " --text-ids"
 	f.runBeforeRequest(isLeaseSubmission, func(other *reportingFixture) { testnet.Must(0, other.sendMessage(files[0], flags, false)) })
-	f.runCommand(ExitFailure, "submit "+f.signFile(f.writeFile([]byte("id,to,amount\n123,member-1,900.00\n0777,member-1,900.00\n")), flags))
+	f.runCommand(ExitFailure, "submit "+f.signFile(f.writeFile([]byte("id,to,amount\n123,member-1,900.00\n0777,member-1,900.00\n")), flags+signingFlags))
 	f.runCommand(ExitSuccess, "pay --timeout 10s "+f.writeFile(formatRow("777", ""))+flags)
 	f.requirePaidAmount(2 * 900_00)
 }
 
-// signFileAndUseItsLeaseIDs returns the path of a signed file for which no lease can be written.
-func (f *reportingFixture) signFileAndUseItsLeaseIDs(file []byte, flags string) string {
+// signFileAndUseLeaseIDs returns the path of a signed file in whose window the first usedCount IDs of each of pageCount pages are used.
+func (f *reportingFixture) signFileAndUseLeaseIDs(file []byte, flags string, pageCount, usedCount int) string {
 	path := f.signFile(f.writeFile(file), flags)
-	window := computeSignedLeaseWindow(&types.Transaction{Expiry: testnet.Must(readTransactionDocuments([]string{path}))[0].Expiry})
+	window := computeSignedLeaseWindow(testnet.Must(types.DecodeTransaction(testnet.Must(readTransactionDocuments([]string{path}))[0].Signed)))
 	var transfers []types.Transfer
-	for number := range signedLeasePageCount * leasesPerPage {
-		transfers = append(transfers, newLeaseTransaction("member-0", formatLeaseID(f.network.Genesis.Hash(), window, number), "").Transfers...)
+	for page := range pageCount {
+		for _, id := range listLeaseIDs(f.network.Genesis.Hash(), window, page)[:usedCount] {
+			transfers = append(transfers, newLeaseTransaction("member-0", id, "").Transfers...)
+		}
 	}
 	f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, transfers...))
 	return path
 }
 
-func TestTxSubmitPaysIfTheIDsOfItsLeasesAreUsed(t *testing.T) {
+func TestTxSubmitSendsNothingIfTheIDsOfItsLeasesAreUsed(t *testing.T) {
 	f, flags := newPayingFixture(t)
-	f.runCommand(ExitSuccess, "submit "+f.signFileAndUseItsLeaseIDs(formatRow("1001", ""), flags))
+	f.requireOutput(ExitUnknownOutcome, "submit "+f.signFileAndUseLeaseIDs(formatRow("1001", ""), flags, signedLeasePageCount, leasesPerPage), "sign it again with the same IDs")
+	f.requirePaidAmount(0)
+	f.network.FinalizeBlockAfter(leaseDuration, nil)
+	apitest.AssertEqual(t, "error", f.sendMessage(formatRow("1001", ""), flags, true), nil)
 	f.requirePaidAmount(900_00)
+}
+
+func TestTxSubmitHasALeaseAfter640Others(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	path := f.signFileAndUseLeaseIDs(changedFiles["UETR"][0], flags, 20, leasesPerPage/2)
+	f.requireWaitForLease(changedFiles["UETR"][1], flags)
+	apitest.AssertEqual(t, "error", f.submitFile(path), nil)
+	f.requirePaidAmount(900_00)
+}
+
+func TestPartlyPaidSignedFileBlocksNoOtherFile(t *testing.T) {
+	for name, firstRow := range map[string]string{"repeat": "1001,member-1,900.00", "conflict": "1001,member-1,5.00"} {
+		t.Run(name, func(t *testing.T) {
+			f, flags := newPayingFixture(t, apitest.NewTransfer("1001", 900_00))
+			path := f.signFile(f.writeFile([]byte("id,to,amount\n"+firstRow+"\n1002,member-1,900.00\n1003,member-1,1.00\n")), flags)
+			f.requireOutput(ExitUnknownOutcome, "submit "+path, "sign the others again with the same IDs")
+			f.runCommand(ExitSuccess, "submit --timeout 10s "+f.signFile(f.writeFile(formatRow("1002", "")), flags))
+			f.network.FinalizeBlockAfter(leaseDuration, nil)
+			f.requireOutput(ExitFailure, "submit "+path, "expired")
+			f.requirePaidAmount(2 * 900_00)
+		})
+	}
 }
 
 func TestTxSubmitReportsTheExpiryOfAFileWithLeases(t *testing.T) {

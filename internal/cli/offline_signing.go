@@ -106,14 +106,24 @@ func (a *app) signOffline(s *submission, offline offlineSigning) error {
 	if err != nil {
 		return err
 	}
-	if transaction.Expiry, transaction.Approvals = expiry, approvals; approvals != nil {
+	transaction.Expiry, transaction.Approvals = expiry, approvals
+	var leases *leaseSignatures
+	if s.needsLease(transaction) {
+		leases = newLeaseSignatures(transaction, s.aliases)
+	}
+	if key.private != nil {
+		if err := leases.signLeases(genesis.Hash(), key.private, transaction); err != nil {
+			return err
+		}
+	}
+	if approvals != nil {
 		if approvals.IsSingleKey {
 			if err := transaction.Approve(genesis.Hash(), key.private); err != nil {
 				return err
 			}
 			a.printNote("A signature for over 5 minutes is valid only if --key is the owner key of %s.", member.Name)
 		}
-		return a.printApprovalRequest(genesis, transaction, s.aliases)
+		return a.printApprovalRequest(genesis, transaction, s.aliases, leases)
 	}
 	signed, err := transaction.Sign(genesis.Hash(), key.private)
 	if err != nil {
@@ -123,11 +133,7 @@ func (a *app) signOffline(s *submission, offline offlineSigning) error {
 	if err != nil {
 		return err
 	}
-	if document.Aliases = s.aliases; s.needsLease(transaction) {
-		if document.Lease, err = signLeases(genesis.Hash(), key.private, transaction, s.aliases); err != nil {
-			return err
-		}
-	}
+	document.Aliases, document.Lease = s.aliases, leases
 	a.printNote("Submit it with 'marrow tx submit FILE' before %s. An owner key can sign for longer with --expires-in.",
 		formatTime(document.Expiry))
 	return a.printJSON(document)

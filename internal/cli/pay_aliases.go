@@ -112,14 +112,14 @@ func (r *paymentRun) fetchAliasLookups(ctx context.Context, aliases []rowAlias) 
 }
 
 // newSignedRun returns the run of a transaction that was signed offline. Its errors number the transfers from 1.
-func (a *app) newSignedRun(c *connection, document *transactionDocument) (*paymentRun, error) {
+func (a *app) newSignedRun(c *connection, document *transactionDocument, leases *leaseSignatures) (*paymentRun, error) {
 	transaction, err := types.DecodeTransaction(document.Signed)
 	if err != nil {
 		return nil, err
 	}
 	file := payfile.NewSignedFile(transaction.Transfers, document.Aliases, c.config.Genesis.Decimals)
 	run := a.newPaymentRun(c, file, transaction.Member, nil)
-	run.leases.signed, err = document.Lease.decodeTransactions(c.config.Genesis.Hash(), transaction)
+	run.leases.signed, err = leases.decodeTransactions(c.config.Genesis.Hash(), transaction)
 	return run, err
 }
 

@@ -39,18 +39,6 @@ func checkRunWithoutALease(t *testing.T, second []byte, sendFirst func(f *report
 	})
 }
 
-func TestExportWhoseApprovedFileIsInFlightElsewherePaysNothingAgain(t *testing.T) {
-	checkRunWithoutALease(t, changedFiles["UETR"][1], func(f *reportingFixture, flags string) {
-		f.Log(f.sendMessage(changedFiles["UETR"][0], flags+" --expires-in 1h", true))
-	})
-}
-
-func TestExportWhoseFileHasNoUnusedLeasePaysNothingAgain(t *testing.T) {
-	checkRunWithoutALease(t, changedFiles["UETR"][1], func(f *reportingFixture, flags string) {
-		f.Log(f.submitFile(f.signFileAndUseItsLeaseIDs(changedFiles["UETR"][0], flags)))
-	})
-}
-
 func TestPaymentWhoseTxIDTransferHasInFlightPaysNothingAgain(t *testing.T) {
 	checkRunWithoutALease(t, testPayment{endToEndID: "INV-42", transactionID: "tx-1"}.formatPacs008(), func(f *reportingFixture, _ string) {
 		f.runCommand(ExitSuccess, "transfer --id tx-1 --to member-1 --amount 900 --key "+f.writeKey(f.network.MemberKeys[0]))

@@ -40,7 +40,7 @@ func (r *paymentRun) selectUnderLease(ctx context.Context, checkRows func() erro
 		if len(r.remaining) == 0 && !r.isDryRun && r.leases.canWriteLease() {
 			r.leases.findSameFileLeases(ctx, r.ComputeDigest())
 		}
-		if refusal := checkRows(); refusal != nil || r.isDryRun || !r.leases.canWriteLease() || len(r.remaining) == 0 {
+		if refusal := checkRows(); refusal != nil || r.isDryRun || !r.leases.canWriteLease() || len(r.remaining) == 0 || r.isPartialRepeat() {
 			return refusal, nil
 		}
 		if err := r.acquireLease(ctx); err != nil || r.checkTime.IsZero() {
@@ -54,7 +54,7 @@ func (r *paymentRun) selectUnderLease(ctx context.Context, checkRows func() erro
 	return nil, WithExitCode(ExitUnknownOutcome, fmt.Errorf("similar payments have settled during each of %d checks: run the file again", maxCheckAttempts))
 }
 
-// acquireLease writes the lease of the remaining rows. Without a usable signed lease, the run continues like one of a file with approvals.
+// acquireLease writes the lease of the remaining rows. If the network accepts no signed lease, the run continues without one.
 func (r *paymentRun) acquireLease(ctx context.Context) (err error) {
 	var scope leaseScope
 	r.connection.runUntimed(func() { scope = r.buildLeaseScope() })

@@ -171,7 +171,9 @@ func (r *paymentRun) lookUpOutcomes(ctx context.Context, indexes []int) error {
 		index := indexes[position]
 		r.outcomes[index] = client.Outcome{Status: types.StatusUnknown}
 		if receipt := lookup.Receipt; receipt != nil {
-			r.outcomes[index] = newReceiptOutcome(receipt)
+			if r.outcomes[index] = newReceiptOutcome(receipt); r.key == nil { // Only "tx submit" prints receipts, and it has few rows.
+				r.outcomes[index].Proof = receiptProof{receipt}
+			}
 			paidDetails, err := r.readPaidDetails(ctx, index, receipt)
 			if err != nil {
 				return err

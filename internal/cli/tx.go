@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -81,6 +82,11 @@ func (a *app) newSubmitCommand() *cobra.Command {
 		}
 		return a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
 			outcomes, err := a.submitDocuments(ctx, c, documents, paths)
+			// Approvals outlast their lease, and then need a new one and a new check.
+			for attempt := 1; attempt < maxCheckAttempts && errors.Is(err, client.ErrMaxExpiry); attempt++ {
+				outcomes, err = a.submitDocuments(ctx, c, documents, paths)
+				err = WithExitCode(ExitUnknownOutcome, err) // A node can still submit the approvals of an earlier attempt.
+			}
 			if outcomes == nil {
 				return err
 			}
@@ -100,12 +106,13 @@ func (a *app) newSubmitCommand() *cobra.Command {
 // submitDocuments returns no outcomes if the transaction was not sent, or no block can include it.
 func (a *app) submitDocuments(ctx context.Context, c *connection, documents []*transactionDocument, paths []string) (outcomes []client.Outcome, err error) {
 	var run *paymentRun
+	isUnsent := true
 	if err = documents[0].checkContent(c.config.Genesis); err == nil {
-		run, err = a.newSignedRun(c, documents[0])
+		run, err = a.newSignedRun(c, documents[0], mergeLeaseSignatures(documents))
 	}
 	if err == nil {
 		defer func() {
-			if areAllFinal(outcomes) {
+			if isUnsent || areAllFinal(outcomes) || errors.Is(err, client.ErrMaxExpiry) {
 				run.unblockOtherRuns(ctx)
 			}
 		}()
@@ -114,11 +121,15 @@ func (a *app) submitDocuments(ctx context.Context, c *connection, documents []*t
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", paths[0], err)
 	}
-	outcomes, err = c.executeDocuments(ctx, documents, paths)
+	if outcomes, err = run.findPartialRepeat(ctx, documents[0].Expiry); err != nil {
+		return outcomes, err
+	}
+	isUnsent = false
+	outcomes, err = c.executeDocuments(ctx, documents, paths, run.leases.getMaxExpiry())
 	return outcomes, cmp.Or(run.confirmOutcomes(ctx, run.listAllIndexes(), outcomes[:min(len(outcomes), len(run.Transfers))]), err)
 }
 
-func (c *connection) executeDocuments(ctx context.Context, documents []*transactionDocument, paths []string) ([]client.Outcome, error) {
+func (c *connection) executeDocuments(ctx context.Context, documents []*transactionDocument, paths []string, maxExpiry time.Time) ([]client.Outcome, error) {
 	if len(documents) == 1 && documents[0].Approvals == nil {
 		return c.ExecuteSigned(ctx, documents[0].Signed)
 	}
@@ -126,7 +137,28 @@ func (c *connection) executeDocuments(ctx context.Context, documents []*transact
 	if err != nil {
 		return nil, err
 	}
-	return c.ExecuteApproved(ctx, transaction)
+	return c.executeOffline(ctx, transaction, maxExpiry)
+}
+
+// executeOffline submits a transaction that has its signature or its approvals. maxExpiry applies only to the latter.
+func (c *connection) executeOffline(ctx context.Context, transaction *types.Transaction, maxExpiry time.Time) ([]client.Outcome, error) {
+	if transaction.Approvals != nil {
+		return c.ExecuteApprovedUntil(ctx, transaction, maxExpiry)
+	}
+	encoded, err := transaction.Encode()
+	if err != nil {
+		return nil, err
+	}
+	return c.ExecuteSigned(ctx, encoded)
+}
+
+// isExpired reports whether the block time had passed expiry at the start of the command. A proven block confirms that.
+func (c *connection) isExpired(ctx context.Context, expiry time.Time) (bool, error) {
+	if !c.status.Finalized.BlockTime.After(expiry) {
+		return false, nil
+	}
+	blockTime, err := c.WaitForCurrentBlockTime(ctx)
+	return blockTime.After(expiry), WithExitCode(ExitUnknownOutcome, err)
 }
 
 // reportOutcomes prints the outcomes of one transaction, and fails unless all are settled.

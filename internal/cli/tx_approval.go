@@ -15,7 +15,7 @@ import (
 
 // printApprovalRequest prints the document that the holders of a threshold key pass on.
 func (a *app) printApprovalRequest(
-	genesis *types.Genesis, transaction *types.Transaction, aliases payfile.AliasesByID,
+	genesis *types.Genesis, transaction *types.Transaction, aliases payfile.AliasesByID, leases *leaseSignatures,
 ) error {
 	encoded, err := transaction.Encode()
 	if err != nil {
@@ -25,7 +25,7 @@ func (a *app) printApprovalRequest(
 	if err != nil {
 		return err
 	}
-	document.Aliases = aliases
+	document.Aliases, document.Lease = aliases, leases
 	approvals, nextStep := transaction.Approvals, "Each holder adds one with 'marrow tx approve FILE --key FILE'"
 	if len(approvals.Signatures) >= int(approvals.Threshold) {
 		nextStep = "Submit it with 'marrow tx submit FILE'"
@@ -58,7 +58,11 @@ func (a *app) newApproveCommand() *cobra.Command {
 		if err := transaction.Approve(genesis.Hash(), key); err != nil {
 			return err
 		}
-		return a.printApprovalRequest(genesis, transaction, documents[0].Aliases)
+		leases := mergeLeaseSignatures(documents)
+		if err := leases.signLeases(genesis.Hash(), key, transaction); err != nil {
+			return err
+		}
+		return a.printApprovalRequest(genesis, transaction, documents[0].Aliases, leases)
 	})
 	command.Flags().StringVar(&keyPath, "key", "", "`FILE` with the holder's own key")
 	requireFlags(command, "key")
