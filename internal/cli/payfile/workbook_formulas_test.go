@@ -12,6 +12,7 @@ import (
 
 	"github.com/xuri/excelize/v2"
 
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
@@ -74,6 +75,59 @@ func TestDecimalTieIsRoundedAsByASpreadsheet(t *testing.T) {
 			t.Errorf("%s: %v", condition, err)
 		}
 	}
+}
+
+// readTextFormula reads a workbook whose amount depends on formula, which has the cached value cachedText. G1 is empty.
+func readTextFormula(formula, cachedText string) error {
+	cell := `<c r="E1" t="str"><f>` + html.EscapeString(formula) + `</f><v>` + cachedText + `</v></c>`
+	_, err := Read(editWorkbookXML(replacePatterns(amountCellPattern, `<c r="C6"><f>3+0*LEN(E1)</f><v>3</v></c>`, titleCellPattern, cell)), testOptions)
+	return err
+}
+
+func TestTextThatLibreOfficeCalculatesIsAcceptedUnlessStale(t *testing.T) {
+	for formula, texts := range map[string]struct{ current, stale string }{
+		`"x"&(4000.66-4000)`:               {"x0.659999999999855", "x0.669999999999855"},
+		`CONCATENATE("x",-4264.49/51,"y")`: {"x-83.6174509803922y", "x83.6174509803922y"},
+		`"x"&9368.1*1000000000000`:         {"x9.3681E+015", "x9368100000000010"},
+		`1/3&7`:                            {"0.3333333333333337", "0.3333333333333338"},
+		`"1.000000000001-"&1/4`:            {"1.000000000001-0.25", "1.000000000002-0.25"},
+		`"x"&1.1`:                          {"x1.1", "x1.10"},
+		`"x"&ROUND(-0.001,2)`:              {"x0", "x-1"},
+		`"x"&(2>1)`:                        {"x1", "x0"},
+		`UPPER("straße ﬁrma")`:             {"STRAẞE FIRMA", "straße firma"},
+		`LOWER("ΟΔΟΣ İzmir")`:              {"οδος İzmir", "οδος"},
+		`TEXT("Müller","0.00")`:            {"Müller", "Miller"},
+		`TEXT("Ann","0;0;0;\x@")`:          {"xAnn", "Ann"},
+		`TEXT("A12","000000")`:             {"A12", "A13"},
+		`TEXT(1409.91,"0.00_)")&"x"`:       {"1409.91 x", "1409.92 x"},
+		`TEXT(49,"0.##")`:                  {"49", "48"},
+		`TEXT(-0.04,"0.0")`:                {"0.0", "-0.1"},
+		`TEXT(-1409.91*1.5,"0.00")`:        {"-2114.87", "2114.87"},
+		`TEXT(0,"0;-0;""nil""")`:           {"nil", "0"},
+		`TEXT(49/800,"0.00 %")`:            {"6.13 %", "6.14 %"},
+		`TEXT(30.7/86400,"h:mm:ss")`:       {"0:00:30", "0:00:29"},
+		`TEXT(G1,"yyyy-mm-dd")`:            {"1899-12-30", "2027-01-09"},
+		`"x"&VALUE(G1)`:                    {"x0", "x1"},
+		`IF(100.1-90=10.1,"a","b")`:        {"a", "c"},
+		`IF(SUM(0.1,0.2,-0.3)=0,"a","b")`:  {"a", "c"},
+		`IF(100.11-90=10.1,"a","b")`:       {"b", "a"},
+	} {
+		if err := readTextFormula(formula, texts.current); err != nil {
+			t.Errorf("%s: %v", formula, err)
+		} else if err := readTextFormula(formula, texts.stale); err == nil || !strings.Contains(err.Error(), "stale value") {
+			t.Errorf("%s: the error for the cached value %q is %v, expected a stale value", formula, texts.stale, err)
+		}
+	}
+}
+
+func TestUnusualTextThatLibreOfficeCalculatesIsAccepted(t *testing.T) {
+	knownissue.ExpectFailure(t, "`pay` calls a few unusual formulas stale.", "has the stale value", func(t *testing.T) {
+		for formula, cachedText := range map[string]string{`"x"&TEXT(24,"???0")`: "x  24", `"x"&DAY(G1)`: "x30"} {
+			if err := readTextFormula(formula, cachedText); err != nil {
+				t.Errorf("%s: %v", formula, err)
+			}
+		}
+	})
 }
 
 // ordinaryFormulas have # for the row's number. D has the hours, E the rate and F a grade.

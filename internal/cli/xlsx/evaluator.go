@@ -143,8 +143,15 @@ func (e *evaluator) parseCall(name string) operand {
 }
 
 func (e *evaluator) applyOperator(operator string, left, right operand) operand {
+	calculate := calculateOperator
+	if e.emulatesLibreOffice {
+		calculate = calculateLibreOfficeOperator
+	}
+	if operator == "&" {
+		e.recordJoinedNumbers(left, right)
+	}
 	if left.countValues() == 1 && right.countValues() == 1 {
-		return newScalar(e.chargeText(calculateOperator(operator, left.toScalar(), right.toScalar())))
+		return newScalar(e.chargeText(calculate(operator, left.toScalar(), right.toScalar())))
 	}
 	shape := left
 	if left.countValues() == 1 {
@@ -159,7 +166,7 @@ func (e *evaluator) applyOperator(operator string, left, right operand) operand 
 		if !e.addReads(1) {
 			return errReadLimit
 		}
-		return e.chargeText(calculateOperator(operator,
+		return e.chargeText(calculate(operator,
 			left.getValue(row%left.rowCount, column%left.columnCount), right.getValue(row%right.rowCount, column%right.columnCount)))
 	}, position{}}
 }

@@ -61,7 +61,12 @@ var scalarFunctions = map[string]scalarFunction{
 	"IFERROR":  newFallback(func(v value) bool { return v.kind == kindError }),
 	"IFNA":     newFallback(func(v value) bool { return v == newError(errorNotAvailable) }),
 
-	"VALUE": {"t", 1, func(v []value) value { return v[0].toNumber() }},
+	"VALUE": {"v", 1, func(v []value) value {
+		if v[0].kind == kindBoolean {
+			return newError(errorValue)
+		}
+		return v[0].toNumber()
+	}},
 	"LEN":   {"t", 1, func(v []value) value { return newNumber(float64(len([]rune(v[0].text)))) }},
 	"UPPER": {"t", 1, func(v []value) value { return newText(strings.ToUpper(v[0].text)) }},
 	"LOWER": {"t", 1, func(v []value) value { return newText(strings.ToLower(v[0].text)) }},
@@ -195,11 +200,16 @@ func (e *evaluator) callFunction(name string, arguments []operand) operand {
 	if variant, hasVariant := libreOfficeFunctions[name]; hasVariant && e.emulatesLibreOffice {
 		function = variant
 	}
+	if strings.HasPrefix(name, "CONCAT") {
+		e.recordJoinedNumbers(arguments...)
+	}
 	switch {
+	case name == "SUM" && e.emulatesLibreOffice:
+		return newScalar(e.chargeText(e.compensateSum(callRangeFunction(name, arguments))))
 	case name == "WEEKNUM" && e.cell.sheet.workbook.formats.isDate1904:
 		return newScalar(newUnknown("it has WEEKNUM, and the workbook counts days from 1904"))
 	case name == "TEXT":
-		function = scalarFunction{"nt", 2, e.formatText}
+		function = scalarFunction{"vt", 2, e.formatText}
 	case slices.Contains(delegatedFunctions, name):
 		function = scalarFunction{"nnnnnn", 1, func(v []value) value { return e.delegateCall(name, v) }}
 	case name == "IF" || name == "IFS":
@@ -244,25 +254,18 @@ func (e *evaluator) getCoordinate(name string, arguments []operand) value {
 // formattingReads is the cost of one call of excelize.
 const formattingReads = 100
 
-func (e *evaluator) formatText(v []value) value {
-	e.addReads(formattingReads)
-	if e.emulatesLibreOffice && math.Abs(v[0].number) < math.Abs(roundToPrecision(v[0].number)) {
-		// LibreOffice rounds the binary value, so one that is just below a decimal tie must stay below it with Precision digits.
-		v[0].number *= 1 - 2*relativeTolerance
-	}
-	cell := Cell{Value: v[0].toText().text, IsNumber: true}
-	display, err := e.cell.sheet.workbook.formats.formatCell(cell, numberFormat{code: cmp.Or(v[1].text, hiddenFormatCode)})
-	if err != nil {
-		return newUnknown("%v", err)
-	}
-	return newText(display.Text)
-}
-
 func (e *evaluator) delegateCall(name string, arguments []value) value {
 	const maxDate, resultCell = 3e6, "B1"
 	e.addReads(formattingReads)
 	if name == "YEARFRAC" && len(arguments) > 1 && arguments[0].number > arguments[1].number { // Spreadsheets accept either order.
 		slices.Reverse(arguments[:2])
+	}
+	for index := range arguments {
+		if number := &arguments[index].number; name == "DAYS" && !e.emulatesLibreOffice {
+			*number = math.Trunc(*number)
+		} else if (name == "HOUR" || name == "MINUTE") && e.emulatesLibreOffice {
+			*number = truncateToSecond(*number)
+		}
 	}
 	formats, formula := &e.cell.sheet.workbook.formats, name+"("+joinTexts(",", arguments...).text+")"
 	// excelize iterates over periods and days.

@@ -2,7 +2,12 @@ package xlsx
 
 import (
 	"math"
+	"slices"
+	"strings"
 	"time"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/language"
 )
 
 // libreOfficeFunctions replace the scalarFunctions whose results differ between LibreOffice and Excel.
@@ -15,6 +20,49 @@ var libreOfficeFunctions = map[string]scalarFunction{
 		return newNumber(roundToPrecision(math.Round(v[0].number/v[1].number) * v[1].number))
 	}},
 	"WEEKNUM": newWeekNumbering(true),
+	"UPPER": {"t", 1, func(v []value) value {
+		return newText(cases.Upper(language.Und).String(strings.ReplaceAll(v[0].text, "ß", "ẞ")))
+	}},
+	"LOWER": {"t", 1, func(v []value) value {
+		parts := strings.Split(v[0].text, "İ")
+		for index, part := range parts {
+			parts[index] = cases.Lower(language.Und).String(part)
+		}
+		return newText(strings.Join(parts, "İ"))
+	}},
+	"ISNUMBER": newKindTest(func(v value) bool { return v.kind == kindNumber || v.kind == kindBoolean }),
+}
+
+// calculateLibreOfficeOperator is calculateOperator with truth values as numbers, and with LibreOffice's tolerance for equal numbers.
+func calculateLibreOfficeOperator(operator string, left, right value) value {
+	const equalityTolerance = 0x1p-48
+	for _, v := range []*value{&left, &right} {
+		if v.kind == kindBoolean {
+			v.kind = kindNumber
+		}
+	}
+	a, b := math.Abs(left.number), math.Abs(right.number)
+	areIntegers := a == math.Trunc(a) && b == math.Trunc(b)
+	if (operator == "+" || operator == "-" || slices.Contains(operatorLevels[0], operator)) && !areIntegers && math.Abs(a-b) < equalityTolerance*min(a, b) {
+		right.number = math.Copysign(a, right.number)
+	}
+	return calculateOperator(operator, left, right)
+}
+
+// compensateSum allows for LibreOffice's compensated summation. It returns 0 if the terms of sum cancel within their precision.
+func (e *evaluator) compensateSum(sum value) value {
+	if sum.kind == kindNumber && math.Abs(sum.number) <= max(relativeTolerance, min(e.roundingError, maxInputError)) {
+		return newNumber(0)
+	} else if sum.number != math.Trunc(sum.number) {
+		e.roundingError = max(e.roundingError, relativeTolerance*math.Abs(sum.number))
+	}
+	return sum
+}
+
+// truncateToSecond removes the fraction of a second from a time in days. Excel rounds it instead.
+func truncateToSecond(days float64) float64 {
+	const secondsPerDay, toleranceSeconds = 86400, 1e-4
+	return (math.Floor(days*secondsPerDay+toleranceSeconds) + toleranceSeconds) / secondsPerDay
 }
 
 func roundArgumentFirst(function scalarFunction) scalarFunction {

@@ -14,6 +14,8 @@ const (
 
 	// relativeTolerance covers a value that is stored with Precision digits, and annuityTolerance a power of a rounded rate.
 	relativeTolerance, annuityTolerance = 1e-14, 1e-11
+	// maxInputError keeps a large input from hiding a stale amount.
+	maxInputError = 1e-4
 
 	replacementAdvice = "replace the formulas of the payment columns by their values, or save the sheet as CSV"
 )
@@ -30,6 +32,8 @@ type recalculator struct {
 	remainingCells, readCount, readLimit int
 	// roundingError is the largest error in the current formula's inputs.
 	roundingError float64
+	// isJoinedNumber has the texts, without a sign, of the numbers that the current formula has converted without a format.
+	isJoinedNumber map[string]bool
 }
 
 // VerifyFormulas fails unless each formula from row firstRowNumber on, in a column whose index
@@ -107,6 +111,7 @@ func (r *recalculator) evaluateFormula(cell sheetCell, emulatesLibreOffice bool)
 		return newUnknown("it fills several cells")
 	}
 	r.readLimit, r.roundingError = min(maxReads, r.readCount+maxReadsPerFormula), 0
+	r.isJoinedNumber = nil
 	e := evaluator{recalculator: r, cell: cell, isArrayContext: stored.isArray, emulatesLibreOffice: emulatesLibreOffice}
 	result := e.evaluateText(stored.formula, stored.offset).toScalar()
 	if e.failure.isFailure() {
@@ -119,19 +124,19 @@ func (r *recalculator) evaluateFormula(cell sheetCell, emulatesLibreOffice bool)
 
 func (r *recalculator) verifyFormula(cell sheetCell) error {
 	stored, result := r.cellsBySheet[cell.sheet].byPosition[cell.position], r.evaluateFormula(cell, false)
-	if result.kind == kindUnknown {
+	if r.isSameValue(stored.value, result) || r.isSameValue(stored.value, r.evaluateFormula(cell, true)) {
+		return nil
+	} else if result.kind == kindUnknown {
 		return fmt.Errorf("its formula may have a stale value, and cannot be verified, because %s: %s", result.text, replacementAdvice)
-	} else if !r.isSameValue(stored.value, result) && !r.isSameValue(stored.value, r.evaluateFormula(cell, true)) {
-		return fmt.Errorf("its formula yields %.40q, but has the stale value %.40q: %s, or %s",
-			result.toText().text, stored.value.toText().text, recalculationAdvice, replacementAdvice)
 	}
-	return nil
+	return fmt.Errorf("its formula yields %.40q, but has the stale value %.40q: %s, or %s",
+		result.toText().text, stored.value.toText().text, recalculationAdvice, replacementAdvice)
 }
 
 // isSameValue allows for the rounding of a spreadsheet, which stores its inputs with Precision digits.
 func (r *recalculator) isSameValue(cached, result value) bool {
-	// maxInputError keeps a large input from hiding a stale amount, and maxTolerance separates integers.
-	const minTolerance, maxInputError, maxTolerance = 1e-10, 1e-4, 0.5
+	// maxTolerance separates integers.
+	const minTolerance, maxTolerance = 1e-10, 0.5
 	tolerance := max(minTolerance, relativeTolerance*math.Abs(cached.number), min(r.roundingError, maxInputError))
 	if math.Abs(cached.number) < math.Pow10(Precision) {
 		tolerance = min(tolerance, maxTolerance)
@@ -140,6 +145,8 @@ func (r *recalculator) isSameValue(cached, result value) bool {
 	case cached.kind == kindError || result.kind == kindError:
 		// Functions distinguish only this error value from the others.
 		return cached.kind == result.kind && (cached.text == errorNotAvailable) == (result.text == errorNotAvailable)
+	case cached.kind == kindText && result.kind == kindText:
+		return r.isSameText(cached.text, result.text)
 	case cached.kind == kindText || cached.kind == kindEmpty:
 		return cached.toText() == result || (cached.text == "" && result.kind == kindEmpty)
 	}

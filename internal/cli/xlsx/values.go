@@ -41,6 +41,8 @@ type value struct {
 func newNumber(number float64) value {
 	if math.IsNaN(number) || math.IsInf(number, 0) {
 		return newError(errorNumber)
+	} else if number == 0 { // A spreadsheet has no negative zero.
+		return value{kind: kindNumber}
 	}
 	return value{kind: kindNumber, number: number}
 }
