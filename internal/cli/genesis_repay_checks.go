@@ -36,7 +36,7 @@ const (
 )
 
 // listRepeatKeys returns the keys of a repayment or of an entry, whose untagged identities are ownIdentity
-// and otherIdentity. Two returns share a key only if they name one payment, and two tags only if they share a digest, a UETR or a TxId.
+// and otherIdentity. Two returns share a key only if they name one payment, and two tags of this release only if they share a digest, a UETR or a TxId.
 func listRepeatKeys(transfer *types.Transfer, ownIdentity, otherIdentity string) (keys []repeatKey) {
 	identities := []string{ownIdentity, otherIdentity}
 	if _, isReturn := transfer.ParseReturn(); isReturn {
@@ -44,6 +44,18 @@ func listRepeatKeys(transfer *types.Transfer, ownIdentity, otherIdentity string)
 	} else if payfile.IsUniqueTag(transfer.Memo) {
 		identities = append(strings.Split(transfer.Memo, "#")[1:], otherIdentity)
 		identities = append(identities, payfile.ListReferenceDigests(transfer)...)
+		// Without a fingerprint, only two EndToEndIds show that two payments differ.
+		const releasedSuffix = " of commit 3c61a0d"
+		lacksFingerprint, mayLackEndToEndID := payfile.ClassifyTaggedTransfer(transfer)
+		if lacksFingerprint {
+			identities = append(identities, ownIdentity+releasedSuffix)
+		}
+		if mayLackEndToEndID {
+			identities = append(identities, otherIdentity+releasedSuffix)
+		}
+		if lacksFingerprint && mayLackEndToEndID {
+			identities = append(identities, ownIdentity)
+		}
 	}
 	for _, identity := range identities {
 		keys = append(keys, repeatKey{transfer.To, transfer.Amount, identity})

@@ -278,3 +278,28 @@ func TestRepayComparesExportsWithOneEndToEndIDAndDayByTheirTexts(t *testing.T) {
 		})
 	}
 }
+
+func TestRepaySkipsAPaymentThatATransferOfCommit3c61a0dMayRepeat(t *testing.T) {
+	newExport := testPayment{transactionID: "tx-1", uetrNumber: 2, trailer: releasedPurpose}
+	for name, test := range map[string]struct {
+		releasedName  string
+		other         testPayment
+		expectedCount uint64
+	}{
+		"new UETR":           {"no EndToEndId", newExport, 1},
+		"no UETR":            {"no EndToEndId", testPayment{transactionID: "tx-1"}, 1},
+		"omitted EndToEndId": {"UETR", newExport, 1},
+		"two EndToEndIds":    {"UETR", testPayment{endToEndID: "INV-2", uetrNumber: 2}, 2},
+	} {
+		for discardedIndex := range 2 {
+			t.Run(fmt.Sprint(name, " ", discardedIndex), func(t *testing.T) {
+				reader := types.NewKeyFromSeed([32]byte{}).PublicKey()
+				transfers := []types.Transfer{buildTransferOfCommit3c61a0d(test.releasedName, reader), buildExportTransfer(test.other, true)}
+				f, runRepay := prepareRepayments(t, transfers[discardedIndex])
+				testnet.Must(f.node.Client.Pay(t.Context(), f.network.MemberKeys[0], []types.Transfer{transfers[1-discardedIndex]}, nil))
+				apitest.AssertEqual(t, "refusal", runRepay() != nil, test.expectedCount == 1)
+				f.requirePaidAmount(test.expectedCount * 900_00)
+			})
+		}
+	}
+}

@@ -84,15 +84,19 @@ func TestNewExportWithOnlyAnInstructionIDPaysNothingAgain(t *testing.T) {
 
 // settleAsCommit3c61a0d settles the payment name of releasedPayments, and returns its message.
 func (f *reportingFixture) settleAsCommit3c61a0d(name string) string {
+	f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, buildTransferOfCommit3c61a0d(name, f.network.MemberKeys[0].PublicKey())))
+	return formatReleasedMessage(releasedPayments[name].testPayment)
+}
+
+func buildTransferOfCommit3c61a0d(name string, reader types.PublicKey) types.Transfer {
 	payment := releasedPayments[name]
 	message, paid := formatReleasedMessage(payment.testPayment), apitest.NewTransfer(payment.id, 900_00)
 	paid.Memo = payment.memo3c61a0d
-	encrypter := testnet.Must(details.NewEncrypter([]types.PublicKey{f.network.MemberKeys[0].PublicKey()}))
+	encrypter := testnet.Must(details.NewEncrypter([]types.PublicKey{reader}))
 	testnet.Must(iso20022.Read(strings.NewReader(message), false, func(read *iso20022.Payment) {
 		encrypter.EncryptDetails(&paid, read.Details)
 	}))
-	f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, paid))
-	return message
+	return paid
 }
 
 func TestNewExportOfAPaymentOfCommit3c61a0dPaysNothingAgain(t *testing.T) {

@@ -1,6 +1,9 @@
 package payfile
 
-import "marlowe.example/marrow/types"
+import (
+	"marlowe.example/marrow/internal/cli/iso20022"
+	"marlowe.example/marrow/types"
+)
 
 // ExportMatcher compares transfers by their fingerprints, as a RepeatSearch without the owner key does.
 // Either of two transfers can be the later export.
@@ -26,6 +29,12 @@ func NewExportMatcher(transfers []types.Transfer) *ExportMatcher {
 func hasFingerprint(transfer *types.Transfer) bool {
 	e := readExport(transfer.Details)
 	return e != nil && e.fingerprint != fingerprint{}
+}
+
+// ClassifyTaggedTransfer reports whether transfer, which has a unique tag, has the details of release 3c61a0d,
+// and whether its ID may be another reference than its EndToEndId.
+func ClassifyTaggedTransfer(transfer *types.Transfer) (lacksFingerprint, mayLackEndToEndID bool) {
+	return transfer.Details != "" && readExport(transfer.Details) == nil, iso20022.IsUETR(transfer.ID) || mayBeFallbackID(transfer.ID, transfer.Memo)
 }
 
 func (p *fingerprint) listPaidAndUnpaidKeys() [2][]exportKey {
