@@ -38,14 +38,23 @@ func TestRewrittenIDOfAPrunedEntryPaysNothingAgain(t *testing.T) {
 }
 
 func TestPrunedNodePaysOrdinaryFiles(t *testing.T) {
-	f, flags := newPayingFixture(t)
-	f.pruneEntries(testDate.AddDate(0, 0, -30))
-	ids := []string{"1001", "1002", "001003", "1234567890123450", "2027-01", "2027-02", "7/2027", "2027-03-31T10:30:15", "Miete-März", "Аренда-январь", "Аренда-февраль"}
-	for index, id := range ids {
-		f.runCommand(ExitSuccess, "pay --text-ids "+f.writeFile(formatRow(id, "Rent"))+flags)
-		f.runCommand(ExitSuccess, "pay "+f.writeFile(testPayment{transactionID: fmt.Sprint("tx-", index), uetrNumber: index + 1}.formatPacs008())+flags)
+	// The minimum retention is 1 day. A payment without an EndToEndId needs 27 days.
+	for retainedDays, hasEndToEndID := range map[int]bool{1: true, 28: false} {
+		t.Run(fmt.Sprint(retainedDays, " days"), func(t *testing.T) {
+			f, flags := newPayingFixture(t)
+			f.pruneEntries(testDate.AddDate(0, 0, -retainedDays))
+			ids := []string{"1001", "1002", "001003", "1234567890123450", "2027-01", "2027-02", "7/2027", "2027-03-31T10:30:15", "Miete-März", "Аренда-январь", "Аренда-февраль"}
+			for index, id := range ids {
+				f.runCommand(ExitSuccess, "pay --text-ids "+f.writeFile(formatRow(id, "Rent"))+flags)
+				payment := testPayment{transactionID: fmt.Sprint("tx-", index), uetrNumber: index + 1}
+				if hasEndToEndID {
+					payment.endToEndID = fmt.Sprint("INV-", index)
+				}
+				f.runCommand(ExitSuccess, "pay "+f.writeFile(payment.formatPacs008())+flags)
+			}
+			f.requirePaidAmount(uint64(2*len(ids)) * 900_00)
+		})
 	}
-	f.requirePaidAmount(uint64(2*len(ids)) * 900_00)
 }
 
 func TestNewExportWithADateInPrunedHistoryPaysNothingAgain(t *testing.T) {

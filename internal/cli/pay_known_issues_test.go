@@ -9,6 +9,8 @@ import (
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/knownissue"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
 )
 
 const (
@@ -173,6 +175,37 @@ func TestTxSubmitRefusesAnExportOfCommit3c61a0dWithANewUETRAndText(t *testing.T)
 		f, flags := newPayingFixture(t)
 		replacer := strings.NewReplacer("1</UETR>", "2</UETR>", "</CdtrAcct>", "</CdtrAcct><RmtInf><Ustrd>Text</Ustrd></RmtInf>")
 		t.Log(f.sendMessage([]byte(replacer.Replace(f.settleAsCommit3c61a0d("no EndToEndId"))), flags, true))
+		f.requirePaidAmount(900_00)
+	})
+}
+
+// Without a purpose or structured data, commit 3c61a0d signs the same tag, and no fingerprint.
+func TestTxSubmitRefusesAnExportThatOmitsTheInstrIDOfCommit3c61a0d(t *testing.T) {
+	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
+		f, _, paymentKeyFlags := newTwoKeyFixture(t)
+		first := strings.Replace(string(testPayment{}.formatPacs008()), "<EndToEndId>", "<InstrId>instruction-1</InstrId><EndToEndId>", 1)
+		signed := testnet.Must(readTransactionDocuments([]string{f.signFile(f.writeFile([]byte(first)), paymentKeyFlags)}))[0].Transfers[0]
+		paid := apitest.NewTransfer(signed.ID, 900_00)
+		paid.Memo = signed.Memo
+		f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, paid))
+		second := testPayment{transactionID: "tx-1"}.formatPacs008()
+		f.runCommand(ExitFailure, "pay "+f.writeFile(second)+paymentKeyFlags)
+		t.Log(f.sendMessage(second, paymentKeyFlags, true))
+		f.requirePaidAmount(900_00)
+	})
+}
+
+func TestApprovalsThatANodeSubmitsAfterTheirLeasePayNothingAgain(t *testing.T) {
+	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
+		f, flags := newPayingFixture(t)
+		path := f.signFile(f.writeFile(formatRow("2027-01", "")), flags+" --text-ids --expires-in 1h")
+		f.runBeforeRequest(isPaymentSubmission, func(other *reportingFixture) {
+			f.network.FinalizeBlockAfter(leaseDuration+time.Second, nil)
+			t.Log(other.sendMessage(formatRow("Jan-27", ""), flags+" --text-ids", false))
+			withheld := testnet.Must(types.DecodeTransaction(testnet.Must(readTransactionDocuments([]string{path}))[0].Signed))
+			testnet.Must(f.node.Client.ExecuteApproved(t.Context(), withheld))
+		})
+		t.Log(f.submitFile(path))
 		f.requirePaidAmount(900_00)
 	})
 }
