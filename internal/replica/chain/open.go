@@ -24,14 +24,7 @@ func Open(ctx *loop.Context, blocks *blockstore.Store, state *ledger.Ledger, onC
 	if err := blocks.RestoreFormerTip(); err != nil {
 		return nil, err
 	}
-	base, err := c.restoreBase()
-	if err != nil {
-		return nil, err
-	}
-	if blockCount := blocks.Tip().Header.Height - base.block.Header.Height; blockCount > longReplayBlocks {
-		ctx.Logger.Warn("no recent snapshot is usable, so the node replays its blocks before it starts", "block_count", blockCount)
-	}
-	tip, err := c.replay(base)
+	tip, err := c.restoreTip()
 	if err != nil {
 		return nil, err
 	}
@@ -41,6 +34,32 @@ func Open(ctx *loop.Context, blocks *blockstore.Store, state *ledger.Ledger, onC
 	}
 	c.resetTo(tip, &finality)
 	return c, nil
+}
+
+// restoreTip brings the ledger to the store's tip. It rewinds the store if a block after the newest snapshot is missing.
+func (c *Chain) restoreTip() (*candidate, error) {
+	heights, tipHeight := c.store.ListSnapshots(), c.store.Tip().Header.Height
+	// A balance proof needs the state before the tip, which the tip's snapshot lacks.
+	if index := slices.Index(heights, tipHeight); index >= 0 {
+		if base, err := c.restoreBase(heights[:index]); err == nil && tipHeight-base.block.Header.Height <= longReplayBlocks {
+			if tip, err := c.replay(base); err == nil {
+				return tip, nil
+			}
+		}
+	}
+	base, err := c.restoreBase(heights)
+	if err != nil {
+		return nil, err
+	}
+	if blockCount := tipHeight - base.block.Header.Height; blockCount > longReplayBlocks {
+		c.ctx.Logger.Warn("no recent snapshot is usable, so the node replays its blocks before it starts", "block_count", blockCount)
+	}
+	tip, err := c.replay(base)
+	if errors.Is(err, errMissingBlock) {
+		c.ctx.Logger.Warn("stored blocks are missing or damaged, and will be fetched again", "above_height", tip.block.Header.Height)
+		err = c.store.RewindTo(tip.block.Header.Height)
+	}
+	return tip, err
 }
 
 func (c *Chain) resetTo(tip *candidate, finality *types.Justification) {
@@ -55,10 +74,10 @@ func newBase(header *types.Header, registry *ledger.Registry, endedSet *types.Va
 	return &candidate{block: &types.Block{Header: *header}, hash: header.Hash(), set: cmp.Or(endedSet, registry.EndedSet, registry.Set), registry: registry}
 }
 
-// restoreBase gives the ledger the newest intact snapshot, or else the genesis state.
+// restoreBase gives the ledger the newest intact snapshot of heights, or else the genesis state.
 // It refuses a snapshot that is not damaged and yet cannot be read, such as a newer release's.
-func (c *Chain) restoreBase() (*candidate, error) {
-	for _, height := range slices.Backward(c.store.ListSnapshots()) {
+func (c *Chain) restoreBase(heights []uint64) (*candidate, error) {
+	for _, height := range slices.Backward(heights) {
 		restored, err := c.restoreSnapshot(height)
 		if err == nil {
 			return restored, nil
@@ -111,14 +130,15 @@ func (c *Chain) restoreSnapshot(height uint64) (*candidate, error) {
 	return newBase(&manifest.Finality.Header, c.ledger.Registry(), endedSet), nil
 }
 
+var errMissingBlock = errors.New("a stored block is missing or damaged")
+
 // replay applies the stored blocks after tip. It commits only up to a block with
-// its own finality proof, since no other block can be the tip.
+// its own finality proof, since no other block can be the tip. With errMissingBlock it returns that block too.
 func (c *Chain) replay(tip *candidate) (*candidate, error) {
 	for last := c.store.Tip().Header.Height; tip.block.Header.Height < last; {
 		path, err := c.executeNextFinalized(tip)
 		if errors.Is(err, blockstore.ErrNotFound) || errors.Is(err, blockstore.ErrPruned) {
-			c.ctx.Logger.Warn("stored blocks are missing or damaged, and will be fetched again", "above_height", tip.block.Header.Height)
-			return tip, c.store.RewindTo(tip.block.Header.Height)
+			return tip, errMissingBlock
 		}
 		for _, tip = range path {
 			err = errors.Join(err, c.ledger.Commit(tip.execution))
