@@ -50,8 +50,10 @@ func (c *Cluster) getBlockTimeLead() time.Duration {
 	return c.Genesis.SlotEnd(c.Registry().Slot).Sub(c.Genesis.Time) - c.Elapsed()
 }
 
-// isTipAgeUnknown reports whether rule 12 must derive the last block's age from a stored lead, which a later clock step can falsify.
-func (c *Cluster) isTipAgeUnknown() bool { return c.getBlockTimeLead() > recovery.MaxOutage }
+// isTipAgeUnknown reports whether rule 12 must derive the last block's age from a stored lead that a slow clock may have raised.
+func (c *Cluster) isTipAgeUnknown() bool {
+	return c.getBlockTimeLead() > recovery.MaxOutage && c.liveness.minClockOffset < -recovery.MaxOutage
+}
 
 // awaitsLatestConfirmation reports whether the replies of all validators may need a `marrow confirm-latest` that was not due at since.
 func (c *Cluster) awaitsLatestConfirmation(since time.Duration) bool {
