@@ -14,6 +14,10 @@ import (
 
 var suspicionFormat = recordlog.Format{Name: "fork-suspected", Version: 1}
 
+// haltedSyncTimeout bounds the sync of those blocks of halted peers that a slow clock makes appear new.
+// Their heights are unverified, so a false one must not keep a suspicion for longer.
+const haltedSyncTimeout = 30 * time.Second
+
 // forkSuspicion covers the time in which a node syncs a branch from halted peers. It can
 // verify their fork only afterwards, because a report needs a conflict with its own history.
 type forkSuspicion struct {
@@ -21,6 +25,10 @@ type forkSuspicion struct {
 	firstHeight atomic.Uint64
 	// claimedAt is when it met that peer.
 	claimedAt time.Time
+	// laterBlockAt is when the last block's time first exceeded claimedAt.
+	laterBlockAt time.Time
+	// haltedHeight is the greatest height that a halted peer has claimed, limited to the node's next height at that time.
+	haltedHeight uint64
 	// The file at path keeps a nonzero firstHeight across restarts.
 	fs   vfs.FS
 	path string
@@ -31,6 +39,7 @@ type haltObserver interface {
 	HasHaltedPeer() bool
 	IsQuorumVoting() bool
 	HasMoreVotingThanHaltedStake() bool
+	GetHaltedHeight() uint64
 }
 
 // loadHeight must precede the other methods. A damaged file makes every block suspected.
@@ -45,16 +54,23 @@ func (s *forkSuspicion) loadHeight(fs vfs.FS, dataDirectory string) {
 
 // updateHeight runs on the loop, before the block at nextHeight is readable. A peer's halt is an unverified claim, so it ends
 // when a quorum votes, or when tipTime, the last block's time, is later than the claim. Either clock can be wrong, so the
-// latter also needs peers with more voting than halted stake. After an error, only the file is outdated.
+// latter also needs peers with more voting than halted stake, and a block that no halted peer has. After an error, only the file is outdated.
 func (s *forkSuspicion) updateHeight(table haltObserver, nextHeight uint64, tipTime, now time.Time) error {
 	if s.firstHeight.Load() == 0 && !table.HasHaltedPeer() {
-		s.claimedAt = time.Time{}
+		s.claimedAt, s.laterBlockAt, s.haltedHeight = time.Time{}, time.Time{}, 0
 		return nil
 	}
 	if s.claimedAt.IsZero() {
 		s.claimedAt = now
 	}
-	isRefuted := table.IsQuorumVoting() || (tipTime.After(s.claimedAt) && table.HasMoreVotingThanHaltedStake())
+	if s.laterBlockAt.IsZero() && tipTime.After(s.claimedAt) {
+		s.laterBlockAt = now
+	}
+	if s.laterBlockAt.IsZero() || now.Sub(s.laterBlockAt) < haltedSyncTimeout {
+		s.haltedHeight = max(s.haltedHeight, min(table.GetHaltedHeight(), nextHeight))
+	}
+	hasNewBlock := tipTime.After(s.claimedAt) && nextHeight > s.haltedHeight+1
+	isRefuted := table.IsQuorumVoting() || (hasNewBlock && table.HasMoreVotingThanHaltedStake())
 	if isRefuted && s.firstHeight.Swap(0) != 0 {
 		return s.fs.Remove(s.path)
 	} else if !isRefuted && s.firstHeight.CompareAndSwap(0, nextHeight) {

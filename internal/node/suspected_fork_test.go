@@ -9,7 +9,12 @@ import (
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
-type fakeHaltObserver struct{ hasHaltedPeer, isQuorumVoting, hasVotingPeer bool }
+type fakeHaltObserver struct {
+	hasHaltedPeer, isQuorumVoting, hasVotingPeer bool
+	haltedHeight                                 uint64
+}
+
+func (o fakeHaltObserver) GetHaltedHeight() uint64 { return o.haltedHeight }
 
 func (o fakeHaltObserver) HasHaltedPeer() bool  { return o.hasHaltedPeer }
 func (o fakeHaltObserver) IsQuorumVoting() bool { return o.isQuorumVoting }
@@ -77,4 +82,27 @@ func TestSuspectedForkSurvivesARestartUntilItIsRefuted(t *testing.T) {
 	requireLoadedHeight(1)
 	testnet.Must(0, loadSuspicion(fs).updateHeight(fakeHaltObserver{isQuorumVoting: true}, 6, time.Unix(1, 0), time.Unix(2, 0)))
 	requireLoadedHeight(0)
+}
+
+// The clock is an hour slow, so every block appears later than the claim.
+func TestOnlyABlockAboveTheHaltedPeersRefutesTheirHalt(t *testing.T) {
+	connected := fakeHaltObserver{hasHaltedPeer: true, hasVotingPeer: true, haltedHeight: 9}
+	for name, test := range map[string]struct {
+		table                      fakeHaltObserver
+		elapsed                    time.Duration
+		nextHeight, expectedHeight uint64
+	}{
+		"during the sync":                {connected, time.Second, 7, 5},
+		"after the sync":                 {connected, time.Second, 10, 5},
+		"after a disconnect":             {fakeHaltObserver{hasVotingPeer: true}, haltedSyncTimeout, 6, 5},
+		"new block":                      {connected, time.Second, 11, 0},
+		"false height after the timeout": {connected, haltedSyncTimeout, 7, 0},
+	} {
+		suspicion, tipTime, claimedAt := loadSuspicion(vfs.NewMem()), time.Unix(3600, 0), time.Unix(1, 0)
+		testnet.Must(0, suspicion.updateHeight(connected, 5, tipTime, claimedAt))
+		testnet.Must(0, suspicion.updateHeight(test.table, test.nextHeight, tipTime, claimedAt.Add(test.elapsed)))
+		if height := suspicion.firstHeight.Load(); height != test.expectedHeight {
+			t.Errorf("%s: firstHeight is %d, expected %d", name, height, test.expectedHeight)
+		}
+	}
 }

@@ -1,6 +1,10 @@
 package peers
 
-import "testing"
+import (
+	"testing"
+
+	"marlowe.example/marrow/internal/testing/knownissue"
+)
 
 func TestHaltedPeersAreNoPartOfAVotingQuorum(t *testing.T) {
 	network, nodes := connectNodes(0, 1, 2, 3)
@@ -24,4 +28,21 @@ func TestOnlyOtherValidatorsOutweighAClaimedHalt(t *testing.T) {
 		node.table.SetRole(RoleHalted)
 		network.RunFor(slot / 8)
 	}
+}
+
+// Node 0 reaches only node 1, from which it can sync the blocks of the halted node 2.
+func TestClaimedHaltReachesThePeersOfAPeer(t *testing.T) {
+	knownissue.ExpectFailure(t, "A node that reaches no halted peer learns of a fork late.", "HasHaltedPeer is false", func(t *testing.T) {
+		network, nodes := connectNodes(0, 1, 2)
+		nodes[0].table.Remove(nodes[2].Peer)
+		nodes[2].table.Remove(nodes[0].Peer)
+		nodes[2].table.SetRole(RoleHalted)
+		network.RunFor(slot)
+		if !nodes[1].table.HasHaltedPeer() {
+			t.Fatal("node 1 has not received the role of node 2")
+		}
+		if !nodes[0].table.HasHaltedPeer() {
+			t.Error("HasHaltedPeer is false on node 0")
+		}
+	})
 }

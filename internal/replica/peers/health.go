@@ -134,3 +134,13 @@ func (t *Table) HasMoreVotingThanHaltedStake() bool {
 	halted := t.listConnectedValidators(func(other *instance) bool { return other.role == RoleHalted })
 	return t.set != nil && t.set.SumStake(types.NewBitmap(voting...)) > t.set.SumStake(types.NewBitmap(halted...))
 }
+
+// GetHaltedHeight returns the greatest height that a connected instance claims together with a halt, or 0.
+func (t *Table) GetHaltedHeight() (height uint64) {
+	for _, candidate := range t.connected {
+		if candidate.role == RoleHalted {
+			height = max(height, candidate.height)
+		}
+	}
+	return height
+}
