@@ -16,6 +16,6 @@ An age rule alone would have left every copy under 10 minutes old undetected.
 **Cost.** One confirmation if all validators are upgraded on copies of their data, or over 10 minutes after they were all rebooted. The tests that start the released homes now give it.
 On real processes, three homes of commit 3c61a0d resumed by themselves after a reboot, also beside a node of that commit. After a restore with `tar` they had resumed too, and now wait for one confirmation.
 
-**Remainder.** A node that still runs an earlier release makes no check. Its data, if overwritten in place without file times, acts like a [disk image](indistinguishable-restores.md).
+**Remainder.** A node that still runs an earlier release makes no check. Its data, if [partly overwritten](overwritten-data-of-earlier-releases.md) in place without file times, acts like a [disk image](indistinguishable-restores.md).
 
 **Tests.** `TestFounderWithABackupOfVersion3DoesNotFinalizeAlone`, `TestRestoreOfDataWithoutAnIdentityIsDetected` and `TestRepliesOfVersion3HaveNoFlagsForAnEarlierRelease`.

@@ -7,7 +7,7 @@ and one with the same inputs in which all validators are honest, intact and conn
 | --- | --- |
 | All disks are imaged at time `t`. The network continues. At `t` + 5 minutes it boots from the images, and no later node reaches it. | The power fails at `t`, and returns after 5 minutes. An image has every bit of a disk, inode times included. |
 | The same, but the clocks were `d` ahead at `t`, and the images boot at `t + d` + 5 minutes with correct clocks. | The clocks are always correct, and the power fails at `t + d` for 5 minutes. Every reading of a clock is the same. |
-| Images of the homes from before the launch boot at any time. Or copies start within 10 minutes of the genesis time, or a successor's genesis is installed again. | That is the first launch. |
+| Images of the homes from before the launch boot at any time. Or copies start within 10 minutes of the genesis time, or unused homes start whose keys have run in [an undetected copy](unused-homes-kept-their-launch-marker.md). | That is the first launch. |
 
 **One intact disk that lags.** Validator A stops at `t`, when the others take backups. They continue, and are restored within 10 minutes. In the other execution all stop at `t`, and the others are restored
 from the same backups. A has the latest certificates there, so the guarantees demand finality. Waiting in both is possible, at the price of that guarantee: a rule that needs original disks with over a third of the stake was built,

@@ -37,7 +37,15 @@ func (w *workspace) listFiles(pattern string, expectedCount int) []string {
 
 // startGoldenNode moves the home to the ports from basePort on, since genesis fixes the original ones.
 func (w *workspace) startGoldenNode(network string, index, basePort int) (url string, node *process.Process) {
-	directory := w.resolvePath(fmt.Sprintf("%s/nodes/%d", network, index))
+	url, directory := w.configureGoldenNode(network, index, basePort)
+	node, err := process.Start(directory+".log", nil, marrowPath, "node", "--home", directory)
+	w.requireNoError(err)
+	w.Cleanup(func() { process.StopAll([]*process.Process{node}) })
+	return url, node
+}
+
+func (w *workspace) configureGoldenNode(network string, index, basePort int) (url, directory string) {
+	directory = w.resolvePath(fmt.Sprintf("%s/nodes/%d", network, index))
 	genesis, err := home.ReadGenesis(filepath.Join(directory, home.GenesisFile))
 	w.requireNoError(err)
 	config, err := home.ReadConfig(directory)
@@ -49,10 +57,7 @@ func (w *workspace) startGoldenNode(network string, index, basePort int) (url st
 		config.DialOverrides[types.NodeID(peer)] = []string{formatAddress(2*peer + 1)}
 	}
 	w.requireNoError(home.WriteConfig(directory, config))
-	node, err = process.Start(directory+".log", nil, marrowPath, "node", "--home", directory)
-	w.requireNoError(err)
-	w.Cleanup(func() { process.StopAll([]*process.Process{node}) })
-	return "http://" + config.APIListen, node
+	return "http://" + config.APIListen, directory
 }
 
 // waitForNewestVersion waits for the validators' signals.

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/testing/knownissue"
 )
 
 var (
@@ -172,19 +174,20 @@ func TestCopiedDevnetReopensWithoutAnOperator(t *testing.T) {
 	w.requireSubstrings(w.readFile("marrow-devnet/logs/node0.log"), "confirmed that no later block exists")
 }
 
-func TestLateLaunchNeedsAConfirmationOnlyAfterARestore(t *testing.T) {
-	w := newWorkspace(t)
+// prepareLateLaunch creates the home "node" of the only validator of a genesis that is an hour old.
+func prepareLateLaunch(t *testing.T) (w *workspace, url, createHome string, startAfterReboot func() *process.Process) {
+	w = newWorkspace(t)
 	port := w.findBasePort(2)
 	url, address := fmt.Sprint("http://127.0.0.1:", port), fmt.Sprint("127.0.0.1:", port+1)
-	createHome := fmt.Sprintf("marrow init --home node --api-listen 127.0.0.1:%d --peer-listen %s", port, address)
+	createHome = fmt.Sprintf("marrow init --home node --api-listen 127.0.0.1:%d --peer-listen %s", port, address)
 	w.environment = append(w.environment, "PATH="+filepath.Dir(marrowPath)+":"+os.Getenv("PATH"))
 	w.runScript(createHome, "marrow keys generate owner.key", "marrow keys generate cooperative.key > cooperative.pub",
 		"marrow genesis entry acme --key owner.key --balance 1000 --home node --deposit 500 --address "+address+" > entry.json",
 		"marrow genesis create entry.json --cooperative-key cooperative.pub --output genesis.json --slot "+testSlot.String()+
 			" --start "+time.Now().Add(-time.Hour).UTC().Format(time.RFC3339),
-		"cp genesis.json node", "cp -a node backup")
+		"cp genesis.json node")
 	w.environment = append(w.environment, "MARROW_NODE="+url, "MARROW_GENESIS=genesis.json", "MARROW_TOKEN_FILE=node/api.token")
-	startAfterReboot := func() *process.Process {
+	return w, url, createHome, func() *process.Process {
 		h, err := home.Load(w.resolvePath("node"))
 		w.requireNoError(err)
 		w.requireNoError(os.RemoveAll(node.DigestPath(h)))
@@ -193,7 +196,12 @@ func TestLateLaunchNeedsAConfirmationOnlyAfterARestore(t *testing.T) {
 		w.Cleanup(founder.Stop)
 		return founder
 	}
-	w.runScript("chown -R $(id -u) node")
+}
+
+func TestLateLaunchNeedsAConfirmationOnlyAfterARestore(t *testing.T) {
+	w, url, createHome, startAfterReboot := prepareLateLaunch(t)
+	// The backup preserves the marker's access time, like tar --atime-preserve.
+	w.runScript("touch -r node/launch-marker times", "cp -a node backup", "touch -r times node/launch-marker", "chown -R $(id -u) node")
 	founder := startAfterReboot()
 	w.runMarrow(0, "status --wait active --timeout 1m")
 	w.runMarrow(0, "transfer --key owner.key --to treasury --amount 1")
@@ -206,6 +214,53 @@ func TestLateLaunchNeedsAConfirmationOnlyAfterARestore(t *testing.T) {
 		founder.Stop()
 		w.runScript(restore)
 		founder = startAfterReboot()
-		w.waitForStatus(url, "the genesis is older than")
+		w.waitForStatus(url, "the genesis is older than 10m0s, and two thirds of the stake have no valid launch-marker")
 	}
+}
+
+// requireWaitOfUnusedHome launches the home that copyCommands create from "original", and then starts "original".
+func requireWaitOfUnusedHome(t *testing.T, copyCommands ...string) {
+	w, url, _, startAfterReboot := prepareLateLaunch(t)
+	w.runScript(append([]string{"mv node original"}, copyCommands...)...)
+	founder := startAfterReboot()
+	w.confirmLatestBlock(url, "node")
+	w.runMarrow(0, "status --wait active --timeout 1m")
+	founder.Stop()
+	w.runScript("rm -r node", "mv original node")
+	startAfterReboot()
+	w.waitUntil("the original home waits for a confirmation", func() bool {
+		output, _ := w.newCommand(marrowPath, "status", "--json").Output() // The node may not listen yet.
+		if regexp.MustCompile(`"state": *"active"`).Match(output) {
+			t.Fatal("the original home is active without a confirmation")
+		}
+		return latestBlockCodePattern.Match(output)
+	})
+}
+
+func TestOriginalOfALaunchedHomeWaitsForAConfirmation(t *testing.T) {
+	const checkAccessTime = `cd "$0"; echo content > probe; touch -a -d @1 probe; cat probe; test "$(stat -c %X probe)" != 1`
+	if exec.CommandContext(t.Context(), "sh", "-ec", checkAccessTime, t.TempDir()).Run() != nil {
+		t.Skip("the temporary directory records no access times")
+	}
+	requireWaitOfUnusedHome(t, "cp -a original node")
+}
+
+func TestOriginalOfLaunchedKeyFilesWaitsForAConfirmation(t *testing.T) {
+	knownissue.ExpectFailure(t, "Restored founders that no later validator reaches can fork the ledger.", "active without a confirmation", func(t *testing.T) {
+		requireWaitOfUnusedHome(t, "mkdir -m 700 node", "find original -type f ! -name launch-marker -exec cp -p {} node ';'")
+	})
+}
+
+// A cold standby gets the same keys and genesis as the host that launches the successor.
+func TestSuccessorHomeWithCopiedKeysHasNoLaunchMarker(t *testing.T) {
+	c := startCluster(t, 1)
+	c.runMarrow(0, "transfer --id exported --to treasury --amount 1"+payerKey)
+	height := c.runJSON(0, "receipt member0 exported")["height"]
+	process.StopAll(c.nodes)
+	c.runMarrow(0, fmt.Sprint("genesis export --home nodes/0 --height ", height))
+	c.runScript("mkdir -m 700 standby", "cp -p nodes/0/*.key nodes/0/config.toml standby")
+	genesis, err := home.ReadGenesis(c.resolvePath("successor/genesis.json"))
+	c.requireNoError(err)
+	c.runMarrow(0, "genesis install successor/genesis.json --home standby --hash", genesis.Hash().String())
+	c.requireEqual("HasLaunchMarker", (&home.Home{Directory: c.resolvePath("standby")}).HasLaunchMarker(), false)
 }

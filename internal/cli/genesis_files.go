@@ -14,15 +14,8 @@ import (
 // installGenesis writes genesis, which was read from sourcePath, into a home. For a
 // successor it also copies the files beside sourcePath.
 func installGenesis(genesis *types.Genesis, sourcePath, homeDirectory string) error {
-	h := &home.Home{Directory: homeDirectory}
-	_, statErr := os.Stat(h.ResolvePath(home.GenesisFile))
-	if err := writeGenesis(h.ResolvePath(home.GenesisFile), genesis); err != nil || genesis.Predecessor == nil {
+	if err := writeGenesis(filepath.Join(homeDirectory, home.GenesisFile), genesis); err != nil || genesis.Predecessor == nil {
 		return err
-	}
-	if statErr != nil { // The keys of a successor's new home are copies, so 'marrow init' has written no marker for them.
-		if err := h.WriteLaunchMarker(); err != nil {
-			return err
-		}
 	}
 	copyFile := func(name string, expectedHash types.Hash) error {
 		return outputFile{path: filepath.Join(homeDirectory, name)}.write(func(output io.Writer) error {

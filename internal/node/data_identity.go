@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -64,7 +65,16 @@ func hasOutdatedWatermarks(fs vfs.FS, h *home.Home) (bool, error) {
 // long after their creation. A copy either sets their modification time, or writes them only once.
 func hasOriginalFileTimes(h *home.Home) bool {
 	times := readFileTimes(locateDataFile(h, replica.WatermarksFile))
-	return times.modifiedAt == times.changedAt && time.Duration(times.modifiedAt-times.createdAt) > maxCopyDuration
+	return times.modifiedAt == times.changedAt && time.Duration(times.modifiedAt-times.createdAt) > maxCopyDuration && !hasOverwrittenFile(h)
+}
+
+// hasOverwrittenFile checks files that a node replaces only by a rename, which modifies their
+// directory after their content. A copy over the existing file modifies only the content.
+func hasOverwrittenFile(h *home.Home) bool {
+	return slices.ContainsFunc([]string{"blocks/blocks/checkpoint", "history/manifest"}, func(name string) bool {
+		path := locateDataFile(h, name)
+		return readFileTimes(path).modifiedAt > readFileTimes(filepath.Dir(path)).modifiedAt
+	})
 }
 
 // detectCopiedData stores its result, because the next write of the watermarks could make a copy appear original.

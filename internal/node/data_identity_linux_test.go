@@ -143,19 +143,31 @@ func TestChownAfterTheLastBlockIsNoCopy(t *testing.T) {
 	})
 }
 
-func TestRestoreOfDataWithoutAnIdentityIsDetected(t *testing.T) {
+func requireDetectionWithoutIdentity(t *testing.T, script string, expectedIsCopied bool) {
 	const runDuration = maxCopyDuration + 50*time.Millisecond
+	f := newDataFixture(t)
+	f.saveWatermarks()
+	f.runScript("mkdir -p data/blocks/blocks; cd data/blocks/blocks; echo content > temporary; sleep 0.02; mv temporary checkpoint")
+	time.Sleep(runDuration)
+	f.saveWatermarks()
+	f.runScript("cp -a data backup; " + script)
+	f.requireDetection(expectedIsCopied, runDuration)
+}
+
+func TestRestoreOfDataWithoutAnIdentityIsDetected(t *testing.T) {
 	for script, expectedIsCopied := range map[string]bool{
-		"true": false, "rm -r data; cp -a backup data": true, "rm -r data; cp -r backup data": true, "cp -a backup/. data": true,
+		"true": false, "rm -r data; cp -a backup data": true, "rm -r data; cp -r backup data": true,
+		"cp -a backup/. data": true, "cp -r backup/. data": true,
 	} {
 		t.Run(script, func(t *testing.T) {
 			t.Parallel()
-			f := newDataFixture(t)
-			f.saveWatermarks()
-			time.Sleep(runDuration)
-			f.saveWatermarks()
-			f.runScript("cp -a data backup; " + script)
-			f.requireDetection(expectedIsCopied, runDuration)
+			requireDetectionWithoutIdentity(t, script, expectedIsCopied)
 		})
 	}
+}
+
+func TestPartialOverwriteOfDataWithoutAnIdentityIsDetected(t *testing.T) {
+	knownissue.ExpectFailure(t, "Restored founders that no later validator reaches can fork the ledger.", "isCopied is false", func(t *testing.T) {
+		requireDetectionWithoutIdentity(t, "cp backup/watermarks data", true)
+	})
 }

@@ -2,6 +2,8 @@ package home
 
 import (
 	"fmt"
+	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,4 +19,19 @@ func ReadFileIdentity(path string) string {
 		return fmt.Sprint("inode ", info.Ino)
 	}
 	return fmt.Sprintf("created %d.%09d", info.Btime.Sec, info.Btime.Nsec)
+}
+
+const keepAccessTimeFlag = unix.O_NOATIME
+
+// initialAccessSeconds precedes every modification time, so the first read updates it under relatime too.
+const initialAccessSeconds = 1
+
+func resetAccessTime(path string) error {
+	return os.Chtimes(path, time.Unix(initialAccessSeconds, 0), time.Time{})
+}
+
+// hasNewAccessTime reports whether the file at path may have been read since resetAccessTime. It misses reads on a noatime mount.
+func hasNewAccessTime(path string) bool {
+	var info unix.Stat_t
+	return unix.Stat(path, &info) != nil || info.Atim.Sec != initialAccessSeconds
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 
@@ -37,24 +38,30 @@ func (h *Home) WriteLaunchMarker() error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, []byte(content), 0o600)
+	return errors.Join(os.WriteFile(path, []byte(content), 0o600), resetAccessTime(path))
 }
 
-// HasLaunchMarker reports whether the home has the original file of WriteLaunchMarker. One in a
-// read-only home does not count, because no process could have removed it.
+// HasLaunchMarker reports whether the home has the original file of WriteLaunchMarker, and no other
+// program has read it. A read can be a copy of the home, in which the key may have been active.
 func (h *Home) HasLaunchMarker() bool {
-	path := h.ResolvePath(launchMarkerFile)
-	if file, err := os.OpenFile(path, os.O_WRONLY, 0); err != nil || file.Close() != nil {
+	return h.hasOriginalLaunchMarker() && !hasNewAccessTime(h.ResolvePath(launchMarkerFile))
+}
+
+// hasOriginalLaunchMarker ignores a marker in a read-only home, because no process could have removed it.
+func (h *Home) hasOriginalLaunchMarker() bool {
+	file, err := os.OpenFile(h.ResolvePath(launchMarkerFile), os.O_RDWR|keepAccessTimeFlag, 0)
+	if err != nil {
 		return false
 	}
-	stored, readErr := os.ReadFile(path)
+	defer file.Close()
+	stored, readErr := io.ReadAll(file)
 	expected, err := h.buildLaunchMarker()
 	return readErr == nil && err == nil && string(stored) == expected
 }
 
 // RemoveLaunchMarker durably removes the marker. If the directory is read-only, it truncates the file.
 func (h *Home) RemoveLaunchMarker() error {
-	if !h.HasLaunchMarker() {
+	if !h.hasOriginalLaunchMarker() {
 		return nil
 	}
 	path := h.ResolvePath(launchMarkerFile)

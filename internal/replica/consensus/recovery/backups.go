@@ -49,7 +49,8 @@ func (q *query) findBackupIndication(in Input) string {
 	case in.Status.GetHeight() == 0:
 		// A launch can be late, or use copied homes. Every quorum that has launched includes one of over a third.
 		if in.TipAge > MaxOutage && !q.set.ExceedsThird(q.set.SumStake(q.originalDisks.Union(q.current))) {
-			return fmt.Sprintf("the genesis is older than %v, and the homes of two thirds of the stake were restored, copied or erased", MaxOutage)
+			return fmt.Sprintf("the genesis is older than %v, and two thirds of the stake have no valid launch-marker "+
+				"to show that their vote keys were never active", MaxOutage)
 		}
 	case q.originalDisks.Count() == 0 && q.current.Count() == 0:
 		return "the data of every validator was restored, copied or erased"
