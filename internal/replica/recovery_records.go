@@ -63,13 +63,33 @@ func (r *Replica) openStandbys() error {
 }
 
 func (r *Replica) openStandbyRole() error {
-	r.Chain.Subscribe(func(*ledger.Finalized) {
+	// The process has not signed since nonVotingSince, which is zero if it could sign at the last block.
+	nonVotingSince := r.Context.Now()
+	r.Chain.Subscribe(func(finalized *ledger.Finalized) {
+		role := r.Peers.Role()
+		if role.CanVote() {
+			nonVotingSince = time.Time{}
+			return
+		}
+		if nonVotingSince.IsZero() {
+			nonVotingSince = r.Context.Now()
+		}
+		isNewBlock := r.config.Genesis.SlotEnd(finalized.Block.Header.Slot).Sub(nonVotingSince) > r.Context.Slot+time.Duration(r.blockTimeLead)
 		// Of two instances that start together, either can be a standby until the network has recovered.
-		if r.Peers.Role() == peers.RoleStandby && r.Peers.HasActiveMajority() {
+		isStandby := role == peers.RoleStandby && (isNewBlock || r.Peers.HasActiveMajority())
+		// A process keeps RoleSyncing if too little stake answers `duplicate`.
+		hasOtherInstanceSigned := role == peers.RoleSyncing && isNewBlock && r.isKeyInEveryQuorum()
+		if isStandby || hasOtherInstanceSigned {
 			r.recordStandbyRole(true)
 		}
 	})
 	return r.loadRecord(standbyRoleFormat, &r.wasStandby)
+}
+
+func (r *Replica) isKeyInEveryQuorum() bool {
+	self, isRegistered := r.Peers.Self()
+	set := r.Chain.Registry().Set
+	return isRegistered && set.Find(self) != nil && set.ExceedsThird(set.Find(self).Stake)
 }
 
 func (r *Replica) recordStandbyRole(wasStandby standbyRole) {

@@ -191,6 +191,11 @@ func (e *Engine) advanceRecovery() {
 		in.OwnFlags, in.IsStandbyOfPairedQuorum = e.storage.buildReplyFlags(in.Self), e.isStandbyOfPairedQuorum()
 		in.TipAge = recovery.EstimateTipAge(e.ctx.Now().Sub(e.ctx.Genesis.SlotEnd(tip.Slot)), e.GetBlockTimeLead())
 		in.NextSet, in.AwaitsUnlistedDial = e.findNextSet(in), e.AwaitsUnlistedDial
+		// The other validators then lack the stake to select one instance with `duplicate` (rule 14).
+		if in.IsValidator && e.turn.Set.IsQuorum(e.turn.Set.Find(in.Self).Stake) {
+			in.InstanceRoleAge = e.Peers.ProbeOwnInstances()
+			in.HasPrecedingInstance = e.Peers.HasPrecedingInstance()
+		}
 	}
 	e.storage.answerDeferredQueries()
 	actions := e.recovery.Advance(in)

@@ -9,6 +9,9 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// ownInstanceProbeTimeouts is the number of probe timeouts after which ProbeOwnInstances disconnects an instance.
+const ownInstanceProbeTimeouts = 4
+
 // challenge is a message from an instance that is not preferred. It waits while
 // the preferred instance is probed.
 type challenge struct {
@@ -102,6 +105,31 @@ func (t *Table) IsQuorumResponsive() bool {
 // HasReadyStandby reports whether another instance of the own key is a standby that is not slow.
 func (t *Table) HasReadyStandby() bool {
 	return t.isRegistered && slices.ContainsFunc(t.instances[t.self.Node], func(other *instance) bool { return other.role == RoleStandby && !other.isSlow })
+}
+
+// HasPrecedingInstance reports whether a connected instance of the own key has precedence over this process, which
+// is not active. An active instance precedes one with RoleRecovering, and that one the rest. The lower ID breaks a tie.
+func (t *Table) HasPrecedingInstance() bool {
+	return slices.ContainsFunc(t.instances[t.self.Node], func(other *instance) bool {
+		return other.role == RoleActive || (other.role == RoleRecovering && (t.role != RoleRecovering || other.peer.Instance < t.self.Instance))
+	})
+}
+
+// ProbeOwnInstances probes each other instance of the own key once per probe timeout, and disconnects the silent ones.
+// It returns an upper bound on the time since each remaining instance last stated its role.
+func (t *Table) ProbeOwnInstances() (maxRoleAge time.Duration) {
+	now, timeout := t.ctx.Elapsed(), t.getProbeTimeout()
+	for _, other := range slices.Clone(t.instances[t.self.Node]) {
+		if t.isUnanswered(other, ownInstanceProbeTimeouts*timeout) {
+			t.closeInstance(other)
+			continue
+		}
+		if !other.isProbed && now-other.confirmedAt >= timeout {
+			t.sendProbe(other)
+		}
+		maxRoleAge = max(maxRoleAge, now-other.confirmedAt)
+	}
+	return maxRoleAge
 }
 
 func (t *Table) hasPairs() bool { return len(t.connected) > len(t.instances) }

@@ -28,14 +28,20 @@ func TestFormerHostOfALargeValidatorDoesNotRelyOnItsDigest(t *testing.T) {
 	s.CheckConvergence()
 }
 
+// registerSecondHost gives node a second address, and returns a host that has not started.
+func (s *Script) registerSecondHost(node types.NodeID) *Host {
+	s.t.Helper()
+	addresses := []string{fmt.Sprintf("a%d.example:7601", node), fmt.Sprintf("b%d.example:7601", node)}
+	s.SubmitOperation(int(node), &types.Operation{Kind: types.OperationUpdateAddresses, Node: node, Addresses: addresses})
+	s.WaitWithin(stepTimeout, "second address", func() bool { return slices.Equal(s.Registry().Validators[node].Addresses, addresses) })
+	return s.AddHost(node)
+}
+
 // registerPairs gives each of nodes a second address and a standby, and returns the standbys.
 func (s *Script) registerPairs(nodes ...types.NodeID) (standbys []*Host) {
 	s.t.Helper()
 	for _, node := range nodes {
-		addresses := []string{fmt.Sprintf("a%d.example:7601", node), fmt.Sprintf("b%d.example:7601", node)}
-		s.SubmitOperation(int(node), &types.Operation{Kind: types.OperationUpdateAddresses, Node: node, Addresses: addresses})
-		s.WaitWithin(stepTimeout, "second address", func() bool { return slices.Equal(s.Registry().Validators[node].Addresses, addresses) })
-		standbys = append(standbys, s.AddHost(node))
+		standbys = append(standbys, s.registerSecondHost(node))
 		standbys[len(standbys)-1].Start()
 	}
 	s.WaitForRole(peers.RoleStandby, standbys...)

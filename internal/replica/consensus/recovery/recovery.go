@@ -48,6 +48,10 @@ type Input struct {
 	NextSet *types.ValidatorSet
 	// MustYield says that the process cannot sign, and that another instance of its key could.
 	MustYield bool
+	// HasPrecedingInstance says that the own key is a quorum, and that a connected instance of it has precedence (rule 14).
+	HasPrecedingInstance bool
+	// InstanceRoleAge is the maximum age of the roles that HasPrecedingInstance is based on.
+	InstanceRoleAge time.Duration
 	// Pairs are the validators that have registered several addresses.
 	Pairs types.Bitmap
 	// IsStandbyOfPairedQuorum says that the home was last that of a standby, and that the known pairs are a quorum.
@@ -121,6 +125,11 @@ func (r *Recovery) MustSkip(view types.View) bool {
 
 // Advance returns the actions that are due.
 func (r *Recovery) Advance(in Input) Actions {
+	if in.HasPrecedingInstance {
+		// Replies from before that instance's last signature must not count for a takeover.
+		r.query = nil
+		return Actions{Role: peers.RoleStandby}
+	}
 	if r.query != nil {
 		r.query.recordInput(in)
 	}
@@ -154,6 +163,8 @@ func (r *Recovery) chooseRole(in Input) peers.Role {
 	case !q.isSecond:
 		r.lastSkippedView = in.Turn.View + 1
 		return peers.RoleRecovering
+	case in.InstanceRoleAge > in.Now-q.startedAt:
+		return in.Role // Another instance may have entered RoleRecovering concurrently.
 	default:
 		assert.That(in.Turn.View > r.lastSkippedView, "recovery ends in view %d, which it must skip", in.Turn.View)
 		// The highest round is 2p, or 2p+1 if view p has a certificate(F) (rule 13.4).
