@@ -9,6 +9,7 @@ import (
 	"marlowe.example/marrow/internal/base/fairqueue"
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/schedule"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
@@ -185,7 +186,11 @@ func (p *Pool) sendBundles(bundles []*bundle) {
 		p.window.inFlightBytes += sent.sizeBytes
 	}
 	p.bundles = append(p.bundles, bundles...)
-	p.peers.SendTo(disseminator, wire.KindTransactions, codec.Encode(message))
+	if other, isConnected := p.peers.FindPreferred(disseminator); isConnected && p.peers.IsSelf(disseminator) && p.peers.Role() == peers.RoleStandby {
+		p.ctx.Send(other, wire.KindTransactions, codec.Encode(message)) // SendTo would deliver message to this process.
+	} else {
+		p.peers.SendTo(disseminator, wire.KindTransactions, codec.Encode(message))
+	}
 	p.deliveryTimer.RunBy(p.ctx.Elapsed() + p.getAcknowledgmentDelay())
 }
 

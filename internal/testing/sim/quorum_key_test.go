@@ -68,6 +68,16 @@ func TestFormerPrimaryOfTheOnlyValidatorBecomesAStandby(t *testing.T) {
 	}
 }
 
+func TestStandbyOfTheOnlyValidatorForwardsTransfers(t *testing.T) {
+	s := startScript(t, Config{Stakes: EqualStakes(1)})
+	standby := s.registerPairs(0)[0]
+	transfer := parseRequest(s.signRandomTransfers(1, false))
+	if !standby.addTransaction(transfer) {
+		t.Fatal("the standby has refused the transfer")
+	}
+	s.WaitWithin(3*Slot, "settlement", func() bool { return s.history.usedIDs[transfer.id] })
+}
+
 // Both homes were last active, so neither needs a confirmation.
 func TestHostsOfTheOnlyValidatorThatStartTogetherSelectOneSigner(t *testing.T) {
 	t.Parallel()
