@@ -83,6 +83,7 @@ func TestBalanceProofVerifiesInEachVersion(t *testing.T) {
 		}
 		for range 3 {
 			appendScatteredTransfers(chain, 1)
+			assertEqual(t, "height of the proof", chain.Ledger.GetBalanceProof().Height, chain.Tip.Header.Height)
 			assertProofMatchesEntries(t, chain)
 		}
 	}

@@ -39,22 +39,22 @@ func Open(ctx *loop.Context, blocks *blockstore.Store, state *ledger.Ledger, onC
 // restoreTip brings the ledger to the store's tip. It rewinds the store if a block after the newest snapshot is missing.
 func (c *Chain) restoreTip() (*candidate, error) {
 	heights, tipHeight := c.store.ListSnapshots(), c.store.Tip().Header.Height
-	// A balance proof needs the state before the tip, which the tip's snapshot lacks.
-	if index := slices.Index(heights, tipHeight); index >= 0 {
-		if base, err := c.restoreBase(heights[:index]); err == nil && tipHeight-base.block.Header.Height <= longReplayBlocks {
-			if tip, err := c.replay(base); err == nil {
-				return tip, nil
-			}
+	// A balance proof needs the state before the tip, so the tip's snapshot only replaces a long or failed replay.
+	hasTipSnapshot := slices.Contains(heights, tipHeight)
+	tip, err := c.restoreBase(slices.DeleteFunc(heights, func(height uint64) bool { return height == tipHeight }))
+	isLong := err == nil && tipHeight-tip.block.Header.Height > longReplayBlocks
+	if err == nil && !isLong {
+		tip, err = c.replay(tip)
+	}
+	if hasTipSnapshot && (isLong || err != nil) {
+		if restored, isIntact, restoreErr := c.restoreIntactSnapshot(tipHeight); isIntact {
+			return restored, restoreErr
 		}
 	}
-	base, err := c.restoreBase(heights)
-	if err != nil {
-		return nil, err
+	if isLong {
+		c.ctx.Logger.Warn("no recent snapshot is usable, so the node replays its blocks before it starts", "block_count", tipHeight-tip.block.Header.Height)
+		tip, err = c.replay(tip)
 	}
-	if blockCount := tipHeight - base.block.Header.Height; blockCount > longReplayBlocks {
-		c.ctx.Logger.Warn("no recent snapshot is usable, so the node replays its blocks before it starts", "block_count", blockCount)
-	}
-	tip, err := c.replay(base)
 	if errors.Is(err, errMissingBlock) {
 		c.ctx.Logger.Warn("stored blocks are missing or damaged, and will be fetched again", "above_height", tip.block.Header.Height)
 		err = c.store.RewindTo(tip.block.Header.Height)
@@ -75,19 +75,26 @@ func newBase(header *types.Header, registry *ledger.Registry, endedSet *types.Va
 }
 
 // restoreBase gives the ledger the newest intact snapshot of heights, or else the genesis state.
-// It refuses a snapshot that is not damaged and yet cannot be read, such as a newer release's.
 func (c *Chain) restoreBase(heights []uint64) (*candidate, error) {
 	for _, height := range slices.Backward(heights) {
-		restored, err := c.restoreSnapshot(height)
-		if err == nil {
-			return restored, nil
-		} else if !errors.Is(err, blockstore.ErrNotFound) && !errors.Is(err, ledger.ErrSnapshotMismatch) {
-			return nil, fmt.Errorf("restore the snapshot of height %d: %w", height, err)
+		if restored, isIntact, err := c.restoreIntactSnapshot(height); isIntact {
+			return restored, err
 		}
-		c.ctx.Logger.Warn("snapshot is not usable", "height", height, "error", err)
 	}
 	c.ledger.LoadGenesis()
 	return newBase(new(c.ctx.Genesis.Header()), c.ledger.Registry(), nil), nil
+}
+
+// restoreIntactSnapshot returns an error for a snapshot that is not damaged and yet cannot be read, such as a newer release's.
+func (c *Chain) restoreIntactSnapshot(height uint64) (restored *candidate, isIntact bool, err error) {
+	restored, err = c.restoreSnapshot(height)
+	if errors.Is(err, blockstore.ErrNotFound) || errors.Is(err, ledger.ErrSnapshotMismatch) {
+		c.ctx.Logger.Warn("snapshot is not usable", "height", height, "error", err)
+		return nil, false, nil
+	} else if err != nil {
+		err = fmt.Errorf("restore the snapshot of height %d: %w", height, err)
+	}
+	return restored, true, err
 }
 
 // readEndedSet returns newBase's endedSet. A state without ledger.ProofState holds

@@ -2,8 +2,12 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 
@@ -21,4 +25,25 @@ func TestNodeThatRestartsAtASnapshotProvesBalances(t *testing.T) {
 			t.Fatalf("the node has no balance proof for height %d", height)
 		}
 	}
+}
+
+func TestNodeStartsWithDamagedSnapshotsAndAMissingBlock(t *testing.T) {
+	s := startScript(t, Config{SnapshotIntervalBlocks: 1})
+	h := s.Hosts[0]
+	h.Kill()
+	s.WaitForBlocks(40, s.Hosts[1:]...)
+	undo := s.Drop(func(m *Message) bool { return m.To == h && m.Kind == wire.KindSyncResponse })
+	h.Start()
+	height := h.Height()
+	s.WaitWithin(4*Slot, "snapshot sync", func() bool { return h.Height() > height })
+	h.Restore(h.TakeBackup()) // The damage counts as a rollback.
+	for _, path := range listFiles(h.disk, "") {
+		if strings.HasSuffix(path, ".snapshot") {
+			content := testnet.Must(h.disk.UnsafeGetFileDataBuffer(path))
+			content[len(content)-1] ^= 0xff
+		}
+	}
+	undo()
+	h.Start()
+	s.WaitForRole(peers.RoleActive, h)
 }
