@@ -1,6 +1,6 @@
 # A halted node answered `no_deposit` from disputed state
 
-**Found by** an independent tester, from the code.
+**Found by** an independent test of the core, from the code.
 
 **How it showed.** Evidence against a key whose penalty or payout was in a disputed block got the success `no_deposit`, although the key has its deposit on the other branch.
 
