@@ -2,6 +2,8 @@ package peers
 
 import (
 	"testing"
+
+	"marlowe.example/marrow/internal/testing/knownissue"
 )
 
 func TestHaltedPeersAreNoPartOfAVotingQuorum(t *testing.T) {
@@ -62,4 +64,17 @@ func TestRefutedSuspicionPausesTheNextAnnouncement(t *testing.T) {
 	requireAnnouncement("claim during the pause", true, false)
 	network.RunFor(slot)
 	requireAnnouncement("claim after the pause", true, true)
+}
+
+func TestSuspicionIsPassedOnRightAfterARefutedOne(t *testing.T) {
+	knownissue.ExpectFailure(t, "A node that reaches no halted peer can learn of a fork late.", "HasSuspectingPeer is false", func(t *testing.T) {
+		network, nodes := connectNodes(0, 1)
+		for _, isSuspected := range []bool{true, false, true} {
+			nodes[1].table.SetForkSuspected(isSuspected)
+			network.RunFor(slot)
+		}
+		if !nodes[0].table.HasSuspectingPeer() {
+			t.Error("HasSuspectingPeer is false on node 0")
+		}
+	})
 }
