@@ -10,8 +10,10 @@ So did `member keys --new-owner-key` of 469af79.
 **Fix.** They also accept the earlier encoding. A vote must name the proposal's proven content. A `set_keys` has only the resulting keys, so it alone would confirm
 the removal of a key that was added later. It counts only if the member's present keys show the change too.
 
-**What remains.** Signed files and API clients send other bytes, and get `id_conflict`. The changelog's upgrade steps say so. A repeat of c1218f3's `--new-owner-key` with the replaced key still exits with 3.
+**What remains.** Signed files and API clients send other bytes, and get `id_conflict`. The changelog's upgrade steps say so.
 
-**Cost.** One more read for the repeat of such a vote.
+**Later.** A repeat of c1218f3's `--new-owner-key` with the replaced key exited with 3, because a receipt of version 1 names no key. The command now reads the key from the verified block, unless that is pruned.
 
-**Tests.** `TestKeyChangeOfVersion1IsRepeated`, `TestOwnerKeyChangeOfVersion2IsRepeated`, `TestApprovalOfVersion2IsRepeated`.
+**Cost.** One more read for the repeat of such a vote, and one block for a former key.
+
+**Tests.** `TestKeyChangeOfVersion1IsRepeated`, `TestOwnerKeyChangeOfVersion1IsRepeatedWithTheReplacedKey`, `TestOwnerKeyChangeOfVersion2IsRepeated`, `TestApprovalOfVersion2IsRepeated`.

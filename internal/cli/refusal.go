@@ -135,9 +135,13 @@ func (c *connection) findFormerMember(
 	for index := 0; index < len(members) && found.Load() == nil; index++ {
 		group.Go(func() error {
 			lookups, err := c.LookupOutcomes(ctx, client.LookupRequest{Member: members[index].Name, IDs: []string{id}})
+			var signingKey types.PublicKey
+			if err == nil && lookups[0].Receipt != nil {
+				signingKey, err = c.readSigningKeyOfReceipt(ctx, lookups[0].Receipt)
+			}
 			switch {
 			case err != nil:
-			case lookups[0].Receipt != nil && lookups[0].Receipt.Key == key:
+			case signingKey == key:
 				found.Store(&members[index])
 			case isIDUsed(&lookups[0]):
 				idOwner.Store(&members[index])
@@ -155,6 +159,23 @@ func (c *connection) findFormerMember(
 			"%w; member %q has used the ID %q, so pass a current key", refusal, idOwner.Load().Name, id))
 	}
 	return nil, refusal
+}
+
+// readSigningKeyOfReceipt reads the block of a receipt of protocol version 1, which names no key. The key is zero if that block is pruned.
+func (c *connection) readSigningKeyOfReceipt(ctx context.Context, receipt *types.Receipt) (key types.PublicKey, _ error) {
+	if receipt.Key != key {
+		return receipt.Key, nil
+	}
+	block, err := c.readVerifiedBlock(ctx, receipt.Finality.ProvenHeader())
+	if err != nil {
+		return key, ignorePruned(err)
+	}
+	for item := range block.Items() {
+		if uint32(item.Index) == receipt.Index {
+			key = *item.Key
+		}
+	}
+	return key, nil
 }
 
 // checkSignedTransfers finds an unauthorized key, an unknown account or an outdated reader before a node has document.

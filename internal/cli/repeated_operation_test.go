@@ -45,6 +45,15 @@ func TestKeyChangeOfVersion1IsRepeated(t *testing.T) {
 	}
 }
 
+func TestOwnerKeyChangeOfVersion1IsRepeatedWithTheReplacedKey(t *testing.T) {
+	next, other := types.NewKeyFromSeed([32]byte{1}), types.NewKeyFromSeed([32]byte{2})
+	f, keyFlag := newReleasedFixture(t, 1, types.Operation{ID: "rotation", Kind: types.OperationSetKeys, OwnerKey: next.PublicKey()})
+	command := "member keys --id rotation --new-owner-key "
+	f.requireOutput(ExitSuccess, command+f.writeKey(next)+keyFlag, repeatedOutput)
+	f.requireOutput(ExitFailure, command+f.writeKey(other)+keyFlag, "for other content")
+	f.requireOutput(ExitUnknownOutcome, command+f.writeKey(next)+" --key "+f.writeKey(other), "pass a current key")
+}
+
 func TestOwnerKeyChangeOfVersion2IsRepeated(t *testing.T) {
 	next := types.NewKeyFromSeed([32]byte{1})
 	f, keyFlag := newReleasedFixture(t, 2, types.Operation{ID: "rotation", Kind: types.OperationChangeKeys, OwnerKey: next.PublicKey()})
