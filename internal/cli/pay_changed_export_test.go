@@ -82,6 +82,23 @@ func TestNewExportWithOnlyAnInstructionIDPaysNothingAgain(t *testing.T) {
 	}
 }
 
+func TestNewExportThatKeepsTheInstructionIDAndOmitsTheEndToEndIDPaysNothingAgain(t *testing.T) {
+	for name, test := range map[string]struct{ paid, unpaid testPayment }{
+		"omitted TxId":       {paid: testPayment{endToEndID: "INV-1", transactionID: "tx-1"}},
+		"omitted UETR":       {paid: testPayment{endToEndID: "INV-1", transactionID: "tx-1", uetrNumber: 1, ageDays: 1}},
+		"UETR replaces TxId": {testPayment{endToEndID: "INV-1", transactionID: "tx-1"}, testPayment{uetrNumber: 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, ownerFlags, paymentKeyFlags := newTwoKeyFixture(t)
+			f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(formatNamedExport(test.paid)))+ownerFlags)
+			newExport := formatNamedExport(test.unpaid)
+			f.requireRefusal(newExport, ownerFlags, paymentKeyFlags)
+			f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(strings.Replace(newExport, "debtor 1", "debtor 2", 1)))+paymentKeyFlags)
+			f.requirePaidAmount(2 * 900_00)
+		})
+	}
+}
+
 // settleAsCommit3c61a0d settles the payment name of releasedPayments, and returns its message.
 func (f *reportingFixture) settleAsCommit3c61a0d(name string) string {
 	f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, buildTransferOfCommit3c61a0d(name, f.network.MemberKeys[0].PublicKey())))

@@ -19,6 +19,7 @@ const (
 	ruleReleasedContent
 	ruleReleasedSimilarContent
 	ruleReleasedID
+	ruleInstructionIDWithoutEndToEndID
 )
 
 const (
@@ -31,18 +32,19 @@ var exportRules = map[exportRule]struct {
 	comparedGroupCount int
 	evidence           string
 }{
-	ruleTag:                          {0, "the same parties, date, text and UETR or TxId"},
-	ruleUETR:                         {0, "the same UETR"},
-	ruleTransactionAndEndToEndID:     {0, "the same EndToEndId and TxId"},
-	ruleTransactionWithoutEndToEndID: {groupAccounts + 1, "the same TxId, and no account that is known to differ"},
-	ruleTransactionID:                {groupCount, "the same TxId" + noDifferenceSuffix},
-	ruleEndToEndIDAndDay:             {groupCount, "the same EndToEndId and date" + noDifferenceSuffix},
-	ruleNoCommonReference:            {groupCount, "no reference that differs" + noDifferenceSuffix},
-	ruleInstructionID:                {groupCount, "no reference that differs" + noDifferenceSuffix},
-	ruleReleasedReference:            {0, "the same UETR or TxId"},
-	ruleReleasedContent:              {0, "the same EndToEndId, parties, date and text"},
-	ruleReleasedSimilarContent:       {0, "the same parties and text" + hiddenReferencesSuffix},
-	ruleReleasedID:                   {0, "the same EndToEndId" + hiddenReferencesSuffix},
+	ruleTag:                            {0, "the same parties, date, text and UETR or TxId"},
+	ruleUETR:                           {0, "the same UETR"},
+	ruleTransactionAndEndToEndID:       {0, "the same EndToEndId and TxId"},
+	ruleTransactionWithoutEndToEndID:   {groupAccounts + 1, "the same TxId, and no account that is known to differ"},
+	ruleTransactionID:                  {groupCount, "the same TxId" + noDifferenceSuffix},
+	ruleEndToEndIDAndDay:               {groupCount, "the same EndToEndId and date" + noDifferenceSuffix},
+	ruleNoCommonReference:              {groupCount, "no reference that differs" + noDifferenceSuffix},
+	ruleInstructionID:                  {groupCount, "no reference that differs" + noDifferenceSuffix},
+	ruleReleasedReference:              {0, "the same UETR or TxId"},
+	ruleReleasedContent:                {0, "the same EndToEndId, parties, date and text"},
+	ruleReleasedSimilarContent:         {0, "the same parties and text" + hiddenReferencesSuffix},
+	ruleReleasedID:                     {0, "the same EndToEndId" + hiddenReferencesSuffix},
+	ruleInstructionIDWithoutEndToEndID: {groupCount, "the same InstrId" + noDifferenceSuffix},
 }
 
 // exportKey is an exportRule, followed by the values that it compares.
@@ -99,6 +101,9 @@ func (p *fingerprint) listPaidKeys() []exportKey {
 	if p.hasReference(indexTransactionID) && p.hasReference(indexEndToEndID) {
 		keys = append(keys, ruleTransactionID.formatKey(p.References[indexTransactionID][:]))
 	}
+	if p.hasReference(indexInstructionID) && p.hasReference(indexEndToEndID) {
+		keys = append(keys, ruleInstructionIDWithoutEndToEndID.formatKey(p.References[indexInstructionID][:], p.Day[:], []byte{p.getUniqueReferenceMask()}))
+	}
 	return append(keys, ruleNoCommonReference.formatKey(endToEndID, p.Day[:], []byte{p.getUniqueReferenceMask()}),
 		ruleInstructionID.formatKey(endToEndID, p.Day[:], p.References[indexInstructionID][:]))
 }
@@ -112,6 +117,11 @@ func (p *fingerprint) listUnpaidKeys(closeDays []string) []exportKey {
 	}
 	for _, text := range append(closeDays, "") {
 		day := parseRequestedDay(text)
+		for paidMask := range byte(bothReferencesMask + 1) {
+			if paidMask&ownMask == 0 && p.hasReference(indexInstructionID) && !p.hasReference(indexEndToEndID) {
+				keys = append(keys, ruleInstructionIDWithoutEndToEndID.formatKey(p.References[indexInstructionID][:], day[:], []byte{paidMask}))
+			}
+		}
 		if ownMask == 0 {
 			keys = append(keys, ruleInstructionID.formatKey(endToEndID, day[:], p.References[indexInstructionID][:]))
 			// A new export can have a new InstrId, so that does not distinguish it from a payment with a UETR or a TxId.
