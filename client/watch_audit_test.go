@@ -44,8 +44,7 @@ func TestResumedWatchDetectsALaterOmission(t *testing.T) {
 		t.Run(omittedText, func(t *testing.T) {
 			network, node := startNetwork(t)
 			network.FinalizeBlock(network.SignTransfer(0, 1, "a", 11, 0), network.SignTransfer(0, 1, "b", 22, 0))
-			// The first audit downloads block 1 after its proof, and the second one block 65. The third one starts only after
-			// the verdict of the second, so the last entry cannot cancel that.
+			// The first audit downloads block 1 after its proof, and the second one block 65.
 			c := network.NewClient(client.Config{URLs: []string{node.URL}, Transport: routingTransport{
 				"/v1/stream/entries": omitEvents(omittedText),
 				"/v1/blocks/1/raw": editingTransport(func(body io.Reader) io.Reader {
@@ -56,19 +55,14 @@ func TestResumedWatchDetectsALaterOmission(t *testing.T) {
 					return body
 				}),
 				"/v1/blocks/65/raw": editingTransport(func(body io.Reader) io.Reader {
-					for range 64 {
-						network.FinalizeBlock()
-					}
-					return body
-				}),
-				"/v1/blocks/129/raw": editingTransport(func(body io.Reader) io.Reader {
-					network.FinalizeBlock(network.SignTransfer(0, 1, "last", 88, 129))
+					network.FinalizeBlock(network.SignTransfer(0, 1, "last", 88, 65))
 					return body
 				}),
 			}})
 			query := client.EntryQuery{Account: testnet.NewAccount(1, 0), Cursor: "1:0"}
 			err := c.WatchEntries(apitest.NewContext(t, apitest.Timeout), query, func(entry *client.Entry) error {
-				if entry.ID == "last" {
+				// The stream continues during an audit, so only the audit may end the one with the omission.
+				if entry.ID == "last" && expectedError == io.EOF.Error() {
 					return io.EOF
 				}
 				return nil

@@ -15,7 +15,6 @@ transactions themselves, so a file cannot make a holder approve anything else. `
 every similar file would wait for up to 7 days, and any holder could still bypass it. Files that other programs sign or approve, and protocol version 2, have no signed lease.
 
 **Cost.** With 500 ms slots, one file took 1.5 s against 1.1 s, and 40 parallel commands settled 10 files/s against 16, in single runs. `pay` took 1.4 to 1.5 s before and after, with 200 approved leases to read.
-It also waits for the archive if that has one of them. A file grows by 33 KB per holder. At most 1,024 files of a member can have deadlines on one day.
-Any key of the member can use those IDs up, and the owner must then delete `lease` from the file.
+It also waits for the archive if that has one of them. A file grows by 33 KB per holder. A [later fix](lease-ids-used-by-another-key.md) removed the limit of 1,024 files per day.
 
 **Tests.** Those of `lease_approved_test.go`. `TestApprovalsThatANodeSubmitsAfterTheirLeasePayNothingAgain` is the expected failure.

@@ -16,7 +16,7 @@ The file holds only the signatures, so they cannot hide another transaction. Eac
 | A lease for every `transfer`, in the commit "Write a lease before every transfer of the command line" | With 2 s slots, one took 3.7 to 4.0 s against 2.0 to 2.3 s. 200 parallel commands settled 8 transfers/s against 62, in single runs, because they compete for the IDs of one page. A script that needs more falls behind without bound. Reverted for ordinary IDs. |
 | Signed leases in a busy window | They cover the first 128 or so leases of a member in 5 minutes. After that `tx submit` continues without one, because the signer cannot see that a new signature would fail too. |
 
-Later fixes cover [busy windows](signed-file-in-a-busy-window.md) and [approvals](approved-file-without-a-lease.md).
+Later fixes cover [`transfer`](transfer-without-a-lease.md), [busy windows](signed-file-in-a-busy-window.md) and [approvals](approved-file-without-a-lease.md).
 
 **No fix exists for a client that writes nothing first.** In history A, it has signed `2027-01`, and the network delays that transaction. In history B, it signs the same bytes for an additional payment after `Jan-27` has settled.
 Until then the ledger and the file are equal in both, and in B `pay` must pay. The ledger then gets the same transaction in the same state, and in B must settle it. So A pays twice.

@@ -11,4 +11,6 @@ signatures for 16 pages, and also uses the unused half of the earlier ones.
 
 **Cost.** A signed file has 34 KB against 9. A member can submit at most 1,024 in 5 minutes. With 500 ms slots, 400 files in 40 parallel commands all settled, in 61 s against 21 s when most had no lease, in single runs on shared cores.
 
-**Tests.** `TestTxSubmitHasALeaseAfter640Others`, `TestTxSubmitSendsNothingIfTheIDsOfItsLeasesAreUsed`. The latter replaces a test that required the payment.
+A [later fix](lease-ids-used-by-another-key.md) replaced the pages, and removed that limit.
+
+**Tests.** `TestTxSubmitHasALeaseAfterAnotherKeyHasUsedTheFirstIDs`, `TestTxSubmitSendsNothingIfTheIDsOfItsLeasesAreUsed`. The latter replaces a test that required the payment.

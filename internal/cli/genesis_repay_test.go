@@ -231,6 +231,17 @@ func TestRepayConcurrentWithAClientWithoutALeasePaysNothingAgain(t *testing.T) {
 	})
 }
 
+// The transfer writes its lease after that of the repayment.
+func TestLaterTransferDuringARepaymentPaysNothingAgain(t *testing.T) {
+	const title = "`genesis repay` can repeat a payment that another client has in flight."
+	knownissue.ExpectFailure(t, title, paidTwicePattern, func(t *testing.T) {
+		f, runRepay := prepareRepayments(t, apitest.NewTransfer("rent", 900_00))
+		f.runBeforeRequest(isPaymentSubmission, func(other *reportingFixture) { t.Log(other.runTransfer("--id rent-again")) })
+		t.Log(runRepay())
+		f.requirePaidAmount(900_00)
+	})
+}
+
 func TestRepaySkipsAPaymentWhoseUETROrTxIDHasSettledWithAnotherTag(t *testing.T) {
 	complete := testPayment{endToEndID: "INV-1", transactionID: "tx-1", uetrNumber: 1}
 	for name, test := range map[string]struct {

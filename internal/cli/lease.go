@@ -52,39 +52,6 @@ func (l *leaseClient) getMaxExpiry() time.Time {
 	return l.held.getExpiry()
 }
 
-// readWindow returns the leases of window, and the unused IDs of each of its pages.
-func (l *leaseClient) readWindow(ctx context.Context, window int64) (leases []*lease, unusedIDsByPage [][]string, _ error) {
-	for page := 0; page == 0 || len(unusedIDsByPage[page-1]) <= leasesPerPage/2; page++ {
-		lookups, err := l.lookUpUnprunedIDs(ctx, listLeaseIDs(l.connection.config.Genesis.Hash(), window, page))
-		if err != nil {
-			return nil, nil, err
-		}
-		var unusedIDs []string
-		for _, lookup := range lookups {
-			if lookup.Receipt == nil {
-				unusedIDs = append(unusedIDs, lookup.ID)
-			} else if parsed := parseLease(lookup.Receipt, window); parsed != nil {
-				leases = append(leases, parsed)
-			}
-		}
-		unusedIDsByPage = append(unusedIDsByPage, unusedIDs)
-	}
-	return leases, unusedIDsByPage, nil
-}
-
-// lookUpUnprunedIDs bisects ids, because a node refuses a whole lookup for one pruned ID. A pruned lease has expired.
-func (l *leaseClient) lookUpUnprunedIDs(ctx context.Context, ids []string) ([]client.Lookup, error) {
-	lookups, err := l.connection.LookupOutcomes(ctx, client.LookupRequest{Member: l.member, IDs: ids})
-	if client.GetCode(err) != client.CodePruned || len(ids) == 1 {
-		return lookups, ignorePruned(err)
-	}
-	if lookups, err = l.lookUpUnprunedIDs(ctx, ids[:len(ids)/2]); err != nil {
-		return nil, err
-	}
-	remaining, err := l.lookUpUnprunedIDs(ctx, ids[len(ids)/2:])
-	return append(lookups, remaining...), err
-}
-
 // acquireLease returns once no other run with a lease can settle a transfer of a filter for which mayConflict is true.
 func (l *leaseClient) acquireLease(ctx context.Context, scope leaseScope, mayConflict func(*payfile.KeyFilter) bool) error {
 	if err := l.announceTransfers(ctx, scope); err != nil {
@@ -119,12 +86,11 @@ func (l *leaseClient) writeLease(ctx context.Context, scope leaseScope) (*lease,
 		return nil, err
 	}
 	window := computeLeaseWindow(status.Finalized.BlockTime)
-	_, unusedIDsByPage, err := l.readWindow(ctx, window)
-	if err != nil {
+	id, err := l.selectLeaseID(ctx, window, generateLeaseLeaves(rand.Uint64))
+	if id == "" {
 		return nil, err
 	}
-	unusedIDs := unusedIDsByPage[len(unusedIDsByPage)-1]
-	transaction := newLeaseTransaction(l.member, unusedIDs[rand.N(len(unusedIDs))], scope.formatMemo())
+	transaction := newLeaseTransaction(l.member, id, scope.formatMemo())
 	if hasDetails, err := l.acceptsDetails(ctx); err != nil {
 		return nil, err
 	} else if hasDetails {
@@ -149,8 +115,8 @@ func (l *leaseClient) writeSignedLease(ctx context.Context) (*lease, error) {
 		return nil, cmp.Or(err, errNoSignedLease)
 	}
 	window := computeSignedLeaseWindow(l.signed.payment)
-	_, unusedIDsByPage, err := l.readWindow(ctx, window)
-	transaction := l.signed.selectLease(unusedIDsByPage)
+	id, err := l.selectLeaseID(ctx, window, l.signed.leaves)
+	transaction := l.signed.transactionsByID[id]
 	if transaction == nil {
 		return nil, cmp.Or(err, errLeaseIDsUsed)
 	}
@@ -199,7 +165,7 @@ func (l *leaseClient) listEarlierLeases(ctx context.Context, blockTime time.Time
 	var group errgroup.Group
 	for index, window := range windows {
 		group.Go(func() (err error) {
-			leasesByWindow[index], _, err = l.readWindow(ctx, window)
+			leasesByWindow[index], err = l.readWindow(ctx, window)
 			return err
 		})
 	}
@@ -233,8 +199,8 @@ func (l *leaseClient) waitForLeases(ctx context.Context, blockTime time.Time, fi
 	l.connection.runUntimed(func() {
 		others = slices.DeleteFunc(others, func(other *lease) bool { return !mayConflict(&other.filter) })
 	})
-	for index := 0; index < len(others) && err == nil; index++ {
-		err = l.readPendingIDs(ctx, others[index])
+	if err == nil {
+		err = l.readPendingIDs(ctx, others)
 	}
 	for progress := newThrottle(payProgressInterval); err == nil && len(others) > 0; {
 		state := fmt.Sprintf("another run has the lease %q until it ends, or until the block time %s", others[0].receipt.ID, formatTime(others[0].getExpiry()))
@@ -247,14 +213,22 @@ func (l *leaseClient) waitForLeases(ctx context.Context, blockTime time.Time, fi
 	return err
 }
 
-func (l *leaseClient) readPendingIDs(ctx context.Context, other *lease) error {
-	block, err := l.connection.readVerifiedBlock(ctx, other.receipt.Finality.ProvenHeader())
-	if err != nil {
-		return err
+// readPendingIDs sets the pendingIDs of leases, and downloads each of their blocks once.
+func (l *leaseClient) readPendingIDs(ctx context.Context, leases []*lease) error {
+	leasesByHeight := map[uint64][]*lease{}
+	for _, other := range leases {
+		leasesByHeight[other.receipt.Height] = append(leasesByHeight[other.receipt.Height], other)
 	}
-	for item := range block.Items() {
-		if uint32(item.Index) == other.receipt.Index && len(item.Details()) > 0 {
-			other.pendingIDs = strings.Split(string(item.Details()), "\n")
+	for _, blockLeases := range leasesByHeight {
+		block, err := l.connection.readVerifiedBlock(ctx, blockLeases[0].receipt.Finality.ProvenHeader())
+		if err != nil {
+			return err
+		}
+		for item := range block.Items() {
+			index := slices.IndexFunc(blockLeases, func(other *lease) bool { return uint32(item.Index) == other.receipt.Index })
+			if index >= 0 && len(item.Details()) > 0 {
+				blockLeases[index].pendingIDs = strings.Split(string(item.Details()), "\n")
+			}
 		}
 	}
 	return nil

@@ -21,10 +21,8 @@ const (
 	leaseDuration = types.MaxTransactionLifetime
 	// approvalWindowDuration is the length of a window of the leases with approvals, which cannot know their block time.
 	approvalWindowDuration = 24 * time.Hour
-	// leasesPerPage IDs of one window are looked up together. A page has a successor once half of its IDs are used.
-	leasesPerPage = 64
-	releaseSuffix = "-end"
-	leaseFormat   = "lease %016x %08x %s"
+	releaseSuffix          = "-end"
+	leaseFormat            = "lease %016x %08x %s"
 	// maxListedLeaseIDs IDs of any length fit in the details of a lease.
 	maxListedLeaseIDs = types.MaxDetailsBytes / (types.MaxIDBytes + 1)
 )
@@ -71,19 +69,6 @@ func listLeaseWindows(firstTime, lastTime time.Time) (windows []int64) {
 		windows = append(windows, window)
 	}
 	return windows
-}
-
-// listLeaseIDs covers genesisHash, because a successor network inherits the IDs of its predecessor.
-func listLeaseIDs(genesisHash types.Hash, window int64, page int) []string {
-	ids := make([]string, leasesPerPage)
-	for index := range ids {
-		ids[index] = formatLeaseID(genesisHash, window, page*leasesPerPage+index)
-	}
-	return ids
-}
-
-func formatLeaseID(genesisHash types.Hash, window int64, number int) string {
-	return fmt.Sprintf("#lease-%x-%d-%d", genesisHash[:4], window, number)
 }
 
 // formatMemo has a random part, so that the ledger does not take the lease of another run for a repeat.

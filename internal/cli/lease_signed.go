@@ -13,19 +13,13 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// "tx submit" has no key, and "tx sign" cannot know which lease IDs will be unused. So the latter signs one lease under several IDs.
-
-const (
-	signedLeasePageCount = 16
-	// signedLeasesPerPage random IDs are all in the used half of a page with a probability below 2^-12.
-	signedLeasesPerPage = 12
-)
+// "tx submit" has no key, and "tx sign" cannot know which lease IDs will be unused. So the latter signs one lease under each ID of
+// several random paths. Another key of the member cannot predict those IDs, so it cannot use them first.
 
 var (
 	// errNoSignedLease reports that the network accepts no lease of an offline signature.
 	errNoSignedLease = errors.New("the signed leases have expired, or need protocol version 3")
-	errLeaseIDsUsed  = errors.New("other runs have used the ID of each lease in the file, so nothing is sent: " +
-		"sign it again with the same IDs in 5 minutes, or with approvals that end on another day in UTC")
+	errLeaseIDsUsed  = errors.New("the ID of each lease in the file is used, so nothing is sent: sign it again with the same IDs")
 )
 
 // leaseSignatures is the part of a transactionDocument from which decodeTransactions restores the leases and their releases.
@@ -38,7 +32,7 @@ type leaseSignatures struct {
 
 // leaseCandidate has the signatures of the lease whose ID ends with Number, and of its release.
 type leaseCandidate struct {
-	Number     uint16
+	Number     uint64
 	Signatures [2]types.Signature
 }
 
@@ -46,6 +40,8 @@ type leaseCandidate struct {
 type signedLeases struct {
 	payment          *types.Transaction
 	transactionsByID map[string]*types.Transaction
+	// leaves are the ends of the signed paths.
+	leaves []uint64
 }
 
 // computeSignedLeaseWindow returns the window in which, or directly after which, each block that can include payment lies.
@@ -66,7 +62,7 @@ func buildTransactionScope(transfers []types.Transfer, aliases payfile.AliasesBy
 
 // buildTransactions returns the lease and the release of c, which expire with payment. They have no holder's approval.
 func (c *leaseCandidate) buildTransactions(genesisHash types.Hash, payment *types.Transaction, memo string) [2]*types.Transaction {
-	id := formatLeaseID(genesisHash, computeSignedLeaseWindow(payment), int(c.Number))
+	id := formatLeaseIDs(genesisHash, computeSignedLeaseWindow(payment), c.Number)[0]
 	transactions := [2]*types.Transaction{newLeaseTransaction(payment.Member, id, memo), newLeaseTransaction(payment.Member, id+releaseSuffix, "")}
 	var scope leaseScope
 	for _, transfer := range payment.Transfers {
@@ -110,11 +106,11 @@ func (s *leaseSignatures) signLeases(genesisHash types.Hash, key *types.PrivateK
 	if s == nil {
 		return nil
 	}
-	random := rand.New(rand.NewChaCha8(sha256.Sum256([]byte(s.Memo)))) // All holders must select the same IDs.
+	random := rand.NewChaCha8(sha256.Sum256([]byte(s.Memo))) // All holders must select the same IDs.
 	var candidates []leaseCandidate
-	for page := range signedLeasePageCount {
-		for _, offset := range random.Perm(leasesPerPage)[:signedLeasesPerPage] {
-			candidate := leaseCandidate{Number: uint16(page*leasesPerPage + offset)}
+	for _, leaf := range generateLeaseLeaves(random.Uint64) {
+		for _, number := range listLeasePath(leaf) {
+			candidate := leaseCandidate{Number: number}
 			for index, transaction := range candidate.buildTransactions(genesisHash, payment, s.Memo) {
 				if candidate.Signatures[index], err = computeLeaseSignature(genesisHash, key, transaction); err != nil {
 					return err
@@ -149,7 +145,7 @@ func (s *leaseSignatures) decodeTransactions(genesisHash types.Hash, payment *ty
 	if s == nil {
 		return nil, nil
 	}
-	leases := &signedLeases{payment, map[string]*types.Transaction{}}
+	leases := &signedLeases{payment: payment, transactionsByID: map[string]*types.Transaction{}}
 	if payment.Approvals == nil {
 		return leases, leases.addSignatures(genesisHash, s.Memo, payment.Key, s.Signatures)
 	}
@@ -184,19 +180,10 @@ func (s *signedLeases) addSignatures(genesisHash types.Hash, memo string, signer
 				approvals.AddSignature(types.HolderSignature{Holder: signer, Signature: candidate.Signatures[index]})
 			}
 		}
-		rest = rest[byteCount:]
-	}
-	return nil
-}
-
-// selectLease returns a random lease with an unused ID, or nil. It prefers later pages, so that the earlier ones keep unused IDs.
-func (s *signedLeases) selectLease(unusedIDsByPage [][]string) *types.Transaction {
-	for _, unusedIDs := range slices.Backward(unusedIDsByPage) {
-		for _, index := range rand.Perm(len(unusedIDs)) {
-			if transaction := s.transactionsByID[unusedIDs[index]]; transaction != nil {
-				return transaction
-			}
+		if candidate.Number >= firstLeaseLeaf && !slices.Contains(s.leaves, candidate.Number) {
+			s.leaves = append(s.leaves, candidate.Number)
 		}
+		rest = rest[byteCount:]
 	}
 	return nil
 }

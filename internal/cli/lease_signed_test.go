@@ -1,6 +1,11 @@
 package cli
 
 import (
+	"encoding/json"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,35 +68,45 @@ func checkReleaseAfterRefusal(t *testing.T, signingFlags string) {
 	f.requirePaidAmount(2 * 900_00)
 }
 
-// signFileAndUseLeaseIDs returns the path of a signed file in whose window the first usedCount IDs of each of pageCount pages are used.
-func (f *reportingFixture) signFileAndUseLeaseIDs(file []byte, flags string, pageCount, usedCount int) string {
-	path := f.signFile(f.writeFile(file), flags)
-	window := computeSignedLeaseWindow(testnet.Must(types.DecodeTransaction(testnet.Must(readTransactionDocuments([]string{path}))[0].Signed)))
-	var transfers []types.Transfer
-	for page := range pageCount {
-		for _, id := range listLeaseIDs(f.network.Genesis.Hash(), window, page)[:usedCount] {
+// useLeaseIDs gives each of ids a receipt that is no lease.
+func (f *reportingFixture) useLeaseIDs(ids []string) {
+	for batch := range slices.Chunk(ids, types.MaxTransfersPerTransaction) {
+		var transfers []types.Transfer
+		for _, id := range batch {
 			transfers = append(transfers, newLeaseTransaction("member-0", id, "").Transfers...)
 		}
+		f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, transfers...))
 	}
-	f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, transfers...))
-	return path
+}
+
+func (f *reportingFixture) readSignedLeases(path string) *signedLeases {
+	document := testnet.Must(readTransactionDocuments([]string{path}))[0]
+	return testnet.Must(document.Lease.decodeTransactions(f.network.Genesis.Hash(), testnet.Must(types.DecodeTransaction(document.Signed))))
 }
 
 func TestTxSubmitSendsNothingIfTheIDsOfItsLeasesAreUsed(t *testing.T) {
 	f, flags := newPayingFixture(t)
-	f.requireOutput(ExitUnknownOutcome, "submit "+f.signFileAndUseLeaseIDs(formatRow("1001", ""), flags, signedLeasePageCount, leasesPerPage), "sign it again with the same IDs")
+	path := f.signFile(f.writeFile(formatRow("1001", "")), flags)
+	f.useLeaseIDs(slices.Collect(maps.Keys(f.readSignedLeases(path).transactionsByID)))
+	f.requireOutput(ExitUnknownOutcome, "submit "+path, "sign it again with the same IDs")
 	f.requirePaidAmount(0)
-	f.network.FinalizeBlockAfter(leaseDuration, nil)
 	apitest.AssertEqual(t, "error", f.sendMessage(formatRow("1001", ""), flags, true), nil)
 	f.requirePaidAmount(900_00)
 }
 
-func TestTxSubmitHasALeaseAfter640Others(t *testing.T) {
-	f, flags := newPayingFixture(t)
-	path := f.signFileAndUseLeaseIDs(changedFiles["UETR"][0], flags, 20, leasesPerPage/2)
-	f.requireWaitForLease(changedFiles["UETR"][1], flags)
-	apitest.AssertEqual(t, "error", f.submitFile(path), nil)
-	f.requirePaidAmount(900_00)
+func TestTxSubmitHasALeaseAfterAnotherKeyHasUsedTheFirstIDs(t *testing.T) {
+	for name, signingFlags := range map[string]string{"signature": "", "approvals": " --expires-in 1h"} {
+		t.Run(name, func(t *testing.T) {
+			f, flags := newPayingFixture(t)
+			path := f.signFile(f.writeFile(changedFiles["UETR"][0]), flags+signingFlags)
+			window := computeSignedLeaseWindow(f.readSignedLeases(path).payment)
+			f.useLeaseIDs(formatLeaseIDs(f.network.Genesis.Hash(), window, appendSequence(nil, 0, leaseRootCount*(1+leaseChildCount))...))
+			waitForPay := f.requireWaitBeforePayment(func(other *reportingFixture) error { return other.sendMessage(changedFiles["UETR"][1], flags, false) })
+			testnet.Must(0, f.submitFile(path))
+			apitest.AssertEqual(t, "exit code of the new export", getExitCode(waitForPay()), ExitFailure)
+			f.requirePaidAmount(900_00)
+		})
+	}
 }
 
 func TestPartlyPaidSignedFileBlocksNoOtherFile(t *testing.T) {
@@ -108,6 +123,23 @@ func TestPartlyPaidSignedFileBlocksNoOtherFile(t *testing.T) {
 	}
 }
 
+func TestPartlyPaidSignedFileHasOneRemedy(t *testing.T) {
+	for name, isPaidAfterTheCheck := range map[string]bool{"found by a lookup": false, "refused by the node": true} {
+		t.Run(name, func(t *testing.T) {
+			f, flags := newPayingFixture(t)
+			if isPaidAfterTheCheck {
+				f.runBeforeRequest(isPaymentSubmission, func(other *reportingFixture) { testnet.Must(0, other.runTransfer("--id inv-1")) })
+			} else {
+				testnet.Must(0, f.runTransfer("--id inv-1"))
+			}
+			output := f.runCommand(ExitUnknownOutcome, "submit "+f.signFile(f.writeFile([]byte("id,to,amount\ninv-1,member-1,900.00\ninv-2,member-1,1.00\n")), flags))
+			if !strings.Contains(output, "sign the others again") || strings.Contains(output, "Submit the file again") {
+				t.Errorf("output is %q, expected only the advice to sign the other rows again", output)
+			}
+		})
+	}
+}
+
 func TestTxSubmitReportsTheExpiryOfAFileWithLeases(t *testing.T) {
 	f, flags := newPayingFixture(t)
 	path := f.signFile(f.writeFile(formatRow("1001", "")), flags)
@@ -115,13 +147,28 @@ func TestTxSubmitReportsTheExpiryOfAFileWithLeases(t *testing.T) {
 	f.requireOutput(ExitFailure, "submit "+path, `with ID "1001" expired`)
 }
 
-func TestFileIsPaidUnderAProtocolVersionWithoutDetails(t *testing.T) {
+func newVersion2Fixture(t *testing.T) *reportingFixture {
 	f := newFixtureWithGenesis(t, func(genesis *types.Genesis) {
 		makeGenesisUnique(genesis)
 		genesis.Version = 2
 	})
+	f.network.SetBlockVersion(2)
 	f.network.FinalizeBlockAfter(time.Hour, nil)
 	f.network.StartFinalizing()
+	protocol := testnet.Must(f.node.Client.GetProtocol(t.Context()))
+	protocol.Version = 2 // Only a node of an earlier release reports it.
+	f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		if r.URL.Path == "/v1/protocol" {
+			testnet.Must(0, json.NewEncoder(w).Encode(protocol))
+		} else {
+			node.ServeHTTP(w, r)
+		}
+	})
+	return f
+}
+
+func TestFileIsPaidUnderAProtocolVersionWithoutDetails(t *testing.T) {
+	f := newVersion2Fixture(t)
 	for id, isOffline := range map[string]bool{"1001": false, "inv-1": false, "1002": true} {
 		apitest.AssertEqual(t, "error for ID "+id, f.sendMessage(formatRow(id, ""), f.formatOwnerFlags(), isOffline), nil)
 	}

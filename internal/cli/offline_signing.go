@@ -108,7 +108,7 @@ func (a *app) signOffline(s *submission, offline offlineSigning) error {
 	}
 	transaction.Expiry, transaction.Approvals = expiry, approvals
 	var leases *leaseSignatures
-	if s.needsLease(transaction) {
+	if s.needsLease(genesis, transaction) {
 		leases = newLeaseSignatures(transaction, s.aliases)
 	}
 	if key.private != nil {

@@ -32,18 +32,49 @@ func TestRewrittenIDThatAnotherClientHasInFlightPaysNothingAgain(t *testing.T) {
 }
 
 // checkRunWithoutALease pays second on another machine while the payment of sendFirst is in flight.
-func checkRunWithoutALease(t *testing.T, second []byte, sendFirst func(f *reportingFixture, flags string)) {
+func checkRunWithoutALease(t *testing.T, f *reportingFixture, second []byte, sendFirst func()) {
+	f.runBeforeRequest(isPaymentSubmission, func(other *reportingFixture) {
+		t.Log(other.sendMessage(second, f.formatOwnerFlags()+" --text-ids --timeout 20s", false))
+	})
+	sendFirst()
+	f.requirePaidAmount(900_00)
+}
+
+func TestFileOfAnotherSigningProgramThatIsInFlightPaysNothingAgain(t *testing.T) {
+	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
+		f, _ := newPayingFixture(t)
+		checkRunWithoutALease(t, f, formatRow("Jan-27", ""), func() {
+			f.runCommand(ExitSuccess, "submit "+f.writeSigned(apitest.NewTransfer("2027-01", 900_00)))
+		})
+	})
+}
+
+func TestSignedFileThatIsInFlightUnderProtocolVersion2PaysNothingAgain(t *testing.T) {
+	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
+		f := newVersion2Fixture(t)
+		checkRunWithoutALease(t, f, formatRow("Jan-27", ""), func() {
+			testnet.Must(0, f.sendMessage(formatRow("2027-01", ""), f.formatOwnerFlags()+" --text-ids", true))
+		})
+	})
+}
+
+// The transfer writes its lease after that of the message.
+func TestLaterTransferUnderTheTxIDOfAMessagePaysNothingAgain(t *testing.T) {
 	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
 		f, flags := newPayingFixture(t)
-		f.runBeforeRequest(isPaymentSubmission, func(other *reportingFixture) { t.Log(other.sendMessage(second, flags+" --timeout 20s", false)) })
-		sendFirst(f, flags)
+		f.runBeforeRequest(isPaymentSubmission, func(other *reportingFixture) { t.Log(other.runTransfer("--id tx-1")) })
+		t.Log(f.sendMessage(testPayment{endToEndID: "INV-42", transactionID: "tx-1"}.formatPacs008(), flags, false))
 		f.requirePaidAmount(900_00)
 	})
 }
 
-func TestPaymentWhoseTxIDTransferHasInFlightPaysNothingAgain(t *testing.T) {
-	checkRunWithoutALease(t, testPayment{endToEndID: "INV-42", transactionID: "tx-1"}.formatPacs008(), func(f *reportingFixture, _ string) {
-		f.runCommand(ExitSuccess, "transfer --id tx-1 --to member-1 --amount 900 --key "+f.writeKey(f.network.MemberKeys[0]))
+func TestExportThatOmitsItsEndToEndIDPaysNothingAgain(t *testing.T) {
+	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
+		f, flags := newPayingFixture(t)
+		for _, payment := range []testPayment{{endToEndID: "INV-1"}, {}} {
+			t.Log(f.sendMessage([]byte(formatNamedExport(payment)), flags, false))
+		}
+		f.requirePaidAmount(900_00)
 	})
 }
 

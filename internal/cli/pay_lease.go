@@ -23,11 +23,7 @@ func (r *paymentRun) waitForCurrentState(ctx context.Context, indexes []int) (er
 	if r.key != nil {
 		return nil
 	}
-	return r.leases.waitForLeases(ctx, r.checkTime, r.ComputeDigest(), r.newConflictTest(indexes))
-}
-
-func (r *paymentRun) newConflictTest(indexes []int) func(*payfile.KeyFilter) bool {
-	return func(filter *payfile.KeyFilter) bool { return r.MatchesKeyFilter(indexes, filter) }
+	return r.leases.waitForLeases(ctx, r.checkTime, r.ComputeDigest(), r.NewKeyFilterTest(indexes))
 }
 
 // selectUnderLease is selectRemaining with a result that no other run with a lease can outdate. It acquires
@@ -65,7 +61,7 @@ func (r *paymentRun) acquireLease(ctx context.Context) (err error) {
 		err = r.leases.announceTransfers(ctx, scope)
 		r.lacksOnlyLease = err != nil
 	} else {
-		err = r.leases.acquireLease(ctx, scope, r.newConflictTest(r.remainingIndexes))
+		err = r.leases.acquireLease(ctx, scope, r.NewKeyFilterTest(r.remainingIndexes))
 	}
 	if errors.Is(err, errNoSignedLease) {
 		r.app.printNote("Runs on other machines will not wait for this one: %v", errNoSignedLease)

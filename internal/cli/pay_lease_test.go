@@ -104,15 +104,11 @@ func TestRunRefusesARowThatHasSettledBetweenItsCheckAndItsLease(t *testing.T) {
 	}
 }
 
-func TestLeaseIsFoundAfterAFullPageAndInALaterWindow(t *testing.T) {
+func TestLeaseIsFoundBelowAUsedRootAndInALaterWindow(t *testing.T) {
 	f, flags := newPayingFixture(t)
 	files, command := changedFiles["date"], "pay --text-ids"+flags+" "
 	f.network.FinalizeBlockAfter(f.network.Now().Truncate(leaseDuration).Add(2*leaseDuration-time.Minute).Sub(f.network.Now()), nil)
-	var transfers []types.Transfer
-	for _, id := range listLeaseIDs(f.network.Genesis.Hash(), computeLeaseWindow(f.network.Now()), 0) {
-		transfers = append(transfers, newLeaseTransaction("member-0", id, "").Transfers...)
-	}
-	f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, transfers...))
+	f.useLeaseIDs(formatLeaseIDs(f.network.Genesis.Hash(), computeLeaseWindow(f.network.Now()), appendSequence(nil, 0, leaseRootCount)...))
 	f.abandonRun(command + f.writeFile(files[0]))
 	f.removeInFlightLists()
 	f.network.FinalizeBlockAfter(2*time.Minute, nil)

@@ -204,7 +204,7 @@ func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key 
 	if receipt == nil {
 		leases := &leaseClient{app: a, connection: c, member: member.Name, key: key}
 		defer leases.releaseLease(ctx, false)
-		if s.needsLease(transaction) {
+		if s.needsLease(c.config.Genesis, transaction) {
 			if err := leases.announceTransfers(ctx, buildTransactionScope(transaction.Transfers, nil)); err != nil {
 				return nil, err
 			}
@@ -219,10 +219,11 @@ func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key 
 	return receipt, nil
 }
 
-// needsLease reports whether a later run must be able to wait for transaction. A lease doubles the latency,
-// and a member gets few per slot, so a transfer that is in no payment file has one only if its ID can change.
-func (s *submission) needsLease(transaction *types.Transaction) bool {
-	return len(transaction.Transfers) > 0 && (s.aliases != nil || payfile.IsRewritableID(transaction.Transfers[0].ID))
+// needsLease reports whether a later run must be able to wait for transaction. No file has a random ID
+// as a reference, so only a repayment, or a payment with the tag in its memo, can repeat such a transfer.
+func (s *submission) needsLease(genesis *types.Genesis, transaction *types.Transaction) bool {
+	return len(transaction.Transfers) > 0 &&
+		(s.id != "" || s.aliases != nil || genesis.Predecessor != nil || payfile.IsTag(transaction.Transfers[0].Memo))
 }
 
 func (c *connection) executeItem(ctx context.Context, leases *leaseClient, transaction *types.Transaction, result *itemResult) (*types.Receipt, error) {

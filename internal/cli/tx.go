@@ -90,9 +90,10 @@ func (a *app) newSubmitCommand() *cobra.Command {
 			if outcomes == nil {
 				return err
 			}
-			if err != nil {
-				err = WithExitCode(ExitUnknownOutcome, fmt.Errorf("the outcome is not known yet: %w\nSubmit the file again, which applies nothing twice", err))
+			if err != nil && !isPartialRepeatError(err, outcomes) {
+				err = fmt.Errorf("the outcome is not known yet: %w\nSubmit the file again, which applies nothing twice", err)
 			}
+			err = WithExitCode(ExitUnknownOutcome, err)
 			if receipt := outcomes[0].Receipt(); len(outcomes) == 1 && receipt != nil {
 				return a.reportNewState(ctx, c, receipt, receiptPath, &itemResult{ID: receipt.ID})
 			}

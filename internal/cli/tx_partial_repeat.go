@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"marlowe.example/marrow/client"
@@ -13,6 +14,12 @@ import (
 // have to last until the expiry, and would block the file with the remaining rows. So "tx submit" sends neither.
 
 var errPartialRepeat = errors.New("the transaction is not sent, because only some of its IDs have outcomes: sign the others again with the same IDs")
+
+// isPartialRepeatError reports whether err is that of findPartialRepeat or of a node's refusal, which another submission would repeat.
+func isPartialRepeatError(err error, outcomes []client.Outcome) bool {
+	return errors.Is(err, errPartialRepeat) ||
+		(errors.Is(err, client.ErrOutcomeUnknown) && slices.ContainsFunc(outcomes, func(outcome client.Outcome) bool { return outcome.IsPartialRepeat }))
+}
 
 // receiptProof is the proof of an outcome whose receipt a lookup has verified.
 type receiptProof struct{ receipt *types.Receipt }

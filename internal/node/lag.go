@@ -20,12 +20,8 @@ type lagMonitor struct {
 	updatedAt, resumedAt time.Time
 }
 
-// heightClaim is the finalized height that a validator has stated.
-type heightClaim struct {
-	height, stake uint64
-	// isComplete is that of peers.HeightClaim. Without it, height is only a lower bound.
-	isComplete bool
-}
+// heightClaim is the finalized height of a validator that answers.
+type heightClaim struct{ height, stake uint64 }
 
 // assessClaims returns the fields IsBehind and ConfirmedUntil of the status.
 func (m *lagMonitor) assessClaims(
@@ -40,7 +36,7 @@ func (m *lagMonitor) assessClaims(
 	for _, claim := range claims {
 		if claim.height > ownHeight+maxLagBlocks {
 			aheadStake += claim.stake
-		} else if claim.isComplete && claim.height <= ownHeight {
+		} else if claim.height <= ownHeight {
 			confirmingStake += claim.stake
 		}
 	}

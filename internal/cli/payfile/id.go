@@ -60,9 +60,6 @@ func isConvertedID(id string) bool {
 	return !isShortInteger && convertedIDPattern.MatchString(id)
 }
 
-// IsRewritableID reports whether a spreadsheet or a change of the encoding may change id.
-func IsRewritableID(id string) bool { return !isASCII(id) || isConvertedID(id) }
-
 // checkStableID refuses an ID that a spreadsheet would rewrite, or may have rewritten.
 // It accepts short integers, whose other spellings the caller looks up on the ledger.
 func (t *table) checkStableID(id string, isTextCell bool) error {

@@ -153,6 +153,9 @@ func splitTag(memo string) (contentDigest, referenceDigest string) {
 	return "", ""
 }
 
+// IsTag reports whether memo has the form of the memo of a payment in a message.
+func IsTag(memo string) bool { return tagPattern.MatchString(memo) }
+
 // IsUniqueTag reports whether memo identifies a payment of a message, whatever the ID of its transfer.
 func IsUniqueTag(memo string) bool {
 	_, referenceDigest := splitTag(memo)

@@ -16,10 +16,13 @@ const keyFilterHashCount = 4
 // Runs of other releases read it, so its derivation must never change.
 type KeyFilter [81]byte
 
-func (k *KeyFilter) computeBits(key string) (bits [keyFilterHashCount]int) {
+// keyBits has the indexes of the bits that a key sets.
+type keyBits [keyFilterHashCount]uint16
+
+func (k *KeyFilter) computeBits(key string) (bits keyBits) {
 	digest := sha256.Sum256([]byte(key))
 	for index := range bits {
-		bits[index] = int(binary.BigEndian.Uint32(digest[4*index:]) % uint32(8*len(k)))
+		bits[index] = uint16(binary.BigEndian.Uint32(digest[4*index:]) % uint32(8*len(k)))
 	}
 	return bits
 }
@@ -30,9 +33,8 @@ func (k *KeyFilter) addKey(key string) {
 	}
 }
 
-func (k *KeyFilter) mayHaveKey(key string) bool {
-	bits := k.computeBits(key)
-	return !slices.ContainsFunc(bits[:], func(bit int) bool { return k[bit/8]>>(bit%8)&1 == 0 })
+func (k *KeyFilter) hasBits(bits keyBits) bool {
+	return !slices.ContainsFunc(bits[:], func(bit uint16) bool { return k[bit/8]>>(bit%8)&1 == 0 })
 }
 
 // NewFullKeyFilter returns the filter that has every key.
@@ -83,9 +85,22 @@ func (f *File) BuildKeyFilter(indexes []int) (filter KeyFilter) {
 	return filter
 }
 
-// MatchesKeyFilter reports whether a row at indexes may repeat one of the transfers of filter.
-func (f *File) MatchesKeyFilter(indexes []int, filter *KeyFilter) bool {
-	return slices.ContainsFunc(indexes, func(index int) bool { return slices.ContainsFunc(f.listFilterKeys(index, false), filter.mayHaveKey) })
+// NewKeyFilterTest returns a function that reports whether a row at indexes may repeat one of the transfers of filter.
+// It hashes each row at most once, because a member can have thousands of leases.
+func (f *File) NewKeyFilterTest(indexes []int) func(filter *KeyFilter) bool {
+	var hashedKeys []keyBits
+	return func(filter *KeyFilter) bool {
+		for index := 0; ; index++ {
+			for ; index == len(hashedKeys) && len(indexes) > 0; indexes = indexes[1:] {
+				for _, key := range f.listFilterKeys(indexes[0], false) {
+					hashedKeys = append(hashedKeys, filter.computeBits(key))
+				}
+			}
+			if index == len(hashedKeys) || filter.hasBits(hashedKeys[index]) {
+				return index < len(hashedKeys)
+			}
+		}
+	}
 }
 
 // ComputeDigest returns the same value for two files only if concurrent runs give each of their payments the same ID.

@@ -36,9 +36,6 @@ type Checkpoint struct {
 
 // Keeper is used on the loop only.
 type Keeper struct {
-	// OnConflict is called once, when a newly finalized block contradicts the checkpoint.
-	OnConflict func()
-
 	ctx     *loop.Context
 	chain   Chain
 	headers Headers
@@ -49,9 +46,6 @@ type Keeper struct {
 	stored *Checkpoint
 	// isUnconfirmed says that the node has not yet compared stored with its own block.
 	isUnconfirmed bool
-	// isOwn says that the node itself has finalized the block of stored.
-	isOwn    bool
-	conflict error
 	// checkedRevision is the registry revision that stored is known to describe, or nil.
 	checkedRevision *uint64
 	nextWriteHeight uint64
@@ -59,7 +53,7 @@ type Keeper struct {
 }
 
 // Open loads the checkpoint in file, if any, and keeps it current. If file.FS is nil,
-// the node has no checkpoint. The caller must check GetConflict, and set OnConflict.
+// the node has no checkpoint.
 func Open(ctx *loop.Context, file checkpointfile.File, chain Chain, headers Headers, transportKey types.PublicKey) (*Keeper, error) {
 	k := &Keeper{ctx: ctx, chain: chain, headers: headers, file: file, ownHeightPrefix: slices.Concat(ctx.GenesisHash[:], transportKey[:])}
 	if file.FS == nil {
@@ -74,13 +68,9 @@ func Open(ctx *loop.Context, file checkpointfile.File, chain Chain, headers Head
 		return nil, fmt.Errorf("%s: %w", file.Path, err)
 	}
 	header := &k.stored.Header
-	_, ownHash := k.readOwnBlock()
-	k.isOwn = ownHash == header.Hash()
 	own, err := headers.ReadHeader(header.Height)
 	if k.isUnconfirmed = err != nil; err == nil && own.Hash() != header.Hash() {
-		k.conflict = k.newConflictError(own)
-	} else if tip, err := headers.ReadHeader(chain.Registry().Height); err == nil && k.isOwn && k.FindCheckpointAhead() == nil && tip.ConflictsWith(header) {
-		k.conflict = k.newConflictError(tip) // An earlier process has halted at this block.
+		return nil, k.newConflictError(own)
 	}
 	if chain.Registry().Height < header.Height {
 		ctx.Logger.Info("the node signs nothing until it has synced to its trusted checkpoint", "era", k.stored.Set.Era(), "height", header.Height, "file", file.Path)
@@ -93,12 +83,6 @@ func (k *Keeper) newConflictError(own *types.Header) error {
 		own.Height, own.Hash(), k.file.Path, k.stored.Header.Height, k.stored.Header.Hash())
 }
 
-// GetConflict returns an error that names a stored block which contradicts the checkpoint, or nil.
-func (k *Keeper) GetConflict() error { return k.conflict }
-
-// IsCheckpointOwn reports whether the node itself has finalized the checkpoint's block, and was not only given it.
-func (k *Keeper) IsCheckpointOwn() bool { return k.isOwn }
-
 // GetHeader returns the checkpoint's read-only block, or nil without one.
 func (k *Keeper) GetHeader() *types.Header {
 	if k.stored == nil {
@@ -107,7 +91,7 @@ func (k *Keeper) GetHeader() *types.Header {
 	return &k.stored.Header
 }
 
-// compareWithChain calls OnConflict if tip, or the stored block at the checkpoint's height, contradicts
+// compareWithChain stops the node if tip, or the stored block at the checkpoint's height, contradicts
 // the checkpoint. After a snapshot sync past it, that block comes only with the backfill.
 func (k *Keeper) compareWithChain(tip *types.Header) bool {
 	own := tip
@@ -117,8 +101,7 @@ func (k *Keeper) compareWithChain(tip *types.Header) bool {
 		}
 	}
 	if own.ConflictsWith(&k.stored.Header) {
-		k.conflict = k.newConflictError(own)
-		k.OnConflict()
+		k.ctx.Fail(k.newConflictError(own))
 		return false
 	}
 	k.isUnconfirmed = k.isUnconfirmed && own.Height-k.stored.Header.Height > 1
@@ -162,7 +145,7 @@ func (k *Keeper) ListNodes() (nodes []ledger.Node, revision uint64) {
 
 func (k *Keeper) handleFinalized(finalized *ledger.Finalized) {
 	header, registry := finalized.Block.Header, finalized.Result.Registry
-	if k.conflict != nil || (k.stored != nil && !k.compareWithChain(&header)) {
+	if k.stored != nil && !k.compareWithChain(&header) {
 		return
 	}
 	if k.isWriting || header.Height < k.nextWriteHeight || (k.checkedRevision != nil && *k.checkedRevision == registry.Revision) || !isSuitable(finalized.Block) {
@@ -180,10 +163,10 @@ func (k *Keeper) handleFinalized(finalized *ledger.Finalized) {
 		if err := k.writeDocument(next.buildDocument(k.ctx.GenesisHash)); err != nil {
 			return err
 		}
-		return k.writeOwnBlock(&header)
+		return k.writeOwnHeight(header.Height)
 	}, func(err error) {
 		if k.isWriting = false; err == nil {
-			k.stored, k.isOwn = next, true
+			k.stored = next
 			return
 		}
 		k.checkedRevision, k.nextWriteHeight = nil, header.Height+writeRetryBlocks
