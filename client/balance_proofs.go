@@ -339,7 +339,7 @@ func (c *Client) verifyBalances(ctx context.Context, answer *balanceAnswer, isLa
 		}
 	}
 	if isLatest && prover.isNodeHalted {
-		return c.handleDispute(0)
+		return c.reportDispute(0)
 	}
 	if isLatest && prover.proven != nil && header.Height < prover.proven.FirstHeight {
 		if header, err = c.readFinalHeader(ctx, prover.proven.LastHeight); err != nil {

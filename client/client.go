@@ -57,6 +57,9 @@ type Config struct {
 	// AttemptTimeout bounds one request to one node, besides its wait for
 	// finality, and the silence of a stream. The default is 15 s.
 	AttemptTimeout time.Duration
+	// IdleTimeout is the time without progress after which the caller cancels a call, if it does. Like a
+	// deadline of the context, it limits the wait for the proof of an old balance to half of that time.
+	IdleTimeout time.Duration
 	// MaxAttempts bounds the consecutive failed requests of a call. With 0, only the context does.
 	MaxAttempts int
 	// OnRetry is called, possibly concurrently, after each failed request that may be retried.
@@ -68,7 +71,8 @@ type Config struct {
 	// marks as disputed. If it returns nil, the read returns that answer. Without it,
 	// the read fails with the problem.
 	OnDisputed func(*Problem) error
-	// OnUnprovenRange is called if WatchEntries cannot prove that it has received all entries of the blocks after its cursor.
+	// OnUnprovenRange is called if WatchEntries cannot prove that it has received all entries of a range of blocks,
+	// or ends before a due check of them is complete.
 	OnUnprovenRange func(firstHeight, lastHeight uint64)
 	// AllowsStaleReads accepts the latest state of a node that is behind. Without it, such a read fails over.
 	AllowsStaleReads bool

@@ -16,13 +16,19 @@ func (c *Client) AcceptDisputes() *Client {
 // handleDispute returns nil if the caller accepts an answer that the node has
 // marked as disputed. disputedHeight is 0 if the answer does not name the fork.
 func (c *Client) handleDispute(disputedHeight uint64) error {
-	var err error
-	if problem := apitypes.NewDisputedProblem(disputedHeight); c.config.OnDisputed == nil {
-		err = problem
-	} else if err = c.config.OnDisputed(problem); err == nil {
-		return nil
+	if err := c.reportDispute(disputedHeight); err != nil {
+		return permanentError{err}
 	}
-	return permanentError{err}
+	return nil
+}
+
+// reportDispute is handleDispute for callers outside Client.retry.
+func (c *Client) reportDispute(disputedHeight uint64) error {
+	problem := apitypes.NewDisputedProblem(disputedHeight)
+	if c.config.OnDisputed == nil {
+		return problem
+	}
+	return c.config.OnDisputed(problem)
 }
 
 // checkDispute applies handleDispute to the attempt's latest response.

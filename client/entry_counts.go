@@ -82,6 +82,9 @@ func (p *balanceProver) loadCountedEntries(ctx context.Context, provenCount uint
 		return nil
 	}
 	timeout := maxCountedEntriesWait
+	if idleTimeout := p.client.config.IdleTimeout; idleTimeout > 0 {
+		timeout = min(timeout, idleTimeout/2)
+	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, time.Until(deadline)/2)
 	}

@@ -69,7 +69,7 @@ func TestResumedWatchReportsAnUnprovenRange(t *testing.T) {
 	network.FinalizeBlock(network.SignWithLifetime(time.Minute, apitest.NewTransfers("many", 1024)...))
 	network.FinalizeBlock(network.SignTransfer(0, 1, "handled", 1, 0), network.SignTransfer(0, 1, "next", 1, 0))
 	advanceBeyondProofs(network)
-	unprovenRanges := make(chan [2]uint64, 1)
+	unprovenRanges := make(chan [2]uint64, 2)
 	c := network.NewClient(client.Config{URLs: []string{node.URL}, OnUnprovenRange: func(first, last uint64) { unprovenRanges <- [2]uint64{first, last} }})
 	ctx := apitest.NewContext(t, apitest.Timeout)
 	err := c.WatchEntries(ctx, client.EntryQuery{Account: testnet.NewAccount(1, 0), Cursor: "2:0"}, func(entry *client.Entry) error {
@@ -83,4 +83,33 @@ func TestResumedWatchReportsAnUnprovenRange(t *testing.T) {
 		}
 	})
 	apitest.AssertEqual(t, "error", err, io.EOF)
+}
+
+// hangingTransport calls onRequest for a list of the entries before a time, and does not answer it.
+type hangingTransport struct{ onRequest func() }
+
+func (h hangingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if !request.URL.Query().Has("to") {
+		return http.DefaultTransport.RoundTrip(request)
+	}
+	h.onRequest()
+	<-request.Context().Done()
+	return nil, request.Context().Err()
+}
+
+func TestIdleTimeoutLimitsTheWaitForCountedEntries(t *testing.T) {
+	network, node := startNetwork(t)
+	network.FinalizeBlock()
+	network.FinalizeBlock(network.SignTransfer(0, 1, "a", 1, 0))
+	advanceBeyondProofs(network)
+	// As in a command, the context has no deadline. It ends before the default wait of 10 s.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	balance, err := network.NewClient(client.Config{
+		URLs: []string{node.URL}, IdleTimeout: 200 * time.Millisecond,
+		Transport: routingTransport{"/v1/entries": hangingTransport{func() { time.AfterFunc(8*time.Second, cancel) }}},
+	}).GetBalanceAt(ctx, testnet.NewAccount(1, 0), 1)
+	if err != nil || balance.IsProven {
+		t.Errorf("balance is %+v and error %v, expected an unproven balance", balance, err)
+	}
 }

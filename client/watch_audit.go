@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"regexp"
 	"strconv"
 	"time"
@@ -37,6 +38,9 @@ type watchAudit struct {
 	isStateKnown bool
 	// startHeight is the block of the cursor, while its state awaits a proof.
 	startHeight *uint64
+	// auditedHeight is that of the last complete audit, or else of the cursor. It is math.MaxUint64 while that is unknown.
+	auditedHeight uint64
+	isInterrupted bool
 }
 
 // auditsWatch is false for all accounts, whose sum is constant.
@@ -66,9 +70,10 @@ func (c *Client) followAudited(ctx context.Context, path string, query EntryQuer
 	audit := &watchAudit{
 		client: c, prover: balanceProver{client: c, selector: buildSelector(query.Account, query.Member), isSummed: true},
 		state: newZeroSum(), changes: newZeroSum(), stopStream: cancel, height: startHeight, startHeight: &startHeight, lastAuditTime: time.Now(),
+		auditedHeight: startHeight,
 	}
 	if query.Cursor == CursorLatest {
-		audit.startHeight = nil
+		audit.startHeight, audit.auditedHeight = nil, math.MaxUint64
 	} else if start := audit.prover.findGenesisState(); start != nil && startHeight == 0 {
 		audit.addStartState(start)
 	}
@@ -82,7 +87,20 @@ func (c *Client) followAudited(ctx context.Context, path string, query EntryQuer
 		}),
 	})
 	cancel()
-	return cmp.Or(audit.running.Wait(), err)
+	if auditErr := audit.running.Wait(); auditErr != nil {
+		return auditErr
+	}
+	if audit.isInterrupted || audit.height-min(audit.height, audit.auditedHeight) > auditIntervalBlocks {
+		audit.reportUnprovenRange(audit.height)
+	}
+	return err
+}
+
+// reportUnprovenRange reports the blocks after auditedHeight through lastHeight, if there are any.
+func (a *watchAudit) reportUnprovenRange(lastHeight uint64) {
+	if report := a.client.config.OnUnprovenRange; report != nil && lastHeight > a.auditedHeight {
+		report(a.auditedHeight+1, lastHeight)
+	}
 }
 
 func newZeroSum() accountState { return accountState{amounts: []uint64{0}} }
@@ -100,6 +118,10 @@ func (a *watchAudit) recordProgress(ctx context.Context, at *AtBlock) error {
 // recordEntry also audits a node that withholds its progress events.
 func (a *watchAudit) recordEntry(ctx context.Context, entry *Entry) error {
 	genesis := a.client.config.Genesis
+	if a.nextAuditHeight == 0 && a.auditedHeight == math.MaxUint64 && entry.Height > 0 {
+		// No progress event has located CursorLatest.
+		a.startHeight, a.auditedHeight = new(entry.Height-1), entry.Height-1
+	}
 	if entry.Height > a.height && time.Since(a.lastAuditTime) > 2*auditIntervalBlocks*genesis.SlotDuration() {
 		if err := a.startAudit(ctx, entry.Height-1); err != nil {
 			return err
@@ -118,10 +140,19 @@ func (a *watchAudit) startAudit(ctx context.Context, height uint64) error {
 	}
 	a.addToState(&a.changes)
 	a.changes, a.height, a.nextAuditHeight, a.lastAuditTime = newZeroSum(), height, height+auditIntervalBlocks, time.Now()
+	a.auditedHeight = min(a.auditedHeight, height)
 	a.running.Go(func() error {
-		if err := a.auditBalance(ctx, height); errors.Is(err, ErrInvalidResponse) || (err != nil && ctx.Err() == nil) {
+		switch isProven, err := a.auditBalance(ctx, height); {
+		case err == nil:
+			if !isProven {
+				a.reportUnprovenRange(height)
+			}
+			a.auditedHeight = height
+		case errors.Is(err, ErrInvalidResponse) || ctx.Err() == nil:
 			a.stopStream()
 			return err
+		default:
+			a.isInterrupted = true
 		}
 		return nil
 	})
@@ -139,39 +170,42 @@ func (a *watchAudit) addStartState(start *accountState) {
 }
 
 // proveStart makes one attempt to prove the state at the cursor. prover must have a proof.
-func (a *watchAudit) proveStart(ctx context.Context, prover *balanceProver, auditHeight uint64) error {
-	startHeight := *a.startHeight
-	a.startHeight = nil
-	start, err := prover.findStateAt(ctx, startHeight)
-	if start != nil {
+func (a *watchAudit) proveStart(ctx context.Context, prover *balanceProver) error {
+	start, err := prover.findStateAt(ctx, *a.startHeight)
+	if a.startHeight = nil; start != nil {
 		a.addStartState(start)
-	} else if report := a.client.config.OnUnprovenRange; err == nil && report != nil && startHeight < auditHeight {
-		report(startHeight+1, auditHeight)
 	}
 	return err
 }
 
 // auditBalance compares a.state with the state after the block at height, and replaces it by the proven one.
-func (a *watchAudit) auditBalance(ctx context.Context, height uint64) error {
+// isProven says that the stream had all entries after auditedHeight.
+func (a *watchAudit) auditBalance(ctx context.Context, height uint64) (isProven bool, err error) {
 	header, err := a.client.readFinalHeader(ctx, height)
 	if err != nil || height == 0 {
-		return err
+		return false, err
 	}
 	// The copy keeps the proof only during this call.
 	prover := a.prover
 	hasProof, err := prover.ensureProof(ctx, header)
-	if hasProof && a.startHeight != nil {
-		err = a.proveStart(ctx, &prover, height)
+	if err == nil && prover.isNodeHalted {
+		err = a.client.reportDispute(0)
 	}
-	if hasProof && err == nil && a.isStateKnown {
-		_, err = prover.verifyState(ctx, header, a.state)
+	if !hasProof || err != nil {
+		return false, err
 	}
-	if !hasProof || err != nil || height < prover.proven.FirstHeight {
-		return err
+	if a.startHeight != nil {
+		err = a.proveStart(ctx, &prover)
 	}
-	proven, err := prover.computeState(ctx, header)
-	if err == nil {
+	if err == nil && a.isStateKnown {
+		isProven, err = prover.verifyState(ctx, header, a.state)
+	}
+	if err != nil || (a.isStateKnown && height < prover.proven.FirstHeight) {
+		return isProven, err
+	}
+	proven, err := prover.findStateAt(ctx, height)
+	if proven != nil {
 		a.state, a.isStateKnown = *proven, true
 	}
-	return err
+	return isProven, err
 }

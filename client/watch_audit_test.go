@@ -44,7 +44,8 @@ func TestResumedWatchDetectsALaterOmission(t *testing.T) {
 		t.Run(omittedText, func(t *testing.T) {
 			network, node := startNetwork(t)
 			network.FinalizeBlock(network.SignTransfer(0, 1, "a", 11, 0), network.SignTransfer(0, 1, "b", 22, 0))
-			// The first audit downloads block 1 after its proof, and the second one block 65.
+			// The first audit downloads block 1 after its proof, and the second one block 65. The third one starts only after
+			// the verdict of the second, so the last entry cannot cancel that.
 			c := network.NewClient(client.Config{URLs: []string{node.URL}, Transport: routingTransport{
 				"/v1/stream/entries": omitEvents(omittedText),
 				"/v1/blocks/1/raw": editingTransport(func(body io.Reader) io.Reader {
@@ -55,14 +56,19 @@ func TestResumedWatchDetectsALaterOmission(t *testing.T) {
 					return body
 				}),
 				"/v1/blocks/65/raw": editingTransport(func(body io.Reader) io.Reader {
-					network.FinalizeBlock(network.SignTransfer(0, 1, "last", 88, 65))
+					for range 64 {
+						network.FinalizeBlock()
+					}
+					return body
+				}),
+				"/v1/blocks/129/raw": editingTransport(func(body io.Reader) io.Reader {
+					network.FinalizeBlock(network.SignTransfer(0, 1, "last", 88, 129))
 					return body
 				}),
 			}})
 			query := client.EntryQuery{Account: testnet.NewAccount(1, 0), Cursor: "1:0"}
 			err := c.WatchEntries(apitest.NewContext(t, apitest.Timeout), query, func(entry *client.Entry) error {
-				// The stream continues during an audit, so only the audit may end the one with the omission.
-				if entry.ID == "last" && expectedError == io.EOF.Error() {
+				if entry.ID == "last" {
 					return io.EOF
 				}
 				return nil

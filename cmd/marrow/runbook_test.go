@@ -77,3 +77,17 @@ func TestRunbookRestoreKeepsMountPointsAndOldFiles(t *testing.T) {
 		cat home/file home/data/file home/old-*/file home/data/old-*/file home/data/old-*/added`)
 	w.requireEqual("contents", strings.Fields(output), "[backup backup later later later]")
 }
+
+func TestRunbookBackupAndRestoreFollowASymlinkedDataDirectory(t *testing.T) {
+	w := newWorkspace(t)
+	readBlock := func(heading string) string {
+		return strings.ReplaceAll(w.readRunbookBlocks(heading)[0], "/var/lib/marrow", "home")
+	}
+	output := w.runScript(runbookPreamble, `systemctl() { :; }; marrow() { :; }
+		mkdir -p home disk/blocks/snapshots disk/blocks/blocks && ln -s ../disk home/data
+		echo backup | tee disk/blocks/blocks/checkpoint >disk/blocks/blocks/journal`, readBlock("Backup"),
+		`echo later | tee disk/blocks/blocks/checkpoint >disk/blocks/blocks/journal`, readBlock("Restore"),
+		`readlink home/data
+		cat disk/blocks/blocks/checkpoint disk/blocks/blocks/journal`)
+	w.requireEqual("link and contents", strings.Fields(output), "[../disk backup backup]")
+}

@@ -124,7 +124,7 @@ func (a *app) openConnection(ctx context.Context, cancel context.CancelCauseFunc
 	var dialFailureCount atomic.Int64
 	var otherNetworkNote sync.Once
 	notes := newThrottle(retryNoteInterval)
-	c.config.OnDisputed, c.config.OnDownload = c.recordDispute, c.resetTimeout
+	c.config.OnDisputed, c.config.OnDownload, c.config.IdleTimeout = c.recordDispute, c.resetTimeout, c.timeout
 	c.config.OnUnprovenRange = func(firstHeight, lastHeight uint64) {
 		a.printUnprovenNote(fmt.Sprintf("That blocks %d to %d have no further entries", firstHeight, lastHeight))
 	}

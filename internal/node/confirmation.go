@@ -21,6 +21,9 @@ func (n *node) getLatestBlockCode() string {
 
 // describeWait adds the confirmation code to the waiting reason, while it is of use.
 func (n *node) describeWait(report *consensus.Report) string {
+	if conflict := n.replica.Trust.GetConflict(); conflict != nil && !n.replica.Forks.HasVerifiedHalt() {
+		return "no peer has proven a fork yet, but " + conflict.Error()
+	}
 	if n.replica.Consensus.GetBackupIndication() != "" {
 		return fmt.Sprintf("%s; if no later block exists, see 'marrow confirm-latest --help' (latest-block code %s)", report.WaitingReason, n.getLatestBlockCode())
 	}

@@ -20,8 +20,12 @@ type lagMonitor struct {
 	updatedAt, resumedAt time.Time
 }
 
-// heightClaim is the finalized height of a validator that answers.
-type heightClaim struct{ height, stake uint64 }
+// heightClaim is the finalized height that a validator has stated.
+type heightClaim struct {
+	height, stake uint64
+	// isComplete is that of peers.HeightClaim. Without it, height is only a lower bound.
+	isComplete bool
+}
 
 // assessClaims returns the fields IsBehind and ConfirmedUntil of the status.
 func (m *lagMonitor) assessClaims(
@@ -36,7 +40,7 @@ func (m *lagMonitor) assessClaims(
 	for _, claim := range claims {
 		if claim.height > ownHeight+maxLagBlocks {
 			aheadStake += claim.stake
-		} else if claim.height <= ownHeight {
+		} else if claim.isComplete && claim.height <= ownHeight {
 			confirmingStake += claim.stake
 		}
 	}

@@ -25,7 +25,7 @@ func TestLagMonitorWeighsClaimsByStake(t *testing.T) {
 	} {
 		var claims []heightClaim
 		for _, height := range test.heights {
-			claims = append(claims, heightClaim{height, stake})
+			claims = append(claims, heightClaim{height, stake, true})
 		}
 		monitor := lagMonitor{updatedAt: now.Add(-test.pause)}
 		isBehind, confirmedUntil := monitor.assessClaims(now, time.Second, ownHeight, set, claims)

@@ -110,20 +110,18 @@ func (n *node) monitorDiskUsage() {
 	}
 }
 
-// listHeightClaims covers the validators that answer, whether or not they may vote yet.
+// listHeightClaims covers all validators, whether or not they may vote yet.
 func (n *node) listHeightClaims(registry *ledger.Registry) (claims []heightClaim, connectedStake uint64) {
-	table := n.replica.Peers
 	for _, validator := range registry.Set.Validators() {
-		peer, isConnected := table.FindPreferred(validator.Index)
-		switch {
-		case table.IsSelf(validator.Index):
-			claims = append(claims, heightClaim{registry.Height, validator.Stake})
-		case isConnected && !table.IsSilent(validator.Index):
-			claims = append(claims, heightClaim{table.GetHeight(peer), validator.Stake})
-		default:
-			continue
+		claim := n.replica.Peers.GetHeightClaim(validator.Index)
+		claims = append(claims, heightClaim{height: claim.Height, stake: validator.Stake, isComplete: claim.IsComplete})
+		if claim.IsAnswering {
+			connectedStake += validator.Stake
 		}
-		connectedStake += validator.Stake
+	}
+	if proven := n.replica.Syncer.GetProvenHeader(); proven != nil && proven.Height > registry.Height {
+		// A finality proof outweighs the stated heights, which can be old on a slow link.
+		claims = []heightClaim{{height: proven.Height, stake: registry.Set.TotalStake()}}
 	}
 	return claims, connectedStake
 }

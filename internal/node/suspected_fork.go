@@ -1,7 +1,6 @@
 package node
 
 import (
-	"encoding/binary"
 	"errors"
 	"os"
 	"sync/atomic"
@@ -9,10 +8,21 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/storage/recordlog"
 )
 
 var suspicionFormat = recordlog.Format{Name: "fork-suspected", Version: 1}
+
+type storedSuspicion struct {
+	firstHeight uint64
+	isIndirect  bool
+}
+
+func (s *storedSuspicion) Code(c *codec.Coder) {
+	c.Uint64(&s.firstHeight)
+	c.Bool(&s.isIndirect)
+}
 
 // haltedSyncTimeout bounds the sync of those blocks of halted peers that a slow clock makes appear new.
 // Their heights are unverified, so a false one must not keep a suspicion for longer.
@@ -21,15 +31,17 @@ const haltedSyncTimeout = 30 * time.Second
 // forkSuspicion covers the time in which a node syncs a branch from halted peers. It can
 // verify their fork only afterwards, because a report needs a conflict with its own history.
 type forkSuspicion struct {
-	// firstHeight is the first block that the node has finalized since it met a halted peer, or 0.
+	// firstHeight is the first block that the node has finalized since it met a halted or suspecting peer, or 0.
 	firstHeight atomic.Uint64
+	// isIndirect says that it has met no halted peer since firstHeight became nonzero.
+	isIndirect bool
 	// claimedAt is when it met that peer.
 	claimedAt time.Time
 	// laterBlockAt is when the last block's time first exceeded claimedAt.
 	laterBlockAt time.Time
 	// haltedHeight is the greatest height that a halted peer has claimed, limited to the node's next height at that time.
 	haltedHeight uint64
-	// The file at path keeps a nonzero firstHeight across restarts.
+	// The file at path keeps a nonzero firstHeight and isIndirect across restarts.
 	fs   vfs.FS
 	path string
 }
@@ -37,6 +49,7 @@ type forkSuspicion struct {
 // haltObserver is the part of peers.Table that a forkSuspicion reads.
 type haltObserver interface {
 	HasHaltedPeer() bool
+	HasSuspectingPeer() bool
 	IsQuorumVoting() bool
 	HasMoreVotingThanHaltedStake() bool
 	GetHaltedHeight() uint64
@@ -45,8 +58,10 @@ type haltObserver interface {
 // loadHeight must precede the other methods. A damaged file makes every block suspected.
 func (s *forkSuspicion) loadHeight(fs vfs.FS, dataDirectory string) {
 	s.fs, s.path = fs, fs.PathJoin(dataDirectory, "fork.suspected")
-	if payload, err := recordlog.ReadFile(fs, s.path, suspicionFormat); err == nil && len(payload) == 8 {
-		s.firstHeight.Store(binary.BigEndian.Uint64(payload))
+	var stored storedSuspicion
+	if payload, err := recordlog.ReadFile(fs, s.path, suspicionFormat); err == nil && codec.Decode(payload, &stored) == nil {
+		s.firstHeight.Store(stored.firstHeight)
+		s.isIndirect = stored.isIndirect
 	} else if !errors.Is(err, os.ErrNotExist) {
 		s.firstHeight.Store(1)
 	}
@@ -54,27 +69,35 @@ func (s *forkSuspicion) loadHeight(fs vfs.FS, dataDirectory string) {
 
 // updateHeight runs on the loop, before the block at nextHeight is readable. A peer's halt is an unverified claim, so it ends
 // when a quorum votes, or when tipTime, the last block's time, is later than the claim. Either clock can be wrong, so the
-// latter also needs peers with more voting than halted stake, and a block that no halted peer has. After an error, only the file is outdated.
+// latter also needs peers with more voting than halted stake, and a block that no halted peer has. An indirect claim needs only that
+// block, or it would last forever on a node that reaches no validator. After an error, only the file is outdated.
 func (s *forkSuspicion) updateHeight(table haltObserver, nextHeight uint64, tipTime, now time.Time) error {
-	if s.firstHeight.Load() == 0 && !table.HasHaltedPeer() {
+	previous := storedSuspicion{firstHeight: s.firstHeight.Load(), isIndirect: s.isIndirect}
+	if previous.firstHeight == 0 && !table.HasHaltedPeer() && !table.HasSuspectingPeer() {
 		s.claimedAt, s.laterBlockAt, s.haltedHeight = time.Time{}, time.Time{}, 0
 		return nil
 	}
+	s.isIndirect = (s.isIndirect || previous.firstHeight == 0) && !table.HasHaltedPeer()
 	if s.claimedAt.IsZero() {
-		s.claimedAt = now
+		if s.claimedAt = now; s.isIndirect {
+			s.haltedHeight = nextHeight - 1
+		}
 	}
 	if s.laterBlockAt.IsZero() && tipTime.After(s.claimedAt) {
 		s.laterBlockAt = now
 	}
 	if s.laterBlockAt.IsZero() || now.Sub(s.laterBlockAt) < haltedSyncTimeout {
 		s.haltedHeight = max(s.haltedHeight, min(table.GetHaltedHeight(), nextHeight))
+		if table.HasSuspectingPeer() {
+			s.haltedHeight = max(s.haltedHeight, nextHeight)
+		}
 	}
 	hasNewBlock := tipTime.After(s.claimedAt) && nextHeight > s.haltedHeight+1
-	isRefuted := table.IsQuorumVoting() || (hasNewBlock && table.HasMoreVotingThanHaltedStake())
+	isRefuted := table.IsQuorumVoting() || (hasNewBlock && (s.isIndirect || table.HasMoreVotingThanHaltedStake()))
 	if isRefuted && s.firstHeight.Swap(0) != 0 {
 		return s.fs.Remove(s.path)
-	} else if !isRefuted && s.firstHeight.CompareAndSwap(0, nextHeight) {
-		return recordlog.WriteFile(s.fs, s.path, suspicionFormat, binary.BigEndian.AppendUint64(nil, nextHeight))
+	} else if !isRefuted && (s.firstHeight.CompareAndSwap(0, nextHeight) || s.isIndirect != previous.isIndirect) {
+		return recordlog.WriteFile(s.fs, s.path, suspicionFormat, codec.Encode(&storedSuspicion{firstHeight: s.firstHeight.Load(), isIndirect: s.isIndirect}))
 	}
 	return nil
 }
@@ -84,6 +107,7 @@ func (n *node) updateSuspicion(nextHeight uint64) {
 	if err := n.suspicion.updateHeight(r.Peers, nextHeight, n.home.Genesis.SlotEnd(r.Chain.Finality().Header.Slot), r.Context.Now()); err != nil {
 		n.options.Logger.Warn("cannot record whether a fork is suspected", "error", err)
 	}
+	r.Peers.SetForkSuspected(n.GetSuspectedHeight() != 0)
 }
 
 // GetSuspectedHeight implements api.Node.

@@ -11,13 +11,15 @@ import (
 
 type fakeHaltObserver struct {
 	hasHaltedPeer, isQuorumVoting, hasVotingPeer bool
+	hasSuspectingPeer                            bool
 	haltedHeight                                 uint64
 }
 
 func (o fakeHaltObserver) GetHaltedHeight() uint64 { return o.haltedHeight }
 
-func (o fakeHaltObserver) HasHaltedPeer() bool  { return o.hasHaltedPeer }
-func (o fakeHaltObserver) IsQuorumVoting() bool { return o.isQuorumVoting }
+func (o fakeHaltObserver) HasSuspectingPeer() bool { return o.hasSuspectingPeer }
+func (o fakeHaltObserver) HasHaltedPeer() bool     { return o.hasHaltedPeer }
+func (o fakeHaltObserver) IsQuorumVoting() bool    { return o.isQuorumVoting }
 
 func (o fakeHaltObserver) HasMoreVotingThanHaltedStake() bool { return o.hasVotingPeer }
 
@@ -103,6 +105,37 @@ func TestOnlyABlockAboveTheHaltedPeersRefutesTheirHalt(t *testing.T) {
 		testnet.Must(0, suspicion.updateHeight(test.table, test.nextHeight, tipTime, claimedAt.Add(test.elapsed)))
 		if height := suspicion.firstHeight.Load(); height != test.expectedHeight {
 			t.Errorf("%s: firstHeight is %d, expected %d", name, height, test.expectedHeight)
+		}
+	}
+}
+
+// The clock is an hour slow, so every block appears later than the claim.
+func TestSuspicionOfAPeerIsBounded(t *testing.T) {
+	suspecting := fakeHaltObserver{hasSuspectingPeer: true}
+	type step struct {
+		isRestart                  bool
+		table                      fakeHaltObserver
+		elapsed                    time.Duration
+		nextHeight, expectedHeight uint64
+	}
+	for name, steps := range map[string][]step{
+		"sync from a voting peer":    {{false, fakeHaltObserver{hasSuspectingPeer: true, hasVotingPeer: true}, time.Second, 99, 5}},
+		"voting quorum":              {{false, fakeHaltObserver{hasSuspectingPeer: true, isQuorumVoting: true}, time.Second, 5, 0}},
+		"timeout without validators": {{false, suspecting, haltedSyncTimeout, 6, 5}, {false, suspecting, haltedSyncTimeout, 7, 0}, {false, suspecting, time.Minute, 8, 0}},
+		"restart":                    {{true, fakeHaltObserver{}, time.Second, 9, 5}, {false, fakeHaltObserver{}, time.Second, 10, 0}},
+		"later halted peer":          {{false, fakeHaltObserver{hasHaltedPeer: true}, time.Second, 6, 5}, {true, suspecting, 0, 6, 5}, {false, suspecting, time.Minute, 99, 5}},
+	} {
+		fs, tipTime, claimedAt := vfs.NewMem(), time.Unix(3600, 0), time.Unix(1, 0)
+		suspicion := loadSuspicion(fs)
+		testnet.Must(0, suspicion.updateHeight(suspecting, 5, tipTime, claimedAt))
+		for index, step := range steps {
+			if step.isRestart {
+				suspicion = loadSuspicion(fs)
+			}
+			testnet.Must(0, suspicion.updateHeight(step.table, step.nextHeight, tipTime, claimedAt.Add(step.elapsed)))
+			if height := suspicion.firstHeight.Load(); height != step.expectedHeight {
+				t.Errorf("%s, step %d: firstHeight is %d, expected %d", name, index, height, step.expectedHeight)
+			}
 		}
 	}
 }

@@ -129,7 +129,7 @@ func Open(env loop.Env, config Config) (*Replica, error) {
 	if config.Tuning != nil {
 		*r.Context.Tuning() = *config.Tuning
 	}
-	for _, open := range []func() error{r.openChain, r.openStandbys, r.openStandbyRole, r.openBlockTimeLead, r.openTrust, r.openSlashing, r.openSync, r.openConsensus} {
+	for _, open := range []func() error{r.openChain, r.openStandbys, r.openStandbyRole, r.openBlockTimeLead, r.openTrust, r.openSlashing, r.checkCheckpoint, r.openSync, r.openConsensus} {
 		if err := open(); err != nil {
 			return nil, errors.Join(err, r.Close())
 		}

@@ -44,3 +44,11 @@ func (m *Mesh) GetMinRoundTrip(peer wire.Peer) time.Duration {
 	}
 	return 0
 }
+
+// GetReceivedBytes returns the number of bytes that have been read from the connection to peer, or zero without one.
+func (m *Mesh) GetReceivedBytes(peer wire.Peer) uint64 {
+	if c := m.findConnection(peer); c != nil {
+		return c.socket.receivedBytes.Load()
+	}
+	return 0
+}

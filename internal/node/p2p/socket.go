@@ -45,6 +45,8 @@ type socket struct {
 	// raw is nil if Conn has no file descriptor; then every flush needs a goroutine.
 	raw   syscall.RawConn
 	input *socketBuffer
+	// receivedBytes counts what Read has returned.
+	receivedBytes atomic.Uint64
 	// hasDataInFlight is set by every write, and cleared once the kernel has no unacknowledged data.
 	hasDataInFlight atomic.Bool
 	// isUnsampled is set by every write, and cleared once Mesh.SampleLink has seen its acknowledgement.
@@ -114,7 +116,8 @@ func newSocket(conn net.Conn) (*socket, error) {
 	return &socket{Conn: conn, raw: raw}, nil
 }
 
-func (s *socket) Read(destination []byte) (int, error) {
+func (s *socket) Read(destination []byte) (byteCount int, err error) {
+	defer func() { s.receivedBytes.Add(uint64(byteCount)) }()
 	if !s.isBuffered {
 		defer yieldHandshake()
 	}
@@ -126,7 +129,7 @@ func (s *socket) Read(destination []byte) (int, error) {
 			return 0, err
 		}
 	}
-	byteCount := copy(destination, s.input.data[s.input.start:s.input.end])
+	byteCount = copy(destination, s.input.data[s.input.start:s.input.end])
 	s.input = s.input.consumeBytes(byteCount)
 	return byteCount, nil
 }

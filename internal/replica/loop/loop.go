@@ -68,6 +68,8 @@ type Env interface {
 	Send(peer wire.Peer, kind wire.Kind, payload []byte)
 	// Disconnect closes the connection to peer.
 	Disconnect(peer wire.Peer)
+	// GetReceivedBytes returns how many bytes have arrived on the connection to peer. It may include those of an incomplete message.
+	GetReceivedBytes(peer wire.Peer) uint64
 	// Fail stops the process. No later effect is performed.
 	Fail(err error)
 }

@@ -9,8 +9,12 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// ownInstanceProbeTimeouts is the number of probe timeouts after which ProbeOwnInstances disconnects an instance.
-const ownInstanceProbeTimeouts = 4
+const (
+	// ownInstanceProbeTimeouts is the number of probe timeouts after which ProbeOwnInstances disconnects an instance.
+	ownInstanceProbeTimeouts = 4
+	// syncSourceProbeTimeouts replaces it for an instance with later blocks, which a takeover would need anyway.
+	syncSourceProbeTimeouts = 40
+)
 
 // challenge is a message from an instance that is not preferred. It waits while
 // the preferred instance is probed.
@@ -120,7 +124,7 @@ func (t *Table) HasPrecedingInstance() bool {
 func (t *Table) ProbeOwnInstances() (maxRoleAge time.Duration) {
 	now, timeout := t.ctx.Elapsed(), t.getProbeTimeout()
 	for _, other := range slices.Clone(t.instances[t.self.Node]) {
-		if t.isUnanswered(other, ownInstanceProbeTimeouts*timeout) {
+		if t.checkConnectionTimeout(other) {
 			t.closeInstance(other)
 			continue
 		}
@@ -130,6 +134,19 @@ func (t *Table) ProbeOwnInstances() (maxRoleAge time.Duration) {
 		maxRoleAge = max(maxRoleAge, now-other.confirmedAt)
 	}
 	return maxRoleAge
+}
+
+// checkConnectionTimeout samples the bytes received from other, and reports whether it has for too long neither
+// answered a probe nor sent anything else. On a slow link, the answer waits behind the blocks of a sync.
+func (t *Table) checkConnectionTimeout(other *instance) bool {
+	now, limit := t.ctx.Elapsed(), ownInstanceProbeTimeouts*t.getProbeTimeout()
+	if other.height > t.height {
+		limit = syncSourceProbeTimeouts * t.getProbeTimeout()
+	}
+	if receivedBytes := t.ctx.GetReceivedBytes(other.peer); receivedBytes != other.receivedBytes {
+		other.receivedBytes, other.receivedAt = receivedBytes, now
+	}
+	return t.isUnanswered(other, limit) && now-other.receivedAt > limit
 }
 
 func (t *Table) hasPairs() bool { return len(t.connected) > len(t.instances) }

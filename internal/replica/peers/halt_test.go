@@ -32,17 +32,49 @@ func TestOnlyOtherValidatorsOutweighAClaimedHalt(t *testing.T) {
 
 // Node 0 reaches only node 1, from which it can sync the blocks of the halted node 2.
 func TestClaimedHaltReachesThePeersOfAPeer(t *testing.T) {
-	knownissue.ExpectFailure(t, "A node that reaches no halted peer learns of a fork late.", "HasHaltedPeer is false", func(t *testing.T) {
-		network, nodes := connectNodes(0, 1, 2)
-		nodes[0].table.Remove(nodes[2].Peer)
-		nodes[2].table.Remove(nodes[0].Peer)
-		nodes[2].table.SetRole(RoleHalted)
-		network.RunFor(slot)
-		if !nodes[1].table.HasHaltedPeer() {
-			t.Fatal("node 1 has not received the role of node 2")
+	network, nodes := connectNodes(0, 1, 2)
+	nodes[0].table.Remove(nodes[2].Peer)
+	nodes[2].table.Remove(nodes[0].Peer)
+	nodes[2].table.SetRole(RoleHalted)
+	network.RunFor(slot)
+	nodes[1].table.SetForkSuspected(nodes[1].table.HasHaltedPeer())
+	for _, step := range []string{"on an open connection", "on a new connection"} {
+		network.RunFor(slot / 8)
+		if !nodes[0].table.HasSuspectingPeer() {
+			t.Errorf("%s, HasSuspectingPeer is false on node 0", step)
 		}
-		if !nodes[0].table.HasHaltedPeer() {
-			t.Error("HasHaltedPeer is false on node 0")
+		nodes[0].table.Add(nodes[1].Peer)
+		nodes[1].table.Add(nodes[0].Peer)
+	}
+}
+
+func TestRefutedSuspicionPausesTheNextAnnouncement(t *testing.T) {
+	network, nodes := connectNodes(0, 1)
+	requireAnnouncement := func(step string, isSuspected, expected bool) {
+		t.Helper()
+		nodes[1].table.SetForkSuspected(isSuspected)
+		if network.RunFor(slot / 8); nodes[0].table.HasSuspectingPeer() != expected {
+			t.Fatalf("%s: HasSuspectingPeer is %v, expected %v", step, !expected, expected)
+		}
+	}
+	requireAnnouncement("before a claim", false, false)
+	requireAnnouncement("first claim", true, true)
+	requireAnnouncement("refutation", false, false)
+	network.RunFor(suspicionPause - slot)
+	requireAnnouncement("claim during the pause", true, false)
+	network.RunFor(slot)
+	requireAnnouncement("claim after the pause", true, true)
+}
+
+func TestSuspicionIsPassedOnRightAfterARefutedOne(t *testing.T) {
+	knownissue.ExpectFailure(t, "A node that reaches no halted peer can learn of a fork late.", "HasSuspectingPeer is false", func(t *testing.T) {
+		network, nodes := connectNodes(0, 1)
+		for _, isSuspected := range []bool{true, false, true} {
+			nodes[1].table.SetForkSuspected(isSuspected)
+			network.RunFor(slot)
+		}
+		if !nodes[0].table.HasSuspectingPeer() {
+			t.Error("HasSuspectingPeer is false on node 0")
 		}
 	})
 }

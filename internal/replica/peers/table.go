@@ -51,6 +51,7 @@ type instance struct {
 	// late to be a sample.
 	isSlow, wasLate bool
 	isDialing       bool
+	suspectsFork    bool
 	lastSkippedView types.View
 	// confirmedAt is when the latest answered probe was sent, and heardAt when a presence last arrived.
 	confirmedAt, heardAt time.Duration
@@ -93,6 +94,7 @@ type Table struct {
 	maxSkippedView types.View
 	failures       [dutyCount]map[types.NodeID]failureRecord
 	relayer        *relayer
+	suspicion      ownSuspicion
 }
 
 // NewTable returns an empty table for the process with instanceID.
@@ -106,6 +108,7 @@ func NewTable(ctx *loop.Context, instanceID uint64, keys Keys) *Table {
 	}
 	t.relayer = newRelayer(t, keys)
 	loop.Handle(ctx, wire.KindPresence, t.handlePresence)
+	loop.Handle(ctx, wire.KindForkSuspicion, t.handleSuspicion)
 	return t
 }
 
@@ -168,6 +171,9 @@ func (t *Table) Add(peer wire.Peer) {
 	t.sortInstances(peer.Node)
 	t.recordMeshProgress()
 	t.relayer.handleConnection(peer.Node)
+	if t.suspicion.isAnnounced {
+		t.sendSuspicion(peer) // It precedes the height, from which the peer starts to sync.
+	}
 	t.ctx.Send(peer, wire.KindPresence, t.encodePresence(0, 0))
 }
 

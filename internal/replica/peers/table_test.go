@@ -114,3 +114,33 @@ func TestClockOffsetIgnoresOneWrongPeer(t *testing.T) {
 		t.Errorf("estimated clock offset is %v, expected 1s", offset)
 	}
 }
+
+func TestOwnInstanceIsDisconnectedOnlyAfterItsDataHasStopped(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		bytesPerStep, claimedHeight uint64
+		isDisconnected              bool
+	}{
+		"silent":            {isDisconnected: true},
+		"still receiving":   {bytesPerStep: 1000},
+		"with later blocks": {claimedHeight: 1},
+	} {
+		network, _, standby, primary := connectPair()
+		primary.Stop()
+		standby.table.SetHeight(primary.Peer, test.claimedHeight)
+		runProbes := func(slotCount int, bytesPerStep uint64) (isDisconnected bool) {
+			for range 4 * slotCount {
+				standby.ReceivedBytes += bytesPerStep
+				standby.table.ProbeOwnInstances()
+				network.RunFor(slot / 4)
+			}
+			return slices.Contains(standby.Disconnected, primary.Peer)
+		}
+		if isDisconnected := runProbes(5, test.bytesPerStep); isDisconnected != test.isDisconnected {
+			t.Errorf("%s: isDisconnected is %v after 5 slots, expected %v", name, isDisconnected, test.isDisconnected)
+		}
+		if !runProbes(11, 0) {
+			t.Errorf("%s: the connection is open after 11 slots without data", name)
+		}
+	}
+}

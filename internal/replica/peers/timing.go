@@ -25,6 +25,9 @@ type timing struct {
 	steadyCount int
 	// isListed says that Table.answered has the instance.
 	isListed bool
+	// receivedBytes is the last sample of the connection's counter, and receivedAt when it was last seen to change.
+	receivedBytes uint64
+	receivedAt    time.Duration
 }
 
 // networkEstimate summarizes the validators' timings, weighted by stake.

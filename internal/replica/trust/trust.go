@@ -36,6 +36,9 @@ type Checkpoint struct {
 
 // Keeper is used on the loop only.
 type Keeper struct {
+	// OnConflict is called once, when a newly finalized block contradicts the checkpoint.
+	OnConflict func()
+
 	ctx     *loop.Context
 	chain   Chain
 	headers Headers
@@ -46,6 +49,9 @@ type Keeper struct {
 	stored *Checkpoint
 	// isUnconfirmed says that the node has not yet compared stored with its own block.
 	isUnconfirmed bool
+	// isOwn says that the node itself has finalized the block of stored.
+	isOwn    bool
+	conflict error
 	// checkedRevision is the registry revision that stored is known to describe, or nil.
 	checkedRevision *uint64
 	nextWriteHeight uint64
@@ -53,7 +59,7 @@ type Keeper struct {
 }
 
 // Open loads the checkpoint in file, if any, and keeps it current. If file.FS is nil,
-// the node has no checkpoint.
+// the node has no checkpoint. The caller must check GetConflict, and set OnConflict.
 func Open(ctx *loop.Context, file checkpointfile.File, chain Chain, headers Headers, transportKey types.PublicKey) (*Keeper, error) {
 	k := &Keeper{ctx: ctx, chain: chain, headers: headers, file: file, ownHeightPrefix: slices.Concat(ctx.GenesisHash[:], transportKey[:])}
 	if file.FS == nil {
@@ -68,9 +74,13 @@ func Open(ctx *loop.Context, file checkpointfile.File, chain Chain, headers Head
 		return nil, fmt.Errorf("%s: %w", file.Path, err)
 	}
 	header := &k.stored.Header
+	_, ownHash := k.readOwnBlock()
+	k.isOwn = ownHash == header.Hash()
 	own, err := headers.ReadHeader(header.Height)
 	if k.isUnconfirmed = err != nil; err == nil && own.Hash() != header.Hash() {
-		return nil, k.newConflictError(own)
+		k.conflict = k.newConflictError(own)
+	} else if tip, err := headers.ReadHeader(chain.Registry().Height); err == nil && k.isOwn && k.FindCheckpointAhead() == nil && tip.ConflictsWith(header) {
+		k.conflict = k.newConflictError(tip) // An earlier process has halted at this block.
 	}
 	if chain.Registry().Height < header.Height {
 		ctx.Logger.Info("the node signs nothing until it has synced to its trusted checkpoint", "era", k.stored.Set.Era(), "height", header.Height, "file", file.Path)
@@ -83,6 +93,12 @@ func (k *Keeper) newConflictError(own *types.Header) error {
 		own.Height, own.Hash(), k.file.Path, k.stored.Header.Height, k.stored.Header.Hash())
 }
 
+// GetConflict returns an error that names a stored block which contradicts the checkpoint, or nil.
+func (k *Keeper) GetConflict() error { return k.conflict }
+
+// IsCheckpointOwn reports whether the node itself has finalized the checkpoint's block, and was not only given it.
+func (k *Keeper) IsCheckpointOwn() bool { return k.isOwn }
+
 // GetHeader returns the checkpoint's read-only block, or nil without one.
 func (k *Keeper) GetHeader() *types.Header {
 	if k.stored == nil {
@@ -91,7 +107,7 @@ func (k *Keeper) GetHeader() *types.Header {
 	return &k.stored.Header
 }
 
-// compareWithChain stops the node if tip, or the stored block at the checkpoint's height, contradicts
+// compareWithChain calls OnConflict if tip, or the stored block at the checkpoint's height, contradicts
 // the checkpoint. After a snapshot sync past it, that block comes only with the backfill.
 func (k *Keeper) compareWithChain(tip *types.Header) bool {
 	own := tip
@@ -101,7 +117,8 @@ func (k *Keeper) compareWithChain(tip *types.Header) bool {
 		}
 	}
 	if own.ConflictsWith(&k.stored.Header) {
-		k.ctx.Fail(k.newConflictError(own))
+		k.conflict = k.newConflictError(own)
+		k.OnConflict()
 		return false
 	}
 	k.isUnconfirmed = k.isUnconfirmed && own.Height-k.stored.Header.Height > 1
@@ -145,7 +162,7 @@ func (k *Keeper) ListNodes() (nodes []ledger.Node, revision uint64) {
 
 func (k *Keeper) handleFinalized(finalized *ledger.Finalized) {
 	header, registry := finalized.Block.Header, finalized.Result.Registry
-	if k.stored != nil && !k.compareWithChain(&header) {
+	if k.conflict != nil || (k.stored != nil && !k.compareWithChain(&header)) {
 		return
 	}
 	if k.isWriting || header.Height < k.nextWriteHeight || (k.checkedRevision != nil && *k.checkedRevision == registry.Revision) || !isSuitable(finalized.Block) {
@@ -163,10 +180,10 @@ func (k *Keeper) handleFinalized(finalized *ledger.Finalized) {
 		if err := k.writeDocument(next.buildDocument(k.ctx.GenesisHash)); err != nil {
 			return err
 		}
-		return k.writeOwnHeight(header.Height)
+		return k.writeOwnBlock(&header)
 	}, func(err error) {
 		if k.isWriting = false; err == nil {
-			k.stored = next
+			k.stored, k.isOwn = next, true
 			return
 		}
 		k.checkedRevision, k.nextWriteHeight = nil, header.Height+writeRetryBlocks

@@ -88,6 +88,7 @@ const (
 	KindHandover
 	KindBatchConfirmation
 	KindIDNotice
+	KindForkSuspicion
 	KindCount
 )
 
@@ -138,6 +139,7 @@ var kinds = [KindCount]struct {
 	KindHandover:          {"handover", PriorityConsensus, maxControlBytes},
 	KindBatchConfirmation: {"batch_confirmation", PriorityConsensus, maxControlBytes},
 	KindIDNotice:          {"id_notice", PriorityConsensus, maxControlBytes},
+	KindForkSuspicion:     {"fork_suspicion", PriorityConsensus, maxControlBytes},
 	KindAcknowledgments:   {"acknowledgments", PriorityConsensus, maxControlBytes},
 	KindTransactions:      {"transactions", PriorityBlock, maxSegmentBytes},
 	KindCandidateRequest:  {"candidate_request", PriorityConsensus, maxControlBytes},

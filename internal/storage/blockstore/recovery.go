@@ -59,7 +59,13 @@ func (s *Store) CheckTip() error {
 	} else if s.hadUnreadableJournal {
 		return fmt.Errorf("the block store's journal has unreadable sectors, so blocks after height %d may be lost", tipHeight)
 	}
-	if height, err := s.readMinHeight(); err != nil {
+	height, err := s.readMinHeight()
+	if err == nil && height == 0 {
+		err = s.checkFormerCheckpoint() // A start records its damage in min-height.
+	}
+	if errors.Is(err, ErrDamaged) {
+		return fmt.Errorf("the block store's %s or %s is damaged, so blocks after height %d may be lost", minHeightName, formerCheckpointName, tipHeight)
+	} else if err != nil {
 		return err
 	} else if tipHeight < height {
 		return fmt.Errorf("the block store's checkpoint was missing or damaged at an earlier start, so blocks after height %d may be lost", tipHeight)
@@ -84,10 +90,7 @@ func (s *Store) hasDamageAfter(height uint64) bool {
 // readCheckpointFile returns nil for a file that is absent or damaged.
 func (s *Store) readCheckpointFile(name string) (*checkpoint, error) {
 	stored := new(checkpoint)
-	payload, err := recordlog.ReadFile(s.fs, s.joinPath(blocksDirectory, name), checkpointFormat)
-	if err == nil {
-		err = decodeStored(payload, stored)
-	}
+	err := s.readRecordFile(name, checkpointFormat, stored)
 	if err == nil && stored.genesisHash != s.genesisHash {
 		return nil, fmt.Errorf("data belongs to another network: its genesis hash is %v, expected %v", stored.genesisHash, s.genesisHash)
 	}

@@ -106,6 +106,26 @@ func TestLostCheckpointIsReportedUntilALaterBlockIsFinal(t *testing.T) {
 	requireIntactTipOnlyAtHeight2(t, fs)
 }
 
+func TestDamagedRecordOfLostBlocksIsReportedUntilALaterBlockIsFinal(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{minHeightName, formerCheckpointName} {
+		s, fs := newExtendedStore(t, 1)
+		requireNoError(t, s.Close())
+		writeFile(t, fs, s.joinPath(blocksDirectory, name), nil)
+		if testnet.Must(loadStore(s.layout, testGenesis)).CheckTip() == nil {
+			t.Fatalf("CheckTip accepts a store with a damaged %s", name)
+		}
+		for _, height := range []uint64{1, 2} {
+			s = mustOpenStore(t, fs)
+			extendStore(t, s, height)
+			requireNoError(t, s.Close())
+			if err := testnet.Must(loadStore(s.layout, testGenesis)).CheckTip(); (err == nil) != (height == 2) {
+				t.Fatalf("%s: error at height %d is %v, expected one only below height 2", name, height, err)
+			}
+		}
+	}
+}
+
 func TestNewStoreReportsNoLostBlocks(t *testing.T) {
 	s, _ := newExtendedStore(t, 0)
 	requireNoError(t, testnet.Must(loadStore(s.layout, testGenesis)).CheckTip())

@@ -109,14 +109,11 @@ func openStore(files layout, genesis *types.Genesis) (*Store, error) {
 	if err := s.removeTemporarySnapshots(); err != nil {
 		return nil, err
 	}
+	if err := s.recordUnknownHeight(); err != nil {
+		return nil, err
+	}
 	if s.hadUnreadableJournal || s.hadDamageAfterTip || s.recordedHeight > s.state.tip.Header.Height {
 		if err := s.saveFormerCheckpoint(); err != nil {
-			return nil, err
-		}
-	}
-	// A new store has neither a checkpoint nor a journal.
-	if s.hadNoCheckpoint && len(s.replayedJournals) > 0 {
-		if err := s.recordLostCheckpoint(); err != nil {
 			return nil, err
 		}
 	}

@@ -61,6 +61,8 @@ func (a *adversary) buildPayload(kind wire.Kind) []byte {
 		return encodeFields(a.random.Uint64(), a.random.Uint64())
 	case wire.KindIDNotice:
 		return encodeFields(a.turn.View, a.random.IntN(2) == 0)
+	case wire.KindForkSuspicion:
+		return encodeFields(a.random.IntN(2) == 0)
 	case wire.KindHandover:
 		return encodeFields(a.turn.View, new(types.Hash), new(c.drawNodes(0.5)))
 	case wire.KindEnvelope, wire.KindBulkEnvelope:

@@ -6,7 +6,6 @@ import (
 
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
-	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
 )
 
@@ -88,22 +87,50 @@ func TestForkIsProvenAcrossChangesOfTheValidatorSet(t *testing.T) {
 }
 
 // The node has lost its data. Its trusted checkpoint is on the first branch, and it reaches the second one first.
+func syncOtherBranch(t *testing.T, isCheckpointOwn bool) (s *Script, h *Host, reconnect func()) {
+	s = NewScriptAtGenesis(t, forkConfig)
+	first, second, heal := s.splitPairs()
+	h = first[2]
+	undo := s.Drop(func(m *Message) bool { return slices.Contains(second, m.From) }) // Its blocks get other slots.
+	s.WaitForBlocks(4, first...)
+	undo()
+	s.WaitForBlocks(4, second...)
+	h.Kill()
+	h.Restore(Backup{})
+	if !isCheckpointOwn {
+		h.home = cloneSynced(first[0].home) // As with --checkpoint
+	}
+	reconnect = s.Isolate(first[:2]...)
+	heal()
+	h.Start()
+	s.WaitForBlocks(8, second...)
+	return s, h, reconnect
+}
+
 func TestNodeWithACheckpointOfAnotherBranchHaltsWithAReport(t *testing.T) {
-	knownissue.ExpectFailure(t, "A restored node can exit after a fork.", "is not on the chain of the trusted checkpoint", func(t *testing.T) {
-		s := NewScriptAtGenesis(t, forkConfig)
-		first, second, heal := s.splitPairs()
-		h := first[2]
-		undo := s.Drop(func(m *Message) bool { return slices.Contains(second, m.From) }) // Its blocks get other slots.
-		s.WaitForBlocks(4, first...)
-		undo()
-		s.WaitForBlocks(4, second...)
-		h.Kill()
-		h.Restore(Backup{})
-		reconnect := s.Isolate(first[:2]...)
-		heal()
+	for name, isCheckpointOwn := range map[string]bool{"own": true, "given": false} {
+		t.Run(name, func(t *testing.T) {
+			s, h, reconnect := syncOtherBranch(t, isCheckpointOwn)
+			reconnect()
+			s.CheckForkReports(finalityDeadline)
+			if s.RunFor(40 * Slot); !h.IsRunning() {
+				t.Fatal("the node has exited after its report")
+			}
+			s.expectForkReport()
+		})
+	}
+}
+
+func TestNodeWaitsForTheBranchOfItsOwnCheckpoint(t *testing.T) {
+	s, h, reconnect := syncOtherBranch(t, true)
+	height := h.Height()
+	for _, step := range []string{"after the sync", "after a restart"} {
+		if s.RunFor(30 * Slot); !h.HasRole(peers.RoleHalted) || h.Height() != height || h.Replica().Forks.HasVerifiedHalt() {
+			t.Fatalf("%s: expected role halted at height %d without a verified fork%v", step, height, (*hostSummary)(s.Cluster))
+		}
+		h.CutPower()
 		h.Start()
-		s.WaitForBlocks(8, second...)
-		reconnect()
-		s.expectForkReport()
-	})
+	}
+	reconnect()
+	s.expectForkReport()
 }

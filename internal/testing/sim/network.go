@@ -39,6 +39,8 @@ type endpoint struct {
 	tcp *tcpStream
 	// inbox has the received messages that wait for the CPU.
 	inbox []*Message
+	// receivedBytes counts the payloads of the dispatched messages.
+	receivedBytes uint64
 }
 
 func (p *process) findEndpoint(peer wire.Peer) *endpoint {
@@ -114,6 +116,7 @@ func (e *endpoint) deliverMessage(message *Message) {
 
 func (e *endpoint) dispatchMessage(message *Message) {
 	p := e.owner
+	e.receivedBytes += uint64(len(message.Payload))
 	if p.cluster.config.Trace != nil && message.Kind != wire.KindPresence {
 		p.cluster.writeTrace("%v received %v from %v", message.To, message.Kind, message.From)
 	}

@@ -213,6 +213,13 @@ func (p *process) Disconnect(peer wire.Peer) {
 	}
 }
 
+func (p *process) GetReceivedBytes(peer wire.Peer) uint64 {
+	if local := p.findEndpoint(peer); local != nil {
+		return local.receivedBytes
+	}
+	return 0
+}
+
 func (p *process) Fail(err error) {
 	if !p.isStopped {
 		p.cluster.reportViolation(PropertyNoFailure, "%v stopped: %v", p.host, err)

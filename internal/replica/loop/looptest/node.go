@@ -25,6 +25,8 @@ type Node struct {
 	DispatchErrors []error
 	// Disconnected lists the arguments of Disconnect. The connections stay open.
 	Disconnected []wire.Peer
+	// ReceivedBytes is what GetReceivedBytes returns for every peer.
+	ReceivedBytes uint64
 
 	network       *Network
 	isStopped     bool
@@ -81,6 +83,9 @@ func (n *Node) Send(peer wire.Peer, kind wire.Kind, payload []byte) {
 
 // Disconnect implements loop.Env.
 func (n *Node) Disconnect(peer wire.Peer) { n.Disconnected = append(n.Disconnected, peer) }
+
+// GetReceivedBytes implements loop.Env.
+func (n *Node) GetReceivedBytes(wire.Peer) uint64 { return n.ReceivedBytes }
 
 // Fail implements loop.Env.
 func (n *Node) Fail(err error) { n.Failure, n.isStopped = err, true }

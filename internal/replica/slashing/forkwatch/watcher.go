@@ -78,7 +78,8 @@ type Watcher struct {
 	states         map[types.NodeID]*peerState
 	requestLimiter ratelimit.PerKey[types.NodeID]
 
-	isHalted bool
+	isHalted    bool
+	isSuspended bool
 	// conflict is the other branch. It has yielded report.
 	conflict *voteindex.Branch
 	report   *types.ForkReport
@@ -125,7 +126,14 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, d Dependencies) (*Watc
 }
 
 // IsHalted reports whether the node must neither sign nor settle.
-func (w *Watcher) IsHalted() bool { return w.isHalted }
+func (w *Watcher) IsHalted() bool { return w.isHalted || w.isSuspended }
+
+// HasVerifiedHalt is IsHalted without the effect of Suspend.
+func (w *Watcher) HasVerifiedHalt() bool { return w.isHalted }
+
+// Suspend records that another branch exists, of which the node has no proof. The watcher
+// then searches the peers for one. Until that gives a report, it writes no marker of a halt.
+func (w *Watcher) Suspend() { w.isSuspended = true }
 
 // Report returns the immutable fork report, or nil.
 func (w *Watcher) Report() *types.ForkReport { return w.report }
@@ -181,6 +189,11 @@ func (w *Watcher) recordReport(branch *voteindex.Branch, report *types.ForkRepor
 // the report is completed.
 func (w *Watcher) ContinueHalt() {
 	if !w.isHalted {
+		if w.isSuspended {
+			for _, peer := range w.samplePeers(retryFanOut) {
+				w.Investigate(peer)
+			}
+		}
 		return
 	}
 	if w.nextStoreAt != 0 && w.ctx.Elapsed() >= w.nextStoreAt {

@@ -1,0 +1,38 @@
+package peers
+
+import "marlowe.example/marrow/types"
+
+// HeightClaim is what the instances of one validator, including this process, have stated about finality.
+type HeightClaim struct {
+	// Height is the greatest finalized height that a connected instance has stated. It is a lower bound even if that instance is silent now.
+	Height uint64
+	// IsAnswering says that the validator is this process, or that its preferred instance is connected and not silent.
+	IsAnswering bool
+	// IsComplete says that no other instance of the key is known that could have finalized a later block.
+	IsComplete bool
+}
+
+// GetHeightClaim returns the claim of node. A key with a recent standby needs two instances
+// that answer for IsComplete, because either of them can be the one that signs.
+func (t *Table) GetHeightClaim(node types.NodeID) (claim HeightClaim) {
+	answeringCount, requiredCount := 0, 1
+	if _, hasRecentStandby := t.standbyHeights[node]; hasRecentStandby {
+		requiredCount = 2
+	}
+	if t.IsSelf(node) {
+		answeringCount++
+	}
+	for _, other := range t.instances[node] {
+		claim.Height = max(claim.Height, other.height)
+		if other.heardAt != 0 && !t.isInstanceSilent(other) {
+			answeringCount++
+		}
+	}
+	claim.IsAnswering = t.IsSelf(node) || (t.findPreferred(node) != nil && !t.IsSilent(node))
+	claim.IsComplete = claim.IsAnswering && answeringCount >= requiredCount
+	return claim
+}
+
+func (t *Table) isInstanceSilent(target *instance) bool {
+	return t.isUnanswered(target, 2*t.getProbeTimeout())
+}

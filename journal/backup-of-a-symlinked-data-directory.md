@@ -1,0 +1,11 @@
+# Backup and restore did not follow a symlinked data directory
+
+**Found by** a review of [the restore](restore-renamed-a-mount-point.md).
+
+**How it showed.** If `data` was a symbolic link, the runbook's backup had the snapshots, the checkpoint and the link, but no journal. The restore of a complete backup replaced the link by a directory on the home's disk.
+
+**Cause.** `tar` and `chown -R` treat a link as a file.
+
+**Fix.** The backup passes `-h`, the restore `--keep-directory-symlink`, and `chown` names the link's target. No cost.
+
+**Test.** `TestRunbookBackupAndRestoreFollowASymlinkedDataDirectory` runs the runbook's blocks, and fails with the old ones.
