@@ -87,7 +87,7 @@ func TestValidatorWithAFailingArchiveReportsNothingAsPruned(t *testing.T) {
 }
 
 func TestBlockOutlastsTheLossOfItsOnlyArchivedCopy(t *testing.T) {
-	knownissue.ExpectFailure(t, "A pruned block is lost with its last archived copy.", "block 5 is lost", func(t *testing.T) {
+	knownissue.ExpectFailure(t, "A block is lost with its last copy.", "block 5 is lost", func(t *testing.T) {
 		n := newPrunedValidator(t, newBucket())
 		n.deleteArchivedBlock(5)
 		n.runUntilIdle()
