@@ -9,8 +9,11 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/cli/payfile"
+	"marlowe.example/marrow/types"
 )
 
 // gapBatchAliases bounds the aliases that are in memory together.
@@ -30,8 +33,8 @@ func (s *entrySearch) checkGaps(ctx context.Context) (err error) {
 			err = s.checkInheritedExports(ctx)
 		}
 	}
-	if gap := s.gap.Load(); err == nil && gap != nil {
-		undecidedIndexes, err = s.run.listUnpaidIndexes(), s.checkExportTimes(ctx, *gap)
+	if err == nil && len(s.gaps) > 0 {
+		undecidedIndexes, err = s.run.listUnpaidIndexes(), s.checkExportTimes(ctx)
 	}
 	if err != nil {
 		return err
@@ -59,6 +62,8 @@ func (s *entrySearch) checkCommonForms(ctx context.Context, indexes []int) error
 
 func (s *entrySearch) addCause(index int, cause error) {
 	if cause != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
 		s.causes[index] = cmp.Or(s.causes[index], cause)
 	}
 }
@@ -90,20 +95,35 @@ func (s *entrySearch) lookUpGapAliases(ctx context.Context, aliases []rowAlias) 
 	return bisectionErr
 }
 
-// checkExportTimes refuses each payment that another export may have settled in the entries that gap has failed to read.
-func (s *entrySearch) checkExportTimes(ctx context.Context, gap client.EntryQuery) error {
+// checkExportTimes refuses each payment that another export may have settled in a gap of the member or of its payee.
+func (s *entrySearch) checkExportTimes(ctx context.Context) error {
+	indexesByAccount := map[types.Account][]int{{}: s.run.listUnpaidIndexes()} // The query of the member has no Account.
+	for _, index := range s.run.listUnpaidIndexes() {
+		payee := s.run.Transfers[index].To
+		indexesByAccount[payee] = append(indexesByAccount[payee], index)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentLookups)
+	for _, gap := range s.gaps {
+		group.Go(func() error { return s.checkExportTimesInGap(ctx, gap, indexesByAccount[gap.Account]) })
+	}
+	return group.Wait()
+}
+
+// checkExportTimesInGap refuses each payment at indexes that another export may have settled in the entries that gap has failed to read.
+func (s *entrySearch) checkExportTimesInGap(ctx context.Context, gap client.EntryQuery, indexes []int) error {
 	r, indexesByTime := s.run, map[time.Time][]int{}
-	for _, index := range r.listUnpaidIndexes() {
+	for _, index := range indexes {
 		if exportTime := r.GetExportTime(index, r.connection.status.Finalized.BlockTime); !exportTime.IsZero() {
 			indexesByTime[exportTime] = append(indexesByTime[exportTime], index)
 		}
 	}
 	for _, gap.From = range slices.SortedFunc(maps.Keys(indexesByTime), time.Time.Compare) {
 		_, err := r.connection.ListEntriesBackward(ctx, gap)
+		r.connection.resetTimeout()
 		if code := client.GetCode(err); code != client.CodePruned && code != client.CodeHistoryIncomplete {
 			return err
 		}
-		r.connection.resetTimeout()
 		for _, index := range indexesByTime[gap.From] {
 			s.addCause(index, fmt.Errorf("id %q may have been paid under another UETR or TxId, and the node lacks entries "+
 				"since %s: pass a --node that has an archive, or whose retention covers that time", r.Transfers[index].ID, formatTime(gap.From)))

@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/api/apitest"
@@ -78,6 +81,41 @@ func TestPrunedExportWithANewUETRAndDatePaysNothingAgain(t *testing.T) {
 	// A payment under its EndToEndId, and a row, need no 27 days of entries.
 	f.runCommand(ExitSuccess, "pay "+f.writeFile(testPayment{endToEndID: "INV-1", transactionID: "tx-3", uetrNumber: 3}.formatPacs008())+flags)
 	f.runCommand(ExitSuccess, "pay "+f.writeFile(formatRow("1001", ""))+flags)
+}
+
+// The payees' searches end first. The gap of member-1/1 is older than 27 days, and is reported before that of member-1/0.
+func TestPrunedExportInAMessageWithOtherPayeesPaysNothingAgain(t *testing.T) {
+	f, flags := newPayingFixture(t, apitest.NewTransfer("first", 1), apitest.NewTransfer("second", 1))
+	formatMessage := func(accountNumber, uetrNumber int) string {
+		account := fmt.Sprintf("<Id><Othr><Id>member-1/%d</Id></Othr></Id>", accountNumber)
+		return string(testPayment{transactionID: fmt.Sprint("tx-", accountNumber), uetrNumber: uetrNumber, account: account}.formatPacs008())
+	}
+	f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(formatMessage(0, 1)))+flags)
+	f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, apitest.NewTransfer("latest", 1)))
+	hasOldGap := make(chan struct{})
+	reportOldGap := sync.OnceFunc(func() { close(hasOldGap) })
+	f.failRequests("/v1/entries", func(r *http.Request) *client.Problem {
+		switch query := r.URL.Query(); {
+		case !query.Has("cursor"):
+			query.Set("limit", "1")
+			r.URL.RawQuery = query.Encode()
+			return nil
+		case query.Get("account") == "member-0/*":
+			<-r.Context().Done()
+		case query.Get("account") == "member-1/0":
+			<-hasOldGap
+			time.Sleep(100 * time.Millisecond) // Only the order of the answers depends on it, and each order must refuse.
+		case query.Has("from"):
+			return nil
+		default:
+			defer reportOldGap()
+		}
+		return client.NewProblem(client.CodePruned, "block 1 is pruned")
+	})
+	otherPayment := regexp.MustCompile("(?s)<CdtTrfTxInf>.*</CdtTrfTxInf>").FindString(formatMessage(1, 3))
+	message := strings.NewReplacer("<NbOfTxs>1", "<NbOfTxs>2", "</CdtTrfTxInf>", "</CdtTrfTxInf>"+otherPayment).Replace(formatMessage(0, 2))
+	f.requireOutput(ExitFailure, "pay "+f.writeFile([]byte(message))+flags, "the node lacks entries")
+	f.requirePaidAmount(900_00 + 3)
 }
 
 func TestNumericIDIsNotPaidWhileTheArchiveFails(t *testing.T) {

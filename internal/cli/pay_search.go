@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,10 +28,10 @@ var errHistoryGap = errors.New("the entries are pruned")
 type entrySearch struct {
 	run      *paymentRun
 	progress *rate.Sometimes
-	// gap is nil, or the first query whose entries were unreadable.
-	gap atomic.Pointer[client.EntryQuery]
-	// mutex guards search and causes.
-	mutex  sync.Mutex
+	// mutex guards gaps, search and causes.
+	mutex sync.Mutex
+	// gaps are the queries whose entries were unreadable. The member and each payee can have one.
+	gaps   []client.EntryQuery
 	search *payfile.RepeatSearch
 	causes map[int]error
 }
@@ -99,15 +98,15 @@ func (s *entrySearch) matchPages(ctx context.Context, query client.EntryQuery) (
 // matchPage returns an empty nextCursor if no older entry can match.
 func (s *entrySearch) matchPage(ctx context.Context, query client.EntryQuery) (nextCursor string, err error) {
 	page, err := s.waitForPage(ctx, query)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if errors.Is(err, errHistoryGap) {
-		s.gap.CompareAndSwap(nil, &query)
+		s.gaps = append(s.gaps, query)
 		return "", nil
 	} else if err != nil {
 		return "", err
 	}
 	s.run.connection.resetTimeout()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	for index := range page.Entries {
 		if err := ctx.Err(); err != nil {
 			return "", err
