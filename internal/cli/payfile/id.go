@@ -35,7 +35,7 @@ var (
 		timeSyntax, `true|false`,
 	}, "|") + `)$`)
 	numericIDPattern  = regexp.MustCompile(`^[+-]?\d+(\.\d+)?$`)
-	errorValuePattern = regexp.MustCompile(`^(#N/A|#[A-Z/0]+[!?]|#{3,}|Err:\d{3})$`)
+	errorValuePattern = regexp.MustCompile(`^(#N/A|#FMT|#[A-Z/0]+[!?]|#{3,}|Err:\d{3})$`)
 )
 
 // checkID refuses an ID that a program has rewritten, under which a settled row would be paid again.

@@ -15,6 +15,7 @@ import (
 var (
 	timeOfDayPattern = regexp.MustCompile(`(?:^|[t ])(\d\d?):(\d\d?)(?::(\d\d?)(?:[.,]\d+)?)? ?(am|pm|z)?$`)
 	dateFieldPattern = regexp.MustCompile(`\d+|[^\d\-/., 年月日]+`)
+	isoDatePattern   = regexp.MustCompile(`^(\d{3,9})-(0?[1-9]|1[0-2])-(0?[1-9]|[12]\d|3[01])$`)
 	// fieldOrders are the sequences of year, month and day that spreadsheets read and write.
 	fieldOrders = strings.Fields("ym my md dm ymd dmy mdy")
 	// serialEpoch is day 0 of a spreadsheet's date values.
@@ -74,6 +75,7 @@ type dateField struct {
 // addDateKeys adds each date or time that the lower-case text may mean. IDs of one layout, such as
 // 01/02/2027 and 02/01/2027, have the same order of fields, so they match only if all fields are equal.
 func (k *idKeys) addDateKeys(text string) {
+	k.addISODateKey(text)
 	text, weekday := cutWeekday(k.addFractionKeys(text))
 	dateText, minutes, seconds, hasTime := cutTimeOfDay(text)
 	timeLayout := digitGroupPattern.ReplaceAllString(text[len(dateText):], "0")
@@ -82,7 +84,7 @@ func (k *idKeys) addDateKeys(text string) {
 		k.addKey(aliasSpelling, "fields "+trimLeadingZeros(text), "")
 		return
 	}
-	fields, layout := parseDateFields(dateText)
+	fields, layout := parseDateFields(dateText, k.isPaid)
 	layout += timeLayout
 	if weekday != "" {
 		layout += " weekday"
@@ -114,6 +116,19 @@ func (k *idKeys) addDateKeys(text string) {
 	}
 	if len(k.keys) > keyCount {
 		k.addKey(aliasSpelling, fmt.Sprint("fields ", weekday, layout, fields, trimLeadingZeros(text[len(dateText):])), "")
+	}
+}
+
+// addISODateKey covers a date with any year, such as 815-5-6, which a spreadsheet saves as 0815-05-06.
+func (k *idKeys) addISODateKey(text string) {
+	const yearModulus = 1 << 16 // LibreOffice stores a year in 16 bits.
+	match := isoDatePattern.FindStringSubmatch(text)
+	if match == nil {
+		return
+	}
+	year, _ := strconv.Atoi(match[1]) // The pattern admits only 9 digits.
+	if saved := fmt.Sprintf("%04d-%02s-%02s", year%yearModulus, match[2], match[3]); k.isPaid || saved == text {
+		k.addKey(aliasSpelling, "iso "+saved, "")
 	}
 }
 
@@ -181,14 +196,19 @@ func cutTimeOfDay(text string) (date string, minutes, seconds int, hasTime bool)
 }
 
 // parseDateFields returns no fields unless text has only numbers, month names and separators.
-// The layout has the separators and the form of each field.
-func parseDateFields(text string) (fields []dateField, layout string) {
+// The layout has the separators and the form of each field. With acceptsAnyYear, a year beside a month name, or
+// beside a month and a day, can have 3 to 5 digits. A spreadsheet reads such a year.
+func parseDateFields(text string, acceptsAnyYear bool) (fields []dateField, layout string) {
+	const fullDateFieldCount, maxYearDigits = 3, 5
 	isValid, hasMonthName := true, strings.ContainsFunc(text, unicode.IsLetter)
+	acceptsAnyYear = acceptsAnyYear && (hasMonthName || len(dateFieldPattern.FindAllString(text, -1)) == fullDateFieldCount)
 	layout = dateFieldPattern.ReplaceAllStringFunc(text, func(token string) string {
 		field := dateField{monthsByName[token], formMonthName}
 		if number, err := strconv.Atoi(token); err == nil && len(token) <= 2 {
 			field = dateField{number, formShortNumber}
 		} else if err == nil && len(token) == 4 && (number >= serialEpoch.Year() || hasMonthName) {
+			field = dateField{number, formYear}
+		} else if err == nil && acceptsAnyYear && len(token) <= maxYearDigits {
 			field = dateField{number, formYear}
 		} else if field.value == 0 {
 			isValid = false

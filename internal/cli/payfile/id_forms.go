@@ -25,7 +25,7 @@ const maxListedDigits = 3
 var (
 	// decimalIDPattern captures the sign, the integer part without leading zeros, and the fraction without trailing zeros.
 	decimalIDPattern = regexp.MustCompile(`^\+?(-?)0*(\d+)(?:[.,](\d*?)0*)?$`)
-	groupedIDPattern = regexp.MustCompile(`^[1-9]\d{0,2}([,. ']\d{3})+$`)
+	groupedIDPattern = regexp.MustCompile(`^\d+([,. ']\d{3})+$`)
 	timestampPattern = regexp.MustCompile(`^\d{4}-\d\d-\d\d[T ]\d\d:\d\d:\d\d(\.\d+)?Z?$`)
 
 	// serialLayouts are the usual forms of an ID that a spreadsheet saves as a count of days.
@@ -94,6 +94,7 @@ func listNumberForms(id string) (forms []string) {
 		grouped := whole
 		for index := len(whole) - groupDigits; index > 0; index -= groupDigits {
 			grouped = grouped[:index] + separator + grouped[index:]
+			forms = append(forms, sign+grouped) // The first group can have any length.
 		}
 		forms = append(forms, sign+grouped)
 	}
@@ -134,7 +135,7 @@ func listDateForms(id string) (forms []string) {
 		}
 	}
 	text, _ := cutWeekday(strings.ToLower(id))
-	fields, _ := parseDateFields(text)
+	fields, _ := parseDateFields(text, false)
 	for _, order := range fieldOrders {
 		if date, isValid := assignDateFields(fields, order); isValid {
 			forms = append(forms, strconv.Itoa(int(date.Sub(serialEpoch)/(24*time.Hour))))

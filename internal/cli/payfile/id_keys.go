@@ -17,8 +17,8 @@ const shownDigits = 10
 
 // numberPatterns capture the sign, the integer part, the fraction, the exponent and a percent sign, for each decimal separator.
 var numberPatterns = []*regexp.Regexp{
-	regexp.MustCompile(`^([+-]?)(\d*|\d{1,3}(?:[, '’]\d{3})+)(?:\.(\d*))?(e[+-]?0*\d{1,3})?( ?%)?$`),
-	regexp.MustCompile(`^([+-]?)(\d*|\d{1,3}(?:[. '’]\d{3})+)(?:,(\d*))?(e[+-]?0*\d{1,3})?( ?%)?$`),
+	regexp.MustCompile(`^([+-]?)(\d*|\d+(?:[, '’]\d{3})+)(?:\.(\d*))?(e[+-]?0*\d{1,3})?( ?%)?$`),
+	regexp.MustCompile(`^([+-]?)(\d*|\d+(?:[. '’]\d{3})+)(?:,(\d*))?(e[+-]?0*\d{1,3})?( ?%)?$`),
 }
 
 var (
@@ -77,6 +77,7 @@ func listIDKeys(id string, isPaid bool) []idKey {
 		k.addKey(aliasSpelling, "boolean "+text, "")
 	} else if strings.ContainsAny(text, digits) {
 		k.addNumberKeys(text)
+		k.addMixedFractionKeys(text)
 		k.addDateKeys(text)
 		// A spreadsheet writes only IDs that are convertible themselves.
 		if isPaid || len(k.keys) > 0 || convertedIDPattern.MatchString(text) {
@@ -129,18 +130,19 @@ func (k *idKeys) addNumberKeys(text string) {
 		k.addKey(aliasSpelling, formatNumberKey(value), "")
 		// Only a new ID can be a rounded one. In the other direction, consecutive IDs would match.
 		if whole = strings.TrimLeft(whole, "0"); k.isPaid && exponent == "" {
-			k.addRoundedKey(sign, whole, fraction)
+			k.addRoundedKey(sign, whole, fraction, shownDigits)
+			k.addRoundedKey(sign, whole, fraction, xlsx.Precision)
 		}
 	}
 }
 
-// addRoundedKey adds the value that a spreadsheet saves for a number with too many digits.
-func (k *idKeys) addRoundedKey(sign, whole, fraction string) {
+// addRoundedKey adds the value that a spreadsheet saves for a number with too many digits. It rounds a fraction to digitCount digits.
+func (k *idKeys) addRoundedKey(sign, whole, fraction string, digitCount int) {
 	rounded := ""
 	if excessCount := len(whole) - xlsx.Precision; excessCount > 0 {
 		rounded = sign + whole[:xlsx.Precision] + strings.Repeat("0", excessCount)
-	} else if value, _ := new(big.Rat).SetString(sign + "0" + whole + "." + fraction); len(whole)+len(fraction) > shownDigits {
-		rounded = value.FloatString(max(0, shownDigits-max(1, len(whole))))
+	} else if value, _ := new(big.Rat).SetString(sign + "0" + whole + "." + fraction); len(whole)+len(fraction) > digitCount {
+		rounded = value.FloatString(max(0, digitCount-max(1, len(whole))))
 	}
 	if value, isValid := new(big.Rat).SetString(rounded); isValid {
 		k.addKey(aliasSpelling, formatNumberKey(value), "")

@@ -2,10 +2,12 @@ package payfile
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -51,6 +53,37 @@ func TestRewrittenIDsAreFound(t *testing.T) {
 	}
 }
 
+// LibreOffice 7.4 has saved each second ID for the first.
+func TestIDsThatLibreOfficeRewritesAreFound(t *testing.T) {
+	t.Parallel()
+	for _, pair := range [][2]string{
+		{"2027.001", "2027001"}, {"4711,001", "4711001"}, {"2027.001.002", "2027001002"}, {"0815.003", "815003"}, {"2030 008", "2030008"},
+		{"027-01-02", "0027-01-02"}, {"1234-5-6", "1234-05-06"}, {"98186-8-6", "32650-08-06"}, {"01-10-176", "10/01/76"},
+		{"JAN-101", "01/01/01"}, {"SEP-10234", "09/01/34"}, {"815-SEP-27", "09/27/15"}, {"1234567890.1234567", "1234567890.12346"},
+		{"001 21/10", "3 1/9"}, {"2021 11/5797462870", "2021"}, {"10.012/10", "10012"},
+	} {
+		if !isRepeatFound(pair[0], pair[1]) {
+			t.Errorf("ID %q does not match the paid %q", pair[1], pair[0])
+		}
+	}
+	if !slices.Contains(listCommonForms("2027001"), "2027.001") {
+		t.Error("the forms of 2027001 in pruned history lack 2027.001")
+	}
+	if checkID("#FMT") == nil {
+		t.Error("the ID #FMT is accepted, expected the refusal of an error value")
+	}
+}
+
+func TestUnusualRewritesOfDatesAndTimesAreFound(t *testing.T) {
+	knownissue.ExpectFailure(t, "A payment whose ID has changed can be paid twice.", `(?s)"02/01/08" does not match.*"09:06:09" does not match`, func(t *testing.T) {
+		for _, pair := range [][2]string{{"01/02/08", "02/01/08"}, {"9:6:009", "09:06:09"}} {
+			if !isRepeatFound(pair[0], pair[1]) {
+				t.Errorf("ID %q does not match the paid %q", pair[1], pair[0])
+			}
+		}
+	})
+}
+
 func TestSequencesOfIDsAreDistinct(t *testing.T) {
 	start := time.Date(2026, 12, 25, 9, 0, 0, 0, time.UTC)
 	sequences := [][]string{
@@ -64,7 +97,10 @@ func TestSequencesOfIDsAreDistinct(t *testing.T) {
 		}
 		sequences = append(sequences, ids)
 	}
-	for _, format := range []string{"%d", "%06d", "2027-%d", "2027-%04d", "27/%d", "7.%03d", "20270109120000%04d", "März-%d", "INV-%d", "1-1-%d"} {
+	for _, format := range []string{
+		"%d", "%06d", "2027-%d", "2027-%04d", "27/%d", "7.%03d", "20270109120000%04d", "März-%d", "INV-%d", "1-1-%d",
+		"2027.%03d", "4711-01-%02d", "%03d-01-02", "MAR-%03d", "4711 %d/27", "4711 %02d/2027", "4.%03d/27",
+	} {
 		addSequence(40, func(number int) string { return fmt.Sprintf(format, number) })
 	}
 	for _, layout := range []string{"2006-01", "Jan-06", "01/2006", "06-01", "January 2006", "200601"} {
