@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"fmt"
 	"net/http"
 	"strings"
@@ -23,19 +22,6 @@ func (f *reportingFixture) runTransfer(flags string) error {
 		a.addCommonFlags(command.Flags())
 		return command
 	}, "--to member-1 --amount 900 "+flags+" --key "+f.writeKey(f.network.MemberKeys[0])+" --node "+f.node.URL+" --genesis "+f.writeGenesisFile())
-}
-
-// signTransfer returns the path of the output of "marrow tx sign" for a transfer of 900.00 with flags.
-func (f *reportingFixture) signTransfer(flags string) string {
-	var signed bytes.Buffer
-	testnet.Must(0, runOffline(f.T, func(a *app) *cobra.Command {
-		command := a.newSignCommand()
-		a.stdout = &signed
-		a.addCommonFlags(command.Flags())
-		return command
-	}, "--to member-1 --amount 900 "+flags+" --key "+f.writeKey(f.network.MemberKeys[0])+
-		" --block-time "+formatTime(f.network.Now())+" --genesis "+f.writeGenesisFile()))
-	return f.writeFile(signed.Bytes())
 }
 
 // requireWaitBeforePayment requires that run, on another machine, waits for a lease while the next payment is in flight.
@@ -76,7 +62,7 @@ func TestPaymentThatTransferHasInFlightPaysNothingAgain(t *testing.T) {
 			f, flags := newPayingFixture(t)
 			waitForPay := f.requireWaitBeforePayment(func(other *reportingFixture) error { return other.sendMessage(test.file, flags+" --text-ids", false) })
 			if test.isOffline {
-				testnet.Must(0, f.submitFile(f.signTransfer("--id "+test.id)))
+				testnet.Must(0, f.submitFile(f.signTransaction("--to member-1 --amount 900 --id "+test.id+" --key "+f.writeKey(f.network.MemberKeys[0]))))
 			} else {
 				testnet.Must(0, f.runTransfer("--id "+test.id))
 			}

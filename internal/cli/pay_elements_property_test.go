@@ -100,13 +100,18 @@ func (f *reportingFixture) sendMessage(message []byte, flags string, isOffline b
 
 // signFile returns the path of the output of "marrow tx sign" for the payment file at path.
 func (f *reportingFixture) signFile(path, flags string) string {
+	return f.signTransaction("--file " + path + flags)
+}
+
+// signTransaction returns the path of the output of "marrow tx sign" with flags.
+func (f *reportingFixture) signTransaction(flags string) string {
 	var signed bytes.Buffer
 	testnet.Must(0, runOffline(f.T, func(a *app) *cobra.Command {
 		command := a.newSignCommand()
 		a.stdout = &signed
 		a.addCommonFlags(command.Flags())
 		return command
-	}, "--file "+path+flags+" --block-time "+formatTime(f.network.Now())+" --genesis "+f.writeGenesisFile()))
+	}, flags+" --block-time "+formatTime(f.network.Now())+" --genesis "+f.writeGenesisFile()))
 	return f.writeFile(signed.Bytes())
 }
 
