@@ -92,7 +92,10 @@ func (t *Task) releaseWindow(a *attempt) {
 
 // handleOverdue asks another source, and leaves the request open.
 func (t *Task) handleOverdue(a *attempt) {
-	if r := t.resolver; a.isAwaited {
+	if r := t.resolver; a.isAwaited && (t.kind+1).Priority() == wire.PriorityBackground && r.isOwnLinkCongested(a) {
+		// Further requests would wait behind this one on the own link, until every response exceeds ResponseTimeout.
+		r.ctx.After(r.tuning.BackgroundHedgeDelay, func() { t.handleOverdue(a) })
+	} else if a.isAwaited {
 		a.isOverdue = true
 		a.delivery.RecordFailure(r.ctx.Elapsed(), r.tuning.StalledPeerPenalty)
 		r.window.addBytes(-t.sizeBytes / 2)

@@ -62,6 +62,7 @@ type Resolver struct {
 	window     window
 	dispatcher *loop.Trigger
 	uplink     uplink
+	link       linkActivity
 }
 
 // New returns an idle resolver. isSaturated reports whether the node refuses clients for lack of
