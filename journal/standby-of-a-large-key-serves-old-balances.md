@@ -17,6 +17,7 @@ A verified proof of a later block outweighs all claims. The connection between t
 
 **Cost.** In a stall of the network, a pair with one host down does not confirm the last block. If a third of the stake or less remains, reads need `--stale`.
 A standby that lacks a block of its paused primary closes the connection after 10 slots instead of 1. With 3,000 transfers of backlog, the standby of an only validator synced in 31 s, and not within 75 s before.
+A larger backlog also needed [a fix of the resolver](sync-filled-a-slow-link-with-repetitions.md).
 
 **Tests.** `TestStandbyOfTheOnlyValidatorRefusesReadsWithoutItsPrimary` and `TestOwnInstanceIsDisconnectedOnlyAfterItsDataHasStopped` fail without the fix.
 `TestSilentValidatorKeepsItsClaimedHeight` and `TestHeightClaimOfAPairNeedsBothInstances` cover the claims. On real processes, about 460 stale answers in 50 s became none, for each of the three stakes.
