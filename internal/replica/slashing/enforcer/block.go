@@ -49,7 +49,8 @@ func (e *Enforcer) AllowBlock(block *types.Block, result *ledger.Result, leader 
 	if len(omitted) > 0 && !e.hasRefused {
 		e.hasRefused = true
 		e.ctx.Logger.Warn("withholding approval from a block that omits evidence", "height", block.Header.Height, "leader", leader, "offender_count", omitted.Count())
-		e.peers.SendTo(leader, wire.KindEvidence, e.encodeRecords(omitted))
+		payload, _ := e.encodeRecords(omitted)
+		e.peers.SendTo(leader, wire.KindEvidence, payload)
 	}
 	return len(omitted) == 0
 }

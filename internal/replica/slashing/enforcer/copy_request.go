@@ -1,11 +1,13 @@
 package enforcer
 
 import (
+	"maps"
 	"slices"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
 )
 
@@ -14,9 +16,38 @@ import (
 // as an invalid vote, and responds too.
 const (
 	maxVotesPerCopyRequest = maxVotesPerCheck - 1
-	// The recipient delays its response for the fsync by at most 1/copyDelayDivisor of a slot.
+	// The recipient delays its response for the fsync of votes by at most 1/copyDelayDivisor of a slot.
 	copyDelayDivisor = 8
 )
+
+// evidenceCopies delays the response to a copy request until the records that preceded it are durable.
+type evidenceCopies struct {
+	// received has the offenders of each node's records since its last copy request.
+	received map[types.NodeID]types.Bitmap
+	// responses has the latest waiting response to each node.
+	responses map[types.NodeID]waitingResponse
+}
+
+type waitingResponse struct {
+	offenders types.Bitmap
+	send      func()
+}
+
+func (e *Enforcer) recordReceivedOffenders(node types.NodeID, records []types.Evidence) {
+	for index := range records {
+		e.copies.received[node] = e.copies.received[node].Union(voteindex.FilterSigners(records[index].Offenders(), e.registry.HasDeposit))
+	}
+}
+
+// sendDueResponses runs after each fsync of the slasher.
+func (e *Enforcer) sendDueResponses() {
+	for _, node := range slices.Sorted(maps.Keys(e.copies.responses)) {
+		if waiting := e.copies.responses[node]; e.hasEvidenceAgainst(waiting.offenders) {
+			delete(e.copies.responses, node)
+			waiting.send()
+		}
+	}
+}
 
 func isCopyHeader(votes *types.Aggregate) bool { return votes.Link == types.Link{} }
 
@@ -34,16 +65,19 @@ func (e *Enforcer) sendCopyRequests(peer wire.Peer, signers types.Bitmap, votes 
 }
 
 // serveCopyRequest responds only if the node can verify signers and has dropped none of votes. It
-// indexes them whatever the quotas. Behind a backlog, it responds while they still wait in the inbox.
+// indexes them whatever the quotas. Behind a backlog, it responds while they still wait in the inbox, but never while evidence does.
 func (e *Enforcer) serveCopyRequest(peer wire.Peer, signers types.Bitmap, votes []types.Aggregate, respond func(codec.Value)) {
 	if !areRegistered(e.registry, signers) {
 		return
 	}
+	offenders := e.copies.received[peer.Node].Intersect(signers)
+	delete(e.copies.received, peer.Node)
 	remainingCount, isFinished := len(votes), false
 	sendResponse := func() {
 		if !isFinished {
 			isFinished = true
-			respond(new(voteCheckResponse))
+			e.copies.responses[peer.Node] = waitingResponse{offenders: offenders, send: func() { respond(new(voteCheckResponse)) }}
+			e.sendDueResponses()
 		}
 	}
 	submissions := newSubmissions(votes, nil)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -297,5 +298,34 @@ func TestOnlyAQuorumIsPresumedToBeACertificate(t *testing.T) {
 		if actual := c.nodes[0].isPresumedCertificate(&submission{votes: &votes, isObserved: true}); actual != expected {
 			t.Errorf("isPresumedCertificate is %t for %d of 16 signers, expected %t", actual, signerCount, expected)
 		}
+	}
+}
+
+func TestConvictionSurvivesACommonPowerLossAndARestore(t *testing.T) {
+	// The last count needs two messages.
+	for _, offenderCount := range []types.NodeID{1, maxEvidencePerMessage + 1} {
+		t.Run(fmt.Sprint(offenderCount), func(t *testing.T) {
+			c, offenders := newCluster(t, 4+int(offenderCount)), listRange(4, 4+offenderCount)
+			c.runViews(1)
+			c.network.Latency, c.network.JobDuration = time.Millisecond, 20*time.Millisecond
+			var records []types.Evidence
+			for _, offender := range offenders {
+				records = append(records, c.SignDoubleVote(1000, offender))
+			}
+			// Only the copy delivers the records.
+			c.network.Filter = func(message *looptest.Message) bool {
+				return message.Kind != wire.KindEvidence || len(message.Payload) > 200
+			}
+			c.requireStatus(StatusConvicted, 0, nil, records...)
+			c.eraseDisk(0)
+			var held types.Bitmap
+			for id := range types.NodeID(4) {
+				c.simulatePowerLoss(id)
+				held = held.Union(c.nodes[id].Pending().Offenders)
+			}
+			if held.Count() != len(offenders) {
+				t.Errorf("the disks have evidence against %d keys, expected %d", held.Count(), len(offenders))
+			}
+		})
 	}
 }

@@ -68,6 +68,7 @@ type Enforcer struct {
 	forwardTimer    *loop.Trigger
 	voteChecks      voteChecks
 	voteCheckServer voteCheckServer
+	copies          evidenceCopies
 	inboxes
 	evidenceRelay
 	strayRelay
@@ -92,6 +93,7 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, peers Peers, store vot
 	e := &Enforcer{
 		ctx: ctx, peers: peers, store: store, slasher: opened, checkLog: checks, pending: new(voteindex.Pending), registry: registry,
 		deferredCounts: map[types.NodeID]int{}, unregisteredVotes: map[types.NodeID][]types.Aggregate{},
+		copies:        evidenceCopies{received: map[types.NodeID]types.Bitmap{}, responses: map[types.NodeID]waitingResponse{}},
 		inboxes:       newInboxes(),
 		voteChecks:    voteChecks{recent: map[sender][]waitingVotes{}, isEnded: map[*loggedCheck]bool{}},
 		evidenceRelay: evidenceRelay{holdings: map[types.NodeID]*holding{}},
@@ -143,6 +145,7 @@ func (e *Enforcer) runSlasher(work func(*voteindex.Slasher) error, done func()) 
 		return err
 	}, func() {
 		e.setPending(pending)
+		e.sendDueResponses()
 		if done != nil {
 			done()
 		}

@@ -153,13 +153,15 @@ func (e *Enforcer) handleEvidence(peer wire.Peer, message *evidenceMessage) {
 		e.ctx.Send(peer, wire.KindEvidence, codec.Encode(&evidenceMessage{requested: missing}))
 	}
 	if voteindex.HasOverlap(message.requested, e.pending.Offenders) && e.responseLimiter.Allow(peer.Node, e.ctx.Elapsed(), maxResponsesPerSlot, e.ctx.Slot) {
-		e.ctx.Send(peer, wire.KindEvidence, e.encodeRecords(message.requested))
+		payload, _ := e.encodeRecords(message.requested)
+		e.ctx.Send(peer, wire.KindEvidence, payload)
 	}
+	e.recordReceivedOffenders(peer.Node, message.records)
 	e.enqueueSubmissions(&e.peerEvidence, sender{node: peer.Node}, newSubmissions(nil, message.records))
 }
 
-// encodeRecords returns the message with the pooled records against offenders.
-func (e *Enforcer) encodeRecords(offenders types.Bitmap) []byte {
-	records, _ := voteindex.SelectEvidence(e.pending.Evidence, offenders.Has, maxEvidencePerMessage)
-	return codec.Encode(&evidenceMessage{records: records})
+// encodeRecords returns the message with the pooled records against offenders, as far as they fit, and the keys that it convicts.
+func (e *Enforcer) encodeRecords(offenders types.Bitmap) (payload []byte, convicted types.Bitmap) {
+	records, convicted := voteindex.SelectEvidence(e.pending.Evidence, offenders.Has, maxEvidencePerMessage)
+	return codec.Encode(&evidenceMessage{records: records}), convicted
 }

@@ -139,7 +139,7 @@ func (c *replication) sendToSample() {
 }
 
 // sendCopies ends with a copy request. No kind has a later priority, so its response shows that the
-// peer has received the evidence too. The votes are also forwarded, so that a leader proposes them.
+// peer has stored the evidence too. The votes are also forwarded, so that a leader proposes them.
 func (c *replication) sendCopies(recipients []wire.Peer) {
 	var signers types.Bitmap
 	for index := range c.votes {
@@ -152,8 +152,13 @@ func (c *replication) sendCopies(recipients []wire.Peer) {
 	}
 	signers = signers.Union(c.offenders)
 	for _, peer := range recipients {
-		if len(c.offenders) > 0 {
-			c.ctx.Send(peer, wire.KindEvidence, c.encodeRecords(c.offenders))
+		for remaining := c.offenders.Intersect(c.pending.Offenders); len(remaining) > 0; {
+			payload, convicted := c.encodeRecords(remaining)
+			if len(convicted) == 0 {
+				break
+			}
+			c.ctx.Send(peer, wire.KindEvidence, payload)
+			remaining = remaining.Subtract(convicted)
 		}
 		if len(c.votes) > 0 {
 			c.ctx.Send(peer, wire.KindStrayVotes, codec.Encode(&c.votes))

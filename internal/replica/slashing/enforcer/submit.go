@@ -163,11 +163,16 @@ func (e *Enforcer) answerEarly(submitted *submission) bool {
 	if submitted.done == nil && submitted.votes != nil && e.known.hasVotes(submitted.votes) {
 		return true
 	}
-	if !voteindex.IsSubset(voteindex.FilterSigners(submitted.listAccused(), e.registry.HasDeposit), e.pending.Offenders) {
+	if !e.hasEvidenceAgainst(submitted.listAccused()) {
 		return false
 	}
 	submitted.sendVerdict(e.buildSuccess(submitted))
 	return true
+}
+
+// hasEvidenceAgainst reports whether durable evidence convicts each of keys that has a deposit.
+func (e *Enforcer) hasEvidenceAgainst(keys types.Bitmap) bool {
+	return voteindex.IsSubset(voteindex.FilterSigners(keys, e.registry.HasDeposit), e.pending.Offenders)
 }
 
 func (e *Enforcer) buildSuccess(submitted *submission) Verdict {
