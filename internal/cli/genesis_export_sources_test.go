@@ -105,3 +105,18 @@ func TestExportFromASuccessorKeepsTheIDsOfBothNetworks(t *testing.T) {
 		t.Errorf("the IDs at indexes %v are used, expected 0 and 1", indexes)
 	}
 }
+
+func TestExportSkipsADamagedSnapshot(t *testing.T) {
+	writeForkedHomes(t)
+	testnet.Must(0, runExport(t, "--home side0 --other-home side1 --fork-report fork-report.json --output intact"))
+	path := testnet.Must(filepath.Glob(filepath.Join(getStoreDirectory("side1"), "snapshots", "*.snapshot")))[0]
+	content := testnet.Must(os.ReadFile(path))
+	content[200] ^= 1
+	testnet.Must(0, os.WriteFile(path, content, 0o600))
+	if hash, expected := exportFromBothHomes(t, "").Hash(), testnet.Must(home.ReadGenesis("intact/genesis.json")).Hash(); hash != expected {
+		t.Errorf("the genesis has the hash %v, expected %v", hash, expected)
+	}
+	if !bytes.Equal(testnet.Must(os.ReadFile(path)), content) {
+		t.Error("the export has changed the snapshot")
+	}
+}

@@ -108,11 +108,7 @@ func (b *Branches) selectBranches() error {
 }
 
 func (b *Branches) replayBranch(ctx context.Context, branch *branch, exportedHeight uint64) error {
-	start := b.sources[0]
-	if branch.findSnapshotHeight(b.baseHeight) > start.findSnapshotHeight(b.baseHeight) {
-		start = branch.Source
-	}
-	state, replayer, err := start.StartReplay(start.store, start.findSnapshotHeight(b.baseHeight))
+	state, replayer, err := startNewestReplay(b.baseHeight, b.sources[0], branch.Source)
 	if err != nil {
 		return err
 	}

@@ -14,8 +14,10 @@ import (
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/cli/audit"
+	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/replica"
+	"marlowe.example/marrow/internal/replica/chain"
 	"marlowe.example/marrow/internal/storage/archive"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/types"
@@ -147,15 +149,29 @@ func (s *Source) VerifyReport(report *types.ForkReport) error {
 	return fmt.Errorf("%s has neither branch of the fork at height %d", s.home.Directory, report.Height)
 }
 
-// findSnapshotHeight returns the height of the newest snapshot up to maxHeight whose
-// root a finalized header confirms, or 0.
-func (s *Source) findSnapshotHeight(maxHeight uint64) uint64 {
-	for _, height := range slices.Backward(s.store.ListSnapshots()) {
-		if height <= maxHeight && height < s.store.Tip().Header.Height {
-			return height
+// startNewestReplay starts at the newest usable snapshot of sources up to maxHeight whose root a
+// finalized header confirms, or else at genesis. The sources must share the blocks up to maxHeight.
+func startNewestReplay(maxHeight uint64, sources ...*Source) (*ledger.Ledger, *chain.Replayer, error) {
+	type snapshot struct {
+		source *Source
+		height uint64
+	}
+	var snapshots []snapshot
+	for _, source := range sources {
+		for _, height := range source.store.ListSnapshots() {
+			if height <= maxHeight && height < source.GetTipHeight() {
+				snapshots = append(snapshots, snapshot{source, height})
+			}
 		}
 	}
-	return 0
+	slices.SortStableFunc(snapshots, func(left, right snapshot) int { return cmp.Compare(right.height, left.height) })
+	for _, start := range snapshots {
+		state, replayer, err := start.source.StartReplay(start.source.store, start.height)
+		if !errors.Is(err, blockstore.ErrNotFound) && !errors.Is(err, ledger.ErrSnapshotMismatch) {
+			return state, replayer, err
+		}
+	}
+	return sources[0].StartReplay(sources[0].store, 0)
 }
 
 // readBlocks yields consecutive blocks whose bodies and parent hashes are checked. It

@@ -98,11 +98,11 @@ func selectStartTime(options *Options, blockTime time.Time) (time.Time, error) {
 }
 
 // replayAndWriteIDs reads each block up to height once. It executes only those above
-// the newest snapshot.
+// the newest usable snapshot.
 func (e *exporter) replayAndWriteIDs(
 	ctx context.Context, height uint64, path string, laterIDs []types.IDDigest,
 ) (idsHash types.Hash, err error) {
-	state, replayer, err := e.source.StartReplay(e.source.store, e.source.findSnapshotHeight(height))
+	state, replayer, err := startNewestReplay(height, e.source)
 	if err != nil {
 		return idsHash, err
 	}
