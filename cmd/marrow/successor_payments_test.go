@@ -127,3 +127,23 @@ func TestSuccessorPaysNoNewExportOfARepaymentUnderItsUnusedEndToEndID(t *testing
 	c.runMarrow(0, "genesis repay successor"+payerKey)
 	c.requireEqual("the transfers on the successor", len(c.runJSON(0, "statement member1/0")["entries"].([]any)), 2)
 }
+
+func TestReturnSkipsAnAttemptThatADiscardedBlockHasRejected(t *testing.T) {
+	const payeeKey = " --key members/member1.key "
+	const returnCommand = "return member0 invoice" + payeeKey
+	c := startCluster(t, 1)
+	height := c.runJSON(0, "transfer --from member1/3 --to member1/4 --amount 100000000"+payeeKey)["height"]
+	c.runMarrow(0, "transfer --id invoice --to member1/3 --amount 7"+payerKey)
+	c.runMarrow(0, "transfer --from member1/3 --to member1/4 --amount 1"+payeeKey)
+	c.requireFields(c.runJSON(1, returnCommand), jsonObject{"reason": "insufficient_funds"})
+	c.startSuccessorAt(height)
+	c.runMarrow(0, "genesis repay successor"+payerKey)
+
+	genesis, err := os.ReadFile(c.resolvePath("successor/genesis.json"))
+	c.requireNoError(err)
+	c.writeFile("genesis-copy.json", string(genesis))
+	c.requireSubstrings(c.runMarrow(3, returnCommand+"--genesis genesis-copy.json").stderr, "genesis-ids.bin")
+	c.requireFields(c.runJSON(0, returnCommand), jsonObject{"status": "settled"})
+	c.requireFields(c.runJSON(0, returnCommand), jsonObject{"status": "settled", "repeated": true})
+	c.requireFields(c.runJSON(0, "statement member1/3"), jsonObject{"closing_balance": "0.00"})
+}

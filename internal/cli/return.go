@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/types"
 )
@@ -21,7 +23,13 @@ func (a *app) newReturnCommand() *cobra.Command {
 	var transfer types.Transfer
 	s := new(submission)
 	s.deriveID = func(ctx context.Context, c *connection, payee string) (_ string, err error) {
-		getOutcome := func(member, id string) (*client.Lookup, error) { return c.GetOutcome(ctx, member, id) }
+		getOutcome := func(member, id string) (*client.Lookup, error) {
+			lookup, err := c.GetOutcome(ctx, member, id)
+			if isInheritedProblem(err) {
+				return a.findInheritedRejection(c.config.Genesis, member, id, err)
+			}
+			return lookup, err
+		}
 		transfer, err = buildReturn(getOutcome, c.config.Genesis, payer, id, payee)
 		return transfer.ID, err
 	}
@@ -59,6 +67,25 @@ func (a *app) newReturnCommand() *cobra.Command {
 		"when signing offline, the receipt `FILE` of the payment, and of each rejected return of it (repeatable)")
 	command.MarkFlagsRequiredTogether("sign-only", "proof")
 	return command
+}
+
+// findInheritedRejection returns refusal unless the return with id was only rejected on a predecessor network. It reads
+// the file that genesis commits to, because a node's false claim of a rejection would cause a second return.
+func (a *app) findInheritedRejection(genesis *types.Genesis, member, id string, refusal error) (*client.Lookup, error) {
+	inherited, err := (&home.Home{Directory: filepath.Dir(a.genesisPath), Genesis: genesis}).OpenInheritedIDs()
+	if err != nil {
+		return nil, fmt.Errorf("%w; only %s beside the genesis file can show that it was rejected there: %w", refusal, types.GenesisIDsFile, err)
+	} else if inherited == nil {
+		return nil, refusal
+	}
+	defer inherited.Close()
+	indexes, err := inherited.FindUsed([]types.IDDigest{payfile.NewRejectedReturnDigest(member, id)})
+	if err != nil || len(indexes) == 0 {
+		return nil, errors.Join(refusal, err)
+	}
+	lookup := new(client.Lookup)
+	lookup.Status = types.StatusRejected
+	return lookup, nil
 }
 
 // buildReturn returns the first attempt without a verified rejection.

@@ -27,6 +27,11 @@ func formatReferenceMarker(id, referenceDigest string) string {
 
 func formatRepaymentMarker(fallbackID string) string { return formatMarker("repayment", fallbackID) }
 
+// NewRejectedReturnDigest returns the marker that a successor network inherits with a return that no branch has settled.
+func NewRejectedReturnDigest(member, id string) types.IDDigest {
+	return types.NewIDDigest(member, formatMarker("rejected return", id))
+}
+
 // mayBeFallbackID reports whether id is the UETR of the tag in memo, or its TxId followed by a digest.
 func mayBeFallbackID(id, memo string) bool {
 	_, referenceDigest := splitTag(memo)

@@ -78,10 +78,16 @@ func (o laterOutcomes) listConflictingIDs() (digests []types.IDDigest) {
 }
 
 // collectMarkers lets 'marrow pay' tell a new payment from the discarded one that has used its EndToEndId,
-// and find the ID under which a payment is repaid.
+// and find the ID under which a payment is repaid. It lets 'marrow return' skip a rejected attempt.
 func (b *Branches) collectMarkers(transaction *laterTransaction) error {
 	for index, item := range transaction.Items() {
 		outcome := transaction.outcomes[index]
+		if merged := b.outcomes[item.Digest()]; merged.isConflicting && merged.settledOn == 0 && !item.IsOperation {
+			transfer := item.Transfer()
+			if _, isReturn := transfer.ParseReturn(); isReturn {
+				b.markers = append(b.markers, payfile.NewRejectedReturnDigest(transfer.From.Member, transfer.ID))
+			}
+		}
 		if merged := b.outcomes[item.Digest()]; merged.isConflicting && !merged.hasUntaggedSettlement && outcome != types.OutcomeDuplicate {
 			b.markers = append(b.markers, payfile.ListMarkerDigests(&types.BlockItem{RawItem: item, Outcome: outcome})...)
 		} else if merged.isRepayable() && outcome == types.OutcomeSettled && !item.IsOperation {

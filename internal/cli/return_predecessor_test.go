@@ -1,0 +1,22 @@
+package cli
+
+import (
+	"io"
+	"testing"
+
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/types"
+)
+
+func TestReturnSkipsOnlyAnInheritedAttemptThatNoBranchHasSettled(t *testing.T) {
+	f := newForkFixture(t)
+	rejected, conflicting := types.NewReturn(newPayment("invoice", 2, 4, 500), 1), types.NewReturn(newPayment("fee", 2, 4, 3), 1)
+	appendBlock(f.Sides[0], f.signRejected(rejected), f.signPayment(f.MemberKeys[4], conflicting))
+	appendBlock(f.Sides[1], f.signRejected(rejected), f.signRejected(conflicting))
+	writeBranchHomes(t, f.Fork)
+	genesis, a := exportFromBothHomes(t, ""), &app{genesisPath: "successor/genesis.json"}
+	for id, expected := range map[string]bool{rejected.ID: false, conflicting.ID: true, "unused": true} {
+		_, err := a.findInheritedRejection(genesis, rejected.From.Member, id, io.EOF)
+		apitest.AssertEqual(t, "refusal of "+id, err != nil, expected)
+	}
+}
