@@ -80,6 +80,7 @@ func (p *process) observeChain() {
 		}
 		c.recordBlock(finalized.Block, finalized.Result.Registry)
 		c.checkTip(p, &finalized.Block.Header)
+		h.recordLeadError()
 	})
 }
 

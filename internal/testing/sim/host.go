@@ -50,6 +50,9 @@ type Host struct {
 	vouchedAt      time.Duration
 	// durableHeight is the highest height published since the last restore.
 	durableHeight uint64
+	// hasStoredFalseLead says that the host has finalized a future block with a slow clock. correctLeadCount counts its blocks as an active validator since.
+	hasStoredFalseLead bool
+	correctLeadCount   int
 }
 
 // Effect is a message, or with Kind 0 a change to the disk or to tmpfs.

@@ -32,9 +32,6 @@ type livenessMonitor struct {
 	// hosts are all healthy and connected. It ignores passive instances.
 	connectedAt map[[2]types.NodeID]time.Duration
 
-	// minClockOffset is the lowest offset at which a process has read its clock.
-	minClockOffset time.Duration
-
 	// isCurrentObserver has the last result of requiresCurrentState for each process.
 	isCurrentObserver map[wire.Peer]bool
 

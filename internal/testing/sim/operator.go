@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"marlowe.example/marrow/internal/replica/consensus/recovery"
+	"marlowe.example/marrow/internal/replica/peers"
 )
 
 const (
@@ -52,7 +54,21 @@ func (c *Cluster) getBlockTimeLead() time.Duration {
 
 // isTipAgeUnknown reports whether rule 12 must derive the last block's age from a stored lead that a slow clock may have raised.
 func (c *Cluster) isTipAgeUnknown() bool {
-	return c.getBlockTimeLead() > recovery.MaxOutage && c.liveness.minClockOffset < -recovery.MaxOutage
+	return c.getBlockTimeLead() > recovery.MaxOutage && slices.ContainsFunc(c.Hosts, (*Host).mayHaveFalseLead)
+}
+
+// recordLeadError runs for each block that h publishes.
+func (h *Host) recordLeadError() {
+	if h.ClockOffset < -recovery.MaxOutage && h.cluster.getBlockTimeLead() > recovery.MaxOutage {
+		h.hasStoredFalseLead, h.correctLeadCount = true, 0
+	} else if h.HasRole(peers.RoleActive) {
+		h.correctLeadCount++
+	}
+}
+
+// mayHaveFalseLead allows one block for the fsync of the corrected lead. A restore can undo that.
+func (h *Host) mayHaveFalseLead() bool {
+	return h.hasStoredFalseLead && (h.correctLeadCount < 2 || h.restoreCount > 0)
 }
 
 // awaitsLatestConfirmation reports whether the replies of all validators may need a `marrow confirm-latest` that was not due at since.

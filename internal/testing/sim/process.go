@@ -167,7 +167,6 @@ func (p *process) allowEffect(effect Effect) bool {
 }
 
 func (p *process) Now() time.Time {
-	p.cluster.liveness.minClockOffset = min(p.cluster.liveness.minClockOffset, p.host.ClockOffset)
 	return p.cluster.Genesis.Time.Add(p.cluster.Elapsed() + p.host.ClockOffset)
 }
 
