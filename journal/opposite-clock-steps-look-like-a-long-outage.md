@@ -8,5 +8,5 @@ which the simulated operator never gave.
 **Not fixed.** An image of the same disk, restored 4 hours later on a machine whose clock never changed, shows the node the same bytes and the same time. That node must wait, because later validators may
 have finalized blocks. So this one must wait too. `TestRebootAfterOppositeClockStepsNeedsNoConfirmation` is the expected failure.
 
-**The simulator** now follows the runbook while block time is over 10 minutes ahead and a clock has been as far behind: the operator confirms after a halt of 10 slots, and a recovery that rests on all validators' replies
+**The simulator** now follows the runbook while block time is over 10 minutes ahead and a host may still have the lead that it stored with a clock that was as far behind: the operator confirms after a halt of 10 slots, and a recovery that rests on all validators' replies
 has its deadlines from then on. That omits up to 11 slots from the check in such runs, and nothing in others. `TestOperatorEndsTheWaitAfterOppositeClockSteps` covers it.

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/slashing/enforcer"
 	"marlowe.example/marrow/internal/replica/wire"
 )
 
@@ -52,7 +54,9 @@ func (e *endpoint) readInbox() {
 		if !e.isOpen {
 			return
 		}
-		if message.Kind.Priority() != wire.PriorityConsensus {
+		if slices.Contains(enforcer.Kinds, message.Kind) {
+			p.unindexedBytes += len(message.Payload)
+		} else if message.Kind.Priority() != wire.PriorityConsensus {
 			p.unexecutedBytes += len(message.Payload)
 		}
 		e.dispatchMessage(message)
@@ -64,11 +68,15 @@ func (e *endpoint) readInbox() {
 
 // takeJobCost returns the cost of a new job on lane. Jobs are opaque, so the next one that can
 // verify or execute pays for the bulk data that has arrived, as if all of it were transfers.
-func (p *process) takeJobCost(lane loop.Lane) (cost time.Duration) {
+// Votes and evidence cost as much, on the slasher's lanes.
+func (p *process) takeJobCost(lane loop.Lane) time.Duration {
+	var sizeBytes int
 	if lane == loop.LaneSignatures || lane == loop.LaneExecute {
-		cost, p.unexecutedBytes = time.Duration(p.unexecutedBytes)*transferCost/typicalTransferBytes, 0
+		sizeBytes, p.unexecutedBytes = p.unexecutedBytes, 0
+	} else if lane == loop.LaneSlasher || lane == loop.LaneUnsolicited {
+		sizeBytes, p.unindexedBytes = p.unindexedBytes, 0
 	}
-	return cost + messageCost
+	return time.Duration(sizeBytes)*transferCost/typicalTransferBytes + messageCost
 }
 
 // spendCPU calls done after cost, which it spends in time slices.

@@ -45,6 +45,8 @@ type process struct {
 	blockedUntil time.Duration
 	// unexecutedBytes of bulk data have arrived, and no job has paid for them yet.
 	unexecutedBytes int
+	// unindexedBytes are those of votes and evidence, which only the slasher handles.
+	unindexedBytes int
 	// On the clock of livenessMonitor: when isCurrent was last set, and when the process
 	// last entered an era and was near the tip in its proper role.
 	currentAt, eraEnteredAt, caughtUpAt time.Duration
