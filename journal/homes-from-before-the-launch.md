@@ -16,4 +16,4 @@ Every quorum that has launched includes one of those validators. [A later fix](u
 
 **Remainder.** Disk images, and any copy within 10 minutes of the genesis time. Each [equals a launch](indistinguishable-restores.md).
 
-**Tests.** `TestFounderWithAHomeFromBeforeTheLaunchDoesNotFinalizeAlone`. On real processes, `TestLateLaunchNeedsAConfirmationOnlyAfterARestore` has a late launch and four kinds of restore.
+**Tests.** `TestFounderWithAHomeFromBeforeTheLaunchDoesNotFinalizeAlone`. On real processes, `TestLateLaunchWaitsOnlyWithoutAValidLaunchMarker` has a late launch and four kinds of restore.

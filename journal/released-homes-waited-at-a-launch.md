@@ -10,4 +10,4 @@
 
 **Cost.** One confirmation for such a launch.
 
-**Test.** `TestLateLaunchNeedsAConfirmationOnlyAfterARestore` checks the reason, also for a home without a marker.
+**Test.** `TestLateLaunchWaitsOnlyWithoutAValidLaunchMarker` checks the reason, also for a home without a marker.

@@ -198,7 +198,7 @@ func prepareLateLaunch(t *testing.T) (w *workspace, url, createHome string, star
 	}
 }
 
-func TestLateLaunchNeedsAConfirmationOnlyAfterARestore(t *testing.T) {
+func TestLateLaunchWaitsOnlyWithoutAValidLaunchMarker(t *testing.T) {
 	w, url, createHome, startAfterReboot := prepareLateLaunch(t)
 	// The backup preserves the marker's access time, like tar --atime-preserve.
 	w.runScript("touch -r node/launch-marker times", "cp -a node backup", "touch -r times node/launch-marker", "chown -R $(id -u) node")

@@ -139,6 +139,10 @@ type Engine struct {
 	subscriptions *subscriptions
 	slots         *slotClock
 	storage       *storage
+
+	continuity continuity
+	// interruption is nil unless restartRecovery has begun the present first query.
+	interruption *interruption
 }
 
 // New returns an engine that continues from what the signer had stored. Every start is
@@ -210,6 +214,7 @@ func (e *Engine) HandleChainChange() { e.trigger.RunSoon() }
 
 // advance takes every step that the current state allows.
 func (e *Engine) advance() {
+	e.checkContinuity()
 	if finality := e.Chain.Finality(); finality.Header.Height != e.status.GetHeight() {
 		e.status.SetFinality(finality, e.Chain.HasExecutedBlock)
 		e.recordTip()
@@ -272,6 +277,7 @@ func (e *Engine) enterProvenView() {
 	if view <= e.turn.View {
 		return
 	}
+	e.checkMissedViews(view)
 	leaders := schedule.New(e.ctx.GenesisHash, e.Chain.Registry())
 	assert.That(view.Era() == leaders.Set.Era(), "view %d is not in the tip's era %d", view, leaders.Set.Era())
 	_, sealDelay := e.slots.planSlot()

@@ -10,6 +10,7 @@ import (
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/consensus/recovery"
+	"marlowe.example/marrow/internal/replica/consensus/safety"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/signer"
 	"marlowe.example/marrow/internal/replica/wire"
@@ -126,7 +127,7 @@ func (e *Engine) ConfirmIntactDisk() error {
 	e.ctx.Logger.Warn("the operator has confirmed that the disk is intact", "height", e.status.GetHeight())
 	e.storage.storeAndSign(signer.Request{}, nil)
 	e.storage.setCurrent(true)
-	e.storage.digestCheck = nil
+	e.storage.digestCheck, e.interruption = nil, nil
 	e.repeatQueryReplies()
 	e.trigger.RunSoon()
 	return nil
@@ -183,7 +184,9 @@ func (e *Engine) advanceRecovery() {
 		return
 	}
 	e.applyDigestCheck()
+	mayBeReplaced := e.applyInterruption()
 	in := e.buildRecoveryInput()
+	in.MayBeReplaced = mayBeReplaced
 	if in.Role != peers.RoleActive {
 		in.StoredHeight, in.ProvenHeight, in.ClaimedHeight = e.storage.getStoredHeight(), e.getProvenHeight(), e.Peers.FindMaxHeight()
 		in.HasUnknownHeight = e.Peers.HasUnknownHeight()
@@ -235,6 +238,11 @@ func (e *Engine) setRole(role peers.Role) {
 		e.storage.storeAndSign(signer.Request{EndsRecovery: true, ApprovalFloor: e.recovery.GetApprovalFloor()}, nil)
 	}
 	e.storage.digestCheck = nil
+	if role != peers.RoleSyncing && role != peers.RoleStandby {
+		e.interruption = nil
+	} else if e.Peers.Role().CanVote() {
+		e.voter = safety.NewVoter() // signBallot drops the signatures that the old one awaits.
+	}
 	switch s := e.storage; {
 	case role == peers.RoleObserver && s.isCurrent && s.maxDigestView != nil:
 		// The transport key is replaced. The next process, with the new key, needs the digest.

@@ -156,7 +156,11 @@ func (e *Engine) assertSignable(ballot safety.Ballot) {
 func (e *Engine) signBallot(ballot safety.Ballot) {
 	e.assertSignable(ballot)
 	request := signer.Request{Vote: ballot.Vote, Approval: ballot.Approval, ApprovalFloor: e.recovery.GetApprovalFloor()}
+	voter := e.voter
 	e.storage.storeAndSign(request, func(response signer.Response, _ *protocol.Status) {
+		if e.checkContinuity(); e.voter != voter {
+			return // Another instance may have taken over since the decision to sign.
+		}
 		e.performVoterActions(e.voter.HandleSignatures(e.buildVoterInput(), ballot, response.Vote, response.Approval))
 		if response.Vote == nil {
 			return

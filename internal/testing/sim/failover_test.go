@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/peers"
@@ -255,23 +256,70 @@ func TestNewStandbysTakeOverFromAllPrimaries(t *testing.T) {
 	})
 }
 
-// partitionRepeatedly lets both standbys take over. It then connects the two former
-// primaries, which are still active, to validator 3. Those three hold 72% of the stake.
-func partitionRepeatedly(t *testing.T) {
-	s := startScript(t, Config{Stakes: []uint64{20, 20, 28, 32}})
-	standbys, witness := s.registerPairs(0, 1), s.Hosts[3]
+// partitionRepeatedly lets both standbys take over and finalize blockCount blocks. It then connects the two
+// former primaries to validator 3, the second one after delay. Those three are a quorum.
+func (s *Script) partitionRepeatedly(standbys []*Host, blockCount uint64, delay time.Duration) {
+	s.t.Helper()
+	witness := s.Hosts[3]
 	s.DropKinds() // The deadlines do not apply to the former primaries.
 	heal := s.Isolate(s.Hosts[:2]...)
 	s.WaitForRole(peers.RoleActive, standbys...)
-	s.WaitForBlocks(3, witness)
+	s.WaitForBlocks(blockCount, witness)
 	s.Isolate(s.Hosts[0], s.Hosts[1], witness)
+	healSecond := s.Cut(s.Hosts[1:2], []*Host{witness})
 	heal()
+	s.RunFor(delay)
+	healSecond()
 	s.RunFor(20 * Slot)
 	s.WaitForBlocks(1, standbys...)
 }
 
 func TestFormerPrimariesDoNotForkInASecondPartition(t *testing.T) {
-	knownissue.ExpectFailure(t, "Failover pairs with a third of the stake can fork the ledger.", "promise 1, agreement", partitionRepeatedly)
+	t.Parallel()
+	for _, delay := range []time.Duration{0, Slot, 5 * Slot} {
+		for _, blockCount := range []uint64{0, 3} {
+			s := NewScript(t, Config{Stakes: []uint64{20, 20, 28, 32}})
+			s.partitionRepeatedly(s.registerPairs(0, 1), blockCount, delay)
+		}
+	}
+}
+
+// Validator 3 has forgotten the standbys by the second partition.
+func TestFormerPrimariesOfUnregisteredPairsDoNotForkInASecondPartition(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{20, 20, 28, 32}})
+	standbys := []*Host{s.AddHost(0), s.AddHost(1)}
+	rebootHosts(standbys)
+	s.WaitForRole(peers.RoleStandby, standbys...)
+	s.RunFor(Slot)
+	s.partitionRepeatedly(standbys, 70, 0)
+}
+
+// The primaries reach validator 3 in each view that the standbys skip, and so miss none.
+func TestPartitionsThatChangeDuringATakeoverDoNotFork(t *testing.T) {
+	knownissue.ExpectFailure(t, pairsIssue, "promise 1, agreement", func(t *testing.T) {
+		s := startScript(t, Config{Stakes: []uint64{20, 20, 28, 32}})
+		standbys, primaries, witness := s.registerPairs(0, 1), s.Hosts[:2], s.Hosts[3]
+		s.RunFor(Slot / 4)
+		s.DropKinds() // The deadlines do not apply.
+		view, undoProposals := witness.View(), s.DropLeaderMessages()
+		s.Cut(primaries, s.ListOthers(primaries[0], primaries[1], witness))
+		heal, undo := s.Cut(primaries, []*Host{witness}), s.dropTimeoutsFrom(view)
+		s.WaitForRole(peers.RoleRecovering, standbys...)
+		undo()
+		undo = s.dropTimeoutsFrom(view + 1)
+		s.WaitForView(view+1, witness)
+		heal()
+		s.WaitForView(view+1, primaries...)
+		heal = s.Cut(primaries, []*Host{witness})
+		undo()
+		undo = s.dropTimeoutsFrom(view + 2)
+		s.WaitForRole(peers.RoleActive, standbys...)
+		s.Isolate(primaries[0], primaries[1], witness)
+		heal()
+		undo()
+		undoProposals()
+		s.RunFor(20 * Slot)
+	})
 }
 
 // pairQuorum gives standbys to validators 0 and 1, which are a quorum.

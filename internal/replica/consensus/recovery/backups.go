@@ -58,6 +58,8 @@ func (q *query) findBackupIndication(in Input) string {
 		return fmt.Sprintf("the last block is older than %v", MaxOutage)
 	case in.IsStandbyOfPairedQuorum:
 		return "failover pairs hold two thirds of the stake, and their other hosts may still be finalizing"
+	case in.MayBeReplaced:
+		return "this node was paused or disconnected, and the other host of its key, which may have taken over, does not answer as a standby"
 	}
 	return ""
 }

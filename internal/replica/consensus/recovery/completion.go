@@ -110,6 +110,9 @@ func (r *Recovery) awaitsLaterValidators(in Input) bool {
 		q.awaitedDialAt = in.Now
 		return true
 	}
+	if in.IsStandbyOfPairedQuorum && in.Now-q.startedAt <= r.slot {
+		return true // A primary notices only a pause of over a slot.
+	}
 	hasHigherClaim := in.ClaimedHeight > in.Status.GetHeight() || in.HasUnknownHeight
-	return in.Now < inboundDialWait || (hasHigherClaim && in.Now-max(q.startedAt, q.awaitedDialAt) < r.tuning.HeightClaimTimeout)
+	return in.Now-r.restartedAt < inboundDialWait || (hasHigherClaim && in.Now-max(q.startedAt, q.awaitedDialAt) < r.tuning.HeightClaimTimeout)
 }

@@ -56,6 +56,8 @@ type Input struct {
 	Pairs types.Bitmap
 	// IsStandbyOfPairedQuorum says that the home was last that of a standby, and that the known pairs are a quorum.
 	IsStandbyOfPairedQuorum bool
+	// MayBeReplaced says that the known pairs are a quorum, and that no other instance of the key excludes a takeover during an interruption of the process.
+	MayBeReplaced bool
 	// StoredHeight and ProvenHeight, unless zero, name missing blocks that are final: by the own checkpoint
 	// or stored proofs, and by a peer's verified proof. ClaimedHeight is the highest that a peer states.
 	StoredHeight, ProvenHeight, ClaimedHeight uint64
@@ -93,6 +95,10 @@ type Recovery struct {
 	connections Connections
 
 	query *query
+	// restartedAt is the time of the last Restart, or zero.
+	restartedAt time.Duration
+	// outdatedQueryCount counts the second queries of this recovery that hasOutdatedReplies has rejected.
+	outdatedQueryCount int
 	// nextStandbyQueryAt limits the restarts of rule 13 to one per ResendInterval. Each skips two
 	// views without delay, and the second query can make the process a standby again.
 	nextStandbyQueryAt time.Duration
@@ -110,6 +116,9 @@ func New(slot time.Duration, values *tuning.Recovery, random *rand.Rand, connect
 		answeredInstances: map[types.NodeID]answeredInstance{},
 	}
 }
+
+// Restart discards the query. The next first query waits for dials like that of a process that has started at now.
+func (r *Recovery) Restart(now time.Duration) { r.query, r.restartedAt = nil, now }
 
 // GetLastSkippedView returns the last view in which an earlier process may have signed.
 func (r *Recovery) GetLastSkippedView() types.View { return r.lastSkippedView }
@@ -133,8 +142,11 @@ func (r *Recovery) Advance(in Input) Actions {
 	if r.query != nil {
 		r.query.recordInput(in)
 	}
-	if role := r.chooseRole(in); role != in.Role {
+	if role := r.chooseRole(in); role == peers.RoleActive && in.Role == peers.RoleRecovering && r.hasOutdatedReplies(in) {
 		r.query = nil
+		r.outdatedQueryCount++
+	} else if role != in.Role {
+		r.query, r.outdatedQueryCount = nil, 0
 		return Actions{Role: role}
 	}
 	if r.renewQuery(in); r.query == nil {

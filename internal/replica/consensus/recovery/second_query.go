@@ -39,3 +39,9 @@ func (r *Recovery) planSecondQuery(in Input) {
 		q.minDuration = r.getReplyDelay(in)
 	}
 }
+
+// hasOutdatedReplies reports whether the complete second query of a pair that needs a current majority (rule 14) may have
+// replies from both sides of a partition. The limit doubles with each repetition, so that a slow network completes one.
+func (r *Recovery) hasOutdatedReplies(in Input) bool {
+	return r.query.needsCurrentMajority && in.Now-r.query.startedAt > (r.slot/4)<<r.outdatedQueryCount
+}

@@ -74,3 +74,18 @@ func TestSecondQueryPostponesNobodyWithoutCurrentState(t *testing.T) {
 		t.Errorf("the query went to %d validators at once, expected %d", len(s.recipients), largeValidatorCount-1)
 	}
 }
+
+func TestPairThatNeedsAMajorityRepeatsASlowSecondQuery(t *testing.T) {
+	s := newScript(t)
+	s.in.Pairs = types.NewBitmap(0, 1, 2)
+	s.sendReplies(true, 0, 1, 2, 3, 4)
+	s.expectRole("the first query", peers.RoleRecovering)
+	s.in.Turn = s.NewTurn(startView + 2)
+	s.expectRole("the skipped views", peers.RoleRecovering)
+	for _, expected := range []peers.Role{peers.RoleRecovering, peers.RoleActive} {
+		s.sendReplies(true, 0, 1, 2)
+		s.in.Now += slot / 3
+		s.sendReplies(true, 0, 3, 4)
+		s.expectRole("replies that span a third of a slot", expected)
+	}
+}
