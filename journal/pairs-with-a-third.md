@@ -16,7 +16,7 @@ or recently seen pairs with a third of the stake. If a third of the stake says s
 In another execution there is no partition and no pair: B and C lose power, and B is restored on a new machine. A, D and that machine have the same files and messages in both. In the second they are
 a connected quorum with 30% of faulty stake, so promise 5 demands finality. The same argument holds for the other side, so both finalize in the first. It also covers a replier that was down while the standbys were visible.
 
-A later fix covers [pairs that are a quorum](standbys-of-a-quorum.md). One for [repeated partitions](replaced-primaries-stayed-active.md) has failed.
+Later fixes cover [pairs that are a quorum](standbys-of-a-quorum.md), and most [repeated partitions](replaced-primaries-stayed-active.md).
 
 **Cost.** With such pairs, failover stops when half of the stake fails together and one validator is missing.
 
