@@ -115,7 +115,7 @@ func (t *Table) SampleLive(count int) []wire.Peer {
 // IsSilent reports whether node is connected, but its answer to a probe is long overdue.
 func (t *Table) IsSilent(node types.NodeID) bool {
 	preferred := t.findPreferred(node)
-	return preferred != nil && t.isUnanswered(preferred, 2*t.getProbeTimeout())
+	return preferred != nil && t.isInstanceSilent(preferred)
 }
 
 // HasHaltedPeer reports whether a connected instance claims that a fork has halted it.
