@@ -86,7 +86,7 @@ func (l *leaseClient) writeLease(ctx context.Context, scope leaseScope) (*lease,
 		return nil, err
 	}
 	window := computeLeaseWindow(status.Finalized.BlockTime)
-	id, err := l.selectLeaseID(ctx, window, generateLeaseLeaves(rand.Uint64))
+	id, err := l.selectLeaseID(ctx, window, generateLeaseLeaves(window, rand.Uint64))
 	if id == "" {
 		return nil, err
 	}

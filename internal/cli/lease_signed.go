@@ -108,7 +108,7 @@ func (s *leaseSignatures) signLeases(genesisHash types.Hash, key *types.PrivateK
 	}
 	random := rand.NewChaCha8(sha256.Sum256([]byte(s.Memo))) // All holders must select the same IDs.
 	var candidates []leaseCandidate
-	for _, leaf := range generateLeaseLeaves(random.Uint64) {
+	for _, leaf := range generateLeaseLeaves(computeSignedLeaseWindow(payment), random.Uint64) {
 		for _, number := range listLeasePath(leaf) {
 			candidate := leaseCandidate{Number: number}
 			for index, transaction := range candidate.buildTransactions(genesisHash, payment, s.Memo) {

@@ -16,15 +16,26 @@ import (
 // a reader is linear in the used IDs, and the tree is too large to exhaust.
 
 const (
-	leaseRootCount  = 256
-	leaseChildCount = 4
-	leaseTreeDepth  = 16
+	leaseRootCount = 256
+	// approvalRootCount roots are in use in a window of leases with approvals, because each reader looks up 9 of those.
+	approvalRootCount = 32
+	leaseChildCount   = 4
+	leaseTreeDepth    = 16
 	// leasePathCount is the number of paths from which a writer selects an ID.
 	leasePathCount = 8
 	// firstLeaseLeaf is the count of the IDs that have children.
-	firstLeaseLeaf = leaseRootCount * (1<<(2*(leaseTreeDepth-1)) - 1) / (leaseChildCount - 1)
-	leaseLeafCount = leaseRootCount << (2 * (leaseTreeDepth - 1))
+	firstLeaseLeaf     = leaseRootCount * (1<<(2*(leaseTreeDepth-1)) - 1) / (leaseChildCount - 1)
+	leavesPerLeaseRoot = 1 << (2 * (leaseTreeDepth - 1))
 )
+
+// countLeaseRoots returns how many of the first roots are in use in window.
+func countLeaseRoots(window int64) uint64 {
+	const maxApprovalWindow = 1_000_000 // This day is in the year 4707, and this result of computeLeaseWindow in 1979.
+	if window <= maxApprovalWindow {
+		return approvalRootCount
+	}
+	return leaseRootCount
+}
 
 // formatLeaseIDs covers genesisHash, because a successor network inherits the IDs of its predecessor.
 func formatLeaseIDs(genesisHash types.Hash, window int64, numbers ...uint64) []string {
@@ -51,17 +62,17 @@ func listLeasePath(number uint64) []uint64 {
 	return append(listLeasePath((number-leaseRootCount)/leaseChildCount), number)
 }
 
-// generateLeaseLeaves returns the ends of leasePathCount paths. getRandom returns uniformly distributed values.
-func generateLeaseLeaves(getRandom func() uint64) (leaves []uint64) {
+// generateLeaseLeaves returns the ends of leasePathCount paths in window. getRandom returns uniformly distributed values.
+func generateLeaseLeaves(window int64, getRandom func() uint64) (leaves []uint64) {
 	for range leasePathCount {
-		leaves = append(leaves, firstLeaseLeaf+getRandom()%leaseLeafCount)
+		leaves = append(leaves, firstLeaseLeaf+getRandom()%(countLeaseRoots(window)*leavesPerLeaseRoot))
 	}
 	return leaves
 }
 
 // readWindow returns the leases of window.
 func (l *leaseClient) readWindow(ctx context.Context, window int64) (leases []*lease, _ error) {
-	for queue := appendSequence(nil, 0, leaseRootCount); len(queue) > 0; {
+	for queue := appendSequence(nil, 0, countLeaseRoots(window)); len(queue) > 0; {
 		numbers := queue[:min(len(queue), client.MaxIDsPerLookup)]
 		queue = queue[len(numbers):]
 		lookups, err := l.lookUpUnprunedIDs(ctx, formatLeaseIDs(l.connection.config.Genesis.Hash(), window, numbers...))
