@@ -71,6 +71,14 @@ type proposalState struct {
 type Voter struct {
 	proposals map[types.View]*proposalState
 	ballots   map[Ballot]*ballotState
+	// earlyPermit, unless nil, is the latest permit(J) that arrived in its own view while CanApprove was false.
+	earlyPermit *permitRequest
+}
+
+// permitRequest holds the arguments of HandlePermit.
+type permitRequest struct {
+	sender wire.Peer
+	proof  *verified.Proof
 }
 
 // NewVoter returns a voter that has seen nothing.
@@ -116,8 +124,16 @@ func (v *Voter) HandleSource(view types.View, source *verified.Proof) {
 	}
 }
 
-// Advance approves J once rule 2 allows it.
+// Advance approves J once rule 2 allows it, and F if a recovery has ended since the vote for J.
 func (v *Voter) Advance(in Input, blocks Blocks) Actions {
+	// The leader does not ask again, because it has the vote.
+	if early := v.earlyPermit; early != nil && in.CanApprove {
+		v.earlyPermit = nil
+		link := early.proof.Content().Permit.Link
+		if link.View() == in.View && in.HighestRound >= link.Target.Round && blocks.HasExecutedBlock(link.Target.Hash) {
+			return v.HandlePermit(in, early.sender, early.proof)
+		}
+	}
 	state := v.proposals[in.View]
 	if state == nil || len(state.requesters) == 0 || !in.CanApprove || !state.isSourceVerified {
 		return Actions{}
@@ -164,6 +180,8 @@ func (v *Voter) HandlePermit(in Input, sender wire.Peer, proof *verified.Proof) 
 	ballot, isCurrentJ := Ballot{Vote: link}, !link.IsFinalizing() && link.View() == in.View
 	if isCurrentJ && in.CanApprove {
 		ballot.Approval = types.NewFinalizingLink(link.Target)
+	} else if isCurrentJ {
+		v.earlyPermit = &permitRequest{sender: sender, proof: proof}
 	}
 	actions := v.requestBallot(in, ballot, sender)
 	actions.IsApprovalSkipped = isCurrentJ && actions.Sign != nil && !v.hasApproved(link)

@@ -141,6 +141,26 @@ func TestPermitGetsOnlyAVoteInALaterViewOrDuringRecovery(t *testing.T) {
 	}
 }
 
+func TestRecoveryThatEndsAfterTheVoteAddsTheApproval(t *testing.T) {
+	for _, viewOffset := range []types.View{0, 1} {
+		s := newScript(t)
+		s.in.CanApprove = false
+		proposal := s.ProposeBlock(testView, 1)
+		permit, _ := s.BuildPermits(proposal)
+		s.expectNothing("the proposal during recovery", s.sendProposal(proposal, s.leader))
+		s.expectBallot("the permit during recovery", s.sendPermit(s.leader, permit), Ballot{Vote: proposal.Link()})
+		s.expectNothing("recovery continues", s.Advance(s.in, s))
+		s.in.CanApprove, s.in.View = true, testView+viewOffset
+		if viewOffset == 0 {
+			expected := Ballot{Vote: proposal.Link(), Approval: types.NewFinalizingLink(proposal.Link().Target)}
+			if recipients := s.expectBallot("recovery ends", s.Advance(s.in, s), expected); !slices.Equal(recipients, []wire.Peer{s.leader}) {
+				t.Errorf("recipients are %v, expected %v", recipients, s.leader)
+			}
+		}
+		s.expectNothing("no approval is due", s.Advance(s.in, s))
+	}
+}
+
 func TestApprovalThatTheWatermarkForbidsRefusesTheView(t *testing.T) {
 	s := newScript(t)
 	ballot := *s.sendProposal(s.ProposeBlock(testView, 1)).Sign
