@@ -71,9 +71,10 @@ func (e *endpoint) readInbox() {
 // Votes and evidence cost as much, on the slasher's lanes.
 func (p *process) takeJobCost(lane loop.Lane) time.Duration {
 	var sizeBytes int
-	if lane == loop.LaneSignatures || lane == loop.LaneExecute {
+	switch lane {
+	case loop.LaneSignatures, loop.LaneExecute:
 		sizeBytes, p.unexecutedBytes = p.unexecutedBytes, 0
-	} else if lane == loop.LaneSlasher || lane == loop.LaneUnsolicited {
+	case loop.LaneSlasher, loop.LaneUnsolicited:
 		sizeBytes, p.unindexedBytes = p.unindexedBytes, 0
 	}
 	return time.Duration(sizeBytes)*transferCost/typicalTransferBytes + messageCost
