@@ -76,22 +76,37 @@ func TestUnstatedHeightDoesNotDelayARebootedNetwork(t *testing.T) {
 // The steps of a view exceed the unscaled limit, although probes show no congestion. The faulty validator
 // withholds its signatures throughout, which alone misses no deadline.
 func TestFalseSkipClaimDoesNotDelayASlowNetwork(t *testing.T) {
+	s := startSlowNetwork(t)
+	s.RunFor(16 * Slot)
+	for range slowBlockCount {
+		s.requireFinalityWithin(finalityDeadline)
+	}
+	s.requireBlocksAfterASkipClaim()
+}
+
+// No block has shown yet that the network is slow.
+func TestFalseSkipClaimDoesNotDelayTheFirstSlowBlock(t *testing.T) {
 	knownissue.ExpectFailure(t, "Byzantine leaders and disseminators can delay finality and transfers.", "no block after the claim within", func(t *testing.T) {
-		const blockCount = 24
-		s := startScript(t, Config{Stakes: []uint64{30, 30, 30, 10}, Byzantine: types.NewBitmap(0)})
-		faulty := s.Hosts[0]
-		s.Drop(func(m *Message) bool { return m.From == faulty && m.Kind == wire.KindShares })
-		s.config.JobDuration = Slot / 7
-		s.RunFor(16 * Slot)
-		for range blockCount {
-			s.requireFinalityWithin(finalityDeadline)
-		}
-		faulty.Replica().Peers.SetLastSkippedView(faulty.View() + 1000)
-		for range blockCount {
-			height := s.Height()
-			s.WaitWithin(finalityDeadline, "block after the claim", func() bool { return s.Height() > height })
-		}
+		startSlowNetwork(t).requireBlocksAfterASkipClaim()
 	})
+}
+
+const slowBlockCount = 24
+
+func startSlowNetwork(t *testing.T) *Script {
+	s := startScript(t, Config{Stakes: []uint64{30, 30, 30, 10}, Byzantine: types.NewBitmap(0)})
+	s.Drop(func(m *Message) bool { return m.From == s.Hosts[0] && m.Kind == wire.KindShares })
+	s.config.JobDuration = Slot / 7
+	return s
+}
+
+func (s *Script) requireBlocksAfterASkipClaim() {
+	faulty := s.Hosts[0]
+	faulty.Replica().Peers.SetLastSkippedView(faulty.View() + 1000)
+	for range slowBlockCount {
+		height := s.Height()
+		s.WaitWithin(finalityDeadline, "block after the claim", func() bool { return s.Height() > height })
+	}
 }
 
 // All validators run their queries at once, on cores that barely sustain an idle chain.

@@ -12,6 +12,8 @@ import (
 type history struct {
 	// scale multiplies the limits.
 	scale float64
+	// recentUsage is the highest usage of a finalizing view, and decays with each block.
+	recentUsage float64
 	// failedViewCount counts the views that were left since the last finalized block.
 	failedViewCount int
 	// recoveryTimeoutCount counts those of them whose timeout had cause.isForRecovery.
@@ -49,6 +51,7 @@ func (p *Pacemaker) recordOutcome(now time.Duration) {
 	if view.hasFinality {
 		p.detector.RecordSuccess(view.Leader, peers.DutyLead)
 		h.failedViewCount, h.recoveryTimeoutCount, h.leaderFailureCount = 0, 0, 0
+		h.recentUsage = max(h.recentUsage*p.tuning.ScaleDecay, view.usage)
 		neededScale := max(h.scale*p.tuning.ScaleDecay, view.usage*p.tuning.ScaleGrowth, 1)
 		maxScale := max(h.scale, p.tuning.MaxScaleWithFinality)
 		if view.isCongested {

@@ -289,11 +289,21 @@ func (p *Pacemaker) mayBeBlockedByRecovery() bool {
 	return p.history.failedViewCount > 0 && len(p.detector.ListSkipping(p.view.View)) > 0
 }
 
+// listCredibleSkipping ignores the claims of up to a third of the stake while blocks need about the unscaled limits
+// or more. A false claim could then end views that would have finalized.
+func (p *Pacemaker) listCredibleSkipping() types.Bitmap {
+	skipping, set := p.detector.ListSkipping(p.view.View), p.view.Set
+	if p.history.recentUsage*p.tuning.ScaleGrowth >= 1 && !set.ExceedsThird(set.SumStake(skipping)) {
+		return nil
+	}
+	return skipping
+}
+
 // findRecoveryCause returns why the view cannot finalize a block without the validators that
 // skip it (rule 13.2), or the zero value.
 func (p *Pacemaker) findRecoveryCause(in Input) cause {
 	const reason = "the view needs validators that skip it"
-	skipping, set := p.detector.ListSkipping(p.view.View), p.view.Set
+	skipping, set := p.listCredibleSkipping(), p.view.Set
 	switch {
 	case len(skipping) == 0:
 		return cause{}
@@ -317,7 +327,7 @@ func (p *Pacemaker) lacksOnlySkippingSigners(in Input) bool {
 	if in.Signers == nil {
 		return false
 	}
-	skipping, set := p.detector.ListSkipping(p.view.View), p.view.Set
+	skipping, set := p.listCredibleSkipping(), p.view.Set
 	return len(skipping) > 0 && set.IsQuorum(set.SumStake(in.Signers.Union(skipping)))
 }
 
