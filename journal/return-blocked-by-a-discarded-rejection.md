@@ -11,7 +11,9 @@ Asking the node for the marker was rejected: its answer has no proof, and a fals
 
 **Cost.** Such a command reads that file once. Without the file it still exits with 3, and names it.
 
-**Unchanged.** An offline signature cannot skip such an attempt. A payment of the exported blocks has no receipt on the successor, so it is paid back with `marrow transfer`.
+**Later.** An independent test of leases found that `--sign-only` still signed the inherited attempt. It now reads the marker too.
+
+**Unchanged.** A payment of the exported blocks has no receipt on the successor, so it is paid back with `marrow transfer`.
 A camt.053 statement labels no return whose payment or earlier attempt is inherited, because it cannot verify them.
 
 **Tests.** `TestReturnSkipsAnAttemptThatADiscardedBlockHasRejected`, `TestReturnSkipsOnlyAnInheritedAttemptThatNoBranchHasSettled`.

@@ -44,7 +44,7 @@ func (a *app) newReturnCommand() *cobra.Command {
 		if len(proofPaths) > 0 {
 			receipts, err := a.readReceiptFiles(genesis, proofPaths)
 			if err == nil {
-				transfer, err = buildReturn(receipts.getOutcome, genesis, payer, id, payee.Name)
+				transfer, err = buildReturn(a.newOfflineOutcomeSource(genesis, receipts), genesis, payer, id, payee.Name)
 			}
 			if err != nil {
 				return nil, fmt.Errorf("--proof: %w", err)
@@ -86,6 +86,18 @@ func (a *app) findInheritedRejection(genesis *types.Genesis, member, id string, 
 	lookup := new(client.Lookup)
 	lookup.Status = types.StatusRejected
 	return lookup, nil
+}
+
+// newOfflineOutcomeSource adds the results of findInheritedRejection to receipts. Without one, an inherited ID is unknown, and nodes refuse it.
+func (a *app) newOfflineOutcomeSource(genesis *types.Genesis, receipts receiptFiles) outcomeSource {
+	return func(member, id string) (*client.Lookup, error) {
+		if genesis.Predecessor != nil {
+			if lookup, _ := a.findInheritedRejection(genesis, member, id, nil); lookup != nil {
+				return lookup, nil
+			}
+		}
+		return receipts.getOutcome(member, id)
+	}
 }
 
 // buildReturn returns the first attempt without a verified rejection.

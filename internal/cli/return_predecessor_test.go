@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 
@@ -18,5 +19,7 @@ func TestReturnSkipsOnlyAnInheritedAttemptThatNoBranchHasSettled(t *testing.T) {
 	for id, expected := range map[string]bool{rejected.ID: false, conflicting.ID: true, "unused": true} {
 		_, err := a.findInheritedRejection(genesis, rejected.From.Member, id, io.EOF)
 		apitest.AssertEqual(t, "refusal of "+id, err != nil, expected)
+		lookup := testnet.Must(a.newOfflineOutcomeSource(genesis, nil)(rejected.From.Member, id))
+		apitest.AssertEqual(t, "offline rejection of "+id, lookup.Status == types.StatusRejected, !expected)
 	}
 }
