@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/client/details"
 	"marlowe.example/marrow/internal/base/crypto/ed25519"
 	"marlowe.example/marrow/internal/cli/payfile"
@@ -126,6 +127,17 @@ func (r *paymentRun) encryptRemaining(ctx context.Context) error {
 		return err
 	}
 	return readers.encryptDetails(r.File, r.remaining)
+}
+
+// hasThresholdPayee reports whether checkPayeeCanRead can fail for a remaining row.
+func (r *paymentRun) hasThresholdPayee(members []client.Member) bool {
+	isPayee := map[string]bool{}
+	for _, transfer := range r.remaining {
+		isPayee[transfer.To.Member] = true
+	}
+	return slices.ContainsFunc(members, func(member client.Member) bool {
+		return isPayee[member.Name] && !ed25519.HasPrimeOrder(member.OwnerKey)
+	})
 }
 
 // checkReaders fails if details that were encrypted offline omit a current reader, or include a replaced one.

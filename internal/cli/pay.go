@@ -56,9 +56,6 @@ func (a *app) payFile(ctx context.Context, flags *payFlags) error {
 	}
 	return a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
 		run, err := a.preparePayments(ctx, c, flags, key)
-		if err == nil && !flags.isDryRun {
-			err = run.encryptRemaining(ctx)
-		}
 		if err != nil {
 			if run != nil {
 				run.unblockOtherRuns(ctx)
@@ -75,7 +72,7 @@ func (a *app) payFile(ctx context.Context, flags *payFlags) error {
 	})
 }
 
-// preparePayments makes every check that precedes sending.
+// preparePayments makes every check that precedes sending, and encrypts the details.
 func (a *app) preparePayments(ctx context.Context, c *connection, flags *payFlags, key *types.PrivateKey) (*paymentRun, error) {
 	member, members, err := c.identifyMember(ctx, key.PublicKey())
 	if err != nil {
@@ -100,6 +97,16 @@ func (a *app) preparePayments(ctx context.Context, c *connection, flags *payFlag
 	}
 	if err == nil && refusal == nil {
 		refusal, err = r.selectUnderLease(ctx, func() error { return r.checkRows(members.Members) })
+		if err == nil && refusal == nil && (!flags.isDryRun || r.hasThresholdPayee(members.Members)) {
+			err = r.encryptRemaining(ctx)
+		}
+		isRefused := err != nil && ctx.Err() == nil && getExitCode(a.markUnknownOutcome(err)) == ExitFailure
+		if isRefused && file.Message != nil && !flags.isDryRun {
+			// The refusal may concern a pruned ID, whose lookup must not change the exit code.
+			if answerErr := r.answerRefusal(ctx, err); answerErr != nil {
+				a.printNote("%v", answerErr)
+			}
+		}
 	}
 	if err == nil && refusal != nil && file.Message != nil && !flags.isDryRun {
 		err = r.answerRefusal(ctx, refusal)

@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/internal/base/crypto/ed25519"
+	"marlowe.example/marrow/types"
+)
+
+func TestMessageThatALaterCheckRefusesIsAnswered(t *testing.T) {
+	var thresholdKey types.PublicKey
+	for seed := byte(1); thresholdKey == (types.PublicKey{}) || ed25519.HasPrimeOrder(thresholdKey); seed++ {
+		holders := []types.PublicKey{types.NewKeyFromSeed([32]byte{seed}).PublicKey()}
+		thresholdKey = (&types.ThresholdKey{Threshold: 1, Holders: holders}).PublicKey()
+	}
+	f := newFixtureWithGenesis(t, func(genesis *types.Genesis) {
+		makeGenesisUnique(genesis)
+		genesis.Currency, genesis.Members[1].OwnerKey = "EUR", thresholdKey
+	})
+	f.network.FinalizeBlockAfter(time.Hour, nil)
+	f.network.StartFinalizing()
+	for id, cause := range map[string]string{"invoice-1": "could never read", "Mu\u0308ller-1": "NFC"} {
+		path := f.writeFile(testPayment{endToEndID: id}.formatPain001())
+		f.requireOutput(ExitFailure, "pay --dry-run "+path+f.formatOwnerFlags(), cause)
+		f.requireOutput(ExitFailure, "pay "+path+f.formatOwnerFlags(), cause)
+		if report, err := os.ReadFile(path + ".results.xml"); !strings.Contains(string(report), "<GrpSts>PDNG</GrpSts>") {
+			t.Errorf("the answer to ID %q is %q with the error %v, expected the status PDNG", id, report, err)
+		}
+	}
+	f.requirePaidAmount(0)
+}
