@@ -132,6 +132,9 @@ func (l *leaseClient) parseLeaseOutcome(ctx context.Context, transaction *types.
 	if err != nil && errors.Is(context.Cause(ctx), context.Canceled) {
 		return l.waitForInterruptedLease(ctx, &transaction.Transfers[0], window), err
 	}
+	if err == nil && outcomes[0].Status != types.StatusExpired { // The ID has a receipt, of this run or of another.
+		l.connection.resetTimeout()
+	}
 	if err != nil || outcomes[0].Error != nil || !outcomes[0].HasReceipt() {
 		return nil, err
 	}

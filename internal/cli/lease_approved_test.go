@@ -2,9 +2,11 @@ package cli
 
 import (
 	"bytes"
+	"encoding/json"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -108,4 +110,61 @@ func TestApprovedFileIsCheckedAgainAfterItsLeaseHasExpired(t *testing.T) {
 			f.requirePaidAmount(expectedAmount)
 		})
 	}
+}
+
+func TestSettledApprovedFileSendsNoReleaseAndBlocksNoOtherFile(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	var releaseCount atomic.Int32
+	f.failRequests("/v1/transactions", func(r *http.Request) *client.Problem {
+		if strings.HasSuffix(readSubmittedID(r), releaseSuffix) {
+			releaseCount.Add(1)
+		}
+		return nil
+	})
+	testnet.Must(0, f.sendMessage(formatRow("tx-1", ""), flags+" --expires-in 1h", true))
+	apitest.AssertEqual(t, "the count of releases", releaseCount.Load(), 0)
+	similar := bytes.Replace(testPayment{endToEndID: "INV-1", transactionID: "tx-1"}.formatPacs008(), []byte("900.00"), []byte("1.00"), 1)
+	f.runCommand(ExitSuccess, "pay --timeout 20s "+f.writeFile(similar)+flags)
+	f.requirePaidAmount(901_00)
+}
+
+// The lease and the payment each take less than the timeout, and together more.
+func TestFinalLeaseRestartsTheTimeout(t *testing.T) {
+	const timeout = 10 * time.Second
+	f, _ := newPayingFixture(t)
+	var submissionCount atomic.Int32
+	f.failRequests("/v1/transactions", func(*http.Request) *client.Problem {
+		if submissionCount.Add(1) <= 2 {
+			time.Sleep(timeout / 2)
+		}
+		return nil
+	})
+	apitest.AssertEqual(t, "error", f.runTransfer("--id inv-1 --timeout "+timeout.String()), nil)
+}
+
+// No lookup of a single pruned ID is answered before a second one has arrived.
+func TestPrunedLeasesAreLookedUpConcurrently(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	prunedIDs := formatLeaseIDs(f.network.Genesis.Hash(), computeApprovalWindow(f.network.Now().Add(48*time.Hour)), 0, approvalRootCount-1)
+	var singleIDs sync.Map
+	var singleCount atomic.Int32
+	hasTwoLookups := make(chan struct{})
+	f.failRequests("/v1/outcomes", func(r *http.Request) *client.Problem {
+		var query client.LookupRequest
+		testnet.Must(0, json.Unmarshal(peekBody(r), &query))
+		if !slices.ContainsFunc(query.IDs, func(id string) bool { return slices.Contains(prunedIDs, id) }) {
+			return nil
+		}
+		if len(query.IDs) == 1 {
+			if _, isRetry := singleIDs.LoadOrStore(query.IDs[0], true); !isRetry && singleCount.Add(1) == 2 {
+				close(hasTwoLookups)
+			}
+			select {
+			case <-hasTwoLookups:
+			case <-r.Context().Done():
+			}
+		}
+		return client.NewProblem(client.CodePruned, "block 1 is pruned")
+	})
+	f.runCommand(ExitSuccess, "pay --timeout 20s "+f.writeFile(formatRow("1001", ""))+flags)
 }

@@ -7,6 +7,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/types"
 )
@@ -23,6 +26,8 @@ const (
 	leaseTreeDepth    = 16
 	// leasePathCount is the number of paths from which a writer selects an ID.
 	leasePathCount = 8
+	// maxConcurrentLeaseLookups bounds the requests of one bisection.
+	maxConcurrentLeaseLookups = 32
 	// firstLeaseLeaf is the count of the IDs that have children.
 	firstLeaseLeaf     = leaseRootCount * (1<<(2*(leaseTreeDepth-1)) - 1) / (leaseChildCount - 1)
 	leavesPerLeaseRoot = 1 << (2 * (leaseTreeDepth - 1))
@@ -116,20 +121,28 @@ func (l *leaseClient) selectLeaseID(ctx context.Context, window int64, leaves []
 func isLeaseIDUnused(lookup *client.Lookup) bool { return lookup != nil && lookup.Receipt == nil }
 
 // lookUpUnprunedIDs returns one element per ID, which is nil for a pruned one. A pruned lease has expired.
-// It bisects ids, because a node refuses a whole lookup for one pruned ID.
 func (l *leaseClient) lookUpUnprunedIDs(ctx context.Context, ids []string) ([]*client.Lookup, error) {
+	results := make([]*client.Lookup, len(ids))
+	return results, l.bisectLookup(ctx, semaphore.NewWeighted(maxConcurrentLeaseLookups), ids, results)
+}
+
+// bisectLookup sets the results of the unpruned ids. A node refuses a whole lookup for one pruned ID. limiter bounds the concurrent requests.
+func (l *leaseClient) bisectLookup(ctx context.Context, limiter *semaphore.Weighted, ids []string, results []*client.Lookup) error {
+	if err := limiter.Acquire(ctx, 1); err != nil {
+		return err
+	}
 	lookups, err := l.connection.LookupOutcomes(ctx, client.LookupRequest{Member: l.member, IDs: ids})
+	limiter.Release(1)
 	if client.GetCode(err) != client.CodePruned || len(ids) == 1 {
-		results := make([]*client.Lookup, len(ids))
 		for index := range lookups {
 			results[index] = &lookups[index]
 		}
-		return results, ignorePruned(err)
+		return ignorePruned(err)
 	}
-	results, err := l.lookUpUnprunedIDs(ctx, ids[:len(ids)/2])
-	if err != nil {
-		return nil, err
-	}
-	remaining, err := l.lookUpUnprunedIDs(ctx, ids[len(ids)/2:])
-	return append(results, remaining...), err
+	l.connection.resetTimeout()
+	group, ctx := errgroup.WithContext(ctx)
+	middle := len(ids) / 2
+	group.Go(func() error { return l.bisectLookup(ctx, limiter, ids[:middle], results[:middle]) })
+	group.Go(func() error { return l.bisectLookup(ctx, limiter, ids[middle:], results[middle:]) })
+	return group.Wait()
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -127,6 +128,11 @@ func (a *app) submitDocuments(ctx context.Context, c *connection, documents []*t
 	}
 	isUnsent = false
 	outcomes, err = c.executeDocuments(ctx, documents, paths, run.leases.getMaxExpiry())
+	// The receipts end a lease that lists their IDs. A release with approvals would take one of the member's few operations per block.
+	if err == nil && documents[0].Approvals != nil && len(outcomes) <= maxListedLeaseIDs &&
+		!slices.ContainsFunc(outcomes, func(outcome client.Outcome) bool { return !outcome.HasReceipt() }) {
+		run.leases.held = nil
+	}
 	return outcomes, cmp.Or(run.confirmOutcomes(ctx, run.listAllIndexes(), outcomes[:min(len(outcomes), len(run.Transfers))]), err)
 }
 
