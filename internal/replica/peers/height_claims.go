@@ -8,7 +8,8 @@ type HeightClaim struct {
 	Height uint64
 	// IsAnswering says that the validator is this process, or that its preferred instance is connected and not silent.
 	IsAnswering bool
-	// IsComplete says that no other instance of the key is known that could have finalized a later block.
+	// IsComplete says that an instance of the key has recovered, so that Height is not that of a
+	// restored disk, and that no other instance is known that could have finalized a later block.
 	IsComplete bool
 }
 
@@ -19,6 +20,7 @@ func (t *Table) GetHeightClaim(node types.NodeID) (claim HeightClaim) {
 	if _, hasRecentStandby := t.standbyHeights[node]; hasRecentStandby {
 		requiredCount = 2
 	}
+	hasRecovered := t.IsSelf(node) && t.Role().CanVote()
 	if t.IsSelf(node) {
 		answeringCount++
 	}
@@ -26,10 +28,11 @@ func (t *Table) GetHeightClaim(node types.NodeID) (claim HeightClaim) {
 		claim.Height = max(claim.Height, other.height)
 		if other.heardAt != 0 && !t.isInstanceSilent(other) {
 			answeringCount++
+			hasRecovered = hasRecovered || other.role.CanVote()
 		}
 	}
 	claim.IsAnswering = t.IsSelf(node) || (t.findPreferred(node) != nil && !t.IsSilent(node))
-	claim.IsComplete = claim.IsAnswering && answeringCount >= requiredCount
+	claim.IsComplete = claim.IsAnswering && hasRecovered && answeringCount >= requiredCount
 	return claim
 }
 
