@@ -112,8 +112,9 @@ func (n *node) monitorDiskUsage() {
 
 // listHeightClaims covers all validators, whether or not they may vote yet.
 func (n *node) listHeightClaims(registry *ledger.Registry) (claims []heightClaim, connectedStake uint64) {
+	pairs := n.replica.Consensus.GetRegisteredPairs()
 	for _, validator := range registry.Set.Validators() {
-		claim := n.replica.Peers.GetHeightClaim(validator.Index)
+		claim := n.replica.Peers.GetHeightClaim(validator.Index, pairs.Has(validator.Index))
 		claims = append(claims, heightClaim{height: claim.Height, stake: validator.Stake, isComplete: claim.IsComplete})
 		if claim.IsAnswering {
 			connectedStake += validator.Stake

@@ -13,11 +13,11 @@ type HeightClaim struct {
 	IsComplete bool
 }
 
-// GetHeightClaim returns the claim of node. A key with a recent standby needs two instances
+// GetHeightClaim returns the claim of node. A key with a recent standby, or with isRegisteredPair, needs two instances
 // that answer for IsComplete, because either of them can be the one that signs.
-func (t *Table) GetHeightClaim(node types.NodeID) (claim HeightClaim) {
+func (t *Table) GetHeightClaim(node types.NodeID, isRegisteredPair bool) (claim HeightClaim) {
 	answeringCount, requiredCount := 0, 1
-	if _, hasRecentStandby := t.standbyHeights[node]; hasRecentStandby {
+	if _, hasRecentStandby := t.standbyHeights[node]; hasRecentStandby || isRegisteredPair {
 		requiredCount = 2
 	}
 	hasRecovered := t.IsSelf(node) && t.Role().CanVote()

@@ -172,7 +172,8 @@ func (k *Keeper) handleFinalized(finalized *ledger.Finalized) {
 		return
 	}
 	next := &Checkpoint{Header: header, Set: types.TrustedSet{ValidatorSet: registry.Set, Turnover: registry.Turnover}, nodes: registry.Nodes()}
-	if k.checkedRevision = new(registry.Revision); k.stored != nil && k.stored.isEquivalent(next) {
+	// A checkpoint that was given, or written by an earlier release, is replaced once the chain has confirmed it.
+	if k.checkedRevision = new(registry.Revision); k.stored != nil && (k.isOwn || k.isUnconfirmed) && k.stored.isEquivalent(next) {
 		return
 	}
 	k.isWriting = true

@@ -121,6 +121,19 @@ func TestNodeWithACheckpointOfAnotherBranchHaltsWithAReport(t *testing.T) {
 	}
 }
 
+// Commit 3c61a0d wrote no file of the own height.
+func TestUpgradedNodeWritesItsOwnCheckpoint(t *testing.T) {
+	s := startScript(t, Config{})
+	h := s.Hosts[0]
+	s.WaitForBlocks(4, h)
+	h.Kill()
+	if err := h.home.Remove(checkpointPath + ".own-height"); err != nil {
+		t.Fatal(err)
+	}
+	h.Start()
+	s.WaitWithin(8*Slot, "own checkpoint", func() bool { return h.Replica().Trust.IsCheckpointOwn() })
+}
+
 func TestNodeWaitsForTheBranchOfItsOwnCheckpoint(t *testing.T) {
 	s, h, reconnect := syncOtherBranch(t, true)
 	height := h.Height()
