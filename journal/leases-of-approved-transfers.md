@@ -8,4 +8,5 @@
 | After 1,000 approved transfers that the node had pruned, `pay` timed out at a round trip of 80 ms. Now it takes 33 s. | A node refuses a whole lookup for one pruned ID, and the bisection was sequential. | It has 32 concurrent requests, and each answer restarts the timeout. | `TestPrunedLeasesAreLookedUpConcurrently` |
 
 **Cost.** Those 320 files take 80 s against 41 s without leases. On a node with under 7 days of history and no archive, a run that waits for leases still makes about 4 requests per pruned lease
-whose deadline has not passed. By extrapolation, over about 5,000 at that round trip outlast the run's own lease, and it exits with 3.
+whose deadline has not passed. By extrapolation, over about 5,000 at that round trip outlast the run's own lease, and it pays nothing.
+`TestFileIsPaidAfterALookupOfPrunedLeasesOfFiveMinutes` is the expected failure.

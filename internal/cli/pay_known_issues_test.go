@@ -251,6 +251,24 @@ func TestSignedFileIsPaidAfterASearchOfFiveMinutes(t *testing.T) {
 	})
 }
 
+// The lookup of one pruned lease takes as long as that of thousands on a slow link.
+func TestFileIsPaidAfterALookupOfPrunedLeasesOfFiveMinutes(t *testing.T) {
+	knownissue.ExpectFailure(t, historyWaitIssue, "leases have expired unused|rows expired without an outcome", func(t *testing.T) {
+		f, flags := newPayingFixture(t)
+		quotedID := `"` + formatLeaseIDs(f.network.Genesis.Hash(), computeApprovalWindow(f.network.Now().Add(72*time.Hour)), 0)[0] + `"`
+		f.failRequests("/v1/outcomes", func(r *http.Request) *client.Problem {
+			body := string(peekBody(r))
+			if !strings.Contains(body, quotedID) {
+				return nil
+			} else if strings.Contains(body, "["+quotedID+"]") {
+				f.network.FinalizeBlockAfter(leaseDuration, nil)
+			}
+			return client.NewProblem(client.CodePruned, "block 1 is pruned")
+		})
+		f.runCommand(ExitSuccess, "pay "+f.writeFile(formatRow("1001", ""))+flags)
+	})
+}
+
 // The genesis has no markers, like one that commit 3c61a0d has exported.
 func TestNewExportOfARepaymentWithoutMarkersPaysNothingAgain(t *testing.T) {
 	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
