@@ -27,6 +27,14 @@ type heightClaim struct {
 	isComplete bool
 }
 
+// raiseClaims applies a finality proof of provenHeight. It outweighs lower stated heights, which can be old on a slow link.
+func raiseClaims(claims []heightClaim, provenHeight uint64) []heightClaim {
+	for index := range claims {
+		claims[index].height = max(claims[index].height, provenHeight)
+	}
+	return claims
+}
+
 // assessClaims returns the fields IsBehind and ConfirmedUntil of the status.
 func (m *lagMonitor) assessClaims(
 	now time.Time, slot time.Duration, ownHeight uint64, set *types.ValidatorSet, claims []heightClaim,

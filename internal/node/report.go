@@ -121,8 +121,7 @@ func (n *node) listHeightClaims(registry *ledger.Registry) (claims []heightClaim
 		}
 	}
 	if proven := n.replica.Syncer.GetProvenHeader(); proven != nil && proven.Height > registry.Height {
-		// A finality proof outweighs the stated heights, which can be old on a slow link.
-		claims = []heightClaim{{height: proven.Height, stake: registry.Set.TotalStake()}}
+		claims = raiseClaims(claims, proven.Height)
 	}
 	return claims, connectedStake
 }

@@ -73,6 +73,9 @@ func (e *Engine) GetHighestRound() uint64 { return e.status.GetHighestRound() }
 func (e *Engine) HasCurrentState() bool { return e.storage.isCurrent || e.storage.isCurrentObserver }
 
 func (e *Engine) describeStall() string {
+	if provenHeight := e.getProvenHeight(); provenHeight > 0 {
+		return fmt.Sprintf("block %d is final, but the node has height %d; it waits for a peer that has the block", provenHeight, e.status.GetHeight())
+	}
 	set, live := e.turn.Set, e.Peers.ListValidators(peers.Behind)
 	if liveStake := set.SumStake(live); !set.IsQuorum(liveStake) {
 		missing := slices.DeleteFunc(slices.Clone(e.Peers.ListByStake()), live.Has)
