@@ -21,3 +21,5 @@ A larger backlog also needed [a fix of the resolver](sync-filled-a-slow-link-wit
 
 **Tests.** `TestStandbyOfTheOnlyValidatorRefusesReadsWithoutItsPrimary` and `TestOwnInstanceIsDisconnectedOnlyAfterItsDataHasStopped` fail without the fix.
 `TestSilentValidatorKeepsItsClaimedHeight` and `TestHeightClaimOfAPairNeedsBothInstances` cover the claims. On real processes, about 460 stale answers in 50 s became none, for each of the three stakes.
+
+**A later reading** found that a proof one or two blocks ahead replaced all stated heights, and so hid peers that were further ahead. It now only raises them; `TestLagMonitorWeighsClaimsByStake` has the case. It was not shown on real processes.
