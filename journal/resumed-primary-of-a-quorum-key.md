@@ -10,6 +10,11 @@ the machine's sleep time and the wall clock. The check also precedes the release
 The process has current state only while its standby answers that it has not voted since. If that standby was connected and now gives no such answer, the replies of all validators need a confirmation.
 A standby accepts a confirmation only a slot after its primary's last answer, so that no shorter pause suffices for a takeover. A validator without a standby is unaffected.
 
+**The fix first stopped finality** after a pause or partition without a takeover, as an independent test of failover found. Peers ranked the interrupted primary and its standby equally. Their `duplicate` then took
+the key's only current state, or they ignored the timeouts of a standby that had begun to vote. Now peers prefer an instance that votes, the standby of a large pair reports itself as slow beside the instance that voted last,
+and that one keeps its current state as a standby. Random pauses also showed that an `fsync` across a pause marked the disk as slow for good, so it is measured again.
+`TestInterruptedPairsResumeWithoutAConfirmation`, `TestRecoveringInstanceIsPreferredToOneThatDoesNotVote` and `TestPauseDuringAnFsyncDoesNotMarkThePrimaryAsSlow` cover these.
+
 **Not fixable.** In each case the standby cannot reach the primary, and the primary gets no sign of a takeover:
 
 - A cut-off primary that is a quorum has the messages of a run in which all other nodes have failed, where promise 5 demands finality. It keeps finalizing, so the confirmation is false.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/signer"
 	"marlowe.example/marrow/types"
 )
 
@@ -109,6 +110,7 @@ func (e *Engine) restartRecovery(cause string) {
 	role, now := e.Peers.Role(), e.ctx.Elapsed()
 	e.recovery.Restart(now)
 	e.storage.isLatestConfirmed = false
+	e.storage.storeAndSign(signer.Request{}, nil) // Otherwise a request that spans a pause marks the disk as slow for good.
 	if !role.CanVote() {
 		if e.interruption != nil {
 			e.interruption.detectedAt = now
@@ -139,7 +141,7 @@ func (e *Engine) applyInterruption() (mayBeReplaced bool) {
 	}
 	isUnknown := func(earlier peers.IdleInstance) bool { return !slices.Contains(idle, earlier) }
 	isTakeoverExcluded := len(state.idleInstances) > 0 && !slices.ContainsFunc(state.idleInstances, isUnknown)
-	if state.wasCurrent && e.Peers.Role() == peers.RoleSyncing && isTakeoverExcluded != e.storage.isCurrent {
+	if state.wasCurrent && isTakeoverExcluded != e.storage.isCurrent {
 		e.storage.setCurrent(isTakeoverExcluded)
 	}
 	hasMissedViews := e.status.GetView() >= state.view+missedViewLimit

@@ -114,8 +114,9 @@ func (e *Engine) updateSelfDiagnosis() {
 	isRecovering := role == peers.RoleSyncing || role == peers.RoleRecovering || role == peers.RoleStandby
 	isBlocked := isRecovering && e.ctx.Elapsed() > e.ctx.Tuning().Recovery.ResendInterval &&
 		(!e.Peers.IsQuorumResponsive() || max(e.storage.getStoredHeight(), e.getProvenHeight()) > e.status.GetHeight()+maxRecoveryLagBlocks)
-	needsConfirmation := e.isStandbyOfPairedQuorum() && !e.Peers.HasActiveMajority()
-	e.Peers.SetSlow(isBlocked || needsConfirmation || e.storage.isSlow() || e.storage.isHung())
+	needsConfirmation := role != peers.RoleRecovering && e.isStandbyOfPairedQuorum() && !e.Peers.HasActiveMajority()
+	isDeferring := isRecovering && !role.CanVote() && e.turn.Set.ReachesThird(e.sumPairedStake()) && e.Peers.HasInterruptedInstance()
+	e.Peers.SetSlow(isBlocked || needsConfirmation || isDeferring || e.storage.isSlow() || e.storage.isHung())
 }
 
 // ConfirmIntactDisk records an operator's statement that the disk has everything that the key has

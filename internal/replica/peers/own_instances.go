@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"slices"
 	"time"
 
 	"marlowe.example/marrow/types"
@@ -17,9 +18,19 @@ type IdleInstance struct {
 // Unless probedSince is zero, each has answered a probe that was sent at that elapsed time or later.
 func (t *Table) ListIdleInstances(probedSince time.Duration) (idle []IdleInstance) {
 	for _, other := range t.instances[t.self.Node] {
-		if (other.role == RoleStandby || other.role == RoleSyncing) && other.confirmedAt >= probedSince {
+		if other.isIdle() && other.confirmedAt >= probedSince {
 			idle = append(idle, IdleInstance{id: other.peer.Instance, lastSkippedView: other.lastSkippedView})
 		}
 	}
 	return idle
 }
+
+// HasInterruptedInstance reports whether a connected instance of the own key has voted later than this
+// process, has stopped voting, and is not slow. Only that instance can still have current state.
+func (t *Table) HasInterruptedInstance() bool {
+	return slices.ContainsFunc(t.instances[t.self.Node], func(other *instance) bool {
+		return other.isIdle() && !other.isSlow && other.lastSkippedView > t.lastSkippedView
+	})
+}
+
+func (i *instance) isIdle() bool { return i.role == RoleStandby || i.role == RoleSyncing }

@@ -91,10 +91,11 @@ func (t *Table) ListSkipping(view types.View) (skipping types.Bitmap) {
 }
 
 // SetSlow records whether the process cannot keep up with the network. Peers learn
-// it from their next probe. They do not probe a standby, so it tells them.
+// it from their next probe. They do not probe a standby, or a recovering instance that they do not prefer, so those tell them.
 func (t *Table) SetSlow(isSlow bool) {
 	hasChanged := isSlow != t.isSlow
-	if t.isSlow = isSlow; hasChanged && t.role == RoleStandby {
+	isRecoveringPair := t.role <= RoleRecovering && t.isRegistered && len(t.instances[t.self.Node]) > 0
+	if t.isSlow = isSlow; hasChanged && (t.role == RoleStandby || isRecoveringPair) {
 		t.announcePresence()
 	}
 }

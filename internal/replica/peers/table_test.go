@@ -144,3 +144,13 @@ func TestOwnInstanceIsDisconnectedOnlyAfterItsDataHasStopped(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveringInstanceIsPreferredToOneThatDoesNotVote(t *testing.T) {
+	network, validator, lower, higher := connectPair()
+	lower.table.SetRole(RoleSyncing)
+	network.RunFor(slot / 8)
+	expectAdmission(t, network, validator, higher, "accepted")
+	higher.table.SetSlow(true)
+	network.RunFor(slot / 8)
+	expectAdmission(t, network, validator, higher, "refused")
+}

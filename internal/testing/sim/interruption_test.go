@@ -232,3 +232,57 @@ func TestRecoveringInstanceThatHasMissedATakeoverReturnsToItsFirstQuery(t *testi
 	heal()
 	s.WaitWithin(5*Slot, "first query", func() bool { return first.HasRole(peers.RoleSyncing) })
 }
+
+// No standby has taken over before the fault ends. The seeds vary which instances have the lower IDs.
+func TestInterruptedPairsResumeWithoutAConfirmation(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		stakes                   []uint64
+		isThirdDown, isPartition bool
+	}{
+		"pause":                         {[]uint64{40, 55, 5}, false, false},
+		"partition":                     {[]uint64{55, 40, 5}, false, true},
+		"pause without validator 2":     {[]uint64{40, 30, 30}, true, false},
+		"partition without validator 2": {[]uint64{40, 30, 30}, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(4) {
+				s, primaries, standbys := pairedQuorum{test.stakes, 2}.startPairs(t, seed)
+				if test.isThirdDown {
+					s.Hosts[2].Kill()
+				}
+				site := []*Host{primaries[0], standbys[0]}
+				for range 3 {
+					endFault := func() { applyToHosts(site, (*Host).Resume) }
+					if test.isPartition {
+						endFault = s.Isolate(site...)
+					} else {
+						applyToHosts(site, (*Host).Pause)
+					}
+					s.RunFor(6 * Slot)
+					endFault()
+					s.requireFinalityWithin(finalityDeadline)
+					s.RunFor(3 * Slot)
+				}
+			}
+		})
+	}
+}
+
+func TestPauseDuringAnFsyncDoesNotMarkThePrimaryAsSlow(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s, primaries, _ := pairedQuorums["only pairs"].startPairs(t, seed)
+		s.onVote = func(h *Host, link types.Link) {
+			if h == primaries[1] && link.IsFinalizing() {
+				h.Pause()
+			}
+		}
+		s.WaitWithin(2*Slot, "vote for F", func() bool { return !primaries[1].isResponsive() })
+		s.onVote = nil
+		s.RunFor(4 * Slot)
+		primaries[1].Resume()
+		s.requireFinalityWithin(finalityDeadline)
+		s.WaitForBlocks(2, s.Hosts...)
+	}
+}
