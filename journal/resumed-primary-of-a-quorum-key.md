@@ -14,6 +14,7 @@ A standby accepts a confirmation only a slot after its primary's last answer, so
 the key's only current state, or they ignored the timeouts of a standby that had begun to vote. Now peers prefer an instance that votes, the standby of a large pair reports itself as slow beside the instance that voted last,
 and that one keeps its current state as a standby. Random pauses also showed that an `fsync` across a pause marked the disk as slow for good, so it is measured again.
 `TestInterruptedPairsResumeWithoutAConfirmation`, `TestRecoveringInstanceIsPreferredToOneThatDoesNotVote` and `TestPauseDuringAnFsyncDoesNotMarkThePrimaryAsSlow` cover these.
+The same test found that primaries which finalized through a relay left `active`. Relayed validators and each new view now count as a quorum (`TestPrimariesOfAQuorumStayActiveThroughARelay`).
 
 **Not fixable.** In each case the standby cannot reach the primary, and the primary gets no sign of a takeover:
 

@@ -17,7 +17,7 @@ type continuity struct {
 	// checkedAt and checkedWallTime are the clocks at the last call of measureEventGap.
 	checkedAt       time.Duration
 	checkedWallTime time.Time
-	// quorumSeenAt is when the process last had a responsive quorum, or needed none.
+	// quorumSeenAt is when the process last reached a quorum, directly or through relays, or entered a view, or needed no quorum.
 	quorumSeenAt time.Duration
 	// missedViewCount counts the latest consecutive views in which the voting process took no part.
 	missedViewCount int
@@ -68,7 +68,7 @@ func (e *Engine) checkContinuity() {
 	state, now, role := &e.continuity, e.ctx.Elapsed(), e.Peers.Role()
 	isPaused, pairedStake := e.measureEventGap() > e.ctx.Slot, e.sumPairedStake()
 	isInPairedQuorum := e.turn.Set.IsQuorum(pairedStake)
-	if !isInPairedQuorum || !role.CanVote() || e.Peers.IsQuorumResponsive() {
+	if !isInPairedQuorum || !role.CanVote() || e.Peers.IsQuorumResponsive() || e.Peers.IsQuorumVoting() {
 		state.quorumSeenAt = now
 	}
 	switch {
@@ -90,6 +90,7 @@ func (e *Engine) checkMissedViews(view types.View) {
 	state, previous := &e.continuity, e.turn.View
 	isNextEra := view == types.FirstView(previous.Era()+1) && e.Chain.Finality().LastLink().View() == previous
 	timedOut := e.status.Content().TimedOut
+	state.quorumSeenAt = e.ctx.Elapsed()
 	switch {
 	case !e.Peers.Role().CanVote() || view <= e.recovery.GetLastSkippedView()+1 || !e.turn.Set.ReachesThird(e.sumPairedStake()):
 		state.missedViewCount = 0

@@ -286,3 +286,14 @@ func TestPauseDuringAnFsyncDoesNotMarkThePrimaryAsSlow(t *testing.T) {
 		s.WaitForBlocks(2, s.Hosts...)
 	}
 }
+
+func TestPrimariesOfAQuorumStayActiveThroughARelay(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s, primaries, standbys := pairedQuorum{[]uint64{35, 35, 30}, 2}.startPairs(t, seed)
+		s.Cut([]*Host{primaries[0], standbys[0]}, []*Host{primaries[1], standbys[1]})
+		for range 15 {
+			s.requireFinalityWithin(finalityDeadline)
+		}
+	}
+}
