@@ -17,6 +17,10 @@ type Delivery struct {
 	AvoidedUntil time.Duration
 	// UnservedSince is the elapsed time of the first refused or overdue request since the last valid response, or zero.
 	UnservedSince time.Duration
+	// LastRequestAt is when the last sync request was sent, and AnsweredRequestAt the same for the last answered one.
+	LastRequestAt, AnsweredRequestAt time.Duration
+	// SyncLatency is the response time of the last answered sync request. It limits further ones before SlowUntil.
+	SyncLatency, SlowUntil time.Duration
 }
 
 // RecordFailure counts a refused or overdue request, and avoids the instance for penalty from now.

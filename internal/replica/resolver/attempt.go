@@ -17,6 +17,9 @@ type attempt struct {
 	// requestCount counts the task's requests to this node. The next is not sent before repeatAt.
 	requestCount int
 	repeatAt     time.Duration
+	sentAt       time.Duration
+	// isPending is set until the response arrives or ResponseTimeout has passed.
+	isPending bool
 	// expectedAt is when the response arrives if no link, server or earlier response delays it.
 	expectedAt time.Duration
 	// isAwaited is set while the request occupies the window.
@@ -46,8 +49,13 @@ func (t *Task) sendRequest() {
 		return roundTrip + roundTrip*time.Duration(sizeBytes)/time.Duration(r.tuning.BytesPerRoundTrip)
 	}
 	hedgeDelay := r.tuning.HedgeDelay
-	if (t.kind + 1).Priority() == wire.PriorityBackground {
+	timeout := r.tuning.ResponseTimeout
+	if t.isSync() {
 		hedgeDelay = r.tuning.BackgroundHedgeDelay
+	}
+	if t.isPaced() {
+		timeout, a.delivery.LastRequestAt = r.tuning.SyncResponseTimeout, a.sentAt
+		r.ctx.After(r.tuning.ResponseTimeout, func() { t.handleResponse(a, nil, loop.ErrTimeout) })
 	}
 	hedgeDelay += estimateTransfer(a.delivery.PendingBytes)*3/2 + 2*r.window.queueing
 	hedgeDelay = r.computeBackoff(hedgeDelay, (t.pendingCount+1)/2)
@@ -57,13 +65,19 @@ func (t *Task) sendRequest() {
 		a.expectedAt = min(a.expectedAt, now+2*roundTrip)
 	}
 	r.ctx.After(hedgeDelay, func() { t.handleOverdue(a) })
-	loop.Call(r.ctx, a.peer, t.kind, t.message, r.tuning.ResponseTimeout, func(response *Envelope, err error) {
+	loop.Call(r.ctx, a.peer, t.kind, t.message, timeout, func(response *Envelope, err error) {
 		t.handleResponse(a, response, err)
 	})
 }
 
+// isSync reports whether the responses of t have background priority.
+func (t *Task) isSync() bool { return (t.kind + 1).Priority() == wire.PriorityBackground }
+
+// isPaced reports whether t is a sync that retries until it is cancelled, and can therefore wait for a slow source.
+func (t *Task) isPaced() bool { return t.isSync() && t.onFailure == nil }
+
 func (t *Task) addAttempt(selected source) *attempt {
-	a := &attempt{source: selected, class: t.class, origin: t.origin, requestCount: 1, isAwaited: true}
+	a := &attempt{source: selected, class: t.class, origin: t.origin, requestCount: 1, isAwaited: true, isPending: true, sentAt: t.resolver.ctx.Elapsed()}
 	if last := t.attempts[a.peer.Node]; last != nil {
 		a.requestCount += last.requestCount
 	}
@@ -92,7 +106,7 @@ func (t *Task) releaseWindow(a *attempt) {
 
 // handleOverdue asks another source, and leaves the request open.
 func (t *Task) handleOverdue(a *attempt) {
-	if r := t.resolver; a.isAwaited && (t.kind+1).Priority() == wire.PriorityBackground && r.isOwnLinkCongested(a) {
+	if r := t.resolver; a.isAwaited && t.isSync() && r.isOwnLinkCongested(a) {
 		// Further requests would wait behind this one on the own link, until every response exceeds ResponseTimeout.
 		r.ctx.After(r.tuning.BackgroundHedgeDelay, func() { t.handleOverdue(a) })
 	} else if a.isAwaited {
@@ -112,8 +126,16 @@ func (t *Task) continueTask() {
 
 func (t *Task) handleResponse(a *attempt, response *Envelope, err error) {
 	r, awaitedBytes := t.resolver, t.resolver.countAwaitedBytes()
-	t.pendingCount--
-	a.delivery.PendingBytes -= t.sizeBytes
+	if a.isPending {
+		a.isPending = false
+		t.pendingCount--
+		a.delivery.PendingBytes -= t.sizeBytes
+	} else if errors.Is(err, loop.ErrTimeout) {
+		return
+	}
+	if err == nil && t.isPaced() {
+		r.recordSyncLatency(a, response.IsRefused)
+	}
 	t.releaseWindow(a)
 	switch {
 	case errors.Is(err, loop.ErrTimeout):

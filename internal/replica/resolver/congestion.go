@@ -31,3 +31,35 @@ func (r *Resolver) isOwnLinkCongested(overdue *attempt) bool {
 	}
 	return receivedBytes > 0 && now-r.link.changedAt < maxLinkIdleSlots*r.ctx.Slot
 }
+
+// recordSyncLatency updates the source of a, whose response has arrived. A slow source stays
+// slow until it responds within BackgroundHedgeDelay, or sends no response before SlowUntil.
+func (r *Resolver) recordSyncLatency(a *attempt, isRefused bool) {
+	now, delivery, threshold := r.ctx.Elapsed(), a.delivery, r.tuning.SlowSourceLatency
+	if now < delivery.SlowUntil {
+		threshold = r.tuning.BackgroundHedgeDelay
+	}
+	delivery.AnsweredRequestAt = max(delivery.AnsweredRequestAt, a.sentAt)
+	if isRefused && now-a.sentAt <= threshold {
+		return // A refusal is too small to show the rate of the link.
+	}
+	delivery.SyncLatency, delivery.SlowUntil = now-a.sentAt, 0
+	if delivery.SyncLatency > threshold {
+		delivery.SlowUntil = now + 2*min(max(delivery.SyncLatency, r.tuning.SlowSourceLatency), r.tuning.ResponseTimeout)
+	}
+}
+
+// isThrottled reports whether candidate is slow, and either has an unanswered sync request, or would duplicate a
+// recent request of t to a slow source. A source that responds in time is never throttled, whatever the others do.
+func (t *Task) isThrottled(candidate source, now time.Duration) bool {
+	delivery := candidate.delivery
+	if now >= delivery.SlowUntil || !t.isPaced() || t.class == Blocking {
+		return false
+	}
+	for _, last := range t.attempts {
+		if last.isPending && now < last.delivery.SlowUntil && now < last.sentAt+2*delivery.SyncLatency {
+			return true
+		}
+	}
+	return delivery.AnsweredRequestAt < delivery.LastRequestAt
+}

@@ -56,6 +56,9 @@ func (t *Task) selectSource() (best *source) {
 		if candidate.delivery == nil || isTooSoon || (r.ctx.IsBlocked(candidate.peer.Node) && !t.asksBlocked) {
 			continue
 		}
+		if t.isThrottled(candidate, now) {
+			continue
+		}
 		if rank := t.rankSource(candidate, now); best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
 			best, bestRank = new(candidate), rank
 		}

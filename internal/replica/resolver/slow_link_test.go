@@ -8,8 +8,28 @@ import (
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/wire"
-	"marlowe.example/marrow/internal/testing/knownissue"
 )
+
+// startSync makes every server serve pieces, and calls fetchPieces.
+func (c *cluster) startSync(taskCount int, sources []*testNode) *fetchGroup {
+	for _, server := range c.servers {
+		resolver.Serve(server.resolver, resolver.Service[resolver.Encoded]{
+			Kind: wire.KindPieceRequest, Class: resolver.Background, MaxQueuedPerNode: 64,
+			Handle: func(_ wire.Peer, _ *resolver.Encoded, respond func(codec.Value)) { respond(validItem) },
+		})
+	}
+	return c.fetchPieces(taskCount, sources)
+}
+
+func (c *cluster) fetchPieces(taskCount int, sources []*testNode) *fetchGroup {
+	group := &fetchGroup{sources: sources}
+	request := group.buildRequest(resolver.Background, 0)
+	request.Kind = wire.KindPieceRequest
+	for range taskCount {
+		group.tasks = append(group.tasks, resolver.Fetch(c.client.resolver, request))
+	}
+	return group
+}
 
 // requireSyncOnASlowLink fetches from sourceCount of peerCount peers, within twice the time that the link needs.
 func requireSyncOnASlowLink(t *testing.T, peerCount, sourceCount int) {
@@ -22,27 +42,40 @@ func requireSyncOnASlowLink(t *testing.T, peerCount, sourceCount int) {
 		}
 		return true
 	}
-	for _, server := range c.servers {
-		resolver.Serve(server.resolver, resolver.Service[resolver.Encoded]{
-			Kind: wire.KindPieceRequest, Class: resolver.Background, MaxQueuedPerNode: 64,
-			Handle: func(_ wire.Peer, _ *resolver.Encoded, respond func(codec.Value)) { respond(validItem) },
-		})
-	}
-	group := &fetchGroup{sources: c.servers[:sourceCount]}
-	request := group.buildRequest(resolver.Background, 0)
-	request.Kind = wire.KindPieceRequest
-	for range taskCount {
-		group.tasks = append(group.tasks, resolver.Fetch(c.client.resolver, request))
-	}
-	c.requireComplete(group, 2*taskCount*itemBytes/linkBytesPerSecond*time.Second)
+	c.requireComplete(c.startSync(taskCount, c.servers[:sourceCount]), 2*taskCount*itemBytes/linkBytesPerSecond*time.Second)
 }
 
 func TestSyncFromOnePeerCompletesOnASlowLink(t *testing.T) { requireSyncOnASlowLink(t, 1, 1) }
 
 func TestSyncFromThreePeersCompletesOnASlowLink(t *testing.T) { requireSyncOnASlowLink(t, 3, 3) }
 
-func TestSyncBesideAnIdlePeerCompletesOnASlowLink(t *testing.T) {
-	knownissue.ExpectFailure(t, "A sync can stall on a very slow link", "fetches completed within", func(t *testing.T) {
-		requireSyncOnASlowLink(t, 4, 3)
-	})
+func TestSyncBesideAnIdlePeerCompletesOnASlowLink(t *testing.T) { requireSyncOnASlowLink(t, 4, 3) }
+
+func TestSyncFromSixteenPeersCompletesOnASlowLink(t *testing.T) { requireSyncOnASlowLink(t, 16, 16) }
+
+func TestSyncFromFortyPeersCompletesOnASlowLink(t *testing.T) { requireSyncOnASlowLink(t, 50, 40) }
+
+// Each response needs longer than ResponseTimeout, so only late ones can complete the fetches.
+func TestSyncAcceptsLateResponses(t *testing.T) {
+	c := newCluster(t, 2, resolver.Background)
+	c.Filter = func(message *looptest.Message) bool {
+		if message.To == c.client.Peer {
+			message.Delay = defaults.ResponseTimeout + slot
+		}
+		return true
+	}
+	c.requireComplete(c.startSync(4, c.servers), 2*defaults.ResponseTimeout)
+}
+
+// One source delays its responses and one sends none. Neither may throttle the requests to the third.
+func TestSlowSourceDoesNotThrottleOthers(t *testing.T) {
+	c := newCluster(t, 3, resolver.Background)
+	c.Filter = func(message *looptest.Message) bool {
+		if message.From == c.servers[0].Peer {
+			message.Delay = 3 * slot
+		}
+		return message.From != c.servers[1].Peer
+	}
+	c.requireComplete(c.startSync(1, c.servers[:1]), 4*slot)
+	c.requireComplete(c.fetchPieces(200, c.servers), 2*slot)
 }

@@ -26,6 +26,10 @@ type Fetch struct {
 	StalledPeerPenalty time.Duration
 	// ResponseTimeout is for how long an overdue response is still accepted.
 	ResponseTimeout time.Duration
+	// SyncResponseTimeout is the same for a response with background priority, which can wait long on a slow link.
+	SyncResponseTimeout time.Duration
+	// SlowSourceLatency is the response time above which a source gets one sync request at a time.
+	SlowSourceLatency time.Duration
 	// Retries may request RetryBytesPerSlot plus 1/RetryDivisor of the delivered bytes, in each class.
 	RetryBytesPerSlot, RetryDivisor int
 	// MinChargedBytes is the least that a request or a response costs in any budget.
@@ -102,6 +106,8 @@ func newFetch(slot time.Duration) Fetch {
 		MaxBackoff:           slot,
 		StalledPeerPenalty:   4 * slot,
 		ResponseTimeout:      16 * slot,
+		SyncResponseTimeout:  256 * slot,
+		SlowSourceLatency:    2 * slot,
 		RetryBytesPerSlot:    1 << 20,
 		RetryDivisor:         4,
 		MinChargedBytes:      2 << 10,
