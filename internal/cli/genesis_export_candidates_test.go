@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -66,4 +69,25 @@ func TestExportListsACandidateOfAHomeWithALowerTip(t *testing.T) {
 	writeJSONFile("receipt.json", receipt)
 	testnet.Must(0, runExport(t, "--home higher --other-home lower --height 1 --receipt receipt.json --output proven"))
 	apitest.AssertEqual(t, "repayments", readRepayments("proven"), []types.Transfer{newPayment("last", 0, 1, 5)})
+}
+
+// The checkpoint lists block 2, so the journal scan does not read its damaged record.
+func TestExportRefusesADamagedCandidateWithoutAnIntactCopy(t *testing.T) {
+	t.Chdir(t.TempDir())
+	const transferID = "in-the-damaged-block"
+	b := newHomeBuilder(testchain.New(testnet.New(testnet.Config{UseRealBLS: true})))
+	b.StoreTransfer("first")
+	testnet.Must(0, b.Store.AppendBlock(b.AppendBlock(b.SignTransfer(0, 1, transferID, 5, b.NextSlot())).Block, nil))
+	b.writeHome("intact")
+	b.writeHome("damaged")
+	for _, path := range testnet.Must(filepath.Glob(filepath.Join(getStoreDirectory("damaged"), "blocks", "*"))) {
+		content := testnet.Must(os.ReadFile(path))
+		if index := bytes.Index(content, []byte(transferID)); index >= 0 {
+			content[index] ^= 1
+			testnet.Must(0, os.WriteFile(path, content, 0o600))
+		}
+	}
+	requireErrorText(t, runExport(t, "--home damaged --height 1"), "unfinalized block 2")
+	testnet.Must(0, runExport(t, "--home damaged --other-home intact --height 1"))
+	apitest.AssertEqual(t, "unproven transfers", readListedTransfers("successor/unproven-transfers.csv"), [][2]string{{"member-0", transferID}})
 }

@@ -1,12 +1,14 @@
 package successor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 
+	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/types"
 )
 
@@ -51,19 +53,40 @@ func (b *Branches) visitCandidates(_ context.Context, visit transactionVisitor) 
 			isTipOrDescendant[tip.Hash()] = true
 		}
 	}
+	type homeCandidate struct {
+		blockstore.StoredCandidate
+		directory string
+	}
+	var candidates []homeCandidate
+	hasIntactCopy := map[types.Hash]bool{}
 	for _, source := range b.sources {
-		blocks, err := source.store.ReadCandidates()
-		for index := 0; index < len(blocks) && err == nil; index++ {
-			if !isTipOrDescendant[blocks[index].Header.ParentHash] {
-				continue
-			}
-			isTipOrDescendant[blocks[index].Header.Hash()] = true
-			if err = blocks[index].CheckBody(); err == nil {
-				err = visitBlockTransactions(blocks[index], visit)
-			}
-		}
+		stored, err := source.store.ReadAllCandidates()
 		if err != nil {
 			return fmt.Errorf("read the candidate blocks of %s: %w", source.home.Directory, err)
+		}
+		for _, candidate := range stored {
+			candidates = append(candidates, homeCandidate{candidate, source.home.Directory})
+			hasIntactCopy[candidate.Hash] = hasIntactCopy[candidate.Hash] || candidate.Block != nil
+		}
+	}
+	slices.SortStableFunc(candidates, func(left, right homeCandidate) int { return cmp.Compare(left.Height, right.Height) })
+	for _, candidate := range candidates {
+		if !isTipOrDescendant[candidate.ParentHash] {
+			continue
+		}
+		isTipOrDescendant[candidate.Hash] = true
+		if !hasIntactCopy[candidate.Hash] {
+			return fmt.Errorf("the unfinalized block %d of %s, with the hash %v, is damaged, so %s would lack its transfers: pass a home that has it as --other-home",
+				candidate.Height, candidate.directory, candidate.Hash, UnprovenFile)
+		} else if candidate.Block == nil {
+			continue
+		}
+		err := candidate.Block.CheckBody()
+		if err == nil {
+			err = visitBlockTransactions(candidate.Block, visit)
+		}
+		if err != nil {
+			return fmt.Errorf("read the candidate blocks of %s: %w", candidate.directory, err)
 		}
 	}
 	return nil

@@ -70,30 +70,49 @@ func (s *Store) applyFinality(finality *types.Justification, ref recordRef, bran
 
 func (s *Store) addPendingEntry(entry indexEntry) { s.pendingEntries[entry.key] = entry }
 
+// StoredCandidate is a block above the tip. Block is nil if one of its records is damaged.
+type StoredCandidate struct {
+	Height           uint64
+	Hash, ParentHash types.Hash
+	Block            *types.Block
+	entry            candidate
+}
+
+// ReadAllCandidates returns the blocks above the tip by ascending height, including damaged and unconnected ones.
+func (s *Store) ReadAllCandidates() ([]StoredCandidate, error) {
+	var entries []candidate
+	s.runLocked(func() { entries = slices.Clone(s.state.candidates) })
+	files := fileReader{layout: &s.layout}
+	defer files.closeFile()
+	var candidates []StoredCandidate
+	for _, entry := range entries {
+		block, err := files.readBlock(entry.block)
+		if errors.Is(err, ErrNotFound) {
+			block = nil
+		} else if err != nil {
+			return nil, err
+		}
+		candidates = append(candidates, StoredCandidate{Height: entry.height, Hash: entry.hash, ParentHash: entry.parentHash, Block: block, entry: entry})
+	}
+	return candidates, nil
+}
+
 // ReadCandidates returns the stored descendants of the tip, parents first. It
 // discards damaged candidates, so that AppendBlock stores them again.
 func (s *Store) ReadCandidates() ([]*types.Block, error) {
-	s.mutex.Lock()
-	candidates := slices.Clone(s.state.candidates)
-	isConnected := map[types.Hash]bool{s.state.tip.Header.Hash(): true}
-	s.mutex.Unlock()
-
-	files := fileReader{layout: &s.layout}
-	defer files.closeFile()
+	tip := s.Tip().Header
+	isConnected := map[types.Hash]bool{tip.Hash(): true}
+	candidates, err := s.ReadAllCandidates()
 	var blocks []*types.Block
 	for _, stored := range candidates {
-		block, err := files.readBlock(stored.block)
-		switch {
-		case errors.Is(err, ErrNotFound):
+		if stored.Block == nil {
 			s.runLocked(func() {
-				s.state.candidates = slices.DeleteFunc(s.state.candidates, func(other candidate) bool { return other == stored })
+				s.state.candidates = slices.DeleteFunc(s.state.candidates, func(other candidate) bool { return other == stored.entry })
 			})
-		case err != nil:
-			return nil, err
-		case isConnected[stored.parentHash]:
-			isConnected[stored.hash] = true
-			blocks = append(blocks, block)
+		} else if isConnected[stored.ParentHash] {
+			isConnected[stored.Hash] = true
+			blocks = append(blocks, stored.Block)
 		}
 	}
-	return blocks, nil
+	return blocks, err
 }
