@@ -36,6 +36,8 @@ func (s *server) readOffer(request *snapshotRequest) (*snapshotOffer, error) {
 	heights := s.store.ListSnapshots()
 	maps.DeleteFunc(s.partHashes, func(height uint64, _ []types.Hash) bool { return !slices.Contains(heights, height) })
 	if slices.Contains(heights, request.snapshotHeight) {
+		// On a slow link, the interval between a peer's requests for parts can exceed the lease.
+		s.store.RenewSnapshotLease(request.snapshotHeight)
 		heights = append(heights, request.snapshotHeight)
 	}
 	for _, height := range slices.Backward(heights) {

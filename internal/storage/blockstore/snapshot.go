@@ -172,8 +172,13 @@ func (s *Store) ReadSnapshotChunk(height, index uint64) ([]byte, error) {
 	if sizeBytes == 0 {
 		return nil, fmt.Errorf("chunk %d of snapshot %d: %w", index, height, ErrNotFound)
 	}
+	s.RenewSnapshotLease(height)
+	return chunk[:sizeBytes], nil
+}
+
+// RenewSnapshotLease keeps the listed snapshot at height for another leaseBlocks, up to an age of maxLeasedAgeBlocks.
+func (s *Store) RenewSnapshotLease(height uint64) {
 	s.runLocked(func() {
 		s.snapshotLeases[height] = min(s.state.tip.Header.Height+leaseBlocks, height+maxLeasedAgeBlocks)
 	})
-	return chunk[:sizeBytes], nil
 }
