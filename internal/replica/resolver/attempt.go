@@ -20,6 +20,8 @@ type attempt struct {
 	sentAt       time.Duration
 	// isPending is set until the response arrives or ResponseTimeout has passed.
 	isPending bool
+	// isAnswered is set when a response to a paced request has arrived.
+	isAnswered bool
 	// expectedAt is when the response arrives if no link, server or earlier response delays it.
 	expectedAt time.Duration
 	// isAwaited is set while the request occupies the window.

@@ -5,6 +5,10 @@ import "time"
 // maxLinkIdleSlots is the longest pause of a link that still counts as delivering.
 const maxLinkIdleSlots = 2
 
+// duplicateLatencyFactor is the multiple of its SyncLatency after which a slow source may duplicate a request to
+// another slow one. Responses differ in size, so a lower value duplicates each large one.
+const duplicateLatencyFactor = 4
+
 // linkActivity is the last sample of the bytes received from all peers, and when it was last seen to change.
 type linkActivity struct {
 	receivedBytes uint64
@@ -39,7 +43,7 @@ func (r *Resolver) recordSyncLatency(a *attempt, isRefused bool) {
 	if now < delivery.SlowUntil {
 		threshold = r.tuning.BackgroundHedgeDelay
 	}
-	delivery.AnsweredRequestAt = max(delivery.AnsweredRequestAt, a.sentAt)
+	a.isAnswered, delivery.AnsweredRequestAt = true, max(delivery.AnsweredRequestAt, a.sentAt)
 	if isRefused && now-a.sentAt <= threshold {
 		return // A refusal is too small to show the rate of the link.
 	}
@@ -57,7 +61,7 @@ func (t *Task) isThrottled(candidate source, now time.Duration) bool {
 		return false
 	}
 	for _, last := range t.attempts {
-		if last.isPending && now < last.delivery.SlowUntil && now < last.sentAt+2*delivery.SyncLatency {
+		if !last.isAnswered && now < last.delivery.SlowUntil && now < last.sentAt+duplicateLatencyFactor*delivery.SyncLatency {
 			return true
 		}
 	}
