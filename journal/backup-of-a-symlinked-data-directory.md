@@ -9,3 +9,6 @@
 **Fix.** The backup passes `-h`, the restore `--keep-directory-symlink`, and `chown` names the link's target. No cost.
 
 **Test.** `TestRunbookBackupAndRestoreFollowASymlinkedDataDirectory` runs the runbook's blocks, and fails with the old ones.
+
+**A regression,** found by an independent test of this fix: with `-h`, tar stores two files with one inode number as a hard link. The node deletes files during a backup, and the file system reuses their inodes,
+so 4 of 44 stalled backups had one file in place of another. The command now has `--hard-dereference`. `TestRunbookBackupStoresNoHardLink` fails without it.

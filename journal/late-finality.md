@@ -13,3 +13,8 @@
 
 One of 6,000 random runs exceeded 4 slots, with 4.2. Seven validators on 2 Mbit/s links exchanged vote checks after a flood. Probes became overdue, and envelopes were then the most frequent
 message: 1,043 in 8 s. Two views ended because a Byzantine validator skipped them while correct ones seemed down, and the third took 1.5 slots. It is [fixed](vote-checks-prolonged-a-stall.md).
+
+## A slow leader that the quorum needs
+
+Seed 1404 at commit 00413b0 has a gap of over 4 slots. A leader was cut off, three validators were restored, and the next leader had a link of 100 kbit/s and was needed for every quorum. Two views that others skipped
+ran to its timeouts. Counting its peers' skip claims again did not change the run. It is open, as a case of slow leaders after an outage.

@@ -91,3 +91,13 @@ func TestRunbookBackupAndRestoreFollowASymlinkedDataDirectory(t *testing.T) {
 		cat disk/blocks/blocks/checkpoint disk/blocks/blocks/journal`)
 	w.requireEqual("link and contents", strings.Fields(output), "[../disk backup backup]")
 }
+
+// A file system reuses the inode of a file that the node deletes during a backup, and tar then takes the two files for one.
+func TestRunbookBackupStoresNoHardLink(t *testing.T) {
+	w := newWorkspace(t)
+	output := w.runScript(runbookPreamble, `mkdir -p home/data/blocks/snapshots home/data/blocks/blocks
+		echo first >home/data/blocks/blocks/checkpoint && echo second >home/data/table && ln home/data/table home/data/journal`,
+		strings.ReplaceAll(w.readRunbookBlocks("Backup")[0], "/var/lib/marrow", "home"),
+		`tar -tvf data.tar | cut -c1 | sort -u`)
+	w.requireEqual("types of the entries", strings.Fields(output), "[- d]")
+}
