@@ -112,9 +112,8 @@ func (n *node) monitorDiskUsage() {
 
 // listHeightClaims covers all validators, whether or not they may vote yet.
 func (n *node) listHeightClaims(registry *ledger.Registry) (claims []heightClaim, connectedStake uint64) {
-	pairs := n.replica.Consensus.GetRegisteredPairs()
 	for _, validator := range registry.Set.Validators() {
-		claim := n.replica.Peers.GetHeightClaim(validator.Index, pairs.Has(validator.Index))
+		claim := n.replica.Peers.GetHeightClaim(validator.Index, len(registry.Validators[validator.Index].Addresses))
 		claims = append(claims, heightClaim{height: claim.Height, stake: validator.Stake, isComplete: claim.IsComplete})
 		if claim.IsAnswering {
 			connectedStake += validator.Stake

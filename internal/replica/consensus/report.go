@@ -140,6 +140,3 @@ func (e *Engine) describeQuery(q *recovery.Progress, missing []types.NodeID) str
 	return fmt.Sprintf("recovery needs replies from %s; %d of %d validators with %s of the stake count, and %d more wait for blocks to sync; largest missing: %v",
 		requirement, q.Counted.Count(), len(q.Set.Validators()), formatShare(stake, q.Set), q.Pending.Count(), missing[:min(len(missing), maxNamedValidators)])
 }
-
-// GetRegisteredPairs returns the read-only set of the validators that have several addresses.
-func (e *Engine) GetRegisteredPairs() types.Bitmap { return e.pairs }

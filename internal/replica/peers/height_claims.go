@@ -13,12 +13,12 @@ type HeightClaim struct {
 	IsComplete bool
 }
 
-// GetHeightClaim returns the claim of node. A key with a recent standby, or with isRegisteredPair, needs two instances
-// that answer for IsComplete, because either of them can be the one that signs.
-func (t *Table) GetHeightClaim(node types.NodeID, isRegisteredPair bool) (claim HeightClaim) {
-	answeringCount, requiredCount := 0, 1
-	if _, hasRecentStandby := t.standbyHeights[node]; hasRecentStandby || isRegisteredPair {
-		requiredCount = 2
+// GetHeightClaim returns the claim of node. IsComplete needs an instance that answers for each of its addressCount
+// registered addresses, and two if the key has a recent standby, because any of them can be the one that signs.
+func (t *Table) GetHeightClaim(node types.NodeID, addressCount int) (claim HeightClaim) {
+	answeringCount, requiredCount := 0, max(addressCount, 1)
+	if _, hasRecentStandby := t.standbyHeights[node]; hasRecentStandby {
+		requiredCount = max(requiredCount, 2)
 	}
 	hasRecovered := t.IsSelf(node) && t.Role().CanVote()
 	if t.IsSelf(node) {
