@@ -103,7 +103,9 @@ func TestTxSubmitHasALeaseAfterAnotherKeyHasUsedTheFirstIDs(t *testing.T) {
 			f.useLeaseIDs(formatLeaseIDs(f.network.Genesis.Hash(), window, appendSequence(nil, 0, leaseRootCount*(1+leaseChildCount))...))
 			waitForPay := f.requireWaitBeforePayment(func(other *reportingFixture) error { return other.sendMessage(changedFiles["UETR"][1], flags, false) })
 			testnet.Must(0, f.submitFile(path))
-			apitest.AssertEqual(t, "exit code of the new export", getExitCode(waitForPay()), ExitFailure)
+			if err := waitForPay(); err == nil || getExitCode(err) != ExitFailure {
+				t.Errorf("error of the new export is %v, expected a refusal", err)
+			}
 			f.requirePaidAmount(900_00)
 		})
 	}

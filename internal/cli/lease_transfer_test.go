@@ -1,9 +1,10 @@
 package cli
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,14 +26,18 @@ func (f *reportingFixture) runTransfer(flags string) error {
 }
 
 // requireWaitBeforePayment requires that run, on another machine, waits for a lease while the next payment is in flight.
-// The payment continues once run has read the IDs in the lease. The result waits for run, and returns its error.
+// The payment continues once run has polled for the release several times. The result waits for run, and returns its error.
 func (f *reportingFixture) requireWaitBeforePayment(run func(other *reportingFixture) error) (waitForResult func() error) {
 	result := make(chan error, 1)
 	f.runBeforeRequest(isPaymentSubmission, func(other *reportingFixture) {
 		isWaiting := make(chan struct{})
 		reportWait := sync.OnceFunc(func() { close(isWaiting) })
+		const minPollCount = 4 // A run that does not wait has fewer requests that name a release.
+		var pollCount atomic.Int32
 		other.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
-			if strings.HasSuffix(r.URL.Path, "/raw") {
+			body, _ := io.ReadAll(r.Body)
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			if bytes.Contains(body, []byte(releaseSuffix)) && pollCount.Add(1) == minPollCount {
 				reportWait()
 			}
 			node.ServeHTTP(w, r)
