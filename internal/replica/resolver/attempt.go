@@ -136,7 +136,7 @@ func (t *Task) handleResponse(a *attempt, response *Envelope, err error) {
 		return
 	}
 	if err == nil && t.isPaced() {
-		r.recordSyncLatency(a, response.IsRefused)
+		r.recordSyncLatency(a, response)
 	}
 	t.releaseWindow(a)
 	switch {
@@ -146,8 +146,7 @@ func (t *Task) handleResponse(a *attempt, response *Envelope, err error) {
 	case response.IsRefused:
 		t.recordVerdict(a, ErrUnusable)
 	default:
-		serverWait := time.Duration(response.WaitMicroseconds) * time.Microsecond
-		r.window.recordResponse(t.sizeBytes, awaitedBytes, r.ctx.Elapsed()-a.expectedAt-serverWait)
+		r.window.recordResponse(t.sizeBytes, awaitedBytes, r.ctx.Elapsed()-a.expectedAt-response.getServerWait())
 		if t.hasEnded {
 			return
 		}

@@ -36,21 +36,31 @@ func (r *Resolver) isOwnLinkCongested(overdue *attempt) bool {
 	return receivedBytes > 0 && now-r.link.changedAt < maxLinkIdleSlots*r.ctx.Slot
 }
 
-// recordSyncLatency updates the source of a, whose response has arrived. A slow source stays
-// slow until it responds within BackgroundHedgeDelay, or sends no response before SlowUntil.
-func (r *Resolver) recordSyncLatency(a *attempt, isRefused bool) {
+// recordSyncLatency updates the source of a, whose response has arrived. A slow source stays slow until it
+// responds within BackgroundHedgeDelay of a.expectedAt plus the server's wait, or sends no response before SlowUntil.
+func (r *Resolver) recordSyncLatency(a *attempt, response *Envelope) {
 	now, delivery, threshold := r.ctx.Elapsed(), a.delivery, r.tuning.SlowSourceLatency
 	if now < delivery.SlowUntil {
-		threshold = r.tuning.BackgroundHedgeDelay
+		threshold = min(threshold, a.expectedAt-a.sentAt+response.getServerWait()+r.tuning.BackgroundHedgeDelay)
+		r.resumeThrottledTasks()
 	}
 	a.isAnswered, delivery.AnsweredRequestAt = true, max(delivery.AnsweredRequestAt, a.sentAt)
-	if isRefused && now-a.sentAt <= threshold {
+	if response.IsRefused && now-a.sentAt <= threshold {
 		return // A refusal is too small to show the rate of the link.
 	}
 	delivery.SyncLatency, delivery.SlowUntil = now-a.sentAt, 0
 	if delivery.SyncLatency > threshold {
 		delivery.SlowUntil = now + 2*min(max(delivery.SyncLatency, r.tuning.SlowSourceLatency), r.tuning.ResponseTimeout)
 	}
+}
+
+// resumeThrottledTasks queues the tasks that have found only throttled sources.
+func (r *Resolver) resumeThrottledTasks() {
+	for _, t := range r.throttledTasks {
+		t.isInThrottledTasks = false
+		t.continueTask()
+	}
+	r.throttledTasks = nil
 }
 
 // isThrottled reports whether candidate is slow, and either has an unanswered sync request, or would duplicate a

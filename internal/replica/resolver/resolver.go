@@ -63,6 +63,8 @@ type Resolver struct {
 	dispatcher *loop.Trigger
 	uplink     uplink
 	link       linkActivity
+	// throttledTasks are queued again by the next response of a slow source.
+	throttledTasks []*Task
 }
 
 // New returns an idle resolver. isSaturated reports whether the node refuses clients for lack of
@@ -94,6 +96,10 @@ func (e *Envelope) Code(c *codec.Coder) {
 	c.Uint32(&e.WaitMicroseconds)
 	c.Bool(&e.IsRefused)
 	c.Rest(&e.Body)
+}
+
+func (e *Envelope) getServerWait() time.Duration {
+	return time.Duration(e.WaitMicroseconds) * time.Microsecond
 }
 
 // Encoded is a value that is already encoded, for example by a lane.

@@ -47,6 +47,7 @@ func (t *Task) selectSource() (best *source) {
 	r, candidates := t.resolver, slices.Clone(t.listSources())
 	now := r.ctx.Elapsed()
 	var bestRank sourceRank
+	hasThrottledSource := false
 	for count := len(candidates); count > 0 && (best == nil || bestRank != sourceRank{}); count-- {
 		index := r.ctx.Random().IntN(count)
 		candidate := source{peer: candidates[index], delivery: r.peers.FindDelivery(candidates[index])}
@@ -57,11 +58,15 @@ func (t *Task) selectSource() (best *source) {
 			continue
 		}
 		if t.isThrottled(candidate, now) {
+			hasThrottledSource = true
 			continue
 		}
 		if rank := t.rankSource(candidate, now); best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
 			best, bestRank = new(candidate), rank
 		}
+	}
+	if best == nil && hasThrottledSource && !t.isInThrottledTasks {
+		t.isInThrottledTasks, r.throttledTasks = true, append(r.throttledTasks, t)
 	}
 	return best
 }

@@ -79,3 +79,28 @@ func TestSlowSourceDoesNotThrottleOthers(t *testing.T) {
 	c.requireComplete(c.startSync(1, c.servers[:1]), 4*slot)
 	c.requireComplete(c.fetchPieces(200, c.servers), 2*slot)
 }
+
+// requireSyncAfterALateResponse makes the only source slow with one late response, and then delays each by latency.
+func requireSyncAfterALateResponse(t *testing.T, roundTrip, latency time.Duration, taskCount int, timeout time.Duration) {
+	c, delay := newCluster(t, 1, resolver.Background), 3*slot
+	c.client.RemoteRoundTrips[c.servers[0].Peer.Node] = roundTrip
+	c.Filter = func(message *looptest.Message) bool {
+		if message.To == c.client.Peer {
+			message.Delay = delay
+		}
+		return true
+	}
+	c.requireComplete(c.startSync(1, c.servers), 4*slot)
+	delay = latency
+	c.requireComplete(c.fetchPieces(taskCount, c.servers), timeout)
+}
+
+// The round trip exceeds BackgroundHedgeDelay. One request at a time would need 100 slots.
+func TestThrottlingOfADistantSourceEnds(t *testing.T) {
+	requireSyncAfterALateResponse(t, slot/2, slot/2, 200, 20*slot)
+}
+
+// The source stays slow. One request per MaxBackoff would need 40 slots.
+func TestSlowSourceGetsTheNextRequestWhenItResponds(t *testing.T) {
+	requireSyncAfterALateResponse(t, 0, slot/2, 40, 22*slot)
+}

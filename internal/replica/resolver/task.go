@@ -54,6 +54,8 @@ type Task struct {
 	isQueued, hasEnded, wasRefused bool
 	// isRetry says that the next request is charged to the retry budget.
 	isRetry bool
+	// isInThrottledTasks is set while Resolver.throttledTasks contains the task.
+	isInThrottledTasks bool
 	// sourceTimer queues the task again while it waits for a source.
 	sourceTimer *loop.Trigger
 	// attempts has the last request to each node.
