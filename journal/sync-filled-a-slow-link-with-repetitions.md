@@ -18,7 +18,7 @@ That rule fails with many peers, or with one that gets no request. Three more co
 
 A first version also measured the probes for offers. Their small, timely responses ended the throttling, so they and timely refusals are now ignored.
 
-**Cost.** If an only peer keeps sending but drops a request, the repetition comes after 16 slots; after up to 32 if its previous response was slow. A slow source can idle for a slot between requests.
+**Cost.** If an only peer keeps sending but drops a request, the repetition comes after 16 slots; after up to 32 if its previous response was slow. The throttling caused [a regression](slow-source-stayed-throttled.md).
 With three peers, the backlog takes 29 to 37 s. The snapshot of 4 to 5 MB takes about 45 s and 10.7 MB at 240 kB/s, and about 145 s and 17 MB at 120 kB/s. The rest of those bytes are concurrent replay, live
 traffic, offers, and the duplicates that are requested before the first slow response. Parts arrive out of order, so the reported chunk count lags.
 
