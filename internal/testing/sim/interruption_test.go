@@ -123,6 +123,35 @@ func TestPausedPrimaryWithAStoppedStandbyNeedsNoConfirmation(t *testing.T) {
 	s.requireFinalityWithin(finalityTarget)
 }
 
+// interruptPrimaryWithoutItsStandby leaves 70% of the stake connected, of which 50% has current state.
+func interruptPrimaryWithoutItsStandby(t *testing.T) (s *Script, primary *Host) {
+	s, primaries, standbys := pairedQuorum{[]uint64{20, 20, 30, 30}, 2}.startPairs(t, 0)
+	standbys[0].Kill()
+	s.WaitForBlocks(5, primaries...)
+	heal := s.Isolate(primaries[0])
+	s.WaitForBlocks(5, primaries[1])
+	s.Hosts[3].Kill()
+	heal()
+	s.RunFor(3 * Slot)
+	return s, primaries[0]
+}
+
+func TestInterruptedPrimaryWithoutItsStandbyResumes(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "An interrupted primary can wait while its standby is down.", "no finality within", func(t *testing.T) {
+		s, _ := interruptPrimaryWithoutItsStandby(t)
+		s.requireFinalityWithin(finalityDeadline)
+	})
+}
+
+func TestInterruptedPrimaryWithoutItsStandbyResumesAfterAConfirmation(t *testing.T) {
+	t.Parallel()
+	s, primary := interruptPrimaryWithoutItsStandby(t)
+	s.requireWaitingReason(primary, "more than half of the stake")
+	s.WaitWithin(Slot, "confirmation", primary.ConfirmIntactDisk)
+	s.requireFinalityWithin(finalityDeadline)
+}
+
 func TestPausedOnlyValidatorWithoutAStandbyStaysActive(t *testing.T) {
 	s := startScript(t, Config{Stakes: EqualStakes(1)})
 	h, height := s.Hosts[0], s.Hosts[0].Height()

@@ -117,6 +117,19 @@ func TestStandbyTakesOverThroughARelay(t *testing.T) {
 	})
 }
 
+// Validator 2 is connected only to the standby. Validator 1 reaches the primary, and so prevents a takeover.
+func TestStandbyDoesNotHideItsRelayedPrimary(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "A standby can hide its primary.", "no finality within", func(t *testing.T) {
+		s := NewScript(t, Config{Stakes: EqualStakes(4)})
+		s.startSecondHosts(true, 0)
+		s.Hosts[3].Kill()
+		s.requireSteadyFinality()
+		s.resetLink(s.Hosts[:1], s.Hosts[2:3])
+		s.requireSteadyFinality()
+	})
+}
+
 // Validator 0 is a quorum alone, and finalizes its own withdrawal. The others cannot tell that from a stall.
 func TestQuorumOfAnUnknownEraFinalizes(t *testing.T) {
 	knownissue.ExpectFailure(t, "A new era needs one node that knows it.", "no finality within", func(t *testing.T) {
