@@ -53,7 +53,7 @@ func (t *Table) CheckInstance(peer wire.Peer, accept, refuse func()) {
 		accept()
 	case t.IsSelf(peer.Node):
 	case challenger == nil:
-		// A relayed instance counts only while no other is connected.
+		// A relayed instance counts only while no other is connected, or if it is active and the preferred one is a standby.
 		if reachable, isReachable := t.FindReachable(peer.Node); isReachable && reachable == peer {
 			accept()
 		} else if t.IsSilent(peer.Node) {

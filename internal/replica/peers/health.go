@@ -33,7 +33,7 @@ func (t *Table) GetHealth(node types.NodeID) Health {
 	if t.IsSelf(node) {
 		return t.assessInstance(&instance{role: t.role})
 	}
-	direct := t.findPreferred(node)
+	direct := t.findDirectInstance(node)
 	health := t.assessInstance(direct)
 	if health != Healthy && t.isOverdue(direct) {
 		return min(health, t.relayer.getHealth(node))

@@ -122,11 +122,16 @@ func (r *relayer) checkWatchedProbes() {
 	for ; len(search.watched) > 0 && search.watched[0].dueAt <= now; search.watched = search.watched[1:] {
 		probe := search.watched[0]
 		direct := t.findPreferred(probe.node)
-		if t.getStake(probe.node) == 0 || (direct != nil && (!direct.isProbed || direct.probedAt > probe.sentAt)) {
+		if t.getStake(probe.node) == 0 {
 			continue
 		}
-		if t.isLost(probe.node) {
+		isAnswered := direct != nil && (!direct.isProbed || direct.probedAt > probe.sentAt)
+		// The answer of a standby does not show whether relays reach its primary.
+		if t.prefersStandby(probe.node) || (!isAnswered && t.isLost(probe.node)) {
 			lost = append(lost, probe.node)
+		}
+		if isAnswered {
+			continue
 		}
 		site := r.findSite(probe.node)
 		if _, isChecked := suspicions[site]; !isChecked {
@@ -234,11 +239,14 @@ func (r *relayer) handleAnswer(relay, origin wire.Peer, answer *presence) {
 	if index < 0 && !target.state.closeProbe(answer.echo) {
 		return
 	}
-	target.peer, target.state.isProbed = origin, false
+	target.peer, target.state.peer, target.state.isProbed = origin, origin, false
 	t.recordPresence(&target.state, answer)
 	if index >= 0 {
 		probe := r.search.probes[index]
 		r.search.probes = slices.Delete(r.search.probes, index, index+1)
+		if answer.role == RoleActive && t.prefersStandby(origin.Node) && t.find(origin) == nil {
+			target.relays.addRelay(relay, r.ctx.Elapsed(), r.tuning)
+		}
 		r.adoptRelay(&probe)
 	}
 }

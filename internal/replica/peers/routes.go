@@ -44,7 +44,7 @@ func (r *relayer) findRelays(node types.NodeID) (relays *relaySet, carriesBulk b
 		return nil, false
 	}
 	t, now, target, site := r.table, r.ctx.Elapsed(), r.remotes[node], r.findSite(node)
-	direct := t.findPreferred(node)
+	direct := t.findDirectInstance(node)
 	isDoubted := func(set *relaySet) bool {
 		return set.isInUse(now) && (t.isOverdue(direct) || direct.confirmedAt < set.startedAt)
 	}
@@ -83,7 +83,7 @@ func (r *relayer) selectRelays(node types.NodeID, kind wire.Kind) []wire.Peer {
 // sendMessage uses the direct path, relays, or both while it is not known which works.
 func (r *relayer) sendMessage(destination wire.Peer, kind wire.Kind, payload []byte) {
 	t, now := r.table, r.ctx.Elapsed()
-	direct, relays := t.findPreferred(destination.Node), r.selectRelays(destination.Node, kind)
+	direct, relays := t.findDirectInstance(destination.Node), r.selectRelays(destination.Node, kind)
 	// Nothing answers bulk data, so only a probe can show that it is lost.
 	needsProbe := len(relays) > 0 || (isBulk(kind) && !t.IsSameSite(destination.Node) && t.IsWideArea())
 	if needsProbe && (direct == nil || now-direct.confirmedAt > r.tuning.PathProbeInterval) {
@@ -151,8 +151,35 @@ func (t *Table) IsSilentOnAllPaths(node types.NodeID) bool {
 	return t.IsSilent(node) && !carriesBulk
 }
 
+// prefersStandby reports whether the preferred connected instance of node is a standby, so that no connected one votes.
+func (t *Table) prefersStandby(node types.NodeID) bool {
+	preferred := t.findPreferred(node)
+	return preferred != nil && preferred.role == RoleStandby
+}
+
+// hasRelayedPrimary reports whether an unconnected instance of node has answered the last relayed probe as active,
+// and takes precedence over a connected standby. It never does over an instance with another role (rule 14).
+func (t *Table) hasRelayedPrimary(node types.NodeID) bool {
+	if !t.prefersStandby(node) {
+		return false
+	}
+	target := t.relayer.remotes[node]
+	return target != nil && target.state.role == RoleActive && t.find(target.state.peer) == nil && target.relays.isInUse(t.ctx.Elapsed())
+}
+
+// findDirectInstance is like findPreferred, but returns nil if the messages for node go to a relayed primary.
+func (t *Table) findDirectInstance(node types.NodeID) *instance {
+	if t.hasRelayedPrimary(node) {
+		return nil
+	}
+	return t.findPreferred(node)
+}
+
 // FindReachable is like FindPreferred, but also returns an instance that only relays reach.
 func (t *Table) FindReachable(node types.NodeID) (wire.Peer, bool) {
+	if t.hasRelayedPrimary(node) {
+		return t.relayer.remotes[node].state.peer, true
+	}
 	if peer, isConnected := t.FindPreferred(node); isConnected {
 		return peer, true
 	}

@@ -120,14 +120,42 @@ func TestStandbyTakesOverThroughARelay(t *testing.T) {
 // Validator 2 is connected only to the standby. Validator 1 reaches the primary, and so prevents a takeover.
 func TestStandbyDoesNotHideItsRelayedPrimary(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "A standby can hide its primary.", "no finality within", func(t *testing.T) {
-		s := NewScript(t, Config{Stakes: EqualStakes(4)})
-		s.startSecondHosts(true, 0)
-		s.Hosts[3].Kill()
-		s.requireSteadyFinality()
-		s.resetLink(s.Hosts[:1], s.Hosts[2:3])
-		s.requireSteadyFinality()
-	})
+	for name, cutLink := range map[string]func(s *Script, first, second []*Host){
+		"reset":   (*Script).resetLink,
+		"stalled": func(s *Script, first, second []*Host) { s.Cut(first, second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := NewScript(t, Config{Stakes: EqualStakes(4)})
+			s.startSecondHosts(true, 0)
+			s.Hosts[3].Kill()
+			s.requireSteadyFinality()
+			cutLink(s, s.Hosts[:1], s.Hosts[2:3])
+			s.requireSteadyFinality()
+			s.requireSteadyFinality()
+		})
+	}
+}
+
+// The primary stays active behind validator 1, while validators 2 and 3 complete the query of the standby.
+func TestRelayedPrimaryDoesNotDisplaceAConnectedInstanceThatVotes(t *testing.T) {
+	t.Parallel()
+	s := NewScript(t, Config{Stakes: EqualStakes(4)})
+	primary, validator := s.Hosts[0], s.Hosts[2]
+	standby := s.startSecondHosts(true, 0)[0]
+	prefersInstance := func(h *Host) bool {
+		peer, _ := validator.Replica().Peers.FindReachable(0)
+		return peer == h.Replica().Peers.SelfPeer()
+	}
+	s.resetLink([]*Host{primary}, []*Host{validator, standby})
+	s.RunFor(Slot)
+	s.WaitWithin(finalityDeadline, "route to the primary", func() bool { return prefersInstance(primary) })
+	s.resetLink([]*Host{primary}, s.Hosts[3:4])
+	s.WaitWithin(finalityDeadline, "takeover", func() bool { return standby.Replica().Peers.Role().CanVote() })
+	s.RunFor(Slot / 4)
+	if s.RunUntil(16*Slot, func() bool { return standby.Replica().Peers.Role().CanVote() && !prefersInstance(standby) }) {
+		t.Fatal("validator 2 prefers the relayed primary, expected the connected instance that votes")
+	}
+	s.requireSteadyFinality()
 }
 
 // Validator 0 is a quorum alone, and finalizes its own withdrawal. The others cannot tell that from a stall.
