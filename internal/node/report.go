@@ -27,6 +27,7 @@ func (n *node) publishReport() {
 	r := n.replica
 	consensus, traffic := r.Consensus.BuildReport(), n.loop.Stats()
 	registry := r.Chain.Registry()
+	r.Peers.ProbeSecondaryInstances()
 	claims, connectedStake := n.listHeightClaims(registry)
 	status := apitypes.ReplicaStatus{
 		State: apitypes.State(consensus.Role.String()), HasSynced: consensus.Role.CanVote(), WaitingReason: n.describeWait(&consensus),

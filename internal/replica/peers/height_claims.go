@@ -2,6 +2,9 @@ package peers
 
 import "marlowe.example/marrow/types"
 
+// stallSlots is short enough for a silent instance to be found before the last block needs a confirmation.
+const stallSlots = 2
+
 // HeightClaim is what the instances of one validator, including this process, have stated about finality.
 type HeightClaim struct {
 	// Height is the greatest finalized height that a connected instance has stated. It is a lower bound even if that instance is silent now.
@@ -34,6 +37,19 @@ func (t *Table) GetHeightClaim(node types.NodeID, addressCount int) (claim Heigh
 	claim.IsAnswering = t.IsSelf(node) || (t.findPreferred(node) != nil && !t.IsSilent(node))
 	claim.IsComplete = claim.IsAnswering && hasRecovered && answeringCount >= requiredCount
 	return claim
+}
+
+// ProbeSecondaryInstances probes the instances that are not preferred, once no block has been finalized for stallSlots.
+// Consensus probes only preferred ones, so GetHeightClaim would count the others until their connections close.
+func (t *Table) ProbeSecondaryInstances() {
+	if t.ctx.Elapsed()-t.finalizedAt <= stallSlots*t.ctx.Slot {
+		return
+	}
+	for _, other := range t.connected {
+		if node := other.peer.Node; other != t.findPreferred(node) && t.getStake(node) > 0 && !t.hasRecentOpenProbe(other) {
+			t.sendProbe(other)
+		}
+	}
 }
 
 func (t *Table) isInstanceSilent(target *instance) bool {

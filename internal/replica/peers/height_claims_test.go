@@ -51,3 +51,18 @@ func TestHeightClaimNeedsAnInstanceForEachAddress(t *testing.T) {
 	network.RunFor(slot / 8)
 	expectHeightClaim(t, "two of three hosts", validator.table.GetHeightClaim(1, 3), HeightClaim{IsAnswering: true})
 }
+
+func TestHeightClaimOfAPairOmitsItsSilentStandby(t *testing.T) {
+	t.Parallel()
+	network, validator, primary, standby := connectPair()
+	primary.table.SetRole(RoleActive)
+	standby.table.SetRole(RoleStandby)
+	network.RunFor(stallSlots * slot)
+	validator.table.ProbeSecondaryInstances()
+	network.RunFor(slot)
+	expectHeightClaim(t, "a pair that answers", validator.table.GetHeightClaim(1, 2), HeightClaim{IsAnswering: true, IsComplete: true})
+	standby.Stop()
+	validator.table.ProbeSecondaryInstances()
+	network.RunFor(slot)
+	expectHeightClaim(t, "a pair with a silent standby", validator.table.GetHeightClaim(1, 2), HeightClaim{IsAnswering: true})
+}
