@@ -7,10 +7,13 @@
 **Cause.** Every search key with an `InstrId` also had the `EndToEndId`, so an omitted one counted as a different one.
 
 **Fix.** A payment without an `EndToEndId` is refused if one within 6 days has its `InstrId`, and no `UETR`, `TxId`, account, name or text that differs. Successors have a marker for that.
+A second independent test showed that an export with a new `UETR` or `TxId` was still paid. On the same date, those no longer distinguish it, as for two payments with one `EndToEndId`.
 
 **Still open.** A payment with an `EndToEndId` and neither `UETR` nor `TxId` has no fingerprint, and an export that keeps no reference has nothing in common with the first but its content.
-`TestExportThatOmitsItsEndToEndIDPaysNothingAgain` is the expected failure.
+`TestExportThatOmitsItsEndToEndIDPaysNothingAgain` is the expected failure. A fingerprint for such payments changes the details of most messages, and was not tried.
+An export with both a new `UETR` or `TxId` and another date equals the next payment of a sender that numbers each message from 1: `TestExportWithANewUETRAndDateThatOmitsItsEndToEndIDPaysNothingAgain`.
 
-**Cost.** Up to 56 more search keys for a row with an `InstrId` and no `EndToEndId`, and up to two more markers per settled payment with both.
+**Cost.** Up to 59 more search keys for a row with an `InstrId` and no `EndToEndId`, and up to two more markers per settled payment with both.
+A distinct payment without an `EndToEndId` is refused if one with an `EndToEndId` has its `InstrId`, date, amount, parties and text.
 
-**Test.** `TestNewExportThatKeepsTheInstructionIDAndOmitsTheEndToEndIDPaysNothingAgain`.
+**Tests.** `TestNewExportThatKeepsTheInstructionIDAndOmitsTheEndToEndIDPaysNothingAgain`, `TestDistinctPaymentsWithoutAnEndToEndIDArePaid`.

@@ -87,6 +87,8 @@ func TestNewExportThatKeepsTheInstructionIDAndOmitsTheEndToEndIDPaysNothingAgain
 		"omitted TxId":       {paid: testPayment{endToEndID: "INV-1", transactionID: "tx-1"}},
 		"omitted UETR":       {paid: testPayment{endToEndID: "INV-1", transactionID: "tx-1", uetrNumber: 1, ageDays: 1}},
 		"UETR replaces TxId": {testPayment{endToEndID: "INV-1", transactionID: "tx-1"}, testPayment{uetrNumber: 1}},
+		"new UETR":           {testPayment{endToEndID: "INV-1", uetrNumber: 1}, testPayment{uetrNumber: 2}},
+		"new TxId":           {testPayment{endToEndID: "INV-1", transactionID: "tx-1"}, testPayment{transactionID: "tx-2"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, ownerFlags, paymentKeyFlags := newTwoKeyFixture(t)
@@ -97,6 +99,18 @@ func TestNewExportThatKeepsTheInstructionIDAndOmitsTheEndToEndIDPaysNothingAgain
 			f.requirePaidAmount(2 * 900_00)
 		})
 	}
+}
+
+func TestDistinctPaymentsWithoutAnEndToEndIDArePaid(t *testing.T) {
+	f, ownerFlags, paymentKeyFlags := newTwoKeyFixture(t)
+	for index, message := range []string{
+		formatNamedExport(testPayment{endToEndID: "INV-1", uetrNumber: 1}),
+		strings.Replace(formatNamedExport(testPayment{uetrNumber: 2}), "instruction-1", "instruction-2", 1),
+		strings.Replace(formatNamedExport(testPayment{uetrNumber: 3}), "instruction-1", "instruction-2", 1),
+	} {
+		f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte(message))+[]string{ownerFlags, paymentKeyFlags}[index%2])
+	}
+	f.requirePaidAmount(3 * 900_00)
 }
 
 // settleAsCommit3c61a0d settles the payment name of releasedPayments, and returns its message.

@@ -78,6 +78,16 @@ func TestExportThatOmitsItsEndToEndIDPaysNothingAgain(t *testing.T) {
 	})
 }
 
+func TestExportWithANewUETRAndDateThatOmitsItsEndToEndIDPaysNothingAgain(t *testing.T) {
+	knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
+		f, flags := newPayingFixture(t)
+		for _, payment := range []testPayment{{endToEndID: "INV-1", uetrNumber: 1, ageDays: 1}, {uetrNumber: 2}} {
+			t.Log(f.sendMessage([]byte(formatNamedExport(payment)), flags, false))
+		}
+		f.requirePaidAmount(900_00)
+	})
+}
+
 // checkPrunedEntry pays first, prunes its entry, and pays second.
 func checkPrunedEntry(t *testing.T, first, second []byte, expectedAmount uint64) {
 	f, flags := newPayingFixture(t)

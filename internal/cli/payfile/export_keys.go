@@ -118,7 +118,8 @@ func (p *fingerprint) listUnpaidKeys(closeDays []string) []exportKey {
 	for _, text := range append(closeDays, "") {
 		day := parseRequestedDay(text)
 		for paidMask := range byte(bothReferencesMask + 1) {
-			if paidMask&ownMask == 0 && p.hasReference(indexInstructionID) && !p.hasReference(indexEndToEndID) {
+			// As in ruleEndToEndIDAndDay, another UETR or TxId distinguishes two payments only if their dates differ too.
+			if (paidMask&ownMask == 0 || day == p.Day) && p.hasReference(indexInstructionID) && !p.hasReference(indexEndToEndID) {
 				keys = append(keys, ruleInstructionIDWithoutEndToEndID.formatKey(p.References[indexInstructionID][:], day[:], []byte{paidMask}))
 			}
 		}

@@ -3,6 +3,7 @@ package payfile
 import (
 	"math/big"
 	"regexp"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -14,6 +15,9 @@ import (
 
 // shownDigits is the number of digits to which a spreadsheet's default format rounds a decimal fraction.
 const shownDigits = 10
+
+// shownKeyPrefix starts the key of a number that may be rounded to shownDigits.
+const shownKeyPrefix = "shown "
 
 // numberPatterns capture the sign, the integer part, the fraction, the exponent and a percent sign, for each decimal separator.
 var numberPatterns = []*regexp.Regexp{
@@ -128,16 +132,21 @@ func (k *idKeys) addNumberKeys(text string) {
 			value.Quo(value, big.NewRat(100, 1))
 		}
 		k.addKey(aliasSpelling, formatNumberKey(value), "")
+		// Rounding to shownDigits shortens the fraction, so it does not relate two IDs with the same number of decimals.
+		// Rounding to xlsx.Precision does, because a fixed number format pads the result with zeros.
+		layout := "decimals " + strconv.Itoa(len(fraction)) + exponent + match[5]
 		// Only a new ID can be a rounded one. In the other direction, consecutive IDs would match.
-		if whole = strings.TrimLeft(whole, "0"); k.isPaid && exponent == "" {
-			k.addRoundedKey(sign, whole, fraction, shownDigits)
-			k.addRoundedKey(sign, whole, fraction, xlsx.Precision)
+		if whole = strings.TrimLeft(whole, "0"); !k.isPaid {
+			k.addKey(aliasSpelling, shownKeyPrefix+formatNumberKey(value), layout)
+		} else if exponent == "" {
+			k.addRoundedKey(sign, whole, fraction, shownDigits, shownKeyPrefix, layout)
+			k.addRoundedKey(sign, whole, fraction, xlsx.Precision, "", "")
 		}
 	}
 }
 
 // addRoundedKey adds the value that a spreadsheet saves for a number with too many digits. It rounds a fraction to digitCount digits.
-func (k *idKeys) addRoundedKey(sign, whole, fraction string, digitCount int) {
+func (k *idKeys) addRoundedKey(sign, whole, fraction string, digitCount int, keyPrefix, layout string) {
 	rounded := ""
 	if excessCount := len(whole) - xlsx.Precision; excessCount > 0 {
 		rounded = sign + whole[:xlsx.Precision] + strings.Repeat("0", excessCount)
@@ -145,7 +154,7 @@ func (k *idKeys) addRoundedKey(sign, whole, fraction string, digitCount int) {
 		rounded = value.FloatString(max(0, digitCount-max(1, len(whole))))
 	}
 	if value, isValid := new(big.Rat).SetString(rounded); isValid {
-		k.addKey(aliasSpelling, formatNumberKey(value), "")
+		k.addKey(aliasSpelling, keyPrefix+formatNumberKey(value), layout)
 	}
 }
 

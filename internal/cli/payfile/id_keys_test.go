@@ -46,7 +46,9 @@ func TestRewrittenIDsAreFound(t *testing.T) {
 			t.Errorf("the IDs %q do not match in both directions", pair)
 		}
 	}
-	for paidID, roundedID := range map[string]string{"1234567890123456789": "1234567890123450000", "20270109.123456": "20270109.12"} {
+	for paidID, roundedID := range map[string]string{
+		"1234567890123456789": "1234567890123450000", "20270109.123456": "20270109.12", "20270109.009": "20270109.01", "20270109.999": "20270110",
+	} {
 		if !isRepeatFound(paidID, roundedID) {
 			t.Errorf("ID %q does not match %q", roundedID, paidID)
 		}
@@ -61,6 +63,7 @@ func TestIDsThatLibreOfficeRewritesAreFound(t *testing.T) {
 		{"027-01-02", "0027-01-02"}, {"1234-5-6", "1234-05-06"}, {"98186-8-6", "32650-08-06"}, {"01-10-176", "10/01/76"},
 		{"JAN-101", "01/01/01"}, {"SEP-10234", "09/01/34"}, {"815-SEP-27", "09/27/15"}, {"1234567890.1234567", "1234567890.12346"},
 		{"001 21/10", "3 1/9"}, {"2021 11/5797462870", "2021"}, {"10.012/10", "10012"},
+		{"20270109.00000009", "20270109.00000010"}, {"2027010910.000019", "2027010910.000020"}, {"4711 3/3", "4712"},
 	} {
 		if !isRepeatFound(pair[0], pair[1]) {
 			t.Errorf("ID %q does not match the paid %q", pair[1], pair[0])
@@ -84,6 +87,25 @@ func TestUnusualRewritesOfDatesAndTimesAreFound(t *testing.T) {
 	})
 }
 
+func TestIDThatIsRoundedAndThenPaddedIsFound(t *testing.T) {
+	knownissue.ExpectFailure(t, "A payment whose ID has changed can be paid twice.", "does not match the paid", func(t *testing.T) {
+		if paidID, newID := "20270109.009", "20270109.010"; !isRepeatFound(paidID, newID) {
+			t.Errorf("ID %q does not match the paid %q", newID, paidID)
+		}
+	})
+}
+
+func TestNextIDThatEqualsARewriteIsDistinct(t *testing.T) {
+	const failurePattern = `(?s)"20270109.00000010" matches.*"4712" matches.*"2027.10" matches`
+	knownissue.ExpectFailure(t, "`pay` can refuse a distinct payment as a repeat.", failurePattern, func(t *testing.T) {
+		for _, pair := range [][2]string{{"20270109.00000009", "20270109.00000010"}, {"4711 3/3", "4712"}, {"2027.1", "2027.10"}} {
+			if isRepeatFound(pair[0], pair[1]) {
+				t.Errorf("ID %q matches the earlier %q", pair[1], pair[0])
+			}
+		}
+	})
+}
+
 func TestSequencesOfIDsAreDistinct(t *testing.T) {
 	start := time.Date(2026, 12, 25, 9, 0, 0, 0, time.UTC)
 	sequences := [][]string{
@@ -100,6 +122,7 @@ func TestSequencesOfIDsAreDistinct(t *testing.T) {
 	for _, format := range []string{
 		"%d", "%06d", "2027-%d", "2027-%04d", "27/%d", "7.%03d", "20270109120000%04d", "März-%d", "INV-%d", "1-1-%d",
 		"2027.%03d", "4711-01-%02d", "%03d-01-02", "MAR-%03d", "4711 %d/27", "4711 %02d/2027", "4.%03d/27",
+		"20270109.%03d", "20270109,%04d", "202701.%06d", "2027010910.%02d", "202701091030.%03d",
 	} {
 		addSequence(40, func(number int) string { return fmt.Sprintf(format, number) })
 	}
