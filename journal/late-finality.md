@@ -18,3 +18,8 @@ message: 1,043 in 8 s. Two views ended because a Byzantine validator skipped the
 
 Seed 1404 at commit 00413b0 has a gap of over 4 slots. A leader was cut off, three validators were restored, and the next leader had a link of 100 kbit/s and was needed for every quorum. Two views that others skipped
 ran to its timeouts. Counting its peers' skip claims again did not change the run. It is open, as a case of slow leaders after an outage.
+
+## Faulty leaders in a row
+
+`scenarios/faulty-leaders.toml` exceeded 4 slots in one CI run beside other work. Its leaders differ between runs, and the gaps that were inspected had two or three faulty ones in a row. At a load of about 110 on 32 cores,
+3 of 20 runs failed at commit 58f160d, and 3 of 20 at cf523ec. With a raised priority, none of 32 failed, and the longest gaps were 3.79, 3.60 and 3.58 slots. So an idle machine can fail it too, rarely.

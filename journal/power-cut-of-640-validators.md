@@ -8,8 +8,9 @@
 | 7492963 | 8 | 8.29, 16.22, 4.96 | 16,852 |
 | 7492963 | 8 | 4.99, 5.91, 8.75 | 2,658 |
 | 53582a6 | 8 | 6.05, 9.86, 4.43, 7.68 | 3,432 |
+| 53582a6, on another host, which withheld at most 13% | 8 | None; the longest was 3.75 | 0 |
 
 **Cause.** Process starts and handshakes saturate the machine. Commit 4a3db55 removed two storms, of relay searches and of dials, which lowered the message counts of 320 validators to those of 3c61a0d.
 
-**Open.** The full run after that fix was no better than the one before it, and was not traced. Entry counts had meanwhile enlarged the state.
+**Open.** The full run after that fix was no better than the one before it, and was not traced. The same code passed on a host with more CPU time, with little margin.
 `TestRebootedNetworkFinalizesInTimeOnSlowCores` is the expected failure.

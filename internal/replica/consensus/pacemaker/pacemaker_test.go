@@ -9,6 +9,7 @@ import (
 	"marlowe.example/marrow/internal/replica/consensus/consensustest"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/tuning"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
 )
 
@@ -182,6 +183,16 @@ func TestViewOfASkippingLeaderAlwaysEndsAtOnce(t *testing.T) {
 		s.expectTimeoutAfter(0)
 		s.enterViewOf(0)
 	}
+}
+
+func TestViewOfASkippingLeaderEndsAtOnceAfterASlowBlock(t *testing.T) {
+	knownissue.ExpectFailure(t, "Finality can take over one epoch after an outage.", "the view runs to its timeout", func(t *testing.T) {
+		s := newScript(t)
+		s.skipping, s.history.recentUsage = types.NewBitmap(0), 1
+		if !s.Advance(Input{}).Sign {
+			t.Fatal("the view runs to its timeout, although its leader skips it")
+		}
+	})
 }
 
 func TestLeaderUsesUnscaledLimitsIfOnlySkippingSignersAreMissing(t *testing.T) {
