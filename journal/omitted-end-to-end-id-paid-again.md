@@ -17,3 +17,8 @@ An export with both a new `UETR` or `TxId` and another date equals the next paym
 A distinct payment without an `EndToEndId` is refused if one with an `EndToEndId` has its `InstrId`, date, amount, parties and text.
 
 **Tests.** `TestNewExportThatKeepsTheInstructionIDAndOmitsTheEndToEndIDPaysNothingAgain`, `TestDistinctPaymentsWithoutAnEndToEndIDArePaid`.
+
+**An independent test of the fix** showed its cost on real processes: a distinct payment with the same `InstrId`, date, amount and accounts is refused if only one of the two has a text, and by a payment key even for another debtor.
+The refusal is kept, because it pays nothing and the alternative pays twice. `TestDistinctPaymentWithTheInstructionIDOfAnotherIsPaid` is the expected failure.
+An export with a new `UETR` is still paid again if the first had no `EndToEndId`: its references equal those of the next payment of a sender that numbers each message from 1.
+`TestExportWithANewUETRAfterOneWithoutAnEndToEndIDPaysNothingAgain` is that expected failure.

@@ -88,6 +88,32 @@ func TestExportWithANewUETRAndDateThatOmitsItsEndToEndIDPaysNothingAgain(t *test
 	})
 }
 
+func TestExportWithANewUETRAfterOneWithoutAnEndToEndIDPaysNothingAgain(t *testing.T) {
+	t.Parallel()
+	for name, endToEndID := range map[string]string{"never present": "", "added": "INV-1"} {
+		t.Run(name, func(t *testing.T) {
+			knownissue.ExpectFailure(t, changedIDIssue, paidTwicePattern, func(t *testing.T) {
+				f, flags := newPayingFixture(t)
+				for _, payment := range []testPayment{{uetrNumber: 1}, {endToEndID: endToEndID, uetrNumber: 2}} {
+					t.Log(f.sendMessage([]byte(formatNamedExport(payment)), flags, false))
+				}
+				f.requirePaidAmount(900_00)
+			})
+		})
+	}
+}
+
+// The messages equal a payment and its new export, which must be refused.
+func TestDistinctPaymentWithTheInstructionIDOfAnotherIsPaid(t *testing.T) {
+	knownissue.ExpectFailure(t, falseRefusalIssue, "the paid amount is 90000 minor units", func(t *testing.T) {
+		f, flags := newPayingFixture(t)
+		for _, payment := range []testPayment{{endToEndID: "INV-1", uetrNumber: 1}, {uetrNumber: 2}} {
+			t.Log(f.sendMessage([]byte(formatNamedExport(payment)), flags, false))
+		}
+		f.requirePaidAmount(2 * 900_00)
+	})
+}
+
 // checkPrunedEntry pays first, prunes its entry, and pays second.
 func checkPrunedEntry(t *testing.T, first, second []byte, expectedAmount uint64) {
 	f, flags := newPayingFixture(t)
