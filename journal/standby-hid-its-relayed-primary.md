@@ -13,3 +13,7 @@ The answer has the key's transport signature and the probe's nonce, so a relay c
 **Cost.** While a validator is connected only to a key's standby, it searches about once in two slots. On real processes with 1 s slots, the longest gap fell from 9.6 s to 3.5 s, and the blocks then came once per slot.
 
 **Tests.** `TestStandbyDoesNotHideItsRelayedPrimary` fails without the fix. `TestRelayedPrimaryDoesNotDisplaceAConnectedInstanceThatVotes` covers the takeover, and has a mutant.
+
+**A regression,** suspected by an independent test of this fix: the searches continued while relays reached the primary, and used up the budget of the search for a validator that was lost later. With three lost links,
+four of six runs on real processes had a gap of 5.9 to 10.4 slots, against at most 5.8 in 14 runs before the fix. A node now searches only while no relayed primary answers, and the longest gap of eight runs was 6.0 slots.
+`TestRelayedPrimaryThatAnswersNeedsNoFurtherSearch` counts 8 searches without that change, and 2 with it.

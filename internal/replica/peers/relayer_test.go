@@ -362,3 +362,28 @@ func TestLaterKindsAreRelayedOnlyUnderRulesThatExcludeEarlierReleases(t *testing
 		}
 	}
 }
+
+// Each search takes from the budget that a lost validator needs.
+func TestRelayedPrimaryThatAnswersNeedsNoFurtherSearch(t *testing.T) {
+	network, nodes := connectNodes(0, 1, 1, 2)
+	validator, primary, standby := nodes[0], nodes[1], nodes[2]
+	primary.table.SetRole(RoleActive)
+	standby.table.SetRole(RoleStandby)
+	network.RunFor(slot)
+	validator.table.Remove(primary.Peer)
+	primary.table.Remove(validator.Peer)
+	countSearches := func() (searchCount int) {
+		for range 16 {
+			previous := validator.table.relayer.getRemote(1).nextSearchAt
+			validator.table.Probe(1)
+			if network.RunFor(slot); validator.table.relayer.getRemote(1).nextSearchAt != previous {
+				searchCount++
+			}
+		}
+		return searchCount
+	}
+	countSearches()
+	if searchCount := countSearches(); searchCount > 2 || !validator.table.hasRelayedPrimary(1) {
+		t.Errorf("%d searches in 16 slots, and hasRelayedPrimary is %t; expected one per route lifetime of 8 slots, and true", searchCount, validator.table.hasRelayedPrimary(1))
+	}
+}

@@ -127,7 +127,7 @@ func (r *relayer) checkWatchedProbes() {
 		}
 		isAnswered := direct != nil && (!direct.isProbed || direct.probedAt > probe.sentAt)
 		// The answer of a standby does not show whether relays reach its primary.
-		if t.prefersStandby(probe.node) || (!isAnswered && t.isLost(probe.node)) {
+		if t.needsRouteToPrimary(probe.node) || (!isAnswered && t.isLost(probe.node)) {
 			lost = append(lost, probe.node)
 		}
 		if isAnswered {

@@ -167,6 +167,11 @@ func (t *Table) hasRelayedPrimary(node types.NodeID) bool {
 	return target != nil && target.state.role == RoleActive && t.find(target.state.peer) == nil && target.relays.isInUse(t.ctx.Elapsed())
 }
 
+// needsRouteToPrimary reports whether node has a connected standby, and no primary that answers through relays.
+func (t *Table) needsRouteToPrimary(node types.NodeID) bool {
+	return t.prefersStandby(node) && (!t.hasRelayedPrimary(node) || t.isOverdue(&t.relayer.remotes[node].state))
+}
+
 // findDirectInstance is like findPreferred, but returns nil if the messages for node go to a relayed primary.
 func (t *Table) findDirectInstance(node types.NodeID) *instance {
 	if t.hasRelayedPrimary(node) {
