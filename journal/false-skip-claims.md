@@ -22,7 +22,7 @@ that validator also claims to skip every view, gaps reach 16 slots and more. Wit
 | 1/8 | 4.4 | over 40 | 4.4 |
 | 1/6 | 6.0 | over 40 | 6.0 |
 
-**Cost.** After a slow block, a view that a correct validator skips runs to its timeout. That made one of about 15,000 random runs exceed 4 slots: seed 449580 at commit 00413b0, with two faulty validators of eight and a new one.
+**Cost.** After a slow block, a view that a correct validator skips runs to its timeout. Since then, 6 of 52,000 random runs have exceeded 4 slots. The three that were replayed without the fix passed, among them seed 449580 at commit 00413b0, with two faulty validators of eight and a new one.
 The fix is kept, because the gaps that it removes had no bound. `TestViewOfASkippingLeaderEndsAtOnceAfterASlowBlock` is the expected failure.
 
 **Open.** A network that has just become slow has no such block yet, so the claim still delays its first one.
