@@ -245,7 +245,12 @@ func buildProtocolRules() []Rules {
 	version4.OwnerKeyChangeBurst = 256
 	version4.OwnerKeyChangeInterval = time.Hour
 
-	return []Rules{version1, version2, version3, version4}
+	version5 := version4
+	version5.Version = 5
+	version5.ManifestVersion = 5
+	version5.ImpliedVersion = 5
+
+	return []Rules{version1, version2, version3, version4, version5}
 }
 
 // MaxProtocolVersion returns the highest version that this build implements.

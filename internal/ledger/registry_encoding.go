@@ -89,8 +89,8 @@ func (p *participationRecord) Code(c *codec.Coder) {
 	if p.Version.Rules().HasHistoryRoot {
 		p.code(c)
 	}
-	// Decoding starts with the manifest's version, which ends the record here if it is the state's.
-	if c.HasInput() || p.Version != p.Version.Rules().ManifestVersion {
+	// Decoding starts with the manifest's version, which is 3 in a state of version 4.
+	if c.HasInput() || p.Version.Rules().MaxFormerOwnerKeys > 0 {
 		p.Version.Code(c)
 		codeFormerOwnerKeys(c, p.Members, p.Version.Rules())
 	}
