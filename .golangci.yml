@@ -16,7 +16,7 @@ linters:
     - wastedassign
   settings:
     depguard:
-      # Each layer imports only the layers before it: base, ledger, storage, replica, node, cli, testing.
+      # Each layer imports only the layers before it: base, ledger, storage, replica, node, payment, cli, testing.
       # Tests and their fixtures (packages named *test) are exempt.
       rules:
         public:
@@ -26,6 +26,7 @@ linters:
             - { pkg: marlowe.example/marrow/internal/storage, desc: public packages use only base }
             - { pkg: marlowe.example/marrow/internal/replica, desc: public packages use only base }
             - { pkg: marlowe.example/marrow/internal/node, desc: public packages use only base }
+            - { pkg: marlowe.example/marrow/internal/payment, desc: public packages use only base }
             - { pkg: marlowe.example/marrow/internal/cli, desc: public packages use only base }
             - { pkg: marlowe.example/marrow/internal/testing, desc: public packages use only base }
         base:
@@ -35,6 +36,7 @@ linters:
             - { pkg: marlowe.example/marrow/internal/storage, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/replica, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/node, desc: a later layer }
+            - { pkg: marlowe.example/marrow/internal/payment, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/cli, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/testing, desc: a later layer }
             - { pkg: marlowe.example/marrow/client, desc: servers use apitypes }
@@ -44,6 +46,7 @@ linters:
             - { pkg: marlowe.example/marrow/internal/storage, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/replica, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/node, desc: a later layer }
+            - { pkg: marlowe.example/marrow/internal/payment, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/cli, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/testing, desc: a later layer }
             - { pkg: marlowe.example/marrow/client, desc: servers use apitypes }
@@ -52,6 +55,7 @@ linters:
           deny:
             - { pkg: marlowe.example/marrow/internal/replica, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/node, desc: a later layer }
+            - { pkg: marlowe.example/marrow/internal/payment, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/cli, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/testing, desc: a later layer }
             - { pkg: marlowe.example/marrow/client, desc: servers use apitypes }
@@ -59,6 +63,7 @@ linters:
           files: ["**/internal/replica/**", "!$test", "!**/*test/*.go"]
           deny:
             - { pkg: marlowe.example/marrow/internal/node, desc: a later layer }
+            - { pkg: marlowe.example/marrow/internal/payment, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/cli, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/testing, desc: a later layer }
             - { pkg: marlowe.example/marrow/client, desc: servers use apitypes }
@@ -67,9 +72,17 @@ linters:
         node:
           files: ["**/internal/node/**", "!$test", "!**/*test/*.go"]
           deny:
+            - { pkg: marlowe.example/marrow/internal/payment, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/cli, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/testing, desc: a later layer }
             - { pkg: marlowe.example/marrow/client, desc: servers use apitypes }
+        payment:
+          files: ["**/internal/payment/**", "!$test", "!**/*test/*.go"]
+          deny:
+            - { pkg: marlowe.example/marrow/internal/node, desc: payments reach a node only through the client }
+            - { pkg: github.com/spf13, desc: flags belong to cli }
+            - { pkg: marlowe.example/marrow/internal/cli, desc: a later layer }
+            - { pkg: marlowe.example/marrow/internal/testing, desc: a later layer }
         cli:
           files: ["**/internal/cli/**", "!$test", "!**/*test/*.go"]
           deny:

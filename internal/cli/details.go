@@ -11,8 +11,8 @@ import (
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/client/details"
 	"marlowe.example/marrow/internal/base/crypto/ed25519"
-	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/internal/node/home"
+	payfile "marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )

@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/internal/cli/successor"
 	"marlowe.example/marrow/internal/node/home"
+	payfile "marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/types"
 )
 

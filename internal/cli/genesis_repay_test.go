@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client/details"
-	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/node/home"
+	payfile "marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"

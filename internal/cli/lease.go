@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/cli/payfile"
+	payfile "marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/types"
 )
 

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"marlowe.example/marrow/internal/cli/payfile"
+	payfile "marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/types"
 )
 

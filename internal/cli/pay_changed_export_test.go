@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client/details"
-	"marlowe.example/marrow/internal/cli/iso20022"
 	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/payment/iso20022"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/text/encoding/htmlindex"
 
-	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/internal/node/home"
+	payfile "marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/types"
 )
 

@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/internal/node/api/apitest"
+	payfile "marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )

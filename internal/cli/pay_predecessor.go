@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/cli/payfile"
+	payfile "marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/types"
 )
 

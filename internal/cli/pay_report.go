@@ -9,8 +9,8 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/base/safetext"
-	"marlowe.example/marrow/internal/cli/iso20022"
-	"marlowe.example/marrow/internal/cli/payfile"
+	"marlowe.example/marrow/internal/payment/iso20022"
+	payfile "marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/types"
 )
 

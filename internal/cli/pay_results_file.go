@@ -11,8 +11,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"marlowe.example/marrow/internal/cli/iso20022"
-	"marlowe.example/marrow/internal/cli/payfile"
+	"marlowe.example/marrow/internal/payment/iso20022"
+	payfile "marlowe.example/marrow/internal/payment/table"
 )
 
 // previousSuffix ends the name of an earlier run's results, until this run has written its own.

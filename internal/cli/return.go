@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/internal/node/home"
+	payfile "marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/types"
 )
 

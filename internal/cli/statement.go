@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/cli/iso20022"
+	"marlowe.example/marrow/internal/payment/iso20022"
 	"marlowe.example/marrow/types"
 )
 

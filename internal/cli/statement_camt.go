@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/cli/iso20022"
+	"marlowe.example/marrow/internal/payment/iso20022"
 	"marlowe.example/marrow/types"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/client/details"
-	"marlowe.example/marrow/internal/cli/iso20022"
+	"marlowe.example/marrow/internal/payment/iso20022"
 	"marlowe.example/marrow/types"
 )
 

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"marlowe.example/marrow/internal/cli/payfile"
+	payfile "marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )

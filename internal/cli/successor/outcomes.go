@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"marlowe.example/marrow/internal/cli/payfile"
+	payfile "marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/types"
 )
 

@@ -16,8 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
-	"marlowe.example/marrow/internal/cli/payfile"
 	"marlowe.example/marrow/internal/ledger"
+	payfile "marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/internal/storage/usedids"
 	"marlowe.example/marrow/types"
 )

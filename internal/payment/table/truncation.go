@@ -1,0 +1,58 @@
+package table
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"strings"
+)
+
+const groupDigits = 3
+
+// mayEndInsideCell reports whether neither a line break nor a quote ends the row.
+func (r *row) mayEndInsideCell() bool {
+	return r.isUnterminated && !bytes.HasSuffix(r.text, []byte(`"`)) && !bytes.HasSuffix(r.text, []byte("\r"))
+}
+
+func newTruncationError(r *row) error {
+	return fmt.Errorf("the file ends with %.48q in column %d and no line break, so it may be truncated inside that "+
+		"cell: if the value is complete, add a line break after it", r.cells[len(r.cells)-1], len(r.cells))
+}
+
+// checkLastCell refuses a file that may end inside an amount, an account or an ID. Every account and ID is the
+// start of a longer one. An amount is complete if it has all the network's decimals, or if a control total checks it.
+func (t *table) checkLastCell(r *row, amount uint64) error {
+	index := len(t.header) - 1
+	name, cell := t.header[index], getCell(r.cells, index)
+	if _, isUsed := t.indexByColumn[name]; !isUsed || name == columnMemo || name == columnCurrency {
+		return nil
+	}
+	isComplete := false
+	if name == columnAmount {
+		decimalCount, separator := t.countDecimals(cell, amount)
+		// 9,80 is also the start of 9,800.00.
+		mayBeGroup := separator != "" && r.delimiter != ',' && strings.Index(cell, separator) <= groupDigits
+		known := cmp.Or(t.DecimalSeparator, t.earlierDecimalSeparator)
+		isDecimal := separator == known || (known == "" && !mayBeGroup)
+		isComplete = t.ControlTotal != 0 || (isDecimal && decimalCount >= max(1, int(t.Decimals)))
+		t.earlierDecimalSeparator = cmp.Or(separator, t.earlierDecimalSeparator)
+	}
+	if isComplete || len(r.cells) != len(t.header) || !r.mayEndInsideCell() {
+		return nil
+	}
+	return newTruncationError(r)
+}
+
+// countDecimals returns the number of decimals in text, whose value is amount, and their separator.
+func (t *table) countDecimals(text string, amount uint64) (count int, separator string) {
+	index := strings.LastIndexAny(text, ".,")
+	if index < 0 {
+		return 0, ""
+	}
+	if count, separator = len(text)-index-1, text[index:index+1]; count == groupDigits {
+		if value, err := parseAmount(text, separator, t.Decimals); err != nil || value != amount {
+			return 0, ""
+		}
+	}
+	return count, separator
+}
