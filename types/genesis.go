@@ -68,6 +68,8 @@ type Genesis struct {
 	Members         []GenesisMember `json:"members"`
 	// Validators are active from genesis, with their positions as indexes.
 	Validators []GenesisValidator `json:"validators"`
+	// ArchiveNodes needs Version 5. If it is empty, the largest validators of DefaultArchiveNodeCount members are used.
+	ArchiveNodes []ArchiveNode `json:"archive_nodes,omitempty"`
 	// Predecessor is set for a successor network. It needs Version 2.
 	Predecessor *Predecessor `json:"predecessor,omitempty"`
 }
@@ -220,6 +222,9 @@ func (g *genesisExtension) Code(c *codec.Coder) {
 	c.String(&g.Currency, currencyCodeBytes)
 	c.Uint64(&g.ProposalBlocks)
 	c.Uint64(&g.OwnerKeyDelayBlocks)
+	if ProtocolVersion(g.Version).Rules().HasArchiveNodes {
+		codec.Slice(c, &g.ArchiveNodes, MaxArchiveNodes)
+	}
 	// It has no presence flag, so it must remain the last field.
 	if g.Predecessor != nil {
 		g.Predecessor.Code(c)

@@ -82,7 +82,7 @@ func (g *Genesis) Validate() error {
 		memberDeposits[validator.Member] += validator.Deposit
 	}
 	_, err = g.SumSupply()
-	return cmp.Or(err, g.validatePredecessor(owners, memberDeposits), owners.validateKeys())
+	return cmp.Or(err, g.validatePredecessor(owners, memberDeposits), g.validateArchiveNodes(), owners.validateKeys())
 }
 
 func (g *Genesis) validateParameters() error {

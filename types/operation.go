@@ -51,6 +51,7 @@ const (
 	OperationObjectToProposal    OperationKind = "object_to_proposal"    // ProposalNumber, Proposal
 	OperationOverruleObjection   OperationKind = "overrule_objection"    // ProposalNumber, Proposal
 	OperationWithdrawProposal    OperationKind = "withdraw_proposal"     // ProposalNumber, Proposal
+	OperationAttestArchive       OperationKind = "attest_archive"        // Node, Archive
 )
 
 // NamesProposal reports whether an operation of kind k acts on an existing proposal.
@@ -85,9 +86,10 @@ type Operation struct {
 	FromNumber uint32 `json:"from_number,omitzero"`
 	Amount     uint64 `json:"amount_minor_units,string,omitzero"`
 	// Version is the highest protocol version that the validator's node supports.
-	Version        ProtocolVersion `json:"version,omitzero"`
-	Proposal       Proposal        `json:"proposal,omitzero"`
-	ProposalNumber uint64          `json:"proposal_number,omitzero"`
+	Version        ProtocolVersion    `json:"version,omitzero"`
+	Proposal       Proposal           `json:"proposal,omitzero"`
+	ProposalNumber uint64             `json:"proposal_number,omitzero"`
+	Archive        ArchiveAttestation `json:"archive,omitzero"`
 }
 
 // NewVersionSignal returns the operation with which a validator's node, at the
@@ -151,6 +153,9 @@ func (o *operationBody) Code(c *codec.Coder) {
 	case OperationSignalVersion:
 		o.Node.Code(c)
 		o.Version.Code(c)
+	case OperationAttestArchive:
+		o.Node.Code(c)
+		o.Archive.Code(c)
 	case OperationCreateProposal:
 		o.codeProposal(c)
 	case OperationApproveProposal, OperationObjectToProposal, OperationOverruleObjection, OperationWithdrawProposal:
@@ -226,6 +231,8 @@ func (o *Operation) validateFields() error {
 		return fmt.Errorf("the ID of an activation must start with %q", activationIDPrefix)
 	case o.Kind == OperationSignalVersion && !strings.HasPrefix(o.ID, signalIDPrefix):
 		return fmt.Errorf("the ID of a version signal must start with %q", signalIDPrefix)
+	case o.Kind == OperationAttestArchive:
+		return o.validateArchiveAttestation()
 	case o.Kind == OperationChangeKeys:
 		return errors.Join(o.validateKeyChanges(), o.validateReaderFields())
 	case o.Proposal.Kind != "":

@@ -29,6 +29,7 @@ const (
 	ProposalResume          ProposalKind = "resume"            // Member
 	ProposalSetParameter    ProposalKind = "set-parameter"     // Parameter, Value
 	ProposalReplaceOwnerKey ProposalKind = "replace-owner-key" // Member, OwnerKey
+	ProposalSetArchiveNodes ProposalKind = "set-archive-nodes" // ArchiveNodes
 )
 
 // Proposal is a decision of the members. Fields that its kind does not use must be zero.
@@ -39,6 +40,8 @@ type Proposal struct {
 	OwnerKey   PublicKey     `json:"owner_key,omitzero"`
 	Parameter  ParameterName `json:"parameter,omitzero"`
 	Value      uint64        `json:"value,string,omitzero"`
+	// ArchiveNodes is the whole new list.
+	ArchiveNodes []ArchiveNode `json:"archive_nodes,omitempty"`
 	// Reason is the creator's explanation, for every kind.
 	Reason string `json:"reason,omitzero"`
 }
@@ -47,7 +50,7 @@ type Proposal struct {
 func (p *Proposal) Equal(other *Proposal) bool {
 	return p.Kind == other.Kind && p.Member == other.Member && slices.Equal(p.Validators, other.Validators) &&
 		p.OwnerKey == other.OwnerKey && p.Parameter == other.Parameter && p.Value == other.Value &&
-		p.Reason == other.Reason
+		slices.Equal(p.ArchiveNodes, other.ArchiveNodes) && p.Reason == other.Reason
 }
 
 // CodeEffect defines the binary layout of all fields except Reason.
@@ -67,6 +70,8 @@ func (p *Proposal) CodeEffect(c *codec.Coder) {
 	case ProposalReplaceOwnerKey:
 		c.String(&p.Member, MaxMemberNameBytes)
 		c.Fixed(p.OwnerKey[:])
+	case ProposalSetArchiveNodes:
+		codec.Slice(c, &p.ArchiveNodes, MaxArchiveNodes)
 	default:
 		c.Fail(fmt.Errorf("proposal kind %q is unknown", p.Kind))
 	}
@@ -81,6 +86,8 @@ func (p *Proposal) validate() error {
 		return checkRange("validator count", len(p.Validators), 1, MaxRemovalsPerProposal)
 	case ProposalSetParameter:
 		return ValidateID(p.Parameter)
+	case ProposalSetArchiveNodes:
+		return ValidateArchiveNodes(p.ArchiveNodes)
 	default:
 		return ValidateMemberName(p.Member)
 	}

@@ -76,6 +76,10 @@ type Rules struct {
 	CountsEntries bool
 	// HasDetailsRoot is set if Results.DetailsRoot commits to the details of the settled transfers.
 	HasDetailsRoot bool
+	// HasArchiveNodes is set if the state lists the nodes that keep all history, with their attestations.
+	// An attestation counts for ArchiveAttestationLifetime.
+	HasArchiveNodes            bool
+	ArchiveAttestationLifetime time.Duration
 	// ParameterBounds is nil if a proposal can set any valid Parameters.
 	ParameterBounds *ParameterBounds
 	// MinClientVersion is the lowest version whose clients can verify the outcomes of their
@@ -113,7 +117,7 @@ type Rules struct {
 	// StakeChangeBurst and StakeChangeIntervalBlocks are a token bucket on one
 	// member's changes to active validators. Each ends an era, which costs a view.
 	StakeChangeBurst, StakeChangeIntervalBlocks uint64
-	// SignalIntervalBlocks is the least distance between a validator's version signals.
+	// SignalIntervalBlocks is the least distance between a node's version signals, or its archive attestations.
 	SignalIntervalBlocks uint64
 
 	// Operations cost far more than transfers, and a registration costs a pairing
@@ -249,6 +253,9 @@ func buildProtocolRules() []Rules {
 	version5.Version = 5
 	version5.ManifestVersion = 5
 	version5.ImpliedVersion = 5
+	version5.HasArchiveNodes = true
+	version5.ArchiveAttestationLifetime = day
+	version5.OperationKinds = append([]OperationKind{OperationAttestArchive}, version5.OperationKinds...)
 
 	return []Rules{version1, version2, version3, version4, version5}
 }

@@ -90,6 +90,7 @@ func checkOperationSupport(rules *types.Rules, operation *types.Operation) error
 	case rules.HasProposalContent && kind.NamesProposal() && !hasContent:
 		return fmt.Errorf("in version %d, %s must sign the proposal's content besides its number", rules.Version, kind)
 	case !rules.HasProposalContent && ((kind.NamesProposal() && hasContent) || operation.Proposal.Reason != ""),
+		!rules.HasArchiveNodes && operation.Proposal.Kind == types.ProposalSetArchiveNodes,
 		!rules.HasDetails && operation.HasReaderFields():
 		return fmt.Errorf("%s has fields that version %d lacks", kind, rules.Version)
 	}
@@ -111,6 +112,8 @@ func (r *Registry) isAuthorized(member *Member, raw *types.RawTransaction) bool 
 	case types.OperationSignalVersion:
 		validator := r.findOwnValidator(member, operation.Node)
 		return validator != nil && *key == validator.TransportKey && r.CanSignalVersion(validator, operation.Version)
+	case types.OperationAttestArchive:
+		return r.mayAttestArchive(member, *key, operation)
 	default:
 		return isOwner
 	}

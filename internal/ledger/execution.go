@@ -216,6 +216,7 @@ func (e *Execution) Finish(votes *types.Votes) (result *Result, err error) {
 			return ErrInvalidSignature
 		}
 		e.decideProposals()
+		e.state.registry.adoptNextArchiveNodes()
 		paidOut := e.payWithdrawals()
 		e.accrueRewards(votes)
 		e.payRewards()

@@ -20,6 +20,8 @@ func (e *Execution) planProposal(proposal *types.Proposal, hasPassed bool) (appl
 			return nil, types.OutcomeInvalidParameter
 		}
 		return func() { registry.Parameters = changed }, types.OutcomeSettled
+	case proposal.Kind == types.ProposalSetArchiveNodes:
+		return registry.planArchiveNodes(proposal.ArchiveNodes)
 	case member == nil:
 		return nil, types.OutcomeUnknownMember
 	case proposal.Kind == types.ProposalApproveStake:

@@ -50,7 +50,8 @@ func (m *Member) recordHolders(raw *types.RawTransaction) {
 // codeReaders must be last in the record, because it has no bytes while all its fields are empty.
 func (r *registryRecord) codeReaders(c *codec.Coder) {
 	hasFields := func(member Member) bool { return len(member.OwnerHolders)+len(member.KeyHandovers) > 0 }
-	if !c.HasInput() && !slices.ContainsFunc(r.Members, hasFields) {
+	// The fields are optional only while they end the section.
+	if !r.Version.Rules().HasArchiveNodes && !c.HasInput() && !slices.ContainsFunc(r.Members, hasFields) {
 		return
 	}
 	for index := range r.Members {

@@ -179,7 +179,7 @@ type Registry struct {
 	Height  uint64
 	Slot    uint64
 	// Revision is the height of the last block that changed anything other than
-	// Height, Slot, ProofState and Participation.
+	// Height, Slot, ProofState, Participation and archive attestations.
 	Revision uint64
 	// Set votes on the next block. It holds the active validators, except that it
 	// stays unchanged while penalties leave no validator active.
@@ -198,6 +198,7 @@ type Registry struct {
 	Parameters types.Parameters
 	// Proposals ascend by number: all undecided ones, and the latest decided ones.
 	Proposals []ProposalRecord
+	ArchiveState
 
 	proposalCount uint64
 	// upgradeVersion is the latest version that signals have selected, or 0.

@@ -34,6 +34,9 @@ func (r *registryRecord) Code(c *codec.Coder) {
 	if r.Version.Rules().HasDetails {
 		r.codeReaders(c)
 	}
+	if r.Version.Rules().HasArchiveNodes {
+		r.codeArchiveNodes(c)
+	}
 }
 
 func (m *Member) code(c *codec.Coder) {
@@ -94,6 +97,9 @@ func (p *participationRecord) Code(c *codec.Coder) {
 		p.Version.Code(c)
 		codeFormerOwnerKeys(c, p.Members, p.Version.Rules())
 	}
+	if p.Version.Rules().HasArchiveNodes {
+		p.codeArchiveRecords(c)
+	}
 }
 
 // decodeRegistry rebuilds the registry of a state whose sections are verified.
@@ -121,6 +127,7 @@ func decodeRegistry(s *state) (*Registry, error) {
 	registry.Turnover = registry.Set.Era() * types.FullTurnover
 	registry.Parameters, registry.upgradeVersion = record.Parameters, record.upgradeVersion
 	registry.Proposals, registry.proposalCount = record.Proposals, record.proposalCount
+	registry.ArchiveState = record.ArchiveState
 	err := codec.Decode(s.participationSection.data, (*participationRecord)(registry))
 	registry.finishEdit()
 	return registry, cmp.Or(registry.Version.CheckSupport(), err)

@@ -136,6 +136,9 @@ func (s *state) beginChild(version types.ProtocolVersion, slot uint64, genesis *
 	if version.Rules().HasGovernance && !s.version.Rules().HasGovernance {
 		registry.startGovernance(genesis)
 	}
+	if version.Rules().HasArchiveNodes && !s.version.Rules().HasArchiveNodes {
+		registry.startArchiveNodes(genesis)
+	}
 	child.ids.dropExpired(version.Rules(), child.height, slot, genesis.SlotDuration())
 	return &child
 }
@@ -164,6 +167,9 @@ func buildGenesisState(genesis *types.Genesis, balances *balanceTable) *state {
 	registry.Version, registry.Parameters = genesis.ProtocolVersion(), genesis.Parameters()
 	if registry.Rules().HasGovernance {
 		registry.startGovernance(genesis)
+	}
+	if registry.Rules().HasArchiveNodes {
+		registry.startArchiveNodes(genesis)
 	}
 	s := &state{version: registry.Rules().ManifestVersion, genesisHash: genesis.Hash(), registry: registry}
 	for stripe := range uint32(stripeCount) {

@@ -97,6 +97,7 @@ func (e *Execution) activateSuccessor(predecessor Validator) types.Outcome {
 		v.Status, v.Bonded, v.Unbonding, v.PayoutHeight = StatusReplaced, 0, nil, 0
 		v.ExitHeight, v.ReleaseHeight = registry.Height, releaseHeight
 	})
+	registry.replaceArchiveNode(predecessor.Index, predecessor.Successor)
 	e.recordDeposit(types.NewDepositAccount(predecessor.Index), predecessor.Successor, predecessor.Deposit())
 	return types.OutcomeSettled
 }
