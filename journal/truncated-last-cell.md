@@ -6,5 +6,8 @@
   ID and whole number is the start of a longer one. The directory had the same rule, and only for its `account` column.
 - **Fix:** such a cell is refused, unless it is an amount with all the network's decimals, or a control total checks it. In a directory, only `name` is exempt.
 - **Cost:** a whole file without a final line break, as Google Sheets and some editors save it, is refused if it ends with an account, an ID or
-  a whole amount. The message says to add the line break. A memo may still end the file, because refusing that would reject most typed files.
+  a whole amount. The message says to add the line break.
+- **A wrong guess:** the first fix let a memo end the file, because most typed files do. A partial upload then paid `Invoice 47` for `Invoice 4711`, and the payee could not match it.
+  The complete file was an `id_conflict`. Paying all rows but the last would leave the user with the same edit and a partly paid file, and a file's age says nothing about an upload that has died.
+  So a memo, or an unknown column, needs the line break too. A closing quote is no proof either: it may be the first half of `""`.
 - **Tests:** `TestEveryPrefixOfAFilePaysWholeRowsOrNothing`, `TestDirectoryThatMayEndInsideACellIsRefused`.

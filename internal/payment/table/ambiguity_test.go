@@ -50,6 +50,8 @@ func TestEveryPrefixOfAFilePaysWholeRowsOrNothing(t *testing.T) {
 		"id,to,amount,from\na,birch,5,acme/11\nb,birch,7,acme/12", "id,to,amount\na,birch,5\nb,birch,7",
 		"id,amount,to\na,5.00,birch/4\nb,7.00,birch/47", "id,to,amount\na,birch,100\nb,birch,1250",
 		"id,to,amount\na,birch,1.5\nb,birch,12.55", "to,amount,id\nbirch,5,wage-9\nbirch,7,wage-10",
+		"id,to,amount,memo\na,birch,5.00,Invoice 4710\nb,birch,7.00,Invoice 4711",
+		"id,to,amount,memo\r\na,birch,5.00,\r\nb,birch,7.00,\"Invoice \"\"4711\"\", Müller\"\r",
 	} {
 		whole := testnet.Must(readText(text+"\n", testOptions)).Transfers
 		for length := range len(text) + 1 {
