@@ -96,10 +96,32 @@ func (r *sheetReader) addSheetRow(stored *xlsx.Row) error {
 		}
 		return r.convertKnownCells(stored, current)
 	}
-	if current.err = r.convertKnownCells(stored, current); stored.IsHidden {
+	if current.err = cmp.Or(checkCancellation(stored), r.convertKnownCells(stored, current)); stored.IsHidden {
 		current.err = errors.New("the row is hidden or filtered out: show it to pay it, or delete it")
 	}
 	return r.addRow(current)
+}
+
+// checkCancellation fails if any cell of the row is crossed out, also in an ignored column.
+func checkCancellation(stored *xlsx.Row) error {
+	for index, cell := range stored.Cells {
+		if err := (cell.Markup & xlsx.MarkupCancellation).Check(); err != nil && trimCell(cell.Value) != "" {
+			return fmt.Errorf("cell %s: %w", xlsx.FormatCellName(index, stored.Number), err)
+		}
+	}
+	return nil
+}
+
+// selectAllowedMarkup returns the markup that does not change the meaning of a cell.
+func (r *sheetReader) selectAllowedMarkup(column string, rowNumber int) xlsx.Markup {
+	switch {
+	case rowNumber == r.headerRowNumber:
+		// A table's style can give white headings their background, and a logo can overlap them.
+		return ^xlsx.MarkupCancellation
+	case column == columnMemo:
+		return xlsx.MarkupSuperscript
+	}
+	return 0
 }
 
 // convertKnownCells sets the cells of current that determine a payment.
@@ -123,8 +145,9 @@ func (r *sheetReader) convertKnownCells(stored *xlsx.Row, current *row) error {
 
 // convertCell fails if a spreadsheet may show cell as another value.
 func (r *sheetReader) convertCell(column string, cell xlsx.Cell, rowNumber int) (string, error) {
+	markupErr := r.columnByName[column].CheckMarkup(cell, rowNumber, r.selectAllowedMarkup(column, rowNumber))
 	displays, err := r.columnByName[column].FormatCell(cell, rowNumber)
-	if err = cmp.Or(cell.Err, err); err != nil {
+	if err = cmp.Or(cell.Err, markupErr, err); err != nil {
 		return trimCell(cell.Value), err
 	}
 	value, err := r.convertDisplay(column, cell, displays[0])

@@ -14,30 +14,39 @@ const (
 	hiddenFormatCode = ";;;"
 )
 
-// conditionalFormats has the ranges that conditional formatting may give each number format. It does not
+// conditionalFormat is either a number format, or else markup that is not zero.
+type conditionalFormat struct {
+	numberFormat
+	markup Markup
+}
+
+// conditionalFormats has the ranges that conditional formatting may give each format. It does not
 // evaluate the conditions, so a cell must have one meaning under all of its formats.
 type conditionalFormats struct {
 	// formats[i] applies to ranges[i].
-	formats    []numberFormat
+	formats    []conditionalFormat
 	ranges     [][]cellRange
 	rangeCount int
 	// pendingIndexes and pendingReferences describe the conditionalFormatting element that has not ended yet.
 	pendingIndexes    []int
 	pendingReferences string
+	pendingStyle      appearanceScanner
 }
 
 // addElement takes the elements of a sheet, including those of Excel 2010's extension.
-func (c *conditionalFormats) addElement(e *element, styles *numberFormats) error {
+func (c *conditionalFormats) addElement(e *element, w *Workbook) error {
+	c.pendingStyle.addElement(e)
 	switch {
 	case e.name == "cfRule":
-		index, err := strconv.Atoi(e.getAttribute("dxfId"))
-		if format, hasFormat := styles.formatByDifferentialStyle[index]; err == nil && hasFormat {
-			return c.addFormat(format)
+		if index, err := strconv.Atoi(e.getAttribute("dxfId")); err == nil {
+			return c.addDifferentialStyle(w, index)
 		}
+	case e.name == "dxf":
+		return c.addMarkup(c.pendingStyle.takeAppearance())
 	case e.name == "numFmt" && e.parentName == "dxf":
-		return c.addFormat(parseNumberFormat(e))
+		return c.addFormat(conditionalFormat{numberFormat: parseNumberFormat(e)})
 	case (e.name == "dataBar" || e.name == "iconSet") && e.isFalse("showValue"):
-		return c.addFormat(numberFormat{code: hiddenFormatCode})
+		return c.addFormat(conditionalFormat{numberFormat: numberFormat{code: hiddenFormatCode}})
 	case e.name == "sqref" && e.parentName == "conditionalFormatting":
 		c.pendingReferences = string(e.text)
 	case e.name == "conditionalFormatting":
@@ -48,7 +57,22 @@ func (c *conditionalFormats) addElement(e *element, styles *numberFormats) error
 	return nil
 }
 
-func (c *conditionalFormats) addFormat(format numberFormat) error {
+func (c *conditionalFormats) addDifferentialStyle(w *Workbook, index int) error {
+	err := c.addMarkup(w.appearances.getAppearance("dxfs", uint64(index)))
+	if format, hasFormat := w.formats.formatByDifferentialStyle[index]; err == nil && hasFormat {
+		return c.addFormat(conditionalFormat{numberFormat: format})
+	}
+	return err
+}
+
+func (c *conditionalFormats) addMarkup(style appearance) error {
+	if markup := style.computeMarkup(0) &^ MarkupSuperscript; markup != 0 {
+		return c.addFormat(conditionalFormat{markup: markup})
+	}
+	return nil
+}
+
+func (c *conditionalFormats) addFormat(format conditionalFormat) error {
 	if format.code != "" {
 		format.id = generalFormatID // Spreadsheets repeat one code under many IDs.
 	}

@@ -21,7 +21,9 @@ type Cell struct {
 	Value    string
 	IsNumber bool
 	// Err is set if Value is an error value, or if a spreadsheet would recalculate it.
-	Err        error
+	Err error
+	// Markup is that of the cell's own style and text. Column.CheckMarkup covers the rest.
+	Markup     Markup
 	styleIndex uint64
 }
 
@@ -111,16 +113,19 @@ func (s *cellScanner) finishRow(reference string) (err error) {
 func (w *Workbook) convertCell(e *element, content *cellContent) (Cell, error) {
 	cell := Cell{Value: strings.TrimSpace(content.value)}
 	cell.styleIndex, _ = strconv.ParseUint(cmp.Or(e.getAttribute("s"), "0"), 10, 32) // An invalid style is the default.
+	var formatted formattedText
 	switch e.getAttribute("t") {
 	case "s":
 		index, err := strconv.ParseUint(cell.Value, 10, 32)
 		if err == nil && index < uint64(len(w.sharedStrings)) {
-			cell.Value = w.sharedStrings[index]
+			formatted = w.sharedStrings[index]
+			cell.Value = formatted.text
 		} else if cell.Value != "" {
 			return cell, fmt.Errorf("the shared string %.20q does not exist", cell.Value)
 		}
 	case "inlineStr":
-		cell.Value = cmp.Or(content.inlineText.takeString(), cell.Value)
+		formatted = content.inlineText.takeText()
+		cell.Value = cmp.Or(formatted.text, cell.Value)
 	case "b":
 		cell.Value = strings.ToUpper(strconv.FormatBool(cell.Value == "1"))
 	case "e":
@@ -131,12 +136,13 @@ func (w *Workbook) convertCell(e *element, content *cellContent) (Cell, error) {
 	default:
 		cell.IsNumber, content.hasValue = cell.Value != "", cell.Value != ""
 	}
+	cell.Markup = w.appearances.getAppearance("cellXfs", cell.styleIndex).computeMarkup(formatted.markup)
 	return cell, nil
 }
 
 // ScanRows calls visit for each row that has a value or an error.
 func (s *Sheet) ScanRows(visit func(*Row) error) error {
-	if err := s.checkRefresh(); err != nil {
+	if err := cmp.Or(s.checkRefresh(), s.loadDrawings()); err != nil {
 		return err
 	}
 	var scanner cellScanner

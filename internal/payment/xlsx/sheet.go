@@ -31,9 +31,11 @@ type Sheet struct {
 	// layoutScanner is the state of addLayoutElement.
 	layoutScanner               cellScanner
 	mergedRanges, hiddenColumns []cellRange
-	conditionalFormats          conditionalFormats
-	lastFormulaRowByColumn      map[int]int
-	hasArrayFormula             bool
+	// drawingRanges is set by ScanRows.
+	drawingRanges          []cellRange
+	conditionalFormats     conditionalFormats
+	lastFormulaRowByColumn map[int]int
+	hasArrayFormula        bool
 }
 
 // FormatCellName returns a name such as C4. columnIndex counts from 0, and rowNumber from 1.
@@ -53,7 +55,7 @@ func isHidden(e *element, sizeAttribute string) bool {
 func (s *Sheet) addLayoutElement(e *element) error {
 	w, scanner := s.workbook, &s.layoutScanner
 	earlierRangeCount := s.conditionalFormats.rangeCount
-	if err := s.conditionalFormats.addElement(e, &w.formats); err != nil {
+	if err := s.conditionalFormats.addElement(e, w); err != nil {
 		return err
 	} else if w.conditionalRangeCount += s.conditionalFormats.rangeCount - earlierRangeCount; w.conditionalRangeCount > maxConditionalRanges {
 		return fmt.Errorf("it exceeds the limit of %d ranges with a conditional number format", maxConditionalRanges)
@@ -115,9 +117,9 @@ func (s *Sheet) checkRefresh() error {
 
 // Column tells how a spreadsheet shows the cells of one column. The rowNumber of its methods must not decrease between calls.
 type Column struct {
-	sheet       *Sheet
-	isHidden    bool
-	coveredRows *rowSet
+	sheet                    *Sheet
+	isHidden                 bool
+	coveredRows, drawingRows *rowSet
 	// conditionalRows has one element per conditional format of the sheet.
 	conditionalRows []*rowSet
 }
@@ -130,7 +132,7 @@ func (s *Sheet) NewColumn(columnIndex int) *Column {
 			covered[index].firstRow++ // A merged range shows its first cell.
 		}
 	}
-	column := &Column{sheet: s, coveredRows: newRowSet(covered, number)}
+	column := &Column{sheet: s, coveredRows: newRowSet(covered, number), drawingRows: newRowSet(s.drawingRanges, number)}
 	column.isHidden = slices.ContainsFunc(s.hiddenColumns, func(r cellRange) bool { return r.hasColumn(number) })
 	for _, ranges := range s.conditionalFormats.ranges {
 		column.conditionalRows = append(column.conditionalRows, newRowSet(ranges, number))
@@ -149,6 +151,22 @@ func (c *Column) CheckVisible(rowNumber int) error {
 	return nil
 }
 
+// CheckMarkup fails if a spreadsheet may show cell with an attribute that is not in allowed.
+func (c *Column) CheckMarkup(cell Cell, rowNumber int, allowed Markup) error {
+	if c.drawingRows.hasRow(rowNumber) {
+		cell.Markup |= MarkupDrawing
+	}
+	if err := (cell.Markup &^ allowed).Check(); err != nil {
+		return err
+	}
+	for index, rows := range c.conditionalRows {
+		if markup := c.sheet.conditionalFormats.formats[index].markup &^ allowed; markup != 0 && rows.hasRow(rowNumber) {
+			return fmt.Errorf("with its conditional formatting, %w", markup.Check())
+		}
+	}
+	return nil
+}
+
 // FormatCell returns how a spreadsheet shows cell with its own number format, and then with each that
 // conditional formatting may give it.
 func (c *Column) FormatCell(cell Cell, rowNumber int) ([]Display, error) {
@@ -156,8 +174,8 @@ func (c *Column) FormatCell(cell Cell, rowNumber int) ([]Display, error) {
 	display, err := formats.formatCell(cell, formats.getStyleFormat(cell.styleIndex))
 	displays := []Display{display}
 	for index, rows := range c.conditionalRows {
-		if err == nil && rows.hasRow(rowNumber) {
-			if display, err = formats.formatCell(cell, c.sheet.conditionalFormats.formats[index]); err != nil {
+		if format := c.sheet.conditionalFormats.formats[index]; err == nil && format.markup == 0 && rows.hasRow(rowNumber) {
+			if display, err = formats.formatCell(cell, format.numberFormat); err != nil {
 				return nil, fmt.Errorf("with its conditional formatting, %w", err)
 			}
 			displays = append(displays, display)

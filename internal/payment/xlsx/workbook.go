@@ -1,13 +1,12 @@
 // Package xlsx streams the cells of an .xlsx workbook in bounded time and memory. It reports what makes a
-// spreadsheet show something other than a stored value: formats, formulas, merged ranges and hidden cells.
+// spreadsheet show something other than a stored value: formats, formulas, merged ranges, hidden cells
+// and markup such as strikethrough.
 package xlsx
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
-	"strconv"
 	"strings"
 )
 
@@ -22,7 +21,8 @@ type Workbook struct {
 	Sheets []*Sheet
 
 	parts                                   archive
-	sharedStrings                           []string
+	sharedStrings                           []formattedText
+	appearances                             styleAppearances
 	formats                                 numberFormats
 	calculation                             calculation
 	mergedRangeCount, conditionalRangeCount int
@@ -50,12 +50,15 @@ func Open(data []byte) (*Workbook, error) {
 	w := &Workbook{
 		parts: parts, formats: newNumberFormats(), calculation: calculation{minReferencedRow: maxRowNumber},
 		sheetByName: map[string]*Sheet{}, formulaByName: map[nameKey]string{},
+		appearances: styleAppearances{byList: map[string][]appearance{}},
 	}
 	if err = cmp.Or(err, stringsErr, stylesErr); err == nil {
 		err = cmp.Or(w.readSheetList(workbookPart, relationships), w.readDataSources(relationships))
 	}
 	if err == nil && parts[stylesPart] != nil {
-		err = parts.scanPart(stylesPart, maxMetadataBytes, w.formats.addElement)
+		err = parts.scanPart(stylesPart, maxMetadataBytes, func(e *element) error {
+			return cmp.Or(w.formats.addElement(e), w.appearances.addElement(e))
+		})
 	}
 	if err == nil && parts[stringsPart] != nil {
 		err = w.readSharedStrings(stringsPart)
@@ -116,38 +119,7 @@ func (w *Workbook) readSharedStrings(partName string) error {
 		} else if len(w.sharedStrings) == maxSharedStrings {
 			return fmt.Errorf("it exceeds the limit of %d shared strings", maxSharedStrings)
 		}
-		w.sharedStrings = append(w.sharedStrings, text.takeString())
+		w.sharedStrings = append(w.sharedStrings, text.takeText())
 		return nil
-	})
-}
-
-// richText concatenates the runs of a string, without its phonetic guides.
-type richText []byte
-
-var escapePattern = regexp.MustCompile(`_x[0-9a-fA-F]{4}_`)
-
-func (t *richText) addElement(e *element) error {
-	if e.name == "t" && e.parentName != "rPh" {
-		if *t = append(*t, e.text...); len(*t) > maxStringBytes {
-			return fmt.Errorf("a string exceeds the limit of %d bytes", maxStringBytes)
-		}
-	}
-	return nil
-}
-
-// takeString returns the unescaped text, and resets t.
-func (t *richText) takeString() string {
-	text := string(*t)
-	*t = (*t)[:0]
-	return unescapeText(text)
-}
-
-func unescapeText(text string) string {
-	if !strings.Contains(text, "_x") {
-		return text
-	}
-	return escapePattern.ReplaceAllStringFunc(text, func(escape string) string {
-		codePoint, _ := strconv.ParseUint(strings.Trim(escape, "_x"), 16, 16)
-		return string(rune(codePoint))
 	})
 }

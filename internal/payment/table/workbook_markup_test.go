@@ -1,0 +1,123 @@
+package table
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/xuri/excelize/v2"
+
+	"marlowe.example/marrow/internal/testing/testnet"
+)
+
+type workbookEdit = func(*excelize.File) error
+
+func setStyle(first, last string, style excelize.Style) workbookEdit {
+	return func(workbook *excelize.File) error {
+		return workbook.SetCellStyle(testSheet, first, last, testnet.Must(workbook.NewStyle(&style)))
+	}
+}
+
+// setRuns gives cell a run of markedText in font, followed by plainText.
+func setRuns(cell, markedText string, font excelize.Font, plainText string) workbookEdit {
+	return func(workbook *excelize.File) error {
+		return workbook.SetCellRichText(testSheet, cell, []excelize.RichTextRun{{Text: markedText, Font: &font}, {Text: plainText}})
+	}
+}
+
+func setConditionalStyle(reference string, style excelize.Style) workbookEdit {
+	return func(workbook *excelize.File) error {
+		return workbook.SetConditionalFormat(testSheet, reference, []excelize.ConditionalFormatOptions{
+			{Type: "formula", Criteria: `$G4="canceled"`, Format: new(testnet.Must(workbook.NewConditionalStyle(&style)))},
+		})
+	}
+}
+
+func addLine(cell string, widthPixels uint) workbookEdit {
+	return func(workbook *excelize.File) error {
+		return workbook.AddShape(testSheet, &excelize.Shape{Cell: cell, Type: "line", Width: widthPixels, Height: 5})
+	}
+}
+
+func newSolidFill(color string) excelize.Fill {
+	return excelize.Fill{Type: "pattern", Pattern: 1, Color: []string{color}}
+}
+
+func TestCanceledOrAlteredCellIsRefusedByName(t *testing.T) {
+	struck, white := excelize.Font{Strike: true}, excelize.Font{Color: "FFFFFF"}
+	for expected, edit := range map[string]workbookEdit{
+		"row 6: cell A6: it has strikethrough": setStyle("A6", "D6", excelize.Style{Font: &struck}),
+		"row 4: cell C4: it has strikethrough": setStyle("C4", "C4", excelize.Style{Font: &struck}),
+		"row 6: cell C6: it has strikethrough": setRuns("C6", "80", struck, "75.00"),
+		"cell C3: it has strikethrough":        setStyle("C3", "C3", excelize.Style{Font: &struck}),
+		"cell B6: a diagonal border": setStyle("B6", "B6", excelize.Style{
+			Border: []excelize.Border{{Type: "diagonalUp", Style: 1, Color: "000000"}},
+		}),
+		"cell A6: it has text in the color": setStyle("A6", "D6", excelize.Style{Font: &excelize.Font{ColorTheme: new(0)}}),
+		"cell C4: it has text in the color": setStyle("C4", "C4", excelize.Style{
+			Font: &excelize.Font{Color: "FF0000"}, Fill: newSolidFill("FF0000"),
+		}),
+		"cell C6: it has text in the color": setRuns("C6", "80", white, "75.00"),
+		"cell C6: it has superscript":       setRuns("C6", "1", excelize.Font{VertAlign: "superscript"}, "75.00"),
+		"cell A6: a line, shape":            addLine("A6", 250),
+
+		"cell A6: with its conditional formatting, it has strikethrough": setConditionalStyle("A5:D9", excelize.Style{Font: &struck}),
+		"cell B4: with its conditional formatting, it has text in":       setConditionalStyle("B4:B4", excelize.Style{Font: &white}),
+	} {
+		_, err := Read(buildWorkbook(edit), testOptions)
+		requireError(t, err, expected)
+	}
+}
+
+func TestStrikethroughInInlineStringsAndExtensionsIsRefused(t *testing.T) {
+	for expected, pairs := range map[string][]string{
+		"cell C6: it has strikethrough": {
+			amountCellPattern, `<c r="C6" t="inlineStr"><is><r><rPr><strike/></rPr><t>80</t></r><r><t>75.00</t></r></is></c>`,
+		},
+		"cell C6: with its conditional formatting, it has strikethrough": {
+			"</worksheet>", `<extLst><ext><conditionalFormattings><conditionalFormatting><cfRule type="expression">` +
+				`<dxf><font><strike/></font></dxf></cfRule><sqref>C6</sqref></conditionalFormatting>` +
+				`</conditionalFormattings></ext></extLst></worksheet>`,
+		},
+	} {
+		_, err := Read(editWorkbookXML(replacePatterns(pairs...)), testOptions)
+		requireError(t, err, expected)
+	}
+}
+
+func TestStrikethroughInAnIgnoredColumnIsRefused(t *testing.T) {
+	options := testOptions
+	options.IgnoredColumns = []string{"name"}
+	_, err := Read(buildWorkbook(func(workbook *excelize.File) error {
+		return errors.Join(workbook.SetCellValue(testSheet, "E3", "name"),
+			setRuns("E6", "Cedar Ltd", excelize.Font{Strike: true}, "")(workbook))
+	}), options)
+	requireError(t, err, "cell E6: it has strikethrough")
+}
+
+func TestOrdinaryStylesDoNotChangePayments(t *testing.T) {
+	struck, white := excelize.Font{Strike: true}, excelize.Font{Color: "FFFFFF"}
+	for name, edit := range map[string]workbookEdit{
+		"bold red rows":       setStyle("A4", "D6", excelize.Style{Font: &excelize.Font{Bold: true, Color: "FF0000"}}),
+		"white on blue":       setStyle("A4", "D6", excelize.Style{Font: &white, Fill: newSolidFill("000080")}),
+		"white headings":      setStyle("A3", "D3", excelize.Style{Font: &white}),
+		"borders":             setStyle("A4", "D6", excelize.Style{Border: []excelize.Border{{Type: "top", Style: 1, Color: "000000"}}}),
+		"struck title":        setStyle("A1", "A1", excelize.Style{Font: &struck}),
+		"struck empty cells":  setStyle("A5", "D5", excelize.Style{Font: &struck}),
+		"struck space":        setRuns("C6", " ", struck, "3,00"),
+		"superscript memo":    setRuns("D4", "Grü", excelize.Font{VertAlign: "superscript"}, "ße"),
+		"line below a title":  addLine("A2", 250),
+		"line beside a table": addLine("F4", 100),
+		"rule for other rows": setConditionalStyle("A7:D9", excelize.Style{Font: &struck}),
+		"white on red rule":   setConditionalStyle("A4:D6", excelize.Style{Font: &white, Fill: newSolidFill("FF0000")}),
+	} {
+		if file, err := Read(buildWorkbook(edit), testOptions); err != nil || !slices.Equal(file.Transfers, expectedTransfers) {
+			t.Errorf("%s: got %+v and error %v", name, file, err)
+		}
+	}
+	disabled := `<c r="C6" t="inlineStr"><is><r><rPr><strike val="0"/><vertAlign val="baseline"/></rPr><t>3,00</t></r></is></c>`
+	file, err := Read(editWorkbookXML(replacePatterns(amountCellPattern, disabled)), testOptions)
+	if err != nil || !slices.Equal(file.Transfers, expectedTransfers) {
+		t.Errorf("disabled attributes: got %+v and error %v", file, err)
+	}
+}
