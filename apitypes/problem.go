@@ -37,6 +37,8 @@ const (
 	CodeUnauthorizedKey      Code = "unauthorized_key"
 	CodeInvalidTransaction   Code = "invalid_transaction"
 	CodeIDConflict           Code = "id_conflict"
+	CodeDuplicatePayment     Code = "duplicate_payment"
+	CodeWrongFormat          Code = "wrong_format"
 	CodePartialRepeat        Code = "partial_repeat"
 	CodeInvalidEvidence      Code = "invalid_evidence"
 	CodeVoteQuotaExceeded    Code = "vote_quota_exceeded"
@@ -53,6 +55,7 @@ var statusByCode = map[Code]int{
 	CodeUnknownAccount:    http.StatusNotFound,
 	CodeMethodNotAllowed:  http.StatusMethodNotAllowed,
 	CodeIDConflict:        http.StatusConflict,
+	CodeDuplicatePayment:  http.StatusConflict,
 	CodePartialRepeat:     http.StatusConflict,
 	CodeDisputed:          http.StatusConflict,
 	CodePruned:            http.StatusGone,

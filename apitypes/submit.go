@@ -112,6 +112,12 @@ func (o *Outcome) NeedsNewTransaction() bool {
 	return o.IsPartialRepeat || (o.Error != nil && o.Error.Code == CodePartialRepeat)
 }
 
+// IsDuplicatePayment reports whether the transfer has not settled because its member had used one of its
+// secondary IDs. If a node found that ID before any block had the transfer, the outcome has an Error and no receipt.
+func (o *Outcome) IsDuplicatePayment() bool {
+	return o.Reason == types.OutcomeDuplicatePayment.String() || (o.Error != nil && o.Error.Code == CodeDuplicatePayment)
+}
+
 // HasReceipt reports whether the outcome is settled or rejected.
 func (o *Outcome) HasReceipt() bool { return HasReceipt(o.Status) }
 

@@ -78,6 +78,8 @@ const (
 	CodeNotFound              = apitypes.CodeNotFound
 	CodeNotReady              = apitypes.CodeNotReady
 	CodeOverloaded            = apitypes.CodeOverloaded
+	CodeDuplicatePayment      = apitypes.CodeDuplicatePayment
+	CodeWrongFormat           = apitypes.CodeWrongFormat
 	CodePartialRepeat         = apitypes.CodePartialRepeat
 	CodePruned                = apitypes.CodePruned
 	CodeRecovering            = apitypes.CodeRecovering

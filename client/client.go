@@ -98,6 +98,8 @@ type Client struct {
 	// node below it answers this client, so a failover never undoes a transfer.
 	verifiedHeight atomic.Uint64
 	blockTimeCheck atomic.Pointer[blockTimeCheck]
+	// version5Activation is nil until the network is known to have version 5.
+	version5Activation atomic.Pointer[Version5Activation]
 	// finalityProofs is keyed by the proofs' JSON.
 	finalityProofs *lru.Cache[string, *sharedResult[types.FinalityProof]]
 	chainProofs    *lru.Cache[chainProofKey, *sharedResult[ChainProof]]
@@ -131,6 +133,9 @@ func New(config Config) (*Client, error) {
 	if config.Genesis != nil {
 		c.genesisHash = config.Genesis.Hash()
 		c.networkHash.Store(&c.genesisHash)
+		if config.Genesis.ProtocolVersion().Rules().HasItemKinds {
+			c.version5Activation.Store(&Version5Activation{IsActive: true, Time: config.Genesis.Version5Time})
+		}
 		if config.Verifier == nil {
 			c.config.Verifier = verify.New(config.Genesis)
 		}

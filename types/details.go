@@ -31,10 +31,11 @@ func (c *Ciphertext) UnmarshalText(text []byte) error {
 	return err
 }
 
-// WithoutDetails returns the content that identifies t, and that its receipt shows.
+// WithoutDetails returns the content that identifies t, and that its receipt shows: t without
+// Details and SecondaryIDs.
 func (t *Transfer) WithoutDetails() Transfer {
 	content := *t
-	content.Details = ""
+	content.Details, content.SecondaryIDs = "", SecondaryIDs{}
 	return content
 }
 

@@ -18,13 +18,13 @@ func BatchItems(batch []byte) iter.Seq2[int, RawItem] {
 	return func(yield func(int, RawItem) bool) {
 		var envelope RawTransaction
 		for index, rest := 0, batch; envelope.parseEnvelope(rest); rest = rest[min(len(rest), len(Signature{})):] {
-			item := RawItem{Member: envelope.Member, Key: envelope.GetMemberKey(), IsOperation: envelope.IsOperation}
-			item.hasTrailer, rest = envelope.HasDetails, rest[envelope.getItemsOffset():]
+			item, isComplete := envelope.newItemParser(), false
+			rest = rest[envelope.getItemsOffset():]
 			for range envelope.ItemCount {
-				if !item.parse(rest) || !yield(index, item) {
+				if rest, isComplete = item.parseNext(rest); !isComplete || !yield(index, item) {
 					return
 				}
-				index, rest = index+1, rest[item.getEncodedLength():]
+				index++
 			}
 		}
 	}
@@ -103,7 +103,7 @@ func (r *Results) BuildItemEntry(height uint64, item *BlockItem) (Entry, bool) {
 		return Entry{}, false
 	}
 	index := r.GetEntryIndex(item.Index)
-	if !item.IsOperation {
+	if item.Kind == ItemTransfer {
 		t := item.Transfer()
 		return Entry{
 			Height: height, Index: index, Kind: EntryTransfer, From: t.From, To: t.To, Amount: t.Amount,

@@ -70,6 +70,9 @@ type Genesis struct {
 	Validators []GenesisValidator `json:"validators"`
 	// ArchiveNodes needs Version 5. If it is empty, the largest validators of DefaultArchiveNodeCount members are used.
 	ArchiveNodes []ArchiveNode `json:"archive_nodes,omitempty"`
+	// Version5Time is when a successor's history left the legacy transaction formats. It is zero
+	// if neither this network nor a predecessor had them.
+	Version5Time time.Time `json:"version5_time,omitzero"`
 	// Predecessor is set for a successor network. It needs Version 2.
 	Predecessor *Predecessor `json:"predecessor,omitempty"`
 }
@@ -155,7 +158,7 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 		}
 	}
 	// Go decodes zone offsets that it refuses to encode.
-	genesis.Time = genesis.Time.UTC()
+	genesis.Time, genesis.Version5Time = genesis.Time.UTC(), genesis.Version5Time.UTC()
 	if err := genesis.Validate(); err != nil {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
 	}
@@ -224,6 +227,9 @@ func (g *genesisExtension) Code(c *codec.Coder) {
 	c.Uint64(&g.OwnerKeyDelayBlocks)
 	if ProtocolVersion(g.Version).Rules().HasArchiveNodes {
 		codec.Slice(c, &g.ArchiveNodes, MaxArchiveNodes)
+	}
+	if ProtocolVersion(g.Version).Rules().HasItemKinds {
+		CodeOptionalTime(c, &g.Version5Time)
 	}
 	// It has no presence flag, so it must remain the last field.
 	if g.Predecessor != nil {

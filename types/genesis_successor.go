@@ -124,5 +124,6 @@ func (g *Genesis) validatePredecessor(owners keyOwners, members map[string]uint6
 			return fmt.Errorf("observer %d: %w", index, err)
 		}
 	}
-	return errors.Join(checkRange("observer count", len(g.ListObservers()), 0, maxGenesisObservers), g.validateRetiredVoteKeys())
+	return errors.Join(checkRange("observer count", len(g.ListObservers()), 0, maxGenesisObservers),
+		g.validateRetiredVoteKeys(), g.validateVersion5Time())
 }

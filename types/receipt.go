@@ -2,6 +2,7 @@ package types
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -19,6 +20,9 @@ type Receipt struct {
 	Type   string `json:"type"`
 	Member string `json:"member"`
 	ID     string `json:"id"`
+	// SecondaryID is set in the receipt of a secondary ID. Index and Path are then those of its item,
+	// and the other fields those of the settled transfer that has used it.
+	SecondaryID string `json:"secondary_id,omitzero"`
 	// Key signed the item. It is zero unless the block has Rules.HasOutcomeKeys.
 	Key PublicKey `json:"key,omitzero"`
 	// From, To, Amount and Memo are set for a transfer, and Operation otherwise.
@@ -48,7 +52,7 @@ type Receipt struct {
 const leafKeyFlag = 0x80
 
 // HashOutcome returns the item's leaf in the outcome tree of a block with rules. It
-// reads only Member, Key, IsOperation and Bytes.
+// reads only Member, Key, Kind, Bytes and TransferBytes.
 func (i *RawItem) HashOutcome(rules *Rules, outcome Outcome) Hash {
 	return i.hashLeaf(rules.HasOutcomeKeys, outcome)
 }
@@ -64,16 +68,15 @@ func (i *RawItem) hashLeaf(hasKey bool, outcome Outcome) Hash {
 }
 
 func (i *RawItem) appendLeaf(output []byte, hasKey bool, outcome Outcome) []byte {
-	format := byte(formatTransfers)
-	if i.IsOperation {
-		format = formatOperation
-	}
 	if hasKey {
-		output = append(append(output, format|leafKeyFlag, byte(outcome)), i.Key[:]...)
+		output = append(append(output, byte(i.Kind)|leafKeyFlag, byte(outcome)), i.Key[:]...)
 	} else {
-		output = append(output, format, byte(outcome))
+		output = append(output, byte(i.Kind), byte(outcome))
 	}
-	return append(appendShortText(output, i.Member), i.Bytes...)
+	if output = append(appendShortText(output, i.Member), i.Bytes...); i.Kind == ItemSecondaryID {
+		output = append(output, i.TransferBytes...)
+	}
+	return output
 }
 
 // BuildOutcomeTree returns the tree whose root is a valid block's OutcomeRoot.
@@ -85,8 +88,8 @@ func BuildOutcomeTree(block *Block) *merkle.Tree {
 	return merkle.Build(leaves)
 }
 
-// NewReceipt returns the receipt, without Finality and Steps, of an item that is
-// not a duplicate. path is the Merkle path of item.Index in header's outcome tree.
+// NewReceipt returns the receipt, without Finality and Steps, of an item that is the first
+// use of its ID. path is the Merkle path of item.Index in header's outcome tree.
 func NewReceipt(genesis *Genesis, header *Header, item *BlockItem, path [][32]byte) *Receipt {
 	receipt := &Receipt{
 		Type: ReceiptType, Status: item.Outcome.Status(), Reason: item.Outcome.Reason(),
@@ -98,9 +101,12 @@ func NewReceipt(genesis *Genesis, header *Header, item *BlockItem, path [][32]by
 	if header.Rules().HasOutcomeKeys {
 		receipt.Key = *item.Key
 	}
-	if item.IsOperation {
+	if item.Kind == ItemOperation {
 		receipt.Member, receipt.ID, receipt.Operation = string(item.Member), string(item.ID), item.Operation()
 		return receipt
+	}
+	if item.Kind == ItemSecondaryID {
+		receipt.SecondaryID = string(item.ID)
 	}
 	transfer := item.Transfer()
 	receipt.Member, receipt.ID, receipt.From, receipt.To = transfer.From.Member, transfer.ID, transfer.From, transfer.To
@@ -135,27 +141,51 @@ func (r *Receipt) CheckInclusion(genesis *Genesis, header *Header) error {
 // HashOutcome returns the outcome leaf that the receipt's fields describe. It
 // fails for fields that are malformed or that the leaf would not cover.
 func (r *Receipt) HashOutcome(decimals uint8) (Hash, error) {
-	outcome, err := OutcomeSettled, ValidateMemberName(r.Member)
-	if err == nil && r.Reason != "" {
-		outcome, err = ParseOutcome(r.Reason)
-	}
-	if err != nil {
+	outcome, err := r.ParseOutcome()
+	if err = cmp.Or(ValidateMemberName(r.Member), err); err != nil {
 		return Hash{}, err
 	}
-	if outcome == OutcomeDuplicate || r.Status != outcome.Status() || r.Reason != outcome.Reason() {
-		return Hash{}, fmt.Errorf("status %.32q with reason %q is not an outcome that has a receipt", r.Status, r.Reason)
-	}
-	item := RawItem{Member: []byte(r.Member), Key: &r.Key, IsOperation: r.Operation != nil}
-	if item.Bytes, err = r.encodeItem(decimals); err != nil {
+	item, err := r.buildItem(decimals)
+	if err != nil {
 		return Hash{}, err
 	}
 	return item.hashLeaf(r.Key != PublicKey{}, outcome), nil
 }
 
-// HasItem reports whether the receipt shows the transfer or operation of item.
+// GetProvenID returns the ID whose first use the receipt proves: SecondaryID, or else ID.
+func (r *Receipt) GetProvenID() string { return cmp.Or(r.SecondaryID, r.ID) }
+
+// ParseOutcome returns the outcome of the item with GetProvenID.
+func (r *Receipt) ParseOutcome() (outcome Outcome, err error) {
+	if r.SecondaryID != "" {
+		outcome = OutcomeSecondaryIDUsed
+	} else if r.Reason != "" {
+		outcome, err = ParseOutcome(r.Reason)
+	}
+	if err == nil && (!outcome.IsFirstUse() || r.Status != outcome.Status() || r.Reason != outcome.Reason()) {
+		err = fmt.Errorf("status %.32q with reason %q is not an outcome that has a receipt", r.Status, r.Reason)
+	}
+	return outcome, err
+}
+
+// HasItem reports whether the receipt is that of an item with the content of item.
 func (r *Receipt) HasItem(decimals uint8, item *RawItem) bool {
-	encoded, err := r.encodeItem(decimals)
-	return err == nil && item.IsOperation == (r.Operation != nil) && bytes.Equal(encoded, item.Bytes)
+	own, err := r.buildItem(decimals)
+	return err == nil && own.Kind == item.Kind &&
+		bytes.Equal(own.Bytes, item.Bytes) && bytes.Equal(own.TransferBytes, item.TransferBytes)
+}
+
+// buildItem returns the fields of the item with GetProvenID that its leaf covers.
+func (r *Receipt) buildItem(decimals uint8) (item RawItem, err error) {
+	item = RawItem{Member: []byte(r.Member), Key: &r.Key, Kind: ItemTransfer}
+	switch item.Bytes, err = r.encodeItem(decimals); {
+	case r.Operation != nil:
+		item.Kind = ItemOperation
+	case r.SecondaryID != "":
+		item.Kind, item.Bytes, item.TransferBytes = ItemSecondaryID, appendShortText(nil, r.SecondaryID), item.Bytes
+		err = cmp.Or(err, ValidateID(r.SecondaryID))
+	}
+	return item, err
 }
 
 func (r *Receipt) encodeItem(decimals uint8) ([]byte, error) {
@@ -163,7 +193,8 @@ func (r *Receipt) encodeItem(decimals uint8) ([]byte, error) {
 		transfer, err := r.ParseTransfer(decimals)
 		return transfer.AppendItem(make([]byte, 0, 2*MaxIDBytes)), err
 	}
-	if r.Operation.ID != r.ID || r.From != (Account{}) || r.To != (Account{}) || r.Amount != "" || r.Memo != "" {
+	hasTransferFields := r.From != (Account{}) || r.To != (Account{}) || r.Amount != "" || r.Memo != ""
+	if r.Operation.ID != r.ID || hasTransferFields || r.SecondaryID != "" {
 		return nil, errors.New("the receipt of an operation must have the operation's ID and no transfer fields")
 	}
 	return r.Operation.AppendItem(nil), r.Operation.Validate()

@@ -10,8 +10,8 @@ import (
 // Outcome is the result of executing one item.
 type Outcome uint8
 
-// The outcomes. All after OutcomeDuplicate are rejections, which consume the ID
-// and change nothing else. The values are part of the receipt format.
+// The outcomes. A rejection consumes the ID and changes nothing else. The values
+// are part of the receipt format.
 const (
 	OutcomeSettled Outcome = iota
 	// OutcomeDuplicate marks an ID that already has an outcome. It has no receipt.
@@ -37,6 +37,11 @@ const (
 	OutcomeProposalClosed
 	OutcomeInvalidParameter
 	OutcomeProposalMismatch
+	OutcomeDuplicatePayment
+	// OutcomeSecondaryIDUnused is that of a secondary ID whose transfer is rejected or a duplicate. It has no receipt.
+	OutcomeSecondaryIDUnused
+	// OutcomeSecondaryIDUsed is that of a secondary ID whose transfer has settled.
+	OutcomeSecondaryIDUsed
 )
 
 type outcomeText struct{ name, description string }
@@ -65,6 +70,9 @@ var outcomeTexts = [...]outcomeText{
 	OutcomeProposalClosed:     {"proposal_closed", "the proposal has already been decided or has expired"},
 	OutcomeInvalidParameter:   {"invalid_parameter", "the parameter is unknown or permanent, or the value is out of its range"},
 	OutcomeProposalMismatch:   {"proposal_mismatch", "the proposal with that number differs from the signed one"},
+	OutcomeDuplicatePayment:   {"duplicate_payment", "the member has already used a secondary ID of the transfer"},
+	OutcomeSecondaryIDUnused:  {"secondary_id_unused", "the transfer did not settle, so its secondary ID is not used"},
+	OutcomeSecondaryIDUsed:    {"secondary_id_used", "the transfer has settled, and has used its secondary ID"},
 }
 
 // ParseOutcome is the inverse of Outcome.String.
@@ -89,17 +97,25 @@ func (o Outcome) String() string { return o.getText().name }
 // Description explains the outcome to a user.
 func (o Outcome) Description() string { return o.getText().description }
 
-// Status returns the final status of an item that is not a duplicate.
+// IsFirstUse reports whether the item is the one that has used its ID, and so has a receipt.
+func (o Outcome) IsFirstUse() bool { return o != OutcomeDuplicate && o != OutcomeSecondaryIDUnused }
+
+// IsRejection reports whether the item has used its ID and changed nothing else.
+func (o Outcome) IsRejection() bool {
+	return o.IsFirstUse() && o != OutcomeSettled && o != OutcomeSecondaryIDUsed
+}
+
+// Status returns the final status of an item for which IsFirstUse holds.
 func (o Outcome) Status() Status {
-	if o == OutcomeSettled {
+	if o == OutcomeSettled || o == OutcomeSecondaryIDUsed {
 		return StatusSettled
 	}
 	return StatusRejected
 }
 
-// Reason returns the outcome's name, or "" for OutcomeSettled.
+// Reason returns the outcome's name, or "" if its Status is settled.
 func (o Outcome) Reason() string {
-	if o == OutcomeSettled {
+	if o.Status() == StatusSettled {
 		return ""
 	}
 	return o.String()

@@ -80,6 +80,9 @@ type Rules struct {
 	// An attestation counts for ArchiveAttestationLifetime.
 	HasArchiveNodes            bool
 	ArchiveAttestationLifetime time.Duration
+	// HasItemKinds is set if each item of a transaction has a kind, so that transfers can have secondary IDs,
+	// and the legacy formats are refused. The state then records when that began, and Results have a layout byte.
+	HasItemKinds bool
 	// ParameterBounds is nil if a proposal can set any valid Parameters.
 	ParameterBounds *ParameterBounds
 	// MinClientVersion is the lowest version whose clients can verify the outcomes of their

@@ -19,7 +19,7 @@ import (
 const (
 	MaxTransfersPerTransaction = 1024
 	MaxIDBytes                 = 64
-	// MaxTransactionBytes is reached only by transfers with details.
+	// MaxTransactionBytes is reached only by transfers with details or secondary IDs.
 	MaxTransactionBytes = 680 << 10
 	// MaxMemoCharacters counts Unicode code points.
 	MaxMemoCharacters = 140
@@ -30,9 +30,12 @@ const (
 
 // Values of a transaction's first byte.
 const (
-	formatTransfers       = 1
-	formatAtomicTransfers = 2
+	// The legacy formats have transfers without a kind.
+	formatLegacyTransfers = 1
+	formatLegacyAtomic    = 2
 	formatOperation       = 3
+	formatItems           = 4
+	formatAtomicItems     = 5
 	// formatApprovalsFlag is added to a format if approvals precede the items.
 	formatApprovalsFlag = 0x80
 	// formatDetailsFlag is added to a format if details follow each transfer.
@@ -53,12 +56,15 @@ type Transfer struct {
 	// Details are encrypted to payer and payee by package client/details. They are signed, but are not part
 	// of the item or its receipt, so a transfer that is encrypted again is still the same transfer.
 	Details Ciphertext `json:",omitzero"`
+	// SecondaryIDs make the ledger reject the transfer as a duplicate if its member has used one of them.
+	// Only a transfer that is not rejected uses them. They are signed, but are not part of the transfer's item.
+	SecondaryIDs SecondaryIDs `json:",omitzero"`
 }
 
 // Validate makes the checks that need no ledger state.
 func (t *Transfer) Validate() error {
 	return cmp.Or(ValidateID(t.ID), ValidateMemberName(t.From.Member), validatePayment(t.To.Member, t.Amount, t.Memo),
-		validateDetailsLength(len(t.Details)))
+		validateDetailsLength(len(t.Details)), t.validateSecondaryIDs())
 }
 
 func validatePayment[T text](toMember T, amount uint64, memo T) error {
@@ -114,6 +120,31 @@ type Transaction struct {
 	// Approvals, unless nil, authorize the transaction instead of Key.
 	Approvals *Approvals
 	Signature Signature
+	// UsesLegacyFormat encodes Transfers for protocol versions 1 to 4, which have no secondary IDs. Later
+	// versions refuse that format. An operation has one encoding for all versions.
+	UsesLegacyFormat bool
+}
+
+// SelectFormat sets UsesLegacyFormat for a network with the protocol version.
+func (t *Transaction) SelectFormat(version ProtocolVersion) {
+	t.UsesLegacyFormat = t.Operation == nil && !version.Rules().HasItemKinds
+}
+
+// describeEnvelope returns the format without its flags, and the number of items.
+func (t *Transaction) describeEnvelope() (format byte, itemCount int) {
+	if t.Operation != nil {
+		return formatOperation, 1
+	}
+	for index := range t.Transfers {
+		itemCount += t.Transfers[index].CountItems()
+	}
+	if format = formatItems; t.UsesLegacyFormat || (!MaxProtocolVersion().Rules().HasItemKinds && itemCount == len(t.Transfers)) {
+		format = formatLegacyTransfers
+	}
+	if t.IsAtomic {
+		format++
+	}
+	return format, itemCount
 }
 
 // BuildSigningPrefix returns the bytes that precede a transaction's body in the
@@ -144,12 +175,7 @@ func (t *Transaction) Encode() ([]byte, error) {
 	if err := t.Validate(); err != nil {
 		return nil, err
 	}
-	format, itemCount := byte(formatTransfers), len(t.Transfers)
-	if t.Operation != nil {
-		format, itemCount = formatOperation, 1
-	} else if t.IsAtomic {
-		format = formatAtomicTransfers
-	}
+	format, itemCount := t.describeEnvelope()
 	const typicalEnvelopeBytes, typicalItemBytes = 128, 64
 	output := append(make([]byte, 0, typicalEnvelopeBytes+typicalItemBytes*itemCount), format)
 	output = appendShortText(append(output, t.Key[:]...), t.Member)
@@ -164,8 +190,15 @@ func (t *Transaction) Encode() ([]byte, error) {
 		output[0] |= formatDetailsFlag
 	}
 	for index := range t.Transfers {
-		if output = t.Transfers[index].AppendItem(output); hasDetails {
-			output = appendLongText(output, t.Transfers[index].Details)
+		transfer := &t.Transfers[index]
+		if format >= formatItems {
+			output = append(output, byte(ItemTransfer))
+		}
+		if output = transfer.AppendItem(output); hasDetails {
+			output = appendLongText(output, transfer.Details)
+		}
+		for _, id := range transfer.SecondaryIDs.List() {
+			output = appendShortText(append(output, byte(ItemSecondaryID)), id)
 		}
 	}
 	if t.Operation != nil {
@@ -190,7 +223,7 @@ func (t *Transaction) Validate() error {
 		}
 		return t.Operation.Validate()
 	}
-	if err := checkRange("transfer count", len(t.Transfers), 1, MaxTransfersPerTransaction); err != nil {
+	if err := validateTransferCount(len(t.Transfers)); err != nil {
 		return err
 	}
 	for index := range t.Transfers {
@@ -201,8 +234,15 @@ func (t *Transaction) Validate() error {
 		if err := transfer.Validate(); err != nil {
 			return fmt.Errorf("transfer %d: %w", index, err)
 		}
+		if t.UsesLegacyFormat && transfer.CountItems() > 1 {
+			return fmt.Errorf("transfer %d: %w", index, ErrLegacySecondaryIDs)
+		}
 	}
 	return nil
+}
+
+func validateTransferCount(count int) error {
+	return checkRange("transfer count", count, 1, MaxTransfersPerTransaction)
 }
 
 func validateExpiry(unixMilliseconds int64) error {
@@ -241,12 +281,9 @@ func DecodeTransaction(data []byte) (*Transaction, error) {
 	}
 	transaction := &Transaction{Member: string(raw.Member), Key: *raw.Key, Expiry: raw.Expiry, IsAtomic: raw.IsAtomic, Signature: *raw.Signature()}
 	transaction.Approvals = raw.DecodeApprovals()
+	transaction.Transfers, transaction.UsesLegacyFormat = raw.DecodeTransfers(), !raw.HasItemKinds && !raw.IsOperation && MaxProtocolVersion().Rules().HasItemKinds
 	for _, item := range raw.Items() {
-		if item.IsOperation {
-			transaction.Operation = item.Operation()
-		} else {
-			transaction.Transfers = append(transaction.Transfers, item.Transfer())
-		}
+		transaction.Operation = item.Operation()
 	}
 	return transaction, nil
 }

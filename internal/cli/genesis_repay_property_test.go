@@ -124,7 +124,7 @@ func (b *randomBranch) appendRandomBlock(random *rand.Rand, orders [][]types.Tra
 	}
 	for item := range side.Blocks[len(side.Blocks)-1].Block.Items() {
 		switch {
-		case item.IsOperation:
+		case item.Kind == types.ItemOperation:
 			apitest.AssertEqual(b.t, "outcome of a key change", item.Outcome, types.OutcomeSettled)
 		case item.Outcome == types.OutcomeSettled:
 			b.settlements = append(b.settlements, modelSettlement{item.Transfer(), side.Tip.Header.Height, *item.Key})

@@ -24,6 +24,7 @@ type preparedItem struct {
 	// idKey and idShard are the hashID of digest.
 	idKey       uint32
 	idShard     uint8
+	kind        types.ItemKind
 	hasAccounts bool
 	// hasEarlierID is set if the block remembers digest from an ancestor.
 	hasEarlierID bool
@@ -124,6 +125,7 @@ func (e *Execution) prepareGroup(transactions []types.RawTransaction) {
 			appendElement(&scratch.lookups).name = item.ToMember
 			prepared := appendElement(&scratch.items)
 			prepared.bytes, prepared.amount, prepared.fromNumber, prepared.toNumber = item.Bytes, item.Amount, item.FromNumber, item.ToNumber
+			prepared.kind = item.Kind
 			scratch.idHasher.Add(func(buffer []byte) []byte { return types.AppendIDMessage(buffer, item.Member, item.ID) })
 		}
 		if CountsAsOperation(raw) || len(scratch.items) >= prefetchItems {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/base/stateproof"
@@ -174,6 +175,9 @@ type Participation struct {
 // Registry is the members, validators and observers after one block. It and all
 // that it refers to are immutable, and safe to read on any goroutine.
 type Registry struct {
+	// Version5Time is the time of the first block with Rules.HasItemKinds, on this network or a predecessor.
+	// It is zero before that block, and if no earlier version has ever applied.
+	Version5Time time.Time
 	// Version is the protocol version of the block at Height.
 	Version types.ProtocolVersion
 	Height  uint64

@@ -15,6 +15,10 @@ type registryRecord Registry
 
 func (r *registryRecord) Code(c *codec.Coder) {
 	c.Uint64(&r.Revision)
+	if r.Version.Rules().HasItemKinds {
+		// It precedes the lists, because clients decode only a prefix.
+		types.CodeOptionalTime(c, &r.Version5Time)
+	}
 	c.Uint32(&r.balanceCount)
 	codec.Optional(c, &r.Set)
 	codec.SliceFunc(c, &r.Members, types.MaxMembers, func(member *Member) { member.code(c) })
@@ -124,6 +128,7 @@ func decodeRegistry(s *state) (*Registry, error) {
 	}
 	registry.Height, registry.Slot, registry.Revision = s.height, s.slot, record.Revision
 	registry.Set, registry.balanceCount = record.Set, record.balanceCount
+	registry.Version5Time = record.Version5Time
 	registry.Turnover = registry.Set.Era() * types.FullTurnover
 	registry.Parameters, registry.upgradeVersion = record.Parameters, record.upgradeVersion
 	registry.Proposals, registry.proposalCount = record.Proposals, record.proposalCount

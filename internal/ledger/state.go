@@ -139,6 +139,9 @@ func (s *state) beginChild(version types.ProtocolVersion, slot uint64, genesis *
 	if version.Rules().HasArchiveNodes && !s.version.Rules().HasArchiveNodes {
 		registry.startArchiveNodes(genesis)
 	}
+	if version.Rules().HasItemKinds && !s.registry.Rules().HasItemKinds {
+		registry.Version5Time = genesis.SlotEnd(slot)
+	}
 	child.ids.dropExpired(version.Rules(), child.height, slot, genesis.SlotDuration())
 	return &child
 }
@@ -165,6 +168,7 @@ func buildGenesisState(genesis *types.Genesis, balances *balanceTable) *state {
 	registry.Set = genesis.ValidatorSet()
 	registry.finishEdit()
 	registry.Version, registry.Parameters = genesis.ProtocolVersion(), genesis.Parameters()
+	registry.Version5Time = genesis.Version5Time
 	if registry.Rules().HasGovernance {
 		registry.startGovernance(genesis)
 	}

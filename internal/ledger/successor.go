@@ -102,6 +102,7 @@ func (l *Ledger) ExportGenesis(exclusions Exclusions, output io.Writer) (*types.
 	// A value in genesis stays allowed, so one from a version without bounds must not be inherited.
 	ranges := genesis.ProtocolVersion().Rules().ParameterBounds.ComputeRanges(l.genesis, treasury.Balance)
 	genesis.SetParameters(new(ranges.ClampParameters(registry.Parameters)))
+	genesis.Version5Time = registry.Version5Time
 	genesis.Predecessor = &types.Predecessor{
 		GenesisHash: l.genesis.Hash(), Height: registry.Height, BalancesHash: types.Hash(hasher.Sum(nil)),
 		Observers:            registry.exportObservers(&exclusions.revocations),

@@ -45,9 +45,9 @@ func (e *Execution) executeTransaction(transaction preparedTransaction) {
 	if raw.HasApprovals() {
 		e.recordApprovals(transaction.member.Name, raw)
 	}
-	leafItem := types.RawItem{Member: raw.Member, Key: raw.GetMemberKey(), IsOperation: raw.IsOperation}
+	leafItem := types.RawItem{Member: raw.Member, Key: raw.GetMemberKey()}
 	for index, outcome := range outcomes {
-		leafItem.Bytes = items[index].bytes
+		leafItem.Kind, leafItem.Bytes = items[index].kind, items[index].bytes
 		scratch.leafHasher.Add(func(buffer []byte) []byte { return leafItem.AppendOutcomeMessage(buffer, e.rules, outcome) })
 	}
 }

@@ -1,8 +1,10 @@
 package stateproof
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math"
+	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/crypto/bls"
@@ -25,6 +27,7 @@ func decodeSectionHash(c *codec.Coder, hash *types.Hash) {
 // manifest is a part of the preimage of a state root.
 type manifest struct {
 	hasVersion                bool
+	version                   types.ProtocolVersion
 	height                    uint64
 	registryHash              types.Hash
 	stripeHashes, deltaHashes [StripeCount]types.Hash
@@ -32,9 +35,8 @@ type manifest struct {
 
 func (m *manifest) Code(c *codec.Coder) {
 	if m.hasVersion {
-		var version types.ProtocolVersion
-		if version.Code(c); version.CheckSupport() != nil {
-			c.Fail(version.CheckSupport())
+		if m.version.Code(c); m.version.CheckSupport() != nil {
+			c.Fail(m.version.CheckSupport())
 		}
 	}
 	var genesisHash, participationHash types.Hash
@@ -68,6 +70,8 @@ func verifyManifest(root types.Hash, encoded []byte) (*manifest, error) {
 
 // registry is a part of a state's registry section.
 type registry struct {
+	rules        *types.Rules
+	version5Time time.Time
 	// revision is the height of the last block that changed the section.
 	revision        uint64
 	layoutsByMember map[string]AccountLayout
@@ -78,6 +82,9 @@ type registry struct {
 func (r *registry) Code(c *codec.Coder) {
 	var balanceCount uint32
 	c.Uint64(&r.revision)
+	if r.rules.HasItemKinds {
+		types.CodeOptionalTime(c, &r.version5Time)
+	}
 	c.Uint32(&balanceCount)
 	codec.Optional(c, new(*types.ValidatorSet))
 	r.layoutsByMember = map[string]AccountLayout{}
@@ -94,6 +101,29 @@ func (r *registry) Code(c *codec.Coder) {
 	})
 	codec.SliceFunc(c, &r.deposits, types.MaxValidators, func(deposit *uint64) { *deposit = decodeDeposit(c) })
 	c.Rest(new([]byte))
+}
+
+// verifyRegistry decodes a manifest and a registry section, which must be those of the state with root.
+func verifyRegistry(root types.Hash, encodedManifest, section []byte) (*manifest, *registry, error) {
+	m, err := verifyManifest(root, encodedManifest)
+	if err != nil {
+		return nil, nil, err
+	}
+	if sha256.Sum256(section) != m.registryHash {
+		return nil, nil, fmt.Errorf("the registry does not match the state root %v", root)
+	}
+	r := &registry{rules: m.version.Rules()}
+	return m, r, codec.Decode(section, r)
+}
+
+// VerifyVersion5Time returns the activation time of protocol version 5 in the state with root.
+// isRecorded is false for a state of an earlier version.
+func VerifyVersion5Time(root types.Hash, manifest, registry []byte) (_ time.Time, isRecorded bool, _ error) {
+	_, r, err := verifyRegistry(root, manifest, registry)
+	if err != nil {
+		return time.Time{}, false, err
+	}
+	return r.version5Time, r.rules.HasItemKinds, nil
 }
 
 // decodeDeposit reads a validator, and returns its bonded and unbonding amounts in total.

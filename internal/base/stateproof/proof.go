@@ -56,15 +56,8 @@ type ProvenBalances struct {
 
 // Verify returns the balances of each of selectors in the state that has root. The results refer to p.
 func (p *BalanceProof) Verify(root types.Hash, selectors ...types.AccountSelector) ([]*ProvenBalances, error) {
-	m, err := verifyManifest(root, p.Manifest)
+	m, r, err := verifyRegistry(root, p.Manifest, p.Registry)
 	if err != nil {
-		return nil, err
-	}
-	if sha256.Sum256(p.Registry) != m.registryHash {
-		return nil, fmt.Errorf("the registry does not match the state root %v", root)
-	}
-	var r registry
-	if err := codec.Decode(p.Registry, &r); err != nil {
 		return nil, err
 	}
 	selections := make([]Selection, len(selectors))

@@ -68,7 +68,7 @@ func (h *keyHistory) addBlock(block *types.Block, before, after *ledger.Registry
 		}
 	}
 	for item := range block.Items() {
-		if item.IsOperation && item.Outcome == types.OutcomeSettled {
+		if item.Kind == types.ItemOperation && item.Outcome == types.OutcomeSettled {
 			member := string(item.Member)
 			h.grants = append(h.grants, keyGrant{
 				Operation: item.Operation(), signer: memberKey{member, *item.Key}, height: block.Header.Height, slot: block.Header.Slot,

@@ -58,7 +58,7 @@ func (b *Branches) isKeptConflict(transaction *laterTransaction, item *types.Raw
 func (b *Branches) CheckKeptTransfers(ctx context.Context) error {
 	return b.visitTransactions(ctx, func(transaction *laterTransaction) error {
 		for item := range transaction.scanSettledItems() {
-			if !item.IsOperation && b.isKeptConflict(transaction, item) {
+			if item.Kind == types.ItemTransfer && b.isKeptConflict(transaction, item) {
 				return fmt.Errorf("block %d has the transfer %q of %s, whose key or party another branch contradicts: export an earlier --height, or "+
 					"pass --keep-conflicts if the members accept all such transfers, which %s then lists",
 					transaction.header.Height, item.ID, item.Member, KeptConflictsFile)
@@ -101,7 +101,7 @@ func (b *Branches) writeCSV(
 			}
 			height, member, id := strconv.FormatUint(transaction.header.Height, 10), string(item.Member), string(item.ID)
 			blockTime := genesis.SlotEnd(transaction.header.Slot).Format(time.RFC3339Nano)
-			if item.IsOperation {
+			if item.Kind == types.ItemOperation {
 				counts.OperationCount++
 				buffer = safetext.AppendCSVRecord(buffer, height, blockTime, member, id, string(item.Operation().Kind), "", "", "", "")
 				continue

@@ -55,7 +55,7 @@ func (o laterOutcomes) addBlock(block *types.Block, branch branchSet, isExported
 		}
 		merged.isExported = merged.isExported || isExported
 		merged.isExportedSettlement = merged.isExportedSettlement || (isExported && isSettled)
-		if isSettled && !item.IsOperation && !payfile.IsUniqueTag(item.Transfer().Memo) {
+		if isSettled && item.Kind == types.ItemTransfer && !payfile.IsUniqueTag(item.Transfer().Memo) {
 			merged.hasUntaggedSettlement = true
 		}
 		o[digest] = merged
@@ -82,7 +82,7 @@ func (o laterOutcomes) listConflictingIDs() (digests []types.IDDigest) {
 func (b *Branches) collectMarkers(transaction *laterTransaction) error {
 	for index, item := range transaction.Items() {
 		outcome := transaction.outcomes[index]
-		if merged := b.outcomes[item.Digest()]; merged.isConflicting && merged.settledOn == 0 && !item.IsOperation {
+		if merged := b.outcomes[item.Digest()]; merged.isConflicting && merged.settledOn == 0 && item.Kind == types.ItemTransfer {
 			transfer := item.Transfer()
 			if _, isReturn := transfer.ParseReturn(); isReturn {
 				b.markers = append(b.markers, payfile.NewRejectedReturnDigest(transfer.From.Member, transfer.ID))
@@ -90,7 +90,7 @@ func (b *Branches) collectMarkers(transaction *laterTransaction) error {
 		}
 		if merged := b.outcomes[item.Digest()]; merged.isConflicting && !merged.hasUntaggedSettlement && outcome != types.OutcomeDuplicate {
 			b.markers = append(b.markers, payfile.ListMarkerDigests(&types.BlockItem{RawItem: item, Outcome: outcome})...)
-		} else if merged.isRepayable() && outcome == types.OutcomeSettled && !item.IsOperation {
+		} else if merged.isRepayable() && outcome == types.OutcomeSettled && item.Kind == types.ItemTransfer {
 			b.markers = append(b.markers, payfile.ListRepaymentMarkerDigests(item.Transfer())...)
 		}
 	}
@@ -160,7 +160,7 @@ func (b *Branches) addAuthorized(relations *transferRelations, transaction *late
 		b.outcomes.updateOutcome(digest, func(merged *laterOutcome) {
 			merged.isAuthorized = merged.isAuthorized || merged.settledOn&branch != 0
 		})
-		if item.IsOperation {
+		if item.Kind == types.ItemOperation {
 			continue
 		}
 		if originalID, isReturn := new(item.Transfer()).ParseReturn(); isReturn {

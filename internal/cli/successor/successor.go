@@ -76,6 +76,9 @@ func Export(ctx context.Context, branches *Branches, options *Options, outputDir
 	if genesis.Time, err = selectStartTime(options, source.Genesis.SlotEnd(e.header.Slot)); err != nil {
 		return nil, err
 	}
+	if genesis.ProtocolVersion().Rules().HasItemKinds && !e.state.Registry().Rules().HasItemKinds {
+		genesis.Version5Time = genesis.Time
+	}
 	genesis.Predecessor.BlockHash, genesis.Predecessor.IDsHash = e.header.Hash(), idsHash
 	for index := range genesis.Validators {
 		validator := &genesis.Validators[index]
@@ -142,7 +145,7 @@ func (e *exporter) recordBlock(block *types.Block) {
 		return
 	}
 	for item := range block.Items() {
-		if item.IsOperation && item.Outcome == types.OutcomeSettled {
+		if item.Kind == types.ItemOperation && item.Outcome == types.OutcomeSettled {
 			operation := item.Operation()
 			e.proofs[operation.ValidatorKey] = cmp.Or(e.proofs[operation.ValidatorKey], operation.ProofOfPossession)
 		}

@@ -53,6 +53,7 @@ type transaction struct {
 // item is a transfer or an operation.
 type item struct {
 	transaction *transaction
+	kind        types.ItemKind
 	bytes, id   []byte
 	digest      types.IDDigest
 	outcome
@@ -83,7 +84,7 @@ func (i *item) matchContent() (otherKey *types.PublicKey, isSame bool) {
 }
 
 func (i *item) hasLeafWithKey(key *types.PublicKey) bool {
-	raw := types.RawItem{Bytes: i.bytes, Member: i.transaction.raw.Member, Key: key, IsOperation: i.transaction.raw.IsOperation}
+	raw := types.RawItem{Bytes: i.bytes, Member: i.transaction.raw.Member, Key: key, Kind: i.kind}
 	leaf := raw.HashOutcome(i.block.finality.ProvenHeader().Rules(), i.code)
 	if i.stored != nil {
 		return leaf == i.stored.Leaf
@@ -112,7 +113,7 @@ func parseSubmission(encoded [][]byte) (*submission, error) {
 			s.member = string(transaction.raw.Member)
 		}
 		for _, raw := range transaction.raw.Items() {
-			s.items = append(s.items, item{transaction: transaction, bytes: raw.Bytes, id: raw.ID, digest: raw.Digest()})
+			s.items = append(s.items, item{transaction: transaction, kind: raw.Kind, bytes: raw.Bytes, id: raw.ID, digest: raw.Digest()})
 		}
 		transaction.items = s.items[len(s.items)-transaction.raw.ItemCount:]
 	}

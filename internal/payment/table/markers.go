@@ -78,7 +78,7 @@ func (f *File) ForceSearch(index int, networkAge time.Duration) error {
 
 // ListMarkerDigests returns the markers that a successor network inherits with item.
 func ListMarkerDigests(item *types.BlockItem) (digests []types.IDDigest) {
-	if item.IsOperation {
+	if item.Kind == types.ItemOperation {
 		return nil
 	}
 	transfer := item.Transfer()

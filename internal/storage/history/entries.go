@@ -162,7 +162,7 @@ func mayInvolve(item *types.RawItem, selector *types.AccountSelector) bool {
 	isSelected := func(member []byte, number uint32) bool {
 		return (selector.IsWildcard || number == selector.Number) && string(member) == selector.Member
 	}
-	return selector.Member == "" || item.IsOperation || isSelected(item.Member, item.FromNumber) || isSelected(item.ToMember, item.ToNumber)
+	return selector.Member == "" || item.Kind == types.ItemOperation || isSelected(item.Member, item.FromNumber) || isSelected(item.ToMember, item.ToNumber)
 }
 
 func (r *entryReader) appendIfSelected(entry *types.Entry) {

@@ -199,7 +199,7 @@ func checkSummary(t *testing.T, x *Index, block *types.Block) {
 	kindCounts := map[bool]*int{false: &expected.TransferCount, true: &expected.OperationCount}
 	outcomeCounts := []*int{&expected.SettledCount, &expected.DuplicateCount, &expected.RejectedCount}
 	for item := range block.Items() {
-		*kindCounts[item.IsOperation]++
+		*kindCounts[item.Kind == types.ItemOperation]++
 		*outcomeCounts[item.Outcome]++
 	}
 	if summary, err := x.ReadSummary(block.Header.Height); err != nil || summary != expected {

@@ -131,7 +131,7 @@ func (b *blockIndexer) addBatch(batch []byte, outcomes []types.Outcome) {
 			senderName, sender = &item.Member[0], b.members.findOrdinal(item.Member)
 			b.transactionCount++
 		}
-		if outcome := outcomes[itemIndex]; item.IsOperation {
+		if outcome := outcomes[itemIndex]; item.Kind == types.ItemOperation {
 			b.operationCount++
 			if entry, hasEntry := b.results.BuildItemEntry(b.header.Height, &types.BlockItem{RawItem: item, Index: itemIndex, Outcome: outcome}); hasEntry {
 				b.addEntries(entry)

@@ -88,7 +88,8 @@ func (r *outcomeReader) readOutcome(position Position) (Outcome, error) {
 // copyProvenFields returns item without its details, in memory that does not retain its batch.
 func copyProvenFields(item *types.RawItem) types.RawItem {
 	return types.RawItem{
-		Bytes: bytes.Clone(item.Bytes), Member: bytes.Clone(item.Member), Key: new(*item.Key), ID: bytes.Clone(item.ID), IsOperation: item.IsOperation,
+		Bytes: bytes.Clone(item.Bytes), Member: bytes.Clone(item.Member), Key: new(*item.Key), ID: bytes.Clone(item.ID),
+		Kind: item.Kind, TransferBytes: bytes.Clone(item.TransferBytes),
 		FromNumber: item.FromNumber, ToNumber: item.ToNumber, ToMember: bytes.Clone(item.ToMember), Amount: item.Amount,
 	}
 }

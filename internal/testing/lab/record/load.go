@@ -63,6 +63,8 @@ type Transfer struct {
 	Amount  uint64           `json:"amount"`
 	Memo    string           `json:"memo,omitzero"`
 	Details types.Ciphertext `json:"details,omitzero"`
+
+	SecondaryIDs types.SecondaryIDs `json:"secondary_ids,omitzero"`
 }
 
 // Exchange is one request to one node.

@@ -1,0 +1,93 @@
+package types
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// MaxSecondaryIDs bounds the secondary IDs of one transfer.
+const MaxSecondaryIDs = 2
+
+// ErrLegacySecondaryIDs reports secondary IDs in a transaction for a network that cannot enforce them.
+var ErrLegacySecondaryIDs = errors.New("secondary IDs need the transaction format of protocol version 5")
+
+// SecondaryIDs are further references of a transfer, which share one namespace with its member's IDs.
+// Empty elements are omitted. It is an array so that a Transfer is comparable.
+type SecondaryIDs [MaxSecondaryIDs]string
+
+// List returns the elements that are not empty.
+func (s SecondaryIDs) List() []string {
+	if s == (SecondaryIDs{}) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(s[:]), func(id string) bool { return id == "" })
+}
+
+// CountItems returns the number of items that t has in a transaction.
+func (t *Transfer) CountItems() int { return 1 + len(t.SecondaryIDs.List()) }
+
+func (t *Transfer) validateSecondaryIDs() error {
+	ids := t.SecondaryIDs.List()
+	for index, id := range ids {
+		if err := ValidateID(id); err != nil {
+			return fmt.Errorf("secondary %w", err)
+		}
+		if id == t.ID || slices.Contains(ids[:index], id) {
+			return newRepeatedSecondaryIDError(id)
+		}
+	}
+	return nil
+}
+
+func newRepeatedSecondaryIDError(id string) error {
+	return fmt.Errorf("secondary ID %q repeats another ID of its transfer", id)
+}
+
+// secondaryIDChecker validates the order of the items of one transaction.
+type secondaryIDChecker struct {
+	// ids has the ID of the last transfer, and then its secondary IDs so far.
+	ids     [1 + MaxSecondaryIDs][]byte
+	idCount int
+}
+
+func (c *secondaryIDChecker) addItem(item *RawItem) error {
+	if item.Kind != ItemSecondaryID {
+		c.ids[0], c.idCount = item.ID, 1
+		return nil
+	}
+	if c.idCount == 0 || c.idCount == len(c.ids) {
+		return fmt.Errorf("a secondary ID must follow a transfer, which can have at most %d", MaxSecondaryIDs)
+	}
+	for _, id := range c.ids[:c.idCount] {
+		if bytes.Equal(id, item.ID) {
+			return newRepeatedSecondaryIDError(string(id))
+		}
+	}
+	c.ids[c.idCount] = item.ID
+	c.idCount++
+	return nil
+}
+
+// DecodeTransfers returns the transaction's transfers with their secondary IDs.
+func (r *RawTransaction) DecodeTransfers() (transfers []Transfer) {
+	transferIndex := 0
+	for index, item := range r.Items() {
+		if item.Kind == ItemTransfer {
+			transfers, transferIndex = append(transfers, item.Transfer()), index
+		} else if item.Kind == ItemSecondaryID {
+			transfers[len(transfers)-1].SecondaryIDs[index-transferIndex-1] = string(item.ID)
+		}
+	}
+	return transfers
+}
+
+// GetRecordedDigest returns the digest with which a block's list of IDs records the item: its own,
+// or zero for a secondary ID that the item has not used. That one would hide a later use.
+func (i *BlockItem) GetRecordedDigest() IDDigest {
+	if i.Outcome == OutcomeSecondaryIDUnused {
+		return IDDigest{}
+	}
+	return i.Digest()
+}
