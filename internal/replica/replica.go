@@ -63,6 +63,8 @@ type Config struct {
 	Directory    string
 	Digest       signer.Digest
 	Logger       *slog.Logger
+	// DigestStores keep the process's incarnation (rule 11).
+	DigestStores signer.Stores
 	// IsDataCopied says that Directory lacks the original files of the last recovery: it is new, restored or copied.
 	IsDataCopied bool
 	// HasLaunchMarker says that the home is no copy, and that its vote key has never been active in it.

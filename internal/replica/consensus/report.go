@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"marlowe.example/marrow/internal/replica/consensus/fencing"
 	"marlowe.example/marrow/internal/replica/consensus/recovery"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/timeline"
@@ -28,6 +29,8 @@ type Report struct {
 	TotalStake      uint64
 	// TimeoutCount counts the views that this process timed out.
 	TimeoutCount uint64
+	// Fencing is zero under rules without incarnations.
+	Fencing fencing.Report
 }
 
 // BuildReport returns the engine's present state.
