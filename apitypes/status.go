@@ -56,10 +56,8 @@ type ReplicaStatus struct {
 	// HasSynced says that a recovering node holds every block that a quorum knew after its start.
 	HasSynced bool `json:"-"`
 	// IsBehind says that a third of the stake has finalized several later blocks. In a Status, it is
-	// also set if the last block is old, and ConfirmedUntil has passed.
+	// also set if the last block is old.
 	IsBehind bool `json:"behind,omitzero"`
-	// ConfirmedUntil is renewed while more than a third of the stake answers and has no later block.
-	ConfirmedUntil time.Time `json:"-"`
 	// WaitingReason says why finality or recovery waits. It is empty if nothing does.
 	WaitingReason string `json:"waiting_reason"`
 	// MissingIndexes are the validators that finality or recovery waits for, by descending stake.

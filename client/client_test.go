@@ -200,8 +200,8 @@ func TestFailoverSkipsUnusableNodes(t *testing.T) {
 		apitest.AssertResults(t, testnet.Must(c.SubmitAndWait(apitest.NewContext(t, apitest.Timeout), network.SignTransfer(0, 1, id, 1, 0))), "settled")
 		apitest.AssertEqual(t, "failed URLs", failedURLs, urls[:4])
 	}
-	stale.IsNetworkStalled.Store(true)
-	balance := testnet.Must(network.NewClient(client.Config{URLs: urls[1:3]}).GetBalance(apitest.NewContext(t, apitest.Timeout), testnet.NewAccount(1, 0)))
+	c = network.NewClient(client.Config{URLs: urls[1:3], AllowsStaleReads: true})
+	balance := testnet.Must(c.GetBalance(apitest.NewContext(t, apitest.Timeout), testnet.NewAccount(1, 0)))
 	apitest.AssertEqual(t, "balance when no node is ready", balance.Balance, "1000000.02")
 }
 

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"testing"
 	"time"
@@ -77,10 +78,10 @@ func TestCurrentBlockDoesNotWaitForAFastNodeClock(t *testing.T) {
 	node := network.AddNode(apitest.Options{EditConfig: func(config *api.Config) {
 		config.Now = func() time.Time { return network.Now().Add(time.Hour) }
 	}})
-	// Its peers confirm that the node has their last block.
-	node.IsNetworkStalled.Store(true)
 	network.FinalizeBlockAfter(time.Minute, nil)
-	retryingClient := network.NewClient(client.Config{URLs: []string{node.URL}})
+	// By its clock every block is old, but a node of an earlier release is not behind while its peers have no later one.
+	transport := editJSON(func(response *map[string]json.RawMessage) { delete(*response, "behind") })
+	retryingClient := network.NewClient(client.Config{URLs: []string{node.URL}, Transport: transport, AllowsStaleReads: true})
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	result := make(chan error, 1)

@@ -41,7 +41,6 @@ func TestRecoveringNodeServesStaleReadsOnlyWithoutSyncProgress(t *testing.T) {
 		config.Now = func() time.Time { return network.Now().Add(time.Duration(clockOffset.Load())) }
 	}})
 	node.SetState(client.StateRecovering)
-	node.IsNetworkStalled.Store(true)
 	staleClient := network.NewClient(client.Config{URLs: []string{node.URL}, MaxAttempts: 1, AllowsStaleReads: true})
 	readStatement := func(c *client.Client, end time.Time) (*client.StatementClosing, error) {
 		return c.ReadStatement(t.Context(), client.StatementQuery{Account: testnet.NewAccount(0, 0), To: end},

@@ -65,7 +65,6 @@ type node struct {
 	directoryRevision *uint64
 	isDisconnecting   map[wire.Peer]bool
 	throttleWarning   rate.Sometimes
-	lag               lagMonitor
 	missedVoteCount   uint64
 	// isIdentityRecorded says that recordDataIdentity has stored the identity in the present role.
 	isIdentityRecorded bool

@@ -27,12 +27,10 @@ func (n *node) publishReport() {
 	r := n.replica
 	consensus, traffic := r.Consensus.BuildReport(), n.loop.Stats()
 	registry := r.Chain.Registry()
-	r.Peers.ProbeSecondaryInstances()
-	claims, connectedStake := n.listHeightClaims(registry)
 	status := apitypes.ReplicaStatus{
 		State: apitypes.State(consensus.Role.String()), HasSynced: consensus.Role.CanVote(), WaitingReason: n.describeWait(&consensus),
 		View: consensus.View, Leader: consensus.Leader, PeerCount: traffic.PeerCount, PeerHeight: r.Peers.FindMaxHeight(),
-		ConnectedStakeRatio:     float64(connectedStake) / float64(consensus.TotalStake),
+		ConnectedStakeRatio:     float64(n.sumConnectedStake(registry.Set)) / float64(consensus.TotalStake),
 		DuplicatedStakeRatio:    float64(consensus.DuplicatedStake) / float64(consensus.TotalStake),
 		MissingIndexes:          n.listMissingValidators(&consensus),
 		IndexesWithoutIDs:       r.Pipeline.ListValidatorsWithoutIDs(),
@@ -43,8 +41,11 @@ func (n *node) publishReport() {
 		MempoolTransactionCount: r.Pool.Len(),
 		PendingEvidenceCount:    len(r.Enforcer.Pending().Evidence),
 	}
-	status.IsBehind, status.ConfirmedUntil =
-		n.lag.assessClaims(time.Now(), r.Context.Slot, registry.Height, registry.Set, claims)
+	var provenHeight uint64
+	if proven := r.Syncer.GetProvenHeader(); proven != nil {
+		provenHeight = proven.Height
+	}
+	status.IsBehind = isLagging(registry.Height, provenHeight, registry.Set, r.Peers.GetClaimedHeight)
 	if r.Forks.IsHalted() {
 		status.DisputedHeight, status.MayHaveLowerFork = r.Forks.Report().FindDisputedHeight(), r.Forks.MayHaveLowerFork()
 	} else {
@@ -111,19 +112,14 @@ func (n *node) monitorDiskUsage() {
 	}
 }
 
-// listHeightClaims covers all validators, whether or not they may vote yet.
-func (n *node) listHeightClaims(registry *ledger.Registry) (claims []heightClaim, connectedStake uint64) {
-	for _, validator := range registry.Set.Validators() {
-		claim := n.replica.Peers.GetHeightClaim(validator.Index, len(registry.Validators[validator.Index].Addresses))
-		claims = append(claims, heightClaim{height: claim.Height, stake: validator.Stake, isComplete: claim.IsComplete})
-		if claim.IsAnswering {
-			connectedStake += validator.Stake
+// sumConnectedStake covers all validators, whether or not they may vote yet.
+func (n *node) sumConnectedStake(set *types.ValidatorSet) (stake uint64) {
+	for _, validator := range set.Validators() {
+		if n.replica.Peers.IsAnswering(validator.Index) {
+			stake += validator.Stake
 		}
 	}
-	if proven := n.replica.Syncer.GetProvenHeader(); proven != nil && proven.Height > registry.Height {
-		claims = raiseClaims(claims, proven.Height)
-	}
-	return claims, connectedStake
+	return stake
 }
 
 // listMissingValidators returns, by descending stake, the validators that recovery or finality waits for.

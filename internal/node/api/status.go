@@ -28,21 +28,21 @@ func (s *Server) getFinalityAge() (age time.Duration, isStale bool) {
 	return s.config.Ingress.GetFinalityAge(s.config.Genesis.SlotEnd(s.config.Ledger.Registry().Slot), s.config.Now())
 }
 
-// isBehind reports whether the network has later blocks, or could have finalized them without this
-// node. In a stall of the whole network, an old block is still the latest.
+// isBehind reports whether the network has later blocks, or may have finalized them without this node.
+// No answer of a peer excuses an old block: a node cannot tell a stall from a partition behind which finality continues.
 func (s *Server) isBehind(status *apitypes.ReplicaStatus) bool {
 	if status.State == apitypes.StateHalted {
 		// After a restore, the tip can be below the fork. Any later tip is disputed instead.
 		return s.config.Ledger.Registry().Height < status.DisputedHeight
 	}
 	_, isStale := s.getFinalityAge()
-	isUnconfirmed := isStale && !s.config.Now().Before(status.ConfirmedUntil)
-	return status.IsBehind || isUnconfirmed
+	return isStale || status.IsBehind
 }
 
 func (s *Server) newOutdatedProblem() *apitypes.Problem {
 	age, _ := s.getFinalityAge()
-	const detail = "the node is behind the network or cut off from it: its last block, at height %d, is %v old"
+	const detail = "the node is behind the network or cut off from it, or finality has stopped: " +
+		"its last block, at height %d, is %v old"
 	return apitypes.NewProblem(apitypes.CodeBehind, detail, s.config.Ledger.Registry().Height, age.Round(time.Second))
 }
 

@@ -57,8 +57,6 @@ type Node struct {
 	IsSkippingBlocks atomic.Bool
 	ForkReport       atomic.Pointer[types.ForkReport]
 	HasSynced        atomic.Bool
-	// IsNetworkStalled makes the peers confirm that they have no later block.
-	IsNetworkStalled atomic.Bool
 	SuspectedHeight  atomic.Uint64
 	PeerHeight       atomic.Uint64
 	MayHaveLowerFork atomic.Bool
@@ -137,9 +135,7 @@ func (n *Node) HaltOnFork(height uint64) {
 func (n *Node) GetStatus() client.ReplicaStatus {
 	status := client.ReplicaStatus{State: *n.state.Load(), HasSynced: n.HasSynced.Load(), PeerHeight: n.PeerHeight.Load()}
 	status.MayHaveLowerFork = n.MayHaveLowerFork.Load()
-	if status.DisputedHeight = n.disputedHeight.Load(); n.IsNetworkStalled.Load() {
-		status.ConfirmedUntil = n.network.Now().AddDate(1, 0, 0)
-	}
+	status.DisputedHeight = n.disputedHeight.Load()
 	return status
 }
 
