@@ -26,4 +26,4 @@ Waiting for the block was rejected: under a flood, a stray vote waits for minute
 `TestHalvesMeetDespiteAFloodAtEveryNode` now block the copies during their set-up, which would otherwise bypass the mechanisms that they test.
 
 **Open.** An independent record check restored seven of eight disks 0.6 s after an answer of `stored`, and the offender kept its deposit. No number of copies outlasts the restore of all their holders, and a vote that convicts
-nobody yet cannot go into a block, because the offender could fill blocks with them. `TestStoredVoteSurvivesTheRestoreOfEachHolder` is the expected failure.
+nobody yet cannot go into a block, because the offender could fill blocks with them. [A later fix](answers-need-a-quorum.md) copies to a quorum.

@@ -38,8 +38,8 @@ const (
 	// Recorded votes are in a block, so they need no forwarding
 	// and no quota.
 	Recorded
-	// disputed votes are in pooled evidence, or conflict with a Claim. They need no quota, but a
-	// queued copy must still wait for a block.
+	// disputed votes are in pooled evidence, conflict with a Claim, or are a peer's copy. They need no quota, but a
+	// queued duplicate must still wait for a block.
 	disputed
 )
 
@@ -112,21 +112,19 @@ func (s *Slasher) Votes() *Log { return s.votes }
 // AddVotes checks and stores verified votes, and pools the evidence of any
 // offense. An error other than ErrQuotaExceeded is a storage failure.
 func (s *Slasher) AddVotes(votes types.Aggregate, origin Origin) error {
-	return s.retryAfterRebuild(func() error { return s.addVotesOnce(&votes, origin, "", false) })
+	return s.retryAfterRebuild(func() error { return s.addVotesOnce(&votes, origin, "") })
 }
 
 // AddClientVotes is AddVotes for Unsolicited votes, under the quotas of client. Unless client is
 // empty, it indexes them also with ErrQuotaExceeded: an offender can fill any quota. The index
 // does not tell whether a vote was refused or recorded, so a client's repeat is queued or refused like a new vote.
 func (s *Slasher) AddClientVotes(votes types.Aggregate, client string) error {
-	return s.retryAfterRebuild(func() error { return s.addVotesOnce(&votes, Unsolicited, client, client != "") })
+	return s.retryAfterRebuild(func() error { return s.addVotesOnce(&votes, Unsolicited, client) })
 }
 
-// AddCopiedVotes is AddVotes for Unsolicited votes that a peer has accepted from a client. It
-// applies the peers' quotas, and indexes the votes also with ErrQuotaExceeded.
-func (s *Slasher) AddCopiedVotes(votes types.Aggregate) error {
-	return s.retryAfterRebuild(func() error { return s.addVotesOnce(&votes, Unsolicited, "", true) })
-}
+// AddCopiedVotes is AddVotes for votes that a peer has accepted from a client. It indexes them whatever
+// the quotas, and does not queue them.
+func (s *Slasher) AddCopiedVotes(votes types.Aggregate) error { return s.AddVotes(votes, disputed) }
 
 // AddDisputedVotes is AddVotes for verified votes that conflict with a Claim.
 func (s *Slasher) AddDisputedVotes(votes types.Aggregate) error { return s.AddVotes(votes, disputed) }
@@ -152,8 +150,8 @@ func (s *Slasher) retryAfterRebuild(useIndex func() error) error {
 	return err
 }
 
-// addVotesOnce indexes votes also with ErrQuotaExceeded if keepsRefused is set.
-func (s *Slasher) addVotesOnce(votes *types.Aggregate, origin Origin, client string, keepsRefused bool) error {
+// addVotesOnce indexes votes also with ErrQuotaExceeded unless client is empty.
+func (s *Slasher) addVotesOnce(votes *types.Aggregate, origin Origin, client string) error {
 	found, err := s.index.inspectVotes(votes)
 	if err != nil {
 		return err
@@ -166,7 +164,7 @@ func (s *Slasher) addVotesOnce(votes *types.Aggregate, origin Origin, client str
 	// Peers show late votes for certified links in every view, but a client's may exist nowhere else.
 	if origin == Unsolicited && (client != "" || (isNew && !found.isLinkCertified)) {
 		switch isAdmitted, err := s.admitStrayVotes(found, client); {
-		case keepsRefused && errors.Is(err, ErrQuotaExceeded):
+		case client != "" && errors.Is(err, ErrQuotaExceeded):
 			quotaErr = err
 		case !isAdmitted:
 			return err

@@ -14,7 +14,7 @@ const checkLogName = "checks.log"
 
 var checkLogFormat = recordlog.Format{Name: "slasher-checks", Version: 1, IsReplaceable: true}
 
-// loggedCheck is the immutable record of a vote beyond the quotas that peers have to compare.
+// loggedCheck is the immutable record of a vote beyond the quotas that peers have to compare, or of a peer's copy.
 type loggedCheck struct {
 	sender sender
 	votes  types.Aggregate

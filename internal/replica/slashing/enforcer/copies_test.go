@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/ledger"
@@ -170,5 +171,81 @@ func TestCopyIsRecordedAfterItsSenderIsRestored(t *testing.T) {
 				t.Error("no block records the copied vote")
 			}
 		})
+	}
+}
+
+// Finality needs the disks of a quorum, of which a restore of less than two thirds leaves one.
+func TestAnswerNeedsTheDisksOfAQuorum(t *testing.T) {
+	const offender = 15
+	for reachableCount, expected := range map[types.NodeID]Status{10: StatusUnreplicated, 11: StatusStored} {
+		c := newCluster(t, 16)
+		c.network.Filter = func(message *looptest.Message) bool { return message.To.Node < reachableCount }
+		if verdict := c.submitAs("test", 0, c.signVote(5000, 6000, offender))[0]; verdict.Status != expected {
+			t.Errorf("verdict with %d of 16 validators is %+v, expected status %q", reachableCount, verdict, expected)
+		}
+	}
+}
+
+func TestAnswerSurvivesAPowerLossOfTheOnlyHolderThatIsNotRestored(t *testing.T) {
+	const offender, intactNode = 15, 10
+	for _, expected := range []Status{StatusStored, StatusConvicted} {
+		t.Run(string(expected), func(t *testing.T) {
+			c := newCluster(t, 16)
+			c.network.Filter = func(message *looptest.Message) bool { return message.To.Node <= intactNode }
+			// The copy waits behind these for its signature check.
+			for _, node := range c.nodes[1:] {
+				node.copiedVotes.budget.Charge(0, time.Minute)
+			}
+			if expected == StatusStored {
+				c.requireStatus(expected, 0, c.signVote(5000, 6000, offender))
+			} else {
+				c.requireStatus(expected, 0, nil, c.SignDoubleVote(6000, offender))
+			}
+			c.simulatePowerLoss(intactNode)
+			for id := range types.NodeID(intactNode) {
+				c.eraseDisk(id)
+			}
+			c.network.Filter = nil
+			// Once the holder has led, a block has the vote, and the holder's disk is not needed either.
+			c.runViews(intactNode)
+			c.eraseDisk(intactNode)
+			c.submitAs("test", 14, c.signVote(5001, 6000, offender))
+			c.runViews(3)
+			c.requirePenalties(offender)
+		})
+	}
+}
+
+func TestFinalizedBlockReplacesTheCopies(t *testing.T) {
+	c := newCluster(t, 16)
+	c.runViews(1)
+	c.network.Filter = func(message *looptest.Message) bool { return message.Kind != wire.KindVoteCheckResponse }
+	var verdicts []Verdict
+	c.runView(func() {
+		c.nodes[0].Submit("test", c.signVote(5000, 6000, 15), []types.Evidence{c.SignDoubleVote(1000, 14)},
+			func(received []Verdict) { verdicts = received })
+	})
+	if verdicts != nil {
+		t.Fatalf("verdicts are %+v before any block or acknowledgement, expected none", verdicts)
+	}
+	c.runViews(1)
+	c.network.RunFor(2 * c.network.JobDuration)
+	if len(verdicts) != 2 || verdicts[0].Status != StatusStored || verdicts[1].Status != StatusConvicted {
+		t.Fatalf("verdicts are %+v, expected %q and %q", verdicts, StatusStored, StatusConvicted)
+	}
+}
+
+func TestForgedCopyIsNotProposedAndLeavesTheLog(t *testing.T) {
+	c := newCluster(t, 4)
+	forged := c.signVote(5000, 6000, 3)[0]
+	forged.Signers = types.NewBitmap(2)
+	votes := slices.Repeat([]types.Aggregate{forged}, 3*maxBatchSubmissions)
+	c.nodes[0].serveCopyRequest(wire.Peer{Node: 3}, forged.Signers, votes, func(codec.Value) {})
+	c.runForSlots(3)
+	if _, strayVotes := c.nodes[0].SelectForBlock(c.Ledger.Registry()); len(strayVotes) > 0 {
+		t.Errorf("block has stray votes %v, expected none", strayVotes)
+	}
+	if count := c.nodes[0].checkLog.recordCount; count != 0 {
+		t.Errorf("recordCount is %d, expected 0", count)
 	}
 }

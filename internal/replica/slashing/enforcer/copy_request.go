@@ -14,11 +14,7 @@ import (
 // A copy request is a vote check that starts with a header: an aggregate with the zero link and
 // all signers of the copied votes and evidence. A release without copy requests skips the header
 // as an invalid vote, and responds too.
-const (
-	maxVotesPerCopyRequest = maxVotesPerCheck - 1
-	// The recipient delays its response for the fsync of votes by at most 1/copyDelayDivisor of a slot.
-	copyDelayDivisor = 8
-)
+const maxVotesPerCopyRequest = maxVotesPerCheck - 1
 
 // evidenceCopies delays the response to a copy request until the records that preceded it are durable.
 type evidenceCopies struct {
@@ -44,6 +40,9 @@ func (e *Enforcer) sendDueResponses() {
 	for _, node := range slices.Sorted(maps.Keys(e.copies.responses)) {
 		if waiting := e.copies.responses[node]; e.hasEvidenceAgainst(waiting.offenders) {
 			delete(e.copies.responses, node)
+			for key := range waiting.offenders.Intersect(e.pending.Offenders).All() {
+				e.holdings[key].wasBroadcast = true // All validators got this copy.
+			}
 			waiting.send()
 		}
 	}
@@ -64,36 +63,38 @@ func (e *Enforcer) sendCopyRequests(peer wire.Peer, signers types.Bitmap, votes 
 	})
 }
 
-// serveCopyRequest responds only if the node can verify signers and has dropped none of votes. It
-// indexes them whatever the quotas. Behind a backlog, it responds while they still wait in the inbox, but never while evidence does.
+// serveCopyRequest responds once the node has fsynced votes, and the evidence that preceded them. It logs the votes
+// before their signature checks, which a flood can delay. It does not respond if it lacks one of signers or drops a vote.
 func (e *Enforcer) serveCopyRequest(peer wire.Peer, signers types.Bitmap, votes []types.Aggregate, respond func(codec.Value)) {
 	if !areRegistered(e.registry, signers) {
 		return
 	}
 	offenders := e.copies.received[peer.Node].Intersect(signers)
 	delete(e.copies.received, peer.Node)
-	remainingCount, isFinished := len(votes), false
+	var accepted []*loggedCheck
+	for _, aggregate := range votes {
+		copied := &loggedCheck{sender{node: peer.Node}, aggregate}
+		if !e.enqueueCopy(copied) {
+			break
+		}
+		accepted = append(accepted, copied)
+	}
 	sendResponse := func() {
-		if !isFinished {
-			isFinished = true
+		if len(accepted) == len(votes) {
 			e.copies.responses[peer.Node] = waitingResponse{offenders: offenders, send: func() { respond(new(voteCheckResponse)) }}
 			e.sendDueResponses()
 		}
 	}
-	submissions := newSubmissions(votes, nil)
-	for _, submitted := range submissions {
-		submitted.isCopy = true
-		submitted.done = func(verdict Verdict) {
-			if verdict.Err != nil && verdict.Status != StatusQuotaExceeded {
-				isFinished = true
-			} else if remainingCount--; remainingCount == 0 {
-				sendResponse()
+	if len(accepted) == 0 {
+		sendResponse()
+		return
+	}
+	e.runSlasher(func(*voteindex.Slasher) error {
+		for _, copied := range accepted {
+			if err := e.checkLog.appendCheck(copied); err != nil {
+				return err
 			}
 		}
-	}
-	if e.enqueueSubmissions(&e.copiedVotes, sender{node: peer.Node}, submissions); remainingCount == 0 {
-		sendResponse()
-	} else {
-		e.ctx.After(e.ctx.Slot/copyDelayDivisor, sendResponse)
-	}
+		return e.checkLog.file.Sync()
+	}, sendResponse)
 }

@@ -11,7 +11,6 @@ import (
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/wire"
-	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
 )
 
@@ -80,17 +79,15 @@ func TestAnswerSurvivesAnImmediateRestore(t *testing.T) {
 }
 
 func TestStoredVoteSurvivesTheRestoreOfEachHolder(t *testing.T) {
-	knownissue.ExpectFailure(t, "A vote is lost with its last copy.", `the penalties are for \[\]`, func(t *testing.T) {
-		c := newCluster(t, 16)
-		c.runViews(1)
-		c.requireStatus(StatusStored, 0, c.signVote(5000, 6000, 15))
-		for id := range types.NodeID(14) {
-			c.eraseDisk(id)
-		}
-		c.submitAs("test", 14, c.signVote(5001, 6000, 15))
-		c.runViews(4)
-		c.requirePenalties(15)
-	})
+	c := newCluster(t, 16)
+	c.runViews(1)
+	c.requireStatus(StatusStored, 0, c.signVote(5000, 6000, 15))
+	for id := range types.NodeID(14) {
+		c.eraseDisk(id)
+	}
+	c.submitAs("test", 14, c.signVote(5001, 6000, 15))
+	c.runViews(4)
+	c.requirePenalties(15)
 }
 
 func TestIsolatedNodePromisesNothingAndStillDelivers(t *testing.T) {

@@ -69,6 +69,7 @@ type Enforcer struct {
 	voteChecks      voteChecks
 	voteCheckServer voteCheckServer
 	copies          evidenceCopies
+	heldCopies      heldCopies
 	inboxes
 	evidenceRelay
 	strayRelay
@@ -94,6 +95,7 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, peers Peers, store vot
 		ctx: ctx, peers: peers, store: store, slasher: opened, checkLog: checks, pending: new(voteindex.Pending), registry: registry,
 		deferredCounts: map[types.NodeID]int{}, unregisteredVotes: map[types.NodeID][]types.Aggregate{},
 		copies:        evidenceCopies{received: map[types.NodeID]types.Bitmap{}, responses: map[types.NodeID]waitingResponse{}},
+		heldCopies:    heldCopies{},
 		inboxes:       newInboxes(),
 		voteChecks:    voteChecks{recent: map[sender][]waitingVotes{}, isEnded: map[*loggedCheck]bool{}},
 		evidenceRelay: evidenceRelay{holdings: map[types.NodeID]*holding{}},
@@ -105,7 +107,11 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, peers Peers, store vot
 		e.scheduleVoteCheck(sender{client: "stored"}, &votes, nil)
 	}
 	for _, check := range checks.running {
-		e.scheduleVoteCheck(check.sender, &check.votes, check)
+		if check.sender.client == "" {
+			e.enqueueCopy(check)
+		} else {
+			e.scheduleVoteCheck(check.sender, &check.votes, check)
+		}
 	}
 	loop.Serve(ctx, wire.KindVoteCheckRequest, e.serveVoteCheck)
 	loop.Handle(ctx, wire.KindEvidence, e.handleEvidence)
@@ -223,7 +229,11 @@ func (e *Enforcer) HandleFinalized(finalized *ledger.Finalized) {
 	e.runSlasher(func(s *voteindex.Slasher) error {
 		s.SetDeposits(hasDeposit)
 		return s.AddBlock(height, &votes)
-	}, e.advanceVoteChecks)
+	}, func() {
+		e.advanceVoteChecks()
+		e.removeRecordedCopies()
+		e.answerFinalizedRequests()
+	})
 }
 
 // indexStoredBlocks indexes the blocks that a restart, a snapshot sync or a

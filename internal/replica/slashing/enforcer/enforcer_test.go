@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
@@ -123,12 +124,22 @@ func TestQueuedDuplicatesAreVerifiedOnce(t *testing.T) {
 	}
 }
 
+// The answer costs one copy per validator. After that, each holder offers the evidence to a few peers only.
 func TestStallCausesNoBroadcast(t *testing.T) {
-	const validatorCount = 200
+	const validatorCount, slotCount = 200, 5
 	c := newCluster(t, validatorCount)
 	c.requireStatus(StatusConvicted, 0, nil, c.SignDoubleVote(1000, 3))
-	if c.runForSlots(5); c.messageCount == 0 || c.messageCount >= validatorCount {
-		t.Fatalf("%d messages were sent, expected some but fewer than one per validator", c.messageCount)
+	if c.messageCount > 3*validatorCount {
+		t.Fatalf("the answer took %d messages, expected at most 3 per validator", c.messageCount)
+	}
+	sentCounts := make([]int, validatorCount)
+	c.network.Filter = func(message *looptest.Message) bool {
+		sentCounts[message.From.Node]++
+		return true
+	}
+	c.runForSlots(slotCount)
+	if count := slices.Max(sentCounts); count == 0 || count > slotCount*gossipFanOut {
+		t.Fatalf("a node sent %d messages, expected some but at most %d per slot", count, gossipFanOut)
 	}
 }
 

@@ -50,7 +50,7 @@ type holding struct {
 	broadcastHeight uint64
 	// wasBroadcast may rest on a peer's claim, and isUrgent never does.
 	wasBroadcast, isUrgent bool
-	// isReplicated tells that a peer has acknowledged a copy.
+	// isReplicated tells that a quorum has acknowledged a copy.
 	isReplicated bool
 }
 

@@ -125,7 +125,9 @@ func (e *Enforcer) takeBatch(b *inbox) (batch []*submission) {
 	for requeueCount := 0; len(batch) < maxBatchSubmissions && requeueCount < min(b.queue.Len(), maxRequeuesPerBatch); {
 		from, submitted := b.queue.Pop()
 		switch {
-		case e.isBlocked(from), e.answerEarly(submitted):
+		case e.isBlocked(from):
+			e.endVoteCheck(submitted.copied)
+		case e.answerEarly(submitted):
 		case submitted.evidence == nil || b.hadInvalidSignature:
 			batch = append(batch, submitted)
 		case voteindex.IsSubset(submitted.listAccused(), named):

@@ -4,25 +4,30 @@ import (
 	"errors"
 	"slices"
 
-	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
 )
 
-// A restore right after an answer would lose a vote or a record that only this node has. So a client
-// gets its answer once a peer has received a copy. The next leader needs one anyway, and other peers get
-// one only if it is slow. See journal/evidence-lost-in-a-restore.md.
+// An answer must survive every restore that finality survives. So a client gets it once a quorum has
+// fsynced a copy, or a finalized block has the vote or the penalty. See journal/answers-need-a-quorum.md.
 const (
-	replicationFanOut       = 2
 	replicationTimeoutSlots = 2
+	// A burst is a group of requests that would cost over maxImmediateCopies. It can reach all nodes
+	// at once, so it first waits burstDelaySlots for blocks, which need no further message.
+	maxImmediateCopies = 1024
+	burstDelaySlots    = 3
 )
 
-var errUnreplicated = errors.New("the node has stored the input and keeps sending it, but no other node has acknowledged a copy")
+var errUnreplicated = errors.New(
+	"the node has stored the input and keeps sending it, but two thirds of the stake have not acknowledged a copy")
 
 // replicator copies one group of requests at a time, so that a burst costs few messages.
 type replicator struct {
-	unreplicated  []*request
+	unreplicated []*request
+	// current is nil while no group is being copied.
+	current *replication
+	// isReplicating holds from the arrival of a request until none waits.
 	isReplicating bool
 }
 
@@ -30,31 +35,54 @@ type replicator struct {
 type replication struct {
 	*Enforcer
 	requests []*request
-	// verdicts are those that wait for the acknowledgement.
+	// verdicts are those that wait for the acknowledgements.
 	verdicts  []*Verdict
-	votes     strayMessage
+	votes     []types.Aggregate
 	offenders types.Bitmap
-	// accused are the keys whose nodes have a reason to drop the copy.
-	accused types.Bitmap
-
-	recipients        []wire.Peer
-	waitingCount      int
-	hasHedged, isDone bool
+	// holders have the group on their disks.
+	holders      types.Bitmap
+	waitingCount int
 }
 
 // replicateRequest answers r.
 func (e *Enforcer) replicateRequest(r *request) {
-	if !(&replication{Enforcer: e}).addRequest(r) {
+	if e.answerIfReplicated(r) {
+		return
+	}
+	if e.unreplicated = append(e.unreplicated, r); e.isReplicating {
+		return
+	}
+	e.isReplicating = true
+	e.ctx.After(e.ctx.Slot/maxForwardsPerSlot, func() {
+		isBurst := len(e.unreplicated) > 1 && len(e.unreplicated)*len(e.peers.ListConnected()) > maxImmediateCopies
+		if isBurst && e.hasRecentBlock() {
+			e.ctx.After(burstDelaySlots*e.ctx.Slot, e.startReplication)
+		} else {
+			e.startReplication()
+		}
+	})
+}
+
+// answerIfReplicated reports whether r needs no copy, and then answers it.
+func (e *Enforcer) answerIfReplicated(r *request) bool {
+	needsCopy := (&replication{Enforcer: e}).addRequest(r)
+	if !needsCopy {
 		r.done(r.verdicts)
-	} else if e.unreplicated = append(e.unreplicated, r); !e.isReplicating {
-		e.startReplication()
+	}
+	return !needsCopy
+}
+
+// answerFinalizedRequests runs after the slasher has applied a finalized block.
+func (e *Enforcer) answerFinalizedRequests() {
+	e.unreplicated = slices.DeleteFunc(e.unreplicated, e.answerIfReplicated)
+	if e.current != nil {
+		e.current.requests = slices.DeleteFunc(e.current.requests, e.answerIfReplicated)
 	}
 }
 
 // startReplication takes the waiting requests whose votes fit into one message.
 func (e *Enforcer) startReplication() {
 	c := &replication{Enforcer: e}
-	e.isReplicating = true
 	for len(e.unreplicated) > 0 && (len(c.votes) == 0 || len(c.votes)+len(e.unreplicated[0].votes) <= voteindex.MaxForwardedVotes) {
 		r := e.unreplicated[0]
 		if e.unreplicated = e.unreplicated[1:]; !c.addRequest(r) {
@@ -64,21 +92,29 @@ func (e *Enforcer) startReplication() {
 	if e.isReplicating = len(c.requests) > 0; !e.isReplicating {
 		return
 	}
-	if !e.isDetached() {
-		c.sendToLeader()
+	e.current = c
+	if self, isRegistered := e.peers.Self(); isRegistered {
+		c.holders.Add(self)
 	}
-	if c.waitingCount == 0 {
-		c.sendToSample()
-	} else {
-		e.ctx.After(e.ctx.Slot/2, c.sendToSample)
+	recipients, reachable := e.peers.ListConnected(), slices.Clone(c.holders)
+	for _, peer := range recipients {
+		reachable.Add(peer.Node)
 	}
+	if e.isQuorum(reachable) {
+		c.sendCopies(recipients)
+	}
+	c.finishIfDecided()
+}
+
+func (e *Enforcer) isQuorum(nodes types.Bitmap) bool {
+	return e.registry.Set.IsQuorum(e.registry.Set.SumStake(nodes))
 }
 
 // addRequest reports whether r needs a copy, and then adds it.
 func (c *replication) addRequest(r *request) (needsCopy bool) {
 	for index, submitted := range slices.Concat(r.votes, r.evidence) {
 		if r.verdicts[index].Err == nil && c.addSubmission(submitted) {
-			needsCopy, c.verdicts, c.accused = true, append(c.verdicts, &r.verdicts[index]), c.accused.Union(submitted.listAccused())
+			needsCopy, c.verdicts = true, append(c.verdicts, &r.verdicts[index])
 		}
 	}
 	if needsCopy {
@@ -103,45 +139,10 @@ func (c *replication) addSubmission(submitted *submission) bool {
 	return len(offenders) > 0
 }
 
-// sendToLeader prefers the next leader.
-func (c *replication) sendToLeader() {
-	connected := c.peers.ListConnected()
-	for _, leader := range slices.Backward(c.leaders) {
-		if index := slices.IndexFunc(connected, func(peer wire.Peer) bool { return peer.Node == leader }); index >= 0 && !c.accused.Has(leader) {
-			c.sendCopies(connected[index : index+1])
-			return
-		}
-	}
-}
-
-// sendToSample prefers peers that are not accused.
-func (c *replication) sendToSample() {
-	if c.isDone || c.hasHedged {
-		return
-	}
-	c.hasHedged = true
-	var impartial, accused []wire.Peer
-	for _, peer := range c.peers.SampleLive(gossipFanOut) {
-		switch {
-		case slices.Contains(c.recipients, peer):
-		case c.accused.Has(peer.Node):
-			accused = append(accused, peer)
-		default:
-			impartial = append(impartial, peer)
-		}
-	}
-	if len(impartial) == 0 {
-		impartial = accused
-	}
-	if c.sendCopies(impartial[:min(len(impartial), replicationFanOut)]); c.waitingCount == 0 {
-		c.finishReplication(false)
-	}
-}
-
 // sendCopies ends with a copy request. No kind has a later priority, so its response shows that the
-// peer has stored the evidence too. The votes are also forwarded, so that a leader proposes them.
+// peer has stored the evidence too.
 func (c *replication) sendCopies(recipients []wire.Peer) {
-	var signers types.Bitmap
+	signers := c.offenders
 	for index := range c.votes {
 		signers = signers.Union(c.votes[index].Signers)
 	}
@@ -150,45 +151,57 @@ func (c *replication) sendCopies(recipients []wire.Peer) {
 			signers = signers.Union(record.First.Signers).Union(record.Second.Signers)
 		}
 	}
-	signers = signers.Union(c.offenders)
+	var payloads [][]byte
+	for remaining := c.offenders; len(remaining) > 0; {
+		payload, convicted := c.encodeRecords(remaining)
+		if len(convicted) == 0 {
+			break
+		}
+		payloads, remaining = append(payloads, payload), remaining.Subtract(convicted)
+	}
+	c.waitingCount = len(recipients)
 	for _, peer := range recipients {
-		for remaining := c.offenders.Intersect(c.pending.Offenders); len(remaining) > 0; {
-			payload, convicted := c.encodeRecords(remaining)
-			if len(convicted) == 0 {
-				break
-			}
+		for _, payload := range payloads {
 			c.ctx.Send(peer, wire.KindEvidence, payload)
-			remaining = remaining.Subtract(convicted)
 		}
-		if len(c.votes) > 0 {
-			c.ctx.Send(peer, wire.KindStrayVotes, codec.Encode(&c.votes))
-		}
-		c.recipients, c.waitingCount = append(c.recipients, peer), c.waitingCount+1
 		c.sendCopyRequests(peer, signers, c.votes, func(err error) {
-			if c.waitingCount--; !c.isDone && (err == nil || c.waitingCount == 0) {
-				c.finishReplication(err == nil)
+			if c.waitingCount--; err == nil {
+				c.holders.Add(peer.Node)
 			}
+			c.finishIfDecided()
 		})
 	}
 }
 
-func (c *replication) finishReplication(isAcknowledged bool) {
-	c.isDone = true
-	self, isRegistered := c.peers.Self()
-	switch set := c.registry.Set; {
-	case isAcknowledged:
+// finishIfDecided answers the group once a quorum holds it, or no response is outstanding, and starts the next.
+func (c *replication) finishIfDecided() {
+	if c.current != c {
+		return
+	}
+	switch {
+	case c.isQuorum(c.holders):
 		for key := range c.offenders.Intersect(c.pending.Offenders).All() {
 			c.holdings[key].isReplicated = true
 		}
-	case isRegistered && set.IsQuorum(set.SumStake(types.NewBitmap(self))):
-		// A node that finalizes alone needs no peer, and may have none.
+	case c.waitingCount > 0:
+		return
 	default:
-		for _, verdict := range c.verdicts {
-			*verdict = Verdict{Status: StatusUnreplicated, Err: errUnreplicated}
-		}
+		c.refuseUnreplicated()
 	}
+	c.current = nil
 	for _, r := range c.requests {
 		r.done(r.verdicts)
 	}
 	c.startReplication()
+}
+
+// refuseUnreplicated spares what blocks have recorded since the start of the group.
+func (c *replication) refuseUnreplicated() {
+	remaining := &replication{Enforcer: c.Enforcer}
+	for _, r := range c.requests {
+		remaining.addRequest(r)
+	}
+	for _, verdict := range remaining.verdicts {
+		*verdict = Verdict{Status: StatusUnreplicated, Err: errUnreplicated}
+	}
 }

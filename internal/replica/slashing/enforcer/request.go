@@ -23,7 +23,7 @@ type request struct {
 }
 
 // Submit verifies and stores what an API client shows. done is called once, on
-// the loop and after the fsync and a peer's acknowledgement, with a verdict for each of votes and then each
+// the loop and after the fsyncs of a quorum, with a verdict for each of votes and then each
 // of evidence. client selects the queue and the quotas.
 func (e *Enforcer) Submit(client string, votes []types.Aggregate, evidence []types.Evidence, done func([]Verdict)) {
 	remainingCount := len(votes) + len(evidence)
@@ -60,7 +60,7 @@ func (e *Enforcer) startRequest(r *request, deadline time.Duration) {
 	e.enqueueSubmissions(&e.clientVotes, r.sender, r.votes)
 }
 
-// finishRequest answers r once a peer has a copy. A vote that a quota refused may have convicted
+// finishRequest answers r once a quorum has a copy. A vote that a quota refused may have convicted
 // its key together with a later one.
 func (e *Enforcer) finishRequest(r *request) {
 	for index, submitted := range r.votes {

@@ -14,6 +14,8 @@ type storageResult struct {
 	needsVoteCheck bool
 	// isQueued tells that the vote waits for a block.
 	isQueued bool
+	// isHeldCopy marks a peer's copy that is not known to wait for a block.
+	isHeldCopy bool
 	// logged is set if the vote needs a check, and is not queued.
 	logged *loggedCheck
 	// claims conflict with the vote.
@@ -77,27 +79,24 @@ func storeSubmission(s *voteindex.Slasher, submitted *submission) (storageResult
 	if submitted.isRecorded {
 		return storageResult{}, s.AddVotes(*votes, voteindex.Recorded)
 	}
+	if submitted.copied != nil {
+		if err := s.AddCopiedVotes(*votes); err != nil {
+			return storageResult{}, err
+		}
+		isUnqueued, err := s.HasUnqueuedSigner(votes)
+		return storageResult{isHeldCopy: isUnqueued}, err
+	}
 	owner := voteindex.GetFirstSigner(votes)
 	previousCount := s.CountStrayVotes(owner)
-	var err error
-	if submitted.isCopy {
-		err = s.AddCopiedVotes(*votes)
-	} else {
-		err = s.AddClientVotes(*votes, client)
-	}
-	switch {
+	switch err := s.AddClientVotes(*votes, client); {
 	case errors.Is(err, voteindex.ErrQuotaExceeded):
-		return storageResult{isRefused: true, needsVoteCheck: client != "" || submitted.isCopy}, nil
+		return storageResult{isRefused: true, needsVoteCheck: client != ""}, nil
 	case err != nil:
 		return storageResult{}, err
 	case s.CountStrayVotes(owner) > previousCount, client != "" && s.HasStrayVotes(votes.Link):
 		return storageResult{needsVoteCheck: true, isQueued: true}, nil
-	case !submitted.isCopy:
-		return storageResult{}, nil
 	}
-	// A copy is not queued if it is indexed already, or if its link has a permit.
-	isUnqueued, err := s.HasUnqueuedSigner(votes)
-	return storageResult{needsVoteCheck: isUnqueued}, err
+	return storageResult{}, nil
 }
 
 func (e *Enforcer) finishStoring(submitted *submission, result storageResult) {
@@ -106,13 +105,13 @@ func (e *Enforcer) finishStoring(submitted *submission, result storageResult) {
 	}
 	unsent := &e.voteChecks.unsent
 	waitingCount := unsent.CountValues(submitted.sender)
-	if submitted.isCopy {
-		waitingCount += len(e.voteChecks.recent[submitted.sender])
-	}
 	isBusy := result.needsVoteCheck && (waitingCount >= maxQueuedPerSender || (!result.isQueued && unsent.Len() >= maxUnsentVotes))
-	if result.needsVoteCheck && !isBusy {
+	switch {
+	case result.isHeldCopy:
+		e.holdCopy(submitted.copied)
+	case result.needsVoteCheck && !isBusy:
 		e.scheduleVoteCheck(submitted.sender, submitted.votes, result.logged)
-	} else {
+	default:
 		e.endVoteCheck(result.logged)
 	}
 	if submitted.votes != nil && !result.isRefused {

@@ -40,19 +40,10 @@ type strayRelay struct {
 
 func (e *Enforcer) forwardStrayVotes() {
 	var message strayMessage
-	addVotes := func(votes *types.Aggregate) {
-		if !e.forwarded[votes.Signature] && e.needsRecording(e.registry, votes) {
+	for _, votes := range e.pending.StrayVotes {
+		if !e.forwarded[votes.Signature] && e.needsRecording(e.registry, &votes) {
 			e.forwarded[votes.Signature] = true
-			message = append(message, *votes)
-		}
-	}
-	for index := range e.pending.StrayVotes {
-		addVotes(&e.pending.StrayVotes[index])
-	}
-	// The sender of an overdue copy may have been restored. Copies only fill a block's spare capacity.
-	for index := 0; index < len(e.voteChecks.overdue) && len(e.forwarded) < types.MaxStrayVotesPerBlock; index++ {
-		if votes := &e.voteChecks.overdue[index]; votes.isCopy {
-			addVotes(&votes.Aggregate)
+			message = append(message, votes)
 		}
 	}
 	if len(message) > 0 {
@@ -127,6 +118,7 @@ func (e *Enforcer) selectStrayVotes(parent *ledger.Registry) []types.Aggregate {
 	self, _ := e.peers.Self()
 	bySender := maps.Clone(e.relayed)
 	bySender[self] = e.pending.StrayVotes
+	e.heldCopies.appendOldest(bySender)
 	rotation := uint64(e.view) * types.MaxStrayVotesPerBlock
 	byValidator, isListed := map[types.NodeID][]types.Aggregate{}, map[bls.Signature]bool{}
 	for _, votes := range voteindex.TakeRoundRobin(bySender, rotation, math.MaxInt) {

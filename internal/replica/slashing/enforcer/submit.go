@@ -30,7 +30,7 @@ const (
 	StatusBusy Status = "busy"
 	// StatusNotReady means that a signer may be registered in a block that the node lacks.
 	StatusNotReady Status = "not_ready"
-	// StatusUnreplicated means that only this node's disk is known to hold the submission. A retry can succeed.
+	// StatusUnreplicated means that this node's disk holds the submission, but no quorum is known to. A retry can succeed.
 	StatusUnreplicated Status = "unreplicated"
 )
 
@@ -61,9 +61,11 @@ type submission struct {
 	// isClaim marks votes from a vote check that conflict with others, and isSought those for which the others
 	// are verified already.
 	isClaim, isSought bool
-	// isCopy marks votes that a peer has accepted from a client, and isRecorded those that a recent block has.
-	isCopy, isRecorded bool
-	sender             sender
+	// isRecorded marks votes that a recent block has.
+	isRecorded bool
+	// copied is set for votes that a peer has accepted from a client.
+	copied *loggedCheck
+	sender sender
 }
 
 func newSubmissions(votes []types.Aggregate, evidence []types.Evidence) (submissions []*submission) {

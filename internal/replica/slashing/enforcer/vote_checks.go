@@ -46,8 +46,6 @@ type checkedVotes struct {
 	types.Aggregate
 	// isQueued tells that the votes wait for a block.
 	isQueued bool
-	// isCopy marks a peer's copy that is not queued. Once overdue, it is forwarded from memory.
-	isCopy bool
 	// logged is nil exactly if the votes are queued.
 	logged *loggedCheck
 }
@@ -89,10 +87,9 @@ func (e *Enforcer) scheduleVoteCheck(from sender, votes *types.Aggregate, logged
 	switch hasBacklog := len(e.pending.StrayVotes) > types.MaxStrayVotesPerBlock; {
 	case from.client != "" && (!isQueued || hasBacklog):
 		// No block will record the vote soon, so its check starts after the next one.
-		c.unsent.Push(from, checkedVotes{*votes, isQueued, false, logged})
+		c.unsent.Push(from, checkedVotes{*votes, isQueued, logged})
 	default:
-		// This includes a copy beyond the quotas, which its sender forwards to the leaders.
-		c.recent[from] = append(c.recent[from], waitingVotes{checkedVotes{*votes, isQueued, !isQueued, logged}, e.registry.Height + 1 + overdueBlocks})
+		c.recent[from] = append(c.recent[from], waitingVotes{checkedVotes{*votes, isQueued, logged}, e.registry.Height + 1 + overdueBlocks})
 	}
 }
 
