@@ -126,7 +126,8 @@ func Open(env loop.Env, config Config) (*Replica, error) {
 	r := &Replica{config: config}
 	r.Context = &loop.Context{
 		Env: env, Genesis: config.Genesis, GenesisHash: config.Genesis.Hash(), Slot: config.Genesis.SlotDuration(),
-		Scheme: config.Scheme, Logger: config.Logger, IgnoresKind: r.ignoresKind,
+		DrawSeed: config.Genesis.ComputeDrawSeed(),
+		Scheme:   config.Scheme, Logger: config.Logger, IgnoresKind: r.ignoresKind,
 	}
 	if config.Tuning != nil {
 		*r.Context.Tuning() = *config.Tuning

@@ -150,7 +150,7 @@ type Engine struct {
 // pipeline's events to the Handle methods.
 func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*Engine, error) {
 	shared := &core{Dependencies: dependencies, ctx: ctx, status: verified.NewStatus(dependencies.Chain.Finality())}
-	shared.turn.Schedule = schedule.New(ctx.GenesisHash, shared.Chain.Registry())
+	shared.turn.Schedule = schedule.New(ctx.DrawSeed, shared.Chain.Registry())
 	e := &Engine{
 		core:          shared,
 		voter:         safety.NewVoter(),
@@ -278,7 +278,7 @@ func (e *Engine) enterProvenView() {
 		return
 	}
 	e.checkMissedViews(view)
-	leaders := schedule.New(e.ctx.GenesisHash, e.Chain.Registry())
+	leaders := schedule.New(e.ctx.DrawSeed, e.Chain.Registry())
 	assert.That(view.Era() == leaders.Set.Era(), "view %d is not in the tip's era %d", view, leaders.Set.Era())
 	_, sealDelay := e.slots.planSlot()
 	e.turn = schedule.Turn{

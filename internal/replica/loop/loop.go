@@ -79,6 +79,7 @@ type Context struct {
 	Env
 	Genesis     *types.Genesis
 	GenesisHash types.Hash
+	DrawSeed    types.Hash
 	// Slot is the duration of one slot.
 	Slot   time.Duration
 	Scheme bls.Scheme

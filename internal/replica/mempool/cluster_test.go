@@ -48,7 +48,7 @@ type cluster struct {
 func newCluster(editGenesis func(*types.Genesis)) *cluster {
 	chain := testchain.New(testnet.New(testnet.Config{MemberCount: testMemberCount, Edit: editGenesis}))
 	c := &cluster{Network: looptest.NewNetwork(1, chain.Genesis, chain.Scheme), chain: chain, slot: chain.Genesis.SlotDuration()}
-	c.turn.Schedule = schedule.New(chain.GenesisHash, chain.Ledger.Registry())
+	c.turn.Schedule = schedule.New(chain.DrawSeed, chain.Ledger.Registry())
 	for _, validator := range c.turn.Set.Validators() {
 		n := &testNode{Node: c.AddNode(validator.Index)}
 		n.table = peers.NewTable(n.Context, n.Peer.Instance, peers.Keys{

@@ -24,5 +24,5 @@ func (t *Term) Code(c *codec.Coder) { c.Uint64((*uint64)(t)) }
 // DrawDisseminators returns distinct validators in their order of preference. They are
 // drawn by stake, so that many small faulty validators cannot displace the correct ones.
 func (s *Schedule) DrawDisseminators(term Term) []types.NodeID {
-	return DrawByStake(s.Set, types.HashInDomain("disseminators", &s.genesisHash, &term), MaxDisseminators, nil)
+	return DrawByStake(s.Set, types.HashInDomain("disseminators", &s.drawSeed, &term), MaxDisseminators, nil)
 }

@@ -26,8 +26,8 @@ const absenceBlockCount = 16
 type Schedule struct {
 	Set *types.ValidatorSet
 
-	genesisHash types.Hash
-	registry    *ledger.Registry
+	drawSeed types.Hash
+	registry *ledger.Registry
 	// absent validators hold at most a third of the stake.
 	absent types.Bitmap
 	// leaders caches draws by view modulo its length. Lanes share the schedule with the loop.
@@ -39,9 +39,9 @@ type drawnLeader struct {
 	node types.NodeID
 }
 
-// New returns the schedule after the finalized block of registry.
-func New(genesisHash types.Hash, registry *ledger.Registry) *Schedule {
-	s := &Schedule{Set: registry.Set, genesisHash: genesisHash, registry: registry}
+// New returns the schedule after the finalized block of registry. drawSeed is Genesis.ComputeDrawSeed.
+func New(drawSeed types.Hash, registry *ledger.Registry) *Schedule {
+	s := &Schedule{Set: registry.Set, drawSeed: drawSeed, registry: registry}
 	for _, validator := range s.Set.Validators() {
 		if isAbsent(registry, validator.Index) {
 			s.absent.Add(validator.Index)
@@ -65,7 +65,7 @@ func (s *Schedule) FindLeader(view types.View) types.NodeID {
 	entry := &s.leaders[view%types.View(len(s.leaders))]
 	leader := entry.Load()
 	if leader == nil || leader.view != view {
-		seed := types.HashInDomain("leader", &s.genesisHash, new(view))
+		seed := types.HashInDomain("leader", &s.drawSeed, new(view))
 		leader = &drawnLeader{view: view, node: DrawByStake(s.Set, seed, 1, s.absent)[0]}
 		entry.Store(leader)
 	}

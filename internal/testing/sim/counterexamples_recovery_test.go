@@ -165,7 +165,7 @@ func TestRestoredLeaderDoesNotProposeTwiceInAnErasFirstView(t *testing.T) {
 	changed := *s.Registry().Set.Find(0)
 	changed.Stake++
 	nextRegistry := &ledger.Registry{Set: testnet.Must(s.Registry().Set.ApplyChanges([]types.Validator{changed}))}
-	leader := s.Hosts[schedule.New(s.GenesisHash, nextRegistry).FindLeader(types.FirstView(1))]
+	leader := s.Hosts[schedule.New(s.DrawSeed, nextRegistry).FindLeader(types.FirstView(1))]
 
 	proposal := s.waitForEraEndingProposal(1)
 	undo := s.DropFinalizingVotes()

@@ -41,7 +41,7 @@ func newHistory(network *testnet.Network) history {
 	balances, registry, err := state.Balances(accounts)
 	return history{
 		hashes: []types.Hash{new(network.Genesis.Header()).Hash()}, balances: [][]uint64{testnet.Must(balances, err)}, accounts: accounts, registry: registry,
-		turns: []schedule.Turn{{Schedule: schedule.New(network.GenesisHash, registry)}}, sets: map[uint64][]*types.ValidatorSet{0: {registry.Set}},
+		turns: []schedule.Turn{{Schedule: schedule.New(network.DrawSeed, registry)}}, sets: map[uint64][]*types.ValidatorSet{0: {registry.Set}},
 		outcomeHeights: map[types.IDDigest]uint64{}, usedIDs: map[types.IDDigest]bool{}, correctHashes: map[uint64]types.Hash{},
 	}
 }
@@ -117,7 +117,7 @@ func (c *Cluster) recordBlock(block *types.Block, registry *ledger.Registry) {
 	if set.Era() == h.registry.Set.Era()+1 {
 		c.recordEvent("era", set.Era())
 	}
-	h.turns = append(h.turns, schedule.Turn{Schedule: schedule.New(c.GenesisHash, registry), View: block.Header.View})
+	h.turns = append(h.turns, schedule.Turn{Schedule: schedule.New(c.DrawSeed, registry), View: block.Header.View})
 	h.hashes, h.registry = append(h.hashes, block.Header.Hash()), registry
 	c.liveness.recordFinality()
 	for item := range block.Items() {

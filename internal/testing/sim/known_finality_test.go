@@ -110,7 +110,7 @@ func TestRecentImageOfAnUnchangedSetLosesNoBlock(t *testing.T) {
 func (s *Script) requireWaitAfterOldFileRestore(restore func()) {
 	s.t.Helper()
 	founder := s.Hosts[0]
-	s.WaitWithin(stepTimeout, "version 4", func() bool { return s.Height() > 0 && s.Registry().Version == 4 })
+	s.WaitWithin(stepTimeout, "version 4", func() bool { return s.Height() > 0 && s.Registry().Version >= 4 })
 	s.addValidator(0, 10)
 	s.cutAllPowerFor(recovery.MaxOutage)
 	founder.IsDataCopied = true

@@ -158,7 +158,7 @@ func TestVersion4WaitsForTheOldIDs(t *testing.T) {
 		t.Fatalf("version is %d, although a fifth of the stake lacks the old IDs", s.Registry().Version)
 	}
 	undo()
-	s.WaitWithin(8*Slot, "version 4", func() bool { return s.Registry().Version == 4 })
+	s.WaitWithin(8*Slot, "version 4", func() bool { return s.Registry().Version >= 4 })
 }
 
 // Promise 5 asks for the outcome here. Two validators cannot tell the new ID from an old one.

@@ -42,6 +42,7 @@ type Config struct {
 type Network struct {
 	Genesis        *types.Genesis
 	GenesisHash    types.Hash
+	DrawSeed       types.Hash
 	Scheme         bls.Scheme
 	CooperativeKey *types.PrivateKey
 	// MemberKeys are the owner keys, in the order of Genesis.Members.
@@ -85,7 +86,7 @@ func New(config Config) *Network {
 	if config.Edit != nil {
 		config.Edit(genesis)
 	}
-	n.GenesisHash = Must(genesis.Hash(), genesis.Validate())
+	n.GenesisHash, n.DrawSeed = Must(genesis.Hash(), genesis.Validate()), genesis.ComputeDrawSeed()
 	return n
 }
 

@@ -24,7 +24,7 @@ func newTestPool() *Pool {
 	table := peers.NewTable(ctx, 1, peers.Keys{Own: keys.TransportKeys[0], FindPublicKey: keys.FindTransportKey})
 	fetches := resolver.New(ctx, table, func() bool { return false })
 	p := New(ctx, broadcast.NewRepairer(broadcast.New(ctx, table, keys.TransportKeys[0]), fetches), registry, nil)
-	p.HandleTurn(schedule.Turn{Schedule: schedule.New(keys.GenesisHash, registry)})
+	p.HandleTurn(schedule.Turn{Schedule: schedule.New(keys.DrawSeed, registry)})
 	return p
 }
 

@@ -47,7 +47,7 @@ func (n *testNode) HandlePayload(_ wire.Peer, _ types.View, payload []byte) {
 func startValidators() (network *looptest.Network, leader *testNode, others []*testNode) {
 	keys := testnet.New(testnet.Config{Stakes: slices.Repeat([]uint64{1000}, testValidatorCount)})
 	registry := testnet.Must(ledger.New(keys.Genesis, keys.Scheme)).Registry()
-	leaders := schedule.New(keys.GenesisHash, registry)
+	leaders := schedule.New(keys.DrawSeed, registry)
 	turn := schedule.Turn{Schedule: leaders, View: testView, Leader: leaders.FindLeader(testView)}
 	network = looptest.NewNetwork(1, keys.Genesis, keys.Scheme)
 	for index := range types.NodeID(testValidatorCount) {

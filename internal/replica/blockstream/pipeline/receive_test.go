@@ -26,7 +26,7 @@ func newTestPipeline() (*Pipeline, *looptest.Network) {
 	table.Add(network.AddNode(1).Peer)
 	repairer := broadcast.NewRepairer(broadcast.New(ctx, table, key), resolver.New(ctx, table, nil))
 	p := New(ctx, Dependencies{Peers: table, Repairer: repairer, Batches: batchpool.New(ctx, repairer, registry, nil)})
-	p.HandleTurn(schedule.Turn{Schedule: schedule.New(keys.GenesisHash, registry), View: 5, Leader: 1})
+	p.HandleTurn(schedule.Turn{Schedule: schedule.New(keys.DrawSeed, registry), View: 5, Leader: 1})
 	return p, network
 }
 

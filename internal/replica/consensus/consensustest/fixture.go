@@ -23,7 +23,7 @@ type Fixture struct {
 // New returns a network of validatorCount equal validators.
 func New(validatorCount int) *Fixture {
 	network := testnet.New(testnet.Config{Stakes: slices.Repeat([]uint64{1000}, validatorCount)})
-	leaders := schedule.New(network.GenesisHash, testnet.Must(ledger.New(network.Genesis, network.Scheme)).Registry())
+	leaders := schedule.New(network.DrawSeed, testnet.Must(ledger.New(network.Genesis, network.Scheme)).Registry())
 	verifier := verified.Verifier{Scheme: network.Scheme, GenesisHash: network.GenesisHash, Schedule: leaders}
 	return &Fixture{Network: network, Verifier: verifier, Set: leaders.Set}
 }

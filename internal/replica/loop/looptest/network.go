@@ -54,7 +54,8 @@ func (n *Network) AddNode(id types.NodeID) *Node {
 	node := &Node{Peer: wire.Peer{Node: id, Instance: n.random.Uint64()}, network: n}
 	node.Context = &loop.Context{
 		Env: node, Genesis: n.genesis, GenesisHash: n.genesis.Hash(), Slot: n.genesis.SlotDuration(),
-		Scheme: n.scheme, Logger: slog.New(slog.DiscardHandler),
+		DrawSeed: n.genesis.ComputeDrawSeed(),
+		Scheme:   n.scheme, Logger: slog.New(slog.DiscardHandler),
 	}
 	n.nodes, n.nodesByPeer[node.Peer] = append(n.nodes, node), node
 	return node
