@@ -57,6 +57,8 @@ func (a *app) newDevnetCommand() *cobra.Command {
 	flags.DurationVar(&spec.Unbonding, "unbonding", 0, "unbonding period (default 4h)")
 	flags.IntVar(&spec.BasePort, "base-port", 0, "node i uses port P+2i for its API and P+2i+1 for peers (default 7600)")
 	flags.StringSliceVar(&spec.Hosts, "hosts", nil, "hosts that get the nodes in rotation (default 127.0.0.1)")
+	flags.StringVar(&spec.DigestStore, "digest-store", "",
+		"`STORE` of every node: tmpfs (default), directory for one inside --dir, or as in 'marrow init'")
 	flags.StringVar(&directory, "dir", devnet.DefaultDirectory, "directory of the network")
 	flags.BoolVar(&isInitOnly, "init-only", false, "create the directory and start nothing")
 	return command

@@ -8,12 +8,15 @@ import (
 	"io/fs"
 	"net"
 	"os"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/storage/recordlog"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )
@@ -46,6 +49,9 @@ func (a *app) newInitCommand() (command *cobra.Command) {
 		if err := spec.completeConfig(); err != nil {
 			return WithExitCode(ExitUsage, err)
 		}
+		if err := spec.prepareDigestStore(); err != nil {
+			return err
+		}
 		if err := spec.createHome(a.genesisPath); errors.Is(err, fs.ErrExist) {
 			return fmt.Errorf("%w: a home is never overwritten, so choose another --home", err)
 		} else if err != nil {
@@ -59,6 +65,11 @@ func (a *app) newInitCommand() (command *cobra.Command) {
 	flags.StringVar(&spec.Config.APIListen, "api-listen", spec.Config.APIListen, "`ADDRESS` of the HTTP API; any but loopback gets a TLS certificate")
 	flags.StringSliceVar(&spec.apiHosts, "api-host", nil, "`HOSTS` under which clients reach the API, for its certificate")
 	flags.BoolVar(&spec.isObserver, "observer", false, "create no validator key: the node follows the ledger and never votes")
+	flags.StringVar(&spec.Config.DigestStore, "digest-store", "",
+		"`STORE` that lets a validator resume after a reboot: an absolute directory on a volume that is never restored, "+
+			"or postgres://USER@HOST/DATABASE (default tmpfs, which lasts until a reboot)")
+	flags.StringVar(&spec.Config.DigestStorePasswordFile, "digest-store-password-file", "",
+		"`FILE` with the password of the PostgreSQL user")
 	addEncryptFlag(command, &spec.shouldEncrypt)
 	return command
 }
@@ -81,7 +92,38 @@ func (s *homeSpec) completeConfig() error {
 		}
 		s.Config.UseSecureAPI()
 	}
-	return s.Config.Validate()
+	if err := s.Config.Validate(); err != nil {
+		return err
+	}
+	return s.completeDigestStore()
+}
+
+// completeDigestStore resolves the flags' paths, which start at the working directory.
+func (s *homeSpec) completeDigestStore() (err error) {
+	if s.Config.GetDigestStoreKind() == apitypes.DigestStoreDirectory {
+		if !filepath.IsAbs(s.Config.DigestStore) {
+			return fmt.Errorf("--digest-store is %q, expected an absolute path", s.Config.DigestStore)
+		}
+		_, err = s.LocateDigestDirectory()
+	} else if s.Config.DigestStorePasswordFile != "" {
+		s.Config.DigestStorePasswordFile, err = filepath.Abs(s.Config.DigestStorePasswordFile)
+	}
+	return err
+}
+
+// prepareDigestStore creates no parent of a directory, because a missing one means that the volume is not mounted.
+func (s *homeSpec) prepareDigestStore() error {
+	if s.Config.GetDigestStoreKind() != apitypes.DigestStoreDirectory {
+		_, err := s.ReadDigestStorePassword()
+		return err
+	}
+	if info, err := os.Stat(s.Config.DigestStore); err == nil && info.IsDir() {
+		return nil
+	}
+	if err := os.Mkdir(s.Config.DigestStore, 0o700); err != nil {
+		return fmt.Errorf("--digest-store: %w", err)
+	}
+	return recordlog.SyncDirectory(vfs.Default, filepath.Dir(s.Config.DigestStore))
 }
 
 func (s *homeSpec) createHome(genesisPath string) error {
@@ -126,6 +168,9 @@ func (a *app) printHome(spec *homeSpec) error {
 			a.printLine("API clients need https, --token-file %s and --ca %s", spec.ResolvePath(home.TokenFile), spec.ResolvePath(home.AuthorityFile))
 		} else {
 			a.printLine("API clients need --token-file %s, or that path in %s", result["token_file"], tokenFileVariable)
+		}
+		if !spec.isObserver && spec.Config.GetDigestStoreKind() == apitypes.DigestStoreTmpfs {
+			a.printLine("The digest store is tmpfs. Set digest_store in config.toml, so that the validator stays registered after a reboot.")
 		}
 		role := "observer"
 		if !spec.isObserver {

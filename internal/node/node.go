@@ -22,6 +22,7 @@ import (
 	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/node/api"
+	"marlowe.example/marrow/internal/node/digeststore"
 	"marlowe.example/marrow/internal/node/explorer"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/node/ingress"
@@ -59,6 +60,8 @@ type node struct {
 	link      atomic.Pointer[apitypes.LinkStatus]
 	suspicion forkSuspicion
 	identity  identityRecorder
+	// persistentStore is nil if the home selects tmpfs.
+	persistentStore *digeststore.Store
 
 	// The remaining fields belong to the loop.
 	exchange          *blockExchange
@@ -96,6 +99,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	defer n.loop.cancel(nil)
 	n.throttleWarning.Interval = time.Minute
 	instanceID := n.loop.random.Uint64()
+	defer n.closePersistentStore()
 	if err := n.openReplica(instanceID); err != nil {
 		return fmt.Errorf("open %s: %w", h.DataDirectory(), err)
 	}
@@ -127,9 +131,15 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 		return err
 	}
 	n.identity = identityRecorder{fs: n.options.FS, home: n.home}
+	digest := openDigest(n.home)
+	digestStores, err := n.openDigestStores(digest)
+	if err != nil {
+		return err
+	}
 	config := replica.Config{
-		Genesis: n.home.Genesis, Scheme: bls.NewScheme(), TransportKey: n.home.TransportKey, InstanceID: instanceID,
-		FS: n.options.FS, Directory: n.home.DataDirectory(), Digest: openDigest(n.home), Logger: n.options.Logger,
+		DigestStores: digestStores,
+		Genesis:      n.home.Genesis, Scheme: bls.NewScheme(), TransportKey: n.home.TransportKey, InstanceID: instanceID,
+		FS: n.options.FS, Directory: n.home.DataDirectory(), Digest: digest, Logger: n.options.Logger,
 		Checkpoint: n.options.Checkpoint, GenesisFiles: os.DirFS(n.home.Directory), HaltMarkerPaths: listHaltMarkerPaths(n.home),
 		BlockGroupSize: n.options.BlockGroupSize, OnTurn: n.handleTurn, OnRole: n.handleRole, Yield: n.paceSnapshot,
 		CountThreadsPerCore: process.CountThreadsPerCore, IsDataCopied: isDataCopied, HasLaunchMarker: n.home.HasLaunchMarker(),

@@ -222,6 +222,7 @@ func (r *Replica) openSlashing() (err error) {
 	r.Chain.Subscribe(r.Enforcer.HandleFinalized)
 	r.Forks, err = forkwatch.Open(r.Context, r.config.FS, r.joinPath(ForkDirectory), forkwatch.Dependencies{
 		Chain: r.Chain, Peers: r.Peers, Resolver: r.Resolver, Store: r.Prover, OnHalt: r.halt,
+		HaltStore:  r.config.DigestStores.Persistent,
 		Checkpoint: r.config.Checkpoint, TmpFS: r.config.Digest.FS, TmpPaths: r.config.HaltMarkerPaths, OnEvidence: r.Enforcer.ObserveEvidence,
 	})
 	return err

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/types"
@@ -28,6 +29,7 @@ const (
 
 	nodesDirectory     = "nodes"
 	membersDirectory   = "members"
+	digestsDirectory   = "digests"
 	cooperativeKeyFile = "cooperative.key"
 )
 
@@ -49,7 +51,7 @@ func Create(directory string, spec Spec) (*Network, error) {
 	b := builder{Network: &Network{Directory: directory, Manifest: Manifest{
 		Version: manifestVersion, GenesisFile: home.GenesisFile, CooperativeKey: cooperativeKeyFile, Spec: spec,
 	}}}
-	ownedNames := []string{manifestFile, nodesDirectory, membersDirectory, cooperativeKeyFile, home.GenesisFile, home.TokenFile, home.AuthorityFile}
+	ownedNames := []string{manifestFile, nodesDirectory, membersDirectory, digestsDirectory, cooperativeKeyFile, home.GenesisFile, home.TokenFile, home.AuthorityFile}
 	for _, name := range ownedNames {
 		if _, err := os.Lstat(b.ResolvePath(name)); err == nil {
 			return nil, fmt.Errorf("cannot create a network in %s: it already contains %s", directory, name)
@@ -72,7 +74,7 @@ func Create(directory string, spec Spec) (*Network, error) {
 }
 
 func (b *builder) writeNetwork() error {
-	for _, step := range []func() error{b.initializeGenesis, b.writeCredentials, b.writeKeys, b.writeGenesis} {
+	for _, step := range []func() error{b.initializeGenesis, b.createDigestDirectory, b.writeCredentials, b.writeKeys, b.writeGenesis} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -114,6 +116,13 @@ func (b *builder) initializeGenesis() error {
 	}
 	b.Genesis = g
 	return nil
+}
+
+func (b *builder) createDigestDirectory() error {
+	if b.Spec.DigestStore != string(apitypes.DigestStoreDirectory) {
+		return nil
+	}
+	return os.Mkdir(b.ResolvePath(digestsDirectory), 0o700)
 }
 
 func (b *builder) writeCredentials() (err error) {
@@ -181,6 +190,7 @@ func (b *builder) writeHome(nodeIndex int, h home.Home) error {
 		listenHost = ""
 	}
 	h.Directory, h.Config = b.ResolvePath(node.Home), home.NewConfig()
+	h.Config.DigestStore = b.Spec.resolveDigestStore()
 	h.Config.APIListen, h.Config.PeerListen = joinAddress(listenHost, apiPort), joinAddress(listenHost, apiPort+1)
 	if b.authority == nil {
 		return home.Create(&h, "")

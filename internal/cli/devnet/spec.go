@@ -7,11 +7,13 @@ import (
 	"math"
 	"math/big"
 	"net"
+	"path"
 	"regexp"
 	"slices"
 	"strconv"
 	"time"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/types"
 )
@@ -54,6 +56,8 @@ type Spec struct {
 	Hosts []string `json:"hosts"`
 	// Pairs are the validators with a second instance. Their nodes follow the first instances.
 	Pairs []types.NodeID `json:"pairs,omitempty"`
+	// DigestStore is that of home.Config, or "directory" for one inside the network's directory.
+	DigestStore string `json:"digest_store,omitempty"`
 }
 
 // Complete returns s with its defaults, or an error for an invalid field.
@@ -94,12 +98,25 @@ func (s *Spec) validate() error {
 	case s.BasePort < 1 || s.BasePort > math.MaxUint16+1-s.CountPorts():
 		return fmt.Errorf("base-port is %d, expected 1 to %d", s.BasePort, math.MaxUint16+1-s.CountPorts())
 	}
+	config := home.NewConfig()
+	config.DigestStore = s.resolveDigestStore()
+	if err := config.Validate(); err != nil {
+		return err
+	}
 	for _, host := range s.Hosts {
 		if net.ParseIP(host) == nil && !hostNamePattern.MatchString(host) {
 			return fmt.Errorf("hosts has %q, expected a host name or an IP address without a port", host)
 		}
 	}
 	return nil
+}
+
+// resolveDigestStore returns the digest_store of each home.
+func (s *Spec) resolveDigestStore() string {
+	if s.DigestStore == string(apitypes.DigestStoreDirectory) {
+		return path.Join("..", "..", digestsDirectory)
+	}
+	return s.DigestStore
 }
 
 // CountPorts returns the number of ports from BasePort on that the nodes use.
@@ -121,6 +138,9 @@ func (s *Spec) checkMatches(existing *Spec) error {
 	compare("unbonding", s.Unbonding != 0, s.Unbonding, existing.Unbonding)
 	compare("base-port", s.BasePort != 0, s.BasePort, existing.BasePort)
 	compare("hosts", len(s.Hosts) > 0, s.Hosts, existing.Hosts)
+	if s.DigestStore != "" && s.DigestStore != cmp.Or(existing.DigestStore, string(apitypes.DigestStoreTmpfs)) {
+		problems = append(problems, errors.New("--digest-store differs from that of the network")) // It can have a password.
+	}
 	return errors.Join(problems...)
 }
 

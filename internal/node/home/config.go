@@ -35,6 +35,10 @@ type Config struct {
 	LogLevel  slog.Level `toml:"log_level" comment:"debug, info, warn or error."`
 	LogFormat string     `toml:"log_format" comment:"text or json."`
 
+	// DigestStore is "tmpfs" or empty, a directory outside the home, or the URL of a PostgreSQL database.
+	DigestStore             string `toml:"digest_store,omitempty"`
+	DigestStorePasswordFile string `toml:"digest_store_password_file,omitempty"`
+
 	// Retention is how long blocks are kept. Zero keeps all of them.
 	Retention tomlfile.Duration `toml:"retention,omitempty"`
 	// Archive is a directory, or the URL of a bucket in an S3-compatible store.
@@ -72,6 +76,7 @@ func ParseConfig(data []byte) (Config, error) {
 // Validate reports every invalid value.
 func (c *Config) Validate() error {
 	problems := []error{validateAddress("peer_listen", c.PeerListen), validateAddress("api_listen", c.APIListen)}
+	problems = append(problems, c.validateDigestStore())
 	require := func(isValid bool, format string, arguments ...any) {
 		if !isValid {
 			problems = append(problems, fmt.Errorf(format, arguments...))

@@ -138,7 +138,11 @@ func (f files) readReport(genesis *types.Genesis, scheme bls.Scheme) (*types.For
 		return nil, err
 	}
 	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, verify.MaxDocumentBytes))
+	return parseReport(file, genesis, scheme)
+}
+
+func parseReport(source io.Reader, genesis *types.Genesis, scheme bls.Scheme) (*types.ForkReport, error) {
+	data, err := io.ReadAll(io.LimitReader(source, verify.MaxDocumentBytes))
 	if err != nil {
 		return nil, err
 	}

@@ -78,16 +78,22 @@ func writeLocations(locations []files, stored *storedFork, report *types.ForkRep
 func (w *Watcher) storeFork() {
 	stored, report := &storedFork{isHalted: w.isHalted, hasReport: w.report != nil, conflict: w.conflict}, w.report
 	var isHaltDurable bool
+	var storeErr error
 	w.nextStoreAt = 0
 	w.ctx.RunChecked(loop.LaneDisk, func() (err error) {
 		isHaltDurable, err = writeLocations(w.locations, stored, report)
-		return err
+		if stored.isHalted && w.haltStore != nil {
+			storeErr = w.haltStore.StoreHalt(encodeHaltRecord(stored, report))
+		}
+		return errors.Join(err, storeErr)
 	}, func(err error) {
 		if err == nil {
 			return
 		}
 		w.nextStoreAt = w.ctx.Elapsed() + w.ctx.Slot
-		if isHaltDurable {
+		if isHaltDurable && storeErr != nil {
+			w.nextStoreAt += haltStoreRetrySlots * w.ctx.Slot
+		} else if isHaltDurable {
 			w.nextStoreAt += storeRetrySlots * w.ctx.Slot
 		}
 		w.ctx.Logger.Error("cannot write every file of the fork; do not restore this node", "halt_is_durable", isHaltDurable, "error", err)

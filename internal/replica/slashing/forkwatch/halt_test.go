@@ -9,7 +9,6 @@ import (
 
 	"marlowe.example/marrow/internal/replica/slashing/forkwatch/forktest"
 	"marlowe.example/marrow/internal/storage/checkpointfile"
-	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -88,15 +87,6 @@ func TestReportSurvivesARestoreOfTheWholeHome(t *testing.T) {
 	if report := c.restoreHome(false).Report(); report == nil || report.Height != c.Height {
 		t.Errorf("report is %v, expected one of height %d", report, c.Height)
 	}
-}
-
-func TestHaltSurvivesARestoreOfTheWholeMachine(t *testing.T) {
-	knownissue.ExpectFailure(t, "A restored machine forgets a fork", "the restore lost the halt", func(t *testing.T) {
-		c := newForkedPair()
-		if c.haltFirstNode(); !c.restoreHome(true).IsHalted() {
-			t.Error("the restore lost the halt")
-		}
-	})
 }
 
 func TestHaltSurvivesFailedWrites(t *testing.T) {

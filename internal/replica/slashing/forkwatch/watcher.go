@@ -56,6 +56,8 @@ type Dependencies struct {
 	// They survive a restore of the whole home.
 	TmpFS    vfs.FS
 	TmpPaths []string
+	// HaltStore, unless nil, gets a copy that also survives a reboot.
+	HaltStore HaltStore
 	// OnEvidence gets the verified evidence of a fork that does not halt the node.
 	OnEvidence func([]types.Evidence)
 	// OnHalt is called once, when a new fork halts the node. After a restart
@@ -71,6 +73,7 @@ type Watcher struct {
 	store      voteindex.ProvenHistory
 	resolver   *resolver.Resolver
 	locations  []files
+	haltStore  HaltStore
 	onHalt     func()
 	onEvidence func([]types.Evidence)
 
@@ -93,6 +96,7 @@ type Watcher struct {
 func Open(ctx *loop.Context, fs vfs.FS, directory string, d Dependencies) (*Watcher, error) {
 	w := &Watcher{
 		ctx: ctx, chain: d.Chain, peers: d.Peers, resolver: d.Resolver, store: d.Store, onHalt: d.OnHalt,
+		haltStore:  d.HaltStore,
 		onEvidence: d.OnEvidence, locations: listLocations(fs, directory, d.Checkpoint, ctx.GenesisHash), states: map[types.NodeID]*peerState{},
 	}
 	if d.TmpFS != nil {
@@ -104,14 +108,7 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, d Dependencies) (*Watc
 	if err != nil {
 		return nil, err
 	}
-	if recorded.reportErr != nil {
-		ctx.Logger.Warn("stored fork report is unusable", "error", recorded.reportErr)
-	}
-	if w.isHalted, w.conflict, w.report = recorded.isHalted, recorded.conflict, recorded.report; w.isHalted {
-		// A location may lack the halt, or its writer may have been killed before the fsync.
-		w.storeFork()
-		w.startLowerForkWait()
-	}
+	w.adoptRecordedFork(w.mergeStoredHalt(recorded))
 	w.chain.Subscribe(func(finalized *ledger.Finalized) {
 		w.recentHeaders[finalized.Block.Header.Height%recentHeaderCount] = finalized.Block.Header
 	})
@@ -123,6 +120,17 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, d Dependencies) (*Watc
 		w.startInvestigation(peer, branch, true)
 	})
 	return w, nil
+}
+
+func (w *Watcher) adoptRecordedFork(recorded *recordedFork) {
+	if recorded.reportErr != nil {
+		w.ctx.Logger.Warn("stored fork report is unusable", "error", recorded.reportErr)
+	}
+	if w.isHalted, w.conflict, w.report = recorded.isHalted, recorded.conflict, recorded.report; w.isHalted {
+		// A location may lack the halt, or its writer may have been killed before the fsync.
+		w.storeFork()
+		w.startLowerForkWait()
+	}
 }
 
 // IsHalted reports whether the node must neither sign nor settle.

@@ -79,7 +79,7 @@ func (p *Plan) resolveNetwork() (*resolver, error) {
 	spec := devnet.Spec{
 		ValidatorCount: network.ValidatorCount, AccountCount: network.AccountCount,
 		MemberCount: cmp.Or(network.MemberCount, max(defaultMemberCount, network.ValidatorCount, len(network.Stakes))),
-		Slot:        network.Slot.Duration, Unbonding: network.Unbonding.Duration,
+		Slot:        network.Slot.Duration, Unbonding: network.Unbonding.Duration, DigestStore: network.DigestStore,
 	}
 	for _, weight := range network.Stakes {
 		spec.Stakes = append(spec.Stakes, strconv.FormatUint(weight, 10))

@@ -65,6 +65,8 @@ type Network struct {
 	AccountCount   int               `toml:"accounts"`
 	Slot           tomlfile.Duration `toml:"slot"`
 	Unbonding      tomlfile.Duration `toml:"unbonding"`
+	// DigestStore is that of devnet.Spec. No fault restores it.
+	DigestStore string `toml:"digest_store"`
 	// Pairs names the group of validators that run a second instance.
 	Pairs string `toml:"pairs"`
 	// Clients lists the groups that get the load, by default all.

@@ -1,0 +1,215 @@
+package digeststore
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"marlowe.example/marrow/internal/node/digeststore/postgrestest"
+	"marlowe.example/marrow/internal/replica/signer"
+	"marlowe.example/marrow/internal/replica/slashing/forkwatch"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+var (
+	firstID, secondID = types.IncarnationID{1}, types.IncarnationID{2}
+	noDigest          types.Hash
+)
+
+// openStore returns a new client of one store, as another process or host has.
+type openStore func(scope byte) signer.DigestStore
+
+// storeKinds create an empty store.
+var storeKinds = map[string]func(testing.TB) openStore{
+	"tmpfs": func(t testing.TB) openStore {
+		directory, err := os.MkdirTemp("/dev/shm", "marrow-test-")
+		if err != nil {
+			t.Skip(err)
+		}
+		t.Cleanup(func() { os.RemoveAll(directory) })
+		return func(scope byte) signer.DigestStore {
+			return NewVolatile(filepath.Join(directory, types.Hash{scope}.String()))
+		}
+	},
+	"directory": func(t testing.TB) openStore {
+		directory := t.TempDir()
+		return func(scope byte) signer.DigestStore { return NewDirectory(directory, types.Hash{scope}) }
+	},
+	"PostgreSQL": func(t testing.TB) openStore {
+		server := postgrestest.StartServer(t)
+		return func(scope byte) signer.DigestStore { return connectStore(t, server.URL, scope) }
+	},
+}
+
+func requireSwap(t testing.TB, store signer.DigestStore, id types.IncarnationID, from, to types.Hash, expected error) {
+	t.Helper()
+	if err := store.SwapDigest(id, from, to); !errors.Is(err, expected) {
+		t.Fatalf("swap from %.4s to %.4s returned %v, expected %v", from, to, err, expected)
+	}
+}
+
+func requireDigest(t testing.TB, store signer.DigestStore, id types.IncarnationID, expected types.Hash) {
+	t.Helper()
+	if actual, err := store.LoadDigest(id); err != nil || actual != expected {
+		t.Fatalf("digest is %.4s with error %v, expected %.4s", actual, err, expected)
+	}
+}
+
+func requireError(t testing.TB, err error, expectedText string) {
+	t.Helper()
+	if err == nil || errors.Is(err, signer.ErrDigestMismatch) || !strings.Contains(err.Error(), expectedText) {
+		t.Fatalf("error is %v, expected a failure with %q", err, expectedText)
+	}
+}
+
+func TestStoresKeepTheContract(t *testing.T) {
+	for kind, createStore := range storeKinds {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			open := createStore(t)
+			if isPersistent := open(0).IsPersistent(); isPersistent == (kind == "tmpfs") {
+				t.Errorf("IsPersistent is %t", isPersistent)
+			}
+			t.Run("one winner", func(t *testing.T) { checkConcurrentSwaps(t, open) })
+			t.Run("swaps", func(t *testing.T) { checkSwaps(t, open) })
+			t.Run("halt", func(t *testing.T) { checkHalt(t, open) })
+		})
+	}
+}
+
+func checkSwaps(t *testing.T, open openStore) {
+	store, first, second := open(1), types.Hash{1}, types.Hash{2}
+	requireDigest(t, store, firstID, noDigest)
+	requireSwap(t, store, firstID, first, second, signer.ErrDigestMismatch)
+	requireSwap(t, store, firstID, noDigest, first, nil)
+	for _, next := range []types.Hash{noDigest, first, second} {
+		requireSwap(t, store, firstID, noDigest, next, signer.ErrDigestMismatch)
+		requireSwap(t, store, firstID, second, next, signer.ErrDigestMismatch)
+	}
+	requireSwap(t, store, secondID, first, second, signer.ErrDigestMismatch)
+	requireSwap(t, store, secondID, noDigest, noDigest, nil)
+	requireDigest(t, store, secondID, noDigest)
+	requireDigest(t, open(2), firstID, noDigest)
+	requireSwap(t, open(1), firstID, first, second, nil)
+	// A copy of the home has decided on the same record.
+	requireSwap(t, store, firstID, first, second, signer.ErrDigestMismatch)
+	requireSwap(t, store, firstID, second, second, nil)
+	if store.IsPersistent() {
+		requireSwap(t, store, secondID, noDigest, first, nil)
+	}
+	requireDigest(t, open(1), firstID, second)
+	requireSwap(t, store, firstID, second, noDigest, nil)
+	requireDigest(t, store, firstID, noDigest)
+	requireSwap(t, store, firstID, second, first, signer.ErrDigestMismatch)
+}
+
+// All processes start together, so that they also race to create the tables or the file.
+func checkConcurrentSwaps(t *testing.T, open openStore) {
+	var stores []signer.DigestStore
+	for range 8 {
+		stores = append(stores, open(3))
+	}
+	var current types.Hash
+	for round := range byte(30) {
+		var winnerCount atomic.Int64
+		var processes sync.WaitGroup
+		next := types.Hash{round + 1}
+		for _, store := range stores {
+			processes.Go(func() {
+				if err := store.SwapDigest(firstID, current, next); err == nil {
+					winnerCount.Add(1)
+				} else if !errors.Is(err, signer.ErrDigestMismatch) {
+					t.Error(err)
+				}
+			})
+		}
+		if processes.Wait(); winnerCount.Load() != 1 {
+			t.Fatalf("%d swaps have succeeded in round %d, expected 1", winnerCount.Load(), round)
+		}
+		current = next
+	}
+}
+
+func checkHalt(t *testing.T, open openStore) {
+	for _, record := range [][]byte{[]byte("first"), bytes.Repeat([]byte{0, 0xff}, forkwatch.MaxHaltRecordBytes/2)} {
+		testnet.Must(0, open(4).StoreHalt(record))
+		if actual := testnet.Must(open(4).LoadHalt()); !bytes.Equal(actual, record) {
+			t.Errorf("the record has %d bytes, expected the %d stored ones", len(actual), len(record))
+		}
+	}
+	if record := testnet.Must(open(5).LoadHalt()); record != nil {
+		t.Errorf("another scope has a record of %d bytes, expected nil", len(record))
+	}
+}
+
+func TestVolumeThatIsNotMountedIsAnError(t *testing.T) {
+	store := NewDirectory(filepath.Join(t.TempDir(), "missing"), types.Hash{})
+	_, digestErr := store.LoadDigest(firstID)
+	_, haltErr := store.LoadHalt()
+	for _, err := range []error{
+		digestErr, haltErr, store.StoreHalt([]byte{1}),
+		store.SwapDigest(firstID, noDigest, types.Hash{1}), store.SwapDigest(firstID, types.Hash{1}, types.Hash{2}),
+	} {
+		requireError(t, err, "no such file or directory")
+	}
+}
+
+func TestDamageLosesADigestButKeepsAHalt(t *testing.T) {
+	directory := t.TempDir()
+	store := NewDirectory(directory, types.Hash{})
+	requireSwap(t, store, firstID, noDigest, types.Hash{1}, nil)
+	testnet.Must(0, store.StoreHalt([]byte("halt")))
+	for _, content := range [][]byte{nil, {entryVersion}, bytes.Repeat([]byte{0xee}, 100)} {
+		for _, entry := range testnet.Must(os.ReadDir(directory)) {
+			testnet.Must(0, os.WriteFile(filepath.Join(directory, entry.Name()), content, 0o600))
+		}
+		requireDigest(t, store, firstID, noDigest)
+		if record, err := store.LoadHalt(); record == nil && err == nil {
+			t.Errorf("the halt is lost after its file became %x", content)
+		}
+	}
+}
+
+// Opening a FIFO blocks, as a call to a hung volume does.
+func TestHungVolumeTimesOutAndRecovers(t *testing.T) {
+	directory := t.TempDir()
+	store := NewDirectory(directory, types.Hash{})
+	store.timeout = 150 * time.Millisecond
+	path := filepath.Join(directory, store.backend.(*fileStore).nameEntry(secondID))
+	testnet.Must(0, unix.Mkfifo(path, 0o600))
+	_, err := store.LoadDigest(secondID)
+	requireError(t, err, "has not answered within 150ms")
+	requireError(t, store.SwapDigest(firstID, noDigest, types.Hash{1}), "has not answered")
+	testnet.Must(0, testnet.Must(os.OpenFile(path, os.O_WRONLY, 0)).Close())
+	store.timeout = Timeout
+	requireDigest(t, store, firstID, noDigest)
+}
+
+// BenchmarkSwap measures what each store adds to a signature.
+func BenchmarkSwap(b *testing.B) {
+	for _, kind := range []string{"tmpfs", "directory", "PostgreSQL"} {
+		b.Run(kind, func(b *testing.B) {
+			store, digest := storeKinds[kind](b)(0), types.Hash{1}
+			requireSwap(b, store, firstID, noDigest, digest, nil)
+			var durations []time.Duration
+			for b.Loop() {
+				next, startedAt := types.Hash{1, digest[1] + 1}, time.Now()
+				requireSwap(b, store, firstID, digest, next, nil)
+				digest, durations = next, append(durations, time.Since(startedAt))
+			}
+			slices.Sort(durations)
+			b.ReportMetric(float64(durations[len(durations)/2].Microseconds()), "p50-µs")
+			b.ReportMetric(float64(durations[len(durations)*99/100].Microseconds()), "p99-µs")
+		})
+	}
+}
