@@ -19,14 +19,17 @@ import (
 )
 
 const (
-	// tickInterval separates scheduled send times. One tick's payments share a request.
+	// tickInterval separates scheduled send times. One tick's payments to one node share a request.
 	tickInterval = 5 * time.Millisecond
 	// maxOpenRequests keeps a process below its descriptor limit, and bounds its
 	// memory during a halt. Further transactions are recorded as not sent.
 	maxOpenRequests = 8192
+	// maxOwnNodeRequests bounds the further requests that go to members' own nodes. At this
+	// limit, each tick's payments share one request.
+	maxOwnNodeRequests = 2 * maxOpenRequests
 	// maxSenders also counts the goroutines that only record. At this limit the schedule
 	// waits for the history's writer, which shows as lag, instead of queueing transactions.
-	maxSenders     = 2 * maxOpenRequests
+	maxSenders     = 2*maxOpenRequests + maxOwnNodeRequests
 	maxOpenLookups = 1024
 	// maxPolledIDs is the size of the sample of sent IDs that lookups draw from.
 	maxPolledIDs = 1024
@@ -51,9 +54,11 @@ type Config struct {
 // Generator sends one shard's traffic.
 type Generator struct {
 	Config
-	genesisHash      types.Hash
-	accounts         *accountTable
-	openRequestCount atomic.Int64
+	genesisHash                           types.Hash
+	accounts                              *accountTable
+	openRequestCount, ownNodeRequestCount atomic.Int64
+	// ownPositions has the index in Submitters of each member that has a node there.
+	ownPositions map[string]int
 	// recordedProofs maps each proofKey to the proven height.
 	recordedProofs sync.Map
 
@@ -68,6 +73,9 @@ type Generator struct {
 // NewGenerator returns a generator for a valid config.Profile.
 func NewGenerator(config Config) *Generator {
 	g := &Generator{Config: config, genesisHash: config.Genesis.Hash(), accounts: newAccountTable(config.Genesis, config.Shard)}
+	if !config.Profile.UsesAnyNode {
+		g.ownPositions = mapOwnSubmitters(config.Submitters)
+	}
 	g.senders.SetLimit(maxSenders)
 	g.lookups.SetLimit(maxOpenLookups)
 	return g
@@ -83,7 +91,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time, duration time.Dura
 	if g.Profile.HasProposals && g.Shard.Index == 0 {
 		g.senders.Go(func() error {
 			devnet.SleepFor(ctx, time.Until(start))
-			g.ReportProblem(proposer{g, w.idPrefix}.submitProposals(ctx))
+			g.ReportProblem(proposer{g, w.ids.prefix}.submitProposals(ctx))
 			return nil
 		})
 	}
@@ -98,10 +106,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time, duration time.Dura
 		if !devnet.SleepFor(ctx, time.Until(scheduled)) {
 			break
 		}
-		for size := g.Profile.TransactionsPerRequest; size > 0 && len(payments) > size; payments = payments[size:] {
-			g.startRequests(ctx, scheduled, payments[:size], nil)
-		}
-		g.startRequests(ctx, scheduled, payments, extras)
+		g.startRequests(ctx, record.NewTime(scheduled), payments, extras)
 		for dueLookups += g.Profile.PollRate * tickShare; dueLookups >= 1; dueLookups-- {
 			g.startLookup(ctx)
 		}
@@ -111,35 +116,6 @@ func (g *Generator) Run(ctx context.Context, start time.Time, duration time.Dura
 	// Reading the final ledger needs the file descriptors of these connections and pending dials.
 	for _, submitter := range g.Submitters {
 		submitter.transport.CloseIdleConnections()
-	}
-}
-
-// startRequests sends the payments to one node, and consecutive extras to different other nodes.
-func (g *Generator) startRequests(ctx context.Context, scheduled time.Time, payments, extras []*transaction) {
-	requests := [1 + overdraftWidth][]*transaction{payments}
-	for index, extra := range extras {
-		requests[1+index%overdraftWidth] = append(requests[1+index%overdraftWidth], extra)
-	}
-	for _, transactions := range requests {
-		if len(transactions) == 0 {
-			continue
-		}
-		for _, t := range transactions {
-			t.sequence = g.sequenceCount
-			g.sequenceCount++
-		}
-		// Random replacement keeps both recent and old IDs in the sample.
-		if len(g.polledIDs) < maxPolledIDs {
-			g.polledIDs = append(g.polledIDs, transactions[0].Transfers[0])
-		} else {
-			g.polledIDs[rand.IntN(maxPolledIDs)] = transactions[0].Transfers[0]
-		}
-		nodePosition := g.requestCount % len(g.Shard.LoadNodes)
-		g.requestCount++
-		g.senders.Go(func() error {
-			g.sendUntilFinal(ctx, record.NewTime(scheduled), nodePosition, transactions)
-			return nil
-		})
 	}
 }
 

@@ -102,3 +102,38 @@ func TestProofWithoutCertificatesIsRecordedOnce(t *testing.T) {
 		t.Errorf("recorded proofs are %+v with error %v, expected one at height 7", proofs, err)
 	}
 }
+
+func TestOldPaymentsAreSignedAgainAtTheirAge(t *testing.T) {
+	profile, start := NewProfile(), time.Unix(100, 0)
+	profile.OldIDRatio = 1
+	shard := record.Shard{Count: 1, FirstAccount: 1, AccountCount: 99}
+	w := newWorkload(&profile, newAccountTable(newTestGenesis(4, 100), shard), 1, start)
+	payments, _, _ := w.drawTick(start, 3)
+	if _, extras, _ := w.drawTick(start.Add(profile.OldIDAge.Duration-tickInterval), 1); len(extras) != 0 {
+		t.Fatalf("%d payments are sent again before their age, expected none", len(extras))
+	}
+	_, extras, _ := w.drawTick(start.Add(profile.OldIDAge.Duration), 0)
+	if !slices.EqualFunc(payments, extras, func(payment, repeat *transaction) bool {
+		return slices.Equal(payment.Transfers, repeat.Transfers) && payment.isApplied == repeat.isApplied &&
+			repeat.kind == record.KindResigned && repeat.Expiry.Sub(payment.Expiry) == profile.OldIDAge.Duration
+	}) {
+		t.Errorf("the repeats are %+v, expected the transfers of %+v with later expiries", extras, payments)
+	}
+}
+
+func TestPaymentsGoToTheFirstNodeOfTheirMember(t *testing.T) {
+	shard := record.Shard{Count: 1, FirstAccount: 1, AccountCount: 99}
+	submitters := []Submitter{{member: "member7"}, {member: "member3"}, {member: "member7"}}
+	g := NewGenerator(Config{Genesis: newTestGenesis(640, 100), Shard: shard, Submitters: submitters})
+	payments := drawTestTransactions(NewProfile(), shard)
+	byPosition, others := g.groupByOwnNode(payments)
+	for position, member := range []string{"member7", "member3"} {
+		expected := slices.DeleteFunc(slices.Clone(payments), func(payment *transaction) bool { return payment.Member != member })
+		if len(expected) == 0 || !slices.Equal(byPosition[position], expected) {
+			t.Errorf("submitter %d gets %d payments, expected the %d of %s", position, len(byPosition[position]), len(expected), member)
+		}
+	}
+	if count := len(byPosition[0]) + len(byPosition[1]) + len(others); count != len(payments) {
+		t.Errorf("%d payments are routed, expected %d", count, len(payments))
+	}
+}

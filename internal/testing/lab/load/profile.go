@@ -14,6 +14,8 @@ const (
 	maxPollRate    = 100_000
 	maxBurstFactor = 100
 	maxSlowReaders = 100_000
+	// defaultOldIDAge exceeds Rules.IDRetention, so execution has forgotten the ID.
+	defaultOldIDAge = 6 * time.Minute
 )
 
 // Profile describes the traffic. Ratios are probabilities per payment transaction.
@@ -28,6 +30,11 @@ type Profile struct {
 	// HotRatio is the additional share of senders and receivers that are the busiest account.
 	HotRatio float64 `toml:"hot_ratio"`
 
+	// HasCounterIDs replaces the random UUIDs by counters, which compress better.
+	HasCounterIDs bool `toml:"counter_ids"`
+	// UsesAnyNode sends each tick's payments to the next node in turn, and not to their members' own nodes.
+	UsesAnyNode bool `toml:"any_node"`
+
 	// The rate is BurstFactor times as high in the last BurstDuration of each BurstInterval.
 	BurstFactor   float64           `toml:"burst_factor"`
 	BurstInterval tomlfile.Duration `toml:"burst_interval"`
@@ -39,6 +46,9 @@ type Profile struct {
 	DuplicateRatio float64 `toml:"duplicate_ratio"`
 	InvalidRatio   float64 `toml:"invalid_ratio"`
 	OverdraftRatio float64 `toml:"overdraft_ratio"`
+	// OldIDRatio of the payments are signed and sent again after OldIDAge.
+	OldIDRatio float64           `toml:"old_id_ratio"`
+	OldIDAge   tomlfile.Duration `toml:"old_id_age"`
 	// DetailsRatio of the payments have encrypted details on their first transfer.
 	DetailsRatio float64 `toml:"details_ratio"`
 	// HasProposals makes shard 0 submit proposals and votes.
@@ -63,6 +73,7 @@ type Profile struct {
 func NewProfile() Profile {
 	p := Profile{Rate: 500, TransfersPerTransaction: 1, Skew: 1.01, BurstFactor: 1, BatchSize: 100}
 	p.BurstInterval.Duration, p.BurstDuration.Duration, p.DrainTimeout.Duration = 10*time.Second, time.Second, 30*time.Second
+	p.OldIDAge.Duration = defaultOldIDAge
 	return p
 }
 
@@ -82,6 +93,8 @@ func (p *Profile) Validate() error {
 		checkRange("duplicate_ratio", p.DuplicateRatio, 0, 1),
 		checkRange("invalid_ratio", p.InvalidRatio, 0, 1),
 		checkRange("overdraft_ratio", p.OverdraftRatio, 0, 1),
+		checkRange("old_id_ratio", p.OldIDRatio, 0, 1),
+		checkRange("old_id_age", p.OldIDAge.Duration, tickInterval, 24*time.Hour),
 		checkRange("details_ratio", p.DetailsRatio, 0, 1),
 		checkRange("poll_rate", p.PollRate, 0, maxPollRate),
 		checkRange("slow_readers", p.SlowReaderCount, 0, maxSlowReaders),

@@ -19,13 +19,14 @@ import (
 var errNotSent = fmt.Errorf("not sent: %d requests are open", maxOpenRequests)
 
 // sendUntilFinal signs transactions, passes them to Submitters[nodePosition] and records each of its requests.
-func (g *Generator) sendUntilFinal(ctx context.Context, scheduled record.Time, nodePosition int, transactions []*transaction) {
+// With isUnsent it only records them.
+func (g *Generator) sendUntilFinal(
+	ctx context.Context, scheduled record.Time, nodePosition int, transactions []*transaction, isUnsent bool,
+) {
 	submitter := &g.Submitters[nodePosition]
-	request := record.Request{Scheduled: scheduled, FirstNode: submitter.nodes[0]}
+	request := record.Request{Scheduled: scheduled, FirstNode: submitter.nodes[0], IsUnsent: isUnsent}
 	var recorder sync.WaitGroup
 	defer recorder.Wait()
-	defer g.openRequestCount.Add(-1)
-	request.IsUnsent = g.openRequestCount.Add(1) > maxOpenRequests
 	// Recording on another goroutine delays neither this send nor the verification of a block's receipts.
 	recorder.Go(func() { g.recordTransactions(transactions) })
 	if request.IsUnsent {

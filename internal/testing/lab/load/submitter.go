@@ -16,6 +16,8 @@ type Submitter struct {
 	transport *http.Transport
 	// nodes are the node indexes of the client's URLs.
 	nodes []int
+	// member runs the first node. It is empty if that is no founding validator.
+	member string
 }
 
 // NewSubmitters returns one submitter for each of shard.LoadNodes. It lists that node, and then
@@ -26,6 +28,12 @@ func NewSubmitters(network *devnet.Network, shard record.Shard, profile *Profile
 		return nil, err
 	}
 	transport := client.NewTransport(config.RootCAs)
+	if !profile.UsesAnyNode {
+		// With HTTP/1.1, the requests to all members' nodes would exceed the process's descriptor limit.
+		transport.Protocols = new(http.Protocols)
+		transport.Protocols.SetHTTP2(true)
+		transport.Protocols.SetUnencryptedHTTP2(true)
+	}
 	config.Transport = transport
 	submitters := make([]Submitter, len(shard.LoadNodes))
 	for position, firstNode := range shard.LoadNodes {
@@ -36,6 +44,9 @@ func NewSubmitters(network *devnet.Network, shard record.Shard, profile *Profile
 		rand.Shuffle(len(others), func(left, right int) { others[left], others[right] = others[right], others[left] })
 		submitter := &submitters[position]
 		submitter.nodes, submitter.transport = append([]int{firstNode}, others...), transport
+		if index := int(network.Nodes[firstNode].Index); index < len(network.Genesis.Validators) {
+			submitter.member = network.Genesis.Validators[index].Member
+		}
 		config.URLs, config.MaxAttempts = nil, profile.MaxAttempts
 		if profile.RetryInterval.Duration > 0 {
 			submitter.nodes, config.MaxAttempts = submitter.nodes[:1], 1

@@ -4,7 +4,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -38,16 +37,17 @@ func (t *transaction) isInvalid() bool {
 	return t.kind != record.KindPayment && slices.Contains(record.InvalidKinds, t.kind)
 }
 
-// workload draws unsigned transactions. Apart from idPrefix and the expiries,
+// workload draws unsigned transactions. Apart from the IDs and the expiries,
 // they depend only on the seed.
 type workload struct {
 	profile  *Profile
 	accounts *accountTable
 	random   *rand.Rand
 	zipf     *rand.Zipf
-	idPrefix string
-	idCount  uint64
+	ids      *idSource
 	expiry   time.Time
+	// oldPayments wait to be sent again. Their expiries ascend.
+	oldPayments []transaction
 }
 
 func newWorkload(profile *Profile, accounts *accountTable, seed uint64, start time.Time) *workload {
@@ -55,8 +55,7 @@ func newWorkload(profile *Profile, accounts *accountTable, seed uint64, start ti
 	return &workload{
 		profile: profile, accounts: accounts, random: random,
 		zipf: rand.NewZipf(random, profile.Skew, 1, uint64(len(accounts.changes)-1)),
-		// The start time keeps the IDs of consecutive runs on one network apart.
-		idPrefix: strconv.FormatInt(start.UnixMilli(), 36) + "-" + strconv.Itoa(accounts.shard.Index) + "-",
+		ids:  newIDSource(start, accounts.shard.Index, profile.HasCounterIDs),
 	}
 }
 
@@ -85,8 +84,21 @@ func (w *workload) drawTick(scheduled time.Time, transferCount int) (payments, e
 		if w.drawChance(w.profile.OverdraftRatio) {
 			extras = append(extras, w.drawOverdrafts()...)
 		}
+		if w.drawChance(w.profile.OldIDRatio) {
+			w.oldPayments = append(w.oldPayments, *payment)
+		}
 	}
-	return payments, extras, drawnCount
+	return payments, append(extras, w.takeOldPayments()...), drawnCount
+}
+
+// takeOldPayments returns the payments that have reached Profile.OldIDAge, with the present expiry.
+func (w *workload) takeOldPayments() (due []*transaction) {
+	for len(w.oldPayments) > 0 && w.expiry.Sub(w.oldPayments[0].Expiry) >= w.profile.OldIDAge.Duration {
+		payment := w.oldPayments[0]
+		payment.kind, payment.Expiry = record.KindResigned, w.expiry
+		due, w.oldPayments = append(due, &payment), w.oldPayments[1:]
+	}
+	return due
 }
 
 func (w *workload) drawChance(probability float64) bool {
@@ -107,8 +119,7 @@ func (w *workload) drawTransfer(from types.Account) types.Transfer {
 	if to == from {
 		to = w.accounts.getAccount((toIndex + 1) % uint32(len(w.accounts.changes)))
 	}
-	w.idCount++
-	return types.Transfer{ID: w.idPrefix + strconv.FormatUint(w.idCount, 36), From: from, To: to, Amount: 1 + w.random.Uint64N(maxPaymentAmount)}
+	return types.Transfer{ID: w.ids.drawID(), From: from, To: to, Amount: 1 + w.random.Uint64N(maxPaymentAmount)}
 }
 
 func (w *workload) newTransaction(kind record.Kind, transfers ...types.Transfer) *transaction {

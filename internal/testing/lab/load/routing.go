@@ -1,0 +1,84 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"marlowe.example/marrow/internal/testing/lab/record"
+)
+
+// mapOwnSubmitters returns the index of each member's first submitter.
+func mapOwnSubmitters(submitters []Submitter) map[string]int {
+	positions := map[string]int{}
+	for position, submitter := range slices.Backward(submitters) {
+		positions[submitter.member] = position
+	}
+	return positions
+}
+
+// groupByOwnNode returns the payments by the index of their member's submitter, and those that have none.
+func (g *Generator) groupByOwnNode(payments []*transaction) (byPosition map[int][]*transaction, others []*transaction) {
+	if len(g.ownPositions) == 0 || g.ownNodeRequestCount.Load() >= maxOwnNodeRequests {
+		return nil, payments
+	}
+	byPosition = map[int][]*transaction{}
+	for _, payment := range payments {
+		if position, hasNode := g.ownPositions[payment.Member]; hasNode {
+			byPosition[position] = append(byPosition[position], payment)
+		} else {
+			others = append(others, payment)
+		}
+	}
+	return byPosition, others
+}
+
+// startRequests sends payments to their members' nodes, the other payments to the next node in
+// turn, and consecutive extras to different nodes.
+func (g *Generator) startRequests(ctx context.Context, scheduled record.Time, payments, extras []*transaction) {
+	requestSize := cmp.Or(g.Profile.TransactionsPerRequest, max(1, len(payments)))
+	byPosition, others := g.groupByOwnNode(payments)
+	for position, ownPayments := range byPosition {
+		for transactions := range slices.Chunk(ownPayments, requestSize) {
+			g.registerTransactions(transactions)
+			g.ownNodeRequestCount.Add(1)
+			g.senders.Go(func() error {
+				defer g.ownNodeRequestCount.Add(-1)
+				g.sendUntilFinal(ctx, scheduled, position, transactions, false)
+				return nil
+			})
+		}
+	}
+	var extraRequests [overdraftWidth][]*transaction
+	for index, extra := range extras {
+		extraRequests[index%overdraftWidth] = append(extraRequests[index%overdraftWidth], extra)
+	}
+	for _, transactions := range append(slices.Collect(slices.Chunk(others, requestSize)), extraRequests[:]...) {
+		if len(transactions) == 0 {
+			continue
+		}
+		g.registerTransactions(transactions)
+		position := g.requestCount % len(g.Shard.LoadNodes)
+		g.requestCount++
+		g.senders.Go(func() error {
+			defer g.openRequestCount.Add(-1)
+			g.sendUntilFinal(ctx, scheduled, position, transactions, g.openRequestCount.Add(1) > maxOpenRequests)
+			return nil
+		})
+	}
+}
+
+// registerTransactions numbers the transactions of one request, and adds an ID to the sample for lookups.
+func (g *Generator) registerTransactions(transactions []*transaction) {
+	for _, t := range transactions {
+		t.sequence = g.sequenceCount
+		g.sequenceCount++
+	}
+	// Random replacement keeps both recent and old IDs in the sample.
+	if len(g.polledIDs) < maxPolledIDs {
+		g.polledIDs = append(g.polledIDs, transactions[0].Transfers[0])
+	} else {
+		g.polledIDs[rand.IntN(maxPolledIDs)] = transactions[0].Transfers[0]
+	}
+}
