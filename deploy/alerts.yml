@@ -210,3 +210,10 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the stake supports a protocol version that this node lacks."
           runbook: A new release
+
+      - alert: MarrowCertificateExpiring
+        expr: marrow_api_certificate_remaining_seconds < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The API's certificate expires in {{ $value | humanizeDuration }}.
+          runbook: An expiring certificate

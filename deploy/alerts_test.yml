@@ -160,3 +160,14 @@ tests:
           - {labels: '{alertname="MarrowOwnerKeyReplacement", instance="affected"}', value: 1}
           - {labels: '{alertname="MarrowProposalAffectsMember", instance="affected"}', value: 1}
           - {labels: '{alertname="MarrowReleaseOutdated", instance="affected"}', value: 1}
+
+  - name: a certificate alerts two weeks before it expires
+    interval: 1m
+    input_series:
+      - {series: 'marrow_api_certificate_remaining_seconds{instance="13-days"}', values: 1123200x3}
+      - {series: 'marrow_api_certificate_remaining_seconds{instance="15-days"}', values: 1296000x3}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="MarrowCertificateExpiring", instance="13-days"}', value: 1}

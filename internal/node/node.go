@@ -198,7 +198,7 @@ func (n *node) serve(index *history.Index) error {
 	n.exchange.serveBlocks(index.ReadBlock)
 
 	token, tokenErr := n.home.ReadAPIToken()
-	tlsConfig, tlsErr := n.home.LoadAPITLS()
+	tlsConfig, tlsErr := n.home.LoadAPITLS(n.options.Logger)
 	if err := errors.Join(tokenErr, tlsErr); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -122,8 +123,8 @@ func TestNetworkForOtherHostsIsRelocatable(t *testing.T) {
 		if linkInfo, _ := os.Stat(h.ResolvePath(home.GenesisFile)); !os.SameFile(genesisInfo, linkInfo) {
 			t.Errorf("%s has its own copy of the genesis", node.Home)
 		}
-		config, err := h.LoadAPITLS()
-		if err != nil || config.Certificates[0].Leaf.VerifyHostname(node.Host) != nil || h.ValidatorKey.PublicKey() != network.Genesis.Validators[node.Index].Key {
+		certificate, err := tls.LoadX509KeyPair(h.ResolvePath(h.Config.TLSCertificateFile), h.ResolvePath(h.Config.TLSKeyFile))
+		if err != nil || certificate.Leaf.VerifyHostname(node.Host) != nil || h.ValidatorKey.PublicKey() != network.Genesis.Validators[node.Index].Key {
 			t.Errorf("%s has the wrong certificate or key, or error %v", node.Home, err)
 		}
 	}

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"crypto/tls"
+	"math"
 	"net/http"
 	"time"
 
@@ -65,6 +67,16 @@ func (m *metrics) observeSubmission(response *apitypes.SubmitResponse, hasWaited
 	}
 }
 
+// measureCertificateValidity returns the seconds until the served certificate expires. config may be nil.
+func measureCertificateValidity(config *tls.Config) float64 {
+	if config != nil && config.GetCertificate != nil {
+		if certificate, err := config.GetCertificate(nil); err == nil {
+			return time.Until(certificate.Leaf.NotAfter).Seconds()
+		}
+	}
+	return math.Inf(1)
+}
+
 // statusCollector derives metrics from one status per scrape.
 type statusCollector struct{ server *Server }
 
@@ -81,6 +93,8 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.sendHistoryGauges(status.HistoryStatus)
 	sink.sendDiagnosisMetrics(status)
 	sink.sendGauge("fork_reported", "1 if the node has a fork report.", convertBool(c.server.config.Node.GetForkReport() != nil))
+	sink.sendGauge("api_certificate_remaining_seconds", "Time until the API's certificate expires, or +Inf without TLS.",
+		measureCertificateValidity(c.server.config.TLS))
 	sink.sendGauge("slot_seconds", "Duration of a slot.", c.server.config.Genesis.SlotDuration().Seconds())
 	sink.sendGauge("finalized_height", "Height of the last finalized block.", float64(status.Finalized.Height))
 	finalityAge, _ := c.server.getFinalityAge()

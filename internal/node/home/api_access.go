@@ -4,7 +4,6 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
@@ -117,22 +116,6 @@ func ReadToken(path string) (string, error) {
 		}
 		return token, nil
 	})
-}
-
-// LoadAPITLS returns the API server's TLS configuration, or nil if it serves plain HTTP.
-func (h *Home) LoadAPITLS() (*tls.Config, error) {
-	if h.Config.TLSKeyFile == "" {
-		return nil, nil
-	}
-	keyPath := h.ResolvePath(h.Config.TLSKeyFile)
-	if err := checkPrivate(keyPath); err != nil {
-		return nil, err
-	}
-	certificate, err := tls.LoadX509KeyPair(h.ResolvePath(h.Config.TLSCertificateFile), keyPath)
-	if err != nil {
-		return nil, fmt.Errorf("load tls_certificate_file and tls_key_file: %w", err)
-	}
-	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}, nil
 }
 
 // issueCertificate signs template for a new P-256 key, which browsers accept,

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -117,14 +118,14 @@ func TestAPICertificateCoversOnlyItsHosts(t *testing.T) {
 	if err := errors.Join(err, h.SecureAPI(authority, expectedToken, "node7", "192.0.2.7")); err != nil {
 		t.Fatal(err)
 	}
-	config, tlsErr := h.LoadAPITLS()
+	config, tlsErr := h.LoadAPITLS(slog.Default())
 	if token, err := h.ReadAPIToken(); err != nil || tlsErr != nil || token != expectedToken {
 		t.Fatalf("token is %q with errors %v and %v, expected %q", token, err, tlsErr, expectedToken)
 	}
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(authority.EncodeCertificate())
 	for host, isCovered := range map[string]bool{"node7": true, "192.0.2.7": true, "127.0.0.1": true, "node8": false} {
-		if _, err := config.Certificates[0].Leaf.Verify(x509.VerifyOptions{DNSName: host, Roots: roots}); (err == nil) != isCovered {
+		if _, err := getLeaf(t, config).Verify(x509.VerifyOptions{DNSName: host, Roots: roots}); (err == nil) != isCovered {
 			t.Errorf("host %s: error is %v, expected coverage %t", host, err, isCovered)
 		}
 	}
