@@ -15,7 +15,7 @@ const childVariable = "MARROW_KNOWN_ISSUE_TEST"
 
 // ExpectFailure runs body, which asserts the promised behavior, in a child process.
 // It fails t unless body fails with output that matches the regular expression
-// failurePattern. title is the bold text of the entry in the README's known issues.
+// failurePattern. title is the bold text of the entry in the README's known issues, or in docs/limits.md.
 //
 // Call it as the first statement of a test, because the child runs the test again.
 func ExpectFailure(t *testing.T, title, failurePattern string, body func(t *testing.T)) {
