@@ -55,9 +55,7 @@ func (x *Index) listUnkeptIDs(heights interval.Range) interval.Set {
 // of the gaps, newest first, and then random heights, so that no lost block hides others.
 func (a *archiver) completeArchive() (hasProgress bool, err error) {
 	heights := a.selectArchiveHeights()
-	a.archivingMutex.Lock()
 	a.followMember()
-	a.archivingMutex.Unlock()
 	a.mutex.RLock()
 	unarchived := a.listUnarchived(heights)
 	a.mutex.RUnlock()
@@ -146,30 +144,10 @@ func (x *Index) findBlockCopy(header *types.Header) (*types.Block, error) {
 	return nil, fmt.Errorf("block %d: %w", header.Height, errBlockMissing)
 }
 
-// followMember returns the own member, and drops the IDs that were kept for another.
-// It requires archivingMutex.
-func (x *Index) followMember() string {
-	x.mutex.RLock()
-	member := x.manifest.member
-	x.mutex.RUnlock()
-	if x.options.GetMember == nil {
-		return member
-	}
-	// A node whose validator has left keeps its last member's IDs.
-	if current := x.options.GetMember(); current != "" && current != member {
-		x.editManifest(func() {
-			x.dropRuns(familyMemberIDs, func(*run) bool { return true })
-			x.manifest.member, x.manifest.memberIDHeights = current, nil
-		})
-		return current
-	}
-	return member
-}
-
 // archiveGroup returns nil only if the archive has all blocks of group and their index.
 // With errBlockMissing, it has at least those that are in the store.
 func (a *archiver) archiveGroup(group interval.Range) error {
-	// Two tasks must not index one group at once, nor for two members.
+	// Two tasks must not index one group at once.
 	a.archivingMutex.Lock()
 	defer a.archivingMutex.Unlock()
 	if err := a.copyBlocks(group); err != nil {
@@ -250,7 +228,7 @@ func (a *archiver) indexGroup(group interval.Range) error {
 	if err != nil || hasSegment {
 		return err
 	}
-	segment, err := a.writeMerged(familyArchived, indexer.segments, indexer.pace)
+	segment, err := a.writeMerged(familyArchived, &mergePlan{inputs: indexer.segments}, indexer.pace)
 	if err == nil {
 		a.editManifest(func() { a.insertRun(familyArchived, segment) })
 	}

@@ -29,18 +29,39 @@ func TestVersion3IndexKeepsItsIDsWithoutReadingABlock(t *testing.T) {
 	for height := uint64(1); height <= 8; height++ {
 		ids, expected = append(ids, types.NewIDDigest("acme", fmt.Sprint(height, "-19"))), append(expected, NewPrunedPosition(height))
 	}
-	for range 2 {
-		x := testnet.Must(Open(vfs.Default, directory, genesis, source, testLedger, Options{}))
+	// The second start packs the runs into shards, and the third reads those.
+	packing := defaultLimits
+	packing.residentIDs, packing.shardIDs = 100, 50
+	for startIndex, sizes := range []limits{defaultLimits, packing, defaultLimits} {
+		x := testnet.Must(Open(vfs.Default, directory, genesis, source, testLedger, Options{limits: sizes}))
+		if startIndex == 0 {
+			checkStoredFilters(t, x, ids)
+		}
 		positions, coverage, err := x.FindOutcomes(t.Context(), ids)
-		waitUntilIdle(t, x)
+		if waitUntilIdle(t, x); x.manifest.runs[familyIDs][0].isShard() != (startIndex > 0) {
+			t.Errorf("the first run has level %d after start %d", x.manifest.runs[familyIDs][0].level, startIndex)
+		}
 		if err = errors.Join(err, x.Close()); err != nil || coverage.MissingIDHeight != 0 || !slices.Equal(positions, expected) {
 			t.Fatalf("positions are %v with coverage %+v and error %v, expected %v", positions, coverage, err, expected)
 		}
 	}
 }
 
+// checkStoredFilters requires that the stored filters of the runs admit all of ids but the first.
+func checkStoredFilters(t *testing.T, x *Index, ids []types.IDDigest) {
+	foundCount := 0
+	for _, r := range x.manifest.runs[familyIDs] {
+		for _, id := range ids {
+			requireNoError(t, r.file.FindHashed(&r.hashedIDs, x.manifest.hasher.hashID(&id), true, func(uint64) { foundCount++ }))
+		}
+	}
+	if foundCount != len(ids)-1 {
+		t.Fatalf("found %d IDs through the stored filters, expected %d", foundCount, len(ids)-1)
+	}
+}
+
 func TestManifestAndSegmentHaveGoldenBytes(t *testing.T) {
-	const expectedHash = "8a2010890f40cb1c8ea01677c1ab6e17e6ef5137dd880df1952cdde6ce1cdfee"
+	const expectedHash = "ab53f861c1be646780883a21b50455855686597f1eb8e7a7c5b2b679924ad174"
 	fs := vfs.NewMem()
 	x := openIndex(t, fs, new(fakeStore), Options{Random: rand.New(rand.NewPCG(1, 2))})
 	m := &memtable{heights: interval.New(1, 1)}

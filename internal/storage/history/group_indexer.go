@@ -57,12 +57,12 @@ func (g *groupIndexer) addBlock(block *types.Block) error {
 
 func (g *groupIndexer) flushBlocks() error {
 	if !g.hasMemberIDs(g.blocks.heights) {
-		if err := g.flushIDs(familyMemberIDs, &g.blocks.ids, g.blocks.heights); err != nil {
+		if err := g.flushMemberIDs(g.member, &g.blocks.ids, g.blocks.heights); err != nil {
 			return err
 		}
 	}
 	if slices.ContainsFunc(g.unkeptHeights, g.blocks.heights.Overlaps) {
-		if err := g.flushIDs(familyIDs, &g.keptIDs, g.blocks.heights); err != nil {
+		if err := g.flushIDs(&g.keptIDs, g.blocks.heights); err != nil {
 			return err
 		}
 	}

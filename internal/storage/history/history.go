@@ -104,11 +104,10 @@ type limits struct {
 	// segmentItemBlocks bounds a memtable's item count times its block count, so
 	// that its size follows the square root of the transfer rate.
 	segmentItemBlocks int
-	// smallRunIDs and smallRuns bound the ID runs whose filters are in memory.
-	smallRunIDs uint64
-	smallRuns   int
-	// segmentPolicy and idPolicy merge the segments and the large ID runs.
-	segmentPolicy, idPolicy mergePolicy
+	// residentIDs is the least bound of a family's IDs with filters in memory, and shardIDs that of a shard.
+	residentIDs, shardIDs uint64
+	// The policies merge the segments, and the ID runs of levelResident and levelTiered.
+	segmentPolicy, residentPolicy, tieredPolicy mergePolicy
 	// archiveFanIn is the number of archived segments that are merged into one.
 	archiveFanIn uint64
 	// recentBytes bounds the indexed blocks that stay in memory, and pendingBytes
@@ -118,21 +117,23 @@ type limits struct {
 
 var defaultLimits = limits{
 	segmentItems: 1 << 19, segmentBlocks: 4096, segmentItemBlocks: 1 << 23,
-	smallRunIDs: 6 << 20, smallRuns: 16,
-	segmentPolicy: mergePolicy{minRunLimit: 40, basePages: 16 << 21, runsPerDoubling: 3},
-	idPolicy:      mergePolicy{minRunLimit: 4, basePages: 4 << 21, runsPerDoubling: 1.5},
-	archiveFanIn:  16,
-	recentBytes:   16 << 20, pendingBytes: 128 << 20,
+	residentIDs: 6 << 20, shardIDs: 64 << 20,
+	residentPolicy: mergePolicy{minRunLimit: 14, basePages: 1},
+	segmentPolicy:  mergePolicy{minRunLimit: 40, basePages: 16 << 21, runsPerDoubling: 3},
+	tieredPolicy:   mergePolicy{minRunLimit: 4, basePages: 4 << 21, runsPerDoubling: 1.5},
+	archiveFanIn:   16,
+	recentBytes:    16 << 20, pendingBytes: 128 << 20,
 }
 
 // smallLimits make a few dozen blocks pass through every stage of the index.
 var smallLimits = limits{
 	segmentItems: 300, segmentBlocks: 4, segmentItemBlocks: 1 << 20,
-	smallRunIDs: 500, smallRuns: 3,
-	segmentPolicy: mergePolicy{minRunLimit: 4, basePages: 1},
-	idPolicy:      mergePolicy{minRunLimit: 2, basePages: 1},
-	archiveFanIn:  2,
-	recentBytes:   32 << 10, pendingBytes: 1 << 20,
+	residentIDs: 500, shardIDs: 700,
+	residentPolicy: mergePolicy{minRunLimit: 2, basePages: 1},
+	segmentPolicy:  mergePolicy{minRunLimit: 4, basePages: 1},
+	tieredPolicy:   mergePolicy{minRunLimit: 2, basePages: 1},
+	archiveFanIn:   2,
+	recentBytes:    32 << 10, pendingBytes: 1 << 20,
 }
 
 // Position locates an item or an entry. The two have separate index spaces; see

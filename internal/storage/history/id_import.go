@@ -169,5 +169,5 @@ func (x *Index) flushImport(state *idImport) error {
 			ids.Insert([]table.Record{{Key: x.manifest.hasher.hashID(&list[index]), Value: position.pack()}})
 		}
 	}
-	return x.flushIDs(familyIDs, &ids, heights)
+	return x.flushIDs(&ids, heights)
 }

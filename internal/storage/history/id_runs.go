@@ -3,7 +3,6 @@ package history
 import (
 	"encoding/binary"
 	"math/bits"
-	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/interval"
@@ -13,7 +12,7 @@ import (
 
 // itemIndexBits holds any index below types.MaxItemsPerBlock, and leaves 40 bits for the height.
 const (
-	itemIndexBits = 24
+	itemIndexBits = table.LowValueBits
 	_             = uint(1<<itemIndexBits - types.MaxItemsPerBlock)
 )
 
@@ -42,56 +41,39 @@ func (h idHasher) hashID(id *types.IDDigest) uint64 {
 // nodes, so those segments use a tree, which chosen keys cannot unbalance.
 func truncateID(id *types.IDDigest) uint64 { return binary.BigEndian.Uint64(id[:]) }
 
-func newIDMerge(merge table.Merge) contentWriter {
+func newIDMerge(merge table.Merge, level idLevel) contentWriter {
 	return func(writer *table.Writer, merged *run) (err error) {
+		merged.level, merged.firstKey = level, merge.Prefix.FirstKey
 		merged.hashedIDs, err = writer.WriteHashed(merge)
 		return err
 	}
 }
 
-// flushIDs records that the family kind has the IDs of heights, which are ids.
-func (x *Index) flushIDs(kind family, ids *table.Memory, heights interval.Range) (err error) {
-	var written *run
-	if ids.Len() > 0 {
-		merge := table.Merge{Inputs: []table.Input{ids.NewInput()}, RecordCount: ids.Len()}
-		if written, err = x.writeRun(heights, x.yield, newIDMerge(merge)); err != nil {
-			return err
-		}
-	}
-	x.editManifest(func() {
-		if written != nil {
-			x.insertRun(kind, written)
-		}
-		idHeights := x.manifest.getIDHeights(kind)
-		*idHeights = idHeights.Add(heights)
-	})
-	return nil
+// flushIDs records that ids are the IDs of all members in heights.
+func (x *Index) flushIDs(ids *table.Memory, heights interval.Range) error {
+	return x.flushIDRun(familyIDs, ids, heights, func() bool { return true })
 }
 
-// minDiskReadDuration tells a read from the disk from one from the page cache.
-const minDiskReadDuration = 40 * time.Microsecond
-
-// searchIDRuns calls visit for each record of runs that has one of keys. If the first read
-// waits for the disk, it starts all others at once, so their number hardly adds to the wait.
-func (x *Index) searchIDRuns(runs []*run, keys []uint64, visit func(keyIndex int, value uint64)) error {
-	if len(runs) == 0 {
-		return nil
-	}
-	searchRun := func(r *run, start, end int) error {
-		visitFromStart := func(keyIndex int, value uint64) { visit(start+keyIndex, value) }
-		return x.checkDamage(r.file.FindHashed(r.hashedIDs, r.filter, keys[start:end], visitFromStart), r)
-	}
-	startTime := time.Now()
-	err := searchRun(runs[0], 0, 1)
-	if time.Since(startTime) >= minDiskReadDuration {
-		for _, r := range runs {
-			if len(r.filter) == 0 {
-				r.file.PrefetchFilter(r.hashedIDs, keys)
-			}
+// flushIDRun changes nothing unless isCurrent, which is called under mutex, holds after the write.
+func (x *Index) flushIDRun(kind family, ids *table.Memory, heights interval.Range, isCurrent func() bool) error {
+	var written []*run
+	if ids.Len() > 0 {
+		flushed, err := x.writeRun(heights, x.yield, newIDMerge(ids.NewMerge(), levelResident))
+		if err != nil {
+			return err
 		}
+		written = []*run{flushed}
 	}
-	for index, start := 0, 1; index < len(runs) && err == nil; index, start = index+1, 0 {
-		err = searchRun(runs[index], start, len(keys))
-	}
-	return err
+	x.editManifest(func() {
+		if !isCurrent() {
+			return
+		}
+		for _, flushed := range written {
+			x.insertRun(kind, flushed)
+		}
+		idHeights := x.manifest.getIDHeights(kind)
+		*idHeights, written = idHeights.Add(heights), nil
+	})
+	x.removeUnlisted(written...)
+	return nil
 }

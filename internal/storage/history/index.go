@@ -122,7 +122,7 @@ func (x *Index) Close() error {
 		x.editManifest(func() {
 			x.memtables = nil
 			x.dropHeightsAbove(0)
-			x.dropRuns(familyIDLists, func(*run) bool { return true })
+			x.dropRuns(familyIDLists, matchAnyRun)
 		})
 	}
 	return nil

@@ -50,8 +50,11 @@ func TestReopenReadsOnlyUnflushedBlocks(t *testing.T) {
 	if source.blockReadCount >= smallLimits.segmentBlocks {
 		t.Fatalf("read %d whole blocks, expected fewer than %d", source.blockReadCount, smallLimits.segmentBlocks)
 	}
-	if idRuns, segments := x.manifest.runs[familyIDs], x.manifest.runs[familySegments]; len(idRuns) > 4 || len(segments) > 4 || len(idRuns[0].filter) > 0 {
-		t.Fatalf("%d ID runs and %d segments remain, expected at most 4 of each and the oldest ID run to be large", len(idRuns), len(segments))
+	idRuns, segments := x.manifest.runs[familyIDs], x.manifest.runs[familySegments]
+	residentCount := len(filterRuns(idRuns, func(r *run) bool { return !r.isShard() }))
+	if residentCount > 2 || len(segments) > 4 || len(idRuns[0].filter) > 0 {
+		t.Fatalf("%d resident ID runs and %d segments remain, expected at most 2 and 4, and the oldest IDs in a shard",
+			residentCount, len(segments))
 	}
 }
 

@@ -32,13 +32,22 @@ func (x *Index) flushMemtables() error {
 	return nil
 }
 
-// flushMemtable replaces a sealed memtable with a segment and, if it has new IDs, an ID run.
+// flushMemtable replaces a sealed memtable with a segment and, if it has new IDs, ID runs.
 func (x *Index) flushMemtable(m *memtable) error {
+	member := x.followMember()
 	x.mutex.RLock()
 	hasNewIDs := !x.manifest.idHeights.Covers(m.heights)
+	hasNewMemberIDs := member != "" && !x.manifest.memberIDHeights.Covers(m.heights)
 	x.mutex.RUnlock()
+	// In this order, a lookup for the member never needs the run of all members.
+	if hasNewMemberIDs {
+		ids := m.selectMemberIDs(x.getMembers().findOrdinal([]byte(member)))
+		if err := x.flushMemberIDs(member, ids, m.heights); err != nil {
+			return err
+		}
+	}
 	if hasNewIDs {
-		if err := x.flushIDs(familyIDs, &m.ids, m.heights); err != nil {
+		if err := x.flushIDs(&m.ids, m.heights); err != nil {
 			return err
 		}
 	}

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// idsPerLookupStep is the number of keys whose cache misses overlap.
+	// idsPerLookupStep is the number of keys of one search of an archived segment.
 	idsPerLookupStep = 128
 	// maxArchiveSearches bounds the concurrent requests of one search of the archive.
 	maxArchiveSearches = 32
@@ -34,35 +34,37 @@ func (p Position) HasOutcome() bool { return p != Position{} }
 // cannot be read. Its Height is that of a pruned block, or 0 for an inherited ID.
 func (p Position) IsPruned() bool { return p.Index == prunedIndex }
 
-// candidate is a position whose ID has the same 64-bit key as a requested one.
-type candidate struct {
-	idIndex  int
-	position Position
-}
-
 // FindOutcomes returns the item position of each ID's first outcome among the IDs on
 // the local disk, or the zero Position. Only if coverage.HasLocalIDs holds for an ID's
 // member is that the answer for all heights through coverage.Height.
 func (x *Index) FindOutcomes(ctx context.Context, ids []types.IDDigest) (positions []Position, coverage Coverage, err error) {
-	candidates, coverage, _, err := x.findLocalCandidates(ids)
+	return x.FindMemberOutcomes(ctx, "", ids)
+}
+
+// FindMemberOutcomes is FindOutcomes for the IDs of member, or of any members if that is empty.
+// For the node's own member it searches no ID runs of the others.
+func (x *Index) FindMemberOutcomes(
+	ctx context.Context, member string, ids []types.IDDigest,
+) (positions []Position, _ Coverage, _ error) {
+	matches, err := x.searchDisk(idQuery{ids: ids, member: member})
 	if err == nil {
-		positions, err = x.verifyCandidates(ctx, ids, candidates)
+		positions, err = x.verifyCandidates(ctx, ids, matches.candidates)
 	}
-	return positions, coverage, err
+	return positions, matches.coverage, err
 }
 
 // FindOutcomesWithArchive is FindOutcomes with the archived IDs too. It answers for all
 // heights through coverage.Height if coverage.IsRestArchived is set.
 func (x *Index) FindOutcomesWithArchive(ctx context.Context, ids []types.IDDigest) (positions []Position, coverage Coverage, err error) {
-	candidates, coverage, archived, err := x.findLocalCandidates(ids)
+	matches, err := x.searchDisk(idQuery{ids: ids})
 	if err != nil {
-		return nil, coverage, err
+		return nil, matches.coverage, err
 	}
-	archivedCandidates, err := x.findArchivedCandidates(ctx, archived, ids)
+	archivedCandidates, err := x.findArchivedCandidates(ctx, matches.archived, ids)
 	if err == nil {
-		positions, err = x.verifyCandidates(ctx, ids, append(candidates, archivedCandidates...))
+		positions, err = x.verifyCandidates(ctx, ids, append(matches.candidates, archivedCandidates...))
 	}
-	return positions, coverage, err
+	return positions, matches.coverage, err
 }
 
 // MatchArchivedIDs returns the ascending indexes of the IDs for which FindOutcomes would read
@@ -76,8 +78,8 @@ func (x *Index) MatchArchivedIDs(ids []types.IDDigest) (indexes []int) {
 	if len(absent) == 0 {
 		return nil
 	}
-	candidates, _, _, _ := x.findLocalCandidates(ids) // FindOutcomes reports the error.
-	for _, found := range candidates {
+	matches, _ := x.searchDisk(idQuery{ids: ids}) // FindOutcomes reports the error.
+	for _, found := range matches.candidates {
 		if absent.Contains(found.position.Height) {
 			indexes = append(indexes, found.idIndex)
 		}
@@ -91,56 +93,6 @@ func wrapLookupError(err error) error {
 		return nil
 	}
 	return fmt.Errorf("look up IDs: %w: %w", ErrUnavailable, err)
-}
-
-// findLocalCandidates also returns the archived segments that have further IDs.
-func (x *Index) findLocalCandidates(ids []types.IDDigest) (candidates []candidate, coverage Coverage, archived []*run, _ error) {
-	keys := make([]uint64, len(ids))
-	for index := range ids {
-		keys[index] = x.manifest.hasher.hashID(&ids[index])
-	}
-	searchKeys := func(search func(keys []uint64, visit func(keyIndex int, value uint64)) error) (err error) {
-		first := 0
-		visit := func(keyIndex int, value uint64) {
-			candidates = append(candidates, candidate{first + keyIndex, unpackPosition(value)})
-		}
-		for ; first < len(keys) && err == nil; first += idsPerLookupStep {
-			err = search(keys[first:min(first+idsPerLookupStep, len(keys))], visit)
-		}
-		return err
-	}
-
-	x.startup.Wait()
-	x.indexPublished()
-	x.mutex.RLock()
-	coverage = x.coverage
-	local, archived := x.retainIDRuns()
-	_ = searchKeys(func(keys []uint64, visit func(int, uint64)) error {
-		for _, memtable := range x.memtables {
-			memtable.ids.Find(keys, visit)
-		}
-		return nil
-	})
-	x.mutex.RUnlock()
-	defer releaseRuns(local...)
-	err := searchKeys(func(keys []uint64, visit func(int, uint64)) error { return x.searchIDRuns(local, keys, visit) })
-	return candidates, coverage, archived, wrapLookupError(err)
-}
-
-// retainIDRuns returns the retained local ID runs, and the archived segments of other
-// heights. It requires mutex.
-func (x *Index) retainIDRuns() (local, archived []*run) {
-	runs := &x.manifest.runs
-	if local = slices.Clone(runs[familyIDs]); x.coverage.MissingIDHeight > 0 {
-		local = append(local, runs[familyMemberIDs]...)
-		archived = slices.DeleteFunc(slices.Clone(runs[familyArchived]), func(segment *run) bool {
-			return !x.archived.Covers(segment.heights) || x.manifest.idHeights.Covers(segment.heights)
-		})
-	}
-	for _, r := range local {
-		r.retain()
-	}
-	return local, archived
 }
 
 func (x *Index) findArchivedCandidates(ctx context.Context, segments []*run, ids []types.IDDigest) (candidates []candidate, _ error) {

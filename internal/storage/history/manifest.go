@@ -15,8 +15,8 @@ import (
 var manifestNames = []string{"manifest", "manifest-copy"}
 
 var manifestFormat = recordlog.Format{
-	Name: "marrow-history-manifest", Version: 4,
-	Migrations: map[uint32]recordlog.Migration{3: migrateManifestVersion3},
+	Name: "marrow-history-manifest", Version: 5,
+	Migrations: map[uint32]recordlog.Migration{3: migrateManifestVersion3, 4: migrateManifestVersion4},
 }
 
 // manifest lists the index's runs.
@@ -33,14 +33,22 @@ type manifest struct {
 
 // Code defines the binary layout.
 func (m *manifest) Code(c *codec.Coder) {
+	var families []family
+	for kind := range familyCount {
+		families = append(families, kind)
+	}
+	m.codeFamilies(c, families, func(r *run) { r.Code(c) })
+}
+
+func (m *manifest) codeFamilies(c *codec.Coder, families []family, codeRun func(*run)) {
 	m.genesisHash.Code(c)
 	m.hasher.Code(c)
-	for kind := range m.runs {
+	for _, kind := range families {
 		codec.SliceFunc(c, &m.runs[kind], math.MaxInt32, func(listed **run) {
 			if c.IsDecoding() {
 				*listed = new(run)
 			}
-			(*listed).Code(c)
+			codeRun(*listed)
 		})
 	}
 	m.idHeights.Code(c)
@@ -85,6 +93,8 @@ func (x *Index) dropRuns(kind family, isMatch func(*run) bool) {
 	})
 }
 
+func matchAnyRun(*run) bool { return true }
+
 // dropSegmentsWithoutIDs makes the indexer read their blocks again. It is called within editManifest.
 func (x *Index) dropSegmentsWithoutIDs() {
 	x.dropRuns(familySegments, func(segment *run) bool {
@@ -95,7 +105,7 @@ func (x *Index) dropSegmentsWithoutIDs() {
 // dropHeightsAbove is called within editManifest. ID runs can keep records of higher
 // heights, which lookups compare with the blocks like all others. The ID lists stay.
 func (x *Index) dropHeightsAbove(height uint64) {
-	for _, kind := range []family{familySegments, familyArchived} {
+	for _, kind := range []family{familySegments, familyMemberEntries, familyArchived} {
 		x.dropRuns(kind, func(listed *run) bool { return listed.heights.Last > height })
 	}
 	for _, kind := range []family{familyIDs, familyMemberIDs} {

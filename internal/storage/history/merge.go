@@ -26,8 +26,8 @@ func (x *Index) newMerger(families ...family) func() (bool, error) {
 	}
 	runStep = func() (bool, error) {
 		for _, kind := range families {
-			if inputs := x.reserveMergeInputs(kind); inputs != nil {
-				return true, errors.Join(x.mergeRuns(kind, inputs, yield), x.commitManifest())
+			if plan := x.reserveMerge(kind); plan != nil {
+				return true, errors.Join(x.mergeRuns(kind, plan, yield), x.commitManifest())
 			}
 		}
 		return false, nil
@@ -35,19 +35,35 @@ func (x *Index) newMerger(families ...family) func() (bool, error) {
 	return runStep
 }
 
-func (x *Index) reserveMergeInputs(kind family) []*run {
+func (x *Index) reserveMerge(kind family) *mergePlan {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	inputs := x.selectMergeInputs(kind)
-	for _, input := range inputs {
-		input.isMerging = true
+	plan := x.planMerge(kind)
+	if plan != nil {
+		for _, input := range plan.inputs {
+			input.isMerging = true
+		}
 	}
-	return inputs
+	return plan
 }
 
-// mergeRuns replaces the reserved inputs with one run.
-func (x *Index) mergeRuns(kind family, inputs []*run, yield func() error) error {
-	merged, err := x.writeMerged(kind, inputs, yield)
+// consumeKeys removes the plan's keys from r if that is an input, and reports whether r has none left.
+// It requires Index.mutex.
+func (p *mergePlan) consumeKeys(r *run) (isEmpty bool) {
+	if !slices.Contains(p.inputs, r) {
+		return false
+	}
+	lastKey := p.prefix.Keys().Last
+	if lastKey < r.getLastKey() {
+		r.firstKey = lastKey + 1
+	}
+	return lastKey >= r.getLastKey()
+}
+
+// mergeRuns performs a reserved merge.
+func (x *Index) mergeRuns(kind family, plan *mergePlan, yield func() error) error {
+	inputs := plan.inputs
+	merged, err := x.writeMerged(kind, plan, yield)
 	isListed := false
 	x.editManifest(func() {
 		isListed = err == nil
@@ -56,7 +72,7 @@ func (x *Index) mergeRuns(kind family, inputs []*run, yield func() error) error 
 			input.isMerging, isListed = false, isListed && slices.Contains(x.manifest.runs[kind], input)
 		}
 		if isListed {
-			x.dropRuns(kind, func(listed *run) bool { return slices.Contains(inputs, listed) })
+			x.dropRuns(kind, plan.consumeKeys)
 			x.insertRun(kind, merged)
 		}
 	})
@@ -66,8 +82,9 @@ func (x *Index) mergeRuns(kind family, inputs []*run, yield func() error) error 
 	return x.checkDamage(err, inputs...)
 }
 
-// writeMerged returns a new run of the family kind with the content of inputs.
-func (x *Index) writeMerged(kind family, inputs []*run, yield func() error) (*run, error) {
+// writeMerged returns a new run of the family kind with the content of the plan's inputs.
+func (x *Index) writeMerged(kind family, plan *mergePlan, yield func() error) (*run, error) {
+	inputs := plan.inputs
 	heights, readers := inputs[0].heights, make([]table.Reader, len(inputs))
 	for index, input := range inputs {
 		if heights = heights.Extend(input.heights); input.file == nil {
@@ -87,16 +104,21 @@ func (x *Index) writeMerged(kind family, inputs []*run, yield func() error) (*ru
 		readers[index] = file.Reader
 	}
 	switch kind {
-	case familySegments, familyIDLists:
+	case familySegments, familyMemberEntries, familyIDLists:
 		return x.writeRun(heights, yield, newSegmentMerge(inputs, readers))
 	case familyArchived:
 		return x.uploadRun(heights, yield, newSegmentMerge(inputs, readers))
 	}
-	merge := table.Merge{RecordCount: countIDs(inputs)}
-	for index, input := range inputs {
-		merge.Inputs = append(merge.Inputs, readers[index].NewCursor(input.hashedIDs.Extent))
+	merge := table.Merge{
+		Prefix: plan.prefix, RecordCount: estimateIDs(plan.prefix, inputs...), Values: inputs[0].hashedIDs.Values,
+		// Only validators that look up the IDs of every block read stored filters.
+		HasFilter: plan.level >= levelUpper && kind == familyIDs && x.ledger.Registry().Version.Rules().ChecksForgottenIDs,
 	}
-	return x.writeRun(heights, yield, newIDMerge(merge))
+	for index, input := range inputs {
+		merge.Inputs = append(merge.Inputs, readers[index].NewHashedInput(&input.hashedIDs, plan.prefix.FirstKey))
+		merge.Values = merge.Values.Extend(input.hashedIDs.Values)
+	}
+	return x.writeRun(heights, yield, newIDMerge(merge, plan.level))
 }
 
 // getMergeArchive retries failed requests, unless the index is deterministic and so must not sleep.

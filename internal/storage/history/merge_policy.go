@@ -65,37 +65,74 @@ func isMerging(r *run) bool { return r.isMerging }
 
 func isContiguous(runs []*run) bool { return len(listHeights(runs)) == 1 }
 
-// selectMergeInputs returns the runs of a family to merge next, or nil. It requires mutex.
-func (x *Index) selectMergeInputs(kind family) []*run {
-	limits := &x.options.limits
+// mergePlan describes one merge. For ID runs, the output has level and the inputs' keys with prefix.
+type mergePlan struct {
+	inputs []*run
+	prefix table.Prefix
+	level  idLevel
+}
+
+func newMergePlan(inputs []*run, level idLevel) *mergePlan {
+	if len(inputs) == 0 {
+		return nil
+	}
+	return &mergePlan{inputs: inputs, level: level}
+}
+
+// mayExpire reports whether pruning will drop runs of the family.
+func (x *Index) mayExpire(kind family) bool { return x.options.Retention > 0 && x.isPrunedFamily(kind) }
+
+// hasShards reports whether the family's large ID runs are divided by key, rather than by height.
+func (x *Index) hasShards(kind family) bool { return kind.isHashed() && !x.mayExpire(kind) }
+
+// planMerge returns the family's next merge, or nil. It requires mutex.
+func (x *Index) planMerge(kind family) *mergePlan {
+	limits, runs := &x.options.limits, x.manifest.runs[kind]
 	if kind == familyArchived {
-		return selectAlignedInputs(x.manifest.runs[kind], x.source.GroupSize(), limits.archiveFanIn)
+		return newMergePlan(selectAlignedInputs(runs, x.source.GroupSize(), limits.archiveFanIn), 0)
 	}
-	runs := slices.DeleteFunc(slices.Clone(x.manifest.runs[kind]), func(r *run) bool {
-		// A run that pruning has reached must not gain newer heights, or it is never dropped.
-		isExpiring := x.isPrunedFamily(kind) && r.heights.First <= x.coverage.PrunedHeight
-		return isExpiring || r.pageCount > table.MaxFilePages/2
-	})
-	if kind.isHashed() {
-		small := slices.DeleteFunc(slices.Clone(runs), func(r *run) bool { return r.isMerging || !limits.isSmall(r) })
-		if len(small) >= limits.smallRuns || countIDs(small) >= limits.smallRunIDs {
-			return small
+	if x.hasShards(kind) {
+		if plan := limits.planShardMerge(runs); plan != nil {
+			return plan
 		}
-		runs = slices.DeleteFunc(runs, limits.isSmall)
 	}
-	return limits.getPolicy(kind).selectInputs(runs, func(window []*run) bool {
-		return !slices.ContainsFunc(window, isMerging) && (kind.isHashed() || isContiguous(window))
-	})
-}
-
-func (l *limits) getPolicy(kind family) *mergePolicy {
+	runs = filterRuns(runs, func(r *run) bool { return !x.isFinal(kind, r) })
+	isIdle := func(window []*run) bool { return !slices.ContainsFunc(window, isMerging) }
 	if !kind.isHashed() {
-		return &l.segmentPolicy
+		canMerge := func(window []*run) bool { return isIdle(window) && isContiguous(window) }
+		return newMergePlan(limits.segmentPolicy.selectInputs(runs, canMerge), 0)
 	}
-	return &l.idPolicy
+	resident := filterRuns(runs, func(r *run) bool { return r.level == levelResident && !r.isMerging })
+	if !x.hasShards(kind) && countIDs(resident) >= limits.residentIDs {
+		return newMergePlan(resident, levelTiered)
+	}
+	if inputs := limits.residentPolicy.selectInputs(resident, isIdle); inputs != nil || x.hasShards(kind) {
+		return newMergePlan(inputs, levelResident)
+	}
+	tiered := filterRuns(runs, func(r *run) bool { return r.level == levelTiered })
+	return newMergePlan(limits.tieredPolicy.selectInputs(tiered, isIdle), levelTiered)
 }
 
-func (l *limits) isSmall(r *run) bool { return r.hashedIDs.RecordCount < l.smallRunIDs }
+// isFinal reports whether r must not be merged with runs of other heights. It requires mutex.
+func (x *Index) isFinal(kind family, r *run) bool {
+	if r.isShard() || r.isDraining() || r.pageCount > table.MaxFilePages/2 {
+		return true
+	}
+	// A run that pruning has reached must not gain newer heights, or it is never dropped.
+	if x.isPrunedFamily(kind) && r.heights.First <= x.coverage.PrunedHeight {
+		return true
+	}
+	// A run stays until its last block is pruned. So no merge spans over a quarter of the retained blocks.
+	maxBlockCount := (x.coverage.Height - min(x.coverage.PrunedHeight, x.coverage.Height)) / 4
+	switch {
+	case !x.mayExpire(kind):
+		return false
+	case kind.isHashed():
+		return r.level == levelTiered && r.heights.Count() > maxBlockCount/2
+	default:
+		return r.heights.Count() > maxBlockCount/maxFanIn
+	}
+}
 
 func countIDs(runs []*run) (idCount uint64) {
 	for _, r := range runs {

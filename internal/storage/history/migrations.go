@@ -7,6 +7,7 @@ import (
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/interval"
+	"marlowe.example/marrow/internal/storage/history/table"
 	"marlowe.example/marrow/types"
 )
 
@@ -45,5 +46,31 @@ func migrateManifestVersion3(payload []byte) ([]byte, error) {
 	var decoded manifestVersion3
 	err := codec.Decode(payload, &decoded)
 	slices.SortFunc(decoded.runs[familyIDs], func(left, right *run) int { return cmp.Compare(left.heights.First, right.heights.First) })
+	return codec.Encode(&manifestVersion4{decoded.manifest}), err
+}
+
+// manifestVersion4 has no familyMemberEntries, and only unpacked ID runs of all keys.
+type manifestVersion4 struct{ manifest }
+
+func (m *manifestVersion4) Code(c *codec.Coder) {
+	families := []family{familySegments, familyIDs, familyMemberIDs, familyIDLists, familyArchived}
+	m.codeFamilies(c, families, func(r *run) {
+		r.codeSegment(c)
+		r.hashedIDs.CodeUnpacked(c)
+	})
+}
+
+// migrateManifestVersion4 keeps every file. Merges later pack the ID runs, and move them into shards.
+func migrateManifestVersion4(payload []byte) ([]byte, error) {
+	var decoded manifestVersion4
+	err := codec.Decode(payload, &decoded)
+	for _, r := range slices.Concat(decoded.runs[familyIDs], decoded.runs[familyMemberIDs]) {
+		r.hashedIDs.Values = table.ValueBounds{
+			MinHigh: r.heights.First, MaxHigh: r.heights.Last, MaxLow: types.MaxItemsPerBlock - 1,
+		}
+		if r.hashedIDs.RecordCount >= defaultLimits.residentIDs {
+			r.level = levelTiered
+		}
+	}
 	return codec.Encode(&decoded.manifest), err
 }

@@ -56,6 +56,8 @@ type blockIndex struct {
 	groups []itemGroup
 	// postings are in chunk order.
 	postings []table.Record
+	// senders has the ordinal of each item's member.
+	senders []uint16
 }
 
 // buildBlockIndex indexes a valid block. It calls yield before each batch.
@@ -67,6 +69,7 @@ func buildBlockIndex(block *types.Block, outcomes *merkle.Tree, members *memberT
 	b := blockIndexer{members: members, bitmaps: make([]uint64, members.countOrdinals()), blockIndex: &blockIndex{
 		blockLayout: blockLayout{header: block.Header, results: *results},
 		postings:    make([]table.Record, 0, postingCount),
+		senders:     make([]uint16, len(results.Outcomes)),
 	}}
 	b.results.Outcomes = nil
 	b.groups, b.groupRoots = buildGroups(results.Outcomes, outcomes)
@@ -140,6 +143,7 @@ func (b *blockIndexer) addBatch(batch []byte, outcomes []types.Outcome) {
 			recipient := b.members.findOrdinal(item.ToMember)
 			b.addMovement(buildAccountKey(sender, item.FromNumber), buildAccountKey(recipient, item.ToNumber), item.Amount)
 		}
+		b.senders[itemIndex] = uint16(sender)
 		itemIndex++
 	}
 	b.batchEnds, b.transactionBytes = append(b.batchEnds, uint32(itemIndex)), b.transactionBytes+uint32(len(batch))

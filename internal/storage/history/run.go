@@ -21,10 +21,12 @@ type family int
 const (
 	// familySegments has the layouts and postings of the retained blocks. Its runs do not overlap.
 	familySegments family = iota
-	// familyIDs has the IDs of all members. They are dropped only once the archive has them.
+	// familyIDs has the IDs of all members.
 	familyIDs
-	// familyMemberIDs has the own member's IDs in archived blocks.
+	// familyMemberIDs has the own member's IDs once more, and never expires.
 	familyMemberIDs
+	// familyMemberEntries has the own member's entries in pruned blocks. Its runs do not overlap.
+	familyMemberEntries
 	// familyIDLists has the idList of each pruned block, unless the archive replaces it. Its runs do not overlap.
 	familyIDLists
 	// familyArchived has segments, with sorted IDs, in the archive. Its runs do not overlap.
@@ -49,11 +51,14 @@ type run struct {
 	layouts, postings, sortedIDs table.Tree
 	// hashedIDs is the content of an ID run: hashed IDs with packed item positions.
 	hashedIDs table.Hashed
+	level     idLevel
+	// firstKey is the lowest key that no merge has moved to another run. Index.mutex guards it.
+	firstKey uint64
 
 	// file is nil for an archived run.
 	file *table.File
-	// filter is in memory for a small ID run. Each large one costs a lookup one read.
-	filter table.Filter
+	// filter is set for levelResident. Each other ID run with a key's prefix costs a lookup one read.
+	filter table.ResidentFilter
 	// Index.mutex guards the flags. isSuspect means that a read of the blob met damage.
 	isMerging, isSuspect bool
 	// mediaError is the last media error of a run that the node cannot rebuild. Index.mutex guards it.
@@ -62,11 +67,18 @@ type run struct {
 
 // Code defines the binary layout.
 func (r *run) Code(c *codec.Coder) {
+	r.codeSegment(c)
+	r.hashedIDs.Code(c)
+	c.Uint8((*uint8)(&r.level))
+	c.Uint64(&r.firstKey)
+}
+
+func (r *run) codeSegment(c *codec.Coder) {
 	r.heights.Code(c)
 	c.Uint64(&r.fileID)
 	c.Uint64(&r.pageCount)
 	c.Bool(&r.hasParity)
-	for _, value := range []codec.Value{&r.blob, &r.lastHash, &r.layouts, &r.postings, &r.sortedIDs, &r.hashedIDs} {
+	for _, value := range []codec.Value{&r.blob, &r.lastHash, &r.layouts, &r.postings, &r.sortedIDs} {
 		value.Code(c)
 	}
 }
@@ -115,8 +127,8 @@ func (x *Index) openRun(r *run) error {
 	if err != nil {
 		return err
 	}
-	if r.hashedIDs.RecordCount < x.options.limits.smallRunIDs {
-		if r.filter, err = file.ReadBytes(r.hashedIDs.Filter); err != nil {
+	if r.hashedIDs.RecordCount > 0 && r.level == levelResident {
+		if r.filter, err = file.BuildResidentFilter(&r.hashedIDs); err != nil {
 			file.Release()
 			return err
 		}

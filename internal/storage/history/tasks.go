@@ -49,7 +49,7 @@ func (x *Index) listTasks() (tasks []task) {
 	}
 	hasArchive := x.options.Archive != nil
 	addTask("cannot write the history index", false, x.advanceIndex)
-	mergeFiles := x.newMerger(familyIDs, familySegments, familyMemberIDs, familyIDLists)
+	mergeFiles := x.newMerger(familyIDs, familySegments, familyMemberIDs, familyMemberEntries, familyIDLists)
 	addTask("cannot merge history index files", false, mergeFiles)
 	if x.options.Retention > 0 {
 		pruneNextGroup := (&archiver{Index: x}).pruneNextGroup
@@ -154,7 +154,7 @@ func (x *Index) IsIdle() bool {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	for kind := range familyCount {
-		if x.selectMergeInputs(kind) != nil || slices.ContainsFunc(x.manifest.runs[kind], isMerging) {
+		if x.planMerge(kind) != nil || slices.ContainsFunc(x.manifest.runs[kind], isMerging) {
 			return false
 		}
 	}

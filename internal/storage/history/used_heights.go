@@ -1,51 +1,55 @@
 package history
 
 import (
+	"math"
 	"slices"
 
-	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/types"
 )
 
-// findFirstMissingIDHeight returns the lowest height whose IDs the local disk lacks.
-func (x *Index) findFirstMissingIDHeight() uint64 {
+// HasIDsBelow implements ledger.IDHistory.
+func (x *Index) HasIDsBelow(height uint64) bool {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	if x.coverage.MissingIDHeight == 0 {
-		return x.coverage.Height + 1
-	}
-	return x.listIDHeights().ListGaps(interval.New(1, x.coverage.Height+1))[0].First
+	return x.findCoveredHeight("")+1 >= height
 }
 
-// HasIDsBelow implements ledger.IDHistory.
-func (x *Index) HasIDsBelow(height uint64) bool { return x.findFirstMissingIDHeight() >= height }
-
-// FindUsedHeights implements ledger.IDHistory. It reads no block, so that a peer's old IDs cost no more
-// than new ones. A collision of 64-bit keys therefore counts as a use, on this node only: the keys are private.
+// FindUsedHeights implements ledger.IDHistory. Like FindKeptIDs, it reads no block.
 func (x *Index) FindUsedHeights(ids []types.IDDigest) ([]uint64, error) {
-	firstMissingHeight := x.findFirstMissingIDHeight()
-	candidates, coverage, _, err := x.findLocalCandidates(ids)
+	heights, coveredHeight, err := x.findUsedHeights(idQuery{ids: ids, usesStoredFilters: true})
+	for index := range heights {
+		heights[index] = min(heights[index], coveredHeight+1)
+	}
+	return heights, err
+}
+
+// FindKeptIDs returns the lowest height of each ID's use: 0 for one of a predecessor network, and
+// math.MaxUint64 for none. It misses no use through coveredHeight. The IDs must be those of member,
+// unless that is empty.
+//
+// It reads no block and no archive, so that old IDs cost no more than new ones. A collision of 64-bit
+// keys therefore counts as a use, on this node only: the keys are private.
+func (x *Index) FindKeptIDs(member string, ids []types.IDDigest) (usedHeights []uint64, coveredHeight uint64, _ error) {
+	return x.findUsedHeights(idQuery{ids: ids, member: member})
+}
+
+func (x *Index) findUsedHeights(query idQuery) (usedHeights []uint64, coveredHeight uint64, _ error) {
+	matches, err := x.searchDisk(query)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	// The search can fall between the closing of one gap and the loss of a damaged run.
-	if firstMissingHeight = min(firstMissingHeight, x.findFirstMissingIDHeight()); coverage.MissingIDHeight == 0 {
-		firstMissingHeight = coverage.Height + 1
-	} else if firstMissingHeight > coverage.MissingIDHeight {
-		firstMissingHeight = 1
-	}
-	heights := slices.Repeat([]uint64{firstMissingHeight}, len(ids))
-	for _, found := range candidates {
-		heights[found.idIndex] = min(heights[found.idIndex], found.position.Height)
+	usedHeights = slices.Repeat([]uint64{math.MaxUint64}, len(query.ids))
+	for _, found := range matches.candidates {
+		usedHeights[found.idIndex] = min(usedHeights[found.idIndex], found.position.Height)
 	}
 	if inherited := x.options.InheritedIDs; inherited != nil {
-		indexes, err := inherited.FindUsed(ids)
+		indexes, err := inherited.FindUsed(query.ids)
 		if err != nil {
-			return nil, wrapLookupError(err)
+			return nil, 0, wrapLookupError(err)
 		}
 		for _, index := range indexes {
-			heights[index] = 0
+			usedHeights[index] = 0
 		}
 	}
-	return heights, nil
+	return usedHeights, matches.coveredHeight, nil
 }

@@ -5,6 +5,9 @@ import (
 	"sync"
 )
 
+// firstReadPages has a bucket of a Hashed extent, and its overflow.
+const firstReadPages = 2
+
 // Cursor reads an extent from front to back. It starts with a small read and
 // doubles the size of each further one.
 type Cursor struct {
@@ -16,9 +19,6 @@ type Cursor struct {
 	payload    []byte
 }
 
-// NewCursor returns a cursor at the start of extent.
-func (r Reader) NewCursor(extent Extent) *Cursor { return &Cursor{reader: r, remaining: extent} }
-
 // reset moves the cursor to the start of extent and keeps its buffer.
 func (c *Cursor) reset(extent Extent) {
 	c.remaining, c.buffer, c.unverified, c.payload = extent, c.buffer[:0], nil, nil
@@ -27,7 +27,7 @@ func (c *Cursor) reset(extent Extent) {
 // advancePage sets payload to that of the next page, which must exist.
 func (c *Cursor) advancePage() (err error) {
 	if len(c.unverified) == 0 {
-		size := min(max(2, 2*len(c.buffer)/pageBytes), pagesPerStep/4, int(c.remaining.PageCount)) * pageBytes
+		size := min(max(firstReadPages, 2*len(c.buffer)/pageBytes), pagesPerStep/4, int(c.remaining.PageCount)) * pageBytes
 		c.buffer = slices.Grow(c.buffer[:0], size)[:size]
 		// Pages that cannot be read fail verification, and are then repaired singly.
 		if err := c.reader.readPages(c.buffer, c.remaining.FirstPage); err != nil && c.reader.repair == nil {
@@ -43,30 +43,6 @@ func (c *Cursor) advancePage() (err error) {
 	}
 	c.unverified, c.remaining = c.unverified[pageBytes:], c.remaining.skipPages(1)
 	return err
-}
-
-// AppendThrough consumes the records with keys up to maxKey and appends them.
-func (c *Cursor) AppendThrough(records []Record, maxKey uint64) ([]Record, error) {
-	return c.appendRange(records, 0, maxKey)
-}
-
-func (c *Cursor) appendRange(records []Record, minKey, maxKey uint64) ([]Record, error) {
-	for {
-		for payload := c.payload; len(payload) >= recordBytes; payload = payload[recordBytes:] {
-			if record := decodeRecord(payload); record.Key > maxKey {
-				c.payload = payload
-				return records, nil
-			} else if record.Key >= minKey {
-				records = append(records, record)
-			}
-		}
-		if c.payload = nil; c.remaining.PageCount == 0 {
-			return records, nil
-		}
-		if err := c.advancePage(); err != nil {
-			return nil, err
-		}
-	}
 }
 
 // ReadBytes returns what Writer.WriteBytes stored in extent.

@@ -175,10 +175,12 @@ func (f *File) rewritePage(page []byte, pageNumber uint64) error {
 	return errors.Join(err, file.Close())
 }
 
-// PrefetchFilter starts reading the pages of hashed's filter that keys need.
-func (f *File) PrefetchFilter(hashed Hashed, keys []uint64) {
-	for _, key := range keys {
-		pageNumber, _ := locateStoredWord(key, hashed.Filter)
-		_ = f.descriptor.Prefetch(int64(pageNumber)*pageBytes, pageBytes) // It is only a hint.
+// PrefetchHashed starts the first read of FindHashed.
+func (f *File) PrefetchHashed(hashed *Hashed, key uint64, usesFilter bool) {
+	pages := Extent{hashed.locateBucket(key).FirstPage, firstReadPages}
+	if usesFilter && hashed.Filter.PageCount > 0 {
+		pages.FirstPage, _ = hashed.locateFilterWord(key)
+		pages.PageCount = 1
 	}
+	_ = f.descriptor.Prefetch(int64(pages.FirstPage)*pageBytes, int64(pages.PageCount)*pageBytes) // It is only a hint.
 }

@@ -71,11 +71,11 @@ func TestTableWorksAtTheEndOfTheLargestFile(t *testing.T) {
 		treeWriter.Append(rows[number])
 		memory.Insert([]Record{{rows[number].Key, number}})
 	}
-	tree, hashed := treeWriter.Finish(), testnet.Must(writer.WriteHashed(Merge{[]Input{memory.NewInput()}, memory.Len()}))
+	tree, hashed := treeWriter.Finish(), testnet.Must(writer.WriteHashed(memory.NewMerge()))
 	testnet.Must(writer.Flush())
 	checkTree(t, reader.NewTreeCursor(tree), rows)
 	var found uint64
-	if err := reader.FindHashed(hashed, nil, []uint64{rows[1999].Key}, func(_ int, value uint64) { found = value }); err != nil || found != 1999 {
+	if err := reader.FindHashed(&hashed, rows[1999].Key, false, func(value uint64) { found = value }); err != nil || found != 1999 {
 		t.Fatalf("found value %d with error %v, expected 1999", found, err)
 	}
 }

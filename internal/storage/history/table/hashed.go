@@ -1,68 +1,65 @@
 package table
 
 import (
-	"math"
-	"math/bits"
+	"encoding/binary"
 
 	"marlowe.example/marrow/internal/base/codec"
 )
 
-const (
-	// meanRecordsPerBucket leaves enough slack that a bucket rarely overflows
-	// beyond the next page, which the same read fetches.
-	meanRecordsPerBucket = recordsPerPage - 4
-	// recordsPerMergeStep keeps the working set of a merge in the L2 cache.
-	recordsPerMergeStep = 2048
-)
+// unpackedRecordBytes is the size of a record that an earlier release wrote: a big-endian key and value.
+const unpackedRecordBytes = 16
 
-// Hashed describes sorted records with uniformly distributed keys. The key space
-// is divided into equal buckets, and bucket n starts in page n or, after an
+// Hashed describes sorted records with uniformly distributed keys. The keys of Prefix
+// are divided into equal buckets, and bucket n starts in page n or, after an
 // overflow, in a later page. A lookup is one read and needs no index in memory.
-// Absent keys nearly always end at the filter, which is a thirteenth of the size
-// and so stays in the page cache.
 type Hashed struct {
+	// Filter is empty, or a stored filter.
 	Extent, Filter Extent
 	BucketCount    uint64
 	RecordCount    uint64
+	Prefix         Prefix
+	Values         ValueBounds
+	// RecordBytes is that of the packing, or 0 for unpacked records.
+	RecordBytes uint8
 }
 
 // Code defines the binary layout.
 func (h *Hashed) Code(c *codec.Coder) {
+	h.CodeUnpacked(c)
+	h.Prefix.Code(c)
+	h.Values.Code(c)
+	c.Uint8(&h.RecordBytes)
+}
+
+// CodeUnpacked defines the layout of earlier releases, which has only the first fields.
+func (h *Hashed) CodeUnpacked(c *codec.Coder) {
 	h.Extent.Code(c)
 	h.Filter.Code(c)
 	c.Uint64(&h.BucketCount)
 	c.Uint64(&h.RecordCount)
 }
 
-// scaleKey maps key to the range from 0 to limit-1, preserving order.
-func scaleKey(key, limit uint64) uint64 {
-	scaled, _ := bits.Mul64(key, limit)
-	return scaled
+// locateBucket returns the pages from the bucket of key on.
+func (h *Hashed) locateBucket(key uint64) Extent {
+	return h.Extent.skipPages(h.Prefix.scaleKey(key, h.BucketCount))
 }
 
-// FindHashed calls visit for each record that has one of keys. resident is empty,
-// or the content of hashed.Filter.
-func (r Reader) FindHashed(hashed Hashed, resident Filter, keys []uint64, visit func(keyIndex int, value uint64)) error {
+// FindHashed calls visit with the value of each record that has key, which must have hashed.Prefix.
+// With usesFilter it reads the stored filter first, which is an eighth of the size and so more often cached.
+func (r Reader) FindHashed(hashed *Hashed, key uint64, usesFilter bool, visit func(value uint64)) error {
 	cursor := r.acquireCursor()
 	defer cursor.release()
-	var matches []Record
-	resident.prefetchKeys(keys)
-	for keyIndex, key := range keys {
-		isCandidate, err := cursor.mayContain(hashed.Filter, resident, key)
-		if err != nil {
+	if usesFilter && hashed.Filter.PageCount > 0 {
+		if isCandidate, err := cursor.mayContain(hashed, key); err != nil || !isCandidate {
 			return err
-		} else if !isCandidate {
-			continue
-		}
-		cursor.reset(hashed.Extent.skipPages(scaleKey(key, hashed.BucketCount)))
-		if matches, err = cursor.appendRange(matches[:0], key, key); err != nil {
-			return err
-		}
-		for _, match := range matches {
-			visit(keyIndex, match.Value)
 		}
 	}
-	return nil
+	input := newHashedInput(cursor, hashed, key)
+	matches, err := input.AppendThrough(make([]Record, 0, 1), key)
+	for _, match := range matches {
+		visit(match.Value)
+	}
+	return err
 }
 
 // Input is a source of records.
@@ -71,51 +68,68 @@ type Input interface {
 	AppendThrough(records []Record, maxKey uint64) ([]Record, error)
 }
 
-// Merge describes the content of a new Hashed extent.
-type Merge struct {
-	Inputs []Input
-	// RecordCount is the total over Inputs.
-	RecordCount uint64
+// hashedInput reads the records of a Hashed extent in key order.
+type hashedInput struct {
+	*Cursor
+	packing packing
+	minKey  uint64
+	// offset is that of the next record in the cursor's payload.
+	offset int
 }
 
-// WriteHashed merges the inputs into one extent. It gathers one narrow key range
-// at a time and sorts that by interpolation, so the cost per record does not
-// depend on the number of inputs.
-func (w *Writer) WriteHashed(merge Merge) (hashed Hashed, err error) {
-	hashed.BucketCount = merge.RecordCount/meanRecordsPerBucket + 1
-	prefixBits := bits.Len64(merge.RecordCount / recordsPerMergeStep)
-	var filter filterWriter
-	filter.Writer, filter.extent = w.reserveExtent(countFilterPages(merge.RecordCount))
-	var sorter Sorter
-	var records []Record
-	for prefix := range uint64(1) << prefixBits {
-		records = records[:0]
-		for _, input := range merge.Inputs {
-			if records, err = input.AppendThrough(records, prefix<<(64-prefixBits)|math.MaxUint64>>prefixBits); err != nil {
-				return Hashed{}, err
-			}
-		}
-		sorted := sorter.sortUniform(records, prefixBits)
-		w.appendBuckets(sorted, hashed.BucketCount)
-		filter.addKeys(sorted)
-		if hashed.RecordCount += uint64(len(sorted)); w.err != nil {
-			return Hashed{}, w.err
-		}
-	}
-	hashed.Extent, hashed.Filter = w.EndExtent(), filter.extent
-	return hashed, filter.finishExtent()
+// NewHashedInput returns the records of hashed from minKey on, which must have hashed.Prefix.
+func (r Reader) NewHashedInput(hashed *Hashed, minKey uint64) Input {
+	return new(newHashedInput(&Cursor{reader: r}, hashed, minKey))
 }
 
-func (w *Writer) appendBuckets(records []Record, bucketCount uint64) {
-	for len(records) > 0 {
-		pageNumber := w.pageNumber
-		count, maxCount := 0, min(len(records), recordsPerPage-w.length/recordBytes)
-		for count < maxCount && scaleKey(records[count].Key, bucketCount) <= pageNumber-w.extentStart {
-			count++
+func newHashedInput(cursor *Cursor, hashed *Hashed, minKey uint64) hashedInput {
+	cursor.reset(hashed.locateBucket(minKey))
+	return hashedInput{Cursor: cursor, packing: newPacking(hashed.Values, int(hashed.RecordBytes)), minKey: minKey}
+}
+
+// AppendThrough implements Input.
+func (h *hashedInput) AppendThrough(records []Record, maxKey uint64) ([]Record, error) {
+	for {
+		if h.packing.recordBytes == 0 {
+			records = h.appendUnpacked(records, maxKey)
+		} else if len(h.payload) > 0 {
+			records = h.appendPacked(records, maxKey)
 		}
-		w.appendRecords(records[:count])
-		if records = records[count:]; len(records) > 0 && w.pageNumber == pageNumber {
-			w.endPage()
+		if len(h.payload) > 0 || h.remaining.PageCount == 0 {
+			return records, nil
+		}
+		if err := h.advancePage(); err != nil {
+			return nil, err
+		}
+		h.offset = 0
+	}
+}
+
+// appendPacked leaves the payload empty unless it has a key above maxKey.
+func (h *hashedInput) appendPacked(records []Record, maxKey uint64) []Record {
+	page, p := h.payload[:pageBytes], &h.packing
+	firstKey := binary.LittleEndian.Uint64(page)
+	for offset := max(h.offset, wordBytes); offset+p.recordBytes <= len(h.payload); offset += p.recordBytes {
+		if key := firstKey + p.readKeyDistance(page, offset); key > maxKey {
+			h.offset = offset
+			return records
+		} else if key >= h.minKey {
+			records = append(records, Record{key, p.readValue(page, offset)})
 		}
 	}
+	h.payload = nil
+	return records
+}
+
+// appendUnpacked is appendPacked for unpacked records.
+func (h *hashedInput) appendUnpacked(records []Record, maxKey uint64) []Record {
+	for ; len(h.payload) >= unpackedRecordBytes; h.payload = h.payload[unpackedRecordBytes:] {
+		if key := binary.BigEndian.Uint64(h.payload); key > maxKey {
+			return records
+		} else if key >= h.minKey {
+			records = append(records, Record{key, binary.BigEndian.Uint64(h.payload[wordBytes:])})
+		}
+	}
+	h.payload = nil
+	return records
 }

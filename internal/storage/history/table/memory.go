@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 )
 
@@ -76,8 +77,27 @@ func (m *Memory) Find(keys []uint64, visit func(keyIndex int, value uint64)) {
 	}
 }
 
-// NewInput returns the records. The table must not change afterwards.
-func (m *Memory) NewInput() Input { return &memoryInput{Memory: m} }
+// All yields the records in any order.
+func (m *Memory) All() iter.Seq[Record] {
+	return func(yield func(Record) bool) {
+		for index := 0; index < memoryBucketCount && m.recordCount > 0; index++ {
+			for _, record := range m.buckets[index].records {
+				if !yield(record) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// NewMerge returns the description of an extent with the records. The table must not change afterwards.
+func (m *Memory) NewMerge() Merge {
+	values := noValues
+	for record := range m.All() {
+		values = values.addValue(record.Value)
+	}
+	return Merge{Inputs: []Input{&memoryInput{Memory: m}}, RecordCount: m.recordCount, Values: values}
+}
 
 type memoryInput struct {
 	*Memory

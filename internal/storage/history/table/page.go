@@ -25,9 +25,7 @@ const (
 	versionOffset  = lengthOffset + 2
 	checksumOffset = versionOffset + 2
 
-	formatVersion  = 1
-	recordBytes    = 16
-	recordsPerPage = payloadBytes / recordBytes
+	formatVersion = 1
 	// pagesPerStep bounds one read or write to 256 KiB.
 	pagesPerStep = 512
 )
@@ -36,10 +34,6 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Record is a key and a value. Keys may repeat.
 type Record struct{ Key, Value uint64 }
-
-func decodeRecord(data []byte) Record {
-	return Record{Value: binary.BigEndian.Uint64(data[8:]), Key: binary.BigEndian.Uint64(data)}
-}
 
 // Extent is a range of pages.
 type Extent struct{ FirstPage, PageCount uint64 }

@@ -44,12 +44,12 @@ func (s *Sorter) SortStable(records []Record, ignoredBits int) []Record {
 	return records
 }
 
-// sortUniform sorts records whose keys share their first prefixBits bits and are
-// uniformly distributed below. The result is valid until the next call.
-func (s *Sorter) sortUniform(records []Record, prefixBits int) []Record {
+// SortUniform sorts records whose keys are uniformly distributed in prefix. The result
+// is valid until the next call.
+func (s *Sorter) SortUniform(records []Record, prefix Prefix) []Record {
 	sorted := s.growScratch(len(records))
 	digitBits := bits.Len(uint(len(records))) + 1
-	s.sortByDigit(sorted, records, 64-prefixBits-digitBits, digitBits)
+	s.sortByDigit(sorted, records, max(64-int(prefix.Bits)-digitBits, 0), digitBits)
 	sortByInsertion(sorted)
 	return sorted
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/storage/recordlog"
+	"marlowe.example/marrow/internal/testing/testnet"
 )
 
 const testFileID = 7
@@ -45,50 +46,86 @@ func writeFile(t testing.TB, write func(*Writer)) []byte {
 
 func newReader(data []byte) Reader { return Reader{File: bytes.NewReader(data), FileID: testFileID} }
 
-func writeHashed(t *testing.T, merge Merge) (reader Reader, hashed Hashed, filter Filter) {
-	var writeErr error
+func writeHashed(t *testing.T, merge Merge) (reader Reader, hashed Hashed) {
+	var err error
 	reader = newReader(writeFile(t, func(w *Writer) {
 		w.WriteBytes([]byte("preceding extent"))
-		hashed, writeErr = w.WriteHashed(merge)
+		hashed, err = w.WriteHashed(merge)
 	}))
-	filter, readErr := reader.ReadBytes(hashed.Filter)
-	if err := errors.Join(writeErr, readErr); err != nil {
+	if err != nil {
 		t.Fatal(err)
 	}
-	return reader, hashed, filter
+	return reader, hashed
+}
+
+func newMerge(records []Record) Merge {
+	var memory Memory
+	memory.Insert(records)
+	return memory.NewMerge()
+}
+
+// checkHashed requires that hashed has exactly the distinct records.
+func checkHashed(t *testing.T, reader Reader, hashed *Hashed, records []Record) {
+	t.Helper()
+	expected := slices.Compact(slices.SortedFunc(slices.Values(records), compareRecords))
+	keys := []uint64{hashed.Prefix.FirstKey + 12345}
+	for _, record := range expected {
+		keys = append(keys, record.Key)
+	}
+	keys = slices.Compact(keys)
+	resident := testnet.Must(reader.BuildResidentFilter(hashed))
+	for _, usesFilter := range []bool{false, true} {
+		var found []Record
+		for _, key := range keys {
+			err := reader.FindHashed(hashed, key, usesFilter, func(value uint64) {
+				if resident.MayContain(key) {
+					found = append(found, Record{key, value})
+				}
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		slices.SortFunc(found, compareRecords)
+		if !slices.Equal(found, expected) || hashed.RecordCount != uint64(len(expected)) {
+			t.Fatalf("found %d of %d written records, expected %d", len(found), hashed.RecordCount, len(expected))
+		}
+	}
 }
 
 func TestMergeKeepsEveryRecordFindable(t *testing.T) {
-	for _, count := range []int{0, 1, recordsPerPage, 700, 180_001} {
+	for _, count := range []int{0, 1, 31, 700, 180_001} {
 		// The repeated extreme keys overflow the first and the last bucket.
 		records := generateRecords(count, math.MaxUint64)
 		for index := range min(count/2, 200) {
 			records[index].Key = -uint64(index % 2)
 		}
-		memories := make([]Memory, 1+count%3)
-		for index, record := range records {
-			memories[index%len(memories)].Insert([]Record{record})
+		if count == 700 {
+			records[count-1].Value = math.MaxUint64
 		}
-		merge := Merge{RecordCount: uint64(count)}
-		for index := range memories {
-			merge.Inputs = append(merge.Inputs, memories[index].NewInput())
-		}
-		reader, hashed, filter := writeHashed(t, merge)
-		keys := []uint64{12345}
-		for _, record := range records {
-			keys = append(keys, record.Key)
-		}
-		slices.Sort(keys)
-		keys = slices.Compact(keys)
-		expected := slices.SortedFunc(slices.Values(records), compareRecords)
-		for _, resident := range []Filter{nil, filter} {
-			var found []Record
-			err := reader.FindHashed(hashed, resident, keys, func(keyIndex int, value uint64) { found = append(found, Record{keys[keyIndex], value}) })
-			slices.SortFunc(found, compareRecords)
-			if err != nil || !slices.Equal(found, expected) || hashed.RecordCount != uint64(len(expected)) {
-				t.Fatalf("found %d of %d written records with error %v, expected %d", len(found), hashed.RecordCount, err, len(expected))
-			}
-		}
+		// The two inputs share a third of the records.
+		merge, other := newMerge(records[:2*count/3]), newMerge(records[count/3:])
+		merge.Inputs, merge.Values = append(merge.Inputs, other.Inputs...), merge.Values.Extend(other.Values)
+		merge.RecordCount, merge.HasFilter = merge.RecordCount+other.RecordCount, true
+		reader, hashed := writeHashed(t, merge)
+		checkHashed(t, reader, &hashed, records)
+
+		prefix := Prefix{FirstKey: 5 << 61, Bits: 3}
+		partReader, part := writeHashed(t, Merge{
+			Inputs: []Input{reader.NewHashedInput(&hashed, prefix.FirstKey)}, Prefix: prefix,
+			RecordCount: hashed.RecordCount / 8, Values: hashed.Values, HasFilter: true,
+		})
+		isOutside := func(record Record) bool { return !prefix.Keys().Contains(record.Key) }
+		checkHashed(t, partReader, &part, slices.DeleteFunc(records, isOutside))
+	}
+}
+
+func TestValueOutsideTheBoundsFailsTheWrite(t *testing.T) {
+	merge := newMerge(generateRecords(10, math.MaxUint64))
+	merge.Values.MaxLow--
+	file := testnet.Must(vfs.NewMem().Create("table", vfs.WriteCategoryUnspecified))
+	if _, err := NewWriter(file, testFileID, t.Context().Err).WriteHashed(merge); err == nil {
+		t.Fatal("the write has succeeded, expected an error")
 	}
 }
 
@@ -105,18 +142,24 @@ func TestSortStable(t *testing.T) {
 	}
 }
 
-func TestFilterExcludesMostKeys(t *testing.T) {
-	records, passedCount := generateRecords(40_000, math.MaxUint64), 0
-	var memory Memory
-	memory.Insert(records[:20_000])
-	_, _, filter := writeHashed(t, Merge{Inputs: []Input{memory.NewInput()}, RecordCount: memory.Len()})
+func TestFiltersExcludeMostKeys(t *testing.T) {
+	records := generateRecords(120_000, math.MaxUint64)
+	merge := newMerge(records[:20_000])
+	merge.HasFilter = true
+	reader, hashed := writeHashed(t, merge)
+	resident, cursor := testnet.Must(reader.BuildResidentFilter(&hashed)), Cursor{reader: reader}
+	storedCount, residentCount := 0, 0
 	for _, record := range records[20_000:] {
-		if isCandidate, _ := new(Cursor).mayContain(Extent{}, filter, record.Key); isCandidate {
-			passedCount++
+		if testnet.Must(cursor.mayContain(&hashed, record.Key)) {
+			storedCount++
+		}
+		if resident.MayContain(record.Key) {
+			residentCount++
 		}
 	}
-	if passedCount > 400 {
-		t.Fatalf("%d of 20000 absent keys pass the filter, expected at most 400", passedCount)
+	if storedCount > 2000 || residentCount > 20 {
+		t.Fatalf("of 100000 absent keys, %d pass the stored filter and %d the resident one, expected at most 2000 and 20",
+			storedCount, residentCount)
 	}
 }
 
@@ -138,7 +181,7 @@ func TestEveryChangedByteIsDetected(t *testing.T) {
 
 // FuzzReader reads arbitrary bytes both as a file and as the payload of valid pages.
 func FuzzReader(f *testing.F) {
-	f.Add(writeFile(f, func(w *Writer) { w.appendRecords(generateRecords(40, 0)); w.EndExtent() }), uint64(0))
+	f.Add(writeFile(f, func(w *Writer) { testnet.Must(w.WriteHashed(newMerge(generateRecords(40, 0)))) }), uint64(0))
 	f.Add([]byte("not a multiple of the record size"), uint64(math.MaxUint64))
 	f.Fuzz(func(t *testing.T, data []byte, key uint64) {
 		var extent Extent
@@ -148,7 +191,8 @@ func FuzzReader(f *testing.F) {
 		}
 		for _, reader := range []Reader{sealed, newReader(data)} {
 			reader.NewTreeCursor(Tree{extent, 2}).Seek(key, 0)
-			records, err := reader.NewCursor(extent).appendRange(nil, key, key)
+			hashed := Hashed{Extent: extent, RecordBytes: uint8(len(data) % 17)}
+			records, err := reader.NewHashedInput(&hashed, key).AppendThrough(nil, key)
 			if (err != nil && !errors.Is(err, recordlog.ErrDamaged)) || slices.ContainsFunc(records, func(r Record) bool { return r.Key != key }) {
 				t.Fatalf("key %d: found %v with error %v", key, records, err)
 			}

@@ -1,9 +1,6 @@
 package table
 
-import (
-	"encoding/binary"
-	"io"
-)
+import "io"
 
 // Writer writes the extents of a new table. After its first error it discards
 // all input, and Flush returns that error.
@@ -55,23 +52,6 @@ func (w *Writer) flushBuffer() {
 		_, w.err = w.file.WriteAt(w.buffer[:w.bufferedBytes], int64(w.pageNumber)*pageBytes-int64(w.bufferedBytes))
 	}
 	w.bufferedBytes = 0
-}
-
-// appendRecords adds records to the current extent, whose keys must ascend.
-func (w *Writer) appendRecords(records []Record) {
-	for len(records) > 0 {
-		free := w.getPage()[w.length:payloadBytes]
-		count := min(len(records), len(free)/recordBytes)
-		for _, record := range records[:count] {
-			binary.BigEndian.PutUint64(free[8:], record.Value)
-			binary.BigEndian.PutUint64(free, record.Key)
-			free = free[recordBytes:]
-		}
-		records = records[count:]
-		if w.length += count * recordBytes; w.length == payloadBytes {
-			w.endPage()
-		}
-	}
 }
 
 // EndExtent returns the pages that were added since the previous extent.

@@ -1,0 +1,52 @@
+package history
+
+import (
+	"marlowe.example/marrow/internal/base/interval"
+	"marlowe.example/marrow/internal/storage/history/table"
+)
+
+func (m *manifest) isOwnMember(member string) bool { return member != "" && member == m.member }
+
+// followMember returns the own member, and drops the history that was kept for another.
+func (x *Index) followMember() string {
+	x.mutex.RLock()
+	member := x.manifest.member
+	x.mutex.RUnlock()
+	if x.options.GetMember == nil {
+		return member
+	}
+	// A node whose validator has left keeps its last member's history.
+	current := x.options.GetMember()
+	if current == "" || current == member {
+		return member
+	}
+	x.editManifest(func() {
+		if x.manifest.member != current {
+			x.dropRuns(familyMemberIDs, matchAnyRun)
+			x.dropRuns(familyMemberEntries, matchAnyRun)
+			x.manifest.member, x.manifest.memberIDHeights = current, nil
+		}
+	})
+	return current
+}
+
+// flushMemberIDs records that ids are all IDs of member in heights, unless that is no longer the own member.
+func (x *Index) flushMemberIDs(member string, ids *table.Memory, heights interval.Range) error {
+	return x.flushIDRun(familyMemberIDs, ids, heights, func() bool { return x.manifest.member == member })
+}
+
+// selectMemberIDs returns the IDs of the member with ordinal. They include those of senders that had no ordinal.
+func (m *memtable) selectMemberIDs(ordinal uint64) *table.Memory {
+	var records []table.Record
+	for record := range m.ids.All() {
+		position := unpackPosition(record.Value)
+		sender := uint64(m.blocks[position.Height-m.heights.First].senders[position.Index])
+		if sender == ordinal || sender == unknownOrdinal {
+			records = append(records, record)
+		}
+	}
+	selected := new(table.Memory)
+	selected.Reserve(uint64(len(records)))
+	selected.Insert(records)
+	return selected
+}

@@ -1,0 +1,49 @@
+package table
+
+const (
+	// residentBitsPerKey gives about one false positive in 10,000.
+	residentBitsPerKey = 24
+	wordsPerBlock      = 8
+	// spreadFactor is odd, so a product with it has a different value for each key.
+	spreadFactor = 0x9e3779b97f4a7c15
+)
+
+// ResidentFilter is a Bloom filter in memory for uniformly distributed keys. A key has one bit
+// in each word of one cache line.
+type ResidentFilter [][wordsPerBlock]uint64
+
+// BuildResidentFilter reads all records of hashed.
+func (r Reader) BuildResidentFilter(hashed *Hashed) (_ ResidentFilter, err error) {
+	filter := make(ResidentFilter, hashed.RecordCount*residentBitsPerKey/(64*wordsPerBlock)+1)
+	input := r.NewHashedInput(hashed, hashed.Prefix.FirstKey)
+	var records []Record
+	for step := range splitPrefix(hashed.Prefix, hashed.RecordCount) {
+		if records, err = input.AppendThrough(records[:0], step.Keys().Last); err != nil {
+			return nil, err
+		}
+		for _, record := range records {
+			block, selectors := filter.locateBlock(record.Key)
+			for index := range block {
+				block[index], selectors = block[index]|1<<(selectors&63), selectors>>6
+			}
+		}
+	}
+	return filter, nil
+}
+
+// locateBlock returns the block of key, and six bits per word that select the key's bit.
+func (f ResidentFilter) locateBlock(key uint64) (block *[wordsPerBlock]uint64, selectors uint64) {
+	return &f[Prefix{}.scaleKey(key, uint64(len(f)))], key * spreadFactor >> (64 - 6*wordsPerBlock)
+}
+
+// MayContain returns false only if no record has key.
+func (f ResidentFilter) MayContain(key uint64) bool {
+	block, selectors := f.locateBlock(key)
+	// The first half excludes over 99% of the absent keys, so its branch is predictable.
+	return hasSelectedBits((*[4]uint64)(block[:]), selectors) && hasSelectedBits((*[4]uint64)(block[4:]), selectors>>24)
+}
+
+func hasSelectedBits(words *[4]uint64, selectors uint64) bool {
+	return words[0]>>(selectors&63)&(words[1]>>(selectors>>6&63))&
+		(words[2]>>(selectors>>12&63))&(words[3]>>(selectors>>18&63))&1 != 0
+}
