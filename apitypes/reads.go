@@ -154,6 +154,7 @@ type BlockCounts struct {
 	TransactionBytes int `json:"transaction_bytes"`
 	TransferCount    int `json:"transfer_count"`
 	OperationCount   int `json:"operation_count"`
+	SecondaryIDCount int `json:"secondary_id_count,omitzero"`
 	SettledCount     int `json:"settled_count"`
 	RejectedCount    int `json:"rejected_count"`
 	DuplicateCount   int `json:"duplicate_count"`

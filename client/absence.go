@@ -122,7 +122,9 @@ func (c *Client) scanParent(ctx context.Context, current *attempt, child *types.
 	}
 	scanned := &scannedBlock{header: block.Header, fingerprints: make([]uint64, 0, len(block.Results.Outcomes))}
 	for item := range block.Items() {
-		scanned.fingerprints = append(scanned.fingerprints, computeFingerprint(string(item.Member), string(item.ID)))
+		if item.Outcome != types.OutcomeSecondaryIDUnused {
+			scanned.fingerprints = append(scanned.fingerprints, computeFingerprint(string(item.Member), string(item.ID)))
+		}
 	}
 	slices.Sort(scanned.fingerprints)
 	return scanned, nil

@@ -14,16 +14,19 @@ const maxEnvelopeBytes = 256
 // detailsLengthBytes follow every transfer of a transaction in which one has details.
 const detailsLengthBytes = 2
 
+// kindBytes precede every item.
+const kindBytes = 1
+
 // splitTransfers returns the indexes of transfers in chunks that each fit in a transaction and in the next block.
 func (c *Client) splitTransfers(ctx context.Context, transfers []types.Transfer) (chunks [][]int, err error) {
-	maxCount, maxBytes := types.MaxTransfersPerTransaction, types.MaxTransactionBytes
+	maxItems, maxBytes := types.MaxItemsPerBlock, types.MaxTransactionBytes
 	// One transfer fits in every block.
 	if len(transfers) > 1 {
 		protocol, err := c.GetProtocol(ctx)
 		if err != nil {
 			return nil, err
 		}
-		limits := map[string]*int{"max_block_transfers": &maxCount, "max_block_bytes": &maxBytes}
+		limits := map[string]*int{"max_block_transfers": &maxItems, "max_block_bytes": &maxBytes}
 		for _, parameter := range protocol.Parameters {
 			if limit := limits[parameter.Name]; limit != nil {
 				value, err := strconv.Atoi(parameter.Value)
@@ -35,13 +38,19 @@ func (c *Client) splitTransfers(ctx context.Context, transfers []types.Transfer)
 		}
 	}
 	var item []byte
-	chunkBytes := 0
+	chunkBytes, chunkItems := 0, 0
 	for index := range transfers {
 		item = transfers[index].AppendItem(item[:0])
-		itemBytes := len(item) + detailsLengthBytes + len(transfers[index].Details)
-		if index == 0 || len(chunks[len(chunks)-1]) >= maxCount || chunkBytes+itemBytes > maxBytes {
-			chunks, chunkBytes = append(chunks, nil), maxEnvelopeBytes
+		itemBytes := kindBytes + len(item) + detailsLengthBytes + len(transfers[index].Details)
+		for _, id := range transfers[index].SecondaryIDs.List() {
+			itemBytes += kindBytes + 1 + len(id)
 		}
+		itemCount := transfers[index].CountItems()
+		if index == 0 || len(chunks[len(chunks)-1]) == types.MaxTransfersPerTransaction ||
+			chunkItems+itemCount > maxItems || chunkBytes+itemBytes > maxBytes {
+			chunks, chunkBytes, chunkItems = append(chunks, nil), maxEnvelopeBytes, 0
+		}
+		chunkItems += itemCount
 		chunks[len(chunks)-1], chunkBytes = append(chunks[len(chunks)-1], index), chunkBytes+itemBytes
 	}
 	return chunks, nil

@@ -100,6 +100,8 @@ type Client struct {
 	blockTimeCheck atomic.Pointer[blockTimeCheck]
 	// version5Activation is nil until the network is known to have version 5.
 	version5Activation atomic.Pointer[Version5Activation]
+	// hasItemKinds selects the transaction format. Unlike version5Activation, it can rest on a node's word.
+	hasItemKinds atomic.Bool
 	// finalityProofs is keyed by the proofs' JSON.
 	finalityProofs *lru.Cache[string, *sharedResult[types.FinalityProof]]
 	chainProofs    *lru.Cache[chainProofKey, *sharedResult[ChainProof]]
@@ -134,7 +136,7 @@ func New(config Config) (*Client, error) {
 		c.genesisHash = config.Genesis.Hash()
 		c.networkHash.Store(&c.genesisHash)
 		if config.Genesis.ProtocolVersion().Rules().HasItemKinds {
-			c.version5Activation.Store(&Version5Activation{IsActive: true, Time: config.Genesis.Version5Time})
+			c.recordVersion5Activation(Version5Activation{IsActive: true, Time: config.Genesis.Version5Time})
 		}
 		if config.Verifier == nil {
 			c.config.Verifier = verify.New(config.Genesis)

@@ -27,28 +27,41 @@ type blockTimeCheck struct {
 // selectExpiry returns DefaultLifetime after the local time, or after the latest
 // block time if that is ahead. It fails only if the client is too old to sign.
 func (c *Client) selectExpiry(ctx context.Context) (time.Time, error) {
+	check, err := c.checkBlockTime(ctx)
+	if err != nil {
+		return time.Time{}, err
+	}
+	now := time.Now()
+	return now.Add(max(check.blockTime.Sub(now), 0) + DefaultLifetime), nil
+}
+
+// checkBlockTime returns a recent check. It fails only if the client is too old to sign.
+func (c *Client) checkBlockTime(ctx context.Context) (*blockTimeCheck, error) {
 	check := c.blockTimeCheck.Load()
 	if check == nil || time.Since(check.checkedAt) > maxBlockTimeError {
 		blockTime, err := c.fetchLeadingBlockTime(ctx)
 		if GetCode(err) == CodeClientTooOld {
-			return time.Time{}, err
+			return nil, err
 		}
 		// After an error the local clock applies, and the submission reports a node that is still unavailable.
 		if check = (&blockTimeCheck{checkedAt: time.Now(), blockTime: blockTime}); err == nil {
 			c.blockTimeCheck.Store(check)
 		}
 	}
-	now := time.Now()
-	return now.Add(max(check.blockTime.Sub(now), 0) + DefaultLifetime), nil
+	return check, nil
 }
 
 // fetchLeadingBlockTime returns the latest block time if it is ahead of the local
 // clock, or else zero. The time is verified: a false one would obtain a signature
 // that becomes valid only after execution has forgotten the transfer's ID.
+// It also updates hasItemKinds.
 func (c *Client) fetchLeadingBlockTime(ctx context.Context) (blockTime time.Time, err error) {
 	err = c.retry(ctx, func(current *attempt) error {
 		status, err := fetchJSON[Status](ctx, c, current, request{path: statusPath})
 		if err == nil {
+			if status.MinClientVersion.Rules().HasItemKinds {
+				c.hasItemKinds.Store(true)
+			}
 			err = apitypes.CheckClientVersion(types.MaxProtocolVersion(), status.MinClientVersion)
 		}
 		if err != nil || time.Until(status.Finalized.BlockTime) <= maxBlockTimeError {

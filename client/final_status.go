@@ -8,16 +8,19 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// verifyStatusesWithoutReceipt checks the outcomes of response that are expired or
-// ID conflicts. Each result must have one outcome per item, or none.
+// verifyStatusesWithoutReceipt checks the outcomes of response that are expired, ID conflicts
+// or refused duplicates. Each result must have one outcome per primary item, or none.
 func (c *Client) verifyStatusesWithoutReceipt(ctx context.Context, current *attempt, sent []*outgoing, response *SubmitResponse) error {
 	expired, conflictsByMember := expiryGroups{}, map[string][]types.RawItem{}
+	if err := c.verifyDuplicatePayments(ctx, current, sent, response); err != nil {
+		return err
+	}
 	for resultIndex, result := range response.Results {
 		if !slices.ContainsFunc(result.Outcomes, isExpired) && !slices.ContainsFunc(result.Outcomes, isIDConflict) {
 			continue
 		}
 		raw := &sent[resultIndex].raw
-		for index, item := range raw.Items() {
+		for index, item := range raw.PrimaryItems() {
 			if member := string(item.Member); isExpired(result.Outcomes[index]) {
 				expired.addID(member, string(item.ID), raw.Expiry)
 			} else if isIDConflict(result.Outcomes[index]) {

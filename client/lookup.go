@@ -11,7 +11,7 @@ import (
 )
 
 // GetOutcome returns the status of a member's ID. Its receipt, if any, is
-// verified and has the steps for offline use.
+// verified and has the steps for offline use. For a secondary ID, it shows the transfer that has used it.
 func (c *Client) GetOutcome(ctx context.Context, member, id string) (*Lookup, error) {
 	lookups, err := c.LookupOutcomes(ctx, LookupRequest{Member: member, IDs: []string{id}})
 	if err != nil {
@@ -82,7 +82,7 @@ func (c *Client) verifyLookups(ctx context.Context, current *attempt, query Look
 		if receipt == nil && lookup.ID == id && !apitypes.HasReceipt(lookup.Status) {
 			continue
 		}
-		if receipt == nil || lookup.ID != id || receipt.ID != id || receipt.Member != query.Member || receipt.Status != lookup.Status || proofs[receipt.Height] == nil {
+		if receipt == nil || lookup.ID != id || receipt.GetProvenID() != id || receipt.Member != query.Member || receipt.Status != lookup.Status || proofs[receipt.Height] == nil {
 			return fmt.Errorf("%w: the outcome of ID %q has no matching receipt and finality proof", ErrInvalidResponse, id)
 		}
 		receipt.Finality, receipt.Eras, receipt.Steps = proofs[receipt.Height], nil, nil

@@ -25,6 +25,9 @@ var ErrMaxExpiry = errors.New("a transaction would expire too soon")
 // becomes DefaultLifetime from now, or from the latest block time if that is ahead
 // of the local clock. The outcomes are nil only if nothing was sent, or no block can
 // include the transaction. Otherwise see SubmitAndWait.
+//
+// The format is that of SelectFormat. A transaction that is pending when the network
+// changes its format is signed again, with the same IDs.
 func (c *Client) Execute(ctx context.Context, key crypto.Signer, transaction *types.Transaction) ([]Outcome, error) {
 	if c.config.Genesis == nil {
 		return nil, ErrNoGenesis
@@ -36,11 +39,7 @@ func (c *Client) Execute(ctx context.Context, key crypto.Signer, transaction *ty
 			return nil, err
 		}
 	}
-	encoded, err := signed.Sign(c.genesisHash, key)
-	if err != nil {
-		return nil, err
-	}
-	return c.ExecuteSigned(ctx, encoded)
+	return c.executeInNetworkFormat(ctx, key, &signed)
 }
 
 // ExecuteUntil is Execute with the default expiry or maxExpiry, whichever is earlier. A zero maxExpiry has no effect.

@@ -85,11 +85,11 @@ func (c *Client) verifyResponse(ctx context.Context, current *attempt, sent []*o
 
 // collectLeaves adds the leaves that outcomes claim for raw's items to blocks.
 func (c *Client) collectLeaves(blocks map[uint64]*provenBlock, raw *types.RawTransaction, outcomes []Outcome) error {
-	if len(outcomes) != raw.ItemCount {
-		return fmt.Errorf("%d outcomes for %d transfers", len(outcomes), raw.ItemCount)
+	if len(outcomes) != raw.CountPrimaryItems() {
+		return fmt.Errorf("%d outcomes for %d transfers", len(outcomes), raw.CountPrimaryItems())
 	}
 	proofs := make([]outcomeProof, len(outcomes))
-	for index, item := range raw.Items() {
+	for index, item := range raw.PrimaryItems() {
 		outcome := &outcomes[index]
 		code, isValid := parseCode(outcome)
 		if !isValid || outcome.ID != string(item.ID) {
@@ -117,15 +117,15 @@ func (c *Client) collectLeaves(blocks map[uint64]*provenBlock, raw *types.RawTra
 func parseCode(o *Outcome) (code types.Outcome, isValid bool) {
 	switch {
 	case o.Error != nil:
-		return 0, o.Status == "" && isOutcomeError(o.Error)
+		return 0, o.Status == "" && (isOutcomeError(o.Error) || o.Error.Code == CodePruned)
 	case o.Status == types.StatusRejected:
 		code, err := types.ParseOutcome(o.Reason)
-		return code, err == nil && code > types.OutcomeDuplicate
+		return code, err == nil && code.IsRejection()
 	default:
 		return types.OutcomeSettled, o.Reason == "" && (o.Status == types.StatusSettled || o.Status == types.StatusPending || o.Status == types.StatusExpired)
 	}
 }
 
 func isOutcomeError(problem *Problem) bool {
-	return problem.Code == CodeIDConflict || problem.Code == CodePartialRepeat
+	return problem.Code == CodeIDConflict || problem.Code == CodePartialRepeat || problem.Code == CodeDuplicatePayment
 }

@@ -157,7 +157,7 @@ func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait t
 func (o *outgoing) describeResult() Result {
 	result := *o.result
 	if result.Error == nil && result.Outcomes == nil {
-		for _, item := range o.raw.Items() {
+		for _, item := range o.raw.PrimaryItems() {
 			result.Outcomes = append(result.Outcomes, Outcome{ID: string(item.ID), Status: types.StatusUnknown})
 		}
 	}
@@ -219,6 +219,11 @@ func (o *outgoing) hasDistantExpiry(refusal *Problem) bool {
 	return refusal.Code == CodeExpiryTooFar && o.result.Outcomes == nil && time.Until(o.raw.Expiry) > types.MaxTransactionLifetime
 }
 
+// hasOutdatedFormat reports whether refusal says that the network has left the transaction's format, which is for good.
+func (o *outgoing) hasOutdatedFormat(refusal *Problem) bool {
+	return refusal.Code == CodeWrongFormat && !o.raw.HasItemKinds
+}
+
 // recordResult stores a verified result, and returns the cause if the
 // transaction must be sent again.
 func (o *outgoing) recordResult(result Result, genesisHash types.Hash, shouldWait bool) error {
@@ -228,7 +233,7 @@ func (o *outgoing) recordResult(result Result, genesisHash types.Hash, shouldWai
 	// A refusal can depend on the node's state, clock or genesis. Only an outcome, the
 	// expiry or an invalid signature rules out that the transaction settles. Anybody can sign approvals again.
 	if result.Error != nil && (o.raw.HasApprovals() || o.raw.VerifySignature(genesisHash)) {
-		if o.mayBeAccepted && !o.hasDistantExpiry(result.Error) {
+		if o.mayBeAccepted && !o.hasDistantExpiry(result.Error) && !o.hasOutdatedFormat(result.Error) {
 			return fmt.Errorf("%w, but its repeat was refused: %s", ErrOutcomeUnknown, result.Error.Detail)
 		}
 		*o.result = Result{Refusal: result.Error}

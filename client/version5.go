@@ -37,7 +37,12 @@ func (c *Client) GetVersion5Activation(ctx context.Context) (activation Version5
 		return Version5Activation{}, err
 	}
 	if activation.IsActive {
-		c.version5Activation.Store(&activation)
+		c.recordVersion5Activation(activation)
 	}
 	return activation, nil
+}
+
+func (c *Client) recordVersion5Activation(activation Version5Activation) {
+	c.version5Activation.Store(&activation)
+	c.hasItemKinds.Store(true)
 }

@@ -53,7 +53,7 @@ func (b *Block) BuildDetailsProof(itemIndexes []uint32) []byte {
 	return multiproof.Build(itemIndexes, uint32(len(b.Results.Outcomes)), details.tree.Node)
 }
 
-// appendRootPosting returns deposits as Results encodes them. A last posting that refers to no item and has no
+// appendRootPosting returns deposits as version 4 encodes them. A last posting that refers to no item and has no
 // amount holds root, because clients of protocol version 3 can decode and hash that, and derive no entry from it.
 func appendRootPosting(deposits []Posting, root Hash) []Posting {
 	if root == (Hash{}) {

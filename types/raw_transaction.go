@@ -100,6 +100,9 @@ func (r *RawTransaction) validateSizes(maxDetailsBytes int) error {
 		validateTransactionLength(len(r.Bytes)))
 }
 
+// HasItemKinds reports whether each item has a kind in a transaction that starts with formatByte.
+func HasItemKinds(formatByte byte) bool { return formatByte&^formatFlags >= formatItems }
+
 // parseEnvelope reads the fields before the items, except the expiry, and reports
 // whether they are complete.
 func (r *RawTransaction) parseEnvelope(data []byte) bool {
@@ -113,7 +116,7 @@ func (r *RawTransaction) parseEnvelope(data []byte) bool {
 	format := data[0] &^ formatFlags
 	r.HasDetails = data[0]&formatDetailsFlag != 0
 	r.IsAtomic, r.IsOperation = format == formatLegacyAtomic || format == formatAtomicItems, format == formatOperation
-	r.HasItemKinds, r.SecondaryIDCount = format >= formatItems, 0
+	r.HasItemKinds, r.SecondaryIDCount = HasItemKinds(format), 0
 	r.Key, r.Member = (*PublicKey)(data[1:]), data[memberOffset+1:memberEnd]
 	r.ItemCount, r.approvals = int(binary.BigEndian.Uint16(data[memberEnd+8:])), nil
 	if data[0]&formatApprovalsFlag == 0 {
@@ -211,6 +214,9 @@ func (r *RawTransaction) CountPrimaryItems() int { return r.ItemCount - r.Second
 
 // IDDigest identifies a member's ID in tables and indexes.
 type IDDigest [16]byte
+
+// IsZero reports whether d stands for no ID, as in the list of a block for an unused secondary ID.
+func (d IDDigest) IsZero() bool { return d == IDDigest{} }
 
 // NewIDDigest returns the digest of a member's ID.
 func NewIDDigest[M, I text](member M, id I) IDDigest {

@@ -42,8 +42,12 @@ func buildSampleReceipts(network *testnet.Network) (*types.Header, []*types.Rece
 	block := &types.Block{Header: types.Header{Version: types.MaxProtocolVersion(), Height: 3, Slot: 5}}
 	for _, transaction := range listSampleTransactions(network) {
 		block.Batches = append(block.Batches, network.SignTransaction(network.MemberKeys[0], transaction))
-		for range max(1, len(transaction.Transfers)) {
-			block.Results.Outcomes = append(block.Results.Outcomes, min(types.Outcome(len(block.Results.Outcomes)), types.OutcomeInvalidParameter))
+		for _, item := range types.BatchItems(block.Batches[len(block.Batches)-1]) {
+			outcome := min(types.Outcome(len(block.Results.Outcomes)), types.OutcomeDuplicatePayment)
+			if item.Kind == types.ItemSecondaryID {
+				outcome = types.OutcomeSecondaryIDUsed
+			}
+			block.Results.Outcomes = append(block.Results.Outcomes, outcome)
 		}
 	}
 	tree := types.BuildOutcomeTree(block)

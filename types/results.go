@@ -162,20 +162,37 @@ type Results struct {
 	Rewards   []Posting
 	// DetailsRoot is the root of the block's DetailsTree. It is zero if no settled transfer has details, or without Rules.HasDetailsRoot.
 	DetailsRoot Hash
+	// HasDetailsRootField selects the layout of Rules.HasItemKinds. In the earlier one, DetailsRoot is a last deposit.
+	HasDetailsRootField bool
 }
+
+// resultsLayoutWithRoot starts the encoding if HasDetailsRootField is set. The earlier
+// layout starts with 0, the high byte of the number of outcomes.
+const resultsLayoutWithRoot = 1
 
 // Code defines the binary layout.
 func (r *Results) Code(c *codec.Coder) {
+	if c.IsDecoding() {
+		r.HasDetailsRootField = c.PeekUint8() == resultsLayoutWithRoot
+	}
+	deposits := r.Deposits
+	if r.HasDetailsRootField {
+		c.Uint8(new(uint8(resultsLayoutWithRoot)))
+		r.DetailsRoot.Code(c)
+	} else {
+		deposits = appendRootPosting(deposits, r.DetailsRoot)
+	}
 	encoded := convertBytes[byte](r.Outcomes)
 	c.Bytes(&encoded, MaxItemsPerBlock)
 	if c.IsDecoding() {
 		r.Outcomes = convertBytes[Outcome](encoded)
 	}
-	deposits := appendRootPosting(r.Deposits, r.DetailsRoot)
 	for _, postings := range []*[]Posting{&r.Penalties, &deposits, &r.Payouts, &r.Rewards} {
 		codec.Slice(c, postings, MaxValidators)
 	}
-	if c.IsDecoding() {
+	if c.IsDecoding() && r.HasDetailsRootField {
+		r.Deposits = deposits
+	} else if c.IsDecoding() {
 		r.Deposits, r.DetailsRoot = cutRootPosting(deposits)
 	}
 }

@@ -256,6 +256,8 @@ func buildProtocolRules() []Rules {
 	version5.Version = 5
 	version5.ManifestVersion = 5
 	version5.ImpliedVersion = 5
+	version5.HasItemKinds = true
+	version5.MinClientVersion = 5
 	version5.HasArchiveNodes = true
 	version5.ArchiveAttestationLifetime = day
 	version5.OperationKinds = append([]OperationKind{OperationAttestArchive}, version5.OperationKinds...)

@@ -138,7 +138,7 @@ func (t *Transaction) describeEnvelope() (format byte, itemCount int) {
 	for index := range t.Transfers {
 		itemCount += t.Transfers[index].CountItems()
 	}
-	if format = formatItems; t.UsesLegacyFormat || (!MaxProtocolVersion().Rules().HasItemKinds && itemCount == len(t.Transfers)) {
+	if format = formatItems; t.UsesLegacyFormat {
 		format = formatLegacyTransfers
 	}
 	if t.IsAtomic {
@@ -281,7 +281,7 @@ func DecodeTransaction(data []byte) (*Transaction, error) {
 	}
 	transaction := &Transaction{Member: string(raw.Member), Key: *raw.Key, Expiry: raw.Expiry, IsAtomic: raw.IsAtomic, Signature: *raw.Signature()}
 	transaction.Approvals = raw.DecodeApprovals()
-	transaction.Transfers, transaction.UsesLegacyFormat = raw.DecodeTransfers(), !raw.HasItemKinds && !raw.IsOperation && MaxProtocolVersion().Rules().HasItemKinds
+	transaction.Transfers, transaction.UsesLegacyFormat = raw.DecodeTransfers(), !raw.HasItemKinds && !raw.IsOperation
 	for _, item := range raw.Items() {
 		transaction.Operation = item.Operation()
 	}

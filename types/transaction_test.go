@@ -55,6 +55,15 @@ func listSampleTransactions(network *testnet.Network) []types.Transaction {
 	for _, operation := range listSampleOperations(network) {
 		transactions = append(transactions, types.Transaction{Member: "member-0", Expiry: network.ComputeExpiry(0), Operation: operation})
 	}
+	for _, current := range transactions[:2] {
+		legacy, referenced := current, current
+		legacy.UsesLegacyFormat, referenced.Transfers = true, slices.Clone(current.Transfers)
+		referenced.Transfers[0].SecondaryIDs, referenced.Transfers[1].SecondaryIDs = types.SecondaryIDs{"x", "y"}, types.SecondaryIDs{"x"}
+		if current.IsAtomic {
+			referenced.Transfers[0].Details = "encrypted"
+		}
+		transactions = append(transactions, legacy, referenced)
+	}
 	return transactions
 }
 
@@ -99,6 +108,10 @@ func TestInvalidTransactionsAreNotSigned(t *testing.T) {
 		"does not belong":        func(x *types.Transaction) { x.Transfers[0].From.Member = "acme" },
 		"member name":            func(x *types.Transaction) { x.Transfers[0].To.Member = "Acme" },
 		"cannot have transfers":  func(x *types.Transaction) { x.Operation = types.NewActivation(0, 0) },
+		"secondary ID has 65":    func(x *types.Transaction) { x.Transfers[0].SecondaryIDs[1] = strings.Repeat("a", 65) },
+		`"invoice-1" repeats`:    func(x *types.Transaction) { x.Transfers[0].SecondaryIDs[0] = "invoice-1" },
+		`"x" repeats`:            func(x *types.Transaction) { x.Transfers[0].SecondaryIDs = types.SecondaryIDs{"x", "x"} },
+		"protocol version 5":     func(x *types.Transaction) { x.Transfers[0].SecondaryIDs[0], x.UsesLegacyFormat = "x", true },
 		"is unknown":             setOperation(types.Operation{Kind: "mint"}),
 		"does not use":           setOperation(types.Operation{Kind: types.OperationWithdraw, FromNumber: 1}),
 		"must start with":        setOperation(types.Operation{Kind: types.OperationActivate}),
@@ -122,6 +135,7 @@ func TestRawTransfersDoNotAllocate(t *testing.T) {
 	network := testnet.New(testnet.Config{})
 	transaction := newSampleTransaction(network)
 	transaction.Transfers[0].Memo = strings.Repeat("é", 80)
+	transaction.Transfers[1].SecondaryIDs[0] = "x"
 	encoded := network.SignTransaction(network.MemberKeys[0], transaction)
 	if count := testing.AllocsPerRun(10, func() {
 		raw, _, _ := types.ParseRawTransaction(encoded)
@@ -147,6 +161,9 @@ func FuzzTransactionEncodingIsCanonical(f *testing.F) {
 		transaction, err := types.DecodeTransaction(data)
 		if err != nil {
 			return
+		}
+		for _, transfer := range transaction.Transfers {
+			itemCount -= len(transfer.SecondaryIDs.List())
 		}
 		if encoded, err := transaction.Encode(); err != nil || !bytes.Equal(encoded, data) || itemCount != max(1, len(transaction.Transfers)) {
 			t.Fatalf("%x has %d items and encodes as %x with error %v", data, itemCount, encoded, err)

@@ -150,7 +150,7 @@ func (c *connection) checkReaders(ctx context.Context, raw *types.RawTransaction
 		return err
 	}
 	isPayeeChecked := map[string]bool{}
-	for _, item := range raw.Items() {
+	for _, item := range raw.PrimaryItems() {
 		transfer := item.Transfer()
 		expected, err := readers.listReaders(&transfer)
 		if payee := transfer.To.Member; err == nil && transfer.Details != "" && !isPayeeChecked[payee] {

@@ -64,10 +64,14 @@ func TestSuccessorRepaysEachTransferOnceAndRefusesARejectedID(t *testing.T) {
 	ids := []types.IDDigest{types.NewIDDigest("member-2", "rent"), types.NewIDDigest("member-2", "rent-2")}
 	apitest.AssertEqual(t, "indexes of the used IDs", testnet.Must(used.FindUsed(ids)), []int{0})
 	for name, expected := range map[string]string{
-		"repayments.jsonl": "transfer-1 transfer-1 =funding rent-2", "conflicting-transfers.csv": "fee rent fee",
+		"repayments.jsonl": "transfer-1 transfer-1 =funding rent-2", "conflicting-transfers.csv": "fee fee rent",
 	} {
 		content := string(testnet.Must(os.ReadFile("successor/" + name)))
 		ids := regexp.MustCompile(`transfer-1|'?=funding|rent(-2)?|fee`).FindAllString(content, -1)
+		if strings.HasSuffix(name, ".csv") {
+			// The order of the branches follows their hashes.
+			slices.Sort(ids)
+		}
 		apitest.AssertEqual(t, "IDs in "+name, strings.Join(ids, " "), expected)
 	}
 }

@@ -130,6 +130,9 @@ func (g *genesisView) listPredecessorRows() []row {
 		{"Treasury accounts:", predecessor.TreasuryAccountCount},
 		{"Treasury details:", g.formatMemberDetails(&g.ListMembers()[0])},
 	}
+	if !g.Version5Time.IsZero() {
+		rows = append(rows, row{"Version 5 since:", g.Version5Time.Format(time.RFC3339Nano)})
+	}
 	for _, observer := range predecessor.Observers {
 		rows = append(rows, row{"Observer:", fmt.Sprintf("%v of %s %s", observer.TransportKey, observer.Member, strings.Join(observer.Addresses, ","))})
 	}

@@ -13,6 +13,7 @@ var (
 	ErrUnknownMember    = errors.New("unknown member")
 	ErrUnauthorizedKey  = errors.New("unauthorized key")
 	ErrUnsupported      = errors.New("the protocol version does not allow the transaction")
+	ErrWrongFormat      = errors.New("wrong transaction format")
 	ErrTooLarge         = errors.New("transaction exceeds the limits of a block")
 	ErrExpired          = errors.New("transaction has expired")
 	ErrExpiryTooFar     = errors.New("transaction expiry is too far ahead")
@@ -27,7 +28,8 @@ var ErrUnknownAccount = errors.New("unknown account")
 
 // CheckTransaction checks a transaction's size, member, key and accounts against
 // the finalized state. It checks neither signature, expiry, IDs nor funds. Its error
-// wraps ErrTooLarge, ErrUnsupported, ErrUnknownMember, ErrUnauthorizedKey or ErrUnknownAccount.
+// wraps ErrWrongFormat, ErrTooLarge, ErrUnsupported, ErrUnknownMember,
+// ErrUnauthorizedKey or ErrUnknownAccount.
 func (l *Ledger) CheckTransaction(raw types.RawTransaction) error {
 	registry := l.Registry()
 	member := registry.FindMember(string(raw.Member))
@@ -37,7 +39,7 @@ func (l *Ledger) CheckTransaction(raw types.RawTransaction) error {
 	if err := l.verifyApprovals(&raw); err != nil || raw.IsOperation {
 		return err
 	}
-	for _, item := range raw.Items() {
+	for _, item := range raw.PrimaryItems() {
 		if _, exists := member.findBalanceIndex(item.FromNumber); !exists {
 			return fmt.Errorf("%w: %v", ErrUnknownAccount, item.Transfer().From)
 		}
@@ -56,6 +58,9 @@ func (r *Registry) AcceptsEnvelope(raw *types.RawTransaction) bool {
 // checkEnvelope checks that raw fits in an empty block, and that its key may sign
 // it for member, which is nil if unknown.
 func checkEnvelope(registry *Registry, rules *types.Rules, member *Member, raw *types.RawTransaction) error {
+	if err := checkFormat(rules, raw); err != nil {
+		return err
+	}
 	switch {
 	case len(raw.Bytes) > int(registry.Parameters.MaxBlockBytes) || raw.ItemCount > int(registry.Parameters.MaxBlockTransfers):
 		return fmt.Errorf("%w: %d bytes and %d items", ErrTooLarge, len(raw.Bytes), raw.ItemCount)

@@ -35,7 +35,7 @@ func newUsedApproval(raw *types.RawTransaction) usedApproval {
 
 // hasApprovedID reports whether the state remembers used approvals for any ID of raw.
 func (m *Member) hasApprovedID(raw *types.RawTransaction) bool {
-	for _, item := range raw.Items() {
+	for _, item := range raw.PrimaryItems() {
 		digest := item.Digest()
 		isFirstID := func(used usedApproval) bool { return used.firstID == digest }
 		if m.approvedIDs.hasID(digest) || slices.ContainsFunc(m.usedApprovals, isFirstID) {

@@ -59,14 +59,14 @@ func (a *approvedIDs) getMaxUnsafeDeadline() time.Time {
 	return time.UnixMilli(int64(a.droppedDeadlineMilliseconds)).UTC()
 }
 
-// addIDs adds the IDs of raw, from a block that accepts deadlines up to maxDeadline.
+// addIDs adds the primary IDs of raw, from a block that accepts deadlines up to maxDeadline.
 func (a *approvedIDs) addIDs(raw *types.RawTransaction, maxDeadline time.Time, generationSize int) {
 	if len(a.generations[0].fingerprints.data) >= generationSize*fingerprintBytes {
 		a.droppedDeadlineMilliseconds = a.generations[1].deadlineMilliseconds
 		a.generations = [2]idGeneration{1: a.generations[0]}
 	}
 	digests := make([]types.IDDigest, 0, raw.ItemCount)
-	for _, item := range raw.Items() {
+	for _, item := range raw.PrimaryItems() {
 		digests = append(digests, item.Digest())
 	}
 	slices.SortFunc(digests, func(left, right types.IDDigest) int { return bytes.Compare(left[:], right[:]) })

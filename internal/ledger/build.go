@@ -101,7 +101,7 @@ func (e *Execution) isRedundant(transaction preparedTransaction) bool {
 
 func (e *Execution) hasNewID(items []preparedItem) bool {
 	for index := range items {
-		if item := &items[index]; !item.hasEarlierID && !e.overlay.hasID(item) {
+		if item := &items[index]; item.kind != types.ItemSecondaryID && !e.isRemembered(item) {
 			return true
 		}
 	}

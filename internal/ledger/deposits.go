@@ -111,7 +111,8 @@ func (e *Execution) bondDeposit(member *Member, validator types.NodeID, operatio
 
 // recordDeposit adds the posting of the operation that is executing.
 func (e *Execution) recordDeposit(source types.Account, validator types.NodeID, amount uint64) {
-	posting := types.Posting{Validator: validator, Account: source, Amount: amount, Reference: uint32(len(e.results.Outcomes))}
+	// The operation is the last item with an outcome, which is still preliminary.
+	posting := types.Posting{Validator: validator, Account: source, Amount: amount, Reference: uint32(len(e.results.Outcomes) - 1)}
 	e.results.Deposits = append(e.results.Deposits, posting)
 }
 

@@ -78,6 +78,7 @@ func (l *Ledger) begin(parent *Execution, replayed *types.Header, slot uint64, e
 	}
 	e := &Execution{ledger: l, parent: parent, base: base, state: base.beginChild(version, slot, l.genesis), blockTime: l.genesis.SlotEnd(slot)}
 	e.rules, e.maxExpiry = version.Rules(), e.blockTime.Add(version.Rules().MaxTransactionLifetime)
+	e.results.HasDetailsRootField = e.rules.HasItemKinds
 	e.allocateBuffers()
 	if e.rules.ParameterBounds != base.registry.Rules().ParameterBounds {
 		if err := e.runStep(func() error { e.adoptParameterBounds(); return nil }); err != nil {

@@ -149,6 +149,9 @@ func buildIDIndex(window idWindow) *idIndex {
 func (x *idIndex) insertBlock(block *idBlock) {
 	digests := block.viewIDs()
 	for position := range digests {
+		if digests[position].IsZero() {
+			continue
+		}
 		key, shard := hashID(&digests[position])
 		x.insertions[shard] = append(x.insertions[shard], idInsertion{key, uint32(position)})
 	}

@@ -28,7 +28,8 @@ type overlay struct {
 	deltas deltaList
 	// deltaOffsets maps a hashed balance index to the offset of its difference.
 	deltaOffsets hashTable
-	// ids has one digest per item, and idPositions maps each to an index in ids.
+	// ids has one digest per item, and idPositions maps each to an index in ids. The digest of an unused
+	// secondary ID is zero, which no slot of idPositions then matches.
 	ids         []types.IDDigest
 	idPositions hashTable
 }
@@ -78,12 +79,12 @@ func (o *overlay) findIDSlot(item *preparedItem) *uint64 {
 
 func (o *overlay) hasID(item *preparedItem) bool { return *o.findIDSlot(item) != 0 }
 
-// appendID records the digest of the block's next item, and reports whether the block had it.
-func (o *overlay) appendID(item *preparedItem) (isRepeated bool) {
+// setID records the digest of the block's item at index, and reports whether the block had it.
+func (o *overlay) setID(index int, item *preparedItem) (isRepeated bool) {
 	o.idPositions.reserveSlot()
 	slot := o.findIDSlot(item)
 	isRepeated = *slot != 0
-	o.idPositions.setSlot(slot, item.idKey, uint32(len(o.ids)))
-	o.ids = append(o.ids, item.digest)
+	o.idPositions.setSlot(slot, item.idKey, uint32(index))
+	o.ids[index] = item.digest
 	return isRepeated
 }

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"marlowe.example/marrow/types"
 )
 
@@ -10,29 +8,12 @@ import (
 func (e *Execution) executeTransaction(transaction preparedTransaction) {
 	raw, items, firstIndex := transaction.raw, transaction.items, len(e.results.Outcomes)
 	e.usage.addTransaction(raw, transaction.member)
-	var allowance *allowance
-	if transaction.member.isRestricted {
-		allowance = e.findAllowance(transaction.member, raw.GetMemberKey())
-	}
-	for index := range items {
-		var outcome types.Outcome
-		// A duplicate is recorded again, which restarts its retention. Otherwise the
-		// ID could be forgotten while these signed bytes are still valid.
-		switch item := &items[index]; {
-		case e.overlay.appendID(item) || item.hasEarlierID:
-			outcome = types.OutcomeDuplicate
-		case raw.IsOperation:
-			outcome = e.executeOperation(transaction.member, decodeOperation(raw))
-		case allowance != nil:
-			outcome = e.executeRestrictedTransfer(item, allowance)
-		default:
-			outcome = e.executeTransfer(item)
-		}
-		e.results.Outcomes = append(e.results.Outcomes, outcome)
-	}
+	e.recordPrimaryIDs(items)
 	outcomes, scratch := e.results.Outcomes[firstIndex:], &e.ledger.scratch
-	if raw.IsAtomic && slices.ContainsFunc(outcomes, func(outcome types.Outcome) bool { return outcome != types.OutcomeSettled }) {
-		e.revertTransfers(items, outcomes, allowance)
+	if !raw.IsOperation {
+		e.executeTransfers(transaction, firstIndex)
+	} else if outcomes[0] != types.OutcomeDuplicate {
+		outcomes[0] = e.executeOperation(transaction.member, decodeOperation(raw))
 	}
 	if e.rules.CountsEntries && !raw.IsOperation {
 		e.countTransfers(items, outcomes)
@@ -47,8 +28,57 @@ func (e *Execution) executeTransaction(transaction preparedTransaction) {
 	}
 	leafItem := types.RawItem{Member: raw.Member, Key: raw.GetMemberKey()}
 	for index, outcome := range outcomes {
-		leafItem.Kind, leafItem.Bytes = items[index].kind, items[index].bytes
+		if leafItem.Kind, leafItem.Bytes = items[index].kind, items[index].bytes; leafItem.Kind == types.ItemTransfer {
+			leafItem.TransferBytes = leafItem.Bytes
+		}
 		scratch.leafHasher.Add(func(buffer []byte) []byte { return leafItem.AppendOutcomeMessage(buffer, e.rules, outcome) })
+	}
+}
+
+// recordPrimaryIDs appends the digests and preliminary outcomes of a transaction's items. Its primary IDs are
+// used whatever its verdict, so they precede its secondary IDs, which a failed atomic transaction releases.
+func (e *Execution) recordPrimaryIDs(items []preparedItem) {
+	for index := range items {
+		outcome := types.OutcomeSettled
+		e.overlay.ids = append(e.overlay.ids, types.IDDigest{})
+		// A duplicate is recorded again, which restarts its retention. Otherwise the
+		// ID could be forgotten while these signed bytes are still valid.
+		if item := &items[index]; item.kind == types.ItemSecondaryID {
+			outcome = types.OutcomeSecondaryIDUnused
+		} else if e.overlay.setID(len(e.results.Outcomes), item) || item.hasEarlierID {
+			outcome = types.OutcomeDuplicate
+		}
+		e.results.Outcomes = append(e.results.Outcomes, outcome)
+	}
+}
+
+// executeTransfers decides the outcomes of transaction, whose items start at the block's item firstIndex.
+func (e *Execution) executeTransfers(transaction preparedTransaction, firstIndex int) {
+	items, outcomes, hasFailure := transaction.items, e.results.Outcomes[firstIndex:], false
+	var allowance *allowance
+	if transaction.member.isRestricted {
+		allowance = e.findAllowance(transaction.member, transaction.raw.GetMemberKey())
+	}
+	for index := 0; index < len(items); {
+		item, secondaryIDs := &items[index], listSecondaryIDs(items[index+1:])
+		switch {
+		case outcomes[index] == types.OutcomeDuplicate:
+		case e.hasRememberedID(secondaryIDs):
+			outcomes[index] = types.OutcomeDuplicatePayment
+		case allowance != nil:
+			outcomes[index] = e.executeRestrictedTransfer(item, allowance)
+		default:
+			outcomes[index] = e.executeTransfer(item)
+		}
+		if outcomes[index] == types.OutcomeSettled {
+			e.useSecondaryIDs(secondaryIDs, firstIndex+index+1)
+		} else {
+			hasFailure = true
+		}
+		index += 1 + len(secondaryIDs)
+	}
+	if transaction.raw.IsAtomic && hasFailure {
+		e.revertTransfers(items, firstIndex, allowance)
 	}
 }
 
@@ -66,10 +96,13 @@ func (e *Execution) executeTransfer(item *preparedItem) types.Outcome {
 }
 
 // revertTransfers rejects the settled transfers of a failed atomic transaction.
-// Their IDs stay consumed.
-func (e *Execution) revertTransfers(items []preparedItem, outcomes []types.Outcome, allowance *allowance) {
+// Their IDs stay consumed, and their secondary IDs are released.
+func (e *Execution) revertTransfers(items []preparedItem, firstIndex int, allowance *allowance) {
+	outcomes := e.results.Outcomes[firstIndex:]
 	for index, item := range items {
-		if outcomes[index] == types.OutcomeSettled {
+		if outcomes[index] == types.OutcomeSecondaryIDUsed {
+			outcomes[index], e.overlay.ids[firstIndex+index] = types.OutcomeSecondaryIDUnused, types.IDDigest{}
+		} else if outcomes[index] == types.OutcomeSettled {
 			outcomes[index] = types.OutcomeAtomicFailure
 			e.overlay.addDelta(item.fromIndex, item.amount)
 			e.overlay.addDelta(item.toIndex, -item.amount)

@@ -112,7 +112,7 @@ func TestBlockLimits(t *testing.T) {
 		edit             func(*types.Genesis)
 		transactionCount int
 	}{
-		"bytes":      {func(g *types.Genesis) { g.MaxBlockBytes = 30 * 148 }, 30},
+		"bytes":      {func(g *types.Genesis) { g.MaxBlockBytes = 30 * 149 }, 30},
 		"signatures": {func(g *types.Genesis) { g.MaxBlockSignatures = 3 }, 3},
 		"transfers":  {func(g *types.Genesis) { g.MaxBlockTransfers = 2 }, 2},
 	} {

@@ -51,7 +51,8 @@ func (s *Server) summarizeBlock(header *types.Header) apitypes.BlockSummary {
 		described.Counts = &apitypes.BlockCounts{
 			TransactionCount: summary.TransactionCount, TransactionBytes: summary.TransactionBytes,
 			TransferCount: summary.TransferCount, OperationCount: summary.OperationCount,
-			SettledCount: summary.SettledCount, RejectedCount: summary.RejectedCount, DuplicateCount: summary.DuplicateCount,
+			SecondaryIDCount: summary.SecondaryIDCount,
+			SettledCount:     summary.SettledCount, RejectedCount: summary.RejectedCount, DuplicateCount: summary.DuplicateCount,
 			EntryCount: summary.EntryCount, PenaltyCount: summary.PenaltyCount,
 		}
 	}

@@ -103,7 +103,7 @@ func (s *Server) appendReward(entries []apitypes.Entry, validator *ledger.Valida
 	if err != nil {
 		return entries, err
 	}
-	afterItems := history.Position{Height: height, Index: uint32(summary.PenaltyCount + summary.TransferCount + summary.OperationCount)}
+	afterItems := history.Position{Height: height, Index: uint32(summary.PenaltyCount + int(summary.Header.OutcomeCount))}
 	for entry, err := range s.addBlockTimes(s.config.History.ScanSelected(types.AccountSelector{Member: validator.Member}, afterItems, height)) {
 		if err != nil {
 			return entries, err

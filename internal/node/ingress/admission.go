@@ -114,7 +114,7 @@ func (in *Ingress) confirmRefusals(ctx context.Context, submissions group, at ap
 
 // checkHistory sets the outcomes of the items whose IDs have one, and returns the last block that it covered.
 func (in *Ingress) checkHistory(ctx context.Context, submissions group) (apitypes.AtBlock, error) {
-	undecided := submissions.listUndecided()
+	undecided := submissions.listUnchecked()
 	result, err := in.searchHistory(ctx, listItemDigests(undecided), func(coverage history.Coverage, index int) bool {
 		item := undecided[index]
 		return item.unusedHeight >= coverage.MissingIDHeight || coverage.HasLocalIDs(item.transaction.raw.Member)
@@ -127,7 +127,7 @@ func (in *Ingress) checkHistory(ctx context.Context, submissions group) (apitype
 		return result.at, err
 	}
 	for index, height := range result.prunedHeights {
-		undecided[index].transaction.problem = newPrunedProblem(string(undecided[index].id), height)
+		undecided[index].markPruned(height)
 	}
 	for index, stored := range outcomes {
 		item := undecided[index]
@@ -198,7 +198,7 @@ func (in *Ingress) checkTransaction(raw *types.RawTransaction, at apitypes.AtBlo
 func IsStateRefusal(problem *apitypes.Problem) bool {
 	return problem != nil && slices.Contains([]apitypes.Code{
 		apitypes.CodeUnknownMember, apitypes.CodeUnknownAccount, apitypes.CodeUnauthorizedKey,
-		apitypes.CodeInvalidTransaction, apitypes.CodeExpiryTooFar,
+		apitypes.CodeInvalidTransaction, apitypes.CodeExpiryTooFar, apitypes.CodeWrongFormat,
 	}, problem.Code)
 }
 
@@ -212,6 +212,8 @@ func DescribeLedgerError(err error) *apitypes.Problem {
 		code = apitypes.CodeUnknownAccount
 	case errors.Is(err, ledger.ErrUnauthorizedKey):
 		code = apitypes.CodeUnauthorizedKey
+	case errors.Is(err, ledger.ErrWrongFormat):
+		code = apitypes.CodeWrongFormat
 	}
 	return apitypes.NewProblem(code, "%v", err)
 }

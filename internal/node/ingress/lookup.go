@@ -33,7 +33,7 @@ func (in *Ingress) readOutcomes(ctx context.Context, result *searchResult) (map[
 }
 
 func convertReceipt(receipt *types.Receipt, decimals uint8) (*history.Outcome, error) {
-	code, codeErr := types.ParseOutcome(cmp.Or(receipt.Reason, types.OutcomeSettled.String()))
+	code, codeErr := receipt.ParseOutcome()
 	leaf, leafErr := receipt.HashOutcome(decimals)
 	converted := &history.Outcome{Position: history.Position{Height: receipt.Height, Index: receipt.Index}, Code: code, Leaf: leaf, Finality: receipt.Finality}
 	converted.Item.Key = &receipt.Key

@@ -193,7 +193,7 @@ func (s *peerSearch) verifyReceipts(encoded [][]byte) (_ map[types.IDDigest]*typ
 			}
 			s.receipts[string(data)] = receipt
 		}
-		receipts[types.NewIDDigest(receipt.Member, receipt.ID)] = receipt
+		receipts[types.NewIDDigest(receipt.Member, receipt.GetProvenID())] = receipt
 	}
 	return receipts, nil
 }

@@ -57,6 +57,8 @@ func (i *item) describe() apitypes.Outcome {
 		answer.Error = apitypes.NewProblem(apitypes.CodeIDConflict, "ID %q was used with other content at height %d", i.id, i.block.getHeight())
 	case i.pending != nil:
 		answer.Status = types.StatusPending
+	case i.describeUsedSecondaryID() != nil:
+		answer.Error = i.describeUsedSecondaryID()
 	case i.isExpired:
 		answer.Status = types.StatusExpired
 	default:

@@ -50,7 +50,7 @@ type transaction struct {
 	hasKnownID bool
 }
 
-// item is a transfer or an operation.
+// item is a transfer, an operation, or one of the secondaryIDs of a transfer.
 type item struct {
 	transaction *transaction
 	kind        types.ItemKind
@@ -64,6 +64,9 @@ type item struct {
 	pending      *pendingID
 	// isExpired means that no block up to the transaction's expiry has the ID.
 	isExpired bool
+	// secondaryIDs are those of a transfer. prunedProblem is set for one whose use cannot be proven.
+	secondaryIDs  []item
+	prunedProblem *apitypes.Problem
 }
 
 // matchContent reports whether the ID has an outcome for this item's content.
@@ -112,10 +115,7 @@ func parseSubmission(encoded [][]byte) (*submission, error) {
 		if s.member == "" {
 			s.member = string(transaction.raw.Member)
 		}
-		for _, raw := range transaction.raw.Items() {
-			s.items = append(s.items, item{transaction: transaction, kind: raw.Kind, bytes: raw.Bytes, id: raw.ID, digest: raw.Digest()})
-		}
-		transaction.items = s.items[len(s.items)-transaction.raw.ItemCount:]
+		s.addItems(transaction)
 	}
 	return s, nil
 }
@@ -169,7 +169,7 @@ func (g group) listUndecided() []*item {
 
 // splitByArchivedIDs separates the submissions that repeat an ID whose outcome is in the archive.
 func (g group) splitByArchivedIDs(index History) (others, archived group) {
-	undecided := g.listUndecided()
+	undecided := g.listUnchecked()
 	isArchived := map[*transaction]bool{}
 	for _, itemIndex := range index.MatchArchivedIDs(listItemDigests(undecided)) {
 		isArchived[undecided[itemIndex].transaction] = true

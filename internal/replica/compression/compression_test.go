@@ -2,10 +2,12 @@ package compression
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"marlowe.example/marrow/internal/ledger"
@@ -18,12 +20,19 @@ func newTestDictionary(memberCount int) (*testnet.Network, *Dictionary) {
 	return network, NewDictionary(testnet.Must(ledger.New(network.Genesis, network.Scheme)).Registry().Members)
 }
 
-func signSingleTransfers(network *testnet.Network, count int) (transactions []byte) {
+func formatSequentialID(index int) string { return fmt.Sprint("payment-", 1_000_000+index) }
+
+func formatUUID(index int) string {
+	digest := sha256.Sum256([]byte(formatSequentialID(index)))
+	return string(appendUUID(nil, digest[:]))
+}
+
+func signSingleTransfers(network *testnet.Network, count int, formatID func(int) string) (transactions []byte) {
 	random, memberCount := rand.New(rand.NewPCG(1, 2)), len(network.MemberKeys)
 	for index := range count {
 		sender := random.IntN(memberCount)
 		transactions = append(transactions, network.SignTransfers(sender, uint64(index/100), types.Transfer{
-			ID: fmt.Sprint("payment-", 1_000_000+index), Amount: 1 + random.Uint64N(10_000),
+			ID: formatID(index), Amount: 1 + random.Uint64N(10_000),
 			From: testnet.NewAccount(sender, random.Uint32N(15_000)), To: testnet.NewAccount(random.IntN(memberCount), random.Uint32N(15_000)),
 		})...)
 	}
@@ -40,7 +49,15 @@ func signEveryForm(network *testnet.Network) [][]byte {
 		{ID: "b", From: from, To: types.Account{Member: "unknown"}, Amount: 1, Memo: "Invoice"},
 	}
 	atomic := types.Transaction{Member: from.Member, Expiry: network.ComputeExpiry(1), IsAtomic: true, Transfers: transfers[:2]}
+	const uuid = "eb6305c9-1f7f-49de-aed0-16487c27b42d"
+	referenced := slices.Clone(transfers[:3])
+	referenced[0].ID, referenced[0].SecondaryIDs = uuid, types.SecondaryIDs{"#digest", "0" + uuid[1:]}
+	referenced[1].ID, referenced[2].SecondaryIDs[0] = strings.ToUpper(uuid), uuid[:35]+"g"
+	legacy := types.Transaction{Member: from.Member, Expiry: atomic.Expiry, UsesLegacyFormat: true}
+	legacy.Transfers = []types.Transfer{referenced[0].WithoutDetails(), transfers[2]}
 	return [][]byte{
+		network.SignTransfers(0, 3, referenced...),
+		network.SignTransaction(network.MemberKeys[0], legacy),
 		network.SignTransfers(0, 9, transfers[0]),
 		network.SignTransfers(0, 2, transfers[:3]...),
 		network.SignTransfers(0, 5, transfers...),
@@ -63,8 +80,28 @@ func checkRoundTrip(t testing.TB, dictionary *Dictionary, transactions []byte) (
 func TestSingleTransferTakesLittleMoreThanItsSignature(t *testing.T) {
 	const transferCount, maxTransferBytes = 400, 85
 	network, dictionary := newTestDictionary(200)
-	if frame := checkRoundTrip(t, dictionary, signSingleTransfers(network, transferCount)); len(frame) > transferCount*maxTransferBytes {
+	if frame := checkRoundTrip(t, dictionary, signSingleTransfers(network, transferCount, formatSequentialID)); len(frame) > transferCount*maxTransferBytes {
 		t.Errorf("frame has %d bytes, expected at most %d", len(frame), transferCount*maxTransferBytes)
+	}
+}
+
+func TestItemKindsTakeNoBytesAndUUIDsTakeSeventeen(t *testing.T) {
+	const transferCount = 400
+	network, dictionary := newTestDictionary(200)
+	measureFrame := func(version types.ProtocolVersion, formatID func(int) string) int {
+		network.Genesis.Version = uint32(version)
+		return len(checkRoundTrip(t, dictionary, signSingleTransfers(network, transferCount, formatID)))
+	}
+	if actual, expected := measureFrame(5, formatSequentialID), measureFrame(4, formatSequentialID); actual != expected {
+		t.Errorf("frame has %d bytes with item kinds, expected %d as without", actual, expected)
+	}
+	// A repeated ID takes three bytes. Releases of version 4 cannot decode a packed UUID.
+	baseBytes := measureFrame(5, func(int) string { return "x" }) - 3*transferCount
+	if actual := (measureFrame(5, formatUUID) - baseBytes) / transferCount; actual != 1+uuidBytes {
+		t.Errorf("a UUID takes %d bytes, expected %d", actual, 1+uuidBytes)
+	}
+	if actual := (measureFrame(4, formatUUID) - baseBytes) / transferCount; actual < uuidTextBytes {
+		t.Errorf("a UUID takes %d bytes in a legacy format, expected at least %d", actual, uuidTextBytes)
 	}
 }
 
@@ -102,10 +139,14 @@ func FuzzFrame(f *testing.F) {
 	})
 }
 
-func BenchmarkFrame(b *testing.B) {
+func BenchmarkFrame(b *testing.B) { benchmarkFrame(b, formatSequentialID) }
+
+func BenchmarkFrameWithUUIDs(b *testing.B) { benchmarkFrame(b, formatUUID) }
+
+func benchmarkFrame(b *testing.B, formatID func(int) string) {
 	const transferCount = 400
 	network, dictionary := newTestDictionary(640)
-	transactions := signSingleTransfers(network, transferCount)
+	transactions := signSingleTransfers(network, transferCount, formatID)
 	frame := checkRoundTrip(b, dictionary, transactions)
 	for name, run := range map[string]func(){
 		"compress":   func() { dictionary.AppendFrame(frame[:0], transactions) },

@@ -63,10 +63,22 @@ func (d *decoder) markMalformed() { d.inputOffset, d.isMalformed = len(d.input),
 func (d *decoder) decodeTransaction(signerIndex uint64, hasDetails bool) {
 	format, expiryDifference, itemCount := d.readInteger(), d.readInteger(), d.readInteger()
 	d.previous.expiryMillis += int64(expiryDifference>>1) ^ -int64(expiryDifference&1)
-	output := append(append(d.output, byte(format)), d.getSigner(signerIndex)...)
+	hasKinds, hasSecondaryIDs := types.HasItemKinds(byte(format)&^secondaryIDsFlag), format&secondaryIDsFlag != 0
+	output := append(append(d.output, byte(format)&^secondaryIDsFlag), d.getSigner(signerIndex)...)
 	d.output = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(output, uint64(d.previous.expiryMillis)), uint16(itemCount))
 	for ; itemCount > 0 && d.canContinue(); itemCount-- {
-		d.decodeText(&d.previous.id, 1)
+		kind := types.ItemTransfer
+		if hasSecondaryIDs {
+			kind = types.ItemKind(d.readInteger())
+		}
+		if hasKinds {
+			d.output = append(d.output, byte(kind))
+		}
+		if kind == types.ItemSecondaryID {
+			d.decodeID(&d.previous.secondaryID)
+			continue
+		}
+		d.decodeID(&d.previous.id)
 		fromNumber, recipient, toNumber, amount := d.readInteger(), d.getSigner(d.readInteger()), d.readInteger(), d.readInteger()
 		output = append(binary.BigEndian.AppendUint32(d.output, uint32(fromNumber)), recipient[min(keyBytes, len(recipient)):]...)
 		d.output = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(output, uint32(toNumber)), amount)
@@ -106,6 +118,17 @@ func (d *decoder) copyBytes(length uint64) {
 	}
 	d.output = append(d.output, d.input[d.inputOffset:][:length]...)
 	d.inputOffset += int(length)
+}
+
+// decodeID is decodeText for an ID, which may be a packed UUID.
+func (d *decoder) decodeID(previous *span) {
+	input := d.input[d.inputOffset:]
+	if len(input) <= uuidBytes || input[0] != uuidTag {
+		d.decodeText(previous, 1)
+		return
+	}
+	d.output, d.inputOffset = appendUUID(append(d.output, uuidTextBytes), input[1:]), d.inputOffset+1+uuidBytes
+	*previous = span{len(d.output) - uuidTextBytes, len(d.output)}
 }
 
 // decodeText writes a text after its length, which takes lengthBytes, 1 or 2. It replaces *previous with the text.

@@ -10,17 +10,23 @@ import (
 //
 //	literal:     0, length, bytes
 //	transaction: 1 + 2*signer index + has details, format, expiry difference, item count, items, signature
-//	item:        ID text, from number, recipient's signer index, to number, amount, memo text, [details text]
+//	item:        [kind,] ID, from number, recipient's signer index, to number, amount, memo text, [details text]
+//	ID:          text, or uuidTag and 16 bytes
 //	text:        [shared prefix length, shared suffix length,] length of the rest, the rest
 //
 // A text refers to the same field of the previous item, unless that is empty. Operations, and transactions
-// with approvals or with a key or name that the dictionary lacks, are literals.
-const literalTag = 0
+// with approvals or with a key or name that the dictionary lacks, are literals. A secondary ID has only
+// the kind and the ID. Only formats with item kinds have uuidTag, because earlier releases cannot decode it.
+const (
+	literalTag = 0
+	// secondaryIDsFlag is added to the format if each item starts with its kind. Otherwise all are transfers.
+	secondaryIDsFlag = 0x20
+)
 
 // previousFields are what the next transaction or item of a frame refers to.
 type previousFields[Text any] struct {
-	expiryMillis      int64
-	id, memo, details Text
+	expiryMillis                   int64
+	id, secondaryID, memo, details Text
 }
 
 type encoder struct {
@@ -60,22 +66,32 @@ func (e *encoder) writeTransaction(raw *types.RawTransaction) bool {
 		tag++
 	}
 	e.writeInteger(tag)
-	e.writeInteger(uint64(raw.Bytes[0]))
+	format, hasSecondaryIDs := uint64(raw.Bytes[0]), raw.SecondaryIDCount > 0
+	if hasSecondaryIDs {
+		format |= secondaryIDsFlag
+	}
+	e.writeInteger(format)
 	expiryMillis := raw.Expiry.UnixMilli()
 	e.output, e.previous.expiryMillis = binary.AppendVarint(e.output, expiryMillis-e.previous.expiryMillis), expiryMillis
 	e.writeInteger(uint64(raw.ItemCount))
 	for _, item := range raw.Items() {
+		if hasSecondaryIDs {
+			if e.writeInteger(uint64(item.Kind)); item.Kind == types.ItemSecondaryID {
+				e.writeText(item.ID, &e.previous.secondaryID, true)
+				continue
+			}
+		}
 		recipientIndex, exists := e.nameIndexes[string(item.ToMember)]
 		if !exists {
 			return false
 		}
-		e.writeText(item.ID, &e.previous.id)
+		e.writeText(item.ID, &e.previous.id, raw.HasItemKinds)
 		e.writeInteger(uint64(item.FromNumber))
 		e.writeInteger(recipientIndex)
 		e.writeInteger(uint64(item.ToNumber))
 		e.writeInteger(item.Amount)
-		if e.writeText(item.Memo(), &e.previous.memo); raw.HasDetails {
-			e.writeText(item.Details(), &e.previous.details)
+		if e.writeText(item.Memo(), &e.previous.memo, false); raw.HasDetails {
+			e.writeText(item.Details(), &e.previous.details, false)
 		}
 	}
 	e.output = append(e.output, raw.Signature()[:]...)
@@ -90,7 +106,7 @@ func (e *encoder) writeBytes(data []byte) {
 }
 
 // writeText replaces *previous with text.
-func (e *encoder) writeText(text []byte, previous *[]byte) {
+func (e *encoder) writeText(text []byte, previous *[]byte, mayPackUUID bool) {
 	reference := *previous
 	prefixBytes, suffixBytes, maxSharedBytes := 0, 0, min(len(text), len(reference))
 	for prefixBytes < maxSharedBytes && text[prefixBytes] == reference[prefixBytes] {
@@ -99,10 +115,16 @@ func (e *encoder) writeText(text []byte, previous *[]byte) {
 	for prefixBytes+suffixBytes < maxSharedBytes && text[len(text)-1-suffixBytes] == reference[len(reference)-1-suffixBytes] {
 		suffixBytes++
 	}
+	*previous = text
+	if mayPackUUID && len(text) == uuidTextBytes && prefixBytes+suffixBytes < uuidTextBytes-uuidBytes+2 {
+		if packed, isUUID := packUUID(text); isUUID {
+			e.output = append(append(e.output, uuidTag), packed[:]...)
+			return
+		}
+	}
 	if len(reference) > 0 {
 		e.writeInteger(uint64(prefixBytes))
 		e.writeInteger(uint64(suffixBytes))
 	}
 	e.writeBytes(text[prefixBytes : len(text)-suffixBytes])
-	*previous = text
 }

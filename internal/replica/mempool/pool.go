@@ -104,7 +104,7 @@ func (p *Pool) addTransaction(transaction types.RawTransaction) error {
 		return ErrExpired
 	}
 	added := &entry{transaction: transaction, member: string(transaction.Member), addedAt: p.ctx.Elapsed()}
-	for _, item := range transaction.Items() {
+	for _, item := range transaction.PrimaryItems() {
 		id := item.Digest()
 		others := p.entriesByID[id]
 		if slices.ContainsFunc(others, func(other *entry) bool { return bytes.Equal(other.transaction.Bytes, transaction.Bytes) }) {
@@ -179,6 +179,7 @@ func (p *Pool) countOverdueBytes() (sizeBytes int) {
 
 func (p *Pool) removeFinal(resolvedIDs []types.IDDigest, hasGap bool) {
 	retentionEnd := p.ctx.Genesis.SlotEnd(p.tip.Slot).Add(p.tip.Rules().IDRetention)
+	p.markUsedSecondaryIDs(resolvedIDs, retentionEnd)
 	for index, resolved := range idfilter.FindPending(p.entriesByID, resolvedIDs) {
 		for _, pending := range resolved {
 			pending.unresolvedCount--

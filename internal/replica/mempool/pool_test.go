@@ -95,6 +95,33 @@ func TestPoolStaysSmallDuringAHaltAndLosesNothing(t *testing.T) {
 	}
 }
 
+func TestLaggingNodeDoesNotForwardASecondaryIDThatExecutionForgot(t *testing.T) {
+	c := newCluster(nil)
+	transfer := types.Transfer{ID: "first", From: testnet.NewAccount(0, 0), To: testnet.NewAccount(1, 0), Amount: 1}
+	transfer.SecondaryIDs[0] = "uetr"
+	c.chain.AppendBlock(c.chain.SignTransfers(0, 1, transfer))
+	for range 2 * types.MaxProtocolVersion().Rules().IDRetention / c.slot {
+		c.chain.AppendBlock()
+	}
+	n := c.getIngress(1)
+	transfer.ID = "second"
+	n.checkAdd(t, parseTransaction(c.chain.SignTransfers(0, c.chain.NextSlot(), transfer)), nil)
+	for _, finalized := range c.chain.Blocks {
+		n.pool.HandleFinalized(finalized)
+	}
+	checkEmpty(t, n.pool)
+}
+
+func TestRejectedTransferLeavesThePoolDespiteItsUnusedSecondaryID(t *testing.T) {
+	c := newCluster(nil)
+	transfer := types.Transfer{ID: "a", From: testnet.NewAccount(0, 0), To: testnet.NewAccount(1, 0), Amount: 2 * testnet.DefaultBalance}
+	transfer.SecondaryIDs[0] = "uetr"
+	n := c.getIngress(1)
+	n.checkAdd(t, parseTransaction(c.chain.SignTransfers(0, c.chain.NextSlot(), transfer)), nil)
+	c.checkItemCounts(t, 2)
+	checkEmpty(t, n.pool)
+}
+
 // A node that lags accepts an ID whose outcome is in a block that it imports later.
 func TestLaggingNodeDoesNotForwardAnIDThatExecutionForgot(t *testing.T) {
 	c := newCluster(nil)

@@ -121,6 +121,7 @@ func (g *chainGenerator) generateBlock(itemCount int) *types.Block {
 		if transaction.Operation != nil && results.Outcomes[index] == types.OutcomeSettled {
 			results.Deposits = append(results.Deposits, g.drawPosting(index))
 		}
+		transaction.SelectFormat(types.FirstProtocolVersion)
 		encoded, err := transaction.Encode()
 		requireNoError(g.t, err)
 		if index == 0 || g.IntN(8) == 0 {

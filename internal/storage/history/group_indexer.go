@@ -39,7 +39,7 @@ func (g *groupIndexer) addBlock(block *types.Block) error {
 	g.blocks.insertBlock(indexed, &g.options.limits)
 	var memberIDs, keptIDs []table.Record
 	for item := range block.Items() {
-		if item.Outcome == types.OutcomeDuplicate {
+		if !item.Outcome.IsFirstUse() {
 			continue
 		}
 		id, position := &ids[item.Index], Position{height, uint32(item.Index)}.pack()

@@ -165,6 +165,9 @@ func (x *Index) flushImport(state *idImport) error {
 	var ids table.Memory
 	for offset, list := range state.complete {
 		for index := range list {
+			if list[index].IsZero() {
+				continue
+			}
 			position := Position{state.firstHeight + uint64(offset), uint32(index)}
 			ids.Insert([]table.Record{{Key: x.manifest.hasher.hashID(&list[index]), Value: position.pack()}})
 		}

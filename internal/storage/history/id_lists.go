@@ -24,7 +24,7 @@ const (
 	maxCachedPages = 4
 )
 
-// idList has the digests of a block's items, or of a part of them.
+// idList has the digests of a block's items, or of a part of them. That of an unused secondary ID is zero.
 type idList []types.IDDigest
 
 func (l *idList) Code(c *codec.Coder) {
@@ -33,7 +33,7 @@ func (l *idList) Code(c *codec.Coder) {
 
 func listIDs(block *types.Block) (ids idList) {
 	for item := range block.Items() {
-		ids = append(ids, item.Digest())
+		ids = append(ids, item.GetRecordedDigest())
 	}
 	return ids
 }

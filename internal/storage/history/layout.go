@@ -72,6 +72,8 @@ type blockLayout struct {
 	groupRoots [][32]byte
 
 	transactionCount, operationCount, transactionBytes, entryCount, settledCount, duplicateCount uint32
+	// secondaryIDCount is encoded only with Rules.HasItemKinds.
+	secondaryIDCount uint32
 }
 
 // Code defines the binary layout.
@@ -82,6 +84,9 @@ func (l *blockLayout) Code(c *codec.Coder) {
 	codeRoots(c, &l.groupRoots, countNodes(l.countItems(), groupHeight))
 	for _, count := range []*uint32{&l.transactionCount, &l.operationCount, &l.transactionBytes, &l.entryCount, &l.settledCount, &l.duplicateCount} {
 		c.Uint32(count)
+	}
+	if l.header.Rules().HasItemKinds {
+		c.Uint32(&l.secondaryIDCount)
 	}
 	if !slices.IsSorted(l.batchEnds) {
 		c.Fail(errors.New("batch ends do not ascend"))

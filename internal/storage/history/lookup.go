@@ -160,7 +160,7 @@ func (x *Index) verifyCandidates(ctx context.Context, ids []types.IDDigest, cand
 		case errors.Is(err, ErrNotFound):
 		case err != nil:
 			return nil, err
-		case item.Outcome != types.OutcomeDuplicate && item.Digest() == ids[next.idIndex]:
+		case item.Outcome.IsFirstUse() && item.Digest() == ids[next.idIndex]:
 			positions[next.idIndex] = next.position
 		}
 	}

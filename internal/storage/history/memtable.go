@@ -57,7 +57,7 @@ func (m *memtable) insertBlock(block *blockIndex, limits *limits) {
 func (m *memtable) insertIDs(block *blockIndex, ids []types.IDDigest, hasher idHasher) {
 	records := make([]table.Record, 0, idsPerInsert)
 	for index := range block.countItems() {
-		if block.getOutcome(index) != types.OutcomeDuplicate {
+		if block.getOutcome(index).IsFirstUse() {
 			records = append(records, table.Record{Key: hasher.hashID(&ids[index]), Value: Position{block.header.Height, uint32(index)}.pack()})
 		}
 		if len(records) == idsPerInsert {

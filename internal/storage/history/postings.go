@@ -139,6 +139,8 @@ func (b *blockIndexer) addBatch(batch []byte, outcomes []types.Outcome) {
 			if entry, hasEntry := b.results.BuildItemEntry(b.header.Height, &types.BlockItem{RawItem: item, Index: itemIndex, Outcome: outcome}); hasEntry {
 				b.addEntries(entry)
 			}
+		} else if item.Kind == types.ItemSecondaryID {
+			b.secondaryIDCount++
 		} else if outcome == types.OutcomeSettled {
 			recipient := b.members.findOrdinal(item.ToMember)
 			b.addMovement(buildAccountKey(sender, item.FromNumber), buildAccountKey(recipient, item.ToNumber), item.Amount)

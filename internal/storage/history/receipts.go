@@ -78,7 +78,7 @@ func (r *outcomeReader) readOutcome(position Position) (Outcome, error) {
 	if err != nil {
 		return Outcome{}, err
 	}
-	if item.Outcome == types.OutcomeDuplicate {
+	if !item.Outcome.IsFirstUse() {
 		return Outcome{}, fmt.Errorf("block %d has no outcome at item index %d: %w", position.Height, position.Index, ErrNotFound)
 	}
 	outcome.Item, outcome.Code = copyProvenFields(&item.RawItem), item.Outcome

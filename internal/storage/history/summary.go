@@ -11,9 +11,9 @@ type Summary struct {
 	Header           types.Header
 	TransactionCount int
 	TransactionBytes int
-	// TransferCount and OperationCount divide the items by kind.
-	TransferCount, OperationCount int
-	// SettledCount, RejectedCount and DuplicateCount divide the items by outcome.
+	// TransferCount, OperationCount and SecondaryIDCount divide the items by kind.
+	TransferCount, OperationCount, SecondaryIDCount int
+	// SettledCount, RejectedCount and DuplicateCount divide the transfers and operations by outcome.
 	SettledCount, RejectedCount, DuplicateCount int
 	// EntryCount includes the entries of every kind.
 	EntryCount, PenaltyCount int
@@ -28,12 +28,14 @@ func (x *Index) ReadSummary(height uint64) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
+	primaryCount := layout.countItems() - int(layout.secondaryIDCount)
 	return Summary{
 		Header: layout.header, TransactionCount: int(layout.transactionCount), TransactionBytes: int(layout.transactionBytes),
-		TransferCount: layout.countItems() - int(layout.operationCount), OperationCount: int(layout.operationCount),
+		TransferCount: primaryCount - int(layout.operationCount), OperationCount: int(layout.operationCount),
 		EntryCount: int(layout.entryCount), PenaltyCount: len(layout.results.Penalties),
 		SettledCount: int(layout.settledCount), DuplicateCount: int(layout.duplicateCount),
-		RejectedCount: layout.countItems() - int(layout.settledCount+layout.duplicateCount),
+		RejectedCount:    primaryCount - int(layout.settledCount+layout.duplicateCount),
+		SecondaryIDCount: int(layout.secondaryIDCount),
 	}, nil
 }
 
@@ -72,7 +74,7 @@ func (x *Index) ListRejected(height uint64, fromIndex uint32, limit int) (positi
 		if err := reader.loadGroup(index / groupItems); err != nil {
 			return nil, err
 		}
-		if types.Outcome(reader.group.outcomes[index%groupItems]) > types.OutcomeDuplicate {
+		if types.Outcome(reader.group.outcomes[index%groupItems]).IsRejection() {
 			positions = append(positions, Position{height, uint32(index)})
 		}
 	}

@@ -96,6 +96,9 @@ func (e exporter) writeRuns(
 			return nil, err
 		}
 		for item := range block.Items() {
+			if item.Outcome == types.OutcomeSecondaryIDUnused {
+				continue
+			}
 			if e.listMarkers != nil {
 				for _, digest := range e.listMarkers(&item) {
 					rows = append(rows, newRow(digest))

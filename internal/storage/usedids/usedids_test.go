@@ -13,14 +13,21 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// generateBlocks yields one block for each ID from first to end, which is exclusive.
+// generateBlocks yields blocks that use the IDs from first to end, which is exclusive. Most odd ones are secondary IDs.
 func generateBlocks(first, end int) iter.Seq2[*types.Block, error] {
 	return func(yield func(*types.Block, error) bool) {
 		account := types.Account{Member: "acme"}
 		for id := first; id < end; id++ {
 			transfer := types.Transfer{ID: fmt.Sprint(id), From: account, To: account, Amount: 1}
+			// An unused secondary ID must not change the export.
+			transfer.SecondaryIDs[0] = "unused"
+			results := types.Results{Outcomes: []types.Outcome{types.OutcomeInsufficientFunds, types.OutcomeSecondaryIDUnused}}
+			if id%2 == 0 && id+1 < end {
+				id++
+				transfer.SecondaryIDs[0], results.Outcomes = fmt.Sprint(id), []types.Outcome{types.OutcomeSettled, types.OutcomeSecondaryIDUsed}
+			}
 			transaction := types.Transaction{Member: account.Member, Expiry: time.Unix(1, 0), Transfers: []types.Transfer{transfer}}
-			yield(&types.Block{Batches: [][]byte{testnet.Must(transaction.Encode())}, Results: types.Results{Outcomes: make([]types.Outcome, 1)}}, nil)
+			yield(&types.Block{Batches: [][]byte{testnet.Must(transaction.Encode())}, Results: results}, nil)
 		}
 	}
 }

@@ -66,7 +66,7 @@ func (c *Cluster) generateID() string {
 func parseRequest(signed []byte) *request {
 	transaction, _, err := types.ParseRawTransaction(signed)
 	parsed := &request{transaction: testnet.Must(transaction, err)}
-	for _, item := range transaction.Items() {
+	for _, item := range transaction.PrimaryItems() {
 		parsed.id = item.Digest()
 	}
 	return parsed
@@ -95,6 +95,10 @@ func (c *Cluster) sendRequest(submitted *request) (hasOutcome bool) {
 	if slot := c.Registry().Slot; c.Counters["clock_jump"] > 0 && c.history.outcomeHeights[submitted.id] == 0 && c.Genesis.SlotEnd(slot).After(submitted.transaction.Expiry) {
 		c.recordEvent("expired_request")
 		submitted.transaction = parseRequest(submitted.sign(slot)).transaction
+	}
+	if raw := &submitted.transaction; !raw.IsOperation && raw.HasItemKinds != c.GetFormatVersion().Rules().HasItemKinds {
+		c.recordEvent("outdated_format")
+		submitted.transaction = parseRequest(submitted.sign(c.Registry().Slot)).transaction
 	}
 	if hasOutcome = h.submitRequest(submitted); hasOutcome {
 		c.decidedRequests = append(c.decidedRequests, submitted)

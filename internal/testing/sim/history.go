@@ -108,7 +108,7 @@ func (c *Cluster) recordBlock(block *types.Block, registry *ledger.Registry) {
 		return
 	}
 	for item := range block.Items() {
-		h.usedIDs[item.Digest()] = true
+		h.usedIDs[item.GetRecordedDigest()] = true
 	}
 	if block.Header.ParentHash != h.hashes[len(h.hashes)-1] {
 		return
@@ -119,6 +119,7 @@ func (c *Cluster) recordBlock(block *types.Block, registry *ledger.Registry) {
 	}
 	h.turns = append(h.turns, schedule.Turn{Schedule: schedule.New(c.DrawSeed, registry), View: block.Header.View})
 	h.hashes, h.registry = append(h.hashes, block.Header.Hash()), registry
+	c.SetFormatVersion(registry.NextVersion())
 	c.liveness.recordFinality()
 	for item := range block.Items() {
 		height, hasOutcome := h.outcomeHeights[item.Digest()]

@@ -2,6 +2,7 @@ package testnet
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
@@ -13,8 +14,21 @@ func (n *Network) ComputeExpiry(slot uint64) time.Time {
 	return n.Genesis.SlotEnd(slot).Add(types.MaxTransactionLifetime)
 }
 
-// SignTransaction returns the encoding of transaction, signed with key.
+// SetFormatVersion selects the format of the transfers that are signed from now on.
+func (n *Network) SetFormatVersion(version types.ProtocolVersion) {
+	atomic.StoreUint32(&n.formatVersion, uint32(version))
+}
+
+// GetFormatVersion returns the version of SetFormatVersion, and at least that of the genesis.
+func (n *Network) GetFormatVersion() types.ProtocolVersion {
+	return max(types.ProtocolVersion(atomic.LoadUint32(&n.formatVersion)), n.Genesis.ProtocolVersion())
+}
+
+// SignTransaction returns the encoding of transaction, signed with key in the format of GetFormatVersion.
 func (n *Network) SignTransaction(key *types.PrivateKey, transaction types.Transaction) []byte {
+	if !transaction.UsesLegacyFormat {
+		transaction.SelectFormat(n.GetFormatVersion())
+	}
 	return Must(transaction.Sign(n.GenesisHash, key))
 }
 

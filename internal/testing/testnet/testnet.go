@@ -52,6 +52,8 @@ type Network struct {
 	TransportKeys []*types.PrivateKey
 
 	config Config
+	// formatVersion is that of SetFormatVersion, or 0. It is accessed atomically, and a Network can be copied.
+	formatVersion uint32
 }
 
 // New returns the network that config determines.

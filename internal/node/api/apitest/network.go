@@ -70,8 +70,14 @@ func (n *Network) FinalizeBlockAfter(delay time.Duration, evidence []types.Evide
 	defer n.mutex.Unlock()
 	slot := n.slot.Add(1 + uint64(delay/n.Genesis.SlotDuration()))
 	var batches [][]byte
+	var deferred []types.RawTransaction
+	registry, itemCount := n.chain.Ledger.Registry(), 0
 	for _, raw := range n.pool {
-		if raw.Expiry.Before(n.Now()) {
+		if raw.Expiry.Before(n.Now()) || (!raw.IsOperation && raw.HasItemKinds != registry.NextVersion().Rules().HasItemKinds) {
+			continue
+		}
+		if itemCount += raw.ItemCount; itemCount > int(registry.Parameters.MaxBlockTransfers) {
+			deferred = append(deferred, raw)
 			continue
 		}
 		if len(batches) == 0 || len(batches[len(batches)-1]) >= targetBatchBytes {
@@ -79,7 +85,7 @@ func (n *Network) FinalizeBlockAfter(delay time.Duration, evidence []types.Evide
 		}
 		batches[len(batches)-1] = append(batches[len(batches)-1], raw.Bytes...)
 	}
-	n.pool = nil
+	n.pool = deferred
 	finalized := n.chain.AppendBlockAt(slot, evidence, append(batches, extra...)...)
 	var changes []types.Validator
 	if finalized.Result.EndsEra {
@@ -138,8 +144,10 @@ func (n *Network) NewClient(config client.Config) *client.Client {
 }
 
 // NewTransfer returns a transfer from member 0 to member 1.
-func NewTransfer(id string, amount uint64) types.Transfer {
-	return types.Transfer{ID: id, From: testnet.NewAccount(0, 0), To: testnet.NewAccount(1, 0), Amount: amount}
+func NewTransfer(id string, amount uint64, secondaryIDs ...string) types.Transfer {
+	transfer := types.Transfer{ID: id, From: testnet.NewAccount(0, 0), To: testnet.NewAccount(1, 0), Amount: amount}
+	copy(transfer.SecondaryIDs[:], secondaryIDs)
+	return transfer
 }
 
 // NewTransfers returns count transfers of 1 minor unit whose IDs start with prefix.

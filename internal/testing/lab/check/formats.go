@@ -128,6 +128,13 @@ func hashGenesis(g *types.Genesis) types.Hash {
 	if g.Version != 1 {
 		l = l.addText32(g.Currency).addUint64(g.ProposalBlocks, g.OwnerKeyDelayBlocks)
 	}
+	if g.Version >= 5 {
+		l = l.addCount(len(g.ArchiveNodes))
+		for _, node := range g.ArchiveNodes {
+			l = l.addUint32(uint32(node.Node)).addText32(node.FailureDomain)
+		}
+		l = l.addUint64(uint64(max(0, g.Version5Time.UnixMilli())))
+	}
 	if g.Predecessor != nil {
 		l = l.addPredecessor(g.Predecessor)
 	}

@@ -74,6 +74,7 @@ func (c *Chain) AppendBlockAt(slot uint64, evidence []types.Evidence, batches ..
 	}
 	finalized := &ledger.Finalized{Block: block, Hash: block.Header.Hash(), Result: result, Proof: &types.FinalityProof{Justification: c.Tip}}
 	c.Blocks = append(c.Blocks, finalized)
+	c.SetFormatVersion(result.Registry.NextVersion())
 	return finalized
 }
 
