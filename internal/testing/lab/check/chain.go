@@ -47,9 +47,11 @@ func (c *chain) hasFork() bool { return len(c.disagreements) > 0 }
 // isForkExcused reports whether the run forked on purpose, outside the precondition of promise 1.
 func (c *checker) isForkExcused() bool { return c.hasFork() && c.expectsFork && c.exceedsFaultBound }
 
-// isHonestKey reports whether promise 3 covers validator.
+// isHonestKey reports whether promise 3 covers validator. Pairs with a third of the stake
+// lose that only beside misbehavior, or the false confirmations of a run that expects a fork.
 func (c *checker) isHonestKey(validator types.NodeID) bool {
-	return !c.isMisbehaving[validator] && (!c.isPair(validator) || !c.exceedsFaultBound)
+	arePairsExposed := c.exceedsFaultBound && (c.expectsFork || len(c.isMisbehaving) > 0)
+	return !c.isMisbehaving[validator] && (!c.isPair(validator) || !arePairsExposed)
 }
 
 // checkChain verifies every proof, and compares every claim of finality with the others (promise 1).

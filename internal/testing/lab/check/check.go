@@ -89,7 +89,7 @@ type checker struct {
 type verdicts struct {
 	agreement, accountability, honestKeys, penalties, liveness *verdict
 	exactlyOnce, receipts, expiry, reads, payouts, takeover    *verdict
-	proposals                                                  *verdict
+	proposals, waits                                           *verdict
 	all                                                        []*verdict
 }
 
@@ -112,6 +112,7 @@ func newVerdicts() *verdicts {
 	v.payouts = addVerdict(0, "a withdrawal is paid once, in full, never early", "no payout was due")
 	v.takeover = addVerdict(0, "a standby takes over within 10 s", "no standby had to take over")
 	v.proposals = addVerdict(0, "a proposal takes effect with two thirds of the stake", "no proposal was submitted")
+	v.waits = addVerdict(0, "a connected quorum can form a permit", "no quorum was known to be connected")
 	return v
 }
 
@@ -145,6 +146,12 @@ func (v *verdict) addViolation(format string, arguments ...any) {
 	} else if message := fmt.Sprintf(format, arguments...); !slices.Contains(v.result.Violations, message) {
 		v.result.Violations = append(v.result.Violations, message)
 	}
+}
+
+func (v *verdict) addWait(description string) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.result.Waits = append(v.result.Waits, description)
 }
 
 func (v *verdict) markExercised(isExercised bool) {

@@ -27,6 +27,7 @@ const (
 	payouts
 	takeover
 	proposals
+	waits
 )
 
 // runChecker also requires the same verdicts with several partitions in files as with one in memory.

@@ -31,10 +31,12 @@ type period struct {
 	components []int32
 	// states are the nodes' last reported states.
 	states []client.State
-	// hasDigest says, by node, that it has been active and has kept its digest and its disk since.
-	hasDigest []bool
-	// hasQuorum is true if some component meets the precondition of promise 5.
-	hasQuorum bool
+	// incarnations are by node, and valid only until the next period.
+	incarnations []incarnationState
+	// hasQuorum is true if some component has a quorum. permitComponents can also complete a kind of permit.
+	// mustFinalize says that one of those needs no takeover, which is the precondition of promise 5.
+	hasQuorum, mustFinalize bool
+	permitComponents        []int32
 }
 
 // eventLog is one node's process events, in time order.
@@ -69,8 +71,8 @@ type nodeCursor struct {
 	// isDialing is true from a process start until the node reports connections to a quorum.
 	isDialing bool
 	startedAt record.Time
-	// activeAt is when the node last reported that it is active, or zero if it has been a standby since.
-	activeAt record.Time
+	// activeAt and standbyAt are when the last request was sent that the node answered in that state.
+	activeAt, standbyAt record.Time
 }
 
 func (n *nodeCursor) advanceTo(instant record.Time) {
@@ -79,9 +81,9 @@ func (n *nodeCursor) advanceTo(instant record.Time) {
 			n.state, n.isDialing = n.lastSample.state, n.isDialing && !n.lastSample.reportsQuorum
 			switch n.state {
 			case client.StateActive:
-				n.activeAt = n.lastSample.answered
+				n.activeAt = n.lastSample.sent
 			case client.StateStandby:
-				n.activeAt = 0
+				n.standbyAt = n.lastSample.sent
 			default:
 			}
 		}
@@ -118,6 +120,7 @@ func (c *checker) scanConnectivity(summaries []nodeSummary, trackers []*rangeTra
 	defer stopReading()
 	sample, _ := readSample()
 	var table *stakeTable
+	incarnations, massRestartPercent := c.newIncarnationModel(), c.findMassRestartPercent()
 	for instant, tick := c.start, c.slot/ticksPerSlot; instant < c.finish; instant = instant.Add(tick) {
 		for ; sample != nil && sample.answered.Sub(instant) <= c.getMaxSampleGap(); sample, _ = readSample() {
 			cursors[sample.node].samples = append(cursors[sample.node].samples, sample)
@@ -128,34 +131,19 @@ func (c *checker) scanConnectivity(summaries []nodeSummary, trackers []*rangeTra
 			cursors[node].advanceTo(instant)
 			next.states[node], isUp[node] = cursors[node].state, c.isNodeUp(&cursors[node], instant)
 		}
-		next.hasDigest = c.listKeptDigests(instant, cursors)
+		next.incarnations = incarnations.advanceTo(instant, cursors)
 		blockingFaults := c.applyFaults(instant, isUp)
 		next.components = findComponents(isUp, blockingFaults)
 		if set := c.findVotingSet(c.findTip(instant)); table == nil || table.set != set {
 			table = c.newStakeTable(set, isObserved)
 			c.liveness.recordMaximum("observed_stake_percent", float64(int(100*float64(table.totalStake)/float64(set.totalStake))))
 		}
-		table.evaluatePeriod(&next)
+		table.evaluatePeriod(&next, massRestartPercent)
+		incarnations.recordPeriod(&next)
 		for _, tracker := range trackers {
 			tracker.addPeriod(&next)
 		}
 	}
-}
-
-// listKeptDigests returns period.hasDigest. Without a fault timeline, any restart may have been a reboot.
-func (h *history) listKeptDigests(instant record.Time, cursors []nodeCursor) []bool {
-	hasDigest := make([]bool, len(cursors))
-	for node := range cursors {
-		hasDigest[node] = h.hasFaultTimeline && cursors[node].activeAt != 0
-	}
-	for _, fault := range h.faults {
-		if fault.Begin <= instant && fault.Action.IsAnyOf(record.ActionReboot, record.ActionRestore, record.ActionErase, record.ActionCorrupt) {
-			for _, node := range fault.Nodes {
-				hasDigest[node] = hasDigest[node] && cursors[node].activeAt > max(fault.Begin, fault.End)
-			}
-		}
-	}
-	return hasDigest
 }
 
 // applyFaults clears isUp for the nodes that cannot vote at instant, and returns the faults that block links.

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -23,6 +24,8 @@ const (
 // checkDeadlines finds the time ranges in which each deadline runs, in one scan, and checks them.
 func (c *checker) checkDeadlines(offenses []offense, summaries []nodeSummary, declaredOffenders []int) {
 	quorum := &rangeTracker{isSelected: func(p *period) bool { return p.hasQuorum }}
+	running := &rangeTracker{isSelected: func(p *period) bool { return p.mustFinalize }}
+	waiting := &rangeTracker{isSelected: func(p *period) bool { return p.hasQuorum && len(p.permitComponents) == 0 }}
 	takeovers, penalties := map[int]*rangeTracker{}, make([]*rangeTracker, len(offenses))
 	for node, description := range c.nodes {
 		if c.isPair(description.Validator) && c.isHonestNode(node) {
@@ -32,8 +35,9 @@ func (c *checker) checkDeadlines(offenses []offense, summaries []nodeSummary, de
 	for index, o := range offenses {
 		penalties[index] = newPenaltyTracker(o)
 	}
-	c.scanConnectivity(summaries, slices.Concat([]*rangeTracker{quorum}, penalties, slices.Collect(maps.Values(takeovers))))
-	c.checkLiveness(quorum.ranges)
+	c.scanConnectivity(summaries, slices.Concat([]*rangeTracker{quorum, running, waiting}, penalties, slices.Collect(maps.Values(takeovers))))
+	c.checkLiveness(running.ranges)
+	c.checkWaits(quorum.ranges, waiting.ranges)
 	for _, node := range slices.Sorted(maps.Keys(takeovers)) {
 		c.checkTakeovers(node, takeovers[node].ranges)
 	}
@@ -41,11 +45,9 @@ func (c *checker) checkDeadlines(offenses []offense, summaries []nodeSummary, de
 }
 
 // checkLiveness checks the deadline of promise 5.
-func (c *checker) checkLiveness(quorumRanges []timeRange) {
+func (c *checker) checkLiveness(runningRanges []timeRange) {
 	v := c.liveness
-	var quorumDuration time.Duration
-	for _, connected := range quorumRanges {
-		quorumDuration += connected.end.Sub(connected.begin)
+	for _, connected := range runningRanges {
 		gaps := c.listFinalityGaps(connected)
 		v.markExercised(len(gaps) > 1)
 		if len(gaps) > 1 && connected.begin.Sub(c.start) > c.slot {
@@ -54,7 +56,7 @@ func (c *checker) checkLiveness(quorumRanges []timeRange) {
 		}
 		for _, gap := range gaps {
 			slots := c.convertToSlots(gap.end.Sub(gap.begin))
-			v.recordMaximum("max_gap_with_quorum_slots", slots)
+			v.recordMaximum("max_gap_with_permit_slots", slots)
 			if slots > finalityDeadlineSlots {
 				v.addViolation("stall: finality stayed at height %d from %s to %s with a connected quorum: %v slots, expected at most %d",
 					c.findTip(gap.begin).height, c.formatTime(gap.begin), c.formatTime(gap.end), slots, finalityDeadlineSlots)
@@ -64,10 +66,45 @@ func (c *checker) checkLiveness(quorumRanges []timeRange) {
 	for _, gap := range c.listFinalityGaps(timeRange{c.start, c.finish}) {
 		v.recordMaximum("max_gap_slots", c.convertToSlots(gap.end.Sub(gap.begin)))
 	}
-	v.recordMaximum("without_quorum_slots", c.convertToSlots(c.finish.Sub(c.start)-quorumDuration))
 	if c.hasFaultTimeline {
 		c.checkFinalityHadQuorum()
 	}
+}
+
+// checkWaits measures every gap with a connected quorum, and reports those in which the table of promise 5
+// required a wait. A wait that alone exceeds the deadline fails a run that does not expect one.
+func (c *checker) checkWaits(quorumRanges, waitingRanges []timeRange) {
+	var quorumDuration, totalWait time.Duration
+	for _, connected := range quorumRanges {
+		quorumDuration += connected.end.Sub(connected.begin)
+		c.waits.markExercised(true)
+		for _, gap := range c.listFinalityGaps(connected) {
+			wait := sumOverlaps(gap, waitingRanges)
+			gapSlots, waitSlots := c.convertToSlots(gap.end.Sub(gap.begin)), c.convertToSlots(wait)
+			totalWait += wait
+			c.liveness.recordMaximum("max_gap_with_quorum_slots", gapSlots)
+			c.waits.recordMaximum("max_required_wait_slots", waitSlots)
+			if gapSlots <= finalityDeadlineSlots || wait == 0 {
+				continue
+			}
+			description := fmt.Sprintf(
+				"finality stayed at height %d from %s to %s with a connected quorum: %v slots, %v without a possible permit",
+				c.findTip(gap.begin).height, c.formatTime(gap.begin), c.formatTime(gap.end), gapSlots, waitSlots)
+			c.liveness.addWait(description)
+			if c.waits.addWait(description); waitSlots > finalityDeadlineSlots && !c.expectsWait {
+				c.waits.addViolation("required wait: %s", description)
+			}
+		}
+	}
+	c.waits.recordMaximum("required_wait_slots", c.convertToSlots(totalWait))
+	c.liveness.recordMaximum("without_quorum_slots", c.convertToSlots(c.finish.Sub(c.start)-quorumDuration))
+}
+
+func sumOverlaps(whole timeRange, parts []timeRange) (sum time.Duration) {
+	for _, part := range parts {
+		sum += max(0, min(whole.end, part.end).Sub(max(whole.begin, part.begin)))
+	}
+	return sum
 }
 
 // listFinalityGaps splits whole at each advance of finality.
@@ -98,7 +135,8 @@ func (c *checker) checkFinalityHadQuorum() {
 	}
 }
 
-// newTakeoverTracker selects the periods in which node is a standby that reaches a quorum with no active instance of its key.
+// newTakeoverTracker selects the periods in which node is a standby that reaches a quorum with a possible
+// permit, and with no active instance of its key.
 func (c *checker) newTakeoverTracker(node int) *rangeTracker {
 	isStandby, instances := false, c.nodesByValidator[c.nodes[node].Validator]
 	return &rangeTracker{isSelected: func(p *period) bool {
@@ -107,7 +145,7 @@ func (c *checker) newTakeoverTracker(node int) *rangeTracker {
 		isActive := func(other int) bool {
 			return p.states[other] == "" || (p.components[other] == p.components[node] && p.states[other] == client.StateActive)
 		}
-		return isStandby && p.components[node] != disconnected && !slices.ContainsFunc(instances, isActive)
+		return isStandby && slices.Contains(p.permitComponents, p.components[node]) && !slices.ContainsFunc(instances, isActive)
 	}}
 }
 
@@ -128,7 +166,7 @@ func (c *checker) checkTakeovers(node int, waitingRanges []timeRange) {
 func newPenaltyTracker(o offense) *rangeTracker {
 	return &rangeTracker{isSelected: func(p *period) bool {
 		isConnected := func(node int) bool { return node == everyNode || p.components[node] != disconnected }
-		return p.hasQuorum && isConnected(o.first.node) && isConnected(o.second.node)
+		return p.mustFinalize && isConnected(o.first.node) && isConnected(o.second.node)
 	}}
 }
 

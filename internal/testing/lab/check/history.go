@@ -60,6 +60,8 @@ type history struct {
 	isMisbehaving    map[types.NodeID]bool
 	expectsFork      bool
 	hasFaultTimeline bool
+
+	expectsWait, hasPersistentStores bool
 }
 
 func readHistory(directories []string, options Options, config spillConfig) (*history, error) {
@@ -78,6 +80,7 @@ func readHistory(directories []string, options Options, config spillConfig) (*hi
 	first := h.shards[0]
 	h.genesis, h.slot = &first.genesis, time.Duration(first.genesis.SlotMilliseconds)*time.Millisecond
 	h.start, h.finish, h.nodes, h.expectsFork, h.hasFaultTimeline = first.Start, first.Finish, first.Nodes, first.ExpectsFork, first.HasFaultTimeline
+	h.expectsWait, h.hasPersistentStores = first.ExpectsWait, first.HasPersistentStores
 	for index, s := range h.shards {
 		if err := cmp.Or(s.validate(), s.checkSameLoad(h.shards[:index])); err != nil {
 			return nil, fmt.Errorf("%s: %w", s.directory, err)

@@ -30,28 +30,27 @@ func (h *history) newStakeTable(set *validatorSet, isObserved []bool) *stakeTabl
 }
 
 // sumStake counts each validator with a selected node once.
-func (t *stakeTable) sumStake(isSelected func(node int) bool) (stake uint64, validatorCount int) {
+func (t *stakeTable) sumStake(isSelected func(node int) bool) (stake uint64) {
 	for _, validator := range t.validators {
 		if slices.ContainsFunc(validator.nodes, isSelected) {
-			stake, validatorCount = stake+validator.stake, validatorCount+1
+			stake += validator.stake
 		}
 	}
-	return stake, validatorCount
+	return stake
 }
 
 // listQuorums returns the labels of the components that hold two thirds of the stake.
 func (t *stakeTable) listQuorums(components []int32) (labels []int32) {
 	for label := int32(0); slices.Contains(components, label); label++ {
-		if stake, _ := t.sumStake(func(node int) bool { return components[node] == label }); isQuorum(stake, t.totalStake) {
+		if stake := t.sumStake(func(node int) bool { return components[node] == label }); isQuorum(stake, t.totalStake) {
 			labels = append(labels, label)
 		}
 	}
 	return labels
 }
 
-// evaluatePeriod disconnects the components without a quorum, and sets p.hasQuorum.
-// A standby has its own deadline, and recovery waits for all validators unless over a third has current state (rule 12).
-func (t *stakeTable) evaluatePeriod(p *period) {
+// evaluatePeriod disconnects the components without a quorum, and applies the table of promise 5 to the others.
+func (t *stakeTable) evaluatePeriod(p *period, massRestartPercent uint64) {
 	labels := t.listQuorums(p.components)
 	for node, label := range p.components {
 		if !slices.Contains(labels, label) {
@@ -59,11 +58,18 @@ func (t *stakeTable) evaluatePeriod(p *period) {
 		}
 	}
 	for _, label := range labels {
-		stake, validatorCount := t.sumStake(func(node int) bool { return p.components[node] == label && p.states[node] != client.StateStandby })
-		currentStake, _ := t.sumStake(func(node int) bool {
-			return p.components[node] == label && (p.states[node] == client.StateActive || p.hasDigest[node])
-		})
-		canRecover := currentStake > t.totalStake/3 || validatorCount == len(t.validators)
-		p.hasQuorum = p.hasQuorum || (isQuorum(stake, t.totalStake) && canRecover)
+		sumConnected := func(isSelected func(node int) bool) uint64 {
+			return t.sumStake(func(node int) bool { return p.components[node] == label && isSelected(node) })
+		}
+		registered := sumConnected(func(node int) bool { return p.incarnations[node].isRegistered })
+		unmarked := sumConnected(func(node int) bool { return !p.incarnations[node].isMarkedStandby })
+		canMassRestart := massRestartPercent > 0 && registered > 0 &&
+			newRatio(unmarked, t.totalStake).Cmp(newRatio(massRestartPercent, 100)) >= 0
+		if p.hasQuorum = true; registered > t.totalStake/2 || canMassRestart {
+			// A standby has its own deadline.
+			voting := sumConnected(func(node int) bool { return p.states[node] != client.StateStandby })
+			p.permitComponents = append(p.permitComponents, label)
+			p.mustFinalize = p.mustFinalize || isQuorum(voting, t.totalStake)
+		}
 	}
 }

@@ -5,27 +5,76 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/testing/lab/record"
+	"marlowe.example/marrow/types"
 )
 
-// Three of four validators have started again, and the fourth is down.
-func TestDeadlineAppliesToRestartsThatKeepTheirDigests(t *testing.T) {
-	table := &stakeTable{totalStake: 4}
-	cursors := make([]nodeCursor, 4)
-	for node := range cursors {
-		table.validators, cursors[node].activeAt = append(table.validators, observedValidator{1, []int{node}}), 1
-	}
-	for action, expected := range map[record.Action]bool{
-		record.ActionKill: true, record.ActionRestart: true,
-		record.ActionReboot: false, record.ActionRestore: false, record.ActionErase: false, record.ActionCorrupt: false,
+func TestPeriodFollowsTheLivenessTable(t *testing.T) {
+	stakes, all := []uint64{40, 10, 10, 34, 3, 3}, []int{0, 1, 2, 3, 4, 5}
+	for name, test := range map[string]struct {
+		action                                      record.Action
+		targets, down, confirmed, standbys          []int
+		isPersistent, hasNoMassRestart, expectsWait bool
+	}{
+		"restart of all":             {action: record.ActionRestart, targets: all, down: []int{1, 2}},
+		"over half registered":       {action: record.ActionErase, targets: []int{0}, down: []int{4, 5}},
+		"half registered":            {action: record.ActionReboot, targets: []int{3, 4, 5}, down: []int{1}, expectsWait: true},
+		"97% connected":              {action: record.ActionRestore, targets: []int{0, 3}, down: []int{5}},
+		"94% connected":              {action: record.ActionCorrupt, targets: []int{0, 3}, down: []int{4, 5}, expectsWait: true},
+		"standby in a mass restart":  {action: record.ActionReboot, targets: []int{0, 3}, standbys: []int{1}, expectsWait: true},
+		"disabled mass restart":      {action: record.ActionReboot, targets: []int{0, 3}, hasNoMassRestart: true, expectsWait: true},
+		"total reboot":               {action: record.ActionReboot, targets: all, expectsWait: true},
+		"one confirmation":           {action: record.ActionReboot, targets: all, confirmed: []int{4}},
+		"persistent stores":          {action: record.ActionReboot, targets: all, down: []int{1, 2}, isPersistent: true},
+		"restored persistent stores": {action: record.ActionRestore, targets: all, isPersistent: true, expectsWait: true},
 	} {
-		h := &history{}
-		h.hasFaultTimeline, h.faults = true, []record.Fault{{Begin: 2, End: 3, Action: action, Nodes: []int{0, 1, 2}}}
-		p := &period{
-			components: []int32{0, 0, 0, disconnected}, hasDigest: h.listKeptDigests(4, cursors),
-			states: []client.State{client.StateRecovering, client.StateRecovering, client.StateRecovering, client.StateActive},
+		h := &history{start: 2, hasFaultTimeline: true, hasPersistentStores: test.isPersistent}
+		h.faults = []record.Fault{
+			{Begin: 3, End: 4, Action: test.action, Nodes: test.targets},
+			{Begin: 5, End: 9, Action: record.ActionConfirm, Nodes: test.confirmed},
 		}
-		if table.evaluatePeriod(p); p.hasQuorum != expected {
-			t.Errorf("hasQuorum is %t after %s, expected %t", p.hasQuorum, action, expected)
+		table, cursors := &stakeTable{totalStake: 100}, make([]nodeCursor, len(stakes))
+		for node, stake := range stakes {
+			table.validators = append(table.validators, observedValidator{stake, []int{node}})
+			h.nodes = append(h.nodes, record.Node{Validator: types.NodeID(node)})
+		}
+		p := &period{components: make([]int32, len(stakes)), states: make([]client.State, len(stakes))}
+		for _, node := range test.down {
+			p.components[node] = disconnected
+		}
+		for _, node := range test.standbys {
+			cursors[node].standbyAt = 2
+		}
+		percent := uint64(95)
+		if p.incarnations = h.newIncarnationModel().advanceTo(6, cursors); test.hasNoMassRestart {
+			percent = 0
+		}
+		if table.evaluatePeriod(p, percent); !p.hasQuorum || p.mustFinalize == test.expectsWait {
+			t.Errorf("%s: period is %+v, expected a quorum and mustFinalize %t", name, p, !test.expectsWait)
+		}
+	}
+}
+
+// The paused nodes of the fixture have rebooted instead, and finality resumes 8 slots after their return.
+func TestRequiredWaitIsNeverAPlainPass(t *testing.T) {
+	for _, isExpected := range []bool{false, true} {
+		p := newPlan()
+		p.resumeSlot = 20
+		f := buildFixture(p)
+		f.ExpectsWait = isExpected
+		f.faults = []record.Fault{{Begin: f.getTime(19), End: f.getTime(20), Action: record.ActionReboot, Nodes: []int{1, 2, 3}}}
+		f.pauseNode(int(abstainer), 19, 27)
+		for _, sample := range f.statuses {
+			if sample.Status != nil && sample.Node >= 1 && sample.Node <= 3 && sample.Sent > f.getTime(19) && sample.Sent < f.getTime(27) {
+				sample.Status.State = client.StateRecovering
+			}
+		}
+		results := runChecker(t, Options{}, f.writeShards(t)...)
+		promise, wait := results[liveness], results[waits]
+		if len(promise.Violations) > 0 || len(promise.Waits) != 1 || promise.Figures["max_gap_with_quorum_slots"] < 8 {
+			t.Errorf("verdict of promise 5 is %+v, expected one wait and a gap of 8 slots", promise)
+		}
+		if wait.Figures["max_required_wait_slots"] < 6.9 || (len(wait.Violations) == 0) != isExpected {
+			t.Errorf("verdict is %+v with expect_wait %t, expected a wait of 7 slots that fails unless expected", wait, isExpected)
 		}
 	}
 }

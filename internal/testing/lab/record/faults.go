@@ -39,13 +39,14 @@ const (
 	ActionShowEvidence Action = "show_evidence"
 	ActionDeposit      Action = "deposit"
 	ActionWithdraw     Action = "withdraw"
+	ActionConfirm      Action = "confirm"
 )
 
 // Actions lists all actions.
 var Actions = []Action{
 	ActionKill, ActionRestart, ActionReboot, ActionPause, ActionSnapshot, ActionRestore, ActionErase, ActionCorrupt, ActionFillDisk,
 	ActionOffsetClock, ActionPartition, ActionDegrade, ActionMisbehave, ActionShowVotes, ActionShowEvidence, ActionDeposit, ActionWithdraw,
-	ActionSlowDisk, ActionCapBandwidth,
+	ActionSlowDisk, ActionCapBandwidth, ActionConfirm,
 }
 
 // IsAnyOf reports whether a is among actions.
@@ -81,7 +82,7 @@ func (a Action) ShowsVotes() bool { return a.IsAnyOf(ActionShowVotes, ActionShow
 
 // SendsRequests reports whether the action consists of API requests.
 func (a Action) SendsRequests() bool {
-	return a.ShowsVotes() || a.IsAnyOf(ActionDeposit, ActionWithdraw)
+	return a.ShowsVotes() || a.IsAnyOf(ActionDeposit, ActionWithdraw, ActionConfirm)
 }
 
 // Fault is one applied fault. It had no effect before Begin or after End,

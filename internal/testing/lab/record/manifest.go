@@ -52,6 +52,10 @@ type Manifest struct {
 	// some time. Failover pairs are not listed: they are Nodes with one validator.
 	MisbehavingValidators []types.NodeID `json:"misbehaving_validators"`
 	ExpectsFork           bool           `json:"expect_fork"`
+	// ExpectsWait lets the faults leave a connected quorum without a possible permit.
+	ExpectsWait bool `json:"expect_wait,omitzero"`
+	// HasPersistentStores says that a reboot keeps each node's incarnation.
+	HasPersistentStores bool `json:"persistent_stores,omitzero"`
 	// ExpectsOverload lets refused and unsent transfers end without a receipt.
 	ExpectsOverload bool `json:"expect_overload,omitzero"`
 	// MaxAttempts, unless 0, bounds the requests per transaction, so a refused one may stay unfinished.
@@ -133,6 +137,8 @@ type Verdict struct {
 	Promise    int      `json:"promise"`
 	Name       string   `json:"name"`
 	Violations []string `json:"violations"`
+	// Waits are the gaps in finality that exceed the deadline only because no permit was possible.
+	Waits []string `json:"waits,omitempty"`
 	// IsExercised is false if the history never tested the promise. Note then says why.
 	IsExercised bool   `json:"exercised"`
 	Note        string `json:"note,omitzero"`

@@ -90,9 +90,12 @@ func (r *Report) FormatText() string {
 		if verdict.Promise != 0 {
 			title = fmt.Sprintf("promise %d, %s", verdict.Promise, title)
 		}
-		if verdict.IsExercised || len(verdict.Violations) > 0 {
+		switch {
+		case len(verdict.Violations) == 0 && len(verdict.Waits) > 0:
+			writeFindings(&text, "WAIT", title, verdict.Waits)
+		case verdict.IsExercised || len(verdict.Violations) > 0:
 			writeVerdict(&text, title, verdict.Violations)
-		} else {
+		default:
 			fmt.Fprintf(&text, "SKIP  %s: not exercised, since %s\n", title, verdict.Note)
 		}
 		for _, name := range slices.Sorted(maps.Keys(verdict.Figures)) {
@@ -129,11 +132,15 @@ func writeVerdict(text *strings.Builder, title string, violations []string) {
 		fmt.Fprintf(text, "PASS  %s\n", title)
 		return
 	}
-	fmt.Fprintf(text, "FAIL  %s\n", title)
-	for _, violation := range violations[:min(len(violations), maxPrintedViolations)] {
-		fmt.Fprintf(text, "      %s\n", violation)
+	writeFindings(text, "FAIL", title, violations)
+}
+
+func writeFindings(text *strings.Builder, label, title string, findings []string) {
+	fmt.Fprintf(text, "%s  %s\n", label, title)
+	for _, finding := range findings[:min(len(findings), maxPrintedViolations)] {
+		fmt.Fprintf(text, "      %s\n", finding)
 	}
-	if len(violations) > maxPrintedViolations {
-		fmt.Fprintf(text, "      and %d more, which --json lists\n", len(violations)-maxPrintedViolations)
+	if len(findings) > maxPrintedViolations {
+		fmt.Fprintf(text, "      and %d more, which --json lists\n", len(findings)-maxPrintedViolations)
 	}
 }

@@ -2,17 +2,19 @@ package runner
 
 import (
 	"context"
+	"fmt"
 	"regexp"
 	"sync"
 	"time"
 
+	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/cli/devnet"
 )
 
 var confirmationCodePattern = regexp.MustCompile(`confirmation code (\w+)`)
 
 // confirmPairedDisks plays, until ctx ends, the operators of failover pairs who confirm a disk whenever its node
-// waits for that. Only such false confirmations let both sides of a partition take over (rule 14).
+// waits for that. Only such false confirmations let both sides of a partition take over.
 func (r *runner) confirmPairedDisks(ctx context.Context) {
 	var operators sync.WaitGroup
 	defer operators.Wait()
@@ -22,20 +24,37 @@ func (r *runner) confirmPairedDisks(ctx context.Context) {
 		}
 		operators.Go(func() {
 			for devnet.SleepFor(ctx, r.plan.Spec.Slot/2) {
-				r.confirmDisk(ctx, node)
+				if isConfirmed, _ := r.confirmDisk(ctx, node); isConfirmed {
+					r.Progress.Printf("falsely confirmed the disk of node %d", node.index)
+				}
 			}
 		})
 	}
 }
 
-func (r *runner) confirmDisk(ctx context.Context, node *managedNode) {
+// confirmUntilActive plays an operator who runs `marrow confirm-intact` as soon as node offers it.
+func (r *runner) confirmUntilActive(ctx context.Context, node *managedNode) error {
+	return devnet.WaitUntil(ctx, func() error {
+		isConfirmed, err := r.confirmDisk(ctx, node)
+		if isConfirmed {
+			r.Progress.Printf("confirmed the disk of node %d", node.index)
+		}
+		return err
+	})
+}
+
+// confirmDisk makes one attempt. Its error is nil if node has accepted it, or is active and needs none.
+func (r *runner) confirmDisk(ctx context.Context, node *managedNode) (isConfirmed bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second+r.plan.Spec.Slot)
 	defer cancel()
 	status, err := r.clients[node.index].GetStatus(ctx)
-	if err != nil {
-		return
+	if err != nil || status.State == client.StateActive {
+		return false, err
 	}
-	if match := confirmationCodePattern.FindStringSubmatch(status.WaitingReason); match != nil && node.home.ConfirmIntactDisk(ctx, match[1]) == nil {
-		r.Progress.Printf("falsely confirmed the disk of node %d", node.index)
+	match := confirmationCodePattern.FindStringSubmatch(status.WaitingReason)
+	if match == nil {
+		return false, fmt.Errorf("node %d is %s without a confirmation code: %s", node.index, status.State, status.WaitingReason)
 	}
+	err = node.home.ConfirmIntactDisk(ctx, match[1])
+	return err == nil, err
 }

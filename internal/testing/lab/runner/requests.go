@@ -31,6 +31,9 @@ func (r *runner) sendRequests(ctx context.Context, step *scenario.Step, submissi
 	}
 	begin := time.Now()
 	defer func() { r.recordFault(step, record.NewTime(begin), record.Now()) }()
+	if step.Action == record.ActionConfirm {
+		return r.forEachTarget(step, func(node *managedNode) error { return r.confirmUntilActive(ctx, node) })
+	}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentSubmissions)
 	for index, submission := range submissions {

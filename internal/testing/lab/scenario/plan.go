@@ -129,7 +129,7 @@ func (p *Plan) addStep(r *resolver, fault Fault) (err error) {
 	if step.TargetNodes, err = r.resolveNodes(fault.Target); err == nil && fault.Pick != nil {
 		step.TargetNodes, err = r.pickNodes(fault.Pick, step.TargetNodes)
 	}
-	if err == nil && (fault.Action.ImpairsLinks() || fault.Action.SendsRequests()) {
+	if err == nil && (fault.Action.ImpairsLinks() || fault.Action.SendsRequests()) && fault.Action != record.ActionConfirm {
 		err = step.resolvePeers(r)
 	}
 	p.Steps = append(p.Steps, step)

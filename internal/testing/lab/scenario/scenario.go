@@ -24,6 +24,7 @@ type Scenario struct {
 	Seed        uint64            `toml:"seed"`
 	Duration    tomlfile.Duration `toml:"duration"`
 	ExpectsFork bool              `toml:"expect_fork"`
+	ExpectsWait bool              `toml:"expect_wait"`
 	Network     Network           `toml:"network"`
 	Links       *Links            `toml:"links"`
 	Load        load.Profile      `toml:"load"`
@@ -151,7 +152,7 @@ func (f *Fault) Validate() error {
 	checkKey("target", true, true, len(f.Target) > 0)
 	checkKey("for", f.For.Duration != 0, f.Action.IsLasting() || f.Action.StopsNode() || is(record.ActionShowEvidence), f.For.Duration >= 0)
 	hasSides := is(record.ActionPartition, record.ActionDegrade)
-	checkKey("peers", len(f.Peers) > 0, hasSides || f.Action.SendsRequests(), true)
+	checkKey("peers", len(f.Peers) > 0, hasSides || (f.Action.SendsRequests() && !is(record.ActionConfirm)), true)
 	checkKey("one_way", f.IsOneWay, hasSides, true)
 	checkKey("iops", f.DiskIOPS != 0, is(record.ActionSlowDisk), f.DiskIOPS > 0)
 	checkKey("mib_per_second", f.DiskMiBPerSecond != 0, is(record.ActionSlowDisk), f.DiskMiBPerSecond > 0)
