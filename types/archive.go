@@ -1,6 +1,7 @@
 package types
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -82,6 +83,39 @@ func ValidateArchiveNodes(nodes []ArchiveNode) error {
 	return nil
 }
 
+// SelectLargestValidators returns the largest validator of each of up to maxCount members in set,
+// by descending stake and then by index.
+func SelectLargestValidators(set *ValidatorSet, findMember func(NodeID) string, maxCount int) (nodes []ArchiveNode) {
+	validators := slices.Clone(set.Validators())
+	slices.SortStableFunc(validators, func(left, right Validator) int { return cmp.Compare(right.Stake, left.Stake) })
+	var members []string
+	for _, validator := range validators {
+		if member := findMember(validator.Index); len(nodes) < maxCount && !slices.Contains(members, member) {
+			members, nodes = append(members, member), append(nodes, ArchiveNode{Node: validator.Index})
+		}
+	}
+	return nodes
+}
+
+// ListArchiveNodes returns ArchiveNodes, or else the default list.
+func (g *Genesis) ListArchiveNodes() []ArchiveNode {
+	if len(g.ArchiveNodes) > 0 {
+		return g.ArchiveNodes
+	}
+	return SelectLargestValidators(g.ValidatorSet(), g.FindNodeMember, DefaultArchiveNodeCount)
+}
+
+// FindNodeMember returns the member of the validator or observer with id, or "".
+func (g *Genesis) FindNodeMember(id NodeID) string {
+	if uint64(id) < uint64(len(g.Validators)) {
+		return g.Validators[id].Member
+	}
+	if index := uint64(id - FirstObserverID); index < uint64(len(g.ListObservers())) {
+		return g.ListObservers()[index].Member
+	}
+	return ""
+}
+
 // validateArchiveNodes requires valid validators and observers.
 func (g *Genesis) validateArchiveNodes() error {
 	if len(g.ArchiveNodes) == 0 {
@@ -92,13 +126,8 @@ func (g *Genesis) validateArchiveNodes() error {
 	}
 	var members []string
 	for _, node := range g.ArchiveNodes {
-		var member string
-		switch observerIndex := uint64(node.Node - FirstObserverID); {
-		case uint64(node.Node) < uint64(len(g.Validators)):
-			member = g.Validators[node.Node].Member
-		case observerIndex < uint64(len(g.ListObservers())):
-			member = g.ListObservers()[observerIndex].Member
-		default:
+		member := g.FindNodeMember(node.Node)
+		if member == "" {
 			return fmt.Errorf("archive node %d is neither a validator nor an observer of the genesis", node.Node)
 		}
 		if slices.Contains(members, member) {

@@ -30,6 +30,7 @@ type genesisParameters struct {
 func (a *app) newCreateGenesisCommand() *cobra.Command {
 	parameters := &genesisParameters{Genesis: types.NewGenesis(time.Now())}
 	var outputPath string
+	var archiveNodes []string
 	command := a.newCommand("create ENTRY... --cooperative-key KEY", "Combine the firms' entries into a genesis file", func(_ context.Context, paths []string) (err error) {
 		if err := parameters.applyFlags(); err != nil {
 			return WithExitCode(ExitUsage, err)
@@ -44,6 +45,9 @@ func (a *app) newCreateGenesisCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := setArchiveNodes(genesis, archiveNodes); err != nil {
+			return err
+		}
 		if err := writeGenesis(outputPath, genesis); err != nil {
 			return err
 		}
@@ -51,6 +55,8 @@ func (a *app) newCreateGenesisCommand() *cobra.Command {
 		return a.printGenesis(genesis)
 	})
 	command.Flags().StringVar(&outputPath, "output", home.GenesisFile, "`FILE` to create")
+	command.Flags().StringArrayVar(&archiveNodes, "archive-node", nil,
+		"`MEMBER=DOMAIN`: this member's validator keeps every block, in that failure domain (repeatable; default the five largest)")
 	parameters.addFlags(command)
 	return command
 }

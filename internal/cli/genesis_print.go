@@ -33,6 +33,7 @@ func (a *app) printGenesis(genesis *types.Genesis) error {
 		a.printTable(view.listParameterRows(supply)...)
 		a.printTable(view.listMemberRows()...)
 		a.printTable(view.listValidatorRows()...)
+		a.printGenesisArchiveNodes(genesis)
 		if genesis.Predecessor != nil {
 			a.printTable(view.listPredecessorRows()...)
 		}

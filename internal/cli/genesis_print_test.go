@@ -53,6 +53,7 @@ func TestGenesisCheckShowsEveryField(t *testing.T) {
 		TreasuryRestrictions: types.Restrictions{KeyLimits: []types.KeyLimit{{Key: types.PublicKey{2}, Accounts: []types.AccountRange{{Last: 5}}}}},
 		RetiredVoteKeys:      []bls.PublicKey{{3}},
 	}
+	genesis.ArchiveNodes = []types.ArchiveNode{{Node: 1, FailureDomain: "north"}}
 	formatWithoutHash := func() string {
 		var output bytes.Buffer
 		testnet.Must(0, (&app{printer: printer{stdout: &output, stderr: io.Discard}}).printGenesis(genesis))

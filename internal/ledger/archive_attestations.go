@@ -92,7 +92,7 @@ func (r *Registry) CountRequiredStores(nodes []types.ArchiveNode) int {
 	if len(nodes) >= types.MinArchiveCopies {
 		return max(len(nodes)/2+1, types.MinArchiveCopies)
 	}
-	return max(len(nodes), len(r.listLargestValidators(types.MinArchiveCopies)))
+	return max(len(nodes), len(types.SelectLargestValidators(r.Set, r.FindNodeMember, types.MinArchiveCopies)))
 }
 
 // GetPrunableHeight returns the last height of the blocks from firstHeight on that enough stores of

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
 
 	"marlowe.example/marrow/internal/base/codec"
@@ -53,6 +52,17 @@ func (a *ArchiveState) ListArchiveNodeIDs() []types.NodeID {
 	return ids
 }
 
+// ListHistoryKeepers returns the IDs of ArchiveNodes, and then the further ones of NextArchiveNodes.
+func (a *ArchiveState) ListHistoryKeepers() []types.NodeID {
+	ids := a.ListArchiveNodeIDs()
+	for _, node := range a.NextArchiveNodes {
+		if !a.IsArchiveNode(node.Node) {
+			ids = append(ids, node.Node)
+		}
+	}
+	return ids
+}
+
 // FindActingNode returns the element of Nodes with id, unless it is a validator that has exited. The
 // transport key of that one may be stolen, so it no longer speaks for its member or as an archive node.
 func (r *Registry) FindActingNode(id types.NodeID) (Node, bool) {
@@ -66,23 +76,10 @@ func (r *Registry) FindActingNode(id types.NodeID) (Node, bool) {
 	return Node{}, false
 }
 
-// listLargestValidators returns the largest validator of each member in Set, by descending stake and then by index.
-func (r *Registry) listLargestValidators(maxCount int) (nodes []types.ArchiveNode) {
-	validators := slices.Clone(r.Set.Validators())
-	slices.SortStableFunc(validators, func(left, right types.Validator) int { return cmp.Compare(right.Stake, left.Stake) })
-	var members []string
-	for _, validator := range validators {
-		if member := r.Validators[validator.Index].Member; len(nodes) < maxCount && !slices.Contains(members, member) {
-			members, nodes = append(members, member), append(nodes, types.ArchiveNode{Node: validator.Index})
-		}
-	}
-	return nodes
-}
-
 // startArchiveNodes sets the first list, at genesis or in the first block with Rules.HasArchiveNodes.
 func (r *Registry) startArchiveNodes(genesis *types.Genesis) {
 	if r.ArchiveNodes = genesis.ArchiveNodes; len(r.ArchiveNodes) == 0 {
-		r.ArchiveNodes = r.listLargestValidators(types.DefaultArchiveNodeCount)
+		r.ArchiveNodes = types.SelectLargestValidators(r.Set, r.FindNodeMember, types.DefaultArchiveNodeCount)
 	}
 }
 

@@ -54,7 +54,9 @@ func startSeaweedFS(t *testing.T) string {
 func TestS3ArchivedFilePaysNothingTwiceOnAnyNode(t *testing.T) {
 	url, credentialsPath := startSeaweedFS(t), filepath.Join(t.TempDir(), "archive.toml")
 	testnet.Must(0, os.WriteFile(credentialsPath, fmt.Appendf(nil, "access_key_id = %q\nsecret_access_key = %q\n", accessKeyID, secretAccessKey), 0o600))
+	prefixCount := 0
 	checkArchivingNodes(t, func(config *home.Config) {
-		config.Archive, config.ArchiveCredentialsFile = url+"/prefix", credentialsPath
+		prefixCount++
+		config.Archive, config.ArchiveCredentialsFile = fmt.Sprint(url, "/prefix-", prefixCount), credentialsPath
 	})
 }

@@ -137,6 +137,5 @@ func checkArchivingNodes(t *testing.T, configureArchive func(*home.Config)) {
 }
 
 func TestArchivedFilePaysNothingTwiceOnAnyNode(t *testing.T) {
-	directory := t.TempDir()
-	checkArchivingNodes(t, func(config *home.Config) { config.Archive = directory })
+	checkArchivingNodes(t, func(config *home.Config) { config.Archive = t.TempDir() })
 }

@@ -19,14 +19,17 @@ const (
 	// A store charges for bytes and for requests, so these limit what peers can read from it.
 	servedBlockBytesPerSecond = 4 << 20
 	minChargedBlockBytes      = 32 << 10
-	maxBlockRequestsPerPeer   = 2
+	maxArchiveRequestsPerPeer = 64
+	// minQueryTimeout allows for an object store, however short the slots are.
+	minQueryTimeout = 10 * time.Second
 )
 
+// blockRequest is shorter than any request of package archivenet.
 type blockRequest struct{ height uint64 }
 
 func (r *blockRequest) Code(c *codec.Coder) { c.Uint64(&r.height) }
 
-// blockExchange passes old blocks between the archives of nodes. It is used on the loop only.
+// blockExchange passes old blocks, and queries about them, between nodes. It is used on the loop only.
 type blockExchange struct {
 	ctx      *loop.Context
 	resolver *resolver.Resolver
@@ -34,28 +37,42 @@ type blockExchange struct {
 	listPeers func() []wire.Peer
 	// lastSources has the peer that sent the last block, if any. Few peers may have old blocks.
 	lastSources []wire.Peer
-	nextReadAt  time.Duration
+	// isMetered is set if the node has an archive, which it then reads at a limited rate.
+	isMetered  bool
+	nextReadAt time.Duration
 }
 
-// serveBlocks answers peers from readBlock. That can wait for the archive, so it has its own lane.
-func (e *blockExchange) serveBlocks(readBlock func(height uint64) (*types.Block, error)) {
-	serveBlock := func(height uint64, respond func(codec.Value)) {
-		var response codec.Value
-		sizeBytes := minChargedBlockBytes
-		e.ctx.Run(loop.LaneArchive, func() {
-			if block, err := readBlock(height); err == nil {
-				encoded := resolver.Encoded(codec.Encode(block))
-				response, sizeBytes = &encoded, max(sizeBytes, len(encoded))
+// serveBlocks answers a blockRequest from readBlock, and any other request from serveQuery. Both can
+// wait for the archive, so they have their own lane.
+func (e *blockExchange) serveBlocks(readBlock func(height uint64) (*types.Block, error), serveQuery func([]byte) []byte) {
+	buildReply := func(encoded []byte) []byte {
+		var request blockRequest
+		if codec.Decode(encoded, &request) != nil {
+			return serveQuery(encoded)
+		} else if block, err := readBlock(request.height); err == nil {
+			return codec.Encode(block)
+		}
+		return nil
+	}
+	serveRequest := func(request []byte, respond func(codec.Value)) {
+		sizeBytes := 0
+		e.resolver.RespondFromLane(resolver.Background, loop.LaneArchive, func(response codec.Value) {
+			if e.isMetered {
+				e.nextReadAt = e.ctx.Elapsed() + time.Duration(max(sizeBytes, minChargedBlockBytes))*time.Second/servedBlockBytesPerSecond
 			}
-		}, func() {
-			e.nextReadAt = e.ctx.Elapsed() + time.Duration(sizeBytes)*time.Second/servedBlockBytesPerSecond
 			respond(response)
+		}, func() codec.Value {
+			reply := buildReply(request)
+			if sizeBytes = len(reply); reply == nil {
+				return nil
+			}
+			return new(resolver.Encoded(reply))
 		})
 	}
-	resolver.Serve(e.resolver, resolver.Service[blockRequest]{
-		Kind: wire.KindArchiveRequest, Class: resolver.Background, MaxQueuedPerNode: maxBlockRequestsPerPeer,
-		Handle: func(_ wire.Peer, request *blockRequest, respond func(codec.Value)) {
-			e.ctx.After(max(e.nextReadAt-e.ctx.Elapsed(), 0), func() { serveBlock(request.height, respond) })
+	resolver.Serve(e.resolver, resolver.Service[resolver.Encoded]{
+		Kind: wire.KindArchiveRequest, Class: resolver.Background, MaxQueuedPerNode: maxArchiveRequestsPerPeer,
+		Handle: func(_ wire.Peer, request *resolver.Encoded, respond func(codec.Value)) {
+			e.ctx.After(max(e.nextReadAt-e.ctx.Elapsed(), 0), func() { serveRequest(*request, respond) })
 		},
 	})
 }
@@ -92,4 +109,27 @@ func (n *node) fetchArchivedBlock(ctx context.Context, header *types.Header) *ty
 		n.exchange.fetchBlock(header, respond)
 	})
 	return block
+}
+
+// callArchiveNode is archivenet.Config.CallNode. Its caller validates the reply.
+func (n *node) callArchiveNode(ctx context.Context, id types.NodeID, request []byte) []byte {
+	listSources := func() []wire.Peer {
+		if peer, isConnected := n.replica.Peers.FindPreferred(id); isConnected {
+			return []wire.Peer{peer}
+		}
+		return nil
+	}
+	reply, _ := callOnLoop(ctx, n.loop, wire.PriorityBackground, func(respond func([]byte)) {
+		resolver.Fetch(n.replica.Resolver, resolver.Request[resolver.Encoded]{
+			Class: resolver.Background, Origin: resolver.ClientOrigin, ListSources: listSources,
+			Kind: wire.KindArchiveRequest, Message: new(resolver.Encoded(request)),
+			Validate: func(_ wire.Peer, reply *resolver.Encoded, finish func(error)) {
+				finish(nil)
+				respond(*reply)
+			},
+			Timeout:   max(n.replica.Context.Tuning().Fetch.ResponseTimeout, minQueryTimeout),
+			OnFailure: func() { respond(nil) },
+		})
+	})
+	return reply
 }

@@ -29,12 +29,12 @@ func TestBlockFetchFindsTheOnlyCorrectSourceAndKeepsIt(t *testing.T) {
 		if index == 0 {
 			served = expected
 		}
-		newExchange(1 + index).serveBlocks(func(uint64) (*types.Block, error) {
+		newExchange(1+index).serveBlocks(func(uint64) (*types.Block, error) {
 			if requestCount++; served == nil {
 				return nil, blockstore.ErrPruned
 			}
 			return served, nil
-		})
+		}, nil)
 	}
 	fetchBlock := func() (fetched *types.Block) {
 		isDone := false

@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/storage/archivenet"
 	"marlowe.example/marrow/internal/storage/history"
 	"marlowe.example/marrow/internal/storage/usedids"
 )
@@ -14,13 +15,17 @@ func (n *node) openHistory(inheritedIDs *usedids.Set) (*history.Index, error) {
 		return nil, err
 	}
 	config, r := &n.home.Config, n.replica
-	n.exchange = &blockExchange{ctx: r.Context, resolver: r.Resolver, listPeers: r.Peers.ListConnected}
+	n.exchange = &blockExchange{ctx: r.Context, resolver: r.Resolver, listPeers: r.Peers.ListConnected, isMetered: remote != nil}
+	network := archivenet.NewClient(archivenet.Config{
+		GetRegistry: r.Ledger.Registry, TransportKey: n.home.TransportKey.PublicKey(), HasVoteKey: n.home.ValidatorKey != nil,
+		GetSlot: func() uint64 { return n.home.Genesis.LastEndedSlot(n.options.Now()) }, CallNode: n.callArchiveNode,
+	})
 	options := history.Options{
+		Network: network, NodeKey: n.home.TransportKey.PublicKey(),
 		Yield: n.yieldToConsensus, Logger: n.options.Logger, InheritedIDs: inheritedIDs,
 		FetchBlock: n.fetchArchivedBlock, RestoreBody: r.Store.RestoreBody,
 		Retention: config.Retention.Duration, Archive: remote, GetMember: n.findOwnMember,
-		// A validator looks up the IDs of every block that it approves.
-		KeepsAllIDs: config.KeepsAllIDs || n.home.ValidatorKey != nil,
+		KeepsAllIDs: config.KeepsAllIDs,
 	}
 	directory := filepath.Join(n.home.DataDirectory(), home.HistoryDirectory)
 	return history.Open(n.options.FS, directory, n.home.Genesis, n.replica.Store, n.replica.Ledger, options)

@@ -72,12 +72,14 @@ func TestHungArchiveIsReportedAndStopsNeitherPaymentsNorShutdown(t *testing.T) {
 func TestIDsThatNoPeerHasAreReported(t *testing.T) {
 	t.Parallel()
 	n := &archivingNetwork{Network: nodetest.CreateNetwork(t, "1"), t: t}
+	n.Homes[0].Config.Archive = t.TempDir()
 	ctx, stop := context.WithCancel(t.Context())
 	waitForExit := n.startNode(ctx, 0)
 	n.waitForStoreHeight(0, (*blockstore.Store).PrunedHeight, slices.Max(n.payFile(0, 0)))
 	stop()
 	testnet.Must(0, waitForExit())
 	testnet.Must(0, os.RemoveAll(filepath.Join(n.Homes[0].DataDirectory(), home.HistoryDirectory)))
+	n.Homes[0].Config.Archive = ""
 	n.startNode(t.Context(), 0)
 	n.waitForDiagnosis("less than a third of the stake", "marrow_missing_id_blocks")
 }

@@ -31,6 +31,7 @@ import (
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/schedule"
 	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/storage/archivenet"
 	"marlowe.example/marrow/internal/storage/checkpointfile"
 	"marlowe.example/marrow/internal/storage/history"
 )
@@ -195,7 +196,8 @@ func (n *node) serve(index *history.Index) error {
 	r.Chain.Subscribe(index.Publish)
 	r.Chain.Subscribe(submissions.HandleFinalized)
 	serveLookups(r.Resolver, submissions.ServeLookup)
-	n.exchange.serveBlocks(index.ReadBlock)
+	n.exchange.serveBlocks(index.ReadOwnBlock, archivenet.NewServer(index.AnswerQuery).Serve)
+	r.AttestArchive(index.GetAttestation, n.home.Config.FailureDomain)
 
 	token, tokenErr := n.home.ReadAPIToken()
 	tlsConfig, tlsErr := n.home.LoadAPITLS(n.options.Logger)

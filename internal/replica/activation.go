@@ -40,7 +40,7 @@ func (r *Replica) activateIfPending(finalized *ledger.Finalized) {
 		return
 	}
 	activation := types.NewActivation(self, header.Height)
-	r.submitOperation(finalized.Result.Registry, validator, activation)
+	r.submitOperation(finalized.Result.Registry, activation)
 	r.activationIDs = append(r.activationIDs[max(len(r.activationIDs)+1-maxActivationIDs, 0):], types.NewIDDigest(validator.Member, activation.ID))
 }
 
@@ -59,7 +59,7 @@ func (r *Replica) detectOwnActivation(finalized *ledger.Finalized) {
 }
 
 // submitOperation appends a suffix to operation.ID, and signs it with the transport key. registry is the finalized one.
-func (r *Replica) submitOperation(registry *ledger.Registry, validator *ledger.Validator, operation *types.Operation) {
+func (r *Replica) submitOperation(registry *ledger.Registry, operation *types.Operation) {
 	// Every key of the member could use up an ID that it can predict. Each process of the key has its own IDs.
 	const suffixBytes = 8
 	prefix := binary.BigEndian.AppendUint64(types.EncodeInDomain("operation-id", &r.Context.GenesisHash), r.config.InstanceID)
@@ -67,7 +67,7 @@ func (r *Replica) submitOperation(registry *ledger.Registry, validator *ledger.V
 	digest := sha256.Sum256(secret[:])
 	operation.ID += fmt.Sprintf(":%x", digest[:suffixBytes])
 	transaction := types.Transaction{
-		Member:    validator.Member,
+		Member:    registry.FindNodeMember(operation.Node),
 		Expiry:    r.config.Genesis.SlotEnd(registry.Slot).Add(operationLifetime),
 		Operation: operation,
 	}
@@ -80,6 +80,6 @@ func (r *Replica) submitOperation(registry *ledger.Registry, validator *ledger.V
 		err = r.Pool.Add([]types.RawTransaction{raw}, registry.Height)[0]
 	}
 	if err != nil {
-		r.Context.Logger.Warn("operation was not submitted", "kind", operation.Kind, "validator", validator.Index, "error", err)
+		r.Context.Logger.Warn("operation was not submitted", "kind", operation.Kind, "node", operation.Node, "error", err)
 	}
 }

@@ -17,7 +17,7 @@ func (r *Replica) signalVersion(finalized *ledger.Finalized) {
 	// Without the old IDs, the validator would approve no payment under the rules that it asks for.
 	if validator := registry.FindValidator(self); registry.CanSignalVersion(validator, version) && r.Chain.CanCheckIDs(version.Rules()) {
 		r.nextSignalHeight = registry.Height + operationRetryBlocks
-		r.submitOperation(registry, validator, types.NewVersionSignal(self, version, registry.Height))
+		r.submitOperation(registry, types.NewVersionSignal(self, version, registry.Height))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"time"
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/base/tomlfile"
@@ -20,6 +21,8 @@ const (
 	// DefaultAPIPort and DefaultPeerPort are below every usual ephemeral port range.
 	DefaultAPIPort  = 7600
 	DefaultPeerPort = 7601
+	// DefaultRetention covers a weekend, after which a restored node can still replay from any peer.
+	DefaultRetention = 72 * time.Hour
 )
 
 // Config is the content of config.toml. Relative paths start at the home.
@@ -39,8 +42,10 @@ type Config struct {
 	DigestStore             string `toml:"digest_store,omitempty"`
 	DigestStorePasswordFile string `toml:"digest_store_password_file,omitempty"`
 
-	// Retention is how long blocks are kept. Zero keeps all of them.
-	Retention tomlfile.Duration `toml:"retention,omitempty"`
+	// Retention is how long blocks are kept. Zero, as in the homes of earlier releases, keeps all of them.
+	Retention tomlfile.Duration `toml:"retention,omitempty" comment:"Older blocks are deleted once the archive nodes have attested them. Without this line, all are kept."`
+	// FailureDomain is what an archive node declares in its attestations.
+	FailureDomain string `toml:"failure_domain,omitempty"`
 	// Archive is a directory, or the URL of a bucket in an S3-compatible store.
 	Archive                string `toml:"archive,omitempty"`
 	ArchiveCredentialsFile string `toml:"archive_credentials_file,omitempty"`
@@ -52,7 +57,7 @@ type Config struct {
 	DialOverrides map[types.NodeID][]string `toml:"dial_overrides,omitempty"`
 }
 
-// NewConfig returns the default configuration.
+// NewConfig returns the configuration of a new home.
 func NewConfig() Config {
 	return Config{
 		Version:    configVersion,
@@ -60,13 +65,15 @@ func NewConfig() Config {
 		APIListen:  "127.0.0.1:" + strconv.Itoa(DefaultAPIPort),
 		LogLevel:   slog.LevelInfo,
 		LogFormat:  "text",
+		Retention:  tomlfile.Duration{Duration: DefaultRetention},
 	}
 }
 
 // ParseConfig decodes and validates config.toml. Omitted keys keep their
-// defaults, and unknown keys are errors.
+// defaults, except retention, and unknown keys are errors.
 func ParseConfig(data []byte) (Config, error) {
 	config := NewConfig()
+	config.Retention.Duration = 0
 	if err := tomlfile.Decode(data, &config); err != nil {
 		return Config{}, err
 	}
@@ -92,6 +99,9 @@ func (c *Config) Validate() error {
 	require((c.TLSCertificateFile == "") == (c.TLSKeyFile == ""), "tls_certificate_file and tls_key_file must be set together")
 	require(IsLoopback(c.APIListen) || (c.APITokenFile != "" && c.TLSCertificateFile != ""),
 		"api_listen %q is not a loopback address, so it needs api_token_file, tls_certificate_file and tls_key_file", c.APIListen)
+	if c.FailureDomain != "" {
+		problems = append(problems, types.ValidateFailureDomain(c.FailureDomain))
+	}
 	for node, addresses := range c.DialOverrides {
 		require(len(addresses) > 0, "dial_overrides.%d has no address", node)
 		for _, address := range addresses {

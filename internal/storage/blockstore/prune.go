@@ -85,6 +85,19 @@ func (s *Store) Prune(lastHeight uint64) error {
 	return nil
 }
 
+// Unprune lowers PrunedHeight to lastHeight, which is zero or ends a group. Backfill then fetches the bodies above it.
+func (s *Store) Unprune(lastHeight uint64) error {
+	s.historyMutex.Lock()
+	defer s.historyMutex.Unlock()
+	s.runLocked(func() {
+		if state := &s.state; lastHeight < state.prunedHeight {
+			state.missingHeights = state.missingHeights.addRange(lastHeight+1, state.prunedHeight)
+			state.prunedHeight, state.firstUnprunedGroup = lastHeight, min(state.firstUnprunedGroup, (lastHeight+1)/s.groupSize)
+		}
+	})
+	return s.runWrite(s.writeCheckpoint)
+}
+
 func (l *layout) hasAnyFile(files []fileID) bool {
 	for _, file := range files {
 		if _, err := l.fs.Stat(l.getPath(file)); !errors.Is(err, os.ErrNotExist) {

@@ -32,10 +32,10 @@ type archiver struct {
 
 // selectArchiveHeights returns the heights that the archive must have now.
 func (x *Index) selectArchiveHeights() interval.Range {
-	if x.options.Retention > 0 {
+	if x.options.Retention > 0 && !x.getRole().MustKeepHistory {
 		return interval.New(1, x.source.PrunedHeight())
 	}
-	return interval.New(1, alignHeights(x.PeekCoverage().Height+1, x.source.GroupSize()).First-1)
+	return interval.New(1, x.getLastGroupEnd(x.PeekCoverage().Height))
 }
 
 // listUnarchived returns those of heights for which isArchived is false, or that listUnkeptIDs has. It requires mutex.
@@ -43,9 +43,9 @@ func (x *Index) listUnarchived(heights interval.Range) interval.Set {
 	return x.archived.ListGaps(heights).Add(x.manifest.memberIDHeights.ListGaps(heights)...).Add(x.listUnkeptIDs(heights)...)
 }
 
-// listUnkeptIDs returns those of heights whose IDs the disk lacks despite Options.KeepsAllIDs. It requires mutex.
+// listUnkeptIDs returns those of heights whose IDs the disk lacks despite keepsAllIDs. It requires mutex.
 func (x *Index) listUnkeptIDs(heights interval.Range) interval.Set {
-	if !x.options.KeepsAllIDs {
+	if !x.keepsAllIDs() {
 		return nil
 	}
 	return x.listIDHeights().ListGaps(heights)

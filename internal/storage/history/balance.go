@@ -31,9 +31,8 @@ func (x *Index) ComputeBalance(account types.Account, at Position, anchor Balanc
 	return amounts[0], err
 }
 
-// ComputeBalances changes amounts, the balances of consecutive accounts from first
-// on after the block at anchorHeight, to those before the entry position at.
-func (x *Index) ComputeBalances(first types.Account, at Position, anchorHeight uint64, amounts []uint64) error {
+// computeLocalBalances is ComputeBalances without the archive nodes.
+func (x *Index) computeLocalBalances(first types.Account, at Position, anchorHeight uint64, amounts []uint64) error {
 	// The ledger commits a block shortly before it is published.
 	ctx, cancel := context.WithTimeout(context.Background(), x.genesis.SlotDuration())
 	defer cancel()

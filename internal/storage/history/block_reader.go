@@ -13,6 +13,8 @@ import (
 type blockReader struct {
 	index  *Index
 	layout *blockLayout
+	// remote, unless nil, has the items that the archive nodes supply one by one.
+	remote *outcomeFetcher
 	// recent is the current block if that is still in memory.
 	recent *ledger.Finalized
 	// items are consecutive items of batch, which is at batchIndex unless items is
@@ -39,6 +41,9 @@ func (r *blockReader) readBatch(batchIndex int) ([]byte, error) {
 		return r.recent.Block.Batches[batchIndex], nil
 	}
 	batch, err := r.index.source.ReadBatch(r.layout.header.Height, batchIndex)
+	if err != nil && r.index.getRemoteHeights().Contains(r.layout.header.Height) {
+		return r.index.fetchRemoteBatch(r.layout.header.Height, batchIndex)
+	}
 	if remote := r.index.options.Archive; err != nil && remote != nil {
 		batch, err = remote.ReadBatch(r.index.lifetime, &r.layout.header, len(r.layout.batchEnds), batchIndex)
 		r.index.checkBlockDamage(r.layout.header.Height, err)
@@ -50,6 +55,9 @@ func (r *blockReader) readBatch(batchIndex int) ([]byte, error) {
 }
 
 func (r *blockReader) readItem(position Position) (types.BlockItem, error) {
+	if r.remote.hasPosition(position) {
+		return r.remote.fetchItem(position)
+	}
 	if err := r.seekBlock(position.Height); err != nil {
 		return types.BlockItem{}, err
 	}
@@ -128,8 +136,8 @@ func (r *blockReader) loadItems(batchIndex, firstItem, endItem int) (err error) 
 	return nil
 }
 
-// ReadBlock returns the finalized block at height, from the store or else the archive.
-func (x *Index) ReadBlock(height uint64) (*types.Block, error) {
+// ReadOwnBlock returns the finalized block at height, from the store or else the own archive.
+func (x *Index) ReadOwnBlock(height uint64) (*types.Block, error) {
 	block, err := x.source.ReadBlock(height)
 	if err != nil && x.options.Archive != nil {
 		block, err = x.readArchivedBlock(height)

@@ -7,8 +7,8 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// errNoBodySource delays the next attempt, and is not logged: every peer may have pruned the bodies.
-var errNoBodySource = errors.New("neither the archive nor a peer has a missing body")
+// errNoSource delays the next attempt, and is not logged: every peer may have pruned the data.
+var errNoSource = errors.New("neither the archive nor a peer has the missing data")
 
 // restoreMissingBody copies one body into the store from an archive, the node's own or a
 // peer's. Backfill fetches only the bodies that peers have on their disks.
@@ -25,7 +25,7 @@ func (x *Index) restoreMissingBody() (hasProgress bool, err error) {
 		if block := x.fetchBody(header); block != nil {
 			return true, x.options.RestoreBody(block)
 		}
-		err = errNoBodySource
+		err = errNoSource
 	}
 	return false, err
 }

@@ -41,7 +41,7 @@ type scanQuery struct {
 	heights interval.Range
 }
 
-func (x *Index) newScan(query scanQuery) iter.Seq2[types.Entry, error] {
+func (x *Index) newLocalScan(query scanQuery) iter.Seq2[types.Entry, error] {
 	return func(yield func(types.Entry, error) bool) {
 		scanner := entryScanner{query, entryReader{blockReader: blockReader{index: x}, selector: query.selector}, yield}
 		heights := query.heights.Intersect(interval.New(1, x.includeHeight(query.heights.Last).Height))

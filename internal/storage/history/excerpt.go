@@ -5,6 +5,11 @@ import "marlowe.example/marrow/types"
 // ReadExcerpt returns the results of the block at height, and the proof of the details of the items at the ascending entryIndexes.
 // That is their batches if the block has no DetailsTree or is archived. It adds no batch once those have maxBatchBytes.
 func (x *Index) ReadExcerpt(height uint64, entryIndexes []uint32, maxBatchBytes int) (*types.BlockExcerpt, error) {
+	if x.getRemoteHeights().Contains(height) {
+		if excerpt, err := x.fetchRemoteExcerpt(height, entryIndexes); excerpt != nil || err != nil {
+			return excerpt, err
+		}
+	}
 	reader, excerpt := blockReader{index: x}, new(types.BlockExcerpt)
 	err := reader.seekBlock(height)
 	if err == nil {
@@ -65,6 +70,9 @@ func (r *blockReader) readResults() (*types.Results, error) {
 
 func (r *blockReader) readBatchHashes() ([]types.Hash, error) {
 	header := &r.layout.header
+	if r.index.getRemoteHeights().Contains(header.Height) {
+		return r.index.fetchRemoteBatchHashes(header.Height)
+	}
 	hashes, err := r.index.source.ReadBatchHashes(header.Height)
 	if remote := r.index.options.Archive; err != nil && remote != nil {
 		hashes, err = remote.ReadBatchHashes(r.index.lifetime, header, len(r.layout.batchEnds))

@@ -248,6 +248,11 @@ func (s *fakeStore) Prune(lastHeight uint64) error {
 	return nil
 }
 
+func (s *fakeStore) Unprune(lastHeight uint64) error {
+	s.update(func() { s.prunedHeight, s.missing = lastHeight, interval.New(lastHeight+1, s.prunedHeight) })
+	return nil
+}
+
 func (s *fakeStore) MayHavePruned() (mayHave bool) {
 	s.update(func() { mayHave = s.hasPruned || s.prunedHeight > 0 })
 	return mayHave

@@ -7,7 +7,7 @@
 // in the meantime.
 //
 // The package also prunes the block store, once the IDs of the blocks are durable and
-// the archive, if there is one, has verified copies.
+// the own archive or enough archive nodes have verified copies. It reads pruned blocks from those.
 package history
 
 import (
@@ -58,6 +58,8 @@ type Source interface {
 	MayHaveBodies(height uint64) bool
 	// Prune removes the bodies through lastHeight, which ends a group.
 	Prune(lastHeight uint64) error
+	// Unprune lowers PrunedHeight, and adds the heights above it to the missing ones.
+	Unprune(lastHeight uint64) error
 }
 
 // Ledger supplies a registry that is at least as new as every stored block.
@@ -76,6 +78,10 @@ type Options struct {
 	Retention time.Duration
 	// Archive, unless nil, receives blocks before they are pruned, and then serves them.
 	Archive *archive.Archive
+	// Network, unless nil, reaches the archive nodes. Without them, only a node with an Archive prunes.
+	Network Network
+	// NodeKey distinguishes the node's disk from a copy of it on another node.
+	NodeKey types.PublicKey
 	// FetchBlock, unless nil, returns the verified block of header from a peer, or nil. The
 	// index calls it for the blocks that both the archive and the store lack.
 	FetchBlock func(ctx context.Context, header *types.Header) *types.Block

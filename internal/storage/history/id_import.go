@@ -28,10 +28,15 @@ func (x *Index) listMissingIDLists() interval.Set {
 // to the end of their group, if the store will not get their bodies. Otherwise it returns false.
 // It omits the heights that importWindow has skipped.
 func (x *Index) selectImportHeights() (interval.Range, bool) {
-	// A working archive supplies its own heights.
+	if x.getRole().HasArchiveNodes && !x.keepsAllIDs() {
+		return interval.Range{}, false
+	}
+	// A working archive supplies its own heights, and an archive node fetches the blocks that it has pruned.
 	var supplied interval.Range
 	if x.options.Archive != nil && x.getArchiveFailure() == nil {
 		supplied = x.selectArchiveHeights()
+	} else if x.needsUnpruning() && x.remote.unpruneFailure.get() == nil {
+		supplied = interval.New(1, x.source.PrunedHeight())
 	}
 	x.mutex.RLock()
 	heights := interval.New(1, x.coverage.MissingIDHeight)
@@ -101,6 +106,7 @@ func (x *Index) discardUnreadableIDLists(fetchPage func(IDPageRequest) ([]byte, 
 // fetchPage, which must return a trusted result of ReadIDPage. Calls must not be concurrent.
 func (x *Index) ImportIDPage(fetchPage func(IDPageRequest) ([]byte, error)) (hasProgress bool, err error) {
 	defer func() { x.importFailure.set(err) }()
+	fetchPage = x.preferArchiveNodes(fetchPage)
 	discardErr := x.discardUnreadableIDLists(fetchPage)
 	heights, isDue := x.selectImportHeights()
 	state, window := &x.pendingImport, &x.importWindow
@@ -135,6 +141,32 @@ func (x *Index) ImportIDPage(fetchPage func(IDPageRequest) ([]byte, error)) (has
 		*state = idImport{}
 	}
 	return err == nil, err
+}
+
+// allIDsQuery asks for the result of ReadIDPage.
+type allIDsQuery struct{ IDPageRequest }
+
+func (q *allIDsQuery) getKind() queryKind         { return queryAllIDs }
+func (q *allIDsQuery) getHeights() interval.Range { return interval.New(q.Start.Height, q.LastHeight) }
+
+func (q *allIDsQuery) answer(x *Index) (codec.Value, error) {
+	page, err := x.ReadIDPage(q.IDPageRequest)
+	return (*encodedValue)(&page), err
+}
+
+type encodedValue []byte
+
+func (v *encodedValue) Code(c *codec.Coder) { c.Rest((*[]byte)(v)) }
+
+// preferArchiveNodes returns a function that calls fetchPage only if no majority of the archive nodes names the page.
+func (x *Index) preferArchiveNodes(fetchPage func(IDPageRequest) ([]byte, error)) func(IDPageRequest) ([]byte, error) {
+	return func(request IDPageRequest) ([]byte, error) {
+		var page encodedValue
+		if x.getRole().HasArchiveNodes && x.fetchAgreed(&allIDsQuery{request}, &page) == nil {
+			return page, nil
+		}
+		return fetchPage(request)
+	}
 }
 
 func (s *idImport) addPage(encoded []byte) error {

@@ -14,8 +14,8 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// ID runs have private hashes, so nodes cannot compare them. A node that prunes without an
-// archive, or has Options.KeepsAllIDs, also keeps each block's idList. Nodes that lack the block copy that
+// ID runs have private hashes, so nodes cannot compare them. A node that prunes and
+// keepsAllIDs also keeps each block's idList. Nodes that lack the block copy that
 // list, and a lost ID run is rebuilt from it.
 const (
 	// idsPerPage and blocksPerPage bound the result of ReadIDPage to about 512 KiB.

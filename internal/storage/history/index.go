@@ -45,6 +45,7 @@ type Index struct {
 	// peer's retry succeeds even if the archive is slower than the peer's timeout.
 	archivedPages *lru.Cache[IDPageRequest, []byte]
 	damaged       damagedBlocks
+	remote        remoteState
 	// unlistedBlock is the last block that a read has indexed on demand.
 	unlistedBlock atomic.Pointer[blockIndex]
 
@@ -180,13 +181,13 @@ func (x *Index) recomputeCoverage() {
 // explainFailure turns the cause of a failed read at height into a public error.
 func (x *Index) explainFailure(height uint64, cause error) error {
 	prunedHeight := x.source.PrunedHeight()
-	if height <= prunedHeight && x.options.Archive == nil {
+	if height <= prunedHeight && x.options.Archive == nil && !x.getRole().Archived.Contains(height) {
 		return fmt.Errorf("read block %d: %w through height %d", height, ErrPruned, prunedHeight)
 	}
 	x.mutex.RLock()
 	hasList, isArchived := listHeights(x.manifest.runs[familyIDLists]).Contains(height), x.archived.Contains(height)
 	x.mutex.RUnlock()
-	if hasList && (height > prunedHeight || !isArchived) {
+	if hasList && (height > prunedHeight || !(isArchived || x.getRole().Archived.Contains(height))) {
 		return fmt.Errorf("read block %d: %w", height, ErrBodyMissing)
 	}
 	// The cause is not wrapped: the store's "not found" is temporary here.

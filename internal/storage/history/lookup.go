@@ -68,9 +68,9 @@ func (x *Index) FindOutcomesWithArchive(ctx context.Context, ids []types.IDDiges
 }
 
 // MatchArchivedIDs returns the ascending indexes of the IDs for which FindOutcomes would read
-// the archive. It reads only the local disk.
+// the archive or the archive nodes. It reads only the local disk.
 func (x *Index) MatchArchivedIDs(ids []types.IDDigest) (indexes []int) {
-	if x.options.Archive == nil {
+	if x.options.Archive == nil && x.getRemoteHeights().IsEmpty() {
 		return nil
 	}
 	missing, _ := x.source.ListMissing()
@@ -135,7 +135,7 @@ func (x *Index) searchArchivedSegment(ctx context.Context, segment *run, keys []
 // neither a hash collision nor a stale record gives a wrong outcome. A candidate in a
 // block that is pruned, or has only its IDs, counts as a use of the ID.
 func (x *Index) verifyCandidates(ctx context.Context, ids []types.IDDigest, candidates []candidate) ([]Position, error) {
-	positions, reader := make([]Position, len(ids)), blockReader{index: x}
+	positions, reader := make([]Position, len(ids)), blockReader{index: x, remote: x.newCandidateFetcher(ctx, candidates)}
 	if inherited := x.options.InheritedIDs; inherited != nil {
 		indexes, err := inherited.FindUsed(ids)
 		if err != nil {

@@ -31,6 +31,7 @@ func (x *Index) ReadOutcomes(ctx context.Context, positions []Position) ([]Outco
 	}
 	slices.SortFunc(order, func(a, b int) int { return positions[a].Compare(positions[b]) })
 	outcomes, reader := make([]Outcome, len(positions)), outcomeReader{blockReader: blockReader{index: x}}
+	reader.remote = x.newOutcomeFetcher(ctx, positions)
 	for _, index := range order {
 		err := ctx.Err()
 		if err != nil {
@@ -70,6 +71,9 @@ type outcomeReader struct {
 }
 
 func (r *outcomeReader) readOutcome(position Position) (Outcome, error) {
+	if r.remote.hasPosition(position) {
+		return r.remote.fetchFirstOutcome(position)
+	}
 	if err := r.seekProof(position.Height); err != nil {
 		return Outcome{}, err
 	}

@@ -121,13 +121,13 @@ func (x *Index) isUnreadable(r *run, err error) bool {
 	return errors.Is(err, recordlog.ErrDamaged) || (x.canRebuild(r) && (isStored || r.hashedIDs.RecordCount == 0 || recordlog.IsMediaError(err)))
 }
 
-// canRebuild reports whether the store, the ID lists or the archive have the content of r.
+// canRebuild reports whether the store, the ID lists, the archive or the archive nodes have the content of r.
 func (x *Index) canRebuild(r *run) bool {
 	pruned := r.heights.Intersect(interval.New(1, x.source.PrunedHeight()))
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	lists := x.manifest.runs[familyIDLists]
-	return !slices.Contains(lists, r) && (r.hashedIDs.RecordCount == 0 || listHeights(lists).Add(x.archived...).Covers(pruned))
+	return !slices.Contains(lists, r) && (r.hashedIDs.RecordCount == 0 || listHeights(lists).Add(x.archived...).Add(x.getRole().Archived).Covers(pruned))
 }
 
 // checkDamage returns err, after it has started the repair of those of runs that err concerns.

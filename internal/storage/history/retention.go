@@ -10,12 +10,11 @@ import (
 
 // isPrunedFamily reports whether the runs of a family are dropped with their blocks.
 func (x *Index) isPrunedFamily(kind family) bool {
-	isReplacedByArchive := (kind == familyIDLists || kind == familyIDs) && !x.options.KeepsAllIDs
-	return kind == familySegments || (isReplacedByArchive && x.options.Archive != nil)
+	return kind == familySegments || ((kind == familyIDLists || kind == familyIDs) && !x.keepsAllIDs())
 }
 
 // dropPrunedRuns drops the segments of pruned blocks, and those of their ID runs that
-// the archive and the own member's runs replace.
+// the own member's runs replace, with the archive or the archive nodes.
 func (x *Index) dropPrunedRuns() {
 	prunedHeight, hasObsoleteRun := x.source.PrunedHeight(), false
 	visitObsolete := func(visit func(family, *run)) {
@@ -39,28 +38,30 @@ func (x *Index) dropPrunedRuns() {
 	}
 }
 
-// isArchived reports whether heights have archived segments and the own member's ID runs.
-// It requires mutex.
+// isArchived reports whether the own member's ID runs have heights, and the archive or the archive
+// nodes all other IDs. It requires mutex.
 func (x *Index) isArchived(heights interval.Range) bool {
-	return x.archived.Covers(heights) && x.manifest.memberIDHeights.Covers(heights)
+	return x.archived.Add(x.getRole().Archived).Covers(heights) && x.manifest.memberIDHeights.Covers(heights)
 }
 
-// pruneNextGroup prunes the oldest group of blocks, if the retention has passed and
-// that loses neither an ID nor, with an archive, a block.
+// getLastGroupEnd returns the last height of the last group that ends at or before height, or 0.
+func (x *Index) getLastGroupEnd(height uint64) uint64 {
+	return alignHeights(height+1, x.source.GroupSize()).First - 1
+}
+
+// pruneNextGroup prunes the oldest group of blocks, if its limits allow that.
 func (a *archiver) pruneNextGroup() (hasProgress bool, _ error) {
-	prunedHeight, prunableHeight := a.source.PrunedHeight(), a.source.ComputePrunableHeight(a.options.Retention)
-	if prunedHeight >= prunableHeight {
+	group, limits := alignHeights(a.source.PrunedHeight()+1, a.source.GroupSize()), a.computePruningLimits()
+	if group.Last > max(limits.skipHeight, limits.moveHeight, limits.deleteHeight) {
 		return false, nil
 	}
-	// After a snapshot sync, most groups were never stored.
-	group := alignHeights(prunedHeight+1, a.source.GroupSize())
-	for group.Last < prunableHeight && !a.source.MayHaveBodies(group.First) {
-		group = alignHeights(group.Last+1, a.source.GroupSize())
-	}
-	if a.source.MayHaveBodies(group.First) {
-		if isSecured, err := a.secureGroup(group, group.Last == prunableHeight); !isSecured {
-			return false, err
+	if !a.source.MayHaveBodies(group.First) {
+		// After a snapshot sync, most groups were never stored.
+		for group.Last < limits.skipHeight && !a.source.MayHaveBodies(group.Last+1) {
+			group = alignHeights(group.Last+1, a.source.GroupSize())
 		}
+	} else if isSecured, err := a.secureGroup(group, limits); !isSecured {
+		return false, err
 	}
 	if err := a.commitManifest(); err != nil {
 		return false, err
@@ -69,18 +70,28 @@ func (a *archiver) pruneNextGroup() (hasProgress bool, _ error) {
 	return true, a.source.Prune(group.Last)
 }
 
-// secureGroup indexes and archives the stored blocks of group, and reports whether it
-// is done. With awaitsBackfill it also waits for the blocks that the store lacks.
-// Otherwise it does without them, since no peer may have them any more, and
-// completeArchive keeps asking for them.
-func (a *archiver) secureGroup(group interval.Range, awaitsBackfill bool) (isSecured bool, _ error) {
-	if !a.hasFlushedIDs(group, awaitsBackfill) {
+// secureGroup saves what the node keeps of the stored blocks of group, and reports whether it is done.
+// For the newest group that is due, it also waits for the blocks that the store lacks. Otherwise it does
+// without them, since no peer may have them any more, and completeArchive keeps asking for them.
+func (a *archiver) secureGroup(group interval.Range, limits pruningLimits) (isSecured bool, err error) {
+	canMove, canDelete := group.Last <= limits.moveHeight, group.Last <= limits.deleteHeight
+	awaitsBackfill := group.Last == max(limits.moveHeight, limits.deleteHeight)
+	if !(canMove || canDelete) || !a.hasFlushedIDs(group, awaitsBackfill && canMove) {
 		return false, nil
 	}
-	if a.options.Archive == nil {
-		err := a.saveIDLists(group)
-		return err == nil, err
+	if canMove {
+		if isSecured, err = a.moveGroup(group, awaitsBackfill); isSecured || !canDelete {
+			return isSecured, err
+		}
 	}
+	if err = a.saveMemberIDs(group); err == nil && a.keepsAllIDs() {
+		err = a.saveIDLists(group)
+	}
+	return err == nil, err
+}
+
+// moveGroup is secureGroup for a node that prunes into its archive.
+func (a *archiver) moveGroup(group interval.Range, awaitsBackfill bool) (isSecured bool, _ error) {
 	// A store that needs longer than this for a group cannot follow the chain anyway.
 	if height := a.PeekCoverage().Height; height > a.copiedExpiryHeight || len(a.copied) == 0 {
 		a.copied, a.copiedExpiryHeight = nil, height+a.source.GroupSize()
@@ -92,7 +103,7 @@ func (a *archiver) secureGroup(group interval.Range, awaitsBackfill bool) (isSec
 		}
 		a.copied, a.missingHeights = nil, nil
 		err = a.saveIDLists(group)
-	} else if err == nil && a.options.KeepsAllIDs {
+	} else if err == nil && a.keepsAllIDs() {
 		err = a.saveIDLists(group)
 	}
 	return err == nil, err

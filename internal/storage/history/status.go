@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"marlowe.example/marrow/internal/base/interval"
+	"marlowe.example/marrow/types"
 )
 
 // Status tells what the node's history lacks, and why.
@@ -12,12 +13,15 @@ type Status struct {
 	// IsComplete tells that the store lacks nothing, that every retained block is indexed, that
 	// no ID is missing, and that the archive is not known to lack a block that it must have.
 	IsComplete bool
-	// MissingIDBlockCount counts the blocks whose IDs neither the disk nor the archive's index
-	// has, or only the latter despite Options.KeepsAllIDs, or whose ID lists are lost. MissingIDCause is nil if there are none.
+	// MissingIDBlockCount counts the blocks of which the node lacks IDs, or ID lists, that it must
+	// keep. MissingIDCause is nil if there are none.
 	MissingIDBlockCount uint64
 	MissingIDCause      error
 	// Archive is nil if the node has none.
-	Archive *ArchiveStatus
+	Archive      *ArchiveStatus
+	PrunedHeight uint64
+	// SampleFailures is by archive node.
+	SampleFailures map[types.NodeID]SampleFailure
 }
 
 // ArchiveStatus describes the node's archive.
@@ -33,15 +37,22 @@ type ArchiveStatus struct {
 func (x *Index) GetStatus() Status {
 	missingHeights, missingEras := x.source.ListMissing()
 	isStored := len(missingHeights)+len(missingEras) == 0
+	needsOnlyOwnIDs := x.getRole().HasArchiveNodes && !x.keepsAllIDs()
 	x.mutex.RLock()
 	coverage := x.coverage
 	heights := interval.New(1, coverage.MissingIDHeight)
 	missingIDs := x.listIDHeights().Add(x.archived...).ListGaps(heights).Add(x.listUnkeptIDs(heights)...).Add(x.listMissingIDLists()...)
-	missingIDs = missingIDs.Add(listHeights(x.listUnreadableIDLists())...)
+	if missingIDs = missingIDs.Add(listHeights(x.listUnreadableIDLists())...); needsOnlyOwnIDs {
+		missingIDs = x.listMissingMemberIDs()
+	}
 	isIndexed := x.indexed.Add(x.archived...).Covers(interval.New(coverage.PrunedHeight+1, coverage.Height))
 	x.mutex.RUnlock()
 	status := Status{IsComplete: isStored && isIndexed && len(missingIDs) == 0, MissingIDBlockCount: missingIDs.Count()}
-	if len(missingIDs) > 0 {
+	status.PrunedHeight, status.SampleFailures = x.source.PrunedHeight(), x.remote.sampler.listFailures()
+	if len(missingIDs) > 0 && needsOnlyOwnIDs {
+		status.MissingIDCause = cmp.Or(x.remote.memberImportFailure.get(),
+			errors.New("the node is copying its member's IDs from the archive nodes"))
+	} else if len(missingIDs) > 0 {
 		status.MissingIDCause = x.explainMissingIDs(missingIDs[0].First)
 	}
 	if x.options.Archive != nil {

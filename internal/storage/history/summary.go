@@ -24,6 +24,9 @@ func (x *Index) ReadSummary(height uint64) (Summary, error) {
 	if height == 0 {
 		return Summary{Header: x.genesis.Header()}, nil
 	}
+	if x.getRemoteHeights().Contains(height) {
+		return x.fetchRemoteSummary(height)
+	}
 	layout, err := x.readLayout(height)
 	if err != nil {
 		return Summary{}, err

@@ -64,6 +64,7 @@ func (x *Index) listTasks() (tasks []task) {
 		addTask("cannot merge the archive's index", true, x.newMerger(familyArchived))
 		addTask("cannot check the archive's index", true, x.checkSuspectSegments)
 	}
+	x.addNetworkTasks(addTask)
 	return tasks
 }
 
@@ -101,7 +102,7 @@ func (x *Index) runTask(background task) {
 }
 
 func (x *Index) runLoggedStep(background task) (hasProgress bool, err error) {
-	if hasProgress, err = background.runStep(); err != nil && x.lifetime.Err() == nil && !errors.Is(err, errNoBodySource) {
+	if hasProgress, err = background.runStep(); err != nil && x.lifetime.Err() == nil && !errors.Is(err, errNoSource) {
 		x.options.Logger.Error(background.failureMessage, "error", err)
 	}
 	if background.archiveFailure != nil {

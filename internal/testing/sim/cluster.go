@@ -58,6 +58,8 @@ type Config struct {
 	MessageBurst time.Duration
 	// SelectStorage, unless nil, returns the storage settings of the host at hostIndex.
 	SelectStorage func(hostIndex int) Storage
+	// ArchiveNodeCount, unless zero, makes that many first validators the archive nodes.
+	ArchiveNodeCount int
 	// Byzantine keys count as having signed every message.
 	Byzantine types.Bitmap
 	// HasVariants enables the behaviors VaryMessages and InjectMessages.
@@ -98,7 +100,7 @@ type Cluster struct {
 	decidedRequests []*request
 	// maxPrunedHeight is the highest height that any host has pruned.
 	maxPrunedHeight uint64
-	// archiveFS holds the archive that all hosts share.
+	// archiveFS holds the archives of all hosts.
 	archiveFS vfs.FS
 	// onTurn, unless nil, is called when a process has entered a view.
 	onTurn func(*process)
@@ -118,6 +120,7 @@ func NewCluster(config Config) *Cluster {
 		Seed: config.Seed, Stakes: config.Stakes, Slot: Slot, AccountsPerMember: accountsPerMember,
 		Edit: func(genesis *types.Genesis) {
 			genesis.Version = cmp.Or(config.GenesisVersion, genesis.Version)
+			genesis.ArchiveNodes = listArchiveNodes(config.ArchiveNodeCount)
 			genesis.UnbondingBlocks = cmp.Or(config.UnbondingBlocks, genesis.UnbondingBlocks)
 		},
 	})

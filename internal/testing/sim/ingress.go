@@ -16,7 +16,6 @@ import (
 	"marlowe.example/marrow/internal/node/ingress"
 	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/wire"
-	"marlowe.example/marrow/internal/storage/archive"
 	historyindex "marlowe.example/marrow/internal/storage/history"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -33,8 +32,12 @@ const (
 type Storage struct {
 	Retention  time.Duration
 	HasArchive bool
-	// DropsArchivedIDs is the default of an observer. A node with a vote key never does so.
+	// DropsArchivedIDs is the default of an observer, whatever the protocol version.
 	DropsArchivedIDs bool
+	// HasOwnArchive replaces the archive that all hosts share.
+	HasOwnArchive bool
+	// PrunesUnattested makes the host prune as earlier releases did, which leaves only lists of IDs.
+	PrunesUnattested bool
 }
 
 // newStorageSelector returns nil for two of three seeds, and else a random mix of settings.
@@ -44,7 +47,10 @@ func newStorageSelector(seed uint64) func(int) Storage {
 	}
 	return func(hostIndex int) Storage {
 		random := rand.New(rand.NewPCG(seed, uint64(2+hostIndex)))
-		return Storage{Retention: drawElement(random, 0, 4*Slot, 12*Slot), HasArchive: random.IntN(2) == 0}
+		return Storage{
+			Retention: drawElement(random, 0, 4*Slot, 12*Slot), HasArchive: random.IntN(2) == 0,
+			HasOwnArchive: seed%2 == 1 && hostIndex < types.MinArchiveCopies, PrunesUnattested: seed%2 == 0,
+		}
 	}
 }
 
@@ -59,10 +65,11 @@ func (p *process) buildIndexOptions() historyindex.Options {
 	c, h := p.cluster, p.host
 	options := historyindex.Options{
 		Logger: slog.New(logHandler{p}), Random: rand.New(rand.NewPCG(p.peer.Instance, 0)),
-		GetMember: func() string { return testnet.FormatMemberName(int(h.Node)) }, KeepsAllIDs: !h.storage.DropsArchivedIDs,
+		GetMember: func() string { return testnet.FormatMemberName(int(h.Node)) },
+		Network:   p.newArchiveNetwork(), NodeKey: p.getTransportKey(),
 	}
 	if options.Retention = h.storage.Retention; h.storage.HasArchive {
-		options.Archive = archive.New(archive.NewDirectoryBucket(c.archiveFS, "/"), c.GenesisHash)
+		options.Archive = h.openArchive()
 	}
 	if c.config.SelectStorage != nil {
 		options.FetchBlock, options.RestoreBody = p.fetchArchivedBlock, p.replica.Store.RestoreBody
@@ -80,7 +87,7 @@ func (p *process) fetchArchivedBlock(_ context.Context, header *types.Header) *t
 		if !p.host.storage.HasArchive && header.Height > other.Replica().Store.PrunedHeight() {
 			continue
 		}
-		if block, err := other.process.index.ReadBlock(header.Height); err == nil && block.Header == *header {
+		if block, err := other.process.index.ReadOwnBlock(header.Height); err == nil && block.Header == *header {
 			p.cluster.Counters["archive_repair"]++
 			return block
 		}
@@ -106,6 +113,7 @@ func (p *process) openIngress() (err error) {
 	r.Context.IDs = p.index
 	r.Chain.Subscribe(p.index.Publish)
 	r.Chain.Subscribe(p.ingress.ApplyBlock)
+	r.AttestArchive(p.index.GetAttestation, "")
 	r.Context.RunEvery(Slot/2, func() {
 		for step := 0; step < indexStepsPerTick && p.index.RunTasks(); {
 			step++
@@ -235,7 +243,7 @@ func (h *Host) lacksAvailableBlock() bool {
 				otherMissing, _ := other.Replica().Store.ListMissing()
 				isSource := other.isCorrect() && !other.hasLeft() && height <= other.Height()
 				if isSource && height <= other.Replica().Store.PrunedHeight() {
-					_, err := other.process.index.ReadBlock(height)
+					_, err := other.process.index.ReadOwnBlock(height)
 					return err == nil
 				}
 				return isSource && !interval.Set(otherMissing).Contains(height)
@@ -251,7 +259,7 @@ func (h *Host) lacksAvailableBlock() bool {
 // lacksAvailableIDs reports whether the host has yet to copy IDs that a third of the stake can serve.
 func (h *Host) lacksAvailableIDs() bool {
 	c, knowsAllIDs := h.cluster, func(host *Host) bool { return host.process.index.Coverage().IsRestArchived }
-	if c.config.SelectStorage == nil || knowsAllIDs(h) {
+	if c.config.SelectStorage == nil || h.process.index.GetStatus().MissingIDBlockCount == 0 {
 		return false
 	}
 	set, sourceStake := c.Registry().Set, uint64(0)
@@ -273,7 +281,7 @@ func (h *Host) lacksArchivableBlock() bool {
 	}
 	for height := h.Replica().Store.PrunedHeight(); height > 0; height-- {
 		canRead := func(other *Host) bool {
-			_, err := other.process.index.ReadBlock(height)
+			_, err := other.process.index.ReadOwnBlock(height)
 			return err == nil && other.isCorrect() && !other.hasLeft()
 		}
 		if !canRead(h) && slices.ContainsFunc(h.cluster.listHosts((*Host).IsRunning), canRead) {

@@ -176,7 +176,7 @@ func TestConnectedQuorumWithoutTheOldIDsSettlesAPayment(t *testing.T) {
 // The IDs of pruned blocks have no proof, so a node takes them only from a third of the stake.
 func TestPrunedIDsAreCopiedFromAQuarterOfTheStake(t *testing.T) {
 	knownissue.ExpectFailure(t, "Payments wait for validators to copy old IDs.", "no copy of all IDs within", func(t *testing.T) {
-		s := NewScript(t, Config{SelectStorage: func(int) Storage { return Storage{Retention: 4 * Slot} }})
+		s := NewScript(t, Config{SelectStorage: func(int) Storage { return Storage{Retention: 4 * Slot, PrunesUnattested: true} }})
 		s.SubmitTransfer()
 		s.RunFor(80 * Slot)
 		for _, h := range s.Hosts[1:] {

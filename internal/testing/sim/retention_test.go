@@ -17,7 +17,7 @@ func TestErasedNodeAmongPrunedPeersAppliesNoIDTwice(t *testing.T) {
 			if hostIndex == 0 {
 				return Storage{}
 			}
-			return Storage{Retention: 8 * Slot, HasArchive: hasArchive}
+			return Storage{Retention: 8 * Slot, HasArchive: hasArchive, PrunesUnattested: true}
 		}})
 		for range 8 {
 			s.SubmitTransfer()
@@ -48,14 +48,14 @@ func TestErasedNodeAmongPrunedPeersAppliesNoIDTwice(t *testing.T) {
 
 func TestNodeThatDropsArchivedIDsAdmitsNoIDTwice(t *testing.T) {
 	t.Parallel()
-	s := NewScript(t, Config{SelectStorage: func(hostIndex int) Storage {
-		return Storage{Retention: 4 * Slot, HasArchive: true, DropsArchivedIDs: hostIndex == 0}
+	s := NewScript(t, Config{ArchiveNodeCount: 3, SelectStorage: func(hostIndex int) Storage {
+		return Storage{HasArchive: true, Retention: 4 * Slot, HasOwnArchive: true, DropsArchivedIDs: hostIndex == 3}
 	}})
 	for range 8 {
 		s.SubmitTransfer()
 	}
 	s.RunFor(types.MaxProtocolVersion().Rules().IDRetention + 10*Slot)
-	h := s.Hosts[0]
+	h := s.Hosts[3]
 	for _, hasArchive := range []bool{true, false} {
 		h.Kill()
 		h.storage.HasArchive = hasArchive
@@ -74,7 +74,7 @@ func TestNodeThatDropsArchivedIDsAdmitsNoIDTwice(t *testing.T) {
 
 func TestCopiedIDsOutlastEveryDiskAndAFalsePeer(t *testing.T) {
 	t.Parallel()
-	s := NewScript(t, Config{Stakes: EqualStakes(7), Byzantine: types.NewBitmap(0), SelectStorage: func(int) Storage { return Storage{Retention: 4 * Slot} }})
+	s := NewScript(t, Config{Stakes: EqualStakes(7), Byzantine: types.NewBitmap(0), SelectStorage: func(int) Storage { return Storage{Retention: 4 * Slot, PrunesUnattested: true} }})
 	s.SubmitTransfer()
 	s.RunFor(80 * Slot)
 	for _, h := range s.Hosts[1:] {
@@ -89,7 +89,7 @@ func TestCopiedIDsOutlastEveryDiskAndAFalsePeer(t *testing.T) {
 
 func TestNodesWithoutAnArchiveCopyTheIDsFromArchivingPeers(t *testing.T) {
 	t.Parallel()
-	s := NewScript(t, Config{SelectStorage: func(int) Storage { return Storage{Retention: 4 * Slot, HasArchive: true} }})
+	s := NewScript(t, Config{SelectStorage: func(int) Storage { return Storage{Retention: 4 * Slot, HasArchive: true, PrunesUnattested: true} }})
 	s.SubmitTransfer()
 	s.RunFor(80 * Slot)
 	for _, h := range s.Hosts {
@@ -110,7 +110,7 @@ func TestNodesWithoutAnArchiveCopyTheIDsFromArchivingPeers(t *testing.T) {
 
 // replaceDisksWithoutTheArchive prunes into an archive, takes it from every host, and erases them in turn.
 func replaceDisksWithoutTheArchive(t *testing.T, deletesIndexes bool) *Script {
-	s := NewScript(t, Config{SelectStorage: func(int) Storage { return Storage{Retention: 4 * Slot, HasArchive: true} }})
+	s := NewScript(t, Config{SelectStorage: func(int) Storage { return Storage{Retention: 4 * Slot, HasArchive: true, PrunesUnattested: true} }})
 	s.SubmitTransfer()
 	s.RunFor(80 * Slot)
 	for _, h := range s.Hosts {
@@ -160,7 +160,7 @@ func TestArchiveEndsTheRefusalsOfNodesThatCouldNotCopyItsIDs(t *testing.T) {
 // The lagging host does not restart, so the IDs below its gap are still in a memtable.
 func TestIDsAboveUnflushedBlocksAreCopied(t *testing.T) {
 	s := startScript(t, Config{SnapshotIntervalBlocks: 1, SelectStorage: func(hostIndex int) Storage {
-		return Storage{Retention: time.Duration(hostIndex) * Slot}
+		return Storage{Retention: time.Duration(hostIndex) * Slot, PrunesUnattested: true}
 	}})
 	lagging := s.Hosts[0]
 	heal := s.Isolate(lagging)
@@ -175,7 +175,7 @@ func TestIDsAboveUnflushedBlocksAreCopied(t *testing.T) {
 // A snapshot can be served only once the next block has finalized its root.
 func TestBlocksAreNotPrunedBelowASnapshotOfTheTip(t *testing.T) {
 	const snapshotHeight = 32
-	s := startScript(t, Config{Stakes: EqualStakes(3), SelectStorage: func(int) Storage { return Storage{Retention: 4 * Slot} }})
+	s := startScript(t, Config{Stakes: EqualStakes(3), SelectStorage: func(int) Storage { return Storage{Retention: 4 * Slot, PrunesUnattested: true} }})
 	lagging, server := s.Hosts[0], s.Hosts[1]
 	heal := s.Isolate(lagging)
 	s.WaitForBlocks(snapshotHeight-s.Height(), s.Hosts[1:]...)

@@ -70,7 +70,9 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 	config.CheckDuration = drawElement(random, 500*time.Microsecond, 1500*time.Microsecond, 3*time.Millisecond)
 	var paired types.Bitmap
 	if mode == ModeWithin {
-		config.SelectStorage = newStorageSelector(seed)
+		if config.SelectStorage = newStorageSelector(seed); config.SelectStorage != nil && len(config.Stakes) > types.MinArchiveCopies {
+			config.ArchiveNodeCount = types.MinArchiveCopies
+		}
 		config.Limits, config.TuningDivisor = drawLimits(random), drawElement[int64](random, 1, 1, 16, 1024)
 		config.UnbondingBlocks = 1 + random.Uint64N(4)
 		config.Byzantine = drawFaulty(random, len(s.bounds), random.IntN(3), s.bounds.isBelowThird)

@@ -1,0 +1,137 @@
+package history
+
+import (
+	"crypto/sha256"
+	"errors"
+	"slices"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/interval"
+	"marlowe.example/marrow/types"
+)
+
+// heightQuery asks for the block at height, its results or its summary.
+type heightQuery struct {
+	kind   queryKind
+	height uint64
+}
+
+func (q *heightQuery) Code(c *codec.Coder)        { c.Uint64(&q.height) }
+func (q *heightQuery) getKind() queryKind         { return q.kind }
+func (q *heightQuery) getHeights() interval.Range { return interval.New(q.height, q.height) }
+
+func (q *heightQuery) answer(x *Index) (codec.Value, error) {
+	switch q.kind {
+	case querySummary:
+		summary, err := x.ReadSummary(q.height)
+		return &summary, err
+	case queryResults:
+		excerpt, err := x.ReadExcerpt(q.height, nil, 0)
+		if err != nil {
+			return nil, err
+		}
+		return excerpt.Results, nil
+	}
+	return x.ReadOwnBlock(q.height)
+}
+
+// Code defines the binary layout.
+func (s *Summary) Code(c *codec.Coder) {
+	s.Header.Code(c)
+	for _, count := range []*int{
+		&s.TransactionCount, &s.TransactionBytes, &s.TransferCount, &s.OperationCount,
+		&s.SettledCount, &s.RejectedCount, &s.DuplicateCount, &s.EntryCount, &s.PenaltyCount,
+	} {
+		value := uint32(*count)
+		c.Uint32(&value)
+		*count = int(value)
+	}
+}
+
+// decodeBlock returns the block of header.
+func decodeBlock(encoded []byte, header *types.Header) (*types.Block, error) {
+	block := new(types.Block)
+	if err := codec.Decode(encoded, block); err != nil {
+		return nil, err
+	}
+	if block.Header != *header {
+		return nil, errors.New("its block has another header")
+	}
+	return block, block.CheckBody()
+}
+
+// fetchVerified passes the own header at q's height, and the replies of archive nodes, to verify.
+func (x *Index) fetchVerified(q *heightQuery, verify func(reply []byte, header *types.Header) error) error {
+	header, err := x.source.ReadHeader(q.height)
+	if err != nil {
+		return x.explainFailure(q.height, err)
+	}
+	return wrapRemoteError(q, x.options.Network.FetchVerified(x.lifetime, encodeQuery(q), func(reply []byte) error {
+		return verify(reply, header)
+	}))
+}
+
+// ReadBlock returns the finalized block at height, from the store, the own archive or an archive node.
+func (x *Index) ReadBlock(height uint64) (*types.Block, error) {
+	// The same request often reads the batches of the last block next.
+	block := x.remote.lastBlock.Load()
+	if block != nil && block.Header.Height == height {
+		return block, nil
+	}
+	block, err := x.ReadOwnBlock(height)
+	if err == nil || height > x.source.PrunedHeight() || !x.getRole().Archived.Contains(height) {
+		return block, err
+	}
+	if err := x.fetchVerified(&heightQuery{queryBlock, height}, func(reply []byte, header *types.Header) error {
+		block, err = decodeBlock(reply, header)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	x.remote.lastBlock.Store(block)
+	return block, nil
+}
+
+func (x *Index) fetchRemoteBatch(height uint64, batchIndex int) ([]byte, error) {
+	block, err := x.ReadBlock(height)
+	if err != nil {
+		return nil, err
+	}
+	return block.Batches[batchIndex], nil
+}
+
+func (x *Index) fetchRemoteBatchHashes(height uint64) (hashes []types.Hash, _ error) {
+	block, err := x.ReadBlock(height)
+	if err != nil {
+		return nil, err
+	}
+	for _, batch := range block.Batches {
+		hashes = append(hashes, sha256.Sum256(batch))
+	}
+	return hashes, nil
+}
+
+func (x *Index) fetchRemoteSummary(height uint64) (summary Summary, _ error) {
+	err := x.fetchAgreed(&heightQuery{querySummary, height}, &summary)
+	return summary, err
+}
+
+// fetchRemoteExcerpt returns nil if the excerpt needs more of the block than its results.
+func (x *Index) fetchRemoteExcerpt(height uint64, entryIndexes []uint32) (excerpt *types.BlockExcerpt, _ error) {
+	err := x.fetchVerified(&heightQuery{queryResults, height}, func(reply []byte, header *types.Header) error {
+		results := new(types.Results)
+		candidate := &types.BlockExcerpt{Results: results}
+		if err := codec.Decode(reply, results); err != nil {
+			return err
+		} else if err := candidate.CheckParts(header); err != nil {
+			return err
+		}
+		isItem := func(index uint32) bool { return index-results.GetEntryIndex(0) < header.OutcomeCount }
+		hasNoDetails := header.Rules().HasDetailsRoot && results.DetailsRoot == types.Hash{}
+		if hasNoDetails || !slices.ContainsFunc(entryIndexes, isItem) {
+			excerpt = candidate
+		}
+		return nil
+	})
+	return excerpt, err
+}

@@ -1,0 +1,245 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/interval"
+	"marlowe.example/marrow/internal/storage/history/table"
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// The pages of a scan grow from minEntriesPerQuery, because many scans end early.
+	minEntriesPerQuery, maxEntriesPerQuery = 128, 2048
+	// maxUnfilteredHeights bounds the blocks that a page of all accounts' entries reads.
+	maxUnfilteredHeights = 4096
+	maxBalancesPerQuery  = 1 << 15
+)
+
+// entriesQuery asks for the first entries of a scan.
+type entriesQuery struct {
+	scanQuery
+	maxEntryCount uint32
+}
+
+func (q *entriesQuery) Code(c *codec.Coder) {
+	isBackward := q.direction == table.Backward
+	c.String(&q.selector.Member, types.MaxMemberNameBytes)
+	c.Uint32(&q.selector.Number)
+	c.Bool(&q.selector.IsWildcard)
+	c.Bool(&q.selectsPenalties)
+	c.Bool(&isBackward)
+	q.bound.Code(c)
+	q.heights.Code(c)
+	c.Uint32(&q.maxEntryCount)
+	if q.direction = table.Forward; isBackward {
+		q.direction = table.Backward
+	}
+	if q.maxEntryCount == 0 || q.maxEntryCount > maxEntriesPerQuery || q.limitHeights() != q.heights {
+		c.Fail(fmt.Errorf("query for %d entries of the heights %v exceeds a limit", q.maxEntryCount, q.heights))
+	}
+}
+
+func (q *entriesQuery) getKind() queryKind         { return queryEntries }
+func (q *entriesQuery) getHeights() interval.Range { return q.heights }
+
+// limitHeights returns the first part of the heights, in the scan's direction, that one query may cover.
+func (q *scanQuery) limitHeights() interval.Range {
+	switch {
+	case q.selector.Member != "" || q.selectsPenalties || q.heights.Count() <= maxUnfilteredHeights:
+		return q.heights
+	case q.direction == table.Backward:
+		return interval.New(q.heights.Last-maxUnfilteredHeights+1, q.heights.Last)
+	}
+	return interval.New(q.heights.First, q.heights.First+maxUnfilteredHeights-1)
+}
+
+// skipEntry makes the scan continue after entry.
+func (q *scanQuery) skipEntry(entry *types.Entry) {
+	if q.bound = (Position{entry.Height, entry.Index}); q.direction == table.Backward {
+		q.heights.Last = entry.Height
+	} else {
+		q.bound.Index, q.heights.First = entry.Index+1, entry.Height
+	}
+}
+
+// skipHeights makes the scan continue after its first heights.
+func (q *scanQuery) skipHeights(heights interval.Range) {
+	if q.direction == table.Backward {
+		q.heights.Last = heights.First - 1
+	} else {
+		q.heights.First = heights.Last + 1
+	}
+}
+
+// entryPage is the reply to an entriesQuery.
+type entryPage struct {
+	entries []types.Entry
+	isFull  bool
+}
+
+func (p *entryPage) Code(c *codec.Coder) {
+	codec.SliceFunc(c, &p.entries, maxEntriesPerQuery, func(entry *types.Entry) {
+		c.Uint64(&entry.Height)
+		c.Uint32(&entry.Index)
+		c.String((*string)(&entry.Kind), math.MaxUint8)
+		entry.From.Code(c)
+		entry.To.Code(c)
+		c.Uint64(&entry.Amount)
+		c.String(&entry.ID, types.MaxIDBytes)
+		c.String(&entry.Memo, math.MaxUint16)
+		c.String((*string)(&entry.Details), types.MaxDetailsBytes)
+		c.Fixed(entry.Key[:])
+		entry.Validator.Code(c)
+		c.Uint32(&entry.EvidenceIndex)
+	})
+	if c.Bool(&p.isFull); p.isFull && len(p.entries) == 0 {
+		c.Fail(errors.New("a full page has no entry"))
+	}
+}
+
+func (q *entriesQuery) answer(x *Index) (codec.Value, error) {
+	page, detailsBytes := new(entryPage), 0
+	for entry, err := range x.newLocalScan(q.scanQuery) {
+		if err != nil {
+			return nil, err
+		}
+		page.entries, detailsBytes = append(page.entries, entry), detailsBytes+len(entry.Details)
+		if page.isFull = len(page.entries) == int(q.maxEntryCount) || detailsBytes >= targetReplyBytes; page.isFull {
+			break
+		}
+	}
+	return page, nil
+}
+
+// newScan reads the pruned heights of query from the archive nodes, and the others from the index.
+func (x *Index) newScan(query scanQuery) iter.Seq2[types.Entry, error] {
+	return func(yield func(types.Entry, error) bool) {
+		s := splitScan{Index: x, remaining: query, yield: yield, maxEntryCount: minEntriesPerQuery}
+		s.remaining.heights = query.heights.Intersect(interval.New(1, x.includeHeight(query.heights.Last).Height))
+		var err error
+		for err == nil && !s.remaining.heights.IsEmpty() {
+			err = s.scanNextPart()
+		}
+		if err != nil && !errors.Is(err, errScanStopped) {
+			yield(types.Entry{}, err)
+		}
+	}
+}
+
+type splitScan struct {
+	*Index
+	remaining     scanQuery
+	yield         func(types.Entry, error) bool
+	maxEntryCount uint32
+}
+
+func (s *splitScan) scanNextPart() error {
+	part, remote := s.remaining, s.getRemoteHeights()
+	if start := getStart(part.heights, part.direction); remote.Contains(start) {
+		part.heights = part.heights.Intersect(remote)
+		part.heights = part.limitHeights()
+		return s.scanRemotePage(part)
+	}
+	for _, local := range (interval.Set{}).Add(part.heights).Remove(remote) {
+		if local.Contains(getStart(s.remaining.heights, part.direction)) {
+			part.heights = local
+		}
+	}
+	for entry, err := range s.newLocalScan(part) {
+		if err != nil && s.getRemoteHeights() != remote {
+			return nil // Pruning has overtaken the scan.
+		} else if err != nil {
+			return err
+		}
+		if s.remaining.skipEntry(&entry); !s.yield(entry, nil) {
+			return errScanStopped
+		}
+	}
+	s.remaining.skipHeights(part.heights)
+	return nil
+}
+
+func (s *splitScan) scanRemotePage(part scanQuery) error {
+	var page entryPage
+	if err := s.fetchAgreed(&entriesQuery{part, s.maxEntryCount}, &page); err != nil {
+		return err
+	}
+	for _, entry := range page.entries {
+		if s.remaining.skipEntry(&entry); !s.yield(entry, nil) {
+			return errScanStopped
+		}
+	}
+	if s.maxEntryCount = min(4*s.maxEntryCount, maxEntriesPerQuery); !page.isFull {
+		s.remaining.skipHeights(part.heights)
+	}
+	return nil
+}
+
+// balancesQuery asks for what ComputeBalances adds to the amounts of accountCount accounts.
+type balancesQuery struct {
+	first        types.Account
+	accountCount uint32
+	at           Position
+	anchorHeight uint64
+}
+
+func (q *balancesQuery) Code(c *codec.Coder) {
+	q.first.Code(c)
+	c.Uint32(&q.accountCount)
+	q.at.Code(c)
+	c.Uint64(&q.anchorHeight)
+	if q.accountCount > maxBalancesPerQuery {
+		c.Fail(fmt.Errorf("query has %d accounts, the limit is %d", q.accountCount, maxBalancesPerQuery))
+	}
+}
+
+func (q *balancesQuery) getKind() queryKind         { return queryBalances }
+func (q *balancesQuery) getHeights() interval.Range { return interval.New(q.at.Height, q.anchorHeight) }
+
+type amountList []uint64
+
+func (l *amountList) Code(c *codec.Coder) {
+	codec.SliceFunc(c, (*[]uint64)(l), maxBalancesPerQuery, c.Uint64)
+}
+
+func (q *balancesQuery) answer(x *Index) (codec.Value, error) {
+	amounts := make(amountList, q.accountCount)
+	return &amounts, x.computeLocalBalances(q.first, q.at, q.anchorHeight, amounts)
+}
+
+// ComputeBalances changes amounts, the balances of consecutive accounts from first
+// on after the block at anchorHeight, to those before the entry position at.
+func (x *Index) ComputeBalances(first types.Account, at Position, anchorHeight uint64, amounts []uint64) error {
+	if at.Height == 0 {
+		at = Position{Height: 1}
+	}
+	remote := x.getRemoteHeights()
+	if at.Height > min(remote.Last, anchorHeight) {
+		return x.computeLocalBalances(first, at, anchorHeight, amounts)
+	}
+	if anchorHeight > remote.Last {
+		if err := x.computeLocalBalances(first, Position{Height: remote.Last + 1}, anchorHeight, amounts); err != nil {
+			return err
+		}
+	}
+	if at.Height < remote.First && x.options.Archive == nil {
+		return x.explainFailure(at.Height, errNotIndexed)
+	}
+	for offset := 0; offset < len(amounts); offset += maxBalancesPerQuery {
+		part, changes := amounts[offset:min(offset+maxBalancesPerQuery, len(amounts))], amountList(nil)
+		q := &balancesQuery{first, uint32(len(part)), at, min(anchorHeight, remote.Last)}
+		q.first.Number += uint32(offset)
+		if err := x.fetchAgreed(q, &changes); err != nil {
+			return err
+		}
+		for index := range min(len(part), len(changes)) {
+			part[index] += changes[index]
+		}
+	}
+	return nil
+}
