@@ -27,7 +27,9 @@ func buildVectorChain() *testchain.Chain {
 	fixLimits := func(genesis *types.Genesis) { genesis.MaxBlockBytes, genesis.MaxBlockSignatures = 48<<20, 200_000 }
 	chain := testchain.New(testnet.New(testnet.Config{Stakes: []uint64{1000_00, 3000_00}, UseRealBLS: true, Edit: fixLimits}))
 	chain.AppendBlock(chain.SignOperation(0, 0, &types.Operation{ID: "deposit-1", Kind: types.OperationDeposit, FromNumber: 2, Amount: 400_00}))
-	chain.AppendBlock(chain.SignTransaction(chain.MemberKeys[0], newSampleTransaction(chain.Network)), chain.SignTransfer(1, 0, "refund-1", 1, 0))
+	invoices := newSampleTransaction(chain.Network)
+	invoices.Transfers[0].SecondaryIDs[0] = "order-7"
+	chain.AppendBlock(chain.SignTransaction(chain.MemberKeys[0], invoices), chain.SignTransfer(1, 0, "refund-1", 1, 0))
 	withdrawal := &types.Operation{ID: "withdrawal-1", Kind: types.OperationWithdraw, Node: 1, Amount: 100_00}
 	chain.AppendBlock(chain.SignOperation(1, 0, withdrawal))
 	chain.AppendBlock()
@@ -67,6 +69,8 @@ func renderVectors(chain *testchain.Chain, receipt *types.Receipt, steps stepVec
 	block, result := chain.Blocks[1].Block, chain.Blocks[1].Result
 	raw, _, _ := types.ParseRawTransaction(block.Batches[0])
 	link, genesisHeader := chain.Blocks[1].Proof.LastLink(), chain.Genesis.Header()
+	legacy, secondary := newSampleTransaction(chain.Network), chain.BuildReceipt(2, 1)
+	legacy.Transfers, legacy.UsesLegacyFormat, secondary.Finality, secondary.Eras = legacy.Transfers[:1], true, nil, nil
 	output := fmt.Appendf(nil, "\n```json\n%s\n```\n\n### Bytes\n\n```text\n", formatJSON(chain.Genesis))
 	for _, vector := range []struct {
 		name  string
@@ -82,11 +86,13 @@ func renderVectors(chain *testchain.Chain, receipt *types.Receipt, steps stepVec
 		{"deposit_transaction", chain.Blocks[0].Block.Batches[0]},
 		{"invoice_transaction_body", raw.Body()},
 		{"invoice_transaction_signature", raw.Signature()[:]},
+		{"legacy_invoice_transaction", chain.SignTransaction(chain.MemberKeys[0], legacy)},
 		{"refund_transaction", block.Batches[1]},
 		{"invoice_1_id_digest", result.IDs[0]},
 		{"invoice_1_leaf", result.Outcomes.Leaf(0)},
-		{"invoice_2_leaf", result.Outcomes.Leaf(1)},
-		{"refund_1_leaf", result.Outcomes.Leaf(2)},
+		{"order_7_leaf", result.Outcomes.Leaf(1)},
+		{"invoice_2_leaf", result.Outcomes.Leaf(2)},
+		{"refund_1_leaf", result.Outcomes.Leaf(3)},
 		{"block_2_results", codec.Encode(&block.Results)},
 		{"block_2_header", codec.Encode(&block.Header)},
 		{"block_2_hash", [32]byte(block.Header.Hash())},
@@ -99,7 +105,8 @@ func renderVectors(chain *testchain.Chain, receipt *types.Receipt, steps stepVec
 	}
 	const section = "\n### %s\n\n```json\n%s\n```\n"
 	output = fmt.Appendf(append(output, "```\n"...), section, "Receipt of `invoice-1`", formatJSON(receipt))
-	output = fmt.Appendf(output, section, "The same receipt with `steps` and `history_path`", formatJSON(steps.receipt))
+	output = fmt.Appendf(output, section, "Receipt of the secondary ID `order-7`, without its finality proof", formatJSON(secondary))
+	output = fmt.Appendf(output, section, "The receipt of `invoice-1` with `steps` and `history_path`", formatJSON(steps.receipt))
 	return fmt.Appendf(output, section, "Steps from era 0 to the set of era 2", formatJSON(steps.setSteps))
 }
 

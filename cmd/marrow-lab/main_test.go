@@ -125,7 +125,7 @@ func TestScenarioPenalizesOnlyTheOffender(t *testing.T) {
 	requireSuccess(t, os.WriteFile("test.toml", []byte(`
 		duration = "6s"
 		network = { stakes = [10, 10, 10, 1], members = 4, slot = "1s" }
-		load = { rate = 50, duplicate_ratio = 0.1, invalid_ratio = 0.1, overdraft_ratio = 0.05, poll_rate = 5 }
+		load = { rate = 50, duplicate_ratio = 0.1, invalid_ratio = 0.1, overdraft_ratio = 0.05, secondary_id_ratio = 0.1, old_id_age = "2s", poll_rate = 5 }
 		groups = { offender = { indexes = [3] }, victim = { indexes = [2] } }
 		faults = [
 			{ action = "show_evidence", target = ["offender"], conflict = "surround", invalid_count = 2 },

@@ -4,7 +4,7 @@ import { parseDocument, requireCondition } from './encoding.js';
 import { verifyReceipt } from './receipt.js';
 import { encodeTransfer, signTransfers } from './transaction.js';
 
-const PROTOCOL_VERSION = 4;
+const PROTOCOL_VERSION = 5;
 const EXPIRY_MS = 60_000;
 const SUBMIT_WAIT_MS = 6000;
 const REQUEST_TIMEOUT_MS = 10_000;
@@ -83,10 +83,23 @@ export function submitTransaction(nodes, transaction) {
   });
 }
 
-/** Submits `transaction`, and returns the verified receipt of its ID, which may be for other content. */
-async function fetchVerifiedReceipt(network, nodes, transaction, member, id) {
+/** Submits `signTransaction(version)`, and signs it again if protocol version 5 starts while it is pending. */
+async function submitInNetworkFormat(nodes, signTransaction) {
+  // This fails with client_too_old if the receipt could not be verified.
+  await retryRequest(nodes, (node) => callNode(node, '/v1/protocol'));
+  const { min_client_version: version } = await retryRequest(nodes, (node) => callNode(node, '/v1/status'));
   try {
-    if ((await submitTransaction(nodes, transaction)).status === 'expired') throw new Error('the node reports an expiry');
+    return await submitTransaction(nodes, signTransaction(version));
+  } catch (error) {
+    if (error.code !== 'wrong_format') throw error;
+    return submitTransaction(nodes, signTransaction(PROTOCOL_VERSION));
+  }
+}
+
+/** Submits a transfer, and returns the verified receipt of its ID, which may be for other content. */
+async function fetchVerifiedReceipt(network, nodes, signTransaction, member, id) {
+  try {
+    if ((await submitInNetworkFormat(nodes, signTransaction)).status === 'expired') throw new Error('the node reports an expiry');
   } catch (error) {
     if (error.code !== 'id_conflict') throw error;
   }
@@ -96,7 +109,7 @@ async function fetchVerifiedReceipt(network, nodes, transaction, member, id) {
     return response.receipt;
   });
   verifyReceipt(network, receipt);
-  requireCondition(receipt.member === member && receipt.id === id, 'the receipt is for another ID');
+  requireCondition(receipt.member === member && (receipt.secondary_id ?? receipt.id) === id, 'the receipt is for another ID');
   return receipt;
 }
 
@@ -108,10 +121,8 @@ async function fetchVerifiedReceipt(network, nodes, transaction, member, id) {
 export async function sendTransfer(network, nodes, signer, transfer) {
   const expectedItem = encodeTransfer(network, signer.member, transfer);
   const checkedNodes = nodes.map((node) => ({ ...node, genesisHash: network.genesisHash }));
-  // This fails with client_too_old if the receipt could not be verified.
-  await retryRequest(checkedNodes, (node) => callNode(node, '/v1/protocol')).catch(throwUnknownOutcome);
-  const transaction = signTransfers(network, signer, Date.now() + EXPIRY_MS, [transfer]);
-  const receipt = await fetchVerifiedReceipt(network, checkedNodes, transaction, signer.member, transfer.id).catch(throwUnknownOutcome);
+  const signTransaction = (version) => signTransfers(network, signer, Date.now() + EXPIRY_MS, [transfer], version);
+  const receipt = await fetchVerifiedReceipt(network, checkedNodes, signTransaction, signer.member, transfer.id).catch(throwUnknownOutcome);
   if (!encodeTransfer(network, signer.member, receipt).equals(expectedItem)) {
     throw new ProblemError({ code: 'id_conflict', status: 409, detail: 'the ID has a receipt for another transfer' });
   }

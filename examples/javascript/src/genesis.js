@@ -82,17 +82,28 @@ const VERSION_1_FIELDS = {
   })),
 };
 
-const encodeVersion2Genesis = createLayoutEncoder({
+const VERSION_2_FIELDS = {
   ...VERSION_1_FIELDS,
   members: createListEncoder(encodeVersion2Member),
   currency: (code) => encodeText32(code ?? ''),
   proposal_blocks: (count) => encodeU64(count ?? 0),
   owner_key_delay_blocks: (count) => encodeU64(count ?? 0),
-  predecessor: (predecessor) => (predecessor === undefined ? new Uint8Array() : encodePredecessor(predecessor)),
+};
+
+const encodeOptionalPredecessor = (predecessor) => (predecessor === undefined ? new Uint8Array() : encodePredecessor(predecessor));
+
+const encodeVersion2Genesis = createLayoutEncoder({ ...VERSION_2_FIELDS, predecessor: encodeOptionalPredecessor });
+
+const encodeVersion5Genesis = createLayoutEncoder({
+  ...VERSION_2_FIELDS,
+  archive_nodes: createListEncoder(createLayoutEncoder({ node: encodeU32, failure_domain: encodeText32 })),
+  version5_time: (text) => encodeU64(text === undefined ? 0 : parseTime(text)),
+  predecessor: encodeOptionalPredecessor,
 });
 
 const GENESIS_ENCODERS = new Map([
   [1, createLayoutEncoder(VERSION_1_FIELDS)], [2, encodeVersion2Genesis], [3, encodeVersion2Genesis], [4, encodeVersion2Genesis],
+  [5, encodeVersion5Genesis],
 ]);
 
 /** Returns the network, {genesis, genesisHash}, that the other functions take. */

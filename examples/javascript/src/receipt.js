@@ -2,21 +2,22 @@
 import { computeSha256, encodeBytes32, encodeText8, encodeU8, requireCondition, requireKnownKeys } from './encoding.js';
 import { parseTime } from './genesis.js';
 import { verifyFinality } from './steps.js';
-import { encodeTransfer } from './transaction.js';
+import { encodeId, encodeTransfer, KIND_SECONDARY_ID, KIND_TRANSFER } from './transaction.js';
 
-const ITEM_TYPE_TRANSFER = 1;
+const CODE_SECONDARY_ID_USED = 25;
 const LEAF_KEY_FLAG = 0x80;
 const RECEIPT_KEYS = [
-  'type', 'member', 'id', 'key', 'from', 'to', 'amount', 'memo', 'status', 'reason',
+  'type', 'member', 'id', 'secondary_id', 'key', 'from', 'to', 'amount', 'memo', 'status', 'reason',
   'height', 'block_time', 'index', 'path', 'finality', 'eras', 'steps',
 ];
 const TRANSFER_REJECTION_CODES = new Map([
   ['insufficient_funds', 2], ['unknown_account', 3], ['atomic_failure', 4], ['member_suspended', 15], ['key_limit_exceeded', 16],
+  ['duplicate_payment', 23],
 ]);
 
-function getOutcomeCode({ status, reason }) {
-  if (status === 'settled' && reason === undefined) return 0;
-  const isRejection = status === 'rejected' && TRANSFER_REJECTION_CODES.has(reason);
+function getOutcomeCode({ status, reason, secondary_id: secondaryId }) {
+  if (status === 'settled' && reason === undefined) return secondaryId === undefined ? 0 : CODE_SECONDARY_ID_USED;
+  const isRejection = secondaryId === undefined && status === 'rejected' && TRANSFER_REJECTION_CODES.has(reason);
   requireCondition(isRejection, `${JSON.stringify({ status, reason })} is not an outcome of a transfer`);
   return TRANSFER_REJECTION_CODES.get(reason);
 }
@@ -44,8 +45,11 @@ export function verifyReceipt(network, receipt, expectedTransfer = receipt) {
   requireCondition(item.equals(encodeTransfer(network, receipt.member, expectedTransfer)), 'the receipt is for another transfer');
   // A receipt from a block of protocol version 1 has no key.
   const key = receipt.key === undefined ? [] : [encodeBytes32(receipt.key)];
-  const itemType = ITEM_TYPE_TRANSFER | (key.length > 0 ? LEAF_KEY_FLAG : 0);
-  const leaf = computeSha256(encodeU8(itemType), encodeU8(getOutcomeCode(receipt)), ...key, encodeText8(receipt.member), item);
+  const secondaryId = receipt.secondary_id === undefined ? [] : [encodeId(receipt.secondary_id)];
+  const itemType = (secondaryId.length > 0 ? KIND_SECONDARY_ID : KIND_TRANSFER) | (key.length > 0 ? LEAF_KEY_FLAG : 0);
+  const leaf = computeSha256(
+    encodeU8(itemType), encodeU8(getOutcomeCode(receipt)), ...key, encodeText8(receipt.member), ...secondaryId, item,
+  );
 
   const header = verifyFinality(network, receipt);
   const blockTime = parseTime(network.genesis.time) + header.slot * network.genesis.slot_milliseconds;

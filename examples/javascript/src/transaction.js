@@ -5,8 +5,13 @@ import {
   encodeU16, encodeU32, encodeU64, encodeU8, requireCondition, requireMatch,
 } from './encoding.js';
 
-const FORMAT_TRANSFERS = 1;
+const FORMAT_LEGACY_TRANSFERS = 1;
 const FORMAT_OPERATION = 3;
+const FORMAT_ITEMS = 4;
+const FIRST_VERSION_WITH_KINDS = 5;
+export const KIND_TRANSFER = 1;
+export const KIND_SECONDARY_ID = 4;
+const MAX_SECONDARY_IDS = 2;
 const MAX_TRANSFER_COUNT = 1024;
 const MAX_ID_BYTES = 64;
 const MAX_MEMO_CODE_POINTS = 140;
@@ -25,7 +30,7 @@ function encodeAmount({ genesis: { decimals } }, text) {
   return encodeU64(minorUnits);
 }
 
-function encodeId(id) {
+export function encodeId(id) {
   requireMatch(id, /^\P{Cc}+$/u, 'an ID without control characters');
   requireCondition(Buffer.byteLength(id) <= MAX_ID_BYTES, `id exceeds ${MAX_ID_BYTES} bytes`);
   return encodeText8(id);
@@ -52,15 +57,28 @@ function signTransaction(network, { member, secretKey }, expiry, format, items) 
   return concatBytes(body, ed25519.sign(message, seed));
 }
 
+/** Returns the items of a transfer, each with its kind. */
+function encodeItems(network, member, transfer) {
+  const { id, secondaryIds = [] } = transfer;
+  requireCondition(secondaryIds.length <= MAX_SECONDARY_IDS, `a transfer has at most ${MAX_SECONDARY_IDS} secondary IDs`);
+  requireCondition(new Set([id, ...secondaryIds]).size === 1 + secondaryIds.length, 'a secondary ID repeats another ID of its transfer');
+  return [
+    concatBytes(encodeU8(KIND_TRANSFER), encodeTransfer(network, member, transfer)),
+    ...secondaryIds.map((secondaryId) => concatBytes(encodeU8(KIND_SECONDARY_ID), encodeId(secondaryId))),
+  ];
+}
+
 /**
- * Signs `transfers`, each {id, from, to, amount, memo}. `signer` is {member, secretKey}, and `expiry`
- * is in Unix milliseconds, at most 5 minutes ahead.
+ * Signs `transfers`, each {id, from, to, amount, memo, secondaryIds}. `signer` is {member, secretKey}, and `expiry`
+ * is in Unix milliseconds, at most 5 minutes ahead. `version` is the network's present protocol version.
  */
-export function signTransfers(network, signer, expiry, transfers) {
+export function signTransfers(network, signer, expiry, transfers, version = FIRST_VERSION_WITH_KINDS) {
   const count = transfers.length;
   requireCondition(count >= 1 && count <= MAX_TRANSFER_COUNT, `got ${count} transfers, expected 1 to ${MAX_TRANSFER_COUNT}`);
-  const items = transfers.map((transfer) => encodeTransfer(network, signer.member, transfer));
-  return signTransaction(network, signer, expiry, FORMAT_TRANSFERS, items);
+  const items = transfers.flatMap((transfer) => encodeItems(network, signer.member, transfer));
+  if (version >= FIRST_VERSION_WITH_KINDS) return signTransaction(network, signer, expiry, FORMAT_ITEMS, items);
+  requireCondition(items.length === count, `secondary IDs need protocol version ${FIRST_VERSION_WITH_KINDS}`);
+  return signTransaction(network, signer, expiry, FORMAT_LEGACY_TRANSFERS, items.map((item) => item.subarray(1)));
 }
 
 /** Signs an operation that adds `amount` from account `fromNumber` to the deposit of `validator`. */

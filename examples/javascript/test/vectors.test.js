@@ -13,12 +13,12 @@ const readRepositoryFile = (path) => readFileSync(new URL(`../../../${path}`, im
 const readTestDocument = (name) => parseDocument(readRepositoryFile(`verify/testdata/${name}.json`));
 
 const formats = readRepositoryFile('docs/formats.md');
-const [genesis, receipt] = [...formats.matchAll(/```json\n(.*?)```/gs)].map((match) => parseDocument(match[1]));
+const [genesis, receipt, secondaryReceipt] = [...formats.matchAll(/```json\n(.*?)```/gs)].map((match) => parseDocument(match[1]));
 const vectors = Object.fromEntries([...formats.matchAll(/^(\w+) = ([0-9a-f]+)$/gm)].map((match) => match.slice(1)));
 const network = createNetwork(genesis);
 const signer = { member: 'member-0', secretKey: vectors.member_0_seed };
 const expiry = Date.parse('2026-01-01T00:05:00Z');
-const invoice = { id: 'invoice-1', from: 'member-0', to: 'member-1/3', amount: '12.50', memo: 'Café' };
+const invoice = { id: 'invoice-1', from: 'member-0', to: 'member-1/3', amount: '12.50', memo: 'Café', secondaryIds: ['order-7'] };
 
 test('genesis has the published hash and valid proofs of possession', () => {
   assert.equal(network.genesisHash, vectors.genesis_hash);
@@ -46,6 +46,8 @@ test('a malformed transfer is not signed', () => {
     [{ to: 'member-1/03' }, /not an account/],
     [{ id: 'a\nb' }, /control characters/],
     [{ memo: 'é'.repeat(141) }, /140 code points/],
+    [{ secondaryIds: ['invoice-1'] }, /repeats another ID/],
+    [{ secondaryIds: ['a', 'b', 'c'] }, /at most 2/],
     [{ memo: '\ud800' }, /not Unicode text/],
   ]) {
     assert.throws(() => signTransfers(network, signer, expiry, [{ ...invoice, ...change }]), expectedError);
@@ -57,6 +59,20 @@ test('the published receipt verifies, and fails with a field changed', () => {
   // The era proof covers each field of a finality proof, with fewer pairings per change.
   assertTamperingFails(receipt, verifyPublishedReceipt, ['header', 'link', 'eras']);
   assertTamperingFails(receipt.eras, verifyPublishedReceipt);
+});
+
+test('the receipt of a secondary ID proves its transfer', () => {
+  const complete = { ...secondaryReceipt, finality: receipt.finality, eras: receipt.eras };
+  verifyReceipt(network, complete, invoice);
+  for (const change of [{ secondary_id: 'order-8' }, { secondary_id: undefined }, { id: 'invoice-2' }]) {
+    assert.throws(() => verifyReceipt(network, { ...complete, ...change }), /not in block 2/);
+  }
+});
+
+test('a network before version 5 gets the legacy format', () => {
+  const signed = signTransfers(network, signer, expiry, [{ ...invoice, secondaryIds: [] }], 4);
+  assert.equal(signed.toString('hex'), vectors.legacy_invoice_transaction);
+  assert.throws(() => signTransfers(network, signer, expiry, [invoice], 4), /need protocol version 5/);
 });
 
 test('a receipt fails with a missing or added part, for another transfer, or on another network', () => {

@@ -122,6 +122,9 @@ func (c *Cluster) recordBlock(block *types.Block, registry *ledger.Registry) {
 	c.SetFormatVersion(registry.NextVersion())
 	c.liveness.recordFinality()
 	for item := range block.Items() {
+		if item.Outcome == types.OutcomeSecondaryIDUnused {
+			continue
+		}
 		height, hasOutcome := h.outcomeHeights[item.Digest()]
 		if hasOutcome != (item.Outcome == types.OutcomeDuplicate) {
 			c.reportViolation(PropertyExactlyOnce, "ID %q has outcome %v at height %d, and its first outcome is at height %d", item.ID, item.Outcome, block.Header.Height, height)

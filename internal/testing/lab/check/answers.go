@@ -84,7 +84,14 @@ func (k *shardChecker) checkAnswerWithoutReceipt(answer versionAnswer) {
 		return
 	}
 	k.receipts.addCount("refusal_count", 1)
+	if refusal == client.CodeWrongFormat && k.genesis.Version < 5 {
+		return // The load signs the transaction again in the format of version 5.
+	}
 	switch version.transaction.kind {
+	case record.KindRepeatedReference:
+		if refusal != client.CodeDuplicatePayment {
+			k.receipts.addViolation("node %d refused %s as %s, expected duplicate_payment", node, formatID(&version.Transfer), refusal)
+		}
 	case record.KindConflict:
 		if refusal != client.CodeIDConflict {
 			k.receipts.addViolation("node %d refused %s as %s, expected id_conflict", node, formatID(&version.Transfer), refusal)

@@ -170,6 +170,7 @@ const (
 	codeUnknownAccount    = 3
 	codeAtomicFailure     = 4
 	codeMemberSuspended   = 15
+	codeDuplicatePayment  = 23
 	codeInvalid           = 255
 )
 
@@ -187,6 +188,8 @@ func getOutcomeCode(outcome *record.Outcome) byte {
 		return codeAtomicFailure
 	case outcome.Reason == "member_suspended":
 		return codeMemberSuspended
+	case outcome.Reason == "duplicate_payment":
+		return codeDuplicatePayment
 	}
 	return codeInvalid
 }
@@ -194,9 +197,12 @@ func getOutcomeCode(outcome *record.Outcome) byte {
 // hashLeaf returns a leaf of protocol version 2, the lowest under which a load runs.
 func hashLeaf(t *record.Transfer, key types.PublicKey, code byte) types.Hash {
 	const itemTypeTransfer = 0x81
-	l := make(layout, 0, 128).addBytes(itemTypeTransfer, code).addBytes(key[:]...).addText8(t.From.Member).addText8(t.ID).addUint32(t.From.Number).
-		addText8(t.To.Member).addUint32(t.To.Number).addUint64(t.Amount)
-	return sha256.Sum256(append(binary.BigEndian.AppendUint16(l, uint16(len(t.Memo))), t.Memo...))
+	return sha256.Sum256(make(layout, 0, 128).addBytes(itemTypeTransfer, code).addBytes(key[:]...).addText8(t.From.Member).addTransfer(t))
+}
+
+func (l layout) addTransfer(t *record.Transfer) layout {
+	l = l.addText8(t.ID).addUint32(t.From.Number).addText8(t.To.Member).addUint32(t.To.Number).addUint64(t.Amount)
+	return append(layout(binary.BigEndian.AppendUint16(l, uint16(len(t.Memo)))), t.Memo...)
 }
 
 // computeRoot overwrites nodes, which are the leaves.

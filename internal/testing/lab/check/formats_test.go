@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/big"
 	"os"
 	"regexp"
@@ -38,9 +39,12 @@ func TestDocumentedVectorsVerify(t *testing.T) {
 	if _, err := v.verifyFinality(receipt.Finality); err != nil {
 		t.Error(err)
 	}
-	leaf := hashLeaf(&record.Transfer{ID: receipt.ID, From: receipt.From, To: receipt.To, Amount: 1250, Memo: receipt.Memo}, receipt.Key, codeSettled)
+	invoice := &record.Transfer{ID: receipt.ID, From: receipt.From, To: receipt.To, Amount: 1250, Memo: receipt.Memo}
+	leaf, secondary := hashLeaf(invoice, receipt.Key, codeSettled), hashSecondaryLeaf("order-7", invoice, receipt.Key, codeSettled)
+	overdraft := &record.Transfer{ID: "invoice-2", From: testnet.NewAccount(0, 1), To: testnet.NewAccount(1, 0), Amount: math.MaxUint64}
+	rejected := hashLeaf(overdraft, receipt.Key, codeInsufficientFunds)
 	refund := hashLeaf(&record.Transfer{ID: "refund-1", From: types.Account{Member: "member-1"}, To: receipt.From, Amount: 1}, genesis.Members[1].OwnerKey, codeSettled)
-	if !strings.Contains(vectors, fmt.Sprintf("invoice_1_leaf = %x", leaf[:])) || computeRoot([]types.Hash{leaf, receipt.Path[0], refund}) != receipt.Finality.Header.OutcomeRoot {
+	if !strings.Contains(vectors, fmt.Sprintf("invoice_1_leaf = %x", leaf[:])) || computeRoot([]types.Hash{leaf, secondary, rejected, refund}) != receipt.Finality.Header.OutcomeRoot {
 		t.Error("the leaf or the outcome root differs from the documented one")
 	}
 }

@@ -18,9 +18,10 @@ type partitions struct {
 	answers      *spill[transactionAnswer, *transactionAnswer]
 	atomicParts  *spill[atomicPart, *atomicPart]
 	// These are partitioned by findIDPartition.
-	versions *spill[sentTransfer, *sentTransfer]
-	entries  *spill[includedTransfer, *includedTransfer]
-	lookups  *spill[spilledLookup, *spilledLookup]
+	versions      *spill[sentTransfer, *sentTransfer]
+	entries       *spill[includedTransfer, *includedTransfer]
+	lookups       *spill[spilledLookup, *spilledLookup]
+	secondaryUses *spill[secondaryUse, *secondaryUse]
 	// rejections has the insufficient_funds receipts, partitioned by height.
 	rejections *spill[includedTransfer, *includedTransfer]
 }
@@ -39,6 +40,7 @@ func newPartitions(config spillConfig, s *shard) (*partitions, error) {
 		versions:       newSpill[sentTransfer](config, prefix+"versions"),
 		entries:        newSpill[includedTransfer](config, prefix+"entries"),
 		lookups:        newSpill[spilledLookup](config, prefix+"lookups"),
+		secondaryUses:  newSpill[secondaryUse](config, prefix+"secondary-uses"),
 		rejections:     newSpill[includedTransfer](config, prefix+"rejections"),
 	}, nil
 }

@@ -7,6 +7,10 @@ func (k *idChecker) addLeaves() {
 		if version, at, code := state.getOutcome(); version != nil {
 			leaf := hashLeaf(&version.Transfer, k.ownerKeys[version.From.Member], code)
 			k.leaves.addValue(at.height, &indexedLeaf{at.index, leaf})
+			for offset, id := range version.secondaryIDs {
+				leaf = hashSecondaryLeaf(id, &version.Transfer, k.ownerKeys[version.From.Member], code)
+				k.leaves.addValue(at.height, &indexedLeaf{at.index + 1 + uint32(offset), leaf})
+			}
 		}
 	}
 }

@@ -83,8 +83,9 @@ type sentTransfer struct {
 	record.Transfer
 	transaction sentTransaction
 	answers     []transferAnswer
-	// id is set by newIDChecker, and is not spilled.
-	id *idState
+	// newIDChecker sets id, and moves the secondary IDs out of Transfer, which then equals its entry.
+	id           *idState
+	secondaryIDs []string
 }
 
 func (t *sentTransfer) Code(c *codec.Coder) {
@@ -139,7 +140,7 @@ func (l *indexedLeaf) Code(c *codec.Coder) {
 }
 
 func codeTransfer(c *codec.Coder, t *record.Transfer) {
-	codeStrings(c, &t.ID, &t.From.Member, &t.To.Member, &t.Memo, (*string)(&t.Details))
+	codeStrings(c, &t.ID, &t.From.Member, &t.To.Member, &t.Memo, (*string)(&t.Details), &t.SecondaryIDs[0], &t.SecondaryIDs[1])
 	c.Uint32(&t.From.Number)
 	c.Uint32(&t.To.Number)
 	c.Uint64(&t.Amount)

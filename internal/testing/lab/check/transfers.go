@@ -77,7 +77,7 @@ func (c *checker) checkShard(s *shard, config spillConfig) (err error) {
 	if err := visitPartitions(k.partitionCount, k.checkIDs); err != nil {
 		return err
 	}
-	return k.atomicParts.drainPartitions(k.checkAtomicity)
+	return cmp.Or(k.atomicParts.drainPartitions(k.checkAtomicity), k.secondaryUses.drainPartitions(k.checkSecondaryUses))
 }
 
 func (s *shard) hasFinalLedger() bool {
@@ -119,6 +119,7 @@ func (k *shardChecker) checkIDs(partition uint64) error {
 		c.checkLookup(lookup)
 	}
 	c.addAtomicParts()
+	c.addSecondaryUses()
 	c.addLeaves()
 	return nil
 }
@@ -132,6 +133,7 @@ func newIDChecker(parent *shardChecker, versions []*sentTransfer) *idChecker {
 			state = new(idState)
 			k.ids[key], k.orderedIDs = state, append(k.orderedIDs, state)
 		}
+		version.secondaryIDs, version.SecondaryIDs = version.SecondaryIDs.List(), types.SecondaryIDs{}
 		version.id, state.versions = state, append(state.versions, version)
 	}
 	for _, state := range k.orderedIDs {
@@ -234,6 +236,8 @@ func (k *shardChecker) checkInclusion(version *sentTransfer, at position, code b
 		isAllowed = kind == record.KindUnknownAccount
 	case codeAtomicFailure:
 		isAllowed = isAllowed && version.transaction.isAtomic
+	case codeDuplicatePayment:
+		isAllowed = kind == record.KindRepeatedReference
 	case codeInvalid:
 		isAllowed = false
 	}

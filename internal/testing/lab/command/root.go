@@ -90,6 +90,7 @@ func addLoadFlags(flags *pflag.FlagSet, p *load.Profile, duration *time.Duration
 	flags.DurationVar(&p.OldIDAge.Duration, "old-id-age", p.OldIDAge.Duration, "age of the IDs that are sent again")
 	flags.BoolVar(&p.HasCounterIDs, "counter-ids", false, "use counters as IDs (default random UUIDs)")
 	flags.BoolVar(&p.UsesAnyNode, "any-node", false, "send to the nodes in turn (default each member's own node)")
+	flags.Float64Var(&p.SecondaryIDRatio, "secondary-id-ratio", 0, "share of transactions with secondary IDs, and with repeats of one")
 	flags.Float64Var(&p.DetailsRatio, "details-ratio", 0, "share of transactions with encrypted details")
 	flags.BoolVar(&p.HasProposals, "proposals", false, "create, approve, withdraw and object to proposals")
 	flags.Float64Var(&p.PollRate, "poll-rate", p.PollRate, "status lookups per second, over all shards")

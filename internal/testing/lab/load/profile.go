@@ -51,6 +51,9 @@ type Profile struct {
 	OldIDAge   tomlfile.Duration `toml:"old_id_age"`
 	// DetailsRatio of the payments have encrypted details on their first transfer.
 	DetailsRatio float64 `toml:"details_ratio"`
+	// SecondaryIDRatio of the payments have two secondary IDs on their first transfer. Each also adds two
+	// transfers with one secondary ID, and a third after OldIDAge.
+	SecondaryIDRatio float64 `toml:"secondary_id_ratio"`
 	// HasProposals makes shard 0 submit proposals and votes.
 	HasProposals bool `toml:"proposals"`
 	// PollRate is in status lookups per second, over all shards.
@@ -96,6 +99,7 @@ func (p *Profile) Validate() error {
 		checkRange("old_id_ratio", p.OldIDRatio, 0, 1),
 		checkRange("old_id_age", p.OldIDAge.Duration, tickInterval, 24*time.Hour),
 		checkRange("details_ratio", p.DetailsRatio, 0, 1),
+		checkRange("secondary_id_ratio", p.SecondaryIDRatio, 0, 1),
 		checkRange("poll_rate", p.PollRate, 0, maxPollRate),
 		checkRange("slow_readers", p.SlowReaderCount, 0, maxSlowReaders),
 		checkRange("max_attempts", p.MaxAttempts, 0, 1_000_000),

@@ -35,9 +35,19 @@ func (g *Generator) sendUntilFinal(
 		return
 	}
 	for _, t := range transactions {
+		// An error leaves the newest format, and the submission reports the failure of the node.
+		_ = submitter.client.SelectFormat(ctx, &t.Transaction)
 		g.signTransaction(t)
 	}
 	unfinished := g.submitTransactions(ctx, submitter, request, transactions)
+	if slices.ContainsFunc(unfinished, func(t *transaction) bool { return t.hasWrongFormat }) {
+		for _, t := range unfinished {
+			t.UsesLegacyFormat = t.UsesLegacyFormat != t.hasWrongFormat
+			g.signTransaction(t)
+		}
+		request.Attempt++
+		unfinished = g.submitTransactions(ctx, submitter, request, unfinished)
+	}
 	for interval := g.Profile.RetryInterval.Duration; interval > 0 && len(unfinished) > 0; {
 		if request.Attempt++; request.Attempt == g.Profile.MaxAttempts || !devnet.SleepFor(ctx, interval) {
 			break
@@ -94,6 +104,7 @@ func (g *Generator) recordAttempt(request record.Request, node int, attempt *cli
 	request.Attempt += attempt.RetryCount
 	request.Exchange = g.finishExchange(node, record.NewTime(attempt.SentAt), attempt.Err)
 	for position, answer := range g.recordRequest(request, sent, attempt.Results) {
+		sent[position].hasWrongFormat = answer.Refusal == client.CodeWrongFormat
 		if sent[position].isFinished = answer.IsFinal(); answer.IsFinal() {
 			g.applyResult(&request, sent[position], &attempt.Results[position])
 		}
@@ -119,6 +130,7 @@ func (g *Generator) applyResult(request *record.Request, t *transaction, result 
 		if isSettled {
 			g.ReportProblem(fmt.Errorf("node %d settled transaction %d of kind %s", request.Node, t.sequence, t.kind))
 		}
+	case t.kind == record.KindRepeatedReference && result.Outcomes != nil && result.Outcomes[0].IsDuplicatePayment():
 	case refusal != nil && t.kind != record.KindConflict:
 		g.ReportProblem(fmt.Errorf("node %d refused the valid transaction %d: %w", request.Node, t.sequence, refusal))
 	case refusal != nil && request.Attempt > 0:

@@ -29,6 +29,8 @@ type transaction struct {
 	sequence   uint64
 	encoded    []byte
 	isFinished bool
+	// hasWrongFormat is set once the network has left the format of encoded.
+	hasWrongFormat bool
 	// isApplied is shared by the transactions with the same IDs, which move money once.
 	isApplied *atomic.Bool
 }
@@ -74,6 +76,10 @@ func (w *workload) drawTick(scheduled time.Time, transferCount int) (payments, e
 		if w.drawChance(w.profile.DetailsRatio) {
 			w.accounts.addDetails(&payment.Transfers[0])
 		}
+		if w.drawChance(w.profile.SecondaryIDRatio) {
+			payment.Transfers[0].SecondaryIDs = types.SecondaryIDs{w.ids.drawID(), w.ids.drawID()}
+			extras = append(extras, w.drawRepeatedReferences()...)
+		}
 		payments, drawnCount = append(payments, payment), drawnCount+len(payment.Transfers)
 		if w.drawChance(w.profile.DuplicateRatio) {
 			extras = append(extras, w.drawDuplicates(payment)...)
@@ -95,7 +101,9 @@ func (w *workload) drawTick(scheduled time.Time, transferCount int) (payments, e
 func (w *workload) takeOldPayments() (due []*transaction) {
 	for len(w.oldPayments) > 0 && w.expiry.Sub(w.oldPayments[0].Expiry) >= w.profile.OldIDAge.Duration {
 		payment := w.oldPayments[0]
-		payment.kind, payment.Expiry = record.KindResigned, w.expiry
+		if payment.Expiry = w.expiry; payment.kind == record.KindPayment {
+			payment.kind = record.KindResigned
+		}
 		due, w.oldPayments = append(due, &payment), w.oldPayments[1:]
 	}
 	return due
@@ -157,6 +165,19 @@ func (w *workload) drawDuplicates(payment *transaction) []*transaction {
 		return []*transaction{original, &duplicate}
 	}
 	return []*transaction{&duplicate}
+}
+
+// drawRepeatedReferences returns two concurrent transfers with one secondary ID, and adds a third to oldPayments.
+func (w *workload) drawRepeatedReferences() []*transaction {
+	transfer := w.drawTransfer(w.accounts.getAccount(w.drawAccountIndex()))
+	transfer.SecondaryIDs[0] = w.ids.drawID()
+	repeats := make([]*transaction, 3)
+	for index := range repeats {
+		transfer.ID = w.ids.drawID()
+		repeats[index] = w.newTransaction(record.KindRepeatedReference, transfer)
+	}
+	w.oldPayments = append(w.oldPayments, *repeats[2])
+	return repeats[:2]
 }
 
 // drawInvalid leaves the kinds that concern the signature to signTransaction.

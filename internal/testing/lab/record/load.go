@@ -27,6 +27,8 @@ const (
 	KindResigned  Kind = "resigned"
 	// KindConflict marks two transactions with one ID and different amounts.
 	KindConflict Kind = "conflict"
+	// KindRepeatedReference marks transfers with different IDs and one secondary ID.
+	KindRepeatedReference Kind = "repeated_reference"
 	// KindOverdraft marks concurrent transfers that together exceed an account's initial balance.
 	KindOverdraft Kind = "overdraft"
 )
@@ -153,7 +155,7 @@ func (a *Answer) IsFinal() bool {
 	isOpen := func(run OutcomeRun) bool {
 		return run.Status == types.StatusUnknown || run.Status == types.StatusPending
 	}
-	return a.Refusal != "" || (len(a.Outcomes) > 0 && !slices.ContainsFunc(a.Outcomes, isOpen))
+	return (a.Refusal != "" && a.Refusal != client.CodeWrongFormat) || (len(a.Outcomes) > 0 && !slices.ContainsFunc(a.Outcomes, isOpen))
 }
 
 // AllOutcomes yields each transfer's index in the transaction, and its outcome.

@@ -19,7 +19,7 @@ export async function renderTransfer(parameters) {
   const member = parameters.member ?? await fetchValidatorMember(validator);
   const { status, receipt, disputed } = await fetchDocument(['members', member, 'outcome'], { id });
   const title = renderTitle(receipt?.operation ? 'Operation ' : 'Transfer ', renderBadge(disputed ? 'disputed' : status));
-  const identity = { ID: renderUserText(id), Member: renderMemberLink(member), 'On this branch': disputed && formatName(status) };
+  const identity = { ID: renderUserText(receipt?.id ?? id), Member: renderMemberLink(member), 'On this branch': disputed && formatName(status) };
   if (!receipt) return [title, renderCard('', renderFields(identity), renderNote(EXPLANATION_BY_STATUS[status]))];
   return [
     title,
@@ -27,6 +27,7 @@ export async function renderTransfer(parameters) {
     renderCard('', renderFields({
       Reason: receipt.reason && formatName(receipt.reason),
       ...identity,
+      'Secondary ID': receipt.secondary_id && renderUserText(receipt.secondary_id),
       Memo: receipt.memo && renderUserText(receipt.memo),
       'Signed by': receipt.key && renderCode(receipt.key),
       Block: renderBlockLink(receipt.height),
