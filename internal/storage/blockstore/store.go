@@ -82,13 +82,19 @@ func Open(fs vfs.FS, directory string, genesis *types.Genesis) (*Store, error) {
 func OpenWithGroupSize(fs vfs.FS, directory string, genesis *types.Genesis, groupSize uint64) (*Store, error) {
 	files := newLayout(fs, directory, genesis)
 	files.groupSize = cmp.Or(groupSize, files.groupSize)
-	return openStore(files, genesis)
+	s, err := openStore(files, genesis)
+	if err == nil {
+		if err = files.saveGroupSize(); err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+	}
+	return s, err
 }
 
 // OpenReadOnly opens an existing store and never modifies its files, so a node
 // may be running on them.
 func OpenReadOnly(fs vfs.FS, directory string, genesis *types.Genesis) (*Store, error) {
-	s, err := loadStore(newLayout(fs, directory, genesis), genesis)
+	s, err := loadStore(newLayout(fs, directory, genesis).withSavedGroupSize(), genesis)
 	if err != nil {
 		return nil, err
 	}
